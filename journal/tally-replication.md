@@ -99,7 +99,7 @@ A replaced node used to retry its joins from 5 ms on, in up to 25 registers: ove
 ## Two proposers
 
 Relays prefer one node of a shard, but turn to the next when it is slow, so two nodes can propose for a long time. A node that promises another's ballot waits four to eight
-phases before it prepares, and longer after each failure, or until the other has [committed and is idle](bugs/slow-disks-delay-proposal.md). Three proposers that never pause make 750 to 800 commits in the time of 1,000 undisturbed ones, each at least 230
+phases before it prepares, and longer after each failure, or until the other has [committed and is idle](bugs/slow-disks-delay-proposal.md) or has [become unreachable](bugs/dead-proposer-leaves-long-backoff.md). Three proposers that never pause make 750 to 800 commits in the time of 1,000 undisturbed ones, each at least 230
 (`TestCompetingProposersAllMakeProgress`). The random schedules found two wrong guesses:
 
 - Each foreign ballot restarted the wait, so two nodes that alternated starved the third for a minute. An attempt now yields at most twice.

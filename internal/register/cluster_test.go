@@ -52,6 +52,8 @@ type testNode struct {
 	isDiskOlder bool
 	// clockOffset is added to the node's wall clock.
 	clockOffset time.Duration
+	// failsPolls makes Options.FindNode report the node as unreachable while it runs.
+	failsPolls bool
 	// run is nil while the node is down.
 	run *run
 	// predecessor is an earlier run that has not ended, or nil. Its joins are refused.
@@ -116,7 +118,7 @@ func (c *cluster) startNode(slot int) {
 		Name: "test", Slots: []int{0, 1, 2, 3, 4}[:len(c.nodes)],
 		Sender: protocol.NodeRun{Slot: slot},
 		FindNode: func(slot int) (network.Collector, bool) {
-			return network.Collector{Address: strconv.Itoa(slot)}, c.nodes[slot].run != nil
+			return network.Collector{Address: strconv.Itoa(slot)}, c.nodes[slot].run != nil && !c.nodes[slot].failsPolls
 		},
 		AllowsPartialJoin: func(hasJoined bool) bool { return hasJoined || n.isDiskOlder },
 		GetWriteLatency:   func() time.Duration { return c.writeLatency },

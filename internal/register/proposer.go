@@ -57,6 +57,10 @@ type proposer struct {
 	// If the promised ballot is another proposer's, the backoff also ends idleTimeout after its latest commit has arrived.
 	lastAccept  time.Time
 	idleTimeout time.Duration
+	// highestBallot is the highest that this node has seen, and wasProposerReachable the result of isProposerReachable at that
+	// time. A proposer that was unreachable already may be running behind a broken link, so its backoff applies in full.
+	highestBallot        protocol.RegisterBallot
+	wasProposerReachable bool
 	// latency is the duration of the latest phase that succeeded.
 	latency, timeout time.Duration
 }
@@ -112,10 +116,25 @@ func (r *Register) beginAttempt(alarm *node.Alarm) bool {
 	return true
 }
 
-// pollBackoff reports whether the backoff has elapsed, or the proposer that it protects has committed and sends no more.
+// pollBackoff reports whether the backoff has elapsed, or the proposer that it protects has become unreachable, or has
+// committed and sends no more.
 func (r *Register) pollBackoff(alarm *node.Alarm) bool {
+	if r.isVoter && r.wasProposerReachable && !r.isProposerReachable() {
+		return true
+	}
 	hasPeerCommitted := r.isVoter && r.promise.Proposer != r.proposerID && r.accepted.Ballot == r.promise
 	return alarm.PollElapsed(r.backoffStart, r.backoff) || hasPeerCommitted && alarm.PollElapsed(r.lastAccept, r.idleTimeout)
+}
+
+// isProposerReachable reports whether highestBallot belongs to the current run of a reachable peer.
+func (r *Register) isProposerReachable() bool {
+	for index, slot := range r.Slots {
+		if slot != r.env.NodeIndex && r.joins[index].Counter > 0 && r.joins[index].Proposer == r.highestBallot.Proposer {
+			_, isReachable := r.FindNode(slot)
+			return isReachable
+		}
+	}
+	return false
 }
 
 // recordPeerCommit leaves another proposer the time to finish the commit that has arrived, and to send its next one.
@@ -154,8 +173,12 @@ func (r *Register) startBackoff(minimum time.Duration, awaitsCommit bool) {
 	r.backoffStart, r.backoff = r.env.Now(), backoff+time.Duration(r.env.Random()%uint64(backoff))
 }
 
-// observeBallot makes every later ballot of this node exceed ballot.
+// observeBallot makes every later ballot of this node exceed ballot, and updates highestBallot.
 func (r *Register) observeBallot(ballot protocol.RegisterBallot) {
+	if ballot.Compare(r.highestBallot) > 0 {
+		r.highestBallot = ballot
+		r.wasProposerReachable = r.isVoter && r.isProposerReachable()
+	}
 	if uptime := uint64(r.env.GetUptime().Milliseconds()); ballot.Counter >= uptime+r.counterOffset {
 		r.counterOffset = ballot.Counter + 1 - uptime
 	}

@@ -52,3 +52,35 @@ func TestBackoffEndsAfterTheOtherProposersCommit(t *testing.T) {
 		}
 	}
 }
+
+// newPreparedCluster returns slow nodes that have just received the prepare request of node 1.
+func newPreparedCluster(t *testing.T, failsPolls bool) *cluster {
+	c := newSlowCluster(t)
+	c.nodes[1].failsPolls, c.sentCount = failsPolls, 0
+	c.nodes[1].run.register.Update(keepValue, func(register.Value, error) {})
+	c.runUntil(time.Minute, func() bool { return c.sentCount > 0 })
+	c.runFor(2 * oneWayDelay)
+	return c
+}
+
+func TestBackoffEndsWhenTheOtherProposerBecomesUnreachable(t *testing.T) {
+	c := newPreparedCluster(t, false)
+	c.nodes[1].run = nil
+	start := c.now
+	c.requireLog(t, 2, []byte("entry"))
+	if duration := c.now - start; duration > 5*slowWriteLatency {
+		t.Errorf("the update has taken %s, expected at most 5 writes of %s", duration, slowWriteLatency)
+	}
+}
+
+// The links to node 1 work in one direction, so it is unreachable before its request arrives.
+func TestBackoffAppliesToARequestFromAnUnreachableProposer(t *testing.T) {
+	c := newPreparedCluster(t, true)
+	// Node 1 never receives a grant, so no commit ends the backoff.
+	c.drawDelay = func(_, _ int) time.Duration { return -1 }
+	c.sentCount = 0
+	c.nodes[2].run.register.Update(keepValue, func(register.Value, error) {})
+	if c.runUntil(4*slowWriteLatency, func() bool { return c.sentCount > 0 }) {
+		t.Errorf("node 2 has sent a request within 4 writes of %s, expected a backoff", slowWriteLatency)
+	}
+}
