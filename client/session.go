@@ -39,6 +39,8 @@ type session struct {
 	saidGoodbye bool
 	isDelivered bool          // the goodbye has been written
 	writable    chan struct{} // wakes the writer
+	isWriting   bool          // a write of lines after the hello has not returned
+	hasDiscard  bool          // an unsent tick has left the buffer, so the connection ends after that write
 
 	// Events that were sent on this connection and then left the buffer, and their last tick.
 	unbufferedCount int64
@@ -277,6 +279,9 @@ func (c *Client) writeTicks(ctx context.Context, connection net.Conn, current *s
 			}
 		}
 		c.mutex.Lock()
+		if current.hasDiscard {
+			current.cancel(errResynchronizing)
+		}
 		if ctx.Err() != nil { // The next hello must precede any further line.
 			c.mutex.Unlock()
 			return nil
@@ -287,6 +292,7 @@ func (c *Client) writeTicks(ctx context.Context, connection net.Conn, current *s
 			c.unflushedBytes = 0
 		}
 		output = current.appendOutput(output[:0])
+		current.isWriting = len(output) > 0
 		c.mutex.Unlock()
 	}
 }

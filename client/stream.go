@@ -232,8 +232,11 @@ func (c *Client) discardOldestBatch() {
 			}
 			return
 		}
-		// The next hello declares the gap, and the relay drops the part that it has staged.
-		current.cancel(errResynchronizing)
+		// The next hello declares the gap, and the relay drops the part that it has staged. A relay that blocks a write
+		// would not welcome that hello either, and the time of the resulting run file would give the event rate.
+		if current.hasDiscard = true; !current.isWriting {
+			current.cancel(errResynchronizing)
+		}
 	}
 	c.status.DiscardedCount += eventCount
 }
