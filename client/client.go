@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/runfile"
+	"github.com/kalvane/kalcount/internal/tick"
 )
 
 var (
@@ -81,6 +82,7 @@ type Client struct {
 	log        *defaultLog
 
 	runDirectory runfile.Directory
+	createRun    runCreator
 
 	background context.Context // of the background goroutines
 	stop       context.CancelFunc
@@ -115,11 +117,13 @@ type Client struct {
 	// noByeErr is set once the client has stopped without a bye, so that each later Close fails too.
 	noByeErr       error
 	warnedCauses   map[string]bool
-	bufferedBytes  int           // chunk memory of all streams
-	unflushedBytes int           // recorded since the writer last ran
-	attemptCount   int           // connection attempts that were welcomed or failed
-	stopCause      error         // ErrClosed or ErrRefused; nil while events are accepted
-	changed        chan struct{} // closed by notifyWaiters; nil without a waiter
+	bufferedBytes  int // chunk memory of all streams
+	unflushedBytes int // recorded since the writer last ran
+	attemptCount   int // connection attempts that were welcomed or failed
+	// pendingSyncCount is the number of run files whose fsync has not returned.
+	pendingSyncCount int
+	stopCause        error         // ErrClosed or ErrRefused; nil while events are accepted
+	changed          chan struct{} // closed by notifyWaiters; nil without a waiter
 }
 
 // Open starts a source for the relay that listens on socketPath. It waits for the outcome of one
@@ -129,6 +133,13 @@ type Client struct {
 //
 // The source covers the time from Open to Close, so a daemon passes every event of that time to Send.
 func Open(socketPath string, options Options) (*Client, error) {
+	return openWithRunCreator(socketPath, options, runfile.Directory.CreateRun)
+}
+
+// runCreator is the type of runfile.Directory.CreateRun, which a test replaces to delay an fsync.
+type runCreator func(runfile.Directory, tick.Hello) (syncRun func() error, err error)
+
+func openWithRunCreator(socketPath string, options Options, createRun runCreator) (*Client, error) {
 	log := &defaultLog{loggedCauses: map[string]bool{}}
 	if err := options.applyDefaults(log); err != nil {
 		return nil, err
@@ -139,6 +150,7 @@ func Open(socketPath string, options Options) (*Client, error) {
 		options:        options,
 		log:            log,
 		runDirectory:   runfile.FindDirectory(socketPath),
+		createRun:      createRun,
 		background:     ctx,
 		stop:           stop,
 		firstEventTick: math.MaxInt64,
@@ -151,7 +163,7 @@ func Open(socketPath string, options Options) (*Client, error) {
 	c.mutex.Lock()
 	c.startStream(c.clock.milliseconds, options.Batch)
 	c.goroutines.Go(func() { c.runClock(ctx) })
-	c.waitUntil(connectContext, func() bool { return c.attemptCount > 0 })
+	c.waitUntil(connectContext, func() bool { return c.attemptCount > 0 && (c.isReachable || c.pendingSyncCount == 0) })
 	c.mutex.Unlock()
 	c.reportOutage()
 	return c, nil

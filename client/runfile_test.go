@@ -177,3 +177,33 @@ func TestBlockTimeoutAtAPausedRelayCreatesNoRunFile(t *testing.T) {
 		knownissue.ExpectFailure(s, "run-file-time-shows-event-rate", violation)
 	})
 }
+
+func TestSlowFsyncDelaysOpenButNoConnectionAttempt(t *testing.T) {
+	socketPath := filepath.Join(t.TempDir(), "events.sock")
+	assert.RequireNoError(t, runfile.FindDirectory(socketPath).Create(-1))
+	createRun := func(directory runfile.Directory, hello tick.Hello) (func() error, error) {
+		syncRun, err := directory.CreateRun(hello)
+		return func() error { time.Sleep(time.Minute); return syncRun() }, err
+	}
+	synctest.Test(t, func(t *testing.T) {
+		s, openedAt := &script{T: t}, time.Now()
+		s.isDown.Store(true)
+		var err error
+		s.client, err = openWithRunCreator(socketPath, Options{Dial: s.dial, OnOutage: func(string) {}}, createRun)
+		assert.RequireNoError(t, err)
+		defer s.client.Abort()
+		if elapsed := time.Since(openedAt); elapsed != DefaultConnectTimeout {
+			t.Errorf("Open has waited %v for the fsync, expected %v", elapsed, DefaultConnectTimeout)
+		}
+		s.expectRunCount(1)
+		s.startRelay()
+		s.acceptHello(openedAt.Unix(), openedAt.Unix()-1)
+		s.expectRunCount(0)
+		s.stopRelay()
+		time.Sleep(time.Second)
+		s.expectRunCount(1)
+		s.startRelay()
+		s.acceptHello(openedAt.Unix(), openedAt.Unix()-1)
+		s.expectRunCount(0)
+	})
+}

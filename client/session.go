@@ -144,15 +144,29 @@ func (c *Client) scheduleRunFile(s *stream) {
 
 // saveRunFile tells a relay that may not know s to wait for it. Otherwise a crash would pass for time without a daemon.
 // A batch job needs no file, because its caller sees the failure. The file is created again if a relay has read and removed it.
+// It is synced in the background, because the relay waits only briefly for the next connection attempt.
 func (c *Client) saveRunFile(s *stream) {
 	c.mutex.Lock()
 	hello, isDue := s.buildHello(), !c.isBatchJob() && c.background.Err() == nil
 	c.mutex.Unlock()
-	if isDue && c.runDirectory.SaveRun(hello) == nil {
+	if !isDue {
+		return
+	}
+	syncRun, err := c.createRun(c.runDirectory, hello)
+	if err != nil {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	s.hasRunFile, s.announced = true, s.announced || !s.isBatch
+	c.pendingSyncCount++
+	c.goroutines.Go(func() {
+		_ = syncRun() // The file still outlasts a crash of the process.
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		s.hasRunFile, s.announced = true, s.announced || !s.isBatch
-	}
+		c.pendingSyncCount--
+		c.notifyWaiters()
+	})
 }
 
 func (c *Client) removeRunFile(s *stream) {

@@ -58,11 +58,22 @@ def sync_directory(path: str) -> None:
         os.close(directory)
 
 
-def create_empty_file(path: str) -> None:
-    """Durably create a file of the run directory, if that is possible."""
-    with contextlib.suppress(OSError):
+def create_empty_file(path: str) -> threading.Thread | None:
+    """Create a file of the run directory, if that is possible, and return the thread that makes it durable."""
+
+    def sync_entry() -> None:
+        with contextlib.suppress(OSError):
+            sync_directory(os.path.dirname(path))
+
+    try:
         os.close(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600))
-        sync_directory(os.path.dirname(path))
+        (thread := threading.Thread(target=sync_entry)).start()
+    except OSError:
+        return None
+    except RuntimeError:  # The process cannot start a thread.
+        sync_entry()
+        return None
+    return thread
 
 
 class BatchRecord:
@@ -151,6 +162,7 @@ class Source:
         self._is_batch = is_batch
         self._streams: list[Stream] = []  # Each has a connection of its own, and only the last records events.
         self._tasks: set[asyncio.Task[None]] = set()
+        self._sync_thread: threading.Thread | None = None
         self._buffered_bytes = 0
         self._all_counted = True
         self._is_in_outage = False
@@ -205,6 +217,8 @@ class Source:
                 stream.connection = self._open_connection(stream)
         # The relay may never accept the connection. The file alone would stand for a disconnected source.
         self._save_run_file(stream)
+        if self._sync_thread and len(self._streams) == 1:  # A later wait would delay a connection attempt.
+            self._sync_thread.join()
         task = asyncio.create_task(self._run_connections(stream))
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
@@ -274,7 +288,8 @@ class Source:
     def _save_run_file(self, stream: Stream) -> None:
         """Tell a relay that may not know stream to wait for it. Otherwise a crash would pass for downtime."""
         if not self._is_batch:
-            create_empty_file(self._format_run_path(stream))  # It exists, unless a relay has read and removed it.
+            # The file exists, unless a relay has read and removed it.
+            self._sync_thread = create_empty_file(self._format_run_path(stream))
 
     async def _maintain_run_file(self, stream: Stream) -> None:
         """Save the run file until cancelled. A connection without a welcome may be in the listen backlog."""

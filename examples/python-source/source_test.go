@@ -310,3 +310,35 @@ func TestSourceKeepsARunFileWhileItsReconnectionHasNoWelcome(t *testing.T) {
 	relay.Start()
 	waitForRunCount(0)
 }
+
+const blockedFsyncScript = `import asyncio, os, sys, threading
+from kalcount_source import Source
+async def run_source() -> None:
+    source = Source(sys.argv[1])
+    os.fsync = lambda descriptor: threading.Event().wait()
+    os.remove(source._format_run_path(source._streams[0]))
+    await asyncio.sleep(3600)
+asyncio.run(run_source())`
+
+func TestBlockedFsyncDelaysNoReconnection(t *testing.T) {
+	t.Parallel()
+	relay := ticktest.StartRelay(t, ticktest.Behavior{})
+	relay.Stop()
+	directory := runfile.FindDirectory(relay.SocketPath)
+	assert.RequireNoError(t, directory.Create(-1))
+	listener, err := net.ListenUnix("unix", &net.UnixAddr{Name: relay.SocketPath})
+	assert.RequireNoError(t, err)
+	defer listener.Close()
+	command, _ := newSourceCommand(t, relay)
+	command.Args = []string{"python3", "-B", "-c", blockedFsyncScript, relay.SocketPath}
+	assert.RequireNoError(t, errors.Join(listener.SetDeadline(time.Now().Add(time.Minute)), command.Start()))
+	t.Cleanup(func() { _ = command.Wait() }) // The end of t.Context kills it.
+	for range 2 {
+		connection, err := listener.Accept()
+		assert.RequireNoError(t, err)
+		connection.Close()
+	}
+	if runs, err := directory.ListRuns(); err != nil || len(runs) != 1 {
+		t.Errorf("runs are %+v with error %v, expected 1", runs, err)
+	}
+}

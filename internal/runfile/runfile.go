@@ -70,6 +70,11 @@ func (d Directory) SaveRun(hello tick.Hello) error {
 	return d.saveFile(d.formatRunPath(hello), time.Time{})
 }
 
+// CreateRun is SaveRun without the wait for the disk. The record survives a power loss after syncRun, which the caller must call once.
+func (d Directory) CreateRun(hello tick.Hello) (syncRun func() error, err error) {
+	return d.createFile(d.formatRunPath(hello), time.Time{})
+}
+
 // RemoveRun removes the record of a source that the relay knows.
 func (d Directory) RemoveRun(hello tick.Hello) error { return os.Remove(d.formatRunPath(hello)) }
 
@@ -137,14 +142,25 @@ func (d Directory) RemoveMark(mark Mark) error {
 
 // saveFile durably creates an empty file. A zero modifiedAt is the current time.
 func (d Directory) saveFile(path string, modifiedAt time.Time) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	syncFile, err := d.createFile(path, modifiedAt)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(os.Chtimes(path, modifiedAt, modifiedAt), file.Sync(), file.Close()); err != nil {
-		return err
+	return syncFile()
+}
+
+// createFile creates an empty file, and returns the function that makes it durable and closes it.
+func (d Directory) createFile(path string, modifiedAt time.Time) (syncFile func() error, err error) {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return nil, err
 	}
-	return d.syncEntries()
+	return func() error {
+		if err := errors.Join(os.Chtimes(path, modifiedAt, modifiedAt), file.Sync(), file.Close()); err != nil {
+			return err
+		}
+		return d.syncEntries()
+	}, nil
 }
 
 func (d Directory) syncEntries() error {
