@@ -8,6 +8,7 @@ import (
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/relay"
 	"github.com/kalvane/kalcount/internal/runfile"
+	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
 func newFixtureWithRunDirectory(t *testing.T, mode relay.SourceMode) (*fixture, runfile.Directory) {
@@ -68,4 +69,53 @@ func TestRunFileOfAKnownSourceShowsThatItHasGoneOn(t *testing.T) {
 	first.kill()
 	f.startRecordableDaemon()
 	f.requireCounts(noReport, 60)
+}
+
+// The relay does not accept the first daemon's connection, and that daemon cannot create its run file.
+func TestDaemonWithoutARunFileCrashesWithItsPausedRelay(t *testing.T) {
+	f, _ := newFixtureWithRunDirectory(t, relay.ContinuousMode)
+	f.advanceTo(0.1)
+	f.crashRelay()
+	first := f.startRecordableDaemon()
+	first.eventCounts[first.open] += 10
+	f.advanceTo(0.6)
+	first.kill()
+	f.startRelay()
+	f.startRecordableDaemon()
+	knownissue.ExpectFailure(t, "unwritable-run-directory-hides-crash", f.checkExactOrExcluded(70))
+}
+
+// newFixtureWithStaleLogRun returns a batch relay before its first round, with a log run whose source has said goodbye.
+func newFixtureWithStaleLogRun(t *testing.T) (*fixture, runfile.Directory) {
+	f, directory := newFixtureWithRunDirectory(t, relay.BatchMode)
+	f.advanceTo(-4)
+	first := f.startRecordableDaemon()
+	first.hello.Batch = true
+	f.advanceBy(timeStep)
+	assert.RequireNoError(t, directory.SaveLogRun("log", first.hello))
+	f.advanceTo(-3.2)
+	first.stop()
+	f.advanceBy(timeStep)
+	return f, directory
+}
+
+func TestLogRunThatIsRemovedLateCostsNoRound(t *testing.T) {
+	f, directory := newFixtureWithStaleLogRun(t)
+	f.startRecordableDaemon()
+	f.advanceTo(-1)
+	f.sendBatch(0)
+	f.advanceTo(3)
+	assert.RequireNoError(t, directory.RemoveLogRuns("log"))
+	knownissue.ExpectFailure(t, "slow-fsync-excludes-follower", f.checkReported())
+}
+
+func TestFollowerThatCrashesBeforeItsLogRunNamesItsNextIDCostsTheRound(t *testing.T) {
+	f, _ := newFixtureWithStaleLogRun(t)
+	next := f.startRecordableDaemon()
+	next.hello.Batch = true
+	f.advanceTo(-2.5)
+	next.kill()
+	f.advanceTo(5)
+	f.sendBatch(1)
+	f.requireCounts(noReport)
 }

@@ -1,0 +1,17 @@
+# Open: the crash of a daemon that cannot write to the run directory passes for downtime
+
+**Found by** an independent model, testing the fixes to the sources.
+
+**How it showed.** The run directory had mode 0550, as under `ProtectSystem=` without `ReadWritePaths=`. A relay was paused before its enrollment, a daemon took events for 1 s, and both were killed and restarted. The relay was included without 9 to 11 events, with the Go client, the Python source and `send --continuous`. The error stays within `max_source_gap`.
+
+**Cause.** A source takes events without a welcome even if it could not create its [run file](unaccepted-connection-hides-crash.md), and does not log that failure. Nothing of that run outlasts both processes, so the relay finds what it would after a time without a daemon.
+
+**Fix.** None has been implemented or tried. These were considered:
+
+- A source that takes no events without a file or a welcome. Its daemon still carries the traffic, and `Open` must succeed without a relay.
+- A source that cannot write there declares the time before its start lost. Every clean restart of such a daemon would cost a round.
+- A hello field that says so, after which the relay takes no time for a gap in which it may itself have accepted no connection. This is the remedy left to try. It changes the event protocol, costs such a machine a round at each reboot, and misses a directory that is writable again in the next run.
+
+**What an operator can do.** Let the daemon write to the run directory.
+
+**Test.** `TestDaemonWithoutARunFileCrashesWithItsPausedRelay`, expected to fail.
