@@ -28,6 +28,7 @@ import time
 from collections.abc import Mapping
 
 RECONNECT_SECONDS = 0.25
+SYNC_TIMEOUT_SECONDS = 2
 RETENTION_SECONDS = 900
 BUFFER_BYTES = 64 << 20
 READ_BYTES = 256 << 10
@@ -218,7 +219,7 @@ class Source:
         # The relay may never accept the connection. The file alone would stand for a disconnected source.
         self._save_run_file(stream)
         if self._sync_thread and len(self._streams) == 1:  # A later wait would delay a connection attempt.
-            self._sync_thread.join()
+            self._sync_thread.join(SYNC_TIMEOUT_SECONDS)
         task = asyncio.create_task(self._run_connections(stream))
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)

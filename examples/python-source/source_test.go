@@ -314,8 +314,8 @@ func TestSourceKeepsARunFileWhileItsReconnectionHasNoWelcome(t *testing.T) {
 const blockedFsyncScript = `import asyncio, os, sys, threading
 from kalcount_source import Source
 async def run_source() -> None:
-    source = Source(sys.argv[1])
     os.fsync = lambda descriptor: threading.Event().wait()
+    source = Source(sys.argv[1])
     os.remove(source._format_run_path(source._streams[0]))
     await asyncio.sleep(3600)
 asyncio.run(run_source())`

@@ -6,8 +6,8 @@
 
 **Cause.** The resumed relay refused the old hello and removed the run file. The source created and synced it again before its next attempt, and the other daemon's acknowledgment could not wait that long for a disconnected source.
 
-**Fix.** No connection attempt waits for an fsync. Both sources create the file at once and sync it in the background. `Open` without a welcome still waits for the fsync, up to `ConnectTimeout`. Python's `Source()` still waits for its first one, after its hello, so a relay that returns or refuses during that call waits for its end.
+**Fix.** No connection attempt waits for an fsync. Both sources create the file at once and sync it in the background. `Open` without a welcome still waits for the fsync, up to `ConnectTimeout`. Python's `Source()` waits up to 2 s for its first one, after its hello. A first version left that wait unbounded, and a 32 s fsync then excluded the relay.
 
-**Cost.** One goroutine or thread for each file that is being synced.
+**Cost.** One goroutine or thread for each file that is being synced. If the first fsync takes over 2 s, a Python daemon, like a Go one, takes events before its file would survive a [power loss](relay-crash-forgets-run-file.md).
 
 **Test.** `TestSlowFsyncDelaysOpenButNoConnectionAttempt`, `TestBlockedFsyncDelaysNoReconnection`.
