@@ -17,6 +17,9 @@ var errIncompleteLine = fmt.Errorf("%w: a writer has left an incomplete line", E
 // eventStartPattern matches a brace that may begin an event: any that is not closed before a quote or the next one, unlike that of "{main}".
 var eventStartPattern = regexp.MustCompile(`\{[^{}"]*([{"]|$)`)
 
+// objectPattern matches an empty object, or the start of one whose first key has any quoting.
+var objectPattern = regexp.MustCompile(`^\s*\{(\s*\}$|"|[^{}:]*:)`)
+
 // isTorn reports whether line is what a partial write leaves: the start of an object, or any text with the next writer's event
 // appended. Any other invalid line is the relay's to reject.
 func isTorn(line []byte) bool {
@@ -48,7 +51,7 @@ func isCutShort(line []byte) bool {
 
 // isEvent reports whether a heartbeat's event_count includes line, which need not be valid.
 func isEvent(line []byte) bool {
-	return beginsObject(line) && (line[len(line)-1] == '}' || eventStartPattern.Match(line))
+	return beginsObject(line) && (objectPattern.Match(line) && line[len(line)-1] == '}' || eventStartPattern.Match(line))
 }
 
 func beginsObject(line []byte) bool { return bytes.HasPrefix(bytes.TrimLeft(line, " \t"), []byte("{")) }

@@ -119,3 +119,14 @@ func TestTextThatBeginsWithABraceIsNotInTheEventCount(t *testing.T) {
 		assert.RequireNoError(t, l.poll())
 	})
 }
+
+func TestFinalBraceDoesNotMakeTextAnEvent(t *testing.T) {
+	for line, expected := range map[string]bool{
+		"{main}": false, "{main} loaded {config}": false, "{main} loaded: {config}": false,
+		"{}": true, " { }": true, `{"type":"a",}`: true, "{'type':'a'}": true,
+	} {
+		if isEvent([]byte(line)) != expected {
+			t.Errorf("isEvent(%s) is %t", line, !expected)
+		}
+	}
+}
