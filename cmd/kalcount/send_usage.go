@@ -6,14 +6,20 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/kalvane/kalcount/internal/logfile"
 	"github.com/kalvane/kalcount/internal/runfile"
 )
+
+// durationPattern matches what is meant as a duration, valid or not.
+var durationPattern = regexp.MustCompile(`^([0-9]+([.,][0-9]+)? ?[a-zA-Z]*)*$`)
 
 // sendArguments is what is known of a command that cannot start.
 type sendArguments struct {
@@ -32,7 +38,7 @@ func recordInvalidCommandLine(command *cobra.Command, parsedSocketPath string) {
 }
 
 // parseInvalidArguments reads a command line, with its subcommand, that cobra has refused. The word after an unknown flag is that
-// flag's value, unless there is no other path.
+// flag's value, unless there is no other path. So is an invalid value of a known flag. Any abbreviation stands for --follow.
 func parseInvalidArguments(words []string) sendArguments {
 	arguments := sendArguments{hasInvalidFlag: true}
 	var unknownValues []string
@@ -42,9 +48,11 @@ func parseInvalidArguments(words []string) sendArguments {
 		pendingFlag = ""
 		name, value, hasValue := strings.Cut(word, "=")
 		switch name = strings.Replace(name, "--", "-", 1); {
-		case name == "-follow":
+		case len(name) > 1 && strings.HasPrefix("-follow", strings.ToLower(name)):
 			isEnabled, err := strconv.ParseBool(value)
-			arguments.isFollowing = isEnabled || err != nil
+			if arguments.isFollowing = isEnabled || err != nil; err != nil && value != "" {
+				unknownValues = append(unknownValues, value)
+			}
 		case name == "-socket" && hasValue:
 			arguments.socketPath = value
 		case strings.HasPrefix(word, "-"):
@@ -54,6 +62,9 @@ func parseInvalidArguments(words []string) sendArguments {
 		case previousFlag == "-socket":
 			arguments.socketPath = word
 		case previousFlag == "-timeout" || previousFlag == "-max-lag":
+			if !durationPattern.MatchString(word) {
+				unknownValues = append(unknownValues, word)
+			}
 		case !hasSubcommand:
 			hasSubcommand = true
 		case previousFlag != "":
@@ -78,6 +89,9 @@ func recordUnsentInputs(command *cobra.Command, arguments sendArguments) {
 	if len(arguments.paths) == 0 || (arguments.hasInvalidFlag && !arguments.isFollowing) {
 		arguments.paths = []string{"-"}
 	}
+	if paths := slices.DeleteFunc(slices.Clone(arguments.paths), isDetachedFlagValue); arguments.isFollowing && len(paths) > 0 {
+		arguments.paths = paths
+	}
 	for _, path := range arguments.paths {
 		input := &eventSender{inputName: path}
 		if path == "-" {
@@ -88,7 +102,7 @@ func recordUnsentInputs(command *cobra.Command, arguments sendArguments) {
 			saveUnsentBatch(socketPath, rand.Text(), false) // The input is unknown, so no repetition removes the record.
 		case arguments.isFollowing:
 			record := newLogRecord(input, runfile.FindDirectory(socketPath))
-			err := record.recordFailedStart(errors.New("this command does not follow the log"))
+			err := record.recordFailedStart(cmp.Or(probeLog(path), errors.New("this command does not follow the log")))
 			record.slot.unlockSlot()
 			fmt.Fprintf(command.ErrOrStderr(), "%s: %v\n", path, err)
 		case input.inspectInput() != nil:
@@ -97,6 +111,23 @@ func recordUnsentInputs(command *cobra.Command, arguments sendArguments) {
 			saveUnsentBatch(socketPath, input.inputID, input.isRegularFile)
 		}
 	}
+}
+
+// isDetachedFlagValue reports whether word names no file, and is a Boolean, a duration or a duration's unit.
+func isDetachedFlagValue(word string) bool {
+	_, boolErr := strconv.ParseBool(word)
+	_, durationErr := time.ParseDuration("1" + word)
+	_, statErr := os.Lstat(word)
+	return (boolErr == nil || durationErr == nil) && errors.Is(statErr, os.ErrNotExist)
+}
+
+// probeLog returns the error with which a follower of path would fail to open it.
+func probeLog(path string) error {
+	follower, err := logfile.Open(path, func([]byte) {})
+	if err == nil {
+		follower.Close()
+	}
+	return err
 }
 
 // saveUnsentBatch records a batch that cannot start. The exit status shows the failure even if that fails.
