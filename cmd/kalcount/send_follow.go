@@ -57,13 +57,10 @@ func (s *eventSender) followLog(ctx context.Context, socketPath string) error {
 	if err := s.openForwarder(socketPath, options); err != nil {
 		return record.recordFailedStart(err)
 	}
-	if !runStartedAt.IsZero() && runStartedAt.Unix() < s.source.GetTick() {
-		s.source.ReportBacklog(runStartedAt.Truncate(time.Second)) // Any delay counts, because a crashed follower may have read these lines.
-	}
 	follower.MaxLineDuration, follower.HandleWriterExit = s.maxLag, s.source.EndCoverage
 	follower.HandleHeartbeat = func(writtenAt time.Time) int64 {
 		s.source.RecordHeartbeat()
-		return s.source.AdvanceTick(writtenAt)
+		return s.advanceTick(writtenAt, follower.IsInFirstSecondOfRun())
 	}
 	fmt.Fprintf(s.stderr, `%s: following; unless the relay has source_mode = "batch", the log needs a heartbeat every second (see --help)`+"\n", s.inputName)
 	record.reportMissedLines(modifiedAt, changedAt)
@@ -157,9 +154,8 @@ func (s *eventSender) pollUntilIdle(ctx context.Context, follower *logfile.Follo
 	for {
 		// The last poll must follow the signal, or it could miss a line that precedes it.
 		polledAt, isStopping := time.Now(), ctx.Err() != nil
-		currentTick := s.source.GetTick()
-		s.source.HoldTicks(cmp.Or(follower.GetFirstUnverifiedTick(), currentTick)) // A heartbeat must not close a tick of this poll's loss.
-		hasData, err := follower.Poll(currentTick)
+		s.holdUntilMark(follower.GetFirstUnverifiedTick()) // A heartbeat must not close a tick of this poll's loss.
+		hasData, err := follower.Poll(s.source.GetTick())
 		if errors.Is(err, logfile.ErrLinesLost) {
 			s.reportLoss(err.Error())
 			err = nil
@@ -170,12 +166,12 @@ func (s *eventSender) pollUntilIdle(ctx context.Context, follower *logfile.Follo
 		if hasData {
 			lastLineAt = time.Now()
 		}
-		s.source.HoldTicks(follower.GetFirstUnverifiedTick())
+		s.holdUntilMark(follower.GetFirstUnverifiedTick())
 		// If a second has ended during the poll, its last lines may be unread. One repetition files them under it.
 		if isRepeated = !isRepeated && time.Now().Unix() != polledAt.Unix(); isRepeated {
 			continue
 		}
-		s.markCaughtUp()
+		s.markCaughtUp(follower.GetFirstUnverifiedTick())
 		if isStopping && polledAt.Sub(lastLineAt) > idleLogTimeout {
 			return polledAt, nil
 		} else if isStopping && waitExpired == nil {

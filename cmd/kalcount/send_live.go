@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,7 +47,26 @@ func (s *eventSender) printUncounted(reason string) {
 	}
 }
 
-func (s *eventSender) markCaughtUp() {
+// holdUntilMark holds the ticks from firstUnverifiedTick on, unless that is 0, and those from the last mark on. A heartbeat must
+// not close the latter, because only the next mark declares a stall in them.
+func (s *eventSender) holdUntilMark(firstUnverifiedTick int64) {
+	markedTick := s.source.GetTick()
+	s.source.HoldTicks(min(cmp.Or(firstUnverifiedTick, markedTick), markedTick))
+}
+
+// advanceTick returns the tick of the lines after a heartbeat of writtenAt. The caller has called holdUntilMark.
+func (s *eventSender) advanceTick(writtenAt time.Time, isInFirstSecondOfRun bool) int64 {
+	// A run that has begun before the current tick is a backlog at any delay. It has no event of an earlier second.
+	if isInFirstSecondOfRun && writtenAt.Unix() < s.source.GetTick() {
+		s.source.ReportBacklog(writtenAt.Truncate(time.Second))
+		writtenAt = time.Time{}
+	}
+	return s.source.AdvanceTick(writtenAt)
+}
+
+// markCaughtUp declares any stall, and only then releases the ticks before firstUnverifiedTick, or all if that is 0.
+func (s *eventSender) markCaughtUp(firstUnverifiedTick int64) {
+	defer s.source.HoldTicks(firstUnverifiedTick)
 	if s.source.MarkCaughtUp() {
 		s.printLoss(fmt.Sprintf("this command stalled for longer than --max-lag %v, so the times of some events are unknown", s.maxLag))
 	}

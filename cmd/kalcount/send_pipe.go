@@ -30,6 +30,8 @@ type daemonPipe struct {
 	checker           logfile.PipeChecker
 	// Each unread line was written after drainedAt. heartbeatAt is the time in the last heartbeat.
 	drainedAt, heartbeatAt time.Time
+	// firstUnverifiedTick is that of the lines which the next heartbeat must confirm, or 0.
+	firstUnverifiedTick int64
 	// loss is reported at the next heartbeat or mark, because each report reconnects.
 	loss error
 }
@@ -51,7 +53,7 @@ func (p *daemonPipe) sendLines() error {
 	err := p.sender.sendLines(p, p.checkLine)
 	p.hasEnded, p.loss = true, cmp.Or(p.loss, p.checker.CheckEnd())
 	p.flushLoss()
-	p.sender.source.HoldTicks(0)
+	p.firstUnverifiedTick = 0
 	return err
 }
 
@@ -81,15 +83,16 @@ func (p *daemonPipe) checkLine(line []byte) {
 	}
 	p.flushLoss()
 	source, writtenAt := p.sender.source, p.checker.GetHeartbeatTime()
-	heldTick := source.AdvanceTick(writtenAt)
+	p.sender.holdUntilMark(p.firstUnverifiedTick)
+	p.firstUnverifiedTick = p.sender.advanceTick(writtenAt, p.checker.IsInFirstSecondOfRun())
 	// A pipe also covers seconds without a heartbeat, whose events have no time.
 	if !p.heartbeatAt.IsZero() && writtenAt.Unix() > p.heartbeatAt.Unix()+1 {
 		source.AdvanceTick(time.Time{})
 	}
 	if p.heartbeatAt = writtenAt; p.checker.CheckEnd() == nil {
-		heldTick = 0
+		p.firstUnverifiedTick = 0
 	}
-	source.HoldTicks(heldTick)
+	p.sender.holdUntilMark(p.firstUnverifiedTick)
 }
 
 func (p *daemonPipe) flushLoss() {
@@ -108,7 +111,7 @@ func (p *daemonPipe) markCaughtUp() {
 		p.waitUntilDrained()
 	}
 	p.flushLoss()
-	p.sender.markCaughtUp()
+	p.sender.markCaughtUp(p.firstUnverifiedTick)
 }
 
 func (p *daemonPipe) waitUntilDrained() {

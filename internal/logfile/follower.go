@@ -112,14 +112,14 @@ func Open(path string, handleLine func(line []byte)) (*Follower, error) {
 }
 
 // GetModificationTime returns the time of the last write to a file of the log, rotated or not, as of Open, AdoptFiles or Poll. It is
-// zero if all are empty, and omits the lines that RewindToNewRun has made unread.
+// zero if all have always been empty, and omits the lines that RewindToNewRun has made unread.
 func (f *Follower) GetModificationTime() (modifiedAt time.Time) {
 	for _, file := range f.files {
 		writtenAt := file.info.ModTime()
 		if file.rewoundRun != nil {
 			writtenAt = file.rewoundRun.previousEndedAt
 		}
-		if file.info.Size() > 0 && writtenAt.After(modifiedAt) {
+		if (file.info.Size() > 0 || !file.isNewAt(writtenAt)) && writtenAt.After(modifiedAt) {
 			modifiedAt = writtenAt
 		}
 	}
@@ -355,6 +355,9 @@ func (f *Follower) CheckLastLine() (loss error) {
 	}
 	return loss
 }
+
+// IsInFirstSecondOfRun reports whether the last heartbeat has the second of its run's heartbeat 0.
+func (f *Follower) IsInFirstSecondOfRun() bool { return f.chain.isInFirstSecond }
 
 // HasHeartbeats reports whether a poll has read a heartbeat.
 func (f *Follower) HasHeartbeats() bool { return f.hasHeartbeats }

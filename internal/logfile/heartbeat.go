@@ -52,6 +52,8 @@ func parseHeartbeat(line []byte) (parsed heartbeat, err error) {
 type heartbeatChain struct {
 	// isNumbered is set if the last heartbeat was. isRunning is set if another one must follow it, and isLast if it had "last".
 	isNumbered, isRunning, isLast bool
+	// isInFirstSecond is set if the last heartbeat has the second of its run's heartbeat 0.
+	isInFirstSecond bool
 	// These belong to the last heartbeat: its fields, the tick of its poll, and the events since.
 	sequence, milliseconds, tick, eventCount int64
 	// polledAt is that of addHeartbeat.
@@ -121,6 +123,7 @@ func (c *heartbeatChain) addHeartbeat(next heartbeat, tick int64, polledAt, now 
 		return errOldHeartbeat
 	}
 	*c = heartbeatChain{isNumbered: true, isRunning: !next.IsLast, sequence: *next.Sequence, milliseconds: milliseconds, tick: tick, polledAt: polledAt}
+	c.isInFirstSecond = c.sequence == 0 || (previous.isInFirstSecond && milliseconds/1000 == previous.milliseconds/1000)
 	switch {
 	case *next.Sequence == 0 && previous.isRunning:
 		return errRunCrashed

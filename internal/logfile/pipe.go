@@ -16,6 +16,9 @@ func (c *PipeChecker) CheckLine(line []byte, polledAt time.Time, maxAge time.Dur
 // GetHeartbeatTime returns the time of the last heartbeat, or zero unless that was numbered.
 func (c *PipeChecker) GetHeartbeatTime() time.Time { return c.chain.getTime() }
 
+// IsInFirstSecondOfRun reports whether the last heartbeat has the second of its run's heartbeat 0.
+func (c *PipeChecker) IsInFirstSecondOfRun() bool { return c.chain.isInFirstSecond }
+
 // CheckEnd returns ErrLinesLost if another heartbeat must confirm the lines since the last one.
 func (c *PipeChecker) CheckEnd() error {
 	if c.chain.isRunning {

@@ -5,6 +5,16 @@ import (
 	"time"
 )
 
+// maxCreationDelay is the time after its birth for which a file is new. It exceeds the resolution of file times, and is below
+// systemd's default RestartSec.
+const maxCreationDelay = 50 * time.Millisecond
+
+// isNewAt reports whether f had just been created at emptyAt. Otherwise it may have had lines, and have been truncated.
+func (f *openFile) isNewAt(emptyAt time.Time) bool {
+	birthTime := getBirthTime(f.file)
+	return !birthTime.IsZero() && emptyAt.Sub(birthTime) <= maxCreationDelay
+}
+
 // numberedRun is the start of a daemon's run in a file.
 type numberedRun struct {
 	offset    int64
@@ -29,6 +39,9 @@ func (f *Follower) RewindToNewRun(maxAge time.Duration) (startedAt time.Time, er
 	run := findUnfinishedRun(data, start)
 	if err != nil || run == nil || time.Since(run.startedAt).Abs() > maxAge {
 		return time.Time{}, err
+	}
+	if run.previousEndedAt.IsZero() && !file.isNewAt(run.startedAt) {
+		return time.Time{}, nil
 	}
 	file.rewoundRun = run
 	return run.startedAt, file.setOffset(run.offset)

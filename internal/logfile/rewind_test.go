@@ -1,10 +1,15 @@
 package logfile
 
 import (
+	"errors"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/kalvane/kalcount/internal/assert"
 )
 
 func TestFollowerRewindsOnlyToANewUnfinishedRun(t *testing.T) {
@@ -38,6 +43,25 @@ func TestFollowerRewindsOnlyToANewUnfinishedRun(t *testing.T) {
 				t.Errorf("%s: modifiedAt is %v, expected %v", name, modifiedAt, test.expectedModifiedAt)
 			}
 			l.expectPoll(nil, strings.Fields(newStart)...)
+		}
+	})
+}
+
+func TestFileThatMayHaveBeenTruncatedCountsAsModified(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		info, err := os.Stat(t.TempDir())
+		assert.RequireNoError(t, err)
+		time.Sleep(time.Until(info.ModTime().Add(time.Hour).Truncate(time.Second))) // Each new file is now an hour old.
+		for _, contents := range []string{"", formatHeartbeat(0, 0, false)} {
+			path := filepath.Join(t.TempDir(), "events.jsonl")
+			assert.RequireNoError(t, errors.Join(os.WriteFile(path, []byte(contents), 0o600), os.Chtimes(path, time.Now(), time.Now())))
+			follower, err := Open(path, func([]byte) {})
+			assert.RequireNoError(t, err)
+			t.Cleanup(follower.Close)
+			startedAt, err := follower.RewindToNewRun(time.Second)
+			if modifiedAt := follower.GetModificationTime(); err != nil || !startedAt.IsZero() || !modifiedAt.Equal(time.Now()) {
+				t.Errorf("%q: startedAt is %v and modifiedAt is %v with error %v, expected no rewind and %v", contents, startedAt, modifiedAt, err, time.Now())
+			}
 		}
 	})
 }

@@ -1,0 +1,14 @@
+# A truncation hid the lines that were written while the follower was stopped
+
+**Found by** an independent model, testing the fixes to `send`.
+
+**How it showed.** A daemon that truncates its log at each start ran for a second without a follower, and started again. The relay was included with 158 of 168 events; [the rewind](follow-start-races-with-daemon.md) had introduced this. A log that was still empty at the follower's start gave 163 of 177, also before that change.
+
+**Cause.** An empty file, or a run at offset 0, passed for proof that the file had had no lines.
+
+**Fix.** That holds only within 50 ms of the file's birth time (`isNewAt`). Otherwise the follower does not rewind, and the file's modification time counts as a write, even if it is empty.
+
+**Cost.** Touching an empty log while its follower is stopped, or in the 2 s before its start, costs the round. So does a daemon that precedes its follower and writes heartbeat 0 to an empty log over 50 ms after its creation; `Type=notify` prevents that. Without birth times, a log that is created in that time costs the round too.
+A run that is truncated within 50 ms of the file's creation, without a follower, still passes for downtime.
+
+**Test.** `TestFileThatMayHaveBeenTruncatedCountsAsModified`.
