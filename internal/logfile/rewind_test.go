@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
 func TestFollowerRewindsOnlyToANewUnfinishedRun(t *testing.T) {
@@ -64,4 +65,22 @@ func TestFileThatMayHaveBeenTruncatedCountsAsModified(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestTruncationOfANewFileCountsAsModified(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "events.jsonl")
+	assert.RequireNoError(t, errors.Join(os.WriteFile(path, []byte("{}\n"), 0o600), os.Truncate(path, 0)))
+	birthTime := GetPathBirthTime(path)
+	if birthTime.IsZero() {
+		t.Skip("the file system has no birth times")
+	}
+	assert.RequireNoError(t, os.Chtimes(path, birthTime, birthTime.Add(maxCreationDelay)))
+	follower, err := Open(path, func([]byte) {})
+	assert.RequireNoError(t, err)
+	defer follower.Close()
+	var violation error
+	if follower.GetModificationTime().IsZero() {
+		violation = errors.New("a file that has had an event passes for unwritten")
+	}
+	knownissue.ExpectFailure(t, "rewind-hides-truncation", violation)
 }

@@ -1,4 +1,4 @@
-# A truncation hid the lines that were written while the follower was stopped
+# A truncation hid the lines that were written while the follower was stopped (open for 50 ms)
 
 **Found by** an independent model, testing the fixes to `send`.
 
@@ -9,6 +9,6 @@
 **Fix.** That holds only within 50 ms of the file's birth time (`isNewAt`). Otherwise the follower does not rewind, and the file's modification time counts as a write, even if it is empty.
 
 **Cost.** Touching an empty log while its follower is stopped, or in the 2 s before its start, costs the round. So does a daemon that precedes its follower and writes heartbeat 0 to an empty log over 50 ms after its creation; `Type=notify` prevents that. Without birth times, a log that is created in that time costs the round too.
-A run that is truncated within 50 ms of the file's creation, without a follower, still passes for downtime.
+A run that is truncated within 50 ms of the file's creation, without a follower, still passes for downtime. A smaller limit was not tried: file times are coarse, and a daemon needs time between creating its log and writing heartbeat 0.
 
-**Test.** `TestFileThatMayHaveBeenTruncatedCountsAsModified`.
+**Test.** `TestFileThatMayHaveBeenTruncatedCountsAsModified`. `TestTruncationOfANewFileCountsAsModified` is expected to fail.
