@@ -61,8 +61,11 @@ func TestDownloadsThroughTheSOCKSExampleArePublished(t *testing.T) {
 	defer server.Close()
 	d.startPortMeasurement()
 
+	// The proxy runs until its rounds are published: after max_source_gap, the relay requires it as a second daemon.
+	var stopProxy func() error
 	d.measureOtherPorts(int64(len(body)), func() (byteCount int64) {
 		proxy := d.startProcess("proxy", proxyBinary, "--socket", d.relays[0].GetEventSocket(), "--listen", "127.0.0.1:0")
+		stopProxy = proxy.stop
 		var address string
 		d.waitUntil("the proxy prints its address", func() bool {
 			address = regexp.MustCompile(`127\.0\.0\.1:\d+`).FindString(d.readFile("proxy.log"))
@@ -73,9 +76,9 @@ func TestDownloadsThroughTheSOCKSExampleArePublished(t *testing.T) {
 			expectText(t, response[:min(len(response), 100)], "200 OK")
 			byteCount += int64(len(response))
 		}
-		assert.RequireNoError(t, proxy.stop())
 		return byteCount
 	})
+	assert.RequireNoError(t, stopProxy())
 }
 
 const streamBytes = 1_000_000
