@@ -10,6 +10,7 @@ import (
 
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/runfile"
+	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
 func TestUsageErrorOfAForwarderIsRecordedAndExplained(t *testing.T) {
@@ -58,4 +59,23 @@ func TestUsageErrorOfAForwarderIsRecordedAndExplained(t *testing.T) {
 			t.Errorf("%s: the log has %d of %d log runs, and there are %d batches, expected %+v", commandLine, len(runs), len(allRuns), len(batches), test)
 		}
 	}
+}
+
+func TestMisspelledFollowFlagRecordsItsLog(t *testing.T) {
+	defer func(arguments []string) { os.Args = arguments }(os.Args)
+	socketPath, path := filepath.Join(t.TempDir(), "events.sock"), filepath.Join(t.TempDir(), "events.jsonl")
+	directory := runfile.FindDirectory(socketPath)
+	assert.RequireNoError(t, errors.Join(directory.Create(-1), os.WriteFile(path, nil, 0o600)))
+	os.Args = []string{"kalcount", "send", "--socket", socketPath, "--tail", path}
+	command := newRootCommand()
+	command.SetErr(io.Discard)
+	if err := executeCommand(command); err == nil || len(listFailedBatches(t, directory)) != 1 {
+		t.Fatalf("error is %v, expected a usage error with a batch record", err)
+	}
+	runs, violation := directory.ListLogRuns(path)
+	assert.RequireNoError(t, violation)
+	if len(runs) == 0 {
+		violation = errors.New("the log has no record, so later rounds do not wait for it")
+	}
+	knownissue.ExpectFailure(t, "usage-error-records-wrong-log", violation)
 }

@@ -8,6 +8,8 @@
 
 **Fix.** An invalid flag value is the path if there is no other, and an abbreviation stands for `--follow`. Beside another path, a Boolean, a duration or a unit that names no file is not recorded. Each path is opened as at a real start. Ending all records of a failed command at one successful start was not tried, because two paths may be two logs.
 
-**Cost.** The paths remain an estimate: any other stray word, or a batch's `-f FILE`, keeps the relay waiting until `kalcount reset-sources`, as the message says. A misspelling of `--follow` still leaves only [a batch's record](forwarder-usage-error-is-unrecorded.md).
+**Cost.** The paths remain an estimate: any other stray word, or a batch's `-f FILE`, keeps the relay waiting until `kalcount reset-sources`, as the message says.
 
-**Test.** `TestUsageErrorOfAForwarderIsRecordedAndExplained`, `TestUsageErrorDoesNotRecordALinkToAFollowedLog`.
+**Why the rest is open.** A misspelling of `--follow` leaves only [a batch's record](forwarder-usage-error-is-unrecorded.md). A batch with an unknown flag has the same command line, and recording its file as a log would exclude its relay from every later round. No fix was tried.
+
+**Test.** `TestUsageErrorOfAForwarderIsRecordedAndExplained`, `TestUsageErrorDoesNotRecordALinkToAFollowedLog`. `TestMisspelledFollowFlagRecordsItsLog` is expected to fail.
