@@ -77,15 +77,16 @@ func findConsent(records []consentRecord, id protocol.RoundID) protocol.Commitme
 }
 
 // loadConsents follows the restoration of the rounds. With a corrupt file, the relay may have consented in any that has started.
+// It always writes the file, to allocate its blocks: the file may be missing, or a sparse copy.
 func (r *Relay) loadConsents() {
 	c := &r.consents
 	_, err := r.env.Store.Read(consentsName)
 	isLoaded := r.env.LoadOrExit(consentsName, &c.consentHistory)
-	c.stored, c.file.isCurrent = c.Given, true
+	c.stored = c.Given
 	if !isLoaded && !errors.Is(err, fs.ErrNotExist) {
 		c.LostThrough, c.IsLossUnbounded = r.findLatestStartedRound(r.env.Now()), true
-		r.startConsentUpdate()
 	}
+	r.startConsentUpdate()
 }
 
 // findLatestStartedRound returns the latest held round that is sealed or has started by instant, or 0.

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/relay"
 )
@@ -193,5 +195,29 @@ func TestRelayProbesTheOnlyNodeWhileARoundIsOverdue(t *testing.T) {
 	}
 	if count := countProbesUntil(round.GetReportDeadline().Add(grace)); count < 3 || count > 4 {
 		t.Errorf("the relay has sent %d probes in a grace period after the deadline, expected 3 or 4", count)
+	}
+}
+
+func TestRelayReservesTheSpaceForItsConsentsAtEveryStart(t *testing.T) {
+	for name, prepare := range map[string]func(*fixture){
+		"first start": func(*fixture) {},
+		"file without padding": func(f *fixture) {
+			f.stopRelay()
+			assert.RequireNoError(f.t, f.store.Write("consents", codec.Encode(map[string]protocol.RoundID{"complete_from": roundID})))
+			f.startRelay()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, relay.ContinuousMode)
+			prepare(f)
+			f.advanceBy(timeStep)
+			f.isDiskFull = true
+			f.announceRounds()
+			f.startDaemon()
+			f.requireCounts(60)
+			if consent := f.offerCommitment(protocol.Commitment{1}); consent != (protocol.Commitment{1}) {
+				t.Errorf("the consent is %v, expected the commitment", consent)
+			}
+		})
 	}
 }
