@@ -177,3 +177,20 @@ func TestRelayProbesItsNodeWhileARoundThatItDoesNotHoldIsOverdue(t *testing.T) {
 		t.Errorf("the relay has sent %d probes after the round has closed, expected none", count)
 	}
 }
+
+func TestRelayShowsOnlyAStoredConsentInARoundThatItDoesNotHold(t *testing.T) {
+	f := newExcludedFixture(t)
+	f.startRelay()
+	f.isDiskFull, f.isDiskCopyOnWrite = true, true
+	if consents := f.offerCommitments(protocol.Commitment{1}, roundID); len(consents) > 0 {
+		t.Fatalf("the consents are %v with a full disk, expected none", consents)
+	}
+	if held := f.tally.latestPoll.Rounds[0]; held != (protocol.HeldRound{Round: roundID}) {
+		t.Fatalf("the first listed round is %+v, expected round %s without a descriptor", held, roundID)
+	}
+	f.isDiskFull = false
+	f.advanceTo(85)
+	if consent := f.offerCommitments(protocol.Commitment{2}, roundID)[roundID]; consent != (protocol.Commitment{1}) {
+		t.Errorf("the consent is %v, expected the first commitment", consent)
+	}
+}
