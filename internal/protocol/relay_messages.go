@@ -101,6 +101,10 @@ type RoundStatus struct {
 	Round RoundID `cbor:"round"`
 	// Closed is set once the round has a result or is aborted.
 	Closed bool `cbor:"closed,omitempty"`
+	// HasResult is set from the round's result until its expiry. IncludedEnrollment is then Report.Enrollment of the relay's
+	// report in that result, or zero if the result excludes the relay.
+	HasResult          bool         `cbor:"has_result,omitempty"`
+	IncludedEnrollment codec.Digest `cbor:"included_enrollment,omitzero"`
 	// IsUnlisted is set if the roster of the tally's descriptor lacks the relay, which then holds another revision.
 	IsUnlisted bool `cbor:"is_unlisted,omitempty"`
 	// Reported is set once the relay's report is durable.

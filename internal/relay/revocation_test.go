@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/relay"
 	"github.com/kalvane/kalcount/internal/tick"
@@ -93,5 +94,52 @@ func TestRejectionOfARepeatedReportRevokesOnlyAnOpenRound(t *testing.T) {
 				t.Errorf("the relay has kept the reports %v, expected none", names)
 			}
 		})
+	}
+}
+
+func TestRelayRevokesARoundExactlyIfItsResultLacksTheReport(t *testing.T) {
+	refuseReports := func(f *fixture) {
+		f.tally.nodes[0].reportRefusal = protocol.Refuse(protocol.Unavailable, "catching up")
+	}
+	// Each function runs from second 57 until the round has its result.
+	for name, run := range map[string]func(*fixture){
+		"confirmed report": func(f *fixture) { f.advanceTo(70) },
+		"unconfirmed report": func(f *fixture) {
+			refuseReports(f)
+			f.advanceTo(70)
+		},
+		"unconfirmed report and a restart": func(f *fixture) {
+			refuseReports(f)
+			f.advanceTo(70)
+			f.restartCleanly()
+		},
+		"rejection before the status": func(f *fixture) {
+			tallyNode := f.tally.nodes[0]
+			tallyNode.reportLatency, tallyNode.reportRefusal = time.Second, protocol.Refuse(protocol.Rejected, "the included set is fixed")
+			for countRequests[protocol.Report](tallyNode) == 0 && f.now.Before(f.rounds[0].GetReportDeadline()) {
+				f.advanceBy(timeStep)
+			}
+		},
+	} {
+		for _, inclusion := range []string{"own report", "report of a copy", "no report"} {
+			t.Run(name+"/"+inclusion, func(t *testing.T) {
+				f := newDescribedFixture(t, relay.ContinuousMode)
+				f.useTimedDaemons()
+				d := f.startDaemon()
+				f.advanceTo(57)
+				run(f)
+				chain := f.tally.chains[roundID]
+				enrollment := map[string]codec.Digest{"own report": chain[len(chain)-1], "report of a copy": {1}}[inclusion]
+				f.tally.closed, f.tally.includedEnrollments = []protocol.RoundID{roundID}, map[protocol.RoundID]codec.Digest{roundID: enrollment}
+				f.advanceTo(75)
+				f.tally.news.Token++
+				f.advanceTo(80)
+				d.stop()
+				f.advanceTo(81)
+				if expected := inclusion == "own report"; !d.hasEnded || findReply[tick.Bye](d).Counted != expected {
+					t.Errorf("the bye is %+v and the daemon has ended: %t, expected counted to be %t", findReply[tick.Bye](d), d.hasEnded, expected)
+				}
+			})
+		}
 	}
 }

@@ -91,7 +91,7 @@ type roundState struct {
 	// savedEvidence is that in the file of an unverified report.
 	savedEvidence sealEvidence
 	isDelayLogged bool
-	// isUnconfirmed is set from the seal until the first confirmation of the report. After a crash that is unknown, and it is not set.
+	// isUnconfirmed is set from the seal until the report's first confirmation or the round's result. After a crash that is unknown, and it is not set.
 	isUnconfirmed bool
 }
 

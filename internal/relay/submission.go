@@ -52,7 +52,7 @@ type submission struct {
 	needsEnrollment bool
 	// confirmedBy is the incarnation that confirmed the report or the conflict.
 	confirmedBy uint64
-	// rejection is the tally's refusal to take again a report that it may have confirmed. A round with a result rejects
+	// rejection is the tally's refusal of a report that it may have taken before. A round with a result rejects
 	// included relays too, so it shows an exclusion only if a later status has the round open.
 	rejection error
 }
@@ -150,8 +150,8 @@ func (r *Relay) sendRequest(l *link, round *roundState, now time.Time) {
 	case outcomeRequest:
 		rejection := s.rejection
 		callTally(r, l, round, r.buildStatusRequest(l), timeout, func(status *protocol.Status) {
-			if slices.ContainsFunc(status.Rounds, func(other protocol.RoundStatus) bool { return other.Round == round.ID && other.Closed }) {
-				r.closeRound(round)
+			if index := slices.IndexFunc(status.Rounds, func(other protocol.RoundStatus) bool { return other.Round == round.ID && other.Closed }); index >= 0 {
+				r.closeRound(round, status.Rounds[index])
 			} else {
 				r.giveUp(round, roundRejected, rejectionFormat, rejection)
 			}
@@ -193,7 +193,7 @@ func callTally[Response any](r *Relay, l *link, round *roundState, request proto
 			r.giveUp(round, chainRefused, conflictReason)
 			// The notice is no retry, and acknowledgments wait for it.
 			s.retry = node.Retry{}
-		case protocol.HasRefusalCode(err, protocol.Rejected) && round.Phase == sealed && !round.isUnconfirmed && s.rejection == nil:
+		case protocol.HasRefusalCode(err, protocol.Rejected) && round.Phase == sealed && s.rejection == nil:
 			// The request for the status is no retry, and the round may close during a backoff.
 			s.rejection, s.retry = err, node.Retry{}
 		case protocol.HasRefusalCode(err, protocol.Rejected):

@@ -18,6 +18,8 @@ type mockTally struct {
 	// news is the part of each status that does not depend on the request. Token changes with it.
 	news   protocol.Status
 	closed []protocol.RoundID
+	// includedEnrollments has an element for each closed round with a result.
+	includedEnrollments map[protocol.RoundID]codec.Digest
 	// commitments are shown whether or not the request lists their rounds.
 	commitments map[protocol.RoundID]protocol.Commitment
 	// areKeepersDown makes enrollments wait.
@@ -146,10 +148,11 @@ func (m *mockTally) answerStatus(node *mockNode, request *protocol.StatusRequest
 	status.Incarnation, status.Time = node.incarnation, now.Add(m.timeOffset).UnixMilli()
 	for _, held := range request.Rounds {
 		chain := m.chains[held.Round]
+		includedEnrollment, hasResult := m.includedEnrollments[held.Round]
 		status.Rounds = append(slices.Clip(status.Rounds), protocol.RoundStatus{
 			Round: held.Round, IsUnlisted: m.isUnlisted, Closed: slices.Contains(m.closed, held.Round), Reported: m.reports[held.Round] != nil, Conflicted: m.conflicts[held.Round],
 			NeedsEnrollment: m.reports[held.Round] == nil && len(chain) > 0 && !slices.Contains(node.tags, chain[len(chain)-1]),
-			Commitment:      m.commitments[held.Round],
+			Commitment:      m.commitments[held.Round], HasResult: hasResult, IncludedEnrollment: includedEnrollment,
 		})
 	}
 	for id, commitment := range m.commitments {

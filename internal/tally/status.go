@@ -5,7 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
@@ -41,7 +43,7 @@ func (t *Tally) buildStatus(peer identity.PublicKey, request *protocol.StatusReq
 		t.announcer.admission = *cmp.Or(status.Admission, new(protocol.Admission))
 	}
 	for _, held := range request.Rounds {
-		status.Rounds = append(status.Rounds, t.buildRoundStatus(peer, held.Round))
+		status.Rounds = append(status.Rounds, t.buildRoundStatus(peer, held.Round, now))
 	}
 	// A relay that has missed a round, or lost it in a crash, can consent too. It must know that the round is open, to leave a silent node.
 	for _, r := range t.rounds {
@@ -49,21 +51,45 @@ func (t *Tally) buildStatus(peer identity.PublicKey, request *protocol.StatusReq
 		if r.collection == nil || !isClosing || slices.ContainsFunc(request.Rounds, func(held protocol.HeldRound) bool { return held.Round == r.id }) {
 			continue
 		}
-		if roundStatus := t.buildRoundStatus(peer, r.id); !roundStatus.Closed && !roundStatus.IsUnlisted && len(status.Rounds) < protocol.MaxHeldRoundCount {
+		if roundStatus := t.buildRoundStatus(peer, r.id, now); !roundStatus.Closed && !roundStatus.IsUnlisted && len(status.Rounds) < protocol.MaxHeldRoundCount {
 			status.Rounds = append(status.Rounds, roundStatus)
 		}
 	}
 	return status
 }
 
-func (t *Tally) buildRoundStatus(peer identity.PublicKey, id protocol.RoundID) protocol.RoundStatus {
+func (t *Tally) buildRoundStatus(peer identity.PublicKey, id protocol.RoundID, now time.Time) protocol.RoundStatus {
 	entry := t.ledger.Get(id)
 	// Every keeper holds the masked sum of a round with a result, so no relay needs to repeat its report.
 	status := protocol.RoundStatus{Round: id, Closed: entry != nil && !entry.NeedsMasks()}
 	if r := t.findRound(id); r != nil && r.collection != nil && !status.Closed {
 		r.describeRelay(peer, &status)
 	}
+	// Relays hold a round until its expiry. That limit also keeps their requests from loading every stored result.
+	if status.Closed && entry.Inventory.HasResult() && now.Before(entry.Times.GetExpiryTime()) {
+		enrollments, isLoaded := t.loadIncludedSet(entry, now)
+		status.Closed, status.HasResult, status.IncludedEnrollment = isLoaded, isLoaded, enrollments[peer]
+	}
 	return status
+}
+
+// includedSet caches Ledger.LoadIncludedEnrollments for the result with the given summary.
+type includedSet struct {
+	summary     codec.Digest
+	expiresAt   time.Time
+	enrollments map[identity.PublicKey]codec.Digest
+}
+
+// loadIncludedSet reads the entry's result once per run. isLoaded is false if the ledger must fetch that result again.
+func (t *Tally) loadIncludedSet(entry *ledger.Entry, now time.Time) (enrollments map[identity.PublicKey]codec.Digest, isLoaded bool) {
+	t.includedSets = slices.DeleteFunc(t.includedSets, func(set includedSet) bool { return !now.Before(set.expiresAt) })
+	if index := slices.IndexFunc(t.includedSets, func(set includedSet) bool { return set.summary == entry.Summary }); index >= 0 {
+		return t.includedSets[index].enrollments, true
+	}
+	if enrollments, isLoaded = t.ledger.LoadIncludedEnrollments(entry.ID); isLoaded {
+		t.includedSets = append(t.includedSets, includedSet{entry.Summary, entry.Times.GetExpiryTime(), enrollments})
+	}
+	return enrollments, isLoaded
 }
 
 // describeRelay shows only records that some node has committed, because a relay stops repeating what it is shown.

@@ -56,6 +56,7 @@ type Tally struct {
 	describer                  describer
 	draftCache                 draftCache
 	announcer                  announcer
+	includedSets               []includedSet
 	// announcedReturns holds, by slot, the ReachableSince for which announceJoins has run.
 	announcedReturns [network.MaxTallyNodeCount]time.Time
 }

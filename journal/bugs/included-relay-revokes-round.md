@@ -9,6 +9,6 @@
 **Fix.** After a rejection in a round whose report may have been confirmed, the relay asks for the status. If the round has closed, it ends as if that status had come first. Otherwise the relay gives it up.
 Never revoking a confirmed report would hide the true exclusion by a restored tally that has fixed another set.
 
-**Cost.** One request. A relay that such a tally has excluded, and that finds the round closed, revokes nothing, like one that returns after the result.
+**Cost.** One request. A relay that such a tally has excluded, and that finds the round closed, revoked nothing until [a later fix](excluded-relay-revokes-nothing.md).
 
 **Test.** `TestRejectionOfARepeatedReportRevokesOnlyAnOpenRound`.

@@ -8,6 +8,6 @@ Found by an independent model, testing the clients.
 
 **Fix.** A round that is dropped before the tally has ever confirmed its report revokes them too. The revocation is a part of the source's state in the checkpoint.
 
-**Cost.** A source also fails if the tally has included the report, and every confirmation was lost. After a crash, the relay does not know whether a saved report was confirmed, and revokes nothing.
+**Cost.** The confirmation does not always match the result, which [now overrides it](lost-confirmation-revokes-included-round.md).
 
 **Test.** `TestByeShowsWhetherAClosedRoundHadTheReport`.

@@ -1,0 +1,35 @@
+package tally_test
+
+import (
+	"testing"
+
+	"github.com/kalvane/kalcount/internal/node/nodetest"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+func TestStatusNamesTheIncludedEnrollmentUntilTheExpiry(t *testing.T) {
+	const excludedIndex = 6
+	const relayBits = (1<<nodetest.RelayCount - 1) &^ (1 << excludedIndex)
+	f := newEnrolledFixture(t)
+	requireStatus := func(relayIndex int, expected protocol.RoundStatus) {
+		t.Helper()
+		request := &protocol.StatusRequest{Rounds: []protocol.HeldRound{{Round: roundID}}}
+		if actual := nodetest.RequireAnswer[protocol.Status](t, f.sendFromRelay(relayIndex, request)).Rounds[0]; actual != expected {
+			t.Fatalf("the status of relay %d is %+v, expected %+v", relayIndex, actual, expected)
+		}
+	}
+	f.sendReports(relayBits)
+	f.requireTotal(relayBits)
+	for range 2 {
+		for index, contribution := range f.contributions {
+			expected := protocol.RoundStatus{Round: roundID, Closed: true, HasResult: true}
+			if index != excludedIndex {
+				expected.IncludedEnrollment = contribution.Report.Enrollment
+			}
+			requireStatus(index, expected)
+		}
+		f.restartTally()
+	}
+	f.advanceTo(f.round.Times.GetExpiryTime())
+	requireStatus(0, protocol.RoundStatus{Round: roundID, Closed: true})
+}
