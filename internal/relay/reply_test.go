@@ -25,40 +25,13 @@ func TestSessionWarnsOncePerTickAndOnlyOnRequest(t *testing.T) {
 	}
 }
 
-func TestBatchThatEndsDuringADaemonRestartIsCounted(t *testing.T) {
-	for name, test := range map[string]struct {
-		stopSecond float64
-		interrupt  func(*machine)
-		expected   []int64
-	}{
-		"within a round":         {30, func(*machine) {}, []int64{159}},
-		"with a relay restart":   {30, (*machine).restartCleanly, []int64{159}},
-		"across the round's end": {59.7, func(*machine) {}, []int64{60, 159}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			f := newDescribedFixture(t, relay.ContinuousMode)
-			f.useTimedDaemons()
-			d := f.startDaemon()
-			f.advanceTo(test.stopSecond)
-			d.stop()
-			test.interrupt(f.machine)
-			f.advanceTo(test.stopSecond + 0.6)
-			batch := f.sendBatch(100)
-			f.advanceTo(test.stopSecond + 1)
-			f.startDaemon()
-			f.requireCounts(test.expected...)
-			if bye := findReply[tick.Bye](batch); !bye.Counted || !strings.Contains(bye.Reason, "only if a daemon connects") {
-				t.Errorf("the bye is %+v, expected it to be counted and to name the condition", bye)
-			}
-		})
-	}
-}
-
 func TestBatchIsUncountedIfNoDaemonIsRestarting(t *testing.T) {
 	for name, test := range map[string]struct {
 		sourceCount             int
 		stopSecond, batchSecond float64
 	}{
+		"just after the last stop":           {1, 30, 30.6},
+		"last stop in the previous round":    {1, 10, 60},
 		"gap above max_source_gap":           {1, 10, 20},
 		"no daemon in the previous round":    {1, 10, 120},
 		"second daemon that never connected": {2, 0, 0},

@@ -89,8 +89,6 @@ type sourceTable struct {
 	HasHadSource bool           `cbor:"has_had_source"`
 	// ForgottenThrough is the last tick of the sources that have left Known.
 	ForgottenThrough int64 `cbor:"forgotten_through"`
-	// CoveredAt is the Unix second in which a daemon has last delivered a tick while all required daemons were connected.
-	CoveredAt int64 `cbor:"covered_at,omitempty"`
 }
 
 func (t *sourceTable) countSources(isSelected func(*sourceState) bool) (count int) {
@@ -267,7 +265,4 @@ func (r *Relay) advanceCursor(source *sourceState, last int64) {
 	}
 	source.Cursor, source.hasDelivered = last, true
 	r.learnOverlap(now)
-	if source.isCovering() && r.sources.countCovering() >= r.computeRequiredSourceCount() {
-		r.sources.CoveredAt = now.Unix()
-	}
 }

@@ -1,6 +1,6 @@
 # Open: a batch that precedes the relay's first daemon is told that it is uncounted, and can count
 
-**Found by** the model that fixed [the same answer during a restart](counted-batch-reported-uncounted.md).
+**Found by** the model that tried to fix [the same answer during a restart](counted-batch-reported-uncounted.md).
 
 **How it shows.** A relay has lacked a daemon for the whole previous round, or since a start without a checkpoint. A program that does not wait until the relay counts sends a batch, and gets `counted: false`. A daemon then connects within `max_source_gap` of the round's start, and the batch is in the total.
 
