@@ -336,7 +336,9 @@ func TestBlockedFsyncDelaysNoReconnection(t *testing.T) {
 	for range 2 {
 		connection, err := listener.Accept()
 		assert.RequireNoError(t, err)
-		connection.Close()
+		// A hello that fails in the constructor is repeated at once, before the script's removal is noticed.
+		_, err = bufio.NewReader(connection).ReadString('\n')
+		assert.RequireNoError(t, errors.Join(err, connection.Close()))
 	}
 	if runs, err := directory.ListRuns(); err != nil || len(runs) != 1 {
 		t.Errorf("runs are %+v with error %v, expected 1", runs, err)
