@@ -77,6 +77,8 @@ type Ledger struct {
 	peerGeneration  *network.Generation
 	peerGenerations network.Chain
 	arePeersCurrent bool
+	// hadProvisionalAddresses is the result of hasProvisionalAddresses at the last update of peers.
+	hadProvisionalAddresses bool
 	// confirmedTime is the latest confirmed time that boundTime has seen.
 	confirmedTime     time.Time
 	readQuotas        map[identity.PublicKey]readQuota

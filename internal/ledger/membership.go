@@ -51,10 +51,24 @@ func (l *Ledger) findCollector(key identity.PublicKey) network.Collector {
 func (l *Ledger) adoptInstalledMembership() {
 	key := l.env.Key.Public()
 	l.adoptMemberships(protocol.CollectorMembership{Collector: key, Membership: l.env.GetSettings().Membership})
+	if l.hasProvisionalAddresses() {
+		return
+	}
 	known := l.findMembership(key)
 	if addresses := l.findCollector(key).ListAddresses(); len(addresses) > 1 && (known == nil || known.Version == 0 && len(known.Addresses) <= len(addresses) && !slices.Equal(known.Addresses, addresses)) {
 		l.putMembership(protocol.CollectorMembership{Collector: key, Membership: network.SignMembership(l.env.Key, 0, addresses)})
 	}
+}
+
+// hasProvisionalAddresses reports whether a successor without a round has changed this collector's addresses. That successor
+// may still be withdrawn, and a record of its addresses would then override a shorter list at every collector.
+func (l *Ledger) hasProvisionalAddresses() bool {
+	chain, key := l.GetChain(), l.env.Key.Public()
+	if len(l.entries) > 0 && int64(l.entries[len(l.entries)-1].ID) >= chain.GetLatest().Start {
+		return false
+	}
+	previous := chain[:len(chain)-1].FindCollector(key, l.env.Now().Unix())
+	return previous.Name != "" && !slices.Equal(previous.ListAddresses(), l.findCollector(key).ListAddresses())
 }
 
 // GetMembership returns this collector's latest record, or nil if it has never had more than one address.

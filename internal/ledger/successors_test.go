@@ -103,3 +103,33 @@ func TestEveryCollectorNamesAnIncomingOneThatLacksTheRosterInUse(t *testing.T) {
 		}
 	}
 }
+
+func addKeeperAddresses(g *network.Generation) {
+	g.Keepers[1].OtherAddresses = []string{"keeper-1/1", "keeper-1/2"}
+}
+
+func TestWithdrawnSuccessorsAddressesDoNotApply(t *testing.T) {
+	c := newCluster(t, 1)
+	previous, keeper := c.peers.BuildSettings(), c.peers.Chain[0].Keepers[1]
+	c.appendSuccessor(addKeeperAddresses)
+	c.runFor(70 * time.Second)
+	for _, collector := range previous.Chain[0].ListCollectors() {
+		c.startNode(collector, 0, previous, nodetest.NewStore())
+		c.runFor(2 * time.Second)
+	}
+	for _, n := range c.nodes {
+		if actual := keeper.WithMembership(n.GetMembershipOf(keeper.PublicKey)); !actual.Equal(keeper) {
+			t.Errorf("%s uses the addresses %q, expected %q", n.address, actual.ListAddresses(), keeper.ListAddresses())
+		}
+	}
+}
+
+func TestSuccessorsAddressesAreSignedOnceItHasARound(t *testing.T) {
+	c := newCluster(t, 1)
+	keeper := c.appendSuccessor(addKeeperAddresses).Keepers[1]
+	c.runFor(70 * time.Second)
+	c.publishRound(roundID + 60)
+	if actual := c.findNode("tally/0").GetMembershipOf(keeper.PublicKey); actual == nil || !slices.Equal(actual.Addresses, keeper.ListAddresses()) {
+		t.Errorf("the tally has the membership %v, expected the addresses %q", actual, keeper.ListAddresses())
+	}
+}
