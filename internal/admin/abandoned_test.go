@@ -15,6 +15,7 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/status"
 	"github.com/kalvane/kalcount/internal/storage"
+	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
 func TestRelayDropsAStartedSuccessorUnlessItHasARoundOfIt(t *testing.T) {
@@ -100,4 +101,40 @@ func TestUnendorsedGenerationReplacesAStartedSuccessorOnceItHasARound(t *testing
 	assert.ExpectError(t, s.install(restored, s.path), "which has started")
 	knownRound = protocol.RoundID(replacement.Start)
 	assert.RequireNoError(t, s.install(restored, s.path))
+}
+
+func TestRestoredCollectorRepeatsItsEndorsementAfterTheInstallation(t *testing.T) {
+	s := newSuccession(t)
+	assert.RequireNoError(t, s.endorse(s.keeperB))
+	unsignedText := configtest.ReadFile(t, s.path)
+	assert.RequireNoError(t, s.endorse(s.keeperA, s.tally))
+	s.now = proposalTime.AddDate(0, 0, 9)
+	keeper := configtest.NewNode(t, config.Keeper, 1)
+	for _, restored := range []*config.Config{keeper, configtest.NewNode(t, config.Tally, 0)} {
+		assert.RequireNoError(t, s.install(restored, s.path))
+		assert.RequireNoError(t, s.endorse(restored))
+	}
+	configtest.WriteFile(t, s.path, unsignedText)
+	assert.RequireNoError(t, s.endorse(keeper))
+
+	// A first signature still needs the lead time.
+	configtest.WriteFile(t, s.path, unsignedText)
+	configtest.WriteFile(t, keeper.Network, unsignedText)
+	assert.ExpectError(t, s.endorse(keeper), "less than 5 rounds ahead")
+}
+
+// The abandoned successor omits keeper-b, and its replacement omits the tally, which is gone.
+func TestUnendorsedGenerationWithoutARoundReplacesAStartedSuccessor(t *testing.T) {
+	s, path := newSuccession(t), t.TempDir()+"/current.toml"
+	assert.RequireNoError(t, s.endorse(s.keeperA))
+	incoming, entry := configtest.NewNode(t, config.Tally, 4), config.Entry{Role: config.Tally, Collector: configtest.NewCollector("tally", 4).At("new:1")}
+	assert.RequireNoError(t, ProposeSuccessor(t.Context(), io.Discard, s.keeperB, path, Proposal{Entries: []config.Entry{entry}, RoundsAhead: MinRoundsAhead}, proposalTime))
+	assert.RequireNoError(t, s.install(s.keeperB, path))
+	assert.RequireNoError(t, s.install(incoming, path))
+	delete(runningNodes, configtest.NewChain()[0].Tally.Address)
+	startNode(t, incoming, entry.Address)
+	s.now = proposalTime.AddDate(0, 0, 9)
+	err := s.install(s.keeperA, path)
+	knownissue.ExpectFailure(t, "restored-keeper-blocks-unendorsed-successor", err)
+	assert.ExpectError(t, err, "no other collector answers that it lacks")
 }

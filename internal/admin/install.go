@@ -72,11 +72,12 @@ func (c networkChange) endorse(ctx context.Context, proposed network.Chain) erro
 	}
 	missingCount := len(listMissingEndorsers(chain))
 	successor.Endorsements[index] = successor.Endorse(c.key)
-	if len(listMissingEndorsers(chain)) == missingCount && config.CountCommonGenerations(installed, chain) < len(chain) {
+	hasSignature := len(listMissingEndorsers(chain)) == missingCount
+	if hasSignature && config.CountCommonGenerations(installed, chain) < len(chain) {
 		// The file already has this signature, as after a restore, so the command only installs it.
 		err = c.checkInstallation(ctx, chain)
 	} else {
-		err = c.checkEndorsement(ctx, installed, chain)
+		err = c.checkEndorsement(ctx, installed, chain, hasSignature || hasEndorsement(installed.GetLatest(), successor.Endorsements[index]))
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.path, err)
@@ -94,15 +95,20 @@ func (c networkChange) endorse(ctx context.Context, proposed network.Chain) erro
 	return nil
 }
 
-// checkEndorsement checks chain, whose latest generation has this collector's signature.
-func (c networkChange) checkEndorsement(ctx context.Context, installed, chain network.Chain) error {
+func hasEndorsement(generation *network.Generation, signature []byte) bool {
+	return slices.ContainsFunc(generation.Endorsements, func(other []byte) bool { return slices.Equal(other, signature) })
+}
+
+// checkEndorsement checks chain, whose latest generation has this collector's signature. isRepeated says that an earlier
+// command has made that signature.
+func (c networkChange) checkEndorsement(ctx context.Context, installed, chain network.Chain, isRepeated bool) error {
 	isInstalled := config.CountCommonGenerations(installed, chain) == len(chain)
 	if err := c.checkReplacement(ctx, installed, chain); err != nil {
 		return err
 	}
 	var err error
 	if isInstalled {
-		err = c.checkNodeAccepts(ctx, chain.GetLatest())
+		err = c.checkNodeAccepts(ctx, chain.GetLatest(), isRepeated)
 	} else {
 		err = c.checkNewSuccessor(ctx, chain, nil)
 	}
@@ -196,7 +202,7 @@ func (c networkChange) checkNewSuccessor(ctx context.Context, chain, wholeChain 
 	if roundSeconds := int64(findLongestRound(settings) / time.Second); successor.Start-c.now.Unix() > (maxRoundsAhead+1)*roundSeconds {
 		return fmt.Errorf("the successor starts at %s, more than %d rounds ahead: check the clocks, and propose the change again", config.FormatStart(successor), maxRoundsAhead)
 	}
-	if !mayHaveStarted {
+	if !mayHaveStarted && !mayBeEarlierMembership(chain.FindCollector(c.key.Public(), successor.Start), settings.Membership) {
 		own := chain[:len(chain)-1].FindCollector(c.key.Public(), successor.Start)
 		if err := checkAddressChanges(c.config, settings.Membership, successor, own); err != nil {
 			return err
@@ -233,6 +239,13 @@ func (c networkChange) checkNewSuccessor(ctx context.Context, chain, wholeChain 
 	return c.checkLeadTime(settings, successor)
 }
 
+// mayBeEarlierMembership reports whether ProposeSuccessor can have copied the addresses of entry from a record that membership,
+// which may be nil, has superseded. Such addresses request no move. ProposeSuccessor itself checks the requested ones.
+func mayBeEarlierMembership(entry network.Collector, membership *network.Membership) bool {
+	return membership != nil && membership.Version > 0 &&
+		slices.ContainsFunc(entry.ListAddresses(), func(address string) bool { return slices.Contains(membership.Addresses, address) })
+}
+
 // confirmsNoRound reports whether each collector that successor keeps has answered, and no node has a round from its start on.
 func confirmsNoRound(answers []nodeAnswer, successor *network.Generation) bool {
 	return !slices.ContainsFunc(answers, func(answer nodeAnswer) bool {
@@ -254,14 +267,15 @@ func (c networkChange) checkLeadTime(settings *node.Settings, successor *network
 		config.FormatStart(successor), safeRoundsAhead, c.config.Role, restoreAdvice)
 }
 
-// checkNodeAccepts checks an installed successor, which may have been copied there without a command's checks.
-func (c networkChange) checkNodeAccepts(ctx context.Context, successor *network.Generation) error {
+// checkNodeAccepts checks an installed successor, which may have been copied there without a command's checks. With
+// isRepeated, the command adds neither a generation nor a signature, and so needs no lead time.
+func (c networkChange) checkNodeAccepts(ctx context.Context, successor *network.Generation, isRepeated bool) error {
 	settings, settingsErr := c.config.LoadSettings()
 	report, statusErr := status.Fetch(ctx, c.config)
 	if err := cmp.Or(settingsErr, statusErr); err != nil {
 		return err
 	}
-	if report.History == nil {
+	if report.History == nil && !isRepeated {
 		return c.checkLeadTime(settings, successor)
 	}
 	for _, problem := range report.Problems {

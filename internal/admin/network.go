@@ -141,7 +141,7 @@ func ProposeSuccessor(ctx context.Context, output io.Writer, cfg *config.Config,
 	if slices.EqualFunc(successor.ListCollectors(), unchanged, network.Collector.Equal) {
 		return errors.New("successor has the same collectors as the latest generation")
 	}
-	if err := checkAddressChanges(cfg, settings.Membership, successor, unchanged...); err != nil {
+	if err := checkAddressChanges(cfg, settings.Membership, successor, slices.Concat(unchanged, listReturningCollectors(settings.Chain, successor))...); err != nil {
 		return err
 	}
 	chain, err := settings.Chain.Append(successor)
@@ -156,6 +156,17 @@ func ProposeSuccessor(ctx context.Context, output io.Writer, cfg *config.Config,
 	}
 	describeSuccessor(output, chain)
 	return nil
+}
+
+// listReturningCollectors returns the last entry in chain of each removed collector that successor adds again. Its membership
+// outlives the removal.
+func listReturningCollectors(chain network.Chain, successor *network.Generation) (entries []network.Collector) {
+	for _, collector := range successor.ListCollectors() {
+		if entry := chain.FindCollector(collector.PublicKey, successor.Start); entry.Name != "" && !chain.GetLatest().HasCollector(collector.PublicKey) {
+			entries = append(entries, entry)
+		}
+	}
+	return entries
 }
 
 // checkAddressChanges refuses a successor that changes the addresses of one of collectors to a list that the collector's

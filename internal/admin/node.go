@@ -159,7 +159,22 @@ func (n *collectorNodes) addNode(output io.Writer, options NodeOptions) error {
 	if stopped := slices.DeleteFunc(siblings, func(address string) bool { return slices.Contains(running, address) }); len(stopped) > 0 {
 		return fmt.Errorf("no node answers at %q with the index of that address: start or replace each first, so that a majority of the nodes stays available", stopped)
 	}
-	return n.createNode(output, append(addresses, options.Address), len(addresses), options)
+	addresses = append(addresses, options.Address)
+	if err := n.checkPendingAddresses(addresses); err != nil {
+		return err
+	}
+	return n.createNode(output, addresses, len(addresses)-1, options)
+}
+
+// checkPendingAddresses refuses a membership of addresses that would override those that apply from a successor's start.
+func (n *collectorNodes) checkPendingAddresses(addresses []string) error {
+	successor := n.chain.GetLatest()
+	pending := n.chain.FindCollector(n.key.Public(), successor.Start).WithMembership(n.membership).ListAddresses()
+	if commonCount := min(len(pending), len(addresses)); !slices.Equal(pending[:commonCount], addresses[:commonCount]) {
+		return fmt.Errorf("generation %d moves %s to %q at %s, which the nodes %q would override: add the node after that",
+			len(n.chain), n.collector.Name, pending, config.FormatStart(successor), addresses)
+	}
+	return nil
 }
 
 // ReplaceNode creates the directory of a node that takes over a slot of the collector of cfg. options.Address defaults

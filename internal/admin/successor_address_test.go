@@ -1,29 +1,38 @@
 package admin
 
 import (
+	"fmt"
 	"io"
 	"testing"
+	"time"
 
 	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
+	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/status"
+	"github.com/kalvane/kalcount/internal/storage"
+	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
 func TestSuccessorIsRefusedIfItsNewAddressesWouldNotApply(t *testing.T) {
 	one, two, three := []string{"a:1"}, []string{"a:1", "b:1"}, []string{"a:1", "b:1", "c:1"}
 	for name, test := range map[string]struct {
-		installed, signed, proposed []string
-		isRefused                   bool
+		installed, signed, proposed             []string
+		isProposalRefused, isEndorsementRefused bool
 	}{
-		"fewer addresses, new":        {two, nil, []string{"new:1"}, true},
-		"fewer addresses, listed":     {three, nil, one, true},
-		"as many addresses":           {two, nil, []string{"new:1", "new:2"}, false},
-		"more addresses":              {two, nil, three, false},
-		"membership, node 0 moves":    {one, three, []string{"new:1"}, true},
-		"membership, node 1 moves":    {one, three, []string{"a:1", "new:1", "c:1"}, true},
-		"membership, equal addresses": {one, three, three, false},
-		"membership, no change":       {one, three, one, false},
+		"fewer addresses, new":        {two, nil, []string{"new:1"}, true, true},
+		"fewer addresses, listed":     {three, nil, one, true, true},
+		"as many addresses":           {two, nil, []string{"new:1", "new:2"}, false, false},
+		"more addresses":              {two, nil, three, false, false},
+		"membership, node 0 moves":    {one, three, []string{"new:1"}, true, true},
+		"membership, node 1 moves":    {one, three, []string{"a:1", "new:1", "c:1"}, true, false},
+		"membership, equal addresses": {one, three, three, false, false},
+		"membership, no change":       {one, three, one, false, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			cfg, chain := configtest.NewNode(t, config.Keeper, 1), configtest.NewChain()
@@ -42,8 +51,9 @@ func TestSuccessorIsRefusedIfItsNewAddressesWouldNotApply(t *testing.T) {
 			assert.RequireNoError(t, err)
 			chain[1].Keepers[0] = entry.Collector
 			assert.RequireNoError(t, config.WriteNetwork(path, chain))
-			for _, err := range []error{proposalErr, EndorseSuccessor(t.Context(), io.Discard, cfg, path, proposalTime.AddDate(0, 0, -2))} {
-				if test.isRefused {
+			isRefused := []bool{test.isProposalRefused, test.isEndorsementRefused}
+			for index, err := range []error{proposalErr, EndorseSuccessor(t.Context(), io.Discard, cfg, path, proposalTime.AddDate(0, 0, -2))} {
+				if isRefused[index] {
 					assert.ExpectError(t, err, "would stay")
 				} else {
 					assert.RequireNoError(t, err)
@@ -51,4 +61,72 @@ func TestSuccessorIsRefusedIfItsNewAddressesWouldNotApply(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestNodeChangeAfterAProposalDoesNotPreventItsEndorsement(t *testing.T) {
+	for _, addresses := range [][]string{{"a:1", "new:1"}, {"new:1", "b:1"}, {"a:1", "b:1", "c:1"}} {
+		cfg, key, copied := configtest.NewNode(t, config.Keeper, 1), configtest.NewKey(1), []string{"a:1", "b:1"}
+		assert.RequireNoError(t, cfg.InstallMembership(network.SignMembership(key, 1, copied)))
+		serveReport(t, cfg, &status.Report{Health: node.Health{Nodes: []node.CollectorNodes{{PublicKey: key.Public(), Addresses: copied}}}})
+		path := proposeReplacementOfKeeperB(t, cfg)
+		assert.RequireNoError(t, cfg.InstallMembership(network.SignMembership(key, 2, addresses)))
+		assert.RequireNoError(t, EndorseSuccessor(t.Context(), io.Discard, cfg, path, proposalTime.AddDate(0, 0, -2)))
+	}
+}
+
+// installSuccessor writes previous and a successor with the given Unix start time and keepers as the network file of cfg.
+func installSuccessor(t *testing.T, cfg *config.Config, previous *network.Generation, start int64, keepers ...network.Collector) {
+	t.Helper()
+	successor := &network.Generation{Name: previous.Name, Start: start, Previous: previous.ComputeDigest(), Tally: previous.Tally, Keepers: keepers}
+	assert.RequireNoError(t, config.WriteNetwork(cfg.Network, network.Chain{previous, successor}))
+}
+
+func TestReturningKeeperIsRefusedIfItsNewAddressWouldNotApply(t *testing.T) {
+	cfg, first := configtest.NewNode(t, config.Keeper, 1), configtest.NewChain()[0]
+	first.Keepers[1].Address = "a:1"
+	installSuccessor(t, cfg, first, proposalTime.AddDate(0, 0, -9).Unix(), first.Keepers[0], newKeeperEntry("keeper-c", 3).Collector)
+	returning := first.Keepers[1]
+	proposeReturn := func(address string) error {
+		proposal := Proposal{Entries: []config.Entry{{Role: config.Keeper, Collector: returning.At(address)}}, RoundsAhead: MinRoundsAhead}
+		return ProposeSuccessor(t.Context(), io.Discard, cfg, t.TempDir()+"/next.toml", proposal, proposalTime)
+	}
+	assert.RequireNoError(t, proposeReturn("new:1"))
+	membership := network.SignMembership(configtest.NewKey(2), 1, []string{returning.Address, "b:1"})
+	record := storage.AppendRecord(nil, codec.Encode([]protocol.CollectorMembership{{Collector: returning.PublicKey, Membership: membership}}))
+	configtest.WriteFile(t, cfg.StateDirectory+"/"+ledger.MembershipsName, string(record))
+	assert.ExpectError(t, proposeReturn("new:1"), "would stay")
+	assert.RequireNoError(t, proposeReturn(returning.Address))
+}
+
+// newMovingKeeper returns node 0 of a keeper whose installed successor, which has not started, changes its addresses.
+func newMovingKeeper(t *testing.T, presentAddresses, nextAddresses []string) *config.Config {
+	cfg, first := configtest.NewNode(t, config.Keeper, 1), configtest.NewChain()[0]
+	moved := first.Keepers[0]
+	first.Keepers[0].Address, first.Keepers[0].OtherAddresses = presentAddresses[0], presentAddresses[1:]
+	moved.Address, moved.OtherAddresses = nextAddresses[0], nextAddresses[1:]
+	installSuccessor(t, cfg, first, time.Now().AddDate(1, 0, 0).Unix(), moved, first.Keepers[1])
+	return cfg
+}
+
+func TestAddedNodeDoesNotOverrideAPendingAddress(t *testing.T) {
+	for _, nextAddresses := range [][]string{{"new:1"}, {"a:1"}, {"a:1", "b:1", "c:1"}} {
+		err := AddNode(io.Discard, newMovingKeeper(t, []string{"a:1"}, nextAddresses), NodeOptions{Directory: t.TempDir() + "/added", Address: "b:1"})
+		if nextAddresses[0] == "a:1" {
+			assert.RequireNoError(t, err)
+		} else {
+			assert.ExpectError(t, err, "add the node after that")
+		}
+	}
+}
+
+func TestReplacedNodeDoesNotOverrideAPendingAddress(t *testing.T) {
+	cfg := newMovingKeeper(t, []string{"a:1", "b:1", "c:1"}, []string{"new:1", "b:1", "c:1"})
+	assert.RequireNoError(t, ReplaceNode(io.Discard, cfg, 2, NodeOptions{Directory: t.TempDir() + "/replacement", Address: "d:1"}))
+	settings, err := cfg.LoadSettings()
+	assert.RequireNoError(t, err)
+	var violation error
+	if actual := settings.Chain.GetLatest().Keepers[0].WithMembership(settings.Membership).Address; actual != "new:1" {
+		violation = fmt.Errorf("node 0 has the address %s in the successor, expected new:1", actual)
+	}
+	knownissue.ExpectFailure(t, "node-replace-overrides-pending-address", violation)
 }

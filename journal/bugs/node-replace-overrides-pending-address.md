@@ -1,0 +1,13 @@
+# `node replace` overrides a pending successor's new addresses
+
+**Found by** an independent model, testing the runbooks.
+
+**How it showed.** In a unit test, as a variant of the [bug in `node add`](node-add-overrides-pending-address.md). A collector has several addresses from `init`, and an installed successor moves a node. After `node replace` with a new address, that move no longer applies, and no command says so.
+
+**Cause.** The command signs the present addresses, and that membership overrides every generation's list.
+
+**Fix.** None. The refusal of `node add` was considered and not implemented: it would leave a dead node unreplaced until the successor's start. A membership with a start time would change the protocol, and was not tried.
+
+**Cost.** A node that moves as planned is unreachable until the operator runs `node replace` for it. Rounds stop if most nodes move.
+
+**Test.** `TestReplacedNodeDoesNotOverrideAPendingAddress`, expected to fail.
