@@ -116,6 +116,9 @@ func TestRestoredCollectorRepeatsItsEndorsementAfterTheInstallation(t *testing.T
 	}
 	configtest.WriteFile(t, s.path, unsignedText)
 	assert.RequireNoError(t, s.endorse(keeper))
+	if names := listMissingEndorsers(s.loadChain(keeper.Network)); len(names) > 0 {
+		t.Errorf("the installed file lacks the endorsements of %q, expected all", names)
+	}
 
 	// A first signature still needs the lead time.
 	configtest.WriteFile(t, s.path, unsignedText)

@@ -70,6 +70,7 @@ func (c networkChange) endorse(ctx context.Context, proposed network.Chain) erro
 	if index < 0 {
 		return fmt.Errorf("this %s is not in generation %d and has nothing to endorse: run kalcount network install", c.config.Role, previousCount)
 	}
+	mergeEndorsements(chain, installed.GetLatest())
 	missingCount := len(listMissingEndorsers(chain))
 	successor.Endorsements[index] = successor.Endorse(c.key)
 	hasSignature := len(listMissingEndorsers(chain)) == missingCount
@@ -77,7 +78,7 @@ func (c networkChange) endorse(ctx context.Context, proposed network.Chain) erro
 		// The file already has this signature, as after a restore, so the command only installs it.
 		err = c.checkInstallation(ctx, chain)
 	} else {
-		err = c.checkEndorsement(ctx, installed, chain, hasSignature || hasEndorsement(installed.GetLatest(), successor.Endorsements[index]))
+		err = c.checkEndorsement(ctx, installed, chain, hasSignature)
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.path, err)
@@ -95,8 +96,16 @@ func (c networkChange) endorse(ctx context.Context, proposed network.Chain) erro
 	return nil
 }
 
-func hasEndorsement(generation *network.Generation, signature []byte) bool {
-	return slices.ContainsFunc(generation.Endorsements, func(other []byte) bool { return slices.Equal(other, signature) })
+// mergeEndorsements copies to the latest generation of chain each endorsement of installed that is valid for it and missing.
+func mergeEndorsements(chain network.Chain, installed *network.Generation) {
+	endorsements := chain.GetLatest().Endorsements
+	for index := range min(len(endorsements), len(installed.Endorsements)) {
+		original, missingCount := endorsements[index], len(listMissingEndorsers(chain))
+		endorsements[index] = installed.Endorsements[index]
+		if len(listMissingEndorsers(chain)) >= missingCount {
+			endorsements[index] = original
+		}
+	}
 }
 
 // checkEndorsement checks chain, whose latest generation has this collector's signature. isRepeated says that an earlier
@@ -202,9 +211,8 @@ func (c networkChange) checkNewSuccessor(ctx context.Context, chain, wholeChain 
 	if roundSeconds := int64(findLongestRound(settings) / time.Second); successor.Start-c.now.Unix() > (maxRoundsAhead+1)*roundSeconds {
 		return fmt.Errorf("the successor starts at %s, more than %d rounds ahead: check the clocks, and propose the change again", config.FormatStart(successor), maxRoundsAhead)
 	}
-	if !mayHaveStarted && !mayBeEarlierMembership(chain.FindCollector(c.key.Public(), successor.Start), settings.Membership) {
-		own := chain[:len(chain)-1].FindCollector(c.key.Public(), successor.Start)
-		if err := checkAddressChanges(c.config, settings.Membership, successor, own); err != nil {
+	if !mayHaveStarted {
+		if err := c.checkOwnAddresses(chain, settings.Membership); err != nil {
 			return err
 		}
 	}
@@ -239,11 +247,16 @@ func (c networkChange) checkNewSuccessor(ctx context.Context, chain, wholeChain 
 	return c.checkLeadTime(settings, successor)
 }
 
-// mayBeEarlierMembership reports whether ProposeSuccessor can have copied the addresses of entry from a record that membership,
-// which may be nil, has superseded. Such addresses request no move. ProposeSuccessor itself checks the requested ones.
-func mayBeEarlierMembership(entry network.Collector, membership *network.Membership) bool {
-	return membership != nil && membership.Version > 0 &&
-		slices.ContainsFunc(entry.ListAddresses(), func(address string) bool { return slices.Contains(membership.Addresses, address) })
+// checkOwnAddresses refuses a latest generation whose addresses for this collector would not apply. The exact list of a
+// superseded membership requests no move: ProposeSuccessor copies the one in force. installed may be nil.
+func (c networkChange) checkOwnAddresses(chain network.Chain, installed *network.Membership) error {
+	successor, key := chain.GetLatest(), c.key.Public()
+	formerLists, err := c.config.LoadFormerAddresses()
+	addresses := chain.FindCollector(key, successor.Start).ListAddresses()
+	if err != nil || slices.ContainsFunc(formerLists, func(former []string) bool { return slices.Equal(former, addresses) }) {
+		return err
+	}
+	return checkAddressChanges(c.config, installed, successor, chain[:len(chain)-1].FindCollector(key, successor.Start))
 }
 
 // confirmsNoRound reports whether each collector that successor keeps has answered, and no node has a round from its start on.

@@ -10,6 +10,7 @@ import (
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
+	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
@@ -22,17 +23,17 @@ import (
 func TestSuccessorIsRefusedIfItsNewAddressesWouldNotApply(t *testing.T) {
 	one, two, three := []string{"a:1"}, []string{"a:1", "b:1"}, []string{"a:1", "b:1", "c:1"}
 	for name, test := range map[string]struct {
-		installed, signed, proposed             []string
-		isProposalRefused, isEndorsementRefused bool
+		installed, signed, proposed []string
+		isRefused                   bool
 	}{
-		"fewer addresses, new":        {two, nil, []string{"new:1"}, true, true},
-		"fewer addresses, listed":     {three, nil, one, true, true},
-		"as many addresses":           {two, nil, []string{"new:1", "new:2"}, false, false},
-		"more addresses":              {two, nil, three, false, false},
-		"membership, node 0 moves":    {one, three, []string{"new:1"}, true, true},
-		"membership, node 1 moves":    {one, three, []string{"a:1", "new:1", "c:1"}, true, false},
-		"membership, equal addresses": {one, three, three, false, false},
-		"membership, no change":       {one, three, one, false, false},
+		"fewer addresses, new":        {two, nil, []string{"new:1"}, true},
+		"fewer addresses, listed":     {three, nil, one, true},
+		"as many addresses":           {two, nil, []string{"new:1", "new:2"}, false},
+		"more addresses":              {two, nil, three, false},
+		"membership, node 0 moves":    {one, three, []string{"new:1"}, true},
+		"membership, node 1 moves":    {one, three, []string{"a:1", "new:1", "c:1"}, true},
+		"membership, equal addresses": {one, three, three, false},
+		"membership, no change":       {one, three, one, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			cfg, chain := configtest.NewNode(t, config.Keeper, 1), configtest.NewChain()
@@ -51,9 +52,8 @@ func TestSuccessorIsRefusedIfItsNewAddressesWouldNotApply(t *testing.T) {
 			assert.RequireNoError(t, err)
 			chain[1].Keepers[0] = entry.Collector
 			assert.RequireNoError(t, config.WriteNetwork(path, chain))
-			isRefused := []bool{test.isProposalRefused, test.isEndorsementRefused}
-			for index, err := range []error{proposalErr, EndorseSuccessor(t.Context(), io.Discard, cfg, path, proposalTime.AddDate(0, 0, -2))} {
-				if isRefused[index] {
+			for _, err := range []error{proposalErr, EndorseSuccessor(t.Context(), io.Discard, cfg, path, proposalTime.AddDate(0, 0, -2))} {
+				if test.isRefused {
 					assert.ExpectError(t, err, "would stay")
 				} else {
 					assert.RequireNoError(t, err)
@@ -91,11 +91,55 @@ func TestReturningKeeperIsRefusedIfItsNewAddressWouldNotApply(t *testing.T) {
 		return ProposeSuccessor(t.Context(), io.Discard, cfg, t.TempDir()+"/next.toml", proposal, proposalTime)
 	}
 	assert.RequireNoError(t, proposeReturn("new:1"))
-	membership := network.SignMembership(configtest.NewKey(2), 1, []string{returning.Address, "b:1"})
-	record := storage.AppendRecord(nil, codec.Encode([]protocol.CollectorMembership{{Collector: returning.PublicKey, Membership: membership}}))
-	configtest.WriteFile(t, cfg.StateDirectory+"/"+ledger.MembershipsName, string(record))
+	storeMembership(t, cfg, configtest.NewKey(2), returning.Address, "b:1")
 	assert.ExpectError(t, proposeReturn("new:1"), "would stay")
-	assert.RequireNoError(t, proposeReturn(returning.Address))
+}
+
+// storeMembership makes a record of version 1, signed by key, the only one in the state directory of cfg.
+func storeMembership(t *testing.T, cfg *config.Config, key identity.PrivateKey, addresses ...string) {
+	t.Helper()
+	records := []protocol.CollectorMembership{{Collector: key.Public(), Membership: network.SignMembership(key, 1, addresses)}}
+	configtest.WriteFile(t, cfg.StateDirectory+"/"+ledger.MembershipsName, string(storage.AppendRecord(nil, codec.Encode(records))))
+}
+
+// checkEntryIsRefused returns an error if ProposeSuccessor accepts entry, whose addresses a membership overrides.
+func checkEntryIsRefused(t *testing.T, cfg *config.Config, entry config.Entry) error {
+	t.Helper()
+	err := ProposeSuccessor(t.Context(), io.Discard, cfg, t.TempDir()+"/next.toml", Proposal{Entries: []config.Entry{entry}, RoundsAhead: MinRoundsAhead}, proposalTime)
+	if err == nil {
+		return fmt.Errorf("the proposal gives %s the addresses %q, which would not apply", entry.Name, entry.ListAddresses())
+	}
+	assert.ExpectError(t, err, "would stay")
+	return nil
+}
+
+func TestReturningKeeperIsRefusedWithFewerAddresses(t *testing.T) {
+	cfg, first := configtest.NewNode(t, config.Keeper, 1), configtest.NewChain()[0]
+	first.Keepers[1].Address = "a:1"
+	installSuccessor(t, cfg, first, proposalTime.AddDate(0, 0, -9).Unix(), first.Keepers[0], newKeeperEntry("keeper-c", 3).Collector)
+	storeMembership(t, cfg, configtest.NewKey(2), "a:1", "b:1", "c:1")
+	knownissue.ExpectFailure(t, "returning-keeper-with-fewer-nodes", checkEntryIsRefused(t, cfg, config.Entry{Role: config.Keeper, Collector: first.Keepers[1]}))
+}
+
+// The withdrawal of a successor that added keeper-c leaves its membership, but no entry in the chain.
+func TestWithdrawnIncomingKeeperIsRefusedIfItsNewAddressWouldNotApply(t *testing.T) {
+	cfg := configtest.NewNode(t, config.Keeper, 1)
+	storeMembership(t, cfg, configtest.NewKey(3), "a:1", "b:1")
+	knownissue.ExpectFailure(t, "withdrawn-incoming-keeper-keeps-addresses", checkEntryIsRefused(t, cfg, newKeeperEntry("keeper-c", 3)))
+}
+
+func TestAddedNodeDoesNotKeepAWithdrawnAddress(t *testing.T) {
+	cfg, first := configtest.NewNode(t, config.Keeper, 1), configtest.NewChain()[0]
+	first.Keepers[0].Address = "a:1"
+	installSuccessor(t, cfg, first, time.Now().AddDate(0, 0, -1).Unix(), first.Keepers[0].At("new:1"), first.Keepers[1])
+	assert.RequireNoError(t, AddNode(io.Discard, cfg, NodeOptions{Directory: t.TempDir() + "/added", Address: "b:1"}))
+	membership, err := cfg.LoadMembership()
+	assert.RequireNoError(t, err)
+	var violation error
+	if actual := first.Keepers[0].WithMembership(membership).Address; actual != "a:1" {
+		violation = fmt.Errorf("node 0 has the address %s in generation 1, expected a:1", actual)
+	}
+	knownissue.ExpectFailure(t, "node-add-fixes-withdrawn-address", violation)
 }
 
 // newMovingKeeper returns node 0 of a keeper whose installed successor, which has not started, changes its addresses.

@@ -23,7 +23,11 @@ type membershipFile struct {
 	Version   uint64   `toml:"version" comment:"Written by kalcount node add and kalcount node replace. An edit invalidates the signature."`
 	Addresses []string `toml:"addresses"`
 	Signature string   `toml:"signature"`
+	// FormerAddresses has the lists of the latest superseded records, oldest first. Signature does not cover it.
+	FormerAddresses [][]string `toml:"former_addresses,omitempty"`
 }
+
+const maxFormerListCount = 16
 
 // LoadMembership returns nil if the collector has never added or replaced a node.
 func (c *Config) LoadMembership() (*network.Membership, error) {
@@ -40,13 +44,30 @@ func (c *Config) LoadMembership() (*network.Membership, error) {
 	return &network.Membership{Version: file.Version, Addresses: file.Addresses, Signature: signature}, nil
 }
 
+// LoadFormerAddresses returns the lists of up to maxFormerListCount records that InstallMembership has replaced.
+func (c *Config) LoadFormerAddresses() ([][]string, error) {
+	var file membershipFile
+	if err := textfile.DecodeTOML(c.Membership, &file); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	return file.FormerAddresses, nil
+}
+
 // InstallMembership stores membership, unless the installed record is the same or a later one. The caller holds the lock.
 func (c *Config) InstallMembership(membership *network.Membership) error {
 	installed, err := c.LoadMembership()
 	if err != nil || !membership.Supersedes(installed) {
 		return err
 	}
-	text, err := toml.Marshal(membershipFile{membership.Version, membership.Addresses, hex.EncodeToString(membership.Signature)})
+	formerLists, err := c.LoadFormerAddresses()
+	if err != nil {
+		return err
+	}
+	if installed != nil {
+		formerLists = append(formerLists, installed.Addresses)
+		formerLists = formerLists[max(len(formerLists)-maxFormerListCount, 0):]
+	}
+	text, err := toml.Marshal(membershipFile{membership.Version, membership.Addresses, hex.EncodeToString(membership.Signature), formerLists})
 	if err != nil {
 		return err
 	}

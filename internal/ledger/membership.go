@@ -62,13 +62,18 @@ func (l *Ledger) adoptInstalledMembership() {
 
 // hasProvisionalAddresses reports whether a successor without a round has changed this collector's addresses. That successor
 // may still be withdrawn, and a record of its addresses would then override a shorter list at every collector.
+// Addresses that this collector has not endorsed are exempt: they may be in no other collector's file.
 func (l *Ledger) hasProvisionalAddresses() bool {
 	chain, key := l.GetChain(), l.env.Key.Public()
 	if len(l.entries) > 0 && int64(l.entries[len(l.entries)-1].ID) >= chain.GetLatest().Start {
 		return false
 	}
 	previous := chain[:len(chain)-1].FindCollector(key, l.env.Now().Unix())
-	return previous.Name != "" && !slices.Equal(previous.ListAddresses(), l.findCollector(key).ListAddresses())
+	if previous.Name == "" || slices.Equal(previous.ListAddresses(), l.findCollector(key).ListAddresses()) {
+		return false
+	}
+	signature := chain.GetLatest().Endorse(l.env.Key)
+	return slices.ContainsFunc(chain.GetLatest().Endorsements, func(other []byte) bool { return slices.Equal(other, signature) })
 }
 
 // GetMembership returns this collector's latest record, or nil if it has never had more than one address.

@@ -6,8 +6,8 @@
 
 **Cause.** `propose` copies each collector's membership into the successor. The [check of addresses](successor-with-fewer-addresses-is-ignored.md) in `endorse` took the outdated copy for a move.
 
-**Fix.** At `endorse`, a list that shares an address with the installed membership is no move. `propose` knows which addresses were requested, and still checks them exactly.
+**Fix.** At `endorse`, the exact list of a former membership is no move. A first fix exempted every list with one common address, and [accepted real moves](endorse-accepts-overridden-move.md).
 
-**Cost.** `endorse` does not notice a partial move that `propose` has not refused. If every copied address is replaced before the endorsement, the change still needs a new proposal.
+**Cost.** A node that never installed the copied membership, as after a restore from an older backup, still refuses.
 
 **Test.** `TestNodeChangeAfterAProposalDoesNotPreventItsEndorsement`.

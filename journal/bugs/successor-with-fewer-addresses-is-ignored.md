@@ -8,6 +8,6 @@
 
 **Fix.** `propose` and `endorse` compute the addresses that would be in force as the nodes do, and refuse a changed list that differs from them. Applying the shorter list was rejected: open rounds still need a majority of their nodes.
 
-**Cost.** A successor cannot reduce a collector's nodes unless it changes the key. `endorse` accepts a list that [may be an earlier membership](node-change-voids-proposal.md). `network install` does not check an edited file, which relays may have already.
+**Cost.** A successor cannot reduce a collector's nodes unless it changes the key. `endorse` accepts the list of [an earlier membership](node-change-voids-proposal.md). `network install` does not check an edited file, which relays may have already.
 
 **Test.** `TestSuccessorIsRefusedIfItsNewAddressesWouldNotApply`.

@@ -1,4 +1,4 @@
-# A withdrawn successor's addresses stayed in force
+# A withdrawn successor's addresses can stay in force
 
 **Found by** an independent model, testing the runbooks.
 
@@ -6,8 +6,8 @@
 
 **Cause.** At the start, the keeper signed the addresses as a membership of version 0. That overrides a shorter list, and the collectors kept returning it to each other.
 
-**Fix.** A collector signs addresses that a successor has changed only once that successor has a round, which prevents a withdrawal. Until then, every node takes them from its network file.
+**Fix.** Partial. A collector signs changed addresses that it has endorsed only once the successor has a round, which prevents a withdrawal. Until then, every node takes them from its network file. Delaying unendorsed addresses too [stopped rounds](own-copy-addresses-await-round.md), and was undone. Binding the record to its generation would change the protocol, and was not tried.
 
-**Cost.** Addresses that only the collector's own copy of a successor lists reach the others after its first descriptor. An incoming collector still signs at once, so that relays learn a new tally's nodes.
+**Cost.** The bug remains for addresses that a collector installs without endorsing them. An [incoming collector](withdrawn-incoming-keeper-keeps-addresses.md) also signs at once, so that relays learn a new tally's nodes.
 
-**Test.** `TestWithdrawnSuccessorsAddressesDoNotApply`, `TestSuccessorsAddressesAreSignedOnceItHasARound`.
+**Test.** `TestWithdrawnSuccessorsAddressesDoNotApply`, `TestSuccessorsAddressesAreSignedOnceItHasARound`. `TestWithdrawnUnendorsedAddressesDoNotApply` is expected to fail.
