@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"errors"
 	"io"
 	"os"
 	"testing"
@@ -140,4 +141,16 @@ func TestUnendorsedGenerationWithoutARoundReplacesAStartedSuccessor(t *testing.T
 	err := s.install(s.keeperA, path)
 	knownissue.ExpectFailure(t, "restored-keeper-blocks-unendorsed-successor", err)
 	assert.ExpectError(t, err, "no other collector answers that it lacks")
+}
+
+func TestKeeperCannotWithdrawAFinalSuccessorWhileTheTallyIsDown(t *testing.T) {
+	s := newSuccession(t)
+	assert.RequireNoError(t, s.endorse(s.keeperA, s.keeperB, s.tally))
+	assert.ExpectError(t, s.install(s.keeperA, s.originalPath), "cannot be withdrawn")
+	delete(runningNodes, configtest.NewChain()[0].Tally.Address)
+	var violation error
+	if s.install(s.keeperA, s.originalPath) == nil {
+		violation = errors.New("keeper-a has withdrawn from generation 2, which is fully endorsed")
+	}
+	knownissue.ExpectFailure(t, "withdrawal-while-tally-is-down", violation)
 }
