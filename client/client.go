@@ -102,10 +102,10 @@ type Client struct {
 	status        Status
 	clock         clock
 	lastHeartbeat time.Duration // uptime; only for a forwarder
-	// isInputDated is set if the last call of AdvanceTick had a time at the start of its second. wasInputDated is its value at the last
-	// MarkCaughtUp, because a pause of the whole machine delays that time too.
-	isInputDated, wasInputDated bool
-	needsSourceSince            time.Time // of the first of consecutive welcomes with NeedsSource, or zero
+	// datedTickCount is the number of consecutive ticks after that of the last MarkCaughtUp for which AdvanceTick has had a time
+	// within minStall of the tick's start.
+	datedTickCount   int64
+	needsSourceSince time.Time // of the first of consecutive welcomes with NeedsSource, or zero
 	// lastCoveringTick is that of the last MarkCaughtUp at which a stream that covers time had no bye, or the clock had stepped.
 	lastCoveringTick int64
 	// firstEventTick is the least tick of an event.

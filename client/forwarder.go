@@ -19,7 +19,7 @@ func (c *Client) isBatchJob() bool { return c.options.Batch && !c.isForwarder() 
 // Send files an event under the tick of the last call, and no later tick is closed.
 //
 // If the last call was more than minStall ago, the relay gives up a round that has started or ended since, unless AdvanceTick has
-// had the start of each second. After more than Options.MaxLag, MarkCaughtUp declares those ticks lost in any case, as ReportLoss does, and returns true.
+// had the start of each second until then. After more than Options.MaxLag, MarkCaughtUp declares those ticks lost in any case, as ReportLoss does, and returns true.
 // A forward step of the wall clock is a stall too, because the monotonic clock may have stopped while the input's writer ran.
 // MarkCaughtUp does nothing without Options.MaxLag.
 func (c *Client) MarkCaughtUp() (hasLagged bool) {
@@ -40,9 +40,15 @@ func (c *Client) MarkCaughtUp() (hasLagged bool) {
 		}
 		s.declareStall(first, c.clock.tick, wallLag, true)
 	} else if !hasLagged && lag > minStall && steadyTick > previous.tick {
-		s.declareStall(previous.tick, steadyTick, lag, !c.isInputDated && !c.wasInputDated)
+		lastDatedTick := min(previous.tick+c.datedTickCount, steadyTick)
+		if lastDatedTick > previous.tick {
+			s.declareStall(previous.tick, lastDatedTick, lag, false)
+		}
+		if steadyTick > lastDatedTick {
+			s.declareStall(lastDatedTick, steadyTick, lag, true)
+		}
 	}
-	c.wasInputDated = c.isInputDated
+	c.datedTickCount = 0
 	if hasLagged {
 		c.loseTicks(steadyTick)
 		c.lastHeartbeat = c.clock.uptime // Later ones may be unread.
@@ -78,10 +84,13 @@ func (c *Client) AdvanceTick(writtenAt time.Time) int64 {
 	first := max(c.clock.tick, min(toTick(writtenAt), toTick(c.options.Now()), toTick(c.clock.origin.Add(c.clock.getUptime()))))
 	if c.stopCause == nil && c.isForwarder() {
 		// The input itself is late, so the events around writtenAt go in a later tick than their own.
-		delay := time.UnixMilli(c.clock.milliseconds).Sub(writtenAt)
-		c.isInputDated = !writtenAt.IsZero() && time.Duration(writtenAt.Nanosecond()) <= minStall
+		// After a backward step, writtenAt is on the new clock and the last mark on the old one.
+		delay := time.UnixMilli(min(c.clock.milliseconds, toMilliseconds(c.options.Now()))).Sub(writtenAt)
 		if !writtenAt.IsZero() && toTick(writtenAt) < c.clock.tick && delay > minStall {
 			c.getRecordingStream().declareStall(toTick(writtenAt)-1, c.clock.tick, delay, true)
+		}
+		if first == toTick(writtenAt) && first == c.clock.tick+c.datedTickCount+1 && time.Duration(writtenAt.Nanosecond()) <= minStall {
+			c.datedTickCount++
 		}
 		c.openTick(first)
 	}

@@ -28,8 +28,8 @@ type daemonPipe struct {
 	backlogBytes      int
 	hasRead, hasEnded bool
 	checker           logfile.PipeChecker
-	// Each unread line was written after drainedAt. heartbeatAt is the time in the last heartbeat.
-	drainedAt, heartbeatAt time.Time
+	// Each unread line was written after drainedAt.
+	drainedAt time.Time
 	// firstUnverifiedTick is that of the lines which the next heartbeat must confirm, or 0.
 	firstUnverifiedTick int64
 	// loss is reported at the next heartbeat or mark, because each report reconnects.
@@ -82,14 +82,9 @@ func (p *daemonPipe) checkLine(line []byte) {
 		return
 	}
 	p.flushLoss()
-	source, writtenAt := p.sender.source, p.checker.GetHeartbeatTime()
 	p.sender.holdUntilMark(p.firstUnverifiedTick)
-	p.firstUnverifiedTick = p.sender.advanceTick(writtenAt, p.checker.IsInFirstSecondOfRun())
-	// A pipe also covers seconds without a heartbeat, whose events have no time.
-	if !p.heartbeatAt.IsZero() && writtenAt.Unix() > p.heartbeatAt.Unix()+1 {
-		source.AdvanceTick(time.Time{})
-	}
-	if p.heartbeatAt = writtenAt; p.checker.CheckEnd() == nil {
+	p.firstUnverifiedTick = p.sender.advanceTick(p.checker.GetHeartbeatTime(), p.checker.IsInFirstSecondOfRun())
+	if p.checker.CheckEnd() == nil {
 		p.firstUnverifiedTick = 0
 	}
 	p.sender.holdUntilMark(p.firstUnverifiedTick)
