@@ -17,8 +17,9 @@ var errIncompleteLine = fmt.Errorf("%w: a writer has left an incomplete line", E
 // eventStartPattern matches a brace that may begin an event: any that is not closed before a quote or the next one, unlike that of "{main}".
 var eventStartPattern = regexp.MustCompile(`\{[^{}"]*([{"]|$)`)
 
-// objectPattern matches an empty object, or the start of one whose first key has any quoting.
-var objectPattern = regexp.MustCompile(`^\s*\{(\s*\}$|"|[^{}:]*:)`)
+// objectPattern matches an empty object, or the start of one whose first key has any quoting. It does not match a brace that is closed
+// before a quote and before the line's end, like that of "{net::io} loaded {config}".
+var objectPattern = regexp.MustCompile(`^\s*\{(\s*\}$|"|[^{}:]*:[^{}']*(\}$|[{']))`)
 
 // isTorn reports whether line is what a partial write leaves: the start of an object, or any text with the next writer's event
 // appended. Any other invalid line is the relay's to reject.

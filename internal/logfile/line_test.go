@@ -123,6 +123,8 @@ func TestTextThatBeginsWithABraceIsNotInTheEventCount(t *testing.T) {
 func TestFinalBraceDoesNotMakeTextAnEvent(t *testing.T) {
 	for line, expected := range map[string]bool{
 		"{main}": false, "{main} loaded {config}": false, "{main} loaded: {config}": false,
+		"{net::io} loaded {config}": false, "{12:00:01} started {main}": false,
+		"{type:a}": true, "{type:a,inner:{n:1}}": true, "{'type':'a}b'}": true, `{type:"a}b"}`: true,
 		"{}": true, " { }": true, `{"type":"a",}`: true, "{'type':'a'}": true,
 	} {
 		if isEvent([]byte(line)) != expected {
