@@ -6,10 +6,14 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/tick/ticktest"
 )
 
@@ -80,6 +84,22 @@ func TestExitReportsCircuitsAndStreams(t *testing.T) {
 	slices.Sort(record.Events)
 	if !slices.Equal(record.Events, expected) || record.GoodbyeCount != 1 {
 		t.Errorf("record is %+v, expected events %q and a goodbye", record, expected)
+	}
+}
+
+func TestProcessSaysGoodbyeAtSIGTERM(t *testing.T) {
+	binaryPath := filepath.Join(t.TempDir(), "socks-exit")
+	if output, err := exec.CommandContext(t.Context(), "go", "build", "-buildvcs=false", "-o", binaryPath, ".").CombinedOutput(); err != nil {
+		t.Fatalf("go build: %v: %s", err, output)
+	}
+	relay := ticktest.StartRelay(t, ticktest.Behavior{})
+	proxy := exec.CommandContext(t.Context(), binaryPath, "--socket", relay.SocketPath, "--listen", "127.0.0.1:0")
+	assert.RequireNoError(t, proxy.Start())
+	relay.WaitUntil(func(record ticktest.Record) bool { return record.CoveredTickCount > 0 })
+	assert.RequireNoError(t, proxy.Process.Signal(syscall.SIGTERM))
+	assert.RequireNoError(t, proxy.Wait())
+	if record := relay.GetRecord(); record.GoodbyeCount != 1 {
+		t.Errorf("GoodbyeCount is %d, expected 1", record.GoodbyeCount)
 	}
 }
 
