@@ -56,6 +56,7 @@ func TestStallIsDatedOnlyIfTheInputMarksTheStartOfEachSecond(t *testing.T) {
 		"first late":            {[]int64{100_000, 101_850, 102_050}, 100, true},
 		"last late":             {[]int64{100_000, 101_050, 102_850}, 101, true},
 		"first missing":         {[]int64{99_950, 100_950, 102_050}, 100, true},
+		"at the limit":          {[]int64{100_000, 101_500, 102_501}, 101, true},
 		"last missing":          {[]int64{100_000, 101_050, 101_100}, 101, true},
 	} {
 		t.Run(name, func(t *testing.T) {

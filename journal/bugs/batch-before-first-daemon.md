@@ -8,4 +8,6 @@
 
 **Remedies.** Giving up the round would exclude a relay whose daemon starts in time. Withholding the bye needs a `hello` field that tells a job from a forwarder, and delays the advice by up to `max_source_gap`. Neither has been built.
 
+**Cost.** None, since no fix is in place.
+
 **Test.** `TestBatchBeforeTheFirstDaemonIsUncountedOnlyIfItIsNotReported`, expected to fail.

@@ -10,4 +10,6 @@
 Withholding the bye until the daemon returns was not built. A forwarder whose daemon has stopped is a batch source too, and would wait out its timeout at every shutdown.
 An "undecided" answer, which every client would have to report, is left to try.
 
+**Cost.** None, since no fix is in place.
+
 **Test.** `TestBatchDuringADaemonRestartIsUncountedOnlyIfItIsNotReported`, expected to fail.

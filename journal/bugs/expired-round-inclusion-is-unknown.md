@@ -8,4 +8,6 @@
 
 **Remedies.** None has been tried. The relay could keep asking about dropped rounds. The tally would then need another bound on the results that requests make it read.
 
+**Cost.** None, since no fix is in place.
+
 **Test.** `TestRelayThatIsCutOffUntilTheExpiryRevokesNoIncludedRound`, expected to fail.

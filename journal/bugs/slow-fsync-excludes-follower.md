@@ -10,4 +10,6 @@
 
 **Not tried.** A follower that renames or removes its log run without waiting for an earlier fsync. It must keep the order in which the read mark and that removal become durable.
 
+**Cost.** None, since no fix is in place.
+
 **Test.** `TestFollowerThatCrashesBeforeItsLogRunNamesItsNextIDCostsTheRound` fails with the rule that was tried. Expected to fail: `TestLogRunThatIsRemovedLateCostsNoRound`.

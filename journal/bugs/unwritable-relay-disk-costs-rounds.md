@@ -10,4 +10,6 @@ After the first failed consent, the relay's `status` says to repair the disk or 
 **Remedies.** None has been built. Showing an unstored consent allows a second one after a restart. Withholding the report excludes every relay with such a disk, also in the usual case of a quorum, which `TestRelayCountsAndReportsWhileItsDiskIsStalled` forbids.
 A protocol change is left to try: the relay marks its report, and the tally takes a marked one only once a quorum can consent.
 
+**Cost.** None, since no fix is in place.
+
 **Test.** `TestRelayWithAReadOnlyDiskReportsOnlyIfItCanConsent`, expected to fail.

@@ -14,4 +14,6 @@
 
 **What an operator can do.** Let the daemon write to the run directory.
 
+**Cost.** None, since no fix is in place.
+
 **Test.** `TestDaemonWithoutARunFileCrashesWithItsPausedRelay`, expected to fail.
