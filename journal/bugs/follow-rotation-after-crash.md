@@ -10,4 +10,6 @@ Found by an independent model, testing the fixes of `send --follow`.
 
 **What stays.** Without heartbeats, a rotated file that got lines and was deleted leaves what a rotation without lines leaves. Those rounds [are lost](stopped-follower-reports-zeros.md), and the manual says so.
 
+**Cost.** One more write of the read mark, at the first heartbeat.
+
 **Test.** `TestRotationWithoutLinesAfterAFollowersCrashIsNoLoss`. It checks the lost ticks, because those up to the [rotated file's last write](follow-restart-forgets-rotated-file.md) may be.

@@ -2,10 +2,14 @@
 
 Found by an independent model, reviewing the cryptography.
 
-**How it showed.** The live vector keeps its masks for a whole run, so two snapshots, or one and the report, reveal the counts between them without any key.
+**How it showed.** Two snapshots, or one and the report, reveal the counts between them without any key.
+
+**Cause.** The live vector keeps its masks for a whole run, so they cancel in a difference.
 
 **Tried, on paper.** Only fresh masks between the images help, and the relay cannot know when an image is taken. A layer per tick needs an encapsulation for every keeper each second, where an enrollment has 32 layers. Deriving each tick's masks from a forward-secure seed fails, because the earlier image has the seed of all later ticks.
 
 **Next step.** A layer per hour would limit the leak to images within one hour, for 24 times the keepers' work. Nothing was built.
+
+**Cost.** None, since nothing was changed.
 
 **Test.** `TestTwoImagesOfARelaysMemory`, expected to fail.

@@ -4,6 +4,8 @@ Found by an independent model, testing the clients. It is the rest of [a fixed b
 
 **How it showed.** A source of v0.1.0 or v0.2.0 has another clock than its relay, as in a virtual machine that shares the socket. Its events count in the previous round, and the relay is included.
 
+**Cause.** A source dates its ticks by its own clock, and those releases state no time with which the relay could compare its own.
+
 **Fix.** Rule 2 makes a source close each tick at its boundary. Ten ticks in a row that arrive about a second apart, each late by the same 2 s or more, are taken for a lag and charged as a clock error. A backlog grows or shrinks, and is spared.
 The lag is charged to the round of the first such tick too, and the relay does not seal that round while a lateness beyond `max_source_gap` is undecided.
 

@@ -5,6 +5,8 @@ Found by an independent model, reproducing the manual's limits.
 **How it shows.** A daemon is restarted with a wrong socket path, takes traffic for less than `max_source_gap`, and is restarted with the right one. The relay is included without that traffic.
 The same holds for a run that crashes before it connects, if it cannot write to the [run directory](unseen-run-passes-for-downtime.md) or follows the rules of a release.
 
+**Cause.** The socket's path is the run's only link to its relay, for connections and for the run directory.
+
 **Why no rule helps.** Take a machine with relays A and B, where B is not installed yet. In one execution A's daemon is down for a minute, while B's daemon runs with B's path and is killed.
 In the other, A's daemon runs for that minute with B's path, by mistake. Every process makes the same system calls, so no record anywhere tells them apart. The first is a clean restart that must keep A's round.
 
@@ -14,5 +16,7 @@ That holds for today's interface, in which the path alone names the relay. A sou
 Making `Open` fail without a run directory would stop only a daemon that exits on that error, and also each daemon that starts before its relay's first run. A daemon that goes on leaves the relay with the same inputs as before.
 
 **What an operator can do.** The source logs that it cannot connect. A smaller `max_source_gap` bounds the error.
+
+**Cost.** None beyond that of the run directory.
 
 **Test.** `TestRunWithAWrongSocketPathIsNoticed`, expected to fail.

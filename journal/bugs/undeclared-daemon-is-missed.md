@@ -8,4 +8,6 @@ Found by an independent model, reproducing the known limits.
 
 **Tried.** The learned number now [outlives the state directory](source-count-lost-with-state.md). It also [outlives a change of the configuration](mode-switch-forgets-daemon.md), and a daemon with the right path that cannot connect leaves a run file. Requiring `source_count` would only turn the omission into a false statement.
 
+**Cost.** None beyond that of the linked fixes.
+
 **Test.** `TestUndeclaredDaemonThatNeverConnects`, expected to fail.
