@@ -60,6 +60,8 @@ type Ledger struct {
 	uncachedCount int
 	// lacksHistory is protocol.SyncResponse.LacksHistory.
 	lacksHistory bool
+	// firstStoredID is the earliest round that Open has found in the store, or 0.
+	firstStoredID protocol.RoundID
 
 	measurementInUse FileInUse[measurement.Measurement]
 	rosterInUse      FileInUse[node.Roster]
@@ -98,6 +100,9 @@ func Open(env *node.Environment) *Ledger {
 	l.chainState.Store(&chainState{checked: settings, chain: settings.Chain})
 	if err := cmp.Or(l.restoreEntries(), l.checkStoredResults()); err != nil {
 		env.Exit(fmt.Errorf("%w: restore the previous file", err))
+	}
+	if len(l.entries) > 0 {
+		l.firstStoredID = l.entries[0].ID
 	}
 	l.restoreFilesInUse()
 	env.LoadOrExit(membershipsName, &l.memberships)

@@ -56,8 +56,8 @@ func (l *Ledger) hasCaughtUpWithGeneration(generation *network.Generation) bool 
 func (p *peer) hasSuppliedHistory() bool { return p.hasHistory && len(p.historyBacklog) == 0 }
 
 // awaitsPreviousGeneration reports whether only collectors that have left can have the earlier rounds: none of theirs has
-// stayed, and the ledger has no such round or is fetching them. The node then keeps polling them, denies no round before its
-// generation, and lists no rounds. Otherwise it does not wait for them, since they normally stop for good.
+// stayed, and the ledger was opened without such a round or is fetching them. The node then keeps polling them, denies no
+// round before its generation, and lists no rounds. Otherwise it does not wait for them, since they normally stop for good.
 func (l *Ledger) awaitsPreviousGeneration() bool {
 	chain := l.GetChain()
 	generation := chain.At(l.env.Now().Unix())
@@ -65,7 +65,8 @@ func (l *Ledger) awaitsPreviousGeneration() bool {
 		return false
 	}
 	hasStayed := func(collector network.Collector) bool { return generation.HasCollector(collector.PublicKey) }
-	hasEarlierRound := len(l.entries) > 0 && int64(l.entries[0].ID) < generation.Start
+	// Rounds from a peer that does not claim the history may be only those that it has fetched so far.
+	hasEarlierRound := l.firstStoredID != 0 && int64(l.firstStoredID) < generation.Start
 	isFetching := slices.ContainsFunc(l.peers, func(p *peer) bool {
 		isMissing := func(id protocol.RoundID) bool {
 			entry := l.findEntry(id)

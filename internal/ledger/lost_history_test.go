@@ -280,7 +280,7 @@ func TestRoundsAreListedAfterThePreviousGenerationHasStoppedPermanently(t *testi
 	knownissue.ExpectFailure(t, "round-list-awaits-departed-collectors", violation)
 }
 
-// The keeper is restored, so it does not claim the history. The tally has fetched only the latest of its rounds.
+// The keeper is restored, so it claims the history only once it reaches the others. The tally has fetched only its latest round.
 func TestEarlierRoundThatAPeerHasAnnouncedIsNotDenied(t *testing.T) {
 	c := newCluster(t, 1)
 	latest := c.peers.BuildRound(t, roundID-300)
@@ -298,6 +298,7 @@ func TestEarlierRoundThatAPeerHasAnnouncedIsNotDenied(t *testing.T) {
 		for _, n := range c.nodes {
 			n.cannotFetch = expected != nil
 		}
+		restored.cannotDial = expected != nil
 		c.runFor(5 * time.Second)
 		if _, err := tally.ReadResult(roundID - 600); !errors.Is(err, expected) {
 			t.Errorf("the published round gives the error %v, expected %v", err, expected)

@@ -12,17 +12,48 @@ import (
 	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
-// A keeper has fetched only the latest earlier round from a collector that the tally has never polled.
-func TestCopyOfAPartialHistoryDoesNotEndTheWait(t *testing.T) {
+// newPartialHistoryCluster returns a wholly new generation in which one keeper has fetched only the latest earlier round,
+// from a collector that the others have never polled.
+func newPartialHistoryCluster(t *testing.T) *cluster {
 	c := newCluster(t, 1)
 	latest := c.peers.BuildRound(t, roundID-300)
-	tally := c.startGenerationWithoutPredecessors()
+	c.startGenerationWithoutPredecessors()
 	keeper := c.findNode(c.peers.Chain.GetLatest().Keepers[1].Address)
 	assert.RequireNoError(t, keeper.Merge(&protocol.Evidence{Round: latest.ID, Descriptor: &latest.Signed}))
 	c.runFor(5 * time.Second)
-	var violation error
-	if _, err := tally.ReadResult(roundID - 600); errors.Is(err, ledger.ErrNotPublished) {
-		violation = fmt.Errorf("a published round gives the error %w", err)
+	return c
+}
+
+// checkEarlierRound fails unless every present collector returns expected for the previous generation's published round.
+func (c *cluster) checkEarlierRound(expected error) error {
+	for _, collector := range c.peers.Chain.GetLatest().ListCollectors() {
+		n := c.findNode(collector.Address)
+		_, resultErr := n.ReadResult(roundID - 600)
+		if _, listErr := n.ListRounds(); !errors.Is(resultErr, expected) || !errors.Is(listErr, expected) {
+			return fmt.Errorf("%s returns the errors %v for the result and the list, expected %v", n.address, []error{resultErr, listErr}, []error{expected, expected})
+		}
 	}
-	knownissue.ExpectFailure(t, "partial-history-ends-wait", violation)
+	return nil
+}
+
+func TestCopyOfAPartialHistoryDoesNotEndTheWait(t *testing.T) {
+	for generationIndex, name := range []string{"former collector is restored", "present collector is restored"} {
+		t.Run(name, func(t *testing.T) {
+			c := newPartialHistoryCluster(t)
+			assert.RequireNoError(t, c.checkEarlierRound(ledger.ErrCatchingUp))
+			store := c.findNode("keeper-0/0").store
+			assert.RequireNoError(t, store.Remove(ledger.FilesInUseName))
+			c.startNode(c.peers.Chain[generationIndex].Keepers[0], 0, c.peers.BuildSettings(), store)
+			c.runFor(time.Minute)
+			assert.RequireNoError(t, c.checkEarlierRound(nil))
+		})
+	}
+}
+
+func TestRestartWithAPartialHistoryDoesNotEndTheWait(t *testing.T) {
+	c := newPartialHistoryCluster(t)
+	tally := c.peers.Chain.GetLatest().Tally
+	c.startNode(tally, 0, c.peers.BuildSettings(), c.findNode(tally.Address).store)
+	c.runFor(5 * time.Second)
+	knownissue.ExpectFailure(t, "partial-history-ends-wait", c.checkEarlierRound(ledger.ErrCatchingUp))
 }

@@ -8,7 +8,7 @@
 
 **Fix.** The wait is a `catching_up` problem with an action.
 
-**Why the rest is open.** A previous collector that is down and one that is gone look the same. Listing only the present generation's rounds was the earlier behaviour, and gave readers a list without published rounds as if it were complete. Ending the wait needs a command by which operators give up the history.
+**Why the rest is open.** Two executions give the new collectors the same disks and messages up to any time T. In one, the previous collectors are gone. In the other, one is down until T, and then returns with published rounds. A rule that lists the rounds by T in the first, such as a timeout, denies published ones in the second. The two tests below are those executions. Listing only the present generation's rounds was the earlier behaviour, and gave readers a list without published rounds as if it were complete. Ending the wait needs a command by which operators give up the history, or a list that states where it begins.
 
 **Cost.** None.
 
