@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/node"
@@ -105,14 +106,14 @@ func (k *Keeper) describeRound(entry *ledger.Entry, progress *node.RoundProgress
 	}
 	if !isKnown && k.splitsKeys() && !k.hasKey(entry.Round, keeperIndex) {
 		// No Step has seen the round yet.
-		known.joiningSlots = []int{k.env.NodeIndex}
+		known.joiningSlots, known.describedAt = []int{k.env.NodeIndex}, k.env.Now()
 	}
 	// The ledger reports the nodes that are down.
 	siblings := k.listSiblings()
 	joiningSlots := slices.DeleteFunc(slices.Clone(known.joiningSlots), func(slot int) bool {
 		return slices.ContainsFunc(siblings, func(status ledger.PeerStatus) bool { return status.Slot == slot && status.LastError != nil })
 	})
-	if known.isSingle || len(joiningSlots) == 0 {
+	if known.isSingle || len(joiningSlots) == 0 || !k.isJoinDue(entry.Round, known.describedAt, siblings) {
 		return nil
 	}
 	return []node.Problem{{
@@ -120,6 +121,16 @@ func (k *Keeper) describeRound(entry *ledger.Entry, progress *node.RoundProgress
 		Description: fmt.Sprintf("Node %d of this keeper has not joined round %s, so it cannot replace another node.", joiningSlots[0], entry.ID),
 		Action:      "Have all three nodes running and connected: a node gets its share and the enrollments from both others.",
 	}}
+}
+
+// isJoinDue reports whether every node should have joined round. A description awaits only two nodes, so the third has
+// one SyncTimeout from describedAt. It has none in the enroll window, or after a recent start or outage of any node.
+func (k *Keeper) isJoinDue(round *protocol.Round, describedAt time.Time, siblings []ledger.PeerStatus) bool {
+	now, timeout := k.env.Now(), k.ledger.GetTiming().SyncTimeout
+	hasRecentOutage := slices.ContainsFunc(siblings, func(status ledger.PeerStatus) bool {
+		return !status.IsReachable || describedAt.Sub(status.ReachableSince) < timeout
+	})
+	return hasRecentOutage || now.Sub(describedAt).Abs() >= timeout || !now.Before(round.GetEnrollTime())
 }
 
 // formatAwaitedCollectors names the keepers that have not voted, or the tally.

@@ -136,3 +136,51 @@ func (c *cluster) waitForRedundancy(slot int) {
 		}
 	}
 }
+
+// describeWithoutNode2 gives every node the descriptor of a key that node 2, which is one clockTick late, has yet to obtain.
+func (c *cluster) describeWithoutNode2() {
+	c.nodes[2].isPaused = true
+	c.startRequest(c.nodes[0], c.buildKeyRequest(), func(protocol.Message) {})
+	c.runFor(clockTick)
+	c.round = c.draftRound(0)
+	for _, p := range c.nodes {
+		assert.RequireNoError(c.t, p.GetLedger().Merge(&protocol.Evidence{Round: roundID, Descriptor: &c.round.Signed}))
+	}
+	c.nodes[2].isPaused = false
+}
+
+// isRedundancyLostAfterAnyTask runs the tasks that are due.
+func (c *cluster) isRedundancyLostAfterAnyTask() (isLost bool) {
+	for isIdle := false; !isIdle; isIdle = c.runTasks(1) {
+		isLost = isLost || slices.ContainsFunc(c.nodes[:], func(p *process) bool { return hasProblem(p.GetHealth(), node.RedundancyLost) })
+	}
+	return isLost
+}
+
+func TestJoiningANewRoundIsAProblemOnlyAfterARestart(t *testing.T) {
+	for seed := range uint64(20) {
+		c, hasRestarted := newCluster(t, seed, nodeCount), seed%2 == 1
+		c.runFor(recoveryTime)
+		if hasRestarted {
+			c.restartNode(2, newDisk())
+			c.runFor(clockTick)
+		}
+		c.describeWithoutNode2()
+		if isLost := c.isRedundancyLostAfterAnyTask(); isLost != hasRestarted {
+			t.Errorf("seed %d: lost redundancy is reported: %t, expected %t", seed, isLost, hasRestarted)
+		}
+	}
+}
+
+// Node 2 runs no Step after the description.
+func TestNodeThatDoesNotJoinANewRoundIsReportedAfterTheTimeout(t *testing.T) {
+	c := newCluster(t, 1, nodeCount)
+	c.runFor(recoveryTime)
+	c.describeWithoutNode2()
+	c.nodes[2].isPaused = true
+	c.runFor(c.nodes[2].GetLedger().GetTiming().SyncTimeout)
+	problems := c.nodes[2].GetHealth().Problems
+	if !slices.ContainsFunc(problems, func(problem node.Problem) bool { return strings.Contains(problem.Description, "has not joined") }) {
+		t.Errorf("problems are %v, expected that node 2 has not joined", problems)
+	}
+}

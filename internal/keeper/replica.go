@@ -23,6 +23,8 @@ type replica struct {
 	// times are those of the descriptor, or of the latest key while there is none.
 	times      protocol.Times
 	descriptor codec.Digest
+	// describedAt is when this run first saw descriptor.
+	describedAt time.Time
 	// describedKey is the digest of the descriptor's key, and draftKey that of the latest draft that the node has accepted.
 	describedKey, draftKey codec.Digest
 	placement              protocol.Placement
@@ -109,7 +111,7 @@ func (k *Keeper) refreshReplica(r *replica) *ledger.Entry {
 		key := k.findDescribedKey(r)
 		// A whole key of any revision keeps the round on this node, which alone can erase it.
 		r.hasWholeKey, r.isMember = !key.isShare() && k.holdsKey(r.times.ID, heldKey.isWhole), r.record != nil || key.isStored()
-		r.isUnused = false
+		r.isUnused, r.describedAt = false, k.env.Now()
 		r.forgetAnswers()
 		k.findPartLog(r.times.ID).requeueParts()
 	}

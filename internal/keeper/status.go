@@ -3,6 +3,7 @@ package keeper
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/keyshare"
@@ -22,6 +23,7 @@ type summary struct {
 	isKeyLost, isBlocked bool
 	// joiningSlots lists the nodes, this one too, that are not known to have a ballot, or a share and the parts.
 	joiningSlots []int
+	describedAt  time.Time
 }
 
 func (k *Keeper) summarizeReplicas() {
@@ -35,7 +37,7 @@ func (k *Keeper) summarizeReplicas() {
 }
 
 func (k *Keeper) summarizeReplica(r *replica, entry *ledger.Entry) summary {
-	result := summary{key: r.describedKey, isSingle: k.isSingle(r), hasBallot: r.hasBallot()}
+	result := summary{key: r.describedKey, isSingle: k.isSingle(r), hasBallot: r.hasBallot(), describedAt: r.describedAt}
 	result.isOutside = result.isSingle && k.env.NodeIndex != 0 || !r.isMember && r.isOutside()
 	if result.isOutside {
 		return result

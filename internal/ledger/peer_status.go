@@ -59,7 +59,8 @@ type CollectorStatus struct {
 	Measurements, Rosters, Generations []codec.Digest
 	// RoundKeys has those that any reachable node lists, unless that one is cut off from the siblings that it needs.
 	RoundKeys []codec.Digest
-	// IsSettled and RequestSequence are those of the reachable node that was asked last among the settled ones.
+	// IsSettled is set if a reachable node is settled, unless the polls of a majority have yet to succeed or fail.
+	// RequestSequence is the least of the nodes in RoundKeys. One node can lack a key that the other two hold.
 	IsSettled       bool
 	RequestSequence uint64
 }
@@ -71,12 +72,15 @@ func (l *Ledger) GetPeerStatus(key identity.PublicKey) CollectorStatus {
 	if len(nodes) == 0 {
 		return CollectorStatus{}
 	}
-	whole := CollectorStatus{LastError: nodes[0].LastError}
+	whole, pendingCount, listingCount := CollectorStatus{LastError: nodes[0].LastError}, 0, 0
 	for _, status := range nodes {
 		if status.LastContact.After(whole.LastContact) {
 			whole.LastContact = status.LastContact
 		}
 		if !status.IsReachable {
+			if status.LastError == nil {
+				pendingCount++
+			}
 			continue
 		}
 		if !whole.IsReachable || status.ReachableSince.Before(whole.ReachableSince) {
@@ -85,11 +89,13 @@ func (l *Ledger) GetPeerStatus(key identity.PublicKey) CollectorStatus {
 		whole.IsWorking = whole.IsWorking || !status.IsCutOff || status.Slot == 0 && len(nodes) < network.ReplicaCount
 		if status.Keeper.IsSettled || !status.IsCutOff {
 			whole.RoundKeys = append(whole.RoundKeys, status.Keeper.RoundKeys...)
+			if listingCount++; listingCount == 1 || status.RequestSequence < whole.RequestSequence {
+				whole.RequestSequence = status.RequestSequence
+			}
 		}
-		if status.Keeper.IsSettled {
-			whole.IsSettled, whole.RequestSequence = true, max(whole.RequestSequence, status.RequestSequence)
-		}
+		whole.IsSettled = whole.IsSettled || status.Keeper.IsSettled
 	}
+	whole.IsSettled = whole.IsSettled && pendingCount < node.ComputeMajority(len(nodes))
 	nodes = nodes[:network.CountUsableNodes(len(nodes))]
 	whole.Measurements = listApprovedByMajority(nodes, func(status protocol.KeeperStatus) []codec.Digest { return status.Measurements })
 	whole.Rosters = listApprovedByMajority(nodes, func(status protocol.KeeperStatus) []codec.Digest { return status.Rosters })

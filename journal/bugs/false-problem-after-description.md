@@ -1,13 +1,13 @@
-# A node can report a false problem just after a round is described
+# A node reported a false problem just after a round was described
 
 **Found by** the wide promise check, in 2 of 468 scenarios. All their rounds were published exactly.
 
 **How it showed.** In `nodes_wiped_in_vote`, before any fault, a keeper's node reported `redundancy_lost` 0.2 s after a description. In `nodes_killed_in_enrollment`, a tally's node reported `round_key_lost` 0.4 s after one, while one node of each keeper was returning. Each showed in one sample.
 
-**Cause.** Not established. The keeper's node may have counted a slow sibling as joining. The tally's node may have had a current status only from a returning node that had not joined yet.
+**Cause.** A description awaits two nodes of each keeper, and both reports judged the third at once. The keeper reported it as not joined while it was still storing its share. The tally took the keys from all of a keeper's nodes, but their age from the node that it had asked last. If that was the third, and the two holders' statuses preceded the key, the key looked lost, which also starts a needless revision. Both causes are reproduced on the harnesses; the two samples do not prove them.
 
-**Why it is open.** The keeper's harness did not show it in 300 orders of tasks without a fault, and its draft fails at once with a paused or isolated node. No fix was tried.
+**Fix.** A keeper's status is as old as the oldest that it combines, and shows no loss while the polls of most nodes are pending. A keeper's node has one poll timeout to join a new round. It has none once the enroll window is open, or if any node has just started or returned, so a clean `status` after a replacement still allows the next.
 
-**Cost.** None, since nothing has changed.
+**Cost.** A node that stops answering can delay the detection of a lost key by one poll timeout, as one that held the key already did. A node that fails to join is reported one poll timeout later, before any relay enrolls.
 
-**Test.** None shows it reliably. The two scenarios fail when they sample it.
+**Test.** `TestKeeperStatusIsAsOldAsThatOfItsOldestReachableNode`, `TestKeeperStatusIsNotSettledWhileMostFirstPollsArePending`, `TestJoiningANewRoundIsAProblemOnlyAfterARestart`. `TestNodeThatDoesNotJoinANewRoundIsReportedAfterTheTimeout` checks the bound.
