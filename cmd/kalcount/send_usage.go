@@ -28,6 +28,8 @@ type sendArguments struct {
 	isFollowing, isContinuous bool
 	// hasInvalidFlag is set if paths is only an estimate.
 	hasInvalidFlag bool
+	// mayBeFollowing is set if an unknown flag may stand for --follow, because no known one selects the form.
+	mayBeFollowing bool
 }
 
 // recordInvalidCommandLine records a command whose arguments do not parse.
@@ -42,6 +44,7 @@ func recordInvalidCommandLine(command *cobra.Command, parsedSocketPath string) {
 func parseInvalidArguments(words []string) sendArguments {
 	arguments := sendArguments{hasInvalidFlag: true}
 	var unknownValues []string
+	var hasUnknownFlag, hasFormFlag bool
 	pendingFlag, hasSubcommand := "", false
 	for _, word := range words {
 		previousFlag := pendingFlag
@@ -49,6 +52,7 @@ func parseInvalidArguments(words []string) sendArguments {
 		name, value, hasValue := strings.Cut(word, "=")
 		switch name = strings.Replace(name, "--", "-", 1); {
 		case len(name) > 1 && strings.HasPrefix("-follow", strings.ToLower(name)):
+			hasFormFlag = true
 			isEnabled, err := strconv.ParseBool(value)
 			if arguments.isFollowing = isEnabled || err != nil; err != nil && value != "" {
 				unknownValues = append(unknownValues, value)
@@ -56,8 +60,12 @@ func parseInvalidArguments(words []string) sendArguments {
 		case name == "-socket" && hasValue:
 			arguments.socketPath = value
 		case strings.HasPrefix(word, "-"):
-			if !hasValue {
+			hasFormFlag = hasFormFlag || name == "-continuous"
+			isUnknown := !slices.Contains([]string{"-", "-socket", "-timeout", "-max-lag", "-continuous"}, name)
+			if hasUnknownFlag = hasUnknownFlag || isUnknown; !hasValue {
 				pendingFlag = name
+			} else if isUnknown && value != "" && canBeLog(value) {
+				unknownValues = append(unknownValues, value)
 			}
 		case previousFlag == "-socket":
 			arguments.socketPath = word
@@ -76,15 +84,22 @@ func parseInvalidArguments(words []string) sendArguments {
 	if len(arguments.paths) == 0 {
 		arguments.paths = unknownValues
 	}
+	arguments.mayBeFollowing = hasUnknownFlag && !hasFormFlag
 	return arguments
 }
 
 // recordUnsentInputs records each input of a command that cannot start: a log as one that cannot be opened, and any other as a batch.
+// An input that may be either gets both records, because a batch's record costs only its own round.
 // On a terminal that is a typing error, which its user sees.
 func recordUnsentInputs(command *cobra.Command, arguments sendArguments) {
 	socketPath := arguments.socketPath
 	if socketPath == "" || isTerminal(command.ErrOrStderr()) {
 		return
+	}
+	for _, path := range arguments.paths {
+		if arguments.mayBeFollowing && canBeLog(path) {
+			recordUnfollowedLog(command, socketPath, path, errors.New("an unknown flag may stand for --follow, so the relay waits for this path as a log, also after a batch has sent it"))
+		}
 	}
 	if len(arguments.paths) == 0 || (arguments.hasInvalidFlag && !arguments.isFollowing) {
 		arguments.paths = []string{"-"}
@@ -101,16 +116,29 @@ func recordUnsentInputs(command *cobra.Command, arguments sendArguments) {
 		case path == "-" && (arguments.hasInvalidFlag || arguments.isFollowing || arguments.isContinuous):
 			saveUnsentBatch(socketPath, rand.Text(), false) // The input is unknown, so no repetition removes the record.
 		case arguments.isFollowing:
-			record := newLogRecord(input, runfile.FindDirectory(socketPath))
-			err := record.recordFailedStart(cmp.Or(probeLog(path), errors.New("this command does not follow the log")))
-			record.slot.unlockSlot()
-			fmt.Fprintf(command.ErrOrStderr(), "%s: %v\n", path, err)
+			recordUnfollowedLog(command, socketPath, path, errors.New("this command does not follow the log"))
 		case input.inspectInput() != nil:
 			saveUnsentBatch(socketPath, input.formatPathID(), true)
 		default:
 			saveUnsentBatch(socketPath, input.inputID, input.isRegularFile)
 		}
 	}
+}
+
+// recordUnfollowedLog makes the relay wait for the log at path, and prints cause unless the log cannot be opened either.
+func recordUnfollowedLog(command *cobra.Command, socketPath, path string, cause error) {
+	record := newLogRecord(&eventSender{inputName: path}, runfile.FindDirectory(socketPath))
+	err := record.recordFailedStart(cmp.Or(probeLog(path), cause))
+	record.slot.unlockSlot()
+	fmt.Fprintf(command.ErrOrStderr(), "%s: %v\n", path, err)
+}
+
+// canBeLog reports whether path is a regular file, or may become one.
+func canBeLog(path string) bool {
+	if info, err := os.Stat(path); err == nil {
+		return info.Mode().IsRegular()
+	}
+	return !isDetachedFlagValue(path)
 }
 
 // isDetachedFlagValue reports whether word names no file, and is a Boolean, a duration or a duration's unit.

@@ -10,7 +10,6 @@ import (
 
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/runfile"
-	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
 func TestUsageErrorOfAForwarderIsRecordedAndExplained(t *testing.T) {
@@ -38,6 +37,15 @@ func TestUsageErrorOfAForwarderIsRecordedAndExplained(t *testing.T) {
 		"--continuous FILE.absent":    {"no such file", 0, 1},
 		"--continuous --max-lag 1s":   {"--max-lag is 1s", 0, 1},
 		"--continuous --timeout 60":   {"missing unit", 0, 1},
+		"--tail FILE":                 {"unknown flag", 1, 1},
+		"FILE --folow":                {"unknown flag", 1, 1},
+		"--tail FILE.absent":          {"unknown flag", 1, 1},
+		"--folow=FILE":                {"unknown flag", 1, 1},
+		"--quiet /dev/null":           {"unknown flag", 0, 1},
+		"--timout 5m":                 {"unknown flag", 0, 1},
+		"--quiet --follow=false FILE": {"unknown flag", 0, 1},
+		"--quiet --continuous FILE":   {"unknown flag", 0, 1},
+		"--timeout 60 FILE":           {"missing unit", 0, 1},
 		"--timeout 0 FILE":            {"expected a positive duration", 0, 1},
 	} {
 		socketPath, path := filepath.Join(t.TempDir(), "events.sock"), filepath.Join(t.TempDir(), "events.jsonl")
@@ -53,29 +61,10 @@ func TestUsageErrorOfAForwarderIsRecordedAndExplained(t *testing.T) {
 			t.Errorf("%s: error is %v, expected %q", commandLine, err, test.expectedMessage)
 		}
 		allRuns, allErr := directory.ListAllLogRuns()
-		runs, err := directory.ListLogRuns(path)
+		runs, err := directory.ListLogRuns(path + filepath.Ext(commandLine))
 		assert.RequireNoError(t, errors.Join(allErr, err))
 		if batches := listFailedBatches(t, directory); len(runs) != test.expectedLogRunCount || len(allRuns) != len(runs) || len(batches) != test.expectedBatchCount {
 			t.Errorf("%s: the log has %d of %d log runs, and there are %d batches, expected %+v", commandLine, len(runs), len(allRuns), len(batches), test)
 		}
 	}
-}
-
-func TestMisspelledFollowFlagRecordsItsLog(t *testing.T) {
-	defer func(arguments []string) { os.Args = arguments }(os.Args)
-	socketPath, path := filepath.Join(t.TempDir(), "events.sock"), filepath.Join(t.TempDir(), "events.jsonl")
-	directory := runfile.FindDirectory(socketPath)
-	assert.RequireNoError(t, errors.Join(directory.Create(-1), os.WriteFile(path, nil, 0o600)))
-	os.Args = []string{"kalcount", "send", "--socket", socketPath, "--tail", path}
-	command := newRootCommand()
-	command.SetErr(io.Discard)
-	if err := executeCommand(command); err == nil || len(listFailedBatches(t, directory)) != 1 {
-		t.Fatalf("error is %v, expected a usage error with a batch record", err)
-	}
-	runs, violation := directory.ListLogRuns(path)
-	assert.RequireNoError(t, violation)
-	if len(runs) == 0 {
-		violation = errors.New("the log has no record, so later rounds do not wait for it")
-	}
-	knownissue.ExpectFailure(t, "usage-error-records-wrong-log", violation)
 }
