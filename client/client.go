@@ -103,7 +103,7 @@ type Client struct {
 	clock         clock
 	lastHeartbeat time.Duration // uptime; only for a forwarder
 	// datedTickCount is the number of consecutive ticks after that of the last MarkCaughtUp for which AdvanceTick has had a time
-	// within minStall of the tick's start.
+	// within maxHeartbeatOffset of the tick's start.
 	datedTickCount   int64
 	needsSourceSince time.Time // of the first of consecutive welcomes with NeedsSource, or zero
 	// lastCoveringTick is that of the last MarkCaughtUp at which a stream that covers time had no bye, or the clock had stepped.

@@ -56,7 +56,7 @@ func TestStallIsDatedOnlyIfTheInputMarksTheStartOfEachSecond(t *testing.T) {
 		"first late":            {[]int64{100_000, 101_850, 102_050}, 100, true},
 		"last late":             {[]int64{100_000, 101_050, 102_850}, 101, true},
 		"first missing":         {[]int64{99_950, 100_950, 102_050}, 100, true},
-		"at the limit":          {[]int64{100_000, 101_500, 102_501}, 101, true},
+		"at the limit":          {[]int64{100_000, 101_100, 102_101}, 101, true},
 		"last missing":          {[]int64{100_000, 101_050, 101_100}, 101, true},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -85,9 +85,9 @@ func TestStallFilesAnEventBeforeAnEarlyHeartbeatUnderItsOwnTick(t *testing.T) {
 	var violation error
 	runScript(t, Options{MaxLag: 2 * time.Second}, func(s *script) {
 		time.Sleep(1900 * time.Millisecond)
-		actual, err := s.client.Send([]byte("a")) // It was written at 101.2 s.
+		actual, err := s.client.Send([]byte("a")) // It was written at 101.05 s.
 		s.expectError(err, nil)
-		s.client.AdvanceTick(time.UnixMilli(101_400))
+		s.client.AdvanceTick(time.UnixMilli(101_100))
 		if !s.client.MarkCaughtUp() && actual != 101 && !s.buildNextHello().Stall.IsUndated {
 			violation = fmt.Errorf("an event of tick 101 is in tick %d, without a loss", actual)
 		}

@@ -11,6 +11,10 @@ import (
 // minStall is the longest time between two calls of MarkCaughtUp that is not declared to the relay.
 const minStall = 500 * time.Millisecond
 
+// maxHeartbeatOffset is the latest time in its second at which a heartbeat dates a stall. The events of that second before the
+// heartbeat are filed under the previous tick, so it bounds the error.
+const maxHeartbeatOffset = 100 * time.Millisecond
+
 func (c *Client) isForwarder() bool { return c.options.MaxLag > 0 }
 
 func (c *Client) isBatchJob() bool { return c.options.Batch && !c.isForwarder() }
@@ -89,7 +93,7 @@ func (c *Client) AdvanceTick(writtenAt time.Time) int64 {
 		if !writtenAt.IsZero() && toTick(writtenAt) < c.clock.tick && delay > minStall {
 			c.getRecordingStream().declareStall(toTick(writtenAt)-1, c.clock.tick, delay, true)
 		}
-		if first == toTick(writtenAt) && first == c.clock.tick+c.datedTickCount+1 && time.Duration(writtenAt.Nanosecond()) <= minStall {
+		if first == toTick(writtenAt) && first == c.clock.tick+c.datedTickCount+1 && time.Duration(writtenAt.Nanosecond()) <= maxHeartbeatOffset {
 			c.datedTickCount++
 		}
 		c.openTick(first)

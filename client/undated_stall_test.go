@@ -49,16 +49,3 @@ func TestPauseThatIncludesTheDaemonIsDated(t *testing.T) {
 	})
 	knownissue.ExpectFailure(t, "pause-excludes-follower", violation)
 }
-
-func TestStallThatEndsBeforeAnEarlyHeartbeatIsDated(t *testing.T) {
-	var violation error
-	runScript(t, Options{MaxLag: 2 * time.Second}, func(s *script) {
-		time.Sleep(1005 * time.Millisecond)
-		s.client.MarkCaughtUp()
-		time.Sleep(45 * time.Millisecond)
-		s.client.AdvanceTick(time.UnixMilli(101_050))
-		s.client.MarkCaughtUp()
-		violation = s.checkStallIsDated()
-	})
-	knownissue.ExpectFailure(t, "stall-ends-before-heartbeat", violation)
-}

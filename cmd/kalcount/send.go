@@ -48,6 +48,8 @@ type eventSender struct {
 	inputID string
 	// inputInfo describes a regular file at the start, and is nil for any other input.
 	inputInfo os.FileInfo
+	// markedAt is the time of the last markCaughtUp, or of openForwarder.
+	markedAt time.Time
 	// lossCauses are those that printLoss has printed.
 	lossCauses []string
 	// hasStarted is unset while waitUntilCounting prints an outage itself.

@@ -168,7 +168,7 @@ func (s *eventSender) pollUntilIdle(ctx context.Context, follower *logfile.Follo
 		}
 		s.holdUntilMark(follower.GetFirstUnverifiedTick())
 		// If a second has ended during the poll, its last lines may be unread. One repetition files them under it.
-		if isRepeated = !isRepeated && time.Now().Unix() != polledAt.Unix(); isRepeated {
+		if isRepeated = !isRepeated && (s.waitForDueHeartbeat() || time.Now().Unix() != polledAt.Unix()); isRepeated {
 			continue
 		}
 		s.markCaughtUp(follower.GetFirstUnverifiedTick())

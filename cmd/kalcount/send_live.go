@@ -17,18 +17,32 @@ import (
 
 const livePollInterval = 100 * time.Millisecond
 
+// minDeclaredStall is the longest time between two marks that the source does not declare to the relay.
+const minDeclaredStall = 500 * time.Millisecond
+
 // computePollDelay returns the time until the next multiple of livePollInterval, so that a tick closes at its second boundary.
 func computePollDelay() time.Duration {
 	return livePollInterval - time.Duration(time.Now().Nanosecond())%livePollInterval
 }
 
 // waitForBacklog lets the reader of a pipe pass on the backlog of a stall since markedAt, which then lasts until the end of this wait.
-// A daemon that a full pipe has blocked has a backlog of its own. A shorter delay than minPipeStall is not declared to the relay in any case.
+// A daemon that a full pipe has blocked has a backlog of its own.
 func waitForBacklog(markedAt time.Time) {
-	const minPipeStall = 500 * time.Millisecond
-	if time.Since(markedAt) > minPipeStall {
+	if time.Since(markedAt) > minDeclaredStall {
 		time.Sleep(livePollInterval)
 	}
+}
+
+// waitForDueHeartbeat extends a stall that ends before a second's first livePollInterval has, because a heartbeat of that interval
+// dates it. It reports whether it has waited, in which case the caller reads its input again. It extends no stall to s.maxLag.
+func (s *eventSender) waitForDueHeartbeat() (hasWaited bool) {
+	now := time.Now()
+	lag, delay := now.Sub(s.markedAt), livePollInterval-time.Duration(now.Nanosecond())
+	if delay <= 0 || lag <= minDeclaredStall || lag+delay+livePollInterval > s.maxLag {
+		return false
+	}
+	time.Sleep(delay)
+	return true
 }
 
 // openForwarder opens a source that starts at once, like a daemon, and lets the caller close its ticks.
@@ -36,6 +50,7 @@ func (s *eventSender) openForwarder(socketPath string, options client.Options) (
 	options.MaxLag, options.OnUncounted = s.maxLag, s.printUncounted
 	s.hasStarted.Store(true)
 	s.source, err = client.Open(socketPath, options)
+	s.markedAt = time.Now()
 	return err
 }
 
@@ -67,7 +82,7 @@ func (s *eventSender) advanceTick(writtenAt time.Time, isInFirstSecondOfRun bool
 // markCaughtUp declares any stall, and only then releases the ticks before firstUnverifiedTick, or all if that is 0.
 func (s *eventSender) markCaughtUp(firstUnverifiedTick int64) {
 	defer s.source.HoldTicks(firstUnverifiedTick)
-	if s.source.MarkCaughtUp() {
+	if s.markedAt = time.Now(); s.source.MarkCaughtUp() {
 		s.printLoss(fmt.Sprintf("this command stalled for longer than --max-lag %v, so the times of some events are unknown", s.maxLag))
 	}
 }

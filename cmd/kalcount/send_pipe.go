@@ -102,7 +102,7 @@ func (p *daemonPipe) markCaughtUp() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	// If a second has ended meanwhile, its last lines may be unread.
-	if p.waitUntilDrained(); time.Now().Unix() != p.drainedAt.Unix() {
+	if p.waitUntilDrained(); p.sender.waitForDueHeartbeat() || time.Now().Unix() != p.drainedAt.Unix() {
 		p.waitUntilDrained()
 	}
 	p.flushLoss()

@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"net"
+	"os"
 	"path/filepath"
 	"sync"
 	"testing"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/kalvane/kalcount/client"
 	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/logfile"
 	"github.com/kalvane/kalcount/internal/tick"
 )
 
@@ -93,6 +95,52 @@ func TestRunThatPrecedesTheFirstTickIsAStallFromItsOwnTick(t *testing.T) {
 					t.Errorf("delay %v: stall is %+v, expected an undated one from tick %d", delay, stall, startedAt.Unix())
 				}
 			})
+		})
+	}
+}
+
+func TestStallThatEndsBeforeAnEarlyHeartbeatIsDated(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, path, startedAt := openRecordedPipe(t), filepath.Join(t.TempDir(), "events.jsonl"), time.Now()
+		sender := r.pipe.sender
+		file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+		assert.RequireNoError(t, err)
+		defer file.Close()
+		follower, err := logfile.Open(path, func([]byte) {})
+		assert.RequireNoError(t, err)
+		defer follower.Close()
+		follower.HandleHeartbeat = func(writtenAt time.Time) int64 { return sender.advanceTick(writtenAt, false) }
+		time.AfterFunc(1050*time.Millisecond, func() {
+			if _, err := file.WriteString(formatHeartbeat(0, 0, time.Now(), false) + "\n"); err != nil {
+				t.Error(err)
+			}
+		})
+		time.Sleep(1005 * time.Millisecond)
+		ctx, stop := context.WithCancel(t.Context())
+		stop()
+		sender.interrupted = ctx // The first mark ends the loop.
+		_, err = sender.pollUntilIdle(ctx, follower, func() error { return nil })
+		expected := tick.Stall{First: startedAt.Unix(), Last: startedAt.Unix() + 1, Milliseconds: 1100}
+		if stall, _ := r.checkLines(); stall != expected {
+			t.Errorf("stall is %+v with error %v, expected %+v", stall, err, expected)
+		}
+	})
+}
+
+func TestWaitForAHeartbeatCausesNoStallOrLag(t *testing.T) {
+	for name, test := range map[string]struct{ lagMilliseconds, offsetMilliseconds, expectedMilliseconds time.Duration }{
+		"before the heartbeat": {800, 5, 95},
+		"after the heartbeat":  {800, 100, 0},
+		"undeclared delay":     {500, 5, 0},
+		"near maxLag":          {1850, 5, 0},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			time.Sleep(test.offsetMilliseconds * time.Millisecond)
+			now, expected := time.Now(), test.expectedMilliseconds*time.Millisecond
+			sender := &eventSender{maxLag: defaultMaxLag, markedAt: now.Add(-test.lagMilliseconds * time.Millisecond)}
+			if hasWaited := sender.waitForDueHeartbeat(); time.Since(now) != expected || hasWaited != (expected > 0) {
+				t.Errorf("%s: hasWaited is %t after %v, expected a wait of %v", name, hasWaited, time.Since(now), expected)
+			}
 		})
 	}
 }

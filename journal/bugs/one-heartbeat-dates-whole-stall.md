@@ -6,7 +6,7 @@
 
 **Cause.** `MarkCaughtUp` took a stall for dated if its last heartbeat, or the one before the stall, was in the first half of its second. Neither need be the one at the boundary.
 
-**Fix.** `AdvanceTick` counts the consecutive seconds since the last mark that have a heartbeat in their first half. Only that part of a stall is dated, and the rest is declared undated. This replaces the pipe's own check for a second without a heartbeat. [Events before such a heartbeat](stall-moves-events-before-heartbeat.md) still move.
+**Fix.** `AdvanceTick` counts the consecutive seconds since the last mark that have a heartbeat in their first 100 ms. Only that part of a stall is dated, and the rest is declared undated. This replaces the pipe's own check for a second without a heartbeat. [Events before such a heartbeat](stall-moves-events-before-heartbeat.md) still move.
 
 **Cost.** A stall across a boundary now costs both rounds if the daemon was paused too, as with its whole machine, or had exited. Exempting a backlog without events would publish that it had none.
 

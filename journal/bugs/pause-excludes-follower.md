@@ -6,7 +6,9 @@
 
 **Cause.** The daemon's heartbeat is late, and [a late heartbeat dates no stall](one-heartbeat-dates-whole-stall.md).
 
-**Why it is open.** That rule ended a wrong total, so it stays. No exception was tried. One remains: a stall during which no event was written moves none.
+**Failed attempt.** A second was dated if the backlog had no event before its heartbeat, however late that was. The 2 relays without an unread event at the pause were then exact, and the 2 with one were still excluded. So inclusion published whether a relay had had an event in that time, without noise, and the rule was dropped.
+
+**Two executions.** The backlog is an event and a heartbeat of 0.7 s after the boundary. In one, the daemon wrote the event just before its pause. In the other it ran on, wrote the event after the boundary, and its heartbeat was late. A rule that includes the first gives a wrong total in the second. Only a time in each event would separate them.
 
 **Cost.** None, since nothing has changed.
 
