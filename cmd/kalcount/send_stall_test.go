@@ -128,16 +128,16 @@ func TestStallThatEndsBeforeAnEarlyHeartbeatIsDated(t *testing.T) {
 }
 
 func TestWaitForAHeartbeatCausesNoStallOrLag(t *testing.T) {
-	for name, test := range map[string]struct{ lagMilliseconds, offsetMilliseconds, expectedMilliseconds time.Duration }{
-		"before the heartbeat": {800, 5, 95},
-		"after the heartbeat":  {800, 100, 0},
-		"undeclared delay":     {500, 5, 0},
-		"near maxLag":          {1850, 5, 0},
+	for name, test := range map[string]struct{ lag, offset, expectedDelay time.Duration }{
+		"before the heartbeat": {800 * time.Millisecond, 5 * time.Millisecond, 95 * time.Millisecond},
+		"after the heartbeat":  {800 * time.Millisecond, 100 * time.Millisecond, 0},
+		"undeclared delay":     {500 * time.Millisecond, 5 * time.Millisecond, 0},
+		"near maxLag":          {1850 * time.Millisecond, 5 * time.Millisecond, 0},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			time.Sleep(test.offsetMilliseconds * time.Millisecond)
-			now, expected := time.Now(), test.expectedMilliseconds*time.Millisecond
-			sender := &eventSender{maxLag: defaultMaxLag, markedAt: now.Add(-test.lagMilliseconds * time.Millisecond)}
+			time.Sleep(test.offset)
+			now, expected := time.Now(), test.expectedDelay
+			sender := &eventSender{maxLag: defaultMaxLag, markedAt: now.Add(-test.lag)}
 			if hasWaited := sender.waitForDueHeartbeat(); time.Since(now) != expected || hasWaited != (expected > 0) {
 				t.Errorf("%s: hasWaited is %t after %v, expected a wait of %v", name, hasWaited, time.Since(now), expected)
 			}
