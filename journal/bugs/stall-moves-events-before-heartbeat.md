@@ -15,6 +15,6 @@
 
 **Two executions.** A stall lasts from 100 s to 101.9 s, with a heartbeat of 101.1 s. The event before it was written at 100.9 s in one, and at 101.05 s in the other. The bytes and the file's times are the same.
 
-**Cost.** A stall across a boundary now costs both rounds if the heartbeat is 0.1 s to 0.5 s into its second, as after [a pause that includes the daemon](pause-excludes-follower.md).
+**Cost.** A stall across a boundary now costs both rounds if the heartbeat is 0.1 s to 0.5 s into its second, as after [a pause that includes the daemon](pause-excludes-follower.md), or if a full pipe blocks the daemon until then. Both were exact before.
 
 **Test.** `TestStallIsDatedOnlyIfTheInputMarksTheStartOfEachSecond`. `TestStallFilesAnEventBeforeAnEarlyHeartbeatUnderItsOwnTick` is expected to fail.
