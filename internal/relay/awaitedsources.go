@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"errors"
+	"io/fs"
 	"maps"
 	"slices"
 	"time"
@@ -27,10 +29,20 @@ type awaitedSourceStore struct {
 	isClamped bool
 }
 
+// loadAwaitedSources precedes loadConsents. Every run creates both files, so if only consentsName exists, any source may
+// have run until this start.
 func (r *Relay) loadAwaitedSources() {
 	a := &r.awaitedSources
-	r.env.LoadOrExit(awaitedSourcesName, &a.inherited)
-	a.latest, a.stored, a.file.isCurrent = maps.Clone(a.inherited), maps.Clone(a.inherited), true
+	if r.env.LoadOrExit(awaitedSourcesName, &a.inherited) {
+		a.latest, a.stored, a.file.isCurrent = maps.Clone(a.inherited), maps.Clone(a.inherited), true
+		return
+	}
+	a.inherited = map[string]int64{}
+	if _, err := r.env.Store.Read(consentsName); !errors.Is(err, fs.ErrNotExist) {
+		a.inherited[forgottenSourceID] = tick.MaxTick
+	}
+	a.latest = maps.Clone(a.inherited)
+	a.file.isCurrent = r.recordStorageOutcome(r.prepareAwaitedSourceUpdate()())
 }
 
 // findAwaitedTick returns the entry of a source whose last tick is lastTick, and whether it needs one. Only its last round matters,
@@ -93,10 +105,21 @@ func (r *Relay) saveAwaitedSources(now time.Time) {
 	}
 }
 
+// prepareAwaitedSourceUpdate removes a file that it cannot replace and that may lack an entry, which works on a full disk.
+func (r *Relay) prepareAwaitedSourceUpdate() (update func() error) {
+	entries := r.awaitedSources.latest
+	return r.prepareFileUpdate(&r.awaitedSources.file, func() error {
+		err := r.env.Store.Write(awaitedSourcesName, codec.Encode(entries))
+		if err != nil && len(entries) > 0 {
+			_ = r.env.Store.Remove(awaitedSourcesName) // err has the cause, and the write is repeated.
+		}
+		return err
+	})
+}
+
 func (r *Relay) startAwaitedSourceUpdate() {
 	a, entries := &r.awaitedSources, r.awaitedSources.latest
-	update := r.prepareFileUpdate(&a.file, func() error { return r.env.Store.Write(awaitedSourcesName, codec.Encode(entries)) })
-	r.startFileUpdate(&a.file, update, func() {
+	r.startFileUpdate(&a.file, r.prepareAwaitedSourceUpdate(), func() {
 		if a.file.isCurrent {
 			// A source is taken to run for as long as its run file stays.
 			a.stored, r.runListing.dueAt = entries, 0

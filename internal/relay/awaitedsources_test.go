@@ -61,7 +61,7 @@ func TestDaemonAndRelayThatCrashBeforeTheEnrollmentWithAFullDisk(t *testing.T) {
 	f.startDaemon()
 	f.tally.areKeepersDown, f.isDiskFull = false, false
 	f.startRelay()
-	knownissue.ExpectFailure(t, "relay-crash-forgets-run-file", f.checkExactOrExcluded(60))
+	f.requireCounts(noReport, 60)
 }
 
 func TestBatchWithoutAByeSurvivesARelayCrashOnlyIfItConnectsAgain(t *testing.T) {
@@ -137,6 +137,54 @@ func TestBatchAndRelayThatCrashBeforeTheEnrollmentWithAFullDisk(t *testing.T) {
 	f.advanceTo(1)
 	f.sendBatch(30).kill()
 	f.tally.areKeepersDown, f.isDiskFull = false, false
+	f.startRelay()
+	f.sendBatch(5)
+	f.requireCounts(noReport, 0)
+}
+
+func TestDaemonAndRelayThatCrashBeforeAnyWrite(t *testing.T) {
+	for _, restartsAgain := range []bool{false, true} {
+		f := newDescribedFixture(t, relay.ContinuousMode)
+		f.useTimedDaemons()
+		f.tally.areKeepersDown, f.runtime.areTasksHeld = true, true
+		first := f.startDaemon()
+		f.advanceTo(1)
+		first.kill()
+		f.startDaemon()
+		f.tally.areKeepersDown = false
+		if f.startRelay(); restartsAgain {
+			f.restartCleanly()
+		}
+		f.requireCounts(noReport, 60)
+	}
+}
+
+func TestCrashBeforeTheRoundLeavesItsGapLimit(t *testing.T) {
+	f := newDescribedFixture(t, relay.ContinuousMode)
+	f.useTimedDaemons()
+	f.advanceTo(-1)
+	f.startRelay()
+	f.advanceTo(1)
+	f.startDaemon()
+	f.requireCounts(59)
+}
+
+func TestCleanStopRestoresTheAwaitedSourcesAfterAFullDisk(t *testing.T) {
+	f := newDescribedFixture(t, relay.BatchMode)
+	f.tally.areKeepersDown, f.isDiskFull = true, true
+	f.advanceTo(1)
+	f.sendBatch(30)
+	f.tally.areKeepersDown, f.isDiskFull = false, false
+	f.restartCleanly()
+	f.requireCounts(30)
+}
+
+func TestBatchAndRelayThatCrashBeforeAnyWrite(t *testing.T) {
+	f := newDescribedFixture(t, relay.BatchMode)
+	f.tally.areKeepersDown, f.runtime.areTasksHeld = true, true
+	f.advanceTo(1)
+	f.sendBatch(30).kill()
+	f.tally.areKeepersDown = false
 	f.startRelay()
 	f.sendBatch(5)
 	knownissue.ExpectFailure(t, "relay-crash-forgets-run-file", f.checkExactOrExcluded(35))

@@ -71,7 +71,9 @@ func (r *Relay) explainMissingTicks(round *roundState, now time.Time) string {
 		return "a source that ran before the relay's crash has not connected again, and its ticks are missing"
 	}
 	spare := r.computeSpareAllowance(round, now)
-	if spare >= 0 {
+	if spare >= 0 && r.hasUnobservedGap(round, now) {
+		return "no daemon covers a time before the relay's start, which followed no clean stop"
+	} else if spare >= 0 {
 		return ""
 	}
 	if outageError, cause := r.computeOutageError(round, now); spare+outageError >= 0 {

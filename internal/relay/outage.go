@@ -2,6 +2,7 @@ package relay
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/tick"
@@ -119,6 +120,15 @@ func (r *Relay) computeUntimedError(round *roundState, entry outage) time.Durati
 	}
 	inside := min(until, end) - max(from, start)
 	return time.Duration(min(max(inside, until-from-inside), maxCorrectionSize.Milliseconds())) * time.Millisecond
+}
+
+// hasUnobservedGap reports whether the round has a gap before a run without a checkpoint. A daemon may have crashed in it
+// together with the previous run, when neither could write a file.
+func (r *Relay) hasUnobservedGap(round *roundState, now time.Time) bool {
+	return round.Phase.isCounting() && slices.ContainsFunc(r.clock.outages, func(entry outage) bool {
+		until := min(entry.Until, now.Add(-r.env.GetUptime()).UnixMilli())
+		return entry.From == 0 && until > int64(round.ID)*1000 && r.computeGapBetween(round, 0, until) > 0
+	})
 }
 
 // computeOutageError returns the clock error that the outages can hide from a round, beyond the gaps in the same time.

@@ -82,6 +82,19 @@ func TestDaemonWithoutARunFileCrashesWithItsPausedRelay(t *testing.T) {
 	first.kill()
 	f.startRelay()
 	f.startRecordableDaemon()
+	f.requireCounts(noReport, 60)
+}
+
+func TestDaemonWithoutARunFileCrashesWhileItsRelayIsStopped(t *testing.T) {
+	f, _ := newFixtureWithRunDirectory(t, relay.ContinuousMode)
+	f.advanceTo(0.1)
+	f.stopRelay()
+	first := f.startRecordableDaemon()
+	first.eventCounts[first.open] += 10
+	f.advanceTo(0.6)
+	first.kill()
+	f.startRelay()
+	f.startRecordableDaemon()
 	knownissue.ExpectFailure(t, "unwritable-run-directory-hides-crash", f.checkExactOrExcluded(70))
 }
 

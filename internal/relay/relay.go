@@ -192,6 +192,9 @@ func (r *Relay) Shutdown() error {
 	if !r.chains.file.isCurrent {
 		r.recordStorageOutcome(r.prepareChainUpdate()())
 	}
+	if !r.awaitedSources.file.isCurrent {
+		r.recordStorageOutcome(r.prepareAwaitedSourceUpdate()())
+	}
 	err := errors.Join(r.writeCheckpoint(), r.closeSchedule())
 	for _, session := range slices.Clone(r.sessions) {
 		session.acknowledge()

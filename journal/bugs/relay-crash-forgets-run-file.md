@@ -15,7 +15,16 @@ The same happened to a connected daemon, which has no run file, while the keeper
 
 The first fix left out [batches and rounds without a descriptor](relay-crash-forgets-batches.md).
 
-**Still open.** A connected source is forgotten if both crash before that write has ended, or while the disk is full. The next run then finds what it would after a time without a daemon, and the error stays within `max_source_gap`, except for a batch without a record.
-The remedy is that a source keeps its run file until its first acknowledgment instead of its `welcome`, which has not been tried.
+**Second fix.** A source was still forgotten if both crashed before that write had ended, or while the disk was full. Two rules need no write:
 
-**Tests.** `TestRelayCrashBeforeTheEnrollmentDoesNotHideASourcesCrash`, `TestRoundThatKeepersDoNotHoldSurvivesACrashOnlyWithItsSource`; expected to fail: `TestDaemonAndRelayThatCrashBeforeTheEnrollmentWithAFullDisk`, `TestBatchAndRelayThatCrashBeforeTheEnrollmentWithAFullDisk`.
+- Time before a run without a checkpoint is never a gap. The round counts only if its daemons cover all of that time.
+- The relay removes an `awaited-sources` that it cannot replace. Every run creates that file and `consents`, so one that finds only `consents` does not report the round of its start. The same holds for a corrupt file.
+
+A run file that stays until the first acknowledgment was not built: it misses a daemon that was acknowledged in the previous round.
+
+**Cost of the second fix.** A crashed or new relay that starts within `max_source_gap` of a round's start is excluded from that round, unless a daemon has run since the round's start. A relay whose disk is full loses the round in which it restarts, even if its sources return. A first start has one more write.
+
+**Still open.** A batch without a record, which is one of the Go client or the Python class, is forgotten if both crash before the write has ended, or while the disk is read-only. It has no acknowledgment.
+The next run has the same disk and the same answers as after a crash without that batch. To exclude both, every crashed relay in batch mode would have to lose the round of its next start too, which has not been built. The batch would [still be missed](undelivered-batch-is-missed.md) during a clean stop.
+
+**Tests.** `TestRelayCrashBeforeTheEnrollmentDoesNotHideASourcesCrash`, `TestRoundThatKeepersDoNotHoldSurvivesACrashOnlyWithItsSource`, `TestDaemonAndRelayThatCrashBeforeTheEnrollmentWithAFullDisk`, `TestBatchAndRelayThatCrashBeforeTheEnrollmentWithAFullDisk`, `TestDaemonAndRelayThatCrashBeforeAnyWrite`; expected to fail: `TestBatchAndRelayThatCrashBeforeAnyWrite`.

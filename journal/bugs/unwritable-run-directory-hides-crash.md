@@ -6,7 +6,9 @@
 
 **Cause.** A source takes events without a welcome even if it could not create its [run file](unaccepted-connection-hides-crash.md), and does not log that failure. Nothing of that run outlasts both processes, so the relay finds what it would after a time without a daemon.
 
-**Fix.** None has been implemented or tried. These were considered:
+**Fix.** For a relay that has crashed too: [time before a run without a checkpoint is never a gap](relay-crash-forgets-run-file.md).
+
+**Still open.** The daemon's whole run lies within a clean stop of the relay. In one execution it takes events and crashes, and in the other it never starts. Both leave the same files and the same later connections, and the second is a reboot, which must keep the round. These were considered, and not built:
 
 - A source that takes no events without a file or a welcome. Its daemon still carries the traffic, and `Open` must succeed without a relay.
 - A source that cannot write there declares the time before its start lost. Every clean restart of such a daemon would cost a round.
@@ -14,6 +16,6 @@
 
 **What an operator can do.** Let the daemon write to the run directory.
 
-**Cost.** None, since no fix is in place.
+**Cost.** That of the linked fix.
 
-**Test.** `TestDaemonWithoutARunFileCrashesWithItsPausedRelay`, expected to fail.
+**Test.** `TestDaemonWithoutARunFileCrashesWithItsPausedRelay`; expected to fail: `TestDaemonWithoutARunFileCrashesWhileItsRelayIsStopped`.
