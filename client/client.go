@@ -210,7 +210,7 @@ func (c *Client) WaitUntilCounting(ctx context.Context) error {
 // the buffer. It returns nil only if no event was lost, and the relay has counted every tick since the first event,
 // because an uncounted one revokes the earlier ticks of its round. Otherwise the error
 // wraps ErrUncounted, ErrDiscarded, ErrRefused, or ErrNoBye and the cause of ctx. Rejected lines are reported
-// only to Options.OnRejected.
+// only to Options.OnRejected. A batch job also waits while its round counts only if a daemon connects in time.
 //
 // Without a goodbye the relay cannot tell that no event was lost, and does not report the round.
 func (c *Client) Close(ctx context.Context) error {
@@ -240,6 +240,9 @@ func (c *Client) Close(ctx context.Context) error {
 		reason := c.status.Reason
 		if c.status.Connected {
 			reason = "the relay is connected but has not answered"
+		}
+		for _, s := range c.streams {
+			reason = cmp.Or(s.undecidedReason, reason)
 		}
 		c.noByeErr = fmt.Errorf("%w: %s: %w", ErrNoBye, reason, context.Cause(ctx))
 	}

@@ -56,6 +56,7 @@ func (c *Client) handleReply(current *session, m tick.Message) error {
 	case tick.Ack:
 		c.recordRequirement(s, m.Requirement)
 		m.Tick = min(m.Tick, s.getLastClosedTick())
+		current.isLastTickCounted = m.Counted && m.Tick == s.open
 		// Another source has replaced the daemon of an idle forwarder. Before that tick, it may have been the forwarder's own.
 		if m.Requirement == tick.Optional && m.Tick > c.lastCoveringTick && !c.hasCoveringStream() {
 			c.status.IsRequired, c.status.IsOptional = false, true
@@ -70,6 +71,10 @@ func (c *Client) handleReply(current *session, m tick.Message) error {
 	case tick.Bye:
 		if s.isWaiting && !s.finished {
 			return errBye
+		}
+		if c.isBatchJob() && current.isLastTickCounted && !m.Counted && !m.IsRevocation {
+			s.undecidedReason = cmp.Or(m.Reason, "the round needs a daemon")
+			return errPolling
 		}
 		if s.finished {
 			isForwarderBatch := c.isForwarder() && s.isBatch // Its bye is uncounted whenever the daemon is down.

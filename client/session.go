@@ -42,6 +42,9 @@ type session struct {
 	isWriting   bool          // a write of lines after the hello has not returned
 	hasDiscard  bool          // an unsent tick has left the buffer, so the connection ends after that write
 
+	// isLastTickCounted is set if the latest acknowledgment is counted, and covers the whole of a finished stream.
+	isLastTickCounted bool
+
 	// Events that were sent on this connection and then left the buffer, and their last tick.
 	unbufferedCount int64
 	unbufferedTick  int64
@@ -317,7 +320,7 @@ func (s *session) appendOutput(output []byte) []byte {
 		return output
 	}
 	// A goodbye without a tick needs no welcome, so a paused relay finds it behind the hello.
-	if s.stream.isProbe || s.stream.hasNoTicks || (s.stream.isWaiting && s.stream.finished) {
+	if s.stream.isProbe || s.stream.hasNoTicks || s.stream.undecidedReason != "" || (s.stream.isWaiting && s.stream.finished) {
 		s.saidGoodbye = true
 		return appendControl(output, tick.Goodbye{})
 	}

@@ -39,9 +39,12 @@ type stream struct {
 	// and says goodbye, so that a job which waits neither holds a connection nor looks like a crashed source.
 	isProbe bool
 	// hasNoTicks is set for a stream that consists of its hello and its goodbye.
-	hasNoTicks   bool
-	session      *session // the current connection, or nil
-	lastRejected tick.EventError
+	hasNoTicks bool
+	// undecidedReason is that of a bye after which a batch job's round can still count, because a daemon may connect in time.
+	// Each later connection only asks for the last tick's acknowledgment and the bye again.
+	undecidedReason string
+	session         *session // the current connection, or nil
+	lastRejected    tick.EventError
 	// stalls are those of the ticks after released, oldest first.
 	stalls []tick.Stall
 	// lostFrom is Hello.LostFrom until a welcome has answered it.
@@ -77,6 +80,9 @@ func (s *stream) buildHello() tick.Hello {
 	if s.received > s.released {
 		hello.Received = s.received
 	}
+	if s.undecidedReason != "" {
+		hello.Acknowledged, hello.Received = s.open-1, s.open
+	}
 	return hello
 }
 
@@ -101,7 +107,9 @@ func (s *stream) wakeWriter() {
 }
 
 // isDelivered reports whether the whole stream, with its goodbye, has been written to its connection.
-func (s *stream) isDelivered() bool { return s.session != nil && s.session.isDelivered }
+func (s *stream) isDelivered() bool {
+	return s.undecidedReason != "" || (s.session != nil && s.session.isDelivered)
+}
 
 // getFirstUnclosedTick returns the first tick that a connection may not close with an End line.
 func (s *stream) getFirstUnclosedTick() int64 { return min(s.open, cmp.Or(s.heldTick, s.open)) }

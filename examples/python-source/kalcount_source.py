@@ -141,6 +141,7 @@ class Stream:
         self.stepped_at = 0.0  # The latest time that the clock showed before or after one of them.
         self.closed_at = 0.0
         self.is_delivered = False  # The goodbye has been written to the current connection.
+        self.undecided_reason = ""  # Of a batch's bye whose round can still count. Later connections ask again.
         self.connection: socket.socket | None = None  # It has sent the hello, and no task serves it yet.
 
     def compute_time(self) -> float:
@@ -206,7 +207,11 @@ class Source:
         try:
             await asyncio.wait_for(asyncio.gather(*self._tasks), timeout_seconds)
         except asyncio.TimeoutError:
-            self._report_loss(f"no bye within {timeout_seconds} seconds")
+            if reason := next((stream.undecided_reason for stream in self._streams if stream.undecided_reason), ""):
+                self._all_counted = False
+                self._log_once(logging.ERROR, f"events may still count after {timeout_seconds} seconds: {reason}")
+            else:
+                self._report_loss(f"no bye within {timeout_seconds} seconds")
         return self._all_counted
 
     def _start_stream(self) -> None:
@@ -311,6 +316,8 @@ class Source:
             "batch": self._is_batch,
             **stream.get_step_fields(),
         }
+        if stream.undecided_reason:
+            hello.update(acknowledged=stream.open - 1, received=stream.open)
         connection = socket.socket(socket.AF_UNIX)
         try:
             connection.setblocking(False)
@@ -326,6 +333,7 @@ class Source:
         connection, stream.connection = stream.connection or self._open_connection(stream), None
         reader, writer = await asyncio.open_unix_connection(sock=connection)
         writing: asyncio.Task[None] | None = None
+        is_last_tick_counted = False
         run_file_task = asyncio.create_task(self._maintain_run_file(stream))
         try:
             while (line := await reader.readline()).endswith(b"\n"):
@@ -345,6 +353,11 @@ class Source:
                 elif name == "warning":
                     self._log_once(logging.WARNING, body["cause"])
                 elif name in ("ack", "bye"):
+                    if name == "ack":
+                        is_last_tick_counted = body["counted"] and stream.is_finished and body["tick"] >= stream.open
+                    elif self._is_batch and is_last_tick_counted and not body["counted"] and not body.get("revoked"):
+                        stream.undecided_reason = body["reason"] or "the round needs a daemon"
+                        return False
                     if not body["counted"]:
                         self._report_loss(body["reason"])
                     self._release_ticks(stream, body.get("tick", stream.open))
@@ -365,13 +378,16 @@ class Source:
             return False  # The next connection attempt has the cause of an outage, if there is one.
         finally:
             run_file_task.cancel()
-            stream.is_delivered = False
+            stream.is_delivered = bool(stream.undecided_reason)
             if writing:
                 writing.cancel()
             writer.transport.abort()
 
     async def _write_ticks(self, stream: Stream, writer: asyncio.StreamWriter) -> None:
         """Write each unacknowledged tick once it is closed, and finally a goodbye."""
+        if stream.undecided_reason:
+            writer.write(encode_line(["goodbye"]))
+            return
         tick = 0
         while not writer.is_closing():
             self._advance_clock()

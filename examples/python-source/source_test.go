@@ -344,3 +344,47 @@ func TestBlockedFsyncDelaysNoReconnection(t *testing.T) {
 		t.Errorf("runs are %+v with error %v, expected 1", runs, err)
 	}
 }
+
+func TestProgramRepeatsItsGoodbyeWhileItsRoundIsUndecided(t *testing.T) {
+	t.Parallel()
+	relay := ticktest.StartRelay(t, ticktest.Behavior{})
+	relay.Stop()
+	listener, err := net.ListenUnix("unix", &net.UnixAddr{Name: relay.SocketPath})
+	assert.RequireNoError(t, err)
+	defer listener.Close()
+	// The errors of this mock show in the program's exit status.
+	answerGoodbye := func(isAckCounted, isByeCounted bool) {
+		connection, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		defer connection.Close()
+		var acknowledged, last int64
+		for scanner := bufio.NewScanner(connection); scanner.Scan(); {
+			var output []byte
+			switch message, _ := tick.Parse(scanner.Bytes()); message := message.(type) {
+			case tick.Hello:
+				acknowledged, last = message.Acknowledged, message.Received
+				output = tick.Append(nil, tick.Welcome{Next: message.Start})
+			case tick.Begin:
+				last = int64(message)
+			case tick.Goodbye:
+				output = tick.Append(nil, tick.Ack{Tick: last, Counted: isAckCounted && last > acknowledged})
+				output = tick.Append(output, tick.Bye{Counted: isByeCounted, Reason: "needs a daemon"})
+			}
+			_, _ = connection.Write(output)
+		}
+	}
+	for _, isCounted := range []bool{true, false} {
+		go func() {
+			answerGoodbye(true, false)
+			answerGoodbye(true, false)
+			answerGoodbye(isCounted, isCounted)
+		}()
+		command, stderr := newSourceCommand(t, relay)
+		command.Stdin = strings.NewReader("{}\n")
+		if err := command.Run(); (err == nil) != isCounted {
+			t.Fatalf("error is %v and stderr is %q, expected counted to be %t", err, stderr, isCounted)
+		}
+	}
+}

@@ -123,37 +123,6 @@ func TestRelayWithAReadOnlyDiskReportsOnlyIfItCanConsent(t *testing.T) {
 	knownissue.ExpectFailure(t, "unwritable-relay-disk-costs-rounds", violation)
 }
 
-func TestBatchBeforeTheFirstDaemonIsUncountedOnlyIfItIsNotReported(t *testing.T) {
-	f := newDescribedFixture(t, relay.ContinuousMode)
-	f.advanceTo(0)
-	batch := f.sendBatch(100)
-	f.advanceTo(1)
-	f.startDaemon()
-	var violation error
-	if f.checkReported() == nil && !findReply[tick.Bye](batch).Counted {
-		violation = errors.New("the relay has reported a batch whose bye was uncounted")
-	}
-	knownissue.ExpectFailure(t, "batch-before-first-daemon", violation)
-}
-
-func TestBatchDuringADaemonRestartIsUncountedOnlyIfItIsNotReported(t *testing.T) {
-	f := newDescribedFixture(t, relay.ContinuousMode)
-	f.useTimedDaemons()
-	d := f.startDaemon()
-	f.advanceTo(30)
-	d.stop()
-	f.advanceTo(30.6)
-	batch := f.sendBatch(100)
-	f.advanceTo(31)
-	f.startDaemon()
-	f.requireCounts(159)
-	var violation error
-	if !findReply[tick.Bye](batch).Counted {
-		violation = errors.New("the relay has reported a batch whose bye was uncounted")
-	}
-	knownissue.ExpectFailure(t, "counted-batch-reported-uncounted", violation)
-}
-
 func TestRelayThatIsCutOffUntilTheExpiryRevokesNoIncludedRound(t *testing.T) {
 	f := newDescribedFixture(t, relay.ContinuousMode)
 	f.useTimedDaemons()

@@ -80,7 +80,7 @@ func (r *Relay) computeRequirement(source *sourceState) tick.Requirement {
 }
 
 // buildBye describes the round of the source's last tick, or an earlier one that no acknowledgment has revoked. If the round now lacks a source, a daemon may be restarting,
-// so its bye only names the condition.
+// so its bye only names the condition. A batch job then asks again, which the round's seal waits for.
 func (r *Relay) buildBye(source *sourceState) tick.Bye {
 	last := max(source.Cursor, source.Start)
 	if reason, _ := r.explainUncounted(source, last); reason != "" || source.Revocation != "" {
@@ -88,6 +88,9 @@ func (r *Relay) buildBye(source *sourceState) tick.Bye {
 	}
 	if round := r.findRound(last); round.Phase.isCounting() && r.computeGap(round, round.Times.GetEndTime()) > round.getAllowance() {
 		const format = "round %s counts only if a daemon connects within max_source_gap (%s); %s"
+		if source.IsBatch {
+			round.lateByeAt = r.env.Now()
+		}
 		return tick.Bye{Counted: !source.IsBatch, Reason: fmt.Sprintf(format, round.ID, round.getAllowance(), r.adviseOnSources())}
 	}
 	return tick.Bye{Counted: true}

@@ -81,7 +81,7 @@ type roundState struct {
 	// blockedAt is when a source began to wait for an acknowledgment that explainMissingTicks withholds.
 	blockedAt time.Time
 	sealAt    time.Time
-	// lateByeAt is the time of the latest withheld bye after which a source may connect with ticks of the round.
+	// lateByeAt is the time of the latest withheld or undecided bye after which a source may connect with ticks of the round.
 	lateByeAt time.Time
 	// sequenceConfirmedAt is when the tally confirmed this run's latest SequenceRequest.
 	sequenceConfirmedAt time.Time

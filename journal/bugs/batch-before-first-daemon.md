@@ -1,13 +1,13 @@
-# Open: a batch that precedes the relay's first daemon is told that it is uncounted, and can count
+# A batch that preceded the relay's first daemon was told that it was uncounted, and counted
 
 **Found by** the model that tried to fix [the same answer during a restart](counted-batch-reported-uncounted.md).
 
-**How it shows.** A relay has lacked a daemon for the whole previous round, or since a start without a checkpoint. A program that does not wait until the relay counts sends a batch, and gets `counted: false`. A daemon then connects within `max_source_gap` of the round's start, and the batch is in the total.
+**How it showed.** A relay had no daemon. A program that did not wait until the relay counts sent a batch, and failed as uncounted. A daemon then connected within `max_source_gap` of the round's start, and the batch was in the total.
 
-**Cause.** The relay cannot tell that from a missing `source_mode = "batch"`, which must fail at once.
+**Cause.** The relay cannot tell that from a missing `source_mode = "batch"`, and the clients took its first answer for a final one.
 
-**Remedies.** Giving up the round would exclude a relay whose daemon starts in time. Withholding the bye needs a `hello` field that tells a job from a forwarder, and delays the advice by up to `max_source_gap`. Neither has been built.
+**Fix.** The job [asks again until the round is decided](counted-batch-reported-uncounted.md).
 
-**Cost.** None, since no fix is in place.
+**Cost.** In the first `max_source_gap` of a round, such a program gets the advice on `source_mode` only after that time or its timeout. `send` and `WaitUntilCounting` still fail after 2 s, before any event is sent.
 
-**Test.** `TestBatchBeforeTheFirstDaemonIsUncountedOnlyIfItIsNotReported`, expected to fail.
+**Test.** `TestBatchJobRepeatsItsGoodbyeWhileItsRoundIsUndecided`, `TestRepeatedGoodbyeOfABatchIsCountedExactlyIfItIsReported`.

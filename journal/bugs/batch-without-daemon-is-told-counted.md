@@ -8,6 +8,6 @@
 
 **Fix.** That fix is undone: a batch is uncounted whenever its round needs a daemon that is not connected. No shorter period is safe, because a restart and a last stop are identical until the daemon returns.
 
-**Cost.** The false "not counted" during a restart is open again.
+**Cost.** The false "not counted" during a restart needed [another fix](counted-batch-reported-uncounted.md).
 
 **Test.** `TestBatchIsUncountedIfNoDaemonIsRestarting`.
