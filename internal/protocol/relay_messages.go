@@ -101,7 +101,7 @@ type RoundStatus struct {
 	Round RoundID `cbor:"round"`
 	// Closed is set once the round has a result or is aborted.
 	Closed bool `cbor:"closed,omitempty"`
-	// HasResult is set from the round's result until its expiry. IncludedEnrollment is then Report.Enrollment of the relay's
+	// HasResult is set from the round's result until Times.GetInclusionCutoff. IncludedEnrollment is then Report.Enrollment of the relay's
 	// report in that result, or zero if the result excludes the relay.
 	HasResult          bool         `cbor:"has_result,omitempty"`
 	IncludedEnrollment codec.Digest `cbor:"included_enrollment,omitzero"`

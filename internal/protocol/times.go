@@ -52,6 +52,10 @@ func (t Times) GetEndTime() time.Time { return time.Unix(t.End, 0).UTC() }
 // GetExpiryTime returns the instant at which keepers erase the round's keys at the latest.
 func (t Times) GetExpiryTime() time.Time { return time.Unix(t.Expiry, 0).UTC() }
 
+// GetInclusionCutoff returns the instant until which the tally tells relays whether the result includes them. A relay without a
+// status from the expiry until then has also missed the expiry of the round that was running, and revokes that one.
+func (t Times) GetInclusionCutoff() time.Time { return time.Unix(2*t.Expiry-int64(t.ID), 0).UTC() }
+
 // Overlaps reports whether other is a different round that shares time with t.
 func (t Times) Overlaps(other Times) bool {
 	return t.ID != other.ID && int64(t.ID) < other.End && int64(other.ID) < t.End

@@ -61,6 +61,7 @@ func (r *Relay) writeCheckpoint() error {
 			}
 			continue
 		}
+		r.revokeDiscardedReport(round)
 		saved := roundRecord{Descriptor: round.Signed}
 		if round.masked.IsAllocated() && round.HasTicks {
 			// Resuming adds a layer too.

@@ -121,10 +121,11 @@ func (r *Relay) isAbandoned(round *roundState) bool {
 }
 
 func (r *Relay) dropRound(round *roundState) {
-	if round.HasTicks && round.Phase.isCounting() || round.Phase == unverified || round.Phase == sealed && round.isUnconfirmed {
+	if round.lacksConfirmedReport() {
 		r.env.Logger.Warn("a round has closed without a confirmed report", "round", round.ID)
-		r.revokeAcknowledgments(round, "it has closed, and the tally has confirmed no report of this relay")
+		r.revokeAcknowledgments(round, unconfirmedReason)
 	}
+	r.revokeDiscardedReport(round)
 	if round.report != nil {
 		round.report = nil
 		r.startReportUpdate(round)

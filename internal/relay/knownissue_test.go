@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/relay"
@@ -121,28 +120,4 @@ func TestRelayWithAReadOnlyDiskReportsOnlyIfItCanConsent(t *testing.T) {
 		violation = errors.New("the relay has reported, and shows no consent")
 	}
 	knownissue.ExpectFailure(t, "unwritable-relay-disk-costs-rounds", violation)
-}
-
-func TestRelayThatIsCutOffUntilTheExpiryRevokesNoIncludedRound(t *testing.T) {
-	f := newDescribedFixture(t, relay.ContinuousMode)
-	f.useTimedDaemons()
-	d := f.startDaemon()
-	f.tally.nodes[0].reportLatency = time.Hour
-	f.advanceTo(70)
-	chain := f.tally.chains[roundID]
-	f.isCutOff, f.tally.includedEnrollments = true, map[protocol.RoundID]codec.Digest{roundID: chain[len(chain)-1]}
-	f.tally.closeRound(roundID)
-	expirySecond := f.rounds[0].Times.GetExpiryTime().Sub(roundID.Time()).Seconds()
-	f.advanceTo(expirySecond + 1)
-	f.isCutOff, f.tally.nodes[0].reportLatency = false, 0
-	f.advanceTo(expirySecond + 15)
-	d.stop()
-	if f.advanceTo(expirySecond + 20); !d.hasEnded {
-		t.Fatal("the daemon has no bye")
-	}
-	var violation error
-	if bye := findReply[tick.Bye](d); bye.IsRevocation {
-		violation = errors.New("the bye is a revocation: " + bye.Reason)
-	}
-	knownissue.ExpectFailure(t, "expired-round-inclusion-is-unknown", violation)
 }

@@ -220,13 +220,8 @@ func (r *Relay) applyStatus(l *link, status *protocol.Status) {
 
 // closeRound handles a round that has an outcome. The relay holds it until its end, so that it cannot adopt it again.
 func (r *Relay) closeRound(round *roundState, status protocol.RoundStatus) {
-	// The result overrides the confirmation, which may have been lost, or given by a tally that has since lost its disks.
-	if status.HasResult && (round.Phase == sealed || round.Phase == reported) {
-		round.isUnconfirmed = false
-		if status.IncludedEnrollment != round.report.Enrollment {
-			r.env.Logger.Warn("a round's result lacks this relay's report", "round", round.ID)
-			r.revokeAcknowledgments(round, "its result lacks this relay's report")
-		}
+	if status.HasResult {
+		r.applyResult(round, status.IncludedEnrollment)
 	}
 	if r.env.Now().Before(round.Times.GetEndTime()) {
 		r.giveUp(round, roundRejected, "the collectors have closed it")

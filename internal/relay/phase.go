@@ -81,21 +81,13 @@ func (r *Relay) giveUp(round *roundState, event transition, format string, argum
 		return
 	}
 	round.Exclusion = fmt.Sprintf(format, arguments...)
-	r.revokeAcknowledgments(round, round.Exclusion)
-	if round.report != nil {
-		round.report = nil
+	if round.report == nil {
+		r.revokeAcknowledgments(round, round.Exclusion)
+	} else {
+		round.discardedEnrollment, round.report = round.report.Enrollment, nil
 		r.env.ExitOnError(r.prepareReportUpdate(round)())
 	}
 	round.masked, round.classifier = vector.Vector{}, nil
 	r.env.Logger.Warn("giving up a round", "round", round.ID, "reason", round.Exclusion)
 	r.env.Wake()
-}
-
-// revokeAcknowledgments makes the bye negative for each source that will get no further acknowledgment for the round.
-func (r *Relay) revokeAcknowledgments(round *roundState, reason string) {
-	for _, source := range r.sources.Known {
-		if source.Start < round.Times.End && source.acknowledged >= round.Times.End-1 {
-			source.Revocation = fmt.Sprintf("round %s: %s", round.ID, reason)
-		}
-	}
 }

@@ -119,7 +119,7 @@ func (r *Relay) Step() time.Time {
 	r.updateChain()
 	// A wall clock that is ahead of the collectors' time must not make the relay forget its chains. Only a reading shows that.
 	for _, round := range slices.Clone(r.rounds) {
-		if r.isAbandoned(round) || r.clock.isChecked && alarm.PollDeadline(round.Times.GetExpiryTime().Add(max(r.clock.Offset, 0))) {
+		if r.isAbandoned(round) || r.clock.isChecked && r.pollDropTime(round, alarm) {
 			r.dropRound(round)
 		}
 	}

@@ -83,8 +83,9 @@ func (r *Relay) computeRequirement(source *sourceState) tick.Requirement {
 // so its bye only names the condition. A batch job then asks again, which the round's seal waits for.
 func (r *Relay) buildBye(source *sourceState) tick.Bye {
 	last := max(source.Cursor, source.Start)
-	if reason, _ := r.explainUncounted(source, last); reason != "" || source.Revocation != "" {
-		return tick.Bye{Reason: cmp.Or(reason, source.Revocation), IsRevocation: source.Revocation != ""}
+	revocation := r.findRevocation(source)
+	if reason, _ := r.explainUncounted(source, last); reason != "" || revocation != "" {
+		return tick.Bye{Reason: cmp.Or(reason, revocation), IsRevocation: revocation != ""}
 	}
 	if round := r.findRound(last); round.Phase.isCounting() && r.computeGap(round, round.Times.GetEndTime()) > round.getAllowance() {
 		const format = "round %s counts only if a daemon connects within max_source_gap (%s); %s"

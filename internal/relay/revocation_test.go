@@ -143,3 +143,87 @@ func TestRelayRevokesARoundExactlyIfItsResultLacksTheReport(t *testing.T) {
 		}
 	}
 }
+
+// publishFirstRound gives the first round a result, with or without the relay's report.
+func (f *fixture) publishFirstRound(isIncluded bool) {
+	f.tally.includedEnrollments = map[protocol.RoundID]codec.Digest{roundID: {}}
+	if chain := f.tally.chains[roundID]; isIncluded {
+		f.tally.includedEnrollments[roundID] = chain[len(chain)-1]
+	}
+	f.tally.closeRound(roundID)
+}
+
+// requireRevocation stops d, and compares its bye.
+func (f *fixture) requireRevocation(d *daemon, expected bool) {
+	f.t.Helper()
+	d.stop()
+	if f.advanceTo(f.now.Sub(roundID.Time()).Seconds() + 5); !d.hasEnded || findReply[tick.Bye](d).IsRevocation != expected {
+		f.t.Errorf("the bye is %+v and the daemon has ended: %t, expected a revocation: %t", findReply[tick.Bye](d), d.hasEnded, expected)
+	}
+}
+
+func TestRelayThatIsCutOffUntilTheExpiryGoesByTheResult(t *testing.T) {
+	for _, isIncluded := range []bool{false, true} {
+		f := newDescribedFixture(t, relay.ContinuousMode)
+		f.useTimedDaemons()
+		d := f.startDaemon()
+		if isIncluded {
+			f.tally.nodes[0].reportLatency = time.Hour
+		}
+		f.advanceTo(70)
+		f.isCutOff = true
+		f.publishFirstRound(isIncluded)
+		expirySecond := f.rounds[0].Times.GetExpiryTime().Sub(roundID.Time()).Seconds()
+		f.advanceTo(expirySecond + 1)
+		f.isCutOff, f.tally.nodes[0].reportLatency = false, 0
+		f.advanceTo(expirySecond + 15)
+		f.requireRevocation(d, !isIncluded)
+	}
+}
+
+func TestRelayWithoutAStatusRevokesAnUnconfirmedRoundFromItsExpiry(t *testing.T) {
+	f := newDescribedFixture(t, relay.ContinuousMode)
+	f.useTimedDaemons()
+	d := f.startDaemon()
+	f.tally.nodes[0].reportLatency = time.Hour
+	times := f.rounds[0].Times
+	f.advanceTo(float64(times.Expiry-startTick) - 0.5)
+	f.isCutOff = true
+	f.advanceTo(float64(times.Expiry - startTick))
+	f.requireRevocation(d, true)
+	f.advanceTo(times.GetInclusionCutoff().Sub(roundID.Time()).Seconds())
+	if _, err := f.store.Read("reports/" + roundID.String()); err == nil {
+		t.Error("the relay has kept its report beyond the cutoff")
+	}
+}
+
+func TestResultOverridesARefusedOrUnverifiedPhase(t *testing.T) {
+	// Each function runs from an unverified seal until the tally has taken the report, and the relay is in that phase.
+	for name, run := range map[string]func(*fixture){
+		"refused": func(f *fixture) {
+			f.tally.nodes[0].reportRefusal, f.isCutOff = protocol.Refuse(protocol.Conflict, "a copy has counted"), false
+			f.advanceTo(80)
+			f.requireHealth("given up")
+		},
+		"unverified": func(f *fixture) {
+			f.isDiskFull, f.isCutOff = true, false
+			if f.advanceTo(80); !f.readReport(0).IsAllocated() {
+				f.t.Fatal("the tally has no report")
+			}
+			f.isDiskFull, f.isCutOff = false, true
+			f.startRelay()
+			f.advanceTo(81)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for _, isIncluded := range []bool{false, true} {
+				f, _ := newUnverifiedFixture(t)
+				run(f)
+				f.publishFirstRound(isIncluded)
+				f.isCutOff = false
+				f.advanceTo(100)
+				f.requireRevocation(f.daemons[0], !isIncluded)
+			}
+		})
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/event"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
@@ -93,6 +94,10 @@ type roundState struct {
 	isDelayLogged bool
 	// isUnconfirmed is set from the seal until the report's first confirmation or the round's result. After a crash that is unknown, and it is not set.
 	isUnconfirmed bool
+	// discardedEnrollment is Report.Enrollment of a report that the relay has given up, and that the tally may have taken before.
+	discardedEnrollment codec.Digest
+	// isIncluded is set once the result is known to have this run's report.
+	isIncluded bool
 }
 
 // overlaps reports whether the round has one of the ticks from first to last.

@@ -65,8 +65,8 @@ func (t *Tally) buildRoundStatus(peer identity.PublicKey, id protocol.RoundID, n
 	if r := t.findRound(id); r != nil && r.collection != nil && !status.Closed {
 		r.describeRelay(peer, &status)
 	}
-	// Relays hold a round until its expiry. That limit also keeps their requests from loading every stored result.
-	if status.Closed && entry.Inventory.HasResult() && now.Before(entry.Times.GetExpiryTime()) {
+	// Relays hold a round until that cutoff at most. That limit also keeps their requests from loading every stored result.
+	if status.Closed && entry.Inventory.HasResult() && now.Before(entry.Times.GetInclusionCutoff()) {
 		enrollments, isLoaded := t.loadIncludedSet(entry, now)
 		status.Closed, status.HasResult, status.IncludedEnrollment = isLoaded, isLoaded, enrollments[peer]
 	}
@@ -87,7 +87,7 @@ func (t *Tally) loadIncludedSet(entry *ledger.Entry, now time.Time) (enrollments
 		return t.includedSets[index].enrollments, true
 	}
 	if enrollments, isLoaded = t.ledger.LoadIncludedEnrollments(entry.ID); isLoaded {
-		t.includedSets = append(t.includedSets, includedSet{entry.Summary, entry.Times.GetExpiryTime(), enrollments})
+		t.includedSets = append(t.includedSets, includedSet{entry.Summary, entry.Times.GetInclusionCutoff(), enrollments})
 	}
 	return enrollments, isLoaded
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-func TestStatusNamesTheIncludedEnrollmentUntilTheExpiry(t *testing.T) {
+func TestStatusNamesTheIncludedEnrollmentUntilTheCutoff(t *testing.T) {
 	const excludedIndex = 6
 	const relayBits = (1<<nodetest.RelayCount - 1) &^ (1 << excludedIndex)
 	f := newEnrolledFixture(t)
@@ -31,5 +31,7 @@ func TestStatusNamesTheIncludedEnrollmentUntilTheExpiry(t *testing.T) {
 		f.restartTally()
 	}
 	f.advanceTo(f.round.Times.GetExpiryTime())
+	requireStatus(0, protocol.RoundStatus{Round: roundID, Closed: true, HasResult: true, IncludedEnrollment: f.contributions[0].Report.Enrollment})
+	f.advanceTo(f.round.Times.GetInclusionCutoff())
 	requireStatus(0, protocol.RoundStatus{Round: roundID, Closed: true})
 }
