@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"errors"
 	"io"
 	"os"
 	"testing"
@@ -16,7 +15,6 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/status"
 	"github.com/kalvane/kalcount/internal/storage"
-	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
 func TestRelayDropsAStartedSuccessorUnlessItHasARoundOfIt(t *testing.T) {
@@ -136,11 +134,10 @@ func TestUnendorsedGenerationWithoutARoundReplacesAStartedSuccessor(t *testing.T
 	assert.RequireNoError(t, s.install(s.keeperB, path))
 	assert.RequireNoError(t, s.install(incoming, path))
 	delete(runningNodes, configtest.NewChain()[0].Tally.Address)
-	startNode(t, incoming, entry.Address)
 	s.now = proposalTime.AddDate(0, 0, 9)
-	err := s.install(s.keeperA, path)
-	knownissue.ExpectFailure(t, "restored-keeper-blocks-unendorsed-successor", err)
-	assert.ExpectError(t, err, "no other collector answers that it lacks")
+	assert.ExpectError(t, s.install(s.keeperA, path), "no other collector answers that it lacks")
+	startNode(t, incoming, entry.Address)
+	assert.RequireNoError(t, s.install(s.keeperA, path))
 }
 
 func TestKeeperCannotWithdrawAFinalSuccessorWhileTheTallyIsDown(t *testing.T) {
@@ -148,9 +145,30 @@ func TestKeeperCannotWithdrawAFinalSuccessorWhileTheTallyIsDown(t *testing.T) {
 	assert.RequireNoError(t, s.endorse(s.keeperA, s.keeperB, s.tally))
 	assert.ExpectError(t, s.install(s.keeperA, s.originalPath), "cannot be withdrawn")
 	delete(runningNodes, configtest.NewChain()[0].Tally.Address)
-	var violation error
-	if s.install(s.keeperA, s.originalPath) == nil {
-		violation = errors.New("keeper-a has withdrawn from generation 2, which is fully endorsed")
+	assert.ExpectError(t, s.install(s.keeperA, s.originalPath), "the tally may have endorsed")
+}
+
+func TestWithdrawalNeedsAMajorityOfTheTallysNodes(t *testing.T) {
+	s := newSuccession(t)
+	assert.RequireNoError(t, s.endorse(s.keeperA))
+	storeMembership(t, s.keeperA, configtest.NewKey(0), configtest.NewChain()[0].Tally.Address, "b:1", "c:1")
+	assert.ExpectError(t, s.install(s.keeperA, s.originalPath), "the tally may have endorsed")
+	startNode(t, s.tally, "c:1")
+	assert.RequireNoError(t, s.install(s.keeperA, s.originalPath))
+}
+
+func TestSuccessorWithANewTallyReplacesAPendingOneIfTheTallyIsGone(t *testing.T) {
+	s, path := newSuccession(t), t.TempDir()+"/current.toml"
+	assert.RequireNoError(t, s.endorse(s.keeperA, s.keeperB))
+	entry := config.Entry{Role: config.Tally, Collector: configtest.NewCollector("tally", 4).At("new:1")}
+	proposal := Proposal{Entries: []config.Entry{entry}, RoundsAhead: safeRoundsAhead}
+	assert.ExpectError(t, ProposeSuccessor(t.Context(), io.Discard, s.keeperA, path, proposal, s.now), "propose the next change after that")
+	delete(runningNodes, configtest.NewChain()[0].Tally.Address)
+	assert.RequireNoError(t, ProposeSuccessor(t.Context(), io.Discard, s.keeperA, path, proposal, s.now))
+	assert.ExpectError(t, EndorseSuccessor(t.Context(), io.Discard, s.keeperA, path, s.now), "the tally may have endorsed")
+	for _, keeper := range []*config.Config{s.keeperA, s.keeperB} {
+		assert.RequireNoError(t, s.install(keeper, path))
 	}
-	knownissue.ExpectFailure(t, "withdrawal-while-tally-is-down", violation)
+	// The tally cannot have endorsed a successor that this keeper has not.
+	assert.RequireNoError(t, s.install(s.keeperA, s.originalPath))
 }

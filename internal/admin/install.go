@@ -212,7 +212,7 @@ func (c networkChange) checkNewSuccessor(ctx context.Context, chain, wholeChain 
 		return fmt.Errorf("the successor starts at %s, more than %d rounds ahead: check the clocks, and propose the change again", config.FormatStart(successor), maxRoundsAhead)
 	}
 	if !mayHaveStarted {
-		if err := c.checkOwnAddresses(chain, settings.Membership); err != nil {
+		if err := cmp.Or(c.checkOwnAddresses(chain, settings.Membership), checkAddedCollectors(c.config, chain)); err != nil {
 			return err
 		}
 	}

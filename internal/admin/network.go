@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -113,10 +114,11 @@ func ProposeSuccessor(ctx context.Context, output io.Writer, cfg *config.Config,
 	if err != nil {
 		return err
 	}
-	previous := settings.Chain.GetLatest()
-	if previous.Start > now.Unix() {
-		return fmt.Errorf("generation %d starts at %s: propose the next change after that, or withdraw by installing the previous file", len(settings.Chain), config.FormatStart(previous))
+	baseChain, err := selectBaseChain(cfg, settings.Chain, proposal, now)
+	if err != nil {
+		return err
 	}
+	previous := baseChain.GetLatest()
 	roundSeconds := int64(findLongestRound(settings) / time.Second)
 	successor := &network.Generation{
 		Name: previous.Name, Previous: previous.ComputeDigest(), Tally: previous.Tally, Keepers: slices.Clone(previous.Keepers),
@@ -141,14 +143,14 @@ func ProposeSuccessor(ctx context.Context, output io.Writer, cfg *config.Config,
 	if slices.EqualFunc(successor.ListCollectors(), unchanged, network.Collector.Equal) {
 		return errors.New("successor has the same collectors as the latest generation")
 	}
-	if err := checkAddressChanges(cfg, settings.Membership, successor, slices.Concat(unchanged, listReturningCollectors(settings.Chain, successor))...); err != nil {
+	if err := checkAddressChanges(cfg, settings.Membership, successor, unchanged...); err != nil {
 		return err
 	}
-	chain, err := settings.Chain.Append(successor)
+	chain, err := baseChain.Append(successor)
 	if err != nil {
 		return err
 	}
-	if err := checkTransition(chain); err != nil {
+	if err := cmp.Or(checkAddedCollectors(cfg, chain), checkTransition(chain)); err != nil {
 		return err
 	}
 	if err := createNetworkFile(path, chain); err != nil {
@@ -158,15 +160,45 @@ func ProposeSuccessor(ctx context.Context, output io.Writer, cfg *config.Config,
 	return nil
 }
 
-// listReturningCollectors returns the last entry in chain of each removed collector that successor adds again. Its membership
-// outlives the removal.
-func listReturningCollectors(chain network.Chain, successor *network.Generation) (entries []network.Collector) {
-	for _, collector := range successor.ListCollectors() {
-		if entry := chain.FindCollector(collector.PublicKey, successor.Start); entry.Name != "" && !chain.GetLatest().HasCollector(collector.PublicKey) {
-			entries = append(entries, entry)
+// selectBaseChain returns the generations of installed that proposal extends. No keeper can withdraw while the tally does not
+// answer, so a proposal of a new tally then replaces a pending successor that lacks endorsements.
+func selectBaseChain(cfg *config.Config, installed network.Chain, proposal Proposal, now time.Time) (network.Chain, error) {
+	latest, earlier := installed.GetLatest(), installed[:len(installed)-1]
+	if latest.Start <= now.Unix() {
+		return installed, nil
+	}
+	isNewTally := func(entry config.Entry) bool {
+		return entry.Role == config.Tally && entry.PublicKey != earlier.GetLatest().Tally.PublicKey
+	}
+	if cfg.Role == config.Keeper && len(listMissingEndorsers(installed)) > 0 && slices.ContainsFunc(proposal.Entries, isNewTally) {
+		key, err := config.LoadKey(cfg.IdentityKey)
+		if err != nil {
+			return nil, err
+		}
+		if answers, err := askPreviousCollectors(cfg, key, installed); err != nil || !hasMajorityAnswered(answers, earlier.GetLatest().Tally.PublicKey) {
+			return earlier, err
 		}
 	}
-	return entries
+	return nil, fmt.Errorf("generation %d starts at %s: propose the next change after that, or withdraw by installing the previous file", len(installed), config.FormatStart(latest))
+}
+
+// checkAddedCollectors refuses a latest generation that adds a collector with addresses that its membership would override.
+// A membership outlives the collector's removal, and the withdrawal of a successor that has added it.
+func checkAddedCollectors(cfg *config.Config, chain network.Chain) error {
+	stored, err := loadStoredMemberships(cfg)
+	if err != nil {
+		return err
+	}
+	successor, earlier := chain.GetLatest(), chain[:len(chain)-1]
+	for _, added := range successor.ListCollectors() {
+		// Running nodes may still have the collector's last entry as version 0.
+		membership := cmp.Or(stored[added.PublicKey], &network.Membership{Addresses: earlier.FindCollector(added.PublicKey, successor.Start).ListAddresses()})
+		if !earlier.GetLatest().HasCollector(added.PublicKey) && !added.WithMembership(membership).Equal(added) {
+			return fmt.Errorf("the successor adds %s at %q, but the earlier nodes of its key, %q, would stay: propose the change again with those addresses in its entry, or with a new key from kalcount init",
+				added.Name, added.ListAddresses(), membership.Addresses)
+		}
+	}
+	return nil
 }
 
 // checkAddressChanges refuses a successor that changes the addresses of one of collectors to a list that the collector's

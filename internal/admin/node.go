@@ -160,21 +160,47 @@ func (n *collectorNodes) addNode(output io.Writer, options NodeOptions) error {
 		return fmt.Errorf("no node answers at %q with the index of that address: start or replace each first, so that a majority of the nodes stays available", stopped)
 	}
 	addresses = append(addresses, options.Address)
-	if err := n.checkPendingAddresses(addresses); err != nil {
+	if err := cmp.Or(n.checkPendingAddresses(addresses), n.checkWithdrawableAddresses(addresses)); err != nil {
 		return err
 	}
 	return n.createNode(output, addresses, len(addresses)-1, options)
 }
 
+// findOverriddenAddresses returns the collector's addresses from the start of the latest generation of chain, if a membership
+// of addresses would change one of them, or else nil.
+func (n *collectorNodes) findOverriddenAddresses(chain network.Chain, addresses []string) []string {
+	entry := chain.FindCollector(n.key.Public(), chain.GetLatest().Start)
+	listed := entry.WithMembership(n.membership).ListAddresses()
+	if commonCount := min(len(listed), len(addresses)); entry.Name == "" || slices.Equal(listed[:commonCount], addresses[:commonCount]) {
+		return nil
+	}
+	return listed
+}
+
 // checkPendingAddresses refuses a membership of addresses that would override those that apply from a successor's start.
 func (n *collectorNodes) checkPendingAddresses(addresses []string) error {
-	successor := n.chain.GetLatest()
-	pending := n.chain.FindCollector(n.key.Public(), successor.Start).WithMembership(n.membership).ListAddresses()
-	if commonCount := min(len(pending), len(addresses)); !slices.Equal(pending[:commonCount], addresses[:commonCount]) {
+	if pending := n.findOverriddenAddresses(n.chain, addresses); pending != nil {
 		return fmt.Errorf("generation %d moves %s to %q at %s, which the nodes %q would override: add the node after that",
-			len(n.chain), n.collector.Name, pending, config.FormatStart(successor), addresses)
+			len(n.chain), n.collector.Name, pending, config.FormatStart(n.chain.GetLatest()), addresses)
 	}
 	return nil
+}
+
+// checkWithdrawableAddresses refuses a membership of addresses that would override those that apply after a withdrawal.
+func (n *collectorNodes) checkWithdrawableAddresses(addresses []string) error {
+	if len(listMissingEndorsers(n.chain)) == 0 {
+		return nil
+	}
+	previous := n.findOverriddenAddresses(n.chain[:len(n.chain)-1], addresses)
+	if previous == nil {
+		return nil
+	}
+	if hasRound, err := hasRoundOfLatestGeneration(n.config, n.chain); err != nil || hasRound {
+		return err
+	}
+	return fmt.Errorf("generation %d moves %s from %q and has no round at this node, so the nodes %q would outlive its withdrawal: "+
+		"add the node once this one has such a round, or after kalcount network install on the fully endorsed or the previous file",
+		len(n.chain), n.collector.Name, previous, addresses)
 }
 
 // ReplaceNode creates the directory of a node that takes over a slot of the collector of cfg. options.Address defaults
@@ -194,7 +220,14 @@ func (n *collectorNodes) replaceNode(output io.Writer, slot int, options NodeOpt
 		return fmt.Errorf("node %d at %s is running: stop it first", slot, addresses[slot])
 	}
 	addresses[slot] = cmp.Or(options.Address, addresses[slot])
-	return n.createNode(output, addresses, slot, options)
+	if err := n.createNode(output, addresses, slot, options); err != nil {
+		return err
+	}
+	// A refusal would leave a failed node unreplaced. See journal/bugs/node-replace-overrides-pending-address.md.
+	if pending := n.findOverriddenAddresses(n.chain, addresses); pending != nil && !slices.Equal(addresses, n.collector.ListAddresses()) {
+		fmt.Fprintf(output, "Generation %d no longer moves %s to %q. Keep each node at its address, or move it with kalcount node replace.\n", len(n.chain), n.collector.Name, pending)
+	}
+	return nil
 }
 
 // createNode writes the directory of the node in slot, and puts addresses in force. An error says if it has done the latter.

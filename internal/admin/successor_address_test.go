@@ -3,6 +3,7 @@ package admin
 import (
 	"fmt"
 	"io"
+	"strings"
 	"testing"
 	"time"
 
@@ -102,44 +103,55 @@ func storeMembership(t *testing.T, cfg *config.Config, key identity.PrivateKey, 
 	configtest.WriteFile(t, cfg.StateDirectory+"/"+ledger.MembershipsName, string(storage.AppendRecord(nil, codec.Encode(records))))
 }
 
-// checkEntryIsRefused returns an error if ProposeSuccessor accepts entry, whose addresses a membership overrides.
-func checkEntryIsRefused(t *testing.T, cfg *config.Config, entry config.Entry) error {
+// expectEntryNeedsAddresses stores a membership of addresses for entry, which has key. A proposal and an endorsement must then
+// refuse entry, and accept it with those addresses.
+func expectEntryNeedsAddresses(t *testing.T, cfg *config.Config, key identity.PrivateKey, entry config.Entry, addresses ...string) {
 	t.Helper()
-	err := ProposeSuccessor(t.Context(), io.Discard, cfg, t.TempDir()+"/next.toml", Proposal{Entries: []config.Entry{entry}, RoundsAhead: MinRoundsAhead}, proposalTime)
-	if err == nil {
-		return fmt.Errorf("the proposal gives %s the addresses %q, which would not apply", entry.Name, entry.ListAddresses())
+	directory, endorsementTime := t.TempDir(), proposalTime.AddDate(0, 0, -2)
+	proposeEntry := func(path string) error {
+		return ProposeSuccessor(t.Context(), io.Discard, cfg, path, Proposal{Entries: []config.Entry{entry}, RoundsAhead: MinRoundsAhead}, proposalTime)
 	}
-	assert.ExpectError(t, err, "would stay")
-	return nil
+	assert.RequireNoError(t, proposeEntry(directory+"/unchecked.toml"))
+	storeMembership(t, cfg, key, addresses...)
+	assert.ExpectError(t, proposeEntry(directory+"/next.toml"), "would stay")
+	assert.ExpectError(t, EndorseSuccessor(t.Context(), io.Discard, cfg, directory+"/unchecked.toml", endorsementTime), "would stay")
+	entry.Address, entry.OtherAddresses = addresses[0], addresses[1:]
+	assert.RequireNoError(t, proposeEntry(directory+"/next.toml"))
+	assert.RequireNoError(t, EndorseSuccessor(t.Context(), io.Discard, cfg, directory+"/next.toml", endorsementTime))
 }
 
 func TestReturningKeeperIsRefusedWithFewerAddresses(t *testing.T) {
 	cfg, first := configtest.NewNode(t, config.Keeper, 1), configtest.NewChain()[0]
 	first.Keepers[1].Address = "a:1"
 	installSuccessor(t, cfg, first, proposalTime.AddDate(0, 0, -9).Unix(), first.Keepers[0], newKeeperEntry("keeper-c", 3).Collector)
-	storeMembership(t, cfg, configtest.NewKey(2), "a:1", "b:1", "c:1")
-	knownissue.ExpectFailure(t, "returning-keeper-with-fewer-nodes", checkEntryIsRefused(t, cfg, config.Entry{Role: config.Keeper, Collector: first.Keepers[1]}))
+	expectEntryNeedsAddresses(t, cfg, configtest.NewKey(2), config.Entry{Role: config.Keeper, Collector: first.Keepers[1]}, "a:1", "b:1", "c:1")
 }
 
 // The withdrawal of a successor that added keeper-c leaves its membership, but no entry in the chain.
 func TestWithdrawnIncomingKeeperIsRefusedIfItsNewAddressWouldNotApply(t *testing.T) {
 	cfg := configtest.NewNode(t, config.Keeper, 1)
-	storeMembership(t, cfg, configtest.NewKey(3), "a:1", "b:1")
-	knownissue.ExpectFailure(t, "withdrawn-incoming-keeper-keeps-addresses", checkEntryIsRefused(t, cfg, newKeeperEntry("keeper-c", 3)))
+	expectEntryNeedsAddresses(t, cfg, configtest.NewKey(3), newKeeperEntry("keeper-c", 3), "a:1", "b:1")
 }
 
 func TestAddedNodeDoesNotKeepAWithdrawnAddress(t *testing.T) {
-	cfg, first := configtest.NewNode(t, config.Keeper, 1), configtest.NewChain()[0]
-	first.Keepers[0].Address = "a:1"
-	installSuccessor(t, cfg, first, time.Now().AddDate(0, 0, -1).Unix(), first.Keepers[0].At("new:1"), first.Keepers[1])
-	assert.RequireNoError(t, AddNode(io.Discard, cfg, NodeOptions{Directory: t.TempDir() + "/added", Address: "b:1"}))
-	membership, err := cfg.LoadMembership()
-	assert.RequireNoError(t, err)
-	var violation error
-	if actual := first.Keepers[0].WithMembership(membership).Address; actual != "a:1" {
-		violation = fmt.Errorf("node 0 has the address %s in generation 1, expected a:1", actual)
+	for _, isEndorsed := range []bool{false, true} {
+		cfg, first, start := configtest.NewNode(t, config.Keeper, 1), configtest.NewChain()[0], time.Now().AddDate(0, 0, -1).Unix()
+		first.Keepers[0].Address = "a:1"
+		installSuccessor(t, cfg, first, start, first.Keepers[0].At("new:1"), first.Keepers[1])
+		options := NodeOptions{Directory: t.TempDir() + "/added", Address: "b:1"}
+		assert.ExpectError(t, AddNode(io.Discard, cfg, options), "would outlive its withdrawal")
+		if isEndorsed {
+			chain, err := config.LoadNetwork(cfg.Network)
+			assert.RequireNoError(t, err)
+			for index := range first.ListCollectors() {
+				chain[1].Endorsements[index] = chain[1].Endorse(configtest.NewKey(index))
+			}
+			assert.RequireNoError(t, config.WriteNetwork(cfg.Network, chain))
+		} else {
+			configtest.WriteFile(t, cfg.StateDirectory+"/rounds/"+protocol.RoundID(start).String(), "")
+		}
+		assert.RequireNoError(t, AddNode(io.Discard, cfg, options))
 	}
-	knownissue.ExpectFailure(t, "node-add-fixes-withdrawn-address", violation)
 }
 
 // newMovingKeeper returns node 0 of a keeper whose installed successor, which has not started, changes its addresses.
@@ -165,7 +177,9 @@ func TestAddedNodeDoesNotOverrideAPendingAddress(t *testing.T) {
 
 func TestReplacedNodeDoesNotOverrideAPendingAddress(t *testing.T) {
 	cfg := newMovingKeeper(t, []string{"a:1", "b:1", "c:1"}, []string{"new:1", "b:1", "c:1"})
-	assert.RequireNoError(t, ReplaceNode(io.Discard, cfg, 2, NodeOptions{Directory: t.TempDir() + "/replacement", Address: "d:1"}))
+	var output strings.Builder
+	assert.RequireNoError(t, ReplaceNode(&output, cfg, 2, NodeOptions{Directory: t.TempDir() + "/replacement", Address: "d:1"}))
+	assert.ExpectText(t, output.String(), "Generation 2 no longer moves keeper-a")
 	settings, err := cfg.LoadSettings()
 	assert.RequireNoError(t, err)
 	var violation error

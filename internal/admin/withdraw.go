@@ -11,6 +11,7 @@ import (
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/status"
 )
@@ -110,15 +111,18 @@ func (c networkChange) checkWithdrawal(installed, replacement network.Chain) err
 	// No round is described without the signature of each of the generation's collectors.
 	isLacking := func(answer nodeAnswer) bool {
 		isNeeded := answer.node.PublicKey == tallyKey || successor.HasCollector(answer.node.PublicKey)
-		return isNeeded && answer.err == nil && !answer.IsBusy && !slices.ContainsFunc(answers, func(sibling nodeAnswer) bool {
-			return sibling.node.PublicKey == answer.node.PublicKey && sibling.hasGeneration(successor)
-		})
+		return isNeeded && answer.err == nil && !answer.IsBusy && !hasCollectorInstalled(answers, answer.node.PublicKey, successor)
 	}
+	var refusal error
 	if successor.Start <= c.now.Unix() && !slices.ContainsFunc(answers, isLacking) {
-		if isSuperseded, err := c.isSuccessorSuperseded(installed, replacement); err != nil {
-			return err
-		} else if !isSuperseded {
-			return fmt.Errorf("the file changes or omits generation %d, which has started, and no other collector answers that it lacks that generation; %s", len(installed), restoreAdvice)
+		refusal = fmt.Errorf("the file changes or omits generation %d, which has started, and no other collector answers that it lacks that generation; %s", len(installed), restoreAdvice)
+	} else if c.needsTallyAnswer(installed, replacement) && !hasMajorityAnswered(answers, tallyKey) {
+		refusal = fmt.Errorf("the tally may have endorsed generation %d, and no majority of its nodes answers: repeat this command once one does; "+
+			"if the tally is gone for good, propose a successor with a new tally and run kalcount network install on that file", len(installed))
+	}
+	if refusal != nil {
+		if isSuperseded, err := c.isSuccessorSuperseded(installed, replacement); err != nil || !isSuperseded {
+			return cmp.Or(err, refusal)
 		}
 	}
 	for _, answer := range answers {
@@ -135,18 +139,64 @@ func (c networkChange) checkWithdrawal(installed, replacement network.Chain) err
 	return nil
 }
 
+// needsTallyAnswer reports whether this collector is a keeper whose endorsement of the latest generation of installed the
+// tally may have completed. Installing a generation without the tally, and not endorsing it, declares the tally gone for good.
+func (c networkChange) needsTallyAnswer(installed, replacement network.Chain) bool {
+	successorIndex := len(installed) - 1
+	previous := installed[successorIndex-1]
+	ownIndex := previous.FindCollector(c.key.Public())
+	declaresTallyGone := func(chain network.Chain) bool {
+		if len(chain) <= successorIndex || chain.GetLatest().HasCollector(previous.Tally.PublicKey) {
+			return false
+		}
+		// An edited address invalidates a signature in this file only, so its presence counts.
+		endorsements := chain[successorIndex].Endorsements
+		return ownIndex >= len(endorsements) || len(endorsements[ownIndex]) == 0
+	}
+	return ownIndex > 0 && !declaresTallyGone(installed) && !declaresTallyGone(replacement)
+}
+
+// hasMajorityAnswered reports whether most usable nodes of the collector with key have answered. One of them then has each
+// file for which waitForCopies has succeeded. answers lists a collector's nodes by slot.
+func hasMajorityAnswered(answers []nodeAnswer, key identity.PublicKey) bool {
+	answers = slices.DeleteFunc(slices.Clone(answers), func(answer nodeAnswer) bool { return answer.node.PublicKey != key })
+	usableCount := min(len(answers), network.CountUsableNodes(len(answers)))
+	return len(slices.DeleteFunc(answers[:usableCount], func(answer nodeAnswer) bool { return answer.err != nil })) >= node.ComputeMajority(usableCount)
+}
+
 // isSuccessorSuperseded reports whether replacement has a final generation at the index of the latest one of installed: one
-// that has a round, or one that is fully endorsed while no collector reports a round of the installed one.
+// that has a round or, while no collector reports a round of the installed one, one that is fully endorsed or that all its
+// other collectors have installed.
 func (c networkChange) isSuccessorSuperseded(installed, replacement network.Chain) (bool, error) {
 	if len(replacement) < len(installed) {
 		return false, nil
 	}
 	prefix := replacement[:len(installed)]
-	if hasRound, err := c.hasReportedRound(replacement, prefix.GetLatest()); err != nil || hasRound || !isFullyEndorsed(prefix) {
+	if hasRound, err := c.hasReportedRound(replacement, prefix.GetLatest()); err != nil || hasRound {
 		return hasRound, err
+	}
+	if !isFullyEndorsed(prefix) {
+		if isInstalled, err := c.isInstalledAtOtherCollectors(replacement, prefix.GetLatest()); err != nil || !isInstalled {
+			return false, err
+		}
 	}
 	hasRound, err := c.hasReportedRound(installed, installed.GetLatest())
 	return !hasRound, err
+}
+
+// isInstalledAtOtherCollectors reports whether a node of each other collector that chain needs, now or at the start of
+// generation, has generation.
+func (c networkChange) isInstalledAtOtherCollectors(chain network.Chain, generation *network.Generation) (bool, error) {
+	current := chain.At(max(c.now.Unix(), generation.Start))
+	answers, err := askOtherCollectors(c.config, c.key, current)
+	return !slices.ContainsFunc(answers, func(answer nodeAnswer) bool {
+		return !hasCollectorInstalled(answers, answer.node.PublicKey, generation)
+	}), err
+}
+
+// hasCollectorInstalled reports whether any node of the collector with key has answered that it has generation.
+func hasCollectorInstalled(answers []nodeAnswer, key identity.PublicKey, generation *network.Generation) bool {
+	return slices.ContainsFunc(answers, func(answer nodeAnswer) bool { return answer.node.PublicKey == key && answer.hasGeneration(generation) })
 }
 
 // hasReportedRound reports whether another present collector of chain has generation, and a round from its start on. An

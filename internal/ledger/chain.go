@@ -132,6 +132,7 @@ func (l *Ledger) updateChain() {
 		}
 	}
 	l.chainState.Store(next)
+	l.dropWithdrawnMemberships(previous.chain)
 	l.removeEntries(isReassigned)
 	// Every record with a certificate has an entry, and none of those is reassigned.
 	_ = l.restoreEntries()

@@ -60,20 +60,49 @@ func (l *Ledger) adoptInstalledMembership() {
 	}
 }
 
-// hasProvisionalAddresses reports whether a successor without a round has changed this collector's addresses. That successor
-// may still be withdrawn, and a record of its addresses would then override a shorter list at every collector.
-// Addresses that this collector has not endorsed are exempt: they may be in no other collector's file.
+// hasProvisionalAddresses reports whether a successor without a round has added this collector or changed its addresses. That
+// successor may still be withdrawn, and a record of its addresses would then override a shorter list at every collector.
+// Addresses that this collector has not endorsed may be in no other collector's file, so a round may need their record. They
+// are provisional only while no round is possible, because another collector lacks the successor.
 func (l *Ledger) hasProvisionalAddresses() bool {
 	chain, key := l.GetChain(), l.env.Key.Public()
-	if len(l.entries) > 0 && int64(l.entries[len(l.entries)-1].ID) >= chain.GetLatest().Start {
+	successor := chain.GetLatest()
+	if len(chain) == 1 || len(l.entries) > 0 && int64(l.entries[len(l.entries)-1].ID) >= successor.Start {
 		return false
 	}
-	previous := chain[:len(chain)-1].FindCollector(key, l.env.Now().Unix())
-	if previous.Name == "" || slices.Equal(previous.ListAddresses(), l.findCollector(key).ListAddresses()) {
+	if previous := chain[:len(chain)-1].FindCollector(key, l.env.Now().Unix()); slices.Equal(previous.ListAddresses(), l.findCollector(key).ListAddresses()) {
 		return false
 	}
-	signature := chain.GetLatest().Endorse(l.env.Key)
-	return slices.ContainsFunc(chain.GetLatest().Endorsements, func(other []byte) bool { return slices.Equal(other, signature) })
+	if index := chain[len(chain)-2].FindCollector(key); index >= 0 && index < len(successor.Endorsements) && slices.Equal(successor.Endorsements[index], successor.Endorse(l.env.Key)) {
+		return true
+	}
+	return l.isMissingAtOtherCollector(successor)
+}
+
+// isMissingAtOtherCollector reports whether another collector of generation has not reported it. A keeper whose polls all
+// fail does not count, because it may in turn be waiting to sign the addresses at which it answers.
+func (l *Ledger) isMissingAtOtherCollector(generation *network.Generation) bool {
+	digest := generation.ComputeDigest()
+	return slices.ContainsFunc(generation.ListCollectors(), func(other network.Collector) bool {
+		peers := l.peersByCollector[other.PublicKey]
+		if other.PublicKey == l.env.Key.Public() || slices.ContainsFunc(peers, func(p *peer) bool { return slices.Contains(p.Keeper.Generations, digest) }) {
+			return false
+		}
+		return other.PublicKey == generation.Tally.PublicKey || len(peers) == 0 || slices.ContainsFunc(peers, func(p *peer) bool { return p.sync.LastError == nil })
+	})
+}
+
+// dropWithdrawnMemberships removes the records of version 0 of the collectors that only withdrawn generations list: those of
+// previous that the chain lacks.
+func (l *Ledger) dropWithdrawnMemberships(previous network.Chain) {
+	retained := slices.DeleteFunc(slices.Clone(previous), func(generation *network.Generation) bool {
+		return l.GetChain().At(generation.Start).ComputeDigest() != generation.ComputeDigest()
+	})
+	l.memberships = slices.DeleteFunc(slices.Clone(l.memberships), func(known protocol.CollectorMembership) bool {
+		return known.Membership.Version == 0 && !hasCollector(retained, known.Collector)
+	})
+	// The next updatePeers signs this collector's addresses again.
+	l.peerSettings = nil
 }
 
 // GetMembership returns this collector's latest record, or nil if it has never had more than one address.

@@ -137,16 +137,71 @@ func TestAddressesInAnEditedSuccessorApplyWithoutARound(t *testing.T) {
 	settings, keeper := c.peers.BuildSettings(), edited.Keepers[1]
 	settings.Chain = network.Chain{settings.Chain[0], &edited}
 	c.startNode(keeper, 0, settings, nodetest.NewStore())
+	c.reportApprovals()
 	c.runFor(70 * time.Second)
 	if actual := c.findNode("tally/0").GetMembershipOf(keeper.PublicKey); actual == nil || !slices.Equal(actual.Addresses, keeper.ListAddresses()) {
 		t.Errorf("the tally has the membership %v, expected the addresses %q", actual, keeper.ListAddresses())
 	}
 }
 
+// reportApprovals makes each node answer polls with its approved files and generations.
+func (c *cluster) reportApprovals() {
+	for _, n := range c.nodes {
+		n.keeperStatus = n.DescribeApprovals()
+	}
+}
+
+func TestUnendorsedAddressesAreNotSignedWhileACollectorLacksTheSuccessor(t *testing.T) {
+	for index := range 2 {
+		c := newCluster(t, 1)
+		assert.RequireNoError(t, c.checkAddressesAfterWithdrawal(addKeeperAddresses, c.peers.Chain[0].ListCollectors()[index]))
+	}
+}
+
+func TestIncomingKeeperSignsItsAddressesOnceTheTallyHasTheSuccessor(t *testing.T) {
+	c, key := newCluster(t, 1), protocoltest.NewKey("incoming")
+	incoming := network.Collector{Name: "incoming", Address: "incoming/0", OtherAddresses: []string{"incoming/1", "incoming/2"}, PublicKey: key.Public()}
+	c.peers.Keys[key.Public()] = key
+	previous := c.peers.BuildSettings()
+	successor := c.appendSuccessor(func(g *network.Generation) { g.Keepers = append(g.Keepers, incoming) })
+	c.startNode(incoming, 0, c.peers.BuildSettings(), nodetest.NewStore())
+	c.findNode("keeper-2/0").isDown = true
+	for _, settings := range []*node.Settings{previous, c.peers.BuildSettings()} {
+		c.startNode(successor.Tally, 0, settings, nodetest.NewStore())
+		c.reportApprovals()
+		c.runFor(10 * time.Second)
+		if actual := c.findNode("keeper-0/0").GetMembershipOf(key.Public()); (actual == nil) != (settings == previous) {
+			t.Errorf("keeper-0 has the membership %v while the tally has %d generations, expected one only with 2", actual, len(settings.Chain))
+		}
+	}
+}
+
+func TestWithdrawalDropsTheListedAddressesOfAnIncomingCollector(t *testing.T) {
+	r := newReassignment(t)
+	running := r.openCollector()
+	r.install(running, r.successor)
+	collectors := r.successor.Chain.GetLatest().ListCollectors()
+	for _, collector := range collectors {
+		membership := network.SignMembership(r.peers.Keys[collector.PublicKey], 0, []string{collector.Address, "b:1", "c:1"})
+		running.HandleSync(&protocol.SyncRequest{Membership: &protocol.CollectorMembership{Collector: collector.PublicKey, Membership: membership}})
+	}
+	r.install(running, r.previous)
+	for _, collector := range collectors {
+		if actual, expected := running.GetMembershipOf(collector.PublicKey) != nil, r.previous.Chain[0].HasCollector(collector.PublicKey); actual != expected {
+			t.Errorf("having a membership of %s is %t, expected %t", collector.Name, actual, expected)
+		}
+	}
+}
+
 // checkAddressesAfterWithdrawal withdraws a started successor, and returns an error for each node that keeps its addresses.
-func (c *cluster) checkAddressesAfterWithdrawal(change func(*network.Generation)) (violation error) {
+// lackingCollectors never install the successor.
+func (c *cluster) checkAddressesAfterWithdrawal(change func(*network.Generation), lackingCollectors ...network.Collector) (violation error) {
 	previous, keeper := c.peers.BuildSettings(), c.peers.Chain[0].Keepers[1]
 	c.appendSuccessor(change)
+	for _, collector := range lackingCollectors {
+		c.startNode(collector, 0, previous, nodetest.NewStore())
+	}
+	c.reportApprovals()
 	c.runFor(70 * time.Second)
 	for _, collector := range previous.Chain[0].ListCollectors() {
 		c.startNode(collector, 0, previous, nodetest.NewStore())

@@ -6,8 +6,8 @@
 
 **Cause.** `createNode` signs the started successor's addresses with a version above 0, which overrides every generation's list.
 
-**Fix.** None was tried, for lack of time. `node add` could refuse to sign changed addresses until their successor has a round.
+**Fix.** `node add` refuses a list that differs, at any index, from the one that would apply after a withdrawal, until the successor is fully endorsed or has a round at this node.
 
-**Cost.** No round runs while the keeper is unreachable at the signed addresses.
+**Cost.** A collector that has just moved waits for that round, or installs the final file. [`node replace`](node-replace-overrides-pending-address.md) is never refused for this, and with a new address has the same effect.
 
-**Test.** `TestAddedNodeDoesNotKeepAWithdrawnAddress`, expected to fail.
+**Test.** `TestAddedNodeDoesNotKeepAWithdrawnAddress`.

@@ -8,6 +8,6 @@
 
 **Fix.** That delay is undone, except for addresses that the collector's own endorsement covers. An edit invalidates the endorsement.
 
-**Cost.** The earlier bug is open again for addresses that a collector has not endorsed.
+**Cost.** The earlier bug is partly open for addresses that a collector has not endorsed.
 
 **Test.** `TestAddressesInAnEditedSuccessorApplyWithoutARound`.

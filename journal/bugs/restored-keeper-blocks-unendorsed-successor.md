@@ -4,10 +4,10 @@
 
 **How it showed.** A keeper's backup held a successor that replaced the only other keeper, and from which it later withdrew. The tally was lost for good, and all installed a successor with a new one. The keeper was restored before that had a round. `network install` refused both the current and the previous file.
 
-**Cause.** `isSuccessorSuperseded` needs a round, which needs this keeper, or every endorsement, which needs the lost tally. The other keeper's answer does not count, because the abandoned successor omits it.
+**Cause.** `isSuccessorSuperseded` needed a round, which needs this keeper, or every endorsement, which needs the lost tally. The other keeper's answer did not count, because the abandoned successor omits it.
 
-**Fix.** None. Accepting a replacement that all its other collectors confirm was analyzed and not implemented. None of them takes part in the installed successor, so they answer alike if that has published rounds and its collectors are only unreachable. The keeper would then drop a generation that has results.
+**Fix.** A replacement is also final if all its other collectors answer that they have installed it, while no collector reports a round of the installed successor.
 
-**Cost.** No round runs until the keeper is restored from a backup without the abandoned successor.
+**Cost.** The answers are the same if the installed successor has had rounds since the backup, all its other collectors are unreachable, and those that it omits have set up the replacement. An operator who then installs the replacement leaves a generation that has results, as an earlier backup always allowed. Two keepers that are both restored with the abandoned successor do not confirm the replacement to each other, so one needs a backup without it.
 
-**Test.** `TestUnendorsedGenerationWithoutARoundReplacesAStartedSuccessor`, expected to fail.
+**Test.** `TestUnendorsedGenerationWithoutARoundReplacesAStartedSuccessor`.

@@ -4,10 +4,10 @@
 
 **How it showed.** A keeper grew to three nodes, was removed, and returned with one node and its original entry. The proposal and all endorsements succeeded, and no round ran.
 
-**Cause.** `checkAddressChanges` skips an entry that equals the last one in the chain, and the membership outlives the removal.
+**Cause.** `checkAddressChanges` skipped an entry that equals the last one in the chain, and the membership outlives the removal.
 
-**Fix.** None was tried, for lack of time. `propose` could compare a returning entry with the membership's addresses.
+**Fix.** `propose` and `endorse` compare every entry that a successor adds with the stored membership of its key (`checkAddedCollectors`). The error lists the addresses that would apply.
 
-**Cost.** No round runs until most of the keeper's former nodes do.
+**Cost.** A keeper returns with all its last addresses or a new key.
 
-**Test.** `TestReturningKeeperIsRefusedWithFewerAddresses`, expected to fail.
+**Test.** `TestReturningKeeperIsRefusedWithFewerAddresses`.

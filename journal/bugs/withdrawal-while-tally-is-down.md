@@ -4,10 +4,10 @@
 
 **How it showed.** All collectors endorsed a successor, and the tally was stopped before its start. A keeper installed the previous file. That succeeded, with the advice to ask the tally's operator, and no round was published from the start.
 
-**Cause.** A keeper's installed file lacks the later endorsements, so only the tally can say that the successor is final. `checkWithdrawal` proceeds if it does not answer.
+**Cause.** A keeper's installed file lacks the later endorsements, so only the tally can say that the successor is final. `checkWithdrawal` proceeded if it did not answer.
 
-**Fix.** None. [Keeping the installed endorsements](repeated-endorse-drops-signatures.md) helps only a keeper that has installed the final file. A refusal was considered and not implemented: it would also prevent a withdrawal when the tally is gone for good.
+**Fix.** A keeper's withdrawal needs answers from a majority of the tally's nodes, unless the replacement is final. For a tally that is gone for good, the keeper installs a successor with a new tally without endorsing it. `propose` writes one in place of the pending successor while the tally does not answer.
 
-**Cost.** No round runs from the start until the keeper installs the final file.
+**Cost.** A keeper must wait for the tally's return, and the tally may endorse first. A tally's `endorse` that has failed to reach most of its nodes can still be missed, so the command names each node that does not answer.
 
-**Test.** `TestKeeperCannotWithdrawAFinalSuccessorWhileTheTallyIsDown`, expected to fail.
+**Test.** `TestKeeperCannotWithdrawAFinalSuccessorWhileTheTallyIsDown`, `TestWithdrawalNeedsAMajorityOfTheTallysNodes`, `TestSuccessorWithANewTallyReplacesAPendingOneIfTheTallyIsGone`.

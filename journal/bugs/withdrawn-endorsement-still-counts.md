@@ -12,6 +12,6 @@ An independent model then dropped an endorsed successor through a node that had 
 
 **Rejected designs.** A digest in the collectors' polls lags a command by up to a second, and so leaves the race. A majority of a keeper's nodes misses a withdrawal at a stopped one.
 
-**Cost.** The tally cannot endorse while any keeper's node is down. A keeper that cannot reach the tally withdraws all the same, and is told that it may be too late. One new message.
+**Cost.** The tally cannot endorse while any keeper's node is down. A keeper [cannot withdraw while the tally is down](withdrawal-while-tally-is-down.md). One new message.
 
 **Test.** `TestWithdrawalAndTheTallysEndorsementExcludeEachOther`, `TestNodeThatHasMissedAnEndorsementCannotDropIt`, `TestNodeKeepsAnEndorsedSuccessorThatASiblingsLaterFileLacks`.

@@ -6,8 +6,8 @@
 
 **Cause.** At the start, the keeper signed the addresses as a membership of version 0. That overrides a shorter list, and the collectors kept returning it to each other.
 
-**Fix.** Partial. A collector signs changed addresses that it has endorsed only once the successor has a round, which prevents a withdrawal. Until then, every node takes them from its network file. Delaying unendorsed addresses too [stopped rounds](own-copy-addresses-await-round.md), and was undone. Binding the record to its generation would change the protocol, and was not tried.
+**Fix.** Partial. A collector signs changed addresses that it has endorsed only once the successor has a round, which prevents a withdrawal. Until then, every node takes them from its network file. Delaying unendorsed addresses as long [stopped rounds](own-copy-addresses-await-round.md). Those wait only until the successor's tally, and each of its keepers that answers, reports having the successor. No round is possible earlier, and a withdrawal after the start needs a collector that lacks it. Binding the record to its generation would change the protocol, and was not tried.
 
-**Cost.** The bug remains for addresses that a collector installs without endorsing them. An [incoming collector](withdrawn-incoming-keeper-keeps-addresses.md) also signs at once, so that relays learn a new tally's nodes.
+**Cost.** The bug remains for unendorsed addresses if the collector that lacks the successor is an unreachable keeper or a leaving tally, or loses it in a restore. An [incoming tally](withdrawn-incoming-keeper-keeps-addresses.md) is such a case.
 
-**Test.** `TestWithdrawnSuccessorsAddressesDoNotApply`, `TestSuccessorsAddressesAreSignedOnceItHasARound`. `TestWithdrawnUnendorsedAddressesDoNotApply` is expected to fail.
+**Test.** `TestWithdrawnSuccessorsAddressesDoNotApply`, `TestSuccessorsAddressesAreSignedOnceItHasARound`, `TestUnendorsedAddressesAreNotSignedWhileACollectorLacksTheSuccessor`. `TestWithdrawnUnendorsedAddressesDoNotApply`, in which every collector has the successor, is expected to fail.
