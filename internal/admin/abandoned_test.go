@@ -140,6 +140,22 @@ func TestUnendorsedGenerationWithoutARoundReplacesAStartedSuccessor(t *testing.T
 	assert.RequireNoError(t, s.install(s.keeperA, path))
 }
 
+// Both keepers have the abandoned successor, and so neither answers that it lacks it.
+func TestKeepersThatAreRestoredTogetherInstallTheNewTallysGeneration(t *testing.T) {
+	s, path := newSuccession(t), t.TempDir()+"/current.toml"
+	incoming, entry := configtest.NewNode(t, config.Tally, 4), config.Entry{Role: config.Tally, Collector: configtest.NewCollector("tally", 4).At("new:1")}
+	assert.RequireNoError(t, ProposeSuccessor(t.Context(), io.Discard, s.keeperB, path, Proposal{Entries: []config.Entry{entry}, RoundsAhead: MinRoundsAhead}, proposalTime))
+	assert.RequireNoError(t, s.endorse(s.keeperA, s.keeperB))
+	assert.RequireNoError(t, s.install(incoming, path))
+	delete(runningNodes, configtest.NewChain()[0].Tally.Address)
+	startNode(t, incoming, entry.Address)
+	s.now = proposalTime.AddDate(0, 0, 9)
+	for _, keeper := range []*config.Config{s.keeperA, s.keeperB} {
+		serveReport(t, keeper, &status.Report{Version: "test"})
+		assert.RequireNoError(t, s.install(keeper, path))
+	}
+}
+
 func TestKeeperCannotWithdrawAFinalSuccessorWhileTheTallyIsDown(t *testing.T) {
 	s := newSuccession(t)
 	assert.RequireNoError(t, s.endorse(s.keeperA, s.keeperB, s.tally))

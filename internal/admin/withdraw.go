@@ -166,7 +166,7 @@ func hasMajorityAnswered(answers []nodeAnswer, key identity.PublicKey) bool {
 
 // isSuccessorSuperseded reports whether replacement has a final generation at the index of the latest one of installed: one
 // that has a round or, while no collector reports a round of the installed one, one that is fully endorsed or that all its
-// other collectors have installed.
+// other collectors confirm.
 func (c networkChange) isSuccessorSuperseded(installed, replacement network.Chain) (bool, error) {
 	if len(replacement) < len(installed) {
 		return false, nil
@@ -176,7 +176,7 @@ func (c networkChange) isSuccessorSuperseded(installed, replacement network.Chai
 		return hasRound, err
 	}
 	if !isFullyEndorsed(prefix) {
-		if isInstalled, err := c.isInstalledAtOtherCollectors(replacement, prefix.GetLatest()); err != nil || !isInstalled {
+		if isConfirmed, err := c.isConfirmedByOtherCollectors(replacement, prefix.GetLatest()); err != nil || !isConfirmed {
 			return false, err
 		}
 	}
@@ -184,13 +184,19 @@ func (c networkChange) isSuccessorSuperseded(installed, replacement network.Chai
 	return !hasRound, err
 }
 
-// isInstalledAtOtherCollectors reports whether a node of each other collector that chain needs, now or at the start of
-// generation, has generation.
-func (c networkChange) isInstalledAtOtherCollectors(chain network.Chain, generation *network.Generation) (bool, error) {
+// isConfirmedByOtherCollectors reports whether a node of each other collector that chain needs, now or at the start of
+// generation, has generation. If another collector is that tally, a keeper need only answer: it may be restored too.
+func (c networkChange) isConfirmedByOtherCollectors(chain network.Chain, generation *network.Generation) (bool, error) {
 	current := chain.At(max(c.now.Unix(), generation.Start))
 	answers, err := askOtherCollectors(c.config, c.key, current)
 	return !slices.ContainsFunc(answers, func(answer nodeAnswer) bool {
-		return !hasCollectorInstalled(answers, answer.node.PublicKey, generation)
+		key := answer.node.PublicKey
+		if key == current.Tally.PublicKey || c.config.Role == config.Tally {
+			return !hasCollectorInstalled(answers, key, generation)
+		}
+		return !slices.ContainsFunc(answers, func(sibling nodeAnswer) bool {
+			return sibling.node.PublicKey == key && sibling.err == nil && !sibling.IsBusy
+		})
 	}), err
 }
 

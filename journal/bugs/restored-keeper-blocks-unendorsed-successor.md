@@ -6,8 +6,8 @@
 
 **Cause.** `isSuccessorSuperseded` needed a round, which needs this keeper, or every endorsement, which needs the lost tally. The other keeper's answer did not count, because the abandoned successor omits it.
 
-**Fix.** A replacement is also final if all its other collectors answer that they have installed it, while no collector reports a round of the installed successor.
+**Fix.** A replacement is also final if its tally has installed it and all its other keepers answer, while no collector reports a round of the installed successor. At a tally, every keeper must have installed it.
 
-**Cost.** The answers are the same if the installed successor has had rounds since the backup, all its other collectors are unreachable, and those that it omits have set up the replacement. An operator who then installs the replacement leaves a generation that has results, as an earlier backup always allowed. Two keepers that are both restored with the abandoned successor do not confirm the replacement to each other, so one needs a backup without it.
+**Cost.** The answers are the same if the installed successor has had rounds since the backup, all its other collectors are unreachable, and those that it omits have set up the replacement. An operator who then installs the replacement leaves a generation that has results, as an earlier backup always allowed.
 
-**Test.** `TestUnendorsedGenerationWithoutARoundReplacesAStartedSuccessor`.
+**Test.** `TestUnendorsedGenerationWithoutARoundReplacesAStartedSuccessor`, `TestKeepersThatAreRestoredTogetherInstallTheNewTallysGeneration`.
