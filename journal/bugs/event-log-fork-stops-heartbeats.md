@@ -1,0 +1,13 @@
+# An `EventLog` has no heartbeat thread after a daemonizing fork
+
+**Found by** an independent model, testing the clients and `kalcount send`.
+
+**How it showed.** A program created its log, forked, and continued in the child. While it was idle it wrote no heartbeat, so its relay was excluded. No total was wrong.
+
+**Cause.** A fork copies only the calling thread.
+
+**Fix.** Open; the docstring says to create the log after the fork. Three rules were considered, and none was built. A thread in every child repeats the heartbeats of a parent that forks workers, which costs each round. A thread from the parent's exit on lets the orphaned worker of a crashed daemon cover time. A thread from the child's first event on makes the relay's inclusion show whether there was an event. An explicit call by which the child takes over remains to try.
+
+**Cost.** None.
+
+**Test.** `TestHeartbeatsContinueAfterADaemonizingFork` in `examples/python-log`, expected to fail.

@@ -1,0 +1,13 @@
+# A run that can write nothing to its log is missing from the total
+
+**Found by** an independent model, testing the clients and `kalcount send`.
+
+**How it showed.** Each write of a job to its followed log failed, and the batch relay was included with 0 of 100 events. A daemon's run passes for downtime, up to `max_source_gap`.
+
+**Cause.** The log is the writer's only channel. The follower reads the same bytes if a program starts and cannot write, and if it never starts.
+
+**Fix.** Open. `EventLog` now [raises and accepts no event](event-log-hides-failed-writes.md), so the program knows, but the relay does not. A second channel, such as a record in the run directory, would change a stored format and was not built.
+
+**Cost.** None.
+
+**Test.** `TestRunDoesNotStartWithoutItsFirstHeartbeat` in `examples/python-log`, whose check of the follower is expected to fail.
