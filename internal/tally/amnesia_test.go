@@ -159,6 +159,17 @@ func TestQuorumOfConsentsPublishesAtTheDeadline(t *testing.T) {
 	}
 }
 
+// Relay 0 shows a commitment that no tally has made, so the quorum needs 6 of the others.
+func TestConsentToAnotherCommitmentNeitherCountsNorBlocksTheQuorum(t *testing.T) {
+	for silentRelays, expectedCount := range map[uint8]int{0x02: 1, 0x06: 0} {
+		f := newEnrolledFixture(t)
+		f.sendReports(allRelays)
+		f.silentRelays, f.consents[0] = silentRelays, protocol.Commitment{1}
+		f.advanceTo(f.round.Times.GetExpiryTime())
+		f.requireMaskedSumCount(expectedCount)
+	}
+}
+
 func TestTallyWaitsForMissingConsentsUntilTheExpiry(t *testing.T) {
 	for name, interrupt := range map[string]func(*fixture){"same run": func(*fixture) {}, "restart": (*fixture).restartTally} {
 		t.Run(name, func(t *testing.T) {
