@@ -14,10 +14,16 @@ import (
 
 var amnesiaSeedRange = flag.String("amnesia-seeds", "0:12", "`first:end` range of seeds of TestTallyAmnesiaGivesNoSecondMaskedSum")
 
+type amnesiaVariant struct {
+	// restartsKeepers erases their draft sets, with which the tally would avoid a second masked sum even without consents.
+	restartsKeepers    bool
+	isolatesEveryRelay bool
+}
+
 // planAmnesia has the keepers hide the first proposal. Every node of the tally then returns with an empty disk, or with one
 // from before the report deadline, and an included relay may be gone. In some schedules some relays do not hear of that
 // proposal, and if the others are too few, the tally forgets a draft that has only their consents.
-func (s *simulator) planAmnesia() {
+func (s *simulator) planAmnesia(variant amnesiaVariant) {
 	s.setHorizon(1)
 	end, grace, tally := s.schedule.RoundDuration, s.schedule.ReportGrace, s.collectors[0]
 	s.faultHorizon = end + grace + s.schedule.PublishTimeout
@@ -40,13 +46,18 @@ func (s *simulator) planAmnesia() {
 				h.stop(downtime, false)
 				h.replaceDisk(images[h], effect)
 			}
+			for _, h := range s.hosts {
+				if variant.restartsKeepers && h.role == keeperRole {
+					h.stop(downtime, false)
+				}
+			}
 			if s.drawChance(0.7) {
 				drawElement(s, included).host.stop(s.faultHorizon-s.now, false)
 			}
 		})
 	}
-	if s.drawChance(0.3) {
-		absent := slices.DeleteFunc(slices.Clone(s.relays), func(*relayIdentity) bool { return s.drawChance(0.5) })
+	if variant.isolatesEveryRelay || s.drawChance(0.3) {
+		absent := slices.DeleteFunc(slices.Clone(s.relays), func(*relayIdentity) bool { return !variant.isolatesEveryRelay && s.drawChance(0.5) })
 		s.runAt(end+grace*3/4, func() {
 			s.addPartition(s.faultHorizon-s.now, func(caller, _ *host, _ bool) bool { return slices.Contains(absent, caller.identity) && !hasForgotten })
 			s.addNetworkInterval(degraded, s.faultHorizon)
@@ -68,9 +79,11 @@ func (s *simulator) planAmnesia() {
 func TestTallyAmnesiaGivesNoSecondMaskedSum(t *testing.T) {
 	first, end := parseSeedRange(t, *amnesiaSeedRange)
 	for seed := first; seed < end; seed++ {
-		amnesia := &profile{name: "amnesia", replicationProbability: 0.4, plan: (*simulator).planAmnesia}
-		if s := runSchedule(t, runOptions{seed: seed, isLogged: *isLogged, profile: amnesia}); s.violation != "" || s.statistics["faults"] == 0 {
-			t.Errorf("seed %d has %d faults and the violation %q", seed, s.statistics["faults"], s.violation)
+		for _, variant := range []amnesiaVariant{{}, {restartsKeepers: true}, {restartsKeepers: true, isolatesEveryRelay: true}} {
+			amnesia := &profile{name: "amnesia", replicationProbability: 0.4, plan: func(s *simulator) { s.planAmnesia(variant) }}
+			if s := runSchedule(t, runOptions{seed: seed, isLogged: *isLogged, profile: amnesia}); s.violation != "" || s.statistics["faults"] == 0 {
+				t.Errorf("seed %d with %+v has %d faults and the violation %q", seed, variant, s.statistics["faults"], s.violation)
+			}
 		}
 	}
 }
