@@ -104,7 +104,7 @@ func TestCompleteInvalidLineIsTornOnlyWithAPartOfAnEvent(t *testing.T) {
 		}
 	}
 	for length := 1; length <= len(event); length++ {
-		for _, next := range []string{"panic: out of memory", "# A fatal error", ",", " # comment", "\tat main", "{main} configuration reloaded", `unexpected "}" in line 1`} {
+		for _, next := range []string{"panic: out of memory", "# A fatal error", ",", " # comment", "," + event, " # comment" + event, "\tat main", "{main} configuration reloaded", `unexpected "}" in line 1`} {
 			if line := event[:length] + next; !isTorn([]byte(line)) {
 				t.Errorf("%s is not torn", line)
 			}
