@@ -94,6 +94,10 @@ func TestReturningKeeperIsRefusedIfItsNewAddressWouldNotApply(t *testing.T) {
 	assert.RequireNoError(t, proposeReturn("new:1"))
 	storeMembership(t, cfg, configtest.NewKey(2), returning.Address, "b:1")
 	assert.ExpectError(t, proposeReturn("new:1"), "would stay")
+	entry := config.Entry{Role: config.Keeper, Collector: returning}
+	entry.OtherAddresses = []string{"b:1"}
+	proposal := Proposal{Entries: []config.Entry{entry}, RoundsAhead: MinRoundsAhead}
+	assert.RequireNoError(t, ProposeSuccessor(t.Context(), io.Discard, cfg, t.TempDir()+"/next.toml", proposal, proposalTime))
 }
 
 // storeMembership makes a record of version 1, signed by key, the only one in the state directory of cfg.
