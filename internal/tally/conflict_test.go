@@ -3,6 +3,7 @@ package tally_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
@@ -30,6 +31,13 @@ func TestConflictExcludesRelayUnlessItHasReported(t *testing.T) {
 	if !c.getRoundStatus(slots[0], 7).Conflicted {
 		t.Error("the status does not show the conflict")
 	}
+	c.hideProposals()
+	c.advanceTo(c.round.GetReportDeadline().Add(10 * time.Second))
+	c.requireMaskedSumCount(1)
+	for _, slot := range c.listRunningSlots(0) {
+		c.requireRefusalCode(c.sendToNode(slot, 0, notice), protocol.Rejected)
+	}
+	c.tamper = nil
 	if proposal := c.requireTotal(0x7f).Proposal; proposal.Inclusions[7] != protocol.Conflicted || !slices.Equal(proposal.Disputed, []int{0}) {
 		t.Errorf("relay 7 is %s and %v are disputed, expected %s and relay 0", proposal.Inclusions[7], proposal.Disputed, protocol.Conflicted)
 	}
