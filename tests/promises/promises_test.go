@@ -8,6 +8,7 @@ import (
 	"os"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -144,6 +145,12 @@ func listUnmetExpectations(s scenario, report check.Report) (details []string) {
 	}
 	if report.UnavailableCount < s.minUnavailableCount {
 		addDetail("readers got status 503 %d times, expected at least %d", report.UnavailableCount, s.minUnavailableCount)
+	}
+	for _, clause := range s.reasonClauses {
+		reasons := report.Rounds[0].Reasons
+		if len(reasons) == 0 || slices.ContainsFunc(reasons, func(reason string) bool { return !strings.Contains(reason, clause) }) {
+			addDetail("round 0 has the final reasons %q, expected %q in each", reasons, clause)
+		}
 	}
 	for roundIndex, expected := range s.expected {
 		round := report.Rounds[roundIndex]

@@ -86,6 +86,7 @@ var replicaScenarios = []scenario{
 	).setTallyNodeCount(1),
 	newReportBurstScenario(0, 20.15), newReportBurstScenario(1, 20.25), newReportBurstScenario(2, 20.35),
 	newConfirmedReportScenario(0), newConfirmedReportScenario(1), newConfirmedReportScenario(2),
+	newDestroyedRelaysScenario(0), newDestroyedRelaysScenario(1), newDestroyedRelaysScenario(2),
 }
 
 // newConfirmedReportScenario destroys a node of the tally once the reports are confirmed. No relay can repeat its report: two
@@ -100,6 +101,19 @@ func newConfirmedReportScenario(nodeIndex int) scenario {
 		}
 	}
 	s.tallyLogCounts, s.draftLimitSeconds = map[string]int{extensionMessage: 0}, 25+24
+	return s.setTallyNodeCount(replicaCount)
+}
+
+// newDestroyedRelaysScenario destroys a node of the tally, and every relay, once their reports are confirmed. The round
+// lacks all consents, and its reason must show that the draft has every report.
+func newDestroyedRelaysScenario(nodeIndex int) scenario {
+	s := newScenario(fmt.Sprint("confirmed_reports_outlive_every_relay_and_node_", nodeIndex), []expectation{noResult},
+		failNodes(25, "tally", record.Wipe, permanent, nodeIndex)...)
+	for index := range defaultRelayCount {
+		s.faults = append(s.faults, fault{25, record.FormatRelayName(index), record.Wipe, permanent})
+	}
+	s.tallyLogCounts = map[string]int{extensionMessage: 0, proposalMessage: 0}
+	s.reasonClauses = []string{fmt.Sprintf("relays: %d reported", defaultRelayCount), "consents: 6 missing"}
 	return s.setTallyNodeCount(replicaCount)
 }
 

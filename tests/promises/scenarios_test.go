@@ -48,6 +48,8 @@ type scenario struct {
 	draftLimitSeconds float64
 	// proposalLimitSeconds is that for the signature of the proposal.
 	proposalLimitSeconds float64
+	// reasonClauses holds substrings that every final reason of the first round must have.
+	reasonClauses []string
 }
 
 type forwardingMode string
