@@ -27,3 +27,12 @@ Found by an independent model, reproducing the known limits.
 
 The two failed runs lacked 59 and 58 more relays in round 1 than the workload expects. Their reports took 3.4 s, and the workload kills 195 relays 3 s after that round's end, which is the likely cause.
 These figures include every other fix at those commits. The consent took the last phase from 0.1 to 2.2 s. Enrollment went from 0.9 s to 2.2 and then 4.4 s; the relays' writes are the likely cause, which was not isolated.
+
+A relay's own costs, from three runs of the benchmark's parts `relay` and `events` in turn. They include every fix, and no cause was isolated.
+
+| Figure | b1c75f7 | 5cb08d9 |
+|---|---|---|
+| CPU per round, ms | 11.9, 11.9, 11.2 | 5.52, 5.18, 5.59 |
+| Idle CPU, % of a core | 0.096, 0.11, 0.11 | 0.051, 0.055, 0.057 |
+| Memory, MiB | 18.7, 18.7, 18.7 | 17.2, 17.0, 17.0 |
+| Million events per second | 4.85, 4.69, 4.17 | 5.10, 4.22, 5.03 |
