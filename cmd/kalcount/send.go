@@ -11,6 +11,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -44,6 +45,9 @@ type eventSender struct {
 	// isRegularFile allows event counts in the output. Those of a pipe or a followed log can be a relay's live counts, which no log may hold.
 	isRegularFile bool
 	isBatch       bool
+	// firstEventOnce sets hasFirstEvent, unless abandonBatch precedes the first event. Then no event is sent.
+	firstEventOnce sync.Once
+	hasFirstEvent  bool
 	// inputID is the same in a repetition of a batch. It is empty for a device, such as a terminal, which holds no batch.
 	inputID string
 	// inputInfo describes a regular file at the start, and is nil for any other input.

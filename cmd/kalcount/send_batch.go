@@ -71,7 +71,7 @@ func (s *eventSender) sendBatch(ctx context.Context, socketPath string) (err err
 		return fmt.Errorf("no event was sent: %w", err)
 	}
 	s.hasStarted.Store(true)
-	if err = s.waitForInput(ctx, record); ctx.Err() == nil && !s.isRegularFile && s.inputID != "" {
+	if err = s.waitForInput(ctx, record); err == nil && ctx.Err() == nil && !s.isRegularFile && s.inputID != "" {
 		select {
 		case <-ctx.Done():
 		case <-time.After(maxSignalDelay):
@@ -80,6 +80,9 @@ func (s *eventSender) sendBatch(ctx context.Context, socketPath string) (err err
 	// A signal to a whole pipeline ends its writer too, so the end of a pipe then proves nothing.
 	if ctx.Err() != nil && (errors.Is(err, ctx.Err()) || (err == nil && !s.isRegularFile)) {
 		err = fmt.Errorf("stopped before the end of %s: %w", s.inputName, context.Cause(ctx))
+	}
+	if err != nil && s.inputID != "" {
+		s.abandonBatch()
 	}
 	status, inputEndedAt := s.source.GetStatus(), time.Now()
 	switch {
@@ -104,6 +107,14 @@ func (s *eventSender) sendBatch(ctx context.Context, socketPath string) (err err
 		_ = errors.Join(runDirectory.RemoveFailedBatches(s.inputID), runDirectory.RemoveFailedBatchesSince(s.formatPathID(), s.inputInfo.ModTime()))
 	}
 	return s.summarizeRun(err, closeErr)
+}
+
+// abandonBatch declares a loss if a part of the batch was sent, because a relay in continuous mode ignores the record. Otherwise it
+// keeps the input's goroutine, which outlives a signal, from sending a first event.
+func (s *eventSender) abandonBatch() {
+	if s.firstEventOnce.Do(func() {}); s.hasFirstEvent {
+		s.source.ReportLoss()
+	}
 }
 
 // recordFailure is the command's last step, because a pipe takes events for as long as it is open.
@@ -271,6 +282,9 @@ func (s *eventSender) sendLines(input io.Reader, checkLine func(line []byte)) er
 		byteCount, readErr := input.Read(buffer)
 		splitter.Split(buffer[:byteCount])
 		clear(buffer[:byteCount])
+		if !s.isBatch {
+			splitter.FlushObject()
+		}
 		isAtEnd := errors.Is(readErr, io.EOF)
 		isTorn := isAtEnd && !s.isRegularFile && splitter.HasTornLine()
 		if isAtEnd {
@@ -304,6 +318,9 @@ func (s *eventSender) waitForRejections() bool {
 
 // sendLine ignores a discard, which the relay detects and Close reports.
 func (s *eventSender) sendLine(line []byte) error {
+	if s.firstEventOnce.Do(func() { s.hasFirstEvent = true }); !s.hasFirstEvent {
+		return client.ErrClosed
+	}
 	if _, err := s.source.Send(line); err != nil && !errors.Is(err, client.ErrDiscarded) {
 		return err
 	}

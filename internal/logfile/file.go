@@ -147,7 +147,7 @@ func (f *openFile) readLines(buffer []byte, now readTime) (loss error) {
 			break
 		}
 	}
-	if f.splitter.flushObject(); len(bytes.TrimSpace(f.splitter.partial)) > 0 {
+	if f.splitter.FlushObject(); len(bytes.TrimSpace(f.splitter.partial)) > 0 {
 		f.incompleteLine = cmp.Or(f.incompleteLine, now)
 	}
 	return loss

@@ -60,7 +60,9 @@ func beginsObject(line []byte) bool { return bytes.HasPrefix(bytes.TrimLeft(line
 // parseEventType returns "" if line is not an event.
 func parseEventType(line []byte) string {
 	var event struct {
-		Type string `json:"type"`
+		// encoding/json assigns a key without an exact match to the first field that matches in another case. The relay ignores it.
+		OtherCase json.RawMessage `json:"TYPE"`
+		Type      string          `json:"type"`
 	}
 	if json.Unmarshal(line, &event) != nil {
 		return ""

@@ -71,7 +71,7 @@ func findUnfinishedRun(data []byte, offset int64) (run *numberedRun) {
 	defer splitter.reset(false)
 	for line := range bytes.Lines(data) {
 		splitter.Split(line)
-		splitter.flushObject()
+		splitter.FlushObject()
 		offset += int64(len(line))
 	}
 	return run

@@ -63,8 +63,8 @@ func (s *Splitter) HasTornLine() bool {
 	return isTorn(bytes.TrimSpace(bytes.TrimPrefix(s.partial, []byte("\ufeff"))))
 }
 
-// flushObject handles an incomplete line that is a whole JSON object, because its newline may come late or never.
-func (s *Splitter) flushObject() {
+// FlushObject handles an incomplete line that is a whole JSON object, because its newline may come late or never.
+func (s *Splitter) FlushObject() {
 	if line := bytes.TrimSpace(bytes.TrimPrefix(s.partial, []byte("\ufeff"))); bytes.HasSuffix(line, []byte("}")) && json.Valid(line) {
 		s.Flush()
 	}
