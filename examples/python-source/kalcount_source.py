@@ -17,7 +17,9 @@ import contextlib
 import fcntl
 import json
 import logging
+import math
 import os
+import re
 import secrets
 import signal
 import socket
@@ -36,13 +38,19 @@ MAX_LOGGED_COUNT = 32
 MIN_STEP_SECONDS = 1
 MAX_READ_SECONDS = 0.1
 MAX_SIGNAL_DELAY_SECONDS = 0.2
+# A brace that may begin an event: any that is not closed before a quote or the next one, unlike that of "{main}".
+EVENT_START_PATTERN = re.compile(rb'\{[^{}"]*([{"]|$)')
 
 logger = logging.getLogger("kalcount_source")
 
 
 def encode_line(value: object) -> bytes:
-    """Encode value as one line of JSON."""
-    return json.dumps(value, separators=(",", ":"), ensure_ascii=False).encode(errors="backslashreplace") + b"\n"
+    """Encode value as one line of JSON, in which a non-finite float is null."""
+    try:
+        text = json.dumps(value, separators=(",", ":"), ensure_ascii=False, allow_nan=False)
+    except ValueError:
+        return encode_line(json.loads(json.dumps(value), parse_constant=lambda _: None))
+    return text.encode(errors="backslashreplace") + b"\n"
 
 
 def find_run_directory(socket_path: str) -> str:
@@ -113,7 +121,7 @@ def is_torn_line(line: bytes) -> bool:
     try:
         json.loads(text)
     except (ValueError, RecursionError):
-        return text.startswith(b"{")
+        return text.startswith(b"{") and bool(EVENT_START_PATTERN.search(text))
     return False
 
 
@@ -166,6 +174,8 @@ class Source:
         self._tasks: set[asyncio.Task[None]] = set()
         self._sync_thread: threading.Thread | None = None
         self._buffered_bytes = 0
+        self._owner_ids = (os.getpid(), threading.get_ident())
+        self._first_event_tick = math.inf
         self._all_counted = True
         self._is_in_outage = False
         self._logged: set[str] = set()
@@ -182,15 +192,24 @@ class Source:
         """Record text like send_event, as exactly one event line. The relay validates it."""
         if self._closing.is_set() or not self._streams:
             raise RuntimeError("the source is closed or the relay has refused it")
+        if self._owner_ids != (os.getpid(), threading.get_ident()):
+            raise RuntimeError("the source belongs to another process or thread")
         line = text.removesuffix(b"\n").replace(b"\n", b"\t") + b"\n"
         if line.startswith(b"["):  # It would be a control line.
             line = b" " + line
         self._advance_clock()
         stream = self._streams[-1]
+        self._first_event_tick = min(self._first_event_tick, stream.open)
         if stream.open > stream.released:  # Otherwise the open tick was discarded.
             stream.ticks.setdefault(stream.open, bytearray()).extend(line)
             self._buffered_bytes += len(line)
         return stream.open
+
+    def discard_open_tick(self) -> None:
+        """Declare a loss, so that the relay does not report the round, unless no event has been recorded."""
+        self._advance_clock()
+        if self._streams and self._first_event_tick < math.inf:
+            self._discard_ticks(self._streams[-1], self._streams[-1].open)
 
     async def wait_for_space(self) -> None:
         """Wait until half of the buffer is free. A batch job calls it, because a full buffer discards a tick."""
@@ -212,6 +231,9 @@ class Source:
                 self._log_once(logging.ERROR, f"events may still count after {timeout_seconds} seconds: {reason}")
             else:
                 self._report_loss(f"no bye within {timeout_seconds} seconds")
+        else:
+            if self._streams:
+                self._report_loss("the connection's task was cancelled or has failed before the bye")
         return self._all_counted
 
     def _start_stream(self) -> None:
@@ -358,7 +380,7 @@ class Source:
                     elif self._is_batch and is_last_tick_counted and not body["counted"] and not body.get("revoked"):
                         stream.undecided_reason = body["reason"] or "the round needs a daemon"
                         return False
-                    if not body["counted"]:
+                    if not body["counted"] and (name == "bye" or body["tick"] >= self._first_event_tick):
                         self._report_loss(body["reason"])
                     self._release_ticks(stream, body.get("tick", stream.open))
                     if name == "bye":
@@ -441,8 +463,9 @@ async def send_standard_input(socket_path: str) -> bool:
             final = os.fstat(sys.stdin.fileno())
             if is_file and (final.st_size, final.st_mtime_ns) != (initial.st_size, initial.st_mtime_ns):
                 cause = "the file has changed since this program started"
+            elif is_recorded and not is_file and is_torn_line(rest):
+                cause = "the input ends within an event, so its writer may have crashed"
             elif is_recorded and not is_file:
-                cause = "the input ends within an event, so its writer may have crashed" if is_torn_line(rest) else ""
                 time.sleep(MAX_SIGNAL_DELAY_SECONDS)  # A signal to a whole pipeline ends its writer too.
         except Exception as error:
             cause = repr(error)
@@ -457,6 +480,8 @@ async def send_standard_input(socket_path: str) -> bool:
         record.save_state(0, source.source_id)  # A clock step changes the ID.
         await asyncio.wait([input_result], timeout=1)
     if failure := await input_result:
+        if is_recorded:  # A relay in continuous mode ignores the record.
+            source.discard_open_tick()
         logger.error("stdin: %s", failure)
     source_id, input_ended_at = "" if failure else source.source_id, time.time()
     if is_recorded:
