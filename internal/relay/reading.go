@@ -29,6 +29,11 @@ func (c *clock) computeOffsetLimit(uptime time.Duration) time.Duration {
 	return c.Offset + c.offsetMargin + (uptime-c.checkedAt)/driftDivisor
 }
 
+// computeStaleThreshold returns the greatest offset that a single reading may show at the given uptime.
+func (c *clock) computeStaleThreshold(uptime time.Duration) time.Duration {
+	return max(c.computeOffsetLimit(uptime), 0) + statusTimeTolerance
+}
+
 // repeatStaleReading requests statuses until one decides whether an ignored reading was stale.
 func (r *Relay) repeatStaleReading() {
 	if uptime := r.env.GetUptime(); r.clock.staleUntil != 0 && uptime >= r.clock.probeAt {
@@ -52,11 +57,11 @@ func (r *Relay) computeStaleTimeout() time.Duration {
 // comes from a node whose own machine was paused, unless it is repeated for longer than that node needs to notice.
 func (r *Relay) rejectStaleReading(lowest, highest time.Duration) bool {
 	state, uptime := &r.clock.readingState, r.env.GetUptime()
-	limit := max(r.clock.computeOffsetLimit(uptime), 0)
+	threshold := r.clock.computeStaleThreshold(uptime)
 	switch {
-	case !state.isChecked || highest <= limit+statusTimeTolerance:
+	case !state.isChecked || highest <= threshold:
 		state.staleUntil = 0
-	case lowest > limit+statusTimeTolerance:
+	case lowest > threshold:
 		if state.staleUntil == 0 {
 			state.staleUntil = uptime + r.computeStaleTimeout()
 		}
@@ -79,8 +84,9 @@ func (r *Relay) recordCollectorTime(milliseconds int64, sentAt, tolerance time.D
 		return 0, false
 	}
 	limit := highest
-	if earlier := c.computeOffsetLimit(uptime); c.isChecked && lowest <= earlier {
-		limit = min(limit, earlier)
+	// A reading that is too close to the earlier ones for rejectStaleReading must not widen the limit by its round trip.
+	if earlier := c.computeOffsetLimit(uptime); c.isChecked && lowest <= c.computeStaleThreshold(uptime) {
+		limit = min(limit, max(earlier, lowest))
 	}
 	if change := min(max(c.Offset, lowest), highest) - c.Offset; change.Abs() > tolerance {
 		r.moveOffset(now, change)
