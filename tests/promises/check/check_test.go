@@ -3,6 +3,7 @@ package check
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/kalvane/kalcount/tests/harness/api"
 	"github.com/kalvane/kalcount/tests/promises/record"
@@ -85,6 +86,18 @@ func addUnseenDaemon(seconds int) func(*record.Record) {
 			tick.Source, tick.Sum = "unseen", 8*record.Unit
 			r.Ticks = append(r.Ticks, tick)
 		}
+	}
+}
+
+// replaceUnseenDaemon adds an unseen daemon whose four intervals in round 0 total 4.04 s, and a successor that starts at gap.
+func replaceUnseenDaemon(gap time.Duration) func(*record.Record) {
+	return func(r *record.Record) {
+		addUnseenDaemon(4)(r)
+		for index := len(r.Ticks) - 4; index < len(r.Ticks); index++ {
+			r.Ticks[index].Time = getTime(0).Add(time.Duration(index-len(r.Ticks)+4)*1010*time.Millisecond + 200*time.Millisecond)
+			r.Ticks[index].Interval = 1010 * time.Millisecond
+		}
+		r.Ticks[24].Time, r.Ticks[24].Interval = getTime(0).Add(gap), 0
 	}
 }
 
@@ -172,6 +185,8 @@ var editedRecords = []struct {
 	}},
 	{"unseen daemon within the allowance", "", addUnseenDaemon(4)},
 	{"unseen daemon beyond the allowance", "exact", addUnseenDaemon(5)},
+	{"unseen daemon from before the round that is replaced within the allowance", "", replaceUnseenDaemon(3990 * time.Millisecond)},
+	{"unseen daemon from before the round that is replaced beyond the allowance", "exact", replaceUnseenDaemon(4010 * time.Millisecond)},
 	{"events of a welcomed daemon lost within the allowance", "exact", func(r *record.Record) {
 		addUnseenDaemon(1)(r)
 		r.Welcomes = append(r.Welcomes, "unseen")

@@ -34,12 +34,34 @@ func (c *checker) newEventMatcher(r round, included []string) *eventMatcher {
 		}
 		if isTrue {
 			matcher.truth[tick.Bin] += tick.Sum
+			tick.Interval -= c.computeExcessInterval(r, tick)
 		}
 		if isTrue != isFiled || !slices.Contains(c.Welcomes, tick.Source) || c.nodeFaults.hasFault(tick.Relay, tick.Time, tick.Time, record.Duplicate) {
 			matcher.deviations[tick.Bin] = append(matcher.deviations[tick.Bin], deviation{tick, !isTrue})
 		}
 	}
 	return matcher
+}
+
+// computeExcessInterval returns by how much the intervals of an unwelcomed source exceed its time in the round, if tick's
+// interval crosses the round's start, and otherwise 0. That time lasts until the next source of the relay starts.
+func (c *checker) computeExcessInterval(r round, tick record.Tick) time.Duration {
+	excess := tick.Interval - tick.Time.Sub(r.start)
+	if excess <= 0 || slices.Contains(c.Welcomes, tick.Source) {
+		return 0
+	}
+	lastEventTime, remainder := tick.Time, excess
+	for _, other := range c.Ticks {
+		if other.Source == tick.Source && other.Time.After(lastEventTime) {
+			lastEventTime = other.Time
+		}
+	}
+	for _, other := range c.Ticks {
+		if other.Relay == tick.Relay && other.Interval == 0 && other.Time.After(lastEventTime) {
+			remainder = min(remainder, other.Time.Sub(lastEventTime))
+		}
+	}
+	return excess - remainder
 }
 
 // matchBin returns the sum of the events that value shows, or the truth if no set of deviations explains it.
