@@ -41,7 +41,7 @@ A round counts if its gaps and its clock error add up to at most `max_source_gap
 | The same, but the 250 ms only without the key | A declared limit is exact while the relay runs. A line that waits for the relay hides up to a second, and the default of a day has a margin that nothing needs. |
 | **Times that the source states, and a default limit of at least 2.25 s** | Exact also while the relay is down or paused. The margin remains only in rounds under 225 s without the key, for v0.1.0's workload. |
 
-A source of v0.1.0 states no times, so its late hello or goodbye covers its whole tick, and can hide up to a second. Rounding the other way would make the limit exact, and exclude a reboot of 1.85 s
+A source of v0.1.0 states no times, so its late goodbye, or [a hello after an interruption of the relay](bugs/late-hello-hides-gap.md), covers its whole tick, and can hide up to a second. Rounding the other way would make the limit exact, and exclude a reboot of 1.85 s
 that v0.1.0 promises to count; the arrival time did that too. The slack does not grow with the restarts in one downtime, because a daemon that cannot deliver its ticks leaves a whole gap.
 
 A gap is not final, because a daemon that has buffered its ticks may yet connect. The relay gives up only once a connected source has waited for its answer for half a grace period (1 to 10 s),

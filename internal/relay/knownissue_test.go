@@ -38,6 +38,20 @@ func TestUndeclaredDaemonThatNeverConnects(t *testing.T) {
 	knownissue.ExpectFailure(t, "undeclared-daemon-is-missed", f.checkExactOrExcluded(120))
 }
 
+// The gap is 2.75 s, and the limit 2.25 s.
+func TestDaemonWithoutStartTimeThatStartsWhileTheRelayIsDown(t *testing.T) {
+	f := newDescribedFixture(t, relay.ContinuousMode)
+	d := f.startDaemon()
+	f.advanceTo(30.1)
+	d.stop()
+	f.advanceTo(32.85)
+	f.stopRelay()
+	f.startDaemon()
+	f.advanceTo(33.1)
+	f.startRelay()
+	knownissue.ExpectFailure(t, "late-hello-hides-gap", f.checkExactOrExcluded(60))
+}
+
 func TestBatchThatNeverReachesTheRelay(t *testing.T) {
 	f := newDescribedFixture(t, relay.BatchMode)
 	f.advanceTo(10)

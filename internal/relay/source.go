@@ -31,8 +31,9 @@ type sourceState struct {
 	IsBatch bool `cbor:"is_batch"`
 	// IsUntimed is set for a source that states no start_ms, and so is not known to report clock steps.
 	IsUntimed bool `cbor:"is_untimed"`
-	// StartedAt and EndedAt are the Unix milliseconds that hello and goodbye state, or else those of their arrival. A late
-	// line that states no time covers its whole tick. Without a goodbye, EndedAt is the time of the latest disconnection.
+	// StartedAt and EndedAt are the Unix milliseconds that hello and goodbye state, or else those of their arrival, up to
+	// the end of their tick. A hello without a time covers its whole tick if the relay has been interrupted since that began.
+	// Without a goodbye, EndedAt is the time of the latest disconnection.
 	StartedAt int64 `cbor:"started_at"`
 	EndedAt   int64 `cbor:"ended_at"`
 	// SkippedUntil is the Unix millisecond to which a forward step that has ended the source has moved the clock, or 0.
@@ -175,8 +176,8 @@ func (r *Relay) admitSource(hello tick.Hello, now time.Time) (*sourceState, erro
 	}
 	if hello.StartMilliseconds/1000 == hello.Start {
 		admitted.StartedAt = hello.StartMilliseconds
-	} else if now.Unix() == hello.Start && r.interruptedAt.Unix() < hello.Start {
-		admitted.StartedAt = now.UnixMilli()
+	} else if now.Unix() >= hello.Start && r.interruptedAt.Unix() < hello.Start {
+		admitted.StartedAt = min(now.UnixMilli(), (hello.Start+1)*1000)
 	}
 	t.Known, t.HasHadSource = append(t.Known, admitted), true
 	return admitted, nil
