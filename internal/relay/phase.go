@@ -47,6 +47,7 @@ var (
 	reportConfirmed   = transition{sealed: reported}
 	countsIncomplete  = transition{described: fencing, enrolling: fencing, counting: excluded}
 	ticksLost         = transition{described: fencing, enrolling: fencing, counting: excluded, unverified: excluded}
+	reportWithheld    = transition{unverified: excluded, sealed: excluded}
 	consentLost       = ticksLost
 	chainRefused      = transition{described: refused, enrolling: refused, counting: refused, unverified: refused, sealed: refused, fencing: refused}
 	conflictConfirmed = transition{refused: conflicted}
@@ -75,6 +76,14 @@ func (round *roundState) applyTransition(event transition) bool {
 	return isDefined
 }
 
+// selectLossTransition returns the event for a source's loss in the round. A report that the tally may have is final.
+func (round *roundState) selectLossTransition() transition {
+	if round.isUnsent && round.Phase.isSealed() {
+		return reportWithheld
+	}
+	return ticksLost
+}
+
 // giveUp applies an event after which the relay cannot report the round. It keeps the first reason.
 func (r *Relay) giveUp(round *roundState, event transition, format string, arguments ...any) {
 	if !round.applyTransition(event) || round.Exclusion != "" {
@@ -85,7 +94,10 @@ func (r *Relay) giveUp(round *roundState, event transition, format string, argum
 		r.revokeAcknowledgments(round, round.Exclusion)
 	} else {
 		round.discardedEnrollment, round.report = round.report.Enrollment, nil
-		r.env.ExitOnError(r.prepareReportUpdate(round)())
+		if err := r.prepareReportUpdate(round)(); err != nil {
+			r.saveMissingRuns(round)
+			r.env.ExitOnError(err)
+		}
 	}
 	round.masked, round.classifier = vector.Vector{}, nil
 	r.env.Logger.Warn("giving up a round", "round", round.ID, "reason", round.Exclusion)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 type RunDirectory interface {
 	// ListRuns returns the first hello of each source.
 	ListRuns() ([]tick.Hello, error)
+	SaveRun(tick.Hello) error
 	RemoveRun(tick.Hello) error
 	// ListAllLogRuns returns the first hello of each source that stands for a log without heartbeats.
 	ListAllLogRuns() ([]tick.Hello, error)
@@ -86,6 +88,21 @@ func (r *Relay) admitRecordedRuns(now time.Time) (hasAdmitted bool) {
 		r.env.Wake()
 	}
 	return hasAdmitted || hasBatchChange || r.runListing.err != nil
+}
+
+// saveMissingRuns records the sources whose ticks the round's report lacks, after an update of the report's file has failed.
+// The run directory may be on another file system, and the next run then waits for them.
+func (r *Relay) saveMissingRuns(round *roundState) {
+	if r.options.RunDirectory == nil {
+		return
+	}
+	for _, source := range r.sources.Known {
+		isMissing := !source.HasSaidGoodbye && source.Cursor < round.Times.End-1 && (source.session != nil || source.hasReached(int64(round.ID)))
+		if isMissing && !strings.Contains(source.ID, "/") {
+			hello := tick.Hello{Source: source.ID, StartMilliseconds: min(source.StartedAt, (source.Start+1)*1000-1), Batch: source.IsBatch}
+			_ = r.options.RunDirectory.SaveRun(hello) // The record may exist, and the caller reports the storage error.
+		}
+	}
 }
 
 // isListingComplete takes a directory that does not exist for an empty one.

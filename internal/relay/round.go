@@ -94,6 +94,8 @@ type roundState struct {
 	isDelayLogged bool
 	// isUnconfirmed is set from the seal until the report's first confirmation or the round's result. After a crash that is unknown, and it is not set.
 	isUnconfirmed bool
+	// isUnsent is set from a seal in this run until the first request with the report.
+	isUnsent bool
 	// discardedEnrollment is Report.Enrollment of a report that the relay has given up, and that the tally may have taken before.
 	discardedEnrollment codec.Digest
 	// isIncluded is set once the result is known to have this run's report.
@@ -144,6 +146,9 @@ func (r *Relay) stepRound(round *roundState, alarm *node.Alarm) {
 	}
 	if round.needsVector() && !r.canInheritChain(round, alarm.Now) && r.pollEnrollmentTime(round, alarm) && round.maskRetry.Begin(alarm) {
 		r.createVectorAhead(round)
+	}
+	if round.Phase == unverified && round.file.needsRetry() {
+		r.saveMissingRuns(round)
 	}
 	r.stepSeal(round, alarm)
 	if !round.isDelayLogged && round.HasTicks && (round.Phase.isCounting() || round.Phase == unverified) && !alarm.Now.Before(round.GetReportDeadline()) {

@@ -45,7 +45,7 @@ func (r *Relay) stepSeal(round *roundState, alarm *node.Alarm) {
 	default:
 		return
 	}
-	round.isUnconfirmed = true
+	round.isUnconfirmed, round.isUnsent = true, true
 	// A tally that loses its disks asks for a confirmed report again, also after a crash of the relay.
 	r.startReportUpdate(round)
 }

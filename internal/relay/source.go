@@ -241,7 +241,7 @@ func (r *Relay) skipTicks(source *sourceState, last int64) {
 func (r *Relay) giveUpTicks(first, last int64, cause string) {
 	for _, round := range r.rounds {
 		if round.overlaps(first, last) {
-			r.giveUp(round, ticksLost, "a source's ticks from %s to %s %s", formatTick(first), formatTick(last), cause)
+			r.giveUp(round, round.selectLossTransition(), "a source's ticks from %s to %s %s", formatTick(first), formatTick(last), cause)
 		}
 	}
 }

@@ -106,7 +106,7 @@ func (r *Relay) recordStall(stall tick.Stall) {
 		start, end := int64(round.ID), round.Times.End
 		isAtStart, isAtEnd := stall.First < start && start <= stall.Last, stall.First < end && end <= stall.Last
 		if stall.IsUndated && (isAtStart || isAtEnd) {
-			r.giveUp(round, ticksLost, "a source's events from %s to %s were delayed, and may belong to a neighbouring round; give `kalcount send` enough CPU time, or number the heartbeats",
+			r.giveUp(round, round.selectLossTransition(), "a source's events from %s to %s were delayed, and may belong to a neighbouring round; give `kalcount send` enough CPU time, or number the heartbeats",
 				formatTick(stall.First), formatTick(stall.Last))
 		}
 		if isAtStart {

@@ -142,6 +142,7 @@ func (r *Relay) sendRequest(l *link, round *roundState, now time.Time) {
 		if s.target.kind == conflictRequest {
 			request, confirm = &protocol.ConflictNotice{Round: round.ID}, func(round *roundState) { round.applyTransition(conflictConfirmed) }
 		}
+		round.isUnsent = false
 		callTally(r, l, round, request, timeout, func(confirmation *protocol.Confirmation) {
 			// The status of a later run of the node may have overtaken this answer, and no other would correct it.
 			s.confirmedBy, l.isStatusStale = confirmation.Incarnation, l.isStatusStale || confirmation.Incarnation != l.incarnation

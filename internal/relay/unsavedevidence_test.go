@@ -151,8 +151,46 @@ func TestReportThatIsNoLongerWithheldOutlivesACrash(t *testing.T) {
 	f.requireCounts(60)
 }
 
-func TestLateSourceThatDiesWhileTheDiskIsReadOnly(t *testing.T) {
+func TestRunDirectoryKeepsALateSourceWhileTheDiskIsReadOnly(t *testing.T) {
+	for name, test := range map[string]struct {
+		runSource func(*fixture)
+		expected  int64
+	}{
+		"no late source":           {func(*fixture) {}, 60},
+		"connected source":         {func(f *fixture) { f.connectSource(formatLine(lateHello)) }, noReport},
+		"disconnected source":      {func(f *fixture) { f.connectSource(formatLine(lateHello)).Close() }, noReport},
+		"source of the next round": {func(f *fixture) { f.sendBatch(1) }, 60},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, _ := newUnverifiedFixture(t)
+			f.isDiskReadOnly = true
+			test.runSource(f)
+			f.restartAfterDiskFault()
+			f.requireCounts(test.expected, conflict, 60)
+		})
+	}
+}
+
+func TestRelayRecordsALateSourceBeforeItExitsOnAReadOnlyDisk(t *testing.T) {
 	f, _ := newUnverifiedFixture(t)
+	f.isDiskReadOnly = true
+	func() {
+		defer func() {
+			if recover() == nil {
+				t.Fatal("the relay has not exited, expected a storage error")
+			}
+		}()
+		f.connectSource(formatLine(lateHello) + formatTicks(50, 50, 1))
+	}()
+	f.isDiskReadOnly, f.isCutOff = false, false
+	f.startRelay()
+	f.requireCounts(noReport)
+}
+
+// The run directory takes no file either, as on the same file system.
+func TestLateSourceThatDiesWhileTheDiskIsReadOnly(t *testing.T) {
+	f, directory := newUnverifiedFixture(t)
+	assert.RequireNoError(t, os.Remove(string(directory)))
 	f.isDiskReadOnly = true
 	f.connectSource(formatLine(lateHello)).Close()
 	f.restartAfterDiskFault()

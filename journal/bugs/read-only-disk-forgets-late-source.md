@@ -12,8 +12,10 @@ A restored report also compares new evidence with that in its file. It used to c
 
 **Wrong guess.** That a report which is restored on a read-only disk must wait for sources to connect again. A relay does not start there, because it cannot create its status socket, so that wait was removed. Waiting after every restart excluded healthy relays that return just before the deadline.
 
-**Still open.** The disk is read-only, the late source connects and so leaves no run file, and then both it and the relay end before the tally returns. In another execution that source never ran. The relay's next run finds the same disk in both, and no other party has heard of the source.
+**A second fix.** An independent model noted that the run directory can be writable while the state directory is not. If the report's file cannot be updated, the relay now writes a run file for each source whose ticks the report lacks, also just before it exits for that error. While such a file stays, a source that has died is taken to run, which can cost the following rounds too.
+
+**Still open.** The run directory is read-only too, as in the default layout, or is on a tmpfs that a reboot clears. The late source connects and so leaves no run file, and then both it and the relay end before the tally returns. In another execution that source never ran. The relay's next run finds the same files in both, and no other party has heard of the source. A source whose ID has a `/` can have no run file either; the shipped clients use no such ID.
 
 **Cost of the remedy.** Discarding every unverified report that has no checkpoint would exclude each relay that [crashes in an outage of the tally](crash-while-awaiting-time.md), and would not find a source that [never connects](undeclared-daemon-is-missed.md). `source_count` covers both for a daemon.
 
-**Test.** `TestFullDiskDoesNotHideEvidenceAgainstAnUnverifiedReport`, `TestRunFileStaysUntilItsEvidenceIsSaved`, `TestReportThatIsNoLongerWithheldOutlivesACrash`; expected to fail: `TestLateSourceThatDiesWhileTheDiskIsReadOnly`.
+**Test.** `TestFullDiskDoesNotHideEvidenceAgainstAnUnverifiedReport`, `TestRunFileStaysUntilItsEvidenceIsSaved`, `TestReportThatIsNoLongerWithheldOutlivesACrash`, `TestRunDirectoryKeepsALateSourceWhileTheDiskIsReadOnly`, `TestRelayRecordsALateSourceBeforeItExitsOnAReadOnlyDisk`; expected to fail: `TestLateSourceThatDiesWhileTheDiskIsReadOnly`.
