@@ -31,6 +31,10 @@ func (l *Ledger) stepPeers(alarm *node.Alarm) []*protocol.Evidence {
 	l.updateLacksHistory()
 	timing, localOrigin := l.computeTiming(), l.clock.read().localOrigin
 	for _, p := range l.peers {
+		if p.sync.LastError != nil && p.LastContact.After(alarm.Now) {
+			// The agreed time has stepped back, and no answer will replace LastContact.
+			p.LastContact = alarm.Now
+		}
 		needsClockSample := p.clockSample != nil && p.clockSample.isOutdated(localOrigin)
 		isDue := p.isSyncRequested || needsClockSample || p.nextSync.After(alarm.Now.Add(timing.SyncInterval)) || alarm.PollDeadline(p.nextSync)
 		if isDue && p.sync.Begin(alarm) {

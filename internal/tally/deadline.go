@@ -23,6 +23,34 @@ func findLatest(times ...time.Time) time.Time { return slices.MaxFunc(times, tim
 
 func findEarliest(times ...time.Time) time.Time { return slices.MinFunc(times, time.Time.Compare) }
 
+// clampStoredTimes moves each instant from which a deadline of r is computed back to now, if it is later. The agreed time steps
+// back when the collectors outvote a clock that was ahead. The caller holds the tally's mutex, and r has a collection.
+func (r *round) clampStoredTimes(now time.Time) {
+	clampTimes := func(instants ...*time.Time) {
+		for _, instant := range instants {
+			*instant = findEarliest(*instant, now)
+		}
+	}
+	c, state := r.collection, &r.coordinator
+	clampTimes(&state.lastJoinWait, &state.lastRecordLoss, &r.progress.lastKeeperOutage, &r.progress.lastShardOutage, &r.progress.keeperLossAt)
+	for slot := range r.progress.siblings {
+		clampTimes(&r.progress.siblings[slot].silence.changedAt, &r.progress.siblings[slot].reachedKeepersAt)
+	}
+	if state.snapshot != nil && state.snapshot.start.After(now) {
+		// An update of the proposal's register reads its snapshot without the mutex.
+		clamped := *state.snapshot
+		clamped.start, state.snapshot = now, &clamped
+	}
+	state.extendedDeadline = findEarliest(state.extendedDeadline, now.Add(c.round.Measurement.Schedule.ReportGrace))
+	if now.Before(r.clampedAt) {
+		state.retryDeadline = time.Time{}
+	}
+	r.clampedAt = now
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	clampTimes(&c.lastKeeperOutage, &c.lastEnrollRequest)
+}
+
 // findConnectedSince returns the time since which a majority of the keepers have answered without a break.
 // It is this node's evidence that it has been running and connected itself.
 func (t *Tally) findConnectedSince(generation *network.Generation) (since time.Time, isConnected bool) {

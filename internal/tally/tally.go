@@ -112,6 +112,7 @@ func (t *Tally) stepRound(r *round, alarm *node.Alarm, timing ledger.Timing) boo
 		return r.collection != nil
 	}
 	if r.collection != nil {
+		r.clampStoredTimes(t.env.Now())
 		t.stepProgress(r, entry, alarm, timing)
 	}
 	if !t.isSuperseded.Load() {
