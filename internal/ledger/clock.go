@@ -33,9 +33,11 @@ type agreedClock struct {
 // clockReading is the immutable outcome of one evaluation of the samples.
 type clockReading struct {
 	origin, localOrigin time.Time
-	// version changes when origin or isConfirmed does.
+	// version changes when origin, isConfirmed or mayBeStale does.
 	version     uint64
 	isConfirmed bool
+	// mayBeStale is set if the confirmation depends on samples that may precede a pause of this machine.
+	mayBeStale bool
 }
 
 // peerClock is the outcome of the latest polls of another node.
@@ -43,6 +45,8 @@ type peerClock struct {
 	collector identity.PublicKey
 	// sample is that of the latest answer. failure has only the localOrigin of the latest failed poll. Either may be nil.
 	sample, failure *clockSample
+	// isFailing is set if the latest poll has failed.
+	isFailing bool
 }
 
 // clockSample bounds the origin of another node's wall clock.
@@ -50,6 +54,8 @@ type clockSample struct {
 	earliest, latest time.Time
 	// localOrigin is the origin of this node's wall clock when it sent the request.
 	localOrigin time.Time
+	// receivedAt is an uptime. jumpedAt is that of the node's latest sample that was ahead of its predecessor, or 0.
+	receivedAt, jumpedAt time.Duration
 }
 
 func newAgreedClock(runtime node.Runtime, ownKey identity.PublicKey) *agreedClock {
@@ -68,6 +74,18 @@ func (c *agreedClock) readLocalOrigin() time.Time { return c.Runtime.Now().Add(-
 // forward step, or a suspension of the machine during which the monotonic clock stopped. A nil sample is outdated.
 func (s *clockSample) isOutdated(localOrigin time.Time) bool {
 	return s == nil || localOrigin.Sub(s.localOrigin) > clockTolerance
+}
+
+// recordArrival sets receivedAt and jumpedAt. previous may be nil.
+func (s *clockSample) recordArrival(previous *clockSample, uptime time.Duration) {
+	s.receivedAt = uptime
+	if previous == nil {
+		return
+	}
+	s.jumpedAt = previous.jumpedAt
+	if s.earliest.Sub(previous.latest) > clockTolerance {
+		s.jumpedAt = uptime
+	}
 }
 
 // intersect narrows the sample by the previous one if they overlap, so that a slow response loses no precision.
@@ -111,13 +129,14 @@ func (c collectorClocks) computeVote(preferred time.Time) (vote time.Time, hasVo
 	return vote, hasMajority || c.pendingCount == 0 || c.nodeCount < network.ReplicaCount
 }
 
-// listVotes returns one vote per collector that has one, in any order.
-func (c *agreedClock) listVotes(reading *clockReading) (votes []time.Time) {
+// listVotes returns one vote per collector that has one, in any order. It omits the samples of failing peers from before the
+// uptime minReceivedAt.
+func (c *agreedClock) listVotes(reading *clockReading, minReceivedAt time.Duration) (votes []time.Time) {
 	clocksByCollector := map[identity.PublicKey]collectorClocks{c.ownKey: {origins: []time.Time{reading.localOrigin}, nodeCount: 1}}
 	for _, p := range c.peers {
 		clocks := clocksByCollector[p.collector]
 		clocks.nodeCount++
-		if !p.sample.isOutdated(reading.localOrigin) {
+		if !p.sample.isOutdated(reading.localOrigin) && (!p.isFailing || p.sample.receivedAt >= minReceivedAt) {
 			clocks.origins = append(clocks.origins, clampTime(reading.origin, p.sample.earliest, p.sample.latest))
 		} else if p.failure.isOutdated(reading.localOrigin) {
 			clocks.pendingCount++
@@ -136,19 +155,47 @@ func (c *agreedClock) listVotes(reading *clockReading) (votes []time.Time) {
 func (c *agreedClock) evaluateSamples() {
 	previous := c.reading.Load()
 	next := &clockReading{origin: previous.origin, localOrigin: c.readLocalOrigin(), version: previous.version}
-	votes, median := c.listVotes(next), next.origin
+	votes, median := c.listVotes(next, 0), next.origin
 	if len(votes) > 0 {
 		median = computeMedian(votes, next.origin)
 	}
-	next.isConfirmed = len(votes) > 2 || len(votes) == 2 && votes[1].Sub(votes[0]) <= clockTolerance
+	next.isConfirmed = hasClockQuorum(votes)
 	if (next.isConfirmed || c.isIsolated && len(votes) == 1) && median.Sub(next.origin).Abs() > clockTolerance {
 		next.origin = median
 	}
-	if !next.origin.Equal(previous.origin) || next.isConfirmed != previous.isConfirmed {
+	next.mayBeStale = c.mayHavePaused(next)
+	if !next.origin.Equal(previous.origin) || next.isConfirmed != previous.isConfirmed || next.mayBeStale != previous.mayBeStale {
 		next.version++
 		c.Wake()
 	}
 	c.reading.Store(next)
+}
+
+func hasClockQuorum(sortedVotes []time.Time) bool {
+	return len(sortedVotes) > 2 || len(sortedVotes) == 2 && sortedVotes[1].Sub(sortedVotes[0]) <= clockTolerance
+}
+
+// mayHavePaused reports whether the votes are ahead of a confirmed reading without those samples of failing peers that precede a
+// peer's forward jump. A pause of this machine that stops both of its clocks shows as such a jump, and makes earlier samples stale.
+func (c *agreedClock) mayHavePaused(reading *clockReading) bool {
+	var jumpedAt time.Duration
+	for _, p := range c.peers {
+		if p.sample != nil {
+			jumpedAt = max(jumpedAt, p.sample.jumpedAt)
+		}
+	}
+	if jumpedAt == 0 || !reading.isConfirmed {
+		return false
+	}
+	votes := c.listVotes(reading, jumpedAt)
+	if len(votes) < 2 {
+		return false
+	}
+	origin := computeMedian(votes, reading.origin)
+	if !hasClockQuorum(votes) {
+		origin = votes[1]
+	}
+	return origin.Sub(reading.origin) > clockTolerance
 }
 
 // computeMedian sorts times. Between the middle two of an even number, it returns the time that is closest to preferred.
@@ -174,7 +221,7 @@ func (l *Ledger) updateClock() {
 		if p.PublicKey != l.clock.ownKey && !hasCollector(voters, p.PublicKey) {
 			continue
 		}
-		peers = append(peers, peerClock{p.PublicKey, p.clockSample, p.failedSample})
+		peers = append(peers, peerClock{p.PublicKey, p.clockSample, p.failedSample, p.sync.LastError != nil})
 		isIsolated = isIsolated && (p.PublicKey == l.clock.ownKey || p.sync.LastError != nil && !p.failedSample.isOutdated(l.clock.readLocalOrigin()))
 	}
 	l.clock.setSamples(peers, isIsolated)
@@ -188,6 +235,12 @@ func (l *Ledger) GetEnvironment() *node.Environment { return l.env }
 func (l *Ledger) ReadClock() (now time.Time, version uint64, isConfirmed bool) {
 	reading := l.clock.read()
 	return reading.origin.Add(l.clock.GetUptime()), reading.version, reading.isConfirmed
+}
+
+// ReadClockForRelays is ReadClock, but does not confirm a time that may be stale. Relays give up rounds if theirs differs.
+func (l *Ledger) ReadClockForRelays() (now time.Time, version uint64, isConfirmed bool) {
+	reading := l.clock.read()
+	return reading.origin.Add(l.clock.GetUptime()), reading.version, reading.isConfirmed && !reading.mayBeStale
 }
 
 // ConvertToWallClock returns what this node's wall clock shows at an agreed time. A role's Step returns such a time.

@@ -92,6 +92,7 @@ func (l *Ledger) requestInventories(p *peer, timing Timing) {
 		// SyncResponse.Time is rounded down to a millisecond.
 		peerTime := time.UnixMilli(response.Time)
 		sample.earliest, sample.latest = peerTime.Add(-l.env.GetUptime()), peerTime.Add(time.Millisecond-sentAt)
+		sample.recordArrival(p.clockSample, l.env.GetUptime())
 		sample.intersect(p.clockSample)
 		p.clockSample, p.ClockOffset = &sample, clampTime(sample.localOrigin, sample.earliest, sample.latest).Sub(sample.localOrigin)
 		// The peer must not vote for its collector alone if the same answer shows that there are other nodes.

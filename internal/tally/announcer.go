@@ -89,7 +89,7 @@ func (t *Tally) handleStatus(peer identity.PublicKey, request *protocol.StatusRe
 		p = &poller{key: peer}
 		a.pollers[peer] = p
 	}
-	now, _, isConfirmed := t.ledger.ReadClock()
+	now, _, isConfirmed := t.ledger.ReadClockForRelays()
 	if p.givenUp = givenUp; len(p.pending) == 0 {
 		p.lastChange = now
 	}
@@ -118,7 +118,7 @@ func (t *Tally) handleStatus(peer identity.PublicKey, request *protocol.StatusRe
 
 func (t *Tally) stepAnnouncer(alarm *node.Alarm, timing ledger.Timing) {
 	a := &t.announcer
-	now, clockVersion, isConfirmed := t.ledger.ReadClock()
+	now, clockVersion, isConfirmed := t.ledger.ReadClockForRelays()
 	if !isConfirmed {
 		return
 	}

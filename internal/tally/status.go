@@ -13,7 +13,7 @@ import (
 )
 
 func (t *Tally) answerTime() protocol.Message {
-	now, _, isConfirmed := t.ledger.ReadClock()
+	now, _, isConfirmed := t.ledger.ReadClockForRelays()
 	if !isConfirmed {
 		return protocol.Refuse(protocol.Unavailable, "no other collector has confirmed this node's time")
 	}
