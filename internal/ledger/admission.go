@@ -33,10 +33,11 @@ func (l *Ledger) boundTime(now time.Time) time.Time {
 }
 
 // listActiveGenerations returns the generations that have rounds to come or to close. A round can close after its expiry.
-// While the ledger lacks the history, the previous generation counts too, whose collectors may be its only holders.
+// While the ledger lacks the history, the previous generation counts too, whose collectors may be its only holders. It stays while
+// they are polled for departedSearchStart.
 func (l *Ledger) listActiveGenerations(now time.Time) network.Chain {
 	start := l.boundTime(now).Unix()
-	if l.lacksHistory {
+	if l.lacksHistory || l.departedSearchStart != 0 && l.departedSearchStart == l.GetChain().At(start).Start {
 		start = l.GetChain().At(start).Start - 1
 	}
 	return l.listGenerationsFrom(start, 0)

@@ -78,7 +78,10 @@ type Ledger struct {
 	// peerGeneration was in force then, and has given each collector its addresses.
 	peerGeneration  *network.Generation
 	peerGenerations network.Chain
-	arePeersCurrent bool
+	// departedSearchStart is the start of the generation in which this run stopped waiting for the history although no read quorum
+	// had supplied it. It is 0 otherwise, and once a departed collector has.
+	departedSearchStart int64
+	arePeersCurrent     bool
 	// hadProvisionalAddresses is the result of hasProvisionalAddresses at the last update of peers.
 	hadProvisionalAddresses bool
 	// confirmedTime is the latest confirmed time that boundTime has seen.

@@ -13,7 +13,16 @@ import (
 
 // updateLacksHistory requires mutex. Without files in use it stores nothing, and the next start checks again.
 func (l *Ledger) updateLacksHistory() {
+	isDepartedSupplier := func(p *peer) bool {
+		return p.hasSuppliedHistory() && !l.GetChain().At(l.departedSearchStart).HasCollector(p.PublicKey)
+	}
+	if l.departedSearchStart != 0 && slices.ContainsFunc(l.peers, isDepartedSupplier) {
+		l.departedSearchStart = 0
+	}
 	if l.lacksHistory && l.hasFetchedHistory() && !l.lacksSuccessor() && !l.awaitsPreviousGeneration() {
+		if !l.hasHistoryQuorum() {
+			l.departedSearchStart = l.GetChain().At(l.env.Now().Unix()).Start
+		}
 		if l.lacksHistory = false; l.measurementInUse.Content != nil {
 			l.saveFilesInUse()
 		}
@@ -32,8 +41,11 @@ func (l *Ledger) hasHistory() bool { return !l.lacksHistory || l.hasFetchedHisto
 // hasFetchedHistory reports whether the ledger has caught up, since it was opened, with a read quorum of collectors that
 // have the history. A new network has none, so it otherwise needs every collector of the present generation.
 func (l *Ledger) hasFetchedHistory() bool {
-	return l.hasReadQuorum(func(key identity.PublicKey) bool { return l.hasEnoughNodes(key, (*peer).hasSuppliedHistory) }) ||
-		l.hasCaughtUpWithGeneration(l.GetChain().At(l.env.Now().Unix()))
+	return l.hasHistoryQuorum() || l.hasCaughtUpWithGeneration(l.GetChain().At(l.env.Now().Unix()))
+}
+
+func (l *Ledger) hasHistoryQuorum() bool {
+	return l.hasReadQuorum(func(key identity.PublicKey) bool { return l.hasEnoughNodes(key, (*peer).hasSuppliedHistory) })
 }
 
 // hasCaughtUpWithGeneration reports whether the ledger has caught up with every collector of generation. While it lacks the

@@ -2,14 +2,16 @@
 
 **Found by** a model, fixing [a wait without end](history-is-lacking-for-good.md).
 
-**How it showed.** After a change of collectors, all present ones lose their state, and their backups lack a round of the previous generation. A departed collector has it, and is down at their start. They answer 404 for that round, and do not fetch it later, so it retires none of their approvals. The same holds if a wholly new generation restarts in its first fetch, and the previous one is then down.
+**How it showed.** After a change of collectors, all present ones lose their state, and their backups lack a round of the previous generation. A departed collector has it, and is down at their start. They answer 404 for that round, and it retires none of their approvals, until they have fetched it. The same holds if a wholly new generation restarts in its first fetch, and the previous one is then down.
 
 **Cause.** Once every present collector has answered, a node stops waiting for departed ones that do not, unless none has stayed and it has no earlier round.
+
+**Fix of a part.** An independent model, reviewing this file, showed that the round was still denied 10 minutes after its holder's return. A node that stops waiting without a read quorum that has the history now keeps polling the previous generation, until one of its departed collectors has supplied the history. That state is not stored, so a restart ends the polls, as does the next generation.
 
 **Why it is open.** A departed collector normally stops for good, and one that will return looks the same. Waiting for it left restored and upgraded networks without a read quorum permanently.
 
 **Workaround.** Back up after a change of collectors, or let the departed one run while the others are restored.
 
-**Cost.** None, since nothing has changed.
+**Cost.** Such a node polls addresses that may never answer, and accepts valid evidence from a departed key for that long.
 
-**Test.** `TestRoundThatOnlyAStoppedDepartedCollectorHasIsNotDenied`, expected to fail.
+**Test.** `TestRoundThatOnlyAStoppedDepartedCollectorHasIsNotDenied`, expected to fail; `TestRoundIsFetchedWhenItsDepartedHolderReturns`.
