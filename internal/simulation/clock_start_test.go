@@ -1,0 +1,33 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// One relay is absent, since the tally otherwise proposes without a deadline.
+func TestCollectorThatStartsWithAWrongClockDelaysNoRound(t *testing.T) {
+	end, grace := lateReturnLayout.schedule.RoundDuration, lateReturnLayout.schedule.ReportGrace
+	for collectorIndex := range 2 {
+		for _, step := range []time.Duration{10 * end, end/2 + 2*grace, -10 * end} {
+			t.Run(fmt.Sprintf("collector %d, step %s", collectorIndex, step), func(t *testing.T) {
+				chosen := lateReturnLayout
+				chosen.nodeCounts = []int{1, 1, 1}
+				plan := func(s *simulator) {
+					s.faultHorizon = end + grace + s.schedule.PublishTimeout
+					s.runAt(end/2, func() {
+						s.relays[0].host.stop(s.faultHorizon-s.now, false)
+						h := s.collectors[collectorIndex].nodes[0]
+						h.stop(time.Second, false)
+						h.stepClock(step, 3*time.Second)
+					})
+				}
+				s := runSchedule(t, runOptions{isLogged: *isLogged, profile: &profile{name: "start with a wrong clock", layout: &chosen, plan: plan}})
+				if round := s.observations.rounds[0]; s.violation != "" || round.result == nil || round.publishedAt > end+grace+grace/10 {
+					t.Fatalf("%s has publishedAt %s and the violation %q, expected a result by %s", round, round.publishedAt, s.violation, end+grace+grace/10)
+				}
+			})
+		}
+	}
+}
