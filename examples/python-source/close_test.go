@@ -45,7 +45,7 @@ if not (process_id := os.fork()):
     os._exit(not is_refused())
 assert os.waitpid(process_id, 0)[1] == 0, "a child's event was accepted"
 assert await asyncio.to_thread(is_refused), "a thread's event was accepted"
-assert not is_refused() and await source.close()`)
+assert not is_refused() and not await source.close()`)
 }
 
 func TestUncountedTicksBeforeTheFirstEventAreNoLoss(t *testing.T) {
@@ -86,5 +86,45 @@ func TestProgramDeclaresALossOnlyIfItsLastLineIsAPartOfAnEvent(t *testing.T) {
 				t.Errorf("error is %v, stderr is %q and record is %+v, expected a goodbye, and a gap: %t", err, stderr, r, isTorn)
 			}
 		})
+	}
+}
+
+func TestRefusedEventIsDeclaredLost(t *testing.T) {
+	t.Parallel()
+	for name, call := range map[string]string{
+		"thread":  "await asyncio.to_thread(send_event)",
+		"process": "if not os.fork():\n    send_event()\n    os._exit(0)\nos.wait()",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			relay := ticktest.StartRelay(t, ticktest.Behavior{})
+			runCoroutine(t, relay, `def send_event():
+    with contextlib.suppress(RuntimeError):
+        source.send_event({})
+`+call+`
+assert not await source.close(), "close has succeeded after a refused event"`)
+			if record := relay.GetRecord(); record.GapCount == 0 || record.GoodbyeCount != 1 {
+				t.Errorf("record is %+v, expected a gap and a goodbye", record)
+			}
+		})
+	}
+}
+
+func TestSourceFollowsItsEventLoopToAnotherThread(t *testing.T) {
+	t.Parallel()
+	relay := ticktest.StartRelay(t, ticktest.Behavior{})
+	command, stderr := newSourceCommand(t, relay)
+	command.Args = []string{"python3", "-B", "-c", `from kalcount_source import *
+async def create_source():
+    return Source(sys.argv[1])
+loop = asyncio.new_event_loop()
+source = loop.run_until_complete(create_source())
+source.send_event({"a": 1})
+threading.Thread(target=loop.run_forever, daemon=True).start()
+loop.call_soon_threadsafe(source.send_event, {"a": 2})
+assert asyncio.run_coroutine_threadsafe(source.close(), loop).result()`, relay.SocketPath}
+	err := command.Run()
+	if actual, expected := relay.GetRecord().Events, []string{`{"a":1}`, `{"a":2}`}; err != nil || !slices.Equal(actual, expected) {
+		t.Errorf("error is %v, stderr is %q and events are %q, expected %q", err, stderr, actual, expected)
 	}
 }

@@ -18,6 +18,7 @@ import fcntl
 import json
 import logging
 import math
+import mmap
 import os
 import re
 import secrets
@@ -174,7 +175,9 @@ class Source:
         self._tasks: set[asyncio.Task[None]] = set()
         self._sync_thread: threading.Thread | None = None
         self._buffered_bytes = 0
-        self._owner_ids = (os.getpid(), threading.get_ident())
+        self._loop = asyncio.get_running_loop()
+        self._process_id, self._thread_id = os.getpid(), threading.get_ident()
+        self._refusal_flag = mmap.mmap(-1, 1)  # Set for a refused event. Forked processes share this byte.
         self._first_event_tick = math.inf
         self._all_counted = True
         self._is_in_outage = False
@@ -192,7 +195,8 @@ class Source:
         """Record text like send_event, as exactly one event line. The relay validates it."""
         if self._closing.is_set() or not self._streams:
             raise RuntimeError("the source is closed or the relay has refused it")
-        if self._owner_ids != (os.getpid(), threading.get_ident()):
+        if not self._is_owner_thread():
+            self._refusal_flag[0] = 1
             raise RuntimeError("the source belongs to another process or thread")
         line = text.removesuffix(b"\n").replace(b"\n", b"\t") + b"\n"
         if line.startswith(b"["):  # It would be a control line.
@@ -235,6 +239,15 @@ class Source:
             if self._streams:
                 self._report_loss("the connection's task was cancelled or has failed before the bye")
         return self._all_counted
+
+    def _is_owner_thread(self) -> bool:
+        """Return whether this thread runs the event loop or, while that is stopped, has created the source."""
+        if os.getpid() != self._process_id:
+            return False
+        with contextlib.suppress(RuntimeError):
+            if asyncio.get_running_loop() is self._loop:
+                return True
+        return threading.get_ident() == self._thread_id and not self._loop.is_running()
 
     def _start_stream(self) -> None:
         self._streams.append(stream := Stream())
@@ -281,6 +294,11 @@ class Source:
                     ended.step_seconds += step_seconds
                     ended.stepped_at = max(ended.stepped_at, time.time(), stream.closed_at)
                 self._start_stream()
+        if self._refusal_flag[0]:  # The caller may ignore the exception. The event's tick has not been written yet.
+            self._refusal_flag[0] = 0
+            self._report_loss("an event came from another process or thread")
+            for stream in self._streams:
+                self._release_ticks(stream, stream.open)
         for stream in self._streams:
             # An empty tick expires too, or the relay's inclusion after a long outage would show that it had no event.
             self._discard_ticks(stream, min(int(stream.compute_time()) - RETENTION_SECONDS, stream.open))

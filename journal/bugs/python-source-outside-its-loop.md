@@ -6,7 +6,7 @@
 
 **Cause.** The class is for one event loop, but did not check that. A child appends to its own copy of the buffer, and no lock guards it against threads.
 
-**Fix.** `send_line` raises `RuntimeError` outside the process and thread that created the source.
+**Fix.** `send_line` raises `RuntimeError` outside the source's process and its event loop's thread, and the source [declares the loss](python-thread-check-hides-loss.md).
 
 **Cost.** One `getpid` call per event.
 
