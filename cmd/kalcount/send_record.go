@@ -113,23 +113,17 @@ func (r *logRecord) update(follower *logfile.Follower) {
 	r.writes.Go(func() {
 		defer r.isWriting.Store(false)
 		r.slot.saveFileList(fileList)
+		hello := tick.Hello{Source: status.SourceID, StartMilliseconds: status.StartMilliseconds, Batch: true}
 		if isRequired && isNewSource {
 			r.saveReadMark(r.openedAt)
-		} else if !isRequired && r.directory.SaveCurrentLogRun(r.slot.getKey(), r.buildHello) == nil {
+		} else if !isRequired && r.directory.SaveLogRun(r.slot.getKey(), hello) == nil {
 			_ = r.directory.RemoveMark(runfile.GetReadMark(r.slot.getKey())) // A mark that remains can only cost a round.
 		}
 	})
 }
 
-// buildHello returns the fields of the current source that a log run names.
-func (r *logRecord) buildHello() tick.Hello {
-	status := r.sender.source.GetStatus()
-	return tick.Hello{Source: status.SourceID, StartMilliseconds: status.StartMilliseconds, Batch: true}
-}
-
 func (r *logRecord) saveReadMark(readAt time.Time) {
-	saveMark := func() error { return r.directory.SaveMark(runfile.GetReadMark(r.slot.getKey()), readAt) }
-	_ = r.directory.TrackLogRun(r.slot.getKey(), r.buildHello, saveMark) // Without the mark, later lines are in a gap.
+	_ = r.directory.SaveMark(runfile.GetReadMark(r.slot.getKey()), readAt) // Without it, later lines are in a gap.
 	if err := r.directory.RemoveLogRuns(r.slot.getKey()); err != nil {
 		fmt.Fprintf(r.sender.stderr, "%s: cannot update the run directory: %v\n", r.sender.inputName, err)
 	}

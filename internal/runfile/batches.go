@@ -120,7 +120,7 @@ func (d Directory) SaveFailedBatch(inputID string, startedAt time.Time) error {
 
 // RemoveFailedBatches removes every record of an unsent input.
 func (d Directory) RemoveFailedBatches(inputID string) error {
-	return d.removeFiles(formatBatchPrefix(inputID))
+	return d.removeFiles(formatBatchPrefix(inputID), "")
 }
 
 // RemoveFailedBatchesSince removes the records of an unsent input that start at first or later.
