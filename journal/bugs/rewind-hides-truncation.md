@@ -15,4 +15,6 @@ A run that is truncated within 50 ms of the file's creation, without a follower,
 
 **Two executions.** In one, the log is created empty. In the other it is created, gets an event and is truncated within one step of the kernel's file clock. In 986 of 1,000 trials on a disk, and 998 on a tmpfs, the second left an empty file whose birth, modification and change times were equal, as the first does. No follower runs, so no file event exists either.
 
-**Test.** `TestFileThatMayHaveBeenTruncatedCountsAsModified`. `TestTruncationOfANewFileCountsAsModified` is expected to fail.
+That shows only that no fix exists within one step of the file clock, which is at most 10 ms. A truncation in the rest of the 50 ms leaves a modification time after the birth time, so an empty file does show it. That part is a trade-off: the stricter limits that were tried excluded clean reboots. A limit between 0 and 50 ms was not tried, nor was a separate one for the modification time of an empty file.
+
+**Test.** `TestFileThatMayHaveBeenTruncatedCountsAsModified`. `TestTruncationOfANewFileCountsAsModified` is expected to fail. It has a truncation at 50 ms, which the two executions do not cover.
