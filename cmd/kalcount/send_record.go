@@ -42,15 +42,20 @@ func newLogRecord(sender *eventSender, directory runfile.Directory) *logRecord {
 	return &logRecord{sender: sender, directory: directory, slot: logSlot{directory: directory, logPath: sender.inputName}}
 }
 
-// recordFailedStart makes the relay wait for a log that cannot be opened, unless another follower of that log has a record. It returns cause.
-func (r *logRecord) recordFailedStart(cause error) error {
-	if logfile.IsFollowed(cause) || r.slot.isLogRecorded() {
-		return cause
+// findEarlierRecord reports whether another follower of the log has a record. Otherwise it locks a slot for one.
+func (r *logRecord) findEarlierRecord(openErr error) (isFound bool) {
+	if logfile.IsFollowed(openErr) || r.slot.isLogRecorded() {
+		return true
 	}
 	if r.slot.file == nil {
 		_ = r.slot.selectSlot(func([]byte) (bool, error) { return false, nil }) // Only that function can fail.
 	}
-	if r.slot.hasRecord() {
+	return r.slot.hasRecord()
+}
+
+// recordFailedStart makes the relay wait for a log that cannot be opened, unless another follower of that log has a record. It returns cause.
+func (r *logRecord) recordFailedStart(cause error) error {
+	if r.findEarlierRecord(cause) {
 		return cause
 	}
 	hello, err := r.savePause(time.Now().Add(-markMargin))
@@ -118,6 +123,7 @@ func (r *logRecord) update(follower *logfile.Follower) {
 			r.saveReadMark(r.openedAt)
 		} else if !isRequired && r.directory.SaveLogRun(r.slot.getKey(), hello) == nil {
 			_ = r.directory.RemoveMark(runfile.GetReadMark(r.slot.getKey())) // A mark that remains can only cost a round.
+			_ = r.directory.EndPossibleLog(r.slot.getKey(), time.Now())      // The relay names a record that remains.
 		}
 	})
 }

@@ -196,7 +196,8 @@ func TestContinuousPipeThatEndsWithinAnEventIsALoss(t *testing.T) {
 }
 
 func TestUsageErrorIsRecordedUntilEachFileIsSent(t *testing.T) {
-	t.Parallel()
+	// os.Args is global, so this test is not parallel.
+	defer func(arguments []string) { os.Args = arguments }(os.Args)
 	relay, directory := startRelayWithRunDirectory(t, ticktest.Behavior{})
 	first, second := filepath.Join(t.TempDir(), "1.jsonl"), filepath.Join(t.TempDir(), "2.jsonl")
 	assert.RequireNoError(t, errors.Join(os.WriteFile(first, nil, 0o600), os.WriteFile(second, nil, 0o600)))
@@ -204,6 +205,7 @@ func TestUsageErrorIsRecordedUntilEachFileIsSent(t *testing.T) {
 		arguments     []string
 		expectedCount int
 	}{{[]string{first, second}, 2}, {[]string{first}, 1}, {[]string{second}, 0}, {[]string{"--follow", first, second}, 0}, {[]string{"--timeout=0", first}, 1}, {[]string{"--timeout=60", first}, 2}} {
+		os.Args = append([]string{"kalcount", "send"}, test.arguments...)
 		_, err := runSendCommand(t.Context(), relay, nil, test.arguments...)
 		if records := listFailedBatches(t, directory); len(records) != test.expectedCount {
 			t.Errorf("%+v: the records are %v with error %v", test, records, err)
@@ -220,7 +222,7 @@ func TestInvalidFlagBeforeTheSocketIsRecorded(t *testing.T) {
 		"send -batch --socket=SOCKET":                    1,
 		"--quiet=true send --socket SOCKET":              1,
 		"send --quiet --socket SOCKET --follow log":      0,
-		"--quiet send --socket SOCKET events.jsonl":      1,
+		"--quiet send --socket SOCKET events.jsonl":      2,
 		"send -socket SOCKET events.jsonl":               1,
 		"send --bad --socket SOCKET --follow=false log":  1,
 		"send --socket SOCKET --bad --follow log":        0,

@@ -28,7 +28,7 @@ type sendArguments struct {
 	isFollowing, isContinuous bool
 	// hasInvalidFlag is set if paths is only an estimate.
 	hasInvalidFlag bool
-	// mayBeFollowing is set if an unknown flag may stand for --follow, because no known one selects the form.
+	// mayBeFollowing is set if an unknown flag may stand for --follow, because that flag is absent.
 	mayBeFollowing bool
 }
 
@@ -60,7 +60,7 @@ func parseInvalidArguments(words []string) sendArguments {
 		case name == "-socket" && hasValue:
 			arguments.socketPath = value
 		case strings.HasPrefix(word, "-"):
-			hasFormFlag = hasFormFlag || name == "-continuous"
+			arguments.isContinuous = arguments.isContinuous || name == "-continuous"
 			isUnknown := !slices.Contains([]string{"-", "-socket", "-timeout", "-max-lag", "-continuous"}, name)
 			if hasUnknownFlag = hasUnknownFlag || isUnknown; !hasValue {
 				pendingFlag = name
@@ -81,24 +81,27 @@ func parseInvalidArguments(words []string) sendArguments {
 			arguments.paths = append(arguments.paths, word)
 		}
 	}
-	if len(arguments.paths) == 0 {
-		arguments.paths = unknownValues
+	if !slices.ContainsFunc(arguments.paths, func(path string) bool { return !isDetachedFlagValue(path) }) {
+		arguments.paths = append(arguments.paths, unknownValues...)
 	}
 	arguments.mayBeFollowing = hasUnknownFlag && !hasFormFlag
 	return arguments
 }
 
 // recordUnsentInputs records each input of a command that cannot start: a log as one that cannot be opened, and any other as a batch.
-// An input that may be either gets both records, because a batch's record costs only its own round.
+// An input that may be either is recorded as a possible log too, because a batch's record costs only its own round.
 // On a terminal that is a typing error, which its user sees.
 func recordUnsentInputs(command *cobra.Command, arguments sendArguments) {
 	socketPath := arguments.socketPath
 	if socketPath == "" || isTerminal(command.ErrOrStderr()) {
 		return
 	}
+	if paths := slices.DeleteFunc(slices.Clone(arguments.paths), isMalformedFollowFlag); len(paths) > 0 && len(paths) < len(arguments.paths) {
+		arguments.paths, arguments.isFollowing = paths, true
+	}
 	for _, path := range arguments.paths {
-		if arguments.mayBeFollowing && canBeLog(path) {
-			recordUnfollowedLog(command, socketPath, path, errors.New("an unknown flag may stand for --follow, so the relay waits for this path as a log, also after a batch has sent it"))
+		if !arguments.isFollowing && (arguments.mayBeFollowing || arguments.isContinuous) && path != "-" && canBeLog(path) {
+			recordPossibleLog(command, socketPath, path)
 		}
 	}
 	if len(arguments.paths) == 0 || (arguments.hasInvalidFlag && !arguments.isFollowing) {
@@ -116,7 +119,7 @@ func recordUnsentInputs(command *cobra.Command, arguments sendArguments) {
 		case path == "-" && (arguments.hasInvalidFlag || arguments.isFollowing || arguments.isContinuous):
 			saveUnsentBatch(socketPath, rand.Text(), false) // The input is unknown, so no repetition removes the record.
 		case arguments.isFollowing:
-			recordUnfollowedLog(command, socketPath, path, errors.New("this command does not follow the log"))
+			recordUnfollowedLog(command, socketPath, path)
 		case input.inspectInput() != nil:
 			saveUnsentBatch(socketPath, input.formatPathID(), true)
 		default:
@@ -125,12 +128,28 @@ func recordUnsentInputs(command *cobra.Command, arguments sendArguments) {
 	}
 }
 
-// recordUnfollowedLog makes the relay wait for the log at path, and prints cause unless the log cannot be opened either.
-func recordUnfollowedLog(command *cobra.Command, socketPath, path string, cause error) {
+// recordUnfollowedLog makes the relay wait for the log at path.
+func recordUnfollowedLog(command *cobra.Command, socketPath, path string) {
 	record := newLogRecord(&eventSender{inputName: path}, runfile.FindDirectory(socketPath))
-	err := record.recordFailedStart(cmp.Or(probeLog(path), cause))
+	err := record.recordFailedStart(cmp.Or(probeLog(path), errors.New("this command does not follow the log")))
 	record.slot.unlockSlot()
 	fmt.Fprintf(command.ErrOrStderr(), "%s: %v\n", path, err)
+}
+
+// recordPossibleLog makes a relay in batch mode report no round until path has a follower.
+func recordPossibleLog(command *cobra.Command, socketPath, path string) {
+	const message = "%s: this may be a log, so in batch mode no round counts until --follow reads it; if it is none, run `kalcount reset-sources`\n"
+	record := newLogRecord(&eventSender{inputName: path}, runfile.FindDirectory(socketPath))
+	defer record.slot.unlockSlot()
+	if !record.findEarlierRecord(probeLog(path)) && record.directory.SavePossibleLog(record.slot.getKey(), time.Now()) == nil {
+		fmt.Fprintf(command.ErrOrStderr(), message, path)
+	}
+}
+
+// isMalformedFollowFlag reports whether word names no file, and is --follow with other dashes or none.
+func isMalformedFollowFlag(word string) bool {
+	_, err := os.Lstat(word)
+	return strings.EqualFold(strings.TrimLeft(word, "-\u2013\u2014"), "follow") && errors.Is(err, os.ErrNotExist)
 }
 
 // canBeLog reports whether path is a regular file, or may become one.

@@ -31,8 +31,10 @@ func (d Directory) RemoveLogRuns(logPath string) error {
 	return d.removeFiles(formatLogRunPrefix(logPath), "")
 }
 
-// RemoveAllLogRuns makes the relay wait for no log until its follower starts again.
-func (d Directory) RemoveAllLogRuns() error { return d.removeFiles(logRunPrefix, "") }
+// RemoveAllLogRuns makes the relay wait for no log until its follower starts again. It ends each possible log too.
+func (d Directory) RemoveAllLogRuns() error {
+	return errors.Join(d.removeFiles(logRunPrefix, ""), d.endPossibleLogs(possibleLogPrefix, time.Now()))
+}
 
 // ListLogRuns returns the first hello of each log run of logPath.
 func (d Directory) ListLogRuns(logPath string) ([]tick.Hello, error) {

@@ -8,8 +8,8 @@
 
 **Fix.** An invalid flag value is the path if there is no other, and an abbreviation stands for `--follow`. Beside another path, a Boolean, a duration or a unit that names no file is not recorded. Each path is opened as at a real start. Ending all records of a failed command at one successful start was not tried, because two paths may be two logs.
 
-An unknown flag may be a misspelled `--follow`, and [a batch's record](forwarder-usage-error-is-unrecorded.md) costs only one round. A batch with an unknown flag has the same command line. So unless a known flag selects the form, a path that is a regular file, or may become one, gets both records.
+An unknown flag may be a misspelled `--follow`, and [a batch's record](forwarder-usage-error-is-unrecorded.md) costs only one round. A batch with an unknown flag has the same command line. So without `--follow`, a path that is a regular file, or may become one, is recorded as a [possible log](unknown-flag-value-excludes-daemon.md) too. [Other forms](refused-follower-without-log-record.md) remain open.
 
-**Cost.** The paths remain an estimate. Any other stray word, or the file of a batch with an unknown flag, keeps the relay waiting until `kalcount reset-sources`, as the message says. That holds in continuous mode too, and after the corrected batch has run: its record does not differ from that of a follower which has failed to start.
+**Cost.** The paths remain an estimate. Any other stray word beside `--follow` keeps the relay waiting until `kalcount reset-sources`, as the message says.
 
 **Test.** `TestUsageErrorOfAForwarderIsRecordedAndExplained`, `TestUsageErrorDoesNotRecordALinkToAFollowedLog`.

@@ -1,0 +1,15 @@
+# Other refused followers left no record of their log (open in part)
+
+**Found by** an independent model, testing the fixes to `send`.
+
+**How it showed.** A batch relay's follower was first started as `send --continuous LOG`, `follow LOG`, the same with an en dash, `-- follow LOG`, or `--folow LOG --max-lag 5 s`. Each exited with an error, and 10 of 10 relays were included in later rounds with 0 of 200 events.
+
+**Cause.** Only an unknown flag made a path a [possible log](unknown-flag-value-excludes-daemon.md). In the last form, `s` displaced the path.
+
+**Fix.** The path of a refused `--continuous` is a possible log too. Beside another path, `follow` with any dashes or none stands for `--follow` if it names no file. A detached flag value displaces no path.
+
+**Cost.** In batch mode, `--continuous PATH` with a regular or missing file costs each round until that path's follower starts, or `kalcount reset-sources`.
+
+**Why the rest is open.** `send tail LOG` is also the command line of a batch with two paths, of which one is missing, and `--continuous < LOG` has no path. In continuous mode, `--tail LOG` beside a healthy daemon is also a batch with an unknown flag. A log run for it was built and removed, because it excluded healthy relays. No fix was tried for the first two. `source_count` makes a continuous relay wait for a further log with heartbeats.
+
+**Test.** `TestUsageErrorOfAForwarderIsRecordedAndExplained`, `TestPossibleLogEndsAtTheStartOfItsOwnFollower`. Expected to fail: `TestFollowerThatLooksLikeABatchIsAwaited`, `TestPossibleLogIsAwaitedInContinuousMode`.
