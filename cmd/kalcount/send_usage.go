@@ -40,7 +40,7 @@ func recordInvalidCommandLine(command *cobra.Command, parsedSocketPath string) {
 }
 
 // parseInvalidArguments reads a command line, with its subcommand, that cobra has refused. The word after an unknown flag is that
-// flag's value, unless there is no other path. So is an invalid value of a known flag. Any abbreviation stands for --follow.
+// flag's value, unless there is no other path. So is an invalid value of a known flag.
 func parseInvalidArguments(words []string) sendArguments {
 	arguments := sendArguments{hasInvalidFlag: true}
 	var unknownValues []string
@@ -51,7 +51,7 @@ func parseInvalidArguments(words []string) sendArguments {
 		pendingFlag = ""
 		name, value, hasValue := strings.Cut(word, "=")
 		switch name = strings.Replace(name, "--", "-", 1); {
-		case len(name) > 1 && strings.HasPrefix("-follow", strings.ToLower(name)):
+		case resemblesFollowFlag(strings.ToLower(name)):
 			hasFormFlag = true
 			isEnabled, err := strconv.ParseBool(value)
 			if arguments.isFollowing = isEnabled || err != nil; err != nil && value != "" {
@@ -144,6 +144,11 @@ func recordPossibleLog(command *cobra.Command, socketPath, path string) {
 	if !record.findEarlierRecord(probeLog(path)) && record.directory.SavePossibleLog(record.slot.getKey(), time.Now()) == nil {
 		fmt.Fprintf(command.ErrOrStderr(), message, path)
 	}
+}
+
+// resemblesFollowFlag reports whether name abbreviates "-follow", or is that word with letters transposed, repeated or omitted.
+func resemblesFollowFlag(name string) bool {
+	return strings.HasPrefix(name, "-f") && (strings.HasPrefix("-follow", name) || len(name) >= len("-folow") && strings.Trim(name, "-flows") == "")
 }
 
 // isMalformedFollowFlag reports whether word names no file, and is --follow with other dashes or none.

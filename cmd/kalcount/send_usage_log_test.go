@@ -66,7 +66,7 @@ func TestPossibleLogCostsLaterRoundsOnlyInBatchMode(t *testing.T) {
 }
 
 func TestPossibleLogEndsAtTheStartOfItsOwnFollower(t *testing.T) {
-	commandLines := []string{"--tail FILE", "FILE --folow", "--folow=FILE", "--tail FILE.absent", "--continuous FILE", "--folow FILE --max-lag 5 s"}
+	commandLines := []string{"--tail FILE", "FILE --tail", "--tail=FILE", "--tail FILE.absent", "--continuous FILE", "--tail FILE --max-lag 5 s"}
 	for _, commandLine := range commandLines {
 		command := runRefusedCommand(t, commandLine)
 		t.Run(commandLine, func(t *testing.T) {

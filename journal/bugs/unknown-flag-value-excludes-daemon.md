@@ -6,9 +6,9 @@
 
 **Cause.** [An earlier fix](usage-error-records-wrong-log.md) gave the word after an unknown flag a log run, for which a relay waits in either mode.
 
-**Fix.** Such a word is a possible log (`SavePossibleLog`). Its record is a failed batch's with the latest valid end, and only a relay in batch mode applies batch records. The path's follower, once it has a log run, or `kalcount reset-sources` ends the record at that time.
+**Fix.** Such a word is a possible log (`SavePossibleLog`). Its record is a failed batch's with the latest valid end, and only a relay in batch mode applies batch records. The path's follower, once it has a log run, or `kalcount reset-sources` ends the record at that time. A flag that is `--follow` with letters transposed, repeated or omitted stands for it, and still leaves a log run.
 
-**Cost.** In continuous mode, a misspelled `--follow` for a further log [is missed](refused-follower-without-log-record.md). In batch mode, the round in which the record ends is lost too, and batches fail until then. A relay that later changes to batch mode applies the record.
+**Cost.** In continuous mode, a further log with another flag in place of `--follow`, such as `--tail`, [is missed again](refused-follower-without-log-record.md). In batch mode, the round in which the record ends is lost too, and batches fail until then. A relay that later changes to batch mode applies the record.
 
 **Why the rest is open.** In batch mode the typo still costs each round until the reset, as the command's message says. In one execution, `send --x FILE` is a follower's command, and a daemon goes on writing FILE. In the other it is a batch's, and nobody does. No process reads FILE afterwards, so the relay has the same inputs in both.
 
