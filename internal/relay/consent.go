@@ -64,17 +64,6 @@ type consentStore struct {
 	// stored is Given at the latest write that has succeeded.
 	stored []consentRecord
 	file   stateFile
-	// pendingRound is the latest round in which the tally has had this relay's report and has asked for its consent, until that
-	// round has a result. Otherwise it is 0.
-	pendingRound protocol.RoundID
-}
-
-// withholdsReport reports whether an earlier round has no result, and lacks the consent of this included relay because of its disk.
-// Without a quorum, a report would cost this round too. The tally may need the repetition of a confirmed one.
-func (r *Relay) withholdsReport(round *roundState) bool {
-	c := &r.consents
-	isUnstored := findConsent(c.Given, c.pendingRound) != findConsent(c.stored, c.pendingRound)
-	return c.pendingRound < round.ID && isUnstored && r.findStorageError() != nil && (round.isUnconfirmed || !round.Phase.isSealed())
 }
 
 // findConsent returns the zero value if records has none for the round.

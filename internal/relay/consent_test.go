@@ -221,25 +221,3 @@ func TestRelayReservesTheSpaceForItsConsentsAtEveryStart(t *testing.T) {
 		})
 	}
 }
-
-func TestRelayWithholdsItsReportAfterItsDiskHasCostARound(t *testing.T) {
-	for name, test := range map[string]struct {
-		endFirstRound func(*fixture)
-		expected      int64
-	}{
-		"expiry": {func(*fixture) {}, noReport},
-		"abort":  {func(f *fixture) { f.tally.closeRound(roundID) }, noReport},
-		"quorum": {func(f *fixture) { f.publishFirstRound(true) }, 60},
-		"repair": {func(f *fixture) { f.tally.closeRound(roundID); f.isDiskReadOnly = false }, 60},
-	} {
-		t.Run(name, func(t *testing.T) {
-			f := newDescribedFixture(t, relay.ContinuousMode)
-			f.isDiskReadOnly = true
-			f.startDaemon()
-			f.requireCounts(60)
-			f.offerCommitment(protocol.Commitment{1})
-			test.endFirstRound(f)
-			f.requireCounts(60, test.expected, test.expected)
-		})
-	}
-}

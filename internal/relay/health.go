@@ -94,8 +94,6 @@ func (r *Relay) assessRound(index int, now time.Time) (kind node.ProblemKind, de
 	case round.Phase.isGivenUp():
 		return node.RoundIncomplete, prefix + ", because " + reason,
 			cmp.Or(advice, "keep the relay and its source running") + "; the next round starts at " + round.Times.GetEndTime().Format(time.RFC3339)
-	case r.withholdsReport(round):
-		return node.RoundIncomplete, fmt.Sprintf("%s while round %s has no result and lacks this relay's consent", prefix, r.consents.pendingRound), "free space or repair the disk"
 	case reason != "":
 		return node.RoundIncomplete, prefix + " while " + reason, cmp.Or(advice, "if that source was killed, start it again, and stop it cleanly in future")
 	case now.Before(round.ID.Time()):

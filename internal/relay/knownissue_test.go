@@ -130,7 +130,7 @@ func TestRelayWithAReadOnlyDiskReportsOnlyIfItCanConsent(t *testing.T) {
 	f.startDaemon()
 	var violation error
 	if f.checkReported() == nil && f.offerCommitment(protocol.Commitment{1}) == (protocol.Commitment{}) {
-		f.requireHealth("stop this relay", node.RoundIncomplete, node.StorageFailing)
+		f.requireHealth("stop this relay", node.StorageFailing)
 		violation = errors.New("the relay has reported, and shows no consent")
 	}
 	knownissue.ExpectFailure(t, "unwritable-relay-disk-costs-rounds", violation)

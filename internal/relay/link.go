@@ -222,9 +222,6 @@ func (r *Relay) applyStatus(l *link, status *protocol.Status) {
 func (r *Relay) closeRound(round *roundState, status protocol.RoundStatus) {
 	if status.HasResult {
 		r.applyResult(round, status.IncludedEnrollment)
-		if r.consents.pendingRound == round.ID {
-			r.consents.pendingRound = 0
-		}
 	}
 	if r.env.Now().Before(round.Times.GetEndTime()) {
 		r.giveUp(round, roundRejected, "the collectors have closed it")
@@ -242,9 +239,6 @@ func (r *Relay) applyRoundStatuses(l *link, address string, status *protocol.Sta
 			continue
 		}
 		r.applyCommitment(round.ID, roundStatus.Commitment)
-		if roundStatus.Commitment != (protocol.Commitment{}) && (roundStatus.Reported || round.Phase == reported) {
-			r.consents.pendingRound = max(r.consents.pendingRound, round.ID)
-		}
 		round.isUnlisted = roundStatus.IsUnlisted
 		isMissing := round.Phase == reported && !roundStatus.Reported || round.Phase == conflicted && !roundStatus.Conflicted
 		switch targets := l.ListRoundAddresses(round.Round); {

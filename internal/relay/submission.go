@@ -81,7 +81,7 @@ func (r *Relay) selectRequest(round *roundState, alarm *node.Alarm) requestKind 
 		return timeRequest
 	case phase.awaitsKeepers() || round.submission.needsEnrollment && (phase.isSealed() || phase == counting && round.pollRepetitionTime(alarm)):
 		return enrollRequest
-	case phase == sealed && round.pollReportSaved(alarm) && !r.withholdsReport(round):
+	case phase == sealed && round.pollReportSaved(alarm):
 		return reportRequest
 	case round.sendsSequence() && r.pollSequenceTime(round, alarm):
 		return sequenceRequest
