@@ -29,8 +29,8 @@ type awaitedSourceStore struct {
 	isClamped bool
 }
 
-// loadAwaitedSources precedes loadConsents. Every run creates both files, so if only consentsName exists, any source may
-// have run until this start.
+// loadAwaitedSources precedes loadConsents. Every run that can write creates both files, so if only consentsName exists,
+// any source may have run until this start.
 func (r *Relay) loadAwaitedSources() {
 	a := &r.awaitedSources
 	if r.env.LoadOrExit(awaitedSourcesName, &a.inherited) {

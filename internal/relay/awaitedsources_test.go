@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/relay"
 	"github.com/kalvane/kalcount/internal/tick"
 	"github.com/kalvane/kalcount/tests/knownissue"
@@ -188,4 +189,31 @@ func TestBatchAndRelayThatCrashBeforeAnyWrite(t *testing.T) {
 	f.startRelay()
 	f.sendBatch(5)
 	knownissue.ExpectFailure(t, "relay-crash-forgets-run-file", f.checkExactOrExcluded(35))
+}
+
+func TestBatchAndRelayThatCrashWithADiskThatWasAlwaysFull(t *testing.T) {
+	f := newFixture(t, relay.BatchMode)
+	f.tally.areKeepersDown, f.isDiskFull, f.store = true, true, nodetest.NewStore()
+	f.startRelay()
+	f.announceRounds()
+	f.advanceTo(1)
+	f.sendBatch(30).kill()
+	f.tally.areKeepersDown, f.isDiskFull = false, false
+	f.startRelay()
+	f.sendBatch(5)
+	knownissue.ExpectFailure(t, "relay-crash-forgets-run-file", f.checkExactOrExcluded(35))
+}
+
+func TestFirstDaemonAndBatchRelayThatCrashWithAReadOnlyDisk(t *testing.T) {
+	f := newDescribedFixture(t, relay.BatchMode)
+	f.useTimedDaemons()
+	f.tally.areKeepersDown, f.isDiskReadOnly = true, true
+	f.advanceTo(1)
+	d := f.startDaemon()
+	f.advanceTo(8.5)
+	d.kill()
+	f.tally.areKeepersDown, f.isDiskReadOnly = false, false
+	f.startRelay()
+	f.sendBatch(5)
+	knownissue.ExpectFailure(t, "relay-crash-forgets-run-file", f.checkExactOrExcluded(13))
 }

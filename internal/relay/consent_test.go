@@ -221,3 +221,13 @@ func TestRelayReservesTheSpaceForItsConsentsAtEveryStart(t *testing.T) {
 		})
 	}
 }
+
+func TestRelayWithAnUnstoredConsentReportsAfterAnAbortedRound(t *testing.T) {
+	f := newDescribedFixture(t, relay.ContinuousMode)
+	f.isDiskReadOnly = true
+	f.startDaemon()
+	f.requireCounts(60)
+	f.offerCommitment(protocol.Commitment{1})
+	f.tally.closeRound(roundID)
+	f.requireCounts(60, 60, 60)
+}

@@ -135,3 +135,15 @@ func TestRelayWithAReadOnlyDiskReportsOnlyIfItCanConsent(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, "unwritable-relay-disk-costs-rounds", violation)
 }
+
+func TestRelayIsPausedFromARoundsDescriptionUntilAfterItsStart(t *testing.T) {
+	f := newFixture(t, relay.ContinuousMode)
+	f.useTimedDaemons()
+	f.startDaemon()
+	f.advanceTo(-4)
+	f.pauseRelay(func() {
+		f.announceRounds()
+		f.advanceTo(3)
+	})
+	knownissue.ExpectFailure(t, "paused-relay-misses-late-descriptor", f.checkReported())
+}

@@ -29,17 +29,22 @@ type outage struct {
 }
 
 // addOutage makes room by dropping the oldest entry, or by merging it into the next if it can still be charged.
+// It skips a first entry without From, whose extension would make hasUnobservedGap cover the gaps of later runs.
 func (r *Relay) addOutage(added outage) {
 	entries := append(r.clock.outages, added)
 	if len(entries) > maxOutageCount {
-		if oldest, next := entries[0], entries[1]; oldest.IsUnchecked || max(oldest.Until, oldest.ChargedThrough) >= r.computeOldestTick(r.env.Now())*1000 {
-			entries[1] = outage{
+		index := 0
+		if entries[0].From == 0 {
+			index = 1
+		}
+		if oldest, next := entries[index], entries[index+1]; oldest.IsUnchecked || max(oldest.Until, oldest.ChargedThrough) >= r.computeOldestTick(r.env.Now())*1000 {
+			entries[index+1] = outage{
 				From: min(oldest.From, next.From), Until: max(oldest.Until, next.Until), ReadAt: max(oldest.ReadAt, next.ReadAt),
 				RebootError:    min(oldest.RebootError+next.RebootError, maxCorrectionSize),
 				ChargedThrough: max(oldest.ChargedThrough, next.ChargedThrough), IsUnchecked: oldest.IsUnchecked || next.IsUnchecked,
 			}
 		}
-		entries = entries[1:]
+		entries = slices.Delete(entries, index, index+1)
 	}
 	r.clock.outages = entries
 }

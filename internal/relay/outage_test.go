@@ -275,3 +275,25 @@ func TestLateHelloIsNoClockStep(t *testing.T) {
 		f.requireCounts(120, 120)
 	}
 }
+
+func TestMergedOutagesLeaveACleanRestartItsGapLimit(t *testing.T) {
+	f := newFixture(t, relay.ContinuousMode)
+	f.Measurement.Schedule.RoundDuration = 300 * time.Second
+	f.rounds[0] = f.SignRound(t, f.DraftDescriptor(t, roundID))
+	f.tally.areKeepersDown = true
+	f.offerDescriptor(f.rounds[0].Signed)
+	f.useTimedDaemons()
+	d := f.startDaemon()
+	f.advanceTo(1)
+	f.tally.areKeepersDown = false
+	f.startRelay()
+	f.replaceDaemon(d, 5, 6)
+	f.restartCleanly()
+	for index := range 70 {
+		f.advanceTo(float64(10 + 4*index))
+		f.pauseRelay(func() { f.advanceTo(float64(13 + 4*index)) })
+	}
+	if err := f.checkReported(); err != nil {
+		t.Error(err)
+	}
+}

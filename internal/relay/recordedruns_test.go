@@ -132,3 +132,17 @@ func TestFollowerThatCrashesBeforeItsLogRunNamesItsNextIDCostsTheRound(t *testin
 	f.sendBatch(1)
 	f.requireCounts(noReport)
 }
+
+func TestDaemonWithoutARunFileCrashesBeforeItsPausedRelayStops(t *testing.T) {
+	f, _ := newFixtureWithRunDirectory(t, relay.ContinuousMode)
+	f.advanceTo(0.1)
+	f.pauseRelay(func() {
+		first := f.startRecordableDaemon()
+		first.eventCounts[first.open] += 10
+		f.advanceTo(0.6)
+		first.kill()
+	})
+	f.restartCleanly()
+	f.startRecordableDaemon()
+	knownissue.ExpectFailure(t, "unwritable-run-directory-hides-crash", f.checkExactOrExcluded(70))
+}

@@ -1,10 +1,12 @@
 package relay_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/kalvane/kalcount/internal/relay"
 	"github.com/kalvane/kalcount/internal/tick"
+	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
 func (d *daemon) isUndecided() bool {
@@ -74,4 +76,25 @@ func TestSealWaitsForTheRepeatedGoodbyeOfABatch(t *testing.T) {
 		t.Error("the relay has reported within the reconnection delay of an undecided bye")
 	}
 	f.requireCounts(160)
+}
+
+func TestBatchRepeatsItsGoodbyeAfterItsRoundHasClosed(t *testing.T) {
+	f := newDescribedFixture(t, relay.ContinuousMode)
+	f.useTimedDaemons()
+	f.advanceTo(0)
+	batch := f.sendBatch(100)
+	f.advanceTo(1)
+	f.startDaemon()
+	f.requireCounts(159)
+	f.publishFirstRound(true)
+	f.advanceTo(75)
+	batch.repeatGoodbye()
+	if f.advanceTo(80); !batch.hasEnded {
+		t.Fatalf("the replies are %+v, expected a bye", batch.replies)
+	}
+	var violation error
+	if bye := findReply[tick.Bye](batch); !bye.Counted {
+		violation = fmt.Errorf("the bye of a published batch is %+v", bye)
+	}
+	knownissue.ExpectFailure(t, "undecided-batch-fails-and-counts", violation)
 }

@@ -13,6 +13,6 @@ A counted bye after a recent daemon was built and undone, because it [confirmed 
 Withholding the bye was not built. A forwarder whose daemon has stopped is a batch source too, and would wait out its timeout at every shutdown.
 
 **Cost.** Such a job waits for the daemon, `max_source_gap` or its own timeout. After the timeout its error names the condition, and is not `ErrUncounted`. The seal follows an undecided bye by up to 5 s.
-A source that does not ask again, such as one of v0.2.0, still takes the bye for a failure. So does a job that is suspended from that bye until the round has closed.
+A source that does not ask again, such as one of v0.2.0, still takes the bye for a failure. So does a job that is [suspended from that bye until the round has closed](undecided-batch-fails-and-counts.md).
 
 **Test.** `TestBatchJobRepeatsItsGoodbyeWhileItsRoundIsUndecided`, `TestProgramRepeatsItsGoodbyeWhileItsRoundIsUndecided`, `TestRepeatedGoodbyeOfABatchIsCountedExactlyIfItIsReported`, `TestSealWaitsForTheRepeatedGoodbyeOfABatch`.

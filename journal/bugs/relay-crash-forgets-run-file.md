@@ -18,7 +18,7 @@ The first fix left out [batches and rounds without a descriptor](relay-crash-for
 **Second fix.** A source was still forgotten if both crashed before that write had ended, or while the disk was full. Two rules need no write:
 
 - Time before a run without a checkpoint is never a gap. The round counts only if its daemons cover all of that time.
-- The relay removes an `awaited-sources` that it cannot replace. Every run creates that file and `consents`, so one that finds only `consents` does not report the round of its start. The same holds for a corrupt file.
+- The relay removes an `awaited-sources` that it cannot replace. Every run that can write creates that file and `consents`, so one that finds only `consents` does not report the round of its start. The same holds for a corrupt file.
 
 A run file that stays until the first acknowledgment was not built: it misses a daemon that was acknowledged in the previous round.
 
@@ -27,4 +27,9 @@ A run file that stays until the first acknowledgment was not built: it misses a 
 **Still open.** A batch without a record, which is one of the Go client or the Python class, is forgotten if both crash before the write has ended, or while the disk is read-only. It has no acknowledgment.
 The next run has the same disk and the same answers as after a crash without that batch. To exclude both, every crashed relay in batch mode would have to lose the round of its next start too, which has not been built. The batch would [still be missed](undelivered-batch-is-missed.md) during a clean stop.
 
-**Tests.** `TestRelayCrashBeforeTheEnrollmentDoesNotHideASourcesCrash`, `TestRoundThatKeepersDoNotHoldSurvivesACrashOnlyWithItsSource`, `TestDaemonAndRelayThatCrashBeforeTheEnrollmentWithAFullDisk`, `TestBatchAndRelayThatCrashBeforeTheEnrollmentWithAFullDisk`, `TestDaemonAndRelayThatCrashBeforeAnyWrite`; expected to fail: `TestBatchAndRelayThatCrashBeforeAnyWrite`.
+An independent model, testing the second fix, showed two more cases at a relay in batch mode, each included with 5 of 35 events. The same argument holds, and no fix was tried:
+
+- The disk has been full since the relay's first start with this release, so neither file exists.
+- The source is the relay's first daemon, and the disk is read-only. The next run does not know that it needs a daemon, so it finds no gap.
+
+**Tests.** `TestRelayCrashBeforeTheEnrollmentDoesNotHideASourcesCrash`, `TestRoundThatKeepersDoNotHoldSurvivesACrashOnlyWithItsSource`, `TestDaemonAndRelayThatCrashBeforeTheEnrollmentWithAFullDisk`, `TestBatchAndRelayThatCrashBeforeTheEnrollmentWithAFullDisk`, `TestDaemonAndRelayThatCrashBeforeAnyWrite`; expected to fail: `TestBatchAndRelayThatCrashBeforeAnyWrite`, `TestBatchAndRelayThatCrashWithADiskThatWasAlwaysFull`, `TestFirstDaemonAndBatchRelayThatCrashWithAReadOnlyDisk`.

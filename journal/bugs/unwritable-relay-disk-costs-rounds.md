@@ -7,7 +7,9 @@ After the first failed consent, the relay's `status` says to repair the disk or 
 
 **Cause.** The tally includes a report without knowing whether its relay can consent, and the relay does not know whether there will be a quorum.
 
-**Remedies.** None has been built. Showing an unstored consent allows a second one after a restart. Withholding the report excludes every relay with such a disk, also in the usual case of a quorum, which `TestRelayCountsAndReportsWhileItsDiskIsStalled` forbids.
+**Failed attempt.** The relay withheld its reports while an earlier round with its report had no result, and its consent for that round was unstored. That was undone, because it [lost rounds that had a quorum](withheld-reports-lose-every-round.md) and [confirmed events that it withheld](withheld-report-is-told-counted.md).
+
+**Remedies.** These were not built. Showing an unstored consent allows a second one after a restart. Withholding the report excludes every relay with such a disk, also in the usual case of a quorum, which `TestRelayCountsAndReportsWhileItsDiskIsStalled` forbids.
 A protocol change is left to try: the relay marks its report, and the tally takes a marked one only once a quorum can consent.
 
 **Cost.** None, since no fix is in place.

@@ -14,8 +14,11 @@
 - A source that cannot write there declares the time before its start lost. Every clean restart of such a daemon would cost a round.
 - A hello field that says so, after which the relay takes no time for a gap in which it may itself have accepted no connection. This is the remedy left to try. It changes the event protocol, costs such a machine a round at each reboot, and misses a directory that is writable again in the next run.
 
+An independent model, testing the fix, once saw the same after a run within a pause of the relay, which then stopped cleanly: 5 of 15 events. Presumably the connection stayed in the listen backlog. Reading that before the checkpoint has not been tried.
+A second daemon whose time another one covers leaves no gap, and is [missed after a crash too](undeclared-daemon-is-missed.md).
+
 **What an operator can do.** Let the daemon write to the run directory.
 
 **Cost.** That of the linked fix.
 
-**Test.** `TestDaemonWithoutARunFileCrashesWithItsPausedRelay`; expected to fail: `TestDaemonWithoutARunFileCrashesWhileItsRelayIsStopped`.
+**Test.** `TestDaemonWithoutARunFileCrashesWithItsPausedRelay`; expected to fail: `TestDaemonWithoutARunFileCrashesWhileItsRelayIsStopped`, `TestDaemonWithoutARunFileCrashesBeforeItsPausedRelayStops`.
