@@ -299,13 +299,10 @@ func (l *ApprovalLog) applyUsage(record *usageRecord, usage Usage, laterVersions
 		return
 	}
 	isRetired, content := l.findRetired(record), usage.Content
-	versions, isApproved := l.Entries.ListRetired(usage.Digest, isRetired)
+	versions, isApproved := l.Entries.ListRetired(l.resolveDigest(usage.Digest, usage.Content, isRetired), isRetired)
 	for _, stored := range slices.Concat(l.Files, l.Imported) {
 		if content == nil && stored.Digest == usage.Digest {
 			content = stored.GetContent()
-		}
-		if !isApproved && hasEqualDeclarations(stored, usage.Content) {
-			versions, isApproved = l.Entries.ListRetired(stored.Entry.Digest, isRetired)
 		}
 	}
 	missed, isListed := &missedApproval{previousRound, laterVersions}, newVersionSet(versions)
@@ -327,6 +324,23 @@ func (l *ApprovalLog) applyUsage(record *usageRecord, usage Usage, laterVersions
 	}
 }
 
+// resolveDigest returns the digest under which an entry that is not retired approves content, or else digest, which is that
+// of content. They differ if an earlier release has parsed content. content may be nil.
+func (l *ApprovalLog) resolveDigest(digest codec.Digest, content Content, isRetired map[int64]bool) codec.Digest {
+	isApproved := func(candidate codec.Digest) bool {
+		return slices.ContainsFunc(l.Entries, func(entry approval.Entry) bool { return entry.Digest == candidate && !isRetired[entry.Version] })
+	}
+	if isApproved(digest) {
+		return digest
+	}
+	for _, stored := range slices.Concat(l.Files, l.Imported) {
+		if hasEqualDeclarations(stored, content) && isApproved(stored.Entry.Digest) {
+			return stored.Entry.Digest
+		}
+	}
+	return digest
+}
+
 // hasEqualDeclarations reports whether both are measurements that differ at most in rejected_events, whose default bound
 // differs between releases.
 func hasEqualDeclarations(stored *Approval, content Content) bool {
@@ -346,8 +360,12 @@ func computeDeclaredDigest(m *measurement.Measurement) codec.Digest {
 
 // findRetired returns the set of retired versions, among them those that siblings have supplied since record was written.
 func (l *ApprovalLog) findRetired(record *usageRecord) map[int64]bool {
-	isRetired := newVersionSet(record.Retired)
-	if versions, isApproved := l.Entries.ListRetired(record.Digest, isRetired); isApproved {
+	isRetired, digest := newVersionSet(record.Retired), record.Digest
+	// Only the exact digest identifies a missed approval: a file with equal declarations may precede it.
+	if record.Measurement != nil && record.Missed == nil {
+		digest = l.resolveDigest(digest, record.Measurement, isRetired)
+	}
+	if versions, isApproved := l.Entries.ListRetired(digest, isRetired); isApproved {
 		maps.Copy(isRetired, newVersionSet(versions))
 	} else if missed := record.Missed; missed != nil {
 		// A command that was made under an earlier file may precede the missed approval.

@@ -1,0 +1,53 @@
+package config_test
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"testing"
+
+	"github.com/kalvane/kalcount/internal/admin"
+	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/config/configtest"
+	"github.com/kalvane/kalcount/internal/measurement"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+func formatMeasurementWithEpsilon(epsilon float64) string {
+	return regexp.MustCompile(`(?m)^epsilon = \S+`).ReplaceAllString(measurement.DefaultTOML, fmt.Sprint("epsilon = ", epsilon))
+}
+
+// createNodeWithMeasurements returns a keeper of v0.2.0 that has approved one measurement for each of epsilons.
+func createNodeWithMeasurements(t *testing.T, epsilons ...float64) *config.Config {
+	cfg := configtest.NewNode(t, config.Keeper, 1)
+	configtest.WriteFile(t, cfg.Measurement, formatMeasurementWithEpsilon(epsilons[0]))
+	for index, epsilon := range epsilons[1:] {
+		configtest.WriteFile(t, fmt.Sprintf("%s/%06d-measurement.toml", cfg.ApprovedDirectory, index+1), formatMeasurementWithEpsilon(epsilon))
+	}
+	return cfg
+}
+
+// The nodes' files start differently, so their imported entries have different versions.
+func TestSiblingRevivesNoMeasurementIfTheUpgradeChangesTheDigestInUse(t *testing.T) {
+	cfg, sibling := createNodeWithMeasurements(t, 0.9, 0.1, 0.2), createNodeWithMeasurements(t, 0.5, 0.9, 0.1, 0.2)
+	inUse, err := measurement.Parse("measurement.toml", []byte(formatMeasurementWithEpsilon(0.1)))
+	assert.RequireNoError(t, err)
+	index := slices.IndexFunc(inUse.Statistics, func(s measurement.Statistic) bool { return s.Name == measurement.RejectedEventsName })
+	inUse.Statistics[index].UserBound--
+	assert.RequireNoError(t, cfg.InitializeUsage(config.MeasurementKind, config.Usage{Round: 60, Digest: inUse.ComputeDigest(), Content: inUse}))
+	fetchFile := func(request *protocol.FileRequest) ([]byte, error) { return admin.ReadApprovalFile(sibling, request) }
+	_, err = admin.CopyApprovals(cfg, config.MeasurementKind, fetchFile, cfg.WithLock)
+	assert.RequireNoError(t, err)
+
+	settings, err := cfg.LoadSettings()
+	assert.RequireNoError(t, err)
+	var epsilons []measurement.Decimal
+	for _, approved := range settings.Measurements {
+		epsilons = append(epsilons, approved.Content.Privacy.Epsilon)
+	}
+	// The file in use counts as each release reads it.
+	if expected := []measurement.Decimal{"0.1", "0.1", "0.2"}; !slices.Equal(epsilons, expected) {
+		t.Errorf("approved measurements have epsilon %v, expected %v", epsilons, expected)
+	}
+}
