@@ -256,7 +256,18 @@ func (c networkChange) checkOwnAddresses(chain network.Chain, installed *network
 	if err != nil || slices.ContainsFunc(formerLists, func(former []string) bool { return slices.Equal(former, addresses) }) {
 		return err
 	}
-	return checkAddressChanges(c.config, installed, successor, chain[:len(chain)-1].FindCollector(key, successor.Start))
+	previous := chain[:len(chain)-1].FindCollector(key, successor.Start)
+	if checkAddressChanges(c.config, installed, successor, previous) == nil {
+		return nil
+	}
+	// The installed record of a restored node can be older than the one in force.
+	answers, err := askPreviousCollectors(c.config, c.key, chain)
+	for _, answer := range answers {
+		if answer.err == nil && answer.Membership.Supersedes(installed) && answer.Membership.Verify(key) == nil {
+			installed = answer.Membership
+		}
+	}
+	return cmp.Or(err, checkAddressChanges(c.config, installed, successor, previous))
 }
 
 // confirmsNoRound reports whether each collector that successor keeps has answered, and no node has a round from its start on.
