@@ -175,7 +175,7 @@ func TestWithdrawalNeedsAMajorityOfTheTallysNodes(t *testing.T) {
 
 func TestSuccessorWithANewTallyReplacesAPendingOneIfTheTallyIsGone(t *testing.T) {
 	s, path := newSuccession(t), t.TempDir()+"/current.toml"
-	assert.RequireNoError(t, s.endorse(s.keeperA, s.keeperB))
+	assert.RequireNoError(t, s.endorse(s.keeperA))
 	entry := config.Entry{Role: config.Tally, Collector: configtest.NewCollector("tally", 4).At("new:1")}
 	proposal := Proposal{Entries: []config.Entry{entry}, RoundsAhead: safeRoundsAhead}
 	assert.ExpectError(t, ProposeSuccessor(t.Context(), io.Discard, s.keeperA, path, proposal, s.now), "propose the next change after that")

@@ -161,23 +161,19 @@ func ProposeSuccessor(ctx context.Context, output io.Writer, cfg *config.Config,
 }
 
 // selectBaseChain returns the generations of installed that proposal extends. No keeper can withdraw while the tally does not
-// answer, so a proposal of a new tally then replaces a pending successor that lacks endorsements.
+// answer, so a proposal of a new tally then replaces a successor that the tally cannot have endorsed.
 func selectBaseChain(cfg *config.Config, installed network.Chain, proposal Proposal, now time.Time) (network.Chain, error) {
 	latest, earlier := installed.GetLatest(), installed[:len(installed)-1]
-	if latest.Start <= now.Unix() {
-		return installed, nil
-	}
 	isNewTally := func(entry config.Entry) bool {
 		return entry.Role == config.Tally && entry.PublicKey != earlier.GetLatest().Tally.PublicKey
 	}
 	if cfg.Role == config.Keeper && len(listMissingEndorsers(installed)) > 0 && slices.ContainsFunc(proposal.Entries, isNewTally) {
-		key, err := config.LoadKey(cfg.IdentityKey)
-		if err != nil {
-			return nil, err
-		}
-		if answers, err := askPreviousCollectors(cfg, key, installed); err != nil || !hasMajorityAnswered(answers, earlier.GetLatest().Tally.PublicKey) {
+		if isAbandoned, err := isSuccessorAbandoned(cfg, installed, now); err != nil || isAbandoned {
 			return earlier, err
 		}
+	}
+	if latest.Start <= now.Unix() {
+		return installed, nil
 	}
 	return nil, fmt.Errorf("generation %d starts at %s: propose the next change after that, or withdraw by installing the previous file", len(installed), config.FormatStart(latest))
 }

@@ -87,6 +87,15 @@ func (a nodeAnswer) hasGeneration(generation *network.Generation) bool {
 	return a.err == nil && slices.Contains(a.Generations, generation.ComputeDigest())
 }
 
+// hasFullyEndorsed reports whether generation is the node's latest, and has every endorsement there.
+func (a nodeAnswer) hasFullyEndorsed(generation *network.Generation) bool {
+	return a.hasGeneration(generation) && a.IsEndorsed && a.Generations[len(a.Generations)-1] == generation.ComputeDigest()
+}
+
+func (a nodeAnswer) hasRoundOf(generation *network.Generation) bool {
+	return a.hasGeneration(generation) && int64(a.LatestRound) >= generation.Start
+}
+
 // askNodes asks all endpoints at once. With waitsIfBusy, it repeats a request for up to probeTimeout.
 func askNodes(key identity.PrivateKey, endpoints []network.Collector, waitsIfBusy bool) []nodeAnswer {
 	answers := make([]nodeAnswer, len(endpoints))

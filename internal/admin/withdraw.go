@@ -101,9 +101,57 @@ func askOtherCollectors(cfg *config.Config, key identity.PrivateKey, generation 
 	return askCollectors(key, memberships, collectors), nil
 }
 
+// askBothGenerations asks the other collectors of the last two generations of chain.
+func askBothGenerations(cfg *config.Config, key identity.PrivateKey, chain network.Chain) (previousAnswers, allAnswers []nodeAnswer, err error) {
+	memberships, err := loadStoredMemberships(cfg)
+	if err != nil {
+		return nil, nil, err
+	}
+	previous := chain[len(chain)-2]
+	incoming := slices.DeleteFunc(chain.GetLatest().ListCollectors(), func(other network.Collector) bool { return previous.HasCollector(other.PublicKey) })
+	collectors := slices.DeleteFunc(slices.Concat(previous.ListCollectors(), incoming), func(other network.Collector) bool { return other.PublicKey == key.Public() })
+	allAnswers = askCollectors(key, memberships, collectors)
+	return slices.DeleteFunc(slices.Clone(allAnswers), func(answer nodeAnswer) bool { return !previous.HasCollector(answer.node.PublicKey) }), allAnswers, nil
+}
+
+// isSuccessorAbandoned reports whether the tally does not answer, and cannot have endorsed the latest generation of installed,
+// because a keeper has not. After that generation's start, it must also be unable to run.
+func isSuccessorAbandoned(cfg *config.Config, installed network.Chain, now time.Time) (bool, error) {
+	key, keyErr := config.LoadKey(cfg.IdentityKey)
+	hasRound, roundErr := hasRoundOfLatestGeneration(cfg, installed)
+	if err := cmp.Or(keyErr, roundErr); err != nil || hasRound {
+		return false, err
+	}
+	previous, successor := installed[len(installed)-2], installed.GetLatest()
+	answers, allAnswers, err := askBothGenerations(cfg, key, installed)
+	isFinal := slices.ContainsFunc(allAnswers, func(answer nodeAnswer) bool {
+		return answer.hasFullyEndorsed(successor) || answer.hasRoundOf(successor)
+	})
+	if err != nil || isFinal || hasMajorityAnswered(answers, previous.Tally.PublicKey) {
+		return false, err
+	}
+	isPending := successor.Start > now.Unix()
+	if isPending && !hasEndorsement(successor, previous.FindCollector(key.Public())) {
+		return true, nil
+	}
+	return slices.ContainsFunc(previous.Keepers, func(keeper network.Collector) bool {
+		mayHaveSuccessor := slices.ContainsFunc(answers, func(answer nodeAnswer) bool {
+			return answer.node.PublicKey == keeper.PublicKey && answer.err == nil && (answer.IsBusy || answer.hasGeneration(successor))
+		})
+		isRelevant := keeper.PublicKey != key.Public() && (isPending || successor.HasCollector(keeper.PublicKey))
+		return isRelevant && !mayHaveSuccessor && hasMajorityAnswered(answers, keeper.PublicKey)
+	}), nil
+}
+
+// hasEndorsement reports whether successor has a signature of the previous collector at index, or index is -1. An edited
+// address invalidates a signature in one file only, so its presence counts.
+func hasEndorsement(successor *network.Generation, index int) bool {
+	return index < 0 || index < len(successor.Endorsements) && len(successor.Endorsements[index]) > 0
+}
+
 // checkWithdrawal checks that a collector may drop the latest generation of installed, which replacement lacks.
 func (c networkChange) checkWithdrawal(installed, replacement network.Chain) error {
-	answers, err := askPreviousCollectors(c.config, c.key, installed)
+	answers, allAnswers, err := askBothGenerations(c.config, c.key, installed)
 	if err != nil {
 		return err
 	}
@@ -136,7 +184,23 @@ func (c networkChange) checkWithdrawal(installed, replacement network.Chain) err
 			return fmt.Errorf("the tally has endorsed generation %d, which may have reached relays, so it cannot be withdrawn", len(installed))
 		}
 	}
-	return nil
+	return c.checkNoFinalCopy(installed, replacement, allAnswers)
+}
+
+// checkNoFinalCopy refuses to drop the latest generation of installed if one of answers has it fully endorsed, unless the
+// generation that replaces it has a round.
+func (c networkChange) checkNoFinalCopy(installed, replacement network.Chain, answers []nodeAnswer) error {
+	index := slices.IndexFunc(answers, func(answer nodeAnswer) bool { return answer.hasFullyEndorsed(installed.GetLatest()) })
+	if index < 0 {
+		return nil
+	}
+	if len(replacement) >= len(installed) {
+		if hasRound, err := c.hasReportedRound(replacement, replacement[len(installed)-1]); err != nil || hasRound {
+			return err
+		}
+	}
+	holder := answers[index].node
+	return fmt.Errorf("%s at %s has a fully endorsed generation %d, which cannot be withdrawn: install a file that has it", holder.Name, holder.Address, len(installed))
 }
 
 // needsTallyAnswer reports whether this collector is a keeper whose endorsement of the latest generation of installed the
@@ -149,9 +213,7 @@ func (c networkChange) needsTallyAnswer(installed, replacement network.Chain) bo
 		if len(chain) <= successorIndex || chain.GetLatest().HasCollector(previous.Tally.PublicKey) {
 			return false
 		}
-		// An edited address invalidates a signature in this file only, so its presence counts.
-		endorsements := chain[successorIndex].Endorsements
-		return ownIndex >= len(endorsements) || len(endorsements[ownIndex]) == 0
+		return !hasEndorsement(chain[successorIndex], ownIndex)
 	}
 	return ownIndex > 0 && !declaresTallyGone(installed) && !declaresTallyGone(replacement)
 }
@@ -209,9 +271,7 @@ func hasCollectorInstalled(answers []nodeAnswer, key identity.PublicKey, generat
 // incoming collector may hold an abandoned successor, but no round of it.
 func (c networkChange) hasReportedRound(chain network.Chain, generation *network.Generation) (bool, error) {
 	answers, err := askOtherCollectors(c.config, c.key, chain.At(c.now.Unix()))
-	return slices.ContainsFunc(answers, func(answer nodeAnswer) bool {
-		return answer.hasGeneration(generation) && int64(answer.LatestRound) >= generation.Start
-	}), err
+	return slices.ContainsFunc(answers, func(answer nodeAnswer) bool { return answer.hasRoundOf(generation) }), err
 }
 
 // checkRelayHasNoRound refuses to drop a generation of which the running relay has a round.
