@@ -13,13 +13,12 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
 
 	"github.com/kalvane/kalcount/client"
-	"github.com/kalvane/kalcount/internal/logfile"
 	"github.com/kalvane/kalcount/internal/unixsocket"
 )
 
@@ -174,31 +173,32 @@ func (s *eventSender) validateDurations() error {
 // inspectInput sets isRegularFile, inputID and inputInfo. It does not open the input, because opening a FIFO blocks until it has a writer.
 func (s *eventSender) inspectInput() (err error) {
 	var info os.FileInfo
-	var birthTime time.Time
+	var status unix.Stat_t
 	if file, isFile := s.stdin.(*os.File); isFile {
-		info, err = file.Stat()
-		birthTime = logfile.GetFileBirthTime(file)
+		if info, err = file.Stat(); err == nil && info.Mode().IsRegular() {
+			err = unix.Fstat(int(file.Fd()), &status)
+		}
 	} else if s.stdin == nil {
-		info, err = os.Stat(s.inputName)
-		birthTime = logfile.GetPathBirthTime(s.inputName)
+		if info, err = os.Stat(s.inputName); err == nil {
+			err = unix.Stat(s.inputName, &status)
+		}
 	}
 	if err == nil && info != nil && info.IsDir() {
 		return fmt.Errorf("%s is a directory", s.inputName)
 	}
 	s.isRegularFile = err == nil && info != nil && info.Mode().IsRegular()
 	if s.isRegularFile {
-		s.inputInfo, s.inputID = info, formatFileID(info, birthTime)
+		s.inputInfo, s.inputID = info, formatFileID(&status)
 	} else if info != nil && info.Mode()&(os.ModeNamedPipe|os.ModeSocket) != 0 {
 		s.inputID = rand.Text() // Nothing shows that a later pipe has the same events.
 	}
 	return err
 }
 
-// formatFileID includes birthTime, because a later file can get the same inode and modification time. The size would show the event
-// count, and the change time differs after a rename or a chmod.
-func formatFileID(info os.FileInfo, birthTime time.Time) string {
-	status := info.Sys().(*syscall.Stat_t)
-	return fmt.Sprintln(status.Dev, status.Ino, birthTime.Unix(), birthTime.Nanosecond(), info.ModTime().UnixNano())
+// formatFileID uses the change time, because other content can get the same inode and modification time. The size would show the
+// event count.
+func formatFileID(status *unix.Stat_t) string {
+	return fmt.Sprintln(status.Dev, status.Ino, status.Mtim.Nano(), status.Ctim.Nano())
 }
 
 // formatPathID stands for the inputID of a file that cannot be found.

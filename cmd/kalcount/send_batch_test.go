@@ -14,13 +14,13 @@ import (
 	"testing/iotest"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/kalvane/kalcount/client"
 	"github.com/kalvane/kalcount/internal/assert"
-	"github.com/kalvane/kalcount/internal/logfile"
 	"github.com/kalvane/kalcount/internal/runfile"
 	"github.com/kalvane/kalcount/internal/tick/ticktest"
 	"github.com/kalvane/kalcount/internal/unixsocket"
-	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
 func TestFailedBatchIsRecordedUntilTheSameFileIsSent(t *testing.T) {
@@ -217,9 +217,6 @@ func TestFileWithTheInodeAndTimeOfAnUnsentOneKeepsItsRecord(t *testing.T) {
 	relay, directory := startRelayWithRunDirectory(t, ticktest.Behavior{})
 	path, modifiedAt := filepath.Join(t.TempDir(), "events.jsonl"), time.Unix(1_000_000_000, 0)
 	assert.RequireNoError(t, errors.Join(os.WriteFile(path, []byte("{}\n"), 0o600), os.Chtimes(path, modifiedAt, modifiedAt)))
-	if logfile.GetPathBirthTime(path).IsZero() {
-		t.Skip("the file system records no birth time")
-	}
 	relay.Stop()
 	_, err := runSendCommand(t.Context(), relay, nil, "--timeout=50ms", path)
 	assert.ExpectError(t, err, "no event was sent")
@@ -231,12 +228,9 @@ func TestFileWithTheInodeAndTimeOfAnUnsentOneKeepsItsRecord(t *testing.T) {
 	}
 }
 
-func TestFileIDDependsOnTheDeviceAndTheBirthTime(t *testing.T) {
-	info, err := os.Stat("send_batch_test.go")
-	assert.RequireNoError(t, err)
-	first, later := formatFileID(info, time.Unix(1, 0)), formatFileID(info, time.Unix(1, 1))
-	info.Sys().(*syscall.Stat_t).Dev++
-	if elsewhere := formatFileID(info, time.Unix(1, 0)); first == later || first == elsewhere {
+func TestFileIDDependsOnTheDeviceAndTheChangeTime(t *testing.T) {
+	first, later := formatFileID(&unix.Stat_t{}), formatFileID(&unix.Stat_t{Ctim: unix.Timespec{Nsec: 1}})
+	if elsewhere := formatFileID(&unix.Stat_t{Dev: 1}); first == later || first == elsewhere {
 		t.Errorf("the IDs are %q, %q and %q, expected different ones", first, later, elsewhere)
 	}
 }
@@ -247,9 +241,9 @@ func TestOverwrittenFileWithItsOldTimeHasAnotherID(t *testing.T) {
 		assert.RequireNoError(t, errors.Join(os.WriteFile(sender.inputName, []byte(lines), 0o600), os.Chtimes(sender.inputName, modifiedAt, modifiedAt), sender.inspectInput()))
 		return sender.inputID
 	}
-	var violation error
-	if writeBatch("{}\n") == writeBatch("{}\n{}\n") {
-		violation = errors.New("the second batch would remove the record of the first")
+	firstID := writeBatch("{}\n")
+	time.Sleep(50 * time.Millisecond) // Before Linux 6.13, two changes within one timer tick get the same time.
+	if firstID == writeBatch("{}\n{}\n") {
+		t.Error("the second batch would remove the record of the first")
 	}
-	knownissue.ExpectFailure(t, "other-file-clears-batch-record", violation)
 }

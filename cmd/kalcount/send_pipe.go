@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"errors"
+	"io"
 	"os"
 	"sync"
 	"time"
@@ -59,8 +60,15 @@ func (p *daemonPipe) sendLines() error {
 
 // Read is for sendLines, which holds p.mutex.
 func (p *daemonPipe) Read(buffer []byte) (int, error) {
-	canPoll := p.descriptor >= 0 && p.hasRead // Only a read shows the end of a FIFO that has had no writer.
-	p.hasRead = true
+	canPoll := p.descriptor >= 0
+	if canPoll && !p.hasRead { // Only a read shows the end of a FIFO that has had no writer.
+		p.hasRead = true
+		if byteCount, err := readWithoutBlocking(p.descriptor, buffer); err == nil && byteCount == 0 {
+			return 0, io.EOF
+		} else if err == nil {
+			return byteCount, nil
+		}
+	}
 	p.readFinished.Broadcast()
 	p.mutex.Unlock()
 	if !canPoll {
@@ -115,6 +123,19 @@ func (p *daemonPipe) waitUntilDrained() {
 		p.readFinished.Wait()
 	}
 	p.drainedAt = startedAt
+}
+
+// readWithoutBlocking restores the flags of descriptor, which other processes may share.
+func readWithoutBlocking(descriptor int, buffer []byte) (int, error) {
+	flags, err := unix.FcntlInt(uintptr(descriptor), unix.F_GETFL, 0)
+	if err == nil {
+		err = unix.SetNonblock(descriptor, true)
+	}
+	if err != nil {
+		return 0, err
+	}
+	defer func() { _ = unix.SetNonblock(descriptor, flags&unix.O_NONBLOCK != 0) }() // The same call has just succeeded.
+	return unix.Read(descriptor, buffer)
 }
 
 // pollInput reports whether descriptor may hold bytes. It waits for those or for its end, without a limit if timeoutMilliseconds is negative.

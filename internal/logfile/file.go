@@ -88,17 +88,6 @@ func (f *openFile) getID() fileID {
 	return fileID{uint64(status.Dev), status.Ino} //nolint:unconvert // Dev has 32 bits on some systems.
 }
 
-// GetFileBirthTime returns the time of file's creation, or zero if the file system records none. It keeps the file's blocking mode.
-func GetFileBirthTime(file *os.File) (birthTime time.Time) {
-	if connection, err := file.SyscallConn(); err == nil {
-		_ = connection.Control(func(descriptor uintptr) { birthTime = readBirthTime(int(descriptor), "") }) // A closed file has none.
-	}
-	return birthTime
-}
-
-// GetPathBirthTime is GetFileBirthTime for a file that need not be readable.
-func GetPathBirthTime(path string) time.Time { return readBirthTime(unix.AT_FDCWD, path) }
-
 // getCreationTime returns the time of the last write if the file system records no creation.
 func getCreationTime(file *openFile) time.Time {
 	return cmp.Or(getBirthTime(file.file), file.info.ModTime())

@@ -183,6 +183,7 @@ func (f *Follower) Poll(tick int64) (hasData bool, err error) {
 		} else {
 			err = f.readFile(file, index == len(f.files)-1)
 		}
+		file.history.isOpenedAfterWrite = false
 		if err := f.recordLoss(err); err != nil {
 			return false, err
 		}
@@ -234,6 +235,8 @@ func (f *Follower) readRotatedFile(file *openFile) error {
 	}
 	// shred begins at the start, so a long file can still have its old end.
 	hasNewEnd := wasEmptied || file.offset != offset || file.fingerprint != fingerprint
+	// A write that precedes the opening by shred is another writer's.
+	file.hasSecondWriter = file.hasSecondWriter || (file.history.isOpenedAfterWrite && !file.isShredded)
 	// In a numbered run, the next heartbeat shows whether file had unread lines.
 	if f.chain.isRunning || (file.isSuperseded && !file.hasSecondWriter && (!hasNewEnd || !file.hasEventAtEnd(f.buffer))) {
 		file.isShredded = true

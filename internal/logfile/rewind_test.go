@@ -9,6 +9,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/tests/knownissue"
 )
@@ -70,7 +72,7 @@ func TestFileThatMayHaveBeenTruncatedCountsAsModified(t *testing.T) {
 func TestTruncationOfANewFileCountsAsModified(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "events.jsonl")
 	assert.RequireNoError(t, errors.Join(os.WriteFile(path, []byte("{}\n"), 0o600), os.Truncate(path, 0)))
-	birthTime := GetPathBirthTime(path)
+	birthTime := readBirthTime(unix.AT_FDCWD, path)
 	if birthTime.IsZero() {
 		t.Skip("the file system has no birth times")
 	}

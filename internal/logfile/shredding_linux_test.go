@@ -106,6 +106,22 @@ func TestShreddingIsALossWhileASecondWriterIsKnown(t *testing.T) {
 	}
 }
 
+func TestUnreadWriteBeforeTheShredderOpensTheFileIsALoss(t *testing.T) {
+	for name, overwriteFile := range map[string]func(l *testLog){
+		"shred":    shredSteps[1],
+		"truncate": func(l *testLog) { assert.RequireNoError(l.T, os.WriteFile(l.path+".1", nil, 0o600)) },
+	} {
+		for eventCount, expectedErr := range []error{nil, errTruncated} {
+			t.Run(fmt.Sprint(name, eventCount), func(t *testing.T) {
+				l, secondWriter := openRotatedTestLog(t)
+				l.writeText(secondWriter, repeatEvent(eventCount))
+				overwriteFile(l)
+				l.expectPoll(expectedErr)
+			})
+		}
+	}
+}
+
 func TestFirstWriteOfAnIdleWriterJustBeforeTheShreddingIsALoss(t *testing.T) {
 	l, secondWriter := openRotatedTestLog(t)
 	l.writeText(secondWriter, repeatEvent(1))
