@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -34,11 +35,13 @@ func (l *Ledger) boundTime(now time.Time) time.Time {
 
 // listActiveGenerations returns the generations that have rounds to come or to close. A round can close after its expiry.
 // While the ledger lacks the history, the previous generation counts too, whose collectors may be its only holders. It stays while
-// they are polled for departedSearchStart.
+// they are polled for departedSearchStart. The holders may also precede an earlier successor that has kept none of them.
 func (l *Ledger) listActiveGenerations(now time.Time) network.Chain {
-	start := l.boundTime(now).Unix()
-	if l.lacksHistory || l.departedSearchStart != 0 && l.departedSearchStart == l.GetChain().At(start).Start {
-		start = l.GetChain().At(start).Start - 1
+	chain, start := l.GetChain(), l.boundTime(now).Unix()
+	if l.lacksHistory {
+		start = cmp.Or(l.findFirstDisjointSuccessor(chain, start), chain.At(start)).Start - 1
+	} else if l.departedSearchStart != 0 && l.departedSearchStart == chain.At(start).Start {
+		start = l.departedSearchStart - 1
 	}
 	return l.listGenerationsFrom(start, 0)
 }

@@ -76,9 +76,6 @@ func (l *Ledger) awaitsPreviousGeneration() bool {
 	if !l.lacksHistory || generation == chain[0] || slices.ContainsFunc(l.peers, (*peer).hasSuppliedHistory) {
 		return false
 	}
-	hasStayed := func(collector network.Collector) bool { return generation.HasCollector(collector.PublicKey) }
-	// Rounds from a peer that does not claim the history may be only those that it has fetched so far.
-	hasEarlierRound := l.firstStoredID != 0 && int64(l.firstStoredID) < generation.Start
 	isFetching := slices.ContainsFunc(l.peers, func(p *peer) bool {
 		isMissing := func(id protocol.RoundID) bool {
 			entry := l.findEntry(id)
@@ -86,7 +83,21 @@ func (l *Ledger) awaitsPreviousGeneration() bool {
 		}
 		return p.hasHistory || slices.ContainsFunc(p.pending, isMissing)
 	})
-	return isFetching || !hasEarlierRound && !slices.ContainsFunc(chain.At(generation.Start-1).ListCollectors(), hasStayed)
+	return isFetching || l.findFirstDisjointSuccessor(chain, generation.Start) != nil
+}
+
+// findFirstDisjointSuccessor returns the first generation of chain, up to the Unix time maxStart, that has kept no collector
+// of its predecessor, or nil. It disregards one if the ledger was opened with a round from before its start.
+func (l *Ledger) findFirstDisjointSuccessor(chain network.Chain, maxStart int64) *network.Generation {
+	for index, successor := range chain[1:] {
+		hasStayed := func(collector network.Collector) bool { return successor.HasCollector(collector.PublicKey) }
+		// Rounds from a peer that does not claim the history may be only those that it has fetched so far.
+		hasEarlierRound := l.firstStoredID != 0 && int64(l.firstStoredID) < successor.Start
+		if successor.Start <= maxStart && !hasEarlierRound && !slices.ContainsFunc(chain[index].ListCollectors(), hasStayed) {
+			return successor
+		}
+	}
+	return nil
 }
 
 // isAwaitingPreviousGeneration is awaitsPreviousGeneration for callers that do not hold mutex.
