@@ -75,7 +75,7 @@ assert await source.close()`)
 
 func TestProgramDeclaresALossOnlyIfItsLastLineIsAPartOfAnEvent(t *testing.T) {
 	t.Parallel()
-	for lastLine, isTorn := range map[string]bool{`{"a":`: true, `{"a":{}`: true, "{": true, `{main} {"a`: true, "{main} done": false, "{main}": false} {
+	for lastLine, isTorn := range map[string]bool{`{"a":`: true, `{"a":{}`: true, "{": true, `{main} {"a`: true, "{main} done": false, "{main}": false, `{"a":1,}`: false, `{"a":"}`: true} {
 		t.Run(lastLine, func(t *testing.T) {
 			t.Parallel()
 			relay := ticktest.StartRelay(t, ticktest.Behavior{})

@@ -121,7 +121,9 @@ def is_torn_line(line: bytes) -> bool:
     text = line.removeprefix(codecs.BOM_UTF8).strip()
     try:
         json.loads(text)
-    except (ValueError, RecursionError):
+    except (ValueError, RecursionError) as error:
+        if isinstance(error, json.JSONDecodeError) and text.startswith(b"{") and text.endswith(b"}"):
+            return error.pos >= len(error.doc) or error.msg.startswith("Unterminated string")
         return text.startswith(b"{") and bool(EVENT_START_PATTERN.search(text))
     return False
 

@@ -147,3 +147,29 @@ func TestRelayIsPausedFromARoundsDescriptionUntilAfterItsStart(t *testing.T) {
 	})
 	knownissue.ExpectFailure(t, "paused-relay-misses-late-descriptor", f.checkReported())
 }
+
+// The gap is 1.95 s, and the limit 2.25 s.
+func TestDaemonWithoutStartTimeThatStartsInAShortPauseOfTheRelay(t *testing.T) {
+	f := newDescribedFixture(t, relay.ContinuousMode)
+	d := f.startDaemon()
+	f.advanceTo(30.3)
+	d.stop()
+	f.advanceTo(32.25)
+	f.pauseRelay(func() {
+		f.startDaemon()
+		f.advanceTo(33.05)
+	})
+	knownissue.ExpectFailure(t, "late-hello-charges-relay-pause", f.checkReported())
+}
+
+func TestLossIsDeclaredWhileTheTallyRefusesTheReport(t *testing.T) {
+	f := newDescribedFixture(t, relay.ContinuousMode)
+	f.useTimedDaemons()
+	f.startDaemon()
+	f.tally.nodes[0].reportRefusal = protocol.Refuse(protocol.Unavailable, "the tally is catching up")
+	f.advanceTo(62)
+	f.declareLoss(59)
+	f.tally.nodes[0].reportRefusal = nil
+	delete(f.tally.reports, roundID) // The mock also records a report that it refuses.
+	knownissue.ExpectFailure(t, "unsent-report-ignores-evidence", f.checkExactOrExcluded(61))
+}

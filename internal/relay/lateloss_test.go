@@ -30,3 +30,33 @@ func TestDeclaredLossWithholdsAReportThatWaitsForItsFile(t *testing.T) {
 		f.requireCounts(expected)
 	}
 }
+
+func TestSecondDaemonFirstConnectsBetweenTheSealAndTheReport(t *testing.T) {
+	f := newDescribedFixture(t, relay.ContinuousMode)
+	f.useTimedDaemons()
+	f.startDaemon()
+	f.advanceTo(50)
+	second := f.startDaemon()
+	second.isDisconnected = true
+	f.advanceTo(59.9)
+	f.runtime.areTasksHeld = true
+	f.advanceTo(60.5)
+	second.isDisconnected = false
+	if f.advanceTo(60.7); f.readReport(0).IsAllocated() {
+		t.Fatal("the report has not waited for its file")
+	}
+	f.releaseTasks()
+	f.requireCounts(noReport)
+}
+
+func TestReportWaitsForItsFileIfTheClockAdvancesWithinAStep(t *testing.T) {
+	f := newDescribedFixture(t, relay.ContinuousMode)
+	f.useTimedDaemons()
+	f.startDaemon()
+	f.advanceTo(59.9)
+	f.runtime.areTasksHeld, f.runtime.clockIncrement = true, 1
+	if f.advanceTo(60.7); f.readReport(0).IsAllocated() {
+		t.Error("the report has not waited for its file")
+	}
+	f.requireCounts(60)
+}

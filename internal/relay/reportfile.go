@@ -48,7 +48,9 @@ func (r *Relay) startReportUpdate(round *roundState) {
 	r.startFileUpdate(&round.file, r.prepareReportUpdate(round), func() {})
 }
 
-// pollReportSaved reports whether the report's write has ended or timed out.
+// pollReportSaved reports whether the report's write has ended or timed out. The write can have started after alarm.Now,
+// in the same Step, so only a larger difference than stepInterval is taken for a backward step.
 func (round *roundState) pollReportSaved(alarm *node.Alarm) bool {
-	return round.file.startedAt.IsZero() || alarm.PollElapsed(round.file.startedAt, round.Measurement.Schedule.ReportGrace/saveTimeoutDivisor)
+	startedAt, timeout := round.file.startedAt, round.Measurement.Schedule.ReportGrace/saveTimeoutDivisor
+	return startedAt.IsZero() || alarm.PollElapsed(startedAt.Add(-stepInterval), stepInterval+timeout)
 }

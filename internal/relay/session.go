@@ -243,7 +243,12 @@ func (s *Session) endTick(last int64) {
 	if last > s.source.Cursor {
 		for _, round := range s.relay.rounds {
 			if round.overlaps(s.source.Cursor+1, last) {
-				s.relay.giveUp(round, sealRevoked, "a source's ticks arrived after it was sealed")
+				// A batch's acknowledgment tells it that its late ticks are uncounted. A daemon's belong to the round.
+				event := sealRevoked
+				if round.Phase == sealed && !s.source.IsBatch {
+					event = round.selectLossTransition()
+				}
+				s.relay.giveUp(round, event, "a source's ticks arrived after it was sealed")
 			}
 		}
 		s.relay.advanceCursor(s.source, last)

@@ -171,6 +171,16 @@ type heldRuntime struct {
 	// heldTasks collects the tasks while areTasksHeld is set.
 	areTasksHeld bool
 	heldTasks    []func()
+	// Each reading of the wall clock adds clockIncrement to clockLead.
+	clockIncrement, clockLead time.Duration
+}
+
+func (r *heldRuntime) Now() time.Time {
+	if r.clockIncrement == 0 {
+		return r.Runtime.Now()
+	}
+	r.clockLead += r.clockIncrement
+	return r.Runtime.Now().Add(r.clockLead)
 }
 
 func (r *heldRuntime) Go(task func()) {

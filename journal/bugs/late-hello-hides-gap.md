@@ -8,7 +8,7 @@
 
 **Fix.** If the relay has run without an interruption since before that tick, such a hello covers the time from its arrival or from the tick's end, whichever is earlier.
 
-**Cost.** A source of v0.1.0 that is slow to connect is charged up to a second that it has covered.
+**Cost.** A source of v0.1.0 that is slow to connect is charged up to a second that it has covered. So is one whose [relay pauses briefly](late-hello-charges-relay-pause.md).
 
 **Still open.** Such a source covers its whole first tick if the relay has been down or paused since, and its whole last tick if its goodbye is late. Two executions: the daemon starts at 32.0, or at 32.85, while the relay is down. The relay gets the same hello at the same time, and only the first gap is within the limit. [Rounding the other way](../coverage.md#measuring-a-gap) excludes a reboot that is promised to count.
 

@@ -6,7 +6,9 @@
 
 **Cause.** The log is the writer's only channel. The follower reads the same bytes if a program starts and cannot write, and if it never starts.
 
-**Fix.** Open. `EventLog` now [raises and accepts no event](event-log-hides-failed-writes.md), so the program knows, but the relay does not. A second channel, such as a record in the run directory, would change a stored format and was not built.
+**Fix.** Open. `EventLog` now [raises and accepts no event](event-log-hides-failed-writes.md), so the program knows, but the relay does not.
+
+**Left to try.** `EventLog` could take the socket's path, and create a run file if heartbeat 0 fails. An independent model showed that such a file excludes the unchanged relay. It was not built: it needs a new parameter, write access to the run directory, and space there.
 
 **Cost.** None.
 
