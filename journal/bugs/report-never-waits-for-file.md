@@ -8,6 +8,6 @@
 
 **Fix.** `pollReportSaved` takes only a difference of over a second for a step.
 
-**Cost.** A report follows its fsync, or a tenth of the grace period. The effect on the turnaround was not measured.
+**Cost.** A report follows its fsync, or a tenth of the grace period. The effect on the turnaround was not measured. A follower that returns in that wait withholds the report if its log has changed, even only after the round's end.
 
 **Test.** `TestReportWaitsForItsFileIfTheClockAdvancesWithinAStep`.
