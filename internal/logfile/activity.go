@@ -25,7 +25,7 @@ type fileActivity struct {
 	hasWriter, hasUnseenWriter bool
 	// writeCount counts the writes and truncations since the last poll. Those without another event between them count once.
 	writeCount int
-	// isOpenedAfterWrite is set if one of those precedes an opening, and its writer has not closed the file in between.
+	// isOpenedAfterWrite is set if one of those precedes an opening.
 	isOpenedAfterWrite bool
 	// isOwnOpenDue is set if the next opening is the Follower's.
 	isOwnOpenDue bool
@@ -57,7 +57,7 @@ func (h *directoryHistory) recordActivity(file *fileHistory, kind eventKind) {
 		file.isOwnOpenDue = false
 	case kind == fileOpened:
 		file.stateBeforeOpen, file.openPoll, file.isClosed = file.writerState, h.pollIndex, false
-		file.isOpenedAfterWrite = file.isOpenedAfterWrite || (file.writeCount > 0 && file.hasWriter)
+		file.isOpenedAfterWrite = file.isOpenedAfterWrite || file.writeCount > 0
 		if !h.promptReadAt.IsZero() && h.promptReadAt.Sub(file.exitedAt) <= maxReopenDuration {
 			file.hasWriterExited = false
 		}

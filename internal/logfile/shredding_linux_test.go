@@ -122,6 +122,14 @@ func TestUnreadWriteBeforeTheShredderOpensTheFileIsALoss(t *testing.T) {
 	}
 }
 
+func TestUnreadWriteAndCloseBeforeTheShreddingIsALoss(t *testing.T) {
+	l, secondWriter := openRotatedTestLog(t)
+	l.writeText(secondWriter, repeatEvent(1))
+	assert.RequireNoError(t, secondWriter.Close())
+	shredSteps[1](l)
+	l.expectPoll(errTruncated)
+}
+
 func TestFirstWriteOfAnIdleWriterJustBeforeTheShreddingIsALoss(t *testing.T) {
 	l, secondWriter := openRotatedTestLog(t)
 	l.writeText(secondWriter, repeatEvent(1))
