@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -35,13 +34,16 @@ func (l *Ledger) boundTime(now time.Time) time.Time {
 
 // listActiveGenerations returns the generations that have rounds to come or to close. A round can close after its expiry.
 // While the ledger lacks the history, the previous generation counts too, whose collectors may be its only holders. It stays while
-// they are polled for departedSearchStart. The holders may also precede an earlier successor that has kept none of them.
+// they are polled for departedSearchStart. Each of listHistoryGaps counts likewise.
 func (l *Ledger) listActiveGenerations(now time.Time) network.Chain {
 	chain, start := l.GetChain(), l.boundTime(now).Unix()
 	if l.lacksHistory {
-		start = cmp.Or(l.findFirstDisjointSuccessor(chain, start), chain.At(start)).Start - 1
-	} else if l.departedSearchStart != 0 && l.departedSearchStart == chain.At(start).Start {
-		start = l.departedSearchStart - 1
+		if gaps := l.listHistoryGaps(chain, start); len(gaps) > 0 {
+			start = chain[gaps[0]+1].Start
+		}
+	}
+	if l.lacksHistory || l.departedSearchStart != 0 && l.departedSearchStart == chain.At(start).Start {
+		start = chain.At(start).Start - 1
 	}
 	return l.listGenerationsFrom(start, 0)
 }

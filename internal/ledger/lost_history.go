@@ -67,37 +67,40 @@ func (l *Ledger) hasCaughtUpWithGeneration(generation *network.Generation) bool 
 
 func (p *peer) hasSuppliedHistory() bool { return p.hasHistory && len(p.historyBacklog) == 0 }
 
-// awaitsPreviousGeneration reports whether only collectors that have left can have the earlier rounds: none of theirs has
-// stayed, and the ledger was opened without such a round or is fetching them. The node then keeps polling them, denies no
-// round before its generation, and lists no rounds. Otherwise it does not wait for them, since they normally stop for good.
+// listHistoryGaps returns the chain's indices, in ascending order, of the generations that have ended by the Unix time now, and whose
+// rounds only departed collectors may have: none stayed in the successor, and the ledger was opened without a round before that.
+// Fetched rounds do not count, since a peer that does not claim the history may have only some.
+func (l *Ledger) listHistoryGaps(chain network.Chain, now int64) (indices []int) {
+	for index, successor := range chain[1:] {
+		hasStayed := func(collector network.Collector) bool { return successor.HasCollector(collector.PublicKey) }
+		hasEarlierRound := l.firstStoredID != 0 && int64(l.firstStoredID) < successor.Start
+		if successor.Start <= now && !hasEarlierRound && !slices.ContainsFunc(chain[index].ListCollectors(), hasStayed) {
+			indices = append(indices, index)
+		}
+	}
+	return indices
+}
+
+// awaitsPreviousGeneration reports whether the ledger is fetching rounds of earlier generations, or has a history gap that no
+// collector of that generation or a later one has supplied. The node then keeps polling them, denies no round before its
+// generation, and lists no rounds. Otherwise it does not wait for departed collectors, since they normally stop for good.
 func (l *Ledger) awaitsPreviousGeneration() bool {
-	chain := l.GetChain()
-	generation := chain.At(l.env.Now().Unix())
-	if !l.lacksHistory || generation == chain[0] || slices.ContainsFunc(l.peers, (*peer).hasSuppliedHistory) {
+	chain, now := l.GetChain(), l.env.Now().Unix()
+	generation := chain.At(now)
+	if !l.lacksHistory || generation == chain[0] {
 		return false
 	}
-	isFetching := slices.ContainsFunc(l.peers, func(p *peer) bool {
+	if gaps := l.listHistoryGaps(chain, now); len(gaps) > 0 {
+		suppliers := chain[slices.Max(gaps):]
+		return !slices.ContainsFunc(l.peers, func(p *peer) bool { return p.hasSuppliedHistory() && hasCollector(suppliers, p.PublicKey) })
+	}
+	return !slices.ContainsFunc(l.peers, (*peer).hasSuppliedHistory) && slices.ContainsFunc(l.peers, func(p *peer) bool {
 		isMissing := func(id protocol.RoundID) bool {
 			entry := l.findEntry(id)
 			return int64(id) < generation.Start && (entry == nil || p.inventories[id].HasResult() && !entry.IsPublished())
 		}
 		return p.hasHistory || slices.ContainsFunc(p.pending, isMissing)
 	})
-	return isFetching || l.findFirstDisjointSuccessor(chain, generation.Start) != nil
-}
-
-// findFirstDisjointSuccessor returns the first generation of chain, up to the Unix time maxStart, that has kept no collector
-// of its predecessor, or nil. It disregards one if the ledger was opened with a round from before its start.
-func (l *Ledger) findFirstDisjointSuccessor(chain network.Chain, maxStart int64) *network.Generation {
-	for index, successor := range chain[1:] {
-		hasStayed := func(collector network.Collector) bool { return successor.HasCollector(collector.PublicKey) }
-		// Rounds from a peer that does not claim the history may be only those that it has fetched so far.
-		hasEarlierRound := l.firstStoredID != 0 && int64(l.firstStoredID) < successor.Start
-		if successor.Start <= maxStart && !hasEarlierRound && !slices.ContainsFunc(chain[index].ListCollectors(), hasStayed) {
-			return successor
-		}
-	}
-	return nil
 }
 
 // isAwaitingPreviousGeneration is awaitsPreviousGeneration for callers that do not hold mutex.

@@ -1,0 +1,82 @@
+package ledger_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/ledger"
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node/nodetest"
+	"github.com/kalvane/kalcount/internal/protocol/protocoltest"
+)
+
+// startThirdGeneration re-keys the last rekeyedCount collectors, stops those that they replace, and runs past the start.
+func (c *cluster) startThirdGeneration(rekeyedCount int) {
+	previous := c.peers.Chain.GetLatest()
+	third := *previous
+	third.Start, third.Previous, third.Keepers = c.now.Add(time.Minute).Unix(), previous.ComputeDigest(), slices.Clone(previous.Keepers)
+	for _, collector := range []*network.Collector{&third.Tally, &third.Keepers[0], &third.Keepers[1], &third.Keepers[2]}[4-rekeyedCount:] {
+		c.findNode(collector.Address).isDown = true
+		key := protocoltest.NewKey("third " + collector.Name)
+		collector.PublicKey, collector.Address, c.peers.Keys[key.Public()] = key.Public(), "third "+collector.Name, key
+	}
+	c.peers.Chain = append(slices.Clone(c.peers.Chain), &third)
+	c.restartLatestGeneration()
+	c.runFor(2 * time.Minute)
+}
+
+// restartLatestGeneration gives a collector that has never run an empty store.
+func (c *cluster) restartLatestGeneration() {
+	for _, collector := range c.peers.Chain.GetLatest().ListCollectors() {
+		store := c.findNode(collector.Address).store
+		if store == nil {
+			store = nodetest.NewStore()
+		}
+		c.startNode(collector, 0, c.peers.BuildSettings(), store)
+	}
+	c.runFor(5 * time.Second)
+}
+
+func TestThirdGenerationDoesNotEndTheWaitForTheFirst(t *testing.T) {
+	c := newCluster(t, 1)
+	c.startGenerationWithoutPredecessors()
+	c.startThirdGeneration(1)
+	assert.RequireNoError(t, c.checkEarlierRound(ledger.ErrCatchingUp))
+	c.restartLatestGeneration()
+	assert.RequireNoError(t, c.checkEarlierRound(ledger.ErrCatchingUp))
+	c.findNode("keeper-0/0").isDown = false
+	c.runFor(time.Minute)
+	assert.RequireNoError(t, c.checkEarlierRound(nil))
+}
+
+func TestThirdGenerationWithTheHistoryDoesNotAwaitTheFirst(t *testing.T) {
+	c := newCluster(t, 1)
+	c.startGenerationWithoutPredecessors()
+	c.findNode("keeper-0/0").isDown = false
+	c.runFor(time.Minute)
+	c.findNode("keeper-0/0").isDown = true
+	c.startThirdGeneration(1)
+	assert.RequireNoError(t, c.checkEarlierRound(nil))
+
+	// The keepers are restored from backups, and the tally loses its disk.
+	third := c.peers.Chain.GetLatest()
+	for _, keeper := range third.Keepers {
+		assert.RequireNoError(t, c.findNode(keeper.Address).store.Remove(ledger.FilesInUseName))
+	}
+	c.findNode(third.Tally.Address).store = nodetest.NewStore()
+	c.restartLatestGeneration()
+	assert.RequireNoError(t, c.checkEarlierRound(nil))
+}
+
+func TestFirstGenerationDoesNotEndTheWaitForTheSecond(t *testing.T) {
+	c := newCluster(t, 1)
+	c.startGenerationWithoutPredecessors()
+	c.startThirdGeneration(4)
+	c.findNode("keeper-0/0").isDown = false
+	c.runFor(time.Minute)
+	if _, err := c.findNode(c.peers.Chain.GetLatest().Tally.Address).ListRounds(); err == nil {
+		t.Error("the tally lists the rounds although no collector of the second generation has answered")
+	}
+}
