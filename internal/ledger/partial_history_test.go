@@ -57,3 +57,30 @@ func TestRestartWithAPartialHistoryDoesNotEndTheWait(t *testing.T) {
 	c.runFor(5 * time.Second)
 	knownissue.ExpectFailure(t, "partial-history-ends-wait", c.checkEarlierRound(ledger.ErrCatchingUp))
 }
+
+// The tally opens with the latest earlier round, so only the announcement of an older one makes it wait.
+func TestRestartedNodeDoesNotDenyAnOlderRoundThatAPeerHasAnnounced(t *testing.T) {
+	c := newPartialHistoryCluster(t)
+	generation, store := c.peers.Chain.GetLatest(), c.findNode("keeper-0/0").store
+	assert.RequireNoError(t, store.Remove(ledger.FilesInUseName))
+	c.startNode(generation.Tally, 0, c.peers.BuildSettings(), c.findNode(generation.Tally.Address).store)
+	// The tally catches up with keeper 0 before its restore, and with keeper 2 after it.
+	lastKeeper := c.findNode(generation.Keepers[2].Address)
+	lastKeeper.isDown = true
+	c.runFor(5 * time.Second)
+	for _, n := range c.nodes {
+		n.cannotFetch = true
+	}
+	c.startNode(generation.Keepers[0], 0, c.peers.BuildSettings(), store).cannotDial = true
+	c.runFor(5 * time.Second)
+	lastKeeper.isDown = false
+	c.runFor(5 * time.Second)
+	if _, err := c.findNode(generation.Tally.Address).ReadResult(roundID - 600); !errors.Is(err, ledger.ErrCatchingUp) {
+		t.Fatalf("the announced round gives the error %v, expected %v", err, ledger.ErrCatchingUp)
+	}
+	for _, n := range c.nodes {
+		n.cannotFetch, n.cannotDial = false, false
+	}
+	c.runFor(5 * time.Second)
+	assert.RequireNoError(t, c.checkEarlierRound(nil))
+}

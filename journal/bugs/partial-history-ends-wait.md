@@ -12,4 +12,4 @@
 
 **Cost.** A restored holder claims the history only once it has reached every collector. Until then the others answer 503 for the list, even with a complete copy. If it never returns, restarting one of them ends the wait.
 
-**Test.** `TestCopyOfAPartialHistoryDoesNotEndTheWait`. In `TestEarlierRoundThatAPeerHasAnnouncedIsNotDenied`, the holder now reaches the others before the list is expected. `TestRestartWithAPartialHistoryDoesNotEndTheWait` is expected to fail.
+**Test.** `TestCopyOfAPartialHistoryDoesNotEndTheWait`. In `TestEarlierRoundThatAPeerHasAnnouncedIsNotDenied`, the holder now reaches the others before the list is expected. That test then no longer needed the rule for announced rounds, as an independent model showed; `TestRestartedNodeDoesNotDenyAnOlderRoundThatAPeerHasAnnounced` fails without it. `TestRestartWithAPartialHistoryDoesNotEndTheWait` is expected to fail.
