@@ -10,6 +10,8 @@
 
 **Not chosen.** Dropping those samples from the agreed time itself would give a wrong clock more weight in the erasure of keys. That time and its confirmation are unchanged.
 
-**Cost.** If half of the keepers are down and another's clock really steps ahead, relays can get no time or status until one of those faults ends. A silent keeper's sample counts until a poll of it has timed out.
+**Why the rest is open.** A keeper that is silent, rather than refusing connections, counts as failing only once a poll of it has timed out. Until then its sample confirms the stale time. One attempt counted the votes without every sample from before the jump. That closed the gap, but a step of one keeper's clock in a healthy network then interrupted the tally's time and answered the relays' held status requests, which one keeper could repeat at will. `TestTallyAnnouncesChangeOfAgreedTime` failed, and the attempt was dropped. What remains to try is a shorter timeout for the first poll after a jump, which would only narrow the gap.
 
-**Test.** `TestStoppedKeepersDoNotConfirmTheTimeAfterAPause`; `TestStoppedKeepersOutvoteAClockThatWasAlreadyAhead` limits the cost.
+**Cost.** If half of the keepers are down and another's clock really steps ahead, relays can get no time or status until one of those faults ends.
+
+**Test.** `TestStoppedKeepersDoNotConfirmTheTimeAfterAPause`; `TestStoppedKeepersOutvoteAClockThatWasAlreadyAhead` limits the cost. `TestSilentKeepersDoNotConfirmTheTimeAfterAPause` is expected to fail, and `TestSilentKeepersDoNotConfirmTheTimeAfterTheirPollsTimeOut` is its control.

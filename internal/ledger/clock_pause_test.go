@@ -1,0 +1,46 @@
+package ledger_test
+
+import (
+	"fmt"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/tests/knownissue"
+)
+
+// newPausedTallyCluster stops the tally's clocks for 7 s while keepers 1 and 2 leave its polls unanswered.
+func newPausedTallyCluster(t *testing.T) *cluster {
+	c := newCluster(t, 1)
+	c.runFor(5 * time.Second)
+	for _, address := range []string{"keeper-1/0", "keeper-2/0"} {
+		c.findNode(address).isDown, c.findNode(address).hasHung = true, true
+	}
+	c.findNode("keeper-0/0").runtime.StepWallClock(7 * time.Second)
+	c.runFor(2 * c.findNode("tally/0").GetTiming().SyncInterval)
+	return c
+}
+
+// checkTimeForRelays fails if the tally confirms a time that is over a second behind the clock of keeper 0.
+func (c *cluster) checkTimeForRelays() error {
+	now, _, isConfirmed := c.findNode("tally/0").ReadClockForRelays()
+	if lag := c.findNode("keeper-0/0").runtime.Now().Sub(now); isConfirmed && lag > time.Second {
+		return fmt.Errorf("the tally gives relays a time that is %s behind", lag)
+	}
+	return nil
+}
+
+func TestSilentKeepersDoNotConfirmTheTimeAfterAPause(t *testing.T) {
+	knownissue.ExpectFailure(t, "dead-keeper-confirms-stale-time", newPausedTallyCluster(t).checkTimeForRelays())
+}
+
+func TestSilentKeepersDoNotConfirmTheTimeAfterTheirPollsTimeOut(t *testing.T) {
+	c := newPausedTallyCluster(t)
+	for _, n := range c.nodes {
+		for _, done := range n.heldCalls {
+			done(nil, os.ErrDeadlineExceeded)
+		}
+	}
+	assert.RequireNoError(t, c.checkTimeForRelays())
+}
