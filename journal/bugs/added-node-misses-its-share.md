@@ -11,9 +11,14 @@
 - The node polled its siblings about the open rounds, which also announces the key, without first being polled. The seed passed, but a node that is cut off sooner still lost the round. It also removes the rule by which a replaced process does not supersede its successor, although no test of the keeper failed.
 - No key was created until every sibling had announced an escrow key. The seed then had no round at that time, although two nodes ran.
 
-No rule can give the share afterwards. Nodes 0 and 1 cannot tell two executions apart. In one, node 2 is dead, and slot 1 never had a share. In the other, node 2 is cut off, and has voted with an earlier disk of slot 1, to which it had sealed a share when it created the key. A share from node 0 alone would then allow a second vote. And after a restart of node 0, its disk is the only one of the two that depends on the key, so it would have to give the whole key.
+Once node 0 has restarted, no rule can give the share. Its own share is then all that nodes 0 and 1 have of the key, so a rule that completed the key would give it to one disk.
 
-What remains to try is that `node add` creates the escrow key and stores its public half at node 0, which changes what the command stores.
+While node 0 has the whole key in memory, as in the test, where it creates the key, a fix may exist. This file once denied that, with an execution in which node 2 had sealed a share to an earlier disk of slot 1. An independent model, reviewing it, showed that node 0 recognizes that execution: every holder stores the escrow, and `Escrow.Shares[1]` is nil only if no share was sealed.
+
+Two fixes remain to try, and neither was built:
+
+- A holder seals the missing share late. A nil entry alone does not allow that, since an earlier disk of slot 1 may have obtained the share from both siblings and voted with node 2. The late share would also be in one holder's escrow only, so the other could seal the same slot to another disk, and two pairs could vote. The rule needs a single sealer that knows that the slot has never had a share, and a new [search of the states](key-with-two-shares.md), whose model seals shares only when the key is created.
+- `node add` creates the escrow key and stores its public half at node 0, which changes what the command stores. That also covers the restart.
 
 **Workaround.** After `node add`, stop no node until `kalcount status` shows no problem.
 
