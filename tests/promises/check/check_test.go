@@ -184,6 +184,12 @@ var editedRecords = []struct {
 		getCounter(r, 1, 19*fixtureRelayCount).Value += record.Unit
 	}},
 	{"unseen daemon within the allowance", "", addUnseenDaemon(4)},
+	{"gap of 4.2 s with a restart of another daemon", "exact", func(r *record.Record) {
+		replaceUnseenDaemon(4200 * time.Millisecond)(r)
+		other := r.Ticks[len(r.Ticks)-1]
+		other.Source, other.Time, other.Interval, other.Sum = "other", other.Time.Add(10*time.Millisecond), 0, 0
+		r.Ticks, r.Welcomes = append(r.Ticks, other), append(r.Welcomes, "other")
+	}},
 	{"unseen daemon beyond the allowance", "exact", addUnseenDaemon(5)},
 	{"unseen daemon from before the round that is replaced within the allowance", "", replaceUnseenDaemon(3990 * time.Millisecond)},
 	{"unseen daemon from before the round that is replaced beyond the allowance", "exact", replaceUnseenDaemon(4010 * time.Millisecond)},

@@ -44,24 +44,28 @@ func (c *checker) newEventMatcher(r round, included []string) *eventMatcher {
 }
 
 // computeExcessInterval returns by how much the intervals of an unwelcomed source exceed its time in the round, if tick's
-// interval crosses the round's start, and otherwise 0. That time lasts until the next source of the relay starts.
+// interval crosses the round's start, and otherwise 0. That time lasts until its successor starts. The record does not name
+// the successor, so it is the last source of the relay that starts within max_source_gap.
 func (c *checker) computeExcessInterval(r round, tick record.Tick) time.Duration {
 	excess := tick.Interval - tick.Time.Sub(r.start)
 	if excess <= 0 || slices.Contains(c.Welcomes, tick.Source) {
 		return 0
 	}
-	lastEventTime, remainder := tick.Time, excess
+	lastEventTime, remainder := tick.Time, time.Duration(0)
 	for _, other := range c.Ticks {
 		if other.Source == tick.Source && other.Time.After(lastEventTime) {
 			lastEventTime = other.Time
 		}
 	}
 	for _, other := range c.Ticks {
-		if other.Relay == tick.Relay && other.Interval == 0 && other.Time.After(lastEventTime) {
-			remainder = min(remainder, other.Time.Sub(lastEventTime))
+		if delay := other.Time.Sub(lastEventTime); other.Relay == tick.Relay && other.Interval == 0 && delay <= c.maxSourceGap {
+			remainder = max(remainder, delay)
 		}
 	}
-	return excess - remainder
+	if remainder == 0 {
+		return 0
+	}
+	return max(excess-remainder, 0)
 }
 
 // matchBin returns the sum of the events that value shows, or the truth if no set of deviations explains it.
