@@ -48,6 +48,15 @@ assert await asyncio.to_thread(is_refused), "a thread's event was accepted"
 assert not is_refused() and not await source.close()`)
 }
 
+func TestEventThatCannotBeEncodedIsALoss(t *testing.T) {
+	t.Parallel()
+	runCoroutine(t, ticktest.StartRelay(t, ticktest.Behavior{}), `try:
+    source.send_event({"value": object()})
+    raise AssertionError("the event was accepted")
+except TypeError:
+    assert not await source.close(), "close reports no loss"`)
+}
+
 func TestUncountedTicksBeforeTheFirstEventAreNoLoss(t *testing.T) {
 	t.Parallel()
 	for _, hasEarlyEvent := range []string{"False", "True"} {

@@ -191,7 +191,12 @@ class Source:
 
     def send_event(self, event: Mapping[str, object]) -> int:
         """Record event without waiting, and return the tick that it is filed under."""
-        return self.send_line(encode_line(dict(event)))
+        try:
+            line = encode_line(dict(event))
+        except Exception:
+            self._refusal_flag[0] = 1
+            raise
+        return self.send_line(line)
 
     def send_line(self, text: bytes) -> int:
         """Record text like send_event, as exactly one event line. The relay validates it."""
@@ -298,7 +303,7 @@ class Source:
                 self._start_stream()
         if self._refusal_flag[0]:  # The caller may ignore the exception. The event's tick has not been written yet.
             self._refusal_flag[0] = 0
-            self._report_loss("an event came from another process or thread")
+            self._report_loss("an event could not be encoded, or came from another process or thread")
             for stream in self._streams:
                 self._release_ticks(stream, stream.open)
         for stream in self._streams:

@@ -12,6 +12,6 @@
 
 **Still open.** Such a source covers its whole first tick if the relay has been down or paused since, and its whole last tick if its goodbye is late. Two executions: the daemon starts at 32.0, or at 32.85, while the relay is down. The relay gets the same hello at the same time, and only the first gap is within the limit. [Rounding the other way](../coverage.md#measuring-a-gap) excludes a reboot that is promised to count.
 
-**The check's own error.** It reported two more violations, with seeds 1 and 7, whose real gaps were 3.4 s and 3.2 s. It charged each missing event with the time since the previous one, also the part before the round's start. It now subtracts that part, but only as far as the sum exceeds the time until the next source's start. On the saved records it reports the gap of 4.7 s alone.
+Two more violations, with seeds 1 and 7, were [the check's own error](promise-check-charges-earlier-round.md).
 
 **Test.** `TestLateHelloWithoutStartTimeHidesNoGap`, two cases of `TestVerifyRecordFindsEachBrokenPromise`; expected to fail: `TestDaemonWithoutStartTimeThatStartsWhileTheRelayIsDown`.
