@@ -51,3 +51,22 @@ func TestSiblingRevivesNoMeasurementIfTheUpgradeChangesTheDigestInUse(t *testing
 		t.Errorf("approved measurements have epsilon %v, expected %v", epsilons, expected)
 	}
 }
+
+func TestUpgradeDoesNotResolveTheMeasurementInUseToOneWithAnotherExplicitBound(t *testing.T) {
+	cfg := createNodeWithMeasurements(t, 0.1, 0.9, 0.1)
+	configtest.WriteFile(t, cfg.Measurement, formatMeasurementWithEpsilon(0.1)+"\n[rejected_events]\nuser_bound = 12345\n")
+	inUse, err := measurement.Parse("measurement.toml", []byte(formatMeasurementWithEpsilon(0.1)))
+	assert.RequireNoError(t, err)
+	inUse.Statistics[len(inUse.Statistics)-1].UserBound--
+	assert.RequireNoError(t, cfg.InitializeUsage(config.MeasurementKind, config.Usage{Round: 60, Digest: inUse.ComputeDigest(), Content: inUse}))
+
+	settings, err := cfg.LoadSettings()
+	assert.RequireNoError(t, err)
+	var epsilons []measurement.Decimal
+	for _, approved := range settings.Measurements {
+		epsilons = append(epsilons, approved.Content.Privacy.Epsilon)
+	}
+	if expected := []measurement.Decimal{"0.1", "0.1"}; !slices.Equal(epsilons, expected) {
+		t.Errorf("approved measurements have epsilon %v, expected %v", epsilons, expected)
+	}
+}

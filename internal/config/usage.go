@@ -342,14 +342,14 @@ func (l *ApprovalLog) resolveDigest(digest codec.Digest, content Content, isReti
 }
 
 // hasEqualDeclarations reports whether both are measurements that differ at most in rejected_events, whose default bound
-// differs between releases.
+// differs between releases. If stored has another bound than the default, every release gives it the same digest.
 func hasEqualDeclarations(stored *Approval, content Content) bool {
 	first, isMeasurement := content.(*measurement.Measurement)
 	if !isMeasurement {
 		return false
 	}
 	second, isValid := stored.GetContent().(*measurement.Measurement)
-	return isValid && computeDeclaredDigest(first) == computeDeclaredDigest(second)
+	return isValid && second.HasDefaultRejectedEventsBound() && computeDeclaredDigest(first) == computeDeclaredDigest(second)
 }
 
 func computeDeclaredDigest(m *measurement.Measurement) codec.Digest {

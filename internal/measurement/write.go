@@ -34,7 +34,7 @@ func (m *Measurement) WriteTOML(output io.Writer) error {
 	for index := range statistics {
 		file.Statistics = append(file.Statistics, statistics[index].buildTable())
 	}
-	if rejected.UserBound != deriveRejectedEventsBound(statistics, m.Distincts) {
+	if !m.HasDefaultRejectedEventsBound() {
 		file.RejectedEvents.UserBound = rejected.UserBound
 	}
 	for _, distinct := range m.Distincts {
@@ -78,4 +78,10 @@ func toFloat(value Decimal) *float64 {
 		return nil
 	}
 	return new(value.Float())
+}
+
+// HasDefaultRejectedEventsBound reports whether the user_bound of rejected_events is that of a file without the key.
+func (m *Measurement) HasDefaultRejectedEventsBound() bool {
+	lastIndex := len(m.Statistics) - 1
+	return m.Statistics[lastIndex].UserBound == deriveRejectedEventsBound(m.Statistics[:lastIndex], m.Distincts)
 }
