@@ -84,3 +84,51 @@ func TestEarlierProposalDropsNoSuccessorThatOnlyTheStoppedTallyHasFullyEndorsed(
 	}
 	knownissue.ExpectFailure(t, "new-tally-drops-final-successor", violation)
 }
+
+// An installed successor runs without endorsements, and keeper-b's operator may not have installed it yet.
+func TestNewTallyFollowsASuccessorThatWasInstalledWithoutEndorsements(t *testing.T) {
+	s := newSuccession(t)
+	delete(runningNodes, configtest.NewChain()[0].Tally.Address)
+	for _, keeper := range []*config.Config{s.keeperA, s.keeperB} {
+		assert.RequireNoError(t, s.install(keeper, s.path))
+		_, err := s.proposeNewTally()
+		assert.ExpectError(t, err, "propose the next change after that")
+	}
+	s.now = proposalTime.AddDate(0, 0, 9)
+	s.expectProposedGeneration(3)
+}
+
+func TestSecondEndorserInstallsTheNewTallyAfterTheFirst(t *testing.T) {
+	s := newSuccession(t)
+	path := s.expectProposedGeneration(2)
+	assert.RequireNoError(t, s.endorse(s.keeperA, s.keeperB))
+	delete(runningNodes, configtest.NewChain()[0].Tally.Address)
+	for _, keeper := range []*config.Config{s.keeperA, s.keeperB} {
+		assert.RequireNoError(t, s.install(keeper, path))
+	}
+}
+
+// keeper-b is restored from a backup that precedes its endorsement, and the incoming keeper has not started.
+func TestRestoredKeepersAnswerDropsNoFullyEndorsedSuccessor(t *testing.T) {
+	s := newSuccession(t)
+	assert.RequireNoError(t, s.endorse(s.keeperA, s.keeperB, s.tally))
+	delete(runningNodes, configtest.NewChain()[0].Tally.Address)
+	startNode(t, configtest.NewNode(t, config.Keeper, 2), configtest.NewChain()[0].Keepers[1].Address)
+	var violation error
+	if path, err := s.proposeNewTally(); err == nil && s.install(s.keeperA, path) == nil {
+		violation = errors.New("keeper-a has dropped a fully endorsed successor")
+	}
+	knownissue.ExpectFailure(t, "restored-keeper-lets-proposal-fork", violation)
+}
+
+func TestNewTallyKeepsAKeeperThatHasNotEndorsedItsRemoval(t *testing.T) {
+	s := newSuccession(t)
+	assert.RequireNoError(t, s.endorse(s.keeperA))
+	delete(runningNodes, configtest.NewChain()[0].Tally.Address)
+	s.now = proposalTime.AddDate(0, 0, 9)
+	var violation error
+	if path, err := s.proposeNewTally(); err == nil && !s.loadChain(path).GetLatest().HasCollector(configtest.NewChain()[0].Keepers[1].PublicKey) {
+		violation = errors.New("the proposal lacks keeper-b")
+	}
+	knownissue.ExpectFailure(t, "leaving-keeper-is-removed-without-endorsement", violation)
+}

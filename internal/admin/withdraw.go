@@ -131,8 +131,9 @@ func isSuccessorAbandoned(cfg *config.Config, installed network.Chain, now time.
 		return false, err
 	}
 	isPending := successor.Start > now.Unix()
+	// A successor without this keeper's signature came from network install, and runs without endorsements.
 	if isPending && !hasEndorsement(successor, previous.FindCollector(key.Public())) {
-		return true, nil
+		return false, nil
 	}
 	return slices.ContainsFunc(previous.Keepers, func(keeper network.Collector) bool {
 		mayHaveSuccessor := slices.ContainsFunc(answers, func(answer nodeAnswer) bool {
