@@ -25,6 +25,8 @@ type Splitter struct {
 	isSkipping bool
 	// hasSkipped is set if the last Split has dropped such bytes.
 	hasSkipped bool
+	// isAfterObject is set while the line that FlushObject has handled lacks its newline. A blank rest of it is no further line.
+	isAfterObject bool
 }
 
 // Split handles the lines that data completes.
@@ -58,6 +60,9 @@ func (s *Splitter) Flush() {
 	s.reset(false)
 }
 
+// HasPartialLine reports whether an incomplete line that is not blank has yet to be handled.
+func (s *Splitter) HasPartialLine() bool { return len(bytes.TrimSpace(s.partial)) > 0 }
+
 // HasTornLine reports whether the incomplete line is the start of an event.
 func (s *Splitter) HasTornLine() bool {
 	return isTorn(bytes.TrimSpace(bytes.TrimPrefix(s.partial, []byte("\ufeff"))))
@@ -67,13 +72,14 @@ func (s *Splitter) HasTornLine() bool {
 func (s *Splitter) FlushObject() {
 	if line := bytes.TrimSpace(bytes.TrimPrefix(s.partial, []byte("\ufeff"))); bytes.HasSuffix(line, []byte("}")) && json.Valid(line) {
 		s.Flush()
+		s.isAfterObject = true
 	}
 }
 
 // reset drops an incomplete line. With isWithinLine, the next bytes are the rest of a line, and are dropped too.
 func (s *Splitter) reset(isWithinLine bool) {
 	clear(s.partial)
-	s.partial, s.isSkipping = s.partial[:0], isWithinLine
+	s.partial, s.isSkipping, s.isAfterObject = s.partial[:0], isWithinLine, false
 }
 
 func (s *Splitter) emitLine(line []byte) {
@@ -81,5 +87,8 @@ func (s *Splitter) emitLine(line []byte) {
 	if len(line) < maxLineBytes {
 		line = bytes.TrimRight(bytes.TrimPrefix(line, []byte("\ufeff")), " \t\r")
 	}
-	s.HandleLine(line)
+	isLineEnd := s.isAfterObject && len(line) == 0
+	if s.isAfterObject = false; !isLineEnd {
+		s.HandleLine(line)
+	}
 }
