@@ -47,6 +47,7 @@ func parseInvalidArguments(words []string) sendArguments {
 	var hasUnknownFlag, hasFormFlag bool
 	pendingFlag, hasSubcommand := "", false
 	for _, word := range words {
+		word = normalizeDashes(word)
 		previousFlag := pendingFlag
 		pendingFlag = ""
 		name, value, hasValue := strings.Cut(word, "=")
@@ -95,6 +96,11 @@ func recordUnsentInputs(command *cobra.Command, arguments sendArguments) {
 	socketPath := arguments.socketPath
 	if socketPath == "" || isTerminal(command.ErrOrStderr()) {
 		return
+	}
+	if slices.ContainsFunc(arguments.paths, func(path string) bool { return normalizeDashes(path) != path }) {
+		if normalized := parseInvalidArguments(os.Args[1:]); normalized.isFollowing {
+			arguments = normalized
+		}
 	}
 	if paths := slices.DeleteFunc(slices.Clone(arguments.paths), isMalformedFollowFlag); len(paths) > 0 && len(paths) < len(arguments.paths) {
 		arguments.paths, arguments.isFollowing = paths, true
@@ -148,7 +154,17 @@ func recordPossibleLog(command *cobra.Command, socketPath, path string) {
 
 // resemblesFollowFlag reports whether name abbreviates "-follow", or is that word with letters transposed, repeated or omitted.
 func resemblesFollowFlag(name string) bool {
-	return strings.HasPrefix(name, "-f") && (strings.HasPrefix("-follow", name) || len(name) >= len("-folow") && strings.Trim(name, "-flows") == "")
+	isMisspelled := (len(name) >= len("-folow") || strings.HasPrefix(name, "-fol")) && strings.Trim(name, "-flow") == ""
+	return strings.HasPrefix(name, "-f") && (strings.HasPrefix("-follow", name) || isMisspelled || name == "-follows")
+}
+
+// normalizeDashes replaces the leading non-ASCII dashes of a word that names no file with "--".
+func normalizeDashes(word string) string {
+	name := strings.TrimLeft(word, "\u2013\u2014\u2212")
+	if _, err := os.Lstat(word); name != word && errors.Is(err, os.ErrNotExist) {
+		return "--" + name
+	}
+	return word
 }
 
 // isMalformedFollowFlag reports whether word names no file, and is --follow with other dashes or none.

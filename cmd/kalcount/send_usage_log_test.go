@@ -109,3 +109,15 @@ func TestBatchWithAnUnknownFlagCostsNoLaterRound(t *testing.T) {
 	}
 	knownissue.ExpectFailure(t, "unknown-flag-value-excludes-daemon", violation)
 }
+
+func TestMistypedFlagsLeaveALogRunOnlyForAFollowersLog(t *testing.T) {
+	for commandLine, expectedCount := range map[string]int{
+		"\u2013follow FILE \u2013max-lag 5s": 1, "\u2013follow=FILE \u2013max-lag=5s": 1, "\u2013f FILE": 1, "\u2212follow FILE": 1, "--folo FILE": 1, "--flows FILE": 0,
+	} {
+		command := runRefusedCommand(t, commandLine)
+		runs, err := command.directory.ListLogRuns(command.path)
+		if logRunCount, _ := command.countLastingRecords(t); logRunCount != expectedCount || len(runs) != expectedCount {
+			t.Errorf("%s: logRunCount is %d and the file has %d, with error %v, expected %d", commandLine, logRunCount, len(runs), err, expectedCount)
+		}
+	}
+}
