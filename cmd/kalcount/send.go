@@ -47,6 +47,7 @@ type eventSender struct {
 	// firstEventOnce sets hasFirstEvent, unless abandonBatch precedes the first event. Then no event is sent.
 	firstEventOnce sync.Once
 	hasFirstEvent  bool
+	progress       batchProgress
 	// inputID is the same in a repetition of a batch. It is empty for a device, such as a terminal, which holds no batch.
 	inputID string
 	// inputInfo describes a regular file at the start, and is nil for any other input.
@@ -196,9 +197,9 @@ func (s *eventSender) inspectInput() (err error) {
 }
 
 // formatFileID uses the change time, because other content can get the same inode and modification time. The size would show the
-// event count.
+// event count. The first line has the fields that a change of metadata or a reboot keeps.
 func formatFileID(status *unix.Stat_t) string {
-	return fmt.Sprintln(status.Dev, status.Ino, status.Mtim.Nano(), status.Ctim.Nano())
+	return fmt.Sprintln(status.Ino, status.Mtim.Nano()) + fmt.Sprintln(status.Dev, status.Ctim.Nano())
 }
 
 // formatPathID stands for the inputID of a file that cannot be found.

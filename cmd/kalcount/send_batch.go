@@ -31,6 +31,9 @@ const maxSignalDelay = 200 * time.Millisecond
 // maxPendingRejectionCount is about a second of the relay's answers to rejected lines.
 const maxPendingRejectionCount = 100_000
 
+// recordListingDelay is twice the interval at which a relay lists its run directory.
+const recordListingDelay = 2 * time.Second
+
 var errTornInput = errors.New("the input ends within an event, so its writer may have crashed")
 
 var errChangedInput = errors.New("the file has changed since this command started; send a complete file, or use --follow for a log")
@@ -59,6 +62,10 @@ func (s *eventSender) sendBatch(ctx context.Context, socketPath string) (err err
 	}
 	if err != nil {
 		return err
+	}
+	// Only the relay knows whether such a record costs the current round. If so, it is not counting, and its reason names the record.
+	if s.isRegularFile && runDirectory.AbandonAmbiguousBatches(s.inputID) {
+		time.Sleep(recordListingDelay)
 	}
 	if s.source, err = client.Open(socketPath, options); err != nil {
 		return err
@@ -109,10 +116,10 @@ func (s *eventSender) sendBatch(ctx context.Context, socketPath string) (err err
 	return s.summarizeRun(err, closeErr)
 }
 
-// abandonBatch declares a loss if a part of the batch was sent, because a relay in continuous mode ignores the record. Otherwise it
-// keeps the input's goroutine, which outlives a signal, from sending a first event.
+// abandonBatch declares a loss if a part of the given input was sent and another was not, because a relay in continuous mode ignores
+// the record. It also keeps the input's goroutine, which outlives a signal, from sending a first event.
 func (s *eventSender) abandonBatch() {
-	if s.firstEventOnce.Do(func() {}); s.hasFirstEvent {
+	if s.firstEventOnce.Do(func() {}); s.hasFirstEvent && s.progress.stopReading() {
 		s.source.ReportLoss()
 	}
 }
@@ -279,6 +286,9 @@ func (s *eventSender) sendLines(input io.Reader, checkLine func(line []byte)) er
 	}}
 	buffer := make([]byte, logfile.ReadBytes)
 	for isPaced := s.isBatch; ; isPaced = isPaced && s.waitForRejections() {
+		if pipe, isFile := input.(*os.File); isFile && eventIndex > 0 && !splitter.HasPartialLine() && !s.progress.waitForBytes(pipe) {
+			return client.ErrClosed
+		}
 		byteCount, readErr := input.Read(buffer)
 		splitter.Split(buffer[:byteCount])
 		clear(buffer[:byteCount])
@@ -296,6 +306,7 @@ func (s *eventSender) sendLines(input io.Reader, checkLine func(line []byte)) er
 		case isTorn:
 			return s.formatLineError(lineNumber, errTornInput)
 		case isAtEnd:
+			s.progress.setIdle(true, nil)
 			return nil
 		case readErr != nil:
 			return s.formatLineError(lineNumber+1, readErr)

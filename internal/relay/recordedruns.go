@@ -199,7 +199,8 @@ func (r *Relay) explainFailedBatch(round *roundState) string {
 	isOpen := round.Phase.isCounting() && now.Before(round.Times.GetEndTime())
 	for _, record := range r.findBatchRecords(round, tick.BatchUnsent) {
 		if !isOpen || now.Sub(record.StartedAt) >= batchStartTimeout {
-			return fmt.Sprintf("the `kalcount send` of %s is still waiting, or has failed; send its file again only if none of its events was sent, and it has exited", formatTick(record.StartedAt.Unix()))
+			return fmt.Sprintf("the `kalcount send` of %s is still waiting, or has failed; send its file again only if none of its events was sent, and it has exited"+
+				" (after a rename or a chmod of the file, first remove %s from the run directory)", formatTick(record.StartedAt.Unix()), record.Name)
 		}
 	}
 	if !isOpen && len(r.findBatchRecords(round, tick.BatchRunning)) > 0 {

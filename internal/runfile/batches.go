@@ -22,8 +22,15 @@ const batchPrefix = "batch-"
 // sender gives up, and then a whole second. The sender holds an exclusive flock on the file.
 const batchRunFormat = batchPrefix + "run-%d-%d-%s"
 
+// formatFirstLinePrefix has the first half of the hash. Inputs whose IDs share their first line may hold the same events.
+func formatFirstLinePrefix(inputID string) string {
+	firstLine, _, _ := strings.Cut(inputID, "\n")
+	return fmt.Sprintf("%s%.8x", batchPrefix, sha256.Sum256([]byte(firstLine)))
+}
+
 func formatBatchPrefix(inputID string) string {
-	return fmt.Sprintf("%s%.16x-", batchPrefix, sha256.Sum256([]byte(inputID)))
+	hash := sha256.Sum256([]byte(inputID))
+	return fmt.Sprintf("%s%x-", formatFirstLinePrefix(inputID), hash[8:16])
 }
 
 // Batch is the sender's side of a tick.BatchRecord. The record precedes the first event, and each state is on the disk before it
@@ -132,6 +139,20 @@ func (d Directory) RemoveFailedBatchesSince(inputID string, first time.Time) err
 		}
 	}
 	return err
+}
+
+// AbandonAmbiguousBatches marks as failed each unsent batch whose sender has exited, and whose ID has only the first line of inputID.
+// No repetition can remove such a record. The rename needs no fsync, because both names cost the same round.
+func (d Directory) AbandonAmbiguousBatches(inputID string) (hasRenamed bool) {
+	names, _ := d.listNames(formatFirstLinePrefix(inputID)) // Without a run directory there is no record.
+	for _, name := range names {
+		startedAt, err := parseBatchStart(name)
+		if err == nil && !strings.HasPrefix(name, formatBatchPrefix(inputID)) && d.isAbandoned(name) {
+			failedName := fmt.Sprintf(batchRunFormat, startedAt.UnixMilli(), startedAt.Unix()*1000, rand.Text())
+			hasRenamed = os.Rename(d.formatPath(name), d.formatPath(failedName)) == nil || hasRenamed
+		}
+	}
+	return hasRenamed
 }
 
 func parseBatchStart(name string) (time.Time, error) {

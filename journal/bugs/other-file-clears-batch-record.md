@@ -10,6 +10,6 @@
 
 **First attempt.** The birth time spared a file that is renamed before its repetition, but missed one that is overwritten in place. A correct total comes first.
 
-**Cost.** After a rename, a `chmod` or a `chown` of the file, or a reboot that renumbers its device, a repetition leaves the record. A batch relay then loses the round, unless the operator removes the record.
+**Cost.** After a rename, a `chmod` or a `chown` of the file, or a reboot that renumbers its device, a repetition leaves the record. A batch relay then loses the round, unless the operator removes the record, which [the failing repetition names](resent-batch-exits-zero-in-lost-round.md).
 
 **Tests.** `TestFileWithTheInodeAndTimeOfAnUnsentOneKeepsItsRecord`, `TestFileIDDependsOnTheDeviceAndTheChangeTime`, `TestOverwrittenFileWithItsOldTimeHasAnotherID`.

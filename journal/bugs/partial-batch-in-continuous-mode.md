@@ -6,8 +6,8 @@
 
 **Cause.** The source said an ordinary goodbye. Only the batch's record had the failure, and a relay in continuous mode ignores records.
 
-**Fix.** A batch that fails after its first event declares a loss before its goodbye, in either mode (`abandonBatch`, and `discard_open_tick` in Python). One that fails earlier sends no event afterwards, and costs a daemon's round nothing. A terminal holds no batch.
+**Fix.** A batch that fails after its first event, with [input unsent](signaled-pipe-misses-unwritten-events.md), declares a loss before its goodbye, in either mode (`abandonBatch`, and `discard_open_tick` in Python). One that fails earlier sends no event afterwards, and costs a daemon's round nothing. A terminal holds no batch.
 
-**Cost.** An interrupted batch costs the daemon's round, as a kill already did.
+**Cost.** Such a batch costs the daemon's round, as a kill already did.
 
 **Test.** `TestFailedBatchIsALossOnlyAfterItsFirstEvent` in `cmd/kalcount`, and `TestProgramDeclaresALossOnlyIfItsLastLineIsAPartOfAnEvent` in `examples/python-source`.
