@@ -57,6 +57,14 @@ except TypeError:
     assert not await source.close(), "close reports no loss"`)
 }
 
+func TestGoodbyeAfterADiscardAwaitsTheStartOfItsTick(t *testing.T) {
+	t.Parallel()
+	runCoroutine(t, ticktest.StartRelay(t, ticktest.Behavior{}), `discarded_tick = source.send_event({})
+source.discard_open_tick()
+assert not await source.close() and source.has_bye
+assert int(time.time()) > discarded_tick, "the goodbye's tick has not begun"`)
+}
+
 func TestUncountedTicksBeforeTheFirstEventAreNoLoss(t *testing.T) {
 	t.Parallel()
 	for _, hasEarlyEvent := range []string{"False", "True"} {

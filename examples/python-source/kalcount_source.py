@@ -447,6 +447,8 @@ class Source:
                 with contextlib.suppress(OSError):  # The reader reconnects.
                     await writer.drain()
             elif stream.is_finished:
+                if tick > stream.open:  # The relay takes a tick that has not begun for a clock error.
+                    await asyncio.sleep(min(tick - time.time(), 1) + 0.01)
                 goodbye = {"at_ms": int(stream.closed_at * 1000), **stream.get_step_fields()}
                 writer.write(lines + encode_line(["goodbye", goodbye]))
                 with contextlib.suppress(OSError):
