@@ -1,0 +1,38 @@
+package ledger_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/ledger"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/protocol/protocoltest"
+	"github.com/kalvane/kalcount/tests/knownissue"
+)
+
+// Every other node announces the result, and the one that is asked for it stops answering.
+func TestNodeDeniesNoResultThatItIsFetching(t *testing.T) {
+	c := newCluster(t, 3)
+	published := c.peers.BuildPublication(t, roundID-60, protocoltest.Outcome{})
+	fetching, id, result := c.findNode("keeper-0/2"), published.Round.ID, published.Result
+	assert.RequireNoError(t, fetching.Merge(&protocol.Evidence{Round: id, Descriptor: &result.Descriptor, Proposal: result.Proposal, Votes: result.Votes}))
+	c.runFor(time.Second)
+	if _, err := fetching.ReadResult(id); !errors.Is(err, ledger.ErrNotPublished) {
+		t.Fatalf("error is %v before the publication, expected ErrNotPublished", err)
+	}
+	for _, n := range c.nodes {
+		if n != fetching {
+			assert.RequireNoError(t, n.Merge(&protocol.Evidence{Round: id, Result: published.Encoded, Receipts: published.Summary.Receipts}))
+			n.hangsAtFetch = true
+		}
+	}
+	c.runFor(fetching.GetTiming().SyncTimeout / 2)
+	var violation error
+	if _, err := fetching.ReadResult(id); errors.Is(err, ledger.ErrNotPublished) {
+		violation = fmt.Errorf("every other node serves round %s, expected the result or ErrCatchingUp: %w", id, err)
+	}
+	knownissue.ExpectFailure(t, "fetching-node-denies-published-round", violation)
+}
