@@ -8,8 +8,8 @@
 
 **Fix.** The part before the start counts only as far as the gap lasts beyond the source's last event.
 
-**First attempt.** It took the relay's next source for the end of the gap. The restart of another daemon then hid a gap of 4.2 s, so it now takes the last one within `max_source_gap`.
+**First attempt.** It took the relay's next source for the end of the gap. The restart of another daemon then hid a gap of 4.2 s, and the last source within `max_source_gap` hid one of 7.5 s. It now takes the relay's last source.
 
-**Cost.** None.
+**Cost.** If the relay has further sources later, the check still overstates a gap by up to one interval.
 
 **Test.** The cases of unseen daemons in `TestVerifyRecordFindsEachBrokenPromise`.

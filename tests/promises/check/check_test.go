@@ -101,6 +101,16 @@ func replaceUnseenDaemon(gap time.Duration) func(*record.Record) {
 	}
 }
 
+// restartOtherDaemon is replaceUnseenDaemon, with another daemon that starts just after the unseen one's last event.
+func restartOtherDaemon(gap time.Duration) func(*record.Record) {
+	return func(r *record.Record) {
+		replaceUnseenDaemon(gap)(r)
+		other := r.Ticks[len(r.Ticks)-1]
+		other.Source, other.Time, other.Interval, other.Sum = "other", other.Time.Add(10*time.Millisecond), 0, 0
+		r.Ticks, r.Welcomes = append(r.Ticks, other), append(r.Welcomes, "other")
+	}
+}
+
 // moveEventsToNextRound moves the last seconds of relay-0's events of round 0 to round 1.
 func moveEventsToNextRound(seconds int) func(*record.Record) {
 	return func(r *record.Record) {
@@ -184,12 +194,8 @@ var editedRecords = []struct {
 		getCounter(r, 1, 19*fixtureRelayCount).Value += record.Unit
 	}},
 	{"unseen daemon within the allowance", "", addUnseenDaemon(4)},
-	{"gap of 4.2 s with a restart of another daemon", "exact", func(r *record.Record) {
-		replaceUnseenDaemon(4200 * time.Millisecond)(r)
-		other := r.Ticks[len(r.Ticks)-1]
-		other.Source, other.Time, other.Interval, other.Sum = "other", other.Time.Add(10*time.Millisecond), 0, 0
-		r.Ticks, r.Welcomes = append(r.Ticks, other), append(r.Welcomes, "other")
-	}},
+	{"gap of 4.2 s with a restart of another daemon", "exact", restartOtherDaemon(4200 * time.Millisecond)},
+	{"gap of 7.5 s with a restart of another daemon", "exact", restartOtherDaemon(7500 * time.Millisecond)},
 	{"unseen daemon beyond the allowance", "exact", addUnseenDaemon(5)},
 	{"unseen daemon from before the round that is replaced within the allowance", "", replaceUnseenDaemon(3990 * time.Millisecond)},
 	{"unseen daemon from before the round that is replaced beyond the allowance", "exact", replaceUnseenDaemon(4010 * time.Millisecond)},

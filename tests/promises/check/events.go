@@ -45,7 +45,7 @@ func (c *checker) newEventMatcher(r round, included []string) *eventMatcher {
 
 // computeExcessInterval returns by how much the intervals of an unwelcomed source exceed its time in the round, if tick's
 // interval crosses the round's start, and otherwise 0. That time lasts until its successor starts. The record does not name
-// the successor, so it is the last source of the relay that starts within max_source_gap.
+// the successor, so the relay's last source stands for it, which can only overstate the time.
 func (c *checker) computeExcessInterval(r round, tick record.Tick) time.Duration {
 	excess := tick.Interval - tick.Time.Sub(r.start)
 	if excess <= 0 || slices.Contains(c.Welcomes, tick.Source) {
@@ -58,7 +58,7 @@ func (c *checker) computeExcessInterval(r round, tick record.Tick) time.Duration
 		}
 	}
 	for _, other := range c.Ticks {
-		if delay := other.Time.Sub(lastEventTime); other.Relay == tick.Relay && other.Interval == 0 && delay <= c.maxSourceGap {
+		if delay := other.Time.Sub(lastEventTime); other.Relay == tick.Relay && other.Interval == 0 {
 			remainder = max(remainder, delay)
 		}
 	}
