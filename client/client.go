@@ -214,6 +214,7 @@ func (c *Client) WaitUntilCounting(ctx context.Context) error {
 //
 // Without a goodbye the relay cannot tell that no event was lost, and does not report the round.
 func (c *Client) Close(ctx context.Context) error {
+	c.waitForKeptTick(ctx)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.stopCause == nil {
@@ -268,6 +269,21 @@ func (c *Client) Close(ctx context.Context) error {
 		errs = append(errs, fmt.Errorf("events were %w", ErrDiscarded))
 	}
 	return errors.Join(errs...)
+}
+
+// waitForKeptTick waits for the next second if a batch job has discarded its open tick. The goodbye follows the next tick,
+// and the relay takes one that has not begun for a clock error.
+func (c *Client) waitForKeptTick(ctx context.Context) {
+	c.mutex.Lock()
+	now := time.Now()
+	isDiscarded := c.stopCause == nil && c.options.Batch && !c.isForwarder() && c.getRecordingStream().released >= now.Unix()
+	c.mutex.Unlock()
+	if isDiscarded {
+		select {
+		case <-ctx.Done():
+		case <-time.After(time.Second - time.Duration(now.Nanosecond()) + time.Millisecond):
+		}
+	}
 }
 
 // Abort stops the client without a goodbye, as a crash does, and zeroes the buffer. The relay does not report the round.
