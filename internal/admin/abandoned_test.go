@@ -180,7 +180,9 @@ func TestSuccessorWithANewTallyReplacesAPendingOneIfTheTallyIsGone(t *testing.T)
 	proposal := Proposal{Entries: []config.Entry{entry}, RoundsAhead: safeRoundsAhead}
 	assert.ExpectError(t, ProposeSuccessor(t.Context(), io.Discard, s.keeperA, path, proposal, s.now), "propose the next change after that")
 	delete(runningNodes, configtest.NewChain()[0].Tally.Address)
-	assert.RequireNoError(t, ProposeSuccessor(t.Context(), io.Discard, s.keeperA, path, proposal, s.now))
+	assert.ExpectError(t, ProposeSuccessor(t.Context(), io.Discard, s.keeperA, path, proposal, s.now), "propose the next change after that")
+	assert.ExpectError(t, s.install(s.keeperA, s.originalPath), "new tally after that generation's start, 2027-01-10")
+	assert.RequireNoError(t, ProposeSuccessor(t.Context(), io.Discard, s.keeperB, path, proposal, s.now))
 	assert.ExpectError(t, EndorseSuccessor(t.Context(), io.Discard, s.keeperA, path, s.now), "the tally may have endorsed")
 	for _, keeper := range []*config.Config{s.keeperA, s.keeperB} {
 		assert.RequireNoError(t, s.install(keeper, path))

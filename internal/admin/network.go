@@ -161,7 +161,7 @@ func ProposeSuccessor(ctx context.Context, output io.Writer, cfg *config.Config,
 }
 
 // selectBaseChain returns the generations of installed that proposal extends. No keeper can withdraw while the tally does not
-// answer, so a proposal of a new tally then replaces a successor that the tally cannot have endorsed.
+// answer, so a proposal of a new tally then replaces a started successor that cannot run.
 func selectBaseChain(cfg *config.Config, installed network.Chain, proposal Proposal, now time.Time) (network.Chain, error) {
 	latest, earlier := installed.GetLatest(), installed[:len(installed)-1]
 	isNewTally := func(entry config.Entry) bool {
@@ -175,7 +175,7 @@ func selectBaseChain(cfg *config.Config, installed network.Chain, proposal Propo
 	if latest.Start <= now.Unix() {
 		return installed, nil
 	}
-	return nil, fmt.Errorf("generation %d starts at %s: propose the next change after that, or withdraw by installing the previous file", len(installed), config.FormatStart(latest))
+	return nil, fmt.Errorf("generation %d starts at %s: propose the next change after that, or withdraw by installing the previous file while the tally answers", len(installed), config.FormatStart(latest))
 }
 
 // checkAddedCollectors refuses a latest generation that adds a collector with addresses that its membership would override.

@@ -14,8 +14,12 @@ import (
 
 // proposeNewTally returns the path of keeper-a's proposal.
 func (s *succession) proposeNewTally() (string, error) {
+	return s.proposeNewTallyAt(s.keeperA)
+}
+
+func (s *succession) proposeNewTallyAt(keeper *config.Config) (string, error) {
 	path, entry := s.t.TempDir()+"/new-tally.toml", config.Entry{Role: config.Tally, Collector: configtest.NewCollector("tally", 4).At("new:1")}
-	return path, ProposeSuccessor(s.t.Context(), io.Discard, s.keeperA, path, Proposal{Entries: []config.Entry{entry}, RoundsAhead: safeRoundsAhead}, s.now)
+	return path, ProposeSuccessor(s.t.Context(), io.Discard, keeper, path, Proposal{Entries: []config.Entry{entry}, RoundsAhead: safeRoundsAhead}, s.now)
 }
 
 func (s *succession) expectProposedGeneration(expected int) (path string) {
@@ -58,11 +62,17 @@ func TestNewTallyDropsNoSuccessorThatAnIncomingKeeperHasFullyEndorsed(t *testing
 	assert.ExpectError(t, s.install(s.keeperA, earlierPath), "cannot be withdrawn")
 }
 
-func TestNewTallyReplacesAStartedSuccessorThatANeededKeeperLacks(t *testing.T) {
+// newKeeperAddition returns a succession whose proposal adds keeper-c and keeps both other keepers.
+func newKeeperAddition(t *testing.T) *succession {
 	s := newSuccession(t)
 	s.path = t.TempDir() + "/abandoned.toml"
 	proposal := Proposal{Entries: []config.Entry{newKeeperEntry("keeper-c", 3)}, RoundsAhead: MinRoundsAhead}
 	assert.RequireNoError(t, ProposeSuccessor(t.Context(), io.Discard, s.keeperA, s.path, proposal, proposalTime))
+	return s
+}
+
+func TestNewTallyReplacesAStartedSuccessorThatANeededKeeperLacks(t *testing.T) {
+	s := newKeeperAddition(t)
 	assert.RequireNoError(t, s.endorse(s.keeperA))
 	s.startIncomingKeeper()
 	delete(runningNodes, configtest.NewChain()[0].Tally.Address)
@@ -114,6 +124,19 @@ func TestRestoredKeepersAnswerDropsNoFullyEndorsedSuccessor(t *testing.T) {
 	assert.RequireNoError(t, s.endorse(s.keeperA, s.keeperB, s.tally))
 	delete(runningNodes, configtest.NewChain()[0].Tally.Address)
 	startNode(t, configtest.NewNode(t, config.Keeper, 2), configtest.NewChain()[0].Keepers[1].Address)
+	_, err := s.proposeNewTally()
+	assert.ExpectError(t, err, "propose the next change after that")
+	s.now = proposalTime.AddDate(0, 0, 9)
+	s.expectProposedGeneration(3)
+}
+
+// The successor keeps the restored keeper-b.
+func TestRestoredKeepersAnswerDropsNoFullyEndorsedSuccessorAfterItsStart(t *testing.T) {
+	s := newKeeperAddition(t)
+	assert.RequireNoError(t, s.endorse(s.keeperA, s.keeperB, s.tally))
+	delete(runningNodes, configtest.NewChain()[0].Tally.Address)
+	startNode(t, configtest.NewNode(t, config.Keeper, 2), configtest.NewChain()[0].Keepers[1].Address)
+	s.now = proposalTime.AddDate(0, 0, 9)
 	var violation error
 	if path, err := s.proposeNewTally(); err == nil && s.install(s.keeperA, path) == nil {
 		violation = errors.New("keeper-a has dropped a fully endorsed successor")

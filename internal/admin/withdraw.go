@@ -114,15 +114,18 @@ func askBothGenerations(cfg *config.Config, key identity.PrivateKey, chain netwo
 	return slices.DeleteFunc(slices.Clone(allAnswers), func(answer nodeAnswer) bool { return !previous.HasCollector(answer.node.PublicKey) }), allAnswers, nil
 }
 
-// isSuccessorAbandoned reports whether the tally does not answer, and cannot have endorsed the latest generation of installed,
-// because a keeper has not. After that generation's start, it must also be unable to run.
+// isSuccessorAbandoned reports whether the tally does not answer, and the latest generation of installed has started but
+// cannot run, because one of its keepers lacks it. A pending one may still be installed, and run without endorsements.
 func isSuccessorAbandoned(cfg *config.Config, installed network.Chain, now time.Time) (bool, error) {
+	previous, successor := installed[len(installed)-2], installed.GetLatest()
+	if successor.Start > now.Unix() {
+		return false, nil
+	}
 	key, keyErr := config.LoadKey(cfg.IdentityKey)
 	hasRound, roundErr := hasRoundOfLatestGeneration(cfg, installed)
 	if err := cmp.Or(keyErr, roundErr); err != nil || hasRound {
 		return false, err
 	}
-	previous, successor := installed[len(installed)-2], installed.GetLatest()
 	answers, allAnswers, err := askBothGenerations(cfg, key, installed)
 	isFinal := slices.ContainsFunc(allAnswers, func(answer nodeAnswer) bool {
 		return answer.hasFullyEndorsed(successor) || answer.hasRoundOf(successor)
@@ -130,16 +133,11 @@ func isSuccessorAbandoned(cfg *config.Config, installed network.Chain, now time.
 	if err != nil || isFinal || hasMajorityAnswered(answers, previous.Tally.PublicKey) {
 		return false, err
 	}
-	isPending := successor.Start > now.Unix()
-	// A successor without this keeper's signature came from network install, and runs without endorsements.
-	if isPending && !hasEndorsement(successor, previous.FindCollector(key.Public())) {
-		return false, nil
-	}
 	return slices.ContainsFunc(previous.Keepers, func(keeper network.Collector) bool {
 		mayHaveSuccessor := slices.ContainsFunc(answers, func(answer nodeAnswer) bool {
 			return answer.node.PublicKey == keeper.PublicKey && answer.err == nil && (answer.IsBusy || answer.hasGeneration(successor))
 		})
-		isRelevant := keeper.PublicKey != key.Public() && (isPending || successor.HasCollector(keeper.PublicKey))
+		isRelevant := keeper.PublicKey != key.Public() && successor.HasCollector(keeper.PublicKey)
 		return isRelevant && !mayHaveSuccessor && hasMajorityAnswered(answers, keeper.PublicKey)
 	}), nil
 }
@@ -167,7 +165,8 @@ func (c networkChange) checkWithdrawal(installed, replacement network.Chain) err
 		refusal = fmt.Errorf("the file changes or omits generation %d, which has started, and no other collector answers that it lacks that generation; %s", len(installed), restoreAdvice)
 	} else if c.needsTallyAnswer(installed, replacement) && !hasMajorityAnswered(answers, tallyKey) {
 		refusal = fmt.Errorf("the tally may have endorsed generation %d, and no majority of its nodes answers: repeat this command once one does; "+
-			"if the tally is gone for good, propose a successor with a new tally and run kalcount network install on that file", len(installed))
+			"if the tally is gone for good, propose a successor with a new tally after that generation's start, %s, and run kalcount network install on that file",
+			len(installed), config.FormatStart(successor))
 	}
 	if refusal != nil {
 		if isSuperseded, err := c.isSuccessorSuperseded(installed, replacement); err != nil || !isSuperseded {

@@ -6,7 +6,7 @@
 
 **Cause.** `isSuccessorAbandoned` took a pending successor without the proposer's signature for abandoned. An installed successor runs without endorsements, and `network install` of an earlier copy removes a signature that exists elsewhere.
 
-**Fix.** Such a successor is never abandoned before its start, so `propose` refuses.
+**Fix.** [No successor](new-tally-drops-partly-endorsed-successor.md) is abandoned before its start, so `propose` refuses.
 
 **Cost.** That keeper can propose a new tally only after the successor's start. No round runs meanwhile.
 

@@ -6,8 +6,10 @@
 
 **Cause.** `isSuccessorAbandoned` takes a keeper that lacks the successor for one that has never endorsed it.
 
-**Fix.** None, and none was built. The keepers cannot tell two executions apart: in one the restored keeper and the tally have endorsed after the backup, and in the other neither has. Refusing in both [puts an abandoned successor in force](started-successor-cannot-be-withdrawn.md) in the second. Disregarding the answer of a keeper whose signature is in the proposer's file remains to try, but covers only earlier signers, and so not this case.
+**Fix.** `propose` [drops no pending successor](new-tally-drops-partly-endorsed-successor.md). After the start, it disregards a keeper that the successor removes.
 
-**Cost.** None.
+**Why the rest is open.** After the start, the answer of a restored keeper that the successor keeps still lets a proposal drop it. Nothing was built for that. The keepers cannot tell two executions apart: in one the restored keeper and the tally have endorsed after the backup, and in the other neither has. Refusing in both [puts an abandoned successor in force](started-successor-cannot-be-withdrawn.md) in the second. Disregarding the answer of a keeper whose signature is in the proposer's file remains to try, but covers only earlier signers, and so not this case.
 
-**Test.** `TestRestoredKeepersAnswerDropsNoFullyEndorsedSuccessor` is expected to fail.
+**Cost.** A lost tally's replacement waits for the pending successor's start.
+
+**Test.** `TestRestoredKeepersAnswerDropsNoFullyEndorsedSuccessor`. `TestRestoredKeepersAnswerDropsNoFullyEndorsedSuccessorAfterItsStart` is expected to fail.

@@ -6,7 +6,7 @@
 
 **Cause.** `selectBaseChain` kept every successor whose start had passed.
 
-**Fix.** The proposal also replaces a started successor that has no round, if a keeper of both generations answers that it lacks it.
+**Fix.** The proposal replaces a started successor that has no round, if a keeper of both generations answers that it lacks it.
 
 **Cost.** `propose` of a new tally asks the other collectors, for up to 6 s.
 
