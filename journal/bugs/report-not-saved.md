@@ -24,6 +24,7 @@ Found by an independent model, reproducing the known limits.
 | 565e837, also with the stored chain and the consent | 6.18, 7.13, 6.45 | 1.65, 1.31, 1.30 |
 | 0fc3bd3, also with the record of an unconfirmed enrollment | 9.69, 8.26, 8.57 | 1.66, 1.37, 1.23 |
 | c15731f, with the consents in a file of their own | 10.23, 9.45, 8.29 | 1.76, 1.33, 1.28 |
+| 8b19795, with a working wait for the report's file | 7.20, 7.79, 7.32 | 1.64, 1.33, 1.21 |
 
 The two failed runs lacked 59 and 58 more relays in round 1 than the workload expects. Their reports took 3.4 s, and the workload kills 195 relays 3 s after that round's end, which is the likely cause.
 These figures include every other fix at those commits. The consent took the last phase from 0.1 to 2.2 s. Enrollment went from 0.9 s to 2.2 and then 4.4 s; the relays' writes are the likely cause, which was not isolated.
