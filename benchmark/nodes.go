@@ -48,7 +48,7 @@ func (b *benchmark) createNetwork(ctx context.Context, name string, m *measureme
 	}
 	builder := &protocoltest.Builder{Keys: map[identity.PublicKey]identity.PrivateKey{}, Measurement: m, Roster: protocoltest.NewRoster(localRelayCount)}
 	n := &localNetwork{builder: builder, binary: b.getPath("kalcount"), releasePorts: releasePorts, Layout: layout.Layout{
-		Directory: b.getPath(name), BasePort: basePort, Topology: topology, Hosts: []string{layout.Loopback}, IsFedByHand: true,
+		Directory: b.getPath(name), BasePort: basePort, Topology: topology, Hosts: []string{layout.Loopback},
 		Measurement: m, Relays: builder.Roster.Relays,
 		// This gives the keys of protocoltest.NewKey.
 		DeriveKey: func(name string) [32]byte { return codec.HashBytes([]byte(name)) },

@@ -26,6 +26,14 @@ func TestRelayFaultsLeaveTotalExact(t *testing.T) {
 	}
 }
 
+func TestBrokenStreamsExcludeOnlyTheirRelays(t *testing.T) {
+	t.Parallel()
+	expected := []string{"relay-2", "relay-3", "relay-4"}
+	if excluded := checkWorkload(t, "source-faults")[0].Excluded; !slices.Equal(excluded, expected) {
+		t.Errorf("excluded relays are %v, expected %v", excluded, expected)
+	}
+}
+
 func TestCollectorStorageFaultsLoseNoRound(t *testing.T) {
 	t.Parallel()
 	checkWorkload(t, "collector-storage")

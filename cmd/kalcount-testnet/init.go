@@ -16,10 +16,19 @@ import (
 	"github.com/kalvane/kalcount/internal/testnet/workload"
 )
 
-const defaultBasePort = 18000
+const (
+	defaultBasePort = 18000
+	batchMode       = "batch"
+)
+
+// sourceHints says, for each value of --source-mode, what a relay needs in order to report.
+var sourceHints = map[string]string{
+	batchMode:    "A relay reports no round until kalcount send has sent a batch to its events.sock.",
+	"continuous": "A relay reports the rounds that its daemon, such as kalcount send --continuous, covers at its events.sock.",
+}
 
 type initOptions struct {
-	directory, measurementPath                 string
+	directory, measurementPath, sourceMode     string
 	relayCount, basePort                       int
 	topology                                   workload.Topology
 	roundDuration, reportGrace, publishTimeout time.Duration
@@ -38,13 +47,14 @@ func newInitCommand() *cobra.Command {
 			}
 			fmt.Fprintf(command.OutOrStdout(), "Wrote a tally, %d keepers and %d relays to %s. The tally will serve http://%s:%d\n",
 				options.topology.KeeperCount, options.relayCount, options.directory, layout.Loopback, options.basePort)
-			fmt.Fprintln(command.OutOrStdout(), "A relay reports no round until a source, such as kalcount send, has connected to its events.sock.")
+			fmt.Fprintln(command.OutOrStdout(), sourceHints[options.sourceMode])
 			return nil
 		},
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.directory, "dir", "", "directory to write, which must not hold a network")
 	flags.StringVar(&options.measurementPath, "measurement", "", "measurement file, whose schedule the flags replace, apart from max_source_gap (default: the shipped one)")
+	flags.StringVar(&options.sourceMode, "source-mode", batchMode, "batch, or continuous to declare one daemon per relay")
 	flags.IntVar(&options.relayCount, "relays", 10, "number of relays")
 	flags.IntVar(&options.topology.KeeperCount, "keepers", 3, "number of keepers")
 	flags.IntVar(&options.topology.TallyNodeCount, "tally-nodes", 1, "number of nodes of the tally: 1, or 3 to 16")
@@ -87,6 +97,9 @@ func writeNetwork(options initOptions) (err error) {
 			return err
 		}
 	}
+	if sourceHints[options.sourceMode] == "" {
+		return fmt.Errorf("--source-mode is %q, expected batch or continuous", options.sourceMode)
+	}
 	nodes := options.topology.ListNodes()
 	if len(nodes) > layout.NodesPerBlock {
 		return fmt.Errorf("the collectors have %d nodes, but %d ports fit at most %d: lower --keepers, --keeper-nodes or --tally-nodes", len(nodes), layout.BlockSize, layout.NodesPerBlock)
@@ -104,7 +117,7 @@ func writeNetwork(options initOptions) (err error) {
 	secret := rand.Text()
 	files := layout.Layout{
 		Directory: options.directory, BasePort: options.basePort, Measurement: m,
-		Topology: options.topology, Hosts: []string{layout.Loopback}, IsFedByHand: true,
+		Topology: options.topology, Hosts: []string{layout.Loopback}, IsBatchMode: options.sourceMode == batchMode,
 		DeriveKey: func(name string) [32]byte { return codec.HashValue([]string{secret, name}) },
 	}
 	for index := range options.relayCount {

@@ -112,6 +112,17 @@ func TestInitWritesReplicatedCollectors(t *testing.T) {
 	}
 }
 
+func TestInitDeclaresOneDaemonInContinuousMode(t *testing.T) {
+	directory := t.TempDir()
+	_, err := executeCommand(t.Context(), "init", "--dir", directory, "--source-mode", "daemon")
+	assert.RequireError(t, err, `--source-mode is "daemon", expected batch or continuous`)
+	_, err = executeCommand(t.Context(), "init", "--dir", directory, "--source-mode", "continuous")
+	assert.RequireNoError(t, err)
+	if runFiles, _ := filepath.Glob(filepath.Join(directory, "relay-*", "events.sock.sources", "daemon-1")); len(runFiles) != 10 {
+		t.Errorf("the run files are %q, expected one for each of 10 relays", runFiles)
+	}
+}
+
 func TestRunExcludesExactlyTheKilledRelay(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()

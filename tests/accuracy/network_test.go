@@ -42,7 +42,7 @@ type network struct {
 // startNetwork starts one relay per element of roles, and returns once every relay counts.
 func startNetwork(t *testing.T, measurement string, roles []string) *network {
 	n := &network{Network: harness.NewNetwork(t, harness.Options{
-		RelayCount: len(roles), KeeperCount: keeperCount, Measurement: measurement,
+		RelayCount: len(roles), KeeperCount: keeperCount, Measurement: measurement, HasDaemons: true,
 		RoundDuration: roundDuration, ReportGrace: roundDuration, PublishTimeout: waitTimeout,
 	})}
 	rosterPath := filepath.Join(n.Directory, "roster.csv")

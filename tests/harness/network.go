@@ -20,6 +20,8 @@ type Options struct {
 	RoundDuration, ReportGrace, PublishTimeout time.Duration
 	// Measurement is the text of the measurement file; empty selects the default measurement.
 	Measurement string
+	// HasDaemons makes each relay declare one source. Otherwise the relays take only batches.
+	HasDaemons bool
 	// Proxied routes every connection between nodes through a proxy, which Node.SetLinkMode needs.
 	Proxied bool
 }
@@ -61,6 +63,9 @@ func NewNetwork(t testing.TB, options Options) *Network {
 		"--round-duration", options.RoundDuration.String(), "--report-grace", options.ReportGrace.String(),
 		"--publish-timeout", options.PublishTimeout.String(),
 		"--tally-nodes", strconv.Itoa(max(options.TallyNodeCount, 1)), "--keeper-nodes", strconv.Itoa(max(options.KeeperNodeCount, 1)),
+	}
+	if options.HasDaemons {
+		arguments = append(arguments, "--source-mode", "continuous")
 	}
 	if options.Measurement != "" {
 		path := filepath.Join(directory, "measurement.toml")

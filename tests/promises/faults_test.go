@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/tests/harness"
+	"github.com/kalvane/kalcount/tests/promises/probe"
 	"github.com/kalvane/kalcount/tests/promises/record"
 )
 
@@ -40,6 +41,21 @@ const moveDirectory record.Action = "move_directory"
 // crashToWrongSocket kills the daemon, and restarts it with a wrong socket path.
 const crashToWrongSocket record.Action = "crash_to_wrong_socket"
 
+// These actions break the chain of a daemon's heartbeats, so the checker assumes record.SourceCrash. Only overlapRuns
+// applies to a daemon that writes to a pipe.
+const (
+	missingFrame  = record.Action(probe.MissingFrame)
+	tornFrame     = record.Action(probe.TornFrame)
+	repeatedEvent = record.Action(probe.RepeatedEvent)
+	alteredEvent  = record.Action(probe.AlteredEvent)
+	// revertMemory saves a snapshot of the daemon's producer, and restores it at the fault's end.
+	revertMemory record.Action = "revert_memory"
+	// overlapRuns starts the daemon's next run, and stops the present one only at the fault's end.
+	overlapRuns record.Action = "overlap_runs"
+)
+
+var chainActions = []record.Action{missingFrame, tornFrame, repeatedEvent, alteredEvent, revertMemory, overlapRuns}
+
 // clockOffsets holds the actions that the checker takes as record.WrongClock.
 var clockOffsets = map[record.Action]time.Duration{
 	"clock_1s_ahead": time.Second, "clock_1s_behind": -time.Second, "clock_7s_ahead": 7 * time.Second, "clock_7s_behind": -7 * time.Second,
@@ -62,7 +78,9 @@ type fault struct {
 	duration float64
 }
 
-var sourceActions = []record.Action{record.SourceStop, record.SourceCrash, record.WrongSocket, record.Replay, crashToWrongSocket, move, moveWithTraffic, moveDirectory}
+var sourceActions = append([]record.Action{
+	record.SourceStop, record.SourceCrash, record.WrongSocket, record.Replay, crashToWrongSocket, move, moveWithTraffic, moveDirectory,
+}, chainActions...)
 
 // getTarget returns what f acts on. The faults of one target run one after another.
 func (s scenario) getTarget(f fault) string {

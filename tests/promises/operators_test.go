@@ -38,7 +38,8 @@ const (
 	// awaitStatus delays the collector's later faults until `kalcount status` at the node shows no problem of that collector.
 	awaitStatus record.Action = "await_status"
 	// startTwice starts a second process in the directory of a running node, which must refuse.
-	startTwice   record.Action = "start_twice"
+	startTwice record.Action = "start_twice"
+	// resetSources declares a single daemon at a running relay.
 	resetSources record.Action = "reset_sources"
 )
 
@@ -53,8 +54,9 @@ var operatorCommands = map[record.Action]func(*harness.Node) error{
 	awaitStatus: waitForHealthyStatus,
 	startTwice:  startSecondProcess,
 	resetSources: func(node *harness.Node) error {
+		configError := node.SetConfigValue("source_count", 1)
 		_, err := node.RunCommand("reset-sources")
-		return err
+		return errors.Join(configError, err)
 	},
 }
 

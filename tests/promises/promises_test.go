@@ -37,6 +37,7 @@ var (
 var defaultScenarioNames = []string{
 	"clean_restarts_and_replays", "relay_crashes", "daemons_miss_the_socket", "relays_move", "tally_wiped_suspended", "keeper_wiped",
 	"nodes_fail_in_turn", "nodes_replaced_before_others_are_lost", "proposal_forgotten_by_wipe",
+	"frames_are_damaged", "frames_are_repeated_logged",
 }
 
 func TestMain(m *testing.M) { os.Exit(harness.RunMain(m)) }
@@ -114,7 +115,7 @@ func measureStalls() (stop func() time.Duration) {
 func listScenarios() []scenario {
 	scenarios := slices.Concat(
 		addSuspendedVariants(slices.Concat(relayScenarios, volunteerScenarios, collectorScenarios, listLinkScenarios(), listHistoryScenarios())),
-		replicaScenarios, consentScenarios, listPhaseScenarios(), listClockScenarios(), listDiagnosticScenarios(), listLateReturnScenarios(), listOutageScenarios(),
+		streamScenarios, replicaScenarios, consentScenarios, listPhaseScenarios(), listClockScenarios(), listDiagnosticScenarios(), listLateReturnScenarios(), listOutageScenarios(),
 		runbookScenarios, listRejoinScenarios(), diskScenarios, listAlertScenarios(), listReplicatedVariants(), listForwardedVariants(),
 		[]scenario{newOpenFileLimitScenario(64), newOpenFileLimitScenario(160)},
 	)

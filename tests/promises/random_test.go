@@ -20,11 +20,12 @@ type generator struct {
 // generateScenario draws faults for every node. The seed also selects the network and the rarer faults:
 //
 //	seed mod 2 = 1  three nodes per collector, which fail one at a time, or at seed mod 6 = 5 independently
+//	seed mod 3 = 1  damaged frames, overlapping runs and reverted daemons
 //	seed mod 4 = 2  suspended connections
 //	seed mod 5 = 3  corrupt files
 //	seed mod 5 = 4  corrupt links
 //	seed mod 7 > 4  wrong clocks at the relays and at one collector's node
-//	seed mod 11 > 7  daemons that use `kalcount send --continuous`
+//	seed mod 11 > 7  daemons that use `kalcount send --continuous`, or at 6 and 7 `kalcount send --follow`
 //	seed mod 12 = 3  nodes that are replaced, and so no faults of links
 //	seed mod 13 > 9  full disks
 func generateScenario(seed uint64, roundCount int, faultRate float64) scenario {
@@ -46,6 +47,8 @@ func generateScenario(seed uint64, roundCount int, faultRate float64) scenario {
 	}
 	if seed%11 > 7 {
 		g.forwarding = throughPipe
+	} else if seed%11 > 5 {
+		g.forwarding = throughLog
 	}
 	if seed%13 > 9 {
 		recoverable = append(recoverable, record.DiskFull)
@@ -69,6 +72,12 @@ func generateScenario(seed uint64, roundCount int, faultRate float64) scenario {
 		// A source fails independently of its relay, so it can also start and die while that is down.
 		if plan.count > 0 {
 			g.addFaults(relay, 70, 6, 1, []record.Action{record.SourceStop, record.SourceStop, record.WrongSocket, record.WrongSocket, record.SourceCrash, record.Replay, record.Replay})
+		}
+	}
+	// These draws come last, so that they change no other fault of a seed.
+	for index := range g.getRelayCount() {
+		if seed%3 == 1 && g.forwarding != throughPipe && g.getDaemonPlan(index).count > 0 {
+			g.addFaults([]string{record.FormatRelayName(index)}, 150, 3, 1, chainActions)
 		}
 	}
 	return g.scenario

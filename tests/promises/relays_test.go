@@ -54,8 +54,8 @@ var relayScenarios = []scenario{
 		// The snapshot holds the report of round 0 and returns after its result.
 		fault{23, "relay-4", record.Stop, 1}, fault{34, "relay-4", record.Rollback, 1},
 	),
-	newScenario("relay_old_disks_after_goodbye", []expectation{expectExcluded(1), expectExcluded(2, 3, 4), published},
-		// Each checkpoint follows a goodbye, and a whole source runs before it is restored. The first
+	newScenario("relay_old_disks_after_clean_exit", []expectation{expectExcluded(1), expectExcluded(2, 3, 4), published},
+		// Each checkpoint follows a daemon's clean exit, and a whole source runs before it is restored. The first
 		// meets a wiped tally; the others return a round later, with and without that round's vector.
 		fault{1, "relay-1", record.SourceStop, 2}, fault{2, "relay-1", record.Stop, 0.5}, fault{5, "relay-1", record.SourceStop, 3},
 		fault{6, "tally", record.Wipe, 1}, fault{7, "relay-1", record.Rollback, 0.5},
@@ -64,8 +64,7 @@ var relayScenarios = []scenario{
 		fault{22, "relay-4", record.SourceStop, 2}, fault{23, "relay-4", record.Stop, 0.5}, fault{26, "relay-4", record.SourceStop, 2}, fault{27, "relay-4", record.Rollback, 0.5},
 	),
 	newScenario("sources_and_relays_fail_together", []expectation{expectExcluded(3, 4, 6), {outcome: check.MustPublish, excluded: []int{5, 6}, undecided: []int{3}}, published},
-		// A new source starts while its relay is away, and the relay returns after the round's end. Only a source that
-		// reports clock steps covers such an outage, so these relays have even indexes.
+		// A new source starts while its relay is away, and the relay returns after the round's end.
 		fault{14, "relay-0", record.SourceStop, 3}, fault{16, "relay-0", record.Stop, 6},
 		fault{14, "relay-2", record.SourceStop, 3}, fault{16, "relay-2", record.Pause, 6},
 		// A source dies in the last tick, while its relay is stopped, and just before its relay stops.
@@ -76,8 +75,7 @@ var relayScenarios = []scenario{
 		fault{4, "relay-6", record.SourceStop, 3}, fault{7.8, "relay-6", record.SourceCrash, 3}, fault{7.8, "relay-6", record.Kill, 1},
 		fault{29, "relay-6", record.SourceStop, 3}, fault{33.2, "relay-6", record.SourceCrash, 2}, fault{33.2, "relay-6", record.Kill, 1},
 	),
-	// The same outages across the round's end, with sources that report no clock steps. The part in the next round is at the limit.
-	newScenario("untimed_daemons_in_an_outage_over_the_end", []expectation{expectExcluded(1, 3), expectUndecided(1, 3), published},
+	newScenario("source_restarts_in_an_outage_over_the_end", threePublished,
 		fault{14, "relay-1", record.SourceStop, 3}, fault{16, "relay-1", record.Stop, 6},
 		fault{14, "relay-3", record.SourceStop, 3}, fault{16, "relay-3", record.Pause, 6},
 	),
@@ -90,7 +88,7 @@ var relayScenarios = []scenario{
 		fault{4, "relay-0", record.Duplicate, 28}, fault{4, "relay-1", record.Duplicate, 4},
 		fault{6, "relay-6", record.Duplicate, 26}, fault{4, "relay-7", record.Duplicate, 28},
 	),
-	newScenario("relay_copies_after_goodbye", []expectation{expectUndecided(1, 2, 3, 4), published},
+	newScenario("relay_copies_after_clean_exit", []expectation{expectUndecided(1, 2, 3, 4), published},
 		// A rebooted machine and its copy resume one checkpoint, and only the original has traffic.
 		fault{2, "relay-1", record.SourceStop, 3}, fault{3, "relay-1", record.Duplicate, 28},
 		fault{2, "relay-2", record.SourceStop, 3}, fault{3, "relay-2", record.Duplicate, 28},

@@ -47,11 +47,13 @@ type run struct {
 	cleanups     []func()
 	// sources holds each relay's first daemon. Only that relay's source faults access an element during the run.
 	sources []daemon
+	// logDirectory holds the followed logs. It is outside the network's directory, because they hold raw events.
+	logDirectory string
 }
 
 func runScenario(t *testing.T, s scenario) check.Report {
 	relayCount := s.getRelayCount()
-	r := &run{t: t, scenario: s, sources: make([]daemon, relayCount)}
+	r := &run{t: t, scenario: s, sources: make([]daemon, relayCount), logDirectory: t.TempDir()}
 	r.network = harness.NewNetwork(t, harness.Options{
 		RelayCount: relayCount, KeeperCount: keeperCount, Proxied: !s.changesAddresses(), TallyNodeCount: s.tallyNodeCount, KeeperNodeCount: s.keeperNodeCount,
 		RoundDuration: s.scaleSeconds(roundSeconds), ReportGrace: s.scaleSeconds(graceSeconds), PublishTimeout: s.scaleSeconds(timeoutSeconds),
@@ -113,11 +115,6 @@ func (r *run) recordRun() {
 		PublishTimeoutSeconds: timeScale * timeoutSeconds, SettleSeconds: timeScale * settleSeconds,
 		FirstRound: first.Start, RoundCount: r.scenario.roundCount,
 	}
-	for index := range r.sources {
-		if r.scenario.forwarding == "" && hasReleasedSource(index) {
-			r.setup.UntimedRelays = append(r.setup.UntimedRelays, record.FormatRelayName(index))
-		}
-	}
 	r.writer.Append(record.Record{Setup: &r.setup})
 	initialSamples := r.scrapeMetrics()
 	r.injectFaults()
@@ -137,11 +134,9 @@ func (r *run) configureNodes() {
 	}
 	for index, relay := range r.network.Relays {
 		plan := r.scenario.getDaemonPlan(index)
-		if !plan.isBatchMode {
+		if plan.count > 0 {
 			requireNoError(r.t, relay.SetConfigValue("source_mode", "continuous"))
-		}
-		if plan.configuredCount > 0 {
-			requireNoError(r.t, relay.SetConfigValue("source_count", plan.configuredCount))
+			requireNoError(r.t, relay.SetConfigValue("source_count", plan.getDeclaredCount()))
 		}
 	}
 	for _, planned := range r.scenario.faults {

@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -59,17 +60,18 @@ const throughPipe, throughLog forwardingMode = "piped", "logged"
 // daemonPlan describes a relay's sources at the start of a scenario. Source faults act on the first.
 type daemonPlan struct {
 	count int
-	// configuredCount is the relay's source_count, unless it is zero.
-	configuredCount int
+	// declaredCount is the relay's source_count, or zero if that equals count. A relay without daemons is in batch mode.
+	declaredCount int
 	// isMisconfigured gives the first daemon a wrong socket path until its first fault.
 	isMisconfigured bool
 	// sendsBatches adds a loop of `kalcount send`.
 	sendsBatches bool
-	isBatchMode  bool
 }
 
+func (p daemonPlan) getDeclaredCount() int { return cmp.Or(p.declaredCount, p.count) }
+
 // defaultDaemons lists the relays that do not have just one daemon.
-var defaultDaemons = map[int]daemonPlan{0: {count: 1, sendsBatches: true}, 6: {count: 2, configuredCount: 2}, 7: {sendsBatches: true, isBatchMode: true}}
+var defaultDaemons = map[int]daemonPlan{0: {count: 1, sendsBatches: true}, 6: {count: 2}, 7: {sendsBatches: true}}
 
 func (s scenario) getDaemonPlan(relayIndex int) daemonPlan {
 	for _, plans := range []map[int]daemonPlan{s.daemons, defaultDaemons} {

@@ -2,16 +2,19 @@ package promises
 
 import (
 	"errors"
+	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/kalvane/kalcount/tests/promises/probe"
 	"github.com/kalvane/kalcount/tests/promises/record"
 )
 
-// goodbyeTimeout exceeds every outage that can delay the answer to a goodbye.
-const goodbyeTimeout = time.Minute
+// sourceStopTimeout exceeds every outage that can delay a source's final ack.
+const sourceStopTimeout = time.Minute
 
 // daemon is a probe.Source or a probe.Forwarder.
 type daemon interface {
@@ -20,45 +23,48 @@ type daemon interface {
 	Replay()
 }
 
-// hasReleasedSource selects the relays whose daemons follow the rules of v0.1.0.
-func hasReleasedSource(relayIndex int) bool { return relayIndex%2 == 1 }
-
-// describeRelay gives a source its relay's clock.
+// describeRelay gives the relay's first daemon its relay's clock, and the last of the declared names.
 func (r *run) describeRelay(index int, socket string) probe.Relay {
 	return probe.Relay{
-		Index: index, RelayCount: len(r.sources), Socket: socket,
-		HasReleasedSource: hasReleasedSource(index), EndsLastTick: index%4 == 3, GetClockOffset: r.network.Relays[index].GetClockOffset,
+		Index: index, RelayCount: len(r.sources), Socket: socket, GetClockOffset: r.network.Relays[index].GetClockOffset,
+		SourceName: formatSourceName(r.scenario.getDaemonPlan(index).getDeclaredCount()),
 	}
 }
+
+func formatSourceName(number int) string { return fmt.Sprint("daemon-", number) }
 
 func (r *run) startSource(index int, socket string) daemon {
-	if r.scenario.forwarding != "" {
-		return r.startForwarder(index, socket)
-	}
-	source := probe.StartSource(r.describeRelay(index, socket), r.scenario.getTickBinsPerRelay(), r.writer)
-	r.addCleanup(source.Crash)
-	return source
+	return r.startDaemon(r.describeRelay(index, socket))
 }
 
-// startForwarder runs `kalcount send` on the relay's clock. A followed log is outside the network's directory, because it holds raw events.
-func (r *run) startForwarder(index int, socket string) daemon {
-	relay, eventLog := r.network.Relays[index], ""
-	if r.scenario.forwarding == throughLog {
-		eventLog = filepath.Join(r.t.TempDir(), "events.jsonl")
+func (r *run) startDaemon(relay probe.Relay) (started daemon) {
+	var err error
+	switch binCount := r.scenario.getTickBinsPerRelay(); r.scenario.forwarding {
+	case throughPipe:
+		started, err = probe.StartForwarder(relay, binCount, r.newCommandFactory(relay.Index), r.writer)
+	case throughLog:
+		// The runs of one daemon on one machine share a log.
+		logName := strings.Join([]string{filepath.Base(filepath.Dir(relay.Socket)), filepath.Base(relay.Socket), relay.SourceName}, "-")
+		started, err = probe.StartLoggingSource(relay, binCount, r.newCommandFactory(relay.Index), filepath.Join(r.logDirectory, logName), r.writer)
+	default:
+		started = probe.StartSource(relay, binCount, r.writer)
 	}
+	requireNoError(r.t, err)
+	r.addCleanup(started.Crash)
+	return started
+}
+
+// newCommandFactory returns commands that run on the clock of a relay, and log beside it.
+func (r *run) newCommandFactory(relayIndex int) probe.CommandFactory {
+	relay := r.network.Relays[relayIndex]
 	output, err := os.OpenFile(relay.Directory+"-send.log", os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	requireNoError(r.t, err)
-	defer output.Close()
-	send := relay.NewCommand()
-	send.Stderr = output
-	forwarder, err := probe.StartForwarder(r.describeRelay(index, socket), r.scenario.getTickBinsPerRelay(), send, eventLog, r.writer)
-	requireNoError(r.t, err)
-	// A daemon that starts before any fault reaches its relay.
-	if r.setup.FirstRound.IsZero() && socket == relay.GetEventSocket() {
-		forwarder.RecordWelcome()
+	r.addCleanup(func() { _ = output.Close() })
+	return func(arguments ...string) *exec.Cmd {
+		command := relay.NewCommand(arguments...)
+		command.Stderr = output
+		return command
 	}
-	r.addCleanup(forwarder.Crash)
-	return forwarder
 }
 
 func (r *run) getWrongSocket(index int) string {
@@ -67,8 +73,10 @@ func (r *run) getWrongSocket(index int) string {
 
 func (r *run) startDaemons(index int) {
 	plan, socket := r.scenario.getDaemonPlan(index), r.network.Relays[index].GetEventSocket()
-	for range plan.count - 1 {
-		r.startSource(index, socket)
+	for number := 1; number < plan.count; number++ {
+		other := r.describeRelay(index, socket)
+		other.SourceName = formatSourceName(number)
+		r.startDaemon(other)
 	}
 	if plan.isMisconfigured {
 		socket = r.getWrongSocket(index)
@@ -86,7 +94,7 @@ func (r *run) applySourceAction(index int, entry *record.Fault) (undo func() err
 		return nil
 	}
 	stopSource := func() {
-		if !r.sources[index].Stop(goodbyeTimeout) {
+		if !r.sources[index].Stop(sourceStopTimeout) {
 			entry.Action = record.SourceCrash
 		}
 	}
@@ -96,7 +104,7 @@ func (r *run) applySourceAction(index int, entry *record.Fault) (undo func() err
 	case record.SourceCrash:
 		r.sources[index].Crash()
 	case record.WrongSocket:
-		// A misconfigured daemon gets no bye, and only goes on.
+		// A misconfigured daemon gets no ack, and only goes on.
 		if entry.Begin.Before(r.setup.FirstRound) && r.scenario.getDaemonPlan(index).isMisconfigured {
 			break
 		}
@@ -109,6 +117,18 @@ func (r *run) applySourceAction(index int, entry *record.Fault) (undo func() err
 	case record.Replay:
 		r.sources[index].Replay()
 		return func() error { return nil }, nil
+	case missingFrame, tornFrame, repeatedEvent, alteredEvent:
+		r.sources[index].(*probe.Source).DamageFrame(probe.Damage(entry.Action))
+		entry.Action = record.SourceCrash
+		return waitForIntactFrame, nil
+	case revertMemory:
+		entry.Action = record.SourceCrash
+		revert := r.sources[index].(*probe.Source).SaveSnapshot()
+		return func() error { revert(); return waitForIntactFrame() }, nil
+	case overlapRuns:
+		entry.Action = record.SourceCrash
+		successor := r.startSource(index, r.network.Relays[index].GetEventSocket())
+		return func() error { stopSource(); r.sources[index] = successor; return waitForIntactFrame() }, nil
 	case move, moveWithTraffic:
 		hasOldDaemon := entry.Action == moveWithTraffic
 		entry.Action = record.Duplicate
@@ -119,6 +139,12 @@ func (r *run) applySourceAction(index int, entry *record.Fault) (undo func() err
 		return r.moveDirectory(index)
 	}
 	return restartSource, nil
+}
+
+// waitForIntactFrame sleeps until a daemon has handled its next events, and has written two heartbeats after them.
+func waitForIntactFrame() error {
+	time.Sleep(3 * time.Second)
+	return nil
 }
 
 // moveDirectory stops the relay, whose daemon has stopped. Its undo starts both on the new machine.
@@ -147,11 +173,11 @@ func (r *run) moveRelay(index int, hasOldDaemon bool, restartSource func() error
 	r.addCleanup(restored.Kill)
 	err = startNode(restored)
 	if !hasOldDaemon {
-		r.sources[index].Stop(goodbyeTimeout)
+		r.sources[index].Stop(sourceStopTimeout)
 	}
 	moved := r.startSource(index, restored.GetEventSocket())
 	return func() error {
-		moved.Stop(goodbyeTimeout)
+		moved.Stop(sourceStopTimeout)
 		if hasOldDaemon {
 			return restored.Stop()
 		}

@@ -47,15 +47,16 @@ func listReplicatedVariants() (variants []scenario) {
 	return variants
 }
 
-// listForwardedVariants returns scenarios of relays whose daemons use `kalcount send`. The restarts of a log's daemon are left to tests/logs.
+// listForwardedVariants returns scenarios of relays whose daemons use `kalcount send`.
 func listForwardedVariants() (variants []scenario) {
 	scenarios := slices.Concat(relayScenarios, volunteerScenarios, collectorScenarios, listClockScenarios())
 	for _, s := range slices.Concat(
 		selectScenarios(scenarios, "clean_restarts", "relay_crashes", "relay_old_disks", "relay_restarts", "source", "daemons_miss", "gaps", "relays_move", "disk_reverted", "collectors_down"),
+		streamScenarios,
 		slices.DeleteFunc(selectScenarios(scenarios, "clock_"), func(s scenario) bool { return strings.HasPrefix(s.name, "clock_of_") }),
 	) {
 		for _, mode := range []forwardingMode{throughPipe, throughLog} {
-			if variant := s; mode == throughPipe || !s.hasAction(record.SourceStop, record.WrongSocket, move, moveDirectory) {
+			if variant := s; mode == throughLog || !s.hasAction(missingFrame, revertMemory) {
 				variant.name, variant.forwarding = s.name+"_"+string(mode), mode
 				variants = append(variants, variant)
 			}

@@ -22,7 +22,7 @@ var volunteerScenarios = []scenario{
 			{4, "relay-1", record.WrongSocket, permanent}, {-1, "relay-2", record.WrongSocket, 15},
 			// After a reboot, a whole run of the daemon precedes the relay's start.
 			{3, "relay-3", record.WrongSocket, 8}, {4, "relay-3", record.Stop, 8},
-			// One of two daemons returns without reaching the socket, without and with source_count.
+			// One of two daemons returns without reaching the socket.
 			{26, "relay-4", crashToWrongSocket, permanent}, {26, "relay-6", crashToWrongSocket, permanent},
 			// These events are missing, within the allowance.
 			{6, "relay-5", record.WrongSocket, 2.5}, {38, "relay-5", record.WrongSocket, 4},
@@ -52,7 +52,7 @@ var volunteerScenarios = []scenario{
 		fault{24, "relay-5", moveDirectory, 2}, fault{27, "relay-5", record.Kill, 0},
 	),
 	{
-		// Each relay has learned that it has two daemons, and one is retired.
+		// Each relay declares two daemons, and one is retired.
 		name: "daemons_are_retired", roundCount: 3, daemons: map[int]daemonPlan{1: {count: 2}, 2: {count: 2}},
 		expected: []expectation{published, {outcome: check.MustPublish, excluded: []int{1}, undecided: []int{2}}, expectExcluded(1)},
 		faults:   []fault{{23, "relay-1", record.SourceStop, permanent}, {23, "relay-2", record.SourceStop, permanent}, {25, "relay-2", resetSources, 0}, {45, "relay-2", record.Stop, 1}},
@@ -67,7 +67,7 @@ var volunteerScenarios = []scenario{
 	),
 }
 
-// listClockScenarios applies each relay's clock fault to a source of v0.1.0 (odd index) and to a current one.
+// listClockScenarios applies each relay's clock fault to two relays.
 func listClockScenarios() (scenarios []scenario) {
 	newClockScenario := func(name string, expected []expectation, faults ...fault) {
 		s := newScenario("clock_"+name, expected)
@@ -92,7 +92,7 @@ func listClockScenarios() (scenarios []scenario) {
 		fault{5, "", "clock_1d_ahead", 2}, fault{12, "", record.WrongSocket, permanent})
 	newClockScenario("within_the_allowance", []expectation{published, published, published}, fault{5, "", "clock_1s_ahead", 20}, fault{48, "", "clock_1s_behind", permanent})
 
-	// Only a current source can tell a relay of two steps that both fall in its downtime.
+	// Only the heartbeats' uptimes can tell a relay of two steps that both fall in its downtime.
 	scenarios = append(scenarios, newScenario("clock_ahead_only_while_down", []expectation{expectExcluded(2, 4), expectExcluded(2, 4), published},
 		fault{9, "relay-2", record.Stop, 14}, fault{10, "relay-2", "clock_7s_ahead", 12}, fault{9, "relay-4", record.Pause, 14}, fault{10, "relay-4", "clock_7s_ahead", 12}))
 	for _, node := range []string{"tally", "keeper-0", "keeper-2"} {
@@ -112,15 +112,15 @@ func listClockScenarios() (scenarios []scenario) {
 	)
 }
 
-// TestCheckFindsWrongTotal is the control. A relay in batch mode takes a daemon's absence for zero traffic, as its
-// operator has declared, so one that has a daemon after all gives a wrong total.
+// TestCheckFindsWrongTotal is the control. No party can know of an undeclared daemon that has a wrong socket path, so
+// it gives a wrong total.
 func TestCheckFindsWrongTotal(t *testing.T) {
 	t.Parallel()
 	if !*isExtended {
 		t.Skip("runs a real round, with -extended")
 	}
-	s := newScenario("control", []expectation{published}, fault{4.5, "relay-1", record.WrongSocket, 6})
-	s.daemons = map[int]daemonPlan{1: {count: 1, isBatchMode: true}}
+	s := newScenario("control", []expectation{published})
+	s.daemons = map[int]daemonPlan{1: {count: 2, declaredCount: 1, isMisconfigured: true}}
 	if report := runScenario(t, s); report.WrongTotalCount != 1 || len(report.Violations) != 1 {
 		t.Errorf("expected one wrong total and no other violation, got:\n%s", report)
 	}

@@ -42,7 +42,7 @@ type Command struct {
 	Finish bool `json:",omitempty"`
 }
 
-// Repeat makes nodes repeat requests, or sources repeat ticks. Each that has done so sends Event.Repeated.
+// Repeat makes nodes repeat requests, or sources repeat frames. Each that has done so sends Event.Repeated.
 type Repeat struct {
 	FaultIndex int
 	Action     workload.Action

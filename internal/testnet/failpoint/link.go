@@ -61,6 +61,12 @@ func (l *Link) wrapConnection(inner net.Conn, err error) (net.Conn, error) {
 			socketOptions
 		}{wrapped, options}, nil
 	}
+	if closer, isUnix := inner.(writeCloser); isUnix {
+		return struct {
+			*connection
+			writeCloser
+		}{wrapped, closer}, nil
+	}
 	return wrapped, nil
 }
 
@@ -77,6 +83,9 @@ type socketOptions interface {
 	SetKeepAliveConfig(config net.KeepAliveConfig) error
 	SetLinger(seconds int) error
 }
+
+// writeCloser has the method with which a source ends its stream.
+type writeCloser interface{ CloseWrite() error }
 
 type connection struct {
 	net.Conn

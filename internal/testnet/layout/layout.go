@@ -47,8 +47,8 @@ type Layout struct {
 	Measurement *measurement.Measurement
 	// Relays holds the rows of the roster. Write derives their public keys.
 	Relays []roster.Relay
-	// IsFedByHand gives the relays the batch source mode.
-	IsFedByHand        bool
+	// IsBatchMode makes the relays declare no source, instead of one.
+	IsBatchMode        bool
 	MaxHeldConnections int
 	// DeriveKey returns the seed of the identity key of a relay or collector. It returns the same seed for the same name.
 	DeriveKey func(name string) [32]byte
@@ -153,7 +153,7 @@ func (l *Layout) writeNode(directoryName, keyName string, cfg config.Config) err
 	if err != nil {
 		return err
 	}
-	if cfg.Role == config.Relay && l.IsFedByHand {
+	if cfg.Role == config.Relay && l.IsBatchMode {
 		// The documented line has double quotes, and Encode writes single ones.
 		text = fmt.Appendf(text, "source_mode = %q\n", config.BatchSourceMode)
 	}

@@ -9,9 +9,8 @@ import (
 )
 
 const (
-	// maxSourceWait is the relay's longest wait for sources, and uploadTime the time that it gets after that wait.
-	maxSourceWait = 5 * time.Second
-	uploadTime    = 250 * time.Millisecond
+	// heartbeatInterval is the time after which a fault of a stream has reached a heartbeat.
+	heartbeatInterval = time.Second
 	// signalTime bounds the time from the recorded beginning of a fault until its target has been killed.
 	signalTime = 500 * time.Millisecond
 	// maxListedCount is the number of relays that one violation names.
@@ -41,31 +40,40 @@ func isCrash(action workload.Action) bool { return action == workload.Kill || ac
 // classifyFault returns what the promises imply for a relay that only the given fault selected.
 func (o *oracle) classifyFault(fault firedFault, times roundTimes, progress relayProgress) verdict {
 	isSource := fault.Target == workload.Source
-	isInterruption := fault.Action == workload.Stop || fault.Action == workload.Pause || fault.Action == workload.Partition
+	isInterruption := slices.Contains([]workload.Action{workload.Stop, workload.Pause, workload.Partition, workload.TearFrames}, fault.Action)
 	isEnrolled := precedes(progress.enrolled, fault.began)
 	isBackBeforeStart := fault.ended.Add(recoveryTime).Before(times.start)
 	// A fault at the enrolling failpoint lands before the enrollment leaves the relay.
 	isHeld := fault.Phase == workload.Enrolling && fault.Offset == nil && !fault.began.Before(times.enroll) && !isEnrolled
-	reportTime := recoveryTime
-	if fault.Action == workload.Stop || (fault.Action == workload.Pause && !isSource) {
-		// A relay waits for its sources before it seals after its own interruption, or if no source was running.
-		reportTime = max(recoveryTime, min(times.deadline.Sub(times.end)/4, maxSourceWait)+uploadTime)
-	}
 	switch {
 	case fault.Action.IsInstant():
 		return mustBeIncluded
+	case isSource && (fault.Action == workload.Duplicate || fault.Action == workload.DropFrames):
+		return classifyBrokenChain(fault, times)
 	case fault.Action == workload.Duplicate && fault.began.Add(2*recoveryTime).Before(times.enroll):
 		return mustBeIncluded // The copy has no source by the enroll window.
 	case isBackBeforeStart && (isInterruption || isCrash(fault.Action) && (isSource || isHeld || fault.began.Add(signalTime).Before(times.enroll))):
 		return mustBeIncluded
 	case isCrash(fault.Action) && fault.began.After(times.start) && fault.began.Add(signalTime).Before(times.end) && (isSource || isEnrolled):
 		return mustBeExcluded
-	case !isInterruption || fault.ended.Add(reportTime).After(times.deadline):
+	case !isInterruption || fault.ended.Add(recoveryTime).After(times.deadline):
 		return mayBeIncluded
 	case fault.began.Before(times.start) && !isEnrolled:
 		return mayBeIncluded
 	}
 	return mustBeIncluded
+}
+
+// classifyBrokenChain is classifyFault for a fault after which a source's heartbeats do not follow its earlier ones.
+func classifyBrokenChain(fault firedFault, times roundTimes) verdict {
+	brokenBy := fault.began.Add(signalTime + heartbeatInterval)
+	switch {
+	case fault.ended.Add(recoveryTime + heartbeatInterval).Before(times.start):
+		return mustBeIncluded
+	case fault.began.After(times.start) && brokenBy.Before(times.end) && brokenBy.Before(fault.ended):
+		return mustBeExcluded
+	}
+	return mayBeIncluded
 }
 
 // classifyRelay returns the verdict for a relay, given the faults that selected it or its source.

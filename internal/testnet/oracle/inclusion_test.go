@@ -54,16 +54,18 @@ func TestVerdicts(t *testing.T) {
 			{on("relay", "kill", -14, -2)}, {on("relay", "kill", 34, never)}, {on("relay", "replay", 2, 2)},
 			{on("relay", "stop", 2, 28)}, {on("relay", "stop", -4, 4)}, {on("relay", "pause", 2, 28)}, {on("relay", "duplicate", -15, 5)},
 			{on("source", "stop", 2, 3.9)}, {on("source", "stop", -5, 1)}, {on("source", "pause", 19, 30)}, {on("source", "kill", -5, -3)},
+			{on("relay", "pause", 19, 30)}, {on("source", "tear_frames", 18, 22)}, {on("source", "duplicate", -8, -3)},
 			{testFault{"target = 'tally', action = 'skew', amount = '5s'", 18, 30}},
 		},
 		mayBeIncluded: {
 			{on("relay", "kill", -4, -2)}, {on("relay", "kill", 21, 22)}, {on("relay", "stop", 2, 32)}, {on("relay", "stop", -12, 4)},
-			{on("relay", "pause", 19, 30)}, {on("relay", "disk_full", 2, 3)}, {on("relay", "duplicate", 2, 3)},
+			{on("relay", "pause", 19, 31.5)}, {on("relay", "disk_full", 2, 3)}, {on("relay", "duplicate", 2, 3)},
 			{on("relay", "stop", 2, 6), on("relay", "kill", 3, 4)}, {on("source", "stop", 2, 3.5), on("source", "stop", 8, 9.5)},
 		},
 		mustBeExcluded: {
 			{on("relay", "kill", 2, 3)}, {on("relay", "wipe", 2, 3)}, {on("relay", "rollback", 2, 3)}, {on("relay", "kill", -20, never)},
 			{on("relay", "partition", 2, never)}, {on("relay", "stop", 2, never)}, {on("source", "kill", 2, 2.1)},
+			{on("source", "drop_frames", 2, 4)}, {on("source", "duplicate", 2, 4)}, {on("source", "rollback", 2, 2.1)},
 		},
 	} {
 		for _, faults := range cases {

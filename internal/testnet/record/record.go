@@ -97,8 +97,8 @@ type KeyFile struct {
 	Time  time.Time
 }
 
-// Segment is a range [Start, End) of a relay's events of one round of the workload, all of which the client filed
-// under ticks of the round with the ID Filed.
+// Segment is a range [Start, End) of a relay's events of one round of the workload, all of which its stream has
+// between the cuts of the round with the ID Filed.
 type Segment struct {
 	Relay, Round int
 	Start, End   uint64
@@ -106,8 +106,7 @@ type Segment struct {
 }
 
 // Displacement is the duration of the traffic that a relay's source handled in the round Actual, by the true time, but
-// that its client filed under the round Filed. Filed is 0 for traffic that no client received, or that one filed
-// under a round that it had finished.
+// that its stream has between the cuts of the round Filed. Filed is 0 for traffic that no client received.
 type Displacement struct {
 	Relay         int
 	Actual, Filed protocol.RoundID

@@ -2,11 +2,11 @@ package sourcehost
 
 import (
 	"context"
-	"errors"
 	"net"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/kalvane/kalcount/client"
@@ -18,8 +18,8 @@ import (
 	"github.com/kalvane/kalcount/internal/unixsocket"
 )
 
-// goodbyeTimeout bounds the clean stop of a source.
-const goodbyeTimeout = 5 * time.Second
+// closeTimeout bounds the clean stop of a source.
+const closeTimeout = 5 * time.Second
 
 // source is the event source of one relay. Faults act on its client and its connection, so that the relay sees
 // what it would see of a failing daemon while the record of sent events survives.
@@ -28,7 +28,8 @@ type source struct {
 	relayIndex  int
 	socketPath  string
 	link        failpoint.Link
-	clockOffset atomic.Int64
+	frameFaults frameFaults
+	clock       sourceClock
 	// faultMutex serializes faults, which may wait for the relay and must not delay the other sources' events.
 	faultMutex sync.Mutex
 	active     []*workload.Fault
@@ -36,30 +37,21 @@ type source struct {
 	mutex    sync.Mutex
 	client   *client.Client // nil while the source is down
 	isPaused bool
-	// latestRound is the latest round that had begun before a step, by the clock and in truth. The source has finished the earlier ones.
-	latestRound protocol.RoundID
+	// overlappingClient is a second run, during a duplicate fault. previousRunFile is the run file before client's run.
+	overlappingClient *client.Client
+	previousRunFile   []byte
 	// downSince is the time from which a daemon without a client has had unseen traffic, or zero.
 	downSince     time.Time
-	replayer      *replayer // nil unless a replay fault selects the source
 	segments      []record.Segment
 	displacements []record.Displacement
 	line          []byte
 }
 
 func newSource(h *host, relayIndex int, socketPath string, downSince time.Time) *source {
-	return &source{host: h, relayIndex: relayIndex, socketPath: socketPath, downSince: downSince}
+	return &source{host: h, relayIndex: relayIndex, socketPath: socketPath, downSince: downSince, clock: sourceClock{schedule: h.plan.GetSchedule()}}
 }
 
-func (s *source) readWallClock() time.Time {
-	return time.Now().Add(time.Duration(s.clockOffset.Load()))
-}
-
-// updateLatestRound precedes each step of the source's clock. For a step of the machine's, it runs once per slot.
-func (s *source) updateLatestRound() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.latestRound = max(s.latestRound, s.findRound(min(s.readWallClock().Unix(), truetime.Now().Unix())))
-}
+func (s *source) getRunFile() string { return filepath.Join(s.socketPath+".sources", "daemon-1") }
 
 // open starts a new run of the source.
 func (s *source) open() {
@@ -67,16 +59,20 @@ func (s *source) open() {
 	s.recordDowntime()
 	s.downSince = time.Time{}
 	s.mutex.Unlock()
-	var history *replayer
-	if plan := s.host.plan; slices.ContainsFunc(plan.RelayFaults[s.relayIndex], func(index int) bool { return plan.Faults[index].Action == workload.Replay }) {
-		history = newReplayer()
-	}
+	s.previousRunFile, _ = os.ReadFile(s.getRunFile()) // Without the file, the relay is excluded, which the oracle reports.
+	opened := s.openClient()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.client = opened
+}
+
+func (s *source) openClient() *client.Client {
 	opened, err := client.Open(s.socketPath, client.Options{
-		Now: s.readWallClock,
+		Now: s.clock.readWallTime,
 		Dial: func(ctx context.Context, path string) (net.Conn, error) {
 			connection, err := s.link.Dial(ctx, func() (net.Conn, error) { return unixsocket.Dial(ctx, path) })
-			if err == nil && history != nil {
-				connection = history.wrapConnection(connection)
+			if err == nil && len(s.host.plan.RelayFaults[s.relayIndex]) > 0 {
+				connection = s.frameFaults.wrapConnection(connection)
 			}
 			return connection, err
 		},
@@ -84,9 +80,13 @@ func (s *source) open() {
 	if err != nil {
 		panic(err) // Only invalid options fail.
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.client, s.replayer = opened, history
+	return opened
+}
+
+func closeClient(running *client.Client) {
+	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
+	defer cancel()
+	_ = running.Close(ctx) // The oracle judges the outcome by the result.
 }
 
 // sendEvents handles one second of traffic: the events [start, end) of a round. A paused daemon handles none.
@@ -96,21 +96,17 @@ func (s *source) sendEvents(round int, start, end uint64) {
 	if s.client == nil || s.isPaused || start == end {
 		return
 	}
-	earliest := s.findRound(truetime.Now().Unix())
+	earliest := s.clock.findRound(truetime.Now())
 	var filed protocol.RoundID
 	for index := start; index < end; index++ {
 		event := s.host.model.Generate(s.relayIndex, round, index)
 		s.line = event.AppendJSON(s.line[:0])
-		tick, err := s.client.Send(s.line)
+		earlierRound := s.clock.getCurrentRound()
 		// An event that the client discards or refuses happened: a relay that reports without it is wrong.
-		if err != nil && !errors.Is(err, client.ErrDiscarded) {
-			tick = truetime.Now().Unix()
-		}
-		if s.replayer != nil {
-			s.replayer.addEvent(tick, s.line)
-		}
-		if filed = s.findRound(tick); filed < s.latestRound {
-			filed = 0 // The event is no part of a finished round, and is missing from its own.
+		second, _ := s.client.Send(s.line)
+		// The client's timer may have written a cut just after the event.
+		if filed = s.clock.getCurrentRound(); second < int64(filed) {
+			filed = earlierRound
 		}
 		if last := len(s.segments) - 1; last >= 0 && s.segments[last].Round == round && s.segments[last].End == index && s.segments[last].Filed == filed {
 			s.segments[last].End++
@@ -118,13 +114,9 @@ func (s *source) sendEvents(round int, start, end uint64) {
 			s.segments = append(s.segments, record.Segment{Relay: s.relayIndex, Round: round, Start: index, End: index + 1, Filed: filed})
 		}
 	}
-	if actual := s.findRound(truetime.Now().Unix()); filed < earliest || filed > actual {
+	if actual := s.clock.findRound(truetime.Now()); filed < earliest || filed > actual {
 		s.addDisplacement(actual, filed, time.Second)
 	}
-}
-
-func (s *source) findRound(unixSeconds int64) protocol.RoundID {
-	return protocol.RoundID(unixSeconds - unixSeconds%int64(s.host.plan.RoundDuration.Duration/time.Second))
 }
 
 func (s *source) addDisplacement(actual, filed protocol.RoundID, duration time.Duration) {
@@ -138,7 +130,7 @@ func (s *source) addDisplacement(actual, filed protocol.RoundID, duration time.D
 // with a wrong socket path. The caller holds s.mutex.
 func (s *source) recordDowntime() {
 	for now := truetime.Now(); !s.downSince.IsZero() && s.downSince.Before(now); {
-		round := s.findRound(s.downSince.Unix())
+		round := s.clock.findRound(s.downSince)
 		roundEnd := round.Time().Add(s.host.plan.RoundDuration.Duration)
 		duration := min(roundEnd.Sub(s.downSince), now.Sub(s.downSince))
 		s.addDisplacement(round, 0, duration)
@@ -153,12 +145,6 @@ func (s *source) moveRecord(observations *record.Observations) {
 	s.recordDowntime()
 	observations.Add(&record.Observations{Segments: s.segments, Displacements: s.displacements})
 	s.segments, s.displacements = nil, nil
-}
-
-func (s *source) getReplayer() *replayer {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.replayer
 }
 
 func (s *source) beginFault(fault *workload.Fault) {
@@ -183,11 +169,13 @@ func (s *source) applyFaults() {
 		isActive[fault.Action] = true
 		clockOffset += fault.Amount.Duration
 	}
-	s.updateLatestRound()
-	s.clockOffset.Store(int64(clockOffset))
-	// A killed source gets no goodbye through, because its link is down before it closes.
-	s.link.SetPartitioned(isActive[workload.Kill] || isActive[workload.Pause] || isActive[workload.Partition])
-	isDown := isActive[workload.Kill] || isActive[workload.Stop]
+	s.clock.offset.Store(int64(clockOffset))
+	s.link.SetPartitioned(isActive[workload.Pause] || isActive[workload.Partition])
+	s.frameFaults.isTearing.Store(isActive[workload.TearFrames])
+	s.frameFaults.isDropping.Store(isActive[workload.DropFrames])
+	s.setOverlapping(isActive[workload.Duplicate])
+	isKilled := isActive[workload.Kill] || isActive[workload.Rollback]
+	isDown := isKilled || isActive[workload.Stop]
 
 	s.mutex.Lock()
 	running := s.client
@@ -197,14 +185,25 @@ func (s *source) applyFaults() {
 	}
 	s.mutex.Unlock()
 	switch {
-	case isDown && running != nil:
-		ctx, cancel := context.WithTimeout(context.Background(), goodbyeTimeout)
-		defer cancel()
-		if isActive[workload.Kill] {
-			cancel()
+	case isKilled && running != nil:
+		running.Abort()
+		if isActive[workload.Rollback] {
+			_ = os.WriteFile(s.getRunFile(), s.previousRunFile, 0o600) // After a failure, the fault is a kill.
 		}
-		_ = running.Close(ctx) // The oracle judges the outcome by the result.
+	case isDown && running != nil:
+		closeClient(running)
 	case !isDown && running == nil:
 		s.open()
+	}
+}
+
+// setOverlapping starts or ends a second run of the source, which has no events.
+func (s *source) setOverlapping(isOverlapping bool) {
+	switch {
+	case isOverlapping && s.overlappingClient == nil:
+		s.overlappingClient = s.openClient()
+	case !isOverlapping && s.overlappingClient != nil:
+		closeClient(s.overlappingClient)
+		s.overlappingClient = nil
 	}
 }

@@ -63,7 +63,7 @@ func (h *host) handleCommand(command *control.Command, answer *control.Event) er
 		h.forEachSelected(*command.EndFault, (*source).endFault)
 	case command.Repeat != nil:
 		go h.forEachSelected(command.Repeat.FaultIndex, func(s *source, _ *workload.Fault) {
-			s.getReplayer().replayTicks()
+			s.frameFaults.replayFrames(s.socketPath)
 			h.events.Send(control.Event{Repeated: &control.Repetition{FaultIndex: command.Repeat.FaultIndex, Relay: s.relayIndex}})
 		})
 	case command.Sample:
@@ -133,9 +133,6 @@ func (h *host) generateTraffic(firstRound protocol.RoundID) {
 			s := h.sources[position]
 			eventCount := h.model.CountEvents(s.relayIndex)
 			s.sendEvents(round, eventCount*second/uint64(secondCount), eventCount*(second+1)/uint64(secondCount))
-		}
-		for _, s := range h.sources {
-			s.updateLatestRound()
 		}
 		// The record of a round precedes its reports, so that it outlives the machine whenever they do.
 		if (slot+1)%(secondCount*slotCount) == 0 {

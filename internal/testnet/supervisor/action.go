@@ -15,7 +15,7 @@ import (
 	"github.com/kalvane/kalcount/internal/testnet/workload"
 )
 
-// copySourceMargin is the time before an enroll window at which the source of a relay's copy says goodbye.
+// copySourceMargin is the time before an enroll window at which the source of a relay's copy exits.
 const copySourceMargin = time.Second
 
 // beginFault applies a fault that has a duration, and returns the function that ends it.

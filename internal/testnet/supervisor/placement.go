@@ -20,7 +20,7 @@ const (
 	// A source process gets at least minSourceCount sources, if there are that many. maxSourceCount keeps it below
 	// 20,000 open files.
 	minSourceCount = 100
-	maxSourceCount = 8000
+	maxSourceCount = 6000
 	// nodesPerThread is the number of relays or sources of a process that get one more GOMAXPROCS.
 	nodesPerThread = 50
 	// workersPerCore is the number of concurrent mask workers that keeps a core busy.

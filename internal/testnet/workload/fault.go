@@ -62,14 +62,16 @@ const (
 	Corrupt        Action = "corrupt"
 	CorruptMessage Action = "corrupt_message"
 	Duplicate      Action = "duplicate"
+	TearFrames     Action = "tear_frames"
+	DropFrames     Action = "drop_frames"
 )
 
 var (
 	nodeActions = []Action{
 		Kill, Stop, Pause, Partition, Wipe, Rollback, Replay, Resubmit, Skew, DiskFull, FsyncError, Corrupt, CorruptMessage, Duplicate,
 	}
-	// A source has no disk and sends no report.
-	sourceActions = []Action{Kill, Stop, Pause, Partition, Replay, Skew}
+	// A source stores only its run file, and sends no report.
+	sourceActions = []Action{Kill, Stop, Pause, Partition, Rollback, Replay, Skew, Duplicate, TearFrames, DropFrames}
 )
 
 // EndsProcess reports whether the target's process does not exist during the fault.

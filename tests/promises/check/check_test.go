@@ -107,7 +107,7 @@ func restartOtherDaemon(gap time.Duration) func(*record.Record) {
 		replaceUnseenDaemon(gap)(r)
 		other := r.Ticks[len(r.Ticks)-1]
 		other.Source, other.Time, other.Interval, other.Sum = "other", other.Time.Add(10*time.Millisecond), 0, 0
-		r.Ticks, r.Welcomes = append(r.Ticks, other), append(r.Welcomes, "other")
+		r.Ticks, r.RecordedSources = append(r.Ticks, other), append(r.RecordedSources, "other")
 	}
 }
 
@@ -199,12 +199,17 @@ var editedRecords = []struct {
 	{"unseen daemon beyond the allowance", "exact", addUnseenDaemon(5)},
 	{"unseen daemon from before the round that is replaced within the allowance", "", replaceUnseenDaemon(3990 * time.Millisecond)},
 	{"unseen daemon from before the round that is replaced beyond the allowance", "exact", replaceUnseenDaemon(4010 * time.Millisecond)},
-	{"events of a welcomed daemon lost within the allowance", "exact", func(r *record.Record) {
+	{"events of a recorded daemon lost within the allowance", "exact", func(r *record.Record) {
 		addUnseenDaemon(1)(r)
-		r.Welcomes = append(r.Welcomes, "unseen")
+		r.RecordedSources = append(r.RecordedSources, "unseen")
 	}},
 	{"wrong clock within the allowance", "", moveEventsToNextRound(4)},
 	{"wrong clock beyond the allowance", "exact", moveEventsToNextRound(5)},
+	{"event lost in a clock's jump far from a boundary", "exact", func(r *record.Record) {
+		r.Faults = append(r.Faults, newFault("relay-0", record.WrongClock, 8, 10))
+		r.Ticks[9].Tick += 86400
+		getCounter(r, 0, r.Ticks[9].Bin).Value -= record.Unit
+	}},
 	{"implausible flag", "exact", func(r *record.Record) { getCounter(r, 0, 3).Implausible = true }},
 	{"mask left in the total", "exact", func(r *record.Record) { getCounter(r, 1, 100).Value = 1 << 62 }},
 	{"missing counter", "exact", func(r *record.Record) { r.Results[0].Totals.Counters = r.Results[0].Totals.Counters[1:] }},
@@ -215,12 +220,16 @@ var editedRecords = []struct {
 	}},
 	{"mask left in the sketch", "exact", func(r *record.Record) { r.Results[0].Totals.Distinct[0].Saturated = true }},
 	{"client counted many times", "exact", func(r *record.Record) { r.Results[0].Totals.Distinct[0].Estimate = 6400 }},
-	{"batch split between rounds", "", func(r *record.Record) {
+	{"batch split between rounds", "exact", func(r *record.Record) {
 		getCounter(r, 0, fixtureBatchCounter).Value -= record.Unit
 		getCounter(r, 1, fixtureBatchCounter).Value += record.Unit
 	}},
 	{"batch event in two rounds", "exact", func(r *record.Record) { getCounter(r, 1, fixtureBatchCounter).Value += record.Unit }},
-	{"batch event lost", "send-counted", func(r *record.Record) { getCounter(r, 0, fixtureBatchCounter).Value -= 4 * record.Unit }},
+	{"batch lost", "send-counted", func(r *record.Record) { getCounter(r, 0, fixtureBatchCounter).Value -= allBatchEvents * record.Unit }},
+	{"batch in two rounds", "exact", func(r *record.Record) { getCounter(r, 1, fixtureBatchCounter).Value += allBatchEvents * record.Unit }},
+	{"failed batch counted", "exact", func(r *record.Record) { r.Batches[0].Succeeded, r.Batches[0].Failed = false, true }},
+	{"undecided batch counted", "", func(r *record.Record) { r.Batches[0].Succeeded = false }},
+	{"batch event lost", "exact", func(r *record.Record) { getCounter(r, 0, fixtureBatchCounter).Value -= 4 * record.Unit }},
 
 	{"no noise", "declared-noise", func(r *record.Record) { replaceNoise(r, func(int, int64) int64 { return 0 }) }},
 	{"half the noise variance", "declared-noise", func(r *record.Record) { replaceNoise(r, func(_ int, noise int64) int64 { return noise * 7 / 10 }) }},
@@ -251,6 +260,8 @@ var editedRecords = []struct {
 	{"untouched relay excluded", "included", excludeAfterFault(newFault("relay-6", record.Kill, 3, 4))},
 	{"restarted relay excluded", "included", excludeAfterFault(newFault("relay-7", record.Stop, 3, 9))},
 	{"restarted source excluded", "included", excludeAfterFault(newFault("relay-7", record.SourceStop, 3, 6))},
+	{"source stopped from the end until the deadline excluded", "", excludeAfterFault(newFault("relay-7", record.SourceStop, 19, 30))},
+	{"source stopped over the end excluded", "included", excludeAfterFault(newFault("relay-7", record.SourceStop, 19, 24))},
 	{"relay restarted over the start excluded", "included", excludeAfterFault(newFault("relay-7", record.Stop, -2, 3))},
 	{"relay killed in the enroll window excluded", "", excludeAfterFault(newFault("relay-7", record.Kill, -9, -8))},
 	{"relay killed before the enroll window excluded", "included", excludeAfterFault(newFault("relay-7", record.Kill, -14, -8))},

@@ -23,12 +23,12 @@ type deviation struct {
 	isForeign bool
 }
 
-// newEventMatcher lets events deviate only if no relay has heard of their source, a copy of the relay
-// was running, or a wrong clock filed them under another round. All others must count exactly once.
+// newEventMatcher lets events deviate only if their source wrote no run file, a copy of the relay was running, or a
+// wrong clock put them on the other side of a cut. All others must count exactly once.
 func (c *checker) newEventMatcher(r round, included []string) *eventMatcher {
 	matcher := &eventMatcher{map[int]int64{}, map[int][]deviation{}, map[string]time.Duration{}, map[string]time.Duration{}}
 	for _, tick := range c.Ticks {
-		isTrue, isFiled := r.containsTick(tick.Time.Unix()), r.containsTick(tick.Tick)
+		isTrue, isFiled := r.containsTick(tick.Time.Unix()), r.containsTick(c.findFiledSecond(tick))
 		if !slices.Contains(included, tick.Relay) || (!isTrue && !isFiled) {
 			continue
 		}
@@ -36,19 +36,36 @@ func (c *checker) newEventMatcher(r round, included []string) *eventMatcher {
 			matcher.truth[tick.Bin] += tick.Sum
 			tick.Interval -= c.computeExcessInterval(r, tick)
 		}
-		if isTrue != isFiled || !slices.Contains(c.Welcomes, tick.Source) || c.nodeFaults.hasFault(tick.Relay, tick.Time, tick.Time, record.Duplicate) {
+		if isTrue != isFiled || !slices.Contains(c.RecordedSources, tick.Source) || c.nodeFaults.hasFault(tick.Relay, tick.Time, tick.Time, record.Duplicate) {
 			matcher.deviations[tick.Bin] = append(matcher.deviations[tick.Bin], deviation{tick, !isTrue})
 		}
 	}
 	return matcher
 }
 
-// computeExcessInterval returns by how much the intervals of an unwelcomed source exceed its time in the round, if tick's
+// findFiledSecond returns a second of the round in which a wrong clock can have put tick, and otherwise its true second.
+func (c *checker) findFiledSecond(tick record.Tick) int64 {
+	r := c.findRoundAt(tick.Time)
+	earliestCut := r.end.Add(-c.maxSourceGap)
+	// A clock that was ahead has made the cut, even if it has been corrected since.
+	mayFollowCut := tick.Tick >= r.end.Unix() || slices.ContainsFunc(c.nodeFaults, func(fault record.Fault) bool {
+		return fault.Node == tick.Relay && fault.Action == record.WrongClock && fault.End.After(earliestCut) && fault.End.Before(tick.Time)
+	})
+	switch {
+	case mayFollowCut && !tick.Time.Before(earliestCut):
+		return r.end.Unix()
+	case tick.Tick < r.start.Unix() && !tick.Time.After(r.start.Add(c.maxSourceGap)):
+		return r.start.Unix() - 1
+	}
+	return tick.Time.Unix()
+}
+
+// computeExcessInterval returns by how much the intervals of an unrecorded source exceed its time in the round, if tick's
 // interval crosses the round's start, and otherwise 0. That time lasts until its successor starts. The record does not name
 // the successor, so the relay's last source stands for it, which can only overstate the time.
 func (c *checker) computeExcessInterval(r round, tick record.Tick) time.Duration {
 	excess := tick.Interval - tick.Time.Sub(r.start)
-	if excess <= 0 || slices.Contains(c.Welcomes, tick.Source) {
+	if excess <= 0 || slices.Contains(c.RecordedSources, tick.Source) {
 		return 0
 	}
 	lastEventTime, remainder := tick.Time, time.Duration(0)

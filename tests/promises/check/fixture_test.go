@@ -73,7 +73,7 @@ func newValidRecord() *record.Record {
 				})
 				totals.Counters[bin].Value += record.Unit << roundIndex
 			}
-			r.Welcomes = append(r.Welcomes, relay)
+			r.RecordedSources = append(r.RecordedSources, relay)
 		}
 		r.Results = append(r.Results, record.Result{Node: "tally", Round: totals.Round, Time: getTime(20*roundIndex + 31), Digest: fmt.Sprint(roundIndex), Totals: totals})
 	}

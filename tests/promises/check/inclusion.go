@@ -8,15 +8,15 @@ import (
 	"github.com/kalvane/kalcount/tests/promises/record"
 )
 
-// helloDelay bounds the time from the recorded end of a source's fault to its hello.
-const helloDelay = 500 * time.Millisecond
+// firstHeartbeatDelay bounds the time from the recorded end of a source's fault to its next run's first heartbeat.
+const firstHeartbeatDelay = 500 * time.Millisecond
 
 // isRelayRequired reports whether relay could learn of r, count all of it and report in time.
 func (c *checker) isRelayRequired(relay string, r round, closingTime time.Time) bool {
 	faults := c.partyFaults
 	preparedTime, isPrepared := c.findLastWindow(append(c.Setup.ListCollectors(), relay), r)
 	// A keeper's new round key needs a new descriptor.
-	if !isPrepared || c.hasKeeperDiskFault(preparedTime, r.start) || c.computeGap(relay, r)+c.computeUnobservedTime(relay, r) > c.maxSourceGap {
+	if !isPrepared || c.hasKeeperDiskFault(preparedTime, r.start) || c.computeGap(relay, r) > c.maxSourceGap {
 		return false
 	}
 	// If no collector failed, the deadline was not extended and later faults are irrelevant.
@@ -28,6 +28,11 @@ func (c *checker) isRelayRequired(relay string, r round, closingTime time.Time) 
 		!faults.hasFault(relay, r.enrollStart, closingTime, record.Duplicate) &&
 		!faults.hasFault(relay, preparedTime, closingTime, record.SourceCrash) &&
 		!faults.hasFault(relay, r.start.Add(-2*c.roundDuration), closingTime, record.WrongClock) &&
+		// A report needs the ending cut, which only the next run of a stopped source provides.
+		!slices.ContainsFunc(faults, func(fault record.Fault) bool {
+			isGap := fault.Node == relay && slices.Contains(gapActions, fault.Action)
+			return isGap && fault.Begin.Before(r.end) && fault.End.After(r.deadline.Add(-c.settle))
+		}) &&
 		// Either of two tallies can close the round with the reports that it received.
 		!faults.hasFault("tally", r.end, closingTime, record.Duplicate) &&
 		faults.isFaultFree(r.deadline.Add(-c.settle), closingTime, relay)
@@ -37,32 +42,10 @@ func (c *checker) isRelayRequired(relay string, r round, closingTime time.Time) 
 func (c *checker) computeGap(relay string, r round) (gap time.Duration) {
 	for _, fault := range c.nodeFaults {
 		if fault.Node == relay && slices.Contains(gapActions, fault.Action) {
-			gap += max(0, getEarlier(fault.End.Add(helloDelay), r.end).Sub(getLater(fault.Begin, r.start)))
+			gap += max(0, getEarlier(fault.End.Add(firstHeartbeatDelay), r.end).Sub(getLater(fault.Begin, r.start)))
 		}
 	}
 	return gap
-}
-
-// computeUnobservedTime returns an upper bound on the longer side of the outages of relay that reach a boundary of r, if its
-// sources cannot vouch for the clock in them. The relay has read its clock at most a second before each, and knows no
-// beginning of one that has cost its checkpoint.
-func (c *checker) computeUnobservedTime(relay string, r round) (total time.Duration) {
-	if !slices.Contains(c.Setup.UntimedRelays, relay) {
-		return 0
-	}
-	for _, fault := range c.nodeFaults {
-		from, until := fault.Begin.Add(-time.Second), fault.End.Add(helloDelay+time.Second)
-		for _, boundary := range []time.Time{r.start, r.end} {
-			switch {
-			case fault.Node != relay || !from.Before(boundary) || !until.After(boundary):
-			case slices.Contains(crashActions, fault.Action):
-				total += r.end.Sub(r.start)
-			case fault.Action == record.Stop || fault.Action == record.Pause:
-				total += min(max(boundary.Sub(from), fault.End.Add(helloDelay).Sub(boundary)), r.end.Sub(r.start))
-			}
-		}
-	}
-	return total
 }
 
 // isExcludedByLateCollector reports whether the result of r lacks the report of relay, and one outage of a collector

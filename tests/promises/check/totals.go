@@ -17,10 +17,10 @@ const maxDeviation = 9
 // allBatchEvents is the value of a batch's bin, in record.Unit, if each event is counted once.
 const allBatchEvents = (1<<(2*record.BatchEventCount) - 1) / 3
 
-// batchState tracks which events of a batch the results have counted.
+// batchState tracks whether a result has counted a batch.
 type batchState struct {
 	record.Batch
-	countedEvents int64
+	isCounted bool
 }
 
 // checkTotals checks every result against the sources' record, and returns its noise by round ID.
@@ -130,19 +130,19 @@ func (c *checker) mergeBatches() []*batchState {
 	return batches
 }
 
-// mayBeInRound allows one second after End, because a relay's welcome can move events to the next tick.
+// mayBeInRound reports whether the command ran during r.
 func (b *batchState) mayBeInRound(r round) bool {
-	return b.Begin.Before(r.end) && !b.End.Add(time.Second).Before(r.start)
+	return b.Begin.Before(r.end) && !b.End.Before(r.start)
 }
 
-// matchBatch returns the truth of a batch bin. Only `kalcount send` knows the tick of each event, so
-// the truth is the subset of the batch that value shows, less the events of earlier results.
+// matchBatch returns the truth of a batch bin. Only the relay knows the round of a commit, so the truth is the whole
+// batch if value is nearer to that than to 0, unless the batch has failed or an earlier result has it.
 func matchBatch(r round, totals *api.Totals, batches []*batchState, bin int, value int64) int64 {
 	for _, batch := range batches {
-		if batch.Bin == bin && batch.mayBeInRound(r) && slices.Contains(totals.Included, batch.Relay) {
-			events := (value + record.Unit/2) / record.Unit & allBatchEvents &^ batch.countedEvents
-			batch.countedEvents |= events
-			return events * record.Unit
+		mayCount := !batch.Failed && !batch.isCounted && batch.mayBeInRound(r) && slices.Contains(totals.Included, batch.Relay)
+		if batch.Bin == bin && mayCount && value > allBatchEvents*record.Unit/2 {
+			batch.isCounted = true
+			return allBatchEvents * record.Unit
 		}
 	}
 	return 0
@@ -155,9 +155,8 @@ func (c *checker) checkBatchesComplete(batches []*batchState) {
 		for r := c.findRoundAt(batch.Begin); batch.mayBeInRound(r); r = c.newRound(r.end) {
 			isCovered = isCovered && c.totals[r.id] != nil && slices.Contains(c.totals[r.id].Included, batch.Relay)
 		}
-		if isCovered && batch.Succeeded && batch.countedEvents != allBatchEvents {
-			c.addViolation("send-counted", "kalcount send to %s at %s exited 0, but results hold only the events %#x of %#x",
-				batch.Relay, formatTime(batch.Begin), batch.countedEvents, allBatchEvents)
+		if isCovered && batch.Succeeded && !batch.isCounted {
+			c.addViolation("send-counted", "kalcount send to %s at %s exited 0, but no result holds its batch", batch.Relay, formatTime(batch.Begin))
 		}
 	}
 }

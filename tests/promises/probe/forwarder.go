@@ -5,59 +5,41 @@ import (
 	"crypto/rand"
 	"io"
 	"os"
-	"os/exec"
-	"syscall"
 	"time"
 
+	"github.com/kalvane/kalcount/tests/harness/producer"
 	"github.com/kalvane/kalcount/tests/promises/record"
 )
 
-const (
-	// A forwarder's daemon writes between these offsets in a second, so that `kalcount send` reads in the same one.
-	firstWriteOffset, lastWriteOffset = 300 * time.Millisecond, 500 * time.Millisecond
-	// followerStartDelay orders the daemon after the follower of its log.
-	followerStartDelay = time.Second
-	heartbeatLine      = `{"type":"heartbeat"}` + "\n"
-)
+// A forwarder's daemon writes between these offsets in a second, so that `kalcount send` reads in the same one.
+const firstWriteOffset, lastWriteOffset = 300 * time.Millisecond, 500 * time.Millisecond
 
-// Forwarder is one run of a daemon whose events reach the relay through `kalcount send`, and so through the Go client.
+// Forwarder is one run of a daemon that writes plain events to the pipe of `kalcount send --continuous`.
 type Forwarder struct {
-	relay   Relay
-	writer  *record.Writer
-	id      string
-	isLog   bool
-	output  io.WriteCloser
-	process *os.Process
-	cancel  context.CancelFunc
-	// daemonFinished and sendFinished are closed when each has ended. sendError is valid after the latter.
-	daemonFinished, sendFinished chan struct{}
-	sendError                    error
+	relay          Relay
+	writer         *record.Writer
+	id             string
+	output         io.WriteCloser
+	send           *sendProcess
+	cancel         context.CancelFunc
+	daemonFinished chan struct{}
+	// initialRunFile is the content of the run file before the start of `kalcount send`.
+	initialRunFile string
 }
 
-// StartForwarder adds its arguments to send, a kalcount command, and starts it. The daemon writes to the pipe of
-// `send --continuous` or, unless logFile is empty, to that file for `send --follow`.
-func StartForwarder(relay Relay, binsPerRelay int, send *exec.Cmd, logFile string, writer *record.Writer) (_ *Forwarder, err error) {
-	f := &Forwarder{relay: relay, writer: writer, id: rand.Text(), isLog: logFile != "", daemonFinished: make(chan struct{}), sendFinished: make(chan struct{})}
-	send.Args = append(send.Args, "send", "--socket", relay.Socket)
-	if f.isLog {
-		send.Args = append(send.Args, "--follow", logFile)
-		f.output, err = os.OpenFile(logFile, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-	} else {
-		send.Args = append(send.Args, "--continuous")
-		f.output, err = send.StdinPipe()
+// StartForwarder starts the daemon and its `kalcount send`.
+func StartForwarder(relay Relay, binsPerRelay int, newCommand CommandFactory, writer *record.Writer) (_ *Forwarder, err error) {
+	f := &Forwarder{relay: relay, writer: writer, id: rand.Text(), daemonFinished: make(chan struct{})}
+	f.initialRunFile = f.readRunFile()
+	command := newCommand("send", "--socket", relay.Socket, "--continuous", "--source", relay.SourceName)
+	if f.output, err = command.StdinPipe(); err != nil {
+		return nil, err
 	}
-	if err == nil {
-		err = send.Start()
-	}
-	if err != nil {
+	if f.send, err = startSendProcess(command); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	f.process, f.cancel = send.Process, cancel
-	go func() {
-		f.sendError = send.Wait()
-		close(f.sendFinished)
-	}()
+	f.cancel = cancel
 	go f.runDaemon(ctx, binsPerRelay)
 	return f, nil
 }
@@ -65,9 +47,6 @@ func StartForwarder(relay Relay, binsPerRelay int, send *exec.Cmd, logFile strin
 func (f *Forwarder) runDaemon(ctx context.Context, binsPerRelay int) {
 	defer close(f.daemonFinished)
 	earliest, interval := time.Now(), time.Duration(0)
-	if f.isLog {
-		earliest = earliest.Add(followerStartDelay)
-	}
 	for {
 		writeTime := earliest.Add(-firstWriteOffset).Truncate(time.Second).Add(time.Second + firstWriteOffset)
 		select {
@@ -81,47 +60,38 @@ func (f *Forwarder) runDaemon(ctx context.Context, binsPerRelay int) {
 			continue
 		}
 		entry := record.Tick{Source: f.id, Time: earliest, Interval: interval, Tick: earliest.Add(f.relay.GetClockOffset()).Unix(), IsForwarded: true}
-		lines := generateEvents(f.relay, binsPerRelay, entry, f.writer)
-		if f.isLog {
-			lines = append(lines, heartbeatLine...)
-		}
 		// The daemon goes on if `kalcount send` has exited.
-		_, _ = f.output.Write(lines)
+		_, _ = f.output.Write(generateEvents(f.relay, binsPerRelay, entry, f.writer))
 		interval = time.Second
 	}
 }
 
 // Crash kills `kalcount send` and ends the daemon.
 func (f *Forwarder) Crash() {
-	_ = f.process.Kill()
-	f.cancel()
-	<-f.daemonFinished
-	_ = f.output.Close()
-	<-f.sendFinished
+	f.send.kill()
+	f.endDaemon()
 }
 
-// Stop ends the daemon and then `kalcount send`, and reports whether that ended within timeout. If not, it crashes.
+// Stop ends the daemon, and reports whether `kalcount send` has then ended within timeout. If not, it crashes.
 func (f *Forwarder) Stop(timeout time.Duration) bool {
-	defer f.Crash()
+	defer f.send.kill()
+	f.endDaemon()
+	return f.send.waitForExit(timeout)
+}
+
+func (f *Forwarder) endDaemon() {
 	f.cancel()
 	<-f.daemonFinished
 	_ = f.output.Close()
-	if f.isLog {
-		_ = f.process.Signal(syscall.SIGTERM)
-	}
-	select {
-	case <-f.sendFinished:
-		if f.sendError == nil {
-			f.RecordWelcome()
-		}
-		return true
-	case <-time.After(timeout):
-		return false
+	if f.readRunFile() != f.initialRunFile {
+		f.writer.Append(record.Record{RecordedSources: []string{f.id}})
 	}
 }
 
-// RecordWelcome states that `kalcount send` has reached the relay, so that none of its events may be missing.
-func (f *Forwarder) RecordWelcome() { f.writer.Append(record.Record{Welcomes: []string{f.id}}) }
+func (f *Forwarder) readRunFile() string {
+	text, _ := os.ReadFile(producer.GetRunFile(f.relay.Socket, f.relay.SourceName)) // A wrong socket path has none.
+	return string(text)
+}
 
-// Replay does nothing, because only `kalcount send` holds the ticks.
+// Replay does nothing, because only `kalcount send` holds the frames.
 func (f *Forwarder) Replay() {}

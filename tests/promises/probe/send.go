@@ -3,6 +3,7 @@ package probe
 import (
 	"bytes"
 	"context"
+	"errors"
 	"os/exec"
 	"syscall"
 	"time"
@@ -25,6 +26,8 @@ func SendBatches(ctx context.Context, kalcount string, relay Relay, earlierBatch
 		writer.Append(record.Record{Batches: []record.Batch{batch}})
 		output, err := runSend(ctx, kalcount, relay.Socket, batch.Bin)
 		batch.End, batch.Succeeded, batch.Output = time.Now(), err == nil, string(output)
+		exitError, hasExited := errors.AsType[*exec.ExitError](err)
+		batch.Failed = hasExited && exitError.ExitCode() == 1
 		writer.Append(record.Record{Batches: []record.Batch{batch}})
 		select {
 		case <-ctx.Done():
@@ -42,7 +45,7 @@ func runSend(ctx context.Context, kalcount, socket string, bin int) ([]byte, err
 	defer cancel()
 	command := exec.CommandContext(ctx, kalcount, "send", "--socket", socket)
 	command.Stdin = bytes.NewReader(lines)
-	// SIGTERM lets the command say goodbye, so that ending the load does not cost the relay a round.
+	// After SIGTERM, the exit status still says whether the batch counts.
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
 	command.WaitDelay = 10 * time.Second
 	return command.CombinedOutput()

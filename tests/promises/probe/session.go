@@ -1,188 +1,217 @@
 package probe
 
 import (
+	"bytes"
+	"context"
 	"encoding/json"
-	"fmt"
+	"math/rand/v2"
 	"net"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/kalvane/kalcount/tests/promises/record"
 )
 
 const (
-	writeTimeout      = 2 * time.Second
-	replayedTickCount = 10
+	replayedFrameCount = 10
+	retryInterval      = 250 * time.Millisecond
+	// Every event has all fields, so a source that asks for warnings must get none.
+	helloLine       = `["hello",{"version":2,"warnings":true}]` + "\n"
+	heartbeatPrefix = `["heartbeat",`
 )
 
-// session speaks the event protocol under one source ID.
+// session is the carrier that speaks the socket's protocol. It keeps the whole stream.
 type session struct {
-	relay  Relay
-	writer *record.Writer
-	id     string
-	// ticks is in ascending order. The seconds between two elements are empty, and the last is open.
-	ticks           []*tick
-	acknowledged    int64
-	firstUsableTick int64 // "next" of the latest welcome
-	isClosing       bool
-	startedAt       time.Time
-	// stepTotal is the size of the clock steps that have ended this ID and its successors.
-	stepTotal time.Duration
+	relay    Relay
+	writer   *record.Writer
+	id       string
+	cancel   context.CancelFunc
+	changed  chan struct{}
+	finished chan struct{}
 
-	connectionState
+	mutex      sync.Mutex
+	data       []byte
+	heartbeats []heartbeat
+	// receivedOffset and sentOffset are offsets in data, and acknowledgedIndex is an index in heartbeats.
+	receivedOffset, sentOffset, acknowledgedIndex int
+	isClosing, isReplayDue, hasTornLine           bool
 }
 
-type tick struct {
-	number int64
-	lines  []byte
+type heartbeat struct {
+	offset           int
+	Run              string `json:"run"`
+	Sequence         int64  `json:"sequence"`
+	TimeMilliseconds int64  `json:"time_ms"`
 }
 
-// connectionState is zero while a session is disconnected.
-type connectionState struct {
-	socket        net.Conn
-	replies       chan reply
-	isWelcomed    bool
-	lastClosed    int64
-	isTickOpen    bool
-	writtenLength int // of the open tick's lines
-	isGoodbyeSent bool
+type replyFields struct {
+	Run      string `json:"run"`
+	Sequence int64  `json:"sequence"`
+	Counted  bool   `json:"counted"`
+	Reason   string `json:"reason"`
+	Cause    string `json:"cause"`
+	Retry    bool   `json:"retry"`
 }
 
-type reply struct {
-	kind    string
-	Next    int64  `json:"next"`
-	Tick    int64  `json:"tick"`
-	Counted bool   `json:"counted"`
-	Reason  string `json:"reason"`
-	Cause   string `json:"cause"`
-	Retry   bool   `json:"retry"`
+func startSession(relay Relay, writer *record.Writer, id string) *session {
+	ctx, cancel := context.WithCancel(context.Background())
+	s := &session{relay: relay, writer: writer, id: id, cancel: cancel, changed: make(chan struct{}, 1), finished: make(chan struct{})}
+	go func() {
+		defer close(s.finished)
+		for ctx.Err() == nil && !s.runConnection(ctx) {
+			select {
+			case <-ctx.Done():
+			case <-time.After(retryInterval):
+			}
+		}
+	}()
+	return s
 }
 
-func newSession(relay Relay, writer *record.Writer, id string, startedAt time.Time) *session {
-	start := startedAt.Unix()
-	return &session{relay: relay, writer: writer, id: id, startedAt: startedAt, ticks: []*tick{{number: start}}, acknowledged: start - 1}
-}
-
-func (s *session) getOpenTick() *tick { return s.ticks[len(s.ticks)-1] }
-
-// openTick returns the tick for an event at second. Ticks never run backward.
-func (s *session) openTick(second int64) *tick {
-	if number := max(second, s.firstUsableTick); number > s.getOpenTick().number {
-		s.ticks = append(s.ticks, &tick{number: number})
+func (s *session) update(change func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	change()
+	select {
+	case s.changed <- struct{}{}:
+	default:
 	}
-	return s.getOpenTick()
 }
 
-func (s *session) forgetAcknowledgments() {
-	s.disconnect()
-	s.acknowledged = max(s.acknowledged-replayedTickCount, s.ticks[0].number-1)
+func (s *session) write(data []byte) {
+	s.update(func() {
+		written := heartbeat{offset: len(s.data)}
+		if bytes.HasPrefix(data, []byte(heartbeatPrefix)) && json.Unmarshal(data, &[]any{new(string), &written}) == nil {
+			s.heartbeats = append(s.heartbeats, written)
+		}
+		s.data = append(s.data, data...)
+		s.hasTornLine = s.hasTornLine || !bytes.HasSuffix(s.data, []byte("\n"))
+	})
 }
 
-func (s *session) connect() {
-	if s.socket != nil {
-		return
+// replay ends the connection within its next write.
+func (s *session) replay() { s.update(func() { s.isReplayDue = true }) }
+
+func (s *session) finish(timeout time.Duration) bool {
+	s.update(func() { s.isClosing = true })
+	select {
+	case <-s.finished:
+		return true
+	case <-time.After(timeout):
+		return false
 	}
-	socket, err := net.DialTimeout("unix", s.relay.Socket, writeTimeout)
+}
+
+func (s *session) abort() {
+	s.cancel()
+	<-s.finished
+}
+
+// runConnection reports whether the relay has received the last heartbeat, and has then closed the connection.
+func (s *session) runConnection(ctx context.Context) bool {
+	socket, err := net.DialUnix("unix", nil, &net.UnixAddr{Name: s.relay.Socket})
 	if err != nil {
-		return
+		return false
 	}
-	s.connectionState = connectionState{socket: socket, replies: make(chan reply, 1024), lastClosed: s.acknowledged}
-	go readReplies(socket, s.replies)
-	// Every event has all fields, so a source that asks for warnings must get none.
-	option := fmt.Sprint(`,"start_ms":`, s.startedAt.UnixMilli())
-	if s.relay.HasReleasedSource {
-		option = `,"warnings":true`
-	} else if s.stepTotal > 0 {
-		option += fmt.Sprint(`,"step_ms":`, s.stepTotal.Milliseconds())
+	ctx, cancel := context.WithCancel(ctx)
+	context.AfterFunc(ctx, func() { _ = socket.Close() })
+	s.update(func() { s.sentOffset = s.receivedOffset })
+	var reader sync.WaitGroup
+	reader.Go(func() {
+		defer cancel()
+		s.readReplies(socket)
+	})
+	isInterrupted := s.sendStream(ctx, socket)
+	cancel()
+	reader.Wait()
+
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if isInterrupted && len(s.heartbeats) > 0 {
+		s.receivedOffset = min(s.receivedOffset, s.heartbeats[max(len(s.heartbeats)-1-replayedFrameCount, 0)].offset)
 	}
-	s.writeLines(fmt.Appendf(nil, `["hello",{"version":1,"source":%q,"start":%d,"acknowledged":%d%s}]`+"\n", s.id, s.ticks[0].number, s.acknowledged, option))
+	return s.isClosing && s.receivedOffset >= s.heartbeats[len(s.heartbeats)-1].offset
 }
 
-func readReplies(socket net.Conn, replies chan<- reply) {
-	defer close(replies)
-	decoder := json.NewDecoder(socket)
-	for {
-		var message reply
-		if err := decoder.Decode(&[]any{&message.kind, &message}); err != nil {
-			return
+// sendStream returns at the end of ctx or of the connection, or with true once it has cut a write short for a replay.
+func (s *session) sendStream(ctx context.Context, socket *net.UnixConn) bool {
+	_, err := socket.Write([]byte(helloLine))
+	for err == nil {
+		select {
+		case <-ctx.Done():
+			return false
+		case <-s.changed:
 		}
-		replies <- message
-	}
-}
-
-func (s *session) disconnect() {
-	if s.socket != nil {
-		_ = s.socket.Close()
-	}
-	s.connectionState = connectionState{}
-}
-
-func (s *session) writeLines(lines []byte) {
-	_ = s.socket.SetWriteDeadline(time.Now().Add(writeTimeout))
-	if _, err := s.socket.Write(lines); err != nil {
-		s.disconnect()
-	}
-}
-
-func (s *session) sendTicks() {
-	if !s.isWelcomed || s.isGoodbyeSent {
-		return
-	}
-	var lines []byte
-	for index, current := range s.ticks {
-		isLast := index == len(s.ticks)-1
-		if (!isLast && s.ticks[index+1].number-1 <= s.lastClosed) || (isLast && s.relay.HasReleasedSource && !s.isClosing) {
-			continue
-		}
-		if !s.isTickOpen {
-			lines, s.isTickOpen = fmt.Appendf(lines, `["tick",%d]`+"\n", s.lastClosed+1), true
-		}
-		// An acknowledgment can end within the empty seconds after current.
-		if current.number > s.lastClosed {
-			lines, s.writtenLength = append(lines, current.lines[s.writtenLength:]...), len(current.lines)
-		}
-		if !isLast {
-			s.lastClosed, s.isTickOpen, s.writtenLength = s.ticks[index+1].number-1, false, 0
-			lines = fmt.Appendf(lines, `["end",%d]`+"\n", s.lastClosed)
-		}
-	}
-	if s.isClosing && s.relay.EndsLastTick {
-		lines = fmt.Appendf(lines, `["end",%d]`+"\n", max(s.getOpenTick().number, s.lastClosed+1))
-	}
-	if s.isClosing {
-		lines, s.isGoodbyeSent = append(lines, `["goodbye"]`+"\n"...), true
-	}
-	if len(lines) > 0 {
-		s.writeLines(lines)
-	}
-}
-
-// handleReply reports whether the session has ended.
-func (s *session) handleReply(message reply) bool {
-	relayName := record.FormatRelayName(s.relay.Index)
-	switch message.kind {
-	case "welcome":
-		s.isWelcomed, s.firstUsableTick = true, message.Next
-		s.writer.Append(record.Record{Welcomes: []string{s.id}})
-	case "ack", "bye":
-		lastTick := s.getOpenTick().number
-		if message.kind == "ack" {
-			lastTick = min(message.Tick, lastTick-1)
-		}
-		if lastTick > s.acknowledged {
-			s.writer.Append(record.Record{Acknowledgments: []record.Acknowledgment{{
-				Relay: relayName, Source: s.id, Time: time.Now(), FirstTick: s.acknowledged + 1, LastTick: lastTick, Counted: message.Counted, Reason: message.Reason,
-			}}})
-			s.acknowledged = lastTick
-		}
-		return message.kind == "bye"
-	case "refused":
-		if !message.Retry {
-			s.writer.AppendFailure("event-protocol", "%s refused a conforming source without retry: %s", relayName, message.Cause)
+		s.mutex.Lock()
+		unsent := s.data[s.sentOffset:]
+		s.sentOffset = len(s.data)
+		isClosing := s.isClosing
+		isInterrupted := s.isReplayDue && len(unsent) > 0
+		s.isReplayDue = s.isReplayDue && !isInterrupted
+		s.mutex.Unlock()
+		if isInterrupted {
+			_, _ = socket.Write(unsent[:rand.IntN(len(unsent))])
 			return true
 		}
-		s.disconnect()
-	default:
-		s.writer.AppendFailure("event-protocol", "%s answered a conforming source with %q: %s", relayName, message.kind, message.Cause)
+		if _, err = socket.Write(unsent); err == nil && isClosing && socket.CloseWrite() == nil {
+			<-ctx.Done()
+		}
 	}
 	return false
+}
+
+func (s *session) readReplies(socket net.Conn) {
+	for decoder := json.NewDecoder(socket); ; {
+		var kind string
+		var body json.RawMessage
+		if decoder.Decode(&[]any{&kind, &body}) != nil {
+			return
+		}
+		s.mutex.Lock()
+		isValid := s.handleReply(kind, body)
+		s.mutex.Unlock()
+		if !isValid {
+			s.writer.AppendFailure("event-protocol", "%s answered a conforming source with %q: %s", record.FormatRelayName(s.relay.Index), kind, body)
+		}
+	}
+}
+
+// handleReply reports whether the protocol allows the reply.
+func (s *session) handleReply(kind string, body []byte) bool {
+	if kind == "received" {
+		var byteCount int
+		if json.Unmarshal(body, &byteCount) != nil || byteCount < 0 || s.receivedOffset+byteCount > s.sentOffset {
+			return false
+		}
+		s.receivedOffset += byteCount
+		remainder := bytes.TrimLeft(s.data[s.receivedOffset:], "\n")
+		return bytes.HasPrefix(remainder, []byte(heartbeatPrefix)) || s.isClosing && len(remainder) == 0
+	}
+	var fields replyFields
+	if json.Unmarshal(body, &fields) != nil {
+		return false
+	}
+	switch kind {
+	case "ack":
+		return s.recordAcknowledgment(fields)
+	case "refused":
+		return fields.Retry
+	case "error":
+		return s.hasTornLine
+	}
+	return kind == "welcome"
+}
+
+// recordAcknowledgment reports whether ack names a heartbeat of the stream.
+func (s *session) recordAcknowledgment(ack replyFields) bool {
+	index := slices.IndexFunc(s.heartbeats, func(h heartbeat) bool { return h.Run == ack.Run && h.Sequence == ack.Sequence })
+	if index > s.acknowledgedIndex {
+		s.writer.Append(record.Record{Acknowledgments: []record.Acknowledgment{{
+			Relay: record.FormatRelayName(s.relay.Index), Source: s.id, Time: time.Now(), Counted: ack.Counted, Reason: ack.Reason,
+			FirstTick: s.heartbeats[s.acknowledgedIndex].TimeMilliseconds / 1000, LastTick: s.heartbeats[index-1].TimeMilliseconds / 1000,
+		}}})
+		s.acknowledgedIndex = index
+	}
+	return index >= 0
 }

@@ -3,20 +3,20 @@
 package probe
 
 import (
-	"context"
+	"bytes"
 	"crypto/rand"
 	mathrand "math/rand/v2"
-	"sync/atomic"
+	"slices"
+	"sync"
 	"time"
 
+	"github.com/kalvane/kalcount/tests/harness/producer"
 	"github.com/kalvane/kalcount/tests/promises/record"
 )
 
 const (
-	eventsPerTick     = 10
-	reconnectInterval = 250 * time.Millisecond
-	// maxReleasedBackwardStep is the step of the wall clock beyond which a source of v0.1.0 takes a new ID.
-	maxReleasedBackwardStep = 60 * time.Second
+	eventsPerTick = 10
+	stepInterval  = 250 * time.Millisecond
 )
 
 // Relay identifies the relay that a source feeds.
@@ -24,140 +24,169 @@ type Relay struct {
 	Index      int
 	RelayCount int
 	Socket     string
-	// HasReleasedSource selects the rules for a source of v0.1.0: it asks for warnings, writes a tick only
-	// once it is closed, and keeps its ID when the clock steps. Otherwise a source writes a tick's events
-	// when the tick opens, so that a fault always finds an open tick.
-	HasReleasedSource bool
-	// EndsLastTick closes the last tick with `end`, so that the goodbye finds none open.
-	EndsLastTick bool
+	// SourceName is one that the relay's configuration declares.
+	SourceName string
 	// GetClockOffset returns the error of the machine's wall clock in addition to any real step, unless it is nil.
 	GetClockOffset func() time.Duration
 }
 
-// Source is one run of a daemon, written from docs/event-protocol.md. It handles events once a second,
+// Damage is a change to one frame between its producer and its relay.
+type Damage string
+
+// The values of Damage. Each makes the frame differ from the events that the daemon handled.
+const (
+	MissingFrame  Damage = "missing_frame"
+	TornFrame     Damage = "torn_frame"
+	RepeatedEvent Damage = "repeated_event"
+	AlteredEvent  Damage = "altered_event"
+)
+
+// carrier takes a stream to the relay.
+type carrier interface {
+	write(data []byte)
+	// replay interrupts the transfer, and repeats frames that the relay has received.
+	replay()
+	// finish reports whether the relay has received the whole stream within timeout.
+	finish(timeout time.Duration) bool
+	abort()
+}
+
+// Source is one process of a daemon that produces its own stream. It handles events once a second,
 // whether or not it reaches the relay.
 type Source struct {
 	relay        Relay
 	binsPerRelay int
 	writer       *record.Writer
-	cancel       context.CancelFunc
-	finished     chan struct{}
+	id           string
+	carrier      carrier
+	startTime    time.Time
 
-	isGoodbyeRequested atomic.Bool
-	isReplayRequested  atomic.Bool
-
-	// The remaining fields belong to the goroutine of runLoop.
-	startTime     time.Time
+	mutex         sync.Mutex
+	stream        *producer.Stream
+	hasEnded      bool
 	lastEventTime time.Time
-	clockOffset   time.Duration
-	// sessions holds the IDs that have not got their bye, oldest first. Only the first connects.
-	sessions []*session
+	// nextDamage applies to the next frame with events. isDroppingFrame lasts until that frame's heartbeat.
+	nextDamage      Damage
+	isDroppingFrame bool
 }
 
-// StartSource starts a source that spreads its events over binsPerRelay bins.
+// StartSource starts a daemon that sends to the relay's socket, and spreads its events over binsPerRelay bins.
 func StartSource(relay Relay, binsPerRelay int, writer *record.Writer) *Source {
-	ctx, cancel := context.WithCancel(context.Background())
-	source := &Source{relay: relay, binsPerRelay: binsPerRelay, writer: writer, cancel: cancel, finished: make(chan struct{}), startTime: time.Now()}
-	go source.runLoop(ctx)
-	return source
+	id := rand.Text()
+	return startSource(relay, binsPerRelay, writer, id, startSession(relay, writer, id))
 }
 
-// Crash ends the source without a goodbye. Its unacknowledged events are lost.
-func (s *Source) Crash() {
-	s.cancel()
-	<-s.finished
+func startSource(relay Relay, binsPerRelay int, writer *record.Writer, id string, output carrier) *Source {
+	s := &Source{relay: relay, binsPerRelay: binsPerRelay, writer: writer, id: id, carrier: output, startTime: time.Now()}
+	_, wallTime := s.readClocks()
+	s.stream = producer.Start(producer.GetRunFile(relay.Socket, relay.SourceName), wallTime, s.writeStream)
+	if s.stream.Source != "" {
+		writer.Append(record.Record{RecordedSources: []string{id}})
+	}
+	s.runStep(s.handleEvents)
+	go func() {
+		for time.Sleep(stepInterval); s.runStep(s.handleEvents); {
+			time.Sleep(stepInterval - time.Since(s.startTime)%stepInterval)
+		}
+	}()
+	go func() {
+		for s.runStep(func(_, wallTime time.Time) { s.stream.WriteDueHeartbeat(wallTime) }) {
+			time.Sleep(time.Second - time.Duration(time.Now().Nanosecond()))
+		}
+	}()
+	return s
 }
 
-// Stop says goodbye and reports whether the source ended within timeout. If not, it crashes.
-func (s *Source) Stop(timeout time.Duration) bool {
-	defer s.Crash()
-	s.isGoodbyeRequested.Store(true)
-	select {
-	case <-s.finished:
-		return true
-	case <-time.After(timeout):
+// runStep calls step with exclusive access and the result of readClocks. It returns false instead if the source has ended.
+func (s *Source) runStep(step func(trueTime, wallTime time.Time)) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.hasEnded {
 		return false
 	}
+	step(s.readClocks())
+	return true
 }
 
-// Replay makes the source reconnect and resend ticks as if their acknowledgments had been lost.
-func (s *Source) Replay() { s.isReplayRequested.Store(true) }
-
-func (s *Source) runLoop(ctx context.Context) {
-	defer close(s.finished)
-	ticker := time.NewTicker(reconnectInterval)
-	defer ticker.Stop()
-	s.handleEvents()
-	s.sessions[0].connect()
-	for len(s.sessions) > 0 {
-		if latest := s.sessions[len(s.sessions)-1]; !latest.isClosing {
-			s.handleEvents()
-			s.sessions[len(s.sessions)-1].isClosing = s.isGoodbyeRequested.Load()
-		}
-		current := s.sessions[0]
-		if s.isReplayRequested.Swap(false) {
-			current.forgetAcknowledgments()
-		}
-		current.sendTicks()
-		select {
-		case <-ctx.Done():
-			current.disconnect()
-			return
-		case <-ticker.C:
-			current.connect()
-		case message, isOpen := <-current.replies:
-			if !isOpen {
-				current.disconnect()
-			} else if isFinished := current.handleReply(message); isFinished {
-				current.disconnect()
-				s.sessions = s.sessions[1:]
-			}
-		}
-	}
+// Crash ends the source without a last heartbeat.
+func (s *Source) Crash() {
+	s.runStep(func(_, _ time.Time) { s.hasEnded = true })
+	s.carrier.abort()
 }
 
-// readClocks returns the true time, which follows the monotonic clock, and the wall clock's offset from it.
-func (s *Source) readClocks() (time.Time, time.Duration) {
-	now := time.Now()
-	trueTime := s.startTime.Add(now.Sub(s.startTime)).Round(0)
-	offset := now.Round(0).Sub(trueTime).Round(time.Second / 10)
-	if s.relay.GetClockOffset != nil {
-		offset += s.relay.GetClockOffset()
-	}
-	return trueTime, offset
+// Stop ends the run cleanly, and reports whether the relay has received it within timeout. If not, the source crashes.
+func (s *Source) Stop(timeout time.Duration) bool {
+	defer s.carrier.abort()
+	s.runStep(func(_, wallTime time.Time) {
+		s.stream.WriteLastHeartbeat(wallTime)
+		s.hasEnded = true
+	})
+	return s.carrier.finish(timeout)
 }
 
-// handleEvents follows the clock, and generates events in each true second.
-func (s *Source) handleEvents() {
-	now, offset := s.readClocks()
-	step := offset - s.clockOffset
-	needsNewID := step.Abs() >= time.Second
-	if s.relay.HasReleasedSource {
-		needsNewID = step < -maxReleasedBackwardStep
-	}
-	if needsNewID && len(s.sessions) > 0 {
-		previous := s.sessions[len(s.sessions)-1]
-		previous.openTick(now.Add(s.clockOffset).Unix())
-		previous.isClosing = true
-		for _, ended := range s.sessions {
-			ended.stepTotal += step.Abs()
+// Replay interrupts the transfer, and repeats frames that the relay has received.
+func (s *Source) Replay() { s.carrier.replay() }
+
+// DamageFrame applies damage to the next frame that has events.
+func (s *Source) DamageFrame(damage Damage) {
+	s.runStep(func(_, _ time.Time) { s.nextDamage = damage })
+}
+
+// SaveSnapshot returns a function that reverts the producer's memory to its present state. The clocks are not reverted.
+func (s *Source) SaveSnapshot() (revert func()) {
+	var snapshot producer.Stream
+	s.runStep(func(_, _ time.Time) { snapshot = *s.stream })
+	return func() { s.runStep(func(_, _ time.Time) { *s.stream = snapshot }) }
+}
+
+// writeStream gets either one heartbeat, or all event lines of a second.
+func (s *Source) writeStream(data []byte) {
+	if data[0] != '{' {
+		if !s.isDroppingFrame {
+			s.carrier.write(data)
 		}
-	}
-	s.clockOffset = offset
-	if needsNewID || len(s.sessions) == 0 {
-		s.sessions = append(s.sessions, newSession(s.relay, s.writer, rand.Text(), now.Add(offset)))
-	}
-	if now.Unix() == s.lastEventTime.Unix() {
+		s.isDroppingFrame = false
 		return
 	}
-	latest := s.sessions[len(s.sessions)-1]
-	open := latest.openTick(now.Add(offset).Unix())
-	entry := record.Tick{Source: latest.id, Time: now, Tick: open.number}
-	if !s.lastEventTime.IsZero() {
-		entry.Interval = now.Sub(s.lastEventTime)
+	switch s.nextDamage {
+	case MissingFrame:
+		s.isDroppingFrame = true
+		data = nil
+	case TornFrame:
+		data = data[:1+mathrand.IntN(len(data)-1)]
+	case RepeatedEvent:
+		data = slices.Concat(data[:bytes.IndexByte(data, '\n')+1], data)
+	case AlteredEvent:
+		data = bytes.Replace(data, []byte(`"value":`), []byte(`"value":1`), 1)
 	}
-	s.lastEventTime = now
-	open.lines = append(open.lines, generateEvents(s.relay, s.binsPerRelay, entry, s.writer)...)
+	s.nextDamage = ""
+	s.carrier.write(data)
+}
+
+// readClocks returns the true time, which follows the monotonic clock, and the time of the machine's wall clock.
+func (s *Source) readClocks() (trueTime, wallTime time.Time) {
+	now := time.Now()
+	realStep := (now.Round(0).Sub(s.startTime.Round(0)) - now.Sub(s.startTime)).Round(time.Second / 10)
+	wallTime = now.Round(0)
+	if s.relay.GetClockOffset != nil {
+		wallTime = wallTime.Add(s.relay.GetClockOffset())
+	}
+	return now.Round(0).Add(-realStep), wallTime
+}
+
+// handleEvents generates events once in each true second.
+func (s *Source) handleEvents(trueTime, wallTime time.Time) {
+	if trueTime.Unix() == s.lastEventTime.Unix() {
+		return
+	}
+	entry := record.Tick{Source: s.id, Time: trueTime, Tick: wallTime.Unix()}
+	_, entry.IsForwarded = s.carrier.(*followedLog)
+	if !s.lastEventTime.IsZero() {
+		entry.Interval = trueTime.Sub(s.lastEventTime)
+	}
+	s.lastEventTime = trueTime
+	s.stream.WriteDueHeartbeat(wallTime)
+	s.stream.WriteEvents(generateEvents(s.relay, s.binsPerRelay, entry, s.writer))
 }
 
 // generateEvents returns the lines of the events of one second, and records them as entry.

@@ -20,7 +20,7 @@ import (
 
 const (
 	tickBinsPerRelay = 16
-	goodbyeTimeout   = time.Minute
+	stopTimeout      = time.Minute
 )
 
 func main() {
@@ -79,15 +79,15 @@ func newSourceCommand() *cobra.Command {
 			probe.SendBatches(ctx, kalcount, relay, earlier.Batches, writer)
 		}
 		<-ctx.Done()
-		if !source.Stop(goodbyeTimeout) {
-			return fmt.Errorf("no answer to goodbye within %s", goodbyeTimeout)
+		if !source.Stop(stopTimeout) {
+			return fmt.Errorf("the relay has not received the last heartbeat within %s", stopTimeout)
 		}
 		return nil
 	})
 	command.Flags().StringVar(&relay.Socket, "socket", "", "`PATH` of the relay's event socket")
 	command.Flags().IntVar(&relay.Index, "index", 0, "I in the relay's name, relay-I")
 	command.Flags().IntVar(&relay.RelayCount, "relays", 0, "number of relays")
-	command.Flags().BoolVar(&relay.HasReleasedSource, "released-source", false, "follow the rules for a source of v0.1.0")
+	command.Flags().StringVar(&relay.SourceName, "source", "daemon-1", "`NAME` of the source in the relay's configuration")
 	command.Flags().StringVar(&kalcount, "kalcount", "", "`PATH` of the kalcount binary; if set, also run its send command")
 	return requireFlags(command, "socket", "index", "relays")
 }

@@ -88,7 +88,7 @@ func (r *Record) readFile(path string) error {
 		}
 		r.Ticks = append(r.Ticks, line.Ticks...)
 		r.Acknowledgments = append(r.Acknowledgments, line.Acknowledgments...)
-		r.Welcomes = append(r.Welcomes, line.Welcomes...)
+		r.RecordedSources = append(r.RecordedSources, line.RecordedSources...)
 		r.Healths = append(r.Healths, line.Healths...)
 		r.Batches = append(r.Batches, line.Batches...)
 		r.Faults = append(r.Faults, line.Faults...)

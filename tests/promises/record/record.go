@@ -13,7 +13,7 @@ import (
 type Record struct {
 	Setup           *Setup           `json:"setup,omitempty"`
 	Ticks           []Tick           `json:"ticks,omitempty"`
-	Welcomes        []string         `json:"welcomes,omitempty"` // IDs of the sources that a relay has welcomed
+	RecordedSources []string         `json:"recorded_sources,omitempty"` // IDs of the sources that have written their run file
 	Acknowledgments []Acknowledgment `json:"acknowledgments,omitempty"`
 	Batches         []Batch          `json:"batches,omitempty"`
 	Faults          []Fault          `json:"faults,omitempty"`
@@ -36,8 +36,6 @@ type Setup struct {
 	// TallyNodeCount and KeeperNodeCount are 1 if they are 0.
 	TallyNodeCount  int `json:"tally_node_count,omitempty"`
 	KeeperNodeCount int `json:"keeper_node_count,omitempty"`
-	// UntimedRelays names the relays whose sources state no times, and report no clock steps.
-	UntimedRelays []string `json:"untimed_relays,omitempty"`
 	// MinIncludedCount is the least number of relays in a result.
 	MinIncludedCount int `json:"min_included_count"`
 
@@ -62,15 +60,15 @@ type Tick struct {
 	Time   time.Time `json:"time"`
 	// Interval is the time since the daemon's previous events, and zero for its first.
 	Interval time.Duration `json:"interval"`
-	// Tick is the second under which the source filed the events.
+	// Tick is the second that the machine's wall clock showed.
 	Tick int64 `json:"tick"`
 	Bin  int   `json:"bin"`
 	Sum  int64 `json:"sum"`
-	// IsForwarded is set if `kalcount send` files the events and gets their acknowledgments.
+	// IsForwarded is set if `kalcount send` gets the events' acknowledgments.
 	IsForwarded bool `json:"is_forwarded,omitempty"`
 }
 
-// Acknowledgment is an ack or bye that newly covers FirstTick to LastTick. Time is after its receipt.
+// Acknowledgment is an ack that newly covers the frames of the seconds FirstTick to LastTick. Time is after its receipt.
 type Acknowledgment struct {
 	Relay     string    `json:"relay"`
 	Source    string    `json:"source"`
@@ -88,7 +86,9 @@ type Batch struct {
 	Begin     time.Time `json:"begin"`
 	End       time.Time `json:"end,omitzero"`
 	Succeeded bool      `json:"succeeded,omitempty"`
-	Output    string    `json:"output,omitempty"`
+	// Failed is set for exit status 1, after which the batch must never count.
+	Failed bool   `json:"failed,omitempty"`
+	Output string `json:"output,omitempty"`
 }
 
 // Action is a kind of fault.
@@ -108,9 +108,10 @@ const (
 	SiblingPartition   Action = "sibling_partition"
 	CollectorPartition Action = "collector_partition"
 	// OldState restores an earlier state/, and Rollback also the round-keys/ of that time.
-	OldState    Action = "old_state"
-	Rollback    Action = "rollback"
-	SourceStop  Action = "source_stop"
+	OldState   Action = "old_state"
+	Rollback   Action = "rollback"
+	SourceStop Action = "source_stop"
+	// SourceCrash also stands for any other break in the chain of a daemon's heartbeats.
 	SourceCrash Action = "source_crash"
 	// WrongSocket is a SourceStop during which the daemon carries traffic without reaching the relay.
 	WrongSocket Action = "wrong_socket"
