@@ -105,8 +105,8 @@ create_network() {
 		run_on_collector "$collector" approve measurement.toml
 		run_on_collector "$collector" approve roster.csv
 	done
-	# The check feeds the relays by hand.
-	echo "source_mode = 'batch'" | tee --append /var/lib/kalcount-relay/*/config.toml
+	# Only the first relay has a daemon.
+	for name in "${relays[@]:1}"; do echo "source_mode = 'batch'" >>"/var/lib/kalcount-relay/$name/config.toml"; done
 	configure_options
 	systemctl enable --now "${units[@]}"
 }
@@ -122,7 +122,7 @@ configure_options() {
 }
 
 # Stands for the relay daemon: a source that stays connected to alice-1 through restarts, and stops at shutdown.
-# It ends its input first, because a batch that a signal interrupts costs the round.
+# Its sandbox leaves it only the run files to write.
 start_relay_daemon() {
 	useradd --system --groups kalcount-relay kalvane
 	mkfifo --mode 0666 events.fifo
@@ -131,8 +131,10 @@ start_relay_daemon() {
 		After=kalcount-relay@alice-1.service
 		[Service]
 		User=kalvane
-		ExecStart=sh -c 'sed --unbuffered /^end/Q <>/check/events.fifo | kalcount send --timeout 5m --socket /var/lib/kalcount-relay/alice-1/events.sock'
+		ExecStart=sh -c 'exec kalcount send --continuous --socket /var/lib/kalcount-relay/alice-1/events.sock -- sed --unbuffered /^end/Q <>/check/events.fifo'
 		ExecStop=sh -c 'echo end 1<>/check/events.fifo; tail --follow --sleep-interval 0.1 --pid \${MAINPID} /dev/null'
+		ProtectSystem=strict
+		ReadWritePaths=/var/lib/kalcount-relay/alice-1/events.sock.sources
 		[Install]
 		WantedBy=multi-user.target
 	END

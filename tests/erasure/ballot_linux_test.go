@@ -71,7 +71,7 @@ func TestSingleBallotAndTopUpAreUnreadable(t *testing.T) {
 				assert.RequireNoError(t, p.Pause())
 			}
 		}
-		f.reportEmptyRound(t, r)
+		f.reportRound(t, r)
 		shares = append(shares, f.recoverShares(t, keys, f.listEnrollments(t, r)[0])...)
 	}
 	voter.waitUntilKeyUnlinked(t)

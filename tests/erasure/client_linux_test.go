@@ -62,10 +62,8 @@ func TestClientErasesReleasedBuffers(t *testing.T) {
 	t.Parallel()
 	requirePtraceCapability(t)
 	relay := harness.NewNetwork(t, harness.Options{
-		RelayCount: 4, KeeperCount: 2, RoundDuration: time.Minute, ReportGrace: time.Second, PublishTimeout: time.Minute,
+		RelayCount: 4, KeeperCount: 2, RoundDuration: time.Minute, ReportGrace: time.Second, PublishTimeout: time.Minute, HasDaemons: true,
 	}).Relays[0]
-	// No tally runs, and without one a relay in batch mode acknowledges nothing.
-	assert.RequireNoError(t, relay.SetConfigValue("source_mode", "continuous"))
 	command := exec.CommandContext(t.Context(), os.Args[0])
 	command.Env, command.Stderr = append(os.Environ(), sourceSocketVariable+"="+relay.GetEventSocket()), os.Stderr
 	_, err := command.StdinPipe()
@@ -99,11 +97,12 @@ func TestSendErasesAcknowledgedLines(t *testing.T) {
 	t.Parallel()
 	requirePtraceCapability(t)
 	network := harness.NewNetwork(t, harness.Options{
-		RelayCount: 4, KeeperCount: 2, RoundDuration: 10 * time.Second, ReportGrace: 5 * time.Second, PublishTimeout: time.Minute,
+		RelayCount: 4, KeeperCount: 2, RoundDuration: 10 * time.Second, ReportGrace: 5 * time.Second, PublishTimeout: time.Minute, HasDaemons: true,
 	})
 	assert.RequireNoError(t, network.StartAll())
 	relay := network.Relays[0]
-	command := exec.CommandContext(t.Context(), harness.GetBinaries(t).Kalcount, "send", "--socket", relay.GetEventSocket())
+	assert.RequireNoError(t, relay.WaitUntilListening(waitTimeout))
+	command := exec.CommandContext(t.Context(), harness.GetBinaries(t).Kalcount, "send", "--continuous", "--socket", relay.GetEventSocket())
 	input, err := command.StdinPipe()
 	assert.RequireNoError(t, err)
 	assert.RequireNoError(t, command.Start())
@@ -117,7 +116,7 @@ func TestSendErasesAcknowledgedLines(t *testing.T) {
 	addresses := listSourceAddresses()
 	countAddresses := func() int { return len(captureProcess(t, command.Process.Pid).findSecrets(addresses)) }
 
-	// The first write returns once the command reads its input, which it does when the relay is counting.
+	// The first write returns once the command reads its input.
 	writeAddresses()
 	assert.RequireNoError(t, relay.Pause())
 	writeAddresses()

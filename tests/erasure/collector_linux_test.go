@@ -121,7 +121,7 @@ func TestKeeperAfterVoteAndTallyDisk(t *testing.T) {
 			// Keeper 0 votes first. Without keeper 1 the round stays in that phase.
 			assert.RequireNoError(t, f.Keepers[1].Pause())
 		}
-		reports = append(reports, newRandomSecret("the report of "+r.Name, f.reportEmptyRound(t, r).Vector))
+		reports = append(reports, newRandomSecret("the report of "+r.Name, f.reportRound(t, r).Vector))
 		if disk := captureDisk(t, f.Tally); index == 0 {
 			// The running sum over one report equals that report. See journal/erasure.md.
 			expectPresent(t, "tally's disk with one report", disk, reports...)

@@ -23,16 +23,16 @@ const (
 	streamBytes = 91_736_482_519_037
 	portCount   = 32
 	clientCount = 1000
-	// repetitionCount makes a tick long enough for the relay to be preempted while it counts.
+	// repetitionCount makes a frame long enough for the relay to be preempted while it counts.
 	repetitionCount = 100
 	ipv4Prefix      = "203.0.113."
 	ipv6Prefix      = "2001:db8:9c5e:d3a7:b61f:e84d:75c9:"
 )
 
-// workload is one tick's events. All addresses share two prefixes, so a fragment of any of them is evidence.
+// workload is one frame's events. All addresses share two prefixes, so a fragment of any of them is evidence.
 type workload struct {
 	lines []byte
-	// increments holds the tick's true counts and the sketch bits that it touches.
+	// increments holds the frame's true counts and the sketch bits that it touches.
 	increments vector.Vector
 	addresses  []netip.Addr
 }
@@ -60,7 +60,7 @@ func (f *fixture) newWorkload(t *testing.T) *workload {
 	return w
 }
 
-// Every tick also has one line that the relay rejects. The test sends it in two parts, to find the first in memory.
+// Every frame also has one line that the relay rejects. The test sends it in two parts, to find the first in memory.
 const (
 	rejectedLineStart = `{"type":"guard_connection","client":"` + ipv6Prefix + `1","peer":"` + ipv4Prefix + `1","size":91736482519037,`
 	rejectedLineEnd   = "\n"
@@ -94,13 +94,13 @@ func (f *fixture) describeAddresses(w *workload) []secret {
 	}
 }
 
-// describeCounts returns the true counts of the ports after 1 to tickCount ticks, and the size of one stream.
-func (w *workload) describeCounts(tickCount int) secret {
+// describeCounts returns the true counts of the ports after 1 to frameCount frames, and the size of one stream.
+func (w *workload) describeCounts(frameCount int) secret {
 	result := secret{name: "a true count"}
 	counts := []uint64{streamBytes}
 	for _, increment := range w.increments.Counters()[:portCount] {
-		for ticks := range uint64(tickCount) {
-			counts = append(counts, (ticks+1)*increment)
+		for frames := range uint64(frameCount) {
+			counts = append(counts, (frames+1)*increment)
 		}
 	}
 	slices.Sort(counts)

@@ -1,9 +1,6 @@
 package erasure
 
 import (
-	"bufio"
-	"fmt"
-	"net"
 	"os/exec"
 	"slices"
 	"testing"
@@ -12,7 +9,6 @@ import (
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/protocol"
-	"github.com/kalvane/kalcount/internal/tick"
 	"github.com/kalvane/kalcount/tests/harness"
 	"github.com/kalvane/kalcount/tests/harness/api"
 )
@@ -45,7 +41,7 @@ expected_total = 100
 `
 
 // fixture is a running network in which every relay has enrolled in round. The round needs every relay's report,
-// and a relay seals only after its source's goodbye, so a test sets the pace until the expiry.
+// and a relay seals only after its source's ending cut, so a test sets the pace until the expiry.
 type fixture struct {
 	*harness.Network
 	relays []*relay
@@ -56,7 +52,7 @@ type relay struct {
 	*harness.Node
 	traffic    *recorder
 	metricsURL string
-	// source has been connected since the round's start.
+	// source has written the round's starting cut.
 	source *source
 }
 
@@ -71,6 +67,7 @@ func startFixture(t *testing.T, publishTimeout time.Duration, keeperNodeCount in
 func startNetwork(t *testing.T, options harness.Options) *fixture {
 	requirePtraceCapability(t)
 	options.KeeperCount, options.RoundDuration, options.ReportGrace = 2, 6*time.Second, time.Second
+	options.HasDaemons = true
 	f := &fixture{Network: harness.NewNetwork(t, options)}
 	for _, collector := range f.ListCollectors() {
 		assert.RequireNoError(t, collector.Start())
@@ -84,15 +81,12 @@ func startNetwork(t *testing.T, options harness.Options) *fixture {
 		assert.RequireNoError(t, node.Start())
 	}
 	for _, r := range f.relays {
-		// A relay enrolls only once it has had a source.
-		s := openSource(t, r, time.Now().Unix())
-		s.openTick()
-		s.sendGoodbye()
+		r.source = openSource(t, r)
 	}
 	assert.RequireNoError(t, harness.WaitUntil(waitTimeout, "every relay has enrolled in one round", func() bool { return f.selectRound(t) }))
 	time.Sleep(time.Until(f.round.ID.Time()))
 	for _, r := range f.relays {
-		r.source = openSource(t, r, int64(f.round.ID))
+		r.source.advanceTo(int64(f.round.ID))
 	}
 	return f
 }
@@ -104,7 +98,10 @@ func (f *fixture) selectRound(t *testing.T) bool {
 		for _, signed := range status.Descriptors {
 			f.round, err = protocol.VerifyDescriptor(chain, signed)
 			assert.RequireNoError(t, err)
-			if !slices.ContainsFunc(f.relays, func(r *relay) bool { return len(f.listEnrollments(t, r)) == 0 }) {
+			isUnready := func(r *relay) bool {
+				return r.source.stream.Second >= int64(f.round.ID) || len(f.listEnrollments(t, r)) == 0
+			}
+			if !slices.ContainsFunc(f.relays, isUnready) {
 				return true
 			}
 		}
@@ -134,11 +131,9 @@ func (f *fixture) waitForReport(t *testing.T, r *relay) (report *protocol.Report
 	return report
 }
 
-// reportEmptyRound ends the round at a relay, and returns its report once that is confirmed.
-func (f *fixture) reportEmptyRound(t *testing.T, r *relay) *protocol.Report {
-	s := r.getSource(t)
-	s.openTick()
-	s.sendGoodbye()
+// reportRound ends the round at a relay without further events, and returns its report once that is confirmed.
+func (f *fixture) reportRound(t *testing.T, r *relay) *protocol.Report {
+	r.getSource(t).advanceTo(f.round.Times.GetEndTime().Unix())
 	return f.waitForReport(t, r)
 }
 
@@ -160,69 +155,4 @@ func (f *fixture) captureOutput(t *testing.T, r *relay) snapshot {
 		result = append(result, region{"status " + format, output})
 	}
 	return result
-}
-
-// source speaks the event socket protocol, and sends each tick when the test says so.
-type source struct {
-	t          *testing.T
-	connection net.Conn
-	replies    *bufio.Scanner
-	start      int64
-	nextTick   int64
-}
-
-// getSource returns the relay's source for use in t, which may be a subtest.
-func (r *relay) getSource(t *testing.T) *source {
-	r.source.t = t
-	return r.source
-}
-
-func openSource(t *testing.T, r *relay, start int64) *source {
-	s := &source{t: t, start: start, nextTick: start}
-	s.connect(r)
-	return s
-}
-
-func (s *source) connect(r *relay) {
-	assert.RequireNoError(s.t, r.WaitUntilListening(waitTimeout))
-	connection, err := net.Dial("unix", r.GetEventSocket())
-	assert.RequireNoError(s.t, err)
-	s.t.Cleanup(func() { _ = connection.Close() })
-	assert.RequireNoError(s.t, connection.SetDeadline(time.Now().Add(2*waitTimeout)))
-	s.connection, s.replies = connection, bufio.NewScanner(connection)
-	s.write(tick.Append(nil, tick.Hello{Version: tick.Version, Source: fmt.Sprint("erasure-", s.start), Start: s.start, Acknowledged: s.nextTick - 1}))
-	waitForReply[tick.Welcome](s)
-}
-
-func (s *source) write(data []byte) {
-	_, err := s.connection.Write(data)
-	assert.RequireNoError(s.t, err)
-}
-
-func (s *source) openTick() { s.write(tick.Append(nil, tick.Begin(s.nextTick))) }
-
-func (s *source) closeTick() {
-	s.write(tick.Append(nil, tick.End(s.nextTick)))
-	if ack := waitForReply[tick.Ack](s); ack.Tick != s.nextTick || !ack.Counted {
-		s.t.Fatalf("reply is %+v, expected that tick %d is counted", ack, s.nextTick)
-	}
-	s.nextTick++
-}
-
-func (s *source) sendGoodbye() {
-	s.write(tick.Append(nil, tick.Goodbye{}))
-	waitForReply[tick.Bye](s)
-}
-
-// waitForReply skips replies of other types.
-func waitForReply[Reply tick.Message](s *source) (reply Reply) {
-	for s.replies.Scan() {
-		message, err := tick.Parse(s.replies.Bytes())
-		assert.RequireNoError(s.t, err)
-		if reply, isMatch := message.(Reply); isMatch {
-			return reply
-		}
-	}
-	s.t.Fatalf("the connection ended before a reply of type %T: %v", reply, s.replies.Err())
-	return reply
 }

@@ -18,17 +18,17 @@ import (
 )
 
 const (
-	tickCount        = 3
+	frameCount       = 3
 	checkpointRegion = "state/checkpoint"
 )
 
 // observation is the state of a relay at one moment. It is searched once the report has revealed the noise.
 type observation struct {
 	description string
-	// tickCount and layerCount describe the live vector. memory is nil while the relay is stopped.
-	tickCount, layerCount int
-	memory, output        snapshot
-	checkpoint            []byte
+	// frameCount and layerCount describe the live vector. memory is nil while the relay is stopped.
+	frameCount, layerCount int
+	memory, output         snapshot
+	checkpoint             []byte
 }
 
 func TestRelay(t *testing.T) {
@@ -45,53 +45,51 @@ func TestRelay(t *testing.T) {
 		{"restart", f.relays[2], nil, true},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
-			observations := f.runTicks(t, testCase.busy, w, testCase.isRestarted)
+			observations := f.runFrames(t, testCase.busy, w, testCase.isRestarted)
 			f.searchObservations(t, testCase.busy, w, keys, observations)
 			if testCase.idle != nil {
 				f.compareWithIdleRelay(t, testCase.busy, testCase.idle)
 			}
 		})
 	}
-	f.reportEmptyRound(t, f.relays[3])
+	f.reportRound(t, f.relays[3])
 	_, err := f.Tally.WaitForRoundState(waitTimeout, f.round.ID.String(), "published")
 	assert.RequireNoError(t, err)
 }
 
-// runTicks sends the workload tickCount times and a goodbye. It observes the relay before, between and after.
-func (f *fixture) runTicks(t *testing.T, r *relay, w *workload, isRestarted bool) (observations []observation) {
+// runFrames sends the workload frameCount times, and ends the round. It observes the relay before, between and after.
+func (f *fixture) runFrames(t *testing.T, r *relay, w *workload, isRestarted bool) (observations []observation) {
 	s, layerCount := r.getSource(t), 1
 	observe := func(description string) {
-		observations = append(observations, f.observeRelay(t, r, description, int(s.nextTick-s.start), layerCount))
+		observations = append(observations, f.observeRelay(t, r, description, int(s.stream.Second-int64(f.round.ID)), layerCount))
 	}
-	observe("before the first tick")
-	for tickIndex := range tickCount {
-		s.openTick()
+	observe("before the first frame")
+	for frameIndex := range frameCount {
 		sendWhileScraping(s, r, w.lines)
-		s.write([]byte(rejectedLineStart))
-		if tickIndex == 0 {
-			expectOpenTick(t, r, w)
+		s.stream.WriteEvents([]byte(rejectedLineStart))
+		if frameIndex == 0 {
+			expectOpenFrame(t, r, w)
 		}
-		s.write([]byte(rejectedLineEnd))
-		s.closeTick()
-		observe(fmt.Sprint("after tick ", tickIndex))
-		if isRestarted && tickIndex == 1 {
+		s.stream.WriteEvents([]byte(rejectedLineEnd))
+		s.closeFrame()
+		observe(fmt.Sprint("after frame ", frameIndex))
+		if isRestarted && frameIndex == 1 {
 			assert.RequireNoError(t, r.Stop())
 			disk := captureDisk(t, r.Node)
-			observations = append(observations, observation{"after the stop", tickIndex + 1, layerCount, nil, disk, disk.findRegion(checkpointRegion)})
+			observations = append(observations, observation{"after the stop", frameIndex + 1, layerCount, nil, disk, disk.findRegion(checkpointRegion)})
 			assert.RequireNoError(t, r.Start())
 			s.connect(r)
 			layerCount += 2
 			observe("after the restart")
 		}
 	}
-	s.sendGoodbye()
-	f.waitForReport(t, r)
+	f.reportRound(t, r)
 	observe("after the report")
 	return observations
 }
 
-func (f *fixture) observeRelay(t *testing.T, r *relay, description string, countedTickCount, layerCount int) observation {
-	o := observation{description: description, tickCount: countedTickCount, layerCount: layerCount, memory: captureMemory(t, r.Node)}
+func (f *fixture) observeRelay(t *testing.T, r *relay, description string, countedFrameCount, layerCount int) observation {
+	o := observation{description: description, frameCount: countedFrameCount, layerCount: layerCount, memory: captureMemory(t, r.Node)}
 	o.output = append(f.captureOutput(t, r), r.traffic.captureTraffic()...)
 	o.checkpoint = o.output.findRegion(checkpointRegion)
 	return o
@@ -111,20 +109,20 @@ func sendWhileScraping(s *source, r *relay, lines []byte) {
 			}
 		}
 	}()
-	s.write(lines)
+	s.stream.WriteEvents(lines)
 }
 
-// expectOpenTick is the positive control for events: an open tick's counts, bits and incomplete line are in memory.
-func expectOpenTick(t *testing.T, r *relay, w *workload) {
+// expectOpenFrame is the positive control for events: an open frame's counts, bits and incomplete line are in memory.
+func expectOpenFrame(t *testing.T, r *relay, w *workload) {
 	secrets := append(describeText(), w.describeCounts(1), describeBits("the touched sketch bits", w.increments.Sketch()))
 	var memory snapshot
-	_ = harness.WaitUntil(waitTimeout, "the relay has read the open tick", func() bool {
+	_ = harness.WaitUntil(waitTimeout, "the relay has read the open frame", func() bool {
 		var err error
 		memory, err = readProcess(r.GetProcessID())
 		assert.RequireNoError(t, err)
 		return len(memory.findSecrets(secrets)) == len(secrets)
 	})
-	expectPresent(t, "open tick", memory, secrets...)
+	expectPresent(t, "open frame", memory, secrets...)
 }
 
 func (f *fixture) searchObservations(t *testing.T, r *relay, w *workload, keys []roundKeySecret, observations []observation) {
@@ -140,12 +138,12 @@ func (f *fixture) searchObservations(t *testing.T, r *relay, w *workload, keys [
 	derived := append(f.describeAddresses(w), seeds, masks, f.describeMaskSums(shares),
 		newSecret("the counters' noise", 2*wordSize, wordSize, noise.Bytes()[:portCount*wordSize]), describeBits("the sketch's noise", noise.Sketch()))
 	for index := 1; index < len(states); index++ {
-		if observations[index].tickCount > observations[index-1].tickCount {
+		if observations[index].frameCount > observations[index-1].frameCount {
 			derived = append(derived, describeBits(fmt.Sprint("the bits flipped ", observations[index].description), f.subtract(states[index], states[index-1]).Sketch()))
 		}
 	}
 	expectPresent(t, "process that was given the secrets", captureProcessHolding(t, derived), derived...)
-	secrets := slices.Concat(derived, describeText(), []secret{w.describeCounts(tickCount), describeBits("the touched sketch bits", w.increments.Sketch())})
+	secrets := slices.Concat(derived, describeText(), []secret{w.describeCounts(frameCount), describeBits("the touched sketch bits", w.increments.Sketch())})
 
 	final := states[len(states)-1]
 	for index, o := range observations {
@@ -175,7 +173,7 @@ func (f *fixture) locateLiveVectors(t *testing.T, w *workload, shares []share, r
 			continue
 		}
 		expected := f.subtract(f.copyVector(report.Vector), f.sumMasks(shares, o.layerCount, protocol.MaxLayerCount))
-		for range tickCount - o.tickCount {
+		for range frameCount - o.frameCount {
 			expected.Subtract(w.increments)
 		}
 		counters := expected.Bytes()[:f.round.Shape.CounterCount*wordSize]

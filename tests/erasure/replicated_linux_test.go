@@ -46,7 +46,7 @@ func TestReplicatedKeeperAfterVoteWithOfflineNodes(t *testing.T) {
 	killed.Kill()
 	assert.RequireNoError(t, paused.Pause())
 	for _, r := range f.relays {
-		f.reportEmptyRound(t, r)
+		f.reportRound(t, r)
 	}
 	_, err := f.Tally.WaitForRoundState(waitTimeout, f.round.ID.String(), "published")
 	assert.RequireNoError(t, err)

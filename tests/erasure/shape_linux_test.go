@@ -77,18 +77,16 @@ func describeDifference(busyShape, idleShape []string) string {
 	return fmt.Sprintf("only the busy relay has %q, only the idle relay has %q", onlyBusy, onlyIdle)
 }
 
-// compareWithIdleRelay gives idle as many empty ticks as busy had full ones. Invariant 7 makes them look alike.
+// compareWithIdleRelay gives idle as many empty frames as busy had full ones. Invariant 7 makes them look alike.
 func (f *fixture) compareWithIdleRelay(t *testing.T, busy, idle *relay) {
 	if slices.Equal(f.describeShape(t, busy), f.describeShape(t, idle)) {
 		t.Error("positive control: a relay that has reported has the shape of one that has not")
 	}
 	s := idle.getSource(t)
-	for range tickCount {
-		s.openTick()
-		s.closeTick()
+	for range frameCount {
+		s.closeFrame()
 	}
-	s.sendGoodbye()
-	f.waitForReport(t, idle)
+	f.reportRound(t, idle)
 	// The relays are observed one after the other while later rounds proceed, so they may differ for a moment.
 	// A difference that results from the events would persist.
 	var busyShape, idleShape []string

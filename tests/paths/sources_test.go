@@ -42,8 +42,10 @@ func (d *deployment) measureOtherPorts(resolution int64, send func() int64) {
 	d.expectValue(api.Totals{Round: api.FormatRoundID(first), Counters: []api.Counter{sum}}, sum.Statistic, "", expected, resolution)
 }
 
+// startPortMeasurement declares a second source at the first relay, which the test must start.
 func (d *deployment) startPortMeasurement() {
 	d.createSmallNetwork()
+	d.writeFile("alice/config.toml", d.readFile("alice/config.toml")+"source_count = 2\n")
 	d.writeFile("measurement.toml", smallMeasurement+portStatistic)
 	d.startNetwork()
 }
@@ -61,11 +63,8 @@ func TestDownloadsThroughTheSOCKSExampleArePublished(t *testing.T) {
 	defer server.Close()
 	d.startPortMeasurement()
 
-	// The proxy runs until its rounds are published: after max_source_gap, the relay requires it as a second daemon.
-	var stopProxy func() error
+	proxy := d.startProcess("proxy", proxyBinary, "--socket", d.relays[0].GetEventSocket(), "--listen", "127.0.0.1:0")
 	d.measureOtherPorts(int64(len(body)), func() (byteCount int64) {
-		proxy := d.startProcess("proxy", proxyBinary, "--socket", d.relays[0].GetEventSocket(), "--listen", "127.0.0.1:0")
-		stopProxy = proxy.stop
 		var address string
 		d.waitUntil("the proxy prints its address", func() bool {
 			address = regexp.MustCompile(`127\.0\.0\.1:\d+`).FindString(d.readFile("proxy.log"))
@@ -78,7 +77,7 @@ func TestDownloadsThroughTheSOCKSExampleArePublished(t *testing.T) {
 		}
 		return byteCount
 	})
-	assert.RequireNoError(t, stopProxy())
+	assert.RequireNoError(t, proxy.stop())
 }
 
 const streamBytes = 1_000_000

@@ -32,6 +32,11 @@ type traffic struct {
 func (d *deployment) startRelays(relays ...*node) {
 	d.t.Helper()
 	d.startNodes(relays...)
+	d.startSources(relays...)
+}
+
+func (d *deployment) startSources(relays ...*node) {
+	d.t.Helper()
 	for _, relay := range relays {
 		source, err := client.Open(relay.GetEventSocket(), client.Options{})
 		assert.RequireNoError(d.t, err)

@@ -3,10 +3,13 @@ package paths_test
 import (
 	"flag"
 	"fmt"
+	"io"
+	"os/exec"
 	"path/filepath"
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/tests/harness/api"
 )
 
@@ -21,8 +24,22 @@ func TestNetworkOfProtocol1IsUpgradedInPlace(t *testing.T) {
 	d.binary = *releasedBinary
 	d.createSmallNetwork()
 	d.writeFile("alice/config.toml", d.readFile("alice/config.toml")+"checkpoint_interval = '2s'\n")
-	d.startNetwork()
+	d.installFiles("network.toml", d.listCollectors()...)
+	d.startNodes(d.listNodes()...)
+	releasedSources := map[*node]*process{}
+	var inputs []io.Writer
+	for _, relay := range d.relays {
+		command := exec.Command(d.binary, "send", "--socket", relay.GetEventSocket())
+		input, err := command.StdinPipe()
+		assert.RequireNoError(t, err)
+		inputs = append(inputs, input)
+		releasedSources[relay] = d.startCommand(relay.Name+"-send", command)
+	}
 	published := d.waitForFirstRound()
+	sleepIntoRound(published)
+	_, err := fmt.Fprintf(inputs[0], `{"type":"exit_stream","port":443,"bytes_read":%d,"bytes_written":0}`+"\n", eventBytes)
+	assert.RequireNoError(t, err)
+	d.traffic.ticks = map[string][]int64{d.relays[0].Name: {published.Unix()}}
 	d.checkRound(d.tally, published, d.relays)
 	resultPath := "/v1/rounds/" + api.FormatRoundID(published) + "/result"
 	result := d.fetchPage(d.tally, resultPath)
@@ -34,6 +51,13 @@ func TestNetworkOfProtocol1IsUpgradedInPlace(t *testing.T) {
 	upgradeNodes := func(nodes ...*node) {
 		d.stopNodes(nodes...)
 		d.startNodes(nodes...)
+		// A relay's daemon is upgraded after it.
+		for _, n := range nodes {
+			if source := releasedSources[n]; source != nil {
+				source.kill()
+				d.startSources(n)
+			}
+		}
 	}
 	upgradeNodes(d.keepers[0], d.relays[0])
 	for _, n := range []*node{d.tally, d.keepers[0], d.relays[0]} {

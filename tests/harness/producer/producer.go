@@ -21,6 +21,8 @@ type Stream struct {
 	Run, Source string
 	// Sequence and Second are the number and the Unix second of the latest heartbeat.
 	Sequence, Second int64
+	// IsBackdating gives each heartbeat the uptime at which a right clock showed its wall time, instead of the present one.
+	IsBackdating bool
 
 	runFile  string
 	write    func(data []byte)
@@ -69,6 +71,9 @@ func (s *Stream) writeHeartbeatLine(now time.Time, otherFields string) {
 	boot, bootError := os.ReadFile("/proc/sys/kernel/random/boot_id")
 	if err := errors.Join(clockError, bootError); err != nil {
 		panic(err)
+	}
+	if s.IsBackdating {
+		uptime = unix.NsecToTimespec(uptime.Nano() - int64(time.Since(now)))
 	}
 	line := fmt.Appendf(nil, `["heartbeat",{"source":%q,"run":%q,"sequence":%d,"time_ms":%d,"boot":%q,"uptime_ms":%d%s},`,
 		s.Source, s.Run, s.Sequence, now.UnixMilli(), strings.TrimSpace(string(boot)), uptime.Nano()/1e6, otherFields)
