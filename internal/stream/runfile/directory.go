@@ -1,0 +1,123 @@
+// Package runfile maintains the run files, SOCKET.sources/NAME. Each holds the line "RUN NAME@KEY", in which RUN is the
+// ID of the source's latest run. The relay creates and removes the files, and producers overwrite RUN.
+package runfile
+
+import (
+	"crypto/rand"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/google/renameio/v2"
+
+	"github.com/kalvane/kalcount/internal/stream"
+)
+
+const (
+	directoryMode = 0o770
+	fileMode      = 0o660
+	maxFileBytes  = 128
+)
+
+// GetDirectory returns the directory of the run files of the relay that listens on socketPath.
+func GetDirectory(socketPath string) string { return socketPath + ".sources" }
+
+// SyncDirectory gives the relay of socketPath and key exactly the run files of names. It replaces a file that is
+// malformed or another relay's, and leaves the runs of the others. The directory and the files get the group groupID,
+// unless that is -1. It writes nothing if everything is in order.
+func SyncDirectory(socketPath, key string, names []string, groupID int) error {
+	directory := GetDirectory(socketPath)
+	if err := os.Mkdir(directory, directoryMode); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	handle, err := os.OpenFile(directory, os.O_RDONLY|syscall.O_DIRECTORY, 0)
+	if err != nil {
+		return err
+	}
+	defer handle.Close()
+	existingNames, err := handle.Readdirnames(0)
+	errs := []error{err, setAccess(handle, directoryMode, groupID)}
+	for _, name := range existingNames {
+		if !slices.Contains(names, name) {
+			errs = append(errs, os.RemoveAll(filepath.Join(directory, name)))
+		}
+	}
+	for _, name := range names {
+		path := filepath.Join(directory, name)
+		if source := stream.FormatSource(name, key); !keepFile(path, source, groupID) {
+			errs = append(errs, createFile(path, source, groupID), handle.Sync())
+		}
+	}
+	return errors.Join(errs...)
+}
+
+// keepFile reports whether path is the run file of source, and has or could be given the expected mode and group.
+func keepFile(path, source string, groupID int) bool {
+	// Daemons can write to the directory, so the entry may be a symbolic link or a FIFO.
+	file, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	_, storedSource, err := readFile(file)
+	return err == nil && storedSource == source && setAccess(file, fileMode, groupID) == nil
+}
+
+// createFile gives the file a random run, because a deleted one may have named a run.
+func createFile(path, source string, groupID int) error {
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)))
+	if err != nil {
+		return err
+	}
+	defer file.Cleanup() //nolint:errcheck // The next SyncDirectory removes a temporary file that remains.
+	if _, err := fmt.Fprintln(file, generateRunID(), source); err != nil {
+		return err
+	}
+	if err := setAccess(file.File, fileMode, groupID); err != nil {
+		return err
+	}
+	return file.CloseAtomicallyReplace()
+}
+
+// setAccess adds the permissions of mode to file, and sets its group unless groupID is -1.
+func setAccess(file *os.File, mode fs.FileMode, groupID int) error {
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	if groupID != -1 && int(info.Sys().(*syscall.Stat_t).Gid) != groupID {
+		if err := file.Chown(-1, groupID); err != nil {
+			return err
+		}
+	}
+	if info.Mode()&mode != mode {
+		return file.Chmod(info.Mode() | mode)
+	}
+	return nil
+}
+
+func readFile(file *os.File) (runID, source string, err error) {
+	var content [maxFileBytes]byte
+	size, err := file.ReadAt(content[:], 0)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return "", "", err
+	}
+	runID, source, _ = strings.Cut(strings.TrimSuffix(string(content[:size]), "\n"), " ")
+	if !stream.IsRunID(runID) || source == "" {
+		return "", "", fmt.Errorf("run file %s is malformed, expected the line RUN NAME@KEY", file.Name())
+	}
+	return runID, source, nil
+}
+
+func generateRunID() string {
+	var id [stream.RunIDLength / 2]byte
+	rand.Read(id[:])
+	return hex.EncodeToString(id[:])
+}

@@ -1,0 +1,144 @@
+package runfile
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+
+	"github.com/kalvane/kalcount/internal/stream"
+)
+
+// Recorder records one producer's runs in its source's run file. It is not safe for concurrent use.
+type Recorder struct {
+	socketPath string
+	// requestedName is empty if any source will do. selectedName is that of the file that was last opened.
+	requestedName, selectedName string
+	// file is nil unless runID has been written to it.
+	file  *os.File
+	runID string
+}
+
+// NewRecorder returns a Recorder for the source name of the relay that listens on socketPath. An empty name selects the
+// first source whose run file no other producer has locked, or else the first.
+func NewRecorder(socketPath, name string) *Recorder {
+	return &Recorder{socketPath: socketPath, requestedName: name}
+}
+
+// StartRun writes a new run ID to the run file, and syncs it. After an error, the run has only its ID. The producer
+// proceeds with that run, whose empty Source tells the relay of an unknown producer.
+func (r *Recorder) StartRun() (stream.Run, error) {
+	r.Close()
+	r.runID = generateRunID()
+	previous, source, err := r.replaceRun()
+	if err != nil {
+		r.Close()
+		return stream.Run{ID: r.runID}, fmt.Errorf("cannot record the run in the source's run file: %w", err)
+	}
+	return stream.Run{Source: source, ID: r.runID, Previous: previous}, nil
+}
+
+func (r *Recorder) replaceRun() (previous, source string, err error) {
+	if err := r.selectFile(); err != nil {
+		return "", "", err
+	}
+	if previous, source, err = readFile(r.file); err != nil {
+		return "", "", err
+	}
+	if _, err := r.file.WriteAt([]byte(r.runID), 0); err != nil {
+		return "", "", err
+	}
+	return previous, source, r.file.Sync()
+}
+
+// selectFile opens a locked file too if no other is free: a second daemon must break the first one's chain, or its
+// traffic would be missing unnoticed.
+func (r *Recorder) selectFile() error {
+	names, err := r.listCandidates()
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		if r.openFile(name) == nil && r.lockFile() == nil {
+			return nil
+		}
+		r.Close()
+	}
+	return r.openFile(names[0])
+}
+
+// listCandidates returns at least one name, in the order of preference.
+func (r *Recorder) listCandidates() ([]string, error) {
+	if r.requestedName != "" {
+		return []string{r.requestedName}, nil
+	}
+	directory := r.findDirectory()
+	entries, err := os.ReadDir(directory)
+	var names []string
+	for _, entry := range entries {
+		if name := entry.Name(); name == r.selectedName {
+			names = slices.Insert(names, 0, name)
+		} else if stream.IsSourceName(name) {
+			names = append(names, name)
+		}
+	}
+	if len(names) == 0 {
+		return nil, cmp.Or(err, fmt.Errorf("%s has no run file: declare the source in the relay's configuration", directory))
+	}
+	return names, nil
+}
+
+// findDirectory follows a symbolic link to the socket, also while the relay is stopped and the socket does not exist.
+func (r *Recorder) findDirectory() string {
+	const maxLinkCount = 40
+	path := r.socketPath
+	for range maxLinkCount {
+		target, err := os.Readlink(path)
+		if err != nil {
+			break
+		}
+		if parent, err := filepath.EvalSymlinks(filepath.Dir(path)); err == nil && !filepath.IsAbs(target) {
+			target = filepath.Join(parent, target)
+		}
+		path = target
+	}
+	return GetDirectory(path)
+}
+
+func (r *Recorder) openFile(name string) (err error) {
+	r.selectedName = name
+	r.file, err = os.OpenFile(filepath.Join(r.findDirectory(), name), os.O_RDWR, 0)
+	return err
+}
+
+func (r *Recorder) lockFile() error {
+	return syscall.Flock(int(r.file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+}
+
+// IsRunCurrent reports whether the last StartRun has succeeded, and the file at the run file's path still names its run.
+// The producer asks after it has read the clocks for a heartbeat. If not, it drops that heartbeat, and starts a run
+// with an empty Previous.
+//
+// It opens no file, so it also works in a daemon that has reached its limit of descriptors.
+func (r *Recorder) IsRunCurrent() bool {
+	if r.file == nil {
+		return false
+	}
+	_ = r.lockFile() // Takes over the lock of a producer that has exited since StartRun.
+	openInfo, openErr := r.file.Stat()
+	pathInfo, pathErr := os.Stat(r.file.Name())
+	runID, _, readErr := readFile(r.file)
+	return cmp.Or(openErr, pathErr, readErr) == nil && os.SameFile(openInfo, pathInfo) && runID == r.runID
+}
+
+// Close releases the run file for the source's next producer.
+func (r *Recorder) Close() {
+	if r.file != nil {
+		// A child process shares the lock between its fork and its exec, so closing alone might not release it.
+		_ = syscall.Flock(int(r.file.Fd()), syscall.LOCK_UN)
+		r.file.Close()
+		r.file = nil
+	}
+}
