@@ -260,13 +260,14 @@ func (d *deployment) waitUntil(condition string, isSatisfied func() bool) {
 	assert.RequireNoError(d.t, harness.WaitUntil(waitTimeout, condition, isSatisfied))
 }
 
-// waitForStatus returns the output of kalcount status once it contains fragment and has the expected exit status.
-func (d *deployment) waitForStatus(n *node, isHealthy bool, fragment string) (output string) {
+// waitForStatus returns the output of kalcount status once it contains all fragments and has the expected exit status.
+func (d *deployment) waitForStatus(n *node, isHealthy bool, fragments ...string) (output string) {
 	d.t.Helper()
-	err := harness.WaitUntil(waitTimeout, fmt.Sprintf("the status of %s contains %q and healthy is %t", n.Name, fragment, isHealthy), func() bool {
+	err := harness.WaitUntil(waitTimeout, fmt.Sprintf("the status of %s contains %q and healthy is %t", n.Name, fragments, isHealthy), func() bool {
 		var hasSucceeded bool
 		output, hasSucceeded = d.runUnchecked("status", "--config", n.GetConfigFile())
-		return hasSucceeded == isHealthy && strings.Contains(output, fragment)
+		isMissing := func(fragment string) bool { return !strings.Contains(output, fragment) }
+		return hasSucceeded == isHealthy && !slices.ContainsFunc(fragments, isMissing)
 	})
 	if err != nil {
 		d.t.Fatalf("%v; the last status is:\n%s", err, output)

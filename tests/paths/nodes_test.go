@@ -65,7 +65,8 @@ func TestNodesAreAddedToRunningCollectorsAndTheFirstIsThenReplaced(t *testing.T)
 		d.destroyNode(nodes[0])
 	}
 	for _, nodes := range collectors {
-		expectText(t, d.waitForStatus(nodes[1], false, "Problem (redundancy_lost)"), "kalcount node replace", fmt.Sprintf("%d of %d answer", len(nodes)-1, len(nodes)))
+		answerCount := fmt.Sprintf("%d of %d answer", len(nodes)-1, len(nodes))
+		d.waitForStatus(nodes[1], false, "Problem (redundancy_lost)", "kalcount node replace", answerCount)
 		d.expectProblem(nodes[1], "redundancy_lost")
 		nodes[0] = d.createSibling(nodes[1], nodes[0].Name+"-new", "replace", "--index", "0")
 		d.startNodes(nodes[0])
