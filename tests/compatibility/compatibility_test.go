@@ -19,10 +19,9 @@ import (
 	"github.com/kalvane/kalcount/internal/worker"
 )
 
-var shouldUpdate = flag.Bool("update", false, "rewrite "+currentFixture)
+var outputDirectory = flag.String("write-fixture", "", "write a fixture of this release to `directory`")
 
 const (
-	currentFixture = "testdata/v3"
 	// version1Fixture is the only one whose open rounds cannot be continued.
 	version1Fixture = "testdata/v1"
 	backupName      = "tally-backup.tar.gz"
@@ -64,13 +63,13 @@ var (
 		"testdata/v2":   {"tally/state/registers/*", "tally/membership.toml", "keeper-1/state/memberships", "keeper-0-node-1/round-keys/*", "keeper-1/state/parts/" + votingRound.String()},
 		// v0.2.0 wrote this one with a statistic with sum, whose vectors differ between formats 2 and 3.
 		"testdata/v2-sum": {"tally/state/registers/*", "keeper-1/state/parts/" + votingRound.String()},
-		currentFixture:    {"tally/state/registers/*", "tally/membership.toml", "keeper-1/state/memberships", "keeper-0-node-1/round-keys/*", fmt.Sprintf("keeper-1/round-keys/*%d-*-*.parts", int64(votingRound))},
+		"testdata/v3":     {"tally/state/registers/*", "tally/membership.toml", "keeper-1/state/memberships", "keeper-0-node-1/round-keys/*", fmt.Sprintf("keeper-1/round-keys/*%d-*-*.parts", int64(votingRound))},
 	}
 )
 
 func TestFixtures(t *testing.T) {
-	if *shouldUpdate {
-		writeFixture(t, currentFixture)
+	if *outputDirectory != "" {
+		writeFixture(t, *outputDirectory)
 	}
 	for directory, patterns := range fixturePatterns {
 		for _, pattern := range slices.Concat(commonPatterns, patterns) {

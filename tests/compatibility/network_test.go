@@ -4,7 +4,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -41,9 +40,11 @@ type testNetwork struct {
 	machines []node.Machine
 	// collectors is keyed by the name of the node's directory.
 	collectors map[string]collector
-	relays     []*relay.Relay
-	sessions   []*relay.Session
-	closers    []func() error
+	// collectorsByAddress also has the listen address of each node.
+	collectorsByAddress map[string]collector
+	relays              []*relay.Relay
+	sessions            []*relay.Session
+	closers             []func() error
 	// isDropped selects the requests that fail without reaching the collector with the given name.
 	isDropped func(name string, request protocol.Message) bool
 }
@@ -63,11 +64,12 @@ func (r queueRuntime) Exit(err error)           { r.network.t.Fatal(err) }
 
 func (r queueRuntime) Call(peer network.Collector, request protocol.Message, _ time.Duration, done func(protocol.Message, error)) {
 	r.Go(func() {
-		if r.network.isDropped != nil && r.network.isDropped(peer.Name, request) {
+		target := r.network.collectorsByAddress[peer.Address]
+		if target == nil || r.network.isDropped != nil && r.network.isDropped(peer.Name, request) {
 			done(nil, nodetest.ErrUnreachable)
 			return
 		}
-		r.network.collectors[strings.TrimSuffix(peer.Address, addressSuffix)].Handle(r.key, nodetest.CopyMessage(request), func(answer protocol.Message) {
+		target.Handle(r.key, nodetest.CopyMessage(request), func(answer protocol.Message) {
 			answer = nodetest.CopyMessage(answer)
 			r.Go(func() { done(answer, nil) })
 		})
@@ -78,6 +80,7 @@ func (r queueRuntime) Call(peer network.Collector, request protocol.Message, _ t
 // after the preceding tick.
 func openNetwork(t *testing.T, directory string, offset int64) *testNetwork {
 	n := &testNetwork{t: t, now: time.Unix(int64(firstRound)+offset, 0), collectors: map[string]collector{}}
+	n.collectorsByAddress = map[string]collector{}
 	t.Cleanup(n.closeFiles)
 	for _, path := range listFiles(t, directory, "*/"+config.FileName) {
 		cfg, env := n.openNode(filepath.Dir(path))
@@ -93,7 +96,10 @@ func openNetwork(t *testing.T, directory string, offset int64) *testNetwork {
 			machine = n.openRelay(env)
 		}
 		if machine, isCollector := machine.(collector); isCollector {
-			n.collectors[filepath.Base(filepath.Dir(path))] = machine
+			name := filepath.Base(filepath.Dir(path))
+			n.collectors[name] = machine
+			n.collectorsByAddress[name+addressSuffix] = machine
+			n.collectorsByAddress[cfg.Listen] = machine
 		}
 		n.machines = append(n.machines, machine)
 	}
@@ -103,7 +109,8 @@ func openNetwork(t *testing.T, directory string, offset int64) *testNetwork {
 func (n *testNetwork) openRelay(env *node.Environment) *relay.Relay {
 	machine := relay.New(env, relay.Options{Masker: nodetest.Masker{OmitNoise: true}})
 	session := machine.OpenSession(func() {})
-	session.Consume(tick.Append(nil, tick.Hello{Version: 1, Source: "source", Start: int64(firstRound) + startOffset, Acknowledged: n.now.Unix() - 1}))
+	start := min(int64(firstRound)+startOffset, n.now.Unix())
+	session.Consume(tick.Append(nil, tick.Hello{Version: 1, Source: "source", Start: start, Acknowledged: n.now.Unix() - 1}))
 	n.relays, n.sessions = append(n.relays, machine), append(n.sessions, session)
 	return machine
 }
