@@ -62,6 +62,10 @@ func TestServerOfProtocol2AndItsClientAreToldToUpgrade(t *testing.T) {
 	checkUpgradeNotices(t, "kalcount/2", "kalcount/1")
 }
 
+func TestServerOfProtocol3AndItsClientAreToldToUpgrade(t *testing.T) {
+	checkUpgradeNotices(t, "kalcount/3", "kalcount/2", "kalcount/1")
+}
+
 func checkUpgradeNotices(t *testing.T, serverProtocols ...string) {
 	config := wire.NewServerConfig(wire.CreateCertificate(transporttest.CreateKey(transporttest.ServerIndex)), transporttest.AcceptAnyPeer)
 	config.NextProtos = serverProtocols

@@ -85,10 +85,12 @@ func TestEveryNodeOfACollectorKeepsItsConnection(t *testing.T) {
 	checkEcho(t, streams[0])
 }
 
-func TestClientOfProtocol2IsToldToUpgrade(t *testing.T) {
-	_, peer := startServer(t, func(identity.PublicKey, protocol.Message, func(protocol.Message)) { t.Error("the handler ran") })
-	stream := dialStream(t, transporttest.FirstRelayIndex, peer, func(config *tls.Config) { config.NextProtos = []string{"kalcount/2"} })
-	assert.RequireNoError(t, stream.WriteFrame(1, protocol.EncodeMessage(&protocol.StatusRequest{})))
-	assert.ExpectError(t, readResponse(t, stream).(*protocol.Refusal), "upgrade kalcount on this node, which speaks kalcount/2")
-	checkClosed(t, stream.TLS)
+func TestClientsOfProtocols2And3AreToldToUpgrade(t *testing.T) {
+	for _, name := range []string{"kalcount/2", "kalcount/3"} {
+		_, peer := startServer(t, func(identity.PublicKey, protocol.Message, func(protocol.Message)) { t.Error("the handler ran") })
+		stream := dialStream(t, transporttest.FirstRelayIndex, peer, func(config *tls.Config) { config.NextProtos = []string{name} })
+		assert.RequireNoError(t, stream.WriteFrame(1, protocol.EncodeMessage(&protocol.StatusRequest{})))
+		assert.ExpectError(t, readResponse(t, stream).(*protocol.Refusal), "upgrade kalcount on this node, which speaks "+name)
+		checkClosed(t, stream.TLS)
+	}
 }

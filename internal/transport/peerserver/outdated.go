@@ -9,9 +9,9 @@ import (
 	"github.com/kalvane/kalcount/internal/transport/wire"
 )
 
-var errOutdatedPeer = errors.New("peer runs kalcount v0.1.0 or v0.2.0 (protocol 1 or 2), and its operator must upgrade it")
+var errOutdatedPeer = errors.New("peer runs kalcount v0.3.0 or earlier (protocol 1 to 3), and its operator must upgrade it")
 
-// refuseOutdatedPeer answers the first request of a peer of protocol 1 or 2 with a refusal in their common encoding,
+// refuseOutdatedPeer answers the first request of a peer of protocol 1 to 3 with a refusal in their common encoding,
 // whose reason the peer shows to its operator. Errors are ignored: the caller closes the connection in any case.
 func (c *serverConnection) refuseOutdatedPeer() {
 	const refusalKind = 0
