@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"time"
 
@@ -14,7 +15,6 @@ import (
 
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/relay"
-	"github.com/kalvane/kalcount/internal/runfile"
 	"github.com/kalvane/kalcount/internal/storage"
 	"github.com/kalvane/kalcount/internal/unixsocket"
 )
@@ -25,33 +25,29 @@ const resetTimeout, resetPollInterval = 10 * time.Second, 200 * time.Millisecond
 func newResetSourcesCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "reset-sources --config FILE",
-		Short: "Tell a relay that fewer daemons feed it than before",
-		Long: `A relay remembers the most daemons that have fed it at once, and reports a round only if as many cover it.
-This command resets that number to source_count, or in batch mode to none. A running relay also reloads source_count and source_mode,
-and the command waits for that.
-It also ends the wait for each followed log whose follower has stopped.`,
+		Short: "Apply a change of the daemons that feed a relay",
+		Long: `Make a running relay reload sources, source_count and source_mode from its configuration, and wait for that.
+A change costs the relay each round that has started and has no report.
+The command also deletes the number of daemons that a release up to v0.3.0 has learned.`,
 		Example: "  kalcount reset-sources --config myrelay/config.toml",
 		Args:    cobra.NoArgs,
 	}
 	return runWithConfig(command, []config.Role{config.Relay}, func(cfg *config.Config, _ []string) error {
-		statePath := filepath.Join(cfg.StateDirectory, relay.SourceCountName)
+		statePath := filepath.Join(cfg.StateDirectory, relay.SourcesName)
 		// An earlier reset that the relay is still applying must not confirm this one.
 		wasReady := waitForRelayFile(command.Context(), cfg, statePath)
-		// The relay notices the removal of the second file, and may then write both again.
-		for _, path := range []string{cfg.GetSourceCountPath(), statePath} {
+		// The relay notices the removal of the last file.
+		for _, path := range []string{cfg.GetSourceCountPath(), filepath.Join(cfg.StateDirectory, relay.LearnedCountName), statePath} {
 			if err := removeDurably(path); err != nil {
 				return err
 			}
 		}
-		if err := runfile.FindDirectory(cfg.EventSocket).RemoveAllLogRuns(); err != nil {
-			return err
-		}
 		if !wasReady || !waitForRelayFile(command.Context(), cfg, statePath) {
-			return fmt.Errorf("the stored number is reset, but the running relay has not confirmed that within %s: restart it", resetTimeout)
+			return fmt.Errorf("the running relay has not reloaded its sources within %s: restart it", resetTimeout)
 		}
-		text := fmt.Sprintf("Rounds now need source_count = %d sources.", max(cfg.SourceCount, 1))
-		if cfg.SourceMode == config.BatchSourceMode {
-			text = "Rounds now need no daemon."
+		text := "Rounds now need no daemon."
+		if names := cfg.ListSources(); len(names) > 0 {
+			text = fmt.Sprintf("Rounds now need these sources: %s.", strings.Join(names, ", "))
 		}
 		_, err := fmt.Fprintln(command.OutOrStdout(), text)
 		return err

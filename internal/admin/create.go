@@ -192,6 +192,11 @@ func createNode(directory string, cfg config.Config, chain network.Chain, announ
 		if err != nil {
 			return err
 		}
+		if cfg.Role == config.Relay {
+			if err := loaded.SyncRunFiles(key.Public(), -1); err != nil {
+				return err
+			}
+		}
 		if chain != nil {
 			if err := config.WriteNetwork(loaded.Network, chain); err != nil {
 				return err

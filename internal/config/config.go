@@ -37,9 +37,6 @@ const (
 	BatchSourceMode      = "batch"
 )
 
-// maxSourceCount is the number of connections that the event socket takes.
-const maxSourceCount = 64
-
 // Sets of roles.
 var (
 	AllRoles       = []Role{Relay, Keeper, Tally}
@@ -76,9 +73,10 @@ type Config struct {
 	EventSocket string `toml:"event_socket,omitempty"`
 	// EventSocketGroup is the name or ID of the group that may connect. It defaults to the process's group.
 	EventSocketGroup string `toml:"event_socket_group,omitempty"`
-	// SourceMode is ContinuousSourceMode or BatchSourceMode, and SourceCount is relay.Options.SourceCount.
-	SourceMode  string `toml:"source_mode,omitempty"`
-	SourceCount int    `toml:"source_count,omitempty"`
+	// These keys declare the daemons that feed a relay: see ListSources.
+	Sources     []string `toml:"sources,omitempty"`
+	SourceMode  string   `toml:"source_mode,omitempty"`
+	SourceCount int      `toml:"source_count,omitempty"`
 	// CheckpointInterval has no effect. It is accepted so that a configuration of v0.1.0 loads.
 	CheckpointInterval textfile.Duration `toml:"checkpoint_interval,omitempty"`
 
@@ -165,11 +163,8 @@ func (c *Config) resolve() (key string, err error) {
 	if c.NodeIndex < 0 || c.NodeIndex >= c.Role.GetMaxNodeCount() {
 		return "node_index", fmt.Errorf("is %d, expected 0 to %d", c.NodeIndex, c.Role.GetMaxNodeCount()-1)
 	}
-	if c.Role != Relay && c.SourceCount != 0 {
-		return "source_count", fmt.Errorf("does not apply to a %s", c.Role)
-	}
-	if c.SourceCount < 0 || c.SourceCount > maxSourceCount {
-		return "source_count", fmt.Errorf("is %d, expected 1 to %d", c.SourceCount, maxSourceCount)
+	if key, err := c.checkSources(); err != nil {
+		return key, err
 	}
 	if c.MaxHeldConnections < 0 {
 		return "max_held_connections", fmt.Errorf("is %d, expected a positive number", c.MaxHeldConnections)

@@ -2,20 +2,15 @@ package daemon
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io/fs"
 	"os/user"
 	"strconv"
 	"syscall"
 	"time"
 
-	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/relay"
-	"github.com/kalvane/kalcount/internal/runfile"
 	"github.com/kalvane/kalcount/internal/status"
-	"github.com/kalvane/kalcount/internal/tick"
 	"github.com/kalvane/kalcount/internal/unixsocket"
 	"github.com/kalvane/kalcount/internal/worker"
 )
@@ -33,9 +28,11 @@ func (d *daemon) startRelay(ctx context.Context) (node.Machine, error) {
 		return nil, fmt.Errorf("event_socket: %w", err)
 	}
 	d.addCloser(eventListener.Close)
-	runDirectory := restoringRunDirectory{runfile.FindDirectory(d.config.EventSocket), groupID}
-	if err := runDirectory.Create(groupID); err != nil {
-		d.logger.Warn("cannot create the run directory beside the event socket", "error", err)
+	// Only the owner of the socket may touch its run files. They exist before it answers a connection.
+	sources := &sourceDeclarer{key: d.environment.Key.Public(), groupID: groupID, logger: d.logger}
+	declaration, err := sources.declare(d.config)
+	if err != nil {
+		return nil, err
 	}
 	eventListener.OnRebind = func(err error) {
 		if err != nil {
@@ -52,12 +49,13 @@ func (d *daemon) startRelay(ctx context.Context) (node.Machine, error) {
 	if masker == nil {
 		masker = worker.NewMasker(worker.DrawNoiseSeed)
 	}
-	options := relay.Options{Masker: masker, SourceCount: d.config.SourceCount, SourceCountBackup: d.config, NetworkBackup: d.config, RawClock: openRawClock(d.logger)}
-	options.ReadMonotonicClock = readMonotonicClock
-	options.RunDirectory, options.LockID = runDirectory, identifyLock(d.config.StateDirectory, options.RawClock.BootID)
-	options.SourceMode, options.ReloadSourceSettings = convertSourceMode(d.config), d.reloadSourceSettings
-	machine := relay.New(d.environment, options)
-	// Closers run in reverse order: stopping sources say goodbye, the listeners close, the relay writes its checkpoint, and then its tasks end.
+	d.environment.RawClock = openRawClock(d.logger)
+	machine := relay.New(d.environment, relay.Options{
+		Masker: masker, NetworkBackup: d.config, LockID: identifyLock(d.config.StateDirectory, d.environment.RawClock.BootID),
+		Declaration: declaration, ReloadDeclaration: func() (relay.Declaration, error) { return sources.reload(d.config) },
+	})
+	d.services.Go(func() { sources.keepRunFiles(ctx) })
+	// Closers run in reverse order: stopping sources finish, the listeners close, the relay writes its checkpoint, and then its tasks end.
 	d.addCloser(d.runtime.tasks.stop)
 	d.addCloser(func() error {
 		prepared := make(chan struct{})
@@ -67,7 +65,7 @@ func (d *daemon) startRelay(ctx context.Context) (node.Machine, error) {
 	})
 	d.serveConnections(eventListener, machine.ServeConnection)
 	d.serveStatus(listeners, func() *status.Report {
-		return d.buildReport(addSocketProblem(machine.GetHealth(), eventListener.GetError()))
+		return d.buildReport(addSocketProblem(sources.addProblem(machine.GetHealth()), eventListener.GetError()))
 	})
 	d.addCloser(func() error {
 		for signaledAt := d.environment.Now(); machine.HasStoppingSource(signaledAt); {
@@ -76,37 +74,6 @@ func (d *daemon) startRelay(ctx context.Context) (node.Machine, error) {
 		return nil
 	})
 	return machine, nil
-}
-
-// restoringRunDirectory creates its directory again after a removal, because sources leave no record without it.
-type restoringRunDirectory struct {
-	runfile.Directory
-	groupID int
-}
-
-// ListRuns implements relay.RunDirectory.
-func (d restoringRunDirectory) ListRuns() ([]tick.Hello, error) {
-	hellos, err := d.Directory.ListRuns()
-	if errors.Is(err, fs.ErrNotExist) && d.Create(d.groupID) == nil {
-		return d.Directory.ListRuns()
-	}
-	return hellos, err
-}
-
-func convertSourceMode(cfg *config.Config) relay.SourceMode {
-	if cfg.SourceMode == config.BatchSourceMode {
-		return relay.BatchMode
-	}
-	return relay.ContinuousMode
-}
-
-// reloadSourceSettings implements relay.Options.ReloadSourceSettings.
-func (d *daemon) reloadSourceSettings() (relay.SourceMode, int, error) {
-	cfg, err := config.Load(d.config.Path)
-	if err != nil {
-		return 0, 0, err
-	}
-	return convertSourceMode(cfg), cfg.SourceCount, cfg.RequireRole(config.Relay)
 }
 
 // identifyLock returns relay.Options.LockID for a locked directory, or "" if it is unknown. The kernel reuses neither number

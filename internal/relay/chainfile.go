@@ -37,7 +37,7 @@ func (r *Relay) recordHeldEnrollment(round *roundState) {
 	if !round.applyTransition(enrollmentHeld) {
 		return
 	}
-	round.isHeld, round.isChainUnsaved = true, true
+	round.IsHeld, round.isChainUnsaved = true, true
 	r.saveChain(round, round.Chain)
 }
 
@@ -45,6 +45,13 @@ func (r *Relay) recordHeldEnrollment(round *roundState) {
 func (r *Relay) recordSignedEnrollment(round *roundState) {
 	if r.env.Now().Before(round.ID.Time()) {
 		r.saveChain(round, r.chains.records[round.ID].Held)
+	}
+}
+
+// fenceOwnDisk keeps the run after a crash from counting a round anew that this one has given up before the keepers hold it.
+func (r *Relay) fenceOwnDisk(round *roundState) {
+	if round.Phase == fencing && round.enrollment != nil && len(r.chains.records[round.ID].Held) == 0 {
+		r.saveChain(round, round.Chain)
 	}
 }
 

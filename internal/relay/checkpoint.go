@@ -1,31 +1,41 @@
 package relay
 
 import (
+	"maps"
 	"slices"
-	"time"
 
 	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/coverage"
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/vector"
 )
 
-const checkpointName = "checkpoint"
+const (
+	checkpointName = "checkpoint"
+	upgradeReason  = "it had started before the relay's upgrade to event protocol 2"
+	upgradeAction  = "rebuild or update each daemon and job that still uses event protocol 1"
+)
 
 // checkpointRecord holds the unsealed rounds with the sources' cursors, in one atomic write.
 type checkpointRecord struct {
 	Relay identity.PublicKey `cbor:"relay"`
-	// Time is the wall clock in Unix milliseconds.
-	Time    int64       `cbor:"time"`
-	Clock   clockRecord `cbor:"clock"`
-	Boot    bootRecord  `cbor:"boot"`
-	Outages []outage    `cbor:"outages"`
-	// UncheckedTime is the uptime since the latest reading of the collectors' time, or 0 if the stop had one.
-	UncheckedTime time.Duration `cbor:"unchecked_time,omitempty"`
-	Rounds        []roundRecord `cbor:"rounds"`
-	Sources       sourceTable   `cbor:"source_table"`
+	// Tracker is nil in a checkpoint of a release up to v0.3.0.
+	Tracker *coverage.Tracker `cbor:"tracker"`
+	Rounds  []roundRecord     `cbor:"rounds"`
+	History sourceHistory     `cbor:"source_table"`
 	// UnconfirmedRounds lists the sealed rounds with isUnconfirmed.
 	UnconfirmedRounds []protocol.RoundID `cbor:"unconfirmed_rounds,omitempty"`
+}
+
+// sourceHistory is what the relay remembers of its sources beyond the held rounds.
+type sourceHistory struct {
+	// HasHadBatch lets a relay without declared sources enroll on schedule.
+	HasHadBatch bool `cbor:"has_had_source"`
+	// ReportedUntil is the end of the latest dropped round that has had a report.
+	ReportedUntil int64 `cbor:"reported_until"`
+	// Revocations is indexed by source.
+	Revocations map[string]revocation `cbor:"revocations"`
 }
 
 // roundRecord is a round in a checkpoint or, with Report, in a file of its own.
@@ -33,37 +43,30 @@ type roundRecord struct {
 	Descriptor protocol.SignedDescriptor `cbor:"descriptor"`
 	Progress   roundProgress             `cbor:"progress"`
 	Enrollment protocol.Enrollment       `cbor:"enrollment"`
-	// Vector is empty if the round has no tick. It has one layer more than the live vector, so that neither their
+	// Vector is empty if the round can have no count. It has one layer more than the live vector, so that neither their
 	// difference nor that of two checkpoints is a count.
 	Vector []byte           `cbor:"vector,omitempty"`
 	Report *protocol.Report `cbor:"report,omitempty"`
-	// Time, in Unix milliseconds, and Boot are set for an unverified report.
-	Time int64       `cbor:"time,omitempty"`
-	Boot *bootRecord `cbor:"boot,omitempty"`
 }
 
 // writeCheckpoint saves a sealed round as its report, never as a vector that a later run could go on counting into.
 func (r *Relay) writeCheckpoint() error {
-	now := r.observeClock()
-	record := checkpointRecord{Relay: r.env.Key.Public(), Time: now.UnixMilli(), Clock: r.clock.clockRecord, Boot: r.describeBoot(), Outages: r.clock.outages, Sources: r.sources}
-	if !r.clock.hasLastReading {
-		record.UncheckedTime = max(r.env.GetUptime()-r.clock.checkedAt, time.Millisecond)
-	}
-	r.clearRecentDisconnections(now)
+	r.observeClock()
+	record := checkpointRecord{Relay: r.env.Key.Public(), Tracker: &r.tracker, History: r.history}
 	for _, round := range r.rounds {
-		if round.Phase.isSealed() {
+		r.applyFailure(round)
+		if round.report != nil {
 			if round.isUnconfirmed {
 				record.UnconfirmedRounds = append(record.UnconfirmedRounds, round.ID)
 			}
-			// The next run charges an unverified report with the time since this write, if a reboot comes between.
-			if !round.file.isCurrent || round.Phase == unverified {
+			if !round.file.isCurrent {
 				r.recordStorageOutcome(r.prepareReportUpdate(round)())
 			}
 			continue
 		}
 		r.revokeDiscardedReport(round)
 		saved := roundRecord{Descriptor: round.Signed}
-		if round.masked.IsAllocated() && round.HasTicks {
+		if round.masked.IsAllocated() && round.mayHaveCounts() {
 			// Resuming adds a layer too.
 			if len(round.enrollment.Header.Layers)+2 > protocol.MaxLayerCount {
 				r.giveUp(round, countsIncomplete, "the relay has restarted too often to resume it")
@@ -79,41 +82,35 @@ func (r *Relay) writeCheckpoint() error {
 	return r.env.Store.Write(checkpointName, codec.Encode(record))
 }
 
-// clearRecentDisconnections stores as connected the sources that may still be reconnecting, and so can run in the downtime.
-func (r *Relay) clearRecentDisconnections(now time.Time) {
-	if len(r.rounds) == 0 {
-		return
-	}
-	for _, source := range r.sources.Known {
-		if !source.HasSaidGoodbye && now.Sub(time.UnixMilli(source.EndedAt)) < r.rounds[0].computeReconnectDelay() {
-			source.EndedAt = 0
-		}
-	}
-}
-
 // restore loads sealed rounds first, then checkpointed ones, then mere descriptors: each takes precedence over
 // the next for the same round.
 func (r *Relay) restore() {
-	r.loadClock()
-	r.observeClock()
 	schedule := r.loadSchedule()
+	var checkpoint checkpointRecord
+	hasCheckpoint := r.env.LoadOrExit(checkpointName, &checkpoint) && checkpoint.Relay == r.env.Key.Public()
+	r.tracker.Timeline = schedule.Timeline
+	if hasCheckpoint && checkpoint.Tracker != nil {
+		r.tracker = *checkpoint.Tracker
+	}
+	r.clock.start = coverage.Instant{Boot: r.env.RawClock.BootID, Uptime: r.readMachineUptime()}
+	r.tracker.Timeline.Start(r.clock.start, r.env.Now().UnixMilli())
+	r.history.Revocations = map[string]revocation{}
+	r.expectDescriptors()
 	r.updateChain()
-	r.loadSourceCount()
+	isDeclarationChanged := r.loadDeclaration()
 	r.loadChains()
-	r.loadAwaitedSources()
 	for _, name := range r.env.ListFilesOrExit(reportDirectory) {
 		r.restoreReport(reportDirectory + "/" + name)
 	}
-	r.resume()
-	r.restoreUncountedTick()
+	if hasCheckpoint {
+		r.resume(&checkpoint)
+	}
 	r.adoptDescriptors(schedule.Descriptors, schedule.Roles)
 	r.descriptorError = nil
+	r.applyDeclaration(isDeclarationChanged, r.env.Now())
 	r.loadConsents()
-	// Protocol 1 stored descriptors without roles, and two files that have no successor.
+	// Protocol 1 stored descriptors without roles.
 	if len(schedule.Roles) < len(schedule.Descriptors) {
-		for _, name := range []string{"started-rounds", "undescribed-round"} {
-			r.recordStorageOutcome(r.env.Store.Remove(name))
-		}
 		r.schedule.file.isCurrent = r.recordStorageOutcome(r.prepareScheduleUpdate()())
 	}
 }
@@ -140,11 +137,14 @@ func (r *Relay) restoreReport(name string) {
 	var record roundRecord
 	if r.env.LoadOrExit(name, &record) && record.Enrollment.Header.Relay == r.env.Key.Public() {
 		if round := r.restoreRound(&record); round != nil {
-			round.Phase, round.enrollment, round.report, round.file.isCurrent = sealed, &record.Enrollment, record.Report, true
-			if record.Boot != nil {
-				round.Phase = unverified
-				round.savedEvidence = sealEvidence{round.IsWithheld, round.SealError, round.sourceErrors}
-				r.restoreSealError(round, &record)
+			round.enrollment, round.report, round.file.isCurrent = &record.Enrollment, record.Report, true
+			if round.Phase != unverified {
+				round.Phase = sealed
+			}
+			if record.Progress.Coverage == nil {
+				// No heartbeat can refute a report of event protocol 1, and none can verify one.
+				r.tracker.RemoveRound(round.Coverage)
+				r.giveUp(round, reportUnusable, upgradeReason)
 			}
 			return
 		}
@@ -152,42 +152,43 @@ func (r *Relay) restoreReport(name string) {
 	r.recordStorageOutcome(r.env.Store.Remove(name))
 }
 
-// resume continues from the checkpoint, if there is one, and removes it before any tick arrives.
-func (r *Relay) resume() {
-	var record checkpointRecord
-	hasCheckpoint, now := r.env.LoadOrExit(checkpointName, &record), r.observeClock()
-	if !hasCheckpoint || record.Relay != r.env.Key.Public() {
-		r.addOutage(outage{Until: now.UnixMilli(), RebootError: maxCorrectionSize, IsUnchecked: true})
-		for _, round := range r.rounds {
-			if round.IsWithheld {
-				r.giveUp(round, sealRevoked, "its report was waiting for a source when the relay crashed")
-			}
-		}
-		return
-	}
-	r.sources = record.Sources
-	for _, source := range r.sources.Known {
-		source.acknowledged = source.Cursor
-		// The source was connected, and can have run until now.
-		if source.EndedAt == 0 {
-			source.EndedAt = now.UnixMilli()
-		}
-	}
-	for _, round := range r.rounds {
-		round.isUnconfirmed = slices.Contains(record.UnconfirmedRounds, round.ID)
-	}
+// resume continues from a checkpoint, and removes it before any event arrives.
+func (r *Relay) resume(record *checkpointRecord) {
+	r.history.HasHadBatch = record.History.HasHadBatch
+	r.history.ReportedUntil = record.History.ReportedUntil
+	maps.Copy(r.history.Revocations, record.History.Revocations)
 	for index := range record.Rounds {
 		r.resumeRound(&record.Rounds[index])
 	}
-	r.recordDowntime(&record, now)
+	for _, round := range r.rounds {
+		round.isUnconfirmed = slices.Contains(record.UnconfirmedRounds, round.ID)
+		r.resumedUntil = round.Times.End
+	}
 	r.env.DeleteOrExit(checkpointName)
 	r.env.Logger.Info("resumed from the checkpoint")
+}
+
+// distrustCheckpoint handles the news that an unknown run has reported round. The disk is then an old one, and that run may have
+// ended the round at other cuts, so later rounds count only as they would after a crash.
+func (r *Relay) distrustCheckpoint(round *roundState) {
+	r.resumedUntil = 0
+	if next := r.findRound(round.Times.End); next != nil {
+		r.tracker.SetOrigin(next.Coverage, r.clock.start)
+	}
 }
 
 // resumeRound adds a fresh layer to a saved vector, because the checkpoint may still be readable from the disk.
 func (r *Relay) resumeRound(record *roundRecord) {
 	round := r.restoreRound(record)
-	if round == nil || !round.applyTransition(runResumed) || len(record.Vector) == 0 {
+	if round == nil || !round.applyTransition(runResumed) {
+		return
+	}
+	round.IsHeld = false
+	if record.Progress.Coverage == nil && (len(record.Vector) > 0 || round.hasStarted(r.env.Now())) {
+		round.Coverage.Fail(coverage.NewProblem(upgradeAction, upgradeReason))
+		return
+	}
+	if len(record.Vector) == 0 {
 		return
 	}
 	base, err := vector.FromBytes(round.GetShape(round.Roles), record.Vector)

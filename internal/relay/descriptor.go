@@ -3,11 +3,17 @@ package relay
 import (
 	"cmp"
 	"slices"
+	"time"
 
+	"github.com/kalvane/kalcount/internal/coverage"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/roster"
 )
+
+// minDefaultGapLimit replaces a smaller default of max_source_gap in the comparison with a round's downtime, so that a daemon
+// that stops for the least default, 2 s, has time to start. See journal/coverage.md.
+const minDefaultGapLimit = 2250 * time.Millisecond
 
 // updateChain extends the installed chain by the successors that continue it with every endorsement.
 func (r *Relay) updateChain() {
@@ -81,10 +87,11 @@ func (r *Relay) adoptDescriptor(verified *protocol.Round, roles roster.Role) boo
 		isSame := old.Digest == verified.Digest && old.BelongsTo(r.chain)
 		// Before the start the relay follows its tally. Later, another descriptor costs the round, so it must be
 		// one that every collector will prefer.
-		if isSame || old.Phase.isSealed() || r.sources.hasReached(old.ID) && !verified.Supersedes(old.Round) {
+		if isSame || old.Phase.isSealed() || old.mayHaveCounts() && !verified.Supersedes(old.Round) {
 			return false
 		}
-		progress.Chain, progress.Sequence, progress.HasTicks = old.Chain, old.Sequence, old.HasTicks
+		progress.Chain, progress.Sequence = old.Chain, old.Sequence
+		progress.Coverage, progress.HasOtherSource, progress.Batches = old.Coverage, old.HasOtherSource, old.Batches
 		r.dropRound(old)
 	}
 	for _, round := range overlapping {
@@ -94,12 +101,24 @@ func (r *Relay) adoptDescriptor(verified *protocol.Round, roles roster.Role) boo
 	if len(r.rounds) >= protocol.MaxHeldRoundCount {
 		r.dropRound(r.rounds[0])
 	}
+	hasLostCounts := isRevision && old.mayHaveCounts()
 	round := r.insertRound(verified, progress)
-	if round.HasTicks || r.sources.hasReached(round.ID) && (isRevision || !r.rewindSources(round)) {
+	if hasLostCounts || r.hasMissedStart(round) || int64(round.ID) < r.history.ReportedUntil {
 		r.giveUp(round, countsIncomplete, "revision %d of its descriptor arrived after its start", round.Revision)
 	}
 	return true
 }
+
+// hasMissedStart reports whether a source has left a new round's first second. The round could not be completed in any case, but
+// would blame the source.
+func (r *Relay) hasMissedStart(round *roundState) bool {
+	return round.Coverage.HasStarted && slices.ContainsFunc(r.declaration.Sources, func(source string) bool {
+		return r.tracker.Latest[source].Date/1000 > int64(round.ID)
+	})
+}
+
+// mayHaveCounts reports whether a frame or a batch can have been added to the round.
+func (round *roundState) mayHaveCounts() bool { return round.hasCursor() || len(round.Batches) > 0 }
 
 // mayBeCurrent reports whether a held round takes precedence over a descriptor that overlaps it. Keepers sign no overlap
 // with a round that they know, so one that has started without their holding its enrollment has been replaced.
@@ -107,17 +126,30 @@ func (r *Relay) mayBeCurrent(round *roundState) bool {
 	return round.Phase == counting || round.Phase.isSealed() || r.env.Now().Before(round.ID.Time())
 }
 
+// insertRound begins to track the round's sources, from progress.Coverage if that is set.
 func (r *Relay) insertRound(verified *protocol.Round, progress roundProgress) *roundState {
-	round := &roundState{Round: verified, roundProgress: progress, timeRequestCount: maxTimeRequestCount, delayFraction: float64(r.env.Random()) / (1 << 64)}
+	round := &roundState{Round: verified, roundProgress: progress, delayFraction: float64(r.env.Random()) / (1 << 64)}
+	if round.Coverage == nil {
+		round.Coverage = coverage.NewRound(r.declaration.Sources)
+		round.Batches = batchSet{}
+		if int64(round.ID) > r.resumedUntil {
+			round.Coverage.Origin = &r.clock.start
+		}
+	}
+	round.Coverage.Schedule = coverage.Schedule{Start: int64(round.ID) * 1000, End: round.Times.End * 1000, Allowance: round.getAllowance().Milliseconds()}
+	if round.Measurement.Schedule.MaxSourceGap == 0 {
+		round.Coverage.Margin = max(minDefaultGapLimit-round.getAllowance(), 0).Milliseconds()
+	}
+	r.tracker.AddRound(round.Coverage)
 	index, _ := slices.BinarySearchFunc(r.rounds, round.ID, func(other *roundState, id protocol.RoundID) int { return cmp.Compare(other.ID, id) })
 	r.rounds = slices.Insert(r.rounds, index, round)
 	return round
 }
 
-// isAbandoned reports whether a round's ticks wait for collectors from which a successor has taken the round. Those would
+// isAbandoned reports whether a round's frames wait for collectors from which a successor has taken the round. Those would
 // never answer its enrollment, so the sources would get no acknowledgment, also of later rounds, until its expiry.
 func (r *Relay) isAbandoned(round *roundState) bool {
-	return round.HasTicks && round.Phase.awaitsCollectors() && !round.BelongsTo(r.chain)
+	return round.hasSource() && round.Phase.awaitsCollectors() && !round.BelongsTo(r.chain)
 }
 
 func (r *Relay) dropRound(round *roundState) {
@@ -129,10 +161,12 @@ func (r *Relay) dropRound(round *roundState) {
 	if round.report != nil {
 		round.report = nil
 		r.startReportUpdate(round)
-		// No other descriptor may get the reported ticks again, with independent noise.
-		r.sources.ForgottenThrough = max(r.sources.ForgottenThrough, round.Times.End-1)
+		// No other descriptor may get the reported events again, with independent noise.
+		r.history.ReportedUntil = max(r.history.ReportedUntil, round.Times.End)
 	}
-	// An open tick or a request may still refer to the round.
+	r.tracker.RemoveRound(round.Coverage)
+	// A session or a request may still refer to the round.
 	round.Phase = excluded
+	round.Exclusion = cmp.Or(round.Exclusion, "the relay no longer holds it")
 	r.rounds = slices.DeleteFunc(r.rounds, func(other *roundState) bool { return other == round })
 }

@@ -14,16 +14,13 @@ import (
 // maxEnrollmentWait is the time after which sources that wait for the keepers are a problem.
 const maxEnrollmentWait = time.Minute
 
-// clockAdvice leaves open whose clock is wrong, because a reading shows only the difference.
-const clockAdvice = "synchronize the clock, for example with NTP, or tell the collectors' operators if it has been right"
-
 const unlistedReason = "the tally's roster does not list this relay"
 
 // GetHealth returns the relay's problems and its progress in each round.
 func (r *Relay) GetHealth() node.Health {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	now := r.env.Now()
+	now := r.observeClock()
 	var health node.Health
 	addProblem := func(kind node.ProblemKind, action, format string, arguments ...any) {
 		health.Problems = append(health.Problems, node.Problem{Kind: kind, Description: fmt.Sprintf(format, arguments...), Action: action})
@@ -41,7 +38,13 @@ func (r *Relay) GetHealth() node.Health {
 		health.Headline = description + "."
 	} else {
 		health.Headline = fmt.Sprintf("%s; %s.", description, action)
-		addProblem(kind, strings.ToUpper(action[:1])+action[1:]+".", "%s.", description)
+		addProblem(kind, formatSentence(action), "%s.", description)
+		// A silent source costs the following rounds too.
+		if kind == node.RoundIncomplete {
+			if problem := r.findSilentSource(r.rounds[next]); problem != nil {
+				addProblem(node.NoSource, formatSentence(problem.Action), "%s", formatSentence(problem.Cause))
+			}
+		}
 	}
 	var roundDuration time.Duration
 	for _, round := range r.rounds {
@@ -70,6 +73,8 @@ func (r *Relay) GetHealth() node.Health {
 	return health
 }
 
+func formatSentence(text string) string { return strings.ToUpper(text[:1]) + text[1:] + "." }
+
 // assessRound says whether the current or else the next round, which has the given index, will count. If not, it returns
 // the kind of the problem and what to do.
 func (r *Relay) assessRound(index int, now time.Time) (kind node.ProblemKind, description, action string) {
@@ -79,23 +84,19 @@ func (r *Relay) assessRound(index int, now time.Time) (kind node.ProblemKind, de
 	}
 	round := r.rounds[index]
 	prefix := fmt.Sprintf("Round %s will not count", round.ID)
-	runningCount, requiredCount := r.sources.countCovering(), r.computeRequiredSourceCount()
 	// A reason that has advice gives it after a semicolon.
-	reason, advice, _ := strings.Cut(cmp.Or(round.Exclusion, r.explainRisk(round, now), r.explainRunDirectory(round)), "; ")
-	switch offset := r.explainClockOffset(round); {
+	reason, advice, _ := strings.Cut(cmp.Or(round.Exclusion, r.declaration.findProblem().String(), r.tracker.FindProblem(round.Coverage).String()), "; ")
+	clockProblem, sourceProblem := r.tracker.FindClockProblem(round.Coverage), r.findSilentSource(round)
+	switch {
 	case round.isUnlisted:
 		return node.NoDescriptor, prefix + " while " + unlistedReason, "ask the maintainers to list its public key again"
-	case offset != "":
-		return node.ClockSkew, prefix + ", because " + offset, clockAdvice
-	case r.options.SourceMode == BatchMode && !r.sources.HasHadSource:
-		return node.NoSource, prefix + " while no source has connected to the event socket", "send events, or /dev/null, with kalcount send"
-	case runningCount < requiredCount:
-		return node.NoSource, fmt.Sprintf("%s while %d of %d sources are connected", prefix, runningCount, requiredCount), r.adviseOnSources()
-	case round.Phase.isGivenUp():
+	case clockProblem != nil:
+		return node.ClockSkew, prefix + ", because " + clockProblem.Cause, clockProblem.Action
+	case reason != "":
 		return node.RoundIncomplete, prefix + ", because " + reason,
 			cmp.Or(advice, "keep the relay and its source running") + "; the next round starts at " + round.Times.GetEndTime().Format(time.RFC3339)
-	case reason != "":
-		return node.RoundIncomplete, prefix + " while " + reason, cmp.Or(advice, "if that source was killed, start it again, and stop it cleanly in future")
+	case sourceProblem != nil:
+		return node.NoSource, prefix + " while " + sourceProblem.Cause, sourceProblem.Action
 	case now.Before(round.ID.Time()):
 		return "", fmt.Sprintf("No round is counting now; this relay will count in round %s", round.ID), ""
 	}
@@ -115,6 +116,7 @@ func (r *Relay) describeRound(round *roundState, now time.Time) node.RoundProgre
 	} else if now.Before(round.Times.GetEndTime()) {
 		progress.State = "counting"
 	}
+	problem := cmp.Or(r.tracker.FindProblem(round.Coverage), r.findSilentSource(round))
 	switch enrollTime := round.GetEnrollTime().Add(round.enrollDelay); {
 	case round.Phase.isGivenUp() && progress.State == "closing":
 		progress.Detail = "given up, and the result shows whether the tally had a report: " + round.Exclusion
@@ -122,10 +124,10 @@ func (r *Relay) describeRound(round *roundState, now time.Time) node.RoundProgre
 		progress.Detail = "excluded: " + round.Exclusion
 	case round.Phase == described && now.Before(enrollTime):
 		progress.Detail = "enrolls at " + enrollTime.Format(time.RFC3339)
-	case round.Phase == unverified && r.explainPendingTicks(round, now) != "":
-		progress.Detail = "sealed, and withheld: " + r.explainPendingTicks(round, now)
+	case round.Phase == unverified && problem != nil:
+		progress.Detail = "sealed, and withheld: " + problem.String()
 	case round.Phase == counting && progress.State == "closing":
-		progress.Detail = "not sealed: " + cmp.Or(r.explainPendingTicks(round, now), "waiting for late sources, the collectors' time or the sealing time")
+		progress.Detail = "not sealed: " + cmp.Or(problem.String(), "waiting for the last frames, the sealing time or the collectors' time")
 	default:
 		progress.Detail = phaseDetails[round.Phase]
 	}

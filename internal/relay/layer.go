@@ -36,7 +36,7 @@ func (round *roundState) needsVector() bool {
 	return round.enrollment == nil && round.Phase.awaitsKeepers()
 }
 
-// createVector is for a tick that cannot wait for createVectorAhead, and for a resume.
+// createVector is for a frame or a batch that cannot wait for createVectorAhead, and for a resume.
 func (r *Relay) createVector(round *roundState, base maskedVector) error {
 	layered, err := r.addLayer(round, base)
 	r.installVector(round, layered, err)

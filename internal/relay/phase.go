@@ -23,6 +23,8 @@ const (
 	sealed phase = "sealed"
 	// reported: the tally has the report.
 	reported phase = "reported"
+	// withdrawing: the report is incomplete, and the tally may have it. The tally must learn of that, and needs the report to subtract it.
+	withdrawing phase = "withdrawing"
 	// fencing: it has given up, and enrolls only to keep out the report of a copy, which would lack this run's events.
 	fencing phase = "fencing"
 	// excluded: it has given up, and has nothing to send.
@@ -40,48 +42,44 @@ var (
 	runResumed        = transition{described: described, enrolling: described, counting: described}
 	vectorCreated     = transition{described: enrolling}
 	enrollmentHeld    = transition{enrolling: counting, fencing: excluded}
-	vectorSealed      = transition{counting: sealed}
+	vectorSealed      = transition{counting: sealed, unverified: sealed}
 	vectorSealedEarly = transition{counting: unverified}
-	sealVerified      = transition{unverified: sealed}
-	sealRevoked       = transition{unverified: excluded}
 	reportConfirmed   = transition{sealed: reported}
+	reportRefuted     = transition{unverified: withdrawing, sealed: withdrawing, reported: withdrawing}
 	countsIncomplete  = transition{described: fencing, enrolling: fencing, counting: excluded}
-	ticksLost         = transition{described: fencing, enrolling: fencing, counting: excluded, unverified: excluded}
-	reportWithheld    = transition{unverified: excluded, sealed: excluded}
-	consentLost       = ticksLost
-	chainRefused      = transition{described: refused, enrolling: refused, counting: refused, unverified: refused, sealed: refused, fencing: refused}
+	reportUnusable    = transition{described: fencing, enrolling: fencing, counting: excluded, unverified: excluded}
 	conflictConfirmed = transition{refused: conflicted}
 	confirmationLost  = transition{reported: sealed, conflicted: refused}
-	roundRejected     = transition{described: excluded, enrolling: excluded, counting: excluded, unverified: excluded, sealed: excluded, fencing: excluded, refused: excluded}
+	chainRefused      = transition{
+		described: refused, enrolling: refused, counting: refused, unverified: refused, sealed: refused, withdrawing: refused, fencing: refused,
+	}
+	roundRejected = transition{
+		described: excluded, enrolling: excluded, counting: excluded, unverified: excluded, sealed: excluded, withdrawing: excluded,
+		fencing: excluded, refused: excluded,
+	}
 )
 
-// isCounting reports whether ticks are still added to the round.
+// isCounting reports whether events are still added to the round.
 func (p phase) isCounting() bool { return p == described || p == enrolling || p == counting }
 
 // awaitsKeepers reports whether the keepers have yet to hold this run's enrollment.
 func (p phase) awaitsKeepers() bool { return p == described || p == enrolling || p == fencing }
 
-// awaitsCollectors withholds acknowledgments, also of uncounted ticks: until the collectors have stored this run's
+// awaitsCollectors withholds acknowledgments, also of uncounted frames: until the collectors have stored this run's
 // enrollment or conflict, another run could report the round without them.
 func (p phase) awaitsCollectors() bool { return p.awaitsKeepers() || p == refused }
 
-func (p phase) isSealed() bool { return p == unverified || p == sealed || p == reported }
+func (p phase) isSealed() bool {
+	return p == unverified || p == sealed || p == reported || p == withdrawing
+}
 
-func (p phase) isGivenUp() bool { return !p.isCounting() && !p.isSealed() }
+func (p phase) isGivenUp() bool { return p == withdrawing || !p.isCounting() && !p.isSealed() }
 
 // applyTransition reports whether event is defined in the round's phase.
 func (round *roundState) applyTransition(event transition) bool {
 	next, isDefined := event[round.Phase]
 	round.Phase = cmp.Or(next, round.Phase)
 	return isDefined
-}
-
-// selectLossTransition returns the event for a source's loss in the round. A report that the tally may have is final.
-func (round *roundState) selectLossTransition() transition {
-	if round.isUnsent && round.Phase.isSealed() {
-		return reportWithheld
-	}
-	return ticksLost
 }
 
 // giveUp applies an event after which the relay cannot report the round. It keeps the first reason.
@@ -94,12 +92,21 @@ func (r *Relay) giveUp(round *roundState, event transition, format string, argum
 		r.revokeAcknowledgments(round, round.Exclusion)
 	} else {
 		round.discardedEnrollment, round.report = round.report.Enrollment, nil
-		if err := r.prepareReportUpdate(round)(); err != nil {
-			r.saveMissingRuns(round)
-			r.env.ExitOnError(err)
-		}
+		r.env.ExitOnError(r.prepareReportUpdate(round)())
 	}
 	round.masked, round.classifier = vector.Vector{}, nil
 	r.env.Logger.Warn("giving up a round", "round", round.ID, "reason", round.Exclusion)
+	r.env.Wake()
+}
+
+// withdrawReport gives up a round whose report an earlier request or run may have delivered. It keeps the report, for the tally.
+func (r *Relay) withdrawReport(round *roundState, reason string) {
+	if !round.applyTransition(reportRefuted) {
+		return
+	}
+	round.Exclusion = reason
+	r.revokeAcknowledgments(round, reason)
+	r.startReportUpdate(round)
+	r.env.Logger.Warn("giving up a round", "round", round.ID, "reason", reason)
 	r.env.Wake()
 }

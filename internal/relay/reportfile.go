@@ -18,18 +18,16 @@ func formatReportName(id protocol.RoundID) string { return reportDirectory + "/"
 // It also removes a file that it cannot replace and that lacks evidence against its report, which works on a full disk.
 func (r *Relay) prepareReportUpdate(round *roundState) (update func() error) {
 	var data []byte
-	lacksEvidence := r.hasUnsavedEvidence(round)
+	lacksEvidence := round.Phase.isGivenUp()
 	if round.report != nil {
-		// The rest of the progress would make the file's size depend on the timing of the source and of the confirmation.
-		progress := roundProgress{Roles: round.Roles, Phase: sealed, Chain: round.Chain}
-		record := roundRecord{Descriptor: round.Signed, Progress: progress, Enrollment: *round.enrollment, Report: round.report}
+		// The rest of the progress would make the file's size depend on the timing of the confirmation.
+		// The next run withdraws a refuted report again, by the evidence in Coverage.
+		progress := roundProgress{Roles: round.Roles, Phase: sealed, Chain: round.Chain, IsHeld: round.IsHeld, Coverage: round.Coverage, Batches: round.Batches}
 		if round.Phase == unverified {
-			record.Time, record.Boot = r.observeClock().UnixMilli(), new(r.describeBoot())
-			record.Progress.Phase, record.Progress.Sequence, record.Progress.SealedCursors = unverified, round.Sequence, round.SealedCursors
-			record.Progress.SealError, record.Progress.sourceErrors = round.SealError, round.sourceErrors
-			round.savedEvidence = r.collectSealEvidence(round)
-			record.Progress.IsWithheld = round.savedEvidence.isWithheld
+			progress.Phase = unverified
+			progress.Sequence = round.Sequence
 		}
+		record := roundRecord{Descriptor: round.Signed, Progress: progress, Enrollment: *round.enrollment, Report: round.report}
 		data = codec.Encode(record)
 	}
 	return r.prepareFileUpdate(&round.file, func() error {

@@ -5,27 +5,31 @@ import (
 	"slices"
 
 	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/coverage"
 	"github.com/kalvane/kalcount/internal/node"
 )
 
 const unconfirmedReason = "it has closed, and the tally has confirmed no report of this relay"
 
-// hasAllAcknowledgments reports whether the source will get no further acknowledgment for the round.
-func (s *sourceState) hasAllAcknowledgments(round *roundState) bool {
-	return s.Start < round.Times.End && s.acknowledged >= round.Times.End-1
+// revocation names a round that was lost after a run's frames had been acknowledged in it.
+type revocation struct {
+	Run    string `cbor:"run"`
+	Reason string `cbor:"reason"`
 }
 
-// revokeAcknowledgments permanently makes the bye negative for each source that has all acknowledgments for the round.
+// revokeAcknowledgments marks the later acknowledgments of each run that is at a cursor of the round.
 func (r *Relay) revokeAcknowledgments(round *roundState, reason string) {
-	for _, source := range r.sources.Known {
-		if source.hasAllAcknowledgments(round) {
-			source.Revocation = fmt.Sprintf("round %s: %s", round.ID, reason)
-		}
+	for _, cursor := range round.Coverage.ListCursors() {
+		r.history.Revocations[cursor.Source] = revocation{cursor.Run, round.formatReason(reason)}
 	}
 }
 
+func (round *roundState) formatReason(reason string) string {
+	return fmt.Sprintf("round %s: %s", round.ID, reason)
+}
+
 func (round *roundState) lacksConfirmedReport() bool {
-	return !round.isIncluded && (round.HasTicks && round.Phase.isCounting() || round.Phase == unverified || round.Phase == sealed && round.isUnconfirmed)
+	return !round.isIncluded && (round.hasSource() && round.Phase.isCounting() || round.Phase == unverified || round.Phase == sealed && round.isUnconfirmed)
 }
 
 func (round *roundState) hasDiscardedReport() bool {
@@ -39,18 +43,24 @@ func (r *Relay) revokeDiscardedReport(round *roundState) {
 	}
 }
 
-// findRevocation returns the source's permanent revocation, or one that a held round's result can still undo, or "".
-func (r *Relay) findRevocation(source *sourceState) string {
+// findRevocation returns the permanent revocation of h's run, or one that a later input or a result can still undo, or "".
+func (r *Relay) findRevocation(h coverage.Heartbeat) string {
 	for _, round := range r.rounds {
+		hasExpired := r.env.Now().Sub(round.Times.GetExpiryTime()) >= r.computeClockLead()
 		switch {
-		case !source.hasAllAcknowledgments(round):
+		case !round.Coverage.HasRun(h.Source, h.Run) || h.Date < round.Coverage.End:
 		case round.hasDiscardedReport():
-			return fmt.Sprintf("round %s: %s", round.ID, round.Exclusion)
-		case round.Phase.isSealed() && round.lacksConfirmedReport() && r.env.Now().Sub(round.Times.GetExpiryTime()) >= max(r.clock.Offset, 0):
-			return fmt.Sprintf("round %s: %s", round.ID, unconfirmedReason)
+			return round.formatReason(round.Exclusion)
+		case round.Phase.isSealed() && round.lacksConfirmedReport() && hasExpired:
+			return round.formatReason(unconfirmedReason)
+		case round.Phase.isCounting() && r.explainLoss(round) != "":
+			return r.explainLoss(round)
 		}
 	}
-	return source.Revocation
+	if revoked := r.history.Revocations[h.Source]; revoked.Run == h.Run {
+		return revoked.Reason
+	}
+	return ""
 }
 
 // getSealedEnrollment returns Report.Enrollment of the round's present or discarded report, or zero.
@@ -64,6 +74,9 @@ func (round *roundState) getSealedEnrollment() codec.Digest {
 // applyResult overrides the phase. A confirmation may have been lost, or given by a tally that has since lost its disks. A report
 // may have been taken before a refusal, or before a crash that has left its file unverified.
 func (r *Relay) applyResult(round *roundState, includedEnrollment codec.Digest) {
+	if includedEnrollment != (codec.Digest{}) && includedEnrollment != round.getSealedEnrollment() {
+		r.distrustCheckpoint(round)
+	}
 	if enrollment := round.getSealedEnrollment(); enrollment != (codec.Digest{}) {
 		if round.isIncluded, round.isUnconfirmed = enrollment == includedEnrollment, false; !round.isIncluded {
 			r.env.Logger.Warn("a round's result lacks this relay's report", "round", round.ID)
@@ -74,7 +87,7 @@ func (r *Relay) applyResult(round *roundState, includedEnrollment codec.Digest) 
 
 // pollDropTime reports whether the round has expired. One that has had a report also waits for a later status, until the tally's cutoff.
 func (r *Relay) pollDropTime(round *roundState, alarm *node.Alarm) bool {
-	clockLead := max(r.clock.Offset, 0)
+	clockLead := r.computeClockLead()
 	expiry := round.Times.GetExpiryTime().Add(clockLead)
 	awaitsStatus := round.getSealedEnrollment() != codec.Digest{} && slices.ContainsFunc(r.links, func(l *link) bool {
 		return l.tally.PublicKey == round.Network.Tally.PublicKey && l.answeredAt.Before(expiry)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/coverage"
 	"github.com/kalvane/kalcount/internal/failover"
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/network"
@@ -34,6 +35,8 @@ type scheduleRecord struct {
 	Memberships map[identity.PublicKey]*network.Membership `cbor:"memberships"`
 	// RetryLimit is failover.Selector.RetryLimit, which outlasts the descriptors.
 	RetryLimit time.Duration `cbor:"retry_limit,omitempty"`
+	// Timeline bounds the time of the next round's start after a crash.
+	Timeline coverage.Timeline `cbor:"timeline"`
 }
 
 // scheduleWriter is the state of the schedule's files.
@@ -93,6 +96,7 @@ func (r *Relay) prepareScheduleUpdate() (update func() error) {
 		}
 	}
 	record.RetryLimit = r.schedule.retryLimit
+	record.Timeline = r.tracker.Timeline
 	data, learned := codec.Encode(record), r.describeLearnedNetwork()
 	return r.prepareFileUpdate(&r.schedule.file, func() error {
 		defer r.saveNetworkBackup(learned)

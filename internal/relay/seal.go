@@ -1,75 +1,95 @@
 package relay
 
 import (
-	"slices"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/node"
 )
 
-// sealEvidence is what can change about an unverified report, and must outlive a crash.
-type sealEvidence struct {
-	isWithheld   bool
-	sealError    time.Duration
-	sourceErrors sourceErrors
+// minReadingInterval is the first delay between two readings for a seal. It doubles with each.
+const minReadingInterval = 125 * time.Millisecond
+
+// sealTiming is the progress of a complete round toward its seal in this run.
+type sealTiming struct {
+	// sealAt is zero until the round has ended and is complete.
+	sealAt time.Time
+	// readingInterval is zero until the tally has answered a TimeRequest, which also checks the sequence number.
+	// The next is due at the uptime readingDueAt.
+	readingInterval, readingDueAt time.Duration
 }
 
-func (r *Relay) collectSealEvidence(round *roundState) sealEvidence {
-	return sealEvidence{r.explainPendingTicks(round, r.env.Now()) != "", round.SealError, round.sourceErrors}
-}
-
-// hasUnsavedEvidence reports whether the file of an unverified report may lack what the relay knows against it.
-func (r *Relay) hasUnsavedEvidence(round *roundState) bool {
-	return round.Phase == unverified && (!round.file.isCurrent || r.collectSealEvidence(round) != round.savedEvidence)
-}
-
-// stepSeal turns a covered round's vector into its report. That normally follows the reading of the collectors' time. If
-// the reading is overdue, the report is saved unverified, so that a crash in an outage of the tally does not cost it.
+// stepSeal turns a complete round's vector into its report. That normally follows a reading of the collectors' time. If the
+// reading is overdue, the report is saved unverified, so that a crash in an outage of the tally does not cost it.
 func (r *Relay) stepSeal(round *roundState, alarm *node.Alarm) {
-	switch isVerified := round.timeRequestCount == 0; {
-	case round.Phase == counting && r.pollSealTime(round, alarm) && (isVerified || r.pollUnverifiedSealTime(round, alarm)) && !r.hasUndecidedLag(round) && !r.admitRecordedRuns(alarm.Now):
-		round.report, round.classifier = round.SignReport(r.env.Key, round.Chain[len(round.Chain)-1], round.masked.Bytes()), nil
-		if isVerified {
-			round.applyTransition(vectorSealed)
-		} else {
-			round.SealError = round.getAllowance() - r.computeSpareAllowance(round, alarm.Now) - round.sumSourceErrors() - r.clock.Offset.Abs()
-			round.SealedCursors = r.sources.listCursorsIn(round)
-			round.applyTransition(vectorSealedEarly)
-		}
-	case round.Phase == unverified && r.computeSpareAllowance(round, alarm.Now) < 0 && isVerified:
-		r.giveUp(round, sealRevoked, "its gaps and the clock error that is possible since its end exceed max_source_gap (%s); %s", round.getAllowance(), clockAdvice)
-		return
-	case round.Phase == unverified && isVerified && r.explainPendingTicks(round, alarm.Now) == "":
-		round.applyTransition(sealVerified)
-	case round.Phase == unverified && r.collectSealEvidence(round) != round.savedEvidence:
+	isDue := round.Phase == counting && r.pollSealTime(round, alarm)
+	switch {
+	case (isDue || round.Phase == unverified) && r.isVerified(round):
+		round.applyTransition(vectorSealed)
+	case isDue && r.pollUnverifiedSealTime(round, alarm):
+		round.applyTransition(vectorSealedEarly)
+		// The schedule has the readings.
+		r.saveSchedule()
 	default:
 		return
 	}
-	round.isUnconfirmed, round.isUnsent = true, true
+	if isDue {
+		round.report = round.SignReport(r.env.Key, round.Chain[len(round.Chain)-1], round.masked.Bytes())
+		round.classifier = nil
+	}
+	round.isUnconfirmed = true
 	// A tally that loses its disks asks for a confirmed report again, also after a crash of the relay.
 	r.startReportUpdate(round)
 }
 
-// pollUnverifiedSealTime requires that a reading has vouched for this boot's clock, or a clock that is ahead would end the round.
+func (r *Relay) isVerified(round *roundState) bool {
+	return round.readingInterval > 0 && r.tracker.IsReportable(round.Coverage)
+}
+
+// pollSealTime reports whether the round has ended and is complete.
+//
+// The time that a source needs for its last frame depends on its events, so the relay seals only on a grid of a
+// hundredth of the grace period, which hides that time from the tally.
+func (r *Relay) pollSealTime(round *roundState, alarm *node.Alarm) bool {
+	end := round.Times.GetEndTime()
+	// After an interruption of the relay, an undeclared daemon may still be connecting.
+	connectedAt := alarm.Now.Add(r.clock.interruptedAt + round.computeReconnectDelay() - r.env.GetUptime())
+	if !alarm.PollDeadline(end) || !round.Coverage.IsComplete() || !alarm.PollDeadline(connectedAt) {
+		round.sealTiming = sealTiming{}
+		return false
+	}
+	slot := max(round.Measurement.Schedule.ReportGrace/100, time.Millisecond)
+	// A backward step of the clock moves the time of the seal with it.
+	if next := end.Add(alarm.Now.Sub(end).Truncate(slot) + slot + round.reportDelay); round.sealAt.IsZero() || next.Before(round.sealAt) {
+		round.sealAt = next
+	}
+	return alarm.PollDeadline(round.sealAt)
+}
+
+// pollUnverifiedSealTime requires that earlier readings vouch for the round's end, or a clock that is ahead would end it.
 func (r *Relay) pollUnverifiedSealTime(round *roundState, alarm *node.Alarm) bool {
-	return alarm.PollDeadline(round.sealAt.Add(round.computeReconnectDelay())) && !slices.ContainsFunc(r.clock.outages, func(entry outage) bool { return entry.IsUnchecked })
+	timeline := &r.tracker.Timeline
+	earliest := timeline.ComputeEarliest(timeline.GetNow(), round.Measurement.Schedule.RoundDuration.Milliseconds())
+	hasEnded := earliest >= round.Coverage.End-round.Coverage.Allowance
+	return alarm.PollDeadline(round.sealAt.Add(round.computeReconnectDelay())) && hasEnded && r.tracker.FindProblem(round.Coverage) == nil
 }
 
-// chargeUnverifiedRounds adds a correction to the rounds whose error no longer follows from the clock's history.
-func (r *Relay) chargeUnverifiedRounds(size time.Duration) {
-	for _, round := range r.rounds {
-		if round.Phase == unverified {
-			round.SealError = min(round.SealError+size, maxCorrectionSize)
-		}
-	}
+// pollReadingTime reports whether to read the collectors' time for the seal. The reading directly precedes the report, so that
+// both requests use one socket and one of the node's upload slots.
+func (r *Relay) pollReadingTime(round *roundState, alarm *node.Alarm) bool {
+	isDue := round.Phase == unverified || round.Phase == counting && !round.sealAt.IsZero() && alarm.PollDeadline(round.sealAt)
+	return isDue && !r.isVerified(round) && alarm.PollDeadline(alarm.Now.Add(round.readingDueAt-r.env.GetUptime()))
 }
 
-// restoreSealError charges an unverified report with the most by which the clock can have moved since record was written.
-func (r *Relay) restoreSealError(round *roundState, record *roundRecord) {
-	elapsed := r.env.Now().Sub(time.UnixMilli(record.Time))
-	movement, isSameBoot := r.measureMovementSince(*record.Boot, elapsed)
-	if !isSameBoot {
-		movement = elapsed
+// applyTimeReading takes the answer to a round's TimeRequest, and schedules the next in case that does not verify the round.
+func (r *Relay) applyTimeReading(round *roundState, collectorTime, sentAt int64) {
+	r.recordReading(collectorTime, sentAt)
+	round.readingInterval = max(2*round.readingInterval, minReadingInterval)
+	delay := round.readingInterval
+	if r.env.Now().Before(round.GetReportDeadline()) {
+		delay = min(delay, max(round.Measurement.Schedule.ReportGrace/10, minReadingInterval))
 	}
-	round.SealError = min(round.SealError+limitOffset(movement).Abs(), maxCorrectionSize)
+	if timeToEnd := convertMilliseconds(round.Coverage.End - collectorTime); timeToEnd > 0 {
+		delay = min(delay, timeToEnd)
+	}
+	round.readingDueAt = r.env.GetUptime() + delay
 }

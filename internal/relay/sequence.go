@@ -19,7 +19,7 @@ const (
 
 // sendsSequence also holds once the round is given up, or the last request would show when a source failed.
 func (round *roundState) sendsSequence() bool {
-	return round.isHeld && (round.Phase == counting || round.Phase == excluded)
+	return round.IsHeld && (round.Phase == counting || round.Phase == excluded)
 }
 
 // pollSequenceTime reports whether the round's next sequence number is due. The relays' keys spread their requests. A round

@@ -8,56 +8,56 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/coverage"
 	"github.com/kalvane/kalcount/internal/event"
-	"github.com/kalvane/kalcount/internal/sketch"
-	"github.com/kalvane/kalcount/internal/tick"
-	"github.com/kalvane/kalcount/internal/vector"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/stream"
 )
 
 const (
-	maxSessionCount    = 64
+	// maxSessionCount leaves room for batches beside the most sources that can be declared.
+	maxSessionCount    = 128
 	sessionLimitFormat = "the limit of %d connections is reached"
 	// At maxSessionCount, a session whose source has sent no control line for idleTimeout makes room for a new one.
 	idleTimeout = 5 * time.Second
-	// maxWelcomeLead is the most seconds by which a welcome moves a source ahead of the clock, past a sealed round.
-	maxWelcomeLead = 5
 	// maxLineSize admits a line of the largest length with a carriage return.
 	maxLineSize = event.MaxLineBytes + 1
 )
 
-// Session is the relay's side of one connection of the event socket protocol, which docs/event-protocol.md
-// specifies. One goroutine calls Consume and Close; any may call TakeOutput.
+var oldProtocolProblem = coverage.NewProblem(upgradeAction, "a source has connected with event protocol 1")
+
+// Session is the relay's side of one connection to the event socket, which docs/event-protocol.md specifies. It carries a
+// stream, unless its hello announces a batch. One goroutine calls Consume, EndInput and Close; any may call TakeOutput.
 type Session struct {
 	relay  *Relay
 	notify func()
 
-	// The fields of the open tick belong to the goroutine that calls Consume, so events are counted without a lock.
-	isTickOpen bool
-	openTick   int64
-	lineIndex  int
+	// These fields belong to the goroutine that calls Consume, so events are counted without a lock.
+	stage stage
+	// checksum is the CRC of the open frame, and unreceivedSize the number of bytes that no receipt has covered. Both reveal events.
+	checksum       uint32
+	unreceivedSize int64
+	// receiptSize is the part of the input that the next receipt covers.
+	receiptSize int64
 	// isSkipping is set while the rest of an over-long line is arriving.
-	isSkipping bool
-	// round is nil if the open tick is in no round that the relay is counting.
-	round      *roundState
-	classifier *event.Classifier
-	// stage holds the open tick's increments and the sketch bits that it has touched. Otherwise it is zero.
-	stage      vector.Vector
-	stageShape vector.Shape
-	// warn is nil unless the source has asked for warnings. warned holds the causes of those in the open tick.
-	warn   func(cause string)
-	warned map[string]bool
+	isSkipping, hasReadLine bool
 
-	// These fields are guarded by the relay's mutex. source is nil before hello, after bye and after the session has ended.
-	source       *sourceState
-	acknowledged int64
-	// received is the last tick of a receipt, if the source wantsReceipts.
-	received      int64
-	wantsReceipts bool
-	lateness      steadyLateness
-	isByeDue      bool
-	hasEnded      bool
-	// idleAt is the uptime from which the session is idle. One without a hello is idle from the start.
-	idleAt time.Duration
+	// That goroutine changes these fields only with the relay's mutex.
+	position coverage.Connection
+	// batch is nil for a stream.
+	batch *batchState
+	// computeWait, unless it is nil, returns for how long Consume must not go on.
+	computeWait func() time.Duration
+	// isBetweenFrames is set from a heartbeat line until openFrame.
+	isBetweenFrames bool
+
+	// These fields are guarded by the relay's mutex. Times are uptimes.
+	pendingAcks []pendingAck
+	// isIdentified is set once a heartbeat has shown whose stream this is.
+	isIdentified, hasInputEnded, hasEnded bool
+	// isOverLimit is set for a session that is refused as soon as the relay knows what it would have carried.
+	isOverLimit                   bool
+	openedAt, idleAt, stopTimeout time.Duration
 
 	outputMutex sync.Mutex
 	output      []byte
@@ -65,17 +65,19 @@ type Session struct {
 }
 
 // OpenSession starts a session. The relay calls notify, which must not block, when it has output that does not
-// result from a call of Consume.
+// result from a call of Consume, and when a session that IsWaiting can go on.
 func (r *Relay) OpenSession(notify func()) *Session {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	s := &Session{relay: r, notify: notify, idleAt: r.env.GetUptime()}
+	s := &Session{relay: r, notify: notify, openedAt: r.env.GetUptime(), idleAt: r.env.GetUptime()}
+	s.stage.reply = s.reply
 	r.sessions = append(r.sessions, s)
 	if r.isStopped {
 		s.refuse(true, "the relay is shutting down")
 	} else if len(r.sessions) > maxSessionCount {
-		// If no other session is idle, s is refused after its hello, which tells the relay what is missing.
-		if idle := slices.MinFunc(r.sessions, func(a, b *Session) int { return cmp.Compare(a.idleAt, b.idleAt) }); idle != s {
+		idle := slices.MinFunc(r.sessions, func(a, b *Session) int { return cmp.Compare(a.idleAt, b.idleAt) })
+		s.isOverLimit = idle == s || idle.isOverLimit
+		if idle != s {
 			idle.refuse(true, sessionLimitFormat, maxSessionCount)
 			idle.notify()
 		}
@@ -83,219 +85,182 @@ func (r *Relay) OpenSession(notify func()) *Session {
 	return s
 }
 
-// Consume processes the complete lines at the start of data and returns their length. It leaves at most
-// maxLineSize bytes, and keeps no reference to data.
+// Consume processes the complete lines at the start of data and returns their length. It keeps no reference to data.
+// It leaves at most maxLineSize bytes, unless the session IsWaiting afterwards.
 func (s *Session) Consume(data []byte) int {
-	rest := data
-	for {
-		length := bytes.IndexByte(rest, '\n')
-		if length < 0 {
+	if s.IsWaiting() && !s.endWait() {
+		return 0
+	}
+	// The event lines from frameStart to offset are not yet in the checksum, which is faster for many lines at once.
+	offset, frameStart := 0, 0
+	for offset < len(data) && !s.IsWaiting() {
+		line := data[offset:]
+		length := bytes.IndexByte(line, '\n')
+		if length >= 0 {
+			line = line[:length+1]
+		} else if len(line) <= maxLineSize && !s.isSkipping {
 			break
 		}
-		if !s.isSkipping {
-			s.consumeLine(rest[:length])
-		}
-		rest, s.isSkipping = rest[length+1:], false
-	}
-	if len(rest) > maxLineSize && !s.isSkipping {
-		s.consumeLine(rest)
-		s.isSkipping = true
-	}
-	if s.isSkipping {
-		return len(data)
-	}
-	return len(data) - len(rest)
-}
-
-func (s *Session) consumeLine(line []byte) {
-	if s.isTickOpen && !tick.IsControl(line) {
-		if s.classifier != nil {
-			if err := s.classifier.CountEvent(line, s.stage.Counters(), s.stage.Sketch(), s.warn); err != nil {
-				s.reply(tick.EventError{Tick: s.openTick, Line: s.lineIndex, Cause: err.Error()})
+		switch {
+		case s.isSkipping:
+		case stream.IsControl(line) && len(line) <= maxLineSize:
+			s.addFrameBytes(data[frameStart:offset])
+			frameStart = offset
+			if !s.consumeControl(line) {
+				continue
 			}
+			frameStart += len(line)
+		default:
+			s.stage.countLine(line)
 		}
-		s.lineIndex++
-		return
+		s.isSkipping = length < 0
+		s.hasReadLine = true
+		offset += len(line)
 	}
-	if len(bytes.TrimSpace(line)) == 0 {
-		return
+	s.addFrameBytes(data[frameStart:offset])
+	if s.receiptSize > 0 {
+		s.reply(stream.Received(s.receiptSize))
+		s.receiptSize = 0
 	}
-	message, err := tick.Parse(line)
-	s.relay.mutex.Lock()
-	defer s.relay.mutex.Unlock()
-	if err != nil {
-		s.refuse(false, "expected a control line: %v", err)
-	} else if !s.hasEnded {
-		s.idleAt = s.relay.env.GetUptime() + idleTimeout
-		s.handleControl(message)
-		s.acknowledge()
+	if frameStart > 0 {
+		s.relay.mutex.Lock()
+		defer s.relay.mutex.Unlock()
+		s.sendDueReplies()
+	}
+	return offset
+}
+
+// IsWaiting reports whether Consume has stopped until the next notification, after which it needs its remaining input again.
+func (s *Session) IsWaiting() bool { return s.computeWait != nil }
+
+func (s *Session) addFrameBytes(data []byte) {
+	if s.batch == nil {
+		s.checksum = stream.UpdateChecksum(s.checksum, data)
+		s.unreceivedSize += int64(len(data))
 	}
 }
 
-func (s *Session) handleControl(message tick.Message) {
-	hello, isHello := message.(tick.Hello)
-	begin, isBegin := message.(tick.Begin)
-	end, isEnd := message.(tick.End)
-	goodbye, isGoodbye := message.(tick.Goodbye)
-	switch isActive := s.source != nil && !s.isByeDue; {
-	case isHello && s.source == nil:
-		s.handleHello(hello)
-	case isBegin && isActive && !s.isTickOpen:
-		s.beginTick(int64(begin))
-	case isEnd && isActive && s.isTickOpen && int64(end) >= s.openTick:
-		s.endTick(int64(end))
-		s.checkDrift()
-	case isGoodbye && isActive:
-		s.handleGoodbye(goodbye)
-	default:
-		s.refuse(false, "control line %T is out of sequence: expected hello, then tick and end in turn, then goodbye", message)
+// consumeControl reports whether it has consumed line. Otherwise the session waits before it.
+func (s *Session) consumeControl(line []byte) bool {
+	var message stream.Message
+	if s.batch != nil || !s.hasReadLine {
+		// Any other line is an invalid event, or damage to a frame.
+		message, _ = stream.Parse(line)
 	}
-}
-
-func (s *Session) handleHello(hello tick.Hello) {
+	hello, isHello := message.(stream.Hello)
 	r := s.relay
-	if hello.Version != tick.Version {
-		s.refuse(false, "protocol version %d is not supported, expected %d", hello.Version, tick.Version)
-		return
-	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	now := r.observeClock()
-	if len(r.sessions) > maxSessionCount {
-		r.recordRefusedSource(hello, now)
-		s.refuse(true, sessionLimitFormat, maxSessionCount)
-		return
+	s.idleAt = r.env.GetUptime() + idleTimeout
+	switch {
+	case s.hasEnded:
+	case isHello && !s.hasReadLine:
+		s.handleHello(hello, now)
+	case s.batch == nil:
+		return s.consumeHeartbeat(line)
+	case message == stream.Commit{}:
+		s.commitBatch(now)
+	default:
+		s.stage.countLine(line)
 	}
-	source, err := r.admitSource(hello, now)
-	if err != nil {
-		s.refuse(true, "%v", err)
-		return
-	}
-	if previous := source.session; previous != nil {
-		previous.refuse(true, "the source has connected again")
-		previous.notify()
-	}
-	s.source, s.acknowledged = source, hello.Acknowledged
-	s.received, s.wantsReceipts, s.lateness = hello.Received, hello.Receipts, steadyLateness{}
-	if s.warn = nil; hello.Warnings {
-		s.warn, s.warned = s.sendWarning, map[string]bool{}
-	}
-	source.session, source.acknowledged = s, max(source.acknowledged, hello.Acknowledged)
-	source.IsBatch, source.IsUntimed = hello.Batch, hello.StartMilliseconds == 0
-	source.isEndedByStep = hello.StepMilliseconds > 0
-	if !source.HasSaidGoodbye {
-		source.EndedAt = 0
-	}
-	r.recordReportedSteps(source, hello, now)
-	for _, stall := range append(hello.EarlierStalls[:], hello.Stall) {
-		r.recordStall(stall)
-	}
-	r.limitRebootErrors(hello)
-	if hello.LostFrom != 0 {
-		r.giveUpTicks(hello.LostFrom, hello.Acknowledged, "lack events")
-	}
-	r.skipTicks(source, max(hello.Acknowledged, hello.Received))
-	source.hasDelivered = false
-	source.stopTimeout = time.Duration(min(hello.StopTimeoutMilliseconds, maxStopTimeout.Milliseconds())) * time.Millisecond
-	// A batch source may have sent its goodbye with the hello, so it is refused only at its first tick.
-	if source.recordStatedLag(hello, now); !hello.Batch && s.refuseUnprovenLag() {
-		return
-	}
-	s.reply(r.buildWelcome(source, now))
-	r.env.Wake()
+	return true
 }
 
-func (s *Session) beginTick(first int64) {
-	if s.refuseUnprovenLag() {
-		return
-	}
+func (s *Session) handleHello(hello stream.Hello, now time.Time) {
+	const versionFormat = "event protocol version %d is not supported, expected %d: rebuild or update the source"
 	r := s.relay
-	// The source repeats ticks that retractFutureTimes has taken back, or goes on after its goodbye.
-	if first > s.source.Cursor {
-		s.source.HasSaidGoodbye, s.source.EndedAt = false, 0
+	s.stopTimeout = min(convertMilliseconds(hello.StopTimeoutMilliseconds), maxStopTimeout)
+	if hello.Warnings {
+		s.stage.enableWarnings()
 	}
-	r.skipTicks(s.source, first-1)
-	round := r.findRound(first)
-	if round != nil && round.Phase == described {
-		if err := r.createVector(round, maskedVector{}); err != nil {
-			s.refuse(true, "%v", err)
-			return
-		}
-	}
-	if round != nil && round.Phase.isCounting() {
-		if round.classifier == nil {
-			round.classifier = round.NewClassifier(round.Roles)
-		}
-		s.round, s.classifier = round, round.classifier
-		if shape := round.GetShape(round.Roles); s.stageShape != shape {
-			s.stage, s.stageShape = vector.New(shape), shape
-		}
-	}
-	s.isTickOpen, s.openTick, s.lineIndex = true, first, 0
-}
-
-// endTick applies the open tick unless it is a replay. It does the same work for an empty tick as for a full one.
-func (s *Session) endTick(last int64) {
-	if round := s.round; round != nil && s.openTick > s.source.Cursor && round.Phase.isCounting() {
-		sketch.Randomize(s.stage.Sketch())
-		s.stage.SetChecksums()
-		round.masked.Add(s.stage)
-	}
-	s.discardTick()
-	if last > s.source.Cursor {
-		for _, round := range s.relay.rounds {
-			if round.overlaps(s.source.Cursor+1, last) {
-				// A batch's acknowledgment tells it that its late ticks are uncounted. A daemon's belong to the round.
-				event := sealRevoked
-				if round.Phase == sealed && !s.source.IsBatch {
-					event = round.selectLossTransition()
-				}
-				s.relay.giveUp(round, event, "a source's ticks arrived after it was sealed")
-			}
-		}
-		s.relay.advanceCursor(s.source, last)
+	switch {
+	case hello.Version == 1:
+		// The source retries, and so costs each round in which it runs.
+		r.failStartedRounds(oldProtocolProblem, now)
+		r.recordSource(r.findRound(now.Unix()))
+		s.refuse(true, versionFormat, hello.Version, stream.Version)
+	case hello.Version != stream.Version:
+		s.refuse(false, versionFormat, hello.Version, stream.Version)
+	case hello.Batch && s.isOverLimit:
+		s.refuse(true, sessionLimitFormat, maxSessionCount)
+	case hello.Batch:
+		s.beginBatch(hello.BatchID, now)
+	default:
+		reason := r.explainUncountedDate(now.UnixMilli())
+		s.reply(stream.Welcome{Counting: reason == "", Reason: reason})
 	}
 }
 
-func (s *Session) discardTick() {
-	s.stage.Clear()
-	clear(s.warned)
-	s.isTickOpen, s.lineIndex, s.round, s.classifier = false, 0, nil, nil
+// step lets the session go on with whatever it has been waiting for.
+func (s *Session) step(alarm *node.Alarm) {
+	hasNews := s.sendDueReplies() || s.expireBatch(alarm)
+	if s.IsWaiting() && alarm.PollDeadline(alarm.Now.Add(s.computeWait())) || hasNews {
+		s.notify()
+	}
 }
 
-func (s *Session) handleGoodbye(goodbye tick.Goodbye) {
-	if s.isTickOpen {
-		s.endTick(s.openTick)
+// sendDueReplies sends the replies that no longer wait for the collectors, and ends a session that has had its last. It reports
+// whether it has done either.
+func (s *Session) sendDueReplies() bool {
+	if s.batch != nil && s.batch.isDecided {
+		return s.sendOutcome()
 	}
-	s.relay.recordStepsOfGoodbye(s.source, goodbye)
-	s.source.recordSkippedTime(goodbye)
-	s.source.HasSaidGoodbye, s.isByeDue, s.source.saidGoodbyeAt = true, true, s.relay.env.GetUptime()
-	s.source.EndedAt = cmp.Or(goodbye.AtMilliseconds, s.source.EndedAt, s.relay.env.Now().UnixMilli())
-	s.relay.env.Wake()
+	hasReplied := s.sendAcks()
+	if s.hasInputEnded && len(s.pendingAcks) == 0 {
+		s.end()
+		return true
+	}
+	return hasReplied
+}
+
+// TakeOutput appends the pending reply lines to buffer, and reports whether the connection must close after them.
+func (s *Session) TakeOutput(buffer []byte) (lines []byte, isClosing bool) {
+	s.outputMutex.Lock()
+	defer s.outputMutex.Unlock()
+	lines = append(buffer, s.output...)
+	clear(s.output)
+	s.output = s.output[:0]
+	return lines, s.isClosing
+}
+
+func (s *Session) reply(message stream.Message) {
+	s.outputMutex.Lock()
+	defer s.outputMutex.Unlock()
+	if !s.isClosing {
+		s.output = stream.Append(s.output, message)
+	}
 }
 
 // refuse ends the session with a last line.
 func (s *Session) refuse(mayRetry bool, format string, arguments ...any) {
-	s.reply(tick.Refused{Cause: fmt.Sprintf(format, arguments...), Retry: mayRetry})
+	s.reply(stream.Refused{Cause: fmt.Sprintf(format, arguments...), Retry: mayRetry})
 	s.end()
 }
 
-// end detaches the session from the relay. The source may come back and resend its open tick.
+// end detaches the session from the relay, and closes its connection after the pending replies.
 func (s *Session) end() {
 	s.hasEnded = true
 	s.relay.sessions = slices.DeleteFunc(s.relay.sessions, func(other *Session) bool { return other == s })
-	s.detachSource()
+	s.outputMutex.Lock()
+	defer s.outputMutex.Unlock()
+	s.isClosing = true
 }
 
-// detachSource returns the session to its state before a hello, in which it is idle and accepts one.
-func (s *Session) detachSource() {
-	if source := s.source; source != nil {
-		source.session, source.EndedAt = nil, cmp.Or(source.EndedAt, s.relay.env.Now().UnixMilli())
-	}
-	s.source, s.isByeDue, s.idleAt = nil, false, s.relay.env.GetUptime()
+// EndInput erases the open frame or batch after the source has closed its side. The session ends once it has sent its last reply.
+func (s *Session) EndInput() {
+	s.stage.erase()
+	s.checksum = 0
+	s.unreceivedSize = 0
+	s.relay.mutex.Lock()
+	defer s.relay.mutex.Unlock()
+	s.hasInputEnded = true
+	s.sendDueReplies()
 }
 
 // Close ends the session after its connection has closed.
 func (s *Session) Close() {
-	s.discardTick()
+	s.EndInput()
 	s.relay.mutex.Lock()
 	defer s.relay.mutex.Unlock()
 	s.end()

@@ -18,7 +18,14 @@ const (
 func (r *Relay) ServeConnection(connection net.Conn) {
 	writer := &replyWriter{connection: connection}
 	writer.mutex.Lock()
-	session := r.OpenSession(func() { go writer.flush() })
+	notifications := make(chan struct{}, 1)
+	session := r.OpenSession(func() {
+		go writer.flush()
+		select {
+		case notifications <- struct{}{}:
+		default:
+		}
+	})
 	writer.session = session
 	writer.mutex.Unlock()
 	defer connection.Close()
@@ -26,14 +33,23 @@ func (r *Relay) ServeConnection(connection net.Conn) {
 
 	buffer, length := make([]byte, minBufferSize), 0
 	defer func() { clear(buffer) }()
+	var err error
 	for writer.flush() {
-		readCount, err := connection.Read(buffer[length:])
-		confine.Run(func() { buffer, length = consumeBuffer(session, buffer, length+readCount) })
-		if err != nil {
-			// A source may close its sending side after its goodbye, and still read the replies.
-			writer.flush()
-			return
+		readCount := 0
+		if session.IsWaiting() {
+			<-notifications
+		} else if err == nil {
+			readCount, err = connection.Read(buffer[length:])
+		} else {
+			break
 		}
+		confine.Run(func() { buffer, length = consumeBuffer(session, buffer, length+readCount) })
+	}
+	// A source closes its sending side first, and still reads the replies.
+	clear(buffer)
+	session.EndInput()
+	for writer.flush() {
+		<-notifications
 	}
 }
 

@@ -8,7 +8,7 @@ import (
 // storageStallTimeout is the time after which a write that has not returned is treated like one that has failed.
 const storageStallTimeout = 30 * time.Second
 
-// stateFile is the state of a file that is updated without the relay's mutex, so that a slow disk delays no tick and no request.
+// stateFile is the state of a file that is updated without the relay's mutex, so that a slow disk delays no frame and no request.
 type stateFile struct {
 	// version identifies the latest update. An earlier one that has not begun is skipped.
 	version atomic.Int64

@@ -31,7 +31,7 @@ func (r *Relay) recordStorageOutcome(err error) bool {
 }
 
 func (r *Relay) listStateFiles() []*stateFile {
-	files := []*stateFile{&r.schedule.file, &r.chains.file, &r.consents.file, &r.awaitedSources.file}
+	files := []*stateFile{&r.schedule.file, &r.chains.file, &r.consents.file}
 	for _, round := range r.rounds {
 		if round.report != nil {
 			files = append(files, &round.file)
@@ -59,18 +59,12 @@ func (r *Relay) retryWrites() {
 	}
 	r.storage.isRetrying = true
 	r.saveSchedule()
-	r.saveSourceCount()
-	if r.clock.Offset != 0 || len(r.clock.Corrections) > 0 {
-		r.saveClock()
-	}
+	r.saveDeclaration()
 	if r.chains.file.needsRetry() {
 		r.startChainUpdate()
 	}
 	if r.consents.file.needsRetry() {
 		r.startConsentUpdate()
-	}
-	if r.awaitedSources.file.needsRetry() {
-		r.startAwaitedSourceUpdate()
 	}
 	for _, round := range r.rounds {
 		if round.report != nil && round.file.needsRetry() {

@@ -50,6 +50,8 @@ type submission struct {
 	requestSize     int
 	retry           node.Retry
 	needsEnrollment bool
+	// needsReport is set while the tally waits for the report that it must subtract.
+	needsReport bool
 	// confirmedBy is the incarnation that confirmed the report or the conflict.
 	confirmedBy uint64
 	// rejection is the tally's refusal of a report that it may have taken before. A round with a result rejects
@@ -71,17 +73,19 @@ func (round *roundState) pollRepetitionTime(alarm *node.Alarm) bool {
 // selectRequest returns what the round needs of the tally next.
 func (r *Relay) selectRequest(round *roundState, alarm *node.Alarm) requestKind {
 	switch phase := round.Phase; {
-	// A daemon that runs before the start will have ticks in the round, when the tally may be unreachable.
-	case phase == refused && (r.sources.hasSourceIn(round) || alarm.Now.Before(round.ID.Time()) && r.sources.countCovering() > 0):
+	// A daemon that runs before the start will have frames in the round, when the tally may be unreachable.
+	case phase == refused && (round.hasSource() || alarm.Now.Before(round.ID.Time()) && slices.ContainsFunc(r.sessions, (*Session).isLive)):
+		return conflictRequest
+	case phase == withdrawing && !round.submission.needsReport:
 		return conflictRequest
 	case round.enrollment == nil:
 	case phase == sealed && round.submission.rejection != nil:
 		return outcomeRequest
-	case (phase.isCounting() || phase == unverified) && round.timeRequestCount > 0 && r.pollClockReadingTime(round, alarm):
+	case r.pollReadingTime(round, alarm):
 		return timeRequest
 	case phase.awaitsKeepers() || round.submission.needsEnrollment && (phase.isSealed() || phase == counting && round.pollRepetitionTime(alarm)):
 		return enrollRequest
-	case phase == sealed && round.pollReportSaved(alarm):
+	case phase == withdrawing || phase == sealed && round.pollReportSaved(alarm):
 		return reportRequest
 	case round.sendsSequence() && r.pollSequenceTime(round, alarm):
 		return sequenceRequest
@@ -123,7 +127,7 @@ func (r *Relay) avoidNode(l *link, round *roundState, cause error) {
 }
 
 func (r *Relay) sendRequest(l *link, round *roundState, now time.Time) {
-	s, timeout, sentAt := &round.submission, round.computeRequestTimeout(), r.env.GetUptime()
+	s, timeout, sentAt := &round.submission, round.computeRequestTimeout(), r.readMachineUptime()
 	sequence := protocol.SequenceRequest{Round: round.ID, Sequence: round.Sequence}
 	switch s.target.kind {
 	case sequenceRequest:
@@ -131,7 +135,7 @@ func (r *Relay) sendRequest(l *link, round *roundState, now time.Time) {
 	case timeRequest:
 		callTally(r, l, round, &protocol.TimeRequest{Sequence: sequence}, timeout, func(response *protocol.TimeResponse) { r.applyTimeReading(round, response.Time, sentAt) })
 	case enrollRequest:
-		// The answer waits for the keepers. At the round's end the request for the time supersedes it.
+		// The answer waits for the keepers.
 		request := &protocol.EnrollRequest{Round: round.ID, Enrollment: *round.enrollment, WaitsForAll: round.Phase == sealed}
 		callTally(r, l, round, request, max(round.Times.GetEndTime().Sub(now), 0)+timeout, func(*protocol.Confirmation) {
 			s.needsEnrollment = false
@@ -140,9 +144,8 @@ func (r *Relay) sendRequest(l *link, round *roundState, now time.Time) {
 	case reportRequest, conflictRequest:
 		request, confirm := protocol.Message(round.report), r.confirmReport
 		if s.target.kind == conflictRequest {
-			request, confirm = &protocol.ConflictNotice{Round: round.ID}, func(round *roundState) { round.applyTransition(conflictConfirmed) }
+			request, confirm = &protocol.ConflictNotice{Round: round.ID}, r.confirmConflict
 		}
-		round.isUnsent = false
 		callTally(r, l, round, request, timeout, func(confirmation *protocol.Confirmation) {
 			// The status of a later run of the node may have overtaken this answer, and no other would correct it.
 			s.confirmedBy, l.isStatusStale = confirmation.Incarnation, l.isStatusStale || confirmation.Incarnation != l.incarnation
@@ -162,10 +165,16 @@ func (r *Relay) sendRequest(l *link, round *roundState, now time.Time) {
 }
 
 func (r *Relay) confirmReport(round *roundState) {
+	round.submission.needsReport = false
 	if round.applyTransition(reportConfirmed) {
 		round.isUnconfirmed, round.submission.rejection = false, nil
 		r.env.Logger.Info("report confirmed", "round", round.ID)
 	}
+}
+
+func (r *Relay) confirmConflict(round *roundState) {
+	r.giveUp(round, chainRefused, conflictReason)
+	round.applyTransition(conflictConfirmed)
 }
 
 // callTally sends request to the target of the round's submission, and calls accept with the mutex held.
@@ -190,7 +199,7 @@ func callTally[Response any](r *Relay, l *link, round *roundState, request proto
 		case protocol.HasRefusalCode(err, protocol.EnrollFirst):
 			s.needsEnrollment = true
 		case protocol.HasRefusalCode(err, protocol.Conflict):
-			round.isHeld = false
+			round.IsHeld = false
 			r.giveUp(round, chainRefused, conflictReason)
 			// The notice is no retry, and acknowledgments wait for it.
 			s.retry = node.Retry{}

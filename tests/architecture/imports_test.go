@@ -22,7 +22,7 @@ type layer struct{ name, packages, importableLayers string }
 // layers is ordered from the bottom. The roles can import neither each other nor the system layer. Only the programs
 // can import the server, which keeps it out of the relay's trusted code.
 var layers = []layer{
-	{"primitives", "codec confine identity noise parallel sketch textfile tick unixsocket vector", ""},
+	{"primitives", "codec confine coverage identity noise parallel sketch textfile tick unixsocket vector", ""},
 	{"definitions", "event measurement network privacy roster", "primitives definitions"},
 	{"protocol", "keyshare mask node protocol", "primitives definitions protocol"},
 	{"evidence", "failover ledger register", "primitives definitions protocol"},

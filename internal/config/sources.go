@@ -1,0 +1,87 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/stream"
+	"github.com/kalvane/kalcount/internal/stream/runfile"
+)
+
+const maxSourceCount = 64
+
+// ListSources returns the names of the daemons that feed a relay.
+func (c *Config) ListSources() []string {
+	if c.Sources != nil || c.SourceMode == BatchSourceMode {
+		return c.Sources
+	}
+	names := make([]string, max(c.SourceCount, 1))
+	for index := range names {
+		names[index] = "daemon-" + strconv.Itoa(index+1)
+	}
+	return names
+}
+
+// SyncRunFiles gives the relay that has key exactly the run files of its sources. A groupID of -1 keeps the default group.
+func (c *Config) SyncRunFiles(key identity.PublicKey, groupID int) error {
+	return runfile.SyncDirectory(c.EventSocket, stream.FormatKey(key[:]), c.ListSources(), groupID)
+}
+
+// checkSources returns an error that is a predicate of key.
+func (c *Config) checkSources() (key string, err error) {
+	switch {
+	case c.Role != Relay && c.SourceCount != 0:
+		return "source_count", fmt.Errorf("does not apply to a %s", c.Role)
+	case c.Role != Relay && c.Sources != nil:
+		return "sources", fmt.Errorf("does not apply to a %s", c.Role)
+	case c.SourceCount < 0 || c.SourceCount > maxSourceCount:
+		return "source_count", fmt.Errorf("is %d, expected 1 to %d", c.SourceCount, maxSourceCount)
+	case len(c.Sources) > maxSourceCount:
+		return "sources", fmt.Errorf("has %d names, expected at most %d", len(c.Sources), maxSourceCount)
+	case c.Sources != nil && c.SourceCount > len(c.Sources):
+		return "source_count", fmt.Errorf("is %d, but sources names %d daemons: name each, or remove source_count", c.SourceCount, len(c.Sources))
+	}
+	for index, name := range c.Sources {
+		if !stream.IsSourceName(name) {
+			return "sources", fmt.Errorf("has the name %.40q, expected 1 to 32 lowercase letters, digits and hyphens", name)
+		}
+		if slices.Contains(c.Sources[:index], name) {
+			return "sources", fmt.Errorf("has the name %q twice", name)
+		}
+	}
+	return "", nil
+}
+
+// GetRelayFilePath returns the path of a file that a relay keeps beside its configuration, so that it outlives the state
+// directory. Several relays can share a directory, so any name of the configuration other than FileName is a prefix.
+func (c *Config) GetRelayFilePath(name string) string {
+	if filepath.Base(c.Path) != FileName {
+		return c.Path + "." + name
+	}
+	return filepath.Join(filepath.Dir(c.Path), name)
+}
+
+// GetSourceCountPath returns the file in which releases up to v0.3.0 kept the most daemons that had fed a relay at once.
+func (c *Config) GetSourceCountPath() string { return c.GetRelayFilePath("source-count") }
+
+// ReadSourceCount returns the number in that file, or 0 without one.
+func (c *Config) ReadSourceCount() (int, error) {
+	text, err := os.ReadFile(c.GetSourceCountPath())
+	if errors.Is(err, fs.ErrNotExist) {
+		return 0, nil
+	} else if err != nil {
+		return 0, err
+	}
+	count, err := strconv.ParseUint(strings.TrimSpace(string(text)), 10, 16)
+	if err != nil {
+		return 0, fmt.Errorf("%s has %.40q, expected a number of daemons: correct it, or run kalcount reset-sources", c.GetSourceCountPath(), text)
+	}
+	return int(count), nil
+}

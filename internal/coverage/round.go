@@ -1,0 +1,164 @@
+package coverage
+
+import "cmp"
+
+// Schedule is what a round's descriptor says about its time.
+type Schedule struct {
+	Start, End int64
+	// Allowance is max_source_gap. Margin is further downtime that is tolerated.
+	Allowance, Margin int64
+}
+
+func (s Schedule) getDuration() int64 { return s.End - s.Start }
+
+// Round is the progress of the sources in one round. It is saved and discarded only together with the round's vector.
+type Round struct {
+	Schedule `cbor:"-"`
+	// Sources has an element for each declared NAME@KEY.
+	Sources map[string]*sourceProgress `cbor:"sources"`
+	// HasHeartbeat is set once a valid heartbeat is dated in the round.
+	HasHeartbeat bool `cbor:"has_heartbeat"`
+	// UnenteredRuns has the source of each run with such a heartbeat that no cursor of this round or a later one has entered.
+	UnenteredRuns map[string]string `cbor:"unentered_runs"`
+	// Failure is the first problem that no later input can undo.
+	Failure *Problem `cbor:"failure"`
+	// Origin is the start of a run of the relay that does not know all earlier runs. One of those may have reported the previous
+	// round with another cut, unless a reading shows that Origin precedes this round. It is then set to nil.
+	Origin *Instant `cbor:"origin"`
+	// Reference is the last reading before the round, or else the first. LatestReading is the time of the latest.
+	Reference     *anchor `cbor:"reference"`
+	LatestReading int64   `cbor:"latest_reading"`
+	// HasStarted is set once a reading has shown the round's start.
+	HasStarted bool `cbor:"has_started"`
+}
+
+// cut is the heartbeat at which a source passes a boundary. Without one, Rejection says why the latest candidate was none.
+type cut struct {
+	Heartbeat Heartbeat `cbor:"heartbeat"`
+	Anchor    anchor    `cbor:"anchor"`
+	Rejection *Problem  `cbor:"rejection"`
+}
+
+// sequenceRange is the heartbeats of one run that a cursor has passed.
+type sequenceRange struct {
+	_           struct{} `cbor:",toarray"`
+	First, Last int64
+}
+
+type sourceProgress struct {
+	StartCut cut `cbor:"start_cut"`
+	EndCut   cut `cbor:"end_cut"`
+	// Cursor is the heartbeat up to which every frame since StartCut has been added.
+	Cursor Heartbeat                `cbor:"cursor"`
+	Runs   map[string]sequenceRange `cbor:"runs"`
+	// Covered is the uptime within the added frames, the last of which ends at LastFrameEnd.
+	Covered      int64    `cbor:"covered"`
+	LastFrameEnd *Instant `cbor:"last_frame_end"`
+	// Break describes the first heartbeat beyond Cursor that has not followed it.
+	Break *Problem `cbor:"break"`
+}
+
+func (s *sourceProgress) isComplete() bool { return s.Cursor.names(s.EndCut.Heartbeat) }
+
+func (s *sourceProgress) hasPassed(h Heartbeat) bool {
+	passed, isEntered := s.Runs[h.Run]
+	return isEntered && passed.First <= h.Sequence && h.Sequence <= passed.Last
+}
+
+// NewRound returns a round that needs the given sources, each as NAME@KEY.
+func NewRound(sources []string) *Round {
+	round := &Round{Sources: map[string]*sourceProgress{}, UnenteredRuns: map[string]string{}}
+	for _, source := range sources {
+		round.Sources[source] = &sourceProgress{Runs: map[string]sequenceRange{}}
+	}
+	return round
+}
+
+// Fail records a problem that costs the round whatever follows.
+func (r *Round) Fail(problem *Problem) { r.Failure = cmp.Or(r.Failure, problem) }
+
+// HasRun reports whether the source's cursor has entered run.
+func (r *Round) HasRun(source, run string) (isEntered bool) {
+	if progress := r.Sources[source]; progress != nil {
+		_, isEntered = progress.Runs[run]
+	}
+	return isEntered
+}
+
+// ListCursors returns the cursor of each source that has passed the round's start, in no particular order.
+func (r *Round) ListCursors() (cursors []Heartbeat) {
+	for _, source := range r.Sources {
+		if source.Cursor.exists() {
+			cursors = append(cursors, source.Cursor)
+		}
+	}
+	return cursors
+}
+
+// AwaitsSource reports whether the round needs further heartbeats of source.
+func (r *Round) AwaitsSource(source string) bool {
+	return r.Sources[source] != nil && !r.Sources[source].isComplete()
+}
+
+// IsComplete reports whether every cursor is at its ending cut.
+func (r *Round) IsComplete() bool {
+	for _, source := range r.Sources {
+		if !source.isComplete() {
+			return false
+		}
+	}
+	return true
+}
+
+// findCut returns nil unless boundary is one of the round's, and the round needs source.
+func (r *Round) findCut(source string, boundary int64) *cut {
+	switch progress := r.Sources[source]; {
+	case progress == nil:
+	case boundary == r.Start:
+		return &progress.StartCut
+	case boundary == r.End:
+		return &progress.EndCut
+	}
+	return nil
+}
+
+func (r *Round) shareCuts(other *Round) {
+	for source := range r.Sources {
+		for _, boundary := range []int64{r.Start, r.End} {
+			if own, shared := r.findCut(source, boundary), other.findCut(source, boundary); shared != nil && !own.Heartbeat.exists() {
+				*own = *shared
+			}
+		}
+	}
+}
+
+// mayHaveEventsOf reports whether h is dated in the round. An undated heartbeat 0 precedes a backlog, which could otherwise pass for
+// the downtime at the end of an earlier round.
+func (r *Round) mayHaveEventsOf(h Heartbeat) bool {
+	end := r.End
+	if h.IsUndated && h.Sequence == 0 {
+		end += r.Allowance
+	}
+	return r.Start <= h.Date && h.Date < end
+}
+
+// recordRun takes h for evidence of a producer in the round.
+func (r *Round) recordRun(h Heartbeat, isEntered bool) {
+	r.HasHeartbeat = true
+	switch {
+	case r.Sources[h.Source] == nil:
+		r.Fail(describeUnknownSource(h))
+	case isEntered:
+	case len(r.UnenteredRuns) >= maxRunCount:
+		r.Fail(describeRunLimit(h))
+	default:
+		r.UnenteredRuns[h.Run] = h.Source
+	}
+}
+
+// recordBreak notes a heartbeat that the cursor has not reached. It only informs the operator: missing frames may still arrive.
+func (r *Round) recordBreak(h Heartbeat) {
+	if source := r.Sources[h.Source]; r.AwaitsSource(h.Source) && source.Break == nil && !source.hasPassed(h) {
+		source.Break = describeBreak(source.Cursor, h)
+	}
+}

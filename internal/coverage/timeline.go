@@ -1,0 +1,188 @@
+package coverage
+
+import (
+	"math"
+	"slices"
+)
+
+const (
+	// Unbounded stands for a bound that no reading gives. Sums of a few such values do not overflow.
+	Unbounded = 1 << 60
+	// These limits bound the size of a Timeline. Forgetting a boot or a reading only widens bounds.
+	maxBootCount, maxReadingsPerBoot = 16, 64
+	// maxReadingError is the most by which two readings differ and still agree, given rounding and the tally's several nodes.
+	maxReadingError = 100
+)
+
+// Instant is a moment by the machine's uptime, which can stop but which no clock setting changes.
+type Instant struct {
+	Boot   string `cbor:"boot"`
+	Uptime int64  `cbor:"uptime"`
+}
+
+// Reading says that the collectors' clock showed Time between two uptimes of one boot.
+type Reading struct {
+	_                        struct{} `cbor:",toarray"`
+	SentAt, ReceivedAt, Time int64
+}
+
+// boot is a stretch of one boot's uptime that is known to follow the previous element of Timeline.Boots.
+type boot struct {
+	ID       string    `cbor:"id"`
+	From     int64     `cbor:"from"`
+	Until    int64     `cbor:"until"`
+	Readings []Reading `cbor:"readings"`
+}
+
+// Timeline bounds the collectors' time of an Instant. Its contents stay true when they are restored from an old disk.
+type Timeline struct {
+	// Boots ends in the current one.
+	Boots []boot `cbor:"boots"`
+	// WallTime is the wall clock at the last boot's Until.
+	WallTime int64 `cbor:"wall_time"`
+}
+
+// Start begins a run of the relay at now, when the wall clock shows wallTime. It precedes every other method.
+func (t *Timeline) Start(now Instant, wallTime int64) {
+	isSameBoot := len(t.Boots) > 0 && t.getBoot().ID == now.Boot && t.getBoot().Until <= now.Uptime
+	if !isSameBoot {
+		next := boot{ID: now.Boot}
+		// After a move to another machine or container, the uptime began before the previous run ended.
+		if now.Uptime > wallTime-t.WallTime {
+			next.From = now.Uptime
+		}
+		t.Boots = slices.DeleteFunc(t.Boots, func(other boot) bool { return other.ID == now.Boot })
+		t.Boots = append(t.Boots[max(len(t.Boots)+1-maxBootCount, 0):], next)
+	}
+	t.Advance(now.Uptime, wallTime)
+}
+
+func (t *Timeline) getBoot() *boot { return &t.Boots[len(t.Boots)-1] }
+
+// Advance records the present uptime and wall clock.
+func (t *Timeline) Advance(uptime, wallTime int64) {
+	t.getBoot().Until = uptime
+	t.WallTime = wallTime
+}
+
+// GetNow returns the instant of the latest Advance.
+func (t *Timeline) GetNow() Instant { return Instant{t.getBoot().ID, t.getBoot().Until} }
+
+// addReading makes room by thinning, so that the distance between two readings stays in proportion to their age.
+func (t *Timeline) addReading(added Reading) {
+	readings := append(t.getBoot().Readings, added)
+	if len(readings) > maxReadingsPerBoot {
+		removedIndex, leastRatio := 0, math.Inf(1)
+		for index := 1; index < len(readings)-1; index++ {
+			distance := readings[index+1].ReceivedAt - readings[index-1].ReceivedAt
+			if ratio := float64(distance) / float64(added.ReceivedAt-readings[index].ReceivedAt+1); ratio < leastRatio {
+				removedIndex = index
+				leastRatio = ratio
+			}
+		}
+		readings = slices.Delete(readings, removedIndex, removedIndex+1)
+	}
+	t.getBoot().Readings = readings
+}
+
+func (t *Timeline) findBoot(id string) int {
+	return slices.IndexFunc(t.Boots, func(other boot) bool { return other.ID == id })
+}
+
+// computeElapsed returns the least time that has passed between two instants. It is negative unless to is known to be the later.
+func (t *Timeline) computeElapsed(from, to Instant) int64 {
+	if from.Boot == to.Boot {
+		return to.Uptime - from.Uptime
+	}
+	first, last := t.findBoot(from.Boot), t.findBoot(to.Boot)
+	if first < 0 || last < first {
+		return -1
+	}
+	elapsed := max(t.Boots[first].Until-from.Uptime, 0) + max(to.Uptime-t.Boots[last].From, 0)
+	for _, between := range t.Boots[first+1 : last] {
+		elapsed += between.Until - between.From
+	}
+	return elapsed
+}
+
+// ComputeEarliest returns a lower bound of the collectors' time at instant, or -Unbounded. Oscillators drift, so it uses a reading
+// that is over maxAge older only if there is no later one.
+func (t *Timeline) ComputeEarliest(instant Instant, maxAge int64) int64 {
+	earliest := int64(-Unbounded)
+	for _, b := range slices.Backward(t.Boots) {
+		for _, reading := range slices.Backward(b.Readings) {
+			elapsed := t.computeElapsed(Instant{b.ID, reading.ReceivedAt}, instant)
+			if elapsed > maxAge && earliest > -Unbounded {
+				return earliest
+			}
+			if elapsed >= 0 {
+				earliest = max(earliest, reading.Time+elapsed)
+			}
+		}
+	}
+	return earliest
+}
+
+// computeLatest returns an upper bound of the collectors' time at instant by the readings of minTime or later, or Unbounded.
+// Faster answers could have lowered it by up to slack.
+func (t *Timeline) computeLatest(instant Instant, minTime int64) (latest, slack int64) {
+	latest = Unbounded
+	for _, b := range t.Boots {
+		for _, reading := range b.Readings {
+			elapsed := t.computeElapsed(instant, Instant{b.ID, reading.SentAt})
+			if elapsed >= 0 && reading.Time >= minTime && reading.Time-elapsed < latest {
+				latest = reading.Time - elapsed
+				slack = reading.ReceivedAt - reading.SentAt
+			}
+		}
+	}
+	return latest, slack
+}
+
+// estimateTime returns the range of the collectors' time at instant if the uptime has not stopped since the boot's last reading
+// before it. Preceding readings narrow the range for as long as they agree. Without a reading it is unbounded.
+func (t *Timeline) estimateTime(instant Instant) (lowest, highest int64) {
+	lowest, highest = -Unbounded, Unbounded
+	index := t.findBoot(instant.Boot)
+	if index < 0 {
+		return lowest, highest
+	}
+	for _, reading := range slices.Backward(t.Boots[index].Readings) {
+		if reading.ReceivedAt > instant.Uptime {
+			continue
+		}
+		low := max(lowest, reading.Time+instant.Uptime-reading.ReceivedAt)
+		high := min(highest, reading.Time+instant.Uptime-reading.SentAt)
+		if low > high+maxReadingError {
+			break
+		}
+		lowest = min(low, high)
+		highest = max(low, high)
+	}
+	return lowest, highest
+}
+
+// ComputeClockOffset returns the range of the wall clock minus the collectors' time, as of the latest Advance.
+func (t *Timeline) ComputeClockOffset() (lowest, highest int64) {
+	earliest, latest := t.estimateTime(t.GetNow())
+	return t.WallTime - latest, t.WallTime - earliest
+}
+
+// HasReading reports whether the current boot has a reading.
+func (t *Timeline) HasReading() bool { return len(t.getBoot().Readings) > 0 }
+
+// anchor is an instant with the lower bound that the readings before it have given.
+type anchor struct {
+	Instant  Instant `cbor:"instant"`
+	Earliest int64   `cbor:"earliest"`
+	// Slack is the most by which faster answers could have raised Earliest.
+	Slack int64 `cbor:"slack"`
+}
+
+func (t *Timeline) computeAnchor(instant Instant, maxAge int64) anchor {
+	computed := anchor{Instant: instant, Earliest: t.ComputeEarliest(instant, maxAge)}
+	if lowest, highest := t.estimateTime(instant); highest < Unbounded {
+		computed.Slack = highest - lowest
+	}
+	return computed
+}

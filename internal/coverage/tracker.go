@@ -1,0 +1,271 @@
+// Package coverage decides which frames of a relay's sources belong to a round, and whether they cover it. It has no I/O and never
+// sees an event. docs/event-protocol.md states the rules, and journal/event-streams.md their reasons.
+//
+// All times and durations are milliseconds. A date is a Unix time by the machine's wall clock, which may be wrong.
+package coverage
+
+import (
+	"cmp"
+	"slices"
+)
+
+const (
+	// maxFrameCoverage makes a stall count as downtime, because a revert to a memory snapshot looks the same.
+	maxFrameCoverage = 2000
+	// maxUndatedDelay is the most by which an undated heartbeat may follow the boundary whose cut it is.
+	maxUndatedDelay = 500
+	// maxRunCount limits the runs that a round remembers of one source, and those that no cursor has entered.
+	maxRunCount = 16384
+)
+
+// Heartbeat has the fields of a heartbeat line that depend on no event.
+type Heartbeat struct {
+	// Source is NAME@KEY.
+	Source    string  `cbor:"source"`
+	Run       string  `cbor:"run"`
+	Previous  string  `cbor:"previous,omitempty"`
+	Sequence  int64   `cbor:"sequence"`
+	Date      int64   `cbor:"date"`
+	Instant   Instant `cbor:"instant"`
+	IsLast    bool    `cbor:"is_last,omitempty"`
+	IsUndated bool    `cbor:"is_undated,omitempty"`
+}
+
+func (h Heartbeat) exists() bool { return h.Run != "" }
+
+// names compares the date too, so that a daemon that is restored from a memory image cannot rejoin its chain.
+func (h Heartbeat) names(other Heartbeat) bool {
+	return other.exists() && h.Run == other.Run && h.Sequence == other.Sequence && h.Date == other.Date
+}
+
+// Connection is the position in one stream of heartbeat lines. The zero value is its start.
+type Connection struct {
+	// Opening is the latest heartbeat line, valid or not, and Latest the latest valid one.
+	Opening, Latest Heartbeat
+	// predecessor is the heartbeat that Latest follows, if one is known.
+	predecessor Heartbeat
+	// staged is the round for which the events after Opening are staged, or nil.
+	staged *Round
+}
+
+// SetOpening follows each control line, whose heartbeat is h. That is the zero value if the line is none.
+func (c *Connection) SetOpening(h Heartbeat) {
+	c.Opening = h
+	c.staged = nil
+}
+
+// follows reports whether next, a valid heartbeat that arrives on the connection, is the successor of previous.
+func (c *Connection) follows(next, previous Heartbeat) bool {
+	if next.Run == previous.Run {
+		return next.Sequence == previous.Sequence+1 && c.Opening.names(previous)
+	}
+	return next.Sequence == 0 && previous.IsLast && next.Previous == previous.Run
+}
+
+// Tracker follows the sources through the rounds that a relay holds.
+type Tracker struct {
+	Timeline Timeline `cbor:"timeline"`
+	// Latest has the valid heartbeat of each declared source that has arrived last.
+	Latest map[string]Heartbeat `cbor:"latest"`
+
+	// rounds is ordered by start, and no two overlap. removed is the latest that has left it.
+	rounds  []*Round
+	removed *Round
+}
+
+// AddRound begins to track round, which shares a cut with each adjacent round.
+func (t *Tracker) AddRound(round *Round) {
+	for _, other := range append([]*Round{t.removed}, t.rounds...) {
+		if other != nil {
+			round.shareCuts(other)
+		}
+	}
+	t.rounds = append(t.rounds, round)
+	slices.SortFunc(t.rounds, func(a, b *Round) int { return cmp.Compare(a.Start, b.Start) })
+	for _, source := range round.Sources {
+		if first := source.StartCut.Heartbeat; first.exists() && !source.Cursor.exists() {
+			t.advanceCursor(round, first)
+		}
+	}
+	t.applyReadings(round)
+}
+
+// RemoveRound ends the tracking of round.
+func (t *Tracker) RemoveRound(round *Round) {
+	t.rounds = slices.DeleteFunc(t.rounds, func(other *Round) bool { return other == round })
+	t.removed = round
+}
+
+// SetOrigin sets round.Origin, unless the readings show that origin precedes the round.
+func (t *Tracker) SetOrigin(round *Round, origin Instant) {
+	round.Origin = &origin
+	t.applyReadings(round)
+}
+
+// AddReading takes the collectors' time from an answer that has just arrived, to a request that was sent at the uptime sentAt.
+func (t *Tracker) AddReading(sentAt, collectorTime int64) {
+	t.Timeline.addReading(Reading{SentAt: sentAt, ReceivedAt: t.Timeline.GetNow().Uptime, Time: collectorTime})
+	for _, round := range t.rounds {
+		t.applyReadings(round)
+	}
+}
+
+// applyReadings keeps in round what it needs of the readings around its start, which the timeline may forget.
+func (t *Tracker) applyReadings(round *Round) {
+	if !t.Timeline.HasReading() {
+		return
+	}
+	b := t.Timeline.getBoot()
+	reading := b.Readings[len(b.Readings)-1]
+	round.LatestReading = reading.Time
+	if round.Reference == nil || reading.Time < round.Start && !round.HasStarted {
+		round.Reference = new(t.Timeline.computeAnchor(Instant{b.ID, reading.ReceivedAt}, round.getDuration()))
+	}
+	round.HasStarted = round.HasStarted || reading.Time >= round.Start
+	if round.Origin != nil {
+		if latest, _ := t.Timeline.computeLatest(*round.Origin, 0); latest < round.Start {
+			round.Origin = nil
+		}
+	}
+}
+
+// OpenFrame returns the round whose cursor the connection's opening line names, or nil. The caller stages the events that follow for it.
+func (t *Tracker) OpenFrame(c *Connection) *Round {
+	for _, round := range slices.Backward(t.rounds) {
+		if source := round.Sources[c.Opening.Source]; source != nil && !source.isComplete() && c.Opening.names(source.Cursor) {
+			c.staged = round
+			return round
+		}
+	}
+	return nil
+}
+
+// AcceptHeartbeat takes a valid heartbeat, and reports whether the events before it are the next frame of the round for which they
+// were staged.
+func (t *Tracker) AcceptHeartbeat(c *Connection, h Heartbeat) (isAdded bool) {
+	candidates := []Heartbeat{t.Latest[h.Source], c.Latest}
+	for _, round := range t.rounds {
+		if source := round.Sources[h.Source]; source != nil {
+			candidates = append(candidates, source.Cursor)
+		}
+	}
+	c.predecessor = Heartbeat{}
+	for _, candidate := range candidates {
+		if candidate.Source == h.Source && c.follows(h, candidate) {
+			c.predecessor = candidate
+		}
+	}
+	for _, round := range t.rounds {
+		source := round.Sources[h.Source]
+		if source == nil || source.isComplete() || !c.follows(h, source.Cursor) || source.hasPassed(h) {
+			continue
+		}
+		if h.Sequence == 0 {
+			t.advanceCursor(round, h)
+		} else if round == c.staged {
+			source.Covered += min(max(h.Instant.Uptime-source.Cursor.Instant.Uptime, 0), maxFrameCoverage)
+			source.LastFrameEnd = &h.Instant
+			t.advanceCursor(round, h)
+			isAdded = true
+		}
+	}
+	c.SetOpening(h)
+	c.Latest = h
+	if _, isDeclared := t.Latest[h.Source]; isDeclared {
+		t.Latest[h.Source] = h
+	}
+	t.DateHeartbeat(c)
+	return isAdded
+}
+
+// DeclareSources sets the sources of which Latest keeps a heartbeat.
+func (t *Tracker) DeclareSources(sources []string) {
+	latest := map[string]Heartbeat{}
+	for _, source := range sources {
+		latest[source] = t.Latest[source]
+	}
+	t.Latest = latest
+}
+
+// DateHeartbeat applies the date of the connection's latest valid heartbeat to every round. Calling it again after AddRound
+// lets a late round begin at that heartbeat.
+func (t *Tracker) DateHeartbeat(c *Connection) {
+	h := c.Latest
+	if !h.exists() {
+		return
+	}
+	for _, round := range t.rounds {
+		t.recordCut(round.Start, c.predecessor, h)
+		t.recordCut(round.End, c.predecessor, h)
+		if source := round.Sources[h.Source]; source != nil && !source.Cursor.exists() && h.names(source.StartCut.Heartbeat) {
+			t.advanceCursor(round, h)
+		}
+	}
+	for index, round := range t.rounds {
+		if h.Date >= round.Start {
+			round.recordBreak(h)
+		}
+		if round.mayHaveEventsOf(h) {
+			isEntered := slices.ContainsFunc(t.rounds[index:], func(later *Round) bool { return later.HasRun(h.Source, h.Run) })
+			round.recordRun(h, isEntered)
+		}
+	}
+}
+
+// recordCut makes h the cut of boundary in both of its rounds, unless one of them has one or rejects it.
+func (t *Tracker) recordCut(boundary int64, predecessor, h Heartbeat) {
+	if !predecessor.exists() || predecessor.Date >= boundary || h.Date < boundary {
+		return
+	}
+	var targets []*cut
+	var recorded cut
+	for _, round := range t.rounds {
+		target := round.findCut(h.Source, boundary)
+		if target == nil {
+			continue
+		}
+		if target.Heartbeat.exists() {
+			return
+		}
+		targets = append(targets, target)
+		recorded.Anchor = t.Timeline.computeAnchor(h.Instant, round.getDuration())
+		recorded.Rejection = cmp.Or(recorded.Rejection, t.explainRejectedCut(round, boundary, h, recorded.Anchor))
+	}
+	if recorded.Rejection == nil {
+		recorded.Heartbeat = h
+	}
+	for _, target := range targets {
+		*target = recorded
+	}
+}
+
+func (t *Tracker) advanceCursor(round *Round, h Heartbeat) {
+	source := round.Sources[h.Source]
+	passed, isEntered := source.Runs[h.Run]
+	if !isEntered {
+		if len(source.Runs) >= maxRunCount {
+			round.Fail(describeRunLimit(h))
+			return
+		}
+		passed.First = h.Sequence
+		for _, earlier := range t.rounds[:slices.Index(t.rounds, round)+1] {
+			delete(earlier.UnenteredRuns, h.Run)
+		}
+	}
+	passed.Last = h.Sequence
+	source.Runs[h.Run] = passed
+	source.Cursor = h
+	source.Break = nil
+}
+
+// FindCountingRound returns the round that has added the frame which h closes, or nil. For a heartbeat 0, which closes no frame,
+// it returns the latest round whose cursor has passed h.
+func (t *Tracker) FindCountingRound(h Heartbeat) *Round {
+	for _, round := range slices.Backward(t.rounds) {
+		source := round.Sources[h.Source]
+		if source != nil && source.hasPassed(h) && (h.Sequence == 0 || h.Sequence > source.Runs[h.Run].First) {
+			return round
+		}
+	}
+	return nil
+}

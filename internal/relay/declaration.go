@@ -1,0 +1,119 @@
+package relay
+
+import (
+	"errors"
+	"io/fs"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/coverage"
+)
+
+const (
+	// SourcesName is the state file with the declared sources. Deleting it makes a running relay reload the declaration,
+	// and its return confirms that.
+	SourcesName = "sources"
+	// LearnedCountName is the state file in which releases up to v0.3.0 kept Declaration.LearnedCount.
+	LearnedCountName = "source-count"
+)
+
+// obsoleteFileNames are the state files of earlier releases that have no successor.
+var obsoleteFileNames = []string{"started-rounds", "undescribed-round", "clock", "awaited-sources", "uncounted-tick"}
+
+var changedDeclarationProblem = coverage.NewProblem("keep the relay and its sources running", "the declared sources have changed since its start")
+
+// Declaration lists the daemons that feed a relay.
+type Declaration struct {
+	// Sources has the NAME@KEY of each. It is empty for a relay that counts only batches.
+	Sources []string
+	// LearnedCount is the most daemons that a release up to v0.3.0 has seen at once, until the operator resets it.
+	LearnedCount int
+}
+
+type declarationState struct {
+	Declaration
+	// isSaved tells a file SourcesName that the operator has deleted from one that could not be written.
+	isSaved bool
+	// hasReloadFailed is set while a reload waits for a readable configuration.
+	hasReloadFailed bool
+}
+
+// loadDeclaration precedes the restoration of the rounds. It reports whether the previous run had other sources.
+func (r *Relay) loadDeclaration() (isChanged bool) {
+	var stored []string
+	isStored := r.env.LoadOrExit(SourcesName, &stored)
+	if !isStored {
+		for _, name := range obsoleteFileNames {
+			r.recordStorageOutcome(r.env.Store.Remove(name))
+		}
+	}
+	r.setDeclaration(r.options.Declaration)
+	r.declaration.isSaved = isStored && slices.Equal(stored, r.declaration.Sources)
+	return isStored && !r.declaration.isSaved
+}
+
+func (r *Relay) setDeclaration(declaration Declaration) {
+	var storedCount int
+	r.env.LoadOrExit(LearnedCountName, &storedCount)
+	declaration.LearnedCount = max(declaration.LearnedCount, storedCount)
+	declaration.Sources = slices.Sorted(slices.Values(declaration.Sources))
+	r.declaration = declarationState{Declaration: declaration}
+}
+
+// applyDeclaration makes the rounds without a report need the declared sources. A change costs those that have started.
+func (r *Relay) applyDeclaration(isChanged bool, now time.Time) {
+	sources := r.declaration.Sources
+	r.tracker.DeclareSources(sources)
+	for _, round := range r.rounds {
+		hasSameSources := slices.Equal(slices.Sorted(maps.Keys(round.Coverage.Sources)), sources)
+		switch {
+		case !round.Phase.isCounting() || hasSameSources && !isChanged:
+		case round.hasStarted(now):
+			round.Coverage.Fail(changedDeclarationProblem)
+		default:
+			round.Coverage.Sources = coverage.NewRound(sources).Sources
+		}
+	}
+	r.saveDeclaration()
+}
+
+func (r *Relay) saveDeclaration() {
+	if !r.declaration.isSaved {
+		r.declaration.isSaved = r.recordStorageOutcome(r.env.Store.Write(SourcesName, codec.Encode(r.declaration.Sources)))
+	}
+}
+
+// reloadDeclaration notices the deletion of the file SourcesName.
+func (r *Relay) reloadDeclaration(now time.Time) {
+	if !r.declaration.isSaved || r.options.ReloadDeclaration == nil {
+		return
+	}
+	if _, err := r.env.Store.Read(SourcesName); !errors.Is(err, fs.ErrNotExist) {
+		return
+	}
+	declaration, err := r.options.ReloadDeclaration()
+	if err != nil {
+		if !r.declaration.hasReloadFailed {
+			r.env.Logger.Error("cannot reload the declared sources", "error", err)
+		}
+		r.declaration.hasReloadFailed = true
+		return
+	}
+	previous := r.declaration.Sources
+	r.setDeclaration(declaration)
+	r.applyDeclaration(!slices.Equal(previous, r.declaration.Sources), now)
+	r.env.Logger.Info("reloaded the declared sources", "sources", r.declaration.Sources)
+}
+
+// findProblem returns nil unless an earlier release has known more daemons than are declared.
+func (d *Declaration) findProblem() *coverage.Problem {
+	if d.LearnedCount <= len(d.Sources) {
+		return nil
+	}
+	return coverage.NewProblem(coverage.DeclarationAction,
+		"an earlier release has seen %d daemons at once, and config.toml declares %d", d.LearnedCount, len(d.Sources))
+}
+
+func (r *Relay) isBatchOnly() bool { return len(r.declaration.Sources) == 0 }

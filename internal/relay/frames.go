@@ -1,0 +1,194 @@
+package relay
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/coverage"
+	"github.com/kalvane/kalcount/internal/stream"
+)
+
+// dateResolution hides, in milliseconds, whether an event or the producer's timer has triggered a heartbeat.
+const dateResolution = 100
+
+const checksumCause = "the CRC of the heartbeat after these events does not match, so they are dropped"
+
+var missingHeartbeatProblem = coverage.NewProblem(
+	"follow only logs that have the heartbeats of event protocol 2, and pipe other events to `kalcount send --continuous`",
+	"a connection to the event socket has sent no heartbeat for longer than max_source_gap")
+
+// pendingAck is an acknowledgment that waits for the collectors.
+type pendingAck struct {
+	heartbeat coverage.Heartbeat
+	// date is in round, which has counted the frame. For a dropped frame it is the frame's own, and round may be nil.
+	date      int64
+	round     *roundState
+	isDropped bool
+}
+
+func convertHeartbeat(h stream.Heartbeat) coverage.Heartbeat {
+	excess := h.TimeMilliseconds % dateResolution
+	return coverage.Heartbeat{
+		Source: h.Source, Run: h.Run, Previous: h.Previous, Sequence: h.Sequence, IsLast: h.IsLast, IsUndated: h.IsUndated,
+		Date: h.TimeMilliseconds - excess, Instant: coverage.Instant{Boot: h.Boot, Uptime: h.UptimeMilliseconds - excess},
+	}
+}
+
+// consumeHeartbeat closes the open frame at a control line, and opens the next. It reports whether it has consumed the line.
+func (s *Session) consumeHeartbeat(line []byte) bool {
+	r := s.relay
+	parsed, isParsed, isValid := stream.ParseHeartbeat(line, s.checksum)
+	h, opening := convertHeartbeat(parsed), s.position.Opening
+	if isValid && s.beginWait(func() time.Duration { return r.computePredecessorWait(h) }) {
+		return false
+	}
+	if isValid {
+		s.closeFrame(h, parsed.EventTypes)
+	} else if isParsed && h.Run == opening.Run && h.Sequence == opening.Sequence+1 {
+		s.reply(stream.EventError{Sequence: opening.Sequence, Cause: checksumCause})
+	}
+	s.stage.erase()
+	s.checksum = 0
+	s.position.SetOpening(h)
+	if isParsed {
+		// A resent stream starts with a heartbeat without its events.
+		s.isIdentified = s.isIdentified || isValid || slices.Contains(r.declaration.Sources, h.Source)
+		if s.isOverLimit {
+			s.refuse(true, sessionLimitFormat, maxSessionCount)
+			return true
+		}
+		s.receiptSize += s.unreceivedSize
+		s.unreceivedSize = 0
+		s.queueAck(opening, h)
+	}
+	s.unreceivedSize += int64(len(line))
+	s.isBetweenFrames = isParsed
+	if isParsed && !s.beginWait(func() time.Duration { return r.computeDescriptorWait(h) }) {
+		s.openFrame()
+	}
+	return true
+}
+
+// closeFrame takes a valid heartbeat, and adds the staged events if they are their round's next frame.
+func (s *Session) closeFrame(h coverage.Heartbeat, eventTypes []string) {
+	r := s.relay
+	if slices.Contains(r.declaration.Sources, h.Source) {
+		r.heardAt[h.Source] = r.env.GetUptime()
+	}
+	isAdded := r.tracker.AcceptHeartbeat(&s.position, h)
+	round := s.stage.round
+	if isAdded && round != nil {
+		s.stage.addToRound()
+		isUnlisted := func(eventType string) bool { return eventTypes != nil && !slices.Contains(eventTypes, eventType) }
+		if index := slices.IndexFunc(round.eventTypes, isUnlisted); index >= 0 {
+			round.Coverage.Fail(coverage.NewProblem("let its daemon send every event of that type, and list it",
+				"the event_types of %s lack %q, which the round measures", coverage.FormatSource(h.Source), round.eventTypes[index]))
+		}
+	}
+	// An ordinary frame changes nothing that cannot wait for the next Step.
+	if h.IsLast || h.Sequence == 0 || round != nil && !round.Coverage.AwaitsSource(h.Source) || !s.isIdentified {
+		r.env.Wake()
+	}
+}
+
+// openFrame stages the following events if the latest heartbeat line names a cursor.
+func (s *Session) openFrame() {
+	r := s.relay
+	s.isBetweenFrames = false
+	s.stage.sequence = s.position.Opening.Sequence
+	opened := r.tracker.OpenFrame(&s.position)
+	if opened == nil {
+		return
+	}
+	// The cursor of a round that is given up goes on without events.
+	if round := r.findRound(opened.Start / 1000); r.prepareCounting(round) {
+		s.stage.open(round)
+	} else if round.Phase.isCounting() {
+		s.refuse(true, "the relay cannot mask the counters of round %s", round.ID)
+	}
+}
+
+// isStreaming reports whether the session carries a stream whose producer has not exited.
+func (s *Session) isStreaming() bool {
+	return s.isIdentified && !s.hasInputEnded && !s.position.Opening.IsLast
+}
+
+// isLive reports whether that producer is running now. A follower of an abandoned log is not live.
+func (s *Session) isLive() bool {
+	age, isSameBoot := s.relay.computeAge(s.position.Opening)
+	return s.isStreaming() && isSameBoot && age < idleTimeout
+}
+
+// checkHeartbeatTimeout takes a connection without heartbeats for a daemon whose events no round counts.
+func (s *Session) checkHeartbeatTimeout(now time.Time) {
+	r := s.relay
+	if s.isIdentified || s.batch != nil || s.IsWaiting() {
+		return
+	}
+	// The lines that were sent during a pause of the relay may be unread.
+	from := now.Add(max(s.openedAt, r.clock.interruptedAt) - r.env.GetUptime()).UnixMilli()
+	for _, round := range r.rounds {
+		c := round.Coverage
+		if min(now.UnixMilli(), c.End)-max(from, c.Start) > c.Allowance+c.Margin && !round.Phase.isSealed() {
+			c.Fail(missingHeartbeatProblem)
+			r.recordSource(round)
+		}
+	}
+}
+
+// queueAck acknowledges h, which has arrived after the heartbeat line opening.
+func (s *Session) queueAck(opening, h coverage.Heartbeat) {
+	r, date := s.relay, h.Date
+	counting := r.tracker.FindCountingRound(h)
+	if counting != nil {
+		date = counting.Start
+	} else if opening.Run == h.Run {
+		date = opening.Date
+	}
+	added := pendingAck{heartbeat: h, date: date, round: r.findRound(date / 1000), isDropped: counting == nil}
+	if last := len(s.pendingAcks) - 1; last >= 0 && s.pendingAcks[last].round == added.round && s.pendingAcks[last].isDropped == added.isDropped {
+		s.pendingAcks = s.pendingAcks[:last]
+	}
+	s.pendingAcks = append(s.pendingAcks, added)
+}
+
+// sendAcks sends the acknowledgments that are due, and reports whether there were any.
+func (s *Session) sendAcks() (hasReplied bool) {
+	r := s.relay
+	for len(s.pendingAcks) > 0 && !r.withholdsReplies(s.pendingAcks[0].round) {
+		pending := s.pendingAcks[0]
+		s.pendingAcks = slices.Delete(s.pendingAcks, 0, 1)
+		var reason string
+		if pending.isDropped {
+			reason = cmp.Or(r.explainUncountedDate(pending.date), "the frame does not continue its source's stream in any round")
+		} else {
+			reason = r.explainLoss(pending.round)
+		}
+		revocation := r.findRevocation(pending.heartbeat)
+		s.reply(stream.Ack{
+			Run: pending.heartbeat.Run, Sequence: pending.heartbeat.Sequence,
+			Counted: reason == "", Reason: cmp.Or(reason, revocation), Revoked: revocation != "",
+		})
+		hasReplied = true
+	}
+	return hasReplied
+}
+
+// withholdsReplies reports whether acknowledgments and outcomes of round, which may be nil, must wait.
+func (r *Relay) withholdsReplies(round *roundState) bool {
+	return round != nil && (round.Phase.awaitsCollectors() || r.awaitsChainWrite(round))
+}
+
+// explainUncountedDate says why the events of a Unix millisecond are not expected to be in a total, or returns "".
+func (r *Relay) explainUncountedDate(date int64) string {
+	index := slices.IndexFunc(r.rounds, func(round *roundState) bool { return date < round.Coverage.End })
+	switch {
+	case index < 0:
+		return "the relay has no descriptor for the current round"
+	case date < r.rounds[index].Coverage.Start:
+		return fmt.Sprintf("the next round is %s", r.rounds[index].ID)
+	}
+	return r.explainLoss(r.rounds[index])
+}

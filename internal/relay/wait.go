@@ -1,0 +1,90 @@
+package relay
+
+import (
+	"time"
+
+	"github.com/kalvane/kalcount/internal/coverage"
+)
+
+// A frame that the relay drops is never sent again. So a stream pauses, briefly, while something that would let it count may be
+// on its way. Its source holds the raw events meanwhile.
+const (
+	// maxDescriptorDelay is the age until which a heartbeat waits for the descriptor of its round.
+	maxDescriptorDelay = 2 * time.Second
+	// statusTimeout is the longest wait for the first status after an interruption of the relay.
+	statusTimeout = 10 * time.Second
+	// backlogTimeout is the time after an interruption in which the relay reads the connections of a source's runs in order.
+	backlogTimeout = time.Second
+)
+
+// descriptorWait is the wait for a status that was requested from the machine's uptime since on. It ends by the uptime until.
+type descriptorWait struct {
+	since int64
+	until time.Duration
+}
+
+// expectDescriptors follows an interruption, during which the tally may have described a round.
+func (r *Relay) expectDescriptors() {
+	r.descriptorWait = descriptorWait{since: r.tracker.Timeline.GetNow().Uptime, until: r.env.GetUptime() + statusTimeout}
+	r.refreshStatuses()
+}
+
+func (w *descriptorWait) recordStatus(sentAt int64) {
+	if sentAt >= w.since {
+		w.until = 0
+	}
+}
+
+// computeAge returns the uptime since h, as of the latest observeClock.
+func (r *Relay) computeAge(h coverage.Heartbeat) (age time.Duration, isSameBoot bool) {
+	now := r.tracker.Timeline.GetNow()
+	return convertMilliseconds(now.Uptime - h.Instant.Uptime), h.Instant.Boot == now.Boot && h.Instant.Uptime <= now.Uptime
+}
+
+// computeDescriptorWait returns for how long the events after h wait for a round that follows the held ones.
+func (r *Relay) computeDescriptorWait(h coverage.Heartbeat) time.Duration {
+	if len(r.rounds) > 0 && h.Date < r.rounds[len(r.rounds)-1].Coverage.End {
+		return 0
+	}
+	wait := r.descriptorWait.until - r.env.GetUptime()
+	if age, isSameBoot := r.computeAge(h); isSameBoot {
+		return max(wait, maxDescriptorDelay-age)
+	}
+	return wait
+}
+
+// computePredecessorWait returns for how long h waits for the end of the previous run, which another connection may hold unread.
+func (r *Relay) computePredecessorWait(h coverage.Heartbeat) time.Duration {
+	latest := r.tracker.Latest[h.Source]
+	if h.Sequence > 0 || latest.Run == "" || latest.Run == h.Previous && latest.IsLast || r.tracker.FindCountingRound(h) != nil {
+		return 0
+	}
+	return r.clock.interruptedAt + backlogTimeout - r.env.GetUptime()
+}
+
+// beginWait makes the session wait for as long as computeWait returns a positive time, and reports whether it does.
+func (s *Session) beginWait(computeWait func() time.Duration) bool {
+	if computeWait() <= 0 {
+		return false
+	}
+	s.computeWait = computeWait
+	s.relay.env.Wake()
+	return true
+}
+
+// endWait reports whether the session goes on. A round that has been described meanwhile can begin at its latest heartbeat.
+func (s *Session) endWait() bool {
+	r := s.relay
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.observeClock()
+	if s.hasEnded || s.computeWait() > 0 {
+		return false
+	}
+	s.computeWait = nil
+	if s.isBetweenFrames {
+		r.tracker.DateHeartbeat(&s.position)
+		s.openFrame()
+	}
+	return true
+}
