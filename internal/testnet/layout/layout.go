@@ -144,7 +144,13 @@ func (l *Layout) writeCollector(directoryName string, node workload.Node, portIn
 
 // WriteRelay creates a directory for the relay with the given index.
 func (l *Layout) WriteRelay(directoryName string, index int) error {
-	return l.writeNode(directoryName, l.Relays[index].Name, config.Config{Role: config.Relay, EventSocket: EventSocket})
+	name := l.Relays[index].Name
+	cfg := config.Config{Role: config.Relay, EventSocket: EventSocket}
+	if err := l.writeNode(directoryName, name, cfg); err != nil || l.IsBatchMode {
+		return err
+	}
+	cfg.EventSocket = l.GetPath(directoryName, EventSocket)
+	return cfg.SyncRunFiles(l.DeriveIdentity(name).Public(), -1)
 }
 
 func (l *Layout) writeNode(directoryName, keyName string, cfg config.Config) error {
