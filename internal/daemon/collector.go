@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/keeper"
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/node"
@@ -35,6 +36,9 @@ func (d *daemon) startCollector(ctx context.Context) (node.Machine, error) {
 	if d.config.Role == config.Tally {
 		// The tally announces only in answers to the requests that server has passed to it.
 		d.environment.AnnounceAdmission = func(relayCount int) *protocol.Admission { return server.AnnounceAdmission(relayCount) }
+		d.environment.CountReceivedBytes = func(peer identity.PublicKey) int { return server.CountReceivedBytes(peer) }
+		// One round's reports and the next one's enrollments can wait at once, and other requests need sockets too.
+		d.environment.MaxQueuedUploads = max(d.descriptors.relays/3, 1)
 		machine = tally.New(d.environment)
 		getNetworkUpdate = machine.GetLedger().GetNetworkUpdate
 	} else {

@@ -48,7 +48,7 @@ func (d *daemon) openEnvironment() error {
 	d.environment = &node.Environment{
 		Runtime: wrap[node.Runtime](d.options.WrapRuntime, d.runtime), Store: wrap[node.Store](d.options.WrapStore, store),
 		Key: key, Logger: d.logger, GetSettings: d.settings.current.Load,
-		NodeIndex: d.config.NodeIndex, DrawNoiseSeed: d.options.DrawNoiseSeed,
+		NodeIndex: d.config.NodeIndex, DrawNoiseSeed: d.options.DrawNoiseSeed, GetProgressAge: client.GetProgressAge,
 	}
 	return nil
 }

@@ -19,9 +19,6 @@ const (
 	// A node that leaves a request unanswered for probeDelay gets a probe, and minProbeTimeout or more to answer it.
 	probeDelay      = 600 * time.Millisecond
 	minProbeTimeout = time.Second
-	// A probe travels behind the request on the same connection. What exceeds TCP's first flight may arrive at only
-	// minUploadRate bytes per second, since the node's link is shared. A repetition at another node would slow it further.
-	firstFlightSize, minUploadRate = 16 << 10, 4 << 10
 	// MaxDialInterval applies early in an outage. Later the interval is the outage's duration divided by outageDivisor.
 	MaxDialInterval, outageDivisor = 1200 * time.Millisecond, 20
 )
@@ -41,8 +38,8 @@ type Selector struct {
 	// RetryLimit bounds the interval between dials in a long outage. In a short one the bound is twice as much. It is 0
 	// until the first round, and outlasts the last, because the tally describes the next at notice that suits the schedule.
 	RetryLimit time.Duration
-	// UploadSize is the size in bytes of the request that the node in use has not answered.
-	UploadSize int
+	// HoldTime is the Upload.HoldTime of the request that the node in use has not answered.
+	HoldTime time.Duration
 	// UrgentHeartbeatInterval, unless it is 0, bounds how long the node in use may be silent. It also applies to a tally's only
 	// node, since only a request shows that a connection has not survived a reboot.
 	UrgentHeartbeatInterval time.Duration
@@ -62,7 +59,7 @@ type Selector struct {
 }
 
 // computeProbeTimeout grows with the round trip, so that a tally whose nodes are all slow is not searched.
-// It includes queueTime, because on a suspended connection a probe waits in the node's queue of uploads.
+// It includes queueTime, because on a suspended connection a probe waits for a socket.
 func (s *Selector) computeProbeTimeout() time.Duration {
 	return minProbeTimeout + 4*min(s.roundTrip, time.Second) + s.queueTime
 }
@@ -73,10 +70,17 @@ func (s *Selector) Step(alarm *node.Alarm, waitingSince time.Time, isIdle bool) 
 	addresses := s.addresses
 	probedAt, isProbing := s.probes[s.Address]
 	timeout := s.computeProbeTimeout()
+	progressAt := s.GetProgressTime(s.Address, alarm.Now)
+	if progressAt.After(s.answeredAt) {
+		s.answeredAt = progressAt
+	}
 	if !waitingSince.IsZero() {
-		// The queue has been draining, and the upload running, since the request that the probe follows.
-		uploadTime := time.Duration(max(s.UploadSize-firstFlightSize, 0)) * time.Second / minUploadRate
-		timeout += uploadTime - min(max(probedAt.Sub(waitingSince), 0), s.queueTime+uploadTime)
+		// The queue has been draining since the request that the probe follows.
+		timeout -= min(max(probedAt.Sub(waitingSince), 0), s.queueTime)
+	}
+	if isProbing && !waitingSince.IsZero() && progressAt.After(waitingSince) {
+		// The probe travels behind a transfer. The longer that takes, the slower is the path, and the longer are its gaps.
+		timeout += max(progressAt.Sub(probedAt), 0) + progressAt.Sub(waitingSince)/4
 	}
 	if s.Address != "" && (!slices.Contains(addresses, s.Address) || len(addresses) > 1 && isProbing && alarm.PollElapsed(probedAt, timeout)) {
 		s.Leave(errSilent)
@@ -107,7 +111,11 @@ func (s *Selector) Step(alarm *node.Alarm, waitingSince time.Time, isIdle bool) 
 		return []string{s.Address}
 	case len(addresses) == 1:
 	case !waitingSince.IsZero():
-		if alarm.PollElapsed(waitingSince, probeDelay) && alarm.PollElapsed(s.answeredAt, max(probeDelay, alarm.Now.Sub(waitingSince)/4)) {
+		delay := probeDelay
+		if s.HoldTime > 0 {
+			delay = s.HoldTime + min(s.roundTrip, time.Second) + holdMargin
+		}
+		if alarm.PollElapsed(waitingSince, delay) && alarm.PollElapsed(s.answeredAt, max(probeDelay, alarm.Now.Sub(waitingSince)/4)) {
 			return []string{s.Address}
 		}
 	// A silent node would hold a long poll for ever. The heartbeat also finds the preferred node once it is back.
@@ -179,6 +187,13 @@ func (s *Selector) EndProbe(address string, err error, isWaiting bool) {
 func (s *Selector) RecordAnswer(address string) {
 	if address == s.Address {
 		s.answeredAt = s.Env.Now()
+	}
+}
+
+// RecordRoundTrip takes the time in which the node at address has answered a request other than a probe.
+func (s *Selector) RecordRoundTrip(address string, roundTrip time.Duration) {
+	if address == s.Address {
+		s.roundTrip = min(s.roundTrip, roundTrip)
 	}
 }
 

@@ -18,6 +18,7 @@ const (
 
 // plan holds the order of the addresses and the intervals, which follow from the membership and a round.
 type plan struct {
+	tally network.Collector
 	// members is indexed by slot, and addresses is in order of preference. Its first memberCount are those of members.
 	members, addresses []string
 	memberCount        int
@@ -26,7 +27,7 @@ type plan struct {
 	heartbeatInterval time.Duration
 	// spread bounds the random delay before a dial, which keeps the relays of a large network from dialing at once.
 	spread time.Duration
-	// queueTime bounds the wait in the queue of uploads at the node in use, which holds at most one burst.
+	// queueTime bounds the wait of a suspended connection for a socket at the node in use.
 	queueTime time.Duration
 }
 
@@ -34,6 +35,7 @@ type plan struct {
 // report is next. The last two may be nil.
 func (s *Selector) UpdatePlan(tally network.Collector, membership *network.Membership, round *protocol.Round) {
 	s.plan = plan{
+		tally:             tally,
 		members:           tally.WithMembership(membership).ListAddresses(),
 		heartbeatInterval: min(max(s.Env.GetUptime()/8, time.Second), idleInterval),
 	}
@@ -90,7 +92,8 @@ func ComputeHeartbeatInterval(round *protocol.Round) time.Duration {
 	return min(max(round.Measurement.Schedule.RoundDuration/2, time.Second), maxHeartbeatInterval)
 }
 
-// ComputeStallTimeout returns the time after which a relay leaves a node that answers its probes, but not its request.
+// ComputeStallTimeout returns the time after which a relay leaves a node that answers its probes, but neither answers its
+// request nor receives any upload.
 func ComputeStallTimeout(round *protocol.Round) time.Duration {
 	return max(round.Measurement.Schedule.ReportGrace/3, minStallTimeout)
 }

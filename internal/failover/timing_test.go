@@ -11,10 +11,13 @@ import (
 )
 
 func TestProbeBehindAnUploadWaitsForIt(t *testing.T) {
-	for uploadSize, expected := range map[int]time.Duration{1 << 10: 2 * time.Second, 80 << 10: 17 * time.Second} {
+	for progressTime, expected := range map[time.Duration]time.Duration{0: 2 * time.Second, 81 * time.Second: 130 * time.Second} {
 		peers, start := nodetest.NewPeers(t), time.Unix(1_800_000_000, 0)
 		env, runtime := nodetest.NewEnvironment(nodetest.GetRelayKey(0), nodetest.NewStore(), peers.BuildSettings(), start)
-		selector := failover.Selector{Env: env, UploadSize: uploadSize}
+		env.GetProgressAge = func(network.Collector) (time.Duration, bool) {
+			return max(runtime.Now().Sub(start)-progressTime, 0), progressTime > 0
+		}
+		selector := failover.Selector{Env: env}
 		selector.UpdatePlan(peers.Chain[0].Tally, network.SignMembership(peers.GetTallyKey(), 1, []string{"a.example:1", "b.example:1", "c.example:1"}), nil)
 		selector.BeginProbe(selector.ListAddresses()[0])
 		selector.EndProbe(selector.ListAddresses()[0], nil, false)
@@ -25,7 +28,7 @@ func TestProbeBehindAnUploadWaitsForIt(t *testing.T) {
 			}
 		}
 		if duration := runtime.Now().Sub(start); duration != expected {
-			t.Errorf("the selector has left the node %s after a request of %d bytes, expected %s", duration, uploadSize, expected)
+			t.Errorf("the selector has left the node %s after a request with progress for %s, expected %s", duration, progressTime, expected)
 		}
 	}
 }

@@ -25,6 +25,7 @@ type Runtime interface {
 	Random() uint64
 	// Call sends request to peer and later calls done exactly once, with the answer or with an error. After an
 	// error the peer may or may not have handled the request. Neither side may modify request afterwards.
+	// timeout restarts while the request, one ahead of it or a response is in transfer and makes progress.
 	Call(peer network.Collector, request protocol.Message, timeout time.Duration, done func(protocol.Message, error))
 	// Go runs task later, concurrently with other work.
 	Go(task func())
@@ -77,6 +78,13 @@ type Environment struct {
 	// AnnounceAdmission returns the time that this node of the tally needs for relayCount relays, or nil if it needs none.
 	// It is nil itself where the network has no measured capacity.
 	AnnounceAdmission func(relayCount int) *protocol.Admission
+	// MaxQueuedUploads, unless 0, bounds the relays that keep a socket while they wait for the grants of one class.
+	MaxQueuedUploads int
+	// CountReceivedBytes, unless nil, returns how much of an incomplete request of peer has arrived.
+	CountReceivedBytes func(peer identity.PublicKey) int
+	// GetProgressAge, unless nil, returns the time since peer last showed that it is receiving a request of this node, or since
+	// a part of an incomplete response arrived from it. Transfers that take less than 400 ms may show nothing.
+	GetProgressAge func(peer network.Collector) (age time.Duration, isKnown bool)
 }
 
 // Request is Runtime.Call for an answer of type *Response. A refusal or an answer of another type is an error.

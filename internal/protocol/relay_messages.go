@@ -31,6 +31,7 @@ var relayRequestTypes = []reflect.Type{
 	reflect.TypeFor[*ConflictNotice](),
 	reflect.TypeFor[*TimeRequest](),
 	reflect.TypeFor[*SequenceRequest](),
+	reflect.TypeFor[*UploadRequest](),
 	reflect.TypeFor[*SyncRequest](),
 	reflect.TypeFor[*FetchRequest](),
 }
@@ -83,16 +84,17 @@ type Status struct {
 	Rounds      []RoundStatus         `cbor:"rounds"`
 	// AwaitsApproval is set if the tally has open rounds, and the roster of none lists the relay.
 	AwaitsApproval bool `cbor:"awaits_approval,omitempty"`
-	// Admission is omitted while the node can take a request from all of its relays at once.
+	// Admission is omitted while the node can accept a socket from all of its relays at once.
 	Admission *Admission `cbor:"admission,omitempty"`
 }
 
-// Admission holds the time that a node of the tally needs to take a request from each of its relays, by its own
-// measurement. A relay delays such a request by a uniformly random fraction of that time.
+// Admission holds the time that a node of the tally needs to accept a socket from each of its relays. A relay delays a dial by
+// a uniformly random fraction of that time, because no grant can precede it.
 type Admission struct {
+	// Enrollment and Report apply to the first request of those bursts. They are 0 unless the node suspends connections.
 	Enrollment time.Duration `cbor:"enrollment"`
 	Report     time.Duration `cbor:"report"`
-	// Reconnection is for a handshake and a report, as after an outage.
+	// Reconnection applies to a handshake, as after an outage.
 	Reconnection time.Duration `cbor:"reconnection"`
 }
 

@@ -141,9 +141,9 @@ func TestRelayIgnoresMembershipOfAnotherKey(t *testing.T) {
 func TestSingleNodeGetsOneRequestOfEachKind(t *testing.T) {
 	f, shard := newClusterFixture(t, 1)
 	f.requireConfirmation(60.1, shard, 1)
-	// The first status and its poll, the enrollment, the time and the report.
-	if count := len(shard[0].requests); count != 5 {
-		t.Errorf("the relay sent %d requests, expected 5", count)
+	// The first status and its poll, the enrollment and its grant, the time and the report.
+	if count := len(shard[0].requests); count != 6 {
+		t.Errorf("the relay sent %d requests, expected 6", count)
 	}
 }
 

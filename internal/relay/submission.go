@@ -42,12 +42,14 @@ type requestTarget struct {
 // outcomes only success still counts.
 type submission struct {
 	target requestTarget
-	// targetedAt is when target was first sent, and sentAt when it was last. It is not repeated before notBefore.
-	targetedAt, sentAt, notBefore time.Time
+	// progressAt is when target was first sent or has last made progress, and sentAt when it was last sent. It is not repeated
+	// before notBefore.
+	progressAt, sentAt, notBefore time.Time
 	// attemptCount identifies the latest request.
 	attemptCount, failureCount int
-	// requestSize is that of the latest request, in bytes.
-	requestSize     int
+	grant                      grantWait
+	// runningUpload is the target of the latest enrollment or report while that has no answer, even if it is superseded.
+	runningUpload   requestTarget
 	retry           node.Retry
 	needsEnrollment bool
 	// confirmedBy is the incarnation that confirmed the report or the conflict.
@@ -100,14 +102,17 @@ func (r *Relay) submit(l *link, round *roundState, alarm *node.Alarm) {
 		if s.retry.IsRunning() {
 			s.retry = node.Retry{}
 		}
-		s.target, s.targetedAt, s.notBefore, s.attemptCount = target, alarm.Now, time.Time{}, s.attemptCount+1
+		s.target, s.progressAt, s.notBefore, s.attemptCount = target, alarm.Now, time.Time{}, s.attemptCount+1
+		s.grant = grantWait{}
 	}
+	s.recordProgress(l.GetProgressTime(target.address, alarm.Now))
 	switch {
 	case target.kind == noRequest:
-	case round.TallyNodeCount > 1 && alarm.PollElapsed(s.targetedAt, failover.ComputeStallTimeout(round.Round)):
-		s.targetedAt = alarm.Now
+	case round.TallyNodeCount > 1 && alarm.PollElapsed(s.progressAt, failover.ComputeStallTimeout(round.Round)):
+		s.progressAt = alarm.Now
 		r.avoidNode(l, round, errors.New("the node leaves a request unconfirmed"))
-	case (alarm.Now.Before(s.sentAt) || alarm.PollDeadline(s.notBefore)) && s.retry.Begin(alarm):
+	case s.pollEarlierUpload(l, alarm):
+	case s.grant.isAnswered || (alarm.Now.Before(s.sentAt) || alarm.PollDeadline(s.notBefore)) && s.retry.Begin(alarm):
 		s.sentAt = alarm.Now
 		r.sendRequest(l, round, alarm.Now)
 	}
@@ -133,6 +138,9 @@ func (r *Relay) sendRequest(l *link, round *roundState, now time.Time) {
 	case enrollRequest:
 		// The answer waits for the keepers. At the round's end the request for the time supersedes it.
 		request := &protocol.EnrollRequest{Round: round.ID, Enrollment: *round.enrollment, WaitsForAll: round.Phase == sealed}
+		if !r.acquireGrant(l, round, request) {
+			return
+		}
 		callTally(r, l, round, request, max(round.Times.GetEndTime().Sub(now), 0)+timeout, func(*protocol.Confirmation) {
 			s.needsEnrollment = false
 			r.recordHeldEnrollment(round)
@@ -141,6 +149,8 @@ func (r *Relay) sendRequest(l *link, round *roundState, now time.Time) {
 		request, confirm := protocol.Message(round.report), r.confirmReport
 		if s.target.kind == conflictRequest {
 			request, confirm = &protocol.ConflictNotice{Round: round.ID}, func(round *roundState) { round.applyTransition(conflictConfirmed) }
+		} else if !r.acquireGrant(l, round, request) {
+			return
 		}
 		round.isUnsent = false
 		callTally(r, l, round, request, timeout, func(confirmation *protocol.Confirmation) {
@@ -172,39 +182,49 @@ func (r *Relay) confirmReport(round *roundState) {
 func callTally[Response any](r *Relay, l *link, round *roundState, request protocol.Message, timeout time.Duration, accept func(*Response)) {
 	s := &round.submission
 	attemptCount, address := s.attemptCount, s.target.address
-	s.requestSize = protocol.EstimateMessageSize(request)
+	target, sentAt := s.target, r.env.GetUptime()
 	node.Request(r.env, l.tally.At(address), request, timeout, func(response *Response, err error) {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
+		if s.runningUpload == target {
+			s.runningUpload = requestTarget{}
+		}
 		if err == nil && !r.isStopped {
 			l.RecordAnswer(address)
+			l.RecordRoundTrip(address, r.env.GetUptime()-sentAt)
 			accept(response)
 		}
-		if attemptCount != s.attemptCount || r.isStopped {
-			return
-		}
-		s.retry.End(r.env, err, failover.ComputeRetryLimit(round.Round))
-		switch {
-		case err == nil:
-			s.target = requestTarget{}
-		case protocol.HasRefusalCode(err, protocol.EnrollFirst):
-			s.needsEnrollment = true
-		case protocol.HasRefusalCode(err, protocol.Conflict):
-			round.isHeld = false
-			r.giveUp(round, chainRefused, conflictReason)
-			// The notice is no retry, and acknowledgments wait for it.
-			s.retry = node.Retry{}
-		case protocol.HasRefusalCode(err, protocol.Rejected) && round.Phase == sealed && s.rejection == nil:
-			// The request for the status is no retry, and the round may close during a backoff.
-			s.rejection, s.retry = err, node.Retry{}
-		case protocol.HasRefusalCode(err, protocol.Rejected):
-			r.giveUp(round, roundRejected, rejectionFormat, err)
-		case failover.GetRetryAfter(err) > 0:
-			// Both times are from one reading, so that submit notices any backward step after it.
-			s.sentAt = r.env.Now()
-			s.notBefore = s.sentAt.Add(failover.GetRetryAfter(err))
-		case round.TallyNodeCount > 1 || !protocol.HasRefusalCode(err, protocol.Unavailable):
-			r.avoidNode(l, round, err)
+		if attemptCount == s.attemptCount && !r.isStopped {
+			r.endAttempt(l, round, err)
 		}
 	})
+}
+
+// endAttempt applies the outcome of the round's latest request.
+func (r *Relay) endAttempt(l *link, round *roundState, err error) {
+	s := &round.submission
+	s.grant = grantWait{}
+	s.retry.End(r.env, err, failover.ComputeRetryLimit(round.Round))
+	switch {
+	case err == nil:
+		s.target = requestTarget{}
+	case protocol.HasRefusalCode(err, protocol.EnrollFirst):
+		s.needsEnrollment = true
+	case protocol.HasRefusalCode(err, protocol.Conflict):
+		round.isHeld = false
+		r.giveUp(round, chainRefused, conflictReason)
+		// The notice is no retry, and acknowledgments wait for it.
+		s.retry = node.Retry{}
+	case protocol.HasRefusalCode(err, protocol.Rejected) && round.Phase == sealed && s.rejection == nil:
+		// The request for the status is no retry, and the round may close during a backoff.
+		s.rejection, s.retry = err, node.Retry{}
+	case protocol.HasRefusalCode(err, protocol.Rejected):
+		r.giveUp(round, roundRejected, rejectionFormat, err)
+	case failover.GetRetryAfter(err) > 0:
+		// Both times are from one reading, so that submit notices any backward step after it.
+		s.sentAt = r.env.Now()
+		s.notBefore = s.sentAt.Add(failover.GetRetryAfter(err))
+	case round.TallyNodeCount > 1 || !protocol.HasRefusalCode(err, protocol.Unavailable):
+		r.avoidNode(l, round, err)
+	}
 }

@@ -110,6 +110,8 @@ func (m *mockTally) answer(node *mockNode, request protocol.Message, now time.Ti
 			return protocol.Refuse(protocol.Conflict, "a higher sequence number")
 		}
 		return &protocol.TimeResponse{Time: now.Add(m.timeOffset).UnixMilli()}
+	case *protocol.UploadRequest:
+		return &protocol.UploadResponse{IsGranted: true}
 	case *protocol.EnrollRequest:
 		if m.areKeepersDown {
 			return nil

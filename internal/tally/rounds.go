@@ -80,6 +80,7 @@ func (t *Tally) discardCollection(r *round) {
 	t.announcer.retiredNewsCount += c.newsCount.Load()
 	t.env.Go(func() {
 		c.discard()
+		t.uploads.DropRound(c.round.ID)
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
 		t.discarding = slices.DeleteFunc(t.discarding, func(name string) bool { return name == c.name })

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/grant"
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/mask"
@@ -36,6 +37,7 @@ type Tally struct {
 	buffers     operationBuffers
 	pacer       register.Pacer
 	outages     outageDetector
+	uploads     *grant.Queue
 	// firstUse is the content of the file firstUseName, or 0 until it is known.
 	firstUse atomic.Int64
 	// isDatingDisk is set while that file is being written.
@@ -68,6 +70,7 @@ func New(env *node.Environment) *Tally {
 	evidence := ledger.Open(&monitoredEnv)
 	t := &Tally{env: evidence.GetEnvironment(), key: env.Key.Public(), ledger: evidence, incarnation: env.Random() | 1}
 	t.outages.store = store
+	t.uploads = grant.NewQueue(t.env)
 	t.announcer = announcer{token: t.incarnation, pollers: map[identity.PublicKey]*poller{}}
 	var firstUse int64
 	t.env.LoadOrExit(firstUseName, &firstUse)
@@ -85,6 +88,7 @@ func (t *Tally) Step() time.Time {
 	now, _, _ := t.ledger.ReadClock()
 	alarm := node.NewAlarm(now, time.Minute)
 	t.ledger.Step(alarm)
+	t.uploads.Step(alarm)
 	t.recordFirstUse()
 	if isSuperseded := t.ledger.IsSuperseded(); t.isSuperseded.Swap(isSuperseded) != isSuperseded && isSuperseded {
 		t.env.Logger.Error("another process answers at the address of this node's slot, so this one takes no part in rounds", "slot", t.env.NodeIndex)
@@ -145,8 +149,7 @@ func (t *Tally) GetRequestLimit(peer identity.PublicKey) int {
 	for _, entry := range t.ledger.ListOpen() {
 		// An unconfirmed round stays open for ever.
 		if entry.Roster != nil && entry.Roster.HasRelay(peer) && (!isConfirmed || now.Before(entry.Times.GetExpiryTime().Add(entry.Round.Measurement.Schedule.ReportGrace))) {
-			enrollmentSize := protocol.MaxLayerCount * len(entry.Network.Keepers) * layerSizePerKeeper
-			limit = max(limit, messageOverhead+max(entry.Round.Shape.GetByteCount(), enrollmentSize))
+			limit = max(limit, computeRelayRequestLimit(entry.Round))
 		}
 	}
 	if t.ledger.IsCollector(peer) {
@@ -174,11 +177,14 @@ func (t *Tally) Handle(peer identity.PublicKey, request protocol.Message, respon
 		return
 	}
 	switch request := request.(type) {
+	case *protocol.UploadRequest:
+		t.handleUploadRequest(peer, request, respond)
+		return
 	case *protocol.EnrollRequest:
-		t.handleEnroll(peer, request, respond)
+		t.handleEnroll(peer, request, t.uploads.Receive(peer, protocol.UploadClass{Round: request.Round}, respond))
 		return
 	case *protocol.Report:
-		t.handleReport(peer, request, respond)
+		t.handleReport(peer, request, t.uploads.Receive(peer, protocol.UploadClass{Round: request.Round, IsReport: true}, respond))
 		return
 	case *protocol.ConflictNotice:
 		t.handleConflictNotice(peer, request, respond)

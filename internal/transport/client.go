@@ -29,11 +29,12 @@ const (
 	stallPeriodCount = 2
 )
 
-// Client calls collectors, over one connection per collector. It is safe for concurrent use.
+// Client calls collectors, over one connection per node, and a second one for bulk requests. It is safe for concurrent use.
 type Client struct {
 	certificate     tls.Certificate
 	dial            DialFunc
 	maxResponseSize int64
+	isSerial        bool
 	decodeResponse  func(payload []byte) (protocol.Message, error)
 
 	// mutex also guards the mutable fields of the connections.
@@ -47,6 +48,7 @@ type Client struct {
 type endpoint struct {
 	key     identity.PublicKey
 	address string
+	isBulk  bool
 }
 
 // NewClient returns a client that authenticates with key. If dial is nil, it uses Dial.
@@ -61,10 +63,17 @@ func NewClient(key identity.PrivateKey, dial DialFunc) *Client {
 	}
 }
 
-// NewRelayClient is NewClient for a relay. It accepts only the answers to a relay's requests, which are far smaller than
+// NewSerialClient is NewClient without connections for bulk requests. A tally has memory and sockets for one connection per relay.
+func NewSerialClient(key identity.PrivateKey, dial DialFunc) *Client {
+	client := NewClient(key, dial)
+	client.isSerial = true
+	return client
+}
+
+// NewRelayClient is NewSerialClient for a relay. It accepts only the answers to a relay's requests, which are far smaller than
 // those between collectors, so that a tally cannot fill the memory of a relay's machine with one.
 func NewRelayClient(key identity.PrivateKey, dial DialFunc) *Client {
-	client := NewClient(key, dial)
+	client := NewSerialClient(key, dial)
 	client.maxResponseSize, client.decodeResponse = maxRelayResponseSize, decodeRelayResponse
 	return client
 }
@@ -73,24 +82,28 @@ func NewRelayClient(key identity.PrivateKey, dial DialFunc) *Client {
 //
 // The error of a timeout wraps os.ErrDeadlineExceeded. Other calls fail with it only if the connection makes no progress.
 func (c *Client) Call(peer network.Collector, request protocol.Message, timeout time.Duration, done func(protocol.Message, error)) {
+	target := endpoint{key: peer.PublicKey, address: peer.Address, isBulk: !c.isSerial && isBulkRequest(request)}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.connections == nil {
 		go done(nil, fmt.Errorf("call %s: %w", peer.Name, net.ErrClosed))
 		return
 	}
-	connection := c.connections[endpoint{peer.PublicKey, peer.Address}]
+	connection := c.connections[target]
 	if connection == nil {
 		ctx, cancel := context.WithCancel(context.Background())
-		connection = &clientConnection{client: c, peer: peer, ctx: ctx, cancel: cancel, requestWithheld: make(chan struct{}, 1), calls: map[uint64]*call{}, isDialing: true}
-		c.connections[endpoint{peer.PublicKey, peer.Address}] = connection
+		connection = &clientConnection{
+			client: c, peer: peer, endpoint: target, ctx: ctx, cancel: cancel,
+			requestWithheld: make(chan struct{}, 1), calls: map[uint64]*call{}, isDialing: true,
+		}
+		c.connections[target] = connection
 		go connection.connect(min(dialPeriodCount*computeKeepalivePeriod(timeout), maxDialTimeout))
 	}
 	connection.lastRequestID++
 	connection.requestCount++
 	requestID := connection.lastRequestID
-	timer := time.AfterFunc(timeout, func() { connection.expireCall(requestID) })
-	pending := &call{done: done, timeout: timeout, timer: timer, progressCount: connection.stream.Records.GetProgressCount()}
+	pending := &call{done: done, timeout: timeout, deadline: time.Now().Add(timeout), progressCount: connection.stream.Records.GetProgressCount()}
+	pending.timer = time.AfterFunc(timeout, func() { connection.expireCall(requestID) })
 	connection.calls[requestID] = pending
 	connection.updateKeepalive()
 	frame := wire.OutgoingFrame{RequestID: requestID, Message: request, EncodedSize: &pending.requestSize}
@@ -103,6 +116,19 @@ func (c *Client) Call(peer network.Collector, request protocol.Message, timeout 
 	case connection.requestWithheld <- struct{}{}:
 	default:
 	}
+}
+
+// GetProgressAge is node.Environment.GetProgressAge.
+func (c *Client) GetProgressAge(peer network.Collector) (age time.Duration, isKnown bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	var latest time.Time
+	for _, isBulk := range []bool{false, true} {
+		if connection := c.connections[endpoint{peer.PublicKey, peer.Address, isBulk}]; connection != nil && connection.progressAt.After(latest) {
+			latest = connection.progressAt
+		}
+	}
+	return time.Since(latest), !latest.IsZero()
 }
 
 // Close closes all connections. Pending and later calls fail with an error that wraps net.ErrClosed.

@@ -33,6 +33,7 @@ func startServer(t *testing.T) (*peerserver.Server, network.Collector) {
 
 func startClient(t *testing.T, keyIndex int, dial DialFunc) *Client {
 	client := NewClient(transporttest.CreateKey(keyIndex), dial)
+	client.isSerial = keyIndex != transporttest.CollectorIndex
 	t.Cleanup(func() { client.Close() })
 	return client
 }
@@ -44,9 +45,9 @@ func countDials(dialCount *atomic.Int32) DialFunc {
 	}
 }
 
-func TestConcurrentCallsShareOneConnection(t *testing.T) {
+func TestConcurrentCallsShareConnections(t *testing.T) {
 	_, peer := startServer(t)
-	for _, keyIndex := range []int{transporttest.CollectorIndex, transporttest.FirstRelayIndex} {
+	for keyIndex, expectedDialCount := range map[int]int32{transporttest.CollectorIndex: 2, transporttest.FirstRelayIndex: 1} {
 		var dialCount atomic.Int32
 		client := startClient(t, keyIndex, countDials(&dialCount))
 		held := transporttest.BeginCall(client, peer, &protocol.StatusRequest{}, time.Hour)
@@ -65,8 +66,8 @@ func TestConcurrentCallsShareOneConnection(t *testing.T) {
 				t.Errorf("the echo of %d bytes differs", size)
 			}
 		}
-		if dialCount.Load() != 1 {
-			t.Errorf("%d dials, expected 1", dialCount.Load())
+		if dialCount.Load() != expectedDialCount {
+			t.Errorf("%d dials, expected %d", dialCount.Load(), expectedDialCount)
 		}
 		assert.RequireNoError(t, client.Close())
 		for _, call := range []<-chan transporttest.Outcome{held, transporttest.BeginCall(client, peer, transporttest.CreateReport(1), transporttest.Timeout)} {

@@ -15,10 +15,11 @@ import (
 )
 
 type clientConnection struct {
-	client *Client
-	peer   network.Collector
-	sender wire.Sender
-	stream wire.Stream
+	client   *Client
+	peer     network.Collector
+	endpoint endpoint
+	sender   wire.Sender
+	stream   wire.Stream
 	// cancel ends the dial, the handshake and the connection.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -40,13 +41,18 @@ type clientConnection struct {
 	// isSuspended is set from an accepted offer until the server lets the client send. Requests then wait in withheld.
 	isSuspended bool
 	withheld    []wire.OutgoingFrame
+	// progressAt is the time of the latest progress frame or part of a response, and uploadProgress is from the former.
+	progressAt     time.Time
+	uploadProgress wire.Progress
 }
 
 type call struct {
 	done    func(protocol.Message, error)
 	timeout time.Duration
-	timer   *time.Timer
-	// progressCount is that of the connection when the call began.
+	// timer fires at or before deadline, which progress moves.
+	timer    *time.Timer
+	deadline time.Time
+	// progressCount is that of the connection when deadline was set.
 	progressCount uint64
 	// requestSize is 0 until the sender has encoded the request.
 	requestSize atomic.Int64
@@ -61,6 +67,7 @@ func (c *clientConnection) connect(dialTimeout time.Duration) {
 	c.attachSocket(socket)
 	stream := &c.stream
 	stream.Records.GetStallTimeout = c.getStallTimeout
+	stream.OnPayload = c.recordDownloadProgress
 	stream.TLS = tls.Client(&stream.Records, wire.NewClientConfig(c.client.certificate, c.checkPeer))
 	if err := stream.Handshake(c.beginHandshake()); err != nil {
 		c.fail(explainTLSError(err))
@@ -152,7 +159,11 @@ func (c *clientConnection) failLocked(cause error) {
 	if c.calls == nil {
 		return
 	}
-	delete(c.client.connections, c.getEndpoint())
+	delete(c.client.connections, c.endpoint)
+	// An idle bulk connection on the same path would otherwise fail only at its next call.
+	if bulk := c.client.connections[endpoint{c.endpoint.key, c.endpoint.address, true}]; bulk != nil && len(bulk.calls) == 0 {
+		bulk.failLocked(cause)
+	}
 	if c.isHandshaking {
 		c.recordHandshakeFailure()
 	}

@@ -14,12 +14,15 @@ type fallback struct {
 	isFailing bool
 }
 
-func (c *clientConnection) getEndpoint() endpoint { return endpoint{c.peer.PublicKey, c.peer.Address} }
+// getFallbackKey is the same for both connections to a node.
+func (c *clientConnection) getFallbackKey() endpoint {
+	return endpoint{key: c.peer.PublicKey, address: c.peer.Address}
+}
 
 func (c *clientConnection) listFallbackAddresses() []string {
 	c.client.mutex.Lock()
 	defer c.client.mutex.Unlock()
-	if state := c.client.fallbacks[c.getEndpoint()]; state != nil {
+	if state := c.client.fallbacks[c.getFallbackKey()]; state != nil {
 		return state.addresses
 	}
 	return nil
@@ -28,7 +31,7 @@ func (c *clientConnection) listFallbackAddresses() []string {
 func (c *clientConnection) clearFallbackAddresses() {
 	c.client.mutex.Lock()
 	defer c.client.mutex.Unlock()
-	if state := c.client.fallbacks[c.getEndpoint()]; state != nil {
+	if state := c.client.fallbacks[c.getFallbackKey()]; state != nil {
 		state.addresses = nil
 	}
 }
@@ -44,7 +47,7 @@ func (c *clientConnection) beginHandshake() time.Duration {
 	c.client.mutex.Lock()
 	defer c.client.mutex.Unlock()
 	c.isHandshaking = true
-	if state := c.client.fallbacks[c.getEndpoint()]; len(c.otherAddresses) > 0 && (state == nil || !state.isFailing) {
+	if state := c.client.fallbacks[c.getFallbackKey()]; len(c.otherAddresses) > 0 && (state == nil || !state.isFailing) {
 		return fallbackHandshakeTimeout
 	}
 	return clientHandshakeTimeout
@@ -54,14 +57,14 @@ func (c *clientConnection) endHandshake() {
 	c.client.mutex.Lock()
 	defer c.client.mutex.Unlock()
 	c.isHandshaking = false
-	if state := c.client.fallbacks[c.getEndpoint()]; state != nil {
+	if state := c.client.fallbacks[c.getFallbackKey()]; state != nil {
 		state.isFailing = false
 	}
 }
 
 // recordHandshakeFailure makes the next connection continue with the other addresses. The caller holds the mutex.
 func (c *clientConnection) recordHandshakeFailure() {
-	if len(c.otherAddresses) > 0 || c.client.fallbacks[c.getEndpoint()] != nil {
-		c.client.fallbacks[c.getEndpoint()] = &fallback{addresses: c.otherAddresses, isFailing: true}
+	if len(c.otherAddresses) > 0 || c.client.fallbacks[c.getFallbackKey()] != nil {
+		c.client.fallbacks[c.getFallbackKey()] = &fallback{addresses: c.otherAddresses, isFailing: true}
 	}
 }

@@ -19,6 +19,10 @@ func (c *clientConnection) handleControl(header wire.FrameHeader) error {
 	if err != nil {
 		return fmt.Errorf("read control frame: %w", err)
 	}
+	if message.Progress != nil {
+		c.recordUploadProgress(*message.Progress)
+		return nil
+	}
 	c.client.mutex.Lock()
 	if message.Offer == nil {
 		c.sender.Send(c.withheld...)

@@ -3,20 +3,60 @@ package transport
 import (
 	"fmt"
 	"os"
+	"time"
 
 	"github.com/kalvane/kalcount/internal/transport/wire"
 )
 
-// minUploadSize is the size from which the transfer of a request can explain why later ones get no response.
-const minUploadSize = wire.SocketBufferSize
+const (
+	// minUploadSize is the size from which the transfer of a request can explain why later ones get no response.
+	minUploadSize = wire.SocketBufferSize
+	// maxTimePerByte is the time that one byte of progress adds to a deadline. It corresponds to 2 kbit/s.
+	maxTimePerByte = 4 * time.Millisecond
+)
 
-// expireCall fails a call at its timeout. It closes the connection only if the path appears to be dead, because
+// recordUploadProgress restarts the timeouts of the request that the server is receiving, and of those behind it.
+func (c *clientConnection) recordUploadProgress(progress wire.Progress) {
+	c.client.mutex.Lock()
+	defer c.client.mutex.Unlock()
+	size := progress.ReceivedSize
+	if progress.RequestID == c.uploadProgress.RequestID {
+		size -= c.uploadProgress.ReceivedSize
+	}
+	c.uploadProgress = progress
+	c.extendDeadlines(progress.RequestID, size)
+}
+
+// recordDownloadProgress restarts the timeouts of all calls, since any response may be behind the one that is arriving.
+func (c *clientConnection) recordDownloadProgress(size int) {
+	c.client.mutex.Lock()
+	defer c.client.mutex.Unlock()
+	c.extendDeadlines(0, size)
+}
+
+// extendDeadlines applies size bytes of progress to the calls from firstRequestID on. The caller holds the mutex.
+func (c *clientConnection) extendDeadlines(firstRequestID uint64, size int) {
+	c.progressAt = time.Now()
+	for requestID, pending := range c.calls {
+		if requestID >= firstRequestID && size > 0 {
+			elapsed := pending.timeout - pending.deadline.Sub(c.progressAt)
+			pending.deadline = pending.deadline.Add(min(elapsed, time.Duration(size)*maxTimePerByte))
+			pending.progressCount = c.stream.Records.GetProgressCount()
+		}
+	}
+}
+
+// expireCall fails a call at its deadline. It closes the connection only if the path appears to be dead, because
 // some calls wait for hours and would otherwise stay on it.
 func (c *clientConnection) expireCall(requestID uint64) {
 	c.client.mutex.Lock()
 	defer c.client.mutex.Unlock()
 	expired := c.calls[requestID]
 	if expired == nil {
+		return
+	}
+	if remaining := time.Until(expired.deadline); remaining > 0 {
+		expired.timer.Reset(remaining)
 		return
 	}
 	cause := fmt.Errorf("no response within %s: %w", expired.timeout, os.ErrDeadlineExceeded)

@@ -67,7 +67,7 @@ type slowPath struct {
 func startSlowPath(t *testing.T, lookupTime time.Duration, responseSize int) *slowPath {
 	t.Cleanup(func() { time.Sleep(time.Minute) }) // The goroutines of closed connections end meanwhile.
 	path := &slowPath{}
-	path.client = startClient(t, transporttest.CollectorIndex, func(ctx context.Context, _, _ string) (net.Conn, error) {
+	path.client = startClient(t, transporttest.FirstRelayIndex, func(ctx context.Context, _, _ string) (net.Conn, error) {
 		path.dialCount.Add(1)
 		httptrace.ContextClientTrace(ctx).DNSStart(httptrace.DNSStartInfo{})
 		time.Sleep(lookupTime)
@@ -94,15 +94,18 @@ func (p *slowPath) countFailedPolls(maxCount int) (count int) {
 	return count
 }
 
+// serveEchoes sends no progress frames, as if they were lost.
 func TestPollTimeoutsDoNotCloseASlowTransfer(t *testing.T) {
-	for name, test := range map[string]struct{ requestSize, responseSize int }{"download": {1, 1 << 20}, "upload": {1 << 20, 1}} {
+	for name, test := range map[string]struct{ requestSize, responseSize, failedCount int }{
+		"download": {1, 1 << 20, 0}, "upload": {1 << 20, 1, 2},
+	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				path := startSlowPath(t, 0, test.responseSize)
 				path.countFailedPolls(1)
 				transfer := path.beginCall(transporttest.CreateReport(test.requestSize), 10*pollTimeout)
-				if count := path.countFailedPolls(10); count != 2 {
-					t.Errorf("%d polls failed, expected the 2 that the transfer delays", count)
+				if count := path.countFailedPolls(10); count != test.failedCount {
+					t.Errorf("%d polls failed, expected %d", count, test.failedCount)
 				}
 				assert.RequireNoError(t, (<-transfer).Err)
 				if count := path.dialCount.Load(); count != 1 {

@@ -97,6 +97,7 @@ func (s *Server) evictConnection(connection *serverConnection) {
 	if connection.group != &s.handshakes {
 		connection.handle.connection = nil
 		connection.closeOffer()
+		connection.endTransfer()
 		if next := connection.suspension.next; next != nil {
 			next.Socket.Close()
 		}

@@ -45,7 +45,7 @@ func TestAuthenticationFailuresReachNoHandler(t *testing.T) {
 		},
 		"no certificate": func(config *tls.Config) { config.Certificates = nil },
 		"no ALPN":        func(config *tls.Config) { config.NextProtos = nil },
-		"other version":  func(config *tls.Config) { config.NextProtos = []string{"kalcount/4"} },
+		"other version":  func(config *tls.Config) { config.NextProtos = []string{"kalcount/99"} },
 		"TLS 1.2":        func(config *tls.Config) { config.MinVersion, config.MaxVersion = tls.VersionTLS12, tls.VersionTLS12 },
 	} {
 		config := wire.NewClientConfig(wire.CreateCertificate(transporttest.CreateKey(transporttest.FirstRelayIndex)), nil)

@@ -31,22 +31,19 @@ type serverConnection struct {
 	isProtected atomic.Bool
 	protectedAt time.Time
 
-	// releaseUploadSlot is set from a resumption until a request other than one for the time has arrived.
-	releaseUploadSlot func()
-
 	// The server's mutex guards these fields. group is nil once the connection is closed.
 	group      *list.List
 	element    *list.Element
 	joinedAt   time.Time
 	handle     *connectionHandle
 	suspension suspension
+	transfer   *transfer
 }
 
 // connectionHandle lets a respond function that a handler keeps retain no closed connection.
 type connectionHandle struct{ connection *serverConnection }
 
 func (c *serverConnection) close() {
-	c.endUpload()
 	c.setBusy(false)
 	c.server.mutex.Lock()
 	c.server.evictConnection(c)
@@ -56,7 +53,7 @@ func (c *serverConnection) close() {
 
 // waitForRequest does not block. It passes the connection to the poller or to a new goroutine.
 func (c *serverConnection) waitForRequest() {
-	c.setBusy(c.releaseUploadSlot != nil)
+	c.setBusy(false)
 	deadline, records := c.beginWaiting(), &c.stream.Records
 	_ = records.SetReadDeadline(time.Time{})
 	readOnWorker := func() {
@@ -83,7 +80,6 @@ func (c *serverConnection) readRequest(deadline time.Time) {
 // receiveRecordHeader waits for the start of a request. If the result is false, the caller is no longer the reader.
 func (c *serverConnection) receiveRecordHeader(receive func() error) bool {
 	if err := receive(); err != nil {
-		c.endUpload()
 		c.setBusy(false)
 		c.handleIdleError(err)
 		return false

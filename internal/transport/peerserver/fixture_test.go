@@ -32,7 +32,11 @@ func startServer(t testing.TB, handler transporttest.HandlerFunc, changeLimits .
 }
 
 func startClient(t testing.TB, keyIndex int, dial transport.DialFunc) *transport.Client {
-	client := transport.NewClient(transporttest.CreateKey(keyIndex), dial)
+	newClient := transport.NewClient
+	if keyIndex != transporttest.CollectorIndex {
+		newClient = transport.NewSerialClient
+	}
+	client := newClient(transporttest.CreateKey(keyIndex), dial)
 	t.Cleanup(func() { client.Close() })
 	return client
 }

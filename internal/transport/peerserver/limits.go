@@ -14,8 +14,8 @@ const (
 	maxConnectionsPerKey = 4
 	// maxProtectionTime suffices for an enrollment and a report, and then gives another process of the key its turn.
 	maxProtectionTime = 30 * time.Second
-	// maxConnectionsPerCollector replaces it for a collector, whose up to 16 nodes share one key.
-	maxConnectionsPerCollector = 16 * maxConnectionsPerKey
+	// maxConnectionsPerCollector replaces it for a collector, whose up to 16 nodes share one key and have two connections each.
+	maxConnectionsPerCollector = 16 * 2 * maxConnectionsPerKey
 	// maxCollectorHandlers is the number of handlers that run at once for a collector's connection. For a relay's
 	// it is one. A handler that has returned does not count, whether or not it has responded.
 	maxCollectorHandlers = 64
@@ -27,9 +27,9 @@ const (
 
 	// keepalivePeriod only has to release the connections of unreachable peers: clients probe for themselves.
 	keepalivePeriod = 2 * time.Minute
-	// A frame may take baseStallCount stall intervals to arrive, and one more for each bytesPerStallInterval.
+	// A frame may take baseStallCount stall intervals to arrive. Each bytesPerStallInterval that arrive restore one of them.
 	baseStallCount        = 20
-	bytesPerStallInterval = 16 << 10
+	bytesPerStallInterval = 768
 	// While others wait for its budget, a relay must deliver minBytesPerCheck between two checks: 16 KiB per second.
 	checksPerStallInterval = 3
 	minBytesPerCheck       = 16 << 10
@@ -40,10 +40,8 @@ const (
 	maxDiscardedSize = 1 << 20
 	discardTimeout   = time.Second
 
-	// DefaultMaxHeldConnections keeps the reports that arrive without pacing to about 1 GB.
+	// DefaultMaxHeldConnections is two thirds of the sockets for relays under a limit of 20,000 open files.
 	DefaultMaxHeldConnections = 12000
-	// maxUploadCount bounds the resumed relays that send at once. It fills 1 Gbit/s at round trips of 200 ms.
-	maxUploadCount = 1024
 	// A suspended connection is closed after three poll intervals and suspensionMargin.
 	suspensionMargin = time.Minute
 )

@@ -11,7 +11,7 @@ import (
 
 // beginRequest reads a frame header and reserves memory for the payload.
 func (c *serverConnection) beginRequest() {
-	c.limitReadTime(0, false)
+	c.limitReadTime(false)
 	header, err := c.stream.ReadHeader()
 	if err != nil {
 		c.endRequest(err)
@@ -31,10 +31,13 @@ func (c *serverConnection) beginRequest() {
 	case header.PayloadSize <= wire.RecordPayloadSize-wire.FrameHeaderSize:
 		// The payload is in memory already, so a status request need not wait behind reports.
 		c.serveRequest(header, 0)
-	case c.isRelay && countUnreadBytes(c.stream.Records.Conn) < c.computeAwaitedSize(header):
-		go c.waitForPayload(header, cost)
 	default:
-		c.serveWithinBudget(header, cost)
+		c.beginTransfer(header)
+		if c.isRelay && countUnreadBytes(c.stream.Records.Conn) < c.computeAwaitedSize(header) {
+			go c.waitForPayload(header, cost)
+		} else {
+			c.serveWithinBudget(header, cost)
+		}
 	}
 }
 
@@ -74,7 +77,7 @@ func (c *serverConnection) waitForBudget(header wire.FrameHeader, cost int64) {
 
 // serveRequest reads and handles a request, and then releases cost bytes of the budget.
 func (c *serverConnection) serveRequest(header wire.FrameHeader, cost int64) {
-	c.limitReadTime(header.PayloadSize, cost > 0 && c.isRelay)
+	c.limitReadTime(cost > 0 && c.isRelay)
 	var request protocol.Message
 	var releaseRequest func()
 	err := c.stream.ReadPayload(header, func(payload []byte) (err error) {
@@ -86,10 +89,6 @@ func (c *serverConnection) serveRequest(header wire.FrameHeader, cost int64) {
 		request, releaseRequest, err = decodeRequest(payload)
 		return err
 	})
-	// A relay reads the time just before it sends its report.
-	if _, precedesReport := request.(*protocol.TimeRequest); !precedesReport {
-		c.endUpload()
-	}
 	// The call is deferred because node.Runtime.Exit may end the handler's goroutine.
 	defer func() { c.endRequest(err) }()
 	respond := c.createResponder(header.RequestID, request)
@@ -107,7 +106,6 @@ func (c *serverConnection) serveRequest(header wire.FrameHeader, cost int64) {
 		}
 	case c.isRelay:
 		handle()
-		c.server.meter.recordRequest(request)
 	default:
 		c.handlerSlots <- struct{}{}
 		c.server.running.Go(func() {
@@ -150,16 +148,18 @@ func (c *serverConnection) refuseOversized(header wire.FrameHeader, requestLimit
 	return err
 }
 
-// createResponder returns the respond function of request, which may be nil. A handler may keep it for hours or drop it.
+// createResponder ends the transfer of request, which may be nil, and returns its respond function.
+// A handler may keep it for hours or drop it.
 func (c *serverConnection) createResponder(requestID uint64, request protocol.Message) func(protocol.Message) {
-	_, isHeld := request.(*protocol.StatusRequest)
+	kind := classifyRequest(request)
 	server, isCollector := c.server, !c.isRelay
 	server.mutex.Lock()
 	defer server.mutex.Unlock()
+	c.endTransfer()
 	handle := c.handle
-	c.suspension.countUnanswered(isHeld, 1)
-	if !isHeld {
-		_, c.suspension.expectsReport = request.(*protocol.TimeRequest)
+	c.suspension.countUnanswered(kind, 1)
+	if kind != heldRequest {
+		_, c.suspension.expectsRequest = request.(*protocol.TimeRequest)
 	}
 	return func(response protocol.Message) {
 		frame := wire.OutgoingFrame{RequestID: requestID, Message: response}
@@ -170,7 +170,10 @@ func (c *serverConnection) createResponder(requestID uint64, request protocol.Me
 		server.mutex.Lock()
 		defer server.mutex.Unlock()
 		if connection := handle.connection; connection != nil {
-			connection.suspension.countUnanswered(isHeld, -1)
+			connection.suspension.countUnanswered(kind, -1)
+			if upload, isUpload := response.(*protocol.UploadResponse); isUpload {
+				connection.suspension.expectsRequest = upload.RetryAfter == 0
+			}
 			connection.sendFrames(frame)
 		}
 	}

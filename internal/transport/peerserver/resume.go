@@ -45,6 +45,13 @@ func (s *Server) waitForRelayLimit() {
 	}
 }
 
+// lacksSockets reports whether a further request in progress would use up the sockets. Relays that only wait for an answer give
+// up theirs above maxWaitingConnections, and do not count as busy. The caller holds the mutex.
+func (s *Server) lacksSockets() bool {
+	return s.busyCount.Load() >= int64(s.limits.maxQueuedConnections) ||
+		2*s.relays.Len() > s.limits.maxWaitingConnections+s.limits.maxRelayConnections
+}
+
 // resume continues on a new socket. It sends the withheld responses, and then either lets the client send or offers
 // the next suspension.
 func (c *serverConnection) resume(resumed *wire.Resumption) {
@@ -56,12 +63,11 @@ func (c *serverConnection) resume(resumed *wire.Resumption) {
 		return
 	}
 	c.waitForTokens(1)
-	c.setBusy(resumed.HasRequests)
-	isDeferred := resumed.HasRequests && !c.waitForUploadSlot()
-	c.setBusy(c.releaseUploadSlot != nil)
 	server.updatePollSchedule()
 
 	server.mutex.Lock()
+	isDeferred := resumed.HasRequests && server.lacksSockets()
+	c.setBusy(resumed.HasRequests && !isDeferred)
 	frames := c.closeOffer()
 	// An answered status request is followed by a new one, and an unanswered request is waited for without a socket.
 	hasNothingToSend := !resumed.HasRequests && state.heldCount > 0
@@ -69,7 +75,7 @@ func (c *serverConnection) resume(resumed *wire.Resumption) {
 	case c.group == nil:
 		resumed.Socket.Close()
 	case isDeferred:
-		delay := max(server.uploadWait, server.limits.stallInterval)
+		delay := server.limits.stallInterval
 		frames = append(frames, c.createOffer(delay-rand.N(delay/2+1)))
 	case hasNothingToSend && c.canOffer():
 		frames = append(frames, c.createOffer(0))

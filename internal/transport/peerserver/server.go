@@ -11,9 +11,8 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/node"
@@ -51,12 +50,12 @@ type Server struct {
 	cancel         context.CancelFunc
 	relayBudget    *budget
 	handshakeSlots chan struct{}
-	uploadSlots    *semaphore.Weighted
 	// relayWorkers reads and answers the requests of relays.
 	relayWorkers workerPool
 	poller       *idlePoller
-	meter        capacityMeter
-	calibrate    func() time.Duration
+	// busyCount is the number of relays' connections with a request in progress.
+	busyCount atomic.Int64
+	calibrate func() time.Duration
 	// running counts connections that have a socket, and running handlers.
 	running sync.WaitGroup
 
@@ -67,8 +66,6 @@ type Server struct {
 	// pollSchedule is the latest result of getPollSchedule, from pollScheduleTime.
 	pollSchedule     node.PollSchedule
 	pollScheduleTime time.Time
-	// uploadWait is the latest wait for an upload slot.
-	uploadWait       time.Duration
 	connectionsByKey map[identity.PublicKey][]*serverConnection
 	// keyShares has an entry for each relay that has ever connected, and addressShares for each address that was charged.
 	keyShares     map[identity.PublicKey]*share
@@ -90,11 +87,9 @@ func newServerWithLimits(key identity.PrivateKey, handler node.Server, logger *s
 		handler:          handler,
 		logger:           logger,
 		poller:           openIdlePoller(),
-		meter:            capacityMeter{saturationBacklog: min(maxUploadCount, max(limits.maxQueuedConnections/2, saturatedGain))},
 		limits:           limits,
 		getPollSchedule:  getPollSchedule,
 		getNetworkUpdate: func() *protocol.NetworkUpdate { return nil },
-		uploadSlots:      semaphore.NewWeighted(maxUploadCount),
 		offers:           map[wire.ResumptionToken]*serverConnection{},
 		relayBudget:      newBudget(limits.relayBudgetSize, limits.minRelayFrameCount),
 		handshakeSlots:   make(chan struct{}, limits.maxHandshakes),

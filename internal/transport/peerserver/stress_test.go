@@ -143,11 +143,10 @@ func checkCallEnds(t *testing.T, client *transport.Client, peer network.Collecto
 func checkResourcesReleased(t *testing.T, server *Server, listener *trackingListener) {
 	waitUntil(t, "all sockets are closed", func() bool { return listener.countOpenSockets() == 0 })
 	waitUntil(t, "all handshake slots are free", func() bool { return len(server.handshakeSlots) == 0 })
-	waitUntil(t, "all upload slots are free", func() bool { return server.uploadSlots.TryAcquire(maxUploadCount) })
 	if !server.relayBudget.semaphore.TryAcquire(server.relayBudget.size) {
 		t.Error("part of relayBudget is still reserved")
 	}
-	if count := server.meter.busyCount.Load(); count != 0 {
+	if count := server.busyCount.Load(); count != 0 {
 		t.Errorf("%d connections count as busy, expected 0", count)
 	}
 	server.mutex.Lock()

@@ -6,6 +6,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/transport/wire"
 )
 
@@ -16,10 +17,13 @@ type suspension struct {
 	// unanswered requests, and has been positive since promptSince.
 	heldCount, promptCount int
 	promptSince            time.Time
+	// grantCount is the number of unanswered requests for a grant. They keep the socket, on which the grant must arrive at once.
+	grantCount int
 	// isServing is set from the arrival of a request until its handler has returned.
 	isServing bool
-	// expectsReport is set from a request for the time until the next request or offer. The socket is kept meanwhile.
-	expectsReport bool
+	// expectsRequest is set from a request for the time, or from a grant or a position in its queue, until the next request
+	// or offer. The socket is kept meanwhile.
+	expectsRequest bool
 	// offeredAt is zero unless an offer is open. Responses then wait in withheld.
 	offeredAt time.Time
 	token     wire.ResumptionToken
@@ -35,18 +39,40 @@ func (s *Server) exceedsHeldLimit() bool {
 }
 
 func (c *serverConnection) canOffer() bool {
-	return c.suspension.offeredAt.IsZero() && c.group == &c.server.relays && c.server.exceedsHeldLimit()
+	return c.suspension.offeredAt.IsZero() && c.suspension.grantCount == 0 && c.group == &c.server.relays && c.server.exceedsHeldLimit()
 }
 
-func (state *suspension) countUnanswered(isHeld bool, change int) {
-	if isHeld {
+// requestKind says how a request that has no answer yet bears on a suspension.
+type requestKind uint8
+
+const (
+	promptRequest requestKind = iota
+	heldRequest
+	grantRequest
+)
+
+func classifyRequest(request protocol.Message) requestKind {
+	switch request.(type) {
+	case *protocol.StatusRequest:
+		return heldRequest
+	case *protocol.UploadRequest:
+		return grantRequest
+	}
+	return promptRequest
+}
+
+func (state *suspension) countUnanswered(kind requestKind, change int) {
+	switch kind {
+	case heldRequest:
 		state.heldCount += change
-		return
+	case grantRequest:
+		state.grantCount += change
+	case promptRequest:
+		if state.promptCount == 0 {
+			state.promptSince = time.Now()
+		}
+		state.promptCount += change
 	}
-	if state.promptCount == 0 {
-		state.promptSince = time.Now()
-	}
-	state.promptCount += change
 }
 
 // isIdle reports whether the relay is only waiting for a status. A relay without a status request is about to send one.
@@ -62,7 +88,7 @@ func (c *serverConnection) sendFrames(frames ...wire.OutgoingFrame) {
 		return
 	}
 	isSocketNeeded := !state.isServing && state.requestCount > 0 && c.server.relays.Len() > c.server.limits.maxWaitingConnections
-	if (state.isIdle() || isSocketNeeded) && !state.expectsReport && c.canOffer() {
+	if (state.isIdle() || isSocketNeeded) && !state.expectsRequest && c.canOffer() {
 		frames = append(frames, c.createOffer(0))
 	}
 	if count, size := c.sender.Send(frames...); count > maxQueuedResponseCount || size > maxQueuedResponseSize {
@@ -73,7 +99,7 @@ func (c *serverConnection) sendFrames(frames ...wire.OutgoingFrame) {
 // createOffer opens an offer. A relay that awaits an answer polls at doubling intervals.
 func (c *serverConnection) createOffer(minDelay time.Duration) wire.OutgoingFrame {
 	server, state := c.server, &c.suspension
-	state.offeredAt, state.expectsReport = time.Now(), false
+	state.offeredAt, state.expectsRequest = time.Now(), false
 	_, _ = rand.Read(state.token[:])
 	server.offers[state.token] = c
 	maxDelay := drawPollDelay(server.pollSchedule, time.Since(server.pollScheduleTime), server.relays.Len()+server.suspended.Len())
@@ -110,7 +136,7 @@ func (c *serverConnection) beginWaiting() time.Time {
 	state := &c.suspension
 	state.isServing = false
 	c.sendFrames()
-	if state.offeredAt.IsZero() && !c.canOffer() {
+	if state.offeredAt.IsZero() && (!c.isRelay || !c.server.exceedsHeldLimit()) {
 		return time.Time{}
 	}
 	return time.Now().Add(c.server.limits.stallInterval)

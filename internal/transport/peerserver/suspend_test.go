@@ -201,7 +201,7 @@ func TestRelaysThatAwaitAnswersDeferNoRequest(t *testing.T) {
 		transporttest.BeginCall(startClient(t, transporttest.FirstRelayIndex+1+index, nil), server.peer, &protocol.SyncRequest{}, transporttest.Timeout)
 		<-server.responders
 	}
-	waitUntil(t, "no request is in progress", func() bool { return server.meter.busyCount.Load() == 0 })
+	waitUntil(t, "no request is in progress", func() bool { return server.busyCount.Load() == 0 })
 	checkReportEcho(t, client, server.peer, 10)
 }
 

@@ -31,9 +31,21 @@ const (
 // ResumptionToken is random and names a suspended connection. It is secret until its only use.
 type ResumptionToken [TokenSize]byte
 
-// ControlMessage either offers a suspension or, without an offer, lets a resuming client send.
+// ControlMessage offers a suspension, reports progress or, if it is empty, lets a resuming client send.
 type ControlMessage struct {
-	Offer *SuspensionOffer `cbor:"offer,omitempty"`
+	Offer    *SuspensionOffer `cbor:"offer,omitempty"`
+	Progress *Progress        `cbor:"progress,omitempty"`
+}
+
+// Progress says that about ReceivedSize bytes of an incomplete request have arrived.
+type Progress struct {
+	RequestID    uint64 `cbor:"request_id"`
+	ReceivedSize int    `cbor:"received_size"`
+}
+
+// CreateProgressFrame returns the frame of a ControlMessage with progress.
+func CreateProgressFrame(progress Progress) OutgoingFrame {
+	return OutgoingFrame{RequestID: ControlRequestID, Payload: codec.Encode(ControlMessage{Progress: &progress})}
 }
 
 // SuspensionOffer asks the client to close its socket and to resume later.
@@ -48,7 +60,7 @@ type SuspensionOffer struct {
 
 // CreateControlFrame returns the frame of a ControlMessage.
 func CreateControlFrame(offer *SuspensionOffer) OutgoingFrame {
-	return OutgoingFrame{RequestID: ControlRequestID, Payload: codec.Encode(ControlMessage{offer})}
+	return OutgoingFrame{RequestID: ControlRequestID, Payload: codec.Encode(ControlMessage{Offer: offer})}
 }
 
 // ReadControl reads the payload of a control frame.

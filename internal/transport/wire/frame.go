@@ -34,7 +34,9 @@ type FrameHeader struct {
 type Stream struct {
 	Records RecordConn
 	TLS     *tls.Conn
-	header  [FrameHeaderSize]byte
+	// OnPayload, if set, gets the size of each part of a payload that leaves the payload incomplete.
+	OnPayload func(size int)
+	header    [FrameHeaderSize]byte
 }
 
 // computeWireSize returns the size of the records in which WriteFrame sends plaintextSize bytes.

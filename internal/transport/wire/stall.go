@@ -38,6 +38,9 @@ func (r payloadReader) Read(target []byte) (int, error) {
 	r.stream.Records.maxBodySize = len(target) + recordOverhead
 	count, err := r.stream.TLS.Read(target)
 	r.stream.Records.maxBodySize = 0
+	if r.stream.OnPayload != nil && count < len(target) {
+		r.stream.OnPayload(count)
+	}
 	return count, err
 }
 

@@ -1,0 +1,165 @@
+package grant_test
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/grant"
+	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/node/nodetest"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+const (
+	megabit, reportSize, initialFlightSize = 125_000, 82_000, 14_600
+	timeStep                               = 5 * time.Millisecond
+)
+
+var reports, nextEnrollments = protocol.UploadClass{Round: 1, IsReport: true}, protocol.UploadClass{Round: 2}
+
+// upload is a transfer in slow start whose own link has maxRate bytes per second.
+type upload struct {
+	peer     identity.PublicKey
+	request  protocol.UploadRequest
+	maxRate  float64
+	response protocol.Message
+	// startsAt is the uptime of the first byte.
+	startsAt           time.Duration
+	receivedSize, rate float64
+	// respond is set once the upload has arrived.
+	respond func(protocol.Message)
+}
+
+func (u *upload) isGranted() bool {
+	response, _ := u.response.(*protocol.UploadResponse)
+	return response != nil && response.IsGranted
+}
+
+// link is a queue behind a link that its uploads share fairly.
+type link struct {
+	*grant.Queue
+	env              *node.Environment
+	runtime          *nodetest.Runtime
+	rate             float64
+	uploads, running []*upload
+	// withholdsAnswers leaves the uploads that have arrived in the backlog.
+	withholdsAnswers               bool
+	receivedCount, maxRunningCount int
+}
+
+func newLink(rate float64) *link {
+	env, runtime := nodetest.NewEnvironment(nodetest.GetRelayKey(0), nodetest.NewStore(), nil, time.Unix(1_800_000_000, 0))
+	l := &link{Queue: grant.NewQueue(env), env: env, runtime: runtime, rate: rate}
+	env.CountReceivedBytes = func(peer identity.PublicKey) int {
+		return int(l.uploads[binary.BigEndian.Uint32(peer[:])].receivedSize)
+	}
+	return l
+}
+
+func (l *link) addUpload(class protocol.UploadClass, size int, roundTrip time.Duration, maxRate float64) *upload {
+	u := &upload{request: protocol.UploadRequest{Class: class, Size: size, RoundTrip: roundTrip, HoldTime: time.Hour}, maxRate: maxRate}
+	binary.BigEndian.PutUint32(u.peer[:], uint32(len(l.uploads)))
+	l.uploads = append(l.uploads, u)
+	l.requestGrant(u)
+	return u
+}
+
+func (l *link) addReports(count int) {
+	for range count {
+		l.addUpload(reports, reportSize, 0, l.rate)
+	}
+}
+
+func (l *link) requestGrant(u *upload) {
+	l.Request(u.peer, &u.request, func(response protocol.Message) {
+		if u.response = response; u.isGranted() {
+			u.startsAt = l.env.GetUptime() + u.request.RoundTrip
+			l.running = append(l.running, u)
+		}
+	})
+}
+
+func (l *link) transferOneStep() {
+	l.runtime.SetTime(l.runtime.Now().Add(timeStep))
+	running := l.running
+	l.running = nil
+	l.maxRunningCount = max(l.maxRunningCount, len(running))
+	for _, u := range running {
+		if l.env.GetUptime() >= u.startsAt {
+			u.rate = min(u.maxRate, (initialFlightSize+u.receivedSize)/max(u.request.RoundTrip, timeStep).Seconds())
+		}
+	}
+	slices.SortStableFunc(running, func(a, b *upload) int { return cmp.Compare(a.rate, b.rate) })
+	spareSize := l.rate * timeStep.Seconds()
+	for index, u := range running {
+		size := min(u.rate*timeStep.Seconds(), spareSize/float64(len(running)-index), float64(u.request.Size)-u.receivedSize)
+		spareSize -= size
+		if u.receivedSize += size; u.receivedSize < float64(u.request.Size) {
+			l.running = append(l.running, u)
+			continue
+		}
+		l.receivedCount++
+		if u.respond = l.Receive(u.peer, u.request.Class, func(protocol.Message) {}); !l.withholdsAnswers {
+			u.respond(&protocol.Confirmation{})
+		}
+	}
+	l.Step(node.NewAlarm(l.runtime.Now(), time.Minute))
+}
+
+// runUntil returns the time after which condition holds, or an hour.
+func (l *link) runUntil(condition func() bool) (elapsed time.Duration) {
+	for ; !condition() && elapsed < time.Hour; elapsed += timeStep {
+		l.transferOneStep()
+	}
+	return elapsed
+}
+
+func (l *link) runFor(duration time.Duration) {
+	for range duration / timeStep {
+		l.transferOneStep()
+	}
+}
+
+func TestBurstFillsTheLinkWithFewUploads(t *testing.T) {
+	const fast, distant = 1000 * megabit, 300 * time.Millisecond
+	for name, test := range map[string]struct {
+		linkRate, relayRate float64
+		roundTrip           time.Duration
+		count, size         int
+		// Every slowPeriod-th relay, from the first on, has 8 kbit/s.
+		slowPeriod, maxRunningCount int
+	}{
+		"136 kbit/s":                 {17_000, fast, 0, 40, reportSize, 0, 7},
+		"10 Mbit/s":                  {10 * megabit, fast, 0, 1000, reportSize, 0, 20},
+		"10 Mbit/s, distant":         {10 * megabit, fast, distant, 1000, reportSize, 0, 80},
+		"10 Mbit/s, enrollments":     {10 * megabit, fast, distant, 3000, 8000, 0, 200},
+		"10 Mbit/s, slow relays":     {10 * megabit, fast, distant, 1000, reportSize, 5, 280},
+		"50 Mbit/s, slow relays":     {50 * megabit, fast, 0, 2000, reportSize, 5, 500},
+		"50 Mbit/s, all at 256 kbit": {50 * megabit, 32_000, 0, 2000, reportSize, 0, 800},
+		"50 Mbit/s, large reports":   {50 * megabit, fast, distant, 200, 1_200_000, 0, 85},
+		"1 Gbit/s":                   {1000 * megabit, fast, 0, 4000, reportSize, 0, 1230},
+		"1 Gbit/s, distant":          {1000 * megabit, fast, distant, 4000, reportSize, 0, 1230},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newLink(test.linkRate)
+			var awaited []*upload
+			for index := range test.count {
+				if test.slowPeriod > 0 && index%test.slowPeriod == 0 {
+					l.addUpload(reports, test.size, test.roundTrip, 1000)
+				} else {
+					awaited = append(awaited, l.addUpload(reports, test.size, test.roundTrip, test.relayRate))
+				}
+			}
+			elapsed := l.runUntil(func() bool { return !slices.ContainsFunc(awaited, func(u *upload) bool { return u.respond == nil }) })
+			linkTime := time.Duration(float64(test.count*test.size) / test.linkRate * float64(time.Second))
+			t.Logf("%s for %s of the link, with at most %d uploads at once", elapsed, linkTime, l.maxRunningCount)
+			if limit := linkTime*21/20 + 4*time.Second; elapsed > limit || l.maxRunningCount > test.maxRunningCount {
+				t.Errorf("expected at most %s and %d uploads", limit, test.maxRunningCount)
+			}
+		})
+	}
+}

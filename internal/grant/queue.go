@@ -1,0 +1,250 @@
+// Package grant decides when each relay may upload its enrollment or report to a node of the tally. It keeps the node's link
+// full with few uploads in flight, so that the number of waiting relays does not lower the throughput. It does no I/O.
+// See journal/upload-grants.md.
+package grant
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+const (
+	// The backlog of a class is the size in bytes of its uploads that hold a slot, or that have arrived and have no answer.
+	maxReportBacklog, maxEnrollmentBacklog = 96 << 20, 32 << 20
+	// updateInterval is that of the measurements while a relay waits.
+	updateInterval = 50 * time.Millisecond
+	// An upload has no slot while none of its bytes has arrived for stallTimeout. It also loses its slot once its fair share
+	// of the link would have carried it maxShareRatio times, because the relay's own link is then the slow one.
+	stallTimeout  = 3 * time.Second
+	maxShareRatio = 2
+	// ticketTimeout ends the ticket of a relay that neither repeats its request nor uploads.
+	ticketTimeout = 20 * time.Second
+	// A burst ends after burstTimeout without a ticket. The next one measures the link anew.
+	burstTimeout = 2 * time.Second
+)
+
+type ticketState uint8
+
+const (
+	// A held ticket has an unanswered request. An absent one keeps its position until the relay repeats the request.
+	held ticketState = iota
+	absent
+	granted
+	ended
+)
+
+// ticket is one upload, from the first request for its grant until it has arrived. Its times are uptimes.
+type ticket struct {
+	lane   *lane
+	peer   identity.PublicKey
+	size   int
+	demand float64
+	state  ticketState
+	// respond is set while the ticket is held, which ends at heldUntil.
+	respond   func(protocol.Message)
+	heldUntil time.Duration
+	// activeAt is the time of the latest answer, or of the latest byte that has arrived.
+	activeAt           time.Duration
+	wasQueued, hasSlot bool
+	// receivedSize and fairShare are in bytes since the grant.
+	receivedSize int
+	fairShare    float64
+}
+
+// lane is the queue of one class.
+type lane struct {
+	class   protocol.UploadClass
+	tickets map[identity.PublicKey]*ticket
+	// waiting has the held and the absent tickets in order of arrival, and those that have ended since the latest update.
+	// None before nextIndex is held.
+	waiting     []*ticket
+	nextIndex   int
+	backlogSize int
+	isPaused    bool
+	// deferredUntil is the uptime by which the relays that have got no ticket return.
+	deferredUntil time.Duration
+}
+
+// Queue grants the uploads to one node. It is safe for concurrent use. It calls only its environment and respond functions
+// while it holds its mutex, so callers may hold any lock.
+type Queue struct {
+	env *node.Environment
+
+	mutex sync.Mutex
+	// lanes is in order of priority: earlier rounds first, and within a round the enrollments, which its reports need.
+	lanes []*lane
+	// uploads has the granted tickets, and those that have ended since the latest update.
+	uploads []*ticket
+	window  window
+	// These are uptimes: of the burst's first request, of the latest ticket, of the latest byte, and of the latest update.
+	startedAt, busyAt, receivedAt, updatedAt time.Duration
+	// isStepDue is set while the runtime will call Step within updateInterval.
+	isStepDue bool
+}
+
+// NewQueue returns an empty queue.
+func NewQueue(env *node.Environment) *Queue { return &Queue{env: env, busyAt: -burstTimeout} }
+
+// Request has respond called with a protocol.UploadResponse, at the latest in the first Step after request.HoldTime.
+// The caller has checked request.Class and request.Size.
+func (q *Queue) Request(peer identity.PublicKey, request *protocol.UploadRequest, respond func(protocol.Message)) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	now := q.update()
+	if now-q.busyAt >= burstTimeout {
+		q.window = window{}
+		q.startedAt = now
+		q.receivedAt = now
+	}
+	q.busyAt = now
+	l := q.findOrAddLane(request.Class)
+	t := l.tickets[peer]
+	switch {
+	case t == nil && q.env.MaxQueuedUploads > 0 && len(l.tickets) >= q.env.MaxQueuedUploads:
+		respond(&protocol.UploadResponse{RetryAfter: q.scheduleReturn(l, request.Size, now), IdleTime: now - q.receivedAt})
+		return
+	case t == nil:
+		t = &ticket{lane: l, peer: peer, size: request.Size, demand: computeDemand(request.Size, request.RoundTrip)}
+		l.tickets[peer] = t
+		l.waiting = append(l.waiting, t)
+	case t.state == granted:
+		// The grant or the upload was lost with a connection. The slot's timeouts continue.
+		respond(&protocol.UploadResponse{IsGranted: true})
+		return
+	case t.state == held:
+		// The earlier request is that of a lost connection, or of another process with the key.
+		t.respond(&protocol.UploadResponse{RetryAfter: time.Second, IdleTime: now - q.receivedAt})
+	default:
+		l.nextIndex = 0
+	}
+	t.state = held
+	t.respond = respond
+	t.heldUntil = now + min(request.HoldTime, time.Hour)
+	q.grantUploads(now)
+	if t.state == held {
+		t.wasQueued = true
+		if !q.isStepDue {
+			q.isStepDue = true
+			q.env.Wake()
+		}
+	}
+}
+
+// scheduleReturn returns the delay for a relay that finds its lane full. Such relays return at twice the rate at which the
+// lane drains. The age of the burst bounds the delay, because the first estimates of that rate are too low.
+func (q *Queue) scheduleReturn(l *lane, size int, now time.Duration) time.Duration {
+	maxDelay := max(2*(now-q.startedAt), time.Second)
+	minDelay := min(q.window.estimateTransferTime(size*len(l.tickets)), maxDelay) / 2
+	delay := max(l.deferredUntil-now, minDelay, updateInterval) + q.window.estimateTransferTime(size)/2
+	l.deferredUntil = now + min(delay, maxDelay)
+	if delay > maxDelay {
+		return maxDelay - time.Duration(q.env.Random()%uint64(maxDelay/2))
+	}
+	return delay
+}
+
+// Receive records that an upload of peer has arrived, which frees its slot. The upload stays in the backlog of its class until
+// the result is called in place of respond. An upload without a ticket counts for nothing.
+func (q *Queue) Receive(peer identity.PublicKey, class protocol.UploadClass, respond func(protocol.Message)) func(protocol.Message) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	index, hasLane := q.findLane(class)
+	if !hasLane {
+		return respond
+	}
+	l := q.lanes[index]
+	t := l.tickets[peer]
+	if t == nil || t.state != granted {
+		return respond
+	}
+	q.recordProgress(t, t.size, q.env.GetUptime())
+	q.endTicket(t)
+	l.backlogSize += t.size
+	q.grantUploads(q.update())
+	return func(response protocol.Message) {
+		respond(response)
+		q.mutex.Lock()
+		defer q.mutex.Unlock()
+		l.backlogSize -= t.size
+		q.grantUploads(q.env.GetUptime())
+	}
+}
+
+// SetPaused stops or resumes the grants of one class.
+func (q *Queue) SetPaused(class protocol.UploadClass, isPaused bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.findOrAddLane(class).isPaused = isPaused
+	q.grantUploads(q.env.GetUptime())
+}
+
+// DropRound refuses the waiting relays of a round, and forgets its uploads.
+func (q *Queue) DropRound(id protocol.RoundID) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.lanes = slices.DeleteFunc(q.lanes, func(l *lane) bool {
+		if l.class.Round != id {
+			return false
+		}
+		for _, t := range slices.Concat(l.waiting, q.uploads) {
+			if t.lane == l && t.state == held {
+				t.respond(protocol.Refuse(protocol.Unavailable, "the tally has stopped collecting for round %s", id))
+			}
+			if t.lane == l {
+				q.endTicket(t)
+			}
+		}
+		return true
+	})
+}
+
+// IsDelaying reports whether the node keeps an upload for a round waiting: a relay is queued, or has been and now holds a slot.
+func (q *Queue) IsDelaying(id protocol.RoundID) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	now := q.update()
+	isDelayed := func(t *ticket) bool {
+		isReturning := t.state == absent && now-t.activeAt < stallTimeout
+		return t.lane.class.Round == id && (t.state == held || isReturning || t.wasQueued && t.hasSlot)
+	}
+	return slices.ContainsFunc(q.lanes, func(l *lane) bool {
+		return l.class.Round == id && (now < l.deferredUntil || slices.ContainsFunc(l.waiting, isDelayed))
+	}) || slices.ContainsFunc(q.uploads, isDelayed)
+}
+
+// Step measures the uploads, grants further ones, and answers the requests whose hold time has ended.
+func (q *Queue) Step(alarm *node.Alarm) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	now := q.update()
+	q.isStepDue = slices.ContainsFunc(q.lanes, func(l *lane) bool { return len(l.waiting) > 0 })
+	if q.isStepDue {
+		alarm.ScheduleStep(alarm.Now.Add(q.updatedAt + updateInterval - now))
+	}
+}
+
+func (q *Queue) findLane(class protocol.UploadClass) (index int, isFound bool) {
+	computeRank := func(class protocol.UploadClass) int {
+		if class.IsReport {
+			return 1
+		}
+		return 0
+	}
+	return slices.BinarySearchFunc(q.lanes, class, func(l *lane, class protocol.UploadClass) int {
+		return cmp.Or(cmp.Compare(l.class.Round, class.Round), computeRank(l.class)-computeRank(class))
+	})
+}
+
+func (q *Queue) findOrAddLane(class protocol.UploadClass) *lane {
+	index, isFound := q.findLane(class)
+	if !isFound {
+		q.lanes = slices.Insert(q.lanes, index, &lane{class: class, tickets: map[identity.PublicKey]*ticket{}})
+	}
+	return q.lanes[index]
+}

@@ -1,0 +1,105 @@
+package grant_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+func TestStalledUploadsLoseTheirSlots(t *testing.T) {
+	l := newLink(10 * megabit)
+	for l.addUpload(reports, reportSize, 0, 0).isGranted() {
+		continue
+	}
+	if elapsed := l.runUntil(l.addUpload(reports, reportSize, 0, l.rate).isGranted); elapsed > 4*time.Second {
+		t.Errorf("a grant behind stalled uploads took %s, expected at most 4 s", elapsed)
+	}
+}
+
+func TestReportsPrecedeTheNextEnrollments(t *testing.T) {
+	l := newLink(megabit)
+	for range 100 {
+		l.addUpload(nextEnrollments, 8000, 0, l.rate)
+	}
+	l.addReports(20)
+	l.runUntil(l.uploads[119].isGranted)
+	if l.uploads[20].isGranted() {
+		t.Error("a queued enrollment got its grant before the last report")
+	}
+}
+
+func TestPausedClassLeavesTheLinkToOthers(t *testing.T) {
+	l := newLink(megabit)
+	l.SetPaused(reports, true)
+	l.addReports(1)
+	if !l.addUpload(nextEnrollments, 8000, 0, l.rate).isGranted() || l.uploads[0].isGranted() {
+		t.Error("expected a grant for the enrollment only")
+	}
+	if l.SetPaused(reports, false); !l.uploads[0].isGranted() {
+		t.Error("the report has no grant after the pause")
+	}
+}
+
+func TestUnconfirmedUploadsAreBounded(t *testing.T) {
+	l := newLink(1000 * megabit)
+	l.withholdsAnswers = true
+	l.addReports(2000)
+	l.runFor(10 * time.Second)
+	const expected = 96<<20/reportSize + 1
+	if l.receivedCount != expected {
+		t.Fatalf("%d reports have arrived without a confirmation, expected %d", l.receivedCount, expected)
+	}
+	if l.uploads[0].respond(&protocol.Confirmation{}); !l.uploads[expected].isGranted() || l.uploads[expected+1].isGranted() {
+		t.Error("expected one grant after one confirmation")
+	}
+}
+
+func TestRepeatedRequestKeepsItsPosition(t *testing.T) {
+	l := newLink(megabit)
+	l.addReports(40)
+	repeating := l.uploads[20]
+	repeating.request.HoldTime = 3 * time.Second
+	l.requestGrant(repeating)
+	l.runFor(3100 * time.Millisecond)
+	if response := repeating.response.(*protocol.UploadResponse); response.IsGranted || (response.ExpectedWait-10*time.Second).Abs() > time.Second {
+		t.Fatalf("the answer after the hold time is %+v, expected a wait of about 10 s", response)
+	}
+	repeating.request.HoldTime = time.Hour
+	l.requestGrant(repeating)
+	if l.runUntil(l.uploads[21].isGranted); !repeating.isGranted() {
+		t.Error("a later relay got its grant first")
+	}
+}
+
+func TestOnlyTheNodesOwnQueueDelaysARound(t *testing.T) {
+	l := newLink(megabit)
+	l.addReports(20)
+	slow := l.addUpload(reports, reportSize, 0, 1000)
+	if !l.IsDelaying(reports.Round) || l.IsDelaying(nextEnrollments.Round) {
+		t.Error("expected a delay of the round with queued reports only")
+	}
+	if l.runUntil(func() bool { return !l.IsDelaying(reports.Round) }); l.receivedCount != 20 || slow.receivedSize > reportSize/4 {
+		t.Errorf("the delay ended with %d reports and %.0f bytes of the slow one, expected 20 and few", l.receivedCount, slow.receivedSize)
+	}
+}
+
+func TestRelaysBeyondTheSocketLimitReturnLater(t *testing.T) {
+	l := newLink(megabit)
+	l.env.MaxQueuedUploads = 10
+	l.addReports(12)
+	index := slices.IndexFunc(l.uploads, func(u *upload) bool { return u.response != nil && u.response.(*protocol.UploadResponse).RetryAfter > 0 })
+	if index != 10 {
+		t.Errorf("relay %d is the first with a delay, expected relay 10", index)
+	}
+}
+
+func TestDroppedRoundRefusesItsQueueAndFreesItsSlots(t *testing.T) {
+	l := newLink(megabit)
+	l.addReports(20)
+	l.DropRound(reports.Round)
+	if _, isRefused := l.uploads[19].response.(*protocol.Refusal); !isRefused || !l.addUpload(nextEnrollments, 8000, 0, l.rate).isGranted() {
+		t.Errorf("the last report has the answer %v, expected a refusal and a grant for the next round", l.uploads[19].response)
+	}
+}

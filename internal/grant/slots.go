@@ -1,0 +1,116 @@
+package grant
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+// The caller of every method in this file holds the queue's mutex.
+
+// update applies the time since the latest update, if that is at least updateInterval. It returns the uptime.
+func (q *Queue) update() time.Duration {
+	now := q.env.GetUptime()
+	elapsed := now - q.updatedAt
+	if elapsed < updateInterval {
+		return now
+	}
+	q.updatedAt = now
+	q.uploads = slices.DeleteFunc(q.uploads, func(t *ticket) bool {
+		if t.state == granted {
+			q.updateUpload(t, now, elapsed)
+		}
+		return t.state == ended
+	})
+	q.window.advance(elapsed)
+	q.grantUploads(now)
+	precedingSize := 0
+	for _, l := range q.lanes {
+		l.nextIndex = 0
+		l.waiting = slices.DeleteFunc(l.waiting, func(t *ticket) bool {
+			if t.state == absent && now-t.activeAt >= ticketTimeout {
+				q.endTicket(t)
+			}
+			return t.state == granted || t.state == ended
+		})
+		for _, t := range l.waiting {
+			precedingSize += t.size
+			if t.state == held && now >= t.heldUntil {
+				t.state = absent
+				t.answer(&protocol.UploadResponse{ExpectedWait: q.window.estimateTransferTime(precedingSize), IdleTime: now - q.receivedAt}, now)
+			}
+		}
+		if len(l.tickets) > 0 {
+			q.busyAt = now
+		}
+	}
+	return now
+}
+
+// updateUpload reads the progress of a granted upload, and decides whether it holds a slot.
+func (q *Queue) updateUpload(t *ticket, now, elapsed time.Duration) {
+	if q.env.CountReceivedBytes != nil {
+		q.recordProgress(t, min(q.env.CountReceivedBytes(t.peer), t.size), now)
+	}
+	t.fairShare += q.window.computeFairShare(t.demand, elapsed)
+	q.setSlot(t, now-t.activeAt < stallTimeout && t.fairShare < maxShareRatio*float64(t.size))
+	if now-t.activeAt >= ticketTimeout {
+		q.endTicket(t)
+	}
+}
+
+func (q *Queue) recordProgress(t *ticket, receivedSize int, now time.Duration) {
+	if receivedSize > t.receivedSize {
+		q.window.sampleSize += receivedSize - t.receivedSize
+		q.receivedAt = now
+		t.receivedSize = receivedSize
+		t.activeAt = now
+	}
+}
+
+// grantUploads fills the window. A lane that is paused or has a full backlog leaves the link to the later ones.
+func (q *Queue) grantUploads(now time.Duration) {
+	for _, l := range q.lanes {
+		for ; l.nextIndex < len(l.waiting) && l.hasRoom() && q.window.hasRoom(); l.nextIndex++ {
+			if t := l.waiting[l.nextIndex]; t.state == held {
+				t.state = granted
+				q.uploads = append(q.uploads, t)
+				q.setSlot(t, true)
+				t.answer(&protocol.UploadResponse{IsGranted: true}, now)
+			}
+		}
+	}
+}
+
+func (l *lane) hasRoom() bool {
+	if l.class.IsReport {
+		return !l.isPaused && l.backlogSize < maxReportBacklog
+	}
+	return !l.isPaused && l.backlogSize < maxEnrollmentBacklog
+}
+
+func (q *Queue) setSlot(t *ticket, hasSlot bool) {
+	switch {
+	case hasSlot == t.hasSlot:
+	case hasSlot:
+		q.window.load += t.demand
+		t.lane.backlogSize += t.size
+	default:
+		q.window.load -= t.demand
+		t.lane.backlogSize -= t.size
+	}
+	t.hasSlot = hasSlot
+}
+
+func (q *Queue) endTicket(t *ticket) {
+	q.setSlot(t, false)
+	t.state = ended
+	delete(t.lane.tickets, t.peer)
+}
+
+func (t *ticket) answer(response *protocol.UploadResponse, now time.Duration) {
+	t.respond(response)
+	t.respond = nil
+	t.activeAt = now
+}

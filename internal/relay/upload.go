@@ -1,0 +1,62 @@
+package relay
+
+import (
+	"time"
+
+	"github.com/kalvane/kalcount/internal/failover"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+// grantWait is the state of the requests that precede an enrollment or a report. They are part of its attempt.
+type grantWait struct {
+	failover.Upload
+	// isAnswered is set from an answer until the attempt's next request, which is the upload if isGranted.
+	isAnswered, isGranted bool
+}
+
+// acquireGrant reports whether upload may be sent. If not, it requests the grant.
+func (r *Relay) acquireGrant(l *link, round *roundState, upload protocol.Message) (isGranted bool) {
+	s := &round.submission
+	if s.grant.isGranted || !failover.NeedsGrant(upload) {
+		s.grant = grantWait{}
+		s.runningUpload = s.target
+		return true
+	}
+	s.grant.isAnswered = false
+	attemptCount, address := s.attemptCount, s.target.address
+	request := s.grant.BuildRequest(&l.Selector, round.Round, upload)
+	node.Request(r.env, l.tally.At(address), request, round.computeRequestTimeout(), func(response *protocol.UploadResponse, err error) {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		if attemptCount != s.attemptCount || r.isStopped {
+			return
+		}
+		if err == nil {
+			l.RecordAnswer(address)
+			s.recordProgress(r.env.Now().Add(-max(response.IdleTime, 0)))
+			err = s.grant.ApplyResponse(round.Round, response)
+		}
+		if err != nil {
+			r.endAttempt(l, round, err)
+			return
+		}
+		s.grant.isAnswered = true
+		s.grant.isGranted = response.IsGranted
+	})
+	return false
+}
+
+// recordProgress restarts the stall timeout at instant, at which the node was receiving this relay's upload or one ahead of it.
+func (s *submission) recordProgress(instant time.Time) {
+	if instant.After(s.progressAt) {
+		s.progressAt = instant
+	}
+}
+
+// pollEarlierUpload reports whether a node that the relay has left is still receiving the upload that is due, or has just done so.
+// A second one would halve the rate of both if the relay's own link is the slow one.
+func (s *submission) pollEarlierUpload(l *link, alarm *node.Alarm) bool {
+	isRepetition := s.runningUpload.kind == s.target.kind
+	return isRepetition && !alarm.PollElapsed(l.GetProgressTime(s.runningUpload.address, alarm.Now), failover.ProgressTimeout)
+}

@@ -1,0 +1,77 @@
+package peerserver
+
+import (
+	"time"
+
+	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/transport/wire"
+)
+
+// progressInterval is below the time after which a relay probes a silent node.
+const progressInterval = 400 * time.Millisecond
+
+// transfer is a request of several records that has not been read completely. The server's mutex guards it.
+type transfer struct {
+	requestID uint64
+	// startCount is the connection's progress count at the end of the request's first record.
+	startCount uint64
+	timer      *time.Timer
+	// reportedSize is that of the latest progress frame, and has been the same for idleCount of them.
+	reportedSize, idleCount int
+}
+
+// beginTransfer starts the progress frames, by which the client tells a slow link from a dead server.
+func (c *serverConnection) beginTransfer(header wire.FrameHeader) {
+	records := &c.stream.Records
+	current := &transfer{requestID: header.RequestID, startCount: records.GetProgressCount() - uint64(records.CountBufferedBytes())}
+	c.server.mutex.Lock()
+	defer c.server.mutex.Unlock()
+	current.timer = time.AfterFunc(progressInterval, func() { c.reportProgress(current) })
+	c.transfer = current
+}
+
+// reportProgress continues for stallInterval after the latest byte, because a gap of that length is usual after a packet loss.
+func (c *serverConnection) reportProgress(current *transfer) {
+	c.server.mutex.Lock()
+	defer c.server.mutex.Unlock()
+	if c.transfer != current {
+		return
+	}
+	current.idleCount++
+	if size := c.countReceivedBytes(); size > current.reportedSize {
+		current.reportedSize = size
+		current.idleCount = 0
+	}
+	isMoving := time.Duration(current.idleCount)*progressInterval < c.server.limits.stallInterval
+	if isMoving && !c.sender.HasUnwrittenFrames() {
+		c.sender.Send(wire.CreateProgressFrame(wire.Progress{RequestID: current.requestID, ReceivedSize: current.reportedSize}))
+	}
+	current.timer.Reset(progressInterval)
+}
+
+// endTransfer stops the progress frames. The caller holds the server's mutex.
+func (c *serverConnection) endTransfer() {
+	if c.transfer != nil {
+		c.transfer.timer.Stop()
+		c.transfer = nil
+	}
+}
+
+// countReceivedBytes includes the bytes of the transfer that the kernel holds. The caller holds the server's mutex.
+func (c *serverConnection) countReceivedBytes() int {
+	if c.transfer == nil {
+		return 0
+	}
+	records := &c.stream.Records
+	return wire.RecordPayloadSize + int(records.GetProgressCount()-c.transfer.startCount) + countUnreadBytes(records.Conn)
+}
+
+// CountReceivedBytes is node.Environment.CountReceivedBytes.
+func (s *Server) CountReceivedBytes(peer identity.PublicKey) (size int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, connection := range s.connectionsByKey[peer] {
+		size = max(size, connection.countReceivedBytes())
+	}
+	return size
+}
