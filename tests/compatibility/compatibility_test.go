@@ -115,7 +115,9 @@ func checkState(t *testing.T, directory string) {
 		assert.RequireNoError(t, err)
 		for id := firstRound; id <= laterRound; id += roundSeconds {
 			expected := ledger.Aborted
-			if id == firstRound || id == laterRound || isCurrentProtocol && id != abortedRound {
+			// A relay gives up the started rounds of a checkpoint from event protocol 1.
+			isContinued := isCurrentProtocol && id != abortedRound && id != countingRound
+			if id == firstRound || id == laterRound || isContinued {
 				expected = ledger.Published
 			}
 			if round := rounds[(id-firstRound)/roundSeconds]; round.Times.ID != id || round.State != expected {

@@ -18,13 +18,15 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/relay"
 	"github.com/kalvane/kalcount/internal/storage"
+	"github.com/kalvane/kalcount/internal/stream"
 	"github.com/kalvane/kalcount/internal/tally"
-	"github.com/kalvane/kalcount/internal/tick"
 	"github.com/kalvane/kalcount/internal/worker"
 )
 
 // addressSuffix follows the name of a node's directory in its address. No test opens such an address.
 const addressSuffix = ".invalid:7000"
+
+const bootID = "boot"
 
 type collector interface {
 	node.Machine
@@ -43,7 +45,7 @@ type testNetwork struct {
 	// collectorsByAddress also has the listen address of each node.
 	collectorsByAddress map[string]collector
 	relays              []*relay.Relay
-	sessions            []*relay.Session
+	sources             []*source
 	closers             []func() error
 	// isDropped selects the requests that fail without reaching the collector with the given name.
 	isDropped func(name string, request protocol.Message) bool
@@ -76,8 +78,7 @@ func (r queueRuntime) Call(peer network.Collector, request protocol.Message, _ t
 	})
 }
 
-// openNetwork starts every node below directory, at offset seconds after firstRound. Each relay's source continues
-// after the preceding tick.
+// openNetwork starts every node below directory, at offset seconds after firstRound.
 func openNetwork(t *testing.T, directory string, offset int64) *testNetwork {
 	n := &testNetwork{t: t, now: time.Unix(int64(firstRound)+offset, 0), collectors: map[string]collector{}}
 	n.collectorsByAddress = map[string]collector{}
@@ -107,12 +108,29 @@ func openNetwork(t *testing.T, directory string, offset int64) *testNetwork {
 }
 
 func (n *testNetwork) openRelay(env *node.Environment) *relay.Relay {
-	machine := relay.New(env, relay.Options{Masker: nodetest.Masker{OmitNoise: true}})
-	session := machine.OpenSession(func() {})
-	start := min(int64(firstRound)+startOffset, n.now.Unix())
-	session.Consume(tick.Append(nil, tick.Hello{Version: 1, Source: "source", Start: start, Acknowledged: n.now.Unix() - 1}))
-	n.relays, n.sessions = append(n.relays, machine), append(n.sessions, session)
+	key := env.Key.Public()
+	name := stream.FormatSource("daemon-1", stream.FormatKey(key[:]))
+	env.RawClock = node.RawClock{BootID: bootID, Read: env.GetUptime}
+	machine := relay.New(env, relay.Options{Masker: nodetest.Masker{OmitNoise: true}, Declaration: relay.Declaration{Sources: []string{name}}})
+	opened := &source{name: name, session: machine.OpenSession(func() {})}
+	opened.closeFrame("", n.now)
+	n.relays = append(n.relays, machine)
+	n.sources = append(n.sources, opened)
 	return machine
+}
+
+// source has one run, whose heartbeats are numbered by their Unix second, so that it continues in a reopened network.
+type source struct {
+	name    string
+	session *relay.Session
+	unread  []byte
+}
+
+func (s *source) closeFrame(events string, now time.Time) {
+	heartbeat := stream.Heartbeat{Source: s.name, Run: "0123456789abcdef", Sequence: now.Unix()}
+	heartbeat.Stamp = stream.Stamp{TimeMilliseconds: now.UnixMilli(), Boot: bootID, UptimeMilliseconds: now.UnixMilli()}
+	s.unread = stream.AppendHeartbeat(append(s.unread, events...), heartbeat, stream.UpdateChecksum(0, []byte(events)))
+	s.unread = s.unread[s.session.Consume(s.unread):]
 }
 
 func listFiles(t *testing.T, directory, pattern string) []string {
@@ -139,19 +157,18 @@ func (n *testNetwork) openNode(directory string) (*config.Config, *node.Environm
 	}
 }
 
-// advanceTo runs until offset seconds after firstRound. Each relay counts one event per tick.
+// advanceTo runs until offset seconds after firstRound. Each relay counts one event per second.
 func (n *testNetwork) advanceTo(offset int64) {
-	const stepsPerTick = 4
+	const stepsPerSecond = 4
 	for second := n.now.Unix(); second < int64(firstRound)+offset; second++ {
-		for range stepsPerTick {
+		for range stepsPerSecond {
 			n.runUntilIdle()
-			n.now = n.now.Add(time.Second / stepsPerTick)
+			n.now = n.now.Add(time.Second / stepsPerSecond)
 		}
-		lines := append(tick.Append(nil, tick.Begin(second)), `{"type":"exit_stream","bytes":1000}`+"\n"...)
-		for _, session := range n.sessions {
-			session.Consume(tick.Append(lines, tick.End(second)))
-			if output, isClosing := session.TakeOutput(nil); isClosing {
-				n.t.Fatalf("a relay ended its session at tick %d: %s", second, output)
+		for _, s := range n.sources {
+			s.closeFrame(`{"type":"exit_stream","bytes":1000}`+"\n", n.now)
+			if output, isClosing := s.session.TakeOutput(nil); isClosing {
+				n.t.Fatalf("a relay ended its session at second %d: %s", second, output)
 			}
 		}
 	}

@@ -83,7 +83,12 @@ func startNetwork(t *testing.T, options harness.Options) *fixture {
 	for _, r := range f.relays {
 		r.source = openSource(t, r)
 	}
-	assert.RequireNoError(t, harness.WaitUntil(waitTimeout, "every relay has enrolled in one round", func() bool { return f.selectRound(t) }))
+	assert.RequireNoError(t, harness.WaitUntil(waitTimeout, "every relay has enrolled in one round", func() bool {
+		for _, r := range f.relays {
+			r.source.advanceTo(time.Now().Unix())
+		}
+		return f.selectRound(t)
+	}))
 	time.Sleep(time.Until(f.round.ID.Time()))
 	for _, r := range f.relays {
 		r.source.advanceTo(int64(f.round.ID))
