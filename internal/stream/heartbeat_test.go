@@ -14,7 +14,7 @@ func TestWriterOutputParses(t *testing.T) {
 		t.Errorf("%s parses as %+v, isValid = %v", first, h, isValid)
 	}
 	events := writer.AppendEvent(nil, []byte("[1,\n2]\n"))
-	if !bytes.Equal(events, []byte(" [1, 2]\n")) {
+	if !bytes.Equal(events, []byte(" [1,\t2]\n")) {
 		t.Errorf("the event line is %q", events)
 	}
 	last := writer.AppendHeartbeat(nil, Stamp{TimeMilliseconds: 1800000000900, Boot: "boot", UptimeMilliseconds: 73900, IsLast: true})

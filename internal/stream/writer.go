@@ -66,7 +66,7 @@ func (w *Writer) SkipSequence() {
 func (w *Writer) GetLatestHeartbeat() Heartbeat { return w.latest }
 
 // AppendEventLine appends exactly one event line and its newline to buffer, whatever line holds. It replaces inner
-// newlines with spaces, puts a space before a leading '[', and truncates a line that the relay would reject for its length.
+// newlines with tabs, puts a space before a leading '[', and truncates a line that the relay would reject for its length.
 func AppendEventLine(buffer, line []byte) []byte {
 	line = bytes.TrimSuffix(line, []byte("\n"))
 	if IsControl(line) {
@@ -79,7 +79,7 @@ func AppendEventLine(buffer, line []byte) []byte {
 		if index < 0 {
 			return append(buffer, '\n')
 		}
-		rest[index] = ' '
+		rest[index] = '\t' // Like a newline, a tab is whitespace between JSON tokens and invalid inside a string.
 		rest = rest[index:]
 	}
 }

@@ -24,10 +24,27 @@ const (
 	directoryMode = 0o770
 	fileMode      = 0o660
 	maxFileBytes  = 128
+	maxLinkCount  = 40
 )
 
 // GetDirectory returns the directory of the run files of the relay that listens on socketPath.
-func GetDirectory(socketPath string) string { return socketPath + ".sources" }
+// It follows a symbolic link to the socket, also while the relay is stopped and the socket does not exist.
+func GetDirectory(socketPath string) string {
+	for range maxLinkCount {
+		target, err := os.Readlink(socketPath)
+		if err != nil {
+			break
+		}
+		if parent, _ := filepath.Split(socketPath); !filepath.IsAbs(target) {
+			target = parent + target
+		}
+		socketPath = target
+	}
+	return socketPath + ".sources"
+}
+
+// joinPath does not clean the path as filepath.Join does, because ".." after a link is not the link's lexical parent.
+func joinPath(directory, name string) string { return directory + "/" + name }
 
 // SyncDirectory gives the relay of socketPath and key exactly the run files of names. It replaces a file that is
 // malformed or another relay's, and leaves the runs of the others. The directory and the files get the group groupID,
@@ -37,7 +54,8 @@ func SyncDirectory(socketPath, key string, names []string, groupID int) error {
 	if err := os.Mkdir(directory, directoryMode); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	handle, err := os.OpenFile(directory, os.O_RDONLY|syscall.O_DIRECTORY, 0)
+	// The socket's directory may be shared, and a link there must not lead the relay to another directory.
+	handle, err := os.OpenFile(directory, os.O_RDONLY|syscall.O_DIRECTORY|syscall.O_NOFOLLOW, 0)
 	if err != nil {
 		return err
 	}
@@ -46,13 +64,13 @@ func SyncDirectory(socketPath, key string, names []string, groupID int) error {
 	errs := []error{err, setAccess(handle, directoryMode, groupID)}
 	for _, name := range existingNames {
 		if !slices.Contains(names, name) {
-			errs = append(errs, os.RemoveAll(filepath.Join(directory, name)))
+			errs = append(errs, os.Remove(joinPath(directory, name)))
 		}
 	}
 	for _, name := range names {
-		path := filepath.Join(directory, name)
+		path := joinPath(directory, name)
 		if source := stream.FormatSource(name, key); !keepFile(path, source, groupID) {
-			errs = append(errs, createFile(path, source, groupID), handle.Sync())
+			errs = append(errs, createFile(directory, path, source, groupID), handle.Sync())
 		}
 	}
 	return errors.Join(errs...)
@@ -71,8 +89,8 @@ func keepFile(path, source string, groupID int) bool {
 }
 
 // createFile gives the file a random run, because a deleted one may have named a run.
-func createFile(path, source string, groupID int) error {
-	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)))
+func createFile(directory, path, source string, groupID int) error {
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(directory))
 	if err != nil {
 		return err
 	}

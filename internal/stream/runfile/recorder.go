@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 	"syscall"
 
@@ -74,7 +73,7 @@ func (r *Recorder) listCandidates() ([]string, error) {
 	if r.requestedName != "" {
 		return []string{r.requestedName}, nil
 	}
-	directory := r.findDirectory()
+	directory := GetDirectory(r.socketPath)
 	entries, err := os.ReadDir(directory)
 	var names []string
 	for _, entry := range entries {
@@ -90,26 +89,9 @@ func (r *Recorder) listCandidates() ([]string, error) {
 	return names, nil
 }
 
-// findDirectory follows a symbolic link to the socket, also while the relay is stopped and the socket does not exist.
-func (r *Recorder) findDirectory() string {
-	const maxLinkCount = 40
-	path := r.socketPath
-	for range maxLinkCount {
-		target, err := os.Readlink(path)
-		if err != nil {
-			break
-		}
-		if parent, err := filepath.EvalSymlinks(filepath.Dir(path)); err == nil && !filepath.IsAbs(target) {
-			target = filepath.Join(parent, target)
-		}
-		path = target
-	}
-	return GetDirectory(path)
-}
-
 func (r *Recorder) openFile(name string) (err error) {
 	r.selectedName = name
-	r.file, err = os.OpenFile(filepath.Join(r.findDirectory(), name), os.O_RDWR, 0)
+	r.file, err = os.OpenFile(joinPath(GetDirectory(r.socketPath), name), os.O_RDWR, 0)
 	return err
 }
 
