@@ -1,0 +1,144 @@
+package links
+
+import (
+	"context"
+	"log"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/client"
+	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/mask"
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/node/nodetest"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/relay"
+	"github.com/kalvane/kalcount/internal/transport"
+	"github.com/kalvane/kalcount/internal/transport/wire"
+	"github.com/kalvane/kalcount/internal/vector"
+)
+
+// relayRuntime is the node.Runtime and the node.Masker of one relay.
+type relayRuntime struct {
+	index     int
+	traffic   *trafficRecord
+	client    *transport.Client
+	startedAt time.Time
+	wakeups   chan struct{}
+}
+
+// getRelayAddress returns an address of relayPrefix other than that of its device.
+func getRelayAddress(relayIndex int) netip.Addr {
+	address := relayPrefix.Addr().As4()
+	address[2] = byte(1 + relayIndex/250)
+	address[3] = byte(1 + relayIndex%250)
+	return netip.AddrFrom4(address)
+}
+
+// getRelayValue returns what a relay adds to the last counter, which every role has.
+func getRelayValue(relayIndex int) int64 { return int64(relayIndex+1) * int64(relayIndex+1) }
+
+// startRelay runs a relay in batch mode until the end of the test.
+func (r *run) startRelay(index int, settings *node.Settings) *relay.Relay {
+	dialer := net.Dialer{
+		LocalAddr: &net.TCPAddr{IP: getRelayAddress(index).AsSlice()},
+		KeepAlive: -1,
+		Control: func(_, _ string, raw syscall.RawConn) error {
+			wire.TuneSocket(raw)
+			return nil
+		},
+	}
+	key := r.files.DeriveIdentity(r.files.Relays[index].Name)
+	runtime := &relayRuntime{
+		index: index, traffic: r.traffic, client: transport.NewRelayClient(key, dialer.DialContext),
+		startedAt: time.Now(), wakeups: make(chan struct{}, 1),
+	}
+	onConfirmation := sync.OnceFunc(func() { r.traffic.recordConfirmation(index) })
+	env := &node.Environment{
+		Runtime: runtime, Key: key, Store: nodetest.NewStore(), GetSettings: func() *node.Settings { return settings },
+		GetProgressAge: runtime.client.GetProgressAge,
+		Logger:         slog.New(confirmationHandler{r.traffic.logger.With("relay", index).Handler(), onConfirmation}),
+	}
+	machine := relay.New(env, relay.Options{Masker: runtime, SourceMode: relay.BatchMode})
+	r.relays.Go(func() { runtime.runSteps(r.t.Context(), machine) })
+	return machine
+}
+
+// connectSourceOnce makes machine enroll, which a relay does only once it has had a source.
+func connectSourceOnce(t testing.TB, listener net.Listener, machine *relay.Relay) {
+	go func() {
+		if connection, err := listener.Accept(); err == nil {
+			machine.ServeConnection(connection)
+		}
+	}()
+	source, err := client.Open(listener.Addr().String(), client.Options{Batch: true, OnUncounted: func(string) {}})
+	assert.RequireNoError(t, err)
+	source.Abort()
+}
+
+func (r *relayRuntime) runSteps(ctx context.Context, machine node.Machine) {
+	defer r.client.Close()
+	for timer := time.NewTimer(0); ctx.Err() == nil; {
+		timer.Reset(time.Until(machine.Step()))
+		select {
+		case <-ctx.Done():
+		case <-r.wakeups:
+		case <-timer.C:
+		}
+	}
+}
+
+func (r *relayRuntime) Now() time.Time           { return time.Now().Round(0) }
+func (r *relayRuntime) GetUptime() time.Duration { return time.Since(r.startedAt) }
+func (r *relayRuntime) Random() uint64           { return rand.Uint64() }
+func (r *relayRuntime) Go(task func())           { go task() }
+func (r *relayRuntime) Exit(err error)           { log.Panicf("relay %d: %v", r.index, err) }
+
+func (r *relayRuntime) Wake() {
+	select {
+	case r.wakeups <- struct{}{}:
+	default:
+	}
+}
+
+func (r *relayRuntime) Call(peer network.Collector, request protocol.Message, timeout time.Duration, done func(protocol.Message, error)) {
+	r.traffic.recordRequest(r.index, peer.Address, request)
+	r.client.Call(peer, request, timeout, func(response protocol.Message, err error) {
+		r.traffic.recordOutcome(r.index, request, response, err)
+		done(response, err)
+	})
+}
+
+// CreateLayer replaces the noise by the relay's value.
+func (r *relayRuntime) CreateLayer(request *mask.LayerRequest, output vector.Vector) ([]byte, error) {
+	noiseless := *request
+	noiseless.Slice = nil
+	encapsulations, err := mask.CreateLayer(&noiseless, [32]byte{}, output)
+	if request.Slice != nil {
+		counts := vector.New(output.GetShape())
+		counts.Counters()[len(counts.Counters())-1] = uint64(getRelayValue(r.index))
+		counts.SetChecksums()
+		output.Add(counts)
+	}
+	return encapsulations, err
+}
+
+// confirmationHandler observes the confirmation of a report, which a relay can get from a response or from a status.
+type confirmationHandler struct {
+	slog.Handler
+	onConfirmation func()
+}
+
+func (h confirmationHandler) Handle(ctx context.Context, record slog.Record) error {
+	if record.Message == "report confirmed" {
+		h.onConfirmation()
+	}
+	return h.Handler.Handle(ctx, record)
+}

@@ -1,0 +1,308 @@
+package links
+
+import (
+	"cmp"
+	"context"
+	"flag"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net"
+	"net/netip"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/measurement"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/results"
+	"github.com/kalvane/kalcount/internal/testnet/layout"
+	"github.com/kalvane/kalcount/internal/testnet/workload"
+	"github.com/kalvane/kalcount/tests/harness"
+)
+
+var outputDirectory = flag.String("output-dir", "", "existing directory that keeps the files and logs of each run")
+
+const (
+	bytesPerMegabit = 125_000
+	// A wide-area network has wideRoundTrip between any two hosts, and loses each packet with wideLossProbability.
+	wideRoundTrip       = 150 * time.Millisecond
+	wideLossProbability = 0.01
+	// slowRelayRate is 8 kbit/s.
+	slowRelayRate = 1000
+
+	pollInterval       = 10 * time.Millisecond
+	resultPollInterval = 200 * time.Millisecond
+
+	// workloadFormat has the shares and the vector of examples/workloads/full-size.toml. chooseSchedule replaces its schedule.
+	workloadFormat = `
+round_duration = "60s"
+report_grace = "10s"
+publish_timeout = "10s"
+network = {relays = %d, keepers = 6, tally_nodes = %d, counters = 2000, guard_fraction = 0.53, exit_fraction = 0.24}
+traffic = {events_per_round = 20_000_000, clients = 2_000_000}
+`
+)
+
+// scenario describes the first round of a new network.
+type scenario struct {
+	relayCount, tallyNodeCount int
+	// slowRelayCount of the relays have slowRelayRate, and need not be included.
+	slowRelayCount int
+	// megabitRate applies to each direction of the link of each collector's node.
+	megabitRate float64
+	isWideArea  bool
+	// destroysNode has the tally's first node destroyed once a quarter of its reports' bytes have arrived.
+	destroysNode bool
+	// reportGrace is 0 for a period that suffices for the links.
+	reportGrace time.Duration
+}
+
+// outcome holds the measurements of a scenario.
+type outcome struct {
+	includedCount int
+	// enrollTime is from the opening of the enroll window to the last confirmed enrollment.
+	enrollTime time.Duration
+	// confirmationTimes counts from the first report's request, and is in ascending order.
+	confirmationTimes []time.Duration
+	// linkTime is what the links of the remaining nodes need for the bare vectors of all reports.
+	linkTime time.Duration
+	// publishDelay is from the scheduled deadline until a client has the result.
+	publishDelay time.Duration
+	// byteRatio is the greatest ratio of the IP bytes that a node has received since the opening of the enroll window to its
+	// relays' enrollments and reports. burstByteRatio is the same for the reports and their burst alone.
+	byteRatio, burstByteRatio float64
+	reportAttempts            int
+}
+
+// run is a scenario in progress.
+type run struct {
+	scenario
+	t       testing.TB
+	files   *layout.Layout
+	traffic *trafficRecord
+	// hosts is in the order of files.ListNodes.
+	hosts  []*host
+	relays sync.WaitGroup
+}
+
+func (s scenario) getByteRate() float64 { return s.megabitRate * bytesPerMegabit }
+
+func (s scenario) countRemainingNodes() int {
+	if s.destroysNode {
+		return s.tallyNodeCount - 1
+	}
+	return s.tallyNodeCount
+}
+
+// chooseSchedule returns the schedule whose first round ends soonest, among those with time for each phase on 4 cores.
+func (s scenario) chooseSchedule() (schedule measurement.Schedule, id protocol.RoundID) {
+	estimateTime := func(fixedTime, timePerRelay time.Duration, sizePerRelay, nodeCount int) time.Duration {
+		transferTime := computeTransferTime(s.relayCount*sizePerRelay/nodeCount, s.getByteRate())
+		return (fixedTime + time.Duration(s.relayCount)*timePerRelay + transferTime).Round(time.Second)
+	}
+	connectTime := estimateTime(10*time.Second, 2*time.Millisecond, 18_000, s.tallyNodeCount)
+	schedule.EnrollWindow = estimateTime(10*time.Second, 4*time.Millisecond, 22_000, s.tallyNodeCount)
+	schedule.ReportGrace = cmp.Or(s.reportGrace, estimateTime(20*time.Second, 0, 52_000, s.countRemainingNodes()))
+	schedule.PublishTimeout = estimateTime(time.Minute, 0, 80_000, s.countRemainingNodes())
+	earliestStart := time.Now().Add(connectTime + schedule.EnrollWindow).Unix()
+	var bestEnd time.Time
+	for duration := schedule.EnrollWindow; duration < 3*schedule.EnrollWindow; duration += time.Second {
+		seconds := int64(duration.Seconds())
+		start := protocol.RoundID((earliestStart + seconds - 1) / seconds * seconds)
+		isFirstRound := time.Until(start.Time().Add(-duration)) < schedule.EnrollWindow
+		if end := start.Time().Add(duration); isFirstRound && (id == 0 || end.Before(bestEnd)) {
+			schedule.RoundDuration = duration
+			id = start
+			bestEnd = end
+		}
+	}
+	return schedule, id
+}
+
+// runScenario fails t unless the round is published with an exact total and every relay that is not slow.
+func runScenario(t testing.TB, s scenario) (measured outcome) {
+	requireNamespaces(t)
+	binary := harness.GetBinaries(t).Kalcount
+	r := &run{scenario: s, t: t}
+	id := r.writeFiles()
+	r.startCollectors(binary)
+	r.startRelays(id)
+	schedule := r.files.Measurement.Schedule
+	times := protocol.ComputeTimes(id, schedule)
+	ctx, cancel := context.WithDeadline(t.Context(), times.GetExpiryTime())
+	defer cancel()
+	deadline := times.GetEndTime().Add(schedule.ReportGrace)
+	client, err := results.NewClient("http://"+r.files.GetHTTPAddress(workload.Node{Collector: 1}), r.files.BuildChain())
+	assert.RequireNoError(t, err)
+	defer client.Close()
+	published := make(chan *results.View, 1)
+	go func() {
+		defer cancel()
+		published <- waitForResult(ctx, client, id, deadline)
+	}()
+	measured = r.measureBurst(ctx, id.Time().Add(-schedule.EnrollWindow))
+	if view := <-published; view == nil {
+		t.Errorf("round %s has expired without a result", id)
+	} else {
+		measured.includedCount = view.Totals.IncludedCount
+		r.checkResult(view)
+	}
+	measured.publishDelay = time.Since(deadline)
+	return measured
+}
+
+func (r *run) writeFiles() (id protocol.RoundID) {
+	plan, err := workload.Parse("links", fmt.Appendf(nil, workloadFormat, r.relayCount, r.tallyNodeCount))
+	assert.RequireNoError(r.t, err)
+	directory, err := os.MkdirTemp(cmp.Or(*outputDirectory, r.t.TempDir()), "")
+	assert.RequireNoError(r.t, err)
+	plan.Measurement.Schedule, id = r.chooseSchedule()
+	r.files = &layout.Layout{
+		Topology: plan.Network.Topology, Directory: directory, BasePort: 3000, Measurement: plan.Measurement, Relays: plan.Relays,
+		DeriveKey: func(name string) [32]byte { return workload.DeriveSeed(1, name) },
+	}
+	address := networkPrefix.Addr()
+	for range r.files.ListNodes() {
+		address = address.Next()
+		r.files.Hosts = append(r.files.Hosts, address.String())
+	}
+	assert.RequireNoError(r.t, r.files.Write(r.files.ListNodes(), nil))
+	return id
+}
+
+func (r *run) createLog(name string) *os.File {
+	file, err := os.Create(filepath.Join(r.files.Directory, name+".log"))
+	assert.RequireNoError(r.t, err)
+	r.t.Cleanup(func() { file.Close() })
+	return file
+}
+
+func (r *run) startCollectors(binary string) {
+	links := topology{Rates: map[netip.Addr]float64{}}
+	if r.isWideArea {
+		links.Delay = wideRoundTrip / 2
+		links.LossProbability = wideLossProbability
+	}
+	for index := range r.slowRelayCount {
+		links.Rates[getRelayAddress(index)] = slowRelayRate
+	}
+	for index, collectorNode := range r.files.ListNodes() {
+		command := exec.Command(binary, string(collectorNode.GetRole()), "--config", r.files.GetPath(collectorNode.GetName(), config.FileName))
+		command.Stderr = r.createLog(collectorNode.GetName())
+		address := netip.MustParseAddr(r.files.Hosts[index])
+		links.Rates[address] = r.getByteRate()
+		r.hosts = append(r.hosts, startHost(r.t, address, command))
+	}
+	startEmulator(r.t, append(slices.Clip(r.hosts), createRelayHost(r.t)), links)
+}
+
+func (r *run) startRelays(id protocol.RoundID) {
+	logger := slog.New(slog.NewTextHandler(r.createLog("relays"), nil))
+	r.traffic = &trafficRecord{
+		round: id, logger: logger, slowRelayCount: r.slowRelayCount, burstStarted: make(chan struct{}),
+		uploads: map[uploadKey]upload{}, enrolledAt: map[int]time.Time{},
+	}
+	settings := &node.Settings{Chain: r.files.BuildChain()}
+	listener, err := net.Listen("unix", filepath.Join(r.t.TempDir(), "events"))
+	assert.RequireNoError(r.t, err)
+	defer listener.Close()
+	r.t.Cleanup(r.relays.Wait)
+	for index := range r.relayCount {
+		connectSourceOnce(r.t, listener, r.startRelay(index, settings))
+	}
+}
+
+func waitUntil(ctx context.Context, isReached func() bool) {
+	for ctx.Err() == nil && !isReached() {
+		time.Sleep(pollInterval)
+	}
+}
+
+// listReceivedBytes returns a count for each node of the tally.
+func (r *run) listReceivedBytes() (byteCounts []int) {
+	for _, h := range r.hosts[:r.tallyNodeCount] {
+		byteCounts = append(byteCounts, h.countReceivedBytes())
+	}
+	return byteCounts
+}
+
+// measureBurst returns once every report is confirmed, or ctx has ended.
+func (r *run) measureBurst(ctx context.Context, enrollStart time.Time) (measured outcome) {
+	addresses := r.files.BuildChain().GetLatest().Tally.ListAddresses()
+	time.Sleep(time.Until(enrollStart))
+	bytesAtEnrollStart := r.listReceivedBytes()
+	select {
+	case <-r.traffic.burstStarted:
+	case <-ctx.Done():
+		r.t.Fatal("no relay has sent a report")
+	}
+	bytesAtBurstStart := r.listReceivedBytes()
+	if r.destroysNode {
+		const meanReportSize = 39_000
+		threshold := bytesAtBurstStart[0] + r.relayCount*meanReportSize/r.tallyNodeCount/4
+		waitUntil(ctx, func() bool { return r.hosts[0].countReceivedBytes() >= threshold })
+		r.hosts[0].destroyHost()
+		r.traffic.logger.Info("the test has destroyed the tally's first node")
+	}
+	waitUntil(ctx, func() bool { return r.traffic.countConfirmations() == r.relayCount-r.slowRelayCount })
+	for slot, byteCount := range r.listReceivedBytes() {
+		enrollmentSize, reportSize := r.traffic.sumUploads(addresses[slot])
+		measured.linkTime += computeTransferTime(reportSize/r.countRemainingNodes(), r.getByteRate())
+		if isDestroyed := r.destroysNode && slot == 0; !isDestroyed {
+			measured.byteRatio = max(measured.byteRatio, float64(byteCount-bytesAtEnrollStart[slot])/float64(enrollmentSize+reportSize))
+			measured.burstByteRatio = max(measured.burstByteRatio, float64(byteCount-bytesAtBurstStart[slot])/float64(reportSize))
+		}
+	}
+	r.traffic.mutex.Lock()
+	defer r.traffic.mutex.Unlock()
+	for enrolledAt := range maps.Values(r.traffic.enrolledAt) {
+		measured.enrollTime = max(measured.enrollTime, enrolledAt.Sub(enrollStart))
+	}
+	for _, confirmedAt := range r.traffic.confirmations {
+		measured.confirmationTimes = append(measured.confirmationTimes, confirmedAt.Sub(r.traffic.burstStart))
+	}
+	measured.reportAttempts = r.traffic.reportAttempts
+	return measured
+}
+
+// waitForResult returns nil if ctx ends first.
+func waitForResult(ctx context.Context, client *results.Client, id protocol.RoundID, deadline time.Time) (view *results.View) {
+	waitUntil(ctx, func() bool {
+		time.Sleep(resultPollInterval)
+		if time.Now().After(deadline) {
+			view, _ = client.FetchResult(ctx, id)
+		}
+		return view != nil
+	})
+	return view
+}
+
+func (r *run) checkResult(view *results.View) {
+	id := view.Round.ID
+	expected := make([]int64, len(view.Totals.Counters))
+	excludedCount := 0
+	inclusions := map[string]protocol.Inclusion{}
+	for index, listed := range view.Result.Roster.Relays {
+		inclusions[listed.Name] = view.Result.Proposal.Inclusions[index]
+	}
+	for index, listed := range r.files.Relays {
+		if inclusions[listed.Name] == protocol.Included {
+			expected[len(expected)-1] += getRelayValue(index)
+		} else if index >= r.slowRelayCount {
+			excludedCount++
+		}
+	}
+	if excludedCount > 0 {
+		r.t.Errorf("round %s excludes %d healthy relays", id, excludedCount)
+	} else if !slices.Equal(view.Totals.Counters, expected) {
+		r.t.Errorf("round %s has the totals %v, expected zeros and then %d", id, view.Totals.Counters, expected[len(expected)-1])
+	}
+}

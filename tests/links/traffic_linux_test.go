@@ -1,0 +1,106 @@
+package links
+
+import (
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+// uploadKey identifies an enrollment or a report, however often it is sent.
+type uploadKey struct {
+	relayIndex int
+	round      protocol.RoundID
+	isReport   bool
+}
+
+// upload has the size of the encapsulations or of the vector, without any encoding, and the address of the latest request.
+type upload struct {
+	size    int
+	address string
+}
+
+// trafficRecord collects what the relays have sent, and when the tally has confirmed it.
+type trafficRecord struct {
+	round  protocol.RoundID
+	logger *slog.Logger
+	// The relays below slowRelayCount are left out of the confirmations.
+	slowRelayCount int
+	// burstStarted is closed at burstStart, the time of the first request with a report.
+	burstStarted chan struct{}
+
+	mutex          sync.Mutex
+	uploads        map[uploadKey]upload
+	reportAttempts int
+	burstStart     time.Time
+	// enrolledAt is indexed by relay. confirmations is in ascending order.
+	enrolledAt    map[int]time.Time
+	confirmations []time.Time
+}
+
+func (r *trafficRecord) recordRequest(relayIndex int, address string, request protocol.Message) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	switch request := request.(type) {
+	case *protocol.EnrollRequest:
+		r.uploads[uploadKey{relayIndex, request.Round, false}] = upload{len(request.Enrollment.Encapsulations), address}
+	case *protocol.Report:
+		if request.Round != r.round {
+			return
+		}
+		r.uploads[uploadKey{relayIndex, request.Round, true}] = upload{len(request.Vector), address}
+		r.reportAttempts++
+		if r.reportAttempts == 1 {
+			r.burstStart = time.Now()
+			close(r.burstStarted)
+		}
+	}
+}
+
+func (r *trafficRecord) recordOutcome(relayIndex int, request, response protocol.Message, err error) {
+	if refusal, isRefusal := response.(*protocol.Refusal); isRefusal {
+		err = refusal
+	}
+	if err != nil {
+		r.logger.Warn("request failed", "relay", relayIndex, "request", fmt.Sprintf("%T", request), "error", err)
+		return
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	enrollment, isEnrollment := request.(*protocol.EnrollRequest)
+	if isEnrollment && enrollment.Round == r.round && relayIndex >= r.slowRelayCount && r.enrolledAt[relayIndex].IsZero() {
+		r.enrolledAt[relayIndex] = time.Now()
+	}
+}
+
+func (r *trafficRecord) recordConfirmation(relayIndex int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if relayIndex >= r.slowRelayCount {
+		r.confirmations = append(r.confirmations, time.Now())
+	}
+}
+
+func (r *trafficRecord) countConfirmations() int {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return len(r.confirmations)
+}
+
+// sumUploads returns the size of the enrollments and of the reports that were last sent to address.
+func (r *trafficRecord) sumUploads(address string) (enrollmentSize, reportSize int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for key, sent := range r.uploads {
+		switch {
+		case sent.address != address:
+		case key.isReport:
+			reportSize += sent.size
+		default:
+			enrollmentSize += sent.size
+		}
+	}
+	return enrollmentSize, reportSize
+}
