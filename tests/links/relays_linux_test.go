@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"runtime"
 	"sync"
 	"syscall"
 	"testing"
@@ -25,13 +26,25 @@ import (
 	"github.com/kalvane/kalcount/internal/vector"
 )
 
+// computeSlots bounds the relays that verify a descriptor or create masks at once. Thousands of runnable goroutines would delay
+// the others' timers and reads by seconds, which separate machines do not.
+var computeSlots = make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1))
+
+func acquireComputeSlot() (release func()) {
+	computeSlots <- struct{}{}
+	return func() { <-computeSlots }
+}
+
 // relayRuntime is the node.Runtime and the node.Masker of one relay.
 type relayRuntime struct {
-	index     int
-	traffic   *trafficRecord
-	client    *transport.Client
-	startedAt time.Time
-	wakeups   chan struct{}
+	ctx context.Context
+	// lastRoundStart is that of the last round for which the relay enrolls, in Unix seconds.
+	lastRoundStart int64
+	index          int
+	traffic        *trafficRecord
+	client         *transport.Client
+	startedAt      time.Time
+	wakeups        chan struct{}
 }
 
 // getRelayAddress returns an address of relayPrefix other than that of its device.
@@ -56,18 +69,19 @@ func (r *run) startRelay(index int, settings *node.Settings) *relay.Relay {
 		},
 	}
 	key := r.files.DeriveIdentity(r.files.Relays[index].Name)
-	runtime := &relayRuntime{
+	process := &relayRuntime{
+		ctx: r.t.Context(), lastRoundStart: r.traffic.round.Time().Add(r.files.Measurement.Schedule.RoundDuration).Unix(),
 		index: index, traffic: r.traffic, client: transport.NewRelayClient(key, dialer.DialContext),
 		startedAt: time.Now(), wakeups: make(chan struct{}, 1),
 	}
 	onConfirmation := sync.OnceFunc(func() { r.traffic.recordConfirmation(index) })
 	env := &node.Environment{
-		Runtime: runtime, Key: key, Store: nodetest.NewStore(), GetSettings: func() *node.Settings { return settings },
-		GetProgressAge: runtime.client.GetProgressAge,
+		Runtime: process, Key: key, Store: nodetest.NewStore(), GetSettings: func() *node.Settings { return settings },
+		GetProgressAge: process.client.GetProgressAge,
 		Logger:         slog.New(confirmationHandler{r.traffic.logger.With("relay", index).Handler(), onConfirmation}),
 	}
-	machine := relay.New(env, relay.Options{Masker: runtime, SourceMode: relay.BatchMode})
-	r.relays.Go(func() { runtime.runSteps(r.t.Context(), machine) })
+	machine := relay.New(env, relay.Options{Masker: process, SourceMode: relay.BatchMode})
+	r.relays.Go(func() { process.runSteps(machine) })
 	return machine
 }
 
@@ -83,12 +97,12 @@ func connectSourceOnce(t testing.TB, listener net.Listener, machine *relay.Relay
 	source.Abort()
 }
 
-func (r *relayRuntime) runSteps(ctx context.Context, machine node.Machine) {
+func (r *relayRuntime) runSteps(machine node.Machine) {
 	defer r.client.Close()
-	for timer := time.NewTimer(0); ctx.Err() == nil; {
+	for timer := time.NewTimer(0); r.ctx.Err() == nil; {
 		timer.Reset(time.Until(machine.Step()))
 		select {
-		case <-ctx.Done():
+		case <-r.ctx.Done():
 		case <-r.wakeups:
 		case <-timer.C:
 		}
@@ -112,12 +126,21 @@ func (r *relayRuntime) Call(peer network.Collector, request protocol.Message, ti
 	r.traffic.recordRequest(r.index, peer.Address, request)
 	r.client.Call(peer, request, timeout, func(response protocol.Message, err error) {
 		r.traffic.recordOutcome(r.index, request, response, err)
+		if status, isStatus := response.(*protocol.Status); isStatus && len(status.Descriptors) > 0 {
+			defer acquireComputeSlot()()
+		}
 		done(response, err)
 	})
 }
 
-// CreateLayer replaces the noise by the relay's value.
+// CreateLayer replaces the noise by the relay's value. It blocks for the rounds after the next, whose enroll windows only a
+// compressed schedule opens during the burst.
 func (r *relayRuntime) CreateLayer(request *mask.LayerRequest, output vector.Vector) ([]byte, error) {
+	if request.RoundStart > r.lastRoundStart {
+		<-r.ctx.Done()
+		return nil, r.ctx.Err()
+	}
+	defer acquireComputeSlot()()
 	noiseless := *request
 	noiseless.Slice = nil
 	encapsulations, err := mask.CreateLayer(&noiseless, [32]byte{}, output)
