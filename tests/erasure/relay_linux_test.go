@@ -61,7 +61,8 @@ func TestRelay(t *testing.T) {
 func (f *fixture) runFrames(t *testing.T, r *relay, w *workload, isRestarted bool) (observations []observation) {
 	s, layerCount := r.getSource(t), 1
 	observe := func(description string) {
-		observations = append(observations, f.observeRelay(t, r, description, int(s.stream.Second-int64(f.round.ID)), layerCount))
+		fullFrameCount := min(int(s.stream.Second-int64(f.round.ID)), frameCount)
+		observations = append(observations, f.observeRelay(t, r, description, fullFrameCount, layerCount))
 	}
 	observe("before the first frame")
 	for frameIndex := range frameCount {
