@@ -36,6 +36,7 @@ func (s *Server) admitConnection(connection *serverConnection) (isAdmitted bool)
 		}
 	}
 	s.moveToGroup(connection, group)
+	connection.cancelHandshake = nil
 	connection.handle = &connectionHandle{connection}
 	s.connectionsByKey[connection.peer] = append(s.connectionsByKey[connection.peer], connection)
 	return true
@@ -94,7 +95,9 @@ func (s *Server) evictConnection(connection *serverConnection) {
 	if connection.group == nil {
 		return
 	}
-	if connection.group != &s.handshakes {
+	if connection.cancelHandshake != nil {
+		connection.cancelHandshake()
+	} else {
 		connection.handle.connection = nil
 		connection.closeOffer()
 		connection.endTransfer()

@@ -38,6 +38,8 @@ type serverConnection struct {
 	handle     *connectionHandle
 	suspension suspension
 	transfer   *transfer
+	// cancelHandshake is nil once the connection is authenticated.
+	cancelHandshake func()
 }
 
 // connectionHandle lets a respond function that a handler keeps retain no closed connection.

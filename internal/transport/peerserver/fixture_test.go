@@ -79,5 +79,5 @@ func waitUntil(t testing.TB, description string, condition func() bool) {
 func countConnections(server *Server) (handshakeCount, authenticatedCount int) {
 	server.mutex.Lock()
 	defer server.mutex.Unlock()
-	return server.handshakes.Len(), server.relays.Len() + server.collectors.Len()
+	return server.pending.silent.Len() + server.pending.answered.Len() + server.pending.known.Len(), server.relays.Len() + server.collectors.Len()
 }

@@ -1,14 +1,24 @@
 package peerserver
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"io"
 	"net"
+	"net/netip"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/transport/wire"
 )
+
+// handshakeAttempt is the state of a connection while it holds a handshake slot.
+type handshakeAttempt struct {
+	source    netip.Prefix
+	startedAt time.Time
+	// isKnown is set if the connection is in pendingPool.known, and exceedsShare if its key has no tokens for the handshake.
+	isKnown, exceedsShare bool
+}
 
 func (s *Server) beginHandshake(socket net.Conn) {
 	s.acquireHandshakeSlot()
@@ -21,32 +31,23 @@ func (s *Server) beginHandshake(socket net.Conn) {
 		return
 	}
 	s.evictExpired(&s.suspended, 3*s.pollSchedule.Interval+suspensionMargin)
-	s.moveToGroup(connection, &s.handshakes)
+	attempt := &handshakeAttempt{source: getSourcePrefix(socket.RemoteAddr()), startedAt: time.Now()}
+	s.moveToGroup(connection, s.pending.selectList(attempt.source))
+	attempt.isKnown = connection.group == &s.pending.known
+	ctx, cancel := context.WithCancel(context.Background())
+	connection.cancelHandshake = cancel
 	s.running.Add(1)
-	go connection.identifyPeer()
+	go func() {
+		isListed := connection.identifyPeer(ctx, attempt)
+		s.releaseHandshakeSlot(attempt, isListed && !attempt.exceedsShare)
+	}()
 }
 
-// acquireHandshakeSlot evicts only when handshakes have stopped ending. While they still end, the old ones are
-// more likely slowed by load than silent, and evicting them would add their repetition to that load.
-func (s *Server) acquireHandshakeSlot() {
-	for {
-		select {
-		case s.handshakeSlots <- struct{}{}:
-			return
-		case <-time.After(s.limits.handshakeStallTime):
-		}
-		s.mutex.Lock()
-		s.evictExpired(&s.handshakes, 2*s.limits.handshakeStallTime)
-		s.mutex.Unlock()
-	}
-}
-
-// identifyPeer holds a handshake slot while it finds out whether the socket resumes a connection or begins one.
-func (c *serverConnection) identifyPeer() {
-	defer func() { <-c.server.handshakeSlots }()
+// identifyPeer finds out whether the socket resumes a connection or begins one. An eviction ends ctx.
+func (c *serverConnection) identifyPeer(ctx context.Context, attempt *handshakeAttempt) (isListed bool) {
 	resumed, err := wire.ReadPreface(&c.stream.Records, c.server.limits.handshakeTimeout)
 	if err == nil && resumed == nil {
-		err = c.runHandshake()
+		err = c.runHandshake(ctx, attempt)
 	}
 	switch {
 	case err != nil:
@@ -58,19 +59,22 @@ func (c *serverConnection) identifyPeer() {
 		c.close()
 	case resumed != nil && c.server.transferSocket(c, resumed):
 		c.server.waitForRelayLimit()
+		return true
 	case resumed == nil && c.server.admitConnection(c):
 		c.sender.Start(&c.stream, c.startTask)
 		c.waitForRequest()
+		return true
 	default:
 		// An unknown token is usual after a restart. The client then connects anew.
 		c.close()
 	}
+	return false
 }
 
 // runHandshake authenticates the peer, and assigns the resources of its role.
-func (c *serverConnection) runHandshake() (err error) {
+func (c *serverConnection) runHandshake(ctx context.Context, attempt *handshakeAttempt) (err error) {
 	server, source := c.server, c.stream.Records.RemoteAddr()
-	if err := server.waitForAddress(source); err != nil {
+	if err := server.waitForAddress(ctx, source); err != nil {
 		return err
 	}
 	defer func() {
@@ -99,7 +103,7 @@ func (c *serverConnection) runHandshake() (err error) {
 	c.isRelay = !server.handler.IsCollector(c.peer)
 	if c.isRelay {
 		c.budget, c.startTask = server.relayBudget, server.relayWorkers.run
-		c.chargeHandshake()
+		attempt.exceedsShare = c.chargeHandshake()
 	} else {
 		c.budget, c.startTask, c.handlerSlots = newBudget(collectorBudgetSize, 1), wire.StartTask, make(chan struct{}, maxCollectorHandlers)
 	}

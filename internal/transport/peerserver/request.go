@@ -137,7 +137,7 @@ func (c *serverConnection) refuseOversized(header wire.FrameHeader, requestLimit
 	refusal := protocol.Refuse(protocol.Unavailable, "request of %d bytes exceeds the limit of %d", header.PayloadSize, requestLimit)
 	c.createResponder(header.RequestID, nil)(refusal)
 	if header.PayloadSize > maxDiscardedSize {
-		c.server.sleep(discardTimeout)
+		sleep(c.server.ctx, discardTimeout)
 		return refusal
 	}
 	c.stream.Records.OnTimeout = nil

@@ -16,7 +16,7 @@ func (s *Server) transferSocket(accepted *serverConnection, resumed *wire.Resump
 		return false
 	}
 	delete(s.offers, resumed.Token)
-	s.handshakes.Remove(accepted.element)
+	accepted.group.Remove(accepted.element)
 	if c.group == &s.suspended {
 		s.moveToGroup(c, &s.relays)
 		go c.resume(resumed)

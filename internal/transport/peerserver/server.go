@@ -60,9 +60,10 @@ type Server struct {
 	running sync.WaitGroup
 
 	mutex sync.Mutex
-	// Every open *serverConnection is in one of these lists, which are ordered by age.
-	handshakes, relays, suspended, collectors list.List
-	offers                                    map[wire.ResumptionToken]*serverConnection
+	// Every open *serverConnection is in pending or in one of the lists, which are ordered by age.
+	pending                       pendingPool
+	relays, suspended, collectors list.List
+	offers                        map[wire.ResumptionToken]*serverConnection
 	// pollSchedule is the latest result of getPollSchedule, from pollScheduleTime.
 	pollSchedule     node.PollSchedule
 	pollScheduleTime time.Time
@@ -90,6 +91,7 @@ func newServerWithLimits(key identity.PrivateKey, handler node.Server, logger *s
 		limits:           limits,
 		getPollSchedule:  getPollSchedule,
 		getNetworkUpdate: func() *protocol.NetworkUpdate { return nil },
+		pending:          pendingPool{knownAddresses: map[netip.Prefix]int{}},
 		offers:           map[wire.ResumptionToken]*serverConnection{},
 		relayBudget:      newBudget(limits.relayBudgetSize, limits.minRelayFrameCount),
 		handshakeSlots:   make(chan struct{}, limits.maxHandshakes),
@@ -130,7 +132,7 @@ func (s *Server) Serve(listener net.Listener) error {
 func (s *Server) Close() error {
 	s.mutex.Lock()
 	s.cancel()
-	for _, group := range []*list.List{&s.handshakes, &s.relays, &s.suspended, &s.collectors} {
+	for _, group := range []*list.List{&s.pending.silent, &s.pending.answered, &s.pending.known, &s.relays, &s.suspended, &s.collectors} {
 		for group.Len() > 0 {
 			s.evictConnection(group.Front().Value.(*serverConnection))
 		}

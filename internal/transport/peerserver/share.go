@@ -1,6 +1,7 @@
 package peerserver
 
 import (
+	"context"
 	"errors"
 	"net"
 	"net/netip"
@@ -61,12 +62,12 @@ func findOrAddShare[ID comparable](shares map[ID]*share, id ID, tokenRate rate.L
 	return shares[id]
 }
 
-// sleep returns after delay, or once the server is closed.
-func (s *Server) sleep(delay time.Duration) {
+// sleep returns after delay, or once ctx has ended.
+func sleep(ctx context.Context, delay time.Duration) {
 	if delay > 0 {
 		select {
 		case <-time.After(delay):
-		case <-s.ctx.Done():
+		case <-ctx.Done():
 		}
 	}
 }
@@ -85,18 +86,20 @@ func (c *serverConnection) waitForTokens(cost int) {
 		charged = charged.protected
 		c.server.mutex.Unlock()
 	}
-	c.server.sleep(charged.charge(cost))
+	sleep(c.server.ctx, charged.charge(cost))
 }
 
 // chargeHandshake assigns a relay's connection to the share of its key.
-func (c *serverConnection) chargeHandshake() {
+func (c *serverConnection) chargeHandshake() (exceedsShare bool) {
 	server := c.server
 	server.mutex.Lock()
 	c.share = findOrAddShare(server.keyShares, c.peer, server.limits.keyTokenRate, keyTokenBurst)
 	server.mutex.Unlock()
-	if c.share.charge(handshakeCost) > 0 {
+	exceedsShare = c.share.charge(handshakeCost) > 0
+	if exceedsShare {
 		server.chargeAddress(c.stream.Records.RemoteAddr())
 	}
+	return exceedsShare
 }
 
 // getSourcePrefix returns an IPv4 address, or the /64 of an IPv6 address, which one host can use whole.
@@ -117,7 +120,7 @@ func (s *Server) chargeAddress(source net.Addr) {
 }
 
 // waitForAddress delays a handshake from an address that is in debt.
-func (s *Server) waitForAddress(source net.Addr) error {
+func (s *Server) waitForAddress(ctx context.Context, source net.Addr) error {
 	s.mutex.Lock()
 	addressShare := s.addressShares[getSourcePrefix(source)]
 	s.mutex.Unlock()
@@ -129,6 +132,6 @@ func (s *Server) waitForAddress(source net.Addr) error {
 	if waiterCount := int(addressShare.waiterCount.Add(1)); delay > 0 && waiterCount > max(s.limits.maxHandshakes/handshakeSlotDivisor, 1) {
 		return errAddressThrottled
 	}
-	s.sleep(delay)
+	sleep(ctx, delay)
 	return nil
 }

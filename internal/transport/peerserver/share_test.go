@@ -194,10 +194,10 @@ func TestThrottledAddressKeepsFewHandshakeSlotsWaiting(t *testing.T) {
 			n.chargeAddress(source)
 		}
 		for range testOptions.MaxHandshakes / handshakeSlotDivisor {
-			go func() { assert.RequireNoError(t, n.waitForAddress(source)) }()
+			go func() { assert.RequireNoError(t, n.waitForAddress(n.ctx, source)) }()
 		}
 		synctest.Wait()
-		if err := n.waitForAddress(&net.TCPAddr{IP: net.ParseIP("2001:db8::2")}); !errors.Is(err, errAddressThrottled) {
+		if err := n.waitForAddress(n.ctx, &net.TCPAddr{IP: net.ParseIP("2001:db8::2")}); !errors.Is(err, errAddressThrottled) {
 			t.Errorf("a further handshake from the same /64 got %v", err)
 		}
 	})

@@ -72,6 +72,9 @@ func (c *RecordConn) ReplaceSocket(socket net.Conn) {
 // GetProgressCount returns the number of bytes received, plus one for each new socket. Any goroutine may call it.
 func (c *RecordConn) GetProgressCount() uint64 { return c.progressCount.Load() }
 
+// HasWritten reports whether the handshake has written a record. Any goroutine may call it.
+func (c *RecordConn) HasWritten() bool { return c.hasWritten.Load() }
+
 // BeginWait lets the reader wait without a goroutine. Unless register returns nil, the next NotifyReader or Close calls
 // its result. Neither can run between the start of register and that assignment.
 func (c *RecordConn) BeginWait(register func() (onReadable func())) {
