@@ -2,7 +2,6 @@ package ledger_test
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 
@@ -10,7 +9,6 @@ import (
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/protocol/protocoltest"
-	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
 // Every other node announces the result, and the one that is asked for it stops answering.
@@ -30,9 +28,7 @@ func TestNodeDeniesNoResultThatItIsFetching(t *testing.T) {
 		}
 	}
 	c.runFor(fetching.GetTiming().SyncTimeout / 2)
-	var violation error
 	if _, err := fetching.ReadResult(id); errors.Is(err, ledger.ErrNotPublished) {
-		violation = fmt.Errorf("every other node serves round %s, expected the result or ErrCatchingUp: %w", id, err)
+		t.Errorf("every other node serves round %s, expected the result or ErrCatchingUp: %v", id, err)
 	}
-	knownissue.ExpectFailure(t, "fetching-node-denies-published-round", violation)
 }

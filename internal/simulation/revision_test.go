@@ -78,9 +78,7 @@ func TestKeeperGrowthCausesNoRevision(t *testing.T) {
 		})
 	})
 	assert.RequireNoError(t, err)
-	var violation error
 	if round.Revision != 1 {
-		violation = fmt.Errorf("%s has revision %d, although no key is lost", round, round.Revision)
+		t.Errorf("%s has revision %d, although no key is lost", round, round.Revision)
 	}
-	knownissue.ExpectFailure(t, "keeper-growth-causes-revision", violation)
 }

@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
@@ -109,14 +111,7 @@ func TestDraftThatAKeeperRefusesIsReplaced(t *testing.T) {
 	}
 }
 
-func omitRoundKeys(_ int, answer protocol.Message) protocol.Message {
-	if response, isSync := answer.(*protocol.SyncResponse); isSync {
-		response.Keeper.RoundKeys = nil
-	}
-	return answer
-}
-
-// newRevisingCluster returns nodes that have revision 1. Node 0 has registered revision 2, for a key that seemed lost.
+// newRevisingCluster returns nodes that have revision 1. Node 0 has registered revision 2, for a key that keeper 0 has lost.
 func newRevisingCluster(t *testing.T) *cluster {
 	c, isRequested := newCluster(t, 3), false
 	c.runUntil(time.Minute, func() bool {
@@ -129,19 +124,33 @@ func newRevisingCluster(t *testing.T) *cluster {
 			return isDescribe
 		}
 	}
-	c.tamper = omitRoundKeys
+	assert.RequireNoError(t, c.RoundKeys[0].Erase(node.KeyID{Times: c.nodes[0].tally.GetLedger().Get(roundID).Times}))
 	c.runUntil(time.Minute, func() bool { return isRequested })
-	c.tamper = nil
+	if !isRequested || !c.runtime.Now().Before(roundID.Time()) {
+		t.Fatal("node 0 has drafted no revision before the start")
+	}
+	c.reportFirstKeysAsHeld()
 	c.advanceBy(3 * time.Second)
 	return c
+}
+
+// reportFirstKeysAsHeld makes the keepers list the keys of revision 1, as after the return of the nodes that have them.
+func (c *cluster) reportFirstKeysAsHeld() {
+	digests := c.nodes[1].tally.GetLedger().Get(roundID).Round.RoundKeyDigests
+	c.tamper = func(_ int, answer protocol.Message) protocol.Message {
+		if response, isSync := answer.(*protocol.SyncResponse); isSync {
+			response.Keeper.RoundKeys = append(response.Keeper.RoundKeys, digests...)
+		}
+		return answer
+	}
 }
 
 // Node 0 would otherwise bring revision 2 after the start, and every relay would give up the round.
 func TestSiblingsCompleteTheRevisionOfANodeThatHasFailed(t *testing.T) {
 	c := newRevisingCluster(t)
-	c.tamper = omitRoundKeys
-	revised := c.completeUnsharedDescriptor(2)
 	c.tamper = nil
+	revised := c.completeUnsharedDescriptor(2)
+	c.reportFirstKeysAsHeld()
 	c.requirePublication(revised)
 }
 

@@ -6,12 +6,12 @@
 
 **Cause.** A clock sample is relative to the node's uptime, which the pause stops. The stopped keeper's last sample therefore voted for the stale time, against the keeper that answered.
 
-**Fix.** To the paused node, a peer's clock jumps ahead. The tally then counts the votes again without the earlier samples of failing peers, and gives relays no time while the result is ahead of its own.
+**Fix.** To the paused node, a peer's clock jumps ahead. The tally then counts the votes again without any sample from before the jump, and omits the time from its status while the result is ahead of its own. The relays that got such a status get another once there is a time.
 
 **Not chosen.** Dropping those samples from the agreed time itself would give a wrong clock more weight in the erasure of keys. That time and its confirmation are unchanged.
 
-**Why the rest is open.** A keeper that is silent, rather than refusing connections, counts as failing only once a poll of it has timed out. Until then its sample confirms the stale time. One attempt counted the votes without every sample from before the jump. That closed the gap, but a step of one keeper's clock in a healthy network then interrupted the tally's time and answered the relays' held status requests, which one keeper could repeat at will. `TestTallyAnnouncesChangeOfAgreedTime` failed, and the attempt was dropped. What remains to try is a shorter timeout for the first poll after a jump, which would only narrow the gap.
+**What failed.** The first fix dropped only the samples of peers whose poll had failed, so a silent keeper confirmed the stale time until its poll timed out. Dropping all samples while the doubt still withheld the whole status let one keeper answer every held status request at will: `TestTallyAnnouncesChangeOfAgreedTime` failed. The doubt now changes no token.
 
-**Cost.** If half of the keepers are down and another's clock really steps ahead, relays can get no time or status until one of those faults ends.
+**Cost.** If half of the keepers are down and another's clock really steps ahead, relays get no time until one of those faults ends.
 
-**Test.** `TestStoppedKeepersDoNotConfirmTheTimeAfterAPause`; `TestStoppedKeepersOutvoteAClockThatWasAlreadyAhead` limits the cost. `TestSilentKeepersDoNotConfirmTheTimeAfterAPause` is expected to fail, and `TestSilentKeepersDoNotConfirmTheTimeAfterTheirPollsTimeOut` is its control.
+**Test.** `TestStoppedKeepersDoNotConfirmTheTimeAfterAPause` and `TestSilentKeepersDoNotConfirmTheTimeAfterAPause`; `TestStoppedKeepersOutvoteAClockThatWasAlreadyAhead` limits the cost.

@@ -1,4 +1,4 @@
-# Open: a node denies a published round while it fetches the result
+# A node denies a published round while it fetches the result
 
 **Found by** an independent model, testing with the simulation (seed 24000437). It has not been run on separate processes.
 
@@ -6,8 +6,6 @@
 
 **Cause.** `awaitsRunningFetch` [asks no second peer for a result](result-fetched-from-every-peer.md) until a poll of the first has failed. `peer.isCurrent` [allows announced evidence to be pending](stalled-node-denies-published-round.md) for one `SyncTimeout`, so `findPublished` returns `ErrNotPublished` meanwhile. That timeout is the poll interval: 4 s in this schedule, and at most 5 minutes.
 
-**Remedy.** `findPublished` could return `ErrCatchingUp` for a certified round that a peer has announced as published. The list would still show the round as `closing`, and a node would still deny it until its next poll. That rule was built and passed this test, but was left out because no independent test or full run had covered it.
+**Fix.** A node answers 503 for a round whose result a peer has announced.
 
-**Cost.** None, since no fix is in place.
-
-**Test.** `TestNodeDeniesNoResultThatItIsFetching`, expected to fail.
+**Test.** `TestNodeDeniesNoResultThatItIsFetching`.
