@@ -21,6 +21,7 @@ import (
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/ledger"
+	"github.com/kalvane/kalcount/internal/migrate"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/storage"
 )
@@ -33,6 +34,9 @@ const (
 	approvedDirectory = "approved"
 	stateDirectory    = "state"
 )
+
+// stateFileNames lists the files of a collector's state directory that an archive holds besides the ledger's directories.
+var stateFileNames = []string{migrate.VersionName}
 
 // Create writes the node's backup to archivePath, which must not exist. The node may be running. If a published result
 // is missing or corrupt, or the running node may lack one, it writes the rest and returns an error that says so.
@@ -77,6 +81,9 @@ func (w archiveWriter) addNode(cfg *config.Config) (saved savedRecord, err error
 	if saved.usageRound, err = cfg.LoadUsageRound(config.MeasurementKind); err != nil {
 		return saved, err
 	}
+	if err := w.addStateFiles(cfg); err != nil {
+		return saved, err
+	}
 	saved.names = map[string]bool{}
 	for _, directory := range ledger.ListDirectories() {
 		corruptNames, err := visitLedgerDirectory(cfg, directory, func(name string, record, payload []byte) error {
@@ -91,6 +98,20 @@ func (w archiveWriter) addNode(cfg *config.Config) (saved savedRecord, err error
 		saved.corruptNames = append(saved.corruptNames, corruptNames...)
 	}
 	return saved, nil
+}
+
+// addStateFiles omits a file that is missing or a link.
+func (w archiveWriter) addStateFiles(cfg *config.Config) error {
+	for _, name := range stateFileNames {
+		source := filepath.Join(cfg.StateDirectory, name)
+		if info, err := os.Lstat(source); err != nil || !info.Mode().IsRegular() {
+			continue
+		}
+		if err := visitFile(path.Join(stateDirectory, name), source, w.addMember); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // visitLedgerDirectory follows a symbolic link to the directory unless it leads to the node's other state, follows none to

@@ -15,6 +15,8 @@ import (
 
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/ledger"
+	"github.com/kalvane/kalcount/internal/migrate"
+	"github.com/kalvane/kalcount/internal/storage"
 )
 
 // maxMemberBytes bounds one file of an archive. It is several times the result of the largest network.
@@ -33,10 +35,8 @@ func Restore(archivePath, directory string) (*config.Config, error) {
 			return fmt.Errorf("%s: %w", archivePath, err)
 		}
 		// loadNode reports an invalid configuration, under its final name.
-		if cfg, err := config.Load(filepath.Join(partial, config.FileName)); err == nil && cfg.Role != config.Relay {
-			return cfg.RecordRestore()
-		} else if err == nil && config.IsInside(cfg.EventSocket, filepath.Dir(cfg.Path)) && !config.IsInside(cfg.EventSocket, cfg.StateDirectory) {
-			return os.MkdirAll(filepath.Dir(cfg.EventSocket), 0o755)
+		if cfg, err := config.Load(filepath.Join(partial, config.FileName)); err == nil {
+			return prepareNode(cfg)
 		}
 		return nil
 	})
@@ -48,6 +48,24 @@ func Restore(archivePath, directory string) (*config.Config, error) {
 		return nil, errors.Join(err, os.RemoveAll(directory))
 	}
 	return cfg, nil
+}
+
+// prepareNode completes and migrates the extracted files.
+func prepareNode(cfg *config.Config) (err error) {
+	directory := filepath.Dir(cfg.Path)
+	if cfg.Role != config.Relay {
+		err = cfg.RecordRestore()
+	} else if config.IsInside(cfg.EventSocket, directory) && !config.IsInside(cfg.EventSocket, cfg.StateDirectory) {
+		err = os.MkdirAll(filepath.Dir(cfg.EventSocket), 0o755)
+	}
+	if err != nil {
+		return err
+	}
+	store, err := storage.Open(filepath.Join(directory, stateDirectory))
+	if err != nil {
+		return err
+	}
+	return errors.Join(migrate.Run(cfg, store), store.Close())
 }
 
 func extractArchive(input io.Reader, directory string) error {
@@ -83,7 +101,8 @@ func extractMember(header *tar.Header, content io.Reader, directory string) erro
 	isInstalledFile := path.Dir(name) == approvedDirectory ||
 		slices.Contains([]string{config.FileName, keyName, networkName, config.MembershipFileName, string(config.MeasurementKind), string(config.RosterKind)}, name) ||
 		slices.Contains(relayFileNames, name)
-	isAllowedName := fs.ValidPath(name) && (isLedgerFile || isInstalledFile)
+	isStateFile := path.Dir(name) == stateDirectory && slices.Contains(stateFileNames, path.Base(name))
+	isAllowedName := fs.ValidPath(name) && (isLedgerFile || isStateFile || isInstalledFile)
 	if !isAllowedName || header.Typeflag != tar.TypeReg || header.Size > maxMemberBytes {
 		return fmt.Errorf("member %.80q does not belong in a backup", name)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/migrate"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/storage"
 	"github.com/kalvane/kalcount/internal/transport"
@@ -16,7 +17,7 @@ import (
 // ownerFileName is the state file that holds the public key of the node that created the state directory.
 const ownerFileName = "owner"
 
-// openEnvironment loads the installed files and locks the state directory.
+// openEnvironment locks and migrates the state directory, and loads the installed files.
 func (d *daemon) openEnvironment() error {
 	key, err := config.LoadKey(d.config.IdentityKey)
 	if err != nil {
@@ -24,10 +25,6 @@ func (d *daemon) openEnvironment() error {
 	}
 	if d.config.CheckpointInterval.Duration != 0 {
 		d.logger.Warn("checkpoint_interval has no effect: remove it", "file", d.config.Path)
-	}
-	d.settings, err = newSettingsWatcher(d.config, key.Public(), d.logger, d.options.Settings)
-	if err != nil {
-		return err
 	}
 	store, err := storage.Open(d.config.StateDirectory)
 	if err != nil {
@@ -37,6 +34,13 @@ func (d *daemon) openEnvironment() error {
 	store.OnDamage = d.reportDamage
 	if err := claimStore(store, key.Public()); err != nil {
 		return fmt.Errorf("state_directory %s: %w", d.config.StateDirectory, err)
+	}
+	if err := migrate.Run(d.config, store); err != nil {
+		return fmt.Errorf("state_directory %s: %w", d.config.StateDirectory, err)
+	}
+	d.settings, err = newSettingsWatcher(d.config, key.Public(), d.logger, d.options.Settings)
+	if err != nil {
+		return err
 	}
 	newClient := transport.NewClient
 	if d.config.Role == config.Relay {

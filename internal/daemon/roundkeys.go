@@ -6,13 +6,11 @@ import (
 	"fmt"
 	"net"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/keeper"
-	"github.com/kalvane/kalcount/internal/measurement"
+	"github.com/kalvane/kalcount/internal/migrate"
 	"github.com/kalvane/kalcount/internal/node"
-	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/status"
 	"github.com/kalvane/kalcount/internal/unixsocket"
 	"github.com/kalvane/kalcount/internal/worker"
@@ -26,12 +24,20 @@ const keyDirectoryPollInterval = 200 * time.Millisecond
 func (d *daemon) openRoundKeys(ctx context.Context) (*worker.RoundKeys, error) {
 	action := fmt.Sprintf("Mount their volume. If they are lost for good, delete %s: the keeper then starts without them.", filepath.Join(d.config.StateDirectory, worker.LocationFileName))
 	open := func() (*worker.RoundKeys, error) {
-		if err := d.checkReleasedKeys(); err != nil {
+		if err := migrate.CheckRoundKeys(d.environment, d.listKeyDirectories()); err != nil {
 			action = fmt.Sprintf("Mount their volume, or restart with the previous round_key_directory and change it afterwards. If they are lost for good, delete %s: the keeper then starts without them.",
-				filepath.Join(d.config.StateDirectory, keeper.ReleasedPartDirectory))
+				filepath.Join(d.config.StateDirectory, migrate.LegacyPartDirectory))
 			return nil, err
 		}
-		return worker.OpenRecordedRoundKeys(d.config.RoundKeyDirectory, filepath.Dir(d.config.Path), d.environment.Store, d.environment.Now())
+		store := d.environment.Store
+		keys, err := worker.OpenRecordedRoundKeys(d.config.RoundKeyDirectory, filepath.Dir(d.config.Path), store, d.environment.Now())
+		if err != nil {
+			return nil, err
+		}
+		if err := migrate.MovePartLogs(store, keys); err != nil {
+			return nil, errors.Join(err, keys.Close())
+		}
+		return keys, nil
 	}
 	keys, err := open()
 	if !errors.Is(err, worker.ErrKeysAbsent) {
@@ -82,27 +88,4 @@ func eraseKeysPeriodically(ctx context.Context, machine *keeper.Keeper) {
 			machine.EraseExpiredKeys()
 		}
 	}
-}
-
-// checkReleasedKeys returns worker.ErrKeysAbsent in the first start after an upgrade, if the state directory shows a round
-// that needs its key and neither directory that this start would read has it.
-func (d *daemon) checkReleasedKeys() error {
-	if _, err := d.environment.Store.Read(worker.LocationFileName); err == nil {
-		return nil
-	}
-	var latestKeyRound protocol.RoundID
-	for _, directory := range d.listKeyDirectories() {
-		keys, _ := worker.ListKeyTimes(directory)
-		for _, times := range keys {
-			latestKeyRound = max(latestKeyRound, times.ID)
-		}
-	}
-	id, err := keeper.FindReleasedRound(d.environment, latestKeyRound)
-	isUnexpired := func(approved node.Approved[*measurement.Measurement]) bool {
-		return d.environment.Now().Before(protocol.ComputeTimes(id, approved.Content.Schedule).GetExpiryTime())
-	}
-	if err != nil || id == 0 || !slices.ContainsFunc(d.environment.GetSettings().Measurements, isUnexpired) {
-		return err
-	}
-	return fmt.Errorf("%w: the previous release had a key for round %s, which is not in %s", worker.ErrKeysAbsent, id, d.config.RoundKeyDirectory)
 }

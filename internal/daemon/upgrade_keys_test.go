@@ -11,14 +11,14 @@ import (
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
-	"github.com/kalvane/kalcount/internal/keeper"
+	"github.com/kalvane/kalcount/internal/migrate"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/status"
 )
 
 func TestUpgradedKeeperWaitsForTheKeysOfItsPartLogs(t *testing.T) {
 	cfg := configtest.NewNode(t, config.Keeper, 1)
-	parts := filepath.Join(cfg.StateDirectory, keeper.ReleasedPartDirectory)
+	parts := filepath.Join(cfg.StateDirectory, migrate.LegacyPartDirectory)
 	name := protocol.RoundID(time.Now().Add(time.Hour).Unix()).String()
 	assert.RequireNoError(t, errors.Join(os.MkdirAll(parts, 0o700), os.WriteFile(filepath.Join(parts, name), nil, 0o600)))
 	defer startNode(t, cfg, isolatedOptions)()

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/migrate"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
@@ -70,6 +71,7 @@ func TestPartLogsOfReleasesAndOfMergedDirectoriesAreImported(t *testing.T) {
 	assert.RequireNoError(t, err)
 	_, err = released.Append(records[4:])
 	assert.RequireNoError(t, err)
+	assert.RequireNoError(t, migrate.MovePartLogs(f.store, f.RoundKeys[f.index]))
 	f.restartKeeper()
 	if logs, _ := f.RoundKeys[f.index].ListPartLogs(); len(logs) != 1 || len(f.env.ListFilesOrExit("parts")) > 0 {
 		t.Errorf("the part logs are %v and %q, expected one beside the key", logs, f.env.ListFilesOrExit("parts"))

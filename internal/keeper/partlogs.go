@@ -1,15 +1,11 @@
 package keeper
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
-
-// ReleasedPartDirectory is the directory of the store in which v0.1.0 and v0.2.0 have the part logs.
-const ReleasedPartDirectory = "parts"
 
 // findPartLogTimes reports whether a round has a key here or may get one: its chains span the revisions. A log is kept
 // until the round is closed, which keeps the deletion of a large file out of the time between vote and result.
@@ -103,38 +99,15 @@ func (k *Keeper) deleteOrphanedPartLogs() {
 	}
 }
 
-// restorePartLogs leaves one file per round that needs a log. It imports the logs of the state directory, and the
-// further ones that result from merging two round key directories.
+// restorePartLogs leaves one file per round that needs a log. It imports the further ones that result from merging two round
+// key directories.
 func (k *Keeper) restorePartLogs() {
 	k.deleteOrphanedPartLogs()
 	for _, times := range k.listPartLogFiles() {
 		if first, needsLog := k.choosePartLogFile(times.ID); needsLog && first != times {
-			k.importPartLog(first, func(visit func(int64, []byte)) (node.Log, error) { return k.keys.OpenPartLog(times, visit) })
+			openSource := func(visit func(int64, []byte)) (node.Log, error) { return k.keys.OpenPartLog(times, visit) }
+			k.env.ExitOnError(node.ImportPartLog(k.keys, first, openSource))
 			k.env.ExitOnError(k.keys.RemovePartLog(times))
 		}
 	}
-	for _, name := range k.env.ListFilesOrExit(ReleasedPartDirectory) {
-		id, err := protocol.ParseRoundID(name)
-		if err != nil {
-			continue
-		}
-		path := ReleasedPartDirectory + "/" + name
-		if times, needsLog := k.choosePartLogFile(id); needsLog {
-			k.importPartLog(times, func(visit func(int64, []byte)) (node.Log, error) { return k.env.Store.OpenLog(path, visit) })
-		}
-		k.env.DeleteOrExit(path)
-	}
-}
-
-// importPartLog appends the records of the log that openSource opens to the file with the given times.
-func (k *Keeper) importPartLog(times protocol.Times, openSource func(visit func(int64, []byte)) (node.Log, error)) {
-	var records [][]byte
-	source, err := openSource(func(_ int64, record []byte) { records = append(records, bytes.Clone(record)) })
-	k.env.ExitOnError(err)
-	k.env.ExitOnError(source.Close())
-	destination, err := k.keys.OpenPartLog(times, func(int64, []byte) {})
-	k.env.ExitOnError(err)
-	_, err = destination.Append(records)
-	k.env.ExitOnError(err)
-	k.env.ExitOnError(destination.Close())
 }

@@ -29,7 +29,7 @@ var layers = []layer{
 	{"roles", "keeper relay tally", "primitives definitions protocol evidence"},
 	{"system", "approval config runfile storage transport transport/wire worker", "primitives definitions protocol system"},
 	{"server", "transport/peerserver", "primitives definitions protocol system"},
-	{"tools", "admin backup client estimate logfile plan results status web", "primitives definitions protocol evidence system tools"},
+	{"tools", "admin backup client estimate logfile migrate plan results status web", "primitives definitions protocol evidence system tools"},
 	{"programs", "cmd/kalcount daemon", "primitives definitions protocol evidence roles system server tools programs"},
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/keeper"
 	"github.com/kalvane/kalcount/internal/ledger"
+	"github.com/kalvane/kalcount/internal/migrate"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
@@ -91,6 +92,7 @@ func openNetwork(t *testing.T, directory string, offset int64) *testNetwork {
 		case config.Keeper:
 			keys, err := worker.OpenRoundKeys(cfg.RoundKeyDirectory)
 			assert.RequireNoError(t, err)
+			assert.RequireNoError(t, migrate.MovePartLogs(env.Store, keys))
 			machine, n.closers = keeper.New(env, keys), append(n.closers, keys.Close)
 		default:
 			machine = n.openRelay(env)
@@ -126,12 +128,13 @@ func (n *testNetwork) openNode(directory string) (*config.Config, *node.Environm
 	assert.RequireNoError(n.t, err)
 	key, err := config.LoadKey(cfg.IdentityKey)
 	assert.RequireNoError(n.t, err)
-	settings, err := cfg.LoadSettings()
-	assert.RequireNoError(n.t, err)
-	assert.RequireNoError(n.t, cfg.CheckSettings(settings, key.Public()))
 	store, err := storage.Open(cfg.StateDirectory)
 	assert.RequireNoError(n.t, err)
 	n.closers = append(n.closers, store.Close)
+	assert.RequireNoError(n.t, migrate.Run(cfg, store))
+	settings, err := cfg.LoadSettings()
+	assert.RequireNoError(n.t, err)
+	assert.RequireNoError(n.t, cfg.CheckSettings(settings, key.Public()))
 	return cfg, &node.Environment{
 		Runtime: queueRuntime{n, key.Public()}, Key: key, Store: store, GetSettings: func() *node.Settings { return settings },
 		NodeIndex: cfg.NodeIndex, DrawNoiseSeed: func(protocol.RoundID) [32]byte { return worker.DrawNoiseSeed(nil) },

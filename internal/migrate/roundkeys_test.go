@@ -1,4 +1,4 @@
-package keeper_test
+package migrate
 
 import (
 	"errors"
@@ -7,10 +7,14 @@ import (
 
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/codec"
-	"github.com/kalvane/kalcount/internal/keeper"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/tests/knownissue"
+)
+
+const (
+	roundID     protocol.RoundID = 1_800_000_000
+	keeperCount                  = 3
 )
 
 func TestReleasedPartLogShowsAKeyOnlyAtItsHolder(t *testing.T) {
@@ -33,7 +37,7 @@ func TestReleasedPartLogShowsAKeyOnlyAtItsHolder(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			peers, store := nodetest.NewPeersWithKeepers(t, keeperCount), nodetest.NewStore()
 			if test.hasThreeAddresses {
-				peers.Chain[0].Keepers[0].OtherAddresses = []string{formatAddress(1), formatAddress(2)}
+				peers.Chain[0].Keepers[0].OtherAddresses = []string{"node-1.invalid:7000", "node-2.invalid:7000"}
 			}
 			env, _ := nodetest.NewEnvironment(peers.GetKeeperKey(0), store, peers.BuildSettings(), first.Time())
 			if env.NodeIndex = test.nodeIndex; test.firstSplitRound != 0 {
@@ -43,7 +47,7 @@ func TestReleasedPartLogShowsAKeyOnlyAtItsHolder(t *testing.T) {
 				env.SaveOrExit("ballots/"+second.String(), protocol.Ballot{})
 			}
 			for _, id := range []protocol.RoundID{first, second} {
-				log, err := store.OpenLog(keeper.ReleasedPartDirectory+"/"+id.String(), nil)
+				log, err := store.OpenLog(LegacyPartDirectory+"/"+id.String(), nil)
 				assert.RequireNoError(t, err)
 				records := [][]byte{codec.Encode(protocol.Enrollment{})}
 				if id <= test.lastMarked {
@@ -53,10 +57,10 @@ func TestReleasedPartLogShowsAKeyOnlyAtItsHolder(t *testing.T) {
 				assert.RequireNoError(t, err)
 				assert.RequireNoError(t, log.Close())
 			}
-			if id, err := keeper.FindReleasedRound(env, 0); id != test.expected || err != nil {
+			if id, err := findLegacyKeyRound(env, 0); id != test.expected || err != nil {
 				t.Errorf("the round is %d with the error %v, expected %d", id, err, test.expected)
 			}
-			if id, err := keeper.FindReleasedRound(env, test.expected); id != 0 || err != nil {
+			if id, err := findLegacyKeyRound(env, test.expected); id != 0 || err != nil {
 				t.Errorf("the round after %d is %d with the error %v, expected 0", test.expected, id, err)
 			}
 		})
@@ -71,13 +75,13 @@ func TestReleasedPartLogShowsTheShareOfAnInterruptedJoin(t *testing.T) {
 			env, _ := nodetest.NewEnvironment(peers.GetKeeperKey(0), store, peers.BuildSettings(), roundID.Time())
 			env.NodeIndex = 1
 			env.SaveOrExit("first-split-round", roundID)
-			log, err := store.OpenLog(keeper.ReleasedPartDirectory+"/"+roundID.String(), nil)
+			log, err := store.OpenLog(LegacyPartDirectory+"/"+roundID.String(), nil)
 			assert.RequireNoError(t, err)
 			if !hasShare {
 				_, err = log.Append([][]byte{codec.Encode(true)})
 			}
 			assert.RequireNoError(t, errors.Join(err, log.Close()))
-			id, err := keeper.FindReleasedRound(env, 0)
+			id, err := findLegacyKeyRound(env, 0)
 			assert.RequireNoError(t, err)
 			var violation error
 			if isAwaited := id == roundID; isAwaited != hasShare {
