@@ -36,7 +36,7 @@ from summaries that a majority of the keepers have signed, unless --verify-full 
       --from 2027-01-01 --to 2027-01-31 --statistic exit_bytes,guard_clients --format csv`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			return options.printResults(command.Context(), command.OutOrStdout())
+			return options.printResults(command.Context(), command.OutOrStdout(), command.ErrOrStderr())
 		},
 	}
 	flags := command.Flags()
@@ -54,7 +54,7 @@ from summaries that a majority of the keepers have signed, unless --verify-full 
 	return command
 }
 
-func (f *resultsFlags) printResults(ctx context.Context, output io.Writer) error {
+func (f *resultsFlags) printResults(ctx context.Context, output, stderr io.Writer) error {
 	format, err := results.ParseFormat(f.format)
 	if err != nil {
 		return err
@@ -72,7 +72,7 @@ func (f *resultsFlags) printResults(ctx context.Context, output io.Writer) error
 	}
 	defer client.Close()
 	if f.from != "" || f.to != "" {
-		return f.printSeries(ctx, client, output, format)
+		return f.printSeries(ctx, client, output, stderr, format)
 	}
 	view, err := f.fetchRound(ctx, client)
 	if err != nil {
@@ -85,6 +85,11 @@ func (f *resultsFlags) printResults(ctx context.Context, output io.Writer) error
 				names = append(names, statistic.Name)
 			}
 			return fmt.Errorf("round %s has no statistic %q, expected one of %s", view.Round.ID, name, strings.Join(names, ", "))
+		}
+	}
+	if f.round != "" {
+		if err := client.AddLateDisputes(ctx, view); err != nil {
+			fmt.Fprintln(stderr, "warning: cannot check for disputes after the signature:", err)
 		}
 	}
 	view.KeepStatistics(f.statistics)
@@ -103,7 +108,7 @@ func (f *resultsFlags) fetchRound(ctx context.Context, client *results.Client) (
 	return view, client.ExplainError(ctx, id, err)
 }
 
-func (f *resultsFlags) printSeries(ctx context.Context, client *results.Client, output io.Writer, format results.Format) error {
+func (f *resultsFlags) printSeries(ctx context.Context, client *results.Client, output, stderr io.Writer, format results.Format) error {
 	from, _, err := parsePeriod("--from", f.from)
 	if err != nil {
 		return err
@@ -115,7 +120,9 @@ func (f *resultsFlags) printSeries(ctx context.Context, client *results.Client, 
 	if !to.IsZero() && !from.Before(to) {
 		return fmt.Errorf("--from %s is after --to %s", f.from, f.to)
 	}
-	return client.WriteSeries(ctx, output, results.SeriesOptions{From: from, To: to, Format: format, Statistics: f.statistics, VerifyFully: f.verifyFully})
+	return client.WriteSeries(ctx, output, results.SeriesOptions{
+		From: from, To: to, Format: format, Statistics: f.statistics, VerifyFully: f.verifyFully, Warnings: stderr,
+	})
 }
 
 // parsePeriod returns the day or the second [start, end) that text names, and zero times for "".

@@ -65,7 +65,11 @@ func prepareNode(cfg *config.Config) (err error) {
 	if err != nil {
 		return err
 	}
-	return errors.Join(migrate.Run(cfg, store), store.Close())
+	err = migrate.Run(cfg, store)
+	if err == nil && cfg.Role != config.Relay {
+		err = ledger.MarkRestored(store)
+	}
+	return errors.Join(err, store.Close())
 }
 
 func extractArchive(input io.Reader, directory string) error {

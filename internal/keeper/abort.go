@@ -26,7 +26,7 @@ func (k *Keeper) findAbortCause(r *replica, entry *ledger.Entry, proposal *proto
 	default:
 		return "", false
 	}
-	return cause, k.checkReady(r) == nil && k.ledger.HasHistory()
+	return cause, k.checkReady(r) == nil && k.ledger.HasHistoryOf(entry)
 }
 
 // mayBeCertified reports whether the keeper may have voted, and could still release.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
@@ -46,7 +47,7 @@ func TestKeeperAbortsOnlyOnceCaughtUp(t *testing.T) {
 // The other keepers are restored too, and only the tally may have the round's result.
 func TestRestoredKeeperAbortsOnlyOnceItHasTheHistory(t *testing.T) {
 	f := newEnrolledFixture(t, 1)
-	assert.RequireNoError(t, f.store.Remove("files-in-use"))
+	assert.RequireNoError(t, ledger.MarkRestored(f.store))
 	f.startKeeper(f.round.Times.GetExpiryTime())
 	for range 60 {
 		f.runtime.SetTime(f.runtime.Now().Add(time.Second))
@@ -54,7 +55,7 @@ func TestRestoredKeeperAbortsOnlyOnceItHasTheHistory(t *testing.T) {
 			if peer.PublicKey == f.Chain[0].Tally.PublicKey {
 				return nil
 			}
-			return &protocol.SyncResponse{Time: f.runtime.Now().UnixMilli(), LacksHistory: true}
+			return &protocol.SyncResponse{Time: f.runtime.Now().UnixMilli()}
 		})
 	}
 	f.requireAbortVote("")

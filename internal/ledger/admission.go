@@ -32,18 +32,12 @@ func (l *Ledger) boundTime(now time.Time) time.Time {
 	return clampTime(now, time.Time{}, slices.MaxFunc([]time.Time{l.confirmedTime, l.entries[index].ID.Time()}, time.Time.Compare))
 }
 
-// listActiveGenerations returns the generations that have rounds to come or to close. A round can close after its expiry.
-// While the ledger lacks the history, the previous generation counts too, whose collectors may be its only holders. It stays while
-// they are polled for departedSearchStart. Each of listHistoryGaps counts likewise.
+// listActiveGenerations returns the generations that have rounds to come or to close, which can be after the expiry. They
+// begin no later than the first period for which a collector has yet to answer.
 func (l *Ledger) listActiveGenerations(now time.Time) network.Chain {
-	chain, start := l.GetChain(), l.boundTime(now).Unix()
-	if l.lacksHistory {
-		if gaps := l.listHistoryGaps(chain, start); len(gaps) > 0 {
-			start = chain[gaps[0]+1].Start
-		}
-	}
-	if l.lacksHistory || l.departedSearchStart != 0 && l.departedSearchStart == chain.At(start).Start {
-		start = chain.At(start).Start - 1
+	start := l.boundTime(now).Unix()
+	if unsearched := protocol.NewRange(l.GetChain()[0].Start, start).Subtract(l.history.Searched); len(unsearched) > 0 {
+		start = unsearched[0].Start
 	}
 	return l.listGenerationsFrom(start, 0)
 }

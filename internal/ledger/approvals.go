@@ -20,8 +20,6 @@ type filesInUse struct {
 	// Releases up to v0.2.0 did not store the rounds.
 	MeasurementRound protocol.RoundID `cbor:"measurement_round,omitempty"`
 	RosterRound      protocol.RoundID `cbor:"roster_round,omitempty"`
-	// LacksHistory is Ledger.lacksHistory. It also holds without this file, which no backup has.
-	LacksHistory bool `cbor:"lacks_history,omitempty"`
 }
 
 // DecodeFilesInUse returns the measurement, which may be nil, and the roster's digest in the content of FilesInUseName.
@@ -61,9 +59,7 @@ func (l *Ledger) GetFilesInUse() (FileInUse[measurement.Measurement], FileInUse[
 // restoreFilesInUse takes the latest of the stored record, the installed files and the open rounds.
 func (l *Ledger) restoreFilesInUse() {
 	var stored filesInUse
-	l.lacksHistory = true
 	if l.env.LoadOrExit(FilesInUseName, &stored) {
-		l.lacksHistory = stored.LacksHistory
 		if stored.Measurement != nil {
 			l.measurementInUse = FileInUse[measurement.Measurement]{node.ApproveMeasurement(stored.Measurement), stored.MeasurementRound}
 		}
@@ -106,7 +102,7 @@ func (l *Ledger) retireOlderFiles(entry *Entry) {
 }
 
 func (l *Ledger) saveFilesInUse() {
-	l.env.SaveOrExit(FilesInUseName, filesInUse{l.measurementInUse.Content, l.rosterInUse.Digest, l.measurementInUse.Round, l.rosterInUse.Round, l.lacksHistory})
+	l.env.SaveOrExit(FilesInUseName, filesInUse{l.measurementInUse.Content, l.rosterInUse.Digest, l.measurementInUse.Round, l.rosterInUse.Round})
 }
 
 // advance makes content, a file of entry, the file in use if entry is the latest round. The descriptor has this collector's

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
@@ -19,7 +20,7 @@ const (
 	cacheBatchSize = 16
 )
 
-// countingStore counts the reads that return data, and the writes of the record cache.
+// countingStore counts the reads that return records, and the writes of the record cache.
 type countingStore struct {
 	*nodetest.Store
 	readCount, cacheWriteCount int
@@ -34,7 +35,7 @@ func (s *countingStore) Read(name string) ([]byte, error) {
 		return nil, node.ErrCorrupt
 	}
 	data, err := s.Store.Read(name)
-	if err == nil {
+	if err == nil && name != ledger.RangesName {
 		s.readCount++
 	}
 	return data, err

@@ -19,7 +19,8 @@ func TestRoundIsFetchedWhenItsDepartedHolderReturns(t *testing.T) {
 		c.startNode(collector, 0, c.peers.BuildSettings(), nodetest.NewStore())
 	}
 	c.runFor(time.Minute)
-	if _, err := c.findNode("tally/0").ListRounds(); err != nil {
+	c.describeLaterRound(c.findNode("tally/0"))
+	if err := checkList(c.findNode("tally/0").Ledger, true); err != nil {
 		t.Errorf("ListRounds returns the error %v while the departed collector is down", err)
 	}
 	holder.isDown = false

@@ -6,7 +6,6 @@ import (
 
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/ledger"
-	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
 func TestRestoredCollectorsListRoundsAfterAGenerationWithoutRounds(t *testing.T) {
@@ -21,12 +20,11 @@ func TestRestoredCollectorsListRoundsAfterAGenerationWithoutRounds(t *testing.T)
 	_, err := c.findNode(successor.Tally.Address).ListRounds()
 	assert.RequireNoError(t, err)
 
-	// A restored state directory lacks this file.
 	for _, collector := range successor.ListCollectors() {
-		assert.RequireNoError(t, c.findNode(collector.Address).store.Remove(ledger.FilesInUseName))
+		assert.RequireNoError(t, ledger.MarkRestored(c.findNode(collector.Address).store))
 	}
 	c.restartLatestGeneration()
 	c.runFor(10 * time.Minute)
-	_, violation := c.findNode(successor.Tally.Address).ListRounds()
-	knownissue.ExpectFailure(t, "empty-generation-blocks-round-list", violation)
+	_, err = c.findNode(successor.Tally.Address).ListRounds()
+	assert.RequireNoError(t, err)
 }

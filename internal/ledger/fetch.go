@@ -60,6 +60,17 @@ func (l *Ledger) choosePending(p *peer) (protocol.RoundID, bool) {
 	return 0, false
 }
 
+// dropFetchedRounds shortens p.pending from its end while the ledger has the evidence, and reports whether it is then empty.
+func (l *Ledger) dropFetchedRounds(p *peer) (isEmpty bool) {
+	for _, id := range slices.Backward(p.pending) {
+		if l.lacksEvidence(p.inventories[id]) {
+			return false
+		}
+		p.removePending(id)
+	}
+	return true
+}
+
 // maxResultFetchCount limits the copies of one result that are in transit at once.
 const maxResultFetchCount = 2
 
@@ -105,6 +116,9 @@ func (l *Ledger) requestEvidence(p *peer, slot *fetch, id protocol.RoundID, timi
 		// An answer that changes nothing will not improve until the peer's inventory does.
 		if err == nil && l.getInventory(id) == local && p.inventories[id] == remote {
 			p.removePending(id)
+			if l.findEntry(id) == nil && remote.HasResult() {
+				p.unfetched = limitRanges(p.unfetched.Union(getPeriod(remote.Times)))
+			}
 		}
 	})
 }

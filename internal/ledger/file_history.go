@@ -75,10 +75,8 @@ func (l *Ledger) hasHistoryAfter(id protocol.RoundID) bool {
 	hasFetchedHistory := l.hasFetchedHistory() || slices.ContainsFunc(generations[1:], func(successor *network.Generation) bool {
 		return successor.HasCollector(ownKey) && l.hasCaughtUpWithGeneration(successor)
 	})
-	isCaughtUp := func(p *peer) bool {
-		return p.isCaughtUp(id) && (hasFetchedHistory || p.hasHistory && p.isFetchedAfter(p.historyBacklog, id))
-	}
-	return (!l.lacksHistory || hasFetchedHistory) && slices.ContainsFunc(generations, func(generation *network.Generation) bool {
+	isCaughtUp := func(p *peer) bool { return p.isCaughtUp(id) }
+	return hasFetchedHistory && slices.ContainsFunc(generations, func(generation *network.Generation) bool {
 		tallyKey := generation.Tally.PublicKey
 		hasTally := tallyKey == ownKey || slices.ContainsFunc(l.peersByCollector[tallyKey], isCaughtUp)
 		others := slices.DeleteFunc(slices.Clone(generation.Keepers), func(keeper network.Collector) bool { return keeper.PublicKey == ownKey })

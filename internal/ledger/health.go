@@ -77,11 +77,11 @@ func (l *Ledger) listOwnProblems(now time.Time) (problems []node.Problem) {
 			Action:      "Wait a moment; if this persists, restore the connections to the keepers.",
 		})
 	}
-	if l.isAwaitingPreviousGeneration() {
+	if l.awaitsFormerCollectors() {
 		problems = append(problems, node.Problem{
 			Kind:        node.CatchingUp,
-			Description: "This node lacks rounds from before its generation's start, so it does not list any rounds.",
-			Action:      "Wait while it fetches them. If this persists, start a present or former collector that has them. Only if none is left, restore one from a backup that has them.",
+			Description: "This node may lack rounds from before its generation's start, and lists that period as unknown.",
+			Action:      "Wait while it fetches them. If this persists, start or restore a present or former collector that has them.",
 		})
 	}
 	if l.LacksSuccessor() {
@@ -99,4 +99,18 @@ func (l *Ledger) listOwnProblems(now time.Time) (problems []node.Problem) {
 		})
 	}
 	return problems
+}
+
+// unknownPeriodAlertRounds is the number of rounds for which an unknown period is a problem. Its collectors may be gone.
+const unknownPeriodAlertRounds = 7
+
+// awaitsFormerCollectors reports whether a collector has yet to answer for a recent period of an earlier generation.
+func (l *Ledger) awaitsFormerCollectors() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	var since int64
+	if index := len(l.entries) - len(l.open) - unknownPeriodAlertRounds; index >= 0 {
+		since = int64(l.entries[index].ID)
+	}
+	return l.listUnsearchedPeriods().Overlaps(since, l.getGeneration().Start)
 }

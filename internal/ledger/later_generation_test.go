@@ -63,7 +63,7 @@ func TestThirdGenerationWithTheHistoryDoesNotAwaitTheFirst(t *testing.T) {
 	// The keepers are restored from backups, and the tally loses its disk.
 	third := c.peers.Chain.GetLatest()
 	for _, keeper := range third.Keepers {
-		assert.RequireNoError(t, c.findNode(keeper.Address).store.Remove(ledger.FilesInUseName))
+		assert.RequireNoError(t, ledger.MarkRestored(c.findNode(keeper.Address).store))
 	}
 	c.findNode(third.Tally.Address).store = nodetest.NewStore()
 	c.restartLatestGeneration()
@@ -76,7 +76,9 @@ func TestFirstGenerationDoesNotEndTheWaitForTheSecond(t *testing.T) {
 	c.startThirdGeneration(4)
 	c.findNode("keeper-0/0").isDown = false
 	c.runFor(time.Minute)
-	if _, err := c.findNode(c.peers.Chain.GetLatest().Tally.Address).ListRounds(); err == nil {
-		t.Error("the tally lists the rounds although no collector of the second generation has answered")
-	}
+	// No collector of the second generation has answered.
+	tally := c.findNode(c.peers.Chain.GetLatest().Tally.Address)
+	assert.RequireNoError(t, checkList(tally.Ledger, true))
+	_, err := tally.ReadResult(roundID + 300)
+	assert.ExpectError(t, err, "catching up")
 }

@@ -40,6 +40,8 @@ type Ledger struct {
 	env   *node.Environment
 	clock *agreedClock
 	runID uint64
+	// openedAt is the uptime of Open.
+	openedAt time.Duration
 	// The generations in chainState change only while mutex and all roundMutexes are held.
 	chainState atomic.Pointer[chainState]
 
@@ -58,10 +60,18 @@ type Ledger struct {
 	sequence uint64
 	// uncachedCount is the number of published entries that the record cache lacks.
 	uncachedCount int
-	// lacksHistory is protocol.SyncResponse.LacksHistory.
-	lacksHistory bool
-	// firstStoredID is the earliest round that Open has found in the store, or 0.
-	firstStoredID protocol.RoundID
+
+	// history includes the periods of the closed rounds. savedHistory is its value at the latest write.
+	history        storedHistory
+	savedHistory   protocol.History
+	isSavingRanges bool
+	// hasNewOutcome is set if history may lack the period of a closed round.
+	hasNewOutcome bool
+	// pollCount is the number of polls that this run has begun.
+	pollCount uint64
+	// reads is in the order of the calls. nextReadPoll is the uptime at which they may next cause a poll.
+	reads        []pendingRead
+	nextReadPoll time.Duration
 
 	measurementInUse FileInUse[measurement.Measurement]
 	rosterInUse      FileInUse[node.Roster]
@@ -78,10 +88,7 @@ type Ledger struct {
 	// peerGeneration was in force then, and has given each collector its addresses.
 	peerGeneration  *network.Generation
 	peerGenerations network.Chain
-	// departedSearchStart is the start of the generation in which this run stopped waiting for the history although no read quorum
-	// had supplied it. It is 0 otherwise, and once a departed collector has.
-	departedSearchStart int64
-	arePeersCurrent     bool
+	arePeersCurrent bool
 	// hadProvisionalAddresses is the result of hasProvisionalAddresses at the last update of peers.
 	hadProvisionalAddresses bool
 	// confirmedTime is the latest confirmed time that boundTime has seen.
@@ -104,9 +111,8 @@ func Open(env *node.Environment) *Ledger {
 	if err := cmp.Or(l.restoreEntries(), l.checkStoredResults()); err != nil {
 		env.Exit(fmt.Errorf("%w: restore the previous file", err))
 	}
-	if len(l.entries) > 0 {
-		l.firstStoredID = l.entries[0].ID
-	}
+	l.openedAt = env.GetUptime()
+	l.restoreRanges()
 	l.restoreFilesInUse()
 	env.LoadOrExit(membershipsName, &l.memberships)
 	env.LoadOrExit(gapsName, &l.gaps)

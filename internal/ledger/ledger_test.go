@@ -50,7 +50,7 @@ func (c *collector) pullFrom(t *testing.T, source *collector, keeperNames ...str
 		}
 		response := source.HandleSync(request.(*protocol.SyncRequest))
 		// The test has given source the whole history.
-		response.LacksHistory = false
+		response.History.Complete = protocol.NewRange(0, protocol.EndOfTime)
 		return response
 	})
 	if !isIdle {
@@ -206,7 +206,8 @@ func TestEmptyLedgerCatchesUp(t *testing.T) {
 	// Keepers 0 and 1 do not answer, and their receipts would publish the stored result.
 	requireResult(ledger.ErrCatchingUp)
 	empty.pullFrom(t, source, "keeper-0", "keeper-2")
-	requireResult(ledger.ErrNotPublished)
+	// Another node may hold a majority of receipts.
+	requireResult(ledger.ErrCatchingUp)
 	assert.RequireNoError(t, source.mergeAll(evidence, "receipts"))
 	empty.pullFrom(t, source, "keeper-2")
 	requireResult(nil)

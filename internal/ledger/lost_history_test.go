@@ -2,7 +2,6 @@ package ledger_test
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -15,13 +14,18 @@ import (
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/protocol/protocoltest"
-	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
 func (c *cluster) publishRound(id protocol.RoundID) {
 	published := c.peers.BuildPublication(c.t, id, protocoltest.Outcome{})
 	assert.RequireNoError(c.t, c.nodes[0].Merge(&protocol.Evidence{Round: id, Result: published.Encoded, Receipts: published.Summary.Receipts}))
 	c.runFor(5 * time.Second)
+}
+
+// describeLaterRound gives n a round of the successor, which can mark an unknown period.
+func (c *cluster) describeLaterRound(n *clusterNode) {
+	round := c.peers.BuildRound(c.t, roundID+600)
+	assert.RequireNoError(c.t, n.Merge(&protocol.Evidence{Round: round.ID, Descriptor: &round.Signed}))
 }
 
 // rekeyCollectors appends a successor in which the last count collectors have new keys and addresses.
@@ -144,13 +148,14 @@ func TestCollectorsThatAllLackTheHistoryAwaitNoDepartedOneForever(t *testing.T) 
 				stores[n.address], n.isDown = n.store, true
 			}
 			for _, collector := range successor.ListCollectors() {
-				assert.RequireNoError(t, stores[collector.Address].Remove(ledger.FilesInUseName))
+				assert.RequireNoError(t, ledger.MarkRestored(stores[collector.Address]))
 				c.startNode(collector, 0, c.peers.BuildSettings(), stores[collector.Address])
 			}
 			c.runFor(5 * time.Second)
 			c.findNode(successor.Keepers[2].Address).isDown = true
 			restarted := c.startNode(successor.Tally, 0, c.peers.BuildSettings(), stores[successor.Tally.Address])
 			c.runFor(5 * time.Second)
+			c.describeLaterRound(restarted)
 			_, err := restarted.ListRounds()
 			assert.RequireNoError(t, err)
 		})
@@ -167,12 +172,12 @@ func TestRoundThatOnlyAStoppedDepartedCollectorHasIsNotDenied(t *testing.T) {
 	for _, collector := range successor.ListCollectors() {
 		c.startNode(collector, 0, c.peers.BuildSettings(), nodetest.NewStore())
 	}
-	c.runFor(5 * time.Second)
-	var violation error
-	if _, err := c.findNode("tally/0").ReadResult(publishedID); errors.Is(err, ledger.ErrNotPublished) {
-		violation = fmt.Errorf("a published round gives the error %w", err)
+	for restartCount := range 2 {
+		c.restartLatestGeneration()
+		if _, err := c.findNode("tally/0").ReadResult(publishedID); !errors.Is(err, ledger.ErrCatchingUp) {
+			t.Errorf("after %d restarts, a published round gives the error %v, expected ErrCatchingUp", restartCount, err)
+		}
 	}
-	knownissue.ExpectFailure(t, "only-departed-collector-has-round", violation)
 }
 
 func TestCollectorsWithoutHistoryMaySignTheFirstRoundOfASuccessor(t *testing.T) {
@@ -188,8 +193,8 @@ func TestCollectorsWithoutHistoryMaySignTheFirstRoundOfASuccessor(t *testing.T) 
 		c.findNode(successor.Keepers[2].Address).isDown = !expected
 		c.runFor(5 * time.Second)
 		tally := c.findNode("tally/0")
-		if tally.HasHistoryAfter(0) != expected || tally.HasHistory() || c.now.Unix() >= successor.Start {
-			t.Errorf("HasHistoryAfter is %t and HasHistory is %t, expected %t and false before the start", tally.HasHistoryAfter(0), tally.HasHistory(), expected)
+		if tally.HasHistoryAfter(0) != expected || tally.IsReadable() || c.now.Unix() >= successor.Start {
+			t.Errorf("HasHistoryAfter is %t and IsReadable is %t, expected %t and false before the start", tally.HasHistoryAfter(0), tally.IsReadable(), expected)
 		}
 	}
 }
@@ -249,6 +254,7 @@ func TestRestartedNodeCatchesUpOnlyByFetchingFromTheTallyAndMostKeepers(t *testi
 // startGenerationWithoutPredecessors returns the new tally of a wholly re-keyed network, whose previous collectors are down.
 func (c *cluster) startGenerationWithoutPredecessors() *ledger.Ledger {
 	successor := c.rekeyCollectors(4)
+	c.runFor(time.Second)
 	c.publishRound(roundID - 600)
 	c.runFor(time.Minute)
 	for _, n := range c.nodes {
@@ -276,8 +282,23 @@ func TestWaitForThePreviousGenerationIsAProblem(t *testing.T) {
 }
 
 func TestRoundsAreListedAfterThePreviousGenerationHasStoppedPermanently(t *testing.T) {
-	_, violation := newCluster(t, 1).startGenerationWithoutPredecessors().ListRounds()
-	knownissue.ExpectFailure(t, "round-list-awaits-departed-collectors", violation)
+	c := newCluster(t, 1)
+	tally := c.startGenerationWithoutPredecessors()
+	for index := range protocol.RoundID(7) {
+		if problems := c.findNode("new tally/0").listProblems(node.CatchingUp); len(problems) == 0 {
+			t.Errorf("after %d rounds, the unknown period is no problem", index)
+		}
+		published := c.peers.BuildPublication(t, roundID+120+60*index, protocoltest.Outcome{})
+		evidence := &protocol.Evidence{Round: published.Round.ID, Result: published.Encoded, Receipts: published.Summary.Receipts}
+		assert.RequireNoError(t, tally.Merge(evidence))
+	}
+	rounds, err := tally.ListRounds()
+	if err != nil || len(rounds) != 7 || !rounds[0].FollowsUnknownPeriod || rounds[1].FollowsUnknownPeriod {
+		t.Errorf("the list is %v with the error %v, expected 7 rounds after an unknown period", rounds, err)
+	}
+	if problems := c.findNode("new tally/0").listProblems(node.CatchingUp); len(problems) > 0 {
+		t.Errorf("the problems %q outlast 7 rounds", problems)
+	}
 }
 
 // The keeper is restored, so it claims the history only once it reaches the others. The tally has fetched only its latest round.
@@ -289,7 +310,7 @@ func TestEarlierRoundThatAPeerHasAnnouncedIsNotDenied(t *testing.T) {
 		n.cannotFetch = true
 	}
 	store := c.findNode("keeper-0/0").store
-	assert.RequireNoError(t, store.Remove(ledger.FilesInUseName))
+	assert.RequireNoError(t, ledger.MarkRestored(store))
 	restored := c.startNode(c.peers.Chain.GetLatest().Keepers[0], 0, c.peers.BuildSettings(), store)
 	restored.cannotDial = true
 	c.runFor(5 * time.Second)
@@ -303,9 +324,7 @@ func TestEarlierRoundThatAPeerHasAnnouncedIsNotDenied(t *testing.T) {
 		if _, err := tally.ReadResult(roundID - 600); !errors.Is(err, expected) {
 			t.Errorf("the published round gives the error %v, expected %v", err, expected)
 		}
-		if _, err := tally.ListRounds(); !errors.Is(err, expected) {
-			t.Errorf("the list gives the error %v, expected %v", err, expected)
-		}
+		assert.RequireNoError(t, checkEarlierList(tally, expected != nil))
 	}
 }
 

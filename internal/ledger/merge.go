@@ -94,6 +94,7 @@ func (l *Ledger) updateLockedEntry(id protocol.RoundID, described *protocol.Roun
 		l.announceChange()
 	}
 	if entry.IsClosed() && !current.IsClosed() {
+		l.hasNewOutcome = true
 		info := describeEntry(entry, l.env.Now())
 		l.env.Logger.Info("round closed", "round", id, "state", info.State, "reason", info.Reason)
 	}

@@ -3,13 +3,13 @@ package ledger_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/protocol"
-	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
 // newPartialHistoryCluster returns a wholly new generation in which one keeper has fetched only the latest earlier round,
@@ -25,15 +25,44 @@ func newPartialHistoryCluster(t *testing.T) *cluster {
 }
 
 // checkEarlierRound fails unless every present collector returns expected for the previous generation's published round.
+// With an error, its list must mark an unknown period.
 func (c *cluster) checkEarlierRound(expected error) error {
 	for _, collector := range c.peers.Chain.GetLatest().ListCollectors() {
 		n := c.findNode(collector.Address)
-		_, resultErr := n.ReadResult(roundID - 600)
-		if _, listErr := n.ListRounds(); !errors.Is(resultErr, expected) || !errors.Is(listErr, expected) {
-			return fmt.Errorf("%s returns the errors %v for the result and the list, expected %v", n.address, []error{resultErr, listErr}, []error{expected, expected})
+		if _, err := n.ReadResult(roundID - 600); !errors.Is(err, expected) {
+			return fmt.Errorf("the actual and the expected error of %s for the result are %v", n.address, []error{err, expected})
+		}
+		if err := checkEarlierList(n.Ledger, expected != nil); err != nil {
+			return fmt.Errorf("%s: %w", n.address, err)
 		}
 	}
 	return nil
+}
+
+// checkEarlierList is checkList that allows an unknown period after the last round. The new collectors are younger than
+// their generation, so they do not know its first seconds.
+func checkEarlierList(evidence *ledger.Ledger, mayLackRounds bool) error {
+	if mayLackRounds {
+		return checkList(evidence, true)
+	}
+	rounds, err := evidence.ListRounds()
+	if slices.ContainsFunc(rounds, func(r ledger.RoundInfo) bool { return r.FollowsUnknownPeriod }) {
+		return fmt.Errorf("the list %+v has an unknown period", rounds)
+	}
+	return err
+}
+
+// checkList fails unless the list shows exactly if it may lack rounds. Only an empty list does that with an error.
+func checkList(evidence *ledger.Ledger, mayLackRounds bool) error {
+	rounds, err := evidence.ListRounds()
+	if mayLackRounds && len(rounds) == 0 && errors.Is(err, ledger.ErrCatchingUp) {
+		return nil
+	}
+	isMarked := slices.ContainsFunc(rounds, func(r ledger.RoundInfo) bool { return r.FollowsUnknownPeriod || r.PrecedesUnknownPeriod })
+	if err == nil && isMarked != mayLackRounds {
+		err = fmt.Errorf("isMarked is %t for the list %+v", isMarked, rounds)
+	}
+	return err
 }
 
 func TestCopyOfAPartialHistoryDoesNotEndTheWait(t *testing.T) {
@@ -42,7 +71,7 @@ func TestCopyOfAPartialHistoryDoesNotEndTheWait(t *testing.T) {
 			c := newPartialHistoryCluster(t)
 			assert.RequireNoError(t, c.checkEarlierRound(ledger.ErrCatchingUp))
 			store := c.findNode("keeper-0/0").store
-			assert.RequireNoError(t, store.Remove(ledger.FilesInUseName))
+			assert.RequireNoError(t, ledger.MarkRestored(store))
 			c.startNode(c.peers.Chain[generationIndex].Keepers[0], 0, c.peers.BuildSettings(), store)
 			c.runFor(time.Minute)
 			assert.RequireNoError(t, c.checkEarlierRound(nil))
@@ -55,14 +84,14 @@ func TestRestartWithAPartialHistoryDoesNotEndTheWait(t *testing.T) {
 	tally := c.peers.Chain.GetLatest().Tally
 	c.startNode(tally, 0, c.peers.BuildSettings(), c.findNode(tally.Address).store)
 	c.runFor(5 * time.Second)
-	knownissue.ExpectFailure(t, "partial-history-ends-wait", c.checkEarlierRound(ledger.ErrCatchingUp))
+	assert.RequireNoError(t, c.checkEarlierRound(ledger.ErrCatchingUp))
 }
 
 // The tally opens with the latest earlier round, so only the announcement of an older one makes it wait.
 func TestRestartedNodeDoesNotDenyAnOlderRoundThatAPeerHasAnnounced(t *testing.T) {
 	c := newPartialHistoryCluster(t)
 	generation, store := c.peers.Chain.GetLatest(), c.findNode("keeper-0/0").store
-	assert.RequireNoError(t, store.Remove(ledger.FilesInUseName))
+	assert.RequireNoError(t, ledger.MarkRestored(store))
 	c.startNode(generation.Tally, 0, c.peers.BuildSettings(), c.findNode(generation.Tally.Address).store)
 	// The tally catches up with keeper 0 before its restore, and with keeper 2 after it.
 	lastKeeper := c.findNode(generation.Keepers[2].Address)

@@ -25,9 +25,11 @@ type peer struct {
 	// backlog is the part of pending that stems from the peer's first answer. It is valid once isSynced is set.
 	backlog  []protocol.RoundID
 	isSynced bool
-	// historyBacklog and hasHistory are the same for the first answer without LacksHistory.
-	historyBacklog []protocol.RoundID
-	hasHistory     bool
+	// pollNumber is that of the latest request. fetchedAnswer is the latest answer after which nothing was pending.
+	pollNumber                  uint64
+	latestAnswer, fetchedAnswer pollAnswer
+	// unfetched has the periods of the announced rounds for which the peer has sent no valid evidence.
+	unfetched protocol.Ranges
 	// pendingSince has the time at which each round of pending was announced, or zero if the peer was unreachable before.
 	pendingSince map[protocol.RoundID]time.Time
 	// isWithholding and generationStart are from the latest answer.
@@ -74,12 +76,19 @@ func (p *peer) isPollOverdue(now time.Time) bool {
 }
 
 func (p *peer) restartSync() {
-	p.cursor, p.isSyncRequested, p.isSynced, p.hasHistory = protocol.SyncCursor{}, true, false, false
+	p.cursor, p.isSyncRequested, p.isSynced = protocol.SyncCursor{}, true, false
+	p.latestAnswer = pollAnswer{}
+	p.fetchedAnswer = pollAnswer{}
+}
+
+func (p *peer) isPending(id protocol.RoundID) bool {
+	_, isFound := slices.BinarySearch(p.pending, id)
+	return isFound
 }
 
 func (p *peer) removePending(id protocol.RoundID) {
 	delete(p.pendingSince, id)
-	for _, ids := range []*[]protocol.RoundID{&p.pending, &p.backlog, &p.historyBacklog} {
+	for _, ids := range []*[]protocol.RoundID{&p.pending, &p.backlog} {
 		if index, found := slices.BinarySearch(*ids, id); found {
 			*ids = slices.Delete(*ids, index, index+1)
 		}
@@ -156,17 +165,23 @@ func (l *Ledger) hasCaughtUpWith(key identity.PublicKey, after protocol.RoundID)
 	return l.hasEnoughNodes(key, func(p *peer) bool { return p.isCaughtUp(after) })
 }
 
+// listUsableNodes returns the usable nodes of another collector, and how many speak for it: two, or the only one.
+func (l *Ledger) listUsableNodes(key identity.PublicKey) (nodes []*peer, minCount int) {
+	nodes = l.peersByCollector[key]
+	nodes = nodes[:min(len(nodes), network.CountUsableNodes(len(nodes)))]
+	return nodes, max(min(len(nodes), 2), 1)
+}
+
 // hasEnoughNodes reports whether key is another collector's, and isMatch holds for two of its usable nodes or the only one.
 func (l *Ledger) hasEnoughNodes(key identity.PublicKey, isMatch func(*peer) bool) bool {
-	nodes := l.peersByCollector[key]
-	nodes = nodes[:min(len(nodes), network.CountUsableNodes(len(nodes)))]
+	nodes, minCount := l.listUsableNodes(key)
 	matchCount := 0
 	for _, p := range nodes {
 		if isMatch(p) {
 			matchCount++
 		}
 	}
-	return key != l.env.Key.Public() && matchCount >= max(min(len(nodes), 2), 1)
+	return key != l.env.Key.Public() && matchCount >= minCount
 }
 
 // IsCaughtUp reports whether the ledger has fetched, since it was opened, what a majority of the other keepers

@@ -95,6 +95,9 @@ func (l *Ledger) loadOutcomeFile(directory string, id protocol.RoundID) ([]byte,
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	if entry := l.findEntry(id); entry != nil {
+		l.removeRanges(getPeriod(entry.Times))
+	}
 	l.removeEntries(func(entry *Entry) bool { return entry.ID == id })
 	for _, peer := range l.peers {
 		peer.restartSync()

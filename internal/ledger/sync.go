@@ -28,7 +28,8 @@ func (l *Ledger) stepPeers(alarm *node.Alarm) []*protocol.Evidence {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.updatePeers(alarm.Now)
-	l.updateLacksHistory()
+	l.updateRanges()
+	l.stepReads(alarm)
 	timing, localOrigin := l.computeTiming(), l.clock.read().localOrigin
 	for _, p := range l.peers {
 		if p.sync.LastError != nil && p.LastContact.After(alarm.Now) {
@@ -68,6 +69,9 @@ func (l *Ledger) requestInventories(p *peer, timing Timing) {
 	claims := slices.Clone(p.holder.claims)
 	p.isSyncRequested, p.lacksAnnouncement = false, false
 	sample, sentAt := clockSample{localOrigin: l.clock.readLocalOrigin()}, l.env.GetUptime()
+	l.pollCount++
+	p.pollNumber = l.pollCount
+	answer := pollAnswer{sentAt: sentAt, number: l.pollCount}
 	node.Request(l.env, p.Collector, request, timing.SyncTimeout, func(response *protocol.SyncResponse, err error) {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
@@ -81,7 +85,7 @@ func (l *Ledger) requestInventories(p *peer, timing Timing) {
 		} else if err == nil && p.sync.LastError != nil {
 			l.env.Logger.Info("collector is reachable", "collector", p.Name, "address", p.Address)
 		}
-		p.sync.End(l.env, err, timing.SyncInterval)
+		p.sync.End(l.env, err, l.chooseMaxRetryDelay(p, timing))
 		if err != nil {
 			// After a pause of this node, the outcome of a poll arrives later than its timeout.
 			delay := max(l.env.GetUptime()-sentAt-timing.SyncTimeout, 0)
@@ -116,7 +120,21 @@ func (l *Ledger) requestInventories(p *peer, timing Timing) {
 		// between the multiples of the interval, on which a round's deadlines fall.
 		p.LastContact, p.nextSync = now, now.Round(timing.SyncInterval).Add(timing.SyncInterval/2)
 		l.recordInventories(p, response, wasReachable)
+		if !response.IsWithheld {
+			answer.CreatedAt = response.History.CreatedAt
+			answer.Complete = limitRanges(response.History.Complete)
+			answer.Searched = limitRanges(response.History.Searched)
+			p.latestAnswer = answer
+		}
 	})
+}
+
+// chooseMaxRetryDelay is longer for a former collector, which has probably stopped for good.
+func (l *Ledger) chooseMaxRetryDelay(p *peer, timing Timing) time.Duration {
+	if l.isAdmitted(p.PublicKey) {
+		return timing.SyncInterval
+	}
+	return timing.SyncTimeout
 }
 
 func (l *Ledger) recordInventories(p *peer, response *protocol.SyncResponse, wasReachable bool) {
@@ -128,6 +146,8 @@ func (l *Ledger) recordInventories(p *peer, response *protocol.SyncResponse, was
 		// The response is complete, and the peer may have lost what it held before.
 		clear(p.inventories)
 		p.pending = nil
+		p.unfetched = nil
+		p.fetchedAnswer = pollAnswer{}
 		// The previous process may never answer, and the polls no longer show that.
 		for index := range p.fetches {
 			p.fetches[index].isAbandoned = true
@@ -148,9 +168,6 @@ func (l *Ledger) recordInventories(p *peer, response *protocol.SyncResponse, was
 	if !p.isSynced {
 		p.isSynced, p.backlog = true, slices.Clone(p.pending)
 	}
-	if !p.hasHistory && !response.LacksHistory {
-		p.hasHistory, p.historyBacklog = true, slices.Clone(p.pending)
-	}
 	for _, id := range p.pending {
 		if !wasReachable {
 			p.pendingSince[id] = time.Time{}
@@ -158,11 +175,8 @@ func (l *Ledger) recordInventories(p *peer, response *protocol.SyncResponse, was
 			p.pendingSince[id] = p.LastContact
 		}
 	}
-	isSettled := func(id protocol.RoundID) bool {
-		_, isPending := slices.BinarySearch(p.pending, id)
-		return !isPending
-	}
-	p.backlog, p.historyBacklog = slices.DeleteFunc(p.backlog, isSettled), slices.DeleteFunc(p.historyBacklog, isSettled)
+	isSettled := func(id protocol.RoundID) bool { return !p.isPending(id) }
+	p.backlog = slices.DeleteFunc(p.backlog, isSettled)
 	maps.DeleteFunc(p.pendingSince, func(id protocol.RoundID, _ time.Time) bool { return isSettled(id) })
 }
 
@@ -177,7 +191,7 @@ func (l *Ledger) HandleSync(request *protocol.SyncRequest) *protocol.SyncRespons
 		Cursor:          protocol.SyncCursor{Incarnation: l.incarnation, Sequence: l.sequence},
 		Time:            l.clock.Runtime.Now().UnixMilli(),
 		GenerationStart: l.GetChain().At(l.env.Now().Unix()).Start,
-		LacksHistory:    l.lacksHistory,
+		History:         l.history.History,
 	}
 	response.DraftSets, _ = l.updateDraftSets(request.DraftSets)
 	siblings := l.peersByCollector[l.env.Key.Public()]

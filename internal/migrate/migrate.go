@@ -30,7 +30,9 @@ type step struct {
 }
 
 // steps run in this order.
-var steps = []step{}
+var steps = []step{
+	{1, "record the complete ranges", importRanges},
+}
 
 // Run brings the files of a stopped node to CurrentVersion. store is its state directory.
 func Run(cfg *config.Config, store node.Store) error {

@@ -31,6 +31,8 @@ var completeMarker = codec.Encode(true)
 // roundRecord is the part of a file in recordDirectory that the migrations read.
 type roundRecord struct {
 	Times protocol.Times `cbor:"times"`
+	// Summary is zero without a result.
+	Summary codec.Digest `cbor:"summary"`
 }
 
 // CheckRoundKeys returns worker.ErrKeysAbsent in the first start after an upgrade, if the state directory shows a round

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	roundID     protocol.RoundID = 1_800_000_000
-	keeperCount                  = 3
+	roundID     = protocol.RoundID(1_800_000_000)
+	keeperCount = 3
 )
 
 func TestReleasedPartLogShowsAKeyOnlyAtItsHolder(t *testing.T) {

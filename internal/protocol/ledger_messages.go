@@ -60,8 +60,8 @@ type SyncResponse struct {
 	IsCutOff bool `cbor:"is_cut_off,omitempty"`
 	// DraftSets has those that the sender remembers.
 	DraftSets []DraftSet `cbor:"draft_sets,omitempty"`
-	// LacksHistory is set if the sender's state directory is new or restored, and it has not fetched the earlier rounds yet.
-	LacksHistory bool `cbor:"lacks_history,omitempty"`
+	// History holds for the inventories up to Cursor.
+	History History `cbor:"history,omitzero"`
 	// GenerationStart is the start of the generation that is in force at the sender.
 	GenerationStart int64 `cbor:"generation_start,omitempty"`
 	// IsWithheld is set in the answer to a former collector that has exceeded its quota. It lacks the inventories.

@@ -138,7 +138,10 @@ func (c *Client) ListRounds(ctx context.Context) ([]RoundEntry, error) {
 		if entry.ID != id.String() || entry.End.Unix() <= int64(id) || isOutOfOrder {
 			return nil, fmt.Errorf("list of rounds: element %d (%.40q) is out of order or has inconsistent times", index, entry.ID)
 		}
-		entries[index] = NewRoundEntry(protocol.Times{ID: id, End: entry.End.Unix()}, replaceUnprintable(entry.State), replaceUnprintable(entry.Reason))
+		entries[index].Start = id.Time()
+		entries[index].End = entry.End.Truncate(time.Second).UTC()
+		entries[index].State = replaceUnprintable(entry.State)
+		entries[index].Reason = replaceUnprintable(entry.Reason)
 		entries[index].GapReason = replaceUnprintable(entry.GapReason)
 	}
 	return entries, nil
@@ -213,10 +216,30 @@ func (c *Client) FetchLatestResult(ctx context.Context) (*View, error) {
 	}
 	for _, entry := range slices.Backward(entries) {
 		if entry.State == StatePublished {
-			return c.FetchResult(ctx, entry.RoundID())
+			view, err := c.FetchResult(ctx, entry.RoundID())
+			if err == nil {
+				view.LateDisputedCount = entry.LateDisputedCount
+			}
+			return view, err
 		}
 	}
 	return nil, fmt.Errorf("%w: the collector has no result yet (rounds listed: %d)", ErrNotPublished, len(entries))
+}
+
+// lateDisputeTimeout bounds the wait for the list, which a collector that is catching up withholds.
+const lateDisputeTimeout = 3 * time.Second
+
+// AddLateDisputes sets view.LateDisputedCount from the list of rounds.
+func (c *Client) AddLateDisputes(ctx context.Context, view *View) error {
+	ctx, cancel := context.WithTimeout(ctx, lateDisputeTimeout)
+	defer cancel()
+	entries, err := c.ListRounds(ctx)
+	for _, entry := range entries {
+		if entry.RoundID() == view.Round.ID {
+			view.LateDisputedCount = entry.LateDisputedCount
+		}
+	}
+	return err
 }
 
 // ExplainError adds the listed state and reason of round id to an ErrNotPublished. It returns other errors unchanged.
@@ -227,6 +250,9 @@ func (c *Client) ExplainError(ctx context.Context, id protocol.RoundID, err erro
 	entries, listErr := c.ListRounds(ctx)
 	if listErr != nil {
 		return errors.Join(err, listErr)
+	}
+	if isInUnknownPeriod(entries, id.Time(), id.Time().Add(time.Second)) {
+		return fmt.Errorf("round %s is %s: %s", id, StateUnknown, reasonUnknown)
 	}
 	for entry := range FillTimeline(entries, id.Time(), id.Time().Add(time.Second), time.Now()) {
 		if entry.Reason != reasonBeforeFirst {

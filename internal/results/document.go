@@ -22,6 +22,8 @@ type Document struct {
 	Distinct     []DocumentDistinct `json:"distinct"`
 	// Disputed names the included relays whose counts may lack the events of a copy. It is omitted if it is empty.
 	Disputed []string `json:"disputed,omitempty"`
+	// LateDisputedCount is that of the View. The API omits it, so that totals.json never changes.
+	LateDisputedCount int `json:"late_disputed_count,omitempty"`
 }
 
 // DocumentCoverage holds the included share of each role's weight.
@@ -63,6 +65,7 @@ func (v *View) BuildDocument() *Document {
 		Epsilon: budget.Epsilon.Float(), Delta: budget.Delta.Float(), TotalEpsilon: v.ComputeTotalEpsilon(),
 		Coverage: DocumentCoverage{v.ComputeCoverage(roster.Guard), v.ComputeCoverage(roster.Exit)},
 		Counters: make([]DocumentCounter, 0, len(v.Totals.Counters)), Distinct: []DocumentDistinct{}, Disputed: v.listDisputed(),
+		LateDisputedCount: v.LateDisputedCount,
 	}
 	document.Included, document.Excluded = v.ListRelays()
 	for _, statistic := range v.Statistics {

@@ -124,7 +124,7 @@ func (e *columnEncoder) appendStatistic(text []byte, view *View, statistic *Stat
 	reason := ""
 	if statistic.HasOverflow {
 		reason = reasonOverflow
-	} else if view.Totals.DisputedCount > 0 {
+	} else if view.CountDisputed() > 0 {
 		reason = reasonDisputed
 	}
 	afterEstimate := e.appendCells(nil, 8, string(statistic.Kind), StatePublished, reason)

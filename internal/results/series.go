@@ -26,6 +26,8 @@ type SeriesOptions struct {
 	// collectors instead of a majority of keepers. It is off by default because a result grows with the roster and a
 	// summary does not. Turn it on for an audit. See journal/results-from-summaries.md.
 	VerifyFully bool
+	// Warnings, unless nil, receives the lines that concern the whole series.
+	Warnings io.Writer
 }
 
 // seriesChunk is the text of one round.
@@ -46,6 +48,9 @@ func (c *Client) WriteSeries(ctx context.Context, output io.Writer, options Seri
 	now := time.Now()
 	if options.To.IsZero() {
 		options.To = now
+	}
+	if options.Warnings != nil && isInUnknownPeriod(entries, options.From, options.To) {
+		fmt.Fprintln(options.Warnings, "warning: the series may lack published rounds, because a part of its period is unknown to this collector")
 	}
 	if options.From.IsZero() {
 		options.From = options.To
@@ -99,6 +104,7 @@ func (c *Client) encodeRound(ctx context.Context, entry RoundEntry, options Seri
 	if err != nil {
 		return err
 	}
+	view.LateDisputedCount = entry.LateDisputedCount
 	view.KeepStatistics(options.Statistics)
 	*chunk = seriesChunk{encoder.appendRound(chunk.text[:0], view), view.Statistics}
 	for _, name := range options.Statistics {

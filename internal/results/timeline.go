@@ -13,7 +13,9 @@ const day = 24 * time.Hour
 const (
 	StatePublished = "published"
 	// StateNotRun is the state of a period that /v1/rounds omits. Only FillTimeline produces it.
-	StateNotRun    = "not_run"
+	StateNotRun = "not_run"
+	// StateUnknown replaces StateNotRun in a period of which the collector may lack rounds.
+	StateUnknown   = "unknown"
 	stateScheduled = "scheduled"
 	stateAborted   = "aborted"
 )
@@ -21,6 +23,7 @@ const (
 const (
 	reasonNoDescriptor = "no descriptor has the signatures of all collectors, so the round never started"
 	reasonBeforeFirst  = "before the first round that this collector lists"
+	reasonUnknown      = "this collector has no record of the period, so a round may have been published"
 	// reasonNotMeasured follows the name of a statistic.
 	reasonNotMeasured = " is not in this round's measurement"
 )
@@ -34,6 +37,12 @@ type RoundEntry struct {
 	Reason string    `json:"reason"`
 	// GapReason is what the collector knows about the rounds after this one that got no descriptor.
 	GapReason string `json:"gap_reason,omitempty"`
+	// FollowsUnknownPeriod is set if the list may lack rounds between the previous one and this.
+	FollowsUnknownPeriod bool `json:"follows_unknown_period,omitempty"`
+	// PrecedesUnknownPeriod is set on the last round, if the list may lack rounds after it.
+	PrecedesUnknownPeriod bool `json:"precedes_unknown_period,omitempty"`
+	// LateDisputedCount is the number of disputed relays that the result does not flag, because it was signed already.
+	LateDisputedCount int `json:"late_disputed_count,omitempty"`
 }
 
 // NewRoundEntry returns the entry of the round with the given times.
@@ -46,7 +55,7 @@ func (e RoundEntry) RoundID() protocol.RoundID { return protocol.RoundID(e.Start
 
 // IsOpen reports whether the round has no outcome yet.
 func (e RoundEntry) IsOpen() bool {
-	return e.State != StatePublished && e.State != StateNotRun && e.State != stateAborted
+	return e.State != StatePublished && e.State != StateNotRun && e.State != StateUnknown && e.State != stateAborted
 }
 
 // ExplainAbsence returns why a round that is not published has no result.
@@ -60,19 +69,24 @@ func (e RoundEntry) ExplainAbsence() string {
 	return "the collector gives no reason"
 }
 
-// FillTimeline yields the entries that start in [from, to), and a StateNotRun entry for each round that is absent
-// from entries and has started by now. An absent round has the duration of the preceding entry; before the first
+// FillTimeline yields the entries that start in [from, to), and a StateNotRun or StateUnknown entry for each round that
+// is absent from entries and has started by now. An absent round has the duration of the preceding entry; before the first
 // entry there is one per whole day. entries must be sorted by start, and each must end after it starts.
 func FillTimeline(entries []RoundEntry, from, to, now time.Time) iter.Seq[RoundEntry] {
 	return func(yield func(RoundEntry) bool) {
-		fillGap := func(start, end time.Time, step time.Duration, reason string) bool {
+		fillGap := func(start, end time.Time, step time.Duration, reason string, isUnknown bool) bool {
+			state := StateNotRun
+			if isUnknown {
+				state = StateUnknown
+				reason = reasonUnknown
+			}
 			if stepSeconds := int64(step / time.Second); start.Before(from) {
 				skippedCount := (from.Unix() - start.Unix() + stepSeconds - 1) / stepSeconds
 				start = time.Unix(start.Unix()+skippedCount*stepSeconds, 0)
 			}
 			for ; start.Before(end) && start.Before(to) && !start.After(now); start = start.Add(step) {
 				times := protocol.Times{ID: protocol.RoundID(start.Unix()), End: min(start.Add(step).Unix(), end.Unix())}
-				if !yield(NewRoundEntry(times, StateNotRun, reason)) {
+				if !yield(NewRoundEntry(times, state, reason)) {
 					return false
 				}
 			}
@@ -80,10 +94,10 @@ func FillTimeline(entries []RoundEntry, from, to, now time.Time) iter.Seq[RoundE
 		}
 		endless := now.AddDate(2, 0, 0)
 		if len(entries) == 0 {
-			fillGap(from.Truncate(day), endless, day, reasonBeforeFirst)
+			fillGap(from.Truncate(day), endless, day, reasonBeforeFirst, false)
 			return
 		}
-		if !fillGap(from.Truncate(day), entries[0].Start.Truncate(day), day, reasonBeforeFirst) {
+		if !fillGap(from.Truncate(day), entries[0].Start.Truncate(day), day, reasonBeforeFirst, entries[0].FollowsUnknownPeriod) {
 			return
 		}
 		coveredUntil := entries[0].Start
@@ -95,16 +109,30 @@ func FillTimeline(entries []RoundEntry, from, to, now time.Time) iter.Seq[RoundE
 				coveredUntil = entry.End
 			}
 			nextStart := endless
+			isUnknown := entry.PrecedesUnknownPeriod
 			if index+1 < len(entries) {
 				nextStart = entries[index+1].Start
+				isUnknown = entries[index+1].FollowsUnknownPeriod
 			}
 			reason := reasonNoDescriptor
 			if entry.GapReason != "" {
 				reason += "; " + entry.GapReason
 			}
-			if !fillGap(coveredUntil, nextStart, entry.End.Sub(entry.Start), reason) {
+			if !fillGap(coveredUntil, nextStart, entry.End.Sub(entry.Start), reason, isUnknown) {
 				return
 			}
 		}
 	}
+}
+
+// isInUnknownPeriod reports whether entries may lack a round that starts in [from, to).
+func isInUnknownPeriod(entries []RoundEntry, from, to time.Time) bool {
+	var previousEnd time.Time
+	for _, entry := range entries {
+		if entry.FollowsUnknownPeriod && previousEnd.Before(to) && from.Before(entry.Start) {
+			return true
+		}
+		previousEnd = entry.End
+	}
+	return len(entries) > 0 && entries[len(entries)-1].PrecedesUnknownPeriod && previousEnd.Before(to)
 }

@@ -24,6 +24,13 @@ type View struct {
 	Result *protocol.Result
 	// Statistics lists the measurement's statistics and then its distinct counts.
 	Statistics []Statistic
+	// LateDisputedCount is that of the round's RoundEntry. No signature covers it.
+	LateDisputedCount int
+}
+
+// CountDisputed returns the number of included relays whose counts may lack events.
+func (v *View) CountDisputed() int {
+	return v.Totals.DisputedCount + min(max(v.LateDisputedCount, 0), v.Totals.IncludedCount)
 }
 
 // ListWarnings returns the sentences that a reader of the round's figures must see.
@@ -67,12 +74,12 @@ func (v *View) describeImplausible() string {
 
 // describeDisputes returns a sentence on the disputed relays, or "" if there is none. Only a result has their names.
 func (v *View) describeDisputes() string {
-	if v.Totals.DisputedCount == 0 {
+	if v.CountDisputed() == 0 {
 		return ""
 	}
 	const maxNameCount = 10
-	subject := fmt.Sprintf("%d of the included relays", v.Totals.DisputedCount)
-	if names := v.listDisputed(); len(names) > 0 && len(names) <= maxNameCount {
+	subject := fmt.Sprintf("%d of the included relays", v.CountDisputed())
+	if names := v.listDisputed(); len(names) == v.CountDisputed() && len(names) <= maxNameCount {
 		subject = strings.Join(names, ", ")
 	}
 	return fmt.Sprintf("Disputed: %s. A second run of such a relay had a source in this round, so the totals may lack its events.", subject)

@@ -41,6 +41,9 @@ func convertRounds(rounds []ledger.RoundInfo) []results.RoundEntry {
 	for index, round := range rounds {
 		entries[index] = results.NewRoundEntry(round.Times, string(round.State), round.Reason)
 		entries[index].GapReason = round.GapReason
+		entries[index].FollowsUnknownPeriod = round.FollowsUnknownPeriod
+		entries[index].PrecedesUnknownPeriod = round.PrecedesUnknownPeriod
+		entries[index].LateDisputedCount = round.LateDisputedCount
 	}
 	return entries
 }

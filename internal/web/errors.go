@@ -28,7 +28,7 @@ func resolveNothing(*http.Request) (resource, error) {
 func (h *handler) writeError(writer http.ResponseWriter, request *http.Request, err error) {
 	status, title := http.StatusInternalServerError, "Something went wrong"
 	switch _, isNotFound := errors.AsType[notFoundError](err); {
-	case isNotFound, errors.Is(err, ledger.ErrNotPublished):
+	case isNotFound, errors.Is(err, ledger.ErrNotPublished), errors.Is(err, ledger.ErrNoRecord):
 		status, title = http.StatusNotFound, "Not found"
 	case errors.Is(err, errMethod):
 		status, title = http.StatusMethodNotAllowed, "This site is read-only"

@@ -33,7 +33,7 @@ func newFigure(view *results.View, statistic *results.Statistic, binIndex int) f
 		interval: estimate.Interval{Value: value, Low: value, High: value}, Quantity: results.FormatQuantity(float64(value), isBytes),
 		Total: results.FormatInteger(value), Coverage: view.DescribeCoverage(statistic.GetRole()), IsDistinct: statistic.Distinct != nil,
 		IsLost: statistic.IsLostInNoise(value), IsSaturated: statistic.Kind == results.KindLowerBound, IsImplausible: statistic.IsImplausible,
-		IsDisputed: view.Totals.DisputedCount > 0,
+		IsDisputed: view.CountDisputed() > 0,
 	}
 	f.IsPartial = f.IsDistinct && statistic.Coverage < 1
 	if isBytes {

@@ -6,6 +6,7 @@ package web
 
 import (
 	"context"
+	"errors"
 	"mime"
 	"net/http"
 	"strconv"
@@ -34,6 +35,7 @@ const (
 // Ledger is the part of *ledger.Ledger that is public.
 type Ledger interface {
 	ListRounds() ([]ledger.RoundInfo, error)
+	ConfirmRead(id protocol.RoundID, done func(error))
 	ReadResult(id protocol.RoundID) ([]byte, error)
 	ReadSummary(id protocol.RoundID) (*protocol.AttestedSummary, error)
 }
@@ -93,10 +95,33 @@ func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 // addRoute serves GET requests that match pattern with the resource that resolve returns.
 func (h *handler) addRoute(pattern string, resolve func(*http.Request) (resource, error)) {
 	h.mux.HandleFunc("GET "+pattern, func(writer http.ResponseWriter, request *http.Request) {
-		if err := h.serveResource(writer, request, resolve); err != nil {
+		err := h.serveResource(writer, request, resolve)
+		if errors.Is(err, ledger.ErrNotPublished) {
+			if err = h.confirmRead(request); err == nil {
+				err = h.serveResource(writer, request, resolve)
+			}
+		}
+		if err != nil {
 			h.writeError(writer, request, err)
 		}
 	})
+}
+
+// confirmRead waits until the ledger would have the requested round's result if any other node had served it.
+func (h *handler) confirmRead(request *http.Request) error {
+	id, err := parseRoundID(request.PathValue("id"))
+	if err != nil {
+		return err
+	}
+	outcome := make(chan error, 1)
+	h.Ledger.ConfirmRead(id, func(err error) { outcome <- err })
+	select {
+	case err := <-outcome:
+		return err
+	case <-time.After(maxQueueTime):
+		// A stalled disk stops the ledger's steps.
+		return ledger.ErrCatchingUp
+	}
 }
 
 func (h *handler) serveResource(writer http.ResponseWriter, request *http.Request, resolve func(*http.Request) (resource, error)) error {

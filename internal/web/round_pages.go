@@ -117,6 +117,7 @@ func (p *pageRequest) buildRoundPage() (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	view.LateDisputedCount = status.Entry.LateDisputedCount
 	if data.Thresholds, err = view.Round.GetThresholds(view.Result.Roster); err != nil {
 		return nil, err
 	}

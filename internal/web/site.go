@@ -131,7 +131,11 @@ func (h *handler) loadSummaryIfPublished(entry results.RoundEntry) (*results.Vie
 	if !isPublished(entry) {
 		return nil, nil
 	}
-	return h.loadSummary(entry.RoundID())
+	view, err := h.loadSummary(entry.RoundID())
+	if err == nil {
+		view.LateDisputedCount = entry.LateDisputedCount
+	}
+	return view, err
 }
 
 // loadSummary returns the view of a published round without its relays.
@@ -151,7 +155,7 @@ func (h *handler) loadSummary(id protocol.RoundID) (*results.View, error) {
 func (p *pageRequest) loadLatestSummary(end time.Time) (*results.View, error) {
 	for _, entry := range slices.Backward(p.entries) {
 		if isPublished(entry) && entry.Start.Before(end) {
-			return p.loadSummary(entry.RoundID())
+			return p.loadSummaryIfPublished(entry)
 		}
 	}
 	return nil, nil

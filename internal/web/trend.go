@@ -11,9 +11,6 @@ import (
 	"github.com/kalvane/kalcount/internal/results"
 )
 
-// stateUnknown replaces the states that only say that evidence is absent, while the collector is catching up.
-const stateUnknown = "unknown"
-
 // windowLengths lists the numbers of rounds that a chart links to. The last bounds the work of one page.
 var windowLengths = []int{30, 90, 365}
 
@@ -53,7 +50,7 @@ func (p *pageRequest) listTimeline(end time.Time, maxCount int) []results.RoundE
 	var timeline []results.RoundEntry
 	for entry := range results.FillTimeline(p.entries, from, end, p.now) {
 		if (entry.State == results.StateNotRun || entry.State == string(ledger.Unconfirmed)) && p.catchUpError != nil {
-			entry.State, entry.Reason = stateUnknown, "this collector has not yet fetched the round from the others"
+			entry.State, entry.Reason = results.StateUnknown, "this collector has not yet fetched the round from the others"
 		}
 		timeline = append(timeline[max(len(timeline)-maxCount+1, 0):], entry)
 	}

@@ -1,4 +1,4 @@
-# Open: restored collectors wait for a generation that had no round
+# Restored collectors wait for a generation that had no round
 
 **Found by** an independent model, testing the [wait for earlier rounds](round-list-awaits-departed-collectors.md).
 
@@ -6,8 +6,6 @@
 
 **Cause.** A restored node no longer knows that it has fetched the history. `listHistoryGaps` then accepts only a stored round from before the re-keying as evidence, and none exists.
 
-**Fix.** None, and none was built. A first generation without rounds, and one whose rounds were never fetched, leave the same stored rounds. It remains to try recording the completed fetch in backups, which changes their format.
+**Fix.** Backups hold the [complete ranges](../complete-ranges.md).
 
-**Cost.** None.
-
-**Test.** `TestRestoredCollectorsListRoundsAfterAGenerationWithoutRounds` is expected to fail.
+**Test.** `TestRestoredCollectorsListRoundsAfterAGenerationWithoutRounds`.

@@ -6,6 +6,6 @@
 
 **Cause.** `awaitsRunningFetch` [asks no second peer for a result](result-fetched-from-every-peer.md) until a poll of the first has failed. `peer.isCurrent` [allows announced evidence to be pending](stalled-node-denies-published-round.md) for one `SyncTimeout`, so `findPublished` returns `ErrNotPublished` meanwhile. That timeout is the poll interval: 4 s in this schedule, and at most 5 minutes.
 
-**Fix.** A node answers 503 for a round whose result a peer has announced.
+**Fix.** A node answers 503 for a round whose result a peer has announced. Before the announcement, a [poll that follows the request](../complete-ranges.md) finds it.
 
-**Test.** `TestNodeDeniesNoResultThatItIsFetching`.
+**Test.** `TestNodeDeniesNoResultThatItIsFetching`, `TestDenialAwaitsAPollThatFollowsTheRequest`.

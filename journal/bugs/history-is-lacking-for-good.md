@@ -1,5 +1,7 @@
 # Collectors waited forever for the history of one that had left
 
+*[Complete ranges](../complete-ranges.md) have replaced the mechanism of this fix.*
+
 **Found by** an independent model, testing recent fixes.
 
 **How it showed.** A keeper was re-keyed. Later all collectors were restored, or upgraded from v0.1.0. From then on a restarted tally answered 503 while any one keeper was down.

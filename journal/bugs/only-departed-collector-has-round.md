@@ -8,10 +8,8 @@
 
 **Fix of a part.** An independent model, reviewing this file, showed that the round was still denied 10 minutes after its holder's return. A node that stops waiting without a read quorum that has the history now keeps polling the previous generation, until one of its departed collectors has supplied the history. That state is not stored, so a restart ends the polls, as does the next generation.
 
-**Why it is open.** A departed collector normally stops for good, and one that will return looks the same. Waiting for it left restored and upgraded networks without a read quorum permanently.
-
-**Workaround.** Back up after a change of collectors, or let the departed one run while the others are restored.
+**Fix.** [Complete ranges](../complete-ranges.md) replace that rule. The period stays unknown across restarts and generations, and its rounds answer 503 until each of its collectors has answered.
 
 **Cost.** Such a node polls addresses that may never answer, and accepts valid evidence from a departed key for that long.
 
-**Test.** `TestRoundThatOnlyAStoppedDepartedCollectorHasIsNotDenied`, expected to fail; `TestRoundIsFetchedWhenItsDepartedHolderReturns`.
+**Test.** `TestRoundThatOnlyAStoppedDepartedCollectorHasIsNotDenied`, `TestRoundIsFetchedWhenItsDepartedHolderReturns`.

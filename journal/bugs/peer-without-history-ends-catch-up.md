@@ -1,5 +1,7 @@
 # A peer that lacked the history ended a node's catch-up
 
+*[Complete ranges](../complete-ranges.md) have replaced the mechanism of this fix.*
+
 **Found by** an independent model, testing the operator's tools.
 
 **How it showed.** Two collectors were restored while the third was down. Both answered 404 for a published round, and `backup` succeeded. After a successor had re-keyed every collector, new ones that started after its start never fetched an earlier round.

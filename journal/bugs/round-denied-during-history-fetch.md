@@ -1,5 +1,7 @@
 # Collectors denied earlier rounds while they fetched them from a restored one
 
+*[Complete ranges](../complete-ranges.md) have replaced the mechanism of this fix.*
+
 **Found by** an independent model, testing recent fixes.
 
 **How it showed.** A wholly new generation [lacked the earlier rounds](round-list-awaits-departed-collectors.md), and one keeper was restored from a backup that had them. The others answered 404 for published rounds, and served incomplete lists, until their fetch ended.

@@ -6,10 +6,8 @@
 
 **Cause.** The nodes [wait for a previous collector](history-is-lacking-for-good.md), since only those have the earlier rounds. The health report did not know that state.
 
-**Fix.** The wait is a `catching_up` problem with an action.
+**What does not work.** A timeout denies published rounds if a previous collector returns after it. Listing only the present generation's rounds was the earlier behaviour, and gave readers an incomplete list as if it were complete.
 
-**Why the rest is open.** Two executions give the new collectors the same disks and messages up to any time T. In one, the previous collectors are gone. In the other, one is down until T, and then returns with published rounds. A rule that lists the rounds by T in the first, such as a timeout, denies published ones in the second. The two tests below are those executions. Listing only the present generation's rounds was the earlier behaviour, and gave readers a list without published rounds as if it were complete. Ending the wait needs a command by which operators give up the history, or a list that states where it begins.
+**Fix.** The list [marks the unknown period](../complete-ranges.md). The wait is a `catching_up` problem for 7 rounds; a permanent one would have no remedy.
 
-**Cost.** None.
-
-**Test.** `TestWaitForThePreviousGenerationIsAProblem`. `TestRoundsAreListedAfterThePreviousGenerationHasStoppedPermanently` is expected to fail.
+**Test.** `TestWaitForThePreviousGenerationIsAProblem`, `TestRoundsAreListedAfterThePreviousGenerationHasStoppedPermanently`.

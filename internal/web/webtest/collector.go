@@ -112,17 +112,23 @@ func (c *Collector) SetNodes(nodes ...node.CollectorNodes) {
 
 // SetParticipation sets the Participation of a listed round.
 func (c *Collector) SetParticipation(id protocol.RoundID, participation *protocol.Participation) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.rounds[slices.IndexFunc(c.rounds, func(round ledger.RoundInfo) bool { return round.Times.ID == id })].Participation = participation
+	c.EditRound(id, func(round *ledger.RoundInfo) { round.Participation = participation })
 }
 
 // SetGapReason sets the GapReason of a listed round.
 func (c *Collector) SetGapReason(id protocol.RoundID, reason string) {
+	c.EditRound(id, func(round *ledger.RoundInfo) { round.GapReason = reason })
+}
+
+// EditRound applies edit to a listed round.
+func (c *Collector) EditRound(id protocol.RoundID, edit func(*ledger.RoundInfo)) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.rounds[slices.IndexFunc(c.rounds, func(round ledger.RoundInfo) bool { return round.Times.ID == id })].GapReason = reason
+	edit(&c.rounds[slices.IndexFunc(c.rounds, func(round ledger.RoundInfo) bool { return round.Times.ID == id })])
 }
+
+// ConfirmRead implements web.Ledger.
+func (c *Collector) ConfirmRead(_ protocol.RoundID, done func(error)) { done(nil) }
 
 // SetFailure makes the list, and the reads of rounds that are not published, return err, unless it is nil.
 func (c *Collector) SetFailure(err error) {

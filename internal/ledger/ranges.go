@@ -1,0 +1,220 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+// That a node lacks a round shows nothing, unless the round is in one of its ranges. This file derives the ranges from
+// polls. See journal/complete-ranges.md.
+
+// maxRangeCount bounds a set of ranges. Beyond it, the shortest become unknown again.
+const maxRangeCount = 256
+
+// pollAnswer is what a peer has said about its history in one answer.
+type pollAnswer struct {
+	protocol.History
+	// sentAt is the uptime of the request, and number its position among all polls of this run, from 1.
+	sentAt time.Duration
+	number uint64
+}
+
+// selectRanges returns one of the two sets of a history. The same rules derive each from the peers' sets of its kind.
+type selectRanges func(*protocol.History) protocol.Ranges
+
+func selectComplete(history *protocol.History) protocol.Ranges { return history.Complete }
+func selectSearched(history *protocol.History) protocol.Ranges { return history.Searched }
+
+// listWitnessed returns the periods of which the sender has lost no round: those of its state directory, and of its ranges.
+func (a *pollAnswer) listWitnessed(selectSet selectRanges) protocol.Ranges {
+	return selectSet(&a.History).Union(protocol.NewRange(cmp.Or(a.CreatedAt, protocol.EndOfTime), protocol.EndOfTime))
+}
+
+// limitRanges returns the longest maxRangeCount of ranges, which need not be a valid set.
+func limitRanges(ranges protocol.Ranges) protocol.Ranges {
+	limited := ranges.Union(nil)
+	if len(limited) <= maxRangeCount {
+		return limited
+	}
+	slices.SortStableFunc(limited, func(a, b protocol.Range) int { return cmp.Compare(b.End-b.Start, a.End-a.Start) })
+	return limited[:maxRangeCount].Union(nil)
+}
+
+// listPeriods returns the periods of the entries for which IsClosed returns isClosed.
+func listPeriods(entries []*Entry, isClosed bool) (periods protocol.Ranges) {
+	for _, entry := range entries {
+		if entry.IsClosed() == isClosed {
+			periods = append(periods, getPeriod(entry.Times)...)
+		}
+	}
+	return periods.Union(nil)
+}
+
+func getPeriod(times protocol.Times) protocol.Ranges {
+	return protocol.NewRange(int64(times.ID), times.End)
+}
+
+// getGenerationPeriod returns the period in which a generation of chain is in force.
+func getGenerationPeriod(chain network.Chain, generation *network.Generation) protocol.Ranges {
+	if next := slices.Index(chain, generation) + 1; next < len(chain) {
+		return protocol.NewRange(generation.Start, chain[next].Start)
+	}
+	return protocol.NewRange(generation.Start, protocol.EndOfTime)
+}
+
+// convertUptime returns the Unix time of an uptime, by the agreed time of now.
+func (l *Ledger) convertUptime(uptime time.Duration) int64 {
+	return l.env.Now().Add(uptime - l.env.GetUptime()).Unix()
+}
+
+// listPolledTime returns all time before the latest poll of p whose evidence the ledger has fetched.
+func (l *Ledger) listPolledTime(p *peer) protocol.Ranges {
+	if p.fetchedAnswer.number == 0 {
+		return nil
+	}
+	return protocol.NewRange(0, l.convertUptime(p.fetchedAnswer.sentAt)).Subtract(p.unfetched)
+}
+
+func (l *Ledger) addRanges(complete, searched protocol.Ranges) {
+	l.history.Complete = limitRanges(l.history.Complete.Union(complete))
+	l.history.Searched = limitRanges(l.history.Searched.Union(slices.Concat(complete, searched)))
+}
+
+func (l *Ledger) removeRanges(removed protocol.Ranges) {
+	l.history.Complete = l.history.Complete.Subtract(removed)
+	l.history.Searched = l.history.Searched.Subtract(removed)
+}
+
+// updateRanges adds what follows from the answers whose evidence has been fetched. It requires mutex.
+func (l *Ledger) updateRanges() {
+	hasNewAnswer := false
+	for _, p := range l.peers {
+		if p.fetchedAnswer.number != p.latestAnswer.number && l.dropFetchedRounds(p) {
+			p.fetchedAnswer = p.latestAnswer
+			hasNewAnswer = true
+		}
+	}
+	now, _, isConfirmed := l.ReadClock()
+	if !hasNewAnswer || !isConfirmed || l.lacksSuccessor() {
+		return
+	}
+	// Both corrections apply if the agreed time has been ahead.
+	l.history.CreatedAt = min(cmp.Or(l.history.CreatedAt, protocol.EndOfTime), l.convertUptime(l.openedAt))
+	l.removeRanges(protocol.NewRange(now.Unix(), protocol.EndOfTime))
+
+	chain := l.GetChain()
+	for _, generation := range chain {
+		missing := getGenerationPeriod(chain, generation).Subtract(l.history.Complete)
+		if !missing.Overlaps(0, now.Unix()) {
+			continue
+		}
+		complete := l.listQuorumRanges(generation, selectComplete)
+		searched := l.listQuorumRanges(generation, selectSearched).Union(l.listTimePolledAtAll(generation))
+		l.addRanges(complete.Intersect(missing), searched.Intersect(missing))
+	}
+	if unknown := l.listUnknownPeriods(); len(unknown) > 0 {
+		if l.hasNewOutcome {
+			l.hasNewOutcome = false
+			l.addRanges(listPeriods(l.entries, true).Intersect(protocol.NewRange(0, now.Unix())), nil)
+		}
+		l.addRanges(l.listTimeBeforeFirstRound(), nil)
+		l.copyPeerRanges(unknown)
+	}
+	l.saveRangesIfDue()
+}
+
+// listQuorumRanges returns the periods for which the ledger has fetched from a read quorum of generation that has lost nothing.
+func (l *Ledger) listQuorumRanges(generation *network.Generation, selectSet selectRanges) protocol.Ranges {
+	collectorSets := l.listCollectorRanges(generation, func(p *peer) protocol.Ranges {
+		return p.fetchedAnswer.listWitnessed(selectSet).Intersect(l.listPolledTime(p))
+	})
+	return protocol.FindCommonRanges(collectorSets, getReadQuorum(generation))
+}
+
+// listCollectorRanges returns, for each other collector of generation, the seconds that listRanges returns for enough nodes.
+func (l *Ledger) listCollectorRanges(generation *network.Generation, listRanges func(*peer) protocol.Ranges) (sets []protocol.Ranges) {
+	for _, collector := range generation.ListCollectors() {
+		if collector.PublicKey == l.env.Key.Public() {
+			continue
+		}
+		nodes, minCount := l.listUsableNodes(collector.PublicKey)
+		nodeSets := make([]protocol.Ranges, len(nodes))
+		for index, p := range nodes {
+			nodeSets[index] = listRanges(p)
+		}
+		sets = append(sets, protocol.FindCommonRanges(nodeSets, minCount))
+	}
+	return sets
+}
+
+// listTimePolledAtAll returns the time for which the ledger has fetched from every collector of generation. If this
+// collector is replicated, that includes one of its other nodes.
+func (l *Ledger) listTimePolledAtAll(generation *network.Generation) protocol.Ranges {
+	sets := l.listCollectorRanges(generation, l.listPolledTime)
+	if siblings := l.listReplicaSiblings(); len(siblings) > 0 {
+		var ownSet protocol.Ranges
+		for _, p := range siblings {
+			ownSet = ownSet.Union(l.listPolledTime(p))
+		}
+		sets = append(sets, ownSet)
+	}
+	return protocol.FindCommonRanges(sets, len(sets))
+}
+
+// listTimeBeforeFirstRound returns the time before the first round that any collector has, if this node is as old as the
+// network: its state directory precedes that round, was created in the first generation, and was not restored.
+func (l *Ledger) listTimeBeforeFirstRound() protocol.Ranges {
+	chain := l.GetChain()
+	firstStart := int64(protocol.EndOfTime)
+	if len(l.entries) > 0 {
+		firstStart = int64(l.entries[0].ID)
+	}
+	isOfFirstGeneration := chain.At(l.history.CreatedAt) == chain[0] && chain[0].HasCollector(l.env.Key.Public())
+	if l.history.IsRestored || !isOfFirstGeneration || firstStart < l.history.CreatedAt {
+		return nil
+	}
+	return l.listTimePolledAtAll(chain.At(l.env.Now().Unix())).Intersect(protocol.NewRange(0, firstStart))
+}
+
+// copyPeerRanges adds the parts of unknown that single peers have. It omits the rounds without an outcome, whose results
+// those peers may not have fetched yet.
+func (l *Ledger) copyPeerRanges(unknown protocol.Ranges) {
+	var complete, searched protocol.Ranges
+	for _, p := range l.peers {
+		polled := l.listPolledTime(p).Intersect(unknown)
+		complete = complete.Union(polled.Intersect(p.fetchedAnswer.Complete))
+		searched = searched.Union(polled.Intersect(p.fetchedAnswer.Searched).Subtract(l.history.Searched))
+	}
+	if len(complete)+len(searched) > 0 {
+		open := listPeriods(l.entries, false)
+		l.addRanges(complete.Subtract(open), searched.Subtract(open))
+	}
+}
+
+// listUnknownPeriods returns the past outside the complete ranges. It omits the time since the latest polls of this run,
+// for which isReadable decides.
+func (l *Ledger) listUnknownPeriods() protocol.Ranges {
+	end := l.convertUptime(l.openedAt)
+	if searched := l.history.Searched; len(searched) > 0 {
+		end = max(end, searched[len(searched)-1].End)
+	}
+	return protocol.NewRange(l.GetChain()[0].Start, end).Subtract(l.history.Complete)
+}
+
+// listUnsearchedPeriods returns the unknown periods for which a collector has yet to answer.
+func (l *Ledger) listUnsearchedPeriods() protocol.Ranges {
+	return l.listUnknownPeriods().Subtract(l.history.Searched)
+}
+
+// HasHistoryOf is false while this node may have lost the result of a round with its state directory, and another collector
+// may still have it.
+func (l *Ledger) HasHistoryOf(entry *Entry) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	isOlder := l.history.CreatedAt != 0 && l.history.CreatedAt < int64(entry.ID)
+	return isOlder || l.history.Searched.Contains(int64(entry.ID)) || l.hasCaughtUpWithGeneration(entry.Network)
+}

@@ -1,0 +1,113 @@
+package ledger_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/ledger"
+	"github.com/kalvane/kalcount/internal/node/nodetest"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/protocol/protocoltest"
+)
+
+// runRound publishes a round at its end.
+func (c *cluster) runRound(id protocol.RoundID) {
+	assert.RequireNoError(c.t, c.nodes[0].Merge(&protocol.Evidence{Round: id, Descriptor: &c.peers.BuildRound(c.t, id).Signed}))
+	c.runFor((id + 60).Time().Sub(c.now))
+	c.publishRound(id)
+}
+
+func (c *cluster) expectReadError(id protocol.RoundID, expected error) {
+	c.t.Helper()
+	for _, n := range c.nodes {
+		if _, err := n.ReadResult(id); !n.isDown && !errors.Is(err, expected) {
+			c.t.Errorf("%s returns the error %v for round %s, expected %v", n.address, err, id, expected)
+		}
+	}
+}
+
+func TestNetworkThatIsRestoredFromOldBackupsDeniesNoRound(t *testing.T) {
+	const skippedID, savedID, lostID, laterID = roundID + 120, roundID + 180, roundID + 240, roundID + 360
+	c := newCluster(t, 1)
+	c.runRound(roundID + 60)
+	c.runRound(savedID)
+	backups := map[*clusterNode]*nodetest.Store{}
+	for _, n := range c.nodes {
+		assert.RequireNoError(t, checkList(n.Ledger, false))
+		backups[n] = n.store.(*nodetest.Store).Clone()
+	}
+	c.runRound(lostID)
+	for n, backup := range backups {
+		assert.RequireNoError(t, ledger.MarkRestored(backup))
+		n.store = backup
+		n.isDown = true
+	}
+	for _, collector := range c.peers.Chain[0].ListCollectors()[:3] {
+		c.startNode(collector, 0, c.peers.BuildSettings(), c.findNode(collector.Address).store)
+	}
+	c.runFor(5 * time.Second)
+	c.expectReadError(lostID, ledger.ErrCatchingUp)
+	c.restartLatestGeneration()
+	c.runRound(laterID)
+	c.expectReadError(lostID, ledger.ErrNoRecord)
+	c.expectReadError(skippedID, ledger.ErrNotPublished)
+
+	// That every collector has answered is stored, and passed on to an empty node.
+	c.findNode("keeper-2/0").isDown = true
+	c.startNode(c.peers.Chain[0].Tally, 0, c.peers.BuildSettings(), c.findNode("tally/0").store)
+	wiped := c.startNode(c.peers.Chain[0].Keepers[0], 0, c.peers.BuildSettings(), nodetest.NewStore())
+	c.runFor(5 * time.Second)
+	c.expectReadError(lostID, ledger.ErrNoRecord)
+	rounds, err := wiped.ListRounds()
+	if err != nil || len(rounds) != 3 {
+		t.Fatalf("the list is %v with the error %v, expected 3 rounds", rounds, err)
+	}
+	for _, round := range rounds {
+		if round.FollowsUnknownPeriod != (round.Times.ID == laterID) || round.PrecedesUnknownPeriod {
+			t.Errorf("the list has %+v, expected an unknown period only before round %s", round, laterID)
+		}
+	}
+}
+
+func TestOutageOfEveryCollectorIsNoUnknownPeriod(t *testing.T) {
+	c := newCluster(t, 1)
+	c.runRound(roundID + 60)
+	c.now = c.now.Add(time.Hour)
+	c.restartLatestGeneration()
+	c.expectReadError(roundID+600, ledger.ErrNotPublished)
+	assert.RequireNoError(t, checkList(c.nodes[0].Ledger, false))
+}
+
+func TestDenialAwaitsAPollThatFollowsTheRequest(t *testing.T) {
+	c := newCluster(t, 3)
+	published := c.peers.BuildPublication(t, roundID-60, protocoltest.Outcome{})
+	id, result := published.Round.ID, published.Result
+	certificate := &protocol.Evidence{Round: id, Descriptor: &result.Descriptor, Proposal: result.Proposal, Votes: result.Votes}
+	assert.RequireNoError(t, c.nodes[0].Merge(certificate))
+	c.runFor(2 * time.Second)
+	reader := c.findNode("keeper-2/1")
+	expectRead := func(duration time.Duration, expected error) {
+		t.Helper()
+		outcome := errors.New("the read is pending")
+		reader.ConfirmRead(id, func(err error) { outcome = err })
+		if c.runFor(duration); outcome == nil {
+			_, outcome = reader.ReadResult(id)
+		}
+		if !errors.Is(outcome, expected) {
+			t.Fatalf("the read gives the error %v, expected %v", outcome, expected)
+		}
+	}
+	expectRead(0, ledger.ErrNotPublished)
+	for _, n := range c.nodes {
+		if n != reader {
+			assert.RequireNoError(t, n.Merge(&protocol.Evidence{Round: id, Result: published.Encoded, Receipts: published.Summary.Receipts}))
+			n.hasHung = true
+		}
+	}
+	expectRead(2*time.Second, ledger.ErrCatchingUp)
+	if _, err := reader.ReadResult(id); !errors.Is(err, ledger.ErrNotPublished) {
+		t.Errorf("an unconfirmed read gives the error %v, so the test does not exercise the poll", err)
+	}
+}

@@ -1,0 +1,93 @@
+package ledger
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+const (
+	// readTimeout bounds the wait of ConfirmRead.
+	readTimeout = 2 * time.Second
+	// minReadPollInterval bounds the rate of the polls that readers cause.
+	minReadPollInterval = 250 * time.Millisecond
+	// maxPendingReadCount bounds the memory while a stalled disk stops the steps.
+	maxPendingReadCount = 1024
+)
+
+// pendingRead is a call of ConfirmRead.
+type pendingRead struct {
+	id protocol.RoundID
+	// pollCount is the number of polls that had begun at the call.
+	pollCount uint64
+	// deadline is an uptime.
+	deadline time.Duration
+	done     func(error)
+}
+
+// ConfirmRead calls done with nil once ReadResult would not deny round id if any node served it before this call, and
+// otherwise with ErrCatchingUp. For a round that has ended without an outcome, it waits for a poll that begins after the
+// call. Concurrent calls share that poll. done must not block or use the ledger.
+func (l *Ledger) ConfirmRead(id protocol.RoundID, done func(error)) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	entry := l.findEntry(id)
+	switch {
+	case entry == nil || entry.IsClosed() || !l.mayHaveEnded(entry):
+		done(nil)
+	case !l.isReadable() || len(l.reads) >= maxPendingReadCount:
+		done(ErrCatchingUp)
+	default:
+		l.reads = append(l.reads, pendingRead{id, l.pollCount, l.env.GetUptime() + readTimeout, done})
+		l.env.Wake()
+	}
+}
+
+// mayHaveEnded reports whether the round of entry has ended by the clock of any node.
+func (l *Ledger) mayHaveEnded(entry *Entry) bool {
+	now, _, isConfirmed := l.ReadClock()
+	return !isConfirmed || !now.Add(2*clockTolerance).Before(entry.Times.GetEndTime())
+}
+
+// stepReads ends the reads that are due, and requests a poll for the others.
+func (l *Ledger) stepReads(alarm *node.Alarm) {
+	uptime := l.env.GetUptime()
+	l.reads = slices.DeleteFunc(l.reads, func(read pendingRead) bool {
+		isPolled := func(p *peer) bool { return p.fetchedAnswer.number > read.pollCount }
+		if entry := l.findEntry(read.id); entry == nil || entry.IsClosed() || l.isUnpublished(entry, isPolled) {
+			read.done(nil)
+			return true
+		}
+		isExpired := alarm.PollDeadline(alarm.Now.Add(read.deadline - uptime))
+		if isExpired {
+			read.done(ErrCatchingUp)
+		}
+		return isExpired
+	})
+	if len(l.reads) == 0 || !alarm.PollDeadline(alarm.Now.Add(l.nextReadPoll-uptime)) {
+		return
+	}
+	for _, p := range l.peers {
+		if p.pollNumber <= l.reads[len(l.reads)-1].pollCount && !p.isSyncRequested {
+			p.isSyncRequested = true
+			l.nextReadPoll = uptime + minReadPollInterval
+		}
+	}
+}
+
+// isUnpublished reports whether the peers for which isMatch holds show that the open round of entry has no published result.
+func (l *Ledger) isUnpublished(entry *Entry, isMatch func(*peer) bool) bool {
+	if entry.Inventory.HasResult() {
+		// Another node may have more receipts.
+		return false
+	}
+	// After its release, a round no longer needs this collector.
+	if !entry.IsCertified() && entry.Network.HasCollector(l.env.Key.Public()) && l.isInEveryQuorum(isMatch) {
+		return true
+	}
+	// The collectors of an expired round may have departed.
+	hasExpired := !l.env.Now().Before(entry.Times.GetExpiryTime())
+	return l.hasReadQuorum(entry.Network, isMatch) || hasExpired && l.hasReadQuorum(l.getGeneration(), isMatch)
+}

@@ -1,0 +1,35 @@
+# A node stores which periods it knows completely
+
+## Problem
+
+A collector says that a round never ran when it has no record of it. That is true only if its records are complete. One flag, `lacksHistory`, stood for all of the past, and a guess cleared it.
+By their names, 18 bug files concern that guess, and five were open: three wrong 404s and two lists that answered 503 for good. Each fix had added a clause, such as `departedSearchStart` or `firstStoredID`.
+
+A test on real processes showed a sixth. Every collector was restored from a backup that preceded a published round. In 2 of 2 runs `kalcount results` then printed `not_run` and "the round never started". The result is lost in any design, but the statement was false.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| More clauses on the flag | Pairs of executions left the same disks and needed opposite answers: a [partial copy](bugs/partial-history-ends-wait.md) and a short history, an [empty generation](bugs/empty-generation-blocks-round-list.md) and an unfetched one. |
+| A hash chain of rounds (design stage) | A descriptor precedes the previous round's result, revisions change its digest, and results appear out of order. No chain proves that its head is current, and restored collectors would sign a false link. |
+| Stored ranges of time | Chosen. [replication.md](../docs/replication.md#history) has the rules. |
+
+## What the design lacked
+
+The design had one set of ranges. Building it showed these gaps:
+
+- **That every collector has answered is a fact too.** Without storing it, an unknown period made each later restart wait for every collector, and poll departed ones for good. A second set, *searched*, follows the same rules as *complete*.
+- **A range over an open round cannot be copied.** The round's result may appear after a backup, or at others than the one peer. Two keepers that were restored with such a range would have aborted a published round. Copies and restores omit those periods.
+- **The file omits closed rounds.** Their records cover them, so a lost or corrupt record makes its period unknown without a further rule.
+- **A restored node does not know that the network is new.** A backup from before the first start looks like a new collector, so `restore` marks the state.
+- **The last round has no successor to carry the mark,** so it has `precedes_unknown_period`. An empty list has no round at all, and answers 503 until the first descriptor.
+- **A read quorum holds the result, but not always a majority of its receipts.** A stored result without them now gives 503.
+
+## Cost
+
+One small write per round and start, which nothing waits for. A 404 for a closing round takes a round trip to a read quorum, and readers can cause four more polls a second.
+
+## Limits
+
+An old disk cannot tell that it lacks rounds, and counts as a witness. A round that was open in every backup is aborted after a restore of all collectors, even if it had been published: they have the same disks as after a failure before its votes.
