@@ -29,7 +29,9 @@ func (e *timeError) fits(round *Round) bool {
 func (t *Tracker) computeSourceError(round *Round, source *sourceProgress) (e timeError) {
 	e.addMisplaced(round.Start-source.StartCut.Anchor.Earliest, source.StartCut.Anchor.Slack)
 	if !source.isComplete() {
-		reached := min(source.Cursor.Date, t.Timeline.ComputeEarliest(source.Cursor.Instant, round.getDuration()), round.End)
+		// The wall clock limits the effect of one reading that is ahead.
+		wallTime := t.Timeline.WallTime - t.Timeline.computeElapsed(source.Cursor.Instant, t.Timeline.GetNow())
+		reached := min(wallTime, t.Timeline.ComputeEarliest(source.Cursor.Instant, round.getDuration()), round.End)
 		e.uncovered = max(reached-round.Start-source.Covered, 0)
 		return e
 	}

@@ -29,12 +29,12 @@ const (
 	// clockAction leaves open whose clock is wrong, because a reading shows only the difference.
 	clockAction = "synchronize the clock, for example with NTP, or tell the collectors' operators if it has been right"
 	// DeclarationAction is the remedy for a daemon that the configuration lacks.
-	DeclarationAction = "declare each daemon in `sources` of config.toml, run `kalcount reset-sources --config FILE`"
+	DeclarationAction = "declare each daemon in `sources` of config.toml and run `kalcount reset-sources --config FILE`"
 )
 
 var (
 	lateStartProblem = NewProblem("keep the relay running, and stop it only cleanly",
-		"the relay has started without a checkpoint, and no reading of the collectors' time shows that to precede the round")
+		"the relay has started without a recent checkpoint, and no reading of the collectors' time shows that to precede the round")
 	missingReadingProblem = NewProblem("check that the tally is reachable",
 		"the relay had no reading of the collectors' time before the round")
 )

@@ -6,13 +6,12 @@ import (
 
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
-	"github.com/kalvane/kalcount/internal/relay"
-	"github.com/kalvane/kalcount/internal/tick"
+	"github.com/kalvane/kalcount/internal/stream"
 )
 
 // newEnrolledBatchFixture returns a relay at second -3 whose enrollment for the first round is held.
 func newEnrolledBatchFixture(t *testing.T) *fixture {
-	f := newDescribedFixture(t, relay.BatchMode)
+	f := newDescribedFixture(t, batchOnly)
 	f.sendBatch(0)
 	if f.advanceTo(-3); len(f.tally.chains[roundID]) != 1 {
 		t.Fatalf("the keepers hold the chain %v, expected one enrollment", f.tally.chains[roundID])
@@ -23,17 +22,15 @@ func newEnrolledBatchFixture(t *testing.T) *fixture {
 func TestCrashedRelayBeginsNoSecondChainAtCollectorsThatHaveForgottenTheFirst(t *testing.T) {
 	for name, prepareCrash := range map[string]func(*fixture){
 		"crash":                 func(*fixture) {},
-		"power loss":            func(f *fixture) { f.bootCount++ },
+		"power loss":            func(f *fixture) { f.powerOn() },
 		"after a clean restart": func(f *fixture) { f.restartCleanly() },
 		"after a full disk":     func(f *fixture) { f.isDiskFull = false; f.advanceTo(25) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := newDescribedFixture(t, relay.BatchMode)
+			f := newDescribedFixture(t, batchOnly)
 			f.isDiskFull = name == "after a full disk"
 			f.advanceTo(10)
-			if d := f.sendBatch(5); !findReply[tick.Bye](d).Counted {
-				t.Fatalf("replies are %+v, expected a counted bye", d.replies)
-			}
+			f.sendBatch(5).requireOutcome(stream.Committed)
 			prepareCrash(f)
 			clear(f.tally.chains)
 			f.startRelay()
@@ -45,7 +42,7 @@ func TestCrashedRelayBeginsNoSecondChainAtCollectorsThatHaveForgottenTheFirst(t 
 }
 
 func TestAcknowledgmentWaitsForTheWriteOfTheChain(t *testing.T) {
-	f := newDescribedFixture(t, relay.BatchMode)
+	f := newDescribedFixture(t, batchOnly)
 	f.advanceTo(10)
 	f.runtime.areTasksHeld = true
 	d := f.sendBatch(5)
@@ -53,9 +50,8 @@ func TestAcknowledgmentWaitsForTheWriteOfTheChain(t *testing.T) {
 		t.Fatalf("replies are %+v and the chain is %v, expected only the welcome and one enrollment", d.replies, f.tally.chains[roundID])
 	}
 	f.releaseTasks()
-	if f.advanceTo(16); !findReply[tick.Bye](d).Counted {
-		t.Fatalf("replies are %+v, expected a counted bye", d.replies)
-	}
+	f.advanceTo(16)
+	d.requireOutcome(stream.Committed)
 }
 
 // releaseTasks runs the held tasks, and holds no more.
@@ -83,7 +79,7 @@ func TestCrashInTheEnrollWindowKeepsTheNextRound(t *testing.T) {
 func TestChainIsNotInheritedFromARunThatCanHaveAcknowledgedEvents(t *testing.T) {
 	for name, run := range map[string]func(*fixture){
 		"copy of a running relay": func(f *fixture) {
-			copied := f.addMachine(relay.BatchMode, f.store.Clone())
+			copied := f.addMachine(batchOnly, f.store.Clone())
 			f.advanceTo(10)
 			f.sendBatch(5)
 			f.crashRelay()
@@ -118,7 +114,7 @@ func TestChainIsNotInheritedFromARunThatCanHaveAcknowledgedEvents(t *testing.T) 
 
 // One keeper has stored the enrollment, and no majority has confirmed it.
 func TestUnconfirmedChainIsInherited(t *testing.T) {
-	f := newDescribedFixture(t, relay.BatchMode)
+	f := newDescribedFixture(t, batchOnly)
 	f.tally.areKeepersDown = true
 	f.sendBatch(0)
 	f.advanceTo(-3)

@@ -38,6 +38,19 @@ type sourceHistory struct {
 	Revocations map[string]revocation `cbor:"revocations"`
 }
 
+// resumption describes the checkpoint that this run has resumed, in Unix seconds. It is zero without one.
+type resumption struct {
+	// heldUntil is the end of its last round.
+	savedAt, heldUntil int64
+}
+
+// knowsPredecessor reports whether no unknown run can have reported the round before times: the checkpoint has that round, whose
+// status would show such a report, or is from after its start.
+func (c resumption) knowsPredecessor(times protocol.Times) bool {
+	start := int64(times.ID)
+	return start <= c.heldUntil || start-(times.End-start) < c.savedAt
+}
+
 // roundRecord is a round in a checkpoint or, with Report, in a file of its own.
 type roundRecord struct {
 	Descriptor protocol.SignedDescriptor `cbor:"descriptor"`
@@ -91,6 +104,7 @@ func (r *Relay) restore() {
 	r.tracker.Timeline = schedule.Timeline
 	if hasCheckpoint && checkpoint.Tracker != nil {
 		r.tracker = *checkpoint.Tracker
+		r.resumed.savedAt = r.tracker.Timeline.WallTime / 1000
 	}
 	r.clock.start = coverage.Instant{Boot: r.env.RawClock.BootID, Uptime: r.readMachineUptime()}
 	r.tracker.Timeline.Start(r.clock.start, r.env.Now().UnixMilli())
@@ -162,7 +176,7 @@ func (r *Relay) resume(record *checkpointRecord) {
 	}
 	for _, round := range r.rounds {
 		round.isUnconfirmed = slices.Contains(record.UnconfirmedRounds, round.ID)
-		r.resumedUntil = round.Times.End
+		r.resumed.heldUntil = round.Times.End
 	}
 	r.env.DeleteOrExit(checkpointName)
 	r.env.Logger.Info("resumed from the checkpoint")
@@ -171,7 +185,7 @@ func (r *Relay) resume(record *checkpointRecord) {
 // distrustCheckpoint handles the news that an unknown run has reported round. The disk is then an old one, and that run may have
 // ended the round at other cuts, so later rounds count only as they would after a crash.
 func (r *Relay) distrustCheckpoint(round *roundState) {
-	r.resumedUntil = 0
+	r.resumed = resumption{}
 	if next := r.findRound(round.Times.End); next != nil {
 		r.tracker.SetOrigin(next.Coverage, r.clock.start)
 	}

@@ -9,13 +9,13 @@ import (
 	"testing"
 
 	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
-	"github.com/kalvane/kalcount/internal/relay"
 )
 
 // With equal masks, the difference of a checkpoint and a report would be a true count. Here it would be zero.
 func TestCheckpointsAndReportShareNoMasks(t *testing.T) {
-	f := newDescribedFixture(t, relay.BatchMode)
+	f := newDescribedFixture(t, batchOnly)
 	f.advanceTo(0)
 	f.sendBatch(1)
 	checkpointed := f.takeSnapshot()
@@ -30,7 +30,7 @@ func TestCheckpointsAndReportShareNoMasks(t *testing.T) {
 }
 
 func TestRelayRepeatsSameReportAfterCrash(t *testing.T) {
-	f := newDescribedFixture(t, relay.BatchMode)
+	f := newDescribedFixture(t, batchOnly)
 	f.advanceTo(0)
 	f.sendBatch(1)
 	f.advanceTo(81) // A grace period after the deadline, the round is overdue.
@@ -49,7 +49,7 @@ func TestRelayRepeatsSameReportAfterCrash(t *testing.T) {
 }
 
 func TestRelaySavesUnconfirmedReport(t *testing.T) {
-	f := newDescribedFixture(t, relay.BatchMode)
+	f := newDescribedFixture(t, batchOnly)
 	f.advanceTo(0)
 	f.sendBatch(1)
 	f.tally.nodes[0].reportRefusal = protocol.Refuse(protocol.Unavailable, "catching up")
@@ -60,7 +60,7 @@ func TestRelaySavesUnconfirmedReport(t *testing.T) {
 }
 
 func TestRejectedReportIsDeleted(t *testing.T) {
-	f := newDescribedFixture(t, relay.BatchMode)
+	f := newDescribedFixture(t, batchOnly)
 	f.sendBatch(0)
 	f.tally.nodes[0].reportRefusal = protocol.Refuse(protocol.Unavailable, "catching up")
 	f.advanceTo(69)
@@ -75,7 +75,8 @@ func TestRejectedReportIsDeleted(t *testing.T) {
 // testdata/v0.1.0 holds the records that the relay of that release stored for the fixture's network, with the first round
 // sealed and the second in a checkpoint.
 func TestStateOfFirstReleaseOpensWithoutItsRounds(t *testing.T) {
-	f := newFixture(t, relay.BatchMode)
+	f := newFixture(t, batchOnly)
+	f.store = nodetest.NewStore()
 	names := []string{"checkpoint", "reports/" + roundID.String(), "started-rounds", "undescribed-round", "schedule"}
 	for _, name := range names {
 		data, err := os.ReadFile(filepath.Join("testdata", "v0.1.0", filepath.Base(name)))
@@ -100,7 +101,7 @@ func TestStateOfFirstReleaseOpensWithoutItsRounds(t *testing.T) {
 func TestSavedReportHasOneSizeWhetherOrNotItIsConfirmed(t *testing.T) {
 	var sizes []int
 	for _, refusal := range []*protocol.Refusal{nil, protocol.Refuse(protocol.Unavailable, "catching up")} {
-		f := newDescribedFixture(t, relay.BatchMode)
+		f := newDescribedFixture(t, batchOnly)
 		f.sendBatch(0)
 		f.tally.nodes[0].reportRefusal = refusal
 		f.advanceTo(66)

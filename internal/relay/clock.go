@@ -75,20 +75,22 @@ func (r *Relay) computeClockLead() time.Duration {
 // repeatDoubtfulReading requests statuses, at doubling intervals, while the readings do not confirm the wall clock. After a
 // suspension, a slow answer or a stale one, the next round would otherwise begin without a bound that its sources can meet.
 func (r *Relay) repeatDoubtfulReading() {
-	if len(r.rounds) == 0 {
+	if !r.tracker.Timeline.HasReading() {
 		return
 	}
-	c, uptime, allowance := &r.clock, r.env.GetUptime(), r.rounds[len(r.rounds)-1].getAllowance()
+	c, uptime := &r.clock, r.env.GetUptime()
+	var allowance time.Duration
+	if len(r.rounds) > 0 {
+		allowance = r.rounds[len(r.rounds)-1].getAllowance()
+	}
 	tolerance := max(allowance/offsetToleranceDivisor, minOffsetTolerance)
 	_, highest := r.tracker.Timeline.ComputeClockOffset()
 	offset := convertMilliseconds(highest)
 	switch {
-	case offset.Abs() <= tolerance:
-		c.probedOffset = 0
-		return
 	case (offset - c.probedOffset).Abs() > tolerance:
+		// After a correction, the status also repeats the descriptors that seemed to have ended.
 		c.probeInterval = stepInterval
-	case uptime >= c.probeAt:
+	case len(r.rounds) > 0 && offset.Abs() > tolerance && uptime >= c.probeAt:
 		c.probeInterval = min(2*c.probeInterval, max(allowance, minProbeIntervalLimit))
 	default:
 		return

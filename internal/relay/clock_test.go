@@ -5,214 +5,178 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/node"
-	"github.com/kalvane/kalcount/internal/protocol"
-	"github.com/kalvane/kalcount/internal/relay"
-	"github.com/kalvane/kalcount/internal/tick"
+	"github.com/kalvane/kalcount/internal/node/nodetest"
+	"github.com/kalvane/kalcount/internal/stream"
 )
 
-const day = 24 * time.Hour
-
-func (f *fixture) stepClockAt(second float64, step time.Duration) {
-	f.advanceTo(second)
-	f.stepClock(step)
-}
-
-func TestWrongClockOnlyExcludes(t *testing.T) {
-	runScenarios(t, map[string]scenario{
-		"step within the allowance": {func(f *fixture, _ *daemon) { f.stepClockAt(20, time.Second) }, []int64{59, 60}},
+func TestClockMattersOnlyAtTheBoundaries(t *testing.T) {
+	offsetBetween := func(from, until float64, offset time.Duration) func(*fixture, *daemon) {
+		return func(f *fixture, _ *daemon) { f.offsetClockBetween(from, until, offset) }
+	}
+	stepAt := func(second float64, step time.Duration) func(*fixture, *daemon) {
+		return func(f *fixture, _ *daemon) { f.stepClockAt(second, step) }
+	}
+	steps := map[string]scenario{
+		"step ahead within the allowance":  {stepAt(20, 1500*time.Millisecond), []int64{58, 60}},
+		"step behind within the allowance": {stepAt(20, -1900*time.Millisecond), []int64{62, 60}},
+		"step ahead that stays":            {stepAt(20, 3*time.Second), []int64{noReport, noReport}},
+		"step behind that stays":           {stepAt(20, -3*time.Second), []int64{noReport, noReport}},
+		"ahead inside the round":           {offsetBetween(20, 30, 7*time.Second), []int64{60, 60}},
+		"behind inside the round":          {offsetBetween(20, 30, -3*time.Hour), []int64{60, 60}},
+		"jump into the next round":         {offsetBetween(53.5, 55.5, 7*time.Second), []int64{60, 60}},
+		"jump past every round":            {offsetBetween(20, 25, day), []int64{60, 60, 60}},
+		"end that is crossed twice":        {offsetBetween(61, 63, -5*time.Second), []int64{60, 60}},
+		"ahead across the end":             {offsetBetween(50, 62, 7*time.Second), []int64{noReport, noReport, 60}},
+		"behind across the end":            {offsetBetween(50, 63, -7*time.Second), []int64{noReport, noReport, 60}},
 		"step and gap that add up": {func(f *fixture, d *daemon) {
 			f.stepClockAt(20, time.Second)
 			f.replaceDaemon(d, 30, 31.5)
 		}, []int64{noReport, 60}},
-		"step ahead that stays":  {func(f *fixture, _ *daemon) { f.stepClockAt(20, 7*time.Second) }, []int64{noReport, noReport}},
-		"step behind that stays": {func(f *fixture, _ *daemon) { f.stepClockAt(20, -7*time.Second) }, []int64{noReport, noReport}},
-		"step ahead and back": {func(f *fixture, _ *daemon) {
-			f.stepClockAt(20, 7*time.Second)
-			f.stepClockAt(30, -7*time.Second)
-		}, []int64{noReport, 60}},
-		"correction that halves the offset": {func(f *fixture, _ *daemon) {
-			f.stepClockAt(-8, -4*time.Second)
-			f.stepClockAt(20, 2*time.Second)
-		}, []int64{noReport, 60}},
-		"correction after the end, before the tally is back": {func(f *fixture, _ *daemon) {
-			f.stepClockAt(-9, 7*time.Second)
-			f.advanceTo(50)
-			f.isCutOff = true
-			f.stepClockAt(65, -7*time.Second)
-			f.isCutOff = false
-		}, []int64{noReport, noReport, 60}},
-		"correction while the relay is stopped": {func(f *fixture, _ *daemon) {
-			f.stepClockAt(-9, -7*time.Second)
-			f.advanceTo(20)
-			f.stopRelay()
-			f.stepClock(7 * time.Second)
-			f.startRelay()
-		}, []int64{noReport, 60}},
-		"correction while the relay is stopped, in the next round": {func(f *fixture, _ *daemon) {
-			f.stepClockAt(20, 7*time.Second)
-			f.advanceTo(45)
-			f.stopRelay()
-			f.stepClockAt(62, -7*time.Second)
-			f.advanceTo(70)
-			f.startRelay()
-		}, []int64{noReport, noReport, 60}},
-		"offset that only a run without the tally has, corrected after the end": {func(f *fixture, d *daemon) {
-			f.advanceTo(30)
-			f.isCutOff = true
-			d.stop()
-			f.stopRelay()
-			f.advanceTo(37)
-			f.stepClock(-7 * time.Second)
-			f.startRelay()
-			d = f.startDaemon()
-			f.advanceTo(68)
-			f.stopRelay()
-			d.kill()
-			f.stepClock(7 * time.Second)
-			f.isCutOff = false
-			f.startRelay()
-			f.advanceTo(80)
-		}, []int64{noReport}},
-		"ahead at the start, and behind after a reboot": {func(f *fixture, d *daemon) {
-			f.stepClockAt(-9, 1200*time.Millisecond)
-			f.stepClockAt(20, -1200*time.Millisecond)
-			f.advanceTo(30)
-			d.stop()
-			f.stopRelay()
-			f.advanceTo(31.5)
-			f.stepClock(-1500 * time.Millisecond)
-			f.startRelay()
-			f.startDaemon()
-		}, []int64{noReport}},
-		"two quick restarts without the tally": {func(f *fixture, _ *daemon) {
-			f.advanceTo(30)
-			f.isCutOff = true
-			f.restartCleanly()
-			f.advanceTo(40)
-			f.restartCleanly()
-			f.isCutOff = false
-		}, []int64{60}},
-		"steps while the relay is stopped, which the source reports": {func(f *fixture, d *daemon) {
-			f.advanceTo(50)
-			f.stopRelay()
-			f.advanceTo(65)
-			d.hello.StepMilliseconds = 7000
-			f.startRelay()
-			f.replaceDaemon(d, 66, 66)
-		}, []int64{noReport, noReport, 60}},
-		"reboot three hours behind": {func(f *fixture, d *daemon) {
+		"step that a slew reverts": {func(f *fixture, _ *daemon) {
+			f.stepClockAt(20, -3*time.Second)
+			f.slewClock(50, 3*time.Second)
+		}, []int64{60, 60}},
+		"slew beyond the allowance": {func(f *fixture, _ *daemon) { f.advanceTo(20); f.slewClock(50, -3*time.Second) }, []int64{noReport, noReport}},
+		"more steps than readings are kept": {func(f *fixture, _ *daemon) {
+			for index := range 80 {
+				f.stepClockAt(15+float64(index)/2, -time.Second)
+			}
+			f.stepClockAt(56, 80*time.Second)
+		}, []int64{60, 60}},
+	}
+	scenarios := map[string]scenario{}
+	for name, test := range steps {
+		scenarios[name] = test
+		scenarios[name+", in a stop of the relay"] = scenario{func(f *fixture, d *daemon) {
+			f.stopRelayBetween(10, 64, func() { test.run(f, d) })
+		}, test.expected}
+		scenarios[name+", in a pause of the relay"] = scenario{func(f *fixture, d *daemon) {
 			f.advanceTo(10)
-			d.stop()
-			f.stopRelay()
-			f.stepClock(-3 * time.Hour)
-			f.startRelay()
-			f.startDaemon()
-			f.stepClockAt(25, 3*time.Hour)
-		}, []int64{noReport, 60}},
-		"first start three hours behind": {func(f *fixture, d *daemon) {
-			d.kill()
-			f.stepClock(-3 * time.Hour)
-			f.startRelay()
-			f.startDaemon()
-			f.stepClockAt(25, 3*time.Hour)
-		}, []int64{noReport, 60}},
-		// A revert leaves the state of an earlier time with both clocks of that time, as a frozen machine does.
-		"revert to a memory snapshot": {func(f *fixture, _ *daemon) {
-			f.advanceTo(20)
-			f.isFrozen = true
-			f.advanceTo(25)
-			f.isFrozen = false
-		}, []int64{noReport, noReport}},
+			f.pauseRelay(func() { test.run(f, d); f.advanceTo(64) })
+		}, test.expected}
+	}
+	scenarios["ahead across the start"] = scenario{offsetBetween(-9, 20, 7*time.Second), []int64{noReport, 60}}
+	scenarios["behind across the start"] = scenario{offsetBetween(-9, 20, -3*time.Hour), []int64{noReport, 60}}
+	scenarios["jump past the start"] = scenario{offsetBetween(-9, -8.9, 9*time.Second), []int64{60, 60}}
+	scenarios["ahead at the start, and behind at the end"] = scenario{func(f *fixture, _ *daemon) {
+		f.offsetClockBetween(-9, 20, 1200*time.Millisecond)
+		f.stepClockAt(30, -1500*time.Millisecond)
+	}, []int64{noReport, 60}}
+	runScenarios(t, scenarios)
+}
+
+// A revert leaves the state of an earlier time with the clocks of that time, as a frozen machine does.
+func TestStoppedClocksCountAsDowntime(t *testing.T) {
+	runScenarios(t, map[string]scenario{
+		"revert": {func(f *fixture, _ *daemon) { f.freezeMachine(20, 25) }, []int64{noReport, noReport}},
 		"revert, and a correction of the clock": {func(f *fixture, _ *daemon) {
-			f.advanceTo(20)
-			f.isFrozen = true
-			f.advanceTo(25)
-			f.isFrozen = false
+			f.freezeMachine(20, 25)
 			f.stepClock(5 * time.Second)
 		}, []int64{noReport, 60}},
 		"revert that a clock which was ahead hides": {func(f *fixture, _ *daemon) {
 			f.stepClockAt(-9, 1500*time.Millisecond)
-			f.advanceTo(20)
-			f.isFrozen = true
-			f.advanceTo(23)
-			f.isFrozen = false
+			f.freezeMachine(20, 23)
 		}, []int64{noReport}},
-		"round trips beyond the allowance": {func(f *fixture, _ *daemon) { f.tally.nodes[0].latency = 2100 * time.Millisecond }, []int64{60}},
+		"reverts within the allowance that add up": {func(f *fixture, _ *daemon) {
+			for _, second := range []float64{20, 30} {
+				f.freezeMachine(second, second+1.5)
+				f.stepClock(1500 * time.Millisecond)
+			}
+		}, []int64{noReport, 60}},
+		"revert that a reboot across the end corrects": {func(f *fixture, d *daemon) {
+			f.freezeMachine(50, 55)
+			f.reboot(d, 64, 64.1, 5*time.Second)
+		}, []int64{noReport}},
 	})
 }
 
-func TestCursorDoesNotOutliveClockStep(t *testing.T) {
-	for _, isRelayStepped := range []bool{true, false} {
-		for hasSuccessor, expected := range map[bool]int64{true: 60, false: noReport} {
-			f := newFixture(t, relay.ContinuousMode)
-			f.tally.announce(f.rounds[0].Signed, f.rounds[1].Signed)
-			f.advanceBy(timeStep)
-			d := f.startDaemon()
-			f.advanceTo(10)
-			if d.open += int64(day.Seconds()); isRelayStepped {
-				f.stepClock(day)
-			}
-			f.advanceTo(15)
-			if isRelayStepped {
-				f.stepClock(-day)
-			}
-			d.stop()
-			if hasSuccessor {
-				f.startDaemon()
-			}
+func TestOutageOfTheTallyHidesNoClockError(t *testing.T) {
+	runCutOffScenarios(t, map[string]scenario{
+		"lead that is corrected after the end": {func(f *fixture, _ *daemon) {
+			f.offsetClockBetween(20, 65, 7*time.Second)
+		}, []int64{noReport, noReport, 60}},
+		"lag that a reboot after the end corrects": {func(f *fixture, d *daemon) {
+			f.freezeMachine(20, 27)
+			f.reboot(d, 68, 68.1, 7*time.Second)
+		}, []int64{noReport}},
+		"lag that is corrected in a restart after the end": {func(f *fixture, _ *daemon) {
+			f.freezeMachine(20, 27)
+			f.stopRelayBetween(68, 68, func() { f.stepClock(7 * time.Second) })
+		}, []int64{noReport, noReport}},
+		"lag from a reboot": {func(f *fixture, d *daemon) {
+			f.reboot(d, 30, 37, -7*time.Second)
+			f.stepClockAt(68, 7*time.Second)
+		}, []int64{noReport, noReport}},
+		"lead from one reboot to the next": {func(f *fixture, d *daemon) {
+			f.reboot(f.reboot(d, 40, 40.1, 7*time.Second), 60, 67.5, -7*time.Second)
+		}, []int64{noReport, noReport, 60}},
+		"lag across the end that a slew corrects": {func(f *fixture, _ *daemon) {
+			f.freezeMachine(50, 54)
+			f.slewClock(90, 4*time.Second)
+		}, []int64{noReport, noReport, 60}},
+		"the same within the allowance": {func(f *fixture, _ *daemon) {
+			f.freezeMachine(20.6, 21.4)
+			f.slewClock(40, 800*time.Millisecond)
+		}, []int64{60, 60}},
+		"move to a machine with a long uptime and a clock that is ahead": {func(f *fixture, d *daemon) {
 			f.advanceTo(40)
-			f.announceRounds()
-			f.requireCounts(noReport, noReport, expected)
-		}
-	}
+			f.powerOff(d)
+			f.powerOn()
+			f.uptime = 30 * day
+			f.stepClock(7 * time.Second)
+			f.startRelay()
+			f.startDaemon()
+			f.stepClockAt(90, -7*time.Second)
+		}, []int64{noReport, noReport, 60}},
+	})
 }
 
-func TestTickBeforeItsDescriptorCostsTheRound(t *testing.T) {
-	f := newFixture(t, relay.BatchMode)
-	f.advanceTo(5)
-	if ack := findReply[tick.Ack](f.sendBatch(1)); ack.Counted || ack.Reason == "" {
-		t.Errorf("ack is %+v, expected an uncounted tick", ack)
-	}
-	f.advanceTo(10)
-	f.announceRounds()
-	f.requireCounts(noReport, 0)
-}
-
-func TestStepBetweenTheStartAndTheDescriptorCostsTheRound(t *testing.T) {
-	for correctionSecond, expected := range map[float64]int64{-2: 1, 8: noReport} {
-		f := newFixture(t, relay.BatchMode)
-		f.stepClockAt(-9, -7*time.Second)
-		f.stepClockAt(correctionSecond, 7*time.Second)
-		f.stepClockAt(9, 200*time.Millisecond)
-		f.advanceTo(10)
-		f.announceRounds()
-		f.advanceTo(15)
-		f.sendBatch(1)
-		f.requireCounts(expected, 0)
-	}
-}
-
-// The open tick collects the events of all the time by which the clock has stepped back.
-func TestTickOpenedBeforeBackwardClockStepCostsItsRound(t *testing.T) {
-	f := newFixture(t, relay.ContinuousMode)
+func TestDiskLossHidesNoClockError(t *testing.T) {
+	f := newFixture(t, oneSource)
+	f.stepClock(-3 * time.Hour)
 	f.startDaemon()
-	f.stepClockAt(-9, 9*time.Second)
-	f.stepClockAt(-8.9, -9*time.Second)
+	f.advanceTo(-1)
+	f.crashRelay()
+	f.stepClockAt(6, 3*time.Hour)
+	f.store = nodetest.NewStore()
+	f.startRelay()
 	f.announceRounds()
 	f.requireCounts(noReport, 60)
 }
 
-func TestSourceKilledWithOpenTickAheadOfClockCostsItsRound(t *testing.T) {
-	f := newDescribedFixture(t, relay.BatchMode)
-	f.advanceTo(0)
-	session := f.connectSource(prologue + formatLine(tick.Begin(startTick)) + streamEvent)
-	f.stepClock(-time.Second)
-	session.Close()
-	f.requireCounts(noReport, 0)
+func TestSourceWithOtherClocksThanItsRelayIsExcluded(t *testing.T) {
+	editStamps := func(cause string, edit func(*stream.Stamp)) scenario {
+		return scenario{func(f *fixture, d *daemon) {
+			f.replaceDaemon(d, -8, -8, func(next *daemon) { next.editStamp = edit })
+			f.requireCause(10, cause)
+		}, []int64{noReport, noReport}}
+	}
+	runScenarios(t, map[string]scenario{
+		"wall clock behind": editStamps("has not covered", func(stamp *stream.Stamp) { stamp.TimeMilliseconds -= 4000 }),
+		"wall clock ahead":  editStamps("clock was ahead", func(stamp *stream.Stamp) { stamp.TimeMilliseconds += 4000 }),
+		"other boot ID":     editStamps("boot ID", func(stamp *stream.Stamp) { stamp.Boot = "container" }),
+		"uptime ahead":      editStamps("boot ID or an uptime", func(stamp *stream.Stamp) { stamp.UptimeMilliseconds += 3_600_000 }),
+		"lag that begins just before the end": {func(f *fixture, d *daemon) {
+			f.advanceTo(59)
+			d.editStamp = func(stamp *stream.Stamp) { stamp.TimeMilliseconds -= 4000 }
+		}, []int64{noReport, noReport}},
+	})
+}
+
+func TestFrequencyErrorOfTheUptimeCostsNoRound(t *testing.T) {
+	for _, partsPerMillion := range []time.Duration{-450, 450} {
+		f := newDescribedFixture(t, oneSource)
+		f.startDaemon()
+		for f.now.Unix() < startSecond+180 {
+			f.uptime += timeStep * partsPerMillion / 1e6
+			f.advanceBy(timeStep)
+		}
+		f.requireCounts(60, 60, 60)
+	}
 }
 
 func TestHealthShowsAWrongClock(t *testing.T) {
-	f := newDescribedFixture(t, relay.ContinuousMode)
+	f := newDescribedFixture(t, oneSource)
 	f.startDaemon()
 	f.stepClockAt(-9, 3*time.Second)
 	f.advanceTo(20)
@@ -220,49 +184,10 @@ func TestHealthShowsAWrongClock(t *testing.T) {
 }
 
 func TestWrongClockIsNoProblemOfAReportedRound(t *testing.T) {
-	f := newDescribedFixture(t, relay.ContinuousMode)
+	f := newDescribedFixture(t, oneSource)
 	f.startDaemon()
 	f.requireCounts(60)
 	f.stepClockAt(70, -3*time.Hour)
 	f.advanceTo(71)
 	f.requireHealth("Round "+(roundID+60).String()+" will not count", node.ClockSkew)
-}
-
-func TestSlowReadingOfTheTimeIsRepeated(t *testing.T) {
-	f := newDescribedFixture(t, relay.ContinuousMode)
-	f.startDaemon()
-	// Both clocks gain 3 s, so only a reading shows the offset.
-	f.advanceTo(-9)
-	f.clockOffset += 3 * time.Second
-	f.advanceBy(timeStep)
-	// Every reading of the next run, up to the first for the seal, leaves an offset from 0 to 3 s.
-	f.tally.nodes[0].latency = 4 * time.Second
-	f.restartCleanly()
-	f.advanceTo(60.95)
-	f.tally.nodes[0].latency = 0
-	f.requireCounts(noReport)
-	if count := countRequests[protocol.TimeRequest](f.tally.nodes...); count != 2 {
-		t.Errorf("the relay read the time %d times, expected 2", count)
-	}
-}
-
-// The daemon waits in the first tick of the second round, which is not described yet, and files 18 s of events there.
-func TestCrashDoesNotForgetABackwardStep(t *testing.T) {
-	for restartSecond, firstOutcome := range map[float64]int64{50: conflict, 62: noReport} {
-		f := newFixture(t, relay.ContinuousMode)
-		f.tally.announce(f.rounds[0].Signed)
-		f.advanceBy(timeStep)
-		d := f.startDaemon()
-		f.stepClockAt(30, 18*time.Second)
-		f.stepClockAt(42.2, -18*time.Second)
-		f.advanceTo(45)
-		f.relay = nil
-		d.disconnect()
-		f.tally.announce(f.rounds[0].Signed, f.rounds[1].Signed)
-		f.advanceTo(restartSecond)
-		f.startRelay()
-		f.advanceBy(5 * timeStep)
-		d.isDisconnected = false
-		f.requireCounts(firstOutcome, noReport)
-	}
 }

@@ -7,11 +7,10 @@ import (
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/protocol"
-	"github.com/kalvane/kalcount/internal/relay"
 )
 
 func newReportedFixture(t *testing.T) *fixture {
-	f := newDescribedFixture(t, relay.ContinuousMode)
+	f := newDescribedFixture(t, oneSource)
 	f.startDaemon()
 	f.requireCounts(60)
 	return f
@@ -63,7 +62,7 @@ func TestRelayShowsOnlyAStoredConsent(t *testing.T) {
 }
 
 func TestRelayWithAFullDiskConsentsToOneCommitment(t *testing.T) {
-	f := newDescribedFixture(t, relay.ContinuousMode)
+	f := newDescribedFixture(t, oneSource)
 	f.isDiskFull = true
 	f.startDaemon()
 	f.requireCounts(60)
@@ -76,7 +75,7 @@ func TestRelayWithAFullDiskConsentsToOneCommitment(t *testing.T) {
 }
 
 func TestFullDiskHoldsTheLongestConsentHistory(t *testing.T) {
-	f := newDescribedFixture(t, relay.ContinuousMode)
+	f := newDescribedFixture(t, oneSource)
 	f.stopRelay()
 	f.advanceBy(24 * time.Hour)
 	f.isDiskFull = true
@@ -91,7 +90,7 @@ func TestFullDiskHoldsTheLongestConsentHistory(t *testing.T) {
 
 // newExcludedFixture returns a relay that has crashed in the round, after the round's end.
 func newExcludedFixture(t *testing.T) *fixture {
-	f := newDescribedFixture(t, relay.ContinuousMode)
+	f := newDescribedFixture(t, oneSource)
 	f.startDaemon()
 	f.advanceTo(30)
 	f.startRelay()
@@ -208,7 +207,7 @@ func TestRelayReservesTheSpaceForItsConsentsAtEveryStart(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := newFixture(t, relay.ContinuousMode)
+			f := newFixture(t, oneSource)
 			prepare(f)
 			f.advanceBy(timeStep)
 			f.isDiskFull = true
@@ -223,7 +222,7 @@ func TestRelayReservesTheSpaceForItsConsentsAtEveryStart(t *testing.T) {
 }
 
 func TestRelayWithAnUnstoredConsentReportsAfterAnAbortedRound(t *testing.T) {
-	f := newDescribedFixture(t, relay.ContinuousMode)
+	f := newDescribedFixture(t, oneSource)
 	f.isDiskReadOnly = true
 	f.startDaemon()
 	f.requireCounts(60)

@@ -8,7 +8,6 @@ import (
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
-	"github.com/kalvane/kalcount/internal/relay"
 )
 
 func TestRelayWithCorruptConsentsGivesNoSecondConsent(t *testing.T) {
@@ -58,7 +57,7 @@ func TestRelayWithCorruptConsentsReportsNoRoundInWhichItCannotConsent(t *testing
 		"after the report": {65, []int64{60, noReport, 60}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := newDescribedFixture(t, relay.ContinuousMode)
+			f := newDescribedFixture(t, oneSource)
 			f.startDaemon()
 			f.advanceTo(test.second)
 			f.restartWithCorruptConsents()
@@ -68,8 +67,7 @@ func TestRelayWithCorruptConsentsReportsNoRoundInWhichItCannotConsent(t *testing
 }
 
 func TestRelayWithCorruptConsentsWithholdsAnUnverifiedReport(t *testing.T) {
-	f := newDescribedFixture(t, relay.ContinuousMode)
-	f.useTimedDaemons()
+	f := newDescribedFixture(t, oneSource)
 	f.startDaemon()
 	f.advanceTo(59)
 	f.isCutOff = true
@@ -109,7 +107,7 @@ func TestRelayWithCorruptConsentsAndAnEarlyClockGivesNoSecondConsent(t *testing.
 }
 
 func TestRelayThatFindsCorruptConsentsWithItsClockFarAheadConsentsInLaterRounds(t *testing.T) {
-	f := newFixture(t, relay.ContinuousMode)
+	f := newFixture(t, oneSource)
 	f.stepClock(24 * time.Hour)
 	f.restartWithCorruptConsents()
 	f.announceRounds()

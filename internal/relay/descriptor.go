@@ -132,7 +132,7 @@ func (r *Relay) insertRound(verified *protocol.Round, progress roundProgress) *r
 	if round.Coverage == nil {
 		round.Coverage = coverage.NewRound(r.declaration.Sources)
 		round.Batches = batchSet{}
-		if int64(round.ID) > r.resumedUntil {
+		if !r.resumed.knowsPredecessor(round.Times) {
 			round.Coverage.Origin = &r.clock.start
 		}
 	}

@@ -12,7 +12,6 @@ import (
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/noise"
 	"github.com/kalvane/kalcount/internal/protocol"
-	"github.com/kalvane/kalcount/internal/relay"
 	"github.com/kalvane/kalcount/internal/roster"
 )
 
@@ -24,7 +23,7 @@ func (f *fixture) offerDescriptor(signed protocol.SignedDescriptor) (isAdopted b
 }
 
 func TestRelayRequiresEverySignature(t *testing.T) {
-	f := newFixture(t, relay.BatchMode)
+	f := newFixture(t, batchOnly)
 	f.sendBatch(0)
 	valid := f.rounds[0].Signed
 	for index := range valid.Signatures {
@@ -54,7 +53,7 @@ func TestRelayChecksSignedDescriptor(t *testing.T) {
 		"overlapping round": {func(d *protocol.Descriptor) { d.Measurement.Schedule.RoundDuration /= 2; d.Round -= 30 }, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := newFixture(t, relay.BatchMode)
+			f := newFixture(t, batchOnly)
 			f.offerDescriptor(f.rounds[0].Signed)
 			descriptor := f.DraftDescriptor(t, roundID+60)
 			test.change(&descriptor)
@@ -66,7 +65,7 @@ func TestRelayChecksSignedDescriptor(t *testing.T) {
 }
 
 func TestRelayAddsNoise(t *testing.T) {
-	f := newDescribedFixture(t, relay.BatchMode)
+	f := newDescribedFixture(t, batchOnly)
 	f.options.Masker = nodetest.Masker{}
 	f.startRelay()
 	f.sendBatch(0)
@@ -77,7 +76,7 @@ func TestRelayAddsNoise(t *testing.T) {
 }
 
 func TestRelayRequiresEveryEndorsement(t *testing.T) {
-	f := newFixture(t, relay.BatchMode)
+	f := newFixture(t, batchOnly)
 	f.AddGeneration("test", roundID+60, nodetest.KeeperCount)
 	successor, signed := f.Chain[1], f.SignDescriptor(f.DraftDescriptor(t, roundID+60))
 	for index := range successor.Endorsements {
@@ -100,7 +99,7 @@ func TestRelayRequiresEveryEndorsement(t *testing.T) {
 
 // The tally holds the relay's next poll until its status changes, which may be after the round has started.
 func TestRelayAdoptsRefusedDescriptorOnceItsNetworkIsInstalled(t *testing.T) {
-	f := newFixture(t, relay.BatchMode)
+	f := newFixture(t, batchOnly)
 	f.AddGeneration("test", roundID+60, nodetest.KeeperCount)
 	if f.offerDescriptor(f.SignDescriptor(f.DraftDescriptor(t, roundID+60))) {
 		t.Fatal("the relay adopted a descriptor of collectors that it does not know")
@@ -112,7 +111,7 @@ func TestRelayAdoptsRefusedDescriptorOnceItsNetworkIsInstalled(t *testing.T) {
 }
 
 func TestRelayFollowsSuccessorWhoseDescriptorHasTheSameBody(t *testing.T) {
-	f := newDescribedFixture(t, relay.ContinuousMode)
+	f := newDescribedFixture(t, oneSource)
 	f.startDaemon()
 	f.AddGeneration("test", roundID+60, nodetest.KeeperCount)
 	moved := f.SignRound(t, f.rounds[1].Descriptor)
@@ -125,7 +124,7 @@ func TestRelayFollowsSuccessorWhoseDescriptorHasTheSameBody(t *testing.T) {
 }
 
 func TestRestartBeforeTheSuccessorsDescriptorKeepsTheChain(t *testing.T) {
-	f := newDescribedFixture(t, relay.ContinuousMode)
+	f := newDescribedFixture(t, oneSource)
 	f.startDaemon()
 	f.advanceTo(58)
 	f.AddGeneration("test", roundID+60, nodetest.KeeperCount)
@@ -141,7 +140,7 @@ func TestRestartBeforeTheSuccessorsDescriptorKeepsTheChain(t *testing.T) {
 }
 
 func TestRelayLimitsHeldRounds(t *testing.T) {
-	f := newFixture(t, relay.BatchMode)
+	f := newFixture(t, batchOnly)
 	descriptor := f.rounds[0].Descriptor
 	var descriptors []protocol.SignedDescriptor
 	for range protocol.MaxHeldRoundCount + 1 {
@@ -156,7 +155,7 @@ func TestRelayLimitsHeldRounds(t *testing.T) {
 
 // FuzzStatus delivers a mutated status twice in a round. The relay must report the exact count or none.
 func FuzzStatus(f *testing.F) {
-	base := newDescribedFixture(f, relay.BatchMode)
+	base := newDescribedFixture(f, batchOnly)
 	base.AddGeneration("test", roundID+120, nodetest.KeeperCount)
 	nodetest.AddMutationSeeds(f, func(program []byte) { f.Add(len(program) > 0 && program[1]%2 == 0, program) })
 	f.Fuzz(func(t *testing.T, isSignedAgain bool, program []byte) {

@@ -8,13 +8,12 @@ import (
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
-	"github.com/kalvane/kalcount/internal/relay"
-	"github.com/kalvane/kalcount/internal/tick"
+	"github.com/kalvane/kalcount/internal/stream"
 )
 
 // addCopy starts the relay on a new machine from a backup, which has no state.
 func (f *fixture) addCopy() *machine {
-	m := f.addMachine(f.options.SourceMode, nodetest.NewStore())
+	m := f.addMachine(len(f.options.Declaration.Sources), nodetest.NewStore())
 	f.advanceBy(2 * timeStep)
 	return m
 }
@@ -63,7 +62,7 @@ func TestOneChainCountsPerRound(t *testing.T) {
 		}, []int64{60, 60}},
 		"two runs from one checkpoint": {func(f *fixture, _ *daemon) {
 			f.advanceTo(15)
-			f.addMachine(relay.ContinuousMode, f.takeSnapshot()).startDaemon()
+			f.addMachine(oneSource, f.takeSnapshot()).startDaemon()
 		}, []int64{conflict, conflict}},
 		"revert of the disk after a run without the tally": {func(f *fixture, d *daemon) {
 			f.advanceTo(15)
@@ -76,14 +75,26 @@ func TestOneChainCountsPerRound(t *testing.T) {
 			f.startRelay()
 			f.startDaemon()
 		}, []int64{noReport, 60}},
-		"revert of the disk under a daemon that kept its ticks": {func(f *fixture, _ *daemon) {
+		"revert of the disk under a daemon that kept its log": {func(f *fixture, d *daemon) {
 			f.advanceTo(15)
 			snapshot := f.takeSnapshot()
 			f.isCutOff = true
 			f.advanceTo(40)
 			f.store, f.isCutOff = snapshot, false
 			f.startRelay()
+			d.resendLog()
 		}, []int64{60, 60}},
+		"revert of the disk after the report, and a clock that crosses the end again": {func(f *fixture, _ *daemon) {
+			f.advanceTo(15)
+			snapshot := f.takeSnapshot()
+			f.advanceTo(20)
+			f.tally.areKeepersDown = true
+			f.advanceTo(61.1)
+			f.store, f.tally.areKeepersDown = snapshot, false
+			f.publishFirstRound(true)
+			f.startRelay()
+			f.offsetClockBetween(61.2, 61.3, -2*time.Second)
+		}, []int64{60, noReport, 60}},
 		"crash": {func(f *fixture, _ *daemon) {
 			f.advanceTo(15)
 			f.startRelay()
@@ -97,19 +108,11 @@ func TestOneChainCountsPerRound(t *testing.T) {
 			f.advanceTo(50)
 			f.startRelay()
 		}, []int64{conflict, 60, 60}},
-		"power loss in the enroll window": {func(f *fixture, _ *daemon) {
+		"power loss in the enroll window": {func(f *fixture, d *daemon) {
 			f.advanceTo(50)
-			f.bootCount++
-			f.startRelay()
+			f.losePower(d)
 		}, []int64{conflict, conflict, 60}},
 		"crash before the keepers hold an enrollment": {func(f *fixture, _ *daemon) {
-			f.useTimedDaemons()
-			f.tally.areKeepersDown = true
-			f.advanceTo(15)
-			f.startRelay()
-			f.tally.areKeepersDown = false
-		}, []int64{60, 60}},
-		"the same with an untimed daemon": {func(f *fixture, _ *daemon) {
 			f.tally.areKeepersDown = true
 			f.advanceTo(15)
 			f.startRelay()
@@ -119,9 +122,7 @@ func TestOneChainCountsPerRound(t *testing.T) {
 			f.advanceTo(55)
 			f.isCutOff = true
 			f.advanceTo(65)
-			if ack := findReply[tick.Ack](d); ack != (tick.Ack{Tick: startTick + 64, Counted: true, Requirement: tick.Required}) {
-				f.t.Errorf("latest ack is %+v, expected one for tick 64", ack)
-			}
+			d.requireAck(65, true)
 			f.isCutOff = false
 		}, []int64{60, 60}},
 	})
@@ -157,7 +158,7 @@ func TestCleanRestartCountsInEveryPhase(t *testing.T) {
 // In batch mode no gap shows that another run has acknowledged events.
 func TestRestoredDiskCannotHideAcknowledgedBatch(t *testing.T) {
 	for _, snapshotSecond := range []float64{-9, 5, 15} {
-		f := newDescribedFixture(t, relay.BatchMode)
+		f := newDescribedFixture(t, batchOnly)
 		if snapshotSecond > 10 {
 			f.advanceTo(10)
 			f.sendBatch(1)
@@ -168,9 +169,8 @@ func TestRestoredDiskCannotHideAcknowledgedBatch(t *testing.T) {
 		f.sendBatch(2)
 		f.store = snapshot
 		f.startRelay()
-		d := f.sendBatch(4)
-		if ack := findReply[tick.Ack](d); ack.Counted || ack.Reason == "" {
-			t.Errorf("snapshot at second %v: replies are %+v, expected an uncounted tick", snapshotSecond, d.replies)
+		if j := f.sendBatch(4); j.getOutcome() == stream.Committed {
+			t.Errorf("snapshot at second %v: replies are %+v, expected no commit", snapshotSecond, j.replies)
 		}
 		f.requireHealth("another run", node.RoundIncomplete)
 		f.requireCounts(conflict, 0)
@@ -178,7 +178,7 @@ func TestRestoredDiskCannotHideAcknowledgedBatch(t *testing.T) {
 }
 
 func TestRefusedCopyWithoutSourceInTheRoundCostsNothing(t *testing.T) {
-	f := newDescribedFixture(t, relay.BatchMode)
+	f := newDescribedFixture(t, batchOnly)
 	f.sendBatch(0)
 	f.addCopy().sendBatch(0)
 	f.advanceTo(10)
@@ -186,8 +186,8 @@ func TestRefusedCopyWithoutSourceInTheRoundCostsNothing(t *testing.T) {
 	f.requireCounts(3)
 }
 
-func TestTicksAreAcknowledgedOnlyOnceKeepersHoldTheEnrollment(t *testing.T) {
-	f := newDescribedFixture(t, relay.ContinuousMode)
+func TestFramesAreAcknowledgedOnlyOnceKeepersHoldTheEnrollment(t *testing.T) {
+	f := newDescribedFixture(t, oneSource)
 	d := f.startDaemon()
 	f.advanceTo(5)
 	f.tally.areKeepersDown = true
@@ -195,18 +195,16 @@ func TestTicksAreAcknowledgedOnlyOnceKeepersHoldTheEnrollment(t *testing.T) {
 	f.advanceTo(59)
 	f.requireHealth("enrolling")
 	f.advanceTo(67)
-	f.requireHealth("sources keep their events", node.CollectorUnreachable)
-	if d.hello.Acknowledged != startTick+4 {
-		t.Fatalf("tick %d is acknowledged, expected 4", d.hello.Acknowledged-startTick)
-	}
+	f.requireHealth("get no confirmation", node.CollectorUnreachable)
+	d.requireAck(5, true)
 	f.tally.areKeepersDown = false
 	f.requireCounts(60, 60)
 }
 
 // A second report of the same events would carry independent noise, which the collectors could average out.
-func TestRevisionCountsOnlyBeforeTheFirstTick(t *testing.T) {
+func TestRevisionCountsOnlyBeforeTheFirstFrame(t *testing.T) {
 	for second, expected := range map[float64]int64{-5: 60, 0.2: noReport, 30: noReport} {
-		f := newDescribedFixture(t, relay.ContinuousMode)
+		f := newDescribedFixture(t, oneSource)
 		f.startDaemon()
 		f.advanceTo(second)
 		revised := f.rounds[0].Descriptor
@@ -220,11 +218,11 @@ func TestRevisionCountsOnlyBeforeTheFirstTick(t *testing.T) {
 	}
 }
 
-func TestReplayedTicksAreNotReportedForARevision(t *testing.T) {
+func TestReplayedEventsAreNotReportedForARevision(t *testing.T) {
 	for _, second := range []float64{30, 62} {
-		f := newDescribedFixture(t, relay.BatchMode)
+		f := newDescribedFixture(t, batchOnly)
 		f.advanceTo(30)
-		f.connectSource(prologue + formatTicks(0, 29, 1) + goodbye)
+		f.sendBatch(1)
 		if f.advanceTo(second); second > 60 {
 			f.tally.closeRound(roundID)
 			f.advanceBy(2 * timeStep)
@@ -235,23 +233,23 @@ func TestReplayedTicksAreNotReportedForARevision(t *testing.T) {
 		revised.Revision++
 		f.rounds[0] = f.SignRound(t, revised)
 		f.announceRounds()
-		f.connectSource(formatHello("b", -11) + formatTicks(-10, -1, 0) + formatTicks(0, 29, 1) + goodbye)
+		f.sendBatch(0)
 		f.requireCounts(noReport, 0)
 	}
 }
 
-func TestUncountedTicksWaitForTheKeepersToo(t *testing.T) {
-	f := newDescribedFixture(t, relay.BatchMode)
+func TestUncountedFramesWaitForTheKeepersToo(t *testing.T) {
+	f := newDescribedFixture(t, batchOnly)
 	f.tally.areKeepersDown = true
-	f.stepClockAt(10, 5*time.Second)
-	d := f.sendBatch(1)
-	f.advanceTo(20)
-	if len(d.replies) != 1 {
-		t.Fatalf("replies are %+v, expected only the welcome", d.replies)
+	f.advanceTo(10)
+	d := f.startDaemon(omitRunFile)
+	d.stop()
+	if f.advanceTo(20); d.hasEnded {
+		t.Fatalf("replies are %+v, expected no ack", d.replies)
 	}
 	f.tally.areKeepersDown = false
 	f.advanceTo(21)
-	if ack := findReply[tick.Ack](d); ack.Counted || ack.Reason == "" {
-		t.Errorf("replies are %+v, expected an uncounted tick", d.replies)
+	if ack := findReply[stream.Ack](d.replies); ack.Counted || ack.Reason == "" {
+		t.Errorf("replies are %+v, expected an uncounted frame", d.replies)
 	}
 }

@@ -17,13 +17,15 @@ import (
 )
 
 const (
-	roundID   = nodetest.RoundID
-	startTick = int64(roundID)
+	roundID     = nodetest.RoundID
+	startSecond = int64(roundID)
 	// timeStep is the resolution of the fixture's time.
 	timeStep = 50 * time.Millisecond
 
 	// The outcomes of a round other than a count.
 	noReport, conflict = -1, -2
+	// The usual numbers of declared sources.
+	batchOnly, oneSource = 0, 1
 )
 
 // fixture is a mock tally and the machines that run one relay key, without noise. Its rounds last 60 s, and their
@@ -37,6 +39,7 @@ type fixture struct {
 	tally    *mockTally
 	rounds   [3]*protocol.Round
 	machines []*machine
+	runCount int
 }
 
 // machine is a relay with its disk, clock and daemons.
@@ -51,34 +54,33 @@ type machine struct {
 	store                      *nodetest.Store
 	// clockOffset is the wall clock minus the true time.
 	clockOffset time.Duration
-	// bootCount is the boot ID, and rawOrigin the raw clock at the runtime's uptime zero.
-	bootCount int
-	rawOrigin time.Duration
-	// slewedTime is the monotonic clock minus the raw clock.
-	slewedTime time.Duration
+	bootCount   int
+	uptime      time.Duration
 	// isFrozen stops the machine with both of its clocks.
 	isCutOff, isFrozen bool
 	runtime            *heldRuntime
 	// relay is nil while it is stopped.
-	relay           *relay.Relay
-	daemons         []*daemon
-	hasTimedDaemons bool
+	relay   *relay.Relay
+	daemons []*daemon
+	jobs    []*job
+	// runFiles has the latest run of each source.
+	runFiles map[string]string
 }
 
 // newFixture returns a relay that holds no descriptor, at second -10.
-func newFixture(t testing.TB, mode relay.SourceMode) *fixture {
-	f := &fixture{Peers: nodetest.NewPeers(t), t: t, now: time.Unix(startTick-10, 0)}
+func newFixture(t testing.TB, sourceCount int) *fixture {
+	f := &fixture{Peers: nodetest.NewPeers(t), t: t, now: time.Unix(startSecond-10, 0)}
 	f.tally = newMockTally(f.Chain[0].Tally.Address)
 	for index := range f.rounds {
 		f.rounds[index] = f.SignRound(t, f.DraftDescriptor(t, roundID+protocol.RoundID(60*index)))
 	}
-	f.machine = f.addMachine(mode, nodetest.NewStore())
+	f.machine = f.addMachine(sourceCount, nodetest.NewStore())
 	return f
 }
 
 // newDescribedFixture returns a relay that holds all rounds.
-func newDescribedFixture(t testing.TB, mode relay.SourceMode) *fixture {
-	f := newFixture(t, mode)
+func newDescribedFixture(t testing.TB, sourceCount int) *fixture {
+	f := newFixture(t, sourceCount)
 	f.announceRounds()
 	return f
 }
@@ -88,9 +90,9 @@ func (f *fixture) announceRounds() {
 	f.advanceBy(2 * timeStep)
 }
 
-func (f *fixture) addMachine(mode relay.SourceMode, store *nodetest.Store) *machine {
-	options := relay.Options{Masker: nodetest.Masker{OmitNoise: true}, SourceMode: mode}
-	m := &machine{fixture: f, options: options, settings: &node.Settings{Chain: f.Chain}, store: store}
+func (f *fixture) addMachine(sourceCount int, store *nodetest.Store) *machine {
+	options := relay.Options{Masker: nodetest.Masker{OmitNoise: true}, Declaration: declareSources(sourceCount)}
+	m := &machine{fixture: f, options: options, settings: &node.Settings{Chain: f.Chain}, store: store, runFiles: map[string]string{}}
 	f.machines = append(f.machines, m)
 	m.startRelay()
 	return m
@@ -136,19 +138,20 @@ func (s faultyStore) Read(name string) ([]byte, error) {
 
 // startRelay follows a crash if the relay is running.
 func (m *machine) startRelay() {
-	if m.runtime != nil {
-		m.rawOrigin += m.runtime.GetUptime()
-	}
 	env, runtime := nodetest.NewEnvironment(nodetest.GetRelayKey(0), faultyStore{m.store, m}, nil, m.readClock())
 	m.runtime = &heldRuntime{Runtime: runtime, fixture: m.fixture}
 	env.Runtime, env.GetSettings = m.runtime, func() *node.Settings { return m.settings }
-	m.options.RawClock = relay.RawClock{BootID: fmt.Sprintf("%02d-%04d", slices.Index(m.fixture.machines, m), m.bootCount), Read: func() time.Duration { return m.rawOrigin + m.runtime.GetUptime() }}
-	m.options.ReadMonotonicClock = func() time.Duration { return m.options.RawClock.Read() + m.slewedTime }
-	m.options.LockID = m.options.RawClock.BootID
+	env.RawClock = m.getRawClock()
+	m.options.LockID = m.getBootID()
 	m.relay = relay.New(env, m.options)
-	for _, d := range m.daemons {
-		d.session = nil
-	}
+}
+
+func (m *machine) getRawClock() node.RawClock {
+	return node.RawClock{BootID: m.getBootID(), Read: func() time.Duration { return m.uptime }}
+}
+
+func (m *machine) getBootID() string {
+	return fmt.Sprintf("%02d-%04d", slices.Index(m.fixture.machines, m), m.bootCount)
 }
 
 func (m *machine) stopRelay() {
@@ -174,7 +177,11 @@ func (m *machine) advance(duration time.Duration) {
 		m.clockOffset -= duration
 		return
 	}
+	m.uptime += duration
 	m.runtime.SetTime(m.readClock())
+	for _, j := range m.jobs {
+		j.advance()
+	}
 	for _, d := range m.daemons {
 		d.advance()
 	}
@@ -229,7 +236,8 @@ func (f *fixture) requireCounts(expected ...int64) {
 		}
 	}
 	if !slices.Equal(actual, expected) {
-		f.t.Fatalf("reported counts are %v, expected %v (%d is no report and %d a conflict)", actual, expected, noReport, conflict)
+		f.t.Fatalf("reported counts are %v, expected %v (%d is no report and %d a conflict); rounds: %+v",
+			actual, expected, noReport, conflict, f.relay.GetHealth().Rounds)
 	}
 }
 
@@ -250,7 +258,7 @@ func (f *fixture) cloneFixture(t *testing.T) *fixture {
 		peers.RoundKeys[index] = keys.Clone()
 	}
 	clone := &fixture{Peers: &peers, t: t, now: f.now, tally: newMockTally(f.Chain[0].Tally.Address), rounds: f.rounds}
-	clone.machine = clone.addMachine(f.options.SourceMode, f.store.Clone())
+	clone.machine = clone.addMachine(len(f.options.Declaration.Sources), f.store.Clone())
 	clone.settings = f.settings
 	clone.advanceBy(timeStep)
 	return clone

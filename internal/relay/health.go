@@ -52,7 +52,7 @@ func (r *Relay) GetHealth() node.Health {
 		health.Rounds = append(health.Rounds, r.describeRound(round, now))
 		if round.Phase == enrolling && min(now.Sub(round.ID.Time()), r.env.GetUptime()) > maxEnrollmentWait {
 			addProblem(node.CollectorUnreachable, "Check that the tally and a majority of the keepers are running. The round counts if they are back in time.",
-				"The collectors have not stored this relay's enrollment for round %s, so its sources keep their events.", round.ID)
+				"The collectors have not stored this relay's enrollment for round %s, so its sources get no confirmation.", round.ID)
 		}
 	}
 	for _, l := range r.links {

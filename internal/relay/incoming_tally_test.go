@@ -5,11 +5,10 @@ import (
 
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
-	"github.com/kalvane/kalcount/internal/relay"
 )
 
 func TestSilentTallyOfASuccessorIsAProblemOnlyTwoRoundsBeforeItsStart(t *testing.T) {
-	f := newDescribedFixture(t, relay.BatchMode)
+	f := newDescribedFixture(t, batchOnly)
 	f.AddGeneration("test", roundID+180, nodetest.KeeperCount)
 	successor := f.Chain[1]
 	successor.Tally.Address = "incoming.invalid:7000"

@@ -8,8 +8,6 @@ import (
 
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
-	"github.com/kalvane/kalcount/internal/relay"
-	"github.com/kalvane/kalcount/internal/tick"
 	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
@@ -32,60 +30,25 @@ func (f *fixture) checkReported() error {
 }
 
 func TestUndeclaredDaemonThatNeverConnects(t *testing.T) {
-	f := newDescribedFixture(t, relay.ContinuousMode)
+	f := newDescribedFixture(t, oneSource)
 	f.startDaemon()
-	f.startDaemon().disconnect()
+	f.startDaemon(omitRunFile, (*daemon).disconnect)
 	knownissue.ExpectFailure(t, "undeclared-daemon-is-missed", f.checkExactOrExcluded(120))
 }
 
-// The gap is 2.75 s, and the limit 2.25 s.
-func TestDaemonWithoutStartTimeThatStartsWhileTheRelayIsDown(t *testing.T) {
-	f := newDescribedFixture(t, relay.ContinuousMode)
-	d := f.startDaemon()
-	f.advanceTo(30.1)
-	d.stop()
-	f.advanceTo(32.85)
-	f.stopRelay()
-	f.startDaemon()
-	f.advanceTo(33.1)
-	f.startRelay()
-	knownissue.ExpectFailure(t, "late-hello-hides-gap", f.checkExactOrExcluded(60))
-}
-
-func TestBatchThatNeverReachesTheRelay(t *testing.T) {
-	f := newDescribedFixture(t, relay.BatchMode)
-	f.advanceTo(10)
-	f.sendBatch(1)
-	f.stopRelay()
-	f.sendBatch(5).kill() // It leaves no file in the run directory.
-	f.startRelay()
-	knownissue.ExpectFailure(t, "undelivered-batch-is-missed", f.checkExactOrExcluded(6))
-}
-
-// The source is a forwarder, and its daemon writes the event of second 59 after the forwarder's goodbye.
-func TestForwarderThatIsStoppedUntilAfterTheReport(t *testing.T) {
-	f := newDescribedFixture(t, relay.ContinuousMode)
-	f.useTimedDaemons()
-	d := f.startDaemon()
-	f.advanceTo(58.9)
-	d.stop()
-	knownissue.ExpectFailure(t, "stopped-forwarder-misses-round-end", f.checkExactOrExcluded(60))
-}
-
-// The reverted relay and daemon have the state of second 20, and clocks that show second 40.
+// The reverted relay and daemon have the state of second 20, and clocks that show second 23.
 func TestRevertToAMemorySnapshotWhoseClocksAdvance(t *testing.T) {
-	f := newDescribedFixture(t, relay.ContinuousMode)
-	f.useTimedDaemons()
+	f := newDescribedFixture(t, oneSource)
 	f.startDaemon()
 	f.advanceTo(20)
-	f.advanceBy(20 * time.Second)
+	f.advanceBy(3 * time.Second)
 	knownissue.ExpectFailure(t, "memory-snapshot-with-advancing-clocks", f.checkExactOrExcluded(60))
 }
 
 func TestEventTypeThatResemblesNoMeasuredType(t *testing.T) {
-	f := newDescribedFixture(t, relay.BatchMode)
+	f := newDescribedFixture(t, batchOnly)
 	f.advanceTo(0)
-	f.connectSource(prologue + formatLine(tick.Begin(startTick)) + `{"type":"kalvane.exit_stream"}` + "\n" + goodbye)
+	f.connectSource(batchHello + `{"type":"kalvane.exit_stream"}` + "\n" + commitLine)
 	f.advanceTo(69)
 	var violation error
 	if counters := f.readReport(0).Counters(); counters[0] == 0 && counters[1] == 0 {
@@ -95,37 +58,23 @@ func TestEventTypeThatResemblesNoMeasuredType(t *testing.T) {
 }
 
 func TestPowerLossInTheEnrollWindow(t *testing.T) {
-	f := newDescribedFixture(t, relay.ContinuousMode)
-	f.useTimedDaemons()
-	f.startDaemon()
+	f := newDescribedFixture(t, oneSource)
+	d := f.startDaemon()
 	f.advanceTo(-3)
-	f.bootCount++
-	f.startRelay()
+	f.losePower(d)
 	knownissue.ExpectFailure(t, "crash-in-enroll-window", f.checkReported())
 }
 
 func TestRelayThatReceivesNothingAfterTheEnd(t *testing.T) {
-	f := newDescribedFixture(t, relay.ContinuousMode)
+	f := newDescribedFixture(t, oneSource)
 	f.startDaemon()
 	f.advanceTo(59)
 	f.tally.nodes[0].dropsAnswers = true
 	knownissue.ExpectFailure(t, "report-needs-collectors-time", f.checkReported())
 }
 
-// The step of 1.5 s is within max_source_gap. The time that it skips is a gap too.
-func TestForwardClockStepWithinTheAllowance(t *testing.T) {
-	f := newDescribedFixture(t, relay.ContinuousMode)
-	f.useTimedDaemons()
-	d := f.startDaemon()
-	f.advanceTo(20)
-	d.stop()
-	f.stepClock(1500 * time.Millisecond)
-	f.startDaemon()
-	knownissue.ExpectFailure(t, "clock-step-charged-twice", f.checkReported())
-}
-
 func TestRelayWithAReadOnlyDiskReportsOnlyIfItCanConsent(t *testing.T) {
-	f := newDescribedFixture(t, relay.ContinuousMode)
+	f := newDescribedFixture(t, oneSource)
 	f.isDiskReadOnly = true
 	f.startDaemon()
 	var violation error
@@ -136,40 +85,41 @@ func TestRelayWithAReadOnlyDiskReportsOnlyIfItCanConsent(t *testing.T) {
 	knownissue.ExpectFailure(t, "unwritable-relay-disk-costs-rounds", violation)
 }
 
-func TestRelayIsPausedFromARoundsDescriptionUntilAfterItsStart(t *testing.T) {
-	f := newFixture(t, relay.ContinuousMode)
-	f.useTimedDaemons()
-	f.startDaemon()
-	f.advanceTo(-4)
-	f.pauseRelay(func() {
-		f.announceRounds()
-		f.advanceTo(3)
-	})
-	knownissue.ExpectFailure(t, "paused-relay-misses-late-descriptor", f.checkReported())
+// runUntracedDaemon replaces d for the second after 10 by a run that reaches neither its run file nor the relay, and crashes.
+func (f *fixture) runUntracedDaemon(d *daemon) {
+	f.crashDaemon(f.replaceDaemon(d, 10, 10, omitRunFile, (*daemon).disconnect), 11)
 }
 
-// The gap is 1.95 s, and the limit 2.25 s.
-func TestDaemonWithoutStartTimeThatStartsInAShortPauseOfTheRelay(t *testing.T) {
-	f := newDescribedFixture(t, relay.ContinuousMode)
+func TestRunWithAWrongSocketPathIsNoticed(t *testing.T) {
+	f := newDescribedFixture(t, oneSource)
+	f.runUntracedDaemon(f.startDaemon())
+	knownissue.ExpectFailure(t, "run-with-wrong-socket-path", f.checkExactOrExcluded(60))
+}
+
+func TestDaemonWithoutARunFileCrashesWhileItsRelayIsStopped(t *testing.T) {
+	f := newDescribedFixture(t, oneSource)
 	d := f.startDaemon()
-	f.advanceTo(30.3)
-	d.stop()
-	f.advanceTo(32.25)
-	f.pauseRelay(func() {
-		f.startDaemon()
-		f.advanceTo(33.05)
-	})
-	knownissue.ExpectFailure(t, "late-hello-charges-relay-pause", f.checkReported())
+	f.stopRelayBetween(5, 15, func() { f.runUntracedDaemon(d) })
+	knownissue.ExpectFailure(t, "unwritable-run-directory-hides-crash", f.checkExactOrExcluded(60))
 }
 
-func TestLossIsDeclaredWhileTheTallyRefusesTheReport(t *testing.T) {
-	f := newDescribedFixture(t, relay.ContinuousMode)
-	f.useTimedDaemons()
-	f.startDaemon()
-	f.tally.nodes[0].reportRefusal = protocol.Refuse(protocol.Unavailable, "the tally is catching up")
-	f.advanceTo(62)
-	f.declareLoss(59)
-	f.tally.nodes[0].reportRefusal = nil
-	delete(f.tally.reports, roundID) // The mock also records a report that it refuses.
-	knownissue.ExpectFailure(t, "unsent-report-ignores-evidence", f.checkExactOrExcluded(61))
+func TestUndeclaredDaemonAndRelayThatCrashWithAReadOnlyDisk(t *testing.T) {
+	f := newDescribedFixture(t, batchOnly)
+	f.tally.areKeepersDown, f.isDiskReadOnly = true, true
+	f.advanceTo(1)
+	d := f.startDaemon(omitRunFile)
+	f.advanceTo(8.5)
+	d.kill()
+	f.tally.areKeepersDown, f.isDiskReadOnly = false, false
+	f.startRelay()
+	f.sendBatch(5)
+	knownissue.ExpectFailure(t, "relay-crash-forgets-run-file", f.checkExactOrExcluded(13))
+}
+
+func TestLateSourceThatDiesWhileTheDiskIsReadOnly(t *testing.T) {
+	f, deliver := newUnverifiedFixture(t)
+	f.isDiskReadOnly = true
+	deliver()
+	f.restartAfterDiskFault()
+	knownissue.ExpectFailure(t, "read-only-disk-forgets-late-source", f.checkExactOrExcluded(61))
 }

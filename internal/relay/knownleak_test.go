@@ -7,7 +7,6 @@ import (
 
 	"github.com/kalvane/kalcount/internal/mask"
 	"github.com/kalvane/kalcount/internal/node"
-	"github.com/kalvane/kalcount/internal/relay"
 	"github.com/kalvane/kalcount/internal/vector"
 	"github.com/kalvane/kalcount/tests/knownissue"
 )
@@ -24,7 +23,7 @@ func (m *retainingMasker) CreateLayer(request *mask.LayerRequest, output vector.
 }
 
 func TestTwoImagesOfARelaysMemory(t *testing.T) {
-	f := newDescribedFixture(t, relay.ContinuousMode)
+	f := newDescribedFixture(t, oneSource)
 	masker := &retainingMasker{Masker: f.options.Masker}
 	f.options.Masker = masker
 	f.startRelay()
@@ -39,21 +38,20 @@ func TestTwoImagesOfARelaysMemory(t *testing.T) {
 	knownissue.ExpectFailure(t, "memory-images-reveal-counts", violation)
 }
 
-// The daemon asks for no receipts.
 func TestCollectorsThatWithholdAnEnrollmentsConfirmation(t *testing.T) {
-	f := newDescribedFixture(t, relay.ContinuousMode)
+	f := newDescribedFixture(t, batchOnly)
 	f.tally.areKeepersDown = true
-	d := f.startDaemon()
-	f.advanceTo(30)
+	f.advanceTo(1)
+	j := f.sendBatch(1)
 	var violation error
-	if heldCount := startTick + 29 - d.hello.Acknowledged; heldCount > 1 {
-		violation = fmt.Errorf("the source holds the raw events of %d closed ticks, expected at most 1", heldCount)
+	if f.advanceTo(30); !j.hasEnded {
+		violation = errors.New("a job holds the raw events of its batch for 29 s, because it has no outcome")
 	}
 	knownissue.ExpectFailure(t, "source-keeps-unacknowledged-events", violation)
 }
 
 func TestFirstEnrollmentOfABatchRelay(t *testing.T) {
-	f := newDescribedFixture(t, relay.BatchMode)
+	f := newDescribedFixture(t, batchOnly)
 	f.advanceTo(20)
 	earlierCount := len(f.tally.enrollments)
 	f.sendBatch(1)

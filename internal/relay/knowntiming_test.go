@@ -7,7 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/kalvane/kalcount/internal/relay"
 	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
@@ -27,21 +26,22 @@ func (*recordedConnection) Write(data []byte) (int, error) { return len(data), n
 
 func (*recordedConnection) Close() error { return nil }
 
-// The thread that reads and counts a tick also answers the tally, so a difference in its work is one in response time. The
+// The thread that reads and counts events also answers the tally, so a difference in its work is one in response time. The
 // test counts the reads, because a measured time would not repeat.
-func TestWorkPerTickAtTwoEventRates(t *testing.T) {
+func TestWorkPerBatchAtTwoEventRates(t *testing.T) {
 	var readCounts [2]int
 	for index, eventCount := range []int{0, 700} {
-		f := newDescribedFixture(t, relay.BatchMode)
+		f := newDescribedFixture(t, batchOnly)
+		f.sendBatch(0)
 		f.advanceTo(1)
-		connection := &recordedConnection{input: strings.NewReader(prologue + formatTicks(0, 0, eventCount) + goodbye)}
+		connection := &recordedConnection{input: strings.NewReader(batchHello + strings.Repeat(streamEvent, eventCount) + commitLine)}
 		f.relay.ServeConnection(connection)
 		f.requireCounts(int64(eventCount))
 		readCounts[index] = connection.readCount
 	}
 	var violation error
 	if readCounts[0] != readCounts[1] {
-		violation = fmt.Errorf("an empty tick takes %d reads and one of 700 events %d, expected equal work", readCounts[0], readCounts[1])
+		violation = fmt.Errorf("an empty batch takes %d reads and one of 700 events %d, expected equal work", readCounts[0], readCounts[1])
 	}
 	knownissue.ExpectFailure(t, "response-time-shows-load", violation)
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
-	"github.com/kalvane/kalcount/internal/relay"
 )
 
 // listMembership returns one record for collector, signed by signer.
@@ -22,7 +21,7 @@ func listMembership(collector identity.PublicKey, signer identity.PrivateKey, ad
 // newClusterFixture returns a relay with a daemon whose network file has one address of a tally with nodeCount nodes,
 // and the nodes of its shard in order of preference. The relay holds only the first round.
 func newClusterFixture(t *testing.T, nodeCount int) (f *fixture, shard []*mockNode) {
-	f = newFixture(t, relay.ContinuousMode)
+	f = newFixture(t, oneSource)
 	addresses := []string{f.Chain[0].Tally.Address}
 	for slot := 1; slot < nodeCount; slot++ {
 		addresses = append(addresses, fmt.Sprintf("tally-%d.example:1", slot))
@@ -32,6 +31,8 @@ func newClusterFixture(t *testing.T, nodeCount int) (f *fixture, shard []*mockNo
 	for index, round := range f.rounds {
 		descriptor := round.Descriptor
 		descriptor.TallyNodeCount, descriptor.ShardCount = nodeCount, nodeCount
+		// A report needs a reading whose round trip is within max_source_gap.
+		descriptor.Measurement.Schedule.MaxSourceGap = 3 * time.Second
 		f.rounds[index] = f.SignRound(t, descriptor)
 	}
 	f.tally.announce(f.rounds[0].Signed)
@@ -128,7 +129,7 @@ func TestStoredMembershipOutlivesTheAddressInTheNetworkFile(t *testing.T) {
 }
 
 func TestRelayIgnoresMembershipOfAnotherKey(t *testing.T) {
-	f := newDescribedFixture(t, relay.ContinuousMode)
+	f := newDescribedFixture(t, oneSource)
 	other := &mockNode{address: "other.example:1"}
 	f.tally.nodes, f.tally.news.Memberships = append(f.tally.nodes, other), listMembership(f.GetTallyKey().Public(), f.GetKeeperKey(0), other.address)
 	f.announceRounds()
@@ -171,7 +172,7 @@ func TestRelayRepeatsOnlyTheReportThatTheTallyLacks(t *testing.T) {
 }
 
 func TestRelayAwaitsApprovalWithoutProblem(t *testing.T) {
-	f := newFixture(t, relay.ContinuousMode)
+	f := newFixture(t, oneSource)
 	f.tally.nodes[0].err = fmt.Errorf("call tally: %w", node.ErrKeyNotListed)
 	f.advanceTo(-8)
 	f.requireHealth("waiting until every collector has approved")
@@ -183,7 +184,7 @@ func TestRelayAwaitsApprovalWithoutProblem(t *testing.T) {
 	f.advanceTo(-5)
 	f.requireHealth("no descriptor", node.NoDescriptor)
 	f.announceRounds()
-	f.requireHealth("0 of 1 sources", node.NoSource)
+	f.requireHealth("is not connected", node.NoSource)
 	f.startDaemon()
 	f.advanceTo(-4)
 	f.requireHealth("will count in round")
@@ -279,7 +280,7 @@ func TestRelayRepeatsLostReportWhileItPollsOutsideTheShard(t *testing.T) {
 }
 
 func TestRelayLearnsTheSuccessorsNodesFromThePreviousTally(t *testing.T) {
-	f := newDescribedFixture(t, relay.ContinuousMode)
+	f := newDescribedFixture(t, oneSource)
 	f.AddGeneration("test", roundID+60, nodetest.KeeperCount)
 	key, other := f.Chain[1].Tally.PublicKey, &mockNode{address: "other.example:1"}
 	f.tally.nodes = append(f.tally.nodes, other)
@@ -310,7 +311,7 @@ func TestRelayRepeatsLostReportWhileTheShardsFirstNodeIsDown(t *testing.T) {
 // A long poll bounds the offset from above only, and a round that is given up takes no reading of its own.
 func TestClockThatIsNoLongerBehindCostsNoFurtherRound(t *testing.T) {
 	t.Run("slewed", func(t *testing.T) {
-		f := newDescribedFixture(t, relay.ContinuousMode)
+		f := newDescribedFixture(t, oneSource)
 		f.startDaemon()
 		f.stepClockAt(-9, -3*time.Second)
 		f.advanceTo(20)
@@ -321,7 +322,7 @@ func TestClockThatIsNoLongerBehindCostsNoFurtherRound(t *testing.T) {
 		f.requireCounts(noReport, 60)
 	})
 	t.Run("corrected in a downtime, with a slow first status", func(t *testing.T) {
-		f := newDescribedFixture(t, relay.ContinuousMode)
+		f := newDescribedFixture(t, oneSource)
 		f.stepClockAt(-9, -3*time.Second)
 		f.advanceTo(20)
 		f.stopRelay()

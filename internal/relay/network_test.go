@@ -6,7 +6,6 @@ import (
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
-	"github.com/kalvane/kalcount/internal/relay"
 )
 
 // memoryNetworkBackup implements relay.NetworkBackup.
@@ -37,7 +36,7 @@ func TestRelayWithoutItsStateFindsTheTallysLaterNodes(t *testing.T) {
 }
 
 func TestUnlistedRelayLearnsTheTallysNodesFromItsRefusal(t *testing.T) {
-	f := newFixture(t, relay.ContinuousMode)
+	f := newFixture(t, oneSource)
 	addresses := []string{f.Chain[0].Tally.Address, "tally-1.example:1", "tally-2.example:1"}
 	f.tally = newMockTally(addresses...)
 	refusal := protocol.Refuse(protocol.Unavailable, "not listed")
@@ -53,9 +52,9 @@ func TestUnlistedRelayLearnsTheTallysNodesFromItsRefusal(t *testing.T) {
 }
 
 func TestSuccessorsAddressAppliesFromItsStart(t *testing.T) {
-	f := newFixture(t, relay.ContinuousMode)
+	f := newFixture(t, oneSource)
 	successor := *f.Chain[0]
-	successor.Start, successor.Previous, successor.Tally.Address = startTick+180, f.Chain[0].ComputeDigest(), "moved.example:1"
+	successor.Start, successor.Previous, successor.Tally.Address = startSecond+180, f.Chain[0].ComputeDigest(), "moved.example:1"
 	f.settings.Chain, f.tally = network.Chain{f.Chain[0], &successor}, newMockTally(f.Chain[0].Tally.Address, successor.Tally.Address)
 	f.tally.nodes[1].err = nodetest.ErrUnreachable
 	f.startRelay()

@@ -8,7 +8,6 @@ import (
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
-	"github.com/kalvane/kalcount/internal/relay"
 )
 
 // answerPollAfterFailure fails the relay's enrollment request, which makes it leave the node, and then answers its
@@ -29,7 +28,7 @@ func (f *fixture) answerPollAfterFailure(descriptors ...protocol.SignedDescripto
 }
 
 func TestRelayAdoptsLaterDescriptorsFromNodeThatItHasLeft(t *testing.T) {
-	f := newFixture(t, relay.ContinuousMode)
+	f := newFixture(t, oneSource)
 	outdated, revised := f.rounds[0], f.rounds[0].Descriptor
 	revised.Revision++
 	f.rounds[0], f.tally.areKeepersDown = f.SignRound(t, revised), true
@@ -44,7 +43,7 @@ func TestRelayAdoptsLaterDescriptorsFromNodeThatItHasLeft(t *testing.T) {
 }
 
 func TestRoundThatASuccessorHasTakenOverWithholdsNoAcknowledgment(t *testing.T) {
-	f := newDescribedFixture(t, relay.ContinuousMode)
+	f := newDescribedFixture(t, oneSource)
 	f.tally.areKeepersDown = true
 	d := f.startDaemon()
 	f.AddGeneration("test", roundID, nodetest.KeeperCount)
@@ -52,13 +51,11 @@ func TestRoundThatASuccessorHasTakenOverWithholdsNoAcknowledgment(t *testing.T) 
 	f.tally.announce()
 	f.advanceTo(5)
 	f.advanceBy(time.Second / 2)
-	if d.hello.Acknowledged < startTick+3 {
-		t.Errorf("the latest acknowledged tick is %d, expected at least %d", d.hello.Acknowledged, startTick+3)
-	}
+	d.requireAck(5, false)
 }
 
 func TestRetryAfterEndsWhenTheClockStepsBack(t *testing.T) {
-	f := newDescribedFixture(t, relay.ContinuousMode)
+	f := newDescribedFixture(t, oneSource)
 	f.startDaemon()
 	node := f.tally.nodes[0]
 	node.reportRefusal, node.reportLatency = &protocol.Refusal{Code: protocol.Unavailable, RetryAfter: time.Second}, time.Second
@@ -73,7 +70,7 @@ func TestRetryAfterEndsWhenTheClockStepsBack(t *testing.T) {
 // Each empty statistic is one byte of the body, and hundreds of the decoded descriptor.
 func TestUnsignedDescriptorIsNotDecoded(t *testing.T) {
 	const statisticCount, maxAllocatedBytes = 1 << 20, 32 << 20
-	f := newFixture(t, relay.ContinuousMode)
+	f := newFixture(t, oneSource)
 	f.tally.areKeepersDown = true
 	f.startDaemon()
 	f.tally.announce(f.rounds[0].Signed)

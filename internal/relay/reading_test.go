@@ -1,12 +1,13 @@
 package relay_test
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
-	"github.com/kalvane/kalcount/internal/relay"
 )
 
 func TestStaleTimeOfTheTallyCostsNoRound(t *testing.T) {
@@ -32,39 +33,61 @@ func TestStaleTimeOfTheTallyCostsNoRound(t *testing.T) {
 			f.advanceTo(32)
 			f.tally.timeOffset = 0
 		}, []int64{60, 60}},
-		"lead that later readings confirm": {func(f *fixture, _ *daemon) {
+		"time that stays behind": {func(f *fixture, _ *daemon) {
 			f.advanceTo(30)
 			f.tally.timeOffset = -35 * time.Second
-		}, []int64{noReport, noReport}},
+			f.requireCounts(noReport)
+			f.advanceTo(97)
+		}, []int64{60}},
 	})
 }
 
 func TestClockReasonLeavesOpenWhoseClockIsWrong(t *testing.T) {
-	f := newDescribedFixture(t, relay.ContinuousMode)
+	f := newDescribedFixture(t, oneSource)
 	f.startDaemon()
 	f.advanceTo(10)
 	f.tally.timeOffset = 6 * time.Second
 	f.tally.nodes[0].restart()
 	f.advanceTo(15)
 	f.requireHealth("tell the collectors' operators", node.ClockSkew)
-	f.requireHealth("differed from the collectors' time", node.ClockSkew)
 }
 
-// The first reading for the seal leaves the offset open by 3 s, after quick ones in the same run.
-func TestSlowReadingAfterQuickOnesIsRepeated(t *testing.T) {
+// The first reading for the seal leaves the round's end open by 4 s.
+func TestSlowReadingIsRepeated(t *testing.T) {
 	for gain, expected := range map[time.Duration]int64{0: 60, 3 * time.Second: noReport} {
-		f := newDescribedFixture(t, relay.ContinuousMode)
+		f := newDescribedFixture(t, oneSource)
 		f.startDaemon()
 		f.advanceTo(-9)
 		f.clockOffset += gain
 		f.advanceTo(56)
 		f.tally.nodes[0].latency = 4 * time.Second
-		f.advanceTo(63.95 - gain.Seconds())
+		f.advanceTo(65)
 		f.tally.nodes[0].latency = 0
 		f.requireCounts(expected)
-		// A lead that nothing explains is read again for a poll interval.
-		if count := countRequests[protocol.TimeRequest](f.tally.nodes...); count < 2 || gain == 0 && count != 2 {
-			t.Errorf("with a gain of %s the relay read the time %d times, expected 2, or more after a gain", gain, count)
+		if count := countRequests[protocol.TimeRequest](f.tally.nodes...); gain == 0 && count != 2 {
+			t.Errorf("the relay read the time %d times, expected 2", count)
 		}
+	}
+}
+
+func TestOverloadIsNotBlamedOnTheClock(t *testing.T) {
+	for name, overload := range map[string]func(*mockNode){
+		"slow requests": func(n *mockNode) { n.latency = 2500 * time.Millisecond },
+		"slow answers":  func(n *mockNode) { n.latency, n.answerDelay = 2500*time.Millisecond, 2500*time.Millisecond },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, oneSource)
+			overload(f.tally.nodes[0])
+			f.announceRounds()
+			f.startDaemon()
+			f.requireCounts(noReport)
+			if health := fmt.Sprint(f.relay.GetHealth()); !strings.Contains(health, "answers have taken too long") || strings.Contains(health, "clock") {
+				t.Errorf("health is %s, expected slow answers as the only cause", health)
+			}
+			*f.tally.nodes[0] = mockNode{address: f.tally.nodes[0].address, sequences: f.tally.nodes[0].sequences}
+			if f.advanceTo(189); !f.readReport(2).IsAllocated() {
+				t.Error("the round after the overload has no report")
+			}
+		})
 	}
 }

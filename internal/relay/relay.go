@@ -67,8 +67,7 @@ type Relay struct {
 	sessions    []*Session
 	// heardAt has the uptime of each declared source's latest valid heartbeat in this run.
 	heardAt map[string]time.Duration
-	// resumedUntil is the end of the last round in the checkpoint that this run has resumed, or 0.
-	resumedUntil int64
+	resumed resumption
 	// descriptorWait lasts from an interruption of the relay until it has learned of the rounds described meanwhile.
 	descriptorWait descriptorWait
 

@@ -15,12 +15,16 @@ const unconfirmedReason = "it has closed, and the tally has confirmed no report 
 type revocation struct {
 	Run    string `cbor:"run"`
 	Reason string `cbor:"reason"`
+	// From is the end of that round, in Unix milliseconds.
+	From int64 `cbor:"from"`
 }
 
 // revokeAcknowledgments marks the later acknowledgments of each run that is at a cursor of the round.
 func (r *Relay) revokeAcknowledgments(round *roundState, reason string) {
 	for _, cursor := range round.Coverage.ListCursors() {
-		r.history.Revocations[cursor.Source] = revocation{cursor.Run, round.formatReason(reason)}
+		if known := r.history.Revocations[cursor.Source]; known.Run != cursor.Run || round.Coverage.End < known.From {
+			r.history.Revocations[cursor.Source] = revocation{cursor.Run, round.formatReason(reason), round.Coverage.End}
+		}
 	}
 }
 
@@ -57,7 +61,7 @@ func (r *Relay) findRevocation(h coverage.Heartbeat) string {
 			return r.explainLoss(round)
 		}
 	}
-	if revoked := r.history.Revocations[h.Source]; revoked.Run == h.Run {
+	if revoked := r.history.Revocations[h.Source]; revoked.Run == h.Run && h.Date >= revoked.From {
 		return revoked.Reason
 	}
 	return ""

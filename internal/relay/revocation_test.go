@@ -6,12 +6,11 @@ import (
 
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/protocol"
-	"github.com/kalvane/kalcount/internal/relay"
-	"github.com/kalvane/kalcount/internal/tick"
+	"github.com/kalvane/kalcount/internal/stream"
 )
 
-// The first round closes at second 75, and the daemon says goodbye at second 80.
-func TestByeShowsWhetherAClosedRoundHadTheReport(t *testing.T) {
+// The first round closes at second 75, and the daemon stops at second 80.
+func TestLastAckShowsWhetherAClosedRoundHadTheReport(t *testing.T) {
 	refuseReports := func(f *fixture, _ *daemon) {
 		f.tally.nodes[0].reportRefusal = protocol.Refuse(protocol.Unavailable, "catching up")
 	}
@@ -26,8 +25,13 @@ func TestByeShowsWhetherAClosedRoundHadTheReport(t *testing.T) {
 			f.tally.closeRound(roundID)
 			f.startRelay()
 		}, true},
-		"suspended second source": {func(f *fixture, _ *daemon) {
-			f.connectSource(formatLine(tick.Hello{Version: tick.Version, Source: "suspended", Start: startTick + 57, Acknowledged: startTick + 56, Batch: true}))
+		"round that is lost after its last frame": {func(f *fixture, _ *daemon) {
+			f.isCutOff = true
+			f.advanceTo(58)
+			hidden := f.startDaemon(omitRunFile, (*daemon).disconnect)
+			hidden.stop()
+			f.advanceTo(62)
+			hidden.isDisconnected, f.isCutOff = false, false
 		}, false},
 		"unconfirmed report": {refuseReports, false},
 		"unconfirmed report, and a restart": {func(f *fixture, d *daemon) {
@@ -52,18 +56,14 @@ func TestByeShowsWhetherAClosedRoundHadTheReport(t *testing.T) {
 		}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := newDescribedFixture(t, relay.ContinuousMode)
-			f.useTimedDaemons()
+			f := newDescribedFixture(t, oneSource)
 			d := f.startDaemon()
 			f.advanceTo(57)
 			test.run(f, d)
 			f.advanceTo(75)
 			f.tally.closeRound(roundID)
 			f.advanceTo(80)
-			d.stop()
-			if f.advanceTo(81); !d.hasEnded || findReply[tick.Bye](d).Counted != test.isCounted {
-				t.Errorf("the bye is %+v and the daemon has ended: %t, expected counted to be %t", findReply[tick.Bye](d), d.hasEnded, test.isCounted)
-			}
+			f.requireRevocation(d, !test.isCounted)
 		})
 	}
 }
@@ -86,10 +86,7 @@ func TestRejectionOfARepeatedReportRevokesOnlyAnOpenRound(t *testing.T) {
 			}
 			tallyNode.reportRefusal = protocol.Refuse(protocol.Rejected, "the included set is fixed")
 			f.advanceTo(80)
-			d.stop()
-			if f.advanceTo(81); !d.hasEnded || findReply[tick.Bye](d).Counted != isClosed {
-				t.Errorf("the bye is %+v and the daemon has ended: %t, expected counted to be %t", findReply[tick.Bye](d), d.hasEnded, isClosed)
-			}
+			f.requireRevocation(d, !isClosed)
 			if names, _ := f.store.List("reports"); len(names) > 0 {
 				t.Errorf("the relay has kept the reports %v, expected none", names)
 			}
@@ -123,8 +120,7 @@ func TestRelayRevokesARoundExactlyIfItsResultLacksTheReport(t *testing.T) {
 	} {
 		for _, inclusion := range []string{"own report", "report of a copy", "no report"} {
 			t.Run(name+"/"+inclusion, func(t *testing.T) {
-				f := newDescribedFixture(t, relay.ContinuousMode)
-				f.useTimedDaemons()
+				f := newDescribedFixture(t, oneSource)
 				d := f.startDaemon()
 				f.advanceTo(57)
 				run(f)
@@ -134,11 +130,7 @@ func TestRelayRevokesARoundExactlyIfItsResultLacksTheReport(t *testing.T) {
 				f.advanceTo(75)
 				f.tally.news.Token++
 				f.advanceTo(80)
-				d.stop()
-				f.advanceTo(81)
-				if expected := inclusion == "own report"; !d.hasEnded || findReply[tick.Bye](d).Counted != expected {
-					t.Errorf("the bye is %+v and the daemon has ended: %t, expected counted to be %t", findReply[tick.Bye](d), d.hasEnded, expected)
-				}
+				f.requireRevocation(d, inclusion != "own report")
 			})
 		}
 	}
@@ -153,19 +145,18 @@ func (f *fixture) publishFirstRound(isIncluded bool) {
 	f.tally.closeRound(roundID)
 }
 
-// requireRevocation stops d, and compares its bye.
+// requireRevocation stops d, and compares its last ack.
 func (f *fixture) requireRevocation(d *daemon, expected bool) {
 	f.t.Helper()
 	d.stop()
-	if f.advanceTo(f.now.Sub(roundID.Time()).Seconds() + 5); !d.hasEnded || findReply[tick.Bye](d).IsRevocation != expected {
-		f.t.Errorf("the bye is %+v and the daemon has ended: %t, expected a revocation: %t", findReply[tick.Bye](d), d.hasEnded, expected)
+	if f.advanceTo(f.now.Sub(roundID.Time()).Seconds() + 5); !d.hasEnded || findReply[stream.Ack](d.replies).Revoked != expected {
+		f.t.Errorf("the last ack is %+v and the daemon has ended: %t, expected a revocation: %t", findReply[stream.Ack](d.replies), d.hasEnded, expected)
 	}
 }
 
 func TestRelayThatIsCutOffUntilTheExpiryGoesByTheResult(t *testing.T) {
 	for _, isIncluded := range []bool{false, true} {
-		f := newDescribedFixture(t, relay.ContinuousMode)
-		f.useTimedDaemons()
+		f := newDescribedFixture(t, oneSource)
 		d := f.startDaemon()
 		if isIncluded {
 			f.tally.nodes[0].reportLatency = time.Hour
@@ -182,14 +173,13 @@ func TestRelayThatIsCutOffUntilTheExpiryGoesByTheResult(t *testing.T) {
 }
 
 func TestRelayWithoutAStatusRevokesAnUnconfirmedRoundFromItsExpiry(t *testing.T) {
-	f := newDescribedFixture(t, relay.ContinuousMode)
-	f.useTimedDaemons()
+	f := newDescribedFixture(t, oneSource)
 	d := f.startDaemon()
 	f.tally.nodes[0].reportLatency = time.Hour
 	times := f.rounds[0].Times
-	f.advanceTo(float64(times.Expiry-startTick) - 0.5)
+	f.advanceTo(float64(times.Expiry-startSecond) - 0.5)
 	f.isCutOff = true
-	f.advanceTo(float64(times.Expiry - startTick))
+	f.advanceTo(float64(times.Expiry - startSecond))
 	f.requireRevocation(d, true)
 	f.advanceTo(times.GetInclusionCutoff().Sub(roundID.Time()).Seconds())
 	if _, err := f.store.Read("reports/" + roundID.String()); err == nil {

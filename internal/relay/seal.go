@@ -6,8 +6,12 @@ import (
 	"github.com/kalvane/kalcount/internal/node"
 )
 
-// minReadingInterval is the first delay between two readings for a seal. It doubles with each.
-const minReadingInterval = 125 * time.Millisecond
+const (
+	// firstReadingDelay puts the first reading for a seal after the rounded uptime of a punctual last heartbeat.
+	firstReadingDelay = 5 * time.Millisecond
+	// minReadingInterval is the first delay between two readings for a seal. It doubles with each.
+	minReadingInterval = 125 * time.Millisecond
+)
 
 // sealTiming is the progress of a complete round toward its seal in this run.
 type sealTiming struct {
@@ -53,8 +57,12 @@ func (r *Relay) pollSealTime(round *roundState, alarm *node.Alarm) bool {
 	end := round.Times.GetEndTime()
 	// After an interruption of the relay, an undeclared daemon may still be connecting.
 	connectedAt := alarm.Now.Add(r.clock.interruptedAt + round.computeReconnectDelay() - r.env.GetUptime())
-	if !alarm.PollDeadline(end) || !round.Coverage.IsComplete() || !alarm.PollDeadline(connectedAt) {
+	if !alarm.PollDeadline(end) {
 		round.sealTiming = sealTiming{}
+		return false
+	}
+	if !round.Coverage.IsComplete() || !alarm.PollDeadline(connectedAt) {
+		round.sealAt = time.Time{}
 		return false
 	}
 	slot := max(round.Measurement.Schedule.ReportGrace/100, time.Millisecond)
@@ -73,10 +81,14 @@ func (r *Relay) pollUnverifiedSealTime(round *roundState, alarm *node.Alarm) boo
 	return alarm.PollDeadline(round.sealAt.Add(round.computeReconnectDelay())) && hasEnded && r.tracker.FindProblem(round.Coverage) == nil
 }
 
-// pollReadingTime reports whether to read the collectors' time for the seal. The reading directly precedes the report, so that
-// both requests use one socket and one of the node's upload slots.
+// pollReadingTime reports whether to read the collectors' time for the seal. The first reading precedes the other relays' reports.
+// A relay whose report is delayed instead reads just before its seal, so that both requests use one socket and one upload slot.
 func (r *Relay) pollReadingTime(round *roundState, alarm *node.Alarm) bool {
-	isDue := round.Phase == unverified || round.Phase == counting && !round.sealAt.IsZero() && alarm.PollDeadline(round.sealAt)
+	dueAt := round.sealAt
+	if round.readingInterval == 0 && round.reportDelay == 0 {
+		dueAt = round.Times.GetEndTime().Add(firstReadingDelay)
+	}
+	isDue := round.Phase == unverified || round.Phase == counting && !dueAt.IsZero() && alarm.PollDeadline(dueAt)
 	return isDue && !r.isVerified(round) && alarm.PollDeadline(alarm.Now.Add(round.readingDueAt-r.env.GetUptime()))
 }
 

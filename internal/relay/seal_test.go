@@ -7,7 +7,7 @@ import (
 
 // The tally is unreachable from second 5 on, so the first round is sealed without its time by second 64.
 func TestEndedRoundOutlivesACrashInAnOutageOfTheTally(t *testing.T) {
-	runTimedScenarios(t, map[string]scenario{
+	runCutOffScenarios(t, map[string]scenario{
 		"crash": {func(f *fixture, _ *daemon) {
 			f.advanceTo(64)
 			f.crashRelay()
@@ -38,8 +38,7 @@ func TestEndedRoundOutlivesACrashInAnOutageOfTheTally(t *testing.T) {
 			f.advanceTo(67)
 			f.crashRelay()
 			f.stepClock(3 * time.Second)
-			f.bootCount++
-			f.startRelay()
+			f.losePower(f.daemons[0])
 		}, []int64{noReport}},
 		"gap and a lag that add up": {func(f *fixture, d *daemon) {
 			f.replaceDaemon(d, 10, 11.5)
@@ -47,13 +46,16 @@ func TestEndedRoundOutlivesACrashInAnOutageOfTheTally(t *testing.T) {
 			f.advanceTo(66)
 			f.startRelay()
 		}, []int64{noReport}},
-		"ticks that arrive after the seal": {func(f *fixture, _ *daemon) {
-			f.advanceTo(59)
-			late := f.startDaemon()
-			late.hello.Batch, late.isDisconnected = true, true
-			f.advanceTo(65)
-			late.isDisconnected = false
-			f.advanceTo(66)
-		}, []int64{noReport}},
 	})
+}
+
+func TestReportWaitsForItsFileIfTheClockAdvancesWithinAStep(t *testing.T) {
+	f := newDescribedFixture(t, oneSource)
+	f.startDaemon()
+	f.advanceTo(59.9)
+	f.runtime.areTasksHeld, f.runtime.clockIncrement = true, 1
+	if f.advanceTo(60.7); f.readReport(0).IsAllocated() {
+		t.Error("the report has not waited for its file")
+	}
+	f.requireCounts(60)
 }

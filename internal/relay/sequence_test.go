@@ -6,19 +6,16 @@ import (
 
 	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/protocol"
-	"github.com/kalvane/kalcount/internal/relay"
-	"github.com/kalvane/kalcount/internal/tick"
 )
 
 // newLongRoundFixture returns a relay with a daemon and one round of 600 s, whose max_source_gap is 120 s.
 func newLongRoundFixture(t *testing.T) *fixture {
-	f := newFixture(t, relay.ContinuousMode)
+	f := newFixture(t, oneSource)
 	schedule := f.Measurement.Schedule
 	f.Measurement.Schedule = measurement.NewSchedule(600*time.Second, schedule.ReportGrace, schedule.PublishTimeout)
 	f.Measurement.Schedule.MaxSourceGap = 120 * time.Second
 	f.rounds[0] = f.SignRound(t, f.DraftDescriptor(t, roundID))
 	f.tally.announce(f.rounds[0].Signed)
-	f.useTimedDaemons()
 	f.startDaemon()
 	return f
 }
@@ -88,7 +85,7 @@ func TestSequenceRequestsDoNotDependOnEvents(t *testing.T) {
 		f := newLongRoundFixture(t)
 		for second := range 600 {
 			f.advanceTo(float64(second) + 0.9)
-			f.daemons[0].eventCounts[startTick+int64(second)] = eventCount
+			f.daemons[0].eventCount = eventCount
 			requestSeconds[index][second] = countRequests[protocol.SequenceRequest](f.tally.nodes...)
 		}
 	}
@@ -100,10 +97,11 @@ func TestSequenceRequestsDoNotDependOnEvents(t *testing.T) {
 // In batch mode, the time at which the relay gives up is one at which it had a source.
 func TestSequenceRequestsGoOnAfterTheRoundIsGivenUp(t *testing.T) {
 	var requestCounts [2]int
-	for index, lostTickCount := range []int64{0, 5} {
+	for index, isGivenUp := range []bool{false, true} {
 		f := newLongRoundFixture(t)
-		f.advanceTo(100)
-		f.connectSource(formatLine(tick.Hello{Version: tick.Version, Source: "batch", Batch: true, Start: startTick + 90, Acknowledged: startTick + 89 + lostTickCount}) + goodbye)
+		if f.advanceTo(100); isGivenUp {
+			f.startDaemon(omitRunFile)
+		}
 		f.advanceTo(609)
 		f.requireCounts([]int64{600, noReport}[index])
 		requestCounts[index] = countRequests[protocol.SequenceRequest](f.tally.nodes...)

@@ -2,48 +2,32 @@ package relay_test
 
 import (
 	"slices"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/event"
 	"github.com/kalvane/kalcount/internal/relay"
-	"github.com/kalvane/kalcount/internal/tick"
+	"github.com/kalvane/kalcount/internal/stream"
 )
 
-func TestRelayAccountsForEveryTick(t *testing.T) {
-	secondRound, openTick := formatTicks(60, 119, 2), formatLine(tick.Begin(startTick))+streamEvent
-	for name, test := range map[string]struct {
-		connections []string
-		expected    [2]int64
-	}{
-		"round boundaries": {[]string{formatHello("a", -11) + formatTicks(-10, -2, 0) + formatTicks(-1, -1, 1) + formatTicks(0, 58, 2) +
-			formatTicks(59, 59, 4) + formatTicks(60, 119, 8) + formatTicks(120, 120, 16)}, [2]int64{6, 8}},
-		"tick that ends in the next round": {[]string{prologue + formatTicks(0, 119, 1)}, [2]int64{1, 0}},
-		"replay in one connection":         {[]string{prologue + strings.Repeat(formatTicks(0, 59, 1), 3) + secondRound}, [2]int64{1, 2}},
-		"replay in the next connection":    {[]string{prologue + formatTicks(0, 59, 1), prologue + formatTicks(0, 59, 1) + secondRound}, [2]int64{1, 2}},
-		"open tick sent again":             {[]string{prologue + openTick, prologue + formatTicks(0, 59, 1) + secondRound}, [2]int64{1, 2}},
-		"two sources":                      {[]string{prologue + formatTicks(0, 119, 1), formatHello("b", -11) + formatTicks(-10, 59, 0) + secondRound}, [2]int64{1, 2}},
-		"goodbye in an open tick":          {[]string{prologue + formatTicks(0, 59, 1) + formatLine(tick.Begin(startTick+60)) + streamEvent + goodbye}, [2]int64{1, 1}},
-		"gap before the round":             {[]string{formatHello("a", -11) + formatTicks(0, 59, 1) + secondRound}, [2]int64{1, 2}},
-		"gap of the last tick":             {[]string{prologue + formatTicks(0, 58, 1) + secondRound}, [2]int64{noReport, 2}},
-		"gap of the first tick":            {[]string{prologue + formatTicks(0, 59, 1) + formatTicks(61, 119, 2)}, [2]int64{1, noReport}},
-		"discarded ticks":                  {[]string{prologue, formatHello("a", 0) + formatTicks(1, 59, 1) + secondRound}, [2]int64{noReport, 2}},
-		"killed source":                    {[]string{prologue + formatTicks(0, 58, 1)}, [2]int64{noReport, noReport}},
-		"no source":                        {nil, [2]int64{noReport, noReport}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			f := newDescribedFixture(t, relay.BatchMode)
-			f.isCutOff = true
-			f.advanceTo(120)
-			f.isCutOff = false
-			for _, text := range test.connections {
-				f.connectSource(text).Close()
-			}
-			f.requireCounts(test.expected[:]...)
-		})
+// formatStream returns the stream of a daemon from second -1 to second 60, with events as the lines of second 0.
+func (f *fixture) formatStream(events string) string {
+	var writer stream.Writer
+	data := writer.AppendStart(nil, stream.Run{Source: formatSource(0), ID: strings.Repeat("a", stream.RunIDLength)}, f.buildStamp(-1))
+	for second := range int64(61) {
+		if data = writer.AppendHeartbeat(data, f.buildStamp(second)); second == 0 {
+			data = append(data, events...)
+			writer.AddEvents([]byte(events))
+		}
 	}
+	return string(data)
+}
+
+// buildStamp returns what the machine's clocks show at a second, if they have had no fault.
+func (f *fixture) buildStamp(second int64) stream.Stamp {
+	date := time.Unix(startSecond+second, 0)
+	return stream.Stamp{TimeMilliseconds: date.UnixMilli(), Boot: f.getBootID(), UptimeMilliseconds: (f.uptime + date.Sub(f.now)).Milliseconds()}
 }
 
 func padEvent(length int) string {
@@ -52,132 +36,122 @@ func padEvent(length int) string {
 
 func TestSessionHandlesSplitAndLongLines(t *testing.T) {
 	longest := padEvent(event.MaxLineBytes)
-	text := prologue + formatLine(tick.Begin(startTick)) + streamEvent + longest + strings.Replace(longest, "\n", "\r\n", 1) +
-		padEvent(event.MaxLineBytes+1) + strings.Repeat("x", 3*event.MaxLineBytes) + streamEvent + streamEvent + goodbye
-	for _, chunkSize := range []int{7, 4096, event.MaxLineBytes + 1, len(text)} {
-		f := newDescribedFixture(t, relay.BatchMode)
-		f.sendBatch(0)
-		f.advanceTo(0)
-		session := f.connectSource("")
+	events := streamEvent + longest + strings.Replace(longest, "\n", "\r\n", 1) +
+		padEvent(event.MaxLineBytes+1) + strings.Repeat("[", 3*event.MaxLineBytes) + streamEvent + streamEvent
+	for _, chunkSize := range []int{7, 4096, event.MaxLineBytes + 1, 1 << 20} {
+		f := newDescribedFixture(t, oneSource)
+		f.advanceTo(60)
+		session, text := f.connectSource(""), f.formatStream(events)
 		if remainder := sendChunks(session, text, chunkSize); remainder > event.MaxLineBytes+1 {
 			t.Errorf("chunkSize %d: Consume left %d bytes", chunkSize, remainder)
 		}
-		var expected string
-		for _, lineIndex := range []int{3, 4} {
-			expected += formatLine(tick.EventError{Tick: startTick, Line: lineIndex, Cause: event.ErrLineTooLong.Error()})
+		var rejectedLines []int64
+		for _, reply := range (&client{machine: f.machine, session: session}).readReplies() {
+			switch reply := reply.(type) {
+			case stream.EventError:
+				rejectedLines = append(rejectedLines, reply.Line)
+			case stream.Received:
+				if text = text[reply:]; !strings.HasPrefix(text, `["heartbeat"`) {
+					t.Fatalf("chunkSize %d: a receipt leaves %.40q, expected a heartbeat", chunkSize, text)
+				}
+			}
 		}
-		requireOutput(t, session, expected+formatLine(tick.Ack{Tick: startTick, Counted: true, Requirement: tick.Optional})+formatLine(tick.Bye{Counted: true}), false)
-		f.requireCounts(4, 0)
+		if !slices.Equal(rejectedLines, []int64{3, 4}) || strings.Count(text, "\n") != 1 {
+			t.Errorf("chunkSize %d: the lines %v are rejected and %q is not received, expected 3, 4 and one line", chunkSize, rejectedLines, text)
+		}
+		f.requireCounts(4)
 		if rejectedCount := f.readReport(0).Counters()[1]; rejectedCount != 2 {
 			t.Errorf("chunkSize %d: rejected_events is %d, expected 2", chunkSize, rejectedCount)
 		}
 	}
 }
 
-func TestSessionRefusesLinesOutOfSequence(t *testing.T) {
-	begin := formatLine(tick.Begin(startTick))
-	for text, cause := range map[string]string{
-		begin:                                           "out of sequence",
-		prologue + prologue:                             "out of sequence",
-		prologue + begin + begin:                        "out of sequence",
-		prologue + streamEvent:                          "expected a control line",
-		prologue + formatTicks(1, 0, 0):                 "out of sequence",
-		strings.Repeat("[", 2*event.MaxLineBytes):       "expected a control line",
-		formatLine(tick.Hello{Version: 2, Source: "a"}): "version 2",
-	} {
-		requireOutput(t, newDescribedFixture(t, relay.BatchMode).connectSource(text), cause, true)
+func TestSessionAnswersInvalidInput(t *testing.T) {
+	f := newDescribedFixture(t, batchOnly)
+	f.advanceTo(1)
+	requireOutput(t, f.connectSource(formatLine(stream.Hello{Version: 3})), `version 3 is not supported`, true)
+	requireOutput(t, f.connectSource(batchHello+batchHello), "not a JSON object", false)
+	requireOutput(t, f.connectSource(strings.Replace(f.formatStream(streamEvent), "exit_stream", "exit_strean", 1)), "CRC", false)
+}
+
+func TestSessionWarnsOncePerFrameAndOnlyOnRequest(t *testing.T) {
+	const incompleteEvent = `{"type":"guard_connection","Client":"192.0.2.7"}`
+	for isRequested, expectedCount := range map[bool]int{false: 0, true: 2} {
+		f := newDescribedFixture(t, oneSource)
+		d := f.startDaemon((*daemon).disconnect)
+		for _, second := range []float64{0.6, 0.7, 1.6, 1.7} {
+			f.advanceTo(second)
+			d.log = d.writer.AppendEvent(d.log, []byte(incompleteEvent))
+		}
+		output := readOutput(f.connectSource(formatLine(stream.Hello{Version: stream.Version, Warnings: isRequested}) + string(d.log)))
+		const warning = `"line":1,"cause":"guard_connection event: field \"client\"`
+		if strings.Count(output, `["warning"`) != expectedCount || strings.Count(output, warning) != expectedCount {
+			t.Errorf("output is %q, expected %d warnings for line 1", output, expectedCount)
+		}
 	}
 }
 
-func TestSessionReportsUncountedTicks(t *testing.T) {
-	f := newDescribedFixture(t, relay.BatchMode)
-	f.advanceTo(-1)
-	session := f.connectSource(prologue)
-	requireOutput(t, session, `"counted":false,"reason":"the next round is`, false)
-	f.advanceTo(0)
-	sendChunks(session, formatTicks(0, 0, 1), 1)
-	requireOutput(t, session, `"counted":true`, false)
-	sendChunks(session, formatTicks(2, 2, 1), 1)
-	requireOutput(t, session, "are lost", false)
-}
+const sessionLimit = 128
 
 func TestIdleConnectionsDoNotLockOutSources(t *testing.T) {
-	const sessionLimit = 64
-	f := newDescribedFixture(t, relay.BatchMode)
+	f := newDescribedFixture(t, batchOnly)
+	f.advanceTo(1)
 	var sessions []*relay.Session
 	for range sessionLimit {
 		sessions = append(sessions, f.connectSource(""))
 	}
 	for index, idle := range sessions {
 		requireOutput(t, idle, "", false)
-		sessions[index] = f.connectSource(formatHello(strconv.Itoa(index), -11))
+		sessions[index] = f.connectSource(batchHello)
 		requireOutput(t, sessions[index], "welcome", false)
-		requireOutput(t, idle, "limit of 64", true)
+		requireOutput(t, idle, "limit of 128", true)
 	}
-	requireOutput(t, f.connectSource(prologue), "limit of 64", true)
-	f.advanceTo(-4)
-	sendChunks(sessions[0], formatTicks(-10, -5, 0), 1)
-	requireOutput(t, f.connectSource(prologue), "welcome", false)
-	requireOutput(t, sessions[0], "ack", false)
-	requireOutput(t, sessions[1], "limit of 64", true)
+	requireOutput(t, f.connectSource(batchHello), "limit of 128", true)
+	f.advanceTo(7)
+	requireOutput(t, f.connectSource(batchHello), "welcome", false)
+	requireOutput(t, sessions[0], "limit of 128", true)
 }
 
-func TestRelayWaitsForSourceThatStartsInLastTick(t *testing.T) {
-	f := newDescribedFixture(t, relay.BatchMode)
-	f.sendBatch(0)
-	f.advanceTo(59.9)
-	d := f.startDaemon()
-	d.isDisconnected, d.eventCounts[d.open] = true, 3
-	f.advanceTo(60.3)
-	d.isDisconnected = false
-	d.stop()
-	f.requireCounts(3, 0)
-}
-
-func TestSourceThatStartsAfterRoundAndDisconnectsDoesNotCostIt(t *testing.T) {
-	f := newDescribedFixture(t, relay.BatchMode)
-	f.sendBatch(0)
-	f.advanceTo(60.1)
-	d := f.startDaemon()
-	f.advanceTo(60.3)
+func TestUndeclaredDaemonWithoutAFreeConnectionCostsItsRound(t *testing.T) {
+	f := newDescribedFixture(t, batchOnly)
+	f.advanceTo(20)
+	for range sessionLimit {
+		f.connectSource(batchHello)
+	}
+	d := f.startDaemon(omitRunFile)
+	f.advanceBy(timeStep)
 	d.kill()
-	f.requireCounts(0, noReport)
+	if d.receivedSize > 0 {
+		t.Errorf("replies are %+v, expected no receipt", d.replies)
+	}
+	f.requireCounts(noReport)
 }
 
-func TestTicksOfSealedRoundAreNotCounted(t *testing.T) {
-	f := newDescribedFixture(t, relay.BatchMode)
-	f.sendBatch(0)
-	f.advanceTo(65)
-	requireOutput(t, f.connectSource(prologue+formatTicks(0, 59, 1)+goodbye), "was sealed before the tick arrived", false)
-	f.stepClock(-30 * time.Second)
-	requireOutput(t, f.connectSource(formatHello("b", -11)), `"counting":false`, false)
-	f.requireCounts(0)
-}
-
-// FuzzSessionConsume requires that the counts and the replies do not depend on how reads split the input.
+// FuzzSessionConsume inserts text into a stream. The round must have its exact count or no report, however reads split the input.
 func FuzzSessionConsume(f *testing.F) {
-	f.Add(formatTicks(0, 59, 2)+formatTicks(0, 59, 1)+goodbye, uint8(1))
-	f.Add(formatLine(tick.Begin(startTick))+"{\"type\":\"guard_connection\",\"client\":\"192.0.2.1\"}\r\n\n{\n"+goodbye, uint8(5))
-	f.Add(formatTicks(5, 200, 1)+prologue, uint8(200))
-	base := newDescribedFixture(f, relay.BatchMode)
-	f.Fuzz(func(t *testing.T, text string, chunkSize uint8) {
-		var outputs [2]string
+	f.Add("", uint16(0), uint8(1))
+	f.Add(streamEvent, uint16(400), uint8(5))
+	f.Add("[\"heartbeat\",{\n"+commitLine, uint16(0), uint8(200))
+	base := newDescribedFixture(f, oneSource)
+	f.Fuzz(func(t *testing.T, inserted string, offset uint16, chunkSize uint8) {
 		var counters [2][]uint64
-		for index, size := range []int{len(text), int(chunkSize)} {
+		for index, size := range []int{1 << 20, int(chunkSize)} {
 			honest := base.cloneFixture(t)
-			session := honest.connectSource(prologue)
-			honest.advanceBy(timeStep)
-			honest.advanceBy(69 * time.Second)
-			sendChunks(session, text, size)
-			outputs[index] = readOutput(session)
+			honest.advanceBy(70 * time.Second)
+			honest.advanceTo(62)
+			text := honest.formatStream(streamEvent + streamEvent)
+			position := int(offset) % len(text)
+			session := honest.connectSource("")
+			sendChunks(session, text[:position]+inserted+text[position:], size)
 			session.Close()
 			honest.advanceTo(65)
 			if plain := honest.readReport(0); plain.IsAllocated() {
 				counters[index] = plain.Counters()
 			}
 		}
-		if len(text) <= event.MaxLineBytes && outputs[0] != outputs[1] || !slices.Equal(counters[0], counters[1]) {
-			t.Fatalf("one read gives %q and counters %v, but reads of %d bytes give %q and %v", outputs[0], counters[0], chunkSize, outputs[1], counters[1])
+		isExact := counters[0] != nil && counters[0][0] == 2
+		if !slices.Equal(counters[0], counters[1]) || !isExact && (counters[0] != nil || inserted == "") {
+			t.Fatalf("one read gives the counters %v, and reads of %d bytes %v, expected 2 streams or no report", counters[0], chunkSize, counters[1])
 		}
 	})
 }

@@ -15,8 +15,7 @@ import (
 	"github.com/kalvane/kalcount/internal/event"
 	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/protocol/protocoltest"
-	"github.com/kalvane/kalcount/internal/relay"
-	"github.com/kalvane/kalcount/internal/tick"
+	"github.com/kalvane/kalcount/internal/stream"
 )
 
 // exchangeOverSocket runs send on a Unix socket that the relay serves, and returns the relay's replies.
@@ -45,16 +44,16 @@ func (f *fixture) exchangeOverSocket(send func(io.Writer)) string {
 }
 
 func TestServeConnectionCountsAcrossBufferGrowth(t *testing.T) {
-	f := newDescribedFixture(t, relay.BatchMode)
+	f := newDescribedFixture(t, batchOnly)
 	f.sendBatch(0)
 	f.advanceTo(1)
 	replies := f.exchangeOverSocket(func(socket io.Writer) {
-		_, err := io.WriteString(socket, prologue+formatTicks(0, 0, 20_000)+formatLine(tick.Begin(startTick+1))+
-			padEvent(event.MaxLineBytes)+padEvent(10*event.MaxLineBytes)+streamEvent+goodbye)
+		_, err := io.WriteString(socket, batchHello+strings.Repeat(streamEvent, 20_000)+
+			padEvent(event.MaxLineBytes)+padEvent(10*event.MaxLineBytes)+streamEvent+commitLine)
 		assert.RequireNoError(t, err)
 	})
-	if !strings.HasSuffix(replies, formatLine(tick.Bye{Counted: true})) || strings.Count(replies, `["error"`) != 1 {
-		t.Errorf("replies are %q, expected one error and a final bye", replies)
+	if !strings.HasSuffix(replies, formatLine(stream.Outcome{State: stream.Committed})) || strings.Count(replies, `["error"`) != 1 {
+		t.Errorf("replies are %q, expected one error and a final outcome", replies)
 	}
 	f.requireCounts(20_002, 0)
 }
@@ -79,38 +78,44 @@ func generateEvents(eventCount int) (lines []byte, circuitCount uint64) {
 	return lines, circuitCount
 }
 
-// BenchmarkSocketEvents sends ticks of 50,000 events. One operation is one event, rounded up to whole ticks.
-// With -cpu 1 the time includes the sender's writes.
+// BenchmarkSocketEvents sends frames of 50,000 events. One operation is one event, rounded up to whole frames.
+// With -cpu 1 the time includes the sender's checksums and writes.
 func BenchmarkSocketEvents(b *testing.B) {
-	const eventsPerTick = 50_000
-	f := newFixture(b, relay.BatchMode)
+	const eventsPerFrame = 50_000
+	f := newFixture(b, oneSource)
 	f.Measurement, f.Roster = measurement.Default(), protocoltest.NewRoster(100)
 	// roundID is a multiple of 8 hours.
 	f.Measurement.Schedule.RoundDuration /= 3
 	f.rounds[0] = f.SignRound(b, f.DraftDescriptor(b, roundID))
 	f.offerDescriptor(f.rounds[0].Signed)
-	f.sendBatch(0)
-	f.advanceBy(f.rounds[0].Times.GetEndTime().Sub(f.now) - time.Second)
-	lines, circuitCount := generateEvents(eventsPerTick)
-	tickCount := int64(b.N+eventsPerTick-1) / eventsPerTick
+	d := f.startDaemon()
+	f.advanceTo(0)
+	d.kill()
+	endSecond := f.rounds[0].Times.End - startSecond
+	f.advanceBy(time.Duration(endSecond) * time.Second)
+	lines, circuitCount := generateEvents(eventsPerFrame)
+	frameCount := int64(b.N+eventsPerFrame-1) / eventsPerFrame
 	b.ReportAllocs()
-	b.SetBytes(int64(len(lines) / eventsPerTick))
+	b.SetBytes(int64(len(lines) / eventsPerFrame))
 	b.ResetTimer()
 	f.exchangeOverSocket(func(socket io.Writer) {
-		// The jump to the round's end is a pause of the relay, which would count against an untimed daemon.
-		hello := tick.Hello{Version: tick.Version, Source: "a", Start: startTick, StartMilliseconds: startTick * 1000, Acknowledged: startTick - 1, Batch: true}
-		buffers := net.Buffers{tick.Append(nil, hello)}
-		for offset := range tickCount {
-			buffers = append(buffers, tick.Append(nil, tick.Begin(startTick+offset)), lines, tick.Append(nil, tick.End(startTick+offset)))
+		buffers := net.Buffers{d.log}
+		for second := range frameCount {
+			d.writer.AddEvents(lines)
+			buffers = append(buffers, lines, d.writer.AppendHeartbeat(nil, f.buildStamp(second+1)))
 		}
-		buffers = append(buffers, []byte(goodbye))
 		_, err := buffers.WriteTo(socket)
 		assert.RequireNoError(b, err)
 	})
 	b.StopTimer()
-	b.ReportMetric(float64(tickCount*eventsPerTick)/b.Elapsed().Seconds(), "events/s")
-	f.advanceTo(float64(f.rounds[0].Times.End - startTick + 20))
-	if actual, expected := f.readReport(0).Counters()[0], circuitCount*uint64(tickCount); actual != expected {
+	b.ReportMetric(float64(frameCount*eventsPerFrame)/b.Elapsed().Seconds(), "events/s")
+	rest := stream.AppendHeartbeat(nil, d.writer.GetLatestHeartbeat(), 0)
+	for second := frameCount; second < endSecond; second++ {
+		rest = d.writer.AppendHeartbeat(rest, f.buildStamp(second+1))
+	}
+	f.connectSource(string(rest))
+	f.advanceTo(float64(endSecond + 60))
+	if actual, expected := f.readReport(0).Counters()[0], circuitCount*uint64(frameCount); actual != expected {
 		b.Fatalf("exit_circuits is %d, expected %d", actual, expected)
 	}
 }
@@ -129,9 +134,10 @@ func (exitedSource) Close() error { return nil }
 
 func TestLinesOfAnExitedSourceCountAtAnyVolume(t *testing.T) {
 	for _, eventCount := range []int{1, 5000} {
-		f := newDescribedFixture(t, relay.BatchMode)
+		f := newDescribedFixture(t, batchOnly)
+		f.sendBatch(0)
 		f.advanceTo(1)
-		f.relay.ServeConnection(exitedSource{lines: strings.NewReader(prologue + formatTicks(0, 0, eventCount) + goodbye)})
+		f.relay.ServeConnection(exitedSource{lines: strings.NewReader(batchHello + strings.Repeat(streamEvent, eventCount) + commitLine)})
 		f.requireCounts(int64(eventCount))
 	}
 }

@@ -15,8 +15,9 @@ type halfRuntime struct{ *heldRuntime }
 func (halfRuntime) Random() uint64 { return 1 << 63 }
 
 func newAdmissionFixture(t *testing.T, admission *protocol.Admission) *fixture {
-	f := newFixture(t, relay.ContinuousMode)
+	f := newFixture(t, oneSource)
 	env, _ := nodetest.NewEnvironment(nodetest.GetRelayKey(0), f.store, f.settings, f.readClock())
+	env.RawClock = f.getRawClock()
 	f.runtime.calls, env.Runtime = nil, halfRuntime{f.runtime}
 	f.relay, f.tally.news.Admission = relay.New(env, f.options), admission
 	f.announceRounds()
@@ -50,8 +51,8 @@ func TestEnrollmentIsDelayedAsAnnounced(t *testing.T) {
 }
 
 func TestDialsInAnOutageAreOneReconnectionTimeApartOrTwoWithoutARequest(t *testing.T) {
-	// The relay has nothing to send at second 10, and a report from second 60 on.
-	for startSecond, expectedCount := range map[float64]int{10: 4, 60: 8} {
+	// The relay has nothing to send at second 10, and a report from second 60.05 on.
+	for startSecond, expectedCount := range map[float64]int{10: 4, 60.05: 8} {
 		f := newAdmissionFixture(t, &protocol.Admission{Reconnection: time.Hour})
 		f.advanceTo(startSecond)
 		tallyNode, interval := f.tally.nodes[0], f.rounds[0].Measurement.Schedule.ReportGrace/4
@@ -90,11 +91,7 @@ func TestRelayStaysWithANodeWhoseQueueIsAsLongAsAnnounced(t *testing.T) {
 	f.tally.announce()
 	f.advanceTo(59)
 	shard[0].latency = 2 * time.Second
-	// A round trip of 2 s leaves the clock's offset open, so two readings of the time precede the report.
-	f.requireConfirmation(66.1, shard, 1, 0, 0)
-	if count := countRequests[protocol.TimeRequest](shard[0]); count != 2 {
-		t.Errorf("the relay read the time %d times, expected 2", count)
-	}
+	f.requireConfirmation(64.1, shard, 1, 0, 0)
 }
 
 func TestRepeatedEnrollmentYieldsToThePreviousRoundsReport(t *testing.T) {

@@ -4,13 +4,11 @@ import (
 	"testing"
 
 	"github.com/kalvane/kalcount/internal/node"
-	"github.com/kalvane/kalcount/internal/relay"
-	"github.com/kalvane/kalcount/internal/tick"
 )
 
 // A write outside a task holds the relay's mutex, so a stalled disk would stop the relay in it.
 func TestNewDescriptorIsStoredInATask(t *testing.T) {
-	f := newFixture(t, relay.ContinuousMode)
+	f := newFixture(t, oneSource)
 	f.runtime.areTasksHeld = true
 	f.announceRounds()
 	if _, err := f.store.Read("schedule"); err == nil {
@@ -23,15 +21,13 @@ func TestNewDescriptorIsStoredInATask(t *testing.T) {
 }
 
 func TestRelayCountsAndReportsWhileItsDiskIsStalled(t *testing.T) {
-	f := newDescribedFixture(t, relay.ContinuousMode)
+	f := newDescribedFixture(t, oneSource)
 	f.tally.areKeepersDown = true
 	d := f.startDaemon()
 	f.advanceTo(5)
 	f.tally.areKeepersDown, f.runtime.areTasksHeld = false, true
 	f.advanceTo(40)
-	if ack := findReply[tick.Ack](d); ack != (tick.Ack{Tick: startTick + 39, Counted: true, Requirement: tick.Required}) {
-		t.Errorf("the latest ack is %+v, expected one for tick 39", ack)
-	}
+	d.requireAck(40, true)
 	f.requireHealth("has not returned", node.StorageFailing)
 	f.requireCounts(60)
 	f.releaseTasks()

@@ -5,11 +5,10 @@ import (
 
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
-	"github.com/kalvane/kalcount/internal/relay"
 )
 
 func TestStorageProblemLastsUntilEveryFileIsWritten(t *testing.T) {
-	f := newFixture(t, relay.ContinuousMode)
+	f := newFixture(t, oneSource)
 	f.isDiskFull = true
 	f.announceRounds()
 	f.startDaemon()
@@ -22,11 +21,11 @@ func TestStorageProblemLastsUntilEveryFileIsWritten(t *testing.T) {
 	f.requireHealth("will count")
 	f.isCutOff = true
 	f.startRelay()
-	f.requireHealth((roundID + 120).String(), node.NoSource)
+	f.requireHealth((roundID + 120).String(), node.RoundIncomplete, node.NoSource)
 }
 
 func TestConfirmedReportOutlivesACrashAndTheTallysDisk(t *testing.T) {
-	f := newDescribedFixture(t, relay.BatchMode)
+	f := newDescribedFixture(t, batchOnly)
 	f.advanceTo(0)
 	f.sendBatch(1)
 	f.advanceTo(63)
@@ -40,12 +39,13 @@ func TestConfirmedReportOutlivesACrashAndTheTallysDisk(t *testing.T) {
 }
 
 func TestBootWithAClockFarAheadKeepsASavedReport(t *testing.T) {
-	f := newDescribedFixture(t, relay.BatchMode)
+	f := newDescribedFixture(t, batchOnly)
 	f.advanceTo(0)
 	f.sendBatch(1)
 	f.tally.nodes[0].reportRefusal = protocol.Refuse(protocol.Unavailable, "catching up")
 	f.advanceTo(63)
 	f.powerOff(nil)
+	f.powerOn()
 	f.stepClock(400 * day)
 	f.startRelay()
 	f.stepClockAt(65, -400*day)
@@ -55,7 +55,7 @@ func TestBootWithAClockFarAheadKeepsASavedReport(t *testing.T) {
 
 // The held task is the write of the report, on a disk that has stalled.
 func TestReportWaitsForItsFileOnlyUntilTheTimeout(t *testing.T) {
-	f := newDescribedFixture(t, relay.ContinuousMode)
+	f := newDescribedFixture(t, oneSource)
 	f.startDaemon()
 	f.advanceTo(59)
 	f.runtime.areTasksHeld = true
@@ -74,9 +74,9 @@ func TestReportWaitsForItsFileOnlyUntilTheTimeout(t *testing.T) {
 	}
 }
 
-// A task runs without the relay's mutex, so a write in one delays no tick and no request.
+// A task runs without the relay's mutex, so a write in one delays no frame and no request.
 func TestFailedWriteOfAReportIsRepeatedInATask(t *testing.T) {
-	f := newDescribedFixture(t, relay.ContinuousMode)
+	f := newDescribedFixture(t, oneSource)
 	f.startDaemon()
 	f.advanceTo(59)
 	f.isDiskFull = true

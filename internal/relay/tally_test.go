@@ -45,6 +45,8 @@ type mockNode struct {
 	isSilent, dropsAnswers bool
 	// latency delays every answer, and reportLatency that to a report further.
 	latency, reportLatency time.Duration
+	// answerDelay is the part of latency that follows the reading of the time.
+	answerDelay time.Duration
 	// reportRefusal, if set, answers reports.
 	reportRefusal *protocol.Refusal
 	tags          []codec.Digest
@@ -109,7 +111,7 @@ func (m *mockTally) answer(node *mockNode, request protocol.Message, now time.Ti
 		if !node.recordSequence(request.Sequence) {
 			return protocol.Refuse(protocol.Conflict, "a higher sequence number")
 		}
-		return &protocol.TimeResponse{Time: now.Add(m.timeOffset).UnixMilli()}
+		return &protocol.TimeResponse{Time: now.Add(m.timeOffset - node.answerDelay).UnixMilli()}
 	case *protocol.UploadRequest:
 		return &protocol.UploadResponse{IsGranted: true}
 	case *protocol.EnrollRequest:
@@ -127,6 +129,7 @@ func (m *mockTally) answer(node *mockNode, request protocol.Message, now time.Ti
 		case node.reportRefusal != nil:
 			return node.reportRefusal
 		case m.conflicts[request.Round]:
+			delete(m.reports, request.Round)
 			return protocol.Refuse(protocol.Conflict, "a copy has counted")
 		case !slices.Contains(node.tags, request.Enrollment):
 			return protocol.Refuse(protocol.EnrollFirst, "no tags")
@@ -134,10 +137,14 @@ func (m *mockTally) answer(node *mockNode, request protocol.Message, now time.Ti
 			m.reports[request.Round], m.confirmedAt[request.Round] = request, now
 		}
 	case *protocol.ConflictNotice:
-		if m.reports[request.Round] != nil {
-			return protocol.Refuse(protocol.Rejected, "the report is included")
-		}
+		isFirst := !m.conflicts[request.Round]
 		m.conflicts[request.Round] = true
+		if m.reports[request.Round] != nil {
+			if isFirst {
+				m.news.Token++
+			}
+			return protocol.Refuse(protocol.Unavailable, "the report is needed again, to subtract it")
+		}
 	}
 	return &protocol.Confirmation{Incarnation: node.incarnation}
 }
@@ -147,7 +154,7 @@ func (m *mockTally) answerStatus(node *mockNode, request *protocol.StatusRequest
 		return nil
 	}
 	status := m.news
-	status.Incarnation, status.Time = node.incarnation, now.Add(m.timeOffset).UnixMilli()
+	status.Incarnation, status.Time = node.incarnation, now.Add(m.timeOffset-node.answerDelay).UnixMilli()
 	for _, held := range request.Rounds {
 		chain := m.chains[held.Round]
 		includedEnrollment, hasResult := m.includedEnrollments[held.Round]
@@ -156,6 +163,9 @@ func (m *mockTally) answerStatus(node *mockNode, request *protocol.StatusRequest
 			NeedsEnrollment: m.reports[held.Round] == nil && len(chain) > 0 && !slices.Contains(node.tags, chain[len(chain)-1]),
 			Commitment:      m.commitments[held.Round], HasResult: hasResult, IncludedEnrollment: includedEnrollment,
 		})
+		if last := &status.Rounds[len(status.Rounds)-1]; last.Reported && last.Conflicted {
+			last.Reported, last.Conflicted, last.NeedsReport = false, false, true
+		}
 	}
 	for id, commitment := range m.commitments {
 		if !slices.ContainsFunc(request.Rounds, func(held protocol.HeldRound) bool { return held.Round == id }) {

@@ -8,7 +8,6 @@ import (
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
-	"github.com/kalvane/kalcount/internal/relay"
 )
 
 // offerCommitments returns the consents that the relay shows after the tally has offered commitment in each of the rounds.
@@ -45,7 +44,7 @@ func TestRelayConsentsOnceInARoundThatItDoesNotHold(t *testing.T) {
 			return f
 		}},
 		"unsaved report": {roundID, func(t *testing.T) *fixture {
-			f := newDescribedFixture(t, relay.ContinuousMode)
+			f := newDescribedFixture(t, oneSource)
 			f.isDiskFull = true
 			f.startDaemon()
 			f.requireCounts(60)
@@ -53,7 +52,7 @@ func TestRelayConsentsOnceInARoundThatItDoesNotHold(t *testing.T) {
 			return f
 		}},
 		"downtime since before the descriptor": {roundID + 60, func(t *testing.T) *fixture {
-			f := newFixture(t, relay.ContinuousMode)
+			f := newFixture(t, oneSource)
 			f.tally.announce(f.rounds[0].Signed)
 			f.advanceTo(-5)
 			f.stopRelay()
@@ -127,7 +126,7 @@ func TestSavedReportDoesNotReplaceMissingConsentsOfLaterRounds(t *testing.T) {
 }
 
 func TestRelayGivesNoSecondConsentAfterTheFirstHasLeftItsRecord(t *testing.T) {
-	f := newDescribedFixture(t, relay.ContinuousMode)
+	f := newDescribedFixture(t, oneSource)
 	f.stopRelay()
 	f.advanceBy(24 * time.Hour)
 	f.startRelay()
@@ -151,7 +150,7 @@ func TestRelayGivesNoConsentInAFutureRoundWithoutADescriptor(t *testing.T) {
 }
 
 func TestRelayProbesItsNodeWhileARoundThatItDoesNotHoldIsOverdue(t *testing.T) {
-	f := newFixture(t, relay.ContinuousMode)
+	f := newFixture(t, oneSource)
 	f.advanceTo(61)
 	// The round is open, and has no commitment yet.
 	f.tally.commitments = map[protocol.RoundID]protocol.Commitment{roundID: {}}

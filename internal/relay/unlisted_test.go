@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/kalvane/kalcount/internal/node"
-	"github.com/kalvane/kalcount/internal/relay"
 )
 
 func TestRelayThatARevisionHasRemovedDoesNotExpectToCount(t *testing.T) {
@@ -16,7 +15,7 @@ func TestRelayThatARevisionHasRemovedDoesNotExpectToCount(t *testing.T) {
 		"from every roster": func(f *fixture) { f.tally.nodes[0].err = node.ErrKeyNotListed },
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := newDescribedFixture(t, relay.ContinuousMode)
+			f := newDescribedFixture(t, oneSource)
 			f.startDaemon()
 			f.advanceTo(-5)
 			remove(f)

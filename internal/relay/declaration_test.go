@@ -1,0 +1,85 @@
+package relay_test
+
+import (
+	"io/fs"
+	"testing"
+
+	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/relay"
+)
+
+func TestReloadAppliesTheDeclaredSources(t *testing.T) {
+	for name, test := range map[string]struct {
+		second      float64
+		sourceCount int
+		err         error
+		expected    []int64
+	}{
+		"fewer sources before the start": {-5, 1, nil, []int64{60, 60}},
+		"none before the start":          {-5, 0, nil, []int64{0, 0}},
+		"fewer sources in the round":     {20, 1, nil, []int64{noReport, 60}},
+		"none in the round":              {20, 0, nil, []int64{noReport, 0}},
+		"the same sources in the round":  {20, 2, nil, []int64{120, 120}},
+		"unreadable configuration":       {-5, 1, fs.ErrPermission, []int64{noReport, noReport}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newDescribedFixture(t, oneSource)
+			f.options.ReloadDeclaration = func() (relay.Declaration, error) { return declareSources(test.sourceCount), test.err }
+			f.startDaemon()
+			f.startSecondSource()
+			f.advanceTo(test.second)
+			for _, retired := range f.daemons[test.sourceCount:] {
+				retired.stop()
+			}
+			assert.RequireNoError(t, f.store.Remove(relay.SourcesName))
+			f.advanceTo(test.second + 1.1)
+			if _, err := f.store.Read(relay.SourcesName); (err == nil) != (test.err == nil) {
+				t.Errorf("reading %s returned %v, expected the file only after a reload", relay.SourcesName, err)
+			}
+			f.sendBatch(0)
+			f.requireCounts(test.expected...)
+		})
+	}
+}
+
+func TestRestartWithOtherSourcesCostsTheStartedRounds(t *testing.T) {
+	retireDaemon := func(restartSecond float64, restart func(*machine)) func(*fixture, *daemon) {
+		return func(f *fixture, d *daemon) {
+			f.tally.areKeepersDown = true
+			f.advanceTo(20)
+			d.stop()
+			d.kill()
+			f.advanceTo(restartSecond)
+			f.options.Declaration, f.tally.areKeepersDown = declareSources(0), false
+			restart(f.machine)
+			f.sendBatch(3).requireRefusal("declared sources have changed")
+		}
+	}
+	runScenarios(t, map[string]scenario{
+		"restart in the round":  {retireDaemon(30, (*machine).restartCleanly), []int64{noReport, 0}},
+		"crash in the round":    {retireDaemon(30, (*machine).startRelay), []int64{noReport, 0}},
+		"restart after its end": {retireDaemon(61, (*machine).restartCleanly), []int64{noReport, noReport, 0}},
+	})
+}
+
+func TestLearnedCountOfAnEarlierReleaseMustBeDeclared(t *testing.T) {
+	runScenarios(t, map[string]scenario{
+		"file beside the configuration": {func(f *fixture, _ *daemon) {
+			f.options.Declaration.LearnedCount = 2
+			f.options.ReloadDeclaration = func() (relay.Declaration, error) { return declareSources(1), nil }
+			f.restartCleanly()
+			f.requireCause(-5, "kalcount reset-sources")
+			f.advanceTo(70)
+			assert.RequireNoError(f.t, f.store.Remove(relay.SourcesName))
+		}, []int64{noReport, noReport, 60}},
+		"state file": {func(f *fixture, _ *daemon) {
+			assert.RequireNoError(f.t, f.store.Write(relay.LearnedCountName, codec.Encode(2)))
+			f.restartCleanly()
+		}, []int64{noReport, noReport}},
+		"number that is declared": {func(f *fixture, _ *daemon) {
+			f.options.Declaration.LearnedCount = 1
+			f.restartCleanly()
+		}, []int64{60, 60}},
+	})
+}
