@@ -41,20 +41,22 @@ func (s *Session) consumeHeartbeat(line []byte) bool {
 	r := s.relay
 	parsed, isParsed, isValid := stream.ParseHeartbeat(line, s.checksum)
 	h, opening := convertHeartbeat(parsed), s.position.Opening
+	// After a gap, or at the start of a resend, the CRC matches only if the missing frame was empty. Nothing may depend on that,
+	// and such a heartbeat is neither a cut nor the end of an added frame.
+	isCheckable := h.Sequence == 0 || h.Run == opening.Run && h.Sequence == opening.Sequence+1
+	isValid = isValid || isParsed && !isCheckable
 	if isValid && s.beginWait(func() time.Duration { return r.computePredecessorWait(h) }) {
 		return false
 	}
 	if isValid {
 		s.closeFrame(h, parsed.EventTypes)
-	} else if isParsed && h.Run == opening.Run && h.Sequence == opening.Sequence+1 {
+	} else if isParsed {
 		s.reply(stream.EventError{Sequence: opening.Sequence, Cause: checksumCause})
 	}
 	s.stage.erase()
 	s.checksum = 0
 	s.position.SetOpening(h)
 	if isParsed {
-		// A resent stream starts with a heartbeat without its events.
-		s.isIdentified = s.isIdentified || isValid || slices.Contains(r.declaration.Sources, h.Source)
 		if s.isOverLimit {
 			s.refuse(true, sessionLimitFormat, maxSessionCount)
 			return true
@@ -77,6 +79,7 @@ func (s *Session) closeFrame(h coverage.Heartbeat, eventTypes []string) {
 	if slices.Contains(r.declaration.Sources, h.Source) {
 		r.heardAt[h.Source] = r.env.GetUptime()
 	}
+	isFirst := h.Run != s.position.Latest.Run
 	isAdded := r.tracker.AcceptHeartbeat(&s.position, h)
 	round := s.stage.round
 	if isAdded && round != nil {
@@ -88,7 +91,7 @@ func (s *Session) closeFrame(h coverage.Heartbeat, eventTypes []string) {
 		}
 	}
 	// An ordinary frame changes nothing that cannot wait for the next Step.
-	if h.IsLast || h.Sequence == 0 || round != nil && !round.Coverage.AwaitsSource(h.Source) || !s.isIdentified {
+	if isComplete := round != nil && !round.Coverage.AwaitsSource(h.Source); isComplete || isFirst || h.IsLast {
 		r.env.Wake()
 	}
 }
@@ -110,9 +113,12 @@ func (s *Session) openFrame() {
 	}
 }
 
+// isIdentified reports whether a valid heartbeat has shown whose stream the session carries.
+func (s *Session) isIdentified() bool { return s.position.Latest.Run != "" }
+
 // isStreaming reports whether the session carries a stream whose producer has not exited.
 func (s *Session) isStreaming() bool {
-	return s.isIdentified && !s.hasInputEnded && !s.position.Opening.IsLast
+	return s.isIdentified() && !s.hasInputEnded && !s.position.Opening.IsLast
 }
 
 // isLive reports whether that producer is running now. A follower of an abandoned log is not live.
@@ -124,7 +130,7 @@ func (s *Session) isLive() bool {
 // checkHeartbeatTimeout takes a connection without heartbeats for a daemon whose events no round counts.
 func (s *Session) checkHeartbeatTimeout(now time.Time) {
 	r := s.relay
-	if s.isIdentified || s.batch != nil || s.IsWaiting() {
+	if s.isIdentified() || s.batch != nil || s.IsWaiting() {
 		return
 	}
 	// The lines that were sent during a pause of the relay may be unread.

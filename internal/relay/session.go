@@ -52,9 +52,8 @@ type Session struct {
 	isBetweenFrames bool
 
 	// These fields are guarded by the relay's mutex. Times are uptimes.
-	pendingAcks []pendingAck
-	// isIdentified is set once a heartbeat has shown whose stream this is.
-	isIdentified, hasInputEnded, hasEnded bool
+	pendingAcks             []pendingAck
+	hasInputEnded, hasEnded bool
 	// isOverLimit is set for a session that is refused as soon as the relay knows what it would have carried.
 	isOverLimit                   bool
 	openedAt, idleAt, stopTimeout time.Duration

@@ -51,8 +51,8 @@ func TestEnrollmentIsDelayedAsAnnounced(t *testing.T) {
 }
 
 func TestDialsInAnOutageAreOneReconnectionTimeApartOrTwoWithoutARequest(t *testing.T) {
-	// The relay has nothing to send at second 10, and a report from second 60.05 on.
-	for startSecond, expectedCount := range map[float64]int{10: 4, 60.05: 8} {
+	// The relay has nothing to send at second 10, and a report from second 60 on.
+	for startSecond, expectedCount := range map[float64]int{10: 4, 59.95: 8} {
 		f := newAdmissionFixture(t, &protocol.Admission{Reconnection: time.Hour})
 		f.advanceTo(startSecond)
 		tallyNode, interval := f.tally.nodes[0], f.rounds[0].Measurement.Schedule.ReportGrace/4

@@ -56,14 +56,14 @@ func (h *host) stepBetweenReboots() {
 	}
 	h.reboot(func(time.Duration) {
 		h.applyClockStep(step)
-		h.addClockInterval(step, uptime+goodbyeTimeout+stopTimeout)
+		h.addClockInterval(step, uptime+exitTimeout+stopTimeout)
 		correct := sync.OnceFunc(func() { h.correctClock(step) })
 		s.runFaultStep(uptime, func() {
 			if s.now >= h.identity.reservedUntil {
 				h.reboot(func(time.Duration) { correct() })
 			}
 		})
-		s.runFaultStep(uptime+goodbyeTimeout+stopTimeout, correct)
+		s.runFaultStep(uptime+exitTimeout+stopTimeout, correct)
 	})
 }
 
@@ -84,4 +84,5 @@ func (h *host) correctClock(step time.Duration) {
 func (h *host) applyClockStep(step time.Duration) {
 	h.simulator.writeLog(h.name, "clock steps by %s", step)
 	h.clockOffset += step
+	h.hasSteppedClock = true
 }

@@ -4,18 +4,15 @@ import (
 	"fmt"
 	"slices"
 	"time"
-
-	"github.com/kalvane/kalcount/internal/tick"
 )
 
 const (
-	goodbyeTimeout = 5 * time.Second
-	// maxWaitedStep is the largest backward clock step, in ticks, through which a source stays in its open tick.
-	maxWaitedStep = 60
-	clientCount   = 24
+	// exitTimeout is the time for which a stopping daemon waits for its last acknowledgment.
+	exitTimeout = 5 * time.Second
+	clientCount = 24
 
 	// A daemon handles its events eventPhase into a true second, and starts before that. Clocks are wrong by whole seconds
-	// apart from their skew. Each tick thus has one event, and a gap of n ticks hides exactly n.
+	// apart from their skew. A gap of n seconds thus hides exactly n events.
 	eventPhase = 500 * time.Millisecond
 	startPhase = 250 * time.Millisecond
 	// maxEventsPerRound limits a daemon's events in a long round.
@@ -27,38 +24,41 @@ type handledEvent struct {
 	daemon *daemon
 	at     time.Duration
 	client string
-	// source and tick are nil if a revert to a memory snapshot has erased the event.
-	source *source
-	tick   *recordedTick
+	// frame is nil for an event of a batch.
+	frame *frame
+	// isReverted is set if a revert to a memory image has erased the event on its machine.
+	isReverted bool
 	// countedIn is the published round whose total has the event, or nil.
 	countedIn *observedRound
 }
 
-// daemon is one run of a program that handles events. In batch mode it is a run of kalcount send.
+// daemon is one process that handles events. For a relay without sources it is a job that sends one batch.
 type daemon struct {
 	host  *host
 	index int
-	// sources lists the daemon's IDs. The last is the current one.
-	sources []*source
-	// clockDifference is the wall clock minus the monotonic clock at the latest reading, plus a constant.
-	clockDifference time.Duration
-	// latestTick is the latest second that the clock has shown under the current ID.
-	latestTick int64
-	// reachableAt is when the daemon is pointed at the relay's socket.
-	reachableAt, stalledUntil time.Duration
-	// isHandling is false while a batch daemon waits for a relay that counts, and after any daemon's stop.
+	// output is the daemon's own sender, or the follower of its log.
+	output *sender
+	// Exactly one of producer and batch is set.
+	producer     *producer
+	batch        *batch
+	stalledUntil time.Duration
+	// isHandling is false while a job waits for its first ID, and after any daemon's stop.
 	isHandling, isStopping, hasExited bool
 	onExit                            func()
 }
 
 func (h *host) startDaemons() {
-	h.hasReleasedClients = h.simulator.drawChance(0.35)
+	if h.simulator.drawChance(0.35) && !h.identity.isBatch {
+		for index := range h.daemons {
+			h.followers = append(h.followers, h.newSender(fmt.Sprint("follower-", index)))
+		}
+	}
 	for index := range h.daemons {
 		h.startDaemon(index, 0, nil)
 	}
 }
 
-// startDaemon starts a daemon in the first second that begins after delay, and then passes it to configure, which may be nil.
+// startDaemon starts a daemon in the first second that begins after delay, and first passes it to configure, which may be nil.
 func (h *host) startDaemon(index int, delay time.Duration, configure func(*daemon)) {
 	s := h.simulator
 	startAt := floorTime(s.now+delay, time.Second) + time.Second + startPhase
@@ -69,56 +69,21 @@ func (h *host) startDaemon(index int, delay time.Duration, configure func(*daemo
 			h.startDaemon(index, 0, configure)
 			return
 		}
-		d := &daemon{host: h, index: index, clockDifference: h.clockOffset + h.revertedTime, reachableAt: s.now, stalledUntil: s.now, isHandling: !h.identity.isBatch}
+		s.daemonCount++
+		d := &daemon{host: h, index: index, output: h.newSender(fmt.Sprint("daemon-", s.daemonCount)), stalledUntil: s.now}
 		d.onExit = func() { h.startDaemon(index, s.drawDuration(0, 4*time.Second), nil) }
 		h.daemons[index] = d
-		if configure != nil {
-			configure(d)
+		if h.identity.isBatch {
+			d.startBatch()
+		} else {
+			d.startProducer(configure)
 		}
-		if d.reachableAt < never {
-			h.identity.endSourceAbsence(index, d.reachableAt)
-		}
-		d.startSource()
-		d.scheduleBoundary()
+		d.output.connect()
 		s.runAfter(eventPhase-startPhase, d.handleEvents)
 	})
 }
 
-func (d *daemon) getSource() *source { return d.sources[len(d.sources)-1] }
-
-func (d *daemon) scheduleBoundary() {
-	s := d.host.simulator
-	s.runAfter(time.Second-time.Duration(d.host.readClock().Nanosecond())+s.drawDuration(0, 5*time.Millisecond), func() {
-		if !d.isStopping {
-			d.advanceTick()
-			d.scheduleBoundary()
-		}
-	})
-}
-
-// advanceTick reads the clocks. The current client continues under a new ID after every step, and that of v0.1.0 only
-// after a backward one beyond maxWaitedStep.
-func (d *daemon) advanceTick() {
-	h, current := d.host, d.getSource()
-	if d.isStopping || h.simulator.now < d.stalledUntil {
-		return
-	}
-	now, difference := h.readClock().Unix(), h.clockOffset+h.revertedTime
-	step := difference - d.clockDifference
-	d.clockDifference, d.latestTick = difference, max(d.latestTick, now)
-	if step == 0 || h.hasReleasedClients && now >= d.latestTick-maxWaitedStep {
-		current.advanceTo(now)
-		return
-	}
-	if !h.hasReleasedClients {
-		current.advanceTo(h.readClock().Add(-step).Unix())
-		for _, ended := range d.sources {
-			ended.stepSize, ended.steppedAt = ended.stepSize+step.Abs(), max(ended.steppedAt, h.readClock().Add(max(-step, 0)).UnixMilli())
-		}
-	}
-	current.sendGoodbye(h.readClock().Add(-step))
-	d.startSource()
-}
+func (d *daemon) writesLog() bool { return slices.Contains(d.host.followers, d.output) }
 
 // handleEvents runs once per second. It draws the events from eventRandom only, and sends once whatever it draws.
 func (d *daemon) handleEvents() {
@@ -132,7 +97,7 @@ func (d *daemon) handleEvents() {
 	if !d.isHandling || s.now < d.stalledUntil && !isReverted || s.now-floorTime(s.now, interval) >= time.Second {
 		return
 	}
-	event := &handledEvent{daemon: d, at: s.now, client: fmt.Sprint("client-", s.eventRandom.IntN(clientCount))}
+	event := &handledEvent{daemon: d, at: s.now, client: fmt.Sprint("client-", s.eventRandom.IntN(clientCount)), isReverted: isReverted}
 	var lines []byte
 	if s.eventSeed == 0 || s.eventRandom.IntN(2) == 0 {
 		bin, shift := locateEvent(len(s.events))
@@ -142,31 +107,27 @@ func (d *daemon) handleEvents() {
 	if s.eventRandom.IntN(50) == 0 {
 		lines = append(lines, "not an event\n"...)
 	}
-	if !isReverted {
-		d.advanceTick()
-		event.source, event.tick = d.getSource(), d.getSource().getOpenTick()
-		event.tick.lines = append(event.tick.lines, lines...)
-		if !h.hasReleasedClients {
-			event.source.send(lines)
-		}
-	}
-}
-
-// handleWelcome makes a batch daemon poll until the relay counts, and then handle events for a few seconds.
-func (d *daemon) handleWelcome(c *connection, welcome tick.Welcome) {
-	s, r := d.host.simulator, d.host.identity
-	r.welcomeTimes = append(r.welcomeTimes, s.now)
 	switch {
-	case d.isHandling || d.isStopping:
-	case welcome.Counting:
-		d.isHandling = true
-		s.runAfter(s.drawDuration(0, 4*time.Second), d.stop)
+	case isReverted:
+	case d.batch != nil:
+		d.output.send(lines)
 	default:
-		s.runAfter(reconnectInterval, c.close)
+		event.frame = d.writeEvents(lines)
 	}
 }
 
-// stop ends the daemon cleanly. Only a batch daemon waits without a timeout for the answer to its goodbye.
+// stallUntil stops the daemon's process, which handles no events meanwhile.
+func (d *daemon) stallUntil(until time.Duration) {
+	d.stalledUntil = max(d.stalledUntil, until)
+	if !d.writesLog() {
+		d.output.stalledUntil = d.stalledUntil
+	}
+	if d.producer != nil {
+		d.addInterval(sourceStalled, d.producer.getOpenFrame().openedAt, until)
+	}
+}
+
+// stop ends the daemon cleanly. Only a job waits without a timeout for the relay's answer.
 func (d *daemon) stop() {
 	s := d.host.simulator
 	if d.isStopping {
@@ -175,46 +136,45 @@ func (d *daemon) stop() {
 		s.runAt(d.stalledUntil, d.stop)
 		return
 	}
-	d.advanceTick()
 	d.beginExit()
-	d.getSource().sendGoodbye(d.host.readClock())
-	if d.reachableAt == never {
+	if d.batch != nil {
+		d.commitBatch()
+		return
+	}
+	d.writeHeartbeat()
+	if d.writesLog() || d.output.reachableAt == never {
 		d.kill()
-	} else if !d.host.identity.isBatch {
-		s.runAfter(goodbyeTimeout, d.kill)
+	} else {
+		s.runAfter(exitTimeout, d.kill)
 	}
 }
 
 func (d *daemon) beginExit() {
-	if r := d.host.identity; !d.isStopping && !r.isBatch && r.host == d.host {
-		r.beginSourceAbsence(d.index)
+	if !d.isStopping && d.producer != nil && d.producer.hasRunFile && d.host.daemons[d.index] == d {
+		d.addInterval(sourceAbsent, d.host.simulator.now, never)
 	}
 	d.isStopping, d.isHandling = true, false
 }
 
+// kill ends the daemon's process.
 func (d *daemon) kill() {
+	if d.hasExited {
+		return
+	}
+	d.output.writeLog("exits")
 	d.beginExit()
-	for _, src := range d.sources {
-		if !src.hasStopped {
-			src.recordLoss()
-			src.finish()
-		}
+	if d.producer != nil {
+		d.recordExitLoss()
 	}
-}
-
-// recordLoss notes that the unacknowledged ticks may never reach the relay, which learns of it only when it runs.
-func (s *source) recordLoss() {
-	h := s.daemon.host
-	if now := h.simulator.now; s.daemon.reachableAt <= now {
-		h.addInterval(eventsLost, min(max(convertTick(s.acknowledged), h.simulator.startedAt), now), max(now, h.downUntil, h.pausedUntil)+time.Second)
+	if !d.writesLog() {
+		d.output.hasStopped = true
+		d.output.disconnect()
 	}
-}
-
-func (d *daemon) exitIfFinished() {
-	if d.isStopping && !d.hasExited && !slices.ContainsFunc(d.sources, func(src *source) bool { return !src.hasStopped }) {
-		d.hasExited, d.host.daemons[d.index] = true, nil
-		d.onExit()
+	d.hasExited = true
+	if d.host.daemons[d.index] == d {
+		d.host.daemons[d.index] = nil
 	}
+	d.onExit()
 }
 
 // stopDaemons ends the host's daemons cleanly, and calls done once the running ones have exited.

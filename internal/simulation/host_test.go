@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/identity"
@@ -49,12 +50,15 @@ type host struct {
 	areDaemonsRetired bool
 	// revertedUntil is the time of the latest revert to a memory snapshot.
 	revertedUntil time.Duration
-	// hasReleasedClients makes every daemon use the client of v0.1.0.
-	hasReleasedClients bool
-	// bootCount is the number of the machine's reboots.
+	// followers is empty unless the daemons write logs. It and runFiles are indexed like daemons.
+	followers []*sender
+	runFiles  map[int]string
+	frames    map[framePosition]*frame
+	// bootCount is the number of the machine's reboots. rawOffset is the raw clock minus the unslewed monotonic clock.
 	bootCount int
-	// awaitsLastReading is set from a stopping relay's request for the collectors' time until its answer.
-	awaitsLastReading bool
+	rawOffset time.Duration
+	// hasSteppedClock is set once the wall clock has been wrong by more than its skew.
+	hasSteppedClock bool
 	// slewedTime is what slews have added to the wall and monotonic clocks.
 	slewedTime time.Duration
 }
@@ -63,6 +67,7 @@ func (s *simulator) addHost(name string, role role, key identity.PrivateKey, set
 	h := &host{
 		simulator: s, name: name, role: role, key: key, settings: settings, disk: newDisk(),
 		clockOffset: s.drawDuration(-maxClockSkew, maxClockSkew), pausedUntil: s.now, downUntil: s.now, silentUntil: s.now, revertedUntil: s.now,
+		rawOffset: never,
 	}
 	s.hosts = append(s.hosts, h)
 	return h
@@ -72,7 +77,11 @@ func (h *host) readClock() time.Time { return firstStart.Add(h.simulator.now + h
 
 func (h *host) readMonotonicClock() time.Duration { return h.simulator.now - h.revertedTime }
 
-func (h *host) readRawClock() time.Duration { return h.readMonotonicClock() - h.slewedTime }
+func (h *host) readRawClock() time.Duration {
+	return h.readMonotonicClock() - h.slewedTime + h.rawOffset
+}
+
+func (h *host) getBootID() string { return fmt.Sprint(h.name, "/", h.bootCount) }
 
 func (h *host) start() {
 	s := h.simulator
@@ -80,7 +89,6 @@ func (h *host) start() {
 		return
 	}
 	s.writeLog(h.name, "starts")
-	h.recordDaemonsStalledAtStart()
 	p := newProcess(h)
 	h.process, h.pausedUntil = p, s.now
 	p.execute(func() {
@@ -105,7 +113,7 @@ func (h *host) stop(downtime time.Duration, isClean bool) {
 		h.downUntil = never
 	}
 	s.writeLog(h.name, "stops, clean: %t", isClean)
-	h.addInterval(unavailable|h.getOutageEffect(), s.now, h.downUntil)
+	h.addInterval(unavailable, s.now, h.downUntil)
 	s.runAt(h.downUntil, h.start)
 	if h.process == nil {
 		return
@@ -135,12 +143,5 @@ func (h *host) pause(duration time.Duration) {
 	s := h.simulator
 	s.writeLog(h.name, "is paused")
 	h.pausedUntil = max(h.pausedUntil, s.now+duration)
-	h.addInterval(unavailable|h.getOutageEffect(), s.now, h.pausedUntil)
-}
-
-func (h *host) getOutageEffect() effect {
-	if h.role == relayRole && h.hasReleasedClients {
-		return clockUnobserved
-	}
-	return 0
+	h.addInterval(unavailable, s.now, h.pausedUntil)
 }

@@ -28,19 +28,19 @@ const (
 	// The remaining effects occur on relays only.
 	eventsLost
 	sourceAbsent
-	// clockUnobserved: the relay is down or paused, and its sources report no clock steps.
-	clockUnobserved
+	// sourceStalled: a daemon runs, and writes no heartbeat.
+	sourceStalled
 	// backlogDelayed: a daemon runs, and reaches the relay only at the interval's end.
 	backlogDelayed
-	// rebootUnchecked: the machine reboots, and the relay's last request for the collectors' time has had no answer.
-	rebootUnchecked
+	// rebooting: the machine is off.
+	rebooting
 
 	anyEffect = ^effect(0)
 )
 
 func (e effect) String() string {
 	var names []string
-	for index, name := range []string{"unavailable", "degraded", "tallyDuplicated", "clockWrong", "stateLost", "stateReverted", "keysLost", "eventsLost", "sourceAbsent", "clockUnobserved", "backlogDelayed", "rebootUnchecked"} {
+	for index, name := range []string{"unavailable", "degraded", "tallyDuplicated", "clockWrong", "stateLost", "stateReverted", "keysLost", "eventsLost", "sourceAbsent", "sourceStalled", "backlogDelayed", "rebooting"} {
 		if e>>index&1 != 0 {
 			names = append(names, name)
 		}
@@ -98,29 +98,28 @@ func (s *simulator) addNetworkInterval(effect effect, to time.Duration) {
 	s.intervals = append(s.intervals, &faultInterval{effect: effect, from: s.now, to: to})
 }
 
-// addClockInterval includes, for a relay, the described rounds under which its sources can file ticks because of step.
+// addClockInterval includes, for a relay, the described rounds under which its sources can date heartbeats because of step.
 func (h *host) addClockInterval(step, duration time.Duration) {
 	s, reach := h.simulator, time.Duration(0)
 	if h.role == relayRole {
 		reach = min(max(step.Abs(), h.clockOffset.Abs()), 2*s.schedule.RoundDuration+s.schedule.EnrollWindow)
 	}
-	// The client of v0.1.0 waits in its latest tick until the clock is back there.
-	waitTime := reach
-	if h.hasReleasedClients && h.clockOffset < (maxWaitedStep+1)*time.Second {
-		waitTime = max(reach, h.clockOffset)
+	h.addInterval(clockWrong, s.now-reach, s.now+duration+reach)
+}
+
+// addInterval records an effect on the daemon's source. One that never ends lasts until endSourceIntervals.
+func (d *daemon) addInterval(effect effect, from, to time.Duration) {
+	if h := d.host; h.identity.host == h {
+		h.addInterval(effect, from, to)
+		h.simulator.intervals[len(h.simulator.intervals)-1].index = d.index
 	}
-	h.addInterval(clockWrong, s.now-reach, s.now+duration+waitTime)
 }
 
-func (r *relayIdentity) beginSourceAbsence(daemonIndex int) {
-	s := r.host.simulator
-	s.intervals = append(s.intervals, &faultInterval{relay: r, index: daemonIndex, effect: sourceAbsent, from: s.now, to: never})
-}
-
-func (r *relayIdentity) endSourceAbsence(daemonIndex int, end time.Duration) {
-	for _, interval := range r.listIntervals().filter(sourceAbsent, never, never) {
+// endSourceIntervals follows the start of a run that reaches the relay.
+func (r *relayIdentity) endSourceIntervals(daemonIndex int) {
+	for _, interval := range r.listIntervals().filter(sourceAbsent|eventsLost, never, never) {
 		if interval.index == daemonIndex {
-			interval.to = end
+			interval.to = r.host.simulator.now
 		}
 	}
 }

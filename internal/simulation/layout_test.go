@@ -106,13 +106,13 @@ type relayIdentity struct {
 	// host is the machine that the operator uses. Copies run on others.
 	host    *host
 	isBatch bool
-	// daemonCount is the number of daemons on a host. It is source_count unless learnsSourceCount is set.
-	daemonCount       int
-	learnsSourceCount bool
-	sourceCountBackup sourceCountBackup
+	// daemonCount is the number of daemons on a host.
+	daemonCount int
+	// hiddenRevertCount is the number of reverts to a memory image with which the clocks have advanced.
+	hiddenRevertCount int
 	// reservedUntil keeps further faults from the relay.
 	reservedUntil time.Duration
-	// welcomeTimes holds the times at which a source was welcomed.
+	// welcomeTimes holds the times at which a job was welcomed.
 	welcomeTimes []time.Duration
 }
 
@@ -233,13 +233,10 @@ func (s *simulator) addRelay(index int, settings *node.Settings) {
 		switch s.random.IntN(8) {
 		case 0, 1:
 			r.isBatch = true
-		case 2:
+		case 2, 3:
 			r.daemonCount = 2
-		case 3:
-			// Until the daemons have overlapped beyond max_source_gap, no relay can know that it has two.
-			r.daemonCount, r.learnsSourceCount, r.reservedUntil = 2, true, s.now+s.schedule.GetMaxSourceGap()+5*time.Second
 		}
-		s.writeLog(name, "batch mode: %t, %d daemons, source_count is unset: %t", r.isBatch, r.daemonCount, r.learnsSourceCount)
+		s.writeLog(name, "batch mode: %t, %d daemons", r.isBatch, r.daemonCount)
 	}
 	s.relays = append(s.relays, r)
 	r.host = s.addRelayHost(r, name, settings)
@@ -249,5 +246,6 @@ func (s *simulator) addRelay(index int, settings *node.Settings) {
 func (s *simulator) addRelayHost(r *relayIdentity, name string, settings *node.Settings) *host {
 	h := s.addHost(name, relayRole, r.key, settings)
 	h.identity, h.daemons = r, make([]*daemon, r.daemonCount)
+	h.runFiles, h.frames = map[int]string{}, map[framePosition]*frame{}
 	return h
 }

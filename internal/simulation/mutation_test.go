@@ -27,17 +27,19 @@ type mutation struct {
 }
 
 var mutations = []mutation{
-	{"coverage ignores gaps", "relays", "", "exact", "relay/coverage.go", "return max(gap, 0)", "return 0"},
-	{"coverage forgets the number of sources", "relays", "daemon", "exact", "relay/sourcecount.go", "r.computeDeclaredSourceCount(), r.overlap.sourceCount)", "r.computeDeclaredSourceCount(), 0)"},
-	{"coverage ignores clock steps", "relays", "clock", "exact", "relay/clock.go", "step.Abs() >= minClockStep", "false"},
-	{"coverage ignores the collectors' time", "relays", "clock|snapshot", "exact", "relay/reading.go", "change.Abs() > tolerance", "false"},
-	{"coverage ignores corrections", "relays", "clock", "exact", "relay/clock.go", "total += entry.Size", ""},
-	{"coverage ignores reported steps", "relays", "only in a downtime", "exact", "relay/sourceclock.go", "reported.Size > 0 &&", "false &&"},
-	{"coverage ignores outages", "relays", "clock", "exact", "relay/clock.go", "- outageError", "- 0*outageError"},
-	{"relay counts a replayed tick", "relays", "", "exact", "relay/session.go", "s.openTick > s.source.Cursor &&", ""},
+	{"coverage ignores downtime", "relays", "", "exact", "coverage/assess.go", "max(e.uncovered-round.Margin, 0)+", ""},
+	{"coverage ignores misplaced cuts", "relays", "clock", "exact", "coverage/assess.go", "e.misplaced += max(misplaced, 0)", ""},
+	{"coverage ignores a late end", "relays", "clock|snapshot", "exact", "coverage/assess.go", "e.addMisplaced(latest-round.End, slack)", "_ = slack"},
+	{"coverage covers stalls", "relays", "snapshot", "exact", "coverage/tracker.go", "maxFrameCoverage = 2000", "maxFrameCoverage = 2000000"},
+	{"relay adds frames twice", "relays", "replay|repeated|follower", "exact", "coverage/tracker.go",
+		"h.Run == other.Run && h.Sequence == other.Sequence && h.Date == other.Date", "h.Run == other.Run"},
+	{"coverage ignores crashes", "relays", "daemon", "exact", "coverage/tracker.go", "previous.IsLast &&", "previous.exists() &&"},
+	{"coverage ignores missing runs", "relays", "wrong socket", "exact", "coverage/tracker.go", " && next.Previous == previous.Run", ""},
+	{"relay ignores checksums", "relays", "damaged", "exact", "stream/heartbeat.go", "== *declaredChecksum", "!= 0"},
+	{"relay forgets batch IDs", "relays", "clean restart|replay", "exact", "relay/batch.go", "round.Batches[s.batch.id] = decision", ""},
 
 	{"fencing lets the last chain win", "relays", "", "exact", "protocol/chain.go", "return c, false", "return offered, true"},
-	{"fencing acknowledges before keepers hold", "relays", "late enrollment", "exact", "relay/reply.go", "round.Phase.awaitsCollectors() ||", ""},
+	{"fencing acknowledges before keepers hold", "relays", "disk", "exact", "relay/frames.go", "round.Phase.awaitsCollectors() ||", ""},
 	{"fencing sends no conflict notice", "relays", "", "exact", "relay/submission.go", "case phase == refused &&", "case false &&"},
 	{"checkpoint has the live masks", "relays", "", "fresh masks", "relay/checkpoint.go",
 		"r.addLayer(round, maskedVector{round.masked, *round.enrollment})", "(maskedVector{round.masked, *round.enrollment}), error(nil)"},

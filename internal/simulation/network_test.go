@@ -163,7 +163,7 @@ func (p *process) findCallee(peer network.Collector) (found *host) {
 
 func (p *process) Call(peer network.Collector, request protocol.Message, timeout time.Duration, done func(protocol.Message, error)) {
 	p.countActivity(&p.callCount, maxCallRate, "calls")
-	p.callHost(p.findCallee(peer), request, timeout, p.observeLastReading(request, done))
+	p.callHost(p.findCallee(peer), request, timeout, done)
 }
 
 func (p *process) callHost(callee *host, request protocol.Message, timeout time.Duration, done func(protocol.Message, error)) {

@@ -2,11 +2,8 @@ package simulation
 
 import (
 	"fmt"
-	"slices"
 	"sync"
 	"time"
-
-	"github.com/kalvane/kalcount/internal/protocol"
 )
 
 var relayFaults = append([]fault{
@@ -21,6 +18,10 @@ var relayFaults = append([]fault{
 	newRelayFault("relay crash with its daemons", isContinuous, (*host).crashMachine),
 	newRelayFault("relay crash after a late enrollment", isContinuous, (*host).crashAfterLateEnrollment),
 	newRelayFault("relay memory snapshot", func(h *host) bool { return h.process != nil }, (*host).revertMemory),
+	newRelayFault("relay memory snapshot with advancing clocks", isContinuous, func(h *host) {
+		h.identity.hiddenRevertCount++
+		h.loseExecution()
+	}),
 	newRelayFault("relay disk wipe", nil, func(h *host) { h.wipeDisk(h.simulator.drawOutage()) }),
 	newRelayFault("relay old disk", nil, (*host).revertState),
 	newRelayFault("relay corrupt disk", nil, (*host).corruptFile),
@@ -31,8 +32,14 @@ var relayFaults = append([]fault{
 	newDaemonFault("daemon crash", isContinuous, func(d *daemon) { d.restart(d.kill, nil) }),
 	newDaemonFault("daemon with a wrong socket", isContinuous, (*daemon).restartUnreachable),
 	newDaemonFault("daemon stall", nil, (*daemon).stall),
-	newDaemonFault("daemon replay", nil, (*daemon).replayTicks),
-	newDaemonFault("daemon buffer loss", isContinuous, (*daemon).discardTicks),
+	newDaemonFault("daemon replay", nil, (*daemon).replayFrames),
+	newDaemonFault("daemon buffer loss", isContinuous, (*daemon).discardFrames),
+	newDaemonFault("daemon with a damaged frame", isContinuous, (*daemon).damageFrame),
+	newDaemonFault("daemon with repeated frames", isContinuous, (*daemon).repeatFrames),
+	newDaemonFault("daemon with a new run file", isContinuous, (*daemon).replaceRunFile),
+	newDaemonFault("daemon that overlaps its successor", isContinuous, (*daemon).overlapSuccessor),
+	newDaemonFault("daemon memory image", isContinuous, (*daemon).restoreImage),
+	newDaemonFault("follower crash", func(h *host) bool { return len(h.followers) > 0 }, (*daemon).crashFollower),
 	newDaemonFault("batch daemon crash", func(h *host) bool { return h.identity.isBatch && hasHadNoFault(h) }, func(d *daemon) {
 		d.host.identity.reservedUntil = never
 		d.kill()
@@ -102,14 +109,14 @@ func (h *host) reboot(onPowerOff func(downtime time.Duration)) {
 		return
 	}
 	h.identity.reservedUntil = never
-	var signaledAt time.Duration
 	powerOff := sync.OnceFunc(func() {
 		downtime := s.drawDuration(0, drawElement(s, []time.Duration{time.Second, time.Second, 6 * time.Second}))
-		isUnchecked := h.awaitsLastReading && h.hasFaultTowardTally(signaledAt)
 		h.stop(downtime+s.drawDuration(0, 2*time.Second), true)
 		h.bootCount++
-		if h.awaitsLastReading = false; isUnchecked {
-			h.addInterval(rebootUnchecked, s.now, min(h.downUntil, floorTime(s.now+downtime, time.Second)+time.Second+startPhase))
+		h.rawOffset -= h.readRawClock() + downtime
+		h.addInterval(rebooting, s.now, s.now+downtime)
+		for _, follower := range h.followers {
+			follower.resend()
 		}
 		onPowerOff(downtime)
 		for _, index := range stopped {
@@ -118,7 +125,6 @@ func (h *host) reboot(onPowerOff func(downtime time.Duration)) {
 		h.identity.reservedUntil = s.now
 	})
 	h.stopDaemons(func() {
-		signaledAt = s.now
 		if p := h.process; p != nil && s.now >= h.pausedUntil {
 			p.execute(func() { p.relay.PrepareShutdown(func() { s.runAfter(0, powerOff) }) })
 			s.runAfter(stopTimeout, powerOff)
@@ -126,43 +132,28 @@ func (h *host) reboot(onPowerOff func(downtime time.Duration)) {
 			powerOff()
 		}
 	})
-	s.runFaultStep(goodbyeTimeout+stopTimeout, func() {})
+	s.runFaultStep(exitTimeout+stopTimeout, func() {})
 }
 
-// hasFaultTowardTally reports whether a fault of the relay, the network or a collector can have kept a request that was sent
-// since the given time from its answer.
-func (h *host) hasFaultTowardTally(since time.Duration) bool {
-	s := h.simulator
-	return h.identity.listIntervals().overlaps(unavailable, since, s.now) ||
-		slices.ContainsFunc(s.intervals.filter(anyEffect, since-rejoinTime, s.now), func(interval *faultInterval) bool { return interval.relay == nil })
-}
-
-// observeLastReading returns done, extended to keep awaitsLastReading. Only a stopping relay's TimeRequest names no round.
-func (p *process) observeLastReading(request protocol.Message, done func(protocol.Message, error)) func(protocol.Message, error) {
-	if reading, isReading := request.(*protocol.TimeRequest); !isReading || p.role != relayRole || reading.Sequence.Round != 0 {
-		return done
-	}
-	p.awaitsLastReading = true
-	return func(response protocol.Message, err error) {
-		_, isAnswered := response.(*protocol.TimeResponse)
-		p.awaitsLastReading = !isAnswered
-		done(response, err)
-	}
-}
-
-// revertMemory takes a snapshot of the running machine and reverts to it some seconds later. Nothing on the machine keeps a
-// trace of the time in between, which is therefore a pause in which both clocks stand still and the daemons' events are lost.
-// The wall clock is corrected by a step, at once or later, or by a slew.
-func (h *host) revertMemory() {
+// loseExecution takes a snapshot of the running machine and reverts to it after the duration that it returns. Nothing on the
+// machine keeps a trace of the time in between, which is therefore a pause in which the daemons' events are lost.
+func (h *host) loseExecution() time.Duration {
 	s := h.simulator
 	duration := time.Second + s.drawDuration(0, drawElement(s, []time.Duration{4 * time.Second, s.schedule.RoundDuration})).Truncate(time.Second)
 	h.pause(duration)
-	h.revertedUntil, h.revertedTime, h.identity.reservedUntil = s.now+duration, h.revertedTime+duration, s.now+duration
+	h.revertedUntil, h.identity.reservedUntil = s.now+duration, s.now+duration
 	for _, d := range h.daemons {
 		if d != nil {
-			d.stalledUntil = max(d.stalledUntil, h.revertedUntil)
+			d.stallUntil(h.revertedUntil)
 		}
 	}
+	return duration
+}
+
+// revertMemory is loseExecution with clocks that stand still. The wall clock is corrected by a step, at once or later, or by a slew.
+func (h *host) revertMemory() {
+	s, duration := h.simulator, h.loseExecution()
+	h.revertedTime += duration
 	delay := duration + drawElement(s, []time.Duration{0, s.drawClockFaultDuration()})
 	if s.drawChance(0.6) {
 		h.stepClock(-duration, delay)
@@ -237,13 +228,13 @@ func (h *host) moveDaemons() {
 	r.reservedUntil, h.areDaemonsRetired = never, true
 	h.stopDaemons(func() {
 		r.host, r.reservedUntil = copied, s.now
-		copied.addInterval(stateLost, s.now-goodbyeTimeout, s.now+2*time.Second)
+		copied.addInterval(stateLost, s.now-exitTimeout, s.now+2*time.Second)
 		copied.startDaemons()
 		if s.drawChance(0.5) {
 			s.runAfter(s.drawOutage(), func() { h.stop(never, s.drawChance(0.5)) })
 		}
 	})
-	s.runFaultStep(goodbyeTimeout, func() {})
+	s.runFaultStep(exitTimeout, func() {})
 }
 
 // noticeTime is how long a copy needs to start, to be refused and to tell the tally, while one node is faulty.
@@ -263,7 +254,7 @@ func (h *host) runCopy() {
 	h.identity.reservedUntil = never
 	copied, duration := h.startCopy(), noticeTime+s.drawDuration(0, s.schedule.RoundDuration)
 	copied.startDaemons()
-	h.addInterval(stateLost, s.now, s.now+duration+goodbyeTimeout)
+	h.addInterval(stateLost, s.now, s.now+duration+exitTimeout)
 	s.runFaultStep(duration, func() {
 		copied.areDaemonsRetired = true
 		copied.stopDaemons(func() { copied.stop(never, s.drawChance(0.5)) })

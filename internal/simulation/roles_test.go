@@ -1,8 +1,6 @@
 package simulation
 
 import (
-	"fmt"
-
 	"github.com/kalvane/kalcount/internal/keeper"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
@@ -18,15 +16,11 @@ func (p *process) startRole() {
 	}
 	switch p.role {
 	case relayRole:
-		options := relay.Options{Masker: masker{p}, RawClock: p.getRawClock()}
-		options.SourceCountBackup, options.LockID = &p.identity.sourceCountBackup, options.RawClock.BootID
-		options.ReadMonotonicClock = p.readMonotonicClock
-		if p.identity.isBatch {
-			options.SourceMode = relay.BatchMode
+		options := relay.Options{Masker: masker{p}, LockID: p.getBootID()}
+		for index := 0; index < p.identity.daemonCount && !p.identity.isBatch; index++ {
+			options.Declaration.Sources = append(options.Declaration.Sources, p.identity.formatSource(index))
 		}
-		if !p.identity.learnsSourceCount {
-			options.SourceCount = p.identity.daemonCount
-		}
+		env.RawClock = p.getRawClock()
 		p.relay = relay.New(env, options)
 		p.machine = p.relay
 	case keeperRole:
@@ -42,15 +36,5 @@ func (p *process) startRole() {
 }
 
 func (p *process) getRawClock() node.RawClock {
-	return node.RawClock{BootID: fmt.Sprint(p.name, "/", p.bootCount), Read: p.readRawClock}
-}
-
-// sourceCountBackup is the file beside a relay's configuration, which faults of the state directory spare and copies share.
-type sourceCountBackup struct{ count int }
-
-func (b *sourceCountBackup) ReadSourceCount() (int, error) { return b.count, nil }
-
-func (b *sourceCountBackup) WriteSourceCount(count int) error {
-	b.count = count
-	return nil
+	return node.RawClock{BootID: p.getBootID(), Read: p.readRawClock}
 }

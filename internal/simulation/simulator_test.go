@@ -79,8 +79,8 @@ type simulator struct {
 	collectors []*collector
 	relays     []*relayIdentity
 	// events holds every event that a daemon has handled.
-	events      []*handledEvent
-	sourceCount int
+	events                []*handledEvent
+	daemonCount, runCount int
 
 	conditions networkConditions
 	// encodesPolls is false in most schedules, whose polls then skip the codec and have the least latency, so that one

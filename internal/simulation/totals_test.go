@@ -9,6 +9,7 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/roster"
 	"github.com/kalvane/kalcount/internal/sketch"
+	"github.com/kalvane/kalcount/internal/stream"
 )
 
 // Each event adds 1 to a base-4 digit of its own in the first statistic, so a total says how often it holds each event.
@@ -31,8 +32,17 @@ func (s *simulator) reportWrongTotal(format string, arguments ...any) {
 	s.reportViolation("exact", format, arguments...)
 }
 
-func (r *observedRound) containsTick(tick int64) bool {
-	return int64(r.ID) <= tick && tick < r.Times.End
+// hasDateOf reports whether the event's frame is dated in the round, or its batch may have committed to it.
+func (r *observedRound) hasDateOf(event *handledEvent) bool {
+	if event.daemon.batch != nil {
+		return event.daemon.batch.mayCountIn(r) && !event.isReverted
+	}
+	return event.frame != nil && int64(r.ID) <= event.frame.second && event.frame.second < r.Times.End
+}
+
+// hasReliableDate is false if a clock step may have put the event's frame in another round than that of its date.
+func (e *handledEvent) hasReliableDate() bool {
+	return e.frame == nil || !e.daemon.host.hasSteppedClock
 }
 
 func (r *observedRound) containsTime(instant time.Duration) bool {
@@ -45,7 +55,7 @@ func (r *observedRound) containsTime(instant time.Duration) bool {
 func (s *simulator) selectEvents(round *observedRound) (indexes []int) {
 	start, end, _ := round.getTimes()
 	computeDistance := func(event *handledEvent) time.Duration {
-		if event.tick != nil && round.containsTick(event.tick.first) {
+		if round.hasDateOf(event) && event.hasReliableDate() {
 			return 0
 		}
 		return (event.at - (start+end)/2).Abs()
@@ -73,7 +83,7 @@ func (s *simulator) checkTotals(round *observedRound) {
 			continue
 		}
 		relay := event.daemon.host.identity
-		if count > 1 || event.countedIn != nil || round.getInclusion(relay) != protocol.Included || event.tick == nil || !round.containsTick(event.tick.first) {
+		if count > 1 || event.countedIn != nil || round.getInclusion(relay) != protocol.Included || event.hasReliableDate() && !round.hasDateOf(event) {
 			s.reportWrongTotal("%s has the event of %s at %s %d times; inclusion %s, counted before: %v", round, relay.name, event.at, count, round.getInclusion(relay), event.countedIn)
 			return
 		}
@@ -110,8 +120,10 @@ func (s *simulator) checkRelayTotal(round *observedRound, reporter *process) {
 		isCounted := event.countedIn == round
 		switch {
 		case event.daemon.host.identity != reporter.identity:
-		case !isCounted && s.isLossKnown(round, reporter, event):
-			s.reportWrongTotal("%s lacks the event of %s at %s, whose tick was acknowledged or known to be lost", round, event.source.name, event.at)
+		case !isCounted && s.isRequired(round, reporter, event):
+			s.reportWrongTotal("%s lacks the event of %s at %s, which max_source_gap does not cover", round, event.daemon.host.name, event.at)
+		case event.daemon.batch != nil && !event.isReverted:
+			// A batch belongs to the round of its commit, whenever its events occurred.
 		case !isCounted && round.containsTime(event.at):
 			missing[floorTime(event.at, time.Second)] = true
 		case isCounted && !round.containsTime(event.at):
@@ -121,21 +133,40 @@ func (s *simulator) checkRelayTotal(round *observedRound, reporter *process) {
 	s.statistics["included relays"]++
 	worstCount := max(len(missing), len(foreign))
 	s.statistics["included relays within max_source_gap"] += min(worstCount, 1)
-	if allowance := round.Measurement.Schedule.GetMaxSourceGap(); time.Duration(worstCount)*time.Second > allowance {
-		s.reportWrongTotal("%s lacks the events of %s at %v and has those at %v, but max_source_gap is %s", round, reporter.identity.name,
+	// A frame covers up to 2 s, which can hide as much of a revert whose clocks advance.
+	if allowance := round.Measurement.Schedule.GetMaxSourceGap() + time.Duration(reporter.identity.hiddenRevertCount)*2*time.Second; time.Duration(worstCount)*time.Second > allowance {
+		s.reportWrongTotal("%s lacks the events of %s at %v and has those at %v, but the limit is %s", round, reporter.identity.name,
 			slices.SortedFunc(maps.Keys(missing), cmp.Compare), slices.SortedFunc(maps.Keys(foreign), cmp.Compare), allowance)
 	}
 }
 
-// isLossKnown reports whether max_source_gap does not cover the event: its tick of the round was acknowledged as counted,
-// or reporter read from its source during the round, before it could have sealed.
-func (s *simulator) isLossKnown(round *observedRound, reporter *process, event *handledEvent) bool {
-	if event.tick == nil || !round.containsTick(event.tick.first) {
+// isRequired reports whether a round that includes the report of reporter must have the event, whatever max_source_gap is.
+func (s *simulator) isRequired(round *observedRound, reporter *process, event *handledEvent) bool {
+	d := event.daemon
+	switch {
+	case event.isReverted:
 		return false
+	case d.batch != nil:
+		isPartlyCounted := slices.ContainsFunc(s.events, func(other *handledEvent) bool { return other.daemon == d && other.countedIn == round })
+		return isPartlyCounted || d.batch.outcome == stream.Committed && round.hasDateOf(event)
+	case event.hasReliableDate():
+		return round.hasDateOf(event) && (event.frame.isCounted || d.producer.hasRunFile && d.host == reporter.host)
 	}
-	_, end, _ := round.getTimes()
-	earliestSeal := end - round.Measurement.Schedule.GetMaxSourceGap() - time.Second
-	return event.tick.isCounted || slices.ContainsFunc(event.source.reads, func(read sourceRead) bool {
-		return read.process == reporter && round.containsTick(read.tick) && round.containsTime(read.at) && read.at < earliestSeal
-	})
+	return d.producer.hasRunFile && event.countedIn == nil && s.isBetweenCountedEvents(round, event)
+}
+
+// isBetweenCountedEvents reports whether the event's source has an earlier and a later event in the round, or one in the round and
+// the other in the adjacent round.
+func (s *simulator) isBetweenCountedEvents(round *observedRound, event *handledEvent) bool {
+	var earlier, later *observedRound
+	for _, other := range s.events {
+		switch {
+		case other.countedIn == nil || other.daemon.host != event.daemon.host || other.daemon.index != event.daemon.index:
+		case other.at < event.at:
+			earlier = other.countedIn
+		case later == nil:
+			later = other.countedIn
+		}
+	}
+	return earlier != nil && later != nil && (earlier == round || later == round) && (earlier == later || earlier.Times.End == int64(later.ID))
 }

@@ -1,0 +1,69 @@
+package simulation
+
+import (
+	"strings"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/stream"
+)
+
+// batch is the transaction of a job.
+type batch struct {
+	id string
+	// hasSentCommit is set once a commit for id may have reached a relay.
+	hasSentCommit bool
+	outcome       stream.BatchState
+}
+
+// mayCountIn reports whether the batch's sender must expect it in the round.
+func (b *batch) mayCountIn(round *observedRound) bool {
+	return b.hasSentCommit && strings.Contains(b.id, round.ID.String())
+}
+
+// startBatch makes the job poll until it has an ID, and then handle events for a few seconds.
+func (d *daemon) startBatch() {
+	d.batch = new(batch)
+	d.output.handleReply = d.handleBatchReply
+	d.output.buildHello = func() stream.Hello {
+		hello := stream.Hello{Version: stream.Version, Batch: true}
+		if d.batch.hasSentCommit {
+			hello.BatchID = d.batch.id
+		}
+		return hello
+	}
+}
+
+func (d *daemon) handleBatchReply(message stream.Message) {
+	s, r := d.host.simulator, d.host.identity
+	switch message := message.(type) {
+	case stream.Welcome:
+		r.welcomeTimes = append(r.welcomeTimes, s.now)
+		d.batch.id = message.BatchID
+		switch {
+		case message.BatchID == "":
+		case d.isStopping:
+			d.commitBatch()
+		case !d.isHandling:
+			d.isHandling = true
+			s.runAfter(s.drawDuration(0, 4*time.Second), d.stop)
+		}
+	case stream.Outcome:
+		d.output.writeLog("has the outcome %+v for %s", message, d.batch.id)
+		d.batch.outcome = message.State
+		if message.State == stream.Absent {
+			d.batch.hasSentCommit = false
+		} else {
+			d.kill()
+		}
+	}
+}
+
+// commitBatch sends the commit if the job has an ID on its connection. A job that is retired without one gives up.
+func (d *daemon) commitBatch() {
+	if c := d.output.connection; c != nil && c.isWelcomed {
+		d.batch.hasSentCommit = true
+		c.write(stream.Append(nil, stream.Commit{}))
+	} else if d.host.areDaemonsRetired {
+		d.kill()
+	}
+}
