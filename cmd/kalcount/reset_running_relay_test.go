@@ -6,7 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
-	"strings"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -15,25 +15,9 @@ import (
 	"github.com/kalvane/kalcount/internal/config/configtest"
 	"github.com/kalvane/kalcount/internal/daemon"
 	"github.com/kalvane/kalcount/internal/status"
-	"github.com/kalvane/kalcount/internal/tick"
+	"github.com/kalvane/kalcount/internal/stream/runfile"
 	"github.com/kalvane/kalcount/internal/unixsocket"
 )
-
-// fetchBatchWelcome returns the relay's answer to the hello of a batch.
-func fetchBatchWelcome(t *testing.T, cfg *config.Config) tick.Welcome {
-	connection, err := unixsocket.Dial(t.Context(), cfg.EventSocket)
-	assert.RequireNoError(t, err)
-	defer connection.Close()
-	start := time.Now().Unix()
-	_, err = connection.Write(tick.Append(nil, tick.Hello{Version: tick.Version, Source: "a", Batch: true, Start: start, Acknowledged: start - 1}))
-	assert.RequireNoError(t, err)
-	buffer := make([]byte, 4096)
-	length, err := connection.Read(buffer)
-	assert.RequireNoError(t, err)
-	reply, err := tick.Parse([]byte(strings.TrimSpace(string(buffer[:length]))))
-	assert.RequireNoError(t, err)
-	return reply.(tick.Welcome)
-}
 
 func TestResetSourcesReturnsOnceTheRunningRelayUsesTheConfiguration(t *testing.T) {
 	cfg := configtest.NewNode(t, config.Relay, 100)
@@ -52,17 +36,17 @@ func TestResetSourcesReturnsOnceTheRunningRelayUsesTheConfiguration(t *testing.T
 		report, err = status.Fetch(ctx, cfg)
 		assert.RequireNoError(t, err)
 	}
-	if welcome := fetchBatchWelcome(t, cfg); !welcome.NeedsSource {
-		t.Fatalf("before the reset the welcome is %+v, expected NeedsSource", welcome)
-	}
+	runFilePath := filepath.Join(runfile.GetDirectory(cfg.EventSocket), "daemon-1")
+	_, err := os.Stat(runFilePath)
+	assert.RequireNoError(t, err)
 	text, err := os.ReadFile(cfg.Path)
 	assert.RequireNoError(t, err)
 	configtest.WriteFile(t, cfg.Path, "source_mode = 'batch'\n"+string(text))
 	output, err := runCommandLine(t, "reset-sources --config "+cfg.Path, "")
 	assert.RequireNoError(t, err)
 	assert.ExpectText(t, output, "need no daemon")
-	if welcome := fetchBatchWelcome(t, cfg); welcome.NeedsSource {
-		t.Errorf("after the reset the welcome is %+v, expected no NeedsSource", welcome)
+	if _, err := os.Stat(runFilePath); !errors.Is(err, os.ErrNotExist) {
+		t.Errorf("after the reset Stat of %s returned %v, expected no file", runFilePath, err)
 	}
 }
 
@@ -73,5 +57,5 @@ func TestResetSourcesFailsIfTheRunningRelayDoesNotConfirm(t *testing.T) {
 	assert.RequireNoError(t, err)
 	defer listener.Close()
 	_, err = runCommandLine(t, "reset-sources --config "+cfg.Path, "")
-	assert.ExpectError(t, err, "has not confirmed")
+	assert.ExpectError(t, err, "has not reloaded")
 }

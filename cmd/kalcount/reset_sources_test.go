@@ -16,14 +16,14 @@ import (
 func TestResetSourcesDeletesTheRememberedNumber(t *testing.T) {
 	t.Chdir(t.TempDir())
 	configtest.WriteFile(t, "config.toml", "role = \"relay\"\nnetwork = \"network.toml\"\nsource_count = 2\n")
-	path := filepath.Join("state", relay.SourceCountName)
+	path := filepath.Join("state", relay.LearnedCountName)
 	assert.RequireNoError(t, os.Mkdir("state", 0o700))
 	configtest.WriteFile(t, path, "3")
 	// The second run finds no file.
 	for range 2 {
 		output, err := runCommandLine(t, "reset-sources --config config.toml", "")
 		assert.RequireNoError(t, err)
-		assert.ExpectText(t, output, "source_count = 2")
+		assert.ExpectText(t, output, "daemon-1, daemon-2")
 		if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
 			t.Fatalf("Stat of %s returned %v, expected no file", path, err)
 		}
@@ -35,7 +35,7 @@ func TestResetSourcesRemovesBothRecords(t *testing.T) {
 	configtest.WriteFile(t, "config.toml", "role = \"relay\"\nnetwork = \"network.toml\"\nsource_mode = \"batch\"\n")
 	cfg, err := config.Load("config.toml")
 	assert.RequireNoError(t, err)
-	assert.RequireNoError(t, cfg.WriteSourceCount(2))
+	configtest.WriteFile(t, cfg.GetSourceCountPath(), "2\n")
 	if count, err := cfg.ReadSourceCount(); count != 2 || err != nil {
 		t.Fatalf("ReadSourceCount returned %d and %v, expected 2", count, err)
 	}

@@ -112,7 +112,7 @@ func TestRestoreKeepsAMeasurementThatNeedsACorrection(t *testing.T) {
 
 func TestRelayBackupHoldsTheLearnedNetwork(t *testing.T) {
 	cfg := configtest.NewNode(t, config.Relay, 100)
-	assert.RequireNoError(t, errors.Join(cfg.WriteLearnedNetwork(protocol.NetworkUpdate{Successors: configtest.NewChain()}), cfg.WriteSourceCount(2)))
+	assert.RequireNoError(t, errors.Join(cfg.WriteLearnedNetwork(protocol.NetworkUpdate{Successors: configtest.NewChain()}), config.ReplaceFile(cfg.GetSourceCountPath(), []byte("2\n"))))
 	restored := backUpAndRestore(t, cfg)
 	update, updateErr := restored.ReadLearnedNetwork()
 	sourceCount, err := restored.ReadSourceCount()

@@ -27,7 +27,7 @@ func (e *timeError) fits(round *Round) bool {
 
 // computeSourceError returns the error of a source that has a cursor. Until the source is complete, that is the error so far.
 func (t *Tracker) computeSourceError(round *Round, source *sourceProgress) (e timeError) {
-	e.addMisplaced(round.Start-source.StartCut.Anchor.Earliest, source.StartCut.Anchor.Slack)
+	e.addMisplaced(round.Start-source.StartCut.Anchor.Earliest, source.StartCut.Anchor.getSlack())
 	if !source.isComplete() {
 		// The wall clock limits the effect of one reading that is ahead.
 		wallTime := t.Timeline.WallTime - t.Timeline.computeElapsed(source.Cursor.Instant, t.Timeline.GetNow())
@@ -56,7 +56,7 @@ func (t *Tracker) computeUptimeError(round *Round) (e timeError) {
 		return e
 	}
 	e.isBounded = round.LatestReading >= round.End
-	e.addMisplaced(latest-round.Reference.Earliest, slack+round.Reference.Slack)
+	e.addMisplaced(latest-round.Reference.Earliest, slack+round.Reference.getSlack())
 	if !e.isBounded {
 		return timeError{misplaced: e.misplaced - e.slack}
 	}
@@ -135,7 +135,7 @@ func (t *Tracker) IsReportable(round *Round) bool {
 // explainRejectedCut says why h, which has crossed boundary, cannot be its cut, or returns nil.
 func (t *Tracker) explainRejectedCut(round *Round, boundary int64, h Heartbeat, bound anchor) *Problem {
 	var e timeError
-	e.addMisplaced(boundary-bound.Earliest, bound.Slack)
+	e.addMisplaced(boundary-bound.Earliest, bound.getSlack())
 	switch {
 	case t.Timeline.findBoot(h.Instant.Boot) < 0 || t.Timeline.computeElapsed(t.Timeline.GetNow(), h.Instant) > maxFrameCoverage:
 		return describeForeignUptime(h)

@@ -1,6 +1,7 @@
 package coverage
 
 import (
+	"encoding/binary"
 	"math"
 	"slices"
 )
@@ -9,7 +10,7 @@ const (
 	// Unbounded stands for a bound that no reading gives. Sums of a few such values do not overflow.
 	Unbounded = 1 << 60
 	// These limits bound the size of a Timeline. Forgetting a boot or a reading only widens bounds.
-	maxBootCount, maxReadingsPerBoot = 16, 64
+	maxBootCount, maxReadingsPerBoot = 8, 64
 	// maxReadingError is the most by which two readings differ and still agree, given rounding and the tally's several nodes.
 	maxReadingError = 100
 )
@@ -20,18 +21,33 @@ type Instant struct {
 	Uptime int64  `cbor:"uptime"`
 }
 
-// Reading says that the collectors' clock showed Time between two uptimes of one boot.
-type Reading struct {
-	_                        struct{} `cbor:",toarray"`
-	SentAt, ReceivedAt, Time int64
+// reading says that the collectors' clock showed Time between two uptimes of one boot.
+type reading struct{ SentAt, ReceivedAt, Time int64 }
+
+// readingList is stored with a constant size, because the load of the machine can change the number of readings.
+type readingList []reading
+
+// MarshalBinary implements encoding.BinaryMarshaler.
+func (l readingList) MarshalBinary() ([]byte, error) {
+	var padded [maxReadingsPerBoot]reading
+	copy(padded[:], l)
+	return binary.Append(nil, binary.BigEndian, &padded)
+}
+
+// UnmarshalBinary implements encoding.BinaryUnmarshaler.
+func (l *readingList) UnmarshalBinary(data []byte) error {
+	var padded [maxReadingsPerBoot]reading
+	_, err := binary.Decode(data, binary.BigEndian, &padded)
+	*l = slices.DeleteFunc(padded[:], func(entry reading) bool { return entry.Time == 0 })
+	return err
 }
 
 // boot is a stretch of one boot's uptime that is known to follow the previous element of Timeline.Boots.
 type boot struct {
-	ID       string    `cbor:"id"`
-	From     int64     `cbor:"from"`
-	Until    int64     `cbor:"until"`
-	Readings []Reading `cbor:"readings"`
+	ID       string      `cbor:"id"`
+	From     int64       `cbor:"from"`
+	Until    int64       `cbor:"until"`
+	Readings readingList `cbor:"readings"`
 }
 
 // Timeline bounds the collectors' time of an Instant. Its contents stay true when they are restored from an old disk.
@@ -69,7 +85,7 @@ func (t *Timeline) Advance(uptime, wallTime int64) {
 func (t *Timeline) GetNow() Instant { return Instant{t.getBoot().ID, t.getBoot().Until} }
 
 // addReading makes room by thinning, so that the distance between two readings stays in proportion to their age.
-func (t *Timeline) addReading(added Reading) {
+func (t *Timeline) addReading(added reading) {
 	readings := append(t.getBoot().Readings, added)
 	if len(readings) > maxReadingsPerBoot {
 		removedIndex, leastRatio := 0, math.Inf(1)
@@ -175,14 +191,17 @@ func (t *Timeline) HasReading() bool { return len(t.getBoot().Readings) > 0 }
 type anchor struct {
 	Instant  Instant `cbor:"instant"`
 	Earliest int64   `cbor:"earliest"`
-	// Slack is the most by which faster answers could have raised Earliest.
-	Slack int64 `cbor:"slack"`
+	// BestCase is the most to which faster answers could have raised Earliest.
+	BestCase int64 `cbor:"best_case"`
 }
+
+func (a anchor) getSlack() int64 { return a.BestCase - a.Earliest }
 
 func (t *Timeline) computeAnchor(instant Instant, maxAge int64) anchor {
 	computed := anchor{Instant: instant, Earliest: t.ComputeEarliest(instant, maxAge)}
+	computed.BestCase = computed.Earliest
 	if lowest, highest := t.estimateTime(instant); highest < Unbounded {
-		computed.Slack = highest - lowest
+		computed.BestCase += highest - lowest
 	}
 	return computed
 }

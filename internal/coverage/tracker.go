@@ -104,7 +104,7 @@ func (t *Tracker) SetOrigin(round *Round, origin Instant) {
 
 // AddReading takes the collectors' time from an answer that has just arrived, to a request that was sent at the uptime sentAt.
 func (t *Tracker) AddReading(sentAt, collectorTime int64) {
-	t.Timeline.addReading(Reading{SentAt: sentAt, ReceivedAt: t.Timeline.GetNow().Uptime, Time: collectorTime})
+	t.Timeline.addReading(reading{SentAt: sentAt, ReceivedAt: t.Timeline.GetNow().Uptime, Time: collectorTime})
 	for _, round := range t.rounds {
 		t.applyReadings(round)
 	}

@@ -80,6 +80,7 @@ func (round *roundState) getSealedEnrollment() codec.Digest {
 func (r *Relay) applyResult(round *roundState, includedEnrollment codec.Digest) {
 	if includedEnrollment != (codec.Digest{}) && includedEnrollment != round.getSealedEnrollment() {
 		r.distrustCheckpoint(round)
+		r.giveUp(round, chainRefused, conflictReason)
 	}
 	if enrollment := round.getSealedEnrollment(); enrollment != (codec.Digest{}) {
 		if round.isIncluded, round.isUnconfirmed = enrollment == includedEnrollment, false; !round.isIncluded {
@@ -89,12 +90,20 @@ func (r *Relay) applyResult(round *roundState, includedEnrollment codec.Digest) 
 	}
 }
 
-// pollDropTime reports whether the round has expired. One that has had a report also waits for a later status, until the tally's cutoff.
+// owesNotice reports whether the tally has yet to learn that any report of this relay lacks events of the round.
+func (round *roundState) owesNotice() bool {
+	return round.Phase == withdrawing || round.Phase == refused && round.hasSource()
+}
+
+// pollDropTime reports whether the round has expired. Until the tally's cutoff it stays for a notice, and for a later status that
+// would show whose report the result has.
 func (r *Relay) pollDropTime(round *roundState, alarm *node.Alarm) bool {
 	clockLead := r.computeClockLead()
 	expiry := round.Times.GetExpiryTime().Add(clockLead)
-	awaitsStatus := round.getSealedEnrollment() != codec.Digest{} && slices.ContainsFunc(r.links, func(l *link) bool {
+	needsResult := round.getSealedEnrollment() != codec.Digest{} || round.hasSource() && round.Phase.awaitsKeepers()
+	awaitsStatus := needsResult && slices.ContainsFunc(r.links, func(l *link) bool {
 		return l.tally.PublicKey == round.Network.Tally.PublicKey && l.answeredAt.Before(expiry)
 	})
-	return alarm.PollDeadline(expiry) && (!awaitsStatus || alarm.PollDeadline(round.Times.GetInclusionCutoff().Add(clockLead)))
+	awaitsTally := awaitsStatus || round.owesNotice()
+	return alarm.PollDeadline(expiry) && (!awaitsTally || alarm.PollDeadline(round.Times.GetInclusionCutoff().Add(clockLead)))
 }

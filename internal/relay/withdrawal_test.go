@@ -112,6 +112,39 @@ func TestSealedReportIsWithdrawnOnLaterEvidence(t *testing.T) {
 	})
 }
 
+func TestNoticeFollowsAResultThatLacksEvents(t *testing.T) {
+	for name, prepare := range map[string]func(*fixture) *machine{
+		"refuted report": func(f *fixture) *machine {
+			deliver := f.runHiddenDaemon()
+			f.advanceTo(62)
+			f.isCutOff = true
+			deliver()
+			return f.machine
+		},
+		"copy that was cut off": func(f *fixture) *machine {
+			f.advanceTo(15)
+			copied := f.addCopy()
+			copied.isCutOff = true
+			copied.startDaemon()
+			return copied
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newDescribedFixture(t, oneSource)
+			f.startDaemon()
+			late := prepare(f)
+			f.advanceTo(70)
+			f.publishFirstRound(true)
+			expirySecond := float64(f.rounds[0].Times.Expiry - startSecond)
+			f.advanceTo(expirySecond + 1)
+			late.isCutOff = false
+			if f.advanceTo(expirySecond + 15); !f.tally.conflicts[roundID] {
+				t.Error("the tally has no conflict notice")
+			}
+		})
+	}
+}
+
 func TestEvidenceOutlivesACrashBeforeTheKeepersHoldTheRound(t *testing.T) {
 	f := newDescribedFixture(t, batchOnly)
 	f.tally.areKeepersDown = true
