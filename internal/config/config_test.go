@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"reflect"
 	"testing"
 	"time"
 
@@ -29,7 +30,7 @@ func TestConfigRoundTripsWithPathsRelativeToTheFile(t *testing.T) {
 		StateDirectory: directory + "/relay/state", EventSocket: directory + "/relay/events.sock", LogLevel: slog.LevelWarn, CheckpointInterval: interval,
 		SourceMode: config.ContinuousSourceMode,
 	}
-	if *actual != expected {
+	if !reflect.DeepEqual(*actual, expected) {
 		t.Errorf("config is %+v, expected %+v", *actual, expected)
 	}
 	assert.ExpectError(t, actual.RequireRole(config.Keeper), `role is "relay"`)
@@ -40,7 +41,7 @@ func TestConfigReadsOrdinarySpellingsAlike(t *testing.T) {
 	assert.RequireNoError(t, err)
 	actual, err := config.Parse("config.toml", []byte("\uFEFF\r\nrole = \"Keeper\"\r\n\r\nhttp_listen='[::1]:7380'\r\nlisten=':7300'\r\nstate_directory='./state/'"))
 	assert.RequireNoError(t, err)
-	if *actual != *expected {
+	if !reflect.DeepEqual(actual, expected) {
 		t.Errorf("config is %+v, expected %+v", *actual, *expected)
 	}
 }
