@@ -1,78 +1,176 @@
 package client
 
 import (
-	"bytes"
-	"sync"
+	"cmp"
+	"context"
+	"fmt"
+	"io"
 	"time"
 
-	"github.com/kalvane/kalcount/internal/tick"
+	"github.com/kalvane/kalcount/internal/stream"
+	"github.com/kalvane/kalcount/internal/stream/sender"
 )
 
-// chunkBytes is small because every tick with an event holds at least one chunk.
-const chunkBytes = 4 << 10
-
-type chunk [chunkBytes]byte
-
-// chunkPool holds zeroed chunks. Fixed chunks, unlike a growing slice, leave no stale copy of an
-// event in freed memory.
-var chunkPool = sync.Pool{New: func() any { return new(chunk) }}
-
-// batch holds the event lines of one tick.
+// batch sends events as one transaction. The buffer's mutex guards its fields.
+//
+// Status.BatchID is set before a commit is written, and cleared only by the outcome absent. A new ID is taken only while
+// it is empty, so at most one of a batch's IDs commits.
 type batch struct {
-	tick            int64
-	created         time.Duration // uptime at the start of the tick; the time of the first event must not affect the expiry
-	firstEventIndex int64
-	eventCount      int64
-	chunks          []*chunk
-	length          int // bytes used in chunks
+	*Client
+	// offeredID is the ID in the current connection's welcome.
+	offeredID       string
+	isLinkRequested bool
+	// isCommitted can be set before Close, if an earlier attempt has committed Options.BatchID. Further events are then dropped.
+	isCommitted bool
 }
 
-// appendEvent appends line as exactly one event line and returns the bytes newly allocated.
-func (b *batch) appendEvent(line []byte) int {
-	chunkCount := len(b.chunks)
-	if len(line) == 0 || tick.IsControl(line) {
-		b.appendBytes([]byte(" "))
+func startBatch(c *Client) *batch {
+	expiry := time.AfterFunc(c.options.Retention, func() {
+		c.runLocked(func() {
+			if c.sendErr == nil {
+				c.finish(fmt.Errorf("the batch has been open for %v; a daemon must send a stream instead", c.options.Retention))
+			}
+		})
+	})
+	context.AfterFunc(c.background, func() { expiry.Stop() })
+	return &batch{Client: c}
+}
+
+// requestConnection is called as late as possible, because a hello makes a relay without sources enroll, and report
+// zeros if the job then fails.
+func (b *batch) requestConnection() {
+	if b.isLinkRequested || b.isFinished() {
+		return
 	}
-	for {
-		part, rest, hasNewline := bytes.Cut(line, []byte("\n"))
-		b.appendBytes(part)
-		if !hasNewline {
-			break
+	b.isLinkRequested = true
+	b.goroutines.Go(func() {
+		b.runLink(sender.Link{BeginAttempt: b.beginAttempt, WriteInput: b.writeBatch, HandleReply: b.handleReply, EndAttempt: b.endAttempt})
+	})
+}
+
+func (b *batch) admitEvent(byteCount int) (tick int64, err error) {
+	if b.isCommitted {
+		b.applyCommit()
+	}
+	if b.hasSpace(byteCount) {
+		return 0, nil
+	}
+	b.buffer.DropsWrittenBytes = true
+	b.buffer.Flush()
+	b.requestConnection()
+	if err = b.waitForSpace(byteCount, cmp.Or(b.options.BlockTimeout, b.options.Retention)); err != nil && b.sendErr == nil {
+		b.finish(fmt.Errorf("%w: %s", err, cmp.Or(b.status.Reason, "the relay is connected")))
+	}
+	return 0, err
+}
+
+// flushEvents sends nothing before Close unless it must, because the relay holds a batch's counts unmasked until the commit.
+func (b *batch) flushEvents() {
+	if b.buffer.DropsWrittenBytes {
+		b.buffer.Flush()
+	}
+}
+
+func (b *batch) recordLoss() { b.finish(errLoss) }
+
+func (b *batch) endInput() {
+	if b.isCommitted {
+		b.applyCommit()
+	}
+	b.buffer.EndInput()
+	b.requestConnection()
+}
+
+func (b *batch) beginAttempt() stream.Hello {
+	hello := stream.Hello{Batch: true}
+	b.runLocked(func() {
+		b.buffer.Rewind()
+		b.offeredID = ""
+		hello.BatchID = b.status.BatchID
+	})
+	return hello
+}
+
+func (b *batch) endAttempt(cause error) {
+	b.runLocked(func() {
+		if b.status.Connected && !b.status.Counting {
+			cause = nil // The relay has said why it closes the connection.
 		}
-		// Like a newline, a tab is whitespace between JSON tokens and invalid inside a string.
-		b.appendBytes([]byte("\t"))
-		line = rest
-	}
-	b.appendBytes([]byte("\n"))
-	b.eventCount++
-	return (len(b.chunks) - chunkCount) * chunkBytes
-}
-
-func (b *batch) appendBytes(data []byte) {
-	for len(data) > 0 {
-		offset := b.length % chunkBytes
-		if offset == 0 {
-			b.chunks = append(b.chunks, chunkPool.Get().(*chunk))
+		if b.isCommitted {
+			b.buffer.WaitUntil(b.background, b.isFinished)
+			return
 		}
-		count := copy(b.chunks[len(b.chunks)-1][offset:], data)
-		b.length += count
-		data = data[count:]
+		b.recordDisconnection(cause)
+		if b.buffer.GetStart() > 0 {
+			b.finish(fmt.Errorf("a batch of over %d bytes cannot be resent, and was %w: %s", b.options.BufferBytes, ErrDiscarded, b.status.Reason))
+		}
+	})
+}
+
+func (b *batch) writeBatch(ctx context.Context, connection io.Writer) error {
+	b.buffer.Lock()
+	isWelcomed := b.buffer.WaitUntil(ctx, func() bool { return b.offeredID != "" })
+	id := b.offeredID
+	b.buffer.Unlock()
+	if !isWelcomed {
+		return ctx.Err()
+	}
+	if err := b.buffer.WriteFlushed(ctx, connection); err != nil {
+		return err
+	}
+	if b.options.SaveBatchID != nil {
+		if err := b.options.SaveBatchID(id); err != nil {
+			b.runLocked(func() { b.finish(err) })
+		}
+	}
+	// A client that has finished has erased its events, and has told its caller that they do not count.
+	if !b.runLocked(func() { b.recordCommit(id) }) {
+		return ErrClosed
+	}
+	_, err := connection.Write(stream.Append(nil, stream.Commit{}))
+	return err
+}
+
+func (b *batch) recordCommit(id string) {
+	b.status.BatchID = id
+	b.status.IsDelivered = true
+}
+
+func (b *batch) handleReply(reply stream.Message) {
+	switch reply := reply.(type) {
+	case stream.Welcome:
+		b.runLocked(func() {
+			b.offeredID = reply.BatchID
+			b.recordCounting(reply.BatchID != "", reply.Reason)
+		})
+	case stream.Outcome:
+		b.runLocked(func() { b.applyOutcome(reply) })
+	default:
+		b.reportLine(reply, func(line stream.EventError) (Rejection, bool) {
+			return Rejection{EventIndex: line.Line, Cause: line.Cause}, true
+		})
 	}
 }
 
-// getBytes returns the contiguous bytes that start at offset, which is less than b.length.
-func (b *batch) getBytes(offset int) []byte {
-	data := b.chunks[offset/chunkBytes][offset%chunkBytes:]
-	return data[:min(len(data), b.length-offset)]
+func (b *batch) applyOutcome(outcome stream.Outcome) {
+	switch outcome.State {
+	case stream.Committed:
+		b.isCommitted = true
+		b.applyCommit()
+	case stream.Absent:
+		b.status.BatchID = ""
+		b.recordCounting(false, outcome.Reason)
+	default:
+		b.finish(fmt.Errorf("the relay cannot tell: %s", cmp.Or(outcome.Reason, "it does not have that round's batch IDs")))
+	}
 }
 
-// release zeroes and frees the chunks and returns their size in bytes.
-func (b *batch) release() int {
-	for _, used := range b.chunks {
-		clear(used[:])
-		chunkPool.Put(used)
+// applyCommit drops the events of a batch that has committed, and finishes once Close has been called.
+func (b *batch) applyCommit() {
+	b.recordCounting(true, "")
+	b.buffer.DiscardUntil(b.buffer.GetEnd())
+	if b.sendErr != nil {
+		b.status.CountedCount = b.status.SentCount
+		b.finish(nil)
 	}
-	size := len(b.chunks) * chunkBytes
-	b.chunks = nil
-	return size
 }

@@ -6,8 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/stream"
+	"github.com/kalvane/kalcount/internal/stream/sender"
 	"github.com/kalvane/kalcount/internal/unixsocket"
 )
 
@@ -22,45 +25,66 @@ const (
 
 // Options configures a Client. The zero value suits a daemon.
 type Options struct {
-	// Batch declares that the caller does not see events as they happen, as when it reads a file. Its events count, but
-	// it covers no time: the relay needs a daemon beside it, or source_mode = "batch".
+	// Source is the daemon's name among the sources of the relay's configuration. Default: the first that no other
+	// daemon is using.
+	Source string
+	// EventTypes lists the types of which the daemon misses no event. A round that measures another type then excludes
+	// the relay, instead of counting zero. Default: every type.
+	EventTypes []string
+	// LogPath, if set, makes the client append its stream to this file, for `kalcount send --follow`. It never connects
+	// to the relay. Call Client.ReopenLog after each rotation.
+	LogPath string
+
+	// Undated is for an adapter, which learns of another program's events only by polling it. The adapter calls
+	// Client.WriteHeartbeat each second, in place of the client's timer.
+	Undated bool
+	// HasBacklog is for an adapter whose program queues events before Open. It reports whether one may be over 0.5 s old.
+	HasBacklog func() bool
+	// AfterLoss declares that traffic may have been missed since the source's previous run. It costs the current round.
+	AfterLoss bool
+
+	// Batch sends the events as one transaction, which Close commits. They count in the round of the commit, or not at
+	// all. The relay needs a running daemon too, or source_mode = "batch".
 	Batch bool
-	// MaxLag, if positive, makes the client a forwarder of events that another process writes: see Client.MarkCaughtUp.
-	// It is off by default because a daemon that stalls has no events, so its ticks can follow the clock. See journal/log-files.md.
-	MaxLag time.Duration
+	// BatchID repeats a batch after ErrUndecided, with the same events. It is that attempt's Status.BatchID.
+	BatchID string
+	// SaveBatchID is called before each commit, for a job that must be able to repeat the batch after a crash. An error
+	// fails the batch.
+	SaveBatchID func(id string) error
+
 	// StopTimeout is the time that the caller needs from a signal to Close. A relay that is stopped at the same time waits that long.
 	StopTimeout time.Duration
-	// Retention is the longest time that an unacknowledged tick, empty or not, is kept. It must exceed
-	// the relay's downtime during a restart. Default: DefaultRetention.
+	// Retention is the longest time that a frame, empty or not, is kept for the relay. It must exceed the relay's
+	// downtime during a restart. A batch fails if it is open for longer. Default: DefaultRetention.
 	Retention time.Duration
-	// BufferBytes bounds the memory for unacknowledged events, which is allocated on demand. It
-	// must exceed one second of events. Default: DefaultBufferBytes.
+	// BufferBytes bounds the memory for events that the relay has not received, which is allocated on demand. It must
+	// exceed one second of events. A larger batch is streamed, and fails if its connection or its round ends meanwhile.
+	// Default: DefaultBufferBytes.
 	BufferBytes int
-	// BlockTimeout, if positive, selects blocking mode: when the buffer is full, Send waits up to
-	// this long for an acknowledgment and does not discard the oldest tick. It lets a batch job
-	// send any amount without loss. When the wait expires, the event is lost, and with it the round. It is off by default because it lets the relay stall the
-	// caller, which a daemon must not allow. See journal/event-ticks.md.
+	// BlockTimeout, if positive, selects blocking mode: when the buffer is full, Send waits up to this long for the
+	// relay, and does not discard the oldest frame. When the wait expires, the event is lost, and with it the round or
+	// the batch. It is off by default because it lets the relay stall the caller, which a daemon must not allow. A batch
+	// always waits. See journal/event-producers.md.
 	BlockTimeout time.Duration
-	// ConnectTimeout bounds the wait in Open, and so does a quarter of MaxLag, because that wait is lag. Default: DefaultConnectTimeout.
+	// ConnectTimeout bounds the wait in Open. Default: DefaultConnectTimeout.
 	ConnectTimeout time.Duration
-	// OnRejected is called once for each line that the relay rejects, in order. Calls do not overlap.
-	// No acknowledgment is read until it returns, so it must not call Close or block.
+
+	// OnRejected is called once for each line that the relay rejects, in order. Callbacks do not overlap.
+	// No reply is read until it returns, so it must not call Close or block.
 	// Default: log each cause once with slog.Warn, in at most 32 entries together with the warnings.
 	OnRejected func(Rejection)
 	// OnWarning is called like OnRejected for the first event that lacks each field which the
 	// measurement reads, or whose type is nearly one that it uses. Such events also count in
 	// rejected_events. A field that is null gets no warning. Default: as for OnRejected.
 	OnWarning func(Warning)
-	// OnOutage is called with the reason when the client cannot connect to the relay, once per outage,
-	// and with "" when it has connected again. Calls do not overlap, and must not call Close or block.
-	// Default: log with slog.Warn and slog.Info.
+	// OnOutage is called like OnRejected with the reason when the client cannot connect to the relay, once per outage,
+	// and with "" when it has connected again. Default: log with slog.Warn and slog.Info.
 	OnOutage func(reason string)
-	// OnUncounted is called like OnRejected whenever the relay gives a new reason why acknowledged ticks are in no round
+	// OnUncounted is called like OnRejected whenever the relay gives a new reason why acknowledged frames are in no round
 	// that it can report, and with "" when they are again. Default: log with slog.Warn and slog.Info.
 	OnUncounted func(reason string)
 
-	// Now reads the wall clock, which must advance at the rate of real time between steps. It must not
-	// block or call the Client. Default: time.Now.
+	// Now reads the wall clock. It must not block or call the Client. Default: time.Now.
 	Now func() time.Time
 	// Dial connects to the relay. Default: a Unix stream socket.
 	Dial func(ctx context.Context, socketPath string) (net.Conn, error)
@@ -68,10 +92,9 @@ type Options struct {
 
 // Rejection identifies a line that the relay rejected.
 type Rejection struct {
-	// Tick is the tick that Send returned for the line.
+	// Tick is the Unix second that Send returned for the line.
 	Tick int64
-	// EventIndex is the value of Status.SentCount before the line was sent, or -1 if its tick has
-	// left the buffer.
+	// EventIndex is the value of Status.SentCount before the line was sent.
 	EventIndex int64
 	// Cause is the relay's explanation.
 	Cause string
@@ -80,24 +103,22 @@ type Rejection struct {
 // Warning identifies a line that the relay accepted, but that may have a misspelled field or type.
 type Warning Rejection
 
-func (o *Options) applyDefaults(log *defaultLog) error {
+func (o *Options) applyDefaults(log *sender.Log) {
 	o.Retention = cmp.Or(o.Retention, DefaultRetention)
 	o.BufferBytes = cmp.Or(o.BufferBytes, DefaultBufferBytes)
 	o.ConnectTimeout = cmp.Or(o.ConnectTimeout, DefaultConnectTimeout)
-	if o.MaxLag > 0 {
-		o.ConnectTimeout = min(o.ConnectTimeout, o.MaxLag/4)
-	}
+	o.EventTypes = slices.Clone(o.EventTypes)
 	if o.OnRejected == nil {
-		o.OnRejected = log.logRejection
+		o.OnRejected = func(rejection Rejection) { log.LogRejection(rejection.Cause) }
 	}
 	if o.OnWarning == nil {
-		o.OnWarning = log.logWarning
+		o.OnWarning = func(warning Warning) { log.LogWarning(warning.Cause) }
 	}
 	if o.OnOutage == nil {
-		o.OnOutage = log.logOutage
+		o.OnOutage = log.LogOutage
 	}
 	if o.OnUncounted == nil {
-		o.OnUncounted = log.logUncounted
+		o.OnUncounted = log.LogUncounted
 	}
 	if o.Now == nil {
 		o.Now = time.Now
@@ -105,17 +126,26 @@ func (o *Options) applyDefaults(log *defaultLog) error {
 	if o.Dial == nil {
 		o.Dial = unixsocket.Dial
 	}
+}
+
+func (o *Options) validate() error {
+	hasStreamOption := o.Source != "" || o.EventTypes != nil || o.LogPath != "" || o.Undated || o.AfterLoss
 	switch {
 	case o.Retention < 2*time.Second:
 		return fmt.Errorf("option Retention is %v, expected at least 2s", o.Retention)
 	case o.BufferBytes < MinBufferBytes:
 		return fmt.Errorf("option BufferBytes is %d, expected at least %d", o.BufferBytes, MinBufferBytes)
-	case o.BlockTimeout < 0 || o.ConnectTimeout < 0 || o.MaxLag < 0:
-		return fmt.Errorf("options BlockTimeout (%v), ConnectTimeout (%v) and MaxLag (%v) must not be negative", o.BlockTimeout, o.ConnectTimeout, o.MaxLag)
-	case o.StopTimeout < 0:
-		return fmt.Errorf("option StopTimeout is %v, expected no negative duration", o.StopTimeout)
-	case o.BlockTimeout > 0 && o.MaxLag > 0:
-		return errors.New("options BlockTimeout and MaxLag exclude each other: a forwarder that waits closes no tick")
+	case min(o.BlockTimeout, o.ConnectTimeout, o.StopTimeout) < 0:
+		return fmt.Errorf("options BlockTimeout (%v), ConnectTimeout (%v) and StopTimeout (%v) must not be negative",
+			o.BlockTimeout, o.ConnectTimeout, o.StopTimeout)
+	case o.Source != "" && !stream.IsSourceName(o.Source):
+		return fmt.Errorf("the source name is %q, expected 1 to 32 lowercase letters, digits and hyphens", o.Source)
+	case o.BlockTimeout > 0 && o.Undated:
+		return errors.New("options BlockTimeout and Undated exclude each other: an adapter that waits closes no frame")
+	case o.Batch && hasStreamOption:
+		return errors.New("option Batch excludes Source, EventTypes, LogPath, Undated and AfterLoss")
+	case !o.Batch && (o.BatchID != "" || o.SaveBatchID != nil):
+		return errors.New("options BatchID and SaveBatchID need Batch")
 	}
 	return nil
 }

@@ -1,90 +1,64 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"net/netip"
+	"slices"
 	"strconv"
+	"time"
 
-	"github.com/kalvane/kalcount/internal/tick"
+	"github.com/kalvane/kalcount/internal/stream"
+	"github.com/kalvane/kalcount/internal/stream/sender"
 )
 
-const (
-	// flushBytes is the amount of event data that is written before its tick is closed. Below it the client writes once
-	// a second, like an idle one, because each write affects the relay's timing. See journal/load-side-channels.md.
-	flushBytes = 64 << 10
-	// truncatedLineBytes is over the relay's limit even if its last byte is a carriage return.
-	truncatedLineBytes = tick.MaxLineBytes + 2
-)
-
-// Send records one event, a JSON object, and returns the tick that it is filed under: the Unix
-// second that decides its round. It copies line, does no I/O and, unless Options.BlockTimeout is
-// set, does not wait.
+// Send records one event, a JSON object, and returns its tick: the Unix second that decides its round, or 0 in a batch.
+// It copies line, and does not wait for the relay, except in a batch or with Options.BlockTimeout once the buffer is full.
 //
-// The relay validates the line; see Options.OnRejected. Whatever line holds, it is exactly one
-// event line on the socket. The error is ErrClosed, ErrBlockTimeout, one that wraps ErrRefused,
-// or ErrDiscarded if the current tick alone has outgrown Options.BufferBytes or is lost.
+// The relay validates the line; see Options.OnRejected. Whatever line holds, it is exactly one event line on the socket.
+// The error wraps ErrClosed, ErrBlockTimeout or ErrRefused, or ErrDiscarded if the current second alone has outgrown
+// Options.BufferBytes.
 func (c *Client) Send(line []byte) (int64, error) {
-	line = bytes.TrimSuffix(line, []byte("\n"))
-	line = line[:min(len(line), truncatedLineBytes)]
-	// The line, a possible leading space and the newline may also begin a new chunk.
-	requiredBytes := len(line) + 2 + chunkBytes
-
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.options.BlockTimeout > 0 && !c.hasSpace(requiredBytes) && !c.waitForSpace(requiredBytes) {
-		c.status.SentCount++
-		c.status.DiscardedCount++
-		c.loseCurrentTick()
-		return 0, ErrBlockTimeout
+	byteCount := min(len(line)+2, stream.MaxEventBytes)
+	c.buffer.Lock()
+	defer c.buffer.Unlock()
+	if c.sendErr != nil {
+		return 0, c.sendErr
 	}
-	if c.stopCause != nil {
-		return 0, c.stopCause
+	tick, err := c.delivery.admitEvent(byteCount)
+	if err != nil {
+		return tick, err
 	}
-	c.endWaiting()
-	if c.isForwarder() {
-		c.openTick(c.clock.tick)
-	} else if toTick(c.options.Now()) != c.clock.tick {
-		c.advanceClock()
-	}
-	for !c.hasSpace(requiredBytes) {
-		c.discardOldestBatch()
-	}
-
-	s := c.getRecordingStream()
-	eventIndex := c.status.SentCount
 	c.status.SentCount++
-	c.firstEventTick = min(c.firstEventTick, s.open)
-	if s.open <= s.released {
-		c.status.DiscardedCount++
-		return s.open, ErrDiscarded
+	c.line = stream.AppendEventLine(slices.Grow(c.line[:0], byteCount), line)
+	c.buffer.Append(c.line)
+	clear(c.line)
+	// Below this size the client writes once a second, like an idle one, because each write affects the relay's timing.
+	// See journal/load-side-channels.md.
+	if c.buffer.CountUnflushedBytes() >= sender.WriteBytes {
+		c.delivery.flushEvents()
 	}
-	c.bufferedBytes += s.getOpenBatch(c.clock.tickUptime, eventIndex).appendEvent(line)
+	return tick, nil
+}
 
-	if c.unflushedBytes < flushBytes {
-		c.unflushedBytes += len(line) + 1
-		if c.unflushedBytes >= flushBytes {
-			s.wakeWriter()
+func (c *Client) hasSpace(byteCount int) bool {
+	return int(c.buffer.GetEnd()-c.buffer.GetStart())+byteCount <= c.options.BufferBytes
+}
+
+// waitForSpace returns ErrBlockTimeout if timeout passes without space or a rejection. A relay that answers each line of
+// a large frame needs long for it.
+func (c *Client) waitForSpace(byteCount int, timeout time.Duration) error {
+	for {
+		rejectedCount := c.status.RejectedCount
+		ctx, cancel := context.WithTimeout(context.Background(), timeout)
+		isDone := c.buffer.WaitUntil(ctx, func() bool { return c.hasSpace(byteCount) || c.sendErr != nil })
+		cancel()
+		if isDone {
+			return c.sendErr
+		} else if rejectedCount == c.status.RejectedCount {
+			return ErrBlockTimeout
 		}
 	}
-	return s.open, nil
-}
-
-func (c *Client) hasSpace(requiredBytes int) bool {
-	return c.bufferedBytes+requiredBytes <= c.options.BufferBytes
-}
-
-// waitForSpace reports whether there is space, or the client has stopped, before a BlockTimeout passes without a rejection. A relay
-// that answers each line of a large tick needs long for it.
-func (c *Client) waitForSpace(requiredBytes int) (isDone bool) {
-	for rejectedCount := int64(-1); !isDone && rejectedCount != c.status.RejectedCount; {
-		rejectedCount = c.status.RejectedCount
-		ctx, cancel := context.WithTimeout(context.Background(), c.options.BlockTimeout)
-		isDone = c.waitUntil(ctx, func() bool { return c.hasSpace(requiredBytes) || c.stopCause != nil })
-		cancel()
-	}
-	return isDone
 }
 
 // SendExitStream sends the exit_stream event of a stream that has ended. It returns as Send does.

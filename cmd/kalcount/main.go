@@ -16,7 +16,7 @@ func main() {
 	worker.RunAndExitIfRequested(worker.DrawNoiseSeed)
 	if err := executeCommand(newRootCommand()); err != nil {
 		fmt.Fprintln(os.Stderr, "kalcount:", err)
-		os.Exit(1)
+		os.Exit(getExitStatus(err))
 	}
 }
 

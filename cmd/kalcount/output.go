@@ -24,10 +24,7 @@ func (w *checkedWriter) Write(data []byte) (int, error) {
 func executeCommand(root *cobra.Command) error {
 	output := checkedWriter{writer: root.OutOrStdout()}
 	root.SetOut(&output)
-	command, err := root.ExecuteC()
-	if err != nil && command == root { // An invalid flag can hide the subcommand, and only send has --socket.
-		recordInvalidCommandLine(root, "")
-	}
+	err := root.Execute()
 	if err != nil || output.err == nil {
 		return err
 	}

@@ -1,148 +1,142 @@
 package main
 
 import (
-	"cmp"
+	"bytes"
+	"context"
+	"encoding/json"
 	"errors"
 	"io"
-	"os"
-	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
 
-	"github.com/kalvane/kalcount/internal/logfile"
+	"github.com/kalvane/kalcount/client"
+	"github.com/kalvane/kalcount/internal/stream"
 )
 
-// maxPipeBytes is the default of Linux's pipe-max-size.
-const maxPipeBytes = 1 << 20
+const (
+	// maxPipeBytes is the default of Linux's pipe-max-size, so one read of this size empties a pipe.
+	maxPipeBytes = 1 << 20
+	// maxBacklogAge is the age up to which the events in a pipe count as current.
+	maxBacklogAge = 500 * time.Millisecond
+)
 
-// daemonPipe is the input of --continuous. It orders each mark after the lines that precede it, and applies numbered heartbeats.
+var (
+	errOldHeartbeat = errors.New("it writes the numbered heartbeats of event protocol 1, which are no longer checked: remove them")
+	errOwnHeartbeat = errors.New("it writes the heartbeats of event protocol 2: use --follow - in place of --continuous")
+)
+
+// daemonPipe produces the stream of a daemon that writes only events.
 type daemonPipe struct {
-	sender *eventSender
-	// descriptor is negative if the input is no file.
 	descriptor int
-
-	// The reader holds mutex except while it waits for input, so any other holder finds all bytes that were read handled.
-	mutex        sync.Mutex
-	readFinished sync.Cond
-	// backlogBytes bounds the unread bytes that precede the current mark.
-	backlogBytes      int
-	hasRead, hasEnded bool
-	checker           logfile.PipeChecker
-	// Each unread line was written after drainedAt.
-	drainedAt time.Time
-	// firstUnverifiedTick is that of the lines which the next heartbeat must confirm, or 0.
-	firstUnverifiedTick int64
-	// loss is reported at the next heartbeat or mark, because each report reconnects.
-	loss error
+	source     *client.Client
+	// readAt is the time after the latest read, or zero before the first.
+	readAt time.Time
 }
 
-func newDaemonPipe(sender *eventSender, drainedAt time.Time) *daemonPipe {
-	p := &daemonPipe{sender: sender, descriptor: -1, drainedAt: drainedAt}
-	p.readFinished.L = &p.mutex
-	if file, isFile := sender.stdin.(*os.File); isFile {
-		p.descriptor = int(file.Fd())
+// getTime dates a heartbeat by the read before it, so that a stall between the two cannot make it a round's cut.
+func (p *daemonPipe) getTime() time.Time {
+	if p.readAt.IsZero() {
+		return time.Now()
 	}
-	return p
+	return p.readAt
 }
 
-// sendLines sends the input until its end.
-func (p *daemonPipe) sendLines() error {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	defer p.readFinished.Broadcast()
-	err := p.sender.sendLines(p, p.checkLine)
-	p.hasEnded, p.loss = true, cmp.Or(p.loss, p.checker.CheckEnd())
-	p.flushLoss()
-	p.firstUnverifiedTick = 0
-	return err
+// hasOldBacklog reports whether the pipe has data, and was created or last read over maxBacklogAge ago.
+func (p *daemonPipe) hasOldBacklog() bool {
+	var status unix.Stat_t
+	if p.pollEvents(0)&unix.POLLIN == 0 {
+		return false
+	}
+	return unix.Fstat(p.descriptor, &status) != nil || time.Since(time.Unix(status.Atim.Unix())).Abs() > maxBacklogAge
 }
 
-// Read is for sendLines, which holds p.mutex.
-func (p *daemonPipe) Read(buffer []byte) (int, error) {
-	canPoll := p.descriptor >= 0
-	if canPoll && !p.hasRead { // Only a read shows the end of a FIFO that has had no writer.
-		p.hasRead = true
-		if byteCount, err := readWithoutBlocking(p.descriptor, buffer); err == nil && byteCount == 0 {
-			return 0, io.EOF
-		} else if err == nil {
-			return byteCount, nil
+// sendEvents returns nil if the pipe ends between two events.
+func (p *daemonPipe) sendEvents(ctx context.Context) error {
+	flags, err := unix.FcntlInt(uintptr(p.descriptor), unix.F_GETFL, 0)
+	if err := errors.Join(err, unix.SetNonblock(p.descriptor, true)); err != nil {
+		return err
+	}
+	// Other processes may share the descriptor's flags. The same call has just succeeded.
+	defer func() { _ = unix.SetNonblock(p.descriptor, flags&unix.O_NONBLOCK != 0) }()
+
+	splitter := lineSplitter{handleLine: p.sendLine}
+	buffer := make([]byte, maxPipeBytes)
+	for heartbeatSecond := int64(0); ctx.Err() == nil; {
+		polledAt := time.Now()
+		isHeartbeatDue := polledAt.Unix() != heartbeatSecond
+		if !isHeartbeatDue && p.pollEvents(time.Second-time.Duration(polledAt.Nanosecond())) == 0 {
+			continue
+		}
+		size, err := p.readPending(buffer)
+		p.readAt = time.Now()
+		if errors.Is(err, io.EOF) {
+			p.markEmpty(polledAt)
+			return splitter.endPipe()
+		}
+		if err := errors.Join(err, splitter.splitLines(buffer[:size])); err != nil {
+			return err
+		}
+		// The heartbeat must follow every line of the earlier seconds, so the read must lie within its own.
+		if isHeartbeatDue && p.readAt.Unix() == polledAt.Unix() && size < len(buffer) {
+			if err := splitter.flushObject(); err != nil {
+				return err
+			}
+			p.source.WriteHeartbeat()
+			heartbeatSecond = polledAt.Unix()
 		}
 	}
-	p.readFinished.Broadcast()
-	p.mutex.Unlock()
-	if !canPoll {
-		defer p.mutex.Lock()
-		return p.sender.stdin.Read(buffer)
-	}
-	pollInput(p.descriptor, -1)
-	p.mutex.Lock()
-	byteCount, err := p.sender.stdin.Read(buffer)
-	if p.backlogBytes -= byteCount; byteCount < len(buffer) {
-		p.backlogBytes = 0
-	}
-	return byteCount, err
+	return context.Cause(ctx)
 }
 
-func (p *daemonPipe) checkLine(line []byte) {
-	isHeartbeat, loss := p.checker.CheckLine(line, p.drainedAt, p.sender.maxLag)
-	if p.loss = cmp.Or(p.loss, loss); !isHeartbeat {
-		return
+// readPending needs a descriptor that does not block.
+func (p *daemonPipe) readPending(buffer []byte) (int, error) {
+	size, err := unix.Read(p.descriptor, buffer)
+	switch {
+	case errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EINTR):
+		return 0, nil
+	case size == 0:
+		return 0, io.EOF
 	}
-	p.flushLoss()
-	p.sender.holdUntilMark(p.firstUnverifiedTick)
-	p.firstUnverifiedTick = p.sender.advanceTick(p.checker.GetHeartbeatTime(), p.checker.IsInFirstSecondOfRun())
-	if p.checker.CheckEnd() == nil {
-		p.firstUnverifiedTick = 0
-	}
-	p.sender.holdUntilMark(p.firstUnverifiedTick)
+	return max(size, 0), err
 }
 
-func (p *daemonPipe) flushLoss() {
-	if p.loss != nil {
-		p.sender.reportLoss(p.loss.Error())
-		p.loss = nil
+// pollEvents waits up to timeout for data or the end of the pipe, and returns 0 if neither has come.
+func (p *daemonPipe) pollEvents(timeout time.Duration) int16 {
+	descriptors := []unix.PollFd{{Fd: int32(p.descriptor), Events: unix.POLLIN}}
+	if _, err := unix.Poll(descriptors, int((timeout + time.Millisecond - 1).Milliseconds())); err != nil {
+		return unix.POLLIN // The read will tell.
 	}
+	return descriptors[0].Revents
 }
 
-// markCaughtUp first waits until the reader has handled the bytes that the pipe holds.
-func (p *daemonPipe) markCaughtUp() {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	// If a second has ended meanwhile, its last lines may be unread.
-	if p.waitUntilDrained(); p.sender.waitForDueHeartbeat() || time.Now().Unix() != p.drainedAt.Unix() {
-		p.waitUntilDrained()
-	}
-	p.flushLoss()
-	p.sender.markCaughtUp(p.firstUnverifiedTick)
+// markEmpty sets a FIFO's access time, which dates the next run's backlog, because only a read with data does.
+func (p *daemonPipe) markEmpty(emptyAt time.Time) {
+	accessTime := unix.NsecToTimeval(emptyAt.UnixNano())
+	_ = unix.Futimes(p.descriptor, []unix.Timeval{accessTime, accessTime}) // An older time can only cost a round.
 }
 
-func (p *daemonPipe) waitUntilDrained() {
-	startedAt := time.Now()
-	for p.backlogBytes = maxPipeBytes; p.backlogBytes > 0 && !p.hasEnded && p.descriptor >= 0 && pollInput(p.descriptor, 0); {
-		p.readFinished.Wait()
-	}
-	p.drainedAt = startedAt
-}
-
-// readWithoutBlocking restores the flags of descriptor, which other processes may share.
-func readWithoutBlocking(descriptor int, buffer []byte) (int, error) {
-	flags, err := unix.FcntlInt(uintptr(descriptor), unix.F_GETFL, 0)
-	if err == nil {
-		err = unix.SetNonblock(descriptor, true)
-	}
-	if err != nil {
-		return 0, err
-	}
-	defer func() { _ = unix.SetNonblock(descriptor, flags&unix.O_NONBLOCK != 0) }() // The same call has just succeeded.
-	return unix.Read(descriptor, buffer)
-}
-
-// pollInput reports whether descriptor may hold bytes. It waits for those or for its end, without a limit if timeoutMilliseconds is negative.
-func pollInput(descriptor, timeoutMilliseconds int) bool {
-	for descriptors := []unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN}}; ; {
-		if _, err := unix.Poll(descriptors, timeoutMilliseconds); !errors.Is(err, unix.EINTR) {
-			return err != nil || descriptors[0].Revents&unix.POLLIN != 0
+// sendLine ignores the errors of Send, which Close reports too, because the daemon must be able to go on writing.
+func (p *daemonPipe) sendLine(line []byte) error {
+	if bytes.Contains(line, []byte("heartbeat")) {
+		if err := refuseHeartbeat(line); err != nil {
+			return err
 		}
 	}
+	_, _ = p.source.Send(line)
+	return nil
+}
+
+// refuseHeartbeat fails for a heartbeat whose writer expects checks that this command does not make.
+func refuseHeartbeat(line []byte) error {
+	var fields struct {
+		Type     string `json:"type"`
+		Sequence *int64 `json:"sequence"`
+	}
+	if json.Unmarshal(line, &fields) == nil && fields.Type == "heartbeat" && fields.Sequence != nil {
+		return errOldHeartbeat
+	} else if _, isParsed, _ := stream.ParseHeartbeat(line, 0); isParsed {
+		return errOwnHeartbeat
+	}
+	return nil
 }

@@ -8,7 +8,7 @@ import (
 // maxQueuedBytes holds the rejections of about 100,000 lines.
 const maxQueuedBytes = 16 << 20
 
-// queuedWriter never blocks or fails, so that the reader of standard error cannot keep a source from its goodbye.
+// queuedWriter never blocks or fails, so that the reader of standard error cannot stall a source.
 type queuedWriter struct {
 	output io.Writer
 

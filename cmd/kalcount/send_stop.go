@@ -8,9 +8,11 @@ import (
 	"os/signal"
 	"syscall"
 	"time"
+
+	"github.com/kalvane/kalcount/client"
 )
 
-// sendShutdownTimeout bounds the wait for the relay's bye after a failed start, or after a signal once the relay has everything.
+// sendShutdownTimeout bounds the wait for the relay's answer after a signal, once the relay has everything.
 const sendShutdownTimeout = 5 * time.Second
 
 var errInterrupted = errors.New("interrupted again")
@@ -45,51 +47,44 @@ func watchSignals(parent context.Context) (stopping, interrupted context.Context
 	return stopping, interrupted, func() { signal.Stop(signals); close(signals); stop(nil); interrupt(nil) }
 }
 
-// startWriterWait is for a command that was stopped before its daemon, which may still write its last events. The channel
-// is closed when the wait is given up.
-func (s *eventSender) startWriterWait() (expired <-chan struct{}, release func()) {
-	ctx, cancel := context.WithCancel(s.interrupted)
-	if s.writerTimeout > 0 {
-		time.AfterFunc(s.writerTimeout, cancel)
-	}
-	notice := time.AfterFunc(sendShutdownTimeout, func() {
-		fmt.Fprintf(s.stderr, "%s: waiting for the daemon to stop; Ctrl-C gives up the current round\n", s.inputName)
-	})
-	return ctx.Done(), func() { notice.Stop(); cancel() }
-}
-
-// closeSource says goodbye and waits until timeout passes without a rejection. Once ctx has ended, it does not wait long for a bye that the relay withholds.
-func (s *eventSender) closeSource(ctx context.Context, timeout time.Duration) error {
-	closeContext, cancel := context.WithCancelCause(s.interrupted)
+// closeSource closes source, and waits until --timeout passes without a rejection, or aborted ends. Once stopping has
+// ended, it does not wait long for an answer that the relay withholds.
+func (s *eventSender) closeSource(stopping, aborted context.Context, source *client.Client) error {
+	ctx, cancel := context.WithCancelCause(aborted)
 	defer cancel(nil)
-	// waitWhileRejecting reports whether closeContext has outlasted the first interval without a rejection.
+	// waitWhileRejecting reports whether ctx has outlasted the first interval without a rejection.
 	waitWhileRejecting := func(interval time.Duration) bool {
-		for rejectedCount := int64(-1); rejectedCount != s.source.GetStatus().RejectedCount; {
-			rejectedCount = s.source.GetStatus().RejectedCount
-			select {
-			case <-closeContext.Done():
+		for rejectedCount := int64(-1); rejectedCount != source.GetStatus().RejectedCount; {
+			rejectedCount = source.GetStatus().RejectedCount
+			if !waitForDuration(ctx, interval) {
 				return false
-			case <-time.After(interval):
 			}
 		}
 		return true
 	}
 	go func() {
-		if waitWhileRejecting(timeout) {
-			cancel(fmt.Errorf("--timeout %v expired", timeout))
+		if waitWhileRejecting(s.timeout) {
+			cancel(s.buildTimeoutError())
 		}
 	}()
-	defer context.AfterFunc(ctx, func() {
-		for isDone := false; !isDone; {
-			isDone = !waitWhileRejecting(sendShutdownTimeout) || s.source.GetStatus().IsDelivered
+	defer context.AfterFunc(stopping, func() {
+		for waitWhileRejecting(sendShutdownTimeout) {
+			if source.GetStatus().IsDelivered {
+				cancel(context.Cause(stopping))
+			}
 		}
-		cancel(nil)
 	})()
-	return s.source.Close(closeContext)
+	return source.Close(ctx)
 }
 
-// abortRun stops without a goodbye, because the daemon's later events will be missed.
-func (s *eventSender) abortRun(cause string) error {
-	s.source.Abort()
-	return fmt.Errorf("%s: stopped, and the current round will not count: %s", s.inputName, cause)
+func (s *eventSender) buildTimeoutError() error { return fmt.Errorf("--timeout %v expired", s.timeout) }
+
+// waitForDuration reports whether duration has passed before the end of ctx.
+func waitForDuration(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
 }

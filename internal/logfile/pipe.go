@@ -1,28 +1,78 @@
 package logfile
 
-import "time"
+import (
+	"context"
+	"errors"
+	"io"
+	"time"
 
-// PipeChecker checks the lines of a pipe as a Follower checks those of a log, while the pipe has numbered heartbeats.
-type PipeChecker struct{ chain heartbeatChain }
+	"github.com/kalvane/kalcount/internal/stream/sender"
+)
 
-// CheckLine returns the loss that line shows. line was written after polledAt, and a heartbeat's time may precede that by maxAge.
-func (c *PipeChecker) CheckLine(line []byte, polledAt time.Time, maxAge time.Duration) (isHeartbeatLine bool, loss error) {
-	if !c.chain.isNumbered && !isHeartbeat(line) {
-		return false, nil
-	}
-	return c.chain.checkLine(line, 0, polledAt, maxAge)
+// Pipe follows a stream that cannot be read again, and so keeps it in memory until the relay has received it. It never
+// blocks the stream's writer.
+type Pipe struct {
+	// MaxBytes and Retention are the size and the age beyond which the oldest bytes are discarded.
+	MaxBytes  int64
+	Retention time.Duration
+
+	buffer           sender.Buffer
+	isFlushScheduled bool
 }
 
-// GetHeartbeatTime returns the time of the last heartbeat, or zero unless that was numbered.
-func (c *PipeChecker) GetHeartbeatTime() time.Time { return c.chain.getTime() }
-
-// IsInFirstSecondOfRun reports whether the last heartbeat has the second of its run's heartbeat 0.
-func (c *PipeChecker) IsInFirstSecondOfRun() bool { return c.chain.isInFirstSecond }
-
-// CheckEnd returns ErrLinesLost if another heartbeat must confirm the lines since the last one.
-func (c *PipeChecker) CheckEnd() error {
-	if c.chain.isRunning {
-		return errRunCrashed
+// ReadInput buffers input until its end.
+func (p *Pipe) ReadInput(input io.Reader) error {
+	defer p.runLocked(p.buffer.EndInput)
+	for block := make([]byte, readBytes); ; {
+		size, err := input.Read(block)
+		p.runLocked(func() { p.appendBlock(block[:size]) })
+		clear(block[:size])
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
 	}
-	return nil
+}
+
+func (p *Pipe) appendBlock(block []byte) {
+	p.buffer.Append(block)
+	if excess := p.buffer.GetEnd() - p.MaxBytes; excess > p.buffer.GetStart() {
+		p.buffer.DiscardUntil(excess)
+	}
+	// A small frame is written once a second, because each write affects the relay's timing.
+	if p.buffer.CountUnflushedBytes() >= sender.WriteBytes {
+		p.buffer.Flush()
+	}
+	if !p.isFlushScheduled {
+		p.isFlushScheduled = true
+		time.AfterFunc(computePollDelay(), func() { p.runLocked(p.flushSecond) })
+	}
+}
+
+// flushSecond flushes the bytes of the past second, and schedules their expiry.
+func (p *Pipe) flushSecond() {
+	p.isFlushScheduled = false
+	p.buffer.Flush()
+	end := p.buffer.GetEnd()
+	time.AfterFunc(p.Retention, func() { p.runLocked(func() { p.buffer.DiscardUntil(end) }) })
+}
+
+// Rewind starts a new connection at the first byte that the relay has not received.
+func (p *Pipe) Rewind() { p.runLocked(p.buffer.Rewind) }
+
+// DropReceived applies a stream.Received of the current connection.
+func (p *Pipe) DropReceived(byteCount int64) {
+	p.runLocked(func() { p.buffer.DropReceived(byteCount) })
+}
+
+// CopyTo writes the stream to connection. It returns nil at the end of the input.
+func (p *Pipe) CopyTo(ctx context.Context, connection io.Writer) error {
+	return p.buffer.WriteFlushed(ctx, connection)
+}
+
+func (p *Pipe) runLocked(update func()) {
+	p.buffer.Lock()
+	defer p.buffer.Unlock()
+	update()
 }

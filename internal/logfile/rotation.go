@@ -4,344 +4,107 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"hash/fnv"
 	"io/fs"
-	"maps"
 	"os"
+	"path/filepath"
+	"regexp"
 	"slices"
-	"time"
-
-	"golang.org/x/sys/unix"
+	"strings"
+	"syscall"
 )
 
-const (
-	// timestampTolerance exceeds the resolution of a file's times.
-	timestampTolerance = 2 * time.Second
-	// maxAttemptCount bounds the repetitions of a lookup during which the names have changed.
-	maxAttemptCount = 100
-)
+// rotationSuffixPattern matches what a rotation appends to the log's name, as in events.log.1 and events.log-20270109.
+var rotationSuffixPattern = regexp.MustCompile(`^[.-][0-9_-]+$`)
 
-var (
-	errReplaced    = fmt.Errorf("%w: the file was replaced by one that may hold old lines", ErrLinesLost)
-	errSkipped     = fmt.Errorf("%w: the log was rotated again before it was read", ErrLinesLost)
-	errUnexplained = fmt.Errorf("%w: the log was rotated without file events, which need Linux and a local file system", ErrLinesLost)
-)
-
-// openNewFiles opens each file that path has led to since the last poll, or records a loss.
+// openNewFiles appends the files that have been the log since the last call. While the log is the same, it costs one stat.
 func (f *Follower) openNewFiles() error {
-	resolved, err := f.resolveSteadily()
-	if err != nil {
-		return err
+	if info, err := os.Stat(f.path); err == nil && f.isOpen(info) {
+		return nil
 	}
-	replacementCount := 0
-	for _, count := range f.replacementCounts {
-		replacementCount = max(replacementCount, count)
+	// The rotated files are beside the target of a symbolic link.
+	resolvedPath, _ := filepath.EvalSymlinks(f.path)
+	directory, name := filepath.Split(cmp.Or(resolvedPath, f.path))
+	directory = cmp.Or(directory, "./")
+	f.watcher.watchDirectory(directory)
+
+	knownCount := len(f.files)
+	var log *logFile
+	var logErr error
+	var listed []os.FileInfo
+	// A listing can miss a file that is being renamed, so the last one must find nothing new.
+	for previousCount := -1; previousCount != len(f.files); {
+		previousCount = len(f.files)
+		listed = append(listed, f.openRotatedFiles(directory, name)...)
+		opened, err := f.openFile(f.path)
+		log = cmp.Or(opened, log)
+		logErr = err
 	}
-	if replacementCount > 1 {
-		f.loss = cmp.Or(f.loss, errSkipped)
-	}
-	info, err := os.Stat(resolved.target.directory)
-	isNewDirectory := err == nil && (f.directory == nil || !os.SameFile(info, f.directory.info))
-	if isNewDirectory || (err == nil && resolved.target.name != f.directory.logName) {
-		// If the log's name has become a link, the directory's history has shown that instead.
-		if f.directory != nil && f.history.isComplete && slices.Contains(resolved.steps, directoryEntry{f.directory.file.Name(), f.directory.logName}) {
-			replacementCount = max(replacementCount, 1)
+	f.closedFiles = slices.DeleteFunc(f.closedFiles, func(closed os.FileInfo) bool { return !containsFile(listed, closed) })
+	// The writer may yet open an empty file, whose modification time is that of its creation.
+	computeRank := func(file *logFile) int {
+		if file == log {
+			return 2
+		} else if file.info.Size() == 0 {
+			return 1
 		}
-		err = f.changeTarget(resolved.target, isNewDirectory)
-	} else {
-		replacementCount = 0
+		return 0
 	}
+	slices.SortStableFunc(f.files[knownCount:], func(a, b *logFile) int {
+		return cmp.Or(computeRank(a)-computeRank(b), a.info.ModTime().Compare(b.info.ModTime()))
+	})
+	return logErr
+}
+
+// openRotatedFiles opens the new rotated files, and describes all.
+func (f *Follower) openRotatedFiles(directory, logName string) (listed []os.FileInfo) {
+	entries, err := os.ReadDir(directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		f.reportError(err)
+	}
+	// Among equal modification times, LOG.2 is older than LOG.1.
+	for _, entry := range slices.Backward(entries) {
+		if suffix, hasPrefix := strings.CutPrefix(entry.Name(), logName); !hasPrefix || !rotationSuffixPattern.MatchString(suffix) {
+			continue
+		}
+		info, err := os.Stat(directory + entry.Name())
+		if err != nil {
+			continue
+		}
+		listed = append(listed, info)
+		if _, err := f.openFile(directory + entry.Name()); err != nil {
+			f.reportError(err)
+		}
+	}
+	return listed
+}
+
+// openFile appends the file at path to f.files and returns it, unless it is absent or known.
+func (f *Follower) openFile(path string) (*logFile, error) {
+	// O_NONBLOCK keeps a FIFO from blocking.
+	handle, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil // The directory has just been removed. The next poll resolves path again.
+		return nil, nil
 	} else if err != nil {
-		return err
+		return nil, err
 	}
-	f.watchSteps(resolved.steps)
-	unexplained, hasFile, err := f.openSuccessors()
-	if err != nil {
-		return err
+	info, err := handle.Stat()
+	if err == nil && !info.Mode().IsRegular() {
+		err = fmt.Errorf("%s is not a regular file; to follow a pipe, redirect it to --follow -", path)
 	}
-	isExplained, hasLeftUnseen := replacementCount > 0 || !f.hadFile, f.hadFile && !hasFile && !f.history.isComplete
-	f.hadFile, f.history.isComplete = hasFile, f.history.log.watchID != noWatchID
-	switch {
-	case f.chain.isRunning: // The heartbeats show a file that was skipped or copied.
-	case unexplained != nil && !isExplained:
-		return f.recordLoss(f.skipOldLines(unexplained, errUnexplained))
-	case unexplained != nil && f.mayHoldOldLines(unexplained):
-		return f.recordLoss(f.skipOldLines(unexplained, errReplaced))
-	case isNewDirectory || hasLeftUnseen || (unexplained != nil && replacementCount == 0):
-		return f.recordLoss(f.checkForUnreadFile())
+	if err != nil || f.isOpen(info) || containsFile(f.closedFiles, info) {
+		handle.Close()
+		return nil, err
 	}
-	return nil
+	file := &logFile{File: handle, info: info}
+	f.files = append(f.files, file)
+	return file, nil
 }
 
-// resolveSteadily resolves path, such that replacementCounts has exactly the replacements up to that result.
-func (f *Follower) resolveSteadily() (resolved resolvedPath, err error) {
-	for range maxAttemptCount {
-		previousCounts := maps.Clone(f.replacementCounts)
-		resolved, err = resolvePath(f.path)
-		if f.readEvents(); maps.Equal(previousCounts, f.replacementCounts) {
-			break
-		}
-	}
-	return resolved, err
+func (f *Follower) isOpen(info os.FileInfo) bool {
+	return slices.ContainsFunc(f.files, func(file *logFile) bool { return os.SameFile(file.info, info) })
 }
 
-func (f *Follower) readEvents() {
-	f.history.promptReadAt = time.Time{}
-	if now := time.Now(); now.Sub(f.observedAt) <= maxReopenDuration {
-		f.observedAt, f.history.promptReadAt = now, now
-	}
-	f.watcher.readEvents(func(event fileEvent) {
-		if _, isStep := f.replacementCounts[event.watchedName]; isStep && (event.kind == fileCreated || event.kind == fileMovedTo) {
-			f.replacementCounts[event.watchedName]++
-		} else if event.kind == eventsDropped {
-			clear(f.replacementCounts)
-		}
-		f.hasLateWrite = f.hasLateWrite || (event.kind == fileWritten && event.name == "" && slices.Contains(f.closedWatchIDs, event.watchID))
-		if event.kind != fileAccessed || event.watchID != f.ownReadWatchID {
-			f.history.handleEvent(event)
-		}
-	})
-}
-
-// readUnobserved reads file, and discards the event of that read, which looks like another process's.
-func (f *Follower) readUnobserved(file *openFile, buffer []byte, offset int64) (int, error) {
-	f.readEvents()
-	byteCount, err := file.file.ReadAt(buffer, offset)
-	f.ownReadWatchID = file.watchID
-	f.readEvents()
-	f.ownReadWatchID = noWatchID
-	return byteCount, err
-}
-
-// watchSteps restarts replacementCounts, and removes the watches that are no longer needed.
-func (f *Follower) watchSteps(steps []directoryEntry) {
-	counts, watchIDs := map[watchedName]int{}, []int{f.history.log.watchID}
-	for _, step := range steps {
-		id := f.watcher.addWatch(step.directory, false)
-		counts[watchedName{id, step.name}], watchIDs = 0, append(watchIDs, id)
-	}
-	for _, id := range f.watchIDs {
-		if !slices.Contains(watchIDs, id) {
-			f.watcher.removeWatch(id)
-		}
-	}
-	f.replacementCounts, f.watchIDs = counts, watchIDs
-}
-
-// changeTarget moves the lock and the history to the directory and name that path now leads to.
-func (f *Follower) changeTarget(target directoryEntry, isNewDirectory bool) error {
-	if f.directory != nil {
-		if _, _, err := f.openSuccessors(); err != nil {
-			return err
-		}
-		f.directory.file.Close()
-	}
-	if isNewDirectory || f.directory == nil {
-		f.history.reset(watchedName{f.watcher.addWatch(target.directory, true), target.name})
-	} else {
-		f.history.changeLogName(target.name)
-	}
-	var err error
-	f.directory, err = lockDirectory(target)
-	return err
-}
-
-// openSuccessors opens the files that have had the log's name in its directory, and reports whether one has it now. It
-// returns that file if it is new and no event has shown it.
-func (f *Follower) openSuccessors() (unexplained *openFile, hasFile bool, err error) {
-	h := &f.history
-	// A file stays open across attempts, because its close would look like that of a program that copies it.
-	candidates := map[fileID]*openFile{}
-	defer func() {
-		for _, file := range candidates {
-			if !slices.Contains(f.files, file) {
-				file.close()
-			}
-		}
-	}()
-	for range maxAttemptCount {
-		renameCount, names := h.renameCount, []string{h.log.name}
-		for _, history := range h.unopened {
-			names = append(names, history.name)
-		}
-		opened, hasFile, err := f.openNames(names, candidates)
-		if err == nil && len(opened)+len(h.unopened) > 0 {
-			err = f.directory.waitForEvents()
-			f.readEvents()
-		}
-		if err == nil && h.renameCount == renameCount {
-			unexplained, err = f.addFiles(opened)
-			if hasFile && len(h.unopened) == 0 {
-				f.adoptOpenLog()
-			}
-			return unexplained, hasFile, err
-		}
-		if err != nil {
-			return nil, false, err
-		}
-	}
-	h.unopened, f.loss = nil, cmp.Or(f.loss, errSkipped)
-	return nil, true, nil
-}
-
-// adoptOpenLog restores the history of the newest file after dropped events.
-func (f *Follower) adoptOpenLog() {
-	if len(f.files) > 0 && f.history.files[f.history.log.name] == nil {
-		file, history := f.files[len(f.files)-1], f.history.adoptLog()
-		history.firstWritePoll, history.firstClosePoll, history.isCreatedEmpty = file.history.firstWritePoll, file.history.firstClosePoll, file.history.isCreatedEmpty
-		file.history, history.isRead, f.history.watched[file.watchID] = history, true, history
-	}
-}
-
-// openNames opens the files that are not open yet, by name, and reports whether names[0] exists. The value is nil for a file
-// that is to be opened later. It takes files from candidates, and adds those that it opens.
-func (f *Follower) openNames(names []string, candidates map[fileID]*openFile) (opened map[string]*openFile, hasFirst bool, err error) {
-	opened = map[string]*openFile{}
-	for index, name := range names {
-		if _, isOpened := opened[name]; isOpened || name == "" {
-			continue
-		}
-		id, size, err := f.directory.getFileID(name)
-		if err != nil {
-			return opened, false, err
-		}
-		hasFirst = hasFirst || (index == 0 && id != nil)
-		if id == nil || f.isOpen(*id) {
-			continue
-		}
-		if opened[name] = candidates[*id]; opened[name] != nil {
-			continue
-		}
-		file, err := f.directory.openName(name)
-		// logrotate creates an empty file before it sets the owner.
-		if errors.Is(err, fs.ErrNotExist) || (errors.Is(err, fs.ErrPermission) && size == 0) {
-			continue
-		} else if err == nil {
-			if history := f.history.files[name]; history != nil {
-				history.isOwnOpenDue = true
-			}
-			opened[name], err = newOpenFile(file)
-		}
-		if err != nil {
-			return opened, false, err
-		}
-		if known := candidates[opened[name].getID()]; known != nil { // The name has changed since getFileID.
-			opened[name].close()
-			opened[name] = known
-		}
-		candidates[opened[name].getID()] = opened[name]
-	}
-	return opened, hasFirst, nil
-}
-
-// addFiles appends the result of openNames to f.files, in the order in which they have had the log's name.
-func (f *Follower) addFiles(opened map[string]*openFile) (unexplained *openFile, err error) {
-	h := &f.history
-	addFile := func(file *openFile, history *fileHistory) {
-		if file.predecessor = (&fileHistory{}); history.isAdopted {
-			info, err := file.file.Stat() // The events show only later writes.
-			file.isWrittenUnseen = err != nil || info.Size() > 0
-			history.isCreatedEmpty = !file.isWrittenUnseen
-		}
-		if len(f.files) > 0 {
-			file.predecessor = f.files[len(f.files)-1].history
-		}
-		f.attachFile(file, history)
-		f.files = append(f.files, file)
-		err = cmp.Or(err, f.lockFile(file))
-	}
-	h.unopened = slices.DeleteFunc(h.unopened, func(history *fileHistory) bool {
-		file, isNew := opened[history.name]
-		delete(opened, history.name)
-		if history.name == "" {
-			f.loss = cmp.Or(f.loss, errSkipped)
-		} else if file != nil {
-			// A hard link gives an old file a name without a write.
-			history.hasOldLines = history.hasOldLines || !f.isRecent(file.info.ModTime())
-			addFile(file, history)
-		}
-		return !isNew || file != nil
-	})
-	if unexplained = opened[h.log.name]; unexplained != nil {
-		addFile(unexplained, h.adoptLog())
-	}
-	return unexplained, err
-}
-
-// attachFile connects file to its events, and its lines to the Follower.
-func (f *Follower) attachFile(file *openFile, history *fileHistory) {
-	file.history, file.watchID = history, f.watcher.addReaderWatch(file.file)
-	file.splitter.HandleLine = func(line []byte) { f.checkLine(file, line) }
-	file.readBytes = func(buffer []byte, offset int64) (int, error) { return f.readUnobserved(file, buffer, offset) }
-	f.history.watched[file.watchID] = history
-}
-
-// mayHoldOldLines judges the newest file, of which no event has shown the beginning.
-func (f *Follower) mayHoldOldLines(file *openFile) bool {
-	return !f.isRecent(getCreationTime(file)) || !f.isRecent(file.info.ModTime())
-}
-
-// skipOldLines drops the lines of a file that could count twice, and returns loss unless the file is empty.
-func (f *Follower) skipOldLines(file *openFile, loss error) error {
-	file.isWrittenUnseen = false
-	if err := file.skipToEnd(); err != nil || (file.offset == 0 && errors.Is(loss, errReplaced)) {
-		return err
-	}
-	return loss
-}
-
-// checkForUnreadFile looks for a rotated log, of any name, that was written while the directory had no watch.
-func (f *Follower) checkForUnreadFile() error {
-	names, err := f.directory.listNames(0)
-	for _, name := range names {
-		// A file that cannot be opened is not a log of this daemon.
-		if id, _, _ := f.directory.getFileID(name); id == nil || f.isOpen(*id) || name == f.directory.logName {
-			continue
-		}
-		if file, err := f.directory.openName(name); err == nil {
-			if candidate, err := newOpenFile(file); err == nil {
-				isUnread := f.isRecent(getCreationTime(candidate)) && startsWithEvent(candidate, f.buffer)
-				if candidate.close(); isUnread {
-					return errSkipped
-				}
-			}
-		}
-	}
-	return err
-}
-
-// isRecent reports whether a file's time may be after the last poll.
-func (f *Follower) isRecent(fileTime time.Time) bool {
-	return fileTime.After(f.lastPollAt.Add(-timestampTolerance))
-}
-
-func (f *Follower) isOpen(id fileID) bool {
-	return slices.ContainsFunc(f.files, func(file *openFile) bool { return file.getID() == id })
-}
-
-// computeLockOffset returns a byte that no name selects in lockDirectory.
-func computeLockOffset(id fileID) int64 {
-	hash := fnv.New64a()
-	fmt.Fprint(hash, id)
-	return int64(hash.Sum64()>>3) + 1<<32
-}
-
-// lockFile detects a second follower of a hard link or a bind mount. It locks a byte of the root directory, because a lock on
-// the file could block the writer.
-func (f *Follower) lockFile(file *openFile) error {
-	if f.root != nil {
-		if err := lockByte(f.root, computeLockOffset(file.getID())); errors.Is(err, errFollowed) {
-			return fmt.Errorf("locking %s: %w", file.file.Name(), err)
-		}
-	}
-	return nil
-}
-
-func (f *Follower) unlockFile(file *openFile) {
-	if f.root != nil {
-		// This fails only where lockByte has.
-		_ = unix.FcntlFlock(f.root.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_UNLCK, Start: computeLockOffset(file.getID()), Len: 1})
-	}
+// containsFile compares sizes too, because a new file can get the inode of a closed one.
+func containsFile(infos []os.FileInfo, info os.FileInfo) bool {
+	return slices.ContainsFunc(infos, func(other os.FileInfo) bool { return os.SameFile(other, info) && other.Size() == info.Size() })
 }

@@ -1,0 +1,88 @@
+package client
+
+import (
+	"errors"
+	"io"
+	"os"
+	"sync/atomic"
+)
+
+const logMode = 0o640
+
+var errForeignChange = errors.New("another program has truncated the log or written to it; rotate it with create, not copytruncate")
+
+// logWriter appends a producer's stream to Options.LogPath. Its fields other than mustReopen belong to one goroutine.
+type logWriter struct {
+	producer     *producer
+	file         *os.File
+	expectedSize int64
+	mustReopen   atomic.Bool
+}
+
+// ReopenLog makes a client with Options.LogPath continue in the file that now has that path.
+func (c *Client) ReopenLog() {
+	if c.options.LogPath != "" {
+		c.delivery.(*producer).logWriter.mustReopen.Store(true)
+	}
+}
+
+func (p *producer) startLogWriter() {
+	p.logWriter = &logWriter{producer: p}
+	p.buffer.DropsWrittenBytes = true
+	p.status.Reason = "the client writes a log"
+	p.goroutines.Go(func() {
+		err := p.buffer.WriteFlushed(p.background, p.logWriter)
+		if p.logWriter.file != nil {
+			err = errors.Join(err, p.logWriter.file.Close())
+		}
+		p.runLocked(func() { p.finish(err) })
+	})
+}
+
+// Write never fails, because the stream goes on after a loss.
+func (w *logWriter) Write(data []byte) (int, error) {
+	p := w.producer
+	err := w.appendToFile(data)
+	p.runLocked(func() {
+		p.frames = p.frames[max(p.findSecondBufferedFrame()-1, 0):]
+		if err != nil {
+			p.log.LogOnce("kalcount: the current round will not count", err.Error())
+			p.recordLoss()
+		}
+	})
+	return len(data), nil
+}
+
+// appendToFile also reports a truncation that has destroyed no event. Otherwise only idle relays would survive one, and
+// inclusion would show load.
+func (w *logWriter) appendToFile(data []byte) error {
+	if w.mustReopen.Swap(false) || w.file == nil {
+		// The follower stays in a rotated file until the new one has data.
+		if err := w.openFile(); err != nil && w.file == nil {
+			return err
+		} else if err != nil {
+			w.producer.log.LogOnce("kalcount: cannot reopen the log", err.Error())
+			w.mustReopen.Store(true)
+		}
+	}
+	size, sizeErr := w.file.Seek(0, io.SeekEnd)
+	if sizeErr == nil && size != w.expectedSize {
+		sizeErr = errForeignChange
+	}
+	byteCount, err := w.file.Write(data)
+	w.expectedSize = size + int64(byteCount)
+	return errors.Join(sizeErr, err)
+}
+
+func (w *logWriter) openFile() error {
+	file, err := os.OpenFile(w.producer.options.LogPath, os.O_WRONLY|os.O_APPEND|os.O_CREATE, logMode)
+	if err != nil {
+		return err
+	}
+	if w.file != nil {
+		w.file.Close()
+	}
+	w.file = file
+	w.expectedSize, err = file.Seek(0, io.SeekEnd)
+	return err
+}

@@ -1,0 +1,181 @@
+package client
+
+import (
+	"cmp"
+	"errors"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/stream"
+	"github.com/kalvane/kalcount/internal/stream/bootclock"
+	"github.com/kalvane/kalcount/internal/stream/runfile"
+)
+
+// producer dates, numbers and checksums a source's events. The buffer's mutex guards its fields.
+type producer struct {
+	*Client
+	writer   stream.Writer
+	recorder *runfile.Recorder
+	bootID   string
+	// frames are those that the relay has not acknowledged, oldest first. The last one is open.
+	frames []frame
+	// blockedCount is the number of calls of Send that wait for space.
+	blockedCount int
+	// logWriter is nil without Options.LogPath.
+	logWriter *logWriter
+	// reportedReason is the last argument of Options.OnUncounted. It belongs to the goroutine that reads replies.
+	reportedReason string
+}
+
+func startProducer(c *Client) *producer {
+	p := &producer{Client: c, recorder: runfile.NewRecorder(c.socketPath, c.options.Source)}
+	p.startRun(c.options.AfterLoss)
+	c.goroutines.Go(p.runTimer)
+	if c.options.LogPath != "" {
+		p.startLogWriter()
+	} else {
+		c.goroutines.Go(p.sendFrames)
+	}
+	return p
+}
+
+// WriteHeartbeat closes the open frame of a client with Options.Undated. An adapter calls it at the start of each
+// second, as soon as its program has answered a poll and all earlier events are sent. Without that option it does nothing.
+func (c *Client) WriteHeartbeat() {
+	c.runLocked(func() {
+		if c.options.Undated && c.sendErr == nil {
+			c.delivery.(*producer).writeHeartbeat(c.options.Now(), false)
+		}
+	})
+}
+
+func (p *producer) runTimer() {
+	defer p.recorder.Close()
+	var delay time.Duration
+	for p.runLocked(func() { delay = p.handleTimer() }) {
+		select {
+		case <-p.background.Done():
+		case <-time.After(delay):
+		}
+	}
+}
+
+// handleTimer returns the time until its next call.
+func (p *producer) handleTimer() time.Duration {
+	p.discardExpiredFrames()
+	if p.options.Undated || p.sendErr != nil {
+		return time.Second
+	}
+	now := p.options.Now()
+	p.writeDueHeartbeat(now)
+	return time.Second - time.Duration(now.Nanosecond())
+}
+
+// startRun writes heartbeat 0. It cannot fail, because the daemon carries traffic regardless.
+func (p *producer) startRun(isAfterLoss bool) {
+	run, runErr := p.recorder.StartRun()
+	bootID, bootErr := bootclock.ReadBootID()
+	if err := cmp.Or(runErr, bootErr); err != nil {
+		run.Source = ""
+		p.log.LogOnce("kalcount: the relay cannot count this source until it can start a run", err.Error())
+	}
+	if isAfterLoss {
+		run.Previous = ""
+	}
+	run.EventTypes = p.options.EventTypes
+	p.bootID = bootID
+	stamp := p.readStamp(p.options.Now())
+	stamp.IsUndated = p.options.HasBacklog != nil && p.options.HasBacklog()
+	p.openFrame(p.writer.AppendStart(nil, run, stamp))
+}
+
+func (p *producer) readStamp(now time.Time) stream.Stamp {
+	return stream.Stamp{TimeMilliseconds: now.UnixMilli(), Boot: p.bootID, UptimeMilliseconds: bootclock.ReadUptime().Milliseconds()}
+}
+
+func (p *producer) writeDueHeartbeat(now time.Time) {
+	if p.writer.IsHeartbeatDue(now.UnixMilli()) {
+		p.writeHeartbeat(now, false)
+	}
+}
+
+// writeHeartbeat checks the run file after it has read the clocks, so no other run of the source began before the heartbeat's time.
+func (p *producer) writeHeartbeat(now time.Time, isLast bool) {
+	stamp := p.readStamp(now)
+	p.checksumEvents()
+	if !p.recorder.IsRunCurrent() {
+		if p.writer.GetLatestHeartbeat().Source != "" {
+			p.log.LogOnce("kalcount: the current round will not count", "another daemon uses this source's run file, or it was removed")
+		}
+		p.startRun(true)
+		if !isLast {
+			return
+		}
+		stamp = p.readStamp(p.options.Now())
+	}
+	stamp.IsLast = isLast
+	stamp.IsUndated = p.options.Undated
+	p.openFrame(p.writer.AppendHeartbeat(nil, stamp))
+}
+
+// checksumEvents must precede each Flush of the buffer. A CRC of many lines at once is several times faster.
+func (p *producer) checksumEvents() {
+	for segment := range p.buffer.ListUnflushedBytes() {
+		p.writer.AddEvents(segment)
+	}
+}
+
+func (p *producer) flushEvents() {
+	p.checksumEvents()
+	p.buffer.Flush()
+}
+
+func (p *producer) admitEvent(byteCount int) (tick int64, err error) {
+	if !p.hasSpace(byteCount) {
+		err = p.makeSpace(byteCount)
+	}
+	if errors.Is(err, ErrClosed) {
+		return 0, err
+	}
+	if !p.options.Undated {
+		p.writeDueHeartbeat(p.options.Now())
+	}
+	open := &p.frames[len(p.frames)-1]
+	if err != nil {
+		p.status.SentCount++
+		p.status.DiscardedCount++
+		p.recordLoss()
+	} else {
+		open.pendingCount++
+	}
+	return open.position.TimeMilliseconds / 1000, err
+}
+
+func (p *producer) makeSpace(byteCount int) error {
+	if p.options.BlockTimeout > 0 {
+		p.blockedCount++
+		defer func() { p.blockedCount-- }()
+		return p.waitForSpace(byteCount, p.options.BlockTimeout)
+	}
+	for !p.hasSpace(byteCount) {
+		index := p.findSecondBufferedFrame()
+		if index == len(p.frames) {
+			return ErrDiscarded
+		}
+		p.discardFrameBefore(index)
+	}
+	return nil
+}
+
+func (p *producer) recordLoss() {
+	p.hasLoss = true
+	p.writer.SkipSequence()
+}
+
+func (p *producer) endInput() {
+	if p.blockedCount > 0 {
+		p.recordLoss()
+	}
+	p.writeHeartbeat(p.options.Now(), true)
+	p.recorder.Close()
+	p.buffer.EndInput()
+}

@@ -1,0 +1,99 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"os/signal"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+var forwardedSignals = []os.Signal{syscall.SIGHUP, syscall.SIGINT, syscall.SIGQUIT, syscall.SIGTERM, syscall.SIGUSR1, syscall.SIGUSR2}
+
+// childProcess is the COMMAND whose standard output is the input of send.
+type childProcess struct {
+	command *exec.Cmd
+	signals chan os.Signal
+	output  *os.File
+	// exited is closed once failure is set. That is nil for the exit status 0.
+	exited  chan struct{}
+	failure error
+}
+
+// prepareChild returns a process that has not started. From now until release, signals are for that process.
+func (s *eventSender) prepareChild(ctx context.Context) (*childProcess, error) {
+	if _, err := exec.LookPath(s.commandLine[0]); err != nil {
+		return nil, err
+	}
+	command := exec.CommandContext(ctx, s.commandLine[0], s.commandLine[1:]...)
+	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
+	command.Stdin = s.stdin
+	command.Stderr = os.Stderr
+	child := &childProcess{command: command, signals: make(chan os.Signal, 16), exited: make(chan struct{})}
+	// Unlike an ignored signal, a handled one has its default action in the child.
+	signal.Notify(child.signals, syscall.SIGPIPE)
+	for _, forwarded := range forwardedSignals {
+		if !signal.Ignored(forwarded) {
+			signal.Notify(child.signals, forwarded)
+		}
+	}
+	return child, nil
+}
+
+func (c *childProcess) start() error {
+	reader, writer, err := os.Pipe()
+	if err != nil {
+		return err
+	}
+	defer writer.Close()
+	c.output = reader
+	c.command.Stdout = writer
+	if err := c.command.Start(); err != nil {
+		return err
+	}
+	// The child has now inherited the ignored signals, as nohup needs, and may handle them itself.
+	signal.Notify(c.signals, forwardedSignals...)
+	go c.forwardSignals()
+	go c.waitForExit()
+	return nil
+}
+
+func (c *childProcess) forwardSignals() {
+	for received := range c.signals {
+		// A terminal signals the child too, and many daemons take a second Ctrl-C for an order to quit at once.
+		isFromTerminal := (received == syscall.SIGINT || received == syscall.SIGQUIT) && isInForeground()
+		if received != syscall.SIGPIPE && !isFromTerminal {
+			_ = c.command.Process.Signal(received) // It fails only after the child's exit.
+		}
+	}
+}
+
+func isInForeground() bool {
+	groupID, err := unix.IoctlGetInt(unix.Stdin, unix.TIOCGPGRP)
+	return err == nil && groupID == syscall.Getpgrp()
+}
+
+func (c *childProcess) waitForExit() {
+	defer close(c.exited)
+	err := c.command.Wait()
+	state := c.command.ProcessState
+	if state == nil {
+		c.failure = err
+	} else if !state.Success() {
+		status := state.ExitCode()
+		if waitStatus := state.Sys().(syscall.WaitStatus); waitStatus.Signaled() {
+			status = 128 + int(waitStatus.Signal())
+		}
+		c.failure = exitError{fmt.Errorf("it ended with %q, expected exit status 0", state), status}
+	}
+}
+
+func (c *childProcess) release() {
+	signal.Ignore(syscall.SIGPIPE)
+	signal.Stop(c.signals)
+	close(c.signals)
+	c.output.Close()
+}

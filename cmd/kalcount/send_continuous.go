@@ -1,0 +1,127 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/kalvane/kalcount/client"
+)
+
+var errWriterRunning = errors.New("this command was stopped while the daemon is still running")
+
+// openSource starts the run of pipe. It does not wait for the relay, because the daemon's events would age meanwhile.
+func (s *eventSender) openSource(pipe *daemonPipe) (err error) {
+	options := s.buildOptions()
+	options.Source = s.sourceName
+	options.EventTypes = s.eventTypes
+	options.Undated = true
+	options.HasBacklog = pipe.hasOldBacklog
+	options.Now = pipe.getTime
+	options.ConnectTimeout = time.Nanosecond
+	pipe.source, err = client.Open(s.socketPath, options)
+	return err
+}
+
+// forwardPipe is the producer for the daemon that writes to standard input.
+func (s *eventSender) forwardPipe(ctx context.Context) error {
+	input, isFile := s.stdin.(*os.File)
+	if info, err := input.Stat(); !isFile || err != nil || info.Mode()&(os.ModeNamedPipe|os.ModeSocket) == 0 && !isTerminal(input) {
+		return errors.New("--continuous needs a pipe or a COMMAND, not a regular file or a device: use --follow for a log")
+	}
+	stopping, interrupted, release := watchSignals(ctx)
+	defer release()
+	pipe := &daemonPipe{descriptor: int(input.Fd())}
+	if err := s.openSource(pipe); err != nil {
+		return err
+	}
+	reading, stopReading := context.WithCancelCause(interrupted)
+	// A service manager signals the whole pipeline, and the daemon may still write its last events.
+	defer context.AfterFunc(stopping, func() {
+		if s.isTimeoutSet {
+			time.AfterFunc(s.timeout, func() { stopReading(errWriterRunning) })
+		}
+		if waitForDuration(reading, sendShutdownTimeout) {
+			fmt.Fprintf(s.stderr, "%s: waiting for the daemon to stop; Ctrl-C gives up the current round\n", s.inputName)
+		}
+	})()
+	err := pipe.sendEvents(reading)
+	stopReading(nil)
+	if err != nil {
+		return s.abortRun(pipe.source, err)
+	}
+	return s.finishRun(stopping, interrupted, pipe.source)
+}
+
+// runDaemon is the producer for a daemon that it runs. The run begins before the daemon does, and has a last heartbeat
+// only after the exit status 0.
+func (s *eventSender) runDaemon(ctx context.Context) error {
+	stopping, _, release := watchSignals(ctx)
+	defer release()
+	child, err := s.prepareChild(ctx)
+	if err != nil {
+		return err
+	}
+	defer child.release()
+	pipe := &daemonPipe{descriptor: -1}
+	if err := s.openSource(pipe); err != nil {
+		return err
+	}
+	startErr := context.Cause(stopping)
+	if startErr == nil {
+		startErr = child.start()
+	}
+	if startErr == nil {
+		if err := s.superviseDaemon(child, pipe); err != nil {
+			return err
+		}
+	}
+	// Earlier signals were for the daemon, so they do not count towards giving up.
+	_, interrupted, releaseAgain := watchSignals(ctx)
+	defer releaseAgain()
+	return errors.Join(startErr, s.finishRun(stopping, interrupted, pipe.source))
+}
+
+// superviseDaemon returns after the daemon's exit. If it fails, it has aborted the run.
+func (s *eventSender) superviseDaemon(child *childProcess, pipe *daemonPipe) error {
+	pipe.descriptor = int(child.output.Fd())
+	// The daemon's own children can keep the pipe open after its crash.
+	reading, stopReading := context.WithCancelCause(context.Background())
+	defer stopReading(nil)
+	go func() {
+		if <-child.exited; child.failure != nil {
+			stopReading(child.failure)
+		}
+	}()
+	if err := pipe.sendEvents(reading); err != nil && reading.Err() == nil {
+		// The daemon carries traffic regardless.
+		err = s.abortRun(pipe.source, err)
+		go io.Copy(io.Discard, child.output) //nolint:errcheck // It ends with the pipe.
+		notice := time.AfterFunc(time.Second, func() { fmt.Fprintln(s.stderr, err) })
+		defer notice.Stop()
+		<-child.exited
+		return errors.Join(err, child.failure)
+	}
+	if <-child.exited; child.failure != nil {
+		return s.abortRun(pipe.source, child.failure)
+	}
+	return nil
+}
+
+// abortRun stops without a last heartbeat, because events of the daemon may be missing.
+func (s *eventSender) abortRun(source *client.Client, cause error) error {
+	source.Abort()
+	return fmt.Errorf("%s: the current round will not count: %w", s.inputName, cause)
+}
+
+// finishRun writes the last heartbeat, and says why any event was not counted.
+func (s *eventSender) finishRun(stopping, interrupted context.Context, source *client.Client) error {
+	err := s.closeSource(stopping, interrupted, source)
+	if source.GetStatus().RejectedCount > 0 {
+		return errors.Join(err, fmt.Errorf("%s: the relay rejected at least one line", s.inputName))
+	}
+	return err
+}

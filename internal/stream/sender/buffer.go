@@ -1,0 +1,189 @@
+package sender
+
+import (
+	"context"
+	"io"
+	"iter"
+	"sync"
+)
+
+const (
+	// chunkBytes is small because even an idle sender holds a chunk.
+	chunkBytes = 4 << 10
+	// WriteBytes is the size of one write to the relay.
+	WriteBytes = 64 << 10
+)
+
+// The pools hold zeroed memory. Fixed chunks, unlike a growing slice, leave no stale copy of an event in freed memory.
+var (
+	chunkPool = sync.Pool{New: func() any { return new([chunkBytes]byte) }}
+	writePool = sync.Pool{New: func() any { return new([WriteBytes]byte) }}
+)
+
+// Buffer holds the bytes that the relay has not received, and zeroes them afterwards. An offset counts from the first
+// byte that was ever appended. Every method but WriteFlushed needs the mutex, which may guard its owner's state too.
+type Buffer struct {
+	sync.Mutex
+	// chunks[0] holds the offset start.
+	chunks []*[chunkBytes]byte
+	// start <= written <= flushed <= end. The current connection has got the bytes before written, and may get those before flushed.
+	start, written, flushed, end int64
+	// discardedBytes were written to the current connection and then discarded. The next receipts cover those first.
+	discardedBytes int64
+	isEnded        bool
+	// DropsWrittenBytes is for an output without receipts. Those bytes cannot be sent again.
+	DropsWrittenBytes bool
+	// changed is closed by NotifyWaiters. It is nil without a waiter.
+	changed chan struct{}
+}
+
+// GetStart returns the offset of the first buffered byte.
+func (b *Buffer) GetStart() int64 { return b.start }
+
+// GetEnd returns the offset after the last buffered byte.
+func (b *Buffer) GetEnd() int64 { return b.end }
+
+// CountUnflushedBytes returns the number of bytes since the last Flush.
+func (b *Buffer) CountUnflushedBytes() int64 { return b.end - b.flushed }
+
+// IsWritten reports whether the input has ended, and the current connection has taken all of it.
+func (b *Buffer) IsWritten() bool { return b.isEnded && b.written == b.end }
+
+// Append copies data to the end of the buffer.
+func (b *Buffer) Append(data []byte) {
+	for len(data) > 0 {
+		index := b.end % chunkBytes
+		if index == 0 {
+			b.chunks = append(b.chunks, chunkPool.Get().(*[chunkBytes]byte))
+		}
+		size := copy(b.chunks[len(b.chunks)-1][index:], data)
+		data = data[size:]
+		b.end += int64(size)
+	}
+}
+
+// ListUnflushedBytes returns the bytes since the last Flush, in segments.
+func (b *Buffer) ListUnflushedBytes() iter.Seq[[]byte] { return b.listSegments(b.flushed, b.end) }
+
+func (b *Buffer) listSegments(from, until int64) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for offset := from; offset < until; {
+			segment := b.chunks[offset/chunkBytes-b.start/chunkBytes][offset%chunkBytes:]
+			segment = segment[:min(int64(len(segment)), until-offset)]
+			if !yield(segment) {
+				return
+			}
+			offset += int64(len(segment))
+		}
+	}
+}
+
+// Flush lets WriteFlushed write all buffered bytes.
+func (b *Buffer) Flush() {
+	b.flushed = b.end
+	b.NotifyWaiters()
+}
+
+// EndInput flushes the buffer for the last time.
+func (b *Buffer) EndInput() {
+	b.isEnded = true
+	b.Flush()
+}
+
+// Rewind starts a new connection at the first buffered byte.
+func (b *Buffer) Rewind() {
+	b.written = b.start
+	b.discardedBytes = 0
+}
+
+// DropReceived applies a stream.Received of the current connection.
+func (b *Buffer) DropReceived(byteCount int64) {
+	discardedBytes := min(byteCount, b.discardedBytes)
+	b.discardedBytes -= discardedBytes
+	b.eraseUntil(min(b.start+byteCount-discardedBytes, b.written))
+}
+
+// DiscardUntil drops the bytes before offset, whether or not the relay has them.
+func (b *Buffer) DiscardUntil(offset int64) {
+	offset = max(offset, b.start)
+	b.discardedBytes += min(b.written, offset) - b.start
+	b.written = max(b.written, offset)
+	b.flushed = max(b.flushed, offset)
+	b.eraseUntil(offset)
+}
+
+func (b *Buffer) eraseUntil(offset int64) {
+	for segment := range b.listSegments(b.start, offset) {
+		clear(segment)
+	}
+	freed := b.chunks[:offset/chunkBytes-b.start/chunkBytes]
+	for _, chunk := range freed {
+		chunkPool.Put(chunk)
+	}
+	clear(freed)
+	b.chunks = b.chunks[len(freed):]
+	b.start = offset
+	b.NotifyWaiters()
+}
+
+// WriteFlushed writes the bytes to output as they are flushed. It returns nil once it has written all after EndInput.
+func (b *Buffer) WriteFlushed(ctx context.Context, output io.Writer) error {
+	b.Lock()
+	defer b.Unlock()
+	for b.WaitUntil(ctx, func() bool { return b.written < b.flushed || b.isEnded }) {
+		if b.IsWritten() {
+			return nil
+		}
+		if err := b.writeBlock(output); err != nil {
+			return err
+		}
+	}
+	return context.Cause(ctx)
+}
+
+// writeBlock writes a copy of the next bytes, and releases the mutex meanwhile.
+func (b *Buffer) writeBlock(output io.Writer) error {
+	memory := writePool.Get().(*[WriteBytes]byte)
+	defer writePool.Put(memory)
+	block := memory[:0]
+	for segment := range b.listSegments(b.written, min(b.flushed, b.written+WriteBytes)) {
+		block = append(block, segment...)
+	}
+	defer clear(block)
+	b.written += int64(len(block))
+	if b.DropsWrittenBytes {
+		b.eraseUntil(b.written)
+	}
+	b.Unlock()
+	defer b.Lock()
+	_, err := output.Write(block)
+	return err
+}
+
+// WaitUntil reports whether condition became true before ctx ended. It releases the mutex while it waits.
+func (b *Buffer) WaitUntil(ctx context.Context, condition func() bool) bool {
+	for !condition() {
+		if ctx.Err() != nil {
+			return false
+		}
+		if b.changed == nil {
+			b.changed = make(chan struct{})
+		}
+		changed := b.changed
+		b.Unlock()
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+		b.Lock()
+	}
+	return true
+}
+
+// NotifyWaiters makes every WaitUntil evaluate its condition.
+func (b *Buffer) NotifyWaiters() {
+	if b.changed != nil {
+		close(b.changed)
+		b.changed = nil
+	}
+}

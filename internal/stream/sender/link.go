@@ -1,0 +1,120 @@
+// Package sender is the sending side of the relay's event socket, for the Go client and the log follower.
+package sender
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/stream"
+)
+
+const reconnectInterval = 250 * time.Millisecond
+
+// ErrRefused reports a refusal that a later connection would get too.
+var ErrRefused = errors.New("the relay refused the source")
+
+// DialFunc connects to the relay that listens on socketPath.
+type DialFunc = func(ctx context.Context, socketPath string) (net.Conn, error)
+
+// Link keeps a connection to the relay. Only WriteInput is called concurrently with the other functions.
+type Link struct {
+	SocketPath string
+	Dial       DialFunc
+	// BeginAttempt rewinds the input before each connection attempt, and returns its hello.
+	BeginAttempt func() stream.Hello
+	// WriteInput writes to the connection until ctx ends, or returns nil at the end of the input.
+	WriteInput func(ctx context.Context, connection io.Writer) error
+	// HandleReply gets each of the relay's lines other than a refusal.
+	HandleReply func(reply stream.Message)
+	// EndAttempt gets the cause of an attempt's end. That is nil if the relay has closed the connection after the whole input.
+	EndAttempt func(cause error)
+	// ReportOutage gets the cause of the first attempt without an answer, and "" at the next answer.
+	ReportOutage func(reason string)
+
+	isAnswered, isInOutage bool
+}
+
+// Run connects again and again. It returns the cause of ctx, or an error that wraps ErrRefused.
+func (l *Link) Run(ctx context.Context) error {
+	for ctx.Err() == nil {
+		err := l.runAttempt(ctx)
+		if ctx.Err() != nil {
+			break
+		}
+		l.EndAttempt(err)
+		if errors.Is(err, ErrRefused) {
+			return err
+		}
+		if !l.isAnswered && !l.isInOutage {
+			l.isInOutage = true
+			l.ReportOutage(err.Error())
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(reconnectInterval):
+		}
+	}
+	return context.Cause(ctx)
+}
+
+func (l *Link) runAttempt(ctx context.Context) error {
+	l.isAnswered = false
+	hello := l.BeginAttempt()
+	hello.Version = stream.Version
+	hello.Warnings = true
+	connection, err := l.Dial(ctx, l.SocketPath)
+	if err != nil {
+		return err
+	}
+	var writer sync.WaitGroup
+	defer writer.Wait()
+	defer connection.Close()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { connection.Close() })
+
+	var isWritten atomic.Bool
+	writer.Go(func() {
+		_, err := connection.Write(stream.Append(nil, hello))
+		isWritten.Store(err == nil && l.WriteInput(ctx, connection) == nil)
+		// After a failed write, the reader still gets the relay's refusal.
+		if socket, canShutDown := connection.(interface{ CloseWrite() error }); canShutDown {
+			_ = socket.CloseWrite() // The reader notices a broken connection.
+		}
+	})
+	if err := l.readReplies(connection); !errors.Is(err, io.EOF) || !isWritten.Load() || !l.isAnswered {
+		return err
+	}
+	return nil
+}
+
+// readReplies returns the cause of the connection's end.
+func (l *Link) readReplies(connection io.Reader) error {
+	scanner := bufio.NewScanner(connection)
+	for scanner.Scan() {
+		reply, err := stream.Parse(scanner.Bytes())
+		if err != nil {
+			return fmt.Errorf("invalid reply from the relay: %w", err)
+		}
+		if refusal, isRefused := reply.(stream.Refused); isRefused && refusal.Retry {
+			return fmt.Errorf("the relay refused the connection: %s", refusal.Cause)
+		} else if isRefused {
+			return fmt.Errorf("%w: %s", ErrRefused, refusal.Cause)
+		}
+		l.isAnswered = true
+		if l.isInOutage {
+			l.isInOutage = false
+			l.ReportOutage("")
+		}
+		l.HandleReply(reply)
+	}
+	return fmt.Errorf("the connection to the relay ended: %w", cmp.Or(scanner.Err(), io.EOF))
+}
