@@ -141,6 +141,7 @@ func (m *machine) startRelay() {
 	}
 	env, runtime := nodetest.NewEnvironment(nodetest.GetRelayKey(0), faultyStore{m.store, m}, nil, m.readClock())
 	m.runtime = &heldRuntime{Runtime: runtime, fixture: m.fixture}
+	env.GetProgressAge = m.runtime.getProgressAge
 	env.Runtime, env.GetSettings = m.runtime, func() *node.Settings { return m.settings }
 	m.options.RawClock = relay.RawClock{BootID: fmt.Sprintf("%02d-%04d", slices.Index(m.fixture.machines, m), m.bootCount), Read: func() time.Duration { return m.rawOrigin + m.runtime.GetUptime() }}
 	m.options.ReadMonotonicClock = func() time.Duration { return m.options.RawClock.Read() + m.slewedTime }

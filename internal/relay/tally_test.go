@@ -45,6 +45,10 @@ type mockNode struct {
 	isSilent, dropsAnswers bool
 	// latency delays every answer, and reportLatency that to a report further.
 	latency, reportLatency time.Duration
+	// The node grants no upload before grantAt. Its queue has not moved since blockedAt, unless that is zero.
+	grantAt, blockedAt time.Time
+	// isReceiving makes the node show the progress of an upload, even if it is silent.
+	isReceiving bool
 	// reportRefusal, if set, answers reports.
 	reportRefusal *protocol.Refusal
 	tags          []codec.Digest
@@ -111,7 +115,7 @@ func (m *mockTally) answer(node *mockNode, request protocol.Message, now time.Ti
 		}
 		return &protocol.TimeResponse{Time: now.Add(m.timeOffset).UnixMilli()}
 	case *protocol.UploadRequest:
-		return &protocol.UploadResponse{IsGranted: true}
+		return node.answerUploadRequest(now)
 	case *protocol.EnrollRequest:
 		if m.areKeepersDown {
 			return nil
@@ -226,6 +230,9 @@ func (r *heldRuntime) completeCalls(isCutOff bool) (hasCompleted bool) {
 		latency := call.node.latency
 		if _, isReport := call.request.(*protocol.Report); isReport {
 			latency += call.node.reportLatency
+		}
+		if request, isUpload := call.request.(*protocol.UploadRequest); isUpload && now.Before(call.node.grantAt) {
+			latency += request.HoldTime
 		}
 		switch {
 		case call.node.dropsAnswers:

@@ -2,12 +2,37 @@ package transport
 
 import (
 	"reflect"
+	"slices"
 
+	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
+// maxBulkConnectionCount lets bulk requests to one node run in parallel. With a loss-based congestion control, one connection
+// carries only about 120 KB/s at a round trip of 150 ms and 1% loss.
+const maxBulkConnectionCount = 4
+
+// listConnections returns the connections to peer by connectionIndex, with nil for those that are not open. The caller holds the mutex.
+func (c *Client) listConnections(peer network.Collector) (connections [1 + maxBulkConnectionCount]*clientConnection) {
+	for index := range connections {
+		connections[index] = c.connections[endpoint{peer.PublicKey, peer.Address, index}]
+	}
+	return connections
+}
+
+// selectBulkIndex returns the index of the first bulk connection with the fewest pending calls. The caller holds the mutex.
+func (c *Client) selectBulkIndex(peer network.Collector) int {
+	var callCounts [1 + maxBulkConnectionCount]int
+	for index, connection := range c.listConnections(peer) {
+		if connection != nil {
+			callCounts[index] = len(connection.calls)
+		}
+	}
+	return 1 + slices.Index(callCounts[1:], slices.Min(callCounts[1:]))
+}
+
 // isBulkRequest reports whether request or its response can take long on a slow link. Between collectors such a request uses
-// a second connection, because TCP would deliver no later frame before it.
+// a connection of its own, because TCP would deliver no later frame before it.
 func isBulkRequest(request protocol.Message) bool {
 	switch request := request.(type) {
 	case *protocol.FetchRequest, *protocol.FileRequest:

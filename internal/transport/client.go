@@ -29,7 +29,7 @@ const (
 	stallPeriodCount = 2
 )
 
-// Client calls collectors, over one connection per node, and a second one for bulk requests. It is safe for concurrent use.
+// Client calls collectors, over one connection per node, and further ones for bulk requests. It is safe for concurrent use.
 type Client struct {
 	certificate     tls.Certificate
 	dial            DialFunc
@@ -48,7 +48,8 @@ type Client struct {
 type endpoint struct {
 	key     identity.PublicKey
 	address string
-	isBulk  bool
+	// connectionIndex is 0, or from 1 to maxBulkConnectionCount for bulk requests.
+	connectionIndex int
 }
 
 // NewClient returns a client that authenticates with key. If dial is nil, it uses Dial.
@@ -82,12 +83,16 @@ func NewRelayClient(key identity.PrivateKey, dial DialFunc) *Client {
 //
 // The error of a timeout wraps os.ErrDeadlineExceeded. Other calls fail with it only if the connection makes no progress.
 func (c *Client) Call(peer network.Collector, request protocol.Message, timeout time.Duration, done func(protocol.Message, error)) {
-	target := endpoint{key: peer.PublicKey, address: peer.Address, isBulk: !c.isSerial && isBulkRequest(request)}
+	isBulk := !c.isSerial && isBulkRequest(request)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.connections == nil {
 		go done(nil, fmt.Errorf("call %s: %w", peer.Name, net.ErrClosed))
 		return
+	}
+	target := endpoint{key: peer.PublicKey, address: peer.Address}
+	if isBulk {
+		target.connectionIndex = c.selectBulkIndex(peer)
 	}
 	connection := c.connections[target]
 	if connection == nil {
@@ -123,8 +128,8 @@ func (c *Client) GetProgressAge(peer network.Collector) (age time.Duration, isKn
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	var latest time.Time
-	for _, isBulk := range []bool{false, true} {
-		if connection := c.connections[endpoint{peer.PublicKey, peer.Address, isBulk}]; connection != nil && connection.progressAt.After(latest) {
+	for _, connection := range c.listConnections(peer) {
+		if connection != nil && connection.progressAt.After(latest) {
 			latest = connection.progressAt
 		}
 	}

@@ -161,8 +161,10 @@ func (c *clientConnection) failLocked(cause error) {
 	}
 	delete(c.client.connections, c.endpoint)
 	// An idle bulk connection on the same path would otherwise fail only at its next call.
-	if bulk := c.client.connections[endpoint{c.endpoint.key, c.endpoint.address, true}]; bulk != nil && len(bulk.calls) == 0 {
-		bulk.failLocked(cause)
+	for _, other := range c.client.listConnections(c.peer) {
+		if other != nil && other.endpoint.connectionIndex > 0 && len(other.calls) == 0 {
+			other.failLocked(cause)
+		}
 	}
 	if c.isHandshaking {
 		c.recordHandshakeFailure()

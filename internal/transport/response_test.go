@@ -54,7 +54,9 @@ func TestRelayClientRejectsResponsesThatCouldFillItsMemory(t *testing.T) {
 		assert.ExpectError(t, answerCall(t, NewRelayClient(key, nil), frame).Err, expectedError)
 	}
 	fullStatus := &protocol.Status{Rounds: make([]protocol.RoundStatus, protocol.MaxHeldRoundCount)}
-	for _, response := range []protocol.Message{fullStatus, &protocol.Confirmation{}, protocol.Refuse(protocol.Rejected, "reason")} {
+	for _, response := range []protocol.Message{
+		fullStatus, &protocol.Confirmation{}, &protocol.TimeResponse{}, &protocol.UploadResponse{}, protocol.Refuse(protocol.Rejected, "reason"),
+	} {
 		assert.RequireNoError(t, answerCall(t, NewRelayClient(key, nil), encodeFrame(1, response)).Err)
 	}
 }

@@ -14,8 +14,8 @@ const (
 	maxConnectionsPerKey = 4
 	// maxProtectionTime suffices for an enrollment and a report, and then gives another process of the key its turn.
 	maxProtectionTime = 30 * time.Second
-	// maxConnectionsPerCollector replaces it for a collector, whose up to 16 nodes share one key and have two connections each.
-	maxConnectionsPerCollector = 16 * 2 * maxConnectionsPerKey
+	// maxConnectionsPerCollector replaces it for a collector, whose up to 16 nodes share one key and have up to 5 connections each.
+	maxConnectionsPerCollector = 16 * 5 * maxConnectionsPerKey
 	// maxCollectorHandlers is the number of handlers that run at once for a collector's connection. For a relay's
 	// it is one. A handler that has returned does not count, whether or not it has responded.
 	maxCollectorHandlers = 64
@@ -49,7 +49,7 @@ const (
 // limits holds the limits that follow from Options, or that tests lower.
 type limits struct {
 	// maxHandshakes bounds the connections that are not authenticated yet. At the limit, the next one waits until
-	// a handshake ends. If none ends for handshakeStallTime, those that have run for twice as long are closed.
+	// a handshake ends, or until each slot has wasted handshakeStallTime. See pendingPool.
 	maxHandshakes      int
 	handshakeStallTime time.Duration
 	// handshakeTimeout bounds the wait for the first bytes of a connection, and then the handshake.

@@ -19,7 +19,7 @@ import (
 	"github.com/kalvane/kalcount/internal/transport/wire"
 )
 
-// holdingServer suspends every idle connection. It keeps the responder of each StatusRequest and SyncRequest, and echoes the rest.
+// holdingServer suspends every idle connection. It keeps the responder of each request for a status, a sync or a grant, and echoes the rest.
 type holdingServer struct {
 	*Server
 	peer           network.Collector
@@ -31,7 +31,7 @@ func startHoldingServer(t *testing.T, changeLimits ...func(*limits)) *holdingSer
 	s := &holdingServer{responders: make(chan func(protocol.Message), 1000)}
 	handler := func(peer identity.PublicKey, request protocol.Message, respond func(protocol.Message)) {
 		switch request.(type) {
-		case *protocol.StatusRequest, *protocol.SyncRequest:
+		case *protocol.StatusRequest, *protocol.SyncRequest, *protocol.UploadRequest:
 			s.responders <- respond
 		default:
 			transporttest.EchoUnlessStatus(peer, request, respond)

@@ -1,0 +1,70 @@
+package relay_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+func (n *mockNode) answerUploadRequest(now time.Time) *protocol.UploadResponse {
+	response := &protocol.UploadResponse{IsGranted: !now.Before(n.grantAt), ExpectedWait: max(n.grantAt.Sub(now), 0)}
+	if !n.blockedAt.IsZero() {
+		response.IdleTime = now.Sub(n.blockedAt)
+	}
+	return response
+}
+
+// newQueueFixture returns a relay whose node needs its enrollment again, and grants that 8 s after the round's end. That is more
+// than twice the stall timeout.
+func newQueueFixture(t *testing.T) (f *fixture, shard []*mockNode) {
+	f, shard = newClusterFixture(t, 3)
+	f.advanceTo(59.9)
+	shard[0].tags = nil
+	shard[0].grantAt = roundID.Time().Add(68 * time.Second)
+	return f, shard
+}
+
+func TestQueuedRelayStaysAndSendsFewRequests(t *testing.T) {
+	f, shard := newQueueFixture(t)
+	shard[0].requests = nil
+	f.requireConfirmation(68, shard, 2, 0, 0)
+	grantCount, probeCount := countRequests[protocol.UploadRequest](shard[0]), countRequests[protocol.StatusRequest](shard[0])
+	if grantCount > 7 || probeCount > 0 {
+		t.Errorf("the relay sent %d requests for a grant and %d probes, expected at most 7 and none", grantCount, probeCount)
+	}
+}
+
+func TestQueuedRelayLeavesASilentNode(t *testing.T) {
+	f, shard := newQueueFixture(t)
+	f.advanceTo(62)
+	shard[0].isSilent = true
+	f.requireConfirmation(65, shard, 1, 1, 0)
+}
+
+func TestRelayLeavesAQueueThatDoesNotMove(t *testing.T) {
+	f, shard := newQueueFixture(t)
+	shard[0].blockedAt = f.now
+	f.requireConfirmation(63.6, shard, 1, 1, 0)
+}
+
+func (r *heldRuntime) getProgressAge(peer network.Collector) (age time.Duration, isKnown bool) {
+	return 0, slices.ContainsFunc(r.fixture.tally.nodes, func(n *mockNode) bool { return n.address == peer.Address && n.isReceiving })
+}
+
+// The report takes 8 s, and the probes travel behind it.
+func TestSlowUploadIsNotRepeated(t *testing.T) {
+	for name, firstProgressSecond := range map[string]float64{"steady": 60.5, "after the relay has left the node": 62} {
+		t.Run(name, func(t *testing.T) {
+			f, shard := newClusterFixture(t, 3)
+			f.advanceTo(60.05)
+			shard[0].latency = 8 * time.Second
+			shard[1].latency = 900 * time.Millisecond
+			f.advanceTo(firstProgressSecond)
+			shard[0].isReceiving = true
+			f.requireConfirmation(68.1, shard, 1, 0, 0)
+		})
+	}
+}
