@@ -54,9 +54,9 @@ func (s *submission) recordProgress(instant time.Time) {
 	}
 }
 
-// pollEarlierUpload reports whether a node that the relay has left is still receiving the upload that is due, or has just done so.
+// pollEarlierUpload reports whether an upload is due while a node that the relay has left is receiving an earlier one, or just has.
 // A second one would halve the rate of both if the relay's own link is the slow one.
 func (s *submission) pollEarlierUpload(l *link, alarm *node.Alarm) bool {
-	isRepetition := s.runningUpload.kind == s.target.kind
-	return isRepetition && !alarm.PollElapsed(l.GetProgressTime(s.runningUpload.address, alarm.Now), failover.ProgressTimeout)
+	isUploadDue := s.target.kind == enrollRequest || s.target.kind == reportRequest
+	return isUploadDue && !alarm.PollElapsed(l.GetProgressTime(s.runningUpload.address, alarm.Now), failover.ProgressTimeout)
 }
