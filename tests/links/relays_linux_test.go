@@ -13,7 +13,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kalvane/kalcount/client"
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/mask"
 	"github.com/kalvane/kalcount/internal/network"
@@ -21,6 +20,7 @@ import (
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/relay"
+	"github.com/kalvane/kalcount/internal/stream"
 	"github.com/kalvane/kalcount/internal/transport"
 	"github.com/kalvane/kalcount/internal/transport/wire"
 	"github.com/kalvane/kalcount/internal/vector"
@@ -77,10 +77,11 @@ func (r *run) startRelay(index int, settings *node.Settings) *relay.Relay {
 	onConfirmation := sync.OnceFunc(func() { r.traffic.recordConfirmation(index) })
 	env := &node.Environment{
 		Runtime: process, Key: key, Store: nodetest.NewStore(), GetSettings: func() *node.Settings { return settings },
+		RawClock:       node.RawClock{BootID: "boot", Read: process.GetUptime},
 		GetProgressAge: process.client.GetProgressAge,
 		Logger:         slog.New(confirmationHandler{r.traffic.logger.With("relay", index).Handler(), onConfirmation}),
 	}
-	machine := relay.New(env, relay.Options{Masker: process, SourceMode: relay.BatchMode})
+	machine := relay.New(env, relay.Options{Masker: process})
 	r.relays.Go(func() { process.runSteps(machine) })
 	return machine
 }
@@ -92,9 +93,13 @@ func connectSourceOnce(t testing.TB, listener net.Listener, machine *relay.Relay
 			machine.ServeConnection(connection)
 		}
 	}()
-	source, err := client.Open(listener.Addr().String(), client.Options{Batch: true, OnUncounted: func(string) {}})
+	source, err := net.Dial("unix", listener.Addr().String())
 	assert.RequireNoError(t, err)
-	source.Abort()
+	defer source.Close()
+	_, err = source.Write(stream.Append(nil, stream.Hello{Version: stream.Version, Batch: true}))
+	assert.RequireNoError(t, err)
+	_, err = source.Read(make([]byte, 1))
+	assert.RequireNoError(t, err)
 }
 
 func (r *relayRuntime) runSteps(machine node.Machine) {
