@@ -22,14 +22,14 @@ const maxRoundID = 1 << 35
 
 const (
 	// FormatVersion is the version of new descriptors and results.
-	FormatVersion = 3
-	// uncheckedFormatVersion differs from FormatVersion only in that its vectors have no overflow words.
+	FormatVersion = 4
+	// uncheckedFormatVersion is the earliest that a round can run with. Its vectors have no overflow words.
 	uncheckedFormatVersion = 2
 )
 
 // Descriptor fixes everything about a round before it starts.
 type Descriptor struct {
-	// Version is FormatVersion, or 2 in a descriptor of protocol 2. It is absent in one of protocol 1.
+	// Version is FormatVersion, or 2 or 3 in a descriptor of that protocol. It is absent in one of protocol 1.
 	Version int     `cbor:"version,omitempty"`
 	Round   RoundID `cbor:"round"`
 	// Revision starts at 1. A higher revision replaces a lower one until the round has a proposal.
@@ -44,6 +44,9 @@ type Descriptor struct {
 	// The round runs on the tally's first TallyNodeCount slots. ShardCount is a multiple of it. Protocol 1 has neither.
 	TallyNodeCount int `cbor:"tally_node_count,omitempty"`
 	ShardCount     int `cbor:"shard_count,omitempty"`
+	// Each version rises by one when its file changes. Both are 0 before format 4.
+	MeasurementVersion uint64 `cbor:"measurement_version,omitempty"`
+	RosterVersion      uint64 `cbor:"roster_version,omitempty"`
 }
 
 // SignedDescriptor is a descriptor with the signatures of the tally and then of each keeper.
@@ -104,6 +107,9 @@ func (r *Round) validate() error {
 	}
 	if r.IsCurrentVersion() != r.Noise.IsSegmented() {
 		return fmt.Errorf("noise has the target_count %d in a descriptor of version %d", r.Noise.TargetCount, r.GetFormatVersion())
+	}
+	if r.Version < FormatVersion && max(r.MeasurementVersion, r.RosterVersion) > 0 {
+		return fmt.Errorf("format version %d has no measurement_version or roster_version", r.GetFormatVersion())
 	}
 	if err := r.validateShards(); err != nil {
 		return err
@@ -166,7 +172,7 @@ func (r *Round) VerifyDescriptorSignature(collector network.Collector, signature
 
 // IsCurrentVersion reports whether the round has a format that this release runs. Format 1 can only be verified.
 func (d *Descriptor) IsCurrentVersion() bool {
-	return d.Version == FormatVersion || d.Version == uncheckedFormatVersion
+	return d.Version >= uncheckedFormatVersion && d.Version <= FormatVersion
 }
 
 // GetFormatVersion returns the version of the format of the round's result.
