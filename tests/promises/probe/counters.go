@@ -12,6 +12,8 @@ const (
 	wordSize = 8
 	// maxNoise is about 20 sigma. A masked word is that close to a multiple of record.Unit with probability 2^-9.
 	maxNoise = 1 << 10
+	// maxCount is 4,096 of the largest events, and a bin gets fewer than 100 in a round. It rejects big-endian integers.
+	maxCount = 1 << 52
 	// minWordCount and minNonzeroCount reject padding, and accept one relay's counts among the other relays' empty bins.
 	minWordCount, minNonzeroCount = 64, 8
 )
@@ -44,7 +46,7 @@ func containsCounterWords(content []byte) bool {
 		wordCount, nonzeroCount := 0, 0
 		for offset := alignment; offset+wordSize <= len(content); offset += wordSize {
 			word := binary.LittleEndian.Uint64(content[offset:])
-			if !isNearUnitMultiple(word) {
+			if !isNearUnitMultiple(word) || word+maxNoise > maxCount {
 				wordCount, nonzeroCount = 0, 0
 				continue
 			}

@@ -3,6 +3,7 @@ package probe
 import (
 	"encoding/binary"
 	"fmt"
+	"math/bits"
 	"math/rand/v2"
 	"testing"
 
@@ -21,6 +22,8 @@ func TestContainsUnmaskedCounters(t *testing.T) {
 		"noise":            {drawNoise, true},
 		"counts and noise": {func(index int) int64 { return getCount(index) + drawNoise(index) }, true},
 		"masked counts":    {func(index int) int64 { return getCount(index) + int64(random.Uint64()) }, false},
+		"large counts":     {func(index int) int64 { return getCount(index) << 20 }, true},
+		"big-endian times": {func(index int) int64 { return int64(bits.ReverseBytes64(uint64(3_000_000 + 1001*index))) }, false},
 		"zeros":            {func(int) int64 { return 0 }, false},
 	} {
 		content := []byte("header:")

@@ -35,7 +35,7 @@ type session struct {
 	heartbeats []heartbeat
 	// receivedOffset and sentOffset are offsets in data, and acknowledgedIndex is an index in heartbeats.
 	receivedOffset, sentOffset, acknowledgedIndex int
-	isClosing, isReplayDue, hasTornLine           bool
+	isClosing, isReplayDue, isDamaged             bool
 }
 
 type heartbeat struct {
@@ -86,7 +86,6 @@ func (s *session) write(data []byte) {
 			s.heartbeats = append(s.heartbeats, written)
 		}
 		s.data = append(s.data, data...)
-		s.hasTornLine = s.hasTornLine || !bytes.HasSuffix(s.data, []byte("\n"))
 	})
 }
 
@@ -198,7 +197,7 @@ func (s *session) handleReply(kind string, body []byte) bool {
 	case "refused":
 		return fields.Retry
 	case "error":
-		return s.hasTornLine
+		return s.isDamaged
 	}
 	return kind == "welcome"
 }

@@ -130,6 +130,9 @@ func (s *Source) Replay() { s.carrier.replay() }
 // DamageFrame applies damage to the next frame that has events.
 func (s *Source) DamageFrame(damage Damage) {
 	s.runStep(func(_, _ time.Time) { s.nextDamage = damage })
+	if connected, isSession := s.carrier.(*session); isSession {
+		connected.update(func() { connected.isDamaged = true })
+	}
 }
 
 // SaveSnapshot returns a function that reverts the producer's memory to its present state. The clocks are not reverted.
