@@ -2,9 +2,11 @@ package paths_test
 
 import (
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -86,16 +88,29 @@ func formatStreams(streamCount int) string {
 	return strings.Repeat(fmt.Sprintf(`{"type":"exit_stream","port":80,"bytes_read":%d,"bytes_written":0}`+"\n", streamBytes), streamCount)
 }
 
+const pythonDaemon = `
+import json, sys
+from kalcount_source import Source
+
+with Source("alice/events.sock") as source:
+    for line in sys.stdin:
+        source.send_event(json.loads(line))
+`
+
 func TestEventsOfThePythonSourceArePublished(t *testing.T) {
 	requireTools(t, "python3")
 	d := newDeployment(t)
 	program, err := os.ReadFile(filepath.Join(getRepository(t), "examples", "python-source", "kalcount_source.py"))
 	assert.RequireNoError(t, err)
 	d.writeFile("kalcount_source.py", string(program))
-	d.writeFile("events.jsonl", formatStreams(250))
 	d.startPortMeasurement()
+	daemon := exec.Command("python3", "-c", pythonDaemon)
+	input, err := daemon.StdinPipe()
+	assert.RequireNoError(t, err)
+	d.startCommand("daemon", daemon)
 	d.measureOtherPorts(streamBytes, func() int64 {
-		runTool(t, d.directory, "sh", "-c", "python3 kalcount_source.py alice/events.sock < events.jsonl")
+		_, err := io.WriteString(input, formatStreams(250))
+		assert.RequireNoError(t, err)
 		return 250 * streamBytes
 	})
 }

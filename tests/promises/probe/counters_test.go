@@ -23,8 +23,10 @@ func TestContainsUnmaskedCounters(t *testing.T) {
 		"counts and noise": {func(index int) int64 { return getCount(index) + drawNoise(index) }, true},
 		"masked counts":    {func(index int) int64 { return getCount(index) + int64(random.Uint64()) }, false},
 		"large counts":     {func(index int) int64 { return getCount(index) << 20 }, true},
-		"big-endian times": {func(index int) int64 { return int64(bits.ReverseBytes64(uint64(3_000_000 + 1001*index))) }, false},
-		"zeros":            {func(int) int64 { return 0 }, false},
+		"big-endian uptimes and times": {func(index int) int64 {
+			return int64(bits.ReverseBytes64([]uint64{3e6, 3e6, 18e11}[index%3] + uint64(1001*index)))
+		}, false},
+		"zeros": {func(int) int64 { return 0 }, false},
 	} {
 		content := []byte("header:")
 		for index := range 128 {
