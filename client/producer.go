@@ -102,8 +102,8 @@ func (p *producer) writeDueHeartbeat(now time.Time) {
 func (p *producer) writeHeartbeat(now time.Time, isLast bool) {
 	stamp := p.readStamp(now)
 	p.checksumEvents()
-	if !p.recorder.IsRunCurrent() {
-		if p.writer.GetLatestHeartbeat().Source != "" {
+	if hasSource := p.writer.GetLatestHeartbeat().Source != ""; !hasSource || !p.recorder.IsRunCurrent() {
+		if hasSource {
 			p.log.LogOnce("kalcount: the current round will not count", "another daemon uses this source's run file, or it was removed")
 		}
 		p.startRun(true)
@@ -140,6 +140,7 @@ func (p *producer) admitEvent(byteCount int) (tick int64, err error) {
 		p.writeDueHeartbeat(p.options.Now())
 	}
 	open := &p.frames[len(p.frames)-1]
+	tick = open.position.TimeMilliseconds / 1000
 	if err != nil {
 		p.status.SentCount++
 		p.status.DiscardedCount++
@@ -147,7 +148,7 @@ func (p *producer) admitEvent(byteCount int) (tick int64, err error) {
 	} else {
 		open.pendingCount++
 	}
-	return open.position.TimeMilliseconds / 1000, err
+	return tick, err
 }
 
 func (p *producer) makeSpace(byteCount int) error {
@@ -167,6 +168,9 @@ func (p *producer) makeSpace(byteCount int) error {
 }
 
 func (p *producer) recordLoss() {
+	if !p.options.Undated && p.sendErr == nil {
+		p.writeDueHeartbeat(p.options.Now())
+	}
 	p.hasLoss = true
 	p.writer.SkipSequence()
 }

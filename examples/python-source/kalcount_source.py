@@ -1,530 +1,465 @@
-"""A kalcount event source with reconnect and resend. See docs/event-protocol.md.
+"""A producer of kalcount's event protocol 2, for a daemon in Python. See docs/event-protocol.md.
 
-As a program, it sends the JSON objects on standard input, one a line:
+    with Source("relay/events.sock") as source:
+        source.send_event({"type": "exit_circuit"})
 
-    python3 kalcount_source.py relay-0/events.sock < events.jsonl
+With log_path, it appends its stream to that file, for `kalcount send --follow`, and never connects to the relay.
+A job needs no library: run it as `kalcount send --socket relay/events.sock -- python3 job.py`.
 
-The program is a batch source, which covers no time. A daemon uses the class Source.
-
-Unlike the Go client, it sends even a large tick only once it is closed, and cannot
-zero the events that it releases.
+Unlike the Go client, it sends even a large frame only once it is closed, and cannot zero the events that it releases.
 """
 
-import argparse
-import asyncio
-import codecs
+import collections
 import contextlib
 import fcntl
 import json
 import logging
-import math
-import mmap
 import os
 import re
 import secrets
-import signal
 import socket
-import stat
-import sys
 import threading
 import time
-from collections.abc import Mapping
+import weakref
+import zlib
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+from typing import Any
 
 RECONNECT_SECONDS = 0.25
-SYNC_TIMEOUT_SECONDS = 2
 RETENTION_SECONDS = 900
-BUFFER_BYTES = 64 << 20
-READ_BYTES = 256 << 10
+BUFFER_BYTES = 192 << 20
 MAX_LOGGED_COUNT = 32
-MIN_STEP_SECONDS = 1
-MAX_READ_SECONDS = 0.1
-MAX_SIGNAL_DELAY_SECONDS = 0.2
-# A brace that may begin an event: any that is not closed before a quote or the next one, unlike that of "{main}".
-EVENT_START_PATTERN = re.compile(rb'\{[^{}"]*([{"]|$)')
+BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
 
 logger = logging.getLogger("kalcount_source")
+logged_messages: set[str] = set()
+encode_json = json.JSONEncoder(separators=(",", ":"), allow_nan=False, check_circular=False).encode
 
 
-def encode_line(value: object) -> bytes:
-    """Encode value as one line of JSON, in which a non-finite float is null."""
+def log_once(message: str) -> None:
+    """Logs each message once, because an entry per event would be a count."""
+    if message not in logged_messages and len(logged_messages) < MAX_LOGGED_COUNT:
+        logged_messages.add(message)
+        logger.warning("kalcount: %s", message)
+
+
+def encode_event(event: Mapping[str, object]) -> bytes:
     try:
-        text = json.dumps(value, separators=(",", ":"), ensure_ascii=False, allow_nan=False)
-    except ValueError:
-        return encode_line(json.loads(json.dumps(value), parse_constant=lambda _: None))
-    return text.encode(errors="backslashreplace") + b"\n"
+        return encode_json(event).encode()
+    except (TypeError, ValueError):
+        # JSON has no NaN or infinity, so they become null.
+        return encode_json(json.loads(json.dumps(dict(event)), parse_constant=lambda _: None)).encode()
 
 
-def find_run_directory(socket_path: str) -> str:
-    """Return the directory beside the socket that socket_path leads to."""
-    return os.path.realpath(socket_path) + ".sources"
+class RunFile:
+    """The file SOCKET.sources/NAME, through which each run names its predecessor."""
+
+    def __init__(self, socket_path: str, name: str | None) -> None:
+        self._directory = Path(os.path.realpath(socket_path) + ".sources")
+        self._requested_name = name
+        self._path: Path | None = None
+        self._descriptor: int | None = None
+
+    def record_run(self, run: str) -> tuple[str, str]:
+        """Returns the previous run and the source. Raises OSError or ValueError."""
+        paths = [self._directory / self._requested_name] if self._requested_name else self._list_paths()
+        # A second daemon proceeds without the lock, so that it breaks the chain.
+        if not any(self._open_file(path) for path in paths):
+            self._open_file(paths[0])
+        assert self._descriptor is not None
+        previous, source = os.pread(self._descriptor, 128, 0).decode().split()
+        os.pwrite(self._descriptor, run.encode(), 0)
+        os.fsync(self._descriptor)
+        return previous, source
+
+    def has_run(self, run: str) -> bool:
+        if self._path is None or self._descriptor is None:
+            return False
+        try:
+            is_same_file = os.path.samestat(self._path.stat(), os.fstat(self._descriptor))
+            return is_same_file and os.pread(self._descriptor, len(run), 0) == run.encode()
+        except OSError:
+            return False
+
+    def close(self) -> None:
+        if self._descriptor is not None:
+            os.close(self._descriptor)
+            self._descriptor = None
+
+    def _list_paths(self) -> list[Path]:
+        paths = [path for path in self._directory.iterdir() if re.fullmatch("[a-z0-9-]+", path.name)]
+        if not paths:
+            raise ValueError(f"{self._directory} has no run file: declare the source in the relay's configuration")
+        return sorted(paths, key=lambda path: (path != self._path, path))
+
+    def _open_file(self, path: Path) -> bool:
+        """Returns whether it has locked the file too."""
+        self.close()
+        self._path = path
+        self._descriptor = os.open(path, os.O_RDWR)
+        try:
+            fcntl.flock(self._descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except OSError:
+            return False
+        return True
 
 
-def sync_directory(path: str) -> None:
-    """Make the entries of the directory at path durable."""
-    directory = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(directory)
-    finally:
-        os.close(directory)
+class LogOutput:
+    """Appends a stream to a log."""
+
+    def __init__(self, path: str) -> None:
+        self.must_reopen = True
+        self._path = path
+        self._descriptor: int | None = None
+        self._expected_size = 0
+        self._has_failed = False
+
+    def is_intact(self) -> bool:
+        """Returns False once after a failed write, a truncation, or a write by another program."""
+        size = 0 if self._descriptor is None else os.fstat(self._descriptor).st_size
+        is_intact = size == self._expected_size
+        self._expected_size = size
+        return is_intact
+
+    def write_block(self, block: bytes) -> None:
+        try:
+            if self.must_reopen:
+                descriptor = os.open(self._path, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o640)
+                self.close_descriptor()
+                self._descriptor = descriptor
+                self._expected_size = os.fstat(descriptor).st_size
+                self.must_reopen = False
+            assert self._descriptor is not None
+            if os.write(self._descriptor, block) < len(block):
+                raise OSError("the write is incomplete")
+        except OSError as error:
+            self._has_failed = True
+            log_once(f"cannot write the log: {error}")
+        self._expected_size += len(block)
+
+    def finish_stream(self, timeout_seconds: float) -> bool:
+        self.close_descriptor()
+        return not self._has_failed
+
+    def close_descriptor(self) -> None:
+        if self._descriptor is not None:
+            os.close(self._descriptor)
+            self._descriptor = None
 
 
-def create_empty_file(path: str) -> threading.Thread | None:
-    """Create a file of the run directory, if that is possible, and return the thread that makes it durable."""
-
-    def sync_entry() -> None:
-        with contextlib.suppress(OSError):
-            sync_directory(os.path.dirname(path))
-
-    try:
-        os.close(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600))
-        (thread := threading.Thread(target=sync_entry)).start()
-    except OSError:
-        return None
-    except RuntimeError:  # The process cannot start a thread.
-        sync_entry()
-        return None
-    return thread
-
-
-class BatchRecord:
-    """The file that keeps a relay in batch mode from reporting without a batch. It is locked until the exit."""
+class SocketOutput:
+    """Sends a stream to the relay from two threads, and resends what the relay has not received."""
 
     def __init__(self, socket_path: str) -> None:
-        self._directory = find_run_directory(socket_path)
-        self._start_ms = int(time.time() * 1000)
-        self._path = ""
+        self._socket_path = socket_path
+        self._connection: socket.socket | None = None
+        # The condition guards the following attributes. A block has its monotonic time and its bytes.
+        self._changed = threading.Condition()
+        self._unsent: collections.deque[tuple[float, bytes]] = collections.deque()
+        self._unreceived: collections.deque[tuple[float, bytes]] = collections.deque()
+        self._is_connected = False
+        self._is_ended = False
+        self._is_written = False
+        self._is_stopped = False
+        self._has_discarded = False
+        # These attributes belong to the thread that reads replies.
+        self._is_confirmed = False
+        self._problem = ""
+        self._thread = threading.Thread(target=self._run_connections, daemon=True)
+        self._thread.start()
 
-    def save_state(self, end_ms: int, source_id: str) -> None:
-        """Record when the batch has ended, or 0, and the source's ID, or "" if the batch has failed."""
-        with contextlib.suppress(OSError):
-            if not self._path:  # The relay does not test the lock under this name.
-                path = f"{self._directory}/batch-{secrets.token_hex(16)}-{self._start_ms}"
-                descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600)
-                self._path = path
-                os.fchmod(descriptor, 0o644)
-                fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            path = f"{self._directory}/batch-run-{self._start_ms}-{end_ms}-{source_id or secrets.token_hex(16)}"
-            if path != self._path:
-                os.rename(self._path, path)
-                self._path = path
-                sync_directory(self._directory)
+    def is_intact(self) -> bool:
+        return True
 
-    def remove_file(self) -> None:
-        """Durably remove the record."""
-        with contextlib.suppress(OSError):
-            os.remove(self._path)
-            sync_directory(self._directory)
+    def write_block(self, block: bytes) -> None:
+        with self._changed:
+            now = time.monotonic()
+            # Empty frames expire like others, or only idle relays would survive a long outage.
+            size = len(block) + sum(len(data) for _, data in self._unsent)
+            while self._unsent and (size > BUFFER_BYTES or now - self._unsent[0][0] > RETENTION_SECONDS):
+                size -= len(self._unsent.popleft()[1])
+                self._has_discarded = True
+            self._unsent.append((now, block))
+            self._changed.notify_all()
 
+    def finish_stream(self, timeout_seconds: float) -> bool:
+        """Returns whether the relay has received every frame, and has counted the last one."""
+        with self._changed:
+            self._is_ended = True
+            self._changed.notify_all()
+        self._thread.join(timeout_seconds)
+        is_confirmed = self._is_confirmed and not self._thread.is_alive()
+        self._is_stopped = True
+        self._shut_down_connection()
+        return is_confirmed and not self._has_discarded
 
-def is_torn_line(line: bytes) -> bool:
-    """Return whether a last line without a newline is the start of an event."""
-    text = line.removeprefix(codecs.BOM_UTF8).strip()
-    try:
-        json.loads(text)
-    except (ValueError, RecursionError) as error:
-        if isinstance(error, json.JSONDecodeError) and text.startswith(b"{") and text.endswith(b"}"):
-            return error.pos >= len(error.doc) or error.msg.startswith("Unterminated string")
-        return text.startswith(b"{") and bool(EVENT_START_PATTERN.search(text))
-    return False
+    def close_descriptor(self) -> None:
+        if self._connection and self._connection.fileno() >= 0:
+            os.close(self._connection.detach())
 
+    def _shut_down_connection(self) -> None:
+        with self._changed, contextlib.suppress(OSError):
+            self._is_connected = False
+            self._changed.notify_all()
+            if self._connection:
+                self._connection.shutdown(socket.SHUT_RDWR)
 
-def read_clock_origin() -> float:
-    """Return the wall clock minus the monotonic clock, which only a step changes."""
-    while True:  # A stall between the two readings would look like a step.
-        uptime, now = time.monotonic(), time.time()
-        if time.monotonic() - uptime <= MAX_READ_SECONDS:
-            return now - uptime
+    def _run_connections(self) -> None:
+        while not self._is_stopped:
+            try:
+                with socket.socket(socket.AF_UNIX) as self._connection:
+                    self._connection.connect(self._socket_path)
+                    self._serve_connection(self._connection)
+                if self._is_written:
+                    return
+            except (OSError, ValueError) as error:
+                self._report_problem(f"cannot connect to the relay: {error}")
+            with self._changed:
+                self._unsent.extendleft(reversed(self._unreceived))
+                self._unreceived.clear()
+            time.sleep(RECONNECT_SECONDS)
 
+    def _serve_connection(self, connection: socket.socket) -> None:
+        self._is_connected = True
+        self._is_written = False
+        writer = threading.Thread(target=self._write_blocks, args=(connection,), daemon=True)
+        writer.start()
+        try:
+            incomplete_line = b""
+            while data := connection.recv(1 << 16):
+                *lines, incomplete_line = (incomplete_line + data).split(b"\n")
+                for line in lines:
+                    self._handle_reply(*json.loads(line))
+        finally:
+            self._shut_down_connection()
+            writer.join()
 
-class Stream:
-    """The ticks of one source ID, which ends at a clock step."""
+    def _write_blocks(self, connection: socket.socket) -> None:
+        with contextlib.suppress(OSError):  # The other thread notices a broken connection.
+            connection.sendall(b'["hello",{"version":2,"warnings":true}]\n')
+            while block := self._take_block():
+                connection.sendall(block)
+            connection.shutdown(socket.SHUT_WR)
 
-    def __init__(self) -> None:
-        self.source_id = secrets.token_hex(16)
-        self.clock_origin = read_clock_origin()
-        self.started_at = self.compute_time()
-        self.start = int(self.started_at)
-        self.open = self.start  # The tick of new events; earlier ticks are closed.
-        self.released = self.start - 1  # The last acknowledged or discarded tick.
-        self.ticks: dict[int, bytearray] = {}  # Ticks with events, ascending.
-        self.is_finished = False  # A goodbye follows the open tick.
-        self.step_seconds = 0.0  # The total size of the steps that have ended this stream and later ones.
-        self.stepped_at = 0.0  # The latest time that the clock showed before or after one of them.
-        self.closed_at = 0.0
-        self.is_delivered = False  # The goodbye has been written to the current connection.
-        self.undecided_reason = ""  # Of a batch's bye whose round can still count. Later connections ask again.
-        self.connection: socket.socket | None = None  # It has sent the hello, and no task serves it yet.
+    def _take_block(self) -> bytes:
+        """Returns no bytes at the end of the stream or of the connection."""
+        with self._changed:
+            self._changed.wait_for(lambda: self._unsent or self._is_ended or not self._is_connected)
+            self._is_written = self._is_connected and not self._unsent
+            if self._is_written or not self._is_connected:
+                return b""
+            self._is_confirmed = False
+            self._unreceived.append(self._unsent.popleft())
+            return self._unreceived[-1][1]
 
-    def compute_time(self) -> float:
-        """Return the current time, had the clock not stepped since the stream began."""
-        return self.clock_origin + time.monotonic()
+    def _handle_reply(self, name: str, argument: Any) -> None:
+        if name == "received":
+            self._drop_received(argument)
+        elif name == "ack":
+            self._is_confirmed = not argument["reason"]
+            self._report_problem(argument["reason"] and f"the relay does not count events: {argument['reason']}")
+        elif name == "error":
+            # The offset of a syntax error depends on the lengths of the event's values.
+            log_once(f"the relay rejected an event: {argument['cause'].partition(' at byte ')[0]}")
+        elif name == "warning":
+            log_once(f"an event does not match the measurement: {argument['cause']}")
+        elif name == "refused":
+            self._is_confirmed = False
+            self._is_stopped = self._is_stopped or not argument["retry"]
+            raise ConnectionRefusedError(argument["cause"])
 
-    def get_step_fields(self) -> dict[str, int]:
-        """Return the fields with which hello and goodbye report the clock steps."""
-        return {"step_ms": int(self.step_seconds * 1000), "stepped_at_ms": int(self.stepped_at * 1000)}
+    def _drop_received(self, byte_count: int) -> None:
+        with self._changed:
+            while byte_count > 0:
+                created_at, block = self._unreceived.popleft()
+                if byte_count < len(block):
+                    self._unreceived.appendleft((created_at, block[byte_count:]))
+                byte_count -= len(block)
+
+    def _report_problem(self, problem: str) -> None:
+        if problem != self._problem:
+            self._problem = problem
+            logger.log(logging.WARNING if problem else logging.INFO, "kalcount: %s", problem or "events count")
 
 
 class Source:
-    """An event source. Create and use it in one running event loop.
+    """One run of a daemon, which must pass on every event from here to close. Any thread may call the methods.
 
-    It covers the time until close, so it must get every event of that time, unless is_batch is set.
+    Create it after a daemonizing fork. A child's first event starts a new run, which costs the current round.
     """
 
-    def __init__(self, socket_path: str, is_batch: bool = False) -> None:
+    def __init__(
+        self,
+        socket_path: str,
+        source: str | None = None,
+        event_types: Sequence[str] | None = None,
+        log_path: str | None = None,
+    ) -> None:
         self._socket_path = socket_path
-        self._is_batch = is_batch
-        self._streams: list[Stream] = []  # Each has a connection of its own, and only the last records events.
-        self._tasks: set[asyncio.Task[None]] = set()
-        self._sync_thread: threading.Thread | None = None
-        self._buffered_bytes = 0
-        self._loop = asyncio.get_running_loop()
-        self._process_id, self._thread_id = os.getpid(), threading.get_ident()
-        self._refusal_flag = mmap.mmap(-1, 1)  # Set for a refused event. Forked processes share this byte.
-        self._first_event_tick = math.inf
-        self._all_counted = True
-        self._is_in_outage = False
-        self._logged: set[str] = set()
-        self._closing = asyncio.Event()
-        self.source_id = ""  # The ID that records new events.
-        self.has_bye = False  # The relay has answered every goodbye.
-        self._start_stream()
+        self._log_path = log_path and os.path.abspath(log_path)
+        self._event_types = event_types
+        self._run_file = RunFile(socket_path, source)
+        self._closed = threading.Event()
+        # The lock guards the following attributes.
+        self._lock = threading.Lock()
+        self._output: LogOutput | SocketOutput | None = None
+        self._heartbeat: dict[str, Any] = {}
+        self._lines: list[bytes] = []
+        self._is_frame_lost = False
+        self._has_loss = False
+        # The Unix second of the open frame. It is None if there is none, as after close or in a forked child.
+        self._second: int | None = None
+        with self._lock:
+            self._start_process(is_after_loss=False)
+        open_sources.add(self)
+
+    def __enter__(self) -> "Source":
+        return self
+
+    def __exit__(self, _type: object, error: BaseException | None, _traceback: object) -> None:
+        """Takes any exception but SystemExit and KeyboardInterrupt for a crash."""
+        if isinstance(error, Exception):
+            self.abort()
+        else:
+            self.close()
 
     def send_event(self, event: Mapping[str, object]) -> int:
-        """Record event without waiting, and return the tick that it is filed under."""
+        """Returns the Unix second that decides the event's round."""
         try:
-            line = encode_line(dict(event))
-        except Exception:
-            self._refusal_flag[0] = 1
+            line = encode_event(event)
+        except BaseException:
+            self.report_loss()
             raise
-        return self.send_line(line)
+        return self._append_line(line)
 
-    def send_line(self, text: bytes) -> int:
-        """Record text like send_event, as exactly one event line. The relay validates it."""
-        if self._closing.is_set() or not self._streams:
-            raise RuntimeError("the source is closed or the relay has refused it")
-        if not self._is_owner_thread():
-            self._refusal_flag[0] = 1
-            raise RuntimeError("the source belongs to another process or thread")
-        line = text.removesuffix(b"\n").replace(b"\n", b"\t") + b"\n"
-        if line.startswith(b"["):  # It would be a control line.
-            line = b" " + line
-        self._advance_clock()
-        stream = self._streams[-1]
-        self._first_event_tick = min(self._first_event_tick, stream.open)
-        if stream.open > stream.released:  # Otherwise the open tick was discarded.
-            stream.ticks.setdefault(stream.open, bytearray()).extend(line)
-            self._buffered_bytes += len(line)
-        return stream.open
+    def send_line(self, line: bytes) -> int:
+        """Sends an event that is already JSON. Whatever line holds, it is one event line in the stream."""
+        return self._append_line(line.replace(b"\n", b"\t"))
 
-    def discard_open_tick(self) -> None:
-        """Declare a loss, so that the relay does not report the round, unless no event has been recorded."""
-        self._advance_clock()
-        if self._streams and self._first_event_tick < math.inf:
-            self._discard_ticks(self._streams[-1], self._streams[-1].open)
+    def report_loss(self) -> None:
+        """Declares that the daemon has just lost an event, which costs the current round."""
+        with self._lock:
+            if not self._closed.is_set():
+                self._write_due_heartbeat()
+                self._is_frame_lost = True
 
-    async def wait_for_space(self) -> None:
-        """Wait until half of the buffer is free. A batch job calls it, because a full buffer discards a tick."""
-        while self._streams and not self._closing.is_set() and self._buffered_bytes > BUFFER_BYTES // 2:
-            await asyncio.sleep(RECONNECT_SECONDS)
+    def reopen_log(self) -> None:
+        """Continues in the file that now has log_path. A signal handler may call it."""
+        if isinstance(self._output, LogOutput):
+            self._output.must_reopen = True
 
-    async def close(self, timeout_seconds: float = 60) -> bool:
-        """Say goodbye, and return whether the relay counted every event."""
-        if self._streams:
-            self._advance_clock()
-            self._streams[-1].is_finished = True
-            self._streams[-1].closed_at = time.time()
-        self._closing.set()
+    def close(self, timeout_seconds: float = 60) -> bool:
+        """Ends the run. Returns True if no event was lost, and the log has the last frame or the relay counts it."""
+        with self._lock:
+            if self._output and not self._write_heartbeat(is_last=True):
+                self._write_heartbeat(is_last=True)
+            output = self._stop_run()
+        return output is not None and output.finish_stream(timeout_seconds) and not self._has_loss
+
+    def abort(self) -> None:
+        """Ends the run like a crash, which costs the current round."""
+        with self._lock:
+            output = self._stop_run()
+        if output:
+            output.finish_stream(0)
+
+    def _append_line(self, line: bytes) -> int:
+        with self._lock:
+            if int(time.time()) != self._second:
+                self._write_due_heartbeat()
+            self._lines.append(b" " + line if line[:1] == b"[" else line)
+            return self._second or 0
+
+    def _start_process(self, is_after_loss: bool) -> None:
+        self._output = LogOutput(self._log_path) if self._log_path else SocketOutput(self._socket_path)
+        self._start_run(is_after_loss)
+        threading.Thread(target=self._run_timer, daemon=True).start()
+
+    def _leave_parent_run(self) -> None:
+        """Runs in a forked child, whose frames would otherwise pass for repeats of its parent's."""
+        self._lock = threading.Lock()
+        is_closed = self._closed.is_set()
+        self._closed = threading.Event()
+        if output := self._stop_run():
+            output.close_descriptor()
+        if not is_closed:
+            self._closed.clear()
+
+    def _stop_run(self) -> LogOutput | SocketOutput | None:
+        output = self._output
+        self._output = None
+        self._second = None
+        self._lines = []
+        self._closed.set()
+        self._run_file.close()
+        return output
+
+    def _run_timer(self) -> None:
+        while not self._closed.wait(1 - time.time() % 1):
+            with self._lock:
+                if not self._closed.is_set():
+                    self._write_due_heartbeat()
+
+    def _write_due_heartbeat(self) -> None:
+        if self._closed.is_set():
+            raise ValueError("the source is closed")
+        if self._output is None:
+            self._start_process(is_after_loss=True)
+        elif int(time.time()) != self._second:
+            self._write_heartbeat(is_last=False)
+
+    def _start_run(self, is_after_loss: bool) -> None:
+        run = secrets.token_hex(8)
+        self._heartbeat = {"source": "", "run": run, "previous": "", "sequence": 0, "boot": ""}
         try:
-            await asyncio.wait_for(asyncio.gather(*self._tasks), timeout_seconds)
-        except asyncio.TimeoutError:
-            if reason := next((stream.undecided_reason for stream in self._streams if stream.undecided_reason), ""):
-                self._all_counted = False
-                self._log_once(logging.ERROR, f"events may still count after {timeout_seconds} seconds: {reason}")
-            else:
-                self._report_loss(f"no bye within {timeout_seconds} seconds")
-        else:
-            if self._streams:
-                self._report_loss("the connection's task was cancelled or has failed before the bye")
-        return self._all_counted
+            previous, source = self._run_file.record_run(run)
+            boot = BOOT_ID_PATH.read_text().strip()
+            self._heartbeat.update(source=source, previous="" if is_after_loss else previous, boot=boot)
+        except (OSError, ValueError) as error:
+            # The daemon carries traffic regardless, and the empty source tells the relay so.
+            log_once(f"the relay cannot count this source until it can start a run: {error}")
+        if self._event_types is not None:
+            self._heartbeat["event_types"] = list(self._event_types)
+        self._lines = []
+        self._read_clocks()
+        self._write_frame(separator=b"\n")
 
-    def _is_owner_thread(self) -> bool:
-        """Return whether this thread runs the event loop or, while that is stopped, has created the source."""
-        if os.getpid() != self._process_id:
+    def _write_heartbeat(self, is_last: bool) -> bool:
+        """Returns False if it has started a new run instead."""
+        assert self._output
+        self._read_clocks()
+        if not self._heartbeat["source"] or not self._run_file.has_run(self._heartbeat["run"]):
+            self._has_loss = self._has_loss or bool(self._lines)
+            self._start_run(is_after_loss=True)
             return False
-        with contextlib.suppress(RuntimeError):
-            if asyncio.get_running_loop() is self._loop:
-                return True
-        return threading.get_ident() == self._thread_id and not self._loop.is_running()
+        is_frame_lost = not self._output.is_intact() or self._is_frame_lost
+        self._has_loss = self._has_loss or is_frame_lost
+        self._heartbeat["sequence"] += 2 if is_frame_lost else 1
+        self._heartbeat["last"] = is_last
+        self._write_frame(separator=b"")
+        return True
 
-    def _start_stream(self) -> None:
-        self._streams.append(stream := Stream())
-        self.source_id = stream.source_id
-        # The task starts only at the caller's next await, and the relay must learn of a crash before that.
-        if len(self._streams) == 1:
-            with contextlib.suppress(OSError):  # The task tries again, and logs the cause.
-                stream.connection = self._open_connection(stream)
-        # The relay may never accept the connection. The file alone would stand for a disconnected source.
-        self._save_run_file(stream)
-        if self._sync_thread and len(self._streams) == 1:  # A later wait would delay a connection attempt.
-            self._sync_thread.join(SYNC_TIMEOUT_SECONDS)
-        task = asyncio.create_task(self._run_connections(stream))
-        self._tasks.add(task)
-        task.add_done_callback(self._tasks.discard)
+    def _read_clocks(self) -> None:
+        self._heartbeat["time_ms"] = int(time.time() * 1000)
+        self._heartbeat["uptime_ms"] = time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW) // 1_000_000
 
-    def _report_loss(self, cause: str) -> None:
-        self._all_counted = False
-        self._log_once(logging.ERROR, f"events were not counted: {cause}")
-
-    def _report_outage(self, cause: str) -> None:
-        if not self._is_in_outage:
-            logger.warning("cannot connect to the relay: %s", cause)
-        self._is_in_outage = True
-
-    def _log_once(self, level: int, message: str) -> None:
-        """Log each message once: an entry per event would be an unmasked count."""
-        if message not in self._logged and len(self._logged) < MAX_LOGGED_COUNT:
-            self._logged.add(message)
-            logger.log(level, message)
-
-    def _advance_clock(self) -> None:
-        """Close the ticks that have passed, in a stall too. Time that a step skips becomes a gap."""
-        if self._streams and not (stream := self._streams[-1]).is_finished:
-            now = time.time()
-            step_seconds = abs(read_clock_origin() - stream.clock_origin)
-            if step_seconds < MIN_STEP_SECONDS:
-                stream.open = max(stream.open, int(now))
-            else:
-                stream.closed_at = stream.compute_time()
-                stream.open = max(stream.open, int(stream.closed_at))
-                stream.is_finished = True
-                for ended in self._streams:
-                    ended.step_seconds += step_seconds
-                    ended.stepped_at = max(ended.stepped_at, time.time(), stream.closed_at)
-                self._start_stream()
-        if self._refusal_flag[0]:  # The caller may ignore the exception. The event's tick has not been written yet.
-            self._refusal_flag[0] = 0
-            self._report_loss("an event could not be encoded, or came from another process or thread")
-            for stream in self._streams:
-                self._release_ticks(stream, stream.open)
-        for stream in self._streams:
-            # An empty tick expires too, or the relay's inclusion after a long outage would show that it had no event.
-            self._discard_ticks(stream, min(int(stream.compute_time()) - RETENTION_SECONDS, stream.open))
-            while self._buffered_bytes > BUFFER_BYTES and stream.ticks:
-                self._discard_ticks(stream, next(iter(stream.ticks)))
-
-    def _discard_ticks(self, stream: Stream, last: int) -> None:
-        if last > stream.released:
-            self._release_ticks(stream, last)
-            self._report_loss("a tick was discarded from the buffer")
-
-    def _release_ticks(self, stream: Stream, last: int) -> None:
-        for tick in [tick for tick in stream.ticks if tick <= last]:
-            self._buffered_bytes -= len(stream.ticks.pop(tick))
-        stream.released = max(stream.released, last)
-
-    async def _run_connections(self, stream: Stream) -> None:
-        while stream in self._streams:
-            self._advance_clock()
-            try:
-                # The relay may withhold an earlier stream's bye until this one has connected.
-                if all(earlier.is_delivered for earlier in self._streams[: self._streams.index(stream)]):
-                    if await self._run_connection(stream):
-                        return
-            except OSError as error:
-                self._report_outage(str(error))
-            self._save_run_file(stream)
-            await asyncio.sleep(RECONNECT_SECONDS)
-
-    def _format_run_path(self, stream: Stream) -> str:
-        return f"{find_run_directory(self._socket_path)}/run-{int(stream.started_at * 1000)}-false-{stream.source_id}"
-
-    def _save_run_file(self, stream: Stream) -> None:
-        """Tell a relay that may not know stream to wait for it. Otherwise a crash would pass for downtime."""
-        if not self._is_batch:
-            # The file exists, unless a relay has read and removed it.
-            self._sync_thread = create_empty_file(self._format_run_path(stream))
-
-    async def _maintain_run_file(self, stream: Stream) -> None:
-        """Save the run file until cancelled. A connection without a welcome may be in the listen backlog."""
-        while True:
-            await asyncio.sleep(RECONNECT_SECONDS)
-            self._save_run_file(stream)
-
-    def _open_connection(self, stream: Stream) -> socket.socket:
-        """Connect and send the hello of stream without blocking."""
-        hello = {
-            "version": 1,
-            "source": stream.source_id,
-            "start": stream.start,
-            "start_ms": int(stream.started_at * 1000),
-            "now_ms": int(time.time() * 1000),
-            "acknowledged": stream.released,
-            "warnings": True,
-            "batch": self._is_batch,
-            **stream.get_step_fields(),
-        }
-        if stream.undecided_reason:
-            hello.update(acknowledged=stream.open - 1, received=stream.open)
-        connection = socket.socket(socket.AF_UNIX)
-        try:
-            connection.setblocking(False)
-            connection.connect(self._socket_path)
-            connection.sendall(encode_line(["hello", hello]))
-        except OSError:
-            connection.close()
-            raise
-        return connection
-
-    async def _run_connection(self, stream: Stream) -> bool:
-        """Serve one connection, and return whether stream has ended and was removed."""
-        connection, stream.connection = stream.connection or self._open_connection(stream), None
-        reader, writer = await asyncio.open_unix_connection(sock=connection)
-        writing: asyncio.Task[None] | None = None
-        is_last_tick_counted = False
-        run_file_task = asyncio.create_task(self._maintain_run_file(stream))
-        try:
-            while (line := await reader.readline()).endswith(b"\n"):
-                name, body = json.loads(line)
-                if name == "welcome":
-                    self._is_in_outage = False
-                    run_file_task.cancel()
-                    with contextlib.suppress(OSError):
-                        os.remove(self._format_run_path(stream))
-                    # The rest of a lost tick is lost too. In the next tick, it could count in the next round.
-                    if not stream.is_finished and not stream.open == stream.released == body["next"] - 1:
-                        stream.open = max(stream.open, body["next"])
-                    writing = asyncio.create_task(self._write_ticks(stream, writer))
-                elif name == "error":
-                    cause = body["cause"].partition(" at byte ")[0]
-                    self._report_loss(f"line rejected: {cause}")
-                elif name == "warning":
-                    self._log_once(logging.WARNING, body["cause"])
-                elif name in ("ack", "bye"):
-                    if name == "ack":
-                        is_last_tick_counted = body["counted"] and stream.is_finished and body["tick"] >= stream.open
-                    elif self._is_batch and is_last_tick_counted and not body["counted"] and not body.get("revoked"):
-                        stream.undecided_reason = body["reason"] or "the round needs a daemon"
-                        return False
-                    if not body["counted"] and (name == "bye" or body["tick"] >= self._first_event_tick):
-                        self._report_loss(body["reason"])
-                    self._release_ticks(stream, body.get("tick", stream.open))
-                    if name == "bye":
-                        self._streams = [other for other in self._streams if other is not stream]
-                        self.has_bye = not self._streams
-                        return True
-                elif name == "refused" and body["retry"]:
-                    self._report_outage(body["cause"])
-                elif name == "refused":
-                    self._report_loss(f"source refused: {body['cause']}")
-                    self._streams.clear()
-                    return True
-            return False
-        except OSError:
-            if not writing:
-                raise
-            return False  # The next connection attempt has the cause of an outage, if there is one.
-        finally:
-            run_file_task.cancel()
-            stream.is_delivered = bool(stream.undecided_reason)
-            if writing:
-                writing.cancel()
-            writer.transport.abort()
-
-    async def _write_ticks(self, stream: Stream, writer: asyncio.StreamWriter) -> None:
-        """Write each unacknowledged tick once it is closed, and finally a goodbye."""
-        if stream.undecided_reason:
-            writer.write(encode_line(["goodbye"]))
-            return
-        tick = 0
-        while not writer.is_closing():
-            self._advance_clock()
-            tick = max(tick, stream.released + 1)  # The relay sees a discard as a gap.
-            lines = encode_line(["tick", tick]) + stream.ticks.get(tick, b"")
-            if tick < stream.open:
-                following = next((t for t in stream.ticks if t > tick), stream.open)
-                writer.write(lines + encode_line(["end", following - 1]))
-                tick = following
-                with contextlib.suppress(OSError):  # The reader reconnects.
-                    await writer.drain()
-            elif stream.is_finished:
-                if tick > stream.open:  # The relay takes a tick that has not begun for a clock error.
-                    await asyncio.sleep(min(tick - time.time(), 1) + 0.01)
-                goodbye = {"at_ms": int(stream.closed_at * 1000), **stream.get_step_fields()}
-                writer.write(lines + encode_line(["goodbye", goodbye]))
-                with contextlib.suppress(OSError):
-                    await writer.drain()
-                    stream.is_delivered = True
-                return
-            else:
-                with contextlib.suppress(asyncio.TimeoutError):
-                    await asyncio.wait_for(self._closing.wait(), 1 - time.time() % 1)
+    def _write_frame(self, separator: bytes) -> None:
+        assert self._output
+        frame = b"\n".join([*self._lines, b'["heartbeat",%s,' % encode_event(self._heartbeat)])
+        # In this order, a KeyboardInterrupt can lose the frame, which the relay notices, but cannot repeat its events.
+        self._lines = []
+        self._output.write_block(b"%s%s%d]\n" % (separator, frame, zlib.crc32(frame)))
+        self._is_frame_lost = False
+        self._second = self._heartbeat["time_ms"] // 1000
 
 
-async def send_standard_input(socket_path: str) -> bool:
-    """Send every line of standard input, and return whether all were counted. A signal ends it with a goodbye."""
-    initial, record = os.fstat(sys.stdin.fileno()), BatchRecord(socket_path)
-    is_recorded, is_file = not stat.S_ISCHR(initial.st_mode), stat.S_ISREG(initial.st_mode)
-    source, loop = Source(socket_path, is_batch=True), asyncio.get_running_loop()
-    if is_recorded:  # A device, such as a terminal, holds no batch.
-        record.save_state(0, source.source_id)
-    input_result: asyncio.Future[str] = loop.create_future()  # The cause of a failure, or "".
-
-    def end_input(cause: str) -> None:
-        if not input_result.done():
-            input_result.set_result(cause)
-
-    async def send_lines(lines: list[bytes]) -> None:
-        await source.wait_for_space()
-        for line in lines:
-            if (text := line.removeprefix(codecs.BOM_UTF8).strip()) and not input_result.done():
-                source.send_line(text)
-
-    def read_input() -> None:
-        cause, rest = "", b""
-        try:
-            while data := os.read(sys.stdin.fileno(), READ_BYTES):
-                *lines, rest = (rest + data).split(b"\n")
-                rest = rest[:READ_BYTES]  # The relay rejects a line of that length.
-                asyncio.run_coroutine_threadsafe(send_lines(lines), loop).result()
-            asyncio.run_coroutine_threadsafe(send_lines([rest]), loop).result()
-            final = os.fstat(sys.stdin.fileno())
-            if is_file and (final.st_size, final.st_mtime_ns) != (initial.st_size, initial.st_mtime_ns):
-                cause = "the file has changed since this program started"
-            elif is_recorded and not is_file and is_torn_line(rest):
-                cause = "the input ends within an event, so its writer may have crashed"
-            elif is_recorded and not is_file:
-                time.sleep(MAX_SIGNAL_DELAY_SECONDS)  # A signal to a whole pipeline ends its writer too.
-        except Exception as error:
-            cause = repr(error)
-        with contextlib.suppress(RuntimeError):  # After a signal, the loop may have ended.
-            loop.call_soon_threadsafe(end_input, cause)
-
-    for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
-        if signal.getsignal(number) != signal.SIG_IGN:
-            loop.add_signal_handler(number, end_input, f"stopped by {number.name}")
-    threading.Thread(target=read_input, daemon=True).start()  # A read from a pipe cannot be interrupted.
-    while is_recorded and not input_result.done():
-        record.save_state(0, source.source_id)  # A clock step changes the ID.
-        await asyncio.wait([input_result], timeout=1)
-    if failure := await input_result:
-        if is_recorded:  # A relay in continuous mode ignores the record.
-            source.discard_open_tick()
-        logger.error("stdin: %s", failure)
-    source_id, input_ended_at = "" if failure else source.source_id, time.time()
-    if is_recorded:
-        record.save_state(0, source_id)
-    is_counted = await source.close()
-    if source.has_bye and not failure:
-        record.remove_file()
-    elif is_recorded:
-        end_ms = int(time.time() if failure else input_ended_at) * 1000  # A pipe takes events until it is closed.
-        await asyncio.sleep(1 - time.time() % 1)  # The exact duration would show the event count.
-        record.save_state(end_ms, source_id)
-    return is_counted and not failure
+open_sources: weakref.WeakSet[Source] = weakref.WeakSet()
 
 
-if __name__ == "__main__":
-    parser = argparse.ArgumentParser(description="Send JSON Lines events to a relay.")
-    parser.add_argument("socket_path", help="path of the relay's event socket")
-    arguments = parser.parse_args()
-    sys.exit(0 if asyncio.run(send_standard_input(arguments.socket_path)) else 1)
+def leave_parent_runs() -> None:
+    for source in open_sources:
+        source._leave_parent_run()
+
+
+os.register_at_fork(after_in_child=leave_parent_runs)

@@ -60,11 +60,12 @@ func listenOnLoopback(address string) (net.Listener, error) {
 	return net.Listen("tcp", address)
 }
 
-// runExit serves connections until ctx ends, then reports the open streams and says goodbye.
+// runExit serves connections until ctx ends, then reports the open streams and ends the run.
 func runExit(ctx context.Context, listener net.Listener, socketPath string) error {
 	// The source covers the time from Open to Close, so no connection is served outside it. By default the client logs
-	// why the relay rejects or does not count events.
-	events, err := client.Open(socketPath, client.Options{})
+	// why the relay rejects or does not count events. With EventTypes, a round that measures any other type for the
+	// relay's roles excludes the relay, instead of counting zero.
+	events, err := client.Open(socketPath, client.Options{EventTypes: []string{"exit_circuit", "exit_stream"}})
 	if err != nil {
 		return err
 	}

@@ -14,7 +14,7 @@ import (
 	"testing"
 
 	"github.com/kalvane/kalcount/internal/assert"
-	"github.com/kalvane/kalcount/internal/tick/ticktest"
+	"github.com/kalvane/kalcount/internal/stream/streamtest"
 )
 
 func startListener(t *testing.T) net.Listener {
@@ -43,7 +43,7 @@ func exchangeBytes(t *testing.T, proxy net.Listener, request string) string {
 }
 
 func TestExitReportsCircuitsAndStreams(t *testing.T) {
-	relay := ticktest.StartRelay(t, ticktest.Behavior{})
+	relay := streamtest.StartRelay(t, streamtest.Behavior{})
 	proxy, destination := startListener(t), startListener(t)
 	go func() { // Answers each request with three copies of it.
 		for {
@@ -82,25 +82,24 @@ func TestExitReportsCircuitsAndStreams(t *testing.T) {
 	expected := append(slices.Repeat([]string{`{"type":"exit_circuit"}`}, 4), stream, stream)
 	record := relay.GetRecord()
 	slices.Sort(record.Events)
-	if !slices.Equal(record.Events, expected) || record.GoodbyeCount != 1 {
-		t.Errorf("record is %+v, expected events %q and a goodbye", record, expected)
+	record.ExpectComplete(t, expected...)
+	if types := record.Heartbeats[0].EventTypes; !slices.Equal(types, []string{"exit_circuit", "exit_stream"}) {
+		t.Errorf("event_types is %q, expected the two types of an exit", types)
 	}
 }
 
-func TestProcessSaysGoodbyeAtSIGTERM(t *testing.T) {
+func TestProcessEndsItsRunAtSIGTERM(t *testing.T) {
 	binaryPath := filepath.Join(t.TempDir(), "socks-exit")
 	if output, err := exec.CommandContext(t.Context(), "go", "build", "-buildvcs=false", "-o", binaryPath, ".").CombinedOutput(); err != nil {
 		t.Fatalf("go build: %v: %s", err, output)
 	}
-	relay := ticktest.StartRelay(t, ticktest.Behavior{})
+	relay := streamtest.StartRelay(t, streamtest.Behavior{})
 	proxy := exec.CommandContext(t.Context(), binaryPath, "--socket", relay.SocketPath, "--listen", "127.0.0.1:0")
 	assert.RequireNoError(t, proxy.Start())
-	relay.WaitUntil(func(record ticktest.Record) bool { return record.CoveredTickCount > 0 })
+	relay.WaitUntil(func(record streamtest.Record) bool { return len(record.Heartbeats) > 0 })
 	assert.RequireNoError(t, proxy.Process.Signal(syscall.SIGTERM))
 	assert.RequireNoError(t, proxy.Wait())
-	if record := relay.GetRecord(); record.GoodbyeCount != 1 {
-		t.Errorf("GoodbyeCount is %d, expected 1", record.GoodbyeCount)
-	}
+	relay.GetRecord().ExpectComplete(t)
 }
 
 func TestListenRefusesOtherAddresses(t *testing.T) {
