@@ -101,10 +101,18 @@ func (b *batch) endAttempt(cause error) {
 			return
 		}
 		b.recordDisconnection(cause)
-		if b.buffer.GetStart() > 0 {
-			b.finish(fmt.Errorf("a batch of over %d bytes cannot be resent, and was %w: %s", b.options.BufferBytes, ErrDiscarded, b.status.Reason))
+		// After a commit, the next hello may get the outcome without a resend.
+		if b.status.BatchID == "" {
+			b.requireAllEvents()
 		}
 	})
+}
+
+// requireAllEvents fails a batch of which a part has been streamed to an earlier connection.
+func (b *batch) requireAllEvents() {
+	if b.buffer.GetStart() > 0 {
+		b.finish(fmt.Errorf("a batch of over %d bytes cannot be resent, and was %w: %s", b.options.BufferBytes, ErrDiscarded, b.status.Reason))
+	}
 }
 
 func (b *batch) writeBatch(ctx context.Context, connection io.Writer) error {
@@ -140,6 +148,7 @@ func (b *batch) handleReply(reply stream.Message) {
 	switch reply := reply.(type) {
 	case stream.Welcome:
 		b.runLocked(func() {
+			b.requireAllEvents()
 			b.offeredID = reply.BatchID
 			b.recordCounting(reply.BatchID != "", reply.Reason)
 		})

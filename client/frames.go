@@ -43,11 +43,16 @@ func (p *producer) findSecondBufferedFrame() int {
 // newline, which ends a line that the connection has got in part.
 func (p *producer) discardFrameBefore(index int) {
 	p.buffer.DiscardUntil(p.frames[index].offset - 1)
-	if index > 0 && p.frames[index-1].pendingCount > 0 {
-		p.hasLoss = true
-		p.status.DiscardedCount += p.frames[index-1].pendingCount
+	if index > 0 {
+		p.discardEvents(&p.frames[index-1])
+		p.frames = slices.Delete(p.frames, index-1, index)
 	}
-	p.frames = slices.Delete(p.frames, max(index-1, 0), index)
+}
+
+func (p *producer) discardEvents(f *frame) {
+	p.hasLoss = p.hasLoss || f.pendingCount > 0
+	p.status.DiscardedCount += f.pendingCount
+	f.pendingCount = 0
 }
 
 // discardExpiredFrames treats empty frames like others, or only idle relays would survive a long outage.

@@ -39,7 +39,7 @@ func (p *producer) startLogWriter() {
 	})
 }
 
-// Write never fails, because the stream goes on after a loss.
+// Write never fails, because the stream goes on after a loss. The lost bytes are in their frame's CRC.
 func (w *logWriter) Write(data []byte) (int, error) {
 	p := w.producer
 	err := w.appendToFile(data)
@@ -47,7 +47,7 @@ func (w *logWriter) Write(data []byte) (int, error) {
 		p.frames = p.frames[max(p.findSecondBufferedFrame()-1, 0):]
 		if err != nil {
 			p.log.LogOnce("kalcount: the current round will not count", err.Error())
-			p.recordLoss()
+			p.hasLoss = true
 		}
 	})
 	return len(data), nil
@@ -68,6 +68,9 @@ func (w *logWriter) appendToFile(data []byte) error {
 	size, sizeErr := w.file.Seek(0, io.SeekEnd)
 	if sizeErr == nil && size != w.expectedSize {
 		sizeErr = errForeignChange
+		// data may have the frame's closing heartbeat already. A blank line invalidates its CRC.
+		byteCount, _ := w.file.WriteString("\n")
+		size += int64(byteCount)
 	}
 	byteCount, err := w.file.Write(data)
 	w.expectedSize = size + int64(byteCount)

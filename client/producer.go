@@ -106,6 +106,7 @@ func (p *producer) writeHeartbeat(now time.Time, isLast bool) {
 		if hasSource {
 			p.log.LogOnce("kalcount: the current round will not count", "another daemon uses this source's run file, or it was removed")
 		}
+		p.discardEvents(&p.frames[len(p.frames)-1])
 		p.startRun(true)
 		if !isLast {
 			return
@@ -182,4 +183,8 @@ func (p *producer) endInput() {
 	p.writeHeartbeat(p.options.Now(), true)
 	p.recorder.Close()
 	p.buffer.EndInput()
+	// A run without a run file or an event has nothing to tell a relay, which may not even be installed.
+	if p.writer.GetLatestHeartbeat().Source == "" && p.status.SentCount == 0 && !p.hasLoss {
+		p.finish(nil)
+	}
 }

@@ -1,0 +1,154 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"os"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/stream/runfile"
+	"github.com/kalvane/kalcount/internal/stream/streamtest"
+	"github.com/kalvane/kalcount/tests/knownissue"
+)
+
+func failDial(context.Context, string) (net.Conn, error) { return nil, os.ErrNotExist }
+
+// Otherwise inclusion after an outage would show whether the relay had events, and when.
+func TestRetentionDoesNotDependOnEventsOrTheWallClock(t *testing.T) {
+	t.Parallel()
+	for _, events := range [][]string{nil, {firstEvent}} {
+		synctest.Test(t, func(t *testing.T) {
+			var step atomic.Int64
+			getTime := func() time.Time { return time.Now().Add(time.Duration(step.Load())) }
+			c := openClient(t, streamtest.NewRelay(t), Options{Retention: 5 * time.Second, Dial: failDial, Now: getTime})
+			hasDiscarded := func() (hasDiscarded bool) {
+				c.runLocked(func() { hasDiscarded = c.buffer.GetStart() > 0 })
+				return hasDiscarded
+			}
+			time.Sleep(900 * time.Millisecond)
+			sendEvents(t, c, events...)
+			step.Store(int64(time.Hour))
+			if time.Sleep(4 * time.Second); hasDiscarded() {
+				t.Errorf("with %d events, the first frame is discarded after 4.9 s", len(events))
+			}
+			if time.Sleep(200 * time.Millisecond); !hasDiscarded() || c.GetStatus().DiscardedCount != int64(len(events)) {
+				t.Errorf("with %d events, the first frame is kept after 5.1 s: %+v", len(events), c.GetStatus())
+			}
+		})
+	}
+}
+
+func TestWritesDependOnEventsOnlyAboveTheWriteSize(t *testing.T) {
+	t.Parallel()
+	// The hello and two heartbeats are three writes.
+	for eventCount, expected := range map[int]int64{0: 3, 2: 3, 3: 5} {
+		synctest.Test(t, func(t *testing.T) {
+			var writeCount atomic.Int64
+			clientSide, relaySide := net.Pipe()
+			go func() {
+				for buffer := make([]byte, 1<<20); ; writeCount.Add(1) {
+					if _, err := relaySide.Read(buffer); err != nil {
+						return
+					}
+				}
+			}()
+			dial := func(context.Context, string) (net.Conn, error) { return clientSide, nil }
+			c := openClient(t, streamtest.NewRelay(t), Options{Dial: dial, ConnectTimeout: time.Millisecond})
+			sendEvents(t, c, slices.Repeat([]string{largeEvent}, eventCount)...)
+			if time.Sleep(1500 * time.Millisecond); writeCount.Load() != expected {
+				t.Errorf("%d large events take %d writes, expected %d", eventCount, writeCount.Load(), expected)
+			}
+		})
+	}
+}
+
+func TestOverflowDiscardsTheOldestFrameAndKeepsLaterOnes(t *testing.T) {
+	t.Parallel()
+	relay, clock := streamtest.StartRelay(t, streamtest.Behavior{}), &testClock{}
+	c := openClient(t, relay, Options{Now: clock.getTime, BufferBytes: MinBufferBytes})
+	relay.WaitUntil(func(record streamtest.Record) bool { return len(record.Heartbeats) > 0 })
+	relay.Stop()
+	for range 6 {
+		sendEvents(t, c, largeEvent)
+		clock.stepBy(time.Second)
+	}
+	relay.Start(streamtest.Behavior{})
+	expectWrapped(t, c.Close(t.Context()), ErrDiscarded)
+	record, status := relay.GetRecord(), c.GetStatus()
+	if record.BreakCount != 1 || !record.HasEnded() || status.DiscardedCount != 2 || status.CountedCount != 4 {
+		t.Errorf("the chain has %d breaks, and the status is %+v, expected 1 break and 2 discarded events", record.BreakCount, status)
+	}
+}
+
+// The run file's time would show when the buffer filled, and so the event rate.
+func TestEventThatDoesNotFitBreaksTheChainAndLeavesTheRunFile(t *testing.T) {
+	t.Parallel()
+	for blockTimeout, expected := range map[time.Duration]error{0: ErrDiscarded, time.Millisecond: ErrBlockTimeout} {
+		relay := streamtest.StartRelay(t, streamtest.Behavior{})
+		c := openClient(t, relay, Options{Now: new(testClock).getTime, BufferBytes: MinBufferBytes, BlockTimeout: blockTimeout})
+		runPath := runfile.GetDirectory(relay.SocketPath) + "/" + streamtest.SourceName
+		assert.RequireNoError(t, os.Chtimes(runPath, time.Time{}, time.Unix(1, 0)))
+		sendEvents(t, c, largeEvent, largeEvent, largeEvent, largeEvent)
+		for range 3 {
+			_, err := c.Send([]byte(largeEvent))
+			expectWrapped(t, err, expected)
+		}
+		expectWrapped(t, c.Close(t.Context()), ErrDiscarded)
+		if record := relay.GetRecord(); len(record.Events) > 0 || record.Heartbeats[1].Sequence != 2 {
+			t.Errorf("the relay has %d events and the heartbeats %+v, expected one skipped number", len(record.Events), record.Heartbeats)
+		}
+		if info, err := os.Stat(runPath); err != nil || info.ModTime().Unix() != 1 {
+			t.Errorf("the run file has changed: %v", err)
+		}
+	}
+}
+
+func TestBlockingModeWaitsForTheRelay(t *testing.T) {
+	t.Parallel()
+	relay := streamtest.StartRelay(t, streamtest.Behavior{})
+	c := openClient(t, relay, Options{BufferBytes: MinBufferBytes, BlockTimeout: time.Minute})
+	events := slices.Repeat([]string{largeEvent}, 10)
+	sendEvents(t, c, events...)
+	assert.RequireNoError(t, c.Close(t.Context()))
+	relay.GetRecord().ExpectComplete(t, events...)
+}
+
+func TestBlockTimeoutRestartsWithEachRejection(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := openClient(t, streamtest.NewRelay(t), Options{BufferBytes: MinBufferBytes, BlockTimeout: 2 * time.Second, Dial: failDial})
+		sendEvents(t, c, largeEvent, largeEvent, largeEvent, largeEvent)
+		time.AfterFunc(time.Second, func() { c.runLocked(func() { c.status.RejectedCount++ }) })
+		blockedAt := time.Now()
+		_, err := c.Send([]byte(largeEvent))
+		expectWrapped(t, err, ErrBlockTimeout)
+		if simulatedWait := time.Since(blockedAt); simulatedWait != 4*time.Second {
+			t.Errorf("Send has waited for %v, expected 4s", simulatedWait)
+		}
+	})
+}
+
+// A discarded frame excludes the relay, and the result names it.
+func TestLossInAnOutageAtTwoEventRates(t *testing.T) {
+	t.Parallel()
+	var discardedCounts [2]int64
+	for index, eventCount := range []int{1, 10} {
+		c := openClient(t, streamtest.NewRelay(t), Options{BufferBytes: MinBufferBytes})
+		for range eventCount {
+			// An overflow shows in the status.
+			_, _ = c.Send([]byte(largeEvent))
+		}
+		discardedCounts[index] = c.GetStatus().DiscardedCount
+	}
+	var violation error
+	if (discardedCounts[0] > 0) != (discardedCounts[1] > 0) {
+		violation = fmt.Errorf("without a relay, a quiet and a busy source discard %v events, expected one outcome", discardedCounts)
+	}
+	knownissue.ExpectFailure(t, "overflow-exclusion-shows-load", violation)
+}

@@ -1,0 +1,65 @@
+package sender
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/kalvane/kalcount/internal/assert"
+)
+
+// The model keeps every byte, and the offset of each byte that the connection has got and no receipt has covered.
+func TestBufferMatchesItsModelAndZeroesWhatItDrops(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	var buffer Buffer
+	var all []byte
+	var unreceivedOffsets []int
+	var start, written int
+	buffer.Lock()
+	defer buffer.Unlock()
+	for range 2000 {
+		size := []int{0, 1, chunkBytes, random.IntN(3 * chunkBytes)}[random.IntN(4)]
+		chunks := slices.Clone(buffer.chunks)
+		switch random.IntN(7) {
+		case 0, 1:
+			for range size {
+				all = append(all, byte(1+random.IntN(255)))
+			}
+			buffer.Append(all[len(all)-size:])
+			chunks = buffer.chunks
+		case 2, 3:
+			var connection bytes.Buffer
+			buffer.Flush()
+			assert.RequireNoError(t, buffer.writeBlock(&connection))
+			if !bytes.Equal(connection.Bytes(), all[written:min(len(all), written+WriteBytes)]) {
+				t.Fatalf("the write at offset %d has other bytes than were appended", written)
+			}
+			for range connection.Len() {
+				unreceivedOffsets = append(unreceivedOffsets, written)
+				written++
+			}
+		case 4:
+			if size = min(size, len(unreceivedOffsets)); size > 0 {
+				start = max(start, unreceivedOffsets[size-1]+1)
+			}
+			unreceivedOffsets = unreceivedOffsets[size:]
+			buffer.DropReceived(int64(size))
+		case 5:
+			start = min(start+size, len(all))
+			written = max(written, start)
+			buffer.DiscardUntil(int64(start))
+		case 6:
+			written = start
+			unreceivedOffsets = nil
+			buffer.Rewind()
+		}
+		nonzeroCount := 0
+		for _, chunk := range chunks {
+			nonzeroCount += chunkBytes - bytes.Count(chunk[:], []byte{0})
+		}
+		if buffer.GetStart() != int64(start) || nonzeroCount != len(all)-start {
+			t.Fatalf("the buffer starts at %d with %d nonzero bytes, expected %d with %d", buffer.GetStart(), nonzeroCount, start, len(all)-start)
+		}
+	}
+}
