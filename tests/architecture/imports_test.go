@@ -22,12 +22,12 @@ type layer struct{ name, packages, importableLayers string }
 // layers is ordered from the bottom. The roles can import neither each other nor the system layer. Only the programs
 // can import the server, which keeps it out of the relay's trusted code.
 var layers = []layer{
-	{"primitives", "codec confine coverage identity noise parallel sketch textfile tick unixsocket vector", ""},
+	{"primitives", "codec confine coverage identity noise parallel sketch stream textfile tick unixsocket vector", ""},
 	{"definitions", "event measurement network privacy roster", "primitives definitions"},
 	{"protocol", "keyshare mask node protocol", "primitives definitions protocol"},
 	{"evidence", "failover grant ledger register", "primitives definitions protocol"},
 	{"roles", "keeper relay tally", "primitives definitions protocol evidence"},
-	{"system", "approval config runfile storage transport transport/wire worker", "primitives definitions protocol system"},
+	{"system", "approval config runfile storage stream/bootclock stream/runfile transport transport/wire worker", "primitives definitions protocol system"},
 	{"server", "transport/peerserver", "primitives definitions protocol system"},
 	{"tools", "admin backup client estimate logfile migrate plan results status web", "primitives definitions protocol evidence system tools"},
 	{"programs", "cmd/kalcount daemon", "primitives definitions protocol evidence roles system server tools programs"},
