@@ -1,5 +1,7 @@
 # A round's clock error is the present offset plus every correction since its start
 
+**Replaced** by [event streams](event-streams.md): the relay no longer tracks steps, and bounds two heartbeats by their uptime.
+
 Later fixes replaced the charge for [runs that never heard the collectors](bugs/clock-error-hidden-by-reboot.md), adopted [a rule for sources of v0.1.0](bugs/clock-steps-of-untimed-source.md) and added [slews](bugs/slewed-clock-error.md). The simulation now omits no clock fault.
 
 ## Problem

@@ -1,5 +1,7 @@
 # A round needs positive evidence that its sources ran
 
+**Replaced** by [event streams](event-streams.md). The need for positive evidence, and the margin of 0.25 s, still hold.
+
 Batch mode now has gaps too, [once the relay has had a daemon](bugs/batch-mode-hides-lost-daemon.md).
 
 ## Problem

@@ -1,5 +1,7 @@
 # Sources group events into one-second ticks
 
+**Replaced** by [event streams](event-streams.md). A frame still lasts one second, for the reasons below.
+
 ## Problem
 
 A total must be the exact sum of the included relays' counts, yet the relay and the daemon that feeds it restart independently. After a broken

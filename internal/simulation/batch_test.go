@@ -40,6 +40,8 @@ func (d *daemon) handleBatchReply(message stream.Message) {
 		r.welcomeTimes = append(r.welcomeTimes, s.now)
 		d.batch.id = message.BatchID
 		switch {
+		case message.BatchID == "" && d.host.areDaemonsRetired:
+			d.kill()
 		case message.BatchID == "":
 		case d.isStopping:
 			d.commitBatch()

@@ -1,4 +1,6 @@
-# A clock step within `max_source_gap` was charged twice; one that ends no source's ID still can be
+# A clock step within `max_source_gap` was charged twice
+
+**Fixed** by [event protocol 2](../event-streams.md). Steps are not tracked. Test: `TestClockMattersOnlyAtTheBoundaries`. The rest of this entry describes event protocol 1.
 
 Found by an independent model, reading the journal.
 

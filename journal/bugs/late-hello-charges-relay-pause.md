@@ -1,4 +1,6 @@
-# Open: a relay's short pause is charged to a source of v0.1.0
+# A relay's short pause was charged to a source of v0.1.0
+
+**Fixed** by [event protocol 2](../event-streams.md). No arrival time is used. Test: `TestDowntimeCountsAgainstTheAllowance`. The rest of this entry describes event protocol 1.
 
 **Found by** an independent model, testing the [fix for late hellos](late-hello-hides-gap.md).
 

@@ -1,4 +1,6 @@
-# A late hello without a start time hid up to a second of a gap (partly open)
+# A late hello without a start time hid up to a second of a gap
+
+**Fixed** by [event protocol 2](../event-streams.md). Downtime follows from the uptimes of heartbeats, and from no arrival time. Test: `TestDowntimeCountsAgainstTheAllowance`. The rest of this entry describes event protocol 1.
 
 **Found by** the random promise check, with seed 7 and `-rounds 6 -fault-rate 2`.
 

@@ -1,5 +1,7 @@
 # A revert to a memory snapshot lost events if the clocks advanced with it; one that the tally misses still does
 
+**Bounded** by [event protocol 2](../event-streams.md) for a relay with sources: the lost time counts as downtime, so at most `max_source_gap` plus 2 s per revert can be missing, and any batch of that time. A relay without sources has only the sequence numbers below.
+
 Found by an independent model, reading the journal.
 
 **How it showed.** In a unit test only: the relay and its daemon have the state of second 20 at second 40, and the report lacks 20 s.

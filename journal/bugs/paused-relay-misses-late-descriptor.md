@@ -1,4 +1,6 @@
-# Open: a relay that is paused from a round's description until after its start is excluded
+# A relay that was paused from a round's description until after its start was excluded
+
+**Fixed** by [event protocol 2](../event-streams.md). After a pause or a start, a stream beyond the last known round waits for the next status, for up to 10 s. A descriptor that a paused *tally* delivers over 2 s after the start still costs the round: waiting longer would make every source hold raw events for as long whenever no round is described. Test: `TestStreamWaitsBrieflyForItsDescriptor`. The rest of this entry describes event protocol 1.
 
 **Found by** an independent model, testing pauses and outages of the collectors.
 

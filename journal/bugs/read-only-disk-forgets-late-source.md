@@ -1,5 +1,7 @@
 # A failing disk lost the evidence against a saved report; a read-only one still can
 
+**Narrowed** by [event protocol 2](../event-streams.md). Only an undeclared daemon can refute a saved report. Its evidence is lost only if the disk is read-only, the tally is unreachable, and both it and the relay end before either returns. Tests: `TestUnverifiedReportIsWithdrawnOnLaterEvidence`; expected to fail: `TestLateSourceThatDiesWhileTheDiskIsReadOnly`. The rest of this entry describes event protocol 1.
+
 Found by an independent model, testing the fix of [a report that ignored a loss](unverified-report-ignores-loss.md).
 
 **How it showed.** The tally was down, and a relay had saved an unverified report. Its disk filled up. A second daemon, unknown until then, left a run file and was killed. After a restart the relay was included with 160 of 278 events.

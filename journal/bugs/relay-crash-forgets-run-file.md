@@ -1,5 +1,7 @@
 # A relay's crash before its enrollment hid a daemon's crash
 
+**Narrowed** by [event protocol 2](../event-streams.md). A crashed relay counts declared sources only in later rounds, and a batch has no outcome until the keepers hold the enrollment. A relay without sources stores that an undeclared daemon has cost a round. It forgets that daemon only if both crash before the keepers or the disk have stored anything. Tests: `TestEvidenceOutlivesACrashBeforeTheKeepersHoldTheRound`; expected to fail: `TestUndeclaredDaemonAndRelayThatCrashWithAReadOnlyDisk`. The rest of this entry describes event protocol 1.
+
 **Found by** an independent model, testing the clients.
 
 **How it showed.** A daemon sent 30 events while its relay was down, and was killed. The relay started, removed the daemon's run file, and was killed too. With a new daemon it was included with 5 of 35 events.

@@ -1,4 +1,6 @@
-# A source without `now_ms` whose clock alone is behind moves events (open for a short connection)
+# A source without `now_ms` whose clock alone was behind moved events
+
+**Fixed** by [event protocol 2](../event-streams.md). Version 1 is refused, and the uptime shows when a cut really was. Test: `TestSourceWithOtherClocksThanItsRelayIsExcluded`. The rest of this entry describes event protocol 1.
 
 Found by an independent model, testing the clients. It is the rest of [a fixed bug](source-clock-behind.md).
 

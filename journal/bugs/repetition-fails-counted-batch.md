@@ -1,4 +1,6 @@
-# Open: a batch is told that its events were not counted, and counts
+# A batch was told that its events were not counted, and counted
+
+**Fixed** by [event protocol 2](../event-streams.md). Batches are independent transactions. Test: `TestBatchCountsOnceAndOnlyIfItCommits`. The rest of this entry describes event protocol 1.
 
 **Found by** an independent model, testing the fix for [repeated batches](resent-batch-exits-zero-in-lost-round.md).
 

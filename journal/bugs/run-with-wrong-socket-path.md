@@ -1,5 +1,7 @@
 # A daemon's run with a wrong socket path passes for downtime (open)
 
+**Narrowed** by [event protocol 2](../event-streams.md). A wrong log path breaks the chain of runs. A run with a wrong socket path has no run file either, and still passes for downtime, up to `max_source_gap`. The rest of this entry describes event protocol 1.
+
 Found by an independent model, reproducing the manual's limits.
 
 **How it shows.** A daemon is restarted with a wrong socket path, takes traffic for less than `max_source_gap`, and is restarted with the right one. The relay is included without that traffic.

@@ -1,4 +1,6 @@
-# Open: a follower's slow fsync before the first round excludes a batch relay
+# A follower's slow fsync before the first round excluded a batch relay
+
+**Fixed** by [event protocol 2](../event-streams.md). A follower stores nothing, and its frames may arrive until the deadline. Test: `TestDowntimeCountsAgainstTheAllowance`. The rest of this entry describes event protocol 1.
 
 **Found by** an independent model, testing the fixes to the sources.
 

@@ -1,4 +1,6 @@
-# A forwarder that is stopped until after the report leaves its daemon's last events out (open)
+# A forwarder that was stopped until after the report left its daemon's last events out
+
+**Fixed** by [event protocol 2](../event-streams.md). A report needs the source's first heartbeat after the round's end. Test: `TestDowntimeCountsAgainstTheAllowance`. The rest of this entry describes event protocol 1.
 
 **Found by** an independent model, testing the fixes to `send`.
 

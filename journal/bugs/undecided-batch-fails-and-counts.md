@@ -1,4 +1,6 @@
-# Open: a batch that stops waiting for a daemon fails, and can count
+# A batch that stopped waiting for a daemon failed, and could count
+
+**Fixed** by [event protocol 2](../event-streams.md). A batch that may have committed has exit status 3, and a repetition with its ID cannot count twice. Test: `TestBatchCountsOnceAndOnlyIfItCommits`. The rest of this entry describes event protocol 1.
 
 **Found by** an independent model, testing the [repeated goodbye](counted-batch-reported-uncounted.md).
 

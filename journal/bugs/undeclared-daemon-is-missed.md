@@ -1,5 +1,7 @@
 # Open: a second daemon that is not declared and has never connected is missed
 
+**Narrowed** by [event protocol 2](../event-streams.md). A second daemon that writes a run file, or delivers a heartbeat of the round, costs the round. One that does neither is still missed. The rest of this entry describes event protocol 1.
+
 Found by an independent model, reproducing the known limits.
 
 **How it showed.** With `source_count` unset, one daemon covers the round and another has a wrong socket path. The relay is included without the second.

@@ -1,4 +1,6 @@
-# Batch mode reported without a batch that never reached the relay (open if no `send` records it)
+# Batch mode reported without a batch that never reached the relay
+
+**Closed by a new definition** in [event protocol 2](../event-streams.md). A batch belongs to the count only once it commits, and its sender learns of any other outcome by the exit status. A relay still reports without a batch that nobody sends again. Test: `TestBatchCountsOnceAndOnlyIfItCommits`. The rest of this entry describes event protocol 1.
 
 Found by an independent model, reproducing the known limits.
 

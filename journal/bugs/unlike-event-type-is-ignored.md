@@ -1,5 +1,7 @@
 # Open: an event type that resembles no measured type is counted nowhere
 
+**Narrowed** by [event protocol 2](../event-streams.md). A producer that lists its `event_types` costs the round if it lacks a measured one: `TestSourceMustListEveryMeasuredEventType`. The following holds for other producers, and for batches.
+
 Found by an independent model, testing sources.
 
 **How it showed.** 10,000 events of `kalvane.sample` in place of `sample` gave a total of 0, no `rejected_events` and no warning.

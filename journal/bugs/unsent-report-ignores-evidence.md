@@ -1,4 +1,6 @@
-# A relay delivers a report that it knows to be incomplete (partly open)
+# A relay delivered a report that it knew to be incomplete
+
+**Fixed** by [event protocol 2](../event-streams.md). A declared source is complete before the seal. On a later heartbeat of an undeclared one, the relay sends a conflict notice, and the tally subtracts or flags the report. Test: `TestSealedReportIsWithdrawnOnLaterEvidence`, `TestNoticeFollowsAResultThatLacksEvents`. The rest of this entry describes event protocol 1.
 
 **Found by** an independent model, testing late evidence against a report.
 

@@ -1,5 +1,7 @@
 # Open: the crash of a daemon that cannot write to the run directory passes for downtime
 
+**Narrowed** by [event protocol 2](../event-streams.md). A run without a run file costs the round as soon as one heartbeat arrives. If none does, it passes for downtime, up to `max_source_gap`. Expected to fail: `TestDaemonWithoutARunFileCrashesWhileItsRelayIsStopped`. The rest of this entry describes event protocol 1.
+
 **Found by** an independent model, testing the fixes to the sources.
 
 **How it showed.** The run directory had mode 0550, as under `ProtectSystem=` without `ReadWritePaths=`. A relay was paused before its enrollment, a daemon took events for 1 s, and both were killed and restarted. The relay was included without 9 to 11 events, with the Go client, the Python source and `send --continuous`. The error stays within `max_source_gap`.
