@@ -102,10 +102,11 @@ func (p *producer) writeDueHeartbeat(now time.Time) {
 func (p *producer) writeHeartbeat(now time.Time, isLast bool) {
 	stamp := p.readStamp(now)
 	p.checksumEvents()
-	if !p.recorder.IsRunCurrent() {
-		if p.writer.GetLatestHeartbeat().Source != "" {
+	if hasSource := p.writer.GetLatestHeartbeat().Source != ""; !hasSource || !p.recorder.IsRunCurrent() {
+		if hasSource {
 			p.log.LogOnce("kalcount: the current round will not count", "another daemon uses this source's run file, or it was removed")
 		}
+		p.discardEvents(&p.frames[len(p.frames)-1])
 		p.startRun(true)
 		if !isLast {
 			return
@@ -140,6 +141,7 @@ func (p *producer) admitEvent(byteCount int) (tick int64, err error) {
 		p.writeDueHeartbeat(p.options.Now())
 	}
 	open := &p.frames[len(p.frames)-1]
+	tick = open.position.TimeMilliseconds / 1000
 	if err != nil {
 		p.status.SentCount++
 		p.status.DiscardedCount++
@@ -147,7 +149,7 @@ func (p *producer) admitEvent(byteCount int) (tick int64, err error) {
 	} else {
 		open.pendingCount++
 	}
-	return open.position.TimeMilliseconds / 1000, err
+	return tick, err
 }
 
 func (p *producer) makeSpace(byteCount int) error {
@@ -167,6 +169,9 @@ func (p *producer) makeSpace(byteCount int) error {
 }
 
 func (p *producer) recordLoss() {
+	if !p.options.Undated && p.sendErr == nil {
+		p.writeDueHeartbeat(p.options.Now())
+	}
 	p.hasLoss = true
 	p.writer.SkipSequence()
 }
@@ -178,4 +183,8 @@ func (p *producer) endInput() {
 	p.writeHeartbeat(p.options.Now(), true)
 	p.recorder.Close()
 	p.buffer.EndInput()
+	// A run without a run file or an event has nothing to tell a relay, which may not even be installed.
+	if p.writer.GetLatestHeartbeat().Source == "" && p.status.SentCount == 0 && !p.hasLoss {
+		p.finish(nil)
+	}
 }
