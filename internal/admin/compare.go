@@ -185,9 +185,12 @@ func listMeasurementProperties(m *measurement.Measurement) (properties, error) {
 	return items, nil
 }
 
+// summarizeMeasurement includes the privacy loss of a year, because shorter rounds raise it at the same epsilon per round.
 func summarizeMeasurement(m *measurement.Measurement) string {
-	return fmt.Sprintf("%s, %s, epsilon %.6g per round in total; digest %.12s",
-		formatCount(m.GetCounterCount(), "counter"), formatCount(len(m.Distincts), "distinct count"), privacy.ComputeTotalEpsilon(m), m.ComputeDigest())
+	const dayCount = 365
+	return fmt.Sprintf("%s, %s, epsilon %.6g per round in total and %.1f over %d days; digest %.12s",
+		formatCount(m.GetCounterCount(), "counter"), formatCount(len(m.Distincts), "distinct count"), privacy.ComputeTotalEpsilon(m),
+		privacy.ComposeEpsilon(m, privacy.CountRounds(m, dayCount)), dayCount, m.ComputeDigest())
 }
 
 // compareGenerations writes the differences between the collectors of two generations.

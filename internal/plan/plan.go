@@ -3,7 +3,6 @@ package plan
 
 import (
 	"math"
-	"time"
 
 	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/noise"
@@ -108,8 +107,7 @@ func Compute(m *measurement.Measurement, r *roster.Roster, keeperCount int) (*Pl
 		p.Thresholds = append(p.Thresholds, Threshold{t.DescribeGroup(), t.ListedCount, t.ColludingCount, t.MinIncludedCount, t.TargetCount, computeSegmentBytes(m, t.Role)})
 	}
 	for _, dayCount := range []int{30, 365} {
-		period := time.Duration(dayCount) * 24 * time.Hour
-		roundCount := int((period-1)/m.Schedule.RoundDuration + 1)
+		roundCount := privacy.CountRounds(m, dayCount)
 		p.PrivacyLoss = append(p.PrivacyLoss, PrivacyLoss{dayCount, roundCount, privacy.ComposeEpsilon(m, roundCount)})
 	}
 	return p, nil

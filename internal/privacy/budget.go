@@ -3,6 +3,7 @@ package privacy
 import (
 	"fmt"
 	"math"
+	"time"
 
 	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/noise"
@@ -17,6 +18,12 @@ func ComputeTotalEpsilon(m *measurement.Measurement) float64 {
 	}
 	total, _ := sum.Float64()
 	return total
+}
+
+// CountRounds returns the number of rounds that cover dayCount days.
+func CountRounds(m *measurement.Measurement, dayCount int) int {
+	period := time.Duration(dayCount) * 24 * time.Hour
+	return int((period-1)/m.Schedule.RoundDuration + 1)
 }
 
 // ComposeEpsilon returns the epsilon, at the measurement's delta, of roundCount rounds for a user
