@@ -50,3 +50,12 @@ func TestParseTOMLStopsAtTheFirstUnknownKey(t *testing.T) {
 		t.Errorf("decoded %d tables, expected a refusal before decoding", len(file.Tables))
 	}
 }
+
+func TestParseTOMLRefusesTwoSpellingsInEveryFormOfTable(t *testing.T) {
+	for _, text := range []string{
+		"pointer.free = 1\npointer.Free = 2", "pointer = { free = 1, Free = 2 }", "[pointer]\nfree = 1\nFree = 2",
+		"[by_name.a]\nfree = 1\nFree = 2", "by_name = { a.free = 1, a.Free = 2 }", "[pointer.free]\n[pointer.Free]",
+	} {
+		assert.ExpectError(t, ParseTOML("a.toml", []byte(text), new(sampleFile)), `"Free" differs from "free" only by letter case`)
+	}
+}

@@ -83,32 +83,3 @@ func getKeyParts(expression *unstable.Node) (parts []string, first *unstable.Nod
 	}
 	return parts, first
 }
-
-// checkKeyCase refuses two spellings of one key or table that differ only by letter case. The decoder maps both to
-// one field and keeps the last, so [[Keeper]] would discard every [[keeper]] before it. The keys of a nested table
-// are exempt, because they can be names that the user chose.
-func checkKeyCase(name string, text []byte) error {
-	var parser unstable.Parser
-	parser.Reset(text)
-	topLevel := map[string]string{}
-	section := topLevel
-	for parser.NextExpression() {
-		expression := parser.Expression()
-		parts, first := getKeyParts(expression)
-		spellings, key := section, parts[0]
-		if expression.Kind != unstable.KeyValue {
-			spellings, key, section = topLevel, strings.Join(parts, "."), nil
-			if len(parts) == 1 {
-				section = map[string]string{}
-			}
-		}
-		if spellings == nil {
-			continue
-		}
-		if earlier, isKnown := spellings[strings.ToLower(key)]; isKnown && earlier != key {
-			return fmt.Errorf("%s:%d: %.80q differs from %.80q only by letter case: use one spelling", name, parser.Shape(first.Raw).Start.Line, key, earlier)
-		}
-		spellings[strings.ToLower(key)] = key
-	}
-	return nil
-}

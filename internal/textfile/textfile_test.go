@@ -56,6 +56,9 @@ func TestParseTOMLRefusesTwoSpellingsOfOneKey(t *testing.T) {
 		"Keeper = []\n[[keeper]]":                        `a.toml:2: "keeper" differs from "Keeper"`,
 		"[[keeper]]\nname = 'a'\nNAME = 'b'":             `a.toml:3: "NAME" differs from "name"`,
 		"[[KEEPER]]\nname = 'a'\n[[KEEPER]]\nName = 'b'": "",
+		"keeper = [{name = 'a', Name = 'b'}]":            `a.toml:1: "Name" differs from "name"`,
+		"keeper = [{name = 'a'}, {Name = 'b'}]":          "",
+		"[[keeper]]\nclasses.a = 1\n[keeper.Classes]":    `a.toml:3: "Classes" differs from "classes"`,
 		"[[keeper]]\nclasses.web = 1\nclasses.Web = 2":   "",
 		"[[keeper]]\n[keeper.classes]\nweb = 1\nWeb = 2": "",
 	} {

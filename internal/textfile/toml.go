@@ -39,7 +39,7 @@ func ParseTOML(name string, data []byte, target any) error {
 	}
 	err = toml.Unmarshal(text, target)
 	if err == nil {
-		return checkKeyCase(name, text)
+		return nil
 	}
 	decodeErr, ok := errors.AsType[*toml.DecodeError](err)
 	if !ok {
