@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/roster"
@@ -54,7 +55,7 @@ type (
 		Classes       map[string][]any `toml:"classes,omitempty,inline"`
 		Values        []any            `toml:"values,omitempty"`
 		ValueRanges   []string         `toml:"value_ranges,omitempty"`
-		Edges         []int64          `toml:"edges,omitempty"`
+		Edges         []any            `toml:"edges,omitempty"`
 	}
 	distinctTable struct {
 		Name          string   `toml:"name"`
@@ -62,7 +63,7 @@ type (
 		Role          string   `toml:"role,omitempty"`
 		Field         string   `toml:"field"`
 		Epsilon       *float64 `toml:"epsilon"`
-		Bits          *int     `toml:"bits"`
+		Bits          any      `toml:"bits"`
 		ExpectedTotal *float64 `toml:"expected_total"`
 	}
 	rejectedEventsTable struct {
@@ -150,9 +151,13 @@ func (f *measurementFile) buildMeasurement() (*Measurement, error) {
 		if err != nil {
 			return nil, checkKey("role", err).setTable("distinct", index, table.Name)
 		}
+		bitCount, err := convertInteger(cmp.Or(table.Bits, any(int64(1<<19))))
+		if err != nil {
+			return nil, checkKey("bits", err).setTable("distinct", index, table.Name)
+		}
 		measurement.Distincts = append(measurement.Distincts, Distinct{
 			Name: table.Name, Event: table.Event, Role: role, Field: table.Field,
-			Epsilon: toDecimal(table.Epsilon), ExpectedTotal: toDecimal(table.ExpectedTotal), Bits: *cmp.Or(table.Bits, new(1<<19)),
+			Epsilon: toDecimal(table.Epsilon), ExpectedTotal: toDecimal(table.ExpectedTotal), Bits: int(bitCount),
 		})
 	}
 	rejectedBound := deriveRejectedEventsBound(measurement.Statistics, measurement.Distincts)
@@ -200,7 +205,14 @@ func (t *statisticTable) buildStatistic() (Statistic, *keyError) {
 	statistic := Statistic{
 		Name: t.Name, Event: t.Event, Role: role, Sum: slices.Sorted(slices.Values(t.Sum)), UserBound: userBound,
 		BudgetWeight: cmp.Or(toDecimal(t.BudgetWeight), "1"), ExpectedTotal: toDecimal(t.ExpectedTotal),
-		GroupBy: t.GroupBy, Edges: t.Edges,
+		GroupBy: t.GroupBy,
+	}
+	for _, item := range t.Edges {
+		edge, err := convertInteger(item)
+		if err != nil {
+			return statistic, checkKey("edges", err)
+		}
+		statistic.Edges = append(statistic.Edges, edge)
 	}
 	if t.Sum != nil && len(t.Sum) == 0 {
 		return statistic, failKey("sum", "is empty: omit it to count events")
@@ -223,6 +235,20 @@ func (t *statisticTable) buildStatistic() (Statistic, *keyError) {
 	valuesErr := statistic.Values.addItems(t.Values, false)
 	statistic.Values.normalize()
 	return statistic, cmp.Or(checkKey("role", roleErr), boundErr, checkKey("values", valuesErr))
+}
+
+// convertInteger accepts 1000, 1000.0 and 1e3. It reads a float by its shortest decimal, because a float64 rounds integers above 2^53.
+func convertInteger(value any) (int64, error) {
+	switch value := value.(type) {
+	case int64:
+		return value, nil
+	case float64:
+		if integer, isInteger := ParseInteger(strconv.FormatFloat(value, 'f', -1, 64)); isInteger {
+			return integer, nil
+		}
+		return 0, fmt.Errorf("%v is not an integer of at most 18 digits", value)
+	}
+	return 0, fmt.Errorf("%.40q is not a number", fmt.Sprint(value))
 }
 
 // parseUserBound accepts 400_000_000 and 4e8.

@@ -74,8 +74,12 @@ func (v *ValueSet) isEmpty() bool { return len(v.Ranges) == 0 && len(v.Strings) 
 func (v *ValueSet) addItems(items []any, hasRanges bool) error {
 	for _, item := range items {
 		switch item := item.(type) {
-		case int64:
-			v.Ranges = append(v.Ranges, Range{Low: item, High: item})
+		case int64, float64:
+			integer, err := convertInteger(item)
+			if err != nil {
+				return fmt.Errorf("item %w: quote it if it is a string", err)
+			}
+			v.Ranges = append(v.Ranges, Range{Low: integer, High: integer})
 		case string:
 			_, isInteger := ParseInteger(item)
 			if integers, isRange := parseRange(item); isInteger || (isRange && hasRanges) {

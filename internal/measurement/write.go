@@ -50,7 +50,10 @@ func (s *Statistic) buildTable() statisticTable {
 	table := statisticTable{
 		Name: s.Name, Event: s.Event, Role: s.Role.String(), Sum: s.Sum, UserBound: s.UserBound,
 		BudgetWeight: toFloat(s.BudgetWeight), ExpectedTotal: toFloat(s.ExpectedTotal),
-		GroupBy: s.GroupBy, Classes: map[string][]any{}, Edges: s.Edges,
+		GroupBy: s.GroupBy, Classes: map[string][]any{},
+	}
+	for _, edge := range s.Edges {
+		table.Edges = append(table.Edges, edge)
 	}
 	for _, class := range s.Classes {
 		for _, integers := range class.Members.Ranges {
