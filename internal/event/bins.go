@@ -14,11 +14,9 @@ const noCounter = -1
 // binTable maps the value of a group_by field to a counter. Its size follows the number of ranges, not of values.
 type binTable struct {
 	// segments partition the integers, in ascending order. The first starts at math.MinInt64 / 2.
-	segments []segment
-	strings  nameIndex
-	// stringCounters holds the counter of each name in strings.
-	stringCounters []int
-	otherCounter   int
+	segments     []segment
+	strings      stringTable
+	otherCounter int
 	// absentCounter is the counter of an absent value: otherCounter, or noCounter for a histogram.
 	absentCounter int
 }
@@ -54,7 +52,7 @@ func newBinTable(statistic *measurement.Statistic, firstCounter int) *binTable {
 			spans = append(spans, span{segment{integers.Low, int32(counter), 0}, integers.High})
 		}
 		for _, text := range class.Members.Strings {
-			table.addString(text, counter)
+			table.strings.addString(text, counter)
 		}
 		counter++
 	}
@@ -63,7 +61,7 @@ func newBinTable(statistic *measurement.Statistic, firstCounter int) *binTable {
 		counter += int(integers.High-integers.Low) + 1
 	}
 	for index, text := range statistic.Values.Strings {
-		table.addString(text, counter+index)
+		table.strings.addString(text, counter+index)
 	}
 	slices.SortFunc(spans, func(a, b span) int { return cmp.Compare(a.low, b.low) })
 
@@ -75,12 +73,6 @@ func newBinTable(statistic *measurement.Statistic, firstCounter int) *binTable {
 	return table
 }
 
-func (t *binTable) addString(text string, counter int) {
-	if t.strings.addName(text) == len(t.stringCounters) {
-		t.stringCounters = append(t.stringCounters, counter)
-	}
-}
-
 // findCounter returns the counter for a value that has passed the checks of its field, or noCounter.
 func (t *binTable) findCounter(line []byte, value *fieldValue) int {
 	switch value.kind {
@@ -89,8 +81,8 @@ func (t *binTable) findCounter(line []byte, value *fieldValue) int {
 	case kindAbsent, kindNull:
 		return t.absentCounter
 	}
-	if index := t.strings.findText(line[value.start:value.end], value.kind); index >= 0 {
-		return t.stringCounters[index]
+	if counter, isListed := t.strings.findCounter(line[value.start:value.end], value.kind); isListed {
+		return counter
 	}
 	return t.otherCounter
 }

@@ -88,10 +88,10 @@ func (v *fieldValue) isAbsent() bool { return v.kind <= kindNull }
 
 func (v *fieldValue) isString() bool { return v.kind == kindString || v.kind == kindEscapedString }
 
-// convertToInteger makes a string that spells an integer that integer. It keeps start and end.
+// convertToInteger makes a string that spells an integer, with or without surrounding spaces, that integer. It keeps start and end.
 func (v *fieldValue) convertToInteger(line []byte) (ok bool) {
 	var scratch nameScratch
-	v.integer, ok = measurement.ParseInteger(unescapeText(scratch[:], line[v.start:v.end]))
+	v.integer, ok = measurement.ParseInteger(unescapeText(scratch[:], trimText(line[v.start:v.end], v.kind)))
 	confine.Erase(scratch[:])
 	if ok {
 		v.kind = kindInteger

@@ -92,6 +92,7 @@ func (e *referenceEvent) getBin(key string, acceptsStrings bool, bins ...string)
 		e.require(e.getNumber(key).IsInt())
 		text = e.getNumber(key).RatString()
 	case string:
+		value = strings.ToLower(strings.TrimSpace(value))
 		e.require(acceptsStrings || integerPattern.MatchString(value))
 		text = strings.ReplaceAll(value, "e\u0301", "é")
 	case bool:
@@ -165,6 +166,8 @@ func FuzzCountEventMatchesReference(f *testing.F) {
 	}
 	f.Add([]byte(`{"type":"c","c":"::ffff:192.0.2.7"}`))
 	f.Add([]byte(`{"type":"g","c":"\ud83d\ude00\ud83d\n"}`))
+	f.Add([]byte(`{"type":"g","c":"\t5 "}`))
+	f.Add([]byte(`{"type":"v","p":" D\u00c9\n"}`))
 	m := parseMeasurement(f, testTOML)
 	f.Fuzz(func(t *testing.T, line []byte) {
 		state := newTestState(m)

@@ -1,0 +1,102 @@
+package event
+
+import (
+	"bytes"
+	"unicode"
+	"unicode/utf8"
+
+	"golang.org/x/text/unicode/norm"
+
+	"github.com/kalvane/kalcount/internal/confine"
+	"github.com/kalvane/kalcount/internal/measurement"
+)
+
+// stringTable maps the strings that a statistic lists to counters. A value matches without its surrounding spaces: exactly
+// if it can, and otherwise regardless of letter case. A lookup does not allocate.
+type stringTable struct {
+	exact nameIndex
+	// counters holds the counter of each name in exact.
+	counters []int
+	// foldedCounters maps each result of foldText to the counter of the first string that has it.
+	foldedCounters map[string]int
+}
+
+// foldScratch holds any folded name, which can be half as long again, and is long enough that text which foldText cuts
+// short is longer than that.
+type foldScratch [2 * measurement.MaxNameBytes]byte
+
+func (t *stringTable) addString(text string, counter int) {
+	if t.exact.addName(text) < len(t.counters) {
+		return
+	}
+	t.counters = append(t.counters, counter)
+	if t.foldedCounters == nil {
+		t.foldedCounters = map[string]int{}
+	}
+	for _, form := range []string{text, norm.NFD.String(text)} {
+		folded := string(foldText(new(foldScratch), []byte(form), kindString))
+		if _, isListed := t.foldedCounters[folded]; !isListed && len(form) <= measurement.MaxNameBytes {
+			t.foldedCounters[folded] = counter
+		}
+	}
+}
+
+// findCounter returns the counter of a scanned string's contents.
+func (t *stringTable) findCounter(text []byte, kind valueKind) (counter int, isListed bool) {
+	text = trimText(text, kind)
+	if index := t.exact.findText(text, kind); index >= 0 {
+		return t.counters[index], true
+	}
+	var scratch foldScratch
+	folded := foldText(&scratch, text, kind)
+	counter, isListed = t.foldedCounters[string(folded)]
+	confine.Erase(folded)
+	return counter, isListed
+}
+
+// decodeCharacter decodes the first character of a scanned string's contents, which must not be empty.
+func decodeCharacter(text []byte, kind valueKind) (character rune, size int) {
+	if text[0] == '\\' && kind == kindEscapedString {
+		return decodeEscape(text)
+	}
+	return utf8.DecodeRune(text)
+}
+
+// trimText returns a scanned string's contents without the white space at both ends, escaped or not.
+func trimText(text []byte, kind valueKind) []byte {
+	if kind != kindEscapedString {
+		return bytes.TrimSpace(text)
+	}
+	start := len(text)
+	end := len(text)
+	for offset := 0; offset < len(text); {
+		character, size := decodeCharacter(text[offset:], kind)
+		if !unicode.IsSpace(character) {
+			start = min(start, offset)
+			end = offset + size
+		}
+		offset += size
+	}
+	return text[start:end]
+}
+
+// foldText decodes a scanned string's contents into scratch in lower case. It stops when fewer than utf8.UTFMax bytes are free.
+func foldText(scratch *foldScratch, text []byte, kind valueKind) []byte {
+	length := 0
+	for len(text) > 0 && length+utf8.UTFMax <= len(scratch) {
+		if character := text[0]; character < utf8.RuneSelf && character != '\\' {
+			if character-'A' <= 'Z'-'A' {
+				character += 'a' - 'A'
+			}
+			scratch[length] = character
+			length++
+			text = text[1:]
+			continue
+		}
+		character, size := decodeCharacter(text, kind)
+		// The conversion to upper case joins the letters that have two lower cases, such as sigma.
+		length += utf8.EncodeRune(scratch[length:], unicode.ToLower(unicode.ToUpper(character)))
+		text = text[size:]
+	}
+	return scratch[:length]
+}
