@@ -186,6 +186,10 @@ func (k *Keeper) Handle(peer identity.PublicKey, request protocol.Message, respo
 		respond(response)
 	case *protocol.FetchRequest:
 		respond(k.ledger.HandleFetch(request))
+	case *protocol.DraftSetRequest:
+		if _, refusal = k.authorizeTally(peer, request.Round); refusal == nil {
+			respond(k.ledger.HandleDraftSet(request))
+		}
 	case *protocol.RoundKeyRequest:
 		refusal = k.handleRoundKey(peer, request, respond)
 	case *protocol.DescribeRequest:

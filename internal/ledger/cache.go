@@ -8,10 +8,12 @@ import (
 )
 
 // The record cache is one file with copies of the published rounds' records, so that Open need not read a file for
-// each. Publication is final, so a cache of any age is valid. Aborted rounds are not cached, because a late abort vote
-// changes their record. See journal/start-up-reads.md.
+// each. Only a late dispute changes such a record. Aborted rounds are not cached, because a late abort vote changes
+// theirs. See journal/start-up-reads.md.
 const (
 	recordCacheName = "published-rounds"
+	// uncachedDirectory has a file for each round with a late dispute, so that a cache of any age is valid for the others.
+	uncachedDirectory = "uncached"
 	// The cache is rewritten once it lacks minUncachedCount records, and at least one in maxWriteAmplification.
 	minUncachedCount      = 16
 	maxWriteAmplification = 256
@@ -26,6 +28,10 @@ func (l *Ledger) loadRecordCache() map[protocol.RoundID]record {
 	cache := make(map[protocol.RoundID]record, len(records))
 	for _, cached := range records {
 		cache[cached.Times.ID] = cached
+	}
+	for _, name := range l.env.ListFilesOrExit(uncachedDirectory) {
+		id, _ := protocol.ParseRoundID(name)
+		delete(cache, id)
 	}
 	return cache
 }

@@ -1,92 +1,155 @@
 package ledger
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-// The tally sends its draft sets in every poll, and the other nodes return them in every answer. Each keeps the first of a
-// round, or one with more conflicts, in memory only. See journal/bugs/restored-tally-drafts-another-set.md.
+// Draft sets are evidence, so they outlive the tally's disks. With a result, an entry keeps only those with a late dispute: the
+// conflict of a relay that the result includes and does not flag. See journal/draft-sets-as-evidence.md.
 
-// AnnounceDraftSet signs the set of a draft, unless the round has one already, and adds conflicts to it. It sends a change to
-// the other nodes at once, and returns all of the set's conflicts.
-func (l *Ledger) AnnounceDraftSet(round *protocol.Round, inclusions []protocol.Inclusion, conflicts []int) []int {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	set := findDraftSet(l.draftSets, round)
-	if set == nil {
-		set = round.NewDraftSet(inclusions)
-	}
-	conflicts = slices.Compact(slices.Sorted(slices.Values(slices.Concat(conflicts, set.Conflicts))))
-	if set.Signature != nil && len(conflicts) == len(set.Conflicts) {
-		return conflicts
-	}
-	set.Conflicts = conflicts
-	round.SignDraftSet(l.env.Key, set)
-	l.storeDraftSet(set)
-	for _, p := range l.peers {
-		p.isSyncRequested = true
-	}
-	l.env.Wake()
-	return conflicts
-}
+// maxDraftSetCount bounds a record. Each node of the tally signs only sets that cover all that it knows.
+const maxDraftSetCount = 2 * network.MaxTallyNodeCount
 
-func (l *Ledger) storeDraftSet(set *protocol.DraftSet) {
-	l.draftSets = append(slices.DeleteFunc(l.draftSets, func(other protocol.DraftSet) bool { return other.Descriptor == set.Descriptor }), *set)
-}
-
-// GetDraftSet returns the set for which any run of the tally has asked for consent, or nil if none is known.
-func (l *Ledger) GetDraftSet(round *protocol.Round) *protocol.DraftSet {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	// An answer can precede the descriptor that verifies its set.
-	for _, p := range l.peers {
-		if !l.adoptDraftSet(round, p.draftSets) {
-			p.draftSets = nil
+// mergeDraftSets adds the offered sets that say something new about an entry without a result.
+func mergeDraftSets(entry *Entry, offered []protocol.DraftSet) error {
+	for _, set := range offered {
+		if set.Descriptor != entry.Round.Digest || entry.DraftSet.Covers(set) {
+			continue
 		}
-	}
-	return findDraftSet(l.draftSets, round)
-}
-
-// findDraftSet returns a copy of the first set for round, or nil.
-func findDraftSet(sets []protocol.DraftSet, round *protocol.Round) *protocol.DraftSet {
-	if index := slices.IndexFunc(sets, func(set protocol.DraftSet) bool { return set.Descriptor == round.Digest }); index >= 0 {
-		return new(sets[index])
+		if err := addDraftSet(entry, set); err != nil {
+			return err
+		}
 	}
 	return nil
 }
 
-// adoptDraftSet keeps the set that offered has for round, if the ledger lacks one with as many conflicts. It returns false
-// if that set is invalid. The caller holds mutex.
-func (l *Ledger) adoptDraftSet(round *protocol.Round, offered []protocol.DraftSet) (isValid bool) {
-	set, known := findDraftSet(offered, round), findDraftSet(l.draftSets, round)
-	if set == nil || known != nil && len(set.Conflicts) <= len(known.Conflicts) {
-		return true
+func addDraftSet(entry *Entry, set protocol.DraftSet) error {
+	if err := entry.VerifyDraftSet(&set); err != nil {
+		return err
 	}
-	if isValid = round.VerifyDraftSet(set) == nil; isValid {
-		l.storeDraftSet(set)
+	kept := slices.DeleteFunc(slices.Clone(entry.DraftSets), set.Covers)
+	if len(kept) >= maxDraftSetCount {
+		return fmt.Errorf("round %s has more than %d draft sets", entry.ID, maxDraftSetCount)
 	}
-	return isValid
+	entry.setDraftSets(append(kept, set))
+	return nil
 }
 
-// updateDraftSets adopts the offered sets, and drops those of rounds that have expired or need no masks. It returns all
-// others, and those of this collector's tally. The caller holds mutex.
-func (l *Ledger) updateDraftSets(offered []protocol.DraftSet) (all, own []protocol.DraftSet) {
-	if len(offered)+len(l.draftSets) == 0 {
-		return nil, nil
+func (e *Entry) setDraftSets(sets []protocol.DraftSet) {
+	e.DraftSets = sets
+	e.DraftSet = protocol.CombineDraftSets(sets...)
+}
+
+// mergeLateDisputes adds the offered sets that have a new late dispute. proposal is that of the entry's result.
+func mergeLateDisputes(entry *Entry, proposal *protocol.Proposal, offered []protocol.DraftSet) error {
+	isIrrelevant := func(relayIndex int) bool {
+		isListed := relayIndex >= 0 && relayIndex < len(proposal.Inclusions)
+		_, isFlagged := slices.BinarySearch(proposal.Disputed, relayIndex)
+		_, isKnown := slices.BinarySearch(entry.LateDisputes, relayIndex)
+		return !isListed || isFlagged || isKnown || proposal.Inclusions[relayIndex] != protocol.Included
 	}
-	for _, entry := range l.open {
-		if entry.Round == nil || !entry.NeedsMasks() || !l.env.Now().Before(entry.Times.GetExpiryTime()) {
+	for _, set := range offered {
+		added := slices.DeleteFunc(slices.Clone(set.Conflicts), isIrrelevant)
+		if set.Descriptor != proposal.Descriptor || len(added) == 0 {
 			continue
 		}
-		l.adoptDraftSet(entry.Round, offered)
-		if set := findDraftSet(l.draftSets, entry.Round); set != nil {
-			if all = append(all, *set); entry.Network.Tally.PublicKey == l.env.Key.Public() {
-				own = append(own, *set)
+		if err := addDraftSet(entry, set); err != nil {
+			return err
+		}
+		added = append(added, entry.LateDisputes...)
+		slices.Sort(added)
+		entry.LateDisputes = slices.Compact(added)
+	}
+	return nil
+}
+
+// mergeIntoResult is Merge for an entry that has a result.
+func (l *Ledger) mergeIntoResult(evidence *protocol.Evidence) error {
+	var proposal *protocol.Proposal
+	if len(evidence.DraftSets) > 0 {
+		result := l.loadResult(evidence.Round)
+		if result == nil {
+			return ErrCatchingUp
+		}
+		proposal = result.Proposal
+	}
+	return l.updateEntry(evidence.Round, nil, func(entry *Entry) error {
+		if !entry.Inventory.HasResult() {
+			return ErrCatchingUp
+		}
+		return errors.Join(mergeReceipts(entry, evidence), mergeLateDisputes(entry, proposal, evidence.DraftSets))
+	})
+}
+
+// HandleDraftSet stores the set of request, and returns the answer.
+func (l *Ledger) HandleDraftSet(request *protocol.DraftSetRequest) protocol.Message {
+	if err := l.Merge(&protocol.Evidence{Round: request.Round, DraftSets: []protocol.DraftSet{request.Set}}); err != nil {
+		return protocol.Refuse(protocol.Rejected, "%v", err)
+	}
+	entry := l.Get(request.Round)
+	if entry == nil || entry.NeedsMasks() && !entry.DraftSet.Covers(request.Set) {
+		return protocol.Refuse(protocol.Unavailable, "this node lacks descriptor %.16s of round %s", request.Set.Descriptor, request.Round)
+	}
+	return &protocol.Evidence{Round: entry.ID, DraftSets: slices.DeleteFunc(slices.Clone(entry.DraftSets), request.Set.Covers)}
+}
+
+// StoreDraftSet signs addition together with the known sets of round id, and stores that at this node of the tally. It calls
+// done once a majority of keepers have stored it too, each on two nodes or its only one, or once that has failed.
+func (l *Ledger) StoreDraftSet(id protocol.RoundID, addition protocol.DraftSet, done func(error)) {
+	entry := l.Get(id)
+	if entry == nil {
+		done(ErrCatchingUp)
+		return
+	}
+	request := &protocol.DraftSetRequest{Round: id, Set: protocol.CombineDraftSets(entry.DraftSet, addition)}
+	request.Set.Descriptor = addition.Descriptor
+	entry.SignDraftSet(l.env.Key, &request.Set)
+	if refusal, isRefusal := l.HandleDraftSet(request).(*protocol.Refusal); isRefusal {
+		done(refusal)
+		return
+	}
+	l.requestKeeperMajority(entry.Network, request, done)
+}
+
+func (l *Ledger) requestKeeperMajority(generation *network.Generation, request *protocol.DraftSetRequest, done func(error)) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	var errs []error
+	storedCount := 0
+	// recordOutcome reports whether the outcome of one keeper decides the request.
+	recordOutcome := func(err error) (isDecided bool, _ error) {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		if err == nil {
+			storedCount++
+			return storedCount == generation.GetMajority(), nil
+		}
+		errs = append(errs, err)
+		return len(errs) == len(generation.Keepers)-generation.GetMajority()+1, errors.Join(errs...)
+	}
+	mergeAnswer := func(_ int, answer *protocol.Evidence) error {
+		return l.Merge(&protocol.Evidence{Round: request.Round, DraftSets: answer.DraftSets})
+	}
+	timeout := l.computeTiming().SyncTimeout
+	for _, keeper := range generation.Keepers {
+		nodes, minCount := l.listUsableNodes(keeper.PublicKey)
+		var endpoints []network.Collector
+		for _, p := range nodes {
+			// A silent node would delay the next attempt until the timeout.
+			if p.sync.LastError == nil {
+				endpoints = append(endpoints, p.Collector)
 			}
 		}
+		node.RequestQuorum(l.env, endpoints, request, timeout, minCount, mergeAnswer, func(_ []*protocol.Evidence, err error) {
+			if isDecided, err := recordOutcome(err); isDecided {
+				done(err)
+			}
+		})
 	}
-	l.draftSets = slices.Clone(all)
-	return all, own
 }

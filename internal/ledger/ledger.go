@@ -97,7 +97,6 @@ type Ledger struct {
 	hedgedCalls       []*hedgedCall
 	draftObservations map[protocol.RoundID]*protocol.Observation
 	gaps              []gap
-	draftSets         []protocol.DraftSet
 }
 
 // Open loads the ledger from the store of env.
@@ -134,6 +133,7 @@ func (l *Ledger) restoreEntry(stored record) (_ *Entry, isValid bool) {
 	if stored.Proposal != nil {
 		entry.Inventory.Proposal = stored.Proposal.ComputeDigest()
 	}
+	entry.setDraftSets(stored.DraftSets)
 	entry.updateInventory()
 	return entry, true
 }

@@ -20,6 +20,7 @@ func (l *Ledger) Merge(evidence *protocol.Evidence) error {
 	var err error
 	switch {
 	case hasResult:
+		return l.mergeIntoResult(evidence)
 	case len(evidence.Result) > 0:
 		var result *protocol.Result
 		round, result, err = protocol.VerifyResult(chain, evidence.Result)
@@ -35,13 +36,17 @@ func (l *Ledger) Merge(evidence *protocol.Evidence) error {
 	if round != nil && round.ID != evidence.Round {
 		return fmt.Errorf("evidence for round %s holds a descriptor of round %s", evidence.Round, round.ID)
 	}
-	return l.updateEntry(evidence.Round, round, func(entry *Entry) error {
-		if entry.Inventory.HasResult() {
-			return mergeReceipts(entry, evidence)
+	err = l.updateEntry(evidence.Round, round, func(entry *Entry) error {
+		if hasResult = entry.Inventory.HasResult(); hasResult {
+			return nil
 		}
 		return errors.Join(l.mergeProposal(entry, round, evidence), mergeVotes(entry, evidence),
-			mergeRoster(entry, evidence), mergeAborts(entry, evidence), mergeObservations(entry, evidence))
+			mergeRoster(entry, evidence), mergeAborts(entry, evidence), mergeObservations(entry, evidence), mergeDraftSets(entry, evidence.DraftSets))
 	})
+	if hasResult {
+		return l.mergeIntoResult(evidence)
+	}
+	return err
 }
 
 // updateEntry applies change to a copy of a round's entry and, if the inventory changes, saves and installs it.
@@ -76,6 +81,7 @@ func (l *Ledger) updateLockedEntry(id protocol.RoundID, described *protocol.Roun
 	entry.updateInventory()
 	if entry.IsAborted() {
 		entry.Proposal, entry.Votes, entry.Roster = nil, nil, nil
+		entry.setDraftSets(nil)
 		entry.updateInventory()
 	}
 	if entry.Inventory == current.Inventory {
@@ -98,11 +104,17 @@ func (l *Ledger) updateLockedEntry(id protocol.RoundID, described *protocol.Roun
 		info := describeEntry(entry, l.env.Now())
 		l.env.Logger.Info("round closed", "round", id, "state", info.State, "reason", info.Reason)
 	}
+	if len(entry.LateDisputes) > len(current.LateDisputes) {
+		l.env.Logger.Warn("the result may lack events of relays that it does not flag", "round", id, "roster_indexes", entry.LateDisputes)
+	}
 	l.env.Wake()
 	return err
 }
 
 func (l *Ledger) saveRecord(entry *Entry) {
+	if len(entry.LateDisputes) > 0 {
+		l.env.SaveOrExit(formatName(uncachedDirectory, entry.ID), true)
+	}
 	l.env.SaveOrExit(formatName(recordDirectory, entry.ID), entry.record)
 }
 
@@ -131,6 +143,9 @@ func (l *Ledger) needsSave(current, entry *Entry) bool {
 }
 
 func (l *Ledger) setRound(entry *Entry, round *protocol.Round) {
+	if entry.Round != nil && entry.Round.Digest != round.Digest {
+		entry.setDraftSets(nil)
+	}
 	entry.Times, entry.Descriptor = round.Times, &round.Signed
 	entry.Round, entry.Roster = round, l.findRoster(round.Roster)
 }

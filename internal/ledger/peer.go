@@ -37,9 +37,6 @@ type peer struct {
 	generationStart int64
 	fetches         [maxFetchesPerPeer]fetch
 
-	// draftSets is from the latest answer, and is not verified.
-	draftSets []protocol.DraftSet
-
 	// clockSample and failedSample are as in peerClock. Their targets do not change.
 	clockSample, failedSample *clockSample
 	failedAt                  time.Time

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -11,11 +12,12 @@ import (
 // encodedResult holds the contents of a result's two files.
 type encodedResult struct {
 	round           *protocol.Round
+	proposal        *protocol.Proposal
 	result, summary []byte
 }
 
 func newEncodedResult(round *protocol.Round, result *protocol.Result, encoded []byte) *encodedResult {
-	return &encodedResult{round, encoded, codec.Encode(result.Summarize(encoded))}
+	return &encodedResult{round, result.Proposal, encoded, codec.Encode(result.Summarize(encoded))}
 }
 
 func assembleResult(entry *Entry, releases []*protocol.Release) (*encodedResult, error) {
@@ -75,14 +77,16 @@ func (l *Ledger) storeResult(encoded *encodedResult, evidence *protocol.Evidence
 		if entry.IsAborted() {
 			return fmt.Errorf("round %s is aborted and cannot have a result", round.ID)
 		}
+		sets := slices.Concat(entry.DraftSets, evidence.DraftSets)
 		if !entry.Inventory.HasResult() {
+			entry.setDraftSets(nil)
 			entry.record = record{Times: round.Times, Summary: codec.HashBytes(encoded.summary), Receipts: entry.Receipts}
 			entry.Round, entry.Roster = nil, nil
 			if index := entry.Network.FindKeeper(l.env.Key.Public()); index >= 0 {
 				entry.Receipts[index] = entry.SignReceipt(l.env.Key, entry.Summary)
 			}
 		}
-		return mergeReceipts(entry, evidence)
+		return errors.Join(mergeReceipts(entry, evidence), mergeLateDisputes(entry, encoded.proposal, sets))
 	})
 }
 

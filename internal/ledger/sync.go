@@ -65,7 +65,6 @@ func (l *Ledger) requestInventories(p *peer, timing Timing) {
 	if p.PublicKey == l.env.Key.Public() {
 		request.Sibling, request.HasChange = new(l.GetRun()), p.lacksAnnouncement
 	}
-	_, request.DraftSets = l.updateDraftSets(nil)
 	claims := slices.Clone(p.holder.claims)
 	p.isSyncRequested, p.lacksAnnouncement = false, false
 	sample, sentAt := clockSample{localOrigin: l.clock.readLocalOrigin()}, l.env.GetUptime()
@@ -115,7 +114,7 @@ func (l *Ledger) requestInventories(p *peer, timing Timing) {
 		if !wasReachable || p.ReachableSince.After(now) {
 			p.ReachableSince = now
 		}
-		p.Keeper, p.RequestSequence, p.IsCutOff, p.draftSets = response.Keeper, sequence, response.IsCutOff, response.DraftSets
+		p.Keeper, p.RequestSequence, p.IsCutOff = response.Keeper, sequence, response.IsCutOff
 		// All collectors poll at the same times, so each wakes once for all of its exchanges. Those times lie halfway
 		// between the multiples of the interval, on which a round's deadlines fall.
 		p.LastContact, p.nextSync = now, now.Round(timing.SyncInterval).Add(timing.SyncInterval/2)
@@ -193,7 +192,6 @@ func (l *Ledger) HandleSync(request *protocol.SyncRequest) *protocol.SyncRespons
 		GenerationStart: l.GetChain().At(l.env.Now().Unix()).Start,
 		History:         l.history.History,
 	}
-	response.DraftSets, _ = l.updateDraftSets(request.DraftSets)
 	siblings := l.peersByCollector[l.env.Key.Public()]
 	response.IsCutOff = len(siblings) > 0 && !slices.ContainsFunc(siblings, func(p *peer) bool { return p.sync.LastError == nil })
 	if sibling := request.Sibling; sibling != nil {

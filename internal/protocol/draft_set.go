@@ -1,17 +1,17 @@
 package protocol
 
 import (
-	"errors"
+	"slices"
 
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/identity"
 )
 
 // DraftSet names the included relays of a draft for which the tally has asked for consent. A tally that has lost its disks
-// can use those consents only for the same set.
+// can use those consents only for the same set, and must still flag the relays with a conflict.
 type DraftSet struct {
 	Descriptor codec.Digest `cbor:"descriptor"`
-	// Relays has one bit per listed relay, from the least significant bit of the first byte.
+	// Relays has one bit per listed relay, from the least significant bit of the first byte. It is empty before the draft.
 	Relays []byte `cbor:"relays"`
 	// Conflicts has the ascending indexes of the relays of which the tally has had a ConflictNotice.
 	Conflicts []int     `cbor:"conflicts,omitempty"`
@@ -27,26 +27,48 @@ func (s *DraftSet) computeDigest() codec.Digest {
 	return codec.HashValue([]any{s.Descriptor, s.Relays, append([]int{}, s.Conflicts...)})
 }
 
-// NewDraftSet returns the unsigned set of the relays that inclusions includes.
-func (r *Round) NewDraftSet(inclusions []Inclusion) *DraftSet {
-	set := &DraftSet{Descriptor: r.Digest, Relays: make([]byte, (len(inclusions)+7)/8)}
+// ListIncludedBits returns DraftSet.Relays for inclusions.
+func ListIncludedBits(inclusions []Inclusion) []byte {
+	bits := make([]byte, (len(inclusions)+7)/8)
 	for index, inclusion := range inclusions {
 		if inclusion == Included {
-			set.Relays[index/8] |= 1 << (index % 8)
+			bits[index/8] |= 1 << (index % 8)
 		}
 	}
-	return set
+	return bits
+}
+
+// HasConflict reports whether Conflicts has the given index.
+func (s *DraftSet) HasConflict(relayIndex int) bool {
+	_, isFound := slices.BinarySearch(s.Conflicts, relayIndex)
+	return isFound
+}
+
+// Covers reports whether s has every conflict of other, and has relays if other does.
+func (s *DraftSet) Covers(other DraftSet) bool {
+	lacksRelays := len(s.Relays) == 0 && len(other.Relays) > 0
+	return !lacksRelays && !slices.ContainsFunc(other.Conflicts, func(relayIndex int) bool { return !s.HasConflict(relayIndex) })
+}
+
+// CombineDraftSets returns an unsigned set with the relays of the first of sets that has any, and the conflicts of all.
+func CombineDraftSets(sets ...DraftSet) (combined DraftSet) {
+	for _, set := range sets {
+		if len(combined.Relays) == 0 {
+			combined.Relays = set.Relays
+		}
+		combined.Conflicts = append(combined.Conflicts, set.Conflicts...)
+	}
+	slices.Sort(combined.Conflicts)
+	combined.Conflicts = slices.Compact(combined.Conflicts)
+	return combined
 }
 
 // SignDraftSet signs set with the tally's key.
-func (r *Round) SignDraftSet(key identity.PrivateKey, set *DraftSet) {
-	set.Signature = r.sign(key, purposeDraftSet, set.computeDigest())
+func (s Scope) SignDraftSet(key identity.PrivateKey, set *DraftSet) {
+	set.Signature = s.sign(key, purposeDraftSet, set.computeDigest())
 }
 
-// VerifyDraftSet checks that the tally has signed set for this descriptor.
-func (r *Round) VerifyDraftSet(set *DraftSet) error {
-	if set.Descriptor != r.Digest {
-		return errors.New("the draft set belongs to another descriptor")
-	}
-	return r.verify(r.Network.Tally.Name, r.Network.Tally.PublicKey, purposeDraftSet, set.computeDigest(), set.Signature)
+// VerifyDraftSet checks that the tally has signed set for this round.
+func (s Scope) VerifyDraftSet(set *DraftSet) error {
+	return s.verify(s.Network.Tally.Name, s.Network.Tally.PublicKey, purposeDraftSet, set.computeDigest(), set.Signature)
 }

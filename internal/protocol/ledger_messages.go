@@ -13,6 +13,7 @@ var ledgerMessageTypes = []reflect.Type{
 	reflect.TypeFor[*SyncResponse](),
 	reflect.TypeFor[*FetchRequest](),
 	reflect.TypeFor[*Evidence](),
+	reflect.TypeFor[*DraftSetRequest](),
 }
 
 // SyncRequest asks a collector for the inventories that changed after Cursor. The zero cursor asks for all.
@@ -24,8 +25,6 @@ type SyncRequest struct {
 	Sibling *NodeRun `cbor:"sibling,omitempty"`
 	// HasChange is set if that sibling has evidence which the receiver should fetch at once.
 	HasChange bool `cbor:"has_change,omitempty"`
-	// DraftSets is set only by the tally.
-	DraftSets []DraftSet `cbor:"draft_sets,omitempty"`
 }
 
 // NodeRun identifies one process among the nodes of a collector. ID is random, and not 0.
@@ -58,8 +57,6 @@ type SyncResponse struct {
 	Time int64 `cbor:"time"`
 	// IsCutOff is set if the sender has siblings and its latest poll of each has failed, so that it can get no majority.
 	IsCutOff bool `cbor:"is_cut_off,omitempty"`
-	// DraftSets has those that the sender remembers.
-	DraftSets []DraftSet `cbor:"draft_sets,omitempty"`
 	// History holds for the inventories up to Cursor.
 	History History `cbor:"history,omitzero"`
 	// GenerationStart is the start of the generation that is in force at the sender.
@@ -101,4 +98,10 @@ type TallyNodeSet struct {
 // FetchRequest asks a collector for the Evidence that the holder of Inventory lacks.
 type FetchRequest struct {
 	Inventory Inventory `cbor:"outline"`
+}
+
+// DraftSetRequest asks a keeper's node to store Set. The answer is Evidence with the node's own draft sets.
+type DraftSetRequest struct {
+	Round RoundID  `cbor:"round"`
+	Set   DraftSet `cbor:"set"`
 }

@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"errors"
 	"flag"
 	"slices"
 	"testing"
@@ -9,7 +8,6 @@ import (
 
 	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/protocol"
-	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
 var amnesiaSeedRange = flag.String("amnesia-seeds", "0:12", "`first:end` range of seeds of TestTallyAmnesiaGivesNoSecondMaskedSum")
@@ -103,11 +101,9 @@ func TestRestoredTallyRebuildsTheSetThatRelaysHaveConsentedTo(t *testing.T) {
 }
 
 func TestRestoredTallyRebuildsItsSetAfterARestartOfEveryKeeper(t *testing.T) {
-	var violation error
 	if s := runForgottenDraft(t, []int{1, 1, 1}, 2*time.Second, true); s.observations.rounds[0].result == nil {
-		violation = errors.New("the round is lost, although every relay runs until the expiry")
+		t.Error("the round is lost, although every relay runs until the expiry")
 	}
-	knownissue.ExpectFailure(t, "restored-tally-drafts-another-set", violation)
 }
 
 // runForgottenDraft has relays 1 and 2 return returnDelay after the loss of the tally's disks.

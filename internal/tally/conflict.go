@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/node"
@@ -11,15 +12,25 @@ import (
 	"github.com/kalvane/kalcount/internal/vector"
 )
 
+// handleConflictNotice gives no final answer about an included relay until a majority of keepers have stored the notice,
+// because the sender does not repeat it afterwards.
 func (t *Tally) handleConflictNotice(peer identity.PublicKey, notice *protocol.ConflictNotice, respond func(protocol.Message)) {
-	s, relayIndex, refusal := t.findShard(peer, notice.Round)
-	if refusal != nil {
-		respond(refusal)
+	if entry := t.ledger.Get(notice.Round); entry != nil && entry.Inventory.HasResult() {
+		respond(t.answerLateNotice(peer, entry))
 		return
 	}
-	if entry := t.ledger.Get(notice.Round); s.c.deferConflict(relayIndex) && entry != nil && entry.Proposal != nil {
-		t.env.Logger.Warn("a second run of a relay has had a source, and the proposal is signed already", "round", notice.Round, "relay", s.c.roster.Relays[relayIndex].Name)
+	respondUnlessClosed := func(answer protocol.Message) {
+		if entry := t.ledger.Get(notice.Round); entry != nil && entry.Inventory.HasResult() {
+			answer = refuseUnstoredNotice(notice.Round)
+		}
+		respond(answer)
 	}
+	s, relayIndex, refusal := t.findShard(peer, notice.Round)
+	if refusal != nil {
+		respondUnlessClosed(refusal)
+		return
+	}
+	s.c.deferConflict(relayIndex)
 	if wait := notice.Round.Time().Sub(t.env.Now()); wait > 0 {
 		// No register of a round changes before its start: see precedesUpdates.
 		refusal := protocol.Refuse(protocol.Unavailable, "round %s has not started", notice.Round)
@@ -27,33 +38,57 @@ func (t *Tally) handleConflictNotice(peer identity.PublicKey, notice *protocol.C
 		respond(refusal)
 		return
 	}
-	// A rejected run never repeats its notice, which the tally could still lose with its disks. One that repeats it acknowledges
-	// nothing, so it does that only while another run's report is included.
-	respondUntilSigned := func(answer protocol.Message) {
+	respondOnceStored := func(answer protocol.Message) {
 		refusal, isRefusal := answer.(*protocol.Refusal)
-		if entry := t.ledger.Get(notice.Round); isRefusal && *refusal == *s.c.refuseSecondRun() && entry != nil && entry.NeedsMasks() && entry.Proposal == nil {
-			answer = protocol.Refuse(protocol.Unavailable, "round %s has neither excluded this relay nor signed its proposal yet", notice.Round)
+		isIncluded := isRefusal && *refusal == *s.c.refuseSecondRun()
+		if !t.storeConflict(notice.Round, s.c.round.Digest, relayIndex, isIncluded) && isIncluded {
+			answer = refuseUnstoredNotice(notice.Round)
 		}
-		respond(answer)
+		respondUnlessClosed(answer)
+		t.env.Wake()
 	}
 	record := relayRecord{inclusion: protocol.Conflicted}
 	if answer := t.findEarlyAnswer(s, relayIndex, record); answer != nil {
-		respondUntilSigned(answer)
+		respondOnceStored(answer)
 		return
 	}
-	s.submitRecord(relayIndex, record, vector.Vector{}, respondUntilSigned)
+	s.submitRecord(relayIndex, record, vector.Vector{}, respondOnceStored)
+}
+
+func refuseUnstoredNotice(id protocol.RoundID) *protocol.Refusal {
+	return protocol.Refuse(protocol.Unavailable, "the keepers have not stored this notice for round %s yet", id)
+}
+
+func (t *Tally) storeConflict(id protocol.RoundID, descriptor codec.Digest, relayIndex int, isAwaited bool) (isStored bool) {
+	return t.draftSets.enqueue(id, protocol.DraftSet{Descriptor: descriptor, Conflicts: []int{relayIndex}}, isAwaited)
+}
+
+// answerLateNotice records a late dispute, if the result of entry includes the relay peer.
+func (t *Tally) answerLateNotice(peer identity.PublicKey, entry *ledger.Entry) *protocol.Refusal {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if now := t.env.Now(); now.Before(entry.Times.GetInclusionCutoff()) && entry.Network.Tally.PublicKey == t.key {
+		included := t.loadIncludedSet(entry, now)
+		if included == nil {
+			return refuseUnstoredNotice(entry.ID)
+		}
+		if relay, isIncluded := included.Relays[peer]; isIncluded && !t.storeConflict(entry.ID, included.Descriptor, relay.Index, true) {
+			t.env.Wake()
+			return refuseUnstoredNotice(entry.ID)
+		}
+	}
+	return protocol.Refuse(protocol.Rejected, "round %s is closed", entry.ID)
 }
 
 // deferConflict logs a relay's first conflict notice, because its sender may be gone before a shard can take it.
-func (c *collection) deferConflict(relayIndex int) (isFirst bool) {
+func (c *collection) deferConflict(relayIndex int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.relays[relayIndex].hasConflictNotice {
-		return false
+		return
 	}
 	c.deferredConflicts[relayIndex], c.relays[relayIndex].hasConflictNotice = new(node.Retry), true
 	c.appendLater(unwrittenRecord{logRecord: logRecord{ConflictRelayIndex: &relayIndex}})
-	return true
 }
 
 func (c *collection) listConflictNotices() (relayIndexes []int) {
@@ -85,6 +120,7 @@ func (t *Tally) submitDeferredConflicts(c *collection, alarm *node.Alarm, timing
 		return
 	}
 	for _, relayIndex := range slices.Sorted(maps.Keys(c.deferredConflicts)) {
+		t.storeConflict(c.round.ID, c.round.Digest, relayIndex, false)
 		retry, s := c.deferredConflicts[relayIndex], c.findShard(relayIndex)
 		if s == nil || !t.ledger.IsCaughtUp(c.round.ID) || t.contradictsDraftSet(c, relayIndex, protocol.Conflicted) || !retry.Begin(alarm) {
 			continue

@@ -2,8 +2,6 @@ package tally
 
 import (
 	"fmt"
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/codec"
@@ -25,9 +23,10 @@ const (
 // pendingProposal is the committed content of the proposal's register until it is signed. The tally's mutex guards it.
 type pendingProposal struct {
 	// draft is the encoding of proposal.
-	draft      []byte
-	proposal   *protocol.Proposal
-	commitment protocol.Commitment
+	draft        []byte
+	proposal     *protocol.Proposal
+	commitment   protocol.Commitment
+	includedBits []byte
 	// conflicts holds the indexes of the relays that have a disputed record, or a conflict notice at any node.
 	conflicts map[int]bool
 	// firstPoll and lastPoll are the times of the requests to the nodes. polls is indexed by slot.
@@ -47,6 +46,7 @@ func (c *collection) newPendingProposal(draft []byte) *pendingProposal {
 	p := &pendingProposal{draft: draft, proposal: new(protocol.Proposal), conflicts: map[int]bool{}, hasConsented: make([]bool, len(c.relays)), isChanged: true}
 	c.env.ExitOnError(codec.Decode(draft, p.proposal))
 	p.commitment = c.round.ComputeCommitment(c.env.Key, p.proposal)
+	p.includedBits = protocol.ListIncludedBits(p.proposal.Inclusions)
 	for _, relayIndex := range p.proposal.Disputed {
 		p.conflicts[relayIndex] = true
 	}
@@ -67,6 +67,11 @@ func (t *Tally) stepConsent(r *round, alarm *node.Alarm, timing ledger.Timing) {
 				state.pending.conflicts[relayIndex] = true
 			}
 		}
+		if set := t.findDraftSet(c.round); set != nil {
+			for _, relayIndex := range set.Conflicts {
+				state.pending.conflicts[relayIndex] = true
+			}
+		}
 		t.approveProposal(r, timing)
 	}
 }
@@ -76,13 +81,13 @@ func (t *Tally) pollApproval(r *round, alarm *node.Alarm, timing ledger.Timing) 
 	c, p := r.collection, r.coordinator.pending
 	// A tally that loses its disks between the consent and keeper 0's copy of the proposal can only propose the same set.
 	// Once a sibling has shown the commitment here, waiting protects nothing, and only this node may reach all the others.
-	if p.firstPoll.IsZero() && r.consents.offered != p.commitment && !t.ledger.GetPeerStatus(c.round.Network.Keepers[0].PublicKey).IsReachable {
-		return
+	if p.firstPoll.IsZero() && r.consents.offered != p.commitment {
+		set := protocol.DraftSet{Descriptor: c.round.Digest, Relays: p.includedBits, Conflicts: p.proposal.Disputed}
+		if !t.ledger.GetPeerStatus(c.round.Network.Keepers[0].PublicKey).IsReachable || !t.draftSets.enqueue(r.id, set, true) {
+			return
+		}
 	}
 	if p.isChanged {
-		for _, relayIndex := range t.ledger.AnnounceDraftSet(c.round, p.proposal.Inclusions, slices.Collect(maps.Keys(p.conflicts))) {
-			p.conflicts[relayIndex] = true
-		}
 		thresholds, err := c.round.GetThresholds(c.roster.Roster)
 		t.env.ExitOnError(err)
 		p.isChanged, p.missingCount = false, protocol.CountMissingConsents(thresholds[0], p.proposal.Inclusions, p.hasConsented)

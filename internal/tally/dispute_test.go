@@ -2,7 +2,6 @@ package tally_test
 
 import (
 	"bytes"
-	"fmt"
 	"testing"
 	"time"
 
@@ -10,7 +9,6 @@ import (
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/vector"
-	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
 // The copy's notice reaches another node than the report has, if there is one.
@@ -77,20 +75,28 @@ func TestEnrollmentThatTheKeepersRefuseDoesNotDefineTheChain(t *testing.T) {
 	f.requireTotal(0xff)
 }
 
-func TestCopyThatTheTallyLearnsOfTooLateExcludesItsRelay(t *testing.T) {
-	f := newEnrolledFixture(t)
-	f.sendReports(0xff)
-	f.closeRound()
-	f.sendFromRelay(7, &protocol.ConflictNotice{Round: roundID})
-	result := f.readResult()
-	if result == nil {
-		t.Fatal("the round is not published")
+func TestNoticeAfterTheSignatureIsListedAsALateDispute(t *testing.T) {
+	for _, isPublished := range []bool{false, true} {
+		f, notice := newEnrolledFixture(t), &protocol.ConflictNotice{Round: roundID}
+		f.sendReports(0x7f)
+		if !isPublished {
+			f.hideProposals()
+		}
+		f.closeRound()
+		if len(f.proposals) != 1 || (f.readResult() != nil) != isPublished {
+			t.Fatalf("the round has %d proposals and the result %v with isPublished %t", len(f.proposals), f.readResult(), isPublished)
+		}
+		f.requireRefusalCode(f.sendFromRelay(7, notice), protocol.Rejected)
+		f.requireRefusalCode(f.sendFromRelay(6, notice), protocol.Unavailable)
+		f.requireRefusalCode(f.sendFromRelay(6, notice), protocol.Rejected)
+		f.tamper = nil
+		f.restartTally()
+		f.requireTotal(0x7f)
+		rounds, err := f.tally.GetLedger().ListRounds()
+		if flagged := f.readResult().Proposal.Disputed; err != nil || rounds[0].LateDisputedCount != 1 || len(flagged) > 0 {
+			t.Errorf("the list has %+v with the error %v, and the result flags %d, expected one late dispute", rounds[0], err, flagged)
+		}
 	}
-	var violation error
-	if inclusion := result.Proposal.Inclusions[7]; inclusion == protocol.Included && len(result.Proposal.Disputed) == 0 {
-		violation = fmt.Errorf("relay 7 is %s without the events of its copy", inclusion)
-	}
-	knownissue.ExpectFailure(t, "copy-reaches-tally-after-closing", violation)
 }
 
 func TestOnlyTheIncludedVectorIsSubtracted(t *testing.T) {

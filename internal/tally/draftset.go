@@ -10,12 +10,20 @@ import (
 // which those are. It waits for them until draftSetDeadline, and takes no others until shortly before.
 // See journal/bugs/restored-tally-drafts-another-set.md.
 
+// findDraftSet returns the set for which any run of the tally may have asked for consent, or nil if none is known.
+func (t *Tally) findDraftSet(round *protocol.Round) *protocol.DraftSet {
+	if entry := t.ledger.Get(round.ID); entry != nil && entry.Inventory.Descriptor == round.Digest && len(entry.DraftSet.Relays) > 0 {
+		return &entry.DraftSet
+	}
+	return nil
+}
+
 // stepDraftSet sets the deadline, which leaves another set as much time as a collector's latest return would. That set can
 // succeed if few relays have consented. After an outage that ends about then, the draft set has half a grace period, outside the
 // usual voting time, so no outage moves this deadline beyond that of computeDeadline.
 func (t *Tally) stepDraftSet(r *round, alarm *node.Alarm, timing ledger.Timing) {
 	c := r.collection
-	if t.ledger.GetDraftSet(c.round) == nil {
+	if t.findDraftSet(c.round) == nil {
 		return
 	}
 	outageEnd, isOver := t.findOutageEnd(r, timing)
@@ -34,7 +42,7 @@ func (t *Tally) contradictsDraftSet(c *collection, relayIndex int, inclusion pro
 	if c.acceptsAnySet.Load() {
 		return false
 	}
-	set := t.ledger.GetDraftSet(c.round)
+	set := t.findDraftSet(c.round)
 	return set != nil && set.HasRelay(relayIndex) != (inclusion == protocol.Included)
 }
 

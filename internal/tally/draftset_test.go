@@ -1,13 +1,11 @@
 package tally_test
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/protocol"
-	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
 // newForgottenDraftFixture returns a tally that has lost its reports after it has drafted a set without relay 7, for which all but
@@ -16,37 +14,54 @@ import (
 func newForgottenDraftFixture(t *testing.T, silentRelays uint8, editSet func(*protocol.DraftSet), copiedRelays ...int) *fixture {
 	f := newEnrolledFixture(t)
 	reverted := f.store.Clone()
-	var sets []protocol.DraftSet
-	f.onRequest = func(_ int, request protocol.Message) protocol.Message {
-		if poll, isSync := request.(*protocol.SyncRequest); isSync && len(poll.DraftSets) > 0 {
-			sets = poll.DraftSets
-		}
-		return nil
-	}
+	set := f.recordDraftSet()
 	f.sendReports(0x7f)
 	f.hideProposals()
 	f.silentRelays = silentRelays
 	f.advanceTo(f.round.GetReportDeadline())
-	if len(sets) != 1 {
-		t.Fatalf("the keepers have %d draft sets at the deadline, expected 1", len(sets))
+	if len(set.Relays) == 0 {
+		t.Fatal("the keepers have no draft set at the deadline")
 	}
 	for _, relayIndex := range copiedRelays {
 		f.sendFromRelay(relayIndex, &protocol.ConflictNotice{Round: roundID})
 		f.advanceTo(f.runtime.Now().Add(time.Second))
 	}
-	editSet(&sets[0])
-	f.store, f.onRequest, f.silentRelays = reverted, nil, 0
+	editSet(set)
+	f.store, f.silentRelays = reverted, 0
+	f.restartWithDraftSet(*set)
+	return f
+}
+
+// recordDraftSet returns the address at which the keepers store the latest draft set.
+func (f *fixture) recordDraftSet() *protocol.DraftSet {
+	set := new(protocol.DraftSet)
+	f.onRequest = func(_ int, request protocol.Message) protocol.Message {
+		if request, isDraftSet := request.(*protocol.DraftSetRequest); isDraftSet {
+			*set = request.Set
+		}
+		return nil
+	}
+	return set
+}
+
+// restartWithDraftSet makes the keepers offer set as evidence to the next run.
+func (f *fixture) restartWithDraftSet(set protocol.DraftSet) {
+	f.onRequest = func(_ int, request protocol.Message) protocol.Message {
+		if _, isFetch := request.(*protocol.FetchRequest); isFetch {
+			return &protocol.Evidence{Round: roundID, DraftSets: []protocol.DraftSet{set}}
+		}
+		return nil
+	}
 	f.tamper = func(_ int, answer protocol.Message) protocol.Message {
 		switch response := answer.(type) {
 		case *protocol.SyncResponse:
-			response.DraftSets = sets
+			response.Inventories = []protocol.Inventory{{Times: f.round.Times, Descriptor: f.round.Digest, DraftSets: 1}}
 		case *protocol.AdvanceResponse:
 			response.Offer = f.offers[0].GetProposal()
 		}
 		return answer
 	}
 	f.restartTally()
-	return f
 }
 
 func keepSet(*protocol.DraftSet) {}
@@ -158,17 +173,32 @@ func TestConflictNoticeFlagsARelayOfTheDraftSet(t *testing.T) {
 	}
 }
 
-func TestConflictNoticeIsRepeatedUntilTheProposalIsSigned(t *testing.T) {
+// refuseDraftSets makes the keepers from the given index on refuse to store a draft set.
+func (f *fixture) refuseDraftSets(firstKeeperIndex int) {
+	f.onRequest = func(keeperIndex int, request protocol.Message) protocol.Message {
+		if _, isDraftSet := request.(*protocol.DraftSetRequest); isDraftSet && keeperIndex >= firstKeeperIndex {
+			return protocol.Refuse(protocol.Unavailable, "the disk is stalled")
+		}
+		return nil
+	}
+}
+
+func TestNoticeAndConsentAwaitAMajorityOfKeepers(t *testing.T) {
 	f, notice := newEnrolledFixture(t), &protocol.ConflictNotice{Round: roundID}
+	f.refuseDraftSets(1)
 	f.sendReports(allRelays)
-	f.hideProposals()
+	f.requireRefusalCode(f.sendFromRelay(7, notice), protocol.Unavailable)
+	f.requireTotal(-1)
+	f.requireRefusalCode(f.sendFromRelay(7, notice), protocol.Unavailable)
+	if f.consents[0] != (protocol.Commitment{}) {
+		t.Error("the tally has asked for consent to a set that one of three keepers has stored")
+	}
 	f.silentRelays = allRelays
-	f.requireRefusalCode(f.sendFromRelay(7, notice), protocol.Unavailable)
-	f.closeRound()
-	f.requireRefusalCode(f.sendFromRelay(7, notice), protocol.Unavailable)
-	f.silentRelays = 0
-	f.advanceTo(f.runtime.Now().Add(8 * time.Second))
+	f.refuseDraftSets(2)
+	f.advanceTo(f.runtime.Now().Add(time.Second))
 	f.requireRefusalCode(f.sendFromRelay(7, notice), protocol.Rejected)
+	f.silentRelays = 0
+	f.requireDisputedTotal(allRelays, 7)
 }
 
 // Relay 7 has crashed, and acknowledges no tick of a later round until its notice has a final answer.
@@ -187,13 +217,10 @@ func TestConflictNoticeOfAnExcludedRelayAwaitsNoSignature(t *testing.T) {
 func TestConflictNoticeOutlivesItsSenderAndTheTally(t *testing.T) {
 	f := newEnrolledFixture(t)
 	reverted := f.store.Clone()
+	set := f.recordDraftSet()
 	f.sendFromRelay(7, &protocol.ConflictNotice{Round: roundID})
 	f.store = reverted
-	f.restartTally()
+	f.restartWithDraftSet(*set)
 	f.repeatReports(allRelays)
-	var violation error
-	if f.closeRound() == allRelays && len(f.readResult().Proposal.Disputed) == 0 {
-		violation = errors.New("the result includes relay 7, and does not flag it")
-	}
-	knownissue.ExpectFailure(t, "restored-tally-forgets-dispute", violation)
+	f.requireDisputedTotal(allRelays, 7)
 }

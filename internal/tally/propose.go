@@ -184,7 +184,7 @@ func (t *Tally) chooseScan(r *round, deadline time.Time, isDeadlineDue bool, ala
 func (t *Tally) finishScan(c *collection, state *coordinator, s *scan, timing ledger.Timing) {
 	latest, err := c.buildSnapshot(s)
 	t.env.ExitOnError(err)
-	latest.compareWithDraftSet(t.ledger.GetDraftSet(c.round))
+	latest.compareWithDraftSet(t.findDraftSet(c.round))
 	latest.duration = t.env.Now().Sub(s.start)
 	if latest.shortfall == nil && t.env.Now().Before(c.round.GetReportDeadline()) {
 		t.sendForecast(c, latest, timing)

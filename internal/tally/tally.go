@@ -37,6 +37,7 @@ type Tally struct {
 	buffers     operationBuffers
 	pacer       register.Pacer
 	outages     outageDetector
+	draftSets   draftSetWriter
 	uploads     *grant.Queue
 	// firstUse is the content of the file firstUseName, or 0 until it is known.
 	firstUse atomic.Int64
@@ -100,6 +101,7 @@ func (t *Tally) Step() time.Time {
 	t.stepOutageDetector(timing)
 	roundCount := len(t.rounds)
 	t.rounds = slices.DeleteFunc(t.rounds, func(r *round) bool { return !t.stepRound(r, alarm, timing) })
+	t.stepDraftSetWriter(alarm, timing)
 	t.stepCleanup(len(t.rounds) < roundCount)
 	if !t.isSuperseded.Load() {
 		t.stepDescriber(alarm, timing)

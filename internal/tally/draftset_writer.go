@@ -1,0 +1,88 @@
+package tally
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/ledger"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+// draftSetWriter batches this node's additions to the draft sets, and repeats each batch until the keepers have stored it.
+type draftSetWriter struct {
+	// mutex is taken after any other of the tally.
+	mutex  sync.Mutex
+	rounds []*draftSetQueue
+}
+
+// draftSetQueue holds the additions for one descriptor.
+type draftSetQueue struct {
+	id protocol.RoundID
+	// queued covers stored, which a majority of keepers have.
+	queued, stored protocol.DraftSet
+	// isAwaited is set if a relay or the consent waits for queued. Other additions cause one write per SyncInterval.
+	isAwaited bool
+	lastWrite time.Time
+	retry     node.Retry
+}
+
+// enqueue has addition stored, and reports whether that is complete.
+func (w *draftSetWriter) enqueue(id protocol.RoundID, addition protocol.DraftSet, isAwaited bool) (isStored bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	index := slices.IndexFunc(w.rounds, func(q *draftSetQueue) bool { return q.queued.Descriptor == addition.Descriptor })
+	if index < 0 {
+		index = len(w.rounds)
+		w.rounds = append(w.rounds, &draftSetQueue{id: id, queued: protocol.DraftSet{Descriptor: addition.Descriptor}})
+	}
+	q := w.rounds[index]
+	if q.stored.Covers(addition) {
+		return true
+	}
+	if !q.queued.Covers(addition) {
+		q.queued = protocol.CombineDraftSets(q.queued, addition)
+		q.queued.Descriptor = addition.Descriptor
+	}
+	q.isAwaited = q.isAwaited || isAwaited
+	return false
+}
+
+func (t *Tally) stepDraftSetWriter(alarm *node.Alarm, timing ledger.Timing) {
+	w := &t.draftSets
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.rounds = slices.DeleteFunc(w.rounds, func(q *draftSetQueue) bool {
+		entry := t.ledger.Get(q.id)
+		if entry == nil || entry.IsAborted() {
+			return true
+		}
+		isRevised := entry.Round != nil && entry.Round.Digest != q.queued.Descriptor
+		return isRevised || alarm.Now.After(entry.Times.GetInclusionCutoff()) && t.findCollection(q.id) == nil
+	})
+	for _, q := range w.rounds {
+		if len(q.stored.Relays) == len(q.queued.Relays) && len(q.stored.Conflicts) == len(q.queued.Conflicts) {
+			q.isAwaited = false
+		} else if isDue := q.isAwaited || alarm.PollElapsed(q.lastWrite, timing.SyncInterval); isDue && q.retry.Begin(alarm) {
+			q.lastWrite = alarm.Now
+			t.writeDraftSet(q, q.queued, timing)
+		}
+	}
+}
+
+func (t *Tally) writeDraftSet(q *draftSetQueue, batch protocol.DraftSet, timing ledger.Timing) {
+	t.env.Go(func() {
+		t.ledger.StoreDraftSet(q.id, batch, func(err error) {
+			t.draftSets.mutex.Lock()
+			defer t.draftSets.mutex.Unlock()
+			if err == nil {
+				q.stored = batch
+			} else if q.retry.LastError == nil {
+				t.env.Logger.Warn("no majority of keepers has stored the draft set yet", "round", q.id, "error", err)
+			}
+			q.retry.End(t.env, err, timing.SyncInterval)
+			t.env.Wake()
+		})
+	})
+}
