@@ -83,8 +83,10 @@ func (s *simulator) checkLiveness() {
 		default:
 			s.statistics["rounds unconfirmed"]++
 		}
-		s.checkPublication(round)
-		s.checkReaders(round)
+		if !round.isLost {
+			s.checkPublication(round)
+			s.checkReaders(round)
+		}
 	}
 	if s.hasRoundDurationChange {
 		return
@@ -201,6 +203,8 @@ func (s *simulator) checkReaders(round *observedRound) {
 				h.process.checkReason(round)
 			} else if encoded, err := h.process.ledger.ReadResult(round.ID); !bytes.Equal(encoded, round.encoded) {
 				s.reportViolation("liveness", "%s does not serve %s: %v", h.name, round, err)
+			} else {
+				h.process.checkDisputes(round)
 			}
 			if h.role == keeperRole {
 				h.process.checkClosedKeys(round)

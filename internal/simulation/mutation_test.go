@@ -65,6 +65,11 @@ var mutations = []mutation{
 	{"ballot keeps the escrow key", "equivocation", "", "erasure", "keeper/escrowstate.go", "own.Keys[0].FirstRound <= lastRound;", "false;"},
 	{"keeper opens no escrow", "majority", "absences", "liveness", "keeper/poll.go", "NeedsEscrows: r.record == nil", "NeedsEscrows: false"},
 	{"keeper holds a chain on one node", "minority", "late enrollment", "held chain", "keeper/parts.go", "k.replicateParts(entry, answer)", ""},
+
+	{"restored node witnesses the past", "restores", "", "no denial", "ledger/range_file.go", "stored.CreatedAt = 0", ""},
+	{"denial needs no new poll", "minority", "", "no denial", "ledger/read_barrier.go", "p.fetchedAnswer.number > read.pollCount", "p.isSynced"},
+	{"late notice is not stored", "restores", "", "no forgotten dispute", "tally/conflict.go", "isIncluded && !t.storeConflict(entry.ID,",
+		"!isIncluded && !t.storeConflict(entry.ID,"},
 }
 
 // editSource returns the absolute path of the file and its text with the bug.

@@ -57,6 +57,10 @@ type observedRound struct {
 	confirmed map[*relayIdentity]protocol.Inclusion
 	// hasConflictNotice holds the relays of which a run has sent a ConflictNotice.
 	hasConflictNotice map[*relayIdentity]bool
+	// rejectedNotices lists those whose notice has had a final refusal.
+	rejectedNotices []*relayIdentity
+	// isLost is set once restores have left no collector with the round or its result.
+	isLost bool
 	// latestCommitment is the latest that a node of the tally has shown to a relay. commitments lists those of each relay, once each.
 	latestCommitment protocol.Commitment
 	commitments      map[*relayIdentity][]protocol.Commitment
@@ -160,6 +164,8 @@ func (c *call) observeResponse(message protocol.Message) {
 		c.recordReplicatedParts(response)
 	case *protocol.PartsResponse:
 		c.checkHeldParts(response)
+	case *protocol.Refusal:
+		c.recordFinalNotice(response)
 	case *protocol.Confirmation:
 		switch request := c.request.(type) {
 		case *protocol.Report:

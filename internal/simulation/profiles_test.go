@@ -36,6 +36,7 @@ var profiles = []*profile{
 	{name: "writes", weight: 1, replicationProbability: 1, keepsMajorities: true, plan: (*simulator).planCrashesAtWrite},
 	{name: "equivocation", weight: 2, replicationProbability: 0.9, plan: (*simulator).planEquivocation},
 	{name: "expiry", weight: 1, replicationProbability: 0.3, plan: (*simulator).planOutagesAtExpiry},
+	{name: "restores", weight: 2, replicationProbability: 0.3, plan: (*simulator).planRestores},
 }
 
 // fault is a kind of fault. inject applies one now, to hosts and for a duration that it draws, or reports that it found none.

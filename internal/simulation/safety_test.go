@@ -159,7 +159,7 @@ func (p *process) checkOutcome(round *observedRound, entry *ledger.Entry) {
 	if entry.IsAborted() && !round.isAborted {
 		round.isAborted, round.abortedAt = true, s.now
 	}
-	if round.isAborted && round.summary != (codec.Digest{}) {
+	if round.isAborted && round.summary != (codec.Digest{}) && !round.isLost {
 		s.reportViolation("one outcome", "%s is aborted and has a result", round)
 	}
 	if !entry.IsPublished() {
@@ -175,6 +175,7 @@ func (p *process) checkOutcome(round *observedRound, entry *ledger.Entry) {
 		}
 		round.encoded, round.publishedAt, round.roster = encoded, s.now, node.ApproveRoster(round.result.Roster).Content
 		s.checkTotals(round)
+		s.runAfter(0, func() { s.startReader(round) })
 		s.checkConfirmations(round)
 	case !bytes.Equal(encoded, round.encoded):
 		s.reportViolation("one outcome", "%s serves other bytes for %s", p.name, round)
