@@ -108,6 +108,8 @@ func (c *cluster) respond(peer network.Collector, request protocol.Message) prot
 		return response
 	case *protocol.FetchRequest:
 		return target.HandleFetch(request)
+	case *protocol.DraftSetRequest:
+		return target.HandleDraftSet(request)
 	}
 	if target.requestCount++; target.answer != nil {
 		return target.answer

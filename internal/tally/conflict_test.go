@@ -21,9 +21,11 @@ func TestConflictExcludesRelayUnlessItHasReported(t *testing.T) {
 	c := newReportingCluster(t, 3)
 	notice := &protocol.ConflictNotice{Round: roundID}
 	c.sendReports(0x7f)
+	c.refuseDraftSets(1)
 	answer := c.sendToNode(c.listRunningSlots(0)[1], 0, notice)
 	c.requireRefusalCode(answer, protocol.Unavailable)
-	assert.ExpectText(t, answer.(*protocol.Refusal).Reason, "neither excluded this relay nor signed")
+	assert.ExpectText(t, answer.(*protocol.Refusal).Reason, "the keepers have not stored this notice")
+	c.onRequest = nil
 	slots := c.listRunningSlots(7)
 	nodetest.RequireAnswer[protocol.Confirmation](t, c.sendToNode(slots[1], 7, notice))
 	c.stopNode(slots[1])

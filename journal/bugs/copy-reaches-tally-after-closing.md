@@ -1,8 +1,8 @@
-# Open: a relay is included without the events of a copy that the tally learns of after it has signed
+# A relay is included without the events of a copy that the tally learns of after it has signed
 
 Found by an independent model, testing known limits. This is what remains of [a conflict after the report](conflict-after-report.md) and of [its flag](late-conflict-is-silent.md).
 
-**How it shows.** Two runs of a relay each have a daemon. One reports. The other first reaches the tally after the proposal is signed. The relay is included with the first run's events only, and is not flagged. The tally logs a warning if the round is still open.
+**How it shows.** Two runs of a relay each have a daemon. One reports. The other first reaches the tally after the proposal is signed. The relay is included with the first run's events only, and is not flagged.
 
 **Cause.** The signed proposal fixes the set and the flags, and only the copy's notice shows that there is a copy.
 
@@ -13,4 +13,6 @@ Signing only when every keeper answers would shorten the interval, but would kee
 
 **Cost of the remedy.** Losing every round in which a notice follows the signature, or keeping all keys alive as above. Neither helps after the publication.
 
-**Test.** `TestCopyThatTheTallyLearnsOfTooLateExcludesItsRelay`, expected to fail.
+**What readers see.** The notice is [stored as a late dispute](../draft-sets-as-evidence.md), which the list of rounds and `kalcount results` show.
+
+**Test.** `TestNoticeAfterTheSignatureIsListedAsALateDispute`.

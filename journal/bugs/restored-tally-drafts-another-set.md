@@ -1,4 +1,4 @@
-# Partly open: a restored tally drafted another set than the one that relays had consented to
+# A restored tally drafted another set than the one that relays had consented to
 
 **Found by** an independent model, testing the promises under load.
 
@@ -12,8 +12,8 @@
 
 **Not chosen.** Relays could return the set with their consents, but the late report can arrive first, and the tally stores only the sum.
 
-**Cost.** One more poll of each node per round, and a bit per relay in each poll until the result. If the tally loses its disks before many relays have consented, and an included relay is gone, the result comes about one grace period before the expiry.
+**Cost.** If the tally loses its disks before many relays have consented, and an included relay is gone, the result comes about one grace period before the expiry.
 
-**Still open.** The set is in memory only. It is lost if every node of the keepers restarts while the tally is down, and the tally does not wait for their acknowledgment before it asks for consent. Storing it at keeper 0 first would add a write and a round trip to each round.
+**Second fix.** That set was in memory only, and was lost if every node of the keepers restarted while the tally was down. [A majority of keepers now store it](../draft-sets-as-evidence.md) before the tally asks for consent, and polls no longer carry it.
 
-**Test.** `TestRestoredTallyRebuildsTheSetThatRelaysHaveConsentedTo`, the tests in `internal/tally/draftset_test.go`, and the promise check's `consents_outlive_the_tally`. Expected to fail: `TestRestoredTallyRebuildsItsSetAfterARestartOfEveryKeeper`.
+**Test.** `TestRestoredTallyRebuildsTheSetThatRelaysHaveConsentedTo`, `TestRestoredTallyRebuildsItsSetAfterARestartOfEveryKeeper`, the tests in `internal/tally/draftset_test.go`, and the promise check's `consents_outlive_the_tally`.
