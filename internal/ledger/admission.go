@@ -19,7 +19,7 @@ const (
 // boundTime returns the time by which generations end. Only the collectors of the present generation can outvote a
 // clock that is ahead, so an unconfirmed time counts no further than a confirmed one or the evidence has reached.
 func (l *Ledger) boundTime(now time.Time) time.Time {
-	if l.clock.reading.Load().isConfirmed {
+	if l.clock.WasConfirmed() {
 		l.confirmedTime = now
 	}
 	if len(l.entries) == 0 {
@@ -29,7 +29,8 @@ func (l *Ledger) boundTime(now time.Time) time.Time {
 	for index > 0 && !l.entries[index].IsPublished() {
 		index--
 	}
-	return clampTime(now, time.Time{}, slices.MaxFunc([]time.Time{l.confirmedTime, l.entries[index].ID.Time()}, time.Time.Compare))
+	limit := slices.MaxFunc([]time.Time{l.confirmedTime, l.entries[index].ID.Time()}, time.Time.Compare)
+	return slices.MinFunc([]time.Time{now, limit}, time.Time.Compare)
 }
 
 // listActiveGenerations returns the generations that have rounds to come or to close, which can be after the expiry. They

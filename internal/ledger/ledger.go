@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/ledger/clock"
 	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
@@ -38,7 +39,7 @@ func ListDirectories() []string {
 type Ledger struct {
 	// env has clock as its runtime.
 	env   *node.Environment
-	clock *agreedClock
+	clock *clock.Clock
 	runID uint64
 	// openedAt is the uptime of Open.
 	openedAt time.Duration
@@ -101,9 +102,11 @@ type Ledger struct {
 
 // Open loads the ledger from the store of env.
 func Open(env *node.Environment) *Ledger {
-	clock, agreedEnv := newAgreedClock(env.Runtime, env.Key.Public()), *env
-	agreedEnv.Runtime = clock
-	l := &Ledger{env: &agreedEnv, clock: clock, incarnation: env.Random() | 1, draftObservations: map[protocol.RoundID]*protocol.Observation{}}
+	agreedClock := clock.New(env.Runtime, env.Key.Public())
+	agreedEnv := *env
+	agreedEnv.Runtime = agreedClock
+	l := &Ledger{env: &agreedEnv, clock: agreedClock, incarnation: env.Random() | 1}
+	l.draftObservations = map[protocol.RoundID]*protocol.Observation{}
 	l.runID, l.readQuotas = l.incarnation, map[identity.PublicKey]readQuota{}
 	settings := env.GetSettings()
 	l.chainState.Store(&chainState{checked: settings, chain: settings.Chain})
@@ -115,7 +118,7 @@ func Open(env *node.Environment) *Ledger {
 	l.restoreFilesInUse()
 	env.LoadOrExit(membershipsName, &l.memberships)
 	env.LoadOrExit(gapsName, &l.gaps)
-	l.updatePeers(clock.Now())
+	l.updatePeers(agreedClock.Now())
 	return l
 }
 

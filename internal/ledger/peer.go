@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/ledger/clock"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
@@ -37,9 +38,8 @@ type peer struct {
 	generationStart int64
 	fetches         [maxFetchesPerPeer]fetch
 
-	// clockSample and failedSample are as in peerClock. Their targets do not change.
-	clockSample, failedSample *clockSample
-	failedAt                  time.Time
+	samples  clock.Peer
+	failedAt time.Time
 	// avoidedUntil is the uptime until which Request prefers the collector's other nodes.
 	avoidedUntil time.Duration
 	// awaitedUntil is the uptime until which Request waits longer for this node, having given up a request to it.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/ledger/clock"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
@@ -48,7 +49,7 @@ func (l *Ledger) ConfirmRead(id protocol.RoundID, done func(error)) {
 // mayHaveEnded reports whether the round of entry has ended by the clock of any node.
 func (l *Ledger) mayHaveEnded(entry *Entry) bool {
 	now, _, isConfirmed := l.ReadClock()
-	return !isConfirmed || !now.Add(2*clockTolerance).Before(entry.Times.GetEndTime())
+	return !isConfirmed || !now.Add(2*clock.Tolerance).Before(entry.Times.GetEndTime())
 }
 
 // stepReads ends the reads that are due, and requests a poll for the others.

@@ -30,13 +30,13 @@ func (l *Ledger) stepPeers(alarm *node.Alarm) []*protocol.Evidence {
 	l.updatePeers(alarm.Now)
 	l.updateRanges()
 	l.stepReads(alarm)
-	timing, localOrigin := l.computeTiming(), l.clock.read().localOrigin
+	timing := l.computeTiming()
 	for _, p := range l.peers {
 		if p.sync.LastError != nil && p.LastContact.After(alarm.Now) {
 			// The agreed time has stepped back, and no answer will replace LastContact.
 			p.LastContact = alarm.Now
 		}
-		needsClockSample := p.clockSample != nil && p.clockSample.isOutdated(localOrigin)
+		needsClockSample := l.clock.NeedsSample(&p.samples)
 		isDue := p.isSyncRequested || needsClockSample || p.nextSync.After(alarm.Now.Add(timing.SyncInterval)) || alarm.PollDeadline(p.nextSync)
 		if isDue && p.sync.Begin(alarm) {
 			l.requestInventories(p, timing)
@@ -67,10 +67,10 @@ func (l *Ledger) requestInventories(p *peer, timing Timing) {
 	}
 	claims := slices.Clone(p.holder.claims)
 	p.isSyncRequested, p.lacksAnnouncement = false, false
-	sample, sentAt := clockSample{localOrigin: l.clock.readLocalOrigin()}, l.env.GetUptime()
+	poll := l.clock.BeginPoll()
 	l.pollCount++
 	p.pollNumber = l.pollCount
-	answer := pollAnswer{sentAt: sentAt, number: l.pollCount}
+	answer := pollAnswer{sentAt: poll.SentAt, number: l.pollCount}
 	node.Request(l.env, p.Collector, request, timing.SyncTimeout, func(response *protocol.SyncResponse, err error) {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
@@ -87,17 +87,14 @@ func (l *Ledger) requestInventories(p *peer, timing Timing) {
 		p.sync.End(l.env, err, l.chooseMaxRetryDelay(p, timing))
 		if err != nil {
 			// After a pause of this node, the outcome of a poll arrives later than its timeout.
-			delay := max(l.env.GetUptime()-sentAt-timing.SyncTimeout, 0)
-			p.failedSample, p.failedAt, p.nextSync = &sample, l.env.Now().Add(-delay), time.Time{}
+			delay := max(l.env.GetUptime()-poll.SentAt-timing.SyncTimeout, 0)
+			p.samples.RecordFailure(poll)
+			p.failedAt = l.env.Now().Add(-delay)
+			p.nextSync = time.Time{}
 			l.updateClock()
 			return
 		}
-		// SyncResponse.Time is rounded down to a millisecond.
-		peerTime := time.UnixMilli(response.Time)
-		sample.earliest, sample.latest = peerTime.Add(-l.env.GetUptime()), peerTime.Add(time.Millisecond-sentAt)
-		sample.recordArrival(p.clockSample, l.env.GetUptime())
-		sample.intersect(p.clockSample)
-		p.clockSample, p.ClockOffset = &sample, clampTime(sample.localOrigin, sample.earliest, sample.latest).Sub(sample.localOrigin)
+		p.ClockOffset = l.clock.RecordAnswer(&p.samples, poll, response.Time)
 		// The peer must not vote for its collector alone if the same answer shows that there are other nodes.
 		if l.adoptMemberships(response.Memberships...); !l.arePeersCurrent {
 			l.updatePeers(l.env.Now())

@@ -24,7 +24,7 @@ type layer struct{ name, packages, importableLayers string }
 var layers = []layer{
 	{"primitives", "codec confine identity noise parallel sketch textfile tick unixsocket vector", ""},
 	{"definitions", "event measurement network privacy roster", "primitives definitions"},
-	{"protocol", "keyshare mask node protocol", "primitives definitions protocol"},
+	{"protocol", "keyshare ledger/clock mask node protocol", "primitives definitions protocol"},
 	{"evidence", "failover grant ledger register", "primitives definitions protocol"},
 	{"roles", "keeper relay tally", "primitives definitions protocol evidence"},
 	{"system", "approval config runfile storage transport transport/wire worker", "primitives definitions protocol system"},

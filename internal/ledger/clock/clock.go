@@ -1,4 +1,5 @@
-package ledger
+// Package clock derives the collectors' agreed time from the samples of their polls.
+package clock
 
 import (
 	"slices"
@@ -11,21 +12,21 @@ import (
 	"github.com/kalvane/kalcount/internal/node"
 )
 
-// clockTolerance is the difference up to which two clocks agree.
-const clockTolerance = 500 * time.Millisecond
+// Tolerance is the difference up to which two clocks agree.
+const Tolerance = 500 * time.Millisecond
 
-// agreedClock is a node.Runtime whose Now is the collectors' agreed time. That time advances with the monotonic clock,
-// and is set to the median of the collectors' wall clocks when it differs from it by more than clockTolerance. So no
+// Clock is a node.Runtime whose Now is the collectors' agreed time. That time advances with the monotonic clock,
+// and is set to the median of the collectors' wall clocks when it differs from it by more than Tolerance. So no
 // single collector's wall clock moves it, this node's included. See journal/agreed-clock.md.
 //
 // Below, the origin of a clock is its time minus this node's uptime.
-type agreedClock struct {
+type Clock struct {
 	node.Runtime
 	ownKey  identity.PublicKey
 	reading atomic.Pointer[clockReading]
 
 	mutex sync.Mutex
-	peers []peerClock
+	peers []Peer
 	// isIsolated is set while no node of another collector answers. The local wall clock is then the only evidence.
 	isIsolated bool
 }
@@ -40,9 +41,9 @@ type clockReading struct {
 	mayBeStale bool
 }
 
-// peerClock is the outcome of the latest polls of another node.
-type peerClock struct {
-	collector identity.PublicKey
+// Peer is the outcome of the latest polls of another node.
+type Peer struct {
+	Collector identity.PublicKey
 	// sample is that of the latest answer. failure has only the localOrigin of the latest failed poll. Either may be nil.
 	sample, failure *clockSample
 }
@@ -56,22 +57,23 @@ type clockSample struct {
 	receivedAt, jumpedAt time.Duration
 }
 
-func newAgreedClock(runtime node.Runtime, ownKey identity.PublicKey) *agreedClock {
-	c := &agreedClock{Runtime: runtime, ownKey: ownKey}
+// New returns a clock that shows the wall clock of runtime until it has samples.
+func New(runtime node.Runtime, ownKey identity.PublicKey) *Clock {
+	c := &Clock{Runtime: runtime, ownKey: ownKey}
 	origin := c.readLocalOrigin()
 	c.reading.Store(&clockReading{origin: origin, localOrigin: origin})
 	return c
 }
 
 // Now implements node.Runtime.
-func (c *agreedClock) Now() time.Time { return c.reading.Load().origin.Add(c.GetUptime()) }
+func (c *Clock) Now() time.Time { return c.reading.Load().origin.Add(c.GetUptime()) }
 
-func (c *agreedClock) readLocalOrigin() time.Time { return c.Runtime.Now().Add(-c.GetUptime()) }
+func (c *Clock) readLocalOrigin() time.Time { return c.Runtime.Now().Add(-c.GetUptime()) }
 
 // isOutdated reports whether the wall clock has gained on the monotonic clock since the sample was taken. That is a
 // forward step, or a suspension of the machine during which the monotonic clock stopped. A nil sample is outdated.
 func (s *clockSample) isOutdated(localOrigin time.Time) bool {
-	return s == nil || localOrigin.Sub(s.localOrigin) > clockTolerance
+	return s == nil || localOrigin.Sub(s.localOrigin) > Tolerance
 }
 
 // recordArrival sets receivedAt and jumpedAt. previous may be nil.
@@ -81,7 +83,7 @@ func (s *clockSample) recordArrival(previous *clockSample, uptime time.Duration)
 		return
 	}
 	s.jumpedAt = previous.jumpedAt
-	if s.earliest.Sub(previous.latest) > clockTolerance {
+	if s.earliest.Sub(previous.latest) > Tolerance {
 		s.jumpedAt = uptime
 	}
 }
@@ -93,7 +95,8 @@ func (s *clockSample) intersect(previous *clockSample) {
 	}
 }
 
-func (c *agreedClock) setSamples(peers []peerClock, isIsolated bool) {
+// SetPeers replaces the nodes that vote. isIsolated says that no node of another collector answers.
+func (c *Clock) SetPeers(peers []Peer, isIsolated bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.peers, c.isIsolated = peers, isIsolated
@@ -101,8 +104,8 @@ func (c *agreedClock) setSamples(peers []peerClock, isIsolated bool) {
 }
 
 // read evaluates the samples again if the wall clock has stepped since the latest evaluation.
-func (c *agreedClock) read() *clockReading {
-	if c.readLocalOrigin().Sub(c.reading.Load().localOrigin).Abs() > clockTolerance {
+func (c *Clock) read() *clockReading {
+	if c.readLocalOrigin().Sub(c.reading.Load().localOrigin).Abs() > Tolerance {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		c.evaluateSamples()
@@ -123,23 +126,23 @@ func (c collectorClocks) computeVote(preferred time.Time) (vote time.Time, hasVo
 		return time.Time{}, false
 	}
 	vote = computeMedian(c.origins, preferred)
-	hasMajority := len(c.origins) > 2 || len(c.origins) == 2 && c.origins[1].Sub(c.origins[0]) <= clockTolerance
+	hasMajority := len(c.origins) > 2 || len(c.origins) == 2 && c.origins[1].Sub(c.origins[0]) <= Tolerance
 	return vote, hasMajority || c.pendingCount == 0 || c.nodeCount < network.ReplicaCount
 }
 
 // listVotes returns one vote per collector that has one, in any order. It omits the samples from before the
 // uptime minReceivedAt.
-func (c *agreedClock) listVotes(reading *clockReading, minReceivedAt time.Duration) (votes []time.Time) {
+func (c *Clock) listVotes(reading *clockReading, minReceivedAt time.Duration) (votes []time.Time) {
 	clocksByCollector := map[identity.PublicKey]collectorClocks{c.ownKey: {origins: []time.Time{reading.localOrigin}, nodeCount: 1}}
 	for _, p := range c.peers {
-		clocks := clocksByCollector[p.collector]
+		clocks := clocksByCollector[p.Collector]
 		clocks.nodeCount++
 		if !p.sample.isOutdated(reading.localOrigin) && p.sample.receivedAt >= minReceivedAt {
 			clocks.origins = append(clocks.origins, clampTime(reading.origin, p.sample.earliest, p.sample.latest))
 		} else if p.failure.isOutdated(reading.localOrigin) {
 			clocks.pendingCount++
 		}
-		clocksByCollector[p.collector] = clocks
+		clocksByCollector[p.Collector] = clocks
 	}
 	for _, clocks := range clocksByCollector {
 		if vote, hasVote := clocks.computeVote(reading.origin); hasVote {
@@ -150,7 +153,7 @@ func (c *agreedClock) listVotes(reading *clockReading, minReceivedAt time.Durati
 }
 
 // evaluateSamples takes the median of the collectors' votes. The time is confirmed by three votes, or two that agree.
-func (c *agreedClock) evaluateSamples() {
+func (c *Clock) evaluateSamples() {
 	previous := c.reading.Load()
 	next := &clockReading{origin: previous.origin, localOrigin: c.readLocalOrigin(), version: previous.version}
 	votes, median := c.listVotes(next, 0), next.origin
@@ -158,7 +161,7 @@ func (c *agreedClock) evaluateSamples() {
 		median = computeMedian(votes, next.origin)
 	}
 	next.isConfirmed = hasClockQuorum(votes)
-	if (next.isConfirmed || c.isIsolated && len(votes) == 1) && median.Sub(next.origin).Abs() > clockTolerance {
+	if (next.isConfirmed || c.isIsolated && len(votes) == 1) && median.Sub(next.origin).Abs() > Tolerance {
 		next.origin = median
 	}
 	next.mayBeStale = c.mayHavePaused(next)
@@ -170,12 +173,12 @@ func (c *agreedClock) evaluateSamples() {
 }
 
 func hasClockQuorum(sortedVotes []time.Time) bool {
-	return len(sortedVotes) > 2 || len(sortedVotes) == 2 && sortedVotes[1].Sub(sortedVotes[0]) <= clockTolerance
+	return len(sortedVotes) > 2 || len(sortedVotes) == 2 && sortedVotes[1].Sub(sortedVotes[0]) <= Tolerance
 }
 
 // mayHavePaused reports whether the votes are ahead of a confirmed reading without the samples that precede a
 // peer's forward jump. A pause of this machine that stops both of its clocks shows as such a jump, and makes earlier samples stale.
-func (c *agreedClock) mayHavePaused(reading *clockReading) bool {
+func (c *Clock) mayHavePaused(reading *clockReading) bool {
 	var jumpedAt time.Duration
 	for _, p := range c.peers {
 		if p.sample != nil {
@@ -193,7 +196,7 @@ func (c *agreedClock) mayHavePaused(reading *clockReading) bool {
 	if !hasClockQuorum(votes) {
 		origin = votes[1]
 	}
-	return origin.Sub(reading.origin) > clockTolerance
+	return origin.Sub(reading.origin) > Tolerance
 }
 
 // computeMedian sorts times. Between the middle two of an even number, it returns the time that is closest to preferred.
@@ -212,36 +215,23 @@ func clampTime(value, earliest, latest time.Time) time.Time {
 	return value
 }
 
-// updateClock gives the clock the peers' latest samples.
-func (l *Ledger) updateClock() {
-	peers, isIsolated, voters := make([]peerClock, 0, len(l.peers)), true, l.listUnexpiredGenerations(l.env.Now())
-	for _, p := range l.peers {
-		if p.PublicKey != l.clock.ownKey && !hasCollector(voters, p.PublicKey) {
-			continue
-		}
-		peers = append(peers, peerClock{p.PublicKey, p.clockSample, p.failedSample})
-		isIsolated = isIsolated && (p.PublicKey == l.clock.ownKey || p.sync.LastError != nil && !p.failedSample.isOutdated(l.clock.readLocalOrigin()))
-	}
-	l.clock.setSamples(peers, isIsolated)
-}
-
-// GetEnvironment returns the environment of Open with the collectors' agreed time as its clock. A role uses no other.
-func (l *Ledger) GetEnvironment() *node.Environment { return l.env }
-
-// ReadClock returns the agreed time, and a version that changes when it steps or its confirmation changes. Until the
+// Read returns the agreed time, and a version that changes when it steps or its confirmation changes. Until the
 // first confirmation, and while no other collector answers after a forward step, the time is this node's own.
-func (l *Ledger) ReadClock() (now time.Time, version uint64, isConfirmed bool) {
-	reading := l.clock.read()
-	return reading.origin.Add(l.clock.GetUptime()), reading.version, reading.isConfirmed
+func (c *Clock) Read() (now time.Time, version uint64, isConfirmed bool) {
+	reading := c.read()
+	return reading.origin.Add(c.GetUptime()), reading.version, reading.isConfirmed
 }
 
-// ReadClockForRelays is ReadClock, but does not confirm a time that may be stale. Relays give up rounds if theirs differs.
-func (l *Ledger) ReadClockForRelays() (now time.Time, version uint64, isConfirmed bool) {
-	reading := l.clock.read()
-	return reading.origin.Add(l.clock.GetUptime()), reading.version, reading.isConfirmed && !reading.mayBeStale
+// ReadForRelays is Read, but does not confirm a time that may be stale. Relays give up rounds if theirs differs.
+func (c *Clock) ReadForRelays() (now time.Time, version uint64, isConfirmed bool) {
+	reading := c.read()
+	return reading.origin.Add(c.GetUptime()), reading.version, reading.isConfirmed && !reading.mayBeStale
 }
 
-// ConvertToWallClock returns what this node's wall clock shows at an agreed time. A role's Step returns such a time.
-func (l *Ledger) ConvertToWallClock(instant time.Time) time.Time {
-	return instant.Add(l.clock.readLocalOrigin().Sub(l.clock.reading.Load().origin))
+// WasConfirmed returns the outcome of the latest evaluation of the samples.
+func (c *Clock) WasConfirmed() bool { return c.reading.Load().isConfirmed }
+
+// ConvertToWallClock returns what this node's wall clock shows at an agreed time.
+func (c *Clock) ConvertToWallClock(instant time.Time) time.Time {
+	return instant.Add(c.readLocalOrigin().Sub(c.reading.Load().origin))
 }

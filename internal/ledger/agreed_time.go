@@ -1,0 +1,42 @@
+package ledger
+
+import (
+	"time"
+
+	"github.com/kalvane/kalcount/internal/ledger/clock"
+	"github.com/kalvane/kalcount/internal/node"
+)
+
+// updateClock gives the clock the peers' latest samples.
+func (l *Ledger) updateClock() {
+	voters := l.listUnexpiredGenerations(l.env.Now())
+	peers := make([]clock.Peer, 0, len(l.peers))
+	ownKey := l.env.Key.Public()
+	isIsolated := true
+	for _, p := range l.peers {
+		isSibling := p.PublicKey == ownKey
+		if !isSibling && !hasCollector(voters, p.PublicKey) {
+			continue
+		}
+		p.samples.Collector = p.PublicKey
+		peers = append(peers, p.samples)
+		isIsolated = isIsolated && (isSibling || p.sync.LastError != nil && l.clock.HasFailedSinceStep(&p.samples))
+	}
+	l.clock.SetPeers(peers, isIsolated)
+}
+
+// GetEnvironment returns the environment of Open with the collectors' agreed time as its clock. A role uses no other.
+func (l *Ledger) GetEnvironment() *node.Environment { return l.env }
+
+// ReadClock is clock.Clock.Read.
+func (l *Ledger) ReadClock() (now time.Time, version uint64, isConfirmed bool) { return l.clock.Read() }
+
+// ReadClockForRelays is clock.Clock.ReadForRelays.
+func (l *Ledger) ReadClockForRelays() (now time.Time, version uint64, isConfirmed bool) {
+	return l.clock.ReadForRelays()
+}
+
+// ConvertToWallClock is clock.Clock.ConvertToWallClock. A role's Step returns such a time.
+func (l *Ledger) ConvertToWallClock(instant time.Time) time.Time {
+	return l.clock.ConvertToWallClock(instant)
+}
