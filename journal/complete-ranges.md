@@ -25,6 +25,7 @@ The design had one set of ranges. Building it showed these gaps:
 - **A restored node does not know that the network is new.** A backup from before the first start looks like a new collector, so `restore` marks the state.
 - **The last round has no successor to carry the mark,** so it has `precedes_unknown_period`. An empty list has no round at all, and answers 503 until the first descriptor.
 - **A read quorum holds the result, but not always a majority of its receipts.** A stored result without them now gives 503.
+- **Two nodes do not speak for a collector at the publication.** The result is then on one node of each. The simulation's reader found such a denial in 6 of 900 schedules. A certified round now needs every node of the read quorum, and another round one keeper, which has any certificate on two nodes.
 
 ## Cost
 

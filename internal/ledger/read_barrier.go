@@ -4,7 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/ledger/clock"
+	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
@@ -80,15 +82,39 @@ func (l *Ledger) stepReads(alarm *node.Alarm) {
 
 // isUnpublished reports whether the peers for which isMatch holds show that the open round of entry has no published result.
 func (l *Ledger) isUnpublished(entry *Entry, isMatch func(*peer) bool) bool {
-	if entry.Inventory.HasResult() {
+	switch {
+	case entry.Inventory.HasResult():
 		// Another node may have more receipts.
 		return false
-	}
-	// After its release, a round no longer needs this collector.
-	if !entry.IsCertified() && entry.Network.HasCollector(l.env.Key.Public()) && l.isInEveryQuorum(isMatch) {
+	case !entry.IsCertified() && l.wouldHaveCertificate(entry.Network, isMatch):
 		return true
+	case !l.env.Now().Before(entry.Times.GetInclusionCutoff()):
+		// The round's collectors may have departed.
+		return l.hasReadQuorum(l.getGeneration(), isMatch)
 	}
-	// The collectors of an expired round may have departed.
-	hasExpired := !l.env.Now().Before(entry.Times.GetExpiryTime())
-	return l.hasReadQuorum(entry.Network, isMatch) || hasExpired && l.hasReadQuorum(l.getGeneration(), isMatch)
+	// At its publication, a result may be on only one node of each collector.
+	matchCount := 0
+	for _, collector := range entry.Network.ListCollectors() {
+		if collector.PublicKey != l.env.Key.Public() && l.hasAllNodes(collector.PublicKey, isMatch) {
+			matchCount++
+		}
+	}
+	return matchCount >= getReadQuorum(entry.Network)
+}
+
+// wouldHaveCertificate reports whether this node or a peer for which isMatch holds has the certificate of each published
+// round. Before a release, that is on one node of the tally and on a majority of each keeper's nodes.
+func (l *Ledger) wouldHaveCertificate(generation *network.Generation, isMatch func(*peer) bool) bool {
+	ownKey := l.env.Key.Public()
+	isOwnKeeperHolder := generation.FindKeeper(ownKey) >= 0 && l.isInEveryQuorum(isMatch)
+	isOwnTallyHolder := generation.Tally.PublicKey == ownKey && l.hasAllNodes(ownKey, isMatch)
+	hasOtherKeeper := slices.ContainsFunc(generation.Keepers, func(keeper network.Collector) bool {
+		return l.hasEnoughNodes(keeper.PublicKey, isMatch)
+	})
+	return isOwnKeeperHolder || isOwnTallyHolder || hasOtherKeeper && l.hasReadQuorum(generation, isMatch)
+}
+
+// hasAllNodes reports whether isMatch holds for every node of a collector, apart from this one.
+func (l *Ledger) hasAllNodes(key identity.PublicKey, isMatch func(*peer) bool) bool {
+	return slices.Contains(l.peerKeys, key) && !slices.ContainsFunc(l.peersByCollector[key], func(p *peer) bool { return !isMatch(p) })
 }
