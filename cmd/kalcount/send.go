@@ -6,6 +6,7 @@ import (
 	"io"
 	"log"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -88,6 +89,14 @@ func newSendCommand() *cobra.Command {
 			return s.sendBatch(command.Context())
 		},
 	}
+	// The exit status 1 would ask for a batch again that may have committed. Parsing stops at the first invalid flag.
+	command.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
+		err = command.Parent().FlagErrorFunc()(command, err)
+		if slices.ContainsFunc(os.Args, func(argument string) bool { return strings.HasPrefix(argument+"=", "--batch-id=") }) {
+			return exitError{err, undecidedExitStatus}
+		}
+		return err
+	})
 	addRequiredFlag(command, &s.socketPath, "socket", "`PATH` of the relay's event socket (required)")
 	flags := command.Flags()
 	flags.BoolVar(&s.isContinuous, "continuous", false, "the events come straight from a daemon, which writes each at once")
@@ -98,7 +107,7 @@ func newSendCommand() *cobra.Command {
 	flags.StringVar(&s.batchIDPath, "batch-id-file", "", "save the batch's ID in the new file `PATH` before the commit")
 	flags.DurationVar(&s.timeout, "timeout", time.Minute, "longest wait for the relay: to take a batch, and to confirm the last event")
 	flags.Duration("max-lag", 0, "ignored")
-	cobra.CheckErr(flags.MarkDeprecated("max-lag", "and is ignored: the round's max_source_gap limits stalls"))
+	cobra.CheckErr(flags.MarkHidden("max-lag"))
 	command.MarkFlagsMutuallyExclusive("follow", "continuous", "batch-id")
 	command.MarkFlagsMutuallyExclusive("follow", "continuous", "batch-id-file")
 	return command
@@ -107,6 +116,9 @@ func newSendCommand() *cobra.Command {
 func (s *eventSender) parseArguments(command *cobra.Command, paths []string) error {
 	flags := command.Flags()
 	s.isTimeoutSet = flags.Changed("timeout")
+	if flags.Changed("max-lag") {
+		fmt.Fprintln(s.stderr, "warning: --max-lag is ignored, because the round's max_source_gap limits stalls")
+	}
 	s.inputName = "stdin"
 	if index := command.ArgsLenAtDash(); index >= 0 && index < len(paths) {
 		s.commandLine = paths[index:]
@@ -133,7 +145,7 @@ func (s *eventSender) parseArguments(command *cobra.Command, paths []string) err
 	case !s.isContinuous && (flags.Changed("source") || flags.Changed("event-types")):
 		return errors.New("--source and --event-types need --continuous: a log names its own source, and a batch has none")
 	case flags.Changed("batch-id") && s.batchID == "":
-		return exitError{errors.New("--batch-id is empty, expected the ID of the earlier attempt"), undecidedExitStatus}
+		return errEmptyBatchID
 	}
 	return nil
 }

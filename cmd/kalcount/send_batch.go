@@ -29,6 +29,8 @@ const (
 	waitNoticeDelay = 200 * time.Millisecond
 )
 
+var errEmptyBatchID = errors.New("--batch-id is empty, expected the ID of the earlier attempt")
+
 var errSocketAccess = errors.New("this user needs access to the socket's directory and membership in its group (event_socket_group)")
 
 // sendBatch commits the input, or none of it.
@@ -101,6 +103,8 @@ func (s *eventSender) explainUnsentBatch(err error) error {
 		return err
 	case s.batchID != "":
 		return exitError{fmt.Errorf("%s: %w\nrepeat this command with --batch-id %s", s.inputName, err, s.batchID), undecidedExitStatus}
+	case errors.Is(err, errEmptyBatchID):
+		return exitError{err, undecidedExitStatus}
 	case errors.Is(err, fs.ErrExist):
 		return s.buildExistingIDError()
 	}

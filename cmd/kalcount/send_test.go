@@ -1,0 +1,92 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io/fs"
+	"net"
+	"os"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/kalvane/kalcount/internal/assert"
+)
+
+func TestSplitterGivesTheSameLinesForEveryReadSizeAndZeroesThem(t *testing.T) {
+	const text = "\ufeff{\"a\":1}\r\n\n \t\ninvalid \n{\"b\":2}"
+	expected := []string{`{"a":1}`, "", "", "invalid", `{"b":2}`}
+	for size := 1; size <= len(text); size++ {
+		var lines []string
+		splitter := lineSplitter{handleLine: func(line []byte) error {
+			lines = append(lines, string(line))
+			return nil
+		}}
+		data := []byte(text)
+		for block := range slices.Chunk(data, size) {
+			assert.RequireNoError(t, splitter.splitLines(block))
+		}
+		assert.RequireNoError(t, splitter.endPipe())
+		remainder := bytes.Trim(append(data, splitter.partial[:cap(splitter.partial)]...), "\x00")
+		if !slices.Equal(lines, expected) || len(remainder) > 0 {
+			t.Errorf("reads of %d bytes give %q and leave %q, expected %q and nothing", size, lines, remainder, expected)
+		}
+	}
+}
+
+func TestEveryCutOfAnEventIsTorn(t *testing.T) {
+	const event = `{"type":"a}","inner":{"b":[1]}}`
+	for size := 1; size < len(event); size++ {
+		splitter := lineSplitter{handleLine: func([]byte) error { return nil }}
+		if err := errors.Join(splitter.splitLines([]byte(event[:size])), splitter.endPipe()); !errors.Is(err, errTornInput) {
+			t.Errorf("%s ends with the error %v, expected errTornInput", event[:size], err)
+		}
+	}
+}
+
+func TestFileThatChangesWhileItIsReadFails(t *testing.T) {
+	path := t.TempDir() + "/events.jsonl"
+	assert.RequireNoError(t, os.WriteFile(path, []byte(strings.Repeat("{}\n", batchReadBytes)), 0o600))
+	file, err := os.Open(path)
+	assert.RequireNoError(t, err)
+	defer file.Close()
+	info, err := file.Stat()
+	assert.RequireNoError(t, err)
+	splitter := lineSplitter{}
+	splitter.handleLine = func([]byte) error {
+		splitter.handleLine = func([]byte) error { return nil }
+		return os.Truncate(path, 3)
+	}
+	if err := readFile(file, 0, info, &splitter); !errors.Is(err, errChangedInput) {
+		t.Errorf("the error is %v, expected errChangedInput", err)
+	}
+}
+
+func TestBatchFailsEarlyOnlyIfAccessStaysDenied(t *testing.T) {
+	denials := slices.Repeat([]error{fs.ErrPermission}, maxDeniedDialCount)
+	results := slices.Concat(denials[1:], []error{fs.ErrNotExist}, denials)
+	ctx, abort := context.WithCancelCause(t.Context())
+	dial := detectDeniedAccess(func(context.Context, string) (net.Conn, error) { return nil, results[0] }, abort)
+	for ; ctx.Err() == nil && len(results) > 0; results = results[1:] {
+		_, _ = dial(ctx, "")
+	}
+	if len(results) > 0 || !errors.Is(context.Cause(ctx), errSocketAccess) {
+		t.Errorf("the cause is %v with %d attempts left, expected errSocketAccess at the last", context.Cause(ctx), len(results))
+	}
+}
+
+func TestSendShowsLineNumbersOfPipeOnlyOnTerminal(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("it needs /dev/ptmx")
+	}
+	for path, expected := range map[string]bool{"/dev/ptmx": true, os.DevNull: false} {
+		stderr, err := os.OpenFile(path, os.O_WRONLY, 0)
+		assert.RequireNoError(t, err)
+		if actual := (&eventSender{stderr: &queuedWriter{output: stderr}}).buildOptions().OnRejected != nil; actual != expected {
+			t.Errorf("line numbers are shown on %s: %t, expected %t", path, actual, expected)
+		}
+		assert.RequireNoError(t, stderr.Close())
+	}
+}

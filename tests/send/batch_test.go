@@ -1,0 +1,139 @@
+package send_test
+
+import (
+	"os"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"golang.org/x/text/encoding/unicode"
+
+	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/stream"
+	"github.com/kalvane/kalcount/internal/stream/streamtest"
+)
+
+// overflowingInput exceeds a pipe's capacity, so its write returns only once the command is reading.
+var overflowingInput = strings.Repeat(firstEvent+"\n", 200_000)
+
+func expectEvents(t *testing.T, relay *streamtest.Relay, expected ...string) {
+	t.Helper()
+	if events := relay.GetRecord().Events; !slices.Equal(events, expected) {
+		t.Errorf("the relay has %d events, starting with %.40q, expected %.40q", len(events), events[:min(len(events), 4)], expected)
+	}
+}
+
+func TestBatchReadsOrdinarySpellingsAlike(t *testing.T) {
+	t.Parallel()
+	largest := `{"a":"` + strings.Repeat("é", (stream.MaxLineBytes-8)/2) + `"}`
+	for _, text := range []string{
+		firstEvent + "\n" + largest + "\n",
+		firstEvent + "\n" + largest,
+		"\ufeff" + firstEvent + "\r\n\ufeff" + largest + "\r\n",
+		"\ufeff\n" + firstEvent + "\n \t\r\n\n" + largest + " \n\n ",
+	} {
+		utf16Text, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(text)
+		assert.RequireNoError(t, err)
+		relay := startRelay(t)
+		output := startSend(t, relay).writeInput(text).endInput().expectExit(0)
+		output += startSend(t, relay, writeFile(t, text)).expectExit(0)
+		output += startSend(t, relay, writeFile(t, utf16Text)).expectExit(0)
+		expectEvents(t, relay, slices.Repeat([]string{firstEvent, largest}, 3)...)
+		if strings.Contains(output, "rejected") {
+			t.Errorf("the output is %s", output)
+		}
+	}
+}
+
+func TestRejectedLinesAreNumberedOnlyInAFileAndDoNotFailTheBatch(t *testing.T) {
+	t.Parallel()
+	const text = firstEvent + "\n\ninvalid\n" + `{"misspelled":1}` + "\n" + `["commit"]` + "\n" + `{"misspelled":2}` + "\n"
+	relay := startRelay(t)
+	output := startSend(t, relay, writeFile(t, text)).expectExit(0, "jsonl:3: not a JSON", "jsonl:4: warning", "jsonl:5: ", "2 of 6 lines")
+	if strings.Count(output, streamtest.WarningCause) != 1 {
+		t.Errorf("the output is %s, expected one warning", output)
+	}
+	output = startSend(t, relay).writeInput(text).endInput().expectExit(0, "at least one line")
+	if strings.Count(output, streamtest.RejectionCause) != 1 || strings.Contains(output, "stdin:3") {
+		t.Errorf("the output is %s, expected one rejection without a line number", output)
+	}
+}
+
+func TestJobCommitsOnlyWithExitStatus0(t *testing.T) {
+	t.Parallel()
+	for ending, expected := range map[string]string{
+		"exit 3": "exit status 3", "kill -9 $$": "killed", "exec >&-; sleep 0.5; false": "exit status 1", `printf '{"n"'`: "within an event",
+	} {
+		relay := startRelay(t)
+		startSend(t, relay, "--", "sh", "-c", "echo {}; "+ending).expectExit(1, "no event was counted", expected)
+		if hellos := relay.GetRecord().Hellos; len(hellos) > 0 {
+			t.Errorf("a failed job has sent %+v, which makes a relay report zeros", hellos)
+		}
+		startSend(t, relay, "--", "cat").writeInput(firstEvent).endInput().expectExit(0)
+		expectEvents(t, relay, firstEvent)
+	}
+}
+
+func TestSignaledOrTornBatchCountsNothing(t *testing.T) {
+	t.Parallel()
+	relay := startRelay(t)
+	startSend(t, relay).writeInput(overflowingInput).sendSignal(syscall.SIGTERM).expectExit(1, "terminated signal received")
+	startSend(t, relay).writeInput(overflowingInput).sendSignal(syscall.SIGINT).endInput().expectExit(1, "interrupt signal received")
+	startSend(t, relay).writeInput(overflowingInput).endInput().sendSignal(syscall.SIGTERM).expectExit(1, "signal received")
+	startSend(t, relay).writeInput(firstEvent+"\n{").endInput().expectExit(1, "within an event")
+	const gracefulJob = `trap 'echo {}; echo stopped >&2; exit 0' TERM; echo ready >&2; while :; do sleep 0.05; done`
+	startSend(t, relay, "--", "sh", "-c", gracefulJob).waitForOutput("ready").sendSignal(syscall.SIGTERM).expectExit(1, "stopped")
+	expectEvents(t, relay)
+}
+
+func TestBatchWaitsForTheRelayWithTheFileOfItsStart(t *testing.T) {
+	t.Parallel()
+	relay, path := streamtest.NewRelay(t), writeFile(t, firstEvent)
+	startSend(t, relay, "--timeout", "1s", path).expectExit(1, "no such file", "--timeout 1s expired")
+	relay.Start(streamtest.Behavior{UncountedReason: "no daemon"})
+	startSend(t, relay, "--timeout", "1s", os.DevNull).expectExit(1, "no daemon")
+	startSend(t, relay, path).waitForOutput("waiting up to 1m0s").sendSignal(syscall.SIGTERM).expectExit(1, "signal received")
+
+	waiting := startSend(t, relay, path).waitForOutput("waiting up to 1m0s")
+	assert.RequireNoError(t, os.WriteFile(path, []byte(secondEvent), 0o600))
+	relay.Start(streamtest.Behavior{})
+	waiting.expectExit(0)
+	expectEvents(t, relay, firstEvent)
+}
+
+func TestUndecidedBatchHasExitStatus3UntilItsOutcome(t *testing.T) {
+	t.Parallel()
+	relay, path := streamtest.StartRelay(t, streamtest.Behavior{WithholdsReplies: true}), writeFile(t, firstEvent)
+	output := startSend(t, relay, "--timeout", "2s", path).expectExit(3, "may have committed")
+	id := relay.GetRecord().BatchIDs[0]
+	assert.ExpectText(t, output, "--batch-id "+id)
+	relay.Stop()
+	for _, arguments := range [][]string{{"--timeout", "1s", path}, {"missing"}, {"--", "false"}, {path, path}, {"--timeout", "1"}} {
+		startSend(t, relay, append([]string{"--batch-id", id}, arguments...)...).expectExit(3)
+	}
+	startSend(t, relay, "--timeout", "1", "--batch-id="+id, path).expectExit(3)
+	startSend(t, relay, "--batch-id", "", path).expectExit(3, "is empty")
+	relay.Start(streamtest.Behavior{})
+	startSend(t, relay, "--batch-id", id, path).expectExit(0)
+	expectEvents(t, relay, firstEvent)
+}
+
+func TestKilledBatchIsRepeatedFromItsIDFile(t *testing.T) {
+	t.Parallel()
+	relay, path := streamtest.StartRelay(t, streamtest.Behavior{WithholdsReplies: true}), writeFile(t, firstEvent)
+	idPath := path + ".id"
+	startSend(t, relay, "--batch-id-file", "missing/id", path).expectExit(1, "no event was counted")
+	concurrent := startSend(t, relay, "--batch-id-file", idPath).writeInput(overflowingInput)
+	killed := startSend(t, relay, "--batch-id-file", idPath, path)
+	relay.WaitUntil(hasEvent)
+	killed.sendSignal(syscall.SIGKILL).expectExit(-1)
+
+	relay.Start(streamtest.Behavior{})
+	concurrent.endInput().expectExit(3, "exists")
+	startSend(t, relay, "--batch-id-file", idPath, path).expectExit(3, "exists")
+	id, err := os.ReadFile(idPath)
+	assert.RequireNoError(t, err)
+	startSend(t, relay, "--batch-id-file", idPath, "--batch-id", strings.TrimSpace(string(id)), path).expectExit(0)
+	expectEvents(t, relay, firstEvent)
+}

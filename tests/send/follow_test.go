@@ -1,0 +1,74 @@
+package send_test
+
+import (
+	"net"
+	"os"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/stream"
+	"github.com/kalvane/kalcount/internal/stream/streamtest"
+)
+
+// encodeRun returns a run in two parts. The first has a frame with firstEvent, and ends within that of secondEvent.
+func encodeRun() (start, rest string) {
+	var writer stream.Writer
+	data := writer.AppendStart(nil, stream.Run{Source: "exit@key", ID: "0123456789abcdef"}, stream.Stamp{})
+	data = writer.AppendHeartbeat(writer.AppendEvent(data, []byte(firstEvent)), stream.Stamp{})
+	size := len(data) + 3
+	data = writer.AppendHeartbeat(writer.AppendEvent(data, []byte(secondEvent)), stream.Stamp{IsLast: true})
+	return string(data[:size]), string(data[size:])
+}
+
+func TestFollowerReportsReadinessAndCopiesTheRestAtASignal(t *testing.T) {
+	t.Parallel()
+	relay, path := startRelay(t), t.TempDir()+"/events.jsonl"
+	manager, err := net.ListenPacket("unixgram", relay.SocketPath+".notify")
+	assert.RequireNoError(t, err)
+	defer manager.Close()
+	send := prepareSend(t, relay, "--follow", path)
+	send.command.Env = append(os.Environ(), "NOTIFY_SOCKET="+manager.LocalAddr().String())
+	send.startProcess()
+	message := make([]byte, 64)
+	assert.RequireNoError(t, manager.SetDeadline(time.Now().Add(waitTimeout)))
+	if size, _, err := manager.ReadFrom(message); string(message[:size]) != "READY=1" {
+		t.Fatalf("the notification is %q, with the error %v", message[:size], err)
+	}
+
+	start, rest := encodeRun()
+	send.input, err = os.Create(path)
+	assert.RequireNoError(t, err)
+	send.writeInput(start)
+	relay.WaitUntil(hasEvent)
+	relay.Start(streamtest.Behavior{})
+	send.writeInput(rest).endInput().sendSignal(syscall.SIGTERM).expectExit(0)
+	relay.GetRecord().ExpectComplete(t, firstEvent, secondEvent)
+}
+
+func TestFollowerOfAPipeResendsAfterARestartAndWaitsForItsEnd(t *testing.T) {
+	t.Parallel()
+	relay := startRelay(t)
+	start, rest := encodeRun()
+	send := startSend(t, relay, "--follow", "-").writeInput(start)
+	relay.WaitUntil(hasEvent)
+	send.sendSignal(syscall.SIGTERM)
+	relay.Start(streamtest.Behavior{})
+	relay.WaitUntil(func(record streamtest.Record) bool { return len(record.Hellos) > 1 })
+	send.writeInput(rest).endInput().expectExit(0)
+	relay.GetRecord().ExpectComplete(t, firstEvent, secondEvent)
+}
+
+func TestFollowerFailsUnlessTheRelayCountsItsLastFrame(t *testing.T) {
+	t.Parallel()
+	start, rest := encodeRun()
+	for expected, behavior := range map[string]streamtest.Behavior{
+		"not counted in a round: no round": {UncountedReason: "no round"},
+		"has not confirmed":                {WithholdsReplies: true},
+		"shutting down":                    {Refusal: stream.Refused{Cause: "shutting down", Retry: true}},
+	} {
+		send := startSend(t, streamtest.StartRelay(t, behavior), "--timeout", "2s", "--follow", writeFile(t, start+rest))
+		send.waitForOutput("following").sendSignal(syscall.SIGTERM).expectExit(1, expected)
+	}
+}
