@@ -1,7 +1,6 @@
 # A log is followed without a stored position, and covers only the time between heartbeats
 
-Rotations are now followed by [file events](bugs/follow-skips-rotated-file.md), and a clean stop leaves [its time](bugs/follow-without-heartbeats-stop.md).
-Heartbeats can be [numbered](bugs/follow-unflushed-buffer.md), and the comment of `internal/logfile` has the follower's invariants.
+**Replaced** by [a follower that only copies bytes](event-producers.md), after [file events](bugs/follow-skips-rotated-file.md), [stop times](bugs/follow-without-heartbeats-stop.md) and [numbered heartbeats](bugs/follow-unflushed-buffer.md) had been added to it. It still stores no position, for the reason below.
 
 ## Problem
 

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -76,6 +77,7 @@ func (s *eventSender) copyStream(ended, interrupted context.Context, input follo
 	})()
 	var uncountedReason string
 	var attemptErr error
+	hasReceipt := false
 	link := sender.Link{SocketPath: s.socketPath, Dial: unixsocket.Dial, ReportOutage: s.printOutage}
 	link.BeginAttempt = func() stream.Hello {
 		input.Rewind()
@@ -96,6 +98,7 @@ func (s *eventSender) copyStream(ended, interrupted context.Context, input follo
 		attemptErr = nil
 		switch reply := reply.(type) {
 		case stream.Received:
+			hasReceipt = true
 			input.DropReceived(int64(reply))
 		case stream.EventError:
 			log.LogRejection(reply.Cause)
@@ -109,7 +112,9 @@ func (s *eventSender) copyStream(ended, interrupted context.Context, input follo
 		}
 	}
 	link.EndAttempt = func(cause error) {
-		if attemptErr = cause; cause == nil {
+		attemptErr = cause
+		// At a shutdown, the relay may exit as soon as it has the last heartbeat.
+		if cause == nil || ended.Err() != nil && hasReceipt && isOneLineLeft(ctx, input) {
 			cancel(errCopyComplete)
 		}
 	}
@@ -119,6 +124,24 @@ func (s *eventSender) copyStream(ended, interrupted context.Context, input follo
 		return fmt.Errorf("%s: the last events were %w: %s", s.inputName, client.ErrUncounted, uncountedReason)
 	}
 	return nil
+}
+
+// isOneLineLeft reports whether an input that has ended has nothing after the heartbeat line of the latest receipt.
+func isOneLineLeft(ctx context.Context, input followedInput) bool {
+	input.Rewind()
+	return input.CopyTo(ctx, &singleLineWriter{}) == nil
+}
+
+// singleLineWriter discards one line, and fails at any further byte.
+type singleLineWriter struct{ hasLine bool }
+
+func (w *singleLineWriter) Write(data []byte) (int, error) {
+	_, rest, hasNewline := bytes.Cut(data, []byte("\n"))
+	if w.hasLine || len(rest) > 0 {
+		return 0, io.ErrShortWrite
+	}
+	w.hasLine = hasNewline
+	return len(data), nil
 }
 
 // notifyServiceManager lets systemd start the units that are ordered after one with Type=notify.

@@ -138,7 +138,7 @@ class LogOutput:
             log_once(f"cannot write the log: {error}")
         self._expected_size += len(block)
 
-    def finish_stream(self, timeout_seconds: float) -> bool:
+    def finish_stream(self, last_heartbeat: Mapping[str, Any], timeout_seconds: float) -> bool:
         self.close_descriptor()
         return not self._has_failed
 
@@ -160,14 +160,11 @@ class SocketOutput:
         self._unreceived: collections.deque[tuple[float, bytes]] = collections.deque()
         self._is_connected = False
         self._is_ended = False
-        self._is_written = False
         self._is_stopped = False
         self._has_discarded = False
-        # These attributes belong to the thread that reads replies.
-        self._is_confirmed = False
-        self._problem = ""
-        self._thread = threading.Thread(target=self._run_connections, daemon=True)
-        self._thread.start()
+        self._ack: dict[str, Any] = {"run": "", "sequence": 0, "reason": ""}
+        self._reported_problem = ""
+        threading.Thread(target=self._run_connections, daemon=True).start()
 
     def is_intact(self) -> bool:
         return True
@@ -183,16 +180,18 @@ class SocketOutput:
             self._unsent.append((now, block))
             self._changed.notify_all()
 
-    def finish_stream(self, timeout_seconds: float) -> bool:
+    def finish_stream(self, last_heartbeat: Mapping[str, Any], timeout_seconds: float) -> bool:
         """Returns whether the relay has received every frame, and has counted the last one."""
+        def is_acknowledged() -> bool:
+            return all(self._ack[key] == last_heartbeat[key] for key in ("run", "sequence"))
+
         with self._changed:
             self._is_ended = True
             self._changed.notify_all()
-        self._thread.join(timeout_seconds)
-        is_confirmed = self._is_confirmed and not self._thread.is_alive()
-        self._is_stopped = True
+            self._changed.wait_for(lambda: is_acknowledged() or self._is_stopped, timeout_seconds)
+            self._is_stopped = True
         self._shut_down_connection()
-        return is_confirmed and not self._has_discarded
+        return is_acknowledged() and not self._ack["reason"] and not self._has_discarded
 
     def close_descriptor(self) -> None:
         if self._connection and self._connection.fileno() >= 0:
@@ -211,9 +210,9 @@ class SocketOutput:
                 with socket.socket(socket.AF_UNIX) as self._connection:
                     self._connection.connect(self._socket_path)
                     self._serve_connection(self._connection)
-                if self._is_written:
-                    return
             except (OSError, ValueError) as error:
+                if self._is_stopped:
+                    return
                 self._report_problem(f"cannot connect to the relay: {error}")
             with self._changed:
                 self._unsent.extendleft(reversed(self._unreceived))
@@ -222,7 +221,6 @@ class SocketOutput:
 
     def _serve_connection(self, connection: socket.socket) -> None:
         self._is_connected = True
-        self._is_written = False
         writer = threading.Thread(target=self._write_blocks, args=(connection,), daemon=True)
         writer.start()
         try:
@@ -246,10 +244,8 @@ class SocketOutput:
         """Returns no bytes at the end of the stream or of the connection."""
         with self._changed:
             self._changed.wait_for(lambda: self._unsent or self._is_ended or not self._is_connected)
-            self._is_written = self._is_connected and not self._unsent
-            if self._is_written or not self._is_connected:
+            if not self._unsent or not self._is_connected:
                 return b""
-            self._is_confirmed = False
             self._unreceived.append(self._unsent.popleft())
             return self._unreceived[-1][1]
 
@@ -257,16 +253,20 @@ class SocketOutput:
         if name == "received":
             self._drop_received(argument)
         elif name == "ack":
-            self._is_confirmed = not argument["reason"]
             self._report_problem(argument["reason"] and f"the relay does not count events: {argument['reason']}")
+            with self._changed:
+                self._ack = argument
+                self._changed.notify_all()
         elif name == "error":
             # The offset of a syntax error depends on the lengths of the event's values.
             log_once(f"the relay rejected an event: {argument['cause'].partition(' at byte ')[0]}")
         elif name == "warning":
             log_once(f"an event does not match the measurement: {argument['cause']}")
         elif name == "refused":
-            self._is_confirmed = False
-            self._is_stopped = self._is_stopped or not argument["retry"]
+            self._report_problem(f"cannot connect to the relay: {argument['cause']}")
+            with self._changed:
+                self._is_stopped = self._is_stopped or not argument["retry"]
+                self._changed.notify_all()
             raise ConnectionRefusedError(argument["cause"])
 
     def _drop_received(self, byte_count: int) -> None:
@@ -278,8 +278,8 @@ class SocketOutput:
                 byte_count -= len(block)
 
     def _report_problem(self, problem: str) -> None:
-        if problem != self._problem:
-            self._problem = problem
+        if problem != self._reported_problem:
+            self._reported_problem = problem
             logger.log(logging.WARNING if problem else logging.INFO, "kalcount: %s", problem or "events count")
 
 
@@ -355,14 +355,14 @@ class Source:
             if self._output and not self._write_heartbeat(is_last=True):
                 self._write_heartbeat(is_last=True)
             output = self._stop_run()
-        return output is not None and output.finish_stream(timeout_seconds) and not self._has_loss
+        return output is not None and output.finish_stream(self._heartbeat, timeout_seconds) and not self._has_loss
 
     def abort(self) -> None:
         """Ends the run like a crash, which costs the current round."""
         with self._lock:
             output = self._stop_run()
         if output:
-            output.finish_stream(0)
+            output.finish_stream(self._heartbeat, 0)
 
     def _append_line(self, line: bytes) -> int:
         with self._lock:
@@ -403,7 +403,12 @@ class Source:
 
     def _write_due_heartbeat(self) -> None:
         if self._closed.is_set():
-            raise ValueError("the source is closed")
+            # The last heartbeat has claimed that no event follows. An unknown run in the run file revokes that.
+            if not self._has_loss:
+                self._has_loss = True
+                with contextlib.suppress(OSError, ValueError), contextlib.closing(self._run_file):
+                    self._run_file.record_run(secrets.token_hex(8))
+            raise RuntimeError("the source is closed")
         if self._output is None:
             self._start_process(is_after_loss=True)
         elif int(time.time()) != self._second:

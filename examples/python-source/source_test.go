@@ -156,9 +156,6 @@ with contextlib.suppress(KeyboardInterrupt), source:
     now -= 60
     assert source.send_event({"n": 2}) == now
     raise KeyboardInterrupt
-with contextlib.suppress(ValueError):
-    source.send_event({"n": 3})
-    sys.exit("a closed source has accepted an event")
 assert Source(socket_path, log_path=log_path).close()`)
 	record.ExpectComplete(t, firstEvent, secondEvent)
 	if expected := []int64{1_800_000_000, 1_799_999_940}; !slices.Equal(record.EventSeconds, expected) {
@@ -176,7 +173,7 @@ func TestEachLossBreaksTheChain(t *testing.T) {
 		"unwritable log":    "source.close()\nassert not Source(socket_path, log_path=log_path + '/log').close()",
 		"second daemon":     "Source(socket_path, log_path=log_path + '.other').close()",
 		"event of a child":  "if os.fork() == 0:\n    source.send_event({'n': 1})\n    os._exit(0)\nos.wait()",
-		"event after close": "source.close()\nwith contextlib.suppress(ValueError): source.send_event({'n': 1})",
+		"event after close": "source.close()\nwith contextlib.suppress(RuntimeError): sys.exit(str(source.send_event({'n': 1})))",
 	} {
 		t.Run(name, func(t *testing.T) {
 			record := runLogScript(t, script+"\nsource.close()\nwith Source(socket_path, log_path=log_path) as last: last.send_event({'n': 2})")

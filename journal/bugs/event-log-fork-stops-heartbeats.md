@@ -1,5 +1,7 @@
 # An `EventLog` has no heartbeat thread after a daemonizing fork
 
+**Narrowed** by [event streams](../event-streams.md). The Python `Source` has replaced `EventLog`. A forked child's first event starts a new run with its own timer, which costs only that round. Until then a daemonized child cannot be told from a helper process, which must write nothing. `TestHeartbeatsContinueAfterADaemonizingFork` is expected to fail for that time. The rest of this entry describes event protocol 1 and its tests.
+
 **Found by** an independent model, testing the clients and `kalcount send`.
 
 **How it showed.** A program created its log, forked, and continued in the child. While it was idle it wrote no heartbeat, so its relay was excluded. No total was wrong.

@@ -1,4 +1,6 @@
-# The follower silently stopped reading a file that still had a writer (its cost is open)
+# The follower silently stopped reading a file that still had a writer
+
+**Fixed** by [event streams](../event-streams.md). A frame that the relay has is never needed again, and the follower stays in a file until a later one has data. Test: `TestHealthyLogCountsExactly`. The rest of this entry describes event protocol 1 and its tests.
 
 Found by an independent model, testing the rebuilt follower.
 

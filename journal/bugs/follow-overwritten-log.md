@@ -1,4 +1,6 @@
-# A followed log that was overwritten with equal events showed no loss (its cost on overlayfs is open)
+# A followed log that was overwritten with equal events showed no loss
+
+**Fixed** by [event streams](../event-streams.md). The follower infers nothing from file events, and heartbeat 0 ignores earlier bytes. Test: "text between two runs" and "editor that saves a copy" in `TestHealthyLogCountsExactly`. The rest of this entry describes event protocol 1 and its tests.
 
 Found by an independent model, testing the rebuilt follower. v0.2.0 has it too.
 

@@ -1,4 +1,6 @@
-# On overloaded cores, a reopening of a followed log is a gap (open without numbered heartbeats)
+# On overloaded cores, a reopening of a followed log is a gap
+
+**Fixed** by [event streams](../event-streams.md). The follower infers nothing from a writer's opening or closing. Tests: `TestHealthyLogCountsExactly`, `TestRotationBySizeAtAMillionLinesASecond`. The rest of this entry describes event protocol 1 and its tests.
 
 Found by an independent model, testing the fixes of `send --follow`.
 

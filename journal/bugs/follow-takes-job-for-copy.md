@@ -1,4 +1,6 @@
-# A job's first events in a new log can be taken for a copy (open)
+# A job's first events in a new log can be taken for a copy
+
+**Fixed** by [event streams](../event-streams.md). A copy is harmless, so nothing guesses at one, and jobs send batches. Test: `TestHealthyLogCountsExactly`. The rest of this entry describes event protocol 1 and its tests.
 
 Found by an independent model, testing the rebuilt follower.
 

@@ -1,4 +1,6 @@
-# A followed daemon that buffers its events loses them in a crash, as a gap (open with bare heartbeats)
+# A followed daemon that buffers its events loses them in a crash, as a gap (open for a plain pipe)
+
+**Narrowed** by [event streams](../event-streams.md). It now affects only `daemon | kalcount send --continuous`, where a crash and an exit give the same bytes and the same end of the pipe. A log has no `last` after a crash, and `send --continuous -- COMMAND` sees the exit status (`TestDaemonsCrashWritesNoLastHeartbeat`). `TestCrashBehindAPlainPipeWritesNoLastHeartbeat` is expected to fail. The rest of this entry describes event protocol 1 and its tests.
 
 Found by an independent model, testing the clients. It is the rest of [a fixed bug](follow-daemon-crash-uncharged.md).
 

@@ -1,4 +1,6 @@
-# Followers of different logs with one path shared their record (open if they have never run together)
+# Followers of different logs with one path shared their record
+
+**Fixed** by [event streams](../event-streams.md). Followers keep no record. Each heartbeat names its source, and a round needs every declared one. Tests: `TestUnnamedProducersSelectUnlockedFiles`, and "another log path" in `TestFollowedLogCountsExactlyOrItsRelayIsExcluded`. The rest of this entry describes event protocol 1 and its tests.
 
 **Found by** an independent model, testing the clients.
 

@@ -1,5 +1,7 @@
 # A delay of `send` across a round's boundary moves events (open up to 0.5 s)
 
+**Narrowed** by [event streams](../event-streams.md). It now affects only `send --continuous` and adapters, whose input has no dates. `TestShortStallOfAPipeFilesAnEventUnderItsOwnSecond` is expected to fail, and `TestHeartbeatOfAStalledPipeSeparatesEarlierSecondsFromLaterEvents` checks the bound. The rest of this entry describes event protocol 1 and its tests.
+
 Found by an independent model, testing the clients.
 
 **How it showed.** `send --follow` or `--continuous` was stopped for 1.5 s from just before a round's end. About 1,000 events that the daemon wrote after the end counted in that round, and the relay was included.

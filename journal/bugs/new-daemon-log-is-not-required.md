@@ -1,4 +1,6 @@
-# A reboot soon after a followed daemon's first start costs the round (open)
+# A reboot soon after a followed daemon's first start costs the round
+
+**Fixed** by [event streams](../event-streams.md). Sources are declared, not learned. Test: the reboot in `TestFollowedLogCountsExactlyOrItsRelayIsExcluded`. The rest of this entry describes event protocol 1 and its tests.
 
 Found by a model, repeating an earlier test after the fix for [logs of jobs](job-log-with-heartbeats-is-missed.md), which causes it.
 

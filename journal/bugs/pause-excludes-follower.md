@@ -1,5 +1,7 @@
 # A pause of a daemon and its forwarder across a boundary costs both rounds
 
+**Narrowed** by [event streams](../event-streams.md). It now affects only `send --continuous`: a line in the pipe after the pause may be from either side of the boundary. A paused follower costs nothing. `TestPauseOfAPipeEndsInAHeartbeatThatCanBeACut` is expected to fail. The rest of this entry describes event protocol 1 and its tests.
+
 **Found by** an independent model, testing recent fixes.
 
 **How it showed.** Daemon, follower and relay were paused from 0.5 s before a boundary until 0.7 s after it. 6 of 6 relays were excluded from both rounds, although no event had moved.

@@ -1,4 +1,6 @@
-# Other refused followers left no record of their log (open in part)
+# Other refused followers left no record of their log
+
+**Fixed** by [event streams](../event-streams.md). The relay's declaration requires the daemon's stream, whatever becomes of the command. Test: "another log path" and "refused follower" in `TestFollowedLogCountsExactlyOrItsRelayIsExcluded`. The rest of this entry describes event protocol 1 and its tests.
 
 **Found by** an independent model, testing the fixes to `send`.
 

@@ -1,5 +1,7 @@
 # A run file's time gave the event rate after an overflow at a paused relay
 
+**Fixed** by [event streams](../event-streams.md). The run file is written only when a run starts. Test: `TestEventThatDoesNotFitBreaksTheChainAndLeavesTheRunFile`. The rest of this entry describes event protocol 1 and its tests.
+
 **Found by** an independent model, testing the fixes to the sources.
 
 **How it showed.** A relay was paused until a Go source's buffer overflowed. The buffer's size, the mean event size and the time from the pause to the run file gave the event rate within 2%.

@@ -1,4 +1,6 @@
-# A signal to an idle piped batch cost a healthy daemon's round (its unwritten events are open)
+# A signal to an idle piped batch cost a healthy daemon's round
+
+**Fixed** by [event streams](../event-streams.md). A batch is a transaction, so nothing of a signaled one counts, and its exit status 1 says so. Tests: `TestSignaledOrTornBatchCountsNothing`, `TestBatchThatFailsInARoundsLastSecondCostsNoRound`. The rest of this entry describes event protocol 1 and its tests.
 
 **Found by** an independent model, testing the fixes to `send`.
 

@@ -1,4 +1,6 @@
-# A stall moves the events that precede their second's heartbeat (open for 100 ms)
+# A stall moves the events that precede their second's heartbeat
+
+**Fixed** by [event streams](../event-streams.md). A producer writes each second's heartbeat before that second's events, and a follower dates nothing. Test: `TestHeartbeatPrecedesTheEventsOfItsSecond`. The rest of this entry describes event protocol 1 and its tests.
 
 **Found by** a model, fixing [a related bug](one-heartbeat-dates-whole-stall.md).
 

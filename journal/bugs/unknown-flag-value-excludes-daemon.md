@@ -1,4 +1,6 @@
-# A batch with an unknown flag excluded its relay from every later round (open in batch mode)
+# A batch with an unknown flag excluded its relay from every later round
+
+**Fixed** by [event streams](../event-streams.md). A usage error leaves no record. Test: `TestUsageErrorIsExplainedAndCostsNoRound`. The rest of this entry describes event protocol 1 and its tests.
 
 **Found by** an independent model, testing the fixes to `send`.
 

@@ -1,5 +1,7 @@
 # A run that can write nothing to its log is missing from the total
 
+**Fixed** by [event streams](../event-streams.md). The next run names the hidden one as its predecessor, which breaks the chain. Tests: `TestOnlyACleanRestartKeepsTheChain`, `TestEachLossBreaksTheChain`. The rest of this entry describes event protocol 1 and its tests.
+
 **Found by** an independent model, testing the clients and `kalcount send`.
 
 **How it showed.** Each write of a job to its followed log failed, and the batch relay was included with 0 of 100 events. A daemon's run passes for downtime, up to `max_source_gap`.

@@ -9,10 +9,11 @@ import (
 	"os/exec"
 	"slices"
 	"strconv"
-	"strings"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/client"
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/tests/harness"
 	"github.com/kalvane/kalcount/tests/harness/api"
@@ -35,7 +36,7 @@ event = "line"
 sum = ["value"]
 user_bound = 1
 group_by = "relay"
-value_ranges = ["0-9"]
+value_ranges = ["0-13"]
 `
 
 func TestMain(m *testing.M) { os.Exit(harness.RunMain(m)) }
@@ -43,30 +44,102 @@ func TestMain(m *testing.M) { os.Exit(harness.RunMain(m)) }
 // followedLog is the log of one relay, with its writer and its follower.
 type followedLog struct {
 	*testing.T
-	network  *harness.Network
-	relay    *harness.Node
-	path     string
-	writer   *os.File
-	follower *exec.Cmd
+	network    *harness.Network
+	relayIndex int
+	relay      *harness.Node
+	path       string
+	writer     *client.Client
+	follower   *exec.Cmd
+	eventCount int
+}
+
+func newNetwork(t *testing.T, relayCount int, hasDaemons bool) *harness.Network {
+	return harness.NewNetwork(t, harness.Options{
+		RelayCount: relayCount, KeeperCount: 2, RoundDuration: roundDuration, ReportGrace: 4 * time.Second, PublishTimeout: 20 * time.Second,
+		Measurement: measurementText, HasDaemons: hasDaemons,
+	})
+}
+
+// startNetwork returns a round that has not begun.
+func startNetwork(t *testing.T, network *harness.Network) api.Round {
+	assert.RequireNoError(t, network.StartAll())
+	earliest := time.Now().Add(4 * time.Second)
+	round, err := network.Tally.WaitForRound(waitTimeout, "a future round", func(round api.Round) bool { return round.Start.After(earliest) })
+	assert.RequireNoError(t, err)
+	return round
+}
+
+func startLogs(t *testing.T, network *harness.Network) (logs []*followedLog) {
+	for index, relay := range network.Relays {
+		l := &followedLog{T: t, network: network, relayIndex: index, relay: relay, path: t.TempDir() + "/events.jsonl"}
+		l.openWriter(l.path)
+		l.startFollower()
+		logs = append(logs, l)
+	}
+	return logs
+}
+
+func fetchTotals(t *testing.T, network *harness.Network, round api.Round) api.Totals {
+	_, err := network.Tally.WaitForRoundState(waitTimeout, round.ID, "published")
+	assert.RequireNoError(t, err)
+	totals, err := api.FetchTotals(network.Tally.URL, round.ID)
+	assert.RequireNoError(t, err)
+	return totals
+}
+
+func formatEvent(relayIndex int) string {
+	return fmt.Sprintf(`{"type":"line","relay":%d,"value":%d}`+"\n", relayIndex, eventValue)
+}
+
+func countEvents(totals api.Totals, relayIndex int) int {
+	index := slices.IndexFunc(totals.Counters, func(counter api.Counter) bool { return counter.Bin == strconv.Itoa(relayIndex) })
+	return int(math.Round(float64(totals.Counters[index].Value) / eventValue))
+}
+
+func (l *followedLog) expectOutcome(name string, totals api.Totals, expectsInclusion bool) {
+	expected := 0
+	if expectsInclusion {
+		expected = l.eventCount
+	}
+	isIncluded := slices.Contains(totals.Included, l.relay.Name)
+	if count := countEvents(totals, l.relayIndex); isIncluded != expectsInclusion || count != expected {
+		l.Errorf("%s: included is %t with %d events, expected %t with %d", name, isIncluded, count, expectsInclusion, expected)
+	}
 }
 
 func (l *followedLog) startFollower() {
-	command := exec.CommandContext(l.Context(), l.network.Binaries.Kalcount, "send", "--socket", l.relay.GetEventSocket(), "--follow", "--max-lag=4s", l.path)
+	command := exec.CommandContext(l.Context(), l.network.Binaries.Kalcount, "send", "--socket", l.relay.GetEventSocket(), "--follow", l.path)
 	assert.RequireNoError(l.T, command.Start())
 	l.Cleanup(func() { _ = command.Wait() }) // The test's context has killed it.
 	l.follower = command
 }
 
+func (l *followedLog) replaceFollower() {
+	assert.RequireNoError(l.T, l.follower.Process.Kill())
+	_ = l.follower.Wait() // It reports the signal.
+	l.startFollower()
+}
+
 func (l *followedLog) openWriter(path string) {
-	writer, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+	writer, err := client.Open(l.relay.GetEventSocket(), client.Options{LogPath: path})
 	assert.RequireNoError(l.T, err)
-	l.Cleanup(func() { writer.Close() })
+	l.Cleanup(writer.Abort)
 	l.writer = writer
 }
 
-func (l *followedLog) writeText(text string) {
-	_, err := l.writer.WriteString(text)
-	assert.RequireNoError(l.T, err)
+func (l *followedLog) restartWriter(path string) {
+	assert.RequireNoError(l.T, l.writer.Close(l.Context()))
+	l.openWriter(path)
+}
+
+func (l *followedLog) writeEvents(eventCount int) {
+	event := []byte(formatEvent(l.relayIndex))
+	for range eventCount {
+		if _, err := l.writer.Send(event); err != nil {
+			l.Fatal(err)
+		}
+	}
+	l.eventCount += eventCount
 }
 
 var faults = []struct {
@@ -77,77 +150,59 @@ var faults = []struct {
 	{"none", true, func(*followedLog) {}},
 	{"rename", true, func(l *followedLog) {
 		assert.RequireNoError(l.T, os.Rename(l.path, l.path+".1"))
-		l.openWriter(l.path)
+		l.writer.ReopenLog()
 	}},
 	{"rename without a reopen", true, func(l *followedLog) { assert.RequireNoError(l.T, os.Rename(l.path, l.path+".1")) }},
 	{"copytruncate", false, func(l *followedLog) { assert.RequireNoError(l.T, os.Truncate(l.path, 0)) }},
-	{"restart of the follower", false, func(l *followedLog) {
+	{"restart of the follower", true, (*followedLog).replaceFollower},
+	{"second follower", true, (*followedLog).startFollower},
+	{"refused follower", false, func(l *followedLog) {
 		assert.RequireNoError(l.T, l.follower.Process.Kill())
-		_ = l.follower.Wait() // It reports the signal.
-		l.startFollower()
+		assert.RequireError(l.T, l.relay.NewCommand("send", "--socket", l.relay.GetEventSocket(), "--folow", l.path).Run(), "exit status 1")
 	}},
-	{"another log path", false, func(l *followedLog) { l.openWriter(l.path + "-elsewhere") }},
-	{"edit with a backup", false, func(l *followedLog) {
+	{"pause of the follower until after the round", true, func(l *followedLog) {
+		assert.RequireNoError(l.T, l.follower.Process.Signal(syscall.SIGSTOP))
+		resumeAt := time.Now().Truncate(roundDuration).Add(roundDuration + time.Second)
+		time.AfterFunc(time.Until(resumeAt), func() { _ = l.follower.Process.Signal(syscall.SIGCONT) }) // A failure excludes the relay.
+	}},
+	{"another log path", false, func(l *followedLog) { l.restartWriter(l.path + "-elsewhere") }},
+	{"edit with a backup", true, func(l *followedLog) {
+		assert.RequireNoError(l.T, l.writer.Close(l.Context()))
 		text, err := os.ReadFile(l.path)
-		assert.RequireNoError(l.T, errors.Join(err, os.WriteFile(l.path+".new", text, 0o600), os.Rename(l.path, l.path+".bak"), os.Rename(l.path+".new", l.path)))
+		assert.RequireNoError(l.T, errors.Join(err, os.WriteFile(l.path+".new", text, 0o600)))
+		assert.RequireNoError(l.T, errors.Join(os.Rename(l.path, l.path+".bak"), os.Rename(l.path+".new", l.path)))
 		l.openWriter(l.path)
 	}},
-	{"restart of the relay", true, func(l *followedLog) {
-		assert.RequireNoError(l.T, l.relay.Stop())
+	{"restart of the relay", true, func(l *followedLog) { assert.RequireNoError(l.T, errors.Join(l.relay.Stop(), l.relay.Start())) }},
+	{"crash of the daemon", false, func(l *followedLog) {
+		l.writer.Abort()
+		l.openWriter(l.path)
+	}},
+	{"reboot with the log on a tmpfs", true, func(l *followedLog) {
+		assert.RequireNoError(l.T, errors.Join(l.writer.Close(l.Context()), l.follower.Process.Signal(syscall.SIGTERM), l.relay.Stop()))
+		assert.RequireNoError(l.T, errors.Join(l.follower.Wait(), os.Remove(l.path)))
+		l.openWriter(l.path)
+		l.startFollower()
 		assert.RequireNoError(l.T, l.relay.Start())
 	}},
 }
 
 func TestFollowedLogCountsExactlyOrItsRelayIsExcluded(t *testing.T) {
-	network := harness.NewNetwork(t, harness.Options{
-		RelayCount: 12, KeeperCount: 2, RoundDuration: roundDuration, ReportGrace: 4 * time.Second, PublishTimeout: 20 * time.Second, Measurement: measurementText,
-	})
-	var logs []*followedLog
-	for _, relay := range network.Relays {
-		assert.RequireNoError(t, relay.SetConfigValue("source_mode", "continuous"))
-		l := &followedLog{T: t, network: network, relay: relay, path: t.TempDir() + "/events.jsonl"}
-		l.openWriter(l.path)
-		l.startFollower()
-		logs = append(logs, l)
-	}
-	assert.RequireNoError(t, network.StartAll())
-	earliest := time.Now().Add(4 * time.Second)
-	writeHeartbeatsUntil := func(end time.Time) {
-		for ; time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
-			for _, l := range logs {
-				l.writeText(`{"type":"heartbeat"}` + "\n")
-			}
+	network := newNetwork(t, 14, true)
+	logs := startLogs(t, network)
+	round := startNetwork(t, network)
+	for _, offset := range []time.Duration{time.Second, 2500 * time.Millisecond} {
+		time.Sleep(time.Until(round.Start.Add(offset)))
+		for _, l := range logs {
+			l.writeEvents(50)
 		}
 	}
-	writeEvents := func() {
-		for index, l := range logs[:len(faults)] {
-			l.writeText(strings.Repeat(fmt.Sprintf(`{"type":"line","relay":%d,"value":%d}`+"\n", index, eventValue), 50))
-		}
-	}
-	round, err := network.Tally.WaitForRound(waitTimeout, "a future round", func(round api.Round) bool { return round.Start.After(earliest) })
-	assert.RequireNoError(t, err)
-
-	writeHeartbeatsUntil(round.Start.Add(2 * time.Second))
-	writeEvents()
 	for index, fault := range faults {
 		fault.inject(logs[index])
+		logs[index].writeEvents(50)
 	}
-	writeEvents()
-	writeHeartbeatsUntil(round.End.Add(3 * time.Second))
-
-	_, err = network.Tally.WaitForRoundState(waitTimeout, round.ID, "published")
-	assert.RequireNoError(t, err)
-	totals, err := api.FetchTotals(network.Tally.URL, round.ID)
-	assert.RequireNoError(t, err)
+	totals := fetchTotals(t, network, round)
 	for index, fault := range faults {
-		expected := 0.0
-		if fault.isIncluded {
-			expected = 100
-		}
-		counter := totals.Counters[slices.IndexFunc(totals.Counters, func(counter api.Counter) bool { return counter.Bin == strconv.Itoa(index) })]
-		isIncluded := slices.Contains(totals.Included, logs[index].relay.Name)
-		if count := math.Round(float64(counter.Value) / eventValue); isIncluded != fault.isIncluded || count != expected {
-			t.Errorf("%s: included is %t with %v events, expected %t with %v", fault.name, isIncluded, count, fault.isIncluded, expected)
-		}
+		logs[index].expectOutcome(fault.name, totals, fault.isIncluded)
 	}
 }

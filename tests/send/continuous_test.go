@@ -183,6 +183,25 @@ func TestShortStallOfAPipeFilesAnEventUnderItsOwnSecond(t *testing.T) {
 	knownissue.ExpectFailure(t, "forwarder-stall-moves-events", violation)
 }
 
+// The relay takes no undated heartbeat for a round's cut that is over 0.5 s late.
+func TestPauseOfAPipeEndsInAHeartbeatThatCanBeACut(t *testing.T) {
+	t.Parallel()
+	relay := startRelay(t)
+	send := startSend(t, relay, "--continuous")
+	relay.WaitUntil(hasHeartbeat)
+	send.sendSignal(syscall.SIGSTOP)
+	boundary := time.Now().Truncate(time.Second).Add(2 * time.Second)
+	time.Sleep(time.Until(boundary.Add(600 * time.Millisecond)))
+	send.sendSignal(syscall.SIGCONT).endInput().expectExit(0)
+	heartbeats := relay.GetRecord().Heartbeats
+	cut := heartbeats[slices.IndexFunc(heartbeats, func(h stream.Heartbeat) bool { return h.TimeMilliseconds >= boundary.UnixMilli() })]
+	var violation error
+	if delay := cut.TimeMilliseconds - boundary.UnixMilli(); cut.IsUndated && delay > 500 {
+		violation = fmt.Errorf("the first heartbeat after the boundary is undated and %d ms late, although no event was delayed", delay)
+	}
+	knownissue.ExpectFailure(t, "pause-excludes-follower", violation)
+}
+
 func TestCrashBehindAPlainPipeWritesNoLastHeartbeat(t *testing.T) {
 	t.Parallel()
 	relay := startRelay(t)

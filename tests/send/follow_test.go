@@ -72,3 +72,18 @@ func TestFollowerFailsUnlessTheRelayCountsItsLastFrame(t *testing.T) {
 		send.waitForOutput("following").sendSignal(syscall.SIGTERM).expectExit(1, expected)
 	}
 }
+
+func TestFollowerStopsAfterItsRelayOnlyIfThatHasEverything(t *testing.T) {
+	t.Parallel()
+	start, rest := encodeRun()
+	for log, expectedStatus := range map[string]int{start + rest: 0, start + rest + "\n": 1} {
+		relay := streamtest.StartRelay(t, streamtest.Behavior{})
+		send := startSend(t, relay, "--timeout", "2s", "--follow", writeFile(t, log))
+		relay.WaitUntil(streamtest.Record.HasEnded)
+		relay.Start(streamtest.Behavior{})
+		relay.WaitUntil(func(record streamtest.Record) bool { return len(record.Hellos) > 1 })
+		time.Sleep(200 * time.Millisecond)
+		relay.Stop()
+		send.sendSignal(syscall.SIGTERM).expectExit(expectedStatus)
+	}
+}

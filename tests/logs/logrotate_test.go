@@ -1,0 +1,93 @@
+package logs_test
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/tests/harness"
+)
+
+const logrotatePath = "/usr/sbin/logrotate"
+
+// runLogrotate lets the writer reopen the log only after logrotate has compressed and deleted it, which is the worst case.
+func (l *followedLog) runLogrotate(directives string) {
+	configPath := filepath.Dir(l.path) + "/logrotate.conf"
+	if err := os.WriteFile(configPath, fmt.Appendf(nil, "%q {\ncreate\n%s\n}\n", l.path, directives), 0o600); err != nil {
+		l.Error(err)
+	}
+	if output, err := exec.Command(logrotatePath, "--state", configPath+".state", configPath).CombinedOutput(); err != nil {
+		l.Errorf("logrotate: %v: %s", err, output)
+	}
+	l.writer.ReopenLog()
+}
+
+func TestLogrotateAndKilledFollowersKeepRelaysInTheirRound(t *testing.T) {
+	requireTool(t, logrotatePath)
+	setups := []struct {
+		directives                string
+		killsFollower, isIncluded bool
+	}{
+		{"rotate 3", true, true},
+		{"rotate 9\ndateext\ndateformat -%Y%m%d-%s", true, true},
+		{"rotate 3\ncompress\ndelaycompress", true, true},
+		{"rotate 3\ncompress", false, true},
+		{"rotate 0", false, true},
+		{"rotate 1\nshred", false, true},
+		{"rotate 3\ncopytruncate", false, false},
+	}
+	network := newNetwork(t, len(setups), true)
+	logs := startLogs(t, network)
+	round := startNetwork(t, network)
+	for offset := 1300 * time.Millisecond; offset < roundDuration-time.Second; offset += 2700 * time.Millisecond {
+		time.Sleep(time.Until(round.Start.Add(offset)))
+		for index, setup := range setups {
+			logs[index].writeEvents(3000)
+			if logs[index].runLogrotate("size 1\n" + setup.directives); setup.killsFollower {
+				logs[index].replaceFollower()
+			}
+		}
+	}
+	totals := fetchTotals(t, network, round)
+	for index, setup := range setups {
+		logs[index].expectOutcome(setup.directives, totals, setup.isIncluded)
+	}
+}
+
+func TestRotationBySizeAtAMillionLinesASecond(t *testing.T) {
+	harness.RequireLongTests(t)
+	const stepDuration, stepEventCount, stepCount = 10 * time.Millisecond, 10_000, 450
+	setups := []string{"size 10M\nrotate 30", "size 10M\nrotate 30\ncompress"}
+	network := newNetwork(t, 6, true)
+	logs := startLogs(t, network)
+	round := startNetwork(t, network)
+	for index, directives := range setups {
+		l, start := logs[index], round.Start.Add(time.Second+time.Duration(index)*stepCount*stepDuration)
+		time.Sleep(time.Until(start))
+		var rotations sync.WaitGroup
+		rotations.Go(func() {
+			for ; time.Since(start) < stepCount*stepDuration; time.Sleep(50 * time.Millisecond) {
+				l.runLogrotate(directives)
+			}
+		})
+		for step := range stepCount {
+			time.Sleep(time.Until(start.Add(time.Duration(step) * stepDuration)))
+			if l.writeEvents(stepEventCount); index == 0 && step == stepCount/2 {
+				l.replaceFollower()
+			}
+		}
+		rotations.Wait()
+		rotated, err := filepath.Glob(l.path + ".*")
+		if t.Logf("%q: %d rotations, and %d lines in %v", directives, len(rotated), l.eventCount, time.Since(start)); len(rotated) < 2 {
+			t.Errorf("the rotated files are %q, with the error %v", rotated, err)
+		}
+	}
+	totals := fetchTotals(t, network, round)
+	for index, directives := range setups {
+		logs[index].expectOutcome(directives, totals, true)
+	}
+}
