@@ -29,7 +29,7 @@ func newRosterAddCommand() *cobra.Command {
 		Short: "Add the lines that kalcount init relay printed",
 		Long: `Add roster lines from files, or from standard input, to a roster, which is created if it does not exist.
 The roster is rewritten in sorted order, with its comments and extra columns.
-A new relay gets the median weight of the listed ones.`,
+A new relay gets the weight that the file records for it, or else the median. The weight outside the roster falls by as much.`,
 		Example: `  kalcount roster add --roster roster.csv alice.csv bob.csv
   cat relays/*/roster-line.csv | kalcount roster add --roster roster.csv`,
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -45,7 +45,7 @@ A new relay gets the median weight of the listed ones.`,
 				additions = append(additions, relays...)
 			}
 			return admin.EditRoster(command.OutOrStdout(), admin.RosterEdit{Path: path, MayCreate: true}, func(before *roster.Roster) (*roster.Roster, error) {
-				return admin.AddRelays(before, additions), nil
+				return before.AddRelays(additions), nil
 			})
 		},
 	}
@@ -120,6 +120,7 @@ func newRosterPruneCommand() *cobra.Command {
 		Short: "Remove the relays that have been absent for N rounds",
 		Long: `Write a roster without the relays that each of the latest N published results lists and excludes.
 Every result is verified. Prune regularly: rounds publish only while min_included_fraction of the roster reports.
+A pruned relay may still carry traffic, so its weight is added to the record that kalcount roster weights has made.
 
 Once rounds have stopped publishing, the tally's operator uses --tally-config instead. It removes the relays
 that the running tally is missing in its oldest open round, however briefly they have been absent.`,

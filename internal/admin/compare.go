@@ -8,12 +8,14 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/privacy"
+	"github.com/kalvane/kalcount/internal/results"
 	"github.com/kalvane/kalcount/internal/roster"
 )
 
@@ -79,6 +81,9 @@ func listRelayProperties(r *roster.Roster) properties {
 	items := properties{}
 	for _, relay := range r.Relays {
 		items[relay.Name] = map[string]any{"public_key": relay.PublicKey, "operator": relay.Operator, "roles": relay.Roles.String(), "weight": relay.Weight}
+		for _, override := range relay.RoleWeights {
+			items[relay.Name][override.Role.FormatWeightHeading()] = override.Weight
+		}
 	}
 	return items
 }
@@ -97,8 +102,22 @@ func summarizeRoster(r *roster.Roster) string {
 			exitCount++
 		}
 	}
-	return fmt.Sprintf("%s, %s, %s, %s, of which the largest runs %d; digest %.12s", formatCount(len(r.Relays), "relay"),
-		formatCount(guardCount, "guard"), formatCount(exitCount, "exit"), formatCount(len(operatorCounts), "operator"), largestCount, r.ComputeDigest())
+	return fmt.Sprintf("%s, %s, %s, %s, of which the largest runs %d; %s; digest %.12s", formatCount(len(r.Relays), "relay"),
+		formatCount(guardCount, "guard"), formatCount(exitCount, "exit"), formatCount(len(operatorCounts), "operator"), largestCount,
+		describeUnlistedWeights(r), r.ComputeDigest())
+}
+
+// describeUnlistedWeights returns the share of each role's weight that is outside the roster.
+func describeUnlistedWeights(r *roster.Roster) string {
+	if r.UnlistedWeights == nil {
+		return "no record of the weight outside it"
+	}
+	var shares []string
+	for _, element := range r.UnlistedWeights {
+		listed, unlisted := r.SumWeights(element.Role)
+		shares = append(shares, results.FormatPercent(float64(unlisted)/float64(listed+unlisted))+" of "+element.Role.FormatWeightHeading())
+	}
+	return "outside it " + strings.Join(shares, ", ")
 }
 
 // formatCount returns count and noun, which gets a plural s unless count is 1.

@@ -16,29 +16,6 @@ import (
 	"github.com/kalvane/kalcount/internal/textfile"
 )
 
-// AddRelays returns r with the additions that it does not list already. Each gets the median weight of r.
-// A conflicting name or key is left for Validate to refuse.
-func AddRelays(r *roster.Roster, additions []roster.Relay) *roster.Roster {
-	isListed := map[roster.Relay]bool{}
-	for _, relay := range r.Relays {
-		relay.Weight = 0
-		isListed[relay] = true
-	}
-	medianWeight := roster.ComputeMedianWeight(r.Relays)
-	extended := &roster.Roster{Relays: slices.Clone(r.Relays)}
-	for _, relay := range additions {
-		relay.Weight = 0
-		if !isListed[relay] {
-			isListed[relay] = true
-			relay.Weight = medianWeight
-			extended.Relays = append(extended.Relays, relay)
-		}
-	}
-	extended.Sort()
-	extended.FitWeights()
-	return extended
-}
-
 // RemoveRelays returns r without the relays that have one of the given names or public keys, or one of the given
 // operators. It refuses those that match no relay.
 func RemoveRelays(r *roster.Roster, namesAndKeys, operators []string) (*roster.Roster, error) {
@@ -69,7 +46,12 @@ func RemoveRelays(r *roster.Roster, namesAndKeys, operators []string) (*roster.R
 	if len(unmatched) > 0 {
 		return nil, fmt.Errorf("nothing is removed, because no relay matches %s", formatSample(unmatched))
 	}
-	return removeRelays(r, func(key identity.PublicKey) bool { return isRemoved[key] }), nil
+	reduced := r.RemoveRelays(func(key identity.PublicKey) bool { return isRemoved[key] })
+	if reduced.UnlistedWeights == nil {
+		// No record holds the weight of these relays, so the file needs no trace of them.
+		reduced.UnlistedRelays = r.UnlistedRelays
+	}
+	return reduced, nil
 }
 
 // formatSample quotes the first names, and counts the others.
@@ -82,18 +64,33 @@ func formatSample(names []string) string {
 	return text
 }
 
-// ImportWeights returns r with the weights of the file at path, and writes which relays only one of the two lists.
-func ImportWeights(output io.Writer, r *roster.Roster, path string, headings roster.Headings) (*roster.Roster, error) {
+// Listing is a CSV file of the network's relays.
+type Listing struct {
+	Path     string
+	Headings roster.Headings
+	// IsPartial is set if the file lacks some relays, and so does not tell the weight outside a roster.
+	IsPartial bool
+}
+
+// ImportWeights returns r with the weights of listing, and writes which relays only one of the two lists.
+func ImportWeights(output io.Writer, r *roster.Roster, listing Listing) (*roster.Roster, error) {
+	path := listing.Path
 	text, err := textfile.Read(path, MaxInputBytes)
 	if err != nil {
 		return nil, err
 	}
-	imported, err := r.ImportWeights(path, text, headings)
+	imported, err := r.ImportWeights(path, text, listing.Headings)
 	if err != nil {
 		return nil, err
 	}
 	if len(imported.Unlisted) > 0 {
-		fmt.Fprintf(output, "! Skipped, because the roster does not list them: %s.\n", formatSample(imported.Unlisted))
+		fmt.Fprintf(output, "! Outside the roster: %s.\n", formatSample(imported.Unlisted))
+	}
+	if listing.IsPartial {
+		imported.Roster.UnlistedWeights = nil
+	} else if len(imported.WithoutRoles) > 0 {
+		fmt.Fprintf(output, "! The weight outside the roster is not recorded, so estimates will cover only the listed relays: "+
+			"%s needs the column \"roles\" for %s.\n", path, formatSample(imported.WithoutRoles))
 	}
 	if len(imported.Unweighted) > 0 {
 		fmt.Fprintf(output, "! Given the median weight, because %s does not list them: %s.\n", path, formatSample(imported.Unweighted))
@@ -101,15 +98,18 @@ func ImportWeights(output io.Writer, r *roster.Roster, path string, headings ros
 	return imported.Roster, nil
 }
 
-// ImportRoster returns a roster of the relays in the directory listing at path, and writes what it has repaired.
-func ImportRoster(output io.Writer, path string, headings roster.Headings) (*roster.Roster, error) {
-	text, err := textfile.Read(path, MaxInputBytes)
+// ImportRoster returns a roster of the relays in listing, and writes what it has repaired.
+func ImportRoster(output io.Writer, listing Listing) (*roster.Roster, error) {
+	text, err := textfile.Read(listing.Path, MaxInputBytes)
 	if err != nil {
 		return nil, err
 	}
-	imported, repairs, err := roster.Import(path, text, headings)
+	imported, repairs, err := roster.Import(listing.Path, text, listing.Headings)
 	if err != nil {
 		return nil, err
+	}
+	if listing.IsPartial {
+		imported.UnlistedWeights = nil
 	}
 	fmt.Fprintf(output, "Shared or invalid names, which now end in the start of the public key: %d\n", repairs.RenamedCount)
 	fmt.Fprintf(output, "Missing operators, which count as the one operator %q: %d\n", roster.UnknownOperator, repairs.MissingOperatorCount)
@@ -151,7 +151,7 @@ func PruneRoster(ctx context.Context, r *roster.Roster, source ResultSource, rou
 			}
 		}
 	}
-	return removeRelays(r, func(key identity.PublicKey) bool { return absenceCounts[key] == roundCount }), nil
+	return r.RemoveRelays(func(key identity.PublicKey) bool { return absenceCounts[key] == roundCount }), nil
 }
 
 // PruneRosterAtTally returns r without the relays that the running tally is missing in its oldest open round.
@@ -173,19 +173,15 @@ func PruneRosterAtTally(ctx context.Context, output io.Writer, r *roster.Roster,
 	for _, key := range absence.Relays {
 		isAbsent[key] = true
 	}
-	return removeRelays(r, func(key identity.PublicKey) bool { return isAbsent[key] }), nil
+	return r.RemoveRelays(func(key identity.PublicKey) bool { return isAbsent[key] }), nil
 }
 
 // RepeatRemovals returns r without the relays that before lists and after does not.
 func RepeatRemovals(r, before, after *roster.Roster) *roster.Roster {
 	beforeIndexes, afterIndexes := before.IndexByKey(), after.IndexByKey()
-	return removeRelays(r, func(key identity.PublicKey) bool {
+	return r.RemoveRelays(func(key identity.PublicKey) bool {
 		_, wasListed := beforeIndexes[key]
 		_, isListed := afterIndexes[key]
 		return wasListed && !isListed
 	})
-}
-
-func removeRelays(r *roster.Roster, isRemoved func(identity.PublicKey) bool) *roster.Roster {
-	return &roster.Roster{Relays: slices.DeleteFunc(slices.Clone(r.Relays), func(relay roster.Relay) bool { return isRemoved(relay.PublicKey) })}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -27,13 +28,13 @@ func TestAddRelaysSkipsRepeatsAndRefusesConflicts(t *testing.T) {
 	before.Relays[0].Weight, before.Relays[1].Weight, before.Relays[2].Weight = 900, 10, 40
 	additions, err := roster.ParseLines("lines", []byte(strings.ReplaceAll(configtest.FormatRoster(4), "\n", "\r\n\r\n")))
 	assert.RequireNoError(t, err)
-	after := AddRelays(before, append(additions, additions...))
-	if len(after.Relays) != 4 || !slices.Equal(after.Relays[:3], before.Relays) || after.Relays[3].Weight != 40 {
+	after := before.AddRelays(append(additions, additions...))
+	if len(after.Relays) != 4 || !reflect.DeepEqual(after.Relays[:3], before.Relays) || after.Relays[3].Weight != 40 {
 		t.Errorf("relays are %v, expected one more with weight 40", after.Relays)
 	}
 
 	additions[3].Name = "relay-1"
-	assert.ExpectError(t, WriteRoster(filepath.Join(t.TempDir(), "roster.csv"), AddRelays(before, additions)), "duplicate name")
+	assert.ExpectError(t, WriteRoster(filepath.Join(t.TempDir(), "roster.csv"), before.AddRelays(additions)), "duplicate name")
 	_, err = roster.ParseLines("lines", []byte("\n\nrelay-9,abc,alice,guard\n"))
 	assert.ExpectError(t, err, "lines:3: public key")
 }
@@ -42,7 +43,7 @@ func TestRosterLinesFollowTheirHeader(t *testing.T) {
 	expected := parseTestRoster(t, 1).Relays[0]
 	text := "Public_Key;Name;Roles;Operator\r\n;;;\r\n" + strings.Join([]string{expected.PublicKey.String(), expected.Name, expected.Roles.String(), expected.Operator}, ";")
 	relays, err := roster.ParseLines("lines", []byte(text))
-	if err != nil || !slices.Equal(relays, []roster.Relay{expected}) {
+	if err != nil || !reflect.DeepEqual(relays, []roster.Relay{expected}) {
 		t.Errorf("relays are %v with error %v, expected %v", relays, err, expected)
 	}
 	_, err = roster.ParseLines("lines", []byte("\nname,public_key,operator,roles,weight\n"))
@@ -88,7 +89,7 @@ func TestPruneRemovesOnlyRelaysAbsentFromEveryLatestResult(t *testing.T) {
 	source := resultStub{t, []string{"invalid", "++++", "+-+-", "", "+----"}}
 	after, err := PruneRoster(t.Context(), before, source, 2)
 	assert.RequireNoError(t, err)
-	if expected := slices.Delete(slices.Clone(before.Relays), 1, 2); !slices.Equal(after.Relays, expected) {
+	if expected := slices.Delete(slices.Clone(before.Relays), 1, 2); !reflect.DeepEqual(after.Relays, expected) {
 		t.Errorf("relays are %v, expected all but relay-1", after.Relays)
 	}
 	for roundCount, expected := range map[int]string{0: "at least 1", 4: "invalid signature", 5: "lists 4 published rounds"} {
@@ -105,7 +106,7 @@ func TestRosterSummaryUsesSingularForOne(t *testing.T) {
 func TestRemoveRelaysByNameKeyOrOperator(t *testing.T) {
 	before := parseTestRoster(t, 5)
 	after, err := RemoveRelays(before, []string{"Relay-0", before.Relays[2].PublicKey.String()}, []string{"Operator-4"})
-	if err != nil || !slices.Equal(after.Relays, []roster.Relay{before.Relays[1], before.Relays[3]}) {
+	if err != nil || !reflect.DeepEqual(after.Relays, []roster.Relay{before.Relays[1], before.Relays[3]}) {
 		t.Errorf("roster is %v with error %v, expected relay-1 and relay-3", after, err)
 	}
 	_, err = RemoveRelays(before, []string{"relay-1", "relay-7"}, []string{"alice"})

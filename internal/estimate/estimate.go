@@ -1,4 +1,4 @@
-// Package estimate extrapolates a published total to the whole network. docs/results.md states the model, and
+// Package estimate extrapolates a published total to the relays that it lacks. docs/results.md states the model, and
 // journal/network-estimate.md the alternatives.
 //
 // A relay's traffic is its weight times a factor of its own and one of its operator, both log-normal with mean 1. The
@@ -43,10 +43,27 @@ type Group struct {
 	RelaySquares, OperatorSquares float64
 }
 
-// SplitCoverage returns the two groups of a coverage of format 2.
+// SplitCoverage returns the two groups of listed relays of a coverage of format 2.
 func SplitCoverage(c *protocol.Coverage) (included, excluded Group) {
-	return Group{float64(c.IncludedCount), float64(c.IncludedWeight), c.IncludedRelaySquares.Float(), c.IncludedOperatorSquares.Float()},
-		Group{float64(c.ListedCount - c.IncludedCount), float64(c.ListedWeight - c.IncludedWeight), c.ExcludedRelaySquares.Float(), c.ExcludedOperatorSquares.Float()}
+	included = Group{float64(c.IncludedCount), float64(c.IncludedWeight), c.IncludedRelaySquares.Float(), c.IncludedOperatorSquares.Float()}
+	excluded = Group{
+		float64(c.ListedCount - c.IncludedCount), float64(c.ListedWeight - c.IncludedWeight),
+		c.ExcludedRelaySquares.Float(), c.ExcludedOperatorSquares.Float(),
+	}
+	return included, excluded
+}
+
+// addUnlisted returns excluded with the relays outside the roster. Their sizes are taken to be like those of the listed
+// relays. They are no random sample, so they count as one operator, whose error does not average out.
+func addUnlisted(included, excluded Group, unlistedWeight float64) Group {
+	ratio := unlistedWeight / (included.Weight + excluded.Weight)
+	square := unlistedWeight * unlistedWeight
+	return Group{
+		Count:           excluded.Count + ratio*(included.Count+excluded.Count),
+		Weight:          excluded.Weight + unlistedWeight,
+		RelaySquares:    excluded.RelaySquares + min(ratio*(included.RelaySquares+excluded.RelaySquares), square),
+		OperatorSquares: excluded.OperatorSquares + square,
+	}
 }
 
 // SelectFraction returns the expectation of a subset that contains each operator of g with probability fraction.
@@ -80,10 +97,11 @@ type Extrapolation struct {
 	Ratio, HighRatio float64
 }
 
-// NewExtrapolation returns the extrapolation from included to excluded, or the reason for which there is none.
-func NewExtrapolation(included, excluded Group) (Extrapolation, error) {
+// NewExtrapolation returns the extrapolation from included to excluded and to unlistedWeight outside the roster, or the
+// reason for which there is none.
+func NewExtrapolation(included, excluded Group, unlistedWeight float64) (Extrapolation, error) {
 	switch {
-	case excluded.Count == 0:
+	case excluded.Count == 0 && unlistedWeight == 0:
 		return Extrapolation{}, nil
 	case !HasWeights(included, excluded):
 		return Extrapolation{}, ErrNoWeights
@@ -91,6 +109,7 @@ func NewExtrapolation(included, excluded Group) (Extrapolation, error) {
 		return Extrapolation{}, ErrNoIncludedWeight
 	}
 	relayVariance := max(relayLogVariance, minTrafficLogVariance-operatorLogVariance-math.Log1p(computeWeightSkew(included, excluded)))
+	excluded = addUnlisted(included, excluded, unlistedWeight)
 	includedVariance, excludedVariance := included.computeLogVariance(relayVariance), excluded.computeLogVariance(relayVariance)
 	factor := math.Exp(upperSigmas*math.Sqrt(includedVariance+excludedVariance) + (includedVariance-excludedVariance)/2)
 	weight := included.Weight + excluded.Weight

@@ -64,7 +64,8 @@ func (s scenario) drawRound(random *rand.Rand) (groups [2]estimate.Group, traffi
 
 // measureCoverage returns the percentage of intervals that contain the true total, and their mean relative width. It
 // skips rounds in which too few relays report, and those without an excluded relay unless the scenario has no dropouts.
-func (s scenario) measureCoverage(t *testing.T, roundCount int) (percent, widthPercent float64) {
+// With isUnlisted, the excluded relays are outside the roster, so that only their total weight is known.
+func (s scenario) measureCoverage(t *testing.T, roundCount int, isUnlisted bool) (percent, widthPercent float64) {
 	const trueTotal = 1e12
 	random := rand.New(rand.NewPCG(1, 2))
 	for count := 0; count < roundCount; {
@@ -73,7 +74,10 @@ func (s scenario) measureCoverage(t *testing.T, roundCount int) (percent, widthP
 			continue
 		}
 		count++
-		extrapolation, err := estimate.NewExtrapolation(groups[0], groups[1])
+		extrapolation, err := estimate.NewExtrapolation(groups[0], groups[1], 0)
+		if isUnlisted {
+			extrapolation, err = estimate.NewExtrapolation(groups[0], estimate.Group{}, groups[1].Weight)
+		}
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -141,11 +145,28 @@ func TestIntervalContainsTheTrueTotal(t *testing.T) {
 	} {
 		t.Run(s.name, func(t *testing.T) {
 			t.Parallel()
-			percent, widthPercent := s.measureCoverage(t, roundCount)
+			percent, widthPercent := s.measureCoverage(t, roundCount, false)
 			t.Logf("%s: %.1f%% of intervals contain the total; mean width %.3g%%", s.name, percent, widthPercent)
 			if percent < s.minPercent || percent > s.maxPercent+1e-6 {
 				t.Errorf("%.1f%% of intervals contain the total, expected %g to %g%%", percent, s.minPercent, s.maxPercent)
 			}
 		})
+	}
+}
+
+func TestIntervalContainsTheTrafficOutsideTheRoster(t *testing.T) {
+	const roundCount, noise = 1000, 1e-5
+	for _, s := range []scenario{
+		{"3% of operators", 1000, 0.5, 0, 0.03, noise, nil, 95, 100},
+		{"30% of operators", 1000, 0.5, 0, 0.3, noise, nil, 95, 100},
+		{"30% of 10 relays", 10, 0.5, 0.15, 0.15, noise, nil, 93, 100},
+		{"30% that are twice as busy", 1000, 0.5, 0, 0.3, noise, scaleExcluded(func(*rand.Rand) float64 { return 2 }), 45, 100},
+	} {
+		listedPercent, listedWidth := s.measureCoverage(t, roundCount, false)
+		percent, width := s.measureCoverage(t, roundCount, true)
+		t.Logf("%s: %.1f%% contain the total at the width %.3g%%; if listed, %.1f%% at %.3g%%", s.name, percent, width, listedPercent, listedWidth)
+		if percent < s.minPercent {
+			t.Errorf("%s: %.1f%% of intervals contain the total, expected at least %g%%", s.name, percent, s.minPercent)
+		}
 	}
 }

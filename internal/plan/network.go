@@ -16,7 +16,7 @@ import (
 const typicalMissingFraction = 0.03
 
 // NetworkError predicts the 95% interval of a statistic's network estimate in an ordinary round, which lacks 3% of the
-// operators of its role, and at least one relay. Errors are shares of the estimate.
+// operators of its role, at least one relay, and the weight outside the roster. Errors are shares of the estimate.
 type NetworkError struct {
 	// DropoutBelow and DropoutAbove are the two sides of the interval without noise. They are nil without weights.
 	DropoutBelow *float64 `json:"dropout_below"`
@@ -32,6 +32,7 @@ type NetworkError struct {
 }
 
 func (p *Plan) addNetworkErrors(m *measurement.Measurement, r *roster.Roster) {
+	p.IsNetworkKnown = r.UnlistedWeights != nil
 	operatorIndexes, errorsByRole := privacy.IndexOperators(r), map[roster.Role]NetworkError{}
 	for index := range p.Statistics {
 		role, statistic := m.Statistics[index].Role, &p.Statistics[index]
@@ -47,18 +48,18 @@ func predictDropouts(r *roster.Roster, operatorIndexes []int, role roster.Role) 
 	coverage := protocol.ComputeCoverage(r, operatorIndexes, slices.Repeat([]protocol.Inclusion{protocol.Included}, len(r.Relays)), role)
 	listed, _ := estimate.SplitCoverage(&coverage)
 	fraction := max(typicalMissingFraction, 1/listed.Count)
-	extrapolation, err := estimate.NewExtrapolation(listed.SelectFraction(1-fraction), listed.SelectFraction(fraction))
+	unlistedWeight := float64(coverage.UnlistedWeight)
+	extrapolation, err := estimate.NewExtrapolation(listed.SelectFraction(1-fraction), listed.SelectFraction(fraction), unlistedWeight)
 	if err != nil {
 		return NetworkError{}
 	}
 	operatorWeights := make([]uint64, len(r.Relays))
 	for index, relay := range r.Relays {
-		if relay.Roles&role == role {
-			operatorWeights[operatorIndexes[index]] += relay.Weight
-		}
+		operatorWeights[operatorIndexes[index]] += relay.GetWeight(role)
 	}
 	return NetworkError{
-		DropoutBelow: &fraction, DropoutAbove: new((extrapolation.HighRatio - extrapolation.Ratio) / (1 + extrapolation.Ratio)),
+		DropoutBelow:         new(fraction + (1-fraction)*unlistedWeight/(listed.Weight+unlistedWeight)),
+		DropoutAbove:         new((extrapolation.HighRatio - extrapolation.Ratio) / (1 + extrapolation.Ratio)),
 		LargestOperatorShare: new(float64(slices.Max(operatorWeights)) / listed.Weight),
 	}
 }
@@ -89,6 +90,11 @@ func (p *Plan) writeNetworkErrors(table io.Writer) {
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", s.Name, dropouts, formatPercent(e.Noise), e.Dominant, formatNumber(e.BreakEvenTotal), formatPercent(e.LargestOperatorShare))
 	}
 	fmt.Fprintln(table, "Dropouts dominate the error of a counter above the break-even total, where more budget gains little.")
+	if p.IsNetworkKnown {
+		fmt.Fprintln(table, "The weight outside the roster counts among the dropouts.")
+	} else {
+		fmt.Fprintln(table, "Estimates cover only the listed relays, until kalcount roster weights records the weight outside the roster.")
+	}
 	if lacksWeights {
 		fmt.Fprintln(table, "Warning: without unequal weights in the roster, the error from dropouts is unbounded, and a round that lacks a relay has no network estimate.")
 	}

@@ -25,6 +25,8 @@ type Plan struct {
 	PrivacyLoss []PrivacyLoss `json:"privacy_loss"`
 	Outages     *Outages      `json:"outages"`
 	Comparison  *Comparison   `json:"comparison,omitempty"`
+	// IsNetworkKnown is set if the roster records the weight outside it.
+	IsNetworkKnown bool `json:"network_known"`
 }
 
 // Threshold is the least number of relays of one group that a published round includes.

@@ -26,6 +26,8 @@ type Totals struct {
 	Exit            Coverage `cbor:"exit"`
 	// DisputedCount is the length of Proposal.Disputed.
 	DisputedCount int `cbor:"disputed_count,omitempty"`
+	// IsNetworkKnown is set if the roster records the weight outside it.
+	IsNetworkKnown bool `cbor:"network_known,omitempty"`
 }
 
 // Coverage compares the included relays of a role with all listed relays of the role. Format 1 has only the weights.
@@ -34,6 +36,8 @@ type Coverage struct {
 	ListedWeight   uint64 `cbor:"listed_weight"`
 	IncludedCount  int    `cbor:"included_count,omitempty"`
 	ListedCount    int    `cbor:"listed_count,omitempty"`
+	// UnlistedWeight is the weight of the role outside the roster. It is 0 without Totals.IsNetworkKnown.
+	UnlistedWeight uint64 `cbor:"unlisted_weight,omitempty"`
 	// The squares tell how concentrated the weight is, and so how far an extrapolation to the excluded relays can be off.
 	// An operator's included weight is that of its included relays of the role, and likewise its excluded weight.
 	IncludedRelaySquares    SquareSum `cbor:"included_relay_squares,omitzero"`
@@ -85,6 +89,7 @@ func (r *Round) computeTotals(relays *roster.Roster, inclusions []Inclusion, sum
 			totals.SketchOneCounts[index] += bits.OnesCount64(word)
 		}
 	}
+	totals.IsNetworkKnown = relays.UnlistedWeights != nil
 	operatorIndexes := privacy.IndexOperators(relays)
 	for _, role := range []roster.Role{0, roster.Guard, roster.Exit} {
 		coverage := ComputeCoverage(relays, operatorIndexes, inclusions, role)
@@ -107,21 +112,23 @@ func ComputeCoverage(relays *roster.Roster, operatorIndexes []int, inclusions []
 		if relay.Roles&role != role {
 			continue
 		}
+		weight := relay.GetWeight(role)
 		c.ListedCount++
-		c.ListedWeight += relay.Weight
+		c.ListedWeight += weight
 		if inclusions[index] == Included {
 			c.IncludedCount++
-			c.IncludedWeight += relay.Weight
-			c.IncludedRelaySquares.addSquare(relay.Weight)
-			operator.included += relay.Weight
+			c.IncludedWeight += weight
+			c.IncludedRelaySquares.addSquare(weight)
+			operator.included += weight
 		} else {
-			c.ExcludedRelaySquares.addSquare(relay.Weight)
-			operator.excluded += relay.Weight
+			c.ExcludedRelaySquares.addSquare(weight)
+			operator.excluded += weight
 		}
 	}
 	for _, operator := range operatorWeights {
 		c.IncludedOperatorSquares.addSquare(operator.included)
 		c.ExcludedOperatorSquares.addSquare(operator.excluded)
 	}
+	c.UnlistedWeight, _ = relays.UnlistedWeights.FindWeight(role)
 	return c
 }

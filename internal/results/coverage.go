@@ -11,14 +11,41 @@ import (
 	"github.com/kalvane/kalcount/internal/roster"
 )
 
+// Scope names the relays to which coverage and network estimates refer.
+type Scope string
+
+// The values of Scope.
+const (
+	// ScopeNetwork applies if the roster records the weight outside it.
+	ScopeNetwork Scope = "network"
+	ScopeRoster  Scope = "roster"
+)
+
+// GetScope returns the scope of the round's coverage and estimates.
+func (v *View) GetScope() Scope {
+	if v.Totals.IsNetworkKnown {
+		return ScopeNetwork
+	}
+	return ScopeRoster
+}
+
+// DescribeRelays returns the scope as a noun phrase.
+func (s Scope) DescribeRelays() string {
+	if s == ScopeNetwork {
+		return "the whole network"
+	}
+	return "the listed relays only"
+}
+
 // ComputeCoverage returns the included share of the weight of role, or of all relays if role is 0. It is 1 if the
-// roster lists no weight for role.
+// scope has no weight for role.
 func (v *View) ComputeCoverage(role roster.Role) float64 {
 	coverage := v.Totals.GetCoverage(role)
-	if coverage.ListedWeight == 0 {
+	weight := coverage.ListedWeight + coverage.UnlistedWeight
+	if weight == 0 {
 		return 1
 	}
-	return float64(coverage.IncludedWeight) / float64(coverage.ListedWeight)
+	return float64(coverage.IncludedWeight) / float64(weight)
 }
 
 // DescribeCoverage returns the included share of role, and whether that is a share of its weight or only of its relays.
@@ -29,7 +56,7 @@ func (v *View) DescribeCoverage(role roster.Role) string {
 	}
 	// Format 1 has no squares, but a roster without weights gives each relay the weight 1.
 	if v.Totals.All.ListedWeight == uint64(v.Totals.RelayCount) && !v.Round.IsCurrentVersion() ||
-		v.Round.IsCurrentVersion() && !estimate.HasWeights(estimate.SplitCoverage(coverage)) {
+		v.Round.IsCurrentVersion() && coverage.UnlistedWeight == 0 && !estimate.HasWeights(estimate.SplitCoverage(coverage)) {
 		unit = "relays"
 	}
 	return FormatPercent(v.ComputeCoverage(role)) + " of " + cmp.Or(role.String(), "all") + " " + unit
@@ -37,7 +64,9 @@ func (v *View) DescribeCoverage(role roster.Role) string {
 
 func (v *View) extrapolate(role roster.Role) (estimate.Extrapolation, error) {
 	if v.Round.IsCurrentVersion() {
-		return estimate.NewExtrapolation(estimate.SplitCoverage(v.Totals.GetCoverage(role)))
+		coverage := v.Totals.GetCoverage(role)
+		included, excluded := estimate.SplitCoverage(coverage)
+		return estimate.NewExtrapolation(included, excluded, float64(coverage.UnlistedWeight))
 	} else if v.Totals.IncludedCount < v.Totals.RelayCount {
 		return estimate.Extrapolation{}, estimate.ErrOldFormat
 	}
@@ -56,6 +85,6 @@ func (v *View) describeMissingEstimates() string {
 	if len(groups) == 0 {
 		return ""
 	}
-	return fmt.Sprintf("No network estimate for the counters of %s: %s. The excluded relays may have carried any share of the traffic.",
+	return fmt.Sprintf("No network estimate for the counters of %s: %s. The missing relays may have carried any share of the traffic.",
 		strings.Join(groups, ", "), strings.Join(slices.Compact(causes), "; "))
 }

@@ -18,6 +18,7 @@ type Document struct {
 	Included     []string           `json:"included"`
 	Excluded     []Exclusion        `json:"excluded"`
 	Coverage     DocumentCoverage   `json:"coverage"`
+	Scope        Scope              `json:"scope"`
 	Counters     []DocumentCounter  `json:"counters"`
 	Distinct     []DocumentDistinct `json:"distinct"`
 	// Disputed names the included relays whose counts may lack the events of a copy. It is omitted if it is empty.
@@ -42,7 +43,7 @@ type DocumentCounter struct {
 	Implausible bool `json:"implausible"`
 	// Overflow is set, with Implausible, in all bins of a statistic whose values are not its totals.
 	Overflow bool `json:"overflow,omitempty"`
-	// The whole network's total with its 95% interval. All three are nil if no honest figure exists.
+	// The total of Document.Scope with its 95% interval. All three are nil if no honest figure exists.
 	NetworkEstimate *int64 `json:"network_estimate"`
 	NetworkLow      *int64 `json:"network_low"`
 	NetworkHigh     *int64 `json:"network_high"`
@@ -63,7 +64,7 @@ func (v *View) BuildDocument() *Document {
 	document := &Document{
 		Round: v.Round.ID.String(), Start: v.Round.ID.Time(), End: v.Round.Times.GetEndTime(),
 		Epsilon: budget.Epsilon.Float(), Delta: budget.Delta.Float(), TotalEpsilon: v.ComputeTotalEpsilon(),
-		Coverage: DocumentCoverage{v.ComputeCoverage(roster.Guard), v.ComputeCoverage(roster.Exit)},
+		Coverage: DocumentCoverage{v.ComputeCoverage(roster.Guard), v.ComputeCoverage(roster.Exit)}, Scope: v.GetScope(),
 		Counters: make([]DocumentCounter, 0, len(v.Totals.Counters)), Distinct: []DocumentDistinct{}, Disputed: v.listDisputed(),
 		LateDisputedCount: v.LateDisputedCount,
 	}

@@ -90,7 +90,7 @@ func (s *Statistic) Scale(value int64) (scaledValue int64, ok bool) {
 	return value + int64(offset), s.Kind == KindCounter && !s.HasOverflow && math.Abs(float64(value)+offset) < math.MaxInt64
 }
 
-// EstimateNetwork returns the whole network's total for value. ok is false if no honest figure exists.
+// EstimateNetwork returns the total of the round's Scope for value. ok is false if no honest figure exists.
 func (s *Statistic) EstimateNetwork(value int64) (interval estimate.Interval, ok bool) {
 	if s.extrapolation == nil {
 		return estimate.Interval{}, false

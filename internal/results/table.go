@@ -16,8 +16,11 @@ const (
 	maxTableRelayCount = 10
 	// Columns have fixed widths, because a series is written before its last row is known.
 	tableRowLayout = "%-44s %18s %32s | %20s %14s %9s  %s"
-	tableLegend    = `
-NETWORK ESTIMATE is the whole network's total. Its interval covers the noise, the excluded relays and errors of their weights.
+	// rosterScopeNote marks the rows of ScopeRoster in a series.
+	rosterScopeNote   = "listed relays only"
+	tableLegendLayout = `
+NETWORK ESTIMATE is %s.
+Its interval covers the noise, the missing relays and errors of their weights.
 TOTAL is the exact sum over the included relays, with noise of standard deviation SIGMA; a distinct count is an estimate.
 `
 )
@@ -36,7 +39,9 @@ func (e tableEncoder) appendRow(text []byte, round string, cells ...any) []byte 
 }
 
 func (e tableEncoder) getFraming() (header, separator, footer string) {
-	return string(e.appendRow(nil, "ROUND", "STATISTIC", "NETWORK ESTIMATE", "95% INTERVAL", "TOTAL", "SIGMA", "COVERAGE", "")), "", tableLegend
+	header = string(e.appendRow(nil, "ROUND", "STATISTIC", "NETWORK ESTIMATE", "95% INTERVAL", "TOTAL", "SIGMA", "COVERAGE", ""))
+	meaning := fmt.Sprintf("the total of the listed relays and, unless a row says %q, of those outside the roster", rosterScopeNote)
+	return header, "", fmt.Sprintf(tableLegendLayout, meaning)
 }
 
 func (e tableEncoder) appendRound(text []byte, view *View) []byte {
@@ -52,7 +57,7 @@ func (e tableEncoder) appendRound(text []byte, view *View) []byte {
 			if network, ok := statistic.EstimateNetwork(value); ok {
 				quantity, interval = FormatInterval(network, statistic.SumsBytes())
 			}
-			text = e.appendRow(text, id, statistic.Name+" "+bins[index], quantity, interval, FormatInteger(value), sigma, coverage, statistic.annotateValue(value, view.CountDisputed() > 0))
+			text = e.appendRow(text, id, statistic.Name+" "+bins[index], quantity, interval, FormatInteger(value), sigma, coverage, e.annotateValue(view, &statistic, value))
 		}
 		if omittedCount := len(bins) - limit; omittedCount > 0 {
 			text = e.appendRow(text, id, fmt.Sprintf("%s (%d smaller bins)", statistic.Name, omittedCount), "", "", "", "", "", "select with --statistic")
@@ -61,9 +66,12 @@ func (e tableEncoder) appendRound(text []byte, view *View) []byte {
 	return text
 }
 
-func (s *Statistic) annotateValue(value int64, isDisputed bool) string {
+func (e tableEncoder) annotateValue(view *View, s *Statistic, value int64) string {
 	var notes []string
-	if isDisputed {
+	if view.GetScope() == ScopeRoster && !e.omitsRound {
+		notes = append(notes, rosterScopeNote)
+	}
+	if view.CountDisputed() > 0 {
 		notes = append(notes, reasonDisputed+": may lack events")
 	}
 	if s.IsImplausible {
@@ -86,7 +94,12 @@ func (tableEncoder) appendMissing(text []byte, entry RoundEntry) []byte {
 
 func (v *View) writeTable(output io.Writer, showsAllBins bool) error {
 	encoder := tableEncoder{showsAllBins: showsAllBins, omitsRound: true}
-	header, _, footer := encoder.getFraming()
+	header, _, _ := encoder.getFraming()
+	meaning := "the whole network's total"
+	if v.GetScope() == ScopeRoster {
+		meaning = "the total of the listed relays only, because the roster has no record of the weight outside it"
+	}
+	footer := fmt.Sprintf(tableLegendLayout, meaning)
 	_, err := fmt.Fprintf(output, "%s\n%s%s%s", v.DescribeRound(), header, encoder.appendRound(nil, v), footer)
 	return err
 }
@@ -101,6 +114,7 @@ func (v *View) DescribeRound() string {
 		budget.Epsilon.Float(), budget.Delta.Float(), v.ComputeTotalEpsilon())
 	fmt.Fprintf(&text, "Included  %d of %d relays: %s, %s\n", v.Totals.IncludedCount,
 		v.Totals.RelayCount, v.DescribeCoverage(roster.Guard), v.DescribeCoverage(roster.Exit))
+	fmt.Fprintf(&text, "Scope     coverage and estimates refer to %s\n", v.GetScope().DescribeRelays())
 	var excluded []Exclusion
 	if v.Result != nil {
 		_, excluded = v.ListRelays()

@@ -32,10 +32,25 @@ func Parse(name string, data []byte) (*Roster, error) {
 	return t.buildRoster()
 }
 
-// buildRoster sorts and validates the rows.
+// ParseLegacy is Parse for a file that v0.3.0 or an earlier release has stored. Those ignored the ROLE_weight columns.
+func ParseLegacy(name string, data []byte) (*Roster, error) {
+	t := &table{layout: newRosterLayout(nil)}
+	t.optional = []int{weightColumn}
+	if !t.readFile(name, data) {
+		return nil, t.errs.join()
+	}
+	t.comments = nil
+	return t.buildRoster()
+}
+
+// buildRoster returns the roster of all rows.
 func (t *table) buildRoster() (*Roster, error) {
-	rows := t.rows
-	scaleWeights(rows)
+	t.resolveWeights(t.rows)
+	return t.assembleRoster(t.rows)
+}
+
+// assembleRoster sorts and validates rows, whose weights are scaled.
+func (t *table) assembleRoster(rows []row) (*Roster, error) {
 	slices.SortFunc(rows, func(a, b row) int { return cmp.Or(CompareNames(a.relay.Name, b.relay.Name), a.line-b.line) })
 	roster := &Roster{Relays: make([]Relay, len(rows))}
 	for index := range rows {
@@ -51,6 +66,7 @@ func (t *table) buildRoster() (*Roster, error) {
 			t.errs.add(defect.kind, row.line, defect.cause)
 		}
 	}
+	t.parseUnlisted(roster)
 	if err := t.errs.join(); err != nil {
 		return nil, err
 	}
@@ -78,8 +94,8 @@ func ParseLines(name string, text []byte) (relays []Relay, err error) {
 		if !t.readRows(section, delimiter, lineOffset) {
 			break
 		}
-		if slices.Contains(t.columns, weightColumn) {
-			t.errs.add(invalidWeights, lineOffset+1, errors.New("added relays get the median weight: remove the column weight, and run kalcount roster weights afterwards"))
+		if slices.ContainsFunc(t.columns, isWeightColumn) {
+			t.errs.add(invalidWeights, lineOffset+1, errors.New("added relays get the median weight: remove the weight columns, and run kalcount roster weights afterwards"))
 			break
 		}
 		text, lineOffset = text[len(section):], lineOffset+bytes.Count(section, []byte("\n"))

@@ -13,7 +13,9 @@ import (
 // These methods therefore produce the bytes of codec.Encode without it. See journal/finalize.md.
 
 const (
-	relaysKey       = "relays"
+	relaysKey   = "relays"
+	unlistedKey = "unlisted"
+	// relayFieldCount omits the last field, which only a relay with RoleWeights has.
 	relayFieldCount = 5
 	chunkSize       = 4 << 10
 	// minRelaySize is the size of a row with empty strings and small numbers.
@@ -24,7 +26,7 @@ var errInvalidEncoding = errors.New("roster is not a list of [name, public_key, 
 
 // EncodeChunks yields the canonical encoding of r in consecutive chunks, each valid until the next.
 func (r *Roster) EncodeChunks(yield func([]byte) bool) {
-	data := codec.AppendMapHead(make([]byte, 0, 2*chunkSize), 1)
+	data := codec.AppendMapHead(make([]byte, 0, 2*chunkSize), 1+min(len(r.UnlistedWeights), 1))
 	data = codec.AppendArrayHead(codec.AppendText(data, relaysKey), len(r.Relays))
 	for index := range r.Relays {
 		if len(data) >= chunkSize {
@@ -34,14 +36,47 @@ func (r *Roster) EncodeChunks(yield func([]byte) bool) {
 			data = data[:0]
 		}
 		relay := &r.Relays[index]
-		data = codec.AppendArrayHead(data, relayFieldCount)
+		data = codec.AppendArrayHead(data, relayFieldCount+min(len(relay.RoleWeights), 1))
 		data = codec.AppendText(data, relay.Name)
 		data = codec.AppendBytes(data, relay.PublicKey[:])
 		data = codec.AppendText(data, relay.Operator)
 		data = codec.AppendUint(data, uint64(relay.Roles))
 		data = codec.AppendUint(data, relay.Weight)
+		if len(relay.RoleWeights) > 0 {
+			data = appendRoleWeights(data, relay.RoleWeights)
+		}
+	}
+	if len(r.UnlistedWeights) > 0 {
+		data = appendRoleWeights(codec.AppendText(data, unlistedKey), r.UnlistedWeights)
 	}
 	yield(data)
+}
+
+// appendRoleWeights appends a list of [role, weight], with each role by its name.
+func appendRoleWeights(data []byte, weights RoleWeights) []byte {
+	data = codec.AppendArrayHead(data, len(weights))
+	for _, element := range weights {
+		data = codec.AppendText(codec.AppendArrayHead(data, 2), element.Role.String())
+		data = codec.AppendUint(data, element.Weight)
+	}
+	return data
+}
+
+// readRoleWeights returns nil unless it reads what appendRoleWeights appends.
+func readRoleWeights(reader *codec.Reader) (weights RoleWeights) {
+	elementCount := reader.ReadArrayHead()
+	if elementCount > uint64(len(weightedRoles)) {
+		return nil
+	}
+	for range elementCount {
+		fieldCount := reader.ReadArrayHead()
+		role, isKnown := findWeightedRole(reader.ReadText(), Role.String)
+		if fieldCount != 2 || !isKnown {
+			return nil
+		}
+		weights = append(weights, RoleWeight{role, reader.ReadUint()})
+	}
+	return weights
 }
 
 // MarshalCBOR returns the canonical encoding of r.
@@ -69,14 +104,18 @@ func readRelay(reader *codec.Reader, relay *Relay) (isValid bool) {
 	relay.Operator = reader.ReadText()
 	roles := reader.ReadUint()
 	relay.Roles, relay.Weight = Role(roles), reader.ReadUint()
-	return fieldCount == relayFieldCount && len(key) == len(relay.PublicKey) && roles <= math.MaxUint8
+	if fieldCount == relayFieldCount+1 {
+		relay.RoleWeights = readRoleWeights(reader)
+	}
+	hasAllFields := fieldCount == relayFieldCount || relay.RoleWeights != nil
+	return hasAllFields && len(key) == len(relay.PublicKey) && roles <= math.MaxUint8
 }
 
 // UnmarshalCBOR accepts only what MarshalCBOR returns. The names of all relays share one copy of data.
 func (r *Roster) UnmarshalCBOR(data []byte) error {
 	reader := codec.NewReader(data)
 	pairCount, key, relayCount := reader.ReadMapHead(), reader.ReadText(), reader.ReadArrayHead()
-	if pairCount != 1 || key != relaysKey || relayCount > uint64(len(data)/minRelaySize) {
+	if key != relaysKey || relayCount > uint64(len(data)/minRelaySize) {
 		return errInvalidEncoding
 	}
 	relays := make([]Relay, relayCount)
@@ -85,9 +124,13 @@ func (r *Roster) UnmarshalCBOR(data []byte) error {
 			return errInvalidEncoding
 		}
 	}
-	if !reader.IsComplete() {
+	var unlisted RoleWeights
+	if pairCount == 2 && reader.ReadText() == unlistedKey {
+		unlisted = readRoleWeights(reader)
+	}
+	if hasAllPairs := pairCount == 1 || unlisted != nil; !hasAllPairs || !reader.IsComplete() {
 		return errInvalidEncoding
 	}
-	r.Relays = relays
+	*r = Roster{Relays: relays, UnlistedWeights: unlisted}
 	return nil
 }

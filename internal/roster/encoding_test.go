@@ -3,7 +3,7 @@ package roster
 import (
 	"bytes"
 	"math"
-	"slices"
+	"reflect"
 	"strings"
 	"testing"
 
@@ -26,14 +26,14 @@ func generateBoundaryRoster() *Roster {
 }
 
 func TestEncodingEqualsReflectedEncoding(t *testing.T) {
-	for _, roster := range []*Roster{{}, generateBoundaryRoster(), generateRoster(300)} {
+	for _, roster := range []*Roster{{Relays: []Relay{}}, generateBoundaryRoster(), generateRoster(300)} {
 		expected := codec.Encode((*reflectedRoster)(roster))
 		if !bytes.Equal(codec.Encode(roster), expected) || roster.ComputeDigest() != codec.HashBytes(expected) {
 			t.Errorf("the encoding or digest of %d relays differs from the reflected one", len(roster.Relays))
 		}
 		var decoded Roster
 		assert.RequireNoError(t, codec.Decode(expected, &decoded))
-		if !slices.Equal(decoded.Relays, roster.Relays) {
+		if !reflect.DeepEqual(decoded.Relays, roster.Relays) {
 			t.Errorf("decoded relays are %v, expected %v", decoded.Relays, roster.Relays)
 		}
 	}
@@ -44,7 +44,7 @@ func requireReflectedDecoding(t *testing.T, data []byte) {
 	var actual Roster
 	var expected reflectedRoster
 	err, expectedErr := actual.UnmarshalCBOR(data), codec.DecodeCanonical(data, &expected)
-	if (err == nil) != (expectedErr == nil) || err == nil && !slices.Equal(actual.Relays, expected.Relays) {
+	if (err == nil) != (expectedErr == nil) || err == nil && !reflect.DeepEqual(actual.Relays, expected.Relays) {
 		t.Fatalf("%x gives %v and error %v, expected %v and error %v", data, actual.Relays, err, expected.Relays, expectedErr)
 	}
 }

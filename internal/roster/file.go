@@ -38,7 +38,8 @@ func LoadFile(path string) (*File, error) {
 		return nil, err
 	}
 	for line := range bytes.Lines(t.comments) {
-		if !bytes.HasPrefix(line, []byte(signaturePrefix)) && !bytes.HasPrefix(line, []byte(followPrefix)) {
+		startsLine := func(prefix string) bool { return bytes.HasPrefix(bytes.TrimSpace(line), []byte(prefix)) }
+		if !slices.ContainsFunc([]string{signaturePrefix, followPrefix, listedPrefix, unlistedPrefix, unlistedRelayPrefix}, startsLine) {
 			file.comments = append(append(file.comments, bytes.TrimRight(line, "\r\n")...), '\n')
 		}
 	}
@@ -56,14 +57,27 @@ func LoadFile(path string) (*File, error) {
 // HasExtraContent reports whether the file has comments or extra columns.
 func (f *File) HasExtraContent() bool { return len(f.comments)+len(f.extraHeadings) > 0 }
 
+// listWeightedRoles returns the roles whose weight column the file needs.
+func (f *File) listWeightedRoles() (roles []Role) {
+	// Without the weight column, an extra heading such as "old weight" would be taken for its misspelling.
+	isNeeded := map[Role]bool{0: f.hasWeightColumn && len(f.extraHeadings) > 0}
+	for _, relay := range f.Roster.Relays {
+		isNeeded[0] = isNeeded[0] || relay.Weight != 1 || len(relay.RoleWeights) > 0
+		for _, override := range relay.RoleWeights {
+			isNeeded[override.Role] = true
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(weightedRoles), func(role Role) bool { return !isNeeded[role] })
+}
+
 // WriteCSV writes the comments and the rows. A relay that the file did not list gets empty extra cells.
 func (f *File) WriteCSV(output io.Writer) error {
-	columnCount := weightColumn
-	// Without the weight column, an extra heading such as "exit weight" would be taken for its misspelling.
-	if f.hasWeightColumn && len(f.extraHeadings) > 0 || slices.ContainsFunc(f.Roster.Relays, func(relay Relay) bool { return relay.Weight != 1 }) {
-		columnCount++
+	roles := f.listWeightedRoles()
+	header := slices.Clone(columnNames[:weightColumn])
+	for _, role := range roles {
+		header = append(header, role.FormatWeightHeading())
 	}
-	records := [][]string{slices.Concat(columnNames[:columnCount], f.extraHeadings)}
+	records := [][]string{append(header, f.extraHeadings...)}
 	for _, relay := range f.Roster.Relays {
 		name := textfile.EscapeCSVCell(relay.Name)
 		if strings.HasPrefix(name, "#") {
@@ -72,11 +86,17 @@ func (f *File) WriteCSV(output io.Writer) error {
 		}
 		extraCells := make([]string, len(f.extraHeadings))
 		copy(extraCells, f.extraCells[relay.PublicKey])
-		records = append(records, append([]string{
-			name, relay.PublicKey.String(), textfile.EscapeCSVCell(relay.Operator), relay.Roles.String(), strconv.FormatUint(relay.Weight, 10),
-		}[:columnCount], extraCells...))
+		record := []string{name, relay.PublicKey.String(), textfile.EscapeCSVCell(relay.Operator), relay.Roles.String()}
+		for _, role := range roles {
+			cell := ""
+			if relay.HasRole(role) {
+				cell = strconv.FormatUint(relay.GetWeight(role), 10)
+			}
+			record = append(record, cell)
+		}
+		records = append(records, append(record, extraCells...))
 	}
-	if _, err := output.Write(f.comments); err != nil {
+	if _, err := output.Write(append(f.Roster.formatUnlisted(), f.comments...)); err != nil {
 		return err
 	}
 	return csv.NewWriter(output).WriteAll(records)

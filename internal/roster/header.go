@@ -14,13 +14,25 @@ const (
 	publicKeyColumn
 	operatorColumn
 	rolesColumn
+	// weightColumn is the first of the columns of weightedRoles.
 	weightColumn
 
 	unnamedColumn = -1
 	ignoredColumn = -2
 )
 
-var columnNames = [...]string{"name", "public_key", "operator", "roles", "weight"}
+var columnNames, weightColumns = listColumns()
+
+func listColumns() (names []string, weightIndexes []int) {
+	names = []string{"name", "public_key", "operator", "roles"}
+	for _, role := range weightedRoles {
+		weightIndexes = append(weightIndexes, len(names))
+		names = append(names, role.FormatWeightHeading())
+	}
+	return names, weightIndexes
+}
+
+func isWeightColumn(column int) bool { return column >= weightColumn }
 
 // Headings maps the name of a roster's column, such as operator, to its heading in another file, such as contact.
 type Headings map[string]string
@@ -32,7 +44,7 @@ type layout struct {
 }
 
 func newRosterLayout(headings Headings) layout {
-	return layout{[]int{nameColumn, publicKeyColumn, operatorColumn, rolesColumn}, []int{weightColumn}, headings}
+	return layout{[]int{nameColumn, publicKeyColumn, operatorColumn, rolesColumn}, weightColumns, headings}
 }
 
 func normalizeHeading(cell string) string {

@@ -19,15 +19,31 @@ const keySuffixLength = 16
 type Repairs struct{ RenamedCount, MissingOperatorCount, ChangedOperatorCount int }
 
 // Import is Parse for a network's directory, whose names and operators nobody has checked. It only ever merges
-// operators, because splitting one would understate the relays that can collude. The order of rows has no effect.
+// operators, because splitting one would understate the relays that can collude. The order of rows has no effect on the digest.
+// A row without a public key is a relay outside the roster.
 func Import(name string, data []byte, headings Headings) (*Roster, Repairs, error) {
-	t := &table{layout: newRosterLayout(headings), parseRoles: parseFlags}
+	t := &table{layout: newRosterLayout(headings), parseRoles: parseFlags, allowsEmptyKey: true}
 	if !t.readFile(name, data) {
 		return nil, Repairs{}, t.errs.join()
 	}
-	repairs := Repairs{RenamedCount: repairNames(t.rows)}
-	repairs.MissingOperatorCount, repairs.ChangedOperatorCount = repairOperators(t.rows)
-	imported, err := t.buildRoster()
+	t.resolveWeights(t.rows)
+	var rows []row
+	var unlisted Roster
+	for _, row := range t.rows {
+		if row.hasKey {
+			rows = append(rows, row)
+		} else {
+			unlisted.Relays = append(unlisted.Relays, row.relay)
+		}
+	}
+	repairs := Repairs{RenamedCount: repairNames(rows)}
+	repairs.MissingOperatorCount, repairs.ChangedOperatorCount = repairOperators(rows)
+	imported, err := t.assembleRoster(rows)
+	// A listing that is itself a roster keeps its record.
+	if err == nil && imported.UnlistedWeights == nil {
+		imported.UnlistedRelays = unlisted.Relays
+		imported.UnlistedWeights = unlisted.sumListedWeights()
+	}
 	return imported, repairs, err
 }
 

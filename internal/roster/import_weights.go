@@ -1,9 +1,11 @@
 package roster
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/kalvane/kalcount/internal/identity"
 )
@@ -13,80 +15,126 @@ type ImportedWeights struct {
 	Roster *Roster
 	// Unlisted has the names or keys of the rows that match no relay, and Unweighted the names of the relays without a row.
 	Unlisted, Unweighted []string
+	// WithoutRoles has those of Unlisted whose roles are unknown. Unless it is empty, Roster has no UnlistedWeights.
+	WithoutRoles []string
 }
 
-// ComputeMedianWeight returns the weight for a relay whose traffic is unknown. It is at least 1.
-func ComputeMedianWeight(relays []Relay) uint64 {
-	if len(relays) == 0 {
-		return 1
-	}
-	weights := make([]uint64, len(relays))
-	for index, relay := range relays {
-		weights[index] = relay.Weight
-	}
-	slices.Sort(weights)
-	return max(weights[len(weights)/2], 1)
-}
-
-// ImportWeights returns a copy of r with the weights of a file that has the columns weight and public_key or, failing
-// that, name. A relay without a row gets the median of the others, because its previous weight may have another unit.
+// ImportWeights returns a copy of r with the weights of a listing of the network, which has a weight column and public_key
+// or, failing that, name. The rows that match no relay replace the unlisted weights. A relay without a row gets the median
+// of the others, because its previous weight may have another unit.
 func (r *Roster) ImportWeights(name string, data []byte, headings Headings) (*ImportedWeights, error) {
-	t := &table{layout: layout{[]int{weightColumn}, []int{nameColumn, publicKeyColumn}, headings}}
+	columns := append([]int{nameColumn, publicKeyColumn, rolesColumn}, weightColumns...)
+	t := &table{layout: layout{optional: columns, headings: headings}, parseRoles: parseFlags, allowsEmptyKey: true}
 	if !t.readFile(name, data) {
 		return nil, t.errs.join()
+	}
+	if !slices.ContainsFunc(t.columns, isWeightColumn) {
+		return nil, fmt.Errorf(`%s: header lacks the column "weight": the first row must name the columns, and is %.100q`,
+			name, strings.Join(t.header, ","))
 	}
 	if !slices.Contains(t.columns, publicKeyColumn) && !slices.Contains(t.columns, nameColumn) {
 		return nil, fmt.Errorf("%s: expected a header with the columns weight, and public_key or name", name)
 	}
 	result := &ImportedWeights{Roster: &Roster{Relays: slices.Clone(r.Relays)}}
-	var matched []row
-	matched, result.Unlisted = t.matchRows(r)
+	t.identifyRows(r)
+	rows := result.assignRoles(t, r)
+	t.resolveWeights(rows)
 	if err := t.errs.join(); err != nil {
 		return nil, err
 	}
-	if len(matched) == 0 {
+	if len(result.Unlisted) == len(t.rows) {
 		return nil, fmt.Errorf("%s: no row matches a relay of the roster", name)
 	}
-	scaleWeights(matched)
-	weights := map[identity.PublicKey]uint64{}
-	var weighted []Relay
-	for _, row := range matched {
-		weights[row.relay.PublicKey], weighted = row.relay.Weight, append(weighted, row.relay)
-	}
-	medianWeight := ComputeMedianWeight(weighted)
-	for index, relay := range r.Relays {
-		weight, hasRow := weights[relay.PublicKey]
-		if !hasRow {
-			weight, result.Unweighted = medianWeight, append(result.Unweighted, relay.Name)
-		}
-		result.Roster.Relays[index].Weight = weight
-	}
-	result.Roster.FitWeights()
+	result.applyRows(rows)
 	return result, nil
 }
 
-// matchRows returns the rows that name a relay of r, each with that relay, and what the others name.
-func (t *table) matchRows(r *Roster) (matched []row, unlisted []string) {
-	indexes, lines := r.IndexByKey(), map[int]int{}
-	hasKeyColumn := slices.Contains(t.columns, publicKeyColumn)
+// identifyRows gives a row without a key that of r's relay of the same name, unless another row states that key.
+// It refuses two rows for one key.
+func (t *table) identifyRows(r *Roster) {
+	isStated := map[identity.PublicKey]bool{}
 	for _, row := range t.rows {
-		label := row.relay.Name
-		index, isListed := r.FindName(label)
-		if hasKeyColumn {
-			label = row.relay.PublicKey.String()
-			index, isListed = indexes[row.relay.PublicKey]
-		}
-		switch {
-		case label == "":
+		isStated[row.relay.PublicKey] = row.hasKey
+	}
+	lines := map[identity.PublicKey]int{}
+	for index := range t.rows {
+		row := &t.rows[index]
+		if !row.hasKey && row.relay.Name == "" && !slices.Contains(t.columns, publicKeyColumn) {
 			t.errs.add(invalidNames, row.line, errors.New("name is missing or empty"))
-		case !isListed:
-			unlisted = append(unlisted, label)
-		case lines[index] != 0:
-			t.errs.add(malformedRows, row.line, fmt.Errorf("second weight for %q (see line %d)", r.Relays[index].Name, lines[index]))
-		default:
-			lines[index], row.relay = row.line, r.Relays[index]
-			matched = append(matched, row)
+		}
+		if listedIndex, isListed := r.FindName(row.relay.Name); !row.hasKey && isListed && !isStated[r.Relays[listedIndex].PublicKey] {
+			row.relay.PublicKey = r.Relays[listedIndex].PublicKey
+			row.hasKey = true
+		}
+		if !row.hasKey {
+			continue
+		}
+		if line, isRepeated := lines[row.relay.PublicKey]; isRepeated {
+			t.errs.add(malformedRows, row.line, fmt.Errorf("second weight for %.128q (see line %d)", row.getLabel(), line))
+		}
+		lines[row.relay.PublicKey] = row.line
+	}
+}
+
+func (r *row) getLabel() string {
+	if r.hasKey {
+		return cmp.Or(r.relay.Name, r.relay.PublicKey.String())
+	}
+	return cmp.Or(r.relay.Name, fmt.Sprint("line ", r.line))
+}
+
+// assignRoles returns the rows of t whose roles are known, from the file or from previous, and records the labels of the unlisted.
+func (w *ImportedWeights) assignRoles(t *table, previous *Roster) (rows []row) {
+	indexes := previous.IndexByKey()
+	finder := newRelayFinder(previous.UnlistedRelays)
+	hasRolesColumn := slices.Contains(t.columns, rolesColumn)
+	for _, row := range t.rows {
+		if index, isListed := indexes[row.relay.PublicKey]; isListed && row.hasKey {
+			row.relay.Roles |= previous.Relays[index].Roles
+			rows = append(rows, row)
+			continue
+		}
+		w.Unlisted = append(w.Unlisted, row.getLabel())
+		if !hasRolesColumn {
+			index, isFound := finder.findRelay(&row.relay)
+			if !isFound {
+				w.WithoutRoles = append(w.WithoutRoles, row.getLabel())
+				continue
+			}
+			row.relay.Roles = previous.UnlistedRelays[index].Roles
+			row.relay.Name = cmp.Or(row.relay.Name, previous.UnlistedRelays[index].Name)
+			row.relay.PublicKey = cmp.Or(row.relay.PublicKey, previous.UnlistedRelays[index].PublicKey)
+		}
+		rows = append(rows, row)
+	}
+	return rows
+}
+
+// applyRows sets all weights of w.Roster. A relay does not count the events of a role that the roster does not give it,
+// so its weight in such a role is unlisted.
+func (w *ImportedWeights) applyRows(rows []row) {
+	r := w.Roster
+	indexes := r.IndexByKey()
+	var network, weighted Roster
+	for _, row := range rows {
+		network.Relays = append(network.Relays, row.relay)
+		if index, isListed := indexes[row.relay.PublicKey]; isListed && row.hasKey {
+			r.Relays[index].SetWeights(row.relay.GetWeight)
+			weighted.Relays = append(weighted.Relays, r.Relays[index])
+		} else {
+			r.UnlistedRelays = append(r.UnlistedRelays, row.relay)
 		}
 	}
-	return matched, unlisted
+	if len(w.WithoutRoles) == 0 {
+		r.UnlistedWeights = network.subtractListedWeights(&weighted)
+	}
+	getMedianWeight := computeMedianWeights(weighted.Relays)
+	weightedIndexes := weighted.IndexByKey()
+	for index, relay := range r.Relays {
+		if _, hasRow := weightedIndexes[relay.PublicKey]; !hasRow {
+			r.Relays[index].SetWeights(getMedianWeight)
+			w.Unweighted = append(w.Unweighted, relay.Name)
+		}
+	}
+	r.fitWeights()
 }

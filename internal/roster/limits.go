@@ -15,7 +15,8 @@ type ChangeLimits struct {
 	Changed float64
 	// NewOperators is a fraction of the baseline's operators.
 	NewOperators float64
-	// MovedWeight is the share of the total weight that has moved between relays: the total variation distance.
+	// MovedWeight is the share of the listed weight that has moved between relays, or into or out of the roster.
+	// Without unlisted weight, it is the total variation distance.
 	MovedWeight float64
 }
 
@@ -34,7 +35,7 @@ func (l ChangeLimits) ListExcesses(baseline, proposed *Roster) (excesses []strin
 		name string
 	}{{0, "relays"}, {Guard, "guards"}, {Exit, "exits"}} {
 		before, after := baseline.selectRole(group.role), proposed.selectRole(group.role)
-		keptCount, changedCount, movedWeight := compareRelays(before, after)
+		keptCount, changedCount, movedWeight := compareRelays(before, after, group.role)
 		total := len(before.Relays)
 		checkCount(len(after.Relays)-keptCount, total, "added "+group.name, "max_added_fraction", l.Added)
 		checkCount(total-keptCount, total, "removed "+group.name, "max_removed_fraction", l.Removed)
@@ -53,7 +54,7 @@ func (l ChangeLimits) ListExcesses(baseline, proposed *Roster) (excesses []strin
 
 // selectRole returns the relays that have role, or all for the empty set.
 func (r *Roster) selectRole(role Role) *Roster {
-	selected := &Roster{}
+	selected := &Roster{UnlistedWeights: r.UnlistedWeights}
 	for _, relay := range r.Relays {
 		if relay.Roles&role == role {
 			selected.Relays = append(selected.Relays, relay)
@@ -70,19 +71,21 @@ func (r *Roster) collectOperators() map[string]bool {
 	return operators
 }
 
-func (r *Roster) sumWeights() (total float64) {
-	for _, relay := range r.Relays {
-		total += float64(relay.Weight)
-	}
-	return total
+// sumNetworkWeight returns the weight of role in and outside the roster, or at least 1, and the roster's share of it.
+func (r *Roster) sumNetworkWeight(role Role) (total, listedShare float64) {
+	listed, unlisted := r.SumWeights(role)
+	total = float64(max(listed+unlisted, 1))
+	return total, float64(listed) / total
 }
 
 // compareRelays counts the relays that are in both rosters, and those of them that differ in more than their weight.
-func compareRelays(before, after *Roster) (keptCount, changedCount int, movedWeight float64) {
+func compareRelays(before, after *Roster, role Role) (keptCount, changedCount int, movedWeight float64) {
 	if len(before.Relays)+len(after.Relays) == 0 {
 		return 0, 0, 0
 	}
-	indexes, oldTotal, newTotal := before.IndexByKey(), before.sumWeights(), after.sumWeights()
+	indexes := before.IndexByKey()
+	oldTotal, oldShare := before.sumNetworkWeight(role)
+	newTotal, newShare := after.sumNetworkWeight(role)
 	keptWeight := 0.0
 	for _, relay := range after.Relays {
 		index, isKept := indexes[relay.PublicKey]
@@ -94,7 +97,8 @@ func compareRelays(before, after *Roster) (keptCount, changedCount int, movedWei
 		if old.Name != relay.Name || old.Operator != relay.Operator || old.Roles != relay.Roles {
 			changedCount++
 		}
-		keptWeight += math.Min(float64(old.Weight)/oldTotal, float64(relay.Weight)/newTotal)
+		keptWeight += math.Min(float64(old.GetWeight(role))/oldTotal, float64(relay.GetWeight(role))/newTotal)
 	}
-	return keptCount, changedCount, 1 - keptWeight
+	// Estimates are inversely proportional to the roster's share, so a fall from 10% to 5% counts like one from 100% to 50%.
+	return keptCount, changedCount, 1 - keptWeight/max(oldShare, newShare)
 }

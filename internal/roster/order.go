@@ -35,6 +35,15 @@ func CompareNames(a, b string) int {
 	return cmp.Compare(len(a), len(b))
 }
 
+// foldName returns the same text for all names that CompareNames finds equal.
+func foldName(name string) string {
+	folded := []byte(name)
+	for index, character := range folded {
+		folded[index] = toLower(character)
+	}
+	return string(folded)
+}
+
 func compareNumbers(a, b string) int {
 	trimmedA, trimmedB := strings.TrimLeft(a, "0"), strings.TrimLeft(b, "0")
 	return cmp.Or(cmp.Compare(len(trimmedA), len(trimmedB)), strings.Compare(trimmedA, trimmedB), cmp.Compare(len(a), len(b)))

@@ -14,6 +14,22 @@ const (
 	Exit
 )
 
+// weightedRoles lists what has a weight, in ascending order of name: all relays, as the empty set, and each single role.
+var weightedRoles = []Role{0, Exit, Guard}
+
+// findWeightedRole returns the element of weightedRoles for which format returns text.
+func findWeightedRole(text string, format func(Role) string) (role Role, isFound bool) {
+	for _, role := range weightedRoles {
+		if format(role) == text {
+			return role, true
+		}
+	}
+	return 0, false
+}
+
+// FormatWeightHeading returns the heading of a single role's weight column, or "weight" for the empty set.
+func (r Role) FormatWeightHeading() string { return strings.TrimPrefix(r.String()+"_weight", "_") }
+
 // ParseRole parses role names separated by white space, in any order and letter case.
 func ParseRole(text string) (Role, error) {
 	var roles Role

@@ -12,11 +12,19 @@ type Relay struct {
 	Roles     Role
 	// Weight is the relay's share of traffic, relative to the other relays' weights.
 	Weight uint64
+	// RoleWeights overrides Weight for those of the relay's roles in which it differs. Use GetWeight and SetWeights.
+	RoleWeights RoleWeights `cbor:"-"`
 }
 
 // Roster lists the relays in the order of CompareNames. Equivalent files give equal values.
 type Roster struct {
 	Relays []Relay `cbor:"relays"`
+	// UnlistedWeights is the weight of the network's other relays: of all, and of each role that has any.
+	// It is nil if that weight is unknown.
+	UnlistedWeights RoleWeights `cbor:"-"`
+	// UnlistedRelays holds the roles and weights of relays outside the roster, for later edits. Each may lack its name or
+	// its key. They are in the file, but not in the encoding or the digest.
+	UnlistedRelays []Relay `cbor:"-"`
 }
 
 // IndexByKey maps each public key to its index in Relays.

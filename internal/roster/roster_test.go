@@ -55,7 +55,7 @@ func TestEquivalentFilesGiveEqualRosters(t *testing.T) {
 		"\n \n" + strings.ReplaceAll(cleanText, "\n", ",\n,,,,\n\n"),
 		strings.NewReplacer(",", ";", ".", ",").Replace(cleanText),
 		strings.ReplaceAll(cleanText, ",", "\t"),
-		"country,name,public_key,operator,roles,weight,exit weight\nde,relay-2,KEY1,Zoë Ltd,guard exit,0.5,1\n,relay-10,KEY2,b,,1.25,x\n",
+		"country,name,public_key,operator,roles,weight,old weight\nde,relay-2,KEY1,Zoë Ltd,guard exit,0.5,1\n,relay-10,KEY2,b,,1.25,x\n",
 		"Weight, ROLES,,Public Key,Name,operator\n125e-2,,,KEY2, \"relay-10\",b\n.50,Exit  GUARD,,KEY1 ,relay-2,Zoe\u0308\u00a0 Ltd",
 	} {
 		if roster, err := parseText(text); err != nil || roster.ComputeDigest() != expected.ComputeDigest() {
@@ -87,7 +87,7 @@ func TestErrorsNameFileLineAndCause(t *testing.T) {
 		{"1.25", "NaN", `r.csv:3: weight "NaN"`},
 		{"1.25", "-1", `r.csv:3: weight "-1"`},
 		{"1.25", "", `r.csv:3: weight ""`},
-		{"0.5", "0", `r.csv: every relay with role guard exit has weight 0`},
+		{"0.5", "0", `r.csv: every relay with role exit has weight 0`},
 		{cleanText, header, `r.csv: roster lists no relay`},
 	} {
 		_, err := parseText(strings.Replace(cleanText, test.old, test.new, 1))

@@ -30,7 +30,10 @@ var errRowTooLong = fmt.Errorf("row is longer than the limit of %d bytes", maxRo
 type row struct {
 	relay  Relay
 	weight float64
-	line   int
+	// roleCells holds the cells of the ROLE_weight columns that are not empty, and roleWeights the values of the relay's roles.
+	roleCells   map[Role]string
+	roleWeights map[Role]float64
+	line        int
 	// hasKey is false if the cell is absent or invalid.
 	hasKey bool
 	// extraCells holds the cells of the ignored columns, if the table keeps them.
@@ -42,6 +45,8 @@ type table struct {
 	layout
 	// parseRoles replaces ParseRole if it is not nil.
 	parseRoles func(cell string) (Role, error)
+	// allowsEmptyKey is set for a listing of the network, in which a relay that does not take part has no key.
+	allowsEmptyKey bool
 
 	// columns is the result of layout.parseHeader, or nil before the header.
 	columns []int
@@ -225,11 +230,41 @@ func (t *table) parseRow(record []string, line int) row {
 	return parsed
 }
 
+// resolveWeights sets the weights of the relays of rows, whose roles are final. It ignores the cell of a role that a relay lacks.
+func (t *table) resolveWeights(rows []row) {
+	for _, column := range t.columns {
+		if column <= weightColumn {
+			continue
+		}
+		for index := range rows {
+			if err := t.parseRoleWeight(&rows[index], weightedRoles[column-weightColumn]); err != nil {
+				t.errs.add(invalidWeights, rows[index].line, fmt.Errorf("%s: %w", columnNames[column], err))
+			}
+		}
+	}
+	scaleWeights(rows)
+}
+
+func (t *table) parseRoleWeight(target *row, role Role) (err error) {
+	cell, isSet := target.roleCells[role]
+	switch {
+	case !target.relay.HasRole(role):
+	case isSet:
+		target.roleWeights[role], err = t.parseWeight(cell)
+	case !slices.Contains(t.columns, weightColumn):
+		err = errors.New("the cell is empty, and the file has no column weight to stand in for it")
+	}
+	return err
+}
+
 func (t *table) parseCell(column int, cell string, target *row) (kind errorKind, err error) {
 	switch column {
 	case nameColumn:
 		target.relay.Name = normalizeName(textfile.UnescapeCSVCell(cell))
 	case publicKeyColumn:
+		if cell == "" && t.allowsEmptyKey {
+			break
+		}
 		target.relay.PublicKey, err = identity.ParsePublicKey(cell)
 		kind, target.hasKey = invalidKeys, err == nil
 	case operatorColumn:
@@ -244,6 +279,15 @@ func (t *table) parseCell(column int, cell string, target *row) (kind errorKind,
 	case weightColumn:
 		kind = invalidWeights
 		target.weight, err = t.parseWeight(cell)
+	default:
+		if !isWeightColumn(column) || cell == "" {
+			break
+		}
+		if target.roleCells == nil {
+			target.roleCells = map[Role]string{}
+			target.roleWeights = map[Role]float64{}
+		}
+		target.roleCells[weightedRoles[column-weightColumn]] = cell
 	}
 	return kind, err
 }

@@ -3,6 +3,7 @@ package roster
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"golang.org/x/text/unicode/norm"
@@ -94,6 +95,10 @@ func (r *Relay) visitDefects(visit func(errorKind, error)) {
 	if r.Roles&^(Guard|Exit) != 0 {
 		visit(invalidRoles, fmt.Errorf("roles has unknown bits: %#x", uint8(r.Roles)))
 	}
+	isRedundant := func(w RoleWeight) bool { return w.Role == 0 || !r.HasRole(w.Role) || w.Weight == r.Weight }
+	if !r.RoleWeights.isCanonical() || slices.ContainsFunc(r.RoleWeights, isRedundant) {
+		visit(invalidWeights, errors.New("role weights are out of order, or one has no effect"))
+	}
 }
 
 // isPlainName reports whether name is visible ASCII without capitals, which needs no further check or folding.
@@ -139,24 +144,34 @@ func validateOrder(previousName, name string) error {
 
 // validateWeights requires a positive weight for each listed role, because coverage divides by it.
 func (r *Roster) validateWeights() error {
-	var totalWeight uint64
-	var listedRoles, weightedRoles Role
-	for index := range r.Relays {
-		relay := &r.Relays[index]
-		if relay.Weight > MaxTotalWeight-totalWeight {
-			return fmt.Errorf("total weight exceeds the limit of %d", uint64(MaxTotalWeight))
-		}
-		totalWeight += relay.Weight
-		listedRoles |= relay.Roles
-		if relay.Weight > 0 {
-			weightedRoles |= relay.Roles
-		}
+	canonical := collectWeights(func(role Role) uint64 {
+		weight, _ := r.UnlistedWeights.FindWeight(role)
+		return weight
+	})
+	if r.UnlistedWeights != nil && !slices.Equal(r.UnlistedWeights, canonical) {
+		return errors.New("unlisted weights are not in canonical form")
 	}
-	if totalWeight == 0 {
-		return errors.New("every relay has weight 0")
-	}
-	if roles := listedRoles &^ weightedRoles; roles != 0 {
-		return fmt.Errorf("every relay with role %s has weight 0", roles)
+	for _, role := range weightedRoles {
+		switch listed, _ := r.SumWeights(role); {
+		case r.exceedsWeightLimit(role):
+			return fmt.Errorf("total %s exceeds the limit of %d", role.FormatWeightHeading(), uint64(MaxTotalWeight))
+		case listed > 0:
+		case role == 0:
+			return errors.New("every relay has weight 0")
+		case slices.ContainsFunc(r.Relays, func(relay Relay) bool { return relay.HasRole(role) }):
+			return fmt.Errorf("every relay with role %s has weight 0", role)
+		}
 	}
 	return nil
+}
+
+// exceedsWeightLimit reports whether the weights of role in and outside the roster add up to more than MaxTotalWeight.
+func (r *Roster) exceedsWeightLimit(role Role) bool {
+	unlisted, _ := r.UnlistedWeights.FindWeight(role)
+	// Unlike an integer, a float64 cannot overflow, and it is exact up to the limit.
+	total := float64(unlisted)
+	for index := range r.Relays {
+		total += float64(r.Relays[index].GetWeight(role))
+	}
+	return total > MaxTotalWeight
 }

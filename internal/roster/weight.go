@@ -41,43 +41,65 @@ func (p *weightParser) parseWeight(cell string) (float64, error) {
 	return weight, nil
 }
 
-// scaleWeights sets each relay's weight to its row's, times the least power of ten that makes all of
-// them integers. If the total would then exceed MaxTotalWeight, it takes a lower power and rounds.
+// selectWeight returns the weight of role, or else that of all relays.
+func selectWeight[Weight any](weights map[Role]Weight, role Role) Weight {
+	if weight, isSet := weights[role]; isSet {
+		return weight
+	}
+	return weights[0]
+}
+
+// scaleWeights sets each relay's weights from its row's. Each column is scaled by itself, because its unit may differ.
 func scaleWeights(rows []row) {
+	columns := map[Role][]uint64{}
+	for _, role := range weightedRoles {
+		hasColumn := role == 0
+		weights := make([]float64, len(rows))
+		for index := range rows {
+			if row := &rows[index]; row.relay.HasRole(role) {
+				weights[index] = row.weight
+				if weight, isSet := row.roleWeights[role]; isSet {
+					weights[index] = weight
+					hasColumn = hasColumn || weight != row.weight
+				}
+			}
+		}
+		if hasColumn {
+			columns[role] = scaleColumn(weights)
+		}
+	}
+	for index := range rows {
+		rows[index].relay.SetWeights(func(role Role) uint64 { return selectWeight(columns, role)[index] })
+	}
+}
+
+// scaleColumn returns weights times the least power of ten that makes all of them integers. If the total would then
+// exceed MaxTotalWeight, it takes a lower power and rounds.
+func scaleColumn(weights []float64) []uint64 {
 	exponent := 0
-	for _, row := range rows {
-		if row.weight != math.Trunc(row.weight) {
-			_, fraction, _ := strings.Cut(strconv.FormatFloat(row.weight, 'f', -1, 64), ".")
+	for _, weight := range weights {
+		if weight != math.Trunc(weight) {
+			_, fraction, _ := strings.Cut(strconv.FormatFloat(weight, 'f', -1, 64), ".")
 			exponent = max(exponent, len(fraction))
 		}
 	}
-	for !applyWeightFactor(rows, math.Pow10(exponent)) {
+	scaled := make([]uint64, len(weights))
+	for !applyWeightFactor(scaled, weights, math.Pow10(exponent)) {
 		exponent--
 	}
+	return scaled
 }
 
-// FitWeights divides the weights by the least power of ten with which their total is within MaxTotalWeight.
-func (r *Roster) FitWeights() {
-	rows := make([]row, len(r.Relays))
-	for index, relay := range r.Relays {
-		rows[index].weight = float64(relay.Weight)
-	}
-	scaleWeights(rows)
-	for index, row := range rows {
-		r.Relays[index].Weight = row.relay.Weight
-	}
-}
-
-// applyWeightFactor reports whether the scaled weights fit MaxTotalWeight.
-func applyWeightFactor(rows []row, factor float64) bool {
+// applyWeightFactor sets scaled to weights times factor, and reports whether they fit MaxTotalWeight.
+func applyWeightFactor(scaled []uint64, weights []float64, factor float64) bool {
 	totalWeight := 0.0
-	for index := range rows {
-		weight := math.Round(rows[index].weight * factor)
+	for index := range weights {
+		weight := math.Round(weights[index] * factor)
 		totalWeight += weight
 		if totalWeight > MaxTotalWeight {
 			return false
 		}
-		rows[index].relay.Weight = uint64(weight)
+		scaled[index] = uint64(weight)
 	}
 	return true
 }

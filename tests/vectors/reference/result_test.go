@@ -90,6 +90,9 @@ func (r *round) computeTotals(result object, total *vector) object {
 	if len(overflows) > 0 {
 		totals["overflows"] = overflows
 	}
+	if getField[[]any](result, "roster", "unlisted") != nil {
+		totals["network_known"] = true
+	}
 	for role, name := range []string{"all", "guard", "exit"} {
 		totals[name] = r.computeCoverage(result, int64(role))
 	}
@@ -100,7 +103,7 @@ func (r *round) computeCoverage(result object, role int64) object {
 	// weights is indexed by the name of a sum of squares, and then by relay or operator.
 	weights, sums := map[string]map[string]int64{}, map[string]int64{}
 	for relay, isIncluded := range listRelays(result, role) {
-		weight, state := getField[int64](relay, 4), "excluded"
+		weight, state := getRelayWeight(relay, role), "excluded"
 		if isIncluded {
 			state = "included"
 			sums["included_weight"] += weight
@@ -118,6 +121,9 @@ func (r *round) computeCoverage(result object, role int64) object {
 	coverage := object{"included_weight": sums["included_weight"], "listed_weight": sums["listed_weight"]}
 	if r.version == 1 {
 		return coverage
+	}
+	if weight := findWeight(getField[[]any](result, "roster", "unlisted"), role, 0); weight > 0 {
+		coverage["unlisted_weight"] = weight
 	}
 	for key, sum := range sums {
 		coverage[key] = sum
@@ -151,4 +157,21 @@ func findSummaryFailure(generations []Generation, data []byte) string {
 		return "majority"
 	}
 	return ""
+}
+
+func findWeight(weights []any, role, defaultWeight int64) int64 {
+	for _, pair := range weights {
+		if getField[string](pair, 0) == []string{"", "guard", "exit"}[role] {
+			return getField[int64](pair, 1)
+		}
+	}
+	return defaultWeight
+}
+
+func getRelayWeight(relay any, role int64) int64 {
+	var overrides []any
+	if len(relay.([]any)) > 5 {
+		overrides = getField[[]any](relay, 5)
+	}
+	return findWeight(overrides, role, getField[int64](relay, 4))
 }
