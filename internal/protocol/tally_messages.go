@@ -6,6 +6,7 @@ import (
 
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/vector"
 )
 
 // The messages in this file travel only between the nodes of the tally.
@@ -80,6 +81,8 @@ type RegisterRequest struct {
 	IsJoin bool          `cbor:"join,omitempty"`
 	Sender NodeRun       `cbor:"sender"`
 	Joins  RegisterJoins `cbor:"joins"`
+	// InTransfer makes a request without a Version a notice that the sender is still committing a large value.
+	InTransfer RegisterVersion `cbor:"in_transfer,omitzero"`
 }
 
 // RegisterResponse answers RegisterRequest. The request has succeeded if Promise is its ballot, Joins names its
@@ -140,6 +143,23 @@ type ProgressRequest struct {
 	Descriptor codec.Digest `cbor:"descriptor"`
 	// Known is the hash of the Flags that the sender has.
 	Known codec.Digest `cbor:"known"`
+	// ResidueCursor is that of the previous response.
+	ResidueCursor ResidueCursor `cbor:"residue_cursor"`
+}
+
+// EnrollmentResidue is the sum of all keepers' tags for one enrollment.
+type EnrollmentResidue struct {
+	_          struct{} `cbor:",toarray"`
+	RelayIndex int
+	Enrollment codec.Digest
+	Residue    vector.Residue
+}
+
+// ResidueCursor counts the residues that one run of a node has listed.
+type ResidueCursor struct {
+	_           struct{} `cbor:",toarray"`
+	Incarnation uint64
+	Count       int
 }
 
 // ProgressResponse answers ProgressRequest.
@@ -148,6 +168,11 @@ type ProgressResponse struct {
 	Flags []byte `cbor:"flags,omitempty"`
 	// LastKeeperOutage is when an enrollment last waited for a keeper that did not answer, in Unix milliseconds.
 	LastKeeperOutage int64 `cbor:"last_keeper_outage,omitempty"`
+	// LastDelay is when the node last kept a relay waiting, in Unix milliseconds.
+	LastDelay int64 `cbor:"last_delay,omitempty"`
+	// Residues lists those that the node has completed since the request's cursor, and ResidueCursor follows them.
+	Residues      []EnrollmentResidue `cbor:"residues,omitempty"`
+	ResidueCursor ResidueCursor       `cbor:"residue_cursor"`
 	// Sequences has the highest number of each relay's SequenceRequests. It is empty if all are 0.
 	Sequences []uint32 `cbor:"sequences,omitempty"`
 	// IsJoining is set while the node is no voter of one of the round's registers.

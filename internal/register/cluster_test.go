@@ -29,6 +29,8 @@ type cluster struct {
 
 	// drawDelay returns the time that a message takes, or a negative one for a message that is lost.
 	drawDelay func(from, to int) time.Duration
+	// transferTime is what a request of size bytes takes in addition. No timeout runs meanwhile.
+	transferTime func(to, size int) time.Duration
 	// taskDelay is the time that a node takes to start a task, such as a write.
 	taskDelay func() time.Duration
 	// writeLatency is the result of Options.GetWriteLatency.
@@ -76,6 +78,7 @@ func newCluster(seed uint64, nodeCount int, oneWayDelay, taskDelay time.Duration
 		random:             rand.New(rand.NewPCG(seed, 0)),
 		drawDelay:          func(_, _ int) time.Duration { return oneWayDelay },
 		taskDelay:          func() time.Duration { return taskDelay },
+		transferTime:       func(_, _ int) time.Duration { return 0 },
 		onStart:            func(*run) {},
 		reachesPredecessor: func(_, _ int) bool { return false },
 	}
@@ -201,13 +204,16 @@ func (r *run) Call(peer network.Collector, request protocol.Message, timeout tim
 			}
 		})
 	}
-	finish(timeout, nil, errors.New("timeout"))
-	c.sentCount, c.sentSize = c.sentCount+1, c.sentSize+len(protocol.EncodeMessage(request))
+	size := len(protocol.EncodeMessage(request))
+	transferTime := c.transferTime(target, size)
+	finish(timeout+transferTime, nil, errors.New("timeout"))
+	c.sentCount++
+	c.sentSize += size
 	delay := c.drawDelay(r.slot, target)
 	if delay < 0 {
 		return
 	}
-	c.schedule(delay, func() {
+	c.schedule(delay+transferTime, func() {
 		receiver := c.nodes[target].run
 		if predecessor := c.nodes[target].predecessor; predecessor != nil && c.reachesPredecessor(r.slot, target) {
 			receiver = predecessor

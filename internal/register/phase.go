@@ -109,7 +109,7 @@ func (r *Register) recordPromises(request *protocol.RegisterRequest, responses [
 	})
 }
 
-// phaseRuntime delivers a request to this node without the network, and repeats one for a peer that lacks pages.
+// phaseRuntime delivers a request to this node without the network, and values through sendValue.
 // Its caller holds no lock, so it may run a callback before it returns.
 type phaseRuntime struct {
 	node.Runtime
@@ -120,24 +120,18 @@ type phaseRuntime struct {
 
 // Call implements node.Runtime for a *protocol.RegisterRequest.
 func (p phaseRuntime) Call(peer network.Collector, message protocol.Message, timeout time.Duration, done func(protocol.Message, error)) {
-	send := func(request *protocol.RegisterRequest, done func(protocol.Message, error)) {
-		if peer.Address == "" {
-			p.register.Handle(request, func(response protocol.Message) { done(response, nil) })
-		} else {
-			p.Runtime.Call(peer, request, timeout, done)
-		}
-	}
-	request := message.(*protocol.RegisterRequest)
-	send(request, func(answer protocol.Message, err error) {
+	finish := func(answer protocol.Message, err error) {
 		if _, isRefusal := answer.(*protocol.Refusal); isRefusal {
 			p.refusalCount.Add(1)
 		}
-		if response, isResponse := answer.(*protocol.RegisterResponse); isResponse && response.LacksPages {
-			repeated := *request
-			repeated.Value = p.value.encodeDelta(response.Pages)
-			send(&repeated, done)
-		} else {
-			done(answer, err)
-		}
-	})
+		done(answer, err)
+	}
+	switch request := message.(*protocol.RegisterRequest); {
+	case peer.Address == "":
+		p.register.Handle(request, func(response protocol.Message) { finish(response, nil) })
+	case request.Value != nil:
+		p.register.sendValue(peer, &valueRequest{*request, p.value, timeout, finish})
+	default:
+		p.Runtime.Call(peer, request, timeout, finish)
+	}
 }

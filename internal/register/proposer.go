@@ -1,7 +1,6 @@
 package register
 
 import (
-	"bytes"
 	"errors"
 	"slices"
 	"time"
@@ -85,6 +84,7 @@ func (r *Register) Step(alarm *node.Alarm) {
 	defer r.mutex.Unlock()
 	r.beginAttempt(alarm)
 	r.sendAnnouncements(alarm)
+	r.stepTransfer(alarm)
 }
 
 func (r *Register) beginAttempt(alarm *node.Alarm) bool {
@@ -102,6 +102,7 @@ func (r *Register) beginAttempt(alarm *node.Alarm) bool {
 		return false
 	}
 	r.isAttempting, r.backoffCount = true, 0
+	r.outgoing = protocol.RegisterVersion{}
 	change, version, base := r.change, r.version, r.base
 	switch {
 	case isBlocked:
@@ -121,6 +122,9 @@ func (r *Register) beginAttempt(alarm *node.Alarm) bool {
 func (r *Register) pollBackoff(alarm *node.Alarm) bool {
 	if r.isVoter && r.wasProposerReachable && !r.isProposerReachable() {
 		return true
+	}
+	if r.isYieldingToTransfer() {
+		return r.pollTransferEnd(alarm)
 	}
 	hasPeerCommitted := r.isVoter && r.promise.Proposer != r.proposerID && r.accepted.Ballot == r.promise
 	return alarm.PollElapsed(r.backoffStart, r.backoff) || hasPeerCommitted && alarm.PollElapsed(r.lastAccept, r.idleTimeout)
@@ -197,6 +201,7 @@ func (r *Register) newPromiseRequest() (*protocol.RegisterRequest, Value) {
 // or has joined here before, so that the request to the peers evicts its predecessor.
 func (r *Register) prepare(change Change) {
 	request, known := r.newPromiseRequest()
+	r.beginTransfer(protocol.RegisterVersion{Ballot: request.Version.Ballot, Sequence: 1}, known)
 	r.runPhase(r.selectNodes(true, false), request, Value{}, 1, func(own []*protocol.RegisterResponse) {
 		r.runPhase(r.selectNodes(false, true), request, Value{}, node.ComputeMajority(len(r.Slots))-1, func(others []*protocol.RegisterResponse) {
 			if _, latest, err := selectLatest(request.Known, known, append(own, others...)); err != nil {
@@ -214,10 +219,8 @@ func (r *Register) commit(change Change, version protocol.RegisterVersion, base 
 	if isChanged || version.Sequence == 0 {
 		version.Sequence++
 	}
-	request := &protocol.RegisterRequest{Name: r.Name, Version: version, Value: next.encodeDelta(base.getEnd()), Sender: r.Sender}
-	if bytes.Equal(next.Head, base.Head) {
-		next.omitHead(request.Value)
-	}
+	request := &protocol.RegisterRequest{Name: r.Name, Version: version, Value: next.encodeChange(base), Sender: r.Sender}
+	r.beginTransfer(version, next)
 	r.runPhase(r.selectNodes(true, true), request, next, node.ComputeMajority(len(r.Slots)), func([]*protocol.RegisterResponse) {
 		r.mutex.Lock()
 		done := r.takeUpdate()

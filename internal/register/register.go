@@ -67,6 +67,9 @@ type Register struct {
 	storeWaiters             []func(isStored bool)
 
 	proposer
+	transfers
+	// nextValues has an entry for each address with an unanswered value. It holds the request that follows, or nil.
+	nextValues map[string]*valueRequest
 	// partialJoinStart is when the first of the consecutive joins began that only one peer answered.
 	partialJoinStart time.Time
 	// blockedSince is the uptime since which only a partial join has been possible and was not allowed, if isWaiting is set.
@@ -91,6 +94,7 @@ type replica struct {
 func Open(env *node.Environment, options Options) *Register {
 	r := &Register{env: env, Options: options, isVoter: len(options.Slots) == 1}
 	r.proposerID, r.timeout = env.Random(), minTimeout
+	r.nextValues = map[string]*valueRequest{}
 	r.replica = r.loadReplica()
 	if r.isVoter {
 		r.joins[0].Proposer = r.proposerID
@@ -137,6 +141,7 @@ func (r *Register) applyRequest(request *protocol.RegisterRequest) (_ protocol.M
 	}
 	r.observeBallot(ballot)
 	r.mergeJoins(request.Joins)
+	r.recordTransferNotice(request.InTransfer)
 	if r.isDeleted || !r.isVoter && !request.IsJoin {
 		return protocol.Refuse(protocol.Unavailable, "node %d is no voter of register %s", r.env.NodeIndex, r.Name), false
 	}

@@ -95,6 +95,15 @@ func (v Value) encodeDelta(base protocol.PagePosition) *protocol.RegisterDelta {
 	return delta
 }
 
+// encodeChange returns v for a receiver that holds base.
+func (v Value) encodeChange(base Value) *protocol.RegisterDelta {
+	delta := v.encodeDelta(base.getEnd())
+	if bytes.Equal(v.Head, base.Head) {
+		v.omitHead(delta)
+	}
+	return delta
+}
+
 // getHeadDigest returns the zero value for an empty head.
 func (v Value) getHeadDigest() codec.Digest {
 	if len(v.Head) == 0 {
