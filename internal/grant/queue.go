@@ -16,7 +16,7 @@ import (
 
 const (
 	// The backlog of a class is the size in bytes of its uploads that hold a slot, or that have arrived and have no answer.
-	maxReportBacklog, maxEnrollmentBacklog = 96 << 20, 32 << 20
+	maxReportBacklog, maxEnrollmentBacklog = 64 << 20, 32 << 20
 	// updateInterval is that of the measurements while a relay waits.
 	updateInterval = 50 * time.Millisecond
 	// An upload has no slot while none of its bytes has arrived for stallTimeout. It also loses its slot once its fair share
@@ -209,13 +209,28 @@ func (q *Queue) IsDelaying(id protocol.RoundID) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	now := q.update()
-	isDelayed := func(t *ticket) bool {
-		isReturning := t.state == absent && now-t.activeAt < stallTimeout
-		return t.lane.class.Round == id && (t.state == held || isReturning || t.wasQueued && t.hasSlot)
+	return slices.ContainsFunc(q.lanes, func(l *lane) bool { return l.class.Round == id && l.hasQueue(now) }) ||
+		slices.ContainsFunc(q.uploads, func(t *ticket) bool { return t.lane.class.Round == id && t.wasQueued && t.hasSlot })
+}
+
+// IsExpecting reports whether an upload of class is queued or holds a slot.
+func (q *Queue) IsExpecting(class protocol.UploadClass) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	now := q.update()
+	index, hasLane := q.findLane(class)
+	if !hasLane {
+		return false
 	}
-	return slices.ContainsFunc(q.lanes, func(l *lane) bool {
-		return l.class.Round == id && (now < l.deferredUntil || slices.ContainsFunc(l.waiting, isDelayed))
-	}) || slices.ContainsFunc(q.uploads, isDelayed)
+	l := q.lanes[index]
+	return l.hasQueue(now) || slices.ContainsFunc(q.uploads, func(t *ticket) bool { return t.lane == l && t.hasSlot })
+}
+
+// hasQueue reports whether a relay waits for a grant, or is about to ask again.
+func (l *lane) hasQueue(now time.Duration) bool {
+	return now < l.deferredUntil || slices.ContainsFunc(l.waiting, func(t *ticket) bool {
+		return t.state == held || t.state == absent && now-t.activeAt < stallTimeout
+	})
 }
 
 // Step measures the uploads, grants further ones, and answers the requests whose hold time has ended.

@@ -111,7 +111,9 @@ type RoundStatus struct {
 	IsUnlisted bool `cbor:"is_unlisted,omitempty"`
 	// Reported is set once the relay's report is durable.
 	Reported bool `cbor:"reported,omitempty"`
-	// NeedsReport replaces it once another run has sent a ConflictNotice. The tally subtracts the report when it gets it again.
+	// IsReportPending is set while the node holds the report for a commit that has not failed.
+	IsReportPending bool `cbor:"pending,omitempty"`
+	// NeedsReport replaces Reported once another run has sent a ConflictNotice. The tally subtracts the report when it gets it again.
 	NeedsReport bool `cbor:"needs_report,omitempty"`
 	// Conflicted is set once the relay's conflict is durable, and NeedsEnrollment while this node or a keeper lacks its enrollment.
 	Conflicted      bool `cbor:"conflicted,omitempty"`

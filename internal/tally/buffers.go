@@ -10,7 +10,7 @@ import (
 
 const (
 	// maxPendingSize bounds the bytes of the relays' operations that wait for a commit. Each counts operationSize beside
-	// its vector.
+	// its vector. The grants stop well below it, so only uploads without one can reach it.
 	maxPendingSize = 96 << 20
 	operationSize  = 1 << 10
 	// busyDelay is the RetryAfter of a refusal at that limit.
@@ -24,13 +24,12 @@ type operationBuffers struct {
 	pools sync.Map
 }
 
+func computeOperationSize(report vector.Vector) int { return operationSize + len(report.Bytes()) }
+
 // reserve returns a copy of report, which may be the zero value, and the function that releases it.
 // It returns no function if the memory is used up.
 func (b *operationBuffers) reserve(report vector.Vector) (_ vector.Vector, release func()) {
-	size := int64(operationSize)
-	if report.IsAllocated() {
-		size += int64(len(report.Bytes()))
-	}
+	size := int64(computeOperationSize(report))
 	if b.pendingSize.Add(size) > maxPendingSize {
 		b.pendingSize.Add(-size)
 		return vector.Vector{}, nil

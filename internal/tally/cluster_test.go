@@ -2,6 +2,7 @@ package tally_test
 
 import (
 	"fmt"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -33,6 +34,8 @@ type clusterNode struct {
 	tally   *tally.Tally
 	// isCallLost, unless nil, sees each request of this node, and selects those that fail.
 	isCallLost func(protocol.Message) bool
+	// isCallTimedOut, unless nil, selects the requests of this node that fail as after their timeout.
+	isCallTimedOut func(protocol.Message) bool
 	// isCallPending, unless nil, selects the requests of this node that neither arrive nor fail.
 	isCallPending func(protocol.Message) bool
 	// isPeerUnreachable, unless nil, selects the peers to which every request of this node fails.
@@ -80,6 +83,10 @@ func (n *clusterNode) Now() time.Time { return n.Runtime.Now().Add(n.clockOffset
 func (n *clusterNode) Call(peer network.Collector, request protocol.Message, timeout time.Duration, done func(protocol.Message, error)) {
 	if n.isCallLost != nil && n.isCallLost(request) || n.isPeerUnreachable != nil && n.isPeerUnreachable(peer) {
 		n.Go(func() { done(nil, nodetest.ErrUnreachable) })
+		return
+	}
+	if n.isCallTimedOut != nil && n.isCallTimedOut(request) {
+		n.Go(func() { done(nil, os.ErrDeadlineExceeded) })
 		return
 	}
 	if n.isCallPending != nil && n.isCallPending(request) {

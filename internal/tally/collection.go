@@ -41,6 +41,11 @@ type collection struct {
 	sequences       sequenceTable
 	// acceptsAnySet is set while this node takes records that contradict the round's draft set.
 	acceptsAnySet atomic.Bool
+	// expectsReports is set while a relay waits for the grant of its report, or is using one.
+	expectsReports atomic.Bool
+	// advancedAt is when a Step found that recordCount had become advancedCount. The tally's mutex guards both.
+	advancedAt    time.Time
+	advancedCount uint64
 
 	// fileMutex is held for reading while the log is in use, and for writing to close it. It is taken
 	// before mutex. log is nil once it is closed.
@@ -56,6 +61,7 @@ type collection struct {
 	enrollments []*enrollment
 	byDigest    map[codec.Digest]*enrollment
 	relays      []relayState
+	residues    residueTable
 	unwritten   []unwrittenRecord
 	queues      []partQueue
 	// deferredConflicts holds, by relay index, the notices that no commit is known to have taken.
@@ -66,12 +72,14 @@ type collection struct {
 	lastKeeperOutage time.Time
 	// lastEnrollRequest is when a relay last sent an enrollment that had to wait.
 	lastEnrollRequest time.Time
+	// lastDelay is the latest time at which a node is known to have kept a relay waiting.
+	lastDelay time.Time
 }
 
 type relayState struct {
 	enrollmentCount uint8
-	// isEnrolled is set once every keeper holds one of the relay's enrollments.
-	isEnrolled bool
+	// isEnrolled is set once every keeper holds one of the relay's enrollments at this node, and hasResidue at any node.
+	isEnrolled, hasResidue bool
 	// isPartMissing is set while a keeper needs a part of an enrollment that this node lacks.
 	isPartMissing bool
 	// hasConflictNotice is set once this node has had one, whatever the shard has made of it.
@@ -96,6 +104,7 @@ func (t *Tally) openCollection(round *protocol.Round, roster *node.Roster) *coll
 		relays:   make([]relayState, len(roster.Relays)),
 		queues:   make([]partQueue, len(round.RoundKeys)),
 
+		residues:          residueTable{byEnrollment: map[codec.Digest]protocol.EnrollmentResidue{}},
 		deferredConflicts: map[int]*node.Retry{},
 	}
 	var err error
@@ -128,16 +137,24 @@ func (c *collection) findShard(relayIndex int) *shard {
 	return c.shards[c.round.FindShard(c.roster.Relays[relayIndex].PublicKey)]
 }
 
-func (c *collection) stepRegisters(alarm *node.Alarm) {
+func (t *Tally) stepRegisters(c *collection, alarm *node.Alarm) {
 	alarm.ScheduleStep(getPartialJoinTime(c.round))
 	if c.proposal != nil {
 		c.proposal.Step(alarm)
 	}
 	for _, s := range c.shards {
 		if s != nil {
-			s.step(alarm)
+			s.step(alarm, t.isCutOffFrom(s.register.Slots))
 		}
 	}
+}
+
+// getTransferTime returns when a value of one of the registers was last known to be in transfer.
+func (c *collection) getTransferTime() (latest time.Time) {
+	for _, replica := range c.registers {
+		latest = findLatest(latest, replica.GetTransferTime())
+	}
+	return latest
 }
 
 // useFiles calls use unless the log is closed, and keeps it from being closed meanwhile.

@@ -48,7 +48,7 @@ func (r *round) clampStoredTimes(now time.Time) {
 	r.clampedAt = now
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	clampTimes(&c.lastKeeperOutage, &c.lastEnrollRequest)
+	clampTimes(&c.lastKeeperOutage, &c.lastEnrollRequest, &c.lastDelay)
 }
 
 // findConnectedSince returns the time since which a majority of the keepers have answered without a break.
@@ -69,11 +69,13 @@ func (t *Tally) findConnectedSince(generation *network.Generation) (since time.T
 
 // findOutageEnd returns the end of the latest outage that could have kept reports out: of this node, of a keeper for
 // which an enrollment was waiting, or of another node of the round, whose relays have to turn elsewhere when it fails.
+// Relays that a node has kept waiting count as an outage that moves the deadline to computeDelayEnd.
 // isOver is false while this node is not connected, or a shard lacks its majority.
 func (t *Tally) findOutageEnd(r *round, timing ledger.Timing) (end time.Time, isOver bool) {
 	c := r.collection
 	end, isOver = t.findConnectedSince(c.round.Network)
 	end = findLatest(end, t.getReturnTime(), c.getLastKeeperOutage(), r.progress.lastKeeperOutage, r.progress.lastShardOutage, r.coordinator.lastJoinWait, r.coordinator.lastRecordLoss)
+	end = findLatest(end, c.computeDelayEnd().Add(-c.round.Measurement.Schedule.ReportGrace))
 	siblings := t.listSiblings()
 	var unreachable []int
 	var nodeEvents, failures []time.Time

@@ -1,6 +1,8 @@
 package tally
 
 import (
+	"time"
+
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/mask"
@@ -18,6 +20,8 @@ type enrollment struct {
 	// position is valid once isStored is set.
 	position int64
 	isStored bool
+	// queuedAt is the uptime at which its parts were first queued.
+	queuedAt time.Duration
 	// cached is the content of the log record, or nil. It is released once unsent, the keepers whose part has not
 	// been taken from it, is empty.
 	cached *protocol.Enrollment
@@ -35,9 +39,10 @@ type enrollment struct {
 
 func (t *Tally) handleEnroll(peer identity.PublicKey, request *protocol.EnrollRequest, respond func(protocol.Message)) {
 	s, relayIndex, refusal := t.findShard(peer, request.Round)
-	if refusal == nil && s.hasSubstitute() {
-		refusal = protocol.Refuse(protocol.Unavailable, "a keeper does not answer this node, but answers another")
-	} else if refusal == nil {
+	if refusal == nil {
+		refusal = s.refuseIfSubstituted()
+	}
+	if refusal == nil {
 		refusal = s.c.enroll(relayIndex, request, respond)
 	}
 	if refusal != nil {
@@ -122,7 +127,7 @@ func (c *collection) addTag(e *enrollment, keeperIndex int, tag mask.Tag) {
 	if c.isHeldByAll(e) {
 		// The relay need not wait for this record: without it, the node asks the keepers for the same tags again.
 		c.appendLater(unwrittenRecord{logRecord: logRecord{Digest: e.digest, Residue: new(e.residue)}})
-		c.relays[e.relayIndex].isEnrolled = true
+		c.recordResidue(e)
 	}
 	c.answerIfDecided(e)
 }
@@ -150,14 +155,4 @@ func (c *collection) answerIfDecided(e *enrollment) {
 	case isHeldByAll || !e.waitsForAll && c.round.IsMajority(e.tagged):
 		e.answer(&protocol.Confirmation{Incarnation: c.incarnation})
 	}
-}
-
-// findResidue returns the residue that a relay's report with the given enrollment must have, if every keeper holds it.
-func (c *collection) findResidue(relayIndex int, digest codec.Digest) (_ vector.Residue, isHeldByAll bool) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if e := c.byDigest[digest]; e != nil && e.relayIndex == relayIndex && c.isHeldByAll(e) {
-		return e.residue, true
-	}
-	return vector.Residue{}, false
 }

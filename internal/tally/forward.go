@@ -23,12 +23,18 @@ const (
 	batchInterval  = 40 * time.Millisecond
 	// maxCachedSize bounds the bytes of stored encapsulations that wait in memory for a keeper's free slot.
 	maxCachedSize = 8 << 20
+	// A keeper is behind while it has left minBacklogLength parts unanswered, one of them for maxPartDelay. The first keeps
+	// a distant keeper or a slow disk busy, and the second a fast one.
+	minBacklogLength = 2 * maxBatchLayerCount
+	maxPartDelay     = time.Second
 )
 
 // partQueue holds the stored enrollments whose parts one keeper has yet to answer.
 type partQueue struct {
 	waiting []*enrollment
 	slots   [batchesInFlight]node.Retry
+	// sentCount is the number of parts in the running requests.
+	sentCount int
 	// sentAt holds the uptime of each slot's latest request.
 	sentAt [batchesInFlight]time.Duration
 	// failedSlot is that of the latest request if it failed. No other slot is used then, so that its retry delay holds.
@@ -67,9 +73,27 @@ func (q *partQueue) clearFailures() {
 }
 
 func (c *collection) enqueue(e *enrollment) {
+	e.queuedAt = c.env.GetUptime()
 	for index := range c.queues {
 		c.queues[index].waiting = append(c.queues[index].waiting, e)
 	}
+}
+
+// areKeepersBehind reports whether the keepers that are not behind are no majority. Further enrollments would then only wait,
+// until their relays sent them to another node too. A keeper that fails its requests is not slow, and does not count.
+func (c *collection) areKeepersBehind() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	current, oldestUptime := c.round.GetAllKeepers(), c.env.GetUptime()-maxPartDelay
+	for index := range c.queues {
+		queue := &c.queues[index]
+		hasBacklog := queue.failedSlot == nil && len(queue.waiting)+queue.sentCount >= minBacklogLength
+		hasOldPart := queue.hasRequestBefore(oldestUptime) || len(queue.waiting) > 0 && queue.waiting[0].queuedAt < oldestUptime
+		if hasBacklog && hasOldPart {
+			current.Remove(index)
+		}
+	}
+	return !c.round.IsMajority(current)
 }
 
 // recordKeeperOutage notes that enrollments are waiting for a keeper. A relay of a replicated tally turns to another node
@@ -122,6 +146,7 @@ func (t *Tally) forwardParts(c *collection, entry *ledger.Entry, alarm *node.Ala
 				}
 				batch := queue.waiting[:length:length]
 				queue.waiting, queue.lastSent, queue.sentAt[index] = queue.waiting[length:], alarm.Now, uptime
+				queue.sentCount += length
 				t.env.Go(func() { t.sendParts(c, keeperIndex, batch, slot, timing) })
 			}
 		}
@@ -178,6 +203,7 @@ func (t *Tally) sendParts(c *collection, keeperIndex int, batch []*enrollment, s
 		}
 		slot.End(c.env, err, timing.SyncInterval)
 		queue := &c.queues[keeperIndex]
+		queue.sentCount -= len(batch)
 		if err != nil {
 			queue.waiting, queue.failedSlot = append(queue.waiting, batch...), slot
 			c.recordKeeperOutage(c.env.Now())

@@ -53,7 +53,7 @@ func (c *collection) replayRecord(position int64, data []byte) {
 		c.deferredConflicts[*record.ConflictRelayIndex], c.relays[*record.ConflictRelayIndex].hasConflictNotice = new(node.Retry), true
 	} else if e := c.byDigest[record.Digest]; e != nil {
 		e.tagged, e.residue = c.round.GetAllKeepers(), *record.Residue
-		c.relays[e.relayIndex].isEnrolled = true
+		c.recordResidue(e)
 		c.recordHeldChain(e)
 	}
 }

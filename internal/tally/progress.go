@@ -58,7 +58,8 @@ type siblingProgress struct {
 	lastPoll, sentAt time.Time
 	flags            []relayFlags
 	digest           codec.Digest
-	// reachableSlots is that of the latest answer.
+	// residueCursor and reachableSlots are those of the latest answer.
+	residueCursor  protocol.ResidueCursor
 	reachableSlots uint32
 	silence        silence
 	// reachedKeepersAt is when the latest poll was sent, if the node has answered that it reaches every keeper.
@@ -103,7 +104,9 @@ func (t *Tally) stepProgress(r *round, entry *ledger.Entry, alarm *node.Alarm, t
 		}
 		// The polls of all slots and rounds share a Step.
 		sibling.lastPoll = alarm.Now.Truncate(timing.SyncInterval)
-		request := &protocol.ProgressRequest{Round: c.round.ID, Descriptor: c.round.Digest, Known: sibling.digest}
+		request := &protocol.ProgressRequest{
+			Round: c.round.ID, Descriptor: c.round.Digest, Known: sibling.digest, ResidueCursor: sibling.residueCursor,
+		}
 		sentAt := alarm.Now
 		sibling.sentAt = sentAt
 		requestNode(t, slot, request, timing.SyncTimeout, func(response *protocol.ProgressResponse, err error) {
@@ -116,6 +119,9 @@ func (t *Tally) stepProgress(r *round, entry *ledger.Entry, alarm *node.Alarm, t
 				state.lastKeeperOutage = findLatest(state.lastKeeperOutage, time.UnixMilli(response.LastKeeperOutage))
 				sibling.reachableSlots = response.ReachableSlots
 				sibling.adoptResponse(c, response)
+				sibling.residueCursor = response.ResidueCursor
+				c.mergeResidues(response.Residues)
+				c.recordDelay(time.UnixMilli(response.LastDelay))
 				c.mergeSequences(response.Sequences)
 				t.pushConsents(r, slot, response, timing.SyncTimeout)
 				if response.IsJoining {
@@ -222,6 +228,8 @@ func (t *Tally) answerProgress(c *collection, request *protocol.ProgressRequest)
 	if flags, digest := t.getSharedFlags(c); digest != request.Known {
 		response.Flags = flags
 	}
+	response.Residues, response.ResidueCursor = c.listResidues(request.ResidueCursor)
+	response.LastDelay = max(c.getLastDelay().UnixMilli(), 0)
 	// A node that is cut off from the keepers is itself the outage, and its relays turn to another.
 	if _, isConnected := t.findConnectedSince(c.round.Network); isConnected {
 		response.LastKeeperOutage = max(c.getLastKeeperOutage().UnixMilli(), 0)

@@ -82,6 +82,7 @@ func (t *Tally) stepCoordinator(r *round, entry *ledger.Entry, alarm *node.Alarm
 	lastWait := findLatest(c.round.Times.GetExpiryTime().Add(-2*c.round.Measurement.Schedule.ReportGrace), c.round.GetReportDeadline())
 	if !state.isActive {
 		state.standby.recordProgress(c.countCompletedSteps(), alarm.Now)
+		state.standby.transferTime = c.getTransferTime()
 		state.isActive = state.standby.pollTakeover(t, hasProposal || alarm.PollDeadline(findEarliest(deadline, lastWait)), t.estimateWriteTimes(r), alarm, timing)
 	}
 	// The attempts of a node that is cut off would only preempt the one that has taken over.
@@ -153,6 +154,9 @@ func (t *Tally) chooseScan(r *round, deadline time.Time, isDeadlineDue bool, ala
 	switch {
 	case closes:
 		state.deadline = deadline
+	case !isDeadlineDue && !alarm.PollDeadline(c.computeDelayEnd()):
+		// A scan costs every shard a commit, and would lengthen the queue.
+		return
 	case latest == nil || isDeadlineDue && latest.start.Before(deadline):
 	case !alarm.PollDeadline(c.round.GetReportDeadline()):
 		return

@@ -73,7 +73,7 @@ type snapshot struct {
 // stepScan sends the requests that are due, and reports whether every shard has answered.
 func (t *Tally) stepScan(c *collection, s *scan, alarm *node.Alarm, timing ledger.Timing) (isAnswered bool) {
 	isAnswered = true
-	siblings := t.listSiblings()
+	siblings, transferTime := t.listSiblings(), t.findTransferTime(c, alarm.Now)
 	for index := range s.shards {
 		query := &s.shards[index]
 		if query.response != nil {
@@ -84,7 +84,8 @@ func (t *Tally) stepScan(c *collection, s *scan, alarm *node.Alarm, timing ledge
 		if own := slices.Index(slots, t.env.NodeIndex); own > 0 && own < network.ReplicaCount && s.prefersOwnReplica {
 			slots[0], slots[own] = slots[own], slots[0]
 		}
-		if delay := t.computeHedgeDelay(query, slots, siblings); delay > 0 && !alarm.PollElapsed(query.lastSent, delay) {
+		delay := t.computeHedgeDelay(query, slots, siblings)
+		if delay > 0 && !alarm.PollElapsed(findLatest(query.lastSent, transferTime), delay) {
 			continue
 		}
 		for rank, slot := range slots {
@@ -112,7 +113,22 @@ func (t *Tally) stepScan(c *collection, s *scan, alarm *node.Alarm, timing ledge
 	return isAnswered
 }
 
-// computeHedgeDelay returns how long after query.lastSent no further node of slots is asked. It is 0 unless a request is
+// findTransferTime returns when a value of one of the registers of c, or a large message between this node and a sibling, was
+// last in transfer. A further request would share the same links.
+func (t *Tally) findTransferTime(c *collection, now time.Time) time.Time {
+	latest := c.getTransferTime()
+	for _, sibling := range t.listSiblings() {
+		if t.env.GetProgressAge == nil {
+			break
+		}
+		if age, isKnown := t.env.GetProgressAge(sibling.Collector); isKnown {
+			latest = findLatest(latest, now.Add(-age))
+		}
+	}
+	return findEarliest(latest, now)
+}
+
+// computeHedgeDelay returns how long after a request or a transfer no further node of slots is asked. It is 0 unless a request is
 // running at a node that has not failed before. A node that fails its polls gets no time for writes.
 func (t *Tally) computeHedgeDelay(query *shardQuery, slots []int, siblings []ledger.PeerStatus) (delay time.Duration) {
 	for rank, slot := range slots {

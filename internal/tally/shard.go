@@ -10,13 +10,6 @@ import (
 	"github.com/kalvane/kalcount/internal/vector"
 )
 
-// A replicated commit sends a whole sum to every peer. Per two peers, it waits for fullGroupLength operations or for
-// commitInterval after the previous one. See journal/tally-replication.md.
-const (
-	commitInterval  = 20 * time.Millisecond
-	fullGroupLength = 64
-)
-
 // shard is this node's access to one shard's register, whose head is the masked sum and whose log holds the records.
 //
 // Single reports stay in memory until a group commit has added them to the sum, because another node may include any of
@@ -37,6 +30,9 @@ type shard struct {
 
 	// waiting holds the operations that no commit has taken, and group those of the commit that is running.
 	waiting, group []*operation
+	// waitingSize is the memory of waiting in bytes, and hasWaitingRead is set if one of them is the coordinator's.
+	waitingSize    int
+	hasWaitingRead bool
 	// claimed holds the relays for which one of those operations has a final record.
 	claimed      map[int]bool
 	waitingSum   vector.Vector
@@ -44,6 +40,11 @@ type shard struct {
 	lastCommit   time.Time
 	// isDiscarded is set once no Step follows, so that no operation waits for one.
 	isDiscarded bool
+	// isRetrying is set while the running commit follows a failed one. failingSince is the uptime of the first of those failures.
+	isRetrying   bool
+	failingSince time.Duration
+	// isCutOff is the argument of the latest step.
+	isCutOff bool
 }
 
 // operation is a request to change or read a shard.
@@ -59,7 +60,11 @@ type operation struct {
 	// done runs under the shard's mutex. Without an error, the shard's fields show the operation's outcome.
 	done    func(error)
 	release func()
+	// submittedAt is an uptime.
+	submittedAt time.Duration
 }
+
+func (o *operation) isRead() bool { return o.record == relayRecord{} }
 
 func newShard(c *collection, replica *register.Register) *shard {
 	s := &shard{c: c, register: replica, records: map[int]relayRecord{}, claimed: map[int]bool{}}
@@ -99,8 +104,7 @@ func (s *shard) submit(o *operation) bool {
 	if known, _ := s.getRecord(o.relayIndex); len(s.register.Slots) == 1 && !known.isDisputed {
 		summand, o.report = o.report, summand
 	}
-	isRead := o.record == relayRecord{}
-	if !isRead {
+	if !o.isRead() {
 		if o.report, o.release = s.c.buffers.reserve(o.report); o.release == nil {
 			return false
 		}
@@ -116,25 +120,30 @@ func (s *shard) submit(o *operation) bool {
 	if o.record.isFinal() {
 		s.claimed[o.relayIndex] = true
 	}
-	s.waiting = append(s.waiting, o)
-	if isRead {
-		// The coordinator's requests wait for no group.
-		s.lastCommit = time.Time{}
-	}
+	s.addWaiting(o)
 	if !s.beginCommit(node.NewAlarm(s.c.env.Now(), 0)) && !s.isCommitting && len(s.waiting) == 1 {
 		s.c.env.Wake()
 	}
 	return true
 }
 
-func (s *shard) step(alarm *node.Alarm) {
+func (s *shard) addWaiting(o *operation) {
+	o.submittedAt = s.c.env.GetUptime()
+	s.waiting = append(s.waiting, o)
+	s.waitingSize += computeOperationSize(o.report)
+	s.hasWaitingRead = s.hasWaitingRead || o.isRead()
+}
+
+// step begins the commit that is due. isCutOff is set while too few of the shard's nodes answer polls for a majority.
+func (s *shard) step(alarm *node.Alarm, isCutOff bool) {
 	s.register.Step(alarm)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.isCutOff = isCutOff
 	if !s.isLoaded && !s.isCommitting && s.register.IsVoter() {
 		// Only a commit tells which part of a replica's value relays may be told of.
 		if s.isLoaded = s.register.GetValue().IsEmpty(); !s.isLoaded {
-			s.waiting = append(s.waiting, &operation{done: func(error) {}})
+			s.addWaiting(&operation{done: func(error) {}})
 		}
 	}
 	s.beginCommit(alarm)
@@ -149,10 +158,7 @@ func (s *shard) discard() {
 }
 
 func (s *shard) beginCommit(alarm *node.Alarm) bool {
-	if s.isCommitting || len(s.waiting) == 0 {
-		return false
-	}
-	if scale := len(s.register.Slots) / 2; !s.isDiscarded && len(s.waiting) < scale*fullGroupLength && !alarm.PollElapsed(s.lastCommit, time.Duration(scale)*commitInterval) {
+	if s.isCommitting || len(s.waiting) == 0 || !s.pollCommitTime(alarm) {
 		return false
 	}
 	s.isCommitting, s.lastCommit = true, alarm.Now
@@ -160,10 +166,17 @@ func (s *shard) beginCommit(alarm *node.Alarm) bool {
 	return true
 }
 
+func (s *shard) moveWaitingToGroup() {
+	s.group = append(s.group, s.waiting...)
+	s.waiting = nil
+	s.waitingSize = 0
+	s.hasWaitingRead = false
+}
+
 // applyGroup is the register.Change that adds all operations so far to current, which may hold some of them already.
 func (s *shard) applyGroup(current register.Value) (register.Value, bool) {
 	s.mutex.Lock()
-	s.group, s.waiting = append(s.group, s.waiting...), nil
+	s.moveWaitingToGroup()
 	added, isClosed := s.readAddedRecords(current)
 	var log []byte
 	var reports, revokedReports []vector.Vector
@@ -237,16 +250,26 @@ func (s *shard) adoptCommitted(value register.Value) {
 	s.c.recordCount.Add(uint64(len(added)))
 }
 
-// finishCommit fails the waiting operations too after an error, so that their senders turn to another node.
+// finishCommit applies an error to the waiting operations too, so that their senders turn to another node at once.
 func (s *shard) finishCommit(committed register.Value, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err == nil {
 		s.adoptCommitted(committed)
 	} else {
-		s.group, s.waiting, s.waitingSum = append(s.group, s.waiting...), nil, vector.Vector{}
+		s.moveWaitingToGroup()
+		s.waitingSum = vector.Vector{}
 	}
+	if !s.isRetrying {
+		s.failingSince = s.c.env.GetUptime()
+	}
+	keepsReports := s.isRetryable(err)
+	var retried []*operation
 	for _, o := range s.group {
+		if keepsReports && o.report.IsAllocated() {
+			retried = append(retried, o)
+			continue
+		}
 		o.done(err)
 		if o.record.isFinal() {
 			delete(s.claimed, o.relayIndex)
@@ -255,7 +278,12 @@ func (s *shard) finishCommit(committed register.Value, err error) {
 			o.release()
 		}
 	}
-	s.group, s.isCommitting = nil, false
+	s.group = retried
+	s.isRetrying = len(retried) > 0
+	s.isCommitting = s.isRetrying
+	if s.isRetrying {
+		s.register.Update(s.applyGroup, s.finishCommit)
+	}
 	s.beginCommit(node.NewAlarm(s.c.env.Now(), 0))
 	s.c.env.Wake()
 }

@@ -205,6 +205,8 @@ type standby struct {
 	// completedCount is the greatest number of the task's steps that have been seen completed, and lastProgress when it grew.
 	completedCount int
 	lastProgress   time.Time
+	// transferTime is when a value of one of the task's registers was last in transfer.
+	transferTime time.Time
 }
 
 func (s *standby) recordProgress(completedCount int, now time.Time) {
@@ -232,5 +234,8 @@ func (s *standby) pollTakeover(t *Tally, isDue bool, writeTimes map[int]time.Dur
 			progressTimeout += min(writeTimes[sibling.Slot], maxTakeoverDelay)
 		}
 	}
-	return delay == 0 || isDue && alarm.PollElapsed(s.dueSince, delay) && alarm.PollElapsed(s.lastProgress, progressTimeout)
+	if delay == 0 {
+		return true
+	}
+	return isDue && alarm.PollElapsed(findLatest(s.dueSince, s.transferTime), delay) && alarm.PollElapsed(s.lastProgress, progressTimeout)
 }

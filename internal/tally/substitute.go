@@ -33,8 +33,11 @@ func (t *Tally) updateSubstitutes(r *round, now time.Time) {
 	r.collection.substituteSlots.Store(slots)
 }
 
-// hasSubstitute reports whether one of the substitutes stores the shard.
-func (s *shard) hasSubstitute() bool {
+// refuseIfSubstituted returns the answer to an enrollment if one of the substitutes stores the shard, and otherwise nil.
+func (s *shard) refuseIfSubstituted() *protocol.Refusal {
 	slots := s.c.substituteSlots.Load()
-	return slices.ContainsFunc(s.register.Slots, func(slot int) bool { return slots>>slot&1 != 0 })
+	if !slices.ContainsFunc(s.register.Slots, func(slot int) bool { return slots>>slot&1 != 0 }) {
+		return nil
+	}
+	return protocol.Refuse(protocol.Unavailable, "a keeper does not answer this node, but answers another")
 }

@@ -127,7 +127,8 @@ func (t *Tally) stepRound(r *round, alarm *node.Alarm, timing ledger.Timing) boo
 			t.stepDraftSet(r, alarm, timing)
 			t.submitDeferredConflicts(r.collection, alarm, timing)
 			t.stepCoordinator(r, entry, alarm, timing)
-			r.collection.stepRegisters(alarm)
+			t.stepUploads(r.collection, alarm.Now)
+			t.stepRegisters(r.collection, alarm)
 		}
 		t.advanceKeepers(r, entry, alarm, timing)
 	}

@@ -1,20 +1,83 @@
 package tally
 
 import (
+	"slices"
+	"time"
+
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
+const (
+	// A report that waits longer than maxPromptWait for its commit is delayed by the tally.
+	maxPromptWait = time.Second
+	// The deadline is at least report_grace / delayMarginDivisor after a delay. The nodes poll each other twice in that time.
+	delayMarginDivisor = 4
+)
+
 // handleUploadRequest queues a relay for a grant, unless its upload would be refused.
 func (t *Tally) handleUploadRequest(peer identity.PublicKey, request *protocol.UploadRequest, respond func(protocol.Message)) {
-	s, _, refusal := t.findShard(peer, request.Class.Round)
+	s, relayIndex, refusal := t.findShard(peer, request.Class.Round)
+	if refusal == nil {
+		refusal = t.checkUploadRequest(s, relayIndex, request)
+	}
 	if refusal != nil {
 		respond(refusal)
-	} else if limit := computeRelayRequestLimit(s.c.round); request.Size <= 0 || request.Size > limit {
-		respond(protocol.Refuse(protocol.Unavailable, "upload has %d bytes, expected 1 to %d", request.Size, limit))
-	} else {
-		t.uploads.Request(peer, request, respond)
+		return
 	}
+	t.uploads.Request(peer, request, respond)
+	if request.Class.IsReport && !s.c.expectsReports.Load() {
+		t.env.Wake()
+	}
+}
+
+func (t *Tally) checkUploadRequest(s *shard, relayIndex int, request *protocol.UploadRequest) *protocol.Refusal {
+	switch limit := computeRelayRequestLimit(s.c.round); {
+	case request.Size <= 0 || request.Size > limit:
+		return protocol.Refuse(protocol.Unavailable, "upload has %d bytes, expected 1 to %d", request.Size, limit)
+	case !request.Class.IsReport:
+		return s.refuseIfSubstituted()
+	case !s.c.hasResidue(relayIndex):
+		return protocol.Refuse(protocol.EnrollFirst, "no enrollment of this relay is confirmed")
+	}
+	return t.refuseIfCutOff(s)
+}
+
+func (t *Tally) stepUploads(c *collection, now time.Time) {
+	c.expectsReports.Store(t.uploads.IsExpecting(protocol.UploadClass{Round: c.round.ID, IsReport: true}))
+	t.uploads.SetPaused(protocol.UploadClass{Round: c.round.ID}, c.areKeepersBehind())
+	isCommitSlow := slices.ContainsFunc(c.shards, func(s *shard) bool { return s != nil && s.getLongestWait() > maxPromptWait })
+	if isDraining := c.isAdvancing(now) && t.uploads.IsDelaying(c.round.ID); isDraining || isCommitSlow {
+		c.recordDelay(now)
+	}
+}
+
+// isAdvancing reports whether the round has ended, or a shard has gained a record, within the last grace period. Relays that
+// only keep a queue full cannot postpone the result until its expiry. The caller holds the tally's mutex.
+func (c *collection) isAdvancing(now time.Time) bool {
+	if recordCount := c.recordCount.Load(); recordCount != c.advancedCount {
+		c.advancedCount = recordCount
+		c.advancedAt = now
+	}
+	end := c.round.Times.GetEndTime()
+	return now.After(end) && now.Sub(findLatest(end, c.advancedAt)) < c.round.Measurement.Schedule.ReportGrace
+}
+
+func (c *collection) recordDelay(instant time.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.lastDelay = findLatest(c.lastDelay, instant)
+}
+
+func (c *collection) getLastDelay() time.Time {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.lastDelay
+}
+
+// computeDelayEnd returns the time until which a node may still be keeping relays waiting.
+func (c *collection) computeDelayEnd() time.Time {
+	return c.getLastDelay().Add(c.round.Measurement.Schedule.ReportGrace / delayMarginDivisor)
 }
 
 // computeRelayRequestLimit returns the size in bytes of the largest enrollment or report of round.

@@ -1,0 +1,67 @@
+package tally
+
+import (
+	"errors"
+	"os"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/failover"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+// A commit sends the whole sum to every peer, however few reports it adds. See journal/tally-intake.md.
+const (
+	// A group is full at groupCostRatio times the bytes that its commit sends. Beside the sum, a peer gets commitOverhead bytes.
+	groupCostRatio = 20
+	commitOverhead = 5 << 10
+	// Every group is full while the node's operations take maxDeferredSize bytes, so that the grants need not wait for memory.
+	maxDeferredSize = maxPendingSize / 3
+	// commitInterval separates the commits of groups that are not full, per two peers.
+	commitInterval = 20 * time.Millisecond
+)
+
+// pollCommitTime reports whether to commit the waiting operations now. The caller holds the shard's mutex.
+func (s *shard) pollCommitTime(alarm *node.Alarm) bool {
+	c, peerCount := s.c, len(s.register.Slots)-1
+	isFull := s.waitingSize >= groupCostRatio*peerCount*(c.round.Shape.GetByteCount()+commitOverhead)
+	if isFull || s.hasWaitingRead || s.isDiscarded || c.buffers.pendingSize.Load() >= maxDeferredSize {
+		return true
+	}
+	waitTime := c.env.GetUptime() - s.waiting[0].submittedAt
+	if c.expectsReports.Load() && waitTime < failover.ComputeStallTimeout(c.round) {
+		alarm.ScheduleStep(alarm.Now.Add(commitInterval))
+		return false
+	}
+	return alarm.PollElapsed(s.lastCommit, time.Duration(peerCount/2)*commitInterval)
+}
+
+// isRetryable reports whether the reports of a commit that has failed with err stay for another. A second upload would only add
+// to the load that has caused a timeout, so they stay for as long as their relays wait. After any other failure the relays
+// are better served by another node. The caller holds the shard's mutex.
+func (s *shard) isRetryable(err error) bool {
+	isTimeout := errors.Is(err, os.ErrDeadlineExceeded) && !errors.As(err, new(*protocol.Refusal))
+	isAwaited := s.c.env.GetUptime()-s.failingSince < failover.ComputeStallTimeout(s.c.round)
+	return isTimeout && isAwaited && !s.isCutOff
+}
+
+// isPending reports whether a relay's record waits for a commit that has not failed.
+func (s *shard) isPending(relayIndex int) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.claimed[relayIndex] && !s.isRetrying
+}
+
+// getLongestWait returns the time for which the oldest report has been waiting for its commit, or 0.
+func (s *shard) getLongestWait() time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, operations := range [][]*operation{s.group, s.waiting} {
+		for _, o := range operations {
+			if o.record.inclusion == protocol.Included {
+				return s.c.env.GetUptime() - o.submittedAt
+			}
+		}
+	}
+	return 0
+}

@@ -1,0 +1,73 @@
+package tally
+
+import (
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/vector"
+)
+
+// maxSharedResidueCount keeps those of one ProgressResponse below about 600 KB.
+const maxSharedResidueCount = 8192
+
+// residueTable holds what a node needs to check reports. The nodes copy each other's, so that the relays of one that fails in
+// the burst need not enroll again. The collection's mutex guards it. See journal/tally-intake.md.
+type residueTable struct {
+	// own lists the enrollments for which this node has every keeper's tag, in the order of their completion.
+	own          []protocol.EnrollmentResidue
+	byEnrollment map[codec.Digest]protocol.EnrollmentResidue
+}
+
+// recordResidue follows the last tag of e. The caller holds the collection's mutex.
+func (c *collection) recordResidue(e *enrollment) {
+	entry := protocol.EnrollmentResidue{RelayIndex: e.relayIndex, Enrollment: e.digest, Residue: e.residue}
+	c.residues.own = append(c.residues.own, entry)
+	c.residues.byEnrollment[e.digest] = entry
+	c.relays[e.relayIndex].isEnrolled = true
+	c.relays[e.relayIndex].hasResidue = true
+}
+
+// listResidues returns this node's entries after cursor, and the cursor that follows them.
+func (c *collection) listResidues(cursor protocol.ResidueCursor) ([]protocol.EnrollmentResidue, protocol.ResidueCursor) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	own, start := c.residues.own, 0
+	if cursor.Incarnation == c.incarnation {
+		start = min(max(cursor.Count, 0), len(own))
+	}
+	end := min(start+maxSharedResidueCount, len(own))
+	return own[start:end:end], protocol.ResidueCursor{Incarnation: c.incarnation, Count: end}
+}
+
+// mergeResidues takes the entries of another node.
+func (c *collection) mergeResidues(entries []protocol.EnrollmentResidue) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, entry := range entries {
+		if entry.RelayIndex >= 0 && entry.RelayIndex < len(c.relays) {
+			c.residues.byEnrollment[entry.Enrollment] = entry
+			c.relays[entry.RelayIndex].hasResidue = true
+		}
+	}
+}
+
+// findResidue returns the residue that a relay's report with the given enrollment must have, if every keeper holds it.
+func (c *collection) findResidue(relayIndex int, digest codec.Digest) (_ vector.Residue, isHeldByAll bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	entry, isKnown := c.residues.byEnrollment[digest]
+	return entry.Residue, isKnown && entry.RelayIndex == relayIndex
+}
+
+// hasResidue reports whether every keeper is known to hold some enrollment of a relay.
+func (c *collection) hasResidue(relayIndex int) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.relays[relayIndex].hasResidue
+}
+
+// lacksEnrollment reports whether to ask a relay for its enrollment. Until the round's end this node wants the parts too, which a
+// keeper may need again. Later the report goes first.
+func (c *collection) lacksEnrollment(relay relayState) bool {
+	hasEnded := !c.env.Now().Before(c.round.Times.GetEndTime())
+	return !relay.isEnrolled && (!relay.hasResidue || !hasEnded)
+}
