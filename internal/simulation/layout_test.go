@@ -64,7 +64,7 @@ role = "guard"
 event = "stream"
 field = "client"
 epsilon = 4
-bits = 1024
+bits = %d
 expected_total = 10
 `
 )
@@ -75,6 +75,8 @@ type layout struct {
 	relayCount int
 	// nodeCounts has the tally's number of nodes, followed by each keeper's.
 	nodeCounts []int
+	// sketchBitCount is 0 for a report that fits in one packet.
+	sketchBitCount int
 }
 
 // collector is one party. Its hosts share key.
@@ -137,7 +139,7 @@ func (s *simulator) drawLayout() layout {
 
 func (s *simulator) buildMeasurement(schedule measurement.Schedule, epsilon int) *measurement.Measurement {
 	text := fmt.Sprintf(measurementTemplate, schedule.RoundDuration, schedule.EnrollWindow, schedule.ReportGrace, schedule.PublishTimeout,
-		schedule.GetMaxSourceGap(), epsilon, eventBinCount)
+		schedule.GetMaxSourceGap(), epsilon, eventBinCount, s.sketchBitCount)
 	parsed, err := measurement.Parse("measurement.toml", []byte(text))
 	if err != nil {
 		s.t.Fatal(err)
@@ -162,6 +164,7 @@ func (s *simulator) buildNetwork() {
 		drawn = *s.profile.layout
 	}
 	s.schedule = drawn.schedule
+	s.sketchBitCount = cmp.Or(drawn.sketchBitCount, 1024)
 	s.now = -s.schedule.EnrollWindow - s.schedule.ReportGrace/2
 	s.startedAt, s.successorInstalledAt = s.now, s.now
 	s.writeLog("simulator", "profile %s, %+v", s.profile.name, drawn)

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"errors"
+	"os"
 	"slices"
 	"time"
 
@@ -17,7 +18,7 @@ const (
 
 var (
 	errConnectionLost = errors.New("connection is lost")
-	errTimeout        = errors.New("call has timed out")
+	errTimeout        = os.ErrDeadlineExceeded
 )
 
 // networkConditions holds the faults of the network.
@@ -41,8 +42,10 @@ type call struct {
 	callee  *host
 	request protocol.Message
 	// encoded is nil for a poll that is passed as a value.
-	encoded    []byte
-	sentAt     time.Duration
+	encoded []byte
+	sentAt  time.Duration
+	// progressAt is sentAt, or when a transfer of the call last advanced.
+	progressAt time.Duration
 	done       func(protocol.Message, error)
 	isComplete bool
 }
@@ -172,7 +175,7 @@ func (p *process) callHost(callee *host, request protocol.Message, timeout time.
 		s.reportViolation("contract", "%s sends %T to an address that its collector has never had", p.name, request)
 		return
 	}
-	c := &call{caller: p, callee: callee, request: request, sentAt: s.now, done: done}
+	c := &call{caller: p, callee: callee, request: request, sentAt: s.now, progressAt: s.now, done: done}
 	if s.encodesPolls || !isPoll(request) {
 		c.encoded = protocol.EncodeMessage(request)
 		c.observeRequest()
@@ -181,8 +184,8 @@ func (p *process) callHost(callee *host, request protocol.Message, timeout time.
 		c.fail(nil)
 		return
 	}
-	c.complete(timeout, nil, errTimeout)
-	c.transmit(true, c.serve)
+	c.expireAfter(timeout)
+	c.send(true, len(c.encoded), c.serve)
 	if s.drawCondition(s.conditions.duplicateProbability, "duplicated") {
 		// Nobody waits for the answer to the duplicate, which arrives late.
 		duplicate := &call{caller: p, callee: callee, request: request, encoded: c.encoded, isComplete: true}
@@ -205,10 +208,12 @@ func (c *call) serve() {
 		isAnswered = true
 		server.served = slices.DeleteFunc(server.served, func(other *call) bool { return other == c })
 		c.observeResponse(response)
+		var encoded []byte
 		if c.encoded != nil {
-			response = server.decodeMessage(protocol.EncodeMessage(response))
+			encoded = protocol.EncodeMessage(response)
+			response = server.decodeMessage(encoded)
 		}
-		c.transmit(false, func() { c.complete(0, response, nil) })
+		c.send(false, len(encoded), func() { c.complete(0, response, nil) })
 	}
 	server.runAfter(0, func() {
 		switch peer := c.caller.key.Public(); {

@@ -16,6 +16,8 @@ func (p *process) startRole() {
 		Runtime: p, Key: p.key, NodeIndex: p.slot, Store: store{p}, Logger: p.newLogger(), DrawNoiseSeed: p.drawTallyNoiseSeed,
 		GetSettings: func() *node.Settings { return p.settings },
 	}
+	env.GetProgressAge = p.getProgressAge
+	env.CountReceivedBytes = p.countReceivedBytes
 	switch p.role {
 	case relayRole:
 		options := relay.Options{Masker: masker{p}, RawClock: p.getRawClock()}

@@ -73,6 +73,7 @@ type simulator struct {
 	// schedule is that of the first measurement. Later ones differ from it in round duration only.
 	schedule               measurement.Schedule
 	hasRoundDurationChange bool
+	sketchBitCount         int
 	startedAt              time.Duration
 	hosts                  []*host
 	// collectors starts with the first generation's tally, followed by its keepers.
@@ -83,6 +84,7 @@ type simulator struct {
 	sourceCount int
 
 	conditions networkConditions
+	links      links
 	// encodesPolls is false in most schedules, whose polls then skip the codec and have the least latency, so that one
 	// Step follows all their responses. That halves the run time. See journal/deterministic-simulation.md.
 	encodesPolls bool

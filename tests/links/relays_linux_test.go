@@ -123,6 +123,10 @@ func (r *relayRuntime) Wake() {
 }
 
 func (r *relayRuntime) Call(peer network.Collector, request protocol.Message, timeout time.Duration, done func(protocol.Message, error)) {
+	if upload, isUpload := request.(*protocol.UploadRequest); isUpload && upload.Class.IsReport && upload.Class.Round != r.traffic.round {
+		go done(protocol.Refuse(protocol.Rejected, "only a compressed schedule has a second burst this soon"), nil)
+		return
+	}
 	r.traffic.recordRequest(r.index, peer.Address, request)
 	r.client.Call(peer, request, timeout, func(response protocol.Message, err error) {
 		r.traffic.recordOutcome(r.index, request, response, err)
