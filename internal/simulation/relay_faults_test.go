@@ -16,7 +16,7 @@ var relayFaults = append([]fault{
 	newRelayFault("relay reboot", isContinuous, func(h *host) { h.reboot(func(time.Duration) {}) }),
 	newRelayFault("relay reboot with a clock step", isContinuous, (*host).rebootWithStep),
 	newRelayFault("relay crash with its daemons", isContinuous, (*host).crashMachine),
-	newRelayFault("relay crash after a late enrollment", isContinuous, (*host).crashAfterLateEnrollment),
+	newRelayFault("relay crash after a late enrollment", nil, (*host).crashAfterLateEnrollment),
 	newRelayFault("relay memory snapshot", func(h *host) bool { return h.process != nil }, (*host).revertMemory),
 	newRelayFault("relay memory snapshot with advancing clocks", isContinuous, func(h *host) {
 		h.identity.hiddenRevertCount++
