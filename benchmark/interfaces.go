@@ -116,25 +116,33 @@ func (b *benchmark) writeEvents(path string, eventCount int) (circuitCount int64
 	return circuitCount, os.WriteFile(path, lines, 0o600)
 }
 
-// measureSend checks the published totals, which have real noise, to six standard deviations.
-func (b *benchmark) measureSend(ctx context.Context) error {
+// startCountingNetwork returns a network with little noise, once its relays count in round.
+func (b *benchmark) startCountingNetwork(ctx context.Context, name string, schedule measurement.Schedule) (*localNetwork, api.Round, error) {
 	m := measurement.Default()
-	m.Schedule = newShortSchedule(shortRoundDuration)
+	m.Schedule = schedule
 	for index := range m.Statistics {
 		m.Statistics[index].UserBound = 1
 	}
-	n, err := b.createNetwork(ctx, "send", m)
+	var round api.Round
+	n, err := b.createNetwork(ctx, name, m)
+	if err != nil {
+		return nil, round, err
+	}
+	if _, err = n.startNodes(); err == nil {
+		round, err = n.waitForRound(time.Now().Add(schedule.RoundDuration+2*shortEnrollWindow), "counting")
+	}
+	if err != nil {
+		n.stopNodes()
+	}
+	return n, round, err
+}
+
+func (b *benchmark) measureSend(ctx context.Context) error {
+	n, round, err := b.startCountingNetwork(ctx, "send", newShortSchedule(shortRoundDuration))
 	if err != nil {
 		return err
 	}
 	defer n.stopNodes()
-	if _, err := n.startNodes(); err != nil {
-		return err
-	}
-	round, err := n.waitForRound(time.Now().Add(2*shortRoundDuration), "counting")
-	if err != nil {
-		return err
-	}
 	var expected int64
 	for _, eventCount := range []int{1, b.scaleCount(5_000_000, 100_000)} {
 		path := b.getPath("events.jsonl")
@@ -151,6 +159,11 @@ func (b *benchmark) measureSend(ctx context.Context) error {
 			return err
 		}
 	}
+	return n.checkCircuitTotal(round, expected)
+}
+
+// checkCircuitTotal checks the totals from round until now, which have real noise, to six standard deviations.
+func (n *localNetwork) checkCircuitTotal(round api.Round, expected int64) (err error) {
 	var actual int64
 	var variance float64
 	for instant, end := round.Start, time.Now(); instant.Before(end); instant = round.End {

@@ -37,6 +37,9 @@ type benchmark struct {
 	prio3         []prio3Figures
 	primitives    *primitiveFigures
 	interfaceRows [][]string
+	producerRows  [][]string
+	// idleFollowerFraction is of one core.
+	idleFollowerFraction float64
 }
 
 type part struct {
@@ -49,6 +52,7 @@ var parts = []part{
 	{"primitives", (*benchmark).measurePrimitives},
 	{"prio3", (*benchmark).measurePrio3},
 	{"events", (*benchmark).measureEvents},
+	{"producers", (*benchmark).measureProducers},
 	{"relay", (*benchmark).measureRelay},
 	{"network", (*benchmark).measureNetwork},
 	{"interfaces", (*benchmark).measureInterfaces},

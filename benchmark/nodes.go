@@ -32,6 +32,9 @@ type localNetwork struct {
 	cancel       context.CancelCauseFunc
 	releasePorts func()
 	processes    sync.WaitGroup
+	// startNodes sets relayProcesses and sources, by relay.
+	relayProcesses []*nodeProcess
+	sources        []*client.Client
 }
 
 type nodeProcess struct {
@@ -113,14 +116,22 @@ func (n *localNetwork) startNodes() (relays []*nodeProcess, err error) {
 		if err != nil {
 			return nil, err
 		}
-		source, err := client.Open(n.GetPath(relay.Name, layout.EventSocket), client.Options{OnUncounted: func(string) {}})
+		source, err := n.openIdleSource(relay.Name)
 		if err != nil {
 			return nil, err
 		}
-		context.AfterFunc(n.ctx, func() { _ = source.Close(n.ctx) }) // The source has no event to lose.
-		relays = append(relays, process)
+		n.relayProcesses = append(n.relayProcesses, process)
+		n.sources = append(n.sources, source)
 	}
-	return relays, nil
+	return n.relayProcesses, nil
+}
+
+func (n *localNetwork) openIdleSource(relayName string) (*client.Client, error) {
+	source, err := client.Open(n.GetPath(relayName, layout.EventSocket), client.Options{OnUncounted: func(string) {}})
+	if err == nil {
+		context.AfterFunc(n.ctx, source.Abort)
+	}
+	return source, err
 }
 
 func (n *localNetwork) getURL(collectorIndex int) string {

@@ -34,6 +34,8 @@ func formatMebibytes(byteCount int64) string {
 	return fmt.Sprintf("%.1f MiB", float64(byteCount)/mebibyte)
 }
 
+func formatPercent(fraction float64) string { return fmt.Sprintf("%.2g%%", 100*fraction) }
+
 func formatKilobytes(byteCount float64) string { return fmt.Sprintf("%.1f KB", byteCount/1000) }
 
 func (b *benchmark) getRoundSize() roundSize {
@@ -46,6 +48,7 @@ func (b *benchmark) formatReport(isBrief bool) string {
 	details := formatTable("Primitive | One core | Per core, all busy", b.listPrimitiveRows()) +
 		formatTable("Roofline | One core | All cores busy", b.listRooflineRows()) +
 		formatTable("Prio3SumVec, per report | Client | Leader | Each helper | Upload", b.listPrio3Rows()) +
+		formatTable("Events from | Sender's core | One core, with the relay | Wall time", b.producerRows) +
 		formatTable("Interface | Input | Wall time | Resources", b.interfaceRows)
 	targets := formatTable("Figure | Measured | Target | Met | Roofline | Peers", b.listTargetRows())
 	if targets == "" {
@@ -167,8 +170,11 @@ func (b *benchmark) listTargetRows() (rows [][]string) {
 	if r := b.relay; r != nil {
 		addRow("relay CPU per round", formatSeconds, r.roundSeconds, 5e-3, roofline.relay, "PrivCount 254 ms"+prio3.relay)
 		addDetail(fmt.Sprint("plus idle for ", b.roundDuration), r.idleFraction*b.roundDuration.Seconds(), "")
-		addRow("relay idle CPU", func(fraction float64) string { return fmt.Sprintf("%.2g%%", 100*fraction) }, r.idleFraction, 0.001, "", "")
+		addRow("relay idle CPU", formatPercent, r.idleFraction, 0.001, "", "")
 		addRow("relay memory", formatMemory, float64(r.peakResidentBytes), 20*mebibyte, "", "PrivCount 72 MiB")
+	}
+	if b.producerRows != nil {
+		addRow("idle follower CPU", formatPercent, b.idleFollowerFraction, 0.0003, "", "")
 	}
 	if e := b.events; e != nil {
 		rows = append(rows, []string{

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bufio"
 	"context"
 	"fmt"
 	"net"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/stream"
 	"github.com/kalvane/kalcount/internal/stream/runfile"
 	"github.com/kalvane/kalcount/internal/stream/streamtest"
 	"github.com/kalvane/kalcount/tests/knownissue"
@@ -107,6 +109,45 @@ func TestEventThatDoesNotFitBreaksTheChainAndLeavesTheRunFile(t *testing.T) {
 			t.Errorf("the run file has changed: %v", err)
 		}
 	}
+}
+
+func TestBurstBeyondTheBufferIsSplitIntoFramesOfOneSecond(t *testing.T) {
+	relay := streamtest.StartRelay(t, streamtest.Behavior{})
+	c := openClient(t, relay, Options{Now: new(testClock).getTime, BufferBytes: 65 << 20, BlockTimeout: time.Minute})
+	events := slices.Repeat([]string{largeEvent}, 2400)
+	sendEvents(t, c, events...)
+	assert.RequireNoError(t, c.Close(t.Context()))
+	record := relay.GetRecord()
+	record.ExpectComplete(t, events...)
+	if len(record.Heartbeats) != 3 {
+		t.Errorf("the heartbeats are %+v, expected two frames", record.Heartbeats)
+	}
+}
+
+func TestFullBufferWaitsOnlyWhileTheRelayIsReading(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		clientSide, relaySide := net.Pipe()
+		clock := &testClock{}
+		dial := func(context.Context, string) (net.Conn, error) { return clientSide, nil }
+		c := openClient(t, streamtest.NewRelay(t), Options{Dial: dial, Now: clock.getTime, BufferBytes: MinBufferBytes, ConnectTimeout: 1})
+		go func() {
+			reader := bufio.NewReader(relaySide)
+			_, _ = reader.ReadBytes('\n') // Receipts omit the hello.
+			for range 40 {
+				line, _ := reader.ReadBytes('\n')
+				time.Sleep(10 * time.Millisecond)
+				_, _ = relaySide.Write(stream.Append(nil, stream.Received(len(line))))
+			}
+		}()
+		for index := range 40 {
+			clock.stepBy(time.Second)
+			sendEvents(t, c, largeEvent)
+			if count := c.GetStatus().DiscardedCount; index == 20 && count > 0 || index == 39 && count == 0 {
+				t.Errorf("%d of %d events are discarded, and the relay reads 19", count, index+1)
+			}
+		}
+	})
 }
 
 func TestBlockingModeWaitsForTheRelay(t *testing.T) {

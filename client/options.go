@@ -58,8 +58,8 @@ type Options struct {
 	// downtime during a restart. A batch fails if it is open for longer. Default: DefaultRetention.
 	Retention time.Duration
 	// BufferBytes bounds the memory for events that the relay has not received, which is allocated on demand. It must
-	// exceed one second of events. A larger batch is streamed, and fails if its connection or its round ends meanwhile.
-	// Default: DefaultBufferBytes.
+	// exceed one second of events, or 65 MiB. A larger batch is streamed, and fails if its connection or its round ends
+	// meanwhile. Default: DefaultBufferBytes.
 	BufferBytes int
 	// BlockTimeout, if positive, selects blocking mode: when the buffer is full, Send waits up to this long for the
 	// relay, and does not discard the oldest frame. When the wait expires, the event is lost, and with it the round or

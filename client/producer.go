@@ -10,6 +10,14 @@ import (
 	"github.com/kalvane/kalcount/internal/stream/runfile"
 )
 
+const (
+	// maxFrameBytes is the size at which a second gets a further frame, because the buffer is freed only by frames. That
+	// shows in the sequence numbers, so it is far above any relay's load: about a million events a second.
+	maxFrameBytes = 64 << 20
+	// maxWritePause is the time without a write after which the relay no longer counts as reading.
+	maxWritePause = 100 * time.Millisecond
+)
+
 // producer dates, numbers and checksums a source's events. The buffer's mutex guards its fields.
 type producer struct {
 	*Client
@@ -140,6 +148,10 @@ func (p *producer) admitEvent(byteCount int) (tick int64, err error) {
 	if !p.options.Undated {
 		p.writeDueHeartbeat(p.options.Now())
 	}
+	if open := &p.frames[len(p.frames)-1]; p.buffer.GetEnd()-open.offset > maxFrameBytes {
+		// With its predecessor's time, this heartbeat is never a round's cut.
+		p.writeHeartbeat(time.UnixMilli(open.position.TimeMilliseconds), false)
+	}
 	open := &p.frames[len(p.frames)-1]
 	tick = open.position.TimeMilliseconds / 1000
 	if err != nil {
@@ -152,10 +164,11 @@ func (p *producer) admitEvent(byteCount int) (tick int64, err error) {
 	return tick, err
 }
 
+// makeSpace slows a burst down to the speed of a relay that is reading. Otherwise it discards the oldest frames.
 func (p *producer) makeSpace(byteCount int) error {
+	p.blockedCount++
+	defer func() { p.blockedCount-- }()
 	if p.options.BlockTimeout > 0 {
-		p.blockedCount++
-		defer func() { p.blockedCount-- }()
 		return p.waitForSpace(byteCount, p.options.BlockTimeout)
 	}
 	for !p.hasSpace(byteCount) {
@@ -163,7 +176,11 @@ func (p *producer) makeSpace(byteCount int) error {
 		if index == len(p.frames) {
 			return ErrDiscarded
 		}
-		p.discardFrameBefore(index)
+		if timeout := maxWritePause - p.buffer.ComputeStallDuration(); timeout <= 0 {
+			p.discardFrameBefore(index)
+		} else if err := p.waitForSpace(byteCount, timeout); !errors.Is(err, ErrBlockTimeout) {
+			return err
+		}
 	}
 	return nil
 }

@@ -13,10 +13,10 @@ import (
 )
 
 // Send records one event, a JSON object, and returns its tick: the Unix second that decides its round, or 0 in a batch.
-// It copies line, and does not wait for the relay, except in a batch or with Options.BlockTimeout once the buffer is full.
+// It copies line. It waits only if the buffer is full: in a batch, with Options.BlockTimeout, or while the relay is reading.
 //
 // The relay validates the line; see Options.OnRejected. Whatever line holds, it is exactly one event line on the socket.
-// The error wraps ErrClosed, ErrBlockTimeout or ErrRefused, or ErrDiscarded if the current second alone has outgrown
+// The error wraps ErrClosed, ErrBlockTimeout or ErrRefused, or ErrDiscarded if the open frame alone has outgrown
 // Options.BufferBytes.
 func (c *Client) Send(line []byte) (int64, error) {
 	byteCount := min(len(line)+2, stream.MaxEventBytes)

@@ -145,9 +145,10 @@ func TestHeartbeatOfAStalledPipeSeparatesEarlierSecondsFromLaterEvents(t *testin
 	relay.WaitUntil(hasHeartbeat)
 	var writeStarts, writeEnds []time.Time
 	for index := range 500 {
-		if index%130 == 0 {
+		switch index % 130 {
+		case 0:
 			send.sendSignal(syscall.SIGSTOP)
-		} else if index%130 == 105 {
+		case 105:
 			send.sendSignal(syscall.SIGCONT)
 		}
 		writeStarts = append(writeStarts, time.Now())

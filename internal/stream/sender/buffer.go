@@ -5,6 +5,7 @@ import (
 	"io"
 	"iter"
 	"sync"
+	"time"
 )
 
 const (
@@ -31,6 +32,8 @@ type Buffer struct {
 	// discardedBytes were written to the current connection and then discarded. The next receipts cover those first.
 	discardedBytes int64
 	isEnded        bool
+	// progressAt is the latest time at which a write began, or a flush found every earlier one written.
+	progressAt time.Time
 	// DropsWrittenBytes is for an output without receipts. Those bytes cannot be sent again.
 	DropsWrittenBytes bool
 	// changed is closed by NotifyWaiters. It is nil without a waiter.
@@ -80,9 +83,15 @@ func (b *Buffer) listSegments(from, until int64) iter.Seq[[]byte] {
 
 // Flush lets WriteFlushed write all buffered bytes.
 func (b *Buffer) Flush() {
+	if b.written == b.flushed {
+		b.progressAt = time.Now()
+	}
 	b.flushed = b.end
 	b.NotifyWaiters()
 }
+
+// ComputeStallDuration returns the time since the output has last made progress.
+func (b *Buffer) ComputeStallDuration() time.Duration { return time.Since(b.progressAt) }
 
 // EndInput flushes the buffer for the last time.
 func (b *Buffer) EndInput() {
@@ -151,6 +160,7 @@ func (b *Buffer) writeBlock(output io.Writer) error {
 	}
 	defer clear(block)
 	b.written += int64(len(block))
+	b.progressAt = time.Now()
 	if b.DropsWrittenBytes {
 		b.eraseUntil(b.written)
 	}

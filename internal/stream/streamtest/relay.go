@@ -19,11 +19,14 @@ import (
 	"github.com/kalvane/kalcount/internal/stream/runfile"
 )
 
+// The fixed values of a Relay.
 const (
 	// Key and SourceName are those of a Relay's run file.
-	Key, SourceName = "3b6a27bcceb6a42d", "daemon-1"
+	Key        = "3b6a27bcceb6a42d"
+	SourceName = "daemon-1"
 	// RejectionCause answers a line that is no JSON object, and WarningCause one that contains "misspelled".
-	RejectionCause, WarningCause = "not a JSON object", "a field is missing"
+	RejectionCause = "not a JSON object"
+	WarningCause   = "a field is missing"
 
 	waitTimeout = 30 * time.Second
 )
