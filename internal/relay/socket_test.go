@@ -93,6 +93,7 @@ func BenchmarkSocketEvents(b *testing.B) {
 	d.kill()
 	endSecond := f.rounds[0].Times.End - startSecond
 	f.advanceBy(time.Duration(endSecond) * time.Second)
+	f.advanceTo(float64(endSecond + 2))
 	lines, circuitCount := generateEvents(eventsPerFrame)
 	frameCount := int64(b.N+eventsPerFrame-1) / eventsPerFrame
 	b.ReportAllocs()

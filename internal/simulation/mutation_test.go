@@ -38,7 +38,8 @@ var mutations = []mutation{
 	{"relay forgets batch IDs", "relays", "clean restart|replay", "exact", "relay/batch.go", "round.Batches[s.batch.id] = decision", ""},
 
 	{"fencing lets the last chain win", "relays", "", "exact", "protocol/chain.go", "return c, false", "return offered, true"},
-	{"fencing acknowledges before keepers hold", "relays", "late enrollment", "exact", "relay/frames.go", "round.Phase.awaitsCollectors() ||", ""},
+	{"fencing acknowledges before keepers hold", "relays", "late enrollment", "exact", "relay/batch.go",
+		"r.withholdsReplies(round):\n\t\treturn false\n\tcase !round.IsHeld ||", ""},
 	{"fencing sends no conflict notice", "relays", "", "exact", "relay/submission.go", "case phase == refused &&", "case false &&"},
 	{"checkpoint has the live masks", "relays", "", "fresh masks", "relay/checkpoint.go",
 		"r.addLayer(round, maskedVector{round.masked, *round.enrollment})", "(maskedVector{round.masked, *round.enrollment}), error(nil)"},
