@@ -48,8 +48,10 @@ type Selector struct {
 	probes map[string]time.Time
 	// answeredAt is the time of the latest answer of any kind from the node in use.
 	answeredAt, heartbeatAt time.Time
-	// roundTrip is the shortest time in which the node in use has answered a probe. One in a burst takes far longer.
+	// roundTrip is the shortest time in which the node in use has answered. A request in a burst takes far longer.
 	roundTrip time.Duration
+	// minRoundTrip is the same for any node. After a failover, roundTrip includes a handshake on a full link.
+	minRoundTrip time.Duration
 	// The search begins at the address with index searchStart. It probes the next once searchDelay has passed since searchedAt.
 	searchStart, attemptCount int
 	searchedAt                time.Time
@@ -177,9 +179,12 @@ func (s *Selector) EndProbe(address string, err error, isWaiting bool) {
 	case err != nil && s.Address == address:
 		s.Leave(err)
 	case err == nil && s.Address == address:
-		s.answeredAt, s.roundTrip = now, min(s.roundTrip, roundTrip)
+		s.answeredAt = now
 	case err == nil && (s.Address == "" || isBetter):
 		s.Address, s.answeredAt, s.roundTrip, s.LastError = address, now, roundTrip, nil
+	}
+	if err == nil {
+		s.RecordRoundTrip(address, roundTrip)
 	}
 }
 
@@ -190,8 +195,9 @@ func (s *Selector) RecordAnswer(address string) {
 	}
 }
 
-// RecordRoundTrip takes the time in which the node at address has answered a request other than a probe.
+// RecordRoundTrip takes the time in which the node at address has answered a request.
 func (s *Selector) RecordRoundTrip(address string, roundTrip time.Duration) {
+	s.minRoundTrip = min(cmp.Or(s.minRoundTrip, roundTrip), roundTrip)
 	if address == s.Address {
 		s.roundTrip = min(s.roundTrip, roundTrip)
 	}

@@ -42,7 +42,7 @@ func (u *Upload) BuildRequest(s *Selector, round *protocol.Round, upload protoco
 	_, isReport := upload.(*protocol.Report)
 	return &protocol.UploadRequest{
 		Class: protocol.UploadClass{Round: round.ID, IsReport: isReport},
-		Size:  protocol.EstimateMessageSize(upload), RoundTrip: s.roundTrip, HoldTime: u.HoldTime,
+		Size:  protocol.EstimateMessageSize(upload), RoundTrip: s.minRoundTrip, HoldTime: u.HoldTime,
 	}
 }
 

@@ -136,7 +136,7 @@ func TestBurstFillsTheLinkWithFewUploads(t *testing.T) {
 		"136 kbit/s":                 {17_000, fast, 0, 40, reportSize, 0, 7},
 		"10 Mbit/s":                  {10 * megabit, fast, 0, 1000, reportSize, 0, 20},
 		"10 Mbit/s, distant":         {10 * megabit, fast, distant, 1000, reportSize, 0, 80},
-		"10 Mbit/s, enrollments":     {10 * megabit, fast, distant, 3000, 8000, 0, 200},
+		"10 Mbit/s, enrollments":     {10 * megabit, fast, distant, 3000, 8000, 0, 250},
 		"10 Mbit/s, slow relays":     {10 * megabit, fast, distant, 1000, reportSize, 5, 280},
 		"50 Mbit/s, slow relays":     {50 * megabit, fast, 0, 2000, reportSize, 5, 500},
 		"50 Mbit/s, all at 256 kbit": {50 * megabit, 32_000, 0, 2000, reportSize, 0, 800},

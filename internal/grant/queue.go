@@ -19,10 +19,10 @@ const (
 	maxReportBacklog, maxEnrollmentBacklog = 64 << 20, 32 << 20
 	// updateInterval is that of the measurements while a relay waits.
 	updateInterval = 50 * time.Millisecond
-	// An upload has no slot while none of its bytes has arrived for stallTimeout. It also loses its slot once its fair share
-	// of the link would have carried it maxShareRatio times, because the relay's own link is then the slow one.
-	stallTimeout  = 3 * time.Second
-	maxShareRatio = 2
+	// An upload has no slot while none of its bytes has arrived for stallTimeout. It also has none if the relay's own link is
+	// the slow one: if its fair share would have carried it maxShareRatio times, or maxLagRatio times what has arrived plus maxLagSize.
+	stallTimeout                           = 3 * time.Second
+	maxShareRatio, maxLagRatio, maxLagSize = 2, 8, 32 << 10
 	// ticketTimeout ends the ticket of a relay that neither repeats its request nor uploads.
 	ticketTimeout = 20 * time.Second
 	// A burst ends after burstTimeout without a ticket. The next one measures the link anew.
@@ -98,7 +98,7 @@ func (q *Queue) Request(peer identity.PublicKey, request *protocol.UploadRequest
 	defer q.mutex.Unlock()
 	now := q.update()
 	if now-q.busyAt >= burstTimeout {
-		q.window = window{}
+		q.window = window{previousPeakRate: max(q.window.peakRate, q.window.previousPeakRate/2)}
 		q.startedAt = now
 		q.receivedAt = now
 	}

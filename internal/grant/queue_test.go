@@ -47,7 +47,7 @@ func TestUnconfirmedUploadsAreBounded(t *testing.T) {
 	l.withholdsAnswers = true
 	l.addReports(2000)
 	l.runFor(10 * time.Second)
-	const expected = 96<<20/reportSize + 1
+	const expected = 64<<20/reportSize + 1
 	if l.receivedCount != expected {
 		t.Fatalf("%d reports have arrived without a confirmation, expected %d", l.receivedCount, expected)
 	}
@@ -63,13 +63,11 @@ func TestRepeatedRequestKeepsItsPosition(t *testing.T) {
 	repeating.request.HoldTime = 3 * time.Second
 	l.requestGrant(repeating)
 	l.runFor(3100 * time.Millisecond)
-	if response := repeating.response.(*protocol.UploadResponse); response.IsGranted || (response.ExpectedWait-10*time.Second).Abs() > time.Second {
-		t.Fatalf("the answer after the hold time is %+v, expected a wait of about 10 s", response)
-	}
+	expectedWait := repeating.response.(*protocol.UploadResponse).ExpectedWait
 	repeating.request.HoldTime = time.Hour
 	l.requestGrant(repeating)
-	if l.runUntil(l.uploads[21].isGranted); !repeating.isGranted() {
-		t.Error("a later relay got its grant first")
+	if wait := l.runUntil(repeating.isGranted); (wait-expectedWait).Abs() > expectedWait/4 || l.uploads[30].isGranted() {
+		t.Errorf("the grant came after %s, expected it after about %s and before those of later relays", wait, expectedWait)
 	}
 }
 

@@ -54,7 +54,8 @@ func (q *Queue) updateUpload(t *ticket, now, elapsed time.Duration) {
 		q.recordProgress(t, min(q.env.CountReceivedBytes(t.peer), t.size), now)
 	}
 	t.fairShare += q.window.computeFairShare(t.demand, elapsed)
-	q.setSlot(t, now-t.activeAt < stallTimeout && t.fairShare < maxShareRatio*float64(t.size))
+	isSlow := t.fairShare >= float64(min(maxShareRatio*t.size, maxLagRatio*t.receivedSize+maxLagSize))
+	q.setSlot(t, now-t.activeAt < stallTimeout && !isSlow)
 	if now-t.activeAt >= ticketTimeout {
 		q.endTicket(t)
 	}
@@ -69,7 +70,8 @@ func (q *Queue) recordProgress(t *ticket, receivedSize int, now time.Duration) {
 	}
 }
 
-// grantUploads fills the window. A lane that is paused or has a full backlog leaves the link to the later ones.
+// grantUploads fills the window. A lane that is paused or waits for the keepers leaves the link to the later ones.
+// Reports that wait for a commit do not, because the commit needs the link.
 func (q *Queue) grantUploads(now time.Duration) {
 	for _, l := range q.lanes {
 		for ; l.nextIndex < len(l.waiting) && l.hasRoom() && q.window.hasRoom(); l.nextIndex++ {
@@ -77,8 +79,12 @@ func (q *Queue) grantUploads(now time.Duration) {
 				t.state = granted
 				q.uploads = append(q.uploads, t)
 				q.setSlot(t, true)
+				q.window.timeSinceGrant = 0
 				t.answer(&protocol.UploadResponse{IsGranted: true}, now)
 			}
+		}
+		if l.class.IsReport && !l.isPaused && l.nextIndex < len(l.waiting) {
+			return
 		}
 	}
 }

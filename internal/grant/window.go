@@ -7,21 +7,32 @@ import (
 
 const (
 	// The nominal duration of an upload is baseRoundTripCount round trips, and one more for each bytesPerRoundTrip. TCP takes
-	// less than half of that on an idle link, so the window grows. On a full link each connection still has several
+	// about half of that on an idle link, so the window grows. On a full link each connection still has several
 	// segments in flight, so it recovers from losses without timeouts. That includes the connections between collectors.
 	baseRoundTripCount = 2
-	bytesPerRoundTrip  = 8 << 10
+	bytesPerRoundTrip  = 12 << 10
 	// minRoundTrip also covers the time in which both ends process a grant.
-	minRoundTrip, maxRoundTrip = 50 * time.Millisecond, 500 * time.Millisecond
+	minRoundTrip, maxRoundTrip = 50 * time.Millisecond, 300 * time.Millisecond
 
 	// initialLimit is the window before the first sample, in bytes per second.
-	initialLimit = 384 << 10
-	// A sample ends with minSampleSize bytes and minSampleTime, or after maxSampleTime.
-	minSampleSize                = 128 << 10
-	minSampleTime, maxSampleTime = 50 * time.Millisecond, time.Second
-	capacityHalfLife             = 5 * time.Second
+	initialLimit = 512 << 10
+	// A sample ends with minSampleSize bytes and usualSampleTime, or after maxSampleTime. It ends early if it exceeds the
+	// capacity by more than arrives in sampleErrorTime. That error arises when retransmissions release many bytes at once.
+	minSampleSize                                   = 128 << 10
+	sampleErrorTime, usualSampleTime, maxSampleTime = 40 * time.Millisecond, 500 * time.Millisecond, time.Second
+	capacityHalfLife                                = 3 * time.Second
+	// After a sample of minGrowth times the burst's peak, the window is recoveryGain times the capacity, up to recoveryShare of
+	// the previous burst's peak. It never starts there, because the link may have become slower.
+	minGrowth, recoveryGain, recoveryShare = 1.25, 4, 0.75
 	// The window is multiplied by probeGain for as long as that multiplies the rate by minProbeYield.
 	probeGain, minProbeYield = 2, 1.5
+	// That needs uploads with minProbeEfficiency of their nominal rate. Below it, samples are too noisy to show a full link.
+	minProbeEfficiency = 1.0 / 6
+	// With fastEfficiency times their nominal rate, the window grows without that.
+	fastEfficiency = 1.2
+	// A window that has had no room for extraGrantDelay admits one more upload, in case slow relays hold all of its slots.
+	// The delay grows with the cube of the excess, because the node's own link may be the slow one.
+	extraGrantDelay = 3 * time.Second
 )
 
 // computeDemand returns the rate in bytes per second at which an upload of size bytes takes its nominal duration.
@@ -30,16 +41,22 @@ func computeDemand(size int, roundTrip time.Duration) float64 {
 	return float64(size) / (roundTripCount * min(max(roundTrip, minRoundTrip), maxRoundTrip).Seconds())
 }
 
-// window bounds the uploads in flight by the measured rate of arrival. Rates are in bytes per second. The zero value is
-// the state before a burst.
+// window bounds the uploads in flight by the measured rate of arrival. Rates are in bytes per second.
 type window struct {
 	// load is the sum of the demands of the uploads that hold a slot.
 	load float64
 	// capacity is the highest rate of a sample, which decays with capacityHalfLife.
 	capacity float64
+	// peakRate is the highest capacity of this burst, and previousPeakRate that of the one before.
+	peakRate, previousPeakRate float64
+	isGrowing                  bool
 	// probeRate is the latest rate that was minProbeYield times the previous one, and probeLoad the load that gave it.
 	// They let the window grow when most relays are slower than their nominal rate.
 	probeRate, probeLoad float64
+	// hasFastRelays ends that for the burst. It is set by a rate of fastEfficiency times the load.
+	hasFastRelays bool
+	// timeSinceGrant is the time since the latest grant.
+	timeSinceGrant time.Duration
 
 	sampleTime time.Duration
 	sampleSize int
@@ -49,27 +66,35 @@ type window struct {
 
 // hasRoom reports whether another upload may begin. It is true without load.
 func (w *window) hasRoom() bool {
-	if w.probeRate == 0 {
-		return w.load <= initialLimit
+	limit := max(w.capacity, initialLimit)
+	if w.isGrowing {
+		limit = max(limit, min(recoveryGain*w.capacity, recoveryShare*w.previousPeakRate))
 	}
-	probeLimit := probeGain * w.probeLoad * min(w.capacity/w.probeRate, 1)
-	return w.load <= max(w.capacity, probeLimit, initialLimit)
+	if w.probeRate > 0 && !w.hasFastRelays {
+		limit = max(limit, probeGain*w.probeLoad*min(w.capacity/w.probeRate, 1))
+	}
+	ratio := w.load / limit
+	return ratio <= 1 || w.timeSinceGrant.Seconds() >= extraGrantDelay.Seconds()*ratio*ratio*ratio
 }
 
 // advance adds elapsed to the sample, and applies the sample if that completes it.
 func (w *window) advance(elapsed time.Duration) {
+	w.timeSinceGrant += elapsed
 	w.sampleTime += elapsed
 	w.sampleDemand += w.load * elapsed.Seconds()
-	isSignificant := w.sampleSize >= minSampleSize && w.sampleTime >= minSampleTime
-	if !isSignificant && w.sampleTime < maxSampleTime {
+	seconds := w.sampleTime.Seconds()
+	rate, meanLoad := float64(w.sampleSize)/seconds, w.sampleDemand/seconds
+	isLongEnough := w.sampleTime >= usualSampleTime || float64(w.sampleSize) >= w.capacity*(seconds+sampleErrorTime.Seconds())
+	if w.sampleTime < maxSampleTime && (w.sampleSize < minSampleSize || !isLongEnough) {
 		return
 	}
-	seconds := w.sampleTime.Seconds()
-	rate := float64(w.sampleSize) / seconds
+	w.hasFastRelays = w.hasFastRelays || meanLoad > 0 && rate >= fastEfficiency*meanLoad
+	w.isGrowing = rate > minGrowth*w.peakRate
+	w.peakRate = max(w.peakRate, rate)
 	w.capacity = max(rate, w.capacity*math.Exp2(-seconds/capacityHalfLife.Seconds()))
-	if rate > minProbeYield*w.probeRate {
+	if rate > minProbeYield*w.probeRate && rate >= minProbeEfficiency*meanLoad {
 		w.probeRate = rate
-		w.probeLoad = w.sampleDemand / seconds
+		w.probeLoad = meanLoad
 	}
 	w.sampleTime = 0
 	w.sampleSize = 0
@@ -84,7 +109,7 @@ func (w *window) computeFairShare(demand float64, elapsed time.Duration) float64
 // estimateTransferTime returns the time in which size bytes arrive.
 func (w *window) estimateTransferTime(size int) time.Duration {
 	rate := w.capacity
-	if w.probeRate == 0 {
+	if rate == 0 {
 		rate = initialLimit
 	}
 	return time.Duration(min(float64(size)/max(rate, 1), time.Hour.Seconds()) * float64(time.Second))

@@ -24,7 +24,7 @@ type UploadRequest struct {
 	Class UploadClass
 	// Size is that of the upload, in bytes.
 	Size int
-	// RoundTrip is the shortest time in which the node has answered the relay.
+	// RoundTrip is the shortest time in which a node of the tally has answered the relay.
 	RoundTrip time.Duration
 	// HoldTime is how long the node may delay an answer that is no grant.
 	HoldTime time.Duration

@@ -63,7 +63,7 @@ func (c *serverConnection) countReceivedBytes() int {
 		return 0
 	}
 	records := &c.stream.Records
-	return wire.RecordPayloadSize + int(records.GetProgressCount()-c.transfer.startCount) + countUnreadBytes(records.Conn)
+	return wire.FirstRecordPayloadSize + int(records.GetProgressCount()-c.transfer.startCount) + countUnreadBytes(records.Conn)
 }
 
 // CountReceivedBytes is node.Environment.CountReceivedBytes.

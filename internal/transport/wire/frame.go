@@ -18,6 +18,8 @@ const (
 	// RecordPayloadSize is the most plaintext that a sender puts in one TLS record. Such a record fits in the
 	// 2 KiB input buffer that the receiver's tls.Conn has from the handshake, so that buffer never grows.
 	RecordPayloadSize = 1500
+	// FirstRecordPayloadSize lets the first record of a frame fit in one packet, so that no loss starts its stall timeout.
+	FirstRecordPayloadSize = 1200
 )
 
 // ErrUndecodable marks a frame that arrived whole but holds no valid message. The next frame can still be read.
@@ -56,7 +58,7 @@ func (s *Stream) ReadHeader() (FrameHeader, error) {
 func (s *Stream) ReadPayload(header FrameHeader, decode func(payload []byte) error) error {
 	buffer := AcquireBuffer(int(header.PayloadSize))
 	defer ReleaseBuffer(buffer)
-	s.Records.readAhead = computeWireSize(max(FrameHeaderSize+len(*buffer)-RecordPayloadSize, 0)) - s.Records.CountBufferedBytes()
+	s.Records.readAhead = computeWireSize(max(FrameHeaderSize+len(*buffer)-FirstRecordPayloadSize, 0)) - s.Records.CountBufferedBytes()
 	_, err := io.ReadFull(payloadReader{s}, *buffer)
 	s.Records.readAhead = 0
 	if err != nil {
@@ -82,7 +84,7 @@ func (s *Stream) WriteFrame(requestID uint64, payload []byte) error {
 	if len(payload) >= minBulkFrameSize {
 		s.Records.prepareBulkWrite(len(payload))
 	}
-	firstSize := min(len(payload), RecordPayloadSize-FrameHeaderSize)
+	firstSize := min(len(payload), FirstRecordPayloadSize-FrameHeaderSize)
 	pooled := AcquireBuffer(RecordPayloadSize)
 	defer ReleaseBuffer(pooled)
 	first := binary.BigEndian.AppendUint32((*pooled)[:0], uint32(len(payload)))
