@@ -13,11 +13,10 @@ import (
 	"github.com/kalvane/kalcount/internal/admin"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/results"
 	"github.com/kalvane/kalcount/internal/roster"
 	"github.com/kalvane/kalcount/internal/textfile"
 )
-
-const rosterFetchTimeout = 5 * time.Minute
 
 // rosterFollower approves the rosters that the maintainers sign, within the operator's limits.
 type rosterFollower struct {
@@ -87,8 +86,7 @@ func fetchSignedRoster(ctx context.Context, cfg *config.Config) ([]byte, error) 
 		return nil, err
 	}
 	request.Close = true
-	client := http.Client{Timeout: rosterFetchTimeout, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
-	response, err := client.Do(request)
+	response, err := results.NewHTTPClient().Do(request)
 	if urlErr, hasURL := errors.AsType[*url.Error](err); hasURL {
 		// The URL may hold a token, which does not belong in the log.
 		err = urlErr.Err

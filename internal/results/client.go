@@ -10,8 +10,8 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
-	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 	"unicode"
 
@@ -23,10 +23,11 @@ import (
 const (
 	// fetchConcurrency is the number of rounds of a series that are in progress at once.
 	fetchConcurrency = 16
-	requestTimeout   = 5 * time.Minute
-	headerTimeout    = time.Minute
-	// maxRetryDuration limits the sum of the Retry-After delays that one request follows.
+	// A request fails once it has been repeated minRetryCount times, and for maxRetryDuration, without a success of any
+	// request. No single delay may exceed maxRetryDelay.
+	minRetryCount    = 2
 	maxRetryDuration = 30 * time.Second
+	maxRetryDelay    = 5 * time.Minute
 	maxListSize      = 128 << 20
 	maxSummarySize   = 32 << 20
 	// maxPreallocation limits the memory that a Content-Length header alone can claim.
@@ -47,6 +48,8 @@ type Client struct {
 	httpClient *http.Client
 	// resultSlot is a semaphore. Concurrent results would share a slow link until each missed the server's minimum rate.
 	resultSlot chan struct{}
+	// successCount tells a refused request that a rate limit admits others.
+	successCount atomic.Int64
 }
 
 // NewClient returns a client for the collector at baseURL.
@@ -55,27 +58,32 @@ func NewClient(baseURL string, chain network.Chain) (*Client, error) {
 	if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Host == "" {
 		return nil, fmt.Errorf("URL %q is not of the form http://HOST:PORT or https://HOST", baseURL)
 	}
-	transport := &http.Transport{
-		Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: fetchConcurrency,
-		IdleConnTimeout: 10 * time.Second, ResponseHeaderTimeout: headerTimeout,
-	}
-	// Redirects are not followed, so that a collector cannot direct requests at another host.
-	refuseRedirect := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
-	return &Client{parsed, chain, &http.Client{Transport: transport, Timeout: requestTimeout, CheckRedirect: refuseRedirect}, make(chan struct{}, 1)}, nil
+	return &Client{baseURL: parsed, chain: chain, httpClient: NewHTTPClient(), resultSlot: make(chan struct{}, 1)}, nil
 }
 
 // Close closes the idle connections.
 func (c *Client) Close() { c.httpClient.CloseIdleConnections() }
 
-// fetch returns the body at path. It retries after status 503, and returns ErrNotPublished for status 404.
+// fetch returns the body at path. It retries after status 429 or 503, and returns ErrNotPublished for status 404.
 func (c *Client) fetch(ctx context.Context, path string, maxSize int64) ([]byte, error) {
 	address := c.baseURL.JoinPath(path)
-	for waited := time.Duration(0); ; {
+	successCount := c.successCount.Load()
+	var waited time.Duration
+	for retryCount := 0; ; retryCount++ {
 		body, retryAfter, err := c.fetchOnce(ctx, address, maxSize)
-		waited += retryAfter
-		if retryAfter == 0 || waited > maxRetryDuration {
+		if err == nil {
+			c.successCount.Add(1)
+		}
+		if count := c.successCount.Load(); count != successCount {
+			successCount = count
+			waited = 0
+			retryCount = 0
+		}
+		isExhausted := retryCount >= minRetryCount && waited >= maxRetryDuration
+		if retryAfter == 0 || retryAfter > maxRetryDelay || isExhausted {
 			return body, err
 		}
+		waited += retryAfter
 		select {
 		case <-ctx.Done():
 			return nil, errors.Join(err, ctx.Err())
@@ -99,14 +107,11 @@ func (c *Client) fetchOnce(ctx context.Context, address *url.URL, maxSize int64)
 		if response.StatusCode == http.StatusNotFound {
 			return nil, 0, ErrNotPublished
 		}
-		if response.StatusCode == http.StatusServiceUnavailable {
-			seconds, _ := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 16)
-			retryAfter = time.Duration(max(seconds, 1)) * time.Second
-		}
 		if location := response.Header.Get("Location"); location != "" {
 			explanation = []byte("redirect to " + location)
 		}
-		return nil, retryAfter, fmt.Errorf("GET %s: status %d: %q", address.Redacted(), response.StatusCode, bytes.TrimSpace(explanation))
+		return nil, parseRetryDelay(response), fmt.Errorf("GET %s: status %d: %q",
+			address.Redacted(), response.StatusCode, bytes.TrimSpace(explanation))
 	}
 	buffer := bytes.NewBuffer(make([]byte, 0, min(response.ContentLength, maxPreallocation)+bytes.MinRead))
 	if response.ContentLength <= maxSize {

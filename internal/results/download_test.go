@@ -1,11 +1,17 @@
 package results
 
 import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"net"
 	"net/http"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/protocol"
@@ -40,4 +46,95 @@ func TestResultsAreDownloadedOneAtATime(t *testing.T) {
 		close(transport.resume)
 		group.Wait()
 	})
+}
+
+// newPipeClient returns a client whose every request respond answers over a connection in memory.
+func newPipeClient(t *testing.T, respond func(io.Writer)) *Client {
+	client, err := NewClient("http://collector.invalid", nil)
+	assert.RequireNoError(t, err)
+	var servers sync.WaitGroup
+	t.Cleanup(servers.Wait)
+	transport := client.httpClient.Transport.(progressTransport)
+	transport.Proxy = nil
+	transport.DialContext = func(context.Context, string, string) (net.Conn, error) {
+		clientEnd, serverEnd := net.Pipe()
+		servers.Go(func() {
+			defer serverEnd.Close()
+			if _, err := http.ReadRequest(bufio.NewReader(serverEnd)); err == nil {
+				respond(serverEnd)
+			}
+		})
+		return clientEnd, nil
+	}
+	return client
+}
+
+func TestOnlyAStalledDownloadTimesOut(t *testing.T) {
+	const secondCount = 900
+	for bytesPerSecond, isStalled := range map[int]bool{32 << 10: false, 100: true} {
+		synctest.Test(t, func(t *testing.T) {
+			client := newPipeClient(t, func(connection io.Writer) {
+				fmt.Fprint(connection, "HTTP/1.0 200 OK\r\n\r\n")
+				for range secondCount {
+					_, _ = connection.Write(make([]byte, bytesPerSecond))
+					time.Sleep(time.Second)
+				}
+			})
+			body, err := client.FetchResultBytes(t.Context(), 0)
+			if isStalled {
+				assert.ExpectError(t, err, errStalled.Error())
+			} else if err != nil || len(body) != secondCount*bytesPerSecond {
+				t.Errorf("received %d bytes and the error %v, expected %d", len(body), err, secondCount*bytesPerSecond)
+			}
+		})
+	}
+}
+
+func TestRequestsOutlastARateLimit(t *testing.T) {
+	for period, formatDelay := range map[time.Duration]func(time.Time) string{
+		10 * time.Second: func(time.Time) string { return "" },
+		time.Minute:      func(time.Time) string { return "60" },
+		2 * time.Minute:  func(next time.Time) string { return next.UTC().Format(http.TimeFormat) },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var mutex sync.Mutex
+			var next time.Time
+			client := newPipeClient(t, func(connection io.Writer) {
+				mutex.Lock()
+				status := http.StatusTooManyRequests
+				if !time.Now().Before(next) {
+					status = http.StatusOK
+					next = time.Now().Add(period)
+				}
+				delay := formatDelay(next)
+				mutex.Unlock()
+				fmt.Fprintf(connection, "HTTP/1.0 %d X\r\nRetry-After: %s\r\n\r\n", status, delay)
+			})
+			var group sync.WaitGroup
+			for range fetchConcurrency {
+				group.Go(func() {
+					if _, err := client.fetch(t.Context(), "summary", 1); err != nil {
+						t.Errorf("one request per %s: %v", period, err)
+					}
+				})
+			}
+			group.Wait()
+		})
+	}
+}
+
+func TestPermanentRefusalEndsARequest(t *testing.T) {
+	for delay, expectedCount := range map[string]int64{"1": 31, "60": 3, "86400": 1} {
+		synctest.Test(t, func(t *testing.T) {
+			var requestCount atomic.Int64
+			_, err := newPipeClient(t, func(connection io.Writer) {
+				requestCount.Add(1)
+				fmt.Fprintf(connection, "HTTP/1.0 429 X\r\nRetry-After: %s\r\n\r\n", delay)
+			}).ListRounds(t.Context())
+			assert.ExpectError(t, err, "status 429")
+			if requestCount.Load() != expectedCount {
+				t.Errorf("%d requests with Retry-After %s, expected %d", requestCount.Load(), delay, expectedCount)
+			}
+		})
+	}
 }
