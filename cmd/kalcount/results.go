@@ -92,6 +92,9 @@ func (f *resultsFlags) printResults(ctx context.Context, output, stderr io.Write
 			fmt.Fprintln(stderr, "warning: cannot check for disputes after the signature:", err)
 		}
 	}
+	if view.Staleness != "" {
+		fmt.Fprintln(stderr, "warning:", view.Staleness)
+	}
 	view.KeepStatistics(f.statistics)
 	return view.Write(output, format, len(f.statistics) > 0)
 }

@@ -15,9 +15,10 @@ const (
 	// StateNotRun is the state of a period that /v1/rounds omits. Only FillTimeline produces it.
 	StateNotRun = "not_run"
 	// StateUnknown replaces StateNotRun in a period of which the collector may lack rounds.
-	StateUnknown   = "unknown"
-	stateScheduled = "scheduled"
-	stateAborted   = "aborted"
+	StateUnknown     = "unknown"
+	stateScheduled   = "scheduled"
+	stateAborted     = "aborted"
+	stateUnconfirmed = "unconfirmed"
 )
 
 const (
@@ -57,6 +58,9 @@ func (e RoundEntry) RoundID() protocol.RoundID { return protocol.RoundID(e.Start
 func (e RoundEntry) IsOpen() bool {
 	return e.State != StatePublished && e.State != StateNotRun && e.State != StateUnknown && e.State != stateAborted
 }
+
+// IsInProgress reports whether the round is open and has not expired.
+func (e RoundEntry) IsInProgress() bool { return e.IsOpen() && e.State != stateUnconfirmed }
 
 // ExplainAbsence returns why a round that is not published has no result.
 func (e RoundEntry) ExplainAbsence() string {
@@ -123,6 +127,14 @@ func FillTimeline(entries []RoundEntry, from, to, now time.Time) iter.Seq[RoundE
 			}
 		}
 	}
+}
+
+// FindNextRound returns the round after entry, which may never have started, or nil.
+func FindNextRound(entries []RoundEntry, entry RoundEntry, now time.Time) *RoundEntry {
+	for next := range FillTimeline(entries, entry.Start.Add(time.Second), now.AddDate(10, 0, 0), now) {
+		return &next
+	}
+	return nil
 }
 
 // isInUnknownPeriod reports whether entries may lack a round that starts in [from, to).

@@ -24,6 +24,8 @@ type View struct {
 	Result *protocol.Result
 	// Statistics lists the measurement's statistics and then its distinct counts.
 	Statistics []Statistic
+	// Staleness is the warning of DescribeStaleness, if the round was fetched as the latest.
+	Staleness string
 	// LateDisputedCount is that of the round's RoundEntry. No signature covers it.
 	LateDisputedCount int
 }

@@ -149,16 +149,3 @@ func describeBin(counter *measurement.Statistic, binIndex, maxMemberCount int) s
 	}
 	return fmt.Sprintf("any %s but the %s with a bin of their own", counter.GroupBy, results.FormatInteger(int64(binIndex)))
 }
-
-// formatAge returns a duration in its largest unit that gives at least 2, rounded down.
-func formatAge(age time.Duration) string {
-	for _, unit := range []struct {
-		duration time.Duration
-		name     string
-	}{{24 * time.Hour, "days"}, {time.Hour, "hours"}, {time.Minute, "minutes"}} {
-		if age >= 2*unit.duration {
-			return fmt.Sprintf("%d %s", age/unit.duration, unit.name)
-		}
-	}
-	return fmt.Sprintf("%d seconds", age/time.Second)
-}

@@ -4,15 +4,11 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/results"
 )
-
-// minClosingTime is the least time after its end for which a round may close without a notice.
-const minClosingTime = time.Minute
 
 // notice is a condition of the collector that every page shows.
 type notice struct{ Text, Link, LinkText string }
@@ -42,22 +38,10 @@ func (p *pageRequest) listNotices() (notices []notice) {
 		}
 		notices = append(notices, notice{text, "/about#collectors", "Collectors"})
 	}
-	if latest, isOld := p.findOldResult(); isOld {
-		text := fmt.Sprintf("The latest figures are old: their round ended %s ago, and this collector has no later result.", formatAge(p.now.Sub(latest.End)))
+	if text := results.DescribeStaleness(p.entries, p.now); text != "" {
 		notices = append(notices, notice{text, "/rounds", "Later rounds"})
 	}
 	return notices
-}
-
-// findOldResult returns the latest published round, and whether the round after it has failed or is overdue.
-func (p *pageRequest) findOldResult() (latest results.RoundEntry, isOld bool) {
-	for _, entry := range slices.Backward(p.entries) {
-		if isPublished(entry) {
-			next := p.findNextRound(entry)
-			return entry, next != nil && (!isInProgress(*next) || p.now.Sub(next.End) > max(next.End.Sub(next.Start)/4, minClosingTime))
-		}
-	}
-	return latest, false
 }
 
 func hasLostRedundancy(nodes node.CollectorNodes) bool {

@@ -48,14 +48,6 @@ func (p *pageRequest) buildRoundList() (any, error) {
 	}{p.newPage("Rounds", "/rounds"), w, rows}, nil
 }
 
-// findNextRound returns the round after entry, which may never have started, or nil.
-func (p *pageRequest) findNextRound(entry results.RoundEntry) *results.RoundEntry {
-	for next := range results.FillTimeline(p.entries, entry.Start.Add(time.Second), p.now.AddDate(10, 0, 0), p.now) {
-		return &next
-	}
-	return nil
-}
-
 // roundStatus is the content of the frame that follows an open round. Only the frame reloads, because a reload of the
 // page would reset the keyboard focus.
 type roundStatus struct {
@@ -109,7 +101,8 @@ func (p *pageRequest) buildRoundPage() (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	data := roundPage{page: p.newPage("Round of "+formatPeriod(status.Entry), "/rounds"), roundStatus: status, Later: p.findNextRound(status.Entry)}
+	data := roundPage{page: p.newPage("Round of "+formatPeriod(status.Entry), "/rounds"), roundStatus: status}
+	data.Later = results.FindNextRound(p.entries, status.Entry, p.now)
 	if !isPublished(status.Entry) {
 		return data, nil
 	}

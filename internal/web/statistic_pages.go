@@ -105,7 +105,7 @@ func (p *pageRequest) buildOverview() (any, error) {
 	}
 	data := overviewPage{page: p.newPage("Overview", "/"), Window: w}
 	for _, entry := range p.entries {
-		if isInProgress(entry) {
+		if entry.IsInProgress() {
 			data.Open = append(data.Open, entry)
 		}
 	}

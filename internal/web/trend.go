@@ -30,10 +30,6 @@ type windowLink struct {
 	IsCurrent bool
 }
 
-func isInProgress(entry results.RoundEntry) bool {
-	return entry.IsOpen() && entry.State != string(ledger.Unconfirmed)
-}
-
 // listTimeline returns the last maxCount rounds that start before end, including those that never started.
 func (p *pageRequest) listTimeline(end time.Time, maxCount int) []results.RoundEntry {
 	endIndex, _ := slices.BinarySearchFunc(p.entries, end, func(entry results.RoundEntry, end time.Time) int { return entry.Start.Compare(end) })
@@ -69,7 +65,7 @@ func (p *pageRequest) selectWindow(length int, keepsOpenRounds bool) (*window, e
 		w.end = id.Time().Add(time.Second)
 	}
 	for _, entry := range slices.Backward(p.entries) {
-		if keepsOpenRounds || !isInProgress(entry) {
+		if keepsOpenRounds || !entry.IsInProgress() {
 			break
 		} else if entry.Start.Before(w.end) {
 			w.end = entry.Start
