@@ -72,7 +72,7 @@ func TestEveryOutputMarksAnOverflow(t *testing.T) {
 	view := publishLargeTicks(t, protocol.FormatVersion, 4)[0]
 	for format, text := range map[Format]string{
 		FormatTable: "overflow: not the total",
-		FormatCSV:   ",1,,counter,published,overflow,true,,,\n",
+		FormatCSV:   ",1,,counter,published,overflow,true,,,,1970",
 		FormatJSON:  `"implausible":true,"overflow":true,"network_estimate":null`,
 	} {
 		var output bytes.Buffer

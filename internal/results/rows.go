@@ -68,8 +68,8 @@ func (v *View) Write(output io.Writer, format Format, showsAllBins bool) error {
 // cells that a statistic's rows share once, and appends only bin and values per row.
 type columnEncoder struct {
 	header, separator, footer string
-	// labels has the text before each of the 15 cells, and then the end of the row.
-	labels [16]string
+	// labels has the text before each of the 17 cells, and then the end of the row.
+	labels [18]string
 	// null is the cell of an absent number or flag.
 	null         string
 	appendQuoted func(text []byte, cell string) []byte
@@ -82,11 +82,12 @@ const reasonOverflow = "overflow"
 const reasonDisputed = "disputed"
 
 // CSVHeader is the first line of every CSV file. New columns go last, because programs may read by position.
-const CSVHeader = "round,start,statistic,bin,value,sigma,coverage,scaled_estimate,kind,state,reason,implausible,network_estimate,network_low,network_high\n"
+const CSVHeader = "round,start,statistic,bin,value,sigma,coverage,scaled_estimate,kind,state,reason,implausible," +
+	"network_estimate,network_low,network_high,end,definition\n"
 
 var csvEncoder = &columnEncoder{
 	header:       CSVHeader,
-	labels:       [...]string{"", ",", ",", ",", ",", ",", ",", ",", ",", ",", ",", ",", ",", ",", ",", "\n"},
+	labels:       [...]string{"", ",", ",", ",", ",", ",", ",", ",", ",", ",", ",", ",", ",", ",", ",", ",", ",", "\n"},
 	appendQuoted: appendCSVCell,
 }
 
@@ -94,7 +95,7 @@ var jsonEncoder = &columnEncoder{
 	header: "[", separator: ",", footer: "\n]\n", null: "null",
 	labels: [...]string{",\n" + `{"round":`, `,"start":`, `,"statistic":`, `,"bin":`, `,"value":`, `,"sigma":`,
 		`,"coverage":`, `,"scaled_estimate":`, `,"kind":`, `,"state":`, `,"reason":`, `,"implausible":`,
-		`,"network_estimate":`, `,"network_low":`, `,"network_high":`, "}"},
+		`,"network_estimate":`, `,"network_low":`, `,"network_high":`, `,"end":`, `,"definition":`, "}"},
 	appendQuoted: appendJSONString,
 }
 
@@ -128,7 +129,9 @@ func (e *columnEncoder) appendStatistic(text []byte, view *View, statistic *Stat
 		reason = reasonDisputed
 	}
 	afterEstimate := e.appendCells(nil, 8, string(statistic.Kind), StatePublished, reason)
-	afterEstimate = append(strconv.AppendBool(afterEstimate, statistic.IsImplausible), e.labels[12]...)
+	afterEstimate = strconv.AppendBool(afterEstimate, statistic.IsImplausible)
+	afterNetwork := e.appendCells(nil, 15, view.Round.Times.GetEndTime().Format(time.RFC3339))
+	definitions := view.ListDefinitions(statistic)
 	for index, bin := range statistic.ListBins() {
 		if selectedBin != "" && bin != selectedBin {
 			continue
@@ -139,7 +142,8 @@ func (e *columnEncoder) appendStatistic(text []byte, view *View, statistic *Stat
 		scaled, isScaled := statistic.Scale(value)
 		text = append(e.appendInteger(text, scaled, isScaled), afterEstimate...)
 		network, isEstimated := statistic.EstimateNetwork(value)
-		text = e.appendNetworkCells(text, network, isEstimated)
+		text = append(e.appendNetworkCells(text, network, isEstimated), afterNetwork...)
+		text = append(e.appendQuoted(text, definitions[index]), e.labels[17]...)
 	}
 	return text
 }
@@ -150,7 +154,8 @@ func (e *columnEncoder) appendMissing(text []byte, entry RoundEntry) []byte {
 		text = append(append(text, label...), e.null...)
 	}
 	text = e.appendCells(text, 8, string(KindMissing), entry.State, entry.ExplainAbsence())
-	return e.appendNetworkCells(append(append(text, e.null...), e.labels[12]...), estimate.Interval{}, false)
+	text = e.appendNetworkCells(append(text, e.null...), estimate.Interval{}, false)
+	return e.appendCells(text, 15, entry.End.Format(time.RFC3339), "")
 }
 
 func (e *columnEncoder) appendInteger(text []byte, value int64, isPresent bool) []byte {
@@ -160,10 +165,10 @@ func (e *columnEncoder) appendInteger(text []byte, value int64, isPresent bool) 
 	return strconv.AppendInt(text, value, 10)
 }
 
-// appendNetworkCells appends the last three cells and the end of the row.
+// appendNetworkCells appends the three cells of the network estimate, each after its label.
 func (e *columnEncoder) appendNetworkCells(text []byte, network estimate.Interval, isPresent bool) []byte {
 	for index, value := range [...]int64{network.Value, network.Low, network.High} {
-		text = append(e.appendInteger(text, value, isPresent), e.labels[13+index]...)
+		text = e.appendInteger(append(text, e.labels[12+index]...), value, isPresent)
 	}
 	return text
 }

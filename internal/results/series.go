@@ -35,6 +35,30 @@ type seriesChunk struct {
 	text []byte
 	// statistics is the selected statistics of a published round.
 	statistics []Statistic
+	// definitions has those of each element of statistics. Only a table needs them, because it has no column for them.
+	definitions [][]string
+}
+
+// definitionTracker holds the latest definition of each bin, by the names of its statistic and itself.
+type definitionTracker map[[2]string]string
+
+// describeChanges returns a line for each statistic of chunk with a bin that had another definition before.
+func (t definitionTracker) describeChanges(chunk *seriesChunk) (text string) {
+	for index, definitions := range chunk.definitions {
+		statistic := &chunk.statistics[index]
+		hasChanged := false
+		for binIndex, bin := range statistic.ListBins() {
+			key := [2]string{statistic.Name, bin}
+			if previous := t[key]; previous != definitions[binIndex] {
+				hasChanged = hasChanged || previous != ""
+				t[key] = definitions[binIndex]
+			}
+		}
+		if hasChanged {
+			text += fmt.Sprintf("-- %s: the definition, the round duration or the estimate's scope changes here\n", statistic.Name)
+		}
+	}
+	return text
 }
 
 // WriteSeries writes one row per value of each published round, and one row for each round without a result. Memory
@@ -106,7 +130,12 @@ func (c *Client) encodeRound(ctx context.Context, entry RoundEntry, options Seri
 	}
 	view.LateDisputedCount = entry.LateDisputedCount
 	view.KeepStatistics(options.Statistics)
-	*chunk = seriesChunk{encoder.appendRound(chunk.text[:0], view), view.Statistics}
+	*chunk = seriesChunk{text: encoder.appendRound(chunk.text[:0], view), statistics: view.Statistics}
+	if options.Format == FormatTable {
+		for index := range view.Statistics {
+			chunk.definitions = append(chunk.definitions, view.ListDefinitions(&view.Statistics[index]))
+		}
+	}
 	for _, name := range options.Statistics {
 		if view.FindStatistic(name) == nil {
 			entry.Reason = name + reasonNotMeasured
@@ -123,10 +152,14 @@ func writeChunks(output io.Writer, pending <-chan chan *seriesChunk, buffers *sy
 	}
 	isFound, hasResult := map[string]bool{}, false
 	skippedCount := len(separator)
+	tracker := definitionTracker{}
 	for done := range pending {
 		chunk, ok := <-done
 		if !ok {
 			return nil // The goroutine of that round returns the error.
+		}
+		if changes := tracker.describeChanges(chunk); changes != "" {
+			chunk.text = append([]byte(changes), chunk.text...)
 		}
 		if _, err := output.Write(chunk.text[skippedCount:]); err != nil {
 			return err

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/results"
 )
 
@@ -83,7 +82,7 @@ func newChart(title string, t *trend) *chart {
 	t = &trend{isBytes: t.isBytes, points: slices.Clone(t.points)}
 	for index := range t.points {
 		if p := &t.points[index]; p.IsImplausible {
-			p.Absence, p.definition = p.describe(), codec.Digest{}
+			p.Absence, p.definition = p.describe(), ""
 		} else if p.Absence != "" && !p.isUnmeasured {
 			p.Absence = "no result, " + p.Absence
 		}

@@ -5,9 +5,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/ledger"
-	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/results"
 )
 
@@ -114,7 +112,7 @@ type point struct {
 	// isUnmeasured marks a published round whose measurement lacks the statistic or the bin.
 	isUnmeasured bool
 	// definition differs between rounds whose values are not comparable.
-	definition codec.Digest
+	definition string
 }
 
 // trend is one bin of one statistic over a window.
@@ -150,18 +148,7 @@ func (t *trend) extractPoint(entry results.RoundEntry, view *results.View) point
 		return point{Entry: entry, Absence: "not in this round's measurement", isUnmeasured: true}
 	}
 	t.isBytes = statistic.SumsBytes()
-	definition := []any{view.Round.Measurement.Schedule.RoundDuration, statistic.GetRole()}
-	if counter := statistic.Counter; counter == nil {
-		definition = append(definition, statistic.Distinct.Event, statistic.Distinct.Field)
-	} else {
-		definition = append(definition, counter.Event, counter.Sum, counter.GroupBy)
-		if binIndex < len(counter.Classes) {
-			definition = append(definition, counter.Classes[binIndex])
-		} else if t.bin == measurement.OtherBinName {
-			definition = append(definition, counter.Classes, counter.Values)
-		}
-	}
-	return point{figure: newFigure(view, statistic, binIndex), Entry: entry, definition: codec.HashValue(definition)}
+	return point{figure: newFigure(view, statistic, binIndex), Entry: entry, definition: view.ListDefinitions(statistic)[binIndex]}
 }
 
 // gap is a run of consecutive rounds that have no result for the same reason.
