@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -113,13 +114,13 @@ func (e *columnEncoder) appendCells(text []byte, firstColumn int, cells ...strin
 
 func (e *columnEncoder) appendRound(text []byte, view *View) []byte {
 	for index := range view.Statistics {
-		text = e.appendStatistic(text, view, &view.Statistics[index], "")
+		text = e.appendStatistic(text, view, &view.Statistics[index], nil)
 	}
 	return text
 }
 
-// appendStatistic appends the row of selectedBin, or of every bin if it is empty.
-func (e *columnEncoder) appendStatistic(text []byte, view *View, statistic *Statistic, selectedBin string) []byte {
+// appendStatistic appends the rows of selectedBins, or of every bin if there are none.
+func (e *columnEncoder) appendStatistic(text []byte, view *View, statistic *Statistic, selectedBins []string) []byte {
 	beforeBin := e.appendCells(nil, 0, view.Round.ID.String(), view.Round.ID.Time().Format(time.RFC3339), statistic.Name)
 	afterValue := e.labels[5] + formatFloat(statistic.Sigma) + e.labels[6] + formatFloat(statistic.Coverage) + e.labels[7]
 	reason := ""
@@ -133,7 +134,7 @@ func (e *columnEncoder) appendStatistic(text []byte, view *View, statistic *Stat
 	afterNetwork := e.appendCells(nil, 15, view.Round.Times.GetEndTime().Format(time.RFC3339))
 	definitions := view.ListDefinitions(statistic)
 	for index, bin := range statistic.ListBins() {
-		if selectedBin != "" && bin != selectedBin {
+		if len(selectedBins) > 0 && !slices.Contains(selectedBins, bin) {
 			continue
 		}
 		value := statistic.Values[index]
@@ -173,16 +174,27 @@ func (e *columnEncoder) appendNetworkCells(text []byte, network estimate.Interva
 	return text
 }
 
-// EncodeCSVRows returns one round's rows of the statistic name, without CSVHeader: that of bin, or all if bin is empty.
+// AppendCSVRows appends one round's rows of the statistic name: those of bins, or all if there are none.
 // view is nil unless the round is published.
-func EncodeCSVRows(entry RoundEntry, view *View, name, bin string) []byte {
-	if view != nil {
-		if statistic := view.FindStatistic(name); statistic != nil && statistic.HasBin(bin) {
-			return csvEncoder.appendStatistic(nil, view, statistic, bin)
-		}
-		entry.Reason = strings.TrimSpace(name+" "+bin) + reasonNotMeasured
+func AppendCSVRows(text []byte, entry RoundEntry, view *View, name string, bins []string) []byte {
+	if view == nil {
+		return csvEncoder.appendMissing(text, entry)
 	}
-	return csvEncoder.appendMissing(nil, entry)
+	var measuredBins []string
+	statistic := view.FindStatistic(name)
+	if statistic != nil {
+		text = csvEncoder.appendStatistic(text, view, statistic, bins)
+		measuredBins = statistic.ListBins()
+	} else if len(bins) == 0 {
+		bins = []string{""}
+	}
+	for _, bin := range bins {
+		if !slices.Contains(measuredBins, bin) {
+			entry.Reason = strings.TrimSpace(name+" "+bin) + reasonNotMeasured
+			text = csvEncoder.appendMissing(text, entry)
+		}
+	}
+	return text
 }
 
 func formatFloat(value float64) string { return strconv.FormatFloat(value, 'f', -1, 64) }

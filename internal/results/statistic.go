@@ -67,9 +67,6 @@ func (s *Statistic) GetRole() roster.Role {
 	return s.Counter.Role
 }
 
-// HasBin reports whether bin names one of the values. The empty name stands for all of them.
-func (s *Statistic) HasBin(bin string) bool { return bin == "" || slices.Contains(s.ListBins(), bin) }
-
 // SumsBytes reports whether the names of the summed fields indicate that the values are in bytes.
 func (s *Statistic) SumsBytes() bool {
 	return s.Counter != nil && len(s.Counter.Sum) > 0 &&

@@ -22,8 +22,8 @@ const (
 var hashSeed = maphash.MakeSeed()
 
 func (h *handler) addAPIRoutes() {
-	h.addRoute("/v1/rounds", h.resolveRoundList)
-	h.addRoute("/v1/rounds/{id}/{file}", h.resolveRoundFile)
+	h.addRoute("/v1/rounds", nil, h.resolveRoundList)
+	h.addRoute("/v1/rounds/{id}/{file}", nil, h.resolveRoundFile)
 }
 
 // hashValues returns a part of a cache key that changes whenever values do.
@@ -89,7 +89,7 @@ func (h *handler) resolveRoundFile(request *http.Request) (resource, error) {
 		target.contentType, target.cacheControl, target.isRendered = typeCSV, cacheOneHour, true
 		target.build = func() ([]byte, error) { return h.renderTotals(id, results.FormatCSV) }
 	default:
-		return resolveNothing(request)
+		return resource{}, errUnknownPath
 	}
 	return target, nil
 }

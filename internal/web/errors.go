@@ -20,14 +20,15 @@ type notFoundError string
 
 func (e notFoundError) Error() string { return string(e) }
 
-func resolveNothing(*http.Request) (resource, error) {
-	return resource{}, notFoundError("there is nothing at this path")
-}
+const errUnknownPath = notFoundError("there is nothing at this path")
 
 // writeError answers with a page, or with one line of text if a program has called the API.
 func (h *handler) writeError(writer http.ResponseWriter, request *http.Request, err error) {
 	status, title := http.StatusInternalServerError, "Something went wrong"
+	_, isInvalid := errors.AsType[invalidQueryError](err)
 	switch _, isNotFound := errors.AsType[notFoundError](err); {
+	case isInvalid:
+		status, title = http.StatusBadRequest, "Invalid request"
 	case isNotFound, errors.Is(err, ledger.ErrNotPublished), errors.Is(err, ledger.ErrNoRecord):
 		status, title = http.StatusNotFound, "Not found"
 	case errors.Is(err, errMethod):

@@ -10,6 +10,7 @@ import (
 	"mime"
 	"net/http"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/ledger"
@@ -60,6 +61,8 @@ type resource struct {
 	// isDownload marks the bodies that can be large.
 	isDownload bool
 	build      func() ([]byte, error)
+	// hasNextPart is set for a body of unbounded size, of which each call of build returns the next part.
+	hasNextPart func() bool
 }
 
 type handler struct {
@@ -69,6 +72,8 @@ type handler struct {
 	budget                   *cpuBudget
 	// Each channel is a semaphore.
 	requests, readWorker, renderWorker chan struct{}
+	// partCount gives each part a cache key of its own.
+	partCount atomic.Int64
 }
 
 // NewHandler returns the handler of the API under /v1/ and of the site.
@@ -92,10 +97,13 @@ func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	h.mux.ServeHTTP(writer, request)
 }
 
-// addRoute serves GET requests that match pattern with the resource that resolve returns.
-func (h *handler) addRoute(pattern string, resolve func(*http.Request) (resource, error)) {
+// addRoute serves GET requests that match pattern, and have only accepted parameters, with the resource that resolve returns.
+func (h *handler) addRoute(pattern string, accepted parameters, resolve func(*http.Request) (resource, error)) {
 	h.mux.HandleFunc("GET "+pattern, func(writer http.ResponseWriter, request *http.Request) {
-		err := h.serveResource(writer, request, resolve)
+		err := accepted.checkQuery(request.URL.RawQuery)
+		if err == nil {
+			err = h.serveResource(writer, request, resolve)
+		}
 		if errors.Is(err, ledger.ErrNotPublished) {
 			if err = h.confirmRead(request); err == nil {
 				err = h.serveResource(writer, request, resolve)
@@ -137,11 +145,14 @@ func (h *handler) serveResource(writer http.ResponseWriter, request *http.Reques
 	var body *cachedBody
 	err := h.runWorker(ctx, h.readWorker, func() (err error) {
 		target, err = resolve(request)
-		if err == nil {
+		if err == nil && target.hasNextPart == nil {
 			body, err = h.acquireBody(target, !target.isRendered)
 		}
 		return err
 	})
+	if err == nil && target.hasNextPart != nil {
+		return h.serveParts(writer, request, target)
+	}
 	if err == nil && body == nil {
 		err = h.runWorker(ctx, h.renderWorker, func() (err error) {
 			body, err = h.acquireBody(target, true)
@@ -153,7 +164,9 @@ func (h *handler) serveResource(writer http.ResponseWriter, request *http.Reques
 	}
 	defer h.selectCache(target).release(body)
 	target.build = nil // Its closure can hold a list of all rounds, which a slow client must not keep alive.
-	writeBody(writer, target, body.data)
+	setHeaders(writer, target)
+	writer.Header().Set("Content-Length", strconv.Itoa(len(body.data)))
+	writeData(writer, body.data)
 	return nil
 }
 
@@ -205,15 +218,19 @@ func (h *handler) acquireBody(target resource, mayBuild bool) (*cachedBody, erro
 	return body, nil
 }
 
-func writeBody(writer http.ResponseWriter, target resource, data []byte) {
+func setHeaders(writer http.ResponseWriter, target resource) {
 	header := writer.Header()
 	header.Set("Content-Type", target.contentType)
-	header.Set("Content-Length", strconv.Itoa(len(data)))
 	header.Set("Cache-Control", target.cacheControl)
 	if target.fileName != "" {
 		header.Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": target.fileName}))
 	}
-	// Errors mean that the client has disconnected, or that writer is not a connection and has no deadline.
-	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(minWriteTime + time.Duration(len(data)/minBytesPerSecond)*time.Second))
-	_, _ = writer.Write(data)
+}
+
+// writeData reports whether the client is still connected.
+func writeData(writer http.ResponseWriter, data []byte) bool {
+	deadline := time.Now().Add(minWriteTime + time.Duration(len(data)/minBytesPerSecond)*time.Second)
+	_ = http.NewResponseController(writer).SetWriteDeadline(deadline) // It fails if writer is not a connection.
+	_, err := writer.Write(data)
+	return err == nil
 }

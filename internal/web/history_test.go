@@ -3,9 +3,13 @@ package web_test
 import (
 	"encoding/csv"
 	"fmt"
+	"html"
+	"io"
 	"net/http"
+	"net/http/httptest"
 	"net/url"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -56,15 +60,76 @@ func TestHistoryOfAStatistic(t *testing.T) {
 	requireText(t, getBody(t, handler, "/statistic?name=exit_streams_by_port&bin=other"), "any port but the 952 with a bin of their own")
 }
 
-func TestHistoryOfManyBinsKeepsTheLatestRounds(t *testing.T) {
-	const roundCount = 40
-	collector, today := webtest.NewCollector(2, 10), webtest.GetToday()
-	for age := range protocol.RoundID(roundCount) {
-		collector.Publish(t, today-age*webtest.Day, protocoltest.Outcome{})
+func publishDays(t testing.TB, roundCount protocol.RoundID) *webtest.Collector {
+	collector := webtest.NewCollector(2, 10)
+	for age := range roundCount {
+		collector.Publish(t, webtest.GetToday()-age*webtest.Day, protocoltest.Outcome{})
 	}
+	return collector
+}
+
+func TestHistoryHasEveryRoundWhateverItsSize(t *testing.T) {
+	const publishedCount, roundCount, binCount = 40, 4000, 953
+	collector := publishDays(t, publishedCount)
+	first := webtest.GetToday() - (roundCount-1)*webtest.Day
+	collector.SetRound(first, ledger.Aborted, "")
 	records := readHistory(t, web.NewHandler(collector.GetSource()), "name=exit_bytes_by_port")
-	if count := len(records); count%953 != 0 || count < 20*953 || count >= roundCount*953 || records[count-1][0] != today.String() {
-		t.Errorf("history has %d rows up to %s, expected 20 to 39 whole rounds up to today", count, records[count-1][0])
+	if expected := publishedCount*binCount + roundCount - publishedCount; len(records) != expected || records[0][0] != first.String() {
+		t.Errorf("history has %d rows from %s on, expected %d from %s on", len(records), records[0][0], expected, first)
+	}
+	if !slices.IsSortedFunc(records, func(a, b []string) int { return strings.Compare(a[0], b[0]) }) {
+		t.Error("rounds are out of order")
+	}
+}
+
+// hookWriter calls hook at each write.
+type hookWriter struct {
+	http.ResponseWriter
+	hook func()
+}
+
+func (w hookWriter) Write(data []byte) (int, error) {
+	w.hook()
+	return w.ResponseWriter.Write(data)
+}
+
+func (w hookWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+func TestHistoryThatFailsMidwayDoesNotLookComplete(t *testing.T) {
+	collector := publishDays(t, 20)
+	handler := web.NewHandler(collector.GetSource())
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		handler.ServeHTTP(hookWriter{writer, func() { collector.SetFailure(ledger.ErrCatchingUp) }}, request)
+	}))
+	defer server.Close()
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, server.URL+"/statistic.csv?name=exit_bytes_by_port", nil)
+	assert.RequireNoError(t, err)
+	response, err := server.Client().Do(request)
+	assert.RequireNoError(t, err)
+	defer response.Body.Close()
+	text, err := io.ReadAll(response.Body)
+	assert.ExpectError(t, err, "unexpected EOF")
+	_, err = csv.NewReader(strings.NewReader(string(text))).ReadAll()
+	assert.ExpectError(t, err, "quoted-field")
+}
+
+func TestQueryIsHonouredOrRefused(t *testing.T) {
+	handler := web.NewHandler(publishDays(t, 1).GetSource())
+	const query = "name=exit_streams_by_port&bin=80&bin=443&bin=80"
+	if records := readHistory(t, handler, query); len(records) != 2 || records[0][3] != "80" || records[1][3] != "443" {
+		t.Errorf("rows are %q, expected the bins 80 and 443", records)
+	}
+	getResponse(t, handler, "/statistic.csv?"+query+"&bin=unknown", http.StatusNotFound)
+	for path, expected := range map[string]string{
+		"/statistic.csv?name=exit_bytes&from=2030-01-01":                    `parameter "from": this path takes ["bin" "name" "until"]`,
+		"/statistic.csv?name=exit_bytes&name=exit_streams":                  `"name" has 2 values`,
+		"/statistic.csv?name=exit_streams_by_port&bin=80;443":               "query is malformed",
+		"/statistic?" + query:                                               `"bin" has 3 values`,
+		"/?rounds=all":                                                      `"rounds" is "all", expected an integer`,
+		"/v1/rounds?state=published":                                        `parameter "state"`,
+		fmt.Sprint("/v1/rounds/", webtest.GetToday(), "/totals.csv?bin=80"): `parameter "bin"`,
+	} {
+		requireText(t, html.UnescapeString(getResponse(t, handler, path, http.StatusBadRequest).Body.String()), expected)
 	}
 }
 

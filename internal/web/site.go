@@ -57,30 +57,34 @@ type pageRequest struct {
 }
 
 func (h *handler) addSiteRoutes() {
-	h.addPage("/{$}", "overview.html", (*pageRequest).buildOverview)
-	h.addPage("/statistics", "statistics.html", (*pageRequest).buildStatisticList)
+	h.addPage("/{$}", parameters{"rounds": singleInteger, "until": singleText}, "overview.html", (*pageRequest).buildOverview)
+	h.addPage("/statistics", parameters{"page": singleInteger}, "statistics.html", (*pageRequest).buildStatisticList)
 	// A name can be any text, such as "..", so it is a query parameter and not a path segment.
-	h.addPage("/statistic", "statistic.html", (*pageRequest).buildStatisticPage)
-	h.addPage("/rounds", "rounds.html", (*pageRequest).buildRoundList)
-	h.addPage("/rounds/{id}", "round.html", (*pageRequest).buildRoundPage)
-	h.addPage("/rounds/{id}/progress", "progress.html", (*pageRequest).buildProgressFrame)
-	h.addPage("/rounds/{id}/relays", "relays.html", (*pageRequest).buildRelayListOfRound)
-	h.addPage("/relays", "relays.html", (*pageRequest).buildRelaySearch)
-	h.addPage("/api", "api.html", func(p *pageRequest) (any, error) { return p.newPage("API", "/api"), nil })
-	h.addPage("/about", "about.html", (*pageRequest).buildAboutPage)
+	h.addPage("/statistic", parameters{
+		"name": singleText, "bin": singleText, "rounds": singleInteger, "until": singleText, "page": singleInteger,
+	}, "statistic.html", (*pageRequest).buildStatisticPage)
+	h.addPage("/rounds", parameters{"until": singleText}, "rounds.html", (*pageRequest).buildRoundList)
+	h.addPage("/rounds/{id}", parameters{"page": singleInteger}, "round.html", (*pageRequest).buildRoundPage)
+	h.addPage("/rounds/{id}/progress", nil, "progress.html", (*pageRequest).buildProgressFrame)
+	h.addPage("/rounds/{id}/relays", parameters{"search": singleText, "page": singleInteger}, "relays.html", (*pageRequest).buildRelayListOfRound)
+	h.addPage("/relays", parameters{
+		"search": singleText, "until": singleText, "page": singleInteger,
+	}, "relays.html", (*pageRequest).buildRelaySearch)
+	h.addPage("/api", nil, "api.html", func(p *pageRequest) (any, error) { return p.newPage("API", "/api"), nil })
+	h.addPage("/about", nil, "about.html", (*pageRequest).buildAboutPage)
 	for name, contentType := range map[string]string{"style.css": "text/css; charset=utf-8", "icon.svg": "image/svg+xml"} {
-		h.addRoute("/"+name, func(*http.Request) (resource, error) {
+		h.addRoute("/"+name, nil, func(*http.Request) (resource, error) {
 			readFile := func() ([]byte, error) { return siteFiles.ReadFile("static/" + name) }
 			return resource{key: name, contentType: contentType, cacheControl: cacheOneHour, build: readFile}, nil
 		})
 	}
-	h.addRoute(historyPath, h.resolveHistory)
-	h.addRoute("/", resolveNothing)
+	h.addRoute(historyPath, parameters{"name": singleText, "bin": repeatedText, "until": singleText}, h.resolveHistory)
+	h.mux.HandleFunc("GET /", func(writer http.ResponseWriter, request *http.Request) { h.writeError(writer, request, errUnknownPath) })
 	h.mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) { h.writeError(writer, request, errMethod) })
 }
 
-func (h *handler) addPage(pattern, templateName string, buildData func(*pageRequest) (any, error)) {
-	h.addRoute(pattern, func(request *http.Request) (resource, error) {
+func (h *handler) addPage(pattern string, accepted parameters, templateName string, buildData func(*pageRequest) (any, error)) {
+	h.addRoute(pattern, accepted, func(request *http.Request) (resource, error) {
 		return h.resolveWithRounds(request, func(p *pageRequest) ([]byte, error) {
 			p.health = h.GetHealth()
 			data, err := buildData(p)
@@ -108,6 +112,7 @@ func (h *handler) resolveWithRounds(request *http.Request, render func(*pageRequ
 			return nil, err
 		}
 		p.entries, p.query = convertRounds(rounds), p.url.Query()
+		defer func() { p.entries = nil }() // A response in parts keeps p while its client reads.
 		return render(p)
 	}}, err
 }

@@ -193,8 +193,10 @@ type statisticPage struct {
 	BinDefinition, HistoryLink string
 }
 
-// findLatestWithBin returns the last round of w that has the statistic, and the bin unless it is empty.
-func (p *pageRequest) findLatestWithBin(w *window, name, bin string) (*results.View, *results.Statistic, error) {
+// findLatestWithBins returns the last round of w that has the statistic, and from which on each of bins occurs.
+// The empty bin stands for all.
+func (p *pageRequest) findLatestWithBins(w *window, name string, bins ...string) (*results.View, *results.Statistic, error) {
+	remaining := slices.Clone(bins)
 	for end := w.end; len(w.Entries) > 0 && end.After(w.Entries[0].Start); {
 		view, err := p.loadLatestSummary(end)
 		if err != nil {
@@ -202,8 +204,12 @@ func (p *pageRequest) findLatestWithBin(w *window, name, bin string) (*results.V
 		} else if view == nil {
 			break
 		}
-		if statistic := view.FindStatistic(name); statistic != nil && statistic.HasBin(bin) {
-			return view, statistic, nil
+		if statistic := view.FindStatistic(name); statistic != nil {
+			measured := statistic.ListBins()
+			remaining = slices.DeleteFunc(remaining, func(bin string) bool { return bin == "" || slices.Contains(measured, bin) })
+			if len(remaining) == 0 {
+				return view, statistic, nil
+			}
 		}
 		end = view.Round.ID.Time()
 	}
@@ -216,7 +222,7 @@ func (p *pageRequest) buildStatisticPage() (any, error) {
 		return nil, err
 	}
 	bin := p.query.Get("bin")
-	view, statistic, err := p.findLatestWithBin(w, p.query.Get("name"), bin)
+	view, statistic, err := p.findLatestWithBins(w, p.query.Get("name"), bin)
 	if _, isAbsent := errors.AsType[notFoundError](err); isAbsent && (w.Earlier != "" || w.Later != "") {
 		// Another period may have the statistic, and a search of all periods would be unbounded.
 		return statisticPage{page: p.newPage("No value in this period", "/statistics"), Window: w}, nil
