@@ -4,20 +4,27 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/results"
 	"github.com/kalvane/kalcount/internal/roster"
 )
 
-// A relay's history reads whole results, so a large roster shortens it to about maxHistoryRowCount roster rows.
-const minRelayRoundCount, maxRelayRoundCount, maxHistoryRowCount = 3, 30, 1_000_000
+const (
+	// A relay's history reads whole results, so a large roster shortens it to about maxHistoryRowCount roster rows.
+	minRelayRoundCount, maxRelayRoundCount, maxHistoryRowCount = 3, 30, 1_000_000
+	// maxSearchedRoundCount bounds the summaries that the search for a relay reads.
+	maxSearchedRoundCount = 365
+)
 
 // relayHistory is one relay's outcome in the rounds of a window, latest first.
 type relayHistory struct {
 	Relay                         roster.Relay
-	Window                        *window
 	Rounds                        []relayRound
 	IncludedCount, PublishedCount int
+	// keys holds the relay's key in each result that has been read.
+	keys []identity.PublicKey
 }
 
 // relayRound has an Outcome if the round is published and its roster lists the relay.
@@ -31,39 +38,96 @@ type relayRound struct {
 	IsParticipationKnown, IsMissing, HasNoReport bool
 }
 
-// loadRelayHistory returns the history of the relay whose name or key is search in the latest round that has one. If the
-// window has none, it returns that of fallback, which may be nil, or else nil.
-func (p *pageRequest) loadRelayHistory(search string, fallback *roster.Relay, relayCount int) (*relayHistory, error) {
-	w, err := p.selectWindow(min(max(maxHistoryRowCount/relayCount, minRelayRoundCount), maxRelayRoundCount), false)
-	if err != nil {
-		return nil, err
+// addRelayHistory sets the window of data, and the history of the relay that its search names, or else of fallback, which may be nil.
+func (p *pageRequest) addRelayHistory(data *relayListPage, fallback *relayRow, relayCount int) (err error) {
+	length := min(max(maxHistoryRowCount/relayCount, minRelayRoundCount), maxRelayRoundCount)
+	if data.Window, err = p.selectWindow(length, false); err != nil {
+		return err
 	}
-	relay, err := p.findExactMatch(w, search)
-	if relay = cmp.Or(relay, fallback); err != nil || relay == nil {
-		return nil, err
+	match, err := p.findExactMatch(data.Form.Search, data.Window, length)
+	if match = cmp.Or(match, fallback); err != nil || match == nil {
+		return err
 	}
-	history := &relayHistory{Relay: *relay, Window: w}
+	// The links to other periods must stay with this relay, whoever has its name there.
+	p.query.Set("search", match.PublicKey.String())
+	p.query.Set("round", match.round.String())
+	if entries := data.Window.Entries; !p.query.Has("until") && len(entries) > 0 && match.round < entries[0].RoundID() {
+		p.query.Set("until", match.round.String())
+	}
+	if data.Window, err = p.selectWindow(length, false); err != nil {
+		return err
+	}
+	data.Title = "Relay " + match.Name
+	data.History, err = p.loadRelayHistory(match.Relay, data.Window)
+	return err
+}
+
+// findExactMatch returns the relay whose name or key is search in the round that the query names, or else in the latest
+// round up to the end of w that has one. It reads at most maxResultCount results, one per roster.
+func (p *pageRequest) findExactMatch(search string, w *window, maxResultCount int) (match *relayRow, err error) {
+	last := protocol.RoundID(w.end.Unix() - 1)
+	if p.query.Has("round") {
+		if last, err = parseRoundID(p.query.Get("round")); err != nil {
+			return nil, err
+		}
+	}
+	entries := slices.DeleteFunc(slices.Clone(p.entries), func(e results.RoundEntry) bool { return !isPublished(e) || e.RoundID() > last })
+	isSearched := map[codec.Digest]bool{}
+	for _, entry := range slices.Backward(entries[max(len(entries)-maxSearchedRoundCount, 0):]) {
+		view, err := p.loadSummary(entry.RoundID())
+		if err != nil || len(isSearched) == maxResultCount {
+			return nil, err
+		}
+		if isSearched[view.Round.Roster] {
+			continue
+		}
+		isSearched[view.Round.Roster] = true
+		if view, err = p.loadResult(entry.RoundID()); err != nil {
+			return nil, err
+		}
+		if rows, _ := listRelays(view, search); len(rows) > 0 && rows[0].rank <= rankName {
+			return &rows[0], nil
+		}
+	}
+	return nil, nil
+}
+
+func (p *pageRequest) loadRelayHistory(relay *roster.Relay, w *window) (*relayHistory, error) {
+	history := &relayHistory{Relay: *relay, keys: []identity.PublicKey{relay.PublicKey}}
 	for _, entry := range slices.Backward(w.Entries) {
 		round := relayRound{RoundEntry: entry}
-		if isPublished(entry) {
-			view, err := p.loadResult(entry.RoundID())
-			if err != nil {
-				return nil, err
-			}
-			if row, isListed := history.findRelay(view.Result); isListed {
-				round.Outcome, round.IsIncluded, round.IsDisputed = row.GetOutcome(), row.IsIncluded(), row.IsDisputed
-				history.PublishedCount++
-			}
+		if row, err := p.loadRelayRow(history, entry); err != nil {
+			return nil, err
+		} else if row != nil {
+			round = relayRound{RoundEntry: entry, Outcome: row.GetOutcome(), IsIncluded: row.IsIncluded(), IsDisputed: row.IsDisputed}
+			history.PublishedCount++
 		}
 		if round.IsIncluded {
 			history.IncludedCount++
 		}
 		history.Rounds = append(history.Rounds, round)
 	}
-	if history.PublishedCount == 0 {
-		return nil, nil
+	// A lost round at either end of the window may have listed the relay under the key of the next result beyond it.
+	for _, entry := range p.listAdjacentResults(w) {
+		if _, err := p.loadRelayRow(history, entry); err != nil {
+			return nil, err
+		}
 	}
 	return history, p.addParticipation(history)
+}
+
+// listAdjacentResults returns the last published round before w and the first after it, as far as they exist.
+func (p *pageRequest) listAdjacentResults(w *window) (adjacent []results.RoundEntry) {
+	for _, entry := range p.entries {
+		switch {
+		case !isPublished(entry) || len(w.Entries) == 0:
+		case entry.Start.Before(w.Entries[0].Start):
+			adjacent = append(adjacent[:0], entry)
+		case !entry.Start.Before(w.end):
+			return append(adjacent, entry)
+		}
+	}
+	return adjacent
 }
 
 func (p *pageRequest) addParticipation(history *relayHistory) error {
@@ -74,39 +138,34 @@ func (p *pageRequest) addParticipation(history *relayHistory) error {
 		}
 		if index := slices.IndexFunc(history.Rounds, func(round relayRound) bool { return round.RoundID() == info.Times.ID }); index >= 0 {
 			round := &history.Rounds[index]
-			round.IsParticipationKnown, round.IsMissing = true, info.Participation.IsMissing(history.Relay.PublicKey)
+			round.IsParticipationKnown = true
+			round.IsMissing = slices.ContainsFunc(history.keys, info.Participation.IsMissing)
 			round.HasNoReport = info.Participation.Role == 0 && info.Participation.ReportedCount == 0
 		}
 	}
 	return err
 }
 
-func (p *pageRequest) findExactMatch(w *window, search string) (*roster.Relay, error) {
-	for _, entry := range slices.Backward(w.Entries) {
-		if !isPublished(entry) {
-			continue
-		}
-		view, err := p.loadResult(entry.RoundID())
-		if err != nil {
-			return nil, err
-		}
-		if rows, _ := listRelays(view.Result, search); len(rows) > 0 && rows[0].rank <= rankName {
-			return rows[0].Relay, nil
-		}
+// loadRelayRow returns the relay of a published round that has the key of the history's relay, or else its name and its
+// operator, and records its key. It returns nil for any other round, or if there is no such relay.
+func (p *pageRequest) loadRelayRow(h *relayHistory, entry results.RoundEntry) (*relayRow, error) {
+	if !isPublished(entry) {
+		return nil, nil
 	}
-	return nil, nil
-}
-
-// findRelay returns the relay of result that has the key of the history's relay, or else its name and its operator.
-func (h *relayHistory) findRelay(result *protocol.Result) (relayRow, bool) {
-	index := slices.IndexFunc(result.Roster.Relays, func(relay roster.Relay) bool { return relay.PublicKey == h.Relay.PublicKey })
-	if index < 0 {
-		index = slices.IndexFunc(result.Roster.Relays, func(relay roster.Relay) bool {
+	view, err := p.loadResult(entry.RoundID())
+	if err != nil {
+		return nil, err
+	}
+	relays := view.Result.Roster.Relays
+	index := slices.IndexFunc(relays, func(relay roster.Relay) bool { return relay.PublicKey == h.Relay.PublicKey })
+	if index < 0 && h.Relay.Operator != roster.UnknownOperator {
+		index = slices.IndexFunc(relays, func(relay roster.Relay) bool {
 			return relay.Name == h.Relay.Name && relay.Operator == h.Relay.Operator
 		})
 	}
 	if index < 0 {
-		return relayRow{}, false
+		return nil, nil
 	}
-	return newRelayRow(result, index), true
+	h.keys = append(h.keys, relays[index].PublicKey)
+	return new(newRelayRow(view, index)), nil
 }

@@ -34,13 +34,17 @@ type relayRow struct {
 	*roster.Relay
 	Inclusion  protocol.Inclusion
 	IsDisputed bool
+	round      protocol.RoundID
 	// rank orders the matches of a search.
 	rank int
 }
 
-func newRelayRow(result *protocol.Result, index int) relayRow {
+func newRelayRow(view *results.View, index int) relayRow {
+	result := view.Result
 	_, isDisputed := slices.BinarySearch(result.Proposal.Disputed, index)
-	return relayRow{Relay: &result.Roster.Relays[index], Inclusion: result.Proposal.Inclusions[index], IsDisputed: isDisputed}
+	return relayRow{
+		Relay: &result.Roster.Relays[index], Inclusion: result.Proposal.Inclusions[index], IsDisputed: isDisputed, round: view.Round.ID,
+	}
 }
 
 // IsIncluded reports whether the relay's counts are in the totals.
@@ -54,8 +58,10 @@ func (r relayRow) GetOutcome() relayOutcome {
 	return relayOutcomes[r.Inclusion]
 }
 
-// BuildLink returns the URL of the relay's history.
-func (r relayRow) BuildLink() string { return "/relays?" + url.Values{"search": {r.Name}}.Encode() }
+// BuildLink returns the URL of the relay's history. It names the relay by key and round, because names change hands.
+func (r relayRow) BuildLink() string {
+	return "/relays?" + url.Values{"search": {r.PublicKey.String()}, "round": {r.round.String()}}.Encode()
+}
 
 // The ranks of a match, best first. All but the first ignore letter case.
 const (
@@ -83,12 +89,12 @@ func rankRelay(relay *roster.Relay, search, lowerSearch string, key identity.Pub
 }
 
 // listRelays returns the relays that match search, by rank and then with the excluded first.
-func listRelays(result *protocol.Result, search string) (rows []relayRow, includedCount int) {
+func listRelays(view *results.View, search string) (rows []relayRow, includedCount int) {
 	lowerSearch := strings.ToLower(search)
 	key, _ := identity.ParsePublicKey(search) // No relay has the zero key.
 	var groups [2 * rankNone][]relayRow
-	for index := range result.Proposal.Inclusions {
-		row := newRelayRow(result, index)
+	for index := range view.Result.Proposal.Inclusions {
+		row := newRelayRow(view, index)
 		row.rank = rankRelay(row.Relay, search, lowerSearch, key)
 		if row.rank == rankNone {
 			continue
@@ -112,7 +118,8 @@ type relayListPage struct {
 	IncludedCount, ExcludedCount int
 	Rows                         []relayRow
 	Pager                        pager
-	// History is set if the search names one relay.
+	// Window is set for a search of all rounds, and History if that names one relay.
+	Window  *window
 	History *relayHistory
 }
 
@@ -125,7 +132,7 @@ func (p *pageRequest) addRelayRows(data *relayListPage, id protocol.RoundID) err
 	if err != nil {
 		return err
 	}
-	rows, includedCount := listRelays(view.Result, data.Form.Search)
+	rows, includedCount := listRelays(view, data.Form.Search)
 	data.Entry, data.IncludedCount, data.ExcludedCount = &newPublished(view).Entry, includedCount, len(rows)-includedCount
 	data.Rows, data.Pager = selectPage(p, rows)
 	return nil
@@ -154,13 +161,9 @@ func (p *pageRequest) buildRelaySearch() (any, error) {
 	if err := p.addRelayRows(data, latest.Round.ID); err != nil || data.Form.Search == "" {
 		return data, err
 	}
-	var onlyMatch *roster.Relay
+	var onlyMatch *relayRow
 	if data.IncludedCount+data.ExcludedCount == 1 {
-		onlyMatch = data.Rows[0].Relay
+		onlyMatch = &data.Rows[0]
 	}
-	data.History, err = p.loadRelayHistory(data.Form.Search, onlyMatch, latest.Totals.RelayCount)
-	if data.History != nil {
-		data.Title = "Relay " + data.History.Relay.Name
-	}
-	return data, err
+	return data, p.addRelayHistory(data, onlyMatch, latest.Totals.RelayCount)
 }

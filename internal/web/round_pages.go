@@ -114,7 +114,7 @@ func (p *pageRequest) buildRoundPage() (any, error) {
 	if data.Thresholds, err = view.Round.GetThresholds(view.Result.Roster); err != nil {
 		return nil, err
 	}
-	relays, includedCount := listRelays(view.Result, "")
+	relays, includedCount := listRelays(view, "")
 	excluded, included := relays[:len(relays)-includedCount], relays[len(relays)-includedCount:]
 	data.Published, data.Table = newPublished(view), p.buildStatisticTable(view, url.Values{"until": {p.roundID}})
 	data.Included, data.Excluded = included[:min(len(included), maxRelayPreviewCount)], excluded[:min(len(excluded), maxRelayPreviewCount)]

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"html/template"
+	"maps"
 	"net/http"
 	"net/url"
 	"slices"
@@ -68,7 +69,7 @@ func (h *handler) addSiteRoutes() {
 	h.addPage("/rounds/{id}/progress", nil, "progress.html", (*pageRequest).buildProgressFrame)
 	h.addPage("/rounds/{id}/relays", parameters{"search": singleText, "page": singleInteger}, "relays.html", (*pageRequest).buildRelayListOfRound)
 	h.addPage("/relays", parameters{
-		"search": singleText, "until": singleText, "page": singleInteger,
+		"search": singleText, "round": singleText, "until": singleText, "page": singleInteger,
 	}, "relays.html", (*pageRequest).buildRelaySearch)
 	h.addPage("/api", nil, "api.html", func(p *pageRequest) (any, error) { return p.newPage("API", "/api"), nil })
 	h.addPage("/about", nil, "about.html", (*pageRequest).buildAboutPage)
@@ -168,7 +169,7 @@ func (p *pageRequest) loadLatestSummary(end time.Time) (*results.View, error) {
 
 // buildLink returns the URL of this page with one query parameter replaced, or removed if value is empty.
 func (p *pageRequest) buildLink(key, value string) string {
-	query := p.url.Query()
+	query := maps.Clone(p.query)
 	query.Set(key, value)
 	if value == "" {
 		query.Del(key)
