@@ -14,6 +14,7 @@ import (
 func (l *Ledger) GetHealth(describe func(*Entry, *node.RoundProgress)) node.Health {
 	now := l.env.Now()
 	health := node.Health{Headline: "No round is counting.", Problems: append(l.listChainProblems(), l.listOwnProblems(now)...)}
+	health.Network = l.GetChain()[0].Name
 	l.describeNodes(now, &health)
 	health.Problems = append(health.Problems, l.listMissingApprovals(now)...)
 	for _, entry := range l.ListOpen() {

@@ -42,6 +42,8 @@ var ProblemKinds = []ProblemKind{
 
 // Health is the state that a node reports to its operator.
 type Health struct {
+	// Network is the name that a collector's network was created with.
+	Network string `json:"network,omitempty"`
 	// Headline is one sentence on what the node is doing. On a relay it says whether this round will count.
 	Headline string          `json:"headline"`
 	Problems []Problem       `json:"problems"`

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/node"
@@ -32,6 +33,8 @@ func RegisterHandlers(mux *http.ServeMux, getReport func() *Report) {
 	}))
 }
 
+var processStartTime = time.Now()
+
 // labelEscaper quotes a label value that an operator has chosen. The others are ASCII identifiers, for which %q suffices.
 var labelEscaper = strings.NewReplacer(`\`, `\\`, `"`, `\"`, "\n", `\n`)
 
@@ -56,6 +59,7 @@ func (g gauge) writeSample(value int, labelFormat string, labelValues ...any) {
 // relay, CPU time and allocations would reveal the number of events.
 func (r *Report) WriteMetrics(output io.Writer) {
 	declareGauge(output, "node_info", "Role and version of the node.").writeSample(1, "role=%q,version=%q", r.Role, r.Version)
+	declareGauge(output, "start_timestamp_seconds", "Start of this run of the node.").writeValue(processStartTime.Unix())
 
 	problemCounts := map[node.ProblemKind]int{}
 	for _, kind := range node.ProblemKinds {
@@ -117,6 +121,8 @@ func (r *Report) writeRelayCounts(output io.Writer) {
 }
 
 func (r *Report) writeNodeCounts(output io.Writer) {
+	info := declareGauge(output, "collector_info", "Network and public key of this node's collector.")
+	info.writeSample(1, `network="%s",public_key="%s"`, labelEscaper.Replace(r.Network), r.PublicKey)
 	counts := declareGauge(output, "collector_nodes", "Nodes of each collector that are listed, and that answer this node.")
 	isWritten := map[string]bool{}
 	for _, nodes := range r.Nodes {

@@ -111,7 +111,7 @@ func TestRelayMetricsAreOnlyThoseKnownToBeIndependentOfEvents(t *testing.T) {
 			families = append(families, strings.Fields(line)[2])
 		}
 	}
-	if expected := []string{"kalcount_node_info", "kalcount_problems", "kalcount_corrupt_logs", "kalcount_open_round_start_timestamp_seconds"}; !reflect.DeepEqual(families, expected) {
+	if expected := []string{"kalcount_node_info", "kalcount_start_timestamp_seconds", "kalcount_problems", "kalcount_corrupt_logs", "kalcount_open_round_start_timestamp_seconds"}; !reflect.DeepEqual(families, expected) {
 		t.Errorf("metric families are %v, expected %v", families, expected)
 	}
 }

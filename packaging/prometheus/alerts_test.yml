@@ -148,3 +148,41 @@ tests:
       - {series: 'kalcount_collector_nodes{instance="a1",collector="new",own="true",set="listed"}', values: _x11 3x19 stale}
     promql_expr_test:
       - {expr: 'count_over_time(ALERTS{severity="critical"}[1h])', eval_time: 1h, exp_samples: []}
+
+  - name: a restart loop raises its own alert, and postpones no other
+    interval: 1m
+    input_series:
+      - {series: 'kalcount_start_timestamp_seconds{instance="a"}', values: 1x7 stale 2x7 stale 3x7 stale 4x7 stale 5x7}
+      - {series: 'kalcount_problems{instance="a",kind="round_incomplete"}', values: &looping 1x7 stale 1x7 stale 1x7 stale 1x7 stale 1x7}
+      - {series: 'kalcount_problems{instance="a",kind="no_source"}', values: *looping}
+      - {series: 'kalcount_problems{instance="a",kind="redundancy_lost"}', values: *looping}
+      - {series: 'kalcount_open_round_relays{instance="a",round="r1",set="enrolled",state="counting"}', values: *looping}
+      - {series: 'kalcount_open_round_relays{instance="a",round="r1",set="required",state="counting"}', values: *looping}
+      - {series: 'up{job="kalcount",instance="b"}', values: 0x4 1 0x4 1 0x4 1 0x4 1 0x4 1 0x4 1 0x4}
+      - {series: 'kalcount_start_timestamp_seconds{instance="c"}', values: 1x10 2x30}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 40m
+        exp_samples:
+          - {labels: '{alertname="KalcountNodeRestarting",instance="a"}', value: 1}
+          - {labels: '{alertname="KalcountNodeNeedsAttention",instance="a"}', value: 1}
+          - {labels: '{alertname="KalcountRoundAtRisk",instance="a"}', value: 1}
+          - {labels: '{alertname="KalcountRedundancyLost",instance="a"}', value: 1}
+          - {labels: '{alertname="KalcountEnrollmentMarginLow",instance="a"}', value: 1}
+          - {labels: '{alertname="KalcountNodeDown",instance="b"}', value: 1}
+
+  - name: a collector is down although another network has one of the same name
+    interval: 1m
+    input_series:
+      - {series: 'up{job="kalcount",instance="p0"}', values: 1x5 0x30}
+      - {series: 'kalcount_collector_info{instance="p0",network="production",public_key="aa"}', values: 1x5 stale}
+      - {series: 'kalcount_collector_nodes{instance="p0",collector="tally",own="true",set="listed"}', values: 3x5 stale}
+      - {series: 'kalcount_collector_nodes{instance="p0",collector="tally",own="true",set="reachable"}', values: 3x5 stale}
+      - {series: 'up{job="kalcount",instance="s0"}', values: 1x35}
+      - {series: 'kalcount_collector_info{instance="s0",network="staging",public_key="bb"}', values: 1x35}
+      - {series: 'kalcount_collector_nodes{instance="s0",collector="tally",own="true",set="listed"}', values: 3x35}
+      - {series: 'kalcount_collector_nodes{instance="s0",collector="tally",own="true",set="reachable"}', values: 3x35}
+    promql_expr_test:
+      - expr: count by (alertname, network) (ALERTS{alertstate="firing",severity="critical"})
+        eval_time: 15m
+        exp_samples: [{labels: '{alertname="KalcountCollectorDown",network="production"}', value: 1}]
