@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -10,67 +11,135 @@ import (
 
 const (
 	gapsName = "gaps"
-	// maxGapCount bounds the file. Older gaps lose their reason.
-	maxGapCount = 1000
+	// maxGapCount and maxOutageCount bound the file. Older gaps, and older outages of one gap, lose their reason.
+	maxGapCount, maxOutageCount = 1000, 32
 )
+
+// Outage is a run of rounds without a descriptor, in each of which the same collectors were down at some time.
+type Outage struct {
+	// Start and End are the Unix times at which the first of the rounds would have started, and the last ended.
+	Start int64 `cbor:"start"`
+	End   int64 `cbor:"end"`
+	downCollectors
+}
+
+// downCollectors names the collectors that were down at some time of a period.
+type downCollectors struct {
+	// Unanswered names those that failed their polls.
+	Unanswered []string `cbor:"unanswered"`
+	// Stopped is the name of this collector, if it was not running.
+	Stopped string `cbor:"stopped,omitempty"`
+}
+
+// mergeWith returns the collectors that either d or other names.
+func (d downCollectors) mergeWith(other downCollectors) downCollectors {
+	names := slices.Concat(d.Unanswered, other.Unanswered)
+	slices.Sort(names)
+	return downCollectors{slices.Compact(names), cmp.Or(d.Stopped, other.Stopped)}
+}
+
+// FormatReason returns "" if no collector was down.
+func (d downCollectors) FormatReason() string {
+	var facts []string
+	if d.Stopped != "" {
+		facts = append(facts, d.Stopped+" was not running")
+	}
+	if len(d.Unanswered) > 0 {
+		facts = append(facts, strings.Join(d.Unanswered, ", ")+" did not answer this collector")
+	}
+	return strings.Join(facts, " and ")
+}
 
 // gap is this node's own, unsigned record of a period for which it knew no round.
 type gap struct {
 	// After is the last round before the period.
 	After protocol.RoundID `cbor:"after"`
-	// Unanswered names the collectors that failed their polls at some time in the period.
-	Unanswered []string `cbor:"unanswered"`
-	// Stopped is the name of this collector, if it was not running at some time in the period.
-	Stopped string `cbor:"stopped,omitempty"`
+	downCollectors
+	// Outages is in ascending order, and replaced at each change. Its last element ends with the last round in which this node ran.
+	Outages []Outage `cbor:"outages,omitempty"`
 }
 
-// updateGaps records the collectors that are down once the last known round has ended. That includes this collector, if
-// its only node has started since then.
+// addOutage records added, which starts no earlier than the last round of Outages. It reports whether that is news.
+func (g *gap) addOutage(added Outage, roundSeconds int64) (hasChanged bool) {
+	outages := slices.Clone(g.Outages)
+	appendOutage := func(next Outage) {
+		if last := len(outages) - 1; last >= 0 && outages[last].End == next.Start && outages[last].FormatReason() == next.FormatReason() {
+			outages[last].End = next.End
+		} else if next.Start < next.End {
+			outages = append(outages, next)
+		}
+	}
+	if index := len(outages) - 1; index >= 0 && outages[index].End > added.Start {
+		last := outages[index]
+		shared := Outage{added.Start, added.Start + roundSeconds, last.mergeWith(added.downCollectors)}
+		if added.End == last.End && shared.FormatReason() == last.FormatReason() {
+			return false
+		}
+		outages = outages[:index]
+		appendOutage(Outage{last.Start, shared.Start, last.downCollectors})
+		appendOutage(shared)
+		added.Start = shared.End
+	}
+	appendOutage(added)
+	g.Outages = outages[max(len(outages)-maxOutageCount, 0):]
+	g.downCollectors = g.mergeWith(added.downCollectors)
+	return true
+}
+
+// updateGaps records, for each round that is missing after the last known one, the collectors that are down in it. That
+// includes this collector in the rounds before the start of its only node.
 func (l *Ledger) updateGaps(now time.Time) {
 	if len(l.entries) == 0 || now.Before(l.entries[len(l.entries)-1].Times.GetEndTime()) {
 		return
 	}
-	last, ownKey, hasChanged := l.entries[len(l.entries)-1], l.env.Key.Public(), false
+	last := l.entries[len(l.entries)-1].Times
+	if len(l.gaps) == 0 || l.gaps[len(l.gaps)-1].After != last.ID {
+		l.gaps = slices.DeleteFunc(l.gaps, func(recorded gap) bool { return l.isGapFilled(recorded.After) })
+		l.gaps = append(l.gaps[max(len(l.gaps)+1-maxGapCount, 0):], gap{After: last.ID})
+	}
+	current := &l.gaps[len(l.gaps)-1]
+	roundSeconds := max(last.End-int64(last.ID), 1)
+	findRoundStart := func(instant time.Time) int64 { return instant.Unix() - (instant.Unix()-last.End)%roundSeconds }
+	recordedStart := last.End
+	if len(current.Outages) > 0 {
+		recordedStart = current.Outages[len(current.Outages)-1].End - roundSeconds
+	}
+	startTime := now.Add(-l.env.GetUptime())
+	present := Outage{Start: findRoundStart(now), End: findRoundStart(now) + roundSeconds}
+	hasChanged := false
 	for _, collector := range l.GetChain().At(now.Unix()).ListCollectors() {
-		_, isDown := l.listFailingNodes(collector.PublicKey, last.Times.GetEndTime())
-		if collector.PublicKey == ownKey {
-			isDown = len(l.peersByCollector[ownKey]) == 0 && l.env.GetUptime() < now.Sub(last.Times.GetEndTime())
-		}
-		if !isDown {
+		if collector.PublicKey != l.env.Key.Public() {
+			if _, isDown := l.listFailingNodes(collector.PublicKey, last.GetEndTime()); isDown {
+				present.Unanswered = append(present.Unanswered, collector.Name)
+			}
 			continue
 		}
-		if len(l.gaps) == 0 || l.gaps[len(l.gaps)-1].After != last.ID {
-			l.gaps = append(l.gaps[max(len(l.gaps)+1-maxGapCount, 0):], gap{After: last.ID})
-		}
-		switch current := &l.gaps[len(l.gaps)-1]; {
-		case collector.PublicKey == ownKey:
-			current.Stopped, hasChanged = collector.Name, hasChanged || current.Stopped == ""
-		case !slices.Contains(current.Unanswered, collector.Name):
-			current.Unanswered, hasChanged = append(current.Unanswered, collector.Name), true
+		hasJustStarted := startTime.After(time.Unix(recordedStart, 0))
+		if hasJustStarted && len(l.peersByCollector[collector.PublicKey]) == 0 {
+			stop := Outage{recordedStart, findRoundStart(startTime) + roundSeconds, downCollectors{Stopped: collector.Name}}
+			hasChanged = current.addOutage(stop, roundSeconds)
 		}
 	}
-	if hasChanged {
+	slices.Sort(present.Unanswered)
+	// A clock that was set back records nothing until it has caught up.
+	if present.Start >= recordedStart && current.addOutage(present, roundSeconds) || hasChanged {
 		l.env.SaveOrExit(gapsName, l.gaps)
 	}
 }
 
-func (g gap) formatReason() string {
-	var facts []string
-	if g.Stopped != "" {
-		facts = append(facts, g.Stopped+" was not running")
-	}
-	if len(g.Unanswered) > 0 {
-		facts = append(facts, strings.Join(g.Unanswered, ", ")+" did not answer this collector")
-	}
-	return strings.Join(facts, " and ") + " in that period"
+// isGapFilled reports whether catch-up has supplied the round that directly follows the one with the given ID.
+func (l *Ledger) isGapFilled(after protocol.RoundID) bool {
+	index, isFound := searchEntries(l.entries, after)
+	return isFound && index+1 < len(l.entries) && int64(l.entries[index+1].ID) <= l.entries[index].Times.End
 }
 
-// addGapReasons sets GapReason in rounds, which has one element per entry. It skips a gap that catch-up has filled.
+// addGapReasons sets GapReason and GapOutages in rounds, which has one element per entry.
 func (l *Ledger) addGapReasons(rounds []RoundInfo) {
 	for _, recorded := range l.gaps {
 		index, isFound := searchEntries(l.entries, recorded.After)
-		if isFound && (index+1 == len(rounds) || int64(rounds[index+1].Times.ID) > rounds[index].Times.End) {
-			rounds[index].GapReason = recorded.formatReason()
+		if reason := recorded.FormatReason(); isFound && reason != "" && !l.isGapFilled(recorded.After) {
+			rounds[index].GapReason = reason + " at some time in this gap"
+			rounds[index].GapOutages = &recorded.Outages
 		}
 	}
 }

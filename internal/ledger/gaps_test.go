@@ -1,6 +1,8 @@
 package ledger_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,7 +11,7 @@ import (
 )
 
 func TestGapNamesTheCollectorThatWasDown(t *testing.T) {
-	const reason = "keeper-1 did not answer this collector in that period"
+	const reason = "keeper-1 did not answer this collector at some time in this gap"
 	c, round := newExpiringCluster(t, 1)
 	requireGapReason := func(expected string) {
 		t.Helper()
@@ -34,4 +36,36 @@ func TestGapNamesTheCollectorThatWasDown(t *testing.T) {
 	next := c.peers.BuildRound(t, protocol.RoundID(round.Times.End))
 	assert.RequireNoError(t, restarted.Merge(&protocol.Evidence{Round: next.ID, Descriptor: &next.Signed}))
 	requireGapReason("")
+}
+
+func TestEachRoundOfAGapNamesOnlyTheCollectorsThatWereDownInIt(t *testing.T) {
+	c, round := newExpiringCluster(t, 1)
+	duration := round.Measurement.Schedule.RoundDuration
+	origin := c.now.Truncate(duration).Add(duration)
+	c.runFor(origin.Add(duration / 2).Sub(c.now))
+	for _, name := range []string{"keeper-0/0", "keeper-1/0", "tally/0"} {
+		stopped := c.findNode(name)
+		stopped.isDown = true
+		c.runFor(2 * duration)
+		if stopped.isDown = false; name == "tally/0" {
+			c.startNode(c.peers.Chain[0].Tally, 0, stopped.settings, stopped.store)
+		}
+	}
+	c.runFor(2 * duration)
+	rounds, _ := c.findNode("tally/0").ListRounds()
+	findIndex := func(start int64) int { return int(time.Unix(start, 0).Sub(origin) / duration) }
+	var outages []string
+	for _, outage := range *rounds[0].GapOutages {
+		if reason := outage.FormatReason(); reason != "" {
+			outages = append(outages, fmt.Sprintf("%d-%d %s", findIndex(outage.Start), findIndex(outage.End), reason))
+		}
+	}
+	expected := []string{
+		"0-2 keeper-0 did not answer this collector", "2-3 keeper-0, keeper-1 did not answer this collector",
+		"3-4 keeper-1 did not answer this collector", "4-5 tally was not running and keeper-1 did not answer this collector",
+		"5-7 tally was not running",
+	}
+	if !slices.Equal(outages, expected) {
+		t.Errorf("outages are %q, expected %q", outages, expected)
+	}
 }

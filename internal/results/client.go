@@ -148,6 +148,9 @@ func (c *Client) ListRounds(ctx context.Context) ([]RoundEntry, error) {
 		entries[index].State = replaceUnprintable(entry.State)
 		entries[index].Reason = replaceUnprintable(entry.Reason)
 		entries[index].GapReason = replaceUnprintable(entry.GapReason)
+		for outageIndex, outage := range entry.GapOutages {
+			entry.GapOutages[outageIndex].Reason = replaceUnprintable(outage.Reason)
+		}
 	}
 	return entries, nil
 }

@@ -38,12 +38,34 @@ type RoundEntry struct {
 	Reason string    `json:"reason"`
 	// GapReason is what the collector knows about the rounds after this one that got no descriptor.
 	GapReason string `json:"gap_reason,omitempty"`
+	// GapOutages divides GapReason among those rounds. v0.3.0 and earlier releases recorded none.
+	GapOutages []Outage `json:"gap_outages,omitempty"`
 	// FollowsUnknownPeriod is set if the list may lack rounds between the previous one and this.
 	FollowsUnknownPeriod bool `json:"follows_unknown_period,omitempty"`
 	// PrecedesUnknownPeriod is set on the last round, if the list may lack rounds after it.
 	PrecedesUnknownPeriod bool `json:"precedes_unknown_period,omitempty"`
 	// LateDisputedCount is the number of disputed relays that the result does not flag, because it was signed already.
 	LateDisputedCount int `json:"late_disputed_count,omitempty"`
+}
+
+// Outage names the collectors that were down in each of the absent rounds that start in [Start, End).
+type Outage struct {
+	Start  time.Time `json:"start"`
+	End    time.Time `json:"end"`
+	Reason string    `json:"reason"`
+}
+
+// explainGap returns why the round at start, in the gap after e, never started.
+func (e RoundEntry) explainGap(start time.Time) string {
+	for _, outage := range e.GapOutages {
+		if !start.Before(outage.Start) && start.Before(outage.End) {
+			return reasonNoDescriptor + "; " + outage.Reason + " in that period"
+		}
+	}
+	if e.GapReason != "" && len(e.GapOutages) == 0 {
+		return reasonNoDescriptor + "; " + e.GapReason
+	}
+	return reasonNoDescriptor
 }
 
 // NewRoundEntry returns the entry of the round with the given times.
@@ -78,11 +100,11 @@ func (e RoundEntry) ExplainAbsence() string {
 // entry there is one per whole day. entries must be sorted by start, and each must end after it starts.
 func FillTimeline(entries []RoundEntry, from, to, now time.Time) iter.Seq[RoundEntry] {
 	return func(yield func(RoundEntry) bool) {
-		fillGap := func(start, end time.Time, step time.Duration, reason string, isUnknown bool) bool {
+		fillGap := func(start, end time.Time, step time.Duration, getReason func(time.Time) string, isUnknown bool) bool {
 			state := StateNotRun
 			if isUnknown {
 				state = StateUnknown
-				reason = reasonUnknown
+				getReason = func(time.Time) string { return reasonUnknown }
 			}
 			if stepSeconds := int64(step / time.Second); start.Before(from) {
 				skippedCount := (from.Unix() - start.Unix() + stepSeconds - 1) / stepSeconds
@@ -90,18 +112,19 @@ func FillTimeline(entries []RoundEntry, from, to, now time.Time) iter.Seq[RoundE
 			}
 			for ; start.Before(end) && start.Before(to) && !start.After(now); start = start.Add(step) {
 				times := protocol.Times{ID: protocol.RoundID(start.Unix()), End: min(start.Add(step).Unix(), end.Unix())}
-				if !yield(NewRoundEntry(times, state, reason)) {
+				if !yield(NewRoundEntry(times, state, getReason(start))) {
 					return false
 				}
 			}
 			return true
 		}
+		explainBeforeFirst := func(time.Time) string { return reasonBeforeFirst }
 		endless := now.AddDate(2, 0, 0)
 		if len(entries) == 0 {
-			fillGap(from.Truncate(day), endless, day, reasonBeforeFirst, false)
+			fillGap(from.Truncate(day), endless, day, explainBeforeFirst, false)
 			return
 		}
-		if !fillGap(from.Truncate(day), entries[0].Start.Truncate(day), day, reasonBeforeFirst, entries[0].FollowsUnknownPeriod) {
+		if !fillGap(from.Truncate(day), entries[0].Start.Truncate(day), day, explainBeforeFirst, entries[0].FollowsUnknownPeriod) {
 			return
 		}
 		coveredUntil := entries[0].Start
@@ -118,11 +141,7 @@ func FillTimeline(entries []RoundEntry, from, to, now time.Time) iter.Seq[RoundE
 				nextStart = entries[index+1].Start
 				isUnknown = entries[index+1].FollowsUnknownPeriod
 			}
-			reason := reasonNoDescriptor
-			if entry.GapReason != "" {
-				reason += "; " + entry.GapReason
-			}
-			if !fillGap(coveredUntil, nextStart, entry.End.Sub(entry.Start), reason, isUnknown) {
+			if !fillGap(coveredUntil, nextStart, entry.End.Sub(entry.Start), entry.explainGap, isUnknown) {
 				return
 			}
 		}

@@ -26,12 +26,16 @@ func (h *handler) addAPIRoutes() {
 	h.addRoute("/v1/rounds/{id}/{file}", nil, h.resolveRoundFile)
 }
 
-// hashValues returns a part of a cache key that changes whenever values do.
-func hashValues[Value comparable](values []Value) string {
+// hashRounds returns a part of a cache key that changes whenever rounds do.
+func hashRounds(rounds []ledger.RoundInfo) string {
 	var hash maphash.Hash
 	hash.SetSeed(hashSeed)
-	for _, value := range values {
-		maphash.WriteComparable(&hash, value)
+	for _, round := range rounds {
+		if round.GapOutages != nil {
+			fmt.Fprint(&hash, *round.GapOutages)
+			round.GapOutages = nil
+		}
+		maphash.WriteComparable(&hash, round)
 	}
 	return fmt.Sprintf("%016x", hash.Sum64())
 }
@@ -41,6 +45,9 @@ func convertRounds(rounds []ledger.RoundInfo) []results.RoundEntry {
 	for index, round := range rounds {
 		entries[index] = results.NewRoundEntry(round.Times, string(round.State), round.Reason)
 		entries[index].GapReason = round.GapReason
+		if round.GapOutages != nil {
+			entries[index].GapOutages = convertOutages(*round.GapOutages)
+		}
 		entries[index].FollowsUnknownPeriod = round.FollowsUnknownPeriod
 		entries[index].PrecedesUnknownPeriod = round.PrecedesUnknownPeriod
 		entries[index].LateDisputedCount = round.LateDisputedCount
@@ -48,10 +55,21 @@ func convertRounds(rounds []ledger.RoundInfo) []results.RoundEntry {
 	return entries
 }
 
+func convertOutages(outages []ledger.Outage) (converted []results.Outage) {
+	for _, outage := range outages {
+		if reason := outage.FormatReason(); reason != "" {
+			converted = append(converted, results.Outage{
+				Start: protocol.RoundID(outage.Start).Time(), End: protocol.RoundID(outage.End).Time(), Reason: reason,
+			})
+		}
+	}
+	return converted
+}
+
 func (h *handler) resolveRoundList(*http.Request) (resource, error) {
 	rounds, err := h.Ledger.ListRounds()
 	return resource{
-		key: "/v1/rounds " + hashValues(rounds), contentType: typeJSON, cacheControl: cacheNever, isDownload: len(rounds) > maxHistoryRoundCount,
+		key: "/v1/rounds " + hashRounds(rounds), contentType: typeJSON, cacheControl: cacheNever, isDownload: len(rounds) > maxHistoryRoundCount,
 		build: func() ([]byte, error) { return json.Marshal(convertRounds(rounds)) },
 	}, err
 }

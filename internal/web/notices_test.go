@@ -9,6 +9,7 @@ import (
 
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/protocol/protocoltest"
 	"github.com/kalvane/kalcount/internal/web"
 	"github.com/kalvane/kalcount/internal/web/webtest"
@@ -96,5 +97,19 @@ func TestErrorsArePagesForBrowsersAndTextForPrograms(t *testing.T) {
 			t.Errorf("%s %s has status %d, expected %d", test.method, test.path, response.Code, test.status)
 		}
 		requireText(t, response.Body.String(), test.expected)
+	}
+}
+
+func TestRoundOfAGapShowsOnlyItsOwnOutage(t *testing.T) {
+	collector := webtest.NewCollector(2, 10)
+	first := webtest.GetToday() - 4*webtest.Day
+	collector.Publish(t, first, protocoltest.Outcome{})
+	outage := ledger.Outage{Start: int64(first + 2*webtest.Day), End: int64(first + 3*webtest.Day)}
+	outage.Stopped = "keeper-1"
+	collector.SetGapReason(first, outage.FormatReason())
+	collector.EditRound(first, func(round *ledger.RoundInfo) { round.GapOutages = &[]ledger.Outage{outage} })
+	handler := web.NewHandler(collector.GetSource())
+	for index, ending := range []string{".", "; keeper-1 was not running in that period.", "."} {
+		requireText(t, getBody(t, handler, fmt.Sprint("/rounds/", first+protocol.RoundID(index+1)*webtest.Day)), "never started"+ending)
 	}
 }

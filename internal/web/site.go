@@ -104,7 +104,7 @@ func (h *handler) resolveWithRounds(request *http.Request, render func(*pageRequ
 	p := &pageRequest{handler: h, url: request.URL, roundID: request.PathValue("id"), now: time.Now()}
 	rounds, err := p.listRounds()
 	// The time is in the key because health changes, and a round that never started becomes missing, without a new list.
-	key := fmt.Sprintln(request.URL.RequestURI(), hashValues(rounds), p.catchUpError, p.now.Unix()/minRefreshSeconds)
+	key := fmt.Sprintln(request.URL.RequestURI(), hashRounds(rounds), p.catchUpError, p.now.Unix()/minRefreshSeconds)
 	return resource{key: key, contentType: typeHTML, cacheControl: cacheNever, isRendered: true, build: func() ([]byte, error) {
 		// The list is read again so that a queued request does not hold a copy, which is 290 KB for ten years.
 		// A page can therefore be newer than its key, but never older.
