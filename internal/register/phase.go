@@ -83,6 +83,9 @@ func (r *Register) recordDuration(duration time.Duration, hasSucceeded, areNodes
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	switch {
+	case hasSucceeded && r.outgoing != protocol.RegisterVersion{}:
+		// The time of a transfer is no latency, and must not lengthen the backoffs. Its gaps grow with it, though.
+		r.timeout = min(max(minTimeout, duration, r.timeout*7/8), maxTimeout)
 	case hasSucceeded:
 		// One long phase may have been a pause of this node.
 		r.latency = min(duration, 2*r.latency+maxBackoff/backoffPhaseCount)

@@ -72,12 +72,15 @@ func (r *Register) sendTransferNotices() {
 
 // recordTransferNotice lets a waiting update yield to one version of each ballot, so that no proposer can starve it.
 func (r *Register) recordTransferNotice(version protocol.RegisterVersion) {
-	if version.Compare(r.accepted) <= 0 || version.Ballot.Compare(r.promise) < 0 {
+	if version.Ballot.Compare(r.promise) < 0 {
 		return
 	}
 	r.receivedAt = r.env.Now()
 	if r.change == nil || version.Ballot != r.incoming.Ballot {
 		r.incoming = version
+	}
+	if r.change != nil {
+		r.env.Wake()
 	}
 }
 
