@@ -28,7 +28,10 @@ import (
 	"github.com/kalvane/kalcount/tests/harness"
 )
 
-var outputDirectory = flag.String("output-dir", "", "existing directory that keeps the files and logs of each run")
+var (
+	outputDirectory = flag.String("output-dir", "", "existing directory that keeps the files and logs of each run")
+	runTimeout      = flag.Duration("run-timeout", time.Hour, "time after which a run ends with its figures so far")
+)
 
 const (
 	bytesPerMegabit = 125_000
@@ -72,12 +75,12 @@ type outcome struct {
 	enrollTime time.Duration
 	// confirmationTimes counts from the first report's request, and is in ascending order.
 	confirmationTimes []time.Duration
-	// linkTime is what the links of the remaining nodes need for the bare vectors of all reports.
+	// linkTime is what the links of the remaining nodes need for all reports.
 	linkTime time.Duration
 	// publishDelay is from the scheduled deadline until a client has the result.
 	publishDelay time.Duration
-	// byteRatio is the greatest ratio of the IP bytes that a node has received since the opening of the enroll window to its
-	// relays' enrollments and reports. burstByteRatio is the same for the reports and their burst alone.
+	// byteRatio is the greatest ratio of the IP bytes that a node has received to its relays' enrollments and reports. It covers one
+	// burst of each, from the opening of the next round's enroll window. burstByteRatio is for the reports' burst alone.
 	byteRatio, burstByteRatio float64
 	reportAttempts            int
 }
@@ -137,7 +140,7 @@ func runScenario(t testing.TB, s scenario) (measured outcome) {
 	r.startRelays(id)
 	schedule := r.files.Measurement.Schedule
 	times := protocol.ComputeTimes(id, schedule)
-	ctx, cancel := context.WithDeadline(t.Context(), times.GetExpiryTime())
+	ctx, cancel := context.WithTimeout(t.Context(), min(time.Until(times.GetExpiryTime()), *runTimeout))
 	defer cancel()
 	deadline := times.GetEndTime().Add(schedule.ReportGrace)
 	client, err := results.NewClient("http://"+r.files.GetHTTPAddress(workload.Node{Collector: 1}), r.files.BuildChain())
@@ -150,7 +153,7 @@ func runScenario(t testing.TB, s scenario) (measured outcome) {
 	}()
 	measured = r.measureBurst(ctx, id.Time().Add(-schedule.EnrollWindow))
 	if view := <-published; view == nil {
-		t.Errorf("round %s has expired without a result", id)
+		t.Errorf("round %s has no result by its expiry or by -run-timeout", id)
 	} else {
 		measured.includedCount = view.Totals.IncludedCount
 		r.checkResult(view)
@@ -237,7 +240,7 @@ func (r *run) listReceivedBytes() (byteCounts []int) {
 // measureBurst returns once every report is confirmed, or ctx has ended.
 func (r *run) measureBurst(ctx context.Context, enrollStart time.Time) (measured outcome) {
 	addresses := r.files.BuildChain().GetLatest().Tally.ListAddresses()
-	time.Sleep(time.Until(enrollStart))
+	time.Sleep(time.Until(enrollStart.Add(r.files.Measurement.Schedule.RoundDuration)))
 	bytesAtEnrollStart := r.listReceivedBytes()
 	select {
 	case <-r.traffic.burstStarted:

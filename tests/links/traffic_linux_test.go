@@ -9,14 +9,13 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-// uploadKey identifies an enrollment or a report, however often it is sent.
+// uploadKey identifies a report, or an enrollment for the next round, however often it is sent.
 type uploadKey struct {
 	relayIndex int
-	round      protocol.RoundID
 	isReport   bool
 }
 
-// upload has the size of the encapsulations or of the vector, without any encoding, and the address of the latest request.
+// upload has the size of the encoded enrollment or of the report's vector, and the address of the latest request.
 type upload struct {
 	size    int
 	address string
@@ -45,12 +44,14 @@ func (r *trafficRecord) recordRequest(relayIndex int, address string, request pr
 	defer r.mutex.Unlock()
 	switch request := request.(type) {
 	case *protocol.EnrollRequest:
-		r.uploads[uploadKey{relayIndex, request.Round, false}] = upload{len(request.Enrollment.Encapsulations), address}
+		if request.Round != r.round {
+			r.uploads[uploadKey{relayIndex, false}] = upload{len(protocol.EncodeMessage(request)), address}
+		}
 	case *protocol.Report:
 		if request.Round != r.round {
 			return
 		}
-		r.uploads[uploadKey{relayIndex, request.Round, true}] = upload{len(request.Vector), address}
+		r.uploads[uploadKey{relayIndex, true}] = upload{len(request.Vector), address}
 		r.reportAttempts++
 		if r.reportAttempts == 1 {
 			r.burstStart = time.Now()
