@@ -1,5 +1,7 @@
 # An interval for the whole network's total
 
+The estimate covers the whole network only if the roster records the [weight outside it](unlisted-weight.md).
+
 **Problem.** The site printed "± 0.0013%" beside half of the true total, because one relay of ten carried half of the traffic and was
 excluded. The margin covered only noise. With 3% of the weight missing, the error from exclusion is 25 to 1,000 times the noise.
 

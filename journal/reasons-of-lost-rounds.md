@@ -64,3 +64,9 @@ None of the 750 schedules had that loss, but a second reader constructed it. Rou
 The first row needs no second fault, and wide-area rounds have taken 10 s to finalize, so that is the least reserve. It gives up the gains of the table above for grace periods up to 20 s.
 The last three rows remain the price of including every relay after a single outage; in the last two the old rule excluded 7 of 19 healthy relays.
 A return in the last minutes still promises neither a result nor every relay.
+
+## A reason per round of a gap
+
+A node first kept one set of names per gap. If one keeper was down on Monday and another on Friday, every day of the week blamed both. It now records
+runs of missing rounds with the same collectors down, at the cost of one small write per missing round. That write also dates the node's own stop, which
+its uptime alone could only extend back to the gap's start. A record of an earlier release says "at some time in this gap".
