@@ -2,6 +2,7 @@ package roster
 
 import (
 	"fmt"
+	"math"
 	"regexp"
 	"slices"
 	"strings"
@@ -45,6 +46,22 @@ func Import(name string, data []byte, headings Headings) (*Roster, Repairs, erro
 		imported.UnlistedWeights = unlisted.sumListedWeights()
 	}
 	return imported, repairs, err
+}
+
+var totalLabelPattern = regexp.MustCompile(`(?i)^$|total|sum`)
+
+// refuseTotalRow refuses the row of a spreadsheet's totals. As an unlisted relay, it would double the network's weight.
+func (t *table) refuseTotalRow() {
+	sum := 0.0
+	for _, row := range t.rows {
+		sum += row.weight
+	}
+	for _, row := range t.rows {
+		equalsOtherRows := math.Abs(2*row.weight-sum) < 1e-3*sum
+		if equalsOtherRows && !row.hasKey && row.relay.Roles == 0 && totalLabelPattern.MatchString(row.relay.Name) {
+			t.errs.add(invalidWeights, row.line, fmt.Errorf("weight %v is the total of the other rows: delete the row", row.weight))
+		}
+	}
 }
 
 var roleAssignmentPattern = regexp.MustCompile(`(?i)\b(guard|exit)['"\s]*[:=]`)

@@ -115,10 +115,11 @@ func TestImportWeights(t *testing.T) {
 		}
 	}
 	for text, expected := range map[string]string{
-		"name,weight\nrelay-0,x\nrelay-0,1\n": "such as 1500 or 0.25\nw.csv:3: second weight",
-		"name,weight\nother,1\n":              "no row matches",
-		"id,weight\nrelay-0,1\n":              "public_key or name",
-		"name,bandwidth\nrelay-0,1\n":         `lacks the column "weight"`,
+		"name,weight\nrelay-0,x\nrelay-0,1\n":             "such as 1500 or 0.25\nw.csv:3: second weight",
+		"name,roles,weight\nrelay-0,,1\nb,,2\nTotal,,3\n": "w.csv:4: weight 3 is the total of the other rows",
+		"name,weight\nother,1\n":                          "no row matches",
+		"id,weight\nrelay-0,1\n":                          "public_key or name",
+		"name,bandwidth\nrelay-0,1\n":                     `lacks the column "weight"`,
 	} {
 		_, err := before.ImportWeights("w.csv", []byte(text), nil)
 		assert.ExpectError(t, err, expected)

@@ -85,6 +85,7 @@ func TestDamagedRecordIsRefused(t *testing.T) {
 	original.UnlistedWeights = RoleWeights{{0, 77}}
 	for replacement, expected := range map[string]string{
 		"weight=-1":               `r.csv:2: field "weight=-1" is invalid`,
+		"weight=1\rname":          "lines end in CR",
 		"wieght=1":                `field "wieght=1" is invalid`,
 		"weight=1000000000000000": "total weight exceeds the limit",
 		"weight=1\n" + unlistedPrefix + "exit_weight=1": "r.csv:3: second line",

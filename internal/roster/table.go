@@ -90,7 +90,11 @@ func (t *table) readFile(name string, data []byte) (isComplete bool) {
 		return false
 	}
 	t.comments, text = cutComments(text)
-	return t.readRows(text, findDelimiter(text), bytes.Count(t.comments, []byte("\n")))
+	isComplete = t.readRows(text, findDelimiter(text), bytes.Count(t.comments, []byte("\n")))
+	if t.allowsEmptyKey && slices.Contains(t.columns, rolesColumn) {
+		t.refuseTotalRow()
+	}
+	return isComplete
 }
 
 // cutComments splits text after its leading comment lines, and the blank lines among them. Their number must not
@@ -99,7 +103,9 @@ func cutComments(text []byte) (comments, rest []byte) {
 	length, offset := 0, 0
 	for line := range bytes.Lines(text) {
 		offset += len(line)
-		if line = bytes.TrimSpace(line); string(line) == "#" || bytes.HasPrefix(line, []byte("# ")) {
+		if line = bytes.TrimSpace(line); bytes.HasPrefix(line, []byte(annotationPrefix)) && bytes.Contains(line, []byte("\r")) {
+			break // The header's parser names these line ends.
+		} else if string(line) == "#" || bytes.HasPrefix(line, []byte("# ")) {
 			length = offset
 		} else if len(line) > 0 || offset-length > maxRowBytes {
 			break
