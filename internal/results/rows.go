@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -68,8 +69,8 @@ func (v *View) Write(output io.Writer, format Format, showsAllBins bool) error {
 // cells that a statistic's rows share once, and appends only bin and values per row.
 type columnEncoder struct {
 	header, separator, footer string
-	// labels has the text before each of the 15 cells, and then the end of the row.
-	labels [16]string
+	// labels has the text before each of the 17 cells, and then the end of the row.
+	labels [18]string
 	// null is the cell of an absent number or flag.
 	null         string
 	appendQuoted func(text []byte, cell string) []byte
@@ -82,11 +83,12 @@ const reasonOverflow = "overflow"
 const reasonDisputed = "disputed"
 
 // CSVHeader is the first line of every CSV file. New columns go last, because programs may read by position.
-const CSVHeader = "round,start,statistic,bin,value,sigma,coverage,scaled_estimate,kind,state,reason,implausible,network_estimate,network_low,network_high\n"
+const CSVHeader = "round,start,statistic,bin,value,sigma,coverage,scaled_estimate,kind,state,reason,implausible," +
+	"network_estimate,network_low,network_high,end,definition\n"
 
 var csvEncoder = &columnEncoder{
 	header:       CSVHeader,
-	labels:       [...]string{"", ",", ",", ",", ",", ",", ",", ",", ",", ",", ",", ",", ",", ",", ",", "\n"},
+	labels:       [...]string{"", ",", ",", ",", ",", ",", ",", ",", ",", ",", ",", ",", ",", ",", ",", ",", ",", "\n"},
 	appendQuoted: appendCSVCell,
 }
 
@@ -94,7 +96,7 @@ var jsonEncoder = &columnEncoder{
 	header: "[", separator: ",", footer: "\n]\n", null: "null",
 	labels: [...]string{",\n" + `{"round":`, `,"start":`, `,"statistic":`, `,"bin":`, `,"value":`, `,"sigma":`,
 		`,"coverage":`, `,"scaled_estimate":`, `,"kind":`, `,"state":`, `,"reason":`, `,"implausible":`,
-		`,"network_estimate":`, `,"network_low":`, `,"network_high":`, "}"},
+		`,"network_estimate":`, `,"network_low":`, `,"network_high":`, `,"end":`, `,"definition":`, "}"},
 	appendQuoted: appendJSONString,
 }
 
@@ -112,13 +114,13 @@ func (e *columnEncoder) appendCells(text []byte, firstColumn int, cells ...strin
 
 func (e *columnEncoder) appendRound(text []byte, view *View) []byte {
 	for index := range view.Statistics {
-		text = e.appendStatistic(text, view, &view.Statistics[index], "")
+		text = e.appendStatistic(text, view, &view.Statistics[index], nil)
 	}
 	return text
 }
 
-// appendStatistic appends the row of selectedBin, or of every bin if it is empty.
-func (e *columnEncoder) appendStatistic(text []byte, view *View, statistic *Statistic, selectedBin string) []byte {
+// appendStatistic appends the rows of selectedBins, or of every bin if there are none.
+func (e *columnEncoder) appendStatistic(text []byte, view *View, statistic *Statistic, selectedBins []string) []byte {
 	beforeBin := e.appendCells(nil, 0, view.Round.ID.String(), view.Round.ID.Time().Format(time.RFC3339), statistic.Name)
 	afterValue := e.labels[5] + formatFloat(statistic.Sigma) + e.labels[6] + formatFloat(statistic.Coverage) + e.labels[7]
 	reason := ""
@@ -128,9 +130,11 @@ func (e *columnEncoder) appendStatistic(text []byte, view *View, statistic *Stat
 		reason = reasonDisputed
 	}
 	afterEstimate := e.appendCells(nil, 8, string(statistic.Kind), StatePublished, reason)
-	afterEstimate = append(strconv.AppendBool(afterEstimate, statistic.IsImplausible), e.labels[12]...)
+	afterEstimate = strconv.AppendBool(afterEstimate, statistic.IsImplausible)
+	afterNetwork := e.appendCells(nil, 15, view.Round.Times.GetEndTime().Format(time.RFC3339))
+	definitions := view.ListDefinitions(statistic)
 	for index, bin := range statistic.ListBins() {
-		if selectedBin != "" && bin != selectedBin {
+		if len(selectedBins) > 0 && !slices.Contains(selectedBins, bin) {
 			continue
 		}
 		value := statistic.Values[index]
@@ -139,7 +143,8 @@ func (e *columnEncoder) appendStatistic(text []byte, view *View, statistic *Stat
 		scaled, isScaled := statistic.Scale(value)
 		text = append(e.appendInteger(text, scaled, isScaled), afterEstimate...)
 		network, isEstimated := statistic.EstimateNetwork(value)
-		text = e.appendNetworkCells(text, network, isEstimated)
+		text = append(e.appendNetworkCells(text, network, isEstimated), afterNetwork...)
+		text = append(e.appendQuoted(text, definitions[index]), e.labels[17]...)
 	}
 	return text
 }
@@ -150,7 +155,8 @@ func (e *columnEncoder) appendMissing(text []byte, entry RoundEntry) []byte {
 		text = append(append(text, label...), e.null...)
 	}
 	text = e.appendCells(text, 8, string(KindMissing), entry.State, entry.ExplainAbsence())
-	return e.appendNetworkCells(append(append(text, e.null...), e.labels[12]...), estimate.Interval{}, false)
+	text = e.appendNetworkCells(append(text, e.null...), estimate.Interval{}, false)
+	return e.appendCells(text, 15, entry.End.Format(time.RFC3339), "")
 }
 
 func (e *columnEncoder) appendInteger(text []byte, value int64, isPresent bool) []byte {
@@ -160,24 +166,35 @@ func (e *columnEncoder) appendInteger(text []byte, value int64, isPresent bool) 
 	return strconv.AppendInt(text, value, 10)
 }
 
-// appendNetworkCells appends the last three cells and the end of the row.
+// appendNetworkCells appends the three cells of the network estimate, each after its label.
 func (e *columnEncoder) appendNetworkCells(text []byte, network estimate.Interval, isPresent bool) []byte {
 	for index, value := range [...]int64{network.Value, network.Low, network.High} {
-		text = append(e.appendInteger(text, value, isPresent), e.labels[13+index]...)
+		text = e.appendInteger(append(text, e.labels[12+index]...), value, isPresent)
 	}
 	return text
 }
 
-// EncodeCSVRows returns one round's rows of the statistic name, without CSVHeader: that of bin, or all if bin is empty.
+// AppendCSVRows appends one round's rows of the statistic name: those of bins, or all if there are none.
 // view is nil unless the round is published.
-func EncodeCSVRows(entry RoundEntry, view *View, name, bin string) []byte {
-	if view != nil {
-		if statistic := view.FindStatistic(name); statistic != nil && statistic.HasBin(bin) {
-			return csvEncoder.appendStatistic(nil, view, statistic, bin)
-		}
-		entry.Reason = strings.TrimSpace(name+" "+bin) + reasonNotMeasured
+func AppendCSVRows(text []byte, entry RoundEntry, view *View, name string, bins []string) []byte {
+	if view == nil {
+		return csvEncoder.appendMissing(text, entry)
 	}
-	return csvEncoder.appendMissing(nil, entry)
+	var measuredBins []string
+	statistic := view.FindStatistic(name)
+	if statistic != nil {
+		text = csvEncoder.appendStatistic(text, view, statistic, bins)
+		measuredBins = statistic.ListBins()
+	} else if len(bins) == 0 {
+		bins = []string{""}
+	}
+	for _, bin := range bins {
+		if !slices.Contains(measuredBins, bin) {
+			entry.Reason = strings.TrimSpace(name+" "+bin) + reasonNotMeasured
+			text = csvEncoder.appendMissing(text, entry)
+		}
+	}
+	return text
 }
 
 func formatFloat(value float64) string { return strconv.FormatFloat(value, 'f', -1, 64) }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"html/template"
+	"maps"
 	"net/http"
 	"net/url"
 	"slices"
@@ -57,30 +58,34 @@ type pageRequest struct {
 }
 
 func (h *handler) addSiteRoutes() {
-	h.addPage("/{$}", "overview.html", (*pageRequest).buildOverview)
-	h.addPage("/statistics", "statistics.html", (*pageRequest).buildStatisticList)
+	h.addPage("/{$}", parameters{"rounds": singleInteger, "until": singleText}, "overview.html", (*pageRequest).buildOverview)
+	h.addPage("/statistics", parameters{"page": singleInteger}, "statistics.html", (*pageRequest).buildStatisticList)
 	// A name can be any text, such as "..", so it is a query parameter and not a path segment.
-	h.addPage("/statistic", "statistic.html", (*pageRequest).buildStatisticPage)
-	h.addPage("/rounds", "rounds.html", (*pageRequest).buildRoundList)
-	h.addPage("/rounds/{id}", "round.html", (*pageRequest).buildRoundPage)
-	h.addPage("/rounds/{id}/progress", "progress.html", (*pageRequest).buildProgressFrame)
-	h.addPage("/rounds/{id}/relays", "relays.html", (*pageRequest).buildRelayListOfRound)
-	h.addPage("/relays", "relays.html", (*pageRequest).buildRelaySearch)
-	h.addPage("/api", "api.html", func(p *pageRequest) (any, error) { return p.newPage("API", "/api"), nil })
-	h.addPage("/about", "about.html", (*pageRequest).buildAboutPage)
+	h.addPage("/statistic", parameters{
+		"name": singleText, "bin": singleText, "rounds": singleInteger, "until": singleText, "page": singleInteger,
+	}, "statistic.html", (*pageRequest).buildStatisticPage)
+	h.addPage("/rounds", parameters{"until": singleText}, "rounds.html", (*pageRequest).buildRoundList)
+	h.addPage("/rounds/{id}", parameters{"page": singleInteger}, "round.html", (*pageRequest).buildRoundPage)
+	h.addPage("/rounds/{id}/progress", nil, "progress.html", (*pageRequest).buildProgressFrame)
+	h.addPage("/rounds/{id}/relays", parameters{"search": singleText, "page": singleInteger}, "relays.html", (*pageRequest).buildRelayListOfRound)
+	h.addPage("/relays", parameters{
+		"search": singleText, "round": singleText, "until": singleText, "page": singleInteger,
+	}, "relays.html", (*pageRequest).buildRelaySearch)
+	h.addPage("/api", nil, "api.html", func(p *pageRequest) (any, error) { return p.newPage("API", "/api"), nil })
+	h.addPage("/about", nil, "about.html", (*pageRequest).buildAboutPage)
 	for name, contentType := range map[string]string{"style.css": "text/css; charset=utf-8", "icon.svg": "image/svg+xml"} {
-		h.addRoute("/"+name, func(*http.Request) (resource, error) {
+		h.addRoute("/"+name, nil, func(*http.Request) (resource, error) {
 			readFile := func() ([]byte, error) { return siteFiles.ReadFile("static/" + name) }
 			return resource{key: name, contentType: contentType, cacheControl: cacheOneHour, build: readFile}, nil
 		})
 	}
-	h.addRoute(historyPath, h.resolveHistory)
-	h.addRoute("/", resolveNothing)
+	h.addRoute(historyPath, parameters{"name": singleText, "bin": repeatedText, "until": singleText}, h.resolveHistory)
+	h.mux.HandleFunc("GET /", func(writer http.ResponseWriter, request *http.Request) { h.writeError(writer, request, errUnknownPath) })
 	h.mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) { h.writeError(writer, request, errMethod) })
 }
 
-func (h *handler) addPage(pattern, templateName string, buildData func(*pageRequest) (any, error)) {
-	h.addRoute(pattern, func(request *http.Request) (resource, error) {
+func (h *handler) addPage(pattern string, accepted parameters, templateName string, buildData func(*pageRequest) (any, error)) {
+	h.addRoute(pattern, accepted, func(request *http.Request) (resource, error) {
 		return h.resolveWithRounds(request, func(p *pageRequest) ([]byte, error) {
 			p.health = h.GetHealth()
 			data, err := buildData(p)
@@ -99,7 +104,7 @@ func (h *handler) resolveWithRounds(request *http.Request, render func(*pageRequ
 	p := &pageRequest{handler: h, url: request.URL, roundID: request.PathValue("id"), now: time.Now()}
 	rounds, err := p.listRounds()
 	// The time is in the key because health changes, and a round that never started becomes missing, without a new list.
-	key := fmt.Sprintln(request.URL.RequestURI(), hashValues(rounds), p.catchUpError, p.now.Unix()/minRefreshSeconds)
+	key := fmt.Sprintln(request.URL.RequestURI(), hashRounds(rounds), p.catchUpError, p.now.Unix()/minRefreshSeconds)
 	return resource{key: key, contentType: typeHTML, cacheControl: cacheNever, isRendered: true, build: func() ([]byte, error) {
 		// The list is read again so that a queued request does not hold a copy, which is 290 KB for ten years.
 		// A page can therefore be newer than its key, but never older.
@@ -108,6 +113,7 @@ func (h *handler) resolveWithRounds(request *http.Request, render func(*pageRequ
 			return nil, err
 		}
 		p.entries, p.query = convertRounds(rounds), p.url.Query()
+		defer func() { p.entries = nil }() // A response in parts keeps p while its client reads.
 		return render(p)
 	}}, err
 }
@@ -163,7 +169,7 @@ func (p *pageRequest) loadLatestSummary(end time.Time) (*results.View, error) {
 
 // buildLink returns the URL of this page with one query parameter replaced, or removed if value is empty.
 func (p *pageRequest) buildLink(key, value string) string {
-	query := p.url.Query()
+	query := maps.Clone(p.query)
 	query.Set(key, value)
 	if value == "" {
 		query.Del(key)
