@@ -17,6 +17,7 @@ import (
 
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/installed"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/testnet"
 	"github.com/kalvane/kalcount/internal/testnet/oracle"
@@ -56,7 +57,7 @@ func TestInitWritesLoadableNetwork(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		settings, err := cfg.LoadSettings()
+		settings, err := installed.LoadSettings(cfg)
 		if err != nil {
 			t.Fatal(err)
 		}

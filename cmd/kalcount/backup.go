@@ -8,6 +8,7 @@ import (
 	"github.com/kalvane/kalcount/internal/admin"
 	"github.com/kalvane/kalcount/internal/backup"
 	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/installed"
 )
 
 func newBackupCommand() *cobra.Command {
@@ -46,7 +47,7 @@ and drops the approvals that those have retired. Repeat any approval or withdraw
 			if err != nil {
 				return err
 			}
-			if _, err := cfg.LoadSettings(); err != nil {
+			if _, err := installed.LoadSettings(cfg); err != nil {
 				fmt.Fprintf(command.OutOrStdout(), "The node starts only after kalcount approve of a corrected file: %v\n", err)
 			}
 			if cfg.Role != config.Relay {

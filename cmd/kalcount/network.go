@@ -1,8 +1,6 @@
 package main
 
 import (
-	"time"
-
 	"github.com/spf13/cobra"
 
 	"github.com/kalvane/kalcount/internal/admin"
@@ -43,7 +41,7 @@ func newNetworkProposeCommand() *cobra.Command {
 		Short: "Write a network file with a successor generation of collectors",
 		Long: `Write a copy of this collector's network file with a successor generation. Nothing is installed.
 An added entry replaces the tally, or the keeper of the same name, so --add also changes keys and addresses
-from the successor's start on.
+from the successor's start on. It must keep more than half of the collectors.
 Pass the file from keeper to keeper, and last to the tally, for kalcount network endorse.`,
 		Example: `  kalcount network propose --config mykeeper/config.toml --output next.toml --add keeper-d.toml --remove keeper-a`,
 		Args:    cobra.NoArgs,
@@ -52,31 +50,30 @@ Pass the file from keeper to keeper, and last to the tally, for kalcount network
 	flags := command.Flags()
 	flags.StringArrayVar(&entryPaths, "add", nil, "`ENTRY_FILE` of a collector to add or replace")
 	flags.StringArrayVar(&proposal.RemovedNames, "remove", nil, "`NAME` of a keeper to remove")
+	flags.BoolVar(&proposal.IsForced, "force", false,
+		"replace most collectors at once, or a generation that cannot run; the file is then for network install")
 	flags.IntVar(&proposal.RoundsAhead, "rounds-ahead", 7, "start after at least `N` whole rounds; the minimum is 3")
 	return runWithConfig(command, config.CollectorRoles, func(cfg *config.Config, _ []string) (err error) {
 		proposal.Entries, err = config.LoadEntries(entryPaths)
 		if err != nil {
 			return err
 		}
-		return admin.ProposeSuccessor(command.Context(), command.OutOrStdout(), cfg, path, proposal, time.Now())
+		return admin.ProposeSuccessor(command.Context(), command.OutOrStdout(), cfg, path, proposal)
 	})
 }
 
 func newNetworkEndorseCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "endorse --config FILE NETWORK_FILE",
-		Short: "Sign a proposed successor and install it at this collector",
-		Long: `Sign the successor in NETWORK_FILE, install it at this collector, and add the signature to NETWORK_FILE.
-Read it first with kalcount network show. The tally endorses last, once every keeper's nodes confirm that it has not
-withdrawn, and then passes the successor on to relays.`,
+		Short: "Sign a proposed successor",
+		Long: `Sign the successor in NETWORK_FILE, and add the signature to that file. Read it first with kalcount network show.
+A keeper's endorsement changes no round. The tally endorses last, once every keeper's nodes confirm that it has not
+withdrawn. That commits the successor, and collectors and relays then fetch it.`,
 		Example: "  kalcount network endorse --config mykeeper/config.toml next.toml",
 		Args:    cobra.ExactArgs(1),
 	}
 	return runWithConfig(command, config.CollectorRoles, func(cfg *config.Config, arguments []string) error {
-		if err := admin.EndorseSuccessor(command.Context(), command.OutOrStdout(), cfg, arguments[0], time.Now()); err != nil {
-			return err
-		}
-		return admin.WaitForNetworkCopies(command.OutOrStdout(), cfg)
+		return admin.EndorseSuccessor(command.Context(), command.OutOrStdout(), cfg, arguments[0])
 	})
 }
 
@@ -85,15 +82,13 @@ func newNetworkInstallCommand() *cobra.Command {
 		Use:   "install --config FILE NETWORK_FILE",
 		Short: "Install a network file at this node",
 		Long: `Install NETWORK_FILE at this node, whether it is endorsed or not. A running node reloads it.
-The file may add generations and change addresses, but not change a generation that has started.`,
+The file may add generations and change addresses, but not drop a generation that has certified a round.
+Installing the previous file withdraws an endorsement, until the tally has given its own.`,
 		Example: "  kalcount network install --config mykeeper/config.toml network.toml",
 		Args:    cobra.ExactArgs(1),
 	}
 	return runWithConfig(command, config.AllRoles, func(cfg *config.Config, arguments []string) error {
-		if err := admin.InstallNetwork(command.Context(), command.OutOrStdout(), cfg, arguments[0], time.Now()); err != nil {
-			return err
-		}
-		return admin.WaitForNetworkCopies(command.OutOrStdout(), cfg)
+		return admin.InstallNetwork(command.Context(), command.OutOrStdout(), cfg, arguments[0])
 	})
 }
 

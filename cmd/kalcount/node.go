@@ -27,7 +27,7 @@ New nodes serve the rounds that are described once there are three. An address t
 	addRequiredFlag(command, &options.Address, "address", "`HOST:PORT` at which other nodes reach the new one")
 	addListenerFlags(command, &options.Listeners)
 	return runWithConfig(command, config.CollectorRoles, func(cfg *config.Config, _ []string) error {
-		return admin.AddNode(command.OutOrStdout(), cfg, options)
+		return admin.AddNode(command.Context(), command.OutOrStdout(), cfg, options)
 	})
 }
 
@@ -47,6 +47,6 @@ FILE belongs to any other node, and kalcount status lists the indexes. Once star
 	command.Flags().StringVar(&options.Address, "address", "", "`HOST:PORT` at which other nodes reach the new one (default: that of the dead node)")
 	addListenerFlags(command, &options.Listeners)
 	return runWithConfig(command, config.CollectorRoles, func(cfg *config.Config, _ []string) error {
-		return admin.ReplaceNode(command.OutOrStdout(), cfg, *index, options)
+		return admin.ReplaceNode(command.Context(), command.OutOrStdout(), cfg, *index, options)
 	})
 }

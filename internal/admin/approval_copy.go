@@ -15,6 +15,7 @@ import (
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/installed"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/roster"
@@ -162,25 +163,21 @@ func fetchBaseline(cfg *config.Config, fetch FetchFile, text []byte, baselines m
 	return nil
 }
 
-// loadSiblings is loadCollectorNodes without the approvals, which may be invalid. A collector that no network file lists
-// yet has no siblings.
+// collectorNodes is a collector with the addresses in force.
+type collectorNodes struct {
+	key       identity.PrivateKey
+	collector network.Collector
+}
+
+// loadSiblings returns nil for a collector that no network file lists yet.
 func loadSiblings(cfg *config.Config) (*collectorNodes, error) {
-	if isMissing(cfg.Network) {
-		return nil, nil
-	}
 	key, keyErr := config.LoadKey(cfg.IdentityKey)
-	chain, chainErr := config.LoadNetwork(cfg.Network)
-	membership, membershipErr := cfg.LoadMembership()
-	if err := cmp.Or(keyErr, chainErr, membershipErr); err != nil {
+	files, networkErr := installed.Open(cfg).LoadNetwork()
+	memberships, err := installed.Open(cfg).LoadMemberships()
+	if err := cmp.Or(keyErr, networkErr, err); err != nil || files.Chain == nil {
 		return nil, err
 	}
-	collector, err := cfg.FindOwnCollector(chain, key.Public())
-	if err != nil && membership == nil {
-		return nil, nil
-	}
-	nodes := &collectorNodes{config: cfg, key: key, chain: chain, collector: collector}
-	nodes.adoptMembership(membership)
-	return nodes, err
+	return &collectorNodes{key, files.Chain.ResolveCollector(key.Public(), time.Now().Unix(), memberships)}, nil
 }
 
 // callSiblings calls call for each other node of the collector, concurrently. errs is indexed like addresses.

@@ -157,8 +157,8 @@ func isRecordedForAllNodes(cfg *config.Config, latest *config.Approval) bool {
 		return latest.Digest == latest.Entry.Digest
 	}
 	// A collector whose set-up is incomplete has one node.
-	nodes, err := loadCollectorNodes(cfg)
-	return err != nil || len(nodes.collector.OtherAddresses) == 0
+	nodes, err := loadSiblings(cfg)
+	return err != nil || nodes == nil || len(nodes.collector.OtherAddresses) == 0
 }
 
 // listOtherApprovals names the files that rounds may use besides the latest approval and the file in use.

@@ -10,6 +10,7 @@ import (
 	"github.com/kalvane/kalcount/internal/backup"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
+	"github.com/kalvane/kalcount/internal/installed"
 	"github.com/kalvane/kalcount/internal/measurement"
 )
 
@@ -33,7 +34,7 @@ func TestApproveShowsChangesAndAppendsOnce(t *testing.T) {
 
 	smallPath := configtest.WriteFile(t, filepath.Join(t.TempDir(), "small.csv"), configtest.FormatRoster(2))
 	assert.ExpectError(t, Approve(io.Discard, cfg, smallPath, false), "too small")
-	settings, err := cfg.LoadSettings()
+	settings, err := installed.LoadSettings(cfg)
 	assert.RequireNoError(t, err)
 	if len(settings.Rosters) != 2 || len(settings.Measurements) != 2 {
 		t.Errorf("%d rosters and %d measurements are approved, expected 2 and 2", len(settings.Rosters), len(settings.Measurements))
@@ -102,7 +103,7 @@ user_bound = 1
 group_by = "port"
 classes = { p2p = ["6881:6999"] }
 `)
-	_, err := cfg.LoadSettings()
+	_, err := installed.LoadSettings(cfg)
 	assert.ExpectError(t, err, "6881:6999")
 	var output strings.Builder
 	assert.RequireNoError(t, Approve(&output, cfg, configtest.WriteFile(t, directory+"/corrected.toml", measurement.DefaultTOML), false))
@@ -111,7 +112,7 @@ classes = { p2p = ["6881:6999"] }
 	restored, err := backup.Restore(directory+"/backup.tar.gz", directory+"/restored")
 	assert.RequireNoError(t, err)
 	for _, cfg := range []*config.Config{cfg, restored} {
-		if settings, err := cfg.LoadSettings(); err != nil || len(settings.Measurements) != 1 {
+		if settings, err := installed.LoadSettings(cfg); err != nil || len(settings.Measurements) != 1 {
 			t.Errorf("%s has the settings %+v (error %v), expected one measurement", cfg.Path, settings, err)
 		}
 	}

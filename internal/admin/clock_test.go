@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"os"
 	"testing"
 	"time"
 
@@ -25,13 +24,4 @@ func TestWithdrawalWithAClockBehindIsNotUndoneByTheSameRoster(t *testing.T) {
 	assert.RequireNoError(t, f.offer(signed, 14))
 	assert.RequireNoError(t, approveText(t, f.cfg, config.RosterKind, configtest.FormatRoster(12)))
 	assert.ExpectError(t, f.offer(signed, 12), "not after the latest approval")
-}
-
-func TestResultProtectsItsGenerationFromAClockThatIsBehind(t *testing.T) {
-	s := newSuccession(t)
-	assert.RequireNoError(t, s.endorse(s.keeperA))
-	result := configtest.WriteFile(t, s.keeperA.StateDirectory+"/results/20270110T000000Z", "")
-	assert.ExpectError(t, s.install(s.keeperA, s.originalPath), "which has started")
-	assert.RequireNoError(t, os.Remove(result))
-	assert.RequireNoError(t, s.install(s.keeperA, s.originalPath))
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/kalvane/kalcount/internal/backup"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
+	"github.com/kalvane/kalcount/internal/installed"
 	"github.com/kalvane/kalcount/internal/measurement"
 )
 
@@ -25,7 +26,7 @@ func TestMeasurementAndRosterOfAnEarlierReleaseAreBothCorrected(t *testing.T) {
 		configtest.WriteFile(t, cfg.Roster, rosterText)
 		assert.RequireNoError(t, approveText(t, cfg, config.RosterKind, configtest.FormatRoster(12)))
 		assert.RequireNoError(t, approveText(t, cfg, config.MeasurementKind, measurement.DefaultTOML))
-		_, err := cfg.LoadSettings()
+		_, err := installed.LoadSettings(cfg)
 		assert.RequireNoError(t, err)
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/kalvane/kalcount/internal/backup"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
+	"github.com/kalvane/kalcount/internal/installed"
 )
 
 // follower is a keeper whose operator has approved 12 relays, and whose clock advances an hour with each signature.
@@ -36,7 +37,7 @@ func (f *follower) sign(relayCount int) string {
 func (f *follower) offer(text string, expectedCount int) error {
 	f.t.Helper()
 	_, followErr := FollowRoster(f.cfg, []byte(text), f.now)
-	settings, err := f.cfg.LoadSettings()
+	settings, err := installed.LoadSettings(f.cfg)
 	assert.RequireNoError(f.t, err)
 	if count := len(settings.Rosters[len(settings.Rosters)-1].Content.Relays); count != expectedCount {
 		f.t.Fatalf("latest approval has %d relays, expected %d; error %v", count, expectedCount, followErr)

@@ -28,7 +28,7 @@ var creatingCommands = map[string]func(cfg *config.Config, path string) error{
 		return err
 	},
 	"node add": func(cfg *config.Config, path string) error {
-		return AddNode(io.Discard, cfg, NodeOptions{Directory: path, Address: "127.0.0.10:1"})
+		return AddNode(context.Background(), io.Discard, cfg, NodeOptions{Directory: path, Address: "127.0.0.10:1"})
 	},
 	"network create": func(_ *config.Config, path string) error {
 		return CreateNetwork(io.Discard, path, "kalvane", buildEntries("a.example:1", "b.example:1", "c.example:1"))
@@ -41,7 +41,7 @@ var creatingCommands = map[string]func(cfg *config.Config, path string) error{
 		return err
 	},
 	"node replace": func(cfg *config.Config, path string) error {
-		return ReplaceNode(io.Discard, cfg, 1, NodeOptions{Directory: path, Address: "127.0.0.11:1"})
+		return ReplaceNode(context.Background(), io.Discard, cfg, 1, NodeOptions{Directory: path, Address: "127.0.0.11:1"})
 	},
 	"keygen": func(_ *config.Config, path string) error {
 		_, err := config.GenerateKey(path)

@@ -3,17 +3,14 @@ package admin
 import (
 	"fmt"
 	"io"
-	"path/filepath"
 	"testing"
 
 	"github.com/kalvane/kalcount/internal/assert"
-	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/protocol"
-	"github.com/kalvane/kalcount/internal/storage"
 )
 
 func TestRestoredNodeReplacesNodesOfTheListInForce(t *testing.T) {
@@ -21,22 +18,22 @@ func TestRestoredNodeReplacesNodesOfTheListInForce(t *testing.T) {
 	const version = 1 << 50
 	key := configtest.NewKey(0)
 	inForce := network.SignMembership(key, version, []string{"127.0.0.1:0", "b:1", "c:1", "d:1", "e:1"})
+	records := []protocol.CollectorMembership{{Collector: key.Public(), Membership: inForce}}
 	for name, reveal := range map[string]func(*testing.T, *config.Config){
 		"state directory": func(t *testing.T, cfg *config.Config) {
-			record := storage.AppendRecord(nil, codec.Encode([]protocol.CollectorMembership{{Collector: key.Public(), Membership: inForce}}))
-			configtest.WriteFile(t, filepath.Join(cfg.StateDirectory, ledger.MembershipsName), string(record))
+			writeStateFile(t, cfg, ledger.MembershipsName, records)
 		},
 		"other collector": func(t *testing.T, _ *config.Config) {
-			startNode(t, configtest.NewNode(t, config.Keeper, 1), configtest.NewChain()[0].Keepers[0].Address)
-			knownMembership = inForce
-			t.Cleanup(func() { knownMembership = nil })
+			other := configtest.NewNode(t, config.Keeper, 1)
+			startNode(t, other, configtest.NewChain()[0].Keepers[0].Address)
+			writeStateFile(t, other, ledger.MembershipsName, records)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			cfg, directory := configtest.NewNode(t, config.Tally, 0), t.TempDir()+"/new"
-			assert.RequireNoError(t, cfg.InstallMembership(network.SignMembership(key, 1, inForce.Addresses[:3])))
+			configtest.WriteMembership(t, cfg, network.SignMembership(key, 1, inForce.Addresses[:3]))
 			reveal(t, cfg)
-			assert.RequireNoError(t, ReplaceNode(io.Discard, cfg, 1, NodeOptions{Directory: directory, Address: "new:1"}))
+			assert.RequireNoError(t, ReplaceNode(t.Context(), io.Discard, cfg, 1, NodeOptions{Directory: directory, Address: "new:1"}))
 			expectNodes(t, directory, 1, version+1, "127.0.0.1:0", "new:1", "c:1", "d:1", "e:1")
 		})
 	}
@@ -47,7 +44,7 @@ func TestOneOfConcurrentAdditionsSucceeds(t *testing.T) {
 	cfg, parent, errs := configtest.NewNode(t, config.Keeper, 1), t.TempDir(), make(chan error)
 	for index := range commandCount {
 		go func() {
-			errs <- AddNode(io.Discard, cfg, NodeOptions{Directory: fmt.Sprint(parent, "/", index), Address: fmt.Sprintf("host-%d:1", index)})
+			errs <- AddNode(t.Context(), io.Discard, cfg, NodeOptions{Directory: fmt.Sprint(parent, "/", index), Address: fmt.Sprintf("host-%d:1", index)})
 		}()
 	}
 	successCount := 0
@@ -64,12 +61,12 @@ func TestOneOfConcurrentAdditionsSucceeds(t *testing.T) {
 func TestAnswerOfAnotherSlotIsNoRunningNode(t *testing.T) {
 	cfg, parent := configtest.NewNode(t, config.Keeper, 1), t.TempDir()
 	startNode(t, cfg, "alias:1")
-	assert.RequireNoError(t, AddNode(io.Discard, cfg, NodeOptions{Directory: parent + "/mistyped", Address: "alias:1"}))
-	assert.ExpectError(t, AddNode(io.Discard, cfg, NodeOptions{Directory: parent + "/third", Address: "third:1"}), "no node answers")
-	assert.RequireNoError(t, ReplaceNode(io.Discard, cfg, 1, NodeOptions{Directory: parent + "/second", Address: "second:1"}))
+	assert.RequireNoError(t, AddNode(t.Context(), io.Discard, cfg, NodeOptions{Directory: parent + "/mistyped", Address: "alias:1"}))
+	assert.ExpectError(t, AddNode(t.Context(), io.Discard, cfg, NodeOptions{Directory: parent + "/third", Address: "third:1"}), "no node answers")
+	assert.RequireNoError(t, ReplaceNode(t.Context(), io.Discard, cfg, 1, NodeOptions{Directory: parent + "/second", Address: "second:1"}))
 	second, err := config.Load(parent + "/second/" + config.FileName)
 	assert.RequireNoError(t, err)
-	assert.ExpectError(t, ReplaceNode(io.Discard, second, 0, NodeOptions{Directory: parent + "/first", Address: "second:1"}), "listed twice")
+	assert.ExpectError(t, ReplaceNode(t.Context(), io.Discard, second, 0, NodeOptions{Directory: parent + "/first", Address: "second:1"}), "listed twice")
 }
 
 func TestCommandsRefuseAnAddressThatNoHostCanReach(t *testing.T) {
@@ -77,7 +74,7 @@ func TestCommandsRefuseAnAddressThatNoHostCanReach(t *testing.T) {
 	for _, address := range []string{"0.0.0.0:7300", "[::]:7300", ":7300", "127.0.0.1:0", " host:7300", "host\xa0:7300", "host\u00a0:7300"} {
 		_, err := CreateCollector(CollectorOptions{Role: config.Keeper, Directory: directory, Addresses: []string{address}})
 		assert.ExpectError(t, err, "address")
-		assert.ExpectError(t, AddNode(io.Discard, cfg, NodeOptions{Directory: directory, Address: address}), "address")
+		assert.ExpectError(t, AddNode(t.Context(), io.Discard, cfg, NodeOptions{Directory: directory, Address: address}), "address")
 		entries := []config.Entry{newTallyEntry(0), newKeeperEntry("keeper-a", 1), newKeeperEntry("keeper-b", 2)}
 		entries[2].Address = address
 		assert.ExpectError(t, CreateNetwork(io.Discard, directory, "test", entries), "address")

@@ -2,7 +2,6 @@ package admin
 
 import (
 	"io"
-	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -11,9 +10,7 @@ import (
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
-	"github.com/kalvane/kalcount/internal/node"
-	"github.com/kalvane/kalcount/internal/status"
-	"github.com/kalvane/kalcount/internal/unixsocket"
+	"github.com/kalvane/kalcount/internal/succession"
 )
 
 // A successor that is proposed at proposalTime with the least lead time starts on 2027-01-10.
@@ -33,7 +30,7 @@ func proposeReplacementOfKeeperB(t *testing.T, cfg *config.Config) (path string)
 	path = filepath.Join(t.TempDir(), "next.toml")
 	var output strings.Builder
 	proposal := Proposal{Entries: []config.Entry{newKeeperEntry("keeper-c", 3)}, RemovedNames: []string{"keeper-b"}, RoundsAhead: MinRoundsAhead}
-	assert.RequireNoError(t, ProposeSuccessor(t.Context(), &output, cfg, path, proposal, proposalTime))
+	assert.RequireNoError(t, ProposeSuccessor(t.Context(), &output, cfg, path, proposal))
 	assert.ExpectText(t, output.String(), "starts at 2027-01-10T00:00:00Z", "- keeper keeper-b", "+ keeper keeper-c")
 	return path
 }
@@ -42,10 +39,10 @@ func TestSuccessorIsEndorsedByKeepersAndThenTheTally(t *testing.T) {
 	s := newSuccession(t)
 	tally, keeperA, keeperB, originalPath, path := s.tally, s.keeperA, s.keeperB, s.originalPath, s.path
 	endorse := func(cfg *config.Config) error {
-		return EndorseSuccessor(t.Context(), io.Discard, cfg, path, proposalTime.AddDate(0, 0, -2))
+		return EndorseSuccessor(t.Context(), io.Discard, cfg, path)
 	}
 	install := func(cfg *config.Config, path string) error {
-		return InstallNetwork(t.Context(), io.Discard, cfg, path, proposalTime.AddDate(0, 0, -2))
+		return InstallNetwork(t.Context(), io.Discard, cfg, path)
 	}
 
 	assert.RequireNoError(t, endorse(keeperA))
@@ -63,8 +60,10 @@ func TestSuccessorIsEndorsedByKeepersAndThenTheTally(t *testing.T) {
 	assert.RequireNoError(t, err)
 	assert.RequireNoError(t, chain[1].VerifyEndorsements(chain[0]))
 	assert.ExpectError(t, install(tally, originalPath), "cannot be withdrawn")
-	assert.ExpectError(t, install(tally, partialPath), "lacks endorsements")
-	assert.ExpectError(t, InstallNetwork(t.Context(), io.Discard, keeperA, originalPath, proposalTime.AddDate(0, 0, 4)), "which has started")
+	assert.RequireNoError(t, install(tally, partialPath))
+	s.requireEndorsementsForRelays()
+	assert.ExpectError(t, install(tally, originalPath), "cannot be withdrawn")
+	assert.ExpectError(t, InstallNetwork(t.Context(), io.Discard, keeperA, originalPath), "cannot be withdrawn")
 
 	keeperC := configtest.NewNode(t, config.Keeper, 3)
 	assert.ExpectError(t, endorse(keeperC), "has nothing to endorse")
@@ -82,42 +81,26 @@ func TestRestoredCollectorRepeatsItsEndorsement(t *testing.T) {
 	s := newSuccession(t)
 	assert.RequireNoError(t, s.endorse(s.keeperA, s.keeperB, s.tally))
 	restored := configtest.NewNode(t, config.Keeper, 1)
-	s.now = proposalTime.AddDate(0, 0, 5)
+	commandTime = proposalTime.AddDate(0, 0, 5)
 	assert.RequireNoError(t, s.endorse(restored))
 	if configtest.ReadFile(t, restored.Network) != configtest.ReadFile(t, s.path) {
 		t.Error("the restored keeper's network file differs from the endorsed file")
 	}
 }
 
-func TestLateEndorsementDependsOnTheRoundsOfTheRunningNode(t *testing.T) {
-	keeper := configtest.NewNode(t, config.Keeper, 1)
-	path := proposeReplacementOfKeeperB(t, keeper)
-	// A tally whose clock is ahead can have a round signed this early.
-	endorse := func() error { return EndorseSuccessor(t.Context(), io.Discard, keeper, path, proposalTime) }
-	assert.ExpectError(t, endorse(), "less than 5 rounds ahead")
-
-	assert.RequireNoError(t, os.Mkdir(keeper.StateDirectory, 0o700))
-	listener, err := unixsocket.Listen(t.Context(), keeper.GetStatusSocket(), 0o600, -1)
-	assert.RequireNoError(t, err)
-	defer listener.Close()
-	go func() {
-		refusal := node.Health{Problems: []node.Problem{{Kind: node.SettingsInvalid, Description: "the node keeps its previous collectors"}}}
-		for _, report := range []*status.Report{
-			{History: &status.History{LatestID: "20270110T000000Z"}},
-			{History: &status.History{LatestID: "20270109T000000Z"}},
-			{History: &status.History{LatestID: "20270110T000000Z"}, Health: refusal},
-			{History: &status.History{LatestID: "20270110T000000Z"}},
-		} {
-			if connection, err := listener.Accept(); err == nil {
-				status.Send(connection, report)
-			}
-		}
-	}()
-	assert.ExpectError(t, endorse(), "round 20270110T000000Z already belongs to its predecessor")
-	assert.RequireNoError(t, endorse())
-	// The successor is now installed, so its own rounds are no conflict, but the node's refusal is.
-	assert.ExpectError(t, endorse(), "keeps its previous collectors")
-	assert.RequireNoError(t, endorse())
+func TestTallyCommitsNoSuccessorFromWhoseStartItHasADraft(t *testing.T) {
+	s := newSuccession(t)
+	assert.RequireNoError(t, s.endorse(s.keeperA, s.keeperB))
+	start := s.loadChain(s.path).GetLatest().Start
+	for _, progress := range []succession.Progress{{Draft: start}, {Descriptor: start}} {
+		setForTest(t, &knownProgress, progress)
+		assert.ExpectError(t, s.endorse(s.tally), "round of 2027-01-10T00:00:00Z already belongs to its predecessor")
+		s.expectChain(s.originalPath, s.tally)
+		s.expectPending(false, s.tally)
+	}
+	knownProgress = succession.Progress{Draft: start - 1, Descriptor: start - 1}
+	assert.RequireNoError(t, s.endorse(s.tally))
+	s.expectChain(s.path, s.tally)
 }
 
 func TestProposeRefusesInvalidSuccessors(t *testing.T) {
@@ -137,7 +120,7 @@ func TestProposeRefusesInvalidSuccessors(t *testing.T) {
 		"are both the tally":   {Entries: []config.Entry{newTally, newTally}, RoundsAhead: 3},
 	} {
 		path := filepath.Join(t.TempDir(), "next.toml")
-		assert.ExpectError(t, ProposeSuccessor(t.Context(), io.Discard, keeper, path, proposal, proposalTime), expected)
+		assert.ExpectError(t, ProposeSuccessor(t.Context(), io.Discard, keeper, path, proposal), expected)
 		if !isMissing(path) {
 			t.Errorf("refusal %q left a file", expected)
 		}
@@ -163,14 +146,14 @@ func TestDecomposedAccentsAreRefusedInNewNamesOnly(t *testing.T) {
 	assert.RequireNoError(t, config.WriteNetwork(keeper.Network, installed))
 	path := filepath.Join(t.TempDir(), "next.toml")
 	propose := func(keeperName string) error {
-		return ProposeSuccessor(t.Context(), io.Discard, keeper, path, Proposal{Entries: []config.Entry{newKeeperEntry(keeperName, 3)}, RoundsAhead: MinRoundsAhead}, proposalTime)
+		return ProposeSuccessor(t.Context(), io.Discard, keeper, path, Proposal{Entries: []config.Entry{newKeeperEntry(keeperName, 3)}, RoundsAhead: MinRoundsAhead})
 	}
 	assert.ExpectError(t, propose("new-"+decomposed), cause)
 	assert.RequireNoError(t, propose(decomposed))
-	assert.RequireNoError(t, EndorseSuccessor(t.Context(), io.Discard, keeper, path, proposalTime.AddDate(0, 0, -2)))
-	chain, err := config.LoadNetwork(keeper.Network)
+	assert.RequireNoError(t, EndorseSuccessor(t.Context(), io.Discard, keeper, path))
+	chain, err := config.LoadNetwork(path)
 	assert.RequireNoError(t, err)
-	if chain[0].ComputeDigest() != installed[0].ComputeDigest() || len(listMissingEndorsers(chain)) != 2 {
-		t.Errorf("digest %s and missing endorsers %q, expected %s and the two other collectors", chain[0].ComputeDigest(), listMissingEndorsers(chain), installed[0].ComputeDigest())
+	if chain[0].ComputeDigest() != installed[0].ComputeDigest() || len(chain.ListMissingEndorsers()) != 2 {
+		t.Errorf("digest %s and missing endorsers %q, expected %s and the two other collectors", chain[0].ComputeDigest(), chain.ListMissingEndorsers(), installed[0].ComputeDigest())
 	}
 }

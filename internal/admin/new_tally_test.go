@@ -2,156 +2,137 @@ package admin
 
 import (
 	"errors"
+	"fmt"
 	"io"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
-	"github.com/kalvane/kalcount/internal/protocol"
-	"github.com/kalvane/kalcount/tests/knownissue"
+	"github.com/kalvane/kalcount/internal/identity"
 )
 
-// proposeNewTally returns the path of keeper-a's proposal.
-func (s *succession) proposeNewTally() (string, error) {
-	return s.proposeNewTallyAt(s.keeperA)
+// propose returns the path of a proposal of the given collector.
+func (s *testNetwork) propose(cfg *config.Config, proposal Proposal) (string, error) {
+	path := s.t.TempDir() + "/proposal.toml"
+	proposal.RoundsAhead = MinRoundsAhead
+	return path, ProposeSuccessor(s.t.Context(), io.Discard, cfg, path, proposal)
 }
 
-func (s *succession) proposeNewTallyAt(keeper *config.Config) (string, error) {
-	path, entry := s.t.TempDir()+"/new-tally.toml", config.Entry{Role: config.Tally, Collector: configtest.NewCollector("tally", 4).At("new:1")}
-	return path, ProposeSuccessor(s.t.Context(), io.Discard, keeper, path, Proposal{Entries: []config.Entry{entry}, RoundsAhead: safeRoundsAhead}, s.now)
-}
-
-func (s *succession) expectProposedGeneration(expected int) (path string) {
+func (s *testNetwork) proposeNewTally(keeper *config.Config, expectedNumber int) string {
 	s.t.Helper()
-	path, err := s.proposeNewTally()
+	path, err := s.propose(keeper, Proposal{Entries: []config.Entry{newTallyEntry(4)}})
 	assert.RequireNoError(s.t, err)
-	if count := len(s.loadChain(path)); count != expected {
-		s.t.Errorf("the proposal is generation %d, expected %d", count, expected)
+	if number := len(s.loadChain(path)); number != expectedNumber {
+		s.t.Errorf("the proposal is generation %d, expected %d", number, expectedNumber)
 	}
 	return path
 }
 
-// startIncomingKeeper starts the last keeper of the successor in s.path, with that file.
-func (s *succession) startIncomingKeeper() {
-	incoming, keepers := configtest.NewNode(s.t, config.Keeper, 3), s.loadChain(s.path).GetLatest().Keepers
-	assert.RequireNoError(s.t, s.install(incoming, s.path))
-	startNode(s.t, incoming, keepers[len(keepers)-1].Address)
+// expectOneResultPerRound lets the operators of each branch install its file, in turn and twice. After each turn, a branch
+// that all of its collectors have installed publishes a round that both branches cover.
+func (s *testNetwork) expectOneResultPerRound(paths ...string) {
+	s.t.Helper()
+	nodes := map[identity.PublicKey]*config.Config{}
+	incoming := []*config.Config{configtest.NewNode(s.t, config.Keeper, 3), configtest.NewNode(s.t, config.Tally, 4)}
+	for keyNumber, cfg := range append([]*config.Config{s.tally, s.keeperA, s.keeperB}, incoming...) {
+		nodes[configtest.NewKey(keyNumber).Public()] = cfg
+	}
+	hasPublished := map[string]bool{}
+	for _, path := range slices.Repeat(paths, 2) {
+		branch := s.loadChain(path).GetLatest()
+		var holders []*config.Config
+		for _, collector := range branch.ListCollectors() {
+			cfg := nodes[collector.PublicKey]
+			_ = s.install(cfg, path) // The installed file tells the outcome.
+			if s.loadChain(cfg.Network).GetLatest().ComputeDigest() == branch.ComputeDigest() {
+				holders = append(holders, cfg)
+			}
+		}
+		if len(holders) == len(branch.ListCollectors()) {
+			hasPublished[path] = true
+			storeResult(s.t, proposalTime.AddDate(0, 1, 0).Unix(), holders...)
+		}
+	}
+	if len(hasPublished) != 1 {
+		s.t.Errorf("%d branches have published the round, expected 1", len(hasPublished))
+	}
 }
 
-func TestNewTallyFollowsASuccessorThatEveryKeeperHasEndorsed(t *testing.T) {
+// Each scenario leaves the successor in s.path at the stopped tally, and returns the proposal of a new tally.
+func TestReturningTallyAndItsReplacementPublishOneResultPerRound(t *testing.T) {
+	for name, prepare := range map[string]func(*testNetwork) string{
+		"proposal precedes the commit": func(s *testNetwork) string {
+			path := s.proposeNewTally(s.keeperA, 2)
+			assert.RequireNoError(s.t, s.endorse(s.keeperA, s.keeperB, s.tally))
+			stopNode(s.tally)
+			return path
+		},
+		"proposer lacks a partly endorsed successor": func(s *testNetwork) string {
+			assert.RequireNoError(s.t, errors.Join(s.endorse(s.keeperA), s.install(s.keeperA, s.path), s.install(s.tally, s.path)))
+			stopNode(s.tally)
+			return s.proposeNewTally(s.keeperB, 2)
+		},
+		"keeper is restored after the start": func(s *testNetwork) string {
+			assert.RequireNoError(s.t, s.endorse(s.keeperA, s.keeperB, s.tally, s.keeperA))
+			stopNode(s.tally)
+			s.keeperB = configtest.NewNode(s.t, config.Keeper, 2)
+			commandTime = proposalTime.AddDate(0, 0, 9)
+			return s.proposeNewTally(s.keeperA, 2)
+		},
+	} {
+		for _, isReplacementFirst := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", replacement first: ", isReplacementFirst), func(t *testing.T) {
+				s := newSuccession(t)
+				paths := []string{s.path, prepare(s)}
+				if isReplacementFirst {
+					slices.Reverse(paths)
+				}
+				s.expectOneResultPerRound(paths...)
+			})
+		}
+	}
+}
+
+// A successor without both keepers shares no collector with one that replaces the tally.
+func TestSuccessorWithoutMostCollectorsIsOnlyForcedAndInstalled(t *testing.T) {
 	s := newSuccession(t)
-	assert.RequireNoError(t, s.endorse(s.keeperA, s.keeperB, s.tally))
-	delete(runningNodes, configtest.NewChain()[0].Tally.Address)
-	_, err := s.proposeNewTally()
-	assert.ExpectError(t, err, "propose the next change after that")
-	s.now = proposalTime.AddDate(0, 0, 9)
-	s.expectProposedGeneration(3)
+	proposal := Proposal{Entries: []config.Entry{newKeeperEntry("keeper-a", 5), newKeeperEntry("keeper-b", 6)}}
+	_, err := s.propose(s.tally, proposal)
+	assert.ExpectError(t, err, "keeps 1 of 3 collectors")
+	proposal.IsForced = true
+	s.path, err = s.propose(s.tally, proposal)
+	assert.RequireNoError(t, err)
+	assert.ExpectError(t, s.endorse(s.keeperA), "only kalcount network install accepts")
+	assert.RequireNoError(t, s.install(s.tally, s.path))
+	s.expectChain(s.path, s.tally)
 }
 
-// keeper-b is restored from a backup that precedes its endorsement.
-func TestNewTallyDropsNoSuccessorThatAnIncomingKeeperHasFullyEndorsed(t *testing.T) {
+func TestSuccessorIsExtendedOnlyOnceItHasAResult(t *testing.T) {
 	s := newSuccession(t)
-	earlierPath := s.expectProposedGeneration(2)
-	assert.RequireNoError(t, s.endorse(s.keeperA, s.keeperB, s.tally))
-	s.startIncomingKeeper()
-	delete(runningNodes, configtest.NewChain()[0].Tally.Address)
-	startNode(t, configtest.NewNode(t, config.Keeper, 2), configtest.NewChain()[0].Keepers[1].Address)
-	_, err := s.proposeNewTally()
-	assert.ExpectError(t, err, "propose the next change after that")
-	assert.ExpectError(t, s.install(s.keeperA, earlierPath), "cannot be withdrawn")
-}
+	assert.RequireNoError(t, s.endorse(s.keeperA, s.keeperB, s.tally, s.keeperA))
+	commandTime = proposalTime.AddDate(0, 0, 9)
+	_, err := s.propose(s.keeperA, Proposal{Entries: []config.Entry{newKeeperEntry("keeper-d", 5)}})
+	assert.ExpectError(t, err, "has no result yet")
+	s.path, err = s.propose(s.keeperA, Proposal{RemovedNames: []string{"keeper-c"}, IsForced: true})
+	assert.RequireNoError(t, err)
+	assert.ExpectError(t, s.endorse(s.keeperA), "cannot be withdrawn")
 
-// newKeeperAddition returns a succession whose proposal adds keeper-c and keeps both other keepers.
-func newKeeperAddition(t *testing.T) *succession {
-	s := newSuccession(t)
-	s.path = t.TempDir() + "/abandoned.toml"
-	proposal := Proposal{Entries: []config.Entry{newKeeperEntry("keeper-c", 3)}, RoundsAhead: MinRoundsAhead}
-	assert.RequireNoError(t, ProposeSuccessor(t.Context(), io.Discard, s.keeperA, s.path, proposal, proposalTime))
-	return s
-}
-
-func TestNewTallyReplacesAStartedSuccessorThatANeededKeeperLacks(t *testing.T) {
-	s := newKeeperAddition(t)
+	storeResult(t, commandTime.Unix(), s.keeperA)
+	s.path = s.proposeNewTally(s.keeperA, 3)
 	assert.RequireNoError(t, s.endorse(s.keeperA))
-	s.startIncomingKeeper()
-	delete(runningNodes, configtest.NewChain()[0].Tally.Address)
-	t.Cleanup(func() { knownRound = 0 })
-	s.now, knownRound = proposalTime.AddDate(0, 0, 9), protocol.RoundID(s.loadChain(s.path).GetLatest().Start)
-	s.expectProposedGeneration(3)
-	knownRound = 0
-	assert.RequireNoError(t, s.install(s.keeperA, s.expectProposedGeneration(2)))
-}
-
-func TestEarlierProposalDropsNoSuccessorThatOnlyTheStoppedTallyHasFullyEndorsed(t *testing.T) {
-	s := newSuccession(t)
-	earlierPath := s.expectProposedGeneration(2)
-	assert.RequireNoError(t, s.endorse(s.keeperA, s.keeperB, s.tally))
-	delete(runningNodes, configtest.NewChain()[0].Tally.Address)
-	var violation error
-	if s.install(s.keeperA, earlierPath) == nil {
-		violation = errors.New("keeper-a has dropped a fully endorsed successor")
-	}
-	knownissue.ExpectFailure(t, "new-tally-drops-final-successor", violation)
-}
-
-// An installed successor runs without endorsements, and keeper-b's operator may not have installed it yet.
-func TestNewTallyFollowsASuccessorThatWasInstalledWithoutEndorsements(t *testing.T) {
-	s := newSuccession(t)
-	delete(runningNodes, configtest.NewChain()[0].Tally.Address)
-	for _, keeper := range []*config.Config{s.keeperA, s.keeperB} {
-		assert.RequireNoError(t, s.install(keeper, s.path))
-		_, err := s.proposeNewTally()
-		assert.ExpectError(t, err, "propose the next change after that")
-	}
-	s.now = proposalTime.AddDate(0, 0, 9)
-	s.expectProposedGeneration(3)
-}
-
-func TestSecondEndorserInstallsTheNewTallyAfterTheFirst(t *testing.T) {
-	s := newSuccession(t)
-	path := s.expectProposedGeneration(2)
-	assert.RequireNoError(t, s.endorse(s.keeperA, s.keeperB))
-	delete(runningNodes, configtest.NewChain()[0].Tally.Address)
-	for _, keeper := range []*config.Config{s.keeperA, s.keeperB} {
-		assert.RequireNoError(t, s.install(keeper, path))
-	}
-}
-
-// keeper-b is restored from a backup that precedes its endorsement, and the incoming keeper has not started.
-func TestRestoredKeepersAnswerDropsNoFullyEndorsedSuccessor(t *testing.T) {
-	s := newSuccession(t)
-	assert.RequireNoError(t, s.endorse(s.keeperA, s.keeperB, s.tally))
-	delete(runningNodes, configtest.NewChain()[0].Tally.Address)
-	startNode(t, configtest.NewNode(t, config.Keeper, 2), configtest.NewChain()[0].Keepers[1].Address)
-	_, err := s.proposeNewTally()
-	assert.ExpectError(t, err, "propose the next change after that")
-	s.now = proposalTime.AddDate(0, 0, 9)
-	s.expectProposedGeneration(3)
-}
-
-// The successor keeps the restored keeper-b.
-func TestRestoredKeepersAnswerDropsNoFullyEndorsedSuccessorAfterItsStart(t *testing.T) {
-	s := newKeeperAddition(t)
-	assert.RequireNoError(t, s.endorse(s.keeperA, s.keeperB, s.tally))
-	delete(runningNodes, configtest.NewChain()[0].Tally.Address)
-	startNode(t, configtest.NewNode(t, config.Keeper, 2), configtest.NewChain()[0].Keepers[1].Address)
-	s.now = proposalTime.AddDate(0, 0, 9)
-	var violation error
-	if path, err := s.proposeNewTally(); err == nil && s.install(s.keeperA, path) == nil {
-		violation = errors.New("keeper-a has dropped a fully endorsed successor")
-	}
-	knownissue.ExpectFailure(t, "restored-keeper-lets-proposal-fork", violation)
+	assert.ExpectError(t, s.endorse(s.tally), "generation 2 has no result")
 }
 
 func TestNewTallyKeepsAKeeperThatHasNotEndorsedItsRemoval(t *testing.T) {
 	s := newSuccession(t)
 	assert.RequireNoError(t, s.endorse(s.keeperA))
-	delete(runningNodes, configtest.NewChain()[0].Tally.Address)
-	s.now = proposalTime.AddDate(0, 0, 9)
-	var violation error
-	if path, err := s.proposeNewTally(); err == nil && !s.loadChain(path).GetLatest().HasCollector(configtest.NewChain()[0].Keepers[1].PublicKey) {
-		violation = errors.New("the proposal lacks keeper-b")
+	stopNode(s.tally)
+	for _, commandTime = range []time.Time{proposalTime, proposalTime.AddDate(0, 0, 9)} {
+		if !s.loadChain(s.proposeNewTally(s.keeperA, 2)).GetLatest().HasCollector(configtest.NewKey(2).Public()) {
+			t.Errorf("the proposal of %s lacks keeper-b", commandTime)
+		}
 	}
-	knownissue.ExpectFailure(t, "leaving-keeper-is-removed-without-endorsement", violation)
 }

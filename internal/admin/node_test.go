@@ -12,6 +12,7 @@ import (
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
+	"github.com/kalvane/kalcount/internal/installed"
 )
 
 // expectNodes checks that the node in directory can start in the given slot, with the given membership.
@@ -19,19 +20,23 @@ func expectNodes(t *testing.T, directory string, slot int, version uint64, addre
 	t.Helper()
 	cfg, err := config.Load(filepath.Join(directory, config.FileName))
 	assert.RequireNoError(t, err)
-	nodes, err := loadCollectorNodes(cfg)
+	settings, err := installed.LoadSettings(cfg)
 	assert.RequireNoError(t, err)
-	if actual := nodes.collector.ListAddresses(); cfg.NodeIndex != slot || nodes.version != version || !slices.Equal(actual, addresses) {
-		t.Errorf("%s is node %d of %q in version %d, expected node %d of %q in version %d", directory, cfg.NodeIndex, actual, nodes.version, slot, addresses, version)
+	actual := settings.Chain.ResolveCollector(openNode(cfg).Key.Public(), 0, settings.Memberships).ListAddresses()
+	if actualVersion := readMembershipVersion(t, cfg); cfg.NodeIndex != slot || actualVersion != version || !slices.Equal(actual, addresses) {
+		t.Errorf("%s is node %d of %q in version %d, expected node %d of %q in version %d", directory, cfg.NodeIndex, actual, actualVersion, slot, addresses, version)
 	}
 	return cfg
 }
 
 func readMembershipVersion(t *testing.T, cfg *config.Config) uint64 {
 	t.Helper()
-	nodes, err := loadCollectorNodes(cfg)
+	settings, err := installed.LoadSettings(cfg)
 	assert.RequireNoError(t, err)
-	return nodes.version
+	if len(settings.Memberships) == 0 {
+		return 0
+	}
+	return settings.Memberships[0].Version
 }
 
 // Neither node hears of the other's command. The addresses are tried in both orders, because they break a tie.
@@ -40,11 +45,11 @@ func TestLaterReplacementBesideAnotherNodePrevails(t *testing.T) {
 		first, parent, chain := configtest.NewNode(t, config.Keeper, 1), t.TempDir(), configtest.NewChain()
 		chain[0].Keepers[0].OtherAddresses = []string{"127.0.0.10:1", "127.0.0.11:1"}
 		assert.RequireNoError(t, config.WriteNetwork(first.Network, chain))
-		assert.RequireNoError(t, ReplaceNode(io.Discard, first, 1, NodeOptions{Directory: parent + "/second"}))
+		assert.RequireNoError(t, ReplaceNode(t.Context(), io.Discard, first, 1, NodeOptions{Directory: parent + "/second"}))
 		second := expectNodes(t, parent+"/second", 1, 0, chain[0].Keepers[0].ListAddresses()...)
 		for index, cfg := range []*config.Config{first, second} {
-			time.Sleep(2 * time.Millisecond)
-			assert.RequireNoError(t, ReplaceNode(io.Discard, cfg, 2, NodeOptions{Directory: filepath.Join(parent, addresses[index]), Address: addresses[index]}))
+			setForTest(t, &commandTime, commandTime.Add(2*time.Millisecond))
+			assert.RequireNoError(t, ReplaceNode(t.Context(), io.Discard, cfg, 2, NodeOptions{Directory: filepath.Join(parent, addresses[index]), Address: addresses[index]}))
 		}
 		if earlier, later := readMembershipVersion(t, first), readMembershipVersion(t, second); later <= earlier {
 			t.Errorf("the later command signs version %d, expected more than %d", later, earlier)
@@ -56,7 +61,7 @@ func TestNodesAreAddedAndReplacedWithoutSecretsOfRounds(t *testing.T) {
 	cfg, parent := configtest.NewNode(t, config.Keeper, 1), t.TempDir()
 	configtest.WriteFile(t, cfg.RoundKeyDirectory+"/round.key", "secret")
 	configtest.WriteFile(t, cfg.StateDirectory+"/ballots/round", "secret")
-	assert.RequireNoError(t, AddNode(io.Discard, cfg, NodeOptions{Directory: parent + "/added", Address: "127.0.0.10:1"}))
+	assert.RequireNoError(t, AddNode(t.Context(), io.Discard, cfg, NodeOptions{Directory: parent + "/added", Address: "127.0.0.10:1"}))
 	firstVersion := max(readMembershipVersion(t, cfg), 1)
 	expectNodes(t, filepath.Dir(cfg.Path), 0, firstVersion, "127.0.0.2:0", "127.0.0.10:1")
 	added := expectNodes(t, parent+"/added", 1, firstVersion, "127.0.0.2:0", "127.0.0.10:1")
@@ -67,27 +72,27 @@ func TestNodesAreAddedAndReplacedWithoutSecretsOfRounds(t *testing.T) {
 	}
 
 	refused := NodeOptions{Directory: parent + "/refused", Address: "127.0.0.11:1"}
-	assert.ExpectError(t, AddNode(io.Discard, cfg, refused), `no node answers at ["127.0.0.10:1"]`)
-	assert.ExpectError(t, ReplaceNode(io.Discard, cfg, 0, refused), "run the command beside another node")
-	assert.ExpectError(t, ReplaceNode(io.Discard, cfg, 2, refused), "node index is 2")
-	assert.ExpectError(t, ReplaceNode(io.Discard, cfg, 1, NodeOptions{Directory: parent + "/added", Address: refused.Address}), "file exists")
+	assert.ExpectError(t, AddNode(t.Context(), io.Discard, cfg, refused), `no node answers at ["127.0.0.10:1"]`)
+	assert.ExpectError(t, ReplaceNode(t.Context(), io.Discard, cfg, 0, refused), "run the command beside another node")
+	assert.ExpectError(t, ReplaceNode(t.Context(), io.Discard, cfg, 2, refused), "node index is 2")
+	assert.ExpectError(t, ReplaceNode(t.Context(), io.Discard, cfg, 1, NodeOptions{Directory: parent + "/added", Address: refused.Address}), "file exists")
 	for address, expected := range map[string]string{"127.0.0.2:0": "has port 0", "no-port": "expected HOST:PORT"} {
-		assert.ExpectError(t, ReplaceNode(io.Discard, cfg, 1, NodeOptions{Directory: refused.Directory, Address: address}), expected)
+		assert.ExpectError(t, ReplaceNode(t.Context(), io.Discard, cfg, 1, NodeOptions{Directory: refused.Directory, Address: address}), expected)
 	}
 	if !isMissing(refused.Directory) {
 		t.Errorf("a refused command has left %s", refused.Directory)
 	}
 
-	assert.RequireNoError(t, ReplaceNode(io.Discard, cfg, 1, NodeOptions{Directory: parent + "/same"}))
+	assert.RequireNoError(t, ReplaceNode(t.Context(), io.Discard, cfg, 1, NodeOptions{Directory: parent + "/same"}))
 	expectNodes(t, parent+"/same", 1, firstVersion, "127.0.0.2:0", "127.0.0.10:1")
-	assert.RequireNoError(t, ReplaceNode(io.Discard, added, 0, NodeOptions{Directory: parent + "/moved", Address: "127.0.0.12:1"}))
+	assert.RequireNoError(t, ReplaceNode(t.Context(), io.Discard, added, 0, NodeOptions{Directory: parent + "/moved", Address: "127.0.0.12:1"}))
 	expectNodes(t, parent+"/moved", 0, max(readMembershipVersion(t, added), firstVersion+1), "127.0.0.12:1", "127.0.0.10:1")
 
 	configtest.WriteFile(t, added.Membership, strings.Replace(configtest.ReadFile(t, added.Membership), "0.12", "0.13", 1))
-	_, err := loadCollectorNodes(added)
+	err := installed.CheckChain(added, configtest.NewChain(), openNode(added).Key.Public())
 	assert.ExpectError(t, err, "lacks a valid signature")
 	assert.RequireNoError(t, os.Remove(added.Membership))
-	_, err = loadCollectorNodes(added)
+	err = installed.CheckChain(added, configtest.NewChain(), openNode(added).Key.Public())
 	assert.ExpectError(t, err, "node_index is 1")
 }
 
@@ -95,9 +100,9 @@ func TestListedAddressesKeepTheirSlotsUpToTheLimit(t *testing.T) {
 	cfg, parent, chain := configtest.NewNode(t, config.Keeper, 1), t.TempDir(), configtest.NewChain()
 	chain[0].Keepers[0].OtherAddresses = []string{"127.0.0.10:1", "127.0.0.11:1"}
 	assert.RequireNoError(t, config.WriteNetwork(cfg.Network, chain))
-	assert.RequireNoError(t, AddNode(io.Discard, cfg, NodeOptions{Directory: parent + "/last", Address: "127.0.0.11:1"}))
+	assert.RequireNoError(t, AddNode(t.Context(), io.Discard, cfg, NodeOptions{Directory: parent + "/last", Address: "127.0.0.11:1"}))
 	expectNodes(t, parent+"/last", 2, 0, chain[0].Keepers[0].ListAddresses()...)
-	assert.ExpectError(t, AddNode(io.Discard, cfg, NodeOptions{Directory: parent + "/fourth", Address: "127.0.0.12:1"}), "the limit for a keeper")
+	assert.ExpectError(t, AddNode(t.Context(), io.Discard, cfg, NodeOptions{Directory: parent + "/fourth", Address: "127.0.0.12:1"}), "the limit for a keeper")
 
 	chain[0].Keepers[0].OtherAddresses = append(chain[0].Keepers[0].OtherAddresses, "127.0.0.12:1")
 	assert.ExpectError(t, config.WriteNetwork(cfg.Network, chain), "has 4 addresses")

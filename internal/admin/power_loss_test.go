@@ -12,12 +12,13 @@ import (
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
+	"github.com/kalvane/kalcount/internal/installed"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/storage"
 )
 
 func listInstalledDigests(t *testing.T, cfg *config.Config) []codec.Digest {
-	settings, err := cfg.LoadSettings()
+	settings, err := installed.LoadSettings(cfg)
 	assert.RequireNoError(t, err)
 	return append(node.ListDigests(settings.Rosters), settings.Chain.GetLatest().ComputeDigest())
 }
@@ -54,7 +55,7 @@ func TestPowerLossLeavesACommandRepeatableAndApprovesNothingElse(t *testing.T) {
 			_, err := FollowRoster(cfg, []byte(configtest.SignRoster(t, 15, signedAt)), signedAt)
 			return err
 		},
-		func(cfg *config.Config) error { return EndorseSuccessor(t.Context(), io.Discard, cfg, s.path, s.now) },
+		func(cfg *config.Config) error { return EndorseSuccessor(t.Context(), io.Discard, cfg, s.path) },
 		func(cfg *config.Config) error { return s.install(cfg, s.originalPath) },
 	} {
 		before := listInstalledDigests(t, cfg)

@@ -85,7 +85,7 @@ func TestFailedNodeAdditionNamesTheMembershipThatItHasChanged(t *testing.T) {
 	changedCount := 0
 	for failedIndex := 0; ; failedIndex++ {
 		cfg, options := configtest.NewNode(t, config.Keeper, 1), NodeOptions{Directory: t.TempDir() + "/sibling", Address: siblingAddress}
-		err := failSync(failedIndex, func() error { return AddNode(io.Discard, cfg, options) })
+		err := failSync(failedIndex, func() error { return AddNode(t.Context(), io.Discard, cfg, options) })
 		if !errors.Is(err, syscall.EIO) {
 			assert.RequireNoError(t, err)
 			break
@@ -98,7 +98,7 @@ func TestFailedNodeAdditionNamesTheMembershipThatItHasChanged(t *testing.T) {
 		} else if isChanged {
 			changedCount++
 		}
-		assert.RequireNoError(t, AddNode(io.Discard, cfg, options))
+		assert.RequireNoError(t, AddNode(t.Context(), io.Discard, cfg, options))
 	}
 	if changedCount == 0 {
 		t.Error("no sync follows the change of the membership")

@@ -36,7 +36,7 @@ func TestNodeCannotGetTheAddressOfAnotherCollector(t *testing.T) {
 	chain[0].Keepers[1].OtherAddresses = []string{"b.example:1"}
 	assert.RequireNoError(t, config.WriteNetwork(cfg.Network, chain))
 	options := NodeOptions{Directory: t.TempDir() + "/sibling", Address: "b.example:1"}
-	assert.ExpectError(t, AddNode(io.Discard, cfg, options), "both have the address")
+	assert.ExpectError(t, AddNode(t.Context(), io.Discard, cfg, options), "both have the address")
 	addSibling(t, cfg)
-	assert.ExpectError(t, ReplaceNode(io.Discard, cfg, 1, options), "both have the address")
+	assert.ExpectError(t, ReplaceNode(t.Context(), io.Discard, cfg, 1, options), "both have the address")
 }

@@ -4,12 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"path/filepath"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/identity"
-	"github.com/kalvane/kalcount/internal/ledger"
+	"github.com/kalvane/kalcount/internal/installed"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
 )
@@ -48,29 +47,8 @@ func waitForCopies(output io.Writer, cfg *config.Config, subject string, hasCopy
 	}
 	if len(lacking) > 0 {
 		return fmt.Errorf("the %s %w at %q after %s, so rounds may go by the earlier ones. Nodes copy only from a node that runs, has valid settings and is not replaced: repeat the command at one of those", subject, errNotCopied, lacking, siblingCopyTimeout)
-	} else if len(unreachable) >= node.ComputeMajority(usableCount) && !precedesFirstStart(cfg) {
+	} else if len(unreachable) >= node.ComputeMajority(usableCount) && installed.Open(cfg).HasStarted() {
 		return fmt.Errorf("the %s is stored at this node, but %q do not answer and can sign rounds without it: repeat the command once they answer, or run it there", subject, unreachable)
 	}
 	return nil
-}
-
-// precedesFirstStart reports whether the node is stopped, and has had no round since init or restore. Its siblings are
-// then created after the command. See journal/bugs/withdrawal-before-first-start.md.
-func precedesFirstStart(cfg *config.Config) bool {
-	return isMissing(cfg.GetStatusSocket()) && isMissing(filepath.Join(cfg.StateDirectory, ledger.FilesInUseName))
-}
-
-// WaitForNetworkCopies is waitForCopies for the latest command that has written the network file of a collector.
-func WaitForNetworkCopies(output io.Writer, cfg *config.Config) error {
-	if cfg.Role == config.Relay {
-		return nil
-	}
-	revision, err := cfg.LoadNetworkRevision()
-	if err != nil {
-		return err
-	}
-	return waitForCopies(output, cfg, "network file", func(key identity.PrivateKey, sibling network.Collector) (bool, error) {
-		response, err := callNode(key, sibling)
-		return err == nil && response.Revision.Includes(revision.Number), err
-	})
 }

@@ -13,7 +13,8 @@ import (
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
-	"github.com/kalvane/kalcount/internal/ledger"
+	"github.com/kalvane/kalcount/internal/installed"
+	"github.com/kalvane/kalcount/internal/migrate"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/tests/knownissue"
 )
@@ -22,7 +23,7 @@ const siblingAddress = "127.0.0.10:1"
 
 func addSibling(t *testing.T, cfg *config.Config) *config.Config {
 	directory := filepath.Join(t.TempDir(), "sibling")
-	assert.RequireNoError(t, AddNode(io.Discard, cfg, NodeOptions{Directory: directory, Address: siblingAddress}))
+	assert.RequireNoError(t, AddNode(t.Context(), io.Discard, cfg, NodeOptions{Directory: directory, Address: siblingAddress}))
 	sibling, err := config.Load(filepath.Join(directory, config.FileName))
 	assert.RequireNoError(t, err)
 	return sibling
@@ -37,7 +38,7 @@ func TestApprovalFollowsTheWithdrawalOfASiblingThatAnswers(t *testing.T) {
 	startNode(t, sibling, siblingAddress)
 	assert.RequireNoError(t, approveText(t, cfg, config.RosterKind, configtest.FormatRoster(13)))
 	copyFromSiblings(io.Discard, cfg, config.RosterKind)
-	if settings, err := cfg.LoadSettings(); err != nil || len(settings.Rosters) != 2 {
+	if settings, err := installed.LoadSettings(cfg); err != nil || len(settings.Rosters) != 2 {
 		t.Errorf("the settings are %+v (error %v), expected 2 rosters", settings, err)
 	}
 }
@@ -74,13 +75,13 @@ func TestCommandFailsIfTheUnreachableNodesCanSignARound(t *testing.T) {
 					startNode(t, cfg, addresses[slot])
 				}
 			}
-			assert.RequireNoError(t, cfg.InstallMembership(network.SignMembership(configtest.NewKey(0), 1, addresses)))
+			configtest.WriteMembership(t, cfg, network.SignMembership(configtest.NewKey(0), 1, addresses))
 			cfg.NodeIndex = test.nodeIndex
 			// The set-up and a restore precede the creation of the siblings.
-			assert.RequireNoError(t, errors.Join(WaitForSiblings(io.Discard, cfg, cfg.Roster), WaitForNetworkCopies(io.Discard, cfg)))
-			for _, path := range []string{cfg.GetStatusSocket(), filepath.Join(cfg.StateDirectory, ledger.FilesInUseName)} {
+			assert.RequireNoError(t, errors.Join(WaitForSiblings(io.Discard, cfg, cfg.Roster), InstallNetwork(t.Context(), io.Discard, cfg, cfg.Network)))
+			for _, path := range []string{filepath.Join(cfg.StateDirectory, installed.OwnerName)} {
 				configtest.WriteFile(t, path, "")
-				for _, err := range []error{WaitForSiblings(io.Discard, cfg, cfg.Roster), WaitForNetworkCopies(io.Discard, cfg)} {
+				for _, err := range []error{WaitForSiblings(io.Discard, cfg, cfg.Roster), InstallNetwork(t.Context(), io.Discard, cfg, cfg.Network)} {
 					if test.isError {
 						assert.ExpectError(t, err, "can sign rounds without it")
 					} else {
@@ -99,7 +100,7 @@ func TestWithdrawalBeforeTheFirstStartReachesTheSigningNodeOrFails(t *testing.T)
 	assert.RequireNoError(t, approveText(t, cfg, config.RosterKind, configtest.FormatRoster(13)))
 	added := addSibling(t, cfg)
 	assert.RequireNoError(t, approveText(t, added, config.RosterKind, configtest.FormatRoster(configtest.RelayCount)))
-	settings, err := cfg.LoadSettings()
+	settings, err := installed.LoadSettings(cfg)
 	assert.RequireNoError(t, err)
 	var violation error
 	if WaitForSiblings(io.Discard, added, added.Roster) == nil && len(settings.Rosters) > 1 {
@@ -109,33 +110,20 @@ func TestWithdrawalBeforeTheFirstStartReachesTheSigningNodeOrFails(t *testing.T)
 }
 
 func TestNetworkFileThatARunningSiblingDoesNotCopyIsAnError(t *testing.T) {
-	defer func(original time.Duration) { siblingCopyTimeout = original }(siblingCopyTimeout)
-	siblingCopyTimeout = 0
 	s := newSuccession(t)
 	assert.RequireNoError(t, s.endorse(s.keeperA, s.keeperB))
-	replaced := addSibling(t, s.keeperB)
-	assert.RequireNoError(t, s.install(replaced, s.originalPath))
-	assert.ExpectError(t, WaitForNetworkCopies(io.Discard, replaced), "network file is stored at this node, but is missing")
-	s.mergeNetworkFile(s.keeperB, replaced)
-	assert.RequireNoError(t, WaitForNetworkCopies(io.Discard, replaced))
+	stopped := addSibling(t, s.keeperB)
+	assert.ExpectError(t, s.install(stopped, s.originalPath), "network file is stored at this node, but is missing")
+	startNode(t, stopped, siblingAddress)
+	assert.RequireNoError(t, s.install(stopped, s.originalPath))
+	s.expectPending(false, s.keeperB, stopped)
 }
 
-func (s *succession) mergeNetworkFile(target, source *config.Config) {
-	revision, err := source.LoadNetworkRevision()
-	assert.RequireNoError(s.t, err)
-	assert.RequireNoError(s.t, MergeNetworkFile(target, s.loadChain(source.Network), revision, s.now))
-}
-
-func (s *succession) expectGenerationCount(expected int, nodes ...*config.Config) {
-	s.t.Helper()
-	for range 2 {
-		s.mergeNetworkFile(nodes[0], nodes[1])
-		s.mergeNetworkFile(nodes[1], nodes[0])
-	}
-	for _, cfg := range nodes {
-		if count := len(s.loadChain(cfg.Network)); count != expected {
-			s.t.Errorf("node %d has %d generations, expected %d", cfg.NodeIndex, count, expected)
-		}
+// synchronizeNodes starts sibling, and lets every running node poll until all agree.
+func synchronizeNodes(t *testing.T, sibling *config.Config) {
+	startNode(t, sibling, siblingAddress)
+	for range 4 {
+		fakeRuntime{}.Sleep(0)
 	}
 }
 
@@ -143,74 +131,97 @@ func TestStoppedNodeUndoesNoWithdrawalOfASuccessor(t *testing.T) {
 	for _, clockError := range []time.Duration{-time.Hour, 0, time.Hour} {
 		s := newSuccession(t)
 		stopped := addSibling(t, s.keeperB)
-		assert.RequireNoError(t, s.endorse(s.keeperA, stopped))
-		revision := network.Revision{}.NewCommand(time.Now().Add(clockError).UnixMilli())
-		assert.RequireNoError(t, stopped.StoreNetworkText([]byte(configtest.ReadFile(t, stopped.Network)), revision))
+		assert.RequireNoError(t, s.endorse(s.keeperA))
+		commandTime = proposalTime.Add(clockError)
+		assert.ExpectError(t, s.endorse(stopped), "is stored at this node")
+		commandTime = proposalTime
 		assert.RequireNoError(t, s.install(s.keeperB, s.originalPath))
 		startNode(t, stopped, siblingAddress)
-		assert.ExpectError(t, checkNoKeeperHasWithdrawn(s.tally, configtest.NewKey(0), s.loadChain(s.path)), "keeper-b has withdrawn")
-		s.expectGenerationCount(1, stopped, s.keeperB)
+		assert.ExpectError(t, s.endorse(s.tally), "keeper-b has withdrawn")
+		synchronizeNodes(t, stopped)
+		s.expectPending(false, stopped, s.keeperB)
 
 		assert.RequireNoError(t, s.endorse(stopped))
-		s.expectGenerationCount(2, s.keeperB, stopped)
+		s.expectPending(true, stopped, s.keeperB)
 		// A command follows that of a sibling which answers, even before the node has copied it.
-		assert.RequireNoError(t, s.install(stopped, s.originalPath))
+		stopNode(stopped)
+		assert.ExpectError(t, s.install(stopped, s.originalPath), "is stored at this node")
+		startNode(t, stopped, siblingAddress)
 		assert.RequireNoError(t, s.endorse(s.keeperB))
-		s.expectGenerationCount(2, s.keeperB, stopped)
-		delete(runningNodes, siblingAddress)
+		s.expectPending(true, stopped, s.keeperB)
+		stopNode(stopped)
 	}
+}
+
+// writeReleasedNetwork gives cfg the network file at path and the revision file of an earlier release.
+func writeReleasedNetwork(t *testing.T, cfg *config.Config, path, revision string) {
+	assert.RequireNoError(t, os.RemoveAll(installed.Open(cfg).GetNetworkRecordPath()))
+	configtest.WriteFile(t, cfg.Network, configtest.ReadFile(t, path))
+	configtest.WriteFile(t, cfg.ApprovedDirectory+"/.revision-network.toml", revision)
+	assert.RequireNoError(t, migrate.ImportInstalledFiles(cfg))
 }
 
 // The stopped node has endorsed under v0.2.0, with a clock that was ahead.
 func TestRevisionOfAnEarlierReleaseUndoesNoWithdrawal(t *testing.T) {
 	s := newSuccession(t)
 	stopped := addSibling(t, s.keeperB)
-	assert.RequireNoError(t, errors.Join(s.endorse(stopped), s.install(s.keeperB, s.originalPath)))
-	configtest.WriteFile(t, stopped.GetRevisionPath(config.NetworkKind), fmt.Sprintln(time.Now().Add(time.Hour).UnixMilli()))
-	s.expectGenerationCount(1, s.keeperB, stopped)
+	assert.RequireNoError(t, errors.Join(s.endorse(s.keeperB), s.install(s.keeperB, s.originalPath)))
+	writeReleasedNetwork(t, stopped, s.path, fmt.Sprintln(time.Now().Add(time.Hour).UnixMilli()))
+	s.expectPending(true, stopped)
+	synchronizeNodes(t, stopped)
+	s.expectPending(false, s.keeperB, stopped)
+	s.expectChain(s.originalPath, s.keeperB, stopped)
 }
 
 func TestConcurrentFileDropsNoFinalEndorsement(t *testing.T) {
 	s := newSuccession(t)
 	stopped := addSibling(t, s.tally)
 	assert.RequireNoError(t, s.endorse(s.keeperA, s.keeperB))
-	text := configtest.ReadFile(t, s.path)
+	assert.ExpectError(t, s.install(stopped, s.path), "is stored at this node")
 	assert.RequireNoError(t, s.endorse(s.tally))
-	revision := network.Revision{}.NewCommand(time.Now().Add(time.Hour).UnixMilli())
-	assert.RequireNoError(t, stopped.WithLock(func() error { return stopped.StoreNetworkText([]byte(text), revision) }))
-	s.expectGenerationCount(2, s.tally, stopped)
-	if !isFullyEndorsed(s.loadChain(s.tally.Network)) || !isFullyEndorsed(s.loadChain(stopped.Network)) {
-		t.Error("a node lacks the tally's endorsement")
+	synchronizeNodes(t, stopped)
+	for _, s.tally = range []*config.Config{s.tally, stopped} {
+		s.requireEndorsementsForRelays()
 	}
 }
 
-func TestConcurrentFileDropsNoGenerationThatHasARound(t *testing.T) {
+func TestConcurrentFileDropsNoGenerationThatHasACertificate(t *testing.T) {
 	for _, isStoppedNodeFirst := range []bool{true, false} {
 		s := newSuccession(t)
 		stopped := addSibling(t, s.keeperA)
-		assert.RequireNoError(t, errors.Join(s.install(s.keeperA, s.path), stopped.WithLock(func() error {
-			return stopped.InstallNetworkText([]byte(configtest.ReadFile(t, s.originalPath)), network.Revision{}.NewCommand(time.Now().Add(time.Hour).UnixMilli()))
-		})))
-		configtest.WriteFile(t, s.keeperA.StateDirectory+"/rounds/20270110T000000Z", "")
+		assert.ExpectError(t, s.install(stopped, s.originalPath), "is stored at this node")
+		assert.RequireNoError(t, s.install(s.keeperA, s.path))
+		storeResult(t, s.loadChain(s.path).GetLatest().Start, s.keeperA)
 		if isStoppedNodeFirst {
-			s.mergeNetworkFile(stopped, s.keeperA)
+			assert.RequireNoError(t, openNode(stopped).CopyFromSiblings())
 		}
-		s.expectGenerationCount(2, s.keeperA, stopped)
-		assert.RequireNoError(t, s.install(stopped, s.originalPath))
-		s.expectGenerationCount(1, s.keeperA, stopped)
+		synchronizeNodes(t, stopped)
+		s.expectChain(s.path, s.keeperA, stopped)
+		stopNode(stopped)
 	}
 }
 
 func TestNodeThatWasDownUnderAnEarlierReleaseCopiesTheSuccessor(t *testing.T) {
-	for _, hasLaterCommand := range []bool{false, true} {
+	for earlier, later := range map[string]string{"1700000000000": "1700000001000", "1127699906842626": "1127699906842624 1127699906842626"} {
 		s := newSuccession(t)
 		stopped := addSibling(t, s.keeperB)
-		assert.RequireNoError(t, s.endorse(s.keeperB))
-		configtest.WriteFile(t, stopped.GetRevisionPath(config.NetworkKind), "1700000000000\n")
-		configtest.WriteFile(t, s.keeperB.GetRevisionPath(config.NetworkKind), "1700000001000\n")
-		if hasLaterCommand {
-			assert.RequireNoError(t, s.install(s.keeperB, s.path))
-		}
-		s.expectGenerationCount(2, s.keeperB, stopped)
+		writeReleasedNetwork(t, stopped, s.originalPath, earlier)
+		writeReleasedNetwork(t, s.keeperB, s.path, later)
+		synchronizeNodes(t, stopped)
+		s.expectChain(s.path, s.keeperB, stopped)
+		stopNode(stopped)
 	}
+}
+
+func TestNodeKeepsACommittedSuccessorThatASiblingsLaterFileLacks(t *testing.T) {
+	s := newSuccession(t)
+	assert.RequireNoError(t, s.endorse(s.keeperA, s.keeperB, s.tally))
+	keeper := configtest.NewNode(t, config.Keeper, 1)
+	stale := addSibling(t, keeper)
+	configtest.WriteFile(t, keeper.Network, configtest.ReadFile(t, s.path))
+	clear(runningNodes)
+	assert.RequireNoError(t, s.install(stale, s.originalPath))
+	startNode(t, keeper, configtest.NewChain()[0].Keepers[0].Address)
+	synchronizeNodes(t, stale)
+	s.expectChain(s.path, keeper, stale)
 }

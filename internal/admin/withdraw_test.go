@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"errors"
 	"io"
 	"os"
 	"path/filepath"
@@ -12,23 +13,23 @@ import (
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
+	"github.com/kalvane/kalcount/internal/installed"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
-	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/status"
 	"github.com/kalvane/kalcount/internal/unixsocket"
 )
 
-// succession is a network whose collectors answer, and a proposal that starts on 2027-01-10.
-type succession struct {
+// testNetwork is a network whose collectors answer, and a proposal that starts on 2027-01-10.
+type testNetwork struct {
 	t                       *testing.T
 	tally, keeperA, keeperB *config.Config
 	originalPath, path      string
-	now                     time.Time
 }
 
-func newSuccession(t *testing.T) *succession {
-	s := &succession{t: t, now: proposalTime.AddDate(0, 0, -2), originalPath: configtest.NewNode(t, config.Relay, 100).Network}
+func newSuccession(t *testing.T) *testNetwork {
+	setForTest(t, &commandTime, proposalTime)
+	s := &testNetwork{t: t, originalPath: configtest.NewNode(t, config.Relay, 100).Network}
 	s.tally, s.keeperA, s.keeperB = configtest.NewNode(t, config.Tally, 0), configtest.NewNode(t, config.Keeper, 1), configtest.NewNode(t, config.Keeper, 2)
 	for index, cfg := range []*config.Config{s.tally, s.keeperA, s.keeperB} {
 		startNode(t, cfg, configtest.NewChain()[0].ListCollectors()[index].Address)
@@ -37,20 +38,20 @@ func newSuccession(t *testing.T) *succession {
 	return s
 }
 
-func (s *succession) endorse(collectors ...*config.Config) error {
+func (s *testNetwork) endorse(collectors ...*config.Config) error {
 	for _, cfg := range collectors {
-		if err := EndorseSuccessor(s.t.Context(), io.Discard, cfg, s.path, s.now); err != nil {
+		if err := EndorseSuccessor(s.t.Context(), io.Discard, cfg, s.path); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (s *succession) install(cfg *config.Config, path string) error {
-	return InstallNetwork(s.t.Context(), io.Discard, cfg, path, s.now)
+func (s *testNetwork) install(cfg *config.Config, path string) error {
+	return InstallNetwork(s.t.Context(), io.Discard, cfg, path)
 }
 
-func (s *succession) loadChain(path string) network.Chain {
+func (s *testNetwork) loadChain(path string) network.Chain {
 	chain, err := config.LoadNetwork(path)
 	assert.RequireNoError(s.t, err)
 	return chain
@@ -80,7 +81,6 @@ func TestWithdrawalAndTheTallysEndorsementExcludeEachOther(t *testing.T) {
 	delete(runningNodes, address)
 	assert.ExpectError(t, s.endorse(s.tally), "keeper-b must confirm")
 	startNode(t, s.keeperB, address)
-	assert.ExpectError(t, s.tally.WithLock(func() error { return s.install(s.keeperB, s.originalPath) }), "is being changed")
 	if len(s.loadChain(s.tally.Network)) != 1 {
 		t.Fatal("a refused endorsement has installed the successor")
 	}
@@ -89,14 +89,75 @@ func TestWithdrawalAndTheTallysEndorsementExcludeEachOther(t *testing.T) {
 	assert.ExpectError(t, s.install(s.keeperA, s.originalPath), "the tally has endorsed")
 }
 
+// expectChain checks that each node has the generations of the file at path.
+func (s *testNetwork) expectChain(path string, nodes ...*config.Config) {
+	s.t.Helper()
+	expected := s.loadChain(path)
+	for _, cfg := range nodes {
+		if actual := s.loadChain(cfg.Network); actual.GetLatest().ComputeDigest() != expected.GetLatest().ComputeDigest() {
+			s.t.Errorf("%s has %d generations, expected the %d of %s", cfg.Network, len(actual), len(expected), path)
+		}
+	}
+}
+
+func (s *testNetwork) expectPending(expected bool, nodes ...*config.Config) {
+	s.t.Helper()
+	for _, cfg := range nodes {
+		settings, err := installed.LoadSettings(cfg)
+		assert.RequireNoError(s.t, err)
+		if actual := settings.PendingSuccessor != nil; actual != expected {
+			s.t.Errorf("a pending endorsement at node %d is %t, expected %t", cfg.NodeIndex, actual, expected)
+		}
+	}
+}
+
+// Each command runs whole before each request of the other.
+func TestConcurrentWithdrawalAndCommitDoNotBothSucceed(t *testing.T) {
+	for outerIndex := range 2 {
+		for callIndex := 0; ; callIndex++ {
+			s := newSuccession(t)
+			assert.RequireNoError(t, s.endorse(s.keeperA, s.keeperB))
+			commands := []func() error{func() error { return s.endorse(s.tally) }, func() error { return s.install(s.keeperA, s.originalPath) }}
+			var innerErr error
+			remainingCount := callIndex
+			setForTest(t, &onCall, func() {
+				if remainingCount--; remainingCount == -1 {
+					innerErr = commands[1-outerIndex]()
+				}
+			})
+			outerErr := commands[outerIndex]()
+			onCall = nil
+			if remainingCount >= 0 {
+				break
+			} else if innerErr == nil && outerErr == nil {
+				t.Errorf("both commands succeed if the other runs before request %d of command %d", callIndex, outerIndex)
+			}
+		}
+	}
+}
+
 func TestAbandonedSuccessorIsWithdrawnAfterItsStart(t *testing.T) {
 	s := newSuccession(t)
 	assert.RequireNoError(t, s.endorse(s.keeperA))
-	s.now = proposalTime.AddDate(0, 0, 5)
-	record := configtest.WriteFile(t, s.keeperA.StateDirectory+"/rounds/20270110T000000Z", "")
-	assert.ExpectError(t, s.install(s.keeperA, s.originalPath), "which has started")
-	assert.RequireNoError(t, os.Rename(record, strings.Replace(record, "20270110", "20270109", 1)))
+	s.expectChain(s.originalPath, s.keeperA)
+	s.expectPending(true, s.keeperA)
+	commandTime = proposalTime.AddDate(0, 0, 5)
 	assert.RequireNoError(t, s.install(s.keeperA, s.originalPath))
+	s.expectPending(false, s.keeperA)
+}
+
+func TestInstalledSuccessorIsDroppedOnlyWithoutACertificate(t *testing.T) {
+	s := newSuccession(t)
+	start := s.loadChain(s.path).GetLatest().Start
+	assert.RequireNoError(t, errors.Join(s.install(s.keeperA, s.path), s.install(s.tally, s.path)))
+	storeResult(t, start-1, s.tally)
+	storeResult(t, start, s.keeperA)
+	for _, commandTime = range []time.Time{proposalTime.AddDate(-1, 0, 0), proposalTime.AddDate(0, 0, 5)} {
+		assert.ExpectError(t, s.install(s.keeperA, s.originalPath), "which has started")
+	}
+	assert.RequireNoError(t, s.install(s.tally, s.originalPath))
+	s.expectChain(s.originalPath, s.tally)
+	s.expectChain(s.path, s.keeperA)
 }
 
 func TestEndorsementThatCannotWriteItsFileChangesNothing(t *testing.T) {
@@ -116,51 +177,37 @@ func TestEndorsementThatCannotWriteItsFileChangesNothing(t *testing.T) {
 	}
 }
 
-func TestRestoredKeeperInstallsASuccessorThatOthersRun(t *testing.T) {
+func TestRestoredCollectorInstallsAStartedSuccessorWithoutAnyAnswer(t *testing.T) {
 	s := newSuccession(t)
-	restored := configtest.NewNode(t, config.Keeper, 1)
-	assert.ExpectError(t, InstallNetwork(t.Context(), io.Discard, restored, s.path, proposalTime.AddDate(0, 0, 9)), "less than 5 rounds ahead")
-	assert.RequireNoError(t, s.install(s.tally, s.path))
-	assert.RequireNoError(t, InstallNetwork(t.Context(), io.Discard, restored, s.path, proposalTime.AddDate(0, 0, 9)))
-}
-
-func TestRestoredCollectorInstallsASuccessorThatOnlyLaterCollectorsRun(t *testing.T) {
-	s := newSuccession(t)
-	assert.RequireNoError(t, s.install(s.tally, s.path))
-	for _, collector := range configtest.NewChain()[0].ListCollectors() {
-		delete(runningNodes, collector.Address)
-	}
-	// The tally's files stand in for those of keeper-c.
-	successor := s.loadChain(s.path).GetLatest()
-	startNode(t, s.tally, successor.Keepers[len(successor.Keepers)-1].Address)
-	s.now = proposalTime.AddDate(0, 0, 9)
-	assert.ExpectError(t, s.install(s.keeperA, s.path), "less than 5 rounds ahead")
-	knownRound = protocol.RoundID(successor.Start)
-	defer func() { knownRound = 0 }()
+	clear(runningNodes)
+	commandTime = proposalTime.AddDate(0, 0, 9)
 	assert.RequireNoError(t, s.install(s.keeperA, s.path))
+	s.expectChain(s.path, s.keeperA)
 }
 
 func TestEndorsementDoesNotTrustTheWallClock(t *testing.T) {
 	s := newSuccession(t)
-	serveReport(t, s.keeperA, &status.Report{History: &status.History{LatestID: "20270111T000000Z"}})
+	storeResult(t, proposalTime.AddDate(0, 0, 5).Unix(), s.keeperA)
 	assert.ExpectError(t, s.endorse(s.keeperA), "already belongs to its predecessor")
-	s.now = proposalTime.AddDate(-30, 0, 0)
+	commandTime = proposalTime.AddDate(-30, 0, 0)
 	assert.ExpectError(t, s.endorse(s.keeperB), "more than 10000 rounds ahead")
 }
 
 func TestTallyInstallsAKeepersProposalAndKeepsEarlierEndorsements(t *testing.T) {
 	s := newSuccession(t)
 	assert.RequireNoError(t, s.endorse(s.keeperA, s.keeperB, s.tally))
-	s.now = proposalTime.AddDate(0, 0, 5)
+	commandTime = proposalTime.AddDate(0, 0, 5)
+	assert.RequireNoError(t, s.install(s.keeperA, s.path))
+	storeResult(t, commandTime.Unix(), s.keeperA)
 	path := filepath.Join(t.TempDir(), "third.toml")
 	proposal := Proposal{Entries: []config.Entry{newKeeperEntry("keeper-c", 4)}, RoundsAhead: 7}
-	assert.RequireNoError(t, ProposeSuccessor(t.Context(), io.Discard, s.keeperA, path, proposal, s.now))
+	assert.RequireNoError(t, ProposeSuccessor(t.Context(), io.Discard, s.keeperA, path, proposal))
 	assert.RequireNoError(t, s.install(s.tally, path))
 	s.requireEndorsementsForRelays()
 }
 
-func (s *succession) requireEndorsementsForRelays() {
-	settings, err := s.tally.LoadSettings()
+func (s *testNetwork) requireEndorsementsForRelays() {
+	settings, err := installed.LoadSettings(s.tally)
 	assert.RequireNoError(s.t, err)
 	assert.RequireNoError(s.t, settings.EndorsedChain[1].VerifyEndorsements(settings.EndorsedChain[0]))
 }
@@ -168,7 +215,7 @@ func (s *succession) requireEndorsementsForRelays() {
 func TestTallyInstallsANewAddressAndKeepsTheEndorsements(t *testing.T) {
 	s := newSuccession(t)
 	assert.RequireNoError(t, s.endorse(s.keeperA, s.keeperB, s.tally))
-	s.now = proposalTime.AddDate(0, 0, 5)
+	commandTime = proposalTime.AddDate(0, 0, 5)
 	for _, address := range []string{"moved:1", "moved-again:1"} {
 		chain := s.loadChain(s.path)
 		chain[1].Keepers[0].Address = address
@@ -202,8 +249,10 @@ func TestNodeThatHasMissedAnEndorsementCannotDropIt(t *testing.T) {
 		stale := configtest.NewNode(t, role, keyNumber)
 		stale.NodeIndex = 1
 		addresses := []string{configtest.NewChain()[0].ListCollectors()[keyNumber].Address, "b:1", "c:1"}
-		assert.RequireNoError(t, stale.InstallMembership(network.SignMembership(configtest.NewKey(keyNumber), 1, addresses)))
-		assert.ExpectError(t, s.install(stale, s.originalPath), "fully endorsed generation 2")
+		configtest.WriteMembership(t, stale, network.SignMembership(configtest.NewKey(keyNumber), 1, addresses))
+		storeMembership(t, runningNodes[addresses[0]], configtest.NewKey(keyNumber), addresses...)
+		startNode(t, stale, "b:1")
+		assert.ExpectError(t, s.install(stale, s.originalPath), "has endorsed generation 2")
 		assert.RequireNoError(t, s.install(stale, s.path))
 	}
 }

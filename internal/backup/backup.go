@@ -20,6 +20,7 @@ import (
 
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/installed"
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/migrate"
 	"github.com/kalvane/kalcount/internal/protocol"
@@ -45,7 +46,7 @@ func Create(cfg *config.Config, archivePath string) error {
 	if _, err := config.LoadKey(cfg.IdentityKey); err != nil {
 		return err
 	}
-	if _, err := cfg.LoadSettings(); err != nil {
+	if _, err := installed.LoadSettings(cfg); err != nil {
 		return err
 	}
 	// The node stores a result before it counts it, so the archive must have at least as many.

@@ -16,6 +16,7 @@ import (
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
+	"github.com/kalvane/kalcount/internal/installed"
 	"github.com/kalvane/kalcount/internal/network"
 )
 
@@ -64,8 +65,8 @@ func TestKeeperBackupRestoresSettingsAndResultsButNoSecret(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "restored")
 	restored, err := Restore(path, directory)
 	assert.RequireNoError(t, err)
-	expected, _ := cfg.LoadSettings()
-	if actual, err := restored.LoadSettings(); err != nil || !reflect.DeepEqual(actual, expected) {
+	expected, _ := installed.LoadSettings(cfg)
+	if actual, err := installed.LoadSettings(restored); err != nil || !reflect.DeepEqual(actual, expected) {
 		t.Errorf("restored settings differ (error %v)", err)
 	}
 	assert.ExpectText(t, configtest.ReadFile(t, restored.IdentityKey), configtest.ReadFile(t, cfg.IdentityKey))
@@ -128,11 +129,11 @@ func TestBackupKeepsTheSlotAndTheMembership(t *testing.T) {
 	cfg := configtest.NewNode(t, config.Keeper, 1)
 	cfg.NodeIndex = 1
 	membership := network.SignMembership(configtest.NewKey(1), 4, []string{"a:1", "b:1", "c:1"})
-	assert.RequireNoError(t, cfg.InstallMembership(membership))
+	configtest.WriteMembership(t, cfg, membership)
 	path, _ := createArchive(t, cfg)
 	restored, err := Restore(path, filepath.Join(t.TempDir(), "restored"))
 	assert.RequireNoError(t, err)
-	if settings, err := restored.LoadSettings(); err != nil || restored.NodeIndex != 1 || !reflect.DeepEqual(settings.Membership, membership) {
+	if settings, err := installed.LoadSettings(restored); err != nil || restored.NodeIndex != 1 || !reflect.DeepEqual(settings.Memberships[0], membership) {
 		t.Errorf("restored node %d with the settings %+v (error %v)", restored.NodeIndex, settings, err)
 	}
 }

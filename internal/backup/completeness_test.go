@@ -13,10 +13,12 @@ import (
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
+	"github.com/kalvane/kalcount/internal/installed"
 	"github.com/kalvane/kalcount/internal/measurement"
-	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/migrate"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/storage"
+	"github.com/kalvane/kalcount/internal/succession"
 )
 
 func encodeRecord(payload string) string { return string(storage.AppendRecord(nil, []byte(payload))) }
@@ -80,12 +82,14 @@ func TestRestoreKeepsTheVolumeOfTheRoundKeys(t *testing.T) {
 func TestCopiesKeepEveryVersion(t *testing.T) {
 	cfg := configtest.NewNode(t, config.Keeper, 1)
 	configtest.WriteFile(t, cfg.GetRevisionPath(config.RosterKind), "1700000000000\n")
-	assert.RequireNoError(t, cfg.InstallNetworkText([]byte(configtest.ReadFile(t, cfg.Network)), network.Revision{}))
+	assert.RequireNoError(t, migrate.ImportInstalledFiles(cfg))
+	record := succession.Record{Decision: succession.Decision{}.Advance(0), Committed: configtest.NewChain()}
+	assert.RequireNoError(t, installed.Open(cfg).SaveNetworkRecord(record))
 	listVersions := func(cfg *config.Config) []int64 {
-		revision, revisionErr := cfg.LoadRevision(config.NetworkKind)
+		files, revisionErr := installed.Open(cfg).LoadNetwork()
 		log, err := cfg.LoadApprovalLog(config.RosterKind)
 		assert.RequireNoError(t, errors.Join(revisionErr, err))
-		return []int64{revision, log.GetLatest().Entry.Version}
+		return []int64{files.Decision.Version[0], log.GetLatest().Entry.Version}
 	}
 	copied, err := CopyInstalledFiles(cfg, t.TempDir())
 	assert.RequireNoError(t, err)
@@ -138,7 +142,7 @@ func checkRetirementAfterRestore(t *testing.T, cfg *config.Config) {
 	_, approvalErr := restored.AddApproved(config.RosterKind, []byte(configtest.FormatRoster(15)))
 	inUse, err := config.RosterKind.Parse("roster.csv", []byte(configtest.FormatRoster(14)))
 	assert.RequireNoError(t, errors.Join(approvalErr, err, restored.ReplayUsage(config.RosterKind, []config.Usage{{Round: 60, Digest: inUse.ComputeDigest(), Content: inUse}}, nil)))
-	settings, err := restored.LoadSettings()
+	settings, err := installed.LoadSettings(restored)
 	assert.RequireNoError(t, err)
 	var sizes []int
 	for _, approved := range settings.Rosters {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/installed"
 )
 
 // member is a file with its name in the default layout of a node's directory.
@@ -33,7 +34,7 @@ func CopyInstalledFiles(cfg *config.Config, directory string) (*config.Config, e
 	}
 	created, err := loadNode(directory)
 	if err == nil {
-		_, err = created.LoadSettings()
+		_, err = installed.LoadSettings(created)
 	}
 	return created, err
 }
@@ -68,7 +69,7 @@ func visitInstalledFiles(cfg *config.Config, visit visitor) error {
 		return err
 	}
 	visitOptional(config.MembershipFileName, cfg.Membership)
-	sources := []string{cfg.GetBaselinePath(), cfg.GetEndorsedPath(), cfg.GetRevisionPath(config.NetworkKind)}
+	sources := []string{cfg.GetBaselinePath(), installed.Open(cfg).GetNetworkRecordPath()}
 	for _, kind := range config.ApprovedKinds {
 		sources = append(sources, cfg.GetRevisionPath(kind), cfg.GetLogPath(kind), cfg.GetUsagePath(kind), cfg.GetRestoredPath(kind))
 		err = errors.Join(err, visitApprovals(cfg, kind, visit))

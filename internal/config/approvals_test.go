@@ -12,6 +12,7 @@ import (
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
+	"github.com/kalvane/kalcount/internal/installed"
 	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/roster"
@@ -26,7 +27,7 @@ func parseRoster(t *testing.T, size int) *roster.Roster {
 }
 
 func listRosterSizes(t *testing.T, cfg *config.Config) (sizes []int) {
-	settings, err := cfg.LoadSettings()
+	settings, err := installed.LoadSettings(cfg)
 	assert.RequireNoError(t, err)
 	for _, approved := range settings.Rosters {
 		sizes = append(sizes, len(approved.Content.Relays))
@@ -107,12 +108,12 @@ func TestFileInUseWithAnEarlierReleasesDigestRetiresOnlyEarlierApprovals(t *test
 		_, err := cfg.AddApproved(config.MeasurementKind, []byte(strings.Replace(measurement.DefaultTOML, "epsilon = 0.3", "epsilon = "+epsilon, 1)))
 		assert.RequireNoError(t, err)
 	}
-	before, err := cfg.LoadSettings()
+	before, err := installed.LoadSettings(cfg)
 	assert.RequireNoError(t, err)
 	stored := *before.Measurements[1].Content
 	stored.Statistics = append(slices.Clone(stored.Statistics[:len(stored.Statistics)-1]), measurement.NewRejectedEventsStatistic(7))
 	assert.RequireNoError(t, cfg.InitializeUsage(config.MeasurementKind, config.Usage{Digest: stored.ComputeDigest(), Content: &stored}))
-	after, err := cfg.LoadSettings()
+	after, err := installed.LoadSettings(cfg)
 	assert.RequireNoError(t, err)
 	if len(after.Measurements) != 3 || after.Measurements[0].Digest != stored.ComputeDigest() || after.Measurements[1].Digest != before.Measurements[1].Digest {
 		t.Errorf("%d measurements are approved, expected the one in use, its file, and the later one", len(after.Measurements))

@@ -54,6 +54,15 @@ func ReplaceFiles(files ...File) error {
 	return nil
 }
 
+// CheckReplaceable returns the error that ReplaceFiles would meet before it changes file.
+func CheckReplaceable(file File) error {
+	pending, err := stageFile(file)
+	if err != nil {
+		return fmt.Errorf("write %s: %w", file.Path, err)
+	}
+	return pending.Cleanup()
+}
+
 // stageFile writes and syncs a temporary file in the directory of file.
 func stageFile(file File) (*renameio.PendingFile, error) {
 	if existing, err := os.Stat(file.Path); err == nil && !existing.Mode().IsRegular() {

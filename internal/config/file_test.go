@@ -11,7 +11,7 @@ import (
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
-	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/installed"
 )
 
 func TestRootLeavesEveryFileToTheNodesUser(t *testing.T) {
@@ -23,7 +23,7 @@ func TestRootLeavesEveryFileToTheNodesUser(t *testing.T) {
 	directory := filepath.Dir(cfg.Path)
 	assert.RequireNoError(t, filepath.WalkDir(directory, func(path string, _ fs.DirEntry, _ error) error { return os.Chown(path, userID, userID) }))
 	assert.RequireNoError(t, cfg.WithLock(func() error {
-		return cfg.InstallNetworkText([]byte(configtest.ReadFile(t, cfg.Network)), network.Revision{})
+		return installed.Open(cfg).SaveChain(configtest.NewChain())
 	}))
 	_, err := cfg.AddApproved(config.RosterKind, []byte(configtest.FormatRoster(13)))
 	assert.RequireNoError(t, err)

@@ -1,81 +1,74 @@
 package config
 
 import (
+	"cmp"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
-	"slices"
-	"time"
+	"strings"
+	"unicode/utf8"
 
 	"github.com/pelletier/go-toml/v2"
 
-	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/network"
-	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/textfile"
 )
 
 // MembershipFileName is the default of Config.Membership.
 const MembershipFileName = "membership.toml"
 
+// membershipFile has one record at its top level.
 type membershipFile struct {
-	Version   uint64   `toml:"version" comment:"Written by kalcount node add and kalcount node replace. An edit invalidates the signature."`
-	Addresses []string `toml:"addresses"`
-	Signature string   `toml:"signature"`
-	// FormerAddresses has the lists of the latest superseded records, oldest first. Signature does not cover it.
-	FormerAddresses [][]string `toml:"former_addresses,omitempty"`
+	membershipTable
+	// FormerAddresses has no effect. It is accepted so that a file of v0.3.0 loads.
+	FormerAddresses [][]string        `toml:"former_addresses,omitempty"`
+	Others          []membershipTable `toml:"other,omitempty"`
 }
 
-const maxFormerListCount = 16
+type membershipTable struct {
+	Version uint64 `toml:"version" comment:"Written by kalcount node add and kalcount node replace. An edit invalidates the signature."`
+	// Generation is nil for the first generation.
+	Generation *codec.Digest `toml:"generation,omitempty"`
+	Addresses  []string      `toml:"addresses"`
+	Signature  string        `toml:"signature"`
+}
 
-// LoadMembership returns nil if the collector has never added or replaced a node.
-func (c *Config) LoadMembership() (*network.Membership, error) {
+// LoadMemberships reads a membership file, without verifying it. A missing file has no records.
+func LoadMemberships(path string) (memberships network.Memberships, _ error) {
 	var file membershipFile
-	if err := textfile.DecodeTOML(c.Membership, &file); errors.Is(err, fs.ErrNotExist) {
+	if err := textfile.DecodeTOML(path, &file); errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err
 	}
-	signature, err := hex.DecodeString(file.Signature)
-	if err != nil {
-		return nil, fmt.Errorf("%s: signature: %w", c.Membership, err)
+	for _, table := range append([]membershipTable{file.membershipTable}, file.Others...) {
+		signature, err := hex.DecodeString(table.Signature)
+		if err != nil {
+			return nil, fmt.Errorf("%s: signature: %w", path, err)
+		}
+		memberships = append(memberships, &network.Membership{
+			Version: table.Version, Generation: *cmp.Or(table.Generation, new(codec.Digest)), Addresses: table.Addresses, Signature: signature,
+		})
 	}
-	return &network.Membership{Version: file.Version, Addresses: file.Addresses, Signature: signature}, nil
+	return memberships, nil
 }
 
-// LoadFormerAddresses returns the lists of up to maxFormerListCount records that InstallMembership has replaced.
-func (c *Config) LoadFormerAddresses() ([][]string, error) {
-	var file membershipFile
-	if err := textfile.DecodeTOML(c.Membership, &file); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
+// EncodeMemberships returns the text of a file with one or more records.
+func EncodeMemberships(memberships network.Memberships) ([]byte, error) {
+	var tables []membershipTable
+	for _, membership := range memberships {
+		if !utf8.ValidString(strings.Join(membership.Addresses, " ")) {
+			return nil, fmt.Errorf("a membership file cannot hold the addresses %q", membership.Addresses)
+		}
+		table := membershipTable{Version: membership.Version, Addresses: membership.Addresses, Signature: hex.EncodeToString(membership.Signature)}
+		if membership.Generation != (codec.Digest{}) {
+			table.Generation = &membership.Generation
+		}
+		tables = append(tables, table)
 	}
-	return file.FormerAddresses, nil
-}
-
-// InstallMembership stores membership, unless the installed record is the same or a later one. The caller holds the lock.
-func (c *Config) InstallMembership(membership *network.Membership) error {
-	installed, err := c.LoadMembership()
-	if err != nil || !membership.Supersedes(installed) {
-		return err
-	}
-	formerLists, err := c.LoadFormerAddresses()
-	if err != nil {
-		return err
-	}
-	if installed != nil {
-		formerLists = append(formerLists, installed.Addresses)
-		formerLists = formerLists[max(len(formerLists)-maxFormerListCount, 0):]
-	}
-	text, err := toml.Marshal(membershipFile{membership.Version, membership.Addresses, hex.EncodeToString(membership.Signature), formerLists})
-	if err != nil {
-		return err
-	}
-	var written membershipFile
-	if err := textfile.ParseTOML(c.Membership, text, &written); err != nil || !slices.Equal(written.Addresses, membership.Addresses) {
-		return fmt.Errorf("%s cannot hold the addresses %q", c.Membership, membership.Addresses)
-	}
-	return ReplaceFiles(File{c.Membership, text, true})
+	return toml.Marshal(membershipFile{membershipTable: tables[0], Others: tables[1:]})
 }
 
 // GetMaxNodeCount returns the number of nodes that a collector of this role may have.
@@ -84,47 +77,4 @@ func (r Role) GetMaxNodeCount() int {
 		return network.ReplicaCount
 	}
 	return network.MaxTallyNodeCount
-}
-
-// FindOwnCollector returns the entry that lists key in this node's role, with the addresses that the network file gives it now.
-func (c *Config) FindOwnCollector(chain network.Chain, key identity.PublicKey) (network.Collector, error) {
-	hasRole := func(generation *network.Generation) bool {
-		return c.Role == Tally && generation.Tally.PublicKey == key || c.Role == Keeper && generation.FindKeeper(key) >= 0
-	}
-	if slices.ContainsFunc(chain, hasRole) {
-		return chain.FindCollector(key, time.Now().Unix()), nil
-	}
-	return network.Collector{}, fmt.Errorf("network file does not list the public key %s of %s as a %s", key, c.IdentityKey, c.Role)
-}
-
-// CheckChain is CheckSettings for a chain that is about to be installed.
-func (c *Config) CheckChain(chain network.Chain, key identity.PublicKey) error {
-	if c.Role == Relay {
-		return nil
-	}
-	membership, err := c.LoadMembership()
-	if err != nil {
-		return err
-	}
-	return c.CheckSettings(&node.Settings{Chain: chain, Membership: membership}, key)
-}
-
-// CheckSettings returns an error unless settings give a collector's node with the given key its role and its slot.
-func (c *Config) CheckSettings(settings *node.Settings, key identity.PublicKey) error {
-	if c.Role == Relay {
-		return nil
-	}
-	own, err := c.FindOwnCollector(settings.Chain, key)
-	if err != nil {
-		return err
-	}
-	if settings.Membership != nil {
-		if err := settings.Membership.Verify(key); err != nil {
-			return fmt.Errorf("%s: %w", c.Membership, err)
-		}
-	}
-	if count := len(own.WithMembership(settings.Membership).ListAddresses()); c.NodeIndex >= count {
-		return fmt.Errorf("node_index is %d, but the last address of %s has index %d: create further nodes with kalcount node add", c.NodeIndex, own.Name, count-1)
-	}
-	return nil
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
+	"github.com/kalvane/kalcount/internal/installed"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/roster"
 )
@@ -299,7 +300,7 @@ func TestLostRecordOfTheLogRevivesNoApproval(t *testing.T) {
 	approveRoster(t, cfg, configtest.RelayCount, time.Now())
 	configtest.WriteFile(t, cfg.GetLogPath(config.RosterKind), "corrupt")
 	for range 2 {
-		_, err := cfg.LoadSettings()
+		_, err := installed.LoadSettings(cfg)
 		assert.ExpectError(t, err, "replace the node or restore a backup")
 		assert.RequireNoError(t, os.RemoveAll(cfg.GetLogPath(config.RosterKind)))
 	}

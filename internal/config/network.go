@@ -34,9 +34,10 @@ type networkFile struct {
 type generationTable struct {
 	Name string `toml:"name,omitempty"`
 	// Start is a string, or a TOML date or time.
-	Start   any              `toml:"start,omitempty"`
-	Tally   collectorTable   `toml:"tally"`
-	Keepers []collectorTable `toml:"keeper"`
+	Start   any                  `toml:"start,omitempty"`
+	Moved   []identity.PublicKey `toml:"moved,omitempty"`
+	Tally   collectorTable       `toml:"tally"`
+	Keepers []collectorTable     `toml:"keeper"`
 	// Endorsements maps the names of the preceding generation's collectors to signatures in hexadecimal.
 	Endorsements map[string]string `toml:"endorsements,omitempty"`
 }
@@ -108,7 +109,7 @@ func ParseNetwork(path string, text []byte) (network.Chain, error) {
 }
 
 func (t *generationTable) buildGeneration(previous *network.Generation) (*network.Generation, error) {
-	generation := &network.Generation{Name: t.Name, Tally: t.Tally.buildCollector()}
+	generation := &network.Generation{Name: t.Name, Moved: t.Moved, Tally: t.Tally.buildCollector()}
 	for _, keeper := range t.Keepers {
 		generation.Keepers = append(generation.Keepers, keeper.buildCollector())
 	}
@@ -163,6 +164,11 @@ func ValidateGeneration(generation *network.Generation) error {
 	}
 	if err := generation.Validate(); err != nil {
 		return err
+	}
+	for _, key := range generation.Moved {
+		if !generation.HasCollector(key) {
+			return fmt.Errorf("moved lists %s, which is the public_key of no collector of the generation", key)
+		}
 	}
 	for _, keeper := range generation.Keepers {
 		if count := len(keeper.ListAddresses()); count > Keeper.GetMaxNodeCount() {
@@ -230,9 +236,11 @@ func EncodeNetwork(chain network.Chain) ([]byte, error) {
 		if err := ValidateGeneration(generation); err != nil {
 			return nil, err
 		}
-		table := generationTable{Name: generation.Name, Tally: newCollectorTable(generation.Tally), Endorsements: map[string]string{}}
+		table := generationTable{
+			Name: generation.Name, Moved: generation.Moved, Tally: newCollectorTable(generation.Tally), Endorsements: map[string]string{},
+		}
 		if generation.Start != 0 {
-			table.Start = FormatStart(generation)
+			table.Start = generation.FormatStart()
 		}
 		for _, keeper := range generation.Keepers {
 			table.Keepers = append(table.Keepers, newCollectorTable(keeper))
@@ -252,29 +260,4 @@ func EncodeNetwork(chain network.Chain) ([]byte, error) {
 		_, err = ParseNetwork(string(NetworkKind), text)
 	}
 	return text, err
-}
-
-// FormatStart returns the start of a generation in RFC 3339 form.
-func FormatStart(generation *network.Generation) string {
-	return time.Unix(generation.Start, 0).UTC().Format(time.RFC3339)
-}
-
-// CountCommonGenerations returns the length of the longest common prefix of two chains, ignoring addresses,
-// collector names and endorsements.
-func CountCommonGenerations(a, b network.Chain) int {
-	count := 0
-	for count < min(len(a), len(b)) && a[count].ComputeDigest() == b[count].ComputeDigest() {
-		count++
-	}
-	return count
-}
-
-// CheckHistory returns an error if replacement changes or omits a generation of installed that has started.
-// The results of that generation would no longer verify.
-func CheckHistory(installed, replacement network.Chain, now time.Time) error {
-	commonCount := CountCommonGenerations(installed, replacement)
-	if commonCount == 0 || commonCount < len(installed) && installed[commonCount].Start <= now.Unix() {
-		return fmt.Errorf("the file changes or omits generation %d, which has started: change collectors with kalcount network propose", commonCount+1)
-	}
-	return nil
 }

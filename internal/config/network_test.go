@@ -10,8 +10,8 @@ import (
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
+	"github.com/kalvane/kalcount/internal/installed"
 	"github.com/kalvane/kalcount/internal/network"
-	"github.com/kalvane/kalcount/internal/node"
 )
 
 var successorStart = time.Date(2027, 2, 1, 0, 0, 0, 0, time.UTC)
@@ -71,18 +71,10 @@ func TestNetworkRefusesBadFiles(t *testing.T) {
 	}
 }
 
-func TestCheckHistoryProtectsGenerationsThatHaveStarted(t *testing.T) {
-	chain, _ := newChainWithSuccessor(t)
-	assert.RequireNoError(t, config.CheckHistory(chain[:1], chain, successorStart))
-	assert.RequireNoError(t, config.CheckHistory(chain, chain[:1], successorStart.Add(-time.Second)))
-	assert.ExpectError(t, config.CheckHistory(chain, chain[:1], successorStart), "generation 2")
-	assert.ExpectError(t, config.CheckHistory(chain, chain[1:], successorStart.Add(-time.Second)), "generation 1")
-}
-
-func TestCheckSettingsRequiresTheConfiguredRole(t *testing.T) {
+func TestCheckChainRequiresTheConfiguredRole(t *testing.T) {
 	chain, _ := newChainWithSuccessor(t)
 	keeper := config.Config{Role: config.Keeper}
-	assert.RequireNoError(t, keeper.CheckSettings(&node.Settings{Chain: chain}, configtest.NewKey(1).Public()))
-	assert.RequireNoError(t, keeper.CheckSettings(&node.Settings{Chain: chain}, configtest.NewKey(3).Public()))
-	assert.ExpectError(t, keeper.CheckSettings(&node.Settings{Chain: chain}, chain[0].Tally.PublicKey), "as a keeper")
+	assert.RequireNoError(t, installed.CheckChain(&keeper, chain, configtest.NewKey(1).Public()))
+	assert.RequireNoError(t, installed.CheckChain(&keeper, chain, configtest.NewKey(3).Public()))
+	assert.ExpectError(t, installed.CheckChain(&keeper, chain, chain[0].Tally.PublicKey), "as a keeper")
 }

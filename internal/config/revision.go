@@ -10,74 +10,28 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
-	"time"
 
-	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/storage"
 )
-
-// The revision file of the network file holds a network.Revision: Number and then Earlier.
-// Only a command changes it, so a network file that an operator edits in place stays local. That of an approved
-// kind holds the time of the latest imported approval, in Unix milliseconds. See journal/adding-nodes.md.
 
 // GetRevisionPath returns the file that holds the revision of a kind.
 func (c *Config) GetRevisionPath(kind Kind) string {
 	return filepath.Join(c.ApprovedDirectory, ".revision-"+string(kind))
 }
 
-// LoadRevision returns the first number of a revision file, or 0 if no command has installed a file of this kind.
+// LoadRevision returns the time of the latest imported approval in Unix milliseconds, or 0.
 func (c *Config) LoadRevision(kind Kind) (int64, error) {
-	revision, err := c.loadRevisionFile(kind)
-	return revision.Number, err
-}
-
-// LoadNetworkRevision returns a revision that the network file is at least as new as.
-func (c *Config) LoadNetworkRevision() (network.Revision, error) {
-	return c.loadRevisionFile(NetworkKind)
-}
-
-func (c *Config) loadRevisionFile(kind Kind) (network.Revision, error) {
 	text, err := os.ReadFile(c.GetRevisionPath(kind))
 	if errors.Is(err, fs.ErrNotExist) {
-		return network.Revision{}, nil
+		return 0, nil
 	} else if err != nil {
-		return network.Revision{}, err
+		return 0, err
 	}
-	var numbers []int64
-	for _, field := range strings.Split(strings.TrimSpace(string(text)), " ") {
-		number, err := strconv.ParseInt(field, 10, 64)
-		if err != nil {
-			return network.Revision{}, fmt.Errorf("%s holds no number: delete it", c.GetRevisionPath(kind))
-		}
-		numbers = append(numbers, number)
-	}
-	return network.Revision{Number: numbers[0], Earlier: numbers[1:]}, nil
+	return strconv.ParseInt(strings.TrimSpace(string(text)), 10, 64)
 }
 
 func (c *Config) formatRevision(kind Kind, numbers ...int64) File {
 	return File{c.GetRevisionPath(kind), []byte(strings.Trim(fmt.Sprint(numbers), "[]") + "\n"), true}
-}
-
-// InstallNetworkText is StoreNetworkText for a command, which follows this node's earlier ones and those in known.
-func (c *Config) InstallNetworkText(text []byte, known network.Revision, others ...File) error {
-	if c.Role == Relay {
-		return ReplaceFiles(append([]File{{c.Network, text, true}}, others...)...)
-	}
-	previous, err := c.LoadNetworkRevision()
-	if err != nil {
-		return err
-	}
-	return c.StoreNetworkText(text, previous.Join(known).NewCommand(time.Now().UnixMilli()), others...)
-}
-
-// StoreNetworkText replaces a collector's network file and then others. The caller holds the lock.
-func (c *Config) StoreNetworkText(text []byte, revision network.Revision, others ...File) error {
-	files, err := c.preserveEndorsements(text)
-	if err != nil {
-		return err
-	}
-	revisionFile := c.formatRevision(NetworkKind, append([]int64{revision.Number}, revision.Earlier...)...)
-	return ReplaceFiles(slices.Concat(files, []File{{c.Network, text, true}, revisionFile}, others)...)
 }
 
 // WithLock calls change while no other process or goroutine changes the node's installed files. After a success they are

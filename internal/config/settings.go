@@ -1,9 +1,9 @@
 package config
 
 import (
-	"errors"
 	"fmt"
 	"io/fs"
+	"path/filepath"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -38,36 +38,9 @@ func (k Kind) GetCommand() string {
 	return "kalcount approve"
 }
 
-// LoadSettings reads the network file and, for a collector, the membership and the approved measurements and rosters.
-func (c *Config) LoadSettings() (settings *node.Settings, err error) {
-	settings = &node.Settings{}
-	settings.Chain, err = LoadNetwork(c.Network)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%w (%s creates it)", err, NetworkKind.GetCommand())
-	} else if err != nil {
-		return nil, err
-	}
-	if c.Role == Relay {
-		return settings, nil
-	}
-	if settings.EndorsedChain, err = c.loadEndorsedChain(settings.Chain); err != nil {
-		return nil, err
-	}
-	settings.Membership, err = c.LoadMembership()
-	if err != nil {
-		return nil, err
-	}
-	for _, kind := range ApprovedKinds {
-		if err := c.addApprovals(settings, kind); err != nil {
-			return nil, err
-		}
-	}
-	return settings, nil
-}
-
-// addApprovals adds the file in use and the approvals in force. Only the latest approval must be valid, so that
+// AddApprovals adds the file in use and the approvals in force. Only the latest approval must be valid, so that
 // approving a corrected file is enough.
-func (c *Config) addApprovals(settings *node.Settings, kind Kind) error {
+func (c *Config) AddApprovals(settings *node.Settings, kind Kind) error {
 	log, err := c.LoadApprovalLog(kind)
 	if err != nil {
 		return err
@@ -135,7 +108,7 @@ func (c *Config) FingerprintSettings() string {
 	var fingerprint strings.Builder
 	paths := []string{c.Network}
 	if c.Role != Relay {
-		paths = append(paths, c.Membership, c.GetRevisionPath(NetworkKind))
+		paths = append(paths, c.Membership, filepath.Join(c.ApprovedDirectory, ".succession"))
 		for _, kind := range ApprovedKinds {
 			importedPaths, versions, err := c.listApprovalFiles(kind)
 			_, importedPaths = splitImported(importedPaths)

@@ -7,6 +7,7 @@ import (
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
+	"github.com/kalvane/kalcount/internal/installed"
 )
 
 func TestSettingsListLatestApprovalsInOrder(t *testing.T) {
@@ -25,7 +26,7 @@ func TestSettingsListLatestApprovalsInOrder(t *testing.T) {
 				t.Errorf("approval of %d relays left the fingerprint unchanged", size)
 			}
 		}
-		settings, err := cfg.LoadSettings()
+		settings, err := installed.LoadSettings(cfg)
 		assert.RequireNoError(t, err)
 		var sizes []int
 		for _, approved := range settings.Rosters {
@@ -40,6 +41,6 @@ func TestSettingsListLatestApprovalsInOrder(t *testing.T) {
 func TestSettingsRefuseAFileCopiedIntoTheApprovedDirectory(t *testing.T) {
 	cfg := configtest.NewNode(t, config.Keeper, 1)
 	configtest.WriteFile(t, cfg.ApprovedDirectory+"/roster.csv", configtest.FormatRoster(13))
-	_, err := cfg.LoadSettings()
+	_, err := installed.LoadSettings(cfg)
 	assert.ExpectError(t, err, "run kalcount approve")
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
+	"github.com/kalvane/kalcount/internal/installed"
 	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
@@ -40,7 +41,7 @@ func TestSiblingRevivesNoMeasurementIfTheUpgradeChangesTheDigestInUse(t *testing
 	_, err = admin.CopyApprovals(cfg, config.MeasurementKind, fetchFile, cfg.WithLock)
 	assert.RequireNoError(t, err)
 
-	settings, err := cfg.LoadSettings()
+	settings, err := installed.LoadSettings(cfg)
 	assert.RequireNoError(t, err)
 	var epsilons []measurement.Decimal
 	for _, approved := range settings.Measurements {
@@ -60,7 +61,7 @@ func TestUpgradeDoesNotResolveTheMeasurementInUseToOneWithAnotherExplicitBound(t
 	inUse.Statistics[len(inUse.Statistics)-1].UserBound--
 	assert.RequireNoError(t, cfg.InitializeUsage(config.MeasurementKind, config.Usage{Round: 60, Digest: inUse.ComputeDigest(), Content: inUse}))
 
-	settings, err := cfg.LoadSettings()
+	settings, err := installed.LoadSettings(cfg)
 	assert.RequireNoError(t, err)
 	var epsilons []measurement.Decimal
 	for _, approved := range settings.Measurements {

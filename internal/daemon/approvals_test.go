@@ -5,13 +5,11 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/kalvane/kalcount/internal/admin"
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
-	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/roster"
@@ -34,7 +32,7 @@ func TestNodesMergeTheCommandsThatTheyHaveMissed(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			first, directory := configtest.NewNode(t, config.Keeper, 1), t.TempDir()
-			assert.RequireNoError(t, admin.AddNode(io.Discard, first, admin.NodeOptions{Directory: directory + "/second", Address: secondAddress, Listeners: anyPortListeners}))
+			assert.RequireNoError(t, admin.AddNode(t.Context(), io.Discard, first, admin.NodeOptions{Directory: directory + "/second", Address: secondAddress, Listeners: anyPortListeners}))
 			second, err := config.Load(filepath.Join(directory, "second", config.FileName))
 			assert.RequireNoError(t, err)
 			nodes := []*config.Config{first, second}
@@ -60,28 +58,12 @@ func TestNodesMergeTheCommandsThatTheyHaveMissed(t *testing.T) {
 
 var anyPortListeners = admin.Listeners{Listen: "127.0.0.1:0", HTTPListen: "127.0.0.1:0"}
 
-func TestNodeKeepsAnEndorsedSuccessorThatASiblingsLaterFileLacks(t *testing.T) {
-	cfg, chain := configtest.NewNode(t, config.Tally, 0), configtest.NewChain()
-	successor := *chain[0]
-	successor.Start, successor.Previous = time.Now().AddDate(1, 0, 0).Unix(), chain[0].ComputeDigest()
-	for keyNumber := range chain[0].ListCollectors() {
-		successor.Endorsements = append(successor.Endorsements, successor.Endorse(configtest.NewKey(keyNumber)))
-	}
-	assert.RequireNoError(t, config.WriteNetwork(cfg.Network, append(chain, &successor)))
-	assert.RequireNoError(t, cfg.WithLock(func() error { return admin.MergeNetworkFile(cfg, chain, network.Revision{Number: 7}, time.Now()) }))
-	files, err := describeSharedFiles(cfg)
-	assert.RequireNoError(t, err)
-	if offered := files[string(config.NetworkKind)]; offered.Digest != successor.ComputeDigest() || offered.Revision.Number == 7 || !offered.Revision.Includes(7) {
-		t.Errorf("the node offers %+v, expected the successor with a revision that follows 7", offered)
-	}
-}
-
 func TestNodeNamesAnApprovalThatOnlyItsSiblingHas(t *testing.T) {
 	const firstAddress, secondAddress = "127.0.0.2:0", "127.0.0.10:1"
 	first, directory := configtest.NewNode(t, config.Keeper, 1), t.TempDir()
 	_, err := first.AddApproved(config.RosterKind, []byte(configtest.FormatRoster(13)))
 	assert.RequireNoError(t, err)
-	assert.RequireNoError(t, admin.AddNode(io.Discard, first, admin.NodeOptions{Directory: directory + "/second", Address: secondAddress, Listeners: anyPortListeners}))
+	assert.RequireNoError(t, admin.AddNode(t.Context(), io.Discard, first, admin.NodeOptions{Directory: directory + "/second", Address: secondAddress, Listeners: anyPortListeners}))
 	second, err := config.Load(filepath.Join(directory, "second", config.FileName))
 	assert.RequireNoError(t, err)
 	recordUsage := func(cfg *config.Config, relayCount int, round protocol.RoundID) {

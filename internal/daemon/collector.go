@@ -49,6 +49,7 @@ func (d *daemon) startCollector(ctx context.Context) (node.Machine, error) {
 		machine = keeperMachine
 	}
 	d.addCloser(d.runtime.tasks.stop)
+	d.replicator = d.newReplicator(ctx, machine)
 	d.settings.attachLedger(machine.GetLedger())
 
 	peerListener, peerErr := d.listenTCP(ctx, peerserver.Listen, "listen", d.config.Listen)
@@ -57,7 +58,7 @@ func (d *daemon) startCollector(ctx context.Context) (node.Machine, error) {
 	if err := errors.Join(peerErr, httpErr, statusErr); err != nil {
 		return nil, err
 	}
-	server = peerserver.New(d.environment.Key, wrap[node.Server](d.options.WrapServer, sharedFileServer{machine, d.settings}), d.logger, peerserver.Options{
+	server = peerserver.New(d.environment.Key, wrap[node.Server](d.options.WrapServer, sharedFileServer{machine, d.settings, d.replicator}), d.logger, peerserver.Options{
 		MaxHandshakes:      d.descriptors.handshakes,
 		MaxRelaySockets:    d.descriptors.relays,
 		MaxHeldConnections: cmp.Or(d.config.MaxHeldConnections, peerserver.DefaultMaxHeldConnections),
@@ -70,6 +71,7 @@ func (d *daemon) startCollector(ctx context.Context) (node.Machine, error) {
 	d.startService("listen", func() error { return server.Serve(wrap(d.options.WrapListener, peerListener)) }, server.Close)
 
 	siblings, rosters := &siblingFollower{daemon: d, ledger: machine.GetLedger()}, &rosterFollower{daemon: d}
+	d.startReplication(ctx)
 	d.services.Go(func() { siblings.run(ctx) })
 	if d.config.FollowRoster != nil {
 		d.services.Go(func() { rosters.run(ctx) })
@@ -86,7 +88,7 @@ func (d *daemon) startCollector(ctx context.Context) (node.Machine, error) {
 
 func (d *daemon) buildCollectorReport(machine collector, siblings *siblingFollower, rosters *rosterFollower) *status.Report {
 	report := d.buildReport(machine.GetHealth())
-	report.NodeIndex, report.Problems = d.config.NodeIndex, slices.Concat(report.Problems, siblings.listProblems(), rosters.listProblems(), d.settings.listUsageProblems())
+	report.NodeIndex, report.Problems = d.config.NodeIndex, slices.Concat(report.Problems, d.replicator.ListProblems(), siblings.listProblems(), rosters.listProblems(), d.settings.listUsageProblems())
 	approvals := machine.GetLedger().GetApprovals()
 	for _, digest := range node.ListDigests(approvals.Measurements) {
 		report.Measurements = append(report.Measurements, digest.String())

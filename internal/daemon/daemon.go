@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/control"
 	"github.com/kalvane/kalcount/internal/keeper"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
@@ -53,6 +54,8 @@ type daemon struct {
 	runtime     *systemRuntime
 	environment *node.Environment
 	descriptors descriptorBudget
+	// replicator is nil on a relay.
+	replicator *control.Replicator
 	// roundKeys is nil unless the node is a keeper.
 	roundKeys *worker.RoundKeys
 

@@ -8,14 +8,12 @@ import (
 
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/installed"
 	"github.com/kalvane/kalcount/internal/migrate"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/storage"
 	"github.com/kalvane/kalcount/internal/transport"
 )
-
-// ownerFileName is the state file that holds the public key of the node that created the state directory.
-const ownerFileName = "owner"
 
 // openEnvironment locks and migrates the state directory, and loads the installed files.
 func (d *daemon) openEnvironment() error {
@@ -64,10 +62,10 @@ func (d *daemon) reportDamage(err error) {
 
 // claimStore refuses the state of another node, whose votes or checkpoint this node would take for its own.
 func claimStore(store node.Store, key identity.PublicKey) error {
-	owner, err := store.Read(ownerFileName)
+	owner, err := store.Read(installed.OwnerName)
 	switch {
 	case errors.Is(err, fs.ErrNotExist), errors.Is(err, node.ErrCorrupt):
-		return store.Write(ownerFileName, key[:])
+		return store.Write(installed.OwnerName, key[:])
 	case err == nil && !bytes.Equal(owner, key[:]):
 		return fmt.Errorf("it belongs to the public key %x, but identity_key has %s: use that key or an empty directory", owner, key)
 	}

@@ -66,7 +66,7 @@ func listEscrowFiles(t *testing.T, cfg *config.Config) []worker.EscrowKeyFile {
 // newAbsentKeeper returns one node of three, which has run with daily rounds and has stopped absence ago.
 func newAbsentKeeper(t *testing.T, absence time.Duration) *config.Config {
 	cfg := configtest.NewNode(t, config.Keeper, 1)
-	assert.RequireNoError(t, cfg.InstallMembership(network.SignMembership(configtest.NewKey(1), 1, []string{"own:1", siblingAddress, "stopped:1"})))
+	configtest.WriteMembership(t, cfg, network.SignMembership(configtest.NewKey(1), 1, []string{"own:1", siblingAddress, "stopped:1"}))
 	stop := startNode(t, cfg, isolatedOptions)
 	waitForReport(t, cfg, func(*status.Report) bool { return len(listEscrowFiles(t, cfg)) > 0 })
 	stop()

@@ -156,7 +156,8 @@ func (d *daemon) pollCollectors() *collectorAnswers {
 		return new(collectorAnswers)
 	}
 	result := &collectorAnswers{chain: chain, ownKey: key.Public()}
-	membership, _ := d.config.LoadMembership() // The network file's addresses are then the only ones.
+	memberships, _ := config.LoadMemberships(d.config.Membership) // The network file's addresses are then the only ones.
+	membership := chain.SelectMembership(key.Public(), time.Now().Unix(), memberships...)
 	client := transport.NewClient(key, d.options.Dial)
 	defer client.Close()
 	var mutex sync.Mutex

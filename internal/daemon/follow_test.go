@@ -46,7 +46,7 @@ func TestNodesShareFollowedRostersAndTheirBaseline(t *testing.T) {
 		assert.RequireNoError(t, config.ReplaceFile(directory+"/signed.csv", []byte(text)))
 	}
 	first, secondDirectory := configtest.NewNode(t, config.Keeper, 1), t.TempDir()+"/second"
-	assert.RequireNoError(t, admin.AddNode(io.Discard, first, admin.NodeOptions{Directory: secondDirectory, Address: secondAddress, Listeners: anyPortListeners}))
+	assert.RequireNoError(t, admin.AddNode(t.Context(), io.Discard, first, admin.NodeOptions{Directory: secondDirectory, Address: secondAddress, Listeners: anyPortListeners}))
 	first = configtest.EnableFollowing(t, first, server.URL+"/signed.csv", 0.25)
 	second := configtest.EnableFollowing(t, &config.Config{Path: filepath.Join(secondDirectory, config.FileName)}, secondSource+"/signed.csv", 0.25)
 	var siblings siblingNetwork

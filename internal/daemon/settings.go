@@ -10,12 +10,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/kalvane/kalcount/internal/admin"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/installed"
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/storage"
+	"github.com/kalvane/kalcount/internal/succession"
 )
 
 // A relay polls less often: its only file changes a few times a year, and each poll wakes an idle process.
@@ -53,7 +54,7 @@ func newSettingsWatcher(cfg *config.Config, key identity.PublicKey, logger *slog
 	w := &settingsWatcher{config: cfg, key: key, logger: logger, polledFingerprint: fingerprint, loadedFingerprint: fingerprint}
 	settings := preloaded
 	if settings == nil {
-		settings, err = cfg.LoadSettings()
+		settings, err = installed.LoadSettings(cfg)
 		if err != nil {
 			return nil, err
 		}
@@ -66,7 +67,7 @@ func newSettingsWatcher(cfg *config.Config, key identity.PublicKey, logger *slog
 	initial.AwaitsHistory = w.awaitsHistory()
 	w.current.Store(&initial)
 	w.shared.Store(&shared)
-	return w, cfg.CheckSettings(settings, key)
+	return w, installed.CheckChain(cfg, settings.Chain, key)
 }
 
 // attachLedger must precede the ledger's first step, and the first request to a collector, which until then may approve
@@ -119,7 +120,7 @@ func (w *settingsWatcher) poll(now time.Time) bool {
 		return false
 	}
 	shared, sharedErr := describeSharedFiles(w.config)
-	settings, err := w.loadChecked(now)
+	settings, err := w.loadChecked()
 	// A change of several files may have paused between two of them.
 	isChanging := errors.Is(w.config.TryWithReadLock(func() error { return nil }), storage.ErrLocked)
 	if isChanging || w.config.FingerprintSettings() != fingerprint {
@@ -151,8 +152,8 @@ func (w *settingsWatcher) poll(now time.Time) bool {
 	return true
 }
 
-func (w *settingsWatcher) loadChecked(now time.Time) (*node.Settings, error) {
-	settings, err := w.config.LoadSettings()
+func (w *settingsWatcher) loadChecked() (*node.Settings, error) {
+	settings, err := installed.LoadSettings(w.config)
 	if err != nil {
 		return nil, err
 	}
@@ -166,8 +167,8 @@ func (w *settingsWatcher) loadChecked(now time.Time) (*node.Settings, error) {
 	if w.ledger != nil {
 		chain = w.ledger.GetChain()
 	}
-	if err := admin.CheckHistory(w.config, chain, settings.Chain, now); err != nil {
+	if err := succession.CheckReplacement(chain, settings.Chain); err != nil {
 		return nil, fmt.Errorf("%s: %w", w.config.Network, err)
 	}
-	return settings, w.config.CheckSettings(settings, w.key)
+	return settings, installed.CheckChain(w.config, settings.Chain, w.key)
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/admin"
@@ -29,8 +28,6 @@ const (
 type siblingFollower struct {
 	daemon *daemon
 	ledger *ledger.Ledger
-	// failedVersion is that of the latest membership whose failed installation has been logged.
-	failedVersion atomic.Uint64
 
 	mutex sync.Mutex
 	slots [network.MaxTallyNodeCount]siblingState
@@ -53,7 +50,6 @@ func (f *siblingFollower) run(ctx context.Context) {
 		if f.ledger.IsReplaced() {
 			continue
 		}
-		f.installMembership(f.ledger.GetMembership())
 		for slot, sibling := range f.ledger.ListOwnNodes() {
 			if slot != f.daemon.config.NodeIndex && f.beginPoll(slot) {
 				f.daemon.services.Go(func() { f.endPoll(slot, f.pollSibling(ctx, slot, sibling)) })
@@ -86,23 +82,6 @@ func (f *siblingFollower) copyMissedApprovals(ctx context.Context) {
 	}
 	copies.Wait()
 	d.settings.awaitsSiblings.Store(false)
-}
-
-// installMembership keeps a later record outside the state directory, for backups and for a start without that directory.
-// It omits one that gives this node's slot to another address: the installed record is how a node knows its own.
-func (f *siblingFollower) installMembership(offered *network.Membership) {
-	d := f.daemon
-	settings, slot := d.settings.current.Load(), d.config.NodeIndex
-	if !offered.Supersedes(settings.Membership) || offered.Version == 0 || offered.Verify(d.settings.key) != nil {
-		return
-	}
-	own, err := d.config.FindOwnCollector(settings.Chain, d.settings.key)
-	if err == nil && slices.Index(offered.Addresses, own.WithMembership(settings.Membership).ListAddresses()[slot]) == slot {
-		err = d.config.TryWithLock(func() error { return d.config.InstallMembership(offered) })
-	}
-	if err != nil && !errors.Is(err, storage.ErrLocked) && f.failedVersion.Swap(offered.Version) != offered.Version {
-		d.logger.Error("cannot install the latest membership", "error", err)
-	}
 }
 
 func (f *siblingFollower) beginPoll(slot int) (hasBegun bool) {
@@ -139,19 +118,13 @@ func (f *siblingFollower) pollSibling(ctx context.Context, slot int, sibling net
 	if err != nil {
 		return nil
 	}
-	f.installMembership(response.Membership)
-	for _, kind := range slices.Concat([]config.Kind{config.NetworkKind}, config.ApprovedKinds) {
+	for _, kind := range config.ApprovedKinds {
 		own, hasOwn := (*f.daemon.settings.shared.Load())[string(kind)]
 		other, hasOther := response.Files[string(kind)]
 		if !hasOwn || !hasOther {
 			continue
 		}
-		var err error
-		if kind != config.NetworkKind {
-			err = f.copyApprovals(ctx, slot, sibling, kind, [2]codec.Digest{own.Offer, other.Offer})
-		} else if !own.Revision.Includes(other.Revision.Number) {
-			err = f.copyNetworkFile(ctx, sibling, other)
-		}
+		err := f.copyApprovals(ctx, slot, sibling, kind, [2]codec.Digest{own.Offer, other.Offer})
 		var description string
 		if err != nil {
 			description = fmt.Sprintf("This node lacks the %s that was installed at node %d (%s): %v.", kind, slot, sibling.Address, err)
@@ -179,20 +152,6 @@ func findLackingApproval(own, other protocol.InstalledFile) (digest codec.Digest
 		return digest, false
 	}
 	return other.Pending[index], true
-}
-
-func (f *siblingFollower) copyNetworkFile(ctx context.Context, sibling network.Collector, file protocol.InstalledFile) error {
-	text, err := f.fetchFile(ctx, sibling, &protocol.FileRequest{Kind: string(config.NetworkKind)})
-	if err != nil {
-		return err
-	}
-	chain, err := config.ParseNetwork(string(config.NetworkKind), text)
-	if err != nil {
-		return err
-	} else if digest := chain.GetLatest().ComputeDigest(); digest != file.Digest {
-		return fmt.Errorf("the file has the digest %s, expected %s", digest, file.Digest)
-	}
-	return f.daemon.config.TryWithLock(func() error { return admin.MergeNetworkFile(f.daemon.config, chain, file.Revision, time.Now()) })
 }
 
 // copyApprovals merges the sibling's approvals, unless offers, the hashes of both nodes' config.Offer, show that nothing is new.

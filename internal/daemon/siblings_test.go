@@ -15,6 +15,7 @@ import (
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
+	"github.com/kalvane/kalcount/internal/installed"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/status"
@@ -49,7 +50,7 @@ func hasProblem(report *status.Report, kind node.ProblemKind) bool {
 func TestNodesFollowEachOthersFilesAndNameAnEditedOne(t *testing.T) {
 	const firstAddress, secondAddress = "127.0.0.2:0", "127.0.0.10:1"
 	first, directory := configtest.NewNode(t, config.Keeper, 1), t.TempDir()
-	assert.RequireNoError(t, admin.AddNode(io.Discard, first, admin.NodeOptions{Directory: directory + "/second", Address: secondAddress, Listeners: anyPortListeners}))
+	assert.RequireNoError(t, admin.AddNode(t.Context(), io.Discard, first, admin.NodeOptions{Directory: directory + "/second", Address: secondAddress, Listeners: anyPortListeners}))
 	second, err := config.Load(filepath.Join(directory, "second", config.FileName))
 	assert.RequireNoError(t, err)
 	approveRoster := func(cfg *config.Config, relayCount int) {
@@ -64,20 +65,19 @@ func TestNodesFollowEachOthersFilesAndNameAnEditedOne(t *testing.T) {
 
 	// The first node misses a change of addresses and of the network file.
 	stopFirst()
-	installed, err := second.LoadSettings()
+	previous, err := installed.LoadSettings(second)
 	assert.RequireNoError(t, err)
-	nextVersion := installed.Membership.Version + 1
-	assert.RequireNoError(t, second.InstallMembership(network.SignMembership(configtest.NewKey(1), nextVersion, []string{firstAddress, secondAddress, "127.0.0.11:0"})))
+	nextVersion := previous.Memberships[0].Version + 1
+	configtest.WriteMembership(t, second, network.SignMembership(configtest.NewKey(1), nextVersion, []string{firstAddress, secondAddress, "127.0.0.11:0"}))
 	chain := configtest.NewChain()
 	chain[0].Tally.Address = "127.0.0.20:0"
-	text, err := config.EncodeNetwork(chain)
-	assert.RequireNoError(t, err)
-	assert.RequireNoError(t, second.InstallNetworkText(text, network.Revision{}))
+	assert.RequireNoError(t, config.WriteNetwork(directory+"/moved.toml", chain))
+	assert.ExpectError(t, admin.InstallNetwork(t.Context(), io.Discard, second, directory+"/moved.toml"), "is stored at this node")
 	assert.RequireNoError(t, os.RemoveAll(first.StateDirectory))
 	siblings.startNode(t, first, firstAddress)
 	waitForReport(t, first, func(*status.Report) bool {
-		settings, err := first.LoadSettings()
-		return err == nil && settings.Membership.Version == nextVersion && settings.Chain[0].Tally.Address == chain[0].Tally.Address
+		settings, err := installed.LoadSettings(first)
+		return err == nil && settings.Memberships[0].Version == nextVersion && settings.Chain[0].Tally.Address == chain[0].Tally.Address
 	})
 
 	log, err := second.LoadApprovalLog(config.RosterKind)

@@ -50,14 +50,14 @@ type siblingRuntime struct {
 func (siblingRuntime) Wake() {}
 
 func (r siblingRuntime) Call(_ network.Collector, request protocol.Message, _ time.Duration, done func(protocol.Message, error)) {
-	text, err := readSharedFile(r.sibling, request.(*protocol.FileRequest))
+	text, err := admin.ReadApprovalFile(r.sibling, request.(*protocol.FileRequest))
 	done(&protocol.FileResponse{Text: text}, err)
 }
 
 func TestStartedNodeAwaitsTheWithdrawalsOfItsSiblings(t *testing.T) {
 	cfg, directory := configtest.NewNode(t, config.Keeper, 1), t.TempDir()
 	addRosterApprovals(t, cfg, 13)
-	assert.RequireNoError(t, admin.AddNode(io.Discard, cfg, admin.NodeOptions{Directory: directory + "/second", Address: "127.0.0.10:1", Listeners: anyPortListeners}))
+	assert.RequireNoError(t, admin.AddNode(t.Context(), io.Discard, cfg, admin.NodeOptions{Directory: directory + "/second", Address: "127.0.0.10:1", Listeners: anyPortListeners}))
 	sibling, err := config.Load(filepath.Join(directory, "second", config.FileName))
 	assert.RequireNoError(t, err)
 	addRosterApprovals(t, sibling, configtest.RelayCount)

@@ -106,7 +106,7 @@ func (c *cluster) setAddressCount(count int) {
 		addresses = append(addresses, formatAddress(slot))
 	}
 	c.settings = c.BuildSettings()
-	c.settings.Membership = network.SignMembership(c.GetKeeperKey(0), uint64(count), addresses)
+	c.settings.Memberships = network.Memberships{network.SignMembership(c.GetKeeperKey(0), uint64(count), addresses)}
 }
 
 // startNode gives a slot's address to a new process. The previous one keeps running unless it was stopped.

@@ -19,6 +19,10 @@ func (l *Ledger) DescribeApprovals() protocol.KeeperStatus {
 	for _, generation := range approvals.Chain {
 		status.Generations = append(status.Generations, generation.ComputeDigest())
 	}
+	if pending := approvals.PendingSuccessor; pending != nil && pending.Start > l.env.Now().Unix() {
+		status.Generations = append(status.Generations, pending.ComputeDigest())
+	}
+	status.Endorsements = hashEndorsements(l.GetEndorsedChain())
 	return status
 }
 
@@ -90,8 +94,8 @@ func listIncomingProblems(fileKind string, collectors []collectorApprovals) []no
 	}}
 }
 
-const generationAction = "Their operators review the network file and run kalcount network endorse on it, or network install if it has their endorsement. " +
-	"Otherwise no round is described from that generation's start."
+const generationAction = "Their operators review the network file and run kalcount network endorse on it, the tally's last. " +
+	"If a collector has installed it instead, no round is described from its start until all have."
 
 func formatApprovalAction(fileKind string) string {
 	return fmt.Sprintf("Their operators review the file and run kalcount approve on it. Until then, rounds use the newest %s that all approve.", fileKind)

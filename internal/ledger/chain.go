@@ -132,7 +132,8 @@ func (l *Ledger) updateChain() {
 		}
 	}
 	l.chainState.Store(next)
-	l.dropWithdrawnMemberships(previous.chain)
+	// The next updatePeers adopts the installed memberships that name a new generation.
+	l.peerSettings = nil
 	l.removeEntries(isReassigned)
 	// Every record with a certificate has an entry, and none of those is reassigned.
 	_ = l.restoreEntries()

@@ -77,7 +77,7 @@ type Ledger struct {
 	measurementInUse FileInUse[measurement.Measurement]
 	rosterInUse      FileInUse[node.Roster]
 
-	// memberships holds the latest record of each collector that has one.
+	// memberships holds the latest record of each collector for each generation that it has amended.
 	memberships []protocol.CollectorMembership
 	// peers is derived from peerSettings, peerGenerations and, if arePeersCurrent is set, memberships.
 	peers []*peer
@@ -90,8 +90,6 @@ type Ledger struct {
 	peerGeneration  *network.Generation
 	peerGenerations network.Chain
 	arePeersCurrent bool
-	// hadProvisionalAddresses is the result of hasProvisionalAddresses at the last update of peers.
-	hadProvisionalAddresses bool
 	// confirmedTime is the latest confirmed time that boundTime has seen.
 	confirmedTime     time.Time
 	readQuotas        map[identity.PublicKey]readQuota

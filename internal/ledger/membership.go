@@ -1,8 +1,10 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 
+	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/protocol"
@@ -10,19 +12,33 @@ import (
 
 const membershipsName = "memberships"
 
-// findMembership returns the latest known record of the collector with the given key, or nil.
+// findMembership returns the record in force of the collector with the given key, or nil.
 func (l *Ledger) findMembership(key identity.PublicKey) *network.Membership {
-	if index := slices.IndexFunc(l.memberships, func(known protocol.CollectorMembership) bool { return known.Collector == key }); index >= 0 {
-		return l.memberships[index].Membership
+	return l.GetChain().SelectMembership(key, l.env.Now().Unix(), selectMemberships(l.memberships, key)...)
+}
+
+func selectMemberships(records []protocol.CollectorMembership, key identity.PublicKey) (selected network.Memberships) {
+	for _, record := range records {
+		if record.Collector == key {
+			selected = append(selected, record.Membership)
+		}
 	}
-	return nil
+	return selected
+}
+
+// amendsChain reports whether membership names a generation of the chain. That bounds the records of one collector.
+func (l *Ledger) amendsChain(membership *network.Membership) bool {
+	return membership.Generation == codec.Digest{} || slices.ContainsFunc(l.GetChain(), func(generation *network.Generation) bool {
+		return generation.ComputeDigest() == membership.Generation
+	})
 }
 
 // adoptMemberships durably adopts the valid records of collectors that supersede the known ones. A record of version 0
 // is kept in memory only, because its signer replaces it by editing a network file.
 func (l *Ledger) adoptMemberships(offered ...protocol.CollectorMembership) {
 	for _, record := range offered {
-		if !record.Membership.Supersedes(l.findMembership(record.Collector)) || !l.isAdmitted(record.Collector) || record.Membership.Verify(record.Collector) != nil {
+		isNew := selectMemberships(l.memberships, record.Collector).Accepts(record.Membership) && l.amendsChain(record.Membership)
+		if !isNew || !l.isAdmitted(record.Collector) || record.Membership.Verify(record.Collector) != nil {
 			continue
 		}
 		l.putMembership(record)
@@ -35,7 +51,9 @@ func (l *Ledger) adoptMemberships(offered ...protocol.CollectorMembership) {
 
 // putMembership replaces the slice, which responses share.
 func (l *Ledger) putMembership(record protocol.CollectorMembership) {
-	isReplaced := func(known protocol.CollectorMembership) bool { return known.Collector == record.Collector }
+	isReplaced := func(known protocol.CollectorMembership) bool {
+		return known.Collector == record.Collector && known.Membership.Generation == record.Membership.Generation
+	}
 	l.memberships = append(slices.DeleteFunc(slices.Clone(l.memberships), isReplaced), record)
 	l.sequence++
 	l.arePeersCurrent = false
@@ -47,68 +65,28 @@ func (l *Ledger) findCollector(key identity.PublicKey) network.Collector {
 	return l.GetChain().FindCollector(key, l.env.Now().Unix())
 }
 
-// adoptInstalledMembership adopts the installed record or, without any record, the addresses of the network file.
+// adoptInstalledMembership adopts the installed records or, without one in force, the addresses of the network file.
 func (l *Ledger) adoptInstalledMembership() {
 	key := l.env.Key.Public()
-	l.adoptMemberships(protocol.CollectorMembership{Collector: key, Membership: l.env.GetSettings().Membership})
-	if l.hasProvisionalAddresses() {
-		return
+	for _, installed := range l.env.GetSettings().Memberships {
+		l.adoptMemberships(protocol.CollectorMembership{Collector: key, Membership: installed})
 	}
-	known := l.findMembership(key)
-	if addresses := l.findCollector(key).ListAddresses(); len(addresses) > 1 && (known == nil || known.Version == 0 && len(known.Addresses) <= len(addresses) && !slices.Equal(known.Addresses, addresses)) {
-		l.putMembership(protocol.CollectorMembership{Collector: key, Membership: network.SignMembership(l.env.Key, 0, addresses)})
+	addresses := l.findCollector(key).ListAddresses()
+	known := cmp.Or(l.findMembership(key), &network.Membership{Addresses: addresses[:1]})
+	if known.Version == 0 && len(known.Addresses) <= len(addresses) && !slices.Equal(known.Addresses, addresses) {
+		generation := l.GetChain().FindEntryGeneration(key, l.env.Now().Unix())
+		l.putMembership(protocol.CollectorMembership{Collector: key, Membership: generation.SignMembership(l.env.Key, 0, addresses)})
 	}
 }
 
-// hasProvisionalAddresses reports whether a successor without a round has added this collector or changed its addresses. That
-// successor may still be withdrawn, and a record of its addresses would then override a shorter list at every collector.
-// Addresses that this collector has not endorsed may be in no other collector's file, so a round may need their record. They
-// are provisional only while no round is possible, because another collector lacks the successor.
-func (l *Ledger) hasProvisionalAddresses() bool {
-	chain, key := l.GetChain(), l.env.Key.Public()
-	successor := chain.GetLatest()
-	if len(chain) == 1 || len(l.entries) > 0 && int64(l.entries[len(l.entries)-1].ID) >= successor.Start {
-		return false
-	}
-	if previous := chain[:len(chain)-1].FindCollector(key, l.env.Now().Unix()); slices.Equal(previous.ListAddresses(), l.findCollector(key).ListAddresses()) {
-		return false
-	}
-	if index := chain[len(chain)-2].FindCollector(key); index >= 0 && index < len(successor.Endorsements) && slices.Equal(successor.Endorsements[index], successor.Endorse(l.env.Key)) {
-		return true
-	}
-	return l.isMissingAtOtherCollector(successor)
+// ListMembershipsOf returns every known record of the collector with the given key.
+func (l *Ledger) ListMembershipsOf(key identity.PublicKey) network.Memberships {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return selectMemberships(l.memberships, key)
 }
 
-// isMissingAtOtherCollector reports whether another collector of generation has not reported it. A keeper whose polls all
-// fail does not count, because it may in turn be waiting to sign the addresses at which it answers.
-func (l *Ledger) isMissingAtOtherCollector(generation *network.Generation) bool {
-	digest := generation.ComputeDigest()
-	return slices.ContainsFunc(generation.ListCollectors(), func(other network.Collector) bool {
-		peers := l.peersByCollector[other.PublicKey]
-		if other.PublicKey == l.env.Key.Public() || slices.ContainsFunc(peers, func(p *peer) bool { return slices.Contains(p.Keeper.Generations, digest) }) {
-			return false
-		}
-		return other.PublicKey == generation.Tally.PublicKey || len(peers) == 0 || slices.ContainsFunc(peers, func(p *peer) bool { return p.sync.LastError == nil })
-	})
-}
-
-// dropWithdrawnMemberships removes the records of version 0 of the collectors that only withdrawn generations list: those of
-// previous that the chain lacks.
-func (l *Ledger) dropWithdrawnMemberships(previous network.Chain) {
-	retained := slices.DeleteFunc(slices.Clone(previous), func(generation *network.Generation) bool {
-		return l.GetChain().At(generation.Start).ComputeDigest() != generation.ComputeDigest()
-	})
-	l.memberships = slices.DeleteFunc(slices.Clone(l.memberships), func(known protocol.CollectorMembership) bool {
-		return known.Membership.Version == 0 && !hasCollector(retained, known.Collector)
-	})
-	// The next updatePeers signs this collector's addresses again.
-	l.peerSettings = nil
-}
-
-// GetMembership returns this collector's latest record, or nil if it has never had more than one address.
-func (l *Ledger) GetMembership() *network.Membership { return l.GetMembershipOf(l.env.Key.Public()) }
-
-// GetMembershipOf returns the latest known record of the collector with the given key, or nil.
+// GetMembershipOf returns the record in force of the collector with the given key, or nil.
 func (l *Ledger) GetMembershipOf(key identity.PublicKey) *network.Membership {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -123,7 +101,8 @@ func (l *Ledger) ListTallyMemberships() (records []protocol.CollectorMembership)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, record := range l.memberships {
-		if slices.ContainsFunc(chain, func(generation *network.Generation) bool { return generation.Tally.PublicKey == record.Collector }) {
+		isTally := func(generation *network.Generation) bool { return generation.Tally.PublicKey == record.Collector }
+		if slices.ContainsFunc(chain, isTally) && record.Membership == l.findMembership(record.Collector) {
 			records = append(records, record)
 		}
 	}
@@ -147,10 +126,11 @@ func (l *Ledger) listEndpoints(key identity.PublicKey) (endpoints []network.Coll
 
 // IsReplaced reports whether a later record than the installed one gives this node's slot another address or none.
 func (l *Ledger) IsReplaced() bool {
-	latest, slot := l.GetMembership(), l.env.NodeIndex
+	latest := l.GetMembershipOf(l.env.Key.Public())
+	slot := l.env.NodeIndex
 	if latest == nil || latest.Version == 0 {
 		return false
 	}
-	installed := l.findCollector(l.env.Key.Public()).WithMembership(l.env.GetSettings().Membership).ListAddresses()
+	installed := l.GetChain().ResolveCollector(l.env.Key.Public(), l.env.Now().Unix(), l.env.GetSettings().Memberships).ListAddresses()
 	return slot >= len(latest.Addresses) || slot < len(installed) && installed[slot] != latest.Addresses[slot]
 }

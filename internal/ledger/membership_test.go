@@ -25,7 +25,7 @@ func TestReplacementMakesItselfKnown(t *testing.T) {
 	c.runFor(time.Second)
 	keeper, settings := c.peers.Chain[0].Keepers[1], c.peers.BuildSettings()
 	expected := []string{"keeper-1/0", "new/1", "keeper-1/2"}
-	settings.Membership = network.SignMembership(c.peers.GetKeeperKey(1), 1, expected)
+	settings.Memberships = network.Memberships{network.SignMembership(c.peers.GetKeeperKey(1), 1, expected)}
 	replacement := c.startNode(keeper.At("new/1"), 1, settings, nodetest.NewStore())
 	c.runFor(2 * time.Second)
 	c.requireHolder(replacement, c.findNode("keeper-1/1"))

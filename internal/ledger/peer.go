@@ -121,9 +121,11 @@ func (p *peer) isCurrent(now time.Time, timing Timing) bool {
 // address is a new peer.
 func (l *Ledger) updatePeers(now time.Time) {
 	generations := l.listActiveGenerations(now)
-	settings, generation, isProvisional := l.env.GetSettings(), l.GetChain().At(now.Unix()), l.hasProvisionalAddresses()
-	if settings != l.peerSettings || generation != l.peerGeneration || isProvisional != l.hadProvisionalAddresses {
-		l.peerSettings, l.peerGeneration, l.hadProvisionalAddresses, l.arePeersCurrent = settings, generation, isProvisional, false
+	settings := l.env.GetSettings()
+	if generation := l.GetChain().At(now.Unix()); settings != l.peerSettings || generation != l.peerGeneration {
+		l.peerSettings = settings
+		l.peerGeneration = generation
+		l.arePeersCurrent = false
 		l.adoptInstalledMembership()
 	}
 	if l.arePeersCurrent && slices.Equal(generations, l.peerGenerations) {

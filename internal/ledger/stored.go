@@ -1,28 +1,85 @@
 package ledger
 
 import (
+	"errors"
+	"io/fs"
+	"slices"
+
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/succession"
 )
 
 // The names in the store that operator commands read, also while the node is running.
 const (
-	RecordDirectory = recordDirectory
-	ResultDirectory = resultDirectory
-	MembershipsName = membershipsName
+	RecordDirectory  = recordDirectory
+	ResultDirectory  = resultDirectory
+	SummaryDirectory = summaryDirectory
+	MembershipsName  = membershipsName
 )
 
-// DecodeMemberships decodes the content of MembershipsName.
-func DecodeMemberships(data []byte) (map[identity.PublicKey]*network.Membership, error) {
-	var records []protocol.CollectorMembership
-	err := codec.Decode(data, &records)
-	memberships := map[identity.PublicKey]*network.Membership{}
-	for _, record := range records {
-		memberships[record.Collector] = record.Membership
+// StoreReader is the part of a node.Store that another process can use while the node runs.
+type StoreReader interface {
+	Read(name string) ([]byte, error)
+	List(directory string) ([]string, error)
+}
+
+// readStored decodes a file into target. A missing or corrupt one leaves target unchanged.
+func readStored(store StoreReader, name string, target any) error {
+	data, err := store.Read(name)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, node.ErrCorrupt) {
+		return nil
+	} else if err != nil {
+		return err
 	}
-	return memberships, err
+	return codec.Decode(data, target)
+}
+
+// ReadMemberships returns the stored records of the collector with the given key.
+func ReadMemberships(store StoreReader, key identity.PublicKey) (network.Memberships, error) {
+	var records []protocol.CollectorMembership
+	err := readStored(store, membershipsName, &records)
+	return selectMemberships(records, key), err
+}
+
+// ReadProgress summarizes the stored rounds whose signatures verify with chain.
+func ReadProgress(store StoreReader, chain network.Chain) (progress succession.Progress, _ error) {
+	names, err := store.List(recordDirectory)
+	for _, name := range slices.Backward(names) {
+		var stored record
+		if err := readStored(store, recordDirectory+"/"+name, &stored); err != nil {
+			return progress, err
+		}
+		if !stored.belongsTo(chain) {
+			continue
+		}
+		start := int64(stored.Times.ID)
+		hasResult := stored.Summary != codec.Digest{}
+		progress.Descriptor = max(progress.Descriptor, start)
+		if hasResult || stored.hasCertificate() {
+			progress.Certificate = max(progress.Certificate, start)
+		}
+		if hasResult {
+			progress.Result = start
+			break
+		}
+	}
+	return progress, err
+}
+
+// belongsTo verifies the descriptor or a receipt. A result that has neither yet counts for every chain.
+func (r *record) belongsTo(chain network.Chain) bool {
+	if r.Descriptor != nil {
+		_, err := protocol.VerifyDescriptor(chain, *r.Descriptor)
+		return err == nil
+	}
+	if index := slices.IndexFunc(r.Receipts, isSigned); index >= 0 {
+		return protocol.NewScope(chain, r.Times.ID).VerifyReceipt(index, r.Summary, r.Receipts[index]) == nil
+	}
+	return r.Summary != codec.Digest{}
 }
 
 // FindResultName returns the name of the result that a file in RecordDirectory refers to, or the empty string.

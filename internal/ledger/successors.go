@@ -3,8 +3,10 @@ package ledger
 import (
 	"slices"
 
+	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/succession"
 )
 
 // GetEndorsedChain returns the chain in force for relays. A generation whose addresses an operator has changed has those
@@ -23,4 +25,40 @@ func (l *Ledger) GetNetworkUpdate() *protocol.NetworkUpdate {
 		return nil
 	}
 	return update
+}
+
+// GetProgress is ReadProgress for the running node.
+func (l *Ledger) GetProgress() (progress succession.Progress) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, entry := range l.entries {
+		progress.Descriptor = int64(entry.ID)
+		if entry.Inventory.HasResult() {
+			progress.Result = int64(entry.ID)
+		}
+		if entry.Inventory.HasResult() || entry.IsCertified() {
+			progress.Certificate = int64(entry.ID)
+		}
+	}
+	return progress
+}
+
+// ListNodesWithOtherChain returns the reachable nodes whose generations or endorsements differ from this node's, and a
+// digest of theirs.
+func (l *Ledger) ListNodesWithOtherChain() (nodes []network.Collector, digest codec.Digest) {
+	own := hashEndorsements(l.GetEndorsedChain())
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, p := range l.peers {
+		if len(p.Keeper.Generations) > 0 && p.Keeper.Endorsements != own && p.isReachable(l.env.Now(), l.computeTiming()) {
+			nodes = append(nodes, p.Collector)
+			digest = codec.HashValue([]any{digest, p.Address, p.Keeper.Endorsements})
+		}
+	}
+	return nodes, digest
+}
+
+// hashEndorsements returns protocol.KeeperStatus.Endorsements.
+func hashEndorsements(chain network.Chain) codec.Digest {
+	return codec.HashValue([]any{chain.GetLatest().ComputeDigest(), chain.GetLatest().Endorsements})
 }

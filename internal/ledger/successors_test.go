@@ -16,7 +16,6 @@ import (
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/protocol/protocoltest"
-	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
 // appendSuccessor gives every node of c a successor that starts in a minute.
@@ -126,7 +125,7 @@ func TestWithdrawnSuccessorsAddressesDoNotApply(t *testing.T) {
 }
 
 func TestWithdrawnUnendorsedAddressesDoNotApply(t *testing.T) {
-	knownissue.ExpectFailure(t, "withdrawn-successor-keeps-addresses", newCluster(t, 1).checkAddressesAfterWithdrawal(addKeeperAddresses))
+	assert.RequireNoError(t, newCluster(t, 1).checkAddressesAfterWithdrawal(addKeeperAddresses))
 }
 
 func TestAddressesInAnEditedSuccessorApplyWithoutARound(t *testing.T) {
@@ -158,7 +157,7 @@ func TestUnendorsedAddressesAreNotSignedWhileACollectorLacksTheSuccessor(t *test
 	}
 }
 
-func TestIncomingKeeperSignsItsAddressesOnceTheTallyHasTheSuccessor(t *testing.T) {
+func TestIncomingKeepersAddressesApplyOnlyWithTheSuccessor(t *testing.T) {
 	c, key := newCluster(t, 1), protocoltest.NewKey("incoming")
 	incoming := network.Collector{Name: "incoming", Address: "incoming/0", OtherAddresses: []string{"incoming/1", "incoming/2"}, PublicKey: key.Public()}
 	c.peers.Keys[key.Public()] = key
@@ -170,8 +169,8 @@ func TestIncomingKeeperSignsItsAddressesOnceTheTallyHasTheSuccessor(t *testing.T
 		c.startNode(successor.Tally, 0, settings, nodetest.NewStore())
 		c.reportApprovals()
 		c.runFor(10 * time.Second)
-		if actual := c.findNode("keeper-0/0").GetMembershipOf(key.Public()); (actual == nil) != (settings == previous) {
-			t.Errorf("keeper-0 has the membership %v while the tally has %d generations, expected one only with 2", actual, len(settings.Chain))
+		if actual := c.findNode("tally/0").GetMembershipOf(key.Public()); (actual == nil) != (settings == previous) {
+			t.Errorf("the tally has the membership %v while it has %d generations, expected one only with 2", actual, len(settings.Chain))
 		}
 	}
 }

@@ -32,6 +32,7 @@ type step struct {
 // steps run in this order.
 var steps = []step{
 	{1, "record the complete ranges", importRanges},
+	{1, "import the installed files", func(cfg *config.Config, _ node.Store) error { return ImportInstalledFiles(cfg) }},
 }
 
 // Run brings the files of a stopped node to CurrentVersion. store is its state directory.

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/kalvane/kalcount/internal/codec"
@@ -24,20 +25,34 @@ const (
 type Membership struct {
 	// Version is 0 for the addresses in the collector's own network file, and grows with each change.
 	Version uint64 `cbor:"version"`
+	// Generation is the digest of the generation whose entry the record amends. The zero value stands for the first.
+	Generation codec.Digest `cbor:"generation,omitzero"`
 	// Addresses is indexed by slot.
 	Addresses []string `cbor:"addresses"`
 	Signature []byte   `cbor:"signature"`
 }
 
-// SignMembership returns the record of the collector that has key.
+// SignMembership returns a record of the collector that has key, which amends the first generation.
 func SignMembership(key identity.PrivateKey, version uint64, addresses []string) *Membership {
+	return new(Generation).SignMembership(key, version, addresses)
+}
+
+// SignMembership returns a record that amends the entry of key in g.
+func (g *Generation) SignMembership(key identity.PrivateKey, version uint64, addresses []string) *Membership {
 	membership := &Membership{Version: version, Addresses: addresses}
+	if g.Previous != (codec.Digest{}) {
+		membership.Generation = g.ComputeDigest()
+	}
 	membership.Signature = ed25519.Sign(key.Ed25519(), membership.encodeSignedMessage())
 	return membership
 }
 
 func (m *Membership) encodeSignedMessage() []byte {
-	return append([]byte("kalcount/v2/membership\x00"), codec.Encode([]any{m.Version, m.Addresses})...)
+	content := []any{m.Version, m.Addresses}
+	if m.Generation != (codec.Digest{}) {
+		content = append(content, m.Generation)
+	}
+	return append([]byte("kalcount/v2/membership\x00"), codec.Encode(content)...)
 }
 
 // Verify checks the addresses, and the signature of the collector that has key.
@@ -95,4 +110,64 @@ func CountUsableNodes(nodeCount int) int {
 		return 1
 	}
 	return nodeCount
+}
+
+// listAmendableGenerations returns the generations that a membership of key may name at a Unix time: those from the latest
+// that has moved key, or else from the first, to the result of FindEntryGeneration.
+func (c Chain) listAmendableGenerations(key identity.PublicKey, now int64) Chain {
+	generations := c[:slices.Index(c, c.FindEntryGeneration(key, now))+1]
+	for index, generation := range slices.Backward(generations) {
+		if slices.Contains(generation.Moved, key) {
+			return generations[index:]
+		}
+	}
+	return generations
+}
+
+// FindAmendedGeneration returns the generation that has added or last moved key as of a Unix time, or nil. A command's record
+// names it, and so outlives the withdrawal of a later generation.
+func (c Chain) FindAmendedGeneration(key identity.PublicKey, now int64) *Generation {
+	return c.listAmendableGenerations(key, now).FindEntryGeneration(key, math.MinInt64)
+}
+
+// Memberships holds verified records of one collector: the latest for each generation.
+type Memberships []*Membership
+
+// Accepts reports whether offered, which may be nil, supersedes the record of its generation.
+func (m Memberships) Accepts(offered *Membership) bool {
+	return offered != nil && !slices.ContainsFunc(m, func(known *Membership) bool {
+		return known.Generation == offered.Generation && !offered.Supersedes(known)
+	})
+}
+
+// Merge returns m with the offered records that it accepts, and that key has signed. It does not modify m.
+func (m Memberships) Merge(key identity.PublicKey, offered ...*Membership) Memberships {
+	for _, record := range offered {
+		if m.Accepts(record) && record.Verify(key) == nil {
+			m = slices.DeleteFunc(slices.Clone(m), func(known *Membership) bool { return known.Generation == record.Generation })
+			m = append(m, record)
+		}
+	}
+	return m
+}
+
+// SelectMembership returns the latest of the records of key that apply at a Unix time, or nil. A record may be nil.
+func (c Chain) SelectMembership(key identity.PublicKey, now int64, records ...*Membership) (selected *Membership) {
+	for _, record := range records {
+		isNamed := func(generation *Generation) bool {
+			if record.Generation == (codec.Digest{}) {
+				return generation == c[0]
+			}
+			return generation.ComputeDigest() == record.Generation
+		}
+		if record.Supersedes(selected) && slices.ContainsFunc(c.listAmendableGenerations(key, now), isNamed) {
+			selected = record
+		}
+	}
+	return selected
+}
+
+// ResolveCollector returns the entry of key with the addresses in force at a Unix time, given its verified records.
+func (c Chain) ResolveCollector(key identity.PublicKey, now int64, records Memberships) Collector {
+	return c.FindCollector(key, now).WithMembership(c.SelectMembership(key, now, records...))
 }

@@ -2,6 +2,7 @@
 package network
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -46,6 +47,8 @@ type Generation struct {
 	Previous codec.Digest `cbor:"previous"`
 	Tally    Collector    `cbor:"tally"`
 	Keepers  []Collector  `cbor:"keepers"`
+	// Moved lists the keys whose addresses this generation changes. Their earlier memberships end at Start.
+	Moved []identity.PublicKey `cbor:"moved,omitempty"`
 	// Endorsements holds the signatures of the preceding generation's collectors, in the order of its
 	// ListCollectors. An element is empty until that collector has signed.
 	Endorsements [][]byte `cbor:"endorsements"`
@@ -106,7 +109,16 @@ func (g *Generation) Validate() error {
 }
 
 func (g *Generation) encodeEndorsedMessage() []byte {
-	return append([]byte("kalcount/v1/successor\x00"), codec.Encode([]any{g.ComputeDigest(), g.ListCollectors()})...)
+	content := []any{g.ComputeDigest(), g.ListCollectors()}
+	if len(g.Moved) > 0 {
+		content = append(content, g.Moved)
+	}
+	return append([]byte("kalcount/v1/successor\x00"), codec.Encode(content)...)
+}
+
+// IsSameProposal reports whether an endorsement of g is also one of other. Either may be nil.
+func (g *Generation) IsSameProposal(other *Generation) bool {
+	return g != nil && other != nil && bytes.Equal(g.encodeEndorsedMessage(), other.encodeEndorsedMessage())
 }
 
 // Endorse returns the signature by which a collector of the preceding generation accepts g, addresses included.
@@ -114,77 +126,24 @@ func (g *Generation) Endorse(key identity.PrivateKey) []byte {
 	return ed25519.Sign(key.Ed25519(), g.encodeEndorsedMessage())
 }
 
+// HasEndorsement reports whether the collector at index of previous.ListCollectors has endorsed g.
+func (g *Generation) HasEndorsement(previous *Generation, index int) bool {
+	key := previous.ListCollectors()[index].PublicKey
+	return index < len(g.Endorsements) && ed25519.Verify(key[:], g.encodeEndorsedMessage(), g.Endorsements[index])
+}
+
 // VerifyEndorsements checks that every collector of previous has endorsed g.
 func (g *Generation) VerifyEndorsements(previous *Generation) error {
-	message := g.encodeEndorsedMessage()
 	for index, collector := range previous.ListCollectors() {
-		if index >= len(g.Endorsements) || !ed25519.Verify(collector.PublicKey[:], message, g.Endorsements[index]) {
+		if !g.HasEndorsement(previous, index) {
 			return fmt.Errorf("successor lacks a valid endorsement by %s", collector.Name)
 		}
 	}
 	return nil
 }
 
-// Chain lists the generations of a network, oldest first. It is never empty.
-type Chain []*Generation
-
-// At returns the generation that runs the round with the given start time.
-func (c Chain) At(roundStart int64) *Generation {
-	index := len(c) - 1
-	for index > 0 && c[index].Start > roundStart {
-		index--
-	}
-	return c[index]
-}
-
-// IsIncoming reports whether rounds do not need the collector with key yet: the first generation that lists it starts over two
-// rounds after now, and so cannot be described.
-func (c Chain) IsIncoming(key identity.PublicKey, now time.Time, roundDuration time.Duration) bool {
-	index := slices.IndexFunc(c, func(generation *Generation) bool { return generation.HasCollector(key) })
-	return index > 0 && c[index].Start > now.Add(2*roundDuration).Unix()
-}
-
-// FindCollector returns the entry of key that applies at a Unix time: that of the latest started generation that lists it,
-// or else of the first one that does, or else the zero value.
-func (c Chain) FindCollector(key identity.PublicKey, now int64) (collector Collector) {
-	for _, generation := range c {
-		if index := generation.FindCollector(key); index >= 0 && (generation.Start <= now || collector.Name == "") {
-			collector = generation.ListCollectors()[index]
-		}
-	}
-	return collector
-}
-
-// WithEndorsed returns the chain with each generation that is not fully endorsed replaced by its counterpart in other, if
-// that is.
-func (c Chain) WithEndorsed(other Chain) Chain {
-	merged := c
-	for index := 1; index < min(len(c), len(other)) && c[index].ComputeDigest() == other[index].ComputeDigest(); index++ {
-		if c[index].VerifyEndorsements(c[index-1]) != nil && other[index].VerifyEndorsements(other[index-1]) == nil {
-			merged = slices.Clone(merged)
-			merged[index] = other[index]
-		}
-	}
-	return merged
-}
-
-// GetLatest returns the last generation, which may not have started yet.
-func (c Chain) GetLatest() *Generation { return c[len(c)-1] }
-
-// Append returns a new chain that ends in successor. It does not check endorsements: a file that the operator
-// installed needs none, and a successor received from a peer must pass VerifyEndorsements first.
-func (c Chain) Append(successor *Generation) (Chain, error) {
-	if err := successor.Validate(); err != nil {
-		return nil, err
-	}
-	if successor.Previous != c.GetLatest().ComputeDigest() {
-		return nil, errors.New("successor does not continue the latest generation")
-	}
-	if successor.Start <= c.GetLatest().Start {
-		return nil, fmt.Errorf("successor starts at %d, not after its predecessor at %d", successor.Start, c.GetLatest().Start)
-	}
-	return append(slices.Clone(c), successor), nil
-}
+// FormatStart returns Start in RFC 3339 form.
+func (g *Generation) FormatStart() string { return time.Unix(g.Start, 0).UTC().Format(time.RFC3339) }
 
 // Equal reports whether both have the same name, key and addresses.
 func (c Collector) Equal(other Collector) bool {

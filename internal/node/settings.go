@@ -14,10 +14,12 @@ import (
 // Settings holds the parsed files that an operator has installed.
 type Settings struct {
 	Chain network.Chain
-	// EndorsedChain is nil, or on a tally Chain with the endorsed form of the generations whose addresses were changed.
+	// EndorsedChain is nil, or Chain with each committed successor in the form that its endorsements cover.
 	EndorsedChain network.Chain
-	// Membership is the installed record of this collector's nodes, or nil. The ledger may know a later one.
-	Membership *network.Membership
+	// PendingSuccessor is the successor of Chain that this collector has endorsed, or nil.
+	PendingSuccessor *network.Generation
+	// Memberships holds the installed records of this collector's nodes. The ledger may know later ones.
+	Memberships network.Memberships
 	// Measurements and Rosters are the files that a collector approves, oldest approval first.
 	Measurements []Approved[*measurement.Measurement]
 	Rosters      []Approved[*Roster]

@@ -75,8 +75,11 @@ type KeeperStatus struct {
 	Measurements []codec.Digest `cbor:"measurements"`
 	Rosters      []codec.Digest `cbor:"rosters"`
 	RoundKeys    []codec.Digest `cbor:"round_keys"`
-	// Generations has the digests of the sender's network file, oldest first.
+	// Generations has the digests of the sender's network file, oldest first, and then that of a successor that it has
+	// endorsed and whose start is ahead.
 	Generations []codec.Digest `cbor:"generations,omitempty"`
+	// Endorsements changes with the latest generation of that file and with its endorsements.
+	Endorsements codec.Digest `cbor:"endorsements,omitzero"`
 	// IsSettled is set once RoundKeys speaks for the keeper, so that a key that it lacks is lost.
 	IsSettled bool `cbor:"settled,omitempty"`
 	// BlockedRounds lists the started rounds whose key is held by fewer than two of the nodes that the sender reaches.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/succession"
 )
 
 // Only the nodes of one collector exchange these messages, except NetworkRequest and its response.
@@ -24,14 +25,10 @@ type SettingsRequest struct{}
 type SettingsResponse struct {
 	// Files has one element per kind of file.
 	Files map[string]InstalledFile `cbor:"files"`
-	// Membership is the installed record. The ledger's polls spread it too, but can be a minute apart.
-	Membership *network.Membership `cbor:"membership,omitempty"`
 }
 
-// InstalledFile describes the network file, or the approvals of one kind.
+// InstalledFile describes the approvals of one kind.
 type InstalledFile struct {
-	// Revision is set for the network file.
-	Revision network.Revision `cbor:"revision"`
 	// Digest is that of the latest generation, or of the latest approval.
 	Digest codec.Digest `cbor:"digest"`
 	// Offer is the hash of the list of approvals that a FileRequest returns.
@@ -56,20 +53,16 @@ type FileResponse struct {
 	Text []byte `cbor:"text"`
 }
 
-// NetworkRequest asks a node, for an operator command of any collector, which network file it has on disk.
+// NetworkRequest asks a node of any collector which network file it has on disk.
 type NetworkRequest struct{}
 
 // NetworkResponse answers NetworkRequest.
 type NetworkResponse struct {
 	Slot int `cbor:"slot"`
-	// Membership is the latest record of the requesting collector that the node knows, or nil.
-	Membership *network.Membership `cbor:"membership,omitempty"`
-	// LatestRound is the latest round that the node has a descriptor of, or 0.
-	LatestRound RoundID `cbor:"latest_round"`
-	// IsBusy is set, and the remaining fields are not, while a command changes the node's files or the file is invalid.
-	IsBusy      bool             `cbor:"busy"`
-	Revision    network.Revision `cbor:"revision"`
-	Generations []codec.Digest   `cbor:"generations"`
-	// IsEndorsed is set if the latest generation has every endorsement.
-	IsEndorsed bool `cbor:"endorsed"`
+	// Chain is the installed one, with each committed successor as it was endorsed.
+	Chain    network.Chain       `cbor:"chain"`
+	Decision succession.Decision `cbor:"decision"`
+	Progress succession.Progress `cbor:"progress"`
+	// Memberships holds the records of the requesting collector that the node knows.
+	Memberships network.Memberships `cbor:"memberships"`
 }

@@ -26,7 +26,11 @@ func (r *Relay) adoptNetworkUpdate(update protocol.NetworkUpdate) (isChanged boo
 	isChanged = r.adoptSuccessors(update.Successors)
 	for _, record := range update.Memberships {
 		isTally := slices.ContainsFunc(r.chain, func(generation *network.Generation) bool { return generation.Tally.PublicKey == record.Collector })
-		if isTally && record.Membership.Supersedes(r.memberships[record.Collector]) && record.Membership.Verify(record.Collector) == nil {
+		known := r.memberships[record.Collector]
+		// The tally sends only the record in force, which after a withdrawal is an earlier one.
+		inForce := r.chain.SelectMembership(record.Collector, r.env.Now().Unix(), known, record.Membership)
+		isNew := inForce != nil && inForce != known || record.Membership.Supersedes(known)
+		if isTally && isNew && record.Membership.Verify(record.Collector) == nil {
 			r.memberships[record.Collector], isChanged = record.Membership, true
 		}
 	}

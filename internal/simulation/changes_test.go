@@ -48,7 +48,7 @@ func (c *collector) installMembership(nodes ...*host) {
 	c.membershipVersion++
 	membership := network.SignMembership(c.key, c.membershipVersion, c.listAddresses())
 	for _, h := range nodes {
-		h.install(func(settings *node.Settings) { settings.Membership = membership })
+		h.install(func(settings *node.Settings) { settings.Memberships = network.Memberships{membership} })
 	}
 }
 

@@ -1,6 +1,7 @@
 package tally
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -147,7 +148,7 @@ func (t *Tally) chooseFiles(approvals node.Settings, candidates []candidate) (*p
 	err := errors.New("the tally approves no roster")
 	for _, chosen := range candidates {
 		generation := approvals.Chain.At(int64(chosen.id))
-		if err := t.checkLaterMeasurements(generation, approvals, chosen); err != nil {
+		if err := cmp.Or(checkNoCommitIsOpen(approvals, chosen.id), t.checkLaterMeasurements(generation, approvals, chosen)); err != nil {
 			return nil, candidate{}, err
 		}
 		for _, relays := range slices.Backward(approvals.Rosters) {

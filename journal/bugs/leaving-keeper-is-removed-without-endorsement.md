@@ -1,5 +1,7 @@
 # A proposal of a new tally keeps a removal that the removed keeper has not endorsed
 
+> Fixed by [the commit point of a successor](../successor-commit-point.md), which replaces the mechanism below. A partly endorsed successor is not in the chain, so no proposal inherits it. `TestNewTallyKeepsAKeeperThatHasNotEndorsedItsRemoval` asserts it.
+
 **Found by** an independent model, testing the fix for [abandoned successors](started-successor-cannot-be-withdrawn.md).
 
 **How it showed.** Two keepers endorsed the removal of the third, which did not. The tally was lost. After the start, their proposal of a new tally extended that successor, and so lacked the third keeper.

@@ -1,5 +1,7 @@
 # A proposal of a new tally drops a fully endorsed successor
 
+> Fixed by [the commit point of a successor](../successor-commit-point.md), which replaces the mechanism below. Both successors share a collector, which runs only one. `TestReturningTallyAndItsReplacementPublishOneResultPerRound` asserts it.
+
 **Found by** an independent model, testing the fix for [withdrawals while the tally is down](withdrawal-while-tally-is-down.md), which caused it.
 
 **How it showed.** All collectors endorsed a successor that replaced both keepers. The tally stopped, and the previous keepers proposed and installed a new one. The tally then returned, two generations 2 ran, and five rounds had two results.

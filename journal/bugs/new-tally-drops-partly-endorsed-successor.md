@@ -1,4 +1,6 @@
-# Open: a proposal of a new tally drops an installed successor that the proposer had endorsed
+# A proposal of a new tally drops an installed successor that the proposer had endorsed
+
+> Fixed by [the commit point of a successor](../successor-commit-point.md), which replaces the mechanism below. Both successors share a collector, which runs only one. `TestReturningTallyAndItsReplacementPublishOneResultPerRound` asserts it.
 
 **Found by** an independent model, testing the fix for [installed successors](new-tally-forks-installed-successor.md).
 

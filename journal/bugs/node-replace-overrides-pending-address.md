@@ -1,5 +1,7 @@
 # `node replace` overrides a pending successor's new addresses
 
+> Fixed by [the commit point of a successor](../successor-commit-point.md), which replaces the mechanism below. The command signs one membership for each entry. `TestReplacedNodeDoesNotOverrideAPendingAddress` asserts it.
+
 **Found by** an independent model, testing the runbooks.
 
 **How it showed.** In a unit test, as a variant of the [bug in `node add`](node-add-overrides-pending-address.md). A collector has several addresses from `init`, and an installed successor moves a node. After `node replace` with a new address, that move no longer applies.

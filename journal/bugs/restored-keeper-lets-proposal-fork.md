@@ -1,5 +1,7 @@
 # A restored keeper's answer lets a proposal drop a fully endorsed successor
 
+> Fixed by [the commit point of a successor](../successor-commit-point.md), which replaces the mechanism below. Both successors share a collector, and no peer's answer decides. `TestReturningTallyAndItsReplacementPublishOneResultPerRound` asserts it.
+
 **Found by** an independent model, testing the fix for [dropped final successors](new-tally-drops-final-successor.md).
 
 **How it showed.** All collectors endorsed a successor whose new keepers had not started. The tally stopped, and a keeper was restored from a backup that preceded its endorsement. Before it had repeated that, another keeper proposed a new tally, and some relays installed the file. The tally returned, and rounds had two results.

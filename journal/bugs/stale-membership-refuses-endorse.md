@@ -1,5 +1,7 @@
 # `network endorse` refuses a successor that moves nothing
 
+> Fixed by [the commit point of a successor](../successor-commit-point.md), which replaces the mechanism below. Only `moved` requests a move. `TestNodeChangeAfterAProposalDoesNotPreventItsEndorsement` asserts it.
+
 **Found by** an independent model, testing the runbooks for restores and upgrades.
 
 **How it showed.** A keeper was restored from a backup that preceded a `node replace`. Before its start, `endorse` refused a proposal with the addresses in force. It also refused a proposal that had preceded a `node replace` under v0.2.0.

@@ -1,5 +1,7 @@
 # A withdrawn successor's addresses can stay in force
 
+> Fixed by [the commit point of a successor](../successor-commit-point.md), which replaces the mechanism below. A membership ends with the generation that it names. `TestWithdrawnUnendorsedAddressesDoNotApply` asserts it.
+
 **Found by** an independent model, testing the runbooks.
 
 **How it showed.** A successor gave a keeper three addresses instead of one. The keeper withdrew after the start. No round ran until all collectors were stopped at once.

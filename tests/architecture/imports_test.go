@@ -23,13 +23,13 @@ type layer struct{ name, packages, importableLayers string }
 // can import the server, which keeps it out of the relay's trusted code.
 var layers = []layer{
 	{"primitives", "codec confine identity noise parallel sketch textfile tick unixsocket vector", ""},
-	{"definitions", "event measurement network privacy roster", "primitives definitions"},
+	{"definitions", "event measurement network privacy roster succession", "primitives definitions"},
 	{"protocol", "keyshare ledger/clock mask node protocol", "primitives definitions protocol"},
 	{"evidence", "failover grant ledger register", "primitives definitions protocol"},
 	{"roles", "keeper relay tally", "primitives definitions protocol evidence"},
 	{"system", "approval config runfile storage transport transport/wire worker", "primitives definitions protocol system"},
 	{"server", "transport/peerserver", "primitives definitions protocol system"},
-	{"tools", "admin backup client estimate logfile migrate plan results status web", "primitives definitions protocol evidence system tools"},
+	{"tools", "admin backup client control estimate installed logfile migrate plan results status web", "primitives definitions protocol evidence system tools"},
 	{"programs", "cmd/kalcount daemon", "primitives definitions protocol evidence roles system server tools programs"},
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/installed"
 	"github.com/kalvane/kalcount/internal/keeper"
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/migrate"
@@ -132,9 +133,9 @@ func (n *testNetwork) openNode(directory string) (*config.Config, *node.Environm
 	assert.RequireNoError(n.t, err)
 	n.closers = append(n.closers, store.Close)
 	assert.RequireNoError(n.t, migrate.Run(cfg, store))
-	settings, err := cfg.LoadSettings()
+	settings, err := installed.LoadSettings(cfg)
 	assert.RequireNoError(n.t, err)
-	assert.RequireNoError(n.t, cfg.CheckSettings(settings, key.Public()))
+	assert.RequireNoError(n.t, installed.CheckChain(cfg, settings.Chain, key.Public()))
 	return cfg, &node.Environment{
 		Runtime: queueRuntime{n, key.Public()}, Key: key, Store: store, GetSettings: func() *node.Settings { return settings },
 		NodeIndex: cfg.NodeIndex, DrawNoiseSeed: func(protocol.RoundID) [32]byte { return worker.DrawNoiseSeed(nil) },

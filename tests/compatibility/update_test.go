@@ -10,6 +10,7 @@ import (
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/backup"
 	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/config/configtest"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/protocol/protocoltest"
@@ -66,7 +67,7 @@ func writeInstalledFiles(t *testing.T, directory string) {
 	writeFile(t, filepath.Join(directory, "measurement.toml"), measurementText)
 	tally, tallyConfigs := writeCollector(t, directory, "tally", 3)
 	for _, cfg := range tallyConfigs {
-		assert.RequireNoError(t, cfg.InstallMembership(network.SignMembership(protocoltest.NewKey("tally"), 2, tally.ListAddresses())))
+		configtest.WriteMembership(t, cfg, network.SignMembership(protocoltest.NewKey("tally"), 2, tally.ListAddresses()))
 	}
 	firstKeeper, _ := writeCollector(t, directory, "keeper-0", 3)
 	secondKeeper, _ := writeCollector(t, directory, "keeper-1", 1)

@@ -77,3 +77,11 @@ func ReadFile(t *testing.T, path string) string {
 	assert.RequireNoError(t, err)
 	return string(data)
 }
+
+// WriteMembership makes membership the only record in the membership file of cfg.
+func WriteMembership(t *testing.T, cfg *config.Config, membership *network.Membership) {
+	t.Helper()
+	text, err := config.EncodeMemberships(network.Memberships{membership})
+	assert.RequireNoError(t, err)
+	WriteFile(t, cfg.Membership, string(text))
+}

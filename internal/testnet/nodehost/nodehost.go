@@ -21,6 +21,7 @@ import (
 	"github.com/kalvane/kalcount/client"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/daemon"
+	"github.com/kalvane/kalcount/internal/installed"
 	"github.com/kalvane/kalcount/internal/mask"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/testnet/control"
@@ -82,7 +83,7 @@ func runNodes(ctx context.Context, first *control.Command, commands <-chan *cont
 		}
 	}
 	daemon.TuneProcess(configs[0].Role)
-	settings, err := configs[0].LoadSettings()
+	settings, err := installed.LoadSettings(configs[0])
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,149 @@
+package control
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/succession"
+)
+
+// Endorse signs the latest generation of proposed. A keeper's endorsement is pending, and changes no round. The tally's
+// commits the successor. Once the endorsement is stored, publish receives the chain with the new signature.
+func (n *Node) Endorse(proposed network.Chain, publish func(network.Chain) error) error {
+	view, err := n.readNetwork()
+	if err != nil {
+		return err
+	}
+	previousCount := len(proposed) - 1
+	if previousCount == 0 || view.Chain.CountCommonGenerations(proposed) < previousCount {
+		return errors.New("the file does not end in a successor of an installed generation; " +
+			"after a restore, run kalcount network install on the current network file")
+	}
+	ownIndex := proposed[previousCount-1].FindCollector(n.Key.Public())
+	if ownIndex < 0 {
+		return fmt.Errorf("this collector is not in generation %d and has nothing to endorse: run kalcount network install", previousCount)
+	}
+	// Only the successor is taken from the file, because only the successor is shown to the operator.
+	successor := *proposed.GetLatest()
+	chain := append(slices.Clone(view.Chain[:previousCount]), &successor)
+	if known := view.GetEndorsedChain(); known.IsCommitted(previousCount) {
+		if !known[previousCount].IsSameProposal(&successor) {
+			return fmt.Errorf("%w; only kalcount network install, also at every relay, replaces it", succession.NewCommittedError(previousCount+1))
+		}
+		successor.Endorsements = known[previousCount].Endorsements
+		return cmp.Or(publish(chain), n.waitForDecision(view, false))
+	}
+	if chain.IsCommitted(previousCount) {
+		return cmp.Or(n.Install(chain), publish(chain))
+	}
+	successor.Endorsements = make([][]byte, len(chain[previousCount-1].ListCollectors()))
+	copy(successor.Endorsements, proposed.GetLatest().Endorsements)
+	successor.Endorsements[ownIndex] = successor.Endorse(n.Key)
+	return n.storeEndorsement(view, chain, publish)
+}
+
+// storeEndorsement checks and stores this collector's signature in the latest generation of chain, which is not committed.
+func (n *Node) storeEndorsement(view networkView, chain network.Chain, publish func(network.Chain) error) error {
+	base := chain[:len(chain)-1]
+	decision := succession.Decision{Chain: base, Endorsed: chain.GetLatest()}
+	if view.Chain.CountCommonGenerations(chain) == len(chain) {
+		decision.Chain = view.Chain
+	}
+	if err := cmp.Or(n.checkSuccessor(view, base, decision.Endorsed), n.checkCertificates(view, decision.Chain)); err != nil {
+		return err
+	}
+	isReplacement := view.Decision.ExtendsChain(base) && !view.Decision.Endorses(decision.Endorsed)
+	store := n.storeDecision
+	if base.GetLatest().Tally.PublicKey == n.Key.Public() {
+		store = func(view *networkView, intent succession.Decision) error {
+			return n.commitSuccessor(view, intent, chain)
+		}
+	} else if chain.IsCommitted(len(base)) {
+		return errors.New("the file has the tally's endorsement but lacks this keeper's: use the tally's file")
+	}
+	if err := store(&view, decision); err != nil {
+		return err
+	}
+	return cmp.Or(publish(chain), n.waitForDecision(view, isReplacement))
+}
+
+func (n *Node) checkSuccessor(view networkView, base network.Chain, successor *network.Generation) error {
+	progress, err := n.readProgress(view, base)
+	if err != nil {
+		return err
+	}
+	if len(succession.FindExtensiblePrefix(base, progress)) < len(base) {
+		return fmt.Errorf("generation %d has no result at this node: endorse its successor once it has one", len(base))
+	}
+	if err := succession.CheckOverlap(base.GetLatest(), successor); err != nil {
+		return fmt.Errorf("%w; only kalcount network install accepts this file", err)
+	}
+	return cmp.Or(succession.CheckTransition(base.GetLatest(), successor), succession.CheckStart(successor, progress.Descriptor),
+		n.checkMoves(base, successor))
+}
+
+// commitSuccessor stores the tally's intent at a majority of its nodes, asks the keepers, and then installs chain.
+func (n *Node) commitSuccessor(view *networkView, intent succession.Decision, chain network.Chain) error {
+	if names := chain.ListMissingEndorsers(); len(names) > 0 {
+		return fmt.Errorf("the tally endorses last, and %q have not endorsed yet", names)
+	}
+	previous := view.Decision
+	previous.Chain = view.Chain
+	if open := previous.FindPending(chain[:len(chain)-1]); open != nil && !open.IsSameProposal(intent.Endorsed) {
+		return fmt.Errorf("the tally's endorsement of the successor at %s is unfinished: repeat it, or install the previous file",
+			open.FormatStart())
+	}
+	if err := n.storeDecision(view, intent); err != nil {
+		return err
+	}
+	err := n.waitForDecision(*view, true)
+	if err == nil {
+		err = n.confirmEndorsements(view.own, chain)
+	}
+	if err != nil {
+		// An earlier intent stays, since its command may have committed at a node that does not answer.
+		return errors.Join(err, n.storeDecision(view, previous))
+	}
+	return n.storeDecision(view, succession.Decision{Chain: slices.Concat(chain, view.Chain[min(len(chain), len(view.Chain)):])})
+}
+
+// confirmEndorsements checks that no keeper has withdrawn from the latest generation of chain, and that no node has a round
+// of the predecessor from its start on. Every node of each keeper must answer, so that one old disk hides no withdrawal.
+func (n *Node) confirmEndorsements(tally network.Collector, chain network.Chain) error {
+	base := chain[:len(chain)-1]
+	successor := chain.GetLatest()
+	var answers []networkAnswer
+	for _, address := range tally.ListAddresses() {
+		answers = append(answers, networkAnswer{node: tally.At(address)})
+	}
+	collectAnswers(n, answers, new(protocol.NetworkRequest), probeTimeout)
+	for _, entry := range base.GetLatest().Keepers {
+		keeper, err := n.resolveCollector(base, entry.PublicKey)
+		if err != nil {
+			return err
+		}
+		var decision succession.Decision
+		for _, a := range n.askForNetwork(keeper) {
+			if a.err != nil {
+				return fmt.Errorf("%s must confirm that it has not withdrawn, but its node at %s does not answer: %w",
+					keeper.Name, a.node.Address, a.err)
+			}
+			decision = decision.Merge(a.response.Decision)
+			answers = append(answers, a)
+		}
+		if !decision.Endorses(successor) {
+			return fmt.Errorf("%s has withdrawn from generation %d, or has lost it: it must endorse the file again", keeper.Name, len(chain))
+		}
+	}
+	var latestRound int64
+	for _, response := range listResponses(answers) {
+		if response.Chain.CountCommonGenerations(chain) < len(chain) {
+			latestRound = max(latestRound, response.Progress.Draft, response.Progress.Descriptor)
+		}
+	}
+	return succession.CheckStart(successor, latestRound)
+}

@@ -1,0 +1,193 @@
+package control
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/succession"
+)
+
+// NodeChange is the outcome of node add or node replace. It is in force once Memberships is saved.
+type NodeChange struct {
+	// Collector has the new addresses, and Slot is that of the new node.
+	Collector   network.Collector
+	Slot        int
+	Memberships network.Memberships
+}
+
+// nodePlanner holds the latest memberships that this node or any answering collector knows. The installed ones of a restored
+// node can be older.
+type nodePlanner struct {
+	*Node
+	// chain is the installed one, and plannedChain also has the successor that the collector has endorsed.
+	chain, plannedChain network.Chain
+	memberships         network.Memberships
+	now                 int64
+}
+
+func (n *Node) newNodePlanner(newAddress string) (*nodePlanner, error) {
+	key := n.Key.Public()
+	files, networkErr := n.LoadNetwork()
+	installed, installedErr := n.LoadMemberships()
+	known, knownErr := n.listMemberships(key)
+	if err := cmp.Or(networkErr, installedErr, knownErr); err != nil {
+		return nil, err
+	}
+	p := &nodePlanner{Node: n, chain: files.Chain, plannedChain: files.Chain, memberships: known, now: n.Now().Unix()}
+	if pending := files.Decision.FindPending(files.Chain); pending != nil && pending.Start > p.now {
+		p.plannedChain = append(slices.Clone(p.chain), pending)
+	}
+	var others []network.Collector
+	var answers []networkAnswer
+	present := p.chain.At(p.now)
+	for _, generation := range p.plannedChain[slices.Index(p.chain, present):] {
+		for _, entry := range generation.ListCollectors() {
+			records, err := n.listMemberships(entry.PublicKey)
+			if err != nil {
+				return nil, err
+			}
+			other := p.plannedChain.ResolveCollector(entry.PublicKey, max(p.now, generation.Start), records)
+			others = append(others, other)
+			for _, address := range other.ListAddresses() {
+				if generation == present && other.PublicKey != key {
+					answers = append(answers, networkAnswer{node: other.At(address)})
+				}
+			}
+		}
+	}
+	for _, response := range listResponses(collectAnswers(n, answers, new(protocol.NetworkRequest), probeTimeout)) {
+		p.memberships = p.memberships.Merge(key, response.Memberships...)
+	}
+	if own := p.getCollector(); !slices.Contains(own.ListAddresses(), newAddress) {
+		if err := succession.CheckAddressesAreUnused(own.At(newAddress), others); err != nil {
+			return nil, err
+		}
+	}
+	return p, p.reclaimSlot(p.chain.ResolveCollector(key, p.now, installed).ListAddresses()[n.Slot])
+}
+
+func (p *nodePlanner) getCollector() network.Collector {
+	return p.chain.ResolveCollector(p.Key.Public(), p.now, p.memberships)
+}
+
+// reclaimSlot gives this node its slot back if it stems from a backup that precedes its own replacement.
+func (p *nodePlanner) reclaimSlot(ownAddress string) error {
+	switch addresses := p.getCollector().ListAddresses(); {
+	case p.Slot >= len(addresses):
+		return fmt.Errorf("the nodes of %s are now %q, without node %d", p.getCollector().Name, addresses, p.Slot)
+	case addresses[p.Slot] != ownAddress && p.isRunning(p.Slot):
+		return fmt.Errorf("the node at %s has replaced node %d at %s: run the command beside another node", addresses[p.Slot], p.Slot, ownAddress)
+	}
+	_, err := p.assignSlot(p.Slot, ownAddress)
+	return err
+}
+
+// isRunning reports whether the node of slot answers at its address.
+func (p *nodePlanner) isRunning(slot int) bool {
+	own := p.getCollector()
+	answers := []networkAnswer{{node: own.At(own.ListAddresses()[slot])}}
+	collectAnswers(p.Node, answers, new(protocol.NetworkRequest), probeTimeout)
+	return answers[0].err == nil && answers[0].response.Slot == slot
+}
+
+// assignSlot signs a membership for the entry in force, and one for that of a successor that moves the collector but leaves
+// the node of slot where it was. slot is at most the number of nodes.
+func (p *nodePlanner) assignSlot(slot int, address string) (NodeChange, error) {
+	key := p.Key.Public()
+	getAddress := func(addresses []string) string { return append(addresses, "")[min(slot, len(addresses))] }
+	formerAddress := getAddress(p.getCollector().ListAddresses())
+	for _, instant := range []int64{p.now, max(p.now, p.plannedChain.GetLatest().Start)} {
+		addresses := p.plannedChain.ResolveCollector(key, instant, p.memberships).ListAddresses()
+		if address == formerAddress || slot > len(addresses) || getAddress(addresses) != formerAddress {
+			continue
+		}
+		addresses = slices.Replace(addresses, slot, min(slot+1, len(addresses)), address)
+		if err := network.ValidateAddresses(addresses); err != nil {
+			return NodeChange{}, err
+		}
+		// The time orders two commands beside different nodes, the second of which has not heard of the first.
+		version := uint64(max(p.Now().UnixMilli(), 1))
+		for _, known := range p.memberships {
+			version = max(version, known.Version+1)
+		}
+		p.memberships = p.memberships.Merge(key, p.plannedChain.FindAmendedGeneration(key, instant).SignMembership(p.Key, version, addresses))
+	}
+	return NodeChange{p.getCollector(), slot, p.memberships}, nil
+}
+
+// PlanAddition gives address the next slot, or keeps the slot at which the collector lists it. The caller holds the lock.
+func (n *Node) PlanAddition(address, role string, maxNodeCount int) (NodeChange, error) {
+	p, err := n.newNodePlanner(address)
+	if err != nil {
+		return NodeChange{}, err
+	}
+	own := p.getCollector()
+	addresses := own.ListAddresses()
+	if slot := slices.Index(addresses, address); slot >= 0 {
+		return p.replaceNode(slot, address)
+	}
+	if len(addresses) >= maxNodeCount {
+		return NodeChange{}, fmt.Errorf("%s has %d nodes, the limit for a %s: to replace one, run kalcount node replace",
+			own.Name, maxNodeCount, role)
+	}
+	// The new node is not running yet, so the others must make up each majority until it is.
+	var stopped []string
+	for _, sibling := range n.askForNetwork(own) {
+		if sibling.err != nil || sibling.response.Slot != sibling.slot {
+			stopped = append(stopped, sibling.node.Address)
+		}
+	}
+	if len(stopped) > 0 {
+		return NodeChange{}, fmt.Errorf("no node answers at %q with the index of that address: start or replace each first, "+
+			"so that a majority of the nodes stays available", stopped)
+	}
+	return p.assignSlot(len(addresses), address)
+}
+
+// PlanReplacement gives slot to a new node at address, which defaults to that of the slot. The caller holds the lock.
+func (n *Node) PlanReplacement(slot int, address string) (NodeChange, error) {
+	p, err := n.newNodePlanner(address)
+	if err != nil {
+		return NodeChange{}, err
+	}
+	return p.replaceNode(slot, address)
+}
+
+func (p *nodePlanner) replaceNode(slot int, address string) (NodeChange, error) {
+	addresses := p.getCollector().ListAddresses()
+	switch {
+	case slot < 0 || slot >= len(addresses):
+		return NodeChange{}, fmt.Errorf("node index is %d, but the nodes of %s are, from index 0, %q", slot, p.getCollector().Name, addresses)
+	case slot == p.Slot:
+		return NodeChange{}, fmt.Errorf("the configuration belongs to node %d at %s itself: run the command beside another node", slot, addresses[slot])
+	case p.isRunning(slot):
+		return NodeChange{}, fmt.Errorf("node %d at %s is running: stop it first", slot, addresses[slot])
+	}
+	return p.assignSlot(slot, cmp.Or(address, addresses[slot]))
+}
+
+// copyMemberships keeps later records outside the state directory, for backups and for a start without that directory. It
+// omits them if they give this node's slot to another address: the installed records are how a node knows its own.
+func (n *Node) copyMemberships(chain network.Chain, offered network.Memberships) error {
+	key := n.Key.Public()
+	installed, err := n.LoadMemberships()
+	offered = slices.DeleteFunc(slices.Clone(offered), func(record *network.Membership) bool { return !installed.Accepts(record) || record.Version == 0 })
+	if err != nil || len(offered) == 0 {
+		return err
+	}
+	own := chain.ResolveCollector(key, n.Now().Unix(), installed).ListAddresses()
+	next := chain.ResolveCollector(key, n.Now().Unix(), installed.Merge(key, offered...)).ListAddresses()
+	if n.Slot >= len(own) || slices.Index(next, own[n.Slot]) != n.Slot {
+		return nil
+	}
+	return n.WithLock(func() error {
+		installed, err := n.LoadMemberships()
+		if err != nil {
+			return err
+		}
+		return n.SaveMemberships(installed.Merge(key, offered...))
+	})
+}

@@ -1,0 +1,170 @@
+package control
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/kalvane/kalcount/internal/ledger"
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/succession"
+)
+
+type networkAnswer = answer[protocol.NetworkResponse]
+
+// networkView is what a network command knows once it has read the collector's other nodes.
+type networkView struct {
+	NetworkFiles
+	own      network.Collector
+	siblings []networkAnswer
+}
+
+func (n *Node) askForNetwork(collector network.Collector) []networkAnswer {
+	return askNodes[protocol.NetworkResponse](n, collector, new(protocol.NetworkRequest))
+}
+
+// readNetwork copies the siblings' decisions, so that the command follows them.
+func (n *Node) readNetwork() (view networkView, err error) {
+	if view.NetworkFiles, err = n.LoadNetwork(); err != nil || view.Chain == nil {
+		return view, err
+	}
+	if view.own, err = n.resolveCollector(view.Chain, n.Key.Public()); err != nil {
+		return view, err
+	}
+	view.siblings = n.askForNetwork(view.own)
+	for _, sibling := range view.siblings {
+		if err := n.copyNetwork(sibling); err != nil {
+			return view, err
+		}
+	}
+	view.NetworkFiles, err = n.LoadNetwork()
+	return view, err
+}
+
+// updateNetwork applies update to the node's files under the lock. The chain is written before the record, so a reader that
+// finds the tally's endorsement finished also finds the successor.
+func (n *Node) updateNetwork(update func(*NetworkFiles) error) error {
+	return n.WithLock(func() error {
+		previous, err := n.LoadNetwork()
+		if err != nil {
+			return err
+		}
+		next := previous
+		if err := update(&next); err != nil {
+			return err
+		}
+		next.Committed = next.GetEndorsedChain().WithEndorsed(previous.GetEndorsedChain())
+		if !hasEqualEncoding(next.Chain, previous.Chain) {
+			if err := n.SaveChain(next.Chain); err != nil {
+				return err
+			}
+		}
+		return n.SaveNetworkRecord(next.Record)
+	})
+}
+
+// copyNetwork adopts the committed successors of any node that has answered, and the decision of a sibling.
+func (n *Node) copyNetwork(source networkAnswer) error {
+	files, err := n.LoadNetwork()
+	if err != nil || source.err != nil || files.Chain.CountCommonGenerations(source.response.Chain) == 0 {
+		return err
+	}
+	merge := func(files *NetworkFiles) error {
+		if source.node.PublicKey == n.Key.Public() {
+			if err := n.mergeDecision(files, source.response.Decision); err != nil {
+				return err
+			}
+		}
+		return n.mergeCommitted(files, source.response.Chain)
+	}
+	// Most polls find nothing new, and take no lock.
+	merged := files
+	if err := merge(&merged); err != nil || hasEqualEncoding(merged, files) {
+		return err
+	}
+	return n.updateNetwork(merge)
+}
+
+func (n *Node) mergeDecision(files *NetworkFiles, offered succession.Decision) error {
+	merged := files.Decision.Merge(offered)
+	if hasEqualEncoding(merged, files.Decision) {
+		return nil
+	}
+	files.Decision = merged
+	isAdopted, err := n.adoptChain(files, succession.AppendCommitted(merged.Chain, files.GetEndorsedChain()))
+	if !isAdopted {
+		// The sibling has missed a certificate. A later version makes it copy this node's chain.
+		files.Decision = merged.Advance(n.Slot)
+		files.Decision.Chain = files.Chain
+	}
+	return err
+}
+
+func (n *Node) mergeCommitted(files *NetworkFiles, offered network.Chain) (err error) {
+	if extended := succession.AppendCommitted(files.Chain, offered); len(extended) > len(files.Chain) {
+		_, err = n.adoptChain(files, extended)
+	}
+	known := files.GetEndorsedChain()
+	if completed := known.WithEndorsed(offered); !slices.Equal(completed, known) {
+		files.Committed = completed
+	}
+	return err
+}
+
+// adoptChain sets files.Chain, unless chain contradicts a stored certificate.
+func (n *Node) adoptChain(files *NetworkFiles, chain network.Chain) (isAdopted bool, _ error) {
+	progress, err := ledger.ReadProgress(n.GetState(), files.Chain)
+	if err != nil || succession.CheckCertificates(files.Chain, chain, progress) != nil {
+		return false, err
+	}
+	files.Chain = chain
+	return true, nil
+}
+
+// readProgress returns the progress of the rounds of chain, by this node and the siblings that have the same chain.
+func (n *Node) readProgress(view networkView, chain network.Chain) (succession.Progress, error) {
+	progress, err := ledger.ReadProgress(n.GetState(), chain)
+	for _, sibling := range listResponses(view.siblings) {
+		if sibling.Chain.GetLatest().ComputeDigest() == chain.GetLatest().ComputeDigest() {
+			progress.Descriptor = max(progress.Descriptor, sibling.Progress.Descriptor)
+			progress.Certificate = max(progress.Certificate, sibling.Progress.Certificate)
+			progress.Result = max(progress.Result, sibling.Progress.Result)
+		}
+	}
+	return progress, err
+}
+
+// checkCertificates refuses a chain that contradicts a certificate of this node or of a sibling.
+func (n *Node) checkCertificates(view networkView, chain network.Chain) error {
+	progress, err := n.readProgress(view, view.Chain)
+	return cmp.Or(err, succession.CheckCertificates(view.Chain, chain, progress))
+}
+
+// storeDecision installs decision.Chain, and stores decision as the next after that of view, which it updates.
+func (n *Node) storeDecision(view *networkView, decision succession.Decision) error {
+	return n.updateNetwork(func(files *NetworkFiles) error {
+		if !view.Decision.Version.Includes(files.Decision.Version) || len(files.Chain) != len(view.Chain) {
+			return errors.New("the network file has changed during the command: repeat it")
+		}
+		decision.Version = files.Decision.Version
+		files.Decision = decision.Advance(n.Slot)
+		files.Chain = decision.Chain
+		view.NetworkFiles = *files
+		return nil
+	})
+}
+
+// waitForDecision is waitForCopies for the decision of view.
+func (n *Node) waitForDecision(view networkView, isWithdrawal bool) error {
+	own, err := n.resolveCollector(view.Chain, n.Key.Public())
+	if err != nil {
+		return err
+	}
+	return waitForCopies(n, own, change[protocol.NetworkResponse]{
+		subject: "network file", request: new(protocol.NetworkRequest), isWithdrawal: isWithdrawal,
+		isCopied: func(response *protocol.NetworkResponse) bool {
+			return response.Decision.Version.Includes(view.Decision.Version)
+		},
+	})
+}

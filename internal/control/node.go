@@ -1,0 +1,209 @@
+// Package control is a collector's control plane: the commands that change its approvals, generations and nodes, and the
+// replication of their outcome. It reaches files, peers and the clock only through interfaces, so that the simulation runs it.
+//
+// A command reads the collector's other nodes, writes to its own, and then waits until the others have copied the change.
+package control
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/ledger"
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/succession"
+)
+
+const (
+	// probeTimeout bounds the wait for one short answer of a node.
+	probeTimeout  = 3 * time.Second
+	retryInterval = 100 * time.Millisecond
+	// copyTimeout covers a sibling's poll and its transfer of the largest roster.
+	copyTimeout = 20 * time.Second
+)
+
+// NetworkFiles is a node's network file with its record. Chain is nil before the first installation.
+type NetworkFiles struct {
+	Chain network.Chain
+	succession.Record
+}
+
+// GetEndorsedChain returns Chain with each committed successor in the form that its endorsements cover.
+func (f NetworkFiles) GetEndorsedChain() network.Chain { return f.Chain.WithEndorsed(f.Committed) }
+
+// Files is a node's directory. Each write is durable and atomic.
+type Files interface {
+	// WithLock calls change while no other process changes the files.
+	WithLock(change func() error) error
+	// LoadNetwork reads the record before the chain.
+	LoadNetwork() (NetworkFiles, error)
+	SaveChain(network.Chain) error
+	SaveNetworkRecord(succession.Record) error
+	LoadMemberships() (network.Memberships, error)
+	SaveMemberships(network.Memberships) error
+	// GetState returns the state directory.
+	GetState() ledger.StoreReader
+	// HasStarted reports whether the node has run since init or restore.
+	HasStarted() bool
+}
+
+// Reply is the outcome of one request.
+type Reply struct {
+	Message protocol.Message
+	Err     error
+}
+
+// Runtime is the clock and the network. Its methods block.
+type Runtime interface {
+	Now() time.Time
+	Sleep(time.Duration)
+	// CallAll sends request to all endpoints at once, and returns a reply for each.
+	CallAll(endpoints []network.Collector, request protocol.Message, timeout time.Duration) []Reply
+}
+
+// Node is one node of a collector, running or not.
+type Node struct {
+	Files
+	Runtime
+	Key  identity.PrivateKey
+	Slot int
+	// Output receives a command's warnings.
+	Output io.Writer
+}
+
+// answer is a node's response, unless err is set.
+type answer[Response any] struct {
+	response *Response
+	node     network.Collector
+	slot     int
+	err      error
+}
+
+// askNodes sends request to every node of collector but this one.
+func askNodes[Response any](n *Node, collector network.Collector, request protocol.Message) (answers []answer[Response]) {
+	for slot, address := range collector.ListAddresses() {
+		if collector.PublicKey != n.Key.Public() || slot != n.Slot {
+			answers = append(answers, answer[Response]{node: collector.At(address), slot: slot})
+		}
+	}
+	return collectAnswers(n, answers, request, probeTimeout)
+}
+
+// collectAnswers sends request to the node of each element of answers, and completes that.
+func collectAnswers[Response any](n *Node, answers []answer[Response], request protocol.Message, timeout time.Duration) []answer[Response] {
+	var endpoints []network.Collector
+	for _, a := range answers {
+		endpoints = append(endpoints, a.node)
+	}
+	for index, reply := range n.CallAll(endpoints, request, timeout) {
+		answers[index].response, answers[index].err = decodeReply[Response](reply)
+	}
+	return answers
+}
+
+func decodeReply[Response any](reply Reply) (*Response, error) {
+	err := reply.Err
+	switch message := reply.Message.(type) {
+	case *protocol.Refusal:
+		err = message
+	case *protocol.NetworkResponse:
+		if err = message.Chain.Validate(); err == nil && len(message.Decision.Chain) > 0 {
+			err = message.Decision.Chain.Validate()
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	response, isExpected := any(reply.Message).(*Response)
+	if !isExpected {
+		return nil, fmt.Errorf("the answer has the type %T, expected %T", reply.Message, response)
+	}
+	return response, nil
+}
+
+// listResponses omits the nodes that have not answered.
+func listResponses[Response any](answers []answer[Response]) (responses []*Response) {
+	for _, a := range answers {
+		if a.err == nil {
+			responses = append(responses, a.response)
+		}
+	}
+	return responses
+}
+
+// findSilentMajority returns the addresses of the nodes without an answer if those suffice to sign a round, and otherwise nil.
+func findSilentMajority[Response any](collector network.Collector, answers []answer[Response]) (addresses []string) {
+	usableCount := network.CountUsableNodes(len(collector.ListAddresses()))
+	for _, a := range answers {
+		if a.err != nil && a.slot < usableCount {
+			addresses = append(addresses, a.node.Address)
+		}
+	}
+	if len(addresses) < node.ComputeMajority(usableCount) {
+		return nil
+	}
+	return addresses
+}
+
+// listMemberships returns the records of the collector with the given key that this node has installed or learned.
+func (n *Node) listMemberships(key identity.PublicKey) (network.Memberships, error) {
+	stored, err := ledger.ReadMemberships(n.GetState(), key)
+	if err != nil || key != n.Key.Public() {
+		return stored, err
+	}
+	installed, err := n.LoadMemberships()
+	return stored.Merge(key, installed...), err
+}
+
+// resolveCollector returns the entry of key with the addresses in force.
+func (n *Node) resolveCollector(chain network.Chain, key identity.PublicKey) (network.Collector, error) {
+	memberships, err := n.listMemberships(key)
+	collector := chain.ResolveCollector(key, n.Now().Unix(), memberships)
+	// A collector that no generation lists yet has one node.
+	collector.PublicKey = key
+	return collector, err
+}
+
+// change is what a command has stored at its node.
+type change[Response any] struct {
+	subject string
+	// request asks a sibling for the response that isCopied inspects.
+	request  protocol.Message
+	isCopied func(*Response) bool
+	// isWithdrawal requires a majority even before the node's first start, when its siblings may not exist yet.
+	isWithdrawal bool
+}
+
+// waitForCopies returns once each sibling that answers has the change. It fails after copyTimeout, or if the siblings that
+// do not answer suffice to sign a round.
+func waitForCopies[Response any](n *Node, own network.Collector, c change[Response]) error {
+	isLacking := func(a answer[Response]) bool { return a.err == nil && !c.isCopied(a.response) }
+	answers := askNodes[Response](n, own, c.request)
+	for index := range answers {
+		for waited := time.Duration(0); isLacking(answers[index]); waited += retryInterval {
+			if waited >= copyTimeout {
+				return fmt.Errorf("the %s is stored at this node, but is missing at %s after %s, so rounds may go by the earlier ones. "+
+					"Nodes copy only from a node that runs and is not replaced: repeat the command at one of those",
+					c.subject, answers[index].node.Address, copyTimeout)
+			}
+			n.Sleep(retryInterval)
+			collectAnswers(n, answers[index:index+1], c.request, probeTimeout)
+		}
+		if a := answers[index]; a.err != nil {
+			fmt.Fprintf(n.Output, "Node %d (%s) does not answer, and keeps its earlier %ss until it reaches a node that has this one.\n",
+				a.slot, a.node.Address, c.subject)
+		}
+	}
+	if silent := findSilentMajority(own, answers); silent != nil && (c.isWithdrawal || n.HasStarted()) {
+		return fmt.Errorf("the %s is stored at this node, but %q do not answer and can sign rounds without it: "+
+			"repeat the command once they answer, or run it there", c.subject, silent)
+	}
+	return nil
+}
+
+func hasEqualEncoding(a, b any) bool { return bytes.Equal(codec.Encode(a), codec.Encode(b)) }

@@ -1,0 +1,146 @@
+package control
+
+import (
+	"cmp"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/ledger"
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/succession"
+)
+
+const (
+	// PollInterval is the time between two calls of each of the Replicator's Poll methods.
+	PollInterval = time.Second
+	// toleratedPollCount is the number of successive polls that may find a difference while a copy is under way.
+	toleratedPollCount = 4
+)
+
+// Replicator is the part of the control plane that runs inside a node. Each Poll method has one caller at a time, per argument.
+type Replicator struct {
+	*Node
+	Ledger *ledger.Ledger
+	// GetLatestDraft is nil on a keeper.
+	GetLatestDraft func() protocol.RoundID
+
+	// fetchedChains identifies the other nodes' chains at the latest complete PollSuccessors.
+	fetchedChains codec.Digest
+
+	mutex       sync.Mutex
+	differences [network.MaxTallyNodeCount]difference
+}
+
+// difference is what the latest pollCount polls of a sibling have found.
+type difference struct {
+	problem   *node.Problem
+	pollCount int
+}
+
+// Answer returns the response to a request of the control plane, or nil for any other request or a sender without access.
+func (r *Replicator) Answer(peer identity.PublicKey, request protocol.Message) protocol.Message {
+	if _, isNetworkRequest := request.(*protocol.NetworkRequest); !isNetworkRequest || !r.Ledger.IsCollector(peer) {
+		return nil
+	}
+	progress := r.Ledger.GetProgress()
+	if r.GetLatestDraft != nil {
+		progress.Draft = int64(r.GetLatestDraft())
+	}
+	return r.DescribeNetwork(peer, progress)
+}
+
+// DescribeNetwork answers the protocol.NetworkRequest of peer from the files on disk.
+func (n *Node) DescribeNetwork(peer identity.PublicKey, progress succession.Progress) protocol.Message {
+	files, networkErr := n.LoadNetwork()
+	memberships, err := n.listMemberships(peer)
+	if networkErr != nil || err != nil {
+		return protocol.Refuse(protocol.Unavailable, "the node cannot read its network file or its memberships")
+	}
+	return &protocol.NetworkResponse{
+		Slot: n.Slot, Chain: files.GetEndorsedChain(), Decision: files.Decision, Progress: progress, Memberships: memberships,
+	}
+}
+
+// PollSuccessors fetches the committed successors that the ledger's polls have revealed at other nodes.
+func (r *Replicator) PollSuccessors() (err error) {
+	nodes, digest := r.Ledger.ListNodesWithOtherChain()
+	digest = codec.HashValue([]any{digest, r.Ledger.GetChain().GetLatest().ComputeDigest()})
+	if len(nodes) == 0 || digest == r.fetchedChains {
+		r.fetchedChains = digest
+		return nil
+	}
+	var answers []networkAnswer
+	for _, other := range nodes {
+		answers = append(answers, networkAnswer{node: other})
+	}
+	for _, a := range collectAnswers(r.Node, answers, new(protocol.NetworkRequest), r.Ledger.GetTiming().SyncTimeout) {
+		err = cmp.Or(err, r.copyNetwork(a))
+	}
+	if err == nil && len(listResponses(answers)) == len(answers) {
+		r.fetchedChains = digest
+	}
+	return err
+}
+
+// PollSibling copies what the node in slot has and this one lacks. The ledger reports a sibling that does not answer.
+func (r *Replicator) PollSibling(slot int) {
+	var problem *node.Problem
+	if nodes := r.Ledger.ListOwnNodes(); slot < len(nodes) && slot != r.Slot && !r.Ledger.IsReplaced() {
+		problem = r.pollNetwork(nodes[slot], slot)
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if problem == nil {
+		r.differences[slot] = difference{}
+	} else {
+		r.differences[slot] = difference{problem, r.differences[slot].pollCount + 1}
+	}
+}
+
+func (r *Replicator) pollNetwork(sibling network.Collector, slot int) *node.Problem {
+	chain := r.Ledger.GetChain()
+	err := r.copyMemberships(chain, r.Ledger.ListMembershipsOf(r.Key.Public()))
+	a := collectAnswers(r.Node, []networkAnswer{{node: sibling}}, new(protocol.NetworkRequest), r.Ledger.GetTiming().SyncTimeout)[0]
+	if a.err == nil {
+		err = cmp.Or(err, r.copyMemberships(chain, a.response.Memberships), r.copyNetwork(a))
+	}
+	const command = "kalcount network install"
+	if err != nil {
+		return newDifference(command, "This node cannot store the network file or the membership of node %d (%s): %v.", slot, sibling.Address, err)
+	}
+	if own := chain.GetLatest().ComputeDigest(); a.err == nil && a.response.Chain.GetLatest().ComputeDigest() != own {
+		return newDifference(command, "The latest network.toml has the digest %.12s at node %d (%s), and %.12s at this node.",
+			a.response.Chain.GetLatest().ComputeDigest(), slot, sibling.Address, own)
+	}
+	return nil
+}
+
+func newDifference(command, format string, arguments ...any) *node.Problem {
+	return &node.Problem{
+		Kind: node.NodesDiffer, Description: fmt.Sprintf(format, arguments...),
+		Action: fmt.Sprintf("Run %s with the right file at any one node. The others copy it, if they may write to their directories.", command),
+	}
+}
+
+// ListProblems returns the differences from siblings that copying has not removed.
+func (r *Replicator) ListProblems() (problems []node.Problem) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, found := range r.differences {
+		if found.pollCount > toleratedPollCount {
+			problems = append(problems, *found.problem)
+		}
+	}
+	return problems
+}
+
+// CopyFromSiblings copies once what the collector's other nodes have and this one lacks.
+func (n *Node) CopyFromSiblings() error {
+	_, err := n.readNetwork()
+	return err
+}

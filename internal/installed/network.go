@@ -1,0 +1,63 @@
+package installed
+
+import (
+	"errors"
+	"io/fs"
+	"path/filepath"
+
+	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/control"
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/succession"
+)
+
+// GetNetworkRecordPath returns the path of the succession.Record.
+func (d Directory) GetNetworkRecordPath() string {
+	return filepath.Join(d.config.ApprovedDirectory, ".succession")
+}
+
+// LoadNetwork implements control.Files. A corrupt record counts as missing: the node copies it again, and without it
+// endorses nothing.
+func (d Directory) LoadNetwork() (files control.NetworkFiles, err error) {
+	if d.config.Role != config.Relay {
+		if err := LoadRecord(d.GetNetworkRecordPath(), &files.Record); err != nil && !errors.Is(err, node.ErrCorrupt) {
+			return files, err
+		}
+	}
+	if files.Chain, err = config.LoadNetwork(d.config.Network); errors.Is(err, fs.ErrNotExist) {
+		return files, nil
+	}
+	return files, err
+}
+
+// SaveChain implements control.Files.
+func (d Directory) SaveChain(chain network.Chain) error {
+	text, err := config.EncodeNetwork(chain)
+	if err != nil {
+		return err
+	}
+	return config.ReplaceFiles(config.File{Path: d.config.Network, Data: text, IsInstalled: true})
+}
+
+// SaveNetworkRecord implements control.Files.
+func (d Directory) SaveNetworkRecord(record succession.Record) error {
+	return config.ReplaceFiles(formatRecord(d.GetNetworkRecordPath(), record))
+}
+
+// LoadMemberships implements control.Files.
+func (d Directory) LoadMemberships() (network.Memberships, error) {
+	return config.LoadMemberships(d.config.Membership)
+}
+
+// SaveMemberships implements control.Files.
+func (d Directory) SaveMemberships(memberships network.Memberships) error {
+	if len(memberships) == 0 {
+		return nil
+	}
+	text, err := config.EncodeMemberships(memberships)
+	if err != nil {
+		return err
+	}
+	return config.ReplaceFiles(config.File{Path: d.config.Membership, Data: text, IsInstalled: true})
+}

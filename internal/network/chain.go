@@ -1,0 +1,125 @@
+package network
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/identity"
+)
+
+// Chain lists the generations of a network, oldest first. It is never empty.
+type Chain []*Generation
+
+// At returns the generation that runs the round with the given start time.
+func (c Chain) At(roundStart int64) *Generation {
+	index := len(c) - 1
+	for index > 0 && c[index].Start > roundStart {
+		index--
+	}
+	return c[index]
+}
+
+// IsIncoming reports whether rounds do not need the collector with key yet: the first generation that lists it starts over two
+// rounds after now, and so cannot be described.
+func (c Chain) IsIncoming(key identity.PublicKey, now time.Time, roundDuration time.Duration) bool {
+	index := slices.IndexFunc(c, func(generation *Generation) bool { return generation.HasCollector(key) })
+	return index > 0 && c[index].Start > now.Add(2*roundDuration).Unix()
+}
+
+// FindEntryGeneration returns the generation whose entry of key applies at a Unix time: the latest started one that lists
+// key, or else the first one that does, or else nil.
+func (c Chain) FindEntryGeneration(key identity.PublicKey, now int64) (found *Generation) {
+	for _, generation := range c {
+		if generation.HasCollector(key) && (generation.Start <= now || found == nil) {
+			found = generation
+		}
+	}
+	return found
+}
+
+// FindCollector returns the entry of key in the result of FindEntryGeneration, or the zero value.
+func (c Chain) FindCollector(key identity.PublicKey, now int64) Collector {
+	generation := c.FindEntryGeneration(key, now)
+	if generation == nil {
+		return Collector{}
+	}
+	return generation.ListCollectors()[generation.FindCollector(key)]
+}
+
+// WithEndorsed returns the chain with each generation that is not fully endorsed replaced by its counterpart in other, if
+// that is.
+func (c Chain) WithEndorsed(other Chain) Chain {
+	merged := c
+	for index := 1; index < min(len(c), len(other)) && c[index].ComputeDigest() == other[index].ComputeDigest(); index++ {
+		if c[index].VerifyEndorsements(c[index-1]) != nil && other[index].VerifyEndorsements(other[index-1]) == nil {
+			merged = slices.Clone(merged)
+			merged[index] = other[index]
+		}
+	}
+	return merged
+}
+
+// GetLatest returns the last generation, which may not have started yet.
+func (c Chain) GetLatest() *Generation { return c[len(c)-1] }
+
+// Append returns a new chain that ends in successor. It does not check endorsements: a file that the operator
+// installed needs none, and a successor received from a peer must pass VerifyEndorsements first.
+func (c Chain) Append(successor *Generation) (Chain, error) {
+	if err := successor.Validate(); err != nil {
+		return nil, err
+	}
+	if successor.Previous != c.GetLatest().ComputeDigest() {
+		return nil, errors.New("successor does not continue the latest generation")
+	}
+	if successor.Start <= c.GetLatest().Start {
+		return nil, fmt.Errorf("successor starts at %d, not after its predecessor at %d", successor.Start, c.GetLatest().Start)
+	}
+	return append(slices.Clone(c), successor), nil
+}
+
+// Validate checks a chain that a peer has sent. It does not verify endorsements.
+func (c Chain) Validate() error {
+	if len(c) == 0 || slices.Contains(c, nil) {
+		return errors.New("chain lacks a generation")
+	}
+	for index := 1; index < len(c); index++ {
+		if _, err := c[index-1 : index].Append(c[index]); err != nil {
+			return err
+		}
+		if count := len(c[index].Endorsements); count > len(c[index-1].ListCollectors()) {
+			return fmt.Errorf("generation %d has %d endorsements, more than its predecessor has collectors", index+1, count)
+		}
+	}
+	return c[0].Validate()
+}
+
+// CountCommonGenerations returns the length of the longest common prefix of two chains, ignoring addresses, collector names
+// and endorsements.
+func (c Chain) CountCommonGenerations(other Chain) int {
+	count := 0
+	for count < min(len(c), len(other)) && c[count].ComputeDigest() == other[count].ComputeDigest() {
+		count++
+	}
+	return count
+}
+
+// IsCommitted reports whether the chain has a successor at index, with every endorsement.
+func (c Chain) IsCommitted(index int) bool {
+	return index > 0 && index < len(c) && c[index].VerifyEndorsements(c[index-1]) == nil
+}
+
+// ListMissingEndorsers returns the names of the collectors without a valid endorsement of the latest generation.
+func (c Chain) ListMissingEndorsers() (names []string) {
+	if len(c) < 2 {
+		return nil
+	}
+	previous := c[len(c)-2]
+	for index, collector := range previous.ListCollectors() {
+		if !c.GetLatest().HasEndorsement(previous, index) {
+			names = append(names, collector.Name)
+		}
+	}
+	return names
+}

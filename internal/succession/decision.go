@@ -1,0 +1,101 @@
+package succession
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/network"
+)
+
+// VersionVector counts the commands that a Decision includes, by the slot of the node at which each has run.
+type VersionVector map[int64]int64
+
+// Includes reports whether v has every command of other.
+func (v VersionVector) Includes(other VersionVector) bool {
+	for writer, count := range other {
+		if v[writer] < count {
+			return false
+		}
+	}
+	return true
+}
+
+func (v VersionVector) join(other VersionVector) VersionVector {
+	joined := VersionVector{}
+	maps.Copy(joined, v)
+	for writer, count := range other {
+		joined[writer] = max(joined[writer], count)
+	}
+	return joined
+}
+
+// Decision is the outcome of a collector's network commands, which its nodes replicate. The zero value precedes every command.
+type Decision struct {
+	Version VersionVector `cbor:"version"`
+	// Chain is the one that the latest command has installed.
+	Chain network.Chain `cbor:"chain"`
+	// Endorsed is the successor that the collector has endorsed last, or nil.
+	Endorsed *network.Generation `cbor:"endorsed"`
+	// IsWithdrawn is set from a withdrawal of Endorsed until the tally has confirmed that it came in time.
+	IsWithdrawn bool `cbor:"withdrawn"`
+}
+
+// Advance returns d with the version of a further command at the node in slot.
+func (d Decision) Advance(slot int) Decision {
+	d.Version = d.Version.join(nil)
+	d.Version[int64(slot)]++
+	return d
+}
+
+// Endorses reports whether the collector's endorsement of successor stands.
+func (d Decision) Endorses(successor *network.Generation) bool {
+	return !d.IsWithdrawn && d.Endorsed.IsSameProposal(successor)
+}
+
+// ExtendsChain reports whether Endorsed, withdrawn or not, is a successor of the latest generation of chain.
+func (d Decision) ExtendsChain(chain network.Chain) bool {
+	return d.Endorsed != nil && d.Endorsed.Previous == chain.GetLatest().ComputeDigest()
+}
+
+// FindPending returns the successor of chain whose endorsement stands, or nil.
+func (d Decision) FindPending(chain network.Chain) *network.Generation {
+	if d.IsWithdrawn || !d.ExtendsChain(chain) {
+		return nil
+	}
+	return d.Endorsed
+}
+
+// Merge returns the later of two decisions. If neither includes the other, each may be a withdrawal, so the result has only
+// what both have.
+func (d Decision) Merge(other Decision) Decision {
+	includesOther := d.Version.Includes(other.Version)
+	isIncluded := other.Version.Includes(d.Version)
+	switch {
+	case len(other.Chain) == 0, includesOther && !isIncluded:
+		return d
+	case len(d.Chain) == 0, isIncluded && !includesOther:
+		return other
+	}
+	// Both nodes must choose the same addresses.
+	if bytes.Compare(codec.Encode(d), codec.Encode(other)) < 0 {
+		return other.Merge(d)
+	}
+	merged := Decision{
+		Version:  d.Version.join(other.Version),
+		Chain:    d.Chain[:d.Chain.CountCommonGenerations(other.Chain)],
+		Endorsed: cmp.Or(d.Endorsed, other.Endorsed),
+	}
+	isEndorsedByBoth := d.Endorses(merged.Endorsed) && other.Endorses(merged.Endorsed)
+	merged.IsWithdrawn = merged.Endorsed != nil && !isEndorsedByBoth
+	return merged
+}
+
+// Record is what a collector's node stores beside its network file.
+type Record struct {
+	Decision Decision `cbor:"decision"`
+	// Committed is the chain with each committed successor in the form that its endorsements cover. An edit of an address in
+	// the network file invalidates those there.
+	Committed network.Chain `cbor:"committed"`
+}
