@@ -11,5 +11,5 @@ func TestKeeperSignsNoNewDraftWithoutOverflowWords(t *testing.T) {
 	nodetest.RequireRefusal(t, f.requestRoundKey(roundID), "")
 	descriptor := f.DraftDescriptor(t, roundID)
 	descriptor.Version = 2
-	nodetest.RequireRefusal(t, f.sendRequest(f.buildDescribeRequest(descriptor)), "has format version 2, expected 3")
+	nodetest.RequireRefusal(t, f.sendRequest(f.buildDescribeRequest(descriptor)), "has format version 2, expected 4")
 }
