@@ -22,14 +22,14 @@ type layer struct{ name, packages, importableLayers string }
 // layers is ordered from the bottom. The roles can import neither each other nor the system layer. Only the programs
 // can import the server, which keeps it out of the relay's trusted code.
 var layers = []layer{
-	{"primitives", "codec confine coverage identity noise parallel sketch stream textfile tick unixsocket vector", ""},
-	{"definitions", "event measurement network privacy roster", "primitives definitions"},
+	{"primitives", "codec confine coverage identity noise parallel sketch stream textfile unixsocket vector", ""},
+	{"definitions", "event measurement network privacy roster succession", "primitives definitions"},
 	{"protocol", "keyshare ledger/clock mask node protocol", "primitives definitions protocol"},
 	{"evidence", "failover grant ledger register", "primitives definitions protocol"},
 	{"roles", "keeper relay tally", "primitives definitions protocol evidence"},
-	{"system", "approval config runfile storage stream/bootclock stream/runfile transport transport/wire worker", "primitives definitions protocol system"},
+	{"system", "approval config storage stream/bootclock stream/runfile stream/sender transport transport/wire worker", "primitives definitions protocol system"},
 	{"server", "transport/peerserver", "primitives definitions protocol system"},
-	{"tools", "admin backup client estimate logfile migrate plan results status web", "primitives definitions protocol evidence system tools"},
+	{"tools", "admin backup client control estimate installed logfile migrate plan results status web", "primitives definitions protocol evidence system tools"},
 	{"programs", "cmd/kalcount daemon", "primitives definitions protocol evidence roles system server tools programs"},
 }
 
