@@ -58,7 +58,7 @@ func (f *fixture) describeTopUp(t *testing.T, result *protocol.Result, keeperInd
 func TestSingleBallotAndTopUpAreUnreadable(t *testing.T) {
 	t.Parallel()
 	f := startNetwork(t, harness.Options{
-		RelayCount: 8, KeeperNodeCount: keeperNodeCount, PublishTimeout: 2 * time.Minute,
+		RelayCount: 8, KeeperCount: minKeeperCountWithPause, KeeperNodeCount: keeperNodeCount, PublishTimeout: 2 * time.Minute,
 		Measurement: strings.Replace(measurementText, "[privacy]", "[privacy]\nnoise_fraction = 1\nmin_included_fraction = 0.85", 1),
 	})
 	probes, keys, included := f.probeKeepers(t), f.readRoundKeys(t), f.relays[:len(f.relays)-1]

@@ -110,7 +110,9 @@ func restartNode(t *testing.T, node *harness.Node) {
 
 func TestKeeperAfterVoteAndTallyDisk(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, 2*time.Minute, 1)
+	f := startNetwork(t, harness.Options{
+		RelayCount: relayCount, KeeperCount: minKeeperCountWithPause, Measurement: measurementText, PublishTimeout: 2 * time.Minute,
+	})
 	probes := f.probeKeepers(t)
 	restartNode(t, f.Keepers[1])
 	probes[1].expectConfined(t, "after a restart during the round", probes[1].keyForms)

@@ -1,6 +1,7 @@
 package erasure
 
 import (
+	"cmp"
 	"os/exec"
 	"slices"
 	"testing"
@@ -59,14 +60,19 @@ type relay struct {
 // relayCount is the least that a roster allows.
 const relayCount = 4
 
+// minKeeperCountWithPause leaves a majority to store the draft set while one keeper is paused.
+const minKeeperCountWithPause = 3
+
 func startFixture(t *testing.T, publishTimeout time.Duration, keeperNodeCount int) *fixture {
 	return startNetwork(t, harness.Options{RelayCount: relayCount, KeeperNodeCount: keeperNodeCount, Measurement: measurementText, PublishTimeout: publishTimeout})
 }
 
-// startNetwork sets the number of keepers, the round's duration and the grace period in options.
+// startNetwork sets the default number of keepers, the round's duration and the grace period in options.
 func startNetwork(t *testing.T, options harness.Options) *fixture {
 	requirePtraceCapability(t)
-	options.KeeperCount, options.RoundDuration, options.ReportGrace = 2, 6*time.Second, time.Second
+	options.KeeperCount = cmp.Or(options.KeeperCount, 2)
+	options.RoundDuration = 6 * time.Second
+	options.ReportGrace = time.Second
 	options.HasDaemons = true
 	f := &fixture{Network: harness.NewNetwork(t, options)}
 	for _, collector := range f.ListCollectors() {
