@@ -12,6 +12,9 @@ import (
 // minHonestRelayCount is the least number of included relays of a segment beyond those that may collude.
 const minHonestRelayCount = 3
 
+// firstQuorumFormat is the first format of results that must include Threshold.QuorumCount relays.
+const firstQuorumFormat = 4
+
 var (
 	// ErrRosterTooSmall reports a roster that cannot publish even if every relay reports.
 	ErrRosterTooSmall = errors.New("roster is too small to publish")
@@ -28,7 +31,9 @@ type Threshold struct {
 	ColludingCount int
 	// FractionCount is min_included_fraction, or for a role min_role_fraction, of the listed relays.
 	FractionCount int
-	// MinIncludedCount is the greater of FractionCount and ColludingCount + 3.
+	// QuorumCount is the least size at which any two sets share a relay that does not collude. It is 0 for a role.
+	QuorumCount int
+	// MinIncludedCount is the greatest of FractionCount, QuorumCount and ColludingCount + 3.
 	MinIncludedCount int
 	// TargetCount is the greater of noise_fraction of the listed relays and ColludingCount + 3. With fewer included
 	// relays, the collectors add noise.
@@ -38,18 +43,22 @@ type Threshold struct {
 // ComputeThresholds returns the threshold for all relays, followed by one for each role that a
 // statistic or distinct count names. It returns ErrRosterTooSmall if no set can be published.
 func ComputeThresholds(m *measurement.Measurement, r *roster.Roster) ([]Threshold, error) {
-	return computeThresholds(m, r, minHonestRelayCount)
+	return ComputeThresholdsOfFormat(firstQuorumFormat, m, r)
 }
 
-// ComputeUnsegmentedThresholds is ComputeThresholds for a result of format 1, in which all relays together needed
-// only one relay more than may collude.
-func ComputeUnsegmentedThresholds(m *measurement.Measurement, r *roster.Roster) ([]Threshold, error) {
-	return computeThresholds(m, r, 1)
-}
-
-func computeThresholds(m *measurement.Measurement, r *roster.Roster, minHonestCountOfAll int) ([]Threshold, error) {
+// ComputeThresholdsOfFormat is ComputeThresholds for a result of any format version.
+func ComputeThresholdsOfFormat(version int, m *measurement.Measurement, r *roster.Roster) ([]Threshold, error) {
 	operatorIndexes := IndexOperators(r)
-	thresholds := []Threshold{computeThreshold(m, r, operatorIndexes, 0, m.Privacy.MinIncludedFraction, minHonestCountOfAll)}
+	minHonestCountOfAll := minHonestRelayCount
+	if version == 1 {
+		minHonestCountOfAll = 1
+	}
+	all := computeThreshold(m, r, operatorIndexes, 0, m.Privacy.MinIncludedFraction, minHonestCountOfAll)
+	if version >= firstQuorumFormat {
+		all.QuorumCount = (all.ListedCount+all.ColludingCount)/2 + 1
+		all.MinIncludedCount = max(all.MinIncludedCount, all.QuorumCount)
+	}
+	thresholds := []Threshold{all}
 	for remaining := m.CollectNamedRoles(); remaining != 0; remaining &= remaining - 1 {
 		thresholds = append(thresholds, computeThreshold(m, r, operatorIndexes, remaining&-remaining, m.Privacy.MinRoleFraction, minHonestRelayCount))
 	}
@@ -108,6 +117,8 @@ func DescribeGroup(role roster.Role) string {
 // describeMinimum names the rule that determines MinIncludedCount.
 func (t Threshold) describeMinimum(m *measurement.Measurement) string {
 	switch {
+	case t.QuorumCount > max(t.FractionCount, t.ColludingCount+minHonestRelayCount):
+		return fmt.Sprintf("at least %d (more than half of the listed relays plus the %d that may collude)", t.QuorumCount, t.ColludingCount)
 	case t.MinIncludedCount > t.FractionCount:
 		return fmt.Sprintf("at least %d (%d more than the %d that may collude: max_colluding_fraction %s or the largest operator)",
 			t.MinIncludedCount, t.MinIncludedCount-t.ColludingCount, t.ColludingCount, m.Privacy.MaxColludingFraction)

@@ -50,7 +50,8 @@ func TestCheckIncludedAtEachBoundary(t *testing.T) {
 		startIndex, maxAbsentCount int
 		expectedText               string
 	}{
-		"all relays":            {newRoster(6500, 1500), 2000, 2600, "3899 of 6500 relays, expected at least 3900 (min_included_fraction 0.6)"},
+		"all relays":            {newRoster(6500, 1500), 2000, 2405, "4094 of 6500 relays, expected at least 4095 (min_included_fraction 0.63)"},
+		"quorum":                {mergeOperators(newRoster(100, 20), 20, 60), 50, 29, "70 of 100 relays, expected at least 71 (more than half"},
 		"collusion of all":      {mergeOperators(newRoster(100, 20), 20, 90), 50, 27, "72 of 100 relays, expected at least 73 (3 more than the 70 that may collude"},
 		"role fraction":         {newRoster(100, 20), 0, 8, "11 of 20 exit relays, expected at least 12 (min_role_fraction 0.6)"},
 		"role collusion":        {newRoster(100, 5), 0, 0, "4 of 5 exit relays, expected at least 5 (3 more than the 2 that may collude"},

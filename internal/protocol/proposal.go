@@ -116,11 +116,7 @@ func (r *Round) GetThresholds(relays *roster.Roster) ([]privacy.Threshold, error
 	cached := r.thresholds.Load()
 	if cached == nil || cached.relays.Value() != relays {
 		cached = &cachedThresholds{relays: weak.Make(relays)}
-		computeThresholds := privacy.ComputeThresholds
-		if !r.IsCurrentVersion() {
-			computeThresholds = privacy.ComputeUnsegmentedThresholds
-		}
-		cached.thresholds, cached.err = computeThresholds(&r.Measurement, relays)
+		cached.thresholds, cached.err = privacy.ComputeThresholdsOfFormat(r.GetFormatVersion(), &r.Measurement, relays)
 		r.thresholds.Store(cached)
 	}
 	return cached.thresholds, cached.err

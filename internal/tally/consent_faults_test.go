@@ -196,11 +196,9 @@ func TestRelaysThatConsentTwiceGetNoHonestRelayIntoTwoSums(t *testing.T) {
 }
 
 func TestRelaysThatConsentTwiceGetNoSumsOfDisjointSets(t *testing.T) {
-	var violation error
-	if count := countSumsWithCollusion(t, 0x1f); count > 1 {
-		violation = fmt.Errorf("the keepers have %d masked sums of one round", count)
+	if count := countSumsWithCollusion(t, 0x1f); count > 0 {
+		t.Errorf("the keepers have %d masked sums of sets that share no honest relay, expected none", count)
 	}
-	knownissue.ExpectFailure(t, "disjoint-sets-give-two-sums", violation)
 }
 
 func TestStatusNamesAnEndedRoundThatTheRelayDoesNotHold(t *testing.T) {

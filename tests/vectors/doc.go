@@ -2,6 +2,6 @@
 //
 //	go test ./tests/vectors -update
 //
-// rewrites the files of version 3. Their encapsulations are random, so each update changes all of them. The files of
-// versions 1 and 2 never change.
+// rewrites the files of version 4. Their encapsulations are random, so each update changes all of them. The files of
+// versions 1 to 3 never change.
 package vectors

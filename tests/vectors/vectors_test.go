@@ -24,12 +24,13 @@ import (
 )
 
 const (
-	directory         = "../../testdata/vectors/v3"
+	directory         = "../../testdata/vectors/v4"
+	version3Directory = "../../testdata/vectors/v3"
 	version2Directory = "../../testdata/vectors/v2"
 	version1Directory = "../../testdata/vectors/v1"
 )
 
-var shouldUpdate = flag.Bool("update", false, "rewrite testdata/vectors/v3")
+var shouldUpdate = flag.Bool("update", false, "rewrite testdata/vectors/v4")
 
 // causeByFailure maps the name of each check to a part of the product's error for it.
 var causeByFailure = map[string]string{
@@ -43,7 +44,7 @@ func TestVectors(t *testing.T) {
 	if *shouldUpdate {
 		writeVectors(t)
 	}
-	for _, directory := range []string{version2Directory, directory} {
+	for _, directory := range []string{version2Directory, version3Directory, directory} {
 		t.Run(filepath.Base(directory), func(t *testing.T) { checkVectors(t, directory) })
 	}
 }

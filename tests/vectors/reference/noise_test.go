@@ -59,6 +59,8 @@ func (r *round) describeGroup(result object, role int64) (g group) {
 		g.minIncludedCount = max(computeShare("min_role_fraction"), g.colludingCount+3)
 	case r.version == 1:
 		g.minIncludedCount = computeShare("min_included_fraction")
+	case r.version >= 4:
+		g.minIncludedCount = max(computeShare("min_included_fraction"), g.colludingCount+3, (g.listedCount+g.colludingCount)/2+1)
 	default:
 		g.minIncludedCount = max(computeShare("min_included_fraction"), g.colludingCount+3)
 	}

@@ -31,7 +31,7 @@ func loadFixture(version string) *fixture {
 }
 
 func TestEveryVersion(t *testing.T) {
-	for _, version := range []string{"v1", "v2", "v3"} {
+	for _, version := range []string{"v1", "v2", "v3", "v4"} {
 		f := loadFixture(version)
 		t.Run(version+"/masks", f.checkMasks)
 		t.Run(version+"/signatures", f.checkSignatures)

@@ -10,7 +10,7 @@ import (
 func findResultFailure(generations []Generation, data []byte) string {
 	result := decodeObject(data)
 	r, proposal := parseRound(generations, getField[[]byte](result, "descriptor", "body")), getField[object](result, "proposal")
-	if getField[int64](result, "version") != r.version || r.version > 3 {
+	if getField[int64](result, "version") != r.version || r.version > 4 {
 		return "version"
 	}
 	for index := range r.listCollectors() {
