@@ -56,6 +56,20 @@ func (l *Ledger) GetRun() protocol.NodeRun {
 	return protocol.NodeRun{Slot: l.env.NodeIndex, ID: l.runID}
 }
 
+// ListRunIDs returns the ID of this run, and of the latest known run in each other of the first slotCount slots.
+func (l *Ledger) ListRunIDs(slotCount int) []uint64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	ids := []uint64{l.runID}
+	for _, p := range l.peersByCollector[l.env.Key.Public()] {
+		if p.Slot < slotCount && p.holder.runID != 0 {
+			ids = append(ids, p.holder.runID)
+		}
+	}
+	slices.Sort(ids)
+	return ids
+}
+
 // AdmitSibling calls done with nil if sender, a run of this collector, holds its slot. The code of a refusal is Conflict if
 // another run does, and Unavailable if that is still unknown after maxAdmissionDelay.
 func (l *Ledger) AdmitSibling(sender protocol.NodeRun, done func(*protocol.Refusal)) {

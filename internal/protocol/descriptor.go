@@ -44,6 +44,8 @@ type Descriptor struct {
 	// The round runs on the tally's first TallyNodeCount slots. ShardCount is a multiple of it. Protocol 1 has neither.
 	TallyNodeCount int `cbor:"tally_node_count,omitempty"`
 	ShardCount     int `cbor:"shard_count,omitempty"`
+	// TallyRuns has the NodeRun.ID of each process of a replicated tally that the drafting node knew. It is empty before format 4.
+	TallyRuns []uint64 `cbor:"tally_runs,omitempty"`
 	// Each version rises by one when its file changes. Both are 0 before format 4.
 	MeasurementVersion uint64 `cbor:"measurement_version,omitempty"`
 	RosterVersion      uint64 `cbor:"roster_version,omitempty"`
@@ -113,6 +115,9 @@ func (r *Round) validate() error {
 	}
 	if err := r.validateShards(); err != nil {
 		return err
+	}
+	if len(r.TallyRuns) > r.TallyNodeCount || len(r.TallyRuns) > 0 && r.Version < FormatVersion {
+		return fmt.Errorf("%d tally_runs for %d nodes in format version %d", len(r.TallyRuns), r.TallyNodeCount, r.GetFormatVersion())
 	}
 	if r.Revision < 1 {
 		return fmt.Errorf("revision is %d, expected at least 1", r.Revision)

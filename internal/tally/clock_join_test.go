@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/protocol"
-	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
 func TestNodesWhoseClocksAreAllAheadJoinNewRoundsWithOnePeer(t *testing.T) {
@@ -24,8 +23,9 @@ func TestNodesWhoseClocksAreAllAheadJoinNewRoundsWithOnePeer(t *testing.T) {
 		}
 		return nil
 	}
-	if err := sendFirstReport(0); err != nil {
-		t.Fatal(err)
+	for _, clockOffset := range []time.Duration{0, time.Hour} {
+		if err := sendFirstReport(clockOffset); err != nil {
+			t.Error(err)
+		}
 	}
-	knownissue.ExpectFailure(t, "tally-clock-ahead-blocks-join", sendFirstReport(time.Hour))
 }

@@ -72,7 +72,7 @@ func (t *Tally) listUnfinishedDrafts(drafts *register.Register, earliest time.Ti
 }
 
 // registerDraft calls done with the draft that the tally signs for the round of offered. That is an earlier draft of any node
-// if it differs only in its random salts, or in keys that no keeper has refused: two nodes that describe at once can get different
+// if it differs only in its salts and runs, or in keys that no keeper has refused: two nodes that describe at once can get different
 // keys, and a needless revision costs the round if it spreads late. Otherwise it is offered, with a revision above every earlier one.
 func (t *Tally) registerDraft(drafts *register.Register, offered *protocol.Descriptor, refusedDraft codec.Digest, done func(*protocol.Descriptor, error)) {
 	var chosen protocol.Descriptor
@@ -82,6 +82,7 @@ func (t *Tally) registerDraft(drafts *register.Register, offered *protocol.Descr
 		if index := slices.IndexFunc(known, func(draft protocol.Descriptor) bool { return draft.Round == offered.Round }); index >= 0 {
 			earlier := known[index]
 			chosen.Revision, chosen.Sketches = max(offered.Revision, earlier.Revision), earlier.Sketches
+			chosen.TallyRuns = earlier.TallyRuns
 			earlierDigest := codec.HashValue(&earlier)
 			if earlierDigest != refusedDraft && len(earlier.RoundKeys) == len(offered.RoundKeys) {
 				chosen.RoundKeys = earlier.RoundKeys

@@ -1,6 +1,7 @@
 package tally
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/protocol"
@@ -45,9 +46,10 @@ func precedesUpdates(instant time.Time, round *protocol.Round) bool {
 }
 
 // isRunOlderThan reports whether this process has run since before the round's registers could change, so that no earlier
-// one has voted in them.
+// one has voted in them. The descriptor's digest names them, so a run that it lists precedes them whatever the clocks say.
 func (t *Tally) isRunOlderThan(round *protocol.Round) bool {
-	return precedesUpdates(t.readLaterClock().Add(-t.env.GetUptime()), round)
+	isListed := slices.Contains(round.TallyRuns, t.ledger.GetRun().ID)
+	return isListed || precedesUpdates(t.readLaterClock().Add(-t.env.GetUptime()), round)
 }
 
 // getPartialJoinTime returns the last instant at which nodes that are back must still publish round.
