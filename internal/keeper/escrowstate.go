@@ -183,18 +183,20 @@ func (k *Keeper) recordEscrowKeys(slot int, set *protocol.EscrowKeySet) {
 
 // updateEscrowState follows the replicas and the siblings' statuses. The caller holds decisionMutex.
 func (k *Keeper) updateEscrowState(alarm *node.Alarm) {
-	if k.expireEscrowKeys(alarm); !k.splitsKeys() {
-		return
-	}
-	// Keys that no sibling hears of would displace the one that they use.
-	if len(k.escrow.ownKeys.Load().Keys) == 0 || slices.ContainsFunc(k.listSiblings(), func(status ledger.PeerStatus) bool { return status.IsReachable }) {
-		k.ensureEscrowKeys()
-	}
+	k.expireEscrowKeys(alarm)
 	for _, status := range k.listSiblings() {
 		if set := status.Keeper.EscrowKeys; status.IsReachable && set != k.escrow.statusKeys[status.Slot] {
 			k.escrow.statusKeys[status.Slot] = set
 			k.recordEscrowKeys(status.Slot, set)
 		}
+	}
+	k.updateGrowth()
+	if !k.splitsKeys() {
+		return
+	}
+	// Keys that no sibling hears of would displace the one that they use.
+	if len(k.escrow.ownKeys.Load().Keys) == 0 || slices.ContainsFunc(k.listSiblings(), func(status ledger.PeerStatus) bool { return status.IsReachable }) {
+		k.ensureEscrowKeys()
 	}
 	// Without a round, the node may send no message for a long time.
 	if len(k.replicas) == 0 {

@@ -1,12 +1,10 @@
 package keeper_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/node/nodetest"
-	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
 func TestNodesAddedToTheNetworkFileSplitNoKeyWithoutFirstNode(t *testing.T) {
@@ -49,10 +47,8 @@ func TestAddedNodeThatHasAnsweredOneSiblingObtainsItsShare(t *testing.T) {
 	}
 }
 
-func TestAddedNodeThatIsCutOffAtItsFirstStartObtainsItsShare(t *testing.T) {
-	var violation error
+func TestAddedNodeThatIsCutOffAtItsFirstStartCostsNoRound(t *testing.T) {
 	if !canVoteAfterAbsencesInTurn(t, 0) {
-		violation = errors.New("nodes 0 and 1 run with their disks, and do not vote")
+		t.Error("nodes 0 and 1 run with their disks, and do not vote")
 	}
-	knownissue.ExpectFailure(t, "added-node-misses-its-share", violation)
 }

@@ -54,8 +54,9 @@ type Keeper struct {
 
 	wasClockConfirmed atomic.Bool
 	// pollCount is the number of SyncRequests and ReplicaRequests that have reached this process.
-	pollCount       atomic.Uint64
-	firstSplitRound atomic.Int64
+	pollCount        atomic.Uint64
+	firstSplitRound  atomic.Int64
+	awaitsAddedNodes atomic.Bool
 }
 
 // New restores a node from its store. It erases every round key that has been used.
@@ -69,6 +70,7 @@ func New(env *node.Environment, keys node.RoundKeys) *Keeper {
 	k.ledger = ledger.Open(&guarded)
 	k.env = k.ledger.GetEnvironment()
 	k.restoreFirstSplitRound()
+	k.updateGrowth()
 	k.restoreReplicas()
 	k.restoreAgreements()
 	k.restoreDeadlines()

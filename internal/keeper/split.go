@@ -15,8 +15,19 @@ const firstSplitRoundName = "first-split-round"
 
 // splitsKeys reports whether this node holds a share of each key of a new round.
 func (k *Keeper) splitsKeys() bool {
-	return len(k.ledger.ListOwnNodes()) >= keyshare.NodeCount && k.env.NodeIndex < keyshare.NodeCount
+	return len(k.ledger.ListOwnNodes()) >= keyshare.NodeCount && k.env.NodeIndex < keyshare.NodeCount && !k.awaitsAddedNodes.Load()
 }
+
+// updateGrowth keeps a keeper that has run on slot 0 alone there, until both added nodes have announced an escrow key. A node
+// without one could not get its share from a single sibling. An own escrow key shows that the growth is complete, also after
+// the loss of the state directory. The caller holds decisionMutex.
+func (k *Keeper) updateGrowth() {
+	known := &k.escrow.state.KeySets
+	hasGrown := k.getFirstSplitRound() != 0 || k.escrow.ownKeys.Load().Version > 0 || known[1] != nil && known[2] != nil
+	k.awaitsAddedNodes.Store(k.env.NodeIndex == 0 && !hasGrown && k.holdsAnyWholeKey())
+}
+
+func (k *Keeper) holdsAnyWholeKey() bool { return slices.ContainsFunc(k.listKeys(), heldKey.isWhole) }
 
 // getFirstSplitRound returns the earliest announcement of slot 0 that this node has heard of, or 0.
 func (k *Keeper) getFirstSplitRound() protocol.RoundID {
@@ -33,7 +44,8 @@ func (k *Keeper) restoreFirstSplitRound() {
 // The caller holds decisionMutex.
 func (k *Keeper) updateFirstSplitRound() {
 	known := []protocol.RoundID{k.getFirstSplitRound()}
-	if k.env.NodeIndex == 0 && k.splitsKeys() {
+	isGrowthStored := k.escrow.ownKeys.Load().Version > 0 || !k.holdsAnyWholeKey()
+	if k.env.NodeIndex == 0 && k.splitsKeys() && isGrowthStored {
 		known = append(known, k.findLastWholeKeyRound()+1)
 	}
 	for _, status := range k.listSiblings() {
