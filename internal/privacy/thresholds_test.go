@@ -52,7 +52,7 @@ func TestCheckIncludedAtEachBoundary(t *testing.T) {
 	}{
 		"all relays":            {newRoster(6500, 1500), 2000, 2405, "4094 of 6500 relays, expected at least 4095 (min_included_fraction 0.63)"},
 		"quorum":                {mergeOperators(newRoster(100, 20), 20, 60), 50, 29, "70 of 100 relays, expected at least 71 (more than half"},
-		"collusion of all":      {mergeOperators(newRoster(100, 20), 20, 90), 50, 27, "72 of 100 relays, expected at least 73 (3 more than the 70 that may collude"},
+		"collusion of all":      {mergeOperators(newRoster(100, 20), 20, 90), 50, 14, "85 of 100 relays, expected at least 86 (more than half of the listed relays plus the 70"},
 		"role fraction":         {newRoster(100, 20), 0, 8, "11 of 20 exit relays, expected at least 12 (min_role_fraction 0.6)"},
 		"role collusion":        {newRoster(100, 5), 0, 0, "4 of 5 exit relays, expected at least 5 (3 more than the 2 that may collude"},
 		"role largest operator": {mergeOperators(newRoster(100, 20), 8, 22), 0, 5, "expected at least 15 (3 more than the 12 that may collude"},
@@ -118,5 +118,14 @@ func BenchmarkCheckIncluded(b *testing.B) {
 				}
 			}
 		})
+	}
+}
+
+func TestEarlierFormatsKeepTheirThresholds(t *testing.T) {
+	for version, expected := range map[int]int{1: 71, 2: 73, 3: 73, 4: 86} {
+		thresholds, err := ComputeThresholdsOfFormat(version, measurement.Default(), mergeOperators(newRoster(100, 20), 20, 90))
+		if err != nil || thresholds[0].MinIncludedCount != expected {
+			t.Errorf("format %d has the thresholds %+v and the error %v, expected %d relays", version, thresholds, err, expected)
+		}
 	}
 }

@@ -82,7 +82,7 @@ func (r *Relay) retryWrites() {
 // adviseOnStorage says what an operator can do about a storage error.
 func (r *Relay) adviseOnStorage() string {
 	if file := &r.consents.file; file.needsRetry() || file.isStalled(r.env.GetUptime()) {
-		return "Free space or repair the disk, or else stop this relay: it cannot store its consent, which a round's result may need."
+		return "Free space or repair the disk: this relay cannot store its consent, which a round's result may need."
 	}
 	return "Free space or repair the disk. Until then, a restart costs the round."
 }

@@ -2,7 +2,6 @@ package tally_test
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -225,4 +224,16 @@ func TestTallyAsksForTheConsentOfARelayThatDoesNotHoldTheRound(t *testing.T) {
 	if actual := listRoundStatuses(); len(actual) > 0 {
 		t.Errorf("the rounds of the status are %+v after the result, expected none", actual)
 	}
+}
+
+// The relays that can store a consent are exactly the required 6 of 8.
+func TestReportsOfRelaysThatCannotConsentCostNoRound(t *testing.T) {
+	f := newLowThresholdFixture(t)
+	thresholds, err := f.round.GetThresholds(f.Roster)
+	if err != nil || thresholds[0].MinIncludedCount != 6 {
+		t.Fatalf("the thresholds are %+v with the error %v, expected 6 required relays", thresholds, err)
+	}
+	f.silentRelays = 0xc0
+	f.sendReports(allRelays)
+	f.requireTotal(allRelays)
 }

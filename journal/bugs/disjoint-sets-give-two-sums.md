@@ -1,4 +1,4 @@
-# Open: two sets with only colluding relays in common can both be proposed
+# Two sets with only colluding relays in common can both be proposed
 
 **Found by** a model, with the model of [the consent](second-proposal-from-concurrent-tally.md).
 
@@ -7,8 +7,12 @@ Each sum has its own slices and top-up. The counters keep their guarantee, becau
 
 **Cause.** A set below the quorum is signed with the consent of all its relays.
 
-**Two executions.** Each run sees the same as a single tally whose other 40% of relays are missing, for which the manual promises a result.
+**Two executions.** Each run sees the same as a single tally whose other 40% of relays are missing. So no rule both publishes that round and prevents the second sum.
 
-**Cost of the remedy.** Requiring more than (n + c) / 2 consents of every set closes it, and loses each round in which 37.5% of the relays do not run. So does a `min_included_fraction` above (1 + `max_colluding_fraction`) / 2, such as the default of 0.85.
+**Fix.** From format 4, a result includes more than (n + c) / 2 relays, whatever `min_included_fraction` says. Any two sets then share an honest relay. The shipped value is 0.63, and the consent's quorum falls from 66 to 63 of 100.
 
-**Test.** `TestRelaysThatConsentTwiceGetNoSumsOfDisjointSets`, expected to fail.
+**Not chosen.** Only shipping 0.63, with a warning for lower values, leaves small rosters and large operators open: c is rounded up, and is at least the largest operator.
+
+**Cost.** 37% of the relays may be missing instead of 40%.
+
+**Test.** `TestRelaysThatConsentTwiceGetNoSumsOfDisjointSets`, `TestConsentModelIsolatesNoRelay`, `TestEarlierFormatsKeepTheirThresholds`.

@@ -1,4 +1,4 @@
-# Open: a relay that cannot store its consent still reports, and can cost rounds
+# A relay that cannot store its consent still reports, and can cost rounds
 
 **Found by** an independent model, testing the closing of rounds under disk faults. This remains after [the fix for a full disk](full-relay-disk-loses-rounds.md).
 
@@ -9,9 +9,9 @@ After the first failed consent, the relay's `status` says to repair the disk or 
 
 **Failed attempt.** The relay withheld its reports while an earlier round with its report had no result, and its consent for that round was unstored. That was undone, because it [lost rounds that had a quorum](withheld-reports-lose-every-round.md) and [confirmed events that it withheld](withheld-report-is-told-counted.md).
 
-**Remedies.** These were not built. Showing an unstored consent allows a second one after a restart. Withholding the report excludes every relay with such a disk, also in the usual case of a quorum, which `TestRelayCountsAndReportsWhileItsDiskIsStalled` forbids.
-A protocol change is left to try: the relay marks its report, and the tally takes a marked one only once a quorum can consent.
+**Not chosen.** Showing an unstored consent allows a second one after a restart. Withholding the report excludes every relay with such a disk, also in the usual case of a quorum.
+The design had the relay mark its report, and the tally take a marked one only once a quorum can consent.
 
-**Cost.** None, since no fix is in place.
+**Fix.** The [fix for disjoint sets](disjoint-sets-give-two-sums.md) made that needless: the required count is now at least the quorum. If the other relays could publish without this one, they are a quorum, and publish with it. Otherwise the round is lost with or without its report.
 
-**Test.** `TestRelayWithAReadOnlyDiskReportsOnlyIfItCanConsent`, expected to fail.
+**Test.** `TestReportsOfRelaysThatCannotConsentCostNoRound`, `TestRelayWithAReadOnlyDiskReportsAndShowsNoConsent`.

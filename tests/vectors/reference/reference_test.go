@@ -91,7 +91,7 @@ func (f *fixture) checkMasks(t *testing.T) {
 		checkBytes(t, "seed", seed, expected.Seed)
 		share := expandSeed(seed, len(report))
 		checkBytes(t, "expansion", share, expected.Expansion)
-		if residue := r.parseVector(share, roles).computeResidue(); !slices.Equal(residue[:max(r.version, 2)], readWords(expected.Residue)) {
+		if residue := r.parseVector(share, roles).computeResidue(); !slices.Equal(residue[:min(max(r.version, 2), 3)], readWords(expected.Residue)) {
 			t.Errorf("%s: residue is %x, expected the words of %x", expected.Comment, residue, expected.Residue)
 		}
 		unmasked.subtractVector(share)
