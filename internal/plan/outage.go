@@ -8,13 +8,15 @@ import (
 )
 
 // outagePercents lists the shares of missing relays that a plan predicts.
-var outagePercents = []int{0, 3, 10, 15, 30, 40}
+var outagePercents = []int{0, 3, 10, 15, 30, 37, 40}
 
 // Outages predicts rounds in which the same share of every role is missing.
 type Outages struct {
 	// KeeperCount matters because each keeper and the tally add the noise of missing relays.
-	KeeperCount int      `json:"keeper_count"`
-	Rows        []Outage `json:"rows"`
+	KeeperCount int `json:"keeper_count"`
+	// ConsentQuorum is the number of listed relays that must still run when the round closes.
+	ConsentQuorum int      `json:"consent_quorum"`
+	Rows          []Outage `json:"rows"`
 }
 
 // Outage is one such round. Only a round that is published has figures.
@@ -29,7 +31,7 @@ type Outage struct {
 }
 
 func predictOutages(m *measurement.Measurement, parameters privacy.Parameters, thresholds []privacy.Threshold, keeperCount int) *Outages {
-	outages := &Outages{KeeperCount: keeperCount}
+	outages := &Outages{KeeperCount: keeperCount, ConsentQuorum: thresholds[0].QuorumCount}
 	for _, percent := range outagePercents {
 		row := Outage{MissingFraction: float64(percent) / 100, IsPublished: true}
 		var includedCounts privacy.SliceCounts

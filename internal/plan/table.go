@@ -94,6 +94,7 @@ func (p *Plan) writeThresholds(table io.Writer) {
 		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\t%d\t%d\n", t.Group, t.ListedCount, t.ColludingCount, t.MinIncludedCount,
 			t.ListedCount-t.MinIncludedCount, t.TargetCount, t.SegmentBytes)
 	}
+	fmt.Fprintf(table, "The consent's quorum is %d relays, which must still run when the round closes.\n", p.Outages.ConsentQuorum)
 }
 
 func (p *Plan) writeOutages(table io.Writer) {
