@@ -24,7 +24,15 @@ func (k *Keeper) splitsKeys() bool {
 func (k *Keeper) updateGrowth() {
 	known := &k.escrow.state.KeySets
 	hasGrown := k.getFirstSplitRound() != 0 || k.escrow.ownKeys.Load().Version > 0 || known[1] != nil && known[2] != nil
-	k.awaitsAddedNodes.Store(k.env.NodeIndex == 0 && !hasGrown && k.holdsAnyWholeKey())
+	if k.env.NodeIndex != 0 || hasGrown {
+		k.awaitsAddedNodes.Store(false)
+		return
+	}
+	// Until it has caught up, a restored node may lack the list of its siblings.
+	runsAlone := k.ledger.IsCaughtUp(protocol.RoundID(k.env.Now().Unix())) && len(k.ledger.ListOwnNodes()) < keyshare.NodeCount
+	if runsAlone || k.holdsAnyWholeKey() {
+		k.awaitsAddedNodes.Store(true)
+	}
 }
 
 func (k *Keeper) holdsAnyWholeKey() bool { return slices.ContainsFunc(k.listKeys(), heldKey.isWhole) }
