@@ -1,7 +1,6 @@
 package tally_test
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -10,7 +9,6 @@ import (
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
-	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
 // The keepers hide the first proposal. The next run's wall clock is before the round's end at its start.
@@ -130,8 +128,13 @@ func TestRestoredTallyWithoutReportsAdoptsItsProposalFromAKeeper(t *testing.T) {
 	f.requireTotal(allRelays)
 }
 
-// newLowThresholdFixture needs 5 of 8 relays, of which 2 may collude. Its quorum is 6.
+// newLowThresholdFixture needs 6 of 8 relays, of which 2 may collude. Its quorum is 6.
 func newLowThresholdFixture(t *testing.T) *fixture {
+	return newLowThresholdFixtureOfFormat(t, protocol.FormatVersion)
+}
+
+// newLowThresholdFixtureOfFormat can return a round from before an upgrade. In format 3, 5 of its 8 relays suffice.
+func newLowThresholdFixtureOfFormat(t *testing.T, version int) *fixture {
 	f := newFixture(t)
 	f.Measurement.Privacy.MinIncludedFraction, f.Measurement.Privacy.MinRoleFraction = "0.6", "0.6"
 	for index := range f.Measurement.Statistics {
@@ -141,7 +144,14 @@ func newLowThresholdFixture(t *testing.T) *fixture {
 		f.Measurement.Distincts[index].Role = 0
 	}
 	f.settings = f.BuildSettings()
-	f.restartTally()
+	f.startTally(f.runtime.Now())
+	if version != protocol.FormatVersion {
+		descriptor := f.DraftDescriptor(t, roundID)
+		descriptor.Version = version
+		descriptor.MeasurementVersion = 0
+		descriptor.RosterVersion = 0
+		assert.RequireNoError(t, f.tally.GetLedger().Merge(&protocol.Evidence{Round: roundID, Descriptor: &f.SignRound(t, descriptor).Signed}))
+	}
 	f.enrollAllRelays()
 	return f
 }
@@ -149,7 +159,7 @@ func newLowThresholdFixture(t *testing.T) *fixture {
 func TestSetBelowTheQuorumIsPublishedWithEnoughConsents(t *testing.T) {
 	for name, silentRelays := range map[string]uint8{"all included relays": 0xe0, "a quorum with excluded relays": 0x03} {
 		t.Run(name, func(t *testing.T) {
-			f := newLowThresholdFixture(t)
+			f := newLowThresholdFixtureOfFormat(t, 3)
 			f.sendReports(0x1f)
 			f.silentRelays = silentRelays
 			f.requireTotal(0x1f)
@@ -159,21 +169,28 @@ func TestSetBelowTheQuorumIsPublishedWithEnoughConsents(t *testing.T) {
 
 func TestRoundIsPublishedWhileTheSurvivingRelaysMeetTheThresholds(t *testing.T) {
 	f := newLowThresholdFixture(t)
+	f.sendReports(0x7f)
+	f.silentRelays = 0xc0
+	f.requireTotal(0x7f)
+}
+
+// The silent relays may have consented to the set of another run of the tally.
+func TestRoundIsLostIfFewerRelaysThanTheQuorumSurviveTheirReports(t *testing.T) {
+	f := newLowThresholdFixture(t)
 	f.sendReports(0x3f)
 	f.silentRelays = 0xe0
 	f.advanceTo(f.round.Times.GetExpiryTime().Add(time.Second))
-	var violation error
-	if f.readResult() == nil {
-		assert.ExpectText(t, f.tally.GetLedger().DescribeEntry(f.tally.GetLedger().Get(roundID)).Reason, "6 reported, 5 needed; consents: 1 missing")
-		violation = errors.New("the round is lost, although 6 reports are confirmed and 5 of their relays run")
+	evidence := f.tally.GetLedger()
+	assert.ExpectText(t, evidence.DescribeEntry(evidence.Get(roundID)).Reason, "6 reported, 6 needed; consents: 1 missing")
+	if len(f.proposals) > 0 {
+		t.Error("the tally has signed a proposal without a quorum")
 	}
-	knownissue.ExpectFailure(t, "vanished-relays-cost-round", violation)
 }
 
 // countSumsWithCollusion has relays 0 and 1 consent twice. Relays 2 to 4 consent to the set firstRelays. The tally then loses its
 // disk, and relays 5 to 7 report and consent with the colluding ones.
-func countSumsWithCollusion(t *testing.T, firstRelays uint8) int {
-	f := newLowThresholdFixture(t)
+func countSumsWithCollusion(t *testing.T, version int, firstRelays uint8) int {
+	f := newLowThresholdFixtureOfFormat(t, version)
 	reverted := f.store.Clone()
 	f.sendReports(firstRelays)
 	f.hideProposals()
@@ -188,14 +205,14 @@ func countSumsWithCollusion(t *testing.T, firstRelays uint8) int {
 
 func TestRelaysThatConsentTwiceGetNoHonestRelayIntoTwoSums(t *testing.T) {
 	for _, firstRelays := range []uint8{allRelays, 0x3f} {
-		if count := countSumsWithCollusion(t, firstRelays); count != 1 {
+		if count := countSumsWithCollusion(t, 3, firstRelays); count != 1 {
 			t.Errorf("the keepers have %d masked sums after the first set %#b, expected that of the second", count, firstRelays)
 		}
 	}
 }
 
 func TestRelaysThatConsentTwiceGetNoSumsOfDisjointSets(t *testing.T) {
-	if count := countSumsWithCollusion(t, 0x1f); count > 0 {
+	if count := countSumsWithCollusion(t, protocol.FormatVersion, 0x1f); count > 0 {
 		t.Errorf("the keepers have %d masked sums of sets that share no honest relay, expected none", count)
 	}
 }

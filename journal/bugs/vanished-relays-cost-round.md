@@ -1,4 +1,4 @@
-# Open: a round is lost if too many relays vanish between their reports and the consent
+# A round is lost if too many relays vanish between their reports and the consent
 
 **Found by** an independent model, testing [the relays' consent](second-proposal-from-concurrent-tally.md), whose cost this is.
 
@@ -12,4 +12,6 @@ A tally that loses its disks after some relays have consented, and cannot rebuil
 
 **Cost of the remedy.** That leak. A proposal without consent, just before the expiry, was built and [taken out](second-proposal-from-concurrent-tally.md).
 
-**Test.** `TestRoundIsPublishedWhileTheSurvivingRelaysMeetTheThresholds`, expected to fail. The simulation and the promise check excuse such a round only if the faults leave too few relays, and its reason says so.
+**What has changed.** The required count is now [at least the quorum](disjoint-sets-give-two-sums.md), so surviving relays that meet the thresholds always suffice. With fewer, the round is lost although its reports are confirmed, which is the limit that the two executions show.
+
+**Test.** `TestRoundIsPublishedWhileTheSurvivingRelaysMeetTheThresholds`, `TestRoundIsLostIfFewerRelaysThanTheQuorumSurviveTheirReports`. The simulation and the promise check excuse such a round only if the faults leave too few relays, and its reason says so.

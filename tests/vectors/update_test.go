@@ -110,6 +110,8 @@ func newGenerator(t *testing.T) *generator {
 	for index := range g.Roster.Relays {
 		g.Roster.Relays[index].Weight, g.Roster.Relays[index].Roles = 1<<(6*index), relayRoles[index]
 	}
+	g.Roster.Relays[0].SetWeights(func(role roster.Role) uint64 { return 1 + 100*uint64(role) })
+	g.Roster.UnlistedWeights = roster.RoleWeights{{Weight: 1 << 40}, {Role: roster.Exit, Weight: 1 << 39}}
 	g.Roster.Relays[3].Operator = g.Roster.Relays[0].Operator
 	g.Roster.Relays[7].Operator = g.Roster.Relays[6].Operator
 	descriptor := g.BuildRound(t, roundID).Descriptor
