@@ -18,7 +18,7 @@ const (
 	missingConsentMessage = "the proposal lacks the relays' consent"
 )
 
-// consentScenarios fail relays after their confirmed reports. The quorum is 6 of the 8 relays.
+// consentScenarios fail relays after their confirmed reports. The quorum is 5 of the 8 relays.
 var consentScenarios = []scenario{
 	newConsentScenario("consents_of_a_quorum", published, 0),
 	newConsentScenario("consents_await_a_crashed_relay", published, 1, fault{25, "relay-3", record.Kill, 25}),
@@ -30,27 +30,32 @@ var consentScenarios = []scenario{
 	newConsentScenario("consents_of_excluded_relays", expectExcluded(3, 4), 0, fault{5, "relay-3", record.Kill, 1}, fault{5, "relay-4", record.Kill, 1}),
 	newForgottenProposalScenario("proposal_forgotten_by_wipe", record.Wipe),
 	newForgottenProposalScenario("proposal_forgotten_by_rollback", record.Rollback),
-	// The draft lacks relay 3 and has 5 consents when the tally loses its disk. Relay 3 is the first to return.
+	// The draft lacks relay 3 and has 4 consents when the tally loses its disk. Relay 3 is the first to return.
 	newScenario("consents_outlive_the_tally", []expectation{expectExcluded(3)},
-		fault{19.5, "relay-3", record.Partition, 14.5}, fault{25, "relay-1", record.Partition, 14}, fault{25, "relay-2", record.Partition, 14}, fault{33, "tally", record.Wipe, 1},
+		fault{19.5, "relay-3", record.Partition, 14.5}, fault{25, "relay-1", record.Partition, 14}, fault{25, "relay-2", record.Partition, 14},
+		fault{25, "relay-4", record.Partition, 14}, fault{33, "tally", record.Wipe, 1},
 	),
 	newCutOffNodeScenario("consents_bypass_node_without_siblings", failNodes(23, "tally", record.SiblingPartition, 30, 2)),
 	newCutOffNodeScenario("consents_bypass_node_without_collectors", failNodes(23, "tally", record.CollectorPartition, 30, 1)),
 	newCutOffNodeScenario("consents_bypass_minority_of_each_collector", failEachCollector(23, 0, record.CollectorPartition, 30)),
 }
 
-// newCutOffNodeScenario has faults that cut off a node of the tally after the reports, while its relays still reach it. With two
+// newCutOffNodeScenario has faults that cut off a node of the tally after the reports, while its relays still reach it. With three
 // relays wiped, the quorum needs all others. The next round's reports would move them to another node at 40 s, but with the
 // default schedule a round has expired by then.
 func newCutOffNodeScenario(name string, faults []fault) scenario {
-	s := newReplicatedScenario(name, []expectation{published}, faults, []fault{{23, "relay-1", record.Wipe, 1}, {23, "relay-2", record.Wipe, 1}})
+	s := newReplicatedScenario(name, []expectation{published}, faults,
+		[]fault{{23, "relay-1", record.Wipe, 1}, {23, "relay-2", record.Wipe, 1}, {23, "relay-3", record.Wipe, 1}})
 	s.proposalLimitSeconds = 2 * roundSeconds
 	return s
 }
 
-// newConsentScenario destroys relays 1 and 2 after their reports. warningCount is 1 if the tally must wait for consents.
+// newConsentScenario destroys relays 0 to 2 after their reports. warningCount is 1 if the tally must wait for consents.
 func newConsentScenario(name string, expected expectation, warningCount int, faults ...fault) scenario {
-	s := newScenario(name, []expectation{expected}, append(faults, fault{25, "relay-1", record.Wipe, permanent}, fault{25, "relay-2", record.Wipe, permanent})...)
+	for index := range 3 {
+		faults = append(faults, fault{25, record.FormatRelayName(index), record.Wipe, permanent})
+	}
+	s := newScenario(name, []expectation{expected}, faults...)
 	s.tallyLogCounts = map[string]int{missingConsentMessage: warningCount}
 	return s
 }

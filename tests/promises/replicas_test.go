@@ -113,7 +113,7 @@ func newDestroyedRelaysScenario(nodeIndex int) scenario {
 		s.faults = append(s.faults, fault{25, record.FormatRelayName(index), record.Wipe, permanent})
 	}
 	s.tallyLogCounts = map[string]int{extensionMessage: 0, proposalMessage: 0}
-	s.reasonClauses = []string{fmt.Sprintf("relays: %d reported", defaultRelayCount), "consents: 6 missing"}
+	s.reasonClauses = []string{fmt.Sprintf("relays: %d reported", defaultRelayCount), "consents: 5 missing"}
 	return s.setTallyNodeCount(replicaCount)
 }
 

@@ -107,7 +107,7 @@ func (r *run) recordRun() {
 	requireNoError(r.t, err)
 	timeScale := r.scenario.getTimeScale()
 	r.setup = record.Setup{
-		RelayCount: len(r.sources), KeeperCount: keeperCount, MinIncludedCount: len(r.sources) / 2,
+		RelayCount: len(r.sources), KeeperCount: keeperCount, MinIncludedCount: record.ComputeMinIncludedCount(len(r.sources)),
 		TallyNodeCount: r.scenario.tallyNodeCount, KeeperNodeCount: r.scenario.keeperNodeCount, MaxSourceGapSeconds: timeScale * maxSourceGapSeconds,
 		RoundSeconds: timeScale * roundSeconds, GraceSeconds: timeScale * graceSeconds,
 		PublishTimeoutSeconds: timeScale * timeoutSeconds, SettleSeconds: timeScale * settleSeconds,

@@ -112,7 +112,18 @@ func (s scenario) estimateDuration() int64 { return int64((s.roundCount + 2) * s
 
 func (s scenario) getTickBinsPerRelay() int { return max(s.tickBinsPerRelay, 16) }
 
-func (s scenario) getRelayCount() int { return max(s.relayCount, defaultRelayCount) }
+// getRelayCount adds healthy relays to a scenario in which a round may lack half of the default ones.
+func (s scenario) getRelayCount() int {
+	const halfCount = defaultRelayCount / 2
+	lacksHalf := func(e expectation) bool {
+		return len(e.excluded)+len(e.undecided)+len(e.includedOrConflicted) == halfCount
+	}
+	count := max(s.relayCount, defaultRelayCount)
+	for slices.ContainsFunc(s.expected, lacksHalf) && count-halfCount < record.ComputeMinIncludedCount(count) {
+		count++
+	}
+	return count
+}
 
 func (s scenario) isRandom() bool { return len(s.expected) == 0 }
 

@@ -2,6 +2,7 @@ package record
 
 import (
 	"fmt"
+	"math"
 	"time"
 )
 
@@ -35,7 +36,12 @@ const (
 	NoiseFraction = 0.93
 )
 
-// FormatMeasurement returns the measurement file. Its thresholds admit any half of the relays, and
+// ComputeMinIncludedCount returns the least number of relays in a result, which is also the consent's quorum.
+func ComputeMinIncludedCount(relayCount int) int {
+	return (relayCount+int(math.Ceil(MaxColludingFraction*float64(relayCount))))/2 + 1
+}
+
+// FormatMeasurement returns the measurement file. It has the lowest possible threshold, and
 // it names no role, so that no other threshold applies.
 func FormatMeasurement(relayCount, tickBinsPerRelay int, maxSourceGap time.Duration) string {
 	text := fmt.Sprintf(`[schedule]
