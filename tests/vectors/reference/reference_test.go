@@ -31,7 +31,7 @@ func loadFixture(version string) *fixture {
 }
 
 func TestEveryVersion(t *testing.T) {
-	for _, version := range []string{"v1", "v2", "v3"} {
+	for _, version := range []string{"v1", "v2", "v3", "v4"} {
 		f := loadFixture(version)
 		t.Run(version+"/masks", f.checkMasks)
 		t.Run(version+"/signatures", f.checkSignatures)
@@ -91,7 +91,7 @@ func (f *fixture) checkMasks(t *testing.T) {
 		checkBytes(t, "seed", seed, expected.Seed)
 		share := expandSeed(seed, len(report))
 		checkBytes(t, "expansion", share, expected.Expansion)
-		if residue := r.parseVector(share, roles).computeResidue(); !slices.Equal(residue[:max(r.version, 2)], readWords(expected.Residue)) {
+		if residue := r.parseVector(share, roles).computeResidue(); !slices.Equal(residue[:min(max(r.version, 2), 3)], readWords(expected.Residue)) {
 			t.Errorf("%s: residue is %x, expected the words of %x", expected.Comment, residue, expected.Residue)
 		}
 		unmasked.subtractVector(share)
