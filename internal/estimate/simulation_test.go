@@ -164,7 +164,8 @@ func TestIntervalContainsTheTrafficOutsideTheRoster(t *testing.T) {
 	} {
 		listedPercent, listedWidth := s.measureCoverage(t, roundCount, false)
 		percent, width := s.measureCoverage(t, roundCount, true)
-		t.Logf("%s: %.1f%% contain the total at the width %.3g%%; if listed, %.1f%% at %.3g%%", s.name, percent, width, listedPercent, listedWidth)
+		t.Logf("%s: %.1f%% contain the total at the width %.3g%%; if listed, %.1f%% at %.3g%%",
+			s.name, percent, width, listedPercent, listedWidth)
 		if percent < s.minPercent {
 			t.Errorf("%s: %.1f%% of intervals contain the total, expected at least %g%%", s.name, percent, s.minPercent)
 		}

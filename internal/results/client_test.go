@@ -64,7 +64,8 @@ func TestSeriesFormatsAgree(t *testing.T) {
 		outputs[format] = output
 	}
 	for _, expected := range []string{
-		fmt.Sprintf("\n20250106T000000Z,2025-01-06T00:00:00Z,exit_circuits,,900,%v,0.9,1000,counter,published,,false,,,,2025-01-07T00:00:00Z,d", publication.Round.Noise.ComputeSigma(0, 9+4*1)),
+		fmt.Sprintf("\n20250106T000000Z,2025-01-06T00:00:00Z,exit_circuits,,900,%v,0.9,1000,counter,published,,false,,,,2025-01-07T00:00:00Z,d",
+			publication.Round.Noise.ComputeSigma(0, 9+4*1)),
 		",0.9,-10,counter,", ",0,0.9,,lower_bound,published,,false,,,,2025-01-07T", ",1,,distinct,published,,false,,,,2025-01-10T",
 		"\n20250107T000000Z,2025-01-07T00:00:00Z,,,,,,,missing,aborted,\"'=key \"\"lost\"\", [2J\",,,,,2025-01-08T00:00:00Z,\n",
 		"\n20250108T000000Z,2025-01-08T00:00:00Z,,,,,,,missing,not_run,", "never started; keeper-2 did not answer",

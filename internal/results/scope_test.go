@@ -42,7 +42,8 @@ func TestUnlistedWeightCountsInCoverageAndEstimateButNotInNoise(t *testing.T) {
 		}
 		isWide := float64(*counter.NetworkHigh) > 1.3*test.estimate
 		if *counter.NetworkEstimate != int64(test.estimate) || *counter.NetworkLow >= 700e6 || isWide != (scope == results.ScopeNetwork) {
-			t.Errorf("%s: estimate is %d (%d to %d), expected %v", scope, *counter.NetworkEstimate, *counter.NetworkLow, *counter.NetworkHigh, test.estimate)
+			t.Errorf("%s: estimate is %d (%d to %d), expected %v",
+				scope, *counter.NetworkEstimate, *counter.NetworkLow, *counter.NetworkHigh, test.estimate)
 		}
 		var table strings.Builder
 		assert.RequireNoError(t, view.Write(&table, results.FormatTable, false))

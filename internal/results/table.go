@@ -57,7 +57,8 @@ func (e tableEncoder) appendRound(text []byte, view *View) []byte {
 			if network, ok := statistic.EstimateNetwork(value); ok {
 				quantity, interval = FormatInterval(network, statistic.SumsBytes())
 			}
-			text = e.appendRow(text, id, statistic.Name+" "+bins[index], quantity, interval, FormatInteger(value), sigma, coverage, e.annotateValue(view, &statistic, value))
+			text = e.appendRow(text, id, statistic.Name+" "+bins[index], quantity, interval, FormatInteger(value), sigma, coverage,
+				e.annotateValue(view, &statistic, value))
 		}
 		if omittedCount := len(bins) - limit; omittedCount > 0 {
 			text = e.appendRow(text, id, fmt.Sprintf("%s (%d smaller bins)", statistic.Name, omittedCount), "", "", "", "", "", "select with --statistic")

@@ -95,7 +95,8 @@ func ParseLines(name string, text []byte) (relays []Relay, err error) {
 			break
 		}
 		if slices.ContainsFunc(t.columns, isWeightColumn) {
-			t.errs.add(invalidWeights, lineOffset+1, errors.New("added relays get the median weight: remove the weight columns, and run kalcount roster weights afterwards"))
+			t.errs.add(invalidWeights, lineOffset+1,
+				errors.New("added relays get the median weight: remove the weight columns, and run kalcount roster weights afterwards"))
 			break
 		}
 		text, lineOffset = text[len(section):], lineOffset+bytes.Count(section, []byte("\n"))

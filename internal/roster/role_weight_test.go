@@ -13,7 +13,8 @@ import (
 
 // formatWeightedFile returns a guard and a relay with both roles, each followed by its cells.
 func formatWeightedFile(headings, guardCells, bothCells string) []byte {
-	return []byte(keyReplacer.Replace("name,public_key,operator,roles," + headings + "\na,KEY1,x,guard," + guardCells + "\nb,KEY2,y,guard exit," + bothCells))
+	return []byte(keyReplacer.Replace("name,public_key,operator,roles," + headings +
+		"\na,KEY1,x,guard," + guardCells + "\nb,KEY2,y,guard exit," + bothCells))
 }
 
 func parseWeightedFile(t *testing.T, headings, guardCells, bothCells string) *Roster {

@@ -158,7 +158,8 @@ func TestHistoryOfARelay(t *testing.T) {
 	}
 	requireText(t, getBody(t, handler, "/relays?search=relay-19"), "<h1>Relay relay-19</h1>", "not in this round's roster", "had reported, or the round's roster did not list it")
 	forbidText(t, getBody(t, handler, "/relays?search=relay-"), "<h1>Relay relay")
-	links := regexp.MustCompile(`">(relay-\d+)</a>`).FindAllStringSubmatch(getBody(t, handler, fmt.Sprint("/rounds/", today-webtest.Day, "/relays?search=relay-1")), 2)
+	links := regexp.MustCompile(`">(relay-\d+)</a>`).FindAllStringSubmatch(
+		getBody(t, handler, fmt.Sprint("/rounds/", today-webtest.Day, "/relays?search=relay-1")), 2)
 	if links[0][1] != "relay-1" || links[1][1] != "relay-12" {
 		t.Errorf("first matches are %v, expected relay-1 and then the excluded relay-12", links)
 	}

@@ -67,7 +67,8 @@ func (h *handler) addSiteRoutes() {
 	h.addPage("/rounds", parameters{"until": singleText}, "rounds.html", (*pageRequest).buildRoundList)
 	h.addPage("/rounds/{id}", parameters{"page": singleInteger}, "round.html", (*pageRequest).buildRoundPage)
 	h.addPage("/rounds/{id}/progress", nil, "progress.html", (*pageRequest).buildProgressFrame)
-	h.addPage("/rounds/{id}/relays", parameters{"search": singleText, "page": singleInteger}, "relays.html", (*pageRequest).buildRelayListOfRound)
+	h.addPage("/rounds/{id}/relays", parameters{"search": singleText, "page": singleInteger},
+		"relays.html", (*pageRequest).buildRelayListOfRound)
 	h.addPage("/relays", parameters{
 		"search": singleText, "round": singleText, "until": singleText, "page": singleInteger,
 	}, "relays.html", (*pageRequest).buildRelaySearch)

@@ -197,5 +197,6 @@ func TestSiteFlagsImplausibleValuesWhereverItShowsThem(t *testing.T) {
 		}
 	}
 	requireText(t, getBody(t, handler, trendPath), "quintillion (implausible)</title>", ">400 million</text>")
-	requireText(t, getBody(t, handler, "/v1/rounds/"+lastRound+"/totals.csv"), ",counter,published,,true,,,,2025", ",counter,published,,false,0,-")
+	requireText(t, getBody(t, handler, "/v1/rounds/"+lastRound+"/totals.csv"),
+		",counter,published,,true,,,,2025", ",counter,published,,false,0,-")
 }
