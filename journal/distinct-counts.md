@@ -43,7 +43,15 @@ Declared error by load, the number of sampled identifiers per bit (derived):
 Too low a rate degrades slowly, and too high a rate loses the day's count. Setting the next rate to
 bits / estimate fails after one odd round: an estimate near or below zero gives the full rate, and 2 million
 clients at that rate are a load of 3.8, which is saturated. So the next rate uses the estimate plus one standard
-error, and at most doubles per round. One odd round then costs a load of 2 at worst.
+error, and at most doubles per round. That was meant to limit one odd round to a load of 2, but an estimate serves every
+descriptor until the next result. One quiet round and one lost round quadrupled the rate: 2 million clients then gave "at least 1,655,758" in one
+run, and a standard error of 4.9% in another, against 2.1%.
+
+| Rule | Load after one quiet round and n lost ones | Rounds to raise a rate 100-fold (derived) |
+|---|---|---|
+| At most twice the preceding descriptor's rate | 2^(n+1) | 7 |
+| At most twice the rate of the estimate's own round | 2 | 21, because an estimate is three rounds old |
+| Chosen: the first rule, for the lower rate that the two latest results suggest | 1 | 8 |
 
 Saturation divides the rate by 4, except when the lower bound is 0. Then the flips hide the count at any rate,
 and dividing would only drive the rate to its minimum.

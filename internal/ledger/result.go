@@ -3,6 +3,7 @@ package ledger
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/kalvane/kalcount/internal/codec"
@@ -124,10 +125,15 @@ func (l *Ledger) loadSummary(id protocol.RoundID) (*protocol.Round, *protocol.Su
 
 // LoadLatestSummary returns the summary of the latest round with a result, or nils.
 func (l *Ledger) LoadLatestSummary() (*protocol.Round, *protocol.Summary) {
+	return l.LoadSummaryBefore(math.MaxInt64)
+}
+
+// LoadSummaryBefore is LoadLatestSummary for the rounds that start before end.
+func (l *Ledger) LoadSummaryBefore(end protocol.RoundID) (*protocol.Round, *protocol.Summary) {
 	l.mutex.Lock()
 	var id protocol.RoundID
 	for _, entry := range slices.Backward(l.entries) {
-		if entry.Summary != (codec.Digest{}) {
+		if entry.Summary != (codec.Digest{}) && entry.ID < end {
 			id = entry.ID
 			break
 		}
