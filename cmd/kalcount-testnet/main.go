@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kalvane/kalcount/internal/commandline"
 	"github.com/kalvane/kalcount/internal/status"
 	"github.com/kalvane/kalcount/internal/testnet"
 )
@@ -34,6 +35,7 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.AddCommand(newRunCommand(), newInitCommand(), newHostCommand(), newCheckCommand())
+	commandline.RefuseRepeatedFlags(root)
 	return root
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kalvane/kalcount/internal/commandline"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/status"
 	"github.com/kalvane/kalcount/internal/worker"
@@ -47,6 +48,7 @@ the masks cancel only in the sum, and only if the tally and every keeper agree o
 	addGroup("operate", "Set up and maintain a node:", newInitCommand(), newKeygenCommand(), newNodeCommand(), newNetworkCommand(), newApproveCommand(), newBackupCommand(), newRestoreCommand(), newResetSourcesCommand())
 	addGroup("measure", "Plan and read measurements:", newMeasurementCommand(), newRosterCommand(), newPlanCommand(), newResultsCommand(), newVerifyCommand())
 	addUsageToArgumentErrors(root)
+	commandline.RefuseRepeatedFlags(root)
 	return root
 }
 

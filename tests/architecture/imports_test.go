@@ -30,7 +30,7 @@ var layers = []layer{
 	{"system", "approval config runfile storage transport transport/wire worker", "primitives definitions protocol system"},
 	{"server", "transport/peerserver", "primitives definitions protocol system"},
 	{"tools", "admin backup client control estimate installed logfile migrate plan results status web", "primitives definitions protocol evidence system tools"},
-	{"programs", "cmd/kalcount daemon", "primitives definitions protocol evidence roles system server tools programs"},
+	{"programs", "cmd/kalcount commandline daemon", "primitives definitions protocol evidence roles system server tools programs"},
 }
 
 var targetSystems = []string{"linux", "freebsd"}
