@@ -18,3 +18,10 @@ anything that has left it. A file approved twice counts at its later position, s
 file systems. Polling `stat` needs neither. The first rows of a roster are a valid roster, so parsing proves nothing
 about completeness: a file is loaded only if it is the same at two polls and after reading. A writer that stalls for
 longer than a poll still gets through, but only approves a file that the other collectors have not.
+
+## A change to longer rounds
+
+Rounds start at multiples of their duration, and the newest approved schedule took the next round. A change from 2 s to 48 s, the ratio of an hour to a day,
+therefore lost 22 rounds without any problem in `status`. The schedule in use now keeps every round that ends before the first long one. Printing the first
+start in `approve` was rejected, because it depends on the last collector's approval. Only the schedule in use fills the wait: an older approval that no round
+has used would spend privacy budget on rounds that nobody expects.

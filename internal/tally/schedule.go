@@ -31,15 +31,8 @@ func (t *Tally) listCandidates(drafts *register.Register, approvals node.Setting
 	earliest := alarm.Now.Add(minimumLead)
 	unfinished := t.listUnfinishedDrafts(drafts, earliest)
 	revised, described := t.findRoundToRevise(unfinished, earliest), t.ledger.ListTimesFrom(earliest)
-	for _, approved := range slices.Backward(approvals.Measurements) {
-		schedule := approved.Content.Schedule
-		if revised != nil {
-			if schedule.RoundDuration == revised.Round.Measurement.Schedule.RoundDuration {
-				candidates = append(candidates, candidate{revised.ID, revised.Round.Revision + 1, approved})
-			}
-			continue
-		}
-		from := earliest.Add(schedule.EnrollWindow)
+	findNextRound := func(schedule measurement.Schedule) (from time.Time, id protocol.RoundID, found bool) {
+		from = earliest.Add(schedule.EnrollWindow)
 		if len(described) > 0 {
 			from = findLatest(earliest, described[0].GetEndTime())
 		}
@@ -48,11 +41,31 @@ func (t *Tally) listCandidates(drafts *register.Register, approvals node.Setting
 				from = findEarliest(from, draft.Round.Time())
 			}
 		}
-		id, found := t.findNextStart(approvals.Chain, from, schedule.RoundDuration)
+		id, found = t.findNextStart(approvals.Chain, from, schedule.RoundDuration)
 		// A successor's tally, or a clock that was ahead, may have described a later round first.
 		for _, times := range described {
 			if found && int64(id) < times.End && times.ID.Time().Before(id.Time().Add(schedule.RoundDuration)) {
 				id, found = t.findNextStart(approvals.Chain, times.GetEndTime(), schedule.RoundDuration)
+			}
+		}
+		return from, id, found
+	}
+	inUse, _ := t.ledger.GetFilesInUse()
+	for _, approved := range slices.Backward(approvals.Measurements) {
+		schedule := approved.Content.Schedule
+		if revised != nil {
+			if schedule.RoundDuration == revised.Round.Measurement.Schedule.RoundDuration {
+				candidates = append(candidates, candidate{revised.ID, revised.Round.Revision + 1, approved})
+			}
+			continue
+		}
+		from, id, found := findNextRound(schedule)
+		// A longer round starts at a multiple of its duration. The schedule in use keeps the rounds that end by then.
+		if inUse.Content != nil && inUse.Content.Schedule.RoundDuration < schedule.RoundDuration {
+			_, shorterID, isFound := findNextRound(inUse.Content.Schedule)
+			endsInTime := !shorterID.Time().Add(inUse.Content.Schedule.RoundDuration).After(id.Time())
+			if isFound && endsInTime && t.isApprovedByAll(approvals, shorterID, inUse.Digest) {
+				continue
 			}
 		}
 		// Half an enroll window before a boundary, neither enrollments nor reports are arriving.
@@ -73,6 +86,11 @@ func (t *Tally) listCandidates(drafts *register.Register, approvals node.Setting
 		}
 	}
 	return candidates
+}
+
+func (t *Tally) isApprovedByAll(approvals node.Settings, id protocol.RoundID, measurementDigest codec.Digest) bool {
+	return slices.Contains(node.ListDigests(approvals.Measurements), measurementDigest) &&
+		t.checkApproval(approvals.Chain.At(int64(id)), measurementDigest, "measurement") == nil
 }
 
 // findRoundToRevise returns the first round that starts after earliest, and whose key a keeper has lost or that has an unfinished draft.
