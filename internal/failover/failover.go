@@ -38,8 +38,8 @@ type Selector struct {
 	// RetryLimit bounds the interval between dials in a long outage. In a short one the bound is twice as much. It is 0
 	// until the first round, and outlasts the last, because the tally describes the next at notice that suits the schedule.
 	RetryLimit time.Duration
-	// HoldTime is the Upload.HoldTime of the request that the node in use has not answered.
-	HoldTime time.Duration
+	// Upload is that of the request that the node in use has not answered, or the zero value.
+	Upload Upload
 	// UrgentHeartbeatInterval, unless it is 0, bounds how long the node in use may be silent. It also applies to a tally's only
 	// node, since only a request shows that a connection has not survived a reboot.
 	UrgentHeartbeatInterval time.Duration
@@ -71,7 +71,8 @@ func (s *Selector) computeProbeTimeout() time.Duration {
 func (s *Selector) Step(alarm *node.Alarm, waitingSince time.Time, isIdle bool) []string {
 	addresses := s.addresses
 	probedAt, isProbing := s.probes[s.Address]
-	timeout := s.computeProbeTimeout()
+	extraTime := s.Upload.waitTime / waitDivisor
+	timeout := s.computeProbeTimeout() + extraTime
 	progressAt := s.GetProgressTime(s.Address, alarm.Now)
 	if progressAt.After(s.answeredAt) {
 		s.answeredAt = progressAt
@@ -114,10 +115,10 @@ func (s *Selector) Step(alarm *node.Alarm, waitingSince time.Time, isIdle bool) 
 	case len(addresses) == 1:
 	case !waitingSince.IsZero():
 		delay := probeDelay
-		if s.HoldTime > 0 {
-			delay = s.HoldTime + min(s.roundTrip, time.Second) + holdMargin
+		if s.Upload.HoldTime > 0 {
+			delay = s.Upload.HoldTime + min(s.roundTrip, time.Second) + holdMargin
 		}
-		if alarm.PollElapsed(waitingSince, delay) && alarm.PollElapsed(s.answeredAt, max(probeDelay, alarm.Now.Sub(waitingSince)/4)) {
+		if alarm.PollElapsed(waitingSince, delay) && alarm.PollElapsed(s.answeredAt, max(probeDelay, alarm.Now.Sub(waitingSince)/4)+extraTime) {
 			return []string{s.Address}
 		}
 	// A silent node would hold a long poll for ever. The heartbeat also finds the preferred node once it is back.

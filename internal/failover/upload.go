@@ -13,6 +13,9 @@ const (
 	minHoldTime, holdMargin = 400 * time.Millisecond, 200 * time.Millisecond
 	// A hold time is at most maxHoldGrowth times the wait so far, because a node's first estimates of the wait are too long.
 	maxHoldGrowth = 2
+	// The delay and the timeout of a probe grow by the wait for the grant divided by waitDivisor. A long wait means a full link,
+	// on which probes are lost more often, and on which a relay that leaves a healthy node costs most.
+	waitDivisor = 10
 	// ProgressTimeout is the time after a node's latest sign of progress for which an upload counts as being served.
 	ProgressTimeout = probeDelay + minProbeTimeout
 )
@@ -29,12 +32,15 @@ func NeedsGrant(upload protocol.Message) bool {
 type Upload struct {
 	// HoldTime is that of the running request, or 0.
 	HoldTime time.Duration
-	// waitTime is the sum of the hold times that have ended, and expectedWait the node's latest estimate.
-	waitTime, expectedWait time.Duration
+	// sentAt is the uptime of the latest request, and waitTime the sum of the times that the answers have taken.
+	sentAt, waitTime time.Duration
+	// expectedWait is the node's latest estimate.
+	expectedWait time.Duration
 }
 
 // BuildRequest returns the next request for the grant of upload.
 func (u *Upload) BuildRequest(s *Selector, round *protocol.Round, upload protocol.Message) *protocol.UploadRequest {
+	u.sentAt = s.Env.GetUptime()
 	u.HoldTime = ComputeStallTimeout(round) / 2
 	if len(s.addresses) > 1 {
 		u.HoldTime = min(u.HoldTime, max(min(u.expectedWait+minHoldTime, maxHoldGrowth*u.waitTime), minHoldTime))
@@ -48,8 +54,8 @@ func (u *Upload) BuildRequest(s *Selector, round *protocol.Round, upload protoco
 
 // ApplyResponse takes the answer to the running request. It returns a refusal with a delay if the node's queue is full.
 // Otherwise the caller at once sends the upload if response.IsGranted, or else the next request.
-func (u *Upload) ApplyResponse(round *protocol.Round, response *protocol.UploadResponse) error {
-	*u = Upload{waitTime: u.waitTime + u.HoldTime, expectedWait: response.ExpectedWait}
+func (u *Upload) ApplyResponse(s *Selector, round *protocol.Round, response *protocol.UploadResponse) error {
+	*u = Upload{waitTime: u.waitTime + s.Env.GetUptime() - u.sentAt, expectedWait: response.ExpectedWait}
 	if response.IsGranted || response.RetryAfter <= 0 {
 		return nil
 	}

@@ -135,7 +135,7 @@ func TestBurstFillsTheLinkWithFewUploads(t *testing.T) {
 	}{
 		"136 kbit/s":                 {17_000, fast, 0, 40, reportSize, 0, 7},
 		"10 Mbit/s":                  {10 * megabit, fast, 0, 1000, reportSize, 0, 20},
-		"10 Mbit/s, distant":         {10 * megabit, fast, distant, 1000, reportSize, 0, 80},
+		"10 Mbit/s, distant":         {10 * megabit, fast, distant, 1000, reportSize, 0, 90},
 		"10 Mbit/s, enrollments":     {10 * megabit, fast, distant, 3000, 8000, 0, 250},
 		"10 Mbit/s, slow relays":     {10 * megabit, fast, distant, 1000, reportSize, 5, 280},
 		"50 Mbit/s, slow relays":     {50 * megabit, fast, 0, 2000, reportSize, 5, 500},
@@ -151,7 +151,9 @@ func TestBurstFillsTheLinkWithFewUploads(t *testing.T) {
 				if test.slowPeriod > 0 && index%test.slowPeriod == 0 {
 					l.addUpload(reports, test.size, test.roundTrip, 1000)
 				} else {
-					awaited = append(awaited, l.addUpload(reports, test.size, test.roundTrip, test.relayRate))
+					// With equal round trips, exactly fair shares would end all uploads together, which packets do not.
+					roundTrip := test.roundTrip * time.Duration(80+index*7%41) / 100
+					awaited = append(awaited, l.addUpload(reports, test.size, roundTrip, test.relayRate))
 				}
 			}
 			elapsed := l.runUntil(func() bool { return !slices.ContainsFunc(awaited, func(u *upload) bool { return u.respond == nil }) })

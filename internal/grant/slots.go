@@ -77,6 +77,7 @@ func (q *Queue) grantUploads(now time.Duration) {
 		for ; l.nextIndex < len(l.waiting) && l.hasRoom() && q.window.hasRoom(); l.nextIndex++ {
 			if t := l.waiting[l.nextIndex]; t.state == held {
 				t.state = granted
+				t.grantedAt = now
 				q.uploads = append(q.uploads, t)
 				q.setSlot(t, true)
 				q.window.timeSinceGrant = 0

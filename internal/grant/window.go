@@ -24,12 +24,13 @@ const (
 	// After a sample of minGrowth times the burst's peak, the window is recoveryGain times the capacity, up to recoveryShare of
 	// the previous burst's peak. It never starts there, because the link may have become slower.
 	minGrowth, recoveryGain, recoveryShare = 1.25, 4, 0.75
-	// The window is multiplied by probeGain for as long as that multiplies the rate by minProbeYield.
-	probeGain, minProbeYield = 2, 1.5
-	// That needs uploads with minProbeEfficiency of their nominal rate. Below it, samples are too noisy to show a full link.
+	// If the relays are slower than their nominal rate, the capacity never grows by itself. The window is then probeGain times
+	// the largest load at which they have kept minProbeYield of their best efficiency, which is rate divided by load.
+	probeGain, minProbeYield = 2, 0.8
+	// Below minProbeEfficiency, samples are too noisy to show a full link.
 	minProbeEfficiency = 1.0 / 6
-	// With fastEfficiency times their nominal rate, the window grows without that.
-	fastEfficiency = 1.2
+	// minFastCount uploads within their nominal duration end the probing for the burst.
+	minFastCount = 3
 	// A window that has had no room for extraGrantDelay admits one more upload, in case slow relays hold all of its slots.
 	// The delay grows with the cube of the excess, because the node's own link may be the slow one.
 	extraGrantDelay = 3 * time.Second
@@ -50,11 +51,10 @@ type window struct {
 	// peakRate is the highest capacity of this burst, and previousPeakRate that of the one before.
 	peakRate, previousPeakRate float64
 	isGrowing                  bool
-	// probeRate is the latest rate that was minProbeYield times the previous one, and probeLoad the load that gave it.
-	// They let the window grow when most relays are slower than their nominal rate.
-	probeRate, probeLoad float64
-	// hasFastRelays ends that for the burst. It is set by a rate of fastEfficiency times the load.
-	hasFastRelays bool
+	// probeLoad is the load to which probeGain applies, and probeRate the rate that it gave.
+	probeLoad, probeRate, bestEfficiency float64
+	// fastCount is the number of uploads that have arrived within their nominal duration.
+	fastCount int
 	// timeSinceGrant is the time since the latest grant.
 	timeSinceGrant time.Duration
 
@@ -70,7 +70,7 @@ func (w *window) hasRoom() bool {
 	if w.isGrowing {
 		limit = max(limit, min(recoveryGain*w.capacity, recoveryShare*w.previousPeakRate))
 	}
-	if w.probeRate > 0 && !w.hasFastRelays {
+	if w.probeRate > 0 && w.fastCount < minFastCount {
 		limit = max(limit, probeGain*w.probeLoad*min(w.capacity/w.probeRate, 1))
 	}
 	ratio := w.load / limit
@@ -88,13 +88,15 @@ func (w *window) advance(elapsed time.Duration) {
 	if w.sampleTime < maxSampleTime && (w.sampleSize < minSampleSize || !isLongEnough) {
 		return
 	}
-	w.hasFastRelays = w.hasFastRelays || meanLoad > 0 && rate >= fastEfficiency*meanLoad
 	w.isGrowing = rate > minGrowth*w.peakRate
 	w.peakRate = max(w.peakRate, rate)
 	w.capacity = max(rate, w.capacity*math.Exp2(-seconds/capacityHalfLife.Seconds()))
-	if rate > minProbeYield*w.probeRate && rate >= minProbeEfficiency*meanLoad {
-		w.probeRate = rate
-		w.probeLoad = meanLoad
+	if efficiency := rate / max(meanLoad, initialLimit); w.sampleTime >= usualSampleTime && efficiency >= minProbeEfficiency {
+		w.bestEfficiency = max(w.bestEfficiency, efficiency)
+		if meanLoad > w.probeLoad && efficiency >= minProbeYield*w.bestEfficiency {
+			w.probeRate = rate
+			w.probeLoad = meanLoad
+		}
 	}
 	w.sampleTime = 0
 	w.sampleSize = 0

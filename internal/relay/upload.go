@@ -19,7 +19,7 @@ type grantWait struct {
 func (r *Relay) acquireGrant(l *link, round *roundState, upload protocol.Message) (isGranted bool) {
 	s := &round.submission
 	if s.grant.isGranted || !failover.NeedsGrant(upload) {
-		s.grant = grantWait{}
+		s.grant = grantWait{Upload: s.grant.Upload}
 		s.runningUpload = s.target
 		return true
 	}
@@ -35,7 +35,7 @@ func (r *Relay) acquireGrant(l *link, round *roundState, upload protocol.Message
 		if err == nil {
 			l.RecordAnswer(address)
 			s.recordProgress(r.env.Now().Add(-max(response.IdleTime, 0)))
-			err = s.grant.ApplyResponse(round.Round, response)
+			err = s.grant.ApplyResponse(&l.Selector, round.Round, response)
 		}
 		if err != nil {
 			r.endAttempt(l, round, err)

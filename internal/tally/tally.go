@@ -72,7 +72,7 @@ func New(env *node.Environment) *Tally {
 	t := &Tally{env: evidence.GetEnvironment(), key: env.Key.Public(), ledger: evidence, incarnation: env.Random() | 1}
 	t.outages.store = store
 	t.uploads = grant.NewQueue(t.env)
-	t.announcer = announcer{token: t.incarnation, pollers: map[identity.PublicKey]*poller{}}
+	t.announcer = announcer{token: t.incarnation, downloads: newDownloadQueue(t.env), pollers: map[identity.PublicKey]*poller{}}
 	var firstUse int64
 	t.env.LoadOrExit(firstUseName, &firstUse)
 	t.firstUse.Store(firstUse)

@@ -1,0 +1,34 @@
+package tally
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/node/nodetest"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+func TestDescriptorsArePacedByTheRelaysNextRequests(t *testing.T) {
+	const relayCount, maxDelay = 200, 2 * time.Second
+	_, runtime := nodetest.NewEnvironment(nodetest.GetRelayKey(0), nodetest.NewStore(), nil, time.Unix(1_800_000_000, 0))
+	a := &announcer{downloads: newDownloadQueue(runtime), admission: protocol.Admission{Reconnection: time.Second}}
+	sentCount := 0
+	sendStatus := func(index byte, status *protocol.Status) {
+		a.paceDownload(identity.PublicKey{index}, func(protocol.Message) { sentCount++ }, maxDelay)(status)
+	}
+	for index := range byte(relayCount) {
+		sendStatus(index, &protocol.Status{Descriptors: []protocol.SignedDescriptor{{Body: make([]byte, 10_000)}}})
+	}
+	initialCount := sentCount
+	a.endDownload(identity.PublicKey{0})
+	sendStatus(relayCount, &protocol.Status{})
+	if initialCount > 30 || sentCount != initialCount+2 {
+		t.Errorf("%d statuses left at once, and %d after a request and one without descriptors", initialCount, sentCount)
+	}
+	runtime.SetTime(runtime.Now().Add(maxDelay))
+	if a.downloads.Step(node.NewAlarm(runtime.Now(), time.Minute)); sentCount != relayCount+1 {
+		t.Errorf("%d statuses have left after %s, expected %d", sentCount, maxDelay, relayCount+1)
+	}
+}
