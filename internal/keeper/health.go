@@ -20,6 +20,7 @@ func (k *Keeper) GetHealth() node.Health {
 	var problems []node.Problem
 	health := k.ledger.GetHealth(func(entry *ledger.Entry, progress *node.RoundProgress) {
 		k.countParticipants(entry, progress)
+		progress.Shortfall = k.findShortfall(entry)
 		problems = append(problems, k.describeRound(entry, progress)...)
 	})
 	isScheduledOrCounting := func(round node.RoundProgress) bool {
@@ -173,6 +174,16 @@ func (k *Keeper) countParticipants(entry *ledger.Entry, progress *node.RoundProg
 			progress.ReportedCount++
 		}
 	}
+}
+
+// findShortfall returns what a node of the tally reports of a round with too few relays, or "". A keeper sees no reports.
+func (k *Keeper) findShortfall(entry *ledger.Entry) string {
+	for _, status := range k.ledger.ListNodes(entry.Network.Tally.PublicKey) {
+		if text := status.Shortfalls[entry.ID.String()]; text != "" && status.IsReachable && entry.Proposal == nil {
+			return fmt.Sprintf("The tally reports: %.300q", text)
+		}
+	}
+	return ""
 }
 
 // findLatestRound returns the descriptor of the latest round, or nil.

@@ -17,6 +17,8 @@ type PeerStatus struct {
 	network.Collector
 	Slot   int
 	Keeper protocol.KeeperStatus
+	// Shortfalls is that of the latest protocol.SyncResponse.
+	Shortfalls map[string]string
 	// RequestSequence is the ledger's latest change when it asked for Keeper.
 	RequestSequence uint64
 	// LastContact is when the latest answer arrived, and ReachableSince when the current run of answers began.

@@ -111,6 +111,7 @@ func (l *Ledger) requestInventories(p *peer, timing Timing) {
 		if !wasReachable || p.ReachableSince.After(now) {
 			p.ReachableSince = now
 		}
+		p.Shortfalls = response.Shortfalls
 		p.Keeper, p.RequestSequence, p.IsCutOff = response.Keeper, sequence, response.IsCutOff
 		// All collectors poll at the same times, so each wakes once for all of its exchanges. Those times lie halfway
 		// between the multiples of the interval, on which a round's deadlines fall.

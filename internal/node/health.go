@@ -81,7 +81,7 @@ type RoundProgress struct {
 	ReportedCount int `json:"reported_count"`
 	// Roles has the counts of each role with a threshold of its own. Only the tally knows them.
 	Roles []RoleProgress `json:"roles,omitempty"`
-	// Shortfall is set at the tally if too few relays, in all or of a role, can carry the round.
+	// Shortfall is set if the tally finds that too few relays, in all or of a role, can carry the round.
 	Shortfall string `json:"shortfall,omitempty"`
 }
 

@@ -51,6 +51,8 @@ type SyncResponse struct {
 	Cursor      SyncCursor   `cbor:"cursor"`
 	Inventories []Inventory  `cbor:"outlines"`
 	Keeper      KeeperStatus `cbor:"keeper"`
+	// Shortfalls has a tally's sentence on each open round, by its ID as text, that too few relays can carry. It decides nothing.
+	Shortfalls map[string]string `cbor:"shortfalls,omitempty"`
 	// Memberships holds every record that the sender knows. It is omitted if nothing has changed since the cursor.
 	Memberships []CollectorMembership `cbor:"memberships,omitempty"`
 	// Time is the sender's wall clock in Unix milliseconds. The collectors' agreed time derives from it.

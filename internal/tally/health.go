@@ -40,11 +40,7 @@ func (t *Tally) GetHealth() node.Health {
 		progress.Detail = describeClosing(entry, &r.closing)
 		if r.collection != nil && entry.NeedsMasks() {
 			problems = append(problems, t.listLostKeys(entry)...)
-			flags, isReportDue := t.assessRelays(r, entry)
-			// The relays of a shard without a majority, or of a node that this one cannot poll, are not to blame.
-			if shortfalls := r.collection.checkParticipation(entry, flags, isReportDue, progress); !t.isShardUnavailable(r) && !t.isViewPartial(r) {
-				problems = append(problems, shortfalls...)
-			}
+			problems = append(problems, t.listShortfalls(r, entry, progress)...)
 			if entry.Proposal == nil {
 				problems = append(problems, r.checkConsents(progress)...)
 			}

@@ -57,6 +57,7 @@ type Tally struct {
 	// needsCleanup is set when files may have become obsolete, and isCleaningUp while deleteObsoleteFiles runs.
 	needsCleanup, isCleaningUp bool
 	describer                  describer
+	shortfalls                 shortfallCache
 	draftCache                 draftCache
 	announcer                  announcer
 	includedSets               []includedSet
@@ -107,6 +108,7 @@ func (t *Tally) Step() time.Time {
 		t.stepDescriber(alarm, timing)
 		t.announceJoins()
 	}
+	t.stepShortfalls(timing)
 	t.stepAnnouncer(alarm, timing)
 	return t.ledger.ConvertToWallClock(alarm.Next)
 }
@@ -210,6 +212,7 @@ func (t *Tally) Handle(peer identity.PublicKey, request protocol.Message, respon
 			}
 			response := t.ledger.HandleSync(request)
 			response.Keeper = t.ledger.DescribeApprovals()
+			response.Shortfalls = t.shortfalls.getShortfalls()
 			respond(response)
 			return
 		}

@@ -38,6 +38,12 @@ func (p *pageRequest) listNotices() (notices []notice) {
 		}
 		notices = append(notices, notice{text, "/about#collectors", "Collectors"})
 	}
+	for _, round := range p.health.Rounds {
+		if round.Shortfall != "" {
+			notices = append(notices, notice{"An open round is at risk. " + round.Shortfall, "/rounds/" + round.ID, "Round " + round.ID})
+			break
+		}
+	}
 	if text := results.DescribeStaleness(p.entries, p.now); text != "" {
 		notices = append(notices, notice{text, "/rounds", "Later rounds"})
 	}

@@ -113,3 +113,12 @@ func TestRoundOfAGapShowsOnlyItsOwnOutage(t *testing.T) {
 		requireText(t, getBody(t, handler, fmt.Sprint("/rounds/", first+protocol.RoundID(index+1)*webtest.Day)), "never started"+ending)
 	}
 }
+
+func TestEveryPageShowsTheShortfallOfAnOpenRound(t *testing.T) {
+	collector := publishDays(t, 1)
+	collector.SetProgress(node.RoundProgress{ID: "20270106T000000Z", Shortfall: "Too few relays have reported: 4 of 10."})
+	for _, path := range []string{"/", "/rounds", "/statistics"} {
+		body := getBody(t, web.NewHandler(collector.GetSource()), path)
+		requireText(t, body, `at risk. Too few relays have reported: 4 of 10. <a href="/rounds/20270106T000000Z">`)
+	}
+}

@@ -1,0 +1,51 @@
+package tally
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/ledger"
+	"github.com/kalvane/kalcount/internal/node"
+)
+
+// shortfallCache holds protocol.SyncResponse.Shortfalls, so that a poll neither walks the roster nor waits for the tally's mutex.
+type shortfallCache struct {
+	byRound atomic.Pointer[map[string]string]
+	// nextUpdate is an uptime.
+	nextUpdate time.Duration
+}
+
+func (c *shortfallCache) getShortfalls() map[string]string {
+	if shortfalls := c.byRound.Load(); shortfalls != nil {
+		return *shortfalls
+	}
+	return nil
+}
+
+// stepShortfalls updates the cache at most once per SyncInterval. The ledger's polls cause a Step that often.
+func (t *Tally) stepShortfalls(timing ledger.Timing) {
+	if t.env.GetUptime() < t.shortfalls.nextUpdate {
+		return
+	}
+	t.shortfalls.nextUpdate = t.env.GetUptime() + timing.SyncInterval
+	shortfalls := map[string]string{}
+	for _, entry := range t.ledger.ListOpen() {
+		var progress node.RoundProgress
+		r := t.findRound(entry.ID)
+		if r != nil && r.collection != nil && entry.NeedsMasks() && len(t.listShortfalls(r, entry, &progress)) > 0 {
+			shortfalls[entry.ID.String()] = progress.Shortfall
+		}
+	}
+	t.shortfalls.byRound.Store(&shortfalls)
+}
+
+// listShortfalls fills in the counts of progress, and returns the problems for which the relays are to blame.
+// Those of a shard without a majority, or of a node that this one cannot poll, are not.
+func (t *Tally) listShortfalls(r *round, entry *ledger.Entry, progress *node.RoundProgress) []node.Problem {
+	flags, isReportDue := t.assessRelays(r, entry)
+	problems := r.collection.checkParticipation(entry, flags, isReportDue, progress)
+	if t.isShardUnavailable(r) || t.isViewPartial(r) {
+		return nil
+	}
+	return problems
+}
