@@ -57,6 +57,7 @@ type Tally struct {
 	// needsCleanup is set when files may have become obsolete, and isCleaningUp while deleteObsoleteFiles runs.
 	needsCleanup, isCleaningUp bool
 	describer                  describer
+	shortfalls                 shortfallCache
 	draftCache                 draftCache
 	announcer                  announcer
 	includedSets               []includedSet
@@ -72,7 +73,7 @@ func New(env *node.Environment) *Tally {
 	t := &Tally{env: evidence.GetEnvironment(), key: env.Key.Public(), ledger: evidence, incarnation: env.Random() | 1}
 	t.outages.store = store
 	t.uploads = grant.NewQueue(t.env)
-	t.announcer = announcer{token: t.incarnation, pollers: map[identity.PublicKey]*poller{}}
+	t.announcer = announcer{token: t.incarnation, downloads: newDownloadQueue(t.env), pollers: map[identity.PublicKey]*poller{}}
 	var firstUse int64
 	t.env.LoadOrExit(firstUseName, &firstUse)
 	t.firstUse.Store(firstUse)
@@ -107,6 +108,7 @@ func (t *Tally) Step() time.Time {
 		t.stepDescriber(alarm, timing)
 		t.announceJoins()
 	}
+	t.stepShortfalls(timing)
 	t.stepAnnouncer(alarm, timing)
 	return t.ledger.ConvertToWallClock(alarm.Next)
 }
@@ -210,6 +212,7 @@ func (t *Tally) Handle(peer identity.PublicKey, request protocol.Message, respon
 			}
 			response := t.ledger.HandleSync(request)
 			response.Keeper = t.ledger.DescribeApprovals()
+			response.Shortfalls = t.shortfalls.getShortfalls()
 			respond(response)
 			return
 		}
