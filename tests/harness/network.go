@@ -35,7 +35,7 @@ type Network struct {
 	Keepers []*Node
 	Relays  []*Node
 
-	addresses *addressBlock
+	addresses *AddressBlock
 }
 
 // NewNetwork writes a network on its own loopback subnet and starts nothing. When the test ends, its processes
@@ -56,7 +56,7 @@ func NewNetwork(t testing.TB, options Options) *Network {
 			t.Error(err)
 		}
 	})
-	network.addresses = reserveAddresses(t)
+	network.addresses = ReserveAddresses(t)
 	arguments := []string{
 		"init", "--dir", network.Directory, "--base-port", strconv.Itoa(network.addresses.basePort),
 		"--relays", strconv.Itoa(options.RelayCount), "--keepers", strconv.Itoa(options.KeeperCount),

@@ -12,13 +12,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
-	"time"
 )
 
-const (
-	stopTimeout = 30 * time.Second
-	urlPrefix   = "http://"
-)
+const urlPrefix = "http://"
 
 var stoppedState = regexp.MustCompile(`(?m)^State:\s+T`)
 
@@ -44,18 +40,13 @@ type Node struct {
 	restoreCount    atomic.Int64
 	mayExit         atomic.Bool
 
-	mutex           sync.Mutex
-	openFileLimit   int    // 0 keeps the limit of the test process
-	fileSizeLimit   string // "" keeps it too
-	process         *process
+	mutex         sync.Mutex
+	openFileLimit int    // 0 keeps the limit of the test process
+	fileSizeLimit string // "" keeps it too
+	process       *Process
+	// isExitExpected is set once Stop or Kill has been called for process.
+	isExitExpected  bool
 	unexpectedExits []string
-}
-
-type process struct {
-	id           int
-	exitExpected atomic.Bool
-	exited       chan struct{}
-	exitError    error // valid once exited is closed
 }
 
 // GetConfigFile returns the path of the node's configuration.
@@ -77,8 +68,6 @@ func (n *Node) NewCommand(arguments ...string) *exec.Cmd {
 func (n *Node) newProcessCommand(commandLine []string) *exec.Cmd {
 	command := exec.Command(commandLine[0], commandLine[1:]...)
 	command.Env = append(os.Environ(), clockFileVariable+"="+n.getClockFile())
-	// Pdeathsig ends the process if the test process dies without running its cleanups.
-	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	return command
 }
 
@@ -93,14 +82,9 @@ func (n *Node) SetOpenFileLimit(fileCount int) {
 func (n *Node) Start() error {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if n.process != nil {
+	if n.noteExit(); n.process != nil {
 		return fmt.Errorf("%s is already running", n.Name)
 	}
-	logFile, err := os.OpenFile(n.GetLogFile(), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-	if err != nil {
-		return err
-	}
-	defer logFile.Close()
 	commandLine := []string{n.binary, n.Role, "--config", n.GetConfigFile()}
 	if n.openFileLimit > 0 {
 		commandLine = append([]string{"prlimit", fmt.Sprint("--nofile=", n.openFileLimit)}, commandLine...)
@@ -108,37 +92,50 @@ func (n *Node) Start() error {
 	if n.fileSizeLimit != "" {
 		commandLine = append([]string{"prlimit", "--fsize=" + n.fileSizeLimit + ":"}, commandLine...)
 	}
-	command := n.newProcessCommand(commandLine)
-	command.Stdout, command.Stderr = logFile, logFile
-	if err := command.Start(); err != nil {
-		return fmt.Errorf("start %s: %w", n.Name, err)
+	started, err := StartProcess(n.newProcessCommand(commandLine), n.GetLogFile())
+	if err != nil {
+		return err
 	}
-	n.process = &process{id: command.Process.Pid, exited: make(chan struct{})}
-	go n.reapProcess(command, n.process)
+	n.process = started
+	n.isExitExpected = false
+	go func() {
+		<-started.exited
+		n.getProcess()
+	}()
 	return nil
 }
 
-func (n *Node) reapProcess(command *exec.Cmd, started *process) {
-	started.exitError = command.Wait()
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	if !started.exitExpected.Load() && !n.mayExit.Load() {
-		n.unexpectedExits = append(n.unexpectedExits, command.ProcessState.String())
+// noteExit forgets a process that has exited. The caller holds n.mutex.
+func (n *Node) noteExit() {
+	if n.process == nil || n.process.GetExitState() == nil {
+		return
+	}
+	if !n.isExitExpected && !n.mayExit.Load() {
+		n.unexpectedExits = append(n.unexpectedExits, n.process.GetExitState().String())
 	}
 	n.process = nil
-	close(started.exited)
 }
 
-func (n *Node) getProcess() *process {
+func (n *Node) getProcess() *Process {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
+	n.noteExit()
+	return n.process
+}
+
+// expectExit is getProcess for a caller that then ends the process.
+func (n *Node) expectExit() *Process {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.noteExit()
+	n.isExitExpected = true
 	return n.process
 }
 
 // GetProcessID returns the ID of the node's process and process group, or 0 if it is not running.
 func (n *Node) GetProcessID() int {
 	if running := n.getProcess(); running != nil {
-		return running.id
+		return running.command.Process.Pid
 	}
 	return 0
 }
@@ -152,31 +149,18 @@ func (n *Node) ListUnexpectedExits() []string {
 
 // Kill sends SIGKILL to the node and its child processes, and reaps it. It ignores a stopped node.
 func (n *Node) Kill() {
-	if running := n.getProcess(); running != nil {
-		running.exitExpected.Store(true)
-		_ = syscall.Kill(-running.id, syscall.SIGKILL)
-		<-running.exited
+	if running := n.expectExit(); running != nil {
+		running.Kill()
 	}
 }
 
 // Stop sends SIGTERM and reaps the node. It returns an error unless the exit status is 0.
 func (n *Node) Stop() error {
-	running := n.getProcess()
+	running := n.expectExit()
 	if running == nil {
 		return fmt.Errorf("%s is not running", n.Name)
 	}
-	running.exitExpected.Store(true)
-	_ = syscall.Kill(running.id, syscall.SIGTERM)
-	select {
-	case <-running.exited:
-		if running.exitError != nil {
-			return fmt.Errorf("%s after SIGTERM: %w", n.Name, running.exitError)
-		}
-		return nil
-	case <-time.After(stopTimeout):
-		n.Kill()
-		return fmt.Errorf("%s did not exit within %s of SIGTERM", n.Name, stopTimeout)
-	}
+	return running.Stop()
 }
 
 // Pause sends SIGSTOP to the node and its child processes, and waits until the node has stopped.
@@ -198,5 +182,5 @@ func (n *Node) signalGroup(signal syscall.Signal) error {
 	if running == nil {
 		return errors.New(n.Name + " is not running")
 	}
-	return syscall.Kill(-running.id, signal)
+	return running.signalGroup(signal)
 }

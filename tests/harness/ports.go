@@ -21,17 +21,17 @@ const (
 	reservationAttemptCount = 100
 )
 
-// addressBlock is a block of ports on the loopback subnet 127.A.B.0/24, with A from 1. A program that
+// AddressBlock is a block of ports on the loopback subnet 127.A.B.0/24, with A from 1. A program that
 // uses 127.0.0.1 therefore cannot take the port of a node that is down, whichever port it chooses.
-type addressBlock struct {
+type AddressBlock struct {
 	subnet   string
 	basePort int
-	// allocatedCount is the number of hosts after the first that AllocateAddress has returned.
+	// allocatedCount is the number of hosts after the first that AllocateHost has returned.
 	allocatedCount atomic.Int32
 }
 
-// reserveAddresses selects a block whose ports are free, and listens on its last one until the test ends.
-func reserveAddresses(t testing.TB) *addressBlock {
+// ReserveAddresses selects a block whose ports are free, and listens on its last one until the test ends.
+func ReserveAddresses(t testing.TB) *AddressBlock {
 	portRange := cmp.Or(os.Getenv(portRangeVariable), defaultPortRange)
 	var firstPort, lastPort int
 	if _, err := fmt.Sscanf(portRange, "%d-%d", &firstPort, &lastPort); err != nil || lastPort-firstPort+1 < blockSize {
@@ -39,7 +39,7 @@ func reserveAddresses(t testing.TB) *addressBlock {
 	}
 	var err error
 	for range reservationAttemptCount {
-		block := &addressBlock{
+		block := &AddressBlock{
 			subnet:   fmt.Sprintf("127.%d.%d.", 1+rand.IntN(254), rand.IntN(256)),
 			basePort: firstPort + rand.IntN((lastPort-firstPort+1)/blockSize)*blockSize,
 		}
@@ -58,7 +58,7 @@ func reserveAddresses(t testing.TB) *addressBlock {
 }
 
 // probePorts fails if a program listens on one of the nodes' ports on every interface.
-func (b *addressBlock) probePorts() error {
+func (b *AddressBlock) probePorts() error {
 	for offset := range blockSize - 1 {
 		listener, err := b.listenOnPort(b.basePort + offset)
 		if err != nil {
@@ -69,13 +69,20 @@ func (b *addressBlock) probePorts() error {
 	return nil
 }
 
-func (b *addressBlock) listenOnPort(port int) (net.Listener, error) {
+func (b *AddressBlock) listenOnPort(port int) (net.Listener, error) {
 	return net.Listen("tcp", fmt.Sprint(b.subnet, "1:", port))
+}
+
+// AllocateHost returns two free HOST:PORT on a further host of the subnet. Every host gets the same two ports.
+func (b *AddressBlock) AllocateHost() (first, second string) {
+	host := fmt.Sprint(b.subnet, 1+b.allocatedCount.Add(1), ":")
+	return fmt.Sprint(host, b.basePort), fmt.Sprint(host, b.basePort+1)
 }
 
 // AllocateAddress returns a free HOST:PORT on a further host of the network's subnet.
 func (n *Network) AllocateAddress() string {
-	return fmt.Sprint(n.addresses.subnet, 1+n.addresses.allocatedCount.Add(1), ":", n.addresses.basePort)
+	address, _ := n.addresses.AllocateHost()
+	return address
 }
 
 // rewriteHosts moves the collectors from 127.0.0.1 to the first host of the network's subnet.

@@ -107,9 +107,7 @@ func (c *lateChange) restoreAfterRefusal() {
 	for _, collector := range c.listCollectors() {
 		c.stopNodes(collector)
 		refused := c.startProcess(collector.Name, c.getCommandLine(collector)...)
-		select {
-		case <-refused.exited:
-		case <-time.After(waitTimeout):
+		if !refused.WaitForExit(waitTimeout) {
 			c.t.Fatalf("%s runs with a file that would take over a published round", collector.Name)
 		}
 		c.copyNetworkFile("network.toml", collector)
@@ -122,7 +120,7 @@ func (c *lateChange) restoreAfterRefusal() {
 // successor's first round. It restores the previous file a round later.
 func (c *lateChange) copyToEmptyDisk(collector *node) {
 	c.waitForOldRound("published")
-	collector.process.kill()
+	collector.process.Kill()
 	assert.RequireNoError(c.t, collector.Wipe())
 	c.copyNetworkFile("proposed.toml", collector)
 	c.startNodes(collector)
@@ -138,7 +136,7 @@ func (c *lateChange) copyAtVote() {
 	c.waitForOldRound("closing")
 	time.Sleep(time.Until(c.start.Add(roundDuration + reportGrace + 20*time.Millisecond)))
 	for _, keeper := range c.keepers {
-		keeper.process.kill()
+		keeper.process.Kill()
 	}
 	c.copyNetworkFile("proposed.toml", c.keepers...)
 	for _, keeper := range c.keepers {

@@ -45,7 +45,7 @@ user_bound = 1
 // node is a node that kalcount init has created. The embedded value supplies its paths and polls its API.
 type node struct {
 	harness.Node
-	process *process
+	process *harness.Process
 	// isGuardOnly marks a relay that rejects the streams of its source, because only exits count them.
 	isGuardOnly bool
 }
@@ -55,9 +55,8 @@ type node struct {
 type deployment struct {
 	t *testing.T
 	// directory is the working directory of every command, and holds the maintainers' three files.
-	directory, binary  string
-	peerPort, httpPort int
-	hostCount          int
+	directory, binary string
+	addresses         *harness.AddressBlock
 	// getParentDirectory and getCommandLine default to directory and to the command of the manual.
 	getParentDirectory func(role string) string
 	getCommandLine     func(*node) []string
@@ -79,18 +78,10 @@ func newDeployment(t *testing.T) *deployment {
 			assert.RequireNoError(t, os.RemoveAll(directory))
 		}
 	})
-	d := &deployment{t: t, directory: directory, binary: harness.GetBinaries(t).Kalcount, peerPort: reservePort(t), httpPort: reservePort(t)}
+	d := &deployment{t: t, directory: directory, binary: harness.GetBinaries(t).Kalcount, addresses: harness.ReserveAddresses(t)}
 	d.getParentDirectory = func(string) string { return directory }
 	d.getCommandLine = func(n *node) []string { return []string{d.binary, n.Role, "--config", n.GetConfigFile()} }
 	return d
-}
-
-// reservePort holds a port of 127.0.0.1 until the test ends, so that no other test uses it on 127.0.0.2 and above.
-func reservePort(t *testing.T) int {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	assert.RequireNoError(t, err)
-	t.Cleanup(func() { _ = listener.Close() })
-	return listener.Addr().(*net.TCPAddr).Port
 }
 
 // startSmallDeployment starts a tally, two keepers, and four relays with traffic.
@@ -163,11 +154,9 @@ func (n *node) getEntryFile() string { return filepath.Join(n.Directory, "entry.
 
 // newCollectorNode returns a node on a new host, with the flags that create it.
 func (d *deployment) newCollectorNode(role, name string) (n *node, flags []string) {
-	d.hostCount++
-	host := fmt.Sprint("127.0.0.", d.hostCount+1)
-	httpAddress := fmt.Sprint(host, ":", d.httpPort)
+	listenAddress, httpAddress := d.addresses.AllocateHost()
 	n = d.newNode(role, name)
-	n.URL, n.ListenAddress = "http://"+httpAddress, fmt.Sprint(host, ":", d.peerPort)
+	n.URL, n.ListenAddress = "http://"+httpAddress, listenAddress
 	return n, []string{"--dir", n.Directory, "--address", n.ListenAddress, "--http-listen", httpAddress}
 }
 
@@ -224,6 +213,21 @@ func (d *deployment) installFiles(networkFile string, collectors ...*node) {
 	}
 }
 
+// startProcess starts a command whose output is appended to the file logName + ".log". It is killed when the test ends.
+func (d *deployment) startProcess(logName string, arguments ...string) *harness.Process {
+	d.t.Helper()
+	return d.startCommand(logName, exec.Command(arguments[0], arguments[1:]...))
+}
+
+func (d *deployment) startCommand(logName string, command *exec.Cmd) *harness.Process {
+	d.t.Helper()
+	command.Dir = d.directory
+	started, err := harness.StartProcess(command, filepath.Join(d.directory, logName+".log"))
+	assert.RequireNoError(d.t, err)
+	d.t.Cleanup(started.Kill)
+	return started
+}
+
 func (d *deployment) startNodes(nodes ...*node) {
 	d.t.Helper()
 	for _, n := range nodes {
@@ -238,10 +242,8 @@ func (d *deployment) startNodes(nodes ...*node) {
 func (d *deployment) waitForStart(n *node) {
 	d.t.Helper()
 	d.waitUntil(n.Name+" has a status socket", func() bool {
-		select {
-		case <-n.process.exited:
-			d.t.Fatalf("%s has exited (%v):\n%s", n.Name, n.process.err, d.readFile(n.Name+".log"))
-		default:
+		if state := n.process.GetExitState(); state != nil {
+			d.t.Fatalf("%s has exited (%s):\n%s", n.Name, state, d.readFile(n.Name+".log"))
 		}
 		connection, err := net.Dial("unix", filepath.Join(n.Directory, "state", "status.sock"))
 		return err == nil && connection.Close() == nil
@@ -251,7 +253,7 @@ func (d *deployment) waitForStart(n *node) {
 func (d *deployment) stopNodes(nodes ...*node) {
 	d.t.Helper()
 	for _, n := range nodes {
-		assert.RequireNoError(d.t, n.process.stop())
+		assert.RequireNoError(d.t, n.process.Stop())
 	}
 }
 

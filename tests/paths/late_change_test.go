@@ -91,7 +91,7 @@ func (c *lateChange) stopJoiningKeeper() {
 func (c *lateChange) restartAfterKill(nodes ...*node) {
 	c.t.Helper()
 	for _, n := range nodes {
-		n.process.kill()
+		n.process.Kill()
 	}
 	c.startNodes(nodes...)
 }

@@ -40,7 +40,7 @@ func (d *deployment) waitForAllNodes(nodes ...*node) {
 // destroyNode kills n and deletes its directory.
 func (d *deployment) destroyNode(n *node) {
 	d.t.Helper()
-	n.process.kill()
+	n.process.Kill()
 	assert.RequireNoError(d.t, os.RemoveAll(n.Directory))
 }
 
@@ -129,7 +129,7 @@ func TestWipedAndRestoredNodesRejoinDuringARound(t *testing.T) {
 	}
 	d.expectNoRoundKey(collectors[1][2], collectors[1][2].Name+".tar.gz")
 	for _, nodes := range collectors {
-		nodes[0].process.kill()
+		nodes[0].process.Kill()
 		assert.RequireNoError(t, nodes[0].Wipe())
 		d.startNodes(nodes[0])
 	}

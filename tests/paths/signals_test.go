@@ -24,7 +24,7 @@ func TestNodesOutliveTheReaderOfTheirLog(t *testing.T) {
 		assert.RequireNoError(t, logWriter.Close())
 		d.waitForStart(n)
 		// The node logs at its start and at its stop. SIGHUP stops it cleanly, so its unit must restart it after status 0.
-		assert.RequireNoError(t, n.process.stopWith(syscall.SIGHUP))
+		assert.RequireNoError(t, n.process.StopWith(syscall.SIGHUP))
 	}
 	unit, err := os.ReadFile(filepath.Join(getRepository(t), "packaging/systemd/kalcount-relay@.service.d/common.conf"))
 	assert.RequireNoError(t, err)

@@ -79,7 +79,7 @@ func TestDownloadsThroughTheSOCKSExampleArePublished(t *testing.T) {
 		}
 		return byteCount
 	})
-	assert.RequireNoError(t, proxy.stop())
+	assert.RequireNoError(t, proxy.Stop())
 }
 
 const streamBytes = 1_000_000

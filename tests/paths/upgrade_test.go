@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/tests/harness"
 	"github.com/kalvane/kalcount/tests/harness/api"
 )
 
@@ -26,7 +27,7 @@ func TestNetworkOfProtocol1IsUpgradedInPlace(t *testing.T) {
 	d.writeFile("alice/config.toml", d.readFile("alice/config.toml")+"checkpoint_interval = '2s'\n")
 	d.installFiles("network.toml", d.listCollectors()...)
 	d.startNodes(d.listNodes()...)
-	releasedSources := map[*node]*process{}
+	releasedSources := map[*node]*harness.Process{}
 	var inputs []io.Writer
 	for _, relay := range d.relays {
 		command := exec.Command(d.binary, "send", "--socket", relay.GetEventSocket())
@@ -54,7 +55,7 @@ func TestNetworkOfProtocol1IsUpgradedInPlace(t *testing.T) {
 		// A relay's daemon is upgraded after it.
 		for _, n := range nodes {
 			if source := releasedSources[n]; source != nil {
-				source.kill()
+				source.Kill()
 				d.startSources(n)
 			}
 		}

@@ -3,12 +3,12 @@ package promises
 import (
 	"errors"
 	"fmt"
-	"os"
-	"os/exec"
+	"io"
 	"path/filepath"
 	"strings"
 	"time"
 
+	"github.com/kalvane/kalcount/tests/harness"
 	"github.com/kalvane/kalcount/tests/promises/probe"
 	"github.com/kalvane/kalcount/tests/promises/record"
 )
@@ -41,11 +41,11 @@ func (r *run) startDaemon(relay probe.Relay) (started daemon) {
 	var err error
 	switch binCount := r.scenario.getTickBinsPerRelay(); r.scenario.forwarding {
 	case throughPipe:
-		started, err = probe.StartForwarder(relay, binCount, r.newCommandFactory(relay.Index), r.writer)
+		started, err = probe.StartForwarder(relay, binCount, r.newCommandStarter(relay.Index), r.writer)
 	case throughLog:
 		// The runs of one daemon on one machine share a log.
 		logName := strings.Join([]string{filepath.Base(filepath.Dir(relay.Socket)), filepath.Base(relay.Socket), relay.SourceName}, "-")
-		started, err = probe.StartLoggingSource(relay, binCount, r.newCommandFactory(relay.Index), filepath.Join(r.logDirectory, logName), r.writer)
+		started, err = probe.StartLoggingSource(relay, binCount, r.newCommandStarter(relay.Index), filepath.Join(r.logDirectory, logName), r.writer)
 	default:
 		started = probe.StartSource(relay, binCount, r.writer)
 	}
@@ -54,16 +54,13 @@ func (r *run) startDaemon(relay probe.Relay) (started daemon) {
 	return started
 }
 
-// newCommandFactory returns commands that run on the clock of a relay, and log beside it.
-func (r *run) newCommandFactory(relayIndex int) probe.CommandFactory {
+// newCommandStarter starts commands that run on the clock of a relay, and log beside it.
+func (r *run) newCommandStarter(relayIndex int) probe.CommandStarter {
 	relay := r.network.Relays[relayIndex]
-	output, err := os.OpenFile(relay.Directory+"-send.log", os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-	requireNoError(r.t, err)
-	r.addCleanup(func() { _ = output.Close() })
-	return func(arguments ...string) *exec.Cmd {
+	return func(input io.Reader, arguments ...string) (*harness.Process, error) {
 		command := relay.NewCommand(arguments...)
-		command.Stderr = output
-		return command
+		command.Stdin = input
+		return harness.StartProcess(command, relay.Directory+"-send.log")
 	}
 }
 

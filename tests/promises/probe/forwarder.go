@@ -7,6 +7,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/kalvane/kalcount/tests/harness"
 	"github.com/kalvane/kalcount/tests/harness/producer"
 	"github.com/kalvane/kalcount/tests/promises/record"
 )
@@ -20,7 +21,7 @@ type Forwarder struct {
 	writer         *record.Writer
 	id             string
 	output         io.WriteCloser
-	send           *sendProcess
+	send           *harness.Process
 	cancel         context.CancelFunc
 	daemonFinished chan struct{}
 	// initialRunFile is the content of the run file before the start of `kalcount send`.
@@ -28,14 +29,16 @@ type Forwarder struct {
 }
 
 // StartForwarder starts the daemon and its `kalcount send`.
-func StartForwarder(relay Relay, binsPerRelay int, newCommand CommandFactory, writer *record.Writer) (_ *Forwarder, err error) {
+func StartForwarder(relay Relay, binsPerRelay int, startCommand CommandStarter, writer *record.Writer) (*Forwarder, error) {
 	f := &Forwarder{relay: relay, writer: writer, id: rand.Text(), daemonFinished: make(chan struct{})}
 	f.initialRunFile = f.readRunFile()
-	command := newCommand("send", "--socket", relay.Socket, "--continuous", "--source", relay.SourceName)
-	if f.output, err = command.StdinPipe(); err != nil {
+	input, output, err := os.Pipe()
+	if err != nil {
 		return nil, err
 	}
-	if f.send, err = startSendProcess(command); err != nil {
+	defer input.Close()
+	f.output = output
+	if f.send, err = startCommand(input, "send", "--socket", relay.Socket, "--continuous", "--source", relay.SourceName); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithCancel(context.Background())
@@ -68,15 +71,15 @@ func (f *Forwarder) runDaemon(ctx context.Context, binsPerRelay int) {
 
 // Crash kills `kalcount send` and ends the daemon.
 func (f *Forwarder) Crash() {
-	f.send.kill()
+	f.send.Kill()
 	f.endDaemon()
 }
 
 // Stop ends the daemon, and reports whether `kalcount send` has then ended within timeout. If not, it crashes.
 func (f *Forwarder) Stop(timeout time.Duration) bool {
-	defer f.send.kill()
+	defer f.send.Kill()
 	f.endDaemon()
-	return f.send.waitForExit(timeout)
+	return f.send.WaitForExit(timeout)
 }
 
 func (f *Forwarder) endDaemon() {
