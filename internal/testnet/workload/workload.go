@@ -11,7 +11,7 @@ import (
 	"github.com/kalvane/kalcount/internal/textfile"
 )
 
-// Workload is a workload file. docs/testnet.md describes every key.
+// Workload is a workload file. docs/testing.md describes every key.
 type Workload struct {
 	Name           string             `toml:"name"`
 	Seed           int64              `toml:"seed"`
