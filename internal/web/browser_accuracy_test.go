@@ -47,7 +47,7 @@ func TestBrowserShowsEveryThresholdOfARound(t *testing.T) {
 	b := startBrowser(t, baseURL)
 	requireText(t, b.readPage(fmt.Sprint(baseURL, "/rounds/", today, "/progress")), "Too few relays have reported", "Role exit: 5 needed, 6 enrolled, 4 reported")
 	// 60% would be 3 relays, but 2 may collude and 3 more are needed.
-	requireText(t, strings.Join(strings.Fields(b.readPage(fmt.Sprint(baseURL, "/rounds/", today-webtest.Day))), " "), "Relays needed 5 of 5", "Of role exit 5 of 5", "Of role guard 5 of 5")
+	requireText(t, strings.Join(strings.Fields(b.readPage(fmt.Sprint(baseURL, "/rounds/", today-webtest.Day))), " "), "Required relays at least 5 of 5", "Required exit relays at least 5 of 5", "Required guard relays at least 5 of 5")
 }
 
 func TestBrowserBlamesNoRelayForACollectorsOutage(t *testing.T) {
