@@ -16,6 +16,7 @@ The set to which relays consent was in the keepers' memory, so [their restart co
 
 ## Decisions
 
+- Half of the keepers suffice, since a restored tally reads a majority. The design asked for a majority. With one of two keepers down, the other then kept its round key instead of voting, as two tests of the erasure showed.
 - A replicated keeper counts once two of its nodes have the set. A restored tally reads only two, and could miss a single one.
 - Only a notice about an included relay waits for the keepers. The others are most of them, since each crash causes one, and are written at most five times per poll interval.
 - Whether a dispute is late follows from the result, and each ledger derives it. A node of the tally cannot tell, because a sibling may be signing at that moment.
@@ -24,4 +25,4 @@ The set to which relays consent was in the keepers' memory, so [their restart co
 
 ## Cost
 
-Before the consent, a round takes one more write at the tally, and a round trip with a write to a majority of keepers. The tally now needs those keepers before it asks for consent, and not only keeper 0.
+Before the consent, a round takes one more write at the tally, and a round trip with a write to half of the keepers. The tally now needs those keepers before it asks for consent, and not only keeper 0.

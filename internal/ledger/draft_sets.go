@@ -100,7 +100,7 @@ func (l *Ledger) HandleDraftSet(request *protocol.DraftSetRequest) protocol.Mess
 }
 
 // StoreDraftSet signs addition together with the known sets of round id, and stores that at this node of the tally. It calls
-// done once a majority of keepers have stored it too, each on two nodes or its only one, or once that has failed.
+// done once half of the keepers have stored it too, each on two nodes or its only one, or once that has failed.
 func (l *Ledger) StoreDraftSet(id protocol.RoundID, addition protocol.DraftSet, done func(error)) {
 	entry := l.Get(id)
 	if entry == nil {
@@ -114,24 +114,26 @@ func (l *Ledger) StoreDraftSet(id protocol.RoundID, addition protocol.DraftSet, 
 		done(refusal)
 		return
 	}
-	l.requestKeeperMajority(entry.Network, request, done)
+	l.requestHalfOfKeepers(entry.Network, request, done)
 }
 
-func (l *Ledger) requestKeeperMajority(generation *network.Generation, request *protocol.DraftSetRequest, done func(error)) {
+// requestHalfOfKeepers needs no majority: any half shares a keeper with the majority that a restored tally reads.
+func (l *Ledger) requestHalfOfKeepers(generation *network.Generation, request *protocol.DraftSetRequest, done func(error)) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	var errs []error
 	storedCount := 0
+	neededCount := (len(generation.Keepers) + 1) / 2
 	// recordOutcome reports whether the outcome of one keeper decides the request.
 	recordOutcome := func(err error) (isDecided bool, _ error) {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
 		if err == nil {
 			storedCount++
-			return storedCount == generation.GetMajority(), nil
+			return storedCount == neededCount, nil
 		}
 		errs = append(errs, err)
-		return len(errs) == len(generation.Keepers)-generation.GetMajority()+1, errors.Join(errs...)
+		return len(errs) == len(generation.Keepers)-neededCount+1, errors.Join(errs...)
 	}
 	mergeAnswer := func(_ int, answer *protocol.Evidence) error {
 		return l.Merge(&protocol.Evidence{Round: request.Round, DraftSets: answer.DraftSets})

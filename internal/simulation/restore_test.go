@@ -87,9 +87,9 @@ func (s *simulator) markLostRounds() {
 			s.statistics["rounds lost with every disk"]++
 		}
 	}
-	// Notices are stored at a majority of keepers.
+	// Notices are stored at half of the keepers.
 	keepers := slices.DeleteFunc(slices.Clone(s.collectors[1:]), func(c *collector) bool { return c.nodes[0].process != nil })
-	if len(keepers) >= s.chain[0].GetMajority() {
+	if 2*len(keepers) >= len(s.chain[0].Keepers) {
 		for _, round := range s.observations.rounds {
 			round.rejectedNotices = nil
 		}

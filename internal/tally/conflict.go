@@ -12,7 +12,7 @@ import (
 	"github.com/kalvane/kalcount/internal/vector"
 )
 
-// handleConflictNotice gives no final answer about an included relay until a majority of keepers have stored the notice,
+// handleConflictNotice gives no final answer about an included relay until half of the keepers have stored the notice,
 // because the sender does not repeat it afterwards.
 func (t *Tally) handleConflictNotice(peer identity.PublicKey, notice *protocol.ConflictNotice, respond func(protocol.Message)) {
 	if entry := t.ledger.Get(notice.Round); entry != nil && entry.Inventory.HasResult() {

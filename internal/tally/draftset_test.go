@@ -183,7 +183,7 @@ func (f *fixture) refuseDraftSets(firstKeeperIndex int) {
 	}
 }
 
-func TestNoticeAndConsentAwaitAMajorityOfKeepers(t *testing.T) {
+func TestNoticeAndConsentAwaitHalfOfTheKeepers(t *testing.T) {
 	f, notice := newEnrolledFixture(t), &protocol.ConflictNotice{Round: roundID}
 	f.refuseDraftSets(1)
 	f.sendReports(allRelays)

@@ -20,7 +20,7 @@ type draftSetWriter struct {
 // draftSetQueue holds the additions for one descriptor.
 type draftSetQueue struct {
 	id protocol.RoundID
-	// queued covers stored, which a majority of keepers have.
+	// queued covers stored, which half of the keepers have.
 	queued, stored protocol.DraftSet
 	// isAwaited is set if a relay or the consent waits for queued. Other additions cause one write per SyncInterval.
 	isAwaited bool
@@ -79,7 +79,7 @@ func (t *Tally) writeDraftSet(q *draftSetQueue, batch protocol.DraftSet, timing 
 			if err == nil {
 				q.stored = batch
 			} else if q.retry.LastError == nil {
-				t.env.Logger.Warn("no majority of keepers has stored the draft set yet", "round", q.id, "error", err)
+				t.env.Logger.Warn("fewer than half of the keepers have stored the draft set", "round", q.id, "error", err)
 			}
 			q.retry.End(t.env, err, timing.SyncInterval)
 			t.env.Wake()

@@ -14,6 +14,6 @@
 
 **Cost.** If the tally loses its disks before many relays have consented, and an included relay is gone, the result comes about one grace period before the expiry.
 
-**Second fix.** That set was in memory only, and was lost if every node of the keepers restarted while the tally was down. [A majority of keepers now store it](../draft-sets-as-evidence.md) before the tally asks for consent, and polls no longer carry it.
+**Second fix.** That set was in memory only, and was lost if every node of the keepers restarted while the tally was down. [Half of the keepers now store it](../draft-sets-as-evidence.md) before the tally asks for consent, and polls no longer carry it.
 
 **Test.** `TestRestoredTallyRebuildsTheSetThatRelaysHaveConsentedTo`, `TestRestoredTallyRebuildsItsSetAfterARestartOfEveryKeeper`, the tests in `internal/tally/draftset_test.go`, and the promise check's `consents_outlive_the_tally`.
