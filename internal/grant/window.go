@@ -9,7 +9,7 @@ const (
 	// The nominal duration of an upload is baseRoundTripCount round trips, and one more for each bytesPerRoundTrip. TCP takes
 	// about half of that on an idle link, so the window grows. On a full link each connection still has several
 	// segments in flight, so it recovers from losses without timeouts. That includes the connections between collectors.
-	baseRoundTripCount = 2
+	baseRoundTripCount = 1.25
 	bytesPerRoundTrip  = 12 << 10
 	// minRoundTrip also covers the time in which both ends process a grant.
 	minRoundTrip, maxRoundTrip = 50 * time.Millisecond, 300 * time.Millisecond

@@ -13,26 +13,29 @@ import (
 // one. So a second grant.Queue paces the statuses that carry one. The relay's next request shows that its status has arrived.
 
 // downloadRoundTrip stands for that of every relay, since a status request does not name it.
-const downloadRoundTrip = 150 * time.Millisecond
+const downloadRoundTrip = 100 * time.Millisecond
 
 func newDownloadQueue(runtime node.Runtime) *grant.Queue {
 	return grant.NewQueue(&node.Environment{Runtime: runtime})
 }
 
-// paceDownload returns respond with a delay of up to maxDelay for a status with descriptors.
-func (a *announcer) paceDownload(peer identity.PublicKey, respond func(protocol.Message), maxDelay time.Duration) func(protocol.Message) {
+// paceStatus answers pending with status, after up to maxDownloadDelay if that has descriptors.
+func (a *announcer) paceStatus(peer identity.PublicKey, pending pendingRequest, status *protocol.Status) {
 	// Suspended relays are paced by their polls.
-	if hasFewRelays, isSuspending := a.admission.Reconnection == 0, a.admission.Report > 0; hasFewRelays || isSuspending {
-		return respond
+	hasFewRelays, isSuspending := a.admission.Reconnection == 0, a.admission.Report > 0
+	switch isProbe := pending.request.Token == 0; {
+	case len(status.Descriptors) == 0 || hasFewRelays || isSuspending:
+	case !isProbe:
+		request := &protocol.UploadRequest{Size: protocol.EstimateMessageSize(status), RoundTrip: downloadRoundTrip, HoldTime: a.maxDownloadDelay}
+		a.downloads.Request(peer, request, func(protocol.Message) { pending.respond(status) })
+		return
+	case a.downloads.IsDelaying(protocol.UploadClass{}.Round):
+		// A probe cannot wait. Its outdated token makes the relay's next poll get the descriptors.
+		status.Descriptors = nil
+		status.Roles = nil
+		status.Token--
 	}
-	return func(response protocol.Message) {
-		if status, isStatus := response.(*protocol.Status); !isStatus || len(status.Descriptors) == 0 {
-			respond(response)
-			return
-		}
-		request := &protocol.UploadRequest{Size: protocol.EstimateMessageSize(response), RoundTrip: downloadRoundTrip, HoldTime: maxDelay}
-		a.downloads.Request(peer, request, func(protocol.Message) { respond(response) })
-	}
+	pending.respond(status)
 }
 
 // endDownload frees the slot of the status that peer has received, if it had one.
