@@ -127,22 +127,21 @@ func (l *link) runFor(duration time.Duration) {
 func TestBurstFillsTheLinkWithFewUploads(t *testing.T) {
 	const fast, distant = 1000 * megabit, 300 * time.Millisecond
 	for name, test := range map[string]struct {
-		linkRate, relayRate float64
-		roundTrip           time.Duration
-		count, size         int
+		linkRate    float64
+		roundTrip   time.Duration
+		count, size int
 		// Every slowPeriod-th relay, from the first on, has 8 kbit/s.
 		slowPeriod, maxRunningCount int
 	}{
-		"136 kbit/s":                 {17_000, fast, 0, 40, reportSize, 0, 7},
-		"10 Mbit/s":                  {10 * megabit, fast, 0, 1000, reportSize, 0, 20},
-		"10 Mbit/s, distant":         {10 * megabit, fast, distant, 1000, reportSize, 0, 90},
-		"10 Mbit/s, enrollments":     {10 * megabit, fast, distant, 3000, 8000, 0, 250},
-		"10 Mbit/s, slow relays":     {10 * megabit, fast, distant, 1000, reportSize, 5, 280},
-		"50 Mbit/s, slow relays":     {50 * megabit, fast, 0, 2000, reportSize, 5, 500},
-		"50 Mbit/s, all at 256 kbit": {50 * megabit, 32_000, 0, 2000, reportSize, 0, 800},
-		"50 Mbit/s, large reports":   {50 * megabit, fast, distant, 200, 1_200_000, 0, 85},
-		"1 Gbit/s":                   {1000 * megabit, fast, 0, 4000, reportSize, 0, 1230},
-		"1 Gbit/s, distant":          {1000 * megabit, fast, distant, 4000, reportSize, 0, 1230},
+		"136 kbit/s":               {17_000, 0, 40, reportSize, 0, 7},
+		"10 Mbit/s":                {10 * megabit, 0, 1000, reportSize, 0, 20},
+		"10 Mbit/s, distant":       {10 * megabit, distant, 1000, reportSize, 0, 90},
+		"10 Mbit/s, enrollments":   {10 * megabit, distant, 3000, 8000, 0, 250},
+		"10 Mbit/s, slow relays":   {10 * megabit, distant, 1000, reportSize, 5, 280},
+		"50 Mbit/s, slow relays":   {50 * megabit, 0, 2000, reportSize, 5, 500},
+		"50 Mbit/s, large reports": {50 * megabit, distant, 200, 1_200_000, 0, 85},
+		"1 Gbit/s":                 {1000 * megabit, 0, 4000, reportSize, 0, 1230},
+		"1 Gbit/s, distant":        {1000 * megabit, distant, 4000, reportSize, 0, 1230},
 	} {
 		t.Run(name, func(t *testing.T) {
 			l := newLink(test.linkRate)
@@ -153,7 +152,7 @@ func TestBurstFillsTheLinkWithFewUploads(t *testing.T) {
 				} else {
 					// With equal round trips, exactly fair shares would end all uploads together, which packets do not.
 					roundTrip := test.roundTrip * time.Duration(80+index*7%41) / 100
-					awaited = append(awaited, l.addUpload(reports, test.size, roundTrip, test.relayRate))
+					awaited = append(awaited, l.addUpload(reports, test.size, roundTrip, fast))
 				}
 			}
 			elapsed := l.runUntil(func() bool { return !slices.ContainsFunc(awaited, func(u *upload) bool { return u.respond == nil }) })
@@ -163,5 +162,27 @@ func TestBurstFillsTheLinkWithFewUploads(t *testing.T) {
 				t.Errorf("expected at most %s and %d uploads", limit, test.maxRunningCount)
 			}
 		})
+	}
+}
+
+// The worst mixture is one whose mean rate is just the nominal one, which the window cannot tell from a full link.
+func TestWindowGrowsIfMostRelaysAreSlow(t *testing.T) {
+	const relayCount, linkTime = 4000, 53 * time.Second
+	for _, relayRate := range []float64{megabit / 16, megabit / 4, megabit} {
+		for _, fastPeriod := range []int{3, 10, relayCount} {
+			l := newLink(50 * megabit)
+			for index := range relayCount {
+				if index%fastPeriod == 0 {
+					l.addReports(1)
+				} else {
+					l.addUpload(reports, reportSize, 0, relayRate*float64(80+index*7%41)/100)
+				}
+			}
+			elapsed := l.runUntil(l.uploads[relayCount-1].isGranted)
+			t.Logf("%.0f bytes/s, 1 in %d fast: the last grant came after %s", relayRate, fastPeriod, elapsed)
+			if elapsed > 3*linkTime {
+				t.Errorf("expected at most %s", 3*linkTime)
+			}
+		}
 	}
 }

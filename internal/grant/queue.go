@@ -49,7 +49,6 @@ type ticket struct {
 	// respond is set while the ticket is held, which ends at heldUntil.
 	respond   func(protocol.Message)
 	heldUntil time.Duration
-	grantedAt time.Duration
 	// activeAt is the time of the latest answer, or of the latest byte that has arrived.
 	activeAt           time.Duration
 	wasQueued, hasSlot bool
@@ -164,11 +163,7 @@ func (q *Queue) Receive(peer identity.PublicKey, class protocol.UploadClass, res
 	if t == nil || t.state != granted {
 		return respond
 	}
-	now := q.env.GetUptime()
-	if (now-t.grantedAt).Seconds()*t.demand < float64(t.size) {
-		q.window.fastCount++
-	}
-	q.recordProgress(t, t.size, now)
+	q.recordProgress(t, t.size, q.env.GetUptime())
 	q.endTicket(t)
 	l.backlogSize += t.size
 	q.grantUploads(q.update())

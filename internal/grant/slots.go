@@ -63,7 +63,7 @@ func (q *Queue) updateUpload(t *ticket, now, elapsed time.Duration) {
 
 func (q *Queue) recordProgress(t *ticket, receivedSize int, now time.Duration) {
 	if receivedSize > t.receivedSize {
-		q.window.sampleSize += receivedSize - t.receivedSize
+		q.window.recordBytes(receivedSize - t.receivedSize)
 		q.receivedAt = now
 		t.receivedSize = receivedSize
 		t.activeAt = now
@@ -77,7 +77,6 @@ func (q *Queue) grantUploads(now time.Duration) {
 		for ; l.nextIndex < len(l.waiting) && l.hasRoom() && q.window.hasRoom(); l.nextIndex++ {
 			if t := l.waiting[l.nextIndex]; t.state == held {
 				t.state = granted
-				t.grantedAt = now
 				q.uploads = append(q.uploads, t)
 				q.setSlot(t, true)
 				q.window.timeSinceGrant = 0
