@@ -57,7 +57,8 @@ func (h *history) writeRounds() error {
 	env, _ := nodetest.NewEnvironment(protocoltest.NewKey(name), store, settings, time.Now())
 	env.Logger = slog.New(slog.DiscardHandler)
 	// Without this file the keepers would count as restored, and list no round until the tally has run.
-	if err := store.Write(ledger.FilesInUseName, codec.Encode(map[string]any{"measurement": h.builder.Measurement, "roster": settings.Rosters[0].Digest})); err != nil {
+	complete := protocol.NewRange(0, time.Now().Unix())
+	if err := store.Write(ledger.RangesName, codec.Encode(protocol.History{Complete: complete, Searched: complete, CreatedAt: 1})); err != nil {
 		return errors.Join(err, store.Close())
 	}
 	rounds := ledger.Open(env)
@@ -88,7 +89,7 @@ func (h *history) linkRounds() (err error) {
 		}
 	}
 	for index := 2; index <= h.KeeperCount && err == nil; index++ {
-		err = os.Link(getDirectory(1, ledger.FilesInUseName), getDirectory(index, ledger.FilesInUseName))
+		err = os.Link(getDirectory(1, ledger.RangesName), getDirectory(index, ledger.RangesName))
 	}
 	return err
 }

@@ -37,9 +37,6 @@ Approving an earlier file again withdraws the approvals since.`,
 	}
 	isDryRun := command.Flags().Bool("dry-run", false, "show the changes and approve nothing")
 	return runWithConfig(command, config.CollectorRoles, func(cfg *config.Config, arguments []string) error {
-		if err := admin.Approve(command.OutOrStdout(), cfg, arguments[0], *isDryRun); err != nil || *isDryRun {
-			return err
-		}
-		return admin.WaitForSiblings(command.OutOrStdout(), cfg, arguments[0])
+		return admin.Approve(command.Context(), command.OutOrStdout(), cfg, arguments[0], *isDryRun)
 	})
 }

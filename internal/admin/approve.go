@@ -1,228 +1,202 @@
 package admin
 
 import (
-	"bytes"
-	"errors"
+	"context"
 	"fmt"
 	"io"
-	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
+	"github.com/kalvane/kalcount/internal/approval"
+	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/config"
-	"github.com/kalvane/kalcount/internal/ledger"
+	"github.com/kalvane/kalcount/internal/control"
+	"github.com/kalvane/kalcount/internal/installed"
 	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/privacy"
+	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/roster"
-	"github.com/kalvane/kalcount/internal/storage"
 	"github.com/kalvane/kalcount/internal/textfile"
 )
 
 // MaxInputBytes bounds a file that an operator command reads whole. It admits the largest roster.
 const MaxInputBytes = roster.MaxFileBytes
 
-// approval is a collector's latest approved file of each kind. Either is nil until its first approval.
-type approval struct {
+// filePair is a collector's latest approved file of each kind. Either is nil until its first approval.
+type filePair struct {
 	measurement *measurement.Measurement
 	roster      *roster.Roster
 }
 
+// withFile returns the pair with content, which may be nil, as its file of kind.
+func (a filePair) withFile(kind approval.Kind, content approval.Content) filePair {
+	if kind == approval.Measurement {
+		a.measurement, _ = content.(*measurement.Measurement)
+	} else {
+		a.roster, _ = content.(*roster.Roster)
+	}
+	return a
+}
+
 // Approve writes what the measurement (*.toml) or roster at path changes, and unless isDryRun is set, makes it
 // the collector's latest approval. It refuses a file with which no round could be published, or a total could wrap.
-func Approve(output io.Writer, cfg *config.Config, path string, isDryRun bool) error {
+func Approve(ctx context.Context, output io.Writer, cfg *config.Config, path string, isDryRun bool) error {
 	text, err := textfile.Read(path, MaxInputBytes)
 	if err != nil {
 		return err
 	}
 	kind := getApprovalKind(path)
 	content, err := kind.Parse(path, text)
-	if err == nil && kind == config.RosterKind {
-		text = roster.RemoveFollowRecord(text)
-		err = checkStoredRoster(text, content)
-	}
 	if err != nil {
 		return err
 	}
-	// The listing is written after the lock is released, because its reader may be slow.
-	var listing bytes.Buffer
-	if !isDryRun {
-		copyFromSiblings(&listing, cfg, kind)
-	}
-	approve := func() error { return approveContent(&listing, cfg, kind, path, text, content, isDryRun) }
-	if isDryRun {
-		err = approve()
-	} else {
-		err = cfg.WithLock(approve)
-	}
-	_, _ = listing.WriteTo(output)
-	return err
-}
-
-func getApprovalKind(path string) config.Kind {
-	if strings.EqualFold(filepath.Ext(path), ".toml") {
-		return config.MeasurementKind
-	}
-	return config.RosterKind
-}
-
-// checkStoredRoster checks that the text to be stored reads as the roster that was compared with the previous one.
-func checkStoredRoster(text []byte, checked config.Content) error {
-	stored, err := roster.Parse("the roster as stored", text)
-	if err == nil && stored.ComputeDigest() != checked.ComputeDigest() {
-		err = errors.New("the roster reads differently with and without its first lines: remove the lines before its header")
-	}
-	return err
-}
-
-func approveContent(output io.Writer, cfg *config.Config, kind config.Kind, path string, text []byte, content config.Content, isDryRun bool) error {
-	log, err := cfg.LoadApprovalLog(kind)
-	if err != nil {
-		return err
-	}
-	before, err := loadLatestApproval(output, cfg)
-	if err != nil {
-		return err
-	}
-	after := before
-	switch content := content.(type) {
-	case *measurement.Measurement:
-		after.measurement = content
-	case *roster.Roster:
-		after.roster = content
-	}
-	if err := after.check(kind); err != nil {
-		return fmt.Errorf("%s is not approved: %w", path, err)
-	}
-	isFollowed := false
-	if kind == config.RosterKind && before.roster != nil {
-		// A person's approval becomes the baseline, so it covers every change that no person has seen.
-		if before.roster, isFollowed, err = findReviewedRoster(output, cfg); err != nil {
-			return err
+	directory := installed.Open(cfg)
+	var isChanged bool
+	review := func() (err error) {
+		if isChanged, err = reviewFile(output, directory, kind, content); err != nil {
+			return fmt.Errorf("%s is not approved: %w", path, err)
 		}
-	}
-	isChanged, compareErr := compareApprovals(output, kind, before, after)
-	isInForce, usageErr := log.IsLatestInForce()
-	if err := errors.Join(compareErr, usageErr); err != nil {
-		return err
-	}
-	if !isInForce {
-		if err := compareWithFileInUse(output, log, kind, after); err != nil {
-			return err
-		}
-	}
-	isRepeated := !isChanged && !isFollowed && isInForce
-	if isRepeated && !isRecordedForAllNodes(cfg, log.GetLatest()) {
-		fmt.Fprintf(output, "%s does not differ from %s at this node.\n", path, log.GetLatest().Path)
-		isRepeated = false
-	}
-	if isRepeated {
-		fmt.Fprintf(output, "%s is the latest approval already.\n", path)
-	} else if isDryRun {
-		fmt.Fprintln(output, "Nothing was approved (dry run).")
-	}
-	if isDryRun {
 		return nil
 	}
-	// A repetition is stored too. It withdraws what this log lacks: a sibling's approval, or a roster that is signed by now.
-	storedPath, err := cfg.AddApproved(kind, text)
-	if err != nil || isRepeated {
-		return err
+	err = runCommand(ctx, output, cfg, func(n *control.Node) error {
+		if isDryRun {
+			return review()
+		}
+		if err := directory.ImportEdit(kind, (*installed.ApprovedFiles).IsValid); err != nil {
+			return err
+		}
+		if err := n.Approve(kind, content.ComputeDigest(), text, review); err != nil {
+			return err
+		}
+		return updateConfiguredFile(directory, kind, text)
+	})
+	switch {
+	case err != nil:
+	case !isChanged:
+		fmt.Fprintf(output, "%s is the latest approval already.\n", path)
+	case isDryRun:
+		fmt.Fprintln(output, "Nothing was approved (dry run).")
+	default:
+		listPendingFiles(output, directory, kind, content.ComputeDigest(), "Still approved, unless rounds have retired it: %s, digest %.12s.\n")
+		fmt.Fprintf(output, "Approved as %s. Rounds use it once every collector has approved it; no restart is needed.\n",
+			directory.GetTextPath(kind, content.ComputeDigest()))
 	}
-	listOtherApprovals(output, cfg, kind)
-	fmt.Fprintf(output, "Approved as %s. Rounds use it once every collector has approved it; no restart is needed.\n", storedPath)
-	return nil
+	return err
+}
+
+// updateConfiguredFile follows the approval of text. It creates the file that the configuration names, or lets the node
+// ignore an invalid one.
+func updateConfiguredFile(directory installed.Directory, kind approval.Kind, text []byte) error {
+	if path := directory.GetConfiguredPath(kind); isMissing(path) {
+		if err := config.ReplaceFiles(config.File{Path: path, Data: text, IsInstalled: true}); err != nil {
+			return err
+		}
+	}
+	return directory.ImportEdit(kind, func(*installed.ApprovedFiles) bool { return true })
+}
+
+// reviewFile checks content, and writes how it differs from the latest approval.
+func reviewFile(output io.Writer, directory installed.Directory, kind approval.Kind, content approval.Content) (isChanged bool, _ error) {
+	files, err := directory.LoadApprovedFiles(kind)
+	if err != nil {
+		return false, err
+	}
+	var before filePair
+	for _, latestKind := range approval.Kinds {
+		// Only an earlier release may have accepted the file, and the operator must be able to correct both kinds.
+		latest, err := directory.LoadLatest(latestKind)
+		if err != nil {
+			fmt.Fprintf(output, "The previous approval cannot be compared: %v\n", err)
+		}
+		before = before.withFile(latestKind, latest)
+	}
+	after := before.withFile(kind, content)
+	if err := after.check(kind); err != nil {
+		return false, err
+	}
+	latest := files.Log.FindLatest()
+	if latest.IsFollowed() {
+		// A person's approval becomes the baseline, so it covers every change that no person has seen.
+		before.roster = loadBaseline(output, files)
+	}
+	isChanged, err = compareApprovals(output, kind, before, after)
+	if err != nil || len(files.Log) == 0 || slices.Contains(files.ListSignable(), latest.Digest) {
+		return isChanged || latest.IsFollowed(), err
+	}
+	return true, compareWithFileInUse(output, files, kind, after)
+}
+
+// loadBaseline returns the last roster that a person approved, or an empty one if that is lost.
+func loadBaseline(output io.Writer, files *installed.ApprovedFiles) *roster.Roster {
+	_, baseline, err := files.LoadFile(files.Log.FindLatest().Baseline)
+	if err != nil {
+		fmt.Fprintf(output, "Every relay is listed, because the last roster that a person approved is unknown: %v.\n", err)
+		return &roster.Roster{}
+	}
+	fmt.Fprintln(output, "Changes since the last roster that a person approved, including those that this collector has followed:")
+	return baseline.(*roster.Roster)
 }
 
 // compareWithFileInUse completes the listing at a node whose latest approval rounds have retired, as after a restore.
-func compareWithFileInUse(output io.Writer, log *config.ApprovalLog, kind config.Kind, after approval) error {
-	content, err := log.LoadContentInUse()
-	if content == nil || err != nil {
-		return err
+func compareWithFileInUse(output io.Writer, files *installed.ApprovedFiles, kind approval.Kind, after filePair) error {
+	_, content, _ := files.LoadFile(files.InUse.Digest) // Without it there is nothing to list.
+	var witness protocol.Descriptor
+	if kind == approval.Measurement && files.Witness != nil && codec.Decode(files.Witness.Body, &witness) == nil {
+		content = &witness.Measurement
 	}
-	var inUse approval
-	inUse.measurement, _ = content.(*measurement.Measurement)
-	inUse.roster, _ = content.(*roster.Roster)
+	if content == nil {
+		return nil
+	}
 	fmt.Fprintln(output, "This node's previous approval is not in force. Changes from the file that rounds use:")
-	isChanged, err := compareApprovals(output, kind, inUse, after)
+	isChanged, err := compareApprovals(output, kind, filePair{}.withFile(kind, content), after)
 	if !isChanged {
 		fmt.Fprintln(output, "None.")
 	}
 	return err
 }
 
-// isRecordedForAllNodes reports whether the entry of latest approves its present text at every node of the collector. An edit
-// of a file stays local, and leaves no trace in an imported entry.
-func isRecordedForAllNodes(cfg *config.Config, latest *config.Approval) bool {
-	if !latest.IsImported() {
-		return latest.Digest == latest.Entry.Digest
-	}
-	// A collector whose set-up is incomplete has one node.
-	nodes, err := loadSiblings(cfg)
-	return err != nil || nodes == nil || len(nodes.collector.OtherAddresses) == 0
-}
-
-// listOtherApprovals names the files that rounds may use besides the latest approval and the file in use.
-func listOtherApprovals(output io.Writer, cfg *config.Config, kind config.Kind) {
-	log, err := cfg.LoadApprovalLog(kind)
-	if err != nil {
-		return
-	}
-	pending, isKnown, _ := log.PredictPending(loadStoredUsage(cfg, kind))
-	label := "Still approved"
-	if !isKnown {
-		label = "Approved earlier, unless rounds have retired it"
-	}
-	for _, other := range pending {
-		if other != log.GetLatest() {
-			fmt.Fprintf(output, "%s: %s, digest %.12s.\n", label, other.Path, other.Digest)
+// listPendingFiles applies format to the path and the digest of each pending file but that with the digest omitted.
+func listPendingFiles(output io.Writer, directory installed.Directory, kind approval.Kind, omitted codec.Digest, format string) {
+	approvals, _ := directory.LoadApprovals(kind) // The caller has just loaded them.
+	for _, entry := range approvals.Log.ListPending(approvals.InUse) {
+		if entry.Digest != omitted {
+			fmt.Fprintf(output, format, directory.GetTextPath(kind, entry.Digest), entry.Digest)
 		}
 	}
 }
 
-// loadStoredUsage returns the file in use by the state directory, or the zero value. v0.2.0 records it only there.
-func loadStoredUsage(cfg *config.Config, kind config.Kind) config.Usage {
-	record, readErr := os.ReadFile(filepath.Join(cfg.StateDirectory, ledger.FilesInUseName))
-	data, parseErr := storage.ParseRecord(record)
-	inUse, rosterDigest, decodeErr := ledger.DecodeFilesInUse(data)
-	switch {
-	case errors.Join(readErr, parseErr, decodeErr) != nil || inUse == nil:
-		return config.Usage{}
-	case kind == config.MeasurementKind:
-		return config.Usage{Digest: inUse.ComputeDigest(), Content: inUse}
-	}
-	return config.Usage{Digest: rosterDigest}
-}
-
-// ListPendingApprovals names the files that a restored collector may approve. It omits those in use, if the backup tells.
+// ListPendingApprovals names the files that a restored collector may approve besides those in use.
 func ListPendingApprovals(output io.Writer, cfg *config.Config) {
-	for _, kind := range config.ApprovedKinds {
-		log, err := cfg.LoadApprovalLog(kind)
-		if err != nil {
-			continue
-		}
-		pending, _ := log.ListPending()
-		for _, stored := range pending {
-			fmt.Fprintf(output, "Approved in the backup, unless rounds have retired it: %s, digest %.12s. If you have withdrawn it since, do that again before the start.\n", stored.Path, stored.Digest)
-		}
+	for _, kind := range approval.Kinds {
+		listPendingFiles(output, installed.Open(cfg), kind, codec.Digest{}, "Approved in the backup, unless rounds have retired it: "+
+			"%s, digest %.12s. If you have withdrawn it since, do that again before the start.\n")
 	}
+}
+
+func getApprovalKind(path string) approval.Kind {
+	if strings.EqualFold(filepath.Ext(path), ".toml") {
+		return approval.Measurement
+	}
+	return approval.Roster
 }
 
 // check returns why a, in which the file of changedKind is new, must not be approved.
-func (a approval) check(changedKind config.Kind) error {
+func (a filePair) check(changedKind approval.Kind) error {
 	if a.measurement != nil && a.roster != nil {
 		if _, err := privacy.Calibrate(a.measurement, a.roster); err != nil {
 			return err
 		}
 	}
-	if changedKind == config.MeasurementKind {
+	if changedKind == approval.Measurement {
 		return a.measurement.CheckCounterRange()
 	}
 	return nil
 }
 
-func compareApprovals(output io.Writer, kind config.Kind, before, after approval) (isChanged bool, err error) {
+func compareApprovals(output io.Writer, kind approval.Kind, before, after filePair) (isChanged bool, err error) {
 	switch {
-	case kind == config.MeasurementKind:
+	case kind == approval.Measurement:
 		if before.measurement != nil && before.measurement.ComputeDigest() == after.measurement.ComputeDigest() {
 			return false, nil
 		}
@@ -235,25 +209,4 @@ func compareApprovals(output io.Writer, kind config.Kind, before, after approval
 		CompareRosters(output, before.roster, after.roster)
 	}
 	return true, nil
-}
-
-// loadLatestApproval omits a file that only an earlier release has accepted, so that the operator can correct both kinds.
-func loadLatestApproval(output io.Writer, cfg *config.Config) (latest approval, err error) {
-	for _, kind := range config.ApprovedKinds {
-		log, err := cfg.LoadApprovalLog(kind)
-		if err != nil {
-			return latest, err
-		}
-		if stored := log.GetLatest(); stored != nil {
-			switch content := stored.GetContent().(type) {
-			case *measurement.Measurement:
-				latest.measurement = content
-			case *roster.Roster:
-				latest.roster = content
-			default:
-				fmt.Fprintf(output, "The previous approval cannot be compared: %v\n", stored.Err)
-			}
-		}
-	}
-	return latest, nil
 }

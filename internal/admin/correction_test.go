@@ -3,20 +3,25 @@ package admin
 import (
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/backup"
+	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
 	"github.com/kalvane/kalcount/internal/installed"
+	"github.com/kalvane/kalcount/internal/installed/installedtest"
 	"github.com/kalvane/kalcount/internal/measurement"
+	"github.com/kalvane/kalcount/internal/node"
 )
 
-func approveText(t *testing.T, cfg *config.Config, kind config.Kind, text string) error {
-	return Approve(io.Discard, cfg, configtest.WriteFile(t, t.TempDir()+"/"+string(kind), text), false)
+func approveText(t *testing.T, cfg *config.Config, kind approval.Kind, text string) error {
+	return Approve(t.Context(), io.Discard, cfg, configtest.WriteFile(t, t.TempDir()+"/"+string(kind), text), false)
 }
 
 func TestMeasurementAndRosterOfAnEarlierReleaseAreBothCorrected(t *testing.T) {
@@ -24,20 +29,25 @@ func TestMeasurementAndRosterOfAnEarlierReleaseAreBothCorrected(t *testing.T) {
 		cfg := configtest.NewNode(t, config.Keeper, 1)
 		configtest.WriteFile(t, cfg.Measurement, strings.Replace(measurement.DefaultTOML, "epsilon", "epsilon_", 1))
 		configtest.WriteFile(t, cfg.Roster, rosterText)
-		assert.RequireNoError(t, approveText(t, cfg, config.RosterKind, configtest.FormatRoster(12)))
-		assert.RequireNoError(t, approveText(t, cfg, config.MeasurementKind, measurement.DefaultTOML))
-		_, err := installed.LoadSettings(cfg)
+		assert.RequireNoError(t, approveText(t, cfg, approval.Roster, configtest.FormatRoster(12)))
+		assert.RequireNoError(t, approveText(t, cfg, approval.Measurement, measurement.DefaultTOML))
+		settings, err := installed.LoadSettings(cfg)
 		assert.RequireNoError(t, err)
+		expected := []codec.Digest{measurement.Default().ComputeDigest(), parseTestRoster(t, 12).ComputeDigest()}
+		actual := append(node.ListDigests(settings.Measurements), settings.Rosters[len(settings.Rosters)-1].Digest)
+		if !slices.Equal(actual, expected) {
+			t.Errorf("the measurements and the latest roster are %.8s, expected %.8s", actual, expected)
+		}
 	}
 }
 
 func TestApprovalTakesEffectWithoutTheFirstFile(t *testing.T) {
 	f := newFollower(t, 1)
-	for index := range config.MaxApprovedCount {
-		assert.RequireNoError(t, approveText(t, f.cfg, config.RosterKind, configtest.FormatRoster(13+index)))
+	for index := range approval.MaxFileCount {
+		assert.RequireNoError(t, approveText(t, f.cfg, approval.Roster, configtest.FormatRoster(13+index)))
 	}
 	assert.RequireNoError(t, os.Remove(f.cfg.Roster))
-	assert.RequireNoError(t, approveText(t, f.cfg, config.RosterKind, configtest.FormatRoster(30)))
+	assert.RequireNoError(t, approveText(t, f.cfg, approval.Roster, configtest.FormatRoster(30)))
 	assert.ExpectError(t, f.offer("", 30), "does not start with")
 }
 
@@ -45,7 +55,7 @@ func TestRestoredCollectorFollowsARosterThatWasSignedAfterTheApproval(t *testing
 	for _, isFirstFile := range []bool{true, false} {
 		f, directory := newFollower(t, 1), t.TempDir()
 		if !isFirstFile {
-			assert.RequireNoError(t, approveText(t, f.cfg, config.RosterKind, configtest.FormatRoster(13)))
+			assert.RequireNoError(t, approveText(t, f.cfg, approval.Roster, configtest.FormatRoster(13)))
 		}
 		assert.RequireNoError(t, backup.Create(f.cfg, directory+"/backup.tar.gz"))
 		signed := configtest.SignRoster(t, 14, time.Now())
@@ -55,6 +65,11 @@ func TestRestoredCollectorFollowsARosterThatWasSignedAfterTheApproval(t *testing
 		f.cfg, err = backup.Restore(directory+"/backup.tar.gz", directory+"/restored")
 		assert.RequireNoError(t, err)
 		f.now = time.Now()
+		approved := installedtest.LoadApprovals(t, f.cfg, approval.Roster).Log.FindLatest()
 		assert.RequireNoError(t, f.offer(signed, 14))
+		latest := installedtest.LoadApprovals(t, f.cfg, approval.Roster).Log.FindLatest()
+		if latest.Digest != parseTestRoster(t, 14).ComputeDigest() || latest.Baseline != approved.Digest {
+			t.Errorf("the latest approval is %+v, expected the signed roster with the baseline %.8s", latest, approved.Digest)
+		}
 	}
 }

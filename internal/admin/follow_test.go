@@ -9,12 +9,14 @@ import (
 	"testing"
 	"time"
 
-	approvallog "github.com/kalvane/kalcount/internal/approval"
+	"github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/backup"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
+	"github.com/kalvane/kalcount/internal/follow"
 	"github.com/kalvane/kalcount/internal/installed"
+	"github.com/kalvane/kalcount/internal/installed/installedtest"
 )
 
 // follower is a keeper whose operator has approved 12 relays, and whose clock advances an hour with each signature.
@@ -25,6 +27,7 @@ type follower struct {
 }
 
 func newFollower(t *testing.T, maxFraction float64) *follower {
+	setForTest(t, &commandTime, time.Now())
 	return &follower{t, configtest.EnableFollowing(t, configtest.NewNode(t, config.Keeper, 1), "signed.csv", maxFraction), time.Now()}
 }
 
@@ -36,7 +39,7 @@ func (f *follower) sign(relayCount int) string {
 // offer returns the error of FollowRoster, and checks the size of the latest approval afterwards.
 func (f *follower) offer(text string, expectedCount int) error {
 	f.t.Helper()
-	_, followErr := FollowRoster(f.cfg, []byte(text), f.now)
+	_, followErr := follow.ApproveSigned(f.cfg, []byte(text), f.now)
 	settings, err := installed.LoadSettings(f.cfg)
 	assert.RequireNoError(f.t, err)
 	if count := len(settings.Rosters[len(settings.Rosters)-1].Content.Relays); count != expectedCount {
@@ -49,35 +52,34 @@ func (f *follower) offer(text string, expectedCount int) error {
 func TestRepeatedApprovalRefusesEveryRosterThatWasSignedBefore(t *testing.T) {
 	f := newFollower(t, 0.25)
 	approvalTime := time.Now().Add(-2 * time.Hour)
-	path, err := f.cfg.AddApprovedAt(config.RosterKind, []byte(configtest.FormatRoster(13)), approvalTime)
-	assert.RequireNoError(t, err)
-	assert.RequireNoError(t, Approve(io.Discard, f.cfg, path, false))
+	path := installedtest.Approve(t, f.cfg, approval.Roster, configtest.FormatRoster(13), approvalTime)
+	assert.RequireNoError(t, Approve(t.Context(), io.Discard, f.cfg, path, false))
 	assert.ExpectError(t, f.offer(configtest.SignRoster(t, 14, approvalTime.Add(time.Hour)), 13), "not after the latest approval")
 	assert.RequireNoError(t, f.offer(f.sign(14), 14))
 }
 
 func TestSmallStepsEndAtTheLimitUntilAPersonApproves(t *testing.T) {
 	f := newFollower(t, 0.25)
-	for range config.MaxApprovedCount {
+	for range approval.MaxFileCount {
 		for relayCount := 13; relayCount <= 15; relayCount++ {
 			assert.RequireNoError(t, f.offer(f.sign(relayCount), relayCount))
 		}
 	}
-	if paths, _ := filepath.Glob(f.cfg.ApprovedDirectory + "/[0-9]*"); len(paths) != approvallog.MaxFollowedCount {
-		t.Errorf("%d followed rosters are stored, expected %d", len(paths), approvallog.MaxFollowedCount)
+	if paths, _ := filepath.Glob(f.cfg.ApprovedDirectory + "/[0-9a-f]*-roster.csv"); len(paths) != 4 {
+		t.Errorf("%d rosters are stored, expected the baseline and 3 followed ones", len(paths))
 	}
 	// A copy of the installed files, as in a backup or a new node, has the same baseline.
 	var err error
 	f.cfg, err = backup.CopyInstalledFiles(f.cfg, t.TempDir())
 	assert.RequireNoError(t, err)
 	assert.RequireNoError(t, f.offer(f.sign(14), 14))
-	waiting, isWaiting := errors.AsType[*WaitingError](f.offer(f.sign(16), 14))
+	waiting, isWaiting := errors.AsType[*follow.WaitingError](f.offer(f.sign(16), 14))
 	if !isWaiting {
 		t.Fatal("a roster beyond the limits does not wait")
 	}
 	assert.ExpectError(t, waiting, "added relays: 4, but max_added_fraction allows 3")
 	var output strings.Builder
-	assert.RequireNoError(t, Approve(&output, f.cfg, waiting.Path, false))
+	assert.RequireNoError(t, Approve(t.Context(), &output, f.cfg, waiting.Path, false))
 	assert.ExpectText(t, output.String(), "Relays: 4 added")
 	assert.RequireNoError(t, f.offer(f.sign(20), 20))
 	if !isMissing(waiting.Path) {
@@ -85,12 +87,11 @@ func TestSmallStepsEndAtTheLimitUntilAPersonApproves(t *testing.T) {
 	}
 
 	// Approving the stored file of a followed roster makes it the baseline too.
-	log, err := f.cfg.LoadApprovalLog(config.RosterKind)
-	assert.RequireNoError(t, err)
-	assert.RequireNoError(t, Approve(io.Discard, f.cfg, log.GetLatest().Path, false))
+	storedPath := installed.Open(f.cfg).GetTextPath(approval.Roster, parseTestRoster(t, 20).ComputeDigest())
+	assert.RequireNoError(t, Approve(t.Context(), io.Discard, f.cfg, storedPath, false))
 	assert.RequireNoError(t, f.offer(f.sign(25), 25))
 
-	assert.RequireNoError(t, os.Remove(f.cfg.GetBaselinePath()))
+	assert.RequireNoError(t, os.Remove(storedPath))
 	assert.ExpectError(t, f.offer(f.sign(24), 25), "waits for a person, because the last roster that a person approved is unknown")
 }
 
@@ -127,6 +128,6 @@ func TestFollowingDoesNotUndoAPersonsApproval(t *testing.T) {
 	assert.RequireNoError(t, os.Chtimes(f.cfg.Roster, f.now, f.now))
 	signed := f.sign(14)
 	assert.RequireNoError(t, f.offer(signed, 14))
-	assert.RequireNoError(t, Approve(io.Discard, f.cfg, configtest.WriteFile(t, t.TempDir()+"/roster.csv", configtest.FormatRoster(13)), false))
+	assert.RequireNoError(t, Approve(t.Context(), io.Discard, f.cfg, configtest.WriteFile(t, t.TempDir()+"/roster.csv", configtest.FormatRoster(13)), false))
 	assert.ExpectError(t, f.offer(signed, 13), "not after the latest approval")
 }

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"io"
 	"os"
 	"path/filepath"
@@ -8,11 +9,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
+	"github.com/kalvane/kalcount/internal/follow"
 	"github.com/kalvane/kalcount/internal/installed"
+	"github.com/kalvane/kalcount/internal/installed/installedtest"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/storage"
 )
@@ -20,7 +24,7 @@ import (
 func listInstalledDigests(t *testing.T, cfg *config.Config) []codec.Digest {
 	settings, err := installed.LoadSettings(cfg)
 	assert.RequireNoError(t, err)
-	return append(node.ListDigests(settings.Rosters), settings.Chain.GetLatest().ComputeDigest())
+	return append(node.ListDigests(settings.Rosters), cmp.Or(settings.PendingSuccessor, settings.Chain.GetLatest()).ComputeDigest())
 }
 
 // listPowerLossStates runs command, and returns a copy of the node as of each sync of a directory. A command syncs after
@@ -43,16 +47,16 @@ func listPowerLossStates(t *testing.T, cfg *config.Config, command func(*config.
 func TestPowerLossLeavesACommandRepeatableAndApprovesNothingElse(t *testing.T) {
 	s, signedAt := newSuccession(t), time.Now().Add(time.Hour)
 	cfg := configtest.EnableFollowing(t, s.keeperA, "signed.csv", 1)
-	assert.RequireNoError(t, cfg.RecordUsage(config.RosterKind, parseTestRoster(t, configtest.RelayCount), 60))
+	installedtest.RecordUsage(t, cfg, approval.Roster, approval.Version{Digest: parseTestRoster(t, configtest.RelayCount).ComputeDigest()}, nil)
 	approveRoster := func(relayCount int) func(*config.Config) error {
 		return func(cfg *config.Config) error {
-			return approveText(t, cfg, config.RosterKind, configtest.FormatRoster(relayCount))
+			return approveText(t, cfg, approval.Roster, configtest.FormatRoster(relayCount))
 		}
 	}
 	for index, command := range []func(*config.Config) error{
 		approveRoster(13), approveRoster(14), approveRoster(13),
 		func(cfg *config.Config) error {
-			_, err := FollowRoster(cfg, []byte(configtest.SignRoster(t, 15, signedAt)), signedAt)
+			_, err := follow.ApproveSigned(cfg, []byte(configtest.SignRoster(t, 15, signedAt)), signedAt)
 			return err
 		},
 		func(cfg *config.Config) error { return EndorseSuccessor(t.Context(), io.Discard, cfg, s.path) },

@@ -9,9 +9,12 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
+	"github.com/kalvane/kalcount/internal/installed"
+	"github.com/kalvane/kalcount/internal/roster"
 	"github.com/kalvane/kalcount/internal/storage"
 )
 
@@ -33,21 +36,14 @@ func TestApprovalOfAnEditedFileReachesTheSiblings(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			cfg := configtest.NewNode(t, config.Keeper, 1)
 			if hasLaterApproval {
-				assert.RequireNoError(t, approveText(t, cfg, config.RosterKind, configtest.FormatRoster(13)))
+				assert.RequireNoError(t, approveText(t, cfg, approval.Roster, configtest.FormatRoster(13)))
 			}
 			sibling := addSibling(t, cfg)
 			startNode(t, sibling, siblingAddress)
 			startNode(t, cfg, configtest.NewChain()[0].Keepers[0].Address)
-			log, err := cfg.LoadApprovalLog(config.RosterKind)
-			assert.RequireNoError(t, err)
-			editedPath := configtest.WriteFile(t, log.GetLatest().Path, configtest.FormatRoster(14))
-			for _, expected := range []string{"Approved as", "latest approval already"} {
-				var output strings.Builder
-				assert.RequireNoError(t, Approve(&output, cfg, editedPath, false))
-				assert.ExpectText(t, output.String(), expected)
-			}
-			copyFromSiblings(io.Discard, sibling, config.RosterKind)
-			if latest, err := sibling.LoadLatestRoster(); err != nil || len(latest.Relays) != 14 {
+			editedPath := configtest.WriteFile(t, cfg.Roster, configtest.FormatRoster(14))
+			assert.RequireNoError(t, Approve(t.Context(), io.Discard, cfg, editedPath, false))
+			if latest, err := installed.Open(sibling).LoadLatest(approval.Roster); err != nil || len(latest.(*roster.Roster).Relays) != 14 {
 				t.Errorf("the sibling's latest roster is not the edited one (error %v)", err)
 			}
 		})
@@ -59,7 +55,7 @@ func TestRepeatedCommandSyncsWhatAFailedOneHasRenamed(t *testing.T) {
 	for failedIndex := 0; ; failedIndex++ {
 		cfg := configtest.NewNode(t, config.Keeper, 1)
 		approve := func(cfg *config.Config) error {
-			return approveText(t, cfg, config.RosterKind, configtest.FormatRoster(13))
+			return approveText(t, cfg, approval.Roster, configtest.FormatRoster(13))
 		}
 		if failSync(failedIndex, func() error { return approve(cfg) }) == nil {
 			return

@@ -1,19 +1,14 @@
 package admin
 
 import (
-	"cmp"
 	"context"
-	"fmt"
 	"io"
-	"time"
 
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/control"
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/installed"
 	"github.com/kalvane/kalcount/internal/migrate"
-	"github.com/kalvane/kalcount/internal/network"
-	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/transport"
 )
 
@@ -35,21 +30,4 @@ func runCommand(ctx context.Context, output io.Writer, cfg *config.Config, comma
 	runtime, closeRuntime := newRuntime(ctx, key)
 	defer func() { _ = closeRuntime() }()
 	return command(&control.Node{Files: installed.Open(cfg), Runtime: runtime, Key: key, Slot: cfg.NodeIndex, Output: output})
-}
-
-// probeTimeout bounds the wait for one answer of a node.
-const (
-	probeTimeout       = 3 * time.Second
-	probeRetryInterval = 100 * time.Millisecond
-)
-
-// fetchFromNode returns the text of a protocol.FileResponse.
-func fetchFromNode(key identity.PrivateKey, endpoint network.Collector, request *protocol.FileRequest, timeout time.Duration) ([]byte, error) {
-	runtime, closeRuntime := newRuntime(context.Background(), key)
-	defer func() { _ = closeRuntime() }()
-	reply := runtime.CallAll([]network.Collector{endpoint}, request, timeout)[0]
-	if response, isResponse := reply.Message.(*protocol.FileResponse); isResponse {
-		return response.Text, nil
-	}
-	return nil, cmp.Or(reply.Err, fmt.Errorf("the answer is %v", reply.Message))
 }

@@ -68,9 +68,8 @@ func (r fakeRuntime) CallAll(endpoints []network.Collector, request protocol.Mes
 		reply := control.Reply{Err: errors.New("connection refused")}
 		if cfg := runningNodes[endpoint.Address]; cfg != nil {
 			reply = control.Reply{Message: openNode(cfg).DescribeNetwork(r.sender, knownProgress)}
-			if fileRequest, isFileRequest := request.(*protocol.FileRequest); isFileRequest {
-				text, err := ReadApprovalFile(cfg, fileRequest)
-				reply = control.Reply{Message: &protocol.FileResponse{Text: text}, Err: err}
+			if approvalRequest, isApprovalRequest := request.(*protocol.ApprovalRequest); isApprovalRequest {
+				reply.Message = openNode(cfg).DescribeApprovals(approvalRequest)
 			}
 		}
 		replies = append(replies, reply)

@@ -10,13 +10,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
 	"github.com/kalvane/kalcount/internal/installed"
 	"github.com/kalvane/kalcount/internal/migrate"
 	"github.com/kalvane/kalcount/internal/network"
-	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
 const siblingAddress = "127.0.0.10:1"
@@ -33,33 +33,30 @@ func TestApprovalFollowsTheWithdrawalOfASiblingThatAnswers(t *testing.T) {
 	cfg := configtest.NewNode(t, config.Keeper, 1)
 	sibling := addSibling(t, cfg)
 	var output strings.Builder
-	assert.RequireNoError(t, Approve(&output, sibling, cfg.Roster, false))
+	assert.RequireNoError(t, Approve(t.Context(), &output, sibling, cfg.Roster, false))
 	assert.ExpectText(t, output.String(), "Cannot read the approvals of node 0")
 	startNode(t, sibling, siblingAddress)
-	assert.RequireNoError(t, approveText(t, cfg, config.RosterKind, configtest.FormatRoster(13)))
-	copyFromSiblings(io.Discard, cfg, config.RosterKind)
+	startNode(t, cfg, configtest.NewChain()[0].Keepers[0].Address)
+	assert.RequireNoError(t, approveText(t, cfg, approval.Roster, configtest.FormatRoster(13)))
 	if settings, err := installed.LoadSettings(cfg); err != nil || len(settings.Rosters) != 2 {
 		t.Errorf("the settings are %+v (error %v), expected 2 rosters", settings, err)
 	}
 }
 
 func TestApprovalThatARunningSiblingDoesNotCopyIsAnError(t *testing.T) {
-	defer func(original time.Duration) { siblingCopyTimeout = original }(siblingCopyTimeout)
-	siblingCopyTimeout = 0
 	cfg := configtest.NewNode(t, config.Keeper, 1)
 	sibling := addSibling(t, cfg)
-	assert.RequireNoError(t, approveText(t, cfg, config.RosterKind, configtest.FormatRoster(13)))
+	path := configtest.WriteFile(t, t.TempDir()+"/roster.csv", configtest.FormatRoster(13))
 	var output strings.Builder
-	assert.RequireNoError(t, WaitForSiblings(&output, cfg, cfg.Roster))
+	approveRoster := func() error { return Approve(t.Context(), &output, cfg, path, false) }
+	assert.RequireNoError(t, approveRoster())
 	assert.ExpectText(t, output.String(), "Node 1", "keeps its earlier approvals")
-
 	startNode(t, sibling, siblingAddress)
-	assert.ExpectError(t, WaitForSiblings(io.Discard, cfg, cfg.Roster), siblingAddress)
+	assert.ExpectError(t, approveRoster(), siblingAddress)
 	startNode(t, cfg, configtest.NewChain()[0].Keepers[0].Address)
-	copyFromSiblings(io.Discard, sibling, config.RosterKind)
-	assert.RequireNoError(t, WaitForSiblings(io.Discard, cfg, cfg.Roster))
+	assert.RequireNoError(t, approveRoster())
 	configtest.WriteFile(t, cfg.Network, "[[keeper")
-	assert.ExpectError(t, WaitForSiblings(io.Discard, cfg, cfg.Roster), "after a correction")
+	assert.ExpectError(t, approveRoster(), "after a correction")
 }
 
 func TestCommandFailsIfTheUnreachableNodesCanSignARound(t *testing.T) {
@@ -78,10 +75,10 @@ func TestCommandFailsIfTheUnreachableNodesCanSignARound(t *testing.T) {
 			configtest.WriteMembership(t, cfg, network.SignMembership(configtest.NewKey(0), 1, addresses))
 			cfg.NodeIndex = test.nodeIndex
 			// The set-up and a restore precede the creation of the siblings.
-			assert.RequireNoError(t, errors.Join(WaitForSiblings(io.Discard, cfg, cfg.Roster), InstallNetwork(t.Context(), io.Discard, cfg, cfg.Network)))
+			assert.RequireNoError(t, errors.Join(Approve(t.Context(), io.Discard, cfg, cfg.Roster, false), InstallNetwork(t.Context(), io.Discard, cfg, cfg.Network)))
 			for _, path := range []string{filepath.Join(cfg.StateDirectory, installed.OwnerName)} {
 				configtest.WriteFile(t, path, "")
-				for _, err := range []error{WaitForSiblings(io.Discard, cfg, cfg.Roster), InstallNetwork(t.Context(), io.Discard, cfg, cfg.Network)} {
+				for _, err := range []error{Approve(t.Context(), io.Discard, cfg, cfg.Roster, false), InstallNetwork(t.Context(), io.Discard, cfg, cfg.Network)} {
 					if test.isError {
 						assert.ExpectError(t, err, "can sign rounds without it")
 					} else {
@@ -97,16 +94,18 @@ func TestCommandFailsIfTheUnreachableNodesCanSignARound(t *testing.T) {
 // Node 0 runs, and a partition separates it from node 1, which has a new state directory.
 func TestWithdrawalBeforeTheFirstStartReachesTheSigningNodeOrFails(t *testing.T) {
 	cfg := configtest.NewNode(t, config.Keeper, 1)
-	assert.RequireNoError(t, approveText(t, cfg, config.RosterKind, configtest.FormatRoster(13)))
+	assert.RequireNoError(t, approveText(t, cfg, approval.Roster, configtest.FormatRoster(13)))
 	added := addSibling(t, cfg)
-	assert.RequireNoError(t, approveText(t, added, config.RosterKind, configtest.FormatRoster(configtest.RelayCount)))
-	settings, err := installed.LoadSettings(cfg)
-	assert.RequireNoError(t, err)
-	var violation error
-	if WaitForSiblings(io.Discard, added, added.Roster) == nil && len(settings.Rosters) > 1 {
-		violation = errors.New("the withdrawal has succeeded, and node 0 approves the withdrawn roster")
+	withdraw := func() error {
+		return approveText(t, added, approval.Roster, configtest.FormatRoster(configtest.RelayCount))
 	}
-	knownissue.ExpectFailure(t, "withdrawal-before-first-start", violation)
+	assert.ExpectError(t, withdraw(), "can sign rounds without it")
+	startNode(t, cfg, configtest.NewChain()[0].Keepers[0].Address)
+	synchronizeNodes(t, added)
+	if settings, err := installed.LoadSettings(cfg); err != nil || len(settings.Rosters) != 1 {
+		t.Errorf("node 0 has the settings %+v (error %v), expected the stored withdrawal", settings, err)
+	}
+	assert.RequireNoError(t, withdraw())
 }
 
 func TestNetworkFileThatARunningSiblingDoesNotCopyIsAnError(t *testing.T) {

@@ -1,10 +1,12 @@
-// Package approval orders a collector's approvals of one kind of file by causality, and derives which of them count.
-// It reads no clock and no file. See journal/bugs/wrong-clock-reorders-approvals.md.
+// Package approval holds the rules by which a collector approves measurements and rosters. It does no I/O.
+//
+// An approval is a compare-and-swap: it lets the collector sign its file as the version after its base, and as no other. An
+// old disk therefore revives nothing. See journal/approval-compare-and-swap.md.
 package approval
 
 import (
+	"bytes"
 	"cmp"
-	"encoding/binary"
 	"slices"
 
 	"github.com/kalvane/kalcount/internal/codec"
@@ -13,208 +15,190 @@ import (
 const (
 	// MaxFileCount is the number of most recently approved files that count. It bounds memory.
 	MaxFileCount = 8
-	// MaxFollowedCount bounds the followed rosters whose text a node keeps, so that a signer cannot fill the disk.
-	MaxFollowedCount = 2 * MaxFileCount
-	// MaxImportedCount is the greatest number of files that Import takes.
-	MaxImportedCount = 2 * MaxFileCount
-	// MinVersion exceeds every sequence number in the file names of v0.2.0 and earlier.
-	MinVersion = 1_000_000_000_000
-	// minCommandVersion exceeds the version of every imported entry.
-	minCommandVersion = 2 * MinVersion
+	// maxEntryCount bounds a Log, which a signer of followed rosters can extend.
+	maxEntryCount = 256
 )
 
-// Origin tells how an Entry was made.
-type Origin uint8
-
-// The values of Origin.
-const (
-	// Imported is the file that the configuration names, or a numbered one of v0.2.0 or earlier. It precedes every
-	// entry of another origin.
-	Imported Origin = iota
-	// Command is a person's approval.
-	Command
-	// Followed is a signed roster that a node has approved by itself.
-	Followed
-)
-
-// Entry is one approval. It never changes.
+// Entry is one approval. Its first four fields identify it, and nodes merge the others by maximum.
 type Entry struct {
-	// Version identifies the entry. It orders only the listing of concurrent entries, and decides nothing.
-	Version int64        `cbor:"version"`
-	Origin  Origin       `cbor:"origin"`
-	Digest  codec.Digest `cbor:"digest"`
-	// Parents holds the latest commands that the entry's node knew, or the previous imported entry.
-	Parents []int64 `cbor:"parents"`
-	// Depth of a command or an imported entry exceeds that of its parents. A followed roster has that of its deepest one.
-	Depth int `cbor:"depth"`
-	// SignedAt is the date, in Unix nanoseconds, of a signed roster, or in a command the latest that its node knew.
-	// One signer's dates order its rosters, so no entry names one as a parent, and they can be pruned.
-	SignedAt int64 `cbor:"signed_at"`
-	// Round, in a command, is the latest round that its node had applied.
-	Round int64 `cbor:"round"`
+	// Sequence exceeds that of every entry that the approving node had.
+	Sequence uint64       `cbor:"sequence"`
+	Digest   codec.Digest `cbor:"digest"`
+	// Baseline is zero in a person's approval. In a followed roster it is the last roster that a person had approved.
+	Baseline codec.Digest `cbor:"baseline,omitzero"`
+	// CommandID tells apart equal commands at two nodes. It is 0 in an entry that each node derives from the same file.
+	CommandID int64 `cbor:"command_id"`
+	// Time is that of the command, or the date of a followed roster, in Unix nanoseconds.
+	Time int64 `cbor:"time"`
+	// Base is the number of the version that the file may replace. Until HasBase is set it is a lower bound.
+	Base    uint64 `cbor:"base"`
+	HasBase bool   `cbor:"has_base"`
+	// IsRepetition is set if the file was in use or had been approved before, so that the entry withdraws others.
+	IsRepetition bool `cbor:"repetition"`
+	// IsConcurrent is set if another node has approved another file without knowing this one, so that their order is arbitrary.
+	IsConcurrent bool `cbor:"concurrent"`
+	IsWithdrawn  bool `cbor:"withdrawn"`
 }
 
-// Log is a set of entries, in an order that lists each after those that it follows.
-type Log []Entry
+// IsFollowed reports whether a node has approved the entry by itself.
+func (e Entry) IsFollowed() bool { return e.Baseline != codec.Digest{} }
 
-// Import returns the log of files, oldest first, of which only Digest and SignedAt are set. Nodes whose files start alike
-// get the same entries for that prefix, whatever their sequence numbers are.
-func Import(files []Entry) Log {
-	var log Log
-	for index, entry := range files {
-		if entry.Depth = index; index > 0 {
-			entry.Parents = []int64{log[index-1].Version}
-		}
-		entry.Version = MinVersion + int64(index)<<32 + hashToInteger(entry)
-		log = append(log, entry)
-	}
-	return log
-}
-
-func hashToInteger(value any) int64 {
-	digest := codec.HashValue(value)
-	return int64(binary.BigEndian.Uint32(digest[:]))
-}
-
-// NewCommand returns an approval that follows all of the log. version is raised in steps of versionStep until it is new.
-func (l Log) NewCommand(digest codec.Digest, version, versionStep int64) Entry {
-	entry := l.newEntry(Command, digest)
-	entry.Depth++
-	if entry.Version = version; version < minCommandVersion {
-		entry.Version = minCommandVersion + (version%versionStep+versionStep)%versionStep
-	}
-	for l.Contains(entry.Version) {
-		entry.Version += versionStep
-	}
-	return entry
-}
-
-// NewFollowed returns the approval of a signed roster. Nodes that know the same commands and baseline get the same entry.
-func (l Log) NewFollowed(digest, baseline codec.Digest, signedAt int64) Entry {
-	const nanosecondsPerMicrosecond, microsecondsPerSecond = 1000, 1_000_000
-	entry := l.newEntry(Followed, digest)
-	entry.SignedAt = signedAt
-	entry.Version = max(signedAt/nanosecondsPerMicrosecond, minCommandVersion) + hashToInteger([]any{entry, baseline})%microsecondsPerSecond
-	return entry
-}
-
-func (l Log) newEntry(origin Origin, digest codec.Digest) Entry {
-	entry, isParent := Entry{Origin: origin, Digest: digest}, map[int64]bool{}
-	for _, known := range slices.Backward(l) {
-		entry.SignedAt = max(entry.SignedAt, known.SignedAt)
-		if known.Origin != Command {
-			continue
-		}
-		if !isParent[known.Version] {
-			entry.Parents, entry.Depth = append(entry.Parents, known.Version), max(entry.Depth, known.Depth)
-		}
-		for _, parent := range known.Parents {
-			isParent[parent] = true
-		}
-	}
-	return entry
-}
-
-// Contains reports whether the log has an entry with the given version.
-func (l Log) Contains(version int64) bool {
-	return slices.ContainsFunc(l, func(entry Entry) bool { return entry.Version == version })
-}
-
-// Merge returns the union of the log and entries. It keeps the recent followed rosters, and those that were recent at
-// each command, since approving one of those again is a withdrawal. Nodes that merge each other's logs get the same.
-func (l Log) Merge(entries ...Entry) Log {
-	merged := slices.Concat(l, entries)
-	slices.SortFunc(merged, compareEntries)
-	merged = slices.CompactFunc(merged, func(a, b Entry) bool { return a.Version == b.Version })
-	isKept, followed := merged.FindRecentFollowed(), merged.listFollowed()
-	for _, entry := range merged {
-		if entry.Origin == Command {
-			knownCount, _ := slices.BinarySearchFunc(followed, entry.SignedAt+1, func(other Entry, signedAt int64) int { return cmp.Compare(other.SignedAt, signedAt) })
-			markRecent(followed[:knownCount], isKept)
-		}
-	}
-	return slices.DeleteFunc(merged, func(entry Entry) bool { return entry.Origin == Followed && !isKept[entry.Version] })
-}
-
-// listFollowed returns the followed rosters in the order of their dates.
-func (l Log) listFollowed() []Entry {
-	followed := slices.DeleteFunc(slices.Clone(l), func(entry Entry) bool { return entry.Origin != Followed })
-	slices.SortStableFunc(followed, func(a, b Entry) int { return cmp.Compare(a.SignedAt, b.SignedAt) })
-	return followed
-}
-
-// FindRecentFollowed returns the versions of the followed rosters that can count.
-func (l Log) FindRecentFollowed() map[int64]bool {
-	isRecent := map[int64]bool{}
-	markRecent(l.listFollowed(), isRecent)
-	return isRecent
-}
-
-// markRecent marks the last MaxFollowedCount of followed, and the last entry of as many runs of one file, so that signing a
-// roster again displaces no other.
-func markRecent(followed []Entry, isRecent map[int64]bool) {
-	for index, runCount := len(followed)-1, 0; index >= 0 && runCount < MaxFollowedCount; index-- {
-		endsRun := index == len(followed)-1 || followed[index].Digest != followed[index+1].Digest
-		if endsRun {
-			runCount++
-		}
-		if endsRun || index >= len(followed)-MaxFollowedCount {
-			isRecent[followed[index].Version] = true
-		}
-	}
+// withdraws reports whether e withdraws other, which it has not preceded. Only a person withdraws a person's approval.
+func (e Entry) withdraws(other Entry) bool {
+	mayWithdraw := other.IsFollowed() || !e.IsFollowed()
+	return e.IsRepetition && e.Digest != other.Digest && mayWithdraw
 }
 
 func compareEntries(a, b Entry) int {
-	order := cmp.Or(cmp.Compare(min(a.Origin, Command), min(b.Origin, Command)), cmp.Compare(a.Depth, b.Depth), cmp.Compare(a.Origin, b.Origin))
-	if order == 0 && a.Origin == Followed {
-		order = cmp.Compare(a.SignedAt, b.SignedAt)
-	}
-	return cmp.Or(order, cmp.Compare(a.Version, b.Version))
+	return cmp.Or(cmp.Compare(a.Sequence, b.Sequence), bytes.Compare(b.Baseline[:], a.Baseline[:]),
+		cmp.Compare(a.CommandID, b.CommandID), bytes.Compare(a.Digest[:], b.Digest[:]))
 }
 
-// relation is the position of an entry relative to a reference entry.
-type relation uint8
+// Log holds a collector's approvals of one kind, oldest first. No method modifies its receiver.
+type Log []Entry
 
-const (
-	concurrent relation = iota
-	earlier
-	later
-	// unrelated holds for the reference itself, and between the imported entries of two nodes whose files differ: each
-	// node has numbered its own copy of the same commands.
-	unrelated
-)
+// Contains reports whether the log has entry, in any state.
+func (l Log) Contains(entry Entry) bool {
+	_, isFound := slices.BinarySearchFunc(l, entry, compareEntries)
+	return isFound
+}
 
-// IsLater reports whether entry follows reference.
-func (l Log) IsLater(entry, reference Entry) bool { return l.relate(reference)[entry.Version] == later }
-
-// relate returns the relation of each entry to reference, by version.
-func (l Log) relate(reference Entry) map[int64]relation {
-	relations := map[int64]relation{reference.Version: unrelated}
-	for _, entry := range slices.Backward(l) {
-		if entry.Version == reference.Version || relations[entry.Version] == earlier {
-			for _, parent := range entry.Parents {
-				relations[parent] = earlier
-			}
+func (l Log) findLastIndex(isMatch func(Entry) bool) int {
+	for index, entry := range slices.Backward(l) {
+		if isMatch(entry) {
+			return index
 		}
 	}
-	isReferenceOrLater := func(version int64) bool { return version == reference.Version || relations[version] == later }
+	return -1
+}
+
+// Append returns the log with entry, whose Sequence and Base it sets. inUse is the latest version that the node
+// knows. Approving a file again withdraws the approvals since its first one.
+func (l Log) Append(entry Entry, inUse Version) Log {
+	firstIndex := slices.IndexFunc(l, func(other Entry) bool { return other.Digest == entry.Digest })
+	entry.IsRepetition = firstIndex >= 0 || entry.Digest == inUse.Digest
+	entry.Base = inUse.Number
+	l = slices.Clone(l)
+	for index, other := range l {
+		entry.Sequence = other.Sequence + 1
+		mayBeLater := index > firstIndex || other.IsConcurrent && !entry.IsFollowed()
+		if mayBeLater && entry.withdraws(other) {
+			l[index].IsWithdrawn = true
+		}
+	}
+	return append(l, entry).truncate()
+}
+
+// Replace is Append for an edit of a file whose content had the digest previous. It withdraws that content.
+func (l Log) Replace(previous codec.Digest, entry Entry, inUse Version) Log {
+	if entry.Digest == previous || entry.Digest == l.FindLatest().Digest {
+		return l
+	}
+	l = l.Append(entry, inUse)
+	if index := l.findLastIndex(func(other Entry) bool { return other.Digest == previous }); index >= 0 {
+		l[index].IsWithdrawn = true
+	}
+	return l
+}
+
+func (l Log) truncate() Log { return l[max(len(l)-maxEntryCount, 0):] }
+
+// Merge returns the union of two nodes' logs. Entries that only one has are concurrent with those that only the other has.
+// A withdrawal prevails over a concurrent entry, and any person's approval over a concurrently followed roster.
+func (l Log) Merge(other Log) Log {
+	ownOnly := slices.DeleteFunc(slices.Clone(l), other.Contains)
+	otherOnly := slices.DeleteFunc(slices.Clone(other), l.Contains)
+	entries := slices.Concat(l, other, ownOnly.applyConcurrent(otherOnly), otherOnly.applyConcurrent(ownOnly))
+	slices.SortFunc(entries, compareEntries)
+	var merged Log
+	for _, entry := range entries {
+		if !merged.Contains(entry) {
+			merged = append(merged, entry)
+		}
+		last := &merged[len(merged)-1]
+		last.Time = max(last.Time, entry.Time)
+		last.Base = max(last.Base, entry.Base)
+		last.HasBase = last.HasBase || entry.HasBase
+		last.IsRepetition = last.IsRepetition || entry.IsRepetition
+		last.IsConcurrent = last.IsConcurrent || entry.IsConcurrent
+		last.IsWithdrawn = last.IsWithdrawn || entry.IsWithdrawn
+	}
+	return merged.truncate()
+}
+
+// applyConcurrent returns the log with the effect of entries that were made without knowing it.
+func (l Log) applyConcurrent(concurrent Log) (marked Log) {
 	for _, entry := range l {
-		switch {
-		case relations[entry.Version] != concurrent:
-		case slices.ContainsFunc(entry.Parents, isReferenceOrLater) || precedesWithoutParents(reference, entry):
-			relations[entry.Version] = later
-		case precedesWithoutParents(entry, reference):
-			relations[entry.Version] = earlier
-		case entry.Origin == Imported:
-			relations[entry.Version] = unrelated
+		for _, other := range concurrent {
+			hasOutdatedBaseline := entry.IsFollowed() && !other.IsFollowed()
+			entry.IsWithdrawn = entry.IsWithdrawn || other.withdraws(entry) || hasOutdatedBaseline
+			entry.IsConcurrent = entry.IsConcurrent || other.Digest != entry.Digest
 		}
+		marked = append(marked, entry)
 	}
-	return relations
+	return marked
 }
 
-// precedesWithoutParents reports whether first precedes second although Entry.Parents does not say so.
-func precedesWithoutParents(first, second Entry) bool {
-	return first.Origin == Imported && second.Origin != Imported ||
-		first.Origin == Followed && second.Origin == Command && first.SignedAt <= second.SignedAt ||
-		first.Origin == Followed && second.Origin == Followed && first.SignedAt < second.SignedAt
+// Advance returns the log of a node that has caught up from the version previous to current, which may be the same. No
+// descriptor with current was signed before the Unix nanosecond notBefore.
+func (l Log) Advance(previous, current Version, notBefore int64) Log {
+	l = slices.Clone(l)
+	adoptedIndex := l.findLastIndex(func(entry Entry) bool {
+		return entry.Digest == current.Digest && (!entry.HasBase || entry.Base+1 >= current.Number)
+	})
+	// Two files have one number in the descriptors of earlier releases, and in two that were signed concurrently.
+	hasSameNumber := current != previous && current.Number == previous.Number
+	for index := range l {
+		entry := &l[index]
+		followsAdopted := adoptedIndex >= 0 && index > adoptedIndex && entry.Base+1 >= current.Number
+		// The time only keeps a copy of a stopped node's disk from giving an old approval a new base.
+		isRecent := current == previous || entry.Time >= notBefore
+		isNew := !entry.HasBase && index > adoptedIndex && isRecent
+		if followsAdopted || isNew {
+			entry.Base = max(entry.Base, current.Number)
+		} else if hasSameNumber && index != adoptedIndex {
+			entry.IsWithdrawn = true
+		}
+		entry.HasBase = true
+	}
+	return l
+}
+
+// ListRecent returns the latest entry of each of the last MaxFileCount files, oldest first.
+func (l Log) ListRecent() (recent Log) {
+	for _, entry := range slices.Backward(l) {
+		isListed := slices.ContainsFunc(recent, func(later Entry) bool { return later.Digest == entry.Digest })
+		if !isListed && len(recent) < MaxFileCount {
+			recent = append(recent, entry)
+		}
+	}
+	slices.Reverse(recent)
+	return recent
+}
+
+// ListPending returns the approvals whose files may replace inUse, oldest first.
+func (l Log) ListPending(inUse Version) Log {
+	return slices.DeleteFunc(l.ListRecent(), func(entry Entry) bool {
+		return entry.IsWithdrawn || entry.Base < inUse.Number || entry.Digest == inUse.Digest
+	})
+}
+
+// FindLatest returns the last entry that is not withdrawn, or the zero value.
+func (l Log) FindLatest() Entry {
+	if index := l.findLastIndex(func(entry Entry) bool { return !entry.IsWithdrawn }); index >= 0 {
+		return l[index]
+	}
+	return Entry{}
+}
+
+// ComputeFollowCutoff returns the Unix nanosecond up to which signed rosters are refused. It covers each followed roster,
+// whatever the clock of a later command was.
+func (l Log) ComputeFollowCutoff() int64 {
+	cutoff := l.FindLatest().Time
+	for _, entry := range l {
+		if entry.IsFollowed() {
+			cutoff = max(cutoff, entry.Time)
+		}
+	}
+	return cutoff
 }

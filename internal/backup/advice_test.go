@@ -6,9 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
+	"github.com/kalvane/kalcount/internal/installed/installedtest"
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/network"
@@ -107,7 +109,7 @@ func TestBackupFailsIfTheRunningNodeMayHaveMoreResults(t *testing.T) {
 			catchUpTimeout = time.Duration(len(test.histories)-1) * time.Hour
 			if !test.hasNoRound {
 				writePublishedRound(t, cfg)
-				assert.RequireNoError(t, cfg.RecordUsage(config.MeasurementKind, measurement.Default(), 60))
+				installedtest.RecordUsage(t, cfg, approval.Measurement, approval.Version{Digest: measurement.Default().ComputeDigest()}, nil)
 			}
 			assert.RequireNoError(t, os.MkdirAll(cfg.StateDirectory, 0o700))
 			listener, err := unixsocket.Listen(t.Context(), cfg.GetStatusSocket(), 0o600, -1)

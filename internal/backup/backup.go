@@ -18,6 +18,7 @@ import (
 	"path/filepath"
 	"syscall"
 
+	"github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/installed"
@@ -44,6 +45,9 @@ var stateFileNames = []string{migrate.VersionName, ledger.RangesName}
 func Create(cfg *config.Config, archivePath string) error {
 	// Loading also proves that each installed file is what its name says.
 	if _, err := config.LoadKey(cfg.IdentityKey); err != nil {
+		return err
+	}
+	if err := migrate.ImportInstalledFiles(cfg); err != nil {
 		return err
 	}
 	if _, err := installed.LoadSettings(cfg); err != nil {
@@ -75,13 +79,15 @@ func (w archiveWriter) addNode(cfg *config.Config) (saved savedRecord, err error
 	if target, err := filepath.EvalSymlinks(cfg.RoundKeyDirectory); err == nil && cfg.Role == config.Keeper && !config.IsInside(target, filepath.Dir(cfg.Path)) {
 		relocated.RoundKeyDirectory = target
 	}
-	err = errors.Join(w.addData(formatName, nil), cfg.WithReadLock(func() error { return visitInstalledFiles(&relocated, w.addMember) }))
+	err = errors.Join(w.addData(formatName, nil), installed.Open(cfg).WithReadLock(func() error { return visitInstalledFiles(&relocated, w.addMember) }))
 	if err != nil || cfg.Role == config.Relay {
 		return saved, err
 	}
-	if saved.usageRound, err = cfg.LoadUsageRound(config.MeasurementKind); err != nil {
+	approvals, err := installed.Open(cfg).LoadApprovals(approval.Measurement)
+	if err != nil {
 		return saved, err
 	}
+	saved.usageRound = approvals.Round
 	if err := w.addStateFiles(cfg); err != nil {
 		return saved, err
 	}

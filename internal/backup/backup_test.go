@@ -12,11 +12,14 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
 	"github.com/kalvane/kalcount/internal/installed"
+	"github.com/kalvane/kalcount/internal/installed/installedtest"
 	"github.com/kalvane/kalcount/internal/network"
 )
 
@@ -38,9 +41,8 @@ func createArchive(t *testing.T, cfg *config.Config) (path, content string) {
 
 func TestKeeperBackupRestoresSettingsAndResultsButNoSecret(t *testing.T) {
 	cfg := configtest.NewNode(t, config.Keeper, 1)
-	for size := range config.MaxApprovedCount + 1 {
-		_, err := cfg.AddApproved(config.RosterKind, []byte(configtest.FormatRoster(13+size)))
-		assert.RequireNoError(t, err)
+	for size := range approval.MaxFileCount + 1 {
+		installedtest.Approve(t, cfg, approval.Roster, configtest.FormatRoster(13+size), time.Now())
 	}
 	writePublishedRound(t, cfg)
 	roundKey := configtest.WriteFile(t, cfg.RoundKeyDirectory+"/"+roundName, secretText)

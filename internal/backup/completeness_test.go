@@ -8,12 +8,15 @@ import (
 	"path/filepath"
 	"reflect"
 	"testing"
+	"time"
 
+	"github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
 	"github.com/kalvane/kalcount/internal/installed"
+	"github.com/kalvane/kalcount/internal/installed/installedtest"
 	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/migrate"
 	"github.com/kalvane/kalcount/internal/protocol"
@@ -44,7 +47,7 @@ func backUpAndRestore(t *testing.T, cfg *config.Config) *config.Config {
 func TestBackupHoldsEveryResultOrFails(t *testing.T) {
 	cfg, volume := configtest.NewNode(t, config.Tally, 0), t.TempDir()
 	create := func() error { return Create(cfg, t.TempDir()+"/backup.tar.gz") }
-	assert.RequireNoError(t, cfg.RecordUsage(config.MeasurementKind, measurement.Default(), 60))
+	installedtest.RecordUsage(t, cfg, approval.Measurement, approval.Version{Digest: measurement.Default().ComputeDigest()}, nil)
 	assert.ExpectError(t, create(), "holds none")
 
 	id, err := protocol.ParseRoundID(roundName)
@@ -81,15 +84,15 @@ func TestRestoreKeepsTheVolumeOfTheRoundKeys(t *testing.T) {
 
 func TestCopiesKeepEveryVersion(t *testing.T) {
 	cfg := configtest.NewNode(t, config.Keeper, 1)
-	configtest.WriteFile(t, cfg.GetRevisionPath(config.RosterKind), "1700000000000\n")
+	configtest.WriteFile(t, cfg.ApprovedDirectory+"/.revision-roster.csv", "1700000000000\n")
 	assert.RequireNoError(t, migrate.ImportInstalledFiles(cfg))
 	record := succession.Record{Decision: succession.Decision{}.Advance(0), Committed: configtest.NewChain()}
 	assert.RequireNoError(t, installed.Open(cfg).SaveNetworkRecord(record))
 	listVersions := func(cfg *config.Config) []int64 {
 		files, revisionErr := installed.Open(cfg).LoadNetwork()
-		log, err := cfg.LoadApprovalLog(config.RosterKind)
+		approvals, err := installed.Open(cfg).LoadApprovals(approval.Roster)
 		assert.RequireNoError(t, errors.Join(revisionErr, err))
-		return []int64{files.Decision.Version[0], log.GetLatest().Entry.Version}
+		return []int64{files.Decision.Version[0], approvals.Log.FindLatest().Time}
 	}
 	copied, err := CopyInstalledFiles(cfg, t.TempDir())
 	assert.RequireNoError(t, err)
@@ -129,19 +132,21 @@ func TestFileInUseThatABackupLacksRetiresOnlyTheBackupsApprovals(t *testing.T) {
 	checkRetirementAfterRestore(t, configtest.NewNode(t, config.Keeper, 1))
 
 	withRounds := configtest.NewNode(t, config.Keeper, 1)
-	first, err := config.RosterKind.Parse("roster.csv", []byte(configtest.FormatRoster(configtest.RelayCount)))
-	assert.RequireNoError(t, errors.Join(err, withRounds.RecordUsage(config.RosterKind, first, 30)))
+	first, err := approval.Roster.Parse("roster.csv", []byte(configtest.FormatRoster(configtest.RelayCount)))
+	assert.RequireNoError(t, err)
+	installedtest.RecordUsage(t, withRounds, approval.Roster, approval.Version{Digest: first.ComputeDigest()}, nil)
 	checkRetirementAfterRestore(t, withRounds)
 }
 
 // checkRetirementAfterRestore approves one roster before a backup and one after its restore, and then uses a third.
 func checkRetirementAfterRestore(t *testing.T, cfg *config.Config) {
-	_, err := cfg.AddApproved(config.RosterKind, []byte(configtest.FormatRoster(13)))
-	assert.RequireNoError(t, err)
+	installedtest.Approve(t, cfg, approval.Roster, configtest.FormatRoster(13), time.Now())
 	restored := backUpAndRestore(t, cfg)
-	_, approvalErr := restored.AddApproved(config.RosterKind, []byte(configtest.FormatRoster(15)))
-	inUse, err := config.RosterKind.Parse("roster.csv", []byte(configtest.FormatRoster(14)))
-	assert.RequireNoError(t, errors.Join(approvalErr, err, restored.ReplayUsage(config.RosterKind, []config.Usage{{Round: 60, Digest: inUse.ComputeDigest(), Content: inUse}}, nil)))
+	installedtest.Approve(t, restored, approval.Roster, configtest.FormatRoster(15), time.Now())
+	inUse, err := approval.Roster.Parse("roster.csv", []byte(configtest.FormatRoster(14)))
+	assert.RequireNoError(t, err)
+	version := approval.Version{Number: 1, Digest: inUse.ComputeDigest()}
+	installedtest.RecordUsage(t, restored, approval.Roster, version, []byte(configtest.FormatRoster(14)))
 	settings, err := installed.LoadSettings(restored)
 	assert.RequireNoError(t, err)
 	var sizes []int

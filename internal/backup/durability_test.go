@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
@@ -51,7 +52,7 @@ func TestRestoredDirectoryAppearsOnlyWhenComplete(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "restored")
 	observeSyncs(t, func(string) {
 		_, directoryErr := os.Stat(directory)
-		if _, err := os.Stat(filepath.Join(directory, string(config.RosterKind))); directoryErr == nil && err != nil {
+		if _, err := os.Stat(filepath.Join(directory, string(approval.Roster))); directoryErr == nil && err != nil {
 			t.Error("the directory exists without its last file")
 		}
 	})

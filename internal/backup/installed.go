@@ -6,9 +6,9 @@ import (
 	"os"
 	"path"
 	"path/filepath"
-	"slices"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/installed"
 )
@@ -69,9 +69,9 @@ func visitInstalledFiles(cfg *config.Config, visit visitor) error {
 		return err
 	}
 	visitOptional(config.MembershipFileName, cfg.Membership)
-	sources := []string{cfg.GetBaselinePath(), installed.Open(cfg).GetNetworkRecordPath()}
-	for _, kind := range config.ApprovedKinds {
-		sources = append(sources, cfg.GetRevisionPath(kind), cfg.GetLogPath(kind), cfg.GetUsagePath(kind), cfg.GetRestoredPath(kind))
+	sources := []string{installed.Open(cfg).GetNetworkRecordPath()}
+	for _, kind := range approval.Kinds {
+		sources = append(sources, installed.Open(cfg).GetRecordPath(kind))
 		err = errors.Join(err, visitApprovals(cfg, kind, visit))
 	}
 	for _, source := range sources {
@@ -80,36 +80,34 @@ func visitInstalledFiles(cfg *config.Config, visit visitor) error {
 	return err
 }
 
-// visitApprovals visits the texts that the log reads, under the same names.
-func visitApprovals(cfg *config.Config, kind config.Kind, visit visitor) error {
-	log, err := cfg.LoadApprovalLog(kind)
-	if err != nil {
-		return err
+// visitApprovals visits the configured file and the texts that the record needs.
+func visitApprovals(cfg *config.Config, kind approval.Kind, visit visitor) error {
+	directory := installed.Open(cfg)
+	approvals, err := directory.LoadApprovals(kind)
+	err = errors.Join(err, visitApproval(kind, string(kind), directory.GetConfiguredPath(kind), visit))
+	for _, digest := range approvals.ListNeededTexts() {
+		source := directory.GetTextPath(kind, digest)
+		err = errors.Join(err, visitApproval(kind, path.Join(approvedDirectory, filepath.Base(source)), source, visit))
 	}
-	for approval := range log.ReadOlderFiles {
-		if err := visitApproval(cfg, kind, approval, visit); err != nil {
-			return err
-		}
-	}
-	isImported := func(approval *config.Approval) bool { return slices.Contains(log.Imported, approval) }
-	for _, approval := range slices.Concat(log.Imported, slices.DeleteFunc(log.Files, isImported)) {
-		if err := visitApproval(cfg, kind, approval, visit); err != nil {
-			return err
-		}
-	}
-	return nil
+	return err
 }
 
-func visitApproval(cfg *config.Config, kind config.Kind, approval *config.Approval, visit visitor) error {
-	// The target of a link may be any file, and only a valid approval is known to be public.
-	if info, err := os.Lstat(approval.Path); approval.Err != nil && (err != nil || !info.Mode().IsRegular()) {
+func visitApproval(kind approval.Kind, name, source string, visit visitor) error {
+	info, err := os.Lstat(source)
+	if errors.Is(err, fs.ErrNotExist) {
 		return nil
+	} else if err != nil {
+		return err
 	}
-	name := string(kind)
-	if filepath.Dir(approval.Path) == cfg.ApprovedDirectory {
-		name = path.Join(approvedDirectory, filepath.Base(approval.Path))
-	}
-	return visitFile(name, approval.Path, visit)
+	return visitFile(name, source, func(m member) error {
+		// The target of a link may be any file, and only a valid approval is known to be public.
+		if !info.Mode().IsRegular() {
+			if _, parseErr := kind.Parse(source, m.data); parseErr != nil {
+				return nil
+			}
+		}
+		return visit(m)
+	})
 }
 
 func visitFile(name, source string, visit visitor) error {

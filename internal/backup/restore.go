@@ -2,6 +2,7 @@ package backup
 
 import (
 	"archive/tar"
+	"cmp"
 	"compress/gzip"
 	"errors"
 	"fmt"
@@ -13,7 +14,10 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/control"
+	"github.com/kalvane/kalcount/internal/installed"
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/migrate"
 	"github.com/kalvane/kalcount/internal/storage"
@@ -53,9 +57,7 @@ func Restore(archivePath, directory string) (*config.Config, error) {
 // prepareNode completes and migrates the extracted files.
 func prepareNode(cfg *config.Config) (err error) {
 	directory := filepath.Dir(cfg.Path)
-	if cfg.Role != config.Relay {
-		err = cfg.RecordRestore()
-	} else if config.IsInside(cfg.EventSocket, directory) && !config.IsInside(cfg.EventSocket, cfg.StateDirectory) {
+	if cfg.Role == config.Relay && config.IsInside(cfg.EventSocket, directory) && !config.IsInside(cfg.EventSocket, cfg.StateDirectory) {
 		err = os.MkdirAll(filepath.Dir(cfg.EventSocket), 0o755)
 	}
 	if err != nil {
@@ -67,7 +69,7 @@ func prepareNode(cfg *config.Config) (err error) {
 	}
 	err = migrate.Run(cfg, store)
 	if err == nil && cfg.Role != config.Relay {
-		err = ledger.MarkRestored(store)
+		err = cmp.Or(ledger.MarkRestored(store), control.FixBases(installed.Open(cfg)))
 	}
 	return errors.Join(err, store.Close())
 }
@@ -103,7 +105,7 @@ func extractMember(header *tar.Header, content io.Reader, directory string) erro
 		return path.Dir(name) == path.Join(stateDirectory, ledgerDirectory)
 	})
 	isInstalledFile := path.Dir(name) == approvedDirectory ||
-		slices.Contains([]string{config.FileName, keyName, networkName, config.MembershipFileName, string(config.MeasurementKind), string(config.RosterKind)}, name) ||
+		slices.Contains([]string{config.FileName, keyName, networkName, config.MembershipFileName, string(approval.Measurement), string(approval.Roster)}, name) ||
 		slices.Contains(relayFileNames, name)
 	isStateFile := path.Dir(name) == stateDirectory && slices.Contains(stateFileNames, path.Base(name))
 	isAllowedName := fs.ValidPath(name) && (isLedgerFile || isStateFile || isInstalledFile)

@@ -143,8 +143,8 @@ func createMissingDirectory(path string) error {
 	return errors.Join(inheritOwner(path), storage.SyncDirectory(filepath.Dir(path)))
 }
 
-// createReadableDirectory is createMissingDirectory for installed files, and so ignores the umask.
-func createReadableDirectory(path string) error {
+// CreateReadableDirectory is createMissingDirectory for installed files, and so ignores the umask.
+func CreateReadableDirectory(path string) error {
 	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}

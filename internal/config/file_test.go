@@ -7,11 +7,14 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
+	"github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
 	"github.com/kalvane/kalcount/internal/installed"
+	"github.com/kalvane/kalcount/internal/installed/installedtest"
 )
 
 func TestRootLeavesEveryFileToTheNodesUser(t *testing.T) {
@@ -22,11 +25,10 @@ func TestRootLeavesEveryFileToTheNodesUser(t *testing.T) {
 	cfg := configtest.NewNode(t, config.Keeper, 1)
 	directory := filepath.Dir(cfg.Path)
 	assert.RequireNoError(t, filepath.WalkDir(directory, func(path string, _ fs.DirEntry, _ error) error { return os.Chown(path, userID, userID) }))
-	assert.RequireNoError(t, cfg.WithLock(func() error {
+	assert.RequireNoError(t, installed.Open(cfg).WithLock(func() error {
 		return installed.Open(cfg).SaveChain(configtest.NewChain())
 	}))
-	_, err := cfg.AddApproved(config.RosterKind, []byte(configtest.FormatRoster(13)))
-	assert.RequireNoError(t, err)
+	installedtest.Approve(t, cfg, approval.Roster, configtest.FormatRoster(13), time.Now())
 	assert.RequireNoError(t, config.CreateDirectory(directory+"/nodes/new", func(path string) error { return config.CreateFile(path+"/key", nil, 0o600) }))
 	assert.RequireNoError(t, errors.Join(config.CreateFile(directory+"/output.key", nil, 0o600), config.ReplaceFile(directory+"/output.csv", nil)))
 	assert.RequireNoError(t, filepath.Walk(directory, func(path string, info fs.FileInfo, err error) error {
@@ -49,10 +51,10 @@ func TestFailedWriteReplacesNoFile(t *testing.T) {
 func TestOnlyAChangeCreatesTheApprovedDirectoryAndTheNodeCanReadIt(t *testing.T) {
 	cfg := configtest.NewNode(t, config.Keeper, 1)
 	defer syscall.Umask(syscall.Umask(0o077))
-	assert.RequireNoError(t, cfg.WithReadLock(func() error { return nil }))
+	assert.RequireNoError(t, installed.Open(cfg).WithReadLock(func() error { return nil }))
 	_, err := os.Stat(cfg.ApprovedDirectory)
 	assert.ExpectError(t, err, "no such file")
-	assert.RequireNoError(t, cfg.WithLock(func() error { return nil }))
+	assert.RequireNoError(t, installed.Open(cfg).WithLock(func() error { return nil }))
 	if info, err := os.Stat(cfg.ApprovedDirectory); err != nil || info.Mode().Perm() != 0o755 {
 		t.Errorf("the directory is %v (error %v), expected mode 0755", info, err)
 	}

@@ -257,7 +257,7 @@ func EncodeNetwork(chain network.Chain) ([]byte, error) {
 		text = append([]byte(composedMark+"\n"), text...)
 	}
 	if err == nil {
-		_, err = ParseNetwork(string(NetworkKind), text)
+		_, err = ParseNetwork("network.toml", text)
 	}
 	return text, err
 }

@@ -88,9 +88,8 @@ func (p *nodePlanner) reclaimSlot(ownAddress string) error {
 // isRunning reports whether the node of slot answers at its address.
 func (p *nodePlanner) isRunning(slot int) bool {
 	own := p.getCollector()
-	answers := []networkAnswer{{node: own.At(own.ListAddresses()[slot])}}
-	collectAnswers(p.Node, answers, new(protocol.NetworkRequest), probeTimeout)
-	return answers[0].err == nil && answers[0].response.Slot == slot
+	a := askNode[protocol.NetworkResponse](p.Node, own.At(own.ListAddresses()[slot]), new(protocol.NetworkRequest), probeTimeout)
+	return a.err == nil && a.response.Slot == slot
 }
 
 // assignSlot signs a membership for the entry in force, and one for that of a successor that moves the collector but leaves

@@ -10,6 +10,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/ledger"
@@ -46,6 +47,11 @@ type Files interface {
 	SaveNetworkRecord(succession.Record) error
 	LoadMemberships() (network.Memberships, error)
 	SaveMemberships(network.Memberships) error
+	LoadApprovals(approval.Kind) (Approvals, error)
+	// SaveApprovals stores texts and then the record. It may delete the texts that Approvals.ListNeededTexts omits.
+	SaveApprovals(kind approval.Kind, approvals Approvals, texts map[codec.Digest][]byte) error
+	HasText(approval.Kind, codec.Digest) bool
+	ReadText(approval.Kind, codec.Digest) ([]byte, error)
 	// GetState returns the state directory.
 	GetState() ledger.StoreReader
 	// HasStarted reports whether the node has run since init or restore.
@@ -87,11 +93,15 @@ type answer[Response any] struct {
 // askNodes sends request to every node of collector but this one.
 func askNodes[Response any](n *Node, collector network.Collector, request protocol.Message) (answers []answer[Response]) {
 	for slot, address := range collector.ListAddresses() {
-		if collector.PublicKey != n.Key.Public() || slot != n.Slot {
+		if isSelf := collector.PublicKey == n.Key.Public() && slot == n.Slot; !isSelf && address != "" {
 			answers = append(answers, answer[Response]{node: collector.At(address), slot: slot})
 		}
 	}
 	return collectAnswers(n, answers, request, probeTimeout)
+}
+
+func askNode[Response any](n *Node, endpoint network.Collector, request protocol.Message, timeout time.Duration) answer[Response] {
+	return collectAnswers(n, []answer[Response]{{node: endpoint}}, request, timeout)[0]
 }
 
 // collectAnswers sends request to the node of each element of answers, and completes that.
@@ -160,13 +170,10 @@ func (n *Node) listMemberships(key identity.PublicKey) (network.Memberships, err
 	return stored.Merge(key, installed...), err
 }
 
-// resolveCollector returns the entry of key with the addresses in force.
+// resolveCollector returns the entry of key with the addresses in force, or the zero value.
 func (n *Node) resolveCollector(chain network.Chain, key identity.PublicKey) (network.Collector, error) {
 	memberships, err := n.listMemberships(key)
-	collector := chain.ResolveCollector(key, n.Now().Unix(), memberships)
-	// A collector that no generation lists yet has one node.
-	collector.PublicKey = key
-	return collector, err
+	return chain.ResolveCollector(key, n.Now().Unix(), memberships), err
 }
 
 // change is what a command has stored at its node.

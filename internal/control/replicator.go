@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/ledger"
@@ -42,8 +43,27 @@ type difference struct {
 	pollCount int
 }
 
-// Answer returns the response to a request of the control plane, or nil for any other request or a sender without access.
-func (r *Replicator) Answer(peer identity.PublicKey, request protocol.Message) protocol.Message {
+// WrapServer returns a server that answers the requests of the control plane, and passes all others to role.
+func (r *Replicator) WrapServer(role node.Server) node.Server { return server{role, r} }
+
+type server struct {
+	node.Server
+	replicator *Replicator
+}
+
+func (s server) Handle(peer identity.PublicKey, request protocol.Message, respond func(protocol.Message)) {
+	if response := s.replicator.answerRequest(peer, request); response != nil {
+		respond(response)
+	} else {
+		s.Server.Handle(peer, request, respond)
+	}
+}
+
+// answerRequest returns the response to a request of the control plane, or nil for any other request or a sender without access.
+func (r *Replicator) answerRequest(peer identity.PublicKey, request protocol.Message) protocol.Message {
+	if approvalRequest, isApprovalRequest := request.(*protocol.ApprovalRequest); isApprovalRequest && peer == r.Key.Public() {
+		return r.DescribeApprovals(approvalRequest)
+	}
 	if _, isNetworkRequest := request.(*protocol.NetworkRequest); !isNetworkRequest || !r.Ledger.IsCollector(peer) {
 		return nil
 	}
@@ -92,6 +112,9 @@ func (r *Replicator) PollSibling(slot int) {
 	var problem *node.Problem
 	if nodes := r.Ledger.ListOwnNodes(); slot < len(nodes) && slot != r.Slot && !r.Ledger.IsReplaced() {
 		problem = r.pollNetwork(nodes[slot], slot)
+		for _, kind := range approval.Kinds {
+			problem = cmp.Or(problem, r.pollApprovals(kind, nodes[slot], slot))
+		}
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -105,7 +128,7 @@ func (r *Replicator) PollSibling(slot int) {
 func (r *Replicator) pollNetwork(sibling network.Collector, slot int) *node.Problem {
 	chain := r.Ledger.GetChain()
 	err := r.copyMemberships(chain, r.Ledger.ListMembershipsOf(r.Key.Public()))
-	a := collectAnswers(r.Node, []networkAnswer{{node: sibling}}, new(protocol.NetworkRequest), r.Ledger.GetTiming().SyncTimeout)[0]
+	a := askNode[protocol.NetworkResponse](r.Node, sibling, new(protocol.NetworkRequest), r.Ledger.GetTiming().SyncTimeout)
 	if a.err == nil {
 		err = cmp.Or(err, r.copyMemberships(chain, a.response.Memberships), r.copyNetwork(a))
 	}
@@ -116,6 +139,18 @@ func (r *Replicator) pollNetwork(sibling network.Collector, slot int) *node.Prob
 	if own := chain.GetLatest().ComputeDigest(); a.err == nil && a.response.Chain.GetLatest().ComputeDigest() != own {
 		return newDifference(command, "The latest network.toml has the digest %.12s at node %d (%s), and %.12s at this node.",
 			a.response.Chain.GetLatest().ComputeDigest(), slot, sibling.Address, own)
+	}
+	return nil
+}
+
+func (r *Replicator) pollApprovals(kind approval.Kind, sibling network.Collector, slot int) *node.Problem {
+	approvals, err := r.LoadApprovals(kind)
+	if err == nil {
+		request := &protocol.ApprovalRequest{Kind: kind, KnownLog: codec.HashValue(approvals.Log)}
+		err = r.copyApprovals(kind, askNode[protocol.ApprovalResponse](r.Node, sibling, request, r.Ledger.GetTiming().SyncTimeout))
+	}
+	if err != nil {
+		return newDifference("kalcount approve", "This node lacks the %s that was approved at node %d (%s): %v.", kind, slot, sibling.Address, err)
 	}
 	return nil
 }
@@ -141,6 +176,14 @@ func (r *Replicator) ListProblems() (problems []node.Problem) {
 
 // CopyFromSiblings copies once what the collector's other nodes have and this one lacks.
 func (n *Node) CopyFromSiblings() error {
-	_, err := n.readNetwork()
+	view, err := n.readNetwork()
+	for _, sibling := range view.siblings {
+		for _, kind := range approval.Kinds {
+			if sibling.err == nil {
+				request := &protocol.ApprovalRequest{Kind: kind}
+				err = cmp.Or(err, n.copyApprovals(kind, askNode[protocol.ApprovalResponse](n, sibling.node, request, probeTimeout)))
+			}
+		}
+	}
 	return err
 }

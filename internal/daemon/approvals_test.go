@@ -10,8 +10,6 @@ import (
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
-	"github.com/kalvane/kalcount/internal/node"
-	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/roster"
 	"github.com/kalvane/kalcount/internal/status"
 )
@@ -23,11 +21,10 @@ func TestNodesMergeTheCommandsThatTheyHaveMissed(t *testing.T) {
 		commands       []command
 		expectedCounts []int
 	}{
-		"two approvals":                  {[]command{{0, 13}, {1, 14}}, []int{12, 13, 14}},
-		"withdrawal at the other node":   {[]command{{0, 13}, {1, 12}}, []int{12}},
-		"only one node has a withdrawal": {[]command{{0, 13}, {1, 13}, {0, 14}, {0, 13}}, []int{12, 13}},
-		// The second node's approval of 14 may be the last command, and then withdraws 13.
-		"either command may be a withdrawal": {[]command{{0, 13}, {1, 13}, {0, 14}, {1, 14}, {0, 13}}, []int{12}},
+		"two approvals":                      {[]command{{0, 13}, {1, 14}}, []int{12, 13, 14}},
+		"withdrawal at the other node":       {[]command{{0, 13}, {1, 12}}, []int{12}},
+		"only one node has a withdrawal":     {[]command{{0, 13}, {1, 13}, {0, 14}, {0, 13}}, []int{12, 13}},
+		"either command may be a withdrawal": {[]command{{0, 13}, {1, 13}, {0, 14}, {1, 14}, {0, 13}, {1, 14}}, []int{12}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -37,8 +34,7 @@ func TestNodesMergeTheCommandsThatTheyHaveMissed(t *testing.T) {
 			assert.RequireNoError(t, err)
 			nodes := []*config.Config{first, second}
 			for _, c := range test.commands {
-				path := configtest.WriteFile(t, directory+"/roster.csv", configtest.FormatRoster(c.relayCount))
-				assert.RequireNoError(t, admin.Approve(io.Discard, nodes[c.nodeIndex], path, false))
+				addRosterApprovals(t, nodes[c.nodeIndex], c.relayCount)
 			}
 			var expected []string
 			for _, relayCount := range test.expectedCounts {
@@ -46,41 +42,17 @@ func TestNodesMergeTheCommandsThatTheyHaveMissed(t *testing.T) {
 				assert.RequireNoError(t, err)
 				expected = append(expected, relays.ComputeDigest().String())
 			}
+			slices.Sort(expected)
 			var siblings siblingNetwork
 			siblings.startNode(t, first, firstAddress)
 			siblings.startNode(t, second, secondAddress)
 			for _, cfg := range nodes {
-				waitForReport(t, cfg, func(report *status.Report) bool { return slices.Equal(report.Rosters, expected) })
+				waitForReport(t, cfg, func(report *status.Report) bool {
+					return slices.Equal(slices.Sorted(slices.Values(report.Rosters)), expected)
+				})
 			}
 		})
 	}
 }
 
 var anyPortListeners = admin.Listeners{Listen: "127.0.0.1:0", HTTPListen: "127.0.0.1:0"}
-
-func TestNodeNamesAnApprovalThatOnlyItsSiblingHas(t *testing.T) {
-	const firstAddress, secondAddress = "127.0.0.2:0", "127.0.0.10:1"
-	first, directory := configtest.NewNode(t, config.Keeper, 1), t.TempDir()
-	_, err := first.AddApproved(config.RosterKind, []byte(configtest.FormatRoster(13)))
-	assert.RequireNoError(t, err)
-	assert.RequireNoError(t, admin.AddNode(t.Context(), io.Discard, first, admin.NodeOptions{Directory: directory + "/second", Address: secondAddress, Listeners: anyPortListeners}))
-	second, err := config.Load(filepath.Join(directory, "second", config.FileName))
-	assert.RequireNoError(t, err)
-	recordUsage := func(cfg *config.Config, relayCount int, round protocol.RoundID) {
-		relays, err := roster.Parse("roster.csv", []byte(configtest.FormatRoster(relayCount)))
-		assert.RequireNoError(t, err)
-		assert.RequireNoError(t, cfg.RecordUsage(config.RosterKind, relays, round))
-	}
-	// Only the second node has applied a round whose approval it lacks.
-	recordUsage(first, configtest.RelayCount, 60)
-	recordUsage(second, 14, 120)
-	recordUsage(second, configtest.RelayCount, 180)
-	var siblings siblingNetwork
-	siblings.startNode(t, first, firstAddress)
-	siblings.startNode(t, second, secondAddress)
-	waitForProblem(t, second, node.NodesDiffer, "which this node has retired")
-	assert.RequireNoError(t, admin.Approve(io.Discard, second, configtest.WriteFile(t, directory+"/roster.csv", configtest.FormatRoster(13)), false))
-	waitForReport(t, second, func(report *status.Report) bool {
-		return len(report.Rosters) == 2 && !hasProblem(report, node.NodesDiffer)
-	})
-}

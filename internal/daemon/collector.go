@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/follow"
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/keeper"
 	"github.com/kalvane/kalcount/internal/ledger"
@@ -58,7 +59,7 @@ func (d *daemon) startCollector(ctx context.Context) (node.Machine, error) {
 	if err := errors.Join(peerErr, httpErr, statusErr); err != nil {
 		return nil, err
 	}
-	server = peerserver.New(d.environment.Key, wrap[node.Server](d.options.WrapServer, sharedFileServer{machine, d.settings, d.replicator}), d.logger, peerserver.Options{
+	server = peerserver.New(d.environment.Key, wrap[node.Server](d.options.WrapServer, d.replicator.WrapServer(machine)), d.logger, peerserver.Options{
 		MaxHandshakes:      d.descriptors.handshakes,
 		MaxRelaySockets:    d.descriptors.relays,
 		MaxHeldConnections: cmp.Or(d.config.MaxHeldConnections, peerserver.DefaultMaxHeldConnections),
@@ -70,14 +71,13 @@ func (d *daemon) startCollector(ctx context.Context) (node.Machine, error) {
 	}
 	d.startService("listen", func() error { return server.Serve(wrap(d.options.WrapListener, peerListener)) }, server.Close)
 
-	siblings, rosters := &siblingFollower{daemon: d, ledger: machine.GetLedger()}, &rosterFollower{daemon: d}
+	rosters := &follow.Poller{Config: d.config, Logger: d.logger, GetSettings: d.settings.current.Load}
 	d.startReplication(ctx)
-	d.services.Go(func() { siblings.run(ctx) })
 	if d.config.FollowRoster != nil {
-		d.services.Go(func() { rosters.run(ctx) })
+		d.services.Go(func() { rosters.Run(ctx) })
 	}
 
-	getReport := func() *status.Report { return d.buildCollectorReport(machine, siblings, rosters) }
+	getReport := func() *status.Report { return d.buildCollectorReport(machine, rosters) }
 	d.serveStatus(listeners, getReport)
 	mux := http.NewServeMux()
 	status.RegisterHandlers(mux, getReport)
@@ -86,9 +86,13 @@ func (d *daemon) startCollector(ctx context.Context) (node.Machine, error) {
 	return machine, nil
 }
 
-func (d *daemon) buildCollectorReport(machine collector, siblings *siblingFollower, rosters *rosterFollower) *status.Report {
+func (d *daemon) buildCollectorReport(machine collector, rosters *follow.Poller) *status.Report {
 	report := d.buildReport(machine.GetHealth())
-	report.NodeIndex, report.Problems = d.config.NodeIndex, slices.Concat(report.Problems, d.replicator.ListProblems(), siblings.listProblems(), rosters.listProblems(), d.settings.listUsageProblems())
+	report.NodeIndex = d.config.NodeIndex
+	report.Problems = slices.Concat(report.Problems, d.replicator.ListProblems(), rosters.ListProblems())
+	if problem := d.recordingProblem.Load(); problem != nil {
+		report.Problems = append(report.Problems, *problem)
+	}
 	approvals := machine.GetLedger().GetApprovals()
 	for _, digest := range node.ListDigests(approvals.Measurements) {
 		report.Measurements = append(report.Measurements, digest.String())

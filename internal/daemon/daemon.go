@@ -56,6 +56,8 @@ type daemon struct {
 	descriptors descriptorBudget
 	// replicator is nil on a relay.
 	replicator *control.Replicator
+	// recordingProblem is set while the replicator cannot record the files in use.
+	recordingProblem atomic.Pointer[node.Problem]
 	// roundKeys is nil unless the node is a keeper.
 	roundKeys *worker.RoundKeys
 

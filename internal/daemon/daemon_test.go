@@ -12,9 +12,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
+	"github.com/kalvane/kalcount/internal/installed/installedtest"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/status"
 	"github.com/kalvane/kalcount/internal/storage"
@@ -85,8 +87,7 @@ func TestEachRoleRunsOnceAndRestartsInOneProcess(t *testing.T) {
 func TestRunningCollectorReloadsApprovalsAndReportsBadFiles(t *testing.T) {
 	cfg := configtest.NewNode(t, config.Keeper, 1)
 	startNode(t, cfg, isolatedOptions)
-	path, err := cfg.AddApproved(config.RosterKind, []byte(configtest.FormatRoster(13)))
-	assert.RequireNoError(t, err)
+	path := installedtest.Approve(t, cfg, approval.Roster, configtest.FormatRoster(13), time.Now())
 	waitForReport(t, cfg, func(report *status.Report) bool { return len(report.Rosters) == 2 })
 	configtest.WriteFile(t, path, "name,")
 	waitForReport(t, cfg, func(report *status.Report) bool {

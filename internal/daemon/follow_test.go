@@ -11,9 +11,11 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/admin"
+	"github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
+	"github.com/kalvane/kalcount/internal/installed/installedtest"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/roster"
 	"github.com/kalvane/kalcount/internal/status"
@@ -57,7 +59,7 @@ func TestNodesShareFollowedRostersAndTheirBaseline(t *testing.T) {
 	waitForLatestRoster(t, first, 15)
 
 	// The second node starts only after a person has made the followed roster the baseline of another.
-	assert.RequireNoError(t, admin.Approve(io.Discard, first, firstSource+"/signed.csv", false))
+	assert.RequireNoError(t, admin.Approve(t.Context(), io.Discard, first, firstSource+"/signed.csv", false))
 	publish(firstSource, configtest.SignRoster(t, 17, time.Now()))
 	waitForLatestRoster(t, first, 17)
 	siblings.startNode(t, second, secondAddress)
@@ -76,16 +78,8 @@ func TestNodesShareFollowedRostersAndTheirBaseline(t *testing.T) {
 	waitForLatestRoster(t, first, 18)
 
 	// An approval that changes only the origin of the latest roster reaches the other node too.
-	assert.RequireNoError(t, admin.Approve(io.Discard, second, secondSource+"/signed.csv", false))
+	assert.ExpectError(t, admin.Approve(t.Context(), io.Discard, second, secondSource+"/signed.csv", false), "is stored at this node")
 	waitForReport(t, first, func(*status.Report) bool {
-		latest, err := first.LoadLatestRoster()
-		return err == nil && latest.Record == nil
+		return !installedtest.LoadApprovals(t, first, approval.Roster).Log.FindLatest().IsFollowed()
 	})
-}
-
-func TestRosterSourceCannotRedirect(t *testing.T) {
-	server := httptest.NewServer(http.RedirectHandler("/other.csv", http.StatusFound))
-	defer server.Close()
-	_, err := fetchSignedRoster(t.Context(), &config.Config{FollowRoster: &config.FollowRoster{Source: server.URL}})
-	assert.ExpectError(t, err, "HTTP status is 302")
 }

@@ -3,9 +3,11 @@ package daemon
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/kalvane/kalcount/internal/control"
 	"github.com/kalvane/kalcount/internal/installed"
+	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/storage"
 	"github.com/kalvane/kalcount/internal/tally"
 )
@@ -30,6 +32,16 @@ func (d *daemon) startReplication(ctx context.Context) {
 			}
 		})
 	}
+	d.services.Go(func() {
+		// The polls repeat and report any other failure.
+		for errors.Is(d.replicator.CopyFromSiblings(), storage.ErrLocked) {
+			if !waitForDelay(ctx, collectorPollInterval) {
+				return
+			}
+		}
+		d.settings.awaitsSiblings.Store(false)
+		repeatPoll(d.recordUsage)
+	})
 	for slot := range d.config.Role.GetMaxNodeCount() {
 		repeatPoll(func() { d.replicator.PollSibling(slot) })
 	}
@@ -39,4 +51,20 @@ func (d *daemon) startReplication(ctx context.Context) {
 			waitForDelay(ctx, d.replicator.Ledger.GetTiming().SyncTimeout)
 		}
 	})
+}
+
+func (d *daemon) recordUsage() {
+	err := d.replicator.RecordUsage()
+	if err == nil || errors.Is(err, storage.ErrLocked) {
+		d.recordingProblem.Store(nil)
+		return
+	}
+	previous := d.recordingProblem.Swap(&node.Problem{
+		Kind:        node.SettingsInvalid,
+		Description: fmt.Sprintf("This node cannot record the files in use, so later approvals may not count: %v.", err),
+		Action:      "Let the node write to approved_directory, and free space there. It tries again by itself.",
+	})
+	if previous == nil {
+		d.logger.Error("cannot record the files in use", "error", err)
+	}
 }

@@ -6,10 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/installed"
@@ -27,20 +27,17 @@ const (
 
 // settingsWatcher holds the latest valid settings. Only one goroutine calls poll.
 type settingsWatcher struct {
-	config *config.Config
-	key    identity.PublicKey
-	logger *slog.Logger
+	config    *config.Config
+	directory installed.Directory
+	key       identity.PublicKey
+	logger    *slog.Logger
 	// ledger is nil on a relay. It can refuse the chain of current.
 	ledger *ledger.Ledger
-	// recorders is empty on a relay.
-	recorders []*usageRecorder
 
 	current atomic.Pointer[node.Settings]
 	problem atomic.Pointer[node.Problem]
 	// awaitsSiblings is set from a collector's start until it has tried to copy each sibling's approvals.
 	awaitsSiblings atomic.Bool
-	// shared describes the files in current to the collector's other nodes.
-	shared atomic.Pointer[sharedFiles]
 
 	// polledFingerprint describes the files at the latest poll, and loadedFingerprint those in current.
 	polledFingerprint, loadedFingerprint string
@@ -49,42 +46,41 @@ type settingsWatcher struct {
 }
 
 // newSettingsWatcher loads the settings, unless preloaded holds the present content of the files.
-func newSettingsWatcher(cfg *config.Config, key identity.PublicKey, logger *slog.Logger, preloaded *node.Settings) (_ *settingsWatcher, err error) {
-	fingerprint := cfg.FingerprintSettings()
-	w := &settingsWatcher{config: cfg, key: key, logger: logger, polledFingerprint: fingerprint, loadedFingerprint: fingerprint}
+func newSettingsWatcher(cfg *config.Config, key identity.PublicKey, logger *slog.Logger, preloaded *node.Settings) (*settingsWatcher, error) {
+	w := &settingsWatcher{config: cfg, directory: installed.OpenNonblocking(cfg), key: key, logger: logger}
+	w.polledFingerprint = w.directory.ComputeFingerprint()
+	w.loadedFingerprint = w.polledFingerprint
 	settings := preloaded
 	if settings == nil {
-		settings, err = installed.LoadSettings(cfg)
-		if err != nil {
+		var err error
+		if settings, err = installed.LoadSettings(cfg); err != nil {
 			return nil, err
 		}
 	}
-	shared, err := describeSharedFiles(cfg)
-	if err != nil {
+	if err := w.importEdits(installed.Open(cfg), func() bool { return true }); err != nil {
 		return nil, err
 	}
-	initial := *settings
-	initial.AwaitsHistory = w.awaitsHistory()
-	w.current.Store(&initial)
-	w.shared.Store(&shared)
+	w.current.Store(settings)
 	return w, installed.CheckChain(cfg, settings.Chain, key)
 }
 
-// attachLedger must precede the ledger's first step, and the first request to a collector, which until then may approve
-// files that the state of an earlier release has retired.
+// attachLedger must precede the ledger's first step, and the first request to a collector.
 func (w *settingsWatcher) attachLedger(l *ledger.Ledger) {
+	settings := *w.current.Load()
+	settings.AwaitsSiblings = len(l.ListOwnNodes()) > 1
 	w.ledger = l
-	w.awaitsSiblings.Store(len(l.ListOwnNodes()) > 1)
-	for _, kind := range config.ApprovedKinds {
-		w.recorders = append(w.recorders, newUsageRecorder(w.config, kind, l, w.logger))
-	}
-	w.poll(time.Now())
-	w.poll(time.Now())
+	w.awaitsSiblings.Store(settings.AwaitsSiblings)
+	w.current.Store(&settings)
 }
 
-// awaitsHistory returns node.Settings.AwaitsHistory for settings that are loaded now.
-func (w *settingsWatcher) awaitsHistory() bool {
-	return w.config.Role != config.Relay && (w.ledger == nil || w.awaitsSiblings.Load() || slices.ContainsFunc(w.recorders, func(r *usageRecorder) bool { return !r.isReplayed }))
+// importEdits stores the valid edits of a collector's configured files if isComplete holds once they are read.
+func (w *settingsWatcher) importEdits(directory installed.Directory, isComplete func() bool) (err error) {
+	for _, kind := range approval.Kinds {
+		if err == nil && w.config.Role != config.Relay {
+			err = directory.ImportEdit(kind, func(files *installed.ApprovedFiles) bool { return files.IsValid() && isComplete() })
+		}
+	}
+	return err
 }
 
 // run polls until ctx ends, and calls onChange after each reload.
@@ -108,25 +104,26 @@ func (w *settingsWatcher) run(ctx context.Context, onChange func()) {
 // poll reloads changed files and reports whether it did. It loads only files that are the same at two successive
 // polls and after loading, because the first half of a roster is a valid roster.
 func (w *settingsWatcher) poll(now time.Time) bool {
-	for _, recorder := range w.recorders {
-		recorder.poll(now)
-	}
-	fingerprint := w.config.FingerprintSettings()
+	fingerprint := w.directory.ComputeFingerprint()
 	if fingerprint != w.polledFingerprint {
 		w.polledFingerprint, w.retryTime = fingerprint, time.Time{}
 		return false
 	}
-	if fingerprint == w.loadedFingerprint && w.current.Load().AwaitsHistory == w.awaitsHistory() && w.problem.Load() == nil || now.Before(w.retryTime) {
+	isLoaded := fingerprint == w.loadedFingerprint && w.current.Load().AwaitsSiblings == w.awaitsSiblings.Load()
+	if isLoaded && w.problem.Load() == nil || now.Before(w.retryTime) {
 		return false
 	}
-	shared, sharedErr := describeSharedFiles(w.config)
+	isStable := func() bool { return w.directory.ComputeFingerprint() == fingerprint }
 	settings, err := w.loadChecked()
-	// A change of several files may have paused between two of them.
-	isChanging := errors.Is(w.config.TryWithReadLock(func() error { return nil }), storage.ErrLocked)
-	if isChanging || w.config.FingerprintSettings() != fingerprint {
+	if !isStable() {
 		return false
 	}
-	if err := cmp.Or(err, sharedErr); err != nil {
+	if err == nil {
+		err = w.importEdits(w.directory, isStable)
+	}
+	if errors.Is(err, storage.ErrLocked) {
+		return false
+	} else if err != nil {
 		w.logger.Error("keeping the previous settings", "error", err)
 		w.retryTime = now.Add(time.Minute)
 		w.problem.Store(&node.Problem{
@@ -137,7 +134,7 @@ func (w *settingsWatcher) poll(now time.Time) bool {
 		if w.config.Role == config.Relay {
 			return false
 		}
-		reduced := w.config.ApplyWithdrawals(previous)
+		reduced := w.directory.ApplyWithdrawals(previous)
 		isReduced := len(reduced.Measurements)+len(reduced.Rosters) < len(previous.Measurements)+len(previous.Rosters)
 		if isReduced {
 			w.current.Store(reduced)
@@ -146,19 +143,20 @@ func (w *settingsWatcher) poll(now time.Time) bool {
 	}
 	w.loadedFingerprint = fingerprint
 	w.current.Store(settings)
-	w.shared.Store(&shared)
 	w.problem.Store(nil)
 	w.logger.Info("reloaded settings", "generations", len(settings.Chain), "measurements", len(settings.Measurements), "rosters", len(settings.Rosters))
 	return true
 }
 
 func (w *settingsWatcher) loadChecked() (*node.Settings, error) {
+	// Files that are read after the copy from the siblings have its withdrawals.
+	awaitsSiblings := w.awaitsSiblings.Load()
 	settings, err := installed.LoadSettings(w.config)
 	if err != nil {
 		return nil, err
 	}
 	previous := w.current.Load()
-	settings.AwaitsHistory = w.awaitsHistory()
+	settings.AwaitsSiblings = awaitsSiblings
 	// Rounds still refer to the previous copy of a roster.
 	for index, approved := range settings.Rosters {
 		settings.Rosters[index].Content = cmp.Or(node.FindApproved(previous.Rosters, approved.Digest), approved.Content)

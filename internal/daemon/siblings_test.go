@@ -12,10 +12,12 @@ import (
 	"testing"
 
 	"github.com/kalvane/kalcount/internal/admin"
+	"github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
 	"github.com/kalvane/kalcount/internal/installed"
+	"github.com/kalvane/kalcount/internal/installed/installedtest"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/status"
@@ -54,7 +56,7 @@ func TestNodesFollowEachOthersFilesAndNameAnEditedOne(t *testing.T) {
 	second, err := config.Load(filepath.Join(directory, "second", config.FileName))
 	assert.RequireNoError(t, err)
 	approveRoster := func(cfg *config.Config, relayCount int) {
-		assert.RequireNoError(t, admin.Approve(io.Discard, cfg, configtest.WriteFile(t, directory+"/roster.csv", configtest.FormatRoster(relayCount)), false))
+		assert.RequireNoError(t, admin.Approve(t.Context(), io.Discard, cfg, configtest.WriteFile(t, directory+"/roster.csv", configtest.FormatRoster(relayCount)), false))
 	}
 	var siblings siblingNetwork
 	stopFirst := siblings.startNode(t, first, firstAddress)
@@ -80,13 +82,16 @@ func TestNodesFollowEachOthersFilesAndNameAnEditedOne(t *testing.T) {
 		return err == nil && settings.Memberships[0].Version == nextVersion && settings.Chain[0].Tally.Address == chain[0].Tally.Address
 	})
 
-	log, err := second.LoadApprovalLog(config.RosterKind)
-	assert.RequireNoError(t, err)
-	configtest.WriteFile(t, log.GetLatest().Path, configtest.FormatRoster(15))
-	waitForReport(t, first, func(report *status.Report) bool { return hasProblem(report, node.NodesDiffer) })
-	approveRoster(first, 14)
+	// An edit of the configured file is an approval, and one of a stored file is an error.
+	configtest.WriteFile(t, second.Roster, configtest.FormatRoster(15))
+	waitForLatestRoster(t, first, 15)
+	latest := installedtest.LoadApprovals(t, first, approval.Roster).Log.FindLatest()
+	configtest.WriteFile(t, installed.Open(first).GetTextPath(approval.Roster, latest.Digest), configtest.FormatRoster(16))
+	waitForProblem(t, first, node.SettingsInvalid, "run kalcount approve on the right file")
+	addRosterApprovals(t, first, 15)
 	for _, cfg := range []*config.Config{first, second} {
-		waitForReport(t, cfg, func(report *status.Report) bool { return !hasProblem(report, node.NodesDiffer) })
+		waitForReport(t, cfg, func(report *status.Report) bool {
+			return len(report.Rosters) == 3 && !hasProblem(report, node.SettingsInvalid) && !hasProblem(report, node.NodesDiffer)
+		})
 	}
-	waitForReport(t, second, func(report *status.Report) bool { return len(report.Rosters) == 3 })
 }

@@ -10,17 +10,21 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/backup"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
+	"github.com/kalvane/kalcount/internal/control"
+	"github.com/kalvane/kalcount/internal/installed"
+	"github.com/kalvane/kalcount/internal/installed/installedtest"
 	"github.com/kalvane/kalcount/internal/ledger"
+	"github.com/kalvane/kalcount/internal/migrate"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/protocol/protocoltest"
-	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
 // watchedLedger is the settings watcher and the ledger of a tally. Its rosters are named by their number of relays.
@@ -28,14 +32,17 @@ type watchedLedger struct {
 	*ledger.Ledger
 	watcher *settingsWatcher
 	runtime *nodetest.Runtime
+	daemon  *daemon
 }
 
 func openWatchedLedger(t *testing.T, peers *nodetest.Peers, cfg *config.Config) *watchedLedger {
+	assert.RequireNoError(t, migrate.ImportInstalledFiles(cfg))
 	watcher, err := newSettingsWatcher(cfg, peers.GetTallyKey().Public(), slog.New(slog.DiscardHandler), nil)
 	assert.RequireNoError(t, err)
 	env, runtime := nodetest.NewEnvironment(peers.GetTallyKey(), nodetest.NewStore(), nil, nodetest.RoundID.Time())
 	env.GetSettings = watcher.current.Load
-	opened := &watchedLedger{ledger.Open(env), watcher, runtime}
+	opened := &watchedLedger{ledger.Open(env), watcher, runtime, &daemon{logger: watcher.logger}}
+	opened.daemon.replicator = &control.Replicator{Node: &control.Node{Files: watcher.directory}, Ledger: opened.Ledger}
 	watcher.attachLedger(opened.Ledger)
 	return opened
 }
@@ -54,6 +61,7 @@ func (w *watchedLedger) catchUp(source *ledger.Ledger) {
 		}
 		return source.HandleSync(request.(*protocol.SyncRequest))
 	})
+	w.daemon.recordUsage()
 	for range 3 {
 		w.watcher.poll(time.Now())
 	}
@@ -76,7 +84,7 @@ func TestNodeRetiresWhatTheRoundsThatItHasMissedHaveRetired(t *testing.T) {
 		"rollback to a pending file":        {[]int{21, 22}, []int{25, 21}, []int{21}},
 		"rollback between pending files":    {[]int{21, 22, 23}, []int{22, 21}, []int{21}},
 		"rollback some rounds ago":          {[]int{21, 22, 23}, []int{22, 21, 21, 21, 21, 21}, []int{21}},
-		"roster in use is not at this node": {[]int{21}, []int{20, 25}, []int{}},
+		"roster in use is not at this node": {[]int{21}, []int{20, 25}, []int{25}},
 	} {
 		for _, isRestored := range []bool{true, false} {
 			t.Run(fmt.Sprint(name, " restored=", isRestored), func(t *testing.T) {
@@ -87,6 +95,9 @@ func TestNodeRetiresWhatTheRoundsThatItHasMissedHaveRetired(t *testing.T) {
 				env, _ := nodetest.NewEnvironment(peers.GetTallyKey(), nodetest.NewStore(), peers.BuildSettings(), nodetest.RoundID.Time())
 				source := ledger.Open(env)
 				publishRound := func(index, size int) {
+					if index > 0 && size != len(peers.Roster.Relays) {
+						peers.RosterVersion++
+					}
 					peers.Roster = protocoltest.NewRoster(size)
 					published := peers.BuildPublication(t, nodetest.RoundID+protocol.RoundID(60*(index-10)), protocoltest.Outcome{})
 					assert.RequireNoError(t, source.Merge(&protocol.Evidence{Round: published.Round.ID, Result: published.Encoded, Receipts: published.Summary.Receipts}))
@@ -94,9 +105,9 @@ func TestNodeRetiresWhatTheRoundsThatItHasMissedHaveRetired(t *testing.T) {
 				publishRound(0, 20)
 				openWatchedLedger(t, peers, cfg).catchUp(source)
 				for _, size := range test.approved {
-					_, err := cfg.AddApproved(config.RosterKind, formatTestRoster(t, size))
-					assert.RequireNoError(t, err)
+					installedtest.Approve(t, cfg, approval.Roster, string(formatTestRoster(t, size)), nodetest.RoundID.Time())
 				}
+				openWatchedLedger(t, peers, cfg).catchUp(source)
 				if isRestored {
 					directory := t.TempDir()
 					// The command reports that the state directory lacks the rounds, and writes the rest.
@@ -114,15 +125,7 @@ func TestNodeRetiresWhatTheRoundsThatItHasMissedHaveRetired(t *testing.T) {
 				for _, approved := range started.GetApprovals().Rosters {
 					sizes = append(sizes, len(approved.Content.Relays))
 				}
-				if name == "rollback between pending files" && !isRestored {
-					var violation error
-					if slices.Equal(sizes, []int{22}) {
-						violation = errors.New("the node keeps the roster that rounds have left, and refuses theirs")
-					} else if !slices.Equal(sizes, test.expected) {
-						t.Fatalf("approved rosters are %v, expected %v", sizes, test.expected)
-					}
-					knownissue.ExpectFailure(t, "old-disk-refuses-rollback", violation)
-				} else if !slices.Equal(sizes, test.expected) {
+				if !slices.Equal(sizes, test.expected) {
 					t.Errorf("approved rosters are %v, expected %v", sizes, test.expected)
 				}
 			})
@@ -131,16 +134,14 @@ func TestNodeRetiresWhatTheRoundsThatItHasMissedHaveRetired(t *testing.T) {
 }
 
 func TestNodeThatCannotRecordItsRoundsSaysSo(t *testing.T) {
-	cfg := configtest.NewNode(t, config.Tally, 0)
-	watcher, err := newSettingsWatcher(cfg, configtest.NewKey(0).Public(), slog.New(slog.DiscardHandler), nil)
-	assert.RequireNoError(t, errors.Join(err, os.MkdirAll(cfg.GetUsagePath(config.RosterKind), 0o700)))
-	env, _ := nodetest.NewEnvironment(configtest.NewKey(0), nodetest.NewStore(), watcher.current.Load(), nodetest.RoundID.Time())
-	watcher.attachLedger(ledger.Open(env))
-	if problems := watcher.listUsageProblems(); len(problems) != 1 || !watcher.current.Load().AwaitsHistory {
-		t.Errorf("the problems are %v, expected one of a node that awaits its history", problems)
-	}
-	assert.RequireNoError(t, os.Remove(cfg.GetUsagePath(config.RosterKind)))
-	if watcher.poll(time.Now().Add(usageRetryInterval)); len(watcher.listUsageProblems()) > 0 {
-		t.Errorf("the problems are %v after a repair, expected none", watcher.listUsageProblems())
+	peers, cfg := nodetest.NewPeers(t), configtest.NewNode(t, config.Tally, 0)
+	assert.RequireNoError(t, config.WriteNetwork(cfg.Network, peers.Chain))
+	d, path := openWatchedLedger(t, peers, cfg).daemon, installed.Open(cfg).GetRecordPath(approval.Roster)
+	for _, record := range []string{"corrupt", configtest.ReadFile(t, path)} {
+		configtest.WriteFile(t, path, record)
+		d.recordUsage()
+		if problem := d.recordingProblem.Load(); (problem != nil) != (record == "corrupt") {
+			t.Errorf("the problem is %v, expected one only with a corrupt record", problem)
+		}
 	}
 }

@@ -7,8 +7,11 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"syscall"
 
+	"github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/ledger"
@@ -35,12 +38,56 @@ func OpenNonblocking(cfg *config.Config) Directory {
 	return Directory{config: cfg, isNonblocking: true}
 }
 
-// WithLock implements control.Files.
+// WithLock implements control.Files. After a command's success the files are durable, also those that change has found in
+// place: an interrupted command may have renamed one without a sync.
 func (d Directory) WithLock(change func() error) error {
-	if d.isNonblocking {
-		return d.config.TryWithLock(change)
+	if err := config.CreateReadableDirectory(d.getLockPath()); err != nil {
+		return err
 	}
-	return d.config.WithLock(change)
+	if d.isNonblocking {
+		return config.CallWithFlock(d.getLockPath(), syscall.LOCK_EX|syscall.LOCK_NB, change)
+	}
+	if err := config.CallWithFlock(d.getLockPath(), syscall.LOCK_EX, change); err != nil {
+		return err
+	}
+	return d.syncInstalledFiles()
+}
+
+// WithReadLock calls read while nothing changes the installed files.
+func (d Directory) WithReadLock(read func() error) error {
+	return config.CallWithFlock(d.getLockPath(), syscall.LOCK_SH, read)
+}
+
+func (d Directory) getLockPath() string {
+	if d.config.Role == config.Relay {
+		return filepath.Dir(d.config.Network)
+	}
+	return d.config.ApprovedDirectory
+}
+
+// syncInstalledFiles syncs the directory of each file that a command can skip writing.
+func (d Directory) syncInstalledFiles() error {
+	c := d.config
+	if c.Role == config.Relay {
+		return nil
+	}
+	var syncedDirectories []string
+	paths := []string{c.Measurement, c.Roster, c.Membership, c.ApprovedDirectory, d.GetRecordPath(approval.Measurement), d.GetRecordPath(approval.Roster)}
+	for _, path := range paths {
+		target, err := filepath.EvalSymlinks(path)
+		directory := filepath.Dir(target)
+		if err != nil || slices.Contains(syncedDirectories, directory) {
+			continue
+		}
+		// No command of this user has written to a directory that it may not read, or that is on a read-only volume.
+		err = storage.SyncDirectory(directory)
+		isUnwritten := errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.EINVAL)
+		if err != nil && !isUnwritten {
+			return err
+		}
+		syncedDirectories = append(syncedDirectories, directory)
+	}
+	return nil
 }
 
 // HasStarted implements control.Files.

@@ -3,6 +3,7 @@ package keeper
 import (
 	"time"
 
+	"github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/mask"
 	"github.com/kalvane/kalcount/internal/node"
@@ -98,6 +99,11 @@ func (k *Keeper) checkDraftContents(round *protocol.Round) *protocol.Refusal {
 	relays := node.FindApproved(approvals.Rosters, round.Roster)
 	if relays == nil {
 		return protocol.Refuse(protocol.Rejected, "roster %s is not approved", round.Roster)
+	}
+	if !node.HasVersion(approvals.Measurements, round.GetFileVersion(approval.Measurement)) ||
+		!node.HasVersion(approvals.Rosters, round.GetFileVersion(approval.Roster)) {
+		return protocol.Refuse(protocol.Unavailable, "measurement version %d or roster version %d does not follow this node's latest descriptor",
+			round.MeasurementVersion, round.RosterVersion)
 	}
 	if !k.ledger.MaySignFiles(approvals, round.MeasurementDigest, round.Roster) {
 		return protocol.Refuse(protocol.Unavailable, "keeper is catching up")

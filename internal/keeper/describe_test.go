@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/privacy"
@@ -128,6 +129,8 @@ func TestKeeperAuthorizesRequests(t *testing.T) {
 
 func TestWithheldDescriptorDoesNotRestoreRetiredRoster(t *testing.T) {
 	f := newFixture(t, 1)
+	earlier := f.BuildRound(t, roundID-60)
+	assert.RequireNoError(t, f.keeper.GetLedger().Merge(&protocol.Evidence{Round: earlier.ID, Descriptor: &earlier.Signed}))
 	var older [2]protocol.Descriptor
 	for index, id := range []protocol.RoundID{roundID + 60, roundID + 120} {
 		nodetest.RequireRefusal(t, f.requestRoundKey(id), "")
@@ -136,9 +139,26 @@ func TestWithheldDescriptorDoesNotRestoreRetiredRoster(t *testing.T) {
 	nodetest.RequireRefusal(t, f.sendRequest(f.buildDescribeRequest(older[0])), "")
 	f.Roster = protocoltest.NewRoster(9)
 	f.settings.Rosters = append(f.settings.Rosters, node.ApproveRoster(f.Roster))
+	f.RosterVersion++
 	f.describeRound(roundID)
 	nodetest.RequireRefusal(t, f.sendRequest(f.buildDescribeRequest(older[1])), "not approved")
 	withheld := f.SignDescriptor(older[0])
 	f.sendEvidence(protocol.Evidence{Round: older[0].Round, Descriptor: &withheld})
 	nodetest.RequireRefusal(t, f.sendRequest(f.buildDescribeRequest(older[1])), "not approved")
+}
+
+func TestKeeperSignsAChangedFileOnlyWithTheNextVersion(t *testing.T) {
+	f := newScheduledFixture(t, 1)
+	nodetest.RequireRefusal(t, f.requestRoundKey(roundID+60), "")
+	f.settings.Rosters = append(f.settings.Rosters, node.ApproveRoster(protocoltest.NewRoster(9)))
+	for expected, approved := range f.settings.Rosters {
+		f.Roster = approved.Content.Roster
+		for f.RosterVersion = range uint64(3) {
+			cause := "does not follow"
+			if f.RosterVersion == uint64(expected) {
+				cause = ""
+			}
+			nodetest.RequireRefusal(t, f.sendRequest(f.buildDescribeRequest(f.DraftDescriptor(t, roundID+60))), cause)
+		}
+	}
 }

@@ -1,172 +1,198 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 
+	"github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/codec"
-	"github.com/kalvane/kalcount/internal/measurement"
+	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/roster"
 )
 
-// FilesInUseName is the file of the store that DecodeFilesInUse reads.
-const FilesInUseName = "files-in-use"
-
-// filesInUse is the stored form of the approved files that the latest descriptor uses.
-type filesInUse struct {
-	Measurement *measurement.Measurement `cbor:"measurement"`
-	Roster      codec.Digest             `cbor:"roster"`
-	// Releases up to v0.2.0 did not store the rounds.
-	MeasurementRound protocol.RoundID `cbor:"measurement_round,omitempty"`
-	RosterRound      protocol.RoundID `cbor:"roster_round,omitempty"`
+// Usage is the highest version of one kind of file in the descriptors that the ledger has verified.
+type Usage struct {
+	approval.Version
+	// Witness is the latest round with that version, preferring those that this collector has signed. It is nil before the first.
+	Witness *protocol.Round
+	// IsSigned is set if this collector has signed Witness. Another's descriptor approves nothing on its behalf.
+	IsSigned bool
+	// FirstRound is the earliest known round with that version.
+	FirstRound protocol.RoundID
 }
 
-// DecodeFilesInUse returns the measurement, which may be nil, and the roster's digest in the content of FilesInUseName.
-func DecodeFilesInUse(data []byte) (*measurement.Measurement, codec.Digest, error) {
-	var stored filesInUse
-	err := codec.Decode(data, &stored)
-	return stored.Measurement, stored.Roster, err
+// merge applies round, whose file has the given version. Between two files with one number, the later round decides.
+func (u Usage) merge(version approval.Version, round *protocol.Round, isSigned bool) Usage {
+	offered := Usage{version, round, isSigned, round.ID}
+	if u.Witness == nil || version.Number > u.Number {
+		return offered
+	}
+	isLater := round.ID > u.Witness.ID || round.ID == u.Witness.ID && round.Supersedes(u.Witness)
+	if version == u.Version {
+		u.FirstRound = min(u.FirstRound, round.ID)
+		offered.FirstRound = u.FirstRound
+		if isSigned != u.IsSigned {
+			isLater = isSigned
+		}
+	}
+	if version.Number == u.Number && isLater {
+		return offered
+	}
+	return u
 }
 
-// FileInUse has nil content until a descriptor has used a file of its kind.
-type FileInUse[Content any] struct {
-	node.Approved[*Content]
-	// Round is the latest known round that uses the file, or an earlier one after a restart.
-	Round protocol.RoundID
+// GetUsage returns the file of one kind that stays approved whatever the operator approves later.
+func (l *Ledger) GetUsage(kind approval.Kind) Usage {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.adoptInstalledUsage(l.env.GetSettings())
+	return l.usages[kind]
 }
 
-// GetApprovals returns the installed settings with the chain in force, and without the files that descriptors have retired.
+// GetApprovals returns the installed settings with the chain in force, and with the files that the collector may sign now.
 func (l *Ledger) GetApprovals() node.Settings {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	approvals := *l.env.GetSettings()
-	l.adoptInstalledFilesInUse(&approvals)
+	settings := l.env.GetSettings()
+	l.adoptInstalledUsage(settings)
+	approvals := *settings
 	approvals.Chain = l.GetChain()
-	approvals.Measurements = node.RetireOlder(approvals.Measurements, l.measurementInUse.Approved)
-	approvals.Rosters = node.RetireOlder(approvals.Rosters, l.rosterInUse.Approved)
+	if usage := l.usages[approval.Measurement]; usage.Witness != nil {
+		approvals.Measurements = listSignable(settings.Measurements, settings.Bases[approval.Measurement], usage, &usage.Witness.Measurement)
+		approvals.Rosters = listSignable(settings.Rosters, settings.Bases[approval.Roster], l.usages[approval.Roster], l.rosterInUse)
+	}
 	return approvals
 }
 
-// GetFilesInUse returns the files that stay approved whatever the operator approves later.
-func (l *Ledger) GetFilesInUse() (FileInUse[measurement.Measurement], FileInUse[node.Roster]) {
+// listSignable returns the file in use, unless its content is nil, and then those of files that usage has not retired.
+func listSignable[Content any](files []node.Approved[*Content], base approval.Version, usage Usage, inUse *Content) []node.Approved[*Content] {
+	var signable []node.Approved[*Content]
+	if usage.IsSigned {
+		files = files[approval.CountRetired(node.ListDigests(files), base, usage.Version):]
+		if inUse != nil {
+			signable = append(signable, node.Approved[*Content]{Digest: usage.Digest, Content: inUse, Version: usage.Number})
+		}
+	}
+	for _, file := range files {
+		file.Version = usage.ComputeNextNumber(file.Digest)
+		signable = append(signable, file)
+	}
+	return signable
+}
+
+// MaySignFiles reports whether the node can tell that two files of approvals are not withdrawn.
+func (l *Ledger) MaySignFiles(approvals node.Settings, measurementDigest, rosterDigest codec.Digest) bool {
+	areInUse := l.GetUsage(approval.Measurement).Digest == measurementDigest && l.GetUsage(approval.Roster).Digest == rosterDigest
+	return areInUse || !approvals.AwaitsSiblings
+}
+
+// restoreUsage derives the usages from the rounds of the chain in force.
+func (l *Ledger) restoreUsage() {
+	// Until the node has recorded witnesses, its latest result has one. A summary lacks the descriptor's signatures.
+	settings := l.env.GetSettings()
+	var latest struct {
+		Descriptor protocol.SignedDescriptor `cbor:"descriptor"`
+	}
+	if id := protocol.RoundID(l.GetProgress().Result); id != 0 && len(settings.Witnesses) < len(settings.Bases) {
+		l.env.ExitOnError(readStored(l.env.Store, formatName(resultDirectory, id), &latest))
+	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.adoptInstalledFilesInUse(l.env.GetSettings())
-	return l.measurementInUse, l.rosterInUse
+	l.usages = map[approval.Kind]Usage{}
+	l.rosterInUse = nil
+	l.usageSettings = nil
+	for _, entry := range slices.Backward(l.entries) {
+		l.recordUsage(entry.Round, entry.Roster)
+	}
+	l.adoptWitnesses([]protocol.SignedDescriptor{latest.Descriptor})
+	l.adoptInstalledUsage(settings)
 }
 
-// restoreFilesInUse takes the latest of the stored record, the installed files and the open rounds.
-func (l *Ledger) restoreFilesInUse() {
-	var stored filesInUse
-	if l.env.LoadOrExit(FilesInUseName, &stored) {
-		if stored.Measurement != nil {
-			l.measurementInUse = FileInUse[measurement.Measurement]{node.ApproveMeasurement(stored.Measurement), stored.MeasurementRound}
+// adoptInstalledUsage applies the witnesses that outlive the state directory, and takes a roster in use that was missing.
+func (l *Ledger) adoptInstalledUsage(settings *node.Settings) {
+	if settings != l.usageSettings {
+		l.usageSettings = settings
+		l.adoptWitnesses(settings.Witnesses)
+	}
+	if l.rosterInUse == nil {
+		l.rosterInUse = node.FindApproved(settings.Rosters, l.usages[approval.Roster].Digest)
+	}
+}
+
+func (l *Ledger) adoptWitnesses(witnesses []protocol.SignedDescriptor) {
+	for _, witness := range witnesses[:min(len(witnesses), len(approval.Kinds))] {
+		if round, err := protocol.VerifyDescriptor(l.GetChain(), witness); err == nil {
+			l.recordUsage(round, nil)
 		}
-		if relays := l.findRoster(stored.Roster); relays != nil {
-			l.rosterInUse = FileInUse[node.Roster]{node.Approved[*node.Roster]{Digest: stored.Roster, Content: relays}, stored.RosterRound}
-		}
-	}
-	l.adoptInstalledFilesInUse(l.env.GetSettings())
-	for _, entry := range slices.Backward(l.open) {
-		l.retireOlderFiles(entry)
 	}
 }
 
-// adoptInstalledFilesInUse takes the files in use from settings if those stem from a later round.
-func (l *Ledger) adoptInstalledFilesInUse(settings *node.Settings) {
-	if settings.FirstMeasurementRound > l.measurementInUse.Round {
-		l.measurementInUse = FileInUse[measurement.Measurement]{settings.Measurements[0], settings.FirstMeasurementRound}
-	}
-	if settings.FirstRosterRound > l.rosterInUse.Round {
-		l.rosterInUse = FileInUse[node.Roster]{settings.Rosters[0], settings.FirstRosterRound}
-	}
-	if settings.UnknownRosterRound > l.rosterInUse.Round {
-		l.rosterInUse = FileInUse[node.Roster]{Round: settings.UnknownRosterRound}
-	}
-}
-
-// retireOlderFiles durably makes the files of entry the ones in use, if advance accepts them.
-func (l *Ledger) retireOlderFiles(entry *Entry) {
-	// A descriptor that this collector did not sign approves nothing on its behalf.
-	if entry.Round == nil || !entry.Network.HasCollector(l.env.Key.Public()) {
+// recordUsage applies a verified descriptor and its roster. Either may be nil.
+func (l *Ledger) recordUsage(round *protocol.Round, relays *node.Roster) {
+	if round == nil {
 		return
 	}
-	settings := l.env.GetSettings()
-	l.adoptInstalledFilesInUse(settings)
-	hasNewMeasurement := l.measurementInUse.advance(entry, settings.Measurements, settings.Retired, entry.Round.MeasurementDigest, &entry.Round.Measurement)
-	hasNewRoster := l.rosterInUse.advance(entry, settings.Rosters, settings.Retired, entry.Round.Roster, entry.Roster)
-	if hasNewMeasurement || hasNewRoster {
-		l.saveFilesInUse()
+	previousRoster := l.usages[approval.Roster].Digest
+	isSigned := round.Network.HasCollector(l.env.Key.Public())
+	if next := l.usages[approval.Roster].merge(round.GetFileVersion(approval.Roster), round, isSigned); next.Digest != previousRoster {
+		l.rosterInUse = l.findRoster(next.Digest)
+	}
+	for _, kind := range approval.Kinds {
+		l.usages[kind] = l.usages[kind].merge(round.GetFileVersion(kind), round, isSigned)
+	}
+	if round.Roster == l.usages[approval.Roster].Digest {
+		l.rosterInUse = cmp.Or(relays, l.rosterInUse)
 	}
 }
 
-func (l *Ledger) saveFilesInUse() {
-	l.env.SaveOrExit(FilesInUseName, filesInUse{l.measurementInUse.Content, l.rosterInUse.Digest, l.measurementInUse.Round, l.rosterInUse.Round})
-}
-
-// advance makes content, a file of entry, the file in use if entry is the latest round. The descriptor has this collector's
-// signature, so that holds even if this node has missed the approval, or a withdrawal has followed the signature: the other
-// collectors retire the previous file either way. Retirement is one-way: a tally cannot undo it by delivering late a
-// descriptor that was signed earlier.
-func (f *FileInUse[Content]) advance(entry *Entry, installed []node.Approved[*Content], retired []codec.Digest, digest codec.Digest, content *Content) (isChanged bool) {
-	if digest == f.Digest {
-		f.Round = max(f.Round, entry.ID)
-		return false
-	}
-	isPending := node.FindApproved(node.RetireOlder(installed, f.Approved), digest) != nil
-	isRetired := !isPending && (node.FindApproved(installed, digest) != nil || slices.Contains(retired, digest))
-	if content == nil || isRetired || entry.ID < f.Round {
-		return false
-	}
-	*f = FileInUse[Content]{node.Approved[*Content]{Digest: digest, Content: content}, entry.ID}
-	return true
-}
-
-// findRoster returns the roster with the given digest from memory, the approved files or the store, or nil.
-func (l *Ledger) findRoster(digest codec.Digest) *node.Roster {
-	if known := l.findStoredRoster(digest); known != nil {
-		return known
-	}
-	if approved := node.FindApproved(l.env.GetSettings().Rosters, digest); approved != nil {
-		return approved
-	}
-	stored := new(roster.Roster)
-	if !l.env.LoadOrExit(rosterDirectory+"/"+digest.String(), stored) {
-		return nil
-	}
-	return &node.Roster{Roster: stored, Indexes: stored.IndexByKey()}
-}
-
-// findStoredRoster returns the roster with the given digest if it is in use or an open round has it.
-func (l *Ledger) findStoredRoster(digest codec.Digest) *node.Roster {
-	if l.rosterInUse.Content != nil && l.rosterInUse.Digest == digest {
-		return l.rosterInUse.Content
-	}
-	for _, entry := range slices.Concat(l.open, l.saving) {
-		if entry.Roster != nil && entry.Round.Roster == digest {
-			return entry.Roster
-		}
-	}
-	return nil
-}
-
-// saveRoster keeps a copy of the roster of entry, since the operator may replace the approved file while the
-// round is open. It deletes the copies that no round needs any more.
-func (l *Ledger) saveRoster(entry *Entry) {
-	if entry.Roster == nil || l.findStoredRoster(entry.Round.Roster) != nil {
+// recordResultUsage is recordUsage for a fetched result.
+func (l *Ledger) recordResultUsage(round *protocol.Round, relays *roster.Roster) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !round.BelongsTo(l.GetChain()) {
 		return
 	}
-	needed := []string{entry.Round.Roster.String(), l.rosterInUse.Digest.String()}
-	l.env.SaveOrExit(rosterDirectory+"/"+needed[0], entry.Roster.Roster)
-	for _, other := range slices.Concat(l.open, l.saving) {
-		if other.Round != nil {
-			needed = append(needed, other.Round.Roster.String())
+	l.recordUsage(round, nil)
+	if l.rosterInUse == nil && round.Roster == l.usages[approval.Roster].Digest {
+		l.rosterInUse = &node.Roster{Roster: relays, Indexes: relays.IndexByKey()}
+	}
+}
+
+// listFileVersions returns protocol.SyncRequest.Files.
+func (l *Ledger) listFileVersions() []approval.Version {
+	return []approval.Version{l.usages[approval.Measurement].Version, l.usages[approval.Roster].Version}
+}
+
+// selectWitnesses returns protocol.SyncResponse.Witnesses for a peer with the given versions.
+func (l *Ledger) selectWitnesses(versions []approval.Version) (witnesses []protocol.SignedDescriptor) {
+	for index, version := range versions[:min(len(versions), len(approval.Kinds))] {
+		if usage := l.usages[approval.Kinds[index]]; usage.Witness != nil && usage.Version != version && usage.Number >= version.Number {
+			witnesses = append(witnesses, usage.Witness.Signed)
 		}
 	}
-	for _, name := range l.env.ListFilesOrExit(rosterDirectory) {
-		if !slices.Contains(needed, name) {
-			l.env.DeleteOrExit(rosterDirectory + "/" + name)
-		}
-	}
+	return witnesses
+}
+
+// HasHistoryAfter reports whether the ledger has fetched, since it was opened, the rounds after the given one from the tally and a
+// majority of the other keepers, of any generation that can still describe a round.
+func (l *Ledger) HasHistoryAfter(id protocol.RoundID) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	chain, ownKey := l.GetChain(), l.env.Key.Public()
+	generations := chain[slices.Index(chain, chain.At(l.env.Now().Unix())):]
+	// A peer that lacks the history counts only once the ledger has fetched that from others, or from every collector. Those
+	// of a successor suffice, since its first round is described before its start, without a collector that it replaces.
+	hasFetchedHistory := l.hasFetchedHistory() || slices.ContainsFunc(generations[1:], func(successor *network.Generation) bool {
+		return successor.HasCollector(ownKey) && l.hasCaughtUpWithGeneration(successor)
+	})
+	isCaughtUp := func(p *peer) bool { return p.isCaughtUp(id) }
+	return hasFetchedHistory && slices.ContainsFunc(generations, func(generation *network.Generation) bool {
+		tallyKey := generation.Tally.PublicKey
+		hasTally := tallyKey == ownKey || slices.ContainsFunc(l.peersByCollector[tallyKey], isCaughtUp)
+		others := slices.DeleteFunc(slices.Clone(generation.Keepers), func(keeper network.Collector) bool { return keeper.PublicKey == ownKey })
+		pending := slices.DeleteFunc(slices.Clone(others), func(keeper network.Collector) bool { return l.hasEnoughNodes(keeper.PublicKey, isCaughtUp) })
+		return hasTally && len(others)-len(pending) >= node.ComputeMajority(len(others))
+	})
 }

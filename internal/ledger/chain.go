@@ -113,6 +113,7 @@ func (l *Ledger) updateChain() {
 		l.chainState.Store(next)
 		return
 	}
+	defer l.restoreUsage()
 	// No entry changes, and no result is being stored, while rounds change their generation.
 	for index := range l.roundMutexes {
 		l.roundMutexes[index].Lock()

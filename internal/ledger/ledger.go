@@ -11,9 +11,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/ledger/clock"
-	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
@@ -74,8 +74,10 @@ type Ledger struct {
 	reads        []pendingRead
 	nextReadPoll time.Duration
 
-	measurementInUse FileInUse[measurement.Measurement]
-	rosterInUse      FileInUse[node.Roster]
+	// usages includes the witnesses of usageSettings. rosterInUse is nil if the node lacks that file.
+	usages        map[approval.Kind]Usage
+	usageSettings *node.Settings
+	rosterInUse   *node.Roster
 
 	// memberships holds the latest record of each collector for each generation that it has amended.
 	memberships []protocol.CollectorMembership
@@ -113,7 +115,7 @@ func Open(env *node.Environment) *Ledger {
 	}
 	l.openedAt = env.GetUptime()
 	l.restoreRanges()
-	l.restoreFilesInUse()
+	l.restoreUsage()
 	env.LoadOrExit(membershipsName, &l.memberships)
 	env.LoadOrExit(gapsName, &l.gaps)
 	l.updatePeers(agreedClock.Now())

@@ -25,6 +25,7 @@ func (l *Ledger) Merge(evidence *protocol.Evidence) error {
 		var result *protocol.Result
 		round, result, err = protocol.VerifyResult(chain, evidence.Result)
 		if err == nil && round.ID == evidence.Round {
+			l.recordResultUsage(round, result.Roster)
 			return l.storeResult(newEncodedResult(round, result, evidence.Result), evidence)
 		}
 	case evidence.Descriptor != nil && (current == nil || codec.HashBytes(evidence.Descriptor.Body) != current.Inventory.Descriptor):
@@ -88,7 +89,7 @@ func (l *Ledger) updateLockedEntry(id protocol.RoundID, described *protocol.Roun
 		return err
 	}
 	l.saveRoster(entry)
-	l.retireOlderFiles(entry)
+	l.recordUsage(entry.Round, entry.Roster)
 	if l.needsSave(current, entry) {
 		l.saveRecordUnlocked(entry)
 	}

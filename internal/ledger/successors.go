@@ -62,3 +62,13 @@ func (l *Ledger) ListNodesWithOtherChain() (nodes []network.Collector, digest co
 func hashEndorsements(chain network.Chain) codec.Digest {
 	return codec.HashValue([]any{chain.GetLatest().ComputeDigest(), chain.GetLatest().Endorsements})
 }
+
+// GetLatestID returns the latest round that has a descriptor, or 0.
+func (l *Ledger) GetLatestID() protocol.RoundID {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.entries) == 0 {
+		return 0
+	}
+	return l.entries[len(l.entries)-1].ID
+}

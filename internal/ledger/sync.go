@@ -58,7 +58,7 @@ func (l *Ledger) announceChange() {
 }
 
 func (l *Ledger) requestInventories(p *peer, timing Timing) {
-	request, sequence := &protocol.SyncRequest{Cursor: p.cursor}, l.sequence
+	request, sequence := &protocol.SyncRequest{Cursor: p.cursor, Files: l.listFileVersions()}, l.sequence
 	if membership := l.findMembership(l.env.Key.Public()); membership != nil {
 		request.Membership = &protocol.CollectorMembership{Collector: l.env.Key.Public(), Membership: membership}
 	}
@@ -116,6 +116,7 @@ func (l *Ledger) requestInventories(p *peer, timing Timing) {
 		// All collectors poll at the same times, so each wakes once for all of its exchanges. Those times lie halfway
 		// between the multiples of the interval, on which a round's deadlines fall.
 		p.LastContact, p.nextSync = now, now.Round(timing.SyncInterval).Add(timing.SyncInterval/2)
+		l.adoptWitnesses(response.Witnesses)
 		l.recordInventories(p, response, wasReachable)
 		if !response.IsWithheld {
 			answer.CreatedAt = response.History.CreatedAt
@@ -203,6 +204,7 @@ func (l *Ledger) HandleSync(request *protocol.SyncRequest) *protocol.SyncRespons
 		}
 	}
 	if request.Cursor == response.Cursor {
+		response.Witnesses = l.selectWitnesses(request.Files)
 		return response
 	}
 	response.Memberships = l.memberships

@@ -3,6 +3,7 @@ package ledger
 import (
 	"time"
 
+	"github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/node"
 )
 
@@ -53,8 +54,8 @@ func (l *Ledger) computeTiming() Timing {
 		schedule := approved[len(approved)-1].Content.Schedule
 		shortest = min(shortest, schedule.ReportGrace, schedule.EnrollWindow)
 	}
-	if inUse := l.measurementInUse.Content; inUse != nil {
-		shortest = min(shortest, inUse.Schedule.ReportGrace, inUse.Schedule.EnrollWindow)
+	if witness := l.usages[approval.Measurement].Witness; witness != nil {
+		shortest = min(shortest, witness.Measurement.Schedule.ReportGrace, witness.Measurement.Schedule.EnrollWindow)
 	}
 	now := l.env.Now().Unix()
 	for _, entry := range l.open {

@@ -13,7 +13,6 @@ import (
 	"github.com/kalvane/kalcount/internal/installed"
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/network"
-	"github.com/kalvane/kalcount/internal/storage"
 	"github.com/kalvane/kalcount/internal/succession"
 )
 
@@ -25,57 +24,39 @@ const (
 	timestampWriter = -1
 )
 
-// ImportInstalledFiles converts the files that a collector's commands of an earlier release have written. It only reads the
-// state directory, so that a command can call it.
-func ImportInstalledFiles(cfg *config.Config) error {
-	if cfg.Role == config.Relay {
-		return nil
-	}
-	return installed.Open(cfg).WithLock(func() error { return importSuccession(cfg) })
-}
-
 // importSuccession creates the succession.Record. Earlier releases have installed a successor with its first endorsement,
-// so one that has this collector's, lacks others and has no round becomes pending.
+// so one that has this keeper's, lacks others and has no round becomes pending.
 func importSuccession(cfg *config.Config) error {
 	directory := installed.Open(cfg)
-	revisionPath := filepath.Join(cfg.ApprovedDirectory, ".revision-network.toml")
-	endorsedPath := filepath.Join(cfg.ApprovedDirectory, ".endorsed-network.toml")
-	files, err := directory.LoadNetwork()
-	if err != nil || files.Chain == nil {
-		return err
-	}
-	revision, err := os.ReadFile(revisionPath)
-	hasRevision := err == nil
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	if files.Committed == nil {
-		if files.Record, err = buildSuccessionRecord(cfg, files.Chain, string(revision), endorsedPath); err != nil {
+	return importOnce(cfg, "network.toml", directory.GetNetworkRecordPath(), func(hasRecord bool) error {
+		files, err := directory.LoadNetwork()
+		if err != nil || files.Chain == nil {
 			return err
 		}
-		// The revision file, which v0.1.0 lacks, marks the import as unfinished until the chain is written too.
-		if err := cmp.Or(config.ReplaceFile(revisionPath, revision), directory.SaveNetworkRecord(files.Record)); err != nil {
+		if !hasRecord {
+			if files.Record, err = buildSuccessionRecord(cfg, files.Chain); err != nil {
+				return err
+			}
+		}
+		if err := directory.SaveNetworkRecord(files.Record); err != nil || !files.Decision.Endorses(files.Chain.GetLatest()) {
 			return err
 		}
-	} else if !hasRevision {
-		return nil
-	}
-	if files.Decision.Endorses(files.Chain.GetLatest()) {
-		if err := directory.SaveChain(files.Decision.Chain); err != nil {
-			return err
-		}
-	}
-	return removeFiles(cfg.ApprovedDirectory, endorsedPath, revisionPath)
+		return directory.SaveChain(files.Decision.Chain)
+	})
 }
 
-func buildSuccessionRecord(cfg *config.Config, chain network.Chain, revision, endorsedPath string) (record succession.Record, _ error) {
-	endorsed, err := config.LoadNetwork(endorsedPath)
+func buildSuccessionRecord(cfg *config.Config, chain network.Chain) (record succession.Record, _ error) {
+	endorsed, err := config.LoadNetwork(filepath.Join(cfg.ApprovedDirectory, ".endorsed-network.toml"))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return record, err
 	}
 	record.Committed = chain.WithEndorsed(endorsed)
+	revision, err := os.ReadFile(filepath.Join(cfg.ApprovedDirectory, ".revision-network.toml"))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return record, err
+	}
 	version := succession.VersionVector{}
-	for field := range strings.FieldsSeq(revision) {
+	for field := range strings.FieldsSeq(string(revision)) {
 		if number, _ := strconv.ParseInt(field, 10, 64); number >= firstCausalRevision {
 			version[number] = 1
 		} else {
@@ -99,14 +80,4 @@ func buildSuccessionRecord(cfg *config.Config, chain network.Chain, revision, en
 		record.Decision = succession.Decision{Version: version, Chain: chain[:last], Endorsed: chain[last]}
 	}
 	return record, nil
-}
-
-// removeFiles durably deletes those of paths, all in directory, that exist.
-func removeFiles(directory string, paths ...string) error {
-	for _, path := range paths {
-		if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-	}
-	return storage.SyncDirectory(directory)
 }

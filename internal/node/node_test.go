@@ -1,11 +1,9 @@
 package node_test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
-	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 )
@@ -37,14 +35,5 @@ func TestRetrySpacesAttempts(t *testing.T) {
 	retry.End(runtime, nil, maxDelay)
 	if !retry.Begin(node.NewAlarm(runtime.Now(), time.Hour)) {
 		t.Error("an attempt is delayed after a success")
-	}
-}
-
-func TestRetireOlder(t *testing.T) {
-	files := []node.Approved[int]{{Digest: codec.Digest{1}}, {Digest: codec.Digest{2}}, {Digest: codec.Digest{3}}}
-	for inUse, expected := range map[byte][]codec.Digest{1: {{1}, {2}, {3}}, 2: {{2}, {3}}, 3: {{3}}, 9: {{9}, {1}, {2}, {3}}} {
-		if actual := node.ListDigests(node.RetireOlder(files, node.Approved[int]{Digest: codec.Digest{inUse}})); !slices.Equal(actual, expected) {
-			t.Errorf("with file %d in use, the approved files are %v", inUse, actual)
-		}
 	}
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"slices"
 
+	"github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/measurement"
@@ -23,21 +24,20 @@ type Settings struct {
 	// Measurements and Rosters are the files that a collector approves, oldest approval first.
 	Measurements []Approved[*measurement.Measurement]
 	Rosters      []Approved[*Roster]
-	// If FirstMeasurementRound is not 0, that round has used the first of Measurements. FirstRosterRound is alike.
-	FirstMeasurementRound, FirstRosterRound protocol.RoundID
-	// If UnknownRosterRound is not 0, that round has used a roster that this node lacks.
-	UnknownRosterRound protocol.RoundID
-	// AwaitsHistory is set from a collector's start until the rounds that it has missed have retired their approvals, and it
-	// has asked its siblings for the withdrawals that it has missed.
-	AwaitsHistory bool
-	// Retired lists files that were approved before the ones in use, and not again.
-	Retired []codec.Digest
+	// Bases has the versions on which those files are approved.
+	Bases map[approval.Kind]approval.Version
+	// Witnesses holds descriptors with those versions.
+	Witnesses []protocol.SignedDescriptor
+	// AwaitsSiblings is set from a node's start until it has asked its siblings for the withdrawals that it has missed.
+	AwaitsSiblings bool
 }
 
 // Approved is the content of a file with its canonical digest.
 type Approved[Content any] struct {
 	Digest  codec.Digest
 	Content Content
+	// Version is the number with which a descriptor may use the file. Only the ledger sets it.
+	Version uint64
 }
 
 // Roster is a roster with an index by public key.
@@ -54,12 +54,12 @@ func (r *Roster) HasRelay(key identity.PublicKey) bool {
 
 // ApproveMeasurement returns m as an element of Settings.Measurements.
 func ApproveMeasurement(m *measurement.Measurement) Approved[*measurement.Measurement] {
-	return Approved[*measurement.Measurement]{m.ComputeDigest(), m}
+	return Approved[*measurement.Measurement]{Digest: m.ComputeDigest(), Content: m}
 }
 
 // ApproveRoster returns r as an element of Settings.Rosters.
 func ApproveRoster(r *roster.Roster) Approved[*Roster] {
-	return Approved[*Roster]{r.ComputeDigest(), &Roster{r, r.IndexByKey()}}
+	return Approved[*Roster]{Digest: r.ComputeDigest(), Content: &Roster{r, r.IndexByKey()}}
 }
 
 // FindApproved returns the content with the given digest, or nil.
@@ -78,13 +78,9 @@ func ListDigests[Content any](files []Approved[Content]) (digests []codec.Digest
 	return digests
 }
 
-// RetireOlder returns the file in use followed by the files that were approved after it. The file in use stays
-// approved even if the operator has removed it, so that no round is lost while collectors change files.
-// With the zero value for inUse, it returns files.
-func RetireOlder[Content any](files []Approved[Content], inUse Approved[Content]) []Approved[Content] {
-	if inUse.Digest == (codec.Digest{}) {
-		return files
-	}
-	index := slices.IndexFunc(files, func(file Approved[Content]) bool { return file.Digest == inUse.Digest })
-	return append([]Approved[Content]{inUse}, files[index+1:]...)
+// HasVersion reports whether one of files has the digest and the number of version.
+func HasVersion[Content any](files []Approved[Content], version approval.Version) bool {
+	return slices.ContainsFunc(files, func(file Approved[Content]) bool {
+		return file.Digest == version.Digest && file.Version == version.Number
+	})
 }

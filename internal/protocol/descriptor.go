@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/mask"
@@ -204,4 +205,12 @@ func isLaterRevision(revision int, digest codec.Digest, otherRevision int, other
 		return revision > otherRevision
 	}
 	return bytes.Compare(digest[:], otherDigest[:]) > 0
+}
+
+// GetFileVersion returns the version of the round's measurement or roster.
+func (r *Round) GetFileVersion(kind approval.Kind) approval.Version {
+	if kind == approval.Measurement {
+		return approval.Version{Number: r.MeasurementVersion, Digest: r.MeasurementDigest}
+	}
+	return approval.Version{Number: r.RosterVersion, Digest: r.Roster}
 }

@@ -3,6 +3,7 @@ package protocol
 import (
 	"reflect"
 
+	"github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/network"
@@ -21,6 +22,8 @@ type SyncRequest struct {
 	Cursor SyncCursor `cbor:"cursor"`
 	// Membership is the sender's, so that a node at a new address makes itself known.
 	Membership *CollectorMembership `cbor:"membership,omitempty"`
+	// Files has the sender's version of each of approval.Kinds.
+	Files []approval.Version `cbor:"files,omitempty"`
 	// Sibling is set if the sender is a node of the same collector.
 	Sibling *NodeRun `cbor:"sibling,omitempty"`
 	// HasChange is set if that sibling has evidence which the receiver should fetch at once.
@@ -55,6 +58,9 @@ type SyncResponse struct {
 	Shortfalls map[string]string `cbor:"shortfalls,omitempty"`
 	// Memberships holds every record that the sender knows. It is omitted if nothing has changed since the cursor.
 	Memberships []CollectorMembership `cbor:"memberships,omitempty"`
+	// Witnesses has a descriptor for each file version that may supersede the request's. A revision can have removed it from
+	// the inventories.
+	Witnesses []SignedDescriptor `cbor:"witnesses,omitempty"`
 	// Time is the sender's wall clock in Unix milliseconds. The collectors' agreed time derives from it.
 	Time int64 `cbor:"time"`
 	// IsCutOff is set if the sender has siblings and its latest poll of each has failed, so that it can get no majority.

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
@@ -152,8 +153,11 @@ func (s *simulator) reapproveFilesInUse(c *collector, installed *node.Settings, 
 func listFilesInUse(hosts []*host) (digests []codec.Digest) {
 	for _, h := range hosts {
 		if h.process != nil && h.process.ledger != nil {
-			measurement, roster := h.process.ledger.GetFilesInUse()
-			digests = append(digests, measurement.Digest, roster.Digest)
+			for _, kind := range approval.Kinds {
+				if usage := h.process.ledger.GetUsage(kind); usage.IsSigned {
+					digests = append(digests, usage.Digest)
+				}
+			}
 		}
 	}
 	return digests

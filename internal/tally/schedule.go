@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/measurement"
@@ -50,7 +51,7 @@ func (t *Tally) listCandidates(drafts *register.Register, approvals node.Setting
 		}
 		return from, id, found
 	}
-	inUse, _ := t.ledger.GetFilesInUse()
+	inUse := t.ledger.GetUsage(approval.Measurement)
 	for _, approved := range slices.Backward(approvals.Measurements) {
 		schedule := approved.Content.Schedule
 		if revised != nil {
@@ -61,9 +62,9 @@ func (t *Tally) listCandidates(drafts *register.Register, approvals node.Setting
 		}
 		from, id, found := findNextRound(schedule)
 		// A longer round starts at a multiple of its duration. The schedule in use keeps the rounds that end by then.
-		if inUse.Content != nil && inUse.Content.Schedule.RoundDuration < schedule.RoundDuration {
-			_, shorterID, isFound := findNextRound(inUse.Content.Schedule)
-			endsInTime := !shorterID.Time().Add(inUse.Content.Schedule.RoundDuration).After(id.Time())
+		if inUse.Witness != nil && inUse.Witness.Measurement.Schedule.RoundDuration < schedule.RoundDuration {
+			_, shorterID, isFound := findNextRound(inUse.Witness.Measurement.Schedule)
+			endsInTime := !shorterID.Time().Add(inUse.Witness.Measurement.Schedule.RoundDuration).After(id.Time())
 			if isFound && endsInTime && t.isApprovedByAll(approvals, shorterID, inUse.Digest) {
 				continue
 			}
@@ -183,6 +184,7 @@ func (t *Tally) chooseFiles(approvals node.Settings, candidates []candidate) (*p
 				return &protocol.Descriptor{
 					Version: protocol.FormatVersion, TallyNodeCount: nodeCount, ShardCount: chooseShardCount(nodeCount, len(relays.Content.Relays)),
 					Round: chosen.id, Revision: chosen.revision, Measurement: *chosen.measurement.Content, Roster: relays.Digest, Noise: noise,
+					MeasurementVersion: chosen.measurement.Version, RosterVersion: relays.Version,
 				}, chosen, nil
 			}
 		}

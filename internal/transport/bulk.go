@@ -4,6 +4,7 @@ import (
 	"reflect"
 	"slices"
 
+	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
@@ -35,8 +36,10 @@ func (c *Client) selectBulkIndex(peer network.Collector) int {
 // a connection of its own, because TCP would deliver no later frame before it.
 func isBulkRequest(request protocol.Message) bool {
 	switch request := request.(type) {
-	case *protocol.FetchRequest, *protocol.FileRequest:
+	case *protocol.FetchRequest:
 		return true
+	case *protocol.ApprovalRequest:
+		return request.Digest != codec.Digest{}
 	case *protocol.ShardRequest:
 		return request.Closes
 	}

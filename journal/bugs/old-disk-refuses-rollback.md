@@ -1,4 +1,6 @@
-# Open: a collector on an old disk refuses a recent return to an earlier file
+# A collector on an old disk refuses a recent return to an earlier file
+
+> Fixed by [approvals as a compare-and-swap](../approval-compare-and-swap.md), which replace the mechanism below. The file version in the descriptor tells the two executions apart. `TestNodeRetiresWhatTheRoundsThatItHasMissedHaveRetired` asserts it.
 
 Found by the model that wrote [the replay of missed rounds](restore-revives-retired-approval.md), and shown on real processes by an independent model.
 

@@ -1,5 +1,7 @@
 # A withdrawal before a node's first start succeeds without its siblings
 
+> Fixed by [approvals as a compare-and-swap](../approval-compare-and-swap.md), which replace the mechanism below. A withdrawal is stored, and exits with 1 without a majority. `TestWithdrawalBeforeTheFirstStartReachesTheSigningNodeOrFails` asserts it.
+
 **Found by** a model, fixing [withdrawals without a quorum](withdrawal-without-quorum.md).
 
 **How it showed.** A stopped node with a new state directory reaches no sibling. `approve` withdraws a file there, names the siblings that do not answer, and exits with 0. If those run behind a partition, they can sign the withdrawn file.

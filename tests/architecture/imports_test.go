@@ -23,13 +23,13 @@ type layer struct{ name, packages, importableLayers string }
 // can import the server, which keeps it out of the relay's trusted code.
 var layers = []layer{
 	{"primitives", "codec confine coverage identity noise parallel sketch stream textfile unixsocket vector", ""},
-	{"definitions", "event measurement network privacy roster succession", "primitives definitions"},
+	{"definitions", "approval event measurement network privacy roster succession", "primitives definitions"},
 	{"protocol", "keyshare ledger/clock mask node protocol", "primitives definitions protocol"},
 	{"evidence", "failover grant ledger register", "primitives definitions protocol"},
 	{"roles", "keeper relay tally", "primitives definitions protocol evidence"},
-	{"system", "approval config storage stream/bootclock stream/runfile stream/sender transport transport/wire worker", "primitives definitions protocol system"},
+	{"system", "config storage stream/bootclock stream/runfile stream/sender transport transport/wire worker", "primitives definitions protocol system"},
 	{"server", "transport/peerserver", "primitives definitions protocol system"},
-	{"tools", "admin backup client control estimate installed logfile migrate plan results status web", "primitives definitions protocol evidence system tools"},
+	{"tools", "admin backup client control estimate follow installed logfile migrate plan results status web", "primitives definitions protocol evidence system tools"},
 	{"programs", "cmd/kalcount commandline daemon", "primitives definitions protocol evidence roles system server tools programs"},
 }
 

@@ -27,6 +27,8 @@ type Builder struct {
 	Keys        map[identity.PublicKey]identity.PrivateKey
 	Measurement *measurement.Measurement
 	Roster      *roster.Roster
+	// New descriptors have these file versions.
+	MeasurementVersion, RosterVersion uint64
 }
 
 // NewKey returns the private key that follows from name.
@@ -92,6 +94,8 @@ func (b *Builder) BuildRound(t testing.TB, id protocol.RoundID) *protocol.Round 
 	}
 	source := newRandom(id, "descriptor")
 	descriptor := protocol.Descriptor{Version: protocol.FormatVersion, TallyNodeCount: 1, ShardCount: 1, Round: id, Revision: 1, Measurement: *b.Measurement, Roster: b.Roster.ComputeDigest(), Noise: noise}
+	descriptor.MeasurementVersion = b.MeasurementVersion
+	descriptor.RosterVersion = b.RosterVersion
 	for _, distinct := range b.Measurement.Distincts {
 		descriptor.Sketches = append(descriptor.Sketches, sketch.Parameters{
 			Salt: [16]byte(readRandom(source, 16)), SampleRate: sketch.ChooseSampleRate(distinct.Bits, distinct.ExpectedTotal.Float()),

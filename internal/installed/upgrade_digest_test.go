@@ -1,4 +1,4 @@
-package config_test
+package installed_test
 
 import (
 	"fmt"
@@ -6,13 +6,13 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/kalvane/kalcount/internal/admin"
+	"github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
 	"github.com/kalvane/kalcount/internal/installed"
+	"github.com/kalvane/kalcount/internal/installed/installedtest"
 	"github.com/kalvane/kalcount/internal/measurement"
-	"github.com/kalvane/kalcount/internal/protocol"
 )
 
 func formatMeasurementWithEpsilon(epsilon float64) string {
@@ -36,19 +36,19 @@ func TestSiblingRevivesNoMeasurementIfTheUpgradeChangesTheDigestInUse(t *testing
 	assert.RequireNoError(t, err)
 	index := slices.IndexFunc(inUse.Statistics, func(s measurement.Statistic) bool { return s.Name == measurement.RejectedEventsName })
 	inUse.Statistics[index].UserBound--
-	assert.RequireNoError(t, cfg.InitializeUsage(config.MeasurementKind, config.Usage{Round: 60, Digest: inUse.ComputeDigest(), Content: inUse}))
-	fetchFile := func(request *protocol.FileRequest) ([]byte, error) { return admin.ReadApprovalFile(sibling, request) }
-	_, err = admin.CopyApprovals(cfg, config.MeasurementKind, fetchFile, cfg.WithLock)
-	assert.RequireNoError(t, err)
+	writeFilesInUse(t, cfg, inUse, parseRoster(t, 12))
+	writeFilesInUse(t, sibling, inUse, parseRoster(t, 12))
+	installedtest.CopyFromSibling(t, cfg, sibling)
 
+	installedtest.RecordUsage(t, cfg, approval.Measurement, approval.Version{Digest: inUse.ComputeDigest()}, nil)
 	settings, err := installed.LoadSettings(cfg)
 	assert.RequireNoError(t, err)
 	var epsilons []measurement.Decimal
 	for _, approved := range settings.Measurements {
 		epsilons = append(epsilons, approved.Content.Privacy.Epsilon)
 	}
-	// The file in use counts as each release reads it.
-	if expected := []measurement.Decimal{"0.1", "0.1", "0.2"}; !slices.Equal(epsilons, expected) {
+	// The ledger adds the file in use as the earlier release has read it.
+	if expected := []measurement.Decimal{"0.1", "0.2"}; !slices.Equal(epsilons, expected) {
 		t.Errorf("approved measurements have epsilon %v, expected %v", epsilons, expected)
 	}
 }
@@ -59,15 +59,16 @@ func TestUpgradeDoesNotResolveTheMeasurementInUseToOneWithAnotherExplicitBound(t
 	inUse, err := measurement.Parse("measurement.toml", []byte(formatMeasurementWithEpsilon(0.1)))
 	assert.RequireNoError(t, err)
 	inUse.Statistics[len(inUse.Statistics)-1].UserBound--
-	assert.RequireNoError(t, cfg.InitializeUsage(config.MeasurementKind, config.Usage{Round: 60, Digest: inUse.ComputeDigest(), Content: inUse}))
+	writeFilesInUse(t, cfg, inUse, parseRoster(t, 12))
 
+	installedtest.RecordUsage(t, cfg, approval.Measurement, approval.Version{Digest: inUse.ComputeDigest()}, nil)
 	settings, err := installed.LoadSettings(cfg)
 	assert.RequireNoError(t, err)
 	var epsilons []measurement.Decimal
 	for _, approved := range settings.Measurements {
 		epsilons = append(epsilons, approved.Content.Privacy.Epsilon)
 	}
-	if expected := []measurement.Decimal{"0.1", "0.1"}; !slices.Equal(epsilons, expected) {
+	if expected := []measurement.Decimal{"0.1"}; !slices.Equal(epsilons, expected) {
 		t.Errorf("approved measurements have epsilon %v, expected %v", epsilons, expected)
 	}
 }

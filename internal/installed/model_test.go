@@ -1,4 +1,4 @@
-package config_test
+package installed_test
 
 import (
 	"flag"
@@ -10,15 +10,16 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kalvane/kalcount/internal/admin"
+	"github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/backup"
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
+	"github.com/kalvane/kalcount/internal/follow"
 	"github.com/kalvane/kalcount/internal/installed"
-	"github.com/kalvane/kalcount/internal/protocol"
-	"github.com/kalvane/kalcount/internal/roster"
+	"github.com/kalvane/kalcount/internal/installed/installedtest"
+	"github.com/kalvane/kalcount/internal/migrate"
 )
 
 var modelSeedCount = flag.Uint64("model-seeds", 24, "number of schedules of TestRandomCommandsReviveNoApproval")
@@ -65,9 +66,7 @@ type model struct {
 	isFollowed commandSet
 	signedAt   time.Time
 	backups    []modelBackup
-	// releasedCount is the number of commands under v0.2.0.
-	releasedCount int
-	trace         []string
+	trace      []string
 }
 
 // newModel upgrades nodes of v0.2.0, of which each has missed some of the latest commands, and has a random revision.
@@ -78,10 +77,10 @@ func newModel(t *testing.T, seed uint64) *model {
 		offset := m.random.IntN(modelFileCount)
 		letters, m.commands = letters+string(rune('a'+offset)), append(m.commands, modelCommand{12 + offset, listFirst(len(m.commands))})
 	}
-	m.releasedCount = len(letters)
 	for index := range m.nodes {
 		count := 1 + m.random.IntN(len(letters))
 		m.nodes[index] = modelNode{config: configtest.EnableFollowing(t, createReleasedNode(t, letters[:count], m.drawTime().UnixMilli()), "signed.csv", 1), known: listFirst(count)}
+		assert.RequireNoError(t, migrate.ImportInstalledFiles(m.nodes[index].config))
 		m.nodes[index].config.NodeIndex = index
 		m.trace = append(m.trace, letters[:count])
 	}
@@ -103,14 +102,14 @@ func (m *model) drawTime() time.Time {
 }
 
 func (m *model) approve(n *modelNode, size int) {
-	approveRoster(m.t, n.config, size, m.drawTime())
+	approveAtStoppedNode(m.t, n.config, size, m.drawTime())
 	m.recordCommand(n, size)
 }
 
 func (m *model) follow(n *modelNode, size int) {
 	m.signedAt = m.signedAt.Add(time.Hour)
 	// A roster waits for a person if the node has lost its baseline.
-	if isApproved, _ := admin.FollowRoster(n.config, []byte(configtest.SignRoster(m.t, size, m.signedAt)), m.signedAt); isApproved {
+	if isApproved, _ := follow.ApproveSigned(n.config, []byte(configtest.SignRoster(m.t, size, m.signedAt)), m.signedAt); isApproved {
 		m.isFollowed[len(m.commands)] = true
 		m.recordCommand(n, size)
 	}
@@ -118,28 +117,29 @@ func (m *model) follow(n *modelNode, size int) {
 
 func (m *model) recordCommand(n *modelNode, size int) {
 	m.isUndated[len(m.commands)] = n.isRestored
+	if !n.isRestored {
+		assignBases(m.t, n.config)
+	}
 	past := maps.Clone(n.known)
-	// Every command of v0.2.0 precedes the upgrade.
-	maps.Copy(past, listFirst(m.releasedCount))
 	m.commands, n.known[len(m.commands)] = append(m.commands, modelCommand{size, past}), true
 }
 
 func (m *model) merge(target, source *modelNode) {
-	mergeApprovals(m.t, target.config, source.config)
+	installedtest.CopyFromSibling(m.t, target.config, source.config)
 	maps.Copy(target.known, source.known)
 }
 
 // replayRounds is a start of the node.
 func (m *model) replayRounds(n *modelNode) {
-	var missed []config.Usage
 	n.isRestored = false
-	for ; n.appliedCount < len(m.rounds); n.appliedCount++ {
-		content := parseRoster(m.t, m.rounds[n.appliedCount].size)
-		missed = append(missed, config.Usage{Round: protocol.RoundID(n.appliedCount + 1), Digest: content.ComputeDigest(), Content: content, RoundDuration: time.Second})
+	n.appliedCount = len(m.rounds)
+	if n.appliedCount == 0 {
+		assignBases(m.t, n.config)
+		return
 	}
-	log, err := n.config.LoadApprovalLog(config.RosterKind)
-	assert.RequireNoError(m.t, err)
-	assert.RequireNoError(m.t, n.config.ReplayUsage(config.RosterKind, missed, log.ListVersions()))
+	size := m.rounds[n.appliedCount-1].size
+	version := approval.Version{Number: uint64(n.appliedCount - 1), Digest: parseRoster(m.t, size).ComputeDigest()}
+	installedtest.RecordUsage(m.t, n.config, approval.Roster, version, []byte(configtest.FormatRoster(size)))
 }
 
 func (m *model) runStep() {
@@ -168,7 +168,7 @@ func (m *model) runStep() {
 			size := pending[m.random.IntN(len(pending))]
 			m.trace = append(m.trace, fmt.Sprint(index, " signs ", size))
 			m.rounds, n.appliedCount = append(m.rounds, modelRound{size, maps.Clone(n.known)}), n.appliedCount+1
-			assert.RequireNoError(m.t, n.config.RecordUsage(config.RosterKind, parseRoster(m.t, size), protocol.RoundID(n.appliedCount)))
+			m.replayRounds(n)
 		}
 	case choice < 11 || len(m.backups) == 0:
 		saved := modelBackup{m.t.TempDir() + "/backup.tar.gz", *n}
@@ -185,15 +185,8 @@ func (m *model) runStep() {
 	}
 }
 
-func (m *model) listPending(n *modelNode) (sizes []int) {
-	log, err := n.config.LoadApprovalLog(config.RosterKind)
-	assert.RequireNoError(m.t, err)
-	pending, err := log.ListPending()
-	assert.RequireNoError(m.t, err)
-	for _, stored := range pending {
-		sizes = append(sizes, len(stored.GetContent().(*roster.Roster).Relays))
-	}
-	return sizes
+func (m *model) listPending(n *modelNode) []int {
+	return slices.DeleteFunc(listRosterSizes(m.t, n.config), func(size int) bool { return n.appliedCount > 0 && size == m.rounds[n.appliedCount-1].size })
 }
 
 // isWithdrawn reports whether n knows a repetition of another file that the command has not seen, unless the command
@@ -262,7 +255,7 @@ func (m *model) checkConvergence() {
 	for pass := range modelNodeCount + 1 {
 		for _, target := range m.nodes {
 			for _, source := range m.nodes {
-				if mergeApprovals(m.t, target.config, source.config) && pass == modelNodeCount {
+				if installedtest.CopyFromSibling(m.t, target.config, source.config) && pass == modelNodeCount {
 					m.t.Errorf("node %d still copies from node %d after %q", target.config.NodeIndex, source.config.NodeIndex, m.trace)
 				}
 			}
@@ -270,9 +263,8 @@ func (m *model) checkConvergence() {
 	}
 	var hashes []codec.Digest
 	for index, n := range m.nodes {
-		log, err := n.config.LoadApprovalLog(config.RosterKind)
-		assert.RequireNoError(m.t, err)
-		if hashes = append(hashes, codec.HashValue(log.Entries)); hashes[index] != hashes[0] {
+		log := installedtest.LoadApprovals(m.t, n.config, approval.Roster).Log
+		if hashes = append(hashes, codec.HashValue(log)); hashes[index] != hashes[0] {
 			m.t.Errorf("nodes 0 and %d have different logs after %q", index, m.trace)
 		}
 		if sizes := listRosterSizes(m.t, n.config); !slices.Contains(sizes, size) {
@@ -298,10 +290,11 @@ func TestRandomCommandsReviveNoApproval(t *testing.T) {
 func TestLostRecordOfTheLogRevivesNoApproval(t *testing.T) {
 	cfg := createReleasedNode(t, "ab", 0)
 	approveRoster(t, cfg, configtest.RelayCount, time.Now())
-	configtest.WriteFile(t, cfg.GetLogPath(config.RosterKind), "corrupt")
+	configtest.WriteFile(t, installed.Open(cfg).GetRecordPath(approval.Roster), "corrupt")
 	for range 2 {
 		_, err := installed.LoadSettings(cfg)
 		assert.ExpectError(t, err, "replace the node or restore a backup")
-		assert.RequireNoError(t, os.RemoveAll(cfg.GetLogPath(config.RosterKind)))
+		assert.RequireNoError(t, os.RemoveAll(installed.Open(cfg).GetRecordPath(approval.Roster)))
 	}
+	assert.ExpectError(t, migrate.ImportInstalledFiles(cfg), "replace the node or restore a backup")
 }

@@ -1,16 +1,16 @@
-package daemon
+package follow
 
 import (
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net/http"
 	"net/url"
 	"sync/atomic"
 	"time"
 
-	"github.com/kalvane/kalcount/internal/admin"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/results"
@@ -18,45 +18,51 @@ import (
 	"github.com/kalvane/kalcount/internal/textfile"
 )
 
-// rosterFollower approves the rosters that the maintainers sign, within the operator's limits.
-type rosterFollower struct {
-	daemon  *daemon
+// reloadCheckInterval is the time between two checks for a reload of the settings.
+const reloadCheckInterval = 250 * time.Millisecond
+
+// Poller reads the source of a collector's [follow_roster].
+type Poller struct {
+	Config      *config.Config
+	Logger      *slog.Logger
+	GetSettings func() *node.Settings
+
 	problem atomic.Pointer[node.Problem]
 }
 
-// run polls the source until ctx ends. It also polls after each reload of the settings, which may hold the approval
+// Run polls the source until ctx ends. It also polls after each reload of the settings, which may hold the approval
 // that a roster was waiting for.
-func (f *rosterFollower) run(ctx context.Context) {
-	d := f.daemon
+func (f *Poller) Run(ctx context.Context) {
 	for ctx.Err() == nil {
-		settings := d.settings.current.Load()
-		f.poll(ctx)
-		for next := time.Now().Add(d.config.FollowRoster.PollInterval.Duration); time.Now().Before(next) && d.settings.current.Load() == settings; {
+		settings := f.GetSettings()
+		if !settings.AwaitsSiblings {
+			f.poll(ctx)
+		}
+		for next := time.Now().Add(f.Config.FollowRoster.PollInterval.Duration); time.Now().Before(next) && f.GetSettings() == settings; {
 			select {
 			case <-ctx.Done():
 				return
-			case <-time.After(collectorPollInterval):
+			case <-time.After(reloadCheckInterval):
 			}
 		}
 	}
 }
 
-func (f *rosterFollower) poll(ctx context.Context) {
-	d := f.daemon
+func (f *Poller) poll(ctx context.Context) {
 	isApproved := false
-	text, err := fetchSignedRoster(ctx, d.config)
+	text, err := fetchSignedRoster(ctx, f.Config)
 	if ctx.Err() != nil {
 		return
 	}
 	if err == nil {
-		isApproved, err = admin.FollowRoster(d.config, text, time.Now())
+		isApproved, err = ApproveSigned(f.Config, text, time.Now())
 	}
 	if isApproved {
-		d.logger.Info("approved a signed roster")
+		f.Logger.Info("approved a signed roster")
 	}
-	problem := describeFollowError(d.config, err)
+	problem := describeFollowError(f.Config, err)
 	if previous := f.problem.Swap(problem); problem != nil && (previous == nil || *previous != *problem) {
-		d.logger.Warn("the signed roster is not approved", "error", err)
+		f.Logger.Warn("the signed roster is not approved", "error", err)
 	}
 }
 
@@ -64,7 +70,7 @@ func describeFollowError(cfg *config.Config, err error) *node.Problem {
 	if err == nil {
 		return nil
 	}
-	if waiting, isWaiting := errors.AsType[*admin.WaitingError](err); isWaiting {
+	if waiting, isWaiting := errors.AsType[*WaitingError](err); isWaiting {
 		return &node.Problem{
 			Kind: node.ApprovalMissing, Description: fmt.Sprintf("Rounds keep an earlier roster: %v.", waiting),
 			Action: fmt.Sprintf("Review it with --dry-run, and if it is right, run: kalcount approve --config %q %q", cfg.Path, waiting.Path),
@@ -101,7 +107,8 @@ func fetchSignedRoster(ctx context.Context, cfg *config.Config) ([]byte, error) 
 	return io.ReadAll(http.MaxBytesReader(nil, response.Body, roster.MaxFileBytes))
 }
 
-func (f *rosterFollower) listProblems() []node.Problem {
+// ListProblems returns why the latest poll has approved no roster, unless there was none to approve.
+func (f *Poller) ListProblems() []node.Problem {
 	if problem := f.problem.Load(); problem != nil {
 		return []node.Problem{*problem}
 	}

@@ -1,13 +1,16 @@
-package config_test
+package installed_test
 
 import (
 	"slices"
 	"testing"
+	"time"
 
+	"github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
 	"github.com/kalvane/kalcount/internal/installed"
+	"github.com/kalvane/kalcount/internal/installed/installedtest"
 )
 
 func TestSettingsListLatestApprovalsInOrder(t *testing.T) {
@@ -19,10 +22,9 @@ func TestSettingsListLatestApprovalsInOrder(t *testing.T) {
 	} {
 		cfg := configtest.NewNode(t, config.Keeper, 1)
 		for _, size := range test.approvedSizes {
-			fingerprint := cfg.FingerprintSettings()
-			_, err := cfg.AddApproved(config.RosterKind, []byte(configtest.FormatRoster(size)))
-			assert.RequireNoError(t, err)
-			if cfg.FingerprintSettings() == fingerprint {
+			fingerprint := installed.Open(cfg).ComputeFingerprint()
+			installedtest.Approve(t, cfg, approval.Roster, configtest.FormatRoster(size), time.Now())
+			if installed.Open(cfg).ComputeFingerprint() == fingerprint {
 				t.Errorf("approval of %d relays left the fingerprint unchanged", size)
 			}
 		}

@@ -1,4 +1,4 @@
-package config_test
+package installed_test
 
 import (
 	"strings"
@@ -6,7 +6,12 @@ import (
 
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/backup"
+	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/config/configtest"
+	"github.com/kalvane/kalcount/internal/measurement"
+	"github.com/kalvane/kalcount/internal/roster"
+	"github.com/kalvane/kalcount/internal/storage"
 )
 
 // v0.2.0 counted the file in use and its last 8 files, however many approvals lay between them.
@@ -19,24 +24,29 @@ func TestUpgradeKeepsPendingApprovalsOfAFileInUseThatIsNotImported(t *testing.T)
 		"first file":    {12, []int{12, 24, 25, 26, 27, 28, 29, 30, 31}},
 		"numbered file": {15, []int{15, 24, 25, 26, 27, 28, 29, 30, 31}},
 		"imported file": {29, []int{29, 30, 31}},
-		"missed file":   {40, []int{40, 31}},
+		"missed file":   {40, []int{31}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			cfg, content := createReleasedNode(t, letters, 0), parseRoster(t, test.inUse)
+			writeFilesInUse(t, cfg, measurement.Default(), content)
 			directory := t.TempDir()
 			assert.RequireNoError(t, backup.Create(cfg, directory+"/backup.tar.gz"))
 			restored, err := backup.Restore(directory+"/backup.tar.gz", directory+"/restored")
 			assert.RequireNoError(t, err)
-			for _, cfg := range []*config.Config{cfg, restored} {
-				assert.RequireNoError(t, cfg.InitializeUsage(config.RosterKind, config.Usage{Round: 60, Digest: content.ComputeDigest(), Content: content}))
-				expectRosters(t, cfg, test.expected...)
-			}
+			expectRosters(t, cfg, test.expected...)
+			expectRosters(t, restored, test.expected...)
 		})
 	}
 }
 
 func TestUpgradeKeepsAWithdrawalByAFileInUseThatWasApprovedLongAgo(t *testing.T) {
 	cfg, content := createReleasedNode(t, "a"+strings.Repeat("bcde", 5)+"af", 0), parseRoster(t, 12)
-	assert.RequireNoError(t, cfg.InitializeUsage(config.RosterKind, config.Usage{Round: 60, Digest: content.ComputeDigest(), Content: content}))
+	writeFilesInUse(t, cfg, measurement.Default(), content)
 	expectRosters(t, cfg, 12, 17)
+}
+
+// writeFilesInUse writes the state file of v0.2.0.
+func writeFilesInUse(t *testing.T, cfg *config.Config, inUse *measurement.Measurement, relays *roster.Roster) {
+	record := storage.AppendRecord(nil, codec.Encode(map[string]any{"measurement": inUse, "roster": relays.ComputeDigest()}))
+	configtest.WriteFile(t, cfg.StateDirectory+"/files-in-use", string(record))
 }

@@ -1,4 +1,4 @@
-package config_test
+package installed_test
 
 import (
 	"fmt"
@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
+	"github.com/kalvane/kalcount/internal/installed/installedtest"
 )
 
 func TestWithdrawalPrevailsOverAConcurrentApprovalWithAnyClock(t *testing.T) {
@@ -18,16 +18,16 @@ func TestWithdrawalPrevailsOverAConcurrentApprovalWithAnyClock(t *testing.T) {
 		for _, withdrawnAt := range clocks {
 			stopped, running := configtest.NewNode(t, config.Keeper, 1), configtest.NewNode(t, config.Keeper, 1)
 			running.NodeIndex = 1
-			assert.RequireNoError(t, running.RecordUsage(config.RosterKind, parseRoster(t, 12), 60))
+			useRoster(t, running, 12)
 			approveRoster(t, stopped, 13, approvedAt)
 			approveRoster(t, running, 12, withdrawnAt)
-			mergeApprovals(t, stopped, running)
-			mergeApprovals(t, running, stopped)
+			installedtest.CopyFromSibling(t, stopped, running)
+			installedtest.CopyFromSibling(t, running, stopped)
 			expectRosters(t, stopped, 12)
 			expectRosters(t, running, 12)
 
 			approveRoster(t, stopped, 13, approvedAt)
-			mergeApprovals(t, running, stopped)
+			installedtest.CopyFromSibling(t, running, stopped)
 			expectRosters(t, running, 12, 13)
 		}
 	}
@@ -35,12 +35,12 @@ func TestWithdrawalPrevailsOverAConcurrentApprovalWithAnyClock(t *testing.T) {
 
 func TestRepetitionDoesNotOverrideAWithdrawalFromTheFuture(t *testing.T) {
 	cfg, sibling, now := configtest.NewNode(t, config.Keeper, 1), configtest.NewNode(t, config.Keeper, 1), time.Now()
-	assert.RequireNoError(t, cfg.RecordUsage(config.RosterKind, parseRoster(t, 12), 60))
+	useRoster(t, cfg, 12)
 	approveRoster(t, cfg, 13, now.Add(-time.Hour))
-	mergeApprovals(t, sibling, cfg)
+	installedtest.CopyFromSibling(t, sibling, cfg)
 	approveRoster(t, cfg, 12, now.Add(time.Hour))
 	approveRoster(t, sibling, 13, now.Add(-time.Minute))
-	mergeApprovals(t, cfg, sibling)
+	installedtest.CopyFromSibling(t, cfg, sibling)
 	expectRosters(t, cfg, 12)
 }
 
@@ -55,7 +55,7 @@ func createReleasedNode(t *testing.T, letters string, revision int64) *config.Co
 		configtest.WriteFile(t, path, configtest.FormatRoster(12+int(letter-'a')))
 	}
 	if revision > 0 {
-		configtest.WriteFile(t, cfg.GetRevisionPath(config.RosterKind), fmt.Sprintln(revision))
+		configtest.WriteFile(t, cfg.ApprovedDirectory+"/.revision-roster.csv", fmt.Sprintln(revision))
 	}
 	return cfg
 }
@@ -67,13 +67,13 @@ func TestNodeThatWasDownAcrossTheUpgradeLearnsAnEarlierWithdrawal(t *testing.T) 
 		expected   []int
 	}{
 		{"ab", "abac", []int{12, 14}}, {"ab", "ab", []int{12, 13}}, {"ab", "a", []int{12, 13}}, {"aba", "ab", []int{12}}, {"ab", "aba", []int{12}},
-		{"bcb", "abc", []int{12, 13}}, {"ab", "aab", []int{12, 13}}, {"abab", "ababa", []int{12}}, {"aba", "abab", []int{13}},
+		{"bcb", "abc", []int{13}}, {"ab", "aab", []int{12, 13}}, {"abab", "ababa", []int{12}}, {"aba", "abab", []int{13}},
 		{"a", "abc", []int{12, 13, 14}}, {"abc", "bcd", []int{12, 13, 14, 15}},
 	} {
 		// A backup has no revision, and a wrong clock gives any.
 		for _, ownRevision := range []int64{0, revision - 1000, revision + 1000} {
 			cfg := createReleasedNode(t, test.own, ownRevision)
-			mergeApprovals(t, cfg, createReleasedNode(t, test.other, revision))
+			installedtest.CopyFromSibling(t, cfg, createReleasedNode(t, test.other, revision))
 			if actual := listRosterSizes(t, cfg); !slices.Equal(slices.Sorted(slices.Values(actual)), test.expected) {
 				t.Errorf("%q with revision %d and %q approve %v, expected %v", test.own, ownRevision, test.other, actual, test.expected)
 			}

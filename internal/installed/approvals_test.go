@@ -1,4 +1,4 @@
-package config_test
+package installed_test
 
 import (
 	"fmt"
@@ -8,13 +8,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kalvane/kalcount/internal/admin"
+	"github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
 	"github.com/kalvane/kalcount/internal/installed"
+	"github.com/kalvane/kalcount/internal/installed/installedtest"
 	"github.com/kalvane/kalcount/internal/measurement"
-	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/migrate"
 	"github.com/kalvane/kalcount/internal/roster"
 )
 
@@ -27,6 +28,7 @@ func parseRoster(t *testing.T, size int) *roster.Roster {
 }
 
 func listRosterSizes(t *testing.T, cfg *config.Config) (sizes []int) {
+	assert.RequireNoError(t, migrate.ImportInstalledFiles(cfg))
 	settings, err := installed.LoadSettings(cfg)
 	assert.RequireNoError(t, err)
 	for _, approved := range settings.Rosters {
@@ -42,16 +44,28 @@ func expectRosters(t *testing.T, cfg *config.Config, expectedSizes ...int) {
 	}
 }
 
-func approveRoster(t *testing.T, cfg *config.Config, size int, now time.Time) {
-	_, err := cfg.AddApprovedAt(config.RosterKind, []byte(configtest.FormatRoster(size)), now)
-	assert.RequireNoError(t, err)
+func approveAtStoppedNode(t *testing.T, cfg *config.Config, size int, now time.Time) {
+	installedtest.Approve(t, cfg, approval.Roster, configtest.FormatRoster(size), now)
 }
 
-func mergeApprovals(t *testing.T, target, source *config.Config) (isChanged bool) {
-	fetch := func(request *protocol.FileRequest) ([]byte, error) { return admin.ReadApprovalFile(source, request) }
-	isChanged, err := admin.CopyApprovals(target, config.RosterKind, fetch, target.WithLock)
-	assert.RequireNoError(t, err)
-	return isChanged
+// assignBases is the poll of a running node whose version has not changed.
+func assignBases(t *testing.T, cfg *config.Config) {
+	installedtest.RecordUsage(t, cfg, approval.Roster, installedtest.LoadApprovals(t, cfg, approval.Roster).InUse, nil)
+}
+
+func approveRoster(t *testing.T, cfg *config.Config, size int, now time.Time) {
+	approveAtStoppedNode(t, cfg, size, now)
+	assignBases(t, cfg)
+}
+
+// useRoster applies at once the rounds that have used the given rosters.
+func useRoster(t *testing.T, cfg *config.Config, sizes ...int) {
+	version := installedtest.LoadApprovals(t, cfg, approval.Roster).InUse
+	for _, size := range sizes {
+		digest := parseRoster(t, size).ComputeDigest()
+		version = approval.Version{Number: version.ComputeNextNumber(digest), Digest: digest}
+	}
+	installedtest.RecordUsage(t, cfg, approval.Roster, version, []byte(configtest.FormatRoster(sizes[len(sizes)-1])))
 }
 
 func TestApprovalsInForce(t *testing.T) {
@@ -74,10 +88,9 @@ func TestApprovalsInForce(t *testing.T) {
 			cfg := configtest.NewNode(t, config.Keeper, 1)
 			for _, step := range test.steps {
 				if step > 0 {
-					_, err := cfg.AddApproved(config.RosterKind, []byte(configtest.FormatRoster(step)))
-					assert.RequireNoError(t, err)
+					approveRoster(t, cfg, step, time.Now())
 				} else {
-					assert.RequireNoError(t, cfg.RecordUsage(config.RosterKind, parseRoster(t, -step), 60))
+					useRoster(t, cfg, -step)
 				}
 			}
 			expectRosters(t, cfg, test.expected...)
@@ -91,48 +104,25 @@ func TestLogOfAnEarlierReleaseKeepsItsWithdrawalsAndOrder(t *testing.T) {
 		configtest.WriteFile(t, fmt.Sprintf("%s/%06d-roster.csv", cfg.ApprovedDirectory, index+1), configtest.FormatRoster(size))
 	}
 	const revision = 1_700_000_000_000
-	configtest.WriteFile(t, cfg.GetRevisionPath(config.RosterKind), fmt.Sprintln(revision))
+	configtest.WriteFile(t, cfg.ApprovedDirectory+"/.revision-roster.csv", fmt.Sprintln(revision))
 	expectRosters(t, cfg, 12, 13)
 	sibling := configtest.NewNode(t, config.Keeper, 1)
 	for index, size := range []int{13, 14} {
 		configtest.WriteFile(t, fmt.Sprintf("%s/%06d-roster.csv", sibling.ApprovedDirectory, index+1), configtest.FormatRoster(size))
 	}
+	installedtest.CopyFromSibling(t, sibling, cfg)
 	approveRoster(t, sibling, 15, time.Now())
-	mergeApprovals(t, cfg, sibling)
+	installedtest.CopyFromSibling(t, cfg, sibling)
 	expectRosters(t, cfg, 12, 13, 15)
-}
-
-func TestFileInUseWithAnEarlierReleasesDigestRetiresOnlyEarlierApprovals(t *testing.T) {
-	cfg := configtest.NewNode(t, config.Keeper, 1)
-	for _, epsilon := range []string{"0.31", "0.32"} {
-		_, err := cfg.AddApproved(config.MeasurementKind, []byte(strings.Replace(measurement.DefaultTOML, "epsilon = 0.3", "epsilon = "+epsilon, 1)))
-		assert.RequireNoError(t, err)
-	}
-	before, err := installed.LoadSettings(cfg)
-	assert.RequireNoError(t, err)
-	stored := *before.Measurements[1].Content
-	stored.Statistics = append(slices.Clone(stored.Statistics[:len(stored.Statistics)-1]), measurement.NewRejectedEventsStatistic(7))
-	assert.RequireNoError(t, cfg.InitializeUsage(config.MeasurementKind, config.Usage{Digest: stored.ComputeDigest(), Content: &stored}))
-	after, err := installed.LoadSettings(cfg)
-	assert.RequireNoError(t, err)
-	if len(after.Measurements) != 3 || after.Measurements[0].Digest != stored.ComputeDigest() || after.Measurements[1].Digest != before.Measurements[1].Digest {
-		t.Errorf("%d measurements are approved, expected the one in use, its file, and the later one", len(after.Measurements))
-	}
 }
 
 func TestRosterFollowedFromAnOutdatedBaselineIsVoid(t *testing.T) {
 	cfg := configtest.NewNode(t, config.Keeper, 1)
-	sibling, signedAt := configtest.NewNode(t, config.Keeper, 1), time.Now().Add(time.Hour)
+	sibling := configtest.EnableFollowing(t, configtest.NewNode(t, config.Keeper, 1), "signed.csv", 1)
 	approveRoster(t, cfg, 13, time.Now())
-	record := roster.FollowRecord{SignedAt: signedAt, Baseline: parseRoster(t, 12).ComputeDigest()}
-	log, err := sibling.LoadApprovalLog(config.RosterKind)
-	assert.RequireNoError(t, err)
-	entry := log.Entries.NewFollowed(parseRoster(t, 14).ComputeDigest(), record.Baseline, signedAt.UnixNano())
-	assert.RequireNoError(t, sibling.WithLock(func() error {
-		return log.AddEntry(entry, record.Annotate([]byte(configtest.SignRoster(t, 14, signedAt))))
-	}))
+	(&signer{t, time.Now()}).publishRoster(14, sibling)
 	expectRosters(t, sibling, 12, 14)
-	mergeApprovals(t, cfg, sibling)
+	installedtest.CopyFromSibling(t, cfg, sibling)
 	expectRosters(t, cfg, 12, 13)
 }
 
@@ -142,9 +132,23 @@ func TestFingerprintChangesWithAFileOfEqualSizeAndTime(t *testing.T) {
 	for _, path := range []string{cfg.Measurement, next} {
 		assert.RequireNoError(t, os.Chtimes(path, instant, instant))
 	}
-	fingerprint := cfg.FingerprintSettings()
+	fingerprint := installed.Open(cfg).ComputeFingerprint()
 	assert.RequireNoError(t, os.Rename(next, cfg.Measurement))
-	if cfg.FingerprintSettings() == fingerprint {
+	if installed.Open(cfg).ComputeFingerprint() == fingerprint {
 		t.Error("the fingerprint is unchanged")
 	}
+}
+
+func TestEditOfTheConfiguredFileIsAnApprovalThatWithdrawsItsPreviousContent(t *testing.T) {
+	cfg := configtest.NewNode(t, config.Keeper, 1)
+	useRoster(t, cfg, 12)
+	for _, size := range []int{13, 14} {
+		configtest.WriteFile(t, cfg.Roster, configtest.FormatRoster(size))
+		assert.RequireNoError(t, installed.Open(cfg).ImportEdit(approval.Roster, (*installed.ApprovedFiles).IsValid))
+		expectRosters(t, cfg, 12, size)
+	}
+	assignBases(t, cfg)
+	useRoster(t, cfg, 14, 15)
+	configtest.WriteFile(t, cfg.Roster, strings.ReplaceAll(configtest.FormatRoster(14), "\n", "\r\n"))
+	expectRosters(t, cfg, 15)
 }

@@ -1,0 +1,152 @@
+// Package follow approves the rosters that the maintainers sign, within the limits of a collector's operator.
+package follow
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/approval"
+	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/installed"
+	"github.com/kalvane/kalcount/internal/measurement"
+	"github.com/kalvane/kalcount/internal/privacy"
+	"github.com/kalvane/kalcount/internal/roster"
+)
+
+// waitingPrefix starts the name of the file, in the approved directory, of a signed roster that waits for a person. The
+// digest follows, so that the file cannot change between a dry run and the approval.
+const waitingPrefix = ".waiting-"
+
+// earlySightingName is the file of recordEarlySighting, in the approved directory.
+const earlySightingName = ".early-roster"
+
+// WaitingError reports a signed roster that only a person can approve.
+type WaitingError struct {
+	// Path is where the roster is stored.
+	Path   string
+	Reason string
+}
+
+func (e *WaitingError) Error() string { return e.Reason }
+
+var errFollowedAlready = errors.New("the signed roster is the latest approval or in use")
+
+// ApproveSigned approves the signed roster with the given text if it is newer than the latest approval, and within the
+// collector's limits of change from the last roster that a person approved. See journal/followed-rosters.md.
+func ApproveSigned(cfg *config.Config, text []byte, now time.Time) (isApproved bool, err error) {
+	signedAt, err := roster.VerifySignature(text, cfg.FollowRoster.PublicKey)
+	if err != nil {
+		return false, err
+	}
+	chain, err := config.LoadNetwork(cfg.Network)
+	if err != nil {
+		return false, err
+	} else if named, own := roster.FindNetwork(text), chain[0].ComputeDigest().String(); named != "" && named != own {
+		return false, fmt.Errorf("the roster is signed for the network whose first generation is %.12s, expected %.12s", named, own)
+	}
+	// Following it would block every roster that is signed before that time.
+	if signedAt.After(now) {
+		err := fmt.Errorf("the roster is dated %s, which is ahead of this node's clock", formatTime(signedAt))
+		return false, errors.Join(err, installed.Open(cfg).WithLock(func() error { return recordEarlySighting(cfg, signedAt) }))
+	}
+	signed, err := roster.Parse("signed roster", text)
+	if err != nil {
+		return false, err
+	}
+	err = installed.Open(cfg).WithLock(func() error {
+		err := installSignedRoster(cfg, signed, text, signedAt)
+		if isApproved = err == nil; isApproved || errors.Is(err, errFollowedAlready) {
+			return removeWaitingRosters(cfg, "")
+		}
+		return err
+	})
+	return isApproved, err
+}
+
+func formatTime(instant time.Time) string { return instant.UTC().Format(time.RFC3339) }
+
+func installSignedRoster(cfg *config.Config, signed *roster.Roster, text []byte, signedAt time.Time) error {
+	directory := installed.Open(cfg)
+	rosters, err := directory.LoadApprovedFiles(approval.Roster)
+	if err := cmp.Or(err, rosters.EditErr); err != nil {
+		return err
+	}
+	digest := signed.ComputeDigest()
+	latest := rosters.Log.FindLatest()
+	latestText, _, _ := rosters.LoadFile(latest.Digest) // A sibling may have yet to supply it.
+	if roster.FindNetwork(text) == "" && roster.FindNetwork(latestText) != "" {
+		return errors.New("the roster names no network, unlike the latest approval: sign it with --network")
+	}
+	if cutoff := time.Unix(0, rosters.Log.ComputeFollowCutoff()); !signedAt.After(cutoff) {
+		if slices.Contains(rosters.ListSignable(), digest) && !directory.HasText(approval.Roster, digest) {
+			err = rosters.Save(digest, text)
+		}
+		// The roster in use precedes an approval that a person has repeated after a restore.
+		if digest == latest.Digest || digest == rosters.InUse.Digest && !latest.IsFollowed() {
+			return cmp.Or(err, errFollowedAlready)
+		}
+		return fmt.Errorf("the roster %.12s was signed at %s, not after the latest approval of %s", digest, formatTime(signedAt), formatTime(cutoff))
+	}
+	if sightedAt, sequence := loadEarlySighting(cfg); sightedAt == signedAt.UnixNano() && sequence != latest.Sequence && !latest.IsFollowed() {
+		return fmt.Errorf("the roster %.12s is dated %s, but was published before the latest approval", digest, formatTime(signedAt))
+	}
+	entry := approval.Entry{Digest: digest, Baseline: cmp.Or(latest.Baseline, latest.Digest), Time: signedAt.UnixNano()}
+	_, baseline, err := rosters.LoadFile(entry.Baseline)
+	if err != nil {
+		return storeWaitingRoster(cfg, signed, text, "the last roster that a person approved is unknown: "+err.Error())
+	}
+	if excesses := cfg.FollowRoster.GetLimits().ListExcesses(baseline.(*roster.Roster), signed); len(excesses) > 0 {
+		reason := "it differs too much from the last roster that a person approved (" + strings.Join(excesses, "; ") + ")"
+		return storeWaitingRoster(cfg, signed, text, reason)
+	}
+	if content, _ := directory.LoadLatest(approval.Measurement); content != nil {
+		if _, err := privacy.Calibrate(content.(*measurement.Measurement), signed); err != nil {
+			return err
+		}
+	}
+	rosters.Log = rosters.Log.Append(entry, rosters.InUse)
+	return rosters.Save(digest, text)
+}
+
+// recordEarlySighting stores the latest approval at the time at which the node has first seen a roster that is dated ahead.
+// Its date would otherwise put it after a person's later approval.
+func recordEarlySighting(cfg *config.Config, signedAt time.Time) error {
+	rosters, err := installed.Open(cfg).LoadApprovedFiles(approval.Roster)
+	if sightedAt, _ := loadEarlySighting(cfg); err != nil || sightedAt == signedAt.UnixNano() {
+		return err
+	}
+	text := fmt.Appendln(nil, signedAt.UnixNano(), rosters.Log.FindLatest().Sequence)
+	return config.ReplaceFiles(config.File{Path: filepath.Join(cfg.ApprovedDirectory, earlySightingName), Data: text, IsInstalled: true})
+}
+
+// loadEarlySighting returns the date of that roster in Unix nanoseconds and the sequence of that approval, or zeros.
+func loadEarlySighting(cfg *config.Config) (signedAt int64, sequence uint64) {
+	text, _ := os.ReadFile(filepath.Join(cfg.ApprovedDirectory, earlySightingName))
+	_, _ = fmt.Sscan(string(text), &signedAt, &sequence)
+	return signedAt, sequence
+}
+
+// storeWaitingRoster returns a *WaitingError once it has stored text.
+func storeWaitingRoster(cfg *config.Config, signed *roster.Roster, text []byte, reason string) error {
+	path := filepath.Join(cfg.ApprovedDirectory, fmt.Sprintf("%s%.32s.csv", waitingPrefix, signed.ComputeDigest()))
+	if err := errors.Join(config.ReplaceFile(path, text), removeWaitingRosters(cfg, path)); err != nil {
+		return err
+	}
+	return &WaitingError{path, fmt.Sprintf("the signed roster %.12s waits for a person, because %s", signed.ComputeDigest(), reason)}
+}
+
+func removeWaitingRosters(cfg *config.Config, keptPath string) error {
+	entries, err := os.ReadDir(cfg.ApprovedDirectory)
+	for _, entry := range entries {
+		if path := filepath.Join(cfg.ApprovedDirectory, entry.Name()); strings.HasPrefix(entry.Name(), waitingPrefix) && path != keptPath {
+			err = errors.Join(err, os.Remove(path))
+		}
+	}
+	return err
+}
