@@ -51,6 +51,10 @@ Two of the model's schedules still gave wrong totals. Each now has a rule:
 | `absent` needs the round's end. | A clock that is briefly ahead would close the round to batches for good. | The round stores the aborted ID. |
 | Evidence counts until the report. | The relay delivered reports that it knew to be incomplete. | It withdraws them with a conflict notice. |
 
+## Speed
+
+`BenchmarkSocketEvents` on one shared core, with the sender's work, in three alternating runs: 6.4, 6.6 and 5.0 million events a second, against 4.4, 5.7 and 4.5 for v0.3.0. The CRC is computed per read buffer, not per line. No change was measured by itself.
+
 ## Wrong guesses
 
 - That stored readings are harmless in any encoding. The erasure test found files whose sizes differed by 1 and 141 bytes between an idle and a busy relay, because load changes round trips and their number. They now have a constant size. Their values still show round trips, as [the tally sees them](load-side-channels.md#limits).

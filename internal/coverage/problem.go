@@ -65,7 +65,7 @@ func describeBreak(cursor, h Heartbeat) *Problem {
 		return NewProblem("keep its daemon running: a source's first run, a crash or a loss costs only that round",
 			"the stream of %s does not continue from before the round's start", source)
 	case h.Run == cursor.Run:
-		return NewProblem(logAction, "events of %s after %s are missing or damaged", source, date)
+		return NewProblem(logAction, "events of %s after %s are missing or damaged, or the relay's disk was reverted", source, date)
 	case !cursor.IsLast:
 		return NewProblem("stop its daemon cleanly before the next one starts, and declare each further daemon in `sources` of config.toml",
 			"a run of %s has no clean exit after %s, so its daemon has crashed, lost events or overlapped another", source, date)
@@ -113,8 +113,8 @@ func describeExcess(round *Round, source string, e timeError) *Problem {
 			"%s has not covered %s of the round, which exceeds %s",
 			FormatSource(source), convertDuration(e.uncovered+e.misplaced), round.formatAllowance())
 	}
-	return NewProblem(clockAction, "this machine's clock differed from the collectors' time, or the machine was off or suspended, by up to %s, "+
-		"which with the %s that %s has not covered exceeds %s",
+	return NewProblem(clockAction, "this machine's clock differed from the collectors' time, or the machine was off or suspended, "+
+		"by up to %s, which with the %s that %s has not covered exceeds %s",
 		convertDuration(e.misplaced), convertDuration(e.uncovered), FormatSource(source), round.formatAllowance())
 }
 

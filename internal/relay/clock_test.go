@@ -189,5 +189,5 @@ func TestWrongClockIsNoProblemOfAReportedRound(t *testing.T) {
 	f.requireCounts(60)
 	f.stepClockAt(70, -3*time.Hour)
 	f.advanceTo(71)
-	f.requireHealth("Round "+(roundID+60).String()+" will not count", node.ClockSkew)
+	f.requireHealth("Round "+(roundID+60).String()+" will not count while", node.ClockSkew)
 }

@@ -22,7 +22,8 @@ const (
 // obsoleteFileNames are the state files of earlier releases that have no successor.
 var obsoleteFileNames = []string{"started-rounds", "undescribed-round", "clock", "awaited-sources", "uncounted-tick"}
 
-var changedDeclarationProblem = coverage.NewProblem("keep the relay and its sources running", "the declared sources have changed since its start")
+var changedDeclarationProblem = coverage.NewProblem("keep the relay and its sources running",
+	"the declared sources have changed since its start")
 
 // Declaration lists the daemons that feed a relay.
 type Declaration struct {

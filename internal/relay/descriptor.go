@@ -136,7 +136,9 @@ func (r *Relay) insertRound(verified *protocol.Round, progress roundProgress) *r
 			round.Coverage.Origin = &r.clock.start
 		}
 	}
-	round.Coverage.Schedule = coverage.Schedule{Start: int64(round.ID) * 1000, End: round.Times.End * 1000, Allowance: round.getAllowance().Milliseconds()}
+	round.Coverage.Schedule = coverage.Schedule{
+		Start: int64(round.ID) * 1000, End: round.Times.End * 1000, Allowance: round.getAllowance().Milliseconds(),
+	}
 	if round.Measurement.Schedule.MaxSourceGap == 0 {
 		round.Coverage.Margin = max(minDefaultGapLimit-round.getAllowance(), 0).Milliseconds()
 	}

@@ -154,7 +154,8 @@ func (s *Session) queueAck(opening, h coverage.Heartbeat) {
 		date = opening.Date
 	}
 	added := pendingAck{heartbeat: h, date: date, round: r.findRound(date / 1000), isDropped: counting == nil}
-	if last := len(s.pendingAcks) - 1; last >= 0 && s.pendingAcks[last].round == added.round && s.pendingAcks[last].isDropped == added.isDropped {
+	last := len(s.pendingAcks) - 1
+	if last >= 0 && s.pendingAcks[last].round == added.round && s.pendingAcks[last].isDropped == added.isDropped {
 		s.pendingAcks = s.pendingAcks[:last]
 	}
 	s.pendingAcks = append(s.pendingAcks, added)

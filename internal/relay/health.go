@@ -84,14 +84,15 @@ func (r *Relay) assessRound(index int, now time.Time) (kind node.ProblemKind, de
 	}
 	round := r.rounds[index]
 	prefix := fmt.Sprintf("Round %s will not count", round.ID)
+	problem := cmp.Or(r.declaration.findProblem(), r.tracker.FindProblem(round.Coverage))
 	// A reason that has advice gives it after a semicolon.
-	reason, advice, _ := strings.Cut(cmp.Or(round.Exclusion, r.declaration.findProblem().String(), r.tracker.FindProblem(round.Coverage).String()), "; ")
+	reason, advice, _ := strings.Cut(cmp.Or(round.Exclusion, problem.String()), "; ")
 	clockProblem, sourceProblem := r.tracker.FindClockProblem(round.Coverage), r.findSilentSource(round)
 	switch {
 	case round.isUnlisted:
 		return node.NoDescriptor, prefix + " while " + unlistedReason, "ask the maintainers to list its public key again"
 	case clockProblem != nil:
-		return node.ClockSkew, prefix + ", because " + clockProblem.Cause, clockProblem.Action
+		return node.ClockSkew, prefix + " while " + clockProblem.Cause, clockProblem.Action
 	case reason != "":
 		return node.RoundIncomplete, prefix + ", because " + reason,
 			cmp.Or(advice, "keep the relay and its source running") + "; the next round starts at " + round.Times.GetEndTime().Format(time.RFC3339)

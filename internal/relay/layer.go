@@ -43,7 +43,7 @@ func (r *Relay) createVector(round *roundState, base maskedVector) error {
 	return err
 }
 
-// createVectorAhead computes without the mutex, so that the previous round's ticks are not delayed.
+// createVectorAhead computes without the mutex, so that the previous round's frames are not delayed.
 func (r *Relay) createVectorAhead(round *roundState) {
 	r.env.Go(func() {
 		layered, err := r.addLayer(round, maskedVector{})

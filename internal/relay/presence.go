@@ -40,7 +40,8 @@ func (r *Relay) findSilentSource(round *roundState) *coverage.Problem {
 	}
 	for _, source := range r.declaration.Sources {
 		if round.Coverage.AwaitsSource(source) && r.computeSilence(source) > min(max(round.getAllowance(), idleTimeout), maxStallTimeout) {
-			return coverage.NewProblem("resume or restart its daemon", "%s is connected, but sends no valid heartbeat", coverage.FormatSource(source))
+			return coverage.NewProblem("resume or restart its daemon",
+				"%s is connected, but sends no valid heartbeat", coverage.FormatSource(source))
 		}
 	}
 	return nil

@@ -22,7 +22,9 @@ func (r *Relay) prepareReportUpdate(round *roundState) (update func() error) {
 	if round.report != nil {
 		// The rest of the progress would make the file's size depend on the timing of the confirmation.
 		// The next run withdraws a refuted report again, by the evidence in Coverage.
-		progress := roundProgress{Roles: round.Roles, Phase: sealed, Chain: round.Chain, IsHeld: round.IsHeld, Coverage: round.Coverage, Batches: round.Batches}
+		progress := roundProgress{
+			Roles: round.Roles, Phase: sealed, Chain: round.Chain, IsHeld: round.IsHeld, Coverage: round.Coverage, Batches: round.Batches,
+		}
 		if round.Phase == unverified {
 			progress.Phase = unverified
 			progress.Sequence = round.Sequence
