@@ -48,7 +48,7 @@ func (b *batch) requestConnection() {
 	})
 }
 
-func (b *batch) admitEvent(byteCount int) (tick int64, err error) {
+func (b *batch) reserveSpace(_ int64, byteCount int) (tick int64, err error) {
 	if b.isCommitted {
 		b.applyCommit()
 	}

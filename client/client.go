@@ -69,8 +69,8 @@ type Status struct {
 
 // delivery is what differs between a stream and a batch. Its methods need the buffer's mutex.
 type delivery interface {
-	// admitEvent makes room for an event of byteCount bytes, and returns the results of Send.
-	admitEvent(byteCount int) (tick int64, err error)
+	// reserveSpace makes room for events of byteCount bytes in all, and returns the results of Send.
+	reserveSpace(eventCount int64, byteCount int) (tick int64, err error)
 	// flushEvents is called whenever the buffer has enough new events for a write.
 	flushEvents()
 	recordLoss()

@@ -118,6 +118,24 @@ func TestEveryLineIsOneEventLine(t *testing.T) {
 	}
 }
 
+func TestSendLinesEqualsSendOfEachLine(t *testing.T) {
+	t.Parallel()
+	text := strings.Repeat(firstEvent+"\n[]\n\n"+largeEvent+"\n"+largeEvent+largeEvent+largeEvent+"\n", 3) + secondEvent
+	var relays [2]*streamtest.Relay
+	var clients [2]*Client
+	for index := range clients {
+		relays[index] = streamtest.StartRelay(t, streamtest.Behavior{})
+		clients[index] = openClient(t, relays[index], Options{})
+	}
+	sendEvents(t, clients[0], strings.Split(text, "\n")...)
+	assert.RequireNoError(t, errors.Join(clients[1].SendLines([]byte(text)), clients[0].Close(t.Context()), clients[1].Close(t.Context())))
+	relays[1].GetRecord().ExpectComplete(t, relays[0].GetRecord().Events...)
+	if expected, actual := clients[0].GetStatus(), clients[1].GetStatus(); actual.SentCount != expected.SentCount || actual.PendingCount != 0 {
+		t.Errorf("the status is %+v, expected %+v", actual, expected)
+	}
+	expectWrapped(t, clients[1].SendLines([]byte(text)), ErrClosed)
+}
+
 func TestTypedEvents(t *testing.T) {
 	t.Parallel()
 	relay := streamtest.StartRelay(t, streamtest.Behavior{})

@@ -138,7 +138,7 @@ func (p *producer) flushEvents() {
 	p.buffer.Flush()
 }
 
-func (p *producer) admitEvent(byteCount int) (tick int64, err error) {
+func (p *producer) reserveSpace(eventCount int64, byteCount int) (tick int64, err error) {
 	if !p.hasSpace(byteCount) {
 		err = p.makeSpace(byteCount)
 	}
@@ -155,11 +155,11 @@ func (p *producer) admitEvent(byteCount int) (tick int64, err error) {
 	open := &p.frames[len(p.frames)-1]
 	tick = open.position.TimeMilliseconds / 1000
 	if err != nil {
-		p.status.SentCount++
-		p.status.DiscardedCount++
+		p.status.SentCount += eventCount
+		p.status.DiscardedCount += eventCount
 		p.recordLoss()
 	} else {
-		open.pendingCount++
+		open.pendingCount += eventCount
 	}
 	return tick, err
 }

@@ -1,6 +1,8 @@
 package client
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"net/netip"
@@ -22,23 +24,74 @@ func (c *Client) Send(line []byte) (int64, error) {
 	byteCount := min(len(line)+2, stream.MaxEventBytes)
 	c.buffer.Lock()
 	defer c.buffer.Unlock()
+	tick, err := c.admitEvents(1, byteCount)
+	if err == nil {
+		c.line = stream.AppendEventLine(slices.Grow(c.line[:0], byteCount), line)
+		c.appendLines(c.line)
+		clear(c.line)
+	}
+	return tick, err
+}
+
+// SendLines is like Send for each line of text, and several times faster. It goes on after a line that is lost, and
+// returns the first error.
+func (c *Client) SendLines(text []byte) (firstErr error) {
+	for len(text) > 0 {
+		size, lineCount := measureBlock(text)
+		var err error
+		if lineCount > 0 {
+			err = c.sendBlock(text[:size], lineCount)
+			text = text[size:]
+		} else {
+			var line []byte
+			line, text, _ = bytes.Cut(text, []byte("\n"))
+			_, err = c.Send(line)
+		}
+		firstErr = cmp.Or(firstErr, err)
+	}
+	return firstErr
+}
+
+// measureBlock finds the first lines of text that need no encoding, up to the size of the largest line.
+func measureBlock(text []byte) (size int, lineCount int64) {
+	text = text[:min(len(text), stream.MaxLineBytes)]
+	for ; !stream.IsControl(text[size:]); lineCount++ {
+		length := bytes.IndexByte(text[size:], '\n')
+		if length < 0 {
+			break
+		}
+		size += length + 1
+	}
+	return size, lineCount
+}
+
+func (c *Client) sendBlock(lines []byte, lineCount int64) error {
+	c.buffer.Lock()
+	defer c.buffer.Unlock()
+	_, err := c.admitEvents(lineCount, len(lines))
+	if err == nil {
+		c.appendLines(lines)
+	}
+	return err
+}
+
+func (c *Client) admitEvents(eventCount int64, byteCount int) (tick int64, err error) {
 	if c.sendErr != nil {
 		return 0, c.sendErr
 	}
-	tick, err := c.delivery.admitEvent(byteCount)
-	if err != nil {
-		return tick, err
+	if tick, err = c.delivery.reserveSpace(eventCount, byteCount); err == nil {
+		c.status.SentCount += eventCount
 	}
-	c.status.SentCount++
-	c.line = stream.AppendEventLine(slices.Grow(c.line[:0], byteCount), line)
-	c.buffer.Append(c.line)
-	clear(c.line)
+	return tick, err
+}
+
+func (c *Client) appendLines(lines []byte) {
+	c.buffer.Append(lines)
 	// Below this size the client writes once a second, like an idle one, because each write affects the relay's timing.
 	// See journal/load-side-channels.md.
 	if c.buffer.CountUnflushedBytes() >= sender.WriteBytes {
 		c.delivery.flushEvents()
 	}
-	return tick, nil
 }
 
 func (c *Client) hasSpace(byteCount int) bool {

@@ -23,6 +23,8 @@ const (
 	// maxDeniedDialCount is the number of consecutive permission errors, 250 ms apart, that fail a batch. One is
 	// not enough: a relay that is starting denies access until it has set its socket's group and mode.
 	maxDeniedDialCount = 5
+	// fileBufferBytes is small because a file can be read again.
+	fileBufferBytes = 16 << 20
 	// maxFileAttemptCount bounds the readings of a large file, because one that takes longer than a round never commits.
 	maxFileAttemptCount = 3
 	// waitNoticeDelay is the wait for the relay after which the command prints its reason.
@@ -52,6 +54,9 @@ func (s *eventSender) sendBatch(ctx context.Context) error {
 	options.BlockTimeout = s.timeout
 	options.Dial = detectDeniedAccess(unixsocket.Dial, abort)
 	options.OnOutage = func(string) {} // commitBatch prints the reason.
+	if s.isRegularFile {
+		options.BufferBytes = fileBufferBytes
+	}
 	if s.batchIDPath != "" {
 		options.SaveBatchID = s.newIDSaver()
 	}

@@ -6,10 +6,14 @@ import (
 	"os"
 	"os/exec"
 	"os/signal"
+	"runtime"
 	"syscall"
 
 	"golang.org/x/sys/unix"
 )
+
+// linuxSetPipeSize is F_SETPIPE_SZ.
+const linuxSetPipeSize = 1031
 
 var forwardedSignals = []os.Signal{syscall.SIGHUP, syscall.SIGINT, syscall.SIGQUIT, syscall.SIGTERM, syscall.SIGUSR1, syscall.SIGUSR2}
 
@@ -49,6 +53,10 @@ func (c *childProcess) start() error {
 		return err
 	}
 	defer writer.Close()
+	if runtime.GOOS == "linux" {
+		// A larger pipe needs fewer context switches, and blocks the child later in a stall.
+		_, _ = unix.FcntlInt(writer.Fd(), linuxSetPipeSize, maxPipeBytes/2) // Any size works.
+	}
 	c.output = reader
 	c.command.Stdout = writer
 	if err := c.command.Start(); err != nil {

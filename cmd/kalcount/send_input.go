@@ -39,10 +39,7 @@ func (input batchInput) sendEvents(ctx context.Context, source *client.Client) (
 	timeoutErr := fmt.Errorf("the input has been open for %v; for a daemon, use --continuous", input.timeout)
 	ctx, cancel := context.WithTimeoutCause(ctx, input.timeout, timeoutErr)
 	defer cancel()
-	splitter := &lineSplitter{handleLine: func(line []byte) error {
-		_, err := source.Send(line)
-		return err
-	}}
+	splitter := &lineSplitter{handleLines: source.SendLines}
 	result := make(chan error, 1)
 	go func() { result <- input.readEvents(ctx, splitter) }()
 	select {

@@ -15,8 +15,9 @@ var errTornInput = errors.New("the input ends within an event, so its writer may
 
 // lineSplitter cuts an input into lines. It keeps only an incomplete line, and zeroes that once it is handled.
 type lineSplitter struct {
-	// handleLine gets each line, a blank one too, without a byte order mark and trailing white space. It must not keep the line.
-	handleLine func(line []byte) error
+	// handleLines gets one or more lines, blank ones too, without byte order marks and trailing white space. The last
+	// may lack its newline. It must not keep them.
+	handleLines func(lines []byte) error
 	// partial has a fixed capacity, because a growing slice would leave copies of an event in freed memory.
 	partial []byte
 }
@@ -33,12 +34,37 @@ func (s *lineSplitter) splitLines(data []byte) (err error) {
 		case len(s.partial) > 0:
 			s.extendPartialLine(data[:length])
 			err = s.flushPartialLine()
+		case isTrimmedObject(data[:length]):
+			length = measureTrimmedObjects(data) - 1
+			err = s.handleLines(data[:length+1])
 		default:
-			err = s.handleLine(trimLine(data[:length]))
+			err = s.handleLine(data[:length])
 		}
 		data = data[length+1:]
 	}
 	return err
+}
+
+func isTrimmedObject(line []byte) bool {
+	return len(line) > 0 && line[0] == '{' && line[len(line)-1] == '}'
+}
+
+// measureTrimmedObjects returns the size of the first complete lines of data that need no trimming.
+func measureTrimmedObjects(data []byte) (size int) {
+	for {
+		length := bytes.IndexByte(data[size:], '\n')
+		if length < 0 || !isTrimmedObject(data[size:size+length]) {
+			return size
+		}
+		size += length + 1
+	}
+}
+
+func (s *lineSplitter) handleLine(line []byte) error {
+	if line = trimLine(line); len(line) == 0 {
+		line = []byte("\n")
+	}
+	return s.handleLines(line)
 }
 
 func (s *lineSplitter) extendPartialLine(data []byte) {
@@ -56,7 +82,7 @@ func (s *lineSplitter) flushPartialLine() error {
 	}
 	defer clear(line)
 	s.partial = line[:0]
-	return s.handleLine(trimLine(line))
+	return s.handleLine(line)
 }
 
 // flushObject handles an incomplete line that is a whole JSON object, because its newline may come late or never.
@@ -81,9 +107,5 @@ func trimLine(line []byte) []byte {
 	if len(line) >= maxInputLineBytes {
 		return line
 	}
-	line = bytes.TrimPrefix(line, []byte("\ufeff"))
-	if bytes.HasSuffix(line, []byte("}")) {
-		return line
-	}
-	return bytes.TrimRight(line, " \t\r")
+	return bytes.TrimRight(bytes.TrimPrefix(line, []byte("\ufeff")), " \t\r")
 }

@@ -60,7 +60,7 @@ func (p *daemonPipe) sendEvents(ctx context.Context) error {
 	// Other processes may share the descriptor's flags. The same call has just succeeded.
 	defer func() { _ = unix.SetNonblock(p.descriptor, flags&unix.O_NONBLOCK != 0) }()
 
-	splitter := lineSplitter{handleLine: p.sendLine}
+	splitter := lineSplitter{handleLines: p.sendLines}
 	buffer := make([]byte, maxPipeBytes)
 	for heartbeatSecond := int64(0); ctx.Err() == nil; {
 		polledAt := time.Now()
@@ -116,19 +116,25 @@ func (p *daemonPipe) markEmpty(emptyAt time.Time) {
 	_ = unix.Futimes(p.descriptor, []unix.Timeval{accessTime, accessTime}) // An older time can only cost a round.
 }
 
-// sendLine ignores the errors of Send, which Close reports too, because the daemon must be able to go on writing.
-func (p *daemonPipe) sendLine(line []byte) error {
-	if bytes.Contains(line, []byte("heartbeat")) {
-		if err := refuseHeartbeat(line); err != nil {
-			return err
+// sendLines ignores the client's errors, which Close reports too, because the daemon must be able to go on writing.
+func (p *daemonPipe) sendLines(lines []byte) error {
+	// Every heartbeat has a sequence, and a search that starts with a rare letter is several times faster.
+	if bytes.Contains(lines, []byte("quence")) {
+		for line := range bytes.Lines(lines) {
+			if err := refuseHeartbeat(line); err != nil {
+				return err
+			}
 		}
 	}
-	_, _ = p.source.Send(line)
+	_ = p.source.SendLines(lines)
 	return nil
 }
 
 // refuseHeartbeat fails for a heartbeat whose writer expects checks that this command does not make.
 func refuseHeartbeat(line []byte) error {
+	if !bytes.Contains(line, []byte("heartbeat")) {
+		return nil
+	}
 	var fields struct {
 		Type     string `json:"type"`
 		Sequence *int64 `json:"sequence"`

@@ -16,12 +16,12 @@ import (
 )
 
 func TestSplitterGivesTheSameLinesForEveryReadSizeAndZeroesThem(t *testing.T) {
-	const text = "\ufeff{\"a\":1}\r\n\n \t\ninvalid \n{\"b\":2}"
-	expected := []string{`{"a":1}`, "", "", "invalid", `{"b":2}`}
+	const text = "\ufeff{\"a\":1}\r\n\n \t\ninvalid \n{}\n{}\n{\"b\":2}"
+	expected := []string{`{"a":1}`, "", "", "invalid", "{}", "{}", `{"b":2}`}
 	for size := 1; size <= len(text); size++ {
 		var lines []string
-		splitter := lineSplitter{handleLine: func(line []byte) error {
-			lines = append(lines, string(line))
+		splitter := lineSplitter{handleLines: func(line []byte) error {
+			lines = append(lines, strings.Split(strings.TrimSuffix(string(line), "\n"), "\n")...)
 			return nil
 		}}
 		data := []byte(text)
@@ -39,7 +39,7 @@ func TestSplitterGivesTheSameLinesForEveryReadSizeAndZeroesThem(t *testing.T) {
 func TestEveryCutOfAnEventIsTorn(t *testing.T) {
 	const event = `{"type":"a}","inner":{"b":[1]}}`
 	for size := 1; size < len(event); size++ {
-		splitter := lineSplitter{handleLine: func([]byte) error { return nil }}
+		splitter := lineSplitter{handleLines: func([]byte) error { return nil }}
 		if err := errors.Join(splitter.splitLines([]byte(event[:size])), splitter.endPipe()); !errors.Is(err, errTornInput) {
 			t.Errorf("%s ends with the error %v, expected errTornInput", event[:size], err)
 		}
@@ -55,8 +55,8 @@ func TestFileThatChangesWhileItIsReadFails(t *testing.T) {
 	info, err := file.Stat()
 	assert.RequireNoError(t, err)
 	splitter := lineSplitter{}
-	splitter.handleLine = func([]byte) error {
-		splitter.handleLine = func([]byte) error { return nil }
+	splitter.handleLines = func([]byte) error {
+		splitter.handleLines = func([]byte) error { return nil }
 		return os.Truncate(path, 3)
 	}
 	if err := readFile(file, 0, info, &splitter); !errors.Is(err, errChangedInput) {

@@ -22,7 +22,7 @@ import threading
 import time
 import weakref
 import zlib
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -34,7 +34,12 @@ BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
 
 logger = logging.getLogger("kalcount_source")
 logged_messages: set[str] = set()
-encode_json = json.JSONEncoder(separators=(",", ":"), allow_nan=False, check_circular=False).encode
+encoder = json.JSONEncoder(separators=(",", ":"), allow_nan=False)
+encode_parts: Callable[[object, bool], Iterable[str]] = encoder.iterencode
+# JSONEncoder builds CPython's encoder again for each value, which takes a third of an event's time.
+if make_encoder := getattr(json.encoder, "c_make_encoder", None):
+    encode_string = getattr(json.encoder, "encode_basestring_ascii")
+    encode_parts = make_encoder(None, encoder.default, encode_string, None, ":", ",", False, False, False)
 
 
 def log_once(message: str) -> None:
@@ -46,10 +51,10 @@ def log_once(message: str) -> None:
 
 def encode_event(event: Mapping[str, object]) -> bytes:
     try:
-        return encode_json(event).encode()
+        return "".join(encode_parts(event, False)).encode()
     except (TypeError, ValueError):
         # JSON has no NaN or infinity, so they become null.
-        return encode_json(json.loads(json.dumps(dict(event)), parse_constant=lambda _: None)).encode()
+        return encoder.encode(json.loads(json.dumps(dict(event)), parse_constant=lambda _: None)).encode()
 
 
 class RunFile:

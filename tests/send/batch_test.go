@@ -102,6 +102,19 @@ func TestBatchWaitsForTheRelayWithTheFileOfItsStart(t *testing.T) {
 	expectEvents(t, relay, firstEvent)
 }
 
+func TestLargeFileIsReadAgainAfterTheOutcomeAbsent(t *testing.T) {
+	t.Parallel()
+	events := slices.Repeat([]string{`{"a":"` + strings.Repeat("x", 60_000) + `"}`}, 300)
+	path := writeFile(t, strings.Join(events, "\n"))
+	relay := streamtest.StartRelay(t, streamtest.Behavior{Outcome: stream.Absent})
+	startSend(t, relay, path).expectExit(1, "cannot be resent")
+	send := startSend(t, relay, path)
+	relay.WaitUntil(func(record streamtest.Record) bool { return len(record.Hellos) > 3 })
+	relay.Start(streamtest.Behavior{})
+	send.expectExit(0)
+	expectEvents(t, relay, events...)
+}
+
 func TestUndecidedBatchHasExitStatus3UntilItsOutcome(t *testing.T) {
 	t.Parallel()
 	relay, path := streamtest.StartRelay(t, streamtest.Behavior{WithholdsReplies: true}), writeFile(t, firstEvent)
