@@ -22,6 +22,8 @@ const (
 // logFile is an open file that is or was the log.
 type logFile struct {
 	*os.File
+	// content is the file itself, or a *gzipContent.
+	content io.ReaderAt
 	// info is from the time at which the file was opened.
 	info os.FileInfo
 	// The bytes from received to written have been written to the current connection, and the relay may lack them.
@@ -174,7 +176,7 @@ func (f *Follower) readBlock(buffer []byte) (size int, hasMore bool) {
 	// This precedes the read, which thus gets everything that the writer wrote before it left the file.
 	hasWriterLeft := slices.ContainsFunc(f.files[f.current+1:], (*logFile).hasData)
 	file := f.files[f.current]
-	size, err := file.ReadAt(buffer, file.written)
+	size, err := file.content.ReadAt(buffer, file.written)
 	file.written += int64(size)
 	if err != nil && !errors.Is(err, io.EOF) {
 		f.reportError(err)
@@ -200,6 +202,8 @@ func (f *Follower) restartCurrentFile() {
 	f.closeFiles(f.current)
 }
 
+func (file *logFile) isCompressed() bool { return file.content != file.File }
+
 func (file *logFile) hasData() bool {
 	info, err := file.Stat()
 	return err == nil && info.Size() > 0
@@ -207,7 +211,7 @@ func (file *logFile) hasData() bool {
 
 func (file *logFile) hasShrunk() bool {
 	info, err := file.Stat()
-	return err == nil && info.Size() < file.written
+	return err == nil && info.Size() < file.written && !file.isCompressed()
 }
 
 func (file *logFile) isExpired(retention time.Duration) bool {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"syscall"
@@ -110,7 +111,7 @@ func (s *scenario) rotateLog() {
 }
 
 func (s *scenario) compressLog() {
-	s.requireNoError(os.WriteFile(s.path+".1.gz", []byte("compressed"), 0o600), os.Remove(s.path+".1"))
+	s.requireNoError(exec.Command("gzip", s.path+".1").Run())
 }
 
 func (s *scenario) shredLog() {
@@ -182,18 +183,19 @@ func runSteps(t *testing.T, steps []step) (*scenario, streamtest.Record) {
 
 func TestHealthyLogCountsExactly(t *testing.T) {
 	for name, steps := range map[string][]step{
-		"rotation":                     {writeEvent, rotateLog, reopenLog},
-		"late reopening":               {rotateLog, pollLog, writeFrame, pollLog, writeEvent, reopenLog},
-		"nocreate":                     {(*scenario).renameLog, pollLog, writeEvent, reopenLog},
-		"writer that never reopens":    {rotateLog, compressLog, pollLog, rotateLog, pollLog, rotateLog, pollLog},
-		"rotations between two polls":  slices.Repeat([]step{writeEvent, rotateLog, reopenLog}, 12),
-		"compression of unread lines":  {writeFrame, writeEvent, rotateLog, reopenLog, compressLog},
-		"relay's restart after that":   {writeEvent, rotateLog, reopenLog, compressLog, writeEvent, pollLog, restartRelay},
-		"shredding of a received file": {rotateLog, reopenLog, writeFrame, pollLog, (*scenario).shredLog},
-		"follower's restart":           {writeFrame, rotateLog, restartDaemon, writeEvent, rotateLog, writeEvent, restartFollower},
-		"line in two writes":           {(*scenario).writeEventAcrossPoll},
-		"truncation between two runs":  {(*scenario).endRun, pollLog, truncateLog, (*scenario).startRun},
-		"text between two runs":        {(*scenario).endRun, func(s *scenario) { s.writeBytes([]byte("started")) }, (*scenario).startRun},
+		"rotation":                       {writeEvent, rotateLog, reopenLog},
+		"late reopening":                 {rotateLog, pollLog, writeFrame, pollLog, writeEvent, reopenLog},
+		"nocreate":                       {(*scenario).renameLog, pollLog, writeEvent, reopenLog},
+		"writer that never reopens":      {rotateLog, compressLog, pollLog, rotateLog, pollLog, rotateLog, pollLog},
+		"rotations between two polls":    slices.Repeat([]step{writeEvent, rotateLog, reopenLog}, 12),
+		"compression of unread lines":    {writeFrame, writeEvent, rotateLog, reopenLog, compressLog},
+		"relay's restart after that":     {writeEvent, rotateLog, reopenLog, compressLog, writeEvent, pollLog, restartRelay},
+		"shredding of a received file":   {rotateLog, reopenLog, writeFrame, pollLog, (*scenario).shredLog},
+		"follower's restart":             {writeFrame, rotateLog, restartDaemon, writeEvent, rotateLog, writeEvent, restartFollower},
+		"compression without a follower": {writeFrame, writeFrame, rotateLog, reopenLog, compressLog, restartFollower, pollLog, restartRelay},
+		"line in two writes":             {(*scenario).writeEventAcrossPoll},
+		"truncation between two runs":    {(*scenario).endRun, pollLog, truncateLog, (*scenario).startRun},
+		"text between two runs":          {(*scenario).endRun, func(s *scenario) { s.writeBytes([]byte("started")) }, (*scenario).startRun},
 		"dateext and an unrelated file": {
 			func(s *scenario) {
 				s.requireNoError(os.Rename(s.path, s.path+"-2027-01-09_13"), os.WriteFile(s.path+".old", []byte("{}\n"), 0o600))
@@ -234,7 +236,9 @@ func TestDamagedLogBreaksTheChainAndLaterFramesCount(t *testing.T) {
 		"truncation of an unread run": {
 			(*scenario).endRun, pollLog, (*scenario).startRun, writeEvent, (*scenario).endRun, truncateLog, (*scenario).startRun, restartFollower,
 		},
-		"compression without a follower": {writeEvent, rotateLog, reopenLog, compressLog, restartFollower},
+		"olddir without a follower": {
+			func(s *scenario) { s.requireNoError(os.Rename(s.path, s.TempDir()+"/events.log.1")) }, restartFollower, writeEvent, reopenLog,
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s, record := runSteps(t, append(steps, writeFrame, writeFrame, writeFrame, writeFrame))

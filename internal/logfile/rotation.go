@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 )
 
 // rotationSuffixPattern matches what a rotation appends to the log's name, as in events.log.1 and events.log-20270109.
@@ -34,20 +35,22 @@ func (f *Follower) openNewFiles() error {
 	// A listing can miss a file that is being renamed, so the last one must find nothing new.
 	for previousCount := -1; previousCount != len(f.files); {
 		previousCount = len(f.files)
-		listed = append(listed, f.openRotatedFiles(directory, name)...)
+		listed = append(listed, f.openRotatedFiles(directory, name, knownCount == 0)...)
 		opened, err := f.openFile(f.path)
 		log = cmp.Or(opened, log)
 		logErr = err
 	}
 	f.closedFiles = slices.DeleteFunc(f.closedFiles, func(closed os.FileInfo) bool { return !containsFile(listed, closed) })
-	// The writer may yet open an empty file, whose modification time is that of its creation.
 	computeRank := func(file *logFile) int {
-		if file == log {
+		switch {
+		case file.isCompressed():
+			return 0
+		case file == log:
+			return 3
+		case file.info.Size() == 0: // The writer may yet open it, and its modification time is that of its creation.
 			return 2
-		} else if file.info.Size() == 0 {
-			return 1
 		}
-		return 0
+		return 1
 	}
 	slices.SortStableFunc(f.files[knownCount:], func(a, b *logFile) int {
 		return cmp.Or(computeRank(a)-computeRank(b), a.info.ModTime().Compare(b.info.ModTime()))
@@ -55,15 +58,17 @@ func (f *Follower) openNewFiles() error {
 	return logErr
 }
 
-// openRotatedFiles opens the new rotated files, and describes all.
-func (f *Follower) openRotatedFiles(directory, logName string) (listed []os.FileInfo) {
+// openRotatedFiles opens the new rotated files, and describes all. Only a follower that is starting may lack the bytes
+// of a compressed one, and it takes those up to the age f.retention.
+func (f *Follower) openRotatedFiles(directory, logName string, isStarting bool) (listed []os.FileInfo) {
 	entries, err := os.ReadDir(directory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		f.reportError(err)
 	}
 	// Among equal modification times, LOG.2 is older than LOG.1.
 	for _, entry := range slices.Backward(entries) {
-		if suffix, hasPrefix := strings.CutPrefix(entry.Name(), logName); !hasPrefix || !rotationSuffixPattern.MatchString(suffix) {
+		plainName, isCompressed := strings.CutSuffix(entry.Name(), ".gz")
+		if suffix, hasPrefix := strings.CutPrefix(plainName, logName); !hasPrefix || !rotationSuffixPattern.MatchString(suffix) {
 			continue
 		}
 		info, err := os.Stat(directory + entry.Name())
@@ -71,8 +76,15 @@ func (f *Follower) openRotatedFiles(directory, logName string) (listed []os.File
 			continue
 		}
 		listed = append(listed, info)
-		if _, err := f.openFile(directory + entry.Name()); err != nil {
+		// While the plain file exists, its compression is in progress.
+		_, plainErr := os.Stat(directory + plainName)
+		if isCompressed && (!isStarting || plainErr == nil || time.Since(info.ModTime()) > f.retention) {
+			continue
+		}
+		if file, err := f.openFile(directory + entry.Name()); err != nil {
 			f.reportError(err)
+		} else if file != nil && isCompressed {
+			file.content = &gzipContent{file: file.File}
 		}
 	}
 	return listed
@@ -95,7 +107,7 @@ func (f *Follower) openFile(path string) (*logFile, error) {
 		handle.Close()
 		return nil, err
 	}
-	file := &logFile{File: handle, info: info}
+	file := &logFile{File: handle, content: handle, info: info}
 	f.files = append(f.files, file)
 	return file, nil
 }

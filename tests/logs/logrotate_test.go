@@ -9,21 +9,32 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/client"
 	"github.com/kalvane/kalcount/tests/harness"
 )
 
 const logrotatePath = "/usr/sbin/logrotate"
 
-// runLogrotate lets the writer reopen the log only after logrotate has compressed and deleted it, which is the worst case.
+// runLogrotate makes the writer reopen the log in its postrotate script, as a signal would.
 func (l *followedLog) runLogrotate(directives string) {
 	configPath := filepath.Dir(l.path) + "/logrotate.conf"
-	if err := os.WriteFile(configPath, fmt.Appendf(nil, "%q {\ncreate\n%s\n}\n", l.path, directives), 0o600); err != nil {
+	config := fmt.Appendf(nil, "%q {\ncreate\n%s\npostrotate\necho rotated; sleep 0.05\nendscript\n}\n", l.path, directives)
+	if err := os.WriteFile(configPath, config, 0o600); err != nil {
 		l.Error(err)
 	}
-	if output, err := exec.Command(logrotatePath, "--state", configPath+".state", configPath).CombinedOutput(); err != nil {
-		l.Errorf("logrotate: %v: %s", err, output)
+	command := exec.Command(logrotatePath, "--state", configPath+".state", configPath)
+	command.Stdout = reopeningWriter{l.writer}
+	command.Stderr = l.Output()
+	if err := command.Run(); err != nil {
+		l.Errorf("logrotate: %v", err)
 	}
-	l.writer.ReopenLog()
+}
+
+type reopeningWriter struct{ *client.Client }
+
+func (w reopeningWriter) Write(data []byte) (int, error) {
+	w.ReopenLog()
+	return len(data), nil
 }
 
 func TestLogrotateAndKilledFollowersKeepRelaysInTheirRound(t *testing.T) {
@@ -35,7 +46,7 @@ func TestLogrotateAndKilledFollowersKeepRelaysInTheirRound(t *testing.T) {
 		{"rotate 3", true, true},
 		{"rotate 9\ndateext\ndateformat -%Y%m%d-%s", true, true},
 		{"rotate 3\ncompress\ndelaycompress", true, true},
-		{"rotate 3\ncompress", false, true},
+		{"rotate 3\ncompress", true, true},
 		{"rotate 0", false, true},
 		{"rotate 1\nshred", false, true},
 		{"rotate 3\ncopytruncate", false, false},
@@ -76,7 +87,7 @@ func TestRotationBySizeAtAMillionLinesASecond(t *testing.T) {
 		})
 		for step := range stepCount {
 			time.Sleep(time.Until(start.Add(time.Duration(step) * stepDuration)))
-			if l.writeEvents(stepEventCount); index == 0 && step == stepCount/2 {
+			if l.writeEvents(stepEventCount); step == stepCount/2 {
 				l.replaceFollower()
 			}
 		}
