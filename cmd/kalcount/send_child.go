@@ -36,6 +36,8 @@ func (s *eventSender) prepareChild(ctx context.Context) (*childProcess, error) {
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
 	command.Stdin = s.stdin
 	command.Stderr = os.Stderr
+	// An orphaned daemon would carry traffic that nothing counts, beside the one that a supervisor starts next.
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
 	child := &childProcess{command: command, signals: make(chan os.Signal, 16), exited: make(chan struct{})}
 	// Unlike an ignored signal, a handled one has its default action in the child.
 	signal.Notify(child.signals, syscall.SIGPIPE)

@@ -120,7 +120,8 @@ func TestCloseFailsUnlessTheRelayCountsTheLastFrame(t *testing.T) {
 	} {
 		assert.ExpectText(t, runScript(t, streamtest.StartRelay(t, behavior), "assert not Source(socket_path).close(2)"), expected)
 	}
-	if output := runScript(t, streamtest.NewRelay(t), "assert not Source(socket_path).close(1)"); strings.Count(output, "cannot connect") != 1 {
+	output := runScript(t, streamtest.NewRelay(t), "assert not Source(socket_path).close(1)")
+	if strings.Count(output, "cannot connect") != 1 {
 		t.Errorf("the output is %s, expected one outage", output)
 	}
 }

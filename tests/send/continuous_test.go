@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/stream"
 	"github.com/kalvane/kalcount/internal/stream/streamtest"
@@ -32,7 +34,8 @@ func TestDaemonGetsSignalsAndItsCleanRestartKeepsTheChain(t *testing.T) {
 	startSend(t, relay, "--continuous").writeInput(firstEvent + "\n").endInput().expectExit(0)
 	record := relay.GetRecord()
 	record.ExpectComplete(t, firstEvent, secondEvent, firstEvent)
-	if first := record.Heartbeats[0]; first.IsUndated || !record.Heartbeats[1].IsUndated || !slices.Equal(first.EventTypes, []string{"a", "b"}) {
+	first := record.Heartbeats[0]
+	if first.IsUndated || !record.Heartbeats[1].IsUndated || !slices.Equal(first.EventTypes, []string{"a", "b"}) {
 		t.Errorf("the heartbeats are %+v", record.Heartbeats)
 	}
 }
@@ -53,6 +56,13 @@ func TestDaemonsCrashWritesNoLastHeartbeat(t *testing.T) {
 			t.Errorf("after %q, the chain has %d breaks, expected 1", ending, record.BreakCount)
 		}
 	}
+}
+
+func TestKilledCommandLeavesNoUncountedDaemon(t *testing.T) {
+	t.Parallel()
+	const daemon = `trap 'echo stopped >&2; exit 0' TERM; echo ready >&2; read line`
+	send := startSend(t, startRelay(t), "--continuous", "--", "sh", "-c", daemon)
+	send.waitForOutput("ready").sendSignal(syscall.SIGKILL).waitForOutput("stopped").expectExit(-1)
 }
 
 func TestDaemonRunsOnWhateverBecomesOfItsEvents(t *testing.T) {
@@ -134,6 +144,24 @@ func TestOldBacklogMakesHeartbeat0Undated(t *testing.T) {
 		if first := relay.GetRecord().Heartbeats[0]; first.IsUndated != (backlog != "") {
 			t.Errorf("with the backlog %q, heartbeat 0 is %+v", backlog, first)
 		}
+	}
+}
+
+func TestEndOfAFIFODatesOnlyALaterBacklog(t *testing.T) {
+	t.Parallel()
+	relay, path := startRelay(t), t.TempDir()+"/fifo"
+	assert.RequireNoError(t, errors.Join(syscall.Mkfifo(path, 0o600), os.Chtimes(path, time.Unix(1, 0), time.Unix(1, 0))))
+	reader, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	assert.RequireNoError(t, err)
+	defer reader.Close()
+	send := prepareSend(t, relay, "--continuous")
+	send.command.Stdin = reader
+	send.startProcess().expectExit(0)
+	var status unix.Stat_t
+	assert.RequireNoError(t, unix.Stat(path, &status))
+	heartbeats, emptyAt := relay.GetRecord().Heartbeats, time.Unix(status.Atim.Unix()).UnixMilli()
+	if emptyAt < heartbeats[0].TimeMilliseconds || emptyAt > heartbeats[1].TimeMilliseconds {
+		t.Errorf("the FIFO's access time is %d ms, expected one within the run %+v", emptyAt, heartbeats)
 	}
 }
 

@@ -1,0 +1,44 @@
+# Producers state what happened, and forwarders only copy
+
+[Event streams](event-streams.md) has the protocol and the relay's side. This entry has the senders.
+
+## Problem
+
+Under event protocol 1, `send` inferred what a daemon had done from file events, timing and marker files. That took about 6,900 lines in the client, the follower, the run directory and `send`, and 22 known issues had their tests there. The senders and the format now have about 4,200 lines.
+
+## Decisions
+
+| Question | Choice | Rejected |
+|---|---|---|
+| How does `send` tell a crash from an exit? | It runs the command, and accepts only exit status 0. A killed `send` signals its child, or an orphan would run beside its successor uncounted. | Accepting death by a forwarded SIGTERM, as systemd does: such a daemon has not flushed its buffer. A process group for the child: it could not read a terminal. |
+| When does a pipe get its heartbeat? | After one read of the pipe's capacity that began and ended in the same second, with the time of that read's end | Reading the clock later: a stall between the read and the heartbeat would put unread lines behind a valid cut. |
+| When does a batch connect? | At `Close`, or when its buffer is full | At `Open`: its hello makes a relay without sources enroll, so a job that always fails would publish zeros. |
+| What is the status of a batch with rejected lines? | 0, with a message | 1, as before: that now asks for the batch again, and a retry loop would count it twice. |
+| Which run file does an unnamed producer take after a conflict? | Its own if that is unlocked, or else a free one | Always the same path, as designed: after an overlapping reload, two daemons would contend for one file for good while another is free. |
+| How is the run file checked? | `stat` of the path, and a read of the open descriptor | Opening it each second: a daemon at its limit of descriptors would lose the round. |
+| How does the follower find new files? | One `stat` a second, and inotify as a hint that only triggers that scan | Polling alone: at a million lines a second, a file of 10 MB is compressed and deleted 0.3 s after its creation. |
+| Which files does a new follower read? | Rotated ones, and gzipped ones of the last 15 minutes | Only plain ones, as designed: at that rate, every restart of the follower would cost the round. |
+| One Python example or two? | One module with threads, for the socket or a log | The asyncio class, which refused other threads, and its batch program, which `send -- COMMAND` replaces |
+
+## What failed
+
+- **A second had to fit in the buffer.** The first benchmark lost its round: 192 MiB is about 2.8 million events. A frame is now also closed at 64 MiB, and a full buffer waits while the relay is reading. A smaller limit would put a coarse event count into the sequence numbers, which the relay stores.
+- "Is reading" first meant a write in the last 100 ms. After an idle second that is false, and a burst lost 17 of 21 events in the test. A flush that finds the writer idle now counts as progress.
+- A stopping follower waited for the relay to close the connection. At a reboot the relay exited first, on 1 of 3 machines, and the follower retried for a minute. It now also stops when only the heartbeat of the last receipt is left.
+
+## Speed
+
+Millions of events per second of the sender's CPU time, from `go run -C benchmark . --parts producers`: medians of three runs on 3 cores of a machine that was otherwise busy. The same code varied by up to 30% between runs. The `cat` rows include the CPU time of `cat`.
+
+| Change | Go client | `--continuous -- cat` | `-- cat` | `FILE` | `--follow` | Python |
+|---|---|---|---|---|---|---|
+| First version, with one CRC call per 4 KiB | 4.9 | 4.2 | 4.2 | 5.1 | 33 | 0.30 |
+| `SendLines`; for `FILE` also a buffer of 16 MiB in place of 192 | 5.0 | 5.8 | 5.0 | 11.0 | 29 | 0.30 |
+| A pipe of 512 KiB; one JSON encoder in Python | 6.4 | 6.5 | 5.5 | 11.6 | 25 | 0.42 |
+
+The Go client's code is the same in the last two rows, so the larger pipe's gain is within the noise. With the relay's CPU time, the last row is 3.3, 3.5, 2.9, 3.8, 5.1 and 0.39. `time.Now` is 38% of `Send`. A job's output pays for the page faults of the whole buffer, since it cannot be read again.
+
+An idle follower took 0.44 to 0.74% of a core under protocol 1. One poll a second takes 0.066%, and with `GOMAXPROCS(1)` 0.039 to 0.067%, which misses the goal of 0.03%. It makes 6 system calls of its own a second, and the Go runtime turns those into 13 context switches.
+
+- [A timerfd](experiments/follower-timerfd.patch) in place of Go's timer took 500, 461 and 404 µs a second, against 393, 670 and 499 in alternating runs: no clear gain.
+- Polling every 2 s should halve it, and was not tried. A heartbeat that is 50 ms late would then delay the report by 2 s. Polling slowly only while the log is quiet would show load in the report's time.
