@@ -27,6 +27,11 @@ The design had one set of ranges. Building it showed these gaps:
 - **A read quorum holds the result, but not always a majority of its receipts.** A stored result without them now gives 503.
 - **Two nodes do not speak for a collector at the publication.** The result is then on one node of each. The simulation's reader found such a denial in 6 of 900 schedules. A certified round now needs every node of the read quorum, and another round one keeper, which has any certificate on two nodes.
 
+## Check
+
+In half of its schedules, the simulation asks every node that lacks a published round for it, ten times a second. Its profile `restores` restores any set of collectors from backups of different ages.
+After the last fix above, 1,200 new schedules with 5,185 faults and 18,789 such reads had no denial and no forgotten dispute. Three planted bugs each showed within 100 schedules. No schedule combines restores with a change of collectors; only the ledger's tests do.
+
 ## Cost
 
 One small write per round and start, which nothing waits for. A 404 for a closing round takes a round trip to a read quorum, and readers can cause four more polls a second.
