@@ -13,18 +13,22 @@ import (
 // A commit sends the whole sum to every peer, however few reports it adds. See journal/tally-intake.md.
 const (
 	// A group is full at groupCostRatio times the bytes that its commit sends. Beside the sum, a peer gets commitOverhead bytes.
-	groupCostRatio = 20
+	groupCostRatio = 40
 	commitOverhead = 5 << 10
 	// Every group is full while the node's operations take maxDeferredSize bytes, so that the grants need not wait for memory.
 	maxDeferredSize = maxPendingSize / 3
-	// commitInterval separates the commits of groups that are not full, per two peers.
-	commitInterval = 20 * time.Millisecond
+	// Groups that are not full send at most partialGroupRate bytes per second. Their interval is at least commitInterval per two
+	// peers, and beyond that at most report_grace / intervalDivisor.
+	partialGroupRate = 1 << 20
+	commitInterval   = 20 * time.Millisecond
+	intervalDivisor  = 100
 )
 
 // pollCommitTime reports whether to commit the waiting operations now. The caller holds the shard's mutex.
 func (s *shard) pollCommitTime(alarm *node.Alarm) bool {
 	c, peerCount := s.c, len(s.register.Slots)-1
-	isFull := s.waitingSize >= groupCostRatio*peerCount*(c.round.Shape.GetByteCount()+commitOverhead)
+	cost := peerCount * (c.round.Shape.GetByteCount() + commitOverhead)
+	isFull := s.waitingSize >= groupCostRatio*cost
 	if isFull || s.hasWaitingRead || s.isDiscarded || c.buffers.pendingSize.Load() >= maxDeferredSize {
 		return true
 	}
@@ -33,7 +37,8 @@ func (s *shard) pollCommitTime(alarm *node.Alarm) bool {
 		alarm.ScheduleStep(alarm.Now.Add(commitInterval))
 		return false
 	}
-	return alarm.PollElapsed(s.lastCommit, time.Duration(peerCount/2)*commitInterval)
+	interval := min(time.Duration(cost)*time.Second/partialGroupRate, c.round.Measurement.Schedule.ReportGrace/intervalDivisor)
+	return alarm.PollElapsed(s.lastCommit, max(interval, time.Duration(peerCount/2)*commitInterval))
 }
 
 // isRetryable reports whether the reports of a commit that has failed with err stay for another. A second upload would only add
