@@ -218,7 +218,11 @@ func (r *run) startRelays(id protocol.RoundID) {
 	assert.RequireNoError(r.t, err)
 	defer listener.Close()
 	r.t.Cleanup(r.relays.Wait)
+	// Operators start their relays independently, so the first dials are no burst.
+	start := time.Now()
+	interval := id.Time().Add(-r.files.Measurement.Schedule.EnrollWindow).Sub(start) * 3 / 4 / time.Duration(r.relayCount)
 	for index := range r.relayCount {
+		time.Sleep(time.Until(start.Add(time.Duration(index) * interval)))
 		connectSourceOnce(r.t, listener, r.startRelay(index, settings))
 	}
 }
