@@ -25,7 +25,7 @@ const (
 	maxCachedSize = 8 << 20
 	// A keeper is behind while it has left minBacklogLength parts unanswered, one of them for maxPartDelay. The first keeps
 	// a distant keeper or a slow disk busy, and the second a fast one.
-	minBacklogLength = 2 * maxBatchLayerCount
+	minBacklogLength = maxBatchLayerCount
 	maxPartDelay     = time.Second
 )
 

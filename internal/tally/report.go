@@ -75,17 +75,10 @@ func (t *Tally) findEarlyAnswer(s *shard, relayIndex int, requested relayRecord)
 	if t.contradictsDraftSet(c, relayIndex, requested.inclusion) {
 		return protocol.Refuse(protocol.Unavailable, "round %s has had a draft that this request would change, and the tally is rebuilding it", c.round.ID)
 	}
-	if refusal := t.refuseIfCutOff(s); refusal != nil {
+	if refusal := s.refuseIfCutOff(); refusal != nil {
 		return refusal
 	}
 	return nil
-}
-
-func (t *Tally) refuseIfCutOff(s *shard) *protocol.Refusal {
-	if !t.isCutOffFrom(s.register.Slots) {
-		return nil
-	}
-	return protocol.Refuse(protocol.Unavailable, "this node reaches no other node of the shard, or too few for a majority")
 }
 
 // findProposedRecord returns a relay's record in the proposal of entry. It has an enrollment only if that is the requested one.

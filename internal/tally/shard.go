@@ -43,8 +43,9 @@ type shard struct {
 	// isRetrying is set while the running commit follows a failed one. failingSince is the uptime of the first of those failures.
 	isRetrying   bool
 	failingSince time.Duration
-	// isCutOff is the argument of the latest step.
-	isCutOff bool
+	// connectedAt is the uptime of the latest step in which the node was not cut off. isCutOff is set once that is long ago.
+	connectedAt time.Duration
+	isCutOff    bool
 }
 
 // operation is a request to change or read a shard.
@@ -139,7 +140,7 @@ func (s *shard) step(alarm *node.Alarm, isCutOff bool) {
 	s.register.Step(alarm)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.isCutOff = isCutOff
+	s.updateCutOff(isCutOff)
 	if !s.isLoaded && !s.isCommitting && s.register.IsVoter() {
 		// Only a commit tells which part of a replica's value relays may be told of.
 		if s.isLoaded = s.register.GetValue().IsEmpty(); !s.isLoaded {

@@ -19,7 +19,7 @@ const (
 func (t *Tally) handleUploadRequest(peer identity.PublicKey, request *protocol.UploadRequest, respond func(protocol.Message)) {
 	s, relayIndex, refusal := t.findShard(peer, request.Class.Round)
 	if refusal == nil {
-		refusal = t.checkUploadRequest(s, relayIndex, request)
+		refusal = s.checkUploadRequest(relayIndex, request)
 	}
 	if refusal != nil {
 		respond(refusal)
@@ -31,7 +31,7 @@ func (t *Tally) handleUploadRequest(peer identity.PublicKey, request *protocol.U
 	}
 }
 
-func (t *Tally) checkUploadRequest(s *shard, relayIndex int, request *protocol.UploadRequest) *protocol.Refusal {
+func (s *shard) checkUploadRequest(relayIndex int, request *protocol.UploadRequest) *protocol.Refusal {
 	switch limit := computeRelayRequestLimit(s.c.round); {
 	case request.Size <= 0 || request.Size > limit:
 		return protocol.Refuse(protocol.Unavailable, "upload has %d bytes, expected 1 to %d", request.Size, limit)
@@ -40,7 +40,7 @@ func (t *Tally) checkUploadRequest(s *shard, relayIndex int, request *protocol.U
 	case !s.c.hasResidue(relayIndex):
 		return protocol.Refuse(protocol.EnrollFirst, "no enrollment of this relay is confirmed")
 	}
-	return t.refuseIfCutOff(s)
+	return s.refuseIfCutOff()
 }
 
 func (t *Tally) stepUploads(c *collection, now time.Time) {
