@@ -37,6 +37,11 @@ type NetworkFiles struct {
 // GetEndorsedChain returns Chain with each committed successor in the form that its endorsements cover.
 func (f NetworkFiles) GetEndorsedChain() network.Chain { return f.Chain.WithEndorsed(f.Committed) }
 
+// BuildSettings returns a collector's settings without its memberships and approvals.
+func (f NetworkFiles) BuildSettings() *node.Settings {
+	return &node.Settings{Chain: f.Chain, EndorsedChain: f.GetEndorsedChain(), PendingSuccessor: f.Decision.FindPending(f.Chain)}
+}
+
 // Files is a node's directory. Each write is durable and atomic.
 type Files interface {
 	// WithLock calls change while no other process changes the files.

@@ -27,12 +27,10 @@ func LoadSettings(cfg *config.Config) (*node.Settings, error) {
 	} else if files.Chain == nil {
 		return nil, fmt.Errorf("%s: %w (kalcount network install creates it)", cfg.Network, fs.ErrNotExist)
 	}
-	settings := &node.Settings{Chain: files.Chain}
 	if cfg.Role == config.Relay {
-		return settings, nil
+		return &node.Settings{Chain: files.Chain}, nil
 	}
-	settings.EndorsedChain = files.GetEndorsedChain()
-	settings.PendingSuccessor = files.Decision.FindPending(files.Chain)
+	settings := files.BuildSettings()
 	if settings.Memberships, err = d.LoadMemberships(); err != nil {
 		return nil, err
 	}

@@ -42,6 +42,8 @@ type host struct {
 	slot        int
 	address     string
 	isDuplicate bool
+	// files is used only by commandsProfile, and is then the source of settings.
+	files installedFiles
 
 	// These fields are set on a relay. An element of daemons is nil between two runs.
 	identity *relayIdentity
@@ -92,7 +94,14 @@ func (h *host) start() {
 	p := newProcess(h)
 	h.process, h.pausedUntil = p, s.now
 	p.execute(func() {
+		hasControlPlane := s.operators != nil && h.role != relayRole
+		if hasControlPlane {
+			h.reloadSettings(len(h.collector.nodes) > 1)
+		}
 		p.startRole()
+		if hasControlPlane {
+			p.startReplication()
+		}
 		p.step()
 	})
 }

@@ -137,10 +137,13 @@ func (s *simulator) drawLayout() layout {
 	return drawn
 }
 
-func (s *simulator) buildMeasurement(schedule measurement.Schedule, epsilon int) *measurement.Measurement {
-	text := fmt.Sprintf(measurementTemplate, schedule.RoundDuration, schedule.EnrollWindow, schedule.ReportGrace, schedule.PublishTimeout,
+func (s *simulator) formatMeasurement(schedule measurement.Schedule, epsilon int) []byte {
+	return fmt.Appendf(nil, measurementTemplate, schedule.RoundDuration, schedule.EnrollWindow, schedule.ReportGrace, schedule.PublishTimeout,
 		schedule.GetMaxSourceGap(), epsilon, eventBinCount, s.sketchBitCount)
-	parsed, err := measurement.Parse("measurement.toml", []byte(text))
+}
+
+func (s *simulator) buildMeasurement(schedule measurement.Schedule, epsilon int) *measurement.Measurement {
+	parsed, err := measurement.Parse("measurement.toml", s.formatMeasurement(schedule, epsilon))
 	if err != nil {
 		s.t.Fatal(err)
 	}

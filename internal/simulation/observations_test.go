@@ -125,6 +125,9 @@ func (o *observations) findReport(enrollment codec.Digest) *protocol.Report {
 
 // observeRequest runs when a request leaves its caller.
 func (c *call) observeRequest() {
+	if c.caller.simulator.operators != nil {
+		return
+	}
 	p, o, encoded := c.caller, &c.caller.simulator.observations, c.encoded
 	c.runHooks(nil)
 	switch request := c.request.(type) {
@@ -154,6 +157,9 @@ func (c *call) observeRequest() {
 
 // observeResponse runs when a response leaves its callee.
 func (c *call) observeResponse(message protocol.Message) {
+	if c.caller.simulator.operators != nil {
+		return
+	}
 	s := c.caller.simulator
 	c.runHooks(message)
 	switch response := message.(type) {
@@ -178,6 +184,9 @@ func (c *call) observeResponse(message protocol.Message) {
 
 // observeOutcome runs when a call completes.
 func (c *call) observeOutcome(message protocol.Message, err error) {
+	if c.caller.simulator.operators != nil {
+		return
+	}
 	s, o := c.caller.simulator, &c.caller.simulator.observations
 	if status, isStatus := message.(*protocol.Status); isStatus {
 		s.recordCommitments(c.caller.identity, status)

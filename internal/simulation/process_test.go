@@ -66,7 +66,9 @@ func (p *process) execute(work func()) {
 		}
 	}()
 	work()
-	if p.ledger != nil {
+	if operators := p.simulator.operators; p.ledger != nil && operators != nil {
+		operators.checkEntries(p)
+	} else if p.ledger != nil {
 		p.checkLedger()
 	}
 }

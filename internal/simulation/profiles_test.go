@@ -37,6 +37,7 @@ var profiles = []*profile{
 	{name: "equivocation", weight: 2, replicationProbability: 0.9, plan: (*simulator).planEquivocation},
 	{name: "expiry", weight: 1, replicationProbability: 0.3, plan: (*simulator).planOutagesAtExpiry},
 	{name: "restores", weight: 2, replicationProbability: 0.3, plan: (*simulator).planRestores},
+	commandsProfile,
 }
 
 // fault is a kind of fault. inject applies one now, to hosts and for a duration that it draws, or reports that it found none.
@@ -66,6 +67,9 @@ func (s *simulator) selectProfile() *profile {
 	}
 	var weighted []*profile
 	for _, candidate := range profiles {
+		if *profileName == candidate.name && candidate.weight == 0 {
+			return candidate
+		}
 		if *profileName == "" || *profileName == candidate.name {
 			weighted = append(weighted, slices.Repeat([]*profile{candidate}, candidate.weight)...)
 		}

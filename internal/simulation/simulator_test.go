@@ -91,6 +91,8 @@ type simulator struct {
 	// dropsNeedlessReports keeps relays from repairing the loss of a confirmed report, as if each had died after its confirmation.
 	dropsNeedlessReports bool
 	faultPlan
+	// operators is nil except in commandsProfile, whose checks replace those of observations.
+	operators    *operators
 	intervals    intervalList
 	observations observations
 	trace        []string
@@ -111,11 +113,17 @@ func runSchedule(t *testing.T, options runOptions) *simulator {
 	s.profile, s.encodesPolls, s.dropsNeedlessReports = s.selectProfile(), s.drawChance(0.06), s.drawChance(0.5)
 	s.buildNetwork()
 	s.profile.plan(s)
+	if s.operators != nil {
+		defer s.operators.stopCoroutines()
+	}
 	for nextCheck := s.faultHorizon; s.violation == ""; {
 		next := heap.Pop(&s.queue).(*task)
 		s.now = next.dueAt
 		next.run()
-		if s.now >= nextCheck {
+		if s.operators != nil && s.operators.procedureCount == 0 {
+			break
+		}
+		if s.operators == nil && s.now >= nextCheck {
 			nextCheck = s.now + time.Second/2
 			if s.hasRecovered() {
 				s.checkLiveness()

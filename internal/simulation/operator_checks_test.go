@@ -1,0 +1,254 @@
+package simulation
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/approval"
+	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/ledger"
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/succession"
+)
+
+// approvalRecord is what the oracle knows of the latest approve command for one file at one collector.
+type approvalRecord struct {
+	beganAt time.Duration
+	// withdrawnAt is the end of a successful withdrawal, or never.
+	withdrawnAt time.Duration
+	// isConfirmed is set if every command for the file has succeeded. A failed one may take effect at any later time.
+	isConfirmed bool
+	// isStored is set from a success until the collector loses a disk.
+	isStored bool
+}
+
+// decisionKey names a collector's decision about a generation or a file.
+type decisionKey struct {
+	collector *collector
+	digest    codec.Digest
+}
+
+// describedVersion is a file version with the time of its first descriptor.
+type describedVersion struct {
+	approval.Version
+	describedAt time.Duration
+}
+
+// commandOracle holds what the commands have returned and what the ledgers have held. It reads no file of a node.
+type commandOracle struct {
+	approvals                   map[decisionKey]*approvalRecord
+	endorsements, installations map[decisionKey]bool
+	hasLostDisk                 map[*collector]bool
+	committed                   []network.Chain
+	versions                    map[approval.Kind][]describedVersion
+	results                     map[protocol.RoundID]*ledger.Entry
+	// certifiedChain ends in the generation of the latest certificate.
+	certifiedChain                   network.Chain
+	latestCertified, latestPublished protocol.RoundID
+	hasFaults, hasForcedInstallation bool
+	// hasFork is set once two branches have certificates, after every collector that they share has lost a disk.
+	hasFork bool
+}
+
+func newCommandOracle(chain network.Chain) commandOracle {
+	return commandOracle{
+		approvals: map[decisionKey]*approvalRecord{}, endorsements: map[decisionKey]bool{}, installations: map[decisionKey]bool{},
+		hasLostDisk: map[*collector]bool{}, versions: map[approval.Kind][]describedVersion{}, results: map[protocol.RoundID]*ledger.Entry{},
+		certifiedChain: chain,
+	}
+}
+
+// beginApproval returns the function that takes the outcome of the command.
+func (o *operators) beginApproval(c *collector, file *approvedFile) func(error) {
+	previous := o.approvals[decisionKey{c, file.digest}]
+	record := &approvalRecord{beganAt: o.now, withdrawnAt: never}
+	o.approvals[decisionKey{c, file.digest}] = record
+	return func(err error) {
+		record.isStored = err == nil
+		record.isConfirmed = err == nil && (previous == nil || previous.isConfirmed)
+		if err != nil || previous == nil || !previous.isStored {
+			return
+		}
+		for _, other := range o.files {
+			if later := o.approvals[decisionKey{c, other.digest}]; other.kind == file.kind && other != file && later != nil && later.beganAt > previous.beganAt {
+				later.withdrawnAt = min(later.withdrawnAt, o.now)
+				o.statistics["files withdrawn"]++
+			}
+		}
+	}
+}
+
+// recordDiskLoss forgets the withdrawals, which the operator must repeat. Retired files must stay retired.
+func (o *operators) recordDiskLoss(c *collector) {
+	o.hasLostDisk[c] = true
+	for key, record := range o.approvals {
+		if key.collector == c {
+			record.withdrawnAt = never
+			record.isStored = false
+		}
+	}
+}
+
+func (o *operators) recordInstallation(c *collector, chain network.Chain) {
+	for _, generation := range chain {
+		o.installations[decisionKey{c, generation.ComputeDigest()}] = true
+	}
+}
+
+// signatureObserver checks each draft that a keeper's node signs.
+type signatureObserver struct {
+	node.Server
+	process *process
+}
+
+func (s signatureObserver) Handle(peer identity.PublicKey, request protocol.Message, respond func(protocol.Message)) {
+	o := s.process.simulator.operators
+	arrivedAt := o.now
+	chain := s.process.ledger.GetChain()
+	s.Server.Handle(peer, request, func(response protocol.Message) {
+		if _, isSigned := response.(*protocol.DescribeResponse); isSigned {
+			round, err := protocol.ParseDescriptor(chain, request.(*protocol.DescribeRequest).Draft)
+			assert.RequireNoError(o.t, err)
+			o.checkSignature(s.process.collector, round, arrivedAt)
+			// The tally has chosen the files before it asked for the round keys.
+			o.checkSignature(o.findCollector(peer), round, arrivedAt-2*s.process.ledger.GetTiming().RequestTimeout)
+		}
+		respond(response)
+	})
+}
+
+// checkSignature requires that c has approved each file of round, and that a new version is of no file that was withdrawn or
+// retired at decidedAt.
+func (o *operators) checkSignature(c *collector, round *protocol.Round, decidedAt time.Duration) {
+	for _, kind := range approval.Kinds {
+		signed := round.GetFileVersion(kind)
+		record := o.approvals[decisionKey{c, signed.Digest}]
+		isDescribed := func(known describedVersion) bool { return known.Version == signed }
+		hasUsedApproval := func(known describedVersion) bool {
+			return known.Digest == signed.Digest && known.Number+1 < signed.Number && known.describedAt > record.beganAt
+		}
+		switch {
+		case record == nil:
+			o.reportViolation("approval", "%s signs %.6s, which it has never approved", c.name, signed.Digest)
+		case slices.ContainsFunc(o.versions[kind], isDescribed):
+		case record.withdrawnAt+reloadDelay < decidedAt:
+			o.reportViolation("approval", "%s signs %.6s, which it has withdrawn at %s", c.name, signed.Digest, record.withdrawnAt)
+		case record.isConfirmed && slices.ContainsFunc(o.versions[kind], hasUsedApproval):
+			o.reportViolation("approval", "%s signs the retired %.6s as version %d", c.name, signed.Digest, signed.Number)
+		}
+	}
+}
+
+func (o *operators) isCommitted(generation *network.Generation) bool {
+	return slices.ContainsFunc(o.committed, func(chain network.Chain) bool { return chain.GetLatest().IsSameProposal(generation) })
+}
+
+// checkCommit requires, of a chain that ends in a newly committed successor, that no keeper has withdrawn from it.
+func (o *operators) checkCommit(chain network.Chain) {
+	if !chain.IsCommitted(len(chain)-1) || o.isCommitted(chain.GetLatest()) {
+		return
+	}
+	o.committed = append(o.committed, chain)
+	o.statistics["successors committed"]++
+	for _, c := range o.listCollectors(chain[len(chain)-2]) {
+		if !o.endorsements[decisionKey{c, chain.GetLatest().ComputeDigest()}] && !o.hasLostDisk[c] {
+			o.reportViolation("endorsement", "the tally commits generation %d, from which %s has withdrawn", len(chain), c.name)
+		}
+	}
+}
+
+// checkWithdrawal requires that the successor of a successful withdrawal is not committed.
+func (o *operators) checkWithdrawal(c *collector, successor *network.Generation) {
+	o.statistics["endorsements withdrawn"]++
+	delete(o.endorsements, decisionKey{c, successor.ComputeDigest()})
+	for _, chain := range o.committed {
+		if chain.GetLatest().IsSameProposal(successor) && !o.hasLostDisk[o.findCollector(chain[len(chain)-2].Tally.PublicKey)] {
+			o.reportViolation("endorsement", "%s withdraws from the committed generation %d", c.name, len(chain))
+		}
+	}
+}
+
+// checkEntries checks the entries of a collector's node that have changed.
+func (o *operators) checkEntries(p *process) {
+	for _, entry := range p.ledger.ListOpen() {
+		if p.entries[entry.ID] == nil {
+			p.entries[entry.ID] = new(ledger.Entry)
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(p.entries)) {
+		entry := p.ledger.Get(id)
+		if entry != nil && entry != p.entries[id] {
+			p.entries[id] = entry
+			o.checkGeneration(entry)
+			o.checkResult(p, entry)
+		}
+		if entry == nil || entry.IsClosed() {
+			delete(p.entries, id)
+		}
+	}
+}
+
+// checkGeneration requires that each collector of a round has installed its generation, unless every predecessor has endorsed it.
+func (o *operators) checkGeneration(entry *ledger.Entry) {
+	for _, c := range o.listCollectors(entry.Network) {
+		if !o.installations[decisionKey{c, entry.Network.ComputeDigest()}] && !o.isCommitted(entry.Network) {
+			o.reportViolation("endorsement", "%s signs round %s of a generation that is neither committed nor installed", c.name, entry.ID)
+		}
+	}
+	for _, kind := range approval.Kinds {
+		isKnown := func(known describedVersion) bool { return known.Version == entry.Round.GetFileVersion(kind) }
+		if entry.Round != nil && !slices.ContainsFunc(o.versions[kind], isKnown) {
+			o.versions[kind] = append(o.versions[kind], describedVersion{entry.Round.GetFileVersion(kind), o.now})
+			o.statistics["file versions"]++
+		}
+	}
+}
+
+// checkResult requires one result per round, and certificates of one branch only.
+func (o *operators) checkResult(p *process, entry *ledger.Entry) {
+	if !entry.IsCertified() && !entry.Inventory.HasResult() {
+		return
+	}
+	chain := succession.FindExtensiblePrefix(p.ledger.GetEndorsedChain(), succession.Progress{Result: int64(entry.ID)})
+	if entry.ID > o.latestCertified {
+		o.latestCertified = entry.ID
+		o.certifiedChain = chain
+	}
+	if !entry.Inventory.HasResult() {
+		return
+	}
+	for _, id := range slices.Sorted(maps.Keys(o.results)) {
+		other := o.results[id]
+		isShared := func(c *collector) bool { return other.Network.HasCollector(c.key.Public()) }
+		shared := slices.DeleteFunc(o.listCollectors(entry.Network), func(c *collector) bool { return !isShared(c) })
+		mayFork := len(shared) > 0 && !slices.ContainsFunc(shared, func(c *collector) bool { return !o.hasLostDisk[c] })
+		isOtherBranch := id <= entry.ID && !other.BelongsTo(chain)
+		if isOtherBranch && mayFork {
+			o.hasFork = true
+		} else if isOtherBranch || id == entry.ID && other.Summary != entry.Summary {
+			o.reportViolation("one outcome", "%s stores a result of round %s that contradicts that of round %s", p.name, entry.ID, id)
+		}
+	}
+	if o.results[entry.ID] == nil {
+		o.results[entry.ID] = entry
+		o.latestPublished = max(o.latestPublished, entry.ID)
+		o.statistics["rounds"]++
+		o.statistics["rounds published"]++
+	}
+}
+
+// listFilesInUse returns the files of the latest new versions.
+func (o *operators) listFilesInUse() []*approvedFile {
+	files := slices.Clone(o.files[:len(approval.Kinds)])
+	for index, kind := range approval.Kinds {
+		if versions := o.versions[kind]; len(versions) > 0 {
+			files[index] = o.findFile(versions[len(versions)-1].Digest)
+		}
+	}
+	return files
+}

@@ -1,0 +1,306 @@
+package simulation
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/approval"
+	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/control"
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
+)
+
+// commandsProfile runs the operators' commands through package control, with restores and old disks. Its schedules are long
+// and have checks of their own, so it has no share of the default seeds.
+var commandsProfile = &profile{name: "commands", replicationProbability: 0.35, plan: (*simulator).planCommands}
+
+// approvedFile is a measurement or roster that operators may approve.
+type approvedFile struct {
+	kind    approval.Kind
+	text    []byte
+	content approval.Content
+	digest  codec.Digest
+}
+
+// operators holds the state of a schedule of commandsProfile.
+type operators struct {
+	*simulator
+	// files starts with the first measurement and the first roster.
+	files []*approvedFile
+	// busy holds the collectors at which a command runs.
+	busy     map[*collector]bool
+	stoppers []func()
+	// procedureCount is the number of procedures that have not returned.
+	procedureCount int
+	commandOracle
+}
+
+// operator runs one procedure, from a machine that no fault stops.
+type operator struct {
+	*operators
+	control.Runtime
+	// machine has the address of the node at which the present command runs.
+	machine *host
+}
+
+func (o *operators) addFile(kind approval.Kind, text []byte) {
+	content, err := kind.Parse(string(kind), text)
+	assert.RequireNoError(o.t, err)
+	o.files = append(o.files, &approvedFile{kind, text, content, content.ComputeDigest()})
+}
+
+func (o *operators) findFile(digest codec.Digest) *approvedFile {
+	return o.files[slices.IndexFunc(o.files, func(file *approvedFile) bool { return file.digest == digest })]
+}
+
+// planCommands installs the first files, and plans procedures and faults for some rounds.
+func (s *simulator) planCommands() {
+	o := &operators{simulator: s, busy: map[*collector]bool{}, commandOracle: newCommandOracle(s.chain)}
+	s.operators = o
+	s.dropsNeedlessReports = false
+	for variant := range 3 {
+		o.addFile(approval.Measurement, s.formatMeasurement(s.schedule, 1+variant))
+		var text bytes.Buffer
+		relays := buildRoster(len(s.relays))
+		relays.Relays[0].Name += strings.Repeat("x", variant)
+		assert.RequireNoError(s.t, relays.WriteCSV(&text))
+		o.addFile(approval.Roster, text.Bytes())
+	}
+	for _, c := range s.collectors {
+		o.setUpCollector(c, s.chain, o.files[:2])
+	}
+	s.faultHorizon = time.Duration(3+s.random.IntN(3)) * s.schedule.RoundDuration
+	procedures := [](func(*operator)){(*operator).changeFiles, (*operator).changeCollectors}
+	selected := drawElement(s, [][]func(*operator){procedures[:1], procedures[1:], procedures})
+	for range 1 + s.random.IntN(3) {
+		o.startProcedure(s.drawDuration(s.now+time.Second, s.faultHorizon-2*s.schedule.RoundDuration), drawElement(s, selected))
+	}
+	for range drawElement(s, []int{0, 1, 2, 4, 6}) {
+		o.planFault()
+	}
+	o.startProcedure(s.faultHorizon, (*operator).recoverNetwork)
+}
+
+// setUpCollector writes the files that the first commands leave, before any node has started.
+func (o *operators) setUpCollector(c *collector, chain network.Chain, files []*approvedFile) {
+	o.recordInstallation(c, chain)
+	for _, h := range c.nodes {
+		h.files.network.Chain = chain
+		for _, file := range files {
+			log := approval.Log{}.Append(approval.Entry{Digest: file.digest, Time: h.readClock().UnixNano()}, approval.Version{})
+			texts := map[codec.Digest][]byte{file.digest: file.text}
+			assert.RequireNoError(o.t, hostFiles{h}.SaveApprovals(file.kind, control.Approvals{Log: log}, texts))
+		}
+	}
+	for _, file := range files {
+		o.beginApproval(c, file)(nil)
+	}
+}
+
+func (o *operators) startProcedure(dueAt time.Duration, procedure func(*operator)) {
+	o.procedureCount++
+	machine := &host{simulator: o.simulator, name: "operator", role: keeperRole, pausedUntil: -never, revertedUntil: -never}
+	machine.process = newProcess(machine)
+	machine.process.startCoroutine(func(runtime control.Runtime) {
+		runtime.Sleep(dueAt - o.now)
+		procedure(&operator{o, runtime, machine})
+		o.procedureCount--
+	})
+}
+
+// runCommand runs command at one of the collector's nodes, mostly a running one, after the collector's previous command.
+func (o *operator) runCommand(c *collector, name string, command func(*control.Node) error) error {
+	for o.Sleep(o.drawDuration(0, time.Second/2)); o.busy[c]; {
+		o.Sleep(time.Second / 4)
+	}
+	h := drawElement(o.simulator, c.nodes)
+	if h.process == nil {
+		h = drawElement(o.simulator, c.nodes)
+	}
+	o.busy[c] = true
+	defer delete(o.busy, c)
+	o.machine.key = c.key
+	o.machine.address = h.address
+	o.writeLog(h.name, "command %s begins", name)
+	err := command(h.openControlNode(o.Runtime))
+	o.writeLog(h.name, "command %s ends with the error %v", name, err)
+	o.statistics[fmt.Sprintf("command: %s, success %t", name, err == nil)]++
+	return err
+}
+
+func (o *operator) approveFile(c *collector, file *approvedFile) error {
+	return o.runCommand(c, "approve", func(n *control.Node) error {
+		o.writeLog(c.name, "approves %.6s", file.digest)
+		recordOutcome := o.beginApproval(c, file)
+		err := n.Approve(file.kind, file.digest, file.text, func() error { return nil })
+		recordOutcome(err)
+		return err
+	})
+}
+
+// changeFiles has most collectors approve some files in turn. A file that was approved before is a withdrawal or a rollback.
+func (o *operator) changeFiles() {
+	offset := o.random.IntN(len(approval.Kinds))
+	drawFile := func() *approvedFile {
+		return o.files[offset+len(approval.Kinds)*o.random.IntN(len(o.files)/len(approval.Kinds))]
+	}
+	for o.now < o.faultHorizon {
+		file := drawFile()
+		for _, c := range o.collectors {
+			if o.drawChance(0.9) {
+				_ = o.approveFile(c, file) // The oracle has recorded the outcome.
+			}
+			if o.drawChance(0.15) {
+				_ = o.approveFile(c, drawFile())
+			}
+		}
+		o.Sleep(o.drawDuration(0, 3*o.schedule.RoundDuration/2))
+	}
+}
+
+func (o *operators) listCollectors(generation *network.Generation) (collectors []*collector) {
+	for _, entry := range generation.ListCollectors() {
+		collectors = append(collectors, o.findCollector(entry.PublicKey))
+	}
+	return collectors
+}
+
+// proposeSuccessor returns nil if the command refuses. change edits a copy of the predecessor.
+func (o *operator) proposeSuccessor(c *collector, isForced bool, change func(*network.Generation)) (chain network.Chain) {
+	_ = o.runCommand(c, "propose", func(n *control.Node) (err error) {
+		start := floorTime(o.now, o.schedule.RoundDuration) + 3*o.schedule.RoundDuration
+		chain, err = n.Propose(control.Proposal{
+			Start: firstStart.Add(start).Unix(), IsForced: isForced,
+			AddEntries: func(successor *network.Generation) error {
+				change(successor)
+				return nil
+			},
+		})
+		return err
+	})
+	return chain
+}
+
+// createEntry adds a collector whose nodes stay stopped until startIncoming.
+func (o *operators) createEntry(role role) network.Collector {
+	entry := o.addCollector(fmt.Sprint("new-", len(o.collectors)), role, len(o.collectors[1].nodes), new(node.Settings))
+	for _, h := range o.findCollector(entry.PublicKey).nodes {
+		h.downUntil = never
+	}
+	return entry
+}
+
+// drawChange replaces the tally or a keeper, adds or removes a keeper, or replaces most collectors.
+func (o *operators) drawChange(successor *network.Generation) {
+	index := o.random.IntN(len(successor.Keepers))
+	switch o.random.IntN(7) {
+	case 0, 1:
+		successor.Tally = o.createEntry(tallyRole)
+	case 2, 3:
+		successor.Keepers[index] = o.createEntry(keeperRole)
+	case 4:
+		for index := range successor.Keepers {
+			successor.Keepers[index] = o.createEntry(keeperRole)
+		}
+	default:
+		if len(successor.Keepers) > network.MinKeeperCount {
+			successor.Keepers = slices.Delete(successor.Keepers, index, index+1)
+		} else {
+			successor.Keepers = append(successor.Keepers, o.createEntry(keeperRole))
+		}
+	}
+}
+
+// changeCollectors passes a proposal from collector to collector, some of which decline or withdraw. Some operators then
+// install it, endorsed or not.
+func (o *operator) changeCollectors() {
+	proposer := drawElement(o.simulator, o.listCollectors(o.certifiedChain.GetLatest()))
+	chain := o.proposeSuccessor(proposer, false, o.drawChange)
+	if chain == nil {
+		return
+	}
+	base := chain[:len(chain)-1]
+	endorsers := o.listCollectors(base.GetLatest())
+	for _, c := range slices.Backward(endorsers) {
+		if o.drawChance(0.1) {
+			continue
+		}
+		chain, _ = o.endorseSuccessor(c, chain) // The file shows the outcome.
+		if o.drawChance(0.15) {
+			o.startProcedure(o.now+o.drawDuration(0, 2*time.Second), func(other *operator) { _ = other.installChain(c, base) })
+		}
+	}
+	if chain.IsCommitted(len(base)) {
+		o.startIncoming(chain)
+	} else if o.drawChance(0.5) {
+		o.hasForcedInstallation = true
+		o.installEverywhere(chain, 0.9)
+	}
+}
+
+// endorseSuccessor returns the file after the command.
+func (o *operator) endorseSuccessor(c *collector, chain network.Chain) (network.Chain, error) {
+	err := o.runCommand(c, "endorse", func(n *control.Node) error {
+		o.endorsements[decisionKey{c, chain.GetLatest().ComputeDigest()}] = true
+		return n.Endorse(chain, func(signed network.Chain) error {
+			chain = signed
+			o.checkCommit(signed)
+			return nil
+		})
+	})
+	return chain, err
+}
+
+func (o *operator) installChain(c *collector, chain network.Chain) error {
+	return o.runCommand(c, "install", func(n *control.Node) error {
+		o.recordInstallation(c, chain)
+		files, _ := n.LoadNetwork() // hostFiles returns no error.
+		err := n.Install(chain)
+		if pending := files.Decision.FindPending(chain); pending != nil && err == nil {
+			o.checkWithdrawal(c, pending)
+		}
+		return err
+	})
+}
+
+// installEverywhere has each collector of the latest generation, and each relay, install chain with the given probability.
+func (o *operator) installEverywhere(chain network.Chain, probability float64) {
+	o.startIncoming(chain)
+	for _, c := range o.listCollectors(chain.GetLatest()) {
+		if o.drawChance(probability) {
+			_ = o.installChain(c, chain) // Rounds show the outcome.
+		}
+	}
+	for _, r := range o.relays {
+		if o.drawChance(probability) {
+			r.host.install(func(settings *node.Settings) { settings.Chain = chain })
+		}
+	}
+}
+
+// startIncoming sets up the new collectors of chain with the files in use, and starts them.
+func (o *operators) startIncoming(chain network.Chain) {
+	for _, c := range o.listCollectors(chain.GetLatest()) {
+		if c.nodes[0].files.network.Chain == nil {
+			o.setUpCollector(c, chain, o.listFilesInUse())
+			for _, h := range c.nodes {
+				h.downUntil = o.now
+				o.runAfter(o.drawDuration(0, time.Second), h.start)
+			}
+		}
+	}
+}
+
+func TestCommandSchedules(t *testing.T) {
+	for seed := range uint64(12) {
+		if s := runSchedule(t, runOptions{seed: seed, profile: commandsProfile}); s.violation != "" {
+			t.Errorf("seed %d: %s", seed, s.violation)
+		}
+	}
+}
