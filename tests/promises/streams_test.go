@@ -29,14 +29,10 @@ var streamScenarios = []scenario{
 		fault{18, "relay-3", revertMemory, 5},
 		fault{23, "relay-4", record.Stop, 6}, fault{24, "relay-4", revertMemory, 2},
 	),
-	{
-		name: "runs_overlap", roundCount: 3,
-		expected: []expectation{expectExcluded(1, 2, 5), expectExcluded(2, 3, 5), expectExcluded(5)},
-		// relay-5 has an undeclared second daemon throughout.
-		daemons: map[int]daemonPlan{5: {count: 2, declaredCount: 1}},
-		faults: []fault{
-			{4, "relay-1", overlapRuns, 0.5}, {17, "relay-2", overlapRuns, 6},
-			{23, "relay-3", record.Stop, 4}, {24, "relay-3", overlapRuns, 2},
-		},
-	},
+	newScenario("runs_overlap", []expectation{expectExcluded(1, 2, 5), expectExcluded(2, 3, 5), expectExcluded(5)},
+		fault{4, "relay-1", overlapRuns, 0.5}, fault{17, "relay-2", overlapRuns, 6},
+		fault{23, "relay-3", record.Stop, 4}, fault{24, "relay-3", overlapRuns, 2},
+		// An undeclared second daemon.
+		fault{-4, "relay-5", overlapRuns, permanent},
+	),
 }

@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/kalvane/kalcount/tests/promises/check"
@@ -57,12 +58,12 @@ var volunteerScenarios = []scenario{
 		expected: []expectation{published, {outcome: check.MustPublish, excluded: []int{1}, undecided: []int{2}}, expectExcluded(1)},
 		faults:   []fault{{23, "relay-1", record.SourceStop, permanent}, {23, "relay-2", record.SourceStop, permanent}, {25, "relay-2", resetSources, 0}, {45, "relay-2", record.Stop, 1}},
 	},
-	newScenario("disk_reverted_after_a_run_without_the_tally", []expectation{expectExcluded(1, 2), published},
+	newScenario("disk_reverted_after_a_run_without_the_tally", []expectation{expectExcluded(1, 2, 3), published},
 		// Each machine is shut down for a snapshot, runs while the tally is down, and is reverted with its daemon.
 		fault{1, "relay-1", record.SourceStop, 2}, fault{2, "relay-1", record.Stop, 0.8}, fault{8, "relay-1", record.SourceCrash, 1}, fault{8, "relay-1", record.Rollback, 0.5},
 		fault{1, "relay-2", record.SourceStop, 2}, fault{2, "relay-2", record.Stop, 0.8}, fault{8, "relay-2", record.SourceCrash, 1}, fault{8, "relay-2", record.Rollback, 0.5},
 		fault{2.2, "tally", record.Kill, 9},
-		// This daemon outlives the revert, and resends every tick of the run in between.
+		// This daemon outlives the revert, but has erased the frames that the run in between had received.
 		fault{3, "relay-3", record.Stop, 0.5}, fault{8, "relay-3", record.Rollback, 0.5},
 	),
 }
@@ -79,15 +80,16 @@ func listClockScenarios() (scenarios []scenario) {
 		}
 		scenarios = append(scenarios, s)
 	}
-	excluded, undecided := expectExcluded(1, 2), expectUndecided(1, 2)
-	newClockScenario("behind_after_a_reboot", []expectation{excluded, undecided, published},
+	excluded := expectExcluded(1, 2)
+	// A clock that is right again before the round's end moves no cut.
+	newClockScenario("behind_after_a_reboot", threePublished,
 		fault{2, "", record.SourceStop, 2}, fault{3, "", record.Stop, 0.8}, fault{3.4, "", "clock_3h_behind", 6})
 	newClockScenario("stays_ahead", []expectation{excluded, excluded, excluded}, fault{5, "", "clock_7s_ahead", permanent})
 	newClockScenario("stays_behind", []expectation{excluded, excluded, excluded}, fault{5, "", "clock_7s_behind", permanent})
 	newClockScenario("ahead_over_the_end", []expectation{excluded, excluded, published}, fault{11, "", "clock_7s_ahead", 11})
 	newClockScenario("corrected_while_stopped", []expectation{excluded, excluded, published},
 		fault{5, "", "clock_7s_ahead", 17}, fault{9, "", record.Stop, 14})
-	newClockScenario("a_day_ahead_and_back", []expectation{excluded, undecided, undecided, published, published}, fault{5, "", "clock_1d_ahead", 2})
+	newClockScenario("a_day_ahead_and_back", slices.Repeat([]expectation{published}, 5), fault{5, "", "clock_1d_ahead", 2})
 	newClockScenario("a_day_ahead_and_daemon_ends", []expectation{excluded, excluded, excluded, excluded, excluded},
 		fault{5, "", "clock_1d_ahead", 2}, fault{12, "", record.WrongSocket, permanent})
 	newClockScenario("within_the_allowance", []expectation{published, published, published}, fault{5, "", "clock_1s_ahead", 20}, fault{48, "", "clock_1s_behind", permanent})
@@ -119,7 +121,7 @@ func TestCheckFindsWrongTotal(t *testing.T) {
 	if !*isExtended {
 		t.Skip("runs a real round, with -extended")
 	}
-	s := newScenario("control", []expectation{published})
+	s := newScenario("control", []expectation{published}, fault{-1, "relay-1", record.WrongSocket, permanent})
 	s.daemons = map[int]daemonPlan{1: {count: 2, declaredCount: 1, isMisconfigured: true}}
 	if report := runScenario(t, s); report.WrongTotalCount != 1 || len(report.Violations) != 1 {
 		t.Errorf("expected one wrong total and no other violation, got:\n%s", report)
