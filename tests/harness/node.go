@@ -33,6 +33,7 @@ type Node struct {
 	binary          string
 	original        *Node // of a collector's cloned node
 	linkMode        atomic.Int32
+	sentByteCount   atomic.Int64 // since SetLinkMode
 	proxies         []*proxy
 	resumptionCount atomic.Int64
 	flippedBitCount atomic.Int64

@@ -39,9 +39,13 @@ const (
 	LinkSiblingsDown
 	// LinkCollectorsDown is LinkDown for the connections with collectors' nodes that have another mode.
 	LinkCollectorsDown
+	// LinkOutboundOnlyAfterUpload becomes LinkOutboundOnly once the node has sent minUploadSize bytes. A relay thus
+	// gets the grant for its report, and no confirmation.
+	LinkOutboundOnlyAfterUpload
 )
 
 const (
+	minUploadSize       = 2 << 10
 	slowSegmentSize     = 512
 	slowSegmentInterval = 300 * time.Millisecond
 )
@@ -49,6 +53,7 @@ const (
 // SetLinkMode changes the node's links in a network with Options.Proxied. The public HTTP API is not
 // affected. A connection that has lost bytes is closed as soon as its link forwards again.
 func (n *Node) SetLinkMode(mode LinkMode) {
+	n.sentByteCount.Store(0)
 	n.linkMode.Store(int32(mode))
 	for _, link := range n.proxies {
 		link.closeDamagedConnections()
@@ -153,6 +158,9 @@ func (p *proxy) forwardBytes(input, output net.Conn, sender, receiver *Node) {
 		}
 		if isFirstRead && buffer[0] == resumptionMarker {
 			sender.resumptionCount.Add(1)
+		}
+		if sender.sentByteCount.Add(int64(byteCount)) >= minUploadSize {
+			sender.linkMode.CompareAndSwap(int32(LinkOutboundOnlyAfterUpload), int32(LinkOutboundOnly))
 		}
 		isDamaged = isDamaged || p.markIfBlocked(input, sender, receiver)
 		if isDamaged {

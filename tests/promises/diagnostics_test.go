@@ -21,9 +21,9 @@ var diagnosticScenarios = []scenario{
 	),
 	newScenario("relay_misses_its_confirmation", []expectation{published, expectExcluded(3)},
 		// Each relay has read the collectors' time, and seals once its source is back. Its report can reach the tally, and no answer returns before the result.
-		fault{19.5, "relay-1", record.SourceStop, 1.7}, fault{20.6, "relay-1", record.DropInbound, 3},
-		fault{19.5, "relay-2", record.SourceStop, 1.7}, fault{20.6, "relay-2", record.DropInbound, 13},
-		fault{19.5, "relay-3", record.SourceStop, 1.7}, fault{20.6, "relay-3", record.DropInbound, 13}, fault{26, "relay-3", record.Kill, 1},
+		fault{19.5, "relay-1", record.SourceStop, 1.7}, fault{20.6, "relay-1", dropConfirmations, 3},
+		fault{19.5, "relay-2", record.SourceStop, 1.7}, fault{20.6, "relay-2", dropConfirmations, 13},
+		fault{19.5, "relay-3", record.SourceStop, 1.7}, fault{20.6, "relay-3", dropConfirmations, 13}, fault{26, "relay-3", record.Kill, 1},
 	),
 	newScenario("relay_repeats_its_report_after_the_vote", []expectation{published, published},
 		// The relays reach a tally that has lost their reports only after the set is fixed.

@@ -35,6 +35,9 @@ const duplicateWithSource record.Action = "duplicate_with_source"
 // moveWithTraffic both machines have a daemon. The checker assumes record.Duplicate.
 const move, moveWithTraffic record.Action = "move", "move_with_traffic"
 
+// dropConfirmations is a record.DropInbound that begins only within the node's next upload.
+const dropConfirmations record.Action = "drop_confirmations"
+
 // moveDirectory stops the daemon and the relay, and starts both on a copy of the directory, for good.
 const moveDirectory record.Action = "move_directory"
 
@@ -64,6 +67,7 @@ var clockOffsets = map[record.Action]time.Duration{
 
 var linkModes = map[record.Action]harness.LinkMode{
 	record.Partition: harness.LinkDown, record.DropInbound: harness.LinkOutboundOnly, record.DropOutbound: harness.LinkInboundOnly, record.SlowLink: harness.LinkSlow,
+	dropConfirmations:       harness.LinkOutboundOnlyAfterUpload,
 	record.SiblingPartition: harness.LinkSiblingsDown, record.CollectorPartition: harness.LinkCollectorsDown,
 	record.CorruptLengths: harness.LinkCorruptLengths, record.CorruptPayloads: harness.LinkCorruptPayloads,
 	record.CorruptInboundLengths: harness.LinkCorruptInboundLengths, record.CorruptResponseLengths: harness.LinkCorruptResponseLengths,
@@ -156,6 +160,9 @@ func (r *run) applyAction(node *harness.Node, entry *record.Fault) (undo func() 
 		return func() error { return node.SetClockOffset(0) }, node.SetClockOffset(offset)
 	}
 	if mode, isLinkFault := linkModes[entry.Action]; isLinkFault {
+		if entry.Action == dropConfirmations {
+			entry.Action = record.DropInbound
+		}
 		node.SetLinkMode(mode)
 		return func() error { node.SetLinkMode(harness.LinkUp); return nil }, nil
 	}
