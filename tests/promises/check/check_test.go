@@ -123,6 +123,15 @@ func moveEventsToNextRound(seconds int) func(*record.Record) {
 	}
 }
 
+// delayUndatedCut moves one second of relay-0's events, which it has written to a pipe, out of round 0.
+func delayUndatedCut(second int, faults ...record.Fault) func(*record.Record) {
+	return func(r *record.Record) {
+		r.Faults = faults
+		r.Ticks[second].IsUndated = true
+		getCounter(r, 0, r.Ticks[second].Bin).Value -= record.Unit
+	}
+}
+
 // editReplicated applies edit to a record with three nodes per collector, and with faults.
 func editReplicated(edit func(*record.Record), faults ...record.Fault) func(*record.Record) {
 	return func(r *record.Record) {
@@ -210,6 +219,9 @@ var editedRecords = []struct {
 		r.Ticks[9].Tick += 86400
 		getCounter(r, 0, r.Ticks[9].Bin).Value -= record.Unit
 	}},
+	{"pipe's cut delayed by a wrong clock", "", delayUndatedCut(0, newFault("relay-0", record.WrongClock, -3, 1))},
+	{"pipe's cut delayed by a second", "exact", delayUndatedCut(1, newFault("relay-0", record.WrongClock, -3, 1))},
+	{"pipe's cut delayed without a fault", "exact", delayUndatedCut(0)},
 	{"implausible flag", "exact", func(r *record.Record) { getCounter(r, 0, 3).Implausible = true }},
 	{"mask left in the total", "exact", func(r *record.Record) { getCounter(r, 1, 100).Value = 1 << 62 }},
 	{"missing counter", "exact", func(r *record.Record) { r.Results[0].Totals.Counters = r.Results[0].Totals.Counters[1:] }},

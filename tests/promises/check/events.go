@@ -7,6 +7,9 @@ import (
 	"github.com/kalvane/kalcount/tests/promises/record"
 )
 
+// maxUndatedDelay is the most by which the cut of a plain pipe may follow its boundary.
+const maxUndatedDelay = 500 * time.Millisecond
+
 // eventMatcher compares the tick bins of one result with the events that the daemons handled.
 type eventMatcher struct {
 	// truth holds, by bin, the sum of the included relays' events of the round, by the true clock.
@@ -51,10 +54,13 @@ func (c *checker) findFiledSecond(tick record.Tick) int64 {
 	mayFollowCut := tick.Tick >= r.end.Unix() || slices.ContainsFunc(c.nodeFaults, func(fault record.Fault) bool {
 		return fault.Node == tick.Relay && fault.Action == record.WrongClock && fault.End.After(earliestCut) && fault.End.Before(tick.Time)
 	})
+	// A pipe's forwarder notices the correction of a slow clock only at its next line, which it cannot date.
+	mayPrecedeCut := tick.Tick < r.start.Unix() || tick.IsUndated && tick.Time.Before(r.start.Add(maxUndatedDelay)) &&
+		c.nodeFaults.hasFault(tick.Relay, r.start, r.start, record.WrongClock)
 	switch {
 	case mayFollowCut && !tick.Time.Before(earliestCut):
 		return r.end.Unix()
-	case tick.Tick < r.start.Unix() && !tick.Time.After(r.start.Add(c.maxSourceGap)):
+	case mayPrecedeCut && !tick.Time.After(r.start.Add(c.maxSourceGap)):
 		return r.start.Unix() - 1
 	}
 	return tick.Time.Unix()

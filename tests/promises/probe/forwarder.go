@@ -62,7 +62,8 @@ func (f *Forwarder) runDaemon(ctx context.Context, binsPerRelay int) {
 		if earliest.Sub(writeTime) > lastWriteOffset-firstWriteOffset {
 			continue
 		}
-		entry := record.Tick{Source: f.id, Time: earliest, Interval: interval, Tick: earliest.Add(f.relay.GetClockOffset()).Unix(), IsForwarded: true}
+		entry := record.Tick{Source: f.id, Time: earliest, Interval: interval, IsForwarded: true, IsUndated: true}
+		entry.Tick = earliest.Add(f.relay.GetClockOffset()).Unix()
 		// The daemon goes on if `kalcount send` has exited.
 		_, _ = f.output.Write(generateEvents(f.relay, binsPerRelay, entry, f.writer))
 		interval = time.Second

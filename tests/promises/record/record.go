@@ -66,6 +66,8 @@ type Tick struct {
 	Sum  int64 `json:"sum"`
 	// IsForwarded is set if `kalcount send` gets the events' acknowledgments.
 	IsForwarded bool `json:"is_forwarded,omitempty"`
+	// IsUndated is set if the daemon writes the events to a plain pipe.
+	IsUndated bool `json:"is_undated,omitempty"`
 }
 
 // Acknowledgment is an ack that newly covers the frames of the seconds FirstTick to LastTick. Time is after its receipt.
