@@ -1,0 +1,52 @@
+# Checking event protocol 2
+
+## The problem
+
+The test network and the promise check spoke event protocol 1, and their checkers had rules for its mechanisms: a source's welcome, its
+changes of ID, and the relay's wait for sources. Protocol 2 refuses those sources. The checks had to follow without becoming weaker,
+and without taking their truth from the code that they check.
+
+## Who produces the streams
+
+| Option | For | Against |
+|---|---|---|
+| The Go client everywhere | No second producer | A mistake that the client and the relay share goes unseen, and a client cannot be reverted to a snapshot |
+| An independent producer everywhere | Shows that the specification suffices | Nothing would run thousands of real clients |
+| Both (chosen) | | About 120 more lines of test code |
+
+The promise check and the erasure tests use `tests/harness/producer`, which was written from the specification before the relay
+existed. It needed no change to be accepted. Its state is one value, so a copy of it is a memory snapshot. The test network keeps the
+Go client, and damages its connection.
+
+The test network derives each cut from the clock readings that it gives the client, and from the true time. Taking the round from the
+second that `Send` returns would be wrong after a backward step: the cut has been made, and later events belong to the later round
+whatever their date. Protocol 1 dropped such events, and the oracle excused that. It no longer does.
+
+## What the checker accepts
+
+| Rule | Protocol 1 | Protocol 2 |
+|---|---|---|
+| Events may be missing, within the allowance | If no relay had welcomed the source | Only if it wrote no run file |
+| A wrong clock may move events | Anywhere in the round | Within `max_source_gap` of a boundary |
+| A batch | Any subset, in any rounds, and all of it after status 0 | All in one round, or nothing; nothing after status 1 |
+| A relay's outage across a boundary | Charged for an old source | Never charged |
+| A source that is stopped from the round's end to its deadline | The relay must be included | It may be excluded |
+
+## What the first runs found
+
+The runs had 4 cores. 99 scripted scenarios of relays, sources and clocks had 283 rounds, 732 faults and no wrong total. 24 random ones had 192
+rounds and 2,033 faults.
+
+| Finding | Cause |
+|---|---|
+| A follower that was stopped together with its relay waited a minute, and failed | The relay left at the last heartbeat, before the end of the input. Both sides were fixed. |
+| `status` said "will not count" of rounds that counted | A wrong clock no longer costs a round if it is corrected in time, so that statement must be conditional. |
+| Seed 1021: a pipe's events at 0.3 s counted in the previous round | Its clock had been 1 s behind until 0.15 s. This is the documented 0.5 s of an undated producer, which the checker now accepts only beside a wrong clock. |
+| A relay whose disk is reverted in an outage of the tally is excluded, although its daemon runs on | `received` lets the source erase frames at once. Protocol 1 kept raw events until the keepers had answered. The design had not listed this exclusion. |
+| Every `state/schedule` seemed to hold unmasked counters | Big-endian uptimes before zero padding looked like multiples of 2^20. No bin reaches 2^47, so the search now ignores words above 2^52. |
+| A relay that receives nothing no longer delivers its report | An upload needs a grant. The scenario of a lost confirmation now cuts the link within the upload. |
+
+Two scenarios had pinned the exclusion of a relay whose clock jumps by hours and returns within a round. Such relays are now included and
+exact, and the scenarios require that.
+
+Seed 1013 failed `every-node` on overloaded cores: the nodes' logs show the result within a second, but the reader needed 1 to 4 s for each download.
