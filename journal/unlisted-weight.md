@@ -17,7 +17,8 @@ traffic. With each of the ten largest hosting networks absent in turn, only 6 of
 | The unlisted weight alone | A row that is deleted by hand repeats the fault |
 | Chosen: the unlisted weight, with the rows' total as a check | After either edit the record is void, and outputs speak of the listed relays |
 
-The record is in annotations, because the file is what collectors sign, approve and copy. Only its sums are in the digest and the result, with each
+The record is in the file, because that is what collectors sign, approve and copy. It first stood in comment lines, which Python's `csv.DictReader`
+took for the header, so three programs that read rosters failed. It is now spread over a last column. Only its sums are in the digest and the result, with each
 role by its name. The file also remembers each unlisted relay's roles and weights. Without those, three pruned relays of weight 350 that return at the
 median of 100 would leave 50 outside a roster that lists everyone. `remove` adds to the record like `prune`: a relay that is removed for sending garbage
 still carries traffic, and the interval's lower end covers one that has left.

@@ -37,9 +37,9 @@ func TestRosterEditsKeepCommentsAndExtraColumns(t *testing.T) {
 	requireCommandLine(t, "roster add --roster roster.csv", formatRosterLine(2))
 	requireCommandLine(t, "roster remove --roster roster.csv relay-1", "")
 	requireCommandLine(t, "roster weights --roster roster.csv weights.csv", "")
-	expected := "# kalcount listed: exit_weight=7 guard_weight=7 weight=7\n# kalcount unlisted: weight=0\n" +
-		"# Reviewed in May\nname,public_key,operator,roles,weight,notes,contact\n" +
-		formatRosterLine(0) + ",3,\"a, b\",-1\n" + formatRosterLine(2) + ",4,,\n"
+	expected := "# Reviewed in May\nname,public_key,operator,roles,weight,notes,contact,kalcount_unlisted\n" +
+		formatRosterLine(0) + ",3,\"a, b\",-1,listed: exit_weight=7 guard_weight=7 weight=7\n" +
+		formatRosterLine(2) + ",4,,,unlisted: weight=0\n"
 	if text := configtest.ReadFile(t, "roster.csv"); text != expected {
 		t.Errorf("roster.csv is:\n%s\nexpected:\n%s", text, expected)
 	}

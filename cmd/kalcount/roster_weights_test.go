@@ -85,6 +85,8 @@ func TestImportRecordsTheRelaysWithoutAKey(t *testing.T) {
 	text := configtest.ReadFile(t, "roster.csv")
 	configtest.WriteFile(t, "roster.csv", strings.NewReplacer("operator-1", "alice", "\n", ";;\r\n", ",", ";").Replace(text))
 	requireWeights(t, "40+60 25+75 40+20")
+	configtest.WriteFile(t, "roster.csv", text+formatRosterLine(2)+",5,6\n")
+	requireWeights(t, "45+? 31+? 45+?")
 	withoutLastRow, _, _ := strings.Cut(text, "relay-1")
 	configtest.WriteFile(t, "roster.csv", withoutLastRow)
 	requireWeights(t, "10+? 25+? 10+?")

@@ -39,7 +39,6 @@ func ParseLegacy(name string, data []byte) (*Roster, error) {
 	if !t.readFile(name, data) {
 		return nil, t.errs.join()
 	}
-	t.comments = nil
 	return t.buildRoster()
 }
 

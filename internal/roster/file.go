@@ -38,8 +38,7 @@ func LoadFile(path string) (*File, error) {
 		return nil, err
 	}
 	for line := range bytes.Lines(t.comments) {
-		startsLine := func(prefix string) bool { return bytes.HasPrefix(bytes.TrimSpace(line), []byte(prefix)) }
-		if !slices.ContainsFunc([]string{signaturePrefix, followPrefix, listedPrefix, unlistedPrefix, unlistedRelayPrefix}, startsLine) {
+		if !bytes.HasPrefix(line, []byte(signaturePrefix)) && !bytes.HasPrefix(line, []byte(followPrefix)) {
 			file.comments = append(append(file.comments, bytes.TrimRight(line, "\r\n")...), '\n')
 		}
 	}
@@ -73,7 +72,7 @@ func (f *File) listWeightedRoles() (roles []Role) {
 // WriteCSV writes the comments and the rows. A relay that the file did not list gets empty extra cells.
 func (f *File) WriteCSV(output io.Writer) error {
 	roles := f.listWeightedRoles()
-	header := slices.Clone(columnNames[:weightColumn])
+	header := slices.Clone(columnNames[:unlistedColumn])
 	for _, role := range roles {
 		header = append(header, role.FormatWeightHeading())
 	}
@@ -96,7 +95,12 @@ func (f *File) WriteCSV(output io.Writer) error {
 		}
 		records = append(records, append(record, extraCells...))
 	}
-	if _, err := output.Write(append(f.Roster.formatUnlisted(), f.comments...)); err != nil {
+	if cells := f.Roster.formatUnlisted(); cells != nil {
+		for index, cell := range append([]string{columnNames[unlistedColumn]}, cells...) {
+			records[index] = append(records[index], cell)
+		}
+	}
+	if _, err := output.Write(f.comments); err != nil {
 		return err
 	}
 	return csv.NewWriter(output).WriteAll(records)

@@ -14,6 +14,7 @@ const (
 	publicKeyColumn
 	operatorColumn
 	rolesColumn
+	unlistedColumn
 	// weightColumn is the first of the columns of weightedRoles.
 	weightColumn
 
@@ -24,7 +25,7 @@ const (
 var columnNames, weightColumns = listColumns()
 
 func listColumns() (names []string, weightIndexes []int) {
-	names = []string{"name", "public_key", "operator", "roles"}
+	names = []string{"name", "public_key", "operator", "roles", "kalcount_unlisted"}
 	for _, role := range weightedRoles {
 		weightIndexes = append(weightIndexes, len(names))
 		names = append(names, role.FormatWeightHeading())
@@ -44,7 +45,8 @@ type layout struct {
 }
 
 func newRosterLayout(headings Headings) layout {
-	return layout{[]int{nameColumn, publicKeyColumn, operatorColumn, rolesColumn}, weightColumns, headings}
+	optional := append([]int{unlistedColumn}, weightColumns...)
+	return layout{[]int{nameColumn, publicKeyColumn, operatorColumn, rolesColumn}, optional, headings}
 }
 
 func normalizeHeading(cell string) string {

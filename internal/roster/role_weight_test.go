@@ -85,11 +85,10 @@ func TestDamagedRecordIsRefused(t *testing.T) {
 	original := parseWeightedFile(t, "weight", "10", "30")
 	original.UnlistedWeights = RoleWeights{{0, 77}}
 	for replacement, expected := range map[string]string{
-		"weight=-1":               `r.csv:2: field "weight=-1" is invalid`,
-		"weight=1\rname":          "lines end in CR",
+		"weight=-1":               `r.csv:3: field "weight=-1" is invalid`,
 		"wieght=1":                `field "wieght=1" is invalid`,
 		"weight=1000000000000000": "total weight exceeds the limit",
-		"weight=1\n" + unlistedPrefix + "exit_weight=1": "r.csv:3: second line",
+		"weight=1|" + unlistedPrefix + "exit_weight=1": "r.csv:3: second entry",
 	} {
 		_, err := Parse("r.csv", bytes.Replace(writeText(t, original), []byte("weight=77"), []byte(replacement), 1))
 		assert.ExpectError(t, err, expected)

@@ -57,8 +57,9 @@ type table struct {
 	comments        []byte
 	keepsExtraCells bool
 	weightParser
-	rows []row
-	errs errorList
+	rows            []row
+	unlistedEntries []unlistedEntry
+	errs            errorList
 	// recordCount includes malformed rows, and blankCount counts rows without text.
 	recordCount, blankCount int
 }
@@ -103,9 +104,7 @@ func cutComments(text []byte) (comments, rest []byte) {
 	length, offset := 0, 0
 	for line := range bytes.Lines(text) {
 		offset += len(line)
-		if line = bytes.TrimSpace(line); bytes.HasPrefix(line, []byte(annotationPrefix)) && bytes.Contains(line, []byte("\r")) {
-			break // The header's parser names these line ends.
-		} else if string(line) == "#" || bytes.HasPrefix(line, []byte("# ")) {
+		if line = bytes.TrimSpace(line); string(line) == "#" || bytes.HasPrefix(line, []byte("# ")) {
 			length = offset
 		} else if len(line) > 0 || offset-length > maxRowBytes {
 			break
@@ -198,7 +197,8 @@ func (t *table) addRecord(record []string, line int, syntaxErr error) (err error
 		return fmt.Errorf("file lists more than the limit of %d relays", MaxRelayCount)
 	case syntaxErr != nil:
 		t.errs.add(malformedRows, line, syntaxErr)
-	case len(record) < len(t.columns):
+	// A row that was appended by hand may omit the last cell, if that is for the unlisted relays.
+	case len(record) < len(t.columns) && !slices.Equal(t.columns[len(record):], []int{unlistedColumn}):
 		t.errs.add(malformedRows, line, fmt.Errorf("row has %d cells, but the header has %d", len(record), len(t.columns)))
 	// An unquoted delimiter shifts the cells after it, which an ignored column would hide.
 	case len(record) > len(t.header) && slices.Contains(t.columns, ignoredColumn):
@@ -282,6 +282,12 @@ func (t *table) parseCell(column int, cell string, target *row) (kind errorKind,
 		}
 		kind = invalidRoles
 		target.relay.Roles, err = parseRoles(cell)
+	case unlistedColumn:
+		for text := range strings.SplitSeq(cell, entrySeparator) {
+			if hasText(text) {
+				t.unlistedEntries = append(t.unlistedEntries, unlistedEntry{strings.TrimSpace(text), target.line})
+			}
+		}
 	case weightColumn:
 		kind = invalidWeights
 		target.weight, err = t.parseWeight(cell)

@@ -11,13 +11,16 @@ import (
 	"github.com/kalvane/kalcount/internal/identity"
 )
 
-// A file states what is outside its roster in annotations of the form "key=value key=value". Values are escaped as in a
-// URL, so they have no delimiter or quote that a spreadsheet would rewrite.
+// A file states what is outside its roster in the last column, so that it stays a plain table for other programs. A cell has
+// entries of the form "kind: key=value key=value", which do not concern its row. Values are escaped as in a URL.
 const (
-	unlistedPrefix      = annotationPrefix + "unlisted: "
-	unlistedRelayPrefix = annotationPrefix + "unlisted relay: "
+	unlistedPrefix      = "unlisted: "
+	unlistedRelayPrefix = "relay: "
 	// listedPrefix precedes the weights that the rows had when the unlisted weights were written.
-	listedPrefix = annotationPrefix + "listed: "
+	listedPrefix   = "listed: "
+	entrySeparator = "|"
+	// maxEntriesPerCell keeps a cell within the 32,767 characters of a spreadsheet, at ordinary lengths of names.
+	maxEntriesPerCell = 150
 )
 
 func (r *Roster) sumListedWeights() RoleWeights {
@@ -27,48 +30,65 @@ func (r *Roster) sumListedWeights() RoleWeights {
 	})
 }
 
-// formatUnlisted returns the annotations for UnlistedWeights and UnlistedRelays.
-func (r *Roster) formatUnlisted() (text []byte) {
-	appendLine := func(prefix string, fields url.Values, weights RoleWeights) {
+// formatUnlisted returns the cells that hold UnlistedWeights and UnlistedRelays, one per row, or nil if there are none.
+// It omits the oldest of UnlistedRelays if they do not fit.
+func (r *Roster) formatUnlisted() []string {
+	if len(r.Relays) == 0 || len(r.UnlistedWeights)+len(r.UnlistedRelays) == 0 {
+		return nil
+	}
+	cells := make([]string, len(r.Relays))
+	entryCount := 0
+	appendEntry := func(prefix string, fields url.Values, weights RoleWeights) {
 		for _, element := range weights {
 			fields.Set(element.Role.FormatWeightHeading(), strconv.FormatUint(element.Weight, 10))
 		}
-		text = fmt.Appendln(text, prefix+strings.ReplaceAll(fields.Encode(), "&", " "))
+		cell := &cells[entryCount%len(cells)]
+		*cell = strings.TrimPrefix(*cell+entrySeparator+prefix+strings.ReplaceAll(fields.Encode(), "&", " "), entrySeparator)
+		entryCount++
 	}
 	if r.UnlistedWeights != nil {
-		appendLine(listedPrefix, url.Values{}, r.sumListedWeights())
-		appendLine(unlistedPrefix, url.Values{}, r.UnlistedWeights)
+		appendEntry(listedPrefix, url.Values{}, r.sumListedWeights())
+		appendEntry(unlistedPrefix, url.Values{}, r.UnlistedWeights)
 	}
-	for _, relay := range r.UnlistedRelays {
+	for _, relay := range r.UnlistedRelays[max(len(r.UnlistedRelays)-maxEntriesPerCell*len(cells), 0):] {
 		fields := url.Values{"name": {relay.Name}, "roles": {relay.Roles.String()}}
 		if relay.PublicKey != (identity.PublicKey{}) {
 			fields.Set("public_key", relay.PublicKey.String())
 		}
-		appendLine(unlistedRelayPrefix, fields, append(RoleWeights{{0, relay.Weight}}, relay.RoleWeights...))
+		appendEntry(unlistedRelayPrefix, fields, append(RoleWeights{{0, relay.Weight}}, relay.RoleWeights...))
 	}
-	return text
+	return cells
 }
 
-// parseUnlisted sets the UnlistedWeights and UnlistedRelays of r from the table's comments. If an editor has changed the
+// unlistedEntry is an entry of the column, with the line of its row.
+type unlistedEntry struct {
+	text string
+	line int
+}
+
+// parseUnlisted sets the UnlistedWeights and UnlistedRelays of r from the table's rows. If an editor has changed the
 // weight of the rows, nothing tells whether that weight has left the network, so the unlisted weight is unknown.
 func (t *table) parseUnlisted(r *Roster) {
 	weightsByPrefix := map[string]RoleWeights{}
-	for index, line := range strings.Split(string(t.comments), "\n") {
-		label, text, _ := strings.Cut(strings.Trim(line, ",; \t\r"), ": ")
+	for _, entry := range t.unlistedEntries {
+		label, text, _ := strings.Cut(entry.text, ": ")
 		prefix := label + ": "
-		if !slices.Contains([]string{listedPrefix, unlistedPrefix, unlistedRelayPrefix}, prefix) {
-			continue
-		}
-		relay, weights, err := parseAnnotationFields(text)
+		relay, weightsByRole, err := parseEntryFields(text)
+		weights := collectWeights(func(role Role) uint64 { return weightsByRole[role] })
 		switch {
 		case err != nil:
-			t.errs.add(malformedRows, index+1, fmt.Errorf("%w: delete the line, and run kalcount roster weights", err))
 		case prefix == unlistedRelayPrefix:
 			r.UnlistedRelays = append(r.UnlistedRelays, relay)
-		case weightsByPrefix[prefix] != nil:
-			t.errs.add(malformedRows, index+1, fmt.Errorf("second line that starts with %q", label))
+		case prefix != listedPrefix && prefix != unlistedPrefix:
+			err = fmt.Errorf("unknown entry %.40q", label)
+		case weightsByPrefix[prefix] != nil && !slices.Equal(weightsByPrefix[prefix], weights):
+			err = fmt.Errorf("second entry %q", label)
 		default:
-			weightsByPrefix[prefix] = collectWeights(func(role Role) uint64 { return weights[role] })
+			weightsByPrefix[prefix] = weights
+		}
+		if err != nil {
+			t.errs.add(malformedRows, entry.line,
+				fmt.Errorf("%w: delete the column %s, and run kalcount roster weights", err, columnNames[unlistedColumn]))
 		}
 	}
 	if weightsByPrefix[listedPrefix] != nil && slices.Equal(weightsByPrefix[listedPrefix], r.sumListedWeights()) {
@@ -76,8 +96,8 @@ func (t *table) parseUnlisted(r *Roster) {
 	}
 }
 
-// parseAnnotationFields returns the weights that text states, and the relay that has them and its other fields.
-func parseAnnotationFields(text string) (relay Relay, weights map[Role]uint64, err error) {
+// parseEntryFields returns the weights that text states, and the relay that has them and its other fields.
+func parseEntryFields(text string) (relay Relay, weights map[Role]uint64, err error) {
 	weights = map[Role]uint64{}
 	for field := range strings.FieldsSeq(text) {
 		key, escaped, _ := strings.Cut(field, "=")
