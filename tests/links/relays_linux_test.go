@@ -128,8 +128,8 @@ func (r *relayRuntime) Wake() {
 }
 
 func (r *relayRuntime) Call(peer network.Collector, request protocol.Message, timeout time.Duration, done func(protocol.Message, error)) {
-	if upload, isUpload := request.(*protocol.UploadRequest); isUpload && upload.Class.IsReport && upload.Class.Round != r.traffic.round {
-		go done(protocol.Refuse(protocol.Rejected, "only a compressed schedule has a second burst this soon"), nil)
+	if reading, precedesSeal := request.(*protocol.TimeRequest); precedesSeal && reading.Sequence.Round > r.traffic.round {
+		go done(protocol.Refuse(protocol.Rejected, "only a compressed schedule ends the next round this soon"), nil)
 		return
 	}
 	r.traffic.recordRequest(r.index, peer.Address, request)
