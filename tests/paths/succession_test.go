@@ -2,6 +2,7 @@ package paths_test
 
 import (
 	"regexp"
+	"slices"
 	"testing"
 	"time"
 
@@ -14,7 +15,10 @@ var successorStart = regexp.MustCompile(`starts at (\S+Z)`)
 // proposeSuccessor writes next.toml, and returns the start of its last generation.
 func (d *deployment) proposeSuccessor(flags ...string) time.Time {
 	d.t.Helper()
-	output := d.runAt(d.keepers[0], append([]string{"network", "propose", "--output", "next.toml", "--rounds-ahead", "3"}, flags...)...)
+	if !slices.Contains(flags, "--rounds-ahead") {
+		flags = append(flags, "--rounds-ahead", "3")
+	}
+	output := d.runAt(d.keepers[0], append([]string{"network", "propose", "--output", "next.toml"}, flags...)...)
 	match := successorStart.FindStringSubmatch(output)
 	if match == nil {
 		d.t.Fatalf("expected the successor's start in:\n%s", output)
