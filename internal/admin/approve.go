@@ -17,6 +17,7 @@ import (
 	"github.com/kalvane/kalcount/internal/privacy"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/roster"
+	"github.com/kalvane/kalcount/internal/storage"
 	"github.com/kalvane/kalcount/internal/textfile"
 )
 
@@ -89,7 +90,7 @@ func Approve(ctx context.Context, output io.Writer, cfg *config.Config, path str
 // ignore an invalid one.
 func updateConfiguredFile(directory installed.Directory, kind approval.Kind, text []byte) error {
 	if path := directory.GetConfiguredPath(kind); isMissing(path) {
-		if err := config.ReplaceFiles(config.File{Path: path, Data: text, IsInstalled: true}); err != nil {
+		if err := storage.ReplaceFiles(storage.File{Path: path, Data: text, IsInstalled: true}); err != nil {
 			return err
 		}
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/roster"
+	"github.com/kalvane/kalcount/internal/storage"
 	"github.com/kalvane/kalcount/internal/textfile"
 )
 
@@ -61,7 +62,7 @@ func CreateRelays(options RelayOptions) (lines []byte, err error) {
 		return createRelayDirectories(options, directory, chain)
 	}
 	// Another command must not keep a directory that this one removes after an error.
-	err = config.WithDirectoryLock(filepath.Dir(directory), func() error {
+	err = storage.WithDirectoryLock(filepath.Dir(directory), func() error {
 		lines, err = createRelayDirectories(options, directory, chain)
 		return err
 	})
@@ -175,7 +176,7 @@ func CreateCollector(options CollectorOptions) (entry []byte, err error) {
 // createNode creates a node's directory in the default layout, and returns and stores the text that announces
 // its public key. chain is nil if the network file comes later.
 func createNode(directory string, cfg config.Config, chain network.Chain, announcementName string, announce func(identity.PublicKey) ([]byte, error)) (announcement []byte, err error) {
-	err = config.CreateDirectory(directory, func(directory string) error {
+	err = storage.CreateDirectory(directory, func(directory string) error {
 		path := filepath.Join(directory, config.FileName)
 		if err := cfg.Write(path); err != nil {
 			return err
@@ -202,7 +203,7 @@ func createNode(directory string, cfg config.Config, chain network.Chain, announ
 				return err
 			}
 		}
-		return config.CreateFile(filepath.Join(directory, announcementName), announcement, 0o644)
+		return storage.CreateFile(filepath.Join(directory, announcementName), announcement, 0o644)
 	})
 	return announcement, err
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/status"
+	"github.com/kalvane/kalcount/internal/storage"
 	"github.com/kalvane/kalcount/internal/succession"
 	"github.com/kalvane/kalcount/internal/textfile"
 )
@@ -29,7 +30,7 @@ func EndorseSuccessor(ctx context.Context, output io.Writer, cfg *config.Config,
 	if err != nil {
 		return err
 	}
-	if err := config.CheckReplaceable(config.File{Path: path, Data: text}); err != nil {
+	if err := storage.CheckReplaceable(storage.File{Path: path, Data: text}); err != nil {
 		return err
 	}
 	return runCommand(ctx, output, cfg, func(n *control.Node) error {

@@ -114,7 +114,7 @@ func TestKilledCommandLeavesWholeOutputOrNone(t *testing.T) {
 
 func TestFileGetsItsNameOnlyWhenComplete(t *testing.T) {
 	path := t.TempDir() + "/output"
-	err := config.CreateFileWith(path, 0o600, func(io.Writer) error {
+	err := storage.CreateFileWith(path, 0o600, func(io.Writer) error {
 		if !isMissing(path) {
 			t.Error("the file exists before its content")
 		}

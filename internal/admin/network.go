@@ -10,6 +10,7 @@ import (
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/control"
 	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/storage"
 	"github.com/kalvane/kalcount/internal/succession"
 	"github.com/kalvane/kalcount/internal/textfile"
 )
@@ -43,7 +44,7 @@ func createNetworkFile(path string, chain network.Chain) error {
 	if err != nil {
 		return err
 	}
-	return config.CreateFile(path, text, 0o644)
+	return storage.CreateFile(path, text, 0o644)
 }
 
 // addEntries lets each entry replace the tally, or the keeper of the same name if there is one. A name that is

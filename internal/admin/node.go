@@ -15,6 +15,7 @@ import (
 	"github.com/kalvane/kalcount/internal/installed"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/storage"
 )
 
 // NodeOptions describes a further node of a collector.
@@ -77,7 +78,7 @@ func createSibling(output io.Writer, cfg *config.Config, change control.NodeChan
 		return err
 	}
 	// A command that is interrupted after the membership is in force can be repeated, and then keeps the slot.
-	err = config.CreateDirectory(options.Directory, func(stagingPath string) error {
+	err = storage.CreateDirectory(options.Directory, func(stagingPath string) error {
 		template := *cfg
 		template.NodeIndex = change.Slot
 		options.apply(&template, addresses[change.Slot])

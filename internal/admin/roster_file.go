@@ -15,6 +15,7 @@ import (
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/roster"
+	"github.com/kalvane/kalcount/internal/storage"
 )
 
 func encodeRoster(r *roster.Roster) ([]byte, error) { return encodeRosterFile(&roster.File{Roster: r}) }
@@ -105,7 +106,7 @@ func WriteRoster(path string, r *roster.Roster, inputPaths ...string) error {
 func replaceRosterFile(path string, text []byte, inputPaths ...string) error {
 	existing, err := os.Stat(path)
 	if err != nil || existing.Size() == 0 {
-		return config.ReplaceFile(path, text)
+		return storage.ReplaceFile(path, text)
 	}
 	for _, inputPath := range inputPaths {
 		if input, err := os.Stat(inputPath); err == nil && os.SameFile(existing, input) {
@@ -116,7 +117,7 @@ func replaceRosterFile(path string, text []byte, inputPaths ...string) error {
 		// The cause is omitted because it quotes the file, which may be a key.
 		return fmt.Errorf("--output %s exists and is not a valid roster: name another file, or delete it", path)
 	}
-	return config.ReplaceFile(path, text)
+	return storage.ReplaceFile(path, text)
 }
 
 // SignRoster writes the roster at path to outputPath, signed by the key at keyPath. networkPath may be empty.

@@ -56,7 +56,7 @@ func Create(cfg *config.Config, archivePath string) error {
 	// The node stores a result before it counts it, so the archive must have at least as many.
 	publishedCount, statusErr := fetchPublishedCount(cfg)
 	var saved savedRecord
-	err := config.CreateFileWith(archivePath, 0o600, func(file io.Writer) (err error) {
+	err := storage.CreateFileWith(archivePath, 0o600, func(file io.Writer) (err error) {
 		compressor := gzip.NewWriter(file)
 		writer := archiveWriter{tar.NewWriter(compressor)}
 		saved, err = writer.addNode(cfg)

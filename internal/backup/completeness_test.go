@@ -119,9 +119,9 @@ func TestRestoreKeepsAMeasurementThatNeedsACorrection(t *testing.T) {
 
 func TestRelayBackupHoldsTheLearnedNetwork(t *testing.T) {
 	cfg := configtest.NewNode(t, config.Relay, 100)
-	assert.RequireNoError(t, errors.Join(cfg.WriteLearnedNetwork(protocol.NetworkUpdate{Successors: configtest.NewChain()}), config.ReplaceFile(cfg.GetSourceCountPath(), []byte("2\n"))))
+	assert.RequireNoError(t, errors.Join(installed.Open(cfg).WriteLearnedNetwork(protocol.NetworkUpdate{Successors: configtest.NewChain()}), storage.ReplaceFile(cfg.GetSourceCountPath(), []byte("2\n"))))
 	restored := backUpAndRestore(t, cfg)
-	update, updateErr := restored.ReadLearnedNetwork()
+	update, updateErr := installed.Open(restored).ReadLearnedNetwork()
 	sourceCount, err := restored.ReadSourceCount()
 	if err := errors.Join(updateErr, err); err != nil || len(update.Successors) != 1 || sourceCount != 2 {
 		t.Errorf("restored %d successors and %d sources (error %v), expected 1 and 2", len(update.Successors), sourceCount, err)

@@ -24,7 +24,7 @@ type member struct {
 type visitor func(member) error
 
 // relayFileNames lists the optional files that a relay writes beside its configuration.
-var relayFileNames = []string{"source-count", config.LearnedNetworkFileName}
+var relayFileNames = []string{"source-count", installed.LearnedNetworkFileName}
 
 // CopyInstalledFiles writes cfg, its identity key and its installed files to an empty directory, without any state, and
 // returns the configuration there. The caller holds the lock.

@@ -34,7 +34,7 @@ func Restore(archivePath, directory string) (*config.Config, error) {
 		return nil, err
 	}
 	defer file.Close()
-	err = config.CreateDirectory(directory, func(partial string) error {
+	err = storage.CreateDirectory(directory, func(partial string) error {
 		if err := extractArchive(file, partial); err != nil {
 			return fmt.Errorf("%s: %w", archivePath, err)
 		}
@@ -131,7 +131,7 @@ func writeMember(directory string, m member) error {
 		return err
 	}
 	// Releases up to v0.2.0 gave every member the time 0.
-	if err := config.CreateFile(target, m.data, fileMode); err != nil || m.modifiedAt.Unix() <= 0 {
+	if err := storage.CreateFile(target, m.data, fileMode); err != nil || m.modifiedAt.Unix() <= 0 {
 		return err
 	}
 	return os.Chtimes(target, m.modifiedAt, m.modifiedAt)

@@ -15,6 +15,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"github.com/kalvane/kalcount/internal/storage"
 	"github.com/kalvane/kalcount/internal/textfile"
 )
 
@@ -231,7 +232,7 @@ func (c *Config) Write(path string) error {
 	if _, err := Parse(path, text); err != nil {
 		return err
 	}
-	return ReplaceFile(path, text)
+	return storage.ReplaceFile(path, text)
 }
 
 // RequireRole returns an error unless the node has one of roles.

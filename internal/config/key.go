@@ -9,6 +9,7 @@ import (
 	"os"
 
 	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/storage"
 	"github.com/kalvane/kalcount/internal/textfile"
 )
 
@@ -31,7 +32,7 @@ func WriteKey(path string, key identity.PrivateKey) error {
 	if err != nil {
 		return err
 	}
-	return CreateFile(path, pem.EncodeToMemory(&pem.Block{Type: keyBlockType, Bytes: encoded}), 0o600)
+	return storage.CreateFile(path, pem.EncodeToMemory(&pem.Block{Type: keyBlockType, Bytes: encoded}), 0o600)
 }
 
 // LoadKey reads an identity key file. It refuses a file that every user can access.

@@ -3,6 +3,8 @@ package config
 import (
 	"fmt"
 	"path/filepath"
+
+	"github.com/kalvane/kalcount/internal/storage"
 )
 
 // checkLayout keeps apart the directories that have different lifetimes: the state directory is copied and may
@@ -25,17 +27,6 @@ func (c *Config) checkLayout() (key string, err error) {
 
 // IsInside reports whether the absolute path is directory or lies below it, after following symbolic links.
 func IsInside(path, directory string) bool {
-	relativePath, err := filepath.Rel(resolveLinks(directory), resolveLinks(path))
+	relativePath, err := filepath.Rel(storage.ResolveLinks(directory), storage.ResolveLinks(path))
 	return err == nil && filepath.IsLocal(relativePath)
-}
-
-// resolveLinks follows the symbolic links in the longest prefix of path that exists.
-func resolveLinks(path string) string {
-	if resolved, err := filepath.EvalSymlinks(path); err == nil {
-		return resolved
-	}
-	if parent := filepath.Dir(path); parent != path {
-		return filepath.Join(resolveLinks(parent), filepath.Base(path))
-	}
-	return path
 }

@@ -18,6 +18,7 @@ import (
 
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/storage"
 	"github.com/kalvane/kalcount/internal/textfile"
 )
 
@@ -226,7 +227,7 @@ func WriteNetwork(path string, chain network.Chain) error {
 	if err != nil {
 		return err
 	}
-	return ReplaceFile(path, text)
+	return storage.ReplaceFile(path, text)
 }
 
 // EncodeNetwork returns the text of a network file that LoadNetwork reads as chain.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
@@ -20,12 +21,7 @@ type SystemRuntime struct {
 func (SystemRuntime) Now() time.Time { return time.Now() }
 
 // Sleep implements Runtime.
-func (r SystemRuntime) Sleep(duration time.Duration) {
-	select {
-	case <-r.Context.Done():
-	case <-time.After(duration):
-	}
-}
+func (r SystemRuntime) Sleep(duration time.Duration) { node.WaitForDelay(r.Context, duration) }
 
 // CallAll implements Runtime.
 func (r SystemRuntime) CallAll(endpoints []network.Collector, request protocol.Message, timeout time.Duration) []Reply {

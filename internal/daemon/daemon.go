@@ -16,6 +16,7 @@ import (
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/control"
 	"github.com/kalvane/kalcount/internal/keeper"
+	"github.com/kalvane/kalcount/internal/keyexpiry"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/status"
@@ -60,6 +61,7 @@ type daemon struct {
 	recordingProblem atomic.Pointer[node.Problem]
 	// roundKeys is nil unless the node is a keeper.
 	roundKeys *worker.RoundKeys
+	keyEraser keyexpiry.Eraser
 
 	corruptLogCount atomic.Int64
 
@@ -84,13 +86,14 @@ func Run(ctx context.Context, cfg *config.Config, options Options) (err error) {
 	d.cancel = cancel
 	hasStarted, stopStartWatch := false, func() {}
 	if cfg.Role == config.Keeper {
-		stopStartWatch = d.watchStart(ctx)
+		d.keyEraser = keyexpiry.Eraser{Config: cfg, Logger: d.logger, Dial: options.Dial}
+		stopStartWatch = d.keyEraser.WatchStart(ctx)
 	}
 	defer func() {
 		stopStartWatch()
 		hasFailedToStart := err != nil && !hasStarted
 		if err = errors.Join(err, d.stop()); hasFailedToStart && cfg.Role == config.Keeper {
-			err = errors.Join(err, d.eraseKeysAfterFailedStart(ctx, err))
+			err = errors.Join(err, d.keyEraser.EraseKeysAfterFailedStart(ctx, err))
 		}
 	}()
 
@@ -115,7 +118,7 @@ func Run(ctx context.Context, cfg *config.Config, options Options) (err error) {
 	hasStarted = true
 	stopStartWatch()
 	if keeperMachine, isKeeper := machine.(*keeper.Keeper); isKeeper {
-		go d.clearEscrowMarks(nodeContext, keeperMachine)
+		go d.keyEraser.ClearEscrowMarks(nodeContext, keeperMachine)
 	}
 	d.logger.Info("started", "role", cfg.Role, "public_key", d.environment.Key.Public(), "version", status.GetVersion())
 

@@ -19,6 +19,7 @@ import (
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/roster"
 	"github.com/kalvane/kalcount/internal/status"
+	"github.com/kalvane/kalcount/internal/storage"
 )
 
 func waitForLatestRoster(t *testing.T, cfg *config.Config, relayCount int) {
@@ -45,7 +46,7 @@ func TestNodesShareFollowedRostersAndTheirBaseline(t *testing.T) {
 	server := httptest.NewServer(http.FileServer(http.Dir(firstSource)))
 	t.Cleanup(server.Close)
 	publish := func(directory, text string) {
-		assert.RequireNoError(t, config.ReplaceFile(directory+"/signed.csv", []byte(text)))
+		assert.RequireNoError(t, storage.ReplaceFile(directory+"/signed.csv", []byte(text)))
 	}
 	first, secondDirectory := configtest.NewNode(t, config.Keeper, 1), t.TempDir()+"/second"
 	assert.RequireNoError(t, admin.AddNode(t.Context(), io.Discard, first, admin.NodeOptions{Directory: secondDirectory, Address: secondAddress, Listeners: anyPortListeners}))

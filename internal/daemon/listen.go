@@ -8,16 +8,11 @@ import (
 	"net"
 	"net/http"
 	"time"
+
+	"github.com/kalvane/kalcount/internal/httpserver"
 )
 
-const (
-	acceptRetryDelay   = 100 * time.Millisecond
-	maxHTTPHeaderBytes = 16 << 10
-	httpReadTimeout    = 10 * time.Second
-	httpIdleTimeout    = 30 * time.Second
-	// httpWriteTimeout lets a slow reader download the result of a large network.
-	httpWriteTimeout = 5 * time.Minute
-)
+const acceptRetryDelay = 100 * time.Millisecond
 
 // serveConnections calls serve on a new goroutine for each connection, until the node stops.
 func (d *daemon) serveConnections(listener net.Listener, serve func(net.Conn)) {
@@ -50,18 +45,9 @@ func (d *daemon) listenTCP(ctx context.Context, listen listenFunc, configKey, ad
 	return listener, nil
 }
 
-func newHTTPServer(maxConnections int, handler http.Handler) *http.Server {
-	return &http.Server{
-		Handler:     handler,
-		ReadTimeout: httpReadTimeout, WriteTimeout: httpWriteTimeout, IdleTimeout: httpIdleTimeout,
-		MaxHeaderBytes: maxHTTPHeaderBytes,
-		ConnState:      newConnectionLimiter(maxConnections).trackState,
-	}
-}
-
 // serveHTTP serves handler until the node stops.
 func (d *daemon) serveHTTP(configKey string, listener net.Listener, maxConnections int, handler http.Handler) {
-	server := newHTTPServer(maxConnections, handler)
+	server := httpserver.New(maxConnections, handler)
 	server.ErrorLog = slog.NewLogLogger(d.logger.Handler(), slog.LevelWarn)
 	d.startService(configKey, func() error { return server.Serve(listener) }, server.Close)
 }

@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/installed"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/relay"
 	"github.com/kalvane/kalcount/internal/status"
@@ -51,7 +52,8 @@ func (d *daemon) startRelay(ctx context.Context) (node.Machine, error) {
 	}
 	d.environment.RawClock = openRawClock(d.logger)
 	machine := relay.New(d.environment, relay.Options{
-		Masker: masker, NetworkBackup: d.config, LockID: identifyLock(d.config.StateDirectory, d.environment.RawClock.BootID),
+		Masker: masker, NetworkBackup: installed.Open(d.config),
+		LockID:      identifyLock(d.config.StateDirectory, d.environment.RawClock.BootID),
 		Declaration: declaration, ReloadDeclaration: func() (relay.Declaration, error) { return sources.reload(d.config) },
 	})
 	d.services.Go(func() { sources.keepRunFiles(ctx) })

@@ -27,7 +27,7 @@ func (d *daemon) newReplicator(ctx context.Context, machine collector) *control.
 func (d *daemon) startReplication(ctx context.Context) {
 	repeatPoll := func(poll func()) {
 		d.services.Go(func() {
-			for waitForDelay(ctx, control.PollInterval) {
+			for node.WaitForDelay(ctx, control.PollInterval) {
 				poll()
 			}
 		})
@@ -35,7 +35,7 @@ func (d *daemon) startReplication(ctx context.Context) {
 	d.services.Go(func() {
 		// The polls repeat and report any other failure.
 		for errors.Is(d.replicator.CopyFromSiblings(), storage.ErrLocked) {
-			if !waitForDelay(ctx, collectorPollInterval) {
+			if !node.WaitForDelay(ctx, collectorPollInterval) {
 				return
 			}
 		}
@@ -48,7 +48,7 @@ func (d *daemon) startReplication(ctx context.Context) {
 	repeatPoll(func() {
 		if err := d.replicator.PollSuccessors(); err != nil && !errors.Is(err, storage.ErrLocked) {
 			d.logger.Error("cannot install a committed successor: let the node write to its network file", "error", err)
-			waitForDelay(ctx, d.replicator.Ledger.GetTiming().SyncTimeout)
+			node.WaitForDelay(ctx, d.replicator.Ledger.GetTiming().SyncTimeout)
 		}
 	})
 }

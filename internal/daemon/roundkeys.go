@@ -24,7 +24,7 @@ const keyDirectoryPollInterval = 200 * time.Millisecond
 func (d *daemon) openRoundKeys(ctx context.Context) (*worker.RoundKeys, error) {
 	action := fmt.Sprintf("Mount their volume. If they are lost for good, delete %s: the keeper then starts without them.", filepath.Join(d.config.StateDirectory, worker.LocationFileName))
 	open := func() (*worker.RoundKeys, error) {
-		if err := migrate.CheckRoundKeys(d.environment, d.listKeyDirectories()); err != nil {
+		if err := migrate.CheckRoundKeys(d.environment, d.keyEraser.ListKeyDirectories()); err != nil {
 			action = fmt.Sprintf("Mount their volume, or restart with the previous round_key_directory and change it afterwards. If they are lost for good, delete %s: the keeper then starts without them.",
 				filepath.Join(d.config.StateDirectory, migrate.LegacyPartDirectory))
 			return nil, err

@@ -17,6 +17,7 @@ import (
 	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/privacy"
 	"github.com/kalvane/kalcount/internal/roster"
+	"github.com/kalvane/kalcount/internal/storage"
 )
 
 // waitingPrefix starts the name of the file, in the approved directory, of a signed roster that waits for a person. The
@@ -122,7 +123,7 @@ func recordEarlySighting(cfg *config.Config, signedAt time.Time) error {
 		return err
 	}
 	text := fmt.Appendln(nil, signedAt.UnixNano(), rosters.Log.FindLatest().Sequence)
-	return config.ReplaceFiles(config.File{Path: filepath.Join(cfg.ApprovedDirectory, earlySightingName), Data: text, IsInstalled: true})
+	return storage.ReplaceFiles(storage.File{Path: filepath.Join(cfg.ApprovedDirectory, earlySightingName), Data: text, IsInstalled: true})
 }
 
 // loadEarlySighting returns the date of that roster in Unix nanoseconds and the sequence of that approval, or zeros.
@@ -135,7 +136,7 @@ func loadEarlySighting(cfg *config.Config) (signedAt int64, sequence uint64) {
 // storeWaitingRoster returns a *WaitingError once it has stored text.
 func storeWaitingRoster(cfg *config.Config, signed *roster.Roster, text []byte, reason string) error {
 	path := filepath.Join(cfg.ApprovedDirectory, fmt.Sprintf("%s%.32s.csv", waitingPrefix, signed.ComputeDigest()))
-	if err := errors.Join(config.ReplaceFile(path, text), removeWaitingRosters(cfg, path)); err != nil {
+	if err := errors.Join(storage.ReplaceFile(path, text), removeWaitingRosters(cfg, path)); err != nil {
 		return err
 	}
 	return &WaitingError{path, fmt.Sprintf("the signed roster %.12s waits for a person, because %s", signed.ComputeDigest(), reason)}

@@ -14,9 +14,9 @@ import (
 
 	"github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/codec"
-	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/control"
 	"github.com/kalvane/kalcount/internal/roster"
+	"github.com/kalvane/kalcount/internal/storage"
 	"github.com/kalvane/kalcount/internal/textfile"
 	"golang.org/x/sys/unix"
 )
@@ -54,15 +54,15 @@ func (d Directory) LoadApprovals(kind approval.Kind) (approvals control.Approval
 
 // SaveApprovals implements control.Files.
 func (d Directory) SaveApprovals(kind approval.Kind, approvals control.Approvals, texts map[codec.Digest][]byte) error {
-	var files []config.File
+	var files []storage.File
 	var neededPaths []string
 	for _, digest := range approvals.ListNeededTexts() {
 		neededPaths = append(neededPaths, d.GetTextPath(kind, digest))
 		if text := texts[digest]; text != nil {
-			files = append(files, config.File{Path: d.GetTextPath(kind, digest), Data: text, IsInstalled: true})
+			files = append(files, storage.File{Path: d.GetTextPath(kind, digest), Data: text, IsInstalled: true})
 		}
 	}
-	if err := config.ReplaceFiles(append(files, formatRecord(d.GetRecordPath(kind), approvals))...); err != nil {
+	if err := storage.ReplaceFiles(append(files, formatRecord(d.GetRecordPath(kind), approvals))...); err != nil {
 		return err
 	}
 	for _, path := range d.listTextPaths(kind) {

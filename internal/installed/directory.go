@@ -41,13 +41,13 @@ func OpenNonblocking(cfg *config.Config) Directory {
 // WithLock implements control.Files. After a command's success the files are durable, also those that change has found in
 // place: an interrupted command may have renamed one without a sync.
 func (d Directory) WithLock(change func() error) error {
-	if err := config.CreateReadableDirectory(d.getLockPath()); err != nil {
+	if err := storage.CreateReadableDirectory(d.getLockPath()); err != nil {
 		return err
 	}
 	if d.isNonblocking {
-		return config.CallWithFlock(d.getLockPath(), syscall.LOCK_EX|syscall.LOCK_NB, change)
+		return storage.CallWithFlock(d.getLockPath(), syscall.LOCK_EX|syscall.LOCK_NB, change)
 	}
-	if err := config.CallWithFlock(d.getLockPath(), syscall.LOCK_EX, change); err != nil {
+	if err := storage.CallWithFlock(d.getLockPath(), syscall.LOCK_EX, change); err != nil {
 		return err
 	}
 	return d.syncInstalledFiles()
@@ -55,7 +55,7 @@ func (d Directory) WithLock(change func() error) error {
 
 // WithReadLock calls read while nothing changes the installed files.
 func (d Directory) WithReadLock(read func() error) error {
-	return config.CallWithFlock(d.getLockPath(), syscall.LOCK_SH, read)
+	return storage.CallWithFlock(d.getLockPath(), syscall.LOCK_SH, read)
 }
 
 func (d Directory) getLockPath() string {
@@ -145,6 +145,6 @@ func LoadRecord(path string, value any) error {
 }
 
 // formatRecord returns the file that LoadRecord reads as value.
-func formatRecord(path string, value any) config.File {
-	return config.File{Path: path, Data: storage.AppendRecord(nil, codec.Encode(value)), IsInstalled: true}
+func formatRecord(path string, value any) storage.File {
+	return storage.File{Path: path, Data: storage.AppendRecord(nil, codec.Encode(value)), IsInstalled: true}
 }

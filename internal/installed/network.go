@@ -9,6 +9,8 @@ import (
 	"github.com/kalvane/kalcount/internal/control"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/storage"
 	"github.com/kalvane/kalcount/internal/succession"
 )
 
@@ -37,12 +39,12 @@ func (d Directory) SaveChain(chain network.Chain) error {
 	if err != nil {
 		return err
 	}
-	return config.ReplaceFiles(config.File{Path: d.config.Network, Data: text, IsInstalled: true})
+	return storage.ReplaceFiles(storage.File{Path: d.config.Network, Data: text, IsInstalled: true})
 }
 
 // SaveNetworkRecord implements control.Files.
 func (d Directory) SaveNetworkRecord(record succession.Record) error {
-	return config.ReplaceFiles(formatRecord(d.GetNetworkRecordPath(), record))
+	return storage.ReplaceFiles(formatRecord(d.GetNetworkRecordPath(), record))
 }
 
 // LoadMemberships implements control.Files.
@@ -59,5 +61,21 @@ func (d Directory) SaveMemberships(memberships network.Memberships) error {
 	if err != nil {
 		return err
 	}
-	return config.ReplaceFiles(config.File{Path: d.config.Membership, Data: text, IsInstalled: true})
+	return storage.ReplaceFiles(storage.File{Path: d.config.Membership, Data: text, IsInstalled: true})
+}
+
+// LearnedNetworkFileName is the file beside a relay's configuration that keeps what it has learned of the collectors.
+const LearnedNetworkFileName = "learned-network"
+
+// ReadLearnedNetwork implements relay.NetworkBackup. A corrupt file counts as missing.
+func (d Directory) ReadLearnedNetwork() (update protocol.NetworkUpdate, err error) {
+	if err = LoadRecord(d.config.GetRelayFilePath(LearnedNetworkFileName), &update); errors.Is(err, node.ErrCorrupt) {
+		err = nil
+	}
+	return update, err
+}
+
+// WriteLearnedNetwork implements relay.NetworkBackup.
+func (d Directory) WriteLearnedNetwork(update protocol.NetworkUpdate) error {
+	return storage.ReplaceFiles(formatRecord(d.config.GetRelayFilePath(LearnedNetworkFileName), update))
 }

@@ -73,7 +73,7 @@ func importOnce(cfg *config.Config, suffix, recordPath string, convert func(hasR
 	if hasRecord && isMissing(markerPath) {
 		return nil
 	}
-	if err := config.ReplaceFile(markerPath, nil); err != nil {
+	if err := storage.ReplaceFile(markerPath, nil); err != nil {
 		return err
 	}
 	if err := convert(hasRecord); err != nil {

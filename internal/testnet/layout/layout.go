@@ -19,6 +19,7 @@ import (
 	"github.com/kalvane/kalcount/internal/parallel"
 	"github.com/kalvane/kalcount/internal/privacy"
 	"github.com/kalvane/kalcount/internal/roster"
+	"github.com/kalvane/kalcount/internal/storage"
 	"github.com/kalvane/kalcount/internal/testnet/workload"
 )
 
@@ -119,7 +120,7 @@ func (l *Layout) writeSharedFiles(chain network.Chain, relays *roster.Roster) er
 		if err := write(&text); err != nil {
 			return err
 		}
-		if err := config.ReplaceFile(filepath.Join(l.Directory, name), text.Bytes()); err != nil {
+		if err := storage.ReplaceFile(filepath.Join(l.Directory, name), text.Bytes()); err != nil {
 			return err
 		}
 	}
@@ -169,5 +170,5 @@ func (l *Layout) writeNode(directoryName, keyName string, cfg config.Config) err
 	if err := config.WriteKey(l.GetPath(directoryName, keyFile), l.DeriveIdentity(keyName)); err != nil {
 		return err
 	}
-	return config.ReplaceFile(l.GetPath(directoryName, config.FileName), text)
+	return storage.ReplaceFile(l.GetPath(directoryName, config.FileName), text)
 }

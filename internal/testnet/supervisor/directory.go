@@ -9,8 +9,8 @@ import (
 	"path/filepath"
 
 	"github.com/kalvane/kalcount/internal/codec"
-	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/results"
+	"github.com/kalvane/kalcount/internal/storage"
 	"github.com/kalvane/kalcount/internal/testnet/layout"
 	"github.com/kalvane/kalcount/internal/testnet/workload"
 )
@@ -38,7 +38,7 @@ func prepareDirectory(directory string, workloadText []byte) error {
 			return err
 		}
 	}
-	return config.ReplaceFile(markerPath, workloadText)
+	return storage.ReplaceFile(markerPath, workloadText)
 }
 
 // createNetwork creates this host's processes, clients and files. Keys follow from the seed, so that hosts agree.
@@ -86,5 +86,5 @@ func (r *run) writeFiles(nodes []workload.Node, relayIndexes []int) error {
 	if err := r.layout.Write(nodes, relayIndexes); err != nil {
 		return err
 	}
-	return config.ReplaceFile(path, digest[:])
+	return storage.ReplaceFile(path, digest[:])
 }

@@ -1,8 +1,11 @@
-package daemon
+// Package keyexpiry erases the expired keys of a keeper whose start fails or hangs. A running keeper erases its own.
+package keyexpiry
 
 import (
 	"context"
 	"errors"
+	"log/slog"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,6 +15,7 @@ import (
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/storage"
 	"github.com/kalvane/kalcount/internal/transport"
@@ -24,20 +28,28 @@ const (
 	timeRequestInterval = 200 * time.Millisecond
 	// clockWaitsPerRound gives the wait for a first answer: 10 minutes with daily rounds, as at a running keeper.
 	clockWaitsPerRound = 144
-	// startTimeout is how long a keeper's start may take before watchStart acts.
+	// startTimeout is how long a keeper's start may take before WatchStart acts.
 	startTimeout = 5 * time.Second
 )
 
-// eraseKeysAfterFailedStart erases the keys that have expired, since a keeper whose start keeps failing never gets to that.
-func (d *daemon) eraseKeysAfterFailedStart(ctx context.Context, cause error) (err error) {
+// Eraser acts for the keeper of Config, without its state directory.
+type Eraser struct {
+	Config *config.Config
+	Logger *slog.Logger
+	// Dial opens connections to collectors. It is nil for the default.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+}
+
+// EraseKeysAfterFailedStart erases the keys that have expired, since a keeper whose start keeps failing never gets to that.
+func (e *Eraser) EraseKeysAfterFailedStart(ctx context.Context, cause error) (err error) {
 	var keys []protocol.Times
-	directories := d.listKeyDirectories()
+	directories := e.ListKeyDirectories()
 	for _, directory := range directories {
 		listed, listErr := worker.ListKeyTimes(directory)
 		keys, err = append(keys, listed...), errors.Join(err, listErr)
 	}
-	now, isDue := d.confirmExpiry(ctx, keys, func(timeout time.Duration) {
-		d.logger.Error("cannot start, and exits once it has checked the time and erased its expired round keys", "error", cause, "timeout", timeout)
+	now, isDue := e.confirmExpiry(ctx, keys, func(timeout time.Duration) {
+		e.Logger.Error("cannot start, and exits once it has checked the time and erased its expired round keys", "error", cause, "timeout", timeout)
 	})
 	if !isDue {
 		return err
@@ -46,60 +58,50 @@ func (d *daemon) eraseKeysAfterFailedStart(ctx context.Context, cause error) (er
 		err = errors.Join(err, worker.EraseExpiredKeys(directory, now))
 	}
 	if err == nil && !slices.ContainsFunc(keys, func(times protocol.Times) bool { return now.Before(times.GetExpiryTime()) }) {
-		d.removeKeyLocation()
+		e.removeKeyLocation()
 	}
 	return err
 }
 
-func (d *daemon) listKeyDirectories() []string {
-	return worker.ListKeyDirectories(d.config.RoundKeyDirectory, filepath.Dir(d.config.Path), d.config.StateDirectory)
+func (e *Eraser) ListKeyDirectories() []string {
+	return worker.ListKeyDirectories(e.Config.RoundKeyDirectory, filepath.Dir(e.Config.Path), e.Config.StateDirectory)
 }
 
-// watchStart erases the keys that expire while the start hangs, as on a stalled state directory. It does so until the
+// WatchStart erases the keys that expire while the start hangs, as on a stalled state directory. It does so until the
 // function that it returns is called. It first checks the escrow keys, since a fatal error ends the process at once.
-func (d *daemon) watchStart(ctx context.Context) (stop func()) {
+func (e *Eraser) WatchStart(ctx context.Context) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	go func() {
-		if waitForDelay(ctx, startTimeout) {
-			d.logger.Warn("the start has not finished: check state_directory and round_key_directory if this lasts", "duration", startTimeout)
+		if node.WaitForDelay(ctx, startTimeout) {
+			e.Logger.Warn("the start has not finished: check state_directory and round_key_directory if this lasts", "duration", startTimeout)
 		}
 	}()
 	watchDirectory := func(directory string) {
-		go d.watchExpiredKeys(ctx, directory)
-		d.expireEscrowKeys(directory)
-		go d.watchEscrowKeys(ctx, directory)
+		go e.watchExpiredKeys(ctx, directory)
+		e.expireEscrowKeys(directory)
+		go e.watchEscrowKeys(ctx, directory)
 	}
 	// The other directories need a read of the state directory, which may hang.
-	watchDirectory(d.config.RoundKeyDirectory)
-	for _, directory := range d.listKeyDirectories()[1:] {
+	watchDirectory(e.Config.RoundKeyDirectory)
+	for _, directory := range e.ListKeyDirectories()[1:] {
 		watchDirectory(directory)
 	}
 	return cancel
 }
 
 // watchExpiredKeys erases the expired round keys in directory, from startTimeout on and until ctx ends.
-func (d *daemon) watchExpiredKeys(ctx context.Context, directory string) {
-	for delay := startTimeout; waitForDelay(ctx, delay); delay = time.Second {
+func (e *Eraser) watchExpiredKeys(ctx context.Context, directory string) {
+	for delay := startTimeout; node.WaitForDelay(ctx, delay); delay = time.Second {
 		keys, _ := worker.ListKeyTimes(directory)
-		if now, isDue := d.confirmExpiry(ctx, keys, func(time.Duration) {}); isDue && ctx.Err() == nil {
+		if now, isDue := e.confirmExpiry(ctx, keys, func(time.Duration) {}); isDue && ctx.Err() == nil {
 			_ = worker.EraseExpiredKeyFiles(directory, now) // The next iteration tries again.
 		}
 	}
 }
 
-// waitForDelay returns false if ctx ends before delay has passed.
-func waitForDelay(ctx context.Context, delay time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(delay):
-		return true
-	}
-}
-
 // confirmExpiry returns the time by which to erase keys, unless none has expired by the wall clock or ctx ends. That clock
 // may be wrong at boot, so it decides alone only if no other collector answers for the timeout that it passes to onWait.
-func (d *daemon) confirmExpiry(ctx context.Context, keys []protocol.Times, onWait func(timeout time.Duration)) (_ time.Time, isDue bool) {
+func (e *Eraser) confirmExpiry(ctx context.Context, keys []protocol.Times, onWait func(timeout time.Duration)) (_ time.Time, isDue bool) {
 	for startedAt, isFirst := time.Now(), true; ; isFirst = false {
 		now := time.Now()
 		index := slices.IndexFunc(keys, func(times protocol.Times) bool { return !now.Before(times.GetExpiryTime()) })
@@ -110,10 +112,10 @@ func (d *daemon) confirmExpiry(ctx context.Context, keys []protocol.Times, onWai
 		if isFirst {
 			onWait(timeout)
 		}
-		if answers := d.pollCollectors(); !answers.latestTime.IsZero() || time.Since(startedAt) >= timeout {
+		if answers := e.pollCollectors(); !answers.latestTime.IsZero() || time.Since(startedAt) >= timeout {
 			return answers.limitTime(now), true
 		}
-		if !waitForDelay(ctx, timeRequestInterval) {
+		if !node.WaitForDelay(ctx, timeRequestInterval) {
 			return now, false
 		}
 	}
@@ -121,11 +123,11 @@ func (d *daemon) confirmExpiry(ctx context.Context, keys []protocol.Times, onWai
 
 // removeKeyLocation keeps the next start, whose clock may be earlier, from waiting for keys that this one has erased.
 // If it fails, that start says which file to delete.
-func (d *daemon) removeKeyLocation() {
-	if _, err := os.Stat(filepath.Join(d.config.StateDirectory, worker.LocationFileName)); err != nil {
+func (e *Eraser) removeKeyLocation() {
+	if _, err := os.Stat(filepath.Join(e.Config.StateDirectory, worker.LocationFileName)); err != nil {
 		return
 	}
-	if store, err := storage.Open(d.config.StateDirectory); err == nil {
+	if store, err := storage.Open(e.Config.StateDirectory); err == nil {
 		_ = errors.Join(store.Remove(worker.LocationFileName), store.Close())
 	}
 }
@@ -149,16 +151,16 @@ func (a *collectorAnswers) limitTime(now time.Time) time.Time {
 }
 
 // pollCollectors gets no answer if the identity key or the network file cannot be loaded.
-func (d *daemon) pollCollectors() *collectorAnswers {
-	key, keyErr := config.LoadKey(d.config.IdentityKey)
-	chain, chainErr := config.LoadNetwork(d.config.Network)
+func (e *Eraser) pollCollectors() *collectorAnswers {
+	key, keyErr := config.LoadKey(e.Config.IdentityKey)
+	chain, chainErr := config.LoadNetwork(e.Config.Network)
 	if keyErr != nil || chainErr != nil {
 		return new(collectorAnswers)
 	}
 	result := &collectorAnswers{chain: chain, ownKey: key.Public()}
-	memberships, _ := config.LoadMemberships(d.config.Membership) // The network file's addresses are then the only ones.
+	memberships, _ := config.LoadMemberships(e.Config.Membership) // The network file's addresses are then the only ones.
 	membership := chain.SelectMembership(key.Public(), time.Now().Unix(), memberships...)
-	client := transport.NewClient(key, d.options.Dial)
+	client := transport.NewClient(key, e.Dial)
 	defer client.Close()
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
@@ -169,7 +171,7 @@ func (d *daemon) pollCollectors() *collectorAnswers {
 				addresses = membership.Addresses
 			}
 			for slot, address := range addresses {
-				if isSibling && slot == d.config.NodeIndex {
+				if isSibling && slot == e.Config.NodeIndex {
 					continue
 				}
 				calls.Add(1)

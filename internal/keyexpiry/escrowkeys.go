@@ -1,4 +1,4 @@
-package daemon
+package keyexpiry
 
 import (
 	"context"
@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/keeper"
+	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/worker"
 )
 
@@ -22,7 +23,7 @@ func getEscrowTimeout(schedule keeper.EscrowSchedule) time.Duration {
 // expireEscrowKeys erases an escrow key in directory if a round that it may serve has expired, and no start has lasted for
 // the timeout that it returns. A key's mark is the time of the first start after that expiry, or until then of a recent one.
 // The other nodes show the rounds, and without them the stored schedule does.
-func (d *daemon) expireEscrowKeys(directory string) (timeout time.Duration) {
+func (e *Eraser) expireEscrowKeys(directory string) (timeout time.Duration) {
 	files, state, err := worker.ReadEscrowFiles(directory)
 	schedule := keeper.ParseEscrowSchedule(state)
 	timeout = getEscrowTimeout(schedule)
@@ -34,7 +35,7 @@ func (d *daemon) expireEscrowKeys(directory string) (timeout time.Duration) {
 			continue
 		}
 		if isMarked && answers == nil {
-			answers = d.pollCollectors()
+			answers = e.pollCollectors()
 		}
 		isExpired := isMarked && !now.Before(expiry)
 		if isMarked && !answers.latestTime.IsZero() {
@@ -44,27 +45,27 @@ func (d *daemon) expireEscrowKeys(directory string) (timeout time.Duration) {
 		if !isExpired || file.MarkTime.Before(expiry) {
 			err = errors.Join(err, worker.MarkEscrowKey(directory, file.FirstRound, now))
 		} else if isMarkOld {
-			d.logger.Warn("erasing an escrow key, because its round has expired and no start has lasted", "first_round", file.FirstRound)
+			e.Logger.Warn("erasing an escrow key, because its round has expired and no start has lasted", "first_round", file.FirstRound)
 			err = errors.Join(err, worker.EraseEscrowKeyFile(directory, file.FirstRound))
 		}
 	}
 	if err != nil {
-		d.logger.Error("cannot erase the expired escrow keys", "round_key_directory", directory, "error", err)
+		e.Logger.Error("cannot erase the expired escrow keys", "round_key_directory", directory, "error", err)
 	}
 	return timeout
 }
 
 // watchEscrowKeys repeats expireEscrowKeys until ctx ends.
-func (d *daemon) watchEscrowKeys(ctx context.Context, directory string) {
-	for delay := startTimeout; waitForDelay(ctx, delay); {
-		delay = d.expireEscrowKeys(directory) / 3
+func (e *Eraser) watchEscrowKeys(ctx context.Context, directory string) {
+	for delay := startTimeout; node.WaitForDelay(ctx, delay); {
+		delay = e.expireEscrowKeys(directory) / 3
 	}
 }
 
-// clearEscrowMarks removes the marks whenever machine has applied its own rule, until ctx ends.
-func (d *daemon) clearEscrowMarks(ctx context.Context, machine *keeper.Keeper) {
-	directory := d.config.RoundKeyDirectory
-	for waitForDelay(ctx, time.Second) {
+// ClearEscrowMarks removes the marks whenever machine has applied its own rule, until ctx ends.
+func (e *Eraser) ClearEscrowMarks(ctx context.Context, machine *keeper.Keeper) {
+	directory := e.Config.RoundKeyDirectory
+	for node.WaitForDelay(ctx, time.Second) {
 		if !machine.HasCheckedEscrowKeys() {
 			continue
 		}

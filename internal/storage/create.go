@@ -1,4 +1,4 @@
-package config
+package storage
 
 import (
 	"crypto/rand"
@@ -11,7 +11,6 @@ import (
 	"syscall"
 
 	"github.com/kalvane/kalcount/internal/codec"
-	"github.com/kalvane/kalcount/internal/storage"
 )
 
 // A command's new file or directory gets its name only once it is complete and durable. So after a kill or a power loss it
@@ -90,7 +89,7 @@ func CreateDirectory(path string, populate func(stagingPath string) error) error
 }
 
 func syncCreated(path string) error {
-	if err := storage.SyncDirectory(filepath.Dir(path)); err != nil {
+	if err := SyncDirectory(filepath.Dir(path)); err != nil {
 		return errors.Join(err, os.RemoveAll(path))
 	}
 	return nil
@@ -101,7 +100,7 @@ func finishEntry(path string, _ fs.DirEntry, err error) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(inheritOwner(path), storage.SyncDirectory(path))
+	return errors.Join(inheritOwner(path), SyncDirectory(path))
 }
 
 // prepareStaging returns an unused path beside path, which must not exist. It removes what an interrupted command has left

@@ -1,4 +1,4 @@
-package daemon
+package httpserver
 
 import (
 	"bufio"
@@ -68,7 +68,7 @@ func serveOnPipes(t *testing.T, maxConnections int, test func(t *testing.T, list
 	synctest.Test(t, func(t *testing.T) {
 		listener := &pipeListener{sockets: make(chan net.Conn, 2*slowClientCount)}
 		listener.ctx, listener.cancel = context.WithCancel(t.Context())
-		server := newHTTPServer(maxConnections, http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(response, "ok") }))
+		server := New(maxConnections, http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(response, "ok") }))
 		var serving sync.WaitGroup
 		serving.Go(func() { _ = server.Serve(listener) })
 		test(t, listener)

@@ -1,4 +1,4 @@
-package config
+package storage
 
 import (
 	"errors"
@@ -9,8 +9,6 @@ import (
 	"syscall"
 
 	"github.com/google/renameio/v2"
-
-	"github.com/kalvane/kalcount/internal/storage"
 )
 
 // File is the new content of a path.
@@ -43,7 +41,7 @@ func ReplaceFiles(files ...File) error {
 		err := pending.CloseAtomicallyReplace()
 		if err == nil {
 			replacedPaths = append(replacedPaths, files[index].Path)
-			err = storage.SyncDirectory(filepath.Dir(pending.Name()))
+			err = SyncDirectory(filepath.Dir(pending.Name()))
 		}
 		if err != nil && len(replacedPaths) > 0 {
 			return fmt.Errorf("%w, after replacing %q: correct that and repeat the command", err, replacedPaths)
@@ -68,7 +66,7 @@ func stageFile(file File) (*renameio.PendingFile, error) {
 	if existing, err := os.Stat(file.Path); err == nil && !existing.Mode().IsRegular() {
 		return nil, errors.New("it exists and is not a regular file")
 	}
-	path := resolveLinks(file.Path)
+	path := ResolveLinks(file.Path)
 	directory, permissions := filepath.Dir(path), renameio.WithPermissions(0o644)
 	if file.IsInstalled {
 		permissions = renameio.WithStaticPermissions(0o644)
@@ -140,7 +138,7 @@ func createMissingDirectory(path string) error {
 	if err := os.Mkdir(path, 0o755); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	return errors.Join(inheritOwner(path), storage.SyncDirectory(filepath.Dir(path)))
+	return errors.Join(inheritOwner(path), SyncDirectory(filepath.Dir(path)))
 }
 
 // CreateReadableDirectory is createMissingDirectory for installed files, and so ignores the umask.
@@ -152,4 +150,15 @@ func CreateReadableDirectory(path string) error {
 		return err
 	}
 	return os.Chmod(path, 0o755)
+}
+
+// ResolveLinks follows the symbolic links in the longest prefix of path that exists.
+func ResolveLinks(path string) string {
+	if resolved, err := filepath.EvalSymlinks(path); err == nil {
+		return resolved
+	}
+	if parent := filepath.Dir(path); parent != path {
+		return filepath.Join(ResolveLinks(parent), filepath.Base(path))
+	}
+	return path
 }

@@ -1,4 +1,4 @@
-package config
+package storage
 
 import (
 	"errors"
@@ -6,8 +6,6 @@ import (
 	"io/fs"
 	"os"
 	"syscall"
-
-	"github.com/kalvane/kalcount/internal/storage"
 )
 
 // WithDirectoryLock creates the directory at path if it is missing, and calls change while no other caller locks it.
@@ -29,7 +27,7 @@ func CallWithFlock(path string, operation int, call func() error) error {
 	}
 	defer directory.Close()
 	if err := syscall.Flock(int(directory.Fd()), operation); errors.Is(err, syscall.EWOULDBLOCK) {
-		return fmt.Errorf("lock %s: %w", path, storage.ErrLocked)
+		return fmt.Errorf("lock %s: %w", path, ErrLocked)
 	} else if err != nil {
 		return fmt.Errorf("lock %s: %w", path, err)
 	}

@@ -1,4 +1,4 @@
-package config_test
+package installed_test
 
 import (
 	"errors"
@@ -15,6 +15,7 @@ import (
 	"github.com/kalvane/kalcount/internal/config/configtest"
 	"github.com/kalvane/kalcount/internal/installed"
 	"github.com/kalvane/kalcount/internal/installed/installedtest"
+	"github.com/kalvane/kalcount/internal/storage"
 )
 
 func TestRootLeavesEveryFileToTheNodesUser(t *testing.T) {
@@ -29,8 +30,8 @@ func TestRootLeavesEveryFileToTheNodesUser(t *testing.T) {
 		return installed.Open(cfg).SaveChain(configtest.NewChain())
 	}))
 	installedtest.Approve(t, cfg, approval.Roster, configtest.FormatRoster(13), time.Now())
-	assert.RequireNoError(t, config.CreateDirectory(directory+"/nodes/new", func(path string) error { return config.CreateFile(path+"/key", nil, 0o600) }))
-	assert.RequireNoError(t, errors.Join(config.CreateFile(directory+"/output.key", nil, 0o600), config.ReplaceFile(directory+"/output.csv", nil)))
+	assert.RequireNoError(t, storage.CreateDirectory(directory+"/nodes/new", func(path string) error { return storage.CreateFile(path+"/key", nil, 0o600) }))
+	assert.RequireNoError(t, errors.Join(storage.CreateFile(directory+"/output.key", nil, 0o600), storage.ReplaceFile(directory+"/output.csv", nil)))
 	assert.RequireNoError(t, filepath.Walk(directory, func(path string, info fs.FileInfo, err error) error {
 		if err == nil && info.Sys().(*syscall.Stat_t).Uid != userID {
 			t.Errorf("%s belongs to root, expected user ID %d", path, userID)
@@ -42,7 +43,7 @@ func TestRootLeavesEveryFileToTheNodesUser(t *testing.T) {
 func TestFailedWriteReplacesNoFile(t *testing.T) {
 	directory := t.TempDir()
 	path := configtest.WriteFile(t, directory+"/first", "old")
-	assert.ExpectError(t, config.ReplaceFiles(config.File{Path: path, Data: []byte("new")}, config.File{Path: directory + "/missing/second"}), "no such file")
+	assert.ExpectError(t, storage.ReplaceFiles(storage.File{Path: path, Data: []byte("new")}, storage.File{Path: directory + "/missing/second"}), "no such file")
 	if entries, _ := os.ReadDir(directory); len(entries) != 1 || configtest.ReadFile(t, path) != "old" {
 		t.Errorf("the directory has %v and the text %q, expected only the old file", entries, configtest.ReadFile(t, path))
 	}
