@@ -1,5 +1,7 @@
 # Adding nodes, and keeping their files alike
 
+> Revision files are replaced by [the approvals' log](approval-compare-and-swap.md) and [a version vector](successor-commit-point.md), and a membership now names a generation.
+
 > Approvals are now merged by version, and commands ask other nodes for the latest list of nodes: see [withdrawn-approval-is-used](bugs/withdrawn-approval-is-used.md) and [restored-collector-cannot-replace-nodes](bugs/restored-collector-cannot-replace-nodes.md). Only the network file still follows the highest revision.
 
 **Problem.** A collector on three nodes has three copies of its list of addresses, its approvals and its network file. An operator must be able to change each with one

@@ -1,5 +1,7 @@
 # Approving and reloading files
 
+> The order and the retirement of approvals are replaced by [a compare-and-swap](approval-compare-and-swap.md).
+
 > The list of the last 8 approvals is now a versioned log with withdrawals and a stored file in use: see [withdrawn-approval-is-used](bugs/withdrawn-approval-is-used.md).
 
 **Problem.** A roster or measurement must change with no restart and no lost day, while collectors approve it at

@@ -1,5 +1,7 @@
 # The operator's steps for changing collectors
 
+> An endorsement no longer installs a successor: see [its commit point](successor-commit-point.md).
+
 > The tally's endorsement and a keeper's withdrawal now ask each other's nodes: see [withdrawn-endorsement-still-counts](bugs/withdrawn-endorsement-still-counts.md).
 
 **Problem.** A round belongs to the generation that the network file gives for its start. If collectors disagree on

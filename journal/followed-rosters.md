@@ -1,5 +1,7 @@
 # Followed rosters
 
+> A followed roster is now an entry of [the approvals' log](approval-compare-and-swap.md), which also holds its date and baseline.
+
 > Versions now order approvals, in place of revisions and modification times: see [restored-follower-stops-rounds](bugs/restored-follower-stops-rounds.md).
 
 Relays join and leave daily, and each change needed a person at every collector. An approval is also a privacy check: relays
