@@ -63,6 +63,7 @@ func (e *Eraser) EraseKeysAfterFailedStart(ctx context.Context, cause error) (er
 	return err
 }
 
+// ListKeyDirectories returns round_key_directory, and then any earlier one that may still hold keys.
 func (e *Eraser) ListKeyDirectories() []string {
 	return worker.ListKeyDirectories(e.Config.RoundKeyDirectory, filepath.Dir(e.Config.Path), e.Config.StateDirectory)
 }
