@@ -4,6 +4,7 @@ One entry per design decision: the problem, the options with their numbers, the 
 The *starting design* is the plan from which the first release was built. An entry whose mechanism has been replaced says so at the top.
 
 [bugs/](bugs) has one entry per bug found since v0.2.0: its finder, symptom, cause, fix, cost and test. The README lists the [open ones](../README.md#known-issues).
+[experiments/](experiments) has the code of rejected options, outside the build.
 
 ## Masks, noise and privacy
 
@@ -26,6 +27,8 @@ The *starting design* is the plan from which the first release was built. An ent
 
 | Entry | Decision |
 |---|---|
+| [Event streams](event-streams.md) | A source's stream proves its own completeness |
+| [Event producers](event-producers.md) | `send` sees its command's exit status, and a follower only copies bytes |
 | [Event ticks](event-ticks.md) | Sources group events by the second |
 | [Event scanner](event-scanner.md) | An own JSON scanner, and what a missing field means |
 | [Coverage](coverage.md) | A round needs evidence that its sources ran |
@@ -41,8 +44,12 @@ The *starting design* is the plan from which the first release was built. An ent
 |---|---|
 | [Architecture](architecture.md) | Roles are state machines over one environment |
 | [Evidence ledger](evidence-ledger.md) | One mechanism for closing and for catch-up |
+| [Complete ranges](complete-ranges.md) | A node stores which periods it knows completely |
+| [Draft sets as evidence](draft-sets-as-evidence.md) | Keepers store draft sets and conflict notices |
+| [State version](state-version.md) | Migrate once, outside the roles |
 | [Keeper replication](keeper-replication.md) | A key split 2-of-3, and write-once ballots |
 | [Tally replication](tally-replication.md) | Shards in registers without a log or leader |
+| [Tally intake](tally-intake.md) | Commits that grow with their cost, a deadline that moves, and back pressure from the keepers |
 | [Calls to a replicated collector](calls-to-a-replicated-collector.md) | Hedged requests, and signed lists of addresses |
 | [Tally failover](tally-failover.md) | A relay tells a busy node from a dead one by a probe |
 | [Agreed clock](agreed-clock.md) | Collectors follow the median of their clocks |
@@ -58,6 +65,8 @@ The *starting design* is the plan from which the first release was built. An ent
 | [Transport libraries](transport-libraries.md) | Own frames, measured against HTTP/2 and QUIC |
 | [Transport memory](transport-memory.md) | Small TLS records and pooled buffers |
 | [Suspended connections](suspended-connections.md) | More relays than sockets |
+| [Upload grants](upload-grants.md) | The receiver grants uploads, and timeouts follow progress |
+| [Handshake slots](handshake-slots.md) | Which unauthenticated connection to close |
 | [Admission](admission.md) | Announced delays, and a fair share per peer |
 | [Call timeouts](call-timeouts.md) | When a timeout closes a connection |
 | [Stalled connections](stalled-connections.md) | A corrupt length inside a TLS record |
@@ -68,12 +77,16 @@ The *starting design* is the plan from which the first release was built. An ent
 |---|---|
 | [Canonical files](canonical-measurement-and-roster.md) | One digest for equivalent measurements and rosters |
 | [Approving files](approving-files.md) | Numbered approvals, reloaded by polling |
+| [Approvals](approval-compare-and-swap.md) | An approval is a compare-and-swap on the descriptor's file version |
 | [Followed rosters](followed-rosters.md) | Signed rosters within limits, and rosters from a directory |
 | [Adding nodes](adding-nodes.md) | One command, and files that follow between nodes |
 | [Changing collectors](changing-collectors.md) | Endorsed successors |
+| [Successors](successor-commit-point.md) | The tally's endorsement commits, and any two branches share a collector |
 | [Backups](backup-allowlist.md) | An allowlist that cannot hold a round key |
 | [Results from summaries](results-from-summaries.md) | Time series verify receipts, not whole results |
 | [Network estimate](network-estimate.md) | An interval that covers noise, dropouts and wrong weights |
+| [Unlisted weight](unlisted-weight.md) | A roster records the weight outside it, and a weight per role |
+| [Silent misreads](silent-misreads.md) | Flags, queries, keys and downloads are honoured in full or refused |
 | [Site without scripts](site-without-scripts.md) | Charts in plain SVG |
 | [Public request limits](public-request-limits.md) | Fixed resources for the site and the API |
 
@@ -83,6 +96,7 @@ The *starting design* is the plan from which the first release was built. An ent
 |---|---|
 | [Baseline](baseline.md) | The first full-size run, and the steps from it |
 | [Benchmark and interfaces](benchmark-and-interfaces.md) | The benchmark's method, and the other commands' times |
+| [Links benchmark](links-benchmark.md) | A round over real TCP on emulated links |
 | [Collector speed](collector-speed.md) | The first profiles of the tally and the keepers |
 | [Layer cryptography](layer-cryptography.md) | CIRCL's X-Wing in place of the standard library's |
 | [Tally CPU](tally-cpu.md) | The tally's profile, change by change |
