@@ -79,7 +79,7 @@ func (s *Selector) Step(alarm *node.Alarm, waitingSince time.Time, isIdle bool) 
 	}
 	if !waitingSince.IsZero() {
 		// The queue has been draining since the request that the probe follows.
-		timeout -= min(max(probedAt.Sub(waitingSince), 0), s.queueTime)
+		timeout -= min(max(probedAt.Sub(waitingSince)-s.Upload.HoldTime, 0), s.queueTime)
 	}
 	if isProbing && !waitingSince.IsZero() && progressAt.After(waitingSince) {
 		// The probe travels behind a transfer. The longer that takes, the slower is the path, and the longer are its gaps.

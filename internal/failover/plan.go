@@ -27,7 +27,7 @@ type plan struct {
 	heartbeatInterval time.Duration
 	// spread bounds the random delay before a dial, which keeps the relays of a large network from dialing at once.
 	spread time.Duration
-	// queueTime bounds the wait of a suspended connection for a socket at the node in use.
+	// queueTime bounds the wait of a small request for a socket or for the link of the node in use.
 	queueTime time.Duration
 }
 

@@ -27,6 +27,11 @@ const (
 	ticketTimeout = 20 * time.Second
 	// A burst ends after burstTimeout without a ticket. The next one measures the link anew.
 	burstTimeout = 2 * time.Second
+	// A queue is long with minLongQueueLength relays at burstTimeout after the start of the burst, or later.
+	minLongQueueLength = 128
+	// Each relay gets the link's time for spreadSizePerRelay bytes, of which its first requests take a quarter. The node's
+	// buffers absorb a spread of minSpread.
+	spreadSizePerRelay, minSpread = 2 << 10, 500 * time.Millisecond
 )
 
 type ticketState uint8
@@ -82,6 +87,9 @@ type Queue struct {
 	// uploads has the granted tickets, and those that have ended since the latest update.
 	uploads []*ticket
 	window  window
+	// peakRate is the highest rate since the start of the latest burst with a long queue. hasQueued is set if there was one.
+	peakRate  float64
+	hasQueued bool
 	// These are uptimes: of the burst's first request, of the latest ticket, of the latest byte, and of the latest update.
 	startedAt, busyAt, receivedAt, updatedAt time.Duration
 	// isStepDue is set while the runtime will call Step within updateInterval.
@@ -98,7 +106,7 @@ func (q *Queue) Request(peer identity.PublicKey, request *protocol.UploadRequest
 	defer q.mutex.Unlock()
 	now := q.update()
 	if now-q.busyAt >= burstTimeout {
-		q.window = window{previousPeakRate: max(q.window.peakRate, q.window.previousPeakRate/2)}
+		q.window = window{previousPeakRate: q.peakRate}
 		q.startedAt = now
 		q.receivedAt = now
 	}
@@ -231,6 +239,18 @@ func (l *lane) hasQueue(now time.Duration) bool {
 	return now < l.deferredUntil || slices.ContainsFunc(l.waiting, func(t *ticket) bool {
 		return t.state == held || t.state == absent && now-t.activeAt < stallTimeout
 	})
+}
+
+// ComputeSpread returns the time over which relayCount relays must spread the small requests that precede a grant. On a slow link
+// those would otherwise be lost, and the relays would leave the node. The first uploads fill the link meanwhile.
+func (q *Queue) ComputeSpread(relayCount int) time.Duration {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if !q.hasQueued {
+		return 0
+	}
+	seconds := float64(relayCount*spreadSizePerRelay) / max(q.peakRate, initialLimit/4)
+	return max(time.Duration(seconds*float64(time.Second))-minSpread, 0)
 }
 
 // Step measures the uploads, grants further ones, and answers the requests whose hold time has ended.

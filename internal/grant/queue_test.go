@@ -101,3 +101,17 @@ func TestDroppedRoundRefusesItsQueueAndFreesItsSlots(t *testing.T) {
 		t.Errorf("the last report has the answer %v, expected a refusal and a grant for the next round", l.uploads[19].response)
 	}
 }
+
+func TestOnlyASlowLinkSpreadsTheNextBurst(t *testing.T) {
+	for rate, expected := range map[float64]time.Duration{10 * megabit: 3 * time.Second, 1000 * megabit: 0} {
+		l := newLink(rate)
+		// A late report after the burst must not replace the measurement.
+		for _, count := range []int{300, 1} {
+			l.addReports(count)
+			l.runFor(time.Minute)
+		}
+		if spread := l.ComputeSpread(2000); spread.Round(time.Second) != expected {
+			t.Errorf("at %.0f bytes per second the spread is %s, expected %s", rate, spread, expected)
+		}
+	}
+}

@@ -24,6 +24,7 @@ func (q *Queue) update() time.Duration {
 		return t.state == ended
 	})
 	q.window.advance(elapsed)
+	q.peakRate = max(q.peakRate, q.window.peakRate)
 	q.grantUploads(now)
 	precedingSize := 0
 	for _, l := range q.lanes {
@@ -40,6 +41,10 @@ func (q *Queue) update() time.Duration {
 				t.state = absent
 				t.answer(&protocol.UploadResponse{ExpectedWait: q.window.estimateTransferTime(precedingSize), IdleTime: now - q.receivedAt}, now)
 			}
+		}
+		if len(l.waiting) >= minLongQueueLength && now-q.startedAt >= burstTimeout && l.hasRoom() {
+			q.peakRate = q.window.peakRate
+			q.hasQueued = true
 		}
 		if len(l.tickets) > 0 {
 			q.busyAt = now

@@ -91,7 +91,8 @@ type Status struct {
 // Admission holds the time that a node of the tally needs to accept a socket from each of its relays. A relay delays a dial by
 // a uniformly random fraction of that time, because no grant can precede it.
 type Admission struct {
-	// Enrollment and Report apply to the first request of those bursts. They are 0 unless the node suspends connections.
+	// Enrollment and Report apply to the first request of those bursts. They are 0 unless the node suspends connections,
+	// or has a link that is too slow for a small request from all of its relays at once.
 	Enrollment time.Duration `cbor:"enrollment"`
 	Report     time.Duration `cbor:"report"`
 	// Reconnection applies to a handshake, as after an outage.

@@ -27,6 +27,8 @@ type serverConnection struct {
 	// share is that of a relay's key, and isBusy is set while its request is in progress.
 	share  *share
 	isBusy atomic.Bool
+	// hasGrant is set from a grant until the next large request has been read.
+	hasGrant atomic.Bool
 	// isProtected is set by selectEvicted, at protectedAt. The server's mutex guards the latter.
 	isProtected atomic.Bool
 	protectedAt time.Time

@@ -34,7 +34,9 @@ const (
 	checksPerStallInterval = 3
 	minBytesPerCheck       = 16 << 10
 	// maxAwaitedSize bounds the bytes of a relay's frame that the kernel collects before the frame takes the budget.
-	maxAwaitedSize = 96 << 10
+	// After a grant the bound is maxGrantedAwaitedSize, because the grants bound the sum, and more uploads are in flight than fit
+	// in the budget.
+	maxAwaitedSize, maxGrantedAwaitedSize = 96 << 10, 3 << 20
 	// The payload of an oversized frame is discarded if it has at most maxDiscardedSize bytes and arrives within
 	// discardTimeout. Otherwise the connection is closed after that time, in which the peer reads the refusal.
 	maxDiscardedSize = 1 << 20

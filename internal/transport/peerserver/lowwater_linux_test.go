@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/transport/transporttest"
 	"github.com/kalvane/kalcount/internal/transport/wire"
 )
@@ -25,4 +27,28 @@ func TestRelayWithIncompletePayloadHoldsNoBudget(t *testing.T) {
 	}
 	stalled.Records.Close()
 	waitUntil(t, "the stalled connection is closed", func() bool { _, count := countConnections(server); return count == 1 })
+}
+
+func TestGrantedUploadArrivesWholeBeforeItTakesTheBudget(t *testing.T) {
+	grant := func(_ identity.PublicKey, _ protocol.Message, respond func(protocol.Message)) {
+		respond(&protocol.UploadResponse{IsGranted: true})
+	}
+	server, peer := startServer(t, grant, func(l *limits) {
+		l.relayBudgetSize, l.minRelayFrameCount, l.stallInterval = transporttest.RelayRequestLimit, 1, time.Hour
+	})
+	stalled := dialStream(t, transporttest.FirstRelayIndex, peer)
+	assert.RequireNoError(t, stalled.WriteFrame(1, protocol.EncodeMessage(&protocol.UploadRequest{})))
+	readResponse(t, stalled)
+	_, err := stalled.TLS.Write(append(transporttest.EncodeHeader(transporttest.RelayRequestLimit, 2), make([]byte, 1000)...))
+	assert.RequireNoError(t, err)
+	key := transporttest.CreateKey(transporttest.FirstRelayIndex).Public()
+	for sentSize := 1000; sentSize < transporttest.RelayRequestLimit*9/10; sentSize += 5000 {
+		waitUntil(t, "the server counts the bytes in the kernel", func() bool { return server.CountReceivedBytes(key) >= sentSize })
+		time.Sleep(10 * time.Millisecond)
+		_, err = stalled.TLS.Write(make([]byte, 5000))
+		assert.RequireNoError(t, err)
+	}
+	if !server.relayBudget.semaphore.TryAcquire(transporttest.RelayRequestLimit) {
+		t.Error("the incomplete upload holds the budget")
+	}
 }

@@ -54,6 +54,7 @@ func (c *serverConnection) endTransfer() {
 	if c.transfer != nil {
 		c.transfer.timer.Stop()
 		c.transfer = nil
+		c.hasGrant.Store(false)
 	}
 }
 

@@ -59,10 +59,14 @@ func (c *serverConnection) waitForPayload(header wire.FrameHeader, cost int64) {
 	c.startTask(func() { c.serveWithinBudget(header, cost) })
 }
 
-// computeAwaitedSize returns a lower bound, at most maxAwaitedSize, for the bytes of a frame that follow its first
+// computeAwaitedSize returns a lower bound for the bytes of a frame that follow its first
 // record and have not left the socket. Ciphertext is longer than plaintext.
 func (c *serverConnection) computeAwaitedSize(header wire.FrameHeader) int {
-	return int(min(header.PayloadSize-(wire.RecordPayloadSize-wire.FrameHeaderSize), maxAwaitedSize)) - c.stream.Records.CountBufferedBytes()
+	limit := int64(maxAwaitedSize)
+	if c.hasGrant.Load() {
+		limit = maxGrantedAwaitedSize
+	}
+	return int(min(header.PayloadSize-(wire.RecordPayloadSize-wire.FrameHeaderSize), limit)) - c.stream.Records.CountBufferedBytes()
 }
 
 // waitForBudget leaves the payload in the kernel, where TCP flow control bounds it.
@@ -173,6 +177,7 @@ func (c *serverConnection) createResponder(requestID uint64, request protocol.Me
 			connection.suspension.countUnanswered(kind, -1)
 			if upload, isUpload := response.(*protocol.UploadResponse); isUpload {
 				connection.suspension.expectsRequest = upload.RetryAfter == 0
+				connection.hasGrant.CompareAndSwap(false, upload.IsGranted)
 			}
 			connection.sendFrames(frame)
 		}
