@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -68,12 +69,22 @@ func newSendCommand() *cobra.Command {
   kalcount send --socket myrelay/events.sock -- ./export-events.sh
   kalcount send --socket myrelay/events.sock events.jsonl
   kalcount send --socket myrelay/events.sock --follow /run/kalvane/events.jsonl`,
+		PreRunE: func(command *cobra.Command, _ []string) error {
+			// Cobra's own check follows, and bypasses FlagErrorFunc.
+			if err := cmp.Or(command.ValidateRequiredFlags(), command.ValidateFlagGroups()); err != nil {
+				return command.FlagErrorFunc()(command, err)
+			}
+			return nil
+		},
 		RunE: func(command *cobra.Command, arguments []string) error {
 			s.stdin = command.InOrStdin()
 			s.stderr = &queuedWriter{output: command.ErrOrStderr()}
 			defer s.stderr.flush()
 			if s.stderr.output == os.Stderr {
 				log.SetOutput(s.stderr) // The client's default callbacks log there.
+			}
+			if err := s.checkIDFile(); err != nil {
+				return err
 			}
 			if err := s.parseArguments(command, arguments); err != nil {
 				return s.explainUnsentBatch(err)

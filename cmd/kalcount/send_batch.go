@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/google/renameio/v2"
@@ -39,9 +40,6 @@ var errSocketAccess = errors.New("this user needs access to the socket's directo
 func (s *eventSender) sendBatch(ctx context.Context) error {
 	stopping, interrupted, release := watchSignals(ctx)
 	defer release()
-	if _, err := os.Lstat(s.batchIDPath); err == nil && s.batchID == "" {
-		return s.buildExistingIDError()
-	}
 	input, err := s.openBatchInput(ctx)
 	if err != nil {
 		return s.explainUnsentBatch(err)
@@ -114,6 +112,18 @@ func (s *eventSender) explainUnsentBatch(err error) error {
 		return s.buildExistingIDError()
 	}
 	return exitError{fmt.Errorf("%s: no event was counted: %w", s.inputName, err), 1}
+}
+
+// checkIDFile refuses an existing --batch-id-file unless --batch-id has its ID. A repeat replaces an ID whose outcome is
+// absent, so an earlier one says nothing about the batch.
+func (s *eventSender) checkIDFile() error {
+	if _, err := os.Lstat(s.batchIDPath); err == nil {
+		savedID, _ := os.ReadFile(s.batchIDPath) // An unreadable file matches no ID.
+		if s.batchID == "" || strings.TrimSpace(string(savedID)) != s.batchID {
+			return s.buildExistingIDError()
+		}
+	}
+	return nil
 }
 
 func (s *eventSender) buildExistingIDError() error {

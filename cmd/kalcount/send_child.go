@@ -2,12 +2,14 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"os/signal"
 	"runtime"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -16,6 +18,8 @@ import (
 const linuxSetPipeSize = 1031
 
 var forwardedSignals = []os.Signal{syscall.SIGHUP, syscall.SIGINT, syscall.SIGQUIT, syscall.SIGTERM, syscall.SIGUSR1, syscall.SIGUSR2}
+
+var errBackgroundWriter = errors.New("it has exited, but a background process still has its standard output: run that in the foreground")
 
 // childProcess is the COMMAND whose standard output is the input of send.
 type childProcess struct {
@@ -74,16 +78,23 @@ func (c *childProcess) start() error {
 func (c *childProcess) forwardSignals() {
 	for received := range c.signals {
 		// A terminal signals the child too, and many daemons take a second Ctrl-C for an order to quit at once.
-		isFromTerminal := (received == syscall.SIGINT || received == syscall.SIGQUIT) && isInForeground()
+		isFromTerminal := (received == syscall.SIGINT || received == syscall.SIGQUIT) && c.isInForeground()
 		if received != syscall.SIGPIPE && !isFromTerminal {
 			_ = c.command.Process.Signal(received) // It fails only after the child's exit.
 		}
 	}
 }
 
-func isInForeground() bool {
-	groupID, err := unix.IoctlGetInt(unix.Stdin, unix.TIOCGPGRP)
-	return err == nil && groupID == syscall.Getpgrp()
+// isInForeground reports whether the controlling terminal signals the child's process group.
+func (c *childProcess) isInForeground() bool {
+	terminal, err := os.Open("/dev/tty")
+	if err != nil {
+		return false
+	}
+	defer terminal.Close()
+	foregroundID, foregroundErr := unix.IoctlGetInt(int(terminal.Fd()), unix.TIOCGPGRP)
+	groupID, groupErr := syscall.Getpgid(c.command.Process.Pid)
+	return errors.Join(foregroundErr, groupErr) == nil && groupID == foregroundID
 }
 
 func (c *childProcess) waitForExit() {
@@ -98,7 +109,26 @@ func (c *childProcess) waitForExit() {
 			status = 128 + int(waitStatus.Signal())
 		}
 		c.failure = exitError{fmt.Errorf("it ended with %q, expected exit status 0", state), status}
+	} else if !c.waitForOutputEnd() {
+		c.failure = errBackgroundWriter
 	}
+}
+
+// waitForOutputEnd reports whether every writer closes the output within sendShutdownTimeout. The child's exit status
+// says nothing about a process that outlives it.
+func (c *childProcess) waitForOutputEnd() (hasEnded bool) {
+	pollHangup := func(descriptor uintptr) {
+		descriptors := []unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLHUP}}
+		for deadline := time.Now().Add(sendShutdownTimeout); ; {
+			readyCount, err := unix.Poll(descriptors, int(max(time.Until(deadline), 0).Milliseconds()))
+			if !errors.Is(err, unix.EINTR) {
+				hasEnded = readyCount > 0
+				return
+			}
+		}
+	}
+	output, err := c.output.SyscallConn()
+	return err == nil && output.Control(pollHangup) == nil && hasEnded
 }
 
 func (c *childProcess) release() {

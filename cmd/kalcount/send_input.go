@@ -126,7 +126,13 @@ func (s *eventSender) startJob(ctx context.Context, input batchInput) (batchInpu
 		return input, err
 	}
 	input.readEvents = func(_ context.Context, splitter *lineSplitter) error {
-		if err := readLines(job.output, splitter); err != nil {
+		go func() {
+			// The job's own children can keep the pipe open.
+			if <-job.exited; job.failure != nil {
+				job.output.Close()
+			}
+		}()
+		if err := readLines(job.output, splitter); err != nil && !errors.Is(err, os.ErrClosed) {
 			return err
 		}
 		<-job.exited

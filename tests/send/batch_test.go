@@ -126,6 +126,7 @@ func TestUndecidedBatchHasExitStatus3UntilItsOutcome(t *testing.T) {
 		startSend(t, relay, append([]string{"--batch-id", id}, arguments...)...).expectExit(3)
 	}
 	startSend(t, relay, "--timeout", "1", "--batch-id="+id, path).expectExit(3)
+	startSend(t, relay, "--batch-id", id, "--follow", path).expectExit(3, "none of the others")
 	startSend(t, relay, "--batch-id", "", path).expectExit(3, "is empty")
 	relay.Start(streamtest.Behavior{})
 	startSend(t, relay, "--batch-id", id, path).expectExit(0)
@@ -145,6 +146,8 @@ func TestKilledBatchIsRepeatedFromItsIDFile(t *testing.T) {
 	relay.Start(streamtest.Behavior{})
 	concurrent.endInput().expectExit(3, "exists")
 	startSend(t, relay, "--batch-id-file", idPath, path).expectExit(3, "exists")
+	startSend(t, relay, "--batch-id-file", idPath, path, path).expectExit(3, "exists")
+	startSend(t, relay, "--batch-id-file", idPath, "--batch-id", "replaced-id", path).expectExit(3, "exists")
 	id, err := os.ReadFile(idPath)
 	assert.RequireNoError(t, err)
 	startSend(t, relay, "--batch-id-file", idPath, "--batch-id", strings.TrimSpace(string(id)), path).expectExit(0)
