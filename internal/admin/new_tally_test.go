@@ -12,6 +12,9 @@ import (
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
 	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/node/nodetest"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/protocol/protocoltest"
 )
 
 // propose returns the path of a proposal of the given collector.
@@ -135,4 +138,24 @@ func TestNewTallyKeepsAKeeperThatHasNotEndorsedItsRemoval(t *testing.T) {
 			t.Errorf("the proposal of %s lacks keeper-b", commandTime)
 		}
 	}
+}
+
+// keeper-b has left and stopped, and keeper-a has lost the successor in a restore.
+func TestFormerKeeperDropsNoGenerationWhoseResultACollectorSupplies(t *testing.T) {
+	s := newSuccession(t)
+	replacementPath := s.proposeNewTally(s.keeperA, 2)
+	assert.RequireNoError(t, s.endorse(s.keeperA, s.keeperB, s.tally, s.keeperB))
+	peers := nodetest.NewPeers(t)
+	peers.Chain = s.loadChain(s.path)
+	for keyNumber := range 4 {
+		peers.Keys[configtest.NewKey(keyNumber).Public()] = configtest.NewKey(keyNumber)
+	}
+	published := peers.BuildPublication(t, protocol.RoundID(peers.Chain[1].Start), protocoltest.Outcome{})
+	commandTime = proposalTime.AddDate(0, 0, 9)
+	setForTest(t, &knownResult, &protocol.Evidence{Round: published.Round.ID, Result: published.Encoded})
+	assert.ExpectError(t, s.install(s.keeperB, replacementPath), "has certified it")
+	// A claim that does not verify must not block a recovery.
+	knownResult.Result = published.Encoded[1:]
+	assert.RequireNoError(t, s.install(s.keeperB, replacementPath))
+	s.expectChain(replacementPath, s.keeperB)
 }

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -29,6 +30,8 @@ var (
 	runningNodes = map[string]*config.Config{}
 	// knownProgress is what every running node reports.
 	knownProgress succession.Progress
+	// knownResult, unless it is nil, is the result that every running node supplies.
+	knownResult *protocol.Evidence
 	// commandTime is the wall clock of the commands.
 	commandTime = proposalTime
 	// onCall, unless it is nil, runs before each request.
@@ -67,14 +70,24 @@ func (r fakeRuntime) CallAll(endpoints []network.Collector, request protocol.Mes
 		}
 		reply := control.Reply{Err: errors.New("connection refused")}
 		if cfg := runningNodes[endpoint.Address]; cfg != nil {
-			reply = control.Reply{Message: openNode(cfg).DescribeNetwork(r.sender, knownProgress)}
-			if approvalRequest, isApprovalRequest := request.(*protocol.ApprovalRequest); isApprovalRequest {
-				reply.Message = openNode(cfg).DescribeApprovals(approvalRequest)
-			}
+			reply = control.Reply{Message: r.answerRequest(openNode(cfg), request)}
 		}
 		replies = append(replies, reply)
 	}
 	return replies
+}
+
+func (r fakeRuntime) answerRequest(callee *control.Node, request protocol.Message) protocol.Message {
+	result := cmp.Or(knownResult, new(protocol.Evidence))
+	switch request := request.(type) {
+	case *protocol.ApprovalRequest:
+		return callee.DescribeApprovals(request)
+	case *protocol.SyncRequest:
+		return &protocol.SyncResponse{Inventories: []protocol.Inventory{{Times: protocol.Times{ID: result.Round}, Summary: codec.Digest{1}}}}
+	case *protocol.FetchRequest:
+		return result
+	}
+	return callee.DescribeNetwork(r.sender, knownProgress)
 }
 
 func openNode(cfg *config.Config) *control.Node {

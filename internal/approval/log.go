@@ -15,8 +15,8 @@ import (
 const (
 	// MaxFileCount is the number of most recently approved files that count. It bounds memory.
 	MaxFileCount = 8
-	// maxEntryCount bounds a Log, which a signer of followed rosters can extend.
-	maxEntryCount = 256
+	// maxSequenceCount bounds a Log, which a signer of followed rosters can extend.
+	maxSequenceCount = 256
 )
 
 // Entry is one approval. Its first four fields identify it, and nodes merge the others by maximum.
@@ -86,7 +86,7 @@ func (l Log) Append(entry Entry, inUse Version) Log {
 			l[index].IsWithdrawn = true
 		}
 	}
-	return append(l, entry).truncate()
+	return append(l, entry).dropOldEntries(entry.Sequence)
 }
 
 // Replace is Append for an edit of a file whose content had the digest previous. It withdraws that content.
@@ -101,11 +101,20 @@ func (l Log) Replace(previous codec.Digest, entry Entry, inUse Version) Log {
 	return l
 }
 
-func (l Log) truncate() Log { return l[max(len(l)-maxEntryCount, 0):] }
+func (l Log) dropOldEntries(latestSequence uint64) Log {
+	return slices.DeleteFunc(slices.Clone(l), func(entry Entry) bool { return entry.Sequence+maxSequenceCount <= latestSequence })
+}
 
 // Merge returns the union of two nodes' logs. Entries that only one has are concurrent with those that only the other has.
 // A withdrawal prevails over a concurrent entry, and any person's approval over a concurrently followed roster.
 func (l Log) Merge(other Log) Log {
+	// An entry that one log has dropped is not concurrent with its later ones.
+	var latestSequence uint64
+	for _, entry := range slices.Concat(l, other) {
+		latestSequence = max(latestSequence, entry.Sequence)
+	}
+	l = l.dropOldEntries(latestSequence)
+	other = other.dropOldEntries(latestSequence)
 	ownOnly := slices.DeleteFunc(slices.Clone(l), other.Contains)
 	otherOnly := slices.DeleteFunc(slices.Clone(other), l.Contains)
 	entries := slices.Concat(l, other, ownOnly.applyConcurrent(otherOnly), otherOnly.applyConcurrent(ownOnly))
@@ -123,7 +132,7 @@ func (l Log) Merge(other Log) Log {
 		last.IsConcurrent = last.IsConcurrent || entry.IsConcurrent
 		last.IsWithdrawn = last.IsWithdrawn || entry.IsWithdrawn
 	}
-	return merged.truncate()
+	return merged
 }
 
 // applyConcurrent returns the log with the effect of entries that were made without knowing it.

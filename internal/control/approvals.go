@@ -16,8 +16,8 @@ import (
 	"github.com/kalvane/kalcount/internal/roster"
 )
 
-// textTimeout bounds the transfer of one file from a sibling that has answered.
-const textTimeout = time.Minute
+// transferTimeout bounds the transfer of one file from a sibling that has answered.
+const transferTimeout = time.Minute
 
 // Approvals is a node's record of one kind of file. It is outside the state directory, so that backups hold it.
 type Approvals struct {
@@ -180,7 +180,7 @@ func (n *Node) copyApprovals(kind approval.Kind, sibling answer[protocol.Approva
 }
 
 func (n *Node) fetchText(kind approval.Kind, digest codec.Digest, sibling network.Collector) error {
-	a := askNode[protocol.ApprovalResponse](n, sibling, &protocol.ApprovalRequest{Kind: kind, Digest: digest}, textTimeout)
+	a := askNode[protocol.ApprovalResponse](n, sibling, &protocol.ApprovalRequest{Kind: kind, Digest: digest}, transferTimeout)
 	if a.err != nil {
 		return a.err
 	}

@@ -135,10 +135,41 @@ func (n *Node) readProgress(view networkView, chain network.Chain) (succession.P
 	return progress, err
 }
 
-// checkCertificates refuses a chain that contradicts a certificate of this node or of a sibling.
+// checkCertificates refuses a chain that contradicts a certificate of this node or of a sibling, or a result that a collector
+// of a dropped generation supplies. A collector that has left and stopped holds none of its successor's.
 func (n *Node) checkCertificates(view networkView, chain network.Chain) error {
 	progress, err := n.readProgress(view, view.Chain)
+	for _, dropped := range view.Chain[view.Chain.CountCommonGenerations(chain):] {
+		for _, entry := range dropped.ListCollectors() {
+			if err == nil && progress.Certificate < dropped.Start && dropped.Start <= n.Now().Unix() {
+				entry, err = n.resolveCollector(view.Chain, entry.PublicKey)
+				progress.Certificate = max(progress.Certificate, n.fetchLatestResult(view.Chain, entry))
+			}
+		}
+	}
 	return cmp.Or(err, succession.CheckCertificates(view.Chain, chain, progress))
+}
+
+// fetchLatestResult returns the start of the collector's latest round with a result, if that verifies with chain, or else 0.
+// It uses the requests that a former collector may send too.
+func (n *Node) fetchLatestResult(chain network.Chain, collector network.Collector) int64 {
+	for _, a := range askNodes[protocol.SyncResponse](n, collector, new(protocol.SyncRequest)) {
+		if a.err != nil {
+			continue
+		}
+		request := new(protocol.FetchRequest)
+		for _, inventory := range a.response.Inventories {
+			if inventory.HasResult() {
+				request.Inventory.Times.ID = max(request.Inventory.Times.ID, inventory.Times.ID)
+			}
+		}
+		if fetched := askNode[protocol.Evidence](n, a.node, request, transferTimeout); fetched.err == nil {
+			if round, _, err := protocol.VerifyResult(chain, fetched.response.Result); err == nil {
+				return int64(round.ID)
+			}
+		}
+	}
+	return 0
 }
 
 // storeDecision installs decision.Chain, and stores decision as the next after that of view, which it updates.

@@ -1,6 +1,7 @@
 package compatibility
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -10,7 +11,10 @@ import (
 
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/backup"
+	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/installed"
 	"github.com/kalvane/kalcount/internal/ledger"
+	"github.com/kalvane/kalcount/internal/migrate"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
@@ -99,4 +103,27 @@ func summarizeApprovals(evidence *ledger.Ledger) (epsilons []float64, relayCount
 	slices.Sort(epsilons)
 	slices.Sort(relayCounts)
 	return epsilons, relayCounts
+}
+
+func TestEndorsementAndMembershipSurviveAnUpgradeAndARestore(t *testing.T) {
+	for _, directory := range listFiles(t, "testdata", "*-pending") {
+		copied := copyFixture(t, directory)
+		proposed, proposalErr := config.LoadNetwork(filepath.Join(copied, "next.toml"))
+		upgraded, configErr := config.Load(filepath.Join(copied, "keeper-a", config.FileName))
+		restored, err := backup.Restore(filepath.Join(copied, "keeper-a-backup.tar.gz"), filepath.Join(copied, "restored"))
+		assert.RequireNoError(t, errors.Join(proposalErr, configErr, err))
+		assert.RequireNoError(t, migrate.ImportInstalledFiles(upgraded))
+		for _, cfg := range []*config.Config{upgraded, restored} {
+			key, keyErr := config.LoadKey(cfg.IdentityKey)
+			settings, err := installed.LoadSettings(cfg)
+			assert.RequireNoError(t, errors.Join(keyErr, err))
+			if len(settings.Chain) != 1 || !settings.PendingSuccessor.IsSameProposal(proposed.GetLatest()) {
+				t.Errorf("%s of %s has %d generations, expected 1 and a pending successor", cfg.Path, directory, len(settings.Chain))
+			}
+			addresses := settings.Chain.ResolveCollector(key.Public(), 0, settings.Memberships).ListAddresses()
+			if expected := 1 + len(listFiles(t, copied, "keeper-a-[0-9]")); len(addresses) != expected {
+				t.Errorf("%s of %s has the nodes %q, expected %d", cfg.Path, directory, addresses, expected)
+			}
+		}
+	}
 }
