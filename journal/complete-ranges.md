@@ -32,10 +32,25 @@ The design had one set of ranges. Building it showed these gaps:
 In half of its schedules, the simulation asks every node that lacks a published round for it, ten times a second. Its profile `restores` restores any set of collectors from backups of different ages.
 After the last fix above, 1,200 new schedules with 5,185 faults and 18,789 such reads had no denial and no forgotten dispute. Three planted bugs each showed within 100 schedules. No schedule combines restores with a change of collectors; only the ledger's tests do.
 
+## Denials that real processes still showed
+
+A reader that polled every collector during restores and changes of the tally found two more kinds.
+
+**An abort vote claimed too much.** After a restore of all collectors, each round that was open in the backups and published later was listed as `aborted`, 3 of 3. The keepers have the same disks as after a failure before their votes, so they cannot know the outcome, but they know that they cannot.
+
+| Option | Outcome |
+|---|---|
+| Sign no abort in an unknown period | The round never closes at a collector that has kept its disk, and `round_overdue` stays. Not built. |
+| List an aborted round as unknown unless its period is complete | A record would no longer cover its own period, so every abort in an earlier release's backup would become unknown. Not built. |
+| The vote has the cause `state_lost` | Chosen. The round closes as before, and the signed fact travels with it. Such an entry still adopts a result: when the tally's former disk returned, every collector served the 3 lost results again. |
+
+**A dropped branch did not notice.** A node inferred that it lacked a successor from a peer's later start. A new tally's generation often starts before the successor that it replaces, and the returning tally then denied the new rounds. Polls now carry the digest.
+The dropped successor's incoming keeper gets no answer at all, and concluded that no round could run without it. A refused key now counts like an unknown generation.
+
 ## Cost
 
 One small write per round and start, which nothing waits for. A 404 for a closing round takes a round trip to a read quorum, and readers can cause four more polls a second.
 
 ## Limits
 
-An old disk cannot tell that it lacks rounds, and counts as a witness. A round that was open in every backup is aborted after a restore of all collectors, even if it had been published: they have the same disks as after a failure before its votes.
+An old disk cannot tell that it lacks rounds, and counts as a witness. A collector that the others have replaced without its endorsement, and that reaches none of them, sees the same as in their outage, and says that no round has run.

@@ -116,7 +116,7 @@ func summarizeRounds(rounds []ledger.RoundInfo) *status.History {
 	}
 	for _, round := range slices.Backward(rounds) {
 		history.RoundCounts[string(round.State)]++
-		isClosed := round.State == ledger.Published || round.State == ledger.Aborted || round.State == ledger.Unconfirmed
+		isClosed := slices.Contains([]ledger.State{ledger.Published, ledger.Aborted, ledger.Unconfirmed, ledger.Unknown}, round.State)
 		if isClosed && history.LatestClosed == nil {
 			history.LatestClosed = describeRound(round)
 		}

@@ -26,7 +26,11 @@ func (k *Keeper) findAbortCause(r *replica, entry *ledger.Entry, proposal *proto
 	default:
 		return "", false
 	}
-	return cause, k.checkReady(r) == nil && k.ledger.HasHistoryOf(entry)
+	isSearched, isComplete := k.ledger.GetHistoryOf(entry)
+	if !isComplete {
+		cause = protocol.AbortStateLost
+	}
+	return cause, k.checkReady(r) == nil && isSearched
 }
 
 // mayBeCertified reports whether the keeper may have voted, and could still release.

@@ -60,6 +60,19 @@ func TestRestoredKeeperAbortsOnlyOnceItHasTheHistory(t *testing.T) {
 	}
 	f.requireAbortVote("")
 	f.runFor(time.Minute)
+	f.requireAbortVote(protocol.AbortStateLost)
+}
+
+func TestRestoredKeeperDeniesAResultThatIntactCollectorsLack(t *testing.T) {
+	f := newEnrolledFixture(t, 1)
+	assert.RequireNoError(t, ledger.MarkRestored(f.store))
+	f.startKeeper(f.round.Times.GetExpiryTime())
+	for range 60 {
+		f.runtime.SetTime(f.runtime.Now().Add(time.Second))
+		f.runtime.RunUntilIdle(f.keeper, func(network.Collector, protocol.Message) protocol.Message {
+			return &protocol.SyncResponse{Time: f.runtime.Now().UnixMilli(), History: protocol.History{CreatedAt: int64(roundID)}}
+		})
+	}
 	f.requireAbortVote(protocol.AbortExpired)
 }
 

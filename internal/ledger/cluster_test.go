@@ -33,6 +33,8 @@ type clusterNode struct {
 	cannotDial bool
 	// cannotFetch fails only its FetchRequests.
 	cannotFetch bool
+	// refusesKeys fails the calls to this node, as if its network file lacked each caller.
+	refusesKeys bool
 	// routes maps an address that this node dials to the one that its calls reach instead.
 	routes map[string]string
 	// A node with hangsAtFetch answers nothing from its first FetchRequest on.
@@ -56,9 +58,12 @@ func (r silentRuntime) Call(peer network.Collector, request protocol.Message, ti
 	_, isFetch := request.(*protocol.FetchRequest)
 	_, isTimeRequest := request.(*protocol.TimeRequest)
 	target.hasHung = target.hasHung || isFetch && target.hangsAtFetch
-	if target.hasHung {
+	switch {
+	case target.refusesKeys:
+		r.Go(func() { done(nil, node.ErrKeyNotListed) })
+	case target.hasHung:
 		target.heldCalls = append(target.heldCalls, done)
-	} else if !isTimeRequest || !target.isSilent {
+	case !isTimeRequest || !target.isSilent:
 		r.Runtime.Call(peer, request, timeout, done)
 	}
 }

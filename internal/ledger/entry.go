@@ -37,7 +37,7 @@ func isSigned(signature protocol.Signature) bool { return len(signature) > 0 }
 //
 //	described -> proposed -> certified -> result stored -> published
 //
-// and can be aborted until it has a result. Published and aborted are final.
+// and can be aborted until it has a result. Published is final, and so is aborted unless MayHaveLostResult holds.
 type Entry struct {
 	record
 	protocol.Scope
@@ -63,6 +63,12 @@ func (e *Entry) IsPublished() bool { return e.IsMajority(e.Inventory.Receipts) }
 
 // IsAborted reports whether a majority of keepers have promised never to release.
 func (e *Entry) IsAborted() bool { return e.IsMajority(e.Inventory.Aborts) }
+
+// MayHaveLostResult reports whether the round is aborted only by keepers that may have released before they lost their state.
+// Such an entry still adopts a result.
+func (e *Entry) MayHaveLostResult() bool {
+	return e.IsAborted() && selectAbortsByCause(e, protocol.AbortStateLost) == e.Inventory.Aborts
+}
 
 // IsClosed reports whether the round has its outcome.
 func (e *Entry) IsClosed() bool { return e.IsPublished() || e.IsAborted() }

@@ -33,10 +33,10 @@ type peer struct {
 	unfetched protocol.Ranges
 	// pendingSince has the time at which each round of pending was announced, or zero if the peer was unreachable before.
 	pendingSince map[protocol.RoundID]time.Time
-	// isWithholding and generationStart are from the latest answer.
-	isWithholding   bool
-	generationStart int64
-	fetches         [maxFetchesPerPeer]fetch
+	// isWithholding and hasUnknownGeneration are from the latest answer.
+	isWithholding        bool
+	hasUnknownGeneration bool
+	fetches              [maxFetchesPerPeer]fetch
 
 	samples  clock.Peer
 	failedAt time.Time

@@ -1,9 +1,11 @@
 package ledger
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
 )
 
 // getGeneration returns the generation in force.
@@ -83,7 +85,7 @@ func (l *Ledger) hasFetchedHistory() bool {
 // it was opened, because it may have lost its copy. It must also stay current, unless no round starts without it.
 func (l *Ledger) isReadable() bool {
 	isCurrent := l.isInEveryQuorum(l.isCurrent) || l.hasReadQuorum(l.getGeneration(), l.isCurrent)
-	return isCurrent && l.hasFetchedHistory() && !l.lacksSuccessor()
+	return isCurrent && l.hasFetchedHistory() && !l.mayBeSuperseded()
 }
 
 // IsReadable is isReadable for other packages.
@@ -96,8 +98,15 @@ func (l *Ledger) IsReadable() bool {
 // lacksSuccessor reports whether a generation that this node has not installed is in force at other collectors. It then
 // cannot verify their rounds.
 func (l *Ledger) lacksSuccessor() bool {
-	latestStart := l.GetChain().GetLatest().Start
-	return l.hasReadQuorum(l.getGeneration(), func(p *peer) bool { return p.generationStart > latestStart })
+	return l.hasReadQuorum(l.getGeneration(), func(p *peer) bool { return p.hasUnknownGeneration })
+}
+
+// mayBeSuperseded reports whether other collectors may run rounds in a generation that this node lacks. They name that in
+// their answers, unless their network file has never listed this collector.
+func (l *Ledger) mayBeSuperseded() bool {
+	return l.hasReadQuorum(l.getGeneration(), func(p *peer) bool {
+		return p.hasUnknownGeneration || errors.Is(p.sync.LastError, node.ErrKeyNotListed)
+	})
 }
 
 // LacksSuccessor is lacksSuccessor for other packages.

@@ -210,11 +210,16 @@ func (l *Ledger) listUnsearchedPeriods() protocol.Ranges {
 	return l.listUnknownPeriods().Subtract(l.history.Searched)
 }
 
-// HasHistoryOf is false while this node may have lost the result of a round with its state directory, and another collector
-// may still have it.
-func (l *Ledger) HasHistoryOf(entry *Entry) bool {
+// GetHistoryOf returns what it shows that the ledger lacks the result of a round. isSearched is false while this node may have
+// lost that result with its state directory, and another collector may still have it. isComplete is false if all may have lost it.
+func (l *Ledger) GetHistoryOf(entry *Entry) (isSearched, isComplete bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	isOlder := l.history.CreatedAt != 0 && l.history.CreatedAt < int64(entry.ID)
-	return isOlder || l.history.Searched.Contains(int64(entry.ID)) || l.hasCaughtUpWithGeneration(entry.Network)
+	createdAt := cmp.Or(l.history.CreatedAt, protocol.EndOfTime)
+	if lastSecond := entry.Times.End - 1; createdAt > lastSecond {
+		return l.history.Searched.Contains(lastSecond), l.history.Complete.Contains(lastSecond)
+	}
+	// No result precedes the round's end.
+	isOlder := createdAt < int64(entry.ID)
+	return isOlder || l.history.Searched.Contains(int64(entry.ID)) || l.hasCaughtUpWithGeneration(entry.Network), true
 }

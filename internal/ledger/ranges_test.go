@@ -7,6 +7,7 @@ import (
 
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/ledger"
+	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/protocol/protocoltest"
@@ -67,6 +68,63 @@ func TestNetworkThatIsRestoredFromOldBackupsDeniesNoRound(t *testing.T) {
 	for _, round := range rounds {
 		if round.FollowsUnknownPeriod != (round.Times.ID == laterID) || round.PrecedesUnknownPeriod {
 			t.Errorf("the list has %+v, expected an unknown period only before round %s", round, laterID)
+		}
+	}
+}
+
+func TestOnlyAKeeperWithItsStateCanDenyAResult(t *testing.T) {
+	for cause, expected := range map[protocol.AbortCause]struct {
+		state                       ledger.State
+		readError, errorAfterResult error
+	}{
+		protocol.AbortStateLost: {ledger.Unknown, ledger.ErrNoRecord, nil},
+		protocol.AbortExpired:   {ledger.Aborted, ledger.ErrNotPublished, ledger.ErrNotPublished},
+	} {
+		c := newCluster(t, 1)
+		published := c.peers.BuildPublication(t, roundID-600, protocoltest.Outcome{})
+		id := published.Round.ID
+		aborts := []protocol.Abort{{Cause: protocol.AbortStateLost}, {Cause: cause}}
+		for index := range aborts {
+			published.Round.SignAbort(c.peers.GetKeeperKey(index), &aborts[index])
+		}
+		assert.RequireNoError(t, c.nodes[0].Merge(&protocol.Evidence{Round: id, Descriptor: &published.Result.Descriptor, Aborts: aborts}))
+		c.runFor(time.Minute)
+		c.expectReadError(id, expected.readError)
+		if rounds, err := c.nodes[1].ListRounds(); err != nil || rounds[0].State != expected.state {
+			t.Errorf("with the cause %s, the list is %+v with the error %v, expected the state %s", cause, rounds, err, expected.state)
+		}
+		_ = c.nodes[0].Merge(&protocol.Evidence{Round: id, Result: published.Encoded}) // expectReadError checks the effect.
+		c.runFor(time.Minute)
+		c.expectReadError(id, expected.errorAfterResult)
+	}
+}
+
+func TestTallyWithADroppedSuccessorDeniesNoRound(t *testing.T) {
+	for _, startOffset := range []int64{-60, 0, 600} {
+		c := newCluster(t, 1)
+		dropped := *c.appendSuccessor(func(g *network.Generation) { g.Keepers = g.Keepers[:2] })
+		first := c.peers.Chain[0]
+		dropped.Keepers = first.Keepers[1:]
+		dropped.Start += startOffset
+		settings := c.peers.BuildSettings()
+		settings.Chain = network.Chain{first, &dropped}
+		tally := c.startNode(first.Tally, 0, settings, nodetest.NewStore())
+		c.runFor(3 * time.Minute)
+		if _, err := tally.ReadResult(roundID + 60); !errors.Is(err, ledger.ErrCatchingUp) || !tally.LacksSuccessor() {
+			t.Errorf("with startOffset %d, the error is %v, expected %v and a missing successor", startOffset, err, ledger.ErrCatchingUp)
+		}
+	}
+}
+
+func TestCollectorWithARefusedKeyDeniesNoRound(t *testing.T) {
+	c := newCluster(t, 1)
+	c.runRound(roundID + 60)
+	// A read quorum has two collectors.
+	for index, expected := range []error{ledger.ErrNotPublished, ledger.ErrCatchingUp} {
+		c.nodes[index].refusesKeys = true
+		c.runFor(time.Minute)
+		if _, err := c.findNode("keeper-2/0").ReadResult(roundID + 120); !errors.Is(err, expected) {
+			t.Errorf("with %d refusals, the error is %v, expected %v", index+1, err, expected)
 		}
 	}
 }

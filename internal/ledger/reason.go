@@ -86,9 +86,14 @@ func listBlockedFacts(entry *Entry) (facts []string) {
 // formatReason lists the signed facts about a round that has no published result. It infers nothing.
 func formatReason(entry *Entry) string {
 	facts := []string{"expired"}
-	if keyLost := selectAbortsByCause(entry, protocol.AbortKeyLost); keyLost != 0 {
+	keyLost := selectAbortsByCause(entry, protocol.AbortKeyLost)
+	stateLost := selectAbortsByCause(entry, protocol.AbortStateLost)
+	switch {
+	case keyLost != 0:
 		facts[0] = "round key lost by " + formatKeeperNames(entry, keyLost)
-	} else if selectAbortsByCause(entry, protocol.AbortUpgraded) != 0 {
+	case stateLost != 0:
+		facts[0] = "state lost by " + formatKeeperNames(entry, stateLost)
+	case selectAbortsByCause(entry, protocol.AbortUpgraded) != 0:
 		facts[0] = "open at the upgrade to protocol 2"
 	}
 	facts = append(facts, listUnansweredFacts(entry)...)

@@ -70,12 +70,12 @@ func (l *Ledger) storeResult(encoded *encodedResult, evidence *protocol.Evidence
 	if !round.BelongsTo(l.GetChain()) {
 		return fmt.Errorf("the network file has moved round %s to other collectors", round.ID)
 	}
-	if current := l.Get(round.ID); current == nil || current.NeedsMasks() {
+	if current := l.Get(round.ID); current == nil || current.NeedsMasks() || current.MayHaveLostResult() {
 		l.env.ExitOnError(l.env.Store.Write(formatName(resultDirectory, round.ID), encoded.result))
 		l.env.ExitOnError(l.env.Store.Write(formatName(summaryDirectory, round.ID), encoded.summary))
 	}
 	return l.updateLockedEntry(round.ID, round, func(entry *Entry) error {
-		if entry.IsAborted() {
+		if entry.IsAborted() && !entry.MayHaveLostResult() {
 			return fmt.Errorf("round %s is aborted and cannot have a result", round.ID)
 		}
 		sets := slices.Concat(entry.DraftSets, evidence.DraftSets)

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
@@ -151,7 +153,9 @@ func (l *Ledger) recordInventories(p *peer, response *protocol.SyncResponse, was
 			p.fetches[index].isAbandoned = true
 		}
 	}
-	p.cursor, p.generationStart = response.Cursor, response.GenerationStart
+	p.cursor = response.Cursor
+	isInForce := func(generation *network.Generation) bool { return generation.ComputeDigest() == response.Generation }
+	p.hasUnknownGeneration = response.Generation != codec.Digest{} && !slices.ContainsFunc(l.GetChain(), isInForce)
 	for _, inventory := range response.Inventories {
 		if len(p.inventories) >= maxInventoryCount {
 			break
@@ -186,10 +190,10 @@ func (l *Ledger) HandleSync(request *protocol.SyncRequest) *protocol.SyncRespons
 		l.adoptMemberships(*request.Membership)
 	}
 	response := &protocol.SyncResponse{
-		Cursor:          protocol.SyncCursor{Incarnation: l.incarnation, Sequence: l.sequence},
-		Time:            l.clock.Runtime.Now().UnixMilli(),
-		GenerationStart: l.GetChain().At(l.env.Now().Unix()).Start,
-		History:         l.history.History,
+		Cursor:     protocol.SyncCursor{Incarnation: l.incarnation, Sequence: l.sequence},
+		Time:       l.clock.Runtime.Now().UnixMilli(),
+		Generation: l.getGeneration().ComputeDigest(),
+		History:    l.history.History,
 	}
 	siblings := l.peersByCollector[l.env.Key.Public()]
 	response.IsCutOff = len(siblings) > 0 && !slices.ContainsFunc(siblings, func(p *peer) bool { return p.sync.LastError == nil })

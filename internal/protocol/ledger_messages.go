@@ -67,8 +67,8 @@ type SyncResponse struct {
 	IsCutOff bool `cbor:"is_cut_off,omitempty"`
 	// History holds for the inventories up to Cursor.
 	History History `cbor:"history,omitzero"`
-	// GenerationStart is the start of the generation that is in force at the sender.
-	GenerationStart int64 `cbor:"generation_start,omitempty"`
+	// Generation is the digest of the generation that is in force at the sender.
+	Generation codec.Digest `cbor:"generation,omitzero"`
 	// IsWithheld is set in the answer to a former collector that has exceeded its quota. It lacks the inventories.
 	IsWithheld bool `cbor:"is_withheld,omitempty"`
 	// Run is the sender, in an answer to a sibling. IsSuperseded tells the sibling that another run answers at the address

@@ -177,6 +177,8 @@ const (
 	AbortKeyLost  AbortCause = "key_lost"
 	AbortFollowed AbortCause = "followed"
 	AbortUpgraded AbortCause = "upgraded"
+	// AbortStateLost replaces any other cause if the keeper cannot tell whether it has released before it lost its state.
+	AbortStateLost AbortCause = "state_lost"
 )
 
 // Abort is a keeper's promise never to release a sum for a round. An absent abort has an empty signature.
@@ -196,7 +198,7 @@ func (s Scope) SignAbort(key identity.PrivateKey, abort *Abort) {
 
 // VerifyAbort checks one keeper's abort vote.
 func (s Scope) VerifyAbort(keeperIndex int, abort *Abort) error {
-	if !slices.Contains([]AbortCause{AbortExpired, AbortKeyLost, AbortFollowed, AbortUpgraded}, abort.Cause) {
+	if !slices.Contains([]AbortCause{AbortExpired, AbortKeyLost, AbortFollowed, AbortUpgraded, AbortStateLost}, abort.Cause) {
 		return fmt.Errorf("round %s: abort vote has the unknown cause %.40q", s.ID, abort.Cause)
 	}
 	return s.verifyKeeper(keeperIndex, purposeAbort, abort.computeDigest(), abort.Signature)

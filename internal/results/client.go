@@ -264,6 +264,9 @@ func (c *Client) ExplainError(ctx context.Context, id protocol.RoundID, err erro
 		return fmt.Errorf("round %s is %s: %s", id, StateUnknown, reasonUnknown)
 	}
 	for entry := range FillTimeline(entries, id.Time(), id.Time().Add(time.Second), time.Now()) {
+		if entry.State == StateUnknown {
+			return fmt.Errorf("round %s is %s: %s", id, StateUnknown, entry.ExplainAbsence())
+		}
 		if entry.Reason != reasonBeforeFirst {
 			return fmt.Errorf("%w (%s): %s", err, entry.State, entry.ExplainAbsence())
 		}

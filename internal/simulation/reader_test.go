@@ -32,8 +32,7 @@ func (s *simulator) startReader(round *observedRound) {
 func (p *process) readRound(round *observedRound) {
 	s := p.simulator
 	entry := p.ledger.Get(round.ID)
-	// Collectors that have all lost the result of an open round have the same disks as after a failure before its votes.
-	if entry != nil && (entry.IsPublished() || round.isLost) {
+	if entry != nil && entry.IsPublished() {
 		return
 	}
 	s.statistics["reads of a missing result"]++
@@ -53,7 +52,7 @@ func (p *process) readRound(round *observedRound) {
 	}
 	p.ledger.ConfirmRead(round.ID, func(err error) {
 		p.runAfter(0, func() {
-			if err == nil && isDenied() && (!round.isLost || p.ledger.Get(round.ID) == nil) {
+			if err == nil && isDenied() {
 				s.reportViolation("no denial", "%s says that %s is not published", p.name, round)
 			}
 		})

@@ -21,6 +21,10 @@ var reasonFacts = map[*regexp.Regexp]func(s *simulator, round *observedRound, ma
 		return s.listNodeIntervals(keeper).overlaps(keysLost|stateLost|stateReverted, -never, expiry) || s.isTimeUndecided(start, expiry) ||
 			s.intervals.overlaps(tallyDuplicated, -never, expiry)
 	}),
+	regexp.MustCompile(`^state lost by (.+)$`): checkKeepers(func(s *simulator, round *observedRound, index int) bool {
+		keeper := s.findCollector(round.Network.Keepers[index].PublicKey)
+		return s.listNodeIntervals(keeper).overlaps(stateLost|stateReverted, -never, s.now)
+	}),
 	regexp.MustCompile(`^(.+) did not answer (.+)$`): func(s *simulator, round *observedRound, match []string) bool {
 		for subject := range strings.SplitSeq(match[1], ", ") {
 			for observer := range strings.SplitSeq(match[2], ", ") {

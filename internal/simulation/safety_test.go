@@ -159,7 +159,8 @@ func (p *process) checkOutcome(round *observedRound, entry *ledger.Entry) {
 	if entry.IsAborted() && !round.isAborted {
 		round.isAborted, round.abortedAt = true, s.now
 	}
-	if round.isAborted && round.summary != (codec.Digest{}) && !round.isLost {
+	isDenied := round.isAborted && !round.isLost || entry.IsAborted() && !entry.MayHaveLostResult() && round.encoded != nil
+	if isDenied && round.summary != (codec.Digest{}) {
 		s.reportViolation("one outcome", "%s is aborted and has a result", round)
 	}
 	if !entry.IsPublished() {

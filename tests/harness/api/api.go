@@ -18,9 +18,9 @@ type Round struct {
 	Reason string    `json:"reason"`
 }
 
-// IsClosed reports whether the round is published, aborted or unconfirmed.
+// IsClosed reports whether the round is published, aborted, unconfirmed or unknown.
 func (r Round) IsClosed() bool {
-	return r.State == "published" || r.State == "aborted" || r.State == "unconfirmed"
+	return r.State == "published" || r.State == "aborted" || r.State == "unconfirmed" || r.State == "unknown"
 }
 
 // Totals is the content of totals.json.
