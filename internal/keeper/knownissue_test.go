@@ -28,22 +28,6 @@ func TestVoteSurvivesLossOfNodeThatHasForgottenItsAgreement(t *testing.T) {
 	knownissue.ExpectFailure(t, "two-tallies-split-ballots", violation)
 }
 
-func TestKeeperWithRevertedDiskNoticesSecondChain(t *testing.T) {
-	f := newFixture(t, 1)
-	round := f.describeRound(roundID)
-	keys, state := f.RoundKeys[f.index].Clone(), f.store.Clone()
-	f.enrollRelays(round)
-	f.runFor(time.Second)
-	f.RoundKeys[f.index], f.store = keys, state
-	f.restartKeeper()
-	var violation error
-	answer := f.sendRequest(f.buildPartsRequest(nodetest.BuildContribution(t, round, 0, 1).Enrollment))
-	if tag := nodetest.RequireAnswer[protocol.PartsResponse](t, answer).Tags[0]; !tag.IsConflict && !tag.MayConflict {
-		violation = errors.New("the keeper has held two chains of one relay")
-	}
-	knownissue.ExpectFailure(t, "keepers-forget-chain", violation)
-}
-
 func TestKeyIsErasedAtItsTrueExpiryAlthoughPeersStopTheClock(t *testing.T) {
 	f := newScheduledFixture(t, 1)
 	for f.synchronize(); !f.runtime.Now().After(f.round.Times.GetExpiryTime()); f.runFor(time.Second) {
@@ -54,39 +38,6 @@ func TestKeyIsErasedAtItsTrueExpiryAlthoughPeersStopTheClock(t *testing.T) {
 		violation = errors.New("the keeper holds its key after the expiry")
 	}
 	knownissue.ExpectFailure(t, "held-back-time-delays-erasure", violation)
-}
-
-func TestClockJumpWithoutPeersCostsNoKey(t *testing.T) {
-	f := newScheduledFixture(t, 1)
-	f.runWithoutPeers(5 * time.Second)
-	f.requireKeyCount(1)
-	f.stepOwnClock(clockError)
-	f.runWithoutPeers(5 * time.Second)
-	var violation error
-	if f.countRoundKeys() == 0 {
-		violation = errors.New("the keeper has erased its key before the round's start")
-	}
-	knownissue.ExpectFailure(t, "isolated-clock-jump-erases-keys", violation)
-}
-
-// Nodes 0 and 2 are replaced while node 1 is offline, so their successors create a key for a revision.
-func TestDisksGiveNoKeyOfASupersededRevisionAfterTheVote(t *testing.T) {
-	c := newCluster(t, 1, nodeCount)
-	c.describeRound(0)
-	replacedFiles := c.listKeyFiles(0)
-	c.nodes[1].isStopped = true
-	c.restartNode(0, newDisk())
-	c.restartNode(2, newDisk())
-	c.runFor(recoveryTime)
-	c.describeRound(0)
-	c.runFor(recoveryTime)
-	c.enrollRelays(0)
-	c.requireRelease(0, c.buildProposal())
-	var violation error
-	if nodetest.CanRebuildKey(append(replacedFiles, c.listKeyFiles(1)...)...) {
-		violation = errors.New("a replaced disk and the offline one give the key of revision 1")
-	}
-	knownissue.ExpectFailure(t, "replaced-disk-gives-round-key", violation)
 }
 
 // The test has the disk of node 2, which has stopped, and is not at that node's address.

@@ -3,7 +3,6 @@ package relay_test
 import (
 	"fmt"
 	"testing"
-	"time"
 
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
@@ -26,22 +25,6 @@ func (f *fixture) checkReported() error {
 		return fmt.Errorf("the round has no report: %+v", f.relay.GetHealth().Rounds[0])
 	}
 	return nil
-}
-
-func TestUndeclaredDaemonThatNeverConnects(t *testing.T) {
-	f := newDescribedFixture(t, oneSource)
-	f.startDaemon()
-	f.startDaemon(omitRunFile, (*daemon).disconnect)
-	knownissue.ExpectFailure(t, "undeclared-daemon-is-missed", f.checkExactOrExcluded(120))
-}
-
-// The reverted relay and daemon have the state of second 20, and clocks that show second 23.
-func TestRevertToAMemorySnapshotWhoseClocksAdvance(t *testing.T) {
-	f := newDescribedFixture(t, oneSource)
-	f.startDaemon()
-	f.advanceTo(20)
-	f.advanceBy(3 * time.Second)
-	knownissue.ExpectFailure(t, "memory-snapshot-with-advancing-clocks", f.checkExactOrExcluded(60))
 }
 
 func TestEventTypeThatResemblesNoMeasuredType(t *testing.T) {
@@ -82,24 +65,6 @@ func TestRelayWithAReadOnlyDiskReportsAndShowsNoConsent(t *testing.T) {
 	f.requireHealth("cannot store its consent", node.StorageFailing)
 }
 
-// runUntracedDaemon replaces d for the second after 10 by a run that reaches neither its run file nor the relay, and crashes.
-func (f *fixture) runUntracedDaemon(d *daemon) {
-	f.crashDaemon(f.replaceDaemon(d, 10, 10, omitRunFile, (*daemon).disconnect), 11)
-}
-
-func TestRunWithAWrongSocketPathIsNoticed(t *testing.T) {
-	f := newDescribedFixture(t, oneSource)
-	f.runUntracedDaemon(f.startDaemon())
-	knownissue.ExpectFailure(t, "run-with-wrong-socket-path", f.checkExactOrExcluded(60))
-}
-
-func TestDaemonWithoutARunFileCrashesWhileItsRelayIsStopped(t *testing.T) {
-	f := newDescribedFixture(t, oneSource)
-	d := f.startDaemon()
-	f.stopRelayBetween(5, 15, func() { f.runUntracedDaemon(d) })
-	knownissue.ExpectFailure(t, "unwritable-run-directory-hides-crash", f.checkExactOrExcluded(60))
-}
-
 func TestUndeclaredDaemonAndRelayThatCrashWithAReadOnlyDisk(t *testing.T) {
 	f := newDescribedFixture(t, batchOnly)
 	f.tally.areKeepersDown, f.isDiskReadOnly = true, true
@@ -119,4 +84,20 @@ func TestLateSourceThatDiesWhileTheDiskIsReadOnly(t *testing.T) {
 	deliver()
 	f.restartAfterDiskFault()
 	knownissue.ExpectFailure(t, "read-only-disk-forgets-late-source", f.checkExactOrExcluded(61))
+}
+
+// The relay is cut off and commits a batch, as the fixture lost does. It then has the state of second 20, and clocks that show second 50.
+func TestRevertOfARelayWithoutSourcesBeyondTheAllowance(t *testing.T) {
+	f, lost := newDescribedFixture(t, batchOnly), newDescribedFixture(t, batchOnly)
+	for _, execution := range []*fixture{f, lost} {
+		execution.advanceTo(1)
+		execution.sendBatch(5)
+		execution.advanceTo(20)
+	}
+	lost.isCutOff = true
+	lost.sendBatch(7)
+	lost.isCutOff = false
+	lost.requireCounts(12)
+	f.pauseMachine(20, 50)
+	knownissue.ExpectFailure(t, "memory-snapshot-with-advancing-clocks", f.checkExactOrExcluded(12))
 }

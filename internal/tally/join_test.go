@@ -1,12 +1,10 @@
 package tally_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/protocol"
-	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
 // revertBesideLaggingNode has nodes 0 and 1 confirm the reports of relayBits. Node 0 then stops, and node 1 restarts on a
@@ -29,17 +27,18 @@ func TestRevertedNodeWaitsForThePeerWithTheConfirmedReport(t *testing.T) {
 	c.requireTotal(0xff)
 }
 
-func TestRevertedNodeKeepsAConfirmedReportWhosePeerStaysDown(t *testing.T) {
+// See "Proven limits" in docs/threat-model.md.
+func TestRevertedNodeExcludesAConfirmedReportWhosePeerStaysDown(t *testing.T) {
 	c := newReportingCluster(t, 3)
 	c.sendReports(0x7f)
 	c.revertBesideLaggingNode(0x80)
-	c.advanceTo(c.round.Times.GetExpiryTime())
-	c.tally = c.findRunningNode()
-	var violation error
-	if result := c.readResult(); result != nil && result.Proposal.Inclusions[7] != protocol.Included {
-		violation = fmt.Errorf("relay 7 is %s, although its report was confirmed", result.Proposal.Inclusions[7])
+	c.advanceTo(c.round.Times.GetExpiryTime().Add(-max(c.Measurement.Schedule.ReportGrace, 12*time.Second) - time.Second))
+	if len(c.proposals) > 0 {
+		t.Fatal("the tally has proposed before the last grace period")
 	}
-	knownissue.ExpectFailure(t, "last-resort-join-loses-report", violation)
+	if inclusion := c.requireTotal(0x7f).Proposal.Inclusions[7]; inclusion != protocol.NotEnrolled {
+		t.Errorf("relay 7 is %s, expected %s", inclusion, protocol.NotEnrolled)
+	}
 }
 
 func TestKeeperClocksCannotBackdateARun(t *testing.T) {

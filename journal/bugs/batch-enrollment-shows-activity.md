@@ -1,5 +1,9 @@
 # Open: a batch relay's requests can show when a source came
 
+**Verdict: open**, by a model that checked the argument for a limit. The two executions show only that the collectors must learn whether a batch came during the round. The report can say that, so the enrollment need not mark the time.
+
+**Rule that would fix it** (not built). A batch relay enrolls and polls on schedule, and reports only if it has had a batch. A forgotten copy then excludes the relay as `conflict`, which is no wrong total.
+
 Found by an independent model, reading the journal.
 
 **How it showed.** A new or crashed relay in batch mode enrolls when its first source connects. One without a round [asks for a status](uncounted-batch-and-reverted-disk.md) then. The tally learns that time, and no count.

@@ -1,5 +1,9 @@
 # A crash in the enroll window cost the next round too; a power loss still does
 
+**Verdict: open**, by a model that checked the argument for a limit. One message separates the executions, and its stated cost is outdated. In event protocol 2, `received` frees a source's buffer before the `ack`, so an outage at a round's start would delay only acknowledgments and batches' outcomes.
+
+**Rule that would fix it** (not built). A run claims its chain at a majority of keepers after the round's start, before its first acknowledgment. Any run may extend a chain that nobody has claimed. That costs one small request per relay and round.
+
 Found by an independent model, reproducing the known limits.
 
 **How it showed.** A relay crashed after it had enrolled, restarted before the round's start, counted all of it, and was excluded as `conflict`.

@@ -1,5 +1,9 @@
 # A keeper's node that missed the vote kept the whole key in memory
 
+**Verdict: open**, by a model that checked the argument for a limit. The proof omits a node that is cut off and runs, which could erase its key before the others vote. For a paused node it shows that memory outlives the vote, but not that this memory must have the whole key.
+
+**Rule that would fix it** (not built). For a running node: a worker's lease needs a sibling's answer, and siblings vote without a node only once that lease has expired. For a paused one: three independent keys per keeper, two at each node. That triples the enrollments, so only the first is recommended.
+
 Found by a model, while designing [the keeper's replication](../keeper-replication.md#where-the-key-is). Partly fixed.
 
 **How it showed.** A node that was cut off over its keeper's vote kept the round key in its worker until it learned of the outcome, or until the expiry, 20 hours later.

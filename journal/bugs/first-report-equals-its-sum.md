@@ -1,4 +1,6 @@
-# Open: a shard's stored sum equals its first report
+# A shard's stored sum equals its first report
+
+**Verdict: a [proven limit](../../docs/threat-model.md#proven-limits)**, checked by a model that did not write the proof. The disk of a tally of one node, or any majority's disks, must determine a confirmed report. Sharing the sum could hide it from one disk of three, but would add no guarantee: a tally with a seized disk is no honest collector, and the report stays masked while one keeper is honest.
 
 Found by an independent model, reviewing erasure.
 
@@ -16,4 +18,4 @@ Whatever completes the round from that disk and the later reports also gives the
 
 **Cost of the remedy.** Only keeping a lone report in memory, unconfirmed, would avoid it. A restart of the tally would then lose the reports of relays that have died.
 
-**Test.** `TestTallyStoresNoReportWhileItHasOnlyOne`, expected to fail.
+**Test.** `TestStoredSumEqualsTheOnlyMaskedReport`.

@@ -1,6 +1,8 @@
-# A delay of `send` across a round's boundary moves events (open up to 0.5 s)
+# A delay of `send` across a round's boundary moves events
 
-**Narrowed** by [event streams](../event-streams.md). It now affects only `send --continuous` and adapters, whose input has no dates. `TestShortStallOfAPipeFilesAnEventUnderItsOwnSecond` is expected to fail, and `TestHeartbeatOfAStalledPipeSeparatesEarlierSecondsFromLaterEvents` checks the bound. The rest of this entry describes event protocol 1 and its tests.
+**Verdict: a [proven limit](../../docs/threat-model.md#proven-limits)**, checked by a model that did not write the proof. Every read of a pipe has some delay, so either an event can move or no such relay is ever included. The proof requires a positive bound, and 0.5 s is a choice. For `-- COMMAND`, a packet socket with `SO_TIMESTAMP` could date each write, but it would fail a daemon's large writes and its opening of `/dev/stdout`. The outcome is asserted by `TestStallOfAPipeFilesAnEventBeforeTheBoundary`.
+
+**Narrowed** by [event streams](../event-streams.md). It now affects only `send --continuous` and adapters, whose input has no dates. `TestHeartbeatOfAStalledPipeSeparatesEarlierSecondsFromLaterEvents` checks the bound. The rest of this entry describes event protocol 1 and its tests.
 
 Found by an independent model, testing the clients.
 

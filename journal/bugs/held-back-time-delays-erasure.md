@@ -1,5 +1,9 @@
 # Collectors that hold back the time delay a key's erasure
 
+**Verdict: open**, by a model that checked the argument for a limit. The proof shows that some delay is unavoidable, but not five rounds. Once the key exists, the keeper's uptime shows that the others hold back the time, and the margin of a whole round is a choice. So is `MaxRoundsAhead` of 4, since an honest tally asks one round and half an enroll window ahead.
+
+**Rule that would fix it** (not built). The deadline's margin is the oscillator's error and the agreed time's tolerance, and a keeper creates no key earlier than the schedule needs. What then remains is that lead and the duration of reboots.
+
 Found by a model, while designing [the keeper's replication](../keeper-replication.md#time). Partly fixed.
 
 **How it showed.** If the other collectors stated too early a time, a keeper kept the key of a round without an outcome for one round past its true expiry, and for about six more per restart.

@@ -1,6 +1,8 @@
 # A clock that jumps ahead at a keeper without peers erases its keys
 
-Found by the model that designed [the agreed clock](../agreed-clock.md#cost), as its cost. Still open.
+**Verdict: a [proven limit](../../docs/threat-model.md#proven-limits)**, checked by a model that did not write the proof. No message reaches the node, and its clocks read the same in both executions. The promise of erasure at the expiry requires the action.
+
+Found by the model that designed [the agreed clock](../agreed-clock.md#cost), as its cost.
 
 **How it shows.** A keeper's node that reaches no other collector follows its wall clock. If that jumps past the expiry, the node erases its keys, and a keeper of one node loses its open rounds.
 
@@ -12,4 +14,4 @@ The raw clock does not separate the two. A hypervisor that pauses a guest can st
 
 **Cost of a remedy.** Any wait that saves the key in the first execution keeps an expired key for as long in the second. A wait of two poll intervals, as after a start, would weaken the erasure and still lose the rounds after a longer cut.
 
-**Test.** Expected to fail: `TestClockJumpWithoutPeersCostsNoKey`.
+**Test.** `TestClockJumpWithoutPeersErasesTheKey`.

@@ -1,4 +1,6 @@
-# Open: the last-resort join can leave out a confirmed report
+# The last-resort join can leave out a confirmed report
+
+**Verdict: a [proven limit](../../docs/threat-model.md#proven-limits)**, checked by a model that did not write the proof. The running nodes have the same bytes in both executions, and a majority with its disks must publish. No action could save the report, since its only copy is on the node that is down. A later deadline would leave the same case. The relay is named as `not_enrolled` if the running nodes lack its enrollment too.
 
 Found by a model, while fixing [the join through one peer](reverted-tally-node-joins-one-peer.md).
 
@@ -10,4 +12,4 @@ Found by a model, while fixing [the join through one peer](reverted-tally-node-j
 
 **Cost of the remedy.** The report exists only on node 0 and the dead relay. The alternative is to publish neither round, which loses every confirmed report of both.
 
-**Test.** `TestRevertedNodeKeepsAConfirmedReportWhosePeerStaysDown`, expected to fail.
+**Test.** `TestRevertedNodeExcludesAConfirmedReportWhosePeerStaysDown`.

@@ -1,5 +1,9 @@
 # Open: two images of a relay's memory differ by its exact counts
 
+**Verdict: open**, by a model that checked the argument for a limit. This is a limit by cost, and has no proof.
+
+**Rule that would fix it** (not built). Fresh masks between any two images, which is an encapsulation per keeper and second. That is not recommended: whoever reads a relay's memory repeatedly can read its daemon's too. The threat model should assume one seizure per round.
+
 Found by an independent model, reviewing the cryptography.
 
 **How it showed.** Two snapshots, or one and the report, reveal the counts between them without any key.

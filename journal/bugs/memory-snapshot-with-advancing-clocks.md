@@ -1,5 +1,9 @@
 # A revert to a memory snapshot lost events if the clocks advanced with it; one that the tally misses still does
 
+**Verdict: open**, by a model that checked the argument for a limit. For a relay with sources this is a [proven limit](../../docs/threat-model.md#proven-limits), since a stall within `max_source_gap` must keep the round (`TestRevertWithAdvancingClocksCountsAsAStall`). Without sources the proof fails. It assumes that a pause of any length must keep the round, which holds for no other relay, and the relay sees the jump of its uptime. Confirmed batches of any period can be lost.
+
+**Rule that would fix it** (not built). A relay without sources counts its own pauses, beyond 2 s each, against `max_source_gap`.
+
 **Bounded** by [event protocol 2](../event-streams.md) for a relay with sources: the lost time counts as downtime, so at most `max_source_gap` plus 2 s per revert can be missing, and any batch of that time. A relay without sources has only the sequence numbers below.
 
 Found by an independent model, reading the journal.
@@ -24,4 +28,4 @@ The times follow from the relay's key and the schedule, and the content from the
 
 **Cost.** A new message of protocol 3. With the shipped schedule a relay sends one every 216 s, which is 30 a second from 6,500 relays. Rounds of up to 60 s have none. A tally node writes up to 3 bytes per relay every 5 s, and adds as many to each answer to another node's poll.
 
-**Test.** `TestTallyWitnessesARevertBeyondTheAllowance`, `TestSequenceRequestsDoNotDependOnEvents`, `TestSequenceRequestsGoOnAfterTheRoundIsGivenUp`, `TestTallyRefusesASequenceNumberBelowAnEarlierOne`, `TestSequenceNumbersOutliveTheNodeThatHeardThem`; expected to fail: `TestRevertToAMemorySnapshotWhoseClocksAdvance`.
+**Test.** `TestTallyWitnessesARevertBeyondTheAllowance`, `TestSequenceRequestsDoNotDependOnEvents`, `TestSequenceRequestsGoOnAfterTheRoundIsGivenUp`, `TestTallyRefusesASequenceNumberBelowAnEarlierOne`, `TestSequenceNumbersOutliveTheNodeThatHeardThem`; expected to fail: `TestRevertOfARelayWithoutSourcesBeyondTheAllowance`.

@@ -1,5 +1,9 @@
 # One disk of a keeper obtains the round key from a running node
 
+**Verdict: open**, by a model that checked the argument for a limit. The inputs differ. In the test the holder of the disk is not at the slot's address, and gets the share all the same. An operator who moves a disk can also run a command on a sibling's machine, which a thief cannot, so no offline secret is needed.
+
+**Rule that would fix it** (not built). A node seals a share only to a recipient key that it has fetched from the slot's address, and changes that address only on its own operator's command.
+
 Found by a model, reading the threat model. Open.
 
 **How it shows.** Whoever has one node's disk, and reaches a running sibling before the vote, polls it as that node and gets its pieces. With the tally's help, and if no other keeper is honest, that unmasks the round's reports.

@@ -1,5 +1,9 @@
 # Open: after a long outage, a relay's exclusion can show its event rate
 
+**Verdict: open**, by a model that checked the argument for a limit. The counting argument shows that some rate overflows any buffer, but not that an ordinary rate must. This is a limit by cost.
+
+**Rule that would fix it** (not built). State a highest supported rate, and discard by age alone, with a buffer of that rate times `Retention`. Only a source above that rate then shows its load.
+
 Found by an independent model, measuring side channels.
 
 **How it showed.** After 840 s without its relay, a source at 3,000 events a second was included, and one at 4,000 had overflowed and was excluded. So it is in a pause just beyond `Retention`, or when a source exits in a pause with more than its socket holds.

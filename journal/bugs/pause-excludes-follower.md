@@ -1,6 +1,8 @@
 # A pause of a daemon and its forwarder across a boundary costs both rounds
 
-**Narrowed** by [event streams](../event-streams.md). It now affects only `send --continuous`: a line in the pipe after the pause may be from either side of the boundary. A paused follower costs nothing. `TestPauseOfAPipeEndsInAHeartbeatThatCanBeACut` is expected to fail. The rest of this entry describes event protocol 1 and its tests.
+**Verdict: a [proven limit](../../docs/threat-model.md#proven-limits)**, checked by a model that did not write the proof. A pause of both processes and a stall of `send` alone give the same bytes at the same time. Including the relay would move events by the whole pause in one of them, and exactness ranks above inclusion. A larger bound only trades this limit for [moved events](forwarder-stall-moves-events.md). The outcome is asserted by `TestPauseOfAPipeEndsInAHeartbeatThatIsNoCut` and `TestPlainPipeMustBeReadAtABoundary`.
+
+**Narrowed** by [event streams](../event-streams.md). It now affects only `send --continuous`: a line in the pipe after the pause may be from either side of the boundary. A paused follower costs nothing. The rest of this entry describes event protocol 1 and its tests.
 
 **Found by** an independent model, testing recent fixes.
 

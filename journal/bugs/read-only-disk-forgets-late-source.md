@@ -1,5 +1,9 @@
 # A failing disk lost the evidence against a saved report; a read-only one still can
 
+**Verdict: open**, by a model that checked the argument for a limit. The proof assumes that the run which knew could write no byte. The run directory can be on another volume than the state directory, and v0.3.0 recorded the source there. The relay no longer tries that. If both are read-only, the proof holds.
+
+**Rule that would fix it** (not built). A relay that can neither update nor remove a refuted report records that round in the run directory, and the next run withdraws the report.
+
 **Narrowed** by [event protocol 2](../event-streams.md). Only an undeclared daemon can refute a saved report. Its evidence is lost only if the disk is read-only, the tally is unreachable, and both it and the relay end before either returns. Tests: `TestUnverifiedReportIsWithdrawnOnLaterEvidence`; expected to fail: `TestLateSourceThatDiesWhileTheDiskIsReadOnly`. The rest of this entry describes event protocol 1.
 
 Found by an independent model, testing the fix of [a report that ignored a loss](unverified-report-ignores-loss.md).

@@ -1,5 +1,9 @@
 # A relay's crash before its enrollment hid a daemon's crash
 
+**Verdict: open**, by a model that checked the argument for a limit. The proof takes today's messages as given. The earlier run knows of the undeclared daemon and reaches the tally, so one message would separate it from a run that saw only a batch's `hello`.
+
+**Rule that would fix it** (not built). A run that gives up a round for an unknown producer, while the keepers hold none of its enrollments, sends the tally a conflict notice. What then remains is an [undeclared daemon](undeclared-daemon-is-missed.md) that leaves no trace.
+
 **Narrowed** by [event protocol 2](../event-streams.md). A crashed relay counts declared sources only in later rounds, and a batch has no outcome until the keepers hold the enrollment. A relay without sources stores that an undeclared daemon has cost a round. It forgets that daemon only if both crash before the keepers or the disk have stored anything. Tests: `TestEvidenceOutlivesACrashBeforeTheKeepersHoldTheRound`; expected to fail: `TestUndeclaredDaemonAndRelayThatCrashWithAReadOnlyDisk`. The rest of this entry describes event protocol 1.
 
 **Found by** an independent model, testing the clients.

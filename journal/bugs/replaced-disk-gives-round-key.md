@@ -1,5 +1,7 @@
 # A replaced disk and an offline one gave the round key after the vote
 
+**Verdict: a [proven limit](../../docs/threat-model.md#proven-limits)**, checked by a model that did not write the proof. Two offline disks have the same bytes whether their nodes return or are replaced. If they return and the third is lost, they must give the key.
+
 Found by an independent model, reproducing the known limits.
 
 **How it showed.** Node 2 was replaced, and node 1 was offline over the vote. Their disks gave the private key of the published round.
@@ -14,8 +16,8 @@ A breadth-first search of two holders and two replacements, in which replaced pr
 
 **Tried or rejected.** Giving a replacement no share leaves up to three rounds unable to survive a second failure. In the search, a ballot for its own epoch only loses the round, and a request while the holders differ puts them two epochs apart.
 
-**Still open.** A key is refreshed only while two of its holders run. If two nodes are replaced at once before the start, their successors vote with a revision's key, and two of the three former disks still give the superseded one. That key unmasks only what relays sent under the superseded descriptor. No running node can change those disks. Take one execution in which they were destroyed, and one in which they are kept: the running nodes see the same in both, and two disks must suffice for a key, or no round would survive the loss of one. The simulation's first check of replaced disks included such keys, and failed on one (seed 5,000,310); it now covers the described key.
+**What remains.** A key is refreshed only while two of its holders run. If two nodes are replaced at once before the start, their successors vote with a revision's key, and two of the three former disks still give the superseded one. That key unmasks only what relays sent under the superseded descriptor. No running node can change those disks. Take one execution in which they were destroyed, and one in which they are kept: the running nodes see the same in both, and two disks must suffice for a key, or no round would survive the loss of one. The simulation's first check of replaced disks included such keys, and failed on one (seed 5,000,310); it now covers the described key.
 
 **Cost.** A join takes one more round trip, and one file replacement at each holder. Key files gain a record, ballots two fields, and sibling messages change. Keys that v0.2.0 created cannot be refreshed, so the rounds open at the upgrade keep the leak. A crash between the rename and the overwrite leaves the former share in unlinked blocks.
 
-**Test.** `TestReplacedDisksAndOfflineDiskGiveNoKey`, `TestHoldersInDifferentEpochsCompleteEachOthersBallots`, `TestVoteSurvivesJoinAndRestartsAfterAnyTask`, `TestRefreshKeepsTheKeyAndExcludesOneSlot`, `TestReplicatedKeeperAfterVoteWithOfflineNodes`; expected to fail: `TestDisksGiveNoKeyOfASupersededRevisionAfterTheVote`.
+**Test.** `TestReplacedDisksAndOfflineDiskGiveNoKey`, `TestHoldersInDifferentEpochsCompleteEachOthersBallots`, `TestVoteSurvivesJoinAndRestartsAfterAnyTask`, `TestRefreshKeepsTheKeyAndExcludesOneSlot`, `TestReplicatedKeeperAfterVoteWithOfflineNodes`; `TestOnlyTwoOfflineDisksTogetherGiveTheirKeyAfterTheVote`.

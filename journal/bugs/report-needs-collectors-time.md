@@ -1,5 +1,9 @@
 # Open: a relay that receives nothing after a round's end sends no report
 
+**Verdict: open**, by a model that checked the argument for a limit. The argument proves too much: an unknown source can also deliver after the last message of a verified report, and that relay is included. The other two rows show faults of one attempt, and not of every rule.
+
+**Rule that would fix it** (not built). The relay sends an unverified report under a fresh layer, and the tally bounds its cuts by the time of arrival. That is not recommended: a relay that receives nothing completes no handshake and gets no upload grant. The brief has such a relay excluded and named, so this could join [the findings that break no promise](limits-that-break-no-promise.md).
+
 Found by an independent model, reproducing the known limits.
 
 **How it showed.** A proxy passes its requests and drops the answers, from the round's end until the deadline. Its counts are complete, and it is excluded as `no_report`.

@@ -1,5 +1,9 @@
 # Open: a dishonest tally can tell an idle relay from a busy one by its response time
 
+**Verdict: open**, by a model that checked the argument for a limit. This is a limit by cost, and has no proof.
+
+**Rule that would fix it** (not built). The relay's connection to the tally runs on a machine or core that shares no work with the daemon or the counting. That is not recommended as a default. The threat model should exclude timing.
+
 Found by an independent model, [measuring side channels](../load-side-channels.md#limits).
 
 **How it showed.** A mock tally answered at the start of each second, and timed the next request. Over 585 samples the mean was 2.03 to 2.09 ms at idle relays, and 2.15 to 2.33 ms from 7 to 10,000 events a second. The busy rates hardly differed.

@@ -1,4 +1,6 @@
-# A daemon's run with a wrong socket path passes for downtime (open)
+# A daemon's run with a wrong socket path passes for downtime
+
+**Verdict: a [proven limit](../../docs/threat-model.md#proven-limits)**, checked by a model that did not write the proof. The run changes neither the run file nor the socket, so it equals a clean restart, which must keep the round within `max_source_gap`. A longer run excludes the relay.
 
 **Narrowed** by [event protocol 2](../event-streams.md). A wrong log path breaks the chain of runs. A run with a wrong socket path has no run file either, and still passes for downtime, up to `max_source_gap`. The rest of this entry describes event protocol 1.
 
@@ -21,4 +23,4 @@ Making `Open` fail without a run directory would stop only a daemon that exits o
 
 **Cost.** None beyond that of the run directory.
 
-**Test.** `TestRunWithAWrongSocketPathIsNoticed`, expected to fail.
+**Test.** `TestUnrecordedRunCountsAsDowntime`.

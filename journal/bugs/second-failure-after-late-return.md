@@ -1,5 +1,9 @@
 # Open: after a late return, a second failure costs a round that an immediate proposal would have saved
 
+**Verdict: open**, by a model that checked the argument for a limit. The inputs are equal, but no promise requires the wait: the manual lets a late return cost some relays. This is a trade-off.
+
+**Rule that would fix it** (not built). Propose as soon as the set is large enough. That is not recommended, since every late return would then exclude healthy relays. No promise requires this round's publication either, so it could join [the findings that break no promise](limits-that-break-no-promise.md).
+
 Found by an independent model, reviewing [the deadline](../reasons-of-lost-rounds.md).
 
 **How it shows.** The tally returns three minutes before the expiry, where the manual asks for a grace period of ten. One enrolled relay is dead, so the tally waits for it. A keeper fails for good two minutes later, and the round is lost. A tally that keeps restarting until the expiry does the same.

@@ -1,5 +1,9 @@
 # Open: relays whose tally node is silent miss a revision
 
+**Verdict: open**, by a model that checked the argument for a limit. A majority of the tally's nodes run and have the revision, so one request to another node separates the executions.
+
+**Rule that would fix it** (not built). Each enrolled relay requests a status after the last time for a revision, and fails over if it gets none. That time precedes the start by at least the failover's duration.
+
 **Found by** an independent model, testing with the simulation (seed 24000401). It has not been run on separate processes.
 
 **How it shows.** One of three tally nodes is paused from 3.8 s before a 12 s round until 1.4 s after its start. The other two describe revision 2 meanwhile, there [for a keeper's growth](keeper-growth-causes-revision.md). Two of six relays give up the round with "revision 2 of its descriptor arrived after its start", and it is aborted for too few relays. No total is wrong.

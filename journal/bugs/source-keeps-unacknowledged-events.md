@@ -1,5 +1,9 @@
 # Collectors could make a source keep raw events (open without receipts)
 
+**Verdict: open**, by a model that checked the argument for a limit. No proof was offered. It now affects only batches, whose sender keeps its events to repeat them after the outcome `absent`.
+
+**Rule that would fix it** (not built). The relay answers a commit with `received` once the batch is in its masked vector. The sender then erases the events, and exits with 1 if the outcome is `absent`.
+
 Found by an independent model, reviewing the cryptography.
 
 **How it showed.** While the keepers do not confirm an enrollment, the relay acknowledges nothing, and the source holds its events for up to `Retention`.

@@ -1,5 +1,9 @@
 # Two tallies split the ballots of keeper 0's nodes
 
+**Verdict: open**, by a model that checked the argument for a limit. The proof considers only the two nodes that vote. The agreeing node can keep its share and lose its agreement only because they are in separate files.
+
+**Rule that would fix it** (not built). A node stores the digest of its agreement in the key file of its share, so it loses both or neither. What then remains is a revert of both directories, for which the proof holds.
+
 Found by an independent model, reproducing the known limits.
 
 **How it showed.** With one node dead, and the other two partitioned and each reaching another tally, both erased their shares for different proposals. The round expired. After a first fix, the third node could still agree to both, and be lost before it received either ballot.

@@ -1,4 +1,6 @@
-# Open: a second daemon that is not declared and has never connected is missed
+# A second daemon that is not declared and has never connected is missed
+
+**Verdict: a [proven limit](../../docs/threat-model.md#proven-limits)**, checked by a model that did not write the proof. The second daemon changes no input of any party, and the execution without it has no fault.
 
 **Narrowed** by [event protocol 2](../event-streams.md). A second daemon that writes a run file, or delivers a heartbeat of the round, costs the round. One that does neither is still missed. The rest of this entry describes event protocol 1.
 
@@ -12,4 +14,4 @@ Found by an independent model, reproducing the known limits.
 
 **Cost.** None beyond that of the linked fixes.
 
-**Test.** `TestUndeclaredDaemonThatNeverConnects`, expected to fail.
+**Test.** `TestUndeclaredDaemonThatNeverConnectsIsMissing`.

@@ -1,5 +1,9 @@
 # Open: an event type that resembles no measured type is counted nowhere
 
+**Verdict: open**, by a model that checked the argument for a limit. The bytes are equal only because `event_types` is optional, and batches cannot state it. Nor is inclusion required: the same daemon is excluded if it lists its types.
+
+**Rule that would fix it** (not built). The relay's configuration declares the event types of its sources and batches. A round that measures another type excludes the relay, and an event of an undeclared type is rejected. That is an upgrade step for every relay.
+
 **Narrowed** by [event protocol 2](../event-streams.md). A producer that lists its `event_types` costs the round if it lacks a measured one: `TestSourceMustListEveryMeasuredEventType`. The following holds for other producers, and for batches.
 
 Found by an independent model, testing sources.

@@ -1,6 +1,10 @@
 # Open: the crash of a daemon that cannot write to the run directory passes for downtime
 
-**Narrowed** by [event protocol 2](../event-streams.md). A run without a run file costs the round as soon as one heartbeat arrives. If none does, it passes for downtime, up to `max_source_gap`. Expected to fail: `TestDaemonWithoutARunFileCrashesWhileItsRelayIsStopped`. The rest of this entry describes event protocol 1.
+**Verdict: open**, by a model that checked the argument for a limit. A run that makes no connection is a [proven limit](../../docs/threat-model.md#proven-limits) (`TestUnrecordedRunCountsAsDowntime`). The proof omits a run beside a paused relay that then stops. Its heartbeats are in the socket's listen backlog, which `Listener.Close` discards unread. The test shows that cause, and not the total.
+
+**Rule that would fix it** (not built). A stopping relay removes its socket's path, accepts and reads every queued connection, and only then writes its checkpoint.
+
+**Narrowed** by [event protocol 2](../event-streams.md). A run without a run file costs the round as soon as one heartbeat arrives. If none does, it passes for downtime, up to `max_source_gap`. Expected to fail: `TestConnectionThatIsQueuedAtCloseIsAccepted`. The rest of this entry describes event protocol 1.
 
 **Found by** an independent model, testing the fixes to the sources.
 

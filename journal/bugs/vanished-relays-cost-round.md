@@ -1,5 +1,7 @@
 # A round is lost if too many relays vanish between their reports and the consent
 
+**Verdict: a [proven limit](../../docs/threat-model.md#proven-limits)**, checked by a model that did not write the proof. Let q be the quorum of n relays, of which c may collude. If a tally signed with q - 1 consents, its copy could have those of the other n - q + 1 and of c colluders, which are at least q - 1. The keepers' draft set cannot separate the executions, because in the harmful one all keepers lie. A consent to one run of the tally, sent with the report, would lose the round at each restart.
+
 **Found by** an independent model, testing [the relays' consent](second-proposal-from-concurrent-tally.md), whose cost this is.
 
 **How it shows.** Of 20 relays, 13 have confirmed reports, 12 are needed, and 7 do not run. One of the 13 dies for good, loses its disk, or has a full or stalled one until the expiry. The round expires with the reason `consents: 1 missing`.

@@ -2,9 +2,7 @@ package send_test
 
 import (
 	"errors"
-	"fmt"
 	"os"
-	"os/exec"
 	"slices"
 	"strings"
 	"syscall"
@@ -16,7 +14,6 @@ import (
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/stream"
 	"github.com/kalvane/kalcount/internal/stream/streamtest"
-	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
 const echoFirstEvent = "echo '" + firstEvent + "'; "
@@ -194,56 +191,6 @@ func TestHeartbeatOfAStalledPipeSeparatesEarlierSecondsFromLaterEvents(t *testin
 			t.Errorf("the event of %d ms is in the frame of second %d: %+v", writeStarts[index].UnixMilli(), second, record.Heartbeats)
 		}
 	}
-}
-
-func TestShortStallOfAPipeFilesAnEventUnderItsOwnSecond(t *testing.T) {
-	t.Parallel()
-	relay := startRelay(t)
-	send := startSend(t, relay, "--continuous")
-	relay.WaitUntil(func(record streamtest.Record) bool { return len(record.Heartbeats) > 2 })
-	boundary := time.Now().Truncate(time.Second).Add(time.Second)
-	send.sendSignal(syscall.SIGSTOP)
-	time.Sleep(time.Until(boundary))
-	send.writeInput(firstEvent).endInput().sendSignal(syscall.SIGCONT).expectExit(0)
-	var violation error
-	if second := relay.GetRecord().EventSeconds[0]; second < boundary.Unix() {
-		violation = fmt.Errorf("an event of second %d is in the frame of second %d", boundary.Unix(), second)
-	}
-	knownissue.ExpectFailure(t, "forwarder-stall-moves-events", violation)
-}
-
-// The relay takes no undated heartbeat for a round's cut that is over 0.5 s late.
-func TestPauseOfAPipeEndsInAHeartbeatThatCanBeACut(t *testing.T) {
-	t.Parallel()
-	relay := startRelay(t)
-	send := startSend(t, relay, "--continuous")
-	relay.WaitUntil(hasHeartbeat)
-	send.sendSignal(syscall.SIGSTOP)
-	boundary := time.Now().Truncate(time.Second).Add(2 * time.Second)
-	time.Sleep(time.Until(boundary.Add(600 * time.Millisecond)))
-	send.sendSignal(syscall.SIGCONT).endInput().expectExit(0)
-	heartbeats := relay.GetRecord().Heartbeats
-	cut := heartbeats[slices.IndexFunc(heartbeats, func(h stream.Heartbeat) bool { return h.TimeMilliseconds >= boundary.UnixMilli() })]
-	var violation error
-	if delay := cut.TimeMilliseconds - boundary.UnixMilli(); cut.IsUndated && delay > 500 {
-		violation = fmt.Errorf("the first heartbeat after the boundary is undated and %d ms late, although no event was delayed", delay)
-	}
-	knownissue.ExpectFailure(t, "pause-excludes-follower", violation)
-}
-
-func TestCrashBehindAPlainPipeWritesNoLastHeartbeat(t *testing.T) {
-	t.Parallel()
-	relay := startRelay(t)
-	send := startSend(t, relay, "--continuous")
-	daemon := exec.Command("sh", "-c", echoFirstEvent+"kill -9 $$")
-	daemon.Stdout = send.input
-	assert.RequireError(t, daemon.Run(), "killed")
-	send.endInput().expectExit(0)
-	var violation error
-	if relay.GetRecord().HasEnded() {
-		violation = errors.New("the run of a killed daemon has a last heartbeat, although its buffer may have held events")
-	}
-	knownissue.ExpectFailure(t, "follow-unflushed-buffer", violation)
 }
 
 func TestPipePrintsEachOutageAndReasonOnceAndFailsIfUncounted(t *testing.T) {

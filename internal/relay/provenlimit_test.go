@@ -1,0 +1,40 @@
+package relay_test
+
+import "testing"
+
+// These tests assert the outcomes under "Proven limits" in docs/threat-model.md. A daemon has one event per second.
+
+func TestUndeclaredDaemonThatNeverConnectsIsMissing(t *testing.T) {
+	f := newDescribedFixture(t, oneSource)
+	f.startDaemon()
+	f.startDaemon(omitRunFile, (*daemon).disconnect)
+	f.requireCounts(60)
+}
+
+// The run from second 10 on reaches neither its run file nor the relay, and crashes. Beside a running relay, it has a wrong socket
+// path. Beside a stopped one, it cannot write its run file.
+func TestUnrecordedRunCountsAsDowntime(t *testing.T) {
+	for crashSecond, expected := range map[float64]int64{11: 59, 13: noReport} {
+		for _, isRelayStopped := range []bool{false, true} {
+			f := newDescribedFixture(t, oneSource)
+			d := f.startDaemon()
+			runDaemon := func() { f.crashDaemon(f.replaceDaemon(d, 10, 10, omitRunFile, (*daemon).disconnect), crashSecond) }
+			if isRelayStopped {
+				f.stopRelayBetween(5, 15, runDaemon)
+			} else {
+				runDaemon()
+			}
+			f.requireCounts(expected)
+		}
+	}
+}
+
+// The reverted relay and daemon have the state of second 20, and clocks that show revertSecond.
+func TestRevertWithAdvancingClocksCountsAsAStall(t *testing.T) {
+	for revertSecond, expected := range map[float64]int64{23: 57, 25: noReport} {
+		f := newDescribedFixture(t, oneSource)
+		f.startDaemon()
+		f.pauseMachine(20, revertSecond)
+		f.requireCounts(expected)
+	}
+}
