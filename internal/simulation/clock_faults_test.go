@@ -84,5 +84,6 @@ func (h *host) correctClock(step time.Duration) {
 func (h *host) applyClockStep(step time.Duration) {
 	h.simulator.writeLog(h.name, "clock steps by %s", step)
 	h.clockOffset += step
-	h.hasSteppedClock = true
+	h.clockStepSum += step
+	h.clockStepTimes = append(h.clockStepTimes, h.simulator.now)
 }

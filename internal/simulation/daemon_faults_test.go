@@ -142,7 +142,7 @@ func (d *daemon) restoreImage() {
 		for _, event := range s.events[eventCount:] {
 			event.isReverted = event.isReverted || event.daemon == d
 		}
-		h.identity.hiddenRevertCount++
+		h.identity.recordHiddenRevert(s.now-duration, s.now)
 		d.recordLossSince(first)
 		d.producer.writer = writer
 		d.producer.frames = append(d.producer.frames, &frame{second: first.second, openedAt: first.openedAt, offset: len(d.output.data)})

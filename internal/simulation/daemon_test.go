@@ -28,6 +28,8 @@ type handledEvent struct {
 	frame *frame
 	// isReverted is set if a revert to a memory image has erased the event on its machine.
 	isReverted bool
+	// isClockWrong is set if the wall clock had an uncorrected step.
+	isClockWrong bool
 	// countedIn is the published round whose total has the event, or nil.
 	countedIn *observedRound
 }
@@ -98,6 +100,7 @@ func (d *daemon) handleEvents() {
 		return
 	}
 	event := &handledEvent{daemon: d, at: s.now, client: fmt.Sprint("client-", s.eventRandom.IntN(clientCount)), isReverted: isReverted}
+	event.isClockWrong = h.clockStepSum != 0
 	var lines []byte
 	if s.eventSeed == 0 || s.eventRandom.IntN(2) == 0 {
 		bin, shift := locateEvent(len(s.events))

@@ -59,8 +59,9 @@ type host struct {
 	// bootCount is the number of the machine's reboots. rawOffset is the raw clock minus the unslewed monotonic clock.
 	bootCount int
 	rawOffset time.Duration
-	// hasSteppedClock is set once the wall clock has been wrong by more than its skew.
-	hasSteppedClock bool
+	// clockStepSum is the part of clockOffset that steps have caused.
+	clockStepSum   time.Duration
+	clockStepTimes []time.Duration
 	// slewedTime is what slews have added to the wall and monotonic clocks.
 	slewedTime time.Duration
 }

@@ -110,8 +110,8 @@ type relayIdentity struct {
 	isBatch bool
 	// daemonCount is the number of daemons on a host.
 	daemonCount int
-	// hiddenRevertCount is the number of reverts to a memory image with which the clocks have advanced.
-	hiddenRevertCount int
+	// hiddenReverts lists the time lost in each revert to a memory image with which the clocks have advanced.
+	hiddenReverts intervalList
 	// reservedUntil keeps further faults from the relay.
 	reservedUntil time.Duration
 	// welcomeTimes holds the times at which a job was welcomed.

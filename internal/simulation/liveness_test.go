@@ -85,8 +85,8 @@ func (s *simulator) checkLiveness() {
 		}
 		if !round.isLost {
 			s.checkPublication(round)
-			s.checkReaders(round)
 		}
+		s.checkReaders(round)
 	}
 	if s.hasRoundDurationChange {
 		return
@@ -199,15 +199,18 @@ func (s *simulator) checkReaders(round *observedRound) {
 			if s.now < c.replicatedAt+rejoinTime && h.slot > 0 || slices.ContainsFunc(recent, func(interval *faultInterval) bool { return interval.index == h.slot }) {
 				continue
 			}
+			if h.role == keeperRole {
+				h.process.checkClosedKeys(round)
+			}
+			if round.isLost {
+				continue
+			}
 			if round.result == nil {
 				h.process.checkReason(round)
 			} else if encoded, err := h.process.ledger.ReadResult(round.ID); !bytes.Equal(encoded, round.encoded) {
 				s.reportViolation("liveness", "%s does not serve %s: %v", h.name, round, err)
 			} else {
 				h.process.checkDisputes(round)
-			}
-			if h.role == keeperRole {
-				h.process.checkClosedKeys(round)
 			}
 		}
 	}

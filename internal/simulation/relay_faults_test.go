@@ -19,8 +19,7 @@ var relayFaults = append([]fault{
 	newRelayFault("relay crash after a late enrollment", nil, (*host).crashAfterLateEnrollment),
 	newRelayFault("relay memory snapshot", func(h *host) bool { return h.process != nil }, (*host).revertMemory),
 	newRelayFault("relay memory snapshot with advancing clocks", isContinuous, func(h *host) {
-		h.identity.hiddenRevertCount++
-		h.loseExecution()
+		h.identity.recordHiddenRevert(h.simulator.now, h.simulator.now+h.loseExecution())
 	}),
 	newRelayFault("relay disk wipe", nil, func(h *host) { h.wipeDisk(h.simulator.drawOutage()) }),
 	newRelayFault("relay old disk", nil, (*host).revertState),
@@ -148,6 +147,10 @@ func (h *host) loseExecution() time.Duration {
 		}
 	}
 	return duration
+}
+
+func (r *relayIdentity) recordHiddenRevert(from, to time.Duration) {
+	r.hiddenReverts = append(r.hiddenReverts, &faultInterval{effect: stateReverted, from: from, to: to})
 }
 
 // revertMemory is loseExecution with clocks that stand still. The wall clock is corrected by a step, at once or later, or by a slew.

@@ -75,14 +75,15 @@ func (s *simulator) sendNoticeOfCopy(relay *relayIdentity, stopsAt time.Duration
 	relay.host.addInterval(stateLost, convertTick(id), s.now)
 }
 
-// markLostRounds marks the rounds whose record or result no collector has on a majority of its disks.
+// markLostRounds marks the closed rounds whose record or result no collector has on a majority of its disks.
 func (s *simulator) markLostRounds() {
 	for _, round := range s.observations.rounds {
 		isHolder := func(c *collector) bool {
 			lacking := slices.DeleteFunc(slices.Clone(c.nodes), func(h *host) bool { return h.hasStoredRound(round) })
 			return 2*len(lacking) < len(c.nodes)
 		}
-		if !slices.ContainsFunc(s.collectors, isHolder) {
+		hasOutcome := round.isAborted || round.summary != [32]byte{}
+		if hasOutcome && !slices.ContainsFunc(s.collectors, isHolder) {
 			round.isLost = true
 			s.statistics["rounds lost with every disk"]++
 		}

@@ -40,9 +40,13 @@ func (r *observedRound) hasDateOf(event *handledEvent) bool {
 	return event.frame != nil && int64(r.ID) <= event.frame.second && event.frame.second < r.Times.End
 }
 
-// hasReliableDate is false if a clock step may have put the event's frame in another round than that of its date.
+// hasReliableDate is false if a clock step may have put the event's frame in another round than that of its date. A step
+// moves a cut by at most max_source_gap.
 func (e *handledEvent) hasReliableDate() bool {
-	return e.frame == nil || !e.daemon.host.hasSteppedClock
+	h := e.daemon.host
+	maxDistance := h.simulator.schedule.GetMaxSourceGap() + 2*maxClockSkew
+	isNearStep := slices.ContainsFunc(h.clockStepTimes, func(stepTime time.Duration) bool { return (e.at - stepTime).Abs() <= maxDistance })
+	return e.frame == nil || !e.isClockWrong && !isNearStep
 }
 
 func (r *observedRound) containsTime(instant time.Duration) bool {
@@ -134,7 +138,10 @@ func (s *simulator) checkRelayTotal(round *observedRound, reporter *process) {
 	worstCount := max(len(missing), len(foreign))
 	s.statistics["included relays within max_source_gap"] += min(worstCount, 1)
 	// A frame covers up to 2 s, which can hide as much of a revert whose clocks advance.
-	if allowance := round.Measurement.Schedule.GetMaxSourceGap() + time.Duration(reporter.identity.hiddenRevertCount)*2*time.Second; time.Duration(worstCount)*time.Second > allowance {
+	start, end, _ := round.getTimes()
+	revertCount := len(reporter.identity.hiddenReverts.filter(stateReverted, start, end))
+	allowance := round.Measurement.Schedule.GetMaxSourceGap() + time.Duration(revertCount)*2*time.Second
+	if time.Duration(worstCount)*time.Second > allowance {
 		s.reportWrongTotal("%s lacks the events of %s at %v and has those at %v, but the limit is %s", round, reporter.identity.name,
 			slices.SortedFunc(maps.Keys(missing), cmp.Compare), slices.SortedFunc(maps.Keys(foreign), cmp.Compare), allowance)
 	}
