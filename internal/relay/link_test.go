@@ -21,6 +21,11 @@ func listMembership(collector identity.PublicKey, signer identity.PrivateKey, ad
 // newClusterFixture returns a relay with a daemon whose network file has one address of a tally with nodeCount nodes,
 // and the nodes of its shard in order of preference. The relay holds only the first round.
 func newClusterFixture(t *testing.T, nodeCount int) (f *fixture, shard []*mockNode) {
+	return newClusterFixtureWithGap(t, nodeCount, 0)
+}
+
+// newClusterFixtureWithGap is newClusterFixture with maxSourceGap, of which 0 selects the default.
+func newClusterFixtureWithGap(t *testing.T, nodeCount int, maxSourceGap time.Duration) (f *fixture, shard []*mockNode) {
 	f = newFixture(t, oneSource)
 	addresses := []string{f.Chain[0].Tally.Address}
 	for slot := 1; slot < nodeCount; slot++ {
@@ -31,8 +36,7 @@ func newClusterFixture(t *testing.T, nodeCount int) (f *fixture, shard []*mockNo
 	for index, round := range f.rounds {
 		descriptor := round.Descriptor
 		descriptor.TallyNodeCount, descriptor.ShardCount = nodeCount, nodeCount
-		// A report needs a reading whose round trip is within max_source_gap.
-		descriptor.Measurement.Schedule.MaxSourceGap = 3 * time.Second
+		descriptor.Measurement.Schedule.MaxSourceGap = maxSourceGap
 		f.rounds[index] = f.SignRound(t, descriptor)
 	}
 	f.tally.announce(f.rounds[0].Signed)
@@ -61,6 +65,8 @@ func (f *fixture) requireConfirmation(latestSecond float64, nodes []*mockNode, e
 }
 
 func TestReportFailsOver(t *testing.T) {
+	// A report needs a reading whose round trip is within max_source_gap.
+	maxSourceGaps := map[string]time.Duration{"busy with every request": 3 * time.Second}
 	for name, test := range map[string]struct {
 		second       float64
 		injectFault  func(shard []*mockNode)
@@ -86,7 +92,7 @@ func TestReportFailsOver(t *testing.T) {
 		}, 68.5, []int{1, 0, 0}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f, shard := newClusterFixture(t, 6)
+			f, shard := newClusterFixtureWithGap(t, 6, maxSourceGaps[name])
 			f.advanceTo(test.second)
 			test.injectFault(shard)
 			f.requireConfirmation(test.latestSecond, shard, append(test.reportCounts, 0, 0)...)

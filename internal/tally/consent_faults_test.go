@@ -208,6 +208,9 @@ func TestRelaysThatConsentTwiceGetNoHonestRelayIntoTwoSums(t *testing.T) {
 		if count := countSumsWithCollusion(t, 3, firstRelays); count != 1 {
 			t.Errorf("the keepers have %d masked sums after the first set %#b, expected that of the second", count, firstRelays)
 		}
+		if count := countSumsWithCollusion(t, protocol.FormatVersion, firstRelays); count > 0 {
+			t.Errorf("the keepers have %d masked sums after the first set %#b, expected none without a quorum", count, firstRelays)
+		}
 	}
 }
 

@@ -64,10 +64,10 @@ type slowPath struct {
 	isDead    atomic.Bool
 }
 
-func startSlowPath(t *testing.T, lookupTime time.Duration, responseSize int) *slowPath {
+func startSlowPath(t *testing.T, keyIndex int, lookupTime time.Duration, responseSize int) *slowPath {
 	t.Cleanup(func() { time.Sleep(time.Minute) }) // The goroutines of closed connections end meanwhile.
 	path := &slowPath{}
-	path.client = startClient(t, transporttest.FirstRelayIndex, func(ctx context.Context, _, _ string) (net.Conn, error) {
+	path.client = startClient(t, keyIndex, func(ctx context.Context, _, _ string) (net.Conn, error) {
 		path.dialCount.Add(1)
 		httptrace.ContextClientTrace(ctx).DNSStart(httptrace.DNSStartInfo{})
 		time.Sleep(lookupTime)
@@ -96,20 +96,23 @@ func (p *slowPath) countFailedPolls(maxCount int) (count int) {
 
 // serveEchoes sends no progress frames, as if they were lost.
 func TestPollTimeoutsDoNotCloseASlowTransfer(t *testing.T) {
-	for name, test := range map[string]struct{ requestSize, responseSize, failedCount int }{
-		"download": {1, 1 << 20, 0}, "upload": {1 << 20, 1, 2},
+	for name, test := range map[string]struct{ keyIndex, requestSize, responseSize, failedCount, dialCount int }{
+		"relay's download":     {transporttest.FirstRelayIndex, 1, 1 << 20, 0, 1},
+		"relay's upload":       {transporttest.FirstRelayIndex, 1 << 20, 1, 2, 1},
+		"collector's download": {transporttest.CollectorIndex, 1, 1 << 20, 0, 1},
+		"collector's upload":   {transporttest.CollectorIndex, 1 << 20, 1, 0, 2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				path := startSlowPath(t, 0, test.responseSize)
+				path := startSlowPath(t, test.keyIndex, 0, test.responseSize)
 				path.countFailedPolls(1)
 				transfer := path.beginCall(transporttest.CreateReport(test.requestSize), 10*pollTimeout)
 				if count := path.countFailedPolls(10); count != test.failedCount {
 					t.Errorf("%d polls failed, expected %d", count, test.failedCount)
 				}
 				assert.RequireNoError(t, (<-transfer).Err)
-				if count := path.dialCount.Load(); count != 1 {
-					t.Errorf("%d dials, expected 1", count)
+				if count := int(path.dialCount.Load()); count != test.dialCount {
+					t.Errorf("%d dials, expected %d", count, test.dialCount)
 				}
 			})
 		})
@@ -117,9 +120,15 @@ func TestPollTimeoutsDoNotCloseASlowTransfer(t *testing.T) {
 }
 
 func TestDeadPathFailsAHeldCall(t *testing.T) {
-	for uploadSize, expected := range map[int]time.Duration{1: pollTimeout, 1 << 20: 10 * pollTimeout} {
+	checkDeadPathTimeouts(t, transporttest.FirstRelayIndex, map[int]time.Duration{1: pollTimeout, 1 << 20: 10 * pollTimeout})
+	// A collector's upload has its own connection.
+	checkDeadPathTimeouts(t, transporttest.CollectorIndex, map[int]time.Duration{1: pollTimeout, 1 << 20: pollTimeout})
+}
+
+func checkDeadPathTimeouts(t *testing.T, keyIndex int, expectedByUploadSize map[int]time.Duration) {
+	for uploadSize, expected := range expectedByUploadSize {
 		synctest.Test(t, func(t *testing.T) {
-			path := startSlowPath(t, 0, 1)
+			path := startSlowPath(t, keyIndex, 0, 1)
 			held := path.beginCall(&protocol.StatusRequest{}, time.Hour)
 			path.countFailedPolls(1)
 			path.isDead.Store(true)
@@ -135,7 +144,7 @@ func TestDeadPathFailsAHeldCall(t *testing.T) {
 
 func TestSlowNameLookupOutlastsDialAndCallTimeouts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		path := startSlowPath(t, 15500*time.Millisecond, 1)
+		path := startSlowPath(t, transporttest.CollectorIndex, 15500*time.Millisecond, 1)
 		if count := path.countFailedPolls(100); count != 15 || path.dialCount.Load() != 1 {
 			t.Errorf("%d polls failed and %d dials began, expected 15 and 1", count, path.dialCount.Load())
 		}
