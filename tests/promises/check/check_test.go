@@ -323,6 +323,9 @@ var editedRecords = []struct {
 	{"observer omitted", "observer-named", abortAfterFault("keeper-1 did not answer keeper-0", newFault("keeper-1", record.Kill, 30, 85))},
 	{"dead tally not named", "observer-named", abortAfterFault("expired", newFault("tally", record.Kill, 39, 85))},
 	{"wiped keeper named", "", abortAfterFault("round key lost by keeper-1", newFault("keeper-1", record.Wipe, 35, 36))},
+	{"lost state named", "", abortAfterFault("state lost by keeper-1", newFault("keeper-1", record.Wipe, 35, 36))},
+	{"intact state named", "reason", abortAfterFault("state lost by keeper-1; state lost by keeper-0",
+		newFault("keeper-1", record.Wipe, 35, 36))},
 	{"wiped keeper not named", "keeper-named", abortAfterFault("expired", newFault("keeper-1", record.Wipe, 35, 36))},
 	{"keeper with its disk named too", "reason", abortAfterFault("round key lost by keeper-1; round key lost by keeper-0", newFault("keeper-1", record.Wipe, 35, 36))},
 	{"one of two absent keepers named", "keeper-named", func(r *record.Record) {

@@ -63,7 +63,7 @@ var reasonClauses = []reasonClause{
 	newClause(`abort followed by NAMES`, false, func(c *checker, r round, listing record.Listing, groups []string) bool {
 		return hasExpired(c, r, listing, groups) || c.hasKeeperDiskFault(r.start.Add(-2*c.roundDuration), listing.Time)
 	}),
-	newClause(`round key lost by NAMES`, true, func(c *checker, r round, listing record.Listing, groups []string) bool {
+	newClause(`(?:round key|state) lost by NAMES`, true, func(c *checker, r round, listing record.Listing, groups []string) bool {
 		return !slices.ContainsFunc(splitNames(groups[0]), func(keeper string) bool {
 			return !c.partyFaults.hasFault(keeper, r.start.Add(-2*c.roundDuration), listing.Time, diskActions...)
 		})
