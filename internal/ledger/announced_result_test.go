@@ -14,7 +14,9 @@ import (
 // Every other node announces the result, and the one that is asked for it stops answering.
 func TestNodeDeniesNoResultThatItIsFetching(t *testing.T) {
 	c := newCluster(t, 3)
-	published := c.peers.BuildPublication(t, roundID-60, protocoltest.Outcome{})
+	// The round ends after the creation of the state directories, so that its period is complete.
+	c.runFor(time.Minute)
+	published := c.peers.BuildPublication(t, roundID, protocoltest.Outcome{})
 	fetching, id, result := c.findNode("keeper-0/2"), published.Round.ID, published.Result
 	assert.RequireNoError(t, fetching.Merge(&protocol.Evidence{Round: id, Descriptor: &result.Descriptor, Proposal: result.Proposal, Votes: result.Votes}))
 	c.runFor(time.Second)
@@ -28,7 +30,7 @@ func TestNodeDeniesNoResultThatItIsFetching(t *testing.T) {
 		}
 	}
 	c.runFor(fetching.GetTiming().SyncTimeout / 2)
-	if _, err := fetching.ReadResult(id); errors.Is(err, ledger.ErrNotPublished) {
+	if _, err := fetching.ReadResult(id); err != nil && !errors.Is(err, ledger.ErrCatchingUp) {
 		t.Errorf("every other node serves round %s, expected the result or ErrCatchingUp: %v", id, err)
 	}
 }

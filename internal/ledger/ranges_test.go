@@ -140,7 +140,9 @@ func TestOutageOfEveryCollectorIsNoUnknownPeriod(t *testing.T) {
 
 func TestDenialAwaitsAPollThatFollowsTheRequest(t *testing.T) {
 	c := newCluster(t, 3)
-	published := c.peers.BuildPublication(t, roundID-60, protocoltest.Outcome{})
+	// The round ends after the creation of the state directories, so that its period is complete.
+	c.runFor(time.Minute)
+	published := c.peers.BuildPublication(t, roundID, protocoltest.Outcome{})
 	id, result := published.Round.ID, published.Result
 	certificate := &protocol.Evidence{Round: id, Descriptor: &result.Descriptor, Proposal: result.Proposal, Votes: result.Votes}
 	assert.RequireNoError(t, c.nodes[0].Merge(certificate))
