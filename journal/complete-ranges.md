@@ -53,4 +53,4 @@ One small write per round and start, which nothing waits for. A 404 for a closin
 
 ## Limits
 
-An old disk cannot tell that it lacks rounds, and counts as a witness. A collector that the others have replaced without its endorsement, and that reaches none of them, sees the same as in their outage, and says that no round has run.
+An old disk cannot tell that it lacks rounds, and counts as a witness. Two denials stay open: of a [dropped generation](bugs/dropped-generation-denies-rounds.md), and at a [removed collector](bugs/removed-collector-denies-rounds.md).

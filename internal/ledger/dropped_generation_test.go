@@ -1,0 +1,70 @@
+package ledger_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/ledger"
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node/nodetest"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/tests/knownissue"
+)
+
+// keeper-2 succeeds keeper-1 in generation 3, which publishes a round. keeper-1 and a restored keeper-0 then drop it.
+func TestRoundOfADroppedGenerationIsNotDenied(t *testing.T) {
+	const publishedID = roundID + 180
+	c := newCluster(t, 1)
+	first := c.peers.Chain[0]
+	second := c.appendSuccessor(func(g *network.Generation) { g.Keepers = g.Keepers[:2] })
+	third := *second
+	third.Start = int64(publishedID)
+	third.Previous = second.ComputeDigest()
+	third.Keepers = []network.Collector{first.Keepers[0], first.Keepers[2]}
+	c.peers.Chain = network.Chain{first, second, &third}
+	for _, collector := range first.ListCollectors() {
+		c.startNode(collector, 0, c.peers.BuildSettings(), nodetest.NewStore())
+	}
+	c.runFor(170 * time.Second)
+	c.findNode("keeper-1/0").isDown = true
+	c.runFor(2 * time.Minute)
+	c.publishRound(publishedID)
+	c.expectReadError(publishedID, nil)
+
+	c.findNode("tally/0").isDown = true
+	c.findNode("keeper-2/0").isDown = true
+	replacement := third
+	replacement.Start += 3600
+	replacement.Keepers = second.Keepers
+	c.peers.Chain = network.Chain{first, second, &replacement}
+	backup := nodetest.NewStore()
+	assert.RequireNoError(t, ledger.MarkRestored(backup))
+	restored := c.startNode(first.Keepers[0], 0, c.peers.BuildSettings(), backup)
+	c.startNode(first.Keepers[1], 0, c.peers.BuildSettings(), c.findNode("keeper-1/0").store)
+	c.runFor(time.Minute)
+	knownissue.ExpectFailure(t, "dropped-generation-denies-rounds", restored.checkNoDenial(publishedID))
+}
+
+func TestRemovedCollectorThatIsCutOffDeniesNoRound(t *testing.T) {
+	const publishedID = roundID + 60
+	c := newCluster(t, 1)
+	previous := c.peers.BuildSettings()
+	c.appendSuccessor(func(g *network.Generation) { g.Keepers = g.Keepers[:2] })
+	removed := c.startNode(previous.Chain[0].Keepers[2], 0, previous, nodetest.NewStore())
+	c.runFor(10 * time.Second)
+	removed.cannotDial = true
+	c.runFor(2 * time.Minute)
+	c.publishRound(publishedID)
+	_, err := c.findNode("keeper-0/0").ReadResult(publishedID)
+	assert.RequireNoError(t, err)
+	knownissue.ExpectFailure(t, "removed-collector-denies-rounds", removed.checkNoDenial(publishedID))
+}
+
+func (n *clusterNode) checkNoDenial(id protocol.RoundID) error {
+	if _, err := n.ReadResult(id); errors.Is(err, ledger.ErrNotPublished) {
+		return err
+	}
+	return nil
+}
