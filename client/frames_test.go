@@ -92,7 +92,7 @@ func TestOverflowDiscardsTheOldestFrameAndKeepsLaterOnes(t *testing.T) {
 func TestEventThatDoesNotFitBreaksTheChainAndLeavesTheRunFile(t *testing.T) {
 	t.Parallel()
 	for blockTimeout, expected := range map[time.Duration]error{0: ErrDiscarded, time.Millisecond: ErrBlockTimeout} {
-		relay := streamtest.StartRelay(t, streamtest.Behavior{})
+		relay := streamtest.NewRelay(t)
 		c := openClient(t, relay, Options{Now: new(testClock).getTime, BufferBytes: MinBufferBytes, BlockTimeout: blockTimeout})
 		runPath := runfile.GetDirectory(relay.SocketPath) + "/" + streamtest.SourceName
 		assert.RequireNoError(t, os.Chtimes(runPath, time.Time{}, time.Unix(1, 0)))
@@ -101,6 +101,7 @@ func TestEventThatDoesNotFitBreaksTheChainAndLeavesTheRunFile(t *testing.T) {
 			_, err := c.Send([]byte(largeEvent))
 			expectWrapped(t, err, expected)
 		}
+		relay.Start(streamtest.Behavior{})
 		expectWrapped(t, c.Close(t.Context()), ErrDiscarded)
 		if record := relay.GetRecord(); len(record.Events) > 0 || record.Heartbeats[1].Sequence != 2 {
 			t.Errorf("the relay has %d events and the heartbeats %+v, expected one skipped number", len(record.Events), record.Heartbeats)
@@ -111,7 +112,8 @@ func TestEventThatDoesNotFitBreaksTheChainAndLeavesTheRunFile(t *testing.T) {
 	}
 }
 
-func TestBurstBeyondTheBufferIsSplitIntoFramesOfOneSecond(t *testing.T) {
+// A further heartbeat would show load in the sequence numbers.
+func TestBurstBeyondTheBufferIsOneFrame(t *testing.T) {
 	relay := streamtest.StartRelay(t, streamtest.Behavior{})
 	c := openClient(t, relay, Options{Now: new(testClock).getTime, BufferBytes: 65 << 20, BlockTimeout: time.Minute})
 	events := slices.Repeat([]string{largeEvent}, 2400)
@@ -119,8 +121,27 @@ func TestBurstBeyondTheBufferIsSplitIntoFramesOfOneSecond(t *testing.T) {
 	assert.RequireNoError(t, c.Close(t.Context()))
 	record := relay.GetRecord()
 	record.ExpectComplete(t, events...)
-	if len(record.Heartbeats) != 3 {
-		t.Errorf("the heartbeats are %+v, expected two frames", record.Heartbeats)
+	if len(record.Heartbeats) != 2 {
+		t.Errorf("the heartbeats are %+v, expected one frame", record.Heartbeats)
+	}
+}
+
+func TestStreamedFrameIsLostWholeWithItsConnection(t *testing.T) {
+	t.Parallel()
+	relay, clock := streamtest.StartRelay(t, streamtest.Behavior{}), &testClock{}
+	c := openClient(t, relay, Options{Now: clock.getTime, BufferBytes: MinBufferBytes, BlockTimeout: time.Minute})
+	relay.WaitUntil(func(record streamtest.Record) bool { return len(record.Heartbeats) > 0 })
+	events := slices.Repeat([]string{largeEvent}, 20)
+	sendEvents(t, c, events...)
+	relay.Start(streamtest.Behavior{})
+	relay.WaitUntil(func(record streamtest.Record) bool { return len(record.Hellos) > 1 })
+	for _, frame := range [][]string{{firstEvent}, events} {
+		clock.stepBy(time.Second)
+		sendEvents(t, c, frame...)
+	}
+	_ = c.Close(t.Context()) // This relay acknowledges missing frames too.
+	if record := relay.GetRecord(); record.BreakCount != 1 || !slices.Equal(record.Events, events) {
+		t.Errorf("the chain has %d breaks and %d events, expected 1 break and the last frame", record.BreakCount, len(record.Events))
 	}
 }
 

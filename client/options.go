@@ -19,6 +19,7 @@ const (
 	DefaultRetention      = 15 * time.Minute
 	DefaultBufferBytes    = 192 << 20
 	DefaultConnectTimeout = 2 * time.Second
+	DefaultStopTimeout    = time.Second
 	// MinBufferBytes leaves room for a line of the largest size.
 	MinBufferBytes = 128 << 10
 )
@@ -53,13 +54,14 @@ type Options struct {
 	SaveBatchID func(id string) error
 
 	// StopTimeout is the time that the caller needs from a signal to Close. A relay that is stopped at the same time waits that long.
+	// Default: DefaultStopTimeout.
 	StopTimeout time.Duration
 	// Retention is the longest time that a frame, empty or not, is kept for the relay. It must exceed the relay's
 	// downtime during a restart. A batch fails if it is open for longer. Default: DefaultRetention.
 	Retention time.Duration
-	// BufferBytes bounds the memory for events that the relay has not received, which is allocated on demand. It must
-	// exceed one second of events, or 65 MiB. A larger batch is streamed, and fails if its connection or its round ends
-	// meanwhile. Default: DefaultBufferBytes.
+	// BufferBytes bounds the memory for events that the relay has not received, which is allocated on demand. A larger
+	// frame or batch is streamed, and is lost if its connection ends meanwhile; a batch also if its round does.
+	// Default: DefaultBufferBytes.
 	BufferBytes int
 	// BlockTimeout, if positive, selects blocking mode: when the buffer is full, Send waits up to this long for the
 	// relay, and does not discard the oldest frame. When the wait expires, the event is lost, and with it the round or
@@ -107,6 +109,7 @@ func (o *Options) applyDefaults(log *sender.Log) {
 	o.Retention = cmp.Or(o.Retention, DefaultRetention)
 	o.BufferBytes = cmp.Or(o.BufferBytes, DefaultBufferBytes)
 	o.ConnectTimeout = cmp.Or(o.ConnectTimeout, DefaultConnectTimeout)
+	o.StopTimeout = cmp.Or(o.StopTimeout, DefaultStopTimeout)
 	o.EventTypes = slices.Clone(o.EventTypes)
 	if o.OnRejected == nil {
 		o.OnRejected = func(rejection Rejection) { log.LogRejection(rejection.Cause) }

@@ -10,13 +10,8 @@ import (
 	"github.com/kalvane/kalcount/internal/stream/runfile"
 )
 
-const (
-	// maxFrameBytes is the size at which a second gets a further frame, because the buffer is freed only by frames. That
-	// shows in the sequence numbers, so it is far above any relay's load: about a million events a second.
-	maxFrameBytes = 64 << 20
-	// maxWritePause is the time without a write after which the relay no longer counts as reading.
-	maxWritePause = 100 * time.Millisecond
-)
+// maxWritePause is the time without a write after which the relay no longer counts as reading.
+const maxWritePause = 100 * time.Millisecond
 
 // producer dates, numbers and checksums a source's events. The buffer's mutex guards its fields.
 type producer struct {
@@ -148,10 +143,6 @@ func (p *producer) reserveSpace(eventCount int64, byteCount int) (tick int64, er
 	if !p.options.Undated {
 		p.writeDueHeartbeat(p.options.Now())
 	}
-	if open := &p.frames[len(p.frames)-1]; p.buffer.GetEnd()-open.offset > maxFrameBytes {
-		// With its predecessor's time, this heartbeat is never a round's cut.
-		p.writeHeartbeat(time.UnixMilli(open.position.TimeMilliseconds), false)
-	}
 	open := &p.frames[len(p.frames)-1]
 	tick = open.position.TimeMilliseconds / 1000
 	if err != nil {
@@ -168,18 +159,23 @@ func (p *producer) reserveSpace(eventCount int64, byteCount int) (tick int64, er
 func (p *producer) makeSpace(byteCount int) error {
 	p.blockedCount++
 	defer func() { p.blockedCount-- }()
+	// An open frame gets no receipt. Closing it early would show load in the sequence numbers, which the relay stores.
+	if openSize := int(p.buffer.GetEnd() - p.frames[len(p.frames)-1].offset); openSize+byteCount >= p.options.BufferBytes {
+		p.flushEvents()
+		p.buffer.ReleaseFlushed()
+	}
 	if p.options.BlockTimeout > 0 {
 		return p.waitForSpace(byteCount, p.options.BlockTimeout)
 	}
 	for !p.hasSpace(byteCount) {
-		index := p.findSecondBufferedFrame()
-		if index == len(p.frames) {
-			return ErrDiscarded
-		}
-		if timeout := maxWritePause - p.buffer.ComputeStallDuration(); timeout <= 0 {
+		if timeout := maxWritePause - p.buffer.ComputeStallDuration(); timeout > 0 {
+			if err := p.waitForSpace(byteCount, timeout); !errors.Is(err, ErrBlockTimeout) {
+				return err
+			}
+		} else if index := p.findSecondBufferedFrame(); index < len(p.frames) {
 			p.discardFrameBefore(index)
-		} else if err := p.waitForSpace(byteCount, timeout); !errors.Is(err, ErrBlockTimeout) {
-			return err
+		} else {
+			return ErrDiscarded
 		}
 	}
 	return nil

@@ -19,7 +19,7 @@ import (
 //
 // The relay validates the line; see Options.OnRejected. Whatever line holds, it is exactly one event line on the socket.
 // The error wraps ErrClosed, ErrBlockTimeout or ErrRefused, or ErrDiscarded if the open frame alone has outgrown
-// Options.BufferBytes.
+// Options.BufferBytes while the relay is not reading.
 func (c *Client) Send(line []byte) (int64, error) {
 	byteCount := min(len(line)+2, stream.MaxEventBytes)
 	c.buffer.Lock()

@@ -22,9 +22,22 @@ Under event protocol 1, `send` inferred what a daemon had done from file events,
 
 ## What failed
 
-- **A second had to fit in the buffer.** The first benchmark lost its round: 192 MiB is about 2.8 million events. A frame is now also closed at 64 MiB, and a full buffer waits while the relay is reading. A smaller limit would put a coarse event count into the sequence numbers, which the relay stores.
+- **A second had to fit in the buffer.** The first benchmark lost its round: 192 MiB is about 2.8 million events. A full buffer now waits while the relay is reading. Closing a frame at 64 MiB put a coarse event count into the sequence numbers, which the relay stores. So a frame that outgrows the buffer is instead freed as it is written, and cannot be resent.
 - "Is reading" first meant a write in the last 100 ms. After an idle second that is false, and a burst lost 17 of 21 events in the test. A flush that finds the writer idle now counts as progress.
 - A stopping follower waited for the relay to close the connection. At a reboot the relay exited first, on 1 of 3 machines, and the follower retried for a minute. It now also stops when only the heartbeat of the last receipt is left.
+
+## What an independent test found
+
+A model that had not written the code ran 48 real relays with 8 forms of source, and gave each a fault near every third boundary. It also probed `send` with directed cases.
+
+| Finding | Rule now | Rejected |
+|---|---|---|
+| A command exited with 0 and left a writer in the background. `send` then ignored signals, and took that writer's crash for a clean exit. | The output must end within 5 s of the exit. | No delay: a `tee` in a process substitution outlives its script. |
+| A repeat with an `absent` ID commits under a new one, so repeating that command counted the batch twice. | `--batch-id` must be the ID in `--batch-id-file`. | Exiting with 1 after `absent`: every such repeat would need a third command. |
+| Ctrl-C arrived twice with a redirected standard input, and never in a daemon with its own process group. | `send` compares the child's group with that of `/dev/tty`. | A session for the child: `sudo` could not ask for a password. |
+| A copy named like a rotated log cost the round of the next rotation, because it was sent within a frame. | A running follower skips rotated files that are older than its current one. | Listing the directory at each poll, which an idle follower would pay for |
+| Python dropped its frames while it could not reopen the log. | It goes on in the rotated file, like Go and C. | |
+| SIGTERM to a daemon and its relay together cost the round. | [Every sender asks for a stop timeout.](bugs/follow-reboot-loses-round.md) | |
 
 ## Speed
 

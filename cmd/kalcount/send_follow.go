@@ -19,9 +19,6 @@ import (
 	"github.com/kalvane/kalcount/internal/unixsocket"
 )
 
-// followerStopTimeout is the time for which a relay that is stopped waits for the last heartbeat of a followed log.
-const followerStopTimeout = 3 * time.Second
-
 var errCopyComplete = errors.New("the relay has the whole input")
 
 // followedInput is a logfile.Follower or a logfile.Pipe.
@@ -84,7 +81,7 @@ func (s *eventSender) copyStream(ended, interrupted context.Context, input follo
 	link := sender.Link{SocketPath: s.socketPath, Dial: unixsocket.Dial, ReportOutage: s.printOutage}
 	link.BeginAttempt = func() stream.Hello {
 		input.Rewind()
-		return stream.Hello{StopTimeoutMilliseconds: followerStopTimeout.Milliseconds()}
+		return stream.Hello{StopTimeoutMilliseconds: client.DefaultStopTimeout.Milliseconds()}
 	}
 	link.WriteInput = func(attempt context.Context, connection io.Writer) error {
 		if err := input.CopyTo(attempt, connection); err != nil {

@@ -128,14 +128,11 @@ class LogOutput:
         return is_intact
 
     def write_block(self, block: bytes) -> None:
+        if self.must_reopen:
+            self._reopen_file()
         try:
-            if self.must_reopen:
-                descriptor = os.open(self._path, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o640)
-                self.close_descriptor()
-                self._descriptor = descriptor
-                self._expected_size = os.fstat(descriptor).st_size
-                self.must_reopen = False
-            assert self._descriptor is not None
+            if self._descriptor is None:
+                raise OSError("it is not open")
             if os.write(self._descriptor, block) < len(block):
                 raise OSError("the write is incomplete")
         except OSError as error:
@@ -151,6 +148,19 @@ class LogOutput:
         if self._descriptor is not None:
             os.close(self._descriptor)
             self._descriptor = None
+
+    def _reopen_file(self) -> None:
+        """After a failure it goes on in the rotated file, which the follower reads until the new one has data."""
+        self.must_reopen = False
+        try:
+            descriptor = os.open(self._path, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o640)
+        except OSError as error:
+            self.must_reopen = True
+            log_once(f"cannot open the log: {error}")
+            return
+        self.close_descriptor()
+        self._descriptor = descriptor
+        self._expected_size = os.fstat(descriptor).st_size
 
 
 class SocketOutput:
@@ -240,7 +250,7 @@ class SocketOutput:
 
     def _write_blocks(self, connection: socket.socket) -> None:
         with contextlib.suppress(OSError):  # The other thread notices a broken connection.
-            connection.sendall(b'["hello",{"version":2,"warnings":true}]\n')
+            connection.sendall(b'["hello",{"version":2,"warnings":true,"stop_timeout_ms":1000}]\n')
             while block := self._take_block():
                 connection.sendall(block)
             connection.shutdown(socket.SHUT_WR)
@@ -292,6 +302,7 @@ class Source:
     """One run of a daemon, which must pass on every event from here to close. Any thread may call the methods.
 
     Create it after a daemonizing fork. A child's first event starts a new run, which costs the current round.
+    A signal handler may interrupt a method that holds the lock, so it must not call close: let it raise SystemExit.
     """
 
     def __init__(

@@ -164,6 +164,19 @@ assert Source(socket_path, log_path=log_path).close()`)
 	}
 }
 
+func TestLogContinuesInTheRotatedFileUntilItCanBeReopened(t *testing.T) {
+	t.Parallel()
+	runLogScript(t, `
+os.rename(log_path, log_path + ".1")
+os.mkdir(log_path)
+source.reopen_log()
+source.send_event({"n": 1})
+now += 1
+source.send_event({"n": 2})
+os.rmdir(log_path)
+assert source.close()`).ExpectComplete(t, firstEvent, secondEvent)
+}
+
 func TestEachLossBreaksTheChain(t *testing.T) {
 	t.Parallel()
 	for name, script := range map[string]string{

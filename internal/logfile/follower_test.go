@@ -202,6 +202,14 @@ func TestHealthyLogCountsExactly(t *testing.T) {
 			},
 			writeEvent, reopenLog, restartFollower,
 		},
+		"backup with the name of a rotated file": {
+			func(s *scenario) {
+				backupPath := s.path + ".20270109"
+				s.requireNoError(os.WriteFile(s.path+"~", s.readLog(), 0o600), os.Chtimes(s.path+"~", time.Time{}, time.Unix(s.writeCount, 0)))
+				s.requireNoError(os.Rename(s.path+"~", backupPath))
+			},
+			writeFrame, writeEvent, rotateLog, reopenLog,
+		},
 		"recreated directory": {
 			writeEvent, func(s *scenario) { s.requireNoError(os.RemoveAll(filepath.Dir(s.path))) }, pollLog,
 			func(s *scenario) { s.requireNoError(os.Mkdir(filepath.Dir(s.path), 0o700)) }, restartDaemon,

@@ -76,6 +76,10 @@ func (f *Follower) openRotatedFiles(directory, logName string, isStarting bool) 
 			continue
 		}
 		listed = append(listed, info)
+		// An older file, such as a backup or one that was decompressed, would land within the frame that a rotation divides.
+		if !isStarting && f.files[f.current].hasLaterData(info) {
+			continue
+		}
 		// While the plain file exists, its compression is in progress.
 		_, plainErr := os.Stat(directory + plainName)
 		if isCompressed && (!isStarting || plainErr == nil || time.Since(info.ModTime()) > f.retention) {
@@ -110,6 +114,12 @@ func (f *Follower) openFile(path string) (*logFile, error) {
 	file := &logFile{File: handle, content: handle, info: info}
 	f.files = append(f.files, file)
 	return file, nil
+}
+
+// hasLaterData reports whether both files have data, and file was written after other.
+func (file *logFile) hasLaterData(other os.FileInfo) bool {
+	info, err := file.Stat()
+	return err == nil && min(info.Size(), other.Size()) > 0 && info.ModTime().After(other.ModTime())
 }
 
 func (f *Follower) isOpen(info os.FileInfo) bool {

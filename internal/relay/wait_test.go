@@ -69,7 +69,10 @@ func TestStoppingRelayWaitsOnlyForASourceThatMayBeStoppingToo(t *testing.T) {
 	for name, test := range map[string]struct {
 		stopTimeout         time.Duration
 		isStalled, expected bool
-	}{"no request": {0, true, false}, "goes on": {3 * time.Second, false, false}, "silent": {3 * time.Second, true, true}} {
+	}{
+		"no request": {0, true, false}, "goes on": {time.Second, false, false},
+		"silent": {3 * time.Second, true, true}, "drains its traffic": {3 * time.Second, false, true},
+	} {
 		f := newDescribedFixture(t, oneSource)
 		d := f.startDaemon(func(d *daemon) { d.stopTimeout = test.stopTimeout })
 		f.advanceTo(10)

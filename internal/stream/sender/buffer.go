@@ -31,7 +31,9 @@ type Buffer struct {
 	start, written, flushed, end int64
 	// discardedBytes were written to the current connection and then discarded. The next receipts cover those first.
 	discardedBytes int64
-	isEnded        bool
+	// The bytes before releasedEnd are discarded as soon as they are written.
+	releasedEnd int64
+	isEnded     bool
 	// progressAt is the latest time at which a write began, or a flush found every earlier one written.
 	progressAt time.Time
 	// DropsWrittenBytes is for an output without receipts. Those bytes cannot be sent again.
@@ -121,6 +123,12 @@ func (b *Buffer) DiscardUntil(offset int64) {
 	b.eraseUntil(offset)
 }
 
+// ReleaseFlushed frees the flushed bytes once they are written, without a receipt. They cannot be sent again.
+func (b *Buffer) ReleaseFlushed() {
+	b.releasedEnd = b.flushed
+	b.DiscardUntil(b.written)
+}
+
 func (b *Buffer) eraseUntil(offset int64) {
 	for segment := range b.listSegments(b.start, offset) {
 		clear(segment)
@@ -163,6 +171,8 @@ func (b *Buffer) writeBlock(output io.Writer) error {
 	b.progressAt = time.Now()
 	if b.DropsWrittenBytes {
 		b.eraseUntil(b.written)
+	} else if b.releasedEnd > b.start {
+		b.DiscardUntil(min(b.written, b.releasedEnd))
 	}
 	b.Unlock()
 	defer b.Lock()
