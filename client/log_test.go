@@ -2,11 +2,14 @@ package client
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"log"
+	"net"
 	"os"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/assert"
@@ -35,6 +38,21 @@ func TestDefaultOptionsLogEachCauseOnce(t *testing.T) {
 	if strings.Count(output.String(), "\n") != len(expected) {
 		t.Errorf("the log is %s, expected %d entries", &output, len(expected))
 	}
+}
+
+func TestRelayThatNeverAnswersIsOneOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		connection, _ := net.Pipe()
+		var reasons string
+		c := openClient(t, streamtest.NewRelay(t), Options{
+			Dial:     func(context.Context, string) (net.Conn, error) { return connection, nil },
+			OnOutage: func(reason string) { reasons += reason },
+		})
+		time.Sleep(time.Minute)
+		if c.Abort(); reasons != "the relay has not answered" {
+			t.Errorf("the reasons are %q, expected one outage", reasons)
+		}
+	})
 }
 
 func TestDefaultLogIsBounded(t *testing.T) {

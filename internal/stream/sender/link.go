@@ -3,12 +3,14 @@ package sender
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,7 +18,11 @@ import (
 	"github.com/kalvane/kalcount/internal/stream"
 )
 
-const reconnectInterval = 250 * time.Millisecond
+const (
+	reconnectInterval = 250 * time.Millisecond
+	// answerTimeout is the time after which a relay that has not answered a hello is reported. The attempt goes on.
+	answerTimeout = 2 * time.Second
+)
 
 // ErrRefused reports a refusal that a later connection would get too.
 var ErrRefused = errors.New("the relay refused the source")
@@ -53,9 +59,8 @@ func (l *Link) Run(ctx context.Context) error {
 		if errors.Is(err, ErrRefused) {
 			return err
 		}
-		if !l.isAnswered && !l.isInOutage {
-			l.isInOutage = true
-			l.ReportOutage(err.Error())
+		if !l.isAnswered {
+			l.beginOutage(err.Error())
 		}
 		select {
 		case <-ctx.Done():
@@ -63,6 +68,13 @@ func (l *Link) Run(ctx context.Context) error {
 		}
 	}
 	return context.Cause(ctx)
+}
+
+func (l *Link) beginOutage(reason string) {
+	if !l.isInOutage {
+		l.isInOutage = true
+		l.ReportOutage(reason)
+	}
 }
 
 func (l *Link) runAttempt(ctx context.Context) error {
@@ -97,8 +109,15 @@ func (l *Link) runAttempt(ctx context.Context) error {
 }
 
 // readReplies returns the cause of the connection's end.
-func (l *Link) readReplies(connection io.Reader) error {
-	scanner := bufio.NewScanner(connection)
+func (l *Link) readReplies(connection net.Conn) error {
+	var first [1]byte
+	_ = connection.SetReadDeadline(time.Now().Add(answerTimeout)) // The scanner notices a broken connection.
+	size, err := connection.Read(first[:])
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		l.beginOutage("the relay has not answered")
+	}
+	_ = connection.SetReadDeadline(time.Time{})
+	scanner := bufio.NewScanner(io.MultiReader(bytes.NewReader(first[:size]), connection))
 	for scanner.Scan() {
 		reply, err := stream.Parse(scanner.Bytes())
 		if err != nil {
