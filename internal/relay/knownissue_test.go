@@ -36,7 +36,7 @@ func TestEventTypeThatResemblesNoMeasuredType(t *testing.T) {
 	if counters := f.readReport(0).Counters(); counters[0] == 0 && counters[1] == 0 {
 		violation = fmt.Errorf("the counters are %v, expected the event in its statistic or in rejected_events", counters[:2])
 	}
-	knownissue.ExpectFailure(t, "unlike-event-type-is-ignored", violation)
+	knownissue.ExpectFailure(t, "unlike-event-type-is-ignored", violation, "counters are [0 0]")
 }
 
 func TestPowerLossInTheEnrollWindow(t *testing.T) {
@@ -44,7 +44,7 @@ func TestPowerLossInTheEnrollWindow(t *testing.T) {
 	d := f.startDaemon()
 	f.advanceTo(-3)
 	f.losePower(d)
-	knownissue.ExpectFailure(t, "crash-in-enroll-window", f.checkReported())
+	knownissue.ExpectFailure(t, "crash-in-enroll-window", f.checkReported(), "another run has enrolled")
 }
 
 func TestRelayThatReceivesNothingAfterTheEnd(t *testing.T) {
@@ -52,7 +52,7 @@ func TestRelayThatReceivesNothingAfterTheEnd(t *testing.T) {
 	f.startDaemon()
 	f.advanceTo(59)
 	f.tally.nodes[0].dropsAnswers = true
-	knownissue.ExpectFailure(t, "report-needs-collectors-time", f.checkReported())
+	knownissue.ExpectFailure(t, "report-needs-collectors-time", f.checkReported(), "waiting for the collectors' time")
 }
 
 func TestRelayWithAReadOnlyDiskReportsAndShowsNoConsent(t *testing.T) {
@@ -75,7 +75,7 @@ func TestUndeclaredDaemonAndRelayThatCrashWithAReadOnlyDisk(t *testing.T) {
 	f.tally.areKeepersDown, f.isDiskReadOnly = false, false
 	f.startRelay()
 	f.sendBatch(5)
-	knownissue.ExpectFailure(t, "relay-crash-forgets-run-file", f.checkExactOrExcluded(13))
+	knownissue.ExpectFailure(t, "relay-crash-forgets-run-file", f.checkExactOrExcluded(13), "has 5 streams")
 }
 
 func TestLateSourceThatDiesWhileTheDiskIsReadOnly(t *testing.T) {
@@ -83,7 +83,7 @@ func TestLateSourceThatDiesWhileTheDiskIsReadOnly(t *testing.T) {
 	f.isDiskReadOnly = true
 	deliver()
 	f.restartAfterDiskFault()
-	knownissue.ExpectFailure(t, "read-only-disk-forgets-late-source", f.checkExactOrExcluded(61))
+	knownissue.ExpectFailure(t, "read-only-disk-forgets-late-source", f.checkExactOrExcluded(61), "has 60 streams")
 }
 
 // The relay is cut off and commits a batch, as the fixture lost does. It then has the state of second 20, and clocks that show second 50.
@@ -99,5 +99,5 @@ func TestRevertOfARelayWithoutSourcesBeyondTheAllowance(t *testing.T) {
 	lost.isCutOff = false
 	lost.requireCounts(12)
 	f.pauseMachine(20, 50)
-	knownissue.ExpectFailure(t, "memory-snapshot-with-advancing-clocks", f.checkExactOrExcluded(12))
+	knownissue.ExpectFailure(t, "memory-snapshot-with-advancing-clocks", f.checkExactOrExcluded(12), "has 5 streams")
 }

@@ -43,5 +43,5 @@ func TestWorkPerBatchAtTwoEventRates(t *testing.T) {
 	if readCounts[0] != readCounts[1] {
 		violation = fmt.Errorf("an empty batch takes %d reads and one of 700 events %d, expected equal work", readCounts[0], readCounts[1])
 	}
-	knownissue.ExpectFailure(t, "response-time-shows-load", violation)
+	knownissue.ExpectFailure(t, "response-time-shows-load", violation, "takes 1 reads and one of 700 events 2,")
 }

@@ -26,7 +26,8 @@ func runFirstRound(t *testing.T, nodeCounts []int, plan func(*simulator)) (*obse
 		t.Fatalf("the first round is %s, with the violation %q", round, s.violation)
 	}
 	if s.violation != "" || round.result == nil {
-		return round, fmt.Errorf("%s is published: %t, with the violation %q", round, round.result != nil, s.violation)
+		return round, fmt.Errorf("%s is published: %t, with %d confirmed reports and the violation %q",
+			round, round.result != nil, len(round.confirmed), s.violation)
 	}
 	for _, r := range s.relays {
 		if inclusion := round.getInclusion(r); inclusion != protocol.Included {
@@ -51,7 +52,8 @@ func TestRelaysOfASilentTallyNodeReceiveARevision(t *testing.T) {
 		return err
 	}
 	assert.RequireNoError(t, runRevision(time.Second))
-	knownissue.ExpectFailure(t, "silent-tally-node-withholds-revision", runRevision(6*time.Second))
+	violation := runRevision(6 * time.Second)
+	knownissue.ExpectFailure(t, "silent-tally-node-withholds-revision", violation, `false, with 4 confirmed reports and the violation ""`)
 }
 
 // The tally polls the new nodes after they have reached node 0, and before they have the descriptor or node 0 has reached them.

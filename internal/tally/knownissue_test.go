@@ -20,5 +20,5 @@ func TestNoticeBeforeTheVotesExcludesOrFlagsTheRelay(t *testing.T) {
 	if total := f.closeRound(); total >= 0x40 && len(f.readResult().Proposal.Disputed) == 0 {
 		violation = fmt.Errorf("the total is %#x without a flag, although the notice of relay 6 preceded every vote", total)
 	}
-	knownissue.ExpectFailure(t, "copy-reaches-tally-after-closing", violation)
+	knownissue.ExpectFailure(t, "copy-reaches-tally-after-closing", violation, "total is 0x7f without a flag")
 }

@@ -21,5 +21,5 @@ func TestConnectionThatIsQueuedAtCloseIsAccepted(t *testing.T) {
 	if violation == nil {
 		accepted.Close()
 	}
-	knownissue.ExpectFailure(t, "unwritable-run-directory-hides-crash", violation)
+	knownissue.ExpectFailure(t, "unwritable-run-directory-hides-crash", violation, "closed network connection")
 }
