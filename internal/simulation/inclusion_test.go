@@ -65,6 +65,14 @@ func (s *simulator) hasEnoughSources(r *relayIdentity, start, end time.Duration)
 // computeDowntime returns what docs/relay-operators.md charges to a source between start and end.
 func (r *relayIdentity) computeDowntime(index int, start, end time.Duration) (downtime time.Duration) {
 	const frameCoverage, dateResolution = 2 * time.Second, 100 * time.Millisecond
+	// Only a reading before the starting cut bounds it. A relay that is still down at the start has none after its reboot.
+	for _, outage := range r.listIntervals().filter(unavailable, start, start) {
+		for _, reboot := range r.listIntervals().filter(rebooting, outage.from, start) {
+			if reboot.to < start {
+				downtime += reboot.to - reboot.from
+			}
+		}
+	}
 	for _, interval := range r.listIntervals().filter(sourceAbsent|sourceStalled|rebooting, start, end) {
 		inside := min(interval.to, end) - max(interval.from, start)
 		switch {
