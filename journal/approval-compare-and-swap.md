@@ -28,7 +28,8 @@ The design's entry was `{sequence, digest, base, isWithdrawn}`. The randomized t
 
 - **A revision can remove the only descriptor of a version.** A keeper that has seen version v + 1 would refuse v for ever, and the withdrawing collector v + 1. So the record keeps that descriptor as a witness, and polls pass it on. It also gives a wiped node its version. This was found by reasoning.
 - **Two descriptors can give one version different files,** and all of earlier releases have version 0. The later round decides. Deciding by digest would let a tally reveal a withheld descriptor years later.
-- **An approval without a base is valid on any version.** `restore` fixes those of a backup at the backup's version. For a copied disk only the approval's time tells, so one that is over four rounds older than the version in use stays void. A wrong clock then costs a repeated command.
+- **A stopped node's approval cannot get its base after the catch-up,** as the design had it: on an old disk it would get a new one, and revive its file. The first attempt voided those that were over four rounds older than the version in use.
+  The simulation revived a retired measurement all the same, in 1 of 450 schedules (seed 377), from a disk copied in a node's first second. The command now fetches a verified descriptor from the other collectors, which needs no clock. If none answers a stale node, its approval is void, and `status` asks for it again.
 - **The first version is 0, not 1,** so a new network and an upgraded one follow one rule.
 
 ## Costs

@@ -3,6 +3,7 @@ package admin
 import (
 	"io"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -11,9 +12,11 @@ import (
 	"github.com/kalvane/kalcount/internal/backup"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
+	"github.com/kalvane/kalcount/internal/control"
 	"github.com/kalvane/kalcount/internal/installed"
 	"github.com/kalvane/kalcount/internal/installed/installedtest"
 	"github.com/kalvane/kalcount/internal/measurement"
+	"github.com/kalvane/kalcount/internal/node/nodetest"
 )
 
 func TestApproveShowsChangesAndAppendsOnce(t *testing.T) {
@@ -117,6 +120,32 @@ classes = { p2p = ["6881:6999"] }
 	for _, cfg := range []*config.Config{cfg, restored} {
 		if settings, err := installed.LoadSettings(cfg); err != nil || len(settings.Measurements) != 1 {
 			t.Errorf("%s has the settings %+v (error %v), expected one measurement", cfg.Path, settings, err)
+		}
+	}
+}
+
+// keeper-a is stopped, and has missed three versions.
+func TestApprovalTakesItsBaseOnlyFromAVerifiedDescriptor(t *testing.T) {
+	for _, isValid := range []bool{true, false} {
+		s, peers := newSuccession(t), nodetest.NewPeers(t)
+		peers.Chain = configtest.NewChain()
+		peers.RosterVersion = 3
+		for keyNumber := range 3 {
+			peers.Keys[configtest.NewKey(keyNumber).Public()] = configtest.NewKey(keyNumber)
+		}
+		round := peers.BuildRound(t, nodetest.RoundID)
+		if !isValid {
+			slices.Reverse(round.Signed.Signatures)
+		}
+		tally := installed.Open(s.tally)
+		assert.RequireNoError(t, tally.WithLock(func() error {
+			return tally.SaveApprovals(approval.Roster, control.Approvals{Witness: &round.Signed}, nil)
+		}))
+		assert.RequireNoError(t, approveText(t, s.keeperA, approval.Roster, configtest.FormatRoster(13)))
+		installedtest.RecordUsage(t, s.keeperA, approval.Roster, round.GetFileVersion(approval.Roster), nil)
+		signable := installedtest.LoadApprovals(t, s.keeperA, approval.Roster).ListSignable()
+		if isPending := slices.Contains(signable, parseTestRoster(t, 13).ComputeDigest()); isPending != isValid {
+			t.Errorf("after the catch-up the pending state is %t, expected %t", isPending, isValid)
 		}
 	}
 }

@@ -87,7 +87,7 @@ func (r fakeRuntime) answerRequest(callee *control.Node, request protocol.Messag
 	case *protocol.FetchRequest:
 		return result
 	}
-	return callee.DescribeNetwork(r.sender, knownProgress)
+	return callee.DescribeNetwork(r.sender, request.(*protocol.NetworkRequest), knownProgress)
 }
 
 func openNode(cfg *config.Config) *control.Node {

@@ -30,9 +30,9 @@ type Entry struct {
 	CommandID int64 `cbor:"command_id"`
 	// Time is that of the command, or the date of a followed roster, in Unix nanoseconds.
 	Time int64 `cbor:"time"`
-	// Base is the number of the version that the file may replace. Until HasBase is set it is a lower bound.
-	Base    uint64 `cbor:"base"`
-	HasBase bool   `cbor:"has_base"`
+	// Base is the number of the version that the file may replace. KnownDigest is the file that was in use at the approval.
+	Base        uint64       `cbor:"base"`
+	KnownDigest codec.Digest `cbor:"known_digest,omitzero"`
 	// IsRepetition is set if the file was in use or had been approved before, so that the entry withdraws others.
 	IsRepetition bool `cbor:"repetition"`
 	// IsConcurrent is set if another node has approved another file without knowing this one, so that their order is arbitrary.
@@ -78,6 +78,7 @@ func (l Log) Append(entry Entry, inUse Version) Log {
 	firstIndex := slices.IndexFunc(l, func(other Entry) bool { return other.Digest == entry.Digest })
 	entry.IsRepetition = firstIndex >= 0 || entry.Digest == inUse.Digest
 	entry.Base = inUse.Number
+	entry.KnownDigest = inUse.Digest
 	l = slices.Clone(l)
 	for index, other := range l {
 		entry.Sequence = other.Sequence + 1
@@ -127,7 +128,9 @@ func (l Log) Merge(other Log) Log {
 		last := &merged[len(merged)-1]
 		last.Time = max(last.Time, entry.Time)
 		last.Base = max(last.Base, entry.Base)
-		last.HasBase = last.HasBase || entry.HasBase
+		if bytes.Compare(entry.KnownDigest[:], last.KnownDigest[:]) > 0 {
+			last.KnownDigest = entry.KnownDigest
+		}
 		last.IsRepetition = last.IsRepetition || entry.IsRepetition
 		last.IsConcurrent = last.IsConcurrent || entry.IsConcurrent
 		last.IsWithdrawn = last.IsWithdrawn || entry.IsWithdrawn
@@ -148,27 +151,20 @@ func (l Log) applyConcurrent(concurrent Log) (marked Log) {
 	return marked
 }
 
-// Advance returns the log of a node that has caught up from the version previous to current, which may be the same. No
-// descriptor with current was signed before the Unix nanosecond notBefore.
-func (l Log) Advance(previous, current Version, notBefore int64) Log {
+// Advance returns the log of a node that has caught up from the version previous to current, which may be the same.
+func (l Log) Advance(previous, current Version) Log {
 	l = slices.Clone(l)
-	adoptedIndex := l.findLastIndex(func(entry Entry) bool {
-		return entry.Digest == current.Digest && (!entry.HasBase || entry.Base+1 >= current.Number)
-	})
+	adoptedIndex := l.findLastIndex(func(entry Entry) bool { return entry.Digest == current.Digest && entry.Base+1 >= current.Number })
 	// Two files have one number in the descriptors of earlier releases, and in two that were signed concurrently.
 	hasSameNumber := current != previous && current.Number == previous.Number
-	for index := range l {
-		entry := &l[index]
+	for index, entry := range l {
 		followsAdopted := adoptedIndex >= 0 && index > adoptedIndex && entry.Base+1 >= current.Number
-		// The time only keeps a copy of a stopped node's disk from giving an old approval a new base.
-		isRecent := current == previous || entry.Time >= notBefore
-		isNew := !entry.HasBase && index > adoptedIndex && isRecent
-		if followsAdopted || isNew {
-			entry.Base = max(entry.Base, current.Number)
-		} else if hasSameNumber && index != adoptedIndex {
-			entry.IsWithdrawn = true
+		knowsCurrent := entry.KnownDigest == current.Digest || entry.Base > current.Number
+		if followsAdopted {
+			l[index].Base = max(entry.Base, current.Number)
+		} else if hasSameNumber && index != adoptedIndex && !knowsCurrent {
+			l[index].IsWithdrawn = true
 		}
-		entry.HasBase = true
 	}
 	return l
 }

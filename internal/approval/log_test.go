@@ -24,7 +24,7 @@ func TestLedgerSignsNoFileThatAdvanceRetires(t *testing.T) {
 	base := approval.Version{Digest: drawDigest()}
 	for step := range 5000 {
 		for range random.IntN(4) {
-			log = log.Append(approval.Entry{Digest: drawDigest()}, base).Advance(base, base, 0)
+			log = log.Append(approval.Entry{Digest: drawDigest()}, base).Advance(base, base)
 		}
 		current := approval.Version{Number: base.Number + 1 + random.Uint64N(2), Digest: drawDigest()}
 		if current.Digest == base.Digest && current.Number == base.Number+1 {
@@ -32,25 +32,13 @@ func TestLedgerSignsNoFileThatAdvanceRetires(t *testing.T) {
 		}
 		listed := append([]codec.Digest{base.Digest}, listPendingDigests(log, base)...)
 		signable := listed[approval.CountRetired(listed, base, current):]
-		log = log.Advance(base, current, 0)
+		log = log.Advance(base, current)
 		for _, digest := range signable {
 			if pending := listPendingDigests(log, current); !slices.Contains(pending, digest) {
 				t.Fatalf("step %d: the ledger signs %.2s, but only %.2s are pending", step, signable, pending)
 			}
 		}
 		base = current
-	}
-}
-
-func TestApprovalWithoutABaseIsVoidIfItPrecedesTheVersionInUse(t *testing.T) {
-	const notBefore = 100
-	previous := approval.Version{Number: 1, Digest: codec.Digest{1}}
-	current := approval.Version{Number: 3, Digest: codec.Digest{3}}
-	for approvedAt, expectedCount := range map[int64]int{notBefore - 1: 0, notBefore: 1} {
-		log := approval.Log{}.Append(approval.Entry{Digest: codec.Digest{2}, Time: approvedAt}, previous)
-		if pending := log.Advance(previous, current, notBefore).ListPending(current); len(pending) != expectedCount {
-			t.Errorf("an approval of time %d leaves %d files pending, expected %d", approvedAt, len(pending), expectedCount)
-		}
 	}
 }
 

@@ -142,10 +142,10 @@ func TestFileInUseThatABackupLacksRetiresOnlyTheBackupsApprovals(t *testing.T) {
 func checkRetirementAfterRestore(t *testing.T, cfg *config.Config) {
 	installedtest.Approve(t, cfg, approval.Roster, configtest.FormatRoster(13), time.Now())
 	restored := backUpAndRestore(t, cfg)
-	installedtest.Approve(t, restored, approval.Roster, configtest.FormatRoster(15), time.Now())
 	inUse, err := approval.Roster.Parse("roster.csv", []byte(configtest.FormatRoster(14)))
 	assert.RequireNoError(t, err)
 	version := approval.Version{Number: 1, Digest: inUse.ComputeDigest()}
+	installedtest.ApproveOnBase(t, restored, configtest.FormatRoster(15), version)
 	installedtest.RecordUsage(t, restored, approval.Roster, version, []byte(configtest.FormatRoster(14)))
 	settings, err := installed.LoadSettings(restored)
 	assert.RequireNoError(t, err)

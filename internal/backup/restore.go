@@ -2,7 +2,6 @@ package backup
 
 import (
 	"archive/tar"
-	"cmp"
 	"compress/gzip"
 	"errors"
 	"fmt"
@@ -16,8 +15,6 @@ import (
 
 	"github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/config"
-	"github.com/kalvane/kalcount/internal/control"
-	"github.com/kalvane/kalcount/internal/installed"
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/migrate"
 	"github.com/kalvane/kalcount/internal/storage"
@@ -69,7 +66,7 @@ func prepareNode(cfg *config.Config) (err error) {
 	}
 	err = migrate.Run(cfg, store)
 	if err == nil && cfg.Role != config.Relay {
-		err = cmp.Or(ledger.MarkRestored(store), control.FixBases(installed.Open(cfg)))
+		err = ledger.MarkRestored(store)
 	}
 	return errors.Join(err, store.Close())
 }

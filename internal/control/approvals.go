@@ -9,6 +9,7 @@ import (
 
 	"github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
@@ -122,9 +123,10 @@ func (n *Node) Approve(kind approval.Kind, digest codec.Digest, text []byte, che
 		return err
 	}
 	var stored Approvals
+	base := n.FetchVersion(kind)
 	now := n.Now().UnixNano()
 	err := n.updateApprovals(kind, map[codec.Digest][]byte{digest: text}, func(approvals *Approvals) {
-		approvals.Log = approvals.Log.Append(approval.Entry{Digest: digest, CommandID: now + int64(n.Slot), Time: now}, approvals.InUse)
+		approvals.Append(approval.Entry{Digest: digest, CommandID: now + int64(n.Slot), Time: now}, base)
 		stored = *approvals
 	})
 	if err != nil {
@@ -190,13 +192,38 @@ func (n *Node) fetchText(kind approval.Kind, digest codec.Digest, sibling networ
 	return n.updateApprovals(kind, map[codec.Digest][]byte{digest: a.response.Text}, func(*Approvals) {})
 }
 
-// FixBases gives the approvals of a restored backup the version of that backup as their base, since it may be of any age.
-func FixBases(files Files) (err error) {
-	restored := Node{Files: files}
-	for _, kind := range approval.Kinds {
-		err = cmp.Or(err, restored.updateApprovals(kind, nil, func(a *Approvals) { a.Log = a.Log.Advance(a.InUse, a.InUse, 0) }))
+// FetchVersion returns the version of kind in the latest verified descriptor that a node of the present collectors supplies,
+// or the zero value. It lets a node that is stopped or has not caught up approve a file on the right base.
+func (n *Node) FetchVersion(kind approval.Kind) approval.Version {
+	files, err := n.LoadNetwork()
+	if err != nil || files.Chain == nil {
+		return approval.Version{}
 	}
-	return err
+	var answers []networkAnswer
+	for _, entry := range files.Chain.At(n.Now().Unix()).ListCollectors() {
+		collector, _ := n.resolveCollector(files.Chain, entry.PublicKey) // The network file's addresses are then the only ones.
+		for _, address := range collector.ListAddresses() {
+			answers = append(answers, networkAnswer{node: collector.At(address)})
+		}
+	}
+	var usage ledger.Usage
+	for _, response := range listResponses(collectAnswers(n, answers, &protocol.NetworkRequest{WitnessKind: kind}, probeTimeout)) {
+		if response.Witness == nil {
+			continue
+		}
+		if round, err := protocol.VerifyDescriptor(files.Chain, *response.Witness); err == nil {
+			usage = usage.Merge(round.GetFileVersion(kind), round, false)
+		}
+	}
+	return usage.Version
+}
+
+// Append adds entry on the base of fetched, a result of FetchVersion, unless the record has a higher version.
+func (a *Approvals) Append(entry approval.Entry, fetched approval.Version) {
+	if fetched == (approval.Version{}) || fetched.Number < a.InUse.Number {
+		fetched = a.InUse
+	}
+	a.Log = a.Log.Append(entry, fetched)
 }
 
 // RecordUsage advances the approvals to the versions in the ledger, once that has caught up. The node must have tried to
@@ -225,9 +252,8 @@ func (r *Replicator) recordUsage(kind approval.Kind) error {
 		}
 		texts[usage.Digest] = text.Bytes()
 	}
-	notBefore := usage.FirstRound.Time().Add(-protocol.MaxRoundsAhead * usage.Witness.Measurement.Schedule.RoundDuration)
 	return r.updateApprovals(kind, texts, func(approvals *Approvals) {
-		approvals.Log = approvals.Log.Advance(approvals.InUse, usage.Version, notBefore.UnixNano())
+		approvals.Log = approvals.Log.Advance(approvals.InUse, usage.Version)
 		if approvals.InUse != usage.Version || approvals.Witness == nil {
 			approvals.InUse = usage.Version
 			approvals.Witness = &usage.Witness.Signed

@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -64,26 +65,32 @@ func (r *Replicator) answerRequest(peer identity.PublicKey, request protocol.Mes
 	if approvalRequest, isApprovalRequest := request.(*protocol.ApprovalRequest); isApprovalRequest && peer == r.Key.Public() {
 		return r.DescribeApprovals(approvalRequest)
 	}
-	if _, isNetworkRequest := request.(*protocol.NetworkRequest); !isNetworkRequest || !r.Ledger.IsCollector(peer) {
+	networkRequest, isNetworkRequest := request.(*protocol.NetworkRequest)
+	if !isNetworkRequest || !r.Ledger.IsCollector(peer) {
 		return nil
 	}
 	progress := r.Ledger.GetProgress()
 	if r.GetLatestDraft != nil {
 		progress.Draft = int64(r.GetLatestDraft())
 	}
-	return r.DescribeNetwork(peer, progress)
+	return r.DescribeNetwork(peer, networkRequest, progress)
 }
 
 // DescribeNetwork answers the protocol.NetworkRequest of peer from the files on disk.
-func (n *Node) DescribeNetwork(peer identity.PublicKey, progress succession.Progress) protocol.Message {
+func (n *Node) DescribeNetwork(peer identity.PublicKey, request *protocol.NetworkRequest, progress succession.Progress) protocol.Message {
 	files, networkErr := n.LoadNetwork()
 	memberships, err := n.listMemberships(peer)
 	if networkErr != nil || err != nil {
 		return protocol.Refuse(protocol.Unavailable, "the node cannot read its network file or its memberships")
 	}
-	return &protocol.NetworkResponse{
+	response := &protocol.NetworkResponse{
 		Slot: n.Slot, Chain: files.GetEndorsedChain(), Decision: files.Decision, Progress: progress, Memberships: memberships,
 	}
+	if slices.Contains(approval.Kinds, request.WitnessKind) {
+		approvals, _ := n.LoadApprovals(request.WitnessKind) // The node's status reports a corrupt record.
+		response.Witness = approvals.Witness
+	}
+	return response
 }
 
 // PollSuccessors fetches the committed successors that the ledger's polls have revealed at other nodes.

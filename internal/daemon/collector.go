@@ -71,7 +71,7 @@ func (d *daemon) startCollector(ctx context.Context) (node.Machine, error) {
 	}
 	d.startService("listen", func() error { return server.Serve(wrap(d.options.WrapListener, peerListener)) }, server.Close)
 
-	rosters := &follow.Poller{Config: d.config, Logger: d.logger, GetSettings: d.settings.current.Load}
+	rosters := &follow.Poller{Config: d.config, Logger: d.logger, GetSettings: d.settings.current.Load, FetchVersion: d.replicator.FetchVersion}
 	d.startReplication(ctx)
 	if d.config.FollowRoster != nil {
 		d.services.Go(func() { rosters.Run(ctx) })

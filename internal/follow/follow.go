@@ -40,7 +40,7 @@ var errFollowedAlready = errors.New("the signed roster is the latest approval or
 
 // ApproveSigned approves the signed roster with the given text if it is newer than the latest approval, and within the
 // collector's limits of change from the last roster that a person approved. See journal/followed-rosters.md.
-func ApproveSigned(cfg *config.Config, text []byte, now time.Time) (isApproved bool, err error) {
+func ApproveSigned(cfg *config.Config, text []byte, now time.Time, base approval.Version) (isApproved bool, err error) {
 	signedAt, err := roster.VerifySignature(text, cfg.FollowRoster.PublicKey)
 	if err != nil {
 		return false, err
@@ -61,7 +61,7 @@ func ApproveSigned(cfg *config.Config, text []byte, now time.Time) (isApproved b
 		return false, err
 	}
 	err = installed.Open(cfg).WithLock(func() error {
-		err := installSignedRoster(cfg, signed, text, signedAt)
+		err := installSignedRoster(cfg, signed, text, signedAt, base)
 		if isApproved = err == nil; isApproved || errors.Is(err, errFollowedAlready) {
 			return removeWaitingRosters(cfg, "")
 		}
@@ -72,7 +72,7 @@ func ApproveSigned(cfg *config.Config, text []byte, now time.Time) (isApproved b
 
 func formatTime(instant time.Time) string { return instant.UTC().Format(time.RFC3339) }
 
-func installSignedRoster(cfg *config.Config, signed *roster.Roster, text []byte, signedAt time.Time) error {
+func installSignedRoster(cfg *config.Config, signed *roster.Roster, text []byte, signedAt time.Time, base approval.Version) error {
 	directory := installed.Open(cfg)
 	rosters, err := directory.LoadApprovedFiles(approval.Roster)
 	if err := cmp.Or(err, rosters.EditErr); err != nil {
@@ -111,7 +111,7 @@ func installSignedRoster(cfg *config.Config, signed *roster.Roster, text []byte,
 			return err
 		}
 	}
-	rosters.Log = rosters.Log.Append(entry, rosters.InUse)
+	rosters.Append(entry, base)
 	return rosters.Save(digest, text)
 }
 

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/results"
@@ -26,6 +27,8 @@ type Poller struct {
 	Config      *config.Config
 	Logger      *slog.Logger
 	GetSettings func() *node.Settings
+	// FetchVersion is control.Node.FetchVersion.
+	FetchVersion func(approval.Kind) approval.Version
 
 	problem atomic.Pointer[node.Problem]
 }
@@ -55,7 +58,7 @@ func (f *Poller) poll(ctx context.Context) {
 		return
 	}
 	if err == nil {
-		isApproved, err = ApproveSigned(f.Config, text, time.Now())
+		isApproved, err = ApproveSigned(f.Config, text, time.Now(), f.FetchVersion(approval.Roster))
 	}
 	if isApproved {
 		f.Logger.Info("approved a signed roster")

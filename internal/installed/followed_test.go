@@ -28,7 +28,7 @@ func newFollowingNode(t *testing.T) *config.Config {
 func (s *signer) publishRoster(size int, followers ...*config.Config) {
 	s.now = s.now.Add(time.Hour)
 	for _, cfg := range followers {
-		_, err := follow.ApproveSigned(cfg, []byte(configtest.SignRoster(s.t, size, s.now)), s.now)
+		_, err := follow.ApproveSigned(cfg, []byte(configtest.SignRoster(s.t, size, s.now)), s.now, approval.Version{})
 		assert.RequireNoError(s.t, err)
 	}
 }
@@ -69,9 +69,13 @@ func TestNodeThatHasMissedARosterOrARollbackKeepsTheNextOne(t *testing.T) {
 				s.publishRoster(size, running)
 				useRoster(t, running, size)
 			}
-			s.publishRoster(14, running, stopped)
+			s.publishRoster(14, running)
 			if hasOutdatedBase {
-				assignBases(t, stopped)
+				s.publishRoster(14, stopped)
+			} else {
+				base := installedtest.LoadApprovals(t, running, approval.Roster).InUse
+				_, err := follow.ApproveSigned(stopped, []byte(configtest.SignRoster(t, 14, s.now)), s.now, base)
+				assert.RequireNoError(t, err)
 			}
 			useRoster(t, stopped, missedSizes...)
 			inUse := missedSizes[len(missedSizes)-1]
@@ -118,7 +122,7 @@ func TestSiblingSuppliesTheRosterInUseAfterManyLaterApprovals(t *testing.T) {
 	expectRosters(t, stopped, listRosterSizes(t, running)...)
 }
 
-func TestApprovalAtAStoppedNodeGetsItsBaseAfterTheCatchUp(t *testing.T) {
+func TestApprovalAtAStoppedNodeCountsAfterTheCatchUp(t *testing.T) {
 	for name, test := range map[string]struct{ approved, used, expected []int }{
 		"repetition up to the file in use": {[]int{13, 14}, []int{13, 14}, []int{14}},
 		"repetition and a new approval":    {[]int{13, 14, 15}, []int{13, 14}, []int{14, 15}},
@@ -128,8 +132,9 @@ func TestApprovalAtAStoppedNodeGetsItsBaseAfterTheCatchUp(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			cfg := newFollowingNode(t)
+			base := approval.Version{Number: uint64(len(test.used)), Digest: parseRoster(t, 14).ComputeDigest()}
 			for _, size := range test.approved {
-				approveAtStoppedNode(t, cfg, size, time.Now())
+				installedtest.ApproveOnBase(t, cfg, configtest.FormatRoster(size), base)
 			}
 			useRoster(t, cfg, test.used...)
 			expectRosters(t, cfg, test.expected...)

@@ -23,8 +23,8 @@ type Usage struct {
 	FirstRound protocol.RoundID
 }
 
-// merge applies round, whose file has the given version. Between two files with one number, the later round decides.
-func (u Usage) merge(version approval.Version, round *protocol.Round, isSigned bool) Usage {
+// Merge applies round, whose file has the given version. Between two files with one number, the later round decides.
+func (u Usage) Merge(version approval.Version, round *protocol.Round, isSigned bool) Usage {
 	offered := Usage{version, round, isSigned, round.ID}
 	if u.Witness == nil || version.Number > u.Number {
 		return offered
@@ -136,11 +136,11 @@ func (l *Ledger) recordUsage(round *protocol.Round, relays *node.Roster) {
 	}
 	previousRoster := l.usages[approval.Roster].Digest
 	isSigned := round.Network.HasCollector(l.env.Key.Public())
-	if next := l.usages[approval.Roster].merge(round.GetFileVersion(approval.Roster), round, isSigned); next.Digest != previousRoster {
+	if next := l.usages[approval.Roster].Merge(round.GetFileVersion(approval.Roster), round, isSigned); next.Digest != previousRoster {
 		l.rosterInUse = l.findRoster(next.Digest)
 	}
 	for _, kind := range approval.Kinds {
-		l.usages[kind] = l.usages[kind].merge(round.GetFileVersion(kind), round, isSigned)
+		l.usages[kind] = l.usages[kind].Merge(round.GetFileVersion(kind), round, isSigned)
 	}
 	if round.Roster == l.usages[approval.Roster].Digest {
 		l.rosterInUse = cmp.Or(relays, l.rosterInUse)

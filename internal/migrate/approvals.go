@@ -49,9 +49,7 @@ func writeApprovals(r legacyReader) error {
 		approvals.ConfiguredHash = codec.HashBytes(entries[0].text)
 		approvals.ConfiguredDigest = entries[0].Digest
 	}
-	if approvals.Log, err = r.replayEntries(entries, usage); err != nil {
-		return err
-	}
+	approvals.Log = r.replayEntries(entries, usage)
 	var baseline legacyEntry
 	if err := r.readText(&baseline, r.getPath(".baseline")); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -87,11 +85,7 @@ func convertText(entry legacyEntry) ([]byte, error) {
 }
 
 // replayEntries marks as withdrawn what the earlier release had retired or withdrawn.
-func (r legacyReader) replayEntries(entries []legacyEntry, usage legacyUsage) (log approval.Log, _ error) {
-	var sinceRestore []int64
-	if err := loadLegacyRecord(r.getPath(".restored"), &sinceRestore); err != nil {
-		return nil, err
-	}
+func (r legacyReader) replayEntries(entries []legacyEntry, usage legacyUsage) (log approval.Log) {
 	inUseIndex := findEntryInUse(entries, usage)
 	// ancestors has the versions that each entry's node knew.
 	ancestors := map[int64]map[int64]bool{}
@@ -106,11 +100,10 @@ func (r legacyReader) replayEntries(entries []legacyEntry, usage legacyUsage) (l
 		}
 		ancestors[legacy.Version] = known
 		entry := r.convertEntry(legacy)
-		entry.HasBase = !slices.Contains(sinceRestore, legacy.Version)
 		entry.IsWithdrawn = index < inUseIndex || slices.Contains(usage.Retired, legacy.Version) || isOverridden(entries, index, known)
 		log = log.Append(entry, approval.Version{})
 	}
-	return log, nil
+	return log
 }
 
 // findEntryInUse returns the index of the first entry that is not retired by the file in use, or -1 if there is no such file.

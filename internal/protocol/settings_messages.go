@@ -34,7 +34,10 @@ type ApprovalResponse struct {
 }
 
 // NetworkRequest asks a node of any collector which network file it has on disk.
-type NetworkRequest struct{}
+type NetworkRequest struct {
+	// WitnessKind, unless it is empty, also asks for a descriptor with the version in use of that kind.
+	WitnessKind approval.Kind `cbor:"witness_kind,omitempty"`
+}
 
 // NetworkResponse answers NetworkRequest.
 type NetworkResponse struct {
@@ -43,6 +46,7 @@ type NetworkResponse struct {
 	Chain    network.Chain       `cbor:"chain"`
 	Decision succession.Decision `cbor:"decision"`
 	Progress succession.Progress `cbor:"progress"`
+	Witness  *SignedDescriptor   `cbor:"witness,omitempty"`
 	// Memberships holds the records of the requesting collector that the node knows.
 	Memberships network.Memberships `cbor:"memberships"`
 }

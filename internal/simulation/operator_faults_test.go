@@ -54,9 +54,6 @@ func (o *operators) planFault() {
 			// node replace recreates the other nodes at their addresses.
 			files.memberships = h.files.memberships.Merge(c.key.Public(), c.hosts[len(c.hosts)-1].files.memberships...)
 			o.revertNodes(backup, files, downtime, c.nodes...)
-			for _, restored := range c.nodes {
-				assert.RequireNoError(o.t, control.FixBases(hostFiles{restored}))
-			}
 		case "replacement":
 			o.replaceNode(h)
 		}

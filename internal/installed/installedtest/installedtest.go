@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -30,8 +31,11 @@ func (r siblingRuntime) Now() time.Time    { return r.now }
 func (siblingRuntime) Sleep(time.Duration) {}
 
 func (r siblingRuntime) CallAll(endpoints []network.Collector, request protocol.Message, _ time.Duration) (replies []control.Reply) {
+	if r.sibling == nil {
+		return slices.Repeat([]control.Reply{{Err: errors.New("no node is running")}}, len(endpoints))
+	}
 	for range endpoints {
-		response := r.sibling.DescribeNetwork(r.sibling.Key.Public(), succession.Progress{})
+		response := r.sibling.DescribeNetwork(r.sibling.Key.Public(), new(protocol.NetworkRequest), succession.Progress{})
 		if approvalRequest, isApprovalRequest := request.(*protocol.ApprovalRequest); isApprovalRequest {
 			response = r.sibling.DescribeApprovals(approvalRequest)
 		}
@@ -90,8 +94,19 @@ func LoadApprovals(t *testing.T, cfg *config.Config, kind approval.Kind) control
 func RecordUsage(t *testing.T, cfg *config.Config, kind approval.Kind, version approval.Version, text []byte) {
 	t.Helper()
 	approvals := LoadApprovals(t, cfg, kind)
-	approvals.Log = approvals.Log.Advance(approvals.InUse, version, 0)
+	approvals.Log = approvals.Log.Advance(approvals.InUse, version)
 	approvals.InUse = version
 	approvals.Round = 60
 	assert.RequireNoError(t, installed.Open(cfg).SaveApprovals(kind, approvals, map[codec.Digest][]byte{version.Digest: text}))
+}
+
+// ApproveOnBase stores a roster as a command does to which the other collectors have supplied the version base.
+func ApproveOnBase(t *testing.T, cfg *config.Config, text string, base approval.Version) {
+	t.Helper()
+	content, err := approval.Roster.Parse("roster.csv", []byte(text))
+	assert.RequireNoError(t, err)
+	approvals := LoadApprovals(t, cfg, approval.Roster)
+	approvals.Append(approval.Entry{Digest: content.ComputeDigest()}, base)
+	texts := map[codec.Digest][]byte{content.ComputeDigest(): []byte(text)}
+	assert.RequireNoError(t, installed.Open(cfg).SaveApprovals(approval.Roster, approvals, texts))
 }
