@@ -43,6 +43,7 @@ rounds and 2,033 faults.
 | `status` said "will not count" of rounds that counted | A wrong clock no longer costs a round if it is corrected in time, so that statement must be conditional. |
 | Seed 1021: a pipe's events at 0.3 s counted in the previous round | Its clock had been 1 s behind until 0.15 s. This is the documented 0.5 s of an undated producer, which the checker now accepts only beside a wrong clock. |
 | A relay whose disk is reverted in an outage of the tally is excluded, although its daemon runs on | `received` lets the source erase frames at once. Protocol 1 kept raw events until the keepers had answered. The design had not listed this exclusion. |
+| With suspended connections, a daemon's restart within the allowance cost the round | A status waited up to 3.7 s for its connection, and the last prompt reading was over a round old at the cut, so that delay was charged as a clock error. The relay now asks again when its last half round has only stale readings. Using older readings was rejected: one from a wrong collector's clock would then stay in force. |
 | Every `state/schedule` seemed to hold unmasked counters | Big-endian uptimes before zero padding looked like multiples of 2^20. No bin reaches 2^47, so the search now ignores words above 2^52. |
 | A relay that receives nothing no longer delivers its report | An upload needs a grant. The scenario of a lost confirmation now cuts the link within the upload. |
 
@@ -50,3 +51,5 @@ Two scenarios had pinned the exclusion of a relay whose clock jumps by hours and
 exact, and the scenarios require that.
 
 Seed 1013 failed `every-node` on overloaded cores: the nodes' logs show the result within a second, but the reader needed 1 to 4 s for each download.
+Of 159 further scripted scenarios at that load, 22 failed, none with a wrong total. Three were the suspended connections above. Four of the other 19 were
+repeated at under half the load, and passed.

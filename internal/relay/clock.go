@@ -72,6 +72,14 @@ func (r *Relay) computeClockLead() time.Duration {
 	return convertMilliseconds(max(highest, 0))
 }
 
+// computeRecentClockLead is computeClockLead by the readings that a cut in the next half of a round may still use. A status that
+// has waited on a suspended connection is stale, and is all that remains once the latest prompt answer is a round old.
+func (r *Relay) computeRecentClockLead() time.Duration {
+	timeline := &r.tracker.Timeline
+	maxAge := r.rounds[len(r.rounds)-1].Measurement.Schedule.RoundDuration / 2
+	return convertMilliseconds(timeline.WallTime - timeline.ComputeEarliest(timeline.GetNow(), maxAge.Milliseconds()))
+}
+
 // repeatDoubtfulReading requests statuses, at doubling intervals, while the readings do not confirm the wall clock. After a
 // suspension, a slow answer or a stale one, the next round would otherwise begin without a bound that its sources can meet.
 func (r *Relay) repeatDoubtfulReading() {
@@ -90,7 +98,7 @@ func (r *Relay) repeatDoubtfulReading() {
 	case (offset - c.probedOffset).Abs() > tolerance:
 		// After a correction, the status also repeats the descriptors that seemed to have ended.
 		c.probeInterval = stepInterval
-	case len(r.rounds) > 0 && offset.Abs() > tolerance && uptime >= c.probeAt:
+	case len(r.rounds) > 0 && max(offset.Abs(), r.computeRecentClockLead()) > tolerance && uptime >= c.probeAt:
 		c.probeInterval = min(2*c.probeInterval, max(allowance, minProbeIntervalLimit))
 	default:
 		return
