@@ -35,3 +35,7 @@ Two successors could also have no collector in common, so commands polled peers 
 
 The profile `commands` runs `control` as coroutines: approvals, withdrawals and rollbacks, competing proposals, endorsements, installations and node replacements, under crashes, partitions, wipes, old disks and restores.
 Its oracle knows only what the commands returned and what was signed. It does not check totals, moves of addresses, followed rosters or the files' formats, which other tests cover.
+
+Seeds 0 to 449 had 1,059 faults and 2,610 published rounds, at about 1.1 s of CPU each. They found [an approval that an old disk revived](approval-compare-and-swap.md#where-the-design-was-not-enough), and have no violation since its fix.
+In 3 of 1,500 further seeds, a tally's node called an empty address, for a keeper whose generation was dropped during a description. The ledger now fails such a request.
+About one schedule in eight needed the runbook's forced successor, after installations without every endorsement or after lost disks.

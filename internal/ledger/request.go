@@ -74,7 +74,13 @@ func Request[Response any](l *Ledger, key identity.PublicKey, request protocol.M
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.updatePeers(l.env.Now())
-	if !l.sendToNextNode(call) {
+	if !l.wasCollector(key) {
+		// The caller has taken key from a generation that was dropped since.
+		l.env.Go(func() {
+			call.fail(fmt.Errorf("the network file no longer lists the key %s", key))
+			l.env.Wake()
+		})
+	} else if !l.sendToNextNode(call) {
 		// The collector belongs only to generations whose rounds have all expired.
 		call.send(&peer{PeerStatus: PeerStatus{Collector: l.listEndpoints(key)[0]}})
 	} else if len(l.peersByCollector[key]) > 1 {
