@@ -1,6 +1,6 @@
 # Replicating the tally
 
-Since replaced: the [join through one peer](bugs/reverted-tally-node-joins-one-peer.md), [three replicas at any size](bugs/tally-majority-loses-rounds.md), and the [deletion of registers at the expiry](bugs/keepers-clock-erases-proposal.md).
+Since replaced: the [size of a group and the backoffs for large values](tally-intake.md), the [join through one peer](bugs/reverted-tally-node-joins-one-peer.md), [three replicas at any size](bugs/tally-majority-loses-rounds.md), and the [deletion of registers at the expiry](bugs/keepers-clock-erases-proposal.md).
 
 **Problem.** The tally was one machine. Its loss in a report burst cost the round or its late relays, and its link bounded the network. It now runs on 1, or 3 to 16
 nodes, of which any one may crash, stall, be cut off or lose its disk in any phase. Three rules constrain the design:
