@@ -78,6 +78,8 @@ type Config struct {
 	Sources     []string `toml:"sources,omitempty"`
 	SourceMode  string   `toml:"source_mode,omitempty"`
 	SourceCount int      `toml:"source_count,omitempty"`
+	// EventTypes lists the types of event that the relay's daemons and jobs report.
+	EventTypes []string `toml:"event_types,omitempty"`
 	// CheckpointInterval has no effect. It is accepted so that a configuration of v0.1.0 loads.
 	CheckpointInterval textfile.Duration `toml:"checkpoint_interval,omitempty"`
 

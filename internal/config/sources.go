@@ -41,6 +41,10 @@ func (c *Config) checkSources() (key string, err error) {
 		return "source_count", fmt.Errorf("does not apply to a %s", c.Role)
 	case c.Role != Relay && c.Sources != nil:
 		return "sources", fmt.Errorf("does not apply to a %s", c.Role)
+	case c.Role != Relay && c.EventTypes != nil:
+		return "event_types", fmt.Errorf("does not apply to a %s", c.Role)
+	case c.EventTypes != nil && len(c.EventTypes) == 0:
+		return "event_types", errors.New("is empty, expected each type of event that the relay's daemons and jobs report")
 	case c.SourceCount < 0 || c.SourceCount > maxSourceCount:
 		return "source_count", fmt.Errorf("is %d, expected 1 to %d", c.SourceCount, maxSourceCount)
 	case len(c.Sources) > maxSourceCount:

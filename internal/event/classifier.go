@@ -33,6 +33,8 @@ type Classifier struct {
 	// plans holds the plan of each name in types.
 	plans           []typePlan
 	rejectedCounter int
+	// declaredTypes has the argument of DeclareTypes.
+	declaredTypes nameIndex
 
 	// heapValues holds the field values of a line if there are more than maxStackFieldCount. Between lines it is zero.
 	heapMutex  sync.Mutex
@@ -156,6 +158,7 @@ func (c *Classifier) countLine(line []byte, values []fieldValue, counters, touch
 			}
 			return c.rejectLine(&c.plans[index], counters, nil)
 		}
+		c.checkDeclared(line, eventType, warn)
 		return nil
 	}
 	plan := &c.plans[planIndex]
