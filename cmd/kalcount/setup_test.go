@@ -53,7 +53,7 @@ func TestSetUpCommandsProduceLoadableNodes(t *testing.T) {
 	assert.ExpectText(t, output, `"kind":"not_running"`)
 	assert.ExpectError(t, err, "needs attention")
 
-	assert.RequireNoError(t, os.Mkdir("bob-2", 0o700))
+	assert.RequireNoError(t, os.MkdirAll("bob-2/other", 0o700))
 	for line, expected := range map[string]string{
 		"tally --config a/config.toml":                                                       `role is "keeper"`,
 		"approve roster.csv --config relays/alice-1/config.toml":                             `role is "relay"`,

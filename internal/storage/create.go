@@ -1,12 +1,14 @@
 package storage
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -18,6 +20,9 @@ import (
 
 // stagingPrefix starts the name of output that is being written. Its writer holds a lock on it.
 const stagingPrefix = ".kalcount-partial-"
+
+// completeName is the subdirectory that holds the complete entries of an existing directory until they have moved there.
+const completeName = ".kalcount-complete"
 
 // CreateFile durably writes a file that must not exist, with the owner that inheritOwner gives.
 func CreateFile(path string, data []byte, mode fs.FileMode) error {
@@ -55,10 +60,66 @@ func CreateFileWith(path string, mode fs.FileMode, write func(io.Writer) error) 
 	return syncCreated(path)
 }
 
-// CreateDirectory creates a node's directory, which must not exist, from the one that populate fills. It makes every entry
-// durable, with the owner that inheritOwner gives. After an error, the directory does not exist.
+// CreateDirectory creates a node's directory, which must be missing or empty, from the one that populate fills. It makes every
+// entry durable, with the owner that inheritOwner gives. An error of populate leaves path as it was.
 func CreateDirectory(path string, populate func(stagingPath string) error) error {
 	path = filepath.Clean(path)
+	if info, err := os.Stat(path); err == nil && info.IsDir() {
+		return WithDirectoryLock(path, func() error { return fillDirectory(path, populate) })
+	}
+	return createStagedDirectory(path, populate)
+}
+
+// fillDirectory keeps path itself, which may be a mount point, and moves the entries of a complete subdirectory into it. If
+// an interrupted command has left that subdirectory, it finishes the move, and fails as for any directory that is not empty.
+func fillDirectory(path string, populate func(stagingPath string) error) error {
+	entries, err := os.ReadDir(path)
+	if err != nil {
+		return err
+	}
+	completePath := filepath.Join(path, completeName)
+	if slices.ContainsFunc(entries, isContent) {
+		err = &fs.PathError{Op: "mkdir", Path: path, Err: syscall.EEXIST}
+	} else {
+		err = createStagedDirectory(completePath, populate)
+	}
+	return cmp.Or(moveEntries(completePath, path), err)
+}
+
+// isContent reports whether a directory with entry is in use, unlike a new file system.
+func isContent(entry fs.DirEntry) bool {
+	return entry.Name() != "lost+found" && !strings.HasPrefix(entry.Name(), stagingPrefix)
+}
+
+// PrepareUndo returns a function that undoes a later CreateDirectory of path that has succeeded.
+func PrepareUndo(path string) (undo func() error) {
+	if _, err := os.Lstat(path); err != nil {
+		return func() error { return os.RemoveAll(path) }
+	}
+	return func() error {
+		entries, err := os.ReadDir(path)
+		for _, entry := range entries {
+			if isContent(entry) {
+				err = errors.Join(err, os.RemoveAll(filepath.Join(path, entry.Name())))
+			}
+		}
+		return err
+	}
+}
+
+// moveEntries empties and removes source, if it exists.
+func moveEntries(source, target string) error {
+	entries, err := os.ReadDir(source)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, entry := range entries {
+		err = errors.Join(err, os.Rename(filepath.Join(source, entry.Name()), filepath.Join(target, entry.Name())))
+	}
+	return errors.Join(err, SyncDirectory(target), os.Remove(source))
+}
+
+func createStagedDirectory(path string, populate func(stagingPath string) error) error {
 	if err := createMissingDirectory(filepath.Dir(path)); err != nil {
 		return err
 	}
