@@ -1,14 +1,20 @@
 package main
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
+	"strings"
 
+	"filippo.io/age"
 	"github.com/spf13/cobra"
 
 	"github.com/kalvane/kalcount/internal/admin"
 	"github.com/kalvane/kalcount/internal/backup"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/installed"
+	"github.com/kalvane/kalcount/internal/storage"
+	"github.com/kalvane/kalcount/internal/textfile"
 )
 
 func newBackupCommand() *cobra.Command {
@@ -20,30 +26,45 @@ func newBackupCommand() *cobra.Command {
 with mode 0600. The node may be running. A backup never holds a round key, an unreleased mask sum or a relay's
 checkpoint. If a result is missing or corrupt, or the running node is catching up, the command writes the rest,
 says so, and fails.`,
-		Example: "  kalcount backup --config mykeeper/config.toml --output mykeeper.tar.gz",
-		Args:    cobra.NoArgs,
+		Example: `  kalcount backup --config mykeeper/config.toml --output mykeeper.tar.gz
+  kalcount backup --config mykeeper/config.toml --output mykeeper.tar.gz.age --recipient "$(cat key-holder.txt)"`,
+		Args: cobra.NoArgs,
 	}
 	addRequiredFlag(command, &path, "output", "backup `FILE` to create")
+	publicKeys := command.Flags().StringArray("recipient", nil, "encrypt to this age public `KEY`; with several, any one can decrypt")
 	return runWithConfig(command, config.AllRoles, func(cfg *config.Config, _ []string) error {
-		if err := backup.Create(cfg, path); err != nil {
+		var recipients []age.Recipient
+		advice := "keep it secret"
+		for _, publicKey := range *publicKeys {
+			//nolint:staticcheck // Distributions' age-keygen creates X25519 keys, and the identity key is not post-quantum either.
+			parsed, err := age.ParseRecipients(strings.NewReader(strings.TrimSpace(publicKey)))
+			if err != nil {
+				return fmt.Errorf("--recipient is not an age public key: %w", err)
+			}
+			recipients = append(recipients, parsed...)
+			advice = "keep it from whoever has the age key"
+		}
+		if err := backup.Create(cfg, path, recipients...); err != nil {
 			return err
 		}
-		_, err := fmt.Fprintf(command.OutOrStdout(), "Wrote %s. It holds the identity key: keep it secret.\n", path)
+		_, err := fmt.Fprintf(command.OutOrStdout(), "Wrote %s. It holds the identity key: %s.\n", path, advice)
 		return err
 	})
 }
 
 func newRestoreCommand() *cobra.Command {
-	var directory string
+	var options admin.NodeOptions
+	var identityPath string
 	command := &cobra.Command{
 		Use:   "restore --dir DIR BACKUP_FILE",
 		Short: "Create a node's directory from a backup",
 		Long: `Create a node's directory from a backup. A restored collector fetches newer rounds from the others by itself,
 and drops the approvals that those have retired. Repeat any approval or withdrawal that followed the backup.`,
-		Example: "  kalcount restore --dir mykeeper mykeeper.tar.gz",
-		Args:    cobra.ExactArgs(1),
+		Example: `  kalcount restore --dir mykeeper mykeeper.tar.gz
+  kalcount restore --dir mykeeper --identity age-key.txt --address new.example.org:7300 mykeeper.tar.gz.age`,
+		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			cfg, err := backup.Restore(arguments[0], directory)
+			cfg, err := restoreNode(command, arguments[0], identityPath, options)
 			if err != nil {
 				return err
 			}
@@ -60,6 +81,35 @@ and drops the approvals that those have retired. Repeat any approval or withdraw
 			return err
 		},
 	}
-	addRequiredFlag(command, &directory, "dir", "`DIR` to create")
+	addRequiredFlag(command, &options.Directory, "dir", "`DIR` to create")
+	flags := command.Flags()
+	flags.StringVar(&identityPath, "identity", "", "`FILE` with the age key of an encrypted backup")
+	flags.StringVar(&options.Address, "address", "", "new `HOST:PORT` at which other nodes reach a collector (default: that of the backup)")
+	addListenerFlags(command, &options.Listeners)
 	return command
+}
+
+func restoreNode(command *cobra.Command, archivePath, identityPath string, options admin.NodeOptions) (*config.Config, error) {
+	if options.Address == "" && options.Listeners != (admin.Listeners{}) {
+		return nil, errors.New("--listen, --http-listen and --metrics-listen need --address")
+	}
+	var identities []age.Identity
+	if identityPath != "" {
+		text, err := textfile.Read(identityPath, admin.MaxInputBytes)
+		if err != nil {
+			return nil, err
+		}
+		if identities, err = age.ParseIdentities(bytes.NewReader(text)); err != nil {
+			return nil, fmt.Errorf("%s is not an age key file: %w", identityPath, err)
+		}
+	}
+	undo := storage.PrepareUndo(options.Directory)
+	cfg, err := backup.Restore(archivePath, options.Directory, identities...)
+	if err != nil || options.Address == "" {
+		return cfg, err
+	}
+	if err := admin.MoveNode(command.Context(), command.OutOrStdout(), cfg, options); err != nil {
+		return nil, errors.Join(err, undo())
+	}
+	return cfg, nil
 }

@@ -30,7 +30,7 @@ func AddNode(ctx context.Context, output io.Writer, cfg *config.Config, options 
 	if options.Address == "" {
 		return errors.New("address is empty")
 	}
-	return changeNodes(ctx, output, cfg, options, func(n *control.Node) (control.NodeChange, error) {
+	return changeNodes(ctx, output, cfg, options, createSibling, func(n *control.Node) (control.NodeChange, error) {
 		return n.PlanAddition(options.Address, string(cfg.Role), cfg.Role.GetMaxNodeCount())
 	})
 }
@@ -38,14 +38,27 @@ func AddNode(ctx context.Context, output io.Writer, cfg *config.Config, options 
 // ReplaceNode creates the directory of a node that takes over a slot of the collector of cfg. options.Address defaults
 // to that of the slot.
 func ReplaceNode(ctx context.Context, output io.Writer, cfg *config.Config, slot int, options NodeOptions) error {
-	return changeNodes(ctx, output, cfg, options, func(n *control.Node) (control.NodeChange, error) {
+	return changeNodes(ctx, output, cfg, options, createSibling, func(n *control.Node) (control.NodeChange, error) {
 		return n.PlanReplacement(slot, options.Address)
 	})
 }
 
-type nodePlan func(*control.Node) (control.NodeChange, error)
+// MoveNode gives the stopped node of cfg the address and the listeners of options. It announces them at its start.
+func MoveNode(ctx context.Context, output io.Writer, cfg *config.Config, options NodeOptions) error {
+	if err := cfg.RequireRole(config.CollectorRoles...); err != nil {
+		return err
+	}
+	return changeNodes(ctx, output, cfg, options, saveMove, func(n *control.Node) (control.NodeChange, error) {
+		return n.PlanMove(options.Address)
+	})
+}
 
-func changeNodes(ctx context.Context, output io.Writer, cfg *config.Config, options NodeOptions, plan nodePlan) error {
+type (
+	nodePlanner func(*control.Node) (control.NodeChange, error)
+	nodeWriter  func(io.Writer, *config.Config, control.NodeChange, NodeOptions) error
+)
+
+func changeNodes(ctx context.Context, output io.Writer, cfg *config.Config, options NodeOptions, write nodeWriter, plan nodePlanner) error {
 	if options.Address != "" {
 		if err := config.ValidateNewAddresses(options.Address); err != nil {
 			return err
@@ -64,9 +77,27 @@ func changeNodes(ctx context.Context, output io.Writer, cfg *config.Config, opti
 			if err != nil {
 				return err
 			}
-			return createSibling(output, cfg, change, options)
+			return write(output, cfg, change, options)
 		})
 	})
+}
+
+func saveMove(output io.Writer, cfg *config.Config, change control.NodeChange, options NodeOptions) error {
+	moved := backup.RelocateConfig(*cfg)
+	options.apply(moved, options.Address)
+	text, err := moved.Encode()
+	if err != nil {
+		return err
+	}
+	if err := storage.ReplaceFiles(storage.File{Path: cfg.Path, Data: text, IsInstalled: true}); err != nil {
+		return err
+	}
+	if err := installed.Open(cfg).SaveMemberships(change.Memberships); err != nil {
+		return err
+	}
+	fmt.Fprintf(output, "This is node %d of %s. Its nodes are, from index 0, %q.\n",
+		change.Slot, change.Collector.Name, change.Collector.ListAddresses())
+	return nil
 }
 
 // createSibling writes the directory of the new node, and puts the change in force. An error says if it has done the latter.

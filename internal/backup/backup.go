@@ -18,6 +18,8 @@ import (
 	"path/filepath"
 	"syscall"
 
+	"filippo.io/age"
+
 	"github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/config"
@@ -42,7 +44,8 @@ var stateFileNames = []string{migrate.VersionName, ledger.RangesName}
 
 // Create writes the node's backup to archivePath, which must not exist. The node may be running. If a published result
 // is missing or corrupt, or the running node may lack one, it writes the rest and returns an error that says so.
-func Create(cfg *config.Config, archivePath string) error {
+// With recipients, the file is encrypted so that any one of them can read it.
+func Create(cfg *config.Config, archivePath string, recipients ...age.Recipient) error {
 	// Loading also proves that each installed file is what its name says.
 	if _, err := config.LoadKey(cfg.IdentityKey); err != nil {
 		return err
@@ -57,10 +60,14 @@ func Create(cfg *config.Config, archivePath string) error {
 	publishedCount, statusErr := fetchPublishedCount(cfg)
 	var saved savedRecord
 	err := storage.CreateFileWith(archivePath, 0o600, func(file io.Writer) (err error) {
-		compressor := gzip.NewWriter(file)
+		encryptor, err := newEncryptor(file, recipients)
+		if err != nil {
+			return err
+		}
+		compressor := gzip.NewWriter(encryptor)
 		writer := archiveWriter{tar.NewWriter(compressor)}
 		saved, err = writer.addNode(cfg)
-		return errors.Join(err, writer.Close(), compressor.Close())
+		return errors.Join(err, writer.Close(), compressor.Close(), encryptor.Close())
 	})
 	if err != nil {
 		return err

@@ -52,7 +52,7 @@ func loadNode(directory string) (*config.Config, error) {
 }
 
 func visitInstalledFiles(cfg *config.Config, visit visitor) error {
-	text, err := relocateConfig(*cfg).Encode()
+	text, err := RelocateConfig(*cfg).Encode()
 	if err != nil {
 		return err
 	}
@@ -122,9 +122,9 @@ func visitFile(name, source string, visit visitor) error {
 	return visit(member{name, data, info.ModTime()})
 }
 
-// relocateConfig returns cfg for the default layout. It keeps the round key directory and the event socket, which move
+// RelocateConfig returns cfg for the default layout. It keeps the round key directory and the event socket, which move
 // with the node's directory if their paths are inside it.
-func relocateConfig(cfg config.Config) *config.Config {
+func RelocateConfig(cfg config.Config) *config.Config {
 	cfg.IdentityKey, cfg.Network, cfg.StateDirectory, cfg.Measurement, cfg.Roster, cfg.ApprovedDirectory, cfg.Membership = "", "", "", "", "", "", ""
 	for _, path := range []*string{&cfg.RoundKeyDirectory, &cfg.EventSocket} {
 		if relativePath, err := filepath.Rel(filepath.Dir(cfg.Path), *path); err == nil && filepath.IsLocal(relativePath) {

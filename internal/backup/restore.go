@@ -13,6 +13,8 @@ import (
 	"slices"
 	"strings"
 
+	"filippo.io/age"
+
 	"github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/ledger"
@@ -23,16 +25,21 @@ import (
 // maxMemberBytes bounds one file of an archive. It is several times the result of the largest network.
 const maxMemberBytes = 512 << 20
 
-// Restore unpacks a backup into directory, which must not exist, and returns the node's configuration.
-// The directory appears only once it is complete.
-func Restore(archivePath, directory string) (*config.Config, error) {
+// Restore unpacks a backup into directory, which must be missing or empty, and returns the node's configuration.
+// Its files appear only once all are complete. An encrypted backup needs the identity of one of its recipients.
+func Restore(archivePath, directory string, identities ...age.Identity) (*config.Config, error) {
 	file, err := os.Open(archivePath)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
+	archive, err := newDecryptor(file, identities)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", archivePath, err)
+	}
+	undo := storage.PrepareUndo(directory)
 	err = storage.CreateDirectory(directory, func(partial string) error {
-		if err := extractArchive(file, partial); err != nil {
+		if err := extractArchive(archive, partial); err != nil {
 			return fmt.Errorf("%s: %w", archivePath, err)
 		}
 		// loadNode reports an invalid configuration, under its final name.
@@ -46,7 +53,7 @@ func Restore(archivePath, directory string) (*config.Config, error) {
 	}
 	cfg, err := loadNode(directory)
 	if err != nil {
-		return nil, errors.Join(err, os.RemoveAll(directory))
+		return nil, errors.Join(err, undo())
 	}
 	return cfg, nil
 }

@@ -155,6 +155,22 @@ func (n *Node) PlanReplacement(slot int, address string) (NodeChange, error) {
 	return p.replaceNode(slot, address)
 }
 
+// PlanMove gives this node's own slot a new address, unless the node runs at the present one. The caller holds the lock.
+func (n *Node) PlanMove(address string) (NodeChange, error) {
+	p, err := n.newNodePlanner(address)
+	if err != nil {
+		return NodeChange{}, err
+	}
+	if p.isRunning(p.Slot) {
+		return NodeChange{}, p.newRunningError(p.Slot)
+	}
+	return p.assignSlot(p.Slot, address)
+}
+
+func (p *nodePlanner) newRunningError(slot int) error {
+	return fmt.Errorf("node %d at %s is running: stop it first", slot, p.getCollector().ListAddresses()[slot])
+}
+
 func (p *nodePlanner) replaceNode(slot int, address string) (NodeChange, error) {
 	addresses := p.getCollector().ListAddresses()
 	switch {
@@ -163,7 +179,7 @@ func (p *nodePlanner) replaceNode(slot int, address string) (NodeChange, error) 
 	case slot == p.Slot:
 		return NodeChange{}, fmt.Errorf("the configuration belongs to node %d at %s itself: run the command beside another node", slot, addresses[slot])
 	case p.isRunning(slot):
-		return NodeChange{}, fmt.Errorf("node %d at %s is running: stop it first", slot, addresses[slot])
+		return NodeChange{}, p.newRunningError(slot)
 	}
 	return p.assignSlot(slot, cmp.Or(address, addresses[slot]))
 }
