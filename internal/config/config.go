@@ -15,6 +15,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/storage"
 	"github.com/kalvane/kalcount/internal/textfile"
 )
@@ -70,6 +71,8 @@ type Config struct {
 	NodeIndex int `toml:"node_index,omitempty"`
 	// MaxHeldConnections is peerserver.Options.MaxHeldConnections, or 0 for the default.
 	MaxHeldConnections int `toml:"max_held_connections,omitempty"`
+	// BlockedRelays lists the relays whose reports this node of the tally refuses. A running node reloads it.
+	BlockedRelays []identity.PublicKey `toml:"blocked_relays,omitempty"`
 
 	EventSocket string `toml:"event_socket,omitempty"`
 	// EventSocketGroup is the name or ID of the group that may connect. It defaults to the process's group.
@@ -159,6 +162,9 @@ func (c *Config) resolve() (key string, err error) {
 	}
 	if c.Role != Tally && c.MaxHeldConnections != 0 {
 		return "max_held_connections", fmt.Errorf("does not apply to a %s", c.Role)
+	}
+	if c.Role != Tally && len(c.BlockedRelays) > 0 {
+		return "blocked_relays", fmt.Errorf("does not apply to a %s", c.Role)
 	}
 	if c.Role == Relay && c.NodeIndex != 0 {
 		return "node_index", fmt.Errorf("does not apply to a %s", c.Role)

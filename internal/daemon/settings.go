@@ -57,6 +57,9 @@ func newSettingsWatcher(cfg *config.Config, key identity.PublicKey, logger *slog
 			return nil, err
 		}
 	}
+	if err := addBlockedRelays(settings, cfg); err != nil {
+		return nil, err
+	}
 	if err := w.importEdits(installed.Open(cfg), func() bool { return true }); err != nil {
 		return nil, err
 	}
@@ -152,6 +155,9 @@ func (w *settingsWatcher) loadChecked() (*node.Settings, error) {
 	// Files that are read after the copy from the siblings have its withdrawals.
 	awaitsSiblings := w.awaitsSiblings.Load()
 	settings, err := installed.LoadSettings(w.config)
+	if err == nil {
+		err = addBlockedRelays(settings, w.config)
+	}
 	if err != nil {
 		return nil, err
 	}

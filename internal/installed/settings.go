@@ -76,7 +76,7 @@ func removeWithdrawn[Content any](d Directory, kind approval.Kind, previous []no
 	return slices.DeleteFunc(slices.Clone(previous), func(file node.Approved[Content]) bool { return !slices.Contains(signable, file.Digest) })
 }
 
-// ComputeFingerprint returns a value that changes when a file that LoadSettings reads does. It opens no file.
+// ComputeFingerprint returns a value that changes with a file that LoadSettings reads, and with a tally's config.toml. It opens no file.
 func (d Directory) ComputeFingerprint() string {
 	var fingerprint strings.Builder
 	paths := []string{d.config.Network}
@@ -87,6 +87,9 @@ func (d Directory) ComputeFingerprint() string {
 			paths = append(paths, d.GetConfiguredPath(kind), d.GetRecordPath(kind))
 			paths = append(paths, d.listTextPaths(kind)...)
 		}
+	}
+	if d.config.Role == config.Tally {
+		paths = append(paths, d.config.Path)
 	}
 	for _, path := range paths {
 		fmt.Fprintln(&fingerprint, path, fingerprintFile(path))

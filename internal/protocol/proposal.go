@@ -22,14 +22,15 @@ const (
 	InvalidReport
 	Included
 	Conflicted
+	Blocked
 )
 
 // String returns the name that results use.
 func (i Inclusion) String() string {
-	if i > Conflicted {
+	if i > Blocked {
 		return fmt.Sprintf("inclusion(%d)", uint8(i))
 	}
-	return [...]string{"not_enrolled", "no_report", "invalid_report", "included", "conflict"}[i]
+	return [...]string{"not_enrolled", "no_report", "invalid_report", "included", "conflict", "blocked"}[i]
 }
 
 // Proposal is the tally's statement of a round's included set. Its layout cannot list a relay twice.
@@ -66,6 +67,17 @@ func (p *Proposal) Includes(relayIndex int, enrollment codec.Digest) bool {
 	return relayIndex < len(p.Inclusions) && p.Inclusions[relayIndex] == Included && bytes.Contains(p.Enrollments, enrollment[:])
 }
 
+// GetMaxInclusion returns the greatest Inclusion that the round's format has.
+func (r *Round) GetMaxInclusion() Inclusion {
+	switch r.GetFormatVersion() {
+	case 1:
+		return Included
+	case 2, 3:
+		return Conflicted
+	}
+	return Blocked
+}
+
 // AllowsDisputes reports whether the round's format has Proposal.Disputed.
 func (r *Round) AllowsDisputes() bool { return r.GetFormatVersion() >= 3 }
 
@@ -78,7 +90,7 @@ func (r *Round) SignProposal(key identity.PrivateKey, proposal *Proposal) {
 func (r *Round) VerifyProposal(proposal *Proposal) (codec.Digest, error) {
 	includedCount := 0
 	for index, inclusion := range proposal.Inclusions {
-		if inclusion > Conflicted || inclusion == Conflicted && !r.IsCurrentVersion() {
+		if inclusion > r.GetMaxInclusion() {
 			return codec.Digest{}, fmt.Errorf("proposal has the unknown %s for relay %d", inclusion, index)
 		} else if inclusion == Included {
 			includedCount++

@@ -298,7 +298,12 @@ func (c *collection) draftProposal(closed *snapshot, flags []relayFlags, deadlin
 	}
 	inclusions := make([]protocol.Inclusion, len(closed.inclusions))
 	for index, inclusion := range closed.inclusions {
-		if inclusion == protocol.NotEnrolled && flags[index]&flagEnrolled != 0 {
+		if inclusion == protocol.NotEnrolled && c.isBlocked(index) {
+			inclusion = protocol.Blocked
+		} else if inclusion == protocol.NotEnrolled && flags[index]&flagEnrolled != 0 {
+			inclusion = protocol.NoReport
+		}
+		if inclusion > c.round.GetMaxInclusion() {
 			inclusion = protocol.NoReport
 		}
 		inclusions[index] = inclusion

@@ -26,6 +26,9 @@ func (t *Tally) handleReport(peer identity.PublicKey, report *protocol.Report, r
 		respond(answer)
 		return
 	}
+	if t.refuseIfBlocked(s, relayIndex, record, respond) {
+		return
+	}
 	masked, err := c.checkReport(relayIndex, report)
 	if refusal, isRefusal := errors.AsType[*protocol.Refusal](err); isRefusal {
 		respond(refusal)
@@ -120,6 +123,8 @@ func (c *collection) answerWithRecord(requested, final relayRecord) protocol.Mes
 		return &protocol.Confirmation{Incarnation: c.incarnation}
 	case final.inclusion == protocol.Included:
 		return c.refuseSecondRun()
+	case final.inclusion == protocol.Blocked:
+		return protocol.Refuse(protocol.Rejected, "this relay is in the tally's blocked_relays: ask the tally's operator why")
 	case final.inclusion == protocol.Conflicted:
 		return protocol.Refuse(protocol.Conflict, "another run of this relay has had a source in round %s", c.round.ID)
 	}

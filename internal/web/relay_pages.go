@@ -24,6 +24,8 @@ var relayOutcomes = map[protocol.Inclusion]relayOutcome{
 		"which points to a faulty disk, memory or program."},
 	protocol.Conflicted: {"had a conflict", "Two runs with its key took part in the round: a copy on another machine, " +
 		"a restored backup or snapshot, or a restart after a crash. Stop any copy."},
+	protocol.Blocked: {"was blocked", "The tally's operator refuses its reports, usually because an audit has named it " +
+		"as the cause of a wrong total."},
 }
 
 var disputedOutcome = relayOutcome{"included, but disputed", "A second run with its key had a source in the round, " +

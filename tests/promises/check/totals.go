@@ -51,7 +51,7 @@ func (c *checker) checkTotals() map[string]NoiseSummary {
 func (c *checker) checkRelaySets(totals *api.Totals) {
 	named := slices.Clone(totals.Included)
 	for _, exclusion := range totals.Excluded {
-		if slices.Contains([]string{"not_enrolled", "no_report", "invalid_report", "conflict"}, exclusion.Reason) {
+		if slices.Contains([]string{"not_enrolled", "no_report", "invalid_report", "conflict", "blocked"}, exclusion.Reason) {
 			named = append(named, exclusion.Relay)
 		}
 	}

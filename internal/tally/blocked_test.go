@@ -1,0 +1,67 @@
+package tally_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/node/nodetest"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+func (f *fixture) blockRelays(relayIndexes ...int) {
+	f.settings.BlockedRelays = map[identity.PublicKey]bool{}
+	for _, index := range relayIndexes {
+		f.settings.BlockedRelays[f.Roster.Relays[index].PublicKey] = true
+	}
+}
+
+// Without the consent of the blocked relay, only 5 of the 6 required would answer.
+func TestBlockedRelayIsExcludedFromTheOpenRoundAndStillConsents(t *testing.T) {
+	for _, sendsReport := range []bool{true, false} {
+		f := newEnrolledFixture(t)
+		f.blockRelays(7)
+		if sendsReport {
+			refusal := f.sendFromRelay(7, f.contributions[7].Report)
+			f.requireRefusalCode(refusal, protocol.Rejected)
+			assert.ExpectError(t, refusal.(*protocol.Refusal), "blocked_relays")
+		}
+		f.sendReports(0x7f)
+		f.silentRelays = 0x03
+		f.requireTotal(0x7f)
+		if inclusion := f.readResult().Proposal.Inclusions[7]; inclusion != protocol.Blocked {
+			t.Errorf("with sendsReport %t the inclusion is %s, expected blocked", sendsReport, inclusion)
+		}
+	}
+}
+
+func TestBlockLeavesAConfirmedReportInTheSum(t *testing.T) {
+	f := newEnrolledFixture(t)
+	f.sendReports(0x7f)
+	f.blockRelays(0)
+	nodetest.RequireAnswer[protocol.Confirmation](t, f.sendFromRelay(0, f.contributions[0].Report))
+	f.requireTotal(0x7f)
+}
+
+func TestEveryNodeConfirmsAReportThatPrecedesItsBlock(t *testing.T) {
+	c := newCluster(t, 3)
+	c.describeRound()
+	c.enrollRelays()
+	c.advanceTo(c.round.Times.GetEndTime())
+	c.sendReports(0x7f)
+	c.blockRelays(0, 7)
+	for slot := range 3 {
+		nodetest.RequireAnswer[protocol.Confirmation](t, c.sendToNode(slot, 0, c.contributions[0].Report))
+		c.requireRefusalCode(c.sendToNode(slot, 7, c.contributions[7].Report), protocol.Rejected)
+	}
+	c.requireTotal(0x7f)
+}
+
+func TestRestoredTallyRebuildsADraftSetWithABlockedRelay(t *testing.T) {
+	f := newForgottenDraftFixture(t, 0xf0, keepSet)
+	f.blockRelays(0)
+	f.sendReports(0x7f)
+	f.advanceTo(f.runtime.Now().Add(2 * time.Second))
+	f.requireTotal(0x7f)
+}
