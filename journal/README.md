@@ -84,6 +84,7 @@ The *starting design* is the plan from which the first release was built. An ent
 | [Successors](successor-commit-point.md) | The tally's endorsement commits, and any two branches share a collector |
 | [Backups](backup-allowlist.md) | An allowlist that cannot hold a round key |
 | [Results from summaries](results-from-summaries.md) | Time series verify receipts, not whole results |
+| [Readers follow successors](readers-follow-successors.md) | Each descriptor carries the endorsements |
 | [Network estimate](network-estimate.md) | An interval that covers noise, dropouts and wrong weights |
 | [Unlisted weight](unlisted-weight.md) | A roster records the weight outside it, and a weight per role |
 | [Silent misreads](silent-misreads.md) | Flags, queries, keys and downloads are honoured in full or refused |

@@ -31,9 +31,9 @@ func newVerifyCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "verify --network FILE RESULT_FILE",
 		Short: "Verify a result or a summary offline",
-		Long: `Verify every signature in a result against the collectors that the network file pins, and recompute
-its totals. Of a summary, verify the receipts of a majority of the keepers. The exit status is 0
-only if the file is valid.`,
+		Long: `Verify every signature in a result against the collectors that the network file pins, or successors
+that all of them have endorsed, and recompute its totals. Of a summary, verify the receipts of a
+majority of the keepers. The exit status is 0 only if the file is valid.`,
 		Example: `  curl -fo round.result https://tally.example.org/v1/rounds/20270106T000000Z/result
   kalcount verify --network network.toml round.result`,
 		Args: cobra.ExactArgs(1),
@@ -61,12 +61,12 @@ only if the file is valid.`,
 // verifyFile verifies a result or a summary, and describes it.
 func verifyFile(chain network.Chain, data []byte) (string, error) {
 	if attested := new(protocol.AttestedSummary); codec.Decode(data, attested) == nil && len(attested.Body) > 0 {
-		round, summary, err := protocol.VerifySummary(chain, attested)
+		view, resultDigest, err := results.VerifySummary(chain, attested)
 		if err != nil {
 			return "", err
 		}
 		receiptCount := bits.OnesCount32(uint32(protocol.CollectSigners(attested.Receipts)))
-		return results.NewView(round, &summary.Totals).DescribeRound() + fmt.Sprintf(verifiedSummary, receiptCount, len(round.Network.Keepers), summary.Result), nil
+		return view.DescribeRound() + fmt.Sprintf(verifiedSummary, receiptCount, len(view.Round.Network.Keepers), resultDigest), nil
 	}
 	view, err := results.VerifyResult(chain, data)
 	if err != nil {

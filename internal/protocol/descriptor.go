@@ -50,6 +50,9 @@ type Descriptor struct {
 	// Each version rises by one when its file changes. Both are 0 before format 4.
 	MeasurementVersion uint64 `cbor:"measurement_version,omitempty"`
 	RosterVersion      uint64 `cbor:"roster_version,omitempty"`
+	// Successors is the encoded list of the generations from the second to the round's own, for readers with an earlier
+	// network file. It is empty before format 4. Nodes do not read it.
+	Successors []byte `cbor:"successors,omitempty"`
 }
 
 // SignedDescriptor is a descriptor with the signatures of the tally and then of each keeper.

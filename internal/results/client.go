@@ -34,7 +34,7 @@ const (
 	maxPreallocation = 4 << 20
 )
 
-// OutdatedNetworkHint follows a verification error, because a genuine result of a later generation fails too.
+// OutdatedNetworkHint follows a verification error, because a genuine result fails too after a successor without every endorsement.
 const OutdatedNetworkHint = "If the collectors have changed, get the current network file from the maintainers."
 
 // ErrNotPublished reports that the collector has no published result for a round.
@@ -202,11 +202,11 @@ func (c *Client) FetchSummary(ctx context.Context, id protocol.RoundID) (*View, 
 	if err := codec.Decode(data, attested); err != nil {
 		return nil, fmt.Errorf("summary of round %s is invalid: %w", id, err)
 	}
-	round, summary, err := protocol.VerifySummary(c.chain, attested)
+	view, _, err := VerifySummary(c.chain, attested)
 	if err != nil {
 		return nil, fmt.Errorf("summary of round %s is invalid: %w\n%s", id, err, OutdatedNetworkHint)
 	}
-	return requireRound(NewView(round, &summary.Totals), id)
+	return requireRound(view, id)
 }
 
 func requireRound(view *View, expected protocol.RoundID) (*View, error) {

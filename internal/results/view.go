@@ -3,14 +3,11 @@
 package results
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"slices"
 	"strings"
 
-	"github.com/kalvane/kalcount/internal/codec"
-	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/privacy"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/roster"
@@ -28,6 +25,8 @@ type View struct {
 	Staleness string
 	// LateDisputedCount is that of the round's RoundEntry. No signature covers it.
 	LateDisputedCount int
+	// LateDisputes has their ascending roster indexes. Only a collector's own site knows them.
+	LateDisputes []int
 }
 
 // CountDisputed returns the number of included relays whose counts may lack events.
@@ -142,37 +141,6 @@ func NewView(round *protocol.Round, totals *protocol.Totals) *View {
 		})
 	}
 	return view
-}
-
-func newResultView(round *protocol.Round, result *protocol.Result) *View {
-	view := NewView(round, &result.Totals)
-	view.Result = result
-	return view
-}
-
-// VerifyResult verifies an encoded result against chain and returns its view.
-func VerifyResult(chain network.Chain, data []byte) (*View, error) {
-	round, result, err := protocol.VerifyResult(chain, data)
-	if err != nil {
-		return nil, err
-	}
-	return newResultView(round, result), nil
-}
-
-// ParseStoredResult returns the view of a result that this node has verified before, without checking signatures.
-func ParseStoredResult(chain network.Chain, data []byte) (*View, error) {
-	result := new(protocol.Result)
-	if err := codec.Decode(data, result); err != nil {
-		return nil, fmt.Errorf("stored result: %w", err)
-	}
-	round, err := protocol.ParseDescriptor(chain, result.Descriptor)
-	if err != nil {
-		return nil, err
-	}
-	if result.Roster == nil || result.Proposal == nil {
-		return nil, errors.New("stored result lacks its roster or proposal")
-	}
-	return newResultView(round, result), nil
 }
 
 // ComputeTotalEpsilon returns the sum of the counters' epsilon and that of each distinct count.

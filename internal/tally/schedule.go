@@ -185,6 +185,7 @@ func (t *Tally) chooseFiles(approvals node.Settings, candidates []candidate) (*p
 					Version: protocol.FormatVersion, TallyNodeCount: nodeCount, ShardCount: chooseShardCount(nodeCount, len(relays.Content.Relays)),
 					Round: chosen.id, Revision: chosen.revision, Measurement: *chosen.measurement.Content, Roster: relays.Digest, Noise: noise,
 					MeasurementVersion: chosen.measurement.Version, RosterVersion: relays.Version,
+					Successors: protocol.EncodeSuccessors(t.ledger.GetEndorsedChain(), chosen.id),
 				}, chosen, nil
 			}
 		}

@@ -35,6 +35,7 @@ func hashRounds(rounds []ledger.RoundInfo) string {
 			fmt.Fprint(&hash, *round.GapOutages)
 			round.GapOutages = nil
 		}
+		round.LateDisputes = nil // They only grow, so their count identifies them.
 		maphash.WriteComparable(&hash, round)
 	}
 	return fmt.Sprintf("%016x", hash.Sum64())

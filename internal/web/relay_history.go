@@ -82,7 +82,7 @@ func (p *pageRequest) findExactMatch(search string, w *window, maxResultCount in
 			continue
 		}
 		isSearched[view.Round.Roster] = true
-		if view, err = p.loadResult(entry.RoundID()); err != nil {
+		if view, err = p.loadResultWithDisputes(entry.RoundID()); err != nil {
 			return nil, err
 		}
 		if rows, _ := listRelays(view, search); len(rows) > 0 && rows[0].rank <= rankName {
@@ -152,7 +152,7 @@ func (p *pageRequest) loadRelayRow(h *relayHistory, entry results.RoundEntry) (*
 	if !isPublished(entry) {
 		return nil, nil
 	}
-	view, err := p.loadResult(entry.RoundID())
+	view, err := p.loadResultWithDisputes(entry.RoundID())
 	if err != nil {
 		return nil, err
 	}

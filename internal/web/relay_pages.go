@@ -43,9 +43,10 @@ type relayRow struct {
 
 func newRelayRow(view *results.View, index int) relayRow {
 	result := view.Result
-	_, isDisputed := slices.BinarySearch(result.Proposal.Disputed, index)
+	_, isFlagged := slices.BinarySearch(result.Proposal.Disputed, index)
+	_, isLate := slices.BinarySearch(view.LateDisputes, index)
 	return relayRow{
-		Relay: &result.Roster.Relays[index], Inclusion: result.Proposal.Inclusions[index], IsDisputed: isDisputed, round: view.Round.ID,
+		Relay: &result.Roster.Relays[index], Inclusion: result.Proposal.Inclusions[index], IsDisputed: isFlagged || isLate, round: view.Round.ID,
 	}
 }
 
@@ -130,7 +131,7 @@ func (p *pageRequest) newRelayListPage() *relayListPage {
 }
 
 func (p *pageRequest) addRelayRows(data *relayListPage, id protocol.RoundID) error {
-	view, err := p.loadResult(id)
+	view, err := p.loadResultWithDisputes(id)
 	if err != nil {
 		return err
 	}

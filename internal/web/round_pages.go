@@ -23,7 +23,7 @@ const (
 // roundRow is a round in a list. The counts are 0 unless it is published.
 type roundRow struct {
 	results.RoundEntry
-	IncludedCount, RelayCount int
+	IncludedCount, RelayCount, DisputedCount int
 }
 
 func (p *pageRequest) buildRoundList() (any, error) {
@@ -37,7 +37,7 @@ func (p *pageRequest) buildRoundList() (any, error) {
 		if view, err := p.loadSummaryIfPublished(entry); err != nil {
 			return nil, err
 		} else if view != nil {
-			row.IncludedCount, row.RelayCount = view.Totals.IncludedCount, view.Totals.RelayCount
+			row = roundRow{entry, view.Totals.IncludedCount, view.Totals.RelayCount, view.CountDisputed()}
 		}
 		rows = append(rows, row)
 	}
@@ -106,11 +106,10 @@ func (p *pageRequest) buildRoundPage() (any, error) {
 	if !isPublished(status.Entry) {
 		return data, nil
 	}
-	view, err := p.loadResult(status.Entry.RoundID())
+	view, err := p.loadResultWithDisputes(status.Entry.RoundID())
 	if err != nil {
 		return nil, err
 	}
-	view.LateDisputedCount = status.Entry.LateDisputedCount
 	if data.Thresholds, err = view.Round.GetThresholds(view.Result.Roster); err != nil {
 		return nil, err
 	}

@@ -145,6 +145,22 @@ func (h *handler) loadSummaryIfPublished(entry results.RoundEntry) (*results.Vie
 	return view, err
 }
 
+// loadResultWithDisputes is loadResult with the disputes that came after the signature.
+func (h *handler) loadResultWithDisputes(id protocol.RoundID) (*results.View, error) {
+	view, err := h.loadResult(id)
+	if err != nil {
+		return nil, err
+	}
+	rounds, _ := h.Ledger.ListRounds() // A collector that is catching up lists what it knows.
+	for _, round := range rounds {
+		if round.Times.ID == id && round.LateDisputes != nil {
+			view.LateDisputes = *round.LateDisputes
+			view.LateDisputedCount = round.LateDisputedCount
+		}
+	}
+	return view, nil
+}
+
 // loadSummary returns the view of a published round without its relays.
 func (h *handler) loadSummary(id protocol.RoundID) (*results.View, error) {
 	attested, err := h.Ledger.ReadSummary(id)

@@ -151,6 +151,27 @@ func TestSeriesAndRelayPagesMarkADisputedRound(t *testing.T) {
 	requireText(t, getBody(t, handler, "/relays?search="+url.QueryEscape(collector.Roster.Relays[3].Name)), "included, but disputed")
 }
 
+func TestEveryPageMarksALateDispute(t *testing.T) {
+	collector, id := webtest.NewCollector(2, 10), webtest.GetToday()-webtest.Day
+	collector.Publish(t, id, protocoltest.Outcome{Disputed: []int{1}})
+	collector.EditRound(id, func(round *ledger.RoundInfo) {
+		round.LateDisputedCount = 1
+		round.LateDisputes = &[]int{3}
+	})
+	handler := web.NewHandler(collector.GetSource())
+	requireText(t, getBody(t, handler, "/rounds"), ">2 disputed</span>")
+	for _, path := range []string{"/", "/statistics", "/statistic?name=exit_bytes", "/rounds/" + id.String()} {
+		requireText(t, getBody(t, handler, path), "Disputed: 2 of the included relays")
+	}
+	for path, expectedCount := range map[string]int{
+		"/rounds/" + id.String() + "/relays": 2, "/relays?search=relay-3": 2, "/relays?search=relay-4": 0,
+	} {
+		if count := strings.Count(getBody(t, handler, path), "included, but disputed"); count != expectedCount {
+			t.Errorf("%s marks %d rows as disputed, expected %d", path, count, expectedCount)
+		}
+	}
+}
+
 func TestNamesStayText(t *testing.T) {
 	const hostile = `=1+<img src=x>"/../&`
 	collector, id := webtest.NewCollector(2, 10), webtest.GetToday()-webtest.Day

@@ -230,7 +230,7 @@ func (p *pageRequest) buildStatisticPage() (any, error) {
 		return nil, err
 	}
 	data := statisticPage{Window: w, Heading: newHeading(p.query, statistic), Latest: newPublished(view), Statistic: statistic}
-	data.Selection = &results.View{Round: view.Round, Totals: view.Totals, Statistics: []results.Statistic{*statistic}}
+	data.Selection = &results.View{Round: view.Round, Totals: view.Totals, Statistics: []results.Statistic{*statistic}, LateDisputedCount: view.LateDisputedCount}
 	data.page, data.HistoryLink = p.newPage(data.Heading.Title, "/statistics"), historyPath+"?"+encodeStatisticQuery(url.Values{"until": p.query["until"]}, statistic.Name, bin)
 	if binIndex := slices.Index(statistic.ListBins(), bin); binIndex >= 0 {
 		data.Cards = []*card{newCard(p.query, view, statistic, binIndex)}

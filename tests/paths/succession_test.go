@@ -50,7 +50,8 @@ func (d *deployment) changeCollectors(leaving, joining *node, flags ...string) {
 	d.startNodes(d.relays[0])
 
 	d.waitForOutcome(joining, change)
-	d.expectFailure("network file", "results", "--url", joining.URL, "--network", "network.toml", "--round", api.FormatRoundID(change))
+	// Readers follow the successor from the first network file, as relays do.
+	d.checkRounds(joining, first, change)
 	d.writeFile("network.toml", d.readFile("next.toml"))
 	d.checkRounds(joining, first, change.Add(roundDuration))
 	for _, n := range append(d.listNodes(), joining) {

@@ -96,6 +96,7 @@ func (b *Builder) BuildRound(t testing.TB, id protocol.RoundID) *protocol.Round 
 	descriptor := protocol.Descriptor{Version: protocol.FormatVersion, TallyNodeCount: 1, ShardCount: 1, Round: id, Revision: 1, Measurement: *b.Measurement, Roster: b.Roster.ComputeDigest(), Noise: noise}
 	descriptor.MeasurementVersion = b.MeasurementVersion
 	descriptor.RosterVersion = b.RosterVersion
+	descriptor.Successors = protocol.EncodeSuccessors(b.Chain, id)
 	for _, distinct := range b.Measurement.Distincts {
 		descriptor.Sketches = append(descriptor.Sketches, sketch.Parameters{
 			Salt: [16]byte(readRandom(source, 16)), SampleRate: sketch.ChooseSampleRate(distinct.Bits, distinct.ExpectedTotal.Float()),
