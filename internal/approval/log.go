@@ -118,6 +118,8 @@ func (l Log) Merge(other Log) Log {
 	other = other.dropOldEntries(latestSequence)
 	ownOnly := slices.DeleteFunc(slices.Clone(l), other.Contains)
 	otherOnly := slices.DeleteFunc(slices.Clone(other), l.Contains)
+	markRepetitions(ownOnly, otherOnly)
+	markRepetitions(otherOnly, ownOnly)
 	entries := slices.Concat(l, other, ownOnly.applyConcurrent(otherOnly), otherOnly.applyConcurrent(ownOnly))
 	slices.SortFunc(entries, compareEntries)
 	var merged Log
@@ -136,6 +138,19 @@ func (l Log) Merge(other Log) Log {
 		last.IsWithdrawn = last.IsWithdrawn || entry.IsWithdrawn
 	}
 	return merged
+}
+
+// markRepetitions marks, in place, the commands that repeat an entry of missed which no command has made. Such an entry is
+// imported from an earlier release or a configured file, and so precedes the command although its node lacked it.
+func markRepetitions(commands, missed Log) {
+	for index, entry := range commands {
+		isImported := func(other Entry) bool {
+			return other.Digest == entry.Digest && other.CommandID == 0 && !other.IsFollowed()
+		}
+		if entry.CommandID != 0 && slices.ContainsFunc(missed, isImported) {
+			commands[index].IsRepetition = true
+		}
+	}
 }
 
 // applyConcurrent returns the log with the effect of entries that were made without knowing it.

@@ -66,7 +66,9 @@ type model struct {
 	isFollowed commandSet
 	signedAt   time.Time
 	backups    []modelBackup
-	trace      []string
+	// releasedCount is the number of commands under v0.2.0.
+	releasedCount int
+	trace         []string
 }
 
 // newModel upgrades nodes of v0.2.0, of which each has missed some of the latest commands, and has a random revision.
@@ -77,6 +79,7 @@ func newModel(t *testing.T, seed uint64) *model {
 		offset := m.random.IntN(modelFileCount)
 		letters, m.commands = letters+string(rune('a'+offset)), append(m.commands, modelCommand{12 + offset, listFirst(len(m.commands))})
 	}
+	m.releasedCount = len(letters)
 	for index := range m.nodes {
 		count := 1 + m.random.IntN(len(letters))
 		m.nodes[index] = modelNode{config: configtest.EnableFollowing(t, createReleasedNode(t, letters[:count], m.drawTime().UnixMilli()), "signed.csv", 1), known: listFirst(count)}
@@ -121,6 +124,8 @@ func (m *model) recordCommand(n *modelNode, size int) {
 		assignBases(m.t, n.config)
 	}
 	past := maps.Clone(n.known)
+	// Every command of v0.2.0 precedes the upgrade.
+	maps.Copy(past, listFirst(m.releasedCount))
 	m.commands, n.known[len(m.commands)] = append(m.commands, modelCommand{size, past}), true
 }
 

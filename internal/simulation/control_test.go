@@ -176,6 +176,7 @@ func (p *process) startReplication() {
 		_ = p.openControlNode(runtime).CopyFromSiblings()
 		p.reloadSettings(false)
 		repeatPoll((*control.Replicator).RecordUsage)
+		repeatPoll(p.simulator.operators.followRoster)
 	})
 	repeatPoll((*control.Replicator).PollSuccessors)
 	for slot := range p.collector.nodes {

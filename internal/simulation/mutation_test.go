@@ -72,6 +72,11 @@ var mutations = []mutation{
 	{"denial needs no new poll", "minority", "", "no denial", "ledger/read_barrier.go", "p.fetchedAnswer.number > read.pollCount", "p.isSynced"},
 	{"late notice is not stored", "restores", "", "no forgotten dispute", "tally/conflict.go", "isIncluded && !t.storeConflict(entry.ID,",
 		"!isIncluded && !t.storeConflict(entry.ID,"},
+
+	{"command is acknowledged before its copies", "commands", "", "approval", "control/node.go",
+		"return a.err == nil && !c.isCopied(a.response) }", "return false }"},
+	{"withdrawn roster is followed again", "commands", "", "approval", "approval/log.go", "\treturn cutoff\n", "\treturn min(cutoff, 0)\n"},
+	{"move ends no membership", "commands", "", "bounded wait", "network/membership.go", "slices.Contains(generation.Moved, key)", "generation == nil"},
 }
 
 // editSource returns the absolute path of the file and its text with the bug.

@@ -156,6 +156,11 @@ func (p *process) decodeMessage(encoded []byte) protocol.Message {
 
 // findCallee returns the host that answers at the address of peer, or nil.
 func (p *process) findCallee(peer network.Collector) (found *host) {
+	if operators := p.simulator.operators; operators != nil {
+		if moved := operators.resolveMovedAddress(peer.Address); moved != nil {
+			return moved
+		}
+	}
 	for _, h := range p.simulator.findCollector(peer.PublicKey).hosts {
 		if h.address == peer.Address && (!h.isDuplicate || p.prefersDuplicate && h.downUntil < never) {
 			found = h

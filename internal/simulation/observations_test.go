@@ -78,6 +78,8 @@ type observedRound struct {
 	publishedAt time.Duration
 	isAborted   bool
 	abortedAt   time.Duration
+	// isListedAsAborted is set once a node has told readers so. A round that only lost state has aborted is listed as unknown.
+	isListedAsAborted bool
 }
 
 func newObservations() observations {
@@ -125,9 +127,6 @@ func (o *observations) findReport(enrollment codec.Digest) *protocol.Report {
 
 // observeRequest runs when a request leaves its caller.
 func (c *call) observeRequest() {
-	if c.caller.simulator.operators != nil {
-		return
-	}
 	p, o, encoded := c.caller, &c.caller.simulator.observations, c.encoded
 	c.runHooks(nil)
 	switch request := c.request.(type) {
@@ -139,6 +138,21 @@ func (c *call) observeRequest() {
 			o.reports = append(o.reports, sentReport{p.decodeMessage(encoded).(*protocol.Report), p.identity})
 		}
 		p.checkVector(request.Vector, false)
+	}
+	if p.simulator.operators == nil {
+		c.observeRoundRequest()
+	}
+	if p.role == relayRole {
+		p.recordEncoding("send", encoded[1:])
+	} else {
+		p.checkForwardedReports(encoded)
+	}
+}
+
+// observeRoundRequest holds the checks that assume one descriptor chain per round, which commandsProfile does not have.
+func (c *call) observeRoundRequest() {
+	p, o := c.caller, &c.caller.simulator.observations
+	switch request := c.request.(type) {
 	case *protocol.ConflictNotice:
 		o.findRound(request.Round).hasConflictNotice[p.identity] = true
 	case *protocol.AdvanceRequest:
@@ -147,11 +161,6 @@ func (c *call) observeRequest() {
 		if p.role == tallyRole && p.ledger != nil && request.Evidence.Proposal != nil {
 			p.checkProposal(request.Evidence.Round, request.Evidence.Proposal)
 		}
-	}
-	if p.role == relayRole {
-		p.recordEncoding("send", encoded[1:])
-	} else {
-		p.checkForwardedReports(encoded)
 	}
 }
 

@@ -47,6 +47,8 @@ type commandOracle struct {
 	committed                   []network.Chain
 	versions                    map[approval.Kind][]describedVersion
 	results                     map[protocol.RoundID]*ledger.Entry
+	// published is indexed by the digest of the summary, because a fork gives a round two.
+	published map[codec.Digest]*observedRound
 	// certifiedChain ends in the generation of the latest certificate.
 	certifiedChain                   network.Chain
 	latestCertified, latestPublished protocol.RoundID
@@ -59,7 +61,7 @@ func newCommandOracle(chain network.Chain) commandOracle {
 	return commandOracle{
 		approvals: map[decisionKey]*approvalRecord{}, endorsements: map[decisionKey]bool{}, installations: map[decisionKey]bool{},
 		hasLostDisk: map[*collector]bool{}, versions: map[approval.Kind][]describedVersion{}, results: map[protocol.RoundID]*ledger.Entry{},
-		certifiedChain: chain,
+		published: map[codec.Digest]*observedRound{}, certifiedChain: chain,
 	}
 }
 
@@ -75,7 +77,9 @@ func (o *operators) beginApproval(c *collector, file *approvedFile) func(error) 
 			return
 		}
 		for _, other := range o.files {
-			if later := o.approvals[decisionKey{c, other.digest}]; other.kind == file.kind && other != file && later != nil && later.beganAt > previous.beganAt {
+			later := o.approvals[decisionKey{c, other.digest}]
+			isBetween := later != nil && previous.beganAt < later.beganAt && later.beganAt < record.beganAt
+			if other.kind == file.kind && isBetween {
 				later.withdrawnAt = min(later.withdrawnAt, o.now)
 				o.statistics["files withdrawn"]++
 			}
@@ -90,6 +94,8 @@ func (o *operators) recordDiskLoss(c *collector) {
 		if key.collector == c {
 			record.withdrawnAt = never
 			record.isStored = false
+			// A node that has lost the later approvals follows its source again.
+			record.isConfirmed = record.isConfirmed && o.findFile(key.digest).signedAt == 0
 		}
 	}
 }
@@ -239,6 +245,13 @@ func (o *operators) checkResult(p *process, entry *ledger.Entry) {
 		o.latestPublished = max(o.latestPublished, entry.ID)
 		o.statistics["rounds"]++
 		o.statistics["rounds published"]++
+		o.completeMoves(entry.Network)
+	}
+	if entry.IsPublished() {
+		if o.published[entry.Summary] == nil {
+			o.published[entry.Summary] = &observedRound{Round: &protocol.Round{Scope: entry.Scope}}
+		}
+		p.checkPublishedResult(o.published[entry.Summary])
 	}
 }
 

@@ -60,6 +60,14 @@ func (o *operators) planFault() {
 	})
 }
 
+// crashAfterCommand stops the node that has just acknowledged a command, so that only its siblings' copies apply.
+func (o *operators) crashAfterCommand(h *host) {
+	o.writeLog(h.name, "fault: crash after a command")
+	o.statistics["faults"]++
+	o.statistics["fault: crash after a command"]++
+	h.stop(o.drawDuration(o.schedule.RoundDuration, 2*o.schedule.RoundDuration), false)
+}
+
 func (o *operators) revertNodes(image diskImage, files installedFiles, downtime time.Duration, nodes ...*host) {
 	for _, h := range nodes {
 		h.stop(downtime, false)
@@ -112,6 +120,7 @@ func (o *operator) recoverNetwork() {
 		o.reportViolation("bounded wait", "no round is published after the last command and fault")
 	}
 	if !o.hasFaults && !o.hasForcedInstallation && len(o.committed) == 0 {
+		o.checkSignedRosterIsUsed()
 		for start := 2 * o.schedule.RoundDuration; start < convertTick(o.latestPublished); start += o.schedule.RoundDuration {
 			if o.results[protocol.RoundID(firstStart.Add(start).Unix())] == nil {
 				o.reportViolation("liveness", "approvals and pending endorsements alone have cost the round at %s", start)

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -20,19 +19,27 @@ import (
 // and have checks of their own, so it has no share of the default seeds.
 var commandsProfile = &profile{name: "commands", replicationProbability: 0.35, plan: (*simulator).planCommands}
 
+// variantCount is the number of measurements, and of rosters, among which operators choose.
+const variantCount = 3
+
 // approvedFile is a measurement or roster that operators may approve.
 type approvedFile struct {
 	kind    approval.Kind
 	text    []byte
 	content approval.Content
 	digest  codec.Digest
+	// signedAt is the date of a roster that the maintainers have signed, in Unix nanoseconds, or 0.
+	signedAt int64
 }
 
 // operators holds the state of a schedule of commandsProfile.
 type operators struct {
 	*simulator
-	// files starts with the first measurement and the first roster.
+	// files starts with variantCount pairs of a measurement and a roster, the first of which is installed. Signed rosters follow.
 	files []*approvedFile
+	// lastRosterCommandAt is the end of the latest approve command for a roster.
+	lastRosterCommandAt time.Duration
+	moves               []*addressMove
 	// busy holds the collectors at which a command runs.
 	busy     map[*collector]bool
 	stoppers []func()
@@ -52,7 +59,17 @@ type operator struct {
 func (o *operators) addFile(kind approval.Kind, text []byte) {
 	content, err := kind.Parse(string(kind), text)
 	assert.RequireNoError(o.t, err)
-	o.files = append(o.files, &approvedFile{kind, text, content, content.ComputeDigest()})
+	o.files = append(o.files, &approvedFile{kind: kind, text: text, content: content, digest: content.ComputeDigest()})
+}
+
+// addRoster adds a roster of the same relays with a new digest.
+func (o *operators) addRoster() *approvedFile {
+	var text bytes.Buffer
+	relays := buildRoster(len(o.relays))
+	relays.Relays[0].Name += fmt.Sprint("-", len(o.files))
+	assert.RequireNoError(o.t, relays.WriteCSV(&text))
+	o.addFile(approval.Roster, text.Bytes())
+	return o.files[len(o.files)-1]
 }
 
 func (o *operators) findFile(digest codec.Digest) *approvedFile {
@@ -61,16 +78,12 @@ func (o *operators) findFile(digest codec.Digest) *approvedFile {
 
 // planCommands installs the first files, and plans procedures and faults for some rounds.
 func (s *simulator) planCommands() {
-	o := &operators{simulator: s, busy: map[*collector]bool{}, commandOracle: newCommandOracle(s.chain)}
+	o := &operators{simulator: s, busy: map[*collector]bool{}, lastRosterCommandAt: -never, commandOracle: newCommandOracle(s.chain)}
 	s.operators = o
 	s.dropsNeedlessReports = false
-	for variant := range 3 {
+	for variant := range variantCount {
 		o.addFile(approval.Measurement, s.formatMeasurement(s.schedule, 1+variant))
-		var text bytes.Buffer
-		relays := buildRoster(len(s.relays))
-		relays.Relays[0].Name += strings.Repeat("x", variant)
-		assert.RequireNoError(s.t, relays.WriteCSV(&text))
-		o.addFile(approval.Roster, text.Bytes())
+		o.addRoster()
 	}
 	for _, c := range s.collectors {
 		o.setUpCollector(c, s.chain, o.files[:2])
@@ -80,6 +93,9 @@ func (s *simulator) planCommands() {
 	selected := drawElement(s, [][]func(*operator){procedures[:1], procedures[1:], procedures})
 	for range 1 + s.random.IntN(3) {
 		o.startProcedure(s.drawDuration(s.now+time.Second, s.faultHorizon-2*s.schedule.RoundDuration), drawElement(s, selected))
+	}
+	if s.drawChance(0.35) {
+		o.startProcedure(s.drawDuration(s.now+2*time.Second, s.faultHorizon), (*operator).publishRosters)
 	}
 	for range drawElement(s, []int{0, 1, 2, 4, 6}) {
 		o.planFault()
@@ -131,6 +147,9 @@ func (o *operator) runCommand(c *collector, name string, command func(*control.N
 	err := command(h.openControlNode(o.Runtime))
 	o.writeLog(h.name, "command %s ends with the error %v", name, err)
 	o.statistics[fmt.Sprintf("command: %s, success %t", name, err == nil)]++
+	if err == nil && len(c.nodes) > 1 && o.hasFaults && o.now < o.faultHorizon && o.drawChance(0.1) {
+		o.crashAfterCommand(h)
+	}
 	return err
 }
 
@@ -140,6 +159,9 @@ func (o *operator) approveFile(c *collector, file *approvedFile) error {
 		recordOutcome := o.beginApproval(c, file)
 		err := n.Approve(file.kind, file.digest, file.text, func() error { return nil })
 		recordOutcome(err)
+		if file.kind == approval.Roster {
+			o.lastRosterCommandAt = o.now
+		}
 		return err
 	})
 }
@@ -148,7 +170,7 @@ func (o *operator) approveFile(c *collector, file *approvedFile) error {
 func (o *operator) changeFiles() {
 	offset := o.random.IntN(len(approval.Kinds))
 	drawFile := func() *approvedFile {
-		return o.files[offset+len(approval.Kinds)*o.random.IntN(len(o.files)/len(approval.Kinds))]
+		return o.files[offset+len(approval.Kinds)*o.random.IntN(variantCount)]
 	}
 	for o.now < o.faultHorizon {
 		file := drawFile()
@@ -196,10 +218,10 @@ func (o *operators) createEntry(role role) network.Collector {
 	return entry
 }
 
-// drawChange replaces the tally or a keeper, adds or removes a keeper, or replaces most collectors.
+// drawChange replaces the tally or a keeper, adds or removes a keeper, replaces most collectors, or moves a node.
 func (o *operators) drawChange(successor *network.Generation) {
 	index := o.random.IntN(len(successor.Keepers))
-	switch o.random.IntN(7) {
+	switch o.random.IntN(10) {
 	case 0, 1:
 		successor.Tally = o.createEntry(tallyRole)
 	case 2, 3:
@@ -208,6 +230,10 @@ func (o *operators) drawChange(successor *network.Generation) {
 		for index := range successor.Keepers {
 			successor.Keepers[index] = o.createEntry(keeperRole)
 		}
+	case 5:
+		o.planMove(successor, &successor.Tally)
+	case 6, 7:
+		o.planMove(successor, &successor.Keepers[index])
 	default:
 		if len(successor.Keepers) > network.MinKeeperCount {
 			successor.Keepers = slices.Delete(successor.Keepers, index, index+1)

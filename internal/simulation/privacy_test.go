@@ -114,6 +114,9 @@ func (p *process) checkStoredReports(name string, content file) {
 	}
 	for _, report := range written {
 		round := s.observations.findRound(report.Round)
+		if round == nil {
+			continue // commandsProfile observes only published rounds.
+		}
 		isInSameSum := func(other sentReport) bool {
 			return other.Round == report.Round && other.relay != report.relay && len(other.Vector) == len(report.Vector) &&
 				round.FindShard(other.relay.key.Public()) == round.FindShard(report.relay.key.Public())

@@ -15,7 +15,7 @@ const readInterval = 100 * time.Millisecond
 // startReader asks every node for a round that one has just served. Half of the schedules have no reader, because its
 // requests cause polls, which could hide a node that fails to catch up by itself.
 func (s *simulator) startReader(round *observedRound) {
-	if s.seed%2 == 0 {
+	if s.seed%2 == 0 || s.operators != nil {
 		return
 	}
 	for _, c := range s.collectors {

@@ -159,13 +159,21 @@ func (p *process) checkOutcome(round *observedRound, entry *ledger.Entry) {
 	if entry.IsAborted() && !round.isAborted {
 		round.isAborted, round.abortedAt = true, s.now
 	}
-	isDenied := round.isAborted && !round.isLost || entry.IsAborted() && !entry.MayHaveLostResult() && round.encoded != nil
-	if isDenied && round.summary != (codec.Digest{}) {
+	if entry.IsAborted() && !entry.MayHaveLostResult() {
+		round.isListedAsAborted = true
+	}
+	isUnknownWithoutCause := round.isAborted && !round.isLost
+	if (round.isListedAsAborted || isUnknownWithoutCause) && round.summary != (codec.Digest{}) {
 		s.reportViolation("one outcome", "%s is aborted and has a result", round)
 	}
-	if !entry.IsPublished() {
-		return
+	if entry.IsPublished() {
+		p.checkPublishedResult(round)
 	}
+}
+
+// checkPublishedResult checks the totals of the first copy that a node serves, and that all later ones equal it.
+func (p *process) checkPublishedResult(round *observedRound) {
+	s := p.simulator
 	encoded, err := p.ledger.ReadResult(round.ID)
 	switch {
 	case err != nil:
@@ -207,7 +215,7 @@ func (c *call) isNeedlessReport() bool {
 // checkConfirmations requires that a tally which has kept its state includes each confirmed report, and no relay with a
 // confirmed conflict, whatever has happened to the relay since. Only another run's notice may take a report out again.
 func (s *simulator) checkConfirmations(round *observedRound) {
-	if !s.hasKeptState(round) {
+	if len(round.confirmed) == 0 || !s.hasKeptState(round) {
 		return
 	}
 	for _, relay := range s.relays {
