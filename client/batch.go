@@ -169,6 +169,10 @@ func (b *batch) applyOutcome(outcome stream.Outcome) {
 	case stream.Absent:
 		b.status.BatchID = ""
 		b.recordCounting(false, outcome.Reason)
+		// The caller would keep the old ID, and each further repeat with it would commit again.
+		if b.options.BatchID != "" && b.options.SaveBatchID == nil {
+			b.finish(fmt.Errorf("the batch was %w, and the ID %s can no longer commit: send it again without that ID", ErrUncounted, b.options.BatchID))
+		}
 	default:
 		b.finish(fmt.Errorf("the relay cannot tell: %s", cmp.Or(outcome.Reason, "it does not have that round's batch IDs")))
 	}

@@ -1,15 +1,14 @@
 package client
 
 import (
-	"fmt"
+	"errors"
 	"testing"
 
 	"github.com/kalvane/kalcount/internal/stream"
 	"github.com/kalvane/kalcount/internal/stream/streamtest"
-	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
-func TestRepeatsWithOneBatchIDCommitAtMostOnce(t *testing.T) {
+func TestRepeatsWithAnExpiredBatchIDCommitNothing(t *testing.T) {
 	t.Parallel()
 	relay := streamtest.NewRelay(t)
 	for range 2 {
@@ -20,11 +19,11 @@ func TestRepeatsWithOneBatchIDCommitAtMostOnce(t *testing.T) {
 		result := startClose(t.Context(), c)
 		relay.WaitUntil(func(record streamtest.Record) bool { return len(record.Hellos) > helloCount+1 || c.isFinished() })
 		relay.Start(streamtest.Behavior{})
-		t.Logf("the repeat returned the error %v", <-result)
+		if err := <-result; !errors.Is(err, ErrUncounted) || errors.Is(err, ErrUndecided) {
+			t.Errorf("the repeat returned %v, expected ErrUncounted", err)
+		}
 	}
-	var violation error
-	if eventCount := len(relay.GetRecord().Events); eventCount > 1 {
-		violation = fmt.Errorf("the batch has committed %d times, expected at most once", eventCount)
+	if events := relay.GetRecord().Events; len(events) > 0 {
+		t.Errorf("the events %q have committed, expected none", events)
 	}
-	knownissue.ExpectFailure(t, "expired-batch-id-counts-twice", violation)
 }

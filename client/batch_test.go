@@ -126,7 +126,8 @@ func TestBatchTakesANewIDOnlyAfterTheOutcomeAbsent(t *testing.T) {
 
 	relay.Start(streamtest.Behavior{Outcome: stream.Absent})
 	rejectionCount := 0
-	c := openClient(t, relay, Options{Batch: true, BatchID: "old", OnRejected: func(Rejection) { rejectionCount++ }})
+	saveID := func(string) error { return nil }
+	c := openClient(t, relay, Options{Batch: true, BatchID: "old", SaveBatchID: saveID, OnRejected: func(Rejection) { rejectionCount++ }})
 	sendEvents(t, c, "invalid")
 	result := startClose(t.Context(), c)
 	relay.WaitUntil(func(record streamtest.Record) bool { return len(record.Hellos) > 3 })

@@ -3,23 +3,15 @@ package main
 import (
 	"context"
 	"errors"
-	"fmt"
 	"os"
 	"os/exec"
 	"os/signal"
-	"runtime"
 	"syscall"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// linuxSetPipeSize is F_SETPIPE_SZ.
-const linuxSetPipeSize = 1031
-
 var forwardedSignals = []os.Signal{syscall.SIGHUP, syscall.SIGINT, syscall.SIGQUIT, syscall.SIGTERM, syscall.SIGUSR1, syscall.SIGUSR2}
-
-var errBackgroundWriter = errors.New("it has exited, but a background process still has its standard output: run that in the foreground")
 
 // childProcess is the COMMAND whose standard output is the input of send.
 type childProcess struct {
@@ -59,10 +51,7 @@ func (c *childProcess) start() error {
 		return err
 	}
 	defer writer.Close()
-	if runtime.GOOS == "linux" {
-		// A larger pipe needs fewer context switches, and blocks the child later in a stall.
-		_, _ = unix.FcntlInt(writer.Fd(), linuxSetPipeSize, maxPipeBytes/2) // Any size works.
-	}
+	configureChild(writer)
 	c.output = reader
 	c.command.Stdout = writer
 	if err := c.command.Start(); err != nil {
@@ -95,40 +84,6 @@ func (c *childProcess) isInForeground() bool {
 	foregroundID, foregroundErr := unix.IoctlGetInt(int(terminal.Fd()), unix.TIOCGPGRP)
 	groupID, groupErr := syscall.Getpgid(c.command.Process.Pid)
 	return errors.Join(foregroundErr, groupErr) == nil && groupID == foregroundID
-}
-
-func (c *childProcess) waitForExit() {
-	defer close(c.exited)
-	err := c.command.Wait()
-	state := c.command.ProcessState
-	if state == nil {
-		c.failure = err
-	} else if !state.Success() {
-		status := state.ExitCode()
-		if waitStatus := state.Sys().(syscall.WaitStatus); waitStatus.Signaled() {
-			status = 128 + int(waitStatus.Signal())
-		}
-		c.failure = exitError{fmt.Errorf("it ended with %q, expected exit status 0", state), status}
-	} else if !c.waitForOutputEnd() {
-		c.failure = errBackgroundWriter
-	}
-}
-
-// waitForOutputEnd reports whether every writer closes the output within sendShutdownTimeout. The child's exit status
-// says nothing about a process that outlives it.
-func (c *childProcess) waitForOutputEnd() (hasEnded bool) {
-	pollHangup := func(descriptor uintptr) {
-		descriptors := []unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLHUP}}
-		for deadline := time.Now().Add(sendShutdownTimeout); ; {
-			readyCount, err := unix.Poll(descriptors, int(max(time.Until(deadline), 0).Milliseconds()))
-			if !errors.Is(err, unix.EINTR) {
-				hasEnded = readyCount > 0
-				return
-			}
-		}
-	}
-	output, err := c.output.SyscallConn()
-	return err == nil && output.Control(pollHangup) == nil && hasEnded
 }
 
 func (c *childProcess) release() {

@@ -45,9 +45,10 @@ func (t *Tracker) computeSourceError(round *Round, source *sourceProgress) (e ti
 	return e
 }
 
-// computeUptimeError returns what the collectors' time has gained on the uptime in a round without sources, which has no frames
-// that would show a revert. Before the round's end, that is only what the readings prove.
+// computeUptimeError returns the stalls of a round without sources, which has no frames that would show a revert, and what the
+// collectors' time has gained on the uptime. Before the round's end, that is only what the readings prove.
 func (t *Tracker) computeUptimeError(round *Round) (e timeError) {
+	e.uncovered = round.Stalled
 	if round.Reference == nil {
 		return e
 	}
@@ -58,7 +59,7 @@ func (t *Tracker) computeUptimeError(round *Round) (e timeError) {
 	e.isBounded = round.LatestReading >= round.End
 	e.addMisplaced(latest-round.Reference.Earliest, slack+round.Reference.getSlack())
 	if !e.isBounded {
-		return timeError{misplaced: e.misplaced - e.slack}
+		return timeError{uncovered: e.uncovered, misplaced: e.misplaced - e.slack}
 	}
 	return e
 }

@@ -124,7 +124,7 @@ func describeSlowReadings(round *Round) *Problem {
 }
 
 func describeStoppedUptime(round *Round) *Problem {
-	return NewProblem("keep the machine running", "this machine was off, suspended or reverted for more than %s", round.formatAllowance())
+	return NewProblem("keep the machine running", "this machine was stalled, off, suspended or reverted for more than %s", round.formatAllowance())
 }
 
 func describeClockOffset(round *Round) *Problem {

@@ -28,6 +28,8 @@ type Round struct {
 	// Reference is the last reading before the round, or else the first. LatestReading is the time of the latest.
 	Reference     *anchor `cbor:"reference"`
 	LatestReading int64   `cbor:"latest_reading"`
+	// Stalled is the time of a round without sources in which the relay's machine may have been reverted.
+	Stalled int64 `cbor:"stalled,omitempty"`
 	// HasStarted is set once a reading has shown the round's start.
 	HasStarted bool `cbor:"has_started"`
 }

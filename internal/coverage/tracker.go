@@ -48,7 +48,7 @@ type Connection struct {
 	staged *Round
 }
 
-// SetOpening follows each control line, whose heartbeat is h. That is the zero value if the line is none.
+// SetOpening follows each heartbeat line, valid or not.
 func (c *Connection) SetOpening(h Heartbeat) {
 	c.Opening = h
 	c.staged = nil
@@ -107,6 +107,15 @@ func (t *Tracker) AddReading(sentAt, collectorTime int64) {
 	t.Timeline.addReading(reading{SentAt: sentAt, ReceivedAt: t.Timeline.GetNow().Uptime, Time: collectorTime})
 	for _, round := range t.rounds {
 		t.applyReadings(round)
+	}
+}
+
+// AddStall charges the time between two dates, less maxFrameCoverage, to each round without sources.
+func (t *Tracker) AddStall(from, until int64) {
+	for _, round := range t.rounds {
+		if len(round.Sources) == 0 {
+			round.Stalled += max(min(until, round.End)-max(from, round.Start)-maxFrameCoverage, 0)
+		}
 	}
 }
 

@@ -3,6 +3,8 @@ package daemon
 import (
 	"context"
 	"fmt"
+	"os"
+	"os/signal"
 	"os/user"
 	"strconv"
 	"syscall"
@@ -16,7 +18,11 @@ import (
 	"github.com/kalvane/kalcount/internal/worker"
 )
 
-const stopPollInterval = 20 * time.Millisecond
+const (
+	stopPollInterval = 20 * time.Millisecond
+	// inputDrainTimeout bounds a stopping relay's wait for a connection that it cannot read to its end.
+	inputDrainTimeout = time.Second
+)
 
 // startRelay opens every listener first. Creating the relay consumes its checkpoint, so nothing may fail after that.
 func (d *daemon) startRelay(ctx context.Context) (node.Machine, error) {
@@ -52,12 +58,14 @@ func (d *daemon) startRelay(ctx context.Context) (node.Machine, error) {
 	}
 	d.environment.RawClock = openRawClock(d.logger)
 	machine := relay.New(d.environment, relay.Options{
-		Masker: masker, NetworkBackup: installed.Open(d.config),
+		Masker: masker, NetworkBackup: installed.Open(d.config), LossMarkers: lossMarkers(d.config.EventSocket),
 		LockID:      identifyLock(d.config.StateDirectory, d.environment.RawClock.BootID),
 		Declaration: declaration, ReloadDeclaration: func() (relay.Declaration, error) { return sources.reload(d.config) },
 	})
 	d.services.Go(func() { sources.keepRunFiles(ctx) })
-	// Closers run in reverse order: stopping sources finish, the listeners close, the relay writes its checkpoint, and then its tasks end.
+	// Closers run in reverse order: stopping sources finish, the relay reads the rest of its input, the listeners close, the relay
+	// writes its checkpoint, and then its tasks end.
+	d.watchContinuations(machine)
 	d.addCloser(d.runtime.tasks.stop)
 	d.addCloser(func() error {
 		prepared := make(chan struct{})
@@ -69,6 +77,7 @@ func (d *daemon) startRelay(ctx context.Context) (node.Machine, error) {
 	d.serveStatus(listeners, func() *status.Report {
 		return d.buildReport(addSocketProblem(sources.addProblem(machine.GetHealth()), eventListener.GetError()))
 	})
+	d.addCloser(func() error { return eventListener.Drain(inputDrainTimeout) })
 	d.addCloser(func() error {
 		for signaledAt := d.environment.Now(); machine.HasStoppingSource(signaledAt); {
 			time.Sleep(stopPollInterval)
@@ -76,6 +85,22 @@ func (d *daemon) startRelay(ctx context.Context) (node.Machine, error) {
 		return nil
 	})
 	return machine, nil
+}
+
+// watchContinuations passes each SIGCONT to machine, until the node stops.
+func (d *daemon) watchContinuations(machine *relay.Relay) {
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, syscall.SIGCONT)
+	go func() {
+		for range signals {
+			machine.RecordContinuation()
+		}
+	}()
+	d.addCloser(func() error {
+		signal.Stop(signals)
+		close(signals)
+		return nil
+	})
 }
 
 // identifyLock returns relay.Options.LockID for a locked directory, or "" if it is unknown. The kernel reuses neither number

@@ -34,7 +34,7 @@ func (d *sourceDeclarer) declare(cfg *config.Config) (relay.Declaration, error) 
 	if err != nil {
 		return relay.Declaration{}, err
 	}
-	declaration := relay.Declaration{LearnedCount: learnedCount}
+	declaration := relay.Declaration{EventTypes: cfg.EventTypes, LearnedCount: learnedCount}
 	for _, name := range cfg.ListSources() {
 		declaration.Sources = append(declaration.Sources, stream.FormatSource(name, stream.FormatKey(d.key[:])))
 	}

@@ -237,10 +237,12 @@ func mergeAborts(entry *Entry, evidence *protocol.Evidence) error {
 
 // Propose durably records a signed proposal that has no vote yet, at the tally or at keeper 0. It does nothing if the round
 // has a proposal or another descriptor: the masked sums of two sets would differ by single relays' reports.
+// Only one that adds disputes replaces another, and only before the first vote.
 func (l *Ledger) Propose(id protocol.RoundID, proposal *protocol.Proposal) {
 	digest := proposal.ComputeDigest()
 	_ = l.updateEntry(id, nil, func(entry *Entry) error {
-		if entry.NeedsMasks() && entry.Proposal == nil && entry.Round.Digest == proposal.Descriptor {
+		isReplaceable := entry.Proposal == nil || entry.Inventory.Votes == 0 && proposal.AddsDisputes(entry.Proposal)
+		if entry.NeedsMasks() && isReplaceable && entry.Round.Digest == proposal.Descriptor {
 			entry.Proposal, entry.Inventory.Proposal = proposal, digest
 		}
 		return nil

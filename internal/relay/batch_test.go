@@ -262,3 +262,25 @@ func TestCheckpointSizeHidesTheNumberOfBatches(t *testing.T) {
 		t.Errorf("the checkpoints have %v bytes, expected equal sizes", sizes)
 	}
 }
+
+// After a revert to a memory snapshot, the relay has the state of the pause's start and the clocks of its end.
+func TestStallsOfARelayWithoutSourcesCountAgainstTheAllowance(t *testing.T) {
+	runBatchScenarios(t, map[string]batchScenario{
+		"beyond the allowance": {func(f *fixture, _ *job) { f.pauseMachine(20, 50) }, []int64{noReport, 0}},
+		"within the allowance": {func(f *fixture, _ *job) { f.pauseMachine(20, 23.5) }, []int64{3, 0}},
+		"two that exceed it together": {func(f *fixture, _ *job) {
+			f.pauseMachine(20, 23.5)
+			f.restartCleanly()
+			f.pauseMachine(30, 33.5)
+		}, []int64{noReport, 0}},
+		"across the end": {func(f *fixture, _ *job) { f.pauseMachine(50, 61) }, []int64{noReport, 0}},
+		"stopped process": {func(f *fixture, _ *job) {
+			f.pauseMachine(20, 50)
+			f.relay.RecordContinuation()
+		}, []int64{3, 0}},
+		"after an earlier SIGCONT": {func(f *fixture, _ *job) {
+			f.relay.RecordContinuation()
+			f.pauseMachine(20, 50)
+		}, []int64{noReport, 0}},
+	})
+}

@@ -24,6 +24,8 @@ type chainRecord struct {
 	// Signed extends Held to the latest enrollment, which some keepers may hold. LockID is Options.LockID of its run.
 	Signed protocol.Chain `cbor:"signed"`
 	LockID string         `cbor:"lock_id"`
+	// IsLost is set once a run has given up the round before the keepers held any enrollment.
+	IsLost bool `cbor:"is_lost,omitempty"`
 }
 
 // chainStore is the content and the state of the file chainsName.
@@ -48,16 +50,9 @@ func (r *Relay) recordSignedEnrollment(round *roundState) {
 	}
 }
 
-// fenceOwnDisk keeps the run after a crash from counting a round anew that this one has given up before the keepers hold it.
-func (r *Relay) fenceOwnDisk(round *roundState) {
-	if round.Phase == fencing && round.enrollment != nil && len(r.chains.records[round.ID].Held) == 0 {
-		r.saveChain(round, round.Chain)
-	}
-}
-
 func (r *Relay) saveChain(round *roundState, held protocol.Chain) {
 	records := r.chains.records
-	records[round.ID] = chainRecord{Held: held, Signed: round.Chain, LockID: r.options.LockID}
+	records[round.ID] = chainRecord{Held: held, Signed: round.Chain, LockID: r.options.LockID, IsLost: round.Phase == fencing && len(held) == 0}
 	if len(records) > maxStoredChainCount {
 		delete(records, slices.Min(slices.Collect(maps.Keys(records))))
 	}

@@ -65,6 +65,7 @@ type roundRecord struct {
 // writeCheckpoint saves a sealed round as its report, never as a vector that a later run could go on counting into.
 func (r *Relay) writeCheckpoint() error {
 	r.observeClock()
+	r.chargeStall()
 	record := checkpointRecord{Relay: r.env.Key.Public(), Tracker: &r.tracker, History: r.history}
 	for _, round := range r.rounds {
 		r.applyFailure(round)

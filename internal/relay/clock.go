@@ -23,6 +23,9 @@ type clockState struct {
 	start coverage.Instant
 	// interruptedAt is the end of the relay's latest downtime or pause.
 	observedAt, interruptedAt time.Duration
+	// stall is the latest pause until it is charged, and continuedAt the time of the latest SIGCONT.
+	stall       stall
+	continuedAt time.Duration
 	// probedOffset is the clock offset that has last caused a reading. The next is due at probeAt, probeInterval later.
 	probedOffset, probeAt, probeInterval time.Duration
 }
@@ -50,8 +53,12 @@ func (r *Relay) observeClock() time.Time {
 	r.tracker.Timeline.Advance(after, now.UnixMilli())
 	uptime := r.env.GetUptime()
 	if uptime-r.clock.observedAt > stepInterval+pauseThreshold {
+		r.chargeStall()
+		r.clock.stall = stall{since: r.clock.observedAt, from: now.Add(r.clock.observedAt - uptime), until: now}
 		r.clock.interruptedAt = uptime
 		r.expectDescriptors()
+	} else if uptime-r.clock.interruptedAt >= maxContinuationDelay {
+		r.chargeStall()
 	}
 	r.clock.observedAt = uptime
 	return now

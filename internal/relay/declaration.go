@@ -29,6 +29,8 @@ var changedDeclarationProblem = coverage.NewProblem("keep the relay and its sour
 type Declaration struct {
 	// Sources has the NAME@KEY of each. It is empty for a relay that counts only batches.
 	Sources []string
+	// EventTypes lists the types that the sources and batches report. Nil claims standardEventTypes and every measured type.
+	EventTypes []string
 	// LearnedCount is the most daemons that a release up to v0.3.0 has seen at once, until the operator resets it.
 	LearnedCount int
 }

@@ -58,7 +58,7 @@ func TestRestartWithOtherSourcesCostsTheStartedRounds(t *testing.T) {
 	}
 	runScenarios(t, map[string]scenario{
 		"restart in the round":  {retireDaemon(30, (*machine).restartCleanly), []int64{noReport, 0}},
-		"crash in the round":    {retireDaemon(30, (*machine).startRelay), []int64{noReport, 0}},
+		"crash in the round":    {retireDaemon(30, (*machine).startRelay), []int64{conflict, 0}},
 		"restart after its end": {retireDaemon(61, (*machine).restartCleanly), []int64{noReport, noReport, 0}},
 	})
 }

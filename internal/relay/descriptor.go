@@ -142,6 +142,7 @@ func (r *Relay) insertRound(verified *protocol.Round, progress roundProgress) *r
 	if round.Measurement.Schedule.MaxSourceGap == 0 {
 		round.Coverage.Margin = max(minDefaultGapLimit-round.getAllowance(), 0).Milliseconds()
 	}
+	r.restoreLoss(round)
 	r.tracker.AddRound(round.Coverage)
 	index, _ := slices.BinarySearchFunc(r.rounds, round.ID, func(other *roundState, id protocol.RoundID) int { return cmp.Compare(other.ID, id) })
 	r.rounds = slices.Insert(r.rounds, index, round)
@@ -165,6 +166,10 @@ func (r *Relay) dropRound(round *roundState) {
 		r.startReportUpdate(round)
 		// No other descriptor may get the reported events again, with independent noise.
 		r.history.ReportedUntil = max(r.history.ReportedUntil, round.Times.End)
+	}
+	// A revision continues the round, and a failing disk may still have its report.
+	if round.isLossMarked && r.storage.err == nil && round.Coverage.LatestReading >= round.Coverage.End {
+		r.options.LossMarkers.RemoveRound(round.ID)
 	}
 	r.tracker.RemoveRound(round.Coverage)
 	// A session or a request may still refer to the round.

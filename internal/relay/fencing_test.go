@@ -238,18 +238,23 @@ func TestReplayedEventsAreNotReportedForARevision(t *testing.T) {
 	}
 }
 
-func TestUncountedFramesWaitForTheKeepersToo(t *testing.T) {
-	f := newDescribedFixture(t, batchOnly)
-	f.tally.areKeepersDown = true
-	f.advanceTo(10)
-	d := f.startDaemon(omitRunFile)
-	d.stop()
-	if f.advanceTo(20); d.hasEnded {
-		t.Fatalf("replies are %+v, expected no ack", d.replies)
-	}
-	f.tally.areKeepersDown = false
-	f.advanceTo(21)
-	if ack := findReply[stream.Ack](d.replies); ack.Counted || ack.Reason == "" {
-		t.Errorf("replies are %+v, expected an uncounted frame", d.replies)
+// A relay with sources keeps other runs out by its enrollment, and one without by a conflict notice.
+func TestUncountedFramesWaitForTheCollectorsToo(t *testing.T) {
+	for _, sourceCount := range []int{batchOnly, oneSource} {
+		f := newDescribedFixture(t, sourceCount)
+		f.tally.areKeepersDown = true
+		f.advanceTo(10)
+		f.isCutOff = sourceCount == batchOnly
+		d := f.startDaemon(omitRunFile)
+		d.stop()
+		if f.advanceTo(20); d.hasEnded {
+			t.Fatalf("replies are %+v, expected no ack", d.replies)
+		}
+		f.tally.areKeepersDown = sourceCount == batchOnly
+		f.isCutOff = false
+		f.advanceTo(25)
+		if ack := findReply[stream.Ack](d.replies); ack.Counted || ack.Reason == "" {
+			t.Errorf("replies are %+v, expected an uncounted frame", d.replies)
+		}
 	}
 }

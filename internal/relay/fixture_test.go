@@ -91,7 +91,7 @@ func (f *fixture) announceRounds() {
 }
 
 func (f *fixture) addMachine(sourceCount int, store *nodetest.Store) *machine {
-	options := relay.Options{Masker: nodetest.Masker{OmitNoise: true}, Declaration: declareSources(sourceCount)}
+	options := relay.Options{Masker: nodetest.Masker{OmitNoise: true}, Declaration: declareSources(sourceCount), LossMarkers: lossMarkers{}}
 	m := &machine{fixture: f, options: options, settings: &node.Settings{Chain: f.Chain}, store: store, runFiles: map[string]string{}}
 	f.machines = append(f.machines, m)
 	m.startRelay()

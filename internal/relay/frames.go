@@ -40,34 +40,37 @@ func convertHeartbeat(h stream.Heartbeat) coverage.Heartbeat {
 func (s *Session) consumeHeartbeat(line []byte) bool {
 	r := s.relay
 	parsed, isParsed, isValid := stream.ParseHeartbeat(line, s.checksum)
+	if !isParsed {
+		// A torn heartbeat is damage like any other, whether it has run into an event or into the next heartbeat.
+		s.stage.countLine(line)
+		s.addFrameBytes(line)
+		return true
+	}
 	h, opening := convertHeartbeat(parsed), s.position.Opening
 	// After a gap, or at the start of a resend, the CRC matches only if the missing frame was empty. Nothing may depend on that,
 	// and such a heartbeat is neither a cut nor the end of an added frame.
 	isCheckable := h.Sequence == 0 || h.Run == opening.Run && h.Sequence == opening.Sequence+1
-	isValid = isValid || isParsed && !isCheckable
+	isValid = isValid || !isCheckable
 	if isValid && s.beginWait(func() time.Duration { return r.computePredecessorWait(h) }) {
 		return false
 	}
 	if isValid {
 		s.closeFrame(h, parsed.EventTypes)
-	} else if isParsed {
+	} else {
 		s.reply(stream.EventError{Sequence: opening.Sequence, Cause: checksumCause})
 	}
 	s.stage.erase()
 	s.checksum = 0
 	s.position.SetOpening(h)
-	if isParsed {
-		if s.isOverLimit {
-			s.refuse(true, sessionLimitFormat, maxSessionCount)
-			return true
-		}
-		s.receiptSize += s.unreceivedSize
-		s.unreceivedSize = 0
-		s.queueAck(opening, h)
+	if s.isOverLimit {
+		s.refuse(true, sessionLimitFormat, maxSessionCount)
+		return true
 	}
-	s.unreceivedSize += int64(len(line))
-	s.isBetweenFrames = isParsed
-	if isParsed && !s.beginWait(func() time.Duration { return r.computeDescriptorWait(h) }) {
+	s.receiptSize += s.unreceivedSize
+	s.unreceivedSize = int64(len(line))
+	s.queueAck(opening, h)
+	s.isBetweenFrames = true
+	if !s.beginWait(func() time.Duration { return r.computeDescriptorWait(h) }) {
 		s.openFrame()
 	}
 	return true
@@ -84,11 +87,7 @@ func (s *Session) closeFrame(h coverage.Heartbeat, eventTypes []string) {
 	round := s.stage.round
 	if isAdded && round != nil {
 		s.stage.addToRound()
-		isUnlisted := func(eventType string) bool { return eventTypes != nil && !slices.Contains(eventTypes, eventType) }
-		if index := slices.IndexFunc(round.eventTypes, isUnlisted); index >= 0 {
-			round.Coverage.Fail(coverage.NewProblem("let its daemon send every event of that type, and list it",
-				"the event_types of %s lack %q, which the round measures", coverage.FormatSource(h.Source), round.eventTypes[index]))
-		}
+		round.requireEventTypes(eventTypes, coverage.FormatSource(h.Source))
 	}
 	// An ordinary frame changes nothing that cannot wait for the next Step.
 	if isComplete := round != nil && !round.Coverage.AwaitsSource(h.Source); isComplete || isFirst || h.IsLast {

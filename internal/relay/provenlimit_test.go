@@ -38,3 +38,14 @@ func TestRevertWithAdvancingClocksCountsAsAStall(t *testing.T) {
 		f.requireCounts(expected)
 	}
 }
+
+// A second writer of the log appends its events of one second, and no heartbeat.
+func TestForeignWriterCostsTheRoundOnlyIfItHasAnEvent(t *testing.T) {
+	for foreignEvents, expected := range map[string]int64{"": 60, streamEvent: noReport} {
+		f := newDescribedFixture(t, oneSource)
+		d := f.startDaemon()
+		f.advanceTo(30.2)
+		d.log = append(d.log, foreignEvents...)
+		f.requireCounts(expected)
+	}
+}

@@ -32,8 +32,9 @@ type Options struct {
 	Declaration Declaration
 	// ReloadDeclaration returns the present value of Declaration. It may be nil.
 	ReloadDeclaration func() (Declaration, error)
-	// NetworkBackup may be nil.
+	// NetworkBackup and LossMarkers may be nil.
 	NetworkBackup NetworkBackup
+	LossMarkers   LossMarkers
 	// LockID identifies the lock on the state directory, and its boot: two runs with equal values cannot overlap in time.
 	// If it is empty, no run continues the chain of one that has crashed.
 	LockID string
@@ -158,6 +159,10 @@ func (r *Relay) Shutdown() error {
 		r.recordStorageOutcome(r.prepareChainUpdate()())
 	}
 	err := errors.Join(r.writeCheckpoint(), r.closeSchedule())
+	r.recordStorageOutcome(err)
+	for _, round := range r.rounds {
+		r.markLoss(round)
+	}
 	for _, session := range slices.Clone(r.sessions) {
 		session.sendDueReplies()
 		session.refuse(true, "the relay is shutting down")

@@ -43,7 +43,7 @@ type roundState struct {
 	delayFraction            float64
 
 	classifier *event.Classifier
-	// eventTypes lists the types that classifier counts.
+	// eventTypes caches listEventTypes.
 	eventTypes []string
 	// masked is the live vector. Once report is set, it is that report's vector and does not change.
 	masked    vector.Vector
@@ -52,6 +52,8 @@ type roundState struct {
 	enrollment *protocol.Enrollment
 	// isChainUnsaved is set from the keepers' confirmation until the write of its chain has ended.
 	isChainUnsaved bool
+	// isLossMarked is set once Options.LossMarkers has the round.
+	isLossMarked bool
 	// isUnlisted is from the latest status. It only informs the operator, because the node may have an earlier revision.
 	isUnlisted bool
 	submission submission
@@ -115,7 +117,11 @@ func (r *Relay) failStartedRounds(problem *coverage.Problem, now time.Time) {
 }
 
 func (r *Relay) stepRound(round *roundState, alarm *node.Alarm) {
+	if round.Phase.isCounting() && round.hasStarted(alarm.Now) {
+		round.requireEventTypes(r.declaration.EventTypes, "config.toml")
+	}
 	r.applyFailure(round)
+	r.markLoss(round)
 	// The proposal of a set below the quorum needs the consent of every included relay. A sealed report may be in the sum already.
 	if round.ID <= r.consents.LostThrough {
 		r.giveUp(round, reportUnusable, lostConsentReason)
@@ -137,18 +143,6 @@ func (r *Relay) stepRound(round *roundState, alarm *node.Alarm) {
 			r.env.Logger.Warn("a round has no report at its deadline", "round", round.ID, "reason", problem.String())
 			round.isDelayLogged = true
 		}
-	}
-}
-
-// applyFailure gives up a round that no later input can save, and withdraws a report that a later input has refuted.
-func (r *Relay) applyFailure(round *roundState) {
-	if round.Phase.isSealed() {
-		if problem := round.Coverage.FindUnknownProducer(); problem != nil {
-			r.withdrawReport(round, problem.String())
-		}
-	} else if problem := round.Coverage.Failure; problem != nil {
-		r.giveUp(round, countsIncomplete, "%s", problem)
-		r.fenceOwnDisk(round)
 	}
 }
 

@@ -124,7 +124,7 @@ func TestUndeclaredDaemonWithoutAFreeConnectionCostsItsRound(t *testing.T) {
 	if d.receivedSize > 0 {
 		t.Errorf("replies are %+v, expected no receipt", d.replies)
 	}
-	f.requireCounts(noReport)
+	f.requireCounts(conflict)
 }
 
 // FuzzSessionConsume inserts text into a stream. The round must have its exact count or no report, however reads split the input.

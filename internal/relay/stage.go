@@ -1,10 +1,7 @@
 package relay
 
 import (
-	"slices"
-
 	"github.com/kalvane/kalcount/internal/event"
-	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/sketch"
 	"github.com/kalvane/kalcount/internal/stream"
 	"github.com/kalvane/kalcount/internal/vector"
@@ -33,26 +30,9 @@ func (r *Relay) prepareCounting(round *roundState) bool {
 		return false
 	}
 	if round.classifier == nil {
-		round.classifier = round.NewClassifier(round.Roles)
-		round.eventTypes = listEventTypes(&round.Measurement, round.Measurement.ComputeLayout(round.Roles))
+		r.compileClassifier(round)
 	}
 	return true
-}
-
-// listEventTypes returns the types that a vector with the given layout counts.
-func listEventTypes(m *measurement.Measurement, layout measurement.Layout) (eventTypes []string) {
-	// The last statistic is rejected_events.
-	for index, statistic := range m.Statistics[:len(m.Statistics)-1] {
-		if layout.FirstCounters[index] != measurement.Absent {
-			eventTypes = append(eventTypes, statistic.Event)
-		}
-	}
-	for index, distinct := range m.Distincts {
-		if layout.FirstWords[index] != measurement.Absent {
-			eventTypes = append(eventTypes, distinct.Event)
-		}
-	}
-	return slices.Compact(slices.Sorted(slices.Values(eventTypes)))
 }
 
 // open makes an erased stage count for a round for which prepareCounting has succeeded.

@@ -81,7 +81,7 @@ func (h Heartbeat) GetPosition() Position {
 	return Position{Run: h.Run, Sequence: h.Sequence, TimeMilliseconds: h.TimeMilliseconds}
 }
 
-// UpdateChecksum extends a frame's CRC-32 by data. The checksum is 0 after each control line, and includes newlines.
+// UpdateChecksum extends a frame's CRC-32 by data. The checksum is 0 after each heartbeat, and includes newlines.
 func UpdateChecksum(checksum uint32, data []byte) uint32 {
 	return crc32.Update(checksum, crc32.IEEETable, data)
 }
@@ -104,8 +104,8 @@ func (h Heartbeat) finishChecksum(checksum uint32, prefix []byte) uint32 {
 	return UpdateChecksum(checksum, prefix)
 }
 
-// ParseHeartbeat decodes line, with or without its newline. checksum is that of the bytes since the previous control
-// line. isParsed reports whether line is a well-formed heartbeat, and isValid whether its CRC also matches.
+// ParseHeartbeat decodes line, with or without its newline. checksum is that of the bytes since the previous well-formed
+// heartbeat. isParsed reports whether line is a well-formed heartbeat, and isValid whether its CRC also matches.
 func ParseHeartbeat(line []byte, checksum uint32) (h Heartbeat, isParsed, isValid bool) {
 	// A required number starts at -1, so that its absence fails the range check.
 	h = Heartbeat{Sequence: -1, Stamp: Stamp{TimeMilliseconds: -1, UptimeMilliseconds: -1}}

@@ -42,6 +42,8 @@ func classifyHeartbeats(data []byte) (classes []string) {
 			classes = append(classes, "wrong_crc")
 		default:
 			classes = append(classes, "malformed")
+			checksum = stream.UpdateChecksum(checksum, line)
+			continue
 		}
 		checksum = 0
 	}

@@ -112,6 +112,24 @@ func (c *collection) listDisputed(draft *protocol.Proposal, conflicts map[int]bo
 	return relayIndexes
 }
 
+// amendProposal signs a proposal that has no vote again, with the disputes that have arrived since. The set and the masked sum stay,
+// so it needs no further consent. Keeper 0 votes for only one of the two.
+func (t *Tally) amendProposal(c *collection, entry *ledger.Entry) {
+	if entry.Proposal == nil || entry.Inventory.Votes != 0 || !entry.NeedsMasks() || len(entry.DraftSet.Conflicts) == 0 {
+		return
+	}
+	conflicts := map[int]bool{}
+	for _, relayIndex := range slices.Concat(entry.Proposal.Disputed, entry.DraftSet.Conflicts) {
+		conflicts[relayIndex] = true
+	}
+	amended := *entry.Proposal
+	amended.Disputed = c.listDisputed(entry.Proposal, conflicts)
+	if len(amended.Disputed) > len(entry.Proposal.Disputed) {
+		entry.Round.SignProposal(t.env.Key, &amended)
+		t.ledger.Propose(entry.ID, &amended)
+	}
+}
+
 // submitDeferredConflicts repeats each deferred notice from the round's start on, until its shard has committed it.
 func (t *Tally) submitDeferredConflicts(c *collection, alarm *node.Alarm, timing ledger.Timing) {
 	c.mutex.Lock()

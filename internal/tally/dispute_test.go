@@ -2,6 +2,7 @@ package tally_test
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
@@ -75,12 +76,12 @@ func TestEnrollmentThatTheKeepersRefuseDoesNotDefineTheChain(t *testing.T) {
 	f.requireTotal(0xff)
 }
 
-func TestNoticeAfterTheSignatureIsListedAsALateDispute(t *testing.T) {
+func TestNoticeAfterTheFirstVoteIsListedAsALateDispute(t *testing.T) {
 	for _, isPublished := range []bool{false, true} {
 		f, notice := newEnrolledFixture(t), &protocol.ConflictNotice{Round: roundID}
 		f.sendReports(0x7f)
 		if !isPublished {
-			f.hideProposals()
+			f.refuseAdvances(func(response *protocol.AdvanceResponse) bool { return response.Inventory.Votes != 0 })
 		}
 		f.closeRound()
 		if len(f.proposals) != 1 || (f.readResult() != nil) != isPublished {
@@ -96,6 +97,20 @@ func TestNoticeAfterTheSignatureIsListedAsALateDispute(t *testing.T) {
 		if flagged := f.readResult().Proposal.Disputed; err != nil || rounds[0].LateDisputedCount != 1 || len(flagged) > 0 {
 			t.Errorf("the list has %+v with the error %v, and the result flags %d, expected one late dispute", rounds[0], err, flagged)
 		}
+	}
+}
+
+func TestNoticeBeforeTheFirstVoteFlagsTheRelay(t *testing.T) {
+	f := newEnrolledFixture(t)
+	f.sendReports(0x7f)
+	f.hideProposals()
+	f.requireTotal(-1)
+	f.sendFromRelay(6, &protocol.ConflictNotice{Round: roundID})
+	f.tamper = nil
+	f.requireTotal(0x7f)
+	f.requireMaskedSumCount(1)
+	if flagged := f.readResult().Proposal.Disputed; !slices.Equal(flagged, []int{6}) {
+		t.Errorf("the result flags the relays %d, expected relay 6", flagged)
 	}
 }
 

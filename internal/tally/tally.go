@@ -129,6 +129,7 @@ func (t *Tally) stepRound(r *round, alarm *node.Alarm, timing ledger.Timing) boo
 			t.stepDraftSet(r, alarm, timing)
 			t.submitDeferredConflicts(r.collection, alarm, timing)
 			t.stepCoordinator(r, entry, alarm, timing)
+			t.amendProposal(r.collection, entry)
 			t.stepUploads(r.collection, alarm.Now)
 			t.stepRegisters(r.collection, alarm)
 		}

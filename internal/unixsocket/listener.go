@@ -23,6 +23,11 @@ type Listener struct {
 	mode    fs.FileMode
 	groupID int
 
+	// draining ends in Drain. unreadInputs counts the connections whose input has not ended, and one until endAccepting.
+	draining                    context.Context
+	startDraining, endAccepting func()
+	unreadInputs                sync.WaitGroup
+
 	mutex sync.Mutex
 	inner *net.UnixListener
 	// file identifies the socket of inner. rebindError is that of the latest attempt to replace it.
@@ -38,6 +43,9 @@ func Listen(ctx context.Context, path string, mode fs.FileMode, groupID int) (*L
 	if err := l.bindSocket(ctx); err != nil {
 		return nil, err
 	}
+	l.draining, l.startDraining = context.WithCancel(context.Background())
+	l.unreadInputs.Add(1)
+	l.endAccepting = sync.OnceFunc(l.unreadInputs.Done)
 	return l, nil
 }
 
@@ -77,7 +85,7 @@ func (l *Listener) ownsPath() bool {
 func (l *Listener) restoreSocket() *net.UnixListener {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.isClosed || l.ownsPath() {
+	if l.isClosed || l.draining.Err() != nil || l.ownsPath() {
 		l.rebindError = nil
 		return l.inner
 	}
@@ -96,8 +104,14 @@ func (l *Listener) Accept() (net.Conn, error) {
 		if err := inner.SetDeadline(time.Now().Add(pathCheckInterval)); err != nil {
 			return nil, err
 		}
-		if connection, err := inner.Accept(); !errors.Is(err, os.ErrDeadlineExceeded) {
-			return connection, err
+		if l.draining.Err() != nil && !hasBacklog(inner) {
+			l.endAccepting()
+			return nil, net.ErrClosed
+		}
+		if connection, err := inner.AcceptUnix(); err == nil {
+			return l.trackConnection(connection), nil
+		} else if !errors.Is(err, os.ErrDeadlineExceeded) {
+			return nil, err
 		}
 	}
 }
@@ -113,14 +127,19 @@ func (l *Listener) GetError() error {
 func (l *Listener) Addr() net.Addr { return &net.UnixAddr{Name: l.path, Net: "unix"} }
 
 // Close removes the socket, and leaves any other file at its path. Later calls do nothing.
-func (l *Listener) Close() (err error) {
+func (l *Listener) Close() error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.isClosed {
 		return nil
 	}
-	if l.isClosed = true; l.ownsPath() {
-		err = os.Remove(l.path)
+	l.isClosed = true
+	return errors.Join(l.removeSocket(), l.inner.Close())
+}
+
+func (l *Listener) removeSocket() error {
+	if !l.ownsPath() {
+		return nil
 	}
-	return errors.Join(err, l.inner.Close())
+	return os.Remove(l.path)
 }

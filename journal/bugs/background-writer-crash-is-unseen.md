@@ -1,4 +1,4 @@
-# The crash of a command's background writer passes for a clean exit
+# The crash of a command's background writer passed for a clean exit
 
 **Found by** an independent model, testing `kalcount send -- COMMAND` on real processes.
 
@@ -6,6 +6,10 @@
 
 **Cause.** `send` sees only its child's exit status. It waits 5 s for the output to close, so that a background filter can flush, and the output closes alike after an exit and a crash.
 
-**Fix.** Open. `send` could become the subreaper of the command's descendants and require status 0 of each.
+**Fix.** On Linux, `send` is the subreaper of the command's descendants. Each orphan that ends until 0.2 s after the output has closed must have status 0. The kernel closes a process's descriptors before it reports the exit, hence that delay; it does not apply once no orphan is left. A descendant that its own parent waits for is that parent's to report.
 
-**Test.** Expected to fail: `TestCrashOfABackgroundWriterIsNoCleanExit`.
+**Cost.** `send` cannot know which orphan has written. A command that kills a subprocess and does not wait for it now fails too, with a message that names the cause.
+
+**Not chosen.** Checking orphans only if the output outlives the command would make that failure depend on a race, and would miss a writer that crashes first.
+
+**Test.** `TestCrashOfABackgroundWriterIsNoCleanExit`.

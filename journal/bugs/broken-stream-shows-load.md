@@ -1,11 +1,18 @@
-# A relay's reaction to a broken stream depends on its events
+# A relay's reaction to a broken stream depended on its events
 
 **Found by** the simulation, in 2 of 1,500 schedules of the profile `relays`. It repeats some schedules with other events, and compares everything that the nodes log, store and send.
 
 **How it showed.** After overlapping runs of a daemon (seed 1056) and after a corrupt frame (seed 1248), the relay logs "a round is not expected to count". With other events, that entry is absent at that point of the trace. The totals are exact.
 
-**Cause.** Not traced. The likely one is that a fault which hits no event leaves a frame's checksum valid, so the outcome shows whether that second had events.
+**Causes.** The guess that a fault had hit no event held for only one seed.
 
-**Fix.** Open.
+- Seed 1248 had a torn line. With an event after it, the relay took a torn heartbeat for the end of the frame, and noticed the break at the next heartbeat. Without one, the torn line swallowed that heartbeat, and the break showed a second later.
+- In seed 1056, an old daemon wrote to its successor's log and exited between two heartbeats. Only an event of it could spoil the frame's CRC.
 
-**Test.** Expected to fail: `TestBrokenStreamHasTheSameTraceWithOtherEvents`.
+**Fix.** A control line that is no well-formed heartbeat is damage to the open frame, like a torn event. Both cases then show at the same heartbeat.
+
+**Not chosen.** Looking for a heartbeat at the end of a torn line would let the text of an event pass for one.
+
+**What remains** is a [proven limit](../../docs/threat-model.md#proven-limits). If a fault adds or destroys only events, then without events the relay reads the bytes of a healthy stream, which must count. With one, the frame must not count.
+
+**Test.** `TestTornLineHasTheSameEffectWithAndWithoutEvents`, `TestForeignWriterCostsTheRoundOnlyIfItHasAnEvent`. They replace a test of the two seeds, which any change to the simulation would have moved.

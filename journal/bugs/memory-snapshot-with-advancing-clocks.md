@@ -1,10 +1,14 @@
-# A revert to a memory snapshot lost events if the clocks advanced with it; one that the tally misses still does
+# A revert to a memory snapshot lost events if the clocks advanced with it
 
-**Verdict: open**, by a model that checked the argument for a limit. For a relay with sources this is a [proven limit](../../docs/threat-model.md#proven-limits), since a stall within `max_source_gap` must keep the round (`TestRevertWithAdvancingClocksCountsAsAStall`). Without sources the proof fails. It assumes that a pause of any length must keep the round, which holds for no other relay, and the relay sees the jump of its uptime. Confirmed batches of any period can be lost.
+**Fixed** for a relay without sources, which could lose the confirmed batches of any period. Its own stalls, beyond 2 s each, now count against `max_source_gap`. A stall that ends with SIGCONT is free, because the process was stopped on a running machine, which costs a relay with sources nothing either. Test: `TestStallsOfARelayWithoutSourcesCountAgainstTheAllowance`.
 
-**Rule that would fix it** (not built). A relay without sources counts its own pauses, beyond 2 s each, against `max_source_gap`.
+**What remains** is a [proven limit](../../docs/threat-model.md#proven-limits). A revert within the allowance cannot be told from a stall of that length (`TestRevertWithAdvancingClocksCountsAsAStall`). Nor can a revert to a snapshot of a stopped process be told from a longer stop. Both must keep the round.
 
-**Bounded** by [event protocol 2](../event-streams.md) for a relay with sources: the lost time counts as downtime, so at most `max_source_gap` plus 2 s per revert can be missing, and any batch of that time. A relay without sources has only the sequence numbers below.
+**Cost.** In batch mode, a frozen container or an overloaded machine now uses up the allowance, as a stalled daemon does.
+
+**Not chosen.** Answering a batch only after a sequence number has reached the tally would show the batch's time, or delay it by 216 s. Refusing batches without a recent confirmation would fail them in every outage of the tally.
+
+**Bounded** by [event protocol 2](../event-streams.md) for a relay with sources: the lost time counts as downtime, so at most `max_source_gap` plus 2 s per revert can be missing, and any batch of that time.
 
 Found by an independent model, reading the journal.
 
@@ -18,7 +22,7 @@ At first a node kept the numbers in memory, so its restart or a failover hid the
 
 The times follow from the relay's key and the schedule, and the content from the answers, so neither shows its load. The first version stopped when the relay gave up, which an independent model showed to reveal the time of a failed batch. The requests now go on.
 
-**Still open.** A revert is missed if it goes back less than 90 s or three quarters of `max_source_gap`, or if the lost execution did not reach the tally. A node that fails loses what it has not yet saved or shared, which as shipped is at most a relay's latest number. For a relay that was cut off there is no fix without the hypervisor. In one execution the machine is cut off, counts, and is reverted. In the other it is paused for as long. Every party ends in the same state, and a pause must keep the round.
+**What the numbers miss.** A revert is missed if it goes back less than 90 s or three quarters of `max_source_gap`, or if the lost execution did not reach the tally. A node that fails loses what it has not yet saved or shared, which as shipped is at most a relay's latest number. For a relay that was cut off there is no fix without the hypervisor. In one execution the machine is cut off, counts, and is reverted. In the other it is paused for as long. Every party ends in the same state, and a pause must keep the round.
 
 **Not chosen.**
 
@@ -28,4 +32,4 @@ The times follow from the relay's key and the schedule, and the content from the
 
 **Cost.** A new message of protocol 3. With the shipped schedule a relay sends one every 216 s, which is 30 a second from 6,500 relays. Rounds of up to 60 s have none. A tally node writes up to 3 bytes per relay every 5 s, and adds as many to each answer to another node's poll.
 
-**Test.** `TestTallyWitnessesARevertBeyondTheAllowance`, `TestSequenceRequestsDoNotDependOnEvents`, `TestSequenceRequestsGoOnAfterTheRoundIsGivenUp`, `TestTallyRefusesASequenceNumberBelowAnEarlierOne`, `TestSequenceNumbersOutliveTheNodeThatHeardThem`; expected to fail: `TestRevertOfARelayWithoutSourcesBeyondTheAllowance`.
+**Test.** `TestTallyWitnessesARevertBeyondTheAllowance`, `TestSequenceRequestsDoNotDependOnEvents`, `TestSequenceRequestsGoOnAfterTheRoundIsGivenUp`, `TestTallyRefusesASequenceNumberBelowAnEarlierOne`, `TestSequenceNumbersOutliveTheNodeThatHeardThem`.

@@ -1,10 +1,12 @@
 # A relay's crash before its enrollment hid a daemon's crash
 
-**Verdict: open**, by a model that checked the argument for a limit. The proof takes today's messages as given. The earlier run knows of the undeclared daemon and reaches the tally, so one message would separate it from a run that saw only a batch's `hello`.
+**Fixed.** A run that gives up a round before the keepers hold any enrollment stores that fact in `chains`, or [beside its socket](read-only-disk-forgets-late-source.md) if that fails. Without sources it also sends a conflict notice, which needs no keeper. Any one of the three keeps the next run from counting the round: `TestAnyRecordOfAnUndeclaredDaemonOutlivesACrashWithoutTheKeepers`. With none, the [undeclared daemon](undeclared-daemon-is-missed.md) has left no trace.
 
-**Rule that would fix it** (not built). A run that gives up a round for an unknown producer, while the keepers hold none of its enrollments, sends the tally a conflict notice. What then remains is an [undeclared daemon](undeclared-daemon-is-missed.md) that leaves no trace.
+**Cost.** The result names such a relay as `conflict` instead of `no_report`, in a round for which it had not enrolled.
 
-**Narrowed** by [event protocol 2](../event-streams.md). A crashed relay counts declared sources only in later rounds, and a batch has no outcome until the keepers hold the enrollment. A relay without sources stores that an undeclared daemon has cost a round. It forgets that daemon only if both crash before the keepers or the disk have stored anything. Tests: `TestEvidenceOutlivesACrashBeforeTheKeepersHoldTheRound`; expected to fail: `TestUndeclaredDaemonAndRelayThatCrashWithAReadOnlyDisk`. The rest of this entry describes event protocol 1.
+**Failed attempt.** A notice for every relay that is now in batch mode also gave `conflict` after a clean restart with a changed declaration. The rule asks instead whether the round has sources. Replacing every fencing enrollment by a notice would delete a phase, but a late descriptor would then make all relays send one.
+
+**Narrowed** by [event protocol 2](../event-streams.md). A crashed relay counts declared sources only in later rounds, and a batch has no outcome until the keepers hold the enrollment. The rest of this entry describes event protocol 1.
 
 **Found by** an independent model, testing the clients.
 
@@ -30,7 +32,7 @@ A run file that stays until the first acknowledgment was not built: it misses a 
 
 **Cost of the second fix.** A crashed or new relay that starts within `max_source_gap` of a round's start is excluded from that round, unless a daemon has run since the round's start. A relay whose disk is full loses the round in which it restarts, even if its sources return. A first start has one more write.
 
-**Still open.** A batch without a record, which is one of the Go client or the Python class, is forgotten if both crash before the write has ended, or while the disk is read-only. It has no acknowledgment.
+**Left open at the time.** A batch without a record, which is one of the Go client or the Python class, is forgotten if both crash before the write has ended, or while the disk is read-only. It has no acknowledgment.
 The next run has the same disk and the same answers as after a crash without that batch. To exclude both, every crashed relay in batch mode would have to lose the round of its next start too, which has not been built. The batch would [still be missed](undelivered-batch-is-missed.md) during a clean stop.
 
 An independent model, testing the second fix, showed two more cases at a relay in batch mode, each included with 5 of 35 events. The same argument holds, and no fix was tried:
@@ -38,4 +40,4 @@ An independent model, testing the second fix, showed two more cases at a relay i
 - The disk has been full since the relay's first start with this release, so neither file exists.
 - The source is the relay's first daemon, and the disk is read-only. The next run does not know that it needs a daemon, so it finds no gap.
 
-**Tests.** `TestRelayCrashBeforeTheEnrollmentDoesNotHideASourcesCrash`, `TestRoundThatKeepersDoNotHoldSurvivesACrashOnlyWithItsSource`, `TestDaemonAndRelayThatCrashBeforeTheEnrollmentWithAFullDisk`, `TestBatchAndRelayThatCrashBeforeTheEnrollmentWithAFullDisk`, `TestDaemonAndRelayThatCrashBeforeAnyWrite`; expected to fail: `TestBatchAndRelayThatCrashBeforeAnyWrite`, `TestBatchAndRelayThatCrashWithADiskThatWasAlwaysFull`, `TestFirstDaemonAndBatchRelayThatCrashWithAReadOnlyDisk`.
+**Tests.** `TestRelayCrashBeforeTheEnrollmentDoesNotHideASourcesCrash`, `TestRoundThatKeepersDoNotHoldSurvivesACrashOnlyWithItsSource`, `TestDaemonAndRelayThatCrashBeforeTheEnrollmentWithAFullDisk`, `TestBatchAndRelayThatCrashBeforeTheEnrollmentWithAFullDisk`, `TestDaemonAndRelayThatCrashBeforeAnyWrite`.

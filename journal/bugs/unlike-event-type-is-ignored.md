@@ -1,8 +1,10 @@
-# Open: an event type that resembles no measured type is counted nowhere
+# An event type that resembles no measured type was ignored silently
 
-**Verdict: open**, by a model that checked the argument for a limit. The bytes are equal only because `event_types` is optional, and batches cannot state it. Nor is inclusion required: the same daemon is excluded if it lists its types.
+**Fixed** by `event_types` in the relay's configuration, which covers batches too. A round that measures another type excludes the relay. An event whose type is neither measured nor declared gets a warning. The default declares the four types of the shipped measurement and each measured type, so `kalvane.exit_stream` is reported without any setting. Tests: `TestRoundThatMeasuresAnUndeclaredTypeExcludesTheRelay`, `TestOnlyTheSourceLearnsOfAnEventOfAnUndeclaredType`.
 
-**Rule that would fix it** (not built). The relay's configuration declares the event types of its sources and batches. A round that measures another type excludes the relay, and an event of an undeclared type is rejected. That is an upgrade step for every relay.
+**What remains** is a [proven limit](../../docs/threat-model.md#proven-limits): only the source learns of such an event. It cannot be told from one that the measurement leaves out on purpose, and no `user_bound` limits those. If they added to `rejected_events`, one user could move that counter beyond its noise. If one cost the round, the inclusion would publish it without noise. So no published value may depend on them, whatever is declared.
+
+**Not chosen.** A required declaration would exclude every relay with a custom measurement at the upgrade, and an operator who declares the intended name would still get a total of 0. An error in place of the warning would cost a reply per event, and would turn the exit status of a correct `send --continuous` into 1.
 
 **Narrowed** by [event protocol 2](../event-streams.md). A producer that lists its `event_types` costs the round if it lacks a measured one: `TestSourceMustListEveryMeasuredEventType`. The following holds for other producers, and for batches.
 
@@ -17,5 +19,3 @@ Found by an independent model, testing sources.
 Failing a batch without any measured type would fail the correct batch of a relay that has only unmeasured events, and its exit status would depend on their types.
 
 **Cost of a remedy.** A measurement would list the types that it ignores, and reject all others. That changes its format, and each new type of a daemon would need the collectors' approval.
-
-**Test.** `TestEventTypeThatResemblesNoMeasuredType`, expected to fail.

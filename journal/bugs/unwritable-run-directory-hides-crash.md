@@ -1,10 +1,10 @@
-# Open: the crash of a daemon that cannot write to the run directory passes for downtime
+# The crash of a daemon that cannot write to the run directory passed for downtime
 
-**Verdict: open**, by a model that checked the argument for a limit. A run that makes no connection is a [proven limit](../../docs/threat-model.md#proven-limits) (`TestUnrecordedRunCountsAsDowntime`). The proof omits a run beside a paused relay that then stops. Its heartbeats are in the socket's listen backlog, which `Listener.Close` discards unread. The test shows that cause, and not the total.
+**Fixed.** Beside a paused relay that then stopped, such a run's heartbeats stayed in the socket's listen backlog, which was discarded. A stopping relay now removes its socket, accepts the backlog, shuts down the reading side of each connection, and reads all to their ends before its checkpoint, for at most 1 s. A later write fails, so the sender keeps those bytes. Test: `TestDrainWaitsUntilQueuedConnectionsAreRead`.
 
-**Rule that would fix it** (not built). A stopping relay removes its socket's path, accepts and reads every queued connection, and only then writes its checkpoint.
+A run that makes no connection is a [proven limit](../../docs/threat-model.md#proven-limits) (`TestUnrecordedRunCountsAsDowntime`).
 
-**Narrowed** by [event protocol 2](../event-streams.md). A run without a run file costs the round as soon as one heartbeat arrives. If none does, it passes for downtime, up to `max_source_gap`. Expected to fail: `TestConnectionThatIsQueuedAtCloseIsAccepted`. The rest of this entry describes event protocol 1.
+**Narrowed** by [event protocol 2](../event-streams.md). A run without a run file costs the round as soon as one heartbeat arrives. If none does, it passes for downtime, up to `max_source_gap`. The rest of this entry describes event protocol 1.
 
 **Found by** an independent model, testing the fixes to the sources.
 
@@ -14,7 +14,7 @@
 
 **Fix.** For a relay that has crashed too: [time before a run without a checkpoint is never a gap](relay-crash-forgets-run-file.md).
 
-**Still open.** The daemon's whole run lies within a clean stop of the relay. In one execution it takes events and crashes, and in the other it never starts. Both leave the same files and the same later connections, and the second is a reboot, which must keep the round. These were considered, and not built:
+**Left open at the time.** The daemon's whole run lies within a clean stop of the relay. In one execution it takes events and crashes, and in the other it never starts. Both leave the same files and the same later connections, and the second is a reboot, which must keep the round. These were considered, and not built:
 
 - A source that takes no events without a file or a welcome. Its daemon still carries the traffic, and `Open` must succeed without a relay.
 - A source that cannot write there declares the time before its start lost. Every clean restart of such a daemon would cost a round.
@@ -27,4 +27,4 @@ A second daemon whose time another one covers leaves no gap, and is [missed afte
 
 **Cost.** That of the linked fix.
 
-**Test.** `TestDaemonWithoutARunFileCrashesWithItsPausedRelay`; expected to fail: `TestDaemonWithoutARunFileCrashesWhileItsRelayIsStopped`, `TestDaemonWithoutARunFileCrashesBeforeItsPausedRelayStops`.
+**Test.** `TestDaemonWithoutARunFileCrashesWithItsPausedRelay`.

@@ -1,21 +1,26 @@
 package send_test
 
-import (
-	"errors"
-	"testing"
-
-	"github.com/kalvane/kalcount/tests/knownissue"
-)
+import "testing"
 
 func TestCrashOfABackgroundWriterIsNoCleanExit(t *testing.T) {
 	t.Parallel()
-	const crashing = "(sleep 0.3; " + echoFirstEvent + "exec sh -c 'kill -KILL $$') &"
-	relay := startRelay(t)
-	startSend(t, relay, "--continuous", "--", "sh", "-c", crashing).expectExit(0)
-	expectEvents(t, relay, firstEvent)
-	var violation error
-	if record := relay.GetRecord(); record.HasEnded() {
-		violation = errors.New("send wrote a last heartbeat, although the writer of the events was killed")
+	const writer = "(sleep 0.3; " + echoFirstEvent + "exec sh -c 'kill -KILL $$') &"
+	for name, script := range map[string]string{"after the command's exit": writer, "before it": "(" + writer + "); sleep 1"} {
+		t.Run(name, func(t *testing.T) {
+			relay := startRelay(t)
+			startSend(t, relay, "--", "sh", "-c", script).expectExit(1, "has not waited for")
+			expectEvents(t, relay)
+			startSend(t, relay, "--continuous", "--", "sh", "-c", script).expectExit(137, "has not waited for")
+			if relay.GetRecord().HasEnded() {
+				t.Error("send wrote a last heartbeat, although the writer of the events was killed")
+			}
+		})
 	}
-	knownissue.ExpectFailure(t, "background-writer-crash-is-unseen", violation)
+}
+
+func TestRunningBackgroundProcessWithoutTheOutputDoesNotFailABatch(t *testing.T) {
+	t.Parallel()
+	relay := startRelay(t)
+	startSend(t, relay, "--", "sh", "-c", "sleep 3 >/dev/null & "+echoFirstEvent).expectExit(0)
+	expectEvents(t, relay, firstEvent)
 }

@@ -58,7 +58,8 @@ type frameReader struct {
 
 // consumeLine reports whether line, which includes its newline, is a heartbeat.
 func (f *frameReader) consumeLine(record *Record, line []byte) bool {
-	if !stream.IsControl(line) {
+	h, isParsed, isValid := stream.ParseHeartbeat(line, f.checksum)
+	if !isParsed {
 		f.checksum = stream.UpdateChecksum(f.checksum, line)
 		f.lineCount++
 		if len(bytes.TrimSpace(line)) > 0 {
@@ -66,7 +67,6 @@ func (f *frameReader) consumeLine(record *Record, line []byte) bool {
 		}
 		return false
 	}
-	h, isParsed, isValid := stream.ParseHeartbeat(line, f.checksum)
 	isRepeat := slices.ContainsFunc(record.Heartbeats, func(other stream.Heartbeat) bool { return other.GetPosition() == h.GetPosition() })
 	if isValid && !isRepeat {
 		if len(record.Heartbeats) > 0 {
@@ -75,7 +75,7 @@ func (f *frameReader) consumeLine(record *Record, line []byte) bool {
 		record.Heartbeats = append(record.Heartbeats, h)
 	}
 	*f = frameReader{opening: h}
-	return isParsed
+	return true
 }
 
 func (f *frameReader) closeFrame(record *Record, h stream.Heartbeat) {

@@ -1,0 +1,56 @@
+package relay
+
+import (
+	"slices"
+
+	"github.com/kalvane/kalcount/internal/coverage"
+	"github.com/kalvane/kalcount/internal/measurement"
+)
+
+// standardEventTypes are those of the shipped measurement, which a daemon sends whatever a round measures.
+var standardEventTypes = []string{"exit_stream", "exit_circuit", "guard_circuit", "guard_connection"}
+
+// compileClassifier makes the round's classifier warn of the types that are neither measured nor declared.
+func (r *Relay) compileClassifier(round *roundState) {
+	declared := r.declaration.EventTypes
+	if declared == nil {
+		declared = standardEventTypes
+	}
+	round.classifier = round.NewClassifier(round.Roles)
+	round.classifier.DeclareTypes(declared)
+}
+
+// requireEventTypes costs the round if it measures a type that the event_types of owner lack, since that would count as zero.
+// Nil claims every type.
+func (round *roundState) requireEventTypes(listed []string, owner string) {
+	if listed == nil {
+		return
+	}
+	if round.eventTypes == nil {
+		round.eventTypes = round.listEventTypes()
+	}
+	for _, eventType := range round.eventTypes {
+		if !slices.Contains(listed, eventType) {
+			round.Coverage.Fail(coverage.NewProblem("let its daemon send every event of that type, and list it",
+				"the event_types of %s lack %q, which the round measures", owner, eventType))
+		}
+	}
+}
+
+// listEventTypes returns the types that the relay's vector counts.
+func (round *roundState) listEventTypes() (eventTypes []string) {
+	m := &round.Measurement
+	layout := m.ComputeLayout(round.Roles)
+	// The last statistic is rejected_events.
+	for index, statistic := range m.Statistics[:len(m.Statistics)-1] {
+		if layout.FirstCounters[index] != measurement.Absent {
+			eventTypes = append(eventTypes, statistic.Event)
+		}
+	}
+	for index, distinct := range m.Distincts {
+		if layout.FirstWords[index] != measurement.Absent {
+			eventTypes = append(eventTypes, distinct.Event)
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(eventTypes)))
+}
