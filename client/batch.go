@@ -82,7 +82,7 @@ func (b *batch) endInput() {
 }
 
 func (b *batch) beginAttempt() stream.Hello {
-	hello := stream.Hello{Batch: true}
+	hello := stream.Hello{Batch: true, BatchReceipt: true}
 	b.runLocked(func() {
 		b.buffer.Rewind()
 		b.offeredID = ""
@@ -108,10 +108,11 @@ func (b *batch) endAttempt(cause error) {
 	})
 }
 
-// requireAllEvents fails a batch of which a part has been streamed to an earlier connection.
+// requireAllEvents fails a batch of which a part has been streamed to an earlier connection, or received by an earlier run of the relay.
 func (b *batch) requireAllEvents() {
 	if b.buffer.GetStart() > 0 {
-		b.finish(fmt.Errorf("a batch of over %d bytes cannot be resent, and was %w: %s", b.options.BufferBytes, ErrDiscarded, b.status.Reason))
+		b.finish(fmt.Errorf("a batch that has over %d bytes, or that the relay has lost in a crash, cannot be resent, and was %w: %s",
+			b.options.BufferBytes, ErrDiscarded, b.status.Reason))
 	}
 }
 
@@ -152,6 +153,8 @@ func (b *batch) handleReply(reply stream.Message) {
 			b.offeredID = reply.BatchID
 			b.recordCounting(reply.BatchID != "", reply.Reason)
 		})
+	case stream.Received:
+		b.runLocked(func() { b.buffer.DropReceived(int64(reply)) })
 	case stream.Outcome:
 		b.runLocked(func() { b.applyOutcome(reply) })
 	default:

@@ -12,6 +12,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"sync"
 
 	"github.com/kalvane/kalcount/internal/stream/sender"
@@ -108,14 +110,16 @@ type Client struct {
 	warnedCauses      map[string]bool
 }
 
-// Open starts a run of a source of the relay that listens on socketPath. It waits for the outcome of one connection
-// attempt, at most options.ConnectTimeout. It fails only for invalid options. If the relay is absent, the client logs
+// Open starts a run of a source of the relay that listens on socketPath. It waits for the run file's fsync and
+// the outcome of one connection attempt, together at most options.ConnectTimeout.
+//
+// It fails only for invalid options. If the relay is absent, the client logs
 // that, buffers and reconnects. If it cannot write the source's run file, it logs that too, and rounds exclude the relay
 // until it can.
 //
 // The run covers the time from Open to Close, so a daemon passes every event of that time to Send.
 func Open(socketPath string, options Options) (*Client, error) {
-	c := &Client{socketPath: socketPath, options: options, warnedCauses: map[string]bool{}}
+	c := &Client{socketPath: resolvePath(socketPath), options: options, warnedCauses: map[string]bool{}}
 	c.options.applyDefaults(&c.log)
 	if err := c.options.validate(); err != nil {
 		return nil, err
@@ -128,11 +132,21 @@ func Open(socketPath string, options Options) (*Client, error) {
 		c.delivery = startBatch(c)
 		return c, nil
 	}
-	c.delivery = startProducer(c)
 	ctx, cancel := context.WithTimeout(c.background, c.options.ConnectTimeout)
 	defer cancel()
-	c.buffer.WaitUntil(ctx, func() bool { return c.hasAttempted || options.LogPath != "" })
+	c.delivery = startProducer(c)
+	// A backlog would age during the wait.
+	c.buffer.WaitUntil(ctx, func() bool { return c.hasAttempted || options.LogPath != "" || options.HasBacklog != nil })
 	return c, nil
+}
+
+// resolvePath makes a relative path independent of a later chdir. Unlike filepath.Abs it keeps "..", which may follow a link.
+func resolvePath(path string) string {
+	directory, err := os.Getwd()
+	if path == "" || filepath.IsAbs(path) || err != nil {
+		return path
+	}
+	return directory + "/" + path
 }
 
 // GetStatus returns the connection's state and the event counts.

@@ -1,10 +1,12 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"io"
 	"os"
 	"sync/atomic"
+	"time"
 )
 
 const logMode = 0o640
@@ -13,8 +15,10 @@ var errForeignChange = errors.New("another program has truncated the log or writ
 
 // logWriter appends a producer's stream to Options.LogPath. Its fields other than mustReopen belong to one goroutine.
 type logWriter struct {
-	producer     *producer
-	file         *os.File
+	producer *producer
+	file     *os.File
+	// isRegular is false for a pipe, which has no size.
+	isRegular    bool
 	expectedSize int64
 	mustReopen   atomic.Bool
 }
@@ -65,6 +69,13 @@ func (w *logWriter) appendToFile(data []byte) error {
 			w.mustReopen.Store(true)
 		}
 	}
+	if !w.isRegular {
+		file := w.file
+		// A pipe without a reader must not block Close or Abort.
+		defer context.AfterFunc(w.producer.background, func() { _ = file.SetWriteDeadline(time.Now()) })()
+		_, err := file.Write(data)
+		return err
+	}
 	size, sizeErr := w.file.Seek(0, io.SeekEnd)
 	if sizeErr == nil && size != w.expectedSize {
 		sizeErr = errForeignChange
@@ -78,7 +89,14 @@ func (w *logWriter) appendToFile(data []byte) error {
 }
 
 func (w *logWriter) openFile() error {
-	file, err := os.OpenFile(w.producer.options.LogPath, os.O_WRONLY|os.O_APPEND|os.O_CREATE, logMode)
+	path, access := w.producer.options.LogPath, os.O_WRONLY
+	info, err := os.Stat(path)
+	isRegular := err != nil || info.Mode().IsRegular()
+	if !isRegular {
+		// A FIFO then opens without a reader, and keeps its bytes for the next one.
+		access = os.O_RDWR
+	}
+	file, err := os.OpenFile(path, access|os.O_APPEND|os.O_CREATE, logMode)
 	if err != nil {
 		return err
 	}
@@ -86,6 +104,9 @@ func (w *logWriter) openFile() error {
 		w.file.Close()
 	}
 	w.file = file
-	w.expectedSize, err = file.Seek(0, io.SeekEnd)
+	w.isRegular = isRegular
+	if isRegular {
+		w.expectedSize, err = file.Seek(0, io.SeekEnd)
+	}
 	return err
 }

@@ -32,7 +32,7 @@ type Options struct {
 	// EventTypes lists the types of which the daemon misses no event. A round that measures another type then excludes
 	// the relay, instead of counting zero. Default: every type.
 	EventTypes []string
-	// LogPath, if set, makes the client append its stream to this file, for `kalcount send --follow`. It never connects
+	// LogPath, if set, makes the client append its stream to this file or pipe, for `kalcount send --follow`. It never connects
 	// to the relay. Call Client.ReopenLog after each rotation.
 	LogPath string
 
@@ -40,6 +40,7 @@ type Options struct {
 	// Client.WriteHeartbeat each second, in place of the client's timer.
 	Undated bool
 	// HasBacklog is for an adapter whose program queues events before Open. It reports whether one may be over 0.5 s old.
+	// With it, Open does not wait for the relay.
 	HasBacklog func() bool
 	// AfterLoss declares that traffic may have been missed since the source's previous run. It costs the current round.
 	AfterLoss bool
@@ -110,6 +111,7 @@ func (o *Options) applyDefaults(log *sender.Log) {
 	o.BufferBytes = cmp.Or(o.BufferBytes, DefaultBufferBytes)
 	o.ConnectTimeout = cmp.Or(o.ConnectTimeout, DefaultConnectTimeout)
 	o.StopTimeout = cmp.Or(o.StopTimeout, DefaultStopTimeout)
+	o.LogPath = resolvePath(o.LogPath)
 	o.EventTypes = slices.Clone(o.EventTypes)
 	if o.OnRejected == nil {
 		o.OnRejected = func(rejection Rejection) { log.LogRejection(rejection.Cause) }

@@ -31,7 +31,7 @@ type producer struct {
 
 func startProducer(c *Client) *producer {
 	p := &producer{Client: c, recorder: runfile.NewRecorder(c.socketPath, c.options.Source)}
-	p.startRun(c.options.AfterLoss)
+	p.startRun(c.options.AfterLoss, c.options.ConnectTimeout)
 	c.goroutines.Go(p.runTimer)
 	if c.options.LogPath != "" {
 		p.startLogWriter()
@@ -74,8 +74,8 @@ func (p *producer) handleTimer() time.Duration {
 }
 
 // startRun writes heartbeat 0. It cannot fail, because the daemon carries traffic regardless.
-func (p *producer) startRun(isAfterLoss bool) {
-	run, runErr := p.recorder.StartRun()
+func (p *producer) startRun(isAfterLoss bool, syncTimeout time.Duration) {
+	run, runErr := p.recorder.StartRun(syncTimeout)
 	bootID, bootErr := bootclock.ReadBootID()
 	if err := cmp.Or(runErr, bootErr); err != nil {
 		run.Source = ""
@@ -110,7 +110,8 @@ func (p *producer) writeHeartbeat(now time.Time, isLast bool) {
 			p.log.LogOnce("kalcount: the current round will not count", "another daemon uses this source's run file, or it was removed")
 		}
 		p.discardEvents(&p.frames[len(p.frames)-1])
-		p.startRun(true)
+		// The chain is broken already, so Send need not wait for the disk.
+		p.startRun(true, 0)
 		if !isLast {
 			return
 		}

@@ -21,7 +21,6 @@ func (s *eventSender) openSource(pipe *daemonPipe) (err error) {
 	options.Undated = true
 	options.HasBacklog = pipe.hasOldBacklog
 	options.Now = pipe.getTime
-	options.ConnectTimeout = time.Nanosecond
 	pipe.source, err = client.Open(s.socketPath, options)
 	return err
 }

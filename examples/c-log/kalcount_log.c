@@ -1,6 +1,7 @@
 #define _GNU_SOURCE
 #include "kalcount_log.h"
 
+#include <errno.h>
 #include <fcntl.h>
 #include <inttypes.h>
 #include <stdio.h>
@@ -127,7 +128,8 @@ static bool write_heartbeat(struct kalcount_log *log, bool is_last) {
         return false;
     }
     off_t size = lseek(log->log_descriptor, 0, SEEK_END);
-    log->sequence += log->is_frame_lost || size != log->expected_size ? 2 : 1;
+    bool is_pipe = size < 0 && errno == ESPIPE;
+    log->sequence += log->is_frame_lost || (size != log->expected_size && !is_pipe) ? 2 : 1;
     log->expected_size = size;
     if (log->log_descriptor < 0) {
         kalcount_reopen_log(log);

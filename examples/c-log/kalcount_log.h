@@ -30,8 +30,9 @@ struct kalcount_log {
     char buffer[65536];
 };
 
-/* Starts a run. run_path is SOCKET.sources/NAME, and both paths must outlive the run. It returns false if the relay
- * cannot count the run; the daemon should log that and go on, because each heartbeat tries again. */
+/* Starts a run. run_path is SOCKET.sources/NAME, and log_path a file or a pipe. Both strings must outlive the run, and
+ * be absolute if the daemon calls chdir. It returns false if the relay cannot count the run; the daemon should log that
+ * and go on, because each heartbeat tries again. */
 bool kalcount_open_log(struct kalcount_log *log, const char *run_path, const char *log_path);
 
 /* Writes one JSON object, which has no newline. */

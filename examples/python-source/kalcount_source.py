@@ -18,11 +18,12 @@ import os
 import re
 import secrets
 import socket
+import stat
 import threading
 import time
 import weakref
 import zlib
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -30,6 +31,7 @@ RECONNECT_SECONDS = 0.25
 RETENTION_SECONDS = 900
 BUFFER_BYTES = 192 << 20
 MAX_LOGGED_COUNT = 32
+MAX_ADDRESS_BYTES = 107
 BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
 
 logger = logging.getLogger("kalcount_source")
@@ -55,6 +57,16 @@ def encode_event(event: Mapping[str, object]) -> bytes:
     except (TypeError, ValueError):
         # JSON has no NaN or infinity, so they become null.
         return encoder.encode(json.loads(json.dumps(dict(event)), parse_constant=lambda _: None)).encode()
+
+
+def connect_socket(connection: socket.socket, path: str) -> None:
+    """Reaches a path that is too long for a socket address through a descriptor of its directory."""
+    with contextlib.ExitStack() as stack:
+        if len(os.fsencode(path)) > MAX_ADDRESS_BYTES:
+            directory = os.open(os.path.dirname(path), os.O_PATH)
+            stack.callback(os.close, directory)
+            path = f"/proc/self/fd/{directory}/{os.path.basename(path)}"
+        connection.connect(path)
 
 
 class RunFile:
@@ -111,7 +123,7 @@ class RunFile:
 
 
 class LogOutput:
-    """Appends a stream to a log."""
+    """Appends a stream to a log, or writes it to a pipe."""
 
     def __init__(self, path: str) -> None:
         self.must_reopen = True
@@ -122,7 +134,10 @@ class LogOutput:
 
     def is_intact(self) -> bool:
         """Returns False once after a failed write, a truncation, or a write by another program."""
-        size = 0 if self._descriptor is None else os.fstat(self._descriptor).st_size
+        status = None if self._descriptor is None else os.fstat(self._descriptor)
+        if status and not stat.S_ISREG(status.st_mode):
+            return True
+        size = status.st_size if status else 0
         is_intact = size == self._expected_size
         self._expected_size = size
         return is_intact
@@ -223,7 +238,7 @@ class SocketOutput:
         while not self._is_stopped:
             try:
                 with socket.socket(socket.AF_UNIX) as self._connection:
-                    self._connection.connect(self._socket_path)
+                    connect_socket(self._connection, self._socket_path)
                     self._serve_connection(self._connection)
             except (OSError, ValueError) as error:
                 if self._is_stopped:
@@ -301,8 +316,8 @@ class SocketOutput:
 class Source:
     """One run of a daemon, which must pass on every event from here to close. Any thread may call the methods.
 
-    Create it after a daemonizing fork. A child's first event starts a new run, which costs the current round.
-    A signal handler may interrupt a method that holds the lock, so it must not call close: let it raise SystemExit.
+    It belongs to one process. A daemon that forks into the background creates it afterwards, or forks within
+    hand_over. In any other child, an event raises RuntimeError and costs the current round.
     """
 
     def __init__(
@@ -312,22 +327,23 @@ class Source:
         event_types: Sequence[str] | None = None,
         log_path: str | None = None,
     ) -> None:
-        self._socket_path = socket_path
+        self._socket_path = str(Path(socket_path).absolute())
         self._log_path = log_path and os.path.abspath(log_path)
         self._event_types = event_types
         self._run_file = RunFile(socket_path, source)
         self._closed = threading.Event()
         # The lock guards the following attributes.
-        self._lock = threading.Lock()
+        self._lock = threading.RLock()
         self._output: LogOutput | SocketOutput | None = None
         self._heartbeat: dict[str, Any] = {}
         self._lines: list[bytes] = []
         self._is_frame_lost = False
         self._has_loss = False
+        self._revoked_second: int | None = None
         # The Unix second of the open frame. It is None if there is none, as after close or in a forked child.
         self._second: int | None = None
         with self._lock:
-            self._start_process(is_after_loss=False)
+            self._start_process()
         open_sources.add(self)
 
     def __enter__(self) -> "Source":
@@ -366,7 +382,13 @@ class Source:
             self._output.must_reopen = True
 
     def close(self, timeout_seconds: float = 60) -> bool:
-        """Ends the run. Returns True if no event was lost, and the log has the last frame or the relay counts it."""
+        """Ends the run. Returns True if no event was lost, and the log has the last frame or the relay counts it.
+
+        In a signal handler that has interrupted another method, it returns False, and the run ends after that method.
+        """
+        if getattr(self._lock, "_is_owned")():
+            threading.Thread(target=self.close, args=(timeout_seconds,), daemon=False).start()
+            return False
         with self._lock:
             if self._output and not self._write_heartbeat(is_last=True):
                 self._write_heartbeat(is_last=True)
@@ -380,6 +402,15 @@ class Source:
         if output:
             output.finish_stream(self._heartbeat, 0)
 
+    @contextlib.contextmanager
+    def hand_over(self, timeout_seconds: float = 60) -> Iterator[None]:
+        """Encloses a daemonizing fork, without events. The one process that reaches the block's end continues."""
+        self.close(timeout_seconds)
+        yield
+        with self._lock:
+            self._closed = threading.Event()
+            self._start_process()
+
     def _append_line(self, line: bytes) -> int:
         with self._lock:
             if int(time.time()) != self._second:
@@ -387,20 +418,17 @@ class Source:
             self._lines.append(b" " + line if line[:1] == b"[" else line)
             return self._second or 0
 
-    def _start_process(self, is_after_loss: bool) -> None:
+    def _start_process(self) -> None:
         self._output = LogOutput(self._log_path) if self._log_path else SocketOutput(self._socket_path)
-        self._start_run(is_after_loss)
-        threading.Thread(target=self._run_timer, daemon=True).start()
+        self._start_run(is_after_loss=False)
+        threading.Thread(target=self._run_timer, args=(self._closed,), daemon=True).start()
 
     def _leave_parent_run(self) -> None:
         """Runs in a forked child, whose frames would otherwise pass for repeats of its parent's."""
-        self._lock = threading.Lock()
-        is_closed = self._closed.is_set()
+        self._lock = threading.RLock()
         self._closed = threading.Event()
         if output := self._stop_run():
             output.close_descriptor()
-        if not is_closed:
-            self._closed.clear()
 
     def _stop_run(self) -> LogOutput | SocketOutput | None:
         output = self._output
@@ -411,23 +439,22 @@ class Source:
         self._run_file.close()
         return output
 
-    def _run_timer(self) -> None:
-        while not self._closed.wait(1 - time.time() % 1):
+    def _run_timer(self, closed: threading.Event) -> None:
+        while not closed.wait(1 - time.time() % 1):
             with self._lock:
-                if not self._closed.is_set():
+                if not closed.is_set():
                     self._write_due_heartbeat()
 
     def _write_due_heartbeat(self) -> None:
+        second = int(time.time())
         if self._closed.is_set():
-            # The last heartbeat has claimed that no event follows. An unknown run in the run file revokes that.
-            if not self._has_loss:
-                self._has_loss = True
+            # No run counts this event. An unknown run in the run file breaks the source's chain.
+            if second != self._revoked_second:
+                self._revoked_second = second
                 with contextlib.suppress(OSError, ValueError), contextlib.closing(self._run_file):
                     self._run_file.record_run(secrets.token_hex(8))
-            raise RuntimeError("the source is closed")
-        if self._output is None:
-            self._start_process(is_after_loss=True)
-        elif int(time.time()) != self._second:
+            raise RuntimeError("the source is closed, or belongs to the parent process: fork within hand_over")
+        if second != self._second:
             self._write_heartbeat(is_last=False)
 
     def _start_run(self, is_after_loss: bool) -> None:

@@ -4,7 +4,6 @@ package source_test
 import (
 	"bytes"
 	"context"
-	"errors"
 	"io"
 	"os"
 	"os/exec"
@@ -16,7 +15,6 @@ import (
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/stream"
 	"github.com/kalvane/kalcount/internal/stream/streamtest"
-	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
 const firstEvent, secondEvent = `{"n":1}`, `{"n":2}`
@@ -186,7 +184,7 @@ func TestEachLossBreaksTheChain(t *testing.T) {
 		"copytruncate":      "__import__('shutil').copy(log_path, log_path + '.1')\nos.truncate(log_path, 0)",
 		"unwritable log":    "source.close()\nassert not Source(socket_path, log_path=log_path + '/log').close()",
 		"second daemon":     "Source(socket_path, log_path=log_path + '.other').close()",
-		"event of a child":  "if os.fork() == 0:\n    source.send_event({'n': 1})\n    os._exit(0)\nos.wait()",
+		"event of a child":  "if os.fork() == 0:\n    with contextlib.suppress(RuntimeError): source.send_event({'n': 1})\n    os._exit(0)\nos.wait()",
 		"event after close": "source.close()\nwith contextlib.suppress(RuntimeError): sys.exit(str(source.send_event({'n': 1})))",
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -200,13 +198,61 @@ func TestEachLossBreaksTheChain(t *testing.T) {
 
 func TestHeartbeatsContinueAfterADaemonizingFork(t *testing.T) {
 	t.Parallel()
-	const fork, idle = "if os.fork(): os._exit(0)\n", "now += 1\ntime.sleep(3)"
-	if record := runLogScript(t, fork+"source.send_event({'n': 1})\n"+idle); !slices.Equal(record.Events, []string{firstEvent}) {
-		t.Errorf("the record is %+v, expected a heartbeat of the child's timer after its event", record)
+	record := runLogScript(t, `
+source.send_event({"n": 1})
+with source.hand_over():
+    if os.fork(): sys.exit()
+    if os.fork(): os._exit(0)
+size = os.path.getsize(log_path)
+now += 1
+while os.path.getsize(log_path) == size: time.sleep(0.05)
+source.send_event({"n": 2})
+assert source.close()`)
+	record.ExpectComplete(t, firstEvent, secondEvent)
+}
+
+// The signal arrives while send_event reads the clock, and so holds the lock.
+func TestCloseInASignalHandlerEndsTheRunCleanly(t *testing.T) {
+	t.Parallel()
+	for ending, expected := range map[string][]string{"None": {firstEvent, secondEvent}, "sys.exit()": {firstEvent}} {
+		runLogScript(t, `
+import signal
+signal.signal(signal.SIGTERM, lambda *_: (source.close(), `+ending+`))
+def interrupt():
+    time.time = lambda: now
+    signal.raise_signal(signal.SIGTERM)
+    return now
+source.send_event({"n": 1})
+time.time = lambda: interrupt() if threading.current_thread() is threading.main_thread() else now
+source.send_event({"n": 2})`).ExpectComplete(t, expected...)
 	}
-	var violation error
-	if len(runLogScript(t, fork+idle).Heartbeats) == 1 {
-		violation = errors.New("a child without events writes no heartbeat")
-	}
-	knownissue.ExpectFailure(t, "event-log-fork-stops-heartbeats", violation)
+}
+
+func TestRelativeSocketPathOutlivesAChangeOfDirectory(t *testing.T) {
+	t.Parallel()
+	relay := streamtest.StartRelay(t, streamtest.Behavior{})
+	runScript(t, relay, `
+directory = os.path.dirname(socket_path) + "/" + "d" * 120
+os.mkdir(directory)
+os.chdir(directory)
+os.symlink(socket_path + ".sources", "link.sock.sources")
+source = Source("link.sock")
+os.chdir("/")
+os.symlink(socket_path, directory + "/link.sock")
+source.send_event({"n": 1})
+assert source.close(20)`)
+	relay.GetRecord().ExpectComplete(t, firstEvent)
+}
+
+func TestLogPathCanBeAPipe(t *testing.T) {
+	t.Parallel()
+	runLogScript(t, `
+source.close()
+reader, writer = os.pipe()
+source = Source(socket_path, log_path=f"/dev/fd/{writer}")
+source.send_event({"n": 1})
+now += 1
+source.send_event({"n": 2})
+assert source.close()
+with open(log_path, "ab") as log: log.write(os.read(reader, 65536))`).ExpectComplete(t, firstEvent, secondEvent)
 }

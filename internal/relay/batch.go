@@ -152,6 +152,11 @@ func (s *Session) commitBatch(now time.Time) {
 	} else {
 		s.decideBatch(batchCommitted, "")
 	}
+	// Collectors that withhold the outcome must not make the sender keep its raw events.
+	if round := s.batch.round; s.needsBatchReceipt && round.Batches[s.batch.id] == batchCommitted && s.relay.withholdsReplies(round) {
+		s.receiptSize = s.unreceivedSize
+	}
+	s.unreceivedSize = 0
 }
 
 // decideBatch applies decision, unless the round has one for the batch's ID.

@@ -284,3 +284,18 @@ func TestStallsOfARelayWithoutSourcesCountAgainstTheAllowance(t *testing.T) {
 		}, []int64{noReport, 0}},
 	})
 }
+
+func TestBatchGetsAReceiptWhileTheCollectorsWithholdItsOutcome(t *testing.T) {
+	f := newDescribedFixture(t, batchOnly)
+	f.tally.areKeepersDown = true
+	f.advanceTo(1)
+	session := f.connectSource(formatLine(stream.Hello{Version: stream.Version, Batch: true, BatchReceipt: true}) + streamEvent)
+	if output := readOutput(session); strings.Contains(output, "received") {
+		t.Errorf("the replies are %s, expected no receipt before the commit", output)
+	}
+	sendChunks(session, commitLine, 1)
+	requireOutput(t, session, formatLine(stream.Received(len(streamEvent))), false)
+	f.tally.areKeepersDown = false
+	f.requireCounts(1)
+	requireOutput(t, session, "committed", true)
+}

@@ -38,18 +38,6 @@ func TestTwoImagesOfARelaysMemory(t *testing.T) {
 	knownissue.ExpectFailure(t, "memory-images-reveal-counts", violation)
 }
 
-func TestCollectorsThatWithholdAnEnrollmentsConfirmation(t *testing.T) {
-	f := newDescribedFixture(t, batchOnly)
-	f.tally.areKeepersDown = true
-	f.advanceTo(1)
-	j := f.sendBatch(1)
-	var violation error
-	if f.advanceTo(30); !j.hasEnded {
-		violation = errors.New("a job holds the raw events of its batch for 29 s, because it has no outcome")
-	}
-	knownissue.ExpectFailure(t, "source-keeps-unacknowledged-events", violation)
-}
-
 func TestFirstEnrollmentOfABatchRelay(t *testing.T) {
 	f := newDescribedFixture(t, batchOnly)
 	f.advanceTo(20)

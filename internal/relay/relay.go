@@ -85,6 +85,8 @@ func New(env *node.Environment, options Options) *Relay {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.restore()
+	// A slow start is no stall.
+	r.clock.continuedAt = env.GetUptime()
 	return r
 }
 

@@ -41,6 +41,7 @@ type Session struct {
 	receiptSize int64
 	// isSkipping is set while the rest of an over-long line is arriving.
 	isSkipping, hasReadLine bool
+	needsBatchReceipt       bool
 
 	// That goroutine changes these fields only with the relay's mutex.
 	position coverage.Connection
@@ -135,8 +136,8 @@ func (s *Session) IsWaiting() bool { return s.computeWait != nil }
 func (s *Session) addFrameBytes(data []byte) {
 	if s.batch == nil {
 		s.checksum = stream.UpdateChecksum(s.checksum, data)
-		s.unreceivedSize += int64(len(data))
 	}
+	s.unreceivedSize += int64(len(data))
 }
 
 // consumeControl reports whether it has consumed line. Otherwise the session waits before it.
@@ -184,6 +185,7 @@ func (s *Session) handleHello(hello stream.Hello, now time.Time) {
 	case hello.Batch && s.isOverLimit:
 		s.refuse(true, sessionLimitFormat, maxSessionCount)
 	case hello.Batch:
+		s.needsBatchReceipt = hello.BatchReceipt
 		s.beginBatch(hello.BatchID, now)
 	default:
 		reason := r.explainUncountedDate(now.UnixMilli())

@@ -21,6 +21,8 @@ type Hello struct {
 	StopTimeoutMilliseconds int64 `json:"stop_timeout_ms,omitempty"`
 	// Batch announces undated events and a Commit, in place of a stream.
 	Batch bool `json:"batch,omitempty"`
+	// BatchReceipt asks for a Received line once the relay has added the batch, if its Outcome must wait for the collectors.
+	BatchReceipt bool `json:"batch_receipt,omitempty"`
 	// BatchID repeats the batch to which an earlier Welcome assigned it.
 	BatchID string `json:"batch_id,omitempty"`
 }

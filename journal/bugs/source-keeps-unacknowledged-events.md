@@ -1,8 +1,10 @@
-# Collectors could make a source keep raw events (open without receipts)
+# Collectors could make a source keep raw events
 
-**Verdict: open**, by a model that checked the argument for a limit. No proof was offered. It now affects only batches, whose sender keeps its events to repeat them after the outcome `absent`.
+**Fixed.** A stream gets `received` at once. A batch that asks for it gets that line at its commit if the outcome must wait, and the sender erases the events. Tests: `TestBatchGetsAReceiptWhileTheCollectorsWithholdItsOutcome`, `TestSendErasesABatchWhoseOutcomeIsWithheld`.
 
-**Rule that would fix it** (not built). The relay answers a commit with `received` once the batch is in its masked vector. The sender then erases the events, and exits with 1 if the outcome is `absent`.
+If the relay crashes in that wait, `send` reads a file again. For a pipe it exits with 3, where it used to resend. A crash just after the wait costs the whole round in any case. The line is optional because a simple sender reads exactly one line after its commit.
+
+The rest of this entry describes event protocol 1.
 
 Found by an independent model, reviewing the cryptography.
 
@@ -19,4 +21,4 @@ Its next hello names them in `received`, so a run that lacks them gives up their
 
 **Cost.** A relay that crashes over 10 s into a round whose enrollment the keepers do not hold now loses it, as it does if they hold it. Its next run used to count the source's copy.
 
-**Tests.** `TestSourceMayDropTheEventsOfAWithheldAcknowledgment`, `TestReceivedEventsAreFreedAndStillAwaitTheirAcknowledgment`. `TestCollectorsThatWithholdAnEnrollmentsConfirmation` is expected to fail.
+**Tests.** `TestSourceMayDropTheEventsOfAWithheldAcknowledgment`, `TestReceivedEventsAreFreedAndStillAwaitTheirAcknowledgment`.

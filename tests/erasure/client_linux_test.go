@@ -92,35 +92,3 @@ func TestClientErasesReleasedBuffers(t *testing.T) {
 		t.Errorf("found %d addresses after the acknowledgment, expected at most %d", count, maxSourceResidueCount)
 	}
 }
-
-func TestSendErasesAcknowledgedLines(t *testing.T) {
-	t.Parallel()
-	requirePtraceCapability(t)
-	network := harness.NewNetwork(t, harness.Options{
-		RelayCount: 4, KeeperCount: 2, RoundDuration: 10 * time.Second, ReportGrace: 5 * time.Second, PublishTimeout: time.Minute, HasDaemons: true,
-	})
-	assert.RequireNoError(t, network.StartAll())
-	relay := network.Relays[0]
-	assert.RequireNoError(t, relay.WaitUntilListening(waitTimeout))
-	command := exec.CommandContext(t.Context(), harness.GetBinaries(t).Kalcount, "send", "--continuous", "--socket", relay.GetEventSocket())
-	input, err := command.StdinPipe()
-	assert.RequireNoError(t, err)
-	assert.RequireNoError(t, command.Start())
-	t.Cleanup(func() { _ = command.Wait() })
-	writeAddresses := func() {
-		for index := range sourceAddressCount {
-			_, err := fmt.Fprintf(input, "{\"type\":\"guard_connection\",\"client\":%q}\n", getSourceAddress(index))
-			assert.RequireNoError(t, err)
-		}
-	}
-	addresses := listSourceAddresses()
-	countAddresses := func() int { return len(captureProcess(t, command.Process.Pid).findSecrets(addresses)) }
-
-	// The first write returns once the command reads its input.
-	writeAddresses()
-	assert.RequireNoError(t, relay.Pause())
-	writeAddresses()
-	assert.RequireNoError(t, harness.WaitUntil(waitTimeout, "positive control: the unacknowledged addresses are found", func() bool { return countAddresses() >= sourceAddressCount*9/10 }))
-	assert.RequireNoError(t, relay.Resume())
-	assert.RequireNoError(t, harness.WaitUntil(waitTimeout, "the acknowledged addresses are erased", func() bool { return countAddresses() <= maxSourceResidueCount }))
-}

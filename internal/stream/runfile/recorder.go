@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/kalvane/kalcount/internal/stream"
 )
@@ -18,20 +19,23 @@ type Recorder struct {
 	// file is nil unless runID has been written to it.
 	file  *os.File
 	runID string
+	// syncFile is (*os.File).Sync, except in tests. syncResult gets its result for the latest run.
+	syncFile   func(*os.File) error
+	syncResult chan error
 }
 
 // NewRecorder returns a Recorder for the source name of the relay that listens on socketPath. An empty name selects the
 // first source whose run file no other producer has locked, or else the first.
 func NewRecorder(socketPath, name string) *Recorder {
-	return &Recorder{socketPath: socketPath, requestedName: name}
+	return &Recorder{socketPath: socketPath, requestedName: name, syncFile: (*os.File).Sync}
 }
 
-// StartRun writes a new run ID to the run file, and syncs it. After an error, the run has only its ID. The producer
-// proceeds with that run, whose empty Source tells the relay of an unknown producer.
-func (r *Recorder) StartRun() (stream.Run, error) {
+// StartRun writes a new run ID to the run file, and waits up to syncTimeout for its fsync. After an error, the run has only
+// its ID. The producer proceeds with that run, whose empty Source tells the relay of an unknown producer.
+func (r *Recorder) StartRun(syncTimeout time.Duration) (stream.Run, error) {
 	r.Close()
 	r.runID = generateRunID()
-	previous, source, err := r.replaceRun()
+	previous, source, err := r.replaceRun(syncTimeout)
 	if err != nil {
 		r.Close()
 		return stream.Run{ID: r.runID}, fmt.Errorf("cannot record the run in the source's run file: %w", err)
@@ -39,7 +43,7 @@ func (r *Recorder) StartRun() (stream.Run, error) {
 	return stream.Run{Source: source, ID: r.runID, Previous: previous}, nil
 }
 
-func (r *Recorder) replaceRun() (previous, source string, err error) {
+func (r *Recorder) replaceRun(syncTimeout time.Duration) (previous, source string, err error) {
 	if err := r.selectFile(); err != nil {
 		return "", "", err
 	}
@@ -49,7 +53,13 @@ func (r *Recorder) replaceRun() (previous, source string, err error) {
 	if _, err := r.file.WriteAt([]byte(r.runID), 0); err != nil {
 		return "", "", err
 	}
-	return previous, source, r.file.Sync()
+	r.syncResult = make(chan error, 1)
+	go func(file *os.File, result chan<- error) { result <- r.syncFile(file) }(r.file, r.syncResult)
+	select {
+	case err = <-r.syncResult:
+	case <-time.After(syncTimeout):
+	}
+	return previous, source, err
 }
 
 // selectFile opens a locked file too if no other is free: a second daemon must break the first one's chain, or its
@@ -105,6 +115,9 @@ func (r *Recorder) lockFile() error {
 //
 // It opens no file, so it also works in a daemon that has reached its limit of descriptors.
 func (r *Recorder) IsRunCurrent() bool {
+	if len(r.syncResult) > 0 && <-r.syncResult != nil {
+		r.Close()
+	}
 	if r.file == nil {
 		return false
 	}

@@ -5,6 +5,8 @@ import (
 	"os"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/stream"
@@ -21,7 +23,7 @@ func createDirectory(t *testing.T, names ...string) (socketPath string) {
 func startRun(t *testing.T, recorder *Recorder, expectedSource string) stream.Run {
 	t.Helper()
 	t.Cleanup(recorder.Close)
-	run, err := recorder.StartRun()
+	run, err := recorder.StartRun(time.Minute)
 	if err != nil || run.Source != expectedSource || !recorder.IsRunCurrent() {
 		t.Fatalf("the run is %+v with the error %v, expected a current one of %s", run, err, expectedSource)
 	}
@@ -58,7 +60,7 @@ func TestProducerNeverCreatesItsRunFile(t *testing.T) {
 	for name, expected := range map[string]string{"": "declare the source", "exit": "no such file"} {
 		socketPath := createDirectory(t)
 		recorder := NewRecorder(socketPath, name)
-		run, err := recorder.StartRun()
+		run, err := recorder.StartRun(time.Minute)
 		assert.ExpectError(t, err, expected)
 		entries, _ := os.ReadDir(GetDirectory(socketPath))
 		if run.Source != "" || !stream.IsRunID(run.ID) || recorder.IsRunCurrent() || len(entries) > 0 {
@@ -102,4 +104,22 @@ func TestLinksToTheSocketResolveAsInTheKernel(t *testing.T) {
 	assert.RequireNoError(t, errors.Join(os.MkdirAll(root+"/relay/links", 0o700), os.Symlink("relay/links", root+"/links"),
 		os.Symlink("../events.sock", root+"/links/daemon.sock"), SyncDirectory(root+"/relay/events.sock", testKey, []string{"a"}, -1)))
 	startRun(t, NewRecorder(root+"/links/daemon.sock", ""), "a@"+testKey)
+}
+
+func TestStalledSyncDelaysOnlyUntilTheTimeoutAndItsFailureEndsTheRun(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		socketPath := t.TempDir() + "/events.sock"
+		assert.RequireNoError(t, SyncDirectory(socketPath, testKey, []string{"exit"}, -1))
+		recorder := NewRecorder(socketPath, "")
+		recorder.syncFile = func(*os.File) error {
+			time.Sleep(time.Minute)
+			return syscall.EIO
+		}
+		_, err := recorder.StartRun(time.Second)
+		wasCurrent := recorder.IsRunCurrent()
+		time.Sleep(time.Minute)
+		if isCurrent := recorder.IsRunCurrent(); err != nil || !wasCurrent || isCurrent {
+			t.Errorf("StartRun returned %v; the run is current during the fsync: %t, and after its failure: %t", err, wasCurrent, isCurrent)
+		}
+	})
 }
