@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/sketch"
@@ -43,12 +44,13 @@ func (t *Tally) chooseSketches(descriptor *protocol.Descriptor) []sketch.Paramet
 // suggestSampleRate returns the rate for the round after preceding, or that of expected_total if p has no estimate.
 // The estimate is about three rounds old, so the growth is bounded by the rate of preceding.
 func (p publishedRound) suggestSampleRate(distinct measurement.Distinct, preceding *protocol.Round) uint64 {
-	if p.round == nil || !slices.Contains(p.round.Measurement.Distincts, distinct) {
+	isEqual := func(other measurement.Distinct) bool { return codec.HashValue(other) == codec.HashValue(distinct) }
+	if p.round == nil || !slices.ContainsFunc(p.round.Measurement.Distincts, isEqual) {
 		return sketch.ChooseSampleRate(distinct.Bits, distinct.ExpectedTotal.Float())
 	}
-	index := slices.Index(p.round.Measurement.Distincts, distinct)
+	index := slices.IndexFunc(p.round.Measurement.Distincts, isEqual)
 	precedingRate := p.round.Sketches[index].SampleRate
-	if precedingIndex := slices.Index(preceding.Measurement.Distincts, distinct); precedingIndex >= 0 {
+	if precedingIndex := slices.IndexFunc(preceding.Measurement.Distincts, isEqual); precedingIndex >= 0 {
 		precedingRate = preceding.Sketches[precedingIndex].SampleRate
 	}
 	return p.round.ChooseNextSampleRate(&p.summary.Totals, index, precedingRate)
