@@ -157,8 +157,13 @@ func (r *Relay) Shutdown() error {
 		return nil
 	}
 	r.isStopped = true
-	if !r.chains.file.isCurrent {
-		r.recordStorageOutcome(r.prepareChainUpdate()())
+	for _, round := range r.rounds {
+		r.applyFailure(round)
+	}
+	for _, file := range r.listStateFiles() {
+		if file.isStale {
+			_ = r.writeFile(file) // It logs the error, and the checkpoint may still succeed.
+		}
 	}
 	err := errors.Join(r.writeCheckpoint(), r.closeSchedule())
 	r.recordStorageOutcome(err)

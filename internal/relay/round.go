@@ -26,7 +26,7 @@ type roundProgress struct {
 	Sequence uint32 `cbor:"sequence,omitempty"`
 	// IsHeld is set from the keepers' confirmation of the latest enrollment until a refusal shows another run.
 	IsHeld bool `cbor:"is_held"`
-	// Coverage is nil only in a record of a release up to v0.3.0.
+	// Coverage may be nil in a migrated record. No heartbeat can refute such a report.
 	Coverage *coverage.Round `cbor:"coverage"`
 	// HasOtherSource is set once a batch or a daemon without heartbeats has connected in the round, with or without events.
 	HasOtherSource bool     `cbor:"has_other_source"`
