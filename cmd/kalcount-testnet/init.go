@@ -122,7 +122,7 @@ func writeNetwork(options initOptions) (err error) {
 	}
 	for index := range options.relayCount {
 		files.Relays = append(files.Relays, roster.Relay{
-			Name: workload.FormatRelayName(index), Operator: workload.FormatOperatorName(index), Roles: roster.Guard | roster.Exit, Weight: 1,
+			Name: workload.FormatRelayName(index), Operator: workload.FormatOperatorName(index), Roles: roster.GuardAndExit, Weight: 1,
 		})
 	}
 	return files.Write(nodes, workload.ListIndexes(options.relayCount))

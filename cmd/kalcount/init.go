@@ -47,7 +47,7 @@ func newInitRelayCommand() *cobra.Command {
   kalcount init relay --dir relays/alice --network network.toml --operator alice --roles "guard exit" --count 20`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
-			options.Roles, err = roster.ParseRole(roles)
+			options.Roles, err = roster.ParseRoleSet(roles)
 			if err != nil {
 				return fmt.Errorf("--roles: %w", err)
 			}
@@ -68,7 +68,7 @@ func newInitRelayCommand() *cobra.Command {
 	addRequiredFlag(command, &options.Directory, "dir", "`DIR` to create")
 	addRequiredFlag(command, &options.NetworkPath, "network", "network `FILE` from the maintainers; it is copied")
 	addRequiredFlag(command, &options.Operator, "operator", "your `NAME`, the same for all your relays")
-	addRequiredFlag(command, &roles, "roles", "`ROLES`: guard, exit, \"guard exit\", or \"\" for a middle relay")
+	addRequiredFlag(command, &roles, "roles", "`ROLES`: names such as guard, bridge or \"guard exit\", or \"\" for a middle relay")
 	flags := command.Flags()
 	flags.StringVar(&options.Name, "name", "", "the relay's `NAME` in the roster (default: the last element of DIR)")
 	flags.IntVar(&options.Count, "count", 1, "create `N` relays in DIR-1 to DIR-N, named NAME-1 to NAME-N")

@@ -63,7 +63,7 @@ func TestSetUpCommandsProduceLoadableNodes(t *testing.T) {
 		"network create --name test --output other.toml a/entry.toml b/entry.toml":           "tally is missing",
 		"init relay --dir bob --network network.toml --operator bob --roles guard --count 2": "file exists",
 		"init relay --dir bob-1 --network network.toml --operator= --roles guard":            "operator is missing",
-		"init relay --dir bob-1 --network network.toml --operator bob --roles bridge":        "unknown role",
+		"init relay --dir bob-1 --network network.toml --operator bob --roles exit,a":        "invalid role",
 		"network instal":                                  "unknown command",
 		"approve --config a/config.toml":                  "usage: kalcount approve --config FILE NEW_FILE",
 		"backup --config b/config.toml --output b.tar.gz": "kalcount network install creates it",

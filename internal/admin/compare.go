@@ -91,20 +91,18 @@ func listRelayProperties(r *roster.Roster) properties {
 // summarizeRoster includes the largest operator, because that can set the number of colluding relays.
 func summarizeRoster(r *roster.Roster) string {
 	operatorCounts := map[string]int{}
-	var guardCount, exitCount, largestCount int
+	largestCount := 0
 	for _, relay := range r.Relays {
 		operatorCounts[relay.Operator]++
 		largestCount = max(largestCount, operatorCounts[relay.Operator])
-		if relay.Roles&roster.Guard != 0 {
-			guardCount++
-		}
-		if relay.Roles&roster.Exit != 0 {
-			exitCount++
-		}
 	}
-	return fmt.Sprintf("%s, %s, %s, %s, of which the largest runs %d; %s; digest %.12s", formatCount(len(r.Relays), "relay"),
-		formatCount(guardCount, "guard"), formatCount(exitCount, "exit"), formatCount(len(operatorCounts), "operator"), largestCount,
-		describeUnlistedWeights(r), r.ComputeDigest())
+	relayCounts := privacy.CountIncluded(r, func(int) bool { return true })
+	counts := []string{formatCount(len(r.Relays), "relay")}
+	for _, role := range r.CollectRoles().Union(roster.GuardAndExit).List() {
+		counts = append(counts, formatCount(relayCounts[role], role.FormatNoun()))
+	}
+	return fmt.Sprintf("%s, %s, of which the largest runs %d; %s; digest %.12s", strings.Join(counts, ", "),
+		formatCount(len(operatorCounts), "operator"), largestCount, describeUnlistedWeights(r), r.ComputeDigest())
 }
 
 // describeUnlistedWeights returns the share of each role's weight that is outside the roster.

@@ -37,7 +37,7 @@ type RelayOptions struct {
 	Directory, NetworkPath string
 	// Name defaults to the last element of Directory.
 	Name, Operator   string
-	Roles            roster.Role
+	Roles            roster.RoleSet
 	EventSocketGroup string
 	// Count is the number of relays. If it exceeds 1, their directories and names get the suffixes -1, -2 and so on.
 	Count int

@@ -17,7 +17,7 @@ type compiler struct {
 
 // NewClassifier compiles a valid measurement for the vector of a relay with the given roles. sketches holds the
 // parameters of each of m.Distincts.
-func NewClassifier(m *measurement.Measurement, sketches []sketch.Parameters, roles roster.Role) *Classifier {
+func NewClassifier(m *measurement.Measurement, sketches []sketch.Parameters, roles roster.RoleSet) *Classifier {
 	layout, lastIndex := m.ComputeLayout(roles), len(m.Statistics)-1
 	c := compiler{&Classifier{rejectedCounter: layout.FirstCounters[lastIndex]}, map[[2]int]int{}}
 	c.fields.addName("type")

@@ -11,6 +11,7 @@ import (
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/privacy"
 	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/roster"
 )
 
 // newTopUpFixture is newEnrolledFixture for a round in which one missing relay causes a top-up of one slice.
@@ -33,7 +34,7 @@ func TestKeeperStoresAndReleasesOnlyOneSumWithTopUp(t *testing.T) {
 			proposal.Inclusions[7] = inclusion
 			f.round.SignProposal(f.GetTallyKey(), proposal)
 			plain := f.SumMasks(t, f.round, f.index, proposal.ListEnrollments())
-			topUp := &mask.TopUp{Proposal: proposal.ComputeDigest(), Slice: mask.NoiseSlice{Measurement: f.Measurement, Parameters: f.round.Noise}, SliceCounts: privacy.SliceCounts{0: 1}}
+			topUp := &mask.TopUp{Proposal: proposal.ComputeDigest(), Slice: mask.NoiseSlice{Measurement: f.Measurement, Parameters: f.round.Noise}, SliceCounts: privacy.SliceCounts{roster.Common: 1}}
 			expected, err := f.RoundKeys[f.index].Sum(node.KeyID{Times: f.round.Times}, mask.Scope{Descriptor: f.round.Digest, KeeperIndex: f.index, Shape: f.round.Shape}, topUp.Proposal, proposal.ListEnrollments(), topUp)
 			assert.RequireNoError(t, err)
 

@@ -19,6 +19,11 @@ type Scope struct {
 	Shape vector.Shape
 }
 
+// Equal reports whether s and other identify the same sum.
+func (s Scope) Equal(other Scope) bool {
+	return s.Descriptor == other.Descriptor && s.KeeperIndex == other.KeeperIndex && s.Shape.Equal(other.Shape)
+}
+
 // Part is one keeper's part of an enrollment.
 type Part struct {
 	_          struct{} `cbor:",toarray"`
@@ -73,7 +78,7 @@ type accumulatorEntry struct {
 	// lastSelection is the selectionCount of the latest selection that listed the entry.
 	lastSelection uint64
 	isExcluded    bool
-	roles         roster.Role
+	roles         roster.RoleSet
 }
 
 // NewAccumulator returns an empty accumulator for key.
@@ -84,7 +89,7 @@ func NewAccumulator(key RoundKey) *Accumulator {
 // takePartialSum returns a sum of no masks. The caller puts it back in partialSums.
 func (a *Accumulator) takePartialSum(shape vector.Shape) *partialSum {
 	partial, found := a.partialSums.Get().(*partialSum)
-	if !found || partial.shape != shape {
+	if !found || !partial.shape.Equal(shape) {
 		partial = newPartialSum(shape)
 	}
 	partial.clear()
@@ -93,7 +98,7 @@ func (a *Accumulator) takePartialSum(shape vector.Shape) *partialSum {
 
 // selectScope discards the state of any other scope, which belongs to a superseded revision of the descriptor.
 func (a *Accumulator) selectScope(scope Scope) {
-	if a.scope != scope || a.entries == nil {
+	if !a.scope.Equal(scope) || a.entries == nil {
 		a.scope, a.entries, a.total, a.selection = scope, map[codec.Digest]*accumulatorEntry{}, vector.New(scope.Shape), nil
 	}
 }

@@ -45,13 +45,13 @@ type Context struct {
 	Relay      identity.PublicKey
 	// Roles selects the segments that the layer masks. A keeper uses the roster's, so a relay that the tally has told
 	// other roles is not included with too few slices.
-	Roles roster.Role
+	Roles roster.RoleSet
 	// Preceding is the digest of the relay's earlier layers on the same vector.
 	Preceding codec.Digest
 }
 
 func (c Context) encodeInfo(keeperIndex int) []byte {
-	info := slices.Concat([]byte(infoLabel), c.Descriptor[:], c.Relay[:], []byte{byte(c.Roles)}, c.Preceding[:])
+	info := slices.Concat([]byte(infoLabel), c.Descriptor[:], c.Relay[:], c.Roles.AppendCBOR(nil), c.Preceding[:])
 	return binary.BigEndian.AppendUint16(info, uint16(keeperIndex))
 }
 

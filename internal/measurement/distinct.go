@@ -13,8 +13,8 @@ import (
 type Distinct struct {
 	Name  string `cbor:"name"`
 	Event string `cbor:"event"`
-	// Role is the one role whose relays count Event, or 0 if every relay does.
-	Role          roster.Role `cbor:"role,omitempty"`
+	// Role is the one role whose relays count Event, or roster.Common if every relay does.
+	Role          roster.Role `cbor:"role,omitzero"`
 	Field         string      `cbor:"field"`
 	Epsilon       Decimal     `cbor:"epsilon"`
 	ExpectedTotal Decimal     `cbor:"expected_total"`

@@ -17,8 +17,8 @@ type Statistic struct {
 	Name string `cbor:"name"`
 	// Event is the event type. It is empty only for rejected_events.
 	Event string `cbor:"event,omitempty"`
-	// Role is the one role whose relays count Event, or 0 if every relay does.
-	Role roster.Role `cbor:"role,omitempty"`
+	// Role is the one role whose relays count Event, or roster.Common if every relay does.
+	Role roster.Role `cbor:"role,omitzero"`
 	// Sum lists the summed fields in ascending order. If it is empty, each event adds 1.
 	Sum []string `cbor:"sum,omitempty"`
 	// UserBound is the most that one protected user adds in a round, over all bins.

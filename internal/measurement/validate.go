@@ -118,12 +118,7 @@ func checkName(key, name string) *keyError {
 	return checkKey(key, textfile.ValidateName(name, MaxNameBytes))
 }
 
-func checkRole(role roster.Role) *keyError {
-	if role != 0 && role != roster.Guard && role != roster.Exit {
-		return failKey("role", "must be one of guard and exit, not %q", role)
-	}
-	return nil
-}
+func checkRole(role roster.Role) *keyError { return checkKey("role", role.Validate()) }
 
 // Validate checks the durations.
 func (s Schedule) Validate() error {

@@ -34,7 +34,7 @@ func predictOutages(m *measurement.Measurement, parameters privacy.Parameters, t
 	outages := &Outages{KeeperCount: keeperCount, ConsentQuorum: thresholds[0].QuorumCount}
 	for _, percent := range outagePercents {
 		row := Outage{MissingFraction: float64(percent) / 100, IsPublished: true}
-		var includedCounts privacy.SliceCounts
+		includedCounts := privacy.SliceCounts{}
 		for _, threshold := range thresholds {
 			includedCounts[threshold.Role] = threshold.ListedCount - (threshold.ListedCount*percent+50)/100
 			row.IsPublished = row.IsPublished && includedCounts[threshold.Role] >= threshold.MinIncludedCount

@@ -117,7 +117,8 @@ func Compute(m *measurement.Measurement, r *roster.Roster, keeperCount int) (*Pl
 	return p, nil
 }
 
-func countListed(thresholds []privacy.Threshold) (counts privacy.SliceCounts) {
+func countListed(thresholds []privacy.Threshold) privacy.SliceCounts {
+	counts := privacy.SliceCounts{}
 	for _, threshold := range thresholds {
 		counts[threshold.Role] = threshold.ListedCount
 	}
@@ -125,9 +126,9 @@ func countListed(thresholds []privacy.Threshold) (counts privacy.SliceCounts) {
 }
 
 func computeSegmentBytes(m *measurement.Measurement, role roster.Role) int {
-	byteCount := m.ComputeLayout(role).Shape.GetByteCount()
-	if role != 0 {
-		byteCount -= computeSegmentBytes(m, 0)
+	byteCount := m.ComputeLayout(roster.NewRoleSet(role)).Shape.GetByteCount()
+	if role != roster.Common {
+		byteCount -= computeSegmentBytes(m, roster.Common)
 	}
 	return byteCount
 }

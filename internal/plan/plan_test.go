@@ -18,7 +18,7 @@ import (
 func newRoster(relayCount int) *roster.Roster {
 	r := &roster.Roster{}
 	for index := range relayCount {
-		r.Relays = append(r.Relays, roster.Relay{Operator: strconv.Itoa(index), Roles: roster.Guard | roster.Exit, Weight: 1})
+		r.Relays = append(r.Relays, roster.Relay{Operator: strconv.Itoa(index), Roles: roster.GuardAndExit, Weight: 1})
 	}
 	return r
 }

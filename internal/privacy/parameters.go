@@ -46,7 +46,7 @@ func calibrateWithMargin(m *measurement.Measurement, r *roster.Roster, margin fl
 	if err != nil {
 		return Parameters{}, err
 	}
-	var listedCounts SliceCounts
+	listedCounts := SliceCounts{}
 	for _, threshold := range thresholds {
 		listedCounts[threshold.Role] = threshold.ListedCount
 	}

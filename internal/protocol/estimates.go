@@ -38,7 +38,7 @@ func (r *Round) CountSlices(totals *Totals, role roster.Role) int {
 	if !r.IsCurrentVersion() {
 		return totals.IncludedCount
 	}
-	includedCounts := privacy.SliceCounts{0: totals.IncludedCount, roster.Guard: totals.Guard.IncludedCount, roster.Exit: totals.Exit.IncludedCount}
+	includedCounts := privacy.SliceCounts{role: totals.GetCoverage(role).IncludedCount}
 	return r.Noise.CountSlices(includedCounts, len(r.RoundKeys)+1)[role]
 }
 

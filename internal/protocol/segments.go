@@ -22,12 +22,12 @@ func (r *Round) ComputeSumLayout() measurement.Layout {
 }
 
 // GetShape returns the shape of the vector of a relay with the given roles.
-func (r *Round) GetShape(roles roster.Role) vector.Shape {
+func (r *Round) GetShape(roles roster.RoleSet) vector.Shape {
 	return measurement.SelectSegments(r.Shape, roles)
 }
 
 // NewClassifier returns the classifier for the vector of a relay with the given roles.
-func (r *Round) NewClassifier(roles roster.Role) *event.Classifier {
+func (r *Round) NewClassifier(roles roster.RoleSet) *event.Classifier {
 	return event.NewClassifier(&r.Measurement, r.Sketches, roles)
 }
 
@@ -66,7 +66,7 @@ func (r *Round) ComputeTopUp(relays *roster.Roster, proposal *Proposal) *mask.To
 
 func (r *Round) newTopUp(relays *roster.Roster, inclusions []Inclusion) *mask.TopUp {
 	sliceCounts := r.Noise.ComputeTopUp(privacy.CountIncluded(relays, func(relayIndex int) bool { return inclusions[relayIndex] == Included }))
-	if sliceCounts == (privacy.SliceCounts{}) {
+	if len(sliceCounts) == 0 {
 		return nil
 	}
 	return &mask.TopUp{Slice: r.getNoiseSlice(), SliceCounts: sliceCounts}

@@ -2,13 +2,14 @@ package protocol_test
 
 import (
 	"bytes"
+	"maps"
 	"math"
 	"testing"
 
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/mask"
-	"github.com/kalvane/kalcount/internal/measurement"
+	"github.com/kalvane/kalcount/internal/privacy"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/protocol/protocoltest"
 	"github.com/kalvane/kalcount/internal/roster"
@@ -34,11 +35,11 @@ func TestTopUpFollowsEachSegmentsShortfall(t *testing.T) {
 	}
 	proposal, tallyNoise := buildProposal(0, 1, 2), vector.New(round.Shape)
 	topUp := round.ComputeTopUp(builder.Roster, proposal)
-	if topUp.SliceCounts != [3]int{roster.Exit: 2} || topUp.Proposal != proposal.ComputeDigest() {
+	if !maps.Equal(topUp.SliceCounts, privacy.SliceCounts{roster.Exit: 2}) || topUp.Proposal != proposal.ComputeDigest() {
 		t.Fatalf("97 relays with 17 exits get the top-up %v, expected 2 slices for the exits", topUp.SliceCounts)
 	}
 	round.AddTallyNoise(builder.Roster, proposal.Inclusions, tallyNoise, func(protocol.RoundID) [32]byte { return [32]byte{1} })
-	if !bytes.Equal(tallyNoise.Bytes(), topUp.DrawNoise(round.Shape, [32]byte{1}).Bytes()) || tallyNoise.Counters()[2] == 0 || tallyNoise.Counters()[round.Shape.Exit.CounterCount] != 0 {
+	if !bytes.Equal(tallyNoise.Bytes(), topUp.DrawNoise(round.Shape, [32]byte{1}).Bytes()) || tallyNoise.Counters()[2] == 0 || tallyNoise.Counters()[round.Shape.Segments[0].CounterCount] != 0 {
 		t.Error("the tally's noise is not that of its seed, in the exit segment alone")
 	}
 
@@ -117,7 +118,7 @@ func BenchmarkAddPartsByRole(b *testing.B) {
 	round := protocoltest.NewBuilder("test", 2, 10).BuildRound(b, publishedRoundID)
 	key, err := mask.NewRoundKey([32]byte{})
 	assert.RequireNoError(b, err)
-	for roles := range measurement.AllRoles + 1 {
+	for _, roles := range []roster.RoleSet{"", roster.Guard, roster.Exit, roster.GuardAndExit, "exit bridge"} {
 		parts := make([]mask.Part, 256)
 		for index := range parts {
 			context := mask.Context{Roles: roles}

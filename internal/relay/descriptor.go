@@ -61,7 +61,7 @@ func (r *Relay) adoptOutdatedStatus(status *protocol.Status) {
 }
 
 // adoptDescriptors takes descriptors with the relay's roles in each. It reports whether anything changed.
-func (r *Relay) adoptDescriptors(descriptors []protocol.SignedDescriptor, roles []roster.Role) (isChanged bool) {
+func (r *Relay) adoptDescriptors(descriptors []protocol.SignedDescriptor, roles []roster.RoleSet) (isChanged bool) {
 	for index, signed := range descriptors[:min(len(descriptors), len(roles))] {
 		verified, err := protocol.VerifyDescriptor(r.chain, signed)
 		if r.descriptorError = err; err != nil {
@@ -74,7 +74,7 @@ func (r *Relay) adoptDescriptors(descriptors []protocol.SignedDescriptor, roles 
 }
 
 // adoptDescriptor adds a round, or replaces its descriptor. It reports whether anything changed.
-func (r *Relay) adoptDescriptor(verified *protocol.Round, roles roster.Role) bool {
+func (r *Relay) adoptDescriptor(verified *protocol.Round, roles roster.RoleSet) bool {
 	overlapping := slices.DeleteFunc(slices.Clone(r.rounds), func(round *roundState) bool { return !round.Times.Overlaps(verified.Times) })
 	if slices.ContainsFunc(overlapping, r.mayBeCurrent) {
 		return false

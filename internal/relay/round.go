@@ -16,8 +16,8 @@ import (
 
 // roundProgress is the part of a round's state that a clean restart keeps as it is.
 type roundProgress struct {
-	Roles roster.Role `cbor:"roles"`
-	Phase phase       `cbor:"phase"`
+	Roles roster.RoleSet `cbor:"roles"`
+	Phase phase          `cbor:"phase"`
 	// Exclusion says why the relay has given up the round.
 	Exclusion string `cbor:"exclusion,omitempty"`
 	// Chain ends in the latest enrollment that this run, or the one whose checkpoint it resumed, has signed.

@@ -39,7 +39,7 @@ func (r *Relay) prepareCounting(round *roundState) bool {
 func (s *stage) open(round *roundState) {
 	s.round = round
 	s.classifier = round.classifier
-	if shape := round.GetShape(round.Roles); !s.counts.IsAllocated() || s.counts.GetShape() != shape {
+	if shape := round.GetShape(round.Roles); !s.counts.IsAllocated() || !s.counts.GetShape().Equal(shape) {
 		s.counts = vector.New(shape)
 		s.counters = s.counts.Counters()
 		s.touched = s.counts.Sketch()

@@ -76,7 +76,7 @@ func (v *View) extrapolate(role roster.Role) (estimate.Extrapolation, error) {
 // describeMissingEstimates returns a sentence on the roles whose counters have no network estimate, or "".
 func (v *View) describeMissingEstimates() string {
 	var groups, causes []string
-	for _, role := range []roster.Role{roster.Guard, roster.Exit, 0} {
+	for _, role := range append(v.Totals.ListCoveredRoles(), roster.Common) {
 		isUsed := slices.ContainsFunc(v.Statistics, func(s Statistic) bool { return s.Counter != nil && s.Counter.Role == role })
 		if _, err := v.extrapolate(role); err != nil && isUsed {
 			groups, causes = append(groups, cmp.Or(role.String(), "all")+" relays"), append(causes, err.Error())

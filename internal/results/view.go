@@ -10,7 +10,6 @@ import (
 
 	"github.com/kalvane/kalcount/internal/privacy"
 	"github.com/kalvane/kalcount/internal/protocol"
-	"github.com/kalvane/kalcount/internal/roster"
 )
 
 // View is the readable form of a published round.
@@ -52,7 +51,7 @@ func (v *View) describeRejections() string {
 // DescribeTopUp returns a sentence on the segments to which the collectors added noise, or "" if there is none.
 func (v *View) DescribeTopUp() string {
 	var shortfalls []string
-	for _, role := range []roster.Role{0, roster.Guard, roster.Exit} {
+	for _, role := range v.Round.Measurement.ListSegmentRoles() {
 		if includedCount, targetCount := v.Totals.GetCoverage(role).IncludedCount, v.Round.Noise.GetSegment(role).TargetCount; includedCount < targetCount {
 			shortfalls = append(shortfalls, fmt.Sprintf("%d of %d %s", includedCount, targetCount, privacy.DescribeGroup(role)))
 		}

@@ -6,7 +6,7 @@ import (
 )
 
 // ChangeLimits bounds how a roster differs from a baseline. Each is a fraction from 0 to 1, and all but
-// NewOperators apply separately to all relays, to the guards and to the exits.
+// NewOperators apply separately to all relays and to those of each role.
 type ChangeLimits struct {
 	// Added and Removed are fractions of the baseline's relays. A relay is its public key, so a new key is both, and a
 	// relay that gains or loses a role is added to or removed from that role.
@@ -30,18 +30,16 @@ func (l ChangeLimits) ListExcesses(baseline, proposed *Roster) (excesses []strin
 			excesses = append(excesses, fmt.Sprintf("%s: %d, but %s allows %d", subject, count, key, allowed))
 		}
 	}
-	for _, group := range []struct {
-		role Role
-		name string
-	}{{0, "relays"}, {Guard, "guards"}, {Exit, "exits"}} {
-		before, after := baseline.selectRole(group.role), proposed.selectRole(group.role)
-		keptCount, changedCount, movedWeight := compareRelays(before, after, group.role)
+	for _, role := range append([]Role{Common}, baseline.CollectRoles().Union(proposed.CollectRoles()).List()...) {
+		group := role.FormatNoun() + "s"
+		before, after := baseline.selectRole(role), proposed.selectRole(role)
+		keptCount, changedCount, movedWeight := compareRelays(before, after, role)
 		total := len(before.Relays)
-		checkCount(len(after.Relays)-keptCount, total, "added "+group.name, "max_added_fraction", l.Added)
-		checkCount(total-keptCount, total, "removed "+group.name, "max_removed_fraction", l.Removed)
-		checkCount(changedCount, total, "changed "+group.name, "max_changed_fraction", l.Changed)
+		checkCount(len(after.Relays)-keptCount, total, "added "+group, "max_added_fraction", l.Added)
+		checkCount(total-keptCount, total, "removed "+group, "max_removed_fraction", l.Removed)
+		checkCount(changedCount, total, "changed "+group, "max_changed_fraction", l.Changed)
 		if movedWeight > l.MovedWeight+roundingTolerance {
-			excesses = append(excesses, fmt.Sprintf("moved weight of %s: %.4g, but max_moved_weight_fraction is %g", group.name, movedWeight, l.MovedWeight))
+			excesses = append(excesses, fmt.Sprintf("moved weight of %s: %.4g, but max_moved_weight_fraction is %g", group, movedWeight, l.MovedWeight))
 		}
 	}
 	oldOperators, newOperators := baseline.collectOperators(), proposed.collectOperators()
@@ -52,11 +50,11 @@ func (l ChangeLimits) ListExcesses(baseline, proposed *Roster) (excesses []strin
 	return excesses
 }
 
-// selectRole returns the relays that have role, or all for the empty set.
+// selectRole returns the relays that have role.
 func (r *Roster) selectRole(role Role) *Roster {
 	selected := &Roster{UnlistedWeights: r.UnlistedWeights}
 	for _, relay := range r.Relays {
-		if relay.Roles&role == role {
+		if relay.HasRole(role) {
 			selected.Relays = append(selected.Relays, relay)
 		}
 	}

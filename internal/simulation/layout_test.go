@@ -155,7 +155,7 @@ func buildRoster(relayCount int) *roster.Roster {
 	relays := protocoltest.NewRoster(relayCount)
 	relays.Relays[1].Roles, relays.Relays[2].Roles = roster.Guard, roster.Exit
 	if relayCount > 6 {
-		relays.Relays[3].Roles = 0
+		relays.Relays[3].Roles = ""
 	}
 	return relays
 }

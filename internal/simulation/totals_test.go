@@ -95,11 +95,11 @@ func (s *simulator) checkTotals(round *observedRound) {
 		counters[layout.FirstCounters[0]+bin] -= 1 << shift
 		roles := round.roster.Relays[round.roster.Indexes[relay.key.Public()]].Roles
 		for statisticIndex, statistic := range round.Measurement.Statistics {
-			if roles&statistic.Role != 0 {
+			if statistic.Role != roster.Common && roles.Has(statistic.Role) {
 				counters[layout.FirstCounters[statisticIndex]+1] -= 1 << shift
 			}
 		}
-		if bitIndex, isSampled := hasher.Locate([]byte(event.client)); isSampled && roles&roster.Guard != 0 {
+		if bitIndex, isSampled := hasher.Locate([]byte(event.client)); isSampled && roles.Has(roster.Guard) {
 			total.Sketch()[bitIndex/64] &^= 1 << (bitIndex % 64)
 		}
 	}

@@ -62,7 +62,7 @@ func (c *collection) enroll(relayIndex int, request *protocol.EnrollRequest, res
 	case header.Relay != listed.PublicKey:
 		return protocol.Refuse(protocol.Rejected, "enrollment is that of another relay, %s", header.Relay)
 	case header.Roles != listed.Roles:
-		return protocol.Refuse(protocol.Rejected, "enrollment has the roles %d, but the roster has %d", header.Roles, listed.Roles)
+		return protocol.Refuse(protocol.Rejected, "enrollment has the roles %q, but the roster has %q", header.Roles, listed.Roles)
 	}
 	digest, err := c.round.CheckEnrollment(&request.Enrollment)
 	if err != nil {

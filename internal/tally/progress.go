@@ -318,7 +318,7 @@ func (t *Tally) recordParticipation(r *round, entry *ledger.Entry, timing ledger
 	for index, threshold := range thresholds {
 		counts[index] = protocol.Participation{Role: threshold.Role, RequiredCount: threshold.MinIncludedCount}
 		for relayIndex, inclusion := range inclusions {
-			if inclusion == protocol.Included && c.roster.Relays[relayIndex].Roles&threshold.Role == threshold.Role {
+			if inclusion == protocol.Included && c.roster.Relays[relayIndex].HasRole(threshold.Role) {
 				counts[index].ReportedCount++
 			}
 		}

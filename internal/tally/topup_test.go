@@ -10,6 +10,7 @@ import (
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/privacy"
 	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/roster"
 	"github.com/kalvane/kalcount/internal/vector"
 )
 
@@ -59,7 +60,7 @@ func TestTallyDisclosesOneSumWithOneTopUp(t *testing.T) {
 			if earlierCount == 0 || len(proposals) == earlierCount || c.noiseSeedCount != 1 {
 				t.Fatalf("%d proposals before the fault and %d after it from %d seeds, expected some of each from 1", earlierCount, len(proposals)-earlierCount, c.noiseSeedCount)
 			}
-			topUp := mask.TopUp{Slice: mask.NoiseSlice{Measurement: c.Measurement, Parameters: c.round.Noise}, SliceCounts: privacy.SliceCounts{0: 1}}
+			topUp := mask.TopUp{Slice: mask.NoiseSlice{Measurement: c.Measurement, Parameters: c.round.Noise}, SliceCounts: privacy.SliceCounts{roster.Common: 1}}
 			expected := topUp.DrawNoise(c.round.Shape, [32]byte{1})
 			c.contributions[7] = nil
 			plain, _ := vector.FromBytes(c.round.Shape, c.BuildProposal(c.round, c.contributions).MaskedSum)

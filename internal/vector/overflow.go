@@ -15,7 +15,7 @@ import (
 const encodedRangeSize = 8
 
 // RangeList lists the ranges of a segment's counters that have an overflow word: for each, its offset in the segment and
-// its length, as little-endian 32-bit integers. It is a string so that a Shape is comparable. Ranges do not overlap.
+// its length, as little-endian 32-bit integers. It is a string so that a Segment is comparable. Ranges do not overlap.
 type RangeList string
 
 // AppendRange returns the list with one more range.
@@ -52,9 +52,9 @@ type counterRange struct {
 func (v Vector) iterateRanges() iter.Seq2[int, counterRange] {
 	return func(yield func(int, counterRange) bool) {
 		segmentStart := 0
-		for segmentIndex, segment := range v.splitSegments() {
+		for segment := range v.iterateSegments {
 			for index := range segment.overflowWords {
-				offset, counterCount := v.shape.OverflowRanges[segmentIndex].getRange(index)
+				offset, counterCount := segment.OverflowRanges.getRange(index)
 				if !yield(segmentStart+offset, counterRange{segment.counters[offset:][:counterCount], &segment.overflowWords[index]}) {
 					return
 				}

@@ -54,7 +54,7 @@ func (v Vector) ComputeResidue() Residue {
 	if checksum := v.getOverflowChecksum(); len(checksum) > 0 {
 		residue.Overflow = checksum[0]
 	}
-	for _, segment := range v.splitSegments() {
+	for segment := range v.iterateSegments {
 		residue.Counters -= computeCounterChecksum(segment.counters)
 		residue.Overflow = subtractOnesComplement(residue.Overflow, computeOverflowChecksum(segment.overflowWords))
 		if len(segment.sketch) > 0 {

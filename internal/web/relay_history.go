@@ -140,7 +140,7 @@ func (p *pageRequest) addParticipation(history *relayHistory) error {
 			round := &history.Rounds[index]
 			round.IsParticipationKnown = true
 			round.IsMissing = slices.ContainsFunc(history.keys, info.Participation.IsMissing)
-			round.HasNoReport = info.Participation.Role == 0 && info.Participation.ReportedCount == 0
+			round.HasNoReport = info.Participation.Role == roster.Common && info.Participation.ReportedCount == 0
 		}
 	}
 	return err

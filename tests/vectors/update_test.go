@@ -53,7 +53,7 @@ const (
 	includedCount = 6
 )
 
-var relayRoles = []roster.Role{roster.Exit, 0, measurement.AllRoles, measurement.AllRoles, measurement.AllRoles, measurement.AllRoles, roster.Exit, roster.Guard}
+var relayRoles = []roster.RoleSet{roster.Exit, "", roster.GuardAndExit, roster.GuardAndExit, roster.GuardAndExit, roster.GuardAndExit, roster.Exit, roster.Guard}
 
 // generator plays every node of one round.
 type generator struct {
@@ -110,7 +110,9 @@ func newGenerator(t *testing.T) *generator {
 	for index := range g.Roster.Relays {
 		g.Roster.Relays[index].Weight, g.Roster.Relays[index].Roles = 1<<(6*index), relayRoles[index]
 	}
-	g.Roster.Relays[0].SetWeights(func(role roster.Role) uint64 { return 1 + 100*uint64(role) })
+	g.Roster.Relays[0].SetWeights(func(role roster.Role) uint64 {
+		return 1 + 100*uint64(slices.Index(roleSetsByNumber, roster.NewRoleSet(role)))
+	})
 	g.Roster.UnlistedWeights = roster.RoleWeights{{Weight: 1 << 40}, {Role: roster.Exit, Weight: 1 << 39}}
 	g.Roster.Relays[3].Operator = g.Roster.Relays[0].Operator
 	g.Roster.Relays[7].Operator = g.Roster.Relays[6].Operator
@@ -148,7 +150,7 @@ func (g *generator) buildContribution(relayIndex int, maskSums []vector.Vector) 
 		for keeperIndex, encapsulation := range slices.Collect(slices.Chunk(encapsulations, mask.EncapsulationSize)) {
 			share, err := completeMask(&g.vectors, g.round, reference.Mask{
 				Comment: fmt.Sprintf("layer %d, keeper %d", layerIndex, keeperIndex), KeeperIndex: keeperIndex,
-				Descriptor: context.Descriptor[:], Relay: context.Relay[:], Roles: byte(roles), Preceding: context.Preceding[:], Encapsulation: encapsulation,
+				Descriptor: context.Descriptor[:], Relay: context.Relay[:], Roles: roles.AppendCBOR(nil)[0], Preceding: context.Preceding[:], Encapsulation: encapsulation,
 			})
 			assert.RequireNoError(g.t, err)
 			(*mask.Seed)(share.Seed).Expand(layer)
@@ -288,7 +290,7 @@ func (g *generator) addInvalidMasks() {
 	edits := map[string]func(*reference.Mask){
 		"another descriptor":       func(m *reference.Mask) { flipBit(&m.Descriptor, 0) },
 		"another relay":            func(m *reference.Mask) { flipBit(&m.Relay, 0) },
-		"other roles":              func(m *reference.Mask) { m.Roles = byte(measurement.AllRoles) },
+		"other roles":              func(m *reference.Mask) { m.Roles = roster.GuardAndExit.AppendCBOR(nil)[0] },
 		"another keeper":           func(m *reference.Mask) { m.KeeperIndex = 1 },
 		"repeated as layer 1":      func(m *reference.Mask) { m.Preceding = g.vectors.Masks[keeperCount].Preceding },
 		"corrupt ML-KEM part":      func(m *reference.Mask) { flipBit(&m.Encapsulation, 0) },

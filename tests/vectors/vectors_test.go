@@ -148,7 +148,7 @@ func deriveNoiseSeed(t *testing.T, privateKey []byte, proposal *protocol.Proposa
 }
 
 func countSlices(round *protocol.Round, result *protocol.Result) (counts []int) {
-	for _, role := range []roster.Role{0, roster.Guard, roster.Exit} {
+	for _, role := range []roster.Role{roster.Common, roster.Guard, roster.Exit} {
 		counts = append(counts, round.CountSlices(&result.Totals, role))
 	}
 	return counts
@@ -160,7 +160,7 @@ func completeMask(vectors *reference.Vectors, round *protocol.Round, share refer
 	if err != nil {
 		return share, err
 	}
-	context := mask.Context{Descriptor: codec.Digest(share.Descriptor), Relay: identity.PublicKey(share.Relay), Roles: roster.Role(share.Roles), Preceding: codec.Digest(share.Preceding)}
+	context := mask.Context{Descriptor: codec.Digest(share.Descriptor), Relay: identity.PublicKey(share.Relay), Roles: roleSetsByNumber[share.Roles], Preceding: codec.Digest(share.Preceding)}
 	seed, err := key.Decapsulate(share.Encapsulation, context, share.KeeperIndex)
 	if err != nil {
 		return share, err
@@ -217,3 +217,5 @@ func decodeValue[Value any](t *testing.T, data []byte) *Value {
 	assert.RequireNoError(t, codec.DecodeCanonical(data, value))
 	return value
 }
+
+var roleSetsByNumber = []roster.RoleSet{"", roster.Guard, roster.Exit, roster.GuardAndExit}

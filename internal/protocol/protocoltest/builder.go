@@ -42,7 +42,7 @@ func NewRoster(relayCount int) *roster.Roster {
 	for index := range relays.Relays {
 		name := fmt.Sprintf("relay-%d", index)
 		relays.Relays[index] = roster.Relay{
-			Name: name, PublicKey: NewKey(name).Public(), Operator: fmt.Sprintf("operator-%d", index), Roles: roster.Guard | roster.Exit, Weight: 1,
+			Name: name, PublicKey: NewKey(name).Public(), Operator: fmt.Sprintf("operator-%d", index), Roles: roster.GuardAndExit, Weight: 1,
 		}
 	}
 	return relays
@@ -170,7 +170,7 @@ func (b *Builder) SignResult(round *protocol.Round, outcome Outcome) *protocol.R
 		proposal.Inclusions = append(proposal.Inclusions, inclusion)
 	}
 	includedCounts := privacy.CountIncluded(b.Roster, func(index int) bool { return proposal.Inclusions[index] == protocol.Included })
-	proposal.Enrollments = readRandom(source, includedCounts[0]*len(codec.Digest{}))
+	proposal.Enrollments = readRandom(source, includedCounts[roster.Common]*len(codec.Digest{}))
 	total := buildTotal(round, outcome, round.Noise.CountSlices(includedCounts, len(round.RoundKeys)+1), rand.New(source))
 	result := &protocol.Result{Version: round.GetFormatVersion(), Descriptor: round.Signed, Roster: b.Roster, Proposal: proposal}
 	for range round.Network.Keepers {

@@ -8,7 +8,7 @@ import (
 )
 
 // DrawSlice returns the noise that seed gives a relay with the given roles.
-func DrawSlice(round *protocol.Round, roles roster.Role, seed [32]byte) vector.Vector {
+func DrawSlice(round *protocol.Round, roles roster.RoleSet, seed [32]byte) vector.Vector {
 	slice := vector.New(round.GetShape(roles))
 	round.Noise.WriteSlice(seed, &round.Measurement, roles, slice)
 	return slice

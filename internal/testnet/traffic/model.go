@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/bits"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/kalvane/kalcount/internal/roster"
 	"github.com/kalvane/kalcount/internal/testnet/workload"
@@ -32,7 +33,7 @@ type Model struct {
 // relayModel describes one relay's events in a round. A visit is the first connection of one client to one of its
 // guards. Visit v is by client v modulo the number of clients, and each guard has a range of visits.
 type relayModel struct {
-	roles                  roster.Role
+	roles                  roster.RoleSet
 	eventCount             uint64
 	firstVisit, visitCount uint64
 	repeats                zipf
@@ -48,7 +49,7 @@ func NewModel(plan *workload.Plan) *Model {
 	}
 	visitCount := min(settings.ClientCount*settings.GuardsPerClient, settings.EventsPerRound)
 	visitCounts := divideByWeight(uint64(visitCount), plan.Relays, roster.Guard)
-	otherCounts := divideByWeight(uint64(settings.EventsPerRound-visitCount), plan.Relays, roster.Guard|roster.Exit)
+	otherCounts := divideByWeight(uint64(settings.EventsPerRound-visitCount), plan.Relays, roster.GuardAndExit)
 	var firstVisit uint64
 	for index, count := range visitCounts {
 		m.relays[index] = relayModel{plan.Relays[index].Roles, count + otherCounts[index], firstVisit, count, newZipf(count, settings.ClientSkew)}
@@ -58,16 +59,16 @@ func NewModel(plan *workload.Plan) *Model {
 }
 
 // divideByWeight splits total exactly between the relays that have any of roles.
-func divideByWeight(total uint64, relays []roster.Relay, roles roster.Role) []uint64 {
+func divideByWeight(total uint64, relays []roster.Relay, roles roster.RoleSet) []uint64 {
 	var totalWeight, weight, assigned uint64
 	for _, relay := range relays {
-		if relay.Roles&roles != 0 {
+		if slices.ContainsFunc(roles.List(), relay.HasRole) {
 			totalWeight += relay.Weight
 		}
 	}
 	counts := make([]uint64, len(relays))
 	for index, relay := range relays {
-		if relay.Roles&roles != 0 {
+		if slices.ContainsFunc(roles.List(), relay.HasRole) {
 			weight += relay.Weight
 			cumulative := multiplyDivide(total, weight, totalWeight)
 			counts[index], assigned = cumulative-assigned, cumulative
@@ -101,7 +102,7 @@ func (m *Model) Generate(relayIndex, round int, index uint64) Event {
 	case multiplyDivide(index+1, relay.visitCount, relay.eventCount) > visit:
 	case share < malformedShare:
 		return Event{Kind: Malformed}
-	case relay.roles == roster.Exit || relay.roles&roster.Exit != 0 && prefersExit:
+	case relay.roles == roster.Exit || relay.roles.Has(roster.Exit) && prefersExit:
 		if share < exitCircuitShare {
 			return Event{Kind: ExitCircuit}
 		}

@@ -36,7 +36,7 @@ func TestTrafficMatchesWorkload(t *testing.T) {
 			if err := json.Unmarshal(event.AppendJSON(nil), &parsed); (err != nil) != (event.Kind == Malformed) || parsed.Type != event.Kind.String() {
 				t.Fatalf("event %+v gave the line %s: %v", event, event.AppendJSON(nil), err)
 			}
-			if role := [...]roster.Role{roster.Exit, roster.Exit, roster.Guard, roster.Guard, 0}[event.Kind]; relay.Roles&role != role {
+			if role := [...]roster.Role{roster.Exit, roster.Exit, roster.Guard, roster.Guard, roster.Common}[event.Kind]; !relay.HasRole(role) {
 				t.Fatalf("%s with roles %q has an event %s", relay.Name, relay.Roles, event.Kind)
 			}
 			portCounts[parsed.Port]++

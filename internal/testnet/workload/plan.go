@@ -71,10 +71,10 @@ func (p *Plan) drawRelays(random *rand.Rand) []int {
 		relay.Name, relay.Operator = FormatRelayName(index), FormatOperatorName(operators[index])
 		relay.Weight = uint64(math.Ceil(busiestRelayWeight * math.Pow(float64(index+1), -p.Traffic.RelaySkew)))
 		if guardRanks[index] < scaleCount(p.Network.GuardFraction, relayCount) {
-			relay.Roles |= roster.Guard
+			relay.Roles = roster.Guard
 		}
 		if exitRanks[index] < scaleCount(p.Network.ExitFraction, relayCount) {
-			relay.Roles |= roster.Exit
+			relay.Roles = relay.Roles.Union(roster.Exit)
 		}
 	}
 	return operators

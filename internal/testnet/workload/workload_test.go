@@ -58,7 +58,7 @@ func TestPlanFollowsFromSeed(t *testing.T) {
 		t.Error("another seed selected the same relays")
 	}
 	for role, expectedCount := range map[roster.Role]int{roster.Guard: 100, roster.Exit: 50} {
-		if count := len(slices.DeleteFunc(slices.Clone(first.Relays), func(r roster.Relay) bool { return r.Roles&role == 0 })); count != expectedCount {
+		if count := len(slices.DeleteFunc(slices.Clone(first.Relays), func(r roster.Relay) bool { return !r.HasRole(role) })); count != expectedCount {
 			t.Errorf("%d relays have the role %s, expected %d", count, role, expectedCount)
 		}
 	}
