@@ -31,7 +31,7 @@ type scheduleRecord struct {
 	Successors  []*network.Generation       `cbor:"successors"`
 	Descriptors []protocol.SignedDescriptor `cbor:"descriptors"`
 	// Roles is indexed like Descriptors, and Memberships by a tally's key.
-	Roles       []roster.RoleSet                           `cbor:"roles"`
+	Roles       roster.RoleSetList                         `cbor:"roles"`
 	Memberships map[identity.PublicKey]*network.Membership `cbor:"memberships"`
 	// RetryLimit is failover.Selector.RetryLimit, which outlasts the descriptors.
 	RetryLimit time.Duration `cbor:"retry_limit,omitempty"`

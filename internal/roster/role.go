@@ -165,7 +165,7 @@ func (s RoleSet) AppendCBOR(data []byte) []byte {
 func readRoleSet(reader *codec.Reader) (roles RoleSet, isValid bool) {
 	if reader.IsAtText() {
 		roles = RoleSet(reader.ReadText())
-		return roles, !slices.Contains(numberedSets, roles) && roles.isCanonical()
+		return roles, !slices.Contains(numberedSets, roles)
 	}
 	if index := reader.ReadUint(); index < uint64(len(numberedSets)) {
 		return numberedSets[index], true
@@ -176,7 +176,7 @@ func readRoleSet(reader *codec.Reader) (roles RoleSet, isValid bool) {
 // MarshalCBOR returns the canonical encoding of s. A field needs the option omitzero to omit the empty set.
 func (s RoleSet) MarshalCBOR() ([]byte, error) { return s.AppendCBOR(nil), nil }
 
-// UnmarshalCBOR accepts only what MarshalCBOR returns for a result of ParseRoleSet.
+// UnmarshalCBOR accepts only what MarshalCBOR returns. It does not validate the names: a set counts only if it equals a roster's.
 func (s *RoleSet) UnmarshalCBOR(data []byte) error {
 	reader := codec.NewReader(data)
 	roles, isValid := readRoleSet(reader)
@@ -184,6 +184,29 @@ func (s *RoleSet) UnmarshalCBOR(data []byte) error {
 		return errInvalidRoles
 	}
 	*s = roles
+	return nil
+}
+
+// RoleSetList is encoded as a byte string that concatenates the encodings of its sets.
+type RoleSetList []RoleSet
+
+// MarshalBinary returns the contents of that byte string.
+func (l RoleSetList) MarshalBinary() (data []byte, err error) {
+	for _, roles := range l {
+		data = roles.AppendCBOR(data)
+	}
+	return data, nil
+}
+
+// UnmarshalBinary is the inverse of MarshalBinary.
+func (l *RoleSetList) UnmarshalBinary(data []byte) (err error) {
+	for *l = nil; len(data) > 0; {
+		var roles RoleSet
+		if data, err = codec.DecodeFirst(data, &roles); err != nil || !roles.isCanonical() || len(*l) == codec.MaxShortArrayLength {
+			return errInvalidRoles
+		}
+		*l = append(*l, roles)
+	}
 	return nil
 }
 

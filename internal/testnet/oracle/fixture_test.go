@@ -95,6 +95,7 @@ func (f *fixture) buildResult(damage func(total vector.Vector)) *protocol.Result
 	}
 	counts := privacy.CountIncluded(f.relays, func(index int) bool { return index != killedRelay })
 	result.Totals.IncludedCount, result.Totals.Guard.IncludedCount, result.Totals.Exit.IncludedCount = counts[roster.Common], counts[roster.Guard], counts[roster.Exit]
+	result.Totals.All.IncludedCount = counts[roster.Common]
 	f.topUps = nil
 	for index := range fixtureKeeperCount + 1 {
 		seed := workload.DeriveTopUpSeed(f.oracle.plan.Seed, int64(fixtureRound), index)
