@@ -124,6 +124,7 @@ func (l *Ledger) requestInventories(p *peer, timing Timing) {
 			answer.CreatedAt = response.History.CreatedAt
 			answer.Complete = limitRanges(response.History.Complete)
 			answer.Searched = limitRanges(response.History.Searched)
+			answer.hasUnknownGeneration = p.hasUnknownGeneration
 			p.latestAnswer = answer
 		}
 	})
