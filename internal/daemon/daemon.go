@@ -86,7 +86,7 @@ func Run(ctx context.Context, cfg *config.Config, options Options) (err error) {
 	d.cancel = cancel
 	hasStarted, stopStartWatch := false, func() {}
 	if cfg.Role == config.Keeper {
-		d.keyEraser = keyexpiry.Eraser{Config: cfg, Logger: d.logger, Dial: options.Dial}
+		d.keyEraser = keyexpiry.Eraser{Config: cfg, Logger: d.logger, Dial: options.Dial, RawClock: openRawClock(d.logger)}
 		stopStartWatch = d.keyEraser.WatchStart(ctx)
 	}
 	defer func() {

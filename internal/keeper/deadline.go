@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/ledger/clock"
+	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
@@ -11,41 +13,35 @@ import (
 // The other collectors can hold back the agreed time, so the time that this machine has run also bounds a key's life.
 
 const (
-	deadlinesName = "key-deadlines"
 	// deadlineSaveInterval bounds the running time that a reboot keeps from counting.
 	deadlineSaveInterval = 10 * time.Minute
+	// oscillatorErrorDivisor allows the uptime an error of 1,000 ppm, twice what NTP corrects.
+	oscillatorErrorDivisor = 1000
+	// maxClockDifference bounds the difference between two readings of the agreed time, at any nodes.
+	maxClockDifference = 2 * clock.Tolerance
 )
 
-// storedDeadlines is the content of deadlinesName, as of the reading RawTime of a boot's raw clock.
-type storedDeadlines struct {
-	BootID    string           `cbor:"boot_id"`
-	RawTime   time.Duration    `cbor:"raw_time"`
-	Deadlines []storedDeadline `cbor:"deadlines"`
-}
-
-type storedDeadline struct {
-	Round     protocol.RoundID `cbor:"round"`
-	Expiry    int64            `cbor:"expiry"`
-	Remaining time.Duration    `cbor:"remaining"`
-}
-
-// applyKeyDeadline erases a round's keys at its expiry or deadline. The deadline is one round's duration after the
-// expiry as the first trusted reading of a run predicts it. No later run extends it.
+// applyKeyDeadline erases a round's keys at its expiry or deadline. The deadline is the expiry as the first trusted reading
+// predicts it, plus the errors of both clocks. No later run extends it.
 func (k *Keeper) applyKeyDeadline(r *replica, alarm *node.Alarm) {
-	if now, isTrusted := k.readTrustedClock(); isTrusted && (r.times.Expiry > r.deadlineExpiry || !r.isDeadlinePredicted) {
+	if now, isTrusted := k.readTrustedClock(); isTrusted && r.times.Expiry > r.deadlineExpiry {
 		start := r.times.ID.Time()
+		// An enroll window is at most a round long.
 		duration := r.times.GetEndTime().Sub(start)
-		lead := min(start.Sub(now), protocol.MaxRoundsAhead*duration)
-		predicted := k.env.GetUptime() + max(lead+r.times.GetExpiryTime().Sub(start), 0) + duration
-		if r.times.Expiry > r.deadlineExpiry || r.times.Expiry == r.deadlineExpiry && predicted < r.deadline {
-			r.deadline, r.deadlineExpiry = predicted, r.times.Expiry
-		}
-		r.isDeadlinePredicted = true
+		lead := min(start.Sub(now), computeMaxKeyLead(measurement.Schedule{RoundDuration: duration, EnrollWindow: duration}))
+		lifetime := max(lead+r.times.GetExpiryTime().Sub(start), 0)
+		r.deadline = k.env.GetUptime() + lifetime + lifetime/oscillatorErrorDivisor + maxClockDifference
+		r.deadlineExpiry = r.times.Expiry
 	}
 	alarm.ScheduleStep(r.times.GetExpiryTime())
 	if r.deadline != 0 && k.pollUptimeDeadline(alarm, r.deadline) || k.isExpired(r) {
 		k.abstain(r)
 	}
+}
+
+// computeMaxKeyLead returns how long before a round's start a keeper may create its key.
+func computeMaxKeyLead(schedule measurement.Schedule) time.Duration {
+	return protocol.ComputeDescriptionLead(schedule) + maxClockDifference
 }
 
 func (k *Keeper) readRawClock() time.Duration {
@@ -72,11 +68,12 @@ func (k *Keeper) saveDeadlines() {
 	if k.isSavingBounds.Load() || !slices.ContainsFunc(replicas, func(r *replica) bool { return r.deadline != r.savedDeadline || uptime >= k.nextDeadlineSave }) {
 		return
 	}
-	stored := storedDeadlines{BootID: k.env.RawClock.BootID, RawTime: k.readRawClock()}
+	stored := node.KeyDeadlines{BootID: k.env.RawClock.BootID, RawTime: k.readRawClock()}
 	for _, r := range replicas {
-		stored.Deadlines, r.savedDeadline = append(stored.Deadlines, storedDeadline{r.times.ID, r.deadlineExpiry, r.deadline - uptime}), r.deadline
+		stored.Deadlines = append(stored.Deadlines, node.KeyDeadline{Round: r.times.ID, Expiry: r.deadlineExpiry, Remaining: r.deadline - uptime})
+		r.savedDeadline = r.deadline
 	}
-	k.saveBounds(deadlinesName, &stored)
+	k.saveBounds(node.KeyDeadlinesName, &stored)
 	k.nextDeadlineSave = uptime + deadlineSaveInterval
 }
 
@@ -92,9 +89,9 @@ func (k *Keeper) saveBounds(name string, value any) {
 
 // restoreDeadlines deducts the time since the save if the machine has not rebooted. That time is otherwise unknown.
 func (k *Keeper) restoreDeadlines() {
-	var stored storedDeadlines
+	var stored node.KeyDeadlines
 	var elapsed time.Duration
-	if k.env.LoadOrExit(deadlinesName, &stored) && stored.BootID != "" && stored.BootID == k.env.RawClock.BootID {
+	if k.env.LoadOrExit(node.KeyDeadlinesName, &stored) && stored.BootID != "" && stored.BootID == k.env.RawClock.BootID {
 		elapsed = max(k.readRawClock()-stored.RawTime, 0)
 	}
 	for _, deadline := range stored.Deadlines {

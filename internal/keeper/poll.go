@@ -63,7 +63,7 @@ func (k *Keeper) pollSiblings(r *replica, entry *ledger.Entry, alarm *node.Alarm
 
 func (k *Keeper) sendPoll(r *replica, entry *ledger.Entry, status ledger.PeerStatus) {
 	s, timing, descriptor := &r.siblings[status.Slot], k.ledger.GetTiming(), r.descriptor
-	poll := &protocol.ReplicaPoll{NeedsBallot: r.lacksBallot(s), NeedsEscrows: r.record == nil, Cursor: s.parts.cursor}
+	poll := &protocol.ReplicaPoll{Run: k.ledger.GetRun(), NeedsBallot: r.lacksBallot(s), NeedsEscrows: r.record == nil, Cursor: s.parts.cursor}
 	if !r.isMember && entry != nil {
 		poll.Inventory = &entry.Inventory
 	}

@@ -63,8 +63,7 @@ type replica struct {
 	deadline       time.Duration
 	deadlineExpiry int64
 	// savedDeadline is the latest value of deadline that this run has stored.
-	savedDeadline       time.Duration
-	isDeadlinePredicted bool
+	savedDeadline time.Duration
 }
 
 func (k *Keeper) searchReplicas(id protocol.RoundID) (int, bool) {

@@ -5,6 +5,7 @@ package ledger
 
 import (
 	"cmp"
+	"crypto/rand"
 	"fmt"
 	"slices"
 	"sync"
@@ -38,9 +39,10 @@ func ListDirectories() []string {
 // Ledger is safe for concurrent use. It never calls its role, which may therefore hold a lock while calling it.
 type Ledger struct {
 	// env has clock as its runtime.
-	env   *node.Environment
-	clock *clock.Clock
-	runID uint64
+	env       *node.Environment
+	clock     *clock.Clock
+	runID     uint64
+	runSecret string
 	// openedAt is the uptime of Open.
 	openedAt time.Duration
 	// The generations in chainState change only while mutex and all roundMutexes are held.
@@ -105,7 +107,7 @@ func Open(env *node.Environment) *Ledger {
 	agreedClock := clock.New(env.Runtime, env.Key.Public())
 	agreedEnv := *env
 	agreedEnv.Runtime = agreedClock
-	l := &Ledger{env: &agreedEnv, clock: agreedClock, incarnation: env.Random() | 1}
+	l := &Ledger{env: &agreedEnv, clock: agreedClock, incarnation: env.Random() | 1, runSecret: rand.Text()}
 	l.draftObservations = map[protocol.RoundID]*protocol.Observation{}
 	l.runID, l.readQuotas = l.incarnation, map[identity.PublicKey]readQuota{}
 	settings := env.GetSettings()

@@ -115,6 +115,8 @@ type ReplicaRequest struct {
 
 // ReplicaPoll asks a node for whatever the sender lacks.
 type ReplicaPoll struct {
+	// Run is the sender. Only the process at a sibling's address gets a share or a ballot.
+	Run NodeRun `cbor:"run"`
 	// Inventory is set until the sender is a member, and asks for the evidence that it lacks.
 	Inventory   *Inventory `cbor:"outline,omitempty"`
 	NeedsBallot bool       `cbor:"needs_ballot,omitempty"`

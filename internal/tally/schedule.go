@@ -69,11 +69,7 @@ func (t *Tally) listCandidates(drafts *register.Register, approvals node.Setting
 				continue
 			}
 		}
-		// Half an enroll window before a boundary, neither enrollments nor reports are arriving.
-		lead := schedule.RoundDuration + schedule.EnrollWindow/2
-		if len(described) == 0 && approvals.Chain.At(int64(id)) == approvals.Chain.At(from.Unix()) {
-			lead = 3 * schedule.RoundDuration
-		}
+		lead := protocol.ComputeDescriptionLead(schedule)
 		// The descriptor retires the older measurements, and a round of another duration needs one of those for a revision.
 		isBlocked := slices.ContainsFunc(described, func(times protocol.Times) bool {
 			hasOtherDuration := times.GetEndTime().Sub(times.ID.Time()) != schedule.RoundDuration
