@@ -35,11 +35,6 @@ func (k *Keeper) handleRoundKey(peer identity.PublicKey, request *protocol.Round
 	if refusal := k.checkSchedulable(times); refusal != nil {
 		return refusal
 	}
-	// Collectors that hold back the time could otherwise extend the key's life.
-	if lead := times.ID.Time().Sub(k.env.Now()); lead > computeMaxKeyLead(approved.Schedule) {
-		return protocol.Refuse(protocol.Unavailable, "round %s starts in %s by this keeper's clock, and needs no key yet",
-			times.ID, lead.Round(time.Millisecond))
-	}
 	r := k.getReplica(times)
 	key := k.selectKey(func(key heldKey) bool { return key.Times == times && key.isWhole() })
 	var refusal *protocol.Refusal

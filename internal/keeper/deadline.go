@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -26,9 +27,7 @@ const (
 func (k *Keeper) applyKeyDeadline(r *replica, alarm *node.Alarm) {
 	if now, isTrusted := k.readTrustedClock(); isTrusted && r.times.Expiry > r.deadlineExpiry {
 		start := r.times.ID.Time()
-		// An enroll window is at most a round long.
-		duration := r.times.GetEndTime().Sub(start)
-		lead := min(start.Sub(now), computeMaxKeyLead(measurement.Schedule{RoundDuration: duration, EnrollWindow: duration}))
+		lead := min(start.Sub(now), k.computeMaxKeyLead(r.times))
 		lifetime := max(lead+r.times.GetExpiryTime().Sub(start), 0)
 		r.deadline = k.env.GetUptime() + lifetime + lifetime/oscillatorErrorDivisor + maxClockDifference
 		r.deadlineExpiry = r.times.Expiry
@@ -39,9 +38,21 @@ func (k *Keeper) applyKeyDeadline(r *replica, alarm *node.Alarm) {
 	}
 }
 
-// computeMaxKeyLead returns how long before a round's start a keeper may create its key.
-func computeMaxKeyLead(schedule measurement.Schedule) time.Duration {
-	return protocol.ComputeDescriptionLead(schedule) + maxClockDifference
+// computeMaxKeyLead returns how long before a round's start an honest tally asks for its key. An earlier request, as by collectors
+// that hold back the time, gains the key no lifetime.
+func (k *Keeper) computeMaxKeyLead(times protocol.Times) (lead time.Duration) {
+	duration := times.GetEndTime().Sub(times.ID.Time())
+	if earlier := k.ledger.ListTimesFrom(times.ID.Time().Add(-time.Second)); len(earlier) == 0 || earlier[0].ID >= times.ID {
+		// A new network describes at once the first round whose whole enroll window lies ahead.
+		return 2*duration + 2*k.ledger.GetTiming().SyncInterval
+	}
+	for _, approved := range k.ledger.GetApprovals().Measurements {
+		if protocol.ComputeTimes(times.ID, approved.Content.Schedule) == times {
+			lead = max(lead, protocol.ComputeDescriptionLead(approved.Content.Schedule))
+		}
+	}
+	// A sibling may have an approval that this node lacks. An enroll window is at most a round long.
+	return cmp.Or(lead, protocol.ComputeDescriptionLead(measurement.Schedule{RoundDuration: duration, EnrollWindow: duration}))
 }
 
 func (k *Keeper) readRawClock() time.Duration {

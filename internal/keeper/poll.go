@@ -87,7 +87,7 @@ func (k *Keeper) sendPoll(r *replica, entry *ledger.Entry, status ledger.PeerSta
 	if r.record == nil && !k.holdsKey(r.times.ID, heldKey.isShare) {
 		request.EscrowKeys = k.escrow.ownKeys.Load()
 	}
-	s.nextPoll = k.env.GetUptime() + timing.SyncInterval
+	s.nextPoll = k.env.GetUptime() + k.limitLease(r.times, timing.SyncInterval, closingLeaseDuration/6)
 	isAfterDraftDeadline, offer := k.hasPassed(k.getDraftDeadline(r.times.ID)), s.offer
 	node.Request(k.env, status.Collector, request, timeout, func(response *protocol.ReplicaResponse, err error) {
 		if err == nil {
@@ -98,6 +98,9 @@ func (k *Keeper) sendPoll(r *replica, entry *ledger.Entry, status ledger.PeerSta
 		defer k.decisionMutex.Unlock()
 		if err == nil {
 			err = k.acceptResponse(r, status.Slot, &response.State)
+		}
+		if err == nil {
+			k.renewIsolationDeadline(r)
 		}
 		s.poll.End(k.env, err, timing.SyncInterval)
 		if err == nil && !response.IsCreatingKey && s.offer == offer {

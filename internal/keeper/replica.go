@@ -51,7 +51,7 @@ type replica struct {
 	agreements   agreements
 	// probe is set while the node asks its siblings for their keys.
 	probe *keyProbe
-	// isolationDeadline is an uptime, and is zero unless the latest polls of both siblings have failed.
+	// isolationDeadline is the uptime at which the node unloads the key unless a sibling answers, or zero.
 	isolationDeadline time.Duration
 	// offeredKeys holds the public keys whose offers await an answer.
 	offeredKeys []string

@@ -149,7 +149,7 @@ func (k *Keeper) handleSibling(peer identity.PublicKey, request *protocol.Replic
 	if peer != k.env.Key.Public() {
 		return protocol.Refuse(protocol.Rejected, "key %s is not that of this keeper", peer)
 	}
-	if poll := request.Poll; poll == nil || !poll.NeedsBallot && poll.Key == (codec.Digest{}) {
+	if poll := request.Poll; poll == nil || !poll.NeedsBallot && poll.Recipient == nil {
 		return k.serveSibling(request, respond)
 	}
 	k.ledger.AdmitSibling(request.Poll.Run, func(refusal *protocol.Refusal) {

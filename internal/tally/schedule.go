@@ -70,6 +70,9 @@ func (t *Tally) listCandidates(drafts *register.Register, approvals node.Setting
 			}
 		}
 		lead := protocol.ComputeDescriptionLead(schedule)
+		if len(described) == 0 && approvals.Chain.At(int64(id)) == approvals.Chain.At(from.Unix()) {
+			lead = 3 * schedule.RoundDuration
+		}
 		// The descriptor retires the older measurements, and a round of another duration needs one of those for a revision.
 		isBlocked := slices.ContainsFunc(described, func(times protocol.Times) bool {
 			hasOtherDuration := times.GetEndTime().Sub(times.ID.Time()) != schedule.RoundDuration
