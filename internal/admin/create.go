@@ -15,6 +15,7 @@ import (
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/installed"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/roster"
 	"github.com/kalvane/kalcount/internal/storage"
@@ -194,7 +195,7 @@ func createNode(directory string, cfg config.Config, chain network.Chain, announ
 			return err
 		}
 		if cfg.Role == config.Relay {
-			if err := loaded.SyncRunFiles(key.Public(), -1); err != nil {
+			if err := installed.Open(loaded).SyncRunFiles(key.Public(), -1); err != nil {
 				return err
 			}
 		}

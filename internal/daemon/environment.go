@@ -11,6 +11,7 @@ import (
 	"github.com/kalvane/kalcount/internal/installed"
 	"github.com/kalvane/kalcount/internal/migrate"
 	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/reload"
 	"github.com/kalvane/kalcount/internal/storage"
 	"github.com/kalvane/kalcount/internal/transport"
 )
@@ -36,7 +37,7 @@ func (d *daemon) openEnvironment() error {
 	if err := migrate.Run(d.config, store); err != nil {
 		return fmt.Errorf("state_directory %s: %w", d.config.StateDirectory, err)
 	}
-	d.settings, err = newSettingsWatcher(d.config, key.Public(), d.logger, d.options.Settings)
+	d.settings, err = reload.NewWatcher(d.config, key.Public(), d.logger, d.options.Settings)
 	if err != nil {
 		return err
 	}
@@ -49,7 +50,7 @@ func (d *daemon) openEnvironment() error {
 	d.runtime = newRuntime(client, d.logger)
 	d.environment = &node.Environment{
 		Runtime: wrap[node.Runtime](d.options.WrapRuntime, d.runtime), Store: wrap[node.Store](d.options.WrapStore, store),
-		Key: key, Logger: d.logger, GetSettings: d.settings.current.Load,
+		Key: key, Logger: d.logger, GetSettings: d.settings.GetSettings,
 		NodeIndex: d.config.NodeIndex, DrawNoiseSeed: d.options.DrawNoiseSeed, GetProgressAge: client.GetProgressAge,
 	}
 	return nil

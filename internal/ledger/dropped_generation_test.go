@@ -74,3 +74,11 @@ func (n *clusterNode) checkNoDenial(id protocol.RoundID) error {
 	}
 	return nil
 }
+
+func TestFormerCollectorSaysThatItIsInNoRound(t *testing.T) {
+	c := newCluster(t, 1)
+	successor := c.appendSuccessor(func(g *network.Generation) { g.Keepers = g.Keepers[:2] })
+	former := c.startNode(c.peers.Chain[0].Keepers[2], 0, c.peers.BuildSettings(), nodetest.NewStore())
+	c.runFor(3 * time.Minute)
+	assert.ExpectText(t, former.GetHealth(nil).Headline, "in no round from "+successor.FormatStart())
+}

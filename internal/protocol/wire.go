@@ -106,6 +106,8 @@ type Refusal struct {
 type NetworkUpdate struct {
 	Successors  []*network.Generation `cbor:"successors"`
 	Memberships []CollectorMembership `cbor:"memberships"`
+	// PublishedRound is set only in a relay's own copy. It is a round with a result, of the latest successor that has had one.
+	PublishedRound RoundID `cbor:"published_round,omitempty"`
 }
 
 // Refuse returns a refusal with a formatted reason.

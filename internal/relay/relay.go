@@ -50,6 +50,8 @@ type Relay struct {
 
 	mutex     sync.Mutex
 	isStopped bool
+	// publishedRound is protocol.NetworkUpdate.PublishedRound.
+	publishedRound protocol.RoundID
 	// chain is the installed chain of settings, extended by the successors that tallies have sent.
 	settings    *node.Settings
 	successors  []*network.Generation

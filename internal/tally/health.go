@@ -50,7 +50,7 @@ func (t *Tally) GetHealth() node.Health {
 		}
 	})
 	health.Problems = slices.Concat(health.Problems, problems)
-	if err := t.describer.retry.LastError; err != nil {
+	if err := t.describer.retry.LastError; err != nil && !t.ledger.LacksSuccessor() {
 		health.Problems = append(health.Problems, node.Problem{
 			Kind:        node.NoDescriptor,
 			Description: fmt.Sprintf("The next round cannot be described: %s.", strings.ReplaceAll(err.Error(), "\n", "; ")),

@@ -29,7 +29,7 @@ var layers = []layer{
 	{"roles", "keeper relay tally", "primitives definitions protocol evidence"},
 	{"system", "config storage stream/bootclock stream/runfile stream/sender transport transport/wire worker", "primitives definitions protocol system"},
 	{"server", "httpserver transport/peerserver", "primitives definitions protocol system"},
-	{"tools", "admin backup client control estimate follow installed logfile migrate plan results status web", "primitives definitions protocol evidence system tools"},
+	{"tools", "admin backup client control estimate follow installed logfile migrate plan reload results status web", "primitives definitions protocol evidence system tools"},
 	{"programs", "cmd/kalcount commandline daemon keyexpiry", "primitives definitions protocol evidence roles system server tools programs"},
 }
 

@@ -1,4 +1,5 @@
-package daemon
+// Package reload keeps a running node's settings equal to its installed files, and those equal to its siblings'.
+package reload
 
 import (
 	"cmp"
@@ -25,8 +26,8 @@ const (
 	relayPollInterval     = 5 * time.Second
 )
 
-// settingsWatcher holds the latest valid settings. Only one goroutine calls poll.
-type settingsWatcher struct {
+// Watcher holds the latest valid settings. Only one goroutine calls poll.
+type Watcher struct {
 	config    *config.Config
 	directory installed.Directory
 	key       identity.PublicKey
@@ -36,6 +37,8 @@ type settingsWatcher struct {
 
 	current atomic.Pointer[node.Settings]
 	problem atomic.Pointer[node.Problem]
+	// recordingProblem is set while the node cannot record the files in use.
+	recordingProblem atomic.Pointer[node.Problem]
 	// awaitsSiblings is set from a collector's start until it has tried to copy each sibling's approvals.
 	awaitsSiblings atomic.Bool
 
@@ -45,9 +48,9 @@ type settingsWatcher struct {
 	retryTime time.Time
 }
 
-// newSettingsWatcher loads the settings, unless preloaded holds the present content of the files.
-func newSettingsWatcher(cfg *config.Config, key identity.PublicKey, logger *slog.Logger, preloaded *node.Settings) (*settingsWatcher, error) {
-	w := &settingsWatcher{config: cfg, directory: installed.OpenNonblocking(cfg), key: key, logger: logger}
+// NewWatcher loads the settings, unless preloaded holds the present content of the files.
+func NewWatcher(cfg *config.Config, key identity.PublicKey, logger *slog.Logger, preloaded *node.Settings) (*Watcher, error) {
+	w := &Watcher{config: cfg, directory: installed.OpenNonblocking(cfg), key: key, logger: logger}
 	w.polledFingerprint = w.directory.ComputeFingerprint()
 	w.loadedFingerprint = w.polledFingerprint
 	settings := preloaded
@@ -67,8 +70,21 @@ func newSettingsWatcher(cfg *config.Config, key identity.PublicKey, logger *slog
 	return w, installed.CheckChain(cfg, settings.Chain, key)
 }
 
-// attachLedger must precede the ledger's first step, and the first request to a collector.
-func (w *settingsWatcher) attachLedger(l *ledger.Ledger) {
+// GetSettings is node.Environment.GetSettings.
+func (w *Watcher) GetSettings() *node.Settings { return w.current.Load() }
+
+// ListProblems returns why the node keeps its previous settings, or cannot record the files in use.
+func (w *Watcher) ListProblems() (problems []node.Problem) {
+	for _, problem := range []*node.Problem{w.problem.Load(), w.recordingProblem.Load()} {
+		if problem != nil {
+			problems = append(problems, *problem)
+		}
+	}
+	return problems
+}
+
+// AttachLedger must precede the ledger's first step, and the first request to a collector.
+func (w *Watcher) AttachLedger(l *ledger.Ledger) {
 	settings := *w.current.Load()
 	settings.AwaitsSiblings = len(l.ListOwnNodes()) > 1
 	w.ledger = l
@@ -77,7 +93,7 @@ func (w *settingsWatcher) attachLedger(l *ledger.Ledger) {
 }
 
 // importEdits stores the valid edits of a collector's configured files if isComplete holds once they are read.
-func (w *settingsWatcher) importEdits(directory installed.Directory, isComplete func() bool) (err error) {
+func (w *Watcher) importEdits(directory installed.Directory, isComplete func() bool) (err error) {
 	for _, kind := range approval.Kinds {
 		if err == nil && w.config.Role != config.Relay {
 			err = directory.ImportEdit(kind, func(files *installed.ApprovedFiles) bool { return files.IsValid() && isComplete() })
@@ -86,8 +102,8 @@ func (w *settingsWatcher) importEdits(directory installed.Directory, isComplete 
 	return err
 }
 
-// run polls until ctx ends, and calls onChange after each reload.
-func (w *settingsWatcher) run(ctx context.Context, onChange func()) {
+// Run polls until ctx ends, and calls onChange after each reload.
+func (w *Watcher) Run(ctx context.Context, onChange func()) {
 	interval := collectorPollInterval
 	if w.config.Role == config.Relay {
 		interval = relayPollInterval
@@ -106,7 +122,7 @@ func (w *settingsWatcher) run(ctx context.Context, onChange func()) {
 
 // poll reloads changed files and reports whether it did. It loads only files that are the same at two successive
 // polls and after loading, because the first half of a roster is a valid roster.
-func (w *settingsWatcher) poll(now time.Time) bool {
+func (w *Watcher) poll(now time.Time) bool {
 	fingerprint := w.directory.ComputeFingerprint()
 	if fingerprint != w.polledFingerprint {
 		w.polledFingerprint, w.retryTime = fingerprint, time.Time{}
@@ -151,7 +167,7 @@ func (w *settingsWatcher) poll(now time.Time) bool {
 	return true
 }
 
-func (w *settingsWatcher) loadChecked() (*node.Settings, error) {
+func (w *Watcher) loadChecked() (*node.Settings, error) {
 	// Files that are read after the copy from the siblings have its withdrawals.
 	awaitsSiblings := w.awaitsSiblings.Load()
 	settings, err := installed.LoadSettings(w.config)

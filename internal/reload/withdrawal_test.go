@@ -1,4 +1,4 @@
-package daemon
+package reload
 
 import (
 	"io"
@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/admin"
-	"github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
@@ -17,16 +16,10 @@ import (
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 )
 
-func addRosterApprovals(t *testing.T, cfg *config.Config, relayCounts ...int) {
-	for _, relayCount := range relayCounts {
-		installedtest.Approve(t, cfg, approval.Roster, configtest.FormatRoster(relayCount), time.Now())
-	}
-}
-
 func TestNodeThatKeepsItsPreviousSettingsAppliesAWithdrawal(t *testing.T) {
 	cfg := configtest.NewNode(t, config.Keeper, 1)
-	addRosterApprovals(t, cfg, 13)
-	watcher, err := newSettingsWatcher(cfg, configtest.NewKey(1).Public(), slog.New(slog.DiscardHandler), nil)
+	installedtest.ApproveRosters(t, cfg, 13)
+	watcher, err := NewWatcher(cfg, configtest.NewKey(1).Public(), slog.New(slog.DiscardHandler), nil)
 	assert.RequireNoError(t, err)
 	configtest.WriteFile(t, cfg.Network, "[[keeper")
 	for _, expected := range []int{2, 1} {
@@ -42,12 +35,12 @@ func TestNodeThatKeepsItsPreviousSettingsAppliesAWithdrawal(t *testing.T) {
 func TestStartedNodeAwaitsTheWithdrawalsOfItsSiblings(t *testing.T) {
 	cfg, sibling := configtest.NewNode(t, config.Keeper, 1), configtest.NewNode(t, config.Keeper, 1)
 	configtest.WriteMembership(t, cfg, network.SignMembership(configtest.NewKey(1), 1, []string{"127.0.0.2:0", "127.0.0.10:0"}))
-	addRosterApprovals(t, cfg, 13)
-	addRosterApprovals(t, sibling, 13, configtest.RelayCount)
-	watcher, err := newSettingsWatcher(cfg, configtest.NewKey(1).Public(), slog.New(slog.DiscardHandler), nil)
+	installedtest.ApproveRosters(t, cfg, 13)
+	installedtest.ApproveRosters(t, sibling, 13, configtest.RelayCount)
+	watcher, err := NewWatcher(cfg, configtest.NewKey(1).Public(), slog.New(slog.DiscardHandler), nil)
 	assert.RequireNoError(t, err)
 	env, _ := nodetest.NewEnvironment(configtest.NewKey(1), nodetest.NewStore(), watcher.current.Load(), nodetest.RoundID.Time())
-	watcher.attachLedger(ledger.Open(env))
+	watcher.AttachLedger(ledger.Open(env))
 	for _, expectedCount := range []int{2, 1} {
 		watcher.poll(time.Now())
 		watcher.poll(time.Now())

@@ -1,4 +1,4 @@
-package daemon
+package reload
 
 import (
 	"log/slog"
@@ -15,7 +15,7 @@ import (
 
 func TestWatcherLoadsOnlyStableValidFiles(t *testing.T) {
 	cfg := configtest.NewNode(t, config.Keeper, 1)
-	watcher, err := newSettingsWatcher(cfg, configtest.NewKey(1).Public(), slog.New(slog.DiscardHandler), nil)
+	watcher, err := NewWatcher(cfg, configtest.NewKey(1).Public(), slog.New(slog.DiscardHandler), nil)
 	assert.RequireNoError(t, err)
 	pollAndExpect := func(expectedRelayCount int, expectedProblem string) {
 		t.Helper()
@@ -56,7 +56,7 @@ func TestWatcherLoadsOnlyStableValidFiles(t *testing.T) {
 
 func TestWatcherReloadsBlockedRelays(t *testing.T) {
 	cfg := configtest.NewNode(t, config.Tally, 0)
-	watcher, err := newSettingsWatcher(cfg, configtest.NewKey(0).Public(), slog.New(slog.DiscardHandler), nil)
+	watcher, err := NewWatcher(cfg, configtest.NewKey(0).Public(), slog.New(slog.DiscardHandler), nil)
 	assert.RequireNoError(t, err)
 	original, err := os.ReadFile(cfg.Path)
 	assert.RequireNoError(t, err)

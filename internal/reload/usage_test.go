@@ -1,4 +1,4 @@
-package daemon
+package reload
 
 import (
 	"bytes"
@@ -30,21 +30,23 @@ import (
 // watchedLedger is the settings watcher and the ledger of a tally. Its rosters are named by their number of relays.
 type watchedLedger struct {
 	*ledger.Ledger
-	watcher *settingsWatcher
+	watcher *Watcher
 	runtime *nodetest.Runtime
-	daemon  *daemon
 }
 
 func openWatchedLedger(t *testing.T, peers *nodetest.Peers, cfg *config.Config) *watchedLedger {
 	assert.RequireNoError(t, migrate.ImportInstalledFiles(cfg))
-	watcher, err := newSettingsWatcher(cfg, peers.GetTallyKey().Public(), slog.New(slog.DiscardHandler), nil)
+	watcher, err := NewWatcher(cfg, peers.GetTallyKey().Public(), slog.New(slog.DiscardHandler), nil)
 	assert.RequireNoError(t, err)
 	env, runtime := nodetest.NewEnvironment(peers.GetTallyKey(), nodetest.NewStore(), nil, nodetest.RoundID.Time())
 	env.GetSettings = watcher.current.Load
-	opened := &watchedLedger{ledger.Open(env), watcher, runtime, &daemon{logger: watcher.logger}}
-	opened.daemon.replicator = &control.Replicator{Node: &control.Node{Files: watcher.directory}, Ledger: opened.Ledger}
-	watcher.attachLedger(opened.Ledger)
+	opened := &watchedLedger{ledger.Open(env), watcher, runtime}
+	watcher.AttachLedger(opened.Ledger)
 	return opened
+}
+
+func (w *watchedLedger) recordUsage() {
+	w.watcher.recordUsage(&control.Replicator{Node: &control.Node{Files: w.watcher.directory}, Ledger: w.Ledger})
 }
 
 func (w *watchedLedger) Step() time.Time {
@@ -61,7 +63,7 @@ func (w *watchedLedger) catchUp(source *ledger.Ledger) {
 		}
 		return source.HandleSync(request.(*protocol.SyncRequest))
 	})
-	w.daemon.recordUsage()
+	w.recordUsage()
 	for range 3 {
 		w.watcher.poll(time.Now())
 	}
@@ -136,11 +138,12 @@ func TestNodeRetiresWhatTheRoundsThatItHasMissedHaveRetired(t *testing.T) {
 func TestNodeThatCannotRecordItsRoundsSaysSo(t *testing.T) {
 	peers, cfg := nodetest.NewPeers(t), configtest.NewNode(t, config.Tally, 0)
 	assert.RequireNoError(t, config.WriteNetwork(cfg.Network, peers.Chain))
-	d, path := openWatchedLedger(t, peers, cfg).daemon, installed.Open(cfg).GetRecordPath(approval.Roster)
+	opened := openWatchedLedger(t, peers, cfg)
+	path := installed.Open(cfg).GetRecordPath(approval.Roster)
 	for _, record := range []string{"corrupt", configtest.ReadFile(t, path)} {
 		configtest.WriteFile(t, path, record)
-		d.recordUsage()
-		if problem := d.recordingProblem.Load(); (problem != nil) != (record == "corrupt") {
+		opened.recordUsage()
+		if problem := opened.watcher.recordingProblem.Load(); (problem != nil) != (record == "corrupt") {
 			t.Errorf("the problem is %v, expected one only with a corrupt record", problem)
 		}
 	}
