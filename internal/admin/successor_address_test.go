@@ -140,7 +140,8 @@ func TestReplicatedKeeperFetchesOnlyAMoveThatItHasEndorsed(t *testing.T) {
 		keeper := configtest.NewNode(t, config.Keeper, 1)
 		entry := config.Entry{Role: config.Keeper, Collector: configtest.NewChain()[0].Keepers[0]}
 		configtest.WriteMembership(t, keeper, network.SignMembership(configtest.NewKey(1), 1, []string{entry.Address, "b:1", "c:1"}))
-		entry.OtherAddresses = []string{"b:1", "elsewhere:1"}
+		entry.Address = "elsewhere:1"
+		entry.OtherAddresses = []string{"b:1", "c:1"}
 		var err error
 		s.path, err = s.propose(s.keeperA, Proposal{Entries: []config.Entry{entry}, RoundsAhead: MinRoundsAhead})
 		assert.RequireNoError(t, err)

@@ -75,6 +75,9 @@ func TestRelayRemembersASuccessorsResult(t *testing.T) {
 	successor.Previous = f.Chain[0].ComputeDigest()
 	f.Chain = network.Chain{f.Chain[0], &successor}
 	f.settings.Chain = f.Chain
+	for index, round := range f.rounds {
+		f.rounds[index] = f.SignRound(t, f.DraftDescriptor(t, round.ID))
+	}
 	backup := new(memoryNetworkBackup)
 	f.options.NetworkBackup = backup
 	f.startRelay()
