@@ -60,6 +60,7 @@ func (k *Keeper) unloadIfIsolated(r *replica, alarm *node.Alarm) {
 		if key.Times.ID == r.times.ID && key.isShare() && !key.isIncomplete {
 			k.modifyKey(key.KeyID, func(listed *heldKey) { listed.isIncomplete = true })
 			k.keys.Unload(key.KeyID)
+			r.pollNow()
 		}
 	}
 }
