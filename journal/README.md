@@ -16,6 +16,7 @@ The *starting design* is the plan from which the first release was built. An ent
 | [Top-up noise](top-up-noise.md) | Collectors add the noise of missing relays |
 | [Exact noise sampler](exact-noise-sampler.md) | Discrete Gaussians and bit flips in integer arithmetic |
 | [Distinct counts](distinct-counts.md) | A parity sketch with an adaptive sample rate |
+| [Grouped distinct counts](grouped-distinct-counts.md) | One epsilon for all groups, bits that follow the counts, and intervals across modes |
 | [Implausible totals](implausible-totals.md) | An absurd total is flagged, and does not cancel the round |
 | [Worker processes](worker-processes.md) | Round keys live in child processes |
 | [Layer erasure](layer-erasure.md) | A relay overwrites its heap instead of starting a child |

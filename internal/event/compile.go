@@ -29,7 +29,7 @@ func NewClassifier(m *measurement.Measurement, sketches []sketch.Parameters, rol
 	for index, firstWord := range layout.FirstWords {
 		if distinct := &m.Distincts[index]; firstWord != measurement.Absent {
 			planIndex := c.addPlan(distinct.Event)
-			counter := distinctCounter{c.addUse(planIndex, distinct.Field, useDistinct), firstWord, sketch.NewHasher(sketches[index], distinct.Bits)}
+			counter := distinctCounter{c.addUse(planIndex, distinct.Field, useDistinct), firstWord, sketch.NewHasher(sketches[index], distinct.GetSketchShape())}
 			c.plans[planIndex].distincts = append(c.plans[planIndex].distincts, counter)
 		}
 	}

@@ -26,7 +26,7 @@ func (d *distinctCounter) markIdentifier(identifier []byte, touched []uint64) {
 	if parseAddress(identifier, (*[16]byte)(address[1:])) {
 		identifier = address[:]
 	}
-	bitIndex, isSampled := d.hasher.Locate(identifier)
+	bitIndex, isSampled := d.hasher.Locate(identifier, 0)
 	confine.Erase(address[:])
 	if isSampled {
 		touched[d.firstWord+int(bitIndex/64)] |= 1 << (bitIndex % 64)

@@ -160,14 +160,14 @@ func predictStatistics(m *measurement.Measurement, parameters privacy.Parameters
 func predictDistincts(m *measurement.Measurement, parameters privacy.Parameters, sliceCounts privacy.SliceCounts) []Distinct {
 	distincts := make([]Distinct, len(m.Distincts))
 	for index, source := range m.Distincts {
-		total := source.ExpectedTotal.Float()
-		sampleRate := sketch.ChooseSampleRate(source.Bits, total)
-		estimate := sketch.PredictEstimate(total, source.Bits, sampleRate, parameters.FlipThresholds[index], sliceCounts[source.Role])
+		shape, counts := source.GetSketchShape(), source.ListExpectedCounts()
+		layout := sketch.Allocate(shape, counts, nil)
+		estimate := sketch.SumEstimates(layout.PredictGroups(shape, counts, sketch.ComputeEmptySignal(parameters.FlipThresholds[index], sliceCounts[source.Role])))
 		distincts[index] = Distinct{
 			Name:           source.Name,
 			Bits:           source.Bits,
 			Epsilon:        source.Epsilon.Float(),
-			SampleFraction: float64(sampleRate) / sketch.FullSampleRate,
+			SampleFraction: sketch.ComputeSampleFraction(layout.ListGroups(shape)[0]),
 			Saturated:      estimate.Saturated,
 		}
 		if !estimate.Saturated {

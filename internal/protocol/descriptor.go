@@ -129,8 +129,8 @@ func (r *Round) validate() error {
 	if len(r.Sketches) != len(r.Measurement.Distincts) {
 		return fmt.Errorf("%d sketches for %d distinct counts", len(r.Sketches), len(r.Measurement.Distincts))
 	}
-	for _, parameters := range r.Sketches {
-		if err := parameters.Validate(); err != nil {
+	for index, parameters := range r.Sketches {
+		if err := parameters.Validate(r.Measurement.Distincts[index].GetSketchShape()); err != nil {
 			return err
 		}
 	}

@@ -49,24 +49,12 @@ func (r *Round) ComputeSigma(totals *Totals, statisticIndex int) float64 {
 
 // EstimateDistinct returns the value of a distinct count.
 func (r *Round) EstimateDistinct(totals *Totals, distinctIndex int) sketch.Estimate {
-	distinct := &r.Measurement.Distincts[distinctIndex]
-	return sketch.EstimateDistinct(totals.SketchOneCounts[distinctIndex], distinct.Bits,
-		r.Sketches[distinctIndex].SampleRate, r.Noise.FlipThresholds[distinctIndex], r.CountSlices(totals, distinct.Role))
-}
-
-// ChooseNextSampleRate returns the sample rate of a distinct count in a later round, whose predecessor has precedingRate.
-// An implausible estimate leaves the rate as it is, or one relay could lower it until nothing is sampled.
-func (r *Round) ChooseNextSampleRate(totals *Totals, distinctIndex int, precedingRate uint64) uint64 {
-	if r.IsDistinctImplausible(totals, distinctIndex) {
-		return precedingRate
-	}
-	return sketch.ComputeNextSampleRate(r.Measurement.Distincts[distinctIndex].Bits, precedingRate, r.Sketches[distinctIndex].SampleRate, r.EstimateDistinct(totals, distinctIndex))
+	return r.ComputeDistinctCount(totals, distinctIndex).Estimates[0]
 }
 
 // IsDistinctImplausible is IsImplausible for the estimate of a distinct count, or for its lower bound.
 func (r *Round) IsDistinctImplausible(totals *Totals, distinctIndex int) bool {
-	estimate := r.EstimateDistinct(totals, distinctIndex)
-	return IsImplausible([]float64{estimate.Value}, estimate.StandardError, r.Measurement.Distincts[distinctIndex].ExpectedTotal.Float())
+	return r.ComputeDistinctCount(totals, distinctIndex).IsImplausible
 }
 
 // IsImplausible reports whether noise of standard deviation sigma cannot explain the bins of a statistic, or a distinct

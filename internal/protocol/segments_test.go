@@ -13,7 +13,6 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/protocol/protocoltest"
 	"github.com/kalvane/kalcount/internal/roster"
-	"github.com/kalvane/kalcount/internal/sketch"
 	"github.com/kalvane/kalcount/internal/vector"
 )
 
@@ -89,20 +88,6 @@ func TestIsImplausibleAtEachBoundary(t *testing.T) {
 		if actual := protocol.IsImplausible(test.values, 10, test.expectedTotal); actual != test.isImplausible {
 			t.Errorf("%+v at sigma 10: IsImplausible returned %t", test, actual)
 		}
-	}
-}
-
-// One relay that sends random bits saturates the sketch in every round.
-func TestImplausibleDistinctCountDoesNotChangeTheSampleRate(t *testing.T) {
-	builder := protocoltest.NewBuilder("test", 2, 10)
-	publication := builder.BuildPublication(t, publishedRoundID, protocoltest.Outcome{DistinctCounts: map[string]float64{"guard_clients": 1e12}})
-	round, totals := publication.Round, &publication.Result.Totals
-	firstRate := round.Sketches[0].SampleRate
-	for range 20 {
-		round.Sketches[0].SampleRate = round.ChooseNextSampleRate(totals, 0, round.Sketches[0].SampleRate)
-	}
-	if rate := round.Sketches[0].SampleRate; !round.IsDistinctImplausible(totals, 0) || rate < firstRate/65 || rate >= firstRate {
-		t.Errorf("the rate fell from %d to %d of %d, expected it to stop at a 64th, flagged", firstRate, rate, uint64(sketch.FullSampleRate))
 	}
 }
 

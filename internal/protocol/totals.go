@@ -19,7 +19,7 @@ type Totals struct {
 	// Overflows has the ascending indexes of the statistics with a total outside the range of int64. Their counters are
 	// only congruent to their totals modulo 2^64.
 	Overflows []int `cbor:"overflows,omitempty"`
-	// SketchOneCounts has the number of set bits of each distinct count's sketch.
+	// SketchOneCounts has the number of set bits of each level of the descriptor's sketches, in their order.
 	SketchOneCounts []int    `cbor:"sketch_one_counts"`
 	RelayCount      int      `cbor:"relay_count"`
 	IncludedCount   int      `cbor:"included_count"`
@@ -92,7 +92,7 @@ func (t *Totals) IsWithheld(role roster.Role) bool {
 
 // computeTotals reads the totals from the unmasked sum.
 func (r *Round) computeTotals(relays *roster.Roster, inclusions []Inclusion, sum vector.Vector) Totals {
-	totals := Totals{Counters: make([]int64, 0, r.Shape.CounterCount), SketchOneCounts: make([]int, len(r.Measurement.Distincts))}
+	totals := Totals{Counters: make([]int64, 0, r.Shape.CounterCount), SketchOneCounts: []int{}}
 	layout, overflows := r.ComputeSumLayout(), sum.FindOverflows()
 	for index, firstCounter := range layout.FirstCounters {
 		if slices.Contains(overflows, firstCounter) {
@@ -103,9 +103,7 @@ func (r *Round) computeTotals(relays *roster.Roster, inclusions []Inclusion, sum
 		}
 	}
 	for index, firstWord := range layout.FirstWords {
-		for _, word := range sum.Sketch()[firstWord:][:r.Measurement.Distincts[index].Bits/64] {
-			totals.SketchOneCounts[index] += bits.OnesCount64(word)
-		}
+		totals.SketchOneCounts = append(totals.SketchOneCounts, r.Sketches[index].CountOnes(r.Measurement.Distincts[index].GetSketchShape(), sum.Sketch()[firstWord:])...)
 	}
 	totals.IsNetworkKnown = relays.UnlistedWeights != nil
 	operatorIndexes := privacy.IndexOperators(relays)

@@ -78,7 +78,7 @@ func (s *simulator) selectEvents(round *observedRound) (indexes []int) {
 func (s *simulator) checkTotals(round *observedRound) {
 	total, layout := s.subtractNoise(round), round.ComputeSumLayout()
 	counters := total.Counters()
-	hasher := sketch.NewHasher(round.Sketches[0], round.Measurement.Distincts[0].Bits)
+	hasher := sketch.NewHasher(round.Sketches[0], round.Measurement.Distincts[0].GetSketchShape())
 	for _, index := range s.selectEvents(round) {
 		event := s.events[index]
 		bin, shift := locateEvent(index)
@@ -99,7 +99,7 @@ func (s *simulator) checkTotals(round *observedRound) {
 				counters[layout.FirstCounters[statisticIndex]+1] -= 1 << shift
 			}
 		}
-		if bitIndex, isSampled := hasher.Locate([]byte(event.client)); isSampled && roles.Has(roster.Guard) {
+		if bitIndex, isSampled := hasher.Locate([]byte(event.client), 0); isSampled && roles.Has(roster.Guard) {
 			total.Sketch()[bitIndex/64] &^= 1 << (bitIndex % 64)
 		}
 	}
