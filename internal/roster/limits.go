@@ -23,23 +23,25 @@ type ChangeLimits struct {
 // roundingTolerance lets a change that equals its limit pass despite floating-point error.
 const roundingTolerance = 1e-9
 
-// ListExcesses describes each change from baseline to proposed that exceeds its limit. Both must be valid.
-func (l ChangeLimits) ListExcesses(baseline, proposed *Roster) (excesses []string) {
+// ListExcesses describes each change from baseline to proposed that exceeds its limit. Changes of names, roles and weights
+// count from reference instead, which is baseline or a later roster. All must be valid.
+func (l ChangeLimits) ListExcesses(baseline, reference, proposed *Roster) (excesses []string) {
 	checkCount := func(count, total int, subject, key string, limit float64) {
 		if allowed := int(limit*float64(total) + roundingTolerance); count > allowed {
 			excesses = append(excesses, fmt.Sprintf("%s: %d, but %s allows %d", subject, count, key, allowed))
 		}
 	}
-	for _, role := range append([]Role{Common}, baseline.CollectRoles().Union(proposed.CollectRoles()).List()...) {
+	for _, role := range ListComparedRoles(baseline, proposed) {
 		group := role.FormatNoun() + "s"
-		before, after := baseline.selectRole(role), proposed.selectRole(role)
-		keptCount, changedCount, movedWeight := compareRelays(before, after, role)
-		total := len(before.Relays)
-		checkCount(len(after.Relays)-keptCount, total, "added "+group, "max_added_fraction", l.Added)
-		checkCount(total-keptCount, total, "removed "+group, "max_removed_fraction", l.Removed)
-		checkCount(changedCount, total, "changed "+group, "max_changed_fraction", l.Changed)
-		if movedWeight > l.MovedWeight+roundingTolerance {
-			excesses = append(excesses, fmt.Sprintf("moved weight of %s: %.4g, but max_moved_weight_fraction is %g", group, movedWeight, l.MovedWeight))
+		cumulative := ComputeChange(baseline, proposed, role)
+		recent := ComputeChange(reference, proposed, role)
+		checkCount(cumulative.AddedCount, cumulative.OldCount, "added "+group, "max_added_fraction", l.Added)
+		checkCount(cumulative.RemovedCount, cumulative.OldCount, "removed "+group, "max_removed_fraction", l.Removed)
+		checkCount(recent.ChangedCount, recent.OldCount, "changed "+group, "max_changed_fraction", l.Changed)
+		// The largest operator sets the noise, so a signer must not split it step by step.
+		checkCount(cumulative.ReassignedCount, cumulative.OldCount, group+" with another operator", "max_changed_fraction", l.Changed)
+		if recent.MovedWeight > l.MovedWeight+roundingTolerance {
+			excesses = append(excesses, fmt.Sprintf("moved weight of %s: %.4g, but max_moved_weight_fraction is %g", group, recent.MovedWeight, l.MovedWeight))
 		}
 	}
 	oldOperators, newOperators := baseline.collectOperators(), proposed.collectOperators()
@@ -48,6 +50,11 @@ func (l ChangeLimits) ListExcesses(baseline, proposed *Roster) (excesses []strin
 	}
 	checkCount(len(newOperators), len(oldOperators), "new operators", "max_new_operator_fraction", l.NewOperators)
 	return excesses
+}
+
+// ListComparedRoles returns Common and each role of either roster.
+func ListComparedRoles(before, after *Roster) []Role {
+	return append([]Role{Common}, before.CollectRoles().Union(after.CollectRoles()).List()...)
 }
 
 // selectRole returns the relays that have role.
@@ -76,10 +83,22 @@ func (r *Roster) sumNetworkWeight(role Role) (total, listedShare float64) {
 	return total, float64(listed) / total
 }
 
-// compareRelays counts the relays that are in both rosters, and those of them that differ in more than their weight.
-func compareRelays(before, after *Roster, role Role) (keptCount, changedCount int, movedWeight float64) {
+// Change is how the relays of one role differ between two rosters. A relay is its public key.
+type Change struct {
+	OldCount, AddedCount, RemovedCount int
+	// ChangedCount is for another name, operator or set of roles, and ReassignedCount for another operator.
+	ChangedCount, ReassignedCount int
+	// MovedWeight is as in ChangeLimits.
+	MovedWeight float64
+}
+
+// ComputeChange compares the relays that have role.
+func ComputeChange(before, after *Roster, role Role) Change {
+	before = before.selectRole(role)
+	after = after.selectRole(role)
+	change := Change{OldCount: len(before.Relays), AddedCount: len(after.Relays), RemovedCount: len(before.Relays)}
 	if len(before.Relays)+len(after.Relays) == 0 {
-		return 0, 0, 0
+		return change
 	}
 	indexes := before.IndexByKey()
 	oldTotal, oldShare := before.sumNetworkWeight(role)
@@ -90,13 +109,18 @@ func compareRelays(before, after *Roster, role Role) (keptCount, changedCount in
 		if !isKept {
 			continue
 		}
-		keptCount++
+		change.AddedCount--
+		change.RemovedCount--
 		old := before.Relays[index]
 		if old.Name != relay.Name || old.Operator != relay.Operator || old.Roles != relay.Roles {
-			changedCount++
+			change.ChangedCount++
+		}
+		if old.Operator != relay.Operator {
+			change.ReassignedCount++
 		}
 		keptWeight += math.Min(float64(old.GetWeight(role))/oldTotal, float64(relay.GetWeight(role))/newTotal)
 	}
 	// Estimates are inversely proportional to the roster's share, so a fall from 10% to 5% counts like one from 100% to 50%.
-	return keptCount, changedCount, 1 - keptWeight/max(oldShare, newShare)
+	change.MovedWeight = max(0, 1-keptWeight/max(oldShare, newShare))
+	return change
 }

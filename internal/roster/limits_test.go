@@ -39,7 +39,7 @@ func TestChangeLimitsBoundEachKindOfChangeInEachRole(t *testing.T) {
 	} {
 		proposed := generateRoster(100)
 		test.edit(proposed)
-		excesses := limits.ListExcesses(generateRoster(100), proposed)
+		excesses := limits.ListExcesses(generateRoster(100), generateRoster(100), proposed)
 		hasExpected := slices.ContainsFunc(excesses, func(excess string) bool { return strings.HasPrefix(excess, test.expected) })
 		if hasExpected != (test.expected != "") {
 			t.Errorf("excesses are %q, expected %q", excesses, test.expected)

@@ -110,7 +110,7 @@ func TestMovedWeightIncludesRoleWeightsAndUnlistedWeights(t *testing.T) {
 		"exits: 0.5,":   {buildRoster(RoleWeight{Common, 0}, RoleWeight{Exit, 50}), buildRoster()},
 		"relays: 0.01,": {complete, pruned},
 	} {
-		excesses := ChangeLimits{Removed: 1}.ListExcesses(pair[0], pair[1])
+		excesses := ChangeLimits{Removed: 1}.ListExcesses(pair[0], pair[0], pair[1])
 		if len(excesses) != 1 || !strings.HasPrefix(excesses[0], "moved weight of "+expected) {
 			t.Errorf("excesses are %q, expected the moved weight of %s", excesses, expected)
 		}
