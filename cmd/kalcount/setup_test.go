@@ -57,7 +57,7 @@ func TestSetUpCommandsProduceLoadableNodes(t *testing.T) {
 	for line, expected := range map[string]string{
 		"tally --config a/config.toml":                                                       `role is "keeper"`,
 		"approve roster.csv --config relays/alice-1/config.toml":                             `role is "relay"`,
-		"init keeper --dir a --address 127.0.0.1:7301":                                       "file exists",
+		"init keeper --dir a --address 127.0.0.1:7309":                                       "file exists",
 		"keygen --output a/identity.key":                                                     "file exists",
 		"network create --name test --output network.toml entries.toml b/entry.toml":         "file exists",
 		"network create --name test --output other.toml a/entry.toml b/entry.toml":           "tally is missing",
