@@ -105,8 +105,9 @@ func TestRelaysAreCompletedOnlyWithTheSameOptions(t *testing.T) {
 	options := RelayOptions{Directory: t.TempDir() + "/alice", NetworkPath: configtest.NewNode(t, config.Relay, 100).Network, Operator: "alice", Count: 2}
 	firstLines, err := CreateRelays(options)
 	assert.RequireNoError(t, err)
-	_, err = CreateRelays(options)
-	assert.ExpectError(t, err, "file exists")
+	if lines, err := CreateRelays(options); err != nil || string(lines) != string(firstLines) {
+		t.Errorf("the repeated command returns %q, expected %q; error %v", lines, firstLines, err)
+	}
 	other := options
 	other.Operator, other.Count = "bob", 3
 	_, err = CreateRelays(other)

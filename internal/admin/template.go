@@ -11,6 +11,7 @@ import (
 
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/installed"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/storage"
 )
@@ -57,7 +58,7 @@ func (t nodeTemplate) createNode(directory string) (announcement []byte, err err
 			return err
 		}
 		if t.cfg.Role == config.Relay {
-			if err := loaded.SyncRunFiles(key.Public(), -1); err != nil {
+			if err := installed.Open(loaded).SyncRunFiles(key.Public(), -1); err != nil {
 				return err
 			}
 		}
