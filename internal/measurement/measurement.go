@@ -67,15 +67,27 @@ type Privacy struct {
 	MinIncludedFraction  Decimal `cbor:"min_included_fraction"`
 	MinRoleFraction      Decimal `cbor:"min_role_fraction"`
 	MaxColludingFraction Decimal `cbor:"max_colluding_fraction"`
-	// NoiseFraction is empty for the default. Read it through GetNoiseFraction.
+	// NoiseFraction is AutoNoiseFraction, a number, or empty for the default. Read it through GetNoiseFraction.
 	NoiseFraction Decimal `cbor:"noise_fraction,omitempty"`
 }
 
 // defaultNoiseFraction has no encoding, so that a file has one digest whether it states or omits it.
 const defaultNoiseFraction Decimal = "0.93"
 
-// GetNoiseFraction returns the share of a segment's relays below which the collectors add noise.
-func (p *Privacy) GetNoiseFraction() Decimal { return cmp.Or(p.NoiseFraction, defaultNoiseFraction) }
+// AutoNoiseFraction makes each segment's share follow recent results.
+const AutoNoiseFraction Decimal = "auto"
+
+// GetNoiseFraction returns the share of a segment's relays below which the collectors add noise. For AutoNoiseFraction,
+// that is the share before the first result.
+func (p *Privacy) GetNoiseFraction() Decimal {
+	if p.IsNoiseAdaptive() {
+		return defaultNoiseFraction
+	}
+	return cmp.Or(p.NoiseFraction, defaultNoiseFraction)
+}
+
+// IsNoiseAdaptive reports whether noise_fraction is "auto".
+func (p *Privacy) IsNoiseAdaptive() bool { return p.NoiseFraction == AutoNoiseFraction }
 
 // ComputeDigest returns the digest by which collectors approve m. It ignores the order of the statistics, distinct
 // counts and ratios, which decides only the layout: a round has the order of its descriptor.

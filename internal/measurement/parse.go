@@ -40,7 +40,7 @@ type (
 		MinIncludedFraction  *float64 `toml:"min_included_fraction"`
 		MinRoleFraction      *float64 `toml:"min_role_fraction"`
 		MaxColludingFraction *float64 `toml:"max_colluding_fraction"`
-		NoiseFraction        *float64 `toml:"noise_fraction"`
+		NoiseFraction        any      `toml:"noise_fraction"`
 	}
 	rejectedEventsTable struct {
 		UserBound any `toml:"user_bound,omitempty"`
@@ -109,7 +109,9 @@ func (f *measurementFile) buildMeasurement() (*Measurement, error) {
 	if gap := schedule.MaxSourceGap; gap != nil && gap.Duration != measurement.Schedule.GetMaxSourceGap() {
 		measurement.Schedule.MaxSourceGap = cmp.Or(gap.Duration, time.Nanosecond)
 	}
-	if fraction := toDecimal(privacy.NoiseFraction); fraction != defaultNoiseFraction {
+	if fraction, err := ParseNoiseFraction(privacy.NoiseFraction); err != nil {
+		return nil, checkKey("noise_fraction", err).setTable("privacy", 0, "")
+	} else if fraction != defaultNoiseFraction {
 		measurement.Privacy.NoiseFraction = fraction
 	}
 	if schedule.EnrollWindow != nil {
@@ -178,4 +180,20 @@ func toDecimal(value *float64) Decimal {
 		return ""
 	}
 	return NewDecimal(*value)
+}
+
+// ParseNoiseFraction converts the TOML value of noise_fraction, which is nil if the key is absent.
+func ParseNoiseFraction(value any) (Decimal, error) {
+	switch value := value.(type) {
+	case nil:
+		return "", nil
+	case int64:
+		return NewDecimal(float64(value)), nil
+	case float64:
+		return NewDecimal(value), nil
+	}
+	if value != string(AutoNoiseFraction) {
+		return "", fmt.Errorf("%.40q is neither \"auto\" nor a number without quotes", fmt.Sprint(value))
+	}
+	return AutoNoiseFraction, nil
 }

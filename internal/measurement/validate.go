@@ -162,7 +162,7 @@ func (p *Privacy) validate() *keyError {
 			p.MaxColludingFraction, p.MinIncludedFraction)
 	case p.NoiseFraction == defaultNoiseFraction:
 		return failKey("noise_fraction", "the default, %s, must be encoded as an absent field", p.NoiseFraction)
-	case p.NoiseFraction != "" && p.NoiseFraction.Float() <= colluding:
+	case p.NoiseFraction != "" && !p.IsNoiseAdaptive() && p.NoiseFraction.Float() <= colluding:
 		return failKey("noise_fraction", "%s must be greater than max_colluding_fraction, %s, or no relay's noise is secret", p.NoiseFraction, p.MaxColludingFraction)
 	}
 	return nil

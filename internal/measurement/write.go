@@ -35,6 +35,9 @@ func (m *Measurement) WriteTOML(output io.Writer) error {
 			NoiseFraction:        toFloat(m.Privacy.GetNoiseFraction()),
 		},
 	}
+	if m.Privacy.IsNoiseAdaptive() {
+		file.Privacy.NoiseFraction = string(AutoNoiseFraction)
+	}
 	statistics, rejected := m.Statistics[:len(m.Statistics)-1], m.Statistics[len(m.Statistics)-1]
 	for index := range statistics {
 		file.Statistics = append(file.Statistics, statistics[index].buildTable(tables))

@@ -30,10 +30,14 @@ type Segments struct {
 // SliceCounts holds a number of slices or relays for each segment's role.
 type SliceCounts map[roster.Role]int
 
-func newSegments(thresholds []Threshold) Segments {
+func (t Threshold) newSegment(targetCount int) Segment {
+	return Segment{HonestCount: targetCount - t.ColludingCount, TargetCount: targetCount}
+}
+
+func newSegments(thresholds []Threshold, history []Attendance) Segments {
 	byRole := map[roster.Role]Segment{}
 	for _, threshold := range thresholds {
-		byRole[threshold.Role] = Segment{HonestCount: threshold.TargetCount - threshold.ColludingCount, TargetCount: threshold.TargetCount}
+		byRole[threshold.Role] = threshold.newSegment(threshold.chooseTargetCount(history))
 	}
 	segments := Segments{Segment: byRole[roster.Common], Guard: byRole[roster.Guard], Exit: byRole[roster.Exit]}
 	if maps.DeleteFunc(byRole, func(role roster.Role, _ Segment) bool { return roster.GuardAndExit.Has(role) }); len(byRole) > 0 {
@@ -113,16 +117,22 @@ func (s Segments) validateCounts(m *measurement.Measurement) error {
 	return nil
 }
 
-// CheckCounts returns an error unless s follows from thresholds, which are the result of ComputeThresholds.
+// CheckCounts returns an error unless each target of s is in the range of its threshold, and the honest count follows from it.
+// That suffices for privacy. thresholds is the result of ComputeThresholds.
 func (s Segments) CheckCounts(thresholds []Threshold) error {
-	return s.requireEqual(newSegments(thresholds))
+	return s.requireTargets(thresholds, func(t Threshold) int { return t.clampTargetCount(s.GetSegment(t.Role).TargetCount) })
 }
 
-func (s Segments) requireEqual(other Segments) error {
-	for role, expected := range other.iterateSegments {
-		if actual := s.GetSegment(role); actual != expected {
+// CheckTargets returns an error unless s is what Calibrate derives from history.
+func (s Segments) CheckTargets(thresholds []Threshold, history []Attendance) error {
+	return s.requireTargets(thresholds, func(t Threshold) int { return t.chooseTargetCount(history) })
+}
+
+func (s Segments) requireTargets(thresholds []Threshold, getTargetCount func(Threshold) int) error {
+	for _, threshold := range thresholds {
+		if actual, expected := s.GetSegment(threshold.Role), threshold.newSegment(getTargetCount(threshold)); actual != expected {
 			return fmt.Errorf("%s: honest_count is %d and target_count is %d, expected %d and %d for this roster",
-				DescribeGroup(role), actual.HonestCount, actual.TargetCount, expected.HonestCount, expected.TargetCount)
+				threshold.DescribeGroup(), actual.HonestCount, actual.TargetCount, expected.HonestCount, expected.TargetCount)
 		}
 	}
 	return nil

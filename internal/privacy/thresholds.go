@@ -38,6 +38,8 @@ type Threshold struct {
 	// TargetCount is the greater of noise_fraction of the listed relays and ColludingCount + 3. With fewer included
 	// relays, the collectors add noise.
 	TargetCount int
+	// MinTargetCount and MaxTargetCount bound a descriptor's target. They equal TargetCount unless noise_fraction is "auto".
+	MinTargetCount, MaxTargetCount int
 }
 
 // ComputeThresholds returns the threshold for all relays, followed by one for each role that a
@@ -62,13 +64,27 @@ func ComputeThresholdsOfFormat(version int, m *measurement.Measurement, r *roste
 	for _, role := range m.CollectNamedRoles().List() {
 		thresholds = append(thresholds, computeThreshold(m, r, operatorIndexes, role, m.Privacy.MinRoleFraction, minHonestRelayCount))
 	}
-	for _, threshold := range thresholds {
+	for index := range thresholds {
+		threshold := &thresholds[index]
+		threshold.setTargetRange(m)
 		if threshold.ListedCount < threshold.MinIncludedCount {
 			return nil, fmt.Errorf("%w: it lists %d %s, expected %s",
 				ErrRosterTooSmall, threshold.ListedCount, threshold.DescribeGroup(), threshold.describeMinimum(m))
 		}
 	}
 	return thresholds, nil
+}
+
+func (t *Threshold) setTargetRange(m *measurement.Measurement) {
+	if !m.Privacy.IsNoiseAdaptive() {
+		t.MinTargetCount = t.TargetCount
+		t.MaxTargetCount = t.TargetCount
+		return
+	}
+	// No total has fewer relays, so a lower target would only enlarge the slices.
+	t.MinTargetCount = t.MinIncludedCount
+	t.MaxTargetCount = t.ListedCount
+	t.TargetCount = max(t.TargetCount, t.MinTargetCount)
 }
 
 // CheckIncluded returns an error unless the total over the included relays may be released, because each segment

@@ -38,6 +38,8 @@ type Descriptor struct {
 	Measurement measurement.Measurement `cbor:"measurement"`
 	Roster      codec.Digest            `cbor:"roster"`
 	Noise       privacy.Parameters      `cbor:"noise"`
+	// NoiseRounds names the results that the targets of Noise follow, if noise_fraction is "auto".
+	NoiseRounds []RoundID `cbor:"noise_rounds,omitempty"`
 	// Sketches has one element per distinct count.
 	Sketches []sketch.Parameters `cbor:"sketches"`
 	// RoundKeys holds each keeper's public round key.
@@ -122,6 +124,9 @@ func (r *Round) validate() error {
 	}
 	if len(r.TallyRuns) > r.TallyNodeCount || len(r.TallyRuns) > 0 && r.Version < FormatVersion {
 		return fmt.Errorf("%d tally_runs for %d nodes in format version %d", len(r.TallyRuns), r.TallyNodeCount, r.GetFormatVersion())
+	}
+	if len(r.NoiseRounds) > privacy.AttendanceRoundCount {
+		return fmt.Errorf("%d noise_rounds, expected at most %d", len(r.NoiseRounds), privacy.AttendanceRoundCount)
 	}
 	if r.Revision < 1 {
 		return fmt.Errorf("revision is %d, expected at least 1", r.Revision)

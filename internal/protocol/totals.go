@@ -85,6 +85,14 @@ func (t *Totals) ListCoveredRoles() []roster.Role {
 	return append(roster.GuardAndExit.List(), slices.Sorted(maps.Keys(t.Others))...)
 }
 
+// GetAttendance is a privacy.Attendance.
+func (t *Totals) GetAttendance(role roster.Role) (includedCount, listedCount int) {
+	if t.IsWithheld(role) {
+		return 0, 0
+	}
+	return t.GetCoverage(role).IncludedCount, t.GetCoverage(role).ListedCount
+}
+
 // IsWithheld reports whether the statistics and distinct counts of role have no value.
 func (t *Totals) IsWithheld(role roster.Role) bool {
 	return role != roster.Common && t.Withheld.Has(role)
