@@ -79,11 +79,13 @@ func (d *daemon) startCollector(ctx context.Context) (node.Machine, error) {
 		d.services.Go(func() { rosters.Run(ctx) })
 	}
 
-	getReport := func() *status.Report { return d.buildCollectorReport(machine, rosters) }
+	source := web.Source{Ledger: machine.GetLedger(), GetHealth: machine.GetHealth, GetChain: machine.GetLedger().GetChain}
+	checker := &web.ResultChecker{Source: source}
+	getReport := func() *status.Report { return d.buildCollectorReport(machine, rosters, checker) }
 	d.serveStatus(listeners, getReport)
 	mux := http.NewServeMux()
 	status.RegisterHandlers(mux, getReport)
-	mux.Handle("/", web.NewHandler(web.Source{Ledger: machine.GetLedger(), GetHealth: machine.GetHealth, GetChain: machine.GetLedger().GetChain}))
+	mux.Handle("/", web.NewHandler(source))
 	d.serveHTTP("http_listen", httpListener, d.descriptors.http, mux)
 	return machine, nil
 }
@@ -99,10 +101,10 @@ func (d *daemon) newReplicator(ctx context.Context, machine collector) *control.
 	return replicator
 }
 
-func (d *daemon) buildCollectorReport(machine collector, rosters *follow.Poller) *status.Report {
+func (d *daemon) buildCollectorReport(machine collector, rosters *follow.Poller, checker *web.ResultChecker) *status.Report {
 	report := d.buildReport(machine.GetHealth())
 	report.NodeIndex = d.config.NodeIndex
-	report.Problems = slices.Concat(report.Problems, d.replicator.ListProblems(), rosters.ListProblems())
+	report.Problems = slices.Concat(report.Problems, d.replicator.ListProblems(), rosters.ListProblems(), checker.ListProblems())
 	approvals := machine.GetLedger().GetApprovals()
 	for _, digest := range node.ListDigests(approvals.Measurements) {
 		report.Measurements = append(report.Measurements, digest.String())

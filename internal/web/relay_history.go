@@ -71,9 +71,8 @@ func (p *pageRequest) findExactMatch(search string, w *window, maxResultCount in
 			return nil, err
 		}
 	}
-	entries := slices.DeleteFunc(slices.Clone(p.entries), func(e results.RoundEntry) bool { return !isPublished(e) || e.RoundID() > last })
 	isSearched := map[codec.Digest]bool{}
-	for _, entry := range slices.Backward(entries[max(len(entries)-maxSearchedRoundCount, 0):]) {
+	for _, entry := range slices.Backward(p.listPublished((last + 1).Time(), maxSearchedRoundCount)) {
 		view, err := p.loadSummary(entry.RoundID())
 		if err != nil || len(isSearched) == maxResultCount {
 			return nil, err

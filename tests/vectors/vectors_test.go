@@ -96,7 +96,7 @@ func TestFilesOfVersion1KeepTheirRulesAndBytes(t *testing.T) {
 		t.Error("the result or its summary encodes to other bytes")
 	}
 	// Four relays added a slice to every statistic, whatever its role, and no collector did.
-	for index, statistic := range view.Statistics[:len(view.Round.Measurement.Statistics)] {
+	for index, statistic := range view.ListStatistics()[:len(view.Round.Measurement.Statistics)] {
 		if expected := view.Round.Noise.ComputeSigma(index, 4); statistic.Sigma != expected {
 			t.Errorf("%s has sigma %g, expected %g", statistic.Name, statistic.Sigma, expected)
 		}
@@ -119,7 +119,7 @@ func checkFiles(t *testing.T, directory string) network.Chain {
 			if err != nil {
 				return
 			}
-			for _, statistic := range view.Statistics {
+			for _, statistic := range view.ListStatistics() {
 				if statistic.IsImplausible != slices.Contains(file.Implausible, statistic.Name) {
 					t.Errorf("%s is implausible: %t, expected only %q to be", statistic.Name, statistic.IsImplausible, file.Implausible)
 				}
