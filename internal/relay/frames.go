@@ -173,10 +173,14 @@ func (s *Session) sendAcks() (hasReplied bool) {
 			reason = r.explainLoss(pending.round)
 		}
 		revocation := r.findRevocation(pending.heartbeat)
-		s.reply(stream.Ack{
+		ack := stream.Ack{
 			Run: pending.heartbeat.Run, Sequence: pending.heartbeat.Sequence,
 			Counted: reason == "", Reason: cmp.Or(reason, revocation), Revoked: revocation != "",
-		})
+		}
+		if ack.Counted {
+			ack.RoundEndMilliseconds = pending.round.Coverage.End
+		}
+		s.reply(ack)
 		hasReplied = true
 	}
 	return hasReplied
