@@ -6,7 +6,6 @@ import (
 
 	"github.com/kalvane/kalcount/internal/privacy"
 	"github.com/kalvane/kalcount/internal/roster"
-	"github.com/kalvane/kalcount/internal/sketch"
 )
 
 // The values of this file follow from the descriptor and the totals, which are both signed. They are not signed
@@ -45,16 +44,6 @@ func (r *Round) CountSlices(totals *Totals, role roster.Role) int {
 // ComputeSigma returns the standard deviation of the noise in each counter of a statistic.
 func (r *Round) ComputeSigma(totals *Totals, statisticIndex int) float64 {
 	return r.Noise.ComputeSigma(statisticIndex, r.CountSlices(totals, r.Measurement.Statistics[statisticIndex].Role))
-}
-
-// EstimateDistinct returns the value of a distinct count.
-func (r *Round) EstimateDistinct(totals *Totals, distinctIndex int) sketch.Estimate {
-	return r.ComputeDistinctCount(totals, distinctIndex).Estimates[0]
-}
-
-// IsDistinctImplausible is IsImplausible for the estimate of a distinct count, or for its lower bound.
-func (r *Round) IsDistinctImplausible(totals *Totals, distinctIndex int) bool {
-	return r.ComputeDistinctCount(totals, distinctIndex).IsImplausible
 }
 
 // IsImplausible reports whether noise of standard deviation sigma cannot explain the bins of a statistic, or a distinct

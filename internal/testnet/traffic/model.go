@@ -28,6 +28,10 @@ type Model struct {
 	clientCount uint64
 	ports       zipf
 	relays      []relayModel
+	// countryEnds holds the cumulative clients of the countries. The clients of the surge follow the first clientCount.
+	countryEnds      []uint64
+	surge            workload.Surge
+	surgeClientCount uint64
 }
 
 // relayModel describes one relay's events in a round. A visit is the first connection of one client to one of its
@@ -37,6 +41,8 @@ type relayModel struct {
 	eventCount             uint64
 	firstVisit, visitCount uint64
 	repeats                zipf
+	// The visits of the surge's clients follow the first eventCount events.
+	firstSurgeVisit, surgeVisitCount uint64
 }
 
 // NewModel returns the traffic of plan. Visits take precedence over other events, and relays without a role have
@@ -49,11 +55,14 @@ func NewModel(plan *workload.Plan) *Model {
 	}
 	visitCount := min(settings.ClientCount*settings.GuardsPerClient, settings.EventsPerRound)
 	visitCounts := divideByWeight(uint64(visitCount), plan.Relays, roster.Guard)
-	otherCounts := divideByWeight(uint64(settings.EventsPerRound-visitCount), plan.Relays, roster.GuardAndExit)
-	var firstVisit uint64
+	otherCounts := divideByWeight(uint64(settings.EventsPerRound-visitCount), plan.Relays, roster.NewRoleSet(roster.Guard, roster.Exit, workload.BridgeRole))
+	m.divideCountries(plan)
+	surgeCounts := divideByWeight(m.surgeClientCount*uint64(settings.GuardsPerClient), plan.Relays, roster.Guard)
+	var firstVisit, firstSurgeVisit uint64
 	for index, count := range visitCounts {
-		m.relays[index] = relayModel{plan.Relays[index].Roles, count + otherCounts[index], firstVisit, count, newZipf(count, settings.ClientSkew)}
+		m.relays[index] = relayModel{plan.Relays[index].Roles, count + otherCounts[index], firstVisit, count, newZipf(count, settings.ClientSkew), firstSurgeVisit, surgeCounts[index]}
 		firstVisit += count
+		firstSurgeVisit += surgeCounts[index]
 	}
 	return m
 }
@@ -87,10 +96,13 @@ func multiplyDivide(a, b, divisor uint64) uint64 {
 // CountEvents returns the number of events of a relay in each round.
 func (m *Model) CountEvents(relayIndex int) uint64 { return m.relays[relayIndex].eventCount }
 
-// Generate returns a relay's event with the given index, which is below CountEvents.
+// Generate returns a relay's event with the given index, which is below the sum of CountEvents and CountSurgeEvents.
 func (m *Model) Generate(relayIndex, round int, index uint64) Event {
 	const oddMultiplier = 0x9e3779b97f4a7c15
 	relay := &m.relays[relayIndex]
+	if index >= relay.eventCount {
+		return m.newConnection(m.clientCount+(relay.firstSurgeVisit+index-relay.eventCount)%m.surgeClientCount, false)
+	}
 	var random rand.PCG
 	random.Seed((m.seed+uint64(relayIndex)<<20+uint64(round))*oddMultiplier, index*oddMultiplier)
 	choice := random.Uint64()
@@ -102,6 +114,8 @@ func (m *Model) Generate(relayIndex, round int, index uint64) Event {
 	case multiplyDivide(index+1, relay.visitCount, relay.eventCount) > visit:
 	case share < malformedShare:
 		return Event{Kind: Malformed}
+	case relay.roles == workload.BridgeRole:
+		return Event{Kind: BridgeConnection, Transport: workload.Transports[share%uint64(len(workload.Transports))]}
 	case relay.roles == roster.Exit || relay.roles.Has(roster.Exit) && prefersExit:
 		if share < exitCircuitShare {
 			return Event{Kind: ExitCircuit}
@@ -112,7 +126,11 @@ func (m *Model) Generate(relayIndex, round int, index uint64) Event {
 	default:
 		return Event{Kind: GuardCircuit}
 	}
-	return Event{Kind: GuardConnection, Client: uint32((relay.firstVisit + visit) % m.clientCount), IsMapped: isMapped}
+	return m.newConnection((relay.firstVisit+visit)%m.clientCount, isMapped)
+}
+
+func (m *Model) newConnection(client uint64, isMapped bool) Event {
+	return Event{Kind: GuardConnection, Client: uint32(client), IsMapped: isMapped, Country: m.FindCountry(uint32(client))}
 }
 
 // generateStream draws sizes whose logarithms are about uniform.

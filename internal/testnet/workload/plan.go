@@ -47,10 +47,11 @@ func DeriveNoiseSeed(seed, roundStart int64, relayKey [32]byte) [32]byte {
 }
 
 func newPlan(w Workload, text []byte) (*Plan, error) {
-	p := &Plan{Workload: w, Text: text, Measurement: w.buildMeasurement()}
-	if err := p.Measurement.Validate(); err != nil {
+	m, err := w.buildMeasurement()
+	if err != nil {
 		return nil, err
 	}
+	p := &Plan{Workload: w, Text: text, Measurement: m}
 	random := rand.New(rand.NewChaCha8(DeriveSeed(w.Seed, "plan")))
 	operators := p.drawRelays(random)
 	if err := p.selectTargets(random, operators); err != nil {
@@ -60,22 +61,27 @@ func newPlan(w Workload, text []byte) (*Plan, error) {
 	return p, nil
 }
 
-// drawRelays sets p.Relays and returns each relay's operator index.
+// drawRelays sets p.Relays and returns each relay's operator index. A bridge has no other role.
 func (p *Plan) drawRelays(random *rand.Rand) []int {
 	relayCount := p.Network.RelayCount
 	operators, guardRanks, exitRanks := random.Perm(relayCount), random.Perm(relayCount), random.Perm(relayCount)
 	p.Relays = make([]roster.Relay, relayCount)
+	exitOrder := make([]*roster.Relay, relayCount)
 	for index := range p.Relays {
 		operators[index] %= p.Network.OperatorCount
 		relay := &p.Relays[index]
 		relay.Name, relay.Operator = FormatRelayName(index), FormatOperatorName(operators[index])
 		relay.Weight = uint64(math.Ceil(busiestRelayWeight * math.Pow(float64(index+1), -p.Traffic.RelaySkew)))
-		if guardRanks[index] < scaleCount(p.Network.GuardFraction, relayCount) {
+		if guardRanks[index] >= relayCount-scaleCount(p.Network.BridgeFraction, relayCount) {
+			relay.Roles = BridgeRole
+		} else if guardRanks[index] < scaleCount(p.Network.GuardFraction, relayCount) {
 			relay.Roles = roster.Guard
 		}
-		if exitRanks[index] < scaleCount(p.Network.ExitFraction, relayCount) {
-			relay.Roles = relay.Roles.Union(roster.Exit)
-		}
+		exitOrder[exitRanks[index]] = relay
+	}
+	exitOrder = slices.DeleteFunc(exitOrder, func(relay *roster.Relay) bool { return relay.Roles == BridgeRole })
+	for _, relay := range exitOrder[:min(scaleCount(p.Network.ExitFraction, relayCount), len(exitOrder))] {
+		relay.Roles = relay.Roles.Union(roster.Exit)
 	}
 	return operators
 }
