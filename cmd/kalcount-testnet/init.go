@@ -112,7 +112,7 @@ func writeNetwork(options initOptions) (err error) {
 		}
 	}
 	maxSourceGap := m.Schedule.MaxSourceGap
-	m.Schedule = measurement.NewSchedule(options.roundDuration, options.reportGrace, options.publishTimeout)
+	m.SetSchedule(measurement.NewSchedule(options.roundDuration, options.reportGrace, options.publishTimeout))
 	m.Schedule.MaxSourceGap = min(maxSourceGap, options.roundDuration)
 	secret := rand.Text()
 	files := layout.Layout{

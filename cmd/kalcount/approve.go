@@ -1,27 +1,11 @@
 package main
 
 import (
-	"io"
-
 	"github.com/spf13/cobra"
 
 	"github.com/kalvane/kalcount/internal/admin"
 	"github.com/kalvane/kalcount/internal/config"
-	"github.com/kalvane/kalcount/internal/measurement"
 )
-
-func newMeasurementCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:     "measurement",
-		Short:   "Print the default measurement file",
-		Example: "  kalcount measurement > measurement.toml",
-		Args:    cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			_, err := io.WriteString(command.OutOrStdout(), measurement.DefaultTOML)
-			return err
-		},
-	}
-}
 
 func newApproveCommand() *cobra.Command {
 	command := &cobra.Command{

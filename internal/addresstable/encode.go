@@ -101,10 +101,10 @@ func (e *familyEncoder) assignThrough(last netip.Addr, bin int) {
 
 var errMalformed = errors.New("address table is malformed")
 
-// Decode returns the table that Encode has encoded with the same binCount. It is safe on any data.
-func Decode(data []byte, binCount int) (*Table, error) {
+// Decode returns the table that Encode has encoded. It is safe on any data.
+func Decode(data []byte) (*Table, error) {
 	const headerSize, minBoundarySize = 8, 3
-	if len(data) < headerSize || binCount > MaxBinCount {
+	if len(data) < headerSize {
 		return nil, errMalformed
 	}
 	ipv4Count := binary.BigEndian.Uint32(data)
@@ -113,8 +113,8 @@ func Decode(data []byte, binCount int) (*Table, error) {
 		return nil, errMalformed
 	}
 	t := &Table{ipv4Starts: make([]uint32, ipv4Count), ipv4Bins: make([]uint16, ipv4Count), ipv6Starts: make([]uint128, ipv6Count), ipv6Bins: make([]uint16, ipv6Count)}
-	data, ipv4Err := decodeFamily(data[headerSize:], 4, t.ipv4Bins, binCount, func(index int, start uint128) { t.ipv4Starts[index] = uint32(start.high >> 32) })
-	data, ipv6Err := decodeFamily(data, 16, t.ipv6Bins, binCount, func(index int, start uint128) { t.ipv6Starts[index] = start })
+	data, ipv4Err := decodeFamily(data[headerSize:], 4, t.ipv4Bins, func(index int, start uint128) { t.ipv4Starts[index] = uint32(start.high >> 32) })
+	data, ipv6Err := decodeFamily(data, 16, t.ipv6Bins, func(index int, start uint128) { t.ipv6Starts[index] = start })
 	if ipv4Err != nil || ipv6Err != nil || len(data) > 0 {
 		return nil, errMalformed
 	}
@@ -123,7 +123,7 @@ func Decode(data []byte, binCount int) (*Table, error) {
 
 // decodeFamily reads one boundary for each element of bins, and returns the remaining data. The starts, which it passes
 // aligned to the highest bit, ascend from 0.
-func decodeFamily(data []byte, addressSize int, bins []uint16, binCount int, setStart func(index int, start uint128)) ([]byte, error) {
+func decodeFamily(data []byte, addressSize int, bins []uint16, setStart func(index int, start uint128)) ([]byte, error) {
 	if len(bins) == 0 {
 		return nil, errMalformed
 	}
@@ -142,7 +142,7 @@ func decodeFamily(data []byte, addressSize int, bins []uint16, binCount int, set
 		copy(octets[sharedLength:], data[1:][:length])
 		start := newUint128(octets)
 		bin, binSize := binary.Uvarint(data[1+length:])
-		if binSize <= 0 || bin >= uint64(binCount) || previous.isLess(start) != (index > 0) {
+		if binSize <= 0 || bin >= MaxBinCount || previous.isLess(start) != (index > 0) {
 			return nil, errMalformed
 		}
 		setStart(index, start)

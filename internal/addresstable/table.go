@@ -6,6 +6,7 @@ import (
 	"iter"
 	"math/bits"
 	"net/netip"
+	"slices"
 	"sort"
 )
 
@@ -63,4 +64,24 @@ func yieldFamily(yield func(Entry) bool, bins []uint16, getStart func(index int)
 		low = next
 	}
 	return yield(Entry{Range{low, findLastAddress(netip.PrefixFrom(low, 0))}, int(bins[len(bins)-1])})
+}
+
+// Intersect yields the entries of t, split where those of other end, each with its bin in other.
+func (t *Table) Intersect(other *Table) iter.Seq2[Entry, int] {
+	return func(yield func(Entry, int) bool) {
+		readOther, stop := iter.Pull(other.ListEntries())
+		defer stop()
+		var overlapping Entry
+		for entry := range t.ListEntries() {
+			for low := entry.Low; low.IsValid() && !entry.High.Less(low); low = overlapping.High.Next() {
+				if overlapping.High.Less(low) {
+					overlapping, _ = readOther()
+				}
+				high := slices.MinFunc([]netip.Addr{entry.High, overlapping.High}, netip.Addr.Compare)
+				if !yield(Entry{Range{low, high}, entry.Bin}, overlapping.Bin) {
+					return
+				}
+			}
+		}
+	}
 }

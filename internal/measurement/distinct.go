@@ -33,10 +33,11 @@ type Distinct struct {
 // IsGroupedByIdentifier reports whether the identifier itself selects the bin, so that each identifier has one.
 func (d *Distinct) IsGroupedByIdentifier() bool { return d.GroupBy == d.Field }
 
+// ListMatchers returns the filters and the grouping, which may be the zero value.
+func (d *Distinct) ListMatchers() []Grouping { return append(slices.Clip(d.Where), d.Grouping) }
+
 // ListFields returns the event fields that the distinct count reads, with repetitions.
-func (d *Distinct) ListFields() []string {
-	return appendFields(appendFields([]string{d.Field}, d.Where...), d.Grouping)
-}
+func (d *Distinct) ListFields() []string { return appendFields([]string{d.Field}, d.ListMatchers()) }
 
 func (d *Distinct) validate() *keyError {
 	if d.Bits < 64 || d.Bits > MaxSketchBits || d.Bits%64 != 0 {

@@ -3,6 +3,8 @@ package measurement
 import (
 	"errors"
 	"fmt"
+	"strconv"
+	"strings"
 )
 
 // keyError is a defect of one key. Parse finds its line from table, index and key.
@@ -26,6 +28,14 @@ func (e *keyError) Error() string {
 		return fmt.Sprintf("%s %.128q: %.160s: %v", e.table, e.name, e.key, e.cause)
 	}
 	return fmt.Sprintf("%s.%s: %v", e.table, e.key, e.cause)
+}
+
+// listKeyParts returns the last argument of textfile.FindTOMLLine.
+func (e *keyError) listKeyParts() (parts []string) {
+	if e.groupNumber > 0 {
+		parts = []string{"group", strconv.Itoa(e.groupNumber - 1)}
+	}
+	return append(parts, strings.SplitN(e.key, ".", 2)...)
 }
 
 // checkKey attributes cause to key. It returns nil if cause is nil.

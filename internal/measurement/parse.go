@@ -86,7 +86,7 @@ func Parse(name string, data []byte) (*Measurement, error) {
 		return measurement, nil
 	}
 	if keyErr, ok := errors.AsType[*keyError](err); ok {
-		if line := textfile.FindTOMLLine(text, keyErr.table, keyErr.index, keyErr.key); line > 0 {
+		if line := textfile.FindTOMLLine(text, keyErr.table, keyErr.index, keyErr.listKeyParts()...); line > 0 {
 			return nil, fmt.Errorf("%s:%d: %w", name, line, err)
 		}
 	}
@@ -117,7 +117,7 @@ func (f *measurementFile) buildMeasurement() (*Measurement, error) {
 	if schedule.EnrollWindow != nil {
 		measurement.Schedule.EnrollWindow = schedule.EnrollWindow.Duration
 	}
-	builder := groupingBuilder{f.Tables, map[[2]string]Grouping{}}
+	builder := &groupingBuilder{tables: f.Tables, built: map[[2]string]Grouping{}}
 	for index, table := range f.Statistics {
 		statistic, err := table.buildStatistic(builder)
 		if err != nil {

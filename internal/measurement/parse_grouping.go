@@ -7,10 +7,14 @@ import (
 	"strings"
 
 	"github.com/kalvane/kalcount/internal/addresstable"
+	"github.com/kalvane/kalcount/internal/codec"
 )
 
 // filterClassName names the one class of a filter.
 const filterClassName = "match"
+
+// maxGroupingBytes bounds the encodings of all groupings and filters, which every descriptor repeats.
+const maxGroupingBytes = 12 << 20
 
 // binKeys are the keys that list the bins of a field.
 type binKeys struct {
@@ -31,9 +35,20 @@ type groupingBuilder struct {
 	tables namedTables
 	// built holds the classes and the address table by the table's name and the match.
 	built map[[2]string]Grouping
+	// encodedSize is that of the groupings so far.
+	encodedSize int
 }
 
-func (b groupingBuilder) buildGrouping(field string, keys binKeys) (Grouping, *keyError) {
+func (b *groupingBuilder) buildGrouping(field string, keys binKeys) (Grouping, *keyError) {
+	grouping, err := b.resolveBins(field, keys)
+	b.encodedSize += len(codec.Encode(grouping))
+	if err == nil && b.encodedSize > maxGroupingBytes {
+		return grouping, failKey("classes", "the file's lists would add over %d bytes to every descriptor; only lists of addresses may be longer", maxGroupingBytes)
+	}
+	return grouping, err
+}
+
+func (b *groupingBuilder) resolveBins(field string, keys binKeys) (Grouping, *keyError) {
 	match := Match(strings.ToLower(keys.Match))
 	if match == "exact" {
 		match = MatchExact
@@ -123,7 +138,7 @@ func appendEntries(entries []addresstable.Entry, items []any, bin int) ([]addres
 }
 
 // buildFilters builds the filters of a `where` table.
-func buildFilters(where map[string]any) (filters []Grouping, _ *keyError) {
+func (b *groupingBuilder) buildFilters(where map[string]any) (filters []Grouping, _ *keyError) {
 	for _, field := range slices.Sorted(maps.Keys(where)) {
 		match := ""
 		values := where[field]
@@ -138,7 +153,7 @@ func buildFilters(where map[string]any) (filters []Grouping, _ *keyError) {
 		if !isList {
 			items = []any{values}
 		}
-		filter, err := groupingBuilder{}.buildGrouping(field, binKeys{Match: match, Classes: map[string][]any{filterClassName: items}})
+		filter, err := b.buildGrouping(field, binKeys{Match: match, Classes: map[string][]any{filterClassName: items}})
 		if err != nil {
 			return nil, err.moveToFilter(field)
 		}

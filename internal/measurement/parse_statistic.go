@@ -59,10 +59,10 @@ type (
 	}
 )
 
-func (t *statisticTable) buildStatistic(builder groupingBuilder) (Statistic, *keyError) {
+func (t *statisticTable) buildStatistic(builder *groupingBuilder) (Statistic, *keyError) {
 	role, roleErr := roster.ParseRole(t.Role)
 	userBound, boundErr := parseUserBound(t.UserBound)
-	filters, filterErr := buildFilters(t.Where)
+	filters, filterErr := builder.buildFilters(t.Where)
 	grouping, groupingErr := builder.buildGrouping(t.GroupBy, t.binKeys)
 	statistic := Statistic{
 		Name: t.Name, Event: t.Event, Role: role, Sum: slices.Sorted(slices.Values(t.Sum)), UserBound: userBound,
@@ -84,7 +84,7 @@ func (t *statisticTable) buildStatistic(builder groupingBuilder) (Statistic, *ke
 	}
 	for index, group := range t.Groups {
 		grouping, err := builder.buildGrouping(group.By, group.binKeys)
-		if err := cmp.Or(checkName("by", group.By), err); err != nil {
+		if err := cmp.Or(checkName("by", group.By), err, grouping.validate("by")); err != nil {
 			return statistic, err.moveToGroup(index)
 		}
 		if index == 0 {
@@ -96,10 +96,10 @@ func (t *statisticTable) buildStatistic(builder groupingBuilder) (Statistic, *ke
 	return statistic, cmp.Or(checkKey("role", roleErr), boundErr, filterErr, groupingErr)
 }
 
-func (t *distinctTable) buildDistinct(builder groupingBuilder) (Distinct, *keyError) {
+func (t *distinctTable) buildDistinct(builder *groupingBuilder) (Distinct, *keyError) {
 	role, roleErr := roster.ParseRole(t.Role)
 	bitCount, bitsErr := convertInteger(cmp.Or(t.Bits, any(int64(1<<19))))
-	filters, filterErr := buildFilters(t.Where)
+	filters, filterErr := builder.buildFilters(t.Where)
 	grouping, groupingErr := builder.buildGrouping(t.GroupBy, t.binKeys)
 	distinct := Distinct{
 		Name: t.Name, Event: t.Event, Role: role, Field: t.Field,

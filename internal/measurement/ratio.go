@@ -3,8 +3,7 @@ package measurement
 import (
 	"cmp"
 	"fmt"
-
-	"github.com/kalvane/kalcount/internal/codec"
+	"slices"
 )
 
 // Ratio is a quotient that readers derive from two published totals. It costs no privacy.
@@ -19,38 +18,34 @@ type Ratio struct {
 
 // validateRatios follows the checks of the statistics and distinct counts, whose names are in names.
 func (m *Measurement) validateRatios(names map[string]bool) error {
-	if len(m.Ratios) == 0 {
-		return nil
-	}
-	type binSet struct {
-		count  int
-		digest codec.Digest
-	}
-	binSets := map[string]binSet{}
+	operands := map[string]interface {
+		GetBinCount() int
+		ListBinNames() []string
+	}{}
 	for index := range m.Statistics {
-		binSets[m.Statistics[index].Name] = binSet{m.Statistics[index].GetBinCount(), codec.HashValue(m.Statistics[index].ListBinNames())}
+		operands[m.Statistics[index].Name] = &m.Statistics[index]
 	}
 	for index := range m.Distincts {
-		binSets[m.Distincts[index].Name] = binSet{m.Distincts[index].GetBinCount(), codec.HashValue(m.Distincts[index].ListBinNames())}
+		operands[m.Distincts[index].Name] = &m.Distincts[index]
 	}
 	binCount := 0
 	for index, ratio := range m.Ratios {
-		numerator := binSets[ratio.Numerator]
-		denominator := binSets[ratio.Denominator]
+		numerator := operands[ratio.Numerator]
+		denominator := operands[ratio.Denominator]
 		err := cmp.Or(addName(names, ratio.Name), ratio.validate())
 		switch {
 		case err != nil:
-		case numerator.count == 0:
+		case numerator == nil:
 			err = failKey("numerator", "%.128q is no statistic or distinct count", ratio.Numerator)
-		case denominator.count == 0:
+		case denominator == nil:
 			err = failKey("denominator", "%.128q is no statistic or distinct count", ratio.Denominator)
-		case denominator.count > 1 && denominator != numerator:
+		case denominator.GetBinCount() > 1 && !slices.Equal(denominator.ListBinNames(), numerator.ListBinNames()):
 			err = failKey("denominator", "%q must have the same bins as %q, or none", ratio.Denominator, ratio.Numerator)
 		}
 		if err != nil {
 			return err.setTable("ratio", index, ratio.Name)
 		}
-		binCount += numerator.count
+		binCount += numerator.GetBinCount()
 		if binCount > MaxCounterCount {
 			return fmt.Errorf("ratios have more bins together than the limit of %d", MaxCounterCount)
 		}

@@ -70,12 +70,15 @@ func (s *Statistic) ListGroupings() (groupings []*Grouping) {
 	return groupings
 }
 
-// ListFields returns the event fields that the statistic reads, with repetitions.
-func (s *Statistic) ListFields() []string {
-	return appendFields(slices.Clone(s.Sum), slices.Concat(s.Where, []Grouping{s.Grouping}, s.Subgroupings)...)
+// ListMatchers returns the filters and the groupings, of which one may be the zero value.
+func (s *Statistic) ListMatchers() []Grouping {
+	return slices.Concat(s.Where, []Grouping{s.Grouping}, s.Subgroupings)
 }
 
-func appendFields(fields []string, groupings ...Grouping) []string {
+// ListFields returns the event fields that the statistic reads, with repetitions.
+func (s *Statistic) ListFields() []string { return appendFields(slices.Clone(s.Sum), s.ListMatchers()) }
+
+func appendFields(fields []string, groupings []Grouping) []string {
 	for _, grouping := range groupings {
 		if grouping.GroupBy != "" {
 			fields = append(fields, grouping.GroupBy)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/kalvane/kalcount/internal/addresstable"
 	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/roster"
 )
 
 const (
@@ -46,12 +47,32 @@ func (t *Table) GetData() []byte {
 	return t.Data
 }
 
-// DecodeTable returns the address table of a grouping with MatchCIDR, if data is its encoding.
-func (g *Grouping) DecodeTable(data []byte) (*addresstable.Table, error) {
-	if digest := codec.HashBytes(data); digest != g.Table.Digest || len(data) != g.Table.Size {
-		return nil, fmt.Errorf("address table has %d bytes and the digest %.12s, expected %d and %.12s", len(data), digest, g.Table.Size, g.Table.Digest)
+// Decode returns the address table, if data is its encoding.
+func (t *Table) Decode(data []byte) (*addresstable.Table, error) {
+	if digest := codec.HashBytes(data); digest != t.Digest || len(data) != t.Size {
+		return nil, fmt.Errorf("address table has %d bytes and the digest %.12s, expected %d and %.12s", len(data), digest, t.Size, t.Digest)
 	}
-	return addresstable.Decode(data, g.GetBinCount())
+	return addresstable.Decode(data)
+}
+
+// ListDetachedTables returns the different detached tables of the statistics and distinct counts of the given roles.
+func (m *Measurement) ListDetachedTables(roles roster.RoleSet) (tables []*Table) {
+	isListed := map[codec.Digest]bool{}
+	addTables := func(role roster.Role, groupings []Grouping) {
+		for _, grouping := range groupings {
+			if table := grouping.Table; roles.Has(role) && table != nil && table.IsDetached() && !isListed[table.Digest] {
+				isListed[table.Digest] = true
+				tables = append(tables, table)
+			}
+		}
+	}
+	for index := range m.Statistics {
+		addTables(m.Statistics[index].Role, m.Statistics[index].ListMatchers())
+	}
+	for index := range m.Distincts {
+		addTables(m.Distincts[index].Role, m.Distincts[index].ListMatchers())
+	}
+	return tables
 }
 
 func (g *Grouping) validateTable() error {
@@ -67,6 +88,6 @@ func (g *Grouping) validateTable() error {
 	case g.Table.IsDetached():
 		return nil
 	}
-	_, err := g.DecodeTable(g.Table.Data)
+	_, err := g.Table.Decode(g.Table.Data)
 	return err
 }

@@ -86,6 +86,13 @@ func (m *Measurement) validateSize() error {
 	if bits := m.GetSketchWordCount() * 64; bits > MaxSketchBits {
 		return fmt.Errorf("distinct counts have %d bits together, more than the limit of %d", bits, MaxSketchBits)
 	}
+	tableBytes := 0
+	for _, table := range m.ListDetachedTables(AllRoles) {
+		tableBytes += table.Size
+	}
+	if tableBytes > MaxTableBytes {
+		return fmt.Errorf("address tables have %d bytes together, more than the limit of %d", tableBytes, MaxTableBytes)
+	}
 	fields := map[string]bool{}
 	for index := range m.Statistics {
 		for _, field := range m.Statistics[index].ListFields() {

@@ -70,7 +70,7 @@ func validateFilters(filters []Grouping) *keyError {
 			return err
 		}
 	}
-	return checkKey("where", validateSortedNames(appendFields(nil, filters...)))
+	return checkKey("where", validateSortedNames(appendFields(nil, filters)))
 }
 
 var errOtherBin = fmt.Errorf("%q is reserved for the bin of the remaining events", OtherBinName)

@@ -146,7 +146,7 @@ func (g *Grouping) listClassItems() map[string][]any {
 	if g.Table == nil {
 		return items
 	}
-	if table, err := g.DecodeTable(g.Table.GetData()); err == nil {
+	if table, err := g.Table.Decode(g.Table.GetData()); err == nil {
 		for entry := range table.ListEntries() {
 			if entry.Bin < len(g.Classes) {
 				items[g.Classes[entry.Bin].Name] = append(items[g.Classes[entry.Bin].Name], entry.String())

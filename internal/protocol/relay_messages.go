@@ -32,6 +32,7 @@ var relayRequestTypes = []reflect.Type{
 	reflect.TypeFor[*TimeRequest](),
 	reflect.TypeFor[*SequenceRequest](),
 	reflect.TypeFor[*UploadRequest](),
+	reflect.TypeFor[*TableRequest](),
 	reflect.TypeFor[*SyncRequest](),
 	reflect.TypeFor[*FetchRequest](),
 }

@@ -144,6 +144,7 @@ func (r *Relay) insertRound(verified *protocol.Round, progress roundProgress) *r
 		round.Coverage.Margin = max(minDefaultGapLimit-round.getAllowance(), 0).Milliseconds()
 	}
 	r.restoreLoss(round)
+	r.requireTables(round)
 	r.tracker.AddRound(round.Coverage)
 	index, _ := slices.BinarySearchFunc(r.rounds, round.ID, func(other *roundState, id protocol.RoundID) int { return cmp.Compare(other.ID, id) })
 	r.rounds = slices.Insert(r.rounds, index, round)

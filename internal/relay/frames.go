@@ -106,7 +106,7 @@ func (s *Session) openFrame() {
 	}
 	// The cursor of a round that is given up goes on without events.
 	if round := r.findRound(opened.Start / 1000); r.prepareCounting(round) {
-		s.stage.open(round)
+		s.stage.open(round, r.tracker.DateFrame(opened, s.position.Opening))
 	} else if round.Phase.isCounting() {
 		s.refuse(true, "the relay cannot mask the counters of round %s", round.ID)
 	}

@@ -43,6 +43,9 @@ type roundState struct {
 	delayFraction            float64
 
 	classifier *event.Classifier
+	// tables has the detached address tables of the relay's roles. tableDeadline is the uptime at which it stops waiting for one, or 0.
+	tables        []*tableState
+	tableDeadline time.Duration
 	// eventTypes caches listEventTypes.
 	eventTypes []string
 	// masked is the live vector. Once report is set, it is that report's vector and does not change.
@@ -120,6 +123,7 @@ func (r *Relay) stepRound(round *roundState, alarm *node.Alarm) {
 	if round.Phase.isCounting() && round.hasStarted(alarm.Now) {
 		round.requireEventTypes(r.declaration.EventTypes, "config.toml")
 	}
+	r.enforceTableTimeout(round, alarm.Now)
 	r.applyFailure(round)
 	r.markLoss(round)
 	// The proposal of a set below the quorum needs the consent of every included relay. A sealed report may be in the sum already.

@@ -60,6 +60,7 @@ type Tally struct {
 	shortfalls                 shortfallCache
 	draftCache                 draftCache
 	announcer                  announcer
+	tables                     tableServer
 	includedSets               []includedSet
 	// announcedReturns holds, by slot, the ReachableSince for which announceJoins has run.
 	announcedReturns [network.MaxTallyNodeCount]time.Time
@@ -108,6 +109,7 @@ func (t *Tally) Step() time.Time {
 		t.stepDescriber(alarm, timing)
 		t.announceJoins()
 	}
+	t.stepTables()
 	t.stepShortfalls(timing)
 	t.stepAnnouncer(alarm, timing)
 	return t.ledger.ConvertToWallClock(alarm.Next)
@@ -204,6 +206,11 @@ func (t *Tally) Handle(peer identity.PublicKey, request protocol.Message, respon
 	case *protocol.StatusRequest:
 		if t.GetRequestLimit(peer) > 0 {
 			t.handleStatus(peer, request, respond)
+			return
+		}
+	case *protocol.TableRequest:
+		if t.GetRequestLimit(peer) > 0 {
+			t.handleTableRequest(peer, request, respond)
 			return
 		}
 	case *protocol.SyncRequest:
