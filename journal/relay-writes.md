@@ -43,4 +43,4 @@ sending 0.9 and collection 0.9. The same layer takes 2.0 ms in a loop; once a ro
 
 Each of the four kinds of file had its own functions to prepare, start, repeat and flush a write. A `stateFile` now has one function that copies its content, and the rest is shared. A clean stop therefore also flushes the consents.
 
-`migrate` gives up the started rounds and unverified reports of event protocol 1, so the relay reads one format. That added 85 lines there, and removed 30 from the relay.
+`migrate` gives up the started rounds and unverified reports of event protocol 1, so the relay reads one format. That added 75 lines there, and removed about 25 from the relay.
