@@ -22,9 +22,9 @@ import (
 
 // Directories of the store.
 const (
-	recordDirectory  = "rounds"
-	resultDirectory  = "results"
-	summaryDirectory = "summaries"
+	RecordDirectory  = "rounds"
+	ResultDirectory  = "results"
+	SummaryDirectory = "summaries"
 	rosterDirectory  = "rosters"
 	// reassignedDirectory holds the records with a proposal whose round the network file has moved.
 	reassignedDirectory = "reassigned"
@@ -33,7 +33,7 @@ const (
 // ListDirectories returns the ledger's directories, which hold only public evidence. A record is written after the
 // files that it refers to, so copying them in this order gives a consistent copy of a running collector.
 func ListDirectories() []string {
-	return []string{recordDirectory, rosterDirectory, resultDirectory, summaryDirectory}
+	return []string{RecordDirectory, rosterDirectory, ResultDirectory, SummaryDirectory}
 }
 
 // Ledger is safe for concurrent use. It never calls its role, which may therefore hold a lock while calling it.
@@ -118,7 +118,7 @@ func Open(env *node.Environment) *Ledger {
 	l.openedAt = env.GetUptime()
 	l.restoreRanges()
 	l.restoreUsage()
-	env.LoadOrExit(membershipsName, &l.memberships)
+	env.LoadOrExit(MembershipsName, &l.memberships)
 	env.LoadOrExit(gapsName, &l.gaps)
 	l.updatePeers(agreedClock.Now())
 	return l
@@ -233,7 +233,7 @@ func (l *Ledger) ListOverlapping(times protocol.Times) (overlapping []*Entry) {
 func (l *Ledger) SelectEvidence(entry *Entry, remote protocol.Inventory) protocol.Evidence {
 	evidence := entry.selectEvidence(remote)
 	if entry.Inventory.HasResult() && !remote.HasResult() {
-		evidence.Result, _ = l.loadOutcomeFile(resultDirectory, entry.ID)
+		evidence.Result, _ = l.loadOutcomeFile(ResultDirectory, entry.ID)
 	}
 	return evidence
 }

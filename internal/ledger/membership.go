@@ -10,7 +10,8 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-const membershipsName = "memberships"
+// MembershipsName is the file of the store that holds the learned memberships.
+const MembershipsName = "memberships"
 
 // findMembership returns the record in force of the collector with the given key, or nil.
 func (l *Ledger) findMembership(key identity.PublicKey) *network.Membership {
@@ -49,7 +50,7 @@ func (l *Ledger) adoptMemberships(isFromOwnNode bool, offered ...protocol.Collec
 		}
 		l.putMembership(record)
 		if record.Membership.Version > 0 {
-			l.env.SaveOrExit(membershipsName, slices.DeleteFunc(slices.Clone(l.memberships), func(known protocol.CollectorMembership) bool { return known.Membership.Version == 0 }))
+			l.env.SaveOrExit(MembershipsName, slices.DeleteFunc(slices.Clone(l.memberships), func(known protocol.CollectorMembership) bool { return known.Membership.Version == 0 }))
 			l.env.Logger.Info("adopted a membership", "collector", record.Collector, "version", record.Membership.Version, "addresses", record.Membership.Addresses)
 		}
 	}

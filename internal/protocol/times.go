@@ -66,3 +66,12 @@ func (t Times) Overlaps(other Times) bool {
 func ComputeDescriptionLead(schedule measurement.Schedule) time.Duration {
 	return schedule.RoundDuration + schedule.EnrollWindow/2
 }
+
+// ComputeSyncInterval returns the time between two polls among collectors. The tally drafts no descriptor in the last two such
+// intervals before a round's start.
+func ComputeSyncInterval(schedule measurement.Schedule) time.Duration {
+	return min(max(min(schedule.ReportGrace, schedule.EnrollWindow)/10, 50*time.Millisecond), MaxSyncInterval)
+}
+
+// MaxSyncInterval bounds ComputeSyncInterval.
+const MaxSyncInterval = time.Minute

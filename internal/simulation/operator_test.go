@@ -198,6 +198,7 @@ func (o *operator) drawObjector(file *approvedFile, kindIndex int) *collector {
 	}
 	c := drawElement(o.simulator, o.collectors)
 	_ = o.approveFile(c, file) // The oracle has recorded the outcome.
+	o.Sleep(o.drawDuration(0, 3*control.PollInterval))
 	o.crashProbability = 0.6
 	_ = o.approveFile(c, o.listFilesInUse()[kindIndex])
 	o.crashProbability = defaultCrashProbability
