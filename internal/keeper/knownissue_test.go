@@ -7,23 +7,6 @@ import (
 	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
-// Node 0 alone agrees to both proposals, and fails before it receives either ballot.
-func TestVoteSurvivesLossOfNodeThatHasForgottenItsAgreement(t *testing.T) {
-	c := newEnrolledCluster(t, 1)
-	c.isCut[1][2], c.isCut[2][1] = true, true
-	c.castLoneBallot(1, c.buildProposal())
-	c.loseAgreements(0)
-	c.runUntilBallot(2, c.buildProposal(7))
-	c.nodes[0].isStopped, c.isCut = true, [nodeCount][nodeCount]bool{}
-	c.runFor(recoveryTime)
-	c.sendRequest(1, c.buildAdvance(c.buildProposal(), 0))
-	var violation error
-	if !c.nodes[1].GetLedger().Get(roundID).Inventory.Votes.Has(0) {
-		violation = errors.New("two nodes run with their disks, and the keeper does not vote")
-	}
-	knownissue.ExpectFailure(t, "two-tallies-split-ballots", violation)
-}
-
 func TestPausedNodeHasNoKeyInMemoryAfterTheVote(t *testing.T) {
 	c := newEnrolledCluster(t, 1)
 	c.nodes[2].isPaused = true

@@ -76,7 +76,7 @@ func (k *Keeper) savePlacement(r *replica) {
 		if key.Times.ID != r.times.ID || !key.isShare() {
 			continue
 		}
-		if err := k.keys.SavePlacement(key.KeyID, r.placement); errors.Is(err, node.ErrRoundKeyLost) {
+		if err := k.keys.SavePlacement(key.KeyID, r.placement, r.agreements.listGrants()); errors.Is(err, node.ErrRoundKeyLost) {
 			k.eraseKey(key.KeyID)
 		} else {
 			k.env.ExitOnError(err)

@@ -146,6 +146,9 @@ type AgreementID struct {
 	Proposal codec.Digest
 }
 
+// Grants holds the latest request for agreement that a node has granted to each slot.
+type Grants = [keyshare.NodeCount]AgreementID
+
 // AgreementRequest asks a node of keeper 0 to agree that the sender casts a ballot for Proposal.
 type AgreementRequest struct {
 	Sequence int64     `cbor:"sequence"`

@@ -71,7 +71,7 @@ func (s *keyServer) loadFile() error {
 }
 
 func (s *keyServer) handle(request *keyRequest, response *keyResponse) (err error) {
-	info := node.RoundKeyInfo{KeyID: s.ID, PublicKey: request.PublicKey, Placement: request.Placement}
+	info := node.RoundKeyInfo{KeyID: s.ID, PublicKey: request.PublicKey, Placement: request.Placement, Grants: request.Grants}
 	var secret []byte
 	path := string(s.Path)
 	switch request.Operation {

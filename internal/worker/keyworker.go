@@ -72,6 +72,7 @@ type keyRequest struct {
 	// EscrowKey is the first round of an escrow key.
 	EscrowKey protocol.RoundID
 	Placement *protocol.Placement
+	Grants    protocol.Grants `cbor:",omitzero"`
 	Epoch     keyshare.Epoch
 	Sealed    [][]byte
 	Scope     mask.Scope

@@ -331,13 +331,14 @@ func (r *RoundKeys) DeriveSuccessorPieces(id node.KeyID, slot int, proposal code
 }
 
 // SavePlacement implements node.RoundKeys.
-func (r *RoundKeys) SavePlacement(id node.KeyID, placement protocol.Placement) error {
+func (r *RoundKeys) SavePlacement(id node.KeyID, placement protocol.Placement, grants protocol.Grants) error {
 	defer r.lock()()
 	file, err := r.readFile(id)
 	if err != nil {
 		return err
 	}
 	file.Info.Placement = &placement
+	file.Info.Grants = grants
 	return r.writeFile(file)
 }
 
