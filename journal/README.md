@@ -18,6 +18,7 @@ The *starting design* is the plan from which the first release was built. An ent
 | [Distinct counts](distinct-counts.md) | A parity sketch with an adaptive sample rate |
 | [Grouped distinct counts](grouped-distinct-counts.md) | One epsilon for all groups, bits that follow the counts, and intervals across modes |
 | [Implausible totals](implausible-totals.md) | An absurd total is flagged, and does not cancel the round |
+| [Group audit](group-audit.md) | Noisy sums over random groups name a lying relay, and the tally blocks it |
 | [Worker processes](worker-processes.md) | Round keys live in child processes |
 | [Layer erasure](layer-erasure.md) | A relay overwrites its heap instead of starting a child |
 | [Erasure](erasure.md) | Tests search the real processes for secrets |

@@ -46,7 +46,7 @@ the masks cancel only in the sum, and only if the tally and every keeper agree o
 	}
 	addGroup("run", "Run a node:", newRunCommand(config.Relay), newRunCommand(config.Keeper), newRunCommand(config.Tally), newStatusCommand(), newSendCommand())
 	addGroup("operate", "Set up and maintain a node:", newInitCommand(), newKeygenCommand(), newNodeCommand(), newNetworkCommand(), newApproveCommand(), newBackupCommand(), newRestoreCommand(), newResetSourcesCommand())
-	addGroup("measure", "Plan and read measurements:", newMeasurementCommand(), newRosterCommand(), newPlanCommand(), newResultsCommand(), newVerifyCommand())
+	addGroup("measure", "Plan and read measurements:", newMeasurementCommand(), newRosterCommand(), newPlanCommand(), newResultsCommand(), newVerifyCommand(), newAuditCommand())
 	addUsageToArgumentErrors(root)
 	commandline.RefuseRepeatedFlags(root)
 	return root

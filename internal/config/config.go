@@ -73,6 +73,8 @@ type Config struct {
 	MaxHeldConnections int `toml:"max_held_connections,omitempty"`
 	// BlockedRelays lists the relays whose reports this node of the tally refuses. A running node reloads it.
 	BlockedRelays []identity.PublicKey `toml:"blocked_relays,omitempty"`
+	// AuditRetainedRounds is nil for the default. Read it through GetAuditRetainedRounds.
+	AuditRetainedRounds *int `toml:"audit_retained_rounds,omitempty"`
 
 	EventSocket string `toml:"event_socket,omitempty"`
 	// EventSocketGroup is the name or ID of the group that may connect. It defaults to the process's group.
@@ -163,8 +165,8 @@ func (c *Config) resolve() (key string, err error) {
 	if c.Role != Tally && c.MaxHeldConnections != 0 {
 		return "max_held_connections", fmt.Errorf("does not apply to a %s", c.Role)
 	}
-	if c.Role != Tally && len(c.BlockedRelays) > 0 {
-		return "blocked_relays", fmt.Errorf("does not apply to a %s", c.Role)
+	if key, err := c.checkAudit(); err != nil {
+		return key, err
 	}
 	if c.Role == Relay && c.NodeIndex != 0 {
 		return "node_index", fmt.Errorf("does not apply to a %s", c.Role)

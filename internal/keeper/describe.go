@@ -113,6 +113,9 @@ func (k *Keeper) checkDraftContents(round *protocol.Round) *protocol.Refusal {
 	if err := k.checkNoise(round, relays.Roster); err != nil {
 		return protocol.Refuse(protocol.Rejected, "noise of round %s: %v", round.ID, err)
 	}
+	if err := round.CheckAudit(relays.Roster, k.env.Key); err != nil {
+		return protocol.Refuse(protocol.Rejected, "draft of round %s: %v", round.ID, err)
+	}
 	// A relay that cannot create its layer would keep its source waiting for the whole round.
 	for index, publicKey := range round.RoundKeys {
 		if _, _, err := mask.Encapsulate(publicKey, mask.Context{}, index); err != nil {

@@ -32,6 +32,7 @@ const (
 	encapsulatedKeySize = 1120
 	infoLabel           = "kalcount/v2/layer\x00"
 	topUpLabel          = "kalcount/v2/top-up\x00"
+	auditPadLabel       = "kalcount/v4/audit pad\x00"
 	exporterContext     = "mask seed"
 )
 
@@ -80,8 +81,12 @@ func (k RoundKey) Public() []byte {
 // DeriveNoiseSeed returns the seed of the keeper's top-up noise for a proposal. The keeper's nodes and retries thus agree
 // on one sum, two proposals never share noise, and the seed is erased with the key.
 func (k RoundKey) DeriveNoiseSeed(proposal codec.Digest) [32]byte {
+	return k.deriveSecret(topUpLabel, proposal)
+}
+
+func (k RoundKey) deriveSecret(label string, subject codec.Digest) [32]byte {
 	mac := hmac.New(sha256.New, k.secret[:])
-	mac.Write(append([]byte(topUpLabel), proposal[:]...))
+	mac.Write(append([]byte(label), subject[:]...))
 	return [32]byte(mac.Sum(nil))
 }
 

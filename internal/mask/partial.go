@@ -1,6 +1,9 @@
 package mask
 
 import (
+	"slices"
+
+	"github.com/kalvane/kalcount/internal/audit/projection"
 	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/roster"
 	"github.com/kalvane/kalcount/internal/vector"
@@ -25,6 +28,8 @@ type roleSum struct {
 	isUsed bool
 	// residue is that of masks after the latest addMasksWithResidue.
 	residue vector.Residue
+	// share is that of masks after the latest computeAddedShare.
+	share []uint64
 }
 
 func newPartialSum(shape vector.Shape) *partialSum {
@@ -71,6 +76,17 @@ func (p *partialSum) addMasksWithResidue(roles roster.RoleSet, seeds []Seed) vec
 	previous := sum.residue
 	sum.residue = sum.masks.ComputeResidue()
 	return sum.residue.Subtract(previous)
+}
+
+// computeAddedShare returns the audit's share of the masks of the latest addMasksWithResidue. Shares are linear too, so it
+// must follow each of those calls.
+func (p *partialSum) computeAddedShare(roles roster.RoleSet, audit *projection.Projection) []uint64 {
+	sum := p.byRoles[roles]
+	previous := sum.share
+	sum.share = audit.ComputeShare(sum.masks)
+	added := slices.Clone(sum.share)
+	audit.SubtractShare(roles, added, previous)
+	return added
 }
 
 // applyTo passes apply vectors that add up to the sum.

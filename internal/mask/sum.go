@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/kalvane/kalcount/internal/audit/projection"
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/privacy"
 	"github.com/kalvane/kalcount/internal/vector"
@@ -22,6 +23,7 @@ type TopUp struct {
 func (t *TopUp) DrawNoise(shape vector.Shape, seed [32]byte) vector.Vector {
 	noise := vector.New(shape)
 	t.Slice.Parameters.WriteTopUp(seed, t.Slice.Measurement, t.SliceCounts, noise)
+	projection.HideNoiseSum(seed, t.Slice.AuditTargets, noise)
 	return noise
 }
 

@@ -2,6 +2,7 @@ package measurement
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/kalvane/kalcount/internal/roster"
 	"github.com/kalvane/kalcount/internal/vector"
@@ -73,7 +74,7 @@ func (l *Layout) appendEntries(m *Measurement, isSelected func(roster.Role) bool
 
 // SelectSegments returns the shape of the vector of a relay with the given roles, given that of the sum.
 func SelectSegments(sum vector.Shape, roles roster.RoleSet) vector.Shape {
-	return sum.Select(func(name string) bool { return roles.Has(roster.Role(name)) })
+	return sum.Select(func(name string) bool { return roles.Has(roster.Role(strings.TrimSuffix(name, AuditSegmentSuffix))) })
 }
 
 // CollectNamedRoles returns the roles that a statistic or distinct count names. Each has a segment.

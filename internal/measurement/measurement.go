@@ -24,6 +24,8 @@ type Measurement struct {
 	Distincts []Distinct `cbor:"distincts,omitempty"`
 	// Ratios are in file order.
 	Ratios []Ratio `cbor:"ratios,omitempty"`
+	// Audit is nil unless the audit is enabled.
+	Audit *Audit `cbor:"audit,omitempty"`
 }
 
 // Schedule holds the durations of a round's phases.

@@ -21,6 +21,7 @@ type (
 	measurementFile struct {
 		Schedule       scheduleTable       `toml:"schedule"`
 		Privacy        privacyTable        `toml:"privacy"`
+		Audit          *auditTable         `toml:"audit,omitempty"`
 		Statistics     []statisticTable    `toml:"statistic,omitempty"`
 		Distincts      []distinctTable     `toml:"distinct,omitempty"`
 		Ratios         []ratioTable        `toml:"ratio,omitempty"`
@@ -79,6 +80,9 @@ func Parse(name string, data []byte) (*Measurement, error) {
 		return nil, err
 	}
 	measurement, err := file.buildMeasurement()
+	if err == nil {
+		measurement.Audit, err = file.Audit.buildAudit()
+	}
 	if err == nil {
 		err = measurement.Validate()
 	}

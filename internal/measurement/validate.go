@@ -49,7 +49,7 @@ func (m *Measurement) Validate() error {
 	case len(m.Distincts) > MaxDistinctCount:
 		return fmt.Errorf("measurement has %d distinct counts, more than the limit of %d", len(m.Distincts), MaxDistinctCount)
 	}
-	if err := m.Schedule.Validate(); err != nil {
+	if err := cmp.Or(m.Schedule.Validate(), m.Audit.validate()); err != nil {
 		return err
 	}
 	if err := m.Privacy.validate(); err != nil {

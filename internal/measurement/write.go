@@ -26,6 +26,7 @@ func (m *Measurement) WriteTOML(output io.Writer) error {
 			MaxSourceGap:   &textfile.Duration{Duration: m.Schedule.GetMaxSourceGap()},
 			PublishTimeout: textfile.Duration{Duration: m.Schedule.PublishTimeout},
 		},
+		Audit: m.Audit.buildTable(),
 		Privacy: privacyTable{
 			Epsilon:              toFloat(m.Privacy.Epsilon),
 			Delta:                toFloat(m.Privacy.Delta),

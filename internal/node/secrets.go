@@ -98,6 +98,8 @@ type RoundKeys interface {
 
 	// Add is mask.Accumulator.Add. The accumulator is volatile: it may be empty again at any later call.
 	Add(id KeyID, scope mask.Scope, parts []mask.Part) ([]mask.Tag, error)
+	// DeriveAuditPadKey is mask.Accumulator.DeriveAuditPadKey.
+	DeriveAuditPadKey(id KeyID) ([]byte, error)
 	// Sum is keyshare.Holder.Sum.
 	Sum(id KeyID, scope mask.Scope, proposal codec.Digest, enrollments []codec.Digest, topUp *mask.TopUp) (mask.Sum, error)
 	// PrepareSum is mask.Accumulator.PrepareSum.

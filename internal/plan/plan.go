@@ -25,6 +25,7 @@ type Plan struct {
 	PrivacyLoss []PrivacyLoss `json:"privacy_loss"`
 	Outages     *Outages      `json:"outages"`
 	Links       Links         `json:"links"`
+	Audit       *Audit        `json:"audit,omitempty"`
 	Comparison  *Comparison   `json:"comparison,omitempty"`
 	// IsNetworkKnown is set if the roster records the weight outside it.
 	IsNetworkKnown bool `json:"network_known"`
@@ -109,6 +110,7 @@ func Compute(m *measurement.Measurement, r *roster.Roster, keeperCount int) (*Pl
 	for _, t := range thresholds {
 		p.Thresholds = append(p.Thresholds, Threshold{t.DescribeGroup(), t.ListedCount, t.ColludingCount, t.MinIncludedCount, t.TargetCount, computeSegmentBytes(m, t.Role)})
 	}
+	p.addAudit(m, r, parameters, thresholds)
 	p.Links = predictLinks(m.Schedule, p.Thresholds, keeperCount)
 	for _, dayCount := range []int{30, 365} {
 		roundCount := privacy.CountRounds(m, dayCount)

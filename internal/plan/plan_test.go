@@ -68,7 +68,7 @@ func TestDefaultMeasurementPlan(t *testing.T) {
 	if relativeError := *p.Distincts[0].RelativeError; relativeError < 0.014 || relativeError > 0.0152 {
 		t.Errorf("relative error of the distinct count is %g, expected 0.0147", relativeError)
 	}
-	assert.ExpectText(t, table, "relays 6500 1625 4095 2405 6045 24", "guard relays 6500 1625 3900 2600 6045 65552", "3% 1.19 1.19 1.19 1.4", "30% 1.84 1.84 1.84 8.9", "1 round 1 0.8", "30 days 30 ", "365 days 365 ")
+	assert.ExpectText(t, table, "relays 6500 1625 4095 2405 6045 120", "guard relays 6500 1625 3900 2600 6045 66000", "3% 1.19 1.19 1.19 1.4", "30% 1.84 1.84 1.84 8.9", "1 round 1 0.8", "30 days 30 ", "365 days 365 ")
 }
 
 func TestSuggestedWeightsEqualizeErrorsWhenAdopted(t *testing.T) {

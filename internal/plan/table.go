@@ -15,7 +15,7 @@ func (p *Plan) WriteTable(output io.Writer) error {
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	for _, writeSection := range []func(io.Writer){
 		p.writeNetworkErrors, p.writeStatistics, p.writeDistincts, p.writeExplanations, p.writeSuggestions,
-		p.writeThresholds, p.writeOutages, p.writeLinks, p.writePrivacyLoss, p.writeComparison,
+		p.writeThresholds, p.writeOutages, p.writeLinks, p.writePrivacyLoss, p.writeAudit, p.writeComparison,
 	} {
 		writeSection(table)
 	}

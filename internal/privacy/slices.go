@@ -1,6 +1,8 @@
 package privacy
 
 import (
+	"strings"
+
 	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/noise"
 	"github.com/kalvane/kalcount/internal/roster"
@@ -25,7 +27,8 @@ func (p Parameters) WriteTopUp(seed [32]byte, m *measurement.Measurement, topUp 
 // writeSlices draws one Gaussian of k times the slice variance for k slices, so its cost does not grow with k. It
 // repeats the flips k times, which costs about as much as the bits that they flip.
 func (p Parameters) writeSlices(seed [32]byte, m *measurement.Measurement, layout measurement.Layout, sliceCounts SliceCounts, output vector.Vector) {
-	if shape := output.GetShape(); !shape.Equal(layout.Shape) && !shape.Equal(layout.Shape.OmitOverflowWords()) {
+	isMeasured := func(segment string) bool { return !strings.HasSuffix(segment, measurement.AuditSegmentSuffix) }
+	if shape := output.GetShape().Select(isMeasured); !shape.Equal(layout.Shape) && !shape.Equal(layout.Shape.OmitOverflowWords()) {
 		panic("the shape of the noise's vector does not follow from the measurement and the roles")
 	}
 	generator := noise.NewGenerator(seed)

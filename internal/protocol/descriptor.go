@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/approval"
+	"github.com/kalvane/kalcount/internal/audit/projection"
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/mask"
@@ -52,6 +53,8 @@ type Descriptor struct {
 	// Each version rises by one when its file changes. Both are 0 before format 4.
 	MeasurementVersion uint64 `cbor:"measurement_version,omitempty"`
 	RosterVersion      uint64 `cbor:"roster_version,omitempty"`
+	// Audit is nil if the round has nothing to audit.
+	Audit *AuditParameters `cbor:"audit,omitempty"`
 	// Successors is the encoded list of the generations from the second to the round's own, for readers with an earlier
 	// network file. It is empty before format 4. Nodes do not read it.
 	Successors []byte `cbor:"successors,omitempty"`
@@ -77,6 +80,8 @@ type Round struct {
 	MeasurementDigest codec.Digest
 	// RoundKeyDigests holds the digest by which each keeper lists its round key.
 	RoundKeyDigests []codec.Digest
+	// AuditTargets lists what Audit selects.
+	AuditTargets []projection.Target
 
 	thresholds atomic.Pointer[cachedThresholds]
 }
@@ -97,6 +102,9 @@ func ParseDescriptor(chain network.Chain, signed SignedDescriptor) (*Round, erro
 	}
 	round.Times = ComputeTimes(round.ID, round.Measurement.Schedule)
 	round.Shape = round.ComputeSumLayout().Shape
+	if round.Audit != nil {
+		round.AuditTargets, round.Shape = round.Audit.ListTargets(&round.Measurement)
+	}
 	return round, nil
 }
 
@@ -147,7 +155,7 @@ func (r *Round) validate() error {
 			return fmt.Errorf("round key %d has %d bytes, expected %d", index, len(key), mask.PublicKeySize)
 		}
 	}
-	return nil
+	return r.validateAudit()
 }
 
 // VerifyDescriptor is ParseDescriptor, and also requires the signature of every collector. It checks those first,

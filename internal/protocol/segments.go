@@ -9,7 +9,7 @@ import (
 	"github.com/kalvane/kalcount/internal/vector"
 )
 
-// ComputeSumLayout returns the layout of the round's sums, whose shape is Shape.
+// ComputeSumLayout returns the layout of the round's sums. Its shape is Shape without the audit's noise, which comes last.
 func (r *Round) ComputeSumLayout() measurement.Layout {
 	if !r.IsCurrentVersion() {
 		return r.Measurement.ComputeUnsegmentedLayout()
@@ -41,7 +41,7 @@ func (r *Round) NewLayerRequest(header *EnrollmentHeader, hasNoise bool) *mask.L
 }
 
 func (r *Round) getNoiseSlice() mask.NoiseSlice {
-	return mask.NoiseSlice{Measurement: &r.Measurement, Parameters: r.Noise}
+	return mask.NoiseSlice{Measurement: &r.Measurement, Parameters: r.Noise, AuditTargets: r.AuditTargets}
 }
 
 // AddTallyNoise adds the tally's top-up noise for inclusions, which have passed CheckInclusions, to sum. It calls

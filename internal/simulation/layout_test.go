@@ -66,6 +66,8 @@ field = "client"
 epsilon = 4
 bits = %d
 expected_total = 10
+[audit]
+enabled = %t
 `
 )
 
@@ -139,7 +141,7 @@ func (s *simulator) drawLayout() layout {
 
 func (s *simulator) formatMeasurement(schedule measurement.Schedule, epsilon int) []byte {
 	return fmt.Appendf(nil, measurementTemplate, schedule.RoundDuration, schedule.EnrollWindow, schedule.ReportGrace, schedule.PublishTimeout,
-		schedule.GetMaxSourceGap(), epsilon, eventBinCount, s.sketchBitCount)
+		schedule.GetMaxSourceGap(), epsilon, eventBinCount, s.sketchBitCount, s.profile.hasAudit)
 }
 
 func (s *simulator) buildMeasurement(schedule measurement.Schedule, epsilon int) *measurement.Measurement {

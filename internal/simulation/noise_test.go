@@ -20,7 +20,8 @@ type layerOrigin struct {
 	noiseSeed [32]byte
 	hasNoise  bool
 	// firstWord is that of the layer's masks and noise.
-	firstWord uint64
+	firstWord      uint64
+	encapsulations []byte
 }
 
 // masker implements node.Masker, and remembers each layer's origin.
@@ -30,6 +31,7 @@ func (m masker) CreateLayer(request *mask.LayerRequest, output vector.Vector) ([
 	layer := layerOrigin{process: m.process, noiseSeed: drawSeed(), hasNoise: request.Slice != nil}
 	encapsulations, err := mask.CreateLayer(request, layer.noiseSeed, output)
 	if err == nil {
+		layer.encapsulations = encapsulations
 		layer.firstWord = binary.LittleEndian.Uint64(output.Bytes())
 		m.simulator.observations.layers[protocol.HashLayer(encapsulations)] = layer
 	}

@@ -88,6 +88,7 @@ func (t *Tally) registerDraft(drafts *register.Register, offered *protocol.Descr
 			earlierDigest := codec.HashValue(&earlier)
 			if earlierDigest != refusedDraft && len(earlier.RoundKeys) == len(offered.RoundKeys) {
 				chosen.RoundKeys = earlier.RoundKeys
+				chosen.Audit = earlier.Audit
 			}
 			if codec.HashValue(&chosen) == earlierDigest {
 				return current, false

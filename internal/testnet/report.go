@@ -50,6 +50,9 @@ func CheckRecord(plan *workload.Plan, observed *record.Record, outputDirectory s
 		return fmt.Errorf("%w:\n  %s", ErrViolated, strings.Join(summary.Violations, "\n  "))
 	}
 	fmt.Fprintln(output, "\nNo promise was broken: every published counter equals its true count plus the declared noise.")
+	if slices.ContainsFunc(summary.Rounds, func(round oracle.RoundSummary) bool { return len(round.Liars) > 0 }) {
+		fmt.Fprintln(output, "That does not cover the rounds that include a lying relay.")
+	}
 	return nil
 }
 

@@ -36,7 +36,7 @@ func (r *Residue) UnmarshalCBOR(data []byte) error {
 
 // Add returns the residue of the sum of two vectors with residues r and other.
 func (r Residue) Add(other Residue) Residue {
-	return Residue{Counters: r.Counters + other.Counters, Sketch: r.Sketch ^ other.Sketch, Overflow: addOnesComplement(r.Overflow, other.Overflow)}
+	return Residue{Counters: r.Counters + other.Counters, Sketch: r.Sketch ^ other.Sketch, Overflow: AddOnesComplement(r.Overflow, other.Overflow)}
 }
 
 // Subtract returns the residue of the difference of two vectors with residues r and other.
@@ -99,8 +99,13 @@ func computeSketchChecksum(words []uint64) (checksum uint64) {
 // none of its counters has overflowed: it is one tick or one draw of noise.
 func (v Vector) SetChecksums() {
 	for _, checked := range v.iterateRanges() {
-		*checked.overflowWord = sumSignedCounters(checked.counters)
+		*checked.overflowWord = SumSignedCounters(checked.counters)
 	}
+	v.ClearResidue()
+}
+
+// ClearResidue sets the checksum words so that the residue of v is zero.
+func (v Vector) ClearResidue() {
 	residue := v.ComputeResidue()
 	v.words[v.shape.CounterCount] -= residue.Counters
 	*v.getSketchChecksum() ^= residue.Sketch

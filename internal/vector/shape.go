@@ -50,7 +50,7 @@ func (s Shape) getOverflowOffset() int { return s.CounterCount + s.SketchWordCou
 // getOverflowSize returns the number of overflow words with their checksum, which is absent if they are.
 func (s Shape) getOverflowSize() (wordCount int) {
 	for index := range s.Segments {
-		wordCount += s.Segments[index].OverflowRanges.countRanges()
+		wordCount += s.Segments[index].OverflowRanges.CountRanges()
 	}
 	return wordCount + min(wordCount, 1)
 }

@@ -94,8 +94,18 @@ func (w *segmentWords) cutSegment(segment Segment) segmentWords {
 		Segment:       segment,
 		counters:      cutWords(&w.counters, segment.CounterCount),
 		sketch:        cutWords(&w.sketch, segment.SketchWordCount),
-		overflowWords: cutWords(&w.overflowWords, segment.OverflowRanges.countRanges()),
+		overflowWords: cutWords(&w.overflowWords, segment.OverflowRanges.CountRanges()),
 	}
+}
+
+// GetSegment returns the words of the segment with the given name, which share the memory of v.
+func (v Vector) GetSegment(name string) (counters, sketch, overflowWords []uint64, isPresent bool) {
+	for segment := range v.iterateSegments {
+		if segment.Name == name {
+			return segment.counters, segment.sketch, segment.overflowWords, true
+		}
+	}
+	return nil, nil, nil, false
 }
 
 // Clear sets every word to zero.

@@ -382,6 +382,15 @@ func (r *RoundKeys) Sum(id node.KeyID, scope mask.Scope, proposal codec.Digest, 
 	return holder.Sum(scope, proposal, enrollments, topUp)
 }
 
+// DeriveAuditPadKey implements node.RoundKeys.
+func (r *RoundKeys) DeriveAuditPadKey(id node.KeyID) ([]byte, error) {
+	accumulator, err := r.findAccumulator(id)
+	if err != nil {
+		return nil, err
+	}
+	return accumulator.DeriveAuditPadKey(), nil
+}
+
 // PrepareSum implements node.RoundKeys.
 func (r *RoundKeys) PrepareSum(id node.KeyID, scope mask.Scope, enrollments []codec.Digest) error {
 	accumulator, err := r.findAccumulator(id)

@@ -105,6 +105,12 @@ func (b *Builder) BuildRound(t testing.TB, id protocol.RoundID) *protocol.Round 
 	for range b.Chain.At(int64(id)).Keepers {
 		descriptor.RoundKeys = append(descriptor.RoundKeys, readRandom(source, mask.PublicKeySize))
 	}
+	var offers []protocol.AuditOffer
+	scope := protocol.NewScope(b.Chain, id)
+	for _, collector := range scope.Network.ListCollectors() {
+		offers = append(offers, scope.DeriveAuditOffer(b.Keys[collector.PublicKey]))
+	}
+	descriptor.SetAudit(b.Roster, offers)
 	return b.SignDescriptorOfRound(t, descriptor)
 }
 

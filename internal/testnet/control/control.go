@@ -90,6 +90,8 @@ type Conditions struct {
 	IsDiskFull                    bool
 	IsFsyncFailing                bool
 	CorruptsMessages              bool
+	// Lies is indexed by relay.
+	Lies map[int][]Lie `json:",omitempty"`
 }
 
 // Step is a kind of request at which a process can be held.

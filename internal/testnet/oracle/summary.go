@@ -48,7 +48,9 @@ type RoundSummary struct {
 	// EventCount is the number of events that the included relays' sources sent.
 	EventCount uint64   `json:"event_count"`
 	Excluded   []string `json:"excluded,omitempty"`
-	Answers    []Answer `json:"-"`
+	// Liars lists the included relays on which the fault lie has acted.
+	Liars   []string `json:"liars,omitempty"`
+	Answers []Answer `json:"-"`
 }
 
 // Latency describes the times from the start of a phase to the confirmations of the relays without a fault.

@@ -100,10 +100,11 @@ func (p *Plan) selectTargets(random *rand.Rand, operators []int) error {
 	p.RelayFaults = make([][]int, len(p.Relays))
 	for _, faultIndex := range order {
 		fault := &p.Faults[faultIndex]
-		isDown := func(relayIndex int) bool {
+		// A fraction spares the relays that are down or lying.
+		isSpared := func(relayIndex int) bool {
 			return slices.ContainsFunc(p.RelayFaults[relayIndex], func(earlierIndex int) bool {
 				earlier := &p.Faults[earlierIndex]
-				return (earlier.Action.EndsProcess() || earlier.Action == Pause) &&
+				return (earlier.Action.EndsProcess() || earlier.Action == Pause || earlier.Action == Lie) &&
 					(earlier.Duration == nil || computeTime(earlierIndex)+earlier.Duration.Duration > computeTime(faultIndex))
 			})
 		}
@@ -112,7 +113,7 @@ func (p *Plan) selectTargets(random *rand.Rand, operators []int) error {
 			selected = random.Perm(p.countCandidates(fault.Target))
 			count := max(scaleCount(fault.Fraction, len(selected)), 1)
 			if fault.Target == Relay || fault.Target == Source {
-				selected = slices.DeleteFunc(selected, isDown)
+				selected = slices.DeleteFunc(selected, isSpared)
 			}
 			selected = selected[:min(count, len(selected))]
 			if len(selected) == 0 {

@@ -145,6 +145,10 @@ func (w *Workload) validateFault(fault *Fault) *keyError {
 		return &keyError{key: "target", cause: "needs fraction or indexes"}
 	case fault.Action.IsInstant() && fault.Duration != nil:
 		return &keyError{key: "duration", cause: fmt.Sprintf("is set, but the action %s has none", fault.Action)}
+	case fault.Action == Lie && (fault.Target.IsCollector() || fault.Amount.Duration != 0):
+		return &keyError{key: "action", cause: "is lie, which applies to relays and operators, and takes a number as its amount"}
+	case fault.Action != Lie && fault.Amount.Multiple != 0:
+		return &keyError{key: "amount", cause: `is a number, which applies only to the action lie; skew takes a duration such as "3s"`}
 	case (fault.Action == Skew) != (fault.Amount.Duration != 0):
 		return &keyError{key: "amount", cause: "must be set for the action skew, and only for it"}
 	case fault.Direction != "" && (fault.Action != Partition || !fault.Target.IsCollector()):
