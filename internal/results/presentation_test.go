@@ -12,6 +12,7 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol/protocoltest"
 	"github.com/kalvane/kalcount/internal/results"
 	"github.com/kalvane/kalcount/internal/roster"
+	"github.com/kalvane/kalcount/internal/web/webtest"
 )
 
 const ratioMeasurement = `privacy = { epsilon = 1, delta = 1e-9 }
@@ -116,5 +117,31 @@ func TestDefinitionsFollowFiltersAndLongerSuffixes(t *testing.T) {
 		if strings.Join(changed, " ") != expected {
 			t.Errorf("%s changes the definitions of %q, expected %s", edit, changed, expected)
 		}
+	}
+}
+
+func TestRatioToGroupedDistinctCountsKeepsItsCoverage(t *testing.T) {
+	const countryCount = 10
+	collector := webtest.NewCollector(2, 20)
+	collector.MeasureCountries(t, countryCount)
+	collector.Measurement.Ratios[0] = measurement.Ratio{Name: "requests", Numerator: "users_by_country", Denominator: "clients_by_country"}
+	var coveredCount, knownCount float64
+	for id := firstRound; id < firstRound+300*webtest.Day; id += webtest.Day {
+		outcome := collector.DrawCountries(id, countryCount, func(_, _ int) float64 { return 1 })
+		publication := collector.BuildPublication(t, id, outcome)
+		ratio := results.NewView(publication.Round, &publication.Result.Totals).FindStatistic("requests")
+		for index := range countryCount {
+			truth := float64(outcome.Counts["users_by_country"][index]) / outcome.GroupCounts["clients_by_country"][index]
+			if value := ratio.GetValue(index); !math.IsNaN(value.Estimate) {
+				knownCount++
+				if value.Low <= truth && truth <= value.High {
+					coveredCount++
+				}
+			}
+		}
+	}
+	t.Logf("%g of %g known ratios contain the truth", coveredCount, knownCount)
+	if knownCount < 2500 || math.Abs(coveredCount/knownCount-0.95) > 0.02 {
+		t.Error("expected 93% to 97% of at least 2,500")
 	}
 }
