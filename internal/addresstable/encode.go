@@ -31,7 +31,12 @@ func Encode(entries []Entry, binCount int) ([]byte, error) {
 	if len(entries) > MaxRangeCount || binCount > MaxBinCount {
 		return nil, fmt.Errorf("%d address ranges in %d bins are more than the limit of %d in %d", len(entries), binCount, MaxRangeCount, MaxBinCount)
 	}
-	slices.SortFunc(entries, func(a, b Entry) int { return cmp.Or(a.Low.Compare(b.Low), b.High.Compare(a.High)) })
+	slices.SortFunc(entries, func(a, b Entry) int {
+		if a.Low == b.Low {
+			return b.High.Compare(a.High)
+		}
+		return a.Low.Compare(b.Low)
+	})
 	ipv4Count, _ := slices.BinarySearchFunc(entries, netip.IPv6Unspecified(), func(entry Entry, address netip.Addr) int { return entry.Low.Compare(address) })
 	ipv4 := familyEncoder{next: netip.IPv4Unspecified()}
 	ipv6 := familyEncoder{next: netip.IPv6Unspecified()}
@@ -118,6 +123,8 @@ func Decode(data []byte) (*Table, error) {
 	if ipv4Err != nil || ipv6Err != nil || len(data) > 0 {
 		return nil, errMalformed
 	}
+	t.ipv4Tree = newSearchTree(len(t.ipv4Starts), func(index int) uint32 { return t.ipv4Starts[index] })
+	t.ipv6Tree = newSearchTree(len(t.ipv6Starts), func(index int) uint64 { return t.ipv6Starts[index].high })
 	return t, nil
 }
 

@@ -16,6 +16,9 @@ type Table struct {
 	ipv4Starts         []uint32
 	ipv6Starts         []uint128
 	ipv4Bins, ipv6Bins []uint16
+	ipv4Tree           searchTree[uint32]
+	// ipv6Tree has only the high halves.
+	ipv6Tree searchTree[uint64]
 }
 
 type uint128 struct{ high, low uint64 }
@@ -25,7 +28,9 @@ func newUint128(octets [16]byte) uint128 {
 }
 
 func (u uint128) isLess(other uint128) bool {
-	return u.high < other.high || u.high == other.high && u.low < other.low
+	_, borrow := bits.Sub64(u.low, other.low, 0)
+	_, borrow = bits.Sub64(u.high, other.high, borrow)
+	return borrow != 0
 }
 
 func (u uint128) countCommonBits(other uint128) int {
@@ -36,12 +41,24 @@ func (u uint128) countCommonBits(other uint128) int {
 }
 
 // FindBin returns the bin of an IPv6 or IPv4-mapped address. It does not allocate.
-func (t *Table) FindBin(address *[16]byte) int {
+// It reads every start and bin of one block, so that their cache misses overlap.
+func (t *Table) FindBin(address *[16]byte) (bin int) {
 	key := newUint128(*address)
 	if key.high == 0 && key.low>>32 == 0xffff {
-		return int(t.ipv4Bins[sort.Search(len(t.ipv4Starts), func(index int) bool { return uint32(key.low) < t.ipv4Starts[index] })-1])
+		first := t.ipv4Tree.findBlock(uint32(key.low))
+		for offset, start := range t.ipv4Starts[first:min(first+fanout, len(t.ipv4Starts))] {
+			bin += (int(t.ipv4Bins[first+offset]) - bin) & -convertBool(start <= uint32(key.low))
+		}
+		return bin
 	}
-	return int(t.ipv6Bins[sort.Search(len(t.ipv6Starts), func(index int) bool { return key.isLess(t.ipv6Starts[index]) })-1])
+	first := t.ipv6Tree.findBlock(key.high)
+	if key.isLess(t.ipv6Starts[first]) {
+		first = sort.Search(first, func(index int) bool { return key.isLess(t.ipv6Starts[index]) }) - 1
+	}
+	for offset, start := range t.ipv6Starts[first:min(first+fanout, len(t.ipv6Starts))] {
+		bin += (int(t.ipv6Bins[first+offset]) - bin) & -convertBool(!key.isLess(start))
+	}
+	return bin
 }
 
 // ListEntries yields disjoint ranges that cover all addresses, in ascending order.

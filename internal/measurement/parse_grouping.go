@@ -95,12 +95,13 @@ func (k binKeys) buildBins(field string, match Match) (Grouping, *keyError) {
 		}
 		grouping.Values.Ranges = append(grouping.Values.Ranges, integers)
 	}
-	var entries []addresstable.Entry
+	// entries holds those of each bin.
+	entries := make([][]addresstable.Entry, len(k.Classes)+len(k.Values))
 	var err error
 	for bin, name := range slices.Sorted(maps.Keys(k.Classes)) {
 		class := Class{Name: name}
 		if match == MatchCIDR {
-			entries, err = appendEntries(entries, k.Classes[name], bin)
+			entries[bin], err = parseEntries(k.Classes[name], bin)
 		} else {
 			err = class.Members.addItems(k.Classes[name], match, true)
 		}
@@ -115,24 +116,29 @@ func (k binKeys) buildBins(field string, match Match) (Grouping, *keyError) {
 	key := "classes"
 	for bin, text := range grouping.Values.Strings {
 		key = "values"
-		entries, _ = appendEntries(entries, []any{text}, bin) // addItems has parsed text.
+		entries[bin], _ = parseEntries([]any{text}, bin) // addItems has parsed text.
 	}
-	data, err := addresstable.Encode(entries, grouping.GetBinCount())
+	data, err := addresstable.Encode(slices.Concat(entries...), grouping.GetBinCount())
 	grouping.Table = newTable(data)
 	return grouping, checkKey(key, err)
 }
 
-// appendEntries assigns the addresses in the items of a TOML array to bin.
-func appendEntries(entries []addresstable.Entry, items []any, bin int) ([]addresstable.Entry, error) {
+// parseEntries assigns the addresses in the items of a TOML array to bin.
+func parseEntries(items []any, bin int) ([]addresstable.Entry, error) {
 	if len(items) == 0 {
 		return nil, errEmptyList
 	}
-	for _, item := range items {
-		addresses, err := addresstable.ParseRange(fmt.Sprint(item))
+	entries := make([]addresstable.Entry, len(items))
+	for index, item := range items {
+		text, isString := item.(string)
+		if !isString {
+			return nil, fmt.Errorf(`item %.40s is not a string such as "192.0.2.0/24"`, fmt.Sprint(item))
+		}
+		addresses, err := addresstable.ParseRange(text)
 		if err != nil {
 			return nil, err
 		}
-		entries = append(entries, addresstable.Entry{Range: addresses, Bin: bin})
+		entries[index] = addresstable.Entry{Range: addresses, Bin: bin}
 	}
 	return entries, nil
 }
