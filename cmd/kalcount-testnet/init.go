@@ -120,9 +120,10 @@ func writeNetwork(options initOptions) (err error) {
 		Topology: options.topology, Hosts: []string{layout.Loopback}, IsBatchMode: options.sourceMode == batchMode,
 		DeriveKey: func(name string) [32]byte { return codec.HashValue([]string{secret, name}) },
 	}
+	roles := roster.NewRoleSet(m.ListSegmentRoles()...).Union(roster.GuardAndExit)
 	for index := range options.relayCount {
 		files.Relays = append(files.Relays, roster.Relay{
-			Name: workload.FormatRelayName(index), Operator: workload.FormatOperatorName(index), Roles: roster.GuardAndExit, Weight: 1,
+			Name: workload.FormatRelayName(index), Operator: workload.FormatOperatorName(index), Roles: roles, Weight: 1,
 		})
 	}
 	return files.Write(nodes, workload.ListIndexes(options.relayCount))

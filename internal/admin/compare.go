@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/json"
 	"fmt"
@@ -10,14 +9,14 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/pelletier/go-toml/v2"
-
-	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/privacy"
 	"github.com/kalvane/kalcount/internal/results"
 	"github.com/kalvane/kalcount/internal/roster"
 )
+
+// A value of more than maxValueBytes is shown as maxListedCount of its elements, and compared by element.
+const maxValueBytes, maxListedCount = 2048, 20
 
 // properties maps the name of each item in a file to the values of its keys.
 type properties map[string]map[string]any
@@ -33,16 +32,64 @@ func writeDifferences(output io.Writer, before, after properties) (addedCount, r
 		case newItem == nil:
 			removedCount++
 			fmt.Fprintf(output, "- %s:%s\n", name, formatItem(oldItem))
-		case formatItem(oldItem) != formatItem(newItem):
+		case formatValue(oldItem) != formatValue(newItem):
 			changedCount++
 			for _, key := range listKeys(oldItem, newItem) {
-				if oldValue, newValue := formatValue(oldItem[key]), formatValue(newItem[key]); oldValue != newValue {
-					fmt.Fprintf(output, "~ %s: %s %s -> %s\n", name, key, oldValue, newValue)
+				if change := describeChange(oldItem[key], newItem[key]); change != "" {
+					fmt.Fprintf(output, "~ %s: %s %s\n", name, key, change)
 				}
 			}
 		}
 	}
 	return addedCount, removedCount, changedCount
+}
+
+// describeChange returns "" for equal values.
+func describeChange(before, after any) string {
+	oldText := formatValue(before)
+	newText := formatValue(after)
+	if oldText == newText {
+		return ""
+	} else if max(len(oldText), len(newText)) <= maxValueBytes {
+		return oldText + " -> " + newText
+	}
+	subtract := func(a, b any) []string {
+		subtracted := slices.Sorted(slices.Values(listElements("", b)))
+		return slices.DeleteFunc(listElements("", a), func(element string) bool {
+			_, isFound := slices.BinarySearch(subtracted, element)
+			return isFound
+		})
+	}
+	return "loses " + abbreviateList(subtract(before, after)) + "; gains " + abbreviateList(subtract(after, before))
+}
+
+// listElements returns each scalar in a TOML value, after its keys and the numbers of its tables in arrays.
+func listElements(prefix string, value any) (elements []string) {
+	switch value := value.(type) {
+	case nil:
+	case map[string]any:
+		for _, key := range listKeys(value, nil) {
+			elements = append(elements, listElements(prefix+key+" ", value[key])...)
+		}
+	case []any:
+		for index, element := range value {
+			if _, isTable := element.(map[string]any); isTable {
+				element = map[string]any{fmt.Sprint(index + 1): element}
+			}
+			elements = append(elements, listElements(prefix, element)...)
+		}
+	default:
+		return []string{prefix + formatValue(value)}
+	}
+	return elements
+}
+
+func abbreviateList(elements []string) string {
+	count := formatCount(len(elements), "item")
+	if len(elements) > maxListedCount {
+		elements = append(elements[:maxListedCount], "...")
+	}
+	return strings.TrimSuffix(count+": "+strings.Join(elements, ", "), ": ")
 }
 
 func listKeys[Value any](a, b map[string]Value) []string {
@@ -53,7 +100,11 @@ func listKeys[Value any](a, b map[string]Value) []string {
 
 func formatItem(item map[string]any) (text string) {
 	for _, key := range listKeys(item, nil) {
-		text += " " + key + "=" + formatValue(item[key])
+		value := formatValue(item[key])
+		if len(value) > maxValueBytes {
+			value = "(" + abbreviateList(listElements("", item[key])) + ")"
+		}
+		text += " " + key + "=" + value
 	}
 	return text
 }
@@ -124,90 +175,6 @@ func formatCount(count int, noun string) string {
 		noun += "s"
 	}
 	return fmt.Sprint(count, " ", noun)
-}
-
-// compareMeasurements writes the differences between two measurements. before is nil at the first approval.
-func compareMeasurements(output io.Writer, before, after *measurement.Measurement) error {
-	oldItems, oldErr := listMeasurementProperties(before)
-	newItems, newErr := listMeasurementProperties(after)
-	if err := cmp.Or(oldErr, newErr); err != nil {
-		return err
-	}
-	writeDifferences(output, oldItems, newItems)
-	if before != nil {
-		writeNewRequiredFields(output, before, after)
-		fmt.Fprintf(output, "Before: %s\n", summarizeMeasurement(before))
-	}
-	fmt.Fprintf(output, "After:  %s\n", summarizeMeasurement(after))
-	return nil
-}
-
-// listRequiredFields maps each event type that m uses to the fields that it reads.
-func listRequiredFields(m *measurement.Measurement) map[string][]string {
-	fields := map[string][]string{}
-	for _, statistic := range m.Statistics {
-		fields[statistic.Event] = append(fields[statistic.Event], statistic.Sum...)
-		if statistic.GroupBy != "" {
-			fields[statistic.Event] = append(fields[statistic.Event], statistic.GroupBy)
-		}
-	}
-	for _, distinct := range m.Distincts {
-		fields[distinct.Event] = append(fields[distinct.Event], distinct.Field)
-	}
-	return fields
-}
-
-// writeNewRequiredFields names each event type and field that after reads and before does not.
-// Relays warn only their sources, so this is where a name that is misspelled in the measurement shows.
-func writeNewRequiredFields(output io.Writer, before, after *measurement.Measurement) {
-	oldFields, newFields := listRequiredFields(before), listRequiredFields(after)
-	for _, eventType := range listKeys(newFields, nil) {
-		if _, isUsed := oldFields[eventType]; !isUsed {
-			fmt.Fprintf(output, "! A statistic on %q events stays near zero until sources send that type.\n", eventType)
-		}
-		for _, field := range slices.Compact(slices.Sorted(slices.Values(newFields[eventType]))) {
-			if !slices.Contains(oldFields[eventType], field) {
-				fmt.Fprintf(output, "! A statistic on the field %q of %q events stays near zero, or in the bin \"other\", until sources send the field.\n", field, eventType)
-			}
-		}
-	}
-}
-
-// listMeasurementProperties derives its items from the canonical file, so that it covers every key.
-func listMeasurementProperties(m *measurement.Measurement) (properties, error) {
-	items := properties{}
-	if m == nil {
-		return items, nil
-	}
-	var text bytes.Buffer
-	var tables map[string]any
-	if err := m.WriteTOML(&text); err != nil {
-		return nil, err
-	}
-	if err := toml.Unmarshal(text.Bytes(), &tables); err != nil {
-		return nil, err
-	}
-	for tableName, content := range tables {
-		switch content := content.(type) {
-		case map[string]any:
-			items[tableName] = content
-		case []any:
-			for _, element := range content {
-				table, _ := element.(map[string]any)
-				items[fmt.Sprint(tableName, " ", table["name"])] = table
-				delete(table, "name")
-			}
-		}
-	}
-	return items, nil
-}
-
-// summarizeMeasurement includes the privacy loss of a year, because shorter rounds raise it at the same epsilon per round.
-func summarizeMeasurement(m *measurement.Measurement) string {
-	const dayCount = 365
-	return fmt.Sprintf("%s, %s, epsilon %.6g per round in total and %.1f over %d days; digest %.12s",
-		formatCount(m.GetCounterCount(), "counter"), formatCount(len(m.Distincts), "distinct count"), privacy.ComputeTotalEpsilon(m),
-		privacy.ComposeEpsilon(m, privacy.CountRounds(m, dayCount)), dayCount, m.ComputeDigest())
 }
 
 // compareGenerations writes the differences between the collectors of two generations.

@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/measurement"
+	"github.com/kalvane/kalcount/internal/sketch"
 )
 
 const matcherTOML = `
@@ -90,5 +92,51 @@ func TestTypeOfOnlyFilteredStatisticsWarnsButNeverAddsToRejectedEvents(t *testin
 	expected := []string{`filtered event: field "p" is missing, so it adds nothing to the statistics that read it`}
 	if !slices.Equal(warnings, expected) || len(state.getTotals()) > 0 {
 		t.Errorf("warnings are %q, expected %q; totals are %v, expected none", warnings, expected, state.getTotals())
+	}
+}
+
+// The groups of a distinct count share one epsilon only if no identifier can set two bits.
+func TestEverySpellingOfAnIdentifierSetsTheOneBitOfItsGroup(t *testing.T) {
+	addresses := []string{`"c":"192.0.2.7"`, `"c":"[::ffff:c000:207]:1"`, `"c":" 192.0.2.\u0037"`, `"c":"::FFFF:192.0.2.7%a.org"`}
+	const address = "\xff\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\xff\xff\xc0\x00\x02\x07"
+	for _, test := range []struct {
+		keys, identifier string
+		members          []string
+		groups           []int
+	}{
+		{`group_by = "c", match = "cidr", values = ["10.0.0.0/8", "192.0.2.0/24"]`, address, addresses, []int{1}},
+		{`group_by = "c", match = "suffix", values = ["2.7", "org"]`, address, addresses, []int{2}},
+		{`group_by = "c", values = ["[::ffff:c000:207]:1"]`, address, addresses, []int{1}},
+		{`group_by = "c", match = "suffix", values = ["net", "org"]`, "a.org", []string{`"c":"a.org"`, `"c":"a.or\u0067"`}, []int{1}},
+		{`group_by = "c", values = [4, 5]`, "5", []string{`"c":"5"`, `"c":"\u0035"`}, []int{1}},
+		{`group_by = "t", values = ["a", "b"]`, "x", []string{`"c":"x","t":"a"`, `"c":"x","t":"B"`, `"c":"x","t":null`}, []int{0, 1, 2}},
+		{`where.t = ["a"]`, "x", []string{`"c":"x","t":"a"`, `"c":"y","t":"b"`, `"c":"z"`}, []int{0}},
+	} {
+		m := parseMeasurement(t, `distinct = [{name = "d", event = "e", field = "c", epsilon = 1, bits = 16384, expected_total = 10, `+test.keys+"}]\n"+privacyTable)
+		shape := m.Distincts[0].GetSketchShape()
+		parameters := sketch.Allocate(shape, m.Distincts[0].ListExpectedCounts(), nil)
+		sampledCount := 0
+		for salt := range byte(50) {
+			parameters.Salt[0] = salt
+			state, hasher := newTestState(parseMeasurement(t, testTOML)), sketch.NewHasher(parameters, shape)
+			state.classifier = NewClassifier(m, []sketch.Parameters{parameters}, measurement.AllRoles)
+			state.touched = make([]uint64, m.GetSketchWordCount())
+			expected := slices.Clone(state.touched)
+			for _, group := range test.groups {
+				if bit, isSampled := hasher.Locate([]byte(test.identifier), group); isSampled {
+					expected[bit/64] |= 1 << (bit % 64)
+				}
+			}
+			for _, members := range test.members {
+				assert.RequireNoError(t, state.countEvent([]byte(`{"type":"e",`+members+"}")))
+			}
+			if !slices.Equal(state.touched, expected) || state.countTouchedBits() > 1 {
+				t.Fatalf("%s: %d bits are set, expected at most the one of the groups %v", test.keys, state.countTouchedBits(), test.groups)
+			}
+			sampledCount += state.countTouchedBits()
+		}
+		if sampledCount < 25 {
+			t.Errorf("%s: only %d of 50 salts sample the identifier", test.keys, sampledCount)
+		}
 	}
 }
