@@ -13,11 +13,10 @@ const (
 	// minMainBits lets the main level of an empty group differ from uniform bits by 8 standard deviations at epsilon 0.5.
 	minMainBits = 1024
 	// A reserve level samples levelRatio times fewer identifiers per bit than the level before it. It has reserveShare of the
-	// main level's bits, but at most maxReserveBits.
-	reserveLevelCount = 2
-	levelRatio        = 16
-	reserveShare      = 1.0 / 8
-	maxReserveBits    = 1024
+	// bits that the main level could have without maxBitsPerIdentifier, but at most maxReserveBits.
+	levelRatio     = 16
+	reserveShare   = 1.0 / 8
+	maxReserveBits = 1024
 	// saturatedGrowth is the least factor by which the expected count rises after a saturated round.
 	saturatedGrowth = 4
 	// maxRateGrowth limits the increase of a sample rate per round, so that rounds with few identifiers do not saturate the next.
@@ -48,15 +47,17 @@ func Allocate(shape Shape, counts, precedingFractions []float64) (p Parameters) 
 		return min(maxRateGrowth*precedingFractions[groupIndex], 1)
 	}
 	if shape.GroupCount == 1 {
-		return Parameters{SampleRate: buildLevels(counts[0], float64(shape.Bits), 0, getMaxFraction(0))[0].SampleRate}
+		return Parameters{SampleRate: buildLevels(counts[0], getMaxFraction(0), shape.Bits)[0].SampleRate}
 	}
 	p.Groups = make([][]Level, len(counts))
 	minBits := float64(min(minMainBits, shape.Bits/shape.GroupCount/2))
 	// tryAllocation sets p, and reports whether it is valid for shape.
 	tryAllocation := func(shape Shape, logScale, maxFraction float64) bool {
 		for index, count := range counts {
-			mainBits := min(math.Exp(logScale+bitsExponent*math.Log(count)), maxBitsPerIdentifier*count*maxFraction, float64(shape.Bits))
-			p.Groups[index] = buildLevels(count, max(mainBits, minBits), reserveLevelCount, min(maxFraction, getMaxFraction(index)))
+			share := min(max(math.Exp(logScale+bitsExponent*math.Log(max(count, 1))), minBits), float64(shape.Bits))
+			mainBits := min(share, max(maxBitsPerIdentifier*count*maxFraction, minBits))
+			reserveBits := min(reserveShare*share, maxReserveBits)
+			p.Groups[index] = buildLevels(count, min(maxFraction, getMaxFraction(index)), int(mainBits), int(reserveBits), int(reserveBits))
 		}
 		return p.Validate(shape) == nil
 	}
@@ -68,17 +69,15 @@ func Allocate(shape Shape, counts, precedingFractions []float64) (p Parameters) 
 	return p
 }
 
-// buildLevels returns a main level and reserveCount reserve levels, which together sample at most maxFraction of count identifiers.
+// buildLevels returns a main level and reserve levels with bitCounts, which together sample at most maxFraction of count identifiers.
 // The main level samples at most one per bit, which minimizes the error for a given number of bits.
-func buildLevels(count, mainBits float64, reserveCount int, maxFraction float64) []Level {
-	levels := []Level{{Bits: int(mainBits)}}
-	for range reserveCount {
-		levels = append(levels, Level{Bits: int(min(reserveShare*mainBits, maxReserveBits))})
-	}
+func buildLevels(count, maxFraction float64, bitCounts ...int) []Level {
+	levels := make([]Level, len(bitCounts))
 	// ends holds the cumulative sample rates, in units of the main level's density. Rounding them keeps their sum within its limit.
 	ends := make([]float64, len(levels)+1)
-	for index, level := range levels {
-		ends[index+1] = ends[index] + float64(level.Bits)/math.Pow(levelRatio, float64(index))
+	for index, bitCount := range bitCounts {
+		levels[index].Bits = bitCount
+		ends[index+1] = ends[index] + float64(bitCount)/math.Pow(levelRatio, float64(index))
 	}
 	rateUnit := FullSampleRate / max(count, ends[len(levels)]/maxFraction)
 	for index := range levels {

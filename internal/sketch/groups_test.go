@@ -214,7 +214,7 @@ func TestIntervalsContainTheTruthAfterASuddenChange(t *testing.T) {
 
 // The bits of 1,075 clients with 27% missing: noise has erased the signal of the first two levels.
 func TestIntervalSpansTheModeOfTheOrdinaryCount(t *testing.T) {
-	levels := buildLevels(1075, 2048, reserveLevelCount, 1)
+	levels := buildLevels(1075, 1, 2048, 256, 256)
 	o := observation{levels, []float64{1024, 128, 124}, computeSignal(0.27, 0.82)}
 	mostLikely := o.convertToCount(o.findMaximum(o.scanLikelihood(), func(float64) float64 { return 0 }).position)
 	if estimate := o.estimateCount(); mostLikely < 500_000 || estimate.Saturated || estimate.Value > 10_000 || estimate.Low > 4000 || estimate.High < mostLikely {
