@@ -112,9 +112,13 @@ func printGroups(output io.Writer, summary *oracle.Summary) {
 	defer table.Flush()
 	for _, round := range rounds {
 		total := round.Distinct[0]
+		standardError := "a lower bound"
+		if total.StandardError > 0 {
+			standardError = fmt.Sprintf("%.2f%%", 100*total.StandardError/total.Estimate)
+		}
 		coverage, errorRatio := oracle.MeasureAccuracy(round.Distinct[1:])
-		fmt.Fprintf(table, "%d\t%d\t%.1f%%\t%.2f\t%.2f%%\t%+.2f%%\n", round.Number, round.PreciseGroupCount, 100*coverage, errorRatio,
-			100*total.StandardError/total.Estimate, 100*(total.Estimate/total.True-1))
+		fmt.Fprintf(table, "%d\t%d\t%.1f%%\t%.2f\t%s\t%+.2f%%\n", round.Number, round.PreciseGroupCount, 100*coverage, errorRatio,
+			standardError, 100*(total.Estimate/total.True-1))
 	}
 }
 
