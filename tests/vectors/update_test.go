@@ -39,7 +39,7 @@ statistic = [
   {name = "all_bytes", event = "connection", user_bound = 100, sum = ["bytes"]},
 ]
 distinct = [
-  {name = "clients", event = "connection", field = "client", epsilon = 2, bits = 4224, expected_total = 100},
+  {name = "clients", event = "connection", field = "client", epsilon = 2, bits = 4224, expected_total = 100, group_by = "transport", values = ["obfs4"]},
   {name = "guard_clients", event = "connection", role = "guard", field = "client", epsilon = 2, bits = 128, expected_total = 100},
   {name = "hosts", event = "exit_stream", role = "exit", field = "host", epsilon = 2, bits = 192, expected_total = 100},
 ]
