@@ -106,7 +106,7 @@ func (q *Queue) Request(peer identity.PublicKey, request *protocol.UploadRequest
 	defer q.mutex.Unlock()
 	now := q.update()
 	if now-q.busyAt >= burstTimeout {
-		q.window = window{previousPeakRate: q.peakRate}
+		q.window = window{}
 		q.startedAt = now
 		q.receivedAt = now
 	}

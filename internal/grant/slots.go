@@ -84,7 +84,6 @@ func (q *Queue) grantUploads(now time.Duration) {
 				t.state = granted
 				q.uploads = append(q.uploads, t)
 				q.setSlot(t, true)
-				q.window.timeSinceGrant = 0
 				t.answer(&protocol.UploadResponse{IsGranted: true}, now)
 			}
 		}

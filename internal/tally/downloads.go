@@ -20,16 +20,16 @@ func newDownloadQueue(runtime node.Runtime) *grant.Queue {
 }
 
 // paceStatus answers pending with status, after up to maxDownloadDelay if that has descriptors.
-func (a *announcer) paceStatus(peer identity.PublicKey, pending pendingRequest, status *protocol.Status) {
+func (a *announcer) paceStatus(p *poller, pending pendingRequest, status *protocol.Status) {
 	// Suspended relays are paced by their polls.
 	hasFewRelays, isSuspending := a.admission.Reconnection == 0, a.admission.Report > 0
 	switch isProbe := pending.request.Token == 0; {
 	case len(status.Descriptors) == 0 || hasFewRelays || isSuspending:
 	case !isProbe:
 		request := &protocol.UploadRequest{Size: protocol.EstimateMessageSize(status), RoundTrip: downloadRoundTrip, HoldTime: a.maxDownloadDelay}
-		a.downloads.Request(peer, request, func(protocol.Message) { pending.respond(status) })
+		a.downloads.Request(p.key, request, func(protocol.Message) { pending.respond(status) })
 		return
-	case a.downloads.IsDelaying(protocol.UploadClass{}.Round):
+	case len(p.pending) == 0:
 		// A probe cannot wait. Its outdated token makes the relay's next poll get the descriptors.
 		status.Descriptors = nil
 		status.Roles = nil

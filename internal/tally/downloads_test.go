@@ -16,7 +16,7 @@ func TestDescriptorsArePacedByTheRelaysNextRequests(t *testing.T) {
 	a := &announcer{downloads: newDownloadQueue(runtime), maxDownloadDelay: maxDelay, admission: protocol.Admission{Reconnection: time.Second}}
 	sentCount := 0
 	sendStatus := func(index byte, status *protocol.Status) {
-		a.paceStatus(identity.PublicKey{index}, pendingRequest{&protocol.StatusRequest{Token: 1}, func(protocol.Message) { sentCount++ }}, status)
+		a.paceStatus(&poller{key: identity.PublicKey{index}}, pendingRequest{&protocol.StatusRequest{Token: 1}, func(protocol.Message) { sentCount++ }}, status)
 	}
 	for index := range byte(relayCount) {
 		sendStatus(index, &protocol.Status{Descriptors: []protocol.SignedDescriptor{{Body: make([]byte, 10_000)}}})
@@ -29,7 +29,7 @@ func TestDescriptorsArePacedByTheRelaysNextRequests(t *testing.T) {
 	}
 	var answer *protocol.Status
 	probe := pendingRequest{&protocol.StatusRequest{}, func(response protocol.Message) { answer = response.(*protocol.Status) }}
-	a.paceStatus(identity.PublicKey{100}, probe, &protocol.Status{Token: 5, Descriptors: make([]protocol.SignedDescriptor, 1)})
+	a.paceStatus(&poller{key: identity.PublicKey{100}}, probe, &protocol.Status{Token: 5, Descriptors: make([]protocol.SignedDescriptor, 1)})
 	if answer == nil || answer.Token == 5 || len(answer.Descriptors) > 0 {
 		t.Errorf("a probe got %+v, expected a status with another token and no descriptors at once", answer)
 	}
