@@ -39,7 +39,7 @@ func (s *Selector) UpdatePlan(tally network.Collector, membership *network.Membe
 	s.plan = plan{
 		tally:             tally,
 		members:           tally.WithMembership(membership).ListAddresses(),
-		heartbeatInterval: min(max(s.Env.GetUptime()/8, time.Second), idleInterval),
+		heartbeatInterval: min(max(s.Env.GetUptime()/8, time.Second, 2*s.Admission.Enrollment), idleInterval),
 	}
 	preferred := s.members[protocol.HashRelay(s.Env.Key.Public())%network.CountUsableNodes(len(s.members)):]
 	if round != nil {

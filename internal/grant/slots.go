@@ -24,6 +24,9 @@ func (q *Queue) update() time.Duration {
 		return t.state == ended
 	})
 	q.window.advance(elapsed)
+	if !q.hasWaitingRelays() {
+		q.window.emptyAt = q.window.age
+	}
 	q.peakRate = max(q.peakRate, q.window.peakRate)
 	q.grantUploads(now)
 	precedingSize := 0

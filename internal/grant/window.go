@@ -19,7 +19,7 @@ const (
 	minSampleSize                                   = 128 << 10
 	sampleErrorTime, usualSampleTime, maxSampleTime = 40 * time.Millisecond, 500 * time.Millisecond, time.Second
 	capacityHalfLife                                = 3 * time.Second
-	// initialLimit is the window at the start of a burst, and decays as the capacity does. The rate of an earlier burst is no
+	// initialLimit is the window until a relay waits, and then decays as the capacity does. The rate of an earlier burst is no
 	// substitute, because the link may have become slower.
 	initialLimit = 512 << 10
 	// The window is growthGain times the capacity for usualSampleTime after the burst's peak has grown by minGrowth.
@@ -43,6 +43,8 @@ type window struct {
 	// age is the duration of the burst. At the age grewAt, peakRate has last grown by minGrowth, to grownRate.
 	age, grewAt time.Duration
 	grownRate   float64
+	// emptyAt is the latest age at which no relay was waiting.
+	emptyAt time.Duration
 
 	sample sample
 	floor  floor
@@ -55,7 +57,7 @@ func (w *window) hasRoom() bool {
 		limit *= growthGain
 	}
 	// The sum of the demands has rounding errors.
-	return w.load < max(limit, applyDecay(initialLimit, w.age), w.floor.limit, w.floor.trialLimit, 1)
+	return w.load < max(limit, applyDecay(initialLimit, w.age-w.emptyAt), w.floor.limit, w.floor.trialLimit, 1)
 }
 
 func applyDecay(rate float64, elapsed time.Duration) float64 {
