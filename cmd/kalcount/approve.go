@@ -19,8 +19,10 @@ Approving an earlier file again withdraws the approvals since.`,
   kalcount approve --config mykeeper/config.toml measurement.toml`,
 		Args: cobra.ExactArgs(1),
 	}
-	isDryRun := command.Flags().Bool("dry-run", false, "show the changes and approve nothing")
+	var options admin.ApproveOptions
+	command.Flags().BoolVar(&options.ListsAll, "full", false, "list every change instead of a summary of many")
+	command.Flags().BoolVar(&options.IsDryRun, "dry-run", false, "show the changes and approve nothing")
 	return runWithConfig(command, config.CollectorRoles, func(cfg *config.Config, arguments []string) error {
-		return admin.Approve(command.Context(), command.OutOrStdout(), cfg, arguments[0], *isDryRun)
+		return admin.Approve(command.Context(), command.OutOrStdout(), cfg, arguments[0], options)
 	})
 }

@@ -15,13 +15,13 @@ import (
 )
 
 // compareMeasurements writes the differences between two measurements. before is nil at the first approval.
-func compareMeasurements(output io.Writer, before, after *measurement.Measurement) error {
+func compareMeasurements(output listing, before, after *measurement.Measurement) error {
 	oldItems, oldErr := listMeasurementProperties(before)
 	newItems, newErr := listMeasurementProperties(after)
 	if err := cmp.Or(oldErr, newErr); err != nil {
 		return err
 	}
-	writeDifferences(output, oldItems, newItems)
+	output.writeDifferences(oldItems, newItems)
 	writeTableChanges(output, before, after)
 	if before != nil {
 		writeNewRequiredFields(output, before, after)

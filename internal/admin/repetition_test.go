@@ -42,7 +42,7 @@ func TestApprovalOfAnEditedFileReachesTheSiblings(t *testing.T) {
 			startNode(t, sibling, siblingAddress)
 			startNode(t, cfg, configtest.NewChain()[0].Keepers[0].Address)
 			editedPath := configtest.WriteFile(t, cfg.Roster, configtest.FormatRoster(14))
-			assert.RequireNoError(t, Approve(t.Context(), io.Discard, cfg, editedPath, false))
+			assert.RequireNoError(t, Approve(t.Context(), io.Discard, cfg, editedPath, ApproveOptions{}))
 			if latest, err := installed.Open(sibling).LoadLatest(approval.Roster); err != nil || len(latest.(*roster.Roster).Relays) != 14 {
 				t.Errorf("the sibling's latest roster is not the edited one (error %v)", err)
 			}

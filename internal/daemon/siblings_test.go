@@ -56,7 +56,7 @@ func TestNodesFollowEachOthersFilesAndNameAnEditedOne(t *testing.T) {
 	second, err := config.Load(filepath.Join(directory, "second", config.FileName))
 	assert.RequireNoError(t, err)
 	approveRoster := func(cfg *config.Config, relayCount int) {
-		assert.RequireNoError(t, admin.Approve(t.Context(), io.Discard, cfg, configtest.WriteFile(t, directory+"/roster.csv", configtest.FormatRoster(relayCount)), false))
+		assert.RequireNoError(t, admin.Approve(t.Context(), io.Discard, cfg, configtest.WriteFile(t, directory+"/roster.csv", configtest.FormatRoster(relayCount)), admin.ApproveOptions{}))
 	}
 	var siblings siblingNetwork
 	stopFirst := siblings.startNode(t, first, firstAddress)

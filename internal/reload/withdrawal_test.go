@@ -28,7 +28,7 @@ func TestNodeThatKeepsItsPreviousSettingsAppliesAWithdrawal(t *testing.T) {
 		if count := len(watcher.current.Load().Rosters); count != expected || watcher.problem.Load() == nil {
 			t.Errorf("%d rosters are approved with the problem %v, expected %d and a problem", count, watcher.problem.Load(), expected)
 		}
-		assert.ExpectError(t, admin.Approve(t.Context(), io.Discard, cfg, cfg.Roster, false), "the approval is stored")
+		assert.ExpectError(t, admin.Approve(t.Context(), io.Discard, cfg, cfg.Roster, admin.ApproveOptions{}), "the approval is stored")
 	}
 }
 

@@ -16,7 +16,7 @@ var (
 	roundID          = regexp.MustCompile(`\d{8}T\d{6}Z`)
 	confirmationLine = regexp.MustCompile(`report confirmed`)
 	// variableText matches what differs between any two relays: log times, names, keys and ports.
-	variableText = regexp.MustCompile(`time=\S+|relay-\d|[0-9a-f]{64}|127\.0\.0\.1:\d+`)
+	variableText = regexp.MustCompile(`time=\S+|kalcount_start_timestamp_seconds \d+|relay-\d|[0-9a-f]{64}|127\.0\.0\.1:\d+`)
 )
 
 func (f *fixture) isAboutOtherRound(text string) bool {
