@@ -1,6 +1,8 @@
 package paths_test
 
 import (
+	"bytes"
+	"encoding/binary"
 	"encoding/csv"
 	"os"
 	"path/filepath"
@@ -21,10 +23,20 @@ func (d *deployment) replaceDisk(n *node, archiveName string) {
 	d.startNodes(n)
 }
 
+// findSecretEnd returns the end of the second record of a round's key file, which holds the secret or the share. Other files
+// end in their secret.
+func findSecretEnd(keyFile []byte) (end int) {
+	const headerSize, lengthOffset = 8, 4
+	for range 2 {
+		end += headerSize + int(binary.LittleEndian.Uint32(keyFile[end+lengthOffset:]))
+	}
+	return end
+}
+
 // expectNoRoundKey checks that the archive holds none of the keeper's present round keys.
 func (d *deployment) expectNoRoundKey(keeper *node, archiveName string) {
 	d.t.Helper()
-	const secretSize = 32 // A key file ends in the secret.
+	const secretSize = 32
 	content := runTool(d.t, d.directory, "tar", "--extract", "--to-stdout", "--file", archiveName)
 	if names := runTool(d.t, d.directory, "tar", "--list", "--file", archiveName); strings.Contains(names, "round-keys") {
 		d.t.Errorf("the archive lists:\n%s", names)
@@ -34,8 +46,11 @@ func (d *deployment) expectNoRoundKey(keeper *node, archiveName string) {
 	keyCount := 0
 	for _, path := range paths {
 		// A key may be erased meanwhile.
-		if key, _ := os.ReadFile(path); len(key) > secretSize {
+		if key, _ := os.ReadFile(path); len(bytes.Trim(key, "\x00")) > secretSize {
 			keyCount++
+			if filepath.Ext(path) == ".key" {
+				key = key[:findSecretEnd(key)]
+			}
 			if strings.Contains(content, string(key[len(key)-secretSize:])) {
 				d.t.Errorf("the archive holds the secret of %s", path)
 			}
