@@ -14,6 +14,9 @@ The *starting design* is the plan from which the first release was built. An ent
 | [Segments](segments.md) | A relay sends only its roles' counters |
 | [Noise accounting](noise-accounting-and-budget-split.md) | zCDP, and a budget that is split by weight |
 | [Top-up noise](top-up-noise.md) | Collectors add the noise of missing relays |
+| [Adaptive noise](adaptive-noise.md) | The top-up's target follows recent attendance |
+| [Any roles](any-roles.md) | Roles are names, and guard and exit keep their encoding |
+| [Withheld roles](withheld-roles.md) | A role below its threshold costs only its own statistics |
 | [Exact noise sampler](exact-noise-sampler.md) | Discrete Gaussians and bit flips in integer arithmetic |
 | [Distinct counts](distinct-counts.md) | A parity sketch with an adaptive sample rate |
 | [Grouped distinct counts](grouped-distinct-counts.md) | One epsilon for all groups, bits that follow the counts, and intervals across modes |
@@ -65,6 +68,7 @@ The *starting design* is the plan from which the first release was built. An ent
 | Entry | Decision |
 |---|---|
 | [Transport libraries](transport-libraries.md) | Own frames, measured against HTTP/2 and QUIC |
+| [A relay's proxy](relay-proxy.md) | Bridges connect through SOCKS5, and collectors log no peer's address |
 | [Transport memory](transport-memory.md) | Small TLS records and pooled buffers |
 | [Suspended connections](suspended-connections.md) | More relays than sockets |
 | [Upload grants](upload-grants.md) | The receiver grants uploads, and timeouts follow progress |

@@ -73,6 +73,7 @@ func newInitRelayCommand() *cobra.Command {
 	flags.StringVar(&options.Name, "name", "", "the relay's `NAME` in the roster (default: the last element of DIR)")
 	flags.BoolVar(&options.HasUniqueName, "unique-name", false, "append 8 digits of the public key to the name, so that no other relay has it")
 	flags.IntVar(&options.Count, "count", 1, "create `N` relays in DIR-1 to DIR-N, named NAME-1 to NAME-N")
+	flags.StringVar(&options.Proxy, "proxy", "", "connect only through this `URL`, socks5://HOST:PORT; a bridge needs it")
 	flags.StringVar(&options.EventSocketGroup, "event-socket-group", "", "`GROUP` that may send events (default: the relay process's group)")
 	return command
 }

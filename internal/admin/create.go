@@ -35,9 +35,9 @@ const (
 type RelayOptions struct {
 	Directory, NetworkPath string
 	// Name defaults to the last element of Directory.
-	Name, Operator   string
-	Roles            roster.RoleSet
-	EventSocketGroup string
+	Name, Operator          string
+	Roles                   roster.RoleSet
+	EventSocketGroup, Proxy string
 	// HasUniqueName appends the first digits of each relay's public key to its name.
 	HasUniqueName bool
 	// Count is the number of relays. If it exceeds 1, their directories and names get the suffixes -1, -2 and so on.
@@ -84,7 +84,7 @@ func createRelayDirectories(options RelayOptions, directory string, chain networ
 			}
 			return encodeRosterLine(roster.Relay{Name: name, PublicKey: key, Operator: options.Operator, Roles: options.Roles, Weight: 1})
 		}
-		template := nodeTemplate{config.Config{Role: config.Relay, EventSocketGroup: options.EventSocketGroup}, chain, RosterLineFileName, announce}
+		template := nodeTemplate{config.Config{Role: config.Relay, EventSocketGroup: options.EventSocketGroup, Proxy: options.Proxy}, chain, RosterLineFileName, announce}
 		undo := storage.PrepareUndo(directory + suffix)
 		line, isNew, err := template.ensureNode(directory + suffix)
 		if err != nil {

@@ -79,6 +79,9 @@ type Config struct {
 	EventSocket string `toml:"event_socket,omitempty"`
 	// EventSocketGroup is the name or ID of the group that may connect. It defaults to the process's group.
 	EventSocketGroup string `toml:"event_socket_group,omitempty"`
+	// Proxy is a URL of the form socks5://HOST:PORT. It hides the relay's address from the collectors, so a bridge needs
+	// it. It is off by default because other relays are public. See journal/relay-proxy.md.
+	Proxy string `toml:"proxy,omitempty"`
 	// These keys declare the daemons that feed a relay: see ListSources.
 	Sources     []string `toml:"sources,omitempty"`
 	SourceMode  string   `toml:"source_mode,omitempty"`
@@ -120,6 +123,7 @@ func (c *Config) listStringKeys() []stringKey {
 		{"round_key_directory", &c.RoundKeyDirectory, []Role{Keeper}, "round-keys", false, c.resolvePath},
 		{"event_socket", &c.EventSocket, []Role{Relay}, "events.sock", false, c.resolvePath},
 		{"source_mode", &c.SourceMode, []Role{Relay}, ContinuousSourceMode, false, parseSourceMode},
+		{"proxy", &c.Proxy, []Role{Relay}, "", true, parseProxy},
 		{"event_socket_group", &c.EventSocketGroup, []Role{Relay}, "", true, nil},
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/url"
 
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/identity"
@@ -45,7 +46,15 @@ func (d *daemon) openEnvironment() error {
 	if d.config.Role == config.Relay {
 		newClient = transport.NewRelayClient
 	}
-	client := newClient(key, d.options.Dial)
+	dial := d.options.Dial
+	if d.config.Proxy != "" {
+		proxyURL, err := url.Parse(d.config.Proxy)
+		if err != nil {
+			return err
+		}
+		dial = transport.NewProxyDial(proxyURL)
+	}
+	client := newClient(key, dial)
 	d.addCloser(client.Close)
 	d.runtime = newRuntime(client, d.logger)
 	d.environment = &node.Environment{

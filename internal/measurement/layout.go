@@ -77,6 +77,13 @@ func SelectSegments(sum vector.Shape, roles roster.RoleSet) vector.Shape {
 	return sum.Select(func(name string) bool { return roles.Has(roster.Role(strings.TrimSuffix(name, AuditSegmentSuffix))) })
 }
 
+// WithholdSegments removes from sum all information on the segments of roles.
+func WithholdSegments(sum vector.Vector, roles roster.RoleSet) {
+	for _, role := range roles.List() {
+		sum.ClearSegment(string(role))
+	}
+}
+
 // CollectNamedRoles returns the roles that a statistic or distinct count names. Each has a segment.
 func (m *Measurement) CollectNamedRoles() roster.RoleSet {
 	var roles []roster.Role

@@ -20,7 +20,7 @@ func (t Threshold) chooseTargetCount(history []Attendance) int {
 	var counts []int
 	for _, getAttendance := range history {
 		if includedCount, listedCount := getAttendance(t.Role); listedCount > 0 {
-			counts = append(counts, int(int64(includedCount)*int64(t.ListedCount)/int64(listedCount)))
+			counts = append(counts, int((int64(includedCount)*int64(t.ListedCount)+int64(listedCount/2))/int64(listedCount)))
 		}
 	}
 	if len(counts) == 0 {

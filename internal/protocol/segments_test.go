@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"maps"
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/kalvane/kalcount/internal/assert"
@@ -116,6 +117,47 @@ func BenchmarkAddPartsByRole(b *testing.B) {
 				mask.NewAccumulator(key).Add(mask.Scope{Shape: round.Shape}, parts)
 			}
 			b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*len(parts)), "µs/part")
+		})
+	}
+}
+
+func TestRoleIsWithheldOnlyIfTheRestCanBePublished(t *testing.T) {
+	for name, test := range map[string]struct {
+		change func(*protocol.Descriptor, protocoltest.Outcome)
+		cause  string
+	}{
+		"too few exits": {func(*protocol.Descriptor, protocoltest.Outcome) {}, ""},
+		"format 3":      {func(d *protocol.Descriptor, _ protocoltest.Outcome) { d.Version = 3 }, "3 of 4 exit relays"},
+		"too few relays": {func(_ *protocol.Descriptor, outcome protocoltest.Outcome) {
+			for index := 10; index < 20; index++ {
+				outcome.Excluded[index] = protocol.NoReport
+			}
+		}, "9 of 20 relays"},
+		"no other role": {func(_ *protocol.Descriptor, outcome protocoltest.Outcome) { outcome.Excluded[4] = protocol.NoReport }, "3 of 4 guard relays"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			builder := protocoltest.NewBuilder("test", 2, 20)
+			for index := range builder.Roster.Relays {
+				builder.Roster.Relays[index].Roles = []roster.RoleSet{roster.Exit, roster.Guard, ""}[min(index/4, 2)]
+			}
+			descriptor := builder.BuildRound(t, publishedRoundID).Descriptor
+			descriptor.MeasurementVersion, descriptor.RosterVersion = 0, 0
+			outcome := protocoltest.Outcome{Excluded: map[int]protocol.Inclusion{0: protocol.NoReport}, Counts: map[string][]int64{"exit_bytes": {7}, "guard_connections": {9}}}
+			test.change(&descriptor, outcome)
+			round := builder.SignDescriptorOfRound(t, descriptor)
+			parts := builder.SignResult(round, outcome)
+			result, err := round.AssembleResult(parts.Roster, parts.Proposal, parts.Votes, parts.Releases)
+			if test.cause != "" {
+				assert.RequireError(t, err, test.cause)
+				return
+			}
+			assert.RequireNoError(t, err)
+			assert.RequireNoError(t, verifyEncodedResult(builder.Chain, result.Encode()))
+			if totals := result.Totals; totals.Withheld != roster.Exit || slices.Contains(totals.Counters, 7) || !slices.Contains(totals.Counters, 9) {
+				t.Errorf("the result withholds %q, expected the exits' counts and not the guards'", totals.Withheld)
+			}
+			result.Totals.Withheld = ""
+			assert.RequireError(t, verifyEncodedResult(builder.Chain, result.Encode()), "do not follow")
 		})
 	}
 }

@@ -35,6 +35,7 @@ epsilon = %d
 delta = 1e-6
 min_included_fraction = 0.6
 max_colluding_fraction = 0.1
+noise_fraction = %s
 [[statistic]]
 name = "events"
 event = "stream"
@@ -54,6 +55,14 @@ values = [0]
 name = "guard_events"
 event = "stream"
 role = "guard"
+sum = ["digit"]
+user_bound = 1
+group_by = "bin"
+values = [0]
+[[statistic]]
+name = "bridge_events"
+event = "stream"
+role = "bridge"
 sum = ["digit"]
 user_bound = 1
 group_by = "bin"
@@ -141,7 +150,7 @@ func (s *simulator) drawLayout() layout {
 
 func (s *simulator) formatMeasurement(schedule measurement.Schedule, epsilon int) []byte {
 	return fmt.Appendf(nil, measurementTemplate, schedule.RoundDuration, schedule.EnrollWindow, schedule.ReportGrace, schedule.PublishTimeout,
-		schedule.GetMaxSourceGap(), epsilon, eventBinCount, s.sketchBitCount, s.profile.hasAudit)
+		schedule.GetMaxSourceGap(), epsilon, []string{"0.93", `"auto"`}[s.seed%2], eventBinCount, s.sketchBitCount, s.profile.hasAudit)
 }
 
 func (s *simulator) buildMeasurement(schedule measurement.Schedule, epsilon int) *measurement.Measurement {
@@ -153,11 +162,17 @@ func (s *simulator) buildMeasurement(schedule measurement.Schedule, epsilon int)
 }
 
 // buildRoster lists one relay with each single role and, if there are seven, one without a role. The others have both.
+// Every exit is also a bridge.
 func buildRoster(relayCount int) *roster.Roster {
 	relays := protocoltest.NewRoster(relayCount)
 	relays.Relays[1].Roles, relays.Relays[2].Roles = roster.Guard, roster.Exit
 	if relayCount > 6 {
 		relays.Relays[3].Roles = ""
+	}
+	for index := range relays.Relays {
+		if relay := &relays.Relays[index]; relay.HasRole(roster.Exit) {
+			relay.Roles = relay.Roles.Union("bridge")
+		}
 	}
 	return relays
 }

@@ -95,7 +95,7 @@ func (s *simulator) checkTotals(round *observedRound) {
 		counters[layout.FirstCounters[0]+bin] -= 1 << shift
 		roles := round.roster.Relays[round.roster.Indexes[relay.key.Public()]].Roles
 		for statisticIndex, statistic := range round.Measurement.Statistics {
-			if statistic.Role != roster.Common && roles.Has(statistic.Role) {
+			if statistic.Role != roster.Common && roles.Has(statistic.Role) && !round.result.Totals.IsWithheld(statistic.Role) {
 				counters[layout.FirstCounters[statisticIndex]+1] -= 1 << shift
 			}
 		}

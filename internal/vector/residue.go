@@ -106,7 +106,24 @@ func (v Vector) SetChecksums() {
 
 // ClearResidue sets the checksum words so that the residue of v is zero.
 func (v Vector) ClearResidue() {
+	v.subtractFromChecksums(v.ComputeResidue())
+}
+
+// ClearSegment sets the words of a segment to zero, and keeps the residue of v. The checksum words then follow from that
+// residue and the other segments, so they say nothing about the cleared words. It is linear in v.
+func (v Vector) ClearSegment(name string) {
 	residue := v.ComputeResidue()
+	for segment := range v.iterateSegments {
+		if segment.Name == name {
+			clear(segment.counters)
+			clear(segment.sketch)
+			clear(segment.overflowWords)
+		}
+	}
+	v.subtractFromChecksums(v.ComputeResidue().Subtract(residue))
+}
+
+func (v Vector) subtractFromChecksums(residue Residue) {
 	v.words[v.shape.CounterCount] -= residue.Counters
 	*v.getSketchChecksum() ^= residue.Sketch
 	if checksum := v.getOverflowChecksum(); len(checksum) > 0 {

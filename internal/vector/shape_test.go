@@ -51,3 +51,21 @@ func TestAddPanicsOnAnUnrelatedShape(t *testing.T) {
 	}()
 	vector.New(selectSegments(segmentedShape, false, true)).Add(vector.New(segmentedShape))
 }
+
+func TestClearedSegmentLeavesNoTrace(t *testing.T) {
+	for _, name := range []string{"exit", "guard"} {
+		first, second := newRandomVector(checkedShape, 1), newRandomVector(checkedShape, 1)
+		counts := newRandomVector(checkedShape.Select(func(other string) bool { return other == name }), 2)
+		counts.SetChecksums()
+		second.Add(counts)
+		residue, commonCounter := first.ComputeResidue(), first.Counters()[5]
+		first.ClearSegment(name)
+		second.ClearSegment(name)
+		if !bytes.Equal(first.Bytes(), second.Bytes()) {
+			t.Errorf("a sum without the segment %s still depends on its counts", name)
+		}
+		if first.ComputeResidue() != residue || first.Counters()[5] != commonCounter {
+			t.Errorf("clearing the segment %s has changed the residue or another segment", name)
+		}
+	}
+}
