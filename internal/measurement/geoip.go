@@ -1,7 +1,6 @@
 package measurement
 
 import (
-	"bytes"
 	"cmp"
 	_ "embed" // for countriesTOML
 	"encoding/binary"
@@ -12,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode"
 
 	"github.com/kalvane/kalcount/internal/addresstable"
 	"github.com/kalvane/kalcount/internal/textfile"
@@ -55,13 +55,14 @@ func readGeoIP(path string, countries map[string][]addresstable.Range) error {
 		return err
 	}
 	lineNumber, rangeCount := 0, 0
-	for line := range bytes.Lines(text) {
+	for line := range strings.Lines(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(text))) {
 		lineNumber++
-		line, _, _ = bytes.Cut(line, []byte("#"))
-		if len(bytes.TrimSpace(line)) == 0 {
+		line, _, _ = strings.Cut(line, "#")
+		cells := strings.FieldsFunc(line, func(character rune) bool { return strings.ContainsRune(`,;"`, character) || unicode.IsSpace(character) })
+		if len(cells) == 0 {
 			continue
 		}
-		addresses, country, err := parseGeoIPLine(string(bytes.TrimSpace(line)))
+		addresses, country, err := parseGeoIPCells(cells)
 		if err != nil {
 			return fmt.Errorf("%s:%d: %w", path, lineNumber, err)
 		}
@@ -79,13 +80,9 @@ func readGeoIP(path string, countries map[string][]addresstable.Range) error {
 	return nil
 }
 
-func parseGeoIPLine(line string) (addresses addresstable.Range, country string, err error) {
-	cells := strings.Split(line, ",")
+func parseGeoIPCells(cells []string) (addresses addresstable.Range, country string, err error) {
 	if len(cells) != 3 {
-		return addresses, "", fmt.Errorf("%.80q is not LOW,HIGH,CC, three cells that commas separate", line)
-	}
-	for index := range cells {
-		cells[index] = strings.Trim(strings.TrimSpace(cells[index]), `"`)
+		return addresses, "", fmt.Errorf("the line has %d cells, expected LOW,HIGH,CC", len(cells))
 	}
 	low, lowErr := parseGeoIPAddress(cells[0])
 	high, highErr := parseGeoIPAddress(cells[1])

@@ -21,7 +21,7 @@ func formatWithGeoIP(t *testing.T, texts ...string) ([]byte, error) {
 
 func TestGeoIPFilesGroupClientsAndConnections(t *testing.T) {
 	text, err := formatWithGeoIP(t,
-		"\ufeff# comment\r\n3221225984,3221226239,XA\r\n\r\n\"198.51.100.1\", \"198.51.100.9\", \"xb\"\r\n3405803776,3405804031,??",
+		"\ufeff# comment\r\n3221225984,3221226239,XA\r\n\r\n\"198.51.100.1\", \"198.51.100.9\", \"xb\"\r\n3405803776;3405804031;??;\r;;",
 		"2001:db8::,2001:db8:ffff:ffff:ffff:ffff:ffff:ffff,XB\n")
 	assert.RequireNoError(t, err)
 	m, err := Parse("m.toml", text)
@@ -43,7 +43,7 @@ func TestGeoIPFilesGroupClientsAndConnections(t *testing.T) {
 func TestGeoIPErrorsNameTheirCause(t *testing.T) {
 	for text, cause := range map[string]string{
 		"":                  "no line LOW,HIGH,CC",
-		"1,2,XA\n3;4;XB":    "geoip:2: \"3;4;XB\" is not LOW,HIGH,CC",
+		"1,2,XA\n3,,XB":     "geoip:2: the line has 2 cells",
 		"low,high,cc":       "geoip:1: \"low\" is neither",
 		"1,4294967296,XA":   "an integer below 2^32",
 		"2,1,XA":            "geoip:1: 0.0.0.2-0.0.0.1 ends before it starts",

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/textfile"
@@ -196,7 +197,7 @@ func ParseNoiseFraction(value any) (Decimal, error) {
 	case float64:
 		return NewDecimal(value), nil
 	}
-	if value != string(AutoNoiseFraction) {
+	if !strings.EqualFold(fmt.Sprint(value), string(AutoNoiseFraction)) {
 		return "", fmt.Errorf("%.40q is neither \"auto\" nor a number without quotes", fmt.Sprint(value))
 	}
 	return AutoNoiseFraction, nil

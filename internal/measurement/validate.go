@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/roster"
@@ -180,7 +181,8 @@ func (p *Presentation) validate() *keyError {
 	case p.Scale == "1":
 		return failKey("scale", "the default, 1, must be encoded as an absent field")
 	case p.Description != "":
-		if err := textfile.ValidateName(p.Description, maxDescriptionBytes); err != nil {
+		// Persian, Indic scripts and emoji need the two invisible joiners.
+		if err := textfile.ValidateName(strings.NewReplacer("\u200c", "---", "\u200d", "---").Replace(p.Description), maxDescriptionBytes); err != nil {
 			return checkKey("description", err)
 		}
 	}
