@@ -36,6 +36,8 @@ The *starting design* is the plan from which the first release was built. An ent
 | [Event producers](event-producers.md) | `send` sees its command's exit status, and a follower only copies bytes |
 | [Event ticks](event-ticks.md) | Sources group events by the second |
 | [Event scanner](event-scanner.md) | An own JSON scanner, and what a missing field means |
+| [Filters and intervals](filters-and-intervals.md) | One matcher, the date of a frame, and planning by the smallest bin |
+| [Address tables](address-tables.md) | The encoding, distribution and lookup of a million ranges |
 | [Coverage](coverage.md) | A round needs evidence that its sources ran |
 | [Clock error](clock-error.md) | The present offset plus every correction since the round's start |
 | [Fencing](fencing.md) | One chain of enrollments per relay and round |
