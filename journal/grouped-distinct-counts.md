@@ -77,6 +77,8 @@ By standard error over true count, the chosen one has 32.3 countries, and 1.6% o
 200-fold surge of rank 20, two thirds of its errors are within 36% instead of 24%.
 
 - **Three levels, 16 times apart.** A level is useful from a load of 0.2 to 3. Ratios of 12 and 24 gave the same steady state.
+- **Unused bits go to the reserve levels.** The tables predate this. A run with 8 countries used 2% of its bits, and had a standard error of 100% after a surge.
+  With 250 countries the change costs 0.1 country, and 9 instead of 12 groups lack an upper end at 27% missing.
 - **No state but results.** The error is flat around its optimum: a forecast that is 20% off costs 1%. So the ungrouped rule, the greater of the two latest
   estimates, is enough. A running average would need a field in the descriptor, and would count a result twice after a lost round.
 - **Groups are matched by label,** so a new GeoIP table causes no cold start.
@@ -103,9 +105,18 @@ The groups' intervals covered 94.7 to 95.3% in every row, so coverage alone woul
 - Twice the second penalty, which is Jeffreys' prior, made a first round's total 32% too low instead of 8%.
 - Skipping the second maximum where a bound shows that it cannot win took 250 estimates from 9.9 to 6.9 ms.
 
+## Real processes
+
+[Performance](../docs/performance.md#accuracy) has the runs. They beat the simulation, because the adaptive target is one point below attendance, not three.
+Both cold starts had 30 countries in round 5, and the total within 1% by round 7. By standard error over true count, rounds 10 to 30 had 32 to 37.
+The total's interval held the truth in 19 of those 21. The oracle checks each level's set bits, since no multiple of a small group's interval is a safe limit.
+
+The first outage began during the preceding round's reports, so four of seven results lowered the target. That explains part of the fall to 17 countries in the surge.
+3,000 relays on 3 cores published only one of 15 rounds, because too few reported.
+
 ## Weak points
 
-- A group of under about 1,000 has reserve levels of 128 bits. After a sudden 200-fold surge its interval holds the truth, but for three rounds its value is
+- A group of under about 1,000 has reserve levels of a few hundred bits. After a sudden 200-fold surge its interval holds the truth, but for three rounds its value is
   a lower bound or far too low, and its standard error does not show that.
 - A jump to 27% missing leaves 5 countries within 10%, and about 12 small ones and the total without an upper end, until `noise_fraction` follows.
 - A country that has grown to 3 million takes bits from the others: 27 remain within 10%.
