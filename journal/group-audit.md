@@ -64,3 +64,7 @@ What the simulation changed:
 
 - At first a role needed only 96 included relays, half of them honest. Then 2 of 500,000 rounds isolated a relay. A role now needs 64 honest relays, and none of 621,000 rounds does.
 - In a threefold surge of a sketch, 0.03 honest relays per audit are named even with a threefold slack. The largest guard then really has most of `expected_total`, since each client has three guards. Expecting three times as much of every group would leave 512 guards no test at all, so this stays a limit.
+
+On a test network with 100,000 clients in 2^21 bits, three relays that added ten times `expected_total` inverted 19% of the bits, and raised the grouped estimate 370-fold. The sketch's audit only suspected one of them, while that of `exit_bytes` named all three.
+
+In a CPU profile of the [measured network](../docs/audit.md#cost), the audit's own functions take 1% of the tally's samples and 1.2% of a keeper's main process. The tally's measured 10% is within the runs' spread, but may also be the copying of shares, whose TLS and encoding that 1% omits.

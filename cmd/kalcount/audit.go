@@ -17,12 +17,18 @@ import (
 	"github.com/kalvane/kalcount/internal/audit"
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/storage"
 )
 
-// exportLogName is the file beside config.toml that lists the node's exports.
-const exportLogName = "audit-exports.log"
+const (
+	// exportLogName is the file beside config.toml that lists the node's exports.
+	exportLogName = "audit-exports.log"
+	// recordDelay exceeds the usual time from a node's result to its audit record.
+	recordDelay        = 5 * time.Second
+	recordPollInterval = 100 * time.Millisecond
+)
 
 const exportNotice = `Round %s, %s: %d sums over groups of relays, of which %d are omitted.
 Together with the exports of all other collectors, this file opens those sums with their noise.
@@ -99,6 +105,10 @@ func (e *auditExport) writeExport(command *cobra.Command, cfg *config.Config) er
 func loadAuditRecord(cfg *config.Config, id protocol.RoundID) (*audit.Record, error) {
 	path := filepath.Join(cfg.StateDirectory, audit.FormatRecordName(id))
 	data, err := os.ReadFile(path)
+	for errors.Is(err, fs.ErrNotExist) && isRoundChanging(cfg, id) {
+		time.Sleep(recordPollInterval)
+		data, err = os.ReadFile(path)
+	}
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("this node has no audit record of round %s. It stores one a few seconds after a result if kalcount plan lists an audit, "+
 			"and keeps it for audit_retained_rounds (%d). If it restarted at that time, try another of the collector's nodes, or the next round",
@@ -115,6 +125,12 @@ func loadAuditRecord(cfg *config.Config, id protocol.RoundID) (*audit.Record, er
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return record, nil
+}
+
+// isRoundChanging reports whether the node has stored evidence of the round within recordDelay, so that a record may follow.
+func isRoundChanging(cfg *config.Config, id protocol.RoundID) bool {
+	info, err := os.Stat(filepath.Join(cfg.StateDirectory, ledger.RecordDirectory, id.String()))
+	return err == nil && time.Since(info.ModTime()).Abs() < recordDelay
 }
 
 func (e *auditExport) confirmExport(command *cobra.Command, id protocol.RoundID, sums *audit.GroupSums, log string) error {

@@ -110,7 +110,6 @@ func (n *testNetwork) runAudit(roundID, statistic string, nodeIndex int) (names,
 	for _, match := range regexp.MustCompile(`name = ['"](tally|keeper-\d+)['"]`).FindAllSubmatch(n.waitForFile(n.getPath("network.toml")), -1) {
 		node := formatNodeName(string(match[1]), nodeIndex)
 		exportPath := n.getPath(node + "-" + statistic + ".audit")
-		n.waitForFile(n.getPath(node, "state", "audit", roundID))
 		n.runKalcount("audit", "export", "--config", n.getPath(node, "config.toml"), "--round", roundID, "--statistic", statistic, "--output", exportPath, "--yes")
 		arguments = append(arguments, exportPath)
 	}

@@ -192,6 +192,7 @@ func (g *generator) writeResults(valid *protocol.Result) {
 	g.writeImplausibleResult(decodeValue[protocol.Result](g.t, encoded))
 	g.writeOverflowResult(decodeValue[protocol.Result](g.t, encoded))
 	g.writeDisputedResult(decodeValue[protocol.Result](g.t, encoded))
+	g.writeAuditedResult()
 	edits := map[string]func(*protocol.Result){
 		"version":    func(r *protocol.Result) { r.Version++ },
 		"descriptor": func(r *protocol.Result) { r.Descriptor.Signatures[2] = r.Descriptor.Signatures[1] },
@@ -218,6 +219,18 @@ func (g *generator) writeResults(valid *protocol.Result) {
 	}
 	// The first byte is the head of a map of 7 pairs. Here its length takes a byte of its own.
 	g.writeFile("invalid/encoding.result", "totals", append([]byte{0xb8, 7}, encoded[1:]...))
+}
+
+// writeAuditedResult writes a round of as few relays as the audit of a sketch needs.
+func (g *generator) writeAuditedResult() {
+	builder, audited := *g.Builder, *g.Measurement
+	audited.Audit = &measurement.Audit{NoiseFactor: "2"}
+	// Otherwise only the guards' count of this event would be audited.
+	audited.Distincts = slices.Clone(audited.Distincts)
+	audited.Distincts[0].Event = "handshake"
+	builder.Measurement = &audited
+	builder.Roster = protocoltest.NewRoster(512)
+	g.writeFile("audited.result", "", builder.BuildPublication(g.t, roundID, protocoltest.Outcome{}).Encoded)
 }
 
 // writeImplausibleResult shifts the first counter, which is that of streams, far below zero.
