@@ -32,24 +32,31 @@ func (o *oracle) checkTotals(summary *RoundSummary, round *protocol.Round, resul
 	counts := o.countSegments(segments)
 	summary.EventCount = counts.eventCount
 	summary.Exact = new(o.checkCounters(summary, round, result, counts, o.drawNoise(summary, round, result, included)))
-	o.checkDistinctCount(summary, round, &result.Totals, counts.clientCounts)
+	if !result.Totals.IsWithheld(round.Measurement.Distincts[0].Role) {
+		o.checkDistinctCount(summary, round, &result.Totals, counts.clientCounts)
+	}
 }
 
-// checkCounters reports whether every counter equals its true count plus its noise.
+// checkCounters reports whether every counter equals its true count plus its noise, or 0 if its role is withheld.
 func (o *oracle) checkCounters(summary *RoundSummary, round *protocol.Round, result *protocol.Result, counts truth, noise []uint64) bool {
 	counterIndex, mismatchCount := 0, 0
 	for statisticIndex := range round.Measurement.Statistics {
 		statistic := &round.Measurement.Statistics[statisticIndex]
 		sigma := round.ComputeSigma(&result.Totals, statisticIndex)
+		isWithheld := result.Totals.IsWithheld(statistic.Role)
 		for _, bin := range statistic.ListBinNames() {
 			trueCount, published := counts.counters[counterIndex], result.Totals.Counters[counterIndex]
-			if expected := int64(trueCount + noise[counterIndex]); published != expected {
+			expected := int64(trueCount + noise[counterIndex])
+			if isWithheld {
+				expected = 0
+			}
+			if published != expected {
 				mismatchCount++
 				if mismatchCount == 1 {
 					o.addViolation(summary, "%s, bin %q, is %d, expected %d (true count %d plus noise)", statistic.Name, bin, published, expected, trueCount)
 				}
 			}
-			if statistic.GroupBy == "" || len(statistic.Classes) > 0 {
+			if hasFewBins := statistic.GroupBy == "" || len(statistic.Classes) > 0; hasFewBins && !isWithheld {
 				summary.Answers = append(summary.Answers, Answer{statistic.Name, bin, float64(trueCount), float64(published), sigma})
 			}
 			counterIndex++
