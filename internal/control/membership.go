@@ -58,12 +58,7 @@ func (n *Node) newNodePlanner(newAddress string) (*nodePlanner, error) {
 			}
 		}
 	}
-	// Another collector may have a record from a stolen disk, so a keeper takes those only if it has lost its other nodes.
-	responses := listResponses(n.askForNetwork(p.getCollector()))
-	if len(responses) == 0 || !p.chain.IsReplicatedKeeper(p.getCollector()) {
-		responses = append(responses, listResponses(collectAnswers(n, answers, new(protocol.NetworkRequest), probeTimeout))...)
-	}
-	for _, response := range responses {
+	for _, response := range listResponses(collectAnswers(n, answers, new(protocol.NetworkRequest), probeTimeout)) {
 		p.memberships = p.memberships.Merge(key, response.Memberships...)
 	}
 	if own := p.getCollector(); !slices.Contains(own.ListAddresses(), newAddress) {

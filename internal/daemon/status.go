@@ -39,6 +39,8 @@ func (d *daemon) serveStatus(listeners statusListeners, getReport func() *status
 func (d *daemon) buildReport(health node.Health) *status.Report {
 	health.Problems = append([]node.Problem{}, health.Problems...)
 	health.Rounds = append([]node.RoundProgress{}, health.Rounds...)
-	health.Problems = append(health.Problems, d.settings.ListProblems()...)
+	if problem := d.settings.problem.Load(); problem != nil {
+		health.Problems = append(health.Problems, *problem)
+	}
 	return &status.Report{Role: d.config.Role, PublicKey: d.environment.Key.Public(), Version: status.GetVersion(), Health: health, CorruptLogCount: d.corruptLogCount.Load()}
 }

@@ -88,9 +88,9 @@ func (m monitoredKeys) RefreshShare(info node.RoundKeyInfo) error {
 }
 
 // SavePlacement implements node.RoundKeys.
-func (m monitoredKeys) SavePlacement(id node.KeyID, placement protocol.Placement, grants protocol.Grants) error {
+func (m monitoredKeys) SavePlacement(id node.KeyID, placement protocol.Placement) error {
 	defer m.disk.BeginWrite()()
-	return m.RoundKeys.SavePlacement(id, placement, grants)
+	return m.RoundKeys.SavePlacement(id, placement)
 }
 
 // CreateEscrowKey implements node.RoundKeys.

@@ -5,7 +5,6 @@ package ledger
 
 import (
 	"cmp"
-	"crypto/rand"
 	"fmt"
 	"slices"
 	"sync"
@@ -22,9 +21,9 @@ import (
 
 // Directories of the store.
 const (
-	RecordDirectory  = "rounds"
-	ResultDirectory  = "results"
-	SummaryDirectory = "summaries"
+	recordDirectory  = "rounds"
+	resultDirectory  = "results"
+	summaryDirectory = "summaries"
 	rosterDirectory  = "rosters"
 	// reassignedDirectory holds the records with a proposal whose round the network file has moved.
 	reassignedDirectory = "reassigned"
@@ -33,16 +32,15 @@ const (
 // ListDirectories returns the ledger's directories, which hold only public evidence. A record is written after the
 // files that it refers to, so copying them in this order gives a consistent copy of a running collector.
 func ListDirectories() []string {
-	return []string{RecordDirectory, rosterDirectory, ResultDirectory, SummaryDirectory}
+	return []string{recordDirectory, rosterDirectory, resultDirectory, summaryDirectory}
 }
 
 // Ledger is safe for concurrent use. It never calls its role, which may therefore hold a lock while calling it.
 type Ledger struct {
 	// env has clock as its runtime.
-	env       *node.Environment
-	clock     *clock.Clock
-	runID     uint64
-	runSecret string
+	env   *node.Environment
+	clock *clock.Clock
+	runID uint64
 	// openedAt is the uptime of Open.
 	openedAt time.Duration
 	// The generations in chainState change only while mutex and all roundMutexes are held.
@@ -107,7 +105,7 @@ func Open(env *node.Environment) *Ledger {
 	agreedClock := clock.New(env.Runtime, env.Key.Public())
 	agreedEnv := *env
 	agreedEnv.Runtime = agreedClock
-	l := &Ledger{env: &agreedEnv, clock: agreedClock, incarnation: env.Random() | 1, runSecret: rand.Text()}
+	l := &Ledger{env: &agreedEnv, clock: agreedClock, incarnation: env.Random() | 1}
 	l.draftObservations = map[protocol.RoundID]*protocol.Observation{}
 	l.runID, l.readQuotas = l.incarnation, map[identity.PublicKey]readQuota{}
 	settings := env.GetSettings()
@@ -118,7 +116,7 @@ func Open(env *node.Environment) *Ledger {
 	l.openedAt = env.GetUptime()
 	l.restoreRanges()
 	l.restoreUsage()
-	env.LoadOrExit(MembershipsName, &l.memberships)
+	env.LoadOrExit(membershipsName, &l.memberships)
 	env.LoadOrExit(gapsName, &l.gaps)
 	l.updatePeers(agreedClock.Now())
 	return l
@@ -233,7 +231,7 @@ func (l *Ledger) ListOverlapping(times protocol.Times) (overlapping []*Entry) {
 func (l *Ledger) SelectEvidence(entry *Entry, remote protocol.Inventory) protocol.Evidence {
 	evidence := entry.selectEvidence(remote)
 	if entry.Inventory.HasResult() && !remote.HasResult() {
-		evidence.Result, _ = l.loadOutcomeFile(ResultDirectory, entry.ID)
+		evidence.Result, _ = l.loadOutcomeFile(resultDirectory, entry.ID)
 	}
 	return evidence
 }

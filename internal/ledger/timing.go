@@ -5,7 +5,6 @@ import (
 
 	"github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/node"
-	"github.com/kalvane/kalcount/internal/protocol"
 )
 
 // Timing holds the intervals of the exchange between collectors. They scale with the schedule.
@@ -50,19 +49,20 @@ func (l *Ledger) GetPollSchedule() node.PollSchedule {
 }
 
 func (l *Ledger) computeTiming() Timing {
-	interval := protocol.MaxSyncInterval
+	shortest := 10 * time.Minute
 	if approved := l.env.GetSettings().Measurements; len(approved) > 0 {
-		interval = protocol.ComputeSyncInterval(approved[len(approved)-1].Content.Schedule)
+		schedule := approved[len(approved)-1].Content.Schedule
+		shortest = min(shortest, schedule.ReportGrace, schedule.EnrollWindow)
 	}
 	if witness := l.usages[approval.Measurement].Witness; witness != nil {
-		interval = min(interval, protocol.ComputeSyncInterval(witness.Measurement.Schedule))
+		shortest = min(shortest, witness.Measurement.Schedule.ReportGrace, witness.Measurement.Schedule.EnrollWindow)
 	}
 	now := l.env.Now().Unix()
 	for _, entry := range l.open {
 		if entry.Round != nil && now <= entry.Times.Expiry {
-			interval = min(interval, protocol.ComputeSyncInterval(entry.Round.Measurement.Schedule))
+			shortest = min(shortest, entry.Round.Measurement.Schedule.ReportGrace, entry.Round.Measurement.Schedule.EnrollWindow)
 		}
 	}
-	syncTimeout := max(5*interval, time.Second)
-	return Timing{SyncInterval: interval, SyncTimeout: syncTimeout, RequestTimeout: 10 * syncTimeout}
+	syncTimeout := max(shortest/2, time.Second)
+	return Timing{SyncInterval: max(shortest/10, 50*time.Millisecond), SyncTimeout: syncTimeout, RequestTimeout: 10 * syncTimeout}
 }

@@ -1,7 +1,6 @@
 package mask
 
 import (
-	"github.com/kalvane/kalcount/internal/audit/projection"
 	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/privacy"
 	"github.com/kalvane/kalcount/internal/vector"
@@ -22,9 +21,8 @@ type LayerRequest struct {
 
 // NoiseSlice determines the distribution of one slice of noise.
 type NoiseSlice struct {
-	Measurement  *measurement.Measurement
-	Parameters   privacy.Parameters
-	AuditTargets []projection.Target
+	Measurement *measurement.Measurement
+	Parameters  privacy.Parameters
 }
 
 // CreateLayer overwrites output with the sum of one fresh mask per keeper and, if the request has a slice, the
@@ -33,7 +31,6 @@ func CreateLayer(request *LayerRequest, noiseSeed [32]byte, output vector.Vector
 	output.Clear()
 	if slice := request.Slice; slice != nil {
 		slice.Parameters.WriteSlice(noiseSeed, slice.Measurement, request.Context.Roles, output)
-		projection.WriteNoise(noiseSeed, slice.AuditTargets, output)
 	}
 	scratch := vector.New(vector.Shape{CounterCount: request.Shape.CounterCount})
 	defer scratch.Clear()

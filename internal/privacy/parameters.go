@@ -3,7 +3,6 @@
 package privacy
 
 import (
-	"cmp"
 	"fmt"
 	"math"
 
@@ -34,21 +33,20 @@ type Parameters struct {
 
 // Calibrate returns the least slices with which every set that CheckIncluded accepts meets the measurement's budget,
 // given one honest collector's top-up. It returns ErrRosterTooSmall if there is no such set.
-// history holds the recent results that noise_fraction = "auto" follows.
-func Calibrate(m *measurement.Measurement, r *roster.Roster, history ...Attendance) (Parameters, error) {
+func Calibrate(m *measurement.Measurement, r *roster.Roster) (Parameters, error) {
+	return calibrateWithMargin(m, r, calibrationMargin)
+}
+
+func calibrateWithMargin(m *measurement.Measurement, r *roster.Roster, margin float64) (Parameters, error) {
 	thresholds, err := ComputeThresholds(m, r)
 	if err != nil {
 		return Parameters{}, err
 	}
-	return calibrateSegments(m, thresholds, newSegments(thresholds, history), calibrationMargin)
-}
-
-func calibrateSegments(m *measurement.Measurement, thresholds []Threshold, segments Segments, margin float64) (Parameters, error) {
-	p, err := computeSlices(m, segments, margin)
+	p, err := computeSlices(m, newSegments(thresholds), margin)
 	if err != nil {
 		return Parameters{}, err
 	}
-	listedCounts := SliceCounts{}
+	var listedCounts SliceCounts
 	for _, threshold := range thresholds {
 		listedCounts[threshold.Role] = threshold.ListedCount
 	}
@@ -121,17 +119,16 @@ func (p Parameters) Validate(m *measurement.Measurement) error {
 }
 
 // Check is a collector's check of parameters that another node calibrated. In addition to
-// Validate, the segments must be safe for r, and no slice may be needlessly large.
+// Validate, the segments must follow from r, and no slice may be needlessly large.
 func (p Parameters) Check(m *measurement.Measurement, r *roster.Roster) error {
-	thresholds, err := ComputeThresholds(m, r)
+	upper, err := calibrateWithMargin(m, r, maxMargin)
 	if err != nil {
 		return err
 	}
-	if err := cmp.Or(p.CheckCounts(thresholds), p.Validate(m)); err != nil {
+	if err := p.requireEqual(upper.Segments); err != nil {
 		return err
 	}
-	upper, err := calibrateSegments(m, thresholds, p.Segments, maxMargin)
-	if err != nil {
+	if err := p.Validate(m); err != nil {
 		return err
 	}
 	for index, variance := range p.SliceVariances {

@@ -29,8 +29,7 @@ type RoundKeyRequest struct {
 
 // RoundKeyResponse answers RoundKeyRequest.
 type RoundKeyResponse struct {
-	PublicKey []byte     `cbor:"public_key"`
-	Audit     AuditOffer `cbor:"audit"`
+	PublicKey []byte `cbor:"public_key"`
 }
 
 // DescribeRequest asks a keeper to sign a descriptor that has the tally's signature as its only one.

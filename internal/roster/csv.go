@@ -34,9 +34,8 @@ func Parse(name string, data []byte) (*Roster, error) {
 
 // ParseLegacy is Parse for a file that v0.3.0 or an earlier release has stored. Those ignored the ROLE_weight columns.
 func ParseLegacy(name string, data []byte) (*Roster, error) {
-	t := &table{layout: newRosterLayout(nil), isLegacy: true}
-	t.optional = nil
-	t.weightedRoles = []Role{Common}
+	t := &table{layout: newRosterLayout(nil)}
+	t.optional = []int{weightColumn}
 	if !t.readFile(name, data) {
 		return nil, t.errs.join()
 	}
@@ -94,7 +93,7 @@ func ParseLines(name string, text []byte) (relays []Relay, err error) {
 		if !t.readRows(section, delimiter, lineOffset) {
 			break
 		}
-		if slices.ContainsFunc(t.columns, isWeightColumn) || t.findWeightLookalike() != "" {
+		if slices.ContainsFunc(t.columns, isWeightColumn) {
 			t.errs.add(invalidWeights, lineOffset+1,
 				errors.New("added relays get the median weight: remove the weight columns, and run kalcount roster weights afterwards"))
 			break

@@ -3,6 +3,7 @@ package roster
 import (
 	"crypto/sha256"
 	"errors"
+	"math"
 
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/identity"
@@ -39,7 +40,7 @@ func (r *Roster) EncodeChunks(yield func([]byte) bool) {
 		data = codec.AppendText(data, relay.Name)
 		data = codec.AppendBytes(data, relay.PublicKey[:])
 		data = codec.AppendText(data, relay.Operator)
-		data = relay.Roles.AppendCBOR(data)
+		data = codec.AppendUint(data, uint64(relay.Roles))
 		data = codec.AppendUint(data, relay.Weight)
 		if len(relay.RoleWeights) > 0 {
 			data = appendRoleWeights(data, relay.RoleWeights)
@@ -64,13 +65,13 @@ func appendRoleWeights(data []byte, weights RoleWeights) []byte {
 // readRoleWeights returns nil unless it reads what appendRoleWeights appends.
 func readRoleWeights(reader *codec.Reader) (weights RoleWeights) {
 	elementCount := reader.ReadArrayHead()
-	if elementCount > MaxRoleCount+1 {
+	if elementCount > uint64(len(weightedRoles)) {
 		return nil
 	}
 	for range elementCount {
 		fieldCount := reader.ReadArrayHead()
-		role := Role(reader.ReadText())
-		if fieldCount != 2 || role.Validate() != nil {
+		role, isKnown := findWeightedRole(reader.ReadText(), Role.String)
+		if fieldCount != 2 || !isKnown {
 			return nil
 		}
 		weights = append(weights, RoleWeight{role, reader.ReadUint()})
@@ -101,14 +102,13 @@ func readRelay(reader *codec.Reader, relay *Relay) (isValid bool) {
 	key := reader.ReadBytes()
 	copy(relay.PublicKey[:], key)
 	relay.Operator = reader.ReadText()
-	roles, hasValidRoles := readRoleSet(reader)
-	relay.Roles = roles
-	relay.Weight = reader.ReadUint()
+	roles := reader.ReadUint()
+	relay.Roles, relay.Weight = Role(roles), reader.ReadUint()
 	if fieldCount == relayFieldCount+1 {
 		relay.RoleWeights = readRoleWeights(reader)
 	}
 	hasAllFields := fieldCount == relayFieldCount || relay.RoleWeights != nil
-	return hasAllFields && len(key) == len(relay.PublicKey) && hasValidRoles
+	return hasAllFields && len(key) == len(relay.PublicKey) && roles <= math.MaxUint8
 }
 
 // UnmarshalCBOR accepts only what MarshalCBOR returns. The names of all relays share one copy of data.

@@ -25,7 +25,6 @@ func (o *operators) planFault() {
 			return
 		}
 		files := h.files
-		copiedAt := o.now
 		backup := h.takeBackup()
 		image := maps.Clone(h.disk.image)
 		maps.DeleteFunc(image, func(name string, _ file) bool { return isInKeyDirectory(name) })
@@ -50,7 +49,6 @@ func (o *operators) planFault() {
 		case "wipe":
 			o.revertNodes(diskImage{}, h.files, downtime, h)
 		case "old disk":
-			o.oldDisks = append(o.oldDisks, &faultInterval{effect: stateReverted, from: copiedAt, to: o.now})
 			o.revertNodes(image, files, downtime, h)
 		case "restore":
 			// node replace recreates the other nodes at their addresses.

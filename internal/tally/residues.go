@@ -69,8 +69,5 @@ func (c *collection) hasResidue(relayIndex int) bool {
 // keeper may need again. Later the report goes first.
 func (c *collection) lacksEnrollment(relay relayState) bool {
 	hasEnded := !c.env.Now().Before(c.round.Times.GetEndTime())
-	if hasEnded {
-		return !relay.hasResidue
-	}
-	return !relay.isEnrolled && !relay.isEnrolling
+	return !relay.isEnrolled && (!relay.hasResidue || !hasEnded)
 }

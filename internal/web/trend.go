@@ -1,7 +1,6 @@
 package web
 
 import (
-	"fmt"
 	"slices"
 	"strconv"
 	"time"
@@ -123,24 +122,16 @@ type trend struct {
 	points    []point
 }
 
-// walkRounds calls visit with each round of w and its view, which is nil unless it is published. It reads each summary once.
-func (p *pageRequest) walkRounds(w *window, visit func(results.RoundEntry, *results.View)) error {
-	recent, err := p.loadRecent(w.Entries[0].Start)
-	if err != nil {
-		return err
-	}
+// loadTrends fills in the points of trends. It reads each summary once and keeps none.
+func (p *pageRequest) loadTrends(w *window, trends []*trend) error {
 	for _, entry := range w.Entries {
 		view, err := p.loadSummaryIfPublished(entry)
 		if err != nil {
 			return err
-		} else if view == nil {
-			visit(entry, nil)
-			continue
 		}
-		view.Recent = recent
-		visit(entry, view)
-		view.Recent = nil // It would keep all earlier views in memory.
-		recent = append(slices.Delete(recent, 0, max(len(recent)+1-results.RecentRoundCount, 0)), view)
+		for _, t := range trends {
+			t.points = append(t.points, t.extractPoint(entry, view))
+		}
 	}
 	return nil
 }
@@ -149,16 +140,15 @@ func (t *trend) extractPoint(entry results.RoundEntry, view *results.View) point
 	if view == nil {
 		return point{Entry: entry, Absence: entry.ExplainAbsence()}
 	}
-	if statistic := view.FindStatistic(t.name); statistic != nil && statistic.IsWithheld {
-		return point{Entry: entry, Absence: "withheld: " + statistic.ExplainWithholding()}
+	statistic, binIndex := view.FindStatistic(t.name), -1
+	if statistic != nil {
+		binIndex = slices.Index(statistic.ListBins(), t.bin)
 	}
-	statistic, binIndex := view.FindValue(t.name, t.bin)
-	if statistic == nil {
+	if binIndex < 0 {
 		return point{Entry: entry, Absence: "not in this round's measurement", isUnmeasured: true}
 	}
-	t.isBytes = statistic.IsInBytes()
-	definition := fmt.Sprint(statistic.GetDefinition(binIndex), statistic.Scale)
-	return point{figure: newFigure(view, statistic, binIndex), Entry: entry, definition: definition}
+	t.isBytes = statistic.SumsBytes()
+	return point{figure: newFigure(view, statistic, binIndex), Entry: entry, definition: view.ListDefinitions(statistic)[binIndex]}
 }
 
 // gap is a run of consecutive rounds that have no result for the same reason.

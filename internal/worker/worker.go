@@ -16,7 +16,6 @@ import (
 	"syscall"
 
 	"github.com/kalvane/kalcount/internal/codec"
-	"github.com/kalvane/kalcount/internal/confine"
 	"github.com/kalvane/kalcount/internal/mask"
 )
 
@@ -137,7 +136,6 @@ func readMessage(reader io.Reader, message any) error {
 		return fmt.Errorf("worker message of %d bytes exceeds the limit of %d", size, maxMessageSize)
 	}
 	data := make([]byte, size)
-	defer confine.Erase(data)
 	if _, err := io.ReadFull(reader, data); err != nil {
 		return err
 	}

@@ -128,12 +128,12 @@ func IsShare(content []byte) bool {
 	return codec.Decode(content, &file) == nil && file.Info.Placement != nil
 }
 
-// RemoveGrants returns the content of a key file as it was before the node granted any agreement.
+// RemoveGrants returns the content of EscrowStateName without the agreements that the node has granted.
 func RemoveGrants(content []byte) []byte {
-	var file keyFile
-	if codec.Decode(content, &file) != nil {
+	var state map[string]any
+	if codec.Decode(content, &state) != nil {
 		return content
 	}
-	file.Info.Grants = protocol.Grants{}
-	return codec.Encode(file)
+	delete(state, "grants")
+	return codec.Encode(state)
 }

@@ -83,9 +83,9 @@ func GetRelayKey(index int) identity.PrivateKey {
 }
 
 // GetRelayRoles returns the roles that the roster gives a relay.
-func GetRelayRoles(index int) roster.RoleSet {
+func GetRelayRoles(index int) roster.Role {
 	if index < ExitCount {
-		return roster.GuardAndExit
+		return roster.Guard | roster.Exit
 	}
 	return roster.Guard
 }

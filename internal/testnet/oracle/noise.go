@@ -15,11 +15,11 @@ import (
 // top-up. It also checks that the result declares that many slices.
 func (o *oracle) drawNoise(summary *RoundSummary, round *protocol.Round, result *protocol.Result, included []roster.Relay) (noise []uint64) {
 	total, collectorCount := o.drawSlices(round, included), len(round.RoundKeys)+1
-	topUpCounts := privacy.SliceCounts{}
-	for _, role := range round.Measurement.ListSegmentRoles() {
+	var topUpCounts privacy.SliceCounts
+	for role := range roster.Role(len(topUpCounts)) {
 		includedCount := 0
 		for _, relay := range included {
-			if relay.HasRole(role) {
+			if relay.Roles&role == role {
 				includedCount++
 			}
 		}
