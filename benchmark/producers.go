@@ -33,6 +33,7 @@ assert source.close()`
 type producerBenchmark struct {
 	*localNetwork
 	socketPath, eventsPath, logPath string
+	roundDuration                   time.Duration
 }
 
 // producerRun is the cost of one sender.
@@ -49,7 +50,7 @@ func (b *benchmark) measureProducers(ctx context.Context) error {
 		return err
 	}
 	defer n.stopNodes()
-	p := &producerBenchmark{n, n.GetPath(n.Relays[0].Name, layout.EventSocket), b.getPath("produced.jsonl"), b.getPath("produced.log")}
+	p := &producerBenchmark{n, n.GetPath(n.Relays[0].Name, layout.EventSocket), b.getPath("produced.jsonl"), b.getPath("produced.log"), b.roundDuration}
 	lineCount := b.scaleCount(5_000_000, 20_000)
 	var expectedCircuitCount int64
 	for _, form := range []struct {
@@ -118,6 +119,10 @@ func (p *producerBenchmark) addIdleSource(run func() (producerRun, error)) func(
 		source, err := p.openIdleSource(p.Relays[0].Name)
 		if err != nil {
 			return producerRun{}, err
+		}
+		// A pipe's batch that exceeds the buffer fails if its round ends during the transfer.
+		if remaining := p.roundDuration - time.Duration(time.Now().UnixNano())%p.roundDuration; remaining < p.roundDuration/4 {
+			time.Sleep(remaining + time.Second)
 		}
 		result, err := run()
 		return result, errors.Join(err, source.Close(p.ctx))

@@ -15,6 +15,7 @@ import (
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/stream"
 	"github.com/kalvane/kalcount/internal/stream/runfile"
+	"github.com/kalvane/kalcount/internal/stream/sender"
 	"github.com/kalvane/kalcount/internal/stream/streamtest"
 	"github.com/kalvane/kalcount/tests/knownissue"
 )
@@ -49,7 +50,8 @@ func TestRetentionDoesNotDependOnEventsOrTheWallClock(t *testing.T) {
 func TestWritesDependOnEventsOnlyAboveTheWriteSize(t *testing.T) {
 	t.Parallel()
 	// The hello and two heartbeats are three writes.
-	for eventCount, expected := range map[int]int64{0: 3, 2: 3, 3: 5} {
+	fittingCount := sender.WriteBytes / (len(largeEvent) + 1)
+	for eventCount, expected := range map[int]int64{0: 3, fittingCount: 3, fittingCount + 1: 5} {
 		synctest.Test(t, func(t *testing.T) {
 			var writeCount atomic.Int64
 			clientSide, relaySide := net.Pipe()

@@ -55,6 +55,10 @@ func (c *Client) SendLines(text []byte) (firstErr error) {
 // measureBlock finds the first lines of text that need no encoding, up to the size of the largest line.
 func measureBlock(text []byte) (size int, lineCount int64) {
 	text = text[:min(len(text), stream.MaxLineBytes)]
+	// Most events have no array, and a search of the whole block is faster than one of each line.
+	if bytes.IndexByte(text, '[') < 0 {
+		return bytes.LastIndexByte(text, '\n') + 1, int64(bytes.Count(text, []byte("\n")))
+	}
 	for ; !stream.IsControl(text[size:]); lineCount++ {
 		length := bytes.IndexByte(text[size:], '\n')
 		if length < 0 {
@@ -89,7 +93,7 @@ func (c *Client) appendLines(lines []byte) {
 	c.buffer.Append(lines)
 	// Below this size the client writes once a second, like an idle one, because each write affects the relay's timing.
 	// See journal/load-side-channels.md.
-	if c.buffer.CountUnflushedBytes() >= sender.WriteBytes {
+	if c.buffer.CountUnflushedBytes() >= int64(min(sender.WriteBytes, c.options.BufferBytes/2)) {
 		c.delivery.flushEvents()
 	}
 }

@@ -14,9 +14,14 @@ The *starting design* is the plan from which the first release was built. An ent
 | [Segments](segments.md) | A relay sends only its roles' counters |
 | [Noise accounting](noise-accounting-and-budget-split.md) | zCDP, and a budget that is split by weight |
 | [Top-up noise](top-up-noise.md) | Collectors add the noise of missing relays |
+| [Adaptive noise](adaptive-noise.md) | The top-up's target follows recent attendance |
+| [Any roles](any-roles.md) | Roles are names, and guard and exit keep their encoding |
+| [Withheld roles](withheld-roles.md) | A role below its threshold costs only its own statistics |
 | [Exact noise sampler](exact-noise-sampler.md) | Discrete Gaussians and bit flips in integer arithmetic |
 | [Distinct counts](distinct-counts.md) | A parity sketch with an adaptive sample rate |
+| [Grouped distinct counts](grouped-distinct-counts.md) | One epsilon for all groups, bits that follow the counts, and intervals across modes |
 | [Implausible totals](implausible-totals.md) | An absurd total is flagged, and does not cancel the round |
+| [Group audit](group-audit.md) | Noisy sums over random groups name a lying relay, and the tally blocks it |
 | [Worker processes](worker-processes.md) | Round keys live in child processes |
 | [Layer erasure](layer-erasure.md) | A relay overwrites its heap instead of starting a child |
 | [Erasure](erasure.md) | Tests search the real processes for secrets |
@@ -31,6 +36,8 @@ The *starting design* is the plan from which the first release was built. An ent
 | [Event producers](event-producers.md) | `send` sees its command's exit status, and a follower only copies bytes |
 | [Event ticks](event-ticks.md) | Sources group events by the second |
 | [Event scanner](event-scanner.md) | An own JSON scanner, and what a missing field means |
+| [Filters and intervals](filters-and-intervals.md) | One matcher, the date of a frame, and planning by the smallest bin |
+| [Address tables](address-tables.md) | The encoding, distribution and lookup of a million ranges |
 | [Coverage](coverage.md) | A round needs evidence that its sources ran |
 | [Clock error](clock-error.md) | The present offset plus every correction since the round's start |
 | [Fencing](fencing.md) | One chain of enrollments per relay and round |
@@ -63,6 +70,7 @@ The *starting design* is the plan from which the first release was built. An ent
 | Entry | Decision |
 |---|---|
 | [Transport libraries](transport-libraries.md) | Own frames, measured against HTTP/2 and QUIC |
+| [A relay's proxy](relay-proxy.md) | Bridges connect through SOCKS5, and collectors log no peer's address |
 | [Transport memory](transport-memory.md) | Small TLS records and pooled buffers |
 | [Suspended connections](suspended-connections.md) | More relays than sockets |
 | [Upload grants](upload-grants.md) | The receiver grants uploads, and timeouts follow progress |

@@ -30,7 +30,7 @@ The design had one set of ranges. Building it showed these gaps:
 ## Check
 
 In half of its schedules, the simulation asks every node that lacks a published round for it, ten times a second. Its profile `restores` restores any set of collectors from backups of different ages.
-After the last fix above, 1,200 new schedules with 5,185 faults and 18,789 such reads had no denial and no forgotten dispute. Three planted bugs each showed within 100 schedules. No schedule combines restores with a change of collectors; only the ledger's tests do.
+After the last fix above, 1,200 new schedules with 5,185 faults and 18,789 such reads had no denial and no forgotten dispute. Three planted bugs each showed within 100 schedules. The profile `commands` combines the same reader with restores and changes of collectors.
 
 ## Denials that real processes still showed
 
@@ -53,4 +53,5 @@ One small write per round and start, which nothing waits for. A 404 for a closin
 
 ## Limits
 
-An old disk cannot tell that it lacks rounds, and counts as a witness. Two denials stay open: of a [dropped generation](bugs/dropped-generation-denies-rounds.md), and at a [removed collector](bugs/removed-collector-denies-rounds.md).
+An old disk cannot tell that it lacks rounds, and counts as a witness: it has the files of a node that was stopped for that long, which must say that an outage has cost those rounds. A denial then needs a second collector that lacks the round.
+Two later rules cover a [dropped generation](bugs/dropped-generation-denies-rounds.md) and a [removed collector](bugs/removed-collector-denies-rounds.md).

@@ -171,3 +171,10 @@ What went wrong with the method:
 - A fake disk that lost only its last write gave no violation in 200 seeds, so that fake loses four.
 
 Reviews by a model that wrote none of the product found five more defects in the handling of moved rounds, and one regression. Their verdicts are model-labelled.
+
+## Judging the command schedules
+
+The profile `commands` at first checked approvals, endorsements and one result per round, but no total. It now applies the other profiles' checks of totals, equal bytes and denials to every published round, moves addresses, and follows signed rosters through the approval log.
+
+A planted bug that acknowledged a command before its siblings had copied it survived. Crashing the node after 10% of the commands was not enough, nor was a collector that approves a file and withdraws it at once: with the bug, the crash then lost the approval too. With up to 3 s between the two commands, it showed in 1 of the first 20 schedules.
+A second one, that a move ends no membership, did not show in a run of a few minutes and was dropped: it needs a replacement before a move, and 5 replacements succeeded in 150 schedules.

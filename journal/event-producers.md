@@ -51,7 +51,28 @@ Millions of events per second of the sender's CPU time, from `go run -C benchmar
 
 The Go client's code is the same in the last two rows, so the larger pipe's gain is within the noise. With the relay's CPU time, the last row is 3.3, 3.5, 2.9, 3.8, 5.1 and 0.39. `time.Now` is 38% of `Send`. A job's output pays for the page faults of the whole buffer, since it cannot be read again.
 
+A later profile of `send -- cat` had 26% of its time in wake-ups and context switches, and 11% in the search for newlines. These are medians of five alternating runs of 5 million events on a busy machine, for the sender alone and, after the slash, with the relay. Each row adds one change. Runs of `-- cat` that crossed a round's end are left out.
+
+| Change | Go client | `-- cat` | `FILE` |
+|---|---|---|---|
+| None | 3.2 / 1.71 | 4.6 / 2.12 | 6.9 / 2.50 |
+| Writes of 256 KiB in place of 64, and a socket buffer for two | 3.8 / 2.01 | 4.9 / 2.22 | 8.5 / 2.89 |
+| `SendLines` counts a block's newlines at once | 4.0 / 2.05 | 5.2 / 2.40 | 9.9 / 2.97 |
+| `GOMAXPROCS(1)` in every form of `send` | 3.7 / 1.88 | 6.0 / 2.54 | 12.4 / 3.24 |
+
+The Go client's last three rows have the same code, and so show the noise. [`Gettimeofday`](experiments/client-gettimeofday.patch) in place of `time.Now` cut its CPU time from 1.65 to 1.41 s. It was rejected because it ignores the clock of `testing/synctest`, in daemons' tests too.
+
 An idle follower took 0.44 to 0.74% of a core under protocol 1. One poll a second takes 0.066%, and with `GOMAXPROCS(1)` 0.039 to 0.067%, which misses the goal of 0.03%. It makes 6 system calls of its own a second, and the Go runtime turns those into 13 context switches.
 
 - [A timerfd](experiments/follower-timerfd.patch) in place of Go's timer took 500, 461 and 404 µs a second, against 393, 670 and 499 in alternating runs: no clear gain.
-- Polling every 2 s should halve it, and was not tried. A heartbeat that is 50 ms late would then delay the report by 2 s. Polling slowly only while the log is quiet would show load in the report's time.
+- Polling slowly throughout would delay the report. Polling slowly only while the log is quiet would show load in the report's time.
+- Chosen: each `ack` has the round's end, and the follower polls every 3 s until the last second. In rounds of 20 s it took 194, 300 and 314 µs a second, beside 575, 857 and 615 for the earlier follower at the same time. Four seconds would come too close to the relay's idle timeout.
+
+## Found by reading
+
+| Problem | Rule | Not chosen |
+|---|---|---|
+| A pipe as the log failed the size check at every heartbeat, and a FIFO without a reader blocked `Close`. | Only a regular file has a size. The Go client opens a FIFO for reading too, and ends a blocked write when it finishes. | Refusing pipes, which `--follow -` exists for |
+| After `chdir`, a relative path lost the socket, the run file and the log. | `Open` makes the paths absolute, without removing `..`. Python connects to a long path through its directory's descriptor, as Go does. | Holding a descriptor of the directory, which a restored directory would not match |
+| Python's `close` deadlocked in a signal handler that had interrupted another method. | It then leaves the work to a thread, for which the interpreter waits at its exit. | Closing within the interrupted method, whose frame may be half written |
+| A stalled `fsync` blocked `Open`, and `Send` after a broken chain. | `Open` waits at most `ConnectTimeout`, and a later failure starts a new run. A power loss before the `fsync` ends leaves [a run without a trace](bugs/run-with-wrong-socket-path.md). | Failing the start at the timeout, by which a slow disk would cost a round at each restart |

@@ -24,6 +24,21 @@ rather than since the latest approval, or a person who accepts the last small st
 
 The limits have no defaults, because the safe values depend on how far the operator believes the roster to be below `max_colluding_fraction`.
 
+## Limits that renew
+
+At the design stage, the limits that the manual then gave approved 0 of 5 rosters from a real week of Tor, in which 11% of the relays changed within three days. Names, roles and weights drift without bound, and do not decide the noise, so `limit_period` lets their limits count from an earlier followed roster.
+
+| Question | Option | Outcome |
+|---|---|---|
+| Which clock dates a roster | The signature's date | Rejected. After 100 days without a signature, a thief could backdate 33 periods' worth of steps and have them followed at once. |
+| | The node's clock, recorded in the log entry (built) | Nodes merge it by maximum, which is the stricter value. |
+| Which rosters a node keeps | All of the period | Up to 256 files, of 0.7 MB each at 6,500 relays |
+| | A fixed period that restarts | One file, but the allowance falls to nothing before each restart, and a thief gets two at once. |
+| | The last of each sixteenth of the period (built) | At most 18 files. The reference is exact with daily signatures, and else up to a sixteenth older. |
+| Changes of operator | Renew like other changes | Rejected. The largest operator can set the noise, and a thief could spread its relays over other operators step by step. They stay cumulative. |
+
+The log holds 256 entries, so with more signatures per period no reference is old enough, and the limits count from the person's approval. The manual's new limits follow from the design stage's figures for Tor: 9.9% unlisted after 30 days, and 18% missing at the 95th percentile. They were not tried on real listings, and nothing was measured for single roles or for weights.
+
 ## State
 
 A followed roster is stored as an ordinary approval, whose first line has the time of its signature and the digest of its baseline. The baseline is a

@@ -60,7 +60,7 @@ write woke the relay, which then ran a timer that its [slack of 4 ms](relay-cpu.
 | A random 0 to 20 ms before each poll | Rejected. The interval still fell from 33.43 ms when idle to 33.05 ms at 100,000 events per second. |
 | Two threads, and so no slack | Rejected. It still fell from 21.00 to 20.80 ms, and the response at a million rose from 0.86 to 1.21 ms. |
 | Pad every tick to a fixed size | Not built. Every relay would do the work of the largest, and the time to count a line would still depend on its content. |
-| Write a tick when it closes, or in parts of 64 KiB | Chosen. Up to about 900 events per second, a source writes as often as an idle one. Rejections arrive up to a second later. |
+| Write a tick when it closes, or in parts of 64 KiB ([now 256](event-producers.md#speed)) | Chosen. Up to about 900 events per second, a source writes as often as an idle one. Rejections arrive up to a second later. |
 
 ## Limits
 

@@ -38,3 +38,9 @@ Profile of relays with one process each and no events, per round, on a busy mach
 monitor thread 2.5, page faults 2.5 (partly inside the other items), returning memory 1.4, the two appends 1.1, the descriptor 0.9,
 sending 0.9 and collection 0.9. The same layer takes 2.0 ms in a loop; once a round it runs on cold caches and fresh pages. A larger
 `GOGC` would save faults in rounds of seconds, but not in rounds of a day, where the runtime returns the memory anyway.
+
+## One way to write a file
+
+Each of the four kinds of file had its own functions to prepare, start, repeat and flush a write. A `stateFile` now has one function that copies its content, and the rest is shared. A clean stop therefore also flushes the consents.
+
+`migrate` gives up the started rounds and unverified reports of event protocol 1, so the relay reads one format. That added 75 lines there, and removed about 25 from the relay.

@@ -112,7 +112,7 @@ func writeNetwork(options initOptions) (err error) {
 		}
 	}
 	maxSourceGap := m.Schedule.MaxSourceGap
-	m.Schedule = measurement.NewSchedule(options.roundDuration, options.reportGrace, options.publishTimeout)
+	m.SetSchedule(measurement.NewSchedule(options.roundDuration, options.reportGrace, options.publishTimeout))
 	m.Schedule.MaxSourceGap = min(maxSourceGap, options.roundDuration)
 	secret := rand.Text()
 	files := layout.Layout{
@@ -120,9 +120,10 @@ func writeNetwork(options initOptions) (err error) {
 		Topology: options.topology, Hosts: []string{layout.Loopback}, IsBatchMode: options.sourceMode == batchMode,
 		DeriveKey: func(name string) [32]byte { return codec.HashValue([]string{secret, name}) },
 	}
+	roles := roster.NewRoleSet(m.ListSegmentRoles()...).Union(roster.GuardAndExit)
 	for index := range options.relayCount {
 		files.Relays = append(files.Relays, roster.Relay{
-			Name: workload.FormatRelayName(index), Operator: workload.FormatOperatorName(index), Roles: roster.Guard | roster.Exit, Weight: 1,
+			Name: workload.FormatRelayName(index), Operator: workload.FormatOperatorName(index), Roles: roles, Weight: 1,
 		})
 	}
 	return files.Write(nodes, workload.ListIndexes(options.relayCount))

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/testnet/oracle"
 )
 
 var (
@@ -31,11 +32,15 @@ func TestExampleFaultWorkloads(t *testing.T) {
 			if name != "corrupt-messages" { // It can take over 8,000 threads.
 				t.Parallel()
 			}
-			text, err := os.ReadFile(filepath.Join("..", "..", "examples", "workloads", name+".toml"))
-			assert.RequireNoError(t, err)
-			runKeepingFailures(t, text)
+			runExample(t, name)
 		})
 	}
+}
+
+func runExample(t *testing.T, name string) []oracle.RoundSummary {
+	text, err := os.ReadFile(filepath.Join("..", "..", "examples", "workloads", name+".toml"))
+	assert.RequireNoError(t, err)
+	return runKeepingFailures(t, text)
 }
 
 func TestRandomWorkloads(t *testing.T) {
@@ -51,7 +56,7 @@ func TestRandomWorkloads(t *testing.T) {
 }
 
 // runKeepingFailures keeps the workload file and the nodes' logs if the run fails.
-func runKeepingFailures(t *testing.T, text []byte) {
+func runKeepingFailures(t *testing.T, text []byte) []oracle.RoundSummary {
 	directory, err := os.MkdirTemp("", "kalcount-workload-")
 	assert.RequireNoError(t, err)
 	path := filepath.Join(directory, "workload.toml")
@@ -59,8 +64,10 @@ func runKeepingFailures(t *testing.T, text []byte) {
 	if output, err := executeCommand(t.Context(), "run", "--workload", path, "--output-dir", directory); err != nil {
 		t.Fatalf("%v\nfiles are in %s\n%s", err, directory, output)
 	}
-	t.Logf("rounds=%d faults=%d", len(readSummary(t, directory).Rounds), strings.Count(string(text), "action = "))
+	rounds := readSummary(t, directory).Rounds
+	t.Logf("rounds=%d faults=%d", len(rounds), strings.Count(string(text), "action = "))
 	assert.RequireNoError(t, os.RemoveAll(directory))
+	return rounds
 }
 
 // generateWorkload draws, for each round, faults on collectors and on four relays or sources, and expects every round

@@ -1,27 +1,11 @@
 package main
 
 import (
-	"io"
-
 	"github.com/spf13/cobra"
 
 	"github.com/kalvane/kalcount/internal/admin"
 	"github.com/kalvane/kalcount/internal/config"
-	"github.com/kalvane/kalcount/internal/measurement"
 )
-
-func newMeasurementCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:     "measurement",
-		Short:   "Print the default measurement file",
-		Example: "  kalcount measurement > measurement.toml",
-		Args:    cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			_, err := io.WriteString(command.OutOrStdout(), measurement.DefaultTOML)
-			return err
-		},
-	}
-}
 
 func newApproveCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -35,8 +19,10 @@ Approving an earlier file again withdraws the approvals since.`,
   kalcount approve --config mykeeper/config.toml measurement.toml`,
 		Args: cobra.ExactArgs(1),
 	}
-	isDryRun := command.Flags().Bool("dry-run", false, "show the changes and approve nothing")
+	var options admin.ApproveOptions
+	command.Flags().BoolVar(&options.ListsAll, "full", false, "list every change instead of a summary of many")
+	command.Flags().BoolVar(&options.IsDryRun, "dry-run", false, "show the changes and approve nothing")
 	return runWithConfig(command, config.CollectorRoles, func(cfg *config.Config, arguments []string) error {
-		return admin.Approve(command.Context(), command.OutOrStdout(), cfg, arguments[0], *isDryRun)
+		return admin.Approve(command.Context(), command.OutOrStdout(), cfg, arguments[0], options)
 	})
 }

@@ -43,11 +43,11 @@ func newInitRelayCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "relay --dir DIR --network FILE --operator NAME --roles ROLES",
 		Short: "Set up a relay and print its roster line",
-		Example: `  kalcount init relay --dir myrelay --network network.toml --operator alice --roles guard
-  kalcount init relay --dir relays/alice --network network.toml --operator alice --roles "guard exit" --count 20`,
+		Example: `  kalcount init relay --dir myrelay --unique-name --network network.toml --operator alice --roles guard
+  kalcount init relay --dir relays/alice --unique-name --network network.toml --operator alice --roles "guard exit" --count 20`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
-			options.Roles, err = roster.ParseRole(roles)
+			options.Roles, err = roster.ParseRoleSet(roles)
 			if err != nil {
 				return fmt.Errorf("--roles: %w", err)
 			}
@@ -65,13 +65,15 @@ func newInitRelayCommand() *cobra.Command {
 			return err
 		},
 	}
-	addRequiredFlag(command, &options.Directory, "dir", "`DIR` to create")
+	addRequiredFlag(command, &options.Directory, "dir", "`DIR` to create; it may be empty, or hold the node of an equal command")
 	addRequiredFlag(command, &options.NetworkPath, "network", "network `FILE` from the maintainers; it is copied")
 	addRequiredFlag(command, &options.Operator, "operator", "your `NAME`, the same for all your relays")
-	addRequiredFlag(command, &roles, "roles", "`ROLES`: guard, exit, \"guard exit\", or \"\" for a middle relay")
+	addRequiredFlag(command, &roles, "roles", "`ROLES`: names such as guard, bridge or \"guard exit\", or \"\" for a middle relay")
 	flags := command.Flags()
 	flags.StringVar(&options.Name, "name", "", "the relay's `NAME` in the roster (default: the last element of DIR)")
+	flags.BoolVar(&options.HasUniqueName, "unique-name", false, "append 8 digits of the public key to the name, so that no other relay has it")
 	flags.IntVar(&options.Count, "count", 1, "create `N` relays in DIR-1 to DIR-N, named NAME-1 to NAME-N")
+	flags.StringVar(&options.Proxy, "proxy", "", "connect only through this `URL`, socks5://HOST:PORT; a bridge needs it")
 	flags.StringVar(&options.EventSocketGroup, "event-socket-group", "", "`GROUP` that may send events (default: the relay process's group)")
 	return command
 }
@@ -98,7 +100,7 @@ func newInitCollectorCommand(role config.Role) *cobra.Command {
 			return err
 		},
 	}
-	addRequiredFlag(command, &options.Directory, "dir", "`DIR` to create")
+	addRequiredFlag(command, &options.Directory, "dir", "`DIR` to create; it may be empty, or hold the node of an equal command")
 	flags := command.Flags()
 	flags.StringSliceVar(&options.Addresses, "address", nil, "`HOST:PORT` at which other nodes reach this one; repeat it for the collector's further nodes")
 	cobra.CheckErr(command.MarkFlagRequired("address"))

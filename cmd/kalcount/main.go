@@ -27,7 +27,7 @@ func newRootCommand() *cobra.Command {
 		Short: "Private daily statistics for an anonymity network",
 		Long: `kalcount publishes network-wide totals with differential privacy. Relays count into masked counters;
 the masks cancel only in the sum, and only if the tally and every keeper agree on the set of relays.`,
-		Example: `  kalcount init relay --dir myrelay --network network.toml --operator alice --roles guard
+		Example: `  kalcount init relay --dir myrelay --unique-name --network network.toml --operator alice --roles guard
   kalcount relay --config myrelay/config.toml
   kalcount status --config myrelay/config.toml`,
 		Version:       status.GetVersion(),
@@ -46,7 +46,7 @@ the masks cancel only in the sum, and only if the tally and every keeper agree o
 	}
 	addGroup("run", "Run a node:", newRunCommand(config.Relay), newRunCommand(config.Keeper), newRunCommand(config.Tally), newStatusCommand(), newSendCommand())
 	addGroup("operate", "Set up and maintain a node:", newInitCommand(), newKeygenCommand(), newNodeCommand(), newNetworkCommand(), newApproveCommand(), newBackupCommand(), newRestoreCommand(), newResetSourcesCommand())
-	addGroup("measure", "Plan and read measurements:", newMeasurementCommand(), newRosterCommand(), newPlanCommand(), newResultsCommand(), newVerifyCommand())
+	addGroup("measure", "Plan and read measurements:", newMeasurementCommand(), newRosterCommand(), newPlanCommand(), newResultsCommand(), newVerifyCommand(), newAuditCommand())
 	addUsageToArgumentErrors(root)
 	commandline.RefuseRepeatedFlags(root)
 	return root

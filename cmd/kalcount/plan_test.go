@@ -15,7 +15,6 @@ import (
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/privacy"
-	"github.com/kalvane/kalcount/internal/roster"
 )
 
 const planTestMeasurementPath = "../../internal/measurement/default.toml"
@@ -73,10 +72,23 @@ func TestPlanRefusesBadInput(t *testing.T) {
 func TestPlanWarnsOfTotalThatCouldWrap(t *testing.T) {
 	path := configtest.WriteFile(t, filepath.Join(t.TempDir(), "large.toml"),
 		measurement.DefaultTOML+"[[statistic]]\nname = 'time'\nevent = 'e'\nsum = ['nanoseconds']\nuser_bound = 1e13\n")
-	relays, err := roster.Parse("roster.csv", []byte(configtest.FormatRoster(12)))
-	assert.RequireNoError(t, err)
 	var stderr strings.Builder
-	_, err = computePlanForFile(&stderr, path, relays, "roster.csv", 6)
+	_, err := (&planOptions{relayCount: 12, keeperCount: 6}).computePlan(&stderr, path)
 	assert.RequireNoError(t, err)
 	assert.ExpectText(t, stderr.String(), `large.toml: warning: approve will refuse this file: statistic "time"`)
+}
+
+func TestPlanWithoutARosterEqualsThatOfEqualRelays(t *testing.T) {
+	expected, err := runPlanCommand(t, 40)
+	assert.RequireNoError(t, err)
+	var actual strings.Builder
+	options := planOptions{relayCount: 40, keeperCount: 6, format: "table"}
+	if err := options.writePlan(&actual, io.Discard); err != nil || actual.String() != expected {
+		t.Errorf("error %v, plan:\n%s\nexpected:\n%s", err, &actual, expected)
+	}
+	options.roleCounts = map[string]int{"exit": 17}
+	assert.RequireNoError(t, options.writePlan(&actual, io.Discard))
+	assert.ExpectText(t, strings.Join(strings.Fields(actual.String()), " "), "exit relays 17 ")
+	options.roleCounts["exits"] = 1
+	assert.RequireError(t, options.writePlan(io.Discard, io.Discard), "--role is exits=1")
 }

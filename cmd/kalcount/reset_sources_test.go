@@ -10,6 +10,7 @@ import (
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
+	"github.com/kalvane/kalcount/internal/installed"
 	"github.com/kalvane/kalcount/internal/relay"
 )
 
@@ -36,13 +37,13 @@ func TestResetSourcesRemovesBothRecords(t *testing.T) {
 	cfg, err := config.Load("config.toml")
 	assert.RequireNoError(t, err)
 	configtest.WriteFile(t, cfg.GetSourceCountPath(), "2\n")
-	if count, err := cfg.ReadSourceCount(); count != 2 || err != nil {
+	if count, err := installed.Open(cfg).ReadSourceCount(); count != 2 || err != nil {
 		t.Fatalf("ReadSourceCount returned %d and %v, expected 2", count, err)
 	}
 	output, err := runCommandLine(t, "reset-sources --config config.toml", "")
 	assert.RequireNoError(t, err)
 	assert.ExpectText(t, output, "need no daemon")
-	if count, err := cfg.ReadSourceCount(); count != 0 || err != nil {
+	if count, err := installed.Open(cfg).ReadSourceCount(); count != 0 || err != nil {
 		t.Errorf("after the reset ReadSourceCount returned %d and %v, expected 0", count, err)
 	}
 }

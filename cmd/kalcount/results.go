@@ -2,10 +2,10 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -16,7 +16,7 @@ import (
 
 type resultsFlags struct {
 	url, networkPath, round, from, to, format string
-	statistics                                []string
+	statistics, bins                          []string
 	verifyFully                               bool
 }
 
@@ -46,6 +46,7 @@ from summaries that a majority of the keepers have signed, unless --verify-full 
 	flags.StringVar(&options.to, "to", "", "last `DATE` of a series, inclusive (default: now)")
 	flags.StringVar(&options.format, "format", "table", "output format: table, csv or json")
 	flags.StringSliceVar(&options.statistics, "statistic", nil, "print only these statistics, with all their bins (comma-separated `NAMES`)")
+	flags.StringArrayVar(&options.bins, "bin", nil, "print only this `BIN` in a series; repeat the flag for several")
 	flags.BoolVar(&options.verifyFully, "verify-full", false, "verify the whole result of each round of a series, which downloads much more")
 	addNetworkFlag(command, &options.networkPath)
 	cobra.CheckErr(command.MarkFlagRequired("url"))
@@ -74,17 +75,16 @@ func (f *resultsFlags) printResults(ctx context.Context, output, stderr io.Write
 	if f.from != "" || f.to != "" {
 		return f.printSeries(ctx, client, output, stderr, format)
 	}
+	if len(f.bins) > 0 {
+		return errors.New("--bin selects the rows of a series: add --from or --to")
+	}
 	view, err := f.fetchRound(ctx, client)
 	if err != nil {
 		return err
 	}
 	for _, name := range f.statistics {
 		if view.FindStatistic(name) == nil {
-			var names []string
-			for _, statistic := range view.Statistics {
-				names = append(names, statistic.Name)
-			}
-			return fmt.Errorf("round %s has no statistic %q, expected one of %s", view.Round.ID, name, strings.Join(names, ", "))
+			return fmt.Errorf("round %s has no statistic %q, expected one of %s", view.Round.ID, name, strings.Join(view.ListNames(), ", "))
 		}
 	}
 	if f.round != "" {
@@ -112,35 +112,11 @@ func (f *resultsFlags) fetchRound(ctx context.Context, client *results.Client) (
 }
 
 func (f *resultsFlags) printSeries(ctx context.Context, client *results.Client, output, stderr io.Writer, format results.Format) error {
-	from, _, err := parsePeriod("--from", f.from)
+	from, to, err := results.ParsePeriod("--", f.from, f.to)
 	if err != nil {
 		return err
-	}
-	_, to, err := parsePeriod("--to", f.to)
-	if err != nil {
-		return err
-	}
-	if !to.IsZero() && !from.Before(to) {
-		return fmt.Errorf("--from %s is after --to %s", f.from, f.to)
 	}
 	return client.WriteSeries(ctx, output, results.SeriesOptions{
-		From: from, To: to, Format: format, Statistics: f.statistics, VerifyFully: f.verifyFully, Warnings: stderr,
+		From: from, To: to, Format: format, Statistics: f.statistics, Bins: f.bins, VerifyFully: f.verifyFully, Warnings: stderr,
 	})
-}
-
-// parsePeriod returns the day or the second [start, end) that text names, and zero times for "".
-func parsePeriod(flagName, text string) (start, end time.Time, err error) {
-	if text == "" {
-		return start, end, nil
-	}
-	if start, err := time.Parse(time.DateOnly, text); err == nil {
-		return start, start.AddDate(0, 0, 1), nil
-	}
-	if id, err := protocol.ParseRoundID(text); err == nil {
-		return id.Time(), id.Time().Add(time.Second), nil
-	}
-	if start, err := time.Parse(time.RFC3339, text); err == nil {
-		return start.UTC(), start.UTC().Add(time.Second), nil
-	}
-	return start, end, fmt.Errorf("%s is %q, expected a date such as 2027-01-06, an RFC 3339 time or a round ID", flagName, text)
 }

@@ -34,20 +34,24 @@ func addListingFlags(command *cobra.Command) *admin.Listing {
 }
 
 func newRosterImportCommand() *cobra.Command {
-	var outputPath string
+	var outputPath, roles string
 	command := &cobra.Command{
-		Use:   "import --output FILE [--column COLUMN=HEADING]... DIRECTORY_FILE",
+		Use:   "import --output FILE [--roles ROLES] [--column COLUMN=HEADING]... DIRECTORY_FILE",
 		Short: "Make a valid roster from a CSV listing of the network's relays",
 		Long: `Write a roster from a CSV listing whose names and operators nobody has checked. Relays that share a name get the
 start of their public key appended. Relays without an operator count as one operator, and an operator that is too long
-is truncated: operators are merged but never split. Flags other than guard and exit, and other columns, are ignored.
+is truncated: operators are merged but never split. Flags other than guard, exit and --roles, and other columns, are ignored.
 A row without a public key is a relay that does not take part: the roster records the weight of those, for the network estimate.`,
 		Example: "  kalcount roster import --output roster.csv --column name=nickname,operator=contact,roles=flags,weight=bandwidth relays.csv",
 		Args:    cobra.ExactArgs(1),
 	}
 	addRequiredFlag(command, &outputPath, "output", "roster `FILE` to write")
 	listing := addListingFlags(command)
-	command.RunE = func(command *cobra.Command, arguments []string) error {
+	command.Flags().StringVar(&roles, "roles", "", "further flags that become `ROLES`, such as \"bridge hsdir\"")
+	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		if listing.Roles, err = roster.ParseRoleSet(roles); err != nil {
+			return fmt.Errorf("--roles: %w", err)
+		}
 		imported, err := admin.ImportRoster(command.OutOrStdout(), *listing)
 		if err != nil {
 			return err

@@ -16,7 +16,7 @@ func requireWeights(t *testing.T, expected string) {
 	loaded, err := roster.Load("roster.csv")
 	assert.RequireNoError(t, err)
 	var sums []string
-	for _, role := range []roster.Role{0, roster.Guard, roster.Exit} {
+	for _, role := range []roster.Role{roster.Common, roster.Guard, roster.Exit} {
 		listed, unlisted := loaded.SumWeights(role)
 		if loaded.UnlistedWeights == nil {
 			sums = append(sums, fmt.Sprint(listed, "+?"))

@@ -7,6 +7,7 @@ import (
 	"io"
 	"log"
 	"os"
+	"runtime"
 	"slices"
 	"strings"
 	"time"
@@ -77,6 +78,8 @@ func newSendCommand() *cobra.Command {
 			return nil
 		},
 		RunE: func(command *cobra.Command, arguments []string) error {
+			// One thread sends faster than a relay counts, and further ones only add wake-ups.
+			runtime.GOMAXPROCS(1)
 			s.stdin = command.InOrStdin()
 			s.stderr = &queuedWriter{output: command.ErrOrStderr()}
 			defer s.stderr.flush()

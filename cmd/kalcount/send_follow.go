@@ -9,7 +9,6 @@ import (
 	"io"
 	"net"
 	"os"
-	"runtime"
 	"time"
 
 	"github.com/kalvane/kalcount/client"
@@ -32,8 +31,6 @@ type followedInput interface {
 func (s *eventSender) followLog(ctx context.Context) error {
 	stopping, interrupted, release := watchSignals(ctx)
 	defer release()
-	// With further threads, each wake-up of an idle follower costs more. One copies faster than a relay counts.
-	runtime.GOMAXPROCS(1)
 	var log sender.Log
 	defer log.FlushEntries()
 	reportError := func(err error) { log.LogOnce("kalcount: cannot read the log", err.Error()) }
@@ -105,6 +102,9 @@ func (s *eventSender) copyStream(ended, interrupted context.Context, input follo
 		case stream.Warning:
 			log.LogWarning(reply.Cause)
 		case stream.Ack:
+			if follower, isLog := input.(*logfile.Follower); isLog {
+				follower.SetRoundEnd(reply.RoundEndMilliseconds)
+			}
 			if reply.Reason != uncountedReason {
 				uncountedReason = reply.Reason
 				s.printUncounted(reply.Reason)

@@ -13,6 +13,7 @@ import (
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
+	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/status"
 	"github.com/kalvane/kalcount/internal/succession"
 )
@@ -127,4 +128,25 @@ func TestTallyWithdrawsAnUnfinishedEndorsementOnlyIfAllItsNodesAnswer(t *testing
 	startNode(t, sibling, siblingAddress)
 	assert.RequireNoError(t, s.install(s.tally, s.originalPath))
 	s.expectPending(false, s.tally, sibling)
+}
+
+func TestStoppedRelayKeepsAGenerationWithAResult(t *testing.T) {
+	for _, isLearned := range []bool{false, true} {
+		s := newSuccession(t)
+		relay := configtest.NewNode(t, config.Relay, 100)
+		otherPath := s.proposeNewTally(s.keeperA, 2)
+		learned := protocol.NetworkUpdate{PublishedRound: protocol.RoundID(s.loadChain(s.path)[1].Start)}
+		if isLearned {
+			assert.RequireNoError(t, s.endorse(s.keeperA, s.keeperB, s.tally))
+			learned.Successors = s.loadChain(s.path)[1:]
+		} else {
+			assert.RequireNoError(t, s.install(relay, s.path))
+		}
+		assert.RequireNoError(t, installed.Open(relay).WriteLearnedNetwork(learned))
+		assert.ExpectError(t, s.install(relay, otherPath), "continues that generation")
+		if err := s.install(relay, s.originalPath); (err == nil) != isLearned {
+			t.Errorf("with a learned successor: %t, the first file gives the error %v", isLearned, err)
+		}
+		assert.RequireNoError(t, s.install(relay, s.path))
+	}
 }

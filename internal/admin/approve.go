@@ -40,9 +40,16 @@ func (a filePair) withFile(kind approval.Kind, content approval.Content) filePai
 	return a
 }
 
-// Approve writes what the measurement (*.toml) or roster at path changes, and unless isDryRun is set, makes it
+// ApproveOptions holds the flags of kalcount approve.
+type ApproveOptions struct {
+	IsDryRun bool
+	// ListsAll lists every change, however many there are.
+	ListsAll bool
+}
+
+// Approve writes what the measurement (*.toml) or roster at path changes, and except in a dry run, makes it
 // the collector's latest approval. It refuses a file with which no round could be published, or a total could wrap.
-func Approve(ctx context.Context, output io.Writer, cfg *config.Config, path string, isDryRun bool) error {
+func Approve(ctx context.Context, output io.Writer, cfg *config.Config, path string, options ApproveOptions) error {
 	text, err := textfile.Read(path, MaxInputBytes)
 	if err != nil {
 		return err
@@ -55,13 +62,13 @@ func Approve(ctx context.Context, output io.Writer, cfg *config.Config, path str
 	directory := installed.Open(cfg)
 	var isChanged bool
 	review := func() (err error) {
-		if isChanged, err = reviewFile(output, directory, kind, content); err != nil {
+		if isChanged, err = reviewFile(listing{output, options.ListsAll}, directory, kind, content); err != nil {
 			return fmt.Errorf("%s is not approved: %w", path, err)
 		}
 		return nil
 	}
 	err = runCommand(ctx, output, cfg, func(n *control.Node) error {
-		if isDryRun {
+		if options.IsDryRun {
 			return review()
 		}
 		if err := directory.ImportEdit(kind, (*installed.ApprovedFiles).IsValid); err != nil {
@@ -76,7 +83,7 @@ func Approve(ctx context.Context, output io.Writer, cfg *config.Config, path str
 	case err != nil:
 	case !isChanged:
 		fmt.Fprintf(output, "%s is the latest approval already.\n", path)
-	case isDryRun:
+	case options.IsDryRun:
 		fmt.Fprintln(output, "Nothing was approved (dry run).")
 	default:
 		listPendingFiles(output, directory, kind, content.ComputeDigest(), "Still approved, unless rounds have retired it: %s, digest %.12s.\n")
@@ -98,7 +105,7 @@ func updateConfiguredFile(directory installed.Directory, kind approval.Kind, tex
 }
 
 // reviewFile checks content, and writes how it differs from the latest approval.
-func reviewFile(output io.Writer, directory installed.Directory, kind approval.Kind, content approval.Content) (isChanged bool, _ error) {
+func reviewFile(output listing, directory installed.Directory, kind approval.Kind, content approval.Content) (isChanged bool, _ error) {
 	files, err := directory.LoadApprovedFiles(kind)
 	if err != nil {
 		return false, err
@@ -140,7 +147,7 @@ func loadBaseline(output io.Writer, files *installed.ApprovedFiles) *roster.Rost
 }
 
 // compareWithFileInUse completes the listing at a node whose latest approval rounds have retired, as after a restore.
-func compareWithFileInUse(output io.Writer, files *installed.ApprovedFiles, kind approval.Kind, after filePair) error {
+func compareWithFileInUse(output listing, files *installed.ApprovedFiles, kind approval.Kind, after filePair) error {
 	_, content, _ := files.LoadFile(files.InUse.Digest) // Without it there is nothing to list.
 	var witness protocol.Descriptor
 	if kind == approval.Measurement && files.Witness != nil && codec.Decode(files.Witness.Body, &witness) == nil {
@@ -195,7 +202,7 @@ func (a filePair) check(changedKind approval.Kind) error {
 	return nil
 }
 
-func compareApprovals(output io.Writer, kind approval.Kind, before, after filePair) (isChanged bool, err error) {
+func compareApprovals(output listing, kind approval.Kind, before, after filePair) (isChanged bool, err error) {
 	switch {
 	case kind == approval.Measurement:
 		if before.measurement != nil && before.measurement.ComputeDigest() == after.measurement.ComputeDigest() {
@@ -207,7 +214,7 @@ func compareApprovals(output io.Writer, kind approval.Kind, before, after filePa
 	case before.roster.ComputeDigest() == after.roster.ComputeDigest():
 		return false, nil
 	default:
-		CompareRosters(output, before.roster, after.roster)
+		output.compareRosters(before.roster, after.roster)
 	}
 	return true, nil
 }

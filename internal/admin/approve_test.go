@@ -24,7 +24,7 @@ func TestApproveShowsChangesAndAppendsOnce(t *testing.T) {
 	approve := func(name, text string, isDryRun bool, expected ...string) {
 		t.Helper()
 		var output strings.Builder
-		assert.RequireNoError(t, Approve(t.Context(), &output, cfg, configtest.WriteFile(t, filepath.Join(t.TempDir(), name), text), isDryRun))
+		assert.RequireNoError(t, Approve(t.Context(), &output, cfg, configtest.WriteFile(t, filepath.Join(t.TempDir(), name), text), ApproveOptions{IsDryRun: isDryRun}))
 		assert.ExpectText(t, output.String(), expected...)
 	}
 	rosterText := strings.NewReplacer("operator-3,guard exit", "operator-4,guard", "relay-5,", "relay-55,").Replace(configtest.FormatRoster(13))
@@ -38,7 +38,7 @@ func TestApproveShowsChangesAndAppendsOnce(t *testing.T) {
 	approve("new.TOML", measurementText, false, "~ privacy: epsilon 0.3 -> 0.4", `+ statistic lookups:`, "user_bound=7", "-measurement.toml. Rounds use it")
 
 	smallPath := configtest.WriteFile(t, filepath.Join(t.TempDir(), "small.csv"), configtest.FormatRoster(2))
-	assert.ExpectError(t, Approve(t.Context(), io.Discard, cfg, smallPath, false), "too small")
+	assert.ExpectError(t, Approve(t.Context(), io.Discard, cfg, smallPath, ApproveOptions{}), "too small")
 	settings, err := installed.LoadSettings(cfg)
 	assert.RequireNoError(t, err)
 	if len(settings.Rosters) != 2 || len(settings.Measurements) != 2 {
@@ -53,7 +53,7 @@ func TestApproveComparesWithTheFileInUseIfThePreviousApprovalIsRetired(t *testin
 	assert.RequireNoError(t, err)
 	installedtest.RecordUsage(t, cfg, approval.Measurement, approval.Version{Number: 1, Digest: inUse.ComputeDigest()}, text)
 	var output strings.Builder
-	assert.RequireNoError(t, Approve(t.Context(), &output, cfg, cfg.Measurement, true))
+	assert.RequireNoError(t, Approve(t.Context(), &output, cfg, cfg.Measurement, ApproveOptions{IsDryRun: true}))
 	assert.ExpectText(t, output.String(), "epsilon 0.1 -> 0.3")
 }
 
@@ -79,7 +79,7 @@ user_bound = 1
 `))
 	assert.RequireNoError(t, err)
 	var output strings.Builder
-	assert.RequireNoError(t, compareMeasurements(&output, measurement.Default(), after))
+	assert.RequireNoError(t, compareMeasurements(listing{Writer: &output}, measurement.Default(), after))
 	assert.ExpectText(t, output.String(), `"cells" of "exit_circuit" events stays near zero`, `"country" of "exit_stream" events`,
 		`on "lookup" events`, `"bytes" of "lookup" events`)
 	if count := strings.Count(output.String(), "stays near zero"); count != 4 {
@@ -91,7 +91,7 @@ func TestApproveRefusesTotalThatCouldWrap(t *testing.T) {
 	cfg := configtest.NewNode(t, config.Keeper, 1)
 	approve := func(keys string) error {
 		text := measurement.DefaultTOML + "[[statistic]]\nname = 'open_time'\nevent = 'exit_stream'\nsum = ['nanoseconds']\n" + keys
-		return Approve(t.Context(), io.Discard, cfg, configtest.WriteFile(t, filepath.Join(t.TempDir(), "new.toml"), text), true)
+		return Approve(t.Context(), io.Discard, cfg, configtest.WriteFile(t, filepath.Join(t.TempDir(), "new.toml"), text), ApproveOptions{IsDryRun: true})
 	}
 	assert.ExpectError(t, approve("user_bound = 86400e9"), `"open_time": 106752 users at user_bound 86400000000000 could overflow`)
 	assert.ExpectError(t, approve("user_bound = 86400e9\nexpected_total = 2e19"), "expected_total")
@@ -112,7 +112,7 @@ classes = { p2p = ["6881:6999"] }
 	_, err := installed.LoadSettings(cfg)
 	assert.ExpectError(t, err, "6881:6999")
 	var output strings.Builder
-	assert.RequireNoError(t, Approve(t.Context(), &output, cfg, configtest.WriteFile(t, directory+"/corrected.toml", measurement.DefaultTOML), false))
+	assert.RequireNoError(t, Approve(t.Context(), &output, cfg, configtest.WriteFile(t, directory+"/corrected.toml", measurement.DefaultTOML), ApproveOptions{}))
 	assert.ExpectText(t, output.String(), "cannot be compared", "Approved as")
 	assert.RequireNoError(t, backup.Create(cfg, directory+"/backup.tar.gz"))
 	restored, err := backup.Restore(directory+"/backup.tar.gz", directory+"/restored")

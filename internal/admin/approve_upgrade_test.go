@@ -30,7 +30,7 @@ func TestApproveBeforeTheUpgradedStartListsNoRetiredFile(t *testing.T) {
 		cfg := configtest.NewNode(t, config.Keeper, 1)
 		approveFile := func(number int) string {
 			var output strings.Builder
-			assert.RequireNoError(t, Approve(t.Context(), &output, cfg, configtest.WriteFile(t, filepath.Join(t.TempDir(), string(kind)), formatFile(number)), false))
+			assert.RequireNoError(t, Approve(t.Context(), &output, cfg, configtest.WriteFile(t, filepath.Join(t.TempDir(), string(kind)), formatFile(number)), ApproveOptions{}))
 			return output.String()
 		}
 		assert.RequireNoError(t, os.MkdirAll(cfg.ApprovedDirectory, 0o700))

@@ -21,7 +21,7 @@ import (
 )
 
 func approveText(t *testing.T, cfg *config.Config, kind approval.Kind, text string) error {
-	return Approve(t.Context(), io.Discard, cfg, configtest.WriteFile(t, t.TempDir()+"/"+string(kind), text), false)
+	return Approve(t.Context(), io.Discard, cfg, configtest.WriteFile(t, t.TempDir()+"/"+string(kind), text), ApproveOptions{})
 }
 
 func TestMeasurementAndRosterOfAnEarlierReleaseAreBothCorrected(t *testing.T) {

@@ -12,7 +12,6 @@ import (
 	"path/filepath"
 	"strconv"
 
-	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/network"
@@ -36,16 +35,18 @@ const (
 type RelayOptions struct {
 	Directory, NetworkPath string
 	// Name defaults to the last element of Directory.
-	Name, Operator   string
-	Roles            roster.Role
-	EventSocketGroup string
+	Name, Operator          string
+	Roles                   roster.RoleSet
+	EventSocketGroup, Proxy string
+	// HasUniqueName appends the first digits of each relay's public key to its name.
+	HasUniqueName bool
 	// Count is the number of relays. If it exceeds 1, their directories and names get the suffixes -1, -2 and so on.
 	Count int
 }
 
 // CreateRelays creates a directory with a key, a configuration and the network file for each relay, and returns
-// the relays' roster lines. After an error, no directory has been created. While the last directory is missing, it keeps
-// the earlier ones that the same options have created, so that an interrupted command can be repeated.
+// the relays' roster lines. After an error, no directory has been created. It keeps those that the same options have
+// created, so the command can be repeated.
 func CreateRelays(options RelayOptions) (lines []byte, err error) {
 	if options.Count < 1 || options.Count > maxRelaysPerMachine {
 		return nil, fmt.Errorf("relay count is %d, expected 1 to %d", options.Count, maxRelaysPerMachine)
@@ -70,52 +71,34 @@ func CreateRelays(options RelayOptions) (lines []byte, err error) {
 }
 
 func createRelayDirectories(options RelayOptions, directory string, chain network.Chain) (lines []byte, err error) {
-	var created []string
-	isIncomplete := options.Count > 1 && isMissing(directory+"-"+strconv.Itoa(options.Count))
+	var undoSteps []func() error
 	for number := 1; number <= options.Count; number++ {
 		suffix := ""
 		if options.Count > 1 {
 			suffix = "-" + strconv.Itoa(number)
 		}
-		relay := roster.Relay{Name: cmp.Or(options.Name, filepath.Base(directory)) + suffix, Operator: options.Operator, Roles: options.Roles, Weight: 1}
-		cfg := config.Config{Role: config.Relay, EventSocketGroup: options.EventSocketGroup}
 		announce := func(key identity.PublicKey) ([]byte, error) {
-			relay.PublicKey = key
-			return encodeRosterLine(relay)
+			name := cmp.Or(options.Name, filepath.Base(directory)) + suffix
+			if options.HasUniqueName {
+				name = fmt.Sprintf("%s-%.8s", name, key)
+			}
+			return encodeRosterLine(roster.Relay{Name: name, PublicKey: key, Operator: options.Operator, Roles: options.Roles, Weight: 1})
 		}
-		if line := findCreatedRelay(directory+suffix, cfg, chain, announce); line != nil && isIncomplete {
-			lines = append(lines, line...)
-			continue
-		}
-		line, err := createNode(directory+suffix, cfg, chain, RosterLineFileName, announce)
+		template := nodeTemplate{config.Config{Role: config.Relay, EventSocketGroup: options.EventSocketGroup, Proxy: options.Proxy}, chain, RosterLineFileName, announce}
+		undo := storage.PrepareUndo(directory + suffix)
+		line, isNew, err := template.ensureNode(directory + suffix)
 		if err != nil {
-			for _, path := range created {
-				err = errors.Join(err, os.RemoveAll(path))
+			for _, undoStep := range undoSteps {
+				err = errors.Join(err, undoStep())
 			}
 			return nil, err
 		}
-		created, lines = append(created, directory+suffix), append(lines, line...)
+		if isNew {
+			undoSteps = append(undoSteps, undo)
+		}
+		lines = append(lines, line...)
 	}
 	return lines, nil
-}
-
-// findCreatedRelay returns the roster line of the relay in directory, or nil unless createNode with the same arguments has
-// created it and it has never run.
-func findCreatedRelay(directory string, expected config.Config, chain network.Chain, announce func(identity.PublicKey) ([]byte, error)) []byte {
-	cfg, err := config.Load(filepath.Join(directory, config.FileName))
-	if err != nil || cfg.Role != expected.Role || cfg.EventSocketGroup != expected.EventSocketGroup || !isMissing(cfg.StateDirectory) {
-		return nil
-	}
-	key, keyErr := config.LoadKey(cfg.IdentityKey)
-	installed, networkErr := config.LoadNetwork(cfg.Network)
-	storedLine, lineErr := os.ReadFile(filepath.Join(directory, RosterLineFileName))
-	if cmp.Or(keyErr, networkErr, lineErr) != nil || codec.HashValue(installed) != codec.HashValue(chain) {
-		return nil
-	}
-	if line, err := announce(key.Public()); err != nil || !bytes.Equal(line, storedLine) {
-		return nil
-	}
-	return storedLine
 }
 
 func encodeRosterLine(relay roster.Relay) ([]byte, error) {
@@ -167,45 +150,12 @@ func CreateCollector(options CollectorOptions) (entry []byte, err error) {
 	}
 	cfg := config.Config{Role: options.Role}
 	options.apply(&cfg, collector.Address)
-	return createNode(directory, cfg, nil, EntryFileName, func(key identity.PublicKey) ([]byte, error) {
+	announce := func(key identity.PublicKey) ([]byte, error) {
 		collector.PublicKey = key
 		return config.Entry{Role: options.Role, Collector: collector}.Encode()
-	})
-}
-
-// createNode creates a node's directory in the default layout, and returns and stores the text that announces
-// its public key. chain is nil if the network file comes later.
-func createNode(directory string, cfg config.Config, chain network.Chain, announcementName string, announce func(identity.PublicKey) ([]byte, error)) (announcement []byte, err error) {
-	err = storage.CreateDirectory(directory, func(directory string) error {
-		path := filepath.Join(directory, config.FileName)
-		if err := cfg.Write(path); err != nil {
-			return err
-		}
-		loaded, err := config.Load(path)
-		if err != nil {
-			return err
-		}
-		key, err := config.GenerateKey(loaded.IdentityKey)
-		if err != nil {
-			return err
-		}
-		announcement, err = announce(key.Public())
-		if err != nil {
-			return err
-		}
-		if cfg.Role == config.Relay {
-			if err := loaded.SyncRunFiles(key.Public(), -1); err != nil {
-				return err
-			}
-		}
-		if chain != nil {
-			if err := config.WriteNetwork(loaded.Network, chain); err != nil {
-				return err
-			}
-		}
-		return storage.CreateFile(filepath.Join(directory, announcementName), announcement, 0o644)
-	})
-	return announcement, err
+	}
+	entry, _, err = nodeTemplate{cfg, nil, EntryFileName, announce}.ensureNode(directory)
+	return entry, err
 }
 
 // isMissing reports whether no file exists at path.

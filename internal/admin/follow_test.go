@@ -53,7 +53,7 @@ func TestRepeatedApprovalRefusesEveryRosterThatWasSignedBefore(t *testing.T) {
 	f := newFollower(t, 0.25)
 	approvalTime := time.Now().Add(-2 * time.Hour)
 	path := installedtest.Approve(t, f.cfg, approval.Roster, configtest.FormatRoster(13), approvalTime)
-	assert.RequireNoError(t, Approve(t.Context(), io.Discard, f.cfg, path, false))
+	assert.RequireNoError(t, Approve(t.Context(), io.Discard, f.cfg, path, ApproveOptions{}))
 	assert.ExpectError(t, f.offer(configtest.SignRoster(t, 14, approvalTime.Add(time.Hour)), 13), "not after the latest approval")
 	assert.RequireNoError(t, f.offer(f.sign(14), 14))
 }
@@ -79,7 +79,7 @@ func TestSmallStepsEndAtTheLimitUntilAPersonApproves(t *testing.T) {
 	}
 	assert.ExpectError(t, waiting, "added relays: 4, but max_added_fraction allows 3")
 	var output strings.Builder
-	assert.RequireNoError(t, Approve(t.Context(), &output, f.cfg, waiting.Path, false))
+	assert.RequireNoError(t, Approve(t.Context(), &output, f.cfg, waiting.Path, ApproveOptions{}))
 	assert.ExpectText(t, output.String(), "Relays: 4 added")
 	assert.RequireNoError(t, f.offer(f.sign(20), 20))
 	if !isMissing(waiting.Path) {
@@ -88,7 +88,7 @@ func TestSmallStepsEndAtTheLimitUntilAPersonApproves(t *testing.T) {
 
 	// Approving the stored file of a followed roster makes it the baseline too.
 	storedPath := installed.Open(f.cfg).GetTextPath(approval.Roster, parseTestRoster(t, 20).ComputeDigest())
-	assert.RequireNoError(t, Approve(t.Context(), io.Discard, f.cfg, storedPath, false))
+	assert.RequireNoError(t, Approve(t.Context(), io.Discard, f.cfg, storedPath, ApproveOptions{}))
 	assert.RequireNoError(t, f.offer(f.sign(25), 25))
 
 	assert.RequireNoError(t, os.Remove(storedPath))
@@ -128,6 +128,6 @@ func TestFollowingDoesNotUndoAPersonsApproval(t *testing.T) {
 	assert.RequireNoError(t, os.Chtimes(f.cfg.Roster, f.now, f.now))
 	signed := f.sign(14)
 	assert.RequireNoError(t, f.offer(signed, 14))
-	assert.RequireNoError(t, Approve(t.Context(), io.Discard, f.cfg, configtest.WriteFile(t, t.TempDir()+"/roster.csv", configtest.FormatRoster(13)), false))
+	assert.RequireNoError(t, Approve(t.Context(), io.Discard, f.cfg, configtest.WriteFile(t, t.TempDir()+"/roster.csv", configtest.FormatRoster(13)), ApproveOptions{}))
 	assert.ExpectError(t, f.offer(signed, 13), "not after the latest approval")
 }

@@ -104,12 +104,28 @@ func installAtCollector(n *control.Node, cfg *config.Config, chain network.Chain
 	return n.Install(chain)
 }
 
-// installAtRelay refuses to drop a generation of which the running relay has a round.
+// installAtRelay refuses to drop a generation that has had a result, or of which the running relay has a round.
 func installAtRelay(ctx context.Context, cfg *config.Config, chain network.Chain) error {
 	directory := installed.Open(cfg)
 	files, err := directory.LoadNetwork()
 	if err != nil {
 		return err
+	}
+	learned, err := directory.ReadLearnedNetwork()
+	if err != nil {
+		return err
+	}
+	if known := files.Chain; known != nil && learned.PublishedRound != 0 {
+		for _, successor := range learned.Successors {
+			if extended, err := known.Append(successor); err == nil {
+				known = extended
+			}
+		}
+		// The relay appends the committed successors to a shorter file again.
+		progress := succession.Progress{Certificate: int64(learned.PublishedRound)}
+		if err := succession.CheckCertificates(known, succession.AppendCommitted(chain, known), progress); err != nil {
+			return fmt.Errorf("%w: ask the collectors for a file that continues that generation", err)
+		}
 	}
 	if commonCount := files.Chain.CountCommonGenerations(chain); commonCount < len(files.Chain) {
 		report, err := status.Fetch(ctx, cfg)

@@ -42,7 +42,7 @@ func TestApprovalOfAnEditedFileReachesTheSiblings(t *testing.T) {
 			startNode(t, sibling, siblingAddress)
 			startNode(t, cfg, configtest.NewChain()[0].Keepers[0].Address)
 			editedPath := configtest.WriteFile(t, cfg.Roster, configtest.FormatRoster(14))
-			assert.RequireNoError(t, Approve(t.Context(), io.Discard, cfg, editedPath, false))
+			assert.RequireNoError(t, Approve(t.Context(), io.Discard, cfg, editedPath, ApproveOptions{}))
 			if latest, err := installed.Open(sibling).LoadLatest(approval.Roster); err != nil || len(latest.(*roster.Roster).Relays) != 14 {
 				t.Errorf("the sibling's latest roster is not the edited one (error %v)", err)
 			}
@@ -105,8 +105,9 @@ func TestRelaysAreCompletedOnlyWithTheSameOptions(t *testing.T) {
 	options := RelayOptions{Directory: t.TempDir() + "/alice", NetworkPath: configtest.NewNode(t, config.Relay, 100).Network, Operator: "alice", Count: 2}
 	firstLines, err := CreateRelays(options)
 	assert.RequireNoError(t, err)
-	_, err = CreateRelays(options)
-	assert.ExpectError(t, err, "file exists")
+	if lines, err := CreateRelays(options); err != nil || string(lines) != string(firstLines) {
+		t.Errorf("the repeated command returns %q, expected %q; error %v", lines, firstLines, err)
+	}
 	other := options
 	other.Operator, other.Count = "bob", 3
 	_, err = CreateRelays(other)

@@ -68,6 +68,8 @@ func formatSample(names []string) string {
 type Listing struct {
 	Path     string
 	Headings roster.Headings
+	// Roles are the flags that ImportRoster keeps besides guard and exit.
+	Roles roster.RoleSet
 	// IsPartial is set if the file lacks some relays, and so does not tell the weight outside a roster.
 	IsPartial bool
 }
@@ -104,7 +106,7 @@ func ImportRoster(output io.Writer, listing Listing) (*roster.Roster, error) {
 	if err != nil {
 		return nil, err
 	}
-	imported, repairs, err := roster.Import(listing.Path, text, listing.Headings)
+	imported, repairs, err := roster.Import(listing.Path, text, listing.Headings, listing.Roles.List()...)
 	if err != nil {
 		return nil, err
 	}

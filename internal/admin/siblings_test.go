@@ -33,7 +33,7 @@ func TestApprovalFollowsTheWithdrawalOfASiblingThatAnswers(t *testing.T) {
 	cfg := configtest.NewNode(t, config.Keeper, 1)
 	sibling := addSibling(t, cfg)
 	var output strings.Builder
-	assert.RequireNoError(t, Approve(t.Context(), &output, sibling, cfg.Roster, false))
+	assert.RequireNoError(t, Approve(t.Context(), &output, sibling, cfg.Roster, ApproveOptions{}))
 	assert.ExpectText(t, output.String(), "Cannot read the approvals of node 0")
 	startNode(t, sibling, siblingAddress)
 	startNode(t, cfg, configtest.NewChain()[0].Keepers[0].Address)
@@ -48,7 +48,7 @@ func TestApprovalThatARunningSiblingDoesNotCopyIsAnError(t *testing.T) {
 	sibling := addSibling(t, cfg)
 	path := configtest.WriteFile(t, t.TempDir()+"/roster.csv", configtest.FormatRoster(13))
 	var output strings.Builder
-	approveRoster := func() error { return Approve(t.Context(), &output, cfg, path, false) }
+	approveRoster := func() error { return Approve(t.Context(), &output, cfg, path, ApproveOptions{}) }
 	assert.RequireNoError(t, approveRoster())
 	assert.ExpectText(t, output.String(), "Node 1", "keeps its earlier approvals")
 	startNode(t, sibling, siblingAddress)
@@ -75,10 +75,10 @@ func TestCommandFailsIfTheUnreachableNodesCanSignARound(t *testing.T) {
 			configtest.WriteMembership(t, cfg, network.SignMembership(configtest.NewKey(0), 1, addresses))
 			cfg.NodeIndex = test.nodeIndex
 			// The set-up and a restore precede the creation of the siblings.
-			assert.RequireNoError(t, errors.Join(Approve(t.Context(), io.Discard, cfg, cfg.Roster, false), InstallNetwork(t.Context(), io.Discard, cfg, cfg.Network)))
+			assert.RequireNoError(t, errors.Join(Approve(t.Context(), io.Discard, cfg, cfg.Roster, ApproveOptions{}), InstallNetwork(t.Context(), io.Discard, cfg, cfg.Network)))
 			for _, path := range []string{filepath.Join(cfg.StateDirectory, installed.OwnerName)} {
 				configtest.WriteFile(t, path, "")
-				for _, err := range []error{Approve(t.Context(), io.Discard, cfg, cfg.Roster, false), InstallNetwork(t.Context(), io.Discard, cfg, cfg.Network)} {
+				for _, err := range []error{Approve(t.Context(), io.Discard, cfg, cfg.Roster, ApproveOptions{}), InstallNetwork(t.Context(), io.Discard, cfg, cfg.Network)} {
 					if test.isError {
 						assert.ExpectError(t, err, "can sign rounds without it")
 					} else {

@@ -132,3 +132,26 @@ func TestReplacedNodeDoesNotOverrideAPendingAddress(t *testing.T) {
 	expectAddresses(t, settings.Chain[:1], 1, settings.Memberships, "a:1", "b:1", "d:1")
 	expectAddresses(t, settings.Chain, 1, settings.Memberships, "new:1", "b:1", "d:1")
 }
+
+// The endorsement stems from a copy of the keeper's directory.
+func TestReplicatedKeeperFetchesOnlyAMoveThatItHasEndorsed(t *testing.T) {
+	for _, hasEndorsed := range []bool{false, true} {
+		s := newSuccession(t)
+		keeper := configtest.NewNode(t, config.Keeper, 1)
+		entry := config.Entry{Role: config.Keeper, Collector: configtest.NewChain()[0].Keepers[0]}
+		configtest.WriteMembership(t, keeper, network.SignMembership(configtest.NewKey(1), 1, []string{entry.Address, "b:1", "c:1"}))
+		entry.Address = "elsewhere:1"
+		entry.OtherAddresses = []string{"b:1", "c:1"}
+		var err error
+		s.path, err = s.propose(s.keeperA, Proposal{Entries: []config.Entry{entry}, RoundsAhead: MinRoundsAhead})
+		assert.RequireNoError(t, err)
+		if hasEndorsed {
+			assert.RequireNoError(t, s.endorse(keeper))
+		}
+		assert.RequireNoError(t, s.endorse(s.keeperA, s.keeperB, s.tally))
+		_, err = openNode(keeper).FetchSuccessors([]network.Collector{configtest.NewChain()[0].Tally}, 0)
+		if isInstalled := len(s.loadChain(keeper.Network)) == 2; err != nil || isInstalled != hasEndorsed {
+			t.Errorf("with its endorsement: %t, the keeper has installed the move: %t (error %v)", hasEndorsed, isInstalled, err)
+		}
+	}
+}

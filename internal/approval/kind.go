@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/kalvane/kalcount/internal/codec"
-	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/roster"
 )
 
@@ -27,7 +26,7 @@ type Content interface{ ComputeDigest() codec.Digest }
 // Parse validates the text of the file at path.
 func (k Kind) Parse(path string, text []byte) (Content, error) {
 	if k == Measurement {
-		return measurement.Parse(path, text)
+		return parseMeasurement(path, text)
 	}
 	return roster.Parse(path, text)
 }

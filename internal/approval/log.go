@@ -8,6 +8,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/kalvane/kalcount/internal/codec"
 )
@@ -30,6 +31,10 @@ type Entry struct {
 	CommandID int64 `cbor:"command_id"`
 	// Time is that of the command, or the date of a followed roster, in Unix nanoseconds.
 	Time int64 `cbor:"time"`
+	// FollowedAt is the Unix nanosecond at which a node has followed the roster, which its signer cannot choose, unlike Time.
+	// LimitPeriod is that node's limit_period.
+	FollowedAt  int64         `cbor:"followed_at,omitzero"`
+	LimitPeriod time.Duration `cbor:"limit_period,omitzero"`
 	// Base is the number of the version that the file may replace. KnownDigest is the file that was in use at the approval.
 	Base        uint64       `cbor:"base"`
 	KnownDigest codec.Digest `cbor:"known_digest,omitzero"`
@@ -129,6 +134,8 @@ func (l Log) Merge(other Log) Log {
 		}
 		last := &merged[len(merged)-1]
 		last.Time = max(last.Time, entry.Time)
+		last.FollowedAt = max(last.FollowedAt, entry.FollowedAt)
+		last.LimitPeriod = max(last.LimitPeriod, entry.LimitPeriod)
 		last.Base = max(last.Base, entry.Base)
 		if bytes.Compare(entry.KnownDigest[:], last.KnownDigest[:]) > 0 {
 			last.KnownDigest = entry.KnownDigest

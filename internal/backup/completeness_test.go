@@ -122,7 +122,7 @@ func TestRelayBackupHoldsTheLearnedNetwork(t *testing.T) {
 	assert.RequireNoError(t, errors.Join(installed.Open(cfg).WriteLearnedNetwork(protocol.NetworkUpdate{Successors: configtest.NewChain()}), storage.ReplaceFile(cfg.GetSourceCountPath(), []byte("2\n"))))
 	restored := backUpAndRestore(t, cfg)
 	update, updateErr := installed.Open(restored).ReadLearnedNetwork()
-	sourceCount, err := restored.ReadSourceCount()
+	sourceCount, err := installed.Open(restored).ReadSourceCount()
 	if err := errors.Join(updateErr, err); err != nil || len(update.Successors) != 1 || sourceCount != 2 {
 		t.Errorf("restored %d successors and %d sources (error %v), expected 1 and 2", len(update.Successors), sourceCount, err)
 	}

@@ -43,6 +43,11 @@ func (r *Reader) readHead(majorType byte) (argument uint64) {
 	return argument
 }
 
+// IsAtText reports whether the next item is a text string.
+func (r *Reader) IsAtText() bool {
+	return r.remaining != "" && r.remaining[0]&majorTypeMask == majorText
+}
+
 // ReadUint reads an unsigned integer.
 func (r *Reader) ReadUint() uint64 { return r.readHead(majorUnsigned) }
 

@@ -73,10 +73,15 @@ type Config struct {
 	MaxHeldConnections int `toml:"max_held_connections,omitempty"`
 	// BlockedRelays lists the relays whose reports this node of the tally refuses. A running node reloads it.
 	BlockedRelays []identity.PublicKey `toml:"blocked_relays,omitempty"`
+	// AuditRetainedRounds is nil for the default. Read it through GetAuditRetainedRounds.
+	AuditRetainedRounds *int `toml:"audit_retained_rounds,omitempty"`
 
 	EventSocket string `toml:"event_socket,omitempty"`
 	// EventSocketGroup is the name or ID of the group that may connect. It defaults to the process's group.
 	EventSocketGroup string `toml:"event_socket_group,omitempty"`
+	// Proxy is a URL of the form socks5://HOST:PORT. It hides the relay's address from the collectors, so a bridge needs
+	// it. It is off by default because other relays are public. See journal/relay-proxy.md.
+	Proxy string `toml:"proxy,omitempty"`
 	// These keys declare the daemons that feed a relay: see ListSources.
 	Sources     []string `toml:"sources,omitempty"`
 	SourceMode  string   `toml:"source_mode,omitempty"`
@@ -118,6 +123,7 @@ func (c *Config) listStringKeys() []stringKey {
 		{"round_key_directory", &c.RoundKeyDirectory, []Role{Keeper}, "round-keys", false, c.resolvePath},
 		{"event_socket", &c.EventSocket, []Role{Relay}, "events.sock", false, c.resolvePath},
 		{"source_mode", &c.SourceMode, []Role{Relay}, ContinuousSourceMode, false, parseSourceMode},
+		{"proxy", &c.Proxy, []Role{Relay}, "", true, parseProxy},
 		{"event_socket_group", &c.EventSocketGroup, []Role{Relay}, "", true, nil},
 	}
 }
@@ -163,8 +169,8 @@ func (c *Config) resolve() (key string, err error) {
 	if c.Role != Tally && c.MaxHeldConnections != 0 {
 		return "max_held_connections", fmt.Errorf("does not apply to a %s", c.Role)
 	}
-	if c.Role != Tally && len(c.BlockedRelays) > 0 {
-		return "blocked_relays", fmt.Errorf("does not apply to a %s", c.Role)
+	if key, err := c.checkAudit(); err != nil {
+		return key, err
 	}
 	if c.Role == Relay && c.NodeIndex != 0 {
 		return "node_index", fmt.Errorf("does not apply to a %s", c.Role)

@@ -24,6 +24,8 @@ type FollowRoster struct {
 	Source       string             `toml:"source"`
 	PublicKey    identity.PublicKey `toml:"public_key"`
 	PollInterval textfile.Duration  `toml:"poll_interval,omitempty"`
+	// LimitPeriod is 0 if every limit counts from a person's approval.
+	LimitPeriod textfile.Duration `toml:"limit_period,omitempty"`
 
 	MaxAddedFraction       *float64 `toml:"max_added_fraction"`
 	MaxRemovedFraction     *float64 `toml:"max_removed_fraction"`

@@ -3,16 +3,11 @@ package config
 import (
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
-	"strings"
 
-	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/stream"
-	"github.com/kalvane/kalcount/internal/stream/runfile"
 )
 
 const maxSourceCount = 64
@@ -27,11 +22,6 @@ func (c *Config) ListSources() []string {
 		names[index] = "daemon-" + strconv.Itoa(index+1)
 	}
 	return names
-}
-
-// SyncRunFiles gives the relay that has key exactly the run files of its sources. A groupID of -1 keeps the default group.
-func (c *Config) SyncRunFiles(key identity.PublicKey, groupID int) error {
-	return runfile.SyncDirectory(c.EventSocket, stream.FormatKey(key[:]), c.ListSources(), groupID)
 }
 
 // checkSources returns an error that is a predicate of key.
@@ -74,18 +64,3 @@ func (c *Config) GetRelayFilePath(name string) string {
 
 // GetSourceCountPath returns the file in which releases up to v0.3.0 kept the most daemons that had fed a relay at once.
 func (c *Config) GetSourceCountPath() string { return c.GetRelayFilePath("source-count") }
-
-// ReadSourceCount returns the number in that file, or 0 without one.
-func (c *Config) ReadSourceCount() (int, error) {
-	text, err := os.ReadFile(c.GetSourceCountPath())
-	if errors.Is(err, fs.ErrNotExist) {
-		return 0, nil
-	} else if err != nil {
-		return 0, err
-	}
-	count, err := strconv.ParseUint(strings.TrimSpace(string(text)), 10, 16)
-	if err != nil {
-		return 0, fmt.Errorf("%s has %.40q, expected a number of daemons: correct it, or run kalcount reset-sources", c.GetSourceCountPath(), text)
-	}
-	return int(count), nil
-}

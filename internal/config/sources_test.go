@@ -10,6 +10,7 @@ import (
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
+	"github.com/kalvane/kalcount/internal/installed"
 )
 
 func TestRelaysInOneDirectoryKeepTheirOwnSourceCounts(t *testing.T) {
@@ -19,7 +20,7 @@ func TestRelaysInOneDirectoryKeepTheirOwnSourceCounts(t *testing.T) {
 		configtest.WriteFile(t, (&config.Config{Path: filepath.Join(directory, name)}).GetSourceCountPath(), fmt.Sprintln(index+2))
 	}
 	for index, name := range names {
-		if count, err := (&config.Config{Path: filepath.Join(directory, name)}).ReadSourceCount(); count != index+2 || err != nil {
+		if count, err := installed.Open(&config.Config{Path: filepath.Join(directory, name)}).ReadSourceCount(); count != index+2 || err != nil {
 			t.Errorf("ReadSourceCount for %s returned %d and %v, expected %d", name, count, err, index+2)
 		}
 	}

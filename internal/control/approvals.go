@@ -49,7 +49,7 @@ func (a Approvals) ListSignable() (digests []codec.Digest) {
 // the recently withdrawn ones.
 func (a Approvals) ListNeededTexts() (digests []codec.Digest) {
 	candidates := []codec.Digest{a.InUse.Digest, a.Log.FindLatest().Digest, a.Log.FindLatest().Baseline}
-	for _, entry := range a.Log.ListRecent() {
+	for _, entry := range slices.Concat(a.Log.ListRecent(), a.Log.ListReferences()) {
 		candidates = append(candidates, entry.Digest)
 	}
 	for _, digest := range candidates {

@@ -58,7 +58,12 @@ func (n *Node) newNodePlanner(newAddress string) (*nodePlanner, error) {
 			}
 		}
 	}
-	for _, response := range listResponses(collectAnswers(n, answers, new(protocol.NetworkRequest), probeTimeout)) {
+	// Another collector may have a record from a stolen disk, so a keeper takes those only if it has lost its other nodes.
+	responses := listResponses(n.askForNetwork(p.getCollector()))
+	if len(responses) == 0 || !p.chain.IsReplicatedKeeper(p.getCollector()) {
+		responses = append(responses, listResponses(collectAnswers(n, answers, new(protocol.NetworkRequest), probeTimeout))...)
+	}
+	for _, response := range responses {
 		p.memberships = p.memberships.Merge(key, response.Memberships...)
 	}
 	if own := p.getCollector(); !slices.Contains(own.ListAddresses(), newAddress) {

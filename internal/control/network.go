@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/kalvane/kalcount/internal/ledger"
@@ -71,10 +72,11 @@ func (n *Node) copyNetwork(source networkAnswer) error {
 		return err
 	}
 	merge := func(files *NetworkFiles) error {
-		if source.node.PublicKey == n.Key.Public() {
-			if err := n.mergeDecision(files, source.response.Decision); err != nil {
-				return err
-			}
+		if source.node.PublicKey != n.Key.Public() {
+			return n.mergeCommitted(files, n.removeForeignMoves(files, source.response.Chain))
+		}
+		if err := n.mergeDecision(files, source.response.Decision); err != nil {
+			return err
 		}
 		return n.mergeCommitted(files, source.response.Chain)
 	}
@@ -84,6 +86,24 @@ func (n *Node) copyNetwork(source networkAnswer) error {
 		return err
 	}
 	return n.updateNetwork(merge)
+}
+
+// removeForeignMoves cuts offered before a successor that moves this replicated keeper, unless its operator has endorsed that at
+// one of its nodes. Whoever has one node's disk can sign an endorsement, and would receive the shares at the new address.
+func (n *Node) removeForeignMoves(files *NetworkFiles, offered network.Chain) network.Chain {
+	key := n.Key.Public()
+	memberships, _ := n.listMemberships(key) // The network files' addresses are then the only ones.
+	own := files.Chain.ResolveCollector(key, math.MaxInt64, memberships)
+	if !files.Chain.IsReplicatedKeeper(own) {
+		return offered
+	}
+	for index := len(files.Chain); index < len(offered); index++ {
+		addresses := offered.ResolveCollector(key, offered[index].Start, memberships).ListAddresses()
+		if !slices.Equal(addresses, own.ListAddresses()) && !files.Decision.Endorsed.IsSameProposal(offered[index]) {
+			return offered[:index]
+		}
+	}
+	return offered
 }
 
 func (n *Node) mergeDecision(files *NetworkFiles, offered succession.Decision) error {

@@ -94,24 +94,30 @@ func (n *Node) DescribeNetwork(peer identity.PublicKey, request *protocol.Networ
 }
 
 // PollSuccessors fetches the committed successors that the ledger's polls have revealed at other nodes.
-func (r *Replicator) PollSuccessors() (err error) {
+func (r *Replicator) PollSuccessors() error {
 	nodes, digest := r.Ledger.ListNodesWithOtherChain()
 	digest = codec.HashValue([]any{digest, r.Ledger.GetChain().GetLatest().ComputeDigest()})
 	if len(nodes) == 0 || digest == r.fetchedChains {
 		r.fetchedChains = digest
 		return nil
 	}
+	isComplete, err := r.FetchSuccessors(nodes, r.Ledger.GetTiming().SyncTimeout)
+	if isComplete {
+		r.fetchedChains = digest
+	}
+	return err
+}
+
+// FetchSuccessors installs the committed successors that nodes have. isComplete is set if it has those of all.
+func (n *Node) FetchSuccessors(nodes []network.Collector, timeout time.Duration) (isComplete bool, err error) {
 	var answers []networkAnswer
 	for _, other := range nodes {
 		answers = append(answers, networkAnswer{node: other})
 	}
-	for _, a := range collectAnswers(r.Node, answers, new(protocol.NetworkRequest), r.Ledger.GetTiming().SyncTimeout) {
-		err = cmp.Or(err, r.copyNetwork(a))
+	for _, a := range collectAnswers(n, answers, new(protocol.NetworkRequest), timeout) {
+		err = cmp.Or(err, n.copyNetwork(a))
 	}
-	if err == nil && len(listResponses(answers)) == len(answers) {
-		r.fetchedChains = digest
-	}
-	return err
+	return err == nil && len(listResponses(answers)) == len(answers), err
 }
 
 // PollSibling copies what the node in slot has and this one lacks. The ledger reports a sibling that does not answer.

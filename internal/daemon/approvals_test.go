@@ -10,6 +10,7 @@ import (
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
+	"github.com/kalvane/kalcount/internal/installed/installedtest"
 	"github.com/kalvane/kalcount/internal/roster"
 	"github.com/kalvane/kalcount/internal/status"
 )
@@ -34,7 +35,7 @@ func TestNodesMergeTheCommandsThatTheyHaveMissed(t *testing.T) {
 			assert.RequireNoError(t, err)
 			nodes := []*config.Config{first, second}
 			for _, c := range test.commands {
-				addRosterApprovals(t, nodes[c.nodeIndex], c.relayCount)
+				installedtest.ApproveRosters(t, nodes[c.nodeIndex], c.relayCount)
 			}
 			var expected []string
 			for _, relayCount := range test.expectedCounts {

@@ -9,8 +9,10 @@ import (
 	"slices"
 
 	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/control"
 	"github.com/kalvane/kalcount/internal/follow"
 	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/installed"
 	"github.com/kalvane/kalcount/internal/keeper"
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/node"
@@ -44,14 +46,14 @@ func (d *daemon) startCollector(ctx context.Context) (node.Machine, error) {
 		getNetworkUpdate = machine.GetLedger().GetNetworkUpdate
 	} else {
 		d.services.Go(func() { d.watchRoundKeys(ctx, d.roundKeys) })
-		d.environment.RawClock = openRawClock(d.logger)
+		d.environment.RawClock = d.keyEraser.RawClock
 		keeperMachine := keeper.New(d.environment, wrap[node.RoundKeys](d.options.WrapRoundKeys, d.roundKeys))
 		d.environment.Go(func() { eraseKeysPeriodically(ctx, keeperMachine) })
 		machine = keeperMachine
 	}
 	d.addCloser(d.runtime.tasks.stop)
 	d.replicator = d.newReplicator(ctx, machine)
-	d.settings.attachLedger(machine.GetLedger())
+	d.settings.AttachLedger(machine.GetLedger())
 
 	peerListener, peerErr := d.listenTCP(ctx, peerserver.Listen, "listen", d.config.Listen)
 	httpListener, httpErr := d.listenTCP(ctx, new(net.ListenConfig).Listen, "http_listen", d.config.HTTPListen)
@@ -71,28 +73,38 @@ func (d *daemon) startCollector(ctx context.Context) (node.Machine, error) {
 	}
 	d.startService("listen", func() error { return server.Serve(wrap(d.options.WrapListener, peerListener)) }, server.Close)
 
-	rosters := &follow.Poller{Config: d.config, Logger: d.logger, GetSettings: d.settings.current.Load, FetchVersion: d.replicator.FetchVersion}
-	d.startReplication(ctx)
+	rosters := &follow.Poller{Config: d.config, Logger: d.logger, GetSettings: d.settings.GetSettings, FetchVersion: d.replicator.FetchVersion}
+	d.settings.StartReplication(ctx, d.replicator, &d.services)
 	if d.config.FollowRoster != nil {
 		d.services.Go(func() { rosters.Run(ctx) })
 	}
 
-	getReport := func() *status.Report { return d.buildCollectorReport(machine, rosters) }
+	source := web.Source{Ledger: machine.GetLedger(), GetHealth: machine.GetHealth, GetChain: machine.GetLedger().GetChain}
+	checker := &web.ResultChecker{Source: source}
+	getReport := func() *status.Report { return d.buildCollectorReport(machine, rosters, checker) }
 	d.serveStatus(listeners, getReport)
 	mux := http.NewServeMux()
 	status.RegisterHandlers(mux, getReport)
-	mux.Handle("/", web.NewHandler(web.Source{Ledger: machine.GetLedger(), GetHealth: machine.GetHealth, GetChain: machine.GetLedger().GetChain}))
+	mux.Handle("/", web.NewHandler(source))
 	d.serveHTTP("http_listen", httpListener, d.descriptors.http, mux)
 	return machine, nil
 }
 
-func (d *daemon) buildCollectorReport(machine collector, rosters *follow.Poller) *status.Report {
+func (d *daemon) newReplicator(ctx context.Context, machine collector) *control.Replicator {
+	replicator := &control.Replicator{Ledger: machine.GetLedger(), Node: &control.Node{
+		Files: installed.OpenNonblocking(d.config), Runtime: control.SystemRuntime{Context: ctx, Call: d.environment.Call},
+		Key: d.environment.Key, Slot: d.config.NodeIndex,
+	}}
+	if tallyMachine, isTally := machine.(*tally.Tally); isTally {
+		replicator.GetLatestDraft = tallyMachine.GetLatestDraft
+	}
+	return replicator
+}
+
+func (d *daemon) buildCollectorReport(machine collector, rosters *follow.Poller, checker *web.ResultChecker) *status.Report {
 	report := d.buildReport(machine.GetHealth())
 	report.NodeIndex = d.config.NodeIndex
-	report.Problems = slices.Concat(report.Problems, d.replicator.ListProblems(), rosters.ListProblems())
-	if problem := d.recordingProblem.Load(); problem != nil {
-		report.Problems = append(report.Problems, *problem)
-	}
+	report.Problems = slices.Concat(report.Problems, d.replicator.ListProblems(), rosters.ListProblems(), checker.ListProblems())
 	approvals := machine.GetLedger().GetApprovals()
 	for _, digest := range node.ListDigests(approvals.Measurements) {
 		report.Measurements = append(report.Measurements, digest.String())

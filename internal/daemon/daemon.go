@@ -19,6 +19,7 @@ import (
 	"github.com/kalvane/kalcount/internal/keyexpiry"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/reload"
 	"github.com/kalvane/kalcount/internal/status"
 	"github.com/kalvane/kalcount/internal/worker"
 )
@@ -51,14 +52,12 @@ type daemon struct {
 	config      *config.Config
 	options     Options
 	logger      *slog.Logger
-	settings    *settingsWatcher
+	settings    *reload.Watcher
 	runtime     *systemRuntime
 	environment *node.Environment
 	descriptors descriptorBudget
 	// replicator is nil on a relay.
 	replicator *control.Replicator
-	// recordingProblem is set while the replicator cannot record the files in use.
-	recordingProblem atomic.Pointer[node.Problem]
 	// roundKeys is nil unless the node is a keeper.
 	roundKeys *worker.RoundKeys
 	keyEraser keyexpiry.Eraser
@@ -86,7 +85,7 @@ func Run(ctx context.Context, cfg *config.Config, options Options) (err error) {
 	d.cancel = cancel
 	hasStarted, stopStartWatch := false, func() {}
 	if cfg.Role == config.Keeper {
-		d.keyEraser = keyexpiry.Eraser{Config: cfg, Logger: d.logger, Dial: options.Dial}
+		d.keyEraser = keyexpiry.Eraser{Config: cfg, Logger: d.logger, Dial: options.Dial, RawClock: openRawClock(d.logger)}
 		stopStartWatch = d.keyEraser.WatchStart(ctx)
 	}
 	defer func() {
@@ -123,7 +122,7 @@ func Run(ctx context.Context, cfg *config.Config, options Options) (err error) {
 	d.logger.Info("started", "role", cfg.Role, "public_key", d.environment.Key.Public(), "version", status.GetVersion())
 
 	defer context.AfterFunc(ctx, func() { cancel(nil) })()
-	d.services.Go(func() { d.settings.run(nodeContext, d.environment.Wake) })
+	d.services.Go(func() { d.settings.Run(nodeContext, d.environment.Wake) })
 	d.runtime.runSteps(nodeContext, machine, d.environment.Now)
 	d.logger.Info("stopping")
 	if cause := context.Cause(nodeContext); !errors.Is(cause, context.Canceled) {

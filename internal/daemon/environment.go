@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/url"
 
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/installed"
 	"github.com/kalvane/kalcount/internal/migrate"
 	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/reload"
 	"github.com/kalvane/kalcount/internal/storage"
 	"github.com/kalvane/kalcount/internal/transport"
 )
@@ -36,7 +38,7 @@ func (d *daemon) openEnvironment() error {
 	if err := migrate.Run(d.config, store); err != nil {
 		return fmt.Errorf("state_directory %s: %w", d.config.StateDirectory, err)
 	}
-	d.settings, err = newSettingsWatcher(d.config, key.Public(), d.logger, d.options.Settings)
+	d.settings, err = reload.NewWatcher(d.config, key.Public(), d.logger, d.options.Settings)
 	if err != nil {
 		return err
 	}
@@ -44,13 +46,22 @@ func (d *daemon) openEnvironment() error {
 	if d.config.Role == config.Relay {
 		newClient = transport.NewRelayClient
 	}
-	client := newClient(key, d.options.Dial)
+	dial := d.options.Dial
+	if d.config.Proxy != "" {
+		proxyURL, err := url.Parse(d.config.Proxy)
+		if err != nil {
+			return err
+		}
+		dial = transport.NewProxyDial(proxyURL)
+	}
+	client := newClient(key, dial)
 	d.addCloser(client.Close)
 	d.runtime = newRuntime(client, d.logger)
 	d.environment = &node.Environment{
 		Runtime: wrap[node.Runtime](d.options.WrapRuntime, d.runtime), Store: wrap[node.Store](d.options.WrapStore, store),
-		Key: key, Logger: d.logger, GetSettings: d.settings.current.Load,
+		Key: key, Logger: d.logger, GetSettings: d.settings.GetSettings,
 		NodeIndex: d.config.NodeIndex, DrawNoiseSeed: d.options.DrawNoiseSeed, GetProgressAge: client.GetProgressAge,
+		AuditRetainedRounds: d.config.GetAuditRetainedRounds(),
 	}
 	return nil
 }

@@ -60,7 +60,7 @@ func TestNodesShareFollowedRostersAndTheirBaseline(t *testing.T) {
 	waitForLatestRoster(t, first, 15)
 
 	// The second node starts only after a person has made the followed roster the baseline of another.
-	assert.RequireNoError(t, admin.Approve(t.Context(), io.Discard, first, firstSource+"/signed.csv", false))
+	assert.RequireNoError(t, admin.Approve(t.Context(), io.Discard, first, firstSource+"/signed.csv", admin.ApproveOptions{}))
 	publish(firstSource, configtest.SignRoster(t, 17, time.Now()))
 	waitForLatestRoster(t, first, 17)
 	siblings.startNode(t, second, secondAddress)
@@ -79,7 +79,7 @@ func TestNodesShareFollowedRostersAndTheirBaseline(t *testing.T) {
 	waitForLatestRoster(t, first, 18)
 
 	// An approval that changes only the origin of the latest roster reaches the other node too.
-	assert.ExpectError(t, admin.Approve(t.Context(), io.Discard, second, secondSource+"/signed.csv", false), "is stored at this node")
+	assert.ExpectError(t, admin.Approve(t.Context(), io.Discard, second, secondSource+"/signed.csv", admin.ApproveOptions{}), "is stored at this node")
 	waitForReport(t, first, func(*status.Report) bool {
 		return !installedtest.LoadApprovals(t, first, approval.Roster).Log.FindLatest().IsFollowed()
 	})

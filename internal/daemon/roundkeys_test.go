@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
 	"github.com/kalvane/kalcount/internal/node"
@@ -114,6 +115,18 @@ func TestFailedStartErasesNoKeyThatTheOtherCollectorsFindValid(t *testing.T) {
 	err := Run(t.Context(), cfg, options)
 	if paths, _ := filepath.Glob(filepath.Join(cfg.RoundKeyDirectory, "*.key")); err == nil || len(paths) != 1 {
 		t.Errorf("Run returns %v and leaves the keys %q, expected an error and one key", err, paths)
+	}
+
+	// The raw clock now confirms the wall clock.
+	keys, err := worker.ListKeyTimes(cfg.RoundKeyDirectory)
+	assert.RequireNoError(t, err)
+	store, err := storage.Open(cfg.StateDirectory)
+	assert.RequireNoError(t, err)
+	deadlines := node.KeyDeadlines{Deadlines: []node.KeyDeadline{{Round: keys[0].ID, Expiry: keys[0].Expiry}}}
+	assert.RequireNoError(t, errors.Join(store.Write(node.KeyDeadlinesName, codec.Encode(deadlines)), store.Close()))
+	err = Run(t.Context(), cfg, options)
+	if keys, _ := worker.ListKeyTimes(cfg.RoundKeyDirectory); err == nil || len(keys) != 0 {
+		t.Errorf("Run returns %v and leaves %d keys, expected an error and none", err, len(keys))
 	}
 }
 

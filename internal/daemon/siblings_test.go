@@ -56,7 +56,7 @@ func TestNodesFollowEachOthersFilesAndNameAnEditedOne(t *testing.T) {
 	second, err := config.Load(filepath.Join(directory, "second", config.FileName))
 	assert.RequireNoError(t, err)
 	approveRoster := func(cfg *config.Config, relayCount int) {
-		assert.RequireNoError(t, admin.Approve(t.Context(), io.Discard, cfg, configtest.WriteFile(t, directory+"/roster.csv", configtest.FormatRoster(relayCount)), false))
+		assert.RequireNoError(t, admin.Approve(t.Context(), io.Discard, cfg, configtest.WriteFile(t, directory+"/roster.csv", configtest.FormatRoster(relayCount)), admin.ApproveOptions{}))
 	}
 	var siblings siblingNetwork
 	stopFirst := siblings.startNode(t, first, firstAddress)
@@ -88,7 +88,7 @@ func TestNodesFollowEachOthersFilesAndNameAnEditedOne(t *testing.T) {
 	latest := installedtest.LoadApprovals(t, first, approval.Roster).Log.FindLatest()
 	configtest.WriteFile(t, installed.Open(first).GetTextPath(approval.Roster, latest.Digest), configtest.FormatRoster(16))
 	waitForProblem(t, first, node.SettingsInvalid, "run kalcount approve on the right file")
-	addRosterApprovals(t, first, 15)
+	installedtest.ApproveRosters(t, first, 15)
 	for _, cfg := range []*config.Config{first, second} {
 		waitForReport(t, cfg, func(report *status.Report) bool {
 			return len(report.Rosters) == 3 && !hasProblem(report, node.SettingsInvalid) && !hasProblem(report, node.NodesDiffer)

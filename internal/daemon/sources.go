@@ -9,6 +9,7 @@ import (
 
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/installed"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/relay"
 	"github.com/kalvane/kalcount/internal/stream"
@@ -30,7 +31,7 @@ type sourceDeclarer struct {
 
 // declare creates the run files of the sources in cfg, and returns their declaration.
 func (d *sourceDeclarer) declare(cfg *config.Config) (relay.Declaration, error) {
-	learnedCount, err := cfg.ReadSourceCount()
+	learnedCount, err := installed.Open(cfg).ReadSourceCount()
 	if err != nil {
 		return relay.Declaration{}, err
 	}
@@ -62,7 +63,7 @@ func (d *sourceDeclarer) reload(running *config.Config) (relay.Declaration, erro
 func (d *sourceDeclarer) syncRunFiles() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	err := d.config.SyncRunFiles(d.key, d.groupID)
+	err := installed.Open(d.config).SyncRunFiles(d.key, d.groupID)
 	if err != nil && d.err == nil {
 		d.logger.Error("cannot update the run files beside the event socket", "error", err)
 	}

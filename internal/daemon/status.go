@@ -39,8 +39,6 @@ func (d *daemon) serveStatus(listeners statusListeners, getReport func() *status
 func (d *daemon) buildReport(health node.Health) *status.Report {
 	health.Problems = append([]node.Problem{}, health.Problems...)
 	health.Rounds = append([]node.RoundProgress{}, health.Rounds...)
-	if problem := d.settings.problem.Load(); problem != nil {
-		health.Problems = append(health.Problems, *problem)
-	}
+	health.Problems = append(health.Problems, d.settings.ListProblems()...)
 	return &status.Report{Role: d.config.Role, PublicKey: d.environment.Key.Public(), Version: status.GetVersion(), Health: health, CorruptLogCount: d.corruptLogCount.Load()}
 }

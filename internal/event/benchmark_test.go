@@ -4,6 +4,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
+	"net/netip"
+	"strings"
 	"testing"
 
 	"github.com/kalvane/kalcount/internal/codec"
@@ -50,6 +52,58 @@ func BenchmarkCountEvent(b *testing.B) {
 	}{{"stream", generateStream}, {"connection", generateConnection}, {"circuit", generateCircuit}, {"mixed", generateMixed}} {
 		b.Run(workload.name, func(b *testing.B) {
 			lines, state := generateLines(workload.generate), newTestState(measurement.Default())
+			b.ReportAllocs()
+			for index := 0; b.Loop(); index++ {
+				if err := state.countEvent(lines[index&(len(lines)-1)]); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
+}
+
+// BenchmarkMatchLargeList draws its events uniformly from the list, so that the caches help least.
+func BenchmarkMatchLargeList(b *testing.B) {
+	// Multiplication by an odd number scatters the indexes without a collision.
+	scatter := func(index int) (byte, byte, byte) {
+		return byte(index * 0x9e3779 >> 16), byte(index * 0x9e3779 >> 8), byte(index * 0x9e3779)
+	}
+	for _, workload := range []struct {
+		name, match string
+		itemCount   int
+		generate    func(index int) (item, value string)
+	}{
+		{"suffixes", "suffix", 10_000, func(index int) (string, string) {
+			return fmt.Sprintf("site%d.example", index), fmt.Sprintf("static.www.site%d.example", index+index%2*10_000)
+		}},
+		{"ipv4", "cidr", 500_000, func(index int) (string, string) {
+			first, second, third := scatter(index)
+			address := netip.AddrFrom4([4]byte{first, second, third})
+			return address.String() + "/24", address.Next().String()
+		}},
+		{"ipv6", "cidr", 500_000, func(index int) (string, string) {
+			first, second, third := scatter(index)
+			prefix := fmt.Sprintf("20%02x:%x:%x", first, second, third)
+			return prefix + "::/48", prefix + ":1a2b:3c4d:5e6f:7a8b:9c0d"
+		}},
+	} {
+		b.Run(workload.name, func(b *testing.B) {
+			var text strings.Builder
+			fmt.Fprintf(&text, "%s[[statistic]]\nname = 'n'\nevent = 'e'\nuser_bound = 1\ngroup_by = 'v'\nmatch = %q\n", privacyTable, workload.match)
+			for class := range 250 {
+				fmt.Fprintf(&text, "classes.c%d = [", class)
+				for index := class; index < workload.itemCount; index += 250 {
+					item, _ := workload.generate(index)
+					fmt.Fprintf(&text, "%q,", item)
+				}
+				text.WriteString("]\n")
+			}
+			lines := make([][]byte, 1<<19)
+			for index := range lines {
+				_, value := workload.generate(rand.IntN(workload.itemCount))
+				lines[index] = fmt.Appendf(nil, `{"type":"e","v":%q}`, value)
+			}
+			state := newTestState(parseMeasurement(b, text.String()))
 			b.ReportAllocs()
 			for index := 0; b.Loop(); index++ {
 				if err := state.countEvent(lines[index&(len(lines)-1)]); err != nil {

@@ -1,95 +1,100 @@
 package event
 
 import (
+	"bytes"
 	"cmp"
 	"math"
 	"slices"
+	"unicode/utf8"
 
+	"github.com/kalvane/kalcount/internal/addresstable"
+	"github.com/kalvane/kalcount/internal/confine"
 	"github.com/kalvane/kalcount/internal/measurement"
 )
 
-// noCounter is the counter index of an event that a statistic skips.
-const noCounter = -1
+// noBin is the bin of an event that a statistic skips.
+const noBin = -1
 
-// binTable maps the value of a group_by field to a counter. Its size follows the number of ranges, not of values.
-type binTable struct {
+// maxHostBytes admits the longest DNS name with a final dot and a port.
+const maxHostBytes = 253 + len(".:65535")
+
+// matcher maps the value of a field to a bin, for a statistic's dimension, a filter or a distinct count. Its size follows the
+// number of ranges, not of values.
+type matcher struct {
+	field int
+	match measurement.Match
 	// segments partition the integers, in ascending order. The first starts at math.MinInt64 / 2.
-	segments     []segment
-	strings      stringTable
-	otherCounter int
-	// absentCounter is the counter of an absent value: otherCounter, or noCounter for a histogram.
-	absentCounter int
+	segments  []segment
+	strings   stringTable
+	addresses *addresstable.Table
+	otherBin  int
+	// absentBin is the bin of an absent value: otherBin, or noBin for a histogram.
+	absentBin int
 }
 
-// segment covers the integers from low up to the next segment. Integer low+i counts in counter+i*stride.
+// segment covers the integers from low up to the next segment. Integer low+i is in bin+i*stride.
 type segment struct {
-	low             int64
-	counter, stride int32
+	low         int64
+	bin, stride int32
 }
 
-func newBinTable(statistic *measurement.Statistic, firstCounter int) *binTable {
-	table := &binTable{otherCounter: firstCounter + statistic.GetBinCount() - 1}
+func newMatcher(grouping *measurement.Grouping, field int) *matcher {
+	otherBin := grouping.GetBinCount() - 1
+	m := &matcher{field: field, match: grouping.Match, otherBin: otherBin, absentBin: otherBin}
 	// Half of the int64 range, so that the difference in findInteger does not overflow.
 	const lowest = math.MinInt64 / 2
-	if len(statistic.Edges) > 0 {
-		table.absentCounter = noCounter
-		table.segments = []segment{{lowest, int32(firstCounter), 0}}
-		for index, edge := range statistic.Edges {
-			table.segments = append(table.segments, segment{edge, int32(firstCounter + index + 1), 0})
+	if len(grouping.Edges) > 0 {
+		m.absentBin = noBin
+		m.segments = []segment{{lowest, 0, 0}}
+		for index, edge := range grouping.Edges {
+			m.segments = append(m.segments, segment{edge, int32(index + 1), 0})
 		}
-		return table
+		return m
 	}
-	table.absentCounter = table.otherCounter
+	for bin, text := range grouping.ListStrings {
+		m.strings.addString(text, bin)
+	}
 
 	type span struct {
 		segment
 		high int64
 	}
-	spans := make([]span, 0, len(statistic.Values.Ranges))
-	counter := firstCounter
-	for _, class := range statistic.Classes {
+	spans := make([]span, 0, len(grouping.Values.Ranges))
+	for bin, class := range grouping.Classes {
 		for _, integers := range class.Members.Ranges {
-			spans = append(spans, span{segment{integers.Low, int32(counter), 0}, integers.High})
+			spans = append(spans, span{segment{integers.Low, int32(bin), 0}, integers.High})
 		}
-		for _, text := range class.Members.Strings {
-			table.strings.addString(text, counter)
-		}
-		counter++
 	}
-	for _, integers := range statistic.Values.Ranges {
-		spans = append(spans, span{segment{integers.Low, int32(counter), 1}, integers.High})
-		counter += int(integers.High-integers.Low) + 1
-	}
-	for index, text := range statistic.Values.Strings {
-		table.strings.addString(text, counter+index)
+	var bin int32
+	for _, integers := range grouping.Values.Ranges {
+		spans = append(spans, span{segment{integers.Low, bin, 1}, integers.High})
+		bin += int32(integers.High-integers.Low) + 1
 	}
 	slices.SortFunc(spans, func(a, b span) int { return cmp.Compare(a.low, b.low) })
 
 	// Where two spans adjoin, the segment between them is empty, and findInteger passes over it.
-	table.segments = append(make([]segment, 0, 2*len(spans)+1), segment{lowest, int32(table.otherCounter), 0})
+	m.segments = append(make([]segment, 0, 2*len(spans)+1), segment{lowest, int32(otherBin), 0})
 	for _, span := range spans {
-		table.segments = append(table.segments, span.segment, segment{span.high + 1, int32(table.otherCounter), 0})
+		m.segments = append(m.segments, span.segment, segment{span.high + 1, int32(otherBin), 0})
 	}
-	return table
+	return m
 }
 
-// findCounter returns the counter for a value that has passed the checks of its field, or noCounter.
-func (t *binTable) findCounter(line []byte, value *fieldValue) int {
+// findBin returns the bin of an event whose fields have passed their checks, or noBin.
+func (m *matcher) findBin(line []byte, values []fieldValue) int {
+	value := &values[m.field]
 	switch value.kind {
 	case kindInteger, kindFraction:
-		return t.findInteger(value.integer)
+		return m.findInteger(value.integer)
 	case kindAbsent, kindNull:
-		return t.absentCounter
+		return m.absentBin
 	}
-	if counter, isListed := t.strings.findCounter(line[value.start:value.end], value.kind); isListed {
-		return counter
-	}
-	return t.otherCounter
+	return m.findText(line[value.start:value.end], value.kind)
 }
 
 // findInteger is a binary search for the last segment that starts at or below integer.
-func (t *binTable) findInteger(integer int64) int {
-	segments, first := t.segments, 0
+func (m *matcher) findInteger(integer int64) int {
+	segments, first := m.segments, 0
 	for end := len(segments); end-first > 1; {
 		if middle := (first + end) >> 1; segments[middle].low <= integer {
 			first = middle
@@ -98,5 +103,85 @@ func (t *binTable) findInteger(integer int64) int {
 		}
 	}
 	found := &segments[first]
-	return int(found.counter) + int((integer-found.low)*int64(found.stride))
+	return int(found.bin) + int((integer-found.low)*int64(found.stride))
+}
+
+// findText returns the bin of a boolean, or of a scanned string's contents that spell no integer.
+func (m *matcher) findText(text []byte, kind valueKind) int {
+	switch m.match {
+	case measurement.MatchSuffix:
+		return m.findSuffix(text, kind)
+	case measurement.MatchCIDR:
+		return m.findAddressText(text, kind)
+	}
+	if bin, isListed := m.strings.findBin(text, kind); isListed {
+		return bin
+	}
+	return m.otherBin
+}
+
+// findIdentifier returns the bin of unescaped text.
+func (m *matcher) findIdentifier(text []byte) int {
+	if integer, isInteger := measurement.ParseInteger(bytes.TrimSpace(text)); isInteger {
+		return m.findInteger(integer)
+	}
+	return m.findText(text, kindString)
+}
+
+// hostScratch is long enough that text which is cut short in it is longer than maxHostBytes.
+type hostScratch [maxHostBytes + 2*utf8.UTFMax]byte
+
+// findSuffix ignores letter case, surrounding spaces, a port and a final dot.
+func (m *matcher) findSuffix(text []byte, kind valueKind) int {
+	var scratch hostScratch
+	host := foldText(scratch[:], trimText(text, kind), kind)
+	defer confine.Erase(host)
+	if len(host) > maxHostBytes {
+		return m.otherBin
+	}
+	if colonOffset := bytes.IndexByte(host, ':'); colonOffset >= 0 && scanDigits(host, colonOffset+1) == len(host) {
+		host = host[:colonOffset]
+	}
+	for suffix := trimSuffix(host, '.'); ; {
+		if bin, isListed := m.strings.foldedBins[string(suffix)]; isListed {
+			return bin
+		}
+		dotOffset := bytes.IndexByte(suffix, '.')
+		if dotOffset < 0 {
+			return m.otherBin
+		}
+		suffix = suffix[dotOffset+1:]
+	}
+}
+
+func (m *matcher) findAddressText(text []byte, kind valueKind) int {
+	if kind == kindEscapedString {
+		var scratch hostScratch
+		text = unescapeText(scratch[:], text)
+		defer confine.Erase(text)
+	}
+	var address [16]byte
+	defer confine.Erase(address[:])
+	if len(text) > maxHostBytes || !parseAddress(text, &address) {
+		return m.otherBin
+	}
+	return m.findAddress(&address)
+}
+
+// findAddress returns the bin "other" unless the matcher has an address table.
+func (m *matcher) findAddress(address *[16]byte) int {
+	if m.match != measurement.MatchCIDR {
+		return m.otherBin
+	}
+	return min(m.addresses.FindBin(address), m.otherBin)
+}
+
+// matchesFilters reports whether an event is in the one class of each filter.
+func matchesFilters(filters []*matcher, line []byte, values []fieldValue) bool {
+	for _, filter := range filters {
+		if filter.findBin(line, values) != 0 {
+			return false
+		}
+	}
+	return true
 }

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/confine"
 )
 
@@ -17,6 +18,12 @@ const MaxLineBytes = 64 << 10
 
 // ErrLineTooLong is the cause of rejection for a line of more than MaxLineBytes.
 var ErrLineTooLong = errors.New("event line is longer than 64 KiB")
+
+// ErrUndated is the cause of rejection for an event without a date whose type a statistic with an interval reads.
+var ErrUndated = errors.New("has an interval, so it needs the event's time")
+
+// Undated is the second of an event that has no date.
+const Undated = -1
 
 var errCounterOverflow = errors.New("would take a counter to 2^63 within one tick")
 
@@ -35,6 +42,8 @@ type Classifier struct {
 	rejectedCounter int
 	// declaredTypes has the argument of DeclareTypes.
 	declaredTypes nameIndex
+	// detachedMatchers has the matchers that get their address table from AttachTable.
+	detachedMatchers map[codec.Digest][]*matcher
 
 	// heapValues holds the field values of a line if there are more than maxStackFieldCount. Between lines it is zero.
 	heapMutex  sync.Mutex
@@ -50,26 +59,24 @@ type typePlan struct {
 	quotedIntegers []quotedIntegers
 	// roleError is set if only statistics and distinct counts of roles that the relay lacks read the type.
 	roleError error
+	// undatedError wraps ErrUndated if a statistic has an interval.
+	undatedError error
 	// similarTypeWarning is the warning for an unused type that resembles this one.
 	similarTypeWarning string
-	// hasUserBound is false if only distinct counts read the type. They protect an identifier however often it occurs,
-	// so no counter may grow with the number of its events, not even rejected_events.
+	// hasUserBound is false if only distinct counts and filtered statistics read the type. They protect a user with any number of
+	// its events, so no counter may grow with that number, not even rejected_events.
 	hasUserBound bool
-}
-
-// statisticCounter adds events to one statistic.
-type statisticCounter struct {
-	sumFields    []int
-	firstCounter int
-	groupField   int
-	// bins is nil without group_by.
-	bins *binTable
 }
 
 // CountRejected counts a line that the caller has discarded, such as one that overflowed its buffer.
 func (c *Classifier) CountRejected(counters []uint64) { counters[c.rejectedCounter]++ }
 
-// CountEvent adds the event in line to counters, and sets the bit of each sampled identifier in touched.
+// CountEvent is CountEventAt for an event without a date.
+func (c *Classifier) CountEvent(line []byte, counters, touched []uint64, warn func(cause string)) error {
+	return c.CountEventAt(line, Undated, counters, touched, warn)
+}
+
+// CountEventAt adds the event in line, of the given second of the round, to counters, and sets the bit of each sampled identifier in touched.
 // They have the layout of the relay's vector. line may end in CR, LF or both.
 //
 // A blank line and an event of an unused type change nothing. A null field, except "type", adds nothing to the
@@ -80,8 +87,8 @@ func (c *Classifier) CountRejected(counters []uint64) { counters[c.rejectedCount
 // rejected_events, so that the result shows the mismatch. warn, unless it is nil, gets each cause: an absent field that
 // a statistic reads, an unused type that resembles a used one, or an integer that the measurement lists as a string.
 //
-// An event of a type that only distinct counts read never adds to rejected_events.
-func (c *Classifier) CountEvent(line []byte, counters, touched []uint64, warn func(cause string)) (err error) {
+// An event of a type that only distinct counts and filtered statistics read never adds to rejected_events.
+func (c *Classifier) CountEventAt(line []byte, second int, counters, touched []uint64, warn func(cause string)) (err error) {
 	if len(line) > MaxLineBytes {
 		line = trimSuffix(trimSuffix(line, '\n'), '\r')
 	}
@@ -91,14 +98,14 @@ func (c *Classifier) CountEvent(line []byte, counters, touched []uint64, warn fu
 		err = c.rejectLine(nil, counters, ErrLineTooLong)
 	case fieldCount <= 16:
 		var values [16]fieldValue
-		err = c.countLine(line, values[:fieldCount], counters, touched, warn)
+		err = c.countLine(line, second, values[:fieldCount], counters, touched, warn)
 		confine.Erase(values[:fieldCount])
 	case fieldCount <= maxStackFieldCount:
 		var values [maxStackFieldCount]fieldValue
-		err = c.countLine(line, values[:fieldCount], counters, touched, warn)
+		err = c.countLine(line, second, values[:fieldCount], counters, touched, warn)
 		confine.Erase(values[:fieldCount])
 	default:
-		err = c.countLineOnHeap(line, counters, touched, warn)
+		err = c.countLineOnHeap(line, second, counters, touched, warn)
 	}
 	return err
 }
@@ -111,14 +118,14 @@ func (c *Classifier) rejectLine(plan *typePlan, counters []uint64, cause error) 
 	return cause
 }
 
-func (c *Classifier) countLineOnHeap(line []byte, counters, touched []uint64, warn func(string)) error {
+func (c *Classifier) countLineOnHeap(line []byte, second int, counters, touched []uint64, warn func(string)) error {
 	c.heapMutex.Lock()
 	defer c.heapMutex.Unlock()
 	if c.heapValues == nil {
 		c.heapValues = make([]fieldValue, len(c.fields.names))
 	}
 	defer confine.Erase(c.heapValues)
-	return c.countLine(line, c.heapValues, counters, touched, warn)
+	return c.countLine(line, second, c.heapValues, counters, touched, warn)
 }
 
 func trimSuffix(line []byte, suffix byte) []byte {
@@ -129,7 +136,7 @@ func trimSuffix(line []byte, suffix byte) []byte {
 }
 
 // countLine changes only rejected_events if it returns an error.
-func (c *Classifier) countLine(line []byte, values []fieldValue, counters, touched []uint64, warn func(string)) error {
+func (c *Classifier) countLine(line []byte, second int, values []fieldValue, counters, touched []uint64, warn func(string)) error {
 	offset := skipSpace(line, 0)
 	if offset == len(line) {
 		return nil
@@ -165,6 +172,9 @@ func (c *Classifier) countLine(line []byte, values []fieldValue, counters, touch
 	if plan.roleError != nil {
 		return c.rejectLine(plan, counters, plan.roleError)
 	}
+	if second == Undated && plan.undatedError != nil {
+		return c.rejectLine(plan, counters, plan.undatedError)
+	}
 	mayMismatch := len(plan.quotedIntegers) > 0
 	for index := range plan.rules {
 		rule := &plan.rules[index]
@@ -175,8 +185,8 @@ func (c *Classifier) countLine(line []byte, values []fieldValue, counters, touch
 			return c.rejectLine(plan, counters, fmt.Errorf("%s event: field %q %w", c.types.names[planIndex], c.fields.names[rule.field], err))
 		}
 	}
-	if plan.addToCounters(line, values, counters, 1) {
-		plan.addToCounters(line, values, counters, -1)
+	if plan.addToCounters(line, second, values, counters, 1) {
+		plan.addToCounters(line, second, values, counters, -1)
 		return c.rejectLine(plan, counters, fmt.Errorf("%s event: it %w", c.types.names[planIndex], errCounterOverflow))
 	}
 	plan.markIdentifiers(line, values, touched)
@@ -186,43 +196,22 @@ func (c *Classifier) countLine(line []byte, values []fieldValue, counters, touch
 	return nil
 }
 
-// addToCounters adds the event's increments times sign, and reports whether one of their counters has reached 2^63.
-func (p *typePlan) addToCounters(line []byte, values []fieldValue, counters []uint64, sign int64) (hasOverflowed bool) {
-	var union uint64
-	for index := range p.statistics {
-		statistic := &p.statistics[index]
-		var increment uint64
-		if len(statistic.sumFields) == 0 {
-			increment = 1
-		}
-		for _, field := range statistic.sumFields {
-			increment += uint64(values[field].integer)
-		}
-		counter := statistic.firstCounter
-		if statistic.bins != nil {
-			counter = statistic.bins.findCounter(line, &values[statistic.groupField])
-			if counter == noCounter {
-				continue
-			}
-		}
-		counters[counter] += increment * uint64(sign)
-		union |= counters[counter]
-	}
-	return int64(union) < 0
-}
-
 func (p *typePlan) markIdentifiers(line []byte, values []fieldValue, touched []uint64) {
 	for index := range p.distincts {
 		distinct := &p.distincts[index]
 		value := &values[distinct.field]
-		if value.isAbsent() {
+		if value.isAbsent() || !matchesFilters(distinct.filters, line, values) {
 			continue
+		}
+		group := 0
+		if distinct.fieldGroups != nil {
+			group = distinct.fieldGroups.findBin(line, values)
 		}
 		// The kind is kindInteger if a statistic also groups by this field and the string spells an integer.
 		if text := line[value.start:value.end]; value.kind == kindString {
-			distinct.markIdentifier(text, touched)
+			distinct.markIdentifier(text, group, touched)
 		} else {
-			distinct.markEscapedIdentifier(text, touched)
+			distinct.markEscapedIdentifier(text, group, touched)
 		}
 	}
 }

@@ -2,7 +2,11 @@ package event
 
 import (
 	"fmt"
+	"slices"
+	"time"
 
+	"github.com/kalvane/kalcount/internal/addresstable"
+	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/roster"
 	"github.com/kalvane/kalcount/internal/sketch"
@@ -13,13 +17,17 @@ type compiler struct {
 	*Classifier
 	// ruleIndexes maps a plan and a field to the index of their rule.
 	ruleIndexes map[[2]int]int
+	tables      map[codec.Digest]*addresstable.Table
 }
 
 // NewClassifier compiles a valid measurement for the vector of a relay with the given roles. sketches holds the
 // parameters of each of m.Distincts.
-func NewClassifier(m *measurement.Measurement, sketches []sketch.Parameters, roles roster.Role) *Classifier {
+func NewClassifier(m *measurement.Measurement, sketches []sketch.Parameters, roles roster.RoleSet) *Classifier {
 	layout, lastIndex := m.ComputeLayout(roles), len(m.Statistics)-1
-	c := compiler{&Classifier{rejectedCounter: layout.FirstCounters[lastIndex]}, map[[2]int]int{}}
+	c := compiler{
+		Classifier:  &Classifier{rejectedCounter: layout.FirstCounters[lastIndex], detachedMatchers: map[codec.Digest][]*matcher{}},
+		ruleIndexes: map[[2]int]int{}, tables: map[codec.Digest]*addresstable.Table{},
+	}
 	c.fields.addName("type")
 	for index, firstCounter := range layout.FirstCounters[:lastIndex] {
 		if firstCounter != measurement.Absent {
@@ -27,53 +35,98 @@ func NewClassifier(m *measurement.Measurement, sketches []sketch.Parameters, rol
 		}
 	}
 	for index, firstWord := range layout.FirstWords {
-		if distinct := &m.Distincts[index]; firstWord != measurement.Absent {
-			planIndex := c.addPlan(distinct.Event)
-			counter := distinctCounter{c.addUse(planIndex, distinct.Field, useDistinct), firstWord, sketch.NewHasher(sketches[index], distinct.Bits)}
-			c.plans[planIndex].distincts = append(c.plans[planIndex].distincts, counter)
+		if firstWord != measurement.Absent {
+			c.addDistinct(&m.Distincts[index], firstWord, sketches[index])
 		}
 	}
-	for index := range m.Statistics[:lastIndex] {
-		c.rejectIfUncounted(m.Statistics[index].Event, m.Statistics[index].Role)
-		c.acceptStrings(&m.Statistics[index])
-		c.plans[c.addPlan(m.Statistics[index].Event)].hasUserBound = true
+	for _, statistic := range m.Statistics[:lastIndex] {
+		c.rejectIfUncounted(statistic.Event, statistic.Role)
+		c.acceptStrings(statistic.Event, statistic.ListMatchers())
+		if statistic.BoundsAllEvents() {
+			c.plans[c.addPlan(statistic.Event)].hasUserBound = true
+		}
 	}
-	for index := range m.Distincts {
-		c.rejectIfUncounted(m.Distincts[index].Event, m.Distincts[index].Role)
+	for _, distinct := range m.Distincts {
+		c.rejectIfUncounted(distinct.Event, distinct.Role)
+		c.acceptStrings(distinct.Event, distinct.ListMatchers())
 	}
 	return c.Classifier
 }
 
 func (c compiler) addStatistic(statistic *measurement.Statistic, firstCounter int) {
 	planIndex := c.addPlan(statistic.Event)
-	counter := statisticCounter{firstCounter: firstCounter}
+	plan := &c.plans[planIndex]
+	counter := statisticCounter{
+		firstCounter: firstCounter, filters: c.addFilters(planIndex, statistic.Where),
+		intervalSeconds: int(statistic.Interval / time.Second), intervalCount: statistic.IntervalCount,
+	}
 	for _, fieldName := range statistic.Sum {
-		counter.sumFields = append(counter.sumFields, c.addUse(planIndex, fieldName, useSum))
+		counter.sumFields = append(counter.sumFields, c.addUse(planIndex, fieldName, useSum, true))
 	}
-	if statistic.GroupBy != "" {
-		use := useGroup
-		if len(statistic.Edges) > 0 {
-			use = useEdges
-		}
-		counter.bins, counter.groupField = newBinTable(statistic, firstCounter), c.addUse(planIndex, statistic.GroupBy, use)
-		c.plans[planIndex].addQuotedIntegers(statistic, counter)
+	for _, grouping := range statistic.ListGroupings() {
+		dimension := c.addMatcher(planIndex, grouping, len(grouping.Edges) > 0)
+		counter.dimensions = append(counter.dimensions, dimension)
+		plan.addQuotedIntegers(statistic.Event, statistic.Name, grouping, dimension)
 	}
-	c.plans[planIndex].statistics = append(c.plans[planIndex].statistics, counter)
+	if statistic.Interval > 0 {
+		plan.undatedError = fmt.Errorf("%s event: statistic %q %w", statistic.Event, statistic.Name, ErrUndated)
+	}
+	plan.statistics = append(plan.statistics, counter)
 }
 
-// acceptStrings lets a field hold strings if statistic lists one for it. That holds whatever the relay's roles, so that
+func (c compiler) addDistinct(distinct *measurement.Distinct, firstWord int, parameters sketch.Parameters) {
+	planIndex := c.addPlan(distinct.Event)
+	counter := distinctCounter{
+		field: c.addUse(planIndex, distinct.Field, useString, true), filters: c.addFilters(planIndex, distinct.Where),
+		firstWord: firstWord, hasher: sketch.NewHasher(parameters, distinct.GetSketchShape()),
+	}
+	if distinct.IsGroupedByIdentifier() {
+		counter.identifierGroups = c.buildMatcher(&distinct.Grouping, counter.field)
+	} else if distinct.GroupBy != "" {
+		counter.fieldGroups = c.addMatcher(planIndex, &distinct.Grouping, false)
+		c.plans[planIndex].addQuotedIntegers(distinct.Event, distinct.Name, &distinct.Grouping, counter.fieldGroups)
+	}
+	c.plans[planIndex].distincts = append(c.plans[planIndex].distincts, counter)
+}
+
+func (c compiler) addFilters(planIndex int, where []measurement.Grouping) (filters []*matcher) {
+	for index := range where {
+		filters = append(filters, c.addMatcher(planIndex, &where[index], true))
+	}
+	return filters
+}
+
+// addMatcher compiles a grouping, and adds the use of its field.
+func (c compiler) addMatcher(planIndex int, grouping *measurement.Grouping, isRequired bool) *matcher {
+	use := useGroup
+	if len(grouping.Edges) > 0 {
+		use = useEdges
+	} else if grouping.Match != measurement.MatchExact {
+		use = useString
+	}
+	return c.buildMatcher(grouping, c.addUse(planIndex, grouping.GroupBy, use, isRequired))
+}
+
+func (c compiler) buildMatcher(grouping *measurement.Grouping, field int) *matcher {
+	m := newMatcher(grouping, field)
+	if grouping.Table != nil {
+		c.addTable(m, grouping.Table)
+	}
+	return m
+}
+
+// acceptStrings lets a field hold strings if one of groupings matches any. That holds whatever the relay's roles, so that
 // a statistic of all relays counts the same events at each.
-func (c compiler) acceptStrings(statistic *measurement.Statistic) {
-	hasStrings := len(statistic.Values.Strings) > 0
-	for _, class := range statistic.Classes {
-		hasStrings = hasStrings || len(class.Members.Strings) > 0
-	}
-	if !hasStrings {
-		return
-	}
-	planIndex := c.addPlan(statistic.Event)
-	if ruleIndex, hasRule := c.ruleIndexes[[2]int{planIndex, c.fields.addName(statistic.GroupBy)}]; hasRule {
-		c.plans[planIndex].rules[ruleIndex].uses |= useGroupByString
+func (c compiler) acceptStrings(eventType string, groupings []measurement.Grouping) {
+	planIndex := c.addPlan(eventType)
+	hasStrings := func(class measurement.Class) bool { return len(class.Members.Strings) > 0 }
+	for _, grouping := range groupings {
+		if grouping.Table == nil && len(grouping.Values.Strings) == 0 && !slices.ContainsFunc(grouping.Classes, hasStrings) {
+			continue
+		}
+		if ruleIndex, hasRule := c.ruleIndexes[[2]int{planIndex, c.fields.addName(grouping.GroupBy)}]; hasRule {
+			c.plans[planIndex].rules[ruleIndex].uses |= useGroupByString
+		}
 	}
 }
 
@@ -96,7 +149,7 @@ func (c compiler) addPlan(eventType string) int {
 }
 
 // addUse adds a use to the rule of a field, and returns the field's index.
-func (c compiler) addUse(planIndex int, fieldName string, use fieldUse) int {
+func (c compiler) addUse(planIndex int, fieldName string, use fieldUse, isRequired bool) int {
 	plan, field := &c.plans[planIndex], c.fields.addName(fieldName)
 	ruleIndex, hasRule := c.ruleIndexes[[2]int{planIndex, field}]
 	if !hasRule {
@@ -105,8 +158,9 @@ func (c compiler) addUse(planIndex int, fieldName string, use fieldUse) int {
 	}
 	rule := &plan.rules[ruleIndex]
 	rule.uses |= use
+	rule.isRequired = rule.isRequired || isRequired
 	consequence := "adds nothing to the statistics that read it"
-	if rule.uses&(useSum|useEdges|useDistinct) == 0 {
+	if !rule.isRequired {
 		consequence = `counts in the bin "` + measurement.OtherBinName + `"`
 	}
 	rule.warning = fmt.Sprintf("%s event: field %q is missing, so it %s", c.types.names[planIndex], fieldName, consequence)

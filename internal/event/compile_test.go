@@ -24,7 +24,7 @@ func TestEventCountsInEverySegmentOfTheRelay(t *testing.T) {
 	m, err := measurement.Parse("m.toml", []byte(segmentedTOML))
 	assert.RequireNoError(t, err)
 	for _, test := range []struct {
-		roles       roster.Role
+		roles       roster.RoleSet
 		line, cause string
 		// counters has those of exit_bytes, guard_circuits, all_flows and rejected_events, as far as the relay has them.
 		counters []uint64
@@ -33,8 +33,8 @@ func TestEventCountsInEverySegmentOfTheRelay(t *testing.T) {
 		{roster.Exit, `{"type":"flow","port":"none","size":7}`, "", []uint64{7, 0, 0, 1, 0}},
 		{roster.Guard, `{"type":"flow","port":80}`, "", []uint64{0, 1, 0, 0}},
 		{roster.Guard, `{"type":"circuit"}`, "", []uint64{1, 0, 0, 0}},
-		{0, `{"type":"flow","port":"none","size":"unread"}`, "", []uint64{0, 1, 0}},
-		{0, `{"type":"circuit"}`, "circuit event: only guard relays count it", []uint64{0, 0, 1}},
+		{"", `{"type":"flow","port":"none","size":"unread"}`, "", []uint64{0, 1, 0}},
+		{"", `{"type":"circuit"}`, "circuit event: only guard relays count it", []uint64{0, 0, 1}},
 		{roster.Exit, `{"type":"visit","client":"a"}`, "visit event: only guard relays count it", []uint64{0, 0, 0, 0, 0}},
 	} {
 		counts := vector.New(m.ComputeLayout(test.roles).Shape)

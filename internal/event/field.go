@@ -19,13 +19,16 @@ const (
 	// useGroup is grouping by classes or values. useGroupByString is set too if any of them is a string.
 	useGroup
 	useGroupByString
-	useDistinct
+	// useString is that of an identifier, a host name or an address.
+	useString
 )
 
 // fieldRule is what the events of one type must satisfy in one field.
 type fieldRule struct {
 	field int
 	uses  fieldUse
+	// isRequired is set if a statistic or distinct count gets nothing from an event without the field.
+	isRequired bool
 	// warning is the cause that a source gets for an event without the field.
 	warning string
 }
@@ -58,7 +61,7 @@ func (r *fieldRule) checkValue(line []byte, value *fieldValue) error {
 		return errNotSummable
 	case r.uses&useEdges != 0 && kind != kindInteger && kind != kindFraction:
 		return errNotNumber
-	case r.uses&useDistinct != 0 && !value.isString():
+	case r.uses&useString != 0 && !value.isString():
 		return errNotString
 	case r.uses&useGroup == 0 || kind == kindInteger || (value.isString() && value.convertToInteger(line)):
 		return nil

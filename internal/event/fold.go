@@ -11,47 +11,47 @@ import (
 	"github.com/kalvane/kalcount/internal/measurement"
 )
 
-// stringTable maps the strings that a statistic lists to counters. A value matches without its surrounding spaces: exactly
+// stringTable maps the strings that a grouping lists to bins. A value matches without its surrounding spaces: exactly
 // if it can, and otherwise regardless of letter case. A lookup does not allocate.
 type stringTable struct {
 	exact nameIndex
-	// counters holds the counter of each name in exact.
-	counters []int
-	// foldedCounters maps each result of foldText to the counter of the first string that has it.
-	foldedCounters map[string]int
+	// bins holds the bin of each name in exact.
+	bins []int
+	// foldedBins maps each result of foldText to the bin of the first string that has it.
+	foldedBins map[string]int
 }
 
 // foldScratch holds any folded name, which can be half as long again, and is long enough that text which foldText cuts
 // short is longer than that.
 type foldScratch [2 * measurement.MaxNameBytes]byte
 
-func (t *stringTable) addString(text string, counter int) {
-	if t.exact.addName(text) < len(t.counters) {
+func (t *stringTable) addString(text string, bin int) {
+	if t.exact.addName(text) < len(t.bins) {
 		return
 	}
-	t.counters = append(t.counters, counter)
-	if t.foldedCounters == nil {
-		t.foldedCounters = map[string]int{}
+	t.bins = append(t.bins, bin)
+	if t.foldedBins == nil {
+		t.foldedBins = map[string]int{}
 	}
 	for _, form := range []string{text, norm.NFD.String(text)} {
-		folded := string(foldText(new(foldScratch), []byte(form), kindString))
-		if _, isListed := t.foldedCounters[folded]; !isListed && len(form) <= measurement.MaxNameBytes {
-			t.foldedCounters[folded] = counter
+		folded := string(foldText(new(foldScratch)[:], []byte(form), kindString))
+		if _, isListed := t.foldedBins[folded]; !isListed && len(form) <= measurement.MaxNameBytes {
+			t.foldedBins[folded] = bin
 		}
 	}
 }
 
-// findCounter returns the counter of a scanned string's contents.
-func (t *stringTable) findCounter(text []byte, kind valueKind) (counter int, isListed bool) {
+// findBin returns the bin of a scanned string's contents.
+func (t *stringTable) findBin(text []byte, kind valueKind) (bin int, isListed bool) {
 	text = trimText(text, kind)
 	if index := t.exact.findText(text, kind); index >= 0 {
-		return t.counters[index], true
+		return t.bins[index], true
 	}
 	var scratch foldScratch
-	folded := foldText(&scratch, text, kind)
-	counter, isListed = t.foldedCounters[string(folded)]
+	folded := foldText(scratch[:], text, kind)
+	bin, isListed = t.foldedBins[string(folded)]
 	confine.Erase(folded)
-	return counter, isListed
+	return bin, isListed
 }
 
 // decodeCharacter decodes the first character of a scanned string's contents, which must not be empty.
@@ -81,7 +81,7 @@ func trimText(text []byte, kind valueKind) []byte {
 }
 
 // foldText decodes a scanned string's contents into scratch in lower case. It stops when fewer than utf8.UTFMax bytes are free.
-func foldText(scratch *foldScratch, text []byte, kind valueKind) []byte {
+func foldText(scratch, text []byte, kind valueKind) []byte {
 	length := 0
 	for len(text) > 0 && length+utf8.UTFMax <= len(scratch) {
 		if character := text[0]; character < utf8.RuneSelf && character != '\\' {

@@ -117,8 +117,8 @@ func (e *referenceEvent) computeTotals(state *testState, touched []uint64) total
 		if address := new([16]byte); parseAddress(identifier, address) {
 			identifier = append([]byte{addressPrefix}, address[:]...)
 		}
-		hasher := sketch.NewHasher(state.sketches[distinctIndex], state.measurement.Distincts[distinctIndex].Bits)
-		bitIndex, _ := hasher.Locate(identifier)
+		hasher := sketch.NewHasher(state.sketches[distinctIndex], state.measurement.Distincts[distinctIndex].GetSketchShape())
+		bitIndex, _ := hasher.Locate(identifier, 0)
 		touched[firstWord+int(bitIndex/64)] |= 1 << (bitIndex % 64)
 	}
 	switch e.getString("type") {

@@ -13,16 +13,16 @@ const maxMisspelledBytes = 2
 
 // quotedIntegers is the integers that a statistic lists only in strings, such as "6881-6999" in values. No integer equals those.
 type quotedIntegers struct {
-	counter  statisticCounter
+	matcher  *matcher
 	integers measurement.Range
 	warning  string
 }
 
-func (p *typePlan) addQuotedIntegers(statistic *measurement.Statistic, counter statisticCounter) {
-	if integers, example := statistic.FindQuotedIntegers(); example != "" {
+func (p *typePlan) addQuotedIntegers(eventType, statisticName string, grouping *measurement.Grouping, m *matcher) {
+	if integers, example := grouping.FindQuotedIntegers(); example != "" {
 		warning := fmt.Sprintf("%s event: field %q is an integer, but statistic %q lists strings such as %q, so it counts in the bin %q: "+
-			"list integers or value_ranges", statistic.Event, statistic.GroupBy, statistic.Name, example, measurement.OtherBinName)
-		p.quotedIntegers = append(p.quotedIntegers, quotedIntegers{counter, integers, warning})
+			"list integers or value_ranges", eventType, grouping.GroupBy, statisticName, example, measurement.OtherBinName)
+		p.quotedIntegers = append(p.quotedIntegers, quotedIntegers{m, integers, warning})
 	}
 }
 
@@ -41,9 +41,9 @@ func (p *typePlan) reportMismatches(values []fieldValue, warn func(string)) (has
 	}
 	for index := range p.quotedIntegers {
 		quoted := &p.quotedIntegers[index]
-		value, bins := &values[quoted.counter.groupField], quoted.counter.bins
+		value := &values[quoted.matcher.field]
 		if value.kind == kindInteger && value.integer >= quoted.integers.Low && value.integer <= quoted.integers.High &&
-			bins.findInteger(value.integer) == bins.otherCounter {
+			quoted.matcher.findInteger(value.integer) == quoted.matcher.otherBin {
 			report(quoted.warning)
 		}
 	}

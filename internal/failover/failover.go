@@ -44,6 +44,8 @@ type Selector struct {
 	// node, since only a request shows that a connection has not survived a reboot.
 	UrgentHeartbeatInterval time.Duration
 
+	// silentAddress is that of the node that was last left for a probe which may still be answered.
+	silentAddress string
 	// probes holds the start of the running probes, by address.
 	probes map[string]time.Time
 	// answeredAt is the time of the latest answer of any kind from the node in use.
@@ -86,6 +88,7 @@ func (s *Selector) Step(alarm *node.Alarm, waitingSince time.Time, isIdle bool) 
 		timeout += max(progressAt.Sub(probedAt), 0) + progressAt.Sub(waitingSince)/4
 	}
 	if s.Address != "" && (!slices.Contains(addresses, s.Address) || len(addresses) > 1 && isProbing && alarm.PollElapsed(probedAt, timeout)) {
+		s.silentAddress = s.Address
 		s.Leave(errSilent)
 		// The relays' timeouts are already spread, as their requests were.
 		if s.LastError == nil {
@@ -118,7 +121,8 @@ func (s *Selector) Step(alarm *node.Alarm, waitingSince time.Time, isIdle bool) 
 		if s.Upload.HoldTime > 0 {
 			delay = s.Upload.HoldTime + min(s.roundTrip, time.Second) + holdMargin
 		}
-		if alarm.PollElapsed(waitingSince, delay) && alarm.PollElapsed(s.answeredAt, max(probeDelay, alarm.Now.Sub(waitingSince)/4)+extraTime) {
+		interval := max(probeDelay, alarm.Now.Sub(waitingSince)/4, min(s.answeredAt.Sub(waitingSince), s.maxProbeInterval))
+		if alarm.PollElapsed(waitingSince, delay) && alarm.PollElapsed(s.answeredAt, interval+extraTime) {
 			return []string{s.Address}
 		}
 	// A silent node would hold a long poll for ever. The heartbeat also finds the preferred node once it is back.
@@ -168,12 +172,17 @@ func (s *Selector) BeginProbe(address string) bool {
 }
 
 // EndProbe takes a node into use if it is the first to answer in a search, or if it is the preferred one and has answered
-// in time while no request is waiting that would have to be repeated.
+// in time while no request is waiting that would have to be repeated. A node that only seemed silent is taken back until the
+// next one has granted the upload, because it holds the relay's position in its queue, or the upload itself.
 func (s *Selector) EndProbe(address string, err error, isWaiting bool) {
 	now := s.Env.Now()
 	roundTrip := max(now.Sub(s.probes[address]), 0)
 	delete(s.probes, address)
 	isBetter := address == s.addresses[0] && roundTrip < s.computeProbeTimeout() && !isWaiting
+	if address == s.silentAddress {
+		s.silentAddress = ""
+		isBetter = isBetter || s.Upload.HoldTime > 0
+	}
 	switch {
 	case err != nil && s.Address == "":
 		s.delaySearch(err)

@@ -25,6 +25,8 @@ type plan struct {
 	// heartbeatInterval is how long the node in use may be silent while no request is waiting. A round's descriptor is
 	// due a round before its start, so half a round leaves time to get it from another node.
 	heartbeatInterval time.Duration
+	// The interval between the probes that follow a request doubles up to maxProbeInterval, which is within the stall timeout.
+	maxProbeInterval time.Duration
 	// spread bounds the random delay before a dial, which keeps the relays of a large network from dialing at once.
 	spread time.Duration
 	// queueTime bounds the wait of a small request for a socket or for the link of the node in use.
@@ -37,11 +39,12 @@ func (s *Selector) UpdatePlan(tally network.Collector, membership *network.Membe
 	s.plan = plan{
 		tally:             tally,
 		members:           tally.WithMembership(membership).ListAddresses(),
-		heartbeatInterval: min(max(s.Env.GetUptime()/8, time.Second), idleInterval),
+		heartbeatInterval: min(max(s.Env.GetUptime()/8, time.Second, 2*s.Admission.Enrollment), idleInterval),
 	}
 	preferred := s.members[protocol.HashRelay(s.Env.Key.Public())%network.CountUsableNodes(len(s.members)):]
 	if round != nil {
 		s.heartbeatInterval = ComputeHeartbeatInterval(round)
+		s.maxProbeInterval = ComputeStallTimeout(round) / 4
 		s.RetryLimit = ComputeRetryLimit(round)
 		s.spread, preferred = computeSpread(s.Admission, round), s.listShardMembers(round)
 		s.queueTime = min(max(s.Admission.Enrollment, s.Admission.Report, 0), round.Measurement.Schedule.ReportGrace/4)

@@ -61,7 +61,7 @@ func ApproveSigned(cfg *config.Config, text []byte, now time.Time, base approval
 		return false, err
 	}
 	err = installed.Open(cfg).WithLock(func() error {
-		err := installSignedRoster(cfg, signed, text, signedAt, base)
+		err := installSignedRoster(cfg, signed, text, signedAt, now, base)
 		if isApproved = err == nil; isApproved || errors.Is(err, errFollowedAlready) {
 			return removeWaitingRosters(cfg, "")
 		}
@@ -72,7 +72,7 @@ func ApproveSigned(cfg *config.Config, text []byte, now time.Time, base approval
 
 func formatTime(instant time.Time) string { return instant.UTC().Format(time.RFC3339) }
 
-func installSignedRoster(cfg *config.Config, signed *roster.Roster, text []byte, signedAt time.Time, base approval.Version) error {
+func installSignedRoster(cfg *config.Config, signed *roster.Roster, text []byte, signedAt, now time.Time, base approval.Version) error {
 	directory := installed.Open(cfg)
 	rosters, err := directory.LoadApprovedFiles(approval.Roster)
 	if err := cmp.Or(err, rosters.EditErr); err != nil {
@@ -97,14 +97,12 @@ func installSignedRoster(cfg *config.Config, signed *roster.Roster, text []byte,
 	if sightedAt, sequence := loadEarlySighting(cfg); sightedAt == signedAt.UnixNano() && sequence != latest.Sequence && !latest.IsFollowed() {
 		return fmt.Errorf("the roster %.12s is dated %s, but was published before the latest approval", digest, formatTime(signedAt))
 	}
-	entry := approval.Entry{Digest: digest, Baseline: cmp.Or(latest.Baseline, latest.Digest), Time: signedAt.UnixNano()}
-	_, baseline, err := rosters.LoadFile(entry.Baseline)
-	if err != nil {
-		return storeWaitingRoster(cfg, signed, text, "the last roster that a person approved is unknown: "+err.Error())
+	entry := approval.Entry{
+		Digest: digest, Baseline: cmp.Or(latest.Baseline, latest.Digest), Time: signedAt.UnixNano(),
+		FollowedAt: now.UnixNano(), LimitPeriod: cfg.FollowRoster.LimitPeriod.Duration,
 	}
-	if excesses := cfg.FollowRoster.GetLimits().ListExcesses(baseline.(*roster.Roster), signed); len(excesses) > 0 {
-		reason := "it differs too much from the last roster that a person approved (" + strings.Join(excesses, "; ") + ")"
-		return storeWaitingRoster(cfg, signed, text, reason)
+	if err := checkLimits(cfg.FollowRoster.GetLimits(), rosters, entry, signed); err != nil {
+		return storeWaitingRoster(cfg, signed, text, err.Error())
 	}
 	if content, _ := directory.LoadLatest(approval.Measurement); content != nil {
 		if _, err := privacy.Calibrate(content.(*measurement.Measurement), signed); err != nil {
@@ -113,6 +111,27 @@ func installSignedRoster(cfg *config.Config, signed *roster.Roster, text []byte,
 	}
 	rosters.Append(entry, base)
 	return rosters.Save(digest, text)
+}
+
+// checkLimits returns why signed, which entry would approve, needs a person.
+func checkLimits(limits roster.ChangeLimits, rosters *installed.ApprovedFiles, entry approval.Entry, signed *roster.Roster) error {
+	_, baseline, err := rosters.LoadFile(entry.Baseline)
+	if err != nil {
+		return fmt.Errorf("the last roster that a person approved is unknown: %w", err)
+	}
+	reference := baseline
+	origin := "the last roster that a person approved"
+	periodStart := time.Unix(0, entry.FollowedAt).Add(-entry.LimitPeriod)
+	if followed, isFound := rosters.Log.FindReference(periodStart); isFound && entry.LimitPeriod > 0 {
+		if _, reference, err = rosters.LoadFile(followed.Digest); err != nil {
+			return fmt.Errorf("the roster at the start of limit_period is unknown: %w", err)
+		}
+		origin += fmt.Sprintf(", or from the roster %.12s at the start of limit_period", followed.Digest)
+	}
+	if excesses := limits.ListExcesses(baseline.(*roster.Roster), reference.(*roster.Roster), signed); len(excesses) > 0 {
+		return fmt.Errorf("it differs too much from %s (%s)", origin, strings.Join(excesses, "; "))
+	}
+	return nil
 }
 
 // recordEarlySighting stores the latest approval at the time at which the node has first seen a roster that is dated ahead.

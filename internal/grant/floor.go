@@ -3,14 +3,18 @@ package grant
 import "time"
 
 const (
-	// initialLimit is the window before the first sample, in bytes per second.
-	initialLimit = 512 << 10
-	// A sample is slow if the uploads have used half of the floor or more, and arrived at less than slowEfficiency times it.
-	slowEfficiency = 1.25
+	// A sample of the floor ends with minSampleSize bytes and maxSampleTime, or after maxFloorSampleTime.
+	maxFloorSampleTime = 2 * time.Second
+	// A sample is slow if the uploads have arrived at less than slowEfficiency times their nominal rate.
+	slowEfficiency = 0.75
 	// minSlowCount slow samples outlast the small requests with which a burst begins, which share the link.
-	minSlowCount = 3
-	// A doubling is kept if it multiplies the rate by minProbeYield.
-	minProbeYield = 1.3
+	minSlowCount = 2
+	// minTrialLimit exceeds the demand of any one upload.
+	minTrialLimit = initialLimit / 2
+	// maxFailureCount bounds the interval between two trials.
+	maxFailureCount = 4
+	// A trial succeeds if it multiplies the rate by minTrialYield. Otherwise the floor falls to failureFactor times its former value.
+	minTrialYield, failureFactor = 1.3, 0.75
 )
 
 // sample holds the totals of a measurement.
@@ -28,44 +32,43 @@ func (s *sample) addTime(elapsed time.Duration, load float64) {
 
 func (s *sample) computeRate() float64 { return float64(s.size) / s.duration.Seconds() }
 
-// floor is the lower bound of a window. If most relays are slower than their nominal rate, the capacity never grows by itself,
-// and only a trial tells that from a slow link of the node. So the floor doubles for as long as that raises the rate.
+// floor is the lower bound of a window. If the relays are slower than their nominal rate, the capacity falls to that of one upload,
+// and only a trial tells that from a slow link of the node. So a trial doubles the window, for as long as that raises the rate.
 type floor struct {
-	sample        sample
-	doublingCount int
-	// isProbing is set during the sample that tests the latest doubling against referenceRate.
-	isProbing     bool
-	referenceRate float64
-	// slowCount is the number of consecutive slow samples. Each failed doubling doubles the number that the next one needs.
+	sample sample
+	// limit is the load of the latest trial that has succeeded. trialLimit is that of the running one, or 0.
+	limit, trialLimit float64
+	referenceRate     float64
+	// slowCount is the number of consecutive slow samples. Each failed trial doubles the number that the next one needs.
 	slowCount, failureCount int
 }
 
-func (f *floor) getLimit() float64 { return initialLimit * float64(uint64(1)<<f.doublingCount) }
-
 // advance adds elapsed to the sample, and applies the sample if that completes it.
 func (f *floor) advance(elapsed time.Duration, load float64) {
-	if f.sample.addTime(elapsed, load); f.sample.size < minSampleSize || f.sample.duration < maxSampleTime {
+	f.sample.addTime(elapsed, load)
+	isSignificant := f.sample.size >= minSampleSize && f.sample.duration >= maxSampleTime
+	if !isSignificant && f.sample.duration < maxFloorSampleTime {
 		return
 	}
 	rate, meanLoad := f.sample.computeRate(), f.sample.demand/f.sample.duration.Seconds()
 	f.sample = sample{}
 	switch {
-	case f.isProbing && rate < minProbeYield*f.referenceRate:
-		f.doublingCount--
-		f.failureCount++
-		f.slowCount = 0
-	case meanLoad >= f.getLimit()/2 && rate < slowEfficiency*f.getLimit():
-		f.slowCount++
-		if f.isProbing {
-			f.failureCount = 0
-		}
+	case f.trialLimit == 0:
+	case rate > minTrialYield*f.referenceRate:
+		f.limit = f.trialLimit
+		f.failureCount = 0
 	default:
+		f.limit *= failureFactor
+		f.failureCount = min(f.failureCount+1, maxFailureCount)
 		f.slowCount = 0
 	}
-	// One low sample must not make the next doubling look useful.
+	if f.slowCount++; rate >= slowEfficiency*meanLoad {
+		f.slowCount = 0
+	}
+	// One low sample must not make the next trial look useful.
 	f.referenceRate = max(rate, (rate+f.referenceRate)/2)
-	f.isProbing = f.slowCount >= minSlowCount<<f.failureCount
-	if f.isProbing {
-		f.doublingCount++
+	f.trialLimit = 0
+	if f.slowCount >= minSlowCount<<f.failureCount {
+		f.trialLimit = max(2*f.referenceRate, 2*f.limit, minTrialLimit)
 	}
 }

@@ -100,13 +100,13 @@ type Queue struct {
 func NewQueue(env *node.Environment) *Queue { return &Queue{env: env, busyAt: -burstTimeout} }
 
 // Request has respond called with a protocol.UploadResponse, at the latest in the first Step after request.HoldTime.
-// The caller has checked request.Class and request.Size.
+// A request without one takes no position in the queue. The caller has checked request.Class and request.Size.
 func (q *Queue) Request(peer identity.PublicKey, request *protocol.UploadRequest, respond func(protocol.Message)) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	now := q.update()
 	if now-q.busyAt >= burstTimeout {
-		q.window = window{previousPeakRate: q.peakRate}
+		q.window = window{}
 		q.startedAt = now
 		q.receivedAt = now
 	}
@@ -114,6 +114,9 @@ func (q *Queue) Request(peer identity.PublicKey, request *protocol.UploadRequest
 	l := q.findOrAddLane(request.Class)
 	t := l.tickets[peer]
 	switch {
+	case request.HoldTime <= 0 && (t != nil && t.state != granted || !l.hasRoom() || !q.window.hasRoom()):
+		respond(&protocol.UploadResponse{})
+		return
 	case t == nil && q.env.MaxQueuedUploads > 0 && len(l.tickets) >= q.env.MaxQueuedUploads:
 		respond(&protocol.UploadResponse{RetryAfter: q.scheduleReturn(l, request.Size, now), IdleTime: now - q.receivedAt})
 		return
@@ -258,10 +261,14 @@ func (q *Queue) Step(alarm *node.Alarm) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	now := q.update()
-	q.isStepDue = slices.ContainsFunc(q.lanes, func(l *lane) bool { return len(l.waiting) > 0 })
+	q.isStepDue = q.hasWaitingRelays()
 	if q.isStepDue {
 		alarm.ScheduleStep(alarm.Now.Add(q.updatedAt + updateInterval - now))
 	}
+}
+
+func (q *Queue) hasWaitingRelays() bool {
+	return slices.ContainsFunc(q.lanes, func(l *lane) bool { return len(l.waiting) > 0 })
 }
 
 func (q *Queue) findLane(class protocol.UploadClass) (index int, isFound bool) {

@@ -24,6 +24,9 @@ func (q *Queue) update() time.Duration {
 		return t.state == ended
 	})
 	q.window.advance(elapsed)
+	if !q.hasWaitingRelays() {
+		q.window.emptyAt = q.window.age
+	}
 	q.peakRate = max(q.peakRate, q.window.peakRate)
 	q.grantUploads(now)
 	precedingSize := 0
@@ -84,7 +87,6 @@ func (q *Queue) grantUploads(now time.Duration) {
 				t.state = granted
 				q.uploads = append(q.uploads, t)
 				q.setSlot(t, true)
-				q.window.timeSinceGrant = 0
 				t.answer(&protocol.UploadResponse{IsGranted: true}, now)
 			}
 		}

@@ -19,12 +19,11 @@ const (
 	minSampleSize                                   = 128 << 10
 	sampleErrorTime, usualSampleTime, maxSampleTime = 40 * time.Millisecond, 500 * time.Millisecond, time.Second
 	capacityHalfLife                                = 3 * time.Second
-	// After a sample of minGrowth times the burst's peak, the window is recoveryGain times the capacity, up to recoveryShare of
-	// the previous burst's peak. It never starts there, because the link may have become slower.
-	minGrowth, recoveryGain, recoveryShare = 1.25, 4, 0.75
-	// A window that has had no room for extraGrantDelay admits one more upload, in case slow relays hold all of its slots.
-	// The delay grows with the cube of the excess, because the node's own link may be the slow one.
-	extraGrantDelay = 3 * time.Second
+	// initialLimit is the window until a relay waits, and then decays as the capacity does. The rate of an earlier burst is no
+	// substitute, because the link may have become slower.
+	initialLimit = 512 << 10
+	// The window is growthGain times the capacity for usualSampleTime after the burst's peak has grown by minGrowth.
+	minGrowth, growthGain = 1.25, 2
 )
 
 // computeDemand returns the rate in bytes per second at which an upload of size bytes takes its nominal duration.
@@ -39,11 +38,13 @@ type window struct {
 	load float64
 	// capacity is the highest rate of a sample, which decays with capacityHalfLife.
 	capacity float64
-	// peakRate is the highest capacity of this burst, and previousPeakRate that of the one before.
-	peakRate, previousPeakRate float64
-	isGrowing                  bool
-	// timeSinceGrant is the time since the latest grant.
-	timeSinceGrant time.Duration
+	// peakRate is the highest capacity of this burst.
+	peakRate float64
+	// age is the duration of the burst. At the age grewAt, peakRate has last grown by minGrowth, to grownRate.
+	age, grewAt time.Duration
+	grownRate   float64
+	// emptyAt is the latest age at which no relay was waiting.
+	emptyAt time.Duration
 
 	sample sample
 	floor  floor
@@ -51,17 +52,21 @@ type window struct {
 
 // hasRoom reports whether another upload may begin. It is true without load.
 func (w *window) hasRoom() bool {
-	limit := max(w.capacity, w.floor.getLimit())
-	if w.isGrowing {
-		limit = max(limit, min(recoveryGain*w.capacity, recoveryShare*w.previousPeakRate))
+	limit := w.capacity
+	if w.age-w.grewAt < usualSampleTime {
+		limit *= growthGain
 	}
-	ratio := w.load / limit
-	return ratio <= 1 || w.timeSinceGrant.Seconds() >= extraGrantDelay.Seconds()*ratio*ratio*ratio
+	// The sum of the demands has rounding errors.
+	return w.load < max(limit, applyDecay(initialLimit, w.age-w.emptyAt), w.floor.limit, w.floor.trialLimit, 1)
+}
+
+func applyDecay(rate float64, elapsed time.Duration) float64 {
+	return rate * math.Exp2(-elapsed.Seconds()/capacityHalfLife.Seconds())
 }
 
 // advance adds elapsed to the sample, and applies the sample if that completes it.
 func (w *window) advance(elapsed time.Duration) {
-	w.timeSinceGrant += elapsed
+	w.age += elapsed
 	w.floor.advance(elapsed, w.load)
 	w.sample.addTime(elapsed, w.load)
 	exceedsCapacity := float64(w.sample.size) >= w.capacity*(w.sample.duration+sampleErrorTime).Seconds()
@@ -70,9 +75,12 @@ func (w *window) advance(elapsed time.Duration) {
 		return
 	}
 	rate := w.sample.computeRate()
-	w.isGrowing = rate > minGrowth*w.peakRate
+	if rate > minGrowth*w.grownRate {
+		w.grownRate = rate
+		w.grewAt = w.age
+	}
 	w.peakRate = max(w.peakRate, rate)
-	w.capacity = max(rate, w.capacity*math.Exp2(-w.sample.duration.Seconds()/capacityHalfLife.Seconds()))
+	w.capacity = max(rate, applyDecay(w.capacity, w.sample.duration))
 	w.sample = sample{}
 }
 

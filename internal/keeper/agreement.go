@@ -43,8 +43,9 @@ func (k *Keeper) restoreAgreements() {
 			k.env.DeleteOrExit(agreementDirectory + "/" + name)
 		}
 	}
-	for _, r := range k.replicas {
-		for slot, id := range k.escrow.state.Grants[r.times.ID] {
+	for _, key := range k.listKeys() {
+		r := k.getReplica(key.Times)
+		for slot, id := range key.Grants {
 			if granted := &r.agreements.granted[slot]; id.Proposal == granted.ID.Proposal {
 				granted.ID.Sequence = max(granted.ID.Sequence, id.Sequence)
 			} else if id.Sequence > granted.ID.Sequence {
@@ -54,17 +55,17 @@ func (k *Keeper) restoreAgreements() {
 	}
 }
 
-// saveGrants uses both directories, so that the loss of either file leaves no share without the node's grants.
-func (k *Keeper) saveGrants(r *replica) {
-	k.env.SaveOrExit(formatAgreementName(r.times.ID), &r.agreements.granted)
-	var ids [keyshare.NodeCount]protocol.AgreementID
-	for slot, granted := range r.agreements.granted {
+func (a *agreements) listGrants() (ids protocol.Grants) {
+	for slot, granted := range a.granted {
 		ids[slot] = granted.ID
 	}
-	if k.escrow.state.Grants == nil {
-		k.escrow.state.Grants = map[protocol.RoundID][keyshare.NodeCount]protocol.AgreementID{}
-	}
-	k.escrow.state.Grants[r.times.ID], k.escrow.isModified = ids, true
+	return ids
+}
+
+// saveGrants stores the IDs in the files of the shares, so that a node loses both or neither.
+func (k *Keeper) saveGrants(r *replica) {
+	k.env.SaveOrExit(formatAgreementName(r.times.ID), &r.agreements.granted)
+	k.savePlacement(r)
 }
 
 func (k *Keeper) deleteAgreements(r *replica) {
@@ -82,10 +83,8 @@ func (a *advance) requestAgreement(proposal *protocol.Proposal) {
 		state.pending = protocol.AgreementID{Sequence: max(state.pending.Sequence+1, a.env.Now().UnixMicro()), Proposal: digest}
 	}
 	state.pendingDeadline = a.env.GetUptime() + a.ledger.GetTiming().SyncTimeout
-	own, request := state.pending, &protocol.AgreementRequest{Sequence: state.pending.Sequence, Proposal: proposal, Slot: a.requiringSlot}
-	for slot, granted := range state.granted {
-		request.Granted[slot] = granted.ID
-	}
+	own := state.pending
+	request := &protocol.AgreementRequest{Sequence: own.Sequence, Proposal: proposal, Slot: a.requiringSlot, Granted: state.listGrants()}
 	a.requestMajority(r, false, &protocol.ReplicaRequest{Times: r.times, Agreement: request}, func(response *protocol.ReplicaResponse, refusal *protocol.Refusal) {
 		switch {
 		case refusal != nil:

@@ -64,8 +64,13 @@ func TestTwoTalliesDoNotSplitTwoNodes(t *testing.T) {
 func (c *cluster) loseAgreements(slots ...int) {
 	for _, slot := range slots {
 		assert.RequireNoError(c.t, c.nodes[slot].state.Remove("agreements/"+roundID.String()))
-		content, err := c.nodes[slot].keys.Read(nodetest.EscrowStateName)
-		assert.RequireNoError(c.t, errors.Join(err, c.nodes[slot].keys.Write(nodetest.EscrowStateName, nodetest.RemoveGrants(content))))
+		keys := c.nodes[slot].keys
+		names, err := keys.List(nodetest.KeyDirectory)
+		assert.RequireNoError(c.t, err)
+		for _, name := range names {
+			content, err := keys.Read(nodetest.KeyDirectory + "/" + name)
+			assert.RequireNoError(c.t, errors.Join(err, keys.Write(nodetest.KeyDirectory+"/"+name, nodetest.RemoveGrants(content))))
+		}
 		c.restartNode(slot, c.nodes[slot].disk)
 	}
 	c.runFor(recoveryTime)
@@ -84,15 +89,16 @@ func TestVoteSurvivesLossOfNodeThatWasAskedForTwoProposals(t *testing.T) {
 	c.requireRelease(2, c.buildProposal())
 }
 
-func TestAgreementSurvivesLossOfEitherFile(t *testing.T) {
-	for _, losesState := range []bool{true, false} {
+func TestAgreementSurvivesLossOfEveryFileButTheShare(t *testing.T) {
+	for _, lost := range []string{"state", "escrow state", "both"} {
 		c := newEnrolledCluster(t, 1)
 		c.isCut[1][2], c.isCut[2][1] = true, true
 		c.castLoneBallot(1, c.buildProposal())
 		remaining := c.nodes[0].disk
-		if losesState {
+		if lost != "escrow state" {
 			remaining.state = nodetest.NewStore()
-		} else {
+		}
+		if lost != "state" {
 			assert.RequireNoError(t, remaining.keys.Remove(nodetest.EscrowStateName))
 		}
 		c.restartNode(0, remaining)
@@ -164,6 +170,23 @@ func TestNodesNeverCastBallotsForDifferentProposals(t *testing.T) {
 		}
 		if !s.nodes[slot].GetLedger().Get(roundID).Inventory.Votes.Has(0) {
 			t.Errorf("seed %d: the keeper does not vote without node %d", seed, lostSlot)
+		}
+	}
+}
+
+// Node 0 alone agrees to both proposals, and fails before it receives either ballot.
+func TestNodeWhoseWholeDiskIsRevertedCausesNoSecondVote(t *testing.T) {
+	c := newEnrolledCluster(t, 1)
+	c.isCut[1][2], c.isCut[2][1] = true, true
+	c.castLoneBallot(1, c.buildProposal())
+	c.loseAgreements(0)
+	c.runUntilBallot(2, c.buildProposal(7))
+	c.nodes[0].isStopped, c.isCut = true, [nodeCount][nodeCount]bool{}
+	c.runFor(recoveryTime)
+	c.sendRequest(1, c.buildAdvance(c.buildProposal(), 0))
+	for slot := 1; slot < nodeCount; slot++ {
+		if c.nodes[slot].GetLedger().Get(roundID).Inventory.Votes.Has(0) {
+			t.Errorf("node %d has voted, although no two nodes have one ballot", slot)
 		}
 	}
 }

@@ -139,6 +139,7 @@ func (k *Keeper) copyBallot(r *replica, ballot protocol.Ballot) {
 func (k *Keeper) storeBallotWithKey(r *replica, id node.KeyID, ballot protocol.Ballot) error {
 	err := k.keys.BindProposal(id, ballot.Proposal)
 	if err == nil {
+		k.unlockAuditShares(id, ballot.Proposal)
 		k.updateRecord(r, func(updated *record) { updated.Ballot = ballot })
 	}
 	return err

@@ -35,7 +35,8 @@ func (k *Keeper) handleRoundKey(peer identity.PublicKey, request *protocol.Round
 	if refusal := k.checkSchedulable(times); refusal != nil {
 		return refusal
 	}
-	r, key := k.getReplica(times), k.selectKey(func(key heldKey) bool { return key.Times == times && key.isWhole() })
+	r := k.getReplica(times)
+	key := k.selectKey(func(key heldKey) bool { return key.Times == times && key.isWhole() })
 	var refusal *protocol.Refusal
 	switch {
 	case key.isStored():

@@ -1,9 +1,12 @@
 package keeper
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/ledger/clock"
+	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
@@ -11,41 +14,45 @@ import (
 // The other collectors can hold back the agreed time, so the time that this machine has run also bounds a key's life.
 
 const (
-	deadlinesName = "key-deadlines"
 	// deadlineSaveInterval bounds the running time that a reboot keeps from counting.
 	deadlineSaveInterval = 10 * time.Minute
+	// oscillatorErrorDivisor allows the uptime an error of 1,000 ppm, twice what NTP corrects.
+	oscillatorErrorDivisor = 1000
+	// maxClockDifference bounds the difference between two readings of the agreed time, at any nodes.
+	maxClockDifference = 2 * clock.Tolerance
 )
 
-// storedDeadlines is the content of deadlinesName, as of the reading RawTime of a boot's raw clock.
-type storedDeadlines struct {
-	BootID    string           `cbor:"boot_id"`
-	RawTime   time.Duration    `cbor:"raw_time"`
-	Deadlines []storedDeadline `cbor:"deadlines"`
-}
-
-type storedDeadline struct {
-	Round     protocol.RoundID `cbor:"round"`
-	Expiry    int64            `cbor:"expiry"`
-	Remaining time.Duration    `cbor:"remaining"`
-}
-
-// applyKeyDeadline erases a round's keys at its expiry or deadline. The deadline is one round's duration after the
-// expiry as the first trusted reading of a run predicts it. No later run extends it.
+// applyKeyDeadline erases a round's keys at its expiry or deadline. The deadline is the expiry as the first trusted reading
+// predicts it, plus the errors of both clocks. No later run extends it.
 func (k *Keeper) applyKeyDeadline(r *replica, alarm *node.Alarm) {
-	if now, isTrusted := k.readTrustedClock(); isTrusted && (r.times.Expiry > r.deadlineExpiry || !r.isDeadlinePredicted) {
+	if now, isTrusted := k.readTrustedClock(); isTrusted && r.times.Expiry > r.deadlineExpiry {
 		start := r.times.ID.Time()
-		duration := r.times.GetEndTime().Sub(start)
-		lead := min(start.Sub(now), protocol.MaxRoundsAhead*duration)
-		predicted := k.env.GetUptime() + max(lead+r.times.GetExpiryTime().Sub(start), 0) + duration
-		if r.times.Expiry > r.deadlineExpiry || r.times.Expiry == r.deadlineExpiry && predicted < r.deadline {
-			r.deadline, r.deadlineExpiry = predicted, r.times.Expiry
-		}
-		r.isDeadlinePredicted = true
+		lead := min(start.Sub(now), k.computeMaxKeyLead(r.times))
+		lifetime := max(lead+r.times.GetExpiryTime().Sub(start), 0)
+		r.deadline = k.env.GetUptime() + lifetime + lifetime/oscillatorErrorDivisor + maxClockDifference
+		r.deadlineExpiry = r.times.Expiry
 	}
 	alarm.ScheduleStep(r.times.GetExpiryTime())
 	if r.deadline != 0 && k.pollUptimeDeadline(alarm, r.deadline) || k.isExpired(r) {
 		k.abstain(r)
 	}
+}
+
+// computeMaxKeyLead returns how long before a round's start an honest tally asks for its key. An earlier request, as by collectors
+// that hold back the time, gains the key no lifetime.
+func (k *Keeper) computeMaxKeyLead(times protocol.Times) (lead time.Duration) {
+	duration := times.GetEndTime().Sub(times.ID.Time())
+	if earlier := k.ledger.ListTimesFrom(times.ID.Time().Add(-time.Second)); len(earlier) == 0 || earlier[0].ID >= times.ID {
+		// A new network describes at once the first round whose whole enroll window lies ahead.
+		return 2*duration + 2*k.ledger.GetTiming().SyncInterval
+	}
+	for _, approved := range k.ledger.GetApprovals().Measurements {
+		if protocol.ComputeTimes(times.ID, approved.Content.Schedule) == times {
+			lead = max(lead, protocol.ComputeDescriptionLead(approved.Content.Schedule))
+		}
+	}
+	// A sibling may have an approval that this node lacks. An enroll window is at most a round long.
+	return cmp.Or(lead, protocol.ComputeDescriptionLead(measurement.Schedule{RoundDuration: duration, EnrollWindow: duration}))
 }
 
 func (k *Keeper) readRawClock() time.Duration {
@@ -72,11 +79,12 @@ func (k *Keeper) saveDeadlines() {
 	if k.isSavingBounds.Load() || !slices.ContainsFunc(replicas, func(r *replica) bool { return r.deadline != r.savedDeadline || uptime >= k.nextDeadlineSave }) {
 		return
 	}
-	stored := storedDeadlines{BootID: k.env.RawClock.BootID, RawTime: k.readRawClock()}
+	stored := node.KeyDeadlines{BootID: k.env.RawClock.BootID, RawTime: k.readRawClock()}
 	for _, r := range replicas {
-		stored.Deadlines, r.savedDeadline = append(stored.Deadlines, storedDeadline{r.times.ID, r.deadlineExpiry, r.deadline - uptime}), r.deadline
+		stored.Deadlines = append(stored.Deadlines, node.KeyDeadline{Round: r.times.ID, Expiry: r.deadlineExpiry, Remaining: r.deadline - uptime})
+		r.savedDeadline = r.deadline
 	}
-	k.saveBounds(deadlinesName, &stored)
+	k.saveBounds(node.KeyDeadlinesName, &stored)
 	k.nextDeadlineSave = uptime + deadlineSaveInterval
 }
 
@@ -92,9 +100,9 @@ func (k *Keeper) saveBounds(name string, value any) {
 
 // restoreDeadlines deducts the time since the save if the machine has not rebooted. That time is otherwise unknown.
 func (k *Keeper) restoreDeadlines() {
-	var stored storedDeadlines
+	var stored node.KeyDeadlines
 	var elapsed time.Duration
-	if k.env.LoadOrExit(deadlinesName, &stored) && stored.BootID != "" && stored.BootID == k.env.RawClock.BootID {
+	if k.env.LoadOrExit(node.KeyDeadlinesName, &stored) && stored.BootID != "" && stored.BootID == k.env.RawClock.BootID {
 		elapsed = max(k.readRawClock()-stored.RawTime, 0)
 	}
 	for _, deadline := range stored.Deadlines {

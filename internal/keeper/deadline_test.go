@@ -5,7 +5,11 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
 )
+
+// deadlineMargin is the allowance for clock errors in a key's deadline, rounded up to seconds.
+const deadlineMargin = 2 * time.Second
 
 // runWithStoppedPeerClocks lets the given time pass for the keeper, and none for the other collectors.
 func (f *fixture) runWithStoppedPeerClocks(duration time.Duration) {
@@ -25,7 +29,7 @@ func TestRestartsDoNotExtendTheLifeOfAKey(t *testing.T) {
 	const downtime = 20 * time.Second
 	f := newScheduledFixture(t, 1)
 	f.bootMachine("first")
-	bound := f.round.Times.GetExpiryTime().Add(f.Measurement.Schedule.RoundDuration)
+	bound := f.round.Times.GetExpiryTime().Add(deadlineMargin)
 	for bound.Sub(f.runtime.Now()) > 2*downtime {
 		f.runtime.SetTime(f.runtime.Now().Add(downtime))
 		f.peerClockOffset -= downtime
@@ -55,11 +59,24 @@ func TestRunningTimeBeforeARebootCountsTowardsTheDeadline(t *testing.T) {
 	f.bootMachine("first")
 	f.round = f.describeRound(roundID)
 	f.synchronize()
-	bound := f.round.Times.GetExpiryTime().Add(f.Measurement.Schedule.RoundDuration)
+	bound := f.round.Times.GetExpiryTime().Add(deadlineMargin + time.Second) // 1,000 ppm of 22 minutes add a second.
 	f.runWithStoppedPeerClocks(runningTime)
 	f.bootMachine("second")
 	f.runWithStoppedPeerClocks(bound.Sub(f.runtime.Now()) - time.Second)
 	f.requireKeyCount(1)
 	f.runWithStoppedPeerClocks(time.Second)
+	f.requireKeyCount(0)
+}
+
+// The other collectors ask for the key of the second round a round early, and then stop the time.
+func TestEarlyRequestGainsAKeyNoLifetime(t *testing.T) {
+	f := newScheduledFixture(t, 1)
+	schedule := f.Measurement.Schedule
+	next := f.describeRound(protocol.RoundID(f.round.Times.End))
+	f.synchronize()
+	lifetime := protocol.ComputeDescriptionLead(schedule) + next.Times.GetExpiryTime().Sub(next.ID.Time())
+	f.runWithStoppedPeerClocks(lifetime - time.Second)
+	f.requireKeyCount(1)
+	f.runWithStoppedPeerClocks(deadlineMargin + time.Second)
 	f.requireKeyCount(0)
 }

@@ -18,7 +18,6 @@ func TestKeeperChecksProposal(t *testing.T) {
 		"all relays":         {func(f *fixture) *protocol.Proposal { return f.buildProposal() }, ""},
 		"smallest valid set": {func(f *fixture) *protocol.Proposal { return f.buildProposal(7) }, ""},
 		"too few relays":     {func(f *fixture) *protocol.Proposal { return f.buildProposal(6, 7) }, "6 of 8 relays"},
-		"too few exits":      {func(f *fixture) *protocol.Proposal { return f.buildProposal(0) }, "3 of 4 exit relays"},
 		"truncated roster":   {func(f *fixture) *protocol.Proposal { return f.BuildProposal(f.round, f.contributions[:1]) }, "covers 1 relays"},
 		"one enrollment for every relay": {func(f *fixture) *protocol.Proposal {
 			return f.BuildProposal(f.round, slices.Repeat(f.contributions[:1], nodetest.RelayCount))

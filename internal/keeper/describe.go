@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/approval"
@@ -8,6 +9,7 @@ import (
 	"github.com/kalvane/kalcount/internal/mask"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/roster"
 )
 
 // checkSchedulable is checkRoundTimes for a node that knows what its keeper may have signed before a restart.
@@ -108,14 +110,29 @@ func (k *Keeper) checkDraftContents(round *protocol.Round) *protocol.Refusal {
 	if !k.ledger.MaySignFiles(approvals, round.MeasurementDigest, round.Roster) {
 		return protocol.Refuse(protocol.Unavailable, "keeper is catching up")
 	}
-	if err := round.Noise.Check(&round.Measurement, relays.Roster); err != nil {
+	if err := k.checkNoise(round, relays.Roster); err != nil {
 		return protocol.Refuse(protocol.Rejected, "noise of round %s: %v", round.ID, err)
+	}
+	if err := round.CheckAudit(relays.Roster, k.env.Key); err != nil {
+		return protocol.Refuse(protocol.Rejected, "draft of round %s: %v", round.ID, err)
 	}
 	// A relay that cannot create its layer would keep its source waiting for the whole round.
 	for index, publicKey := range round.RoundKeys {
 		if _, _, err := mask.Encapsulate(publicKey, mask.Context{}, index); err != nil {
 			return protocol.Refuse(protocol.Rejected, "draft of round %s: %v", round.ID, err)
 		}
+	}
+	return nil
+}
+
+// checkNoise requires safe noise. If this node has the results that the draft names, the targets must also follow from them.
+func (k *Keeper) checkNoise(round *protocol.Round, relays *roster.Roster) error {
+	thresholds, err := round.GetThresholds(relays)
+	if err := cmp.Or(err, round.Noise.Check(&round.Measurement, relays)); err != nil {
+		return err
+	}
+	if history, isComplete := k.ledger.LoadAttendance(round.NoiseRounds); isComplete {
+		return round.Noise.CheckTargets(thresholds, history)
 	}
 	return nil
 }

@@ -61,6 +61,7 @@ func (k *Keeper) followEpoch(r *replica, key heldKey, epoch keyshare.Epoch) held
 	info, err := key.RoundKeyInfo, node.ErrRoundKeyLost
 	if key.Epoch.CanAdvanceTo(epoch, k.env.NodeIndex) {
 		info.Epoch, info.Placement = epoch, new(r.placement)
+		info.Grants = r.agreements.listGrants()
 		err = k.keys.RefreshShare(info)
 	}
 	if errors.Is(err, node.ErrRoundKeyLost) {

@@ -3,7 +3,6 @@ package keeper
 import (
 	"cmp"
 	"errors"
-	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -32,8 +31,6 @@ type escrowState struct {
 	Reservations []reservation     `cbor:"reservations"`
 	// FirstReservedRound follows every round whose reservation has been deleted.
 	FirstReservedRound protocol.RoundID `cbor:"first_reserved_round"`
-	// Grants holds, for the rounds that have a replica, the latest request for agreement that the node has granted to each slot.
-	Grants map[protocol.RoundID][keyshare.NodeCount]protocol.AgreementID `cbor:"grants,omitempty"`
 	// Schedule is as of the creation of the node's latest key.
 	Schedule EscrowSchedule `cbor:"schedule"`
 }
@@ -204,9 +201,6 @@ func (k *Keeper) updateEscrowState(alarm *node.Alarm) {
 	}
 	// The next write stores these deletions.
 	state := &k.escrow.state
-	maps.DeleteFunc(state.Grants, func(id protocol.RoundID, _ [keyshare.NodeCount]protocol.AgreementID) bool {
-		return k.findReplica(id) == nil
-	})
 	state.Escrows = slices.DeleteFunc(state.Escrows, func(escrow protocol.Escrow) bool { return k.findReplica(escrow.Times.ID) == nil })
 	state.Reservations = slices.DeleteFunc(state.Reservations, func(stored reservation) bool {
 		isOver := k.findReplica(stored.Times.ID) == nil && k.hasPassed(stored.Times.GetExpiryTime())

@@ -87,7 +87,7 @@ func TestKeyIsErasedAfterLateStartWithoutPeers(t *testing.T) {
 
 func TestKeyIsErasedAlthoughPeersStopTheClock(t *testing.T) {
 	f := newScheduledFixture(t, 1)
-	bound := f.round.Times.GetExpiryTime().Add(f.Measurement.Schedule.RoundDuration)
+	bound := f.round.Times.GetExpiryTime().Add(deadlineMargin)
 	for f.synchronize(); f.runtime.Now().Before(bound); f.runFor(time.Second) {
 		f.requireKeyCount(1)
 		f.peerClockOffset -= time.Second

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/audit"
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/node"
@@ -25,6 +26,7 @@ type Keeper struct {
 	env    *node.Environment
 	keys   node.RoundKeys
 	ledger *ledger.Ledger
+	audits *audit.Recorder
 	// disk measures the writes to both directories.
 	disk *node.MonitoredStore
 
@@ -69,6 +71,7 @@ func New(env *node.Environment, keys node.RoundKeys) *Keeper {
 	guarded.Runtime, guarded.Store = erasingRuntime{env.Runtime, k}, disk
 	k.ledger = ledger.Open(&guarded)
 	k.env = k.ledger.GetEnvironment()
+	k.audits = audit.NewRecorder(k.ledger)
 	k.restoreFirstSplitRound()
 	k.updateGrowth()
 	k.restoreReplicas()
@@ -91,6 +94,7 @@ func (k *Keeper) Step() time.Time {
 	alarm := node.NewAlarm(now, time.Minute)
 	k.disk.SetTimeout(k.ledger.GetTiming().SyncTimeout)
 	k.ledger.Step(alarm)
+	k.audits.Step(alarm)
 	k.scheduleExpiries(alarm)
 	if k.decisionMutex.TryLock() {
 		k.stepReplicas(alarm)
@@ -188,12 +192,14 @@ func (k *Keeper) Handle(peer identity.PublicKey, request protocol.Message, respo
 		respond(response)
 	case *protocol.FetchRequest:
 		respond(k.ledger.HandleFetch(request))
+	case *protocol.AuditRequest:
+		respond(k.audits.Handle(peer, request))
 	case *protocol.DraftSetRequest:
 		if _, refusal = k.authorizeTally(peer, request.Round); refusal == nil {
 			respond(k.ledger.HandleDraftSet(request))
 		}
 	case *protocol.RoundKeyRequest:
-		refusal = k.handleRoundKey(peer, request, respond)
+		refusal = k.handleRoundKey(peer, request, k.attachAuditOffer(request.Round, respond))
 	case *protocol.DescribeRequest:
 		refusal = k.handleDescribe(peer, request, respond)
 	case *protocol.PartsRequest:

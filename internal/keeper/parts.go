@@ -124,7 +124,7 @@ func verifyParts(round *protocol.Round, relays *node.Roster, keeperIndex int, en
 			if relayIndex, isListed := relays.Indexes[header.Relay]; !isListed {
 				parts[index].err = errors.New("relay is not in the roster")
 			} else if roles := relays.Relays[relayIndex].Roles; header.Roles != roles && parts[index].err == nil {
-				parts[index].err = fmt.Errorf("enrollment has roles %d, but the roster has %d", header.Roles, roles)
+				parts[index].err = fmt.Errorf("enrollment has roles %q, but the roster has %q", header.Roles, roles)
 			}
 		}
 	})

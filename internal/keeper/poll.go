@@ -63,7 +63,7 @@ func (k *Keeper) pollSiblings(r *replica, entry *ledger.Entry, alarm *node.Alarm
 
 func (k *Keeper) sendPoll(r *replica, entry *ledger.Entry, status ledger.PeerStatus) {
 	s, timing, descriptor := &r.siblings[status.Slot], k.ledger.GetTiming(), r.descriptor
-	poll := &protocol.ReplicaPoll{NeedsBallot: r.lacksBallot(s), NeedsEscrows: r.record == nil, Cursor: s.parts.cursor}
+	poll := &protocol.ReplicaPoll{Run: k.ledger.GetRun(), NeedsBallot: r.lacksBallot(s), NeedsEscrows: r.record == nil, Cursor: s.parts.cursor}
 	if !r.isMember && entry != nil {
 		poll.Inventory = &entry.Inventory
 	}
@@ -87,7 +87,7 @@ func (k *Keeper) sendPoll(r *replica, entry *ledger.Entry, status ledger.PeerSta
 	if r.record == nil && !k.holdsKey(r.times.ID, heldKey.isShare) {
 		request.EscrowKeys = k.escrow.ownKeys.Load()
 	}
-	s.nextPoll = k.env.GetUptime() + timing.SyncInterval
+	s.nextPoll = k.env.GetUptime() + k.limitLease(r.times, timing.SyncInterval, closingLeaseDuration/6)
 	isAfterDraftDeadline, offer := k.hasPassed(k.getDraftDeadline(r.times.ID)), s.offer
 	node.Request(k.env, status.Collector, request, timeout, func(response *protocol.ReplicaResponse, err error) {
 		if err == nil {
@@ -98,6 +98,9 @@ func (k *Keeper) sendPoll(r *replica, entry *ledger.Entry, status ledger.PeerSta
 		defer k.decisionMutex.Unlock()
 		if err == nil {
 			err = k.acceptResponse(r, status.Slot, &response.State)
+		}
+		if err == nil {
+			k.renewIsolationDeadline(r)
 		}
 		s.poll.End(k.env, err, timing.SyncInterval)
 		if err == nil && !response.IsCreatingKey && s.offer == offer {

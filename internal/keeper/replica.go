@@ -51,7 +51,7 @@ type replica struct {
 	agreements   agreements
 	// probe is set while the node asks its siblings for their keys.
 	probe *keyProbe
-	// isolationDeadline is an uptime, and is zero unless the latest polls of both siblings have failed.
+	// isolationDeadline is the uptime at which the node unloads the key unless a sibling answers, or zero.
 	isolationDeadline time.Duration
 	// offeredKeys holds the public keys whose offers await an answer.
 	offeredKeys []string
@@ -63,8 +63,7 @@ type replica struct {
 	deadline       time.Duration
 	deadlineExpiry int64
 	// savedDeadline is the latest value of deadline that this run has stored.
-	savedDeadline       time.Duration
-	isDeadlinePredicted bool
+	savedDeadline time.Duration
 }
 
 func (k *Keeper) searchReplicas(id protocol.RoundID) (int, bool) {

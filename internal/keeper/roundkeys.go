@@ -28,7 +28,7 @@ func (h heldKey) isWhole() bool { return h.isStored() && !h.isShare() }
 // restoreKeys erases the keys of another slot, which come from a copy of that node's disk.
 func (k *Keeper) restoreKeys() {
 	// The start may hang before the first Step.
-	k.keys.RenewLeases(0, minLeaseDuration)
+	k.keys.RenewLeases(0, closingLeaseDuration)
 	infos, err := k.keys.List()
 	k.env.ExitOnError(err)
 	k.heldKeys.Store(new([]heldKey))

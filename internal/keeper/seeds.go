@@ -30,7 +30,7 @@ func (k *Keeper) computeTags(id node.KeyID, round *protocol.Round, keeperIndex i
 			accepted = append(accepted, mask.Part{Enrollment: part.digest, Contexts: contexts, Encapsulations: part.Encapsulations})
 		}
 	}
-	computed, err := k.keys.Add(id, newMaskScope(round, keeperIndex), accepted)
+	computed, err := k.addMasks(id, round, keeperIndex, accepted)
 	if err != nil {
 		return nil, err
 	}

@@ -76,7 +76,7 @@ func (k *Keeper) savePlacement(r *replica) {
 		if key.Times.ID != r.times.ID || !key.isShare() {
 			continue
 		}
-		if err := k.keys.SavePlacement(key.KeyID, r.placement); errors.Is(err, node.ErrRoundKeyLost) {
+		if err := k.keys.SavePlacement(key.KeyID, r.placement, r.agreements.listGrants()); errors.Is(err, node.ErrRoundKeyLost) {
 			k.eraseKey(key.KeyID)
 		} else {
 			k.env.ExitOnError(err)
@@ -149,6 +149,23 @@ func (k *Keeper) handleSibling(peer identity.PublicKey, request *protocol.Replic
 	if peer != k.env.Key.Public() {
 		return protocol.Refuse(protocol.Rejected, "key %s is not that of this keeper", peer)
 	}
+	if poll := request.Poll; poll == nil || !poll.NeedsBallot && poll.Recipient == nil {
+		return k.serveSibling(request, respond)
+	}
+	k.ledger.AdmitSibling(request.Poll.Run, func(refusal *protocol.Refusal) {
+		if refusal != nil {
+			// The sender may have a stolen disk, with which either secret would give the key or a sum.
+			request.Poll.NeedsBallot = false
+			request.Poll.Key = codec.Digest{}
+		}
+		if refusal := k.serveSibling(request, respond); refusal != nil {
+			respond(refusal)
+		}
+	})
+	return nil
+}
+
+func (k *Keeper) serveSibling(request *protocol.ReplicaRequest, respond func(protocol.Message)) *protocol.Refusal {
 	response := new(protocol.ReplicaResponse)
 	// Checks and parts take long, so they precede the lock. The state in the response is therefore the later one.
 	var draft *protocol.Round

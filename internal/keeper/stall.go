@@ -88,9 +88,9 @@ func (m monitoredKeys) RefreshShare(info node.RoundKeyInfo) error {
 }
 
 // SavePlacement implements node.RoundKeys.
-func (m monitoredKeys) SavePlacement(id node.KeyID, placement protocol.Placement) error {
+func (m monitoredKeys) SavePlacement(id node.KeyID, placement protocol.Placement, grants protocol.Grants) error {
 	defer m.disk.BeginWrite()()
-	return m.RoundKeys.SavePlacement(id, placement)
+	return m.RoundKeys.SavePlacement(id, placement, grants)
 }
 
 // CreateEscrowKey implements node.RoundKeys.

@@ -2,15 +2,20 @@ package keeper_test
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 	"testing"
 
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/mask"
+	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/privacy"
 	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/protocol/protocoltest"
+	"github.com/kalvane/kalcount/internal/roster"
+	"github.com/kalvane/kalcount/internal/vector"
 )
 
 // newTopUpFixture is newEnrolledFixture for a round in which one missing relay causes a top-up of one slice.
@@ -33,7 +38,7 @@ func TestKeeperStoresAndReleasesOnlyOneSumWithTopUp(t *testing.T) {
 			proposal.Inclusions[7] = inclusion
 			f.round.SignProposal(f.GetTallyKey(), proposal)
 			plain := f.SumMasks(t, f.round, f.index, proposal.ListEnrollments())
-			topUp := &mask.TopUp{Proposal: proposal.ComputeDigest(), Slice: mask.NoiseSlice{Measurement: f.Measurement, Parameters: f.round.Noise}, SliceCounts: privacy.SliceCounts{0: 1}}
+			topUp := &mask.TopUp{Proposal: proposal.ComputeDigest(), Slice: mask.NoiseSlice{Measurement: f.Measurement, Parameters: f.round.Noise}, SliceCounts: privacy.SliceCounts{roster.Common: 1}}
 			expected, err := f.RoundKeys[f.index].Sum(node.KeyID{Times: f.round.Times}, mask.Scope{Descriptor: f.round.Digest, KeeperIndex: f.index, Shape: f.round.Shape}, topUp.Proposal, proposal.ListEnrollments(), topUp)
 			assert.RequireNoError(t, err)
 
@@ -72,5 +77,47 @@ func TestKeeperRefusesProposalThatOverstatesItsRelays(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+// The tally is dishonest, and has left the exits' segment in its sum.
+func TestKeeperNeitherStoresNorReleasesTheSumOfARoleBelowItsThreshold(t *testing.T) {
+	runForKeepers(t, func(t *testing.T, f *fixture) {
+		proposal := f.buildProposal(0)
+		proposal.MaskedSum = bytes.Repeat([]byte{1}, len(proposal.MaskedSum))
+		f.round.SignProposal(f.GetTallyKey(), proposal)
+		plain, _ := vector.FromBytes(f.round.Shape, f.SumMasks(t, f.round, f.index, proposal.ListEnrollments()))
+		release, err := vector.FromBytes(f.round.Shape, f.sendProposal(proposal, allKeepers).Release.MaskSum)
+		assert.RequireNoError(t, err)
+		if slices.Max(release.Sketch()) != 0 || release.ComputeResidue() != plain.ComputeResidue() || !slices.Equal(release.Counters(), plain.Counters()) {
+			t.Error("the release is not the common segment and the residue of the sum of masks")
+		}
+		if f.store.Contains(binary.LittleEndian.AppendUint64(nil, plain.Sketch()[0])) {
+			t.Error("the keeper has stored a word of the withheld sum")
+		}
+	})
+}
+
+func TestKeeperChecksAdaptiveTargetsAgainstTheResultsThatItHas(t *testing.T) {
+	for _, test := range []struct {
+		hasResult    bool
+		claimedCount int
+		cause        string
+	}{{true, 7, ""}, {true, 8, "target_count is 8, expected 5 and 7"}, {false, 7, ""}, {false, 8, ""}} {
+		f := newFixture(t, 1)
+		f.Measurement.Privacy.NoiseFraction = measurement.AutoNoiseFraction
+		f.settings = f.BuildSettings()
+		f.restartKeeper()
+		const earlierID = roundID - 600
+		if test.hasResult {
+			publication := f.BuildPublication(t, earlierID, protocoltest.Outcome{Excluded: map[int]protocol.Inclusion{7: protocol.NoReport}})
+			assert.RequireNoError(t, f.keeper.GetLedger().Merge(&protocol.Evidence{Round: earlierID, Result: publication.Encoded}))
+		}
+		nodetest.RequireRefusal(t, f.requestRoundKey(roundID), "")
+		descriptor := f.DraftDescriptor(t, roundID)
+		claimed := protocol.Totals{All: protocol.Coverage{IncludedCount: test.claimedCount, ListedCount: nodetest.RelayCount}}
+		descriptor.NoiseRounds = []protocol.RoundID{earlierID}
+		descriptor.Noise, _ = privacy.Calibrate(f.Measurement, f.Roster, claimed.GetAttendance)
+		nodetest.RequireRefusal(t, f.sendRequest(f.buildDescribeRequest(descriptor)), test.cause)
 	}
 }

@@ -12,14 +12,17 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/installed"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/storage"
 	"github.com/kalvane/kalcount/internal/transport"
 	"github.com/kalvane/kalcount/internal/worker"
+	"golang.org/x/sync/singleflight"
 )
 
 const (
@@ -32,12 +35,16 @@ const (
 	startTimeout = 5 * time.Second
 )
 
-// Eraser acts for the keeper of Config, without its state directory.
+// Eraser acts for the keeper of Config, and needs no state directory.
 type Eraser struct {
 	Config *config.Config
 	Logger *slog.Logger
 	// Dial opens connections to collectors. It is nil for the default.
-	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	Dial     func(ctx context.Context, network, address string) (net.Conn, error)
+	RawClock node.RawClock
+
+	// deadlineReads keeps a stalled disk from blocking one thread per attempt.
+	deadlineReads singleflight.Group
 }
 
 // EraseKeysAfterFailedStart erases the keys that have expired, since a keeper whose start keeps failing never gets to that.
@@ -114,11 +121,45 @@ func (e *Eraser) confirmExpiry(ctx context.Context, keys []protocol.Times, onWai
 			onWait(timeout)
 		}
 		if answers := e.pollCollectors(); !answers.latestTime.IsZero() || time.Since(startedAt) >= timeout {
-			return answers.limitTime(now), true
+			return e.applyDeadlines(answers.limitTime(now), now), true
 		}
 		if !node.WaitForDelay(ctx, timeRequestInterval) {
 			return now, false
 		}
+	}
+}
+
+// applyDeadlines advances peerTime to each expiry that both the wall clock and the raw clock show to have passed.
+func (e *Eraser) applyDeadlines(peerTime, wallTime time.Time) time.Time {
+	if e.RawClock.Read == nil || !peerTime.Before(wallTime) {
+		return peerTime
+	}
+	stored := e.loadDeadlines()
+	elapsed := e.RawClock.Read()
+	if stored.BootID == e.RawClock.BootID {
+		elapsed -= stored.RawTime
+	}
+	for _, deadline := range stored.Deadlines {
+		if elapsed >= deadline.Remaining && peerTime.Unix() < deadline.Expiry && deadline.Expiry <= wallTime.Unix() {
+			peerTime = time.Unix(deadline.Expiry, 0)
+		}
+	}
+	return peerTime
+}
+
+// loadDeadlines returns none if the state directory fails or hangs.
+func (e *Eraser) loadDeadlines() node.KeyDeadlines {
+	result := e.deadlineReads.DoChan(node.KeyDeadlinesName, func() (any, error) {
+		var stored node.KeyDeadlines
+		content, err := installed.Open(e.Config).GetState().Read(node.KeyDeadlinesName)
+		err = errors.Join(err, codec.Decode(content, &stored))
+		return stored, err
+	})
+	select {
+	case read := <-result:
+		return read.Val.(node.KeyDeadlines)
+	case <-time.After(startTimeout):
+		return node.KeyDeadlines{}
 	}
 }
 

@@ -96,7 +96,7 @@ func (l *Ledger) restoreUsage() {
 		Descriptor protocol.SignedDescriptor `cbor:"descriptor"`
 	}
 	if id := protocol.RoundID(l.GetProgress().Result); id != 0 && len(settings.Witnesses) < len(settings.Bases) {
-		l.env.ExitOnError(readStored(l.env.Store, formatName(resultDirectory, id), &latest))
+		l.env.ExitOnError(readStored(l.env.Store, formatName(ResultDirectory, id), &latest))
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

@@ -72,5 +72,5 @@ func (l *Ledger) hasCacheMismatch(id protocol.RoundID) bool {
 		return false
 	}
 	var stored record
-	return !l.env.LoadOrExit(formatName(recordDirectory, id), &stored) || stored.Summary != entry.Summary
+	return !l.env.LoadOrExit(formatName(RecordDirectory, id), &stored) || stored.Summary != entry.Summary
 }

@@ -33,10 +33,10 @@ func newReassignmentError(id protocol.RoundID) error {
 // restoreEntries adds the stored records that have no entry and verify with the chain.
 func (l *Ledger) restoreEntries() (err error) {
 	cache := l.loadRecordCache()
-	for _, name := range l.env.ListFilesOrExit(recordDirectory) {
+	for _, name := range l.env.ListFilesOrExit(RecordDirectory) {
 		id, _ := protocol.ParseRoundID(name)
 		stored, isCached := cache[id]
-		if l.findEntry(id) != nil || !isCached && !l.env.LoadOrExit(recordDirectory+"/"+name, &stored) {
+		if l.findEntry(id) != nil || !isCached && !l.env.LoadOrExit(RecordDirectory+"/"+name, &stored) {
 			continue
 		}
 		if entry, isValid := l.restoreEntry(stored); isValid {
@@ -93,7 +93,7 @@ func (l *Ledger) checkStoredResults() error {
 		if !entry.Inventory.HasResult() {
 			continue
 		}
-		if encoded, found := l.env.LoadBytesOrExit(formatName(resultDirectory, entry.ID)); found {
+		if encoded, found := l.env.LoadBytesOrExit(formatName(ResultDirectory, entry.ID)); found {
 			if _, _, err := protocol.VerifyResult(l.GetChain(), encoded); err != nil {
 				return newReassignmentError(entry.ID)
 			}

@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,7 +11,6 @@ import (
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
-	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
 // keeper-2 succeeds keeper-1 in generation 3, which publishes a round. keeper-1 and a restored keeper-0 then drop it.
@@ -44,7 +44,7 @@ func TestRoundOfADroppedGenerationIsNotDenied(t *testing.T) {
 	restored := c.startNode(first.Keepers[0], 0, c.peers.BuildSettings(), backup)
 	c.startNode(first.Keepers[1], 0, c.peers.BuildSettings(), c.findNode("keeper-1/0").store)
 	c.runFor(time.Minute)
-	knownissue.ExpectFailure(t, "dropped-generation-denies-rounds", restored.checkNoDenial(publishedID))
+	assert.RequireNoError(t, restored.checkNoDenial(publishedID))
 }
 
 func TestRemovedCollectorThatIsCutOffDeniesNoRound(t *testing.T) {
@@ -59,12 +59,26 @@ func TestRemovedCollectorThatIsCutOffDeniesNoRound(t *testing.T) {
 	c.publishRound(publishedID)
 	_, err := c.findNode("keeper-0/0").ReadResult(publishedID)
 	assert.RequireNoError(t, err)
-	knownissue.ExpectFailure(t, "removed-collector-denies-rounds", removed.checkNoDenial(publishedID))
+	assert.RequireNoError(t, removed.checkNoDenial(publishedID))
 }
 
 func (n *clusterNode) checkNoDenial(id protocol.RoundID) error {
 	if _, err := n.ReadResult(id); errors.Is(err, ledger.ErrNotPublished) {
 		return err
 	}
+	coversRound := func(round ledger.RoundInfo) bool {
+		return round.Times.ID == id || round.Times.ID < id && round.PrecedesUnknownPeriod || round.Times.ID > id && round.FollowsUnknownPeriod
+	}
+	if rounds, err := n.ListRounds(); err == nil && !slices.ContainsFunc(rounds, coversRound) {
+		return errors.New("the list omits the round, and marks no unknown period")
+	}
 	return nil
+}
+
+func TestFormerCollectorSaysThatItIsInNoRound(t *testing.T) {
+	c := newCluster(t, 1)
+	successor := c.appendSuccessor(func(g *network.Generation) { g.Keepers = g.Keepers[:2] })
+	former := c.startNode(c.peers.Chain[0].Keepers[2], 0, c.peers.BuildSettings(), nodetest.NewStore())
+	c.runFor(3 * time.Minute)
+	assert.ExpectText(t, former.GetHealth(nil).Headline, "in no round from "+successor.FormatStart())
 }

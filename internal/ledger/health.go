@@ -2,6 +2,8 @@ package ledger
 
 import (
 	"fmt"
+	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -15,12 +17,18 @@ func (l *Ledger) GetHealth(describe func(*Entry, *node.RoundProgress)) node.Heal
 	now := l.env.Now()
 	health := node.Health{Headline: "No round is counting.", Problems: append(l.listChainProblems(), l.listOwnProblems(now)...)}
 	health.Network = l.GetChain()[0].Name
+	lacksSuccessor := l.LacksSuccessor()
+	if chain := l.GetChain(); lacksSuccessor {
+		health.Headline = "The other collectors have changed their network file, and run no round with this node."
+	} else if last := chain.FindEntryGeneration(l.env.Key.Public(), math.MaxInt64); last != nil && last.Start < chain.At(now.Unix()).Start {
+		health.Headline = fmt.Sprintf("This collector is in no round from %s on.", chain[slices.Index(chain, last)+1].FormatStart())
+	}
 	l.describeNodes(now, &health)
 	health.Problems = append(health.Problems, l.listMissingApprovals(now)...)
 	for _, entry := range l.ListOpen() {
 		info := l.DescribeEntry(entry)
 		progress := node.RoundProgress{ID: entry.ID.String(), State: string(info.State), Detail: info.Reason}
-		if info.State == Counting {
+		if info.State == Counting && entry.Network.HasCollector(l.env.Key.Public()) && !lacksSuccessor {
 			health.Headline = fmt.Sprintf("Round %s is counting until %s.", entry.ID, entry.Times.GetEndTime().Format(time.RFC3339))
 		}
 		if info.State != Unconfirmed {
@@ -43,7 +51,7 @@ func (l *Ledger) GetHealth(describe func(*Entry, *node.RoundProgress)) node.Heal
 				Action:      action,
 			})
 		}
-		if info.State == Unconfirmed && entry.Network == l.GetChain().At(now.Unix()) {
+		if info.State == Unconfirmed && entry.Network == l.GetChain().At(now.Unix()) && !lacksSuccessor {
 			health.Problems = append(health.Problems, node.Problem{
 				Kind:        node.RoundOverdue,
 				Description: fmt.Sprintf("Round %s is unconfirmed: %s.", entry.ID, info.Reason),
@@ -89,7 +97,7 @@ func (l *Ledger) listOwnProblems(now time.Time) (problems []node.Problem) {
 		problems = append(problems, node.Problem{
 			Kind:        node.SettingsInvalid,
 			Description: "A generation that this node lacks is in force at other collectors, so it cannot verify their rounds.",
-			Action:      "Get their network file, review it, and run kalcount network install on it. A former collector can stop instead.",
+			Action:      "Get their network file. If it has replaced this collector, stop this node; otherwise run kalcount network install on it.",
 		})
 	}
 	if l.IsReplaced() || l.IsSuperseded() {

@@ -10,7 +10,7 @@ import (
 
 // loadResult returns the result of a round whose entry has one, or nil if that must be fetched again.
 func (l *Ledger) loadResult(id protocol.RoundID) *protocol.Result {
-	data, found := l.loadOutcomeFile(resultDirectory, id)
+	data, found := l.loadOutcomeFile(ResultDirectory, id)
 	if !found {
 		return nil
 	}

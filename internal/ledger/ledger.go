@@ -5,6 +5,7 @@ package ledger
 
 import (
 	"cmp"
+	"crypto/rand"
 	"fmt"
 	"slices"
 	"sync"
@@ -21,9 +22,9 @@ import (
 
 // Directories of the store.
 const (
-	recordDirectory  = "rounds"
-	resultDirectory  = "results"
-	summaryDirectory = "summaries"
+	RecordDirectory  = "rounds"
+	ResultDirectory  = "results"
+	SummaryDirectory = "summaries"
 	rosterDirectory  = "rosters"
 	// reassignedDirectory holds the records with a proposal whose round the network file has moved.
 	reassignedDirectory = "reassigned"
@@ -32,15 +33,16 @@ const (
 // ListDirectories returns the ledger's directories, which hold only public evidence. A record is written after the
 // files that it refers to, so copying them in this order gives a consistent copy of a running collector.
 func ListDirectories() []string {
-	return []string{recordDirectory, rosterDirectory, resultDirectory, summaryDirectory}
+	return []string{RecordDirectory, rosterDirectory, ResultDirectory, SummaryDirectory}
 }
 
 // Ledger is safe for concurrent use. It never calls its role, which may therefore hold a lock while calling it.
 type Ledger struct {
 	// env has clock as its runtime.
-	env   *node.Environment
-	clock *clock.Clock
-	runID uint64
+	env       *node.Environment
+	clock     *clock.Clock
+	runID     uint64
+	runSecret string
 	// openedAt is the uptime of Open.
 	openedAt time.Duration
 	// The generations in chainState change only while mutex and all roundMutexes are held.
@@ -105,7 +107,7 @@ func Open(env *node.Environment) *Ledger {
 	agreedClock := clock.New(env.Runtime, env.Key.Public())
 	agreedEnv := *env
 	agreedEnv.Runtime = agreedClock
-	l := &Ledger{env: &agreedEnv, clock: agreedClock, incarnation: env.Random() | 1}
+	l := &Ledger{env: &agreedEnv, clock: agreedClock, incarnation: env.Random() | 1, runSecret: rand.Text()}
 	l.draftObservations = map[protocol.RoundID]*protocol.Observation{}
 	l.runID, l.readQuotas = l.incarnation, map[identity.PublicKey]readQuota{}
 	settings := env.GetSettings()
@@ -116,7 +118,7 @@ func Open(env *node.Environment) *Ledger {
 	l.openedAt = env.GetUptime()
 	l.restoreRanges()
 	l.restoreUsage()
-	env.LoadOrExit(membershipsName, &l.memberships)
+	env.LoadOrExit(MembershipsName, &l.memberships)
 	env.LoadOrExit(gapsName, &l.gaps)
 	l.updatePeers(agreedClock.Now())
 	return l
@@ -231,7 +233,7 @@ func (l *Ledger) ListOverlapping(times protocol.Times) (overlapping []*Entry) {
 func (l *Ledger) SelectEvidence(entry *Entry, remote protocol.Inventory) protocol.Evidence {
 	evidence := entry.selectEvidence(remote)
 	if entry.Inventory.HasResult() && !remote.HasResult() {
-		evidence.Result, _ = l.loadOutcomeFile(resultDirectory, entry.ID)
+		evidence.Result, _ = l.loadOutcomeFile(ResultDirectory, entry.ID)
 	}
 	return evidence
 }

@@ -10,7 +10,8 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-const membershipsName = "memberships"
+// MembershipsName is the file of the store that holds the learned memberships.
+const MembershipsName = "memberships"
 
 // findMembership returns the record in force of the collector with the given key, or nil.
 func (l *Ledger) findMembership(key identity.PublicKey) *network.Membership {
@@ -35,18 +36,29 @@ func (l *Ledger) amendsChain(membership *network.Membership) bool {
 
 // adoptMemberships durably adopts the valid records of collectors that supersede the known ones. A record of version 0
 // is kept in memory only, because its signer replaces it by editing a network file.
-func (l *Ledger) adoptMemberships(offered ...protocol.CollectorMembership) {
+//
+// isFromOwnNode is set for installed records and a sibling's answer. Only those move the addresses to which a node sends
+// shares, because whoever has one node's disk can sign a record.
+func (l *Ledger) adoptMemberships(isFromOwnNode bool, offered ...protocol.CollectorMembership) {
 	for _, record := range offered {
+		if record.Collector == l.env.Key.Public() && !isFromOwnNode && l.isReplicatedKeeper() {
+			continue
+		}
 		isNew := selectMemberships(l.memberships, record.Collector).Accepts(record.Membership) && l.amendsChain(record.Membership)
 		if !isNew || !l.isAdmitted(record.Collector) || record.Membership.Verify(record.Collector) != nil {
 			continue
 		}
 		l.putMembership(record)
 		if record.Membership.Version > 0 {
-			l.env.SaveOrExit(membershipsName, slices.DeleteFunc(slices.Clone(l.memberships), func(known protocol.CollectorMembership) bool { return known.Membership.Version == 0 }))
+			l.env.SaveOrExit(MembershipsName, slices.DeleteFunc(slices.Clone(l.memberships), func(known protocol.CollectorMembership) bool { return known.Membership.Version == 0 }))
 			l.env.Logger.Info("adopted a membership", "collector", record.Collector, "version", record.Membership.Version, "addresses", record.Membership.Addresses)
 		}
 	}
+}
+
+func (l *Ledger) isReplicatedKeeper() bool {
+	key := l.env.Key.Public()
+	return l.GetChain().IsReplicatedKeeper(l.findCollector(key).WithMembership(l.findMembership(key)))
 }
 
 // putMembership replaces the slice, which responses share.
@@ -69,7 +81,7 @@ func (l *Ledger) findCollector(key identity.PublicKey) network.Collector {
 func (l *Ledger) adoptInstalledMembership() {
 	key := l.env.Key.Public()
 	for _, installed := range l.env.GetSettings().Memberships {
-		l.adoptMemberships(protocol.CollectorMembership{Collector: key, Membership: installed})
+		l.adoptMemberships(true, protocol.CollectorMembership{Collector: key, Membership: installed})
 	}
 	addresses := l.findCollector(key).ListAddresses()
 	known := cmp.Or(l.findMembership(key), &network.Membership{Addresses: addresses[:1]})

@@ -28,6 +28,12 @@ func TestReplacementMakesItselfKnown(t *testing.T) {
 	settings.Memberships = network.Memberships{network.SignMembership(c.peers.GetKeeperKey(1), 1, expected)}
 	replacement := c.startNode(keeper.At("new/1"), 1, settings, nodetest.NewStore())
 	c.runFor(2 * time.Second)
+	if actual := c.findNode("keeper-1/0").listAddresses(keeper); slices.Contains(actual, "new/1") {
+		t.Errorf("a keeper's node polls %q, although no node of it has installed that record", actual)
+	}
+	// node replace also installs the record at the node beside which it runs.
+	c.startNode(keeper.At("keeper-1/0"), 0, settings, c.findNode("keeper-1/0").store)
+	c.runFor(2 * time.Second)
 	c.requireHolder(replacement, c.findNode("keeper-1/1"))
 	old := c.findNode("tally/2")
 	restarted := c.startNode(c.peers.Chain[0].Tally.At(old.address), 2, old.settings, old.store)

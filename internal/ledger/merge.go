@@ -116,7 +116,7 @@ func (l *Ledger) saveRecord(entry *Entry) {
 	if len(entry.LateDisputes) > 0 {
 		l.env.SaveOrExit(formatName(uncachedDirectory, entry.ID), true)
 	}
-	l.env.SaveOrExit(formatName(recordDirectory, entry.ID), entry.record)
+	l.env.SaveOrExit(formatName(RecordDirectory, entry.ID), entry.record)
 }
 
 // saveRecordUnlocked releases mutex during the write, so that one round's write delays no other round and no request.

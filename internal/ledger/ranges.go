@@ -21,6 +21,8 @@ type pollAnswer struct {
 	// sentAt is the uptime of the request, and number its position among all polls of this run, from 1.
 	sentAt time.Duration
 	number uint64
+	// hasUnknownGeneration is set if the generation in force at the peer is not in this node's chain.
+	hasUnknownGeneration bool
 }
 
 // selectRanges returns one of the two sets of a history. The same rules derive each from the peers' sets of its kind.
@@ -29,9 +31,9 @@ type selectRanges func(*protocol.History) protocol.Ranges
 func selectComplete(history *protocol.History) protocol.Ranges { return history.Complete }
 func selectSearched(history *protocol.History) protocol.Ranges { return history.Searched }
 
-// listWitnessed returns the periods of which the sender has lost no round: those of its state directory, and of its ranges.
-func (a *pollAnswer) listWitnessed(selectSet selectRanges) protocol.Ranges {
-	return selectSet(&a.History).Union(protocol.NewRange(cmp.Or(a.CreatedAt, protocol.EndOfTime), protocol.EndOfTime))
+// listWitnessed returns the periods of which a node has lost no round: those of its state directory, and of its ranges.
+func listWitnessed(history *protocol.History, selectSet selectRanges) protocol.Ranges {
+	return selectSet(history).Union(protocol.NewRange(cmp.Or(history.CreatedAt, protocol.EndOfTime), protocol.EndOfTime))
 }
 
 // limitRanges returns the longest maxRangeCount of ranges, which need not be a valid set.
@@ -127,12 +129,25 @@ func (l *Ledger) updateRanges() {
 	l.saveRangesIfDue()
 }
 
-// listQuorumRanges returns the periods for which the ledger has fetched from a read quorum of generation that has lost nothing.
+// listQuorumRanges returns the periods for which the ledger has fetched from a read quorum of generation that has lost nothing,
+// and in which no other generation has run. A successor keeps more than half of the collectors, so half of them exclude one.
 func (l *Ledger) listQuorumRanges(generation *network.Generation, selectSet selectRanges) protocol.Ranges {
-	collectorSets := l.listCollectorRanges(generation, func(p *peer) protocol.Ranges {
-		return p.fetchedAnswer.listWitnessed(selectSet).Intersect(l.listPolledTime(p))
-	})
-	return protocol.FindCommonRanges(collectorSets, getReadQuorum(generation))
+	listWitnessedByPeer := func(p *peer) protocol.Ranges {
+		if p.fetchedAnswer.hasUnknownGeneration {
+			return nil
+		}
+		return listWitnessed(&p.fetchedAnswer.History, selectSet).Intersect(l.listPolledTime(p))
+	}
+	collectorSets := l.listCollectorRanges(generation, listWitnessedByPeer)
+	fetched := protocol.FindCommonRanges(collectorSets, getReadQuorum(generation))
+	if generation.HasCollector(l.env.Key.Public()) {
+		nodeSets := []protocol.Ranges{listWitnessed(&l.history.History, selectSet)}
+		for _, p := range l.listReplicaSiblings() {
+			nodeSets = append(nodeSets, listWitnessedByPeer(p))
+		}
+		collectorSets = append(collectorSets, protocol.FindCommonRanges(nodeSets, min(len(nodeSets), 2)))
+	}
+	return fetched.Intersect(protocol.FindCommonRanges(collectorSets, generation.GetMajority()))
 }
 
 // listCollectorRanges returns, for each other collector of generation, the seconds that listRanges returns for enough nodes.
@@ -195,14 +210,26 @@ func (l *Ledger) copyPeerRanges(unknown protocol.Ranges) {
 	}
 }
 
-// listUnknownPeriods returns the past outside the complete ranges. It omits the time since the latest polls of this run,
-// for which isReadable decides.
+// listUnknownPeriods returns the past outside the complete ranges. It omits listUnpolledTime.
 func (l *Ledger) listUnknownPeriods() protocol.Ranges {
 	end := l.convertUptime(l.openedAt)
 	if searched := l.history.Searched; len(searched) > 0 {
 		end = max(end, searched[len(searched)-1].End)
 	}
 	return protocol.NewRange(l.GetChain()[0].Start, end).Subtract(l.history.Complete)
+}
+
+// listUnpolledTime returns the past in which collectors that this node does not reach may have run rounds. Even a collector that
+// every round needs can be removed without its endorsement. A round takes longer than the omitted last SyncTimeout.
+func (l *Ledger) listUnpolledTime() protocol.Ranges {
+	end := l.env.Now().Add(-l.computeTiming().SyncTimeout).Unix()
+	return protocol.NewRange(l.GetChain()[0].Start, end).Subtract(l.history.Searched)
+}
+
+// listPeriodsForReaders returns the periods in which the node denies no round, and those of them that a poll may yet resolve.
+func (l *Ledger) listPeriodsForReaders() (unknown, unsearched protocol.Ranges) {
+	unknown = l.listUnknownPeriods().Union(l.listUnpolledTime())
+	return unknown, unknown.Subtract(l.history.Searched)
 }
 
 // listUnsearchedPeriods returns the unknown periods for which a collector has yet to answer.

@@ -113,6 +113,7 @@ func TestTallyWithADroppedSuccessorDeniesNoRound(t *testing.T) {
 		if _, err := tally.ReadResult(roundID + 60); !errors.Is(err, ledger.ErrCatchingUp) || !tally.LacksSuccessor() {
 			t.Errorf("with startOffset %d, the error is %v, expected %v and a missing successor", startOffset, err, ledger.ErrCatchingUp)
 		}
+		assert.ExpectText(t, tally.GetHealth(nil).Headline, "run no round with this node")
 	}
 }
 

@@ -71,8 +71,8 @@ func (l *Ledger) storeResult(encoded *encodedResult, evidence *protocol.Evidence
 		return fmt.Errorf("the network file has moved round %s to other collectors", round.ID)
 	}
 	if current := l.Get(round.ID); current == nil || current.NeedsMasks() || current.MayHaveLostResult() {
-		l.env.ExitOnError(l.env.Store.Write(formatName(resultDirectory, round.ID), encoded.result))
-		l.env.ExitOnError(l.env.Store.Write(formatName(summaryDirectory, round.ID), encoded.summary))
+		l.env.ExitOnError(l.env.Store.Write(formatName(ResultDirectory, round.ID), encoded.result))
+		l.env.ExitOnError(l.env.Store.Write(formatName(SummaryDirectory, round.ID), encoded.summary))
 	}
 	return l.updateLockedEntry(round.ID, round, func(entry *Entry) error {
 		if entry.IsAborted() && !entry.MayHaveLostResult() {
@@ -112,7 +112,7 @@ func (l *Ledger) loadOutcomeFile(directory string, id protocol.RoundID) ([]byte,
 }
 
 func (l *Ledger) loadSummary(id protocol.RoundID) (*protocol.Round, *protocol.Summary) {
-	body, found := l.loadOutcomeFile(summaryDirectory, id)
+	body, found := l.loadOutcomeFile(SummaryDirectory, id)
 	if !found {
 		return nil, nil
 	}

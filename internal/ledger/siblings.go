@@ -27,8 +27,8 @@ type pendingAdmission struct {
 
 // slotHolder is what a node knows of the runs in a sibling's slot.
 type slotHolder struct {
-	// runID is that of the latest answer, or 0.
-	runID uint64
+	// run is that of the latest answer, or the zero value.
+	run protocol.NodeRun
 	// claims lists the other runs that have sent a request, oldest first.
 	claims []*claim
 	// hasRefutedOwnRun is the IsSuperseded of the latest answer.
@@ -47,13 +47,15 @@ func (h *slotHolder) recordAnswer(claims []*claim, response *protocol.SyncRespon
 		earlier.isRefuted = true
 	}
 	h.claims = slices.DeleteFunc(h.claims, func(c *claim) bool { return c.runID == response.Run.ID })
-	isNew, h.runID, h.hasRefutedOwnRun = h.runID != response.Run.ID, response.Run.ID, response.IsSuperseded
+	isNew = h.run.ID != response.Run.ID
+	h.run = response.Run
+	h.hasRefutedOwnRun = response.IsSuperseded
 	return isNew
 }
 
 // GetRun returns the sender of this node's requests to its siblings.
 func (l *Ledger) GetRun() protocol.NodeRun {
-	return protocol.NodeRun{Slot: l.env.NodeIndex, ID: l.runID}
+	return protocol.NodeRun{Slot: l.env.NodeIndex, ID: l.runID, Secret: l.runSecret}
 }
 
 // ListRunIDs returns the ID of this run, and of the latest known run in each other of the first slotCount slots.
@@ -62,8 +64,8 @@ func (l *Ledger) ListRunIDs(slotCount int) []uint64 {
 	defer l.mutex.Unlock()
 	ids := []uint64{l.runID}
 	for _, p := range l.peersByCollector[l.env.Key.Public()] {
-		if p.Slot < slotCount && p.holder.runID != 0 {
-			ids = append(ids, p.holder.runID)
+		if p.Slot < slotCount && p.holder.run.ID != 0 {
+			ids = append(ids, p.holder.run.ID)
 		}
 	}
 	slices.Sort(ids)
@@ -124,7 +126,7 @@ func (l *Ledger) checkSibling(sender protocol.NodeRun, addsClaim bool) *protocol
 	p := siblings[peerIndex]
 	holder := &p.holder
 	switch index := slices.IndexFunc(holder.claims, func(c *claim) bool { return c.runID == sender.ID }); {
-	case sender.ID == holder.runID:
+	case sender.ConcealSecret() == holder.run && holder.run.ID != 0:
 		return nil
 	case index < 0 && addsClaim:
 		holder.claims = append(holder.claims[max(len(holder.claims)+1-maxClaimCount, 0):], &claim{runID: sender.ID})

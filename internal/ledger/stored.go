@@ -13,14 +13,6 @@ import (
 	"github.com/kalvane/kalcount/internal/succession"
 )
 
-// The names in the store that operator commands read, also while the node is running.
-const (
-	RecordDirectory  = recordDirectory
-	ResultDirectory  = resultDirectory
-	SummaryDirectory = summaryDirectory
-	MembershipsName  = membershipsName
-)
-
 // StoreReader is the part of a node.Store that another process can use while the node runs.
 type StoreReader interface {
 	Read(name string) ([]byte, error)
@@ -41,16 +33,16 @@ func readStored(store StoreReader, name string, target any) error {
 // ReadMemberships returns the stored records of the collector with the given key.
 func ReadMemberships(store StoreReader, key identity.PublicKey) (network.Memberships, error) {
 	var records []protocol.CollectorMembership
-	err := readStored(store, membershipsName, &records)
+	err := readStored(store, MembershipsName, &records)
 	return selectMemberships(records, key), err
 }
 
 // ReadProgress summarizes the stored rounds whose signatures verify with chain.
 func ReadProgress(store StoreReader, chain network.Chain) (progress succession.Progress, _ error) {
-	names, err := store.List(recordDirectory)
+	names, err := store.List(RecordDirectory)
 	for _, name := range slices.Backward(names) {
 		var stored record
-		if err := readStored(store, recordDirectory+"/"+name, &stored); err != nil {
+		if err := readStored(store, RecordDirectory+"/"+name, &stored); err != nil {
 			return progress, err
 		}
 		if !stored.belongsTo(chain) {
@@ -88,5 +80,5 @@ func FindResultName(data []byte) (string, error) {
 	if err := codec.Decode(data, &stored); err != nil || stored.Summary == (codec.Digest{}) {
 		return "", err
 	}
-	return formatName(resultDirectory, stored.Times.ID), nil
+	return formatName(ResultDirectory, stored.Times.ID), nil
 }

@@ -98,7 +98,8 @@ func (l *Ledger) requestInventories(p *peer, timing Timing) {
 		}
 		p.ClockOffset = l.clock.RecordAnswer(&p.samples, poll, response.Time)
 		// The peer must not vote for its collector alone if the same answer shows that there are other nodes.
-		if l.adoptMemberships(response.Memberships...); !l.arePeersCurrent {
+		l.adoptMemberships(p.PublicKey == l.env.Key.Public(), response.Memberships...)
+		if !l.arePeersCurrent {
 			l.updatePeers(l.env.Now())
 		}
 		l.updateClock()
@@ -124,6 +125,7 @@ func (l *Ledger) requestInventories(p *peer, timing Timing) {
 			answer.CreatedAt = response.History.CreatedAt
 			answer.Complete = limitRanges(response.History.Complete)
 			answer.Searched = limitRanges(response.History.Searched)
+			answer.hasUnknownGeneration = p.hasUnknownGeneration
 			p.latestAnswer = answer
 		}
 	})
@@ -187,7 +189,7 @@ func (l *Ledger) HandleSync(request *protocol.SyncRequest) *protocol.SyncRespons
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if request.Membership != nil {
-		l.adoptMemberships(*request.Membership)
+		l.adoptMemberships(false, *request.Membership)
 	}
 	response := &protocol.SyncResponse{
 		Cursor:     protocol.SyncCursor{Incarnation: l.incarnation, Sequence: l.sequence},
@@ -199,7 +201,8 @@ func (l *Ledger) HandleSync(request *protocol.SyncRequest) *protocol.SyncRespons
 	response.IsCutOff = len(siblings) > 0 && !slices.ContainsFunc(siblings, func(p *peer) bool { return p.sync.LastError == nil })
 	if sibling := request.Sibling; sibling != nil {
 		refusal := l.checkSibling(*sibling, true)
-		response.Run, response.IsSuperseded = l.GetRun(), refusal != nil && refusal.Code == protocol.Conflict
+		response.Run = l.GetRun().ConcealSecret()
+		response.IsSuperseded = refusal != nil && refusal.Code == protocol.Conflict
 		for _, p := range siblings {
 			if request.HasChange && p.Slot == sibling.Slot {
 				p.isSyncRequested = true

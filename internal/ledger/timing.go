@@ -5,6 +5,7 @@ import (
 
 	"github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
 )
 
 // Timing holds the intervals of the exchange between collectors. They scale with the schedule.
@@ -49,20 +50,19 @@ func (l *Ledger) GetPollSchedule() node.PollSchedule {
 }
 
 func (l *Ledger) computeTiming() Timing {
-	shortest := 10 * time.Minute
+	interval := protocol.MaxSyncInterval
 	if approved := l.env.GetSettings().Measurements; len(approved) > 0 {
-		schedule := approved[len(approved)-1].Content.Schedule
-		shortest = min(shortest, schedule.ReportGrace, schedule.EnrollWindow)
+		interval = protocol.ComputeSyncInterval(approved[len(approved)-1].Content.Schedule)
 	}
 	if witness := l.usages[approval.Measurement].Witness; witness != nil {
-		shortest = min(shortest, witness.Measurement.Schedule.ReportGrace, witness.Measurement.Schedule.EnrollWindow)
+		interval = min(interval, protocol.ComputeSyncInterval(witness.Measurement.Schedule))
 	}
 	now := l.env.Now().Unix()
 	for _, entry := range l.open {
 		if entry.Round != nil && now <= entry.Times.Expiry {
-			shortest = min(shortest, entry.Round.Measurement.Schedule.ReportGrace, entry.Round.Measurement.Schedule.EnrollWindow)
+			interval = min(interval, protocol.ComputeSyncInterval(entry.Round.Measurement.Schedule))
 		}
 	}
-	syncTimeout := max(shortest/2, time.Second)
-	return Timing{SyncInterval: max(shortest/10, 50*time.Millisecond), SyncTimeout: syncTimeout, RequestTimeout: 10 * syncTimeout}
+	syncTimeout := max(5*interval, time.Second)
+	return Timing{SyncInterval: interval, SyncTimeout: syncTimeout, RequestTimeout: 10 * syncTimeout}
 }

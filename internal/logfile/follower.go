@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -17,6 +18,8 @@ const (
 	readBytes = 256 << 10
 	// pollOffset is the time after each second's start at which the log should have that second's heartbeat.
 	pollOffset = 50 * time.Millisecond
+	// maxPollDeferral is added to a poll's delay while the round has time. It keeps a source within the relay's idle timeout.
+	maxPollDeferral = 2 * time.Second
 )
 
 // logFile is an open file that is or was the log.
@@ -40,6 +43,8 @@ type Follower struct {
 	reportError func(error)
 	// stopped is closed by Stop.
 	stopped chan struct{}
+	// roundEnd is the argument of SetRoundEnd on the current connection.
+	roundEnd atomic.Int64
 
 	mutex sync.Mutex
 	// files are in the order in which they were written. files[current] is the one that is being copied.
@@ -69,6 +74,9 @@ func Open(path string, retention time.Duration, reportError func(error)) (*Follo
 // Stop makes CopyTo return once it has copied the rest of the log.
 func (f *Follower) Stop() { close(f.stopped) }
 
+// SetRoundEnd applies the RoundEndMilliseconds of a stream.Ack.
+func (f *Follower) SetRoundEnd(milliseconds int64) { f.roundEnd.Store(milliseconds) }
+
 // Close closes the files, after CopyTo has returned.
 func (f *Follower) Close() {
 	f.watcher.close()
@@ -85,6 +93,7 @@ func (f *Follower) scanDirectory() {
 
 // Rewind starts a new connection at the first byte that the relay has not received.
 func (f *Follower) Rewind() {
+	f.SetRoundEnd(0)
 	f.scanDirectory()
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -127,7 +136,7 @@ func (f *Follower) closeFiles(fileCount int) {
 	f.current -= fileCount
 }
 
-// CopyTo writes the log's bytes to connection, and looks for new ones once a second. It returns nil after Stop.
+// CopyTo writes the log's bytes to connection, and looks for new ones every 1 to 3 s. It returns nil after Stop.
 func (f *Follower) CopyTo(ctx context.Context, connection io.Writer) error {
 	buffer := make([]byte, readBytes)
 	timer := time.NewTimer(0)
@@ -138,7 +147,12 @@ func (f *Follower) CopyTo(ctx context.Context, connection io.Writer) error {
 		case <-f.stopped:
 			isStopped = true
 		case <-timer.C:
-			timer.Reset(computePollDelay())
+			delay := computePollDelay()
+			// The round's last second has a poll of its own, so that no backlog delays the report.
+			if delay+maxPollDeferral < time.Until(time.UnixMilli(f.roundEnd.Load())) {
+				delay += maxPollDeferral
+			}
+			timer.Reset(delay)
 		}
 		if err := f.copyNewBytes(connection, buffer); err != nil {
 			return err

@@ -8,7 +8,7 @@ import (
 )
 
 // watcher reports that a directory may have a new file, so that the follower opens each before a second rotation can
-// compress it. It is only a hint: without inotify, the follower finds new files once a second.
+// compress it. It is only a hint: without inotify, the follower finds new files at its polls.
 type watcher struct {
 	descriptor int
 	events     *os.File

@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"sync"
 
+	"github.com/kalvane/kalcount/internal/audit/projection"
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/parallel"
 	"github.com/kalvane/kalcount/internal/roster"
@@ -17,6 +18,13 @@ type Scope struct {
 	KeeperIndex int
 	// Shape is that of the sum. The masks of a part have the segments of its contexts' roles.
 	Shape vector.Shape
+	// Audit, unless nil, makes Add compute shares. It follows from Descriptor.
+	Audit *projection.Specification
+}
+
+// Equal reports whether s and other identify the same sum.
+func (s Scope) Equal(other Scope) bool {
+	return s.Descriptor == other.Descriptor && s.KeeperIndex == other.KeeperIndex && s.Shape.Equal(other.Shape)
 }
 
 // Part is one keeper's part of an enrollment.
@@ -26,6 +34,9 @@ type Part struct {
 	// Contexts has one element per layer, and Encapsulations has EncapsulationSize bytes per layer.
 	Contexts       []Context
 	Encapsulations []byte
+	// AuditShare is set by the Add that first recovers the masks, if its scope has an audit. It is encrypted with the
+	// result of DeriveAuditPadKey, so it is erased with the round key unless that has been fetched.
+	AuditShare []uint64 `cbor:"-"`
 }
 
 // Tag is a keeper's answer to a part: the residue of its masks, or the reason why it refuses the part.
@@ -58,6 +69,7 @@ type Accumulator struct {
 
 	mutex   sync.Mutex
 	scope   Scope
+	audit   *projection.Projection
 	entries map[codec.Digest]*accumulatorEntry
 	// total is the sum of the masks of the entries that are not excluded.
 	total vector.Vector
@@ -73,7 +85,7 @@ type accumulatorEntry struct {
 	// lastSelection is the selectionCount of the latest selection that listed the entry.
 	lastSelection uint64
 	isExcluded    bool
-	roles         roster.Role
+	roles         roster.RoleSet
 }
 
 // NewAccumulator returns an empty accumulator for key.
@@ -84,7 +96,7 @@ func NewAccumulator(key RoundKey) *Accumulator {
 // takePartialSum returns a sum of no masks. The caller puts it back in partialSums.
 func (a *Accumulator) takePartialSum(shape vector.Shape) *partialSum {
 	partial, found := a.partialSums.Get().(*partialSum)
-	if !found || partial.shape != shape {
+	if !found || !partial.shape.Equal(shape) {
 		partial = newPartialSum(shape)
 	}
 	partial.clear()
@@ -93,8 +105,9 @@ func (a *Accumulator) takePartialSum(shape vector.Shape) *partialSum {
 
 // selectScope discards the state of any other scope, which belongs to a superseded revision of the descriptor.
 func (a *Accumulator) selectScope(scope Scope) {
-	if a.scope != scope || a.entries == nil {
+	if !a.scope.Equal(scope) || a.entries == nil {
 		a.scope, a.entries, a.total, a.selection = scope, map[codec.Digest]*accumulatorEntry{}, vector.New(scope.Shape), nil
+		a.audit = nil
 	}
 }
 
@@ -110,6 +123,7 @@ func (a *Accumulator) addRange(scope Scope, parts []Part, tags []Tag) {
 	defer func() { <-a.rangeSlots }()
 	partial := a.takePartialSum(scope.Shape)
 	defer a.partialSums.Put(partial)
+	audit, padKey := a.getProjection(scope), a.DeriveAuditPadKey()
 	added := make([]accumulatorEntry, 0, len(parts))
 	for index := range parts {
 		if entry, found := a.findEntry(scope, parts[index].Enrollment); found {
@@ -123,9 +137,31 @@ func (a *Accumulator) addRange(scope Scope, parts []Part, tags []Tag) {
 		}
 		roles := parts[index].Contexts[0].Roles
 		tags[index].Residue = partial.addMasksWithResidue(roles, seeds)
+		if audit != nil {
+			parts[index].AuditShare = partial.computeAddedShare(roles, audit)
+			projection.ApplyPad(padKey, parts[index].Enrollment, parts[index].AuditShare)
+		}
 		added = append(added, accumulatorEntry{enrollment: parts[index].Enrollment, seeds: seeds, residue: tags[index].Residue, roles: roles})
 	}
 	a.commitEntries(scope, added, partial)
+}
+
+func (a *Accumulator) getProjection(scope Scope) *projection.Projection {
+	if scope.Audit == nil {
+		return nil
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.selectScope(scope)
+	if a.audit == nil {
+		a.audit = projection.New(*scope.Audit)
+	}
+	return a.audit
+}
+
+// DeriveAuditPadKey returns the key that decrypts each Part.AuditShare.
+func (a *Accumulator) DeriveAuditPadKey() []byte {
+	return new(a.key.deriveSecret(auditPadLabel, codec.Digest{}))[:]
 }
 
 func (a *Accumulator) findEntry(scope Scope, enrollment codec.Digest) (*accumulatorEntry, bool) {

@@ -1,6 +1,7 @@
 package mask
 
 import (
+	"github.com/kalvane/kalcount/internal/audit/projection"
 	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/privacy"
 	"github.com/kalvane/kalcount/internal/vector"
@@ -21,8 +22,9 @@ type LayerRequest struct {
 
 // NoiseSlice determines the distribution of one slice of noise.
 type NoiseSlice struct {
-	Measurement *measurement.Measurement
-	Parameters  privacy.Parameters
+	Measurement  *measurement.Measurement
+	Parameters   privacy.Parameters
+	AuditTargets []projection.Target
 }
 
 // CreateLayer overwrites output with the sum of one fresh mask per keeper and, if the request has a slice, the
@@ -31,6 +33,7 @@ func CreateLayer(request *LayerRequest, noiseSeed [32]byte, output vector.Vector
 	output.Clear()
 	if slice := request.Slice; slice != nil {
 		slice.Parameters.WriteSlice(noiseSeed, slice.Measurement, request.Context.Roles, output)
+		projection.WriteNoise(noiseSeed, slice.AuditTargets, output)
 	}
 	scratch := vector.New(vector.Shape{CounterCount: request.Shape.CounterCount})
 	defer scratch.Clear()

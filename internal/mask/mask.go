@@ -32,6 +32,7 @@ const (
 	encapsulatedKeySize = 1120
 	infoLabel           = "kalcount/v2/layer\x00"
 	topUpLabel          = "kalcount/v2/top-up\x00"
+	auditPadLabel       = "kalcount/v4/audit pad\x00"
 	exporterContext     = "mask seed"
 )
 
@@ -45,13 +46,13 @@ type Context struct {
 	Relay      identity.PublicKey
 	// Roles selects the segments that the layer masks. A keeper uses the roster's, so a relay that the tally has told
 	// other roles is not included with too few slices.
-	Roles roster.Role
+	Roles roster.RoleSet
 	// Preceding is the digest of the relay's earlier layers on the same vector.
 	Preceding codec.Digest
 }
 
 func (c Context) encodeInfo(keeperIndex int) []byte {
-	info := slices.Concat([]byte(infoLabel), c.Descriptor[:], c.Relay[:], []byte{byte(c.Roles)}, c.Preceding[:])
+	info := slices.Concat([]byte(infoLabel), c.Descriptor[:], c.Relay[:], c.Roles.AppendCBOR(nil), c.Preceding[:])
 	return binary.BigEndian.AppendUint16(info, uint16(keeperIndex))
 }
 
@@ -80,8 +81,12 @@ func (k RoundKey) Public() []byte {
 // DeriveNoiseSeed returns the seed of the keeper's top-up noise for a proposal. The keeper's nodes and retries thus agree
 // on one sum, two proposals never share noise, and the seed is erased with the key.
 func (k RoundKey) DeriveNoiseSeed(proposal codec.Digest) [32]byte {
+	return k.deriveSecret(topUpLabel, proposal)
+}
+
+func (k RoundKey) deriveSecret(label string, subject codec.Digest) [32]byte {
 	mac := hmac.New(sha256.New, k.secret[:])
-	mac.Write(append([]byte(topUpLabel), proposal[:]...))
+	mac.Write(append([]byte(label), subject[:]...))
 	return [32]byte(mac.Sum(nil))
 }
 

@@ -14,7 +14,21 @@ import (
 	"github.com/kalvane/kalcount/internal/vector"
 )
 
-var shape = vector.Shape{CounterCount: 5, SketchWordCount: 3, Exit: vector.Size{CounterCount: 2}, Guard: vector.Size{CounterCount: 1, SketchWordCount: 2}}
+var shape = vector.NewShape(
+	vector.Segment{Name: "bridge", Size: vector.Size{CounterCount: 1}},
+	vector.Segment{Name: roster.Exit, Size: vector.Size{CounterCount: 2}},
+	vector.Segment{Name: roster.Guard, Size: vector.Size{CounterCount: 1, SketchWordCount: 2}},
+	vector.Segment{Size: vector.Size{CounterCount: 2, SketchWordCount: 1}})
+
+// selectRoles returns one of 64 sets of roles.
+func selectRoles(bits int) (roles roster.RoleSet) {
+	for index, role := range []roster.RoleSet{roster.Guard, roster.Exit, "bridge", "a", "b", "c"} {
+		if bits>>index&1 == 1 {
+			roles = roles.Union(role)
+		}
+	}
+	return roles
+}
 
 func newRoundKey(t *testing.T, secret byte) mask.RoundKey {
 	key, err := mask.NewRoundKey([32]byte{secret})
@@ -83,7 +97,7 @@ func TestAccumulatorSumsExactlyTheSet(t *testing.T) {
 	for index := range parts {
 		parts[index].Enrollment, masks[index] = codec.Digest{byte(index)}, vector.New(shape)
 		for layerIndex := range 1 + index%2 {
-			context := mask.Context{Roles: roster.Role(index / 2 % 4), Preceding: codec.Digest{byte(layerIndex)}}
+			context := mask.Context{Roles: selectRoles(index / 2), Preceding: codec.Digest{byte(layerIndex)}}
 			layer := vector.New(measurement.SelectSegments(shape, context.Roles))
 			encapsulation, err := mask.CreateLayer(&mask.LayerRequest{Context: context, RoundKeys: [][]byte{key.Public()}, Shape: layer.GetShape()}, [32]byte{}, layer)
 			assert.RequireNoError(t, err)

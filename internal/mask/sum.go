@@ -4,16 +4,20 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/kalvane/kalcount/internal/audit/projection"
 	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/privacy"
+	"github.com/kalvane/kalcount/internal/roster"
 	"github.com/kalvane/kalcount/internal/vector"
 )
 
-// TopUp describes the noise that a keeper adds to a total. It crosses the pipe to a worker.
+// TopUp describes the noise that a keeper adds to a total, and the segments that it withholds. It crosses the pipe to a worker.
 type TopUp struct {
 	Proposal    codec.Digest
 	Slice       NoiseSlice
 	SliceCounts privacy.SliceCounts
+	Withheld    roster.RoleSet
 	// Seed is nil, except in a test network, whose oracle must draw the same noise. It replaces RoundKey.DeriveNoiseSeed.
 	Seed *[32]byte
 }
@@ -22,6 +26,7 @@ type TopUp struct {
 func (t *TopUp) DrawNoise(shape vector.Shape, seed [32]byte) vector.Vector {
 	noise := vector.New(shape)
 	t.Slice.Parameters.WriteTopUp(seed, t.Slice.Measurement, t.SliceCounts, noise)
+	projection.HideNoiseSum(seed, t.Slice.AuditTargets, noise)
 	return noise
 }
 
@@ -37,6 +42,7 @@ func (a *Accumulator) Sum(scope Scope, enrollments []codec.Digest, topUp *TopUp)
 	sum.Add(a.total)
 	if topUp != nil {
 		sum.Subtract(topUp.DrawNoise(scope.Shape, *cmp.Or(topUp.Seed, new(a.key.DeriveNoiseSeed(topUp.Proposal)))))
+		measurement.WithholdSegments(sum, topUp.Withheld)
 	}
 	return Sum{Vector: sum.Bytes()}
 }

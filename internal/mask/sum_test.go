@@ -9,6 +9,7 @@ import (
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/mask"
+	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/vector"
 )
 
@@ -18,7 +19,7 @@ func TestSumCoversItsSetUnderConcurrentCalls(t *testing.T) {
 	key := newRoundKey(t, 1)
 	parts, masks := make([]mask.Part, partCount), make([]vector.Vector, partCount)
 	for index := range parts {
-		masks[index] = vector.New(shape.Select(false, false))
+		masks[index] = vector.New(measurement.SelectSegments(shape, ""))
 		encapsulation, err := mask.CreateLayer(&mask.LayerRequest{RoundKeys: [][]byte{key.Public()}, Shape: masks[index].GetShape()}, [32]byte{}, masks[index])
 		assert.RequireNoError(t, err)
 		parts[index] = mask.Part{Enrollment: codec.Digest{byte(index)}, Contexts: make([]mask.Context, 1), Encapsulations: encapsulation}

@@ -40,3 +40,11 @@ func (d Decimal) checkRange(key string, low, high float64) *keyError {
 	}
 	return nil
 }
+
+// checkOptional is checkRange for a parameter that may be omitted, and has no narrower range than any other.
+func (d Decimal) checkOptional(key string) *keyError {
+	if d == "" {
+		return nil
+	}
+	return d.checkRange(key, minParameter, maxParameter)
+}

@@ -2,6 +2,7 @@ package measurement
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/kalvane/kalcount/internal/roster"
 	"github.com/kalvane/kalcount/internal/vector"
@@ -9,7 +10,7 @@ import (
 
 const (
 	// AllRoles selects the layout of a sum, which has every segment.
-	AllRoles = roster.Guard | roster.Exit
+	AllRoles = roster.UniversalSet
 	// Absent is the index of a statistic or distinct count whose segment a vector lacks.
 	Absent = -1
 )
@@ -24,24 +25,20 @@ type Layout struct {
 
 // ComputeLayout returns the layout of the vector of a relay with the given roles. Each statistic with Sum has an
 // overflow word; any other would need 2^63 events to overflow.
-func (m *Measurement) ComputeLayout(roles roster.Role) Layout {
+func (m *Measurement) ComputeLayout(roles roster.RoleSet) Layout {
 	layout := m.newEmptyLayout()
-	appendSegment := func(segment roster.Role) vector.Size {
-		return layout.appendEntries(m, func(role roster.Role) bool { return role == segment && roles&role == role })
-	}
-	exit := appendSegment(roster.Exit)
-	guard := appendSegment(roster.Guard)
-	layout.Shape = vector.NewShape(exit, guard, appendSegment(0))
-	for segmentIndex, segment := range []roster.Role{roster.Exit, roster.Guard, 0} {
-		ranges, offset := &layout.Shape.OverflowRanges[segmentIndex], 0
+	for _, role := range append(slices.Sorted(slices.Values(m.CollectNamedRoles().List())), roster.Common) {
+		if !roles.Has(role) {
+			continue
+		}
+		segmentStart := layout.Shape.CounterCount
+		segment := vector.Segment{Name: string(role), Size: layout.appendEntries(m, func(other roster.Role) bool { return other == role })}
 		for index := range m.Statistics {
-			if statistic := &m.Statistics[index]; statistic.Role == segment && layout.FirstCounters[index] != Absent {
-				if len(statistic.Sum) > 0 {
-					*ranges = ranges.AppendRange(offset, statistic.GetBinCount())
-				}
-				offset += statistic.GetBinCount()
+			if statistic := &m.Statistics[index]; statistic.Role == role && len(statistic.Sum) > 0 {
+				segment.OverflowRanges = segment.OverflowRanges.AppendRange(layout.FirstCounters[index]-segmentStart, statistic.GetBinCount())
 			}
 		}
+		layout.Shape.Segments = append(layout.Shape.Segments, segment)
 	}
 	return layout
 }
@@ -76,17 +73,30 @@ func (l *Layout) appendEntries(m *Measurement, isSelected func(roster.Role) bool
 }
 
 // SelectSegments returns the shape of the vector of a relay with the given roles, given that of the sum.
-func SelectSegments(sum vector.Shape, roles roster.Role) vector.Shape {
-	return sum.Select(roles&roster.Exit != 0, roles&roster.Guard != 0)
+func SelectSegments(sum vector.Shape, roles roster.RoleSet) vector.Shape {
+	return sum.Select(func(name string) bool { return roles.Has(roster.Role(strings.TrimSuffix(name, AuditSegmentSuffix))) })
+}
+
+// WithholdSegments removes from sum all information on the segments of roles.
+func WithholdSegments(sum vector.Vector, roles roster.RoleSet) {
+	for _, role := range roles.List() {
+		sum.ClearSegment(string(role))
+	}
 }
 
 // CollectNamedRoles returns the roles that a statistic or distinct count names. Each has a segment.
-func (m *Measurement) CollectNamedRoles() (roles roster.Role) {
+func (m *Measurement) CollectNamedRoles() roster.RoleSet {
+	var roles []roster.Role
 	for index := range m.Statistics {
-		roles |= m.Statistics[index].Role
+		roles = append(roles, m.Statistics[index].Role)
 	}
 	for index := range m.Distincts {
-		roles |= m.Distincts[index].Role
+		roles = append(roles, m.Distincts[index].Role)
 	}
-	return roles
+	return roster.NewRoleSet(roles...)
+}
+
+// ListSegmentRoles returns roster.Common and then the named roles.
+func (m *Measurement) ListSegmentRoles() []roster.Role {
+	return append([]roster.Role{roster.Common}, m.CollectNamedRoles().List()...)
 }

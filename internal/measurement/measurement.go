@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/codec"
-	"github.com/kalvane/kalcount/internal/roster"
 )
 
 // RejectedEventsName names the last statistic of every measurement, which counts bad event lines.
@@ -23,6 +22,10 @@ type Measurement struct {
 	Statistics []Statistic `cbor:"statistics"`
 	// Distincts are in file order.
 	Distincts []Distinct `cbor:"distincts,omitempty"`
+	// Ratios are in file order.
+	Ratios []Ratio `cbor:"ratios,omitempty"`
+	// Audit is nil unless the audit is enabled.
+	Audit *Audit `cbor:"audit,omitempty"`
 }
 
 // Schedule holds the durations of a round's phases.
@@ -49,6 +52,16 @@ func NewSchedule(roundDuration, reportGrace, publishTimeout time.Duration) Sched
 	return Schedule{RoundDuration: roundDuration, EnrollWindow: min(time.Hour, roundDuration/2), ReportGrace: reportGrace, PublishTimeout: publishTimeout}
 }
 
+// SetSchedule replaces the schedule, and updates each statistic's number of intervals.
+func (m *Measurement) SetSchedule(schedule Schedule) {
+	m.Schedule = schedule
+	for index := range m.Statistics {
+		if statistic := &m.Statistics[index]; statistic.Interval > 0 {
+			statistic.IntervalCount = int(schedule.RoundDuration / statistic.Interval)
+		}
+	}
+}
+
 // Privacy holds the counters' budget for one round and the thresholds for the included set.
 type Privacy struct {
 	Epsilon              Decimal `cbor:"epsilon"`
@@ -56,35 +69,35 @@ type Privacy struct {
 	MinIncludedFraction  Decimal `cbor:"min_included_fraction"`
 	MinRoleFraction      Decimal `cbor:"min_role_fraction"`
 	MaxColludingFraction Decimal `cbor:"max_colluding_fraction"`
-	// NoiseFraction is empty for the default. Read it through GetNoiseFraction.
+	// NoiseFraction is AutoNoiseFraction, a number, or empty for the default. Read it through GetNoiseFraction.
 	NoiseFraction Decimal `cbor:"noise_fraction,omitempty"`
 }
 
 // defaultNoiseFraction has no encoding, so that a file has one digest whether it states or omits it.
 const defaultNoiseFraction Decimal = "0.93"
 
-// GetNoiseFraction returns the share of a segment's relays below which the collectors add noise.
-func (p *Privacy) GetNoiseFraction() Decimal { return cmp.Or(p.NoiseFraction, defaultNoiseFraction) }
+// AutoNoiseFraction makes each segment's share follow recent results.
+const AutoNoiseFraction Decimal = "auto"
 
-// Distinct estimates the number of different values of one event field, over all relays.
-type Distinct struct {
-	Name  string `cbor:"name"`
-	Event string `cbor:"event"`
-	// Role is the one role whose relays count Event, or 0 if every relay does.
-	Role          roster.Role `cbor:"role,omitempty"`
-	Field         string      `cbor:"field"`
-	Epsilon       Decimal     `cbor:"epsilon"`
-	ExpectedTotal Decimal     `cbor:"expected_total"`
-	// Bits is the size of the sketch, a multiple of 64.
-	Bits int `cbor:"bits"`
+// GetNoiseFraction returns the share of a segment's relays below which the collectors add noise. For AutoNoiseFraction,
+// that is the share before the first result.
+func (p *Privacy) GetNoiseFraction() Decimal {
+	if p.IsNoiseAdaptive() {
+		return defaultNoiseFraction
+	}
+	return cmp.Or(p.NoiseFraction, defaultNoiseFraction)
 }
 
-// ComputeDigest returns the digest by which collectors approve m. It ignores the order of the statistics and the
-// distinct counts, which decides only the layout: a round has the order of its descriptor.
+// IsNoiseAdaptive reports whether noise_fraction is "auto".
+func (p *Privacy) IsNoiseAdaptive() bool { return p.NoiseFraction == AutoNoiseFraction }
+
+// ComputeDigest returns the digest by which collectors approve m. It ignores the order of the statistics, distinct
+// counts and ratios, which decides only the layout: a round has the order of its descriptor.
 func (m *Measurement) ComputeDigest() codec.Digest {
 	sorted := *m
 	sorted.Statistics = slices.SortedFunc(slices.Values(m.Statistics), func(a, b Statistic) int { return cmp.Compare(a.Name, b.Name) })
 	sorted.Distincts = slices.SortedFunc(slices.Values(m.Distincts), func(a, b Distinct) int { return cmp.Compare(a.Name, b.Name) })
+	sorted.Ratios = slices.SortedFunc(slices.Values(m.Ratios), func(a, b Ratio) int { return cmp.Compare(a.Name, b.Name) })
 	return codec.HashValue(&sorted)
 }
 

@@ -241,6 +241,7 @@ func TestLargeMeasurementRoundTrips(t *testing.T) {
 
 func FuzzParseRoundTrips(f *testing.F) {
 	f.Add([]byte(sampleText))
+	f.Add([]byte(groupedText))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if m, err := Parse("m.toml", data); err == nil && hasOnlyParsableStrings(m) {
 			checkRoundTrip(t, m)

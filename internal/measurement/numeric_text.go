@@ -41,31 +41,25 @@ func checkStringItem(text string, isClassMember bool) error {
 	return nil
 }
 
-// FindQuotedIntegers returns the least range that holds the integers in the statistic's numeric strings, such as "18-24",
+// FindQuotedIntegers returns the least range that holds the integers in the grouping's numeric strings, such as "18-24",
 // "1024+" and "080", and one of those strings. example is empty if there is none.
-func (s *Statistic) FindQuotedIntegers() (integers Range, example string) {
+func (g *Grouping) FindQuotedIntegers() (integers Range, example string) {
 	integers = Range{Low: math.MaxInt64, High: math.MinInt64}
-	addStrings := func(texts []string) {
-		for _, text := range texts {
-			if !isNumericText(text) {
-				continue
-			}
-			example = text
-			for _, digits := range digitsPattern.FindAllString(text, -1) {
-				integer, _ := strconv.ParseInt(digits, 10, 64) // It saturates.
-				integers.Low, integers.High = min(integers.Low, integer), max(integers.High, integer)
-			}
-			if strings.HasPrefix(text, "<") {
-				integers.Low = 0
-			}
-			if strings.HasPrefix(text, ">") || strings.ContainsAny(text[len(text)-1:], "+-:.") {
-				integers.High = math.MaxInt64
-			}
+	for _, text := range g.ListStrings {
+		if g.Match != MatchExact || !isNumericText(text) {
+			continue
 		}
-	}
-	addStrings(s.Values.Strings)
-	for index := range s.Classes {
-		addStrings(s.Classes[index].Members.Strings)
+		example = text
+		for _, digits := range digitsPattern.FindAllString(text, -1) {
+			integer, _ := strconv.ParseInt(digits, 10, 64) // It saturates.
+			integers.Low, integers.High = min(integers.Low, integer), max(integers.High, integer)
+		}
+		if strings.HasPrefix(text, "<") {
+			integers.Low = 0
+		}
+		if strings.HasPrefix(text, ">") || strings.ContainsAny(text[len(text)-1:], "+-:.") {
+			integers.High = math.MaxInt64
+		}
 	}
 	return integers, example
 }

@@ -5,12 +5,10 @@ import (
 	_ "embed" // for DefaultTOML
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 	"strconv"
+	"strings"
 	"time"
 
-	"github.com/kalvane/kalcount/internal/roster"
 	"github.com/kalvane/kalcount/internal/textfile"
 )
 
@@ -24,8 +22,11 @@ type (
 	measurementFile struct {
 		Schedule       scheduleTable       `toml:"schedule"`
 		Privacy        privacyTable        `toml:"privacy"`
+		Audit          *auditTable         `toml:"audit,omitempty"`
 		Statistics     []statisticTable    `toml:"statistic,omitempty"`
 		Distincts      []distinctTable     `toml:"distinct,omitempty"`
+		Ratios         []ratioTable        `toml:"ratio,omitempty"`
+		Tables         namedTables         `toml:"table,omitempty"`
 		RejectedEvents rejectedEventsTable `toml:"rejected_events,omitempty"`
 	}
 	scheduleTable struct {
@@ -41,30 +42,7 @@ type (
 		MinIncludedFraction  *float64 `toml:"min_included_fraction"`
 		MinRoleFraction      *float64 `toml:"min_role_fraction"`
 		MaxColludingFraction *float64 `toml:"max_colluding_fraction"`
-		NoiseFraction        *float64 `toml:"noise_fraction"`
-	}
-	statisticTable struct {
-		Name          string           `toml:"name"`
-		Event         string           `toml:"event"`
-		Role          string           `toml:"role,omitempty"`
-		Sum           []string         `toml:"sum,omitempty"`
-		UserBound     any              `toml:"user_bound"`
-		BudgetWeight  *float64         `toml:"budget_weight,omitempty"`
-		ExpectedTotal *float64         `toml:"expected_total,omitempty"`
-		GroupBy       string           `toml:"group_by,omitempty"`
-		Classes       map[string][]any `toml:"classes,omitempty,inline"`
-		Values        []any            `toml:"values,omitempty"`
-		ValueRanges   []string         `toml:"value_ranges,omitempty"`
-		Edges         []any            `toml:"edges,omitempty"`
-	}
-	distinctTable struct {
-		Name          string   `toml:"name"`
-		Event         string   `toml:"event"`
-		Role          string   `toml:"role,omitempty"`
-		Field         string   `toml:"field"`
-		Epsilon       *float64 `toml:"epsilon"`
-		Bits          any      `toml:"bits"`
-		ExpectedTotal *float64 `toml:"expected_total"`
+		NoiseFraction        any      `toml:"noise_fraction"`
 	}
 	rejectedEventsTable struct {
 		UserBound any `toml:"user_bound,omitempty"`
@@ -82,7 +60,7 @@ func Default() *Measurement {
 
 // Load reads and validates the measurement file at path.
 func Load(path string) (*Measurement, error) {
-	data, err := textfile.Read(path, textfile.MaxTOMLBytes)
+	data, err := textfile.Read(path, MaxFileBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -104,13 +82,16 @@ func Parse(name string, data []byte) (*Measurement, error) {
 	}
 	measurement, err := file.buildMeasurement()
 	if err == nil {
+		measurement.Audit, err = file.Audit.buildAudit()
+	}
+	if err == nil {
 		err = measurement.Validate()
 	}
 	if err == nil {
 		return measurement, nil
 	}
 	if keyErr, ok := errors.AsType[*keyError](err); ok {
-		if line := textfile.FindTOMLLine(text, keyErr.table, keyErr.index, keyErr.key); line > 0 {
+		if line := textfile.FindTOMLLine(text, keyErr.table, keyErr.index, keyErr.listKeyParts()...); line > 0 {
 			return nil, fmt.Errorf("%s:%d: %w", name, line, err)
 		}
 	}
@@ -133,33 +114,33 @@ func (f *measurementFile) buildMeasurement() (*Measurement, error) {
 	if gap := schedule.MaxSourceGap; gap != nil && gap.Duration != measurement.Schedule.GetMaxSourceGap() {
 		measurement.Schedule.MaxSourceGap = cmp.Or(gap.Duration, time.Nanosecond)
 	}
-	if fraction := toDecimal(privacy.NoiseFraction); fraction != defaultNoiseFraction {
+	if fraction, err := ParseNoiseFraction(privacy.NoiseFraction); err != nil {
+		return nil, checkKey("noise_fraction", err).setTable("privacy", 0, "")
+	} else if fraction != defaultNoiseFraction {
 		measurement.Privacy.NoiseFraction = fraction
 	}
 	if schedule.EnrollWindow != nil {
 		measurement.Schedule.EnrollWindow = schedule.EnrollWindow.Duration
 	}
+	builder := &groupingBuilder{tables: f.Tables, built: map[[2]string]Grouping{}}
 	for index, table := range f.Statistics {
-		statistic, err := table.buildStatistic()
+		statistic, err := table.buildStatistic(builder)
 		if err != nil {
 			return nil, err.setTable("statistic", index, table.Name)
 		}
 		measurement.Statistics = append(measurement.Statistics, statistic)
 	}
 	for index, table := range f.Distincts {
-		role, err := roster.ParseRole(table.Role)
+		distinct, err := table.buildDistinct(builder)
 		if err != nil {
-			return nil, checkKey("role", err).setTable("distinct", index, table.Name)
+			return nil, err.setTable("distinct", index, table.Name)
 		}
-		bitCount, err := convertInteger(cmp.Or(table.Bits, any(int64(1<<19))))
-		if err != nil {
-			return nil, checkKey("bits", err).setTable("distinct", index, table.Name)
-		}
-		measurement.Distincts = append(measurement.Distincts, Distinct{
-			Name: table.Name, Event: table.Event, Role: role, Field: table.Field,
-			Epsilon: toDecimal(table.Epsilon), ExpectedTotal: toDecimal(table.ExpectedTotal), Bits: int(bitCount),
-		})
+		measurement.Distincts = append(measurement.Distincts, distinct)
 	}
+	for _, table := range f.Ratios {
+		measurement.Ratios = append(measurement.Ratios, Ratio{table.Name, table.Numerator, table.Denominator, table.buildPresentation()})
+	}
+	measurement.SetSchedule(measurement.Schedule)
 	rejectedBound := deriveRejectedEventsBound(measurement.Statistics, measurement.Distincts)
 	if f.RejectedEvents.UserBound != nil {
 		var err *keyError
@@ -170,71 +151,6 @@ func (f *measurementFile) buildMeasurement() (*Measurement, error) {
 	}
 	measurement.Statistics = append(measurement.Statistics, NewRejectedEventsStatistic(rejectedBound))
 	return measurement, nil
-}
-
-// assumedEventBound is a user's most events of one type if no statistic counts them: the largest such bound in DefaultTOML.
-const assumedEventBound = 30_000
-
-// deriveRejectedEventsBound returns the largest bound on a user's events of one type. A defective source or a wrong
-// role can have all of them rejected, and rejected_events then counts what that type's statistics protect.
-func deriveRejectedEventsBound(statistics []Statistic, distincts []Distinct) (bound uint64) {
-	isCounted := map[string]bool{}
-	for _, statistic := range statistics {
-		isCounted[statistic.Event] = isCounted[statistic.Event] || len(statistic.Sum) == 0
-	}
-	for _, statistic := range statistics {
-		if len(statistic.Sum) == 0 {
-			bound = max(bound, statistic.UserBound)
-		} else if !isCounted[statistic.Event] {
-			// An event that adds to a sum adds at least 1.
-			bound = max(bound, min(statistic.UserBound, assumedEventBound))
-		}
-	}
-	for _, distinct := range distincts {
-		// A malformed line has no type, so it counts as rejected even if only a distinct count reads its events.
-		if _, isRead := isCounted[distinct.Event]; !isRead {
-			bound = max(bound, assumedEventBound)
-		}
-	}
-	return cmp.Or(bound, assumedEventBound)
-}
-
-func (t *statisticTable) buildStatistic() (Statistic, *keyError) {
-	role, roleErr := roster.ParseRole(t.Role)
-	userBound, boundErr := parseUserBound(t.UserBound)
-	statistic := Statistic{
-		Name: t.Name, Event: t.Event, Role: role, Sum: slices.Sorted(slices.Values(t.Sum)), UserBound: userBound,
-		BudgetWeight: cmp.Or(toDecimal(t.BudgetWeight), "1"), ExpectedTotal: toDecimal(t.ExpectedTotal),
-		GroupBy: t.GroupBy,
-	}
-	for _, item := range t.Edges {
-		edge, err := convertInteger(item)
-		if err != nil {
-			return statistic, checkKey("edges", err)
-		}
-		statistic.Edges = append(statistic.Edges, edge)
-	}
-	if t.Sum != nil && len(t.Sum) == 0 {
-		return statistic, failKey("sum", "is empty: omit it to count events")
-	}
-	for _, name := range slices.Sorted(maps.Keys(t.Classes)) {
-		class := Class{Name: name}
-		if err := class.Members.addItems(t.Classes[name], true); err != nil {
-			return statistic, failKey("classes", "class %.128q: %w", name, err)
-		}
-		class.Members.normalize()
-		statistic.Classes = append(statistic.Classes, class)
-	}
-	for _, text := range t.ValueRanges {
-		integers, ok := parseRange(text)
-		if !ok {
-			return statistic, failKey("value_ranges", `%.40q is not a range such as "1-1023"`, text)
-		}
-		statistic.Values.Ranges = append(statistic.Values.Ranges, integers)
-	}
-	valuesErr := statistic.Values.addItems(t.Values, false)
-	statistic.Values.normalize()
-	return statistic, cmp.Or(checkKey("role", roleErr), boundErr, checkKey("values", valuesErr))
 }
 
 // convertInteger accepts 1000, 1000.0 and 1e3. It reads a float by its shortest decimal, because a float64 rounds integers above 2^53.
@@ -269,4 +185,20 @@ func toDecimal(value *float64) Decimal {
 		return ""
 	}
 	return NewDecimal(*value)
+}
+
+// ParseNoiseFraction converts the TOML value of noise_fraction, which is nil if the key is absent.
+func ParseNoiseFraction(value any) (Decimal, error) {
+	switch value := value.(type) {
+	case nil:
+		return "", nil
+	case int64:
+		return NewDecimal(float64(value)), nil
+	case float64:
+		return NewDecimal(value), nil
+	}
+	if !strings.EqualFold(fmt.Sprint(value), string(AutoNoiseFraction)) {
+		return "", fmt.Errorf("%.40q is neither \"auto\" nor a number without quotes", fmt.Sprint(value))
+	}
+	return AutoNoiseFraction, nil
 }

@@ -17,10 +17,12 @@ func TestNoiseFraction(t *testing.T) {
 		cause         string
 		hasSameDigest bool
 	}{
-		"noise_fraction = 0.930": {"", true},
-		"noise_fraction = 1":     {"", false},
-		"noise_fraction = 0.25":  {"m.toml:5: privacy.noise_fraction: 0.25 must be greater than max_colluding_fraction", false},
-		"noise_fraction = 93":    {"privacy.noise_fraction: must be a positive number", false},
+		"noise_fraction = 0.930":  {"", true},
+		"noise_fraction = 1":      {"", false},
+		`noise_fraction = "auto"`: {"", false},
+		`noise_fraction = "0.9"`:  {`m.toml:5: privacy.noise_fraction: "0.9" is neither "auto" nor a number`, false},
+		"noise_fraction = 0.25":   {"m.toml:5: privacy.noise_fraction: 0.25 must be greater than max_colluding_fraction", false},
+		"noise_fraction = 93":     {"privacy.noise_fraction: must be a positive number", false},
 		"min_included_fraction = 1\nmax_colluding_fraction = 0.95": {"", false},
 	} {
 		m, err := Parse("m.toml", []byte(header+lines))

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/roster"
@@ -15,6 +16,10 @@ const (
 	MaxCounterCount   = 1 << 17
 	MaxStatisticCount = 4096
 	MaxDistinctCount  = 16
+	// MaxDistinctBinCount includes the bin "other".
+	MaxDistinctBinCount = 4096
+	// MaxFileBytes admits a million ranges of IPv6 addresses.
+	MaxFileBytes = roster.MaxFileBytes
 	// MaxSketchBits applies to all distinct counts together.
 	MaxSketchBits = 1 << 24
 	// MaxFieldCount bounds the different event fields that a measurement reads, besides "type".
@@ -25,45 +30,15 @@ const (
 	MaxInteger   = 999_999_999_999_999_999
 	MaxUserBound = 1 << 48
 
-	maxSumFieldCount = 16
-	maxDuration      = 366 * 24 * time.Hour
+	maxSumFieldCount    = 16
+	maxFilterCount      = 16
+	maxGroupingCount    = 3
+	maxQuantileCount    = 100
+	maxDescriptionBytes = 1024
+	maxDuration         = 366 * 24 * time.Hour
 	// minParameter and maxParameter keep the noise calibration within the range of a float64.
 	minParameter, maxParameter = 1e-9, 1e18
 )
-
-// keyError is a defect of one key. Parse finds its line from table, index and key.
-type keyError struct {
-	table string
-	index int
-	// name is the name of the statistic or distinct count, if any.
-	name  string
-	key   string
-	cause error
-}
-
-func (e *keyError) Error() string {
-	if e.name != "" {
-		return fmt.Sprintf("%s %.128q: %s: %v", e.table, e.name, e.key, e.cause)
-	}
-	return fmt.Sprintf("%s.%s: %v", e.table, e.key, e.cause)
-}
-
-// checkKey attributes cause to key. It returns nil if cause is nil.
-func checkKey(key string, cause error) *keyError {
-	if cause == nil {
-		return nil
-	}
-	return &keyError{key: key, cause: cause}
-}
-
-func failKey(key, format string, arguments ...any) *keyError {
-	return checkKey(key, fmt.Errorf(format, arguments...))
-}
-
-func (e *keyError) setTable(table string, index int, name string) error {
-	e.table, e.index, e.name = table, index, name
-	return e
-}
 
 // Validate checks the parameters, the limits and the canonical form. It is safe on any decoded value.
 func (m *Measurement) Validate() error {
@@ -75,7 +50,7 @@ func (m *Measurement) Validate() error {
 	case len(m.Distincts) > MaxDistinctCount:
 		return fmt.Errorf("measurement has %d distinct counts, more than the limit of %d", len(m.Distincts), MaxDistinctCount)
 	}
-	if err := m.Schedule.Validate(); err != nil {
+	if err := cmp.Or(m.Schedule.Validate(), m.Audit.validate()); err != nil {
 		return err
 	}
 	if err := m.Privacy.validate(); err != nil {
@@ -85,7 +60,7 @@ func (m *Measurement) Validate() error {
 	lastIndex := len(m.Statistics) - 1
 	for index := range m.Statistics[:lastIndex] {
 		statistic := &m.Statistics[index]
-		if err := cmp.Or(addName(names, statistic.Name), statistic.validate()); err != nil {
+		if err := cmp.Or(addName(names, statistic.Name), statistic.validate(m.Schedule.RoundDuration)); err != nil {
 			return err.setTable("statistic", index, statistic.Name)
 		}
 	}
@@ -98,7 +73,10 @@ func (m *Measurement) Validate() error {
 			return err.setTable("distinct", index, distinct.Name)
 		}
 	}
-	return m.validateSize()
+	if err := m.validateSize(); err != nil {
+		return err
+	}
+	return m.validateRatios(names)
 }
 
 // validateSize checks the limits on totals. No total overflows, because each term has been checked.
@@ -109,17 +87,24 @@ func (m *Measurement) validateSize() error {
 	if bits := m.GetSketchWordCount() * 64; bits > MaxSketchBits {
 		return fmt.Errorf("distinct counts have %d bits together, more than the limit of %d", bits, MaxSketchBits)
 	}
+	tableBytes := 0
+	for _, table := range m.ListDetachedTables(AllRoles) {
+		tableBytes += table.Size
+	}
+	if tableBytes > MaxTableBytes {
+		return fmt.Errorf("address tables have %d bytes together, more than the limit of %d", tableBytes, MaxTableBytes)
+	}
 	fields := map[string]bool{}
 	for index := range m.Statistics {
-		fields[m.Statistics[index].GroupBy] = true
-		for _, field := range m.Statistics[index].Sum {
+		for _, field := range m.Statistics[index].ListFields() {
 			fields[field] = true
 		}
 	}
 	for index := range m.Distincts {
-		fields[m.Distincts[index].Field] = true
+		for _, field := range m.Distincts[index].ListFields() {
+			fields[field] = true
+		}
 	}
-	delete(fields, "")
 	if len(fields) > MaxFieldCount {
 		return fmt.Errorf("measurement reads %d event fields, more than the limit of %d", len(fields), MaxFieldCount)
 	}
@@ -141,12 +126,7 @@ func checkName(key, name string) *keyError {
 	return checkKey(key, textfile.ValidateName(name, MaxNameBytes))
 }
 
-func checkRole(role roster.Role) *keyError {
-	if role != 0 && role != roster.Guard && role != roster.Exit {
-		return failKey("role", "must be one of guard and exit, not %q", role)
-	}
-	return nil
-}
+func checkRole(role roster.Role) *keyError { return checkKey("role", role.Validate()) }
 
 // Validate checks the durations.
 func (s Schedule) Validate() error {
@@ -190,19 +170,21 @@ func (p *Privacy) validate() *keyError {
 			p.MaxColludingFraction, p.MinIncludedFraction)
 	case p.NoiseFraction == defaultNoiseFraction:
 		return failKey("noise_fraction", "the default, %s, must be encoded as an absent field", p.NoiseFraction)
-	case p.NoiseFraction != "" && p.NoiseFraction.Float() <= colluding:
+	case p.NoiseFraction != "" && !p.IsNoiseAdaptive() && p.NoiseFraction.Float() <= colluding:
 		return failKey("noise_fraction", "%s must be greater than max_colluding_fraction, %s, or no relay's noise is secret", p.NoiseFraction, p.MaxColludingFraction)
 	}
 	return nil
 }
 
-func (d *Distinct) validate() *keyError {
-	if d.Bits < 64 || d.Bits > MaxSketchBits || d.Bits%64 != 0 {
-		return failKey("bits", "must be a multiple of 64 from 64 to %d, not %d", MaxSketchBits, d.Bits)
+func (p *Presentation) validate() *keyError {
+	switch {
+	case p.Scale == "1":
+		return failKey("scale", "the default, 1, must be encoded as an absent field")
+	case p.Description != "":
+		// Persian, Indic scripts and emoji need the two invisible joiners.
+		if err := textfile.ValidateName(strings.NewReplacer("\u200c", "---", "\u200d", "---").Replace(p.Description), maxDescriptionBytes); err != nil {
+			return checkKey("description", err)
+		}
 	}
-	return cmp.Or(
-		checkName("event", d.Event), checkRole(d.Role), checkName("field", d.Field),
-		d.Epsilon.checkRange("epsilon", minParameter, maxParameter),
-		d.ExpectedTotal.checkRange("expected_total", 1, maxParameter),
-	)
+	return cmp.Or(checkName("unit", cmp.Or(p.Unit, "none")), cmp.Or(p.Scale, "1").checkRange("scale", 1/maxParameter, maxParameter))
 }

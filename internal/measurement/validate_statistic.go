@@ -2,25 +2,22 @@ package measurement
 
 import (
 	"cmp"
-	"fmt"
 	"reflect"
 	"slices"
+	"strings"
+	"time"
 )
 
-func (s *Statistic) validate() *keyError {
+func (s *Statistic) validate(roundDuration time.Duration) *keyError {
 	if len(s.Sum) > maxSumFieldCount {
 		return failKey("sum", "has %d fields, more than the limit of %d", len(s.Sum), maxSumFieldCount)
-	}
-	if s.ExpectedTotal != "" {
-		if err := s.ExpectedTotal.checkRange("expected_total", minParameter, maxParameter); err != nil {
-			return err
-		}
 	}
 	return cmp.Or(
 		checkName("event", s.Event), checkRole(s.Role), checkKey("sum", validateSortedNames(s.Sum)),
 		checkUserBound(float64(s.UserBound)),
 		s.BudgetWeight.checkRange("budget_weight", minParameter, maxParameter),
-		s.validateBins(),
+		s.ExpectedTotal.checkOptional("expected_total"), s.SmallestBin.checkOptional("smallest_bin"),
+		validateFilters(s.Where), s.validateDimensions(roundDuration), s.validateQuantiles(), s.Presentation.validate(),
 	)
 }
 
@@ -38,77 +35,57 @@ func (s *Statistic) validateRejectedEvents() *keyError {
 	return checkUserBound(float64(s.UserBound))
 }
 
-func (s *Statistic) validateBins() *keyError {
-	hasClasses, hasValues, hasEdges := len(s.Classes) > 0, !s.Values.isEmpty(), len(s.Edges) > 0
-	switch {
-	case s.GroupBy == "" && !hasClasses && !hasValues && !hasEdges:
-		return nil
-	case hasClasses && !hasValues && !hasEdges:
-		return cmp.Or(checkName("group_by", s.GroupBy), checkKey("classes", validateClasses(s.Classes)))
-	case !hasClasses && hasValues && !hasEdges:
-		return cmp.Or(checkName("group_by", s.GroupBy), checkKey("values", validateValues(&s.Values)))
-	case !hasClasses && !hasValues && hasEdges:
-		return cmp.Or(checkName("group_by", s.GroupBy), checkKey("edges", validateEdges(s.Edges)))
+func (s *Statistic) validateDimensions(roundDuration time.Duration) *keyError {
+	if len(s.Subgroupings) >= maxGroupingCount {
+		return failKey("group", "%d are more than the limit of %d", len(s.Subgroupings)+1, maxGroupingCount)
 	}
-	return failKey("group_by", "needs exactly one of classes, values and edges")
-}
-
-var errOtherBin = fmt.Errorf("%q is reserved for the bin of the remaining events", OtherBinName)
-
-func validateValues(values *ValueSet) error {
-	if err := values.validate(); err != nil {
+	err := s.Grouping.validate("group_by")
+	if len(s.Subgroupings) > 0 {
+		err = nil
+		for index, grouping := range slices.Concat([]Grouping{s.Grouping}, s.Subgroupings) {
+			err = cmp.Or(err, cmp.Or(checkName("by", grouping.GroupBy), grouping.validate("by")).moveToGroup(index))
+		}
+	}
+	if err := cmp.Or(err, s.validateInterval(roundDuration)); err != nil || len(s.Subgroupings) == 0 && s.Interval == 0 {
 		return err
 	}
-	if slices.Contains(values.Strings, OtherBinName) {
-		return errOtherBin
+	if binCount := s.multiplyBinCounts(); binCount > MaxCounterCount {
+		return failKey("group", "the dimensions multiply to %.0f bins, more than the limit of %d counters", binCount, MaxCounterCount)
 	}
-	var integerCount int64
-	for _, integers := range values.Ranges {
-		integerCount += integers.High - integers.Low + 1
-	}
-	if integerCount > MaxCounterCount {
-		return fmt.Errorf("%d values are more than the limit of %d counters", integerCount, MaxCounterCount)
-	}
-	return nil
-}
-
-func validateEdges(edges []int64) error {
-	for index, edge := range edges {
-		if edge < -MaxInteger || edge > MaxInteger {
-			return fmt.Errorf("%d has more than 18 digits", edge)
-		}
-		if index > 0 && edge <= edges[index-1] {
-			return fmt.Errorf("must be ascending, but %d follows %d", edge, edges[index-1])
+	for _, label := range slices.Concat(s.ListDimensions()...) {
+		if strings.Contains(label, BinSeparator) {
+			return failKey("group", "%q contains %q, which separates the labels of several dimensions: put it in a class", label, BinSeparator)
 		}
 	}
 	return nil
 }
 
-func validateClasses(classes []Class) error {
-	var names, texts []string
-	var ranges []Range
-	for index := range classes {
-		class := &classes[index]
-		if err := class.validate(); err != nil {
-			return fmt.Errorf("class %.128q: %w", class.Name, err)
-		}
-		names = append(names, class.Name)
-		ranges = append(ranges, class.Members.Ranges...)
-		texts = append(texts, class.Members.Strings...)
+func (s *Statistic) validateInterval(roundDuration time.Duration) *keyError {
+	switch {
+	case s.Interval == 0 && s.IntervalCount == 0:
+		return nil
+	case s.Interval <= 0 || s.Interval%time.Second != 0 || roundDuration%s.Interval != 0:
+		return failKey("interval", "must be a whole number of seconds that divides round_duration, %v, not %v", roundDuration, s.Interval.Truncate(time.Microsecond))
+	case int64(s.IntervalCount) != int64(roundDuration/s.Interval):
+		return failKey("interval", "a round of %v does not have %d intervals of %v", roundDuration, s.IntervalCount, s.Interval)
 	}
-	slices.SortFunc(ranges, compareRanges)
-	for index := 1; index < len(ranges); index++ {
-		if ranges[index].Low <= ranges[index-1].High {
-			return fmt.Errorf("%s overlaps %s of another class", ranges[index], ranges[index-1])
-		}
-	}
-	slices.Sort(texts)
-	return cmp.Or(validateSortedNames(names), validateSortedNames(texts))
+	return nil
 }
 
-func (c *Class) validate() error {
-	if c.Name == OtherBinName {
-		return errOtherBin
+func (s *Statistic) validateQuantiles() *keyError {
+	switch hasOnlyEdges := len(s.Edges) > 0 && len(s.Subgroupings) == 0 && s.Interval == 0; {
+	case len(s.Quantiles) > 0 && !hasOnlyEdges:
+		return failKey("quantiles", "need edges as the statistic's only dimension")
+	case len(s.Quantiles) > maxQuantileCount:
+		return failKey("quantiles", "%d are more than the limit of %d", len(s.Quantiles), maxQuantileCount)
 	}
-	return c.Members.validate()
+	for index, quantile := range s.Quantiles {
+		if err := quantile.checkRange("quantiles", minParameter, 1-minParameter); err != nil {
+			return err
+		}
+		if index > 0 && quantile.Float() <= s.Quantiles[index-1].Float() {
+			return failKey("quantiles", "%s is listed twice or out of order", quantile)
+		}
+	}
+	return nil
 }

@@ -8,8 +8,11 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/kalvane/kalcount/internal/addresstable"
 	"github.com/kalvane/kalcount/internal/textfile"
 )
+
+var errEmptyList = errors.New("the list is empty")
 
 // ValueSet is a set of values of an event field.
 type ValueSet struct {
@@ -70,8 +73,8 @@ func parseRange(text string) (Range, bool) {
 
 func (v *ValueSet) isEmpty() bool { return len(v.Ranges) == 0 && len(v.Strings) == 0 }
 
-// addItems adds the items of a TOML array. With hasRanges, a string such as "6881-6999" is a range.
-func (v *ValueSet) addItems(items []any, hasRanges bool) error {
+// addItems adds the items of a TOML array, and normalizes the set. With hasRanges, a string such as "6881-6999" is a range.
+func (v *ValueSet) addItems(items []any, match Match, hasRanges bool) error {
 	for _, item := range items {
 		switch item := item.(type) {
 		case int64, float64:
@@ -80,18 +83,36 @@ func (v *ValueSet) addItems(items []any, hasRanges bool) error {
 				return fmt.Errorf("item %w: quote it if it is a string", err)
 			}
 			v.Ranges = append(v.Ranges, Range{Low: integer, High: integer})
+		case bool:
+			v.Strings = append(v.Strings, strconv.FormatBool(item))
 		case string:
-			_, isInteger := ParseInteger(item)
-			if integers, isRange := parseRange(item); isInteger || (isRange && hasRanges) {
-				v.Ranges = append(v.Ranges, integers)
-			} else if err := checkStringItem(item, hasRanges); err != nil {
+			if err := v.addText(item, match, hasRanges); err != nil {
 				return err
-			} else {
-				v.Strings = append(v.Strings, item)
 			}
 		default:
 			return fmt.Errorf("item %.40s is neither a string nor an integer", fmt.Sprint(item))
 		}
+	}
+	v.normalize()
+	return nil
+}
+
+func (v *ValueSet) addText(text string, match Match, hasRanges bool) error {
+	_, isInteger := ParseInteger(text)
+	switch integers, isRange := parseRange(text); {
+	case match == MatchCIDR:
+		addresses, err := addresstable.ParseRange(text)
+		if err != nil {
+			return err
+		}
+		v.Strings = append(v.Strings, addresses.String())
+	case isInteger || (isRange && hasRanges):
+		v.Ranges = append(v.Ranges, integers)
+	case match == MatchSuffix:
+		v.Strings = append(v.Strings, strings.TrimPrefix(strings.TrimSuffix(strings.ToLower(strings.TrimSpace(text)), "."), "."))
+	default:
+		v.Strings = append(v.Strings, text)
+		return checkStringItem(text, hasRanges)
 	}
 	return nil
 }
@@ -116,7 +137,7 @@ func compareRanges(a, b Range) int { return cmp.Compare(a.Low, b.Low) }
 
 func (v *ValueSet) validate() error {
 	if v.isEmpty() {
-		return errors.New("the list is empty")
+		return errEmptyList
 	}
 	for index, integers := range v.Ranges {
 		switch {

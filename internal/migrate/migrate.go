@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"time"
 
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/config"
@@ -33,6 +34,12 @@ type step struct {
 var steps = []step{
 	{1, "record the complete ranges", importRanges},
 	{1, "import the installed files", func(cfg *config.Config, _ node.Store) error { return ImportInstalledFiles(cfg) }},
+	{1, "import a relay's rounds", func(cfg *config.Config, store node.Store) error {
+		if cfg.Role != config.Relay {
+			return nil
+		}
+		return ImportRelayState(store, time.Now())
+	}},
 }
 
 // Run brings the files of a stopped node to CurrentVersion. store is its state directory.

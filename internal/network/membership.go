@@ -171,3 +171,9 @@ func (c Chain) SelectMembership(key identity.PublicKey, now int64, records ...*M
 func (c Chain) ResolveCollector(key identity.PublicKey, now int64, records Memberships) Collector {
 	return c.FindCollector(key, now).WithMembership(c.SelectMembership(key, now, records...))
 }
+
+// IsReplicatedKeeper reports whether collector, which has the addresses in force, is a keeper that splits its round keys.
+func (c Chain) IsReplicatedKeeper(collector Collector) bool {
+	isKeeper := slices.ContainsFunc(c, func(generation *Generation) bool { return generation.FindKeeper(collector.PublicKey) >= 0 })
+	return isKeeper && len(collector.ListAddresses()) >= ReplicaCount
+}

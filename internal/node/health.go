@@ -2,7 +2,7 @@ package node
 
 import "github.com/kalvane/kalcount/internal/identity"
 
-// Problem is a condition that puts a round at risk. Neither its presence nor its text depends on events.
+// Problem is a condition that puts a round at risk, or a result in doubt. It depends on events only through published totals.
 type Problem struct {
 	// Kind is a stable name for alert rules.
 	Kind ProblemKind `json:"kind"`
@@ -31,13 +31,15 @@ const (
 	ApprovalMissing      ProblemKind = "approval_missing"
 	NodesDiffer          ProblemKind = "nodes_differ"
 	RosterSourceFailing  ProblemKind = "roster_source_failing"
+	ResultImplausible    ProblemKind = "result_implausible"
+	ResultAnomalous      ProblemKind = "result_anomalous"
 )
 
 // ProblemKinds lists every kind, so that metrics can report zero for those that are absent.
 var ProblemKinds = []ProblemKind{
 	CollectorUnreachable, RedundancyLost, CatchingUp, ClockSkew, NoDescriptor, RoundKeyLost,
 	TooFewRelays, RoundOverdue, NoSource, RoundIncomplete, StorageFailing, SettingsInvalid, ApprovalMissing, NodesDiffer,
-	RosterSourceFailing,
+	RosterSourceFailing, ResultImplausible, ResultAnomalous,
 }
 
 // Health is the state that a node reports to its operator.

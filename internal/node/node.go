@@ -67,6 +67,8 @@ type Environment struct {
 	Key identity.PrivateKey
 	// NodeIndex is the slot of this node among those of its collector, which all have Key.
 	NodeIndex int
+	// AuditRetainedRounds is the number of rounds for which a collector keeps an audit record. With 0 it computes none.
+	AuditRetainedRounds int
 	// DrawNoiseSeed, unless nil, replaces the seed that the tally derives for its top-up noise. Only tests set it.
 	DrawNoiseSeed func(round protocol.RoundID) [32]byte
 	Store         Store

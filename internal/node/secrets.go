@@ -42,9 +42,10 @@ type KeyID struct {
 type RoundKeyInfo struct {
 	KeyID
 	PublicKey []byte
-	// Placement and Epoch are stored beside a share. They are zero for a key that is not split.
+	// Placement, Epoch and Grants are stored beside a share. They are zero for a key that is not split.
 	Placement *protocol.Placement
 	Epoch     keyshare.Epoch
+	Grants    protocol.Grants
 }
 
 // MaxActiveRoundCount is the number of latest rounds whose keys a keeper's node keeps loaded.
@@ -89,7 +90,7 @@ type RoundKeys interface {
 	// RefreshShare is keyshare.Holder.Refresh to info.Epoch. It durably and atomically replaces the share and its placement.
 	RefreshShare(info RoundKeyInfo) error
 	// SavePlacement durably and atomically replaces the placement beside a share.
-	SavePlacement(id KeyID, placement protocol.Placement) error
+	SavePlacement(id KeyID, placement protocol.Placement, grants protocol.Grants) error
 	// DeriveSumKey is keyshare.Holder.DeriveSumKey.
 	DeriveSumKey(id KeyID, slot int, proposal codec.Digest) (*keyshare.SumKey, error)
 	// DeriveSuccessorPieces is keyshare.Holder.DeriveSuccessorPieces.
@@ -97,6 +98,8 @@ type RoundKeys interface {
 
 	// Add is mask.Accumulator.Add. The accumulator is volatile: it may be empty again at any later call.
 	Add(id KeyID, scope mask.Scope, parts []mask.Part) ([]mask.Tag, error)
+	// DeriveAuditPadKey is mask.Accumulator.DeriveAuditPadKey.
+	DeriveAuditPadKey(id KeyID) ([]byte, error)
 	// Sum is keyshare.Holder.Sum.
 	Sum(id KeyID, scope mask.Scope, proposal codec.Digest, enrollments []codec.Digest, topUp *mask.TopUp) (mask.Sum, error)
 	// PrepareSum is mask.Accumulator.PrepareSum.

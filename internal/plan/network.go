@@ -21,11 +21,11 @@ type NetworkError struct {
 	// DropoutBelow and DropoutAbove are the two sides of the interval without noise. They are nil without weights.
 	DropoutBelow *float64 `json:"dropout_below"`
 	DropoutAbove *float64 `json:"dropout_above"`
-	// Noise is each side of the interval without dropouts, at expected_total.
+	// Noise is each side of the interval without dropouts, for the bin of Statistic.BinRelativeError.
 	Noise *float64 `json:"noise"`
 	// BreakEvenTotal is the value of a counter at which both errors give an interval of the same width.
 	BreakEvenTotal *float64 `json:"break_even_total"`
-	// Dominant is "dropouts" or "noise" at expected_total, and "unknown" without it or without weights.
+	// Dominant is "dropouts" or "noise" for that bin, and "unknown" without it or without weights.
 	Dominant string `json:"dominant"`
 	// LargestOperatorShare is the share of the role's weight that a round lacks if its largest operator is excluded.
 	LargestOperatorShare *float64 `json:"largest_operator_share"`
@@ -40,7 +40,7 @@ func (p *Plan) addNetworkErrors(m *measurement.Measurement, r *roster.Roster) {
 			errorsByRole[role] = predictDropouts(r, operatorIndexes, role)
 		}
 		statistic.NetworkError = errorsByRole[role]
-		statistic.NetworkError.addNoise(estimate.ConfidenceSigmas*statistic.SigmaExpected, m.Statistics[index].ExpectedTotal)
+		statistic.NetworkError.addNoise(estimate.ConfidenceSigmas*statistic.SigmaExpected, chooseBinTotal(&m.Statistics[index]))
 	}
 }
 
@@ -64,13 +64,13 @@ func predictDropouts(r *roster.Roster, operatorIndexes []int, role roster.Role) 
 	}
 }
 
-func (e *NetworkError) addNoise(margin float64, expectedTotal measurement.Decimal) {
-	e.Noise, e.Dominant = computeRelativeError(margin, expectedTotal), "unknown"
+func (e *NetworkError) addNoise(margin float64, binTotal float64) {
+	e.Noise, e.Dominant = computeRelativeError(margin, binTotal), "unknown"
 	if e.DropoutBelow == nil {
 		return
 	}
 	e.BreakEvenTotal = new(2 * margin / (*e.DropoutBelow + *e.DropoutAbove))
-	if e.Noise != nil && expectedTotal.Float() > *e.BreakEvenTotal {
+	if e.Noise != nil && binTotal > *e.BreakEvenTotal {
 		e.Dominant = "dropouts"
 	} else if e.Noise != nil {
 		e.Dominant = "noise"

@@ -1,10 +1,14 @@
 package plan
 
 import (
+	"fmt"
+	"io"
 	"math"
+	"strings"
 
 	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/privacy"
+	"github.com/kalvane/kalcount/internal/roster"
 )
 
 // outagePercents lists the shares of missing relays that a plan predicts.
@@ -17,6 +21,8 @@ type Outages struct {
 	// ConsentQuorum is the number of listed relays that must still run when the round closes.
 	ConsentQuorum int      `json:"consent_quorum"`
 	Rows          []Outage `json:"rows"`
+	// LastingRows are the same rounds once noise_fraction = "auto" has adapted to their attendance.
+	LastingRows []Outage `json:"lasting_rows,omitempty"`
 }
 
 // Outage is one such round. Only a round that is published has figures.
@@ -28,28 +34,82 @@ type Outage struct {
 	SigmaFactors []float64 `json:"sigma_factors"`
 	// DistinctErrors holds the relative error of each distinct count, or nil if its sketch is saturated.
 	DistinctErrors []*float64 `json:"distinct_relative_errors"`
+	// AccurateGroupCounts holds the Distinct.AccurateGroupCount of each.
+	AccurateGroupCounts []int `json:"groups_within_10_percent"`
 }
 
-func predictOutages(m *measurement.Measurement, parameters privacy.Parameters, thresholds []privacy.Threshold, keeperCount int) *Outages {
+func predictOutages(m *measurement.Measurement, r *roster.Roster, parameters privacy.Parameters, thresholds []privacy.Threshold, keeperCount int) *Outages {
 	outages := &Outages{KeeperCount: keeperCount, ConsentQuorum: thresholds[0].QuorumCount}
 	for _, percent := range outagePercents {
-		row := Outage{MissingFraction: float64(percent) / 100, IsPublished: true}
-		var includedCounts privacy.SliceCounts
-		for _, threshold := range thresholds {
-			includedCounts[threshold.Role] = threshold.ListedCount - (threshold.ListedCount*percent+50)/100
-			row.IsPublished = row.IsPublished && includedCounts[threshold.Role] >= threshold.MinIncludedCount
+		outages.Rows = append(outages.Rows, predictOutage(m, parameters, thresholds, keeperCount, percent))
+		if !m.Privacy.IsNoiseAdaptive() {
+			continue
 		}
-		if row.IsPublished {
-			sliceCounts := parameters.CountSlices(includedCounts, keeperCount+1)
-			for _, threshold := range thresholds {
-				honestCount := parameters.GetSegment(threshold.Role).HonestCount
-				row.SigmaFactors = append(row.SigmaFactors, math.Sqrt(float64(sliceCounts[threshold.Role])/float64(honestCount)))
-			}
-			for _, distinct := range predictDistincts(m, parameters, sliceCounts) {
-				row.DistinctErrors = append(row.DistinctErrors, distinct.RelativeError)
-			}
+		if adapted, err := privacy.Calibrate(m, r, func(roster.Role) (int, int) { return 100 - percent, 100 }); err == nil {
+			outages.LastingRows = append(outages.LastingRows, predictOutage(m, adapted, thresholds, keeperCount, percent))
 		}
-		outages.Rows = append(outages.Rows, row)
 	}
 	return outages
+}
+
+func predictOutage(m *measurement.Measurement, parameters privacy.Parameters, thresholds []privacy.Threshold, keeperCount, percent int) Outage {
+	row := Outage{MissingFraction: float64(percent) / 100}
+	includedCounts := privacy.SliceCounts{}
+	for _, threshold := range thresholds {
+		includedCounts[threshold.Role] = threshold.ListedCount - (threshold.ListedCount*percent+50)/100
+		if includedCounts[threshold.Role] < threshold.MinIncludedCount {
+			return row
+		}
+	}
+	row.IsPublished = true
+	sliceCounts := parameters.CountSlices(includedCounts, keeperCount+1)
+	for _, threshold := range thresholds {
+		honestCount := parameters.GetSegment(threshold.Role).HonestCount
+		row.SigmaFactors = append(row.SigmaFactors, math.Sqrt(float64(sliceCounts[threshold.Role])/float64(honestCount)))
+	}
+	for _, distinct := range predictDistincts(m, parameters, sliceCounts) {
+		row.DistinctErrors = append(row.DistinctErrors, distinct.RelativeError)
+		row.AccurateGroupCounts = append(row.AccurateGroupCounts, distinct.AccurateGroupCount)
+	}
+	return row
+}
+
+func (p *Plan) writeOutages(table io.Writer) {
+	fmt.Fprintf(table, "\nSlice factors and distinct counts' errors when relays are missing, with %d keepers\n", p.Outages.KeeperCount)
+	p.writeOutageRows(table, p.Outages.Rows)
+	if len(p.Outages.LastingRows) == 0 {
+		fmt.Fprintln(table, "A lower noise_fraction makes outages cheaper, and ordinary rounds noisier.")
+		return
+	}
+	fmt.Fprintln(table, `The same once noise_fraction = "auto" has adapted to that share`)
+	p.writeOutageRows(table, p.Outages.LastingRows)
+}
+
+func (p *Plan) writeOutageRows(table io.Writer, rows []Outage) {
+	fmt.Fprint(table, "MISSING")
+	for _, t := range p.Thresholds {
+		fmt.Fprint(table, "\t", strings.ToUpper(t.Group))
+	}
+	for _, d := range p.Distincts {
+		fmt.Fprint(table, "\t", d.Name)
+	}
+	for _, row := range rows {
+		fmt.Fprint(table, "\n", formatPercent(&row.MissingFraction))
+		if !row.IsPublished {
+			fmt.Fprint(table, "\tno result")
+		}
+		for _, factor := range row.SigmaFactors {
+			fmt.Fprintf(table, "\t%.2f", factor)
+		}
+		for index, relativeError := range row.DistinctErrors {
+			cell := formatPercent(relativeError)
+			if len(p.Distincts[index].Groups) > 0 {
+				cell += fmt.Sprintf(", %d groups within 10%%", row.AccurateGroupCounts[index])
+			} else if relativeError == nil {
+				cell = "saturated"
+			}
+			fmt.Fprint(table, "\t", cell)
+		}
+	}
+	fmt.Fprintln(table)
 }

@@ -2,14 +2,17 @@
 package plan
 
 import (
+	"cmp"
 	"math"
 
 	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/noise"
 	"github.com/kalvane/kalcount/internal/privacy"
 	"github.com/kalvane/kalcount/internal/roster"
-	"github.com/kalvane/kalcount/internal/sketch"
 )
+
+// usefulRelativeError is the standard error up to which a bin counts as accurate.
+const usefulRelativeError = 0.1
 
 // Plan describes a round in which every relay reports, apart from NetworkError and Outages.
 // A nil field is a figure that needs an expected_total which the measurement omits.
@@ -25,6 +28,7 @@ type Plan struct {
 	PrivacyLoss []PrivacyLoss `json:"privacy_loss"`
 	Outages     *Outages      `json:"outages"`
 	Links       Links         `json:"links"`
+	Audit       *Audit        `json:"audit,omitempty"`
 	Comparison  *Comparison   `json:"comparison,omitempty"`
 	// IsNetworkKnown is set if the roster records the weight outside it.
 	IsNetworkKnown bool `json:"network_known"`
@@ -57,21 +61,14 @@ type Statistic struct {
 	IsAtFloor bool `json:"at_slice_floor"`
 	// RelativeError is SigmaExpected divided by expected_total.
 	RelativeError *float64 `json:"relative_error"`
-	// SuggestedWeight is the budget_weight that equalizes the relative errors.
+	// BinRelativeError is SigmaExpected divided by smallest_bin, or else by the mean bin.
+	BinRelativeError *float64 `json:"bin_relative_error"`
+	// SmallestAccurateBin is the value from which a bin's noise is within usefulRelativeError.
+	SmallestAccurateBin float64 `json:"smallest_bin_within_10_percent"`
+	// SuggestedWeight is the budget_weight that equalizes the values of BinRelativeError.
 	SuggestedWeight        *float64     `json:"suggested_weight"`
 	SuggestedRelativeError *float64     `json:"suggested_relative_error"`
 	NetworkError           NetworkError `json:"network_error"`
-}
-
-// Distinct is the predicted error of one distinct count at its expected_total.
-type Distinct struct {
-	Name           string   `json:"name"`
-	Bits           int      `json:"bits"`
-	Epsilon        float64  `json:"epsilon"`
-	SampleFraction float64  `json:"sample_fraction"`
-	Saturated      bool     `json:"saturated"`
-	StandardError  *float64 `json:"standard_error"`
-	RelativeError  *float64 `json:"relative_error"`
 }
 
 // PrivacyLoss is the epsilon, at the plan's delta, of a user who is at every bound in every round.
@@ -98,7 +95,7 @@ func Compute(m *measurement.Measurement, r *roster.Roster, keeperCount int) (*Pl
 		Epsilon:     privacy.ComputeTotalEpsilon(m),
 		Delta:       m.Privacy.Delta.Float(),
 		Distincts:   predictDistincts(m, parameters, listedCounts),
-		Outages:     predictOutages(m, parameters, thresholds, keeperCount),
+		Outages:     predictOutages(m, r, parameters, thresholds, keeperCount),
 	}
 	p.Statistics, err = predictStatistics(m, parameters, listedCounts)
 	if err != nil {
@@ -109,6 +106,7 @@ func Compute(m *measurement.Measurement, r *roster.Roster, keeperCount int) (*Pl
 	for _, t := range thresholds {
 		p.Thresholds = append(p.Thresholds, Threshold{t.DescribeGroup(), t.ListedCount, t.ColludingCount, t.MinIncludedCount, t.TargetCount, computeSegmentBytes(m, t.Role)})
 	}
+	p.addAudit(m, r, parameters, thresholds)
 	p.Links = predictLinks(m.Schedule, p.Thresholds, keeperCount)
 	for _, dayCount := range []int{30, 365} {
 		roundCount := privacy.CountRounds(m, dayCount)
@@ -117,7 +115,8 @@ func Compute(m *measurement.Measurement, r *roster.Roster, keeperCount int) (*Pl
 	return p, nil
 }
 
-func countListed(thresholds []privacy.Threshold) (counts privacy.SliceCounts) {
+func countListed(thresholds []privacy.Threshold) privacy.SliceCounts {
+	counts := privacy.SliceCounts{}
 	for _, threshold := range thresholds {
 		counts[threshold.Role] = threshold.ListedCount
 	}
@@ -125,9 +124,9 @@ func countListed(thresholds []privacy.Threshold) (counts privacy.SliceCounts) {
 }
 
 func computeSegmentBytes(m *measurement.Measurement, role roster.Role) int {
-	byteCount := m.ComputeLayout(role).Shape.GetByteCount()
-	if role != 0 {
-		byteCount -= computeSegmentBytes(m, 0)
+	byteCount := m.ComputeLayout(roster.NewRoleSet(role)).Shape.GetByteCount()
+	if role != roster.Common {
+		byteCount -= computeSegmentBytes(m, roster.Common)
 	}
 	return byteCount
 }
@@ -142,43 +141,29 @@ func predictStatistics(m *measurement.Measurement, parameters privacy.Parameters
 		source := &m.Statistics[index]
 		sigma := parameters.ComputeSigma(index, sliceCounts[source.Role])
 		statistics[index] = Statistic{
-			Name:          source.Name,
-			CounterCount:  source.GetBinCount(),
-			UserBound:     source.UserBound,
-			BudgetWeight:  source.BudgetWeight.Float(),
-			BudgetShare:   share,
-			SigmaRequired: math.Sqrt(requiredVariances[index]),
-			SigmaExpected: sigma,
-			IsAtFloor:     requiredVariances[index] < noise.MinSliceVariance*float64(parameters.GetSegment(source.Role).HonestCount),
-			RelativeError: computeRelativeError(sigma, source.ExpectedTotal),
+			Name:                source.Name,
+			CounterCount:        source.GetBinCount(),
+			UserBound:           source.UserBound,
+			BudgetWeight:        source.BudgetWeight.Float(),
+			BudgetShare:         share,
+			SigmaRequired:       math.Sqrt(requiredVariances[index]),
+			SigmaExpected:       sigma,
+			IsAtFloor:           requiredVariances[index] < noise.MinSliceVariance*float64(parameters.GetSegment(source.Role).HonestCount),
+			RelativeError:       computeRelativeError(sigma, source.ExpectedTotal.Float()),
+			BinRelativeError:    computeRelativeError(sigma, chooseBinTotal(source)),
+			SmallestAccurateBin: sigma / usefulRelativeError,
 		}
 	}
 	return statistics, nil
 }
 
-func predictDistincts(m *measurement.Measurement, parameters privacy.Parameters, sliceCounts privacy.SliceCounts) []Distinct {
-	distincts := make([]Distinct, len(m.Distincts))
-	for index, source := range m.Distincts {
-		total := source.ExpectedTotal.Float()
-		sampleRate := sketch.ChooseSampleRate(source.Bits, total)
-		estimate := sketch.PredictEstimate(total, source.Bits, sampleRate, parameters.FlipThresholds[index], sliceCounts[source.Role])
-		distincts[index] = Distinct{
-			Name:           source.Name,
-			Bits:           source.Bits,
-			Epsilon:        source.Epsilon.Float(),
-			SampleFraction: float64(sampleRate) / sketch.FullSampleRate,
-			Saturated:      estimate.Saturated,
-		}
-		if !estimate.Saturated {
-			distincts[index].StandardError = &estimate.StandardError
-			distincts[index].RelativeError = computeRelativeError(estimate.StandardError, source.ExpectedTotal)
-		}
-	}
-	return distincts
+// chooseBinTotal returns the value by which a statistic's error is judged: its smallest_bin, or else its mean bin, or else 0.
+func chooseBinTotal(s *measurement.Statistic) float64 {
+	return cmp.Or(s.SmallestBin.Float(), s.ExpectedTotal.Float()/float64(s.GetBinCount()))
 }
 
-func computeRelativeError(sigma float64, expectedTotal measurement.Decimal) *float64 {
-	if total := expectedTotal.Float(); total > 0 {
+func computeRelativeError(sigma, total float64) *float64 {
+	if total > 0 {
 		return new(sigma / total)
 	}
 	return nil

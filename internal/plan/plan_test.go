@@ -18,7 +18,7 @@ import (
 func newRoster(relayCount int) *roster.Roster {
 	r := &roster.Roster{}
 	for index := range relayCount {
-		r.Relays = append(r.Relays, roster.Relay{Operator: strconv.Itoa(index), Roles: roster.Guard | roster.Exit, Weight: 1})
+		r.Relays = append(r.Relays, roster.Relay{Operator: strconv.Itoa(index), Roles: roster.GuardAndExit, Weight: 1})
 	}
 	return r
 }
@@ -68,12 +68,13 @@ func TestDefaultMeasurementPlan(t *testing.T) {
 	if relativeError := *p.Distincts[0].RelativeError; relativeError < 0.014 || relativeError > 0.0152 {
 		t.Errorf("relative error of the distinct count is %g, expected 0.0147", relativeError)
 	}
-	assert.ExpectText(t, table, "relays 6500 1625 4095 2405 6045 24", "guard relays 6500 1625 3900 2600 6045 65552", "3% 1.19 1.19 1.19 1.4", "30% 1.84 1.84 1.84 8.9", "1 round 1 0.8", "30 days 30 ", "365 days 365 ")
+	assert.ExpectText(t, table, "relays 6500 1625 4095 2405 6045 120", "guard relays 6500 1625 3900 2600 6045 66000", "3% 1.19 1.19 1.19 1.4", "30% 1.84 1.84 1.84 8.9", "1 round 1 0.8", "30 days 30 ", "365 days 365 ")
 }
 
 func TestSuggestedWeightsEqualizeErrorsWhenAdopted(t *testing.T) {
 	m := measurement.Default()
 	m.Statistics[0].ExpectedTotal = ""
+	m.Statistics[3].SmallestBin = "1e+09"
 	p, _ := computePlan(t, m, 100)
 	for index, s := range p.Statistics {
 		if s.SuggestedWeight != nil {
@@ -81,16 +82,16 @@ func TestSuggestedWeightsEqualizeErrorsWhenAdopted(t *testing.T) {
 		}
 	}
 	adopted, _ := computePlan(t, m, 100)
-	if ratio := adopted.Statistics[0].SigmaRequired / p.Statistics[0].SigmaRequired; math.Abs(ratio-1) > 0.005 {
-		t.Errorf("sigma of a statistic without expected_total changed by the factor %g", ratio)
-	}
 	for index, s := range adopted.Statistics {
-		if s.RelativeError == nil {
+		if hasKnownBin := index == 3 || s.CounterCount == 1 && s.RelativeError != nil; !hasKnownBin {
+			if ratio := s.SigmaRequired / p.Statistics[index].SigmaRequired; math.Abs(ratio-1) > 0.005 {
+				t.Errorf("%s: sigma changed by the factor %g, although its smallest bin is unknown", s.Name, ratio)
+			}
 			continue
 		}
-		promised, common := *p.Statistics[index].SuggestedRelativeError, *adopted.Statistics[1].RelativeError
-		if *s.RelativeError != promised || math.Abs(promised/common-1) > 0.01 {
-			t.Errorf("%s: relative error is %g, expected %g and about %g", s.Name, *s.RelativeError, promised, common)
+		promised, common := *p.Statistics[index].SuggestedRelativeError, adopted.Statistics[3].SigmaExpected/1e9
+		if *s.BinRelativeError != promised || math.Abs(promised/common-1) > 0.01 {
+			t.Errorf("%s: relative error is %g, expected %g and about %g", s.Name, *s.BinRelativeError, promised, common)
 		}
 	}
 }
@@ -109,6 +110,24 @@ func TestSmallSketchIsReportedAsSaturated(t *testing.T) {
 	m.Distincts[0].Bits = 256
 	_, table := computePlan(t, m, 6500)
 	assert.ExpectText(t, table, "saturated no estimate")
+}
+
+func TestGroupsHaveTheirOwnErrors(t *testing.T) {
+	m, err := measurement.Load("../../examples/measurements/users-by-country.toml")
+	assert.RequireNoError(t, err)
+	m.Distincts[0].ExpectedTotals["xb"] = "499000"
+	p, table := computePlan(t, m, 6500)
+	// A group of n identifiers has an error of at least 8.7 / sqrt(n).
+	if d := p.Distincts[0]; d.AccurateGroupCount != 2 || *d.Groups[2].RelativeError < 0.275 || *d.Groups[2].RelativeError > 0.4 || *d.RelativeError > 0.01 {
+		t.Errorf("expected two accurate groups, about 30%% for 1,000 identifiers, and a total within 1%%: %s", table)
+	}
+	if sudden, lasting := p.Outages.Rows[3], p.Outages.LastingRows[3]; *lasting.DistinctErrors[0] > 0.7**sudden.DistinctErrors[0] {
+		t.Errorf("adapting to 15%% of missing relays takes the error from %g to %g", *sudden.DistinctErrors[0], *lasting.DistinctErrors[0])
+	}
+	assert.ExpectText(t, table, "2 of 3 have an error within 10%", "other 1000 ")
+	m.Distincts[0].GroupBy = "address"
+	_, table = computePlan(t, m, 6500)
+	assert.ExpectText(t, table, "no total")
 }
 
 func TestComparisonMatchesByName(t *testing.T) {

@@ -13,15 +13,16 @@ import (
 // minSuggestedShare is the least suggested fraction of the weight. Less would benefit no other statistic.
 const minSuggestedShare = 1e-6
 
-// addSuggestions redistributes the weight of the statistics that have an expected_total, in
-// proportion to (user_bound / expected_total)^2, which equalizes their relative errors. The other
-// statistics keep their share. Weights that collectors would refuse are not suggested.
+// addSuggestions redistributes the weight of the statistics whose smallest useful bin is known, in proportion to
+// (user_bound / that bin)^2, which equalizes their relative errors. The other statistics keep their share: a histogram's
+// total says nothing about its small bins. Weights that collectors would refuse are not suggested.
 func (p *Plan) addSuggestions(m *measurement.Measurement, r *roster.Roster, listedCounts privacy.SliceCounts) {
 	demands := make([]float64, len(m.Statistics))
 	var totalDemand, totalWeight float64
 	for index := range m.Statistics {
-		if statistic := &m.Statistics[index]; statistic.ExpectedTotal.Float() > 0 {
-			demands[index] = math.Pow(float64(statistic.UserBound)/statistic.ExpectedTotal.Float(), 2)
+		statistic := &m.Statistics[index]
+		if statistic.SmallestBin != "" || statistic.GetBinCount() == 1 && statistic.ExpectedTotal != "" {
+			demands[index] = math.Pow(float64(statistic.UserBound)/chooseBinTotal(statistic), 2)
 			totalDemand += demands[index]
 			totalWeight += statistic.BudgetWeight.Float()
 		}
@@ -40,7 +41,7 @@ func (p *Plan) addSuggestions(m *measurement.Measurement, r *roster.Roster, list
 	for index, demand := range demands {
 		if statistic := &suggested.Statistics[index]; demand > 0 {
 			p.Statistics[index].SuggestedWeight = new(statistic.BudgetWeight.Float())
-			p.Statistics[index].SuggestedRelativeError = computeRelativeError(parameters.ComputeSigma(index, listedCounts[statistic.Role]), statistic.ExpectedTotal)
+			p.Statistics[index].SuggestedRelativeError = computeRelativeError(parameters.ComputeSigma(index, listedCounts[statistic.Role]), chooseBinTotal(statistic))
 		}
 	}
 }

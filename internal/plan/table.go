@@ -15,7 +15,7 @@ func (p *Plan) WriteTable(output io.Writer) error {
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	for _, writeSection := range []func(io.Writer){
 		p.writeNetworkErrors, p.writeStatistics, p.writeDistincts, p.writeExplanations, p.writeSuggestions,
-		p.writeThresholds, p.writeOutages, p.writeLinks, p.writePrivacyLoss, p.writeComparison,
+		p.writeThresholds, p.writeOutages, p.writeLinks, p.writePrivacyLoss, p.writeAudit, p.writeComparison,
 	} {
 		writeSection(table)
 	}
@@ -28,27 +28,12 @@ func (p *Plan) WriteTable(output io.Writer) error {
 
 func (p *Plan) writeStatistics(table io.Writer) {
 	fmt.Fprintf(table, "Noise per counter when all %d relays report\n", p.RelayCount)
-	fmt.Fprintln(table, "STATISTIC\tCOUNTERS\tSIGMA REQUIRED\tSIGMA EXPECTED\tRELATIVE ERROR")
+	fmt.Fprintln(table, "STATISTIC\tCOUNTERS\tSIGMA REQUIRED\tSIGMA EXPECTED\tRELATIVE ERROR\tSMALLEST BIN WITHIN 10%")
 	for _, s := range p.Statistics {
-		fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\n", s.Name, s.CounterCount,
-			formatNumber(&s.SigmaRequired), formatNumber(&s.SigmaExpected), formatPercent(s.RelativeError))
+		fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\t%s\n", s.Name, s.CounterCount,
+			formatNumber(&s.SigmaRequired), formatNumber(&s.SigmaExpected), formatPercent(s.BinRelativeError), formatNumber(&s.SmallestAccurateBin))
 	}
-	fmt.Fprintln(table, "The relative error is sigma expected / expected_total. A bin with 1% of the total has 100 times that error.")
-}
-
-func (p *Plan) writeDistincts(table io.Writer) {
-	if len(p.Distincts) == 0 {
-		return
-	}
-	fmt.Fprintln(table, "\nDistinct counts at their expected_total")
-	fmt.Fprintln(table, "DISTINCT\tBITS\tEPSILON\tSAMPLED\tSTANDARD ERROR\tRELATIVE ERROR")
-	for _, d := range p.Distincts {
-		errorCells := formatNumber(d.StandardError) + "\t" + formatPercent(d.RelativeError)
-		if d.Saturated {
-			errorCells = "saturated\tno estimate: raise bits or epsilon"
-		}
-		fmt.Fprintf(table, "%s\t%d\t%g\t%s\t%s\n", d.Name, d.Bits, d.Epsilon, formatPercent(&d.SampleFraction), errorCells)
-	}
+	fmt.Fprintln(table, "The relative error is that of a bin of the size smallest_bin, or else expected_total / counters.")
 }
 
 func (p *Plan) writeExplanations(table io.Writer) {
@@ -70,17 +55,15 @@ func (p *Plan) writeExplanations(table io.Writer) {
 }
 
 func (p *Plan) writeSuggestions(table io.Writer) {
-	if !slices.ContainsFunc(p.Statistics, func(s Statistic) bool { return s.RelativeError != nil }) {
-		fmt.Fprintln(table, "\nSet expected_total on a statistic to get its relative error and a suggested budget_weight.")
-	}
+	fmt.Fprintln(table, "\nSet expected_total on a statistic, or smallest_bin on one with several bins, to get a suggested budget_weight. Others keep their share.")
 	if !slices.ContainsFunc(p.Statistics, func(s Statistic) bool { return s.SuggestedWeight != nil }) {
 		return
 	}
-	fmt.Fprintln(table, "\nBudget weights that equalize the relative errors")
+	fmt.Fprintln(table, "Budget weights that equalize the relative errors")
 	fmt.Fprintln(table, "STATISTIC\tWEIGHT\tRELATIVE ERROR\tSUGGESTED WEIGHT\tRESULTING ERROR")
 	for _, s := range p.Statistics {
 		if s.SuggestedWeight != nil {
-			fmt.Fprintf(table, "%s\t%g\t%s\t%g\t%s\n", s.Name, s.BudgetWeight, formatPercent(s.RelativeError),
+			fmt.Fprintf(table, "%s\t%g\t%s\t%g\t%s\n", s.Name, s.BudgetWeight, formatPercent(s.BinRelativeError),
 				*s.SuggestedWeight, formatPercent(s.SuggestedRelativeError))
 		}
 	}
@@ -95,34 +78,6 @@ func (p *Plan) writeThresholds(table io.Writer) {
 			t.ListedCount-t.MinIncludedCount, t.TargetCount, t.SegmentBytes)
 	}
 	fmt.Fprintf(table, "The consent's quorum is %d relays, which must still run when the round closes.\n", p.Outages.ConsentQuorum)
-}
-
-func (p *Plan) writeOutages(table io.Writer) {
-	fmt.Fprintf(table, "\nSlice factors and distinct counts' errors when relays are missing, with %d keepers\n", p.Outages.KeeperCount)
-	fmt.Fprint(table, "MISSING")
-	for _, t := range p.Thresholds {
-		fmt.Fprint(table, "\t", strings.ToUpper(t.Group))
-	}
-	for _, d := range p.Distincts {
-		fmt.Fprint(table, "\t", d.Name)
-	}
-	for _, row := range p.Outages.Rows {
-		fmt.Fprint(table, "\n", formatPercent(&row.MissingFraction))
-		if !row.IsPublished {
-			fmt.Fprint(table, "\tno result")
-		}
-		for _, factor := range row.SigmaFactors {
-			fmt.Fprintf(table, "\t%.2f", factor)
-		}
-		for _, relativeError := range row.DistinctErrors {
-			cell := "saturated"
-			if relativeError != nil {
-				cell = formatPercent(relativeError)
-			}
-			fmt.Fprint(table, "\t", cell)
-		}
-	}
-	fmt.Fprintln(table, "\nA lower noise_fraction makes outages cheaper, and ordinary rounds noisier.")
 }
 
 func (p *Plan) writePrivacyLoss(table io.Writer) {

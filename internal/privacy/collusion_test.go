@@ -25,7 +25,7 @@ func drawRoster(random *rand.Rand) *roster.Roster {
 	for index := range r.Relays {
 		relay := &r.Relays[index]
 		relay.Operator = strconv.Itoa(random.IntN(operatorCount))
-		relay.Roles = roster.Role(random.IntN(4) | random.IntN(4))
+		relay.Roles = []roster.RoleSet{"", roster.Guard, roster.Exit, roster.GuardAndExit}[random.IntN(4)|random.IntN(4)]
 	}
 	return r
 }
@@ -34,7 +34,7 @@ func drawRoster(random *rand.Rand) *roster.Roster {
 func findSegment(r *roster.Roster, role roster.Role, colludingPercent int) (memberBits uint, colludingCount int) {
 	countByOperator := map[string]int{}
 	for index, relay := range r.Relays {
-		if role == 0 || relay.Roles&role != 0 {
+		if relay.HasRole(role) {
 			memberBits |= 1 << index
 			countByOperator[relay.Operator]++
 			colludingCount = max(colludingCount, countByOperator[relay.Operator])
@@ -57,10 +57,10 @@ func TestEveryAcceptedSetOfASmallRosterMeetsTheBudget(t *testing.T) {
 		assert.RequireNoError(t, err)
 		thresholds, err := ComputeThresholds(m, r)
 		assert.RequireNoError(t, err)
-		var memberBits [len(SliceCounts{})]uint
-		var colludingCounts SliceCounts
-		for role := range memberBits {
-			memberBits[role], colludingCounts[role] = findSegment(r, roster.Role(role), colludingPercent)
+		memberBits := map[roster.Role]uint{}
+		colludingCounts := SliceCounts{}
+		for _, role := range m.ListSegmentRoles() {
+			memberBits[role], colludingCounts[role] = findSegment(r, role, colludingPercent)
 		}
 		included := make([]bool, len(r.Relays))
 		for includedBits := range uint(1) << len(included) {
@@ -71,13 +71,13 @@ func TestEveryAcceptedSetOfASmallRosterMeetsTheBudget(t *testing.T) {
 				continue
 			}
 			secretCounts := p.ComputeTopUp(CountIncluded(r, func(index int) bool { return included[index] }))
-			if setCount++; secretCounts != (SliceCounts{}) {
+			if setCount++; len(secretCounts) > 0 {
 				topUpSetCount++
 			}
-			for role := range secretCounts {
+			for _, role := range m.ListSegmentRoles() {
 				honestCount := bits.OnesCount(includedBits&memberBits[role]) - colludingCounts[role]
 				if secretCounts[role] += honestCount; honestCount < 3 {
-					t.Fatalf("set %b of %+v has %d honest %s, expected at least 3", includedBits, r.Relays, honestCount, DescribeGroup(roster.Role(role)))
+					t.Fatalf("set %b of %+v has %d honest %s, expected at least 3", includedBits, r.Relays, honestCount, DescribeGroup(role))
 				}
 			}
 			if rho, sketchEpsilon := computeLoss(m, p, secretCounts); rho > referenceRho || sketchEpsilon > 0.5 {
@@ -104,15 +104,15 @@ func computeLoss(m *measurement.Measurement, p Parameters, sliceCounts SliceCoun
 func TestEveryCounterGetsNoiseFromEachSliceAndTopUp(t *testing.T) {
 	m := measurement.Default()
 	p := mustCalibrate(t, m, newRoster(100, 50))
-	for _, roles := range []roster.Role{0, roster.Guard, roster.Exit, measurement.AllRoles} {
+	for _, roles := range []roster.RoleSet{"", roster.Guard, roster.Exit, measurement.AllRoles} {
 		slice := vector.New(m.ComputeLayout(roles).Shape)
-		p.WriteSlice([32]byte{byte(roles)}, m, roles, slice)
+		p.WriteSlice([32]byte{byte(len(roles))}, m, roles, slice)
 		if index := slices.Index(slice.Counters(), 0); index >= 0 {
 			t.Errorf("counter %d of a relay with the roles %q has no noise", index, roles)
 		}
 	}
 	topUp := vector.New(m.ComputeLayout(measurement.AllRoles).Shape)
-	p.WriteTopUp([32]byte{}, m, SliceCounts{1, 1, 1}, topUp)
+	p.WriteTopUp([32]byte{}, m, SliceCounts{roster.Common: 1, roster.Guard: 1, roster.Exit: 1}, topUp)
 	if index := slices.Index(topUp.Counters(), 0); index >= 0 {
 		t.Errorf("counter %d of a top-up has no noise", index)
 	}

@@ -3,6 +3,7 @@
 package privacy
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 
@@ -33,20 +34,21 @@ type Parameters struct {
 
 // Calibrate returns the least slices with which every set that CheckIncluded accepts meets the measurement's budget,
 // given one honest collector's top-up. It returns ErrRosterTooSmall if there is no such set.
-func Calibrate(m *measurement.Measurement, r *roster.Roster) (Parameters, error) {
-	return calibrateWithMargin(m, r, calibrationMargin)
-}
-
-func calibrateWithMargin(m *measurement.Measurement, r *roster.Roster, margin float64) (Parameters, error) {
+// history holds the recent results that noise_fraction = "auto" follows.
+func Calibrate(m *measurement.Measurement, r *roster.Roster, history ...Attendance) (Parameters, error) {
 	thresholds, err := ComputeThresholds(m, r)
 	if err != nil {
 		return Parameters{}, err
 	}
-	p, err := computeSlices(m, newSegments(thresholds), margin)
+	return calibrateSegments(m, thresholds, newSegments(thresholds, history), calibrationMargin)
+}
+
+func calibrateSegments(m *measurement.Measurement, thresholds []Threshold, segments Segments, margin float64) (Parameters, error) {
+	p, err := computeSlices(m, segments, margin)
 	if err != nil {
 		return Parameters{}, err
 	}
-	var listedCounts SliceCounts
+	listedCounts := SliceCounts{}
 	for _, threshold := range thresholds {
 		listedCounts[threshold.Role] = threshold.ListedCount
 	}
@@ -119,16 +121,17 @@ func (p Parameters) Validate(m *measurement.Measurement) error {
 }
 
 // Check is a collector's check of parameters that another node calibrated. In addition to
-// Validate, the segments must follow from r, and no slice may be needlessly large.
+// Validate, the segments must be safe for r, and no slice may be needlessly large.
 func (p Parameters) Check(m *measurement.Measurement, r *roster.Roster) error {
-	upper, err := calibrateWithMargin(m, r, maxMargin)
+	thresholds, err := ComputeThresholds(m, r)
 	if err != nil {
 		return err
 	}
-	if err := p.requireEqual(upper.Segments); err != nil {
+	if err := cmp.Or(p.CheckCounts(thresholds), p.Validate(m)); err != nil {
 		return err
 	}
-	if err := p.Validate(m); err != nil {
+	upper, err := calibrateSegments(m, thresholds, p.Segments, maxMargin)
+	if err != nil {
 		return err
 	}
 	for index, variance := range p.SliceVariances {

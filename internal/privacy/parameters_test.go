@@ -107,7 +107,9 @@ func TestChecksRefuseAlteredParameters(t *testing.T) {
 func TestCheckToleratesFloatingPointDifferences(t *testing.T) {
 	m, r := measurement.Default(), newRoster(6500, 1500)
 	for _, factor := range []float64{1 - 1e-11, 1 + 1e-11} {
-		sent, err := calibrateWithMargin(m, r, calibrationMargin*factor)
+		thresholds, err := ComputeThresholds(m, r)
+		assert.RequireNoError(t, err)
+		sent, err := calibrateSegments(m, thresholds, newSegments(thresholds, nil), calibrationMargin*factor)
 		var received Parameters
 		if err == nil {
 			err = codec.DecodeCanonical(codec.Encode(sent), &received)

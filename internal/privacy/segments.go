@@ -2,6 +2,8 @@ package privacy
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/roster"
@@ -21,17 +23,27 @@ type Segments struct {
 	Segment
 	Guard Segment `cbor:"guard,omitzero"`
 	Exit  Segment `cbor:"exit,omitzero"`
+	// Others holds the segments of all further roles.
+	Others map[roster.Role]Segment `cbor:"roles,omitempty"`
 }
 
-// SliceCounts holds a number of slices for each segment. Its index is the segment's role, and 0 for the common one.
-type SliceCounts [roster.Exit + 1]int
+// SliceCounts holds a number of slices or relays for each segment's role.
+type SliceCounts map[roster.Role]int
 
-func newSegments(thresholds []Threshold) Segments {
-	var byRole [len(SliceCounts{})]Segment
+func (t Threshold) newSegment(targetCount int) Segment {
+	return Segment{HonestCount: targetCount - t.ColludingCount, TargetCount: targetCount}
+}
+
+func newSegments(thresholds []Threshold, history []Attendance) Segments {
+	byRole := map[roster.Role]Segment{}
 	for _, threshold := range thresholds {
-		byRole[threshold.Role] = Segment{HonestCount: threshold.TargetCount - threshold.ColludingCount, TargetCount: threshold.TargetCount}
+		byRole[threshold.Role] = threshold.newSegment(threshold.chooseTargetCount(history))
 	}
-	return Segments{byRole[0], byRole[roster.Guard], byRole[roster.Exit]}
+	segments := Segments{Segment: byRole[roster.Common], Guard: byRole[roster.Guard], Exit: byRole[roster.Exit]}
+	if maps.DeleteFunc(byRole, func(role roster.Role, _ Segment) bool { return roster.GuardAndExit.Has(role) }); len(byRole) > 0 {
+		segments.Others = byRole
+	}
+	return segments
 }
 
 // IsSegmented reports whether s has the form of format 2.
@@ -39,44 +51,65 @@ func (s Segments) IsSegmented() bool { return s.TargetCount != 0 }
 
 // GetSegment returns the segment of the statistics and distinct counts with the given role.
 func (s Segments) GetSegment(role roster.Role) Segment {
-	if !s.IsSegmented() {
+	switch {
+	case role == roster.Common || !s.IsSegmented():
 		return s.Segment
+	case role == roster.Guard:
+		return s.Guard
+	case role == roster.Exit:
+		return s.Exit
 	}
-	return s.listByRole()[role]
+	return s.Others[role]
 }
 
-func (s Segments) listByRole() [len(SliceCounts{})]Segment {
-	return [...]Segment{0: s.Segment, roster.Guard: s.Guard, roster.Exit: s.Exit}
+// iterateSegments yields every field and element of s with its role, in a fixed order.
+func (s Segments) iterateSegments(yield func(roster.Role, Segment) bool) {
+	continues := yield(roster.Common, s.Segment) && yield(roster.Guard, s.Guard) && yield(roster.Exit, s.Exit)
+	for _, role := range slices.Sorted(maps.Keys(s.Others)) {
+		continues = continues && yield(role, s.Others[role])
+	}
 }
 
 // ComputeTopUp returns the slices that every collector adds, given the number of included relays of each segment.
-// Each adds the whole shortfall, because only one of them may be honest.
-func (s Segments) ComputeTopUp(includedCounts SliceCounts) (topUp SliceCounts) {
-	for role, segment := range s.listByRole() {
-		topUp[role] = max(segment.TargetCount-includedCounts[role], 0)
+// Each adds the whole shortfall, because only one of them may be honest. A segment without a shortfall has no element.
+func (s Segments) ComputeTopUp(includedCounts SliceCounts) SliceCounts {
+	topUp := SliceCounts{}
+	for role, segment := range s.iterateSegments {
+		if shortfall := segment.TargetCount - includedCounts[role]; shortfall > 0 {
+			topUp[role] = shortfall
+		}
 	}
 	return topUp
 }
 
 // CountSlices returns the slices of each segment in a total: the included relays' and those of all collectors' top-ups.
-func (s Segments) CountSlices(includedCounts SliceCounts, collectorCount int) (sliceCounts SliceCounts) {
+func (s Segments) CountSlices(includedCounts SliceCounts, collectorCount int) SliceCounts {
+	sliceCounts := SliceCounts{}
+	maps.Copy(sliceCounts, includedCounts)
 	for role, topUpCount := range s.ComputeTopUp(includedCounts) {
-		sliceCounts[role] = includedCounts[role] + collectorCount*topUpCount
+		sliceCounts[role] += collectorCount * topUpCount
 	}
 	return sliceCounts
 }
 
 func (s Segments) validateCounts(m *measurement.Measurement) error {
-	namedRoles := m.CollectNamedRoles()
-	for index, segment := range s.listByRole() {
-		role, limit := roster.Role(index), maxSliceCount
+	roles := []roster.Role{roster.Common}
+	if s.IsSegmented() {
+		roles = m.ListSegmentRoles()
+	}
+	for role, segment := range s.iterateSegments {
+		_, isOther := s.Others[role]
+		isMisplaced := isOther && roster.GuardAndExit.Has(role)
+		if isPresent := isOther || (segment != Segment{}); isMisplaced || isPresent && !slices.Contains(roles, role) {
+			return fmt.Errorf("noise has a segment for %s, expected none", DescribeGroup(role))
+		}
+	}
+	for _, role := range roles {
+		segment, limit := s.GetSegment(role), maxSliceCount
 		if s.IsSegmented() {
 			limit = min(limit, segment.TargetCount)
 		}
-		switch isExpected := role == 0 || s.IsSegmented() && namedRoles&role != 0; {
-		case !isExpected && segment != Segment{}:
-			return fmt.Errorf("noise has a segment for %s, expected none", DescribeGroup(role))
-		case isExpected && (segment.HonestCount < 1 || segment.HonestCount > limit || segment.TargetCount > maxSliceCount):
+		if segment.HonestCount < 1 || segment.HonestCount > limit || segment.TargetCount > maxSliceCount {
 			return fmt.Errorf("%s: honest_count is %d and target_count is %d, expected 1 <= honest_count <= target_count <= %d",
 				DescribeGroup(role), segment.HonestCount, segment.TargetCount, maxSliceCount)
 		}
@@ -84,16 +117,22 @@ func (s Segments) validateCounts(m *measurement.Measurement) error {
 	return nil
 }
 
-// CheckCounts returns an error unless s follows from thresholds, which are the result of ComputeThresholds.
+// CheckCounts returns an error unless each target of s is in the range of its threshold, and the honest count follows from it.
+// That suffices for privacy. thresholds is the result of ComputeThresholds.
 func (s Segments) CheckCounts(thresholds []Threshold) error {
-	return s.requireEqual(newSegments(thresholds))
+	return s.requireTargets(thresholds, func(t Threshold) int { return t.clampTargetCount(s.GetSegment(t.Role).TargetCount) })
 }
 
-func (s Segments) requireEqual(other Segments) error {
-	for role, expected := range other.listByRole() {
-		if actual := s.listByRole()[role]; actual != expected {
+// CheckTargets returns an error unless s is what Calibrate derives from history.
+func (s Segments) CheckTargets(thresholds []Threshold, history []Attendance) error {
+	return s.requireTargets(thresholds, func(t Threshold) int { return t.chooseTargetCount(history) })
+}
+
+func (s Segments) requireTargets(thresholds []Threshold, getTargetCount func(Threshold) int) error {
+	for _, threshold := range thresholds {
+		if actual, expected := s.GetSegment(threshold.Role), threshold.newSegment(getTargetCount(threshold)); actual != expected {
 			return fmt.Errorf("%s: honest_count is %d and target_count is %d, expected %d and %d for this roster",
-				DescribeGroup(roster.Role(role)), actual.HonestCount, actual.TargetCount, expected.HonestCount, expected.TargetCount)
+				threshold.DescribeGroup(), actual.HonestCount, actual.TargetCount, expected.HonestCount, expected.TargetCount)
 		}
 	}
 	return nil

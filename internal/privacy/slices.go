@@ -1,6 +1,8 @@
 package privacy
 
 import (
+	"strings"
+
 	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/noise"
 	"github.com/kalvane/kalcount/internal/roster"
@@ -9,8 +11,12 @@ import (
 
 // WriteSlice overwrites output, the vector of a relay with the given roles, with one slice in each of its segments.
 // The noise is a function of its arguments, so seed must be secret and used once. p must have passed Validate.
-func (p Parameters) WriteSlice(seed [32]byte, m *measurement.Measurement, roles roster.Role, output vector.Vector) {
-	p.writeSlices(seed, m, m.ComputeLayout(roles), SliceCounts{1, 1, 1}, output)
+func (p Parameters) WriteSlice(seed [32]byte, m *measurement.Measurement, roles roster.RoleSet, output vector.Vector) {
+	sliceCounts := SliceCounts{}
+	for _, role := range m.ListSegmentRoles() {
+		sliceCounts[role] = 1
+	}
+	p.writeSlices(seed, m, m.ComputeLayout(roles), sliceCounts, output)
 }
 
 // WriteTopUp is WriteSlice for a collector: output has the shape of a sum, and topUp is the result of ComputeTopUp.
@@ -21,7 +27,8 @@ func (p Parameters) WriteTopUp(seed [32]byte, m *measurement.Measurement, topUp 
 // writeSlices draws one Gaussian of k times the slice variance for k slices, so its cost does not grow with k. It
 // repeats the flips k times, which costs about as much as the bits that they flip.
 func (p Parameters) writeSlices(seed [32]byte, m *measurement.Measurement, layout measurement.Layout, sliceCounts SliceCounts, output vector.Vector) {
-	if shape := output.GetShape(); shape != layout.Shape && shape != layout.Shape.OmitOverflowWords() {
+	isMeasured := func(segment string) bool { return !strings.HasSuffix(segment, measurement.AuditSegmentSuffix) }
+	if shape := output.GetShape().Select(isMeasured); !shape.Equal(layout.Shape) && !shape.Equal(layout.Shape.OmitOverflowWords()) {
 		panic("the shape of the noise's vector does not follow from the measurement and the roles")
 	}
 	generator := noise.NewGenerator(seed)

@@ -1,8 +1,10 @@
 package privacy
 
 import (
+	"maps"
 	"math"
 	"math/bits"
+	"reflect"
 	"testing"
 
 	"github.com/kalvane/kalcount/internal/assert"
@@ -16,12 +18,12 @@ import (
 func newMixedRoster(relayCount int) *roster.Roster {
 	r := newRoster(relayCount, 0)
 	for index := range r.Relays {
-		r.Relays[index].Roles = 0
+		r.Relays[index].Roles = ""
 		if index%100 < 53 {
-			r.Relays[index].Roles |= roster.Guard
+			r.Relays[index].Roles = r.Relays[index].Roles.Union(roster.Guard)
 		}
 		if index*37%100 < 24 {
-			r.Relays[index].Roles |= roster.Exit
+			r.Relays[index].Roles = r.Relays[index].Roles.Union(roster.Exit)
 		}
 	}
 	return r
@@ -39,11 +41,11 @@ func TestSecretSlicesMeetTheBudgetAtEveryIncludedCount(t *testing.T) {
 			thresholds, err := ComputeThresholds(m, r)
 			assert.RequireNoError(t, err)
 			assert.RequireNoError(t, p.Check(m, r))
-			var leastCounts SliceCounts
+			leastCounts := SliceCounts{}
 			for _, threshold := range thresholds {
 				leastCounts[threshold.Role] = math.MaxInt
 				for count := threshold.MinIncludedCount; count <= threshold.ListedCount; count++ {
-					secretCount := count - threshold.ColludingCount + p.ComputeTopUp(SliceCounts{count, count, count})[threshold.Role]
+					secretCount := count - threshold.ColludingCount + p.ComputeTopUp(SliceCounts{threshold.Role: count})[threshold.Role]
 					leastCounts[threshold.Role] = min(leastCounts[threshold.Role], secretCount)
 				}
 			}
@@ -65,10 +67,10 @@ func TestSecretSlicesMeetTheBudgetAtEveryIncludedCount(t *testing.T) {
 func TestSegmentsCountTheirOwnRelaysAndOperators(t *testing.T) {
 	p := mustCalibrate(t, measurement.Default(), mergeOperators(newRoster(1000, 100), 60, 110))
 	// The operator has 40 of the 100 exits, but fewer than a quarter of the guards.
-	if expected := (Segments{Segment{680, 930}, Segment{680, 930}, Segment{53, 93}}); p.Segments != expected {
+	if expected := (Segments{Segment{680, 930}, Segment{680, 930}, Segment{53, 93}, nil}); !reflect.DeepEqual(p.Segments, expected) {
 		t.Errorf("segments are %+v, expected %+v", p.Segments, expected)
 	}
-	if actual, expected := p.CountSlices(SliceCounts{0: 930, roster.Guard: 929, roster.Exit: 70}, 7), (SliceCounts{930, 929 + 7, 70 + 7*23}); actual != expected {
+	if actual, expected := p.CountSlices(SliceCounts{roster.Common: 930, roster.Guard: 929, roster.Exit: 70}, 7), (SliceCounts{roster.Common: 930, roster.Guard: 929 + 7, roster.Exit: 70 + 7*23}); !maps.Equal(actual, expected) {
 		t.Errorf("slice counts are %v, expected %v", actual, expected)
 	}
 }
@@ -138,10 +140,11 @@ distinct = [
 	checkNoise(t, m, p, sum, p.CountSlices(includedCounts, collectorCount))
 	secret.Add(topUp)
 	secretCounts := CountIncluded(r, isSecret)
-	for role, count := range p.ComputeTopUp(includedCounts) {
+	for _, role := range m.ListSegmentRoles() {
+		count := p.ComputeTopUp(includedCounts)[role]
 		secretCounts[role] += count
-		if honestCount := p.GetSegment(roster.Role(role)).HonestCount; count == 0 || secretCounts[role] < honestCount {
-			t.Errorf("role %d has a top-up of %d and %d secret slices, expected a top-up and at least %d", role, count, secretCounts[role], honestCount)
+		if honestCount := p.GetSegment(role).HonestCount; count == 0 || secretCounts[role] < honestCount {
+			t.Errorf("role %q has a top-up of %d and %d secret slices, expected a top-up and at least %d", role, count, secretCounts[role], honestCount)
 		}
 	}
 	checkNoise(t, m, p, secret, secretCounts)
@@ -150,8 +153,9 @@ distinct = [
 func BenchmarkWriteSlice(b *testing.B) {
 	m := measurement.Default()
 	p := mustCalibrate(b, m, newMixedRoster(6500))
-	for _, roles := range []roster.Role{0, roster.Guard, roster.Exit} {
-		b.Run(DescribeGroup(roles), func(b *testing.B) {
+	for _, role := range m.ListSegmentRoles() {
+		roles := roster.NewRoleSet(role)
+		b.Run(DescribeGroup(role), func(b *testing.B) {
 			output := vector.New(m.ComputeLayout(roles).Shape)
 			for seed := 0; b.Loop(); seed++ {
 				p.WriteSlice([32]byte{byte(seed), byte(seed >> 8)}, m, roles, output)

@@ -38,6 +38,8 @@ type Threshold struct {
 	// TargetCount is the greater of noise_fraction of the listed relays and ColludingCount + 3. With fewer included
 	// relays, the collectors add noise.
 	TargetCount int
+	// MinTargetCount and MaxTargetCount bound a descriptor's target. They equal TargetCount unless noise_fraction is "auto".
+	MinTargetCount, MaxTargetCount int
 }
 
 // ComputeThresholds returns the threshold for all relays, followed by one for each role that a
@@ -53,22 +55,36 @@ func ComputeThresholdsOfFormat(version int, m *measurement.Measurement, r *roste
 	if version == 1 {
 		minHonestCountOfAll = 1
 	}
-	all := computeThreshold(m, r, operatorIndexes, 0, m.Privacy.MinIncludedFraction, minHonestCountOfAll)
+	all := computeThreshold(m, r, operatorIndexes, roster.Common, m.Privacy.MinIncludedFraction, minHonestCountOfAll)
 	if version >= firstQuorumFormat {
 		all.QuorumCount = (all.ListedCount+all.ColludingCount)/2 + 1
 		all.MinIncludedCount = max(all.MinIncludedCount, all.QuorumCount)
 	}
 	thresholds := []Threshold{all}
-	for remaining := m.CollectNamedRoles(); remaining != 0; remaining &= remaining - 1 {
-		thresholds = append(thresholds, computeThreshold(m, r, operatorIndexes, remaining&-remaining, m.Privacy.MinRoleFraction, minHonestRelayCount))
+	for _, role := range m.CollectNamedRoles().List() {
+		thresholds = append(thresholds, computeThreshold(m, r, operatorIndexes, role, m.Privacy.MinRoleFraction, minHonestRelayCount))
 	}
-	for _, threshold := range thresholds {
+	for index := range thresholds {
+		threshold := &thresholds[index]
+		threshold.setTargetRange(m)
 		if threshold.ListedCount < threshold.MinIncludedCount {
 			return nil, fmt.Errorf("%w: it lists %d %s, expected %s",
 				ErrRosterTooSmall, threshold.ListedCount, threshold.DescribeGroup(), threshold.describeMinimum(m))
 		}
 	}
 	return thresholds, nil
+}
+
+func (t *Threshold) setTargetRange(m *measurement.Measurement) {
+	if !m.Privacy.IsNoiseAdaptive() {
+		t.MinTargetCount = t.TargetCount
+		t.MaxTargetCount = t.TargetCount
+		return
+	}
+	// No total has fewer relays, so a lower target would only enlarge the slices.
+	t.MinTargetCount = t.MinIncludedCount
+	t.MaxTargetCount = t.ListedCount
+	t.TargetCount = max(t.TargetCount, t.MinTargetCount)
 }
 
 // CheckIncluded returns an error unless the total over the included relays may be released, because each segment
@@ -88,16 +104,18 @@ func CheckIncluded(m *measurement.Measurement, r *roster.Roster, thresholds []Th
 	return nil
 }
 
-// CountIncluded returns the number of included relays of each segment.
-func CountIncluded(r *roster.Roster, isIncluded func(relayIndex int) bool) (counts SliceCounts) {
+// CountIncluded returns the number of included relays of each role.
+func CountIncluded(r *roster.Roster, isIncluded func(relayIndex int) bool) SliceCounts {
+	countsBySet := map[roster.RoleSet]int{}
 	for index := range r.Relays {
-		if !isIncluded(index) {
-			continue
+		if isIncluded(index) {
+			countsBySet[r.Relays[index].Roles]++
 		}
-		for role := range roster.Role(len(counts)) {
-			if r.Relays[index].Roles&role == role {
-				counts[role]++
-			}
+	}
+	counts := SliceCounts{}
+	for roles, count := range countsBySet {
+		for _, role := range append(roles.List(), roster.Common) {
+			counts[role] += count
 		}
 	}
 	return counts
@@ -108,7 +126,7 @@ func (t Threshold) DescribeGroup() string { return DescribeGroup(t.Role) }
 
 // DescribeGroup returns "relays", "guard relays" or "exit relays".
 func DescribeGroup(role roster.Role) string {
-	if role == 0 {
+	if role == roster.Common {
 		return "relays"
 	}
 	return role.String() + " relays"
@@ -122,7 +140,7 @@ func (t Threshold) describeMinimum(m *measurement.Measurement) string {
 	case t.MinIncludedCount > t.FractionCount:
 		return fmt.Sprintf("at least %d (%d more than the %d that may collude: max_colluding_fraction %s or the largest operator)",
 			t.MinIncludedCount, t.MinIncludedCount-t.ColludingCount, t.ColludingCount, m.Privacy.MaxColludingFraction)
-	case t.Role == 0:
+	case t.Role == roster.Common:
 		return fmt.Sprintf("at least %d (min_included_fraction %s)", t.MinIncludedCount, m.Privacy.MinIncludedFraction)
 	default:
 		return fmt.Sprintf("at least %d (min_role_fraction %s)", t.MinIncludedCount, m.Privacy.MinRoleFraction)
@@ -148,7 +166,7 @@ func computeThreshold(m *measurement.Measurement, r *roster.Roster, operatorInde
 	t, largestOperatorCount := Threshold{Role: role}, 0
 	countByOperator := make([]int, len(r.Relays))
 	for index, operatorIndex := range operatorIndexes {
-		if r.Relays[index].Roles&role == role {
+		if r.Relays[index].HasRole(role) {
 			t.ListedCount++
 			countByOperator[operatorIndex]++
 			largestOperatorCount = max(largestOperatorCount, countByOperator[operatorIndex])

@@ -17,7 +17,7 @@ func newRoster(relayCount, exitCount int) *roster.Roster {
 	for index := range r.Relays {
 		r.Relays[index] = roster.Relay{Operator: "operator-" + strconv.Itoa(index), Roles: roster.Guard, Weight: 1}
 		if index < exitCount {
-			r.Relays[index].Roles |= roster.Exit
+			r.Relays[index].Roles = r.Relays[index].Roles.Union(roster.Exit)
 		}
 	}
 	return r

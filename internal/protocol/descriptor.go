@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/approval"
+	"github.com/kalvane/kalcount/internal/audit/projection"
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/mask"
@@ -38,6 +39,8 @@ type Descriptor struct {
 	Measurement measurement.Measurement `cbor:"measurement"`
 	Roster      codec.Digest            `cbor:"roster"`
 	Noise       privacy.Parameters      `cbor:"noise"`
+	// NoiseRounds names the results that the targets of Noise follow, if noise_fraction is "auto".
+	NoiseRounds []RoundID `cbor:"noise_rounds,omitempty"`
 	// Sketches has one element per distinct count.
 	Sketches []sketch.Parameters `cbor:"sketches"`
 	// RoundKeys holds each keeper's public round key.
@@ -50,6 +53,8 @@ type Descriptor struct {
 	// Each version rises by one when its file changes. Both are 0 before format 4.
 	MeasurementVersion uint64 `cbor:"measurement_version,omitempty"`
 	RosterVersion      uint64 `cbor:"roster_version,omitempty"`
+	// Audit is nil if the round has nothing to audit.
+	Audit *AuditParameters `cbor:"audit,omitempty"`
 	// Successors is the encoded list of the generations from the second to the round's own, for readers with an earlier
 	// network file. It is empty before format 4. Nodes do not read it.
 	Successors []byte `cbor:"successors,omitempty"`
@@ -75,6 +80,8 @@ type Round struct {
 	MeasurementDigest codec.Digest
 	// RoundKeyDigests holds the digest by which each keeper lists its round key.
 	RoundKeyDigests []codec.Digest
+	// AuditTargets lists what Audit selects.
+	AuditTargets []projection.Target
 
 	thresholds atomic.Pointer[cachedThresholds]
 }
@@ -95,6 +102,9 @@ func ParseDescriptor(chain network.Chain, signed SignedDescriptor) (*Round, erro
 	}
 	round.Times = ComputeTimes(round.ID, round.Measurement.Schedule)
 	round.Shape = round.ComputeSumLayout().Shape
+	if round.Audit != nil {
+		round.AuditTargets, round.Shape = round.Audit.ListTargets(&round.Measurement)
+	}
 	return round, nil
 }
 
@@ -123,14 +133,17 @@ func (r *Round) validate() error {
 	if len(r.TallyRuns) > r.TallyNodeCount || len(r.TallyRuns) > 0 && r.Version < FormatVersion {
 		return fmt.Errorf("%d tally_runs for %d nodes in format version %d", len(r.TallyRuns), r.TallyNodeCount, r.GetFormatVersion())
 	}
+	if len(r.NoiseRounds) > privacy.AttendanceRoundCount {
+		return fmt.Errorf("%d noise_rounds, expected at most %d", len(r.NoiseRounds), privacy.AttendanceRoundCount)
+	}
 	if r.Revision < 1 {
 		return fmt.Errorf("revision is %d, expected at least 1", r.Revision)
 	}
 	if len(r.Sketches) != len(r.Measurement.Distincts) {
 		return fmt.Errorf("%d sketches for %d distinct counts", len(r.Sketches), len(r.Measurement.Distincts))
 	}
-	for _, parameters := range r.Sketches {
-		if err := parameters.Validate(); err != nil {
+	for index, parameters := range r.Sketches {
+		if err := parameters.Validate(r.Measurement.Distincts[index].GetSketchShape()); err != nil {
 			return err
 		}
 	}
@@ -142,7 +155,7 @@ func (r *Round) validate() error {
 			return fmt.Errorf("round key %d has %d bytes, expected %d", index, len(key), mask.PublicKeySize)
 		}
 	}
-	return nil
+	return r.validateAudit()
 }
 
 // VerifyDescriptor is ParseDescriptor, and also requires the signature of every collector. It checks those first,

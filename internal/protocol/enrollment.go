@@ -25,7 +25,7 @@ type EnrollmentHeader struct {
 	// Layers holds the HashLayer of each mask layer.
 	Layers []codec.Digest `cbor:"roots"`
 	// Roles are the relay's in the roster. They select the segments of its vector.
-	Roles roster.Role `cbor:"roles,omitempty"`
+	Roles roster.RoleSet `cbor:"roles,omitzero"`
 	// Ancestors holds the digests of the relay's earlier enrollments in the chain of this round, oldest first.
 	Ancestors []codec.Digest `cbor:"ancestors,omitempty"`
 }

@@ -29,7 +29,8 @@ type RoundKeyRequest struct {
 
 // RoundKeyResponse answers RoundKeyRequest.
 type RoundKeyResponse struct {
-	PublicKey []byte `cbor:"public_key"`
+	PublicKey []byte     `cbor:"public_key"`
+	Audit     AuditOffer `cbor:"audit"`
 }
 
 // DescribeRequest asks a keeper to sign a descriptor that has the tally's signature as its only one.

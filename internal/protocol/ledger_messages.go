@@ -35,6 +35,17 @@ type NodeRun struct {
 	_    struct{} `cbor:",toarray"`
 	Slot int
 	ID   uint64
+	// Secret is random, and is sent only to the addresses of the collector's nodes. A response has its hash, which lets the caller
+	// recognize the requests of the process at that address. The identity key cannot show that: it is on every node's disk.
+	Secret string
+}
+
+// ConcealSecret returns the run as a response shows it.
+func (r NodeRun) ConcealSecret() NodeRun {
+	if r.Secret != "" {
+		r.Secret = codec.HashBytes([]byte(r.Secret)).String()
+	}
+	return r
 }
 
 // CollectorMembership is the record of the collector with the given key.

@@ -26,7 +26,7 @@ func (s KeeperSet) ToCollectors() CollectorSet { return CollectorSet(s) << 1 }
 
 // Participation compares the relays of a role that have reported with the threshold for that role.
 type Participation struct {
-	// Role is 0 for all relays.
+	// Role is roster.Common for all relays.
 	Role          roster.Role `cbor:"role"`
 	ReportedCount int         `cbor:"reported_count"`
 	RequiredCount int         `cbor:"required_count"`
@@ -57,7 +57,7 @@ func (p *Participation) IsMissing(relay identity.PublicKey) bool {
 // String returns the form "84 reported, 102 needed".
 func (p Participation) String() string {
 	subject := "relays"
-	if p.Role != 0 {
+	if p.Role != roster.Common {
 		subject = p.Role.String() + " relays"
 	}
 	counts := fmt.Sprintf("%s: %d reported, %d needed", subject, p.ReportedCount, p.RequiredCount)

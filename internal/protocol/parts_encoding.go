@@ -19,10 +19,10 @@ func (r *PartsRequest) appendTo(data []byte) []byte {
 }
 
 func (h *EnrollmentHeader) appendTo(data []byte) []byte {
-	data = codec.AppendMapHead(data, 3+min(int(h.Roles), 1)+min(len(h.Ancestors), 1))
+	data = codec.AppendMapHead(data, 3+min(len(h.Roles), 1)+min(len(h.Ancestors), 1))
 	data = codec.AppendBytes(codec.AppendText(data, "relay"), h.Relay[:])
-	if h.Roles != 0 {
-		data = codec.AppendUint(codec.AppendText(data, "roles"), uint64(h.Roles))
+	if h.Roles != "" {
+		data = h.Roles.AppendCBOR(codec.AppendText(data, "roles"))
 	}
 	data = appendDigests(codec.AppendText(data, "roots"), h.Layers)
 	if len(h.Ancestors) > 0 {

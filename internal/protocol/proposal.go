@@ -4,12 +4,9 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
-	"weak"
 
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/identity"
-	"github.com/kalvane/kalcount/internal/privacy"
-	"github.com/kalvane/kalcount/internal/roster"
 )
 
 // Inclusion says whether a relay is in a round's total and, if not, why.
@@ -113,41 +110,6 @@ func (r *Round) VerifyProposal(proposal *Proposal) (codec.Digest, error) {
 	}
 	digest := proposal.ComputeDigest()
 	return digest, r.verify(r.Network.Tally.Name, r.Network.Tally.PublicKey, purposeProposal, digest, proposal.Signature)
-}
-
-// cachedThresholds is the result of privacy.ComputeThresholds for a round's measurement and relays.
-type cachedThresholds struct {
-	// relays is weak, because the Round of an aborted round outlives its roster.
-	relays     weak.Pointer[roster.Roster]
-	thresholds []privacy.Threshold
-	err        error
-}
-
-// GetThresholds is privacy.ComputeThresholds, computed once for repeated calls with the same immutable relays.
-func (r *Round) GetThresholds(relays *roster.Roster) ([]privacy.Threshold, error) {
-	cached := r.thresholds.Load()
-	if cached == nil || cached.relays.Value() != relays {
-		cached = &cachedThresholds{relays: weak.Make(relays)}
-		cached.thresholds, cached.err = privacy.ComputeThresholdsOfFormat(r.GetFormatVersion(), &r.Measurement, relays)
-		r.thresholds.Store(cached)
-	}
-	return cached.thresholds, cached.err
-}
-
-// CheckInclusions checks that each segment has enough included relays.
-func (r *Round) CheckInclusions(relays *roster.Roster, inclusions []Inclusion) error {
-	if len(inclusions) != len(relays.Relays) {
-		return fmt.Errorf("proposal covers %d relays, but the roster has %d", len(inclusions), len(relays.Relays))
-	}
-	thresholds, err := r.GetThresholds(relays)
-	if err != nil {
-		return err
-	}
-	included := make([]bool, len(inclusions))
-	for index, inclusion := range inclusions {
-		included[index] = inclusion == Included
-	}
-	return privacy.CheckIncluded(&r.Measurement, relays, thresholds, included)
 }
 
 // SignVote returns a keeper's vote for a proposal. The votes of all keepers are the certificate.

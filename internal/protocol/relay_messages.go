@@ -32,6 +32,7 @@ var relayRequestTypes = []reflect.Type{
 	reflect.TypeFor[*TimeRequest](),
 	reflect.TypeFor[*SequenceRequest](),
 	reflect.TypeFor[*UploadRequest](),
+	reflect.TypeFor[*TableRequest](),
 	reflect.TypeFor[*SyncRequest](),
 	reflect.TypeFor[*FetchRequest](),
 }
@@ -77,7 +78,7 @@ type Status struct {
 	Successors  []*network.Generation `cbor:"successors,omitempty"`
 	Descriptors []SignedDescriptor    `cbor:"descriptors,omitempty"`
 	// Roles has the relay's roles in the roster of each of Descriptors.
-	Roles []roster.Role `cbor:"roles,omitempty"`
+	Roles roster.RoleSetList `cbor:"roles,omitempty"`
 	// Memberships holds the records of this tally and of later generations' tallies. One that has only ever had the one
 	// address in its network file has none.
 	Memberships []CollectorMembership `cbor:"memberships,omitempty"`

@@ -115,6 +115,8 @@ type ReplicaRequest struct {
 
 // ReplicaPoll asks a node for whatever the sender lacks.
 type ReplicaPoll struct {
+	// Run is the sender. Only the process at a sibling's address gets a share or a ballot.
+	Run NodeRun `cbor:"run"`
 	// Inventory is set until the sender is a member, and asks for the evidence that it lacks.
 	Inventory   *Inventory `cbor:"outline,omitempty"`
 	NeedsBallot bool       `cbor:"needs_ballot,omitempty"`
@@ -143,6 +145,9 @@ type AgreementID struct {
 	Sequence int64
 	Proposal codec.Digest
 }
+
+// Grants holds the latest request for agreement that a node has granted to each slot.
+type Grants = [keyshare.NodeCount]AgreementID
 
 // AgreementRequest asks a node of keeper 0 to agree that the sender casts a ballot for Proposal.
 type AgreementRequest struct {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/roster"
 	"github.com/kalvane/kalcount/internal/vector"
@@ -46,7 +47,11 @@ func (r *Round) AssembleResult(relays *roster.Roster, proposal *Proposal, votes 
 	if total.ComputeResidue() != (vector.Residue{}) {
 		return nil, fmt.Errorf("round %s: the total fails its checksum, so the masks did not cancel", r.ID)
 	}
+	// A withheld segment is zero unless a collector has departed from the protocol, which must not give it a value.
+	withheld := r.SelectWithheldRoles(relays, proposal.Inclusions)
+	measurement.WithholdSegments(total, withheld)
 	totals := r.computeTotals(relays, proposal.Inclusions, total)
+	totals.Withheld = withheld
 	totals.DisputedCount = len(proposal.Disputed)
 	if err := r.checkVersionRules(relays, &totals); err != nil {
 		return nil, fmt.Errorf("round %s: %w", r.ID, err)

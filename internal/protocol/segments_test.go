@@ -2,17 +2,18 @@ package protocol_test
 
 import (
 	"bytes"
+	"maps"
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/mask"
-	"github.com/kalvane/kalcount/internal/measurement"
+	"github.com/kalvane/kalcount/internal/privacy"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/protocol/protocoltest"
 	"github.com/kalvane/kalcount/internal/roster"
-	"github.com/kalvane/kalcount/internal/sketch"
 	"github.com/kalvane/kalcount/internal/vector"
 )
 
@@ -34,11 +35,11 @@ func TestTopUpFollowsEachSegmentsShortfall(t *testing.T) {
 	}
 	proposal, tallyNoise := buildProposal(0, 1, 2), vector.New(round.Shape)
 	topUp := round.ComputeTopUp(builder.Roster, proposal)
-	if topUp.SliceCounts != [3]int{roster.Exit: 2} || topUp.Proposal != proposal.ComputeDigest() {
+	if !maps.Equal(topUp.SliceCounts, privacy.SliceCounts{roster.Exit: 2}) || topUp.Proposal != proposal.ComputeDigest() {
 		t.Fatalf("97 relays with 17 exits get the top-up %v, expected 2 slices for the exits", topUp.SliceCounts)
 	}
 	round.AddTallyNoise(builder.Roster, proposal.Inclusions, tallyNoise, func(protocol.RoundID) [32]byte { return [32]byte{1} })
-	if !bytes.Equal(tallyNoise.Bytes(), topUp.DrawNoise(round.Shape, [32]byte{1}).Bytes()) || tallyNoise.Counters()[2] == 0 || tallyNoise.Counters()[round.Shape.Exit.CounterCount] != 0 {
+	if !bytes.Equal(tallyNoise.Bytes(), topUp.DrawNoise(round.Shape, [32]byte{1}).Bytes()) || tallyNoise.Counters()[2] == 0 || tallyNoise.Counters()[round.Shape.Segments[0].CounterCount] != 0 {
 		t.Error("the tally's noise is not that of its seed, in the exit segment alone")
 	}
 
@@ -91,20 +92,6 @@ func TestIsImplausibleAtEachBoundary(t *testing.T) {
 	}
 }
 
-// One relay that sends random bits saturates the sketch in every round.
-func TestImplausibleDistinctCountDoesNotChangeTheSampleRate(t *testing.T) {
-	builder := protocoltest.NewBuilder("test", 2, 10)
-	publication := builder.BuildPublication(t, publishedRoundID, protocoltest.Outcome{DistinctCounts: map[string]float64{"guard_clients": 1e12}})
-	round, totals := publication.Round, &publication.Result.Totals
-	firstRate := round.Sketches[0].SampleRate
-	for range 20 {
-		round.Sketches[0].SampleRate = round.ChooseNextSampleRate(totals, 0, round.Sketches[0].SampleRate)
-	}
-	if rate := round.Sketches[0].SampleRate; !round.IsDistinctImplausible(totals, 0) || rate < firstRate/65 || rate >= firstRate {
-		t.Errorf("the rate fell from %d to %d of %d, expected it to stop at a 64th, flagged", firstRate, rate, uint64(sketch.FullSampleRate))
-	}
-}
-
 func TestVerifyResultRejectsSegmentsOfAnotherRoster(t *testing.T) {
 	builder := protocoltest.NewBuilder("test", 2, 10)
 	descriptor := builder.BuildRound(t, publishedRoundID).Descriptor
@@ -117,7 +104,7 @@ func BenchmarkAddPartsByRole(b *testing.B) {
 	round := protocoltest.NewBuilder("test", 2, 10).BuildRound(b, publishedRoundID)
 	key, err := mask.NewRoundKey([32]byte{})
 	assert.RequireNoError(b, err)
-	for roles := range measurement.AllRoles + 1 {
+	for _, roles := range []roster.RoleSet{"", roster.Guard, roster.Exit, roster.GuardAndExit, "exit bridge"} {
 		parts := make([]mask.Part, 256)
 		for index := range parts {
 			context := mask.Context{Roles: roles}
@@ -130,6 +117,47 @@ func BenchmarkAddPartsByRole(b *testing.B) {
 				mask.NewAccumulator(key).Add(mask.Scope{Shape: round.Shape}, parts)
 			}
 			b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*len(parts)), "µs/part")
+		})
+	}
+}
+
+func TestRoleIsWithheldOnlyIfTheRestCanBePublished(t *testing.T) {
+	for name, test := range map[string]struct {
+		change func(*protocol.Descriptor, protocoltest.Outcome)
+		cause  string
+	}{
+		"too few exits": {func(*protocol.Descriptor, protocoltest.Outcome) {}, ""},
+		"format 3":      {func(d *protocol.Descriptor, _ protocoltest.Outcome) { d.Version = 3 }, "3 of 4 exit relays"},
+		"too few relays": {func(_ *protocol.Descriptor, outcome protocoltest.Outcome) {
+			for index := 10; index < 20; index++ {
+				outcome.Excluded[index] = protocol.NoReport
+			}
+		}, "9 of 20 relays"},
+		"no other role": {func(_ *protocol.Descriptor, outcome protocoltest.Outcome) { outcome.Excluded[4] = protocol.NoReport }, "3 of 4 guard relays"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			builder := protocoltest.NewBuilder("test", 2, 20)
+			for index := range builder.Roster.Relays {
+				builder.Roster.Relays[index].Roles = []roster.RoleSet{roster.Exit, roster.Guard, ""}[min(index/4, 2)]
+			}
+			descriptor := builder.BuildRound(t, publishedRoundID).Descriptor
+			descriptor.MeasurementVersion, descriptor.RosterVersion = 0, 0
+			outcome := protocoltest.Outcome{Excluded: map[int]protocol.Inclusion{0: protocol.NoReport}, Counts: map[string][]int64{"exit_bytes": {7}, "guard_connections": {9}}}
+			test.change(&descriptor, outcome)
+			round := builder.SignDescriptorOfRound(t, descriptor)
+			parts := builder.SignResult(round, outcome)
+			result, err := round.AssembleResult(parts.Roster, parts.Proposal, parts.Votes, parts.Releases)
+			if test.cause != "" {
+				assert.RequireError(t, err, test.cause)
+				return
+			}
+			assert.RequireNoError(t, err)
+			assert.RequireNoError(t, verifyEncodedResult(builder.Chain, result.Encode()))
+			if totals := result.Totals; totals.Withheld != roster.Exit || slices.Contains(totals.Counters, 7) || !slices.Contains(totals.Counters, 9) {
+				t.Errorf("the result withholds %q, expected the exits' counts and not the guards'", totals.Withheld)
+			}
+			result.Totals.Withheld = ""
+			assert.RequireError(t, verifyEncodedResult(builder.Chain, result.Encode()), "do not follow")
 		})
 	}
 }

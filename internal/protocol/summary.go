@@ -55,7 +55,7 @@ func ParseSummary(chain network.Chain, body []byte) (*Round, *Summary, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	if len(summary.Totals.Counters) != round.Shape.CounterCount || len(summary.Totals.SketchOneCounts) != len(round.Sketches) {
+	if len(summary.Totals.Counters) != round.Measurement.GetCounterCount() || len(summary.Totals.SketchOneCounts) != round.countSketchLevels(len(round.Sketches)) {
 		return nil, nil, fmt.Errorf("round %s: the summary's totals do not match its measurement", round.ID)
 	}
 	return round, summary, nil

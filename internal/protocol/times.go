@@ -60,3 +60,18 @@ func (t Times) GetInclusionCutoff() time.Time { return time.Unix(2*t.Expiry-int6
 func (t Times) Overlaps(other Times) bool {
 	return t.ID != other.ID && int64(t.ID) < other.End && int64(other.ID) < t.End
 }
+
+// ComputeDescriptionLead returns how long before a round's start the tally describes it. Half an enroll window before a boundary,
+// neither enrollments nor reports are arriving.
+func ComputeDescriptionLead(schedule measurement.Schedule) time.Duration {
+	return schedule.RoundDuration + schedule.EnrollWindow/2
+}
+
+// ComputeSyncInterval returns the time between two polls among collectors. The tally drafts no descriptor in the last two such
+// intervals before a round's start.
+func ComputeSyncInterval(schedule measurement.Schedule) time.Duration {
+	return min(max(min(schedule.ReportGrace, schedule.EnrollWindow)/10, 50*time.Millisecond), MaxSyncInterval)
+}
+
+// MaxSyncInterval bounds ComputeSyncInterval.
+const MaxSyncInterval = time.Minute

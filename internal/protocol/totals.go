@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"cmp"
+	"maps"
 	"math"
 	"math/bits"
 	"slices"
@@ -17,13 +19,17 @@ type Totals struct {
 	// Overflows has the ascending indexes of the statistics with a total outside the range of int64. Their counters are
 	// only congruent to their totals modulo 2^64.
 	Overflows []int `cbor:"overflows,omitempty"`
-	// SketchOneCounts has the number of set bits of each distinct count's sketch.
+	// SketchOneCounts has the number of set bits of each level of the descriptor's sketches, in their order.
 	SketchOneCounts []int    `cbor:"sketch_one_counts"`
 	RelayCount      int      `cbor:"relay_count"`
 	IncludedCount   int      `cbor:"included_count"`
 	All             Coverage `cbor:"all"`
 	Guard           Coverage `cbor:"guard"`
 	Exit            Coverage `cbor:"exit"`
+	// Others holds the coverage of each further role that the measurement names.
+	Others map[roster.Role]*Coverage `cbor:"roles,omitempty"`
+	// Withheld holds the roles with too few included relays. Their elements of Counters and SketchOneCounts are 0.
+	Withheld roster.RoleSet `cbor:"withheld,omitzero"`
 	// DisputedCount is the length of Proposal.Disputed.
 	DisputedCount int `cbor:"disputed_count,omitempty"`
 	// IsNetworkKnown is set if the roster records the weight outside it.
@@ -61,20 +67,40 @@ func (s *SquareSum) addSquare(weight uint64) {
 	*s = SquareSum{s.High + high + carry, low}
 }
 
-// GetCoverage returns the coverage of one role, or of all relays if role is 0.
+// GetCoverage returns the coverage of a role. It is zero for one that is not in ListCoveredRoles.
 func (t *Totals) GetCoverage(role roster.Role) *Coverage {
 	switch role {
+	case roster.Common:
+		return &t.All
 	case roster.Guard:
 		return &t.Guard
 	case roster.Exit:
 		return &t.Exit
 	}
-	return &t.All
+	return cmp.Or(t.Others[role], &Coverage{})
+}
+
+// ListCoveredRoles returns guard, exit, and each further role that the measurement names.
+func (t *Totals) ListCoveredRoles() []roster.Role {
+	return append(roster.GuardAndExit.List(), slices.Sorted(maps.Keys(t.Others))...)
+}
+
+// GetAttendance is a privacy.Attendance.
+func (t *Totals) GetAttendance(role roster.Role) (includedCount, listedCount int) {
+	if t.IsWithheld(role) {
+		return 0, 0
+	}
+	return t.GetCoverage(role).IncludedCount, t.GetCoverage(role).ListedCount
+}
+
+// IsWithheld reports whether the statistics and distinct counts of role have no value.
+func (t *Totals) IsWithheld(role roster.Role) bool {
+	return role != roster.Common && t.Withheld.Has(role)
 }
 
 // computeTotals reads the totals from the unmasked sum.
 func (r *Round) computeTotals(relays *roster.Roster, inclusions []Inclusion, sum vector.Vector) Totals {
-	totals := Totals{Counters: make([]int64, 0, r.Shape.CounterCount), SketchOneCounts: make([]int, len(r.Measurement.Distincts))}
+	totals := Totals{Counters: make([]int64, 0, r.Shape.CounterCount), SketchOneCounts: []int{}}
 	layout, overflows := r.ComputeSumLayout(), sum.FindOverflows()
 	for index, firstCounter := range layout.FirstCounters {
 		if slices.Contains(overflows, firstCounter) {
@@ -85,15 +111,21 @@ func (r *Round) computeTotals(relays *roster.Roster, inclusions []Inclusion, sum
 		}
 	}
 	for index, firstWord := range layout.FirstWords {
-		for _, word := range sum.Sketch()[firstWord:][:r.Measurement.Distincts[index].Bits/64] {
-			totals.SketchOneCounts[index] += bits.OnesCount64(word)
-		}
+		totals.SketchOneCounts = append(totals.SketchOneCounts, r.Sketches[index].CountOnes(r.Measurement.Distincts[index].GetSketchShape(), sum.Sketch()[firstWord:])...)
 	}
 	totals.IsNetworkKnown = relays.UnlistedWeights != nil
 	operatorIndexes := privacy.IndexOperators(relays)
-	for _, role := range []roster.Role{0, roster.Guard, roster.Exit} {
+	for _, role := range r.Measurement.ListSegmentRoles() {
+		if !roster.GuardAndExit.Has(role) {
+			if totals.Others == nil {
+				totals.Others = map[roster.Role]*Coverage{}
+			}
+			totals.Others[role] = &Coverage{}
+		}
+	}
+	for _, role := range append(totals.ListCoveredRoles(), roster.Common) {
 		coverage := ComputeCoverage(relays, operatorIndexes, inclusions, role)
-		if role == 0 {
+		if role == roster.Common {
 			totals.RelayCount, totals.IncludedCount = coverage.ListedCount, coverage.IncludedCount
 		}
 		if !r.IsCurrentVersion() {
@@ -109,7 +141,7 @@ func ComputeCoverage(relays *roster.Roster, operatorIndexes []int, inclusions []
 	operatorWeights := make([]struct{ included, excluded uint64 }, len(relays.Relays))
 	for index := range relays.Relays {
 		relay, operator := &relays.Relays[index], &operatorWeights[operatorIndexes[index]]
-		if relay.Roles&role != role {
+		if !relay.HasRole(role) {
 			continue
 		}
 		weight := relay.GetWeight(role)

@@ -17,7 +17,7 @@ type Message any
 
 // messageTypes assigns each message its kind byte, the index.
 var messageTypes = slices.Concat([]reflect.Type{reflect.TypeFor[*Refusal]()}, relayMessageTypes, ledgerMessageTypes, keeperMessageTypes, tallyMessageTypes, settingsMessageTypes,
-	uploadMessageTypes)
+	uploadMessageTypes, tableMessageTypes, auditMessageTypes)
 
 // MaxCollectorMessageSize bounds a message between collectors. The largest carries a result.
 const MaxCollectorMessageSize = MaxResultSize + 1<<20
@@ -55,6 +55,8 @@ func EstimateMessageSize(message Message) int {
 		}
 	case *EnrollRequest:
 		size += len(message.Enrollment.Encapsulations)
+	case *TableResponse:
+		size += len(message.Data)
 	case *Report:
 		size += len(message.Vector)
 	case *PartsRequest:
@@ -106,6 +108,8 @@ type Refusal struct {
 type NetworkUpdate struct {
 	Successors  []*network.Generation `cbor:"successors"`
 	Memberships []CollectorMembership `cbor:"memberships"`
+	// PublishedRound is set only in a relay's own copy. It is a round with a result, of the latest successor that has had one.
+	PublishedRound RoundID `cbor:"published_round,omitempty"`
 }
 
 // Refuse returns a refusal with a formatted reason.

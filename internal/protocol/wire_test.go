@@ -66,7 +66,7 @@ func FuzzParseDescriptor(f *testing.F) {
 		}
 		if round.IsCurrentVersion() {
 			round.Noise.WriteSlice([32]byte{}, &round.Measurement, roster.Exit, vector.New(round.GetShape(roster.Exit)))
-			round.Noise.WriteSlice([32]byte{}, &round.Measurement, roster.Guard|roster.Exit, vector.New(round.Shape))
+			round.Noise.WriteSlice([32]byte{}, &round.Measurement, roster.GuardAndExit, vector.New(round.Shape))
 		}
 	})
 }

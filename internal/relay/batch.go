@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/coverage"
+	"github.com/kalvane/kalcount/internal/event"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/stream"
 )
@@ -22,6 +23,9 @@ const (
 )
 
 var batchLimitProblem = coverage.NewProblem("send fewer and larger batches", "it has reached the limit of %d batches", maxBatchCount)
+
+var undatedBatchProblem = coverage.NewProblem("declare the daemon among the sources, and let it send those events as a stream",
+	"a batch, which has no dates, has events that a statistic with an interval reads")
 
 // batchDecision is the final state of a batch ID in its round. The zero value says that it can still commit.
 type batchDecision byte
@@ -101,6 +105,8 @@ func (r *Relay) explainRefusedBatch(round *roundState, now time.Time) string {
 		return r.explainUncountedDate(now.UnixMilli())
 	case round != r.findRound(now.Unix()) || round.Phase.isSealed():
 		return round.formatReason("it is not the current round")
+	case round.awaitsTable():
+		return round.formatReason("the relay is fetching its address table")
 	case !r.prepareCounting(round) && round.Phase.isCounting():
 		return round.formatReason("the relay cannot mask its counters")
 	case r.explainLoss(round) != "":
@@ -136,7 +142,7 @@ func (s *Session) beginBatch(text string, now time.Time) {
 	r.recordSource(round)
 	switch reason := r.explainRefusedBatch(round, now); {
 	case reason == "" && round.Batches[s.batch.id] == 0:
-		s.stage.open(round)
+		s.stage.open(round, event.Undated)
 		s.reply(stream.Welcome{Counting: true, BatchID: fmt.Sprintf("%s%016x", r.formatBatchPrefix(round), s.batch.id)})
 	case text == "":
 		s.reply(stream.Welcome{Reason: reason})
@@ -147,6 +153,16 @@ func (s *Session) beginBatch(text string, now time.Time) {
 }
 
 func (s *Session) commitBatch(now time.Time) {
+	if s.stage.lacksDate {
+		// No run can commit this batch, and a retry would cost the next round too.
+		reason := s.batch.round.formatReason(undatedBatchProblem.String())
+		s.batch.round.Coverage.Fail(undatedBatchProblem)
+		s.decideBatch(batchAborted, reason)
+		s.reply(stream.Outcome{State: stream.Absent, Reason: reason})
+		s.refuse(false, "%s", reason)
+		s.relay.env.Wake()
+		return
+	}
 	if reason := s.relay.explainRefusedBatch(s.batch.round, now); reason != "" || s.batch.isDecided {
 		s.decideBatch(batchAborted, reason)
 	} else {

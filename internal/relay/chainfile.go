@@ -56,16 +56,7 @@ func (r *Relay) saveChain(round *roundState, held protocol.Chain) {
 	if len(records) > maxStoredChainCount {
 		delete(records, slices.Min(slices.Collect(maps.Keys(records))))
 	}
-	r.startChainUpdate()
-}
-
-// startChainUpdate releases the acknowledgments after a failed write too, because a full disk must not cost the round.
-func (r *Relay) startChainUpdate() {
-	r.startFileUpdate(&r.chains.file, r.prepareChainUpdate(), func() {
-		for _, round := range r.rounds {
-			round.isChainUnsaved = false
-		}
-	})
+	r.startWrite(&r.chains.file)
 }
 
 // awaitsChainWrite reports whether the round's acknowledgments wait for the disk.
@@ -73,14 +64,19 @@ func (r *Relay) awaitsChainWrite(round *roundState) bool {
 	return round.isChainUnsaved && !r.chains.file.isStalled(r.env.GetUptime())
 }
 
-func (r *Relay) prepareChainUpdate() (update func() error) {
-	data := codec.Encode(r.chains.records)
-	return r.prepareFileUpdate(&r.chains.file, func() error { return r.env.Store.Write(chainsName, data) })
-}
-
 func (r *Relay) loadChains() {
-	r.chains.records, r.chains.file.isCurrent = map[protocol.RoundID]chainRecord{}, true
+	r.chains.records = map[protocol.RoundID]chainRecord{}
 	r.env.LoadOrExit(chainsName, &r.chains.records)
+	r.chains.file.prepareWrite = func() func() error {
+		data := codec.Encode(r.chains.records)
+		return func() error { return r.env.Store.Write(chainsName, data) }
+	}
+	// A failed write releases the acknowledgments too, because a full disk must not cost the round.
+	r.chains.file.finishWrite = func() {
+		for _, round := range r.rounds {
+			round.isChainUnsaved = false
+		}
+	}
 }
 
 // lacksStoredChain reports whether the next enrollment for the round would fork the stored chain.

@@ -11,19 +11,14 @@ import (
 	"github.com/kalvane/kalcount/internal/vector"
 )
 
-const (
-	checkpointName = "checkpoint"
-	upgradeReason  = "it had started before the relay's upgrade to event protocol 2"
-	upgradeAction  = "rebuild or update each daemon and job that still uses event protocol 1"
-)
+const checkpointName = "checkpoint"
 
 // checkpointRecord holds the unsealed rounds with the sources' cursors, in one atomic write.
 type checkpointRecord struct {
-	Relay identity.PublicKey `cbor:"relay"`
-	// Tracker is nil in a checkpoint of a release up to v0.3.0.
-	Tracker *coverage.Tracker `cbor:"tracker"`
-	Rounds  []roundRecord     `cbor:"rounds"`
-	History sourceHistory     `cbor:"source_table"`
+	Relay   identity.PublicKey `cbor:"relay"`
+	Tracker coverage.Tracker   `cbor:"tracker"`
+	Rounds  []roundRecord      `cbor:"rounds"`
+	History sourceHistory      `cbor:"source_table"`
 	// UnconfirmedRounds lists the sealed rounds with isUnconfirmed.
 	UnconfirmedRounds []protocol.RoundID `cbor:"unconfirmed_rounds,omitempty"`
 }
@@ -66,15 +61,11 @@ type roundRecord struct {
 func (r *Relay) writeCheckpoint() error {
 	r.observeClock()
 	r.chargeStall()
-	record := checkpointRecord{Relay: r.env.Key.Public(), Tracker: &r.tracker, History: r.history}
+	record := checkpointRecord{Relay: r.env.Key.Public(), Tracker: r.tracker, History: r.history}
 	for _, round := range r.rounds {
-		r.applyFailure(round)
 		if round.report != nil {
 			if round.isUnconfirmed {
 				record.UnconfirmedRounds = append(record.UnconfirmedRounds, round.ID)
-			}
-			if !round.file.isCurrent {
-				r.recordStorageOutcome(r.prepareReportUpdate(round)())
 			}
 			continue
 		}
@@ -103,8 +94,8 @@ func (r *Relay) restore() {
 	var checkpoint checkpointRecord
 	hasCheckpoint := r.env.LoadOrExit(checkpointName, &checkpoint) && checkpoint.Relay == r.env.Key.Public()
 	r.tracker.Timeline = schedule.Timeline
-	if hasCheckpoint && checkpoint.Tracker != nil {
-		r.tracker = *checkpoint.Tracker
+	if hasCheckpoint {
+		r.tracker = checkpoint.Tracker
 		r.resumed.savedAt = r.tracker.Timeline.WallTime / 1000
 	}
 	r.clock.start = coverage.Instant{Boot: r.env.RawClock.BootID, Uptime: r.readMachineUptime()}
@@ -124,10 +115,6 @@ func (r *Relay) restore() {
 	r.descriptorError = nil
 	r.applyDeclaration(isDeclarationChanged, r.env.Now())
 	r.loadConsents()
-	// Protocol 1 stored descriptors without roles.
-	if len(schedule.Roles) < len(schedule.Descriptors) {
-		r.schedule.file.isCurrent = r.recordStorageOutcome(r.prepareScheduleUpdate()())
-	}
 }
 
 // restoreRound returns nil for a round that the relay holds already or can no longer use.
@@ -152,14 +139,13 @@ func (r *Relay) restoreReport(name string) {
 	var record roundRecord
 	if r.env.LoadOrExit(name, &record) && record.Enrollment.Header.Relay == r.env.Key.Public() {
 		if round := r.restoreRound(&record); round != nil {
-			round.enrollment, round.report, round.file.isCurrent = &record.Enrollment, record.Report, true
+			round.enrollment = &record.Enrollment
+			round.report = record.Report
 			if round.Phase != unverified {
 				round.Phase = sealed
 			}
 			if record.Progress.Coverage == nil {
-				// No heartbeat can refute a report of event protocol 1, and none can verify one.
 				r.tracker.RemoveRound(round.Coverage)
-				r.giveUp(round, reportUnusable, upgradeReason)
 			}
 			return
 		}
@@ -199,10 +185,6 @@ func (r *Relay) resumeRound(record *roundRecord) {
 		return
 	}
 	round.IsHeld = false
-	if record.Progress.Coverage == nil && (len(record.Vector) > 0 || round.hasStarted(r.env.Now())) {
-		round.Coverage.Fail(coverage.NewProblem(upgradeAction, upgradeReason))
-		return
-	}
 	if len(record.Vector) == 0 {
 		return
 	}

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/migrate"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
@@ -83,6 +84,7 @@ func TestStateOfFirstReleaseOpensWithoutItsRounds(t *testing.T) {
 		assert.RequireNoError(t, err)
 		assert.RequireNoError(t, f.store.Write(name, data))
 	}
+	assert.RequireNoError(t, migrate.ImportRelayState(f.store, f.now))
 	f.startRelay()
 	if rounds := f.relay.GetHealth().Rounds; len(rounds) > 0 {
 		t.Errorf("the relay holds the rounds %v", rounds)

@@ -83,10 +83,19 @@ func (r *Relay) loadConsents() {
 	_, err := r.env.Store.Read(consentsName)
 	isLoaded := r.env.LoadOrExit(consentsName, &c.consentHistory)
 	c.stored = c.Given
+	c.file.prepareWrite = func() func() error {
+		history := c.consentHistory
+		return func() error { return history.writeFile(r.env.Store) }
+	}
+	c.file.finishWrite = func() {
+		if !c.file.isStale {
+			c.stored = c.Given
+		}
+	}
 	if !isLoaded && !errors.Is(err, fs.ErrNotExist) {
 		c.LostThrough, c.IsLossUnbounded = r.findLatestStartedRound(r.env.Now()), true
 	}
-	r.startConsentUpdate()
+	r.startWrite(&c.file)
 }
 
 // findLatestStartedRound returns the latest held round that is sealed or has started by instant, or 0.
@@ -111,7 +120,7 @@ func (r *Relay) boundLostConsents(collectorTime int64) {
 	c.LostThrough = max(c.LostThrough, r.findLatestStartedRound(startedAt))
 	if slices.ContainsFunc(r.rounds, func(round *roundState) bool { return startedAt.Before(round.ID.Time()) }) {
 		c.LostThrough, c.IsLossUnbounded = max(c.LostThrough, protocol.RoundID(startedAt.Unix())), false
-		r.startConsentUpdate()
+		r.startWrite(&c.file)
 	}
 }
 
@@ -120,7 +129,7 @@ func (r *Relay) extendConsentHistory(now time.Time) {
 	index := slices.IndexFunc(r.rounds, func(round *roundState) bool { return !round.Phase.isSealed() && now.Before(round.Times.GetEndTime()) })
 	if c := &r.consents; index >= 0 && (c.CompleteFrom == 0 || r.rounds[index].ID < c.CompleteFrom) {
 		c.CompleteFrom = r.rounds[index].ID
-		r.startConsentUpdate()
+		r.startWrite(&c.file)
 	}
 }
 
@@ -152,17 +161,7 @@ func (r *Relay) applyCommitment(id protocol.RoundID, commitment protocol.Commitm
 	if len(c.Given) > protocol.MaxHeldRoundCount {
 		c.LostThrough, c.Given = c.Given[0].Round, c.Given[1:]
 	}
-	r.startConsentUpdate()
-}
-
-func (r *Relay) startConsentUpdate() {
-	c, history := &r.consents, r.consents.consentHistory
-	update := r.prepareFileUpdate(&c.file, func() error { return history.writeFile(r.env.Store) })
-	r.startFileUpdate(&c.file, update, func() {
-		if c.file.isCurrent {
-			c.stored = history.Given
-		}
-	})
+	r.startWrite(&c.file)
 }
 
 // pollConsentHeartbeat returns the interval of the probes while a round is overdue, or 0. The tally may be waiting for this

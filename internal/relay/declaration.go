@@ -19,9 +19,6 @@ const (
 	LearnedCountName = "source-count"
 )
 
-// obsoleteFileNames are the state files of earlier releases that have no successor.
-var obsoleteFileNames = []string{"started-rounds", "undescribed-round", "clock", "awaited-sources", "uncounted-tick"}
-
 var changedDeclarationProblem = coverage.NewProblem("keep the relay and its sources running",
 	"the declared sources have changed since its start")
 
@@ -47,11 +44,6 @@ type declarationState struct {
 func (r *Relay) loadDeclaration() (isChanged bool) {
 	var stored []string
 	isStored := r.env.LoadOrExit(SourcesName, &stored)
-	if !isStored {
-		for _, name := range obsoleteFileNames {
-			r.recordStorageOutcome(r.env.Store.Remove(name))
-		}
-	}
 	r.setDeclaration(r.options.Declaration)
 	r.declaration.isSaved = isStored && slices.Equal(stored, r.declaration.Sources)
 	return isStored && !r.declaration.isSaved

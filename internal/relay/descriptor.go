@@ -61,7 +61,7 @@ func (r *Relay) adoptOutdatedStatus(status *protocol.Status) {
 }
 
 // adoptDescriptors takes descriptors with the relay's roles in each. It reports whether anything changed.
-func (r *Relay) adoptDescriptors(descriptors []protocol.SignedDescriptor, roles []roster.Role) (isChanged bool) {
+func (r *Relay) adoptDescriptors(descriptors []protocol.SignedDescriptor, roles []roster.RoleSet) (isChanged bool) {
 	for index, signed := range descriptors[:min(len(descriptors), len(roles))] {
 		verified, err := protocol.VerifyDescriptor(r.chain, signed)
 		if r.descriptorError = err; err != nil {
@@ -74,7 +74,7 @@ func (r *Relay) adoptDescriptors(descriptors []protocol.SignedDescriptor, roles 
 }
 
 // adoptDescriptor adds a round, or replaces its descriptor. It reports whether anything changed.
-func (r *Relay) adoptDescriptor(verified *protocol.Round, roles roster.Role) bool {
+func (r *Relay) adoptDescriptor(verified *protocol.Round, roles roster.RoleSet) bool {
 	overlapping := slices.DeleteFunc(slices.Clone(r.rounds), func(round *roundState) bool { return !round.Times.Overlaps(verified.Times) })
 	if slices.ContainsFunc(overlapping, r.mayBeCurrent) {
 		return false
@@ -129,6 +129,7 @@ func (r *Relay) mayBeCurrent(round *roundState) bool {
 // insertRound begins to track the round's sources, from progress.Coverage if that is set.
 func (r *Relay) insertRound(verified *protocol.Round, progress roundProgress) *roundState {
 	round := &roundState{Round: verified, roundProgress: progress, delayFraction: float64(r.env.Random()) / (1 << 64)}
+	round.file.prepareWrite = func() func() error { return r.prepareReportWrite(round) }
 	if round.Coverage == nil {
 		round.Coverage = coverage.NewRound(r.declaration.Sources)
 		round.Batches = batchSet{}
@@ -143,6 +144,7 @@ func (r *Relay) insertRound(verified *protocol.Round, progress roundProgress) *r
 		round.Coverage.Margin = max(minDefaultGapLimit-round.getAllowance(), 0).Milliseconds()
 	}
 	r.restoreLoss(round)
+	r.requireTables(round)
 	r.tracker.AddRound(round.Coverage)
 	index, _ := slices.BinarySearchFunc(r.rounds, round.ID, func(other *roundState, id protocol.RoundID) int { return cmp.Compare(other.ID, id) })
 	r.rounds = slices.Insert(r.rounds, index, round)
@@ -163,7 +165,7 @@ func (r *Relay) dropRound(round *roundState) {
 	r.revokeDiscardedReport(round)
 	if round.report != nil {
 		round.report = nil
-		r.startReportUpdate(round)
+		r.startWrite(&round.file)
 		// No other descriptor may get the reported events again, with independent noise.
 		r.history.ReportedUntil = max(r.history.ReportedUntil, round.Times.End)
 	}

@@ -162,7 +162,7 @@ func FuzzStatus(f *testing.F) {
 		honest := base.cloneFixture(t)
 		status := nodetest.CopyMessage(&protocol.Status{
 			Token: 2, Successors: base.Chain[1:], Descriptors: []protocol.SignedDescriptor{base.rounds[0].Signed},
-			Roles: []roster.Role{nodetest.GetRelayRoles(0)}, Rounds: []protocol.RoundStatus{{Round: roundID, NeedsEnrollment: true}},
+			Roles: []roster.RoleSet{nodetest.GetRelayRoles(0)}, Rounds: []protocol.RoundStatus{{Round: roundID, NeedsEnrollment: true}},
 			Memberships: listMembership(base.GetTallyKey().Public(), base.GetTallyKey(), base.Chain[0].Tally.ListAddresses()...),
 		}).(*protocol.Status)
 		if isSignedAgain {

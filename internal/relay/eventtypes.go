@@ -18,6 +18,9 @@ func (r *Relay) compileClassifier(round *roundState) {
 	}
 	round.classifier = round.NewClassifier(round.Roles)
 	round.classifier.DeclareTypes(declared)
+	for _, table := range round.tables {
+		round.classifier.AttachTable(table.Digest, table.decoded)
+	}
 }
 
 // requireEventTypes costs the round if it measures a type that the event_types of owner lack, since that would count as zero.

@@ -106,7 +106,7 @@ func (s *Session) openFrame() {
 	}
 	// The cursor of a round that is given up goes on without events.
 	if round := r.findRound(opened.Start / 1000); r.prepareCounting(round) {
-		s.stage.open(round)
+		s.stage.open(round, r.tracker.DateFrame(opened, s.position.Opening))
 	} else if round.Phase.isCounting() {
 		s.refuse(true, "the relay cannot mask the counters of round %s", round.ID)
 	}
@@ -173,10 +173,14 @@ func (s *Session) sendAcks() (hasReplied bool) {
 			reason = r.explainLoss(pending.round)
 		}
 		revocation := r.findRevocation(pending.heartbeat)
-		s.reply(stream.Ack{
+		ack := stream.Ack{
 			Run: pending.heartbeat.Run, Sequence: pending.heartbeat.Sequence,
 			Counted: reason == "", Reason: cmp.Or(reason, revocation), Revoked: revocation != "",
-		})
+		}
+		if ack.Counted {
+			ack.RoundEndMilliseconds = pending.round.Coverage.End
+		}
+		s.reply(ack)
 		hasReplied = true
 	}
 	return hasReplied

@@ -60,12 +60,21 @@ func (r *Relay) restoreNetworkBackup() {
 	}
 	r.updateChain()
 	r.adoptNetworkUpdate(update)
+	r.publishedRound = update.PublishedRound
 	r.schedule.backupDigest = codec.HashValue(update)
 	r.saveNetworkBackup(r.describeLearnedNetwork())
 }
 
+// recordPublication stores the first result of each successor, so that kalcount network install refuses to drop it.
+func (r *Relay) recordPublication(round *roundState) {
+	if int64(r.publishedRound) < round.Network.Start && round.BelongsTo(r.chain) {
+		r.publishedRound = round.ID
+		r.saveSchedule()
+	}
+}
+
 func (r *Relay) describeLearnedNetwork() protocol.NetworkUpdate {
-	update := protocol.NetworkUpdate{Successors: slices.Clone(r.successors)}
+	update := protocol.NetworkUpdate{Successors: slices.Clone(r.successors), PublishedRound: r.publishedRound}
 	for _, key := range slices.SortedFunc(maps.Keys(r.memberships), func(a, b identity.PublicKey) int { return bytes.Compare(a[:], b[:]) }) {
 		update.Memberships = append(update.Memberships, protocol.CollectorMembership{Collector: key, Membership: r.memberships[key]})
 	}

@@ -67,3 +67,28 @@ func TestSuccessorsAddressAppliesFromItsStart(t *testing.T) {
 		t.Errorf("the new address got %d requests before its start and %d in all, expected none before and some after", earlyCount, laterCount)
 	}
 }
+
+func TestRelayRemembersASuccessorsResult(t *testing.T) {
+	f := newFixture(t, oneSource)
+	successor := *f.Chain[0]
+	successor.Start = startSecond
+	successor.Previous = f.Chain[0].ComputeDigest()
+	f.Chain = network.Chain{f.Chain[0], &successor}
+	f.settings.Chain = f.Chain
+	for index, round := range f.rounds {
+		f.rounds[index] = f.SignRound(t, f.DraftDescriptor(t, round.ID))
+	}
+	backup := new(memoryNetworkBackup)
+	f.options.NetworkBackup = backup
+	f.startRelay()
+	f.announceRounds()
+	f.startDaemon()
+	f.requireCounts(60)
+	f.publishFirstRound(true)
+	f.advanceTo(80)
+	f.store = nodetest.NewStore()
+	f.startRelay()
+	if backup.update.PublishedRound != roundID {
+		t.Errorf("the backup has the published round %s, expected %s", backup.update.PublishedRound, roundID)
+	}
+}

@@ -92,7 +92,7 @@ func (r *Relay) giveUp(round *roundState, event transition, format string, argum
 		r.revokeAcknowledgments(round, round.Exclusion)
 	} else {
 		round.discardedEnrollment, round.report = round.report.Enrollment, nil
-		r.env.ExitOnError(r.prepareReportUpdate(round)())
+		r.env.ExitOnError(r.writeFile(&round.file))
 	}
 	round.masked, round.classifier = vector.Vector{}, nil
 	r.env.Logger.Warn("giving up a round", "round", round.ID, "reason", round.Exclusion)
@@ -106,7 +106,7 @@ func (r *Relay) withdrawReport(round *roundState, reason string) {
 	}
 	round.Exclusion = reason
 	r.revokeAcknowledgments(round, reason)
-	r.startReportUpdate(round)
+	r.startWrite(&round.file)
 	r.env.Logger.Warn("giving up a round", "round", round.ID, "reason", reason)
 	r.env.Wake()
 }

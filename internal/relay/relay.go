@@ -50,6 +50,8 @@ type Relay struct {
 
 	mutex     sync.Mutex
 	isStopped bool
+	// publishedRound is protocol.NetworkUpdate.PublishedRound.
+	publishedRound protocol.RoundID
 	// chain is the installed chain of settings, extended by the successors that tallies have sent.
 	settings    *node.Settings
 	successors  []*network.Generation
@@ -157,8 +159,13 @@ func (r *Relay) Shutdown() error {
 		return nil
 	}
 	r.isStopped = true
-	if !r.chains.file.isCurrent {
-		r.recordStorageOutcome(r.prepareChainUpdate()())
+	for _, round := range r.rounds {
+		r.applyFailure(round)
+	}
+	for _, file := range r.listStateFiles() {
+		if file.isStale {
+			_ = r.writeFile(file) // It logs the error, and the checkpoint may still succeed.
+		}
 	}
 	err := errors.Join(r.writeCheckpoint(), r.closeSchedule())
 	r.recordStorageOutcome(err)

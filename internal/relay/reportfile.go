@@ -14,9 +14,9 @@ const (
 
 func formatReportName(id protocol.RoundID) string { return reportDirectory + "/" + id.String() }
 
-// prepareReportUpdate returns a function that writes the round's present report, or removes the file if it has none.
+// prepareReportWrite returns a function that writes the round's present report, or removes the file if it has none.
 // It also removes a file that it cannot replace and that lacks evidence against its report, which works on a full disk.
-func (r *Relay) prepareReportUpdate(round *roundState) (update func() error) {
+func (r *Relay) prepareReportWrite(round *roundState) (write func() error) {
 	var data []byte
 	lacksEvidence := round.Phase.isGivenUp()
 	if round.report != nil {
@@ -32,7 +32,7 @@ func (r *Relay) prepareReportUpdate(round *roundState) (update func() error) {
 		record := roundRecord{Descriptor: round.Signed, Progress: progress, Enrollment: *round.enrollment, Report: round.report}
 		data = codec.Encode(record)
 	}
-	return r.prepareFileUpdate(&round.file, func() error {
+	return func() error {
 		if data == nil {
 			return r.env.Store.Remove(formatReportName(round.ID))
 		}
@@ -41,11 +41,7 @@ func (r *Relay) prepareReportUpdate(round *roundState) (update func() error) {
 			_ = r.env.Store.Remove(formatReportName(round.ID)) // err has the cause, and the write is repeated.
 		}
 		return err
-	})
-}
-
-func (r *Relay) startReportUpdate(round *roundState) {
-	r.startFileUpdate(&round.file, r.prepareReportUpdate(round), func() {})
+	}
 }
 
 // pollReportSaved reports whether the report's write has ended or timed out. The write can have started after alarm.Now,

@@ -78,6 +78,7 @@ func (round *roundState) getSealedEnrollment() codec.Digest {
 // applyResult overrides the phase. A confirmation may have been lost, or given by a tally that has since lost its disks. A report
 // may have been taken before a refusal, or before a crash that has left its file unverified.
 func (r *Relay) applyResult(round *roundState, includedEnrollment codec.Digest) {
+	r.recordPublication(round)
 	if includedEnrollment != (codec.Digest{}) && includedEnrollment != round.getSealedEnrollment() {
 		r.distrustCheckpoint(round)
 		r.giveUp(round, chainRefused, conflictReason)

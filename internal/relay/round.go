@@ -16,8 +16,8 @@ import (
 
 // roundProgress is the part of a round's state that a clean restart keeps as it is.
 type roundProgress struct {
-	Roles roster.Role `cbor:"roles"`
-	Phase phase       `cbor:"phase"`
+	Roles roster.RoleSet `cbor:"roles"`
+	Phase phase          `cbor:"phase"`
 	// Exclusion says why the relay has given up the round.
 	Exclusion string `cbor:"exclusion,omitempty"`
 	// Chain ends in the latest enrollment that this run, or the one whose checkpoint it resumed, has signed.
@@ -26,7 +26,7 @@ type roundProgress struct {
 	Sequence uint32 `cbor:"sequence,omitempty"`
 	// IsHeld is set from the keepers' confirmation of the latest enrollment until a refusal shows another run.
 	IsHeld bool `cbor:"is_held"`
-	// Coverage is nil only in a record of a release up to v0.3.0.
+	// Coverage may be nil in a migrated record. No heartbeat can refute such a report.
 	Coverage *coverage.Round `cbor:"coverage"`
 	// HasOtherSource is set once a batch or a daemon without heartbeats has connected in the round, with or without events.
 	HasOtherSource bool     `cbor:"has_other_source"`
@@ -43,6 +43,9 @@ type roundState struct {
 	delayFraction            float64
 
 	classifier *event.Classifier
+	// tables has the detached address tables of the relay's roles. tableDeadline is the uptime at which it stops waiting for one, or 0.
+	tables        []*tableState
+	tableDeadline time.Duration
 	// eventTypes caches listEventTypes.
 	eventTypes []string
 	// masked is the live vector. Once report is set, it is that report's vector and does not change.
@@ -120,6 +123,7 @@ func (r *Relay) stepRound(round *roundState, alarm *node.Alarm) {
 	if round.Phase.isCounting() && round.hasStarted(alarm.Now) {
 		round.requireEventTypes(r.declaration.EventTypes, "config.toml")
 	}
+	r.enforceTableTimeout(round, alarm.Now)
 	r.applyFailure(round)
 	r.markLoss(round)
 	// The proposal of a set below the quorum needs the consent of every included relay. A sealed report may be in the sum already.

@@ -31,7 +31,7 @@ type scheduleRecord struct {
 	Successors  []*network.Generation       `cbor:"successors"`
 	Descriptors []protocol.SignedDescriptor `cbor:"descriptors"`
 	// Roles is indexed like Descriptors, and Memberships by a tally's key.
-	Roles       []roster.Role                              `cbor:"roles"`
+	Roles       roster.RoleSetList                         `cbor:"roles"`
 	Memberships map[identity.PublicKey]*network.Membership `cbor:"memberships"`
 	// RetryLimit is failover.Selector.RetryLimit, which outlasts the descriptors.
 	RetryLimit time.Duration `cbor:"retry_limit,omitempty"`
@@ -66,27 +66,22 @@ func (r *Relay) loadSchedule() (latest scheduleRecord) {
 		r.recordStorageOutcome(log.Close())
 	}
 	r.schedule.sequence, r.successors = latest.Sequence, latest.Successors
-	r.schedule.retryLimit, r.schedule.file.isCurrent = latest.RetryLimit, true
+	r.schedule.retryLimit = latest.RetryLimit
+	r.schedule.file.prepareWrite = r.prepareScheduleWrite
 	maps.Copy(r.memberships, latest.Memberships)
 	r.restoreNetworkBackup()
 	return latest
 }
 
-func (r *Relay) saveSchedule() {
-	r.startFileUpdate(&r.schedule.file, r.prepareScheduleUpdate(), func() {})
-}
+func (r *Relay) saveSchedule() { r.startWrite(&r.schedule.file) }
 
-// closeSchedule completes the latest update, which cancels any that has not begun.
 func (r *Relay) closeSchedule() error {
-	if !r.schedule.file.isCurrent {
-		r.recordStorageOutcome(r.prepareScheduleUpdate()())
-	}
 	r.fileMutex.Lock()
 	defer r.fileMutex.Unlock()
 	return r.schedule.closeLog()
 }
 
-func (r *Relay) prepareScheduleUpdate() (update func() error) {
+func (r *Relay) prepareScheduleWrite() (write func() error) {
 	r.schedule.sequence++
 	record := scheduleRecord{Sequence: r.schedule.sequence, Successors: r.successors, Memberships: r.memberships}
 	for _, round := range r.rounds {
@@ -98,10 +93,10 @@ func (r *Relay) prepareScheduleUpdate() (update func() error) {
 	record.RetryLimit = r.schedule.retryLimit
 	record.Timeline = r.tracker.Timeline
 	data, learned := codec.Encode(record), r.describeLearnedNetwork()
-	return r.prepareFileUpdate(&r.schedule.file, func() error {
+	return func() error {
 		defer r.saveNetworkBackup(learned)
 		return r.schedule.write(r.env.Store, data)
-	})
+	}
 }
 
 func (w *scheduleWriter) write(store node.Store, data []byte) error {

@@ -24,7 +24,8 @@ const (
 	maxLineSize = event.MaxLineBytes + 1
 )
 
-var oldProtocolProblem = coverage.NewProblem(upgradeAction, "a source has connected with event protocol 1")
+var oldProtocolProblem = coverage.NewProblem("rebuild or update each daemon and job that still uses event protocol 1",
+	"a source has connected with event protocol 1")
 
 // Session is the relay's side of one connection to the event socket, which docs/event-protocol.md specifies. It carries a
 // stream, unless its hello announces a batch. One goroutine calls Consume, EndInput and Close; any may call TakeOutput.

@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"errors"
+
 	"github.com/kalvane/kalcount/internal/event"
 	"github.com/kalvane/kalcount/internal/sketch"
 	"github.com/kalvane/kalcount/internal/stream"
@@ -19,6 +21,9 @@ type stage struct {
 	counters, touched []uint64
 	// sequence is that of the heartbeat before the events.
 	sequence, lineIndex int64
+	// second is the events' second of the round, or event.Undated. lacksDate is set if a statistic has needed it in that case.
+	second    int
+	lacksDate bool
 	// warn is nil unless the source has asked for warnings. warned holds the causes of those since the latest erase.
 	warn   func(cause string)
 	warned map[string]bool
@@ -26,7 +31,7 @@ type stage struct {
 
 // prepareCounting reports whether events can be staged for round, which may be nil. It creates the vector if that is still missing.
 func (r *Relay) prepareCounting(round *roundState) bool {
-	if round == nil || round.Phase == described && r.createVector(round, maskedVector{}) != nil || !round.Phase.isCounting() {
+	if round == nil || round.Phase == described && r.createVector(round, maskedVector{}) != nil || !round.Phase.isCounting() || round.awaitsTable() {
 		return false
 	}
 	if round.classifier == nil {
@@ -36,10 +41,11 @@ func (r *Relay) prepareCounting(round *roundState) bool {
 }
 
 // open makes an erased stage count for a round for which prepareCounting has succeeded.
-func (s *stage) open(round *roundState) {
+func (s *stage) open(round *roundState, second int) {
+	s.second = second
 	s.round = round
 	s.classifier = round.classifier
-	if shape := round.GetShape(round.Roles); !s.counts.IsAllocated() || s.counts.GetShape() != shape {
+	if shape := round.GetShape(round.Roles); !s.counts.IsAllocated() || !s.counts.GetShape().Equal(shape) {
 		s.counts = vector.New(shape)
 		s.counters = s.counts.Counters()
 		s.touched = s.counts.Sketch()
@@ -50,7 +56,8 @@ func (s *stage) countLine(line []byte) {
 	if s.classifier == nil {
 		return
 	}
-	if err := s.classifier.CountEvent(line, s.counters, s.touched, s.warn); err != nil {
+	if err := s.classifier.CountEventAt(line, s.second, s.counters, s.touched, s.warn); err != nil {
+		s.lacksDate = s.lacksDate || errors.Is(err, event.ErrUndated)
 		s.reply(stream.EventError{Sequence: s.sequence, Line: s.lineIndex, Cause: err.Error()})
 	}
 	s.lineIndex++
@@ -83,4 +90,5 @@ func (s *stage) erase() {
 	s.round = nil
 	s.classifier = nil
 	s.lineIndex = 0
+	s.lacksDate = false
 }

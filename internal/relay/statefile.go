@@ -8,54 +8,69 @@ import (
 // storageStallTimeout is the time after which a write that has not returned is treated like one that has failed.
 const storageStallTimeout = 30 * time.Second
 
-// stateFile is the state of a file that is updated without the relay's mutex, so that a slow disk delays no frame and no request.
+// stateFile is a file that is written without the relay's mutex, so that a slow disk delays no frame and no request.
 type stateFile struct {
-	// version identifies the latest update. An earlier one that has not begun is skipped.
+	// prepareWrite copies the file's content with the mutex held. The function that it returns needs only fileMutex.
+	prepareWrite func() (write func() error)
+	// finishWrite, unless it is nil, is called with the mutex held once the latest write has succeeded or failed.
+	finishWrite func()
+
+	// version identifies the latest write. An earlier one that has not begun is skipped.
 	version atomic.Int64
-	// isCurrent is set once that update has succeeded. startedAt is zero unless it is running.
-	isCurrent bool
+	// isStale is set until that write has succeeded. startedAt is zero unless it is running.
+	isStale   bool
 	startedAt time.Time
-	// busySince is the uptime since which an update has been running, this one or those that it has superseded.
+	// busySince is the uptime since which a write has been running, this one or those that it has superseded.
 	busySince time.Duration
 }
 
-// needsRetry reports whether the latest update has failed.
-func (f *stateFile) needsRetry() bool { return !f.isCurrent && f.startedAt.IsZero() }
+// needsRetry reports whether the latest write has failed.
+func (f *stateFile) needsRetry() bool { return f.isStale && f.startedAt.IsZero() }
 
-// isStalled reports whether updates of the file have been running for storageStallTimeout.
+// isStalled reports whether writes of the file have been running for storageStallTimeout.
 func (f *stateFile) isStalled(uptime time.Duration) bool {
 	return !f.startedAt.IsZero() && uptime-f.busySince >= storageStallTimeout
 }
 
-// prepareFileUpdate returns a function that calls write, unless a later update has been prepared. It needs only fileMutex.
-func (r *Relay) prepareFileUpdate(file *stateFile, write func() error) (update func() error) {
-	version := file.version.Add(1)
+// startWrite writes the file in a task.
+func (r *Relay) startWrite(file *stateFile) {
+	version, write := file.version.Add(1), file.prepareWrite()
 	if file.startedAt.IsZero() {
 		file.busySince = r.env.GetUptime()
 	}
-	file.isCurrent, file.startedAt = false, time.Time{}
-	return func() error {
-		r.fileMutex.Lock()
-		defer r.fileMutex.Unlock()
-		if file.version.Load() != version {
-			return nil
-		}
-		return write()
-	}
-}
-
-// startFileUpdate runs the file's latest update in a task. Unless another supersedes it, it then calls done with the mutex held.
-func (r *Relay) startFileUpdate(file *stateFile, update func() error, done func()) {
-	version := file.version.Load()
+	file.isStale = true
 	file.startedAt = r.env.Now()
 	r.env.Go(func() {
-		err := update()
+		err := r.runWrite(file, version, write)
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		if file.version.Load() == version {
-			file.isCurrent, file.startedAt = r.recordStorageOutcome(err), time.Time{}
-			done()
-			r.env.Wake()
+			r.endWrite(file, err)
 		}
 	})
+}
+
+// writeFile is startWrite for a caller that must wait, and keeps the mutex meanwhile.
+func (r *Relay) writeFile(file *stateFile) error {
+	err := r.runWrite(file, file.version.Add(1), file.prepareWrite())
+	r.endWrite(file, err)
+	return err
+}
+
+func (r *Relay) runWrite(file *stateFile, version int64, write func() error) error {
+	r.fileMutex.Lock()
+	defer r.fileMutex.Unlock()
+	if file.version.Load() != version {
+		return nil
+	}
+	return write()
+}
+
+func (r *Relay) endWrite(file *stateFile, err error) {
+	file.isStale = !r.recordStorageOutcome(err)
+	file.startedAt = time.Time{}
+	if file.finishWrite != nil {
+		file.finishWrite()
+	}
+	r.env.Wake()
 }

@@ -51,7 +51,7 @@ func (r *Relay) findStorageError() error {
 
 // retryWrites writes every file that a restart needs. Only the success of all those writes clears a storage error.
 func (r *Relay) retryWrites() {
-	if r.storage.isRetrying && !slices.ContainsFunc(r.listStateFiles(), func(file *stateFile) bool { return !file.isCurrent }) {
+	if r.storage.isRetrying && !slices.ContainsFunc(r.listStateFiles(), func(file *stateFile) bool { return file.isStale }) {
 		r.storage = storageState{}
 	}
 	if r.storage.err == nil || r.storage.isRetrying || r.env.GetUptime() < r.storage.retryAt {
@@ -60,15 +60,9 @@ func (r *Relay) retryWrites() {
 	r.storage.isRetrying = true
 	r.saveSchedule()
 	r.saveDeclaration()
-	if r.chains.file.needsRetry() {
-		r.startChainUpdate()
-	}
-	if r.consents.file.needsRetry() {
-		r.startConsentUpdate()
-	}
-	for _, round := range r.rounds {
-		if round.report != nil && round.file.needsRetry() {
-			r.startReportUpdate(round)
+	for _, file := range r.listStateFiles() {
+		if file.needsRetry() {
+			r.startWrite(file)
 		}
 	}
 }

@@ -118,7 +118,10 @@ func (r *Relay) submit(l *link, round *roundState, alarm *node.Alarm) {
 	case s.pollEarlierUpload(l, alarm):
 	case s.grant.isAnswered || (alarm.Now.Before(s.sentAt) || alarm.PollDeadline(s.notBefore)) && s.retry.Begin(alarm):
 		s.sentAt = alarm.Now
-		r.sendRequest(l, round, alarm.Now)
+		// After a return to the node, the upload that it has not answered is the attempt.
+		if s.runningUpload != target {
+			r.sendRequest(l, round, alarm.Now)
+		}
 	}
 }
 
@@ -195,6 +198,7 @@ func callTally[Response any](r *Relay, l *link, round *roundState, request proto
 	node.Request(r.env, l.tally.At(address), request, timeout, func(response *Response, err error) {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
+		isResumed := s.runningUpload == target && s.target == target && s.retry.IsRunning()
 		if s.runningUpload == target {
 			s.runningUpload = requestTarget{}
 		}
@@ -203,7 +207,7 @@ func callTally[Response any](r *Relay, l *link, round *roundState, request proto
 			l.RecordRoundTrip(address, r.env.GetUptime()-sentAt)
 			accept(response)
 		}
-		if attemptCount == s.attemptCount && !r.isStopped {
+		if (attemptCount == s.attemptCount || isResumed) && !r.isStopped {
 			r.endAttempt(l, round, err)
 		}
 	})

@@ -28,6 +28,8 @@ type mockTally struct {
 	isUnlisted bool
 	// timeOffset is the error of the time in every answer.
 	timeOffset time.Duration
+	// table is the encoding of any address table, or nil.
+	table []byte
 
 	chains      map[protocol.RoundID]protocol.Chain
 	enrollments []protocol.Enrollment
@@ -116,6 +118,8 @@ func (m *mockTally) answer(node *mockNode, request protocol.Message, now time.Ti
 			return protocol.Refuse(protocol.Conflict, "a higher sequence number")
 		}
 		return &protocol.TimeResponse{Time: now.Add(m.timeOffset - node.answerDelay).UnixMilli()}
+	case *protocol.TableRequest:
+		return m.answerTableRequest(request)
 	case *protocol.UploadRequest:
 		return node.answerUploadRequest(now)
 	case *protocol.EnrollRequest:

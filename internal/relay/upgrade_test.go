@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/migrate"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
@@ -28,6 +29,7 @@ func newUpgradedFixture(t *testing.T, reportName string) (f *fixture, storedRepo
 	}
 	storedReport = copyFile(reportName, "reports/"+roundID.String())
 	f.advanceTo(67)
+	assert.RequireNoError(t, migrate.ImportRelayState(f.store, f.now))
 	f.startRelay()
 	return f, storedReport
 }

@@ -41,8 +41,11 @@ func (r *Relay) computeAge(h coverage.Heartbeat) (age time.Duration, isSameBoot 
 	return convertMilliseconds(now.Uptime - h.Instant.Uptime), h.Instant.Boot == now.Boot && h.Instant.Uptime <= now.Uptime
 }
 
-// computeDescriptorWait returns for how long the events after h wait for a round that follows the held ones.
+// computeDescriptorWait returns for how long the events after h wait for a round that follows the held ones, or for its address table.
 func (r *Relay) computeDescriptorWait(h coverage.Heartbeat) time.Duration {
+	if r.findRound(h.Date / 1000).awaitsTable() {
+		return tablePollInterval
+	}
 	if len(r.rounds) > 0 && h.Date < r.rounds[len(r.rounds)-1].Coverage.End {
 		return 0
 	}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"strconv"
@@ -51,7 +52,7 @@ func TestSeriesFormatsAgree(t *testing.T) {
 	})
 	collector.SetRound(firstRound+webtest.Day, ledger.Aborted, "=key \"lost\",\x1b[2J")
 	collector.SetGapReason(firstRound+webtest.Day, "keeper-2 did not answer\x1b")
-	collector.Publish(t, firstRound+3*webtest.Day, collector.DrawOutcome(firstRound))
+	later := collector.Publish(t, firstRound+3*webtest.Day, collector.DrawOutcome(firstRound))
 	collector.SetRound(firstRound+4*webtest.Day, ledger.Scheduled, "")
 	client := newClient(t, collector.StartServer(t), collector)
 	outputs := map[results.Format]string{}
@@ -63,18 +64,22 @@ func TestSeriesFormatsAgree(t *testing.T) {
 		}
 		outputs[format] = output
 	}
+	sigma := publication.Round.Noise.ComputeSigma(0, 9+4*1)
+	bound := publication.Round.ComputeDistinctCount(&publication.Result.Totals, 0).Estimates[0]
+	clients := later.Round.ComputeDistinctCount(&later.Result.Totals, 0).Estimates[0]
 	for _, expected := range []string{
-		fmt.Sprintf("\n20250106T000000Z,2025-01-06T00:00:00Z,exit_circuits,,900,%v,0.9,1000,counter,published,,false,,,,2025-01-07T00:00:00Z,d",
-			publication.Round.Noise.ComputeSigma(0, 9+4*1)),
-		",0.9,-10,counter,", ",0,0.9,,lower_bound,published,,false,,,,2025-01-07T", ",1,,distinct,published,,false,,,,2025-01-10T",
-		"\n20250107T000000Z,2025-01-07T00:00:00Z,,,,,,,missing,aborted,\"'=key \"\"lost\"\", [2J\",,,,,2025-01-08T00:00:00Z,\n",
+		fmt.Sprintf("\n20250106T000000Z,2025-01-06T00:00:00Z,exit_circuits,,900,%v,0.9,1000,counter,published,,false,,,,%.0f,%.0f,2025-01-07T00:00:00Z,d",
+			sigma, 900-math.Ceil(1.96*sigma), 900+math.Ceil(1.96*sigma)),
+		",0.9,-10,counter,", fmt.Sprintf(",0,0.9,,lower_bound,published,,false,,,,%.0f,,2025-01-07T", math.Floor(bound.Low)),
+		fmt.Sprintf(",1,,distinct,published,,false,,,,%.0f,%.0f,2025-01-10T", math.Floor(clients.Low), math.Ceil(clients.High)),
+		"\n20250107T000000Z,2025-01-07T00:00:00Z,,,,,,,missing,aborted,\"'=key \"\"lost\"\", [2J\",,,,,,,2025-01-08T00:00:00Z,\n",
 		"\n20250108T000000Z,2025-01-08T00:00:00Z,,,,,,,missing,not_run,", "never started; keeper-2 did not answer",
 	} {
 		if !strings.Contains(outputs[results.FormatCSV], expected) {
 			t.Errorf("CSV lacks %q", expected)
 		}
 	}
-	for _, expected := range []string{"20250108T000000Z  no result (not_run)", "lost in the noise", "sketch is saturated", "exit_streams_by_port 443"} {
+	for _, expected := range []string{"20250108T000000Z  no result (not_run)", "lost in the noise", "saturated: a lower bound", "exit_streams_by_port 443"} {
 		if !strings.Contains(outputs[results.FormatTable], expected) {
 			t.Errorf("table lacks %q", expected)
 		}

@@ -37,8 +37,7 @@ func (s Scope) DescribeRelays() string {
 	return "the listed relays only"
 }
 
-// ComputeCoverage returns the included share of the weight of role, or of all relays if role is 0. It is 1 if the
-// scope has no weight for role.
+// ComputeCoverage returns the included share of the weight of role. It is 1 if the scope has no weight for role.
 func (v *View) ComputeCoverage(role roster.Role) float64 {
 	coverage := v.Totals.GetCoverage(role)
 	weight := coverage.ListedWeight + coverage.UnlistedWeight
@@ -59,7 +58,20 @@ func (v *View) DescribeCoverage(role roster.Role) string {
 		v.Round.IsCurrentVersion() && coverage.UnlistedWeight == 0 && !estimate.HasWeights(estimate.SplitCoverage(coverage)) {
 		unit = "relays"
 	}
-	return FormatPercent(v.ComputeCoverage(role)) + " of " + cmp.Or(role.String(), "all") + " " + unit
+	return FormatPercent(v.ComputeCoverage(role)) + " of " + cmp.Or(string(role), "all") + " " + unit
+}
+
+// ListCoverages returns DescribeCoverage for each role that has relays, or else for all relays.
+func (v *View) ListCoverages() (coverages []string) {
+	for _, role := range v.Totals.ListCoveredRoles() {
+		if v.Totals.GetCoverage(role).ListedWeight > 0 {
+			coverages = append(coverages, v.DescribeCoverage(role))
+		}
+	}
+	if coverages == nil {
+		return []string{v.DescribeCoverage(roster.Common)}
+	}
+	return coverages
 }
 
 func (v *View) extrapolate(role roster.Role) (estimate.Extrapolation, error) {
@@ -76,10 +88,10 @@ func (v *View) extrapolate(role roster.Role) (estimate.Extrapolation, error) {
 // describeMissingEstimates returns a sentence on the roles whose counters have no network estimate, or "".
 func (v *View) describeMissingEstimates() string {
 	var groups, causes []string
-	for _, role := range []roster.Role{roster.Guard, roster.Exit, 0} {
-		isUsed := slices.ContainsFunc(v.Statistics, func(s Statistic) bool { return s.Counter != nil && s.Counter.Role == role })
+	for _, role := range append(v.Totals.ListCoveredRoles(), roster.Common) {
+		isUsed := slices.ContainsFunc(v.ListStatistics(), func(s *Statistic) bool { return s.Values != nil && s.Role == role })
 		if _, err := v.extrapolate(role); err != nil && isUsed {
-			groups, causes = append(groups, cmp.Or(role.String(), "all")+" relays"), append(causes, err.Error())
+			groups, causes = append(groups, cmp.Or(string(role), "all")+" relays"), append(causes, err.Error())
 		}
 	}
 	if len(groups) == 0 {

@@ -2,34 +2,112 @@ package results
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/measurement"
 )
 
-// ListDefinitions returns a short digest for each bin of a statistic. Values of two rounds are comparable if their
-// digests are equal. A digest covers what is counted, for how long, and the scope of the estimate, but not the noise.
-func (v *View) ListDefinitions(statistic *Statistic) []string {
-	// The letter keeps a spreadsheet from reading digits, or text such as 12e34, as a number.
-	formatDigest := func(parts ...any) string { return fmt.Sprintf("d%.11s", codec.HashValue(parts)) }
-	duration := v.Round.Measurement.Schedule.RoundDuration
-	role := statistic.GetRole().String()
-	counter := statistic.Counter
-	if counter == nil {
-		return []string{formatDigest(duration, role, statistic.Distinct.Event, statistic.Distinct.Field)}
+// formatDigest starts with a letter, which keeps a spreadsheet from reading digits, or text such as 12e34, as a number.
+func formatDigest(parts ...any) string { return fmt.Sprintf("d%.11s", codec.HashValue(parts)) }
+
+// GetDefinition returns a short digest for one bin. Values of two rounds are comparable if their digests are equal.
+// A digest covers what is counted, for how long, and the scope of the estimate, but neither the noise nor the scale.
+func (s *Statistic) GetDefinition(binIndex int) string {
+	if s.defineBin == nil {
+		s.defineBin = s.buildDefinitions()
 	}
-	common := formatDigest(duration, role, counter.Event, counter.Sum, counter.GroupBy, v.GetScope())
-	definitions := make([]string, len(statistic.Values))
-	for index := range definitions {
-		definitions[index] = common
+	return s.defineBin(binIndex)
+}
+
+// defineTotal is GetDefinition for all bins of a counter or a distinct count together.
+func (s *Statistic) defineTotal() string {
+	duration := s.view.Round.Measurement.Schedule.RoundDuration
+	if distinct := s.Distinct; distinct != nil {
+		return formatDigest(duration, string(s.Role), distinct.Event, distinct.Where, distinct.Field)
 	}
-	var members []measurement.ValueSet
-	for index, class := range counter.Classes {
-		definitions[index] = formatDigest(common, class.Members)
-		members = append(members, class.Members)
+	// Edges omit the events without their field.
+	var requiredFields []string
+	for _, grouping := range s.Counter.ListGroupings() {
+		if len(grouping.Edges) > 0 {
+			requiredFields = append(requiredFields, grouping.GroupBy)
+		}
 	}
-	if hasOtherBin := counter.GroupBy != "" && len(counter.Edges) == 0; hasOtherBin {
-		definitions[len(definitions)-1] = formatDigest(common, members, counter.Values)
+	return formatDigest(duration, string(s.Role), s.Counter.Event, s.Counter.Where, s.Counter.Sum, requiredFields, s.view.GetScope())
+}
+
+func (s *Statistic) buildDefinitions() func(binIndex int) string {
+	switch s.Kind {
+	case KindRatio:
+		numerator := s.view.FindStatistic(s.Ratio.Numerator)
+		denominator := s.view.FindStatistic(s.Ratio.Denominator)
+		return func(index int) string {
+			return formatDigest(numerator.GetDefinition(numerator.FindBin(s.bins[index], index)),
+				denominator.GetDefinition(denominator.findDivisorBin(s.bins[index], index)))
+		}
+	case KindQuantile:
+		return func(int) string { return formatDigest(s.defineTotal(), s.Counter.Edges) }
+	case KindDistinct:
+		total := s.defineTotal()
+		defineGroup := defineBins(total, []*measurement.Grouping{&s.Distinct.Grouping})
+		firstGroupIndex := s.CountBins() - s.Distinct.GetBinCount()
+		return func(index int) string {
+			if s.bins[index] == "" {
+				return total
+			}
+			return defineGroup(index - firstGroupIndex)
+		}
 	}
-	return definitions
+	defineGroup := defineBins(formatDigest(s.defineTotal(), s.Counter.Interval), s.Counter.ListGroupings())
+	return func(index int) string { return defineGroup(index / max(s.Counter.IntervalCount, 1)) }
+}
+
+// defineBins returns the digest of a bin by its row-major index. Most bins share theirs, so it hashes each only once.
+func defineBins(common string, groupings []*measurement.Grouping) func(binIndex int) string {
+	var dimensions [][]string
+	for _, grouping := range groupings {
+		common = formatDigest(common, grouping.GroupBy, grouping.Match, grouping.Table)
+		dimensions = append(dimensions, describeMembers(grouping))
+	}
+	digests := map[string]string{}
+	return func(binIndex int) string {
+		key := ""
+		for _, members := range slices.Backward(dimensions) {
+			key += members[binIndex%len(members)] + measurement.BinSeparator
+			binIndex /= len(members)
+		}
+		if digests[key] == "" {
+			digests[key] = formatDigest(common, key)
+		}
+		return digests[key]
+	}
+}
+
+// describeMembers returns for each bin of g what decides its members, besides its name and the address table.
+func describeMembers(g *measurement.Grouping) []string {
+	members := make([]string, g.GetBinCount())
+	if len(g.Edges) > 0 || g.Table != nil {
+		return members
+	}
+	for index, class := range g.Classes {
+		members[index] = formatDigest(class.Members)
+	}
+	members[len(members)-1] = formatDigest(members[:len(g.Classes)], g.Values)
+	if g.Match != measurement.MatchSuffix {
+		return members
+	}
+	binIndexes := map[string]int{}
+	for index, suffix := range g.ListStrings {
+		binIndexes[suffix] = index
+	}
+	// A longer suffix takes hosts from each shorter one.
+	for _, suffix := range g.ListStrings {
+		for _, parent, ok := strings.Cut(suffix, "."); ok; _, parent, ok = strings.Cut(parent, ".") {
+			if index, isListed := binIndexes[parent]; isListed {
+				members[index] = formatDigest(members[index], suffix)
+			}
+		}
+	}
+	return members
 }

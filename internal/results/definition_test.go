@@ -38,10 +38,10 @@ func TestSeriesMarksEachChangeOfMeaningAndNoOther(t *testing.T) {
 		assert.RequireNoError(t, err)
 		var changedBins []string
 		for index, record := range records[5:9] {
-			if expected := protocol.RoundID(second.Times.End).Time().Format(time.RFC3339); record[15] != expected {
-				t.Errorf("%s: end is %s, expected %s", change, record[15], expected)
+			if expected := protocol.RoundID(second.Times.End).Time().Format(time.RFC3339); record[17] != expected {
+				t.Errorf("%s: end is %s, expected %s", change, record[17], expected)
 			}
-			if record[16] != records[1+index][16] {
+			if record[18] != records[1+index][18] {
 				changedBins = append(changedBins, record[3])
 			}
 		}

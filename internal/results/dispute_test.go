@@ -38,7 +38,7 @@ func TestEveryOutputMarksADisputedRelay(t *testing.T) {
 		assert.RequireNoError(t, view.Write(&output, format, true))
 		assert.ExpectText(t, output.String(), text)
 	}
-	assert.ExpectText(t, string(tableEncoder{}.appendRound(nil, NewView(view.Round, view.Totals))), "disputed: may lack events")
+	assert.ExpectText(t, string(NewView(view.Round, view.Totals).appendRows(nil, tableEncoder{})), "disputed: may lack events")
 	assert.ExpectText(t, view.DescribeRound(), "Disputed: "+name+".")
 	assert.ExpectText(t, NewView(view.Round, view.Totals).DescribeRound(), "Disputed: 1 of the included relays.")
 }

@@ -6,7 +6,7 @@ import (
 	"github.com/kalvane/kalcount/internal/roster"
 )
 
-// Document is the content of totals.json. No list but Disputed is nil.
+// Document is the content of totals.json. Only the lists that are omitted if empty can be nil.
 type Document struct {
 	Round string    `json:"round"`
 	Start time.Time `json:"start"`
@@ -21,17 +21,19 @@ type Document struct {
 	Scope        Scope              `json:"scope"`
 	Counters     []DocumentCounter  `json:"counters"`
 	Distinct     []DocumentDistinct `json:"distinct"`
+	Derived      []DocumentDerived  `json:"derived"`
+	// Statistics has those with a description, a unit or a scale.
+	Statistics []DocumentStatistic `json:"statistics,omitempty"`
+	// Withheld names the statistics that the other lists lack, because too few relays of their role are included.
+	Withheld []string `json:"withheld,omitempty"`
 	// Disputed names the included relays whose counts may lack the events of a copy. It is omitted if it is empty.
 	Disputed []string `json:"disputed,omitempty"`
 	// LateDisputedCount is that of the View. The API omits it, so that totals.json never changes.
 	LateDisputedCount int `json:"late_disputed_count,omitempty"`
 }
 
-// DocumentCoverage holds the included share of each role's weight.
-type DocumentCoverage struct {
-	Guard float64 `json:"guard"`
-	Exit  float64 `json:"exit"`
-}
+// DocumentCoverage holds the included share of the weight of guard, exit and each further role that the measurement names.
+type DocumentCoverage map[roster.Role]float64
 
 // DocumentCounter is one bin of a statistic. Value is not clamped to zero.
 type DocumentCounter struct {
@@ -49,13 +51,42 @@ type DocumentCounter struct {
 	NetworkHigh     *int64 `json:"network_high"`
 }
 
-// DocumentDistinct is a distinct count. If Saturated is set, Estimate is a lower bound.
+// DocumentDistinct is one group of a distinct count, or with an empty Bin its total. If Saturated is set, Estimate is a lower bound.
 type DocumentDistinct struct {
 	Statistic     string  `json:"statistic"`
+	Bin           string  `json:"bin"`
 	Estimate      float64 `json:"estimate"`
 	StandardError float64 `json:"standard_error"`
-	Saturated     bool    `json:"saturated"`
-	Implausible   bool    `json:"implausible"`
+	// Low and High are the ends of the 95% interval. One without a limit is nil.
+	Low         *float64 `json:"low"`
+	High        *float64 `json:"high"`
+	Saturated   bool     `json:"saturated"`
+	Implausible bool     `json:"implausible"`
+}
+
+// DocumentDerived is one bin of a ratio, or one quantile, whose Bin is its fraction. An unknown number is nil.
+type DocumentDerived struct {
+	Statistic string   `json:"statistic"`
+	Bin       string   `json:"bin"`
+	Kind      Kind     `json:"kind"`
+	Value     *float64 `json:"value"`
+	Low       *float64 `json:"low"`
+	High      *float64 `json:"high"`
+}
+
+// DocumentStatistic says what the values of a statistic mean. Scale converts them to Unit.
+type DocumentStatistic struct {
+	Name        string  `json:"name"`
+	Description string  `json:"description"`
+	Unit        string  `json:"unit"`
+	Scale       float64 `json:"scale"`
+}
+
+func convertFinite(value float64) *float64 {
+	if !isFinite(value) {
+		return nil
+	}
+	return &value
 }
 
 // BuildDocument returns the content of totals.json. It requires v.Result.
@@ -64,24 +95,47 @@ func (v *View) BuildDocument() *Document {
 	document := &Document{
 		Round: v.Round.ID.String(), Start: v.Round.ID.Time(), End: v.Round.Times.GetEndTime(),
 		Epsilon: budget.Epsilon.Float(), Delta: budget.Delta.Float(), TotalEpsilon: v.ComputeTotalEpsilon(),
-		Coverage: DocumentCoverage{v.ComputeCoverage(roster.Guard), v.ComputeCoverage(roster.Exit)}, Scope: v.GetScope(),
+		Coverage: DocumentCoverage{}, Scope: v.GetScope(),
 		Counters: make([]DocumentCounter, 0, len(v.Totals.Counters)), Distinct: []DocumentDistinct{}, Disputed: v.listDisputed(),
-		LateDisputedCount: v.LateDisputedCount,
+		Derived: []DocumentDerived{}, LateDisputedCount: v.LateDisputedCount,
 	}
 	document.Included, document.Excluded = v.ListRelays()
-	for _, statistic := range v.Statistics {
-		if statistic.Kind != KindCounter {
-			document.Distinct = append(document.Distinct,
-				DocumentDistinct{statistic.Name, float64(statistic.Values[0]), statistic.Sigma, statistic.Kind == KindLowerBound, statistic.IsImplausible})
-			continue
+	for _, role := range v.Totals.ListCoveredRoles() {
+		document.Coverage[role] = v.ComputeCoverage(role)
+	}
+	for _, s := range v.ListStatistics() {
+		if s.IsWithheld {
+			document.Withheld = append(document.Withheld, s.Name)
 		}
-		for index, bin := range statistic.ListBins() {
-			counter := DocumentCounter{Statistic: statistic.Name, Bin: bin, Value: statistic.Values[index], Sigma: statistic.Sigma, Implausible: statistic.IsImplausible, Overflow: statistic.HasOverflow}
-			if network, ok := statistic.EstimateNetwork(counter.Value); ok {
-				counter.NetworkEstimate, counter.NetworkLow, counter.NetworkHigh = &network.Value, &network.Low, &network.High
-			}
-			document.Counters = append(document.Counters, counter)
+		if s.Kind != KindQuantile && (s.Description+s.Unit != "" || s.Scale != 1) {
+			document.Statistics = append(document.Statistics, DocumentStatistic{s.Name, s.Description, s.Unit, s.Scale})
+		}
+		for index, bin := range s.ListBins() {
+			document.addValue(s, bin, s.GetValue(index))
 		}
 	}
 	return document
+}
+
+func (d *Document) addValue(s *Statistic, bin string, value Value) {
+	switch s.Kind {
+	case KindCounter:
+		counter := DocumentCounter{
+			Statistic: s.Name, Bin: bin, Value: value.Total, Sigma: value.Sigma, Implausible: s.IsImplausible, Overflow: s.HasOverflow,
+		}
+		if network := value.Network; value.HasNetwork {
+			counter.NetworkEstimate = &network.Value
+			counter.NetworkLow = &network.Low
+			counter.NetworkHigh = &network.High
+		}
+		d.Counters = append(d.Counters, counter)
+	case KindDistinct:
+		d.Distinct = append(d.Distinct, DocumentDistinct{
+			Statistic: s.Name, Bin: bin, Estimate: float64(value.Total), StandardError: value.Sigma, Implausible: s.IsImplausible,
+			Low: convertFinite(value.Low), High: convertFinite(value.High), Saturated: value.Kind == KindLowerBound,
+		})
+	default:
+		d.Derived = append(d.Derived,
+			DocumentDerived{s.Name, bin, s.Kind, convertFinite(value.Estimate), convertFinite(value.Low), convertFinite(value.High)})
+	}
 }

@@ -74,8 +74,8 @@ func TestSharesRestOnTheMostPreciseTotal(t *testing.T) {
 	counts["exit_streams_by_port"] = append([]int64{0.854 * total, 0.146 * total}, slices.Repeat([]int64{-total / 90_000}, 900)...)
 	view := buildView(t, 1, 1, protocoltest.Outcome{Counts: counts})
 	statistic := view.FindStatistic("exit_streams_by_port")
-	if base := view.FindShareBase(statistic); !strings.HasPrefix(base.FormatShare(statistic.Values[1]), "14.6%") || base.FormatShare(statistic.Values[2]) != "" {
-		t.Errorf("shares are %q and %q, expected 14.6%% and none", base.FormatShare(statistic.Values[1]), base.FormatShare(statistic.Values[2]))
+	if base := view.FindShareBase(statistic); !strings.HasPrefix(base.FormatShare(statistic.GetValue(1)), "14.6%") || base.FormatShare(statistic.GetValue(2)) != "" {
+		t.Errorf("shares are %q and %q, expected 14.6%% and none", base.FormatShare(statistic.GetValue(1)), base.FormatShare(statistic.GetValue(2)))
 	}
 
 	// The same counts near the noise: the bins stand out, but their sum does not.
@@ -83,9 +83,9 @@ func TestSharesRestOnTheMostPreciseTotal(t *testing.T) {
 	view = buildView(t, 1, 1, protocoltest.Outcome{Counts: map[string][]int64{"exit_streams": {50 * sigma}, "exit_streams_by_port": {44 * sigma, 11 * sigma}}})
 	statistic = view.FindStatistic("exit_streams_by_port")
 	base := view.FindShareBase(statistic)
-	assert.ExpectText(t, base.FormatShare(44*sigma)+", "+base.FormatShare(11*sigma), "80% ± ", ", 20% ± 4")
+	assert.ExpectText(t, base.FormatShare(statistic.GetValue(0))+", "+base.FormatShare(statistic.GetValue(1)), "80% ± ", ", 20% ± 4")
 	view.KeepStatistics([]string{statistic.Name})
-	if share := view.FindShareBase(&view.Statistics[0]).FormatShare(44 * sigma); share != "" {
+	if share := view.FindShareBase(statistic).FormatShare(statistic.GetValue(0)); share != "" {
 		t.Errorf("share of an imprecise total is %q, expected none", share)
 	}
 }
@@ -97,8 +97,10 @@ func TestHistogramIsNoShareBaseOfOtherStatistics(t *testing.T) {
 		"exit_streams_by_port": {500 * sigma, 500 * sigma}, "exit_streams_by_bytes_read": {900 * sigma},
 	}})
 	view.KeepStatistics([]string{"exit_streams_by_port", "exit_streams_by_bytes_read"})
-	assert.ExpectText(t, view.FindShareBase(view.FindStatistic("exit_streams_by_port")).FormatShare(250*sigma), "25.0% ± 1.6")
+	quarter := results.Value{Interval: results.Interval{Estimate: float64(250 * sigma)}, Sigma: float64(sigma)}
+	assert.ExpectText(t, view.FindShareBase(view.FindStatistic("exit_streams_by_port")).FormatShare(quarter), "25.0% ± 1.6")
 
 	view = buildView(t, 1, 1, protocoltest.Outcome{Counts: map[string][]int64{"exit_streams": {1000 * sigma}, "exit_streams_by_bytes_read": {990 * sigma}}})
-	assert.ExpectText(t, view.FindShareBase(view.FindStatistic("exit_streams_by_bytes_read")).FormatShare(990*sigma), "100")
+	histogram := view.FindStatistic("exit_streams_by_bytes_read")
+	assert.ExpectText(t, view.FindShareBase(histogram).FormatShare(histogram.GetValue(0)), "100")
 }

@@ -55,7 +55,7 @@ func publishLargeTicks(t *testing.T, version, tickCount int) []*View {
 func TestTotalAboveTheCounterRangeIsExactOrFlagged(t *testing.T) {
 	for _, tickCount := range []int{0, 1, 2, 3, 4, 5, 8, 1 << 16} {
 		for _, view := range publishLargeTicks(t, protocol.FormatVersion, tickCount) {
-			for _, statistic := range view.Statistics {
+			for _, statistic := range view.ListStatistics() {
 				if expected := statistic.Name == "size" && tickCount >= 2; statistic.IsImplausible != expected || statistic.HasOverflow != expected {
 					t.Errorf("%d times 2^62: %s is %d, implausible %t, overflow %t; expected both to be %t",
 						tickCount, statistic.Name, statistic.Values, statistic.IsImplausible, statistic.HasOverflow, expected)
@@ -72,7 +72,7 @@ func TestEveryOutputMarksAnOverflow(t *testing.T) {
 	view := publishLargeTicks(t, protocol.FormatVersion, 4)[0]
 	for format, text := range map[Format]string{
 		FormatTable: "overflow: not the total",
-		FormatCSV:   ",1,,counter,published,overflow,true,,,,1970",
+		FormatCSV:   ",1,,counter,published,overflow,true,,,,,,1970",
 		FormatJSON:  `"implausible":true,"overflow":true,"network_estimate":null`,
 	} {
 		var output bytes.Buffer

@@ -1,18 +1,14 @@
 package results
 
 import (
-	"bytes"
-	"encoding/csv"
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
-	"strconv"
 	"strings"
-	"time"
 
-	"github.com/kalvane/kalcount/internal/estimate"
-	"github.com/kalvane/kalcount/internal/textfile"
+	"github.com/kalvane/kalcount/internal/privacy"
 )
 
 // Format is an output format.
@@ -38,8 +34,9 @@ type rowEncoder interface {
 	// getFraming returns the text before and after all rows, and the separator. Each appended row starts with the
 	// separator, which the caller omits from the first.
 	getFraming() (header, separator, footer string)
-	appendRound(text []byte, view *View) []byte
-	appendMissing(text []byte, entry RoundEntry) []byte
+	appendValues(text []byte, statistic *Statistic, binIndexes []int) []byte
+	// appendMissing appends a row without a value. name is empty unless that statistic is withheld.
+	appendMissing(text []byte, entry RoundEntry, name string) []byte
 }
 
 func newRowEncoder(format Format, showsAllBins bool) rowEncoder {
@@ -59,169 +56,103 @@ func (v *View) Write(output io.Writer, format Format, showsAllBins bool) error {
 	case FormatJSON:
 		return json.NewEncoder(output).Encode(v.BuildDocument())
 	case FormatCSV:
-		_, err := output.Write(csvEncoder.appendRound([]byte(CSVHeader), v))
+		_, err := output.Write(v.appendRows([]byte(CSVHeader), csvEncoder))
 		return err
 	}
 	return v.writeTable(output, showsAllBins)
 }
 
-// columnEncoder writes the same columns as CSV or as JSON objects. A decade has 7 million rows, so it encodes the
-// cells that a statistic's rows share once, and appends only bin and values per row.
-type columnEncoder struct {
-	header, separator, footer string
-	// labels has the text before each of the 17 cells, and then the end of the row.
-	labels [18]string
-	// null is the cell of an absent number or flag.
-	null         string
-	appendQuoted func(text []byte, cell string) []byte
+// GetEntry returns the round's entry as far as its signed parts tell it.
+func (v *View) GetEntry() RoundEntry { return NewRoundEntry(v.Round.Times, StatePublished, "") }
+
+func (v *View) appendRows(text []byte, encoder rowEncoder) []byte {
+	return SeriesEncoder{rows: encoder}.AppendRound(text, v.GetEntry(), v)
 }
 
-// reasonOverflow is the reason in the rows of a statistic whose values are not its totals.
-const reasonOverflow = "overflow"
+// Selection names the statistics and the bins of a series. An empty list selects all.
+type Selection struct{ Statistics, Bins []string }
 
-// reasonDisputed is the reason in the other rows of a round with a disputed relay.
-const reasonDisputed = "disputed"
-
-// CSVHeader is the first line of every CSV file. New columns go last, because programs may read by position.
-const CSVHeader = "round,start,statistic,bin,value,sigma,coverage,scaled_estimate,kind,state,reason,implausible," +
-	"network_estimate,network_low,network_high,end,definition\n"
-
-var csvEncoder = &columnEncoder{
-	header:       CSVHeader,
-	labels:       [...]string{"", ",", ",", ",", ",", ",", ",", ",", ",", ",", ",", ",", ",", ",", ",", ",", ",", "\n"},
-	appendQuoted: appendCSVCell,
+// SeriesEncoder encodes the selected rows of rounds in one format. It is safe for concurrent use.
+type SeriesEncoder struct {
+	// Header and Footer enclose all rows. Each row starts with Separator, which the caller omits from the first.
+	Header, Separator, Footer string
+	rows                      rowEncoder
+	names                     []string
+	isSelectedBin             map[string]bool
 }
 
-var jsonEncoder = &columnEncoder{
-	header: "[", separator: ",", footer: "\n]\n", null: "null",
-	labels: [...]string{",\n" + `{"round":`, `,"start":`, `,"statistic":`, `,"bin":`, `,"value":`, `,"sigma":`,
-		`,"coverage":`, `,"scaled_estimate":`, `,"kind":`, `,"state":`, `,"reason":`, `,"implausible":`,
-		`,"network_estimate":`, `,"network_low":`, `,"network_high":`, `,"end":`, `,"definition":`, "}"},
-	appendQuoted: appendJSONString,
-}
-
-func (e *columnEncoder) getFraming() (header, separator, footer string) {
-	return e.header, e.separator, e.footer
-}
-
-// appendCells appends text cells from the column with index firstColumn on, and the label that follows them.
-func (e *columnEncoder) appendCells(text []byte, firstColumn int, cells ...string) []byte {
-	for index, cell := range cells {
-		text = e.appendQuoted(append(text, e.labels[firstColumn+index]...), cell)
+// NewSeriesEncoder returns the encoder of selection.
+func NewSeriesEncoder(format Format, selection Selection) SeriesEncoder {
+	e := SeriesEncoder{rows: newRowEncoder(format, len(selection.Statistics) > 0), isSelectedBin: map[string]bool{}}
+	e.Header, e.Separator, e.Footer = e.rows.getFraming()
+	e.names = slices.Compact(slices.Sorted(slices.Values(selection.Statistics)))
+	for _, bin := range selection.Bins {
+		e.isSelectedBin[bin] = true
 	}
-	return append(text, e.labels[firstColumn+len(cells)]...)
+	return e
 }
 
-func (e *columnEncoder) appendRound(text []byte, view *View) []byte {
-	for index := range view.Statistics {
-		text = e.appendStatistic(text, view, &view.Statistics[index], nil)
+// AppendRound appends a row for each selected value of a round, and one for each part of the selection that it lacks.
+// view is nil unless the round is published, and is left with only the selected statistics.
+func (e SeriesEncoder) AppendRound(text []byte, entry RoundEntry, view *View) []byte {
+	if view == nil {
+		return e.rows.appendMissing(text, entry, "")
 	}
-	return text
-}
-
-// appendStatistic appends the rows of selectedBins, or of every bin if there are none.
-func (e *columnEncoder) appendStatistic(text []byte, view *View, statistic *Statistic, selectedBins []string) []byte {
-	beforeBin := e.appendCells(nil, 0, view.Round.ID.String(), view.Round.ID.Time().Format(time.RFC3339), statistic.Name)
-	afterValue := e.labels[5] + formatFloat(statistic.Sigma) + e.labels[6] + formatFloat(statistic.Coverage) + e.labels[7]
-	reason := ""
-	if statistic.HasOverflow {
-		reason = reasonOverflow
-	} else if view.CountDisputed() > 0 {
-		reason = reasonDisputed
-	}
-	afterEstimate := e.appendCells(nil, 8, string(statistic.Kind), StatePublished, reason)
-	afterEstimate = strconv.AppendBool(afterEstimate, statistic.IsImplausible)
-	afterNetwork := e.appendCells(nil, 15, view.Round.Times.GetEndTime().Format(time.RFC3339))
-	definitions := view.ListDefinitions(statistic)
-	for index, bin := range statistic.ListBins() {
-		if len(selectedBins) > 0 && !slices.Contains(selectedBins, bin) {
+	view.KeepStatistics(e.names)
+	absentBins := maps.Clone(e.isSelectedBin)
+	for _, statistic := range view.ListStatistics() {
+		if statistic.IsWithheld {
+			text = e.rows.appendMissing(text, NewRoundEntry(view.Round.Times, stateWithheld, statistic.ExplainWithholding()), statistic.Name)
+			clear(absentBins)
 			continue
 		}
-		value := statistic.Values[index]
-		text = append(e.appendQuoted(append(text, beforeBin...), bin), e.labels[4]...)
-		text = append(strconv.AppendInt(text, value, 10), afterValue...)
-		scaled, isScaled := statistic.Scale(value)
-		text = append(e.appendInteger(text, scaled, isScaled), afterEstimate...)
-		network, isEstimated := statistic.EstimateNetwork(value)
-		text = append(e.appendNetworkCells(text, network, isEstimated), afterNetwork...)
-		text = append(e.appendQuoted(text, definitions[index]), e.labels[17]...)
+		var binIndexes []int
+		for index, bin := range statistic.ListBins() {
+			if len(e.isSelectedBin) == 0 || e.isSelectedBin[bin] {
+				binIndexes = append(binIndexes, index)
+				delete(absentBins, bin)
+			}
+		}
+		text = e.rows.appendValues(text, statistic, binIndexes)
 	}
-	return text
-}
-
-func (e *columnEncoder) appendMissing(text []byte, entry RoundEntry) []byte {
-	text = append(e.appendCells(text, 0, entry.ID, entry.Start.Format(time.RFC3339), "", ""), e.null...)
-	for _, label := range e.labels[5:8] {
-		text = append(append(text, label...), e.null...)
+	var absent []string
+	for _, bin := range slices.Sorted(maps.Keys(absentBins)) {
+		absent = append(absent, strings.TrimSpace(strings.Join(e.names, " or ")+" "+bin))
 	}
-	text = e.appendCells(text, 8, string(KindMissing), entry.State, entry.ExplainAbsence())
-	text = e.appendNetworkCells(append(text, e.null...), estimate.Interval{}, false)
-	return e.appendCells(text, 15, entry.End.Format(time.RFC3339), "")
-}
-
-func (e *columnEncoder) appendInteger(text []byte, value int64, isPresent bool) []byte {
-	if !isPresent {
-		return append(text, e.null...)
-	}
-	return strconv.AppendInt(text, value, 10)
-}
-
-// appendNetworkCells appends the three cells of the network estimate, each after its label.
-func (e *columnEncoder) appendNetworkCells(text []byte, network estimate.Interval, isPresent bool) []byte {
-	for index, value := range [...]int64{network.Value, network.Low, network.High} {
-		text = e.appendInteger(append(text, e.labels[12+index]...), value, isPresent)
-	}
-	return text
-}
-
-// AppendCSVRows appends one round's rows of the statistic name: those of bins, or all if there are none.
-// view is nil unless the round is published.
-func AppendCSVRows(text []byte, entry RoundEntry, view *View, name string, bins []string) []byte {
-	if view == nil {
-		return csvEncoder.appendMissing(text, entry)
-	}
-	var measuredBins []string
-	statistic := view.FindStatistic(name)
-	if statistic != nil {
-		text = csvEncoder.appendStatistic(text, view, statistic, bins)
-		measuredBins = statistic.ListBins()
-	} else if len(bins) == 0 {
-		bins = []string{""}
-	}
-	for _, bin := range bins {
-		if !slices.Contains(measuredBins, bin) {
-			entry.Reason = strings.TrimSpace(name+" "+bin) + reasonNotMeasured
-			text = csvEncoder.appendMissing(text, entry)
+	for _, name := range e.names {
+		// The rows of its bins stand for a single absent statistic.
+		if view.FindStatistic(name) == nil && (len(e.names) > 1 || len(absentBins) == 0) {
+			absent = append(absent, name)
 		}
 	}
+	for _, subject := range absent {
+		entry.Reason = subject + reasonNotMeasured
+		text = e.rows.appendMissing(text, entry, "")
+	}
 	return text
 }
 
-func formatFloat(value float64) string { return strconv.FormatFloat(value, 'f', -1, 64) }
-
-// isPlain reports whether cell needs no quoting or escaping in CSV, JSON or a spreadsheet.
-func isPlain(cell string) bool {
-	for _, character := range []byte(cell) {
-		if (character < '0' || character > '9') && (character < 'a' || character > 'z') && character != '_' {
-			return false
-		}
-	}
-	return true
+// ExplainWithholding returns why a withheld statistic has no value.
+func (s *Statistic) ExplainWithholding() string {
+	return "too few " + privacy.DescribeGroup(s.Role) + " are included"
 }
 
-func appendCSVCell(text []byte, cell string) []byte {
-	if isPlain(cell) {
-		return append(text, cell...)
+// Subtract returns the part of s that the selected statistics of view lack. A withheld statistic may have any bin.
+func (s Selection) Subtract(view *View) Selection {
+	s = Selection{slices.Clone(s.Statistics), slices.Clone(s.Bins)}
+	s.Statistics = slices.DeleteFunc(s.Statistics, func(name string) bool { return slices.Contains(view.names, name) })
+	for _, statistic := range view.ListStatistics() {
+		s.Bins = slices.DeleteFunc(s.Bins, func(bin string) bool { return statistic.IsWithheld || statistic.FindBin(bin, 0) >= 0 })
 	}
-	buffer := bytes.NewBuffer(text)
-	_ = csv.NewWriter(buffer).WriteAll([][]string{{textfile.EscapeCSVCell(cell)}}) // A bytes.Buffer cannot fail.
-	return bytes.TrimSuffix(buffer.Bytes(), []byte("\n"))
+	return s
 }
 
-func appendJSONString(text []byte, cell string) []byte {
-	if isPlain(cell) {
-		return append(append(append(text, '"'), cell...), '"')
+// DescribeFirst names one element of s, or returns "" if it is empty.
+func (s Selection) DescribeFirst() string {
+	if len(s.Statistics) > 0 {
+		return fmt.Sprintf("the statistic %.128q", s.Statistics[0])
+	} else if len(s.Bins) > 0 {
+		return fmt.Sprintf("the bin %.400q", s.Bins[0])
 	}
-	quoted, _ := json.Marshal(cell) // Every string has an encoding.
-	return append(text, quoted...)
+	return ""
 }

@@ -1,6 +1,7 @@
 package results_test
 
 import (
+	"maps"
 	"math"
 	"strings"
 	"testing"
@@ -37,7 +38,7 @@ func TestUnlistedWeightCountsInCoverageAndEstimateButNotInNoise(t *testing.T) {
 		view := buildWeightedView(t, func(r *roster.Roster) { r.UnlistedWeights = test.unlisted }, outcome)
 		document := view.BuildDocument()
 		counter := document.Counters[0]
-		if document.Scope != scope || document.Coverage != (results.DocumentCoverage{Guard: 1, Exit: test.coverage}) {
+		if document.Scope != scope || !maps.Equal(document.Coverage, results.DocumentCoverage{"guard": 1, "exit": test.coverage}) {
 			t.Errorf("scope is %s with coverage %v, expected %s with %v of the exits", document.Scope, document.Coverage, scope, test.coverage)
 		}
 		isWide := float64(*counter.NetworkHigh) > 1.3*test.estimate
@@ -59,12 +60,14 @@ func TestUnlistedWeightCountsInCoverageAndEstimateButNotInNoise(t *testing.T) {
 
 func TestEachRoleIsExtrapolatedByItsOwnWeights(t *testing.T) {
 	view := buildWeightedView(t, func(r *roster.Roster) { r.Relays[1].RoleWeights = roster.RoleWeights{{Role: roster.Guard}} },
-		protocoltest.Outcome{Excluded: map[int]protocol.Inclusion{1: protocol.NoReport}})
-	if coverage := view.BuildDocument().Coverage; coverage.Guard != 1 || math.Abs(coverage.Exit-0.95) > 1e-12 {
+		protocoltest.Outcome{
+			Counts: map[string][]int64{"guard_circuits": {950}, "exit_circuits": {950}}, Excluded: map[int]protocol.Inclusion{1: protocol.NoReport},
+		})
+	if coverage := view.BuildDocument().Coverage; coverage["guard"] != 1 || math.Abs(coverage["exit"]-0.95) > 1e-12 {
 		t.Errorf("coverage is %+v, expected 1 of the guards and 0.95 of the exits", coverage)
 	}
 	for name, expected := range map[string]int64{"guard_circuits": 950, "exit_circuits": 1000} {
-		if interval, _ := view.FindStatistic(name).EstimateNetwork(950); interval.Value != expected {
+		if interval := view.FindStatistic(name).GetValue(0).Network; interval.Value != expected {
 			t.Errorf("%s of 950 is extrapolated to %d, expected %d", name, interval.Value, expected)
 		}
 	}

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/kalvane/kalcount/internal/protocol"
 )
 
 // ballastSize raises the garbage collector's heap goal during a series. The live heap is so small that a collection
@@ -20,8 +22,8 @@ type SeriesOptions struct {
 	// The series has the rounds that start in [From, To). A zero From is the first round, and a zero To is now.
 	From, To time.Time
 	Format   Format
-	// Statistics names the statistics and distinct counts to print. If it is empty, all are printed.
-	Statistics []string
+	// Statistics and Bins are those of a Selection.
+	Statistics, Bins []string
 	// VerifyFully fetches and verifies whole results, which gives a guarantee that rests on the signatures of all
 	// collectors instead of a majority of keepers. It is off by default because a result grows with the roster and a
 	// summary does not. Turn it on for an audit. See journal/results-from-summaries.md.
@@ -33,25 +35,22 @@ type SeriesOptions struct {
 // seriesChunk is the text of one round.
 type seriesChunk struct {
 	text []byte
-	// statistics is the selected statistics of a published round.
-	statistics []Statistic
-	// definitions has those of each element of statistics. Only a table needs them, because it has no column for them.
-	definitions [][]string
+	// view is nil unless the round is published.
+	view *View
 }
 
 // definitionTracker holds the latest definition of each bin, by the names of its statistic and itself.
 type definitionTracker map[[2]string]string
 
-// describeChanges returns a line for each statistic of chunk with a bin that had another definition before.
-func (t definitionTracker) describeChanges(chunk *seriesChunk) (text string) {
-	for index, definitions := range chunk.definitions {
-		statistic := &chunk.statistics[index]
+// describeChanges returns a line for each statistic of view with a bin that had another definition before.
+func (t definitionTracker) describeChanges(view *View) (text string) {
+	for _, statistic := range view.ListStatistics() {
 		hasChanged := false
 		for binIndex, bin := range statistic.ListBins() {
 			key := [2]string{statistic.Name, bin}
-			if previous := t[key]; previous != definitions[binIndex] {
-				hasChanged = hasChanged || previous != ""
-				t[key] = definitions[binIndex]
+			if definition := statistic.GetDefinition(binIndex); t[key] != definition {
+				hasChanged = hasChanged || t[key] != ""
+				t[key] = definition
 			}
 		}
 		if hasChanged {
@@ -82,7 +81,7 @@ func (c *Client) WriteSeries(ctx context.Context, output io.Writer, options Seri
 			options.From = entries[0].Start
 		}
 	}
-	encoder := newRowEncoder(options.Format, len(options.Statistics) > 0)
+	encoder := NewSeriesEncoder(options.Format, Selection{options.Statistics, options.Bins})
 	buffers := sync.Pool{New: func() any { return new(seriesChunk) }}
 	// pending holds the rounds in progress in output order. Its capacity limits their number.
 	pending := make(chan chan *seriesChunk, fetchConcurrency-1)
@@ -101,80 +100,100 @@ func (c *Client) WriteSeries(ctx context.Context, output io.Writer, options Seri
 			}
 			group.Go(func() error {
 				defer close(done)
-				chunk := buffers.Get().(*seriesChunk)
-				if err := c.encodeRound(ctx, entry, options, encoder, chunk); err != nil {
+				view, err := c.fetchIfPublished(ctx, entry, options.VerifyFully)
+				if err != nil {
 					return err
 				}
+				chunk := buffers.Get().(*seriesChunk)
+				*chunk = seriesChunk{encoder.AppendRound(chunk.text[:0], entry, view), view}
 				done <- chunk
 				return nil
 			})
 		}
 		return nil
 	})
-	group.Go(func() error { return writeChunks(output, pending, &buffers, encoder, options.Statistics) })
+	group.Go(func() error { return writeChunks(output, pending, &buffers, encoder, options) })
 	return group.Wait()
 }
 
-func (c *Client) encodeRound(ctx context.Context, entry RoundEntry, options SeriesOptions, encoder rowEncoder, chunk *seriesChunk) error {
+// fetchIfPublished returns nil for a round that is not published.
+func (c *Client) fetchIfPublished(ctx context.Context, entry RoundEntry, verifiesFully bool) (*View, error) {
 	if entry.State != StatePublished {
-		*chunk = seriesChunk{text: encoder.appendMissing(chunk.text[:0], entry)}
-		return nil
+		return nil, nil
 	}
 	fetchView := c.FetchSummary
-	if options.VerifyFully {
+	if verifiesFully {
 		fetchView = c.FetchResult
 	}
 	view, err := fetchView(ctx, entry.RoundID())
-	if err != nil {
-		return err
+	if err == nil {
+		view.LateDisputedCount = entry.LateDisputedCount
 	}
-	view.LateDisputedCount = entry.LateDisputedCount
-	view.KeepStatistics(options.Statistics)
-	*chunk = seriesChunk{text: encoder.appendRound(chunk.text[:0], view), statistics: view.Statistics}
-	if options.Format == FormatTable {
-		for index := range view.Statistics {
-			chunk.definitions = append(chunk.definitions, view.ListDefinitions(&view.Statistics[index]))
-		}
-	}
-	for _, name := range options.Statistics {
-		if view.FindStatistic(name) == nil {
-			entry.Reason = name + reasonNotMeasured
-			chunk.text = encoder.appendMissing(chunk.text, entry)
-		}
-	}
-	return nil
+	return view, err
 }
 
-func writeChunks(output io.Writer, pending <-chan chan *seriesChunk, buffers *sync.Pool, encoder rowEncoder, names []string) error {
-	header, separator, footer := encoder.getFraming()
-	if _, err := io.WriteString(output, header); err != nil {
+func writeChunks(output io.Writer, pending <-chan chan *seriesChunk, buffers *sync.Pool, encoder SeriesEncoder, options SeriesOptions) error {
+	if _, err := io.WriteString(output, encoder.Header); err != nil {
 		return err
 	}
-	isFound, hasResult := map[string]bool{}, false
-	skippedCount := len(separator)
+	absent := Selection{options.Statistics, options.Bins}
+	skippedCount := len(encoder.Separator)
 	tracker := definitionTracker{}
+	var previous *View
 	for done := range pending {
 		chunk, ok := <-done
 		if !ok {
 			return nil // The goroutine of that round returns the error.
 		}
-		if changes := tracker.describeChanges(chunk); changes != "" {
-			chunk.text = append([]byte(changes), chunk.text...)
+		if view := chunk.view; view != nil {
+			absent = absent.Subtract(view)
+			isUnchanged := previous != nil && previous.Round.MeasurementDigest == view.Round.MeasurementDigest &&
+				previous.GetScope() == view.GetScope() && previous.Totals.Withheld == view.Totals.Withheld
+			// Only a table has no column for definitions.
+			if options.Format == FormatTable && !isUnchanged {
+				chunk.text = append([]byte(tracker.describeChanges(view)), chunk.text...)
+			}
+			previous = view
 		}
 		if _, err := output.Write(chunk.text[skippedCount:]); err != nil {
 			return err
 		}
-		skippedCount, hasResult = 0, hasResult || chunk.statistics != nil
-		for _, statistic := range chunk.statistics {
-			isFound[statistic.Name] = true
-		}
+		skippedCount = 0
 		buffers.Put(chunk)
 	}
-	for _, name := range names {
-		if hasResult && !isFound[name] {
-			return fmt.Errorf("no published round in the range has the statistic %q", name)
-		}
+	if subject := absent.DescribeFirst(); previous != nil && subject != "" {
+		return fmt.Errorf("no published round in the range has %s", subject)
 	}
-	_, err := io.WriteString(output, footer)
+	_, err := io.WriteString(output, encoder.Footer)
 	return err
+}
+
+// ParsePeriod returns the period [start, end) from the first day or second to the last, both included. An empty text gives
+// a zero time. prefix precedes the names "from" and "to" in errors.
+func ParsePeriod(prefix, first, last string) (start, end time.Time, err error) {
+	if start, _, err = parseDate(prefix+"from", first); err != nil {
+		return start, end, err
+	}
+	if _, end, err = parseDate(prefix+"to", last); err == nil && !end.IsZero() && !start.Before(end) {
+		err = fmt.Errorf("%sfrom %s is after %[1]sto %[3]s", prefix, first, last)
+	}
+	return start, end, err
+}
+
+// parseDate returns the day or the second [start, end) that text names, and zero times for "".
+func parseDate(name, text string) (start, end time.Time, err error) {
+	if text == "" {
+		return start, end, nil
+	}
+	if start, err := time.Parse(time.DateOnly, text); err == nil {
+		return start, start.AddDate(0, 0, 1), nil
+	}
+	if id, err := protocol.ParseRoundID(text); err == nil {
+		return id.Time(), id.Time().Add(time.Second), nil
+	}
+	if start, err := time.Parse(time.RFC3339, text); err == nil {
+		start = start.UTC().Truncate(time.Second)
+		return start, start.Add(time.Second), nil
+	}
+	return start, end, fmt.Errorf("%s is %.40q, expected a date such as 2027-01-06, an RFC 3339 time or a round ID", name, text)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kalvane/kalcount/internal/estimate"
 	"github.com/kalvane/kalcount/internal/measurement"
+	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/roster"
 )
 
@@ -24,90 +25,230 @@ const (
 	KindCounter Kind = "counter"
 	// KindDistinct is an estimate of a distinct count.
 	KindDistinct Kind = "distinct"
-	// KindLowerBound is the lower bound that a saturated sketch gives.
+	// KindLowerBound is the lower bound that a saturated sketch gives. Only a Value has it.
 	KindLowerBound Kind = "lower_bound"
-	// KindMissing marks the row of a round without a result.
+	KindRatio      Kind = "ratio"
+	KindQuantile   Kind = "quantile"
+	// KindMissing marks a row without a value.
 	KindMissing Kind = "missing"
 )
 
-// Statistic holds the values of one statistic or distinct count in one round.
+// IsDerived reports whether values of the kind are computed from totals.
+func (k Kind) IsDerived() bool { return k == KindRatio || k == KindQuantile }
+
+// Interval is an estimate with its 95% interval. An end without a limit is infinite, and an unknown Estimate is NaN.
+type Interval struct{ Estimate, Low, High float64 }
+
+// Value is one bin of one statistic in one round, before its scale. Every output is built from it.
+type Value struct {
+	Kind Kind
+	// Interval covers the noise. Only a ratio's can cover missing relays too.
+	Interval
+	// Total is a counter's published value with all its digits, or a rounded distinct count.
+	Total int64
+	// Sigma is the standard deviation of the error of Total.
+	Sigma float64
+	// Network is the total of the round's Scope, if HasNetwork is set.
+	Network    estimate.Interval
+	HasNetwork bool
+	// IsLost marks a Total that cannot be distinguished from zero. An implausible one is not.
+	IsLost bool
+	// IsPartial marks a value whose best interval says nothing about missing relays.
+	IsPartial bool
+}
+
+// GetBestInterval returns the network estimate if there is one, and otherwise v.Interval.
+func (v *Value) GetBestInterval() Interval {
+	if v.HasNetwork {
+		return Interval{float64(v.Network.Value), float64(v.Network.Low), float64(v.Network.High)}
+	}
+	return v.Interval
+}
+
+// Statistic is a statistic, its quantiles, a distinct count or a ratio in one round. It computes values, bin names and
+// definitions on demand, because a trend needs one bin of thousands. It is not safe for concurrent use.
 type Statistic struct {
 	Name string
 	Kind Kind
-	// Values has one element per bin. A distinct count has one, rounded to an integer.
-	Values []int64
-	// Sigma is the standard deviation of the error of each value, and 0 for KindLowerBound.
-	Sigma float64
-	// Coverage is the included share of the weight of the relays that see the statistic's events.
+	// Description is the measurement's text. Scale converts a value to Unit.
+	Description, Unit string
+	Scale             float64
+	// Coverage is the included share of the weight of Role. A ratio has the role of its less covered operand.
+	Role     roster.Role
 	Coverage float64
 	// IsImplausible marks values that no honest traffic and noise explain. It applies to all bins.
 	IsImplausible bool
 	// HasOverflow marks a statistic with a total of 2^63 or more, whose Values are not its totals. It implies IsImplausible.
 	HasOverflow bool
-	// Exactly one of Counter and Distinct is set.
+	// IsWithheld marks a statistic of a role with too few included relays. It has no bins.
+	IsWithheld bool
+	// Exactly one of these is set. Quantiles have the Counter of their histogram.
 	Counter  *measurement.Statistic
 	Distinct *measurement.Distinct
-	// extrapolation is nil if the statistic has no network estimate.
+	Ratio    *measurement.Ratio
+
+	// Only KindCounter has these: the total of each bin, their noise, and the extrapolation to a network estimate, if any.
+	Values        []int64
+	Sigma         float64
 	extrapolation *estimate.Extrapolation
+	// Quantiles is nil unless the measurement lists some.
+	Quantiles *Statistic
+
+	// estimates has the values of every other kind.
+	estimates  []Value
+	bins       []string
+	binIndexes map[string]int
+	// defineBin is set by the first call of GetDefinition.
+	defineBin func(binIndex int) string
+	view      *View
 }
+
+func (v *View) newStatistic(name string, kind Kind, role roster.Role, presentation measurement.Presentation) *Statistic {
+	return &Statistic{
+		Name: name, Kind: kind, Description: presentation.Description, Unit: presentation.Unit, Scale: presentation.GetScale(),
+		Role: role, Coverage: v.ComputeCoverage(role), IsWithheld: v.Totals.IsWithheld(role), view: v,
+	}
+}
+
+// inferUnit returns unitBytes if the name of each field indicates it, and else "".
+func inferUnit(fields ...string) string {
+	if len(fields) == 0 || slices.ContainsFunc(fields, func(field string) bool { return !strings.Contains(field, unitBytes) }) {
+		return ""
+	}
+	return unitBytes
+}
+
+func (v *View) newCounter(index int, values []int64) *Statistic {
+	counter := &v.Round.Measurement.Statistics[index]
+	s := v.newStatistic(counter.Name, KindCounter, counter.Role, counter.Presentation)
+	s.Counter = counter
+	if s.Unit == "" && s.Scale == 1 {
+		s.Unit = inferUnit(counter.Sum...)
+	}
+	if s.IsWithheld {
+		return s
+	}
+	s.Values = values
+	s.Sigma = v.Round.ComputeSigma(v.Totals, index)
+	s.HasOverflow = slices.Contains(v.Totals.Overflows, index)
+	s.IsImplausible = s.HasOverflow || protocol.IsImplausible(values, s.Sigma, counter.ExpectedTotal.Float())
+	if extrapolation, err := v.extrapolate(counter.Role); err == nil && !s.IsImplausible {
+		s.extrapolation = &extrapolation
+	}
+	if len(counter.Quantiles) > 0 {
+		s.Quantiles = v.newQuantiles(s)
+	}
+	return s
+}
+
+func (v *View) newDistinct(index int) *Statistic {
+	distinct := &v.Round.Measurement.Distincts[index]
+	s := v.newStatistic(distinct.Name, KindDistinct, distinct.Role, distinct.Presentation)
+	s.Distinct = distinct
+	if s.IsWithheld {
+		return s
+	}
+	count := v.Estimates.loadCount(v, index)
+	s.bins = count.Bins
+	s.IsImplausible = count.IsImplausible
+	for _, group := range count.Estimates {
+		value := Value{
+			Kind: KindDistinct, Interval: Interval{math.Round(group.Value), math.Floor(group.Low), math.Ceil(group.High)},
+			Total: int64(math.Round(group.Value)), Sigma: group.StandardError, IsPartial: s.Coverage < 1,
+			IsLost: !s.IsImplausible && (group.Value < NoiseSigmas*group.StandardError || group.Low <= 0),
+		}
+		if group.Saturated {
+			value.Kind = KindLowerBound
+		}
+		s.estimates = append(s.estimates, value)
+	}
+	return s
+}
+
+// CountBins returns the number of values.
+func (s *Statistic) CountBins() int { return len(s.Values) + len(s.estimates) }
 
 // ListBins returns the name of each value.
 func (s *Statistic) ListBins() []string {
-	if s.Counter == nil {
-		return []string{""}
+	if s.bins == nil && s.Values != nil {
+		s.bins = s.Counter.ListBinNames()
 	}
-	return s.Counter.ListBinNames()
+	return s.bins
 }
 
-// GetRole returns the role whose relays see the statistic's events, or 0 for all relays.
-func (s *Statistic) GetRole() roster.Role {
-	if s.Counter == nil {
-		return s.Distinct.Role
+// FindBin returns the index of a bin, or -1. It takes constant time after the first call with a wrong expectedIndex.
+func (s *Statistic) FindBin(bin string, expectedIndex int) int {
+	bins := s.ListBins()
+	if expectedIndex < len(bins) && bins[expectedIndex] == bin {
+		return expectedIndex
 	}
-	return s.Counter.Role
+	if s.binIndexes == nil {
+		s.binIndexes = make(map[string]int, len(bins))
+		for index, name := range bins {
+			s.binIndexes[name] = index + 1
+		}
+	}
+	return s.binIndexes[bin] - 1
 }
 
-// SumsBytes reports whether the names of the summed fields indicate that the values are in bytes.
-func (s *Statistic) SumsBytes() bool {
-	return s.Counter != nil && len(s.Counter.Sum) > 0 &&
-		!slices.ContainsFunc(s.Counter.Sum, func(field string) bool { return !strings.Contains(field, "bytes") })
+// GetValue returns the value of one bin.
+func (s *Statistic) GetValue(binIndex int) Value {
+	if s.Kind != KindCounter {
+		return s.estimates[binIndex]
+	}
+	return s.newCounterValue(s.Values[binIndex], s.Sigma)
 }
 
-// IsLostInNoise reports whether value cannot be distinguished from zero. An implausible value is not.
-func (s *Statistic) IsLostInNoise(value int64) bool {
-	return !s.IsImplausible && float64(value) < NoiseSigmas*s.Sigma
+func (s *Statistic) newCounterValue(total int64, sigma float64) Value {
+	margin := math.Ceil(estimate.ConfidenceSigmas * sigma)
+	value := Value{
+		Kind: KindCounter, Interval: Interval{float64(total), float64(total) - margin, float64(total) + margin},
+		Total: total, Sigma: sigma, IsLost: !s.IsImplausible && float64(total) < NoiseSigmas*sigma,
+	}
+	if s.extrapolation != nil {
+		value.Network, value.HasNetwork = s.extrapolation.Apply(total, sigma)
+	}
+	value.IsPartial = !value.HasNetwork && !s.IsImplausible
+	return value
 }
 
-// Scale extrapolates value to the excluded relays, on the assumption that their traffic is proportional to their
+// HasTotalBin reports whether the first bin is the empty one, which is the total over any others.
+func (s *Statistic) HasTotalBin() bool { return s.CountBins() > 0 && s.ListBins()[0] == "" }
+
+// computeTotal returns the value of all bins together. ok is false if they do not add up, or overflow.
+func (s *Statistic) computeTotal() (total Value, ok bool) {
+	if s.Kind != KindCounter && s.HasTotalBin() {
+		return s.estimates[0], true
+	}
+	sum := 0.0
+	for _, value := range s.Values {
+		sum += float64(value)
+	}
+	return s.newCounterValue(int64(sum), s.Sigma*math.Sqrt(float64(len(s.Values)))), s.Values != nil && math.Abs(sum) < math.MaxInt64
+}
+
+// DivideByCoverage extrapolates value to the excluded relays, on the assumption that their traffic is proportional to their
 // weight. ok is false for a distinct count, which is not linear in the set of relays, after an overflow,
 // and if Coverage is so small that the estimate is undefined or overflows.
-func (s *Statistic) Scale(value int64) (scaledValue int64, ok bool) {
+func (s *Statistic) DivideByCoverage(value int64) (quotient int64, ok bool) {
 	// Adding an offset keeps the digits of a value above 2^53.
 	offset := math.Round(float64(value) * (1 - s.Coverage) / s.Coverage)
 	return value + int64(offset), s.Kind == KindCounter && !s.HasOverflow && math.Abs(float64(value)+offset) < math.MaxInt64
 }
 
-// EstimateNetwork returns the total of the round's Scope for value. ok is false if no honest figure exists.
-func (s *Statistic) EstimateNetwork(value int64) (interval estimate.Interval, ok bool) {
-	if s.extrapolation == nil {
-		return estimate.Interval{}, false
-	}
-	return s.extrapolation.Apply(value, s.Sigma)
-}
-
 // SelectLargestBins returns the indexes of the limit largest values, largest first. If there are no more than
 // limit bins, it returns all in their own order.
 func (s *Statistic) SelectLargestBins(limit int) []int {
-	indexes := make([]int, min(len(s.Values), limit))
+	indexes := make([]int, min(s.CountBins(), limit))
 	for index := range indexes {
 		indexes[index] = index
 	}
-	if len(s.Values) <= limit {
+	if s.CountBins() <= limit {
 		return indexes
 	}
 	s.SortBins(indexes)
-	for index := limit; index < len(s.Values); index++ {
-		if s.Values[index] > s.Values[indexes[limit-1]] {
+	for index := limit; index < s.CountBins(); index++ {
+		if s.compareBins(index, indexes[limit-1]) > 0 {
 			indexes[limit-1] = index
 			s.SortBins(indexes)
 		}
@@ -117,5 +258,12 @@ func (s *Statistic) SelectLargestBins(limit int) []int {
 
 // SortBins sorts the indexes of bins by descending value.
 func (s *Statistic) SortBins(indexes []int) {
-	slices.SortFunc(indexes, func(a, b int) int { return cmp.Or(cmp.Compare(s.Values[b], s.Values[a]), a-b) })
+	slices.SortFunc(indexes, func(a, b int) int { return cmp.Or(s.compareBins(b, a), a-b) })
+}
+
+func (s *Statistic) compareBins(a, b int) int {
+	if s.Kind == KindCounter {
+		return cmp.Compare(s.Values[a], s.Values[b])
+	}
+	return cmp.Compare(s.estimates[a].Estimate, s.estimates[b].Estimate)
 }

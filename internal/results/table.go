@@ -1,13 +1,12 @@
 package results
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"math"
 	"strings"
 	"time"
-
-	"github.com/kalvane/kalcount/internal/roster"
 )
 
 const (
@@ -22,6 +21,7 @@ const (
 NETWORK ESTIMATE is %s.
 Its interval covers the noise, the missing relays and errors of their weights.
 TOTAL is the exact sum over the included relays, with noise of standard deviation SIGMA; a distinct count is an estimate.
+TOTAL and SIGMA are not multiplied by a statistic's scale.
 `
 )
 
@@ -44,52 +44,56 @@ func (e tableEncoder) getFraming() (header, separator, footer string) {
 	return header, "", fmt.Sprintf(tableLegendLayout, meaning)
 }
 
-func (e tableEncoder) appendRound(text []byte, view *View) []byte {
-	id := view.Round.ID.String()
-	for _, statistic := range view.Statistics {
-		bins, limit := statistic.ListBins(), maxTableBinCount
-		if e.showsAllBins {
-			limit = len(bins)
+func (e tableEncoder) appendValues(text []byte, s *Statistic, binIndexes []int) []byte {
+	id := s.view.Round.ID.String()
+	omittedCount := 0
+	if !e.showsAllBins && len(binIndexes) == s.CountBins() {
+		binIndexes = s.SelectLargestBins(maxTableBinCount)
+		omittedCount = s.CountBins() - len(binIndexes)
+	}
+	for _, index := range binIndexes {
+		f := s.BuildFigure(index)
+		cells := []any{s.Name + " " + s.FormatBin(index), "-", "-", "-", "-", FormatPercent(s.Coverage), e.annotateFigure(s, f)}
+		if !f.IsPartial && !f.IsImplausible {
+			copy(cells[1:], []any{strings.TrimSpace(f.Quantity + " " + f.Unit), cmp.Or(f.Ends, "-")})
 		}
-		sigma, coverage := FormatInteger(int64(math.Ceil(statistic.Sigma))), FormatPercent(statistic.Coverage)
-		for _, index := range statistic.SelectLargestBins(limit) {
-			value, quantity, interval := statistic.Values[index], "-", "-"
-			if network, ok := statistic.EstimateNetwork(value); ok {
-				quantity, interval = FormatInterval(network, statistic.SumsBytes())
-			}
-			text = e.appendRow(text, id, statistic.Name+" "+bins[index], quantity, interval, FormatInteger(value), sigma, coverage,
-				e.annotateValue(view, &statistic, value))
+		if !s.Kind.IsDerived() {
+			copy(cells[3:], []any{f.Digits, FormatInteger(int64(math.Ceil(f.Sigma)))})
 		}
-		if omittedCount := len(bins) - limit; omittedCount > 0 {
-			text = e.appendRow(text, id, fmt.Sprintf("%s (%d smaller bins)", statistic.Name, omittedCount), "", "", "", "", "", "select with --statistic")
-		}
+		text = e.appendRow(text, id, cells...)
+	}
+	if omittedCount > 0 {
+		text = e.appendRow(text, id, fmt.Sprintf("%s (%d smaller bins)", s.Name, omittedCount), "", "", "", "", "", "select with --statistic")
 	}
 	return text
 }
 
-func (e tableEncoder) annotateValue(view *View, s *Statistic, value int64) string {
+func (e tableEncoder) annotateFigure(s *Statistic, f Figure) string {
 	var notes []string
-	if view.GetScope() == ScopeRoster && !e.omitsRound {
+	if s.view.GetScope() == ScopeRoster && !e.omitsRound {
 		notes = append(notes, rosterScopeNote)
 	}
-	if view.CountDisputed() > 0 {
-		notes = append(notes, reasonDisputed+": may lack events")
-	}
-	if s.IsImplausible {
-		notes = append(notes, "implausible")
+	isInTotalColumn := s.Kind == KindCounter && s.Scale == 1 && f.Unit == ""
+	for _, note := range f.ListNotes() {
+		switch {
+		case note.Text == reasonDisputed:
+			notes = append(notes, note.Text+": may lack events")
+		case note.Text != notePartial:
+			notes = append(notes, note.Text)
+		case !isInTotalColumn:
+			notes = append(notes, note.Text+": "+f.FormatText())
+		}
 	}
 	if s.HasOverflow {
 		notes = append(notes, "overflow: not the total")
 	}
-	if s.Kind == KindLowerBound {
-		notes = append(notes, "lower bound: the sketch is saturated")
-	} else if s.IsLostInNoise(value) {
-		notes = append(notes, "lost in the noise")
-	}
 	return strings.Join(notes, "; ")
 }
 
-func (tableEncoder) appendMissing(text []byte, entry RoundEntry) []byte {
+func (e tableEncoder) appendMissing(text []byte, entry RoundEntry, name string) []byte {
+	if name != "" {
+		return e.appendRow(text, entry.ID, name, entry.State, "-", "-", "-", "-", entry.Reason)
+	}
 	return fmt.Appendf(text, "%-18sno result (%s): %s\n", entry.ID, entry.State, entry.ExplainAbsence())
 }
 
@@ -101,7 +105,7 @@ func (v *View) writeTable(output io.Writer, showsAllBins bool) error {
 		meaning = "the total of the listed relays only, because the roster has no record of the weight outside it"
 	}
 	footer := fmt.Sprintf(tableLegendLayout, meaning)
-	_, err := fmt.Fprintf(output, "%s\n%s%s%s", v.DescribeRound(), header, encoder.appendRound(nil, v), footer)
+	_, err := fmt.Fprintf(output, "%s\n%s%s%s", v.DescribeRound(), header, v.appendRows(nil, encoder), footer)
 	return err
 }
 
@@ -113,8 +117,8 @@ func (v *View) DescribeRound() string {
 		v.Round.ID.Time().Format(time.RFC3339), v.Round.Times.GetEndTime().Format(time.RFC3339))
 	fmt.Fprintf(&text, "Privacy   epsilon %g and delta %g for the counters; epsilon %g with the distinct counts\n",
 		budget.Epsilon.Float(), budget.Delta.Float(), v.ComputeTotalEpsilon())
-	fmt.Fprintf(&text, "Included  %d of %d relays: %s, %s\n", v.Totals.IncludedCount,
-		v.Totals.RelayCount, v.DescribeCoverage(roster.Guard), v.DescribeCoverage(roster.Exit))
+	fmt.Fprintf(&text, "Included  %d of %d relays: %s\n", v.Totals.IncludedCount,
+		v.Totals.RelayCount, strings.Join(v.ListCoverages(), ", "))
 	fmt.Fprintf(&text, "Scope     coverage and estimates refer to %s\n", v.GetScope().DescribeRelays())
 	var excluded []Exclusion
 	if v.Result != nil {

@@ -19,6 +19,8 @@ const (
 	stateScheduled   = "scheduled"
 	stateAborted     = "aborted"
 	stateUnconfirmed = "unconfirmed"
+	// stateWithheld is the state of the row of a withheld statistic.
+	stateWithheld = "withheld"
 )
 
 const (

@@ -13,7 +13,7 @@ import (
 
 func TestFormatUnits(t *testing.T) {
 	for expected, actual := range map[string]string{
-		"0":                          FormatQuantity(-0.2, false),
+		"-0.2":                       FormatQuantity(-0.2, false),
 		"999,999":                    FormatQuantity(999_999, false),
 		"1.00 million":               FormatQuantity(999_999.7, false),
 		"-41.2 million":              FormatQuantity(-41_234_567, false),

@@ -34,8 +34,9 @@ func Parse(name string, data []byte) (*Roster, error) {
 
 // ParseLegacy is Parse for a file that v0.3.0 or an earlier release has stored. Those ignored the ROLE_weight columns.
 func ParseLegacy(name string, data []byte) (*Roster, error) {
-	t := &table{layout: newRosterLayout(nil)}
-	t.optional = []int{weightColumn}
+	t := &table{layout: newRosterLayout(nil), isLegacy: true}
+	t.optional = nil
+	t.weightedRoles = []Role{Common}
 	if !t.readFile(name, data) {
 		return nil, t.errs.join()
 	}
@@ -93,7 +94,7 @@ func ParseLines(name string, text []byte) (relays []Relay, err error) {
 		if !t.readRows(section, delimiter, lineOffset) {
 			break
 		}
-		if slices.ContainsFunc(t.columns, isWeightColumn) {
+		if slices.ContainsFunc(t.columns, isWeightColumn) || t.findWeightLookalike() != "" {
 			t.errs.add(invalidWeights, lineOffset+1,
 				errors.New("added relays get the median weight: remove the weight columns, and run kalcount roster weights afterwards"))
 			break

@@ -92,7 +92,7 @@ func (r *Roster) keepNetworkWeights(previous *Roster) {
 
 // subtractListedWeights returns the weights in and outside r, less those that part lists. None is negative.
 func (r *Roster) subtractListedWeights(part *Roster) RoleWeights {
-	return collectWeights(func(role Role) uint64 {
+	return collectWeights(r.listWeightedRoles(), func(role Role) uint64 {
 		listed, unlisted := r.SumWeights(role)
 		partWeight, _ := part.SumWeights(role)
 		return max(listed+unlisted, partWeight) - partWeight
@@ -102,14 +102,14 @@ func (r *Roster) subtractListedWeights(part *Roster) RoleWeights {
 // fitWeights divides all weights by the least power of ten with which their totals are within MaxTotalWeight.
 func (r *Roster) fitWeights() {
 	divideWeight := func(weight uint64) uint64 { return (weight + 5) / 10 }
-	for slices.ContainsFunc(weightedRoles, r.exceedsWeightLimit) {
+	for slices.ContainsFunc(r.listWeightedRoles(), r.exceedsWeightLimit) {
 		for _, relays := range [][]Relay{r.Relays, r.UnlistedRelays} {
 			for index, relay := range relays {
 				relays[index].SetWeights(func(role Role) uint64 { return divideWeight(relay.GetWeight(role)) })
 			}
 		}
 		if r.UnlistedWeights != nil {
-			r.UnlistedWeights = collectWeights(func(role Role) uint64 {
+			r.UnlistedWeights = collectWeights(r.listWeightedRoles(), func(role Role) uint64 {
 				weight, _ := r.UnlistedWeights.FindWeight(role)
 				return divideWeight(weight)
 			})

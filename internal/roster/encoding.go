@@ -3,7 +3,6 @@ package roster
 import (
 	"crypto/sha256"
 	"errors"
-	"math"
 
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/identity"
@@ -40,7 +39,7 @@ func (r *Roster) EncodeChunks(yield func([]byte) bool) {
 		data = codec.AppendText(data, relay.Name)
 		data = codec.AppendBytes(data, relay.PublicKey[:])
 		data = codec.AppendText(data, relay.Operator)
-		data = codec.AppendUint(data, uint64(relay.Roles))
+		data = relay.Roles.AppendCBOR(data)
 		data = codec.AppendUint(data, relay.Weight)
 		if len(relay.RoleWeights) > 0 {
 			data = appendRoleWeights(data, relay.RoleWeights)
@@ -65,13 +64,13 @@ func appendRoleWeights(data []byte, weights RoleWeights) []byte {
 // readRoleWeights returns nil unless it reads what appendRoleWeights appends.
 func readRoleWeights(reader *codec.Reader) (weights RoleWeights) {
 	elementCount := reader.ReadArrayHead()
-	if elementCount > uint64(len(weightedRoles)) {
+	if elementCount > MaxRoleCount+1 {
 		return nil
 	}
 	for range elementCount {
 		fieldCount := reader.ReadArrayHead()
-		role, isKnown := findWeightedRole(reader.ReadText(), Role.String)
-		if fieldCount != 2 || !isKnown {
+		role := Role(reader.ReadText())
+		if fieldCount != 2 || role.Validate() != nil {
 			return nil
 		}
 		weights = append(weights, RoleWeight{role, reader.ReadUint()})
@@ -102,13 +101,14 @@ func readRelay(reader *codec.Reader, relay *Relay) (isValid bool) {
 	key := reader.ReadBytes()
 	copy(relay.PublicKey[:], key)
 	relay.Operator = reader.ReadText()
-	roles := reader.ReadUint()
-	relay.Roles, relay.Weight = Role(roles), reader.ReadUint()
+	roles, hasValidRoles := readRoleSet(reader)
+	relay.Roles = roles
+	relay.Weight = reader.ReadUint()
 	if fieldCount == relayFieldCount+1 {
 		relay.RoleWeights = readRoleWeights(reader)
 	}
 	hasAllFields := fieldCount == relayFieldCount || relay.RoleWeights != nil
-	return hasAllFields && len(key) == len(relay.PublicKey) && roles <= math.MaxUint8
+	return hasAllFields && len(key) == len(relay.PublicKey) && hasValidRoles
 }
 
 // UnmarshalCBOR accepts only what MarshalCBOR returns. The names of all relays share one copy of data.

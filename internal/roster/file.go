@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/csv"
 	"io"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -57,16 +58,16 @@ func LoadFile(path string) (*File, error) {
 func (f *File) HasExtraContent() bool { return len(f.comments)+len(f.extraHeadings) > 0 }
 
 // listWeightedRoles returns the roles whose weight column the file needs.
-func (f *File) listWeightedRoles() (roles []Role) {
+func (f *File) listWeightedRoles() []Role {
 	// Without the weight column, an extra heading such as "old weight" would be taken for its misspelling.
-	isNeeded := map[Role]bool{0: f.hasWeightColumn && len(f.extraHeadings) > 0}
+	isNeeded := map[Role]bool{Common: f.hasWeightColumn && len(f.extraHeadings) > 0}
 	for _, relay := range f.Roster.Relays {
-		isNeeded[0] = isNeeded[0] || relay.Weight != 1 || len(relay.RoleWeights) > 0
+		isNeeded[Common] = isNeeded[Common] || relay.Weight != 1 || len(relay.RoleWeights) > 0
 		for _, override := range relay.RoleWeights {
 			isNeeded[override.Role] = true
 		}
 	}
-	return slices.DeleteFunc(slices.Clone(weightedRoles), func(role Role) bool { return !isNeeded[role] })
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(isNeeded)), func(role Role) bool { return !isNeeded[role] })
 }
 
 // WriteCSV writes the comments and the rows. A relay that the file did not list gets empty extra cells.

@@ -15,23 +15,14 @@ const (
 	operatorColumn
 	rolesColumn
 	unlistedColumn
-	// weightColumn is the first of the columns of weightedRoles.
+	// weightColumn is the first of the columns of layout.weightedRoles.
 	weightColumn
 
 	unnamedColumn = -1
 	ignoredColumn = -2
 )
 
-var columnNames, weightColumns = listColumns()
-
-func listColumns() (names []string, weightIndexes []int) {
-	names = []string{"name", "public_key", "operator", "roles", "kalcount_unlisted"}
-	for _, role := range weightedRoles {
-		weightIndexes = append(weightIndexes, len(names))
-		names = append(names, role.FormatWeightHeading())
-	}
-	return names, weightIndexes
-}
+var columnNames = []string{"name", "public_key", "operator", "roles", "kalcount_unlisted"}
 
 func isWeightColumn(column int) bool { return column >= weightColumn }
 
@@ -42,11 +33,32 @@ type Headings map[string]string
 type layout struct {
 	required, optional []int
 	headings           Headings
+	// weightedRoles has the role of each column from weightColumn on. Those columns are optional.
+	weightedRoles []Role
 }
 
-func newRosterLayout(headings Headings) layout {
-	optional := append([]int{unlistedColumn}, weightColumns...)
-	return layout{[]int{nameColumn, publicKeyColumn, operatorColumn, rolesColumn}, optional, headings}
+// newLayout returns a layout with the weight columns of all relays, the guards, the exits and roles.
+func newLayout(required, optional []int, headings Headings, roles ...Role) layout {
+	return layout{required, optional, headings, sortWeightedRoles(append([]Role{Guard, Exit}, roles...))}
+}
+
+func newRosterLayout(headings Headings, roles ...Role) layout {
+	return newLayout([]int{nameColumn, publicKeyColumn, operatorColumn, rolesColumn}, []int{unlistedColumn}, headings, roles...)
+}
+
+func (l layout) listColumns() []int {
+	columns := slices.Concat(l.required, l.optional)
+	for index := range l.weightedRoles {
+		columns = append(columns, weightColumn+index)
+	}
+	return columns
+}
+
+func (l layout) getColumnName(column int) string {
+	if isWeightColumn(column) {
+		return l.weightedRoles[column-weightColumn].FormatWeightHeading()
+	}
+	return columnNames[column]
 }
 
 func normalizeHeading(cell string) string {
@@ -56,13 +68,19 @@ func normalizeHeading(cell string) string {
 // indexHeadings maps each expected heading to its column.
 func (l layout) indexHeadings() (map[string]int, error) {
 	columns, unused := map[string]int{}, maps.Clone(l.headings)
-	for _, column := range slices.Concat(l.required, l.optional) {
+	for _, column := range l.listColumns() {
 		heading := l.getHeading(column)
 		if other, isTaken := columns[heading]; isTaken {
-			return nil, fmt.Errorf("heading %q is given for both %s and %s", heading, columnNames[other], columnNames[column])
+			return nil, fmt.Errorf("heading %q is given for both %s and %s", heading, l.getColumnName(other), l.getColumnName(column))
 		}
 		columns[heading] = column
-		delete(unused, columnNames[column])
+		delete(unused, l.getColumnName(column))
+	}
+	for _, column := range l.listColumns() {
+		normalized := normalizeHeading(l.getHeading(column))
+		if _, isTaken := columns[normalized]; !isTaken {
+			columns[normalized] = column
+		}
 	}
 	if len(unused) > 0 {
 		return nil, fmt.Errorf("headings are given for %.40q, but no such column is read", slices.Sorted(maps.Keys(unused)))
@@ -71,10 +89,10 @@ func (l layout) indexHeadings() (map[string]int, error) {
 }
 
 func (l layout) getHeading(column int) string {
-	if heading, isGiven := l.headings[columnNames[column]]; isGiven {
+	if heading, isGiven := l.headings[l.getColumnName(column)]; isGiven {
 		return normalizeHeading(heading)
 	}
-	return columnNames[column]
+	return l.getColumnName(column)
 }
 
 // parseHeader returns the column of each cell up to the last named one.
@@ -83,13 +101,16 @@ func (l layout) parseHeader(record []string) (columns []int, err error) {
 	if err != nil {
 		return nil, err
 	}
-	var weightLookalike string
 	for cellIndex, cell := range record {
 		if !hasText(cell) {
 			continue
 		}
 		heading := normalizeHeading(cell)
-		column, isKnown := columnByHeading[heading]
+		// The exact spelling tells apart roles that differ only by - and _.
+		column, isKnown := columnByHeading[strings.ToLower(strings.TrimSpace(cell))]
+		if !isKnown {
+			column, isKnown = columnByHeading[heading]
+		}
 		switch {
 		case !isKnown && strings.Contains(cell, "\r"):
 			return nil, errors.New("lines end in CR: save the file with LF or CRLF line ends")
@@ -97,30 +118,30 @@ func (l layout) parseHeader(record []string) (columns []int, err error) {
 			return nil, errors.New(`delete the "sep=" line: the delimiter is that of the header`)
 		case !isKnown:
 			column = ignoredColumn
-			if resemblesWeight(heading) {
-				weightLookalike = cell
-			}
 		case slices.Contains(columns, column):
 			return nil, fmt.Errorf("duplicate column %q", heading)
 		}
 		columns = append(columns, slices.Repeat([]int{unnamedColumn}, cellIndex-len(columns))...)
 		columns = append(columns, column)
 	}
-	if err := l.checkPresence(columns, record); err != nil {
-		return nil, err
+	return columns, l.checkPresence(columns, record)
+}
+
+// findWeightLookalike returns the heading of an ignored column that may hold weights, or "".
+func (t *table) findWeightLookalike() string {
+	for index, column := range slices.Backward(t.columns) {
+		if column == ignoredColumn && resemblesWeight(normalizeHeading(t.header[index])) {
+			return t.header[index]
+		}
 	}
-	// Ignoring it would silently give every relay the weight 1.
-	if weightLookalike != "" && !slices.Contains(columns, weightColumn) {
-		return nil, fmt.Errorf("unknown column %.40q: name it weight if it holds the weights, or else remove it", weightLookalike)
-	}
-	return columns, nil
+	return ""
 }
 
 // checkPresence requires the required columns, and those for which a heading is given.
 func (l layout) checkPresence(columns []int, record []string) error {
 	var missing []string
-	for column, name := range columnNames {
-		if _, isGiven := l.headings[name]; (isGiven || slices.Contains(l.required, column)) && !slices.Contains(columns, column) {
+	for _, column := range l.listColumns() {
+		if _, isGiven := l.headings[l.getColumnName(column)]; (isGiven || slices.Contains(l.required, column)) && !slices.Contains(columns, column) {
 			missing = append(missing, fmt.Sprintf("%.40q", l.getHeading(column)))
 		}
 	}

@@ -21,9 +21,9 @@ type Repairs struct{ RenamedCount, MissingOperatorCount, ChangedOperatorCount in
 
 // Import is Parse for a network's directory, whose names and operators nobody has checked. It only ever merges
 // operators, because splitting one would understate the relays that can collude. The order of rows has no effect on the digest.
-// A row without a public key is a relay outside the roster.
-func Import(name string, data []byte, headings Headings) (*Roster, Repairs, error) {
-	t := &table{layout: newRosterLayout(headings), parseRoles: parseFlags, allowsEmptyKey: true}
+// A row without a public key is a relay outside the roster. Of the flags, guard, exit and those in roles become roles.
+func Import(name string, data []byte, headings Headings, roles ...Role) (*Roster, Repairs, error) {
+	t := &table{layout: newRosterLayout(headings, roles...), isListing: true}
 	if !t.readFile(name, data) {
 		return nil, Repairs{}, t.errs.join()
 	}
@@ -58,34 +58,37 @@ func (t *table) refuseTotalRow() {
 	}
 	for _, row := range t.rows {
 		equalsOtherRows := math.Abs(2*row.weight-sum) < 1e-3*sum
-		if equalsOtherRows && !row.hasKey && row.relay.Roles == 0 && totalLabelPattern.MatchString(row.relay.Name) {
+		if equalsOtherRows && !row.hasKey && row.relay.Roles == "" && totalLabelPattern.MatchString(row.relay.Name) {
 			t.errs.add(invalidWeights, row.line, fmt.Errorf("weight %v is the total of the other rows: delete the row", row.weight))
 		}
 	}
 }
 
-var roleAssignmentPattern = regexp.MustCompile(`(?i)\b(guard|exit)['"\s]*[:=]`)
+var roleAssignmentPattern = regexp.MustCompile(`([\w-]+)['"\s]*[:=]`)
 
-// parseFlags returns the roles among a directory's flags, such as "Exit,Fast,Running". It refuses a flag in which
+// parseFlags returns the known roles among a directory's flags, such as "Exit,Fast,Running". It refuses a flag in which
 // other punctuation adjoins a role, such as "exit=false", which may or may not assign that role.
-func parseFlags(cell string) (roles Role, _ error) {
+func parseFlags(cell string, known []Role) (RoleSet, error) {
+	isKnown := func(name string) bool { return slices.Contains(known, Role(strings.ToLower(name))) }
 	isSeparator := func(character rune) bool {
 		return unicode.IsSpace(character) || strings.ContainsRune(`,;|/+[]{}()'"`, character)
 	}
 	isPunctuation := func(character rune) bool { return !unicode.IsLetter(character) && !unicode.IsDigit(character) }
-	if assignment := roleAssignmentPattern.FindString(cell); assignment != "" {
-		return 0, fmt.Errorf("flag %.40q has a value: list only the flags that are set", assignment)
-	}
-	for flag := range strings.FieldsFuncSeq(cell, isSeparator) {
-		for word := range strings.FieldsFuncSeq(flag, isPunctuation) {
-			role, err := ParseRole(word)
-			if err == nil && word != flag {
-				return 0, fmt.Errorf("flag %.40q may or may not mean the role %s: separate flags by commas or spaces", flag, role)
-			}
-			roles |= role
+	for _, assignment := range roleAssignmentPattern.FindAllStringSubmatch(cell, -1) {
+		if isKnown(assignment[1]) {
+			return "", fmt.Errorf("flag %.40q has a value: list only the flags that are set", assignment[0])
 		}
 	}
-	return roles, nil
+	var roles []Role
+	for flag := range strings.FieldsFuncSeq(cell, isSeparator) {
+		words := strings.FieldsFunc(flag, isPunctuation)
+		if isKnown(flag) {
+			roles = append(roles, Role(strings.ToLower(flag)))
+		} else if index := slices.IndexFunc(words, isKnown); index >= 0 {
+			return "", fmt.Errorf("flag %.40q may or may not mean the role %s: separate flags by commas or spaces", flag, strings.ToLower(words[index]))
+		}
+	}
+	return NewRoleSet(roles...), nil
 }
 
 // removeUnprintable keeps the characters that a name may have.

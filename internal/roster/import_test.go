@@ -31,11 +31,11 @@ func generateDirectory() (rows []string) {
 }
 
 func TestParseListsEveryKindOfErrorInBoundedOutput(t *testing.T) {
-	rows := append(generateDirectory(), "last,abc,alice,middle,de,-1\n", "short\n", "other,xyz,a\"b,,de,1\n")
+	rows := append(generateDirectory(), "last,abc,alice,2nd,de,-1\n", "short\n", "other,xyz,a\"b,,de,1\n")
 	_, err := Parse("r.csv", []byte("name,public_key,operator,roles,country,weight\n"+strings.Join(rows, "")))
 	for _, expected := range []string{
 		"1162 duplicate names", "1061 missing operators", "1587 invalid operators", "kalcount roster import",
-		`r.csv:8852: public key "abc"`, `r.csv:8852: unknown role "middle"`, `r.csv:8852: weight "-1"`, "r.csv:8853: row has 1 cells", `r.csv:8854: bare "`,
+		`r.csv:8852: public key "abc"`, `r.csv:8852: invalid role "2nd"`, `r.csv:8852: weight "-1"`, "r.csv:8853: row has 1 cells", `r.csv:8854: bare "`,
 	} {
 		assert.ExpectError(t, err, expected)
 	}

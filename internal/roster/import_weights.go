@@ -23,8 +23,8 @@ type ImportedWeights struct {
 // or, failing that, name. The rows that match no relay replace the unlisted weights. A relay without a row gets the median
 // of the others, because its previous weight may have another unit.
 func (r *Roster) ImportWeights(name string, data []byte, headings Headings) (*ImportedWeights, error) {
-	columns := append([]int{nameColumn, publicKeyColumn, rolesColumn}, weightColumns...)
-	t := &table{layout: layout{optional: columns, headings: headings}, parseRoles: parseFlags, allowsEmptyKey: true}
+	columns := []int{nameColumn, publicKeyColumn, rolesColumn}
+	t := &table{layout: newLayout(nil, columns, headings, r.listWeightedRoles()...), isListing: true}
 	if !t.readFile(name, data) {
 		return nil, t.errs.join()
 	}
@@ -90,7 +90,7 @@ func (w *ImportedWeights) assignRoles(t *table, previous *Roster) (rows []row) {
 	hasRolesColumn := slices.Contains(t.columns, rolesColumn)
 	for _, row := range t.rows {
 		if index, isListed := indexes[row.relay.PublicKey]; isListed && row.hasKey {
-			row.relay.Roles |= previous.Relays[index].Roles
+			row.relay.Roles = row.relay.Roles.Union(previous.Relays[index].Roles)
 			rows = append(rows, row)
 			continue
 		}

@@ -6,7 +6,7 @@ import (
 )
 
 // ChangeLimits bounds how a roster differs from a baseline. Each is a fraction from 0 to 1, and all but
-// NewOperators apply separately to all relays, to the guards and to the exits.
+// NewOperators apply separately to all relays and to those of each role.
 type ChangeLimits struct {
 	// Added and Removed are fractions of the baseline's relays. A relay is its public key, so a new key is both, and a
 	// relay that gains or loses a role is added to or removed from that role.
@@ -23,25 +23,25 @@ type ChangeLimits struct {
 // roundingTolerance lets a change that equals its limit pass despite floating-point error.
 const roundingTolerance = 1e-9
 
-// ListExcesses describes each change from baseline to proposed that exceeds its limit. Both must be valid.
-func (l ChangeLimits) ListExcesses(baseline, proposed *Roster) (excesses []string) {
+// ListExcesses describes each change from baseline to proposed that exceeds its limit. Changes of names, roles and weights
+// count from reference instead, which is baseline or a later roster. All must be valid.
+func (l ChangeLimits) ListExcesses(baseline, reference, proposed *Roster) (excesses []string) {
 	checkCount := func(count, total int, subject, key string, limit float64) {
 		if allowed := int(limit*float64(total) + roundingTolerance); count > allowed {
 			excesses = append(excesses, fmt.Sprintf("%s: %d, but %s allows %d", subject, count, key, allowed))
 		}
 	}
-	for _, group := range []struct {
-		role Role
-		name string
-	}{{0, "relays"}, {Guard, "guards"}, {Exit, "exits"}} {
-		before, after := baseline.selectRole(group.role), proposed.selectRole(group.role)
-		keptCount, changedCount, movedWeight := compareRelays(before, after, group.role)
-		total := len(before.Relays)
-		checkCount(len(after.Relays)-keptCount, total, "added "+group.name, "max_added_fraction", l.Added)
-		checkCount(total-keptCount, total, "removed "+group.name, "max_removed_fraction", l.Removed)
-		checkCount(changedCount, total, "changed "+group.name, "max_changed_fraction", l.Changed)
-		if movedWeight > l.MovedWeight+roundingTolerance {
-			excesses = append(excesses, fmt.Sprintf("moved weight of %s: %.4g, but max_moved_weight_fraction is %g", group.name, movedWeight, l.MovedWeight))
+	for _, role := range ListComparedRoles(baseline, proposed) {
+		group := role.FormatNoun() + "s"
+		cumulative := ComputeChange(baseline, proposed, role)
+		recent := ComputeChange(reference, proposed, role)
+		checkCount(cumulative.AddedCount, cumulative.OldCount, "added "+group, "max_added_fraction", l.Added)
+		checkCount(cumulative.RemovedCount, cumulative.OldCount, "removed "+group, "max_removed_fraction", l.Removed)
+		checkCount(recent.ChangedCount, recent.OldCount, "changed "+group, "max_changed_fraction", l.Changed)
+		// The largest operator sets the noise, so a signer must not split it step by step.
+		checkCount(cumulative.ReassignedCount, cumulative.OldCount, group+" with another operator", "max_changed_fraction", l.Changed)
+		if recent.MovedWeight > l.MovedWeight+roundingTolerance {
+			excesses = append(excesses, fmt.Sprintf("moved weight of %s: %.4g, but max_moved_weight_fraction is %g", group, recent.MovedWeight, l.MovedWeight))
 		}
 	}
 	oldOperators, newOperators := baseline.collectOperators(), proposed.collectOperators()
@@ -52,11 +52,16 @@ func (l ChangeLimits) ListExcesses(baseline, proposed *Roster) (excesses []strin
 	return excesses
 }
 
-// selectRole returns the relays that have role, or all for the empty set.
+// ListComparedRoles returns Common and each role of either roster.
+func ListComparedRoles(before, after *Roster) []Role {
+	return append([]Role{Common}, before.CollectRoles().Union(after.CollectRoles()).List()...)
+}
+
+// selectRole returns the relays that have role.
 func (r *Roster) selectRole(role Role) *Roster {
 	selected := &Roster{UnlistedWeights: r.UnlistedWeights}
 	for _, relay := range r.Relays {
-		if relay.Roles&role == role {
+		if relay.HasRole(role) {
 			selected.Relays = append(selected.Relays, relay)
 		}
 	}
@@ -78,10 +83,22 @@ func (r *Roster) sumNetworkWeight(role Role) (total, listedShare float64) {
 	return total, float64(listed) / total
 }
 
-// compareRelays counts the relays that are in both rosters, and those of them that differ in more than their weight.
-func compareRelays(before, after *Roster, role Role) (keptCount, changedCount int, movedWeight float64) {
+// Change is how the relays of one role differ between two rosters. A relay is its public key.
+type Change struct {
+	OldCount, AddedCount, RemovedCount int
+	// ChangedCount is for another name, operator or set of roles, and ReassignedCount for another operator.
+	ChangedCount, ReassignedCount int
+	// MovedWeight is as in ChangeLimits.
+	MovedWeight float64
+}
+
+// ComputeChange compares the relays that have role.
+func ComputeChange(before, after *Roster, role Role) Change {
+	before = before.selectRole(role)
+	after = after.selectRole(role)
+	change := Change{OldCount: len(before.Relays), AddedCount: len(after.Relays), RemovedCount: len(before.Relays)}
 	if len(before.Relays)+len(after.Relays) == 0 {
-		return 0, 0, 0
+		return change
 	}
 	indexes := before.IndexByKey()
 	oldTotal, oldShare := before.sumNetworkWeight(role)
@@ -92,13 +109,18 @@ func compareRelays(before, after *Roster, role Role) (keptCount, changedCount in
 		if !isKept {
 			continue
 		}
-		keptCount++
+		change.AddedCount--
+		change.RemovedCount--
 		old := before.Relays[index]
 		if old.Name != relay.Name || old.Operator != relay.Operator || old.Roles != relay.Roles {
-			changedCount++
+			change.ChangedCount++
+		}
+		if old.Operator != relay.Operator {
+			change.ReassignedCount++
 		}
 		keptWeight += math.Min(float64(old.GetWeight(role))/oldTotal, float64(relay.GetWeight(role))/newTotal)
 	}
 	// Estimates are inversely proportional to the roster's share, so a fall from 10% to 5% counts like one from 100% to 50%.
-	return keptCount, changedCount, 1 - keptWeight/max(oldShare, newShare)
+	change.MovedWeight = max(0, 1-keptWeight/max(oldShare, newShare))
+	return change
 }

@@ -30,7 +30,7 @@ func TestChangeLimitsBoundEachKindOfChangeInEachRole(t *testing.T) {
 		{"added relays: 11, but max_added_fraction allows 10", func(r *Roster) { *r = *generateRoster(111) }},
 		{"removed relays: 11,", func(r *Roster) { r.Relays = r.Relays[11:] }},
 		{"added exits: 6,", editEveryFourth(0, 6, func(relay *Relay) { relay.Roles = Exit })},
-		{"removed guards: 6,", editEveryFourth(1, 6, func(relay *Relay) { relay.Roles = 0 })},
+		{"removed guards: 6,", editEveryFourth(1, 6, func(relay *Relay) { relay.Roles = "" })},
 		{"added exits: 6,", editEveryFourth(2, 6, func(relay *Relay) { relay.PublicKey[0]++ })},
 		{"changed exits: 6,", editEveryFourth(2, 6, func(relay *Relay) { relay.Operator = "operator-0" })},
 		{"changed relays: 11,", editEveryFourth(0, 11, func(relay *Relay) { relay.Name += "x" })},
@@ -39,7 +39,7 @@ func TestChangeLimitsBoundEachKindOfChangeInEachRole(t *testing.T) {
 	} {
 		proposed := generateRoster(100)
 		test.edit(proposed)
-		excesses := limits.ListExcesses(generateRoster(100), proposed)
+		excesses := limits.ListExcesses(generateRoster(100), generateRoster(100), proposed)
 		hasExpected := slices.ContainsFunc(excesses, func(excess string) bool { return strings.HasPrefix(excess, test.expected) })
 		if hasExpected != (test.expected != "") {
 			t.Errorf("excesses are %q, expected %q", excesses, test.expected)

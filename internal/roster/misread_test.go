@@ -73,8 +73,8 @@ func TestImportReadsOrRefusesEveryRole(t *testing.T) {
 	importFlags := func(flags string) (*Roster, error) {
 		return importText(fmt.Sprintf("%sa,KEY1,b,%q,1\n", header, flags))
 	}
-	for flags, expected := range map[string]Role{
-		"{Exit,Fast,Guard}": Guard | Exit, "guard/exit": Guard | Exit, "Guard+Exit": Guard | Exit, "(Exit, Fast)": Exit, "{BadExit,V2Dir}": 0,
+	for flags, expected := range map[string]RoleSet{
+		"{Exit,Fast,Guard}": GuardAndExit, "guard/exit": GuardAndExit, "Guard+Exit": GuardAndExit, "(Exit, Fast)": Exit, "{BadExit,V2Dir}": "",
 	} {
 		if imported, err := importFlags(flags); err != nil || imported.Relays[0].Roles != expected {
 			t.Errorf("%q: roster %v, error %v, expected the roles %q", flags, imported, err, expected)

@@ -35,7 +35,7 @@ func TestRoleWeightOverridesWeightInItsOwnUnit(t *testing.T) {
 		{"guard_weight,exit_weight", "5,", "6,7", 2, 11, 7},
 	} {
 		parsed := parseWeightedFile(t, test.headings, test.guardCells, test.bothCells)
-		for role, expected := range map[Role]uint64{0: test.all, Guard: test.guard, Exit: test.exit} {
+		for role, expected := range map[Role]uint64{Common: test.all, Guard: test.guard, Exit: test.exit} {
 			if listed, _ := parsed.SumWeights(role); listed != expected {
 				t.Errorf("%s: %s is %d, expected %d", test.headings, role.FormatWeightHeading(), listed, expected)
 			}
@@ -59,7 +59,7 @@ func TestRoleWeightsWithoutEffectKeepTheDigest(t *testing.T) {
 
 func TestOnlyCanonicalWeightsDecodeAndValidate(t *testing.T) {
 	original := parseWeightedFile(t, "weight,guard_weight,exit_weight", "10,,", "30,0,20")
-	original.UnlistedWeights = RoleWeights{{0, 0}, {Exit, 5}, {Guard, 6}}
+	original.UnlistedWeights = RoleWeights{{Common, 0}, {Exit, 5}, {Guard, 6}}
 	assert.RequireNoError(t, original.Validate())
 	encoded := codec.Encode(original)
 	for index := range encoded {
@@ -83,7 +83,7 @@ func TestOnlyCanonicalWeightsDecodeAndValidate(t *testing.T) {
 
 func TestDamagedRecordIsRefused(t *testing.T) {
 	original := parseWeightedFile(t, "weight", "10", "30")
-	original.UnlistedWeights = RoleWeights{{0, 77}}
+	original.UnlistedWeights = RoleWeights{{Common, 77}}
 	for replacement, expected := range map[string]string{
 		"weight=-1":               `r.csv:3: field "weight=-1" is invalid`,
 		"wieght=1":                `field "wieght=1" is invalid`,
@@ -101,16 +101,16 @@ func TestMovedWeightIncludesRoleWeightsAndUnlistedWeights(t *testing.T) {
 	}
 	reweighted := buildRoster()
 	reweighted.Relays[1].RoleWeights = RoleWeights{{Guard, 51}}
-	complete := buildRoster(RoleWeight{0, 0})
+	complete := buildRoster(RoleWeight{Common, 0})
 	pruned := complete.RemoveRelays(func(key identity.PublicKey) bool { return key == complete.Relays[0].PublicKey })
 	for expected, pair := range map[string][2]*Roster{
 		"guards: 0.49,": {buildRoster(), reweighted},
-		"relays: 0.2,":  {buildRoster(), buildRoster(RoleWeight{0, 25})},
-		"relays: 0.5,":  {buildRoster(RoleWeight{0, 900}), buildRoster(RoleWeight{0, 1900})},
-		"exits: 0.5,":   {buildRoster(RoleWeight{0, 0}, RoleWeight{Exit, 50}), buildRoster()},
+		"relays: 0.2,":  {buildRoster(), buildRoster(RoleWeight{Common, 25})},
+		"relays: 0.5,":  {buildRoster(RoleWeight{Common, 900}), buildRoster(RoleWeight{Common, 1900})},
+		"exits: 0.5,":   {buildRoster(RoleWeight{Common, 0}, RoleWeight{Exit, 50}), buildRoster()},
 		"relays: 0.01,": {complete, pruned},
 	} {
-		excesses := ChangeLimits{Removed: 1}.ListExcesses(pair[0], pair[1])
+		excesses := ChangeLimits{Removed: 1}.ListExcesses(pair[0], pair[0], pair[1])
 		if len(excesses) != 1 || !strings.HasPrefix(excesses[0], "moved weight of "+expected) {
 			t.Errorf("excesses are %q, expected the moved weight of %s", excesses, expected)
 		}

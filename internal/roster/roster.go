@@ -9,7 +9,7 @@ type Relay struct {
 	Name      string
 	PublicKey identity.PublicKey
 	Operator  string
-	Roles     Role
+	Roles     RoleSet
 	// Weight is the relay's share of traffic, relative to the other relays' weights.
 	Weight uint64
 	// RoleWeights overrides Weight for those of the relay's roles in which it differs. Use GetWeight and SetWeights.

@@ -29,7 +29,7 @@ func generateRoster(relayCount int) *Roster {
 		name := fmt.Sprintf("relay-%d", index)
 		roster.Relays = append(roster.Relays, Relay{
 			Name: name, PublicKey: identity.PublicKey(codec.HashBytes([]byte(name))),
-			Operator: fmt.Sprintf("operator-%d", index/2), Roles: Role(index % 4), Weight: 1,
+			Operator: fmt.Sprintf("operator-%d", index/2), Roles: numberedSets[index%4], Weight: 1,
 		})
 	}
 	return roster
@@ -46,7 +46,7 @@ func writeText(t testing.TB, roster *Roster) []byte {
 
 func TestEquivalentFilesGiveEqualRosters(t *testing.T) {
 	expected := Roster{Relays: []Relay{
-		{Name: "relay-2", PublicKey: identity.PublicKey(bytes.Repeat([]byte{0xa1}, 32)), Operator: "Zoë Ltd", Roles: Guard | Exit, Weight: 50},
+		{Name: "relay-2", PublicKey: identity.PublicKey(bytes.Repeat([]byte{0xa1}, 32)), Operator: "Zoë Ltd", Roles: GuardAndExit, Weight: 50},
 		{Name: "relay-10", PublicKey: identity.PublicKey(bytes.Repeat([]byte{0xb2}, 32)), Operator: "b", Weight: 125},
 	}}
 	for _, text := range []string{
@@ -74,7 +74,7 @@ func TestErrorsNameFileLineAndCause(t *testing.T) {
 		{",b,", ",b\xe9,", `r.csv:3: operator "b\xe9" is not valid UTF-8`},
 		{",b,", ",b\u200b,", `r.csv:3: operator "b\u200b" contains the unprintable`},
 		{",b,", `,"b,`, `r.csv:3: extraneous or missing "`},
-		{"guard exit", "middle", `r.csv:2: unknown role "middle"`},
+		{"guard exit", "guard+exit", `r.csv:2: invalid role "guard+exit"`},
 		{"weight", "wieght", `r.csv:1: unknown column "wieght"`},
 		{cleanText, strings.ReplaceAll(cleanText, "\n", "\r"), `r.csv:1: lines end in CR`},
 		{cleanText, "sep=,\n" + cleanText, `r.csv:1: delete the "sep=" line`},
@@ -128,7 +128,7 @@ func TestCompareNamesUsesNaturalOrder(t *testing.T) {
 func TestValidateRefusesDecodedDefects(t *testing.T) {
 	for cause, corrupt := range map[string]func(r *Roster){
 		"must precede":    func(r *Roster) { slices.Reverse(r.Relays) },
-		"unknown bits":    func(r *Roster) { r.Relays[0].Roles = 4 },
+		"canonical form":  func(r *Roster) { r.Relays[0].Roles = "exit guard" },
 		"total weight":    func(r *Roster) { r.Relays[1].Weight = 1<<64 - 1 },
 		"repeated spaces": func(r *Roster) { r.Relays[0].Operator = "a  b" },
 		"limit of 300000": func(r *Roster) { r.Relays = make([]Relay, MaxRelayCount+1) },

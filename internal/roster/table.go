@@ -43,16 +43,18 @@ type row struct {
 // table reads the rows of a CSV file of relays, and collects the errors of their cells.
 type table struct {
 	layout
-	// parseRoles replaces ParseRole if it is not nil.
-	parseRoles func(cell string) (Role, error)
-	// allowsEmptyKey is set for a listing of the network, in which a relay that does not take part has no key.
-	allowsEmptyKey bool
+	// isListing is set for a listing of the network, in which a relay that does not take part has no key, and the roles
+	// are those of a relay's flags that are in weightedRoles.
+	isListing bool
+	// isLegacy ignores the ROLE_weight columns.
+	isLegacy bool
 
 	// columns is the result of layout.parseHeader, or nil before the header.
 	columns []int
 	// header includes the unnamed cells after the last column.
-	header    []string
-	delimiter rune
+	header     []string
+	headerLine int
+	delimiter  rune
 	// comments is the text before the header.
 	comments        []byte
 	keepsExtraCells bool
@@ -91,11 +93,34 @@ func (t *table) readFile(name string, data []byte) (isComplete bool) {
 		return false
 	}
 	t.comments, text = cutComments(text)
-	isComplete = t.readRows(text, findDelimiter(text), bytes.Count(t.comments, []byte("\n")))
-	if t.allowsEmptyKey && slices.Contains(t.columns, rolesColumn) {
+	unread := *t
+	delimiter, lineOffset := findDelimiter(text), bytes.Count(t.comments, []byte("\n"))
+	if !t.readRows(text, delimiter, lineOffset) {
+		return false
+	}
+	roles := collectRoles(len(t.rows), func(index int) RoleSet { return t.rows[index].relay.Roles }).List()
+	if err := validateRoleCount(len(roles)); err != nil {
+		t.errs.add(invalidRoles, t.headerLine, err)
+		return false
+	}
+	// Only the rows tell whether a heading such as bridge_weight or consensus_weight names a role.
+	roles = sortWeightedRoles(append(roles, t.weightedRoles...))
+	if hasNewRoles := len(roles) > len(t.weightedRoles) && !t.isLegacy; hasNewRoles && t.findWeightLookalike() != "" {
+		*t = unread
+		t.weightedRoles = roles
+		if !t.readRows(text, delimiter, lineOffset) {
+			return false
+		}
+	}
+	// Ignoring the column would silently give every relay the weight 1.
+	if heading := t.findWeightLookalike(); heading != "" && !slices.Contains(t.columns, weightColumn) {
+		t.errs.add(malformedRows, t.headerLine, fmt.Errorf("unknown column %.40q: name it weight if it holds the weights, or else remove it", heading))
+		return false
+	}
+	if t.isListing && slices.Contains(t.columns, rolesColumn) {
 		t.refuseTotalRow()
 	}
-	return isComplete
+	return true
 }
 
 // cutComments splits text after its leading comment lines, and the blank lines among them. Their number must not
@@ -189,6 +214,7 @@ func (t *table) addRecord(record []string, line int, syntaxErr error) (err error
 		return syntaxErr
 	case t.columns == nil:
 		t.header = slices.Clone(record)
+		t.headerLine = line
 		t.columns, err = t.parseHeader(record)
 		return err
 	}
@@ -227,7 +253,7 @@ func (t *table) parseRow(record []string, line int) row {
 			parsed.extraCells = append(parsed.extraCells, record[index])
 		}
 		if column >= 0 && !utf8.ValidString(cell) {
-			t.errs.add(malformedRows, line, fmt.Errorf("%s %.40q is not valid UTF-8: save the file as UTF-8", columnNames[column], cell))
+			t.errs.add(malformedRows, line, fmt.Errorf("%s %.40q is not valid UTF-8: save the file as UTF-8", t.getColumnName(column), cell))
 		}
 		if kind, err := t.parseCell(column, strings.ToValidUTF8(cell, "?"), &parsed); err != nil {
 			t.errs.add(kind, line, err)
@@ -243,12 +269,12 @@ func (t *table) resolveWeights(rows []row) {
 			continue
 		}
 		for index := range rows {
-			if err := t.parseRoleWeight(&rows[index], weightedRoles[column-weightColumn]); err != nil {
-				t.errs.add(invalidWeights, rows[index].line, fmt.Errorf("%s: %w", columnNames[column], err))
+			if err := t.parseRoleWeight(&rows[index], t.weightedRoles[column-weightColumn]); err != nil {
+				t.errs.add(invalidWeights, rows[index].line, fmt.Errorf("%s: %w", t.getColumnName(column), err))
 			}
 		}
 	}
-	scaleWeights(rows)
+	scaleWeights(rows, t.weightedRoles)
 }
 
 func (t *table) parseRoleWeight(target *row, role Role) (err error) {
@@ -268,7 +294,7 @@ func (t *table) parseCell(column int, cell string, target *row) (kind errorKind,
 	case nameColumn:
 		target.relay.Name = normalizeName(textfile.UnescapeCSVCell(cell))
 	case publicKeyColumn:
-		if cell == "" && t.allowsEmptyKey {
+		if cell == "" && t.isListing {
 			break
 		}
 		target.relay.PublicKey, err = identity.ParsePublicKey(cell)
@@ -276,12 +302,12 @@ func (t *table) parseCell(column int, cell string, target *row) (kind errorKind,
 	case operatorColumn:
 		target.relay.Operator = normalizeName(textfile.UnescapeCSVCell(cell))
 	case rolesColumn:
-		parseRoles := ParseRole
-		if t.parseRoles != nil {
-			parseRoles = t.parseRoles
-		}
 		kind = invalidRoles
-		target.relay.Roles, err = parseRoles(cell)
+		if t.isListing {
+			target.relay.Roles, err = parseFlags(cell, t.weightedRoles)
+		} else {
+			target.relay.Roles, err = ParseRoleSet(cell)
+		}
 	case unlistedColumn:
 		for text := range strings.SplitSeq(cell, entrySeparator) {
 			if hasText(text) {
@@ -299,7 +325,7 @@ func (t *table) parseCell(column int, cell string, target *row) (kind errorKind,
 			target.roleCells = map[Role]string{}
 			target.roleWeights = map[Role]float64{}
 		}
-		target.roleCells[weightedRoles[column-weightColumn]] = cell
+		target.roleCells[t.weightedRoles[column-weightColumn]] = cell
 	}
 	return kind, err
 }

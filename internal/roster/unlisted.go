@@ -3,6 +3,7 @@ package roster
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"net/url"
 	"slices"
 	"strconv"
@@ -24,7 +25,7 @@ const (
 )
 
 func (r *Roster) sumListedWeights() RoleWeights {
-	return collectWeights(func(role Role) uint64 {
+	return collectWeights(r.listWeightedRoles(), func(role Role) uint64 {
 		listed, _ := r.SumWeights(role)
 		return listed
 	})
@@ -55,7 +56,7 @@ func (r *Roster) formatUnlisted() []string {
 		if relay.PublicKey != (identity.PublicKey{}) {
 			fields.Set("public_key", relay.PublicKey.String())
 		}
-		appendEntry(unlistedRelayPrefix, fields, append(RoleWeights{{0, relay.Weight}}, relay.RoleWeights...))
+		appendEntry(unlistedRelayPrefix, fields, append(RoleWeights{{Common, relay.Weight}}, relay.RoleWeights...))
 	}
 	return cells
 }
@@ -74,7 +75,7 @@ func (t *table) parseUnlisted(r *Roster) {
 		label, text, _ := strings.Cut(entry.text, ": ")
 		prefix := label + ": "
 		relay, weightsByRole, err := parseEntryFields(text)
-		weights := collectWeights(func(role Role) uint64 { return weightsByRole[role] })
+		weights := collectWeights(slices.Collect(maps.Keys(weightsByRole)), func(role Role) uint64 { return weightsByRole[role] })
 		switch {
 		case err != nil:
 		case prefix == unlistedRelayPrefix:
@@ -102,7 +103,7 @@ func parseEntryFields(text string) (relay Relay, weights map[Role]uint64, err er
 	for field := range strings.FieldsSeq(text) {
 		key, escaped, _ := strings.Cut(field, "=")
 		value, escapeErr := url.QueryUnescape(escaped)
-		switch role, isWeight := findWeightedRole(key, Role.FormatWeightHeading); {
+		switch role, isWeight := parseWeightHeading(key); {
 		case isWeight:
 			weights[role], err = strconv.ParseUint(value, 10, 63)
 		case key == "name":
@@ -110,7 +111,7 @@ func parseEntryFields(text string) (relay Relay, weights map[Role]uint64, err er
 		case key == "public_key":
 			relay.PublicKey, err = identity.ParsePublicKey(value)
 		case key == "roles":
-			relay.Roles, err = ParseRole(value)
+			relay.Roles, err = ParseRoleSet(value)
 		default:
 			err = errors.New("unknown key")
 		}

@@ -92,10 +92,10 @@ func (r *Relay) visitDefects(visit func(errorKind, error)) {
 		}
 		visit(kind, fmt.Errorf("operator %w", err))
 	}
-	if r.Roles&^(Guard|Exit) != 0 {
-		visit(invalidRoles, fmt.Errorf("roles has unknown bits: %#x", uint8(r.Roles)))
+	if !r.Roles.isCanonical() {
+		visit(invalidRoles, errInvalidRoles)
 	}
-	isRedundant := func(w RoleWeight) bool { return w.Role == 0 || !r.HasRole(w.Role) || w.Weight == r.Weight }
+	isRedundant := func(w RoleWeight) bool { return w.Role == Common || !r.HasRole(w.Role) || w.Weight == r.Weight }
 	if !r.RoleWeights.isCanonical() || slices.ContainsFunc(r.RoleWeights, isRedundant) {
 		visit(invalidWeights, errors.New("role weights are out of order, or one has no effect"))
 	}
@@ -142,21 +142,32 @@ func validateOrder(previousName, name string) error {
 	return nil
 }
 
+func validateRoleCount(roleCount int) error {
+	if roleCount > MaxRoleCount {
+		return fmt.Errorf("roster has %d roles, more than the limit of %d", roleCount, MaxRoleCount)
+	}
+	return nil
+}
+
 // validateWeights requires a positive weight for each listed role, because coverage divides by it.
 func (r *Roster) validateWeights() error {
-	canonical := collectWeights(func(role Role) uint64 {
+	roles := r.listWeightedRoles()
+	if err := validateRoleCount(len(roles) - 1); err != nil {
+		return err
+	}
+	canonical := collectWeights(roles, func(role Role) uint64 {
 		weight, _ := r.UnlistedWeights.FindWeight(role)
 		return weight
 	})
 	if r.UnlistedWeights != nil && !slices.Equal(r.UnlistedWeights, canonical) {
 		return errors.New("unlisted weights are not in canonical form")
 	}
-	for _, role := range weightedRoles {
+	for _, role := range roles {
 		switch listed, _ := r.SumWeights(role); {
 		case r.exceedsWeightLimit(role):
 			return fmt.Errorf("total %s exceeds the limit of %d", role.FormatWeightHeading(), uint64(MaxTotalWeight))
 		case listed > 0:
-		case role == 0:
+		case role == Common:
 			return errors.New("every relay has weight 0")
 		case slices.ContainsFunc(r.Relays, func(relay Relay) bool { return relay.HasRole(role) }):
 			return fmt.Errorf("every relay with role %s has weight 0", role)

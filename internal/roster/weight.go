@@ -46,14 +46,14 @@ func selectWeight[Weight any](weights map[Role]Weight, role Role) Weight {
 	if weight, isSet := weights[role]; isSet {
 		return weight
 	}
-	return weights[0]
+	return weights[Common]
 }
 
 // scaleWeights sets each relay's weights from its row's. Each column is scaled by itself, because its unit may differ.
-func scaleWeights(rows []row) {
+func scaleWeights(rows []row, roles []Role) {
 	columns := map[Role][]uint64{}
-	for _, role := range weightedRoles {
-		hasColumn := role == 0
+	for _, role := range roles {
+		hasColumn := role == Common
 		weights := make([]float64, len(rows))
 		for index := range rows {
 			if row := &rows[index]; row.relay.HasRole(role) {

@@ -90,7 +90,7 @@ func (d *daemon) writesLog() bool { return slices.Contains(d.host.followers, d.o
 // handleEvents runs once per second. It draws the events from eventRandom only, and sends once whatever it draws.
 func (d *daemon) handleEvents() {
 	h, s := d.host, d.host.simulator
-	if d.isStopping {
+	if d.isStopping || s.profile.hasAudit && slices.Index(s.relays, h.identity) >= auditActiveRelayCount {
 		return
 	}
 	s.runAfter(time.Second, d.handleEvents)

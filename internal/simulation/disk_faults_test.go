@@ -113,7 +113,12 @@ func (h *host) addSuccessor() {
 	successor := s.addNode(c, h.slot, h.settings)
 	c.nodes[h.slot] = successor
 	s.writeLog(h.name, "is replaced by %s", successor.name)
-	c.installMembership(successor)
+	if c.role == keeperRole {
+		// node replace installs the record at a sibling too, from which the third node's Replicator copies it.
+		c.installMembership(c.nodes...)
+	} else {
+		c.installMembership(successor)
+	}
 	successor.wipeDisk(s.drawDuration(0, 3*time.Second))
 }
 

@@ -124,8 +124,8 @@ func (e *equivocator) planLoneBallot(keeper *collector) {
 					h.stop(time.Second/2, false)
 					image := maps.Clone(h.disk.image)
 					delete(image, "agreements/"+e.round.ID.String())
-					if records := image[nodetest.EscrowStateName]; len(records) > 0 {
-						image[nodetest.EscrowStateName] = file{nodetest.RemoveGrants(records[0])}
+					for _, name := range image.listNames(keyDirectory) {
+						image[name] = file{nodetest.RemoveGrants(image[name][0])}
 					}
 					h.replaceDisk(image, stateReverted)
 				}

@@ -35,6 +35,7 @@ epsilon = %d
 delta = 1e-6
 min_included_fraction = 0.6
 max_colluding_fraction = 0.1
+noise_fraction = %s
 [[statistic]]
 name = "events"
 event = "stream"
@@ -58,6 +59,14 @@ sum = ["digit"]
 user_bound = 1
 group_by = "bin"
 values = [0]
+[[statistic]]
+name = "bridge_events"
+event = "stream"
+role = "bridge"
+sum = ["digit"]
+user_bound = 1
+group_by = "bin"
+values = [0]
 [[distinct]]
 name = "clients"
 role = "guard"
@@ -66,6 +75,8 @@ field = "client"
 epsilon = 4
 bits = %d
 expected_total = 10
+[audit]
+enabled = %t
 `
 )
 
@@ -139,7 +150,7 @@ func (s *simulator) drawLayout() layout {
 
 func (s *simulator) formatMeasurement(schedule measurement.Schedule, epsilon int) []byte {
 	return fmt.Appendf(nil, measurementTemplate, schedule.RoundDuration, schedule.EnrollWindow, schedule.ReportGrace, schedule.PublishTimeout,
-		schedule.GetMaxSourceGap(), epsilon, eventBinCount, s.sketchBitCount)
+		schedule.GetMaxSourceGap(), epsilon, []string{"0.93", `"auto"`}[s.seed%2], eventBinCount, s.sketchBitCount, s.profile.hasAudit)
 }
 
 func (s *simulator) buildMeasurement(schedule measurement.Schedule, epsilon int) *measurement.Measurement {
@@ -151,11 +162,17 @@ func (s *simulator) buildMeasurement(schedule measurement.Schedule, epsilon int)
 }
 
 // buildRoster lists one relay with each single role and, if there are seven, one without a role. The others have both.
+// Every exit is also a bridge.
 func buildRoster(relayCount int) *roster.Roster {
 	relays := protocoltest.NewRoster(relayCount)
 	relays.Relays[1].Roles, relays.Relays[2].Roles = roster.Guard, roster.Exit
 	if relayCount > 6 {
-		relays.Relays[3].Roles = 0
+		relays.Relays[3].Roles = ""
+	}
+	for index := range relays.Relays {
+		if relay := &relays.Relays[index]; relay.HasRole(roster.Exit) {
+			relay.Roles = relay.Roles.Union("bridge")
+		}
 	}
 	return relays
 }

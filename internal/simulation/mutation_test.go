@@ -76,7 +76,7 @@ var mutations = []mutation{
 	{"command is acknowledged before its copies", "commands", "", "approval", "control/node.go",
 		"return a.err == nil && !c.isCopied(a.response) }", "return false }"},
 	{"withdrawn roster is followed again", "commands", "", "approval", "approval/log.go", "\treturn cutoff\n", "\treturn min(cutoff, 0)\n"},
-	{"move ends no membership", "commands", "", "bounded wait", "network/membership.go", "slices.Contains(generation.Moved, key)", "generation == nil"},
+	{"move keeps the first address", "commands", "", "bounded wait", "network/chain.go", "(generation.Start <= now || found == nil)", "found == nil"},
 }
 
 // editSource returns the absolute path of the file and its text with the bug.

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
@@ -9,9 +10,11 @@ import (
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/keyshare"
 	"github.com/kalvane/kalcount/internal/mask"
+	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/protocol/protocoltest"
+	"github.com/kalvane/kalcount/internal/roster"
 	"github.com/kalvane/kalcount/internal/vector"
 )
 
@@ -20,7 +23,8 @@ type layerOrigin struct {
 	noiseSeed [32]byte
 	hasNoise  bool
 	// firstWord is that of the layer's masks and noise.
-	firstWord uint64
+	firstWord      uint64
+	encapsulations []byte
 }
 
 // masker implements node.Masker, and remembers each layer's origin.
@@ -30,6 +34,7 @@ func (m masker) CreateLayer(request *mask.LayerRequest, output vector.Vector) ([
 	layer := layerOrigin{process: m.process, noiseSeed: drawSeed(), hasNoise: request.Slice != nil}
 	encapsulations, err := mask.CreateLayer(request, layer.noiseSeed, output)
 	if err == nil {
+		layer.encapsulations = encapsulations
 		layer.firstWord = binary.LittleEndian.Uint64(output.Bytes())
 		m.simulator.observations.layers[protocol.HashLayer(encapsulations)] = layer
 	}
@@ -68,6 +73,8 @@ func (s *simulator) subtractNoise(round *observedRound) vector.Vector {
 		tallyNoise.Subtract(report)
 		total.Subtract(s.redrawSlice(round, &header))
 	}
+	withheld := s.checkWithheldRoles(round)
+	measurement.WithholdSegments(tallyNoise, withheld)
 	s.checkTallyNoise(round, tallyNoise)
 	total.Subtract(tallyNoise)
 	if topUp := round.ComputeTopUp(round.roster.Roster, proposal); topUp != nil {
@@ -76,7 +83,33 @@ func (s *simulator) subtractNoise(round *observedRound) vector.Vector {
 			total.Subtract(topUp.DrawNoise(round.Shape, s.rebuildKey(publicKey).DeriveNoiseSeed(proposal.ComputeDigest())))
 		}
 	}
+	measurement.WithholdSegments(total, withheld)
 	return total
+}
+
+// checkWithheldRoles returns the roles below their thresholds. No collector may disclose a word of their segments.
+func (s *simulator) checkWithheldRoles(round *observedRound) (withheld roster.RoleSet) {
+	thresholds, _ := round.GetThresholds(round.roster.Roster)
+	for _, threshold := range thresholds {
+		if round.result.Totals.GetCoverage(threshold.Role).IncludedCount < threshold.MinIncludedCount {
+			withheld = withheld.Union(roster.RoleSet(cmp.Or(threshold.Role, "common")))
+		}
+	}
+	if withheld != round.result.Totals.Withheld {
+		s.reportViolation("enough noise", "%s withholds the roles %q, expected %q", round, round.result.Totals.Withheld, withheld)
+	}
+	s.statistics["results with a withheld role"] += min(len(withheld), 1)
+	sums := [][]byte{round.result.Proposal.MaskedSum}
+	for _, release := range round.result.Releases {
+		sums = append(sums, release.MaskSum)
+	}
+	for collectorIndex, sum := range sums {
+		cleared, _ := vector.FromBytes(round.Shape, bytes.Clone(sum))
+		if measurement.WithholdSegments(cleared, withheld); !bytes.Equal(cleared.Bytes(), sum) {
+			s.reportViolation("enough noise", "collector %d has disclosed its sum of the roles %q in %s", collectorIndex, withheld, round)
+		}
+	}
+	return withheld
 }
 
 func (s *simulator) redrawSlice(round *observedRound, header *protocol.EnrollmentHeader) vector.Vector {

@@ -55,6 +55,8 @@ type commandOracle struct {
 	hasFaults, hasForcedInstallation bool
 	// hasFork is set once two branches have certificates, after every collector that they share has lost a disk.
 	hasFork bool
+	// oldDisks holds, for each return to an old disk, the time that the node has forgotten.
+	oldDisks intervalList
 }
 
 func newCommandOracle(chain network.Chain) commandOracle {
@@ -264,4 +266,12 @@ func (o *operators) listFilesInUse() []*approvedFile {
 		}
 	}
 	return files
+}
+
+// mayDeny reports whether no node can know that it may lack round: after a fork, or if an old disk has forgotten the round and a
+// second collector has lost a disk, or is not part of the round. See journal/complete-ranges.md.
+func (o *operators) mayDeny(round *observedRound) bool {
+	start, _, _ := round.getTimes()
+	hasSecondWitness := len(o.hasLostDisk) > 1 || round.Network.Previous != codec.Digest{}
+	return o.hasFork || hasSecondWitness && o.oldDisks.overlaps(stateReverted, start, round.publishedAt)
 }

@@ -25,6 +25,7 @@ func (o *operators) planFault() {
 			return
 		}
 		files := h.files
+		copiedAt := o.now
 		backup := h.takeBackup()
 		image := maps.Clone(h.disk.image)
 		maps.DeleteFunc(image, func(name string, _ file) bool { return isInKeyDirectory(name) })
@@ -49,6 +50,7 @@ func (o *operators) planFault() {
 		case "wipe":
 			o.revertNodes(diskImage{}, h.files, downtime, h)
 		case "old disk":
+			o.oldDisks = append(o.oldDisks, &faultInterval{effect: stateReverted, from: copiedAt, to: o.now})
 			o.revertNodes(image, files, downtime, h)
 		case "restore":
 			// node replace recreates the other nodes at their addresses.

@@ -22,6 +22,8 @@ var commandsProfile = &profile{name: "commands", replicationProbability: 0.35, p
 // variantCount is the number of measurements, and of rosters, among which operators choose.
 const variantCount = 3
 
+const defaultCrashProbability = 0.05
+
 // approvedFile is a measurement or roster that operators may approve.
 type approvedFile struct {
 	kind    approval.Kind
@@ -54,6 +56,8 @@ type operator struct {
 	control.Runtime
 	// machine has the address of the node at which the present command runs.
 	machine *host
+	// crashProbability is that of a replicated node's crash after a successful command, in a schedule with faults.
+	crashProbability float64
 }
 
 func (o *operators) addFile(kind approval.Kind, text []byte) {
@@ -125,7 +129,7 @@ func (o *operators) startProcedure(dueAt time.Duration, procedure func(*operator
 	machine.process = newProcess(machine)
 	machine.process.startCoroutine(func(runtime control.Runtime) {
 		runtime.Sleep(dueAt - o.now)
-		procedure(&operator{o, runtime, machine})
+		procedure(&operator{o, runtime, machine, defaultCrashProbability})
 		o.procedureCount--
 	})
 }
@@ -147,7 +151,7 @@ func (o *operator) runCommand(c *collector, name string, command func(*control.N
 	err := command(h.openControlNode(o.Runtime))
 	o.writeLog(h.name, "command %s ends with the error %v", name, err)
 	o.statistics[fmt.Sprintf("command: %s, success %t", name, err == nil)]++
-	if err == nil && len(c.nodes) > 1 && o.hasFaults && o.now < o.faultHorizon && o.drawChance(0.1) {
+	if err == nil && len(c.nodes) > 1 && o.hasFaults && o.now < o.faultHorizon && o.drawChance(o.crashProbability) {
 		o.crashAfterCommand(h)
 	}
 	return err
@@ -174,8 +178,9 @@ func (o *operator) changeFiles() {
 	}
 	for o.now < o.faultHorizon {
 		file := drawFile()
+		objector := o.drawObjector(file, offset)
 		for _, c := range o.collectors {
-			if o.drawChance(0.9) {
+			if c != objector && o.drawChance(0.9) {
 				_ = o.approveFile(c, file) // The oracle has recorded the outcome.
 			}
 			if o.drawChance(0.15) {
@@ -184,6 +189,20 @@ func (o *operator) changeFiles() {
 		}
 		o.Sleep(o.drawDuration(0, 3*o.schedule.RoundDuration/2))
 	}
+}
+
+// drawObjector sometimes returns a collector that has just approved file and withdrawn it, and otherwise nil.
+func (o *operator) drawObjector(file *approvedFile, kindIndex int) *collector {
+	if !o.drawChance(0.3) {
+		return nil
+	}
+	c := drawElement(o.simulator, o.collectors)
+	_ = o.approveFile(c, file) // The oracle has recorded the outcome.
+	o.Sleep(o.drawDuration(0, 3*control.PollInterval))
+	o.crashProbability = 0.6
+	_ = o.approveFile(c, o.listFilesInUse()[kindIndex])
+	o.crashProbability = defaultCrashProbability
+	return c
 }
 
 func (o *operators) listCollectors(generation *network.Generation) (collectors []*collector) {

@@ -18,6 +18,8 @@ type profile struct {
 	layout *layout
 	// hasChanges allows operators' changes and relays with other sources than one daemon.
 	hasChanges bool
+	// hasAudit enables the measurement's audit.
+	hasAudit bool
 	// keepsMajorities limits node faults to one node of each replicated collector at a time.
 	keepsMajorities bool
 	plan            func(*simulator)
@@ -145,6 +147,7 @@ func (c *call) fireTriggers() {
 }
 
 func (c *call) runHooks(response protocol.Message) {
+	c.checkAuditResponse(response)
 	if s := c.caller.simulator; s.now < s.faultHorizon {
 		s.callHooks = slices.DeleteFunc(s.callHooks, func(hook func(*call, protocol.Message) bool) bool { return hook(c, response) })
 	}

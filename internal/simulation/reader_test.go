@@ -15,7 +15,7 @@ const readInterval = 100 * time.Millisecond
 // startReader asks every node for a round that one has just served. Half of the schedules have no reader, because its
 // requests cause polls, which could hide a node that fails to catch up by itself.
 func (s *simulator) startReader(round *observedRound) {
-	if s.seed%2 == 0 || s.operators != nil {
+	if s.seed%2 == 0 || s.operators != nil && s.operators.mayDeny(round) {
 		return
 	}
 	for _, c := range s.collectors {
@@ -41,7 +41,7 @@ func (p *process) readRound(round *observedRound) {
 	}
 	isDenied := func() bool {
 		_, err := p.ledger.ReadResult(round.ID)
-		if errors.Is(err, ledger.ErrNoRecord) && round.isLost {
+		if errors.Is(err, ledger.ErrNoRecord) && (round.isLost || s.operators != nil && len(s.operators.hasLostDisk) > 0) {
 			s.statistics["reads of a round without a record"]++
 			return false
 		}

@@ -14,6 +14,7 @@ func (p *process) startRole() {
 		Runtime: p, Key: p.key, NodeIndex: p.slot, Store: store{p}, Logger: p.newLogger(), DrawNoiseSeed: p.drawTallyNoiseSeed,
 		GetSettings: func() *node.Settings { return p.settings },
 	}
+	env.AuditRetainedRounds = auditRetainedRounds
 	env.GetProgressAge = p.getProgressAge
 	env.CountReceivedBytes = p.countReceivedBytes
 	switch p.role {

@@ -78,7 +78,7 @@ func (s *simulator) selectEvents(round *observedRound) (indexes []int) {
 func (s *simulator) checkTotals(round *observedRound) {
 	total, layout := s.subtractNoise(round), round.ComputeSumLayout()
 	counters := total.Counters()
-	hasher := sketch.NewHasher(round.Sketches[0], round.Measurement.Distincts[0].Bits)
+	hasher := sketch.NewHasher(round.Sketches[0], round.Measurement.Distincts[0].GetSketchShape())
 	for _, index := range s.selectEvents(round) {
 		event := s.events[index]
 		bin, shift := locateEvent(index)
@@ -95,11 +95,11 @@ func (s *simulator) checkTotals(round *observedRound) {
 		counters[layout.FirstCounters[0]+bin] -= 1 << shift
 		roles := round.roster.Relays[round.roster.Indexes[relay.key.Public()]].Roles
 		for statisticIndex, statistic := range round.Measurement.Statistics {
-			if roles&statistic.Role != 0 {
+			if statistic.Role != roster.Common && roles.Has(statistic.Role) && !round.result.Totals.IsWithheld(statistic.Role) {
 				counters[layout.FirstCounters[statisticIndex]+1] -= 1 << shift
 			}
 		}
-		if bitIndex, isSampled := hasher.Locate([]byte(event.client)); isSampled && roles&roster.Guard != 0 {
+		if bitIndex, isSampled := hasher.Locate([]byte(event.client), 0); isSampled && roles.Has(roster.Guard) {
 			total.Sketch()[bitIndex/64] &^= 1 << (bitIndex % 64)
 		}
 	}

@@ -22,6 +22,23 @@ var targetFlipThreshold = convertToThreshold(noise.ComputeFlipProbability(0.5, h
 
 func convertToThreshold(probability float64) uint64 { return uint64(math.Ldexp(probability, 64)) }
 
+func estimateUngrouped(oneCount, bitCount int, rate, flipThreshold uint64, sliceCount int) Estimate {
+	return Parameters{SampleRate: rate}.EstimateGroups(newUngroupedShape(bitCount), []int{oneCount}, ComputeEmptySignal(flipThreshold, sliceCount))[0]
+}
+
+func predictUngrouped(count float64, bitCount int, rate, flipThreshold uint64, sliceCount int) Estimate {
+	return Parameters{SampleRate: rate}.PredictGroups(newUngroupedShape(bitCount), []float64{count}, ComputeEmptySignal(flipThreshold, sliceCount))[0]
+}
+
+func chooseSampleRate(bitCount int, count float64) uint64 {
+	return Allocate(newUngroupedShape(bitCount), []float64{count}, nil).SampleRate
+}
+
+func computeNextSampleRate(bitCount int, rate uint64, estimate Estimate) uint64 {
+	levels := []Level{{Bits: bitCount, SampleRate: rate}}
+	return Allocate(newUngroupedShape(bitCount), []float64{ForecastCount(levels, estimate)}, []float64{ComputeSampleFraction(levels)}).SampleRate
+}
+
 // simulation is one round's unmasked sketch. Its randomness is seeded.
 type simulation struct {
 	seed   byte
@@ -32,7 +49,7 @@ type simulation struct {
 
 func newSimulation(seed, bitCount int, rate uint64) *simulation {
 	parameters := Parameters{Salt: [16]byte{byte(seed), byte(seed >> 8)}, SampleRate: rate}
-	return &simulation{byte(seed), rate, NewHasher(parameters, bitCount), make([]uint64, bitCount/64)}
+	return &simulation{byte(seed), rate, NewHasher(parameters, newUngroupedShape(bitCount)), make([]uint64, bitCount/64)}
 }
 
 // observeClients is one tick of one guard, which sees every client below clientCount.
@@ -41,7 +58,7 @@ func (s *simulation) observeClients(clientCount int, randomize func([]uint64)) {
 	var identifier [8]byte
 	for client := range uint64(clientCount) {
 		binary.BigEndian.PutUint64(identifier[:], client)
-		if bitIndex, sampled := s.hasher.Locate(identifier[:]); sampled {
+		if bitIndex, sampled := s.hasher.Locate(identifier[:], 0); sampled {
 			touched[bitIndex/64] |= 1 << (bitIndex % 64)
 		}
 	}
@@ -62,7 +79,7 @@ func (s *simulation) estimateWithNoise(relayCount int) Estimate {
 	for _, word := range s.words {
 		oneCount += bits.OnesCount64(word)
 	}
-	return EstimateDistinct(oneCount, 64*len(s.words), s.rate, targetFlipThreshold, includedCount)
+	return estimateUngrouped(oneCount, 64*len(s.words), s.rate, targetFlipThreshold, includedCount)
 }
 
 func simulateRound(seed, clientCount, bitCount int, rate uint64, relayCount int) Estimate {
@@ -84,7 +101,7 @@ func TestRelativeErrorAtTargetScale(t *testing.T) {
 			t.Parallel()
 			const roundCount = 60
 			total, squareSum := float64(clientCount), 0.0
-			rate := ChooseSampleRate(targetBits, total)
+			rate := chooseSampleRate(targetBits, total)
 			for seed := range roundCount {
 				relayCount := 1
 				if seed < 4 {
@@ -93,7 +110,7 @@ func TestRelativeErrorAtTargetScale(t *testing.T) {
 				squareSum += math.Pow(simulateRound(seed, clientCount, targetBits, rate, relayCount).Value/total-1, 2)
 			}
 			observed := math.Sqrt(squareSum / roundCount)
-			declared := PredictEstimate(total, targetBits, rate, targetFlipThreshold, includedCount).StandardError / total
+			declared := predictUngrouped(total, targetBits, rate, targetFlipThreshold, includedCount).StandardError / total
 			t.Logf("relative error: observed %.4f, declared %.4f", observed, declared)
 			if observed > 0.02 || declared > 0.02 {
 				t.Errorf("relative error is %.4f observed and %.4f declared, expected at most 0.02", observed, declared)
@@ -123,7 +140,7 @@ func TestDeclaredStandardErrorMatchesObserved(t *testing.T) {
 // Without flips, n identifiers sampled at rate r set Binomial(n, r/2) bits of a large sketch.
 func TestStandardErrorIncludesSampling(t *testing.T) {
 	const total, sampleFraction = 100_000, 1.0 / 64
-	estimate := PredictEstimate(total, 1<<24, sampleFraction*FullSampleRate, 0, 1)
+	estimate := predictUngrouped(total, 1<<24, sampleFraction*FullSampleRate, 0, 1)
 	if expected := math.Sqrt(total * (2/sampleFraction - 1)); math.Abs(estimate.StandardError/expected-1) > 1e-3 {
 		t.Errorf("standard error is %.1f, expected %.1f", estimate.StandardError, expected)
 	}
@@ -144,14 +161,14 @@ func TestRepeatsAndSeveralGuardsCountOnce(t *testing.T) {
 
 func TestSaturationGivesLowerBoundAndRateRecovers(t *testing.T) {
 	const bitCount, clientCount = 1 << 16, 2_000_000
-	rate := ChooseSampleRate(bitCount, 20_000)
+	rate := chooseSampleRate(bitCount, 20_000)
 	var estimate Estimate
 	for round, expectedSaturated := range []bool{true, true, false, false} {
 		estimate = simulateRound(round, clientCount, bitCount, rate, 1)
 		if estimate.Saturated != expectedSaturated || (estimate.Saturated && !(estimate.Value > bitCount && estimate.Value < clientCount)) {
 			t.Fatalf("round %d at rate %d: estimate is %+v, expected saturated = %t", round, rate, estimate, expectedSaturated)
 		}
-		rate = ComputeNextSampleRate(bitCount, rate, rate, estimate)
+		rate = computeNextSampleRate(bitCount, rate, estimate)
 	}
 	if math.Abs(estimate.Value-clientCount) > 4*estimate.StandardError || estimate.StandardError > 0.06*clientCount {
 		t.Errorf("last estimate is %+v, expected %d with a standard error under 6%%", estimate, clientCount)
@@ -160,12 +177,12 @@ func TestSaturationGivesLowerBoundAndRateRecovers(t *testing.T) {
 
 func TestEstimateIsAlwaysFinite(t *testing.T) {
 	for _, oneCount := range []int{0, 1, 2000, 2048, 4096} {
-		for _, rate := range []uint64{0, 1, FullSampleRate} {
+		for _, rate := range []uint64{1, FullSampleRate} {
 			for _, threshold := range []uint64{0, 1, 1 << 62, 1 << 63, math.MaxUint64} {
 				for _, relayCount := range []int{0, 1, 1000, 200_000} {
-					e := EstimateDistinct(oneCount, 4096, rate, threshold, relayCount)
-					if !(math.Abs(e.Value)+e.StandardError < math.MaxFloat64) {
-						t.Errorf("EstimateDistinct(%d, 4096, %d, %d, %d) is %+v", oneCount, rate, threshold, relayCount, e)
+					e := estimateUngrouped(oneCount, 4096, rate, threshold, relayCount)
+					if !isWellFormed(e) {
+						t.Errorf("estimateUngrouped(%d, 4096, %d, %d, %d) is %+v", oneCount, rate, threshold, relayCount, e)
 					}
 				}
 			}
@@ -180,7 +197,7 @@ func TestNextSampleRate(t *testing.T) {
 		previous     Estimate
 		expected     uint64
 	}{
-		"steady":             {quarter, Estimate{Value: 4000, StandardError: 96}, quarter},
+		"steady":             {quarter, Estimate{Value: 4096, StandardError: 96}, quarter},
 		"growth":             {quarter, Estimate{Value: 8192}, quarter / 2},
 		"near zero":          {quarter, Estimate{Value: 1e-9, StandardError: 50}, 2 * quarter},
 		"negative":           {quarter, Estimate{Value: -4000, StandardError: 4096}, quarter},
@@ -189,7 +206,7 @@ func TestNextSampleRate(t *testing.T) {
 		"lower limit":        {1, Estimate{Value: 1e13, Saturated: true}, 1},
 		"saturated by noise": {quarter, Estimate{Saturated: true}, quarter},
 	} {
-		if rate := ComputeNextSampleRate(1024, test.previousRate, test.previousRate, test.previous); rate != test.expected {
+		if rate := computeNextSampleRate(1024, test.previousRate, test.previous); rate != test.expected {
 			t.Errorf("%s: next rate is %d, expected %d", name, rate, test.expected)
 		}
 	}

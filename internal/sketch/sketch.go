@@ -3,57 +3,60 @@
 // A public salt maps an identifier to one bit or to "not sampled". Each observation XORs a fresh
 // random bit into that bit. In the XOR of all relays' sketches a bit is therefore uniform if any
 // relay observed one of its identifiers, however often, and 0 otherwise.
+//
+// Each group of identifiers has its own ranges of the bits, its levels. An ungrouped count has one group with one level.
+// docs/privacy.md has the formulas and the proof of privacy.
 package sketch
 
 import (
 	cryptorand "crypto/rand"
 	"encoding/binary"
-	"fmt"
 	"math/rand/v2"
 
 	"github.com/dchest/siphash"
 )
 
-// FullSampleRate is the sample rate that keeps every identifier.
-const FullSampleRate = 1 << 32
-
-// Parameters are the public per-round inputs of one sketch. They have no effect on privacy.
-type Parameters struct {
-	Salt [16]byte `cbor:"salt"`
-	// SampleRate is the probability that an identifier is sampled, in units of 2^-32.
-	SampleRate uint64 `cbor:"sample_rate"`
-}
-
-// Validate returns an error unless SampleRate is between 1 and FullSampleRate.
-func (p Parameters) Validate() error {
-	if p.SampleRate < 1 || p.SampleRate > FullSampleRate {
-		return fmt.Errorf("sample_rate is %d, expected 1 to %d", p.SampleRate, uint64(FullSampleRate))
-	}
-	return nil
-}
-
 // Hasher maps identifiers to bits with SipHash-2-4. It is immutable and safe for concurrent use.
 type Hasher struct {
 	key0, key1 uint64
-	sampleRate uint64
-	bitCount   uint64
+	groups     [][]hashInterval
 }
 
-// NewHasher returns the hasher for a sketch of the given number of bits, from 1 to 2^32.
-func NewHasher(p Parameters, bits int) Hasher {
-	return Hasher{
-		key0:       binary.LittleEndian.Uint64(p.Salt[:8]),
-		key1:       binary.LittleEndian.Uint64(p.Salt[8:]),
-		sampleRate: p.SampleRate,
-		bitCount:   uint64(bits),
+// hashInterval is a level with its position. It takes the identifiers whose hash has an upper half in [start, start+length).
+type hashInterval struct {
+	start, length, firstBit, bitCount uint64
+}
+
+// NewHasher returns the hasher for p, which has passed Validate with shape. The hash intervals of a group are consecutive, and
+// with shape.HasDisjointHashes so are those of all groups: no value of p makes them overlap.
+func NewHasher(p Parameters, shape Shape) Hasher {
+	h := Hasher{key0: binary.LittleEndian.Uint64(p.Salt[:8]), key1: binary.LittleEndian.Uint64(p.Salt[8:])}
+	var start, firstBit uint64
+	for _, levels := range p.ListGroups(shape) {
+		if !shape.HasDisjointHashes {
+			start = 0
+		}
+		var intervals []hashInterval
+		for _, level := range levels {
+			intervals = append(intervals, hashInterval{start, level.SampleRate, firstBit, uint64(level.Bits)})
+			start += level.SampleRate
+			firstBit += uint64(level.Bits)
+		}
+		h.groups = append(h.groups, intervals)
 	}
+	return h
 }
 
-// Locate returns the bit of identifier, which is bit bitIndex%64 of word bitIndex/64, and whether
+// Locate returns the bit of identifier in a group, which is bit bitIndex%64 of word bitIndex/64, and whether
 // the identifier is sampled. It neither allocates nor retains identifier.
-func (h *Hasher) Locate(identifier []byte) (bitIndex uint32, sampled bool) {
+func (h *Hasher) Locate(identifier []byte, groupIndex int) (bitIndex uint32, sampled bool) {
 	hash := siphash.Hash(h.key0, h.key1, identifier)
-	return uint32(uint64(uint32(hash)) * h.bitCount >> 32), hash>>32 < h.sampleRate
+	for _, interval := range h.groups[groupIndex] {
+		if hash>>32-interval.start < interval.length {
+			return uint32(interval.firstBit + uint64(uint32(hash))*interval.bitCount>>32), true
+		}
+	}
+	return 0, false
 }
 
 // Randomize replaces each set bit of touched by a fresh random bit.

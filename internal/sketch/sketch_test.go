@@ -8,9 +8,11 @@ import (
 	"testing"
 )
 
+func newUngroupedShape(bitCount int) Shape { return Shape{Bits: bitCount, GroupCount: 1} }
+
 func TestValidateBoundsSampleRate(t *testing.T) {
 	for rate, isValid := range map[uint64]bool{0: false, 1: true, FullSampleRate: true, FullSampleRate + 1: false} {
-		if err := (Parameters{SampleRate: rate}).Validate(); (err == nil) != isValid {
+		if err := (Parameters{SampleRate: rate}).Validate(newUngroupedShape(64)); (err == nil) != isValid {
 			t.Errorf("sample rate %d: error is %v, expected valid = %t", rate, err, isValid)
 		}
 	}
@@ -20,8 +22,8 @@ func TestValidateBoundsSampleRate(t *testing.T) {
 func TestLocateMatchesSipHashVector(t *testing.T) {
 	salt := [16]byte{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15}
 	for rate, expectedSampled := range map[uint64]bool{0xa129ca61: false, 0xa129ca62: true, FullSampleRate: true} {
-		hasher := NewHasher(Parameters{Salt: salt, SampleRate: rate}, 1<<16)
-		if bitIndex, sampled := hasher.Locate(salt[:15]); bitIndex != 0x49be || sampled != expectedSampled {
+		hasher := NewHasher(Parameters{Salt: salt, SampleRate: rate}, newUngroupedShape(1<<16))
+		if bitIndex, sampled := hasher.Locate(salt[:15], 0); sampled && bitIndex != 0x49be || sampled != expectedSampled {
 			t.Errorf("rate %#x: bit %#x, sampled %t, expected 0x49be and %t", rate, bitIndex, sampled, expectedSampled)
 		}
 	}
@@ -29,10 +31,10 @@ func TestLocateMatchesSipHashVector(t *testing.T) {
 
 func TestLocateIsUniformOverSampledIdentifiers(t *testing.T) {
 	const bitCount, identifierCount = 192, 768_000
-	hasher := NewHasher(Parameters{SampleRate: FullSampleRate / 4}, bitCount)
+	hasher := NewHasher(Parameters{SampleRate: FullSampleRate / 4}, newUngroupedShape(bitCount))
 	var counts [bitCount]float64
 	for identifier := range identifierCount {
-		if bitIndex, sampled := hasher.Locate([]byte(strconv.Itoa(identifier))); sampled {
+		if bitIndex, sampled := hasher.Locate([]byte(strconv.Itoa(identifier)), 0); sampled {
 			counts[bitIndex]++
 		}
 	}
@@ -44,10 +46,10 @@ func TestLocateIsUniformOverSampledIdentifiers(t *testing.T) {
 }
 
 func TestLocateKeepsIdentifierOffTheHeap(t *testing.T) {
-	hasher := NewHasher(Parameters{SampleRate: 1}, 64)
+	hasher := NewHasher(Parameters{SampleRate: 1}, newUngroupedShape(64))
 	allocationCount := testing.AllocsPerRun(100, func() {
 		identifier := [16]byte{192, 0, 2, 7}
-		hasher.Locate(identifier[:])
+		hasher.Locate(identifier[:], 0)
 	})
 	if allocationCount != 0 {
 		t.Errorf("Locate makes %.0f allocations, expected 0", allocationCount)
@@ -77,9 +79,9 @@ func TestRandomizeDrawsFreshFairBitsWhereTouched(t *testing.T) {
 }
 
 func BenchmarkLocate(b *testing.B) {
-	hasher, identifier := NewHasher(Parameters{SampleRate: FullSampleRate}, 1<<19), make([]byte, 16)
+	hasher, identifier := NewHasher(Parameters{SampleRate: FullSampleRate}, newUngroupedShape(1<<19)), make([]byte, 16)
 	for b.Loop() {
-		hasher.Locate(identifier)
+		hasher.Locate(identifier, 0)
 	}
 }
 

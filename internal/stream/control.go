@@ -49,6 +49,8 @@ type Ack struct {
 	Reason  string `json:"reason"`
 	// Revoked is set if an earlier round was lost after its last Ack.
 	Revoked bool `json:"revoked,omitempty"`
+	// RoundEndMilliseconds is the Unix time by which the relay needs the next frames, or 0 if it needs them at once.
+	RoundEndMilliseconds int64 `json:"round_end_ms,omitempty"`
 }
 
 // EventError reports that the relay rejected an event line. It may repeat after a resend.

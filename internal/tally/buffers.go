@@ -20,7 +20,7 @@ const (
 // operationBuffers accounts for the memory of one node's operations, and reuses that of their reports.
 type operationBuffers struct {
 	pendingSize atomic.Int64
-	// pools holds a *sync.Pool of *vector.Vector for each vector.Shape.
+	// pools holds a *sync.Pool of *vector.Vector for each size in bytes.
 	pools sync.Map
 }
 
@@ -38,12 +38,15 @@ func (b *operationBuffers) reserve(report vector.Vector) (_ vector.Vector, relea
 		return report, func() { b.pendingSize.Add(-size) }
 	}
 	shape := report.GetShape()
-	stored, found := b.pools.Load(shape)
+	stored, found := b.pools.Load(size)
 	if !found {
-		stored, _ = b.pools.LoadOrStore(shape, &sync.Pool{New: func() any { return new(vector.New(shape)) }})
+		stored, _ = b.pools.LoadOrStore(size, new(sync.Pool))
 	}
 	pool := stored.(*sync.Pool)
-	buffer := pool.Get().(*vector.Vector)
+	buffer, isReused := pool.Get().(*vector.Vector)
+	if !isReused || !buffer.GetShape().Equal(shape) {
+		buffer = new(vector.New(shape))
+	}
 	copy(buffer.Bytes(), report.Bytes())
 	return *buffer, func() {
 		pool.Put(buffer)

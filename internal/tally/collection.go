@@ -80,6 +80,8 @@ type relayState struct {
 	enrollmentCount uint8
 	// isEnrolled is set once every keeper holds one of the relay's enrollments at this node, and hasResidue at any node.
 	isEnrolled, hasResidue bool
+	// isEnrolling is set from the arrival of an enrollment, unless a keeper refuses it.
+	isEnrolling bool
 	// isPartMissing is set while a keeper needs a part of an enrollment that this node lacks.
 	isPartMissing bool
 	// hasConflictNotice is set once this node has had one, whatever the shard has made of it.

@@ -19,7 +19,6 @@ func TestTallyProposesOnlyWithEnoughRelays(t *testing.T) {
 		"all relays":         {0xff, true},
 		"smallest valid set": {0x7f, true},
 		"too few relays":     {0x3f, false},
-		"too few exits":      {0xfe, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newEnrolledFixture(t)

@@ -9,6 +9,7 @@ import (
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/roster"
 )
 
 // The keepers hide the first proposal. The next run's wall clock is before the round's end at its start.
@@ -138,10 +139,10 @@ func newLowThresholdFixtureOfFormat(t *testing.T, version int) *fixture {
 	f := newFixture(t)
 	f.Measurement.Privacy.MinIncludedFraction, f.Measurement.Privacy.MinRoleFraction = "0.6", "0.6"
 	for index := range f.Measurement.Statistics {
-		f.Measurement.Statistics[index].Role = 0
+		f.Measurement.Statistics[index].Role = roster.Common
 	}
 	for index := range f.Measurement.Distincts {
-		f.Measurement.Distincts[index].Role = 0
+		f.Measurement.Distincts[index].Role = roster.Common
 	}
 	f.settings = f.BuildSettings()
 	f.startTally(f.runtime.Now())

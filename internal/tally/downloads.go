@@ -10,32 +10,35 @@ import (
 )
 
 // A new descriptor goes to all relays at once, and would overload the node's outgoing link as their uploads would the incoming
-// one. So a second grant.Queue paces the statuses that carry one. The relay's next request shows that its status has arrived.
+// one. So a second grant.Queue paces the statuses that carry one. The relay's next poll shows that its status has arrived.
 
 // downloadRoundTrip stands for that of every relay, since a status request does not name it.
-const downloadRoundTrip = 100 * time.Millisecond
+const downloadRoundTrip = 200 * time.Millisecond
 
 func newDownloadQueue(runtime node.Runtime) *grant.Queue {
 	return grant.NewQueue(&node.Environment{Runtime: runtime})
 }
 
-// paceStatus answers pending with status, after up to maxDownloadDelay if that has descriptors.
+// paceStatus answers pending with status. If that has descriptors, a poll waits up to maxDownloadDelay for a grant. A probe cannot
+// wait. Without a grant the status has no descriptors, and an outdated token with which the relay's next poll asks for them again.
 func (a *announcer) paceStatus(peer identity.PublicKey, pending pendingRequest, status *protocol.Status) {
 	// Suspended relays are paced by their polls.
-	hasFewRelays, isSuspending := a.admission.Reconnection == 0, a.admission.Report > 0
-	switch isProbe := pending.request.Token == 0; {
-	case len(status.Descriptors) == 0 || hasFewRelays || isSuspending:
-	case !isProbe:
-		request := &protocol.UploadRequest{Size: protocol.EstimateMessageSize(status), RoundTrip: downloadRoundTrip, HoldTime: a.maxDownloadDelay}
-		a.downloads.Request(peer, request, func(protocol.Message) { pending.respond(status) })
+	if isSuspending := a.admission.Report > 0; isSuspending || len(status.Descriptors) == 0 {
+		pending.respond(status)
 		return
-	case a.downloads.IsDelaying(protocol.UploadClass{}.Round):
-		// A probe cannot wait. Its outdated token makes the relay's next poll get the descriptors.
-		status.Descriptors = nil
-		status.Roles = nil
-		status.Token--
 	}
-	pending.respond(status)
+	request := &protocol.UploadRequest{Size: protocol.EstimateMessageSize(status), RoundTrip: downloadRoundTrip}
+	if pending.request.Token != 0 {
+		request.HoldTime = a.maxDownloadDelay
+	}
+	a.downloads.Request(peer, request, func(response protocol.Message) {
+		if !response.(*protocol.UploadResponse).IsGranted {
+			status.Descriptors = nil
+			status.Roles = nil
+			status.Token--
+		}
+		pending.respond(status)
+	})
 }
 
 // endDownload frees the slot of the status that peer has received, if it had one.

@@ -13,10 +13,13 @@ import (
 func TestDescriptorsArePacedByTheRelaysNextRequests(t *testing.T) {
 	const relayCount, maxDelay = 200, 2 * time.Second
 	_, runtime := nodetest.NewEnvironment(nodetest.GetRelayKey(0), nodetest.NewStore(), nil, time.Unix(1_800_000_000, 0))
-	a := &announcer{downloads: newDownloadQueue(runtime), maxDownloadDelay: maxDelay, admission: protocol.Admission{Reconnection: time.Second}}
-	sentCount := 0
+	a := &announcer{downloads: newDownloadQueue(runtime), maxDownloadDelay: maxDelay}
+	sentCount, descriptorCount := 0, 0
 	sendStatus := func(index byte, status *protocol.Status) {
-		a.paceStatus(identity.PublicKey{index}, pendingRequest{&protocol.StatusRequest{Token: 1}, func(protocol.Message) { sentCount++ }}, status)
+		a.paceStatus(identity.PublicKey{index}, pendingRequest{&protocol.StatusRequest{Token: 1}, func(protocol.Message) {
+			sentCount++
+			descriptorCount += len(status.Descriptors)
+		}}, status)
 	}
 	for index := range byte(relayCount) {
 		sendStatus(index, &protocol.Status{Descriptors: []protocol.SignedDescriptor{{Body: make([]byte, 10_000)}}})
@@ -36,5 +39,8 @@ func TestDescriptorsArePacedByTheRelaysNextRequests(t *testing.T) {
 	runtime.SetTime(runtime.Now().Add(maxDelay))
 	if a.downloads.Step(node.NewAlarm(runtime.Now(), time.Minute)); sentCount != relayCount+1 {
 		t.Errorf("%d statuses have left after %s, expected %d", sentCount, maxDelay, relayCount+1)
+	}
+	if descriptorCount > 2*initialCount {
+		t.Errorf("%d descriptors have left, expected none without a grant", descriptorCount)
 	}
 }

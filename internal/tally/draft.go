@@ -72,7 +72,7 @@ func (t *Tally) listUnfinishedDrafts(drafts *register.Register, earliest time.Ti
 }
 
 // registerDraft calls done with the draft that the tally signs for the round of offered. That is an earlier draft of any node
-// if it differs only in its salts and runs, or in keys that no keeper has refused: two nodes that describe at once can get different
+// if it differs only in its salts, runs and noise targets, or in keys that no keeper has refused: two nodes that describe at once can get different
 // keys, and a needless revision costs the round if it spreads late. Otherwise it is offered, with a revision above every earlier one.
 func (t *Tally) registerDraft(drafts *register.Register, offered *protocol.Descriptor, refusedDraft codec.Digest, done func(*protocol.Descriptor, error)) {
 	var chosen protocol.Descriptor
@@ -83,9 +83,12 @@ func (t *Tally) registerDraft(drafts *register.Register, offered *protocol.Descr
 			earlier := known[index]
 			chosen.Revision, chosen.Sketches = max(offered.Revision, earlier.Revision), earlier.Sketches
 			chosen.TallyRuns = earlier.TallyRuns
+			chosen.Noise = earlier.Noise
+			chosen.NoiseRounds = earlier.NoiseRounds
 			earlierDigest := codec.HashValue(&earlier)
 			if earlierDigest != refusedDraft && len(earlier.RoundKeys) == len(offered.RoundKeys) {
 				chosen.RoundKeys = earlier.RoundKeys
+				chosen.Audit = earlier.Audit
 			}
 			if codec.HashValue(&chosen) == earlierDigest {
 				return current, false

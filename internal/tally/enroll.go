@@ -62,7 +62,7 @@ func (c *collection) enroll(relayIndex int, request *protocol.EnrollRequest, res
 	case header.Relay != listed.PublicKey:
 		return protocol.Refuse(protocol.Rejected, "enrollment is that of another relay, %s", header.Relay)
 	case header.Roles != listed.Roles:
-		return protocol.Refuse(protocol.Rejected, "enrollment has the roles %d, but the roster has %d", header.Roles, listed.Roles)
+		return protocol.Refuse(protocol.Rejected, "enrollment has the roles %q, but the roster has %q", header.Roles, listed.Roles)
 	}
 	digest, err := c.round.CheckEnrollment(&request.Enrollment)
 	if err != nil {
@@ -98,6 +98,7 @@ func (c *collection) addEnrollment(digest codec.Digest, relayIndex int, header *
 	e := &enrollment{digest: digest, relayIndex: relayIndex, layerCount: len(header.Layers), chain: protocol.NewChain(header, digest)}
 	c.enrollments, c.byDigest[digest] = append(c.enrollments, e), e
 	c.relays[relayIndex].enrollmentCount++
+	c.relays[relayIndex].isEnrolling = true
 	c.relays[relayIndex].isPartMissing = false
 	return e
 }
@@ -120,6 +121,9 @@ func (c *collection) addTag(e *enrollment, keeperIndex int, tag mask.Tag) {
 		e.residue = e.residue.Add(tag.Residue)
 	case e.refusal == nil:
 		e.refusal = protocol.Refuse(protocol.Rejected, "%s: %.200s", name, tag.Refusal)
+	}
+	if e.refusal != nil {
+		c.relays[e.relayIndex].isEnrolling = false
 	}
 	if c.round.IsMajority(e.tagged) {
 		c.recordHeldChain(e)

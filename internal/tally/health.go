@@ -50,7 +50,7 @@ func (t *Tally) GetHealth() node.Health {
 		}
 	})
 	health.Problems = slices.Concat(health.Problems, problems)
-	if err := t.describer.retry.LastError; err != nil {
+	if err := t.describer.retry.LastError; err != nil && !t.ledger.LacksSuccessor() {
 		health.Problems = append(health.Problems, node.Problem{
 			Kind:        node.NoDescriptor,
 			Description: fmt.Sprintf("The next round cannot be described: %s.", strings.ReplaceAll(err.Error(), "\n", "; ")),
@@ -210,11 +210,11 @@ func (c *collection) checkParticipation(entry *ledger.Entry, flags []relayFlags,
 		return nil
 	}
 	progress.Detail += fmt.Sprintf("; %d relays have reported or still can", remainingCount)
-	subject, shortfall := "have enrolled", c.round.CheckInclusions(c.roster.Roster, enrolled)
+	subject, shortfall := "have enrolled", c.checkThresholds(enrolled)
 	if shortfall == nil && isReportDue {
-		subject, shortfall = "have reported", c.round.CheckInclusions(c.roster.Roster, reported)
+		subject, shortfall = "have reported", c.checkThresholds(reported)
 	} else if shortfall == nil {
-		subject, shortfall = "can still report", c.round.CheckInclusions(c.roster.Roster, remaining)
+		subject, shortfall = "can still report", c.checkThresholds(remaining)
 	}
 	if shortfall == nil {
 		return nil
@@ -226,6 +226,15 @@ func (c *collection) checkParticipation(entry *ledger.Entry, flags []relayFlags,
 		Action: "Check that relays can reach the tally and have an event source; kalcount status on a relay says why it does not report. " +
 			"If relays have left for good, run kalcount roster prune --tally-config with this configuration, and have the roster approved.",
 	}}
+}
+
+// checkThresholds also reports a role whose shortfall costs only its own statistics.
+func (c *collection) checkThresholds(inclusions []protocol.Inclusion) error {
+	err := c.round.CheckAllThresholds(c.roster.Roster, inclusions)
+	if err != nil && c.round.CheckInclusions(c.roster.Roster, inclusions) == nil {
+		return fmt.Errorf("%w; the result would withhold the statistics of: %s", err, c.round.SelectWithheldRoles(c.roster.Roster, inclusions))
+	}
+	return err
 }
 
 func (c *collection) countByRole(flags []relayFlags) (roles []node.RoleProgress) {

@@ -303,7 +303,7 @@ func selectRelays(flags []relayFlags, isSelected func(relayFlags) bool) (inclusi
 // isIncluded allows for a node that has not learned of the conflict that has followed an inclusion.
 func isIncluded(flags relayFlags) bool { return flags&(flagIncluded|flagConflicted) == flagIncluded }
 
-// recordParticipation gives the ledger the counts of the first threshold that the reports miss, or else of all relays.
+// recordParticipation gives the ledger the counts of the first threshold that prevents a result, or else of all relays.
 func (t *Tally) recordParticipation(r *round, entry *ledger.Entry, timing ledger.Timing) {
 	c := r.collection
 	inclusions, _ := selectRelays(t.mergeProgress(r, timing), isIncluded)
@@ -318,13 +318,16 @@ func (t *Tally) recordParticipation(r *round, entry *ledger.Entry, timing ledger
 	for index, threshold := range thresholds {
 		counts[index] = protocol.Participation{Role: threshold.Role, RequiredCount: threshold.MinIncludedCount}
 		for relayIndex, inclusion := range inclusions {
-			if inclusion == protocol.Included && c.roster.Relays[relayIndex].Roles&threshold.Role == threshold.Role {
+			if inclusion == protocol.Included && c.roster.Relays[relayIndex].HasRole(threshold.Role) {
 				counts[index].ReportedCount++
 			}
 		}
 	}
 	missed := slices.IndexFunc(counts, func(count protocol.Participation) bool { return count.ReportedCount < count.RequiredCount })
-	participation := counts[max(missed, 0)]
+	participation := counts[0]
+	if c.round.CheckInclusions(c.roster.Roster, inclusions) != nil {
+		participation = counts[max(missed, 0)]
+	}
 	if p := r.coordinator.pending; p != nil && entry.Proposal == nil {
 		participation.MissingConsentCount = p.missingCount
 	}

@@ -193,9 +193,15 @@ func (t *Tally) finishScan(c *collection, state *coordinator, s *scan, timing le
 	if latest.shortfall == nil && t.env.Now().Before(c.round.GetReportDeadline()) {
 		t.sendForecast(c, latest, timing)
 	}
+	roleShortfall := c.checkThresholds(latest.inclusions)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if state.scan == s {
+		// A role's relays get one extension, unless that would endanger the result of the other roles.
+		hasTime := c.round.Times.GetExpiryTime().Sub(t.env.Now()) > 2*c.round.Measurement.Schedule.ReportGrace
+		if isOpen := !latest.isFinal && !s.closes; isOpen && hasTime && state.extendedDeadline.IsZero() {
+			latest.shortfall = roleShortfall
+		}
 		if latest.awaitsDraftSet && (state.snapshot == nil || !state.snapshot.awaitsDraftSet) {
 			t.env.Logger.Warn("waiting for the reports of an earlier draft, to which relays may have consented", "round", c.round.ID, "until", state.draftSetDeadline)
 		}
@@ -276,6 +282,9 @@ func (t *Tally) adoptProposalRegister(r *round, c *collection, committed registe
 		t.env.ExitOnError(codec.Decode(approval, &proposal.Disputed))
 		c.round.SignProposal(t.env.Key, &proposal)
 		t.env.Logger.Info("proposing the included set", "round", c.round.ID, "included", len(proposal.Enrollments)/len(codec.Digest{}), "listed", len(c.relays))
+		if withheld := c.round.SelectWithheldRoles(c.roster.Roster, proposal.Inclusions); withheld != "" {
+			t.env.Logger.Warn("withholding the roles with too few included relays", "round", c.round.ID, "roles", withheld)
+		}
 		t.ledger.Propose(c.round.ID, &proposal)
 	}
 	t.mutex.Lock()

@@ -9,7 +9,6 @@ import (
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
-	"github.com/kalvane/kalcount/internal/roster"
 )
 
 func TestTallyChecksEnrollment(t *testing.T) {
@@ -28,7 +27,7 @@ func TestTallyChecksEnrollment(t *testing.T) {
 			*e = f.contributions[0].Enrollment
 			e.Header.Relay, e.Header.Roles = key.Public(), nodetest.GetRelayRoles(7)
 		}, "key confirmation"},
-		"other roles": {1, func(e *protocol.Enrollment) { e.Header.Roles ^= roster.Exit }, "the roster has"},
+		"other roles": {1, func(e *protocol.Enrollment) { e.Header.Roles = e.Header.Roles.Union("bridge") }, "the roster has"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f = newDescribedFixture(t)

@@ -23,6 +23,7 @@ func (t *Tally) handleReport(peer identity.PublicKey, report *protocol.Report, r
 		return
 	}
 	if answer := t.findEarlyAnswer(s, relayIndex, record); answer != nil {
+		t.recordRepeatedShare(s, relayIndex, report)
 		respond(answer)
 		return
 	}
@@ -37,10 +38,14 @@ func (t *Tally) handleReport(peer identity.PublicKey, report *protocol.Report, r
 			respond(protocol.Refuse(protocol.Rejected, "%v", err))
 		})
 	} else {
-		// The signature is never stored, so the digest cannot confirm a guess of the vector.
-		record.vector = codec.HashValue([]codec.Digest{codec.HashBytes(report.Signature), codec.HashBytes(report.Vector)})
-		s.submitRecord(relayIndex, record, masked, respond)
+		record.vector = computeVectorDigest(report)
+		s.submitRecord(relayIndex, record, masked, t.recordShareOnCommit(s, relayIndex, record, masked, respond))
 	}
+}
+
+// computeVectorDigest returns relayRecord.vector. The signature is never stored, so the digest cannot confirm a guess of the vector.
+func computeVectorDigest(report *protocol.Report) codec.Digest {
+	return codec.HashValue([]codec.Digest{codec.HashBytes(report.Signature), codec.HashBytes(report.Vector)})
 }
 
 // checkReport returns the vector of report, a refusal if not every keeper holds its enrollment, or why it is invalid.

@@ -69,5 +69,8 @@ func (c *collection) hasResidue(relayIndex int) bool {
 // keeper may need again. Later the report goes first.
 func (c *collection) lacksEnrollment(relay relayState) bool {
 	hasEnded := !c.env.Now().Before(c.round.Times.GetEndTime())
-	return !relay.isEnrolled && (!relay.hasResidue || !hasEnded)
+	if hasEnded {
+		return !relay.hasResidue
+	}
+	return !relay.isEnrolled && !relay.isEnrolling
 }

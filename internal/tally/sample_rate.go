@@ -1,7 +1,9 @@
 package tally
 
 import (
+	"cmp"
 	"encoding/binary"
+	"maps"
 	"slices"
 	"time"
 
@@ -16,8 +18,7 @@ type publishedRound struct {
 	summary *protocol.Summary
 }
 
-// chooseSketches draws a salt for each distinct count, and takes the lower of the sample rates that the two latest
-// results suggest. One quiet round therefore raises no rate, however many descriptors it serves.
+// chooseSketches draws a salt for each distinct count, and lays out its sketch by the two latest results.
 func (t *Tally) chooseSketches(descriptor *protocol.Descriptor) []sketch.Parameters {
 	var latest, earlier publishedRound
 	if latest.round, latest.summary = t.ledger.LoadLatestSummary(); latest.round != nil {
@@ -31,25 +32,74 @@ func (t *Tally) chooseSketches(descriptor *protocol.Descriptor) []sketch.Paramet
 		}
 	}
 	sketches := make([]sketch.Parameters, len(descriptor.Measurement.Distincts))
-	for index, distinct := range descriptor.Measurement.Distincts {
-		parameters := &sketches[index]
-		binary.LittleEndian.PutUint64(parameters.Salt[:8], t.env.Random())
-		binary.LittleEndian.PutUint64(parameters.Salt[8:], t.env.Random())
-		parameters.SampleRate = min(latest.suggestSampleRate(distinct, preceding), earlier.suggestSampleRate(distinct, preceding))
+	for index := range sketches {
+		sketches[index] = allocateSketch(&descriptor.Measurement.Distincts[index], preceding, latest, earlier)
+		binary.LittleEndian.PutUint64(sketches[index].Salt[:8], t.env.Random())
+		binary.LittleEndian.PutUint64(sketches[index].Salt[8:], t.env.Random())
 	}
 	return sketches
 }
 
-// suggestSampleRate returns the rate for the round after preceding, or that of expected_total if p has no estimate.
-// The estimate is about three rounds old, so the growth is bounded by the rate of preceding.
-func (p publishedRound) suggestSampleRate(distinct measurement.Distinct, preceding *protocol.Round) uint64 {
-	if p.round == nil || !slices.Contains(p.round.Measurement.Distincts, distinct) {
-		return sketch.ChooseSampleRate(distinct.Bits, distinct.ExpectedTotal.Float())
+// allocateSketch prepares each group for the greatest count in recent, so one quiet round raises no sample rate, however many
+// descriptors it serves. Those results are about three rounds old, so the rates of preceding, which may be nil, bound the growth.
+func allocateSketch(distinct *measurement.Distinct, preceding *protocol.Round, recent ...publishedRound) sketch.Parameters {
+	shape, bins := distinct.GetSketchShape(), distinct.ListBinNames()
+	precedingIndex, precedingLevels := findSketch(preceding, distinct)
+	counts, precedingFractions := make([]float64, len(bins)), make([]float64, len(bins))
+	for _, published := range recent {
+		forecasts, isUsable := published.forecastCounts(distinct)
+		if !isUsable && precedingIndex >= 0 && slices.Equal(preceding.Measurement.Distincts[precedingIndex].ListBinNames(), bins) {
+			return preceding.Sketches[precedingIndex]
+		}
+		for index, forecast := range forecasts {
+			counts[index] = max(counts[index], forecast)
+		}
 	}
-	index := slices.Index(p.round.Measurement.Distincts, distinct)
-	precedingRate := p.round.Sketches[index].SampleRate
-	if precedingIndex := slices.Index(preceding.Measurement.Distincts, distinct); precedingIndex >= 0 {
-		precedingRate = preceding.Sketches[precedingIndex].SampleRate
+	for index, bin := range bins {
+		precedingFractions[index] = cmp.Or(sketch.ComputeSampleFraction(precedingLevels[bin]), 1)
 	}
-	return p.round.ChooseNextSampleRate(&p.summary.Totals, index, precedingRate)
+	return sketch.Allocate(shape, counts, precedingFractions)
+}
+
+// findSketch returns the index of distinct in round, or -1, and the levels of each of its bins there. The members of the
+// groups may differ, so that a new table of countries keeps the allocation.
+func findSketch(round *protocol.Round, distinct *measurement.Distinct) (distinctIndex int, levels map[string][]sketch.Level) {
+	if round == nil {
+		return -1, nil
+	}
+	for index, other := range round.Measurement.Distincts {
+		hasSameInput := other.Name == distinct.Name && other.Event == distinct.Event && other.Field == distinct.Field && other.Role == distinct.Role
+		hasSameLayout := other.Bits == distinct.Bits && other.GroupBy == distinct.GroupBy
+		hasSameExpectation := other.ExpectedTotal == distinct.ExpectedTotal && maps.Equal(other.ExpectedTotals, distinct.ExpectedTotals)
+		if !hasSameInput || !hasSameLayout || !hasSameExpectation {
+			continue
+		}
+		levels = map[string][]sketch.Level{}
+		groups := round.Sketches[index].ListGroups(other.GetSketchShape())
+		for groupIndex, bin := range other.ListBinNames() {
+			levels[bin] = groups[groupIndex]
+		}
+		return index, levels
+	}
+	return -1, nil
+}
+
+// forecastCounts returns the count that p suggests for each bin, or the measurement's where p has none. An implausible
+// result is not usable, or one relay could lower the sample rates until nothing is sampled.
+func (p publishedRound) forecastCounts(distinct *measurement.Distinct) (counts []float64, isUsable bool) {
+	counts = distinct.ListExpectedCounts()
+	distinctIndex, levels := findSketch(p.round, distinct)
+	if distinctIndex < 0 {
+		return counts, true
+	}
+	published := p.round.ComputeDistinctCount(&p.summary.Totals, distinctIndex)
+	if published.IsImplausible || p.summary.Totals.IsWithheld(distinct.Role) {
+		return counts, false
+	}
+	for index, bin := range distinct.ListBinNames() {
+		if levels[bin] != nil {
+			counts[index] = sketch.ForecastCount(levels[bin], published.Estimates[slices.Index(published.Bins, bin)])
+		}
+	}
+	return counts, true
 }

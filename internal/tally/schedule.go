@@ -69,8 +69,7 @@ func (t *Tally) listCandidates(drafts *register.Register, approvals node.Setting
 				continue
 			}
 		}
-		// Half an enroll window before a boundary, neither enrollments nor reports are arriving.
-		lead := schedule.RoundDuration + schedule.EnrollWindow/2
+		lead := protocol.ComputeDescriptionLead(schedule)
 		if len(described) == 0 && approvals.Chain.At(int64(id)) == approvals.Chain.At(from.Unix()) {
 			lead = 3 * schedule.RoundDuration
 		}
@@ -170,6 +169,11 @@ func (t *Tally) chooseFiles(approvals node.Settings, candidates []candidate) (*p
 		if err := cmp.Or(checkNoCommitIsOpen(approvals, chosen.id), t.checkLaterMeasurements(generation, approvals, chosen)); err != nil {
 			return nil, candidate{}, err
 		}
+		var noiseRounds []protocol.RoundID
+		var history []privacy.Attendance
+		if chosen.measurement.Content.Privacy.IsNoiseAdaptive() {
+			noiseRounds, history = t.ledger.LoadRecentAttendance(chosen.id)
+		}
 		for _, relays := range slices.Backward(approvals.Rosters) {
 			if err = t.checkApproval(generation, chosen.measurement.Digest, "measurement"); err != nil {
 				break
@@ -178,13 +182,13 @@ func (t *Tally) chooseFiles(approvals node.Settings, candidates []candidate) (*p
 				continue
 			}
 			var noise privacy.Parameters
-			noise, err = privacy.Calibrate(chosen.measurement.Content, relays.Content.Roster)
+			noise, err = privacy.Calibrate(chosen.measurement.Content, relays.Content.Roster, history...)
 			if err == nil {
 				nodeCount := t.countUsableNodes()
 				return &protocol.Descriptor{
 					Version: protocol.FormatVersion, TallyNodeCount: nodeCount, ShardCount: chooseShardCount(nodeCount, len(relays.Content.Relays)),
 					Round: chosen.id, Revision: chosen.revision, Measurement: *chosen.measurement.Content, Roster: relays.Digest, Noise: noise,
-					MeasurementVersion: chosen.measurement.Version, RosterVersion: relays.Version,
+					MeasurementVersion: chosen.measurement.Version, RosterVersion: relays.Version, NoiseRounds: noiseRounds,
 					Successors: protocol.EncodeSuccessors(t.ledger.GetEndorsedChain(), chosen.id),
 				}, chosen, nil
 			}

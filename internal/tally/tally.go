@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/audit"
 	"github.com/kalvane/kalcount/internal/grant"
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/ledger"
@@ -33,6 +34,7 @@ type Tally struct {
 	env         *node.Environment
 	key         identity.PublicKey
 	ledger      *ledger.Ledger
+	audits      *audit.Recorder
 	incarnation uint64
 	buffers     operationBuffers
 	pacer       register.Pacer
@@ -60,6 +62,7 @@ type Tally struct {
 	shortfalls                 shortfallCache
 	draftCache                 draftCache
 	announcer                  announcer
+	tables                     tableServer
 	includedSets               []includedSet
 	// announcedReturns holds, by slot, the ReachableSince for which announceJoins has run.
 	announcedReturns [network.MaxTallyNodeCount]time.Time
@@ -72,6 +75,7 @@ func New(env *node.Environment) *Tally {
 	evidence := ledger.Open(&monitoredEnv)
 	t := &Tally{env: evidence.GetEnvironment(), key: env.Key.Public(), ledger: evidence, incarnation: env.Random() | 1}
 	t.outages.store = store
+	t.audits = audit.NewRecorder(evidence)
 	t.uploads = grant.NewQueue(t.env)
 	t.announcer = announcer{token: t.incarnation, downloads: newDownloadQueue(t.env), pollers: map[identity.PublicKey]*poller{}}
 	var firstUse int64
@@ -90,6 +94,7 @@ func (t *Tally) Step() time.Time {
 	now, _, _ := t.ledger.ReadClock()
 	alarm := node.NewAlarm(now, time.Minute)
 	t.ledger.Step(alarm)
+	t.audits.Step(alarm)
 	t.uploads.Step(alarm)
 	t.recordFirstUse()
 	if isSuperseded := t.ledger.IsSuperseded(); t.isSuperseded.Swap(isSuperseded) != isSuperseded && isSuperseded {
@@ -108,6 +113,7 @@ func (t *Tally) Step() time.Time {
 		t.stepDescriber(alarm, timing)
 		t.announceJoins()
 	}
+	t.stepTables()
 	t.stepShortfalls(timing)
 	t.stepAnnouncer(alarm, timing)
 	return t.ledger.ConvertToWallClock(alarm.Next)
@@ -206,6 +212,11 @@ func (t *Tally) Handle(peer identity.PublicKey, request protocol.Message, respon
 			t.handleStatus(peer, request, respond)
 			return
 		}
+	case *protocol.TableRequest:
+		if t.GetRequestLimit(peer) > 0 {
+			t.handleTableRequest(peer, request, respond)
+			return
+		}
 	case *protocol.SyncRequest:
 		if t.ledger.IsCollector(peer) {
 			if peer != t.key {
@@ -215,6 +226,11 @@ func (t *Tally) Handle(peer identity.PublicKey, request protocol.Message, respon
 			response.Keeper = t.ledger.DescribeApprovals()
 			response.Shortfalls = t.shortfalls.getShortfalls()
 			respond(response)
+			return
+		}
+	case *protocol.AuditRequest:
+		if t.ledger.IsCollector(peer) {
+			respond(t.audits.Handle(peer, request))
 			return
 		}
 	case *protocol.FetchRequest:

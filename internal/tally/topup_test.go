@@ -3,13 +3,18 @@ package tally_test
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/mask"
+	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/privacy"
 	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/protocol/protocoltest"
+	"github.com/kalvane/kalcount/internal/roster"
 	"github.com/kalvane/kalcount/internal/vector"
 )
 
@@ -59,7 +64,7 @@ func TestTallyDisclosesOneSumWithOneTopUp(t *testing.T) {
 			if earlierCount == 0 || len(proposals) == earlierCount || c.noiseSeedCount != 1 {
 				t.Fatalf("%d proposals before the fault and %d after it from %d seeds, expected some of each from 1", earlierCount, len(proposals)-earlierCount, c.noiseSeedCount)
 			}
-			topUp := mask.TopUp{Slice: mask.NoiseSlice{Measurement: c.Measurement, Parameters: c.round.Noise}, SliceCounts: privacy.SliceCounts{0: 1}}
+			topUp := mask.TopUp{Slice: mask.NoiseSlice{Measurement: c.Measurement, Parameters: c.round.Noise}, SliceCounts: privacy.SliceCounts{roster.Common: 1}}
 			expected := topUp.DrawNoise(c.round.Shape, [32]byte{1})
 			c.contributions[7] = nil
 			plain, _ := vector.FromBytes(c.round.Shape, c.BuildProposal(c.round, c.contributions).MaskedSum)
@@ -70,5 +75,38 @@ func TestTallyDisclosesOneSumWithOneTopUp(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestAdaptiveTargetsFollowTheLatestResults(t *testing.T) {
+	f := newFixture(t)
+	f.Measurement.Privacy.NoiseFraction = measurement.AutoNoiseFraction
+	f.settings = f.BuildSettings()
+	f.startTally(f.runtime.Now())
+	const latestID = roundID - 600
+	for id := latestID - 8*60; id <= latestID; id += 60 {
+		publication := f.BuildPublication(t, id, protocoltest.Outcome{Excluded: map[int]protocol.Inclusion{7: protocol.NoReport}})
+		assert.RequireNoError(t, f.tally.GetLedger().Merge(&protocol.Evidence{Round: id, Result: publication.Encoded}))
+	}
+	f.advanceTo((roundID + 240).Time())
+	round := f.tally.GetLedger().Get(roundID + 300).Round
+	if round.Noise.TargetCount != 7 || round.Noise.Exit.TargetCount != 4 || len(round.NoiseRounds) != 7 || round.NoiseRounds[0] != latestID {
+		t.Errorf("the segments are %+v after the rounds %v, expected the targets 7 and 4 after the latest 7", round.Noise.Segments, round.NoiseRounds)
+	}
+}
+
+// Relay 0 is one of the four exits that the sketch needs.
+func TestRoleBelowItsThresholdGetsOneExtensionAndIsThenWithheld(t *testing.T) {
+	for lateBits, expectedRoles := range []roster.RoleSet{roster.Exit, ""} {
+		f := newEnrolledFixture(t)
+		f.sendReports(0xfe)
+		f.advanceTo(f.round.GetReportDeadline().Add(f.Measurement.Schedule.ReportGrace / 2))
+		f.sendReports(uint8(lateBits))
+		f.requireTotal(0xfe | int64(lateBits))
+		result := f.readResult()
+		maskedSum, _ := vector.FromBytes(f.round.Shape, result.Proposal.MaskedSum)
+		if isDisclosed := slices.Max(maskedSum.Sketch()) != 0; result.Totals.Withheld != expectedRoles || isDisclosed != (expectedRoles == "") {
+			t.Errorf("the result withholds %q, expected %q; the masked sketch is disclosed: %t", result.Totals.Withheld, expectedRoles, isDisclosed)
+		}
 	}
 }

@@ -44,11 +44,15 @@ func CheckRecord(plan *workload.Plan, observed *record.Record, outputDirectory s
 	if len(summary.LostHosts) > 0 {
 		fmt.Fprintf(output, "The records of hosts %v are missing, so their nodes are not audited.\n", summary.LostHosts)
 	}
+	printGroups(output, summary)
 	printAnswers(output, summary)
 	if len(summary.Violations) > 0 {
 		return fmt.Errorf("%w:\n  %s", ErrViolated, strings.Join(summary.Violations, "\n  "))
 	}
 	fmt.Fprintln(output, "\nNo promise was broken: every published counter equals its true count plus the declared noise.")
+	if slices.ContainsFunc(summary.Rounds, func(round oracle.RoundSummary) bool { return len(round.Liars) > 0 }) {
+		fmt.Fprintln(output, "That does not cover the rounds that include a lying relay.")
+	}
 	return nil
 }
 
@@ -95,6 +99,26 @@ func printResources(output io.Writer, summary *oracle.Summary) {
 			fmt.Fprintf(table, "%s\t%.3f ms\t%.3f ms\t%s\t%.1f MiB\n", role, resources.StartupCPU, resources.RoundCPU,
 				results.FormatQuantity(resources.SentBytes, true), float64(resources.PeakResidentBytes)/(1<<20))
 		}
+	}
+}
+
+// printGroups prints the accuracy of a grouped distinct count in each round.
+func printGroups(output io.Writer, summary *oracle.Summary) {
+	rounds := slices.DeleteFunc(slices.Clone(summary.Rounds), func(round oracle.RoundSummary) bool { return len(round.Distinct) == 0 })
+	if len(rounds) == 0 {
+		return
+	}
+	table := newTable(output, "round\tcountries within 10%\tintervals with the truth\tobserved/declared error\ttotal's standard error\ttotal's error")
+	defer table.Flush()
+	for _, round := range rounds {
+		total := round.Distinct[0]
+		standardError := "a lower bound"
+		if total.StandardError > 0 {
+			standardError = fmt.Sprintf("%.2f%%", 100*total.StandardError/total.Estimate)
+		}
+		coverage, errorRatio := oracle.MeasureAccuracy(round.Distinct[1:])
+		fmt.Fprintf(table, "%d\t%d\t%.1f%%\t%.2f\t%s\t%+.2f%%\n", round.Number, round.PreciseGroupCount, 100*coverage, errorRatio,
+			standardError, 100*(total.Estimate/total.True-1))
 	}
 }
 

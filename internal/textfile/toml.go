@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"slices"
+	"strconv"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -85,31 +87,41 @@ func describeLookalike(line []byte) string {
 	return ""
 }
 
-// FindTOMLLine returns the line of key in the index-th table named table, the line of that table's
-// header if it lacks key, or 0 if no such header exists. It locates errors that are found after decoding.
-func FindTOMLLine(text []byte, table string, index int, key string) int {
+// FindTOMLLine locates an error that is found after decoding, in the index-th table named table. keyParts has an index after each
+// nested array of tables. Without that key it returns the line of the closest enclosing one, or 0.
+func FindTOMLLine(text []byte, table string, index int, keyParts ...string) (line int) {
+	path := append([]string{table, strconv.Itoa(index)}, keyParts...)
 	var parser unstable.Parser
 	parser.Reset(text)
-	line, isInTable := 0, false
-	for parser.NextExpression() {
+	var section []string
+	// tableCounts has the length so far of each array of tables, by path.
+	tableCounts := map[string]int{}
+	for longestLength := 0; longestLength < len(path) && parser.NextExpression(); {
 		expression := parser.Expression()
-		parts := expression.Key()
-		parts.Next()
-		first := parts.Node()
-		switch {
-		case expression.Kind == unstable.KeyValue:
-			if isInTable && strings.EqualFold(string(first.Data), key) {
-				return parser.Shape(first.Raw).Start.Line
-			}
-		case parts.IsLast() && strings.EqualFold(string(first.Data), table):
-			isInTable = index == 0
-			if isInTable {
-				line = parser.Shape(first.Raw).Start.Line
-			}
-			index--
-		default:
-			isInTable = false
+		parts, first := getKeyParts(expression)
+		if expression.Kind != unstable.KeyValue {
+			section = resolveHeader(parts, expression.Kind == unstable.ArrayTable, tableCounts)
+			parts = nil
+		}
+		current := slices.Concat(section, parts)
+		if length := min(len(current), len(path)); length > longestLength && slices.EqualFunc(current[:length], path[:length], strings.EqualFold) {
+			longestLength = length
+			line = parser.Shape(first.Raw).Start.Line
 		}
 	}
 	return line
+}
+
+func resolveHeader(parts []string, isArray bool, tableCounts map[string]int) (path []string) {
+	for index, part := range parts {
+		path = append(path, strings.ToLower(part))
+		name := strings.Join(path, ".")
+		if isArray && index == len(parts)-1 {
+			tableCounts[name]++
+		}
+		if count := tableCounts[name]; count > 0 || index == 0 {
+			path = append(path, strconv.Itoa(max(count-1, 0)))
+		}
+	}
+	return path
 }

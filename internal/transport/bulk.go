@@ -40,6 +40,8 @@ func isBulkRequest(request protocol.Message) bool {
 		return true
 	case *protocol.ApprovalRequest:
 		return request.Digest != codec.Digest{}
+	case *protocol.AuditRequest:
+		return len(request.KnownRelays) > 0
 	case *protocol.ShardRequest:
 		return request.Closes
 	}

@@ -54,6 +54,8 @@ type call struct {
 	deadline time.Time
 	// progressCount is that of the connection when deadline was set.
 	progressCount uint64
+	// failsAlone is set if the timeout says nothing about the connection.
+	failsAlone bool
 	// requestSize is 0 until the sender has encoded the request.
 	requestSize atomic.Int64
 }

@@ -17,7 +17,7 @@ const maxRelayResponseSize = 64 << 20
 // relayResponseKinds holds the kind bytes of the answers to a relay's requests.
 var relayResponseKinds = []byte{
 	protocol.EncodeMessage(&protocol.Status{})[0], protocol.EncodeMessage(&protocol.Confirmation{})[0], protocol.EncodeMessage(&protocol.Refusal{})[0],
-	protocol.EncodeMessage(&protocol.TimeResponse{})[0], protocol.EncodeMessage(&protocol.UploadResponse{})[0],
+	protocol.EncodeMessage(&protocol.TimeResponse{})[0], protocol.EncodeMessage(&protocol.UploadResponse{})[0], protocol.EncodeMessage(&protocol.TableResponse{})[0],
 }
 
 // decodeRelayResponse is protocol.DecodeMessage with a bound on memory. The kinds that it accepts nest arrays two deep.

@@ -62,7 +62,7 @@ func (c *clientConnection) expireCall(requestID uint64) {
 	cause := fmt.Errorf("no response within %s: %w", expired.timeout, os.ErrDeadlineExceeded)
 	hasProgressed := c.stream.Records.GetProgressCount() != expired.progressCount
 	// The first dial has timeouts of its own, and a slow name lookup may outlast any number of calls.
-	if !hasProgressed && !c.isDialing && !c.isBehindUpload(requestID) {
+	if !hasProgressed && !expired.failsAlone && !c.isDialing && !c.isBehindUpload(requestID) {
 		c.failLocked(cause)
 		return
 	}

@@ -15,7 +15,7 @@ import (
 const encodedRangeSize = 8
 
 // RangeList lists the ranges of a segment's counters that have an overflow word: for each, its offset in the segment and
-// its length, as little-endian 32-bit integers. It is a string so that a Shape is comparable. Ranges do not overlap.
+// its length, as little-endian 32-bit integers. It is a string so that a Segment is comparable. Ranges do not overlap.
 type RangeList string
 
 // AppendRange returns the list with one more range.
@@ -35,7 +35,8 @@ func (l *RangeList) UnmarshalBinary(data []byte) error {
 	return nil
 }
 
-func (l RangeList) countRanges() int { return len(l) / encodedRangeSize }
+// CountRanges returns the length of the list.
+func (l RangeList) CountRanges() int { return len(l) / encodedRangeSize }
 
 func (l RangeList) getRange(index int) (offset, counterCount int) {
 	encoded := []byte(l[index*encodedRangeSize:][:encodedRangeSize])
@@ -52,9 +53,9 @@ type counterRange struct {
 func (v Vector) iterateRanges() iter.Seq2[int, counterRange] {
 	return func(yield func(int, counterRange) bool) {
 		segmentStart := 0
-		for segmentIndex, segment := range v.splitSegments() {
+		for segment := range v.iterateSegments {
 			for index := range segment.overflowWords {
-				offset, counterCount := v.shape.OverflowRanges[segmentIndex].getRange(index)
+				offset, counterCount := segment.OverflowRanges.getRange(index)
 				if !yield(segmentStart+offset, counterRange{segment.counters[offset:][:counterCount], &segment.overflowWords[index]}) {
 					return
 				}
@@ -68,23 +69,23 @@ func (v Vector) iterateRanges() iter.Seq2[int, counterRange] {
 // its terms. v is an unmasked sum of vectors on which SetChecksums was called.
 func (v Vector) FindOverflows() (firstCounters []int) {
 	for firstCounter, checked := range v.iterateRanges() {
-		if subtractOnesComplement(*checked.overflowWord, sumSignedCounters(checked.counters)) != 0 {
+		if subtractOnesComplement(*checked.overflowWord, SumSignedCounters(checked.counters)) != 0 {
 			firstCounters = append(firstCounters, firstCounter)
 		}
 	}
 	return firstCounters
 }
 
-// sumSignedCounters returns the sum modulo 2^64 - 1 of counters in two's complement.
-func sumSignedCounters(counters []uint64) (sum uint64) {
+// SumSignedCounters returns the sum modulo 2^64 - 1 of counters in two's complement.
+func SumSignedCounters(counters []uint64) (sum uint64) {
 	for _, counter := range counters {
-		sum = addOnesComplement(sum, counter-counter>>63)
+		sum = AddOnesComplement(sum, counter-counter>>63)
 	}
 	return sum
 }
 
-// addOnesComplement returns a + b modulo 2^64 - 1. The result is below the modulus; an argument may equal it.
-func addOnesComplement(a, b uint64) uint64 {
+// AddOnesComplement returns a + b modulo 2^64 - 1. The result is below the modulus; an argument may equal it.
+func AddOnesComplement(a, b uint64) uint64 {
 	sum, carry := bits.Add64(a, b, 0)
 	sum += carry
 	if sum == math.MaxUint64 {
@@ -93,11 +94,11 @@ func addOnesComplement(a, b uint64) uint64 {
 	return sum
 }
 
-func subtractOnesComplement(a, b uint64) uint64 { return addOnesComplement(a, ^b) }
+func subtractOnesComplement(a, b uint64) uint64 { return AddOnesComplement(a, ^b) }
 
 func addOverflowWords(target, source []uint64) {
 	for index, word := range source {
-		target[index] = addOnesComplement(target[index], word)
+		target[index] = AddOnesComplement(target[index], word)
 	}
 }
 
@@ -110,7 +111,7 @@ func subtractOverflowWords(target, source []uint64) {
 // computeOverflowChecksum multiplies word j by 2^j, which is a rotation and invertible modulo 2^64 - 1.
 func computeOverflowChecksum(words []uint64) (checksum uint64) {
 	for index, word := range words {
-		checksum = addOnesComplement(checksum, bits.RotateLeft64(word, index))
+		checksum = AddOnesComplement(checksum, bits.RotateLeft64(word, index))
 	}
 	return checksum
 }

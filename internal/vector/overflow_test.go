@@ -15,9 +15,9 @@ import (
 
 // checkedShape has overflow words for the counters 0 and 1, for 2, and for 4. Its common segment has none.
 var checkedShape = func() vector.Shape {
-	shape := segmentedShape
-	shape.OverflowRanges[0] = vector.RangeList("").AppendRange(0, 2)
-	shape.OverflowRanges[1] = vector.RangeList("").AppendRange(0, 1).AppendRange(2, 1)
+	shape := segmentedShape.OmitOverflowWords()
+	shape.Segments[0].OverflowRanges = vector.RangeList("").AppendRange(0, 2)
+	shape.Segments[1].OverflowRanges = vector.RangeList("").AppendRange(0, 1).AppendRange(2, 1)
 	return shape
 }()
 
@@ -29,7 +29,7 @@ func TestFindOverflowsAgreesWithIntegerArithmetic(t *testing.T) {
 		sum, totals := vector.New(checkedShape), make([]big.Int, checkedShape.CounterCount)
 		for range random.IntN(8) {
 			hasExit, hasGuard := random.IntN(2) == 0, random.IntN(2) == 0
-			shape := checkedShape.Select(hasExit, hasGuard)
+			shape := selectSegments(checkedShape, hasExit, hasGuard)
 			report, mask, widened := vector.New(shape), newRandomVector(shape, byte(random.Uint32())), vector.New(checkedShape)
 			for index := range report.Counters() {
 				report.Counters()[index] = uint64(values[random.IntN(len(values))])
@@ -83,9 +83,9 @@ func TestResidueAndShapeSurviveEncoding(t *testing.T) {
 	}
 	assert.RequireError(t, codec.Decode([]byte("\x81\x01"), new(vector.Residue)), "expected 2 or 3")
 	shape := vector.Shape{CounterCount: 1000}
-	shape.OverflowRanges[2] = shape.OverflowRanges[2].AppendRange(200, 255)
+	shape.Segments = append(slices.Clone(shape.Segments), vector.Segment{Name: "bridge", OverflowRanges: vector.RangeList("").AppendRange(200, 255)})
 	var decoded vector.Shape
-	if err := codec.DecodeCanonical(codec.Encode(shape), &decoded); err != nil || decoded != shape {
+	if err := codec.DecodeCanonical(codec.Encode(shape), &decoded); err != nil || !decoded.Equal(shape) {
 		t.Errorf("the shape decodes to %+v (error %v), expected %+v", decoded, err, shape)
 	}
 }

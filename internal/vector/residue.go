@@ -36,7 +36,7 @@ func (r *Residue) UnmarshalCBOR(data []byte) error {
 
 // Add returns the residue of the sum of two vectors with residues r and other.
 func (r Residue) Add(other Residue) Residue {
-	return Residue{Counters: r.Counters + other.Counters, Sketch: r.Sketch ^ other.Sketch, Overflow: addOnesComplement(r.Overflow, other.Overflow)}
+	return Residue{Counters: r.Counters + other.Counters, Sketch: r.Sketch ^ other.Sketch, Overflow: AddOnesComplement(r.Overflow, other.Overflow)}
 }
 
 // Subtract returns the residue of the difference of two vectors with residues r and other.
@@ -54,7 +54,7 @@ func (v Vector) ComputeResidue() Residue {
 	if checksum := v.getOverflowChecksum(); len(checksum) > 0 {
 		residue.Overflow = checksum[0]
 	}
-	for _, segment := range v.splitSegments() {
+	for segment := range v.iterateSegments {
 		residue.Counters -= computeCounterChecksum(segment.counters)
 		residue.Overflow = subtractOnesComplement(residue.Overflow, computeOverflowChecksum(segment.overflowWords))
 		if len(segment.sketch) > 0 {
@@ -99,9 +99,31 @@ func computeSketchChecksum(words []uint64) (checksum uint64) {
 // none of its counters has overflowed: it is one tick or one draw of noise.
 func (v Vector) SetChecksums() {
 	for _, checked := range v.iterateRanges() {
-		*checked.overflowWord = sumSignedCounters(checked.counters)
+		*checked.overflowWord = SumSignedCounters(checked.counters)
 	}
+	v.ClearResidue()
+}
+
+// ClearResidue sets the checksum words so that the residue of v is zero.
+func (v Vector) ClearResidue() {
+	v.subtractFromChecksums(v.ComputeResidue())
+}
+
+// ClearSegment sets the words of a segment to zero, and keeps the residue of v. The checksum words then follow from that
+// residue and the other segments, so they say nothing about the cleared words. It is linear in v.
+func (v Vector) ClearSegment(name string) {
 	residue := v.ComputeResidue()
+	for segment := range v.iterateSegments {
+		if segment.Name == name {
+			clear(segment.counters)
+			clear(segment.sketch)
+			clear(segment.overflowWords)
+		}
+	}
+	v.subtractFromChecksums(v.ComputeResidue().Subtract(residue))
+}
+
+func (v Vector) subtractFromChecksums(residue Residue) {
 	v.words[v.shape.CounterCount] -= residue.Counters
 	*v.getSketchChecksum() ^= residue.Sketch
 	if checksum := v.getOverflowChecksum(); len(checksum) > 0 {

@@ -1,9 +1,8 @@
 package vector
 
-const (
-	wordSize     = 8
-	segmentCount = 3
-)
+import "slices"
+
+const wordSize = 8
 
 // Size gives the lengths of one segment.
 type Size struct {
@@ -11,27 +10,36 @@ type Size struct {
 	SketchWordCount int `cbor:"sketch_word_count"`
 }
 
+// Segment describes the words of one role.
+type Segment struct {
+	// Name is that of the role, and empty for the common segment.
+	Name string `cbor:"name"`
+	Size
+	// OverflowRanges is empty in formats 1 and 2.
+	OverflowRanges RangeList `cbor:"overflow_ranges"`
+}
+
 // Shape gives the lengths of a vector, without its checksum words.
 type Shape struct {
 	// CounterCount and SketchWordCount cover all segments.
 	CounterCount    int `cbor:"counter_count"`
 	SketchWordCount int `cbor:"sketch_word_count"`
-	// Exit and Guard are the first two segments. The remainder is the common segment.
-	Exit  Size `cbor:"exit"`
-	Guard Size `cbor:"guard"`
-	// OverflowRanges holds the ranges of the exit, the guard and the common segment. Formats 1 and 2 have none.
-	OverflowRanges [segmentCount]RangeList `cbor:"overflow_ranges"`
+	// Segments is immutable, and in the order of the words. If it is empty, all words are in the common segment.
+	Segments []Segment `cbor:"segments"`
 }
 
-// NewShape returns the shape with the given segments.
-func NewShape(exit, guard, common Size) Shape {
-	return Shape{
-		CounterCount:    exit.CounterCount + guard.CounterCount + common.CounterCount,
-		SketchWordCount: exit.SketchWordCount + guard.SketchWordCount + common.SketchWordCount,
-		Exit:            exit,
-		Guard:           guard,
+// NewShape returns the shape with the given segments, whose names differ.
+func NewShape(segments ...Segment) Shape {
+	shape := Shape{Segments: segments}
+	for _, segment := range segments {
+		shape.CounterCount += segment.CounterCount
+		shape.SketchWordCount += segment.SketchWordCount
 	}
+	return shape
 }
+
+// Equal reports whether s and other have the same segments.
+func (s Shape) Equal(other Shape) bool { return slices.Equal(s.listSegments(), other.listSegments()) }
 
 // GetByteCount returns the length of the encoding of a vector of this shape.
 func (s Shape) GetByteCount() int { return (s.getOverflowOffset() + s.getOverflowSize()) * wordSize }
@@ -41,36 +49,29 @@ func (s Shape) getOverflowOffset() int { return s.CounterCount + s.SketchWordCou
 
 // getOverflowSize returns the number of overflow words with their checksum, which is absent if they are.
 func (s Shape) getOverflowSize() (wordCount int) {
-	for _, ranges := range s.OverflowRanges {
-		wordCount += ranges.countRanges()
+	for index := range s.Segments {
+		wordCount += s.Segments[index].OverflowRanges.CountRanges()
 	}
 	return wordCount + min(wordCount, 1)
 }
 
 // OmitOverflowWords returns the shape that format 2 has instead of s.
 func (s Shape) OmitOverflowWords() Shape {
-	clear(s.OverflowRanges[:])
+	s.Segments = slices.Clone(s.Segments)
+	for index := range s.Segments {
+		s.Segments[index].OverflowRanges = ""
+	}
 	return s
 }
 
-// Select returns the shape of a vector with the common segment of s and the chosen others.
-func (s Shape) Select(hasExit, hasGuard bool) Shape {
-	exit, guard, ranges := s.Exit, s.Guard, s.OverflowRanges
-	if !hasExit {
-		exit, ranges[0] = Size{}, ""
-	}
-	if !hasGuard {
-		guard, ranges[1] = Size{}, ""
-	}
-	selected := NewShape(exit, guard, s.getCommonSegment())
-	selected.OverflowRanges = ranges
-	return selected
+// Select returns the shape of a vector with the segments of s whose names are selected.
+func (s Shape) Select(isSelected func(name string) bool) Shape {
+	return NewShape(slices.DeleteFunc(slices.Clone(s.listSegments()), func(segment Segment) bool { return !isSelected(segment.Name) })...)
 }
 
-func (s Shape) getCommonSegment() Size {
-	return Size{s.CounterCount - s.Exit.CounterCount - s.Guard.CounterCount, s.SketchWordCount - s.Exit.SketchWordCount - s.Guard.SketchWordCount}
-}
-
-func (s Shape) listSegments() [segmentCount]Size {
-	return [...]Size{s.Exit, s.Guard, s.getCommonSegment()}
+func (s Shape) listSegments() []Segment {
+	if len(s.Segments) == 0 {
+		return []Segment{{Size: Size{s.CounterCount, s.SketchWordCount}}}
+	}
+	return s.Segments
 }

@@ -4,7 +4,7 @@
 //
 // A vector is little-endian 64-bit words: the counters, their checksum, the sketch words, and their checksum. The first
 // two add modulo 2^64 and the last two by XOR. The overflow words and their checksum follow if there are any, and add
-// modulo 2^64 - 1. Each kind of word is in three segments: that of the exits, that of the guards and the common one.
+// modulo 2^64 - 1. Each kind of word is in segments: one per measured role, and then the common one.
 // A relay's vector omits the segments of the roles that it lacks.
 package vector
 
@@ -64,16 +64,48 @@ func (v Vector) getOverflowChecksum() []uint64 {
 	return section[max(len(section)-1, 0):]
 }
 
-type segment struct{ counters, sketch, overflowWords []uint64 }
+// segmentWords holds the words of one segment of a vector.
+type segmentWords struct {
+	Segment
+	counters, sketch, overflowWords []uint64
+}
 
-func (v Vector) splitSegments() (segments [segmentCount]segment) {
-	counters, sketch, overflowWords := v.Counters(), v.Sketch(), v.getOverflowSection()
-	for index, size := range v.shape.listSegments() {
-		rangeCount := v.shape.OverflowRanges[index].countRanges()
-		segments[index] = segment{counters[:size.CounterCount], sketch[:size.SketchWordCount], overflowWords[:rangeCount]}
-		counters, sketch, overflowWords = counters[size.CounterCount:], sketch[size.SketchWordCount:], overflowWords[rangeCount:]
+func (v Vector) iterateSegments(yield func(segmentWords) bool) {
+	remaining := v.viewAllSegments()
+	for _, segment := range v.shape.listSegments() {
+		if !yield(remaining.cutSegment(segment)) {
+			return
+		}
 	}
-	return segments
+}
+
+func (v Vector) viewAllSegments() segmentWords {
+	return segmentWords{counters: v.Counters(), sketch: v.Sketch(), overflowWords: v.getOverflowSection()}
+}
+
+// cutSegment removes segment from the start of w, and returns its words.
+func (w *segmentWords) cutSegment(segment Segment) segmentWords {
+	cutWords := func(words *[]uint64, count int) []uint64 {
+		first := (*words)[:count]
+		*words = (*words)[count:]
+		return first
+	}
+	return segmentWords{
+		Segment:       segment,
+		counters:      cutWords(&w.counters, segment.CounterCount),
+		sketch:        cutWords(&w.sketch, segment.SketchWordCount),
+		overflowWords: cutWords(&w.overflowWords, segment.OverflowRanges.CountRanges()),
+	}
+}
+
+// GetSegment returns the words of the segment with the given name, which share the memory of v.
+func (v Vector) GetSegment(name string) (counters, sketch, overflowWords []uint64, isPresent bool) {
+	for segment := range v.iterateSegments {
+		if segment.Name == name {
+			return segment.counters, segment.sketch, segment.overflowWords, true
+		}
+	}
+	return nil, nil, nil, false
 }
 
 // Clear sets every word to zero.
@@ -86,15 +118,20 @@ func (v Vector) Add(other Vector) { v.combine(other, addWords, addOverflowWords)
 func (v Vector) Subtract(other Vector) { v.combine(other, subtractWords, subtractOverflowWords) }
 
 func (v Vector) combine(other Vector, combineCounters, combineOverflowWords func(target, source []uint64)) {
-	if v.shape.Select(other.shape.Exit != Size{}, other.shape.Guard != Size{}) != other.shape {
-		panic(fmt.Sprintf("vector of shape %+v is no part of the shape %+v", other.shape, v.shape))
-	}
-	targets := v.splitSegments()
-	for index, source := range other.splitSegments() {
-		combineCounters(targets[index].counters, source.counters)
-		combineOverflowWords(targets[index].overflowWords, source.overflowWords)
-		sketch := viewBytes(targets[index].sketch)
+	segments, remaining := other.shape.listSegments(), other.viewAllSegments()
+	for target := range v.iterateSegments {
+		if len(segments) == 0 || segments[0] != target.Segment {
+			continue
+		}
+		source := remaining.cutSegment(segments[0])
+		segments = segments[1:]
+		combineCounters(target.counters, source.counters)
+		combineOverflowWords(target.overflowWords, source.overflowWords)
+		sketch := viewBytes(target.sketch)
 		subtle.XORBytes(sketch, sketch, viewBytes(source.sketch))
+	}
+	if len(segments) > 0 {
+		panic(fmt.Sprintf("vector of shape %+v is no part of the shape %+v", other.shape, v.shape))
 	}
 	combineCounters(v.words[v.shape.CounterCount:], other.words[other.shape.CounterCount:][:1])
 	*v.getSketchChecksum() ^= *other.getSketchChecksum()

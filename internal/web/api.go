@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/maphash"
 	"net/http"
+	"slices"
 
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/ledger"
@@ -23,7 +24,16 @@ var hashSeed = maphash.MakeSeed()
 
 func (h *handler) addAPIRoutes() {
 	h.addRoute("/v1/rounds", nil, h.resolveRoundList)
-	h.addRoute("/v1/rounds/{id}/{file}", nil, h.resolveRoundFile)
+	h.addRoute("/v1/rounds/{id}/{file}", nil, func(request *http.Request) (resource, error) {
+		id, err := parseRoundID(request.PathValue("id"))
+		if err != nil {
+			return resource{}, err
+		}
+		return h.resolveRoundFile(id, request.PathValue("file"))
+	})
+	h.addRoute("/v1/rounds/latest", nil, h.resolveLatest)
+	h.addRoute("/v1/rounds/latest/{file}", nil, h.resolveLatest)
+	h.addRoute("/v1/series", parameters{"statistic": repeatedText, "bin": repeatedText, "from": singleText, "to": singleText}, h.resolveSeries)
 }
 
 // hashRounds returns a part of a cache key that changes whenever rounds do.
@@ -83,12 +93,30 @@ func parseRoundID(text string) (protocol.RoundID, error) {
 	return id, nil
 }
 
-func (h *handler) resolveRoundFile(request *http.Request) (resource, error) {
-	id, err := parseRoundID(request.PathValue("id"))
+// resolveLatest returns a file of the latest published round, or else its element of /v1/rounds.
+func (h *handler) resolveLatest(request *http.Request) (target resource, err error) {
+	rounds, err := h.Ledger.ListRounds()
 	if err != nil {
-		return resource{}, err
+		return target, err
 	}
-	file := request.PathValue("file")
+	for index, round := range slices.Backward(rounds) {
+		if round.State != ledger.Published {
+			continue
+		}
+		if file := request.PathValue("file"); file != "" {
+			target, err = h.resolveRoundFile(round.Times.ID, file)
+		} else {
+			latest := rounds[index : index+1]
+			target = resource{key: "latest " + hashRounds(latest), contentType: typeJSON}
+			target.build = func() ([]byte, error) { return json.Marshal(convertRounds(latest)[0]) }
+		}
+		target.cacheControl = chooseCacheControl(rounds)
+		return target, err
+	}
+	return target, notFoundError("no round is published yet")
+}
+
+func (h *handler) resolveRoundFile(id protocol.RoundID, file string) (resource, error) {
 	target := resource{key: id.String() + "/" + file, contentType: typeCBOR, cacheControl: cacheImmutable, isDownload: true}
 	switch file {
 	case "result":
@@ -111,14 +139,6 @@ func (h *handler) resolveRoundFile(request *http.Request) (resource, error) {
 		return resource{}, errUnknownPath
 	}
 	return target, nil
-}
-
-func (h *handler) loadResult(id protocol.RoundID) (*results.View, error) {
-	data, err := h.Ledger.ReadResult(id)
-	if err != nil {
-		return nil, err
-	}
-	return results.ParseStoredResult(h.GetChain(), data)
 }
 
 func (h *handler) renderTotals(id protocol.RoundID, format results.Format) ([]byte, error) {

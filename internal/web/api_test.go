@@ -95,7 +95,7 @@ func TestTotalsDocument(t *testing.T) {
 	})
 	body := getBody(t, web.NewHandler(collector.GetSource()), "/v1/rounds/20250106T000000Z/totals.json")
 	requireText(t, body, `"round":"20250106T000000Z"`, `"epsilon":0.3,"delta":1e-11,"total_epsilon":0.8`,
-		`"excluded":[{"relay":"relay-2","reason":"no_report"}]`, `"coverage":{"guard":1,"exit":0.75}`,
+		`"excluded":[{"relay":"relay-2","reason":"no_report"}]`, `"coverage":{"exit":0.75,"guard":1}`,
 		fmt.Sprintf(`{"statistic":"exit_circuits","bin":"","value":-7,"sigma":%v,"implausible":false,"network_estimate":-9,`, publication.Round.ComputeSigma(&publication.Result.Totals, 0)),
 		`{"statistic":"exit_bytes_by_port_class","bin":"web","value":9007199254740993,`, `"saturated":false`)
 	var document struct {

@@ -34,7 +34,7 @@ func newDailyCollector(t *testing.T, relayCount, dayCount int, change func(colle
 func TestBrowserShowsEveryThresholdOfARound(t *testing.T) {
 	collector, today := newDailyCollector(t, 5, 1, func(collector *webtest.Collector, _ int) {
 		for index := range collector.Roster.Relays {
-			collector.Roster.Relays[index].Roles = roster.Guard | roster.Exit
+			collector.Roster.Relays[index].Roles = roster.GuardAndExit
 		}
 	}), webtest.GetToday()
 	collector.SetRound(today, ledger.Counting, "")

@@ -16,12 +16,14 @@ const (
 type cachedBody struct {
 	key  string
 	data []byte
+	// nextLink is the URL of the next page, or "".
+	nextLink string
 	// readerCount is the number of responses in progress. idleElement is set if and only if it is 0.
 	readerCount int
 	idleElement *list.Element
 }
 
-func (b *cachedBody) getSize() int { return len(b.key) + cap(b.data) + entryOverhead }
+func (b *cachedBody) getSize() int { return len(b.key) + len(b.nextLink) + cap(b.data) + entryOverhead }
 
 // bodyCache is a least-recently-used cache that never evicts a body while it is being sent, so that its size also
 // covers the memory that slow clients hold. If callers test isFull before insert, the size exceeds maxSize by at
@@ -55,10 +57,10 @@ func (c *bodyCache) acquire(key string) *cachedBody {
 }
 
 // insert adds and pins a body. The cache must not hold key.
-func (c *bodyCache) insert(key string, data []byte) *cachedBody {
+func (c *bodyCache) insert(key string, data []byte, nextLink string) *cachedBody {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	body := &cachedBody{key: key, data: data, readerCount: 1}
+	body := &cachedBody{key: key, data: data, nextLink: nextLink, readerCount: 1}
 	c.bodies[key] = body
 	c.size += body.getSize()
 	c.evictIdle()

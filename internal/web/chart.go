@@ -48,6 +48,18 @@ type chartMarker struct {
 	Class string
 }
 
+// closeInterval replaces each unknown or infinite number by the first finite one, or else by 0, so that it can be drawn.
+func closeInterval(interval results.Interval) results.Interval {
+	numbers := []float64{interval.Estimate, interval.Low, interval.High, 0}
+	isFinite := func(number float64) bool { return math.Abs(number) <= math.MaxFloat64 }
+	for index, number := range numbers {
+		if !isFinite(number) {
+			numbers[index] = numbers[slices.IndexFunc(numbers, isFinite)]
+		}
+	}
+	return results.Interval{Estimate: numbers[0], Low: numbers[1], High: numbers[2]}
+}
+
 // axis maps values to vertical positions. low and high are multiples of step.
 type axis struct{ low, high, step float64 }
 
@@ -55,13 +67,14 @@ func newAxis(points []point) axis {
 	low, high := math.Inf(1), math.Inf(-1)
 	for _, p := range points {
 		if p.Absence == "" {
-			low, high = min(low, float64(p.interval.Low)), max(high, float64(p.interval.High))
+			low = min(low, p.Scaled.Low)
+			high = max(high, p.Scaled.High)
 		}
 	}
-	if low > high {
+	if low > high || low == 0 && high == 0 {
 		return axis{0, 1, 1}
 	}
-	padding := max(max(minRelativeSpan*max(-low, high), 4)-(high-low), 0) / 2
+	padding := max(minRelativeSpan*max(-low, high)-(high-low), 0) / 2
 	low, high = low-padding, high+padding
 	leastStep := (high - low) / 4
 	step := math.Pow(10, math.Floor(math.Log10(leastStep)))
@@ -81,15 +94,17 @@ func newChart(title string, t *trend) *chart {
 	// An implausible value is not drawn, because its magnitude would flatten all others.
 	t = &trend{isBytes: t.isBytes, points: slices.Clone(t.points)}
 	for index := range t.points {
-		if p := &t.points[index]; p.IsImplausible {
-			p.Absence, p.definition = p.describe(), ""
+		p := &t.points[index]
+		p.Scaled = closeInterval(p.Scaled)
+		if isUnknown := math.IsInf(p.Low, 0) && math.IsInf(p.High, 0); p.IsImplausible || isUnknown {
+			p.Absence, p.definition = p.formatTooltip(), ""
 		} else if p.Absence != "" && !p.isUnmeasured {
 			p.Absence = "no result, " + p.Absence
 		}
 	}
 	yAxis := newAxis(t.points)
 	for index := range int(math.Round((yAxis.high-yAxis.low)/yAxis.step)) + 1 {
-		value := yAxis.low + float64(index)*yAxis.step
+		value := (math.Round(yAxis.low/yAxis.step) + float64(index)) * yAxis.step
 		c.YTicks = append(c.YTicks, chartTick{Position: yAxis.computePosition(value), Label: results.FormatQuantity(value, t.isBytes)})
 	}
 	var previous *point
@@ -105,12 +120,12 @@ func newChart(title string, t *trend) *chart {
 			runStart = index + 1
 			continue
 		}
-		c.Columns = append(c.Columns, chartColumn{x, formatPeriod(p.Entry) + ": " + p.describe(), "column"})
+		c.Columns = append(c.Columns, chartColumn{x, formatPeriod(p.Entry) + ": " + p.formatTooltip(), "column"})
 		if previous != nil && previous.definition != p.definition {
 			c.Changes = append(c.Changes, x)
 		}
 		previous = p
-		if next := index + 1; next == len(t.points) || t.points[next].definition != p.definition || p.IsSaturated || t.points[next].IsSaturated {
+		if next := index + 1; next == len(t.points) || t.points[next].definition != p.definition || p.isBound() || t.points[next].isBound() {
 			c.addRun(yAxis, runStart, t.points[runStart:next], len(t.points) <= maxMarkerCount)
 			runStart = next
 		}
@@ -125,7 +140,7 @@ func (c *chart) addRun(yAxis axis, firstIndex int, points []point, marksAll bool
 	}
 	var line, upper, lower []string
 	for index, p := range points {
-		column, value := float64(firstIndex+index)+0.5, float64(p.interval.Value)
+		column, value := float64(firstIndex+index)+0.5, p.Scaled.Estimate
 		line = append(line, formatVertex(column, value))
 		// The band of a single point needs a width of its own.
 		bandColumns := []float64{column}
@@ -134,10 +149,12 @@ func (c *chart) addRun(yAxis axis, firstIndex int, points []point, marksAll bool
 			bandColumns = []float64{column - halfWidth, column + halfWidth}
 		}
 		for _, bandColumn := range bandColumns {
-			upper, lower = append(upper, formatVertex(bandColumn, float64(p.interval.High))), append(lower, formatVertex(bandColumn, float64(p.interval.Low)))
+			upper, lower = append(upper, formatVertex(bandColumn, p.Scaled.High)), append(lower, formatVertex(bandColumn, p.Scaled.Low))
 		}
 		marker := chartMarker{column * c.ColumnWidth, yAxis.computePosition(value), "value"}
-		if p.IsSaturated {
+		if p.IsAnomalous {
+			marker.Class = "anomalous"
+		} else if p.isBound() {
 			marker.Class = "saturated"
 		} else if p.IsLost {
 			marker.Class = "lost"

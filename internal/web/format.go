@@ -11,7 +11,6 @@ import (
 
 	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/results"
-	"github.com/kalvane/kalcount/internal/roster"
 	"github.com/kalvane/kalcount/internal/textfile"
 )
 
@@ -55,8 +54,10 @@ func findTitle(name string) (title string, rank int) {
 	return name, len(statisticTitles)
 }
 
-func sortStatistics(statistics []results.Statistic) []results.Statistic {
-	return slices.SortedStableFunc(slices.Values(statistics), func(a, b results.Statistic) int {
+// sortStatistics omits the quantiles, which only their statistic's page shows.
+func sortStatistics(statistics []*results.Statistic) []*results.Statistic {
+	statistics = slices.DeleteFunc(statistics, func(s *results.Statistic) bool { return s.Kind == results.KindQuantile })
+	return slices.SortedStableFunc(slices.Values(statistics), func(a, b *results.Statistic) int {
 		_, rankA := findTitle(a.Name)
 		_, rankB := findTitle(b.Name)
 		return rankA - rankB
@@ -81,23 +82,47 @@ func formatPeriod(entry results.RoundEntry) string {
 	return entry.Start.Format("2 Jan 2006, 15:04:05")
 }
 
-// describeStatistic returns one sentence on what a statistic counts.
-func describeStatistic(statistic *results.Statistic) string {
-	describeRole := func(role roster.Role) string { return cmp.Or(role.String(), "all") + " relays" }
-	if distinct := statistic.Distinct; distinct != nil {
-		return fmt.Sprintf("Different values of %s in %s events at %s.", distinct.Field, distinct.Event, describeRole(distinct.Role))
-	}
-	counter := statistic.Counter
-	if counter.Event == "" {
+// describeStatistic returns the measurement's description, and one sentence on what a statistic counts.
+func describeStatistic(s *results.Statistic) string {
+	var text string
+	var filters []measurement.Grouping
+	var dimensions []string
+	switch {
+	case s.Ratio != nil:
+		text = s.Ratio.Numerator + " divided by " + s.Ratio.Denominator
+	case s.Distinct != nil:
+		text = fmt.Sprintf("Different values of %s in %s events", s.Distinct.Field, s.Distinct.Event)
+		filters = s.Distinct.Where
+		dimensions = []string{s.Distinct.GroupBy}
+	case s.Counter.Event == "":
 		return "Event lines that were malformed, or did not match the measurement."
+	default:
+		text = fmt.Sprintf("Number of %s events", s.Counter.Event)
+		if len(s.Counter.Sum) > 0 {
+			text = fmt.Sprintf("Sum of %s over %s events", strings.Join(s.Counter.Sum, " and "), s.Counter.Event)
+		}
+		filters = s.Counter.Where
+		for _, grouping := range s.Counter.ListGroupings() {
+			dimensions = append(dimensions, grouping.GroupBy)
+		}
+		if s.Counter.Interval > 0 {
+			dimensions = append(dimensions, "interval of "+formatDuration(s.Counter.Interval))
+		}
 	}
-	text := fmt.Sprintf("Number of %s events", counter.Event)
-	if len(counter.Sum) > 0 {
-		text = fmt.Sprintf("Sum of %s over %s events", strings.Join(counter.Sum, " and "), counter.Event)
+	if s.Ratio == nil {
+		text += " at " + cmp.Or(string(s.Role), "all") + " relays"
 	}
-	text += " at " + describeRole(counter.Role)
-	if counter.GroupBy != "" {
-		text += ", by " + counter.GroupBy
+	for _, filter := range filters {
+		text += ", with " + describeClass(&filter, 0, maxBarMemberCount)
+	}
+	if names := strings.Join(dimensions, " and "); names != "" {
+		text += ", by " + names
+	}
+	if s.Scale != 1 {
+		text += fmt.Sprintf(", times %.6g", s.Scale)
+	}
+	if s.Description != "" {
+		text = strings.TrimSuffix(s.Description, ".") + ". " + text
 	}
 	return text + "."
 }
@@ -128,24 +153,38 @@ func newHeading(query url.Values, statistic *results.Statistic) heading {
 }
 
 // describeBin says which events a bin takes, if its name does not. It lists up to maxMemberCount members of a class.
-func describeBin(counter *measurement.Statistic, binIndex, maxMemberCount int) string {
-	switch {
-	case counter == nil || counter.GroupBy == "" || len(counter.Edges) > 0:
-		return ""
-	case binIndex < len(counter.Classes):
-		var members []string
-		for _, integers := range counter.Classes[binIndex].Members.Ranges {
-			members = append(members, integers.String())
-		}
-		members = append(members, counter.Classes[binIndex].Members.Strings...)
-		if omittedCount := len(members) - maxMemberCount; omittedCount > 0 {
-			members = append(members[:maxMemberCount], fmt.Sprintf("and %d more", omittedCount))
-		}
-		return counter.GroupBy + " " + strings.Join(members, ", ")
-	case binIndex < counter.GetBinCount()-1:
-		return ""
-	case len(counter.Classes) > 0:
-		return fmt.Sprintf("any %s that is in none of the classes", counter.GroupBy)
+func describeBin(statistic *results.Statistic, binIndex, maxMemberCount int) string {
+	var g *measurement.Grouping
+	if statistic.Distinct != nil {
+		g = &statistic.Distinct.Grouping
+		binIndex -= statistic.CountBins() - g.GetBinCount()
+	} else if statistic.Kind == results.KindCounter && statistic.CountBins() == statistic.Counter.Grouping.GetBinCount() {
+		g = &statistic.Counter.Grouping
 	}
-	return fmt.Sprintf("any %s but the %s with a bin of their own", counter.GroupBy, results.FormatInteger(int64(binIndex)))
+	switch {
+	case g == nil || binIndex < 0 || g.GroupBy == "" || len(g.Edges) > 0:
+		return ""
+	case binIndex < len(g.Classes) && g.Table == nil:
+		return describeClass(g, binIndex, maxMemberCount)
+	case binIndex < g.GetBinCount()-1:
+		return ""
+	case len(g.Classes) > 0:
+		return fmt.Sprintf("any %s that is in none of the classes", g.GroupBy)
+	}
+	return fmt.Sprintf("any %s but the %s with a bin of their own", g.GroupBy, results.FormatInteger(int64(binIndex)))
+}
+
+func describeClass(g *measurement.Grouping, classIndex, maxMemberCount int) string {
+	if g.Table != nil {
+		return g.GroupBy + " in the listed address ranges"
+	}
+	var members []string
+	for _, integers := range g.Classes[classIndex].Members.Ranges {
+		members = append(members, integers.String())
+	}
+	members = append(members, g.Classes[classIndex].Members.Strings...)
+	if omittedCount := len(members) - maxMemberCount; omittedCount > 0 {
+		members = append(members[:maxMemberCount], fmt.Sprintf("and %d more", omittedCount))
+	}
+	return g.GroupBy + " " + strings.Join(members, ", ")
 }

@@ -5,6 +5,7 @@
 package web
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"mime"
@@ -17,6 +18,7 @@ import (
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/results"
 )
 
 const (
@@ -27,7 +29,7 @@ const (
 	minBytesPerSecond = 32 << 10
 
 	securityPolicy = "default-src 'none'; style-src 'self'; img-src 'self'; frame-src 'self'; form-action 'self'; base-uri 'none'; frame-ancestors 'self'"
-	// A published round never changes. Any other response must be fetched again, a 404 above all.
+	// A published round never changes. The list of rounds and every error must be fetched again, a 404 above all.
 	cacheImmutable = "public, max-age=31536000, immutable"
 	cacheOneHour   = "public, max-age=3600"
 	cacheNever     = "no-store"
@@ -46,6 +48,7 @@ type Source struct {
 	Ledger    Ledger
 	GetChain  func() network.Chain
 	GetHealth func() node.Health
+	estimates *results.EstimateCache
 }
 
 // resource is a response before its body is built.
@@ -61,6 +64,8 @@ type resource struct {
 	// isDownload marks the bodies that can be large.
 	isDownload bool
 	build      func() ([]byte, error)
+	// nextLink, unless it is nil, has the URL of the next page, if any, once build has returned.
+	nextLink *string
 	// hasNextPart is set for a body of unbounded size, of which each call of build returns the next part.
 	hasNextPart func() bool
 }
@@ -78,6 +83,7 @@ type handler struct {
 
 // NewHandler returns the handler of the API under /v1/ and of the site.
 func NewHandler(source Source) http.Handler {
+	source.estimates = new(results.EstimateCache)
 	h := &handler{
 		Source: source, mux: http.NewServeMux(), budget: new(cpuBudget),
 		downloadCache: newBodyCache(maxCacheSize), pageCache: newBodyCache(maxPageCacheSize),
@@ -166,6 +172,9 @@ func (h *handler) serveResource(writer http.ResponseWriter, request *http.Reques
 	target.build = nil // Its closure can hold a list of all rounds, which a slow client must not keep alive.
 	setHeaders(writer, target)
 	writer.Header().Set("Content-Length", strconv.Itoa(len(body.data)))
+	if body.nextLink != "" {
+		writer.Header().Set("Link", "<"+body.nextLink+`>; rel="next"`)
+	}
 	writeData(writer, body.data)
 	return nil
 }
@@ -212,7 +221,7 @@ func (h *handler) acquireBody(target resource, mayBuild bool) (*cachedBody, erro
 		if err != nil {
 			return nil, err
 		}
-		body = cache.insert(target.key, data)
+		body = cache.insert(target.key, data, *cmp.Or(target.nextLink, new(string)))
 	}
 	h.budget.charge(time.Now(), time.Duration(len(body.data))*byteCost)
 	return body, nil
@@ -222,6 +231,10 @@ func setHeaders(writer http.ResponseWriter, target resource) {
 	header := writer.Header()
 	header.Set("Content-Type", target.contentType)
 	header.Set("Cache-Control", target.cacheControl)
+	if target.contentType != typeHTML {
+		header.Set("Access-Control-Allow-Origin", "*")
+		header.Set("Access-Control-Expose-Headers", "Link")
+	}
 	if target.fileName != "" {
 		header.Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": target.fileName}))
 	}

@@ -121,7 +121,7 @@ func TestQueryIsHonouredOrRefused(t *testing.T) {
 	}
 	getResponse(t, handler, "/statistic.csv?"+query+"&bin=unknown", http.StatusNotFound)
 	for path, expected := range map[string]string{
-		"/statistic.csv?name=exit_bytes&from=2030-01-01":                    `parameter "from": this path takes ["bin" "name" "until"]`,
+		"/statistic.csv?name=exit_bytes&since=2030-01-01":                   `parameter "since": this path takes ["bin" "from" "name" "to" "until"]`,
 		"/statistic.csv?name=exit_bytes&name=exit_streams":                  `"name" has 2 values`,
 		"/statistic.csv?name=exit_streams_by_port&bin=80;443":               "query is malformed",
 		"/statistic?" + query:                                               `"bin" has 3 values`,

@@ -71,9 +71,8 @@ func (p *pageRequest) findExactMatch(search string, w *window, maxResultCount in
 			return nil, err
 		}
 	}
-	entries := slices.DeleteFunc(slices.Clone(p.entries), func(e results.RoundEntry) bool { return !isPublished(e) || e.RoundID() > last })
 	isSearched := map[codec.Digest]bool{}
-	for _, entry := range slices.Backward(entries[max(len(entries)-maxSearchedRoundCount, 0):]) {
+	for _, entry := range slices.Backward(p.listPublished((last + 1).Time(), maxSearchedRoundCount)) {
 		view, err := p.loadSummary(entry.RoundID())
 		if err != nil || len(isSearched) == maxResultCount {
 			return nil, err
@@ -140,7 +139,7 @@ func (p *pageRequest) addParticipation(history *relayHistory) error {
 			round := &history.Rounds[index]
 			round.IsParticipationKnown = true
 			round.IsMissing = slices.ContainsFunc(history.keys, info.Participation.IsMissing)
-			round.HasNoReport = info.Participation.Role == 0 && info.Participation.ReportedCount == 0
+			round.HasNoReport = info.Participation.Role == roster.Common && info.Participation.ReportedCount == 0
 		}
 	}
 	return err

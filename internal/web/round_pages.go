@@ -20,6 +20,10 @@ const (
 	minRefreshSeconds, maxRefreshSeconds = 2, 30
 )
 
+func computeRefreshSeconds(roundSeconds int64) int {
+	return int(min(max(roundSeconds/refreshesPerRound, minRefreshSeconds), maxRefreshSeconds))
+}
+
 // roundRow is a round in a list. The counts are 0 unless it is published.
 type roundRow struct {
 	results.RoundEntry
@@ -72,7 +76,7 @@ func (p *pageRequest) findRoundStatus() (status roundStatus, err error) {
 		status.Earlier = &timeline[0]
 	}
 	if entry := status.Entry; entry.IsOpen() {
-		status.RefreshSeconds = min(max(int(entry.End.Sub(entry.Start).Seconds())/refreshesPerRound, minRefreshSeconds), maxRefreshSeconds)
+		status.RefreshSeconds = computeRefreshSeconds(entry.End.Unix() - entry.Start.Unix())
 		if index := slices.IndexFunc(p.health.Rounds, func(round node.RoundProgress) bool { return round.ID == p.roundID }); index >= 0 {
 			status.Progress = &p.health.Rounds[index]
 		}
@@ -108,6 +112,9 @@ func (p *pageRequest) buildRoundPage() (any, error) {
 	}
 	view, err := p.loadResultWithDisputes(status.Entry.RoundID())
 	if err != nil {
+		return nil, err
+	}
+	if view.Recent, err = p.loadRecent(status.Entry.Start); err != nil {
 		return nil, err
 	}
 	if data.Thresholds, err = view.Round.GetThresholds(view.Result.Roster); err != nil {

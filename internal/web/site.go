@@ -10,15 +10,12 @@ import (
 	"maps"
 	"net/http"
 	"net/url"
-	"slices"
 	"strconv"
 	"sync"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/node"
-	"github.com/kalvane/kalcount/internal/protocol"
-	"github.com/kalvane/kalcount/internal/results"
 )
 
 const (
@@ -46,15 +43,16 @@ type page struct {
 
 // pageRequest holds everything that a page depends on besides published rounds, which never change.
 type pageRequest struct {
-	*handler
+	roundHistory
 	url     *url.URL
 	query   url.Values
 	roundID string
-	entries []results.RoundEntry
 	// catchUpError is set if entries may lack rounds or outcomes. It names the collectors that have not answered.
 	catchUpError error
 	health       node.Health
 	now          time.Time
+	// nextLink is set by a response that has a next page.
+	nextLink string
 }
 
 func (h *handler) addSiteRoutes() {
@@ -62,7 +60,7 @@ func (h *handler) addSiteRoutes() {
 	h.addPage("/statistics", parameters{"page": singleInteger}, "statistics.html", (*pageRequest).buildStatisticList)
 	// A name can be any text, such as "..", so it is a query parameter and not a path segment.
 	h.addPage("/statistic", parameters{
-		"name": singleText, "bin": singleText, "rounds": singleInteger, "until": singleText, "page": singleInteger,
+		"name": singleText, "bin": singleText, "rounds": singleInteger, "until": singleText, "page": singleInteger, "sort": singleText,
 	}, "statistic.html", (*pageRequest).buildStatisticPage)
 	h.addPage("/rounds", parameters{"until": singleText}, "rounds.html", (*pageRequest).buildRoundList)
 	h.addPage("/rounds/{id}", parameters{"page": singleInteger}, "round.html", (*pageRequest).buildRoundPage)
@@ -80,7 +78,7 @@ func (h *handler) addSiteRoutes() {
 			return resource{key: name, contentType: contentType, cacheControl: cacheOneHour, build: readFile}, nil
 		})
 	}
-	h.addRoute(historyPath, parameters{"name": singleText, "bin": repeatedText, "until": singleText}, h.resolveHistory)
+	h.addRoute(historyPath, parameters{"name": singleText, "bin": repeatedText, "until": singleText, "from": singleText, "to": singleText}, h.resolveHistory)
 	h.mux.HandleFunc("GET /", func(writer http.ResponseWriter, request *http.Request) { h.writeError(writer, request, errUnknownPath) })
 	h.mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) { h.writeError(writer, request, errMethod) })
 }
@@ -102,11 +100,15 @@ func (h *handler) addPage(pattern string, accepted parameters, templateName stri
 
 // resolveWithRounds returns an HTML resource that depends on the list of rounds, which may be incomplete.
 func (h *handler) resolveWithRounds(request *http.Request, render func(*pageRequest) ([]byte, error)) (resource, error) {
-	p := &pageRequest{handler: h, url: request.URL, roundID: request.PathValue("id"), now: time.Now()}
+	p := &pageRequest{roundHistory: roundHistory{Source: h.Source}, url: request.URL, roundID: request.PathValue("id"), now: time.Now()}
 	rounds, err := p.listRounds()
 	// The time is in the key because health changes, and a round that never started becomes missing, without a new list.
 	key := fmt.Sprintln(request.URL.RequestURI(), hashRounds(rounds), p.catchUpError, p.now.Unix()/minRefreshSeconds)
-	return resource{key: key, contentType: typeHTML, cacheControl: cacheNever, isRendered: true, build: func() ([]byte, error) {
+	target := resource{key: key, contentType: typeHTML, cacheControl: cacheNever, isRendered: true, nextLink: &p.nextLink}
+	if p.catchUpError == nil {
+		target.cacheControl = chooseCacheControl(rounds)
+	}
+	target.build = func() ([]byte, error) {
 		// The list is read again so that a queued request does not hold a copy, which is 290 KB for ten years.
 		// A page can therefore be newer than its key, but never older.
 		rounds, err := p.listRounds()
@@ -116,7 +118,18 @@ func (h *handler) resolveWithRounds(request *http.Request, render func(*pageRequ
 		p.entries, p.query = convertRounds(rounds), p.url.Query()
 		defer func() { p.entries = nil }() // A response in parts keeps p while its client reads.
 		return render(p)
-	}}, err
+	}
+	return target, err
+}
+
+// chooseCacheControl lets a cache keep a response that changes with the rounds until an open round's frame would reload.
+func chooseCacheControl(rounds []ledger.RoundInfo) string {
+	var duration int64
+	if len(rounds) > 0 {
+		times := rounds[len(rounds)-1].Times
+		duration = times.End - int64(times.ID)
+	}
+	return fmt.Sprint("public, max-age=", computeRefreshSeconds(duration))
 }
 
 func (p *pageRequest) listRounds() ([]ledger.RoundInfo, error) {
@@ -129,59 +142,6 @@ func (p *pageRequest) listRounds() ([]ledger.RoundInfo, error) {
 
 func (p *pageRequest) newPage(title, section string) page {
 	return page{Title: title, Network: p.GetChain().GetLatest().Name, Section: section, Notices: p.listNotices()}
-}
-
-func isPublished(entry results.RoundEntry) bool { return entry.State == results.StatePublished }
-
-// loadSummaryIfPublished is loadSummary, but returns nil for a round that is not published.
-func (h *handler) loadSummaryIfPublished(entry results.RoundEntry) (*results.View, error) {
-	if !isPublished(entry) {
-		return nil, nil
-	}
-	view, err := h.loadSummary(entry.RoundID())
-	if err == nil {
-		view.LateDisputedCount = entry.LateDisputedCount
-	}
-	return view, err
-}
-
-// loadResultWithDisputes is loadResult with the disputes that came after the signature.
-func (h *handler) loadResultWithDisputes(id protocol.RoundID) (*results.View, error) {
-	view, err := h.loadResult(id)
-	if err != nil {
-		return nil, err
-	}
-	rounds, _ := h.Ledger.ListRounds() // A collector that is catching up lists what it knows.
-	for _, round := range rounds {
-		if round.Times.ID == id && round.LateDisputes != nil {
-			view.LateDisputes = *round.LateDisputes
-			view.LateDisputedCount = round.LateDisputedCount
-		}
-	}
-	return view, nil
-}
-
-// loadSummary returns the view of a published round without its relays.
-func (h *handler) loadSummary(id protocol.RoundID) (*results.View, error) {
-	attested, err := h.Ledger.ReadSummary(id)
-	if err != nil {
-		return nil, err
-	}
-	round, summary, err := protocol.ParseSummary(h.GetChain(), attested.Body)
-	if err != nil {
-		return nil, err
-	}
-	return results.NewView(round, &summary.Totals), nil
-}
-
-// loadLatestSummary returns the view of the last published round that starts before end, or nil.
-func (p *pageRequest) loadLatestSummary(end time.Time) (*results.View, error) {
-	for _, entry := range slices.Backward(p.entries) {
-		if isPublished(entry) && entry.Start.Before(end) {
-			return p.loadSummaryIfPublished(entry)
-		}
-	}
-	return nil, nil
 }
 
 // buildLink returns the URL of this page with one query parameter replaced, or removed if value is empty.

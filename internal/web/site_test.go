@@ -217,7 +217,7 @@ func TestSiteFlagsImplausibleValuesWhereverItShowsThem(t *testing.T) {
 			t.Errorf("%s has %d flags, expected %d", path, count, expectedCount)
 		}
 	}
-	requireText(t, getBody(t, handler, trendPath), "quintillion (implausible)</title>", ">400 million</text>")
+	requireText(t, getBody(t, handler, trendPath), "quintillion, implausible</title>", ">400 million</text>")
 	requireText(t, getBody(t, handler, "/v1/rounds/"+lastRound+"/totals.csv"),
-		",counter,published,,true,,,,2025", ",counter,published,,false,0,-")
+		",counter,published,,true,,,,,,2025", ",counter,published,,false,0,-")
 }

@@ -1,6 +1,7 @@
 package web
 
 import (
+	"fmt"
 	"slices"
 	"strconv"
 	"time"
@@ -122,16 +123,24 @@ type trend struct {
 	points    []point
 }
 
-// loadTrends fills in the points of trends. It reads each summary once and keeps none.
-func (p *pageRequest) loadTrends(w *window, trends []*trend) error {
+// walkRounds calls visit with each round of w and its view, which is nil unless it is published. It reads each summary once.
+func (p *pageRequest) walkRounds(w *window, visit func(results.RoundEntry, *results.View)) error {
+	recent, err := p.loadRecent(w.Entries[0].Start)
+	if err != nil {
+		return err
+	}
 	for _, entry := range w.Entries {
 		view, err := p.loadSummaryIfPublished(entry)
 		if err != nil {
 			return err
+		} else if view == nil {
+			visit(entry, nil)
+			continue
 		}
-		for _, t := range trends {
-			t.points = append(t.points, t.extractPoint(entry, view))
-		}
+		view.Recent = recent
+		visit(entry, view)
+		view.Recent = nil // It would keep all earlier views in memory.
+		recent = append(slices.Delete(recent, 0, max(len(recent)+1-results.RecentRoundCount, 0)), view)
 	}
 	return nil
 }
@@ -140,15 +149,16 @@ func (t *trend) extractPoint(entry results.RoundEntry, view *results.View) point
 	if view == nil {
 		return point{Entry: entry, Absence: entry.ExplainAbsence()}
 	}
-	statistic, binIndex := view.FindStatistic(t.name), -1
-	if statistic != nil {
-		binIndex = slices.Index(statistic.ListBins(), t.bin)
+	if statistic := view.FindStatistic(t.name); statistic != nil && statistic.IsWithheld {
+		return point{Entry: entry, Absence: "withheld: " + statistic.ExplainWithholding()}
 	}
-	if binIndex < 0 {
+	statistic, binIndex := view.FindValue(t.name, t.bin)
+	if statistic == nil {
 		return point{Entry: entry, Absence: "not in this round's measurement", isUnmeasured: true}
 	}
-	t.isBytes = statistic.SumsBytes()
-	return point{figure: newFigure(view, statistic, binIndex), Entry: entry, definition: view.ListDefinitions(statistic)[binIndex]}
+	t.isBytes = statistic.IsInBytes()
+	definition := fmt.Sprint(statistic.GetDefinition(binIndex), statistic.Scale)
+	return point{figure: newFigure(view, statistic, binIndex), Entry: entry, definition: definition}
 }
 
 // gap is a run of consecutive rounds that have no result for the same reason.

@@ -91,12 +91,12 @@ func createFullRequest(t testing.TB, keeperCount int) (*mask.LayerRequest, []mas
 	m := measurement.Default()
 	relays := make([]roster.Relay, 6500)
 	for index := range relays {
-		relays[index] = roster.Relay{Name: strconv.Itoa(index), Operator: strconv.Itoa(index), Roles: roster.Guard | roster.Exit}
+		relays[index] = roster.Relay{Name: strconv.Itoa(index), Operator: strconv.Itoa(index), Roles: roster.GuardAndExit}
 	}
 	parameters, err := privacy.Calibrate(m, &roster.Roster{Relays: relays})
 	assert.RequireNoError(t, err)
 	request := &mask.LayerRequest{
-		Context: mask.Context{Roles: measurement.AllRoles}, Shape: m.ComputeLayout(measurement.AllRoles).Shape,
+		Context: mask.Context{Roles: roster.GuardAndExit}, Shape: m.ComputeLayout(measurement.AllRoles).Shape,
 		Slice: &mask.NoiseSlice{Measurement: m, Parameters: parameters},
 	}
 	var keys []mask.RoundKey

@@ -51,7 +51,15 @@ func (k *RoundKeys) Add(id node.KeyID, scope mask.Scope, parts []mask.Part) ([]m
 	if err != nil {
 		return nil, err
 	}
+	for index, share := range response.AuditShares {
+		parts[index].AuditShare = share
+	}
 	return response.Tags, nil
+}
+
+// DeriveAuditPadKey implements node.RoundKeys.
+func (k *RoundKeys) DeriveAuditPadKey(id node.KeyID) ([]byte, error) {
+	return getBytes(k.callWorker(id, keyRequest{Operation: operationDeriveAuditPadKey}))
 }
 
 // Sum implements node.RoundKeys.

@@ -22,12 +22,14 @@ import (
 // followed by its epoch, which v0.2.0 lacks, and by placements, of which the last intact one counts. It is written in place under its final name, so a
 // crash leaves only a corrupt key that List erases.
 const (
-	timesSize           = 3 * 8
-	publicRecordSize    = storage.RecordHeaderSize + timesSize + mask.PublicKeySize
-	secretRecordSize    = storage.RecordHeaderSize + keyshare.SecretSize
-	shareRecordSize     = storage.RecordHeaderSize + keyshare.ShareSize
-	epochRecordSize     = storage.RecordHeaderSize + keyshare.EpochSize
-	placementRecordSize = storage.RecordHeaderSize + 1 + 8*keyshare.NodeCount
+	timesSize        = 3 * 8
+	publicRecordSize = storage.RecordHeaderSize + timesSize + mask.PublicKeySize
+	secretRecordSize = storage.RecordHeaderSize + keyshare.SecretSize
+	shareRecordSize  = storage.RecordHeaderSize + keyshare.ShareSize
+	epochRecordSize  = storage.RecordHeaderSize + keyshare.EpochSize
+	// The placements in a file of v0.3.0 or earlier lack the grants.
+	legacyPlacementRecordSize = storage.RecordHeaderSize + 1 + 8*keyshare.NodeCount
+	placementRecordSize       = legacyPlacementRecordSize + (8+32)*keyshare.NodeCount
 )
 
 // formatKeyFileName returns START-END-EXPIRY.key, or START-END-EXPIRY-INDEX.key from index 1 on.
@@ -51,12 +53,17 @@ func encodeTimes(times protocol.Times) (data []byte) {
 	return data
 }
 
-func appendPlacementRecord(content []byte, placement protocol.Placement) []byte {
-	payload := []byte{byte(placement.Slot)}
-	for _, incarnation := range placement.Incarnations {
-		payload = binary.LittleEndian.AppendUint64(payload, incarnation)
-	}
-	return storage.AppendRecord(content, payload)
+// placementRecord is the payload of such a record, in little-endian order.
+type placementRecord struct {
+	Slot         uint8
+	Incarnations [keyshare.NodeCount]uint64
+	Grants       protocol.Grants
+}
+
+func appendPlacementRecord(content []byte, placement protocol.Placement, grants protocol.Grants, recordSize int) []byte {
+	record := placementRecord{uint8(placement.Slot), placement.Incarnations, grants}
+	payload, _ := binary.Append(nil, binary.LittleEndian, record) // The type has a fixed size.
+	return storage.AppendRecord(content, payload[:recordSize-storage.RecordHeaderSize])
 }
 
 // A key file counts as lost, and is erased, only after readAttemptCount errors that report a bad sector or inode.
@@ -109,25 +116,32 @@ func readEpoch(file io.ReaderAt) (_ keyshare.Epoch, end int64, _ error) {
 	return epoch, offset + epochRecordSize, err
 }
 
-// readPlacement returns the placement of a share, and the offset for the next one. Only the last record may be torn:
+// readPlacement returns the placement of a share, and the offset and size of the next one. Only the last record may be torn:
 // a share with an earlier placement would accept a node that it has promised to refuse.
-func readPlacement(file io.ReaderAt, size int64) (placement *protocol.Placement, end int64, err error) {
-	if _, end, err = readEpoch(file); err != nil {
-		return nil, 0, err
+func readPlacement(file io.ReaderAt, size int64) (record placementRecord, end int64, recordSize int, _ error) {
+	_, start, err := readEpoch(file)
+	if err != nil {
+		return record, 0, 0, err
 	}
-	for ; placement == nil || end < size; end += placementRecordSize {
-		payload, err := readKeyRecord(file, end, placementRecordSize)
-		if errors.Is(err, node.ErrRoundKeyLost) && placement != nil && end+placementRecordSize >= size {
+	recordSize = placementRecordSize
+	if _, err := readKeyRecord(file, start, legacyPlacementRecordSize); !errors.Is(err, node.ErrRoundKeyLost) {
+		if err != nil {
+			return record, 0, 0, err
+		}
+		recordSize = legacyPlacementRecordSize
+	}
+	latest := make([]byte, placementRecordSize)
+	for end = start; end == start || end < size; end += int64(recordSize) {
+		payload, err := readKeyRecord(file, end, recordSize)
+		if errors.Is(err, node.ErrRoundKeyLost) && end > start && end+int64(recordSize) >= size {
 			break
 		} else if err != nil {
-			return nil, 0, err
+			return record, 0, 0, err
 		}
-		placement = &protocol.Placement{Slot: int(payload[0])}
-		for slot := range placement.Incarnations {
-			placement.Incarnations[slot] = binary.LittleEndian.Uint64(payload[1+8*slot:])
-		}
+		copy(latest, payload)
 	}
-	return placement, end, nil
+	_, err = binary.Decode(latest, binary.LittleEndian, &record)
+	return record, end, recordSize, err
 }
 
 // readKeyInfo reads no byte of the secret or share.
@@ -142,7 +156,10 @@ func readKeyInfo(file io.ReaderAt, size int64, id node.KeyID) (info node.RoundKe
 	}
 	info = node.RoundKeyInfo{KeyID: id, PublicKey: publicKey}
 	if size > publicRecordSize+secretRecordSize {
-		if info.Placement, _, err = readPlacement(file, size); err == nil {
+		var record placementRecord
+		if record, _, _, err = readPlacement(file, size); err == nil {
+			info.Placement = &protocol.Placement{Slot: int(record.Slot), Incarnations: record.Incarnations}
+			info.Grants = record.Grants
 			info.Epoch, _, err = readEpoch(file)
 		}
 	}
@@ -195,7 +212,7 @@ func writeKeyFile(path string, info node.RoundKeyInfo, secret []byte) error {
 		content = storage.AppendRecord(content, record)
 	}
 	if info.Placement != nil {
-		content = appendPlacementRecord(content, *info.Placement)
+		content = appendPlacementRecord(content, *info.Placement, info.Grants, placementRecordSize)
 	}
 	return useKeyFile(os.OpenFile, path, os.O_WRONLY|os.O_CREATE, func(file *os.File, size int64) error {
 		// Zeros replace the rest of a longer file before it is cut off.
@@ -204,13 +221,13 @@ func writeKeyFile(path string, info node.RoundKeyInfo, secret []byte) error {
 	})
 }
 
-func savePlacement(root *os.Root, name string, placement protocol.Placement) error {
+func savePlacement(root *os.Root, name string, placement protocol.Placement, grants protocol.Grants) error {
 	return useKeyFile(root.OpenFile, name, os.O_RDWR, func(file *os.File, size int64) error {
-		_, end, err := readPlacement(file, size)
+		_, end, recordSize, err := readPlacement(file, size)
 		if err != nil {
 			return err
 		}
-		_, err = file.WriteAt(appendPlacementRecord(nil, placement), end)
+		_, err = file.WriteAt(appendPlacementRecord(nil, placement, grants, recordSize), end)
 		return errors.Join(err, file.Sync())
 	})
 }

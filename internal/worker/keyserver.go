@@ -71,7 +71,7 @@ func (s *keyServer) loadFile() error {
 }
 
 func (s *keyServer) handle(request *keyRequest, response *keyResponse) (err error) {
-	info := node.RoundKeyInfo{KeyID: s.ID, PublicKey: request.PublicKey, Placement: request.Placement}
+	info := node.RoundKeyInfo{KeyID: s.ID, PublicKey: request.PublicKey, Placement: request.Placement, Grants: request.Grants}
 	var secret []byte
 	path := string(s.Path)
 	switch request.Operation {
@@ -121,8 +121,13 @@ func (s *keyServer) handleMasks(request *keyRequest, response *keyResponse) erro
 		accumulator.PrepareSum(request.Scope, request.enrollments)
 		// The vote waits until the kernel has freed every page of this process.
 		debug.FreeOSMemory()
+	case request.Operation == operationDeriveAuditPadKey:
+		response.Bytes = accumulator.DeriveAuditPadKey()
 	default:
 		response.Tags = accumulator.Add(request.Scope, request.Parts)
+		for index := range request.Parts {
+			response.AuditShares = append(response.AuditShares, request.Parts[index].AuditShare)
+		}
 	}
 	return err
 }

@@ -59,6 +59,7 @@ const (
 	operationCreateEscrowKey
 	operationSealEscrow
 	operationOpenEscrow
+	operationDeriveAuditPadKey
 )
 
 // keyRequest holds the arguments of a keyOperation.
@@ -72,6 +73,7 @@ type keyRequest struct {
 	// EscrowKey is the first round of an escrow key.
 	EscrowKey protocol.RoundID
 	Placement *protocol.Placement
+	Grants    protocol.Grants `cbor:",omitzero"`
 	Epoch     keyshare.Epoch
 	Sealed    [][]byte
 	Scope     mask.Scope
@@ -90,13 +92,14 @@ func (r *keyRequest) hasEnrollments() bool {
 
 // keyResponse answers the keyRequest with the same ID. Responses may be out of order.
 type keyResponse struct {
-	ID         uint64
-	Failure    *failure
-	Bytes      []byte
-	Tags       []mask.Tag
-	Sum        mask.Sum
-	SumKey     *keyshare.SumKey
-	Successors *keyshare.SuccessorPieces
+	ID          uint64
+	Failure     *failure
+	Bytes       []byte
+	Tags        []mask.Tag
+	AuditShares [][]uint64
+	Sum         mask.Sum
+	SumKey      *keyshare.SumKey
+	Successors  *keyshare.SuccessorPieces
 }
 
 // failure is an error on the pipe.

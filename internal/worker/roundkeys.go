@@ -186,7 +186,7 @@ func (k *RoundKeys) CombineShares(info node.RoundKeyInfo, sealed [][]byte) error
 
 // RefreshShare implements node.RoundKeys. It tries a second worker if the first one ends.
 func (k *RoundKeys) RefreshShare(info node.RoundKeyInfo) error {
-	request := keyRequest{Operation: operationRefresh, PublicKey: info.PublicKey, Placement: info.Placement, Epoch: info.Epoch}
+	request := keyRequest{Operation: operationRefresh, PublicKey: info.PublicKey, Placement: info.Placement, Epoch: info.Epoch, Grants: info.Grants}
 	_, err := k.storeKey(info.KeyID, request)
 	if errors.Is(err, errWorkerFailed) {
 		_, err = k.storeKey(info.KeyID, request)
@@ -195,8 +195,8 @@ func (k *RoundKeys) RefreshShare(info node.RoundKeyInfo) error {
 }
 
 // SavePlacement implements node.RoundKeys.
-func (k *RoundKeys) SavePlacement(id node.KeyID, placement protocol.Placement) error {
-	return k.withLock(func() error { return savePlacement(k.directory, formatKeyFileName(id), placement) })
+func (k *RoundKeys) SavePlacement(id node.KeyID, placement protocol.Placement, grants protocol.Grants) error {
+	return k.withLock(func() error { return savePlacement(k.directory, formatKeyFileName(id), placement, grants) })
 }
 
 // Erase implements node.RoundKeys.

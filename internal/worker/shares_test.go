@@ -77,7 +77,8 @@ func TestOnlyTheLastPlacementMayBeTorn(t *testing.T) {
 	path := keys.getKeyPath(testKeyID)
 	savePlacement := func(incarnation uint64) {
 		info.Placement.Incarnations[2] = incarnation
-		assert.RequireNoError(t, keys.SavePlacement(testKeyID, *info.Placement))
+		info.Grants[1] = protocol.AgreementID{Sequence: 7, Proposal: [32]byte{8}}
+		assert.RequireNoError(t, keys.SavePlacement(testKeyID, *info.Placement, info.Grants))
 	}
 	savePlacement(4)
 	savePlacement(5)

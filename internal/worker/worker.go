@@ -16,6 +16,7 @@ import (
 	"syscall"
 
 	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/confine"
 	"github.com/kalvane/kalcount/internal/mask"
 )
 
@@ -136,6 +137,7 @@ func readMessage(reader io.Reader, message any) error {
 		return fmt.Errorf("worker message of %d bytes exceeds the limit of %d", size, maxMessageSize)
 	}
 	data := make([]byte, size)
+	defer confine.Erase(data)
 	if _, err := io.ReadFull(reader, data); err != nil {
 		return err
 	}

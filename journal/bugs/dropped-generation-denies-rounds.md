@@ -8,6 +8,12 @@ Found by an independent model, replacing the tally on real processes.
 
 **Fix.** `network install` fetches a result from the collectors of the generation that it would drop, and then refuses.
 
-**Still open.** None of them may answer. A node could stop witnessing a period once it drops that period's generation. That would not cover a keeper that stopped before it learned of the tally's endorsement, and was not built.
+None of them may answer, so a period is also complete only if half of its generation's collectors witness it. A successor keeps more than half, and each of those has voted in its results and would have refused the file. With two keepers that takes two witnesses, of which the node itself can be one. A peer whose generation is unknown witnesses nothing.
 
-**Test.** Expected to fail: `TestRoundOfADroppedGenerationIsNotDenied`.
+**Rejected.** A node could stop witnessing a period once it drops that period's generation. That would not cover a keeper that stopped before it learned of the tally's endorsement.
+
+**Cost.** With an even number of keepers, the time in which only a read quorum kept its state is now `unknown` instead of `not_run`.
+
+**Relays.** A relay accepted the same file once its rounds of that generation had closed. It now stores the first result of each successor beside its configuration, and `network install` refuses to drop that.
+
+**Test.** `TestRoundOfADroppedGenerationIsNotDenied`, `TestStoppedRelayKeepsAGenerationWithAResult`, `TestRelayRemembersASuccessorsResult`.

@@ -1,10 +1,6 @@
 # Collectors that hold back the time delay a key's erasure
 
-**Verdict: open**, by a model that checked the argument for a limit. The proof shows that some delay is unavoidable, but not five rounds. Once the key exists, the keeper's uptime shows that the others hold back the time, and the margin of a whole round is a choice. So is `MaxRoundsAhead` of 4, since an honest tally asks one round and half an enroll window ahead.
-
-**Rule that would fix it** (not built). The deadline's margin is the oscillator's error and the agreed time's tolerance, and a keeper creates no key earlier than the schedule needs. What then remains is that lead and the duration of reboots.
-
-Found by a model, while designing [the keeper's replication](../keeper-replication.md#time). Partly fixed.
+Found by a model, while designing [the keeper's replication](../keeper-replication.md#time).
 
 **How it showed.** If the other collectors stated too early a time, a keeper kept the key of a round without an outcome for one round past its true expiry, and for about six more per restart.
 
@@ -12,12 +8,13 @@ Found by a model, while designing [the keeper's replication](../keeper-replicati
 
 **Fix.** `state/key-deadlines` holds the time that remains of each bound, with the boot's ID and raw clock, and no later run extends it. Within one boot the downtime counts too. The file is renewed every 10 minutes, so a reboot loses at most those and its own duration.
 
-**Tried or rejected.** Deducting the raw time of a new boot would erase the keys of a node that moves to a machine which has long been running. A smaller margin gains nothing against collectors that hold back the time from before the key's creation.
+The bound at first had a margin of one round, and allowed a key to be created four rounds ahead. A model that checked the argument for a limit found both to be choices. The margin is now 1,000 ppm of the key's life plus 1 s, and the life counts at most the lead with which an honest tally asks: one round and half an enroll window, or two rounds for a network's first. With daily rounds, collectors that stop the time after the key's creation gain 4 minutes instead of a day. A node whose start fails applies the same file.
 
-**Still open.** The first bound is one round after the expiry as the others predict it, and they can understate the time by up to four rounds when they ask for the key. Take one execution in which they do so and the keeper's clock is right, and one in which they are honest and its clock is that far ahead. It has the same wall, raw and remote readings in both, and in the second an earlier erasure would let one wrong clock cost the round.
+**Tried or rejected.** Refusing an early request gives the same bound as shortening that key's life, but adds a way to lose a round. Deducting the raw time of a new boot would erase the keys of a node that moves to a machine which has long been running.
 
-A node whose start keeps failing has no running time, so only a sibling's clock or another collector's ends its keys. It has the same readings as one that boots with a wrong clock among honest collectors.
+**Limit.** Collectors that understate the time from before the key's creation gain up to that lead. Take one execution in which they do so and the keeper's clock is right, and one in which they are honest and its clock is that far ahead. It has the same wall, raw and remote readings in both, and in the second an earlier erasure would let one wrong clock cost the round.
+The same two executions apply to the time for which the machine is off, and to a node that cannot read the file: it has the readings of one that boots with a wrong clock among honest collectors.
 
 **Cost.** One small write per round, and one per 10 minutes.
 
-**Test.** `TestRestartsDoNotExtendTheLifeOfAKey`, `TestRunningTimeBeforeARebootCountsTowardsTheDeadline`, `TestRawClockOfAnotherBootCostsNoKey`; expected to fail: `TestKeyIsErasedAtItsTrueExpiryAlthoughPeersStopTheClock`.
+**Test.** `TestRestartsDoNotExtendTheLifeOfAKey`, `TestRunningTimeBeforeARebootCountsTowardsTheDeadline`, `TestRawClockOfAnotherBootCostsNoKey`, `TestKeyIsErasedAlthoughPeersStopTheClock`, `TestEarlyRequestGainsAKeyNoLifetime`, `TestFailedStartErasesNoKeyThatTheOtherCollectorsFindValid`.

@@ -1,19 +1,20 @@
 # One disk of a keeper obtains the round key from a running node
 
-**Verdict: open**, by a model that checked the argument for a limit. The inputs differ. In the test the holder of the disk is not at the slot's address, and gets the share all the same. An operator who moves a disk can also run a command on a sibling's machine, which a thief cannot, so no offline secret is needed.
-
-**Rule that would fix it** (not built). A node seals a share only to a recipient key that it has fetched from the slot's address, and changes that address only on its own operator's command.
-
-Found by a model, reading the threat model. Open.
+Found by a model, reading the threat model.
 
 **How it shows.** Whoever has one node's disk, and reaches a running sibling before the vote, polls it as that node and gets its pieces. With the tally's help, and if no other keeper is honest, that unmasks the round's reports.
 
 **Cause.** A keeper's nodes share its identity key, which is on each disk, and a node needs a sibling's pieces after every restart.
 
-**Tried or rejected.** A sibling could seal its pieces only to a key that it has fetched from the slot's address. The identity key also signs the list of addresses, so its holder would first move the slot, as `kalcount node replace` does. A key per node is on the same disk.
+**Fix.** The address of a slot is the credential that no disk has.
 
-**Why it is not fixed.** Take one execution in which the operator moves a dead machine's disk to another host and starts it, and one in which a thief does. The siblings get the same messages in both, and in the first the round needs that node. Telling them apart takes a secret that is on no node's disk, such as an operator's offline key or a hardware module. Until then, encrypt the disks, and re-key the collector after a theft.
+- Each process draws a secret, sends it only to its siblings' addresses, and shows its hash to whoever polls it. A node gives a share or a ballot only to a request with the secret whose hash it has fetched from that slot's address. The existing run ID could not serve, since every holder of the identity key can read it.
+- A replicated keeper's node takes a new list of its own addresses only from its installed files or from a sibling's answer, and fetches a successor that moves it only if its operator has endorsed that there or at a sibling. `node replace` takes the other collectors' copies only if no sibling answers.
 
-**Cost of a remedy.** With a secret that the operator keeps offline, no node could move or be replaced without that operator, and each keeper would have one more key to lose. It would also be a new feature, with new formats for the membership and for backups.
+**A wrong guess.** This was first held to be a limit: an operator who moves a disk and a thief seemed to send the same messages, so that only an offline key could separate them. A model that checked the argument saw that the operator can also run a command beside a sibling.
 
-**Test.** Expected to fail: `TestOneDiskObtainsNoKeyFromARunningSibling`.
+**What remains.** A thief who also answers at the slot's address is that node after a restart, in every message. The identity key signs round keys of the thief's own for later rounds, until the collector is re-keyed.
+
+**Cost.** A restarted node rebuilds its key only from a sibling that can connect to it. A replacement counts once the node beside which `node replace` ran has run. A replicated keeper that is restored from a backup before its move needs `network install`.
+
+**Test.** `TestOneDiskObtainsNoSecretFromARunningSibling`, `TestReplacementMakesItselfKnown`, `TestReplicatedKeeperFetchesOnlyAMoveThatItHasEndorsed`.

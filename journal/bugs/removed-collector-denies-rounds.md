@@ -8,6 +8,8 @@ Found by an independent model, replacing the tally on real processes.
 
 **Fix.** A node answers 503 while a read quorum names a generation that it lacks, or refuses its key.
 
-**Still open.** A running collector that is cut off from all others sees the same as in their outage. Answering 503 there would withhold the list and its reasons in every such outage. Marking the time since the latest poll as unknown would not, and was not tried.
+A running collector that is cut off from all others sees the same as in their outage. It therefore denies no round after its latest poll of a quorum: a missing result answers 503, and the list marks the time after its last round as unknown. Answering 503 for the list would withhold it in every such outage.
 
-**Test.** `TestTallyWithADroppedSuccessorDeniesNoRound`, `TestCollectorWithARefusedKeyDeniesNoRound`; expected to fail: `TestRemovedCollectorThatIsCutOffDeniesNoRound`.
+**Cost.** While a collector is alone, its readers see `unknown` instead of `not_run` for the rounds that the outage has cost.
+
+**Test.** `TestTallyWithADroppedSuccessorDeniesNoRound`, `TestCollectorWithARefusedKeyDeniesNoRound`, `TestRemovedCollectorThatIsCutOffDeniesNoRound`.

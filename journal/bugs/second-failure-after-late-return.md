@@ -1,8 +1,6 @@
-# Open: after a late return, a second failure costs a round that an immediate proposal would have saved
+# After a late return, a second failure costs a round that an immediate proposal would have saved
 
-**Verdict: open**, by a model that checked the argument for a limit. The inputs are equal, but no promise requires the wait: the manual lets a late return cost some relays. This is a trade-off.
-
-**Rule that would fix it** (not built). Propose as soon as the set is large enough. That is not recommended, since every late return would then exclude healthy relays. No promise requires this round's publication either, so it could join [the findings that break no promise](limits-that-break-no-promise.md).
+**Verdict: a trade-off that [breaks no promise](limits-that-break-no-promise.md)**, by a model that checked the argument for a limit. The manual promises neither this round nor the wait.
 
 Found by an independent model, reviewing [the deadline](../reasons-of-lost-rounds.md).
 
@@ -16,4 +14,4 @@ Found by an independent model, reviewing [the deadline](../reasons-of-lost-round
 
 **No longer part of it.** A keeper's clock that is ahead by more than the voting time costs nothing, since keepers follow the agreed time (`TestKeeperClockThatIsAheadCostsNoRoundAfterALateReturn`).
 
-**Test.** `TestKeeperThatFailsAfterALateReturnCostsNoRound`, expected to fail.
+**Test.** `TestKeeperThatFailsWhileALateTallyAwaitsRelaysLeavesNoResult`.

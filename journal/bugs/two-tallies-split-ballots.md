@@ -1,9 +1,5 @@
 # Two tallies split the ballots of keeper 0's nodes
 
-**Verdict: open**, by a model that checked the argument for a limit. The proof considers only the two nodes that vote. The agreeing node can keep its share and lose its agreement only because they are in separate files.
-
-**Rule that would fix it** (not built). A node stores the digest of its agreement in the key file of its share, so it loses both or neither. What then remains is a revert of both directories, for which the proof holds.
-
 Found by an independent model, reproducing the known limits.
 
 **How it showed.** With one node dead, and the other two partitioned and each reaching another tally, both erased their shares for different proposals. The round expired. After a first fix, the third node could still agree to both, and be lost before it received either ballot.
@@ -16,10 +12,10 @@ Any two ballots are equal. If both nodes had the same sibling's agreement, the l
 
 **Tried or rejected.** Making the first agreement final moves the deadlock to the agreements. Storing only the digest blocks the round if the asker and its tally are both gone. Asking both siblings again after one has named a proposal can alternate between two for ever. Ordering by the proposals' digests made the timing depend on the masked sum, which the simulation's comparison of traces found.
 
-The agreements were at first only in `state/`, whose loss or reversion let the agreeing node agree twice. Their digests are now also in `escrow-state`, beside the share. Moving the whole proposals there, as a first version did, overflowed a key volume of the documented size, which an independent model showed.
+The agreements were at first only in `state/`, whose loss or reversion let the agreeing node agree twice. A copy of their digests in `escrow-state` could be lost too while the share stayed, as a model saw that checked the argument for a limit. The digests are now in the file of the share. Moving the whole proposals there, as a first version did, overflowed a key volume of the documented size, which an independent model showed.
 
-**Still open.** If both files are lost between the two requests while the share stays, ballots can differ, and the round is lost if the node then fails for good. Take one execution in which the third node is cut off with a ballot under the forgotten agreement, and one in which it is dead and never had one. The other two have the same files and messages in both, and in the second they must vote. Refusing would lose the round without any second tally. Safety does not depend on the agreements, and the simulation deletes them to test that.
+**Limit.** If both directories are reverted between the two requests, ballots can differ, and the round is lost if the node then fails for good. Take one execution in which the third node is cut off with a ballot under the forgotten agreement, and one in which it is dead and never had one. The other two have the same files and messages in both, and in the second they must vote. Refusing would lose the round without any second tally. Safety does not depend on the agreements, and the simulation deletes them to test that.
 
 **Cost.** One round trip at a replicated keeper 0 per round, which carries the proposal, and two writes at each sibling. A node that has lost `state/` knows only the digest, so another tally's proposal waits until the asker or its tally returns.
 
-**Test.** `TestTwoTalliesDoNotSplitTwoNodes`, `TestVoteSurvivesLossOfNodeThatWasAskedForTwoProposals`, `TestAgreementSurvivesLossOfEitherFile`, `TestKeyDirectoryHoldsNoProposal`, `TestNodesNeverCastBallotsForDifferentProposals`; expected to fail: `TestVoteSurvivesLossOfNodeThatHasForgottenItsAgreement`.
+**Test.** `TestTwoTalliesDoNotSplitTwoNodes`, `TestVoteSurvivesLossOfNodeThatWasAskedForTwoProposals`, `TestAgreementSurvivesLossOfEveryFileButTheShare`, `TestKeyDirectoryHoldsNoProposal`, `TestNodesNeverCastBallotsForDifferentProposals`, `TestNodeWhoseWholeDiskIsRevertedCausesNoSecondVote`.

@@ -80,9 +80,26 @@ groups:
           summary: "{{ $labels.instance }} reports {{ $labels.kind }}."
           description: Run kalcount status on it for the cause and the action.
 
+      # A result never changes, so these two need no wait.
+      - alert: KalcountResultImplausible
+        expr: last_over_time(kalcount_problems{kind="result_implausible"}[5m]) > 0
+        labels:
+          severity: critical
+        annotations:
+          summary: "The latest result at {{ $labels.instance }} has an implausible total."
+          description: A relay probably sends false values, which void the statistic in every round. kalcount status names the statistic.
+
+      - alert: KalcountResultAnomalous
+        expr: last_over_time(kalcount_problems{kind="result_anomalous"}[5m]) > 0
+        labels:
+          severity: warning
+        annotations:
+          summary: "A total in the latest result at {{ $labels.instance }} is over three times, or under a third of, its recent median."
+          description: Either the usage has changed, or a relay sends false values. kalcount status names the statistic.
+
       # Every other kind, so that a kind of a later release alerts too.
       - alert: KalcountNodeNeedsAttention
-        expr: last_over_time(kalcount_problems{kind!~"approval_missing|redundancy_lost|collector_unreachable|no_descriptor|too_few_relays|round_overdue|storage_failing|no_source"}[5m]) > 0
+        expr: last_over_time(kalcount_problems{kind!~"result_implausible|result_anomalous|approval_missing|redundancy_lost|collector_unreachable|no_descriptor|too_few_relays|round_overdue|storage_failing|no_source"}[5m]) > 0
         for: 15m
         labels:
           severity: warning

@@ -186,3 +186,17 @@ tests:
       - expr: count by (alertname, network) (ALERTS{alertstate="firing",severity="critical"})
         eval_time: 15m
         exp_samples: [{labels: '{alertname="KalcountCollectorDown",network="production"}', value: 1}]
+
+  - name: each problem of a result raises only its own alert, at once
+    interval: 1m
+    input_series:
+      - {series: 'kalcount_problems{instance="a",kind="result_implausible"}', values: 0 1x30 0x10}
+      - {series: 'kalcount_problems{instance="a",kind="result_anomalous"}', values: 0 1x30 0x10}
+    promql_expr_test:
+      - expr: &resultAlerts count by (alertname, severity) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples: &bothAlerts
+          - {labels: '{alertname="KalcountResultImplausible",severity="critical"}', value: 1}
+          - {labels: '{alertname="KalcountResultAnomalous",severity="warning"}', value: 1}
+      - {expr: *resultAlerts, eval_time: 30m, exp_samples: *bothAlerts}
+      - {expr: *resultAlerts, eval_time: 35m, exp_samples: []}

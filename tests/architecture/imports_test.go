@@ -22,15 +22,16 @@ type layer struct{ name, packages, importableLayers string }
 // layers is ordered from the bottom. The roles can import neither each other nor the system layer. Only the programs
 // can import the server, which keeps it out of the relay's trusted code.
 var layers = []layer{
-	{"primitives", "codec confine coverage identity noise parallel sketch stream textfile unixsocket vector", ""},
-	{"definitions", "approval event measurement network privacy roster succession", "primitives definitions"},
+	{"primitives", "addresstable codec confine coverage identity noise parallel sketch stream textfile unixsocket vector", ""},
+	{"definitions", "approval audit/projection event measurement network privacy roster succession", "primitives definitions"},
 	{"protocol", "keyshare ledger/clock mask node protocol", "primitives definitions protocol"},
 	{"evidence", "failover grant ledger register", "primitives definitions protocol"},
-	{"roles", "keeper relay tally", "primitives definitions protocol evidence"},
+	{"audit", "audit", "primitives definitions protocol evidence"},
+	{"roles", "keeper relay tally", "primitives definitions protocol evidence audit"},
 	{"system", "config storage stream/bootclock stream/runfile stream/sender transport transport/wire worker", "primitives definitions protocol system"},
 	{"server", "httpserver transport/peerserver", "primitives definitions protocol system"},
-	{"tools", "admin backup client control estimate follow installed logfile migrate plan results status web", "primitives definitions protocol evidence system tools"},
-	{"programs", "cmd/kalcount commandline daemon keyexpiry", "primitives definitions protocol evidence roles system server tools programs"},
+	{"tools", "admin backup client control estimate follow installed logfile migrate plan reload results status web", "primitives definitions protocol evidence system tools"},
+	{"programs", "cmd/kalcount commandline daemon keyexpiry", "primitives definitions protocol evidence audit roles system server tools programs"},
 }
 
 var targetSystems = []string{"linux", "freebsd"}

@@ -11,6 +11,7 @@ var (
 	relayCount     = flag.Int("relays", 6500, "number of relays in BenchmarkBurst")
 	slowRelayCount = flag.Int("slow-relays", 0, "number of those relays with a link of 8 kbit/s, at most 5% of them")
 	tallyNodeCount = flag.Int("tally-nodes", 3, "number of the tally's nodes in BenchmarkBurst")
+	startsAtOnce   = flag.Bool("start-at-once", false, "start all relays of BenchmarkBurst at the same time")
 	reportGrace    = flag.Duration("grace", 0, "report_grace in BenchmarkBurst; by default it suffices for the links")
 )
 
@@ -29,7 +30,7 @@ func BenchmarkBurst(b *testing.B) {
 			for _, fault := range []string{"healthy", "destroy"} {
 				s := scenario{
 					relayCount: *relayCount, slowRelayCount: *slowRelayCount, tallyNodeCount: *tallyNodeCount, reportGrace: *reportGrace,
-					megabitRate: megabitRate, isWideArea: path == "wide", destroysNode: fault == "destroy",
+					megabitRate: megabitRate, isWideArea: path == "wide", destroysNode: fault == "destroy", startsAtOnce: *startsAtOnce,
 				}
 				b.Run(fmt.Sprintf("%gMbit/%s/%s", megabitRate, path, fault), func(b *testing.B) {
 					printOutcome(b.Name(), s, runScenario(b, s))

@@ -133,7 +133,9 @@ func (r *relayRuntime) Call(peer network.Collector, request protocol.Message, ti
 		return
 	}
 	r.traffic.recordRequest(r.index, peer.Address, request)
+	sentAt := time.Now()
 	r.client.Call(peer, request, timeout, func(response protocol.Message, err error) {
+		r.traffic.traceCall(r.index, peer.Address, sentAt, request, response)
 		r.traffic.recordOutcome(r.index, request, response, err)
 		if status, isStatus := response.(*protocol.Status); isStatus && len(status.Descriptors) > 0 {
 			defer acquireComputeSlot()()

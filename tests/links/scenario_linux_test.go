@@ -42,6 +42,7 @@ const (
 	slowRelayRate = 1000
 
 	pollInterval       = 10 * time.Millisecond
+	traceInterval      = 100 * time.Millisecond
 	resultPollInterval = 200 * time.Millisecond
 
 	// workloadFormat has the shares and the vector of examples/workloads/full-size.toml. chooseSchedule replaces its schedule.
@@ -64,6 +65,8 @@ type scenario struct {
 	isWideArea  bool
 	// destroysNode has the tally's first node destroyed once a quarter of its reports' bytes have arrived.
 	destroysNode bool
+	// startsAtOnce starts all relays at the same time, instead of one after another.
+	startsAtOnce bool
 	// reportGrace is 0 for a period that suffices for the links.
 	reportGrace time.Duration
 }
@@ -213,16 +216,18 @@ func (r *run) startRelays(id protocol.RoundID) {
 		round: id, logger: logger, slowRelayCount: r.slowRelayCount, burstStarted: make(chan struct{}),
 		uploads: map[uploadKey]upload{}, enrolledAt: map[int]time.Time{},
 	}
+	r.relays.Go(r.traceReceivedBytes)
 	settings := &node.Settings{Chain: r.files.BuildChain()}
 	listener, err := net.Listen("unix", filepath.Join(r.t.TempDir(), "events"))
 	assert.RequireNoError(r.t, err)
 	defer listener.Close()
 	r.t.Cleanup(r.relays.Wait)
-	// Operators start their relays independently, so the first dials are no burst.
 	start := time.Now()
 	interval := id.Time().Add(-r.files.Measurement.Schedule.EnrollWindow).Sub(start) * 3 / 4 / time.Duration(r.relayCount)
 	for index := range r.relayCount {
-		time.Sleep(time.Until(start.Add(time.Duration(index) * interval)))
+		if !r.startsAtOnce {
+			time.Sleep(time.Until(start.Add(time.Duration(index) * interval)))
+		}
 		connectSourceOnce(r.t, listener, r.startRelay(index, settings))
 	}
 }
@@ -239,6 +244,14 @@ func (r *run) listReceivedBytes() (byteCounts []int) {
 		byteCounts = append(byteCounts, h.countReceivedBytes())
 	}
 	return byteCounts
+}
+
+// traceReceivedBytes logs the counts until the end of the test.
+func (r *run) traceReceivedBytes() {
+	for r.t.Context().Err() == nil {
+		r.traffic.logger.Info("received", "time_ms", time.Now().UnixMilli(), "bytes", r.listReceivedBytes())
+		time.Sleep(traceInterval)
+	}
 }
 
 // measureBurst returns once every report is confirmed, or ctx has ended.

@@ -3,6 +3,7 @@ package links
 import (
 	"fmt"
 	"log/slog"
+	"reflect"
 	"sync"
 	"time"
 
@@ -58,6 +59,21 @@ func (r *trafficRecord) recordRequest(relayIndex int, address string, request pr
 			close(r.burstStarted)
 		}
 	}
+}
+
+// traceCall logs a call that has ended, if the run's files are kept.
+func (r *trafficRecord) traceCall(relayIndex int, address string, sentAt time.Time, request, response protocol.Message) {
+	if *outputDirectory == "" {
+		return
+	}
+	kind := reflect.TypeOf(request).Elem().Name()
+	if status, isStatus := request.(*protocol.StatusRequest); isStatus && status.Token == 0 {
+		kind = "Probe"
+	}
+	if upload, isUpload := response.(*protocol.UploadResponse); isUpload && upload.IsGranted {
+		kind = "Grant"
+	}
+	r.logger.Info("call", "relay", relayIndex, "address", address, "kind", kind, "sent_ms", sentAt.UnixMilli(), "duration_ms", time.Since(sentAt).Milliseconds())
 }
 
 func (r *trafficRecord) recordOutcome(relayIndex int, request, response protocol.Message, err error) {

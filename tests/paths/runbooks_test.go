@@ -1,6 +1,8 @@
 package paths_test
 
 import (
+	"bytes"
+	"encoding/binary"
 	"encoding/csv"
 	"os"
 	"path/filepath"
@@ -21,10 +23,26 @@ func (d *deployment) replaceDisk(n *node, archiveName string) {
 	d.startNodes(n)
 }
 
+// listSecrets returns the secrets in a file of the round key directory. The second record of a round's key file holds the key,
+// or the pieces of a share, of which the absent one is zero. Other files end in their secret.
+func listSecrets(path string, content []byte) [][]byte {
+	const secretSize, headerSize, lengthOffset = 32, 9, 4
+	isZero := func(data []byte) bool { return len(bytes.Trim(data, "\x00")) == 0 }
+	// A file may be erased meanwhile.
+	if len(content) <= secretSize || isZero(content) {
+		return nil
+	}
+	if filepath.Ext(path) != ".key" {
+		return [][]byte{content[len(content)-secretSize:]}
+	}
+	getRecordSize := func(record []byte) int { return headerSize + int(binary.LittleEndian.Uint32(record[lengthOffset:])) }
+	record := content[getRecordSize(content):]
+	return slices.DeleteFunc(slices.Collect(slices.Chunk(record[headerSize:getRecordSize(record)], secretSize)), isZero)
+}
+
 // expectNoRoundKey checks that the archive holds none of the keeper's present round keys.
 func (d *deployment) expectNoRoundKey(keeper *node, archiveName string) {
 	d.t.Helper()
-	const secretSize = 32 // A key file ends in the secret.
 	content := runTool(d.t, d.directory, "tar", "--extract", "--to-stdout", "--file", archiveName)
 	if names := runTool(d.t, d.directory, "tar", "--list", "--file", archiveName); strings.Contains(names, "round-keys") {
 		d.t.Errorf("the archive lists:\n%s", names)
@@ -33,10 +51,10 @@ func (d *deployment) expectNoRoundKey(keeper *node, archiveName string) {
 	assert.RequireNoError(d.t, err)
 	keyCount := 0
 	for _, path := range paths {
-		// A key may be erased meanwhile.
-		if key, _ := os.ReadFile(path); len(key) > secretSize {
+		key, _ := os.ReadFile(path)
+		for _, secret := range listSecrets(path, key) {
 			keyCount++
-			if strings.Contains(content, string(key[len(key)-secretSize:])) {
+			if strings.Contains(content, string(secret)) {
 				d.t.Errorf("the archive holds the secret of %s", path)
 			}
 		}

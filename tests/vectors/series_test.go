@@ -32,6 +32,7 @@ func TestRoundOfVersion1AppearsInSeries(t *testing.T) {
 		var output strings.Builder
 		options := results.SeriesOptions{From: entry.Start, To: entry.End, Format: results.FormatCSV, VerifyFully: verifiesFully}
 		assert.RequireNoError(t, client.WriteSeries(t.Context(), &output, options))
-		assert.ExpectText(t, output.String(), fmt.Sprintf(",streams,,%d,%v,", view.Totals.Counters[0], view.Round.Noise.ComputeSigma(0, 4)), ",counter,published,,false,,,,2027-01-16T00:00:00Z,")
+		assert.ExpectText(t, output.String(), fmt.Sprintf(",streams,,%d,%v,", view.Totals.Counters[0], view.Round.Noise.ComputeSigma(0, 4)),
+			",counter,published,,false,,,,", ",2027-01-16T00:00:00Z,d")
 	}
 }

@@ -39,7 +39,7 @@ statistic = [
   {name = "all_bytes", event = "connection", user_bound = 100, sum = ["bytes"]},
 ]
 distinct = [
-  {name = "clients", event = "connection", field = "client", epsilon = 2, bits = 4224, expected_total = 100},
+  {name = "clients", event = "connection", field = "client", epsilon = 2, bits = 4224, expected_total = 100, group_by = "transport", values = ["obfs4"]},
   {name = "guard_clients", event = "connection", role = "guard", field = "client", epsilon = 2, bits = 128, expected_total = 100},
   {name = "hosts", event = "exit_stream", role = "exit", field = "host", epsilon = 2, bits = 192, expected_total = 100},
 ]
@@ -53,7 +53,7 @@ const (
 	includedCount = 6
 )
 
-var relayRoles = []roster.Role{roster.Exit, 0, measurement.AllRoles, measurement.AllRoles, measurement.AllRoles, measurement.AllRoles, roster.Exit, roster.Guard}
+var relayRoles = []roster.RoleSet{roster.Exit, "", roster.GuardAndExit, roster.GuardAndExit, roster.GuardAndExit, roster.GuardAndExit, roster.Exit, roster.Guard}
 
 // generator plays every node of one round.
 type generator struct {
@@ -110,7 +110,9 @@ func newGenerator(t *testing.T) *generator {
 	for index := range g.Roster.Relays {
 		g.Roster.Relays[index].Weight, g.Roster.Relays[index].Roles = 1<<(6*index), relayRoles[index]
 	}
-	g.Roster.Relays[0].SetWeights(func(role roster.Role) uint64 { return 1 + 100*uint64(role) })
+	g.Roster.Relays[0].SetWeights(func(role roster.Role) uint64 {
+		return 1 + 100*uint64(slices.Index(roleSetsByNumber, roster.NewRoleSet(role)))
+	})
 	g.Roster.UnlistedWeights = roster.RoleWeights{{Weight: 1 << 40}, {Role: roster.Exit, Weight: 1 << 39}}
 	g.Roster.Relays[3].Operator = g.Roster.Relays[0].Operator
 	g.Roster.Relays[7].Operator = g.Roster.Relays[6].Operator
@@ -148,7 +150,7 @@ func (g *generator) buildContribution(relayIndex int, maskSums []vector.Vector) 
 		for keeperIndex, encapsulation := range slices.Collect(slices.Chunk(encapsulations, mask.EncapsulationSize)) {
 			share, err := completeMask(&g.vectors, g.round, reference.Mask{
 				Comment: fmt.Sprintf("layer %d, keeper %d", layerIndex, keeperIndex), KeeperIndex: keeperIndex,
-				Descriptor: context.Descriptor[:], Relay: context.Relay[:], Roles: byte(roles), Preceding: context.Preceding[:], Encapsulation: encapsulation,
+				Descriptor: context.Descriptor[:], Relay: context.Relay[:], Roles: roles.AppendCBOR(nil)[0], Preceding: context.Preceding[:], Encapsulation: encapsulation,
 			})
 			assert.RequireNoError(g.t, err)
 			(*mask.Seed)(share.Seed).Expand(layer)
@@ -190,6 +192,7 @@ func (g *generator) writeResults(valid *protocol.Result) {
 	g.writeImplausibleResult(decodeValue[protocol.Result](g.t, encoded))
 	g.writeOverflowResult(decodeValue[protocol.Result](g.t, encoded))
 	g.writeDisputedResult(decodeValue[protocol.Result](g.t, encoded))
+	g.writeAuditedResult()
 	edits := map[string]func(*protocol.Result){
 		"version":    func(r *protocol.Result) { r.Version++ },
 		"descriptor": func(r *protocol.Result) { r.Descriptor.Signatures[2] = r.Descriptor.Signatures[1] },
@@ -216,6 +219,18 @@ func (g *generator) writeResults(valid *protocol.Result) {
 	}
 	// The first byte is the head of a map of 7 pairs. Here its length takes a byte of its own.
 	g.writeFile("invalid/encoding.result", "totals", append([]byte{0xb8, 7}, encoded[1:]...))
+}
+
+// writeAuditedResult writes a round of as few relays as the audit of a sketch needs.
+func (g *generator) writeAuditedResult() {
+	builder, audited := *g.Builder, *g.Measurement
+	audited.Audit = &measurement.Audit{NoiseFactor: "2"}
+	// Otherwise only the guards' count of this event would be audited.
+	audited.Distincts = slices.Clone(audited.Distincts)
+	audited.Distincts[0].Event = "handshake"
+	builder.Measurement = &audited
+	builder.Roster = protocoltest.NewRoster(512)
+	g.writeFile("audited.result", "", builder.BuildPublication(g.t, roundID, protocoltest.Outcome{}).Encoded)
 }
 
 // writeImplausibleResult shifts the first counter, which is that of streams, far below zero.
@@ -288,7 +303,7 @@ func (g *generator) addInvalidMasks() {
 	edits := map[string]func(*reference.Mask){
 		"another descriptor":       func(m *reference.Mask) { flipBit(&m.Descriptor, 0) },
 		"another relay":            func(m *reference.Mask) { flipBit(&m.Relay, 0) },
-		"other roles":              func(m *reference.Mask) { m.Roles = byte(measurement.AllRoles) },
+		"other roles":              func(m *reference.Mask) { m.Roles = roster.GuardAndExit.AppendCBOR(nil)[0] },
 		"another keeper":           func(m *reference.Mask) { m.KeeperIndex = 1 },
 		"repeated as layer 1":      func(m *reference.Mask) { m.Preceding = g.vectors.Masks[keeperCount].Preceding },
 		"corrupt ML-KEM part":      func(m *reference.Mask) { flipBit(&m.Encapsulation, 0) },

@@ -96,7 +96,7 @@ func TestFilesOfVersion1KeepTheirRulesAndBytes(t *testing.T) {
 		t.Error("the result or its summary encodes to other bytes")
 	}
 	// Four relays added a slice to every statistic, whatever its role, and no collector did.
-	for index, statistic := range view.Statistics[:len(view.Round.Measurement.Statistics)] {
+	for index, statistic := range view.ListStatistics()[:len(view.Round.Measurement.Statistics)] {
 		if expected := view.Round.Noise.ComputeSigma(index, 4); statistic.Sigma != expected {
 			t.Errorf("%s has sigma %g, expected %g", statistic.Name, statistic.Sigma, expected)
 		}
@@ -119,7 +119,7 @@ func checkFiles(t *testing.T, directory string) network.Chain {
 			if err != nil {
 				return
 			}
-			for _, statistic := range view.Statistics {
+			for _, statistic := range view.ListStatistics() {
 				if statistic.IsImplausible != slices.Contains(file.Implausible, statistic.Name) {
 					t.Errorf("%s is implausible: %t, expected only %q to be", statistic.Name, statistic.IsImplausible, file.Implausible)
 				}
@@ -148,7 +148,7 @@ func deriveNoiseSeed(t *testing.T, privateKey []byte, proposal *protocol.Proposa
 }
 
 func countSlices(round *protocol.Round, result *protocol.Result) (counts []int) {
-	for _, role := range []roster.Role{0, roster.Guard, roster.Exit} {
+	for _, role := range []roster.Role{roster.Common, roster.Guard, roster.Exit} {
 		counts = append(counts, round.CountSlices(&result.Totals, role))
 	}
 	return counts
@@ -160,7 +160,7 @@ func completeMask(vectors *reference.Vectors, round *protocol.Round, share refer
 	if err != nil {
 		return share, err
 	}
-	context := mask.Context{Descriptor: codec.Digest(share.Descriptor), Relay: identity.PublicKey(share.Relay), Roles: roster.Role(share.Roles), Preceding: codec.Digest(share.Preceding)}
+	context := mask.Context{Descriptor: codec.Digest(share.Descriptor), Relay: identity.PublicKey(share.Relay), Roles: roleSetsByNumber[share.Roles], Preceding: codec.Digest(share.Preceding)}
 	seed, err := key.Decapsulate(share.Encapsulation, context, share.KeeperIndex)
 	if err != nil {
 		return share, err
@@ -217,3 +217,5 @@ func decodeValue[Value any](t *testing.T, data []byte) *Value {
 	assert.RequireNoError(t, codec.DecodeCanonical(data, value))
 	return value
 }
+
+var roleSetsByNumber = []roster.RoleSet{"", roster.Guard, roster.Exit, roster.GuardAndExit}

@@ -13,6 +13,7 @@ import (
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/config/configtest"
 	"github.com/kalvane/kalcount/internal/control"
 	"github.com/kalvane/kalcount/internal/installed"
 	"github.com/kalvane/kalcount/internal/migrate"
@@ -71,6 +72,13 @@ func Approve(t *testing.T, cfg *config.Config, kind approval.Kind, text string, 
 	only := openNode(t, cfg, siblingRuntime{now: now}, "own")
 	assert.RequireNoError(t, only.Approve(kind, content.ComputeDigest(), []byte(text), func() error { return nil }))
 	return installed.Open(cfg).GetTextPath(kind, content.ComputeDigest())
+}
+
+// ApproveRosters approves, in turn, the rosters with the given numbers of relays.
+func ApproveRosters(t *testing.T, cfg *config.Config, relayCounts ...int) {
+	for _, relayCount := range relayCounts {
+		Approve(t, cfg, approval.Roster, configtest.FormatRoster(relayCount), time.Now())
+	}
 }
 
 // CopyFromSibling lets target copy from source, and reports whether that has changed its files.

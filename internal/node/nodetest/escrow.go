@@ -128,12 +128,12 @@ func IsShare(content []byte) bool {
 	return codec.Decode(content, &file) == nil && file.Info.Placement != nil
 }
 
-// RemoveGrants returns the content of EscrowStateName without the agreements that the node has granted.
+// RemoveGrants returns the content of a key file as it was before the node granted any agreement.
 func RemoveGrants(content []byte) []byte {
-	var state map[string]any
-	if codec.Decode(content, &state) != nil {
+	var file keyFile
+	if codec.Decode(content, &file) != nil {
 		return content
 	}
-	delete(state, "grants")
-	return codec.Encode(state)
+	file.Info.Grants = protocol.Grants{}
+	return codec.Encode(file)
 }

@@ -83,9 +83,9 @@ func GetRelayKey(index int) identity.PrivateKey {
 }
 
 // GetRelayRoles returns the roles that the roster gives a relay.
-func GetRelayRoles(index int) roster.Role {
+func GetRelayRoles(index int) roster.RoleSet {
 	if index < ExitCount {
-		return roster.Guard | roster.Exit
+		return roster.GuardAndExit
 	}
 	return roster.Guard
 }

@@ -331,13 +331,14 @@ func (r *RoundKeys) DeriveSuccessorPieces(id node.KeyID, slot int, proposal code
 }
 
 // SavePlacement implements node.RoundKeys.
-func (r *RoundKeys) SavePlacement(id node.KeyID, placement protocol.Placement) error {
+func (r *RoundKeys) SavePlacement(id node.KeyID, placement protocol.Placement, grants protocol.Grants) error {
 	defer r.lock()()
 	file, err := r.readFile(id)
 	if err != nil {
 		return err
 	}
 	file.Info.Placement = &placement
+	file.Info.Grants = grants
 	return r.writeFile(file)
 }
 
@@ -379,6 +380,15 @@ func (r *RoundKeys) Sum(id node.KeyID, scope mask.Scope, proposal codec.Digest, 
 		return mask.Sum{}, err
 	}
 	return holder.Sum(scope, proposal, enrollments, topUp)
+}
+
+// DeriveAuditPadKey implements node.RoundKeys.
+func (r *RoundKeys) DeriveAuditPadKey(id node.KeyID) ([]byte, error) {
+	accumulator, err := r.findAccumulator(id)
+	if err != nil {
+		return nil, err
+	}
+	return accumulator.DeriveAuditPadKey(), nil
 }
 
 // PrepareSum implements node.RoundKeys.

@@ -42,7 +42,7 @@ func NewRoster(relayCount int) *roster.Roster {
 	for index := range relays.Relays {
 		name := fmt.Sprintf("relay-%d", index)
 		relays.Relays[index] = roster.Relay{
-			Name: name, PublicKey: NewKey(name).Public(), Operator: fmt.Sprintf("operator-%d", index), Roles: roster.Guard | roster.Exit, Weight: 1,
+			Name: name, PublicKey: NewKey(name).Public(), Operator: fmt.Sprintf("operator-%d", index), Roles: roster.GuardAndExit, Weight: 1,
 		}
 	}
 	return relays
@@ -98,13 +98,19 @@ func (b *Builder) BuildRound(t testing.TB, id protocol.RoundID) *protocol.Round 
 	descriptor.RosterVersion = b.RosterVersion
 	descriptor.Successors = protocol.EncodeSuccessors(b.Chain, id)
 	for _, distinct := range b.Measurement.Distincts {
-		descriptor.Sketches = append(descriptor.Sketches, sketch.Parameters{
-			Salt: [16]byte(readRandom(source, 16)), SampleRate: sketch.ChooseSampleRate(distinct.Bits, distinct.ExpectedTotal.Float()),
-		})
+		parameters := sketch.Allocate(distinct.GetSketchShape(), distinct.ListExpectedCounts(), nil)
+		parameters.Salt = [16]byte(readRandom(source, 16))
+		descriptor.Sketches = append(descriptor.Sketches, parameters)
 	}
 	for range b.Chain.At(int64(id)).Keepers {
 		descriptor.RoundKeys = append(descriptor.RoundKeys, readRandom(source, mask.PublicKeySize))
 	}
+	var offers []protocol.AuditOffer
+	scope := protocol.NewScope(b.Chain, id)
+	for _, collector := range scope.Network.ListCollectors() {
+		offers = append(offers, scope.DeriveAuditOffer(b.Keys[collector.PublicKey]))
+	}
+	descriptor.SetAudit(b.Roster, offers)
 	return b.SignDescriptorOfRound(t, descriptor)
 }
 
@@ -127,6 +133,8 @@ type Outcome struct {
 	Counts map[string][]int64
 	// DistinctCounts holds true distinct counts by name. The sketch gets the expected number of set bits.
 	DistinctCounts map[string]float64
+	// GroupCounts holds the identifiers in each bin of a grouped distinct count.
+	GroupCounts map[string][]float64
 	// Excluded holds the reason for each excluded relay, by roster index.
 	Excluded map[int]protocol.Inclusion
 	// Disputed holds the ascending roster indexes of the disputed relays.
@@ -170,7 +178,7 @@ func (b *Builder) SignResult(round *protocol.Round, outcome Outcome) *protocol.R
 		proposal.Inclusions = append(proposal.Inclusions, inclusion)
 	}
 	includedCounts := privacy.CountIncluded(b.Roster, func(index int) bool { return proposal.Inclusions[index] == protocol.Included })
-	proposal.Enrollments = readRandom(source, includedCounts[0]*len(codec.Digest{}))
+	proposal.Enrollments = readRandom(source, includedCounts[roster.Common]*len(codec.Digest{}))
 	total := buildTotal(round, outcome, round.Noise.CountSlices(includedCounts, len(round.RoundKeys)+1), rand.New(source))
 	result := &protocol.Result{Version: round.GetFormatVersion(), Descriptor: round.Signed, Roster: b.Roster, Proposal: proposal}
 	for range round.Network.Keepers {
@@ -220,12 +228,20 @@ func buildTotal(round *protocol.Round, outcome Outcome, sliceCounts privacy.Slic
 		}
 	}
 	for index, distinct := range round.Measurement.Distincts {
-		bitCount := float64(distinct.Bits)
-		load := outcome.DistinctCounts[distinct.Name] * float64(round.Sketches[index].SampleRate) / sketch.FullSampleRate / bitCount
-		signal := math.Pow(1-2*math.Ldexp(float64(round.Noise.FlipThresholds[index]), -64), float64(sliceCounts[distinct.Role])) * math.Exp(-load)
-		oneCount := int(math.Round(bitCount*(1-signal)/2 + drawNoise(math.Sqrt(bitCount*(1-signal*signal))/2)))
-		for wordIndex := 0; oneCount > 0; wordIndex, oneCount = wordIndex+1, oneCount-64 {
-			total.Sketch()[layout.FirstWords[index]+wordIndex] = math.MaxUint64 >> max(64-oneCount, 0)
+		emptySignal := sketch.ComputeEmptySignal(round.Noise.FlipThresholds[index], sliceCounts[distinct.Role])
+		counts := make([]float64, distinct.GetSketchShape().GroupCount)
+		counts[0] = outcome.DistinctCounts[distinct.Name]
+		copy(counts, outcome.GroupCounts[distinct.Name])
+		firstBit := 64 * layout.FirstWords[index]
+		for groupIndex, levels := range round.Sketches[index].ListGroups(distinct.GetSketchShape()) {
+			for _, level := range levels {
+				bitCount, signal := float64(level.Bits), emptySignal*math.Exp(-counts[groupIndex]*level.GetDensity())
+				oneCount := int(math.Round(bitCount*(1-signal)/2 + drawNoise(math.Sqrt(bitCount*(1-signal*signal))/2)))
+				for bitIndex := firstBit; bitIndex < firstBit+min(oneCount, level.Bits); bitIndex++ {
+					total.Sketch()[bitIndex/64] |= 1 << (bitIndex % 64)
+				}
+				firstBit += level.Bits
+			}
 		}
 	}
 	total.SetChecksums()

@@ -1,6 +1,7 @@
 package protocoltest
 
 import (
+	"github.com/kalvane/kalcount/internal/audit/projection"
 	"github.com/kalvane/kalcount/internal/privacy"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/roster"
@@ -8,9 +9,10 @@ import (
 )
 
 // DrawSlice returns the noise that seed gives a relay with the given roles.
-func DrawSlice(round *protocol.Round, roles roster.Role, seed [32]byte) vector.Vector {
+func DrawSlice(round *protocol.Round, roles roster.RoleSet, seed [32]byte) vector.Vector {
 	slice := vector.New(round.GetShape(roles))
 	round.Noise.WriteSlice(seed, &round.Measurement, roles, slice)
+	projection.WriteNoise(seed, round.AuditTargets, slice)
 	return slice
 }
 

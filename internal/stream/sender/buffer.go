@@ -12,7 +12,7 @@ const (
 	// chunkBytes is small because even an idle sender holds a chunk.
 	chunkBytes = 4 << 10
 	// WriteBytes is the size of one write to the relay.
-	WriteBytes = 64 << 10
+	WriteBytes = 256 << 10
 )
 
 // The pools hold zeroed memory. Fixed chunks, unlike a growing slice, leave no stale copy of an event in freed memory.

@@ -86,6 +86,10 @@ func (l *Link) runAttempt(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if socket, isSocket := connection.(*net.UnixConn); isSocket {
+		// A write that fits needs no wake-up for each part that the relay reads.
+		_ = socket.SetWriteBuffer(2 * WriteBytes) // Any size works.
+	}
 	var writer sync.WaitGroup
 	defer writer.Wait()
 	defer connection.Close()

@@ -11,6 +11,7 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/testnet/record"
 	"github.com/kalvane/kalcount/internal/testnet/workload"
+	"github.com/kalvane/kalcount/internal/vector"
 )
 
 // Environment variables of a process that the supervisor starts.
@@ -90,6 +91,15 @@ type Conditions struct {
 	IsDiskFull                    bool
 	IsFsyncFailing                bool
 	CorruptsMessages              bool
+	// Lies holds, by relay, the CBOR encoding of each Lie. JSON cannot carry a vector.Shape.
+	Lies map[int][][]byte `json:",omitempty"`
+}
+
+// Lie is a vector that a relay adds to each report before it signs that again with the key of KeySeed.
+type Lie struct {
+	Shape   vector.Shape
+	Vector  []byte
+	KeySeed [32]byte
 }
 
 // Step is a kind of request at which a process can be held.

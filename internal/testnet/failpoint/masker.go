@@ -17,6 +17,7 @@ type masker struct {
 }
 
 func (m *masker) CreateLayer(request *mask.LayerRequest, output vector.Vector) ([]byte, error) {
+	m.owner.shape.Store(request.Shape)
 	injector := m.owner.injector
 	if !confine.CanEraseHeap() {
 		injector.workerSlots <- struct{}{}

@@ -26,6 +26,8 @@ type Node struct {
 	history     history
 	// reports maps a round ID to a *reportProgress.
 	reports sync.Map
+	// shape holds the vector.Shape of the relay's latest layer.
+	shape atomic.Value
 }
 
 type reportProgress struct {
@@ -59,6 +61,8 @@ func (n *Node) Now() time.Time { return n.Runtime.Now().Add(n.injector.condition
 func (n *Node) Call(peer network.Collector, request protocol.Message, timeout time.Duration, done func(protocol.Message, error)) {
 	report, isReport := request.(*protocol.Report)
 	if isReport {
+		report = n.addLies(report)
+		request = report
 		progress, _ := n.reports.LoadOrStore(report.Round, new(reportProgress))
 		progress.(*reportProgress).attemptCount.Add(1)
 	}

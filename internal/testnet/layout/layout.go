@@ -14,6 +14,7 @@ import (
 
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/installed"
 	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/parallel"
@@ -151,7 +152,7 @@ func (l *Layout) WriteRelay(directoryName string, index int) error {
 		return err
 	}
 	cfg.EventSocket = l.GetPath(directoryName, EventSocket)
-	return cfg.SyncRunFiles(l.DeriveIdentity(name).Public(), -1)
+	return installed.Open(&cfg).SyncRunFiles(l.DeriveIdentity(name).Public(), -1)
 }
 
 func (l *Layout) writeNode(directoryName, keyName string, cfg config.Config) error {

@@ -94,7 +94,8 @@ func (f *fixture) buildResult(damage func(total vector.Vector)) *protocol.Result
 		result.Proposal.Inclusions = append(result.Proposal.Inclusions, inclusion)
 	}
 	counts := privacy.CountIncluded(f.relays, func(index int) bool { return index != killedRelay })
-	result.Totals.IncludedCount, result.Totals.Guard.IncludedCount, result.Totals.Exit.IncludedCount = counts[0], counts[roster.Guard], counts[roster.Exit]
+	result.Totals.IncludedCount, result.Totals.Guard.IncludedCount, result.Totals.Exit.IncludedCount = counts[roster.Common], counts[roster.Guard], counts[roster.Exit]
+	result.Totals.All.IncludedCount = counts[roster.Common]
 	f.topUps = nil
 	for index := range fixtureKeeperCount + 1 {
 		seed := workload.DeriveTopUpSeed(f.oracle.plan.Seed, int64(fixtureRound), index)

@@ -79,6 +79,7 @@ func classifyBrokenChain(fault firedFault, times roundTimes) verdict {
 // classifyRelay returns the verdict for a relay, given the faults that selected it or its source.
 func (o *oracle) classifyRelay(faults []firedFault, times roundTimes, progress relayProgress) (result verdict) {
 	var sourceGap time.Duration
+	faults = slices.DeleteFunc(faults, firedFault.isLie)
 	for _, fault := range faults {
 		if precedes(progress.reported, fault.began) {
 			continue
@@ -144,6 +145,7 @@ func (o *oracle) checkInclusions(summary *RoundSummary, inclusions []protocol.In
 			summary.Excluded = append(summary.Excluded, name)
 		}
 		switch expected := verdicts[relayIndex]; {
+		case inclusion == protocol.Blocked: // That is the decision of whoever has edited the tally's configuration.
 		case expected == mustBeIncluded && inclusion != protocol.Included:
 			missing = append(missing, name+": "+inclusion.String())
 		case expected == mustBeExcluded && inclusion == protocol.Included:

@@ -16,7 +16,7 @@ func addMachineFaults(plan workload.Plan, observed record.Record) (*workload.Pla
 		for _, relayIndex := range slices.Concat(groups...) {
 			plan.RelayFaults[relayIndex] = append(slices.Clip(plan.RelayFaults[relayIndex]), len(plan.Faults))
 		}
-		plan.Faults = append(slices.Clip(plan.Faults), workload.Fault{Target: workload.Relay, Action: fault.Action, Amount: workload.SignedDuration{Duration: fault.Amount}})
+		plan.Faults = append(slices.Clip(plan.Faults), workload.Fault{Target: workload.Relay, Action: fault.Action, Amount: workload.Amount{Duration: fault.Amount}})
 		observed.Faults = append(slices.Clip(observed.Faults), fault.FaultSpan)
 	}
 	return &plan, &observed

@@ -15,11 +15,11 @@ import (
 // top-up. It also checks that the result declares that many slices.
 func (o *oracle) drawNoise(summary *RoundSummary, round *protocol.Round, result *protocol.Result, included []roster.Relay) (noise []uint64) {
 	total, collectorCount := o.drawSlices(round, included), len(round.RoundKeys)+1
-	var topUpCounts privacy.SliceCounts
-	for role := range roster.Role(len(topUpCounts)) {
+	topUpCounts := privacy.SliceCounts{}
+	for _, role := range round.Measurement.ListSegmentRoles() {
 		includedCount := 0
 		for _, relay := range included {
-			if relay.Roles&role == role {
+			if relay.HasRole(role) {
 				includedCount++
 			}
 		}

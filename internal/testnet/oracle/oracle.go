@@ -100,7 +100,12 @@ func (o *oracle) checkRound(number int) RoundSummary {
 		} else {
 			o.checkInclusions(&summary, result.Proposal.Inclusions, verdicts)
 			o.checkCoverage(&summary, id, result.Proposal.Inclusions)
+			violationCount := len(o.violations)
 			o.checkTotals(&summary, round, result)
+			// No promise covers the totals of a round with a lie, which shows in Exact.
+			if summary.Liars = o.listLiars(result.Proposal.Inclusions, times); len(summary.Liars) > 0 {
+				o.violations = o.violations[:violationCount]
+			}
 		}
 	}
 	o.checkExpectations(&summary, len(unmaskedFaults) == 0 && o.meetThresholds(verdicts))

@@ -39,12 +39,18 @@ type RoundSummary struct {
 	EnrollLatency         *Latency  `json:"enroll_latency"`
 	ReportLatency         *Latency  `json:"report_latency"`
 	Recovery              *Recovery `json:"recovery,omitempty"`
+	// PreciseGroupCount is the number of groups of the distinct count whose standard error is at most 10% of their estimate.
+	PreciseGroupCount int `json:"groups_within_10_percent"`
+	// Distinct has the total and then the groups of a grouped distinct count.
+	Distinct []DistinctAnswer `json:"distinct,omitempty"`
 	// ServingNodeCount is the number of collector nodes that have served the published bytes.
 	ServingNodeCount int `json:"serving_node_count"`
 	// EventCount is the number of events that the included relays' sources sent.
 	EventCount uint64   `json:"event_count"`
 	Excluded   []string `json:"excluded,omitempty"`
-	Answers    []Answer `json:"-"`
+	// Liars lists the included relays on which the fault lie has acted.
+	Liars   []string `json:"liars,omitempty"`
+	Answers []Answer `json:"-"`
 }
 
 // Latency describes the times from the start of a phase to the confirmations of the relays without a fault.

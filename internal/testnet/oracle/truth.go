@@ -15,9 +15,10 @@ import (
 
 // truth holds the true counts of a set of events.
 type truth struct {
-	counters    []uint64
-	clientCount int
-	eventCount  uint64
+	counters []uint64
+	// clientCounts has the distinct clients of each bin of the distinct count.
+	clientCounts []float64
+	eventCount   uint64
 }
 
 // rule adds an event to one statistic. It shares no code with the relay's classifier.
@@ -81,6 +82,8 @@ func (r *rule) addEvent(event *traffic.Event, counters []uint64) {
 	bin := 0
 	if r.portBins != nil {
 		bin = int(r.portBins[event.Port])
+	} else if r.statistic.GroupBy == "transport" {
+		bin = slices.Index(r.statistic.Values.Strings, event.Transport)
 	} else if edges := r.statistic.Edges; len(edges) > 0 {
 		for value := int64(readField(event, r.statistic.GroupBy)); bin < len(edges) && value >= edges[bin]; {
 			bin++
@@ -97,8 +100,8 @@ func (r *rule) addEvent(event *traffic.Event, counters []uint64) {
 // countSegments generates the events of segments again and counts them.
 func (o *oracle) countSegments(segments []record.Segment) truth {
 	counterCount := o.plan.Measurement.GetCounterCount()
-	total := truth{counters: make([]uint64, counterCount)}
-	seenClients := make([]atomic.Uint64, o.plan.Traffic.ClientCount/64+1)
+	total := truth{counters: make([]uint64, counterCount), clientCounts: make([]float64, o.plan.Measurement.Distincts[0].GetBinCount())}
+	seenClients := make([]atomic.Uint64, o.model.CountClients()/64+1)
 	var mutex sync.Mutex
 	parallel.ForRanges(len(segments), func(start, end int) {
 		counters := make([]uint64, counterCount)
@@ -121,7 +124,9 @@ func (o *oracle) countSegments(segments []record.Segment) truth {
 		total.eventCount += segment.End - segment.Start
 	}
 	for index := range seenClients {
-		total.clientCount += bits.OnesCount64(seenClients[index].Load())
+		for word := seenClients[index].Load(); word != 0; word &= word - 1 {
+			total.clientCounts[max(o.model.FindCountry(uint32(64*index+bits.TrailingZeros64(word))), 1)-1]++
+		}
 	}
 	return total
 }

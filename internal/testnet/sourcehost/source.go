@@ -71,7 +71,9 @@ func (s *source) openClient() *client.Client {
 		Now: s.clock.readWallTime,
 		Dial: func(ctx context.Context, path string) (net.Conn, error) {
 			connection, err := s.link.Dial(ctx, func() (net.Conn, error) { return unixsocket.Dial(ctx, path) })
-			if err == nil && len(s.host.plan.RelayFaults[s.relayIndex]) > 0 {
+			// The wrapper keeps every frame, which a relay's fault does not need.
+			targetsSource := func(faultIndex int) bool { return s.host.plan.Faults[faultIndex].Target == workload.Source }
+			if err == nil && slices.ContainsFunc(s.host.plan.RelayFaults[s.relayIndex], targetsSource) {
 				connection = s.frameFaults.wrapConnection(connection)
 			}
 			return connection, err

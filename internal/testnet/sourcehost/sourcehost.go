@@ -131,7 +131,7 @@ func (h *host) generateTraffic(firstRound protocol.RoundID) {
 		round, second := slot/slotCount/secondCount+1, uint64(slot/slotCount%secondCount)
 		for position := slot % slotCount; position < len(h.sources); position += slotCount {
 			s := h.sources[position]
-			eventCount := h.model.CountEvents(s.relayIndex)
+			eventCount := h.model.CountEvents(s.relayIndex) + h.model.CountSurgeEvents(s.relayIndex, round)
 			s.sendEvents(round, eventCount*second/uint64(secondCount), eventCount*(second+1)/uint64(secondCount))
 		}
 		// The record of a round precedes its reports, so that it outlives the machine whenever they do.

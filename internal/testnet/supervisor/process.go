@@ -84,7 +84,7 @@ func (p *process) update(change func()) error {
 		return nil
 	}
 	conditions := &control.Conditions{
-		Holds: p.holds, CorruptsMessages: p.hasAction(workload.CorruptMessage),
+		Holds: p.holds, CorruptsMessages: p.hasAction(workload.CorruptMessage), Lies: p.drawLies(),
 		IsDiskFull: p.hasAction(workload.DiskFull), IsFsyncFailing: p.hasAction(workload.FsyncError),
 	}
 	for _, fault := range p.active {

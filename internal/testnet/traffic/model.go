@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/bits"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/kalvane/kalcount/internal/roster"
 	"github.com/kalvane/kalcount/internal/testnet/workload"
@@ -27,15 +28,21 @@ type Model struct {
 	clientCount uint64
 	ports       zipf
 	relays      []relayModel
+	// countryEnds holds the cumulative clients of the countries. The clients of the surge follow the first clientCount.
+	countryEnds      []uint64
+	surge            workload.Surge
+	surgeClientCount uint64
 }
 
 // relayModel describes one relay's events in a round. A visit is the first connection of one client to one of its
 // guards. Visit v is by client v modulo the number of clients, and each guard has a range of visits.
 type relayModel struct {
-	roles                  roster.Role
+	roles                  roster.RoleSet
 	eventCount             uint64
 	firstVisit, visitCount uint64
 	repeats                zipf
+	// The visits of the surge's clients follow the first eventCount events.
+	firstSurgeVisit, surgeVisitCount uint64
 }
 
 // NewModel returns the traffic of plan. Visits take precedence over other events, and relays without a role have
@@ -48,26 +55,29 @@ func NewModel(plan *workload.Plan) *Model {
 	}
 	visitCount := min(settings.ClientCount*settings.GuardsPerClient, settings.EventsPerRound)
 	visitCounts := divideByWeight(uint64(visitCount), plan.Relays, roster.Guard)
-	otherCounts := divideByWeight(uint64(settings.EventsPerRound-visitCount), plan.Relays, roster.Guard|roster.Exit)
-	var firstVisit uint64
+	otherCounts := divideByWeight(uint64(settings.EventsPerRound-visitCount), plan.Relays, roster.NewRoleSet(roster.Guard, roster.Exit, workload.BridgeRole))
+	m.divideCountries(plan)
+	surgeCounts := divideByWeight(m.surgeClientCount*uint64(settings.GuardsPerClient), plan.Relays, roster.Guard)
+	var firstVisit, firstSurgeVisit uint64
 	for index, count := range visitCounts {
-		m.relays[index] = relayModel{plan.Relays[index].Roles, count + otherCounts[index], firstVisit, count, newZipf(count, settings.ClientSkew)}
+		m.relays[index] = relayModel{plan.Relays[index].Roles, count + otherCounts[index], firstVisit, count, newZipf(count, settings.ClientSkew), firstSurgeVisit, surgeCounts[index]}
 		firstVisit += count
+		firstSurgeVisit += surgeCounts[index]
 	}
 	return m
 }
 
 // divideByWeight splits total exactly between the relays that have any of roles.
-func divideByWeight(total uint64, relays []roster.Relay, roles roster.Role) []uint64 {
+func divideByWeight(total uint64, relays []roster.Relay, roles roster.RoleSet) []uint64 {
 	var totalWeight, weight, assigned uint64
 	for _, relay := range relays {
-		if relay.Roles&roles != 0 {
+		if slices.ContainsFunc(roles.List(), relay.HasRole) {
 			totalWeight += relay.Weight
 		}
 	}
 	counts := make([]uint64, len(relays))
 	for index, relay := range relays {
-		if relay.Roles&roles != 0 {
+		if slices.ContainsFunc(roles.List(), relay.HasRole) {
 			weight += relay.Weight
 			cumulative := multiplyDivide(total, weight, totalWeight)
 			counts[index], assigned = cumulative-assigned, cumulative
@@ -86,10 +96,13 @@ func multiplyDivide(a, b, divisor uint64) uint64 {
 // CountEvents returns the number of events of a relay in each round.
 func (m *Model) CountEvents(relayIndex int) uint64 { return m.relays[relayIndex].eventCount }
 
-// Generate returns a relay's event with the given index, which is below CountEvents.
+// Generate returns a relay's event with the given index, which is below the sum of CountEvents and CountSurgeEvents.
 func (m *Model) Generate(relayIndex, round int, index uint64) Event {
 	const oddMultiplier = 0x9e3779b97f4a7c15
 	relay := &m.relays[relayIndex]
+	if index >= relay.eventCount {
+		return m.newConnection(m.clientCount+(relay.firstSurgeVisit+index-relay.eventCount)%m.surgeClientCount, false)
+	}
 	var random rand.PCG
 	random.Seed((m.seed+uint64(relayIndex)<<20+uint64(round))*oddMultiplier, index*oddMultiplier)
 	choice := random.Uint64()
@@ -101,7 +114,9 @@ func (m *Model) Generate(relayIndex, round int, index uint64) Event {
 	case multiplyDivide(index+1, relay.visitCount, relay.eventCount) > visit:
 	case share < malformedShare:
 		return Event{Kind: Malformed}
-	case relay.roles == roster.Exit || relay.roles&roster.Exit != 0 && prefersExit:
+	case relay.roles == workload.BridgeRole:
+		return Event{Kind: BridgeConnection, Transport: workload.Transports[share%uint64(len(workload.Transports))]}
+	case relay.roles == roster.Exit || relay.roles.Has(roster.Exit) && prefersExit:
 		if share < exitCircuitShare {
 			return Event{Kind: ExitCircuit}
 		}
@@ -111,7 +126,11 @@ func (m *Model) Generate(relayIndex, round int, index uint64) Event {
 	default:
 		return Event{Kind: GuardCircuit}
 	}
-	return Event{Kind: GuardConnection, Client: uint32((relay.firstVisit + visit) % m.clientCount), IsMapped: isMapped}
+	return m.newConnection((relay.firstVisit+visit)%m.clientCount, isMapped)
+}
+
+func (m *Model) newConnection(client uint64, isMapped bool) Event {
+	return Event{Kind: GuardConnection, Client: uint32(client), IsMapped: isMapped, Country: m.FindCountry(uint32(client))}
 }
 
 // generateStream draws sizes whose logarithms are about uniform.

@@ -2,7 +2,10 @@ package workload
 
 import (
 	"fmt"
+	"math"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/textfile"
@@ -64,11 +67,12 @@ const (
 	Duplicate      Action = "duplicate"
 	TearFrames     Action = "tear_frames"
 	DropFrames     Action = "drop_frames"
+	Lie            Action = "lie"
 )
 
 var (
 	nodeActions = []Action{
-		Kill, Stop, Pause, Partition, Wipe, Rollback, Replay, Resubmit, Skew, DiskFull, FsyncError, Corrupt, CorruptMessage, Duplicate,
+		Kill, Stop, Pause, Partition, Wipe, Rollback, Replay, Resubmit, Skew, DiskFull, FsyncError, Corrupt, CorruptMessage, Duplicate, Lie,
 	}
 	// A source stores only its run file, and sends no report.
 	sourceActions = []Action{Kill, Stop, Pause, Partition, Rollback, Replay, Skew, Duplicate, TearFrames, DropFrames}
@@ -110,8 +114,7 @@ type Fault struct {
 	Direction Direction `toml:"direction"`
 	// Duration is nil if the target never returns.
 	Duration *textfile.Duration `toml:"duration"`
-	// Amount is the clock offset of the action skew.
-	Amount SignedDuration `toml:"amount"`
+	Amount   Amount             `toml:"amount"`
 	// Selected holds the ascending indexes of the keepers, of the relays, or of the tally. The plan sets it.
 	Selected []int `toml:"-"`
 	// SelectedNodes holds the nodes of a fault on collectors. The plan sets it.
@@ -144,13 +147,21 @@ func (f *Fault) String() string {
 	return fmt.Sprintf("%s %s (round %d, %s)", f.Action, subject, f.Round, f.Phase)
 }
 
-// SignedDuration is a duration that may be negative, such as "-3s".
-type SignedDuration struct {
+// Amount is a number, or a duration that may be negative, such as "-3s".
+type Amount struct {
+	// Duration is the clock offset of the action skew.
 	time.Duration
+	// Multiple is that of each expected_total which the action lie adds, or 0 for random words.
+	Multiple float64
 }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
-func (d *SignedDuration) UnmarshalText(text []byte) (err error) {
-	d.Duration, err = time.ParseDuration(string(text))
+func (a *Amount) UnmarshalText(text []byte) (err error) {
+	const maxMultiple = 1e6
+	if a.Multiple, err = strconv.ParseFloat(strings.ReplaceAll(string(text), "_", ""), 64); err != nil {
+		a.Duration, err = time.ParseDuration(string(text))
+	} else if size := math.Abs(a.Multiple); size == 0 || size > maxMultiple || math.IsNaN(size) {
+		err = fmt.Errorf("amount is %s, expected a duration, or a multiple other than 0 of at most %g", text, maxMultiple)
+	}
 	return err
 }

@@ -47,10 +47,11 @@ func DeriveNoiseSeed(seed, roundStart int64, relayKey [32]byte) [32]byte {
 }
 
 func newPlan(w Workload, text []byte) (*Plan, error) {
-	p := &Plan{Workload: w, Text: text, Measurement: w.buildMeasurement()}
-	if err := p.Measurement.Validate(); err != nil {
+	m, err := w.buildMeasurement()
+	if err != nil {
 		return nil, err
 	}
+	p := &Plan{Workload: w, Text: text, Measurement: m}
 	random := rand.New(rand.NewChaCha8(DeriveSeed(w.Seed, "plan")))
 	operators := p.drawRelays(random)
 	if err := p.selectTargets(random, operators); err != nil {
@@ -60,22 +61,27 @@ func newPlan(w Workload, text []byte) (*Plan, error) {
 	return p, nil
 }
 
-// drawRelays sets p.Relays and returns each relay's operator index.
+// drawRelays sets p.Relays and returns each relay's operator index. A bridge has no other role.
 func (p *Plan) drawRelays(random *rand.Rand) []int {
 	relayCount := p.Network.RelayCount
 	operators, guardRanks, exitRanks := random.Perm(relayCount), random.Perm(relayCount), random.Perm(relayCount)
 	p.Relays = make([]roster.Relay, relayCount)
+	exitOrder := make([]*roster.Relay, relayCount)
 	for index := range p.Relays {
 		operators[index] %= p.Network.OperatorCount
 		relay := &p.Relays[index]
 		relay.Name, relay.Operator = FormatRelayName(index), FormatOperatorName(operators[index])
 		relay.Weight = uint64(math.Ceil(busiestRelayWeight * math.Pow(float64(index+1), -p.Traffic.RelaySkew)))
-		if guardRanks[index] < scaleCount(p.Network.GuardFraction, relayCount) {
-			relay.Roles |= roster.Guard
+		if guardRanks[index] >= relayCount-scaleCount(p.Network.BridgeFraction, relayCount) {
+			relay.Roles = BridgeRole
+		} else if guardRanks[index] < scaleCount(p.Network.GuardFraction, relayCount) {
+			relay.Roles = roster.Guard
 		}
-		if exitRanks[index] < scaleCount(p.Network.ExitFraction, relayCount) {
-			relay.Roles |= roster.Exit
-		}
+		exitOrder[exitRanks[index]] = relay
+	}
+	exitOrder = slices.DeleteFunc(exitOrder, func(relay *roster.Relay) bool { return relay.Roles == BridgeRole })
+	for _, relay := range exitOrder[:min(scaleCount(p.Network.ExitFraction, relayCount), len(exitOrder))] {
+		relay.Roles = relay.Roles.Union(roster.Exit)
 	}
 	return operators
 }
@@ -94,10 +100,11 @@ func (p *Plan) selectTargets(random *rand.Rand, operators []int) error {
 	p.RelayFaults = make([][]int, len(p.Relays))
 	for _, faultIndex := range order {
 		fault := &p.Faults[faultIndex]
-		isDown := func(relayIndex int) bool {
+		// A fraction spares the relays that are down or lying.
+		isSpared := func(relayIndex int) bool {
 			return slices.ContainsFunc(p.RelayFaults[relayIndex], func(earlierIndex int) bool {
 				earlier := &p.Faults[earlierIndex]
-				return (earlier.Action.EndsProcess() || earlier.Action == Pause) &&
+				return (earlier.Action.EndsProcess() || earlier.Action == Pause || earlier.Action == Lie) &&
 					(earlier.Duration == nil || computeTime(earlierIndex)+earlier.Duration.Duration > computeTime(faultIndex))
 			})
 		}
@@ -106,7 +113,7 @@ func (p *Plan) selectTargets(random *rand.Rand, operators []int) error {
 			selected = random.Perm(p.countCandidates(fault.Target))
 			count := max(scaleCount(fault.Fraction, len(selected)), 1)
 			if fault.Target == Relay || fault.Target == Source {
-				selected = slices.DeleteFunc(selected, isDown)
+				selected = slices.DeleteFunc(selected, isSpared)
 			}
 			selected = selected[:min(count, len(selected))]
 			if len(selected) == 0 {

@@ -8,6 +8,7 @@ import (
 	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/roster"
+	"github.com/kalvane/kalcount/internal/testnet/countries"
 )
 
 const (
@@ -55,11 +56,20 @@ func checkNodeKey(key string, role Target, nodeCount int) *keyError {
 	return nil
 }
 
+func checkNoiseFraction(value any) *keyError {
+	fraction, err := measurement.ParseNoiseFraction(value)
+	if err != nil {
+		return &keyError{key: "noise_fraction", cause: err.Error()}
+	}
+	return checkRange("noise_fraction", fraction.Float(), 0, 1)
+}
+
 func (w *Workload) validate() *keyError {
 	n, t := &w.Network, &w.Traffic
 	err := cmp.Or(
 		checkRange("rounds", w.RoundCount, 1, maxRoundCount),
 		checkRange("min_included_fraction", w.Privacy.MinIncludedFraction, 0, 1).setTable("privacy", 0),
+		checkNoiseFraction(w.Privacy.NoiseFraction).setTable("privacy", 0),
 		cmp.Or(
 			checkRange("relays", n.RelayCount, 1, roster.MaxRelayCount),
 			checkRange("operators", n.OperatorCount, 1, n.RelayCount),
@@ -69,6 +79,8 @@ func (w *Workload) validate() *keyError {
 			checkRange("counters", cmp.Or(n.CounterCount, 2), 2, measurement.MaxCounterCount),
 			checkRange("guard_fraction", n.GuardFraction, 0, 1),
 			checkRange("exit_fraction", n.ExitFraction, 0, 1),
+			checkRange("bridge_fraction", n.BridgeFraction, 0, 1),
+			checkRange("countries", n.CountryCount, 0, len(countries.Counts)),
 			checkRange("relays_per_process", n.RelaysPerProcess, 1, maxRelaysPerProcess),
 		).setTable("network", 0),
 		cmp.Or(
@@ -80,6 +92,13 @@ func (w *Workload) validate() *keyError {
 			checkRange("client_skew", t.ClientSkew, 0, maxSkew),
 		).setTable("traffic", 0),
 	)
+	if w.Surge != nil {
+		err = cmp.Or(err, cmp.Or(
+			checkRange("round", w.Surge.Round, 1, w.RoundCount),
+			checkRange("country", w.Surge.Country, 1, n.CountryCount),
+			checkRange("factor", w.Surge.Factor, 1, float64(maxClientCount/max(t.ClientCount, 1))),
+		).setTable("surge", 0))
+	}
 	for index := range w.Faults {
 		err = cmp.Or(err, w.validateFault(&w.Faults[index]).setTable("faults", index))
 	}
@@ -126,6 +145,10 @@ func (w *Workload) validateFault(fault *Fault) *keyError {
 		return &keyError{key: "target", cause: "needs fraction or indexes"}
 	case fault.Action.IsInstant() && fault.Duration != nil:
 		return &keyError{key: "duration", cause: fmt.Sprintf("is set, but the action %s has none", fault.Action)}
+	case fault.Action == Lie && (fault.Target.IsCollector() || fault.Amount.Duration != 0):
+		return &keyError{key: "action", cause: "is lie, which applies to relays and operators, and takes a number as its amount"}
+	case fault.Action != Lie && fault.Amount.Multiple != 0:
+		return &keyError{key: "amount", cause: `is a number, which applies only to the action lie; skew takes a duration such as "3s"`}
 	case (fault.Action == Skew) != (fault.Amount.Duration != 0):
 		return &keyError{key: "amount", cause: "must be set for the action skew, and only for it"}
 	case fault.Direction != "" && (fault.Action != Partition || !fault.Target.IsCollector()):

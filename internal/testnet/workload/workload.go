@@ -24,6 +24,7 @@ type Workload struct {
 	Privacy        Privacy            `toml:"privacy"`
 	Network        Network            `toml:"network"`
 	Traffic        Traffic            `toml:"traffic"`
+	Surge          *Surge             `toml:"surge"`
 	Faults         []Fault            `toml:"faults"`
 	Expectations   []Expectation      `toml:"expect"`
 }
@@ -31,6 +32,8 @@ type Workload struct {
 // Privacy is the table [privacy].
 type Privacy struct {
 	MinIncludedFraction float64 `toml:"min_included_fraction"`
+	// NoiseFraction is a number or "auto", as in a measurement file.
+	NoiseFraction any `toml:"noise_fraction"`
 }
 
 // Network is the table [network].
@@ -42,6 +45,8 @@ type Network struct {
 	CounterCount       int     `toml:"counters"`
 	GuardFraction      float64 `toml:"guard_fraction"`
 	ExitFraction       float64 `toml:"exit_fraction"`
+	BridgeFraction     float64 `toml:"bridge_fraction"`
+	CountryCount       int     `toml:"countries"`
 	RelaysPerProcess   int     `toml:"relays_per_process"`
 	MaxHeldConnections int     `toml:"max_held_connections"`
 }
@@ -54,6 +59,13 @@ type Traffic struct {
 	RelaySkew       float64 `toml:"relay_skew"`
 	CounterSkew     float64 `toml:"counter_skew"`
 	ClientSkew      float64 `toml:"client_skew"`
+}
+
+// Surge is the table [surge]. From Round on, the country of rank Country has Factor times its clients.
+type Surge struct {
+	Round   int     `toml:"round"`
+	Country int     `toml:"country"`
+	Factor  float64 `toml:"factor"`
 }
 
 // Outcome is the expected end of a round.
@@ -86,7 +98,7 @@ func Load(path string) (*Plan, error) {
 func Parse(name string, text []byte) (*Plan, error) {
 	w := Workload{
 		Name: "unnamed", RoundCount: 1,
-		Privacy: Privacy{MinIncludedFraction: 0.85},
+		Privacy: Privacy{MinIncludedFraction: 0.85, NoiseFraction: 0.93},
 		Network: Network{Topology: Topology{KeeperCount: 3, TallyNodeCount: 1, KeeperNodeCount: 1}, GuardFraction: 1, ExitFraction: 1, RelaysPerProcess: 1},
 		Traffic: Traffic{GuardsPerClient: 3, RelaySkew: 0.6, CounterSkew: 1.2, ClientSkew: 0.8},
 	}

@@ -58,9 +58,20 @@ func TestPlanFollowsFromSeed(t *testing.T) {
 		t.Error("another seed selected the same relays")
 	}
 	for role, expectedCount := range map[roster.Role]int{roster.Guard: 100, roster.Exit: 50} {
-		if count := len(slices.DeleteFunc(slices.Clone(first.Relays), func(r roster.Relay) bool { return r.Roles&role == 0 })); count != expectedCount {
+		if count := len(slices.DeleteFunc(slices.Clone(first.Relays), func(r roster.Relay) bool { return !r.HasRole(role) })); count != expectedCount {
 			t.Errorf("%d relays have the role %s, expected %d", count, role, expectedCount)
 		}
+	}
+}
+
+func TestBridgesHaveNoOtherRoleAndLeaveTheOtherRolesTheirShares(t *testing.T) {
+	relayCounts := map[roster.RoleSet]int{}
+	for _, relay := range parsePlan(t, header+"bridge_fraction = 0.13").Relays {
+		relayCounts[relay.Roles]++
+	}
+	bothCount := relayCounts[roster.GuardAndExit]
+	if relayCounts[BridgeRole] != 26 || relayCounts[roster.Guard]+bothCount != 100 || relayCounts[roster.Exit]+bothCount != 50 {
+		t.Errorf("the relays by roles are %v, expected 26 bridges, 100 guards and 50 exits", relayCounts)
 	}
 }
 
@@ -115,12 +126,13 @@ func TestEachNodeGetsAMachineWhileMachinesRemain(t *testing.T) {
 
 func TestMeasurementFollowsPrivacyAndGapKeys(t *testing.T) {
 	for text, expected := range map[string]string{
-		header: "0.85 2s",
-		"max_source_gap = \"3s\"\n" + header + "[privacy]\nmin_included_fraction = 0.6\n": "0.6 3s",
+		header: "0.85 2s ",
+		"max_source_gap = \"3s\"\n" + header + "[privacy]\nmin_included_fraction = 0.6\nnoise_fraction = 'auto'\n": "0.6 3s auto",
+		header + "[privacy]\nnoise_fraction = 1\n": "0.85 2s 1",
 	} {
 		m := parsePlan(t, text).Measurement
-		if actual := fmt.Sprint(m.Privacy.MinIncludedFraction, " ", m.Schedule.GetMaxSourceGap()); actual != expected {
-			t.Errorf("min_included_fraction and max_source_gap are %s, expected %s", actual, expected)
+		if actual := fmt.Sprint(m.Privacy.MinIncludedFraction, " ", m.Schedule.GetMaxSourceGap(), " ", m.Privacy.NoiseFraction); actual != expected {
+			t.Errorf("min_included_fraction, max_source_gap and noise_fraction are %s, expected %s", actual, expected)
 		}
 	}
 }
@@ -143,6 +155,9 @@ func TestErrorsNameLineAndCause(t *testing.T) {
 		formatFault(1, "tally", "kill", "nodes = [1]"):                        "w.toml:16: nodes is 1, expected 0 to 0",
 		formatFault(1, "relay", "kill", "indexes = [1]\nnodes = [0]"):         "nodes is set",
 		formatFault(1, "tally", "kill", "direction = \"inbound\""):            "direction is set",
+		"countries = 251\n":                                                   "w.toml:11: countries is 251, expected 0 to 250",
+		"[privacy]\nnoise_fraction = 'automatic'\n":                           "w.toml:12: noise_fraction \"automatic\" is neither",
+		"countries = 5\n[surge]\nround = 1\ncountry = 6\n":                    "w.toml:14: country is 6, expected 1 to 5",
 		"keeprs = 3\n":                                                        "keeprs",
 		formatFault(3, "relay", "kill", "fraction = 0.1"):                     "w.toml:12: round is 3",
 		formatFault(1, "relay", "explode", "fraction = 0.1"):                  "w.toml:15: action is \"explode\"",

@@ -65,6 +65,9 @@ func TestAuthenticationFailuresReachNoHandler(t *testing.T) {
 	if count := strings.Count(log.String(), "refused a connection"); count < 1 || count > 5 || !strings.Contains(log.String(), transporttest.UnlistedKey.String()) {
 		t.Errorf("11 refusals should give few entries, the first with the key:\n%s", &log)
 	}
+	if strings.Contains(strings.ReplaceAll(log.String(), peer.Address, ""), "127.0.0.1") {
+		t.Errorf("the log has a client's address:\n%s", &log)
+	}
 }
 
 func TestClientOfProtocol1IsToldToUpgrade(t *testing.T) {

@@ -52,9 +52,9 @@ func (c *serverConnection) identifyPeer(ctx context.Context, attempt *handshakeA
 	switch {
 	case err != nil:
 		if errors.Is(err, errOutdatedPeer) {
-			c.server.logWarning(err.Error(), "address", c.stream.Records.RemoteAddr(), "peer", c.peer)
+			c.server.logWarning(err.Error(), "peer", c.peer)
 		} else if !errors.Is(err, io.EOF) && !errors.Is(err, net.ErrClosed) {
-			c.server.logWarning("refused a connection", "address", c.stream.Records.RemoteAddr(), "error", err)
+			c.server.logWarning("refused a connection", "error", err)
 		}
 		c.close()
 	case resumed != nil && c.server.transferSocket(c, resumed):

@@ -38,11 +38,14 @@ type Totals struct {
 
 // Distinct is one published distinct count.
 type Distinct struct {
-	Statistic     string  `json:"statistic"`
-	Estimate      float64 `json:"estimate"`
-	StandardError float64 `json:"standard_error"`
-	Saturated     bool    `json:"saturated"`
-	Implausible   bool    `json:"implausible"`
+	Statistic     string   `json:"statistic"`
+	Bin           string   `json:"bin"`
+	Estimate      float64  `json:"estimate"`
+	Low           float64  `json:"low"`
+	High          *float64 `json:"high"`
+	StandardError float64  `json:"standard_error"`
+	Saturated     bool     `json:"saturated"`
+	Implausible   bool     `json:"implausible"`
 }
 
 // StatusError is a response with a status other than 200.

@@ -3,7 +3,6 @@ package reference
 import (
 	"bytes"
 	"math/big"
-	"math/bits"
 )
 
 // findResultFailure returns the name of the first check that a result fails, or "".
@@ -65,6 +64,29 @@ func findResultFailure(generations []Generation, data []byte) string {
 	return ""
 }
 
+// countLevelOnes returns the number of set bits in each level of groups, or in all words if there are no groups.
+func countLevelOnes(words []uint64, groups []any) (oneCounts []int) {
+	var ends []int
+	end := 0
+	for _, levels := range groups {
+		for _, level := range levels.([]any) {
+			end += int(getField[int64](level, 0))
+			ends = append(ends, end)
+		}
+	}
+	if groups == nil {
+		ends = []int{64 * len(words)}
+	}
+	oneCounts = make([]int, len(ends))
+	bitIndex := 0
+	for levelIndex, end := range ends {
+		for ; bitIndex < end; bitIndex++ {
+			oneCounts[levelIndex] += int(words[bitIndex/64] >> (bitIndex % 64) & 1)
+		}
+	}
+	return oneCounts
+}
+
 func (r *round) computeTotals(result object, total *vector) object {
 	counters, oneCounts, overflows := []int64{}, []int{}, []int{}
 	for index, statistic := range getField[[]any](r.descriptor, "measurement", "statistics") {
@@ -75,12 +97,8 @@ func (r *round) computeTotals(result object, total *vector) object {
 			counters = append(counters, int64(word))
 		}
 	}
-	for _, distinct := range getField[[]any](r.descriptor, "measurement", "distincts") {
-		oneCount := 0
-		for _, word := range total.byName[getField[string](distinct, "name")] {
-			oneCount += bits.OnesCount64(word)
-		}
-		oneCounts = append(oneCounts, oneCount)
+	for index, distinct := range getField[[]any](r.descriptor, "measurement", "distincts") {
+		oneCounts = append(oneCounts, countLevelOnes(total.byName[getField[string](distinct, "name")], getField[[]any](r.descriptor, "sketches", index, "groups"))...)
 	}
 	all := r.describeGroup(result, 0)
 	totals := object{"counters": counters, "sketch_one_counts": oneCounts, "relay_count": all.listedCount, "included_count": all.includedCount}

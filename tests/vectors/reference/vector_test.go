@@ -67,9 +67,24 @@ func (r *round) parseVector(data []byte, roles int64) *vector {
 		}
 		return segments
 	}
+	readAuditSegments := func(key, selectionKey string, countWords func(entry any) int) (segments [][]uint64) {
+		for _, role := range []int64{exitRole, guardRole, 0} {
+			start := offset
+			for index, selected := range getField[[]any](r.descriptor, "audit", selectionKey) {
+				entry := getField[any](r.descriptor, "measurement", key, index)
+				if isAudited := !slices.Contains([]any{int64(0), false}, selected); isAudited && r.getSegmentRole(entry) == role && roles&role == role {
+					offset += countWords(entry)
+				}
+			}
+			segments = append(segments, v.words[start:offset])
+		}
+		return segments
+	}
 	v.counterSegments = readSegments("statistics", v.byName, countBins)
+	v.counterSegments = append(v.counterSegments, readAuditSegments("statistics", "sigmas", func(any) int { return 12 })...)
 	v.counterCount, offset = offset, offset+1
 	v.sketchSegments = readSegments("distincts", v.byName, func(distinct any) int { return int(getField[int64](distinct, "bits") / 64) })
+	v.sketchSegments = append(v.sketchSegments, readAuditSegments("distincts", "distincts", func(any) int { return 32 })...)
 	offset++
 	v.overflowOffset = offset
 	v.overflowSegments = readSegments("statistics", v.overflowsByName, func(statistic any) int {
@@ -78,6 +93,9 @@ func (r *round) parseVector(data []byte, roles int64) *vector {
 		}
 		return min(len(getField[[]any](statistic, "sum")), 1)
 	})
+	v.overflowSegments = append(v.overflowSegments, readAuditSegments("statistics", "sigmas", func(statistic any) int {
+		return 6 * min(len(getField[[]any](statistic, "sum")), 1)
+	})...)
 	if offset > v.overflowOffset {
 		offset++
 	}

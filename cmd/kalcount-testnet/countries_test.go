@@ -1,0 +1,73 @@
+package main
+
+import (
+	"flag"
+	"math"
+	"testing"
+
+	"github.com/kalvane/kalcount/internal/testnet/oracle"
+)
+
+var runsCountries = flag.Bool("countries", false, "run the workloads of 2 million clients in 250 countries, for 22 minutes")
+
+func TestAllocationFollowsACountrysSurge(t *testing.T) {
+	t.Parallel()
+	rounds := checkWorkload(t, "countries")
+	if before, after := rounds[0].Distinct[3], rounds[4].Distinct[3]; after.True < 29*before.True || after.StandardError == 0 || after.StandardError > 0.2*after.True {
+		t.Errorf("country 3 is %+v in round 1 and %+v in round 5, expected 30 times the clients and a standard error within 20%%", before, after)
+	}
+}
+
+// runCountries returns the rounds of an example from the tenth on.
+func runCountries(t *testing.T, name string) []oracle.RoundSummary {
+	if !*runsCountries {
+		t.Skip("needs -countries")
+	}
+	rounds := runExample(t, name)[9:]
+	for _, round := range rounds {
+		if len(round.Distinct) == 0 {
+			t.Fatalf("round %d is %s, expected a result", round.Number, round.State)
+		}
+	}
+	return rounds
+}
+
+// measureAccuracy is oracle.MeasureAccuracy for all estimates of rounds.
+func measureAccuracy(t *testing.T, rounds []oracle.RoundSummary) (coverage, errorRatio float64) {
+	var answers []oracle.DistinctAnswer
+	for _, round := range rounds {
+		answers = append(answers, round.Distinct...)
+		t.Logf("round %d: %d relays, %d countries within 10%%, total %+v", round.Number, round.IncludedCount, round.PreciseGroupCount, round.Distinct[0])
+	}
+	coverage, errorRatio = oracle.MeasureAccuracy(answers)
+	t.Logf("%.1f%% of %d intervals contain the truth; observed / declared error is %.3f", 100*coverage, len(answers), errorRatio)
+	return coverage, errorRatio
+}
+
+func TestThirtyCountriesAreWithinTenPercent(t *testing.T) {
+	rounds, shortfallCount := runCountries(t, "countries"), 0
+	for _, round := range rounds {
+		if round.PreciseGroupCount < 30 {
+			shortfallCount++
+		}
+		if total := round.Distinct[0]; total.StandardError == 0 || total.StandardError > 0.01*total.True {
+			t.Errorf("round %d: the total is %+v, expected a standard error within 1%%", round.Number, total)
+		}
+	}
+	// A standard error follows from a noisy estimate, so about one round in 200 counts fewer.
+	if shortfallCount > 1 {
+		t.Errorf("%d of %d rounds have fewer than 30 countries within 10%%, expected at most 1", shortfallCount, len(rounds))
+	}
+	if coverage, errorRatio := measureAccuracy(t, rounds); !(math.Abs(coverage-0.95) <= 0.02 && math.Abs(errorRatio-1) <= 0.1) {
+		t.Error("expected a coverage of 93 to 97%, and an error ratio of 0.9 to 1.1")
+	}
+}
+
+func TestIntervalsContainTheTruthInAnOutageAndASurge(t *testing.T) {
+	rounds := runCountries(t, "countries-shocks")
+	for name, affected := range map[string][]oracle.RoundSummary{"outage": rounds[:3], "surge": rounds[4:]} {
+		if coverage, _ := measureAccuracy(t, affected); coverage < 0.93 {
+			t.Errorf("%s: coverage is %.3f, expected at least 0.93", name, coverage)
+		}
+	}
+}

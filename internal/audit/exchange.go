@@ -1,0 +1,225 @@
+package audit
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/audit/projection"
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/confine"
+	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/ledger"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/roster"
+)
+
+const (
+	// maxAttemptDelay separates two attempts, unless the ledger polls more often.
+	maxAttemptDelay = time.Second
+	// maxResponseWordCount limits the shares in a response to about 512 KB.
+	maxResponseWordCount = 1 << 16
+)
+
+// runAttempt takes every step towards the record that is possible now. Each of its paths ends in endAttempt.
+func (r *Recorder) runAttempt(state *recording, entry *ledger.Entry) {
+	if !entry.IsPublished() || state.nonces != nil {
+		r.storeOrPollSibling(state, nil)
+		return
+	}
+	if state.published == nil {
+		var err error
+		if state.published, err = r.loadRound(entry.ID); err != nil {
+			r.endAttempt(state, false, err)
+			return
+		}
+	}
+	collectors := entry.Network.ListCollectors()
+	collect := node.CollectOutcomes(len(collectors), func(responses []*protocol.AuditResponse, errs []error) {
+		var nonces []codec.Digest
+		for index, err := range errs {
+			if err != nil {
+				r.storeOrPollSibling(state, fmt.Errorf("nonce of %s: %w", collectors[index].Name, err))
+				return
+			}
+			nonces = append(nonces, responses[index].Nonce)
+		}
+		state.nonces = nonces
+		r.env.Go(func() { r.storeOrPollSibling(state, nil) })
+	})
+	for index, collector := range collectors {
+		if collector.PublicKey == r.env.Key.Public() {
+			collect(index)(&protocol.AuditResponse{Nonce: entry.DeriveAuditNonce(r.env.Key)}, nil)
+		} else {
+			ledger.Request(r.ledger, collector.PublicKey, &protocol.AuditRequest{Round: entry.ID}, r.ledger.GetTiming().SyncTimeout, collect(index))
+		}
+	}
+}
+
+func (r *Recorder) loadRound(id protocol.RoundID) (*Round, error) {
+	var result protocol.Result
+	data, err := r.ledger.ReadResult(id)
+	if err == nil {
+		err = codec.Decode(data, &result)
+	}
+	if err != nil {
+		return nil, err
+	}
+	round, err := protocol.ParseDescriptor(r.ledger.GetChain(), result.Descriptor)
+	if err != nil {
+		return nil, err
+	}
+	return &Round{round, result.Roster, result.Proposal}, nil
+}
+
+// storeOrPollSibling takes the error of the attempt so far.
+func (r *Recorder) storeOrPollSibling(state *recording, err error) {
+	siblings := r.ledger.ListNodes(r.env.Key.Public())
+	if shares := r.takeShares(state, len(siblings) > 0); shares != nil {
+		record := state.published.BuildRecord(state.nonces, shares)
+		for _, share := range shares {
+			confine.Erase(share)
+		}
+		r.storeRecord(state.published.ID, codec.Encode(record))
+		r.endAttempt(state, false, nil)
+		return
+	}
+	siblings = slices.DeleteFunc(siblings, func(sibling ledger.PeerStatus) bool { return !sibling.IsReachable })
+	if len(siblings) == 0 {
+		r.endAttempt(state, false, err)
+		return
+	}
+	state.pollCount++
+	sibling := siblings[state.pollCount%len(siblings)].Collector
+	node.Request(r.env, sibling, r.buildSiblingRequest(state), r.ledger.GetTiming().SyncTimeout, func(response *protocol.AuditResponse, siblingErr error) {
+		r.endAttempt(state, siblingErr == nil && r.mergeResponse(state, response), errors.Join(err, siblingErr))
+	})
+}
+
+func (r *Recorder) endAttempt(state *recording, repeatsAtOnce bool, err error) {
+	delay := min(maxAttemptDelay, r.ledger.GetTiming().SyncInterval)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	state.isAttempting = false
+	state.lastError = err
+	if !repeatsAtOnce {
+		state.nextAttempt = r.env.GetUptime() + delay
+	}
+	r.env.Wake()
+}
+
+// takeShares closes the recording and returns the argument of BuildRecord, or returns nil if it is too early. A node that
+// lacks a share waits for its siblings until half a grace period before the deadline.
+func (r *Recorder) takeShares(state *recording, hasSiblings bool) [][]uint64 {
+	if state.nonces == nil {
+		return nil
+	}
+	round := state.published
+	proposal, enrollments := round.Proposal.ComputeDigest(), round.Proposal.ListEnrollments()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if len(state.shares) == 0 || !r.isTally(round.Round) && state.padProposal != proposal {
+		return nil
+	}
+	canWait := hasSiblings && r.env.GetUptime() < state.deadline-round.Measurement.Schedule.ReportGrace/2
+	taken := map[int]*protocol.AuditShare{}
+	for relayIndex, inclusion := range round.Proposal.Inclusions {
+		if inclusion != protocol.Included {
+			continue
+		}
+		hasRole := func(target projection.Target) bool { return round.Relays.Relays[relayIndex].Roles.Has(target.Role) }
+		if index, isKnown := state.indexes[enrollments[0]]; isKnown {
+			taken[relayIndex] = &state.shares[index]
+		} else if canWait && slices.ContainsFunc(round.AuditTargets, hasRole) {
+			return nil
+		}
+		enrollments = enrollments[1:]
+	}
+	shares := make([][]uint64, len(round.Relays.Relays))
+	confine.Run(func() {
+		for relayIndex, share := range taken {
+			if state.padKey != nil {
+				projection.ApplyPad(state.padKey, share.Enrollment, share.Words)
+			}
+			shares[relayIndex] = share.Words
+			share.Words = nil
+		}
+	})
+	state.eraseShares()
+	return shares
+}
+
+func (r *Recorder) buildSiblingRequest(state *recording) *protocol.AuditRequest {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	// A sibling's request is never empty, which tells the transport that its response can be large.
+	request := &protocol.AuditRequest{Round: state.round.ID, KnownRelays: []byte{0}}
+	for _, share := range state.shares {
+		for len(request.KnownRelays) <= share.RelayIndex/8 {
+			request.KnownRelays = append(request.KnownRelays, 0)
+		}
+		request.KnownRelays[share.RelayIndex/8] |= 1 << (share.RelayIndex % 8)
+	}
+	return request
+}
+
+// mergeResponse reports whether the sibling may have further shares.
+func (r *Recorder) mergeResponse(state *recording, response *protocol.AuditResponse) (isFull bool) {
+	var record Record
+	hasRecord := state.published != nil && codec.Decode(response.Record, &record) == nil && record.Proposal == state.published.Proposal.ComputeDigest()
+	if hasRecord {
+		r.storeRecord(state.published.ID, response.Record)
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if hasRecord {
+		state.eraseShares()
+	}
+	wordCount := 0
+	for _, share := range response.Shares {
+		if share.RelayIndex >= 0 && share.RelayIndex < roster.MaxRelayCount {
+			state.addShare(share)
+			wordCount += len(share.Words)
+		}
+	}
+	return wordCount >= maxResponseWordCount
+}
+
+// Handle answers the request of a collector. No other collector gets a sum or a share, and none gets the nonce before
+// this node has the result, whose included set is final.
+func (r *Recorder) Handle(peer identity.PublicKey, request *protocol.AuditRequest) protocol.Message {
+	entry := r.ledger.Get(request.Round)
+	switch {
+	case r.env.AuditRetainedRounds == 0:
+		return protocol.Refuse(protocol.Rejected, "audit_retained_rounds is 0")
+	case peer == r.env.Key.Public() && len(r.ledger.ListOwnNodes()) > 1:
+		return r.answerSibling(request)
+	case entry == nil || !entry.Inventory.HasResult():
+		return protocol.Refuse(protocol.Unavailable, "this node lacks the result of round %s", request.Round)
+	}
+	return &protocol.AuditResponse{Nonce: entry.DeriveAuditNonce(r.env.Key)}
+}
+
+func (r *Recorder) answerSibling(request *protocol.AuditRequest) *protocol.AuditResponse {
+	if record, err := r.env.Store.Read(FormatRecordName(request.Round)); err == nil {
+		return &protocol.AuditResponse{Record: record}
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	response, state, wordCount := new(protocol.AuditResponse), r.findRecording(request.Round), 0
+	if state == nil || !r.isTally(state.round) {
+		return response
+	}
+	for _, share := range state.shares {
+		isKnown := share.RelayIndex/8 < len(request.KnownRelays) && request.KnownRelays[share.RelayIndex/8]>>(share.RelayIndex%8)&1 == 1
+		if !isKnown && wordCount < maxResponseWordCount {
+			// The original may be erased before the response is sent.
+			share.Words = slices.Clone(share.Words)
+			response.Shares = append(response.Shares, share)
+			wordCount += len(share.Words)
+		}
+	}
+	return response
+}

@@ -1,0 +1,153 @@
+package audit
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/ledger"
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/node/nodetest"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/protocol/protocoltest"
+)
+
+// keeperFixture is the recorder of keeper 0, just after its ballot.
+type keeperFixture struct {
+	*protocoltest.Publication
+	t        *testing.T
+	builder  *protocoltest.Builder
+	env      *node.Environment
+	runtime  *nodetest.Runtime
+	recorder *Recorder
+	// shares and padKey share the memory of the recorder's.
+	shares [][]uint64
+	padKey []byte
+	// silentCollector names a collector that does not answer.
+	silentCollector string
+}
+
+func newKeeperFixture(t *testing.T) *keeperFixture {
+	builder := protocoltest.NewBuilder("test", 2, 128)
+	f := &keeperFixture{Publication: builder.BuildPublication(t, roundID, protocoltest.Outcome{}), t: t, builder: builder, padKey: bytes.Repeat([]byte{1}, 32)}
+	peers := &nodetest.Peers{Builder: builder}
+	f.env, f.runtime = nodetest.NewEnvironment(peers.GetKeeperKey(0), nodetest.NewStore(), peers.BuildSettings(), f.Round.GetReportDeadline())
+	f.restartNode(2)
+	assert.RequireNoError(t, f.recorder.ledger.Merge(&protocol.Evidence{Round: roundID, Descriptor: &f.Round.Signed}))
+	for _, enrollment := range f.Result.Proposal.ListEnrollments() {
+		f.shares = append(f.shares, slices.Repeat([]uint64{1}, 200))
+		f.recorder.AddShare(f.Round, protocol.AuditShare{Enrollment: enrollment, Words: f.shares[len(f.shares)-1]})
+	}
+	f.recorder.UnlockShares(f.Round, f.Result.Proposal.ComputeDigest(), f.padKey)
+	return f
+}
+
+func (f *keeperFixture) restartNode(retainedRounds int) {
+	f.env.AuditRetainedRounds = retainedRounds
+	f.recorder = NewRecorder(ledger.Open(f.env))
+}
+
+func (f *keeperFixture) Step() time.Time {
+	alarm := node.NewAlarm(f.runtime.Now(), time.Minute)
+	f.recorder.Step(alarm)
+	return alarm.Next
+}
+
+func (f *keeperFixture) advanceTo(now time.Time) {
+	f.runtime.SetTime(now)
+	f.runtime.RunUntilIdle(f, func(peer network.Collector, _ protocol.Message) protocol.Message {
+		if peer.Name == f.silentCollector {
+			return nil
+		}
+		return &protocol.AuditResponse{Nonce: f.Round.DeriveAuditNonce(f.builder.Keys[peer.PublicKey])}
+	})
+}
+
+func (f *keeperFixture) publishResult() {
+	assert.RequireNoError(f.t, f.recorder.ledger.Merge(&protocol.Evidence{Round: roundID, Result: f.Encoded, Receipts: f.Summary.Receipts}))
+	f.advanceTo(f.runtime.Now())
+}
+
+func (f *keeperFixture) expectState(expectsShares, expectsRecord bool) {
+	f.t.Helper()
+	hasShares := slices.Max(slices.Concat(f.shares...)) > 0 || slices.Max(f.padKey) > 0
+	_, err := f.env.Store.Read(FormatRecordName(roundID))
+	if hasShares != expectsShares || (err == nil) != expectsRecord {
+		f.t.Errorf("shares in memory: %t, record on disk: %t, expected %t and %t", hasShares, err == nil, expectsShares, expectsRecord)
+	}
+}
+
+func TestRecordReplacesTheSharesAndExpires(t *testing.T) {
+	f := newKeeperFixture(t)
+	f.advanceTo(f.runtime.Now())
+	f.expectState(true, false)
+	f.publishResult()
+	f.expectState(false, true)
+	f.restartNode(2)
+	expiry := f.Round.Times.GetEndTime().Add(48 * time.Hour)
+	f.advanceTo(expiry.Add(-time.Second))
+	f.expectState(false, true)
+	f.advanceTo(expiry)
+	f.expectState(false, false)
+}
+
+func TestRetentionOfZeroErasesRecordsAndWithholdsTheNonce(t *testing.T) {
+	f := newKeeperFixture(t)
+	f.publishResult()
+	f.restartNode(0)
+	f.advanceTo(f.runtime.Now())
+	f.expectState(false, false)
+	answer := f.recorder.Handle(f.Round.Network.Tally.PublicKey, &protocol.AuditRequest{Round: roundID})
+	assert.ExpectError(t, answer.(*protocol.Refusal), "audit_retained_rounds is 0")
+}
+
+func TestKeeperErasesItsSharesOneGracePeriodAfterItsBallot(t *testing.T) {
+	for _, isPublished := range []bool{false, true} {
+		f := newKeeperFixture(t)
+		f.silentCollector = "keeper-1"
+		deadline := f.runtime.Now().Add(f.Round.Measurement.Schedule.ReportGrace)
+		f.advanceTo(deadline.Add(-time.Second))
+		if isPublished {
+			f.publishResult()
+		}
+		f.expectState(true, false)
+		f.advanceTo(deadline)
+		f.expectState(false, false)
+	}
+}
+
+func TestOtherCollectorsGetOnlyTheNonceAndOnlyAfterTheResult(t *testing.T) {
+	f := newKeeperFixture(t)
+	request := &protocol.AuditRequest{Round: roundID, KnownRelays: []byte{0}}
+	assert.ExpectError(t, f.recorder.Handle(f.Round.Network.Tally.PublicKey, request).(*protocol.Refusal), "lacks the result")
+	f.publishResult()
+	// A keeper with one node has no sibling, so its own key gets no more.
+	for _, collector := range f.Round.Network.ListCollectors() {
+		response := nodetest.RequireAnswer[protocol.AuditResponse](t, f.recorder.Handle(collector.PublicKey, request))
+		if codec.HashValue(response.Nonce) != f.Round.Audit.NonceHashes[1] || len(response.Record)+len(response.Shares) > 0 {
+			t.Errorf("%s gets %+v, expected only the committed nonce", collector.Name, response)
+		}
+	}
+}
+
+func TestKeeperRefusesADraftWithAWeakerAudit(t *testing.T) {
+	builder := protocoltest.NewBuilder("test", 2, 128)
+	key := builder.Keys[builder.Chain[0].Keepers[1].PublicKey]
+	assert.RequireNoError(t, builder.BuildRound(t, roundID).CheckAudit(builder.Roster, key))
+	for _, test := range []struct {
+		change   func(*protocol.AuditParameters)
+		expected string
+	}{
+		{func(audit *protocol.AuditParameters) { audit.Sigmas[0]-- }, "sigmas do not follow"},
+		{func(audit *protocol.AuditParameters) { audit.Distincts[0] = true }, "sigmas do not follow"},
+		{func(audit *protocol.AuditParameters) { audit.NonceHashes[2] = audit.NonceHashes[0] }, "this keeper's nonce"},
+	} {
+		descriptor := builder.BuildRound(t, roundID).Descriptor
+		test.change(descriptor.Audit)
+		assert.ExpectError(t, builder.SignDescriptorOfRound(t, descriptor).CheckAudit(builder.Roster, key), test.expected)
+	}
+}

@@ -1,0 +1,50 @@
+package measurement
+
+import "cmp"
+
+// AuditSegmentSuffix follows a role in the name of the segment that carries the noise of its audit.
+const AuditSegmentSuffix = "/audit"
+
+const maxAuditNoiseFactor = 1000
+
+// Audit holds the settings of a measurement whose audit is enabled.
+type Audit struct {
+	NoiseFactor Decimal `cbor:"noise_factor"`
+}
+
+// auditTable mirrors the table [audit].
+type auditTable struct {
+	// Enabled lets the collectors' operators name a relay that spoils a total. It is off by default so that a file without
+	// the table keeps its digest and its guarantee; the shipped file sets it. See journal/group-audit.md.
+	Enabled     bool     `toml:"enabled"`
+	NoiseFactor *float64 `toml:"noise_factor"`
+}
+
+func (t *auditTable) buildAudit() (*Audit, error) {
+	if t == nil {
+		return nil, nil
+	}
+	audit := &Audit{NoiseFactor: cmp.Or(toDecimal(t.NoiseFactor), "2")}
+	if !t.Enabled {
+		return nil, audit.validate()
+	}
+	return audit, nil
+}
+
+func (a *Audit) buildTable() *auditTable {
+	if a == nil {
+		return nil
+	}
+	return &auditTable{Enabled: true, NoiseFactor: new(a.NoiseFactor.Float())}
+}
+
+func (a *Audit) validate() error {
+	if a == nil {
+		return nil
+	}
+	factor := a.NoiseFactor.Float()
+	if isInRange := factor >= 1 && factor <= maxAuditNoiseFactor; !isInRange || NewDecimal(factor) != a.NoiseFactor {
+		return failKey("noise_factor", "is %.40s, expected 1 to %d", a.NoiseFactor, maxAuditNoiseFactor).setTable("audit", 0, "")
+	}
+	return nil
+}

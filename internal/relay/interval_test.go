@@ -1,0 +1,69 @@
+package relay_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/measurement"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/stream"
+)
+
+// newFixtureWithStatistic is newFixture with further keys in the statistic that counts streams.
+func newFixtureWithStatistic(t *testing.T, sourceCount int, keys string) *fixture {
+	f := newFixture(t, sourceCount)
+	m, err := measurement.Parse("m.toml", []byte("schedule.round_duration = '60s'\nprivacy = {epsilon = 1, delta = 1e-9}\n"+
+		"[[statistic]]\nname = 'exit_streams'\nevent = 'exit_stream'\nuser_bound = 1\n"+keys))
+	assert.RequireNoError(t, err)
+	f.Measurement.Statistics[0] = m.Statistics[0]
+	for index := range f.rounds {
+		f.rounds[index] = f.SignRound(t, f.DraftDescriptor(t, roundID+protocol.RoundID(60*index)))
+	}
+	return f
+}
+
+func TestEventsStayInTheirTrueInterval(t *testing.T) {
+	for name, test := range map[string]struct {
+		injectFault func(f *fixture, d *daemon)
+		// secondCount is the expected count from second 10 to 20. Every other interval has 10 events.
+		secondCount uint64
+	}{
+		"no fault":            {func(*fixture, *daemon) {}, 10},
+		"clock ahead":         {func(f *fixture, _ *daemon) { f.offsetClockBetween(5.2, 25.2, 20*time.Second) }, 10},
+		"clock behind":        {func(f *fixture, _ *daemon) { f.offsetClockBetween(25.2, 45.2, -20*time.Second) }, 10},
+		"relay restarts":      {func(f *fixture, _ *daemon) { f.stopRelayBetween(15, 35) }, 10},
+		"daemon restarts":     {func(f *fixture, d *daemon) { f.replaceDaemon(d, 15.2, 16.8) }, 8},
+		"machine is rebooted": {func(f *fixture, d *daemon) { f.reboot(d, 15.2, 16.8, 0) }, 8},
+		"tally's clock ahead": {func(f *fixture, _ *daemon) {
+			f.advanceTo(5)
+			f.tally.timeOffset = 20 * time.Second
+			f.announceRounds()
+			f.advanceTo(25)
+			f.tally.timeOffset = 0
+		}, 10},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixtureWithStatistic(t, oneSource, "interval = '10s'")
+			f.announceRounds()
+			test.injectFault(f, f.startDaemon())
+			f.requireCounts(10)
+			if actual, expected := f.readReport(0).Counters()[:6], []uint64{10, test.secondCount, 10, 10, 10, 10}; !slices.Equal(actual, expected) {
+				t.Errorf("counts are %v, expected %v", actual, expected)
+			}
+		})
+	}
+}
+
+func TestBatchWithAnEventOfAnIntervalStatisticCostsTheRound(t *testing.T) {
+	f := newFixtureWithStatistic(t, batchOnly, "interval = '10s'")
+	f.announceRounds()
+	f.sendBatch(0)
+	f.advanceTo(1)
+	f.sendBatch(1).requireOutcome(stream.Absent)
+	f.sendBatch(1).requireRefusal("a statistic with an interval")
+	f.advanceTo(61)
+	f.sendBatch(0).requireOutcome(stream.Committed)
+	f.requireCounts(noReport, 0)
+}

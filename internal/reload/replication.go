@@ -1,0 +1,58 @@
+package reload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/kalvane/kalcount/internal/control"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/storage"
+)
+
+// StartReplication polls each sibling separately, so that one that hangs delays no other.
+func (w *Watcher) StartReplication(ctx context.Context, replicator *control.Replicator, services *sync.WaitGroup) {
+	repeatPoll := func(poll func()) {
+		services.Go(func() {
+			for node.WaitForDelay(ctx, control.PollInterval) {
+				poll()
+			}
+		})
+	}
+	services.Go(func() {
+		// The polls repeat and report any other failure.
+		for errors.Is(replicator.CopyFromSiblings(), storage.ErrLocked) {
+			if !node.WaitForDelay(ctx, collectorPollInterval) {
+				return
+			}
+		}
+		w.awaitsSiblings.Store(false)
+		repeatPoll(func() { w.recordUsage(replicator) })
+	})
+	for slot := range w.config.Role.GetMaxNodeCount() {
+		repeatPoll(func() { replicator.PollSibling(slot) })
+	}
+	repeatPoll(func() {
+		if err := replicator.PollSuccessors(); err != nil && !errors.Is(err, storage.ErrLocked) {
+			w.logger.Error("cannot install a committed successor: let the node write to its network file", "error", err)
+			node.WaitForDelay(ctx, replicator.Ledger.GetTiming().SyncTimeout)
+		}
+	})
+}
+
+func (w *Watcher) recordUsage(replicator *control.Replicator) {
+	err := replicator.RecordUsage()
+	if err == nil || errors.Is(err, storage.ErrLocked) {
+		w.recordingProblem.Store(nil)
+		return
+	}
+	previous := w.recordingProblem.Swap(&node.Problem{
+		Kind:        node.SettingsInvalid,
+		Description: fmt.Sprintf("This node cannot record the files in use, so later approvals may not count: %v.", err),
+		Action:      "Let the node write to approved_directory, and free space there. It tries again by itself.",
+	})
+	if previous == nil {
+		w.logger.Error("cannot record the files in use", "error", err)
+	}
+}

@@ -1,0 +1,194 @@
+// Package reload keeps a running node's settings equal to its installed files, and those equal to its siblings'.
+package reload
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/approval"
+	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/installed"
+	"github.com/kalvane/kalcount/internal/ledger"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/storage"
+	"github.com/kalvane/kalcount/internal/succession"
+)
+
+// A relay polls less often: its only file changes a few times a year, and each poll wakes an idle process.
+const (
+	collectorPollInterval = 250 * time.Millisecond
+	relayPollInterval     = 5 * time.Second
+)
+
+// Watcher holds the latest valid settings. Only one goroutine calls poll.
+type Watcher struct {
+	config    *config.Config
+	directory installed.Directory
+	key       identity.PublicKey
+	logger    *slog.Logger
+	// ledger is nil on a relay. It can refuse the chain of current.
+	ledger *ledger.Ledger
+
+	current atomic.Pointer[node.Settings]
+	problem atomic.Pointer[node.Problem]
+	// recordingProblem is set while the node cannot record the files in use.
+	recordingProblem atomic.Pointer[node.Problem]
+	// awaitsSiblings is set from a collector's start until it has tried to copy each sibling's approvals.
+	awaitsSiblings atomic.Bool
+
+	// polledFingerprint describes the files at the latest poll, and loadedFingerprint those in current.
+	polledFingerprint, loadedFingerprint string
+	// After a failed load, unchanged files are read again at retryTime, in case the error was transient.
+	retryTime time.Time
+}
+
+// NewWatcher loads the settings, unless preloaded holds the present content of the files.
+func NewWatcher(cfg *config.Config, key identity.PublicKey, logger *slog.Logger, preloaded *node.Settings) (*Watcher, error) {
+	w := &Watcher{config: cfg, directory: installed.OpenNonblocking(cfg), key: key, logger: logger}
+	w.polledFingerprint = w.directory.ComputeFingerprint()
+	w.loadedFingerprint = w.polledFingerprint
+	settings := preloaded
+	if settings == nil {
+		var err error
+		if settings, err = installed.LoadSettings(cfg); err != nil {
+			return nil, err
+		}
+	}
+	if err := addBlockedRelays(settings, cfg); err != nil {
+		return nil, err
+	}
+	if err := w.importEdits(installed.Open(cfg), func() bool { return true }); err != nil {
+		return nil, err
+	}
+	w.current.Store(settings)
+	return w, installed.CheckChain(cfg, settings.Chain, key)
+}
+
+// GetSettings is node.Environment.GetSettings.
+func (w *Watcher) GetSettings() *node.Settings { return w.current.Load() }
+
+// ListProblems returns why the node keeps its previous settings, or cannot record the files in use.
+func (w *Watcher) ListProblems() (problems []node.Problem) {
+	for _, problem := range []*node.Problem{w.problem.Load(), w.recordingProblem.Load()} {
+		if problem != nil {
+			problems = append(problems, *problem)
+		}
+	}
+	return problems
+}
+
+// AttachLedger must precede the ledger's first step, and the first request to a collector.
+func (w *Watcher) AttachLedger(l *ledger.Ledger) {
+	settings := *w.current.Load()
+	settings.AwaitsSiblings = len(l.ListOwnNodes()) > 1
+	w.ledger = l
+	w.awaitsSiblings.Store(settings.AwaitsSiblings)
+	w.current.Store(&settings)
+}
+
+// importEdits stores the valid edits of a collector's configured files if isComplete holds once they are read.
+func (w *Watcher) importEdits(directory installed.Directory, isComplete func() bool) (err error) {
+	for _, kind := range approval.Kinds {
+		if err == nil && w.config.Role != config.Relay {
+			err = directory.ImportEdit(kind, func(files *installed.ApprovedFiles) bool { return files.IsValid() && isComplete() })
+		}
+	}
+	return err
+}
+
+// Run polls until ctx ends, and calls onChange after each reload.
+func (w *Watcher) Run(ctx context.Context, onChange func()) {
+	interval := collectorPollInterval
+	if w.config.Role == config.Relay {
+		interval = relayPollInterval
+	}
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case now := <-time.After(interval):
+			if w.poll(now) {
+				onChange()
+			}
+		}
+	}
+}
+
+// poll reloads changed files and reports whether it did. It loads only files that are the same at two successive
+// polls and after loading, because the first half of a roster is a valid roster.
+func (w *Watcher) poll(now time.Time) bool {
+	fingerprint := w.directory.ComputeFingerprint()
+	if fingerprint != w.polledFingerprint {
+		w.polledFingerprint, w.retryTime = fingerprint, time.Time{}
+		return false
+	}
+	isLoaded := fingerprint == w.loadedFingerprint && w.current.Load().AwaitsSiblings == w.awaitsSiblings.Load()
+	if isLoaded && w.problem.Load() == nil || now.Before(w.retryTime) {
+		return false
+	}
+	isStable := func() bool { return w.directory.ComputeFingerprint() == fingerprint }
+	settings, err := w.loadChecked()
+	if !isStable() {
+		return false
+	}
+	if err == nil {
+		err = w.importEdits(w.directory, isStable)
+	}
+	if errors.Is(err, storage.ErrLocked) {
+		return false
+	} else if err != nil {
+		w.logger.Error("keeping the previous settings", "error", err)
+		w.retryTime = now.Add(time.Minute)
+		w.problem.Store(&node.Problem{
+			Kind: node.SettingsInvalid, Description: "the node keeps its previous settings: " + err.Error(),
+			Action: "correct or restore the file before the next restart; the node reloads it by itself",
+		})
+		previous := w.current.Load()
+		if w.config.Role == config.Relay {
+			return false
+		}
+		reduced := w.directory.ApplyWithdrawals(previous)
+		isReduced := len(reduced.Measurements)+len(reduced.Rosters) < len(previous.Measurements)+len(previous.Rosters)
+		if isReduced {
+			w.current.Store(reduced)
+		}
+		return isReduced
+	}
+	w.loadedFingerprint = fingerprint
+	w.current.Store(settings)
+	w.problem.Store(nil)
+	w.logger.Info("reloaded settings", "generations", len(settings.Chain), "measurements", len(settings.Measurements), "rosters", len(settings.Rosters))
+	return true
+}
+
+func (w *Watcher) loadChecked() (*node.Settings, error) {
+	// Files that are read after the copy from the siblings have its withdrawals.
+	awaitsSiblings := w.awaitsSiblings.Load()
+	settings, err := installed.LoadSettings(w.config)
+	if err == nil {
+		err = addBlockedRelays(settings, w.config)
+	}
+	if err != nil {
+		return nil, err
+	}
+	previous := w.current.Load()
+	settings.AwaitsSiblings = awaitsSiblings
+	// Rounds still refer to the previous copy of a roster.
+	for index, approved := range settings.Rosters {
+		settings.Rosters[index].Content = cmp.Or(node.FindApproved(previous.Rosters, approved.Digest), approved.Content)
+	}
+	chain := previous.Chain
+	if w.ledger != nil {
+		chain = w.ledger.GetChain()
+	}
+	if err := succession.CheckReplacement(chain, settings.Chain); err != nil {
+		return nil, fmt.Errorf("%s: %w", w.config.Network, err)
+	}
+	return settings, installed.CheckChain(w.config, settings.Chain, w.key)
+}

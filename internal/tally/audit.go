@@ -1,0 +1,30 @@
+package tally
+
+import (
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/vector"
+)
+
+// A relay can send each node another vector, so the audit takes only the share of the vector that a shard has committed.
+
+// recordShareOnCommit returns respond for the submitRecord of a valid report.
+func (t *Tally) recordShareOnCommit(s *shard, relayIndex int, record relayRecord, masked vector.Vector, respond func(protocol.Message)) func(protocol.Message) {
+	words := t.audits.ProjectReport(s.c.round, masked)
+	return func(answer protocol.Message) {
+		if _, isConfirmed := answer.(*protocol.Confirmation); isConfirmed && s.records[relayIndex].vector == record.vector {
+			t.audits.AddShare(s.c.round, protocol.AuditShare{RelayIndex: relayIndex, Enrollment: record.enrollment, Words: words})
+		}
+		respond(answer)
+	}
+}
+
+// recordRepeatedShare recovers the share of a report whose first confirmation was lost with its commit's answer or its node.
+func (t *Tally) recordRepeatedShare(s *shard, relayIndex int, report *protocol.Report) {
+	known, _ := s.getRecord(relayIndex)
+	if !t.audits.IsRecording(s.c.round) || known.vector != computeVectorDigest(report) {
+		return
+	}
+	if masked, err := vector.FromBytes(s.c.round.GetShape(s.c.roster.Relays[relayIndex].Roles), report.Vector); err == nil {
+		t.audits.AddShare(s.c.round, protocol.AuditShare{RelayIndex: relayIndex, Enrollment: known.enrollment, Words: t.audits.ProjectReport(s.c.round, masked)})
+	}
+}

@@ -1,0 +1,70 @@
+# Group audit
+
+[Audit](../docs/audit.md) describes the result. This entry has the reasons.
+
+## Problem
+
+One relay can add any number to a total. In a trial, finding that relay among only 32 took 18 roster approvals and 7 rounds. Whatever finds it faster must not determine one relay's count, even with noise, and no step of a round may wait for it.
+
+## Designs that were rejected before any code
+
+These figures are from prototypes of the design stage.
+
+| Design | Why not |
+|---|---|
+| A one-bit gate before the sum | It limits a small exit to 1.6% of the total. But its verdict exposes a user (delta 0.16), 360 probed rounds give a count within 3%, outsiders exclude 100 of 100 small guards, and a fourfold surge biases estimates by 13%. |
+| An audit per relay | It names a median exit's lie of 2.9%, and 20 of 20 liars. But it opens counts with noise alone: 56 audits reduce the median error from 46% to 29%. |
+| Four partitions | 20 liars get 20 honest relays named. |
+| Half of a group may be missing | A dishonest tally isolates a relay in 2 exit groups per round. |
+| Groups of 8 for 128 relays | Likewise in 3 groups per round. |
+
+## The starting design, and a second reading
+
+It shuffled the *listed* relays with a key that the collectors revealed to each other at the round's midpoint, gave each partition 8 rows of its own, and omitted a partition if a group lacked over 8 relays.
+With 3% missing it named one of 1,560 exits in 99% of audits if that added 80% of `expected_total`, 97% of 10 relays that sent random words, and 98% of 20 in a sketch. It cost an exit 4,096 bytes and each collector 0.08 ms, and a tally node 11 MB. The second reading found:
+
+1. With 15% missing it named a liar in 3% of audits, because nearly every partition was omitted.
+2. A lie of 1 in an overflow word voided a statistic, and was invisible.
+3. It bounded an audited identifier's epsilon by 1.5. That ignores that the groups' parities tell which slices have flipped the bit. For the output in which all other groups are even, the likelihood ratio is exp(2.2). The bound is now 2.5.
+4. Each role has its own partitions. With any number of roles, four statistics of one event would give as many equations as relays.
+5. A statistic without `expected_total` was not audited, so a relay without a role could spoil `rejected_events` for good.
+
+## Decisions
+
+**Shuffle the included relays, by nonces that are revealed after the result.** Groups are then always full. A first repair used a second nonce per collector inside the release, and workers that outlive the vote.
+Here the nonces travel in a request of their own, so no release or result changes. Hashing the proposal or the votes instead would need no nonce, but the last signer could search for a good hash: about 2^36 trials isolate a chosen relay if 42% of the included ones collude.
+
+**The tally alone chooses the rows.** Only relays must not know them, since any collector can shield a liar anyway, and the counters' privacy holds for any rows. So the first nonce and its exchange are gone: the descriptor carries the key under each keeper's mask.
+A keeper thus projects masks while it expands them for its tag, and never a second time. The price is that a dishonest tally can aim the parities at a few identifiers, for which the worst-case epsilon is declared anyway.
+
+**The noise is part of the vector.** Masks, checkpoints, signatures and checksums then need no change. My first version put those words into the measurement's layout, which gave every small network noise-free words and broke the tests' rule that each counter has noise. They are now segments that only a descriptor with an audit has.
+A wrong guess: that publishing the sum of this noise is harmless. The groups' sums less that sum are the rows of the total *without the top-up*. Top-ups now make those words uniform.
+
+**All partitions share a statistic's 12 rows.** That cuts an exit's upload from 4,096 to 912 bytes, and the factor in the privacy loss from 32 to 6. Sigma is 1.5 times as large, because a bin is in 9 rows instead of 4, which keeps what an audit tells about a relay.
+The same trick would break the sketch. Flips of probability 1/64 have 0.12 bits of entropy per relay, and eight partitions give 0.25 equations per relay, so a decoder would recover each relay's parity.
+
+**Six rows have all bins.** They show a lie that is spread over many bins, and they can be repeated modulo 2^64 - 1 with the same noise, which tests the overflow word exactly. A tolerance instead would not work: a real overflow also changes that word by 1.
+
+**A keeper's shares are encrypted until its ballot.** They sit in the node's process for a whole round, which has no lease like the worker's. Fetching them at the vote would put 3 MB on its path, so the vote fetches only a key of 32 bytes.
+
+**A block is a line in `config.toml`.** It costs no approval, because the tally could always drop reports. The refusal is committed to the shard, so a node never refuses a report that another has included.
+
+## Figures
+
+`go test ./internal/audit -v -figures` has 1,000 audits per case. One of 1,560 exits adds `expected_total`:
+
+| Missing | 3% | 15% | 27% | 37% |
+|---|---|---|---|---|
+| Named | 100% | 100% | 99.9% | 99.8% |
+| Honest relays named per audit | 0 | 0.001 | 0 | 0.002 |
+
+With equal weights it is 98.8%. Half of `expected_total` is named in 0.2% of audits.
+
+What the simulation changed:
+
+- At first a role needed only 96 included relays, half of them honest. Then 2 of 500,000 rounds isolated a relay. A role now needs 64 honest relays, and none of 621,000 rounds does.
+- In a threefold surge of a sketch, 0.03 honest relays per audit are named even with a threefold slack. The largest guard then really has most of `expected_total`, since each client has three guards. Expecting three times as much of every group would leave 512 guards no test at all, so this stays a limit.
+
+On a test network with 100,000 clients in 2^21 bits, three relays that added ten times `expected_total` inverted 19% of the bits, and raised the grouped estimate 370-fold. The sketch's audit only suspected one of them, while that of `exit_bytes` named all three.
+
+In a CPU profile of the [measured network](../docs/audit.md#cost), the audit's own functions take 1% of the tally's samples and 1.2% of a keeper's main process. The tally's measured 10% is within the runs' spread, but may also be the copying of shares, whose TLS and encoding that 1% omits.

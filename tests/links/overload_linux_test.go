@@ -1,0 +1,31 @@
+package links
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/tests/harness"
+)
+
+// slowLinks needs 19 s of three nodes' links for its reports, and 28 s of two.
+var slowLinks = scenario{relayCount: 900, tallyNodeCount: 3, megabitRate: 5}
+
+func TestSlowLinksCarryEachUploadOnce(t *testing.T) {
+	harness.RequireLongTests(t)
+	// The polls between collectors have a greater share than with the benchmark's relays.
+	const maxRatio = 1.35
+	measured := runScenario(t, slowLinks)
+	printOutcome(t.Name(), slowLinks, measured)
+	if measured.byteRatio > maxRatio {
+		t.Errorf("a node has received %.2f times its relays' uploads, expected at most %g", measured.byteRatio, maxRatio)
+	}
+}
+
+func TestLossyLinksIncludeEveryRelayDespiteADestroyedNode(t *testing.T) {
+	harness.RequireLongTests(t)
+	s := slowLinks
+	s.isWideArea = true
+	s.destroysNode = true
+	s.reportGrace = 20 * time.Second
+	printOutcome(t.Name(), s, runScenario(t, s))
+}

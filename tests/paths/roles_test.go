@@ -1,0 +1,94 @@
+package paths_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/tests/harness"
+	"github.com/kalvane/kalcount/tests/harness/socks"
+)
+
+func formatBytesStatistic(role string) string {
+	return fmt.Sprintf(`
+[[statistic]]
+name = "%[1]s_bytes"
+event = "exit_stream"
+role = "%[1]s"
+sum = ["bytes_read", "bytes_written"]
+user_bound = 1
+`, role)
+}
+
+func (d *deployment) createRelayWithRoles(name, roles string, flags ...string) *node {
+	d.t.Helper()
+	n := d.newNode("relay", name)
+	arguments := []string{"init", "relay", "--dir", n.Directory, "--network", "network.toml", "--operator", name, "--roles", roles}
+	d.addToRoster(d.run(append(arguments, flags...)...), []*node{n})
+	return n
+}
+
+// Each role is at four of eight relays, which is its threshold.
+func TestSixteenRolesHaveTheirOwnTotalsAndThresholds(t *testing.T) {
+	harness.RequireLongTests(t)
+	const relayCount, roleCount = 8, 16
+	d := newDeployment(t)
+	d.createCollectors()
+	text := scheduleText + "[privacy]\nepsilon = 8\ndelta = 1e-6\nnoise_fraction = \"auto\"\n"
+	relaysByRole := map[string][]string{}
+	var rolesByRelay [relayCount]string
+	for roleIndex := range roleCount {
+		role := fmt.Sprint("role_", roleIndex)
+		text += formatBytesStatistic(role)
+		for offset := range 4 {
+			relayIndex := (roleIndex + offset*(1+roleIndex/relayCount*2)) % relayCount
+			rolesByRelay[relayIndex] += " " + role
+			relaysByRole[role] = append(relaysByRole[role], fmt.Sprint("relay-", relayIndex))
+		}
+	}
+	for index, roles := range rolesByRelay {
+		d.createRelayWithRoles(fmt.Sprint("relay-", index), roles)
+	}
+	d.writeFile("measurement.toml", text)
+	d.startNetwork()
+	checkRoles := func(start time.Time, withheldRoles string) {
+		totals := d.fetchVerifiedTotals(d.keepers[0], start)
+		for role, names := range relaysByRole {
+			if !strings.Contains(withheldRoles+" ", role+" ") {
+				d.expectValue(totals, role+"_bytes", "", d.sumSentBytes(start, names), eventBytes)
+			} else if findCounter(totals, role+"_bytes", "") >= 0 || totals.Coverage[role] != 0.75 {
+				t.Errorf("round %s has a value for %s, or its coverage %v is not 0.75", totals.Round, role, totals.Coverage[role])
+			}
+		}
+	}
+	checkRoles(d.waitForFirstRound(), "")
+	d.relays[0].process.Kill()
+	start := findNextStart(time.Now())
+	d.waitForStatus(d.tally, false, "the result would withhold the statistics of: role_0")
+	checkRoles(start, rolesByRelay[0])
+	expectText(t, d.run("results", "--url", d.tally.URL, "--network", "network.toml"), "Withheld", "role_0_bytes")
+}
+
+// The bridges could reach the tally directly, so the first round shows that they do not try.
+func TestBridgesReportOnlyThroughTheirProxy(t *testing.T) {
+	harness.RequireLongTests(t)
+	d := newDeployment(t)
+	d.createCollectors()
+	exits := d.createRelays("a", "b", "c", "d", "e", "f", "g", "h")
+	proxyAddress, _ := d.addresses.AllocateHost()
+	bridgeNames := []string{"bridge-1", "bridge-2", "bridge-3", "bridge-4"}
+	for _, name := range bridgeNames {
+		d.createRelayWithRoles(name, "bridge", "--proxy", "socks5://"+proxyAddress)
+	}
+	d.writeFile("measurement.toml", strings.Replace(smallMeasurement, "[privacy]", "[privacy]\nmin_included_fraction = 0.63", 1)+formatBytesStatistic("bridge"))
+	d.startNetwork()
+	if totals := d.checkRound(d.tally, d.waitForFirstRound(), exits); findCounter(totals, "bridge_bytes", "") >= 0 {
+		t.Error("bridge_bytes has a value although no bridge is included")
+	}
+	d.waitForStatus(d.relays[len(exits)], false, "proxy: dial tcp "+proxyAddress)
+
+	socks.Serve(t, proxyAddress, map[string]string{d.tally.ListenAddress: d.tally.ListenAddress})
+	start := findNextStart(time.Now().Add(roundDuration))
+	d.expectValue(d.fetchVerifiedTotals(d.tally, start), "bridge_bytes", "", d.sumSentBytes(start, bridgeNames), eventBytes)
+}
