@@ -33,6 +33,30 @@ func TestProbeBehindAnUploadWaitsForIt(t *testing.T) {
 	}
 }
 
+func TestLateAnswerReturnsAQueuedRelayToItsNode(t *testing.T) {
+	// A hold time of 0 means that the second node has granted the upload.
+	for holdTime, expectedIndex := range map[time.Duration]int{time.Second: 0, 0: 1} {
+		peers, start := nodetest.NewPeers(t), time.Unix(1_800_000_000, 0)
+		env, runtime := nodetest.NewEnvironment(nodetest.GetRelayKey(0), nodetest.NewStore(), peers.BuildSettings(), start)
+		selector := failover.Selector{Env: env}
+		selector.UpdatePlan(peers.Chain[0].Tally, network.SignMembership(peers.GetTallyKey(), 1, []string{"a.example:1", "b.example:1", "c.example:1"}), nil)
+		addresses := selector.ListAddresses()
+		selector.BeginProbe(addresses[0])
+		selector.EndProbe(addresses[0], nil, false)
+		for selector.Address != "" {
+			runtime.SetTime(runtime.Now().Add(time.Second))
+			for _, address := range selector.Step(node.NewAlarm(runtime.Now(), time.Minute), start, false) {
+				selector.BeginProbe(address)
+			}
+		}
+		selector.EndProbe(addresses[1], nil, false)
+		selector.Upload.HoldTime = holdTime
+		if selector.EndProbe(addresses[0], nil, true); selector.Address != addresses[expectedIndex] {
+			t.Errorf("with a hold time of %s the node in use is %s, expected %s", holdTime, selector.Address, addresses[expectedIndex])
+		}
+	}
+}
+
 func TestDialIntervalKeepsItsLimitAfterTheLastRound(t *testing.T) {
 	peers := nodetest.NewPeers(t)
 	round := peers.BuildRound(t, nodetest.RoundID)

@@ -18,6 +18,15 @@ func TestStalledUploadsLoseTheirSlots(t *testing.T) {
 	}
 }
 
+func TestWindowFallsToOneUploadOnASlowLink(t *testing.T) {
+	l := newLink(17_000)
+	l.addReports(40)
+	l.runFor(time.Minute)
+	if elapsed := l.runUntil(func() bool { return len(l.running) == 1 }); elapsed > 15*time.Second {
+		t.Errorf("several uploads were in flight for a further %s, expected at most the 15 s of a trial", elapsed)
+	}
+}
+
 func TestReportsPrecedeTheNextEnrollments(t *testing.T) {
 	l := newLink(megabit)
 	for range 100 {

@@ -105,6 +105,22 @@ func TestTimeoutOnSilentConnectionFailsOtherCallsAndNextCallRedials(t *testing.T
 	}
 }
 
+func TestTimeoutOfARegisterLeavesTheConnectionOpen(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client := startClient(t, transporttest.FirstRelayIndex, func(context.Context, string, string) (net.Conn, error) {
+			silentSocket, _ := net.Pipe()
+			return silentSocket, nil
+		})
+		const pollTimeout = 20 * time.Second
+		startTime := time.Now()
+		poll := transporttest.BeginCall(client, network.Collector{}, &protocol.SyncRequest{}, pollTimeout)
+		assert.ExpectError(t, (<-transporttest.BeginCall(client, network.Collector{}, &protocol.RegisterRequest{}, 2*time.Second)).Err, "within 2s")
+		if err := (<-poll).Err; time.Since(startTime) != pollTimeout {
+			t.Errorf("the poll returned %v after %s, expected a timeout after %s", err, time.Since(startTime), pollTimeout)
+		}
+	})
+}
+
 func TestHangingDialIsBoundedAndCanceled(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		client := startClient(t, transporttest.FirstRelayIndex, func(ctx context.Context, _, _ string) (net.Conn, error) {

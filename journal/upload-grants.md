@@ -1,0 +1,63 @@
+# Granting each upload
+
+**Problem.** All relays enroll at once, and all report at once. On a slow link each upload got so little of it that timeouts closed nearly all, and their repetitions kept the link full:
+three nodes at 50 Mbit/s confirmed 0 of 6,500 reports in 112 s at the design stage. This entry covers who may send when. The tally's commits and deadline have [their own](tally-intake.md).
+
+## Grants against announced delays
+
+v0.3.0 measured its rate in a saturated burst, and [announced a delay](admission.md) over which relays spread the next one. It announced none in the first burst after a start or below 1,024 relays, and it learned only from completed uploads.
+A grant needs no earlier burst. It costs each upload a round trip, and two small messages or more.
+
+| Traffic, over real TCP with Reno | Announced delays (v0.3.0) | Grants |
+|---|---|---|
+| 40 reports that need 200 s of one node's link; grace period 420 s | OLD1 | 40 after 243 s |
+| 60 reports that need 45 s of two nodes' links, with the third down | OLD2 | Published with 60 after 137 s |
+| 20 reports of 1.2 MB to three nodes at 5 Mbit/s | OLD3 | Published with 20 after 126 s and 162 MB |
+| 6,500 relays, three nodes at 50 Mbit/s | 0 reports after 112 s | All after [about 17 s](links-benchmark.md) |
+| `full-size.toml` on 32 cores and loopback: the reports of the first round; of the second | 2.21 to 2.43 s; 1.52 to 1.58 s | 2.58 to 2.62 s; 1.64 to 1.86 s |
+| The tally's CPU time per relay in those rounds | 1.36 to 1.39 ms | 1.69 to 1.88 ms |
+| Bytes that the tally sent per relay | 21.7 KB | 21.9 to 22.5 KB |
+
+The first three rows are one run each, and the last three are three runs of each version in turn. They compare whole versions, so other changes have a share. In the first three, the newer one also keeps running later rounds on the same links.
+The fourth row's old figure is from the design stage, with another emulator. The benchmark links the relay's code, and was not ported to v0.3.0, so its other rows have no old figure.
+
+Grants stay, and the measured delays are deleted. A node still announces a time for what no grant can precede: dials, and on a link that has proved slow the small requests that begin a burst.
+
+## The window
+
+Each upload has a *demand*: its size divided by a nominal duration of 1.25 round trips, and one more per 12 KiB. The node grants while the sum of the demands is below the measured rate of arrival. TCP is faster than nominal on an idle link, so the window
+grows until the link is full. Each connection then keeps several segments in flight, those between collectors too, and recovers from a loss without a timeout.
+
+| Option | Finding |
+|---|---|
+| A fixed number of slots | In the package's model, 136 kbit/s needs one, and 1 Gbit/s with 300 ms over 800. |
+| Start at the previous burst's rate | The link may have become slower. A window of four times the measured rate, up to 75% of the previous peak, was built. Twice the rate for as long as it grows replaced that, and needs no earlier burst. Neither was measured alone. |
+| A constant floor of 512 KiB/s, and one more grant after a long wait | It kept three or more uploads on a link of 136 kbit/s whose queue holds four packets. Connections of waiting relays and of keepers timed out, and 37 of 40 reports were confirmed in 421 s. |
+| **A floor that only trials raise** | The rate cannot tell slow relays from a slow link. A trial doubles the window, which stays if the rate grows by 30%. The 40 reports took 243 s. |
+| Trials that double the load, not the window | An upload outlasts its trial, so failed trials added up to 37 uploads on that link. |
+
+The price of trials is a slow start if most relays are slow. With 4,000 relays of 64 to 1,000 kbit/s on a link that needs 53 s, the model's last grant comes after up to 154 s.
+
+## Descriptors need grants too
+
+With 900 relays at 5 Mbit/s, nodes received 1.65 and 2.9 times their uploads, and with a destroyed node there was no result. I suspected the commits. A trace of every call showed the incoming link half idle, and probes taking 7 s, from the moment of a new descriptor.
+It filled the *outgoing* link, because only nodes with over 1,024 relays paced it. Relays then probed the other nodes, each of which answered with another copy.
+
+Every status with a descriptor now needs a grant from a second queue, and without one leaves without the descriptor. One run each:
+
+| Scenario | Before | After |
+|---|---|---|
+| 900 relays, 5 Mbit/s | Last report after 60.8 s; 2.92 times the bytes | 25.3 s; 1.28 |
+| The same with 150 ms, 1% loss and a destroyed node | No result | Every relay, after 60.9 s |
+| 6,500 relays that all start at once, 10 Mbit/s, 150 ms, 1% loss | 121.6 s; 1.52; 200,000 probes | 95.5 s; 1.27; 88,000 probes, and no node lost another |
+
+## Waiting cheaply
+
+Small requests were over half of the remaining overhead: a probe costs the node about 400 bytes, and a relay sent six per round. These rules were measured only together, in the [benchmark](links-benchmark.md).
+
+- A grant says how long uploads have lately waited for their answer, and the relay sends no probe before that. Later probes double their interval.
+- A relay that has left a silent node returns when that answers after all, unless the next has granted its upload. It keeps its position in the queue, and repeats no upload that the node holds.
+- A status no longer asks for an enrollment that a majority of the keepers have confirmed and the rest are about to. That had repeated 1,180 of 6,500.
+- The timeout of a register's small request, which starts at 2 s, no longer closes the connection. It had failed the polls too, so nodes took each other for unreachable.
+
+**Not built: priority for a closing round's traffic.** It seemed necessary when a round with all 60 reports expired behind the next round's uploads. With the smaller window and the last rule above, its share of the link sufficed.
