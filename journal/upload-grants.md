@@ -10,9 +10,9 @@ A grant needs no earlier burst. It costs each upload a round trip, and two small
 
 | Traffic, over real TCP with Reno | Announced delays (v0.3.0) | Grants |
 |---|---|---|
-| 40 reports that need 200 s of one node's link; grace period 420 s | OLD1 | 40 after 243 s |
-| 60 reports that need 45 s of two nodes' links, with the third down | OLD2 | Published with 60 after 137 s |
-| 20 reports of 1.2 MB to three nodes at 5 Mbit/s | OLD3 | Published with 20 after 126 s and 162 MB |
+| 40 reports that need 200 s of one node's link; grace period 420 s | 2 after 421 s | 40 after 243 s |
+| 60 reports that need 45 s of two nodes' links, with the third down | Aborted with 0 | Published with 60 after 137 s |
+| 20 reports of 1.2 MB to three nodes at 5 Mbit/s | Aborted after 334 MB | Published with 20 after 126 s and 162 MB |
 | 6,500 relays, three nodes at 50 Mbit/s | 0 reports after 112 s | All after [about 17 s](links-benchmark.md) |
 | `full-size.toml` on 32 cores and loopback: the reports of the first round; of the second | 2.21 to 2.43 s; 1.52 to 1.58 s | 2.58 to 2.62 s; 1.64 to 1.86 s |
 | The tally's CPU time per relay in those rounds | 1.36 to 1.39 ms | 1.69 to 1.88 ms |
