@@ -21,6 +21,7 @@ The *starting design* is the plan from which the first release was built. An ent
 | [Distinct counts](distinct-counts.md) | A parity sketch with an adaptive sample rate |
 | [Grouped distinct counts](grouped-distinct-counts.md) | One epsilon for all groups, bits that follow the counts, and intervals across modes |
 | [Implausible totals](implausible-totals.md) | An absurd total is flagged, and does not cancel the round |
+| [Anomalous results](anomalous-results.md) | A total is compared with its recent median, beyond its interval |
 | [Group audit](group-audit.md) | Noisy sums over random groups name a lying relay, and the tally blocks it |
 | [Worker processes](worker-processes.md) | Round keys live in child processes |
 | [Layer erasure](layer-erasure.md) | A relay overwrites its heap instead of starting a child |
@@ -33,6 +34,7 @@ The *starting design* is the plan from which the first release was built. An ent
 | Entry | Decision |
 |---|---|
 | [Event streams](event-streams.md) | A source's stream proves its own completeness |
+| [Checking event streams](checking-event-streams.md) | The faults and oracles that test event protocol 2 |
 | [Event producers](event-producers.md) | `send` sees its command's exit status, and a follower only copies bytes |
 | [Event ticks](event-ticks.md) | Sources group events by the second |
 | [Event scanner](event-scanner.md) | An own JSON scanner, and what a missing field means |
@@ -91,9 +93,12 @@ The *starting design* is the plan from which the first release was built. An ent
 | [Changing collectors](changing-collectors.md) | Endorsed successors |
 | [Successors](successor-commit-point.md) | The tally's endorsement commits, and any two branches share a collector |
 | [Backups](backup-allowlist.md) | An allowlist that cannot hold a round key |
+| [Keeper deposits](keeper-deposits.md) | An encrypted backup lets others replace a keeper that has vanished |
 | [Results from summaries](results-from-summaries.md) | Time series verify receipts, not whole results |
 | [Readers follow successors](readers-follow-successors.md) | Each descriptor carries the endorsements |
 | [Network estimate](network-estimate.md) | An interval that covers noise, dropouts and wrong weights |
+| [Derived values](derived-values.md) | Intervals of ratios and quantiles |
+| [One series model](one-series-model.md) | Every output derives a value's interval and flags in one place |
 | [Unlisted weight](unlisted-weight.md) | A roster records the weight outside it, and a weight per role |
 | [Silent misreads](silent-misreads.md) | Flags, queries, keys and downloads are honoured in full or refused |
 | [Site without scripts](site-without-scripts.md) | Charts in plain SVG |
