@@ -22,6 +22,20 @@ The test network derives each cut from the clock readings that it gives the clie
 second that `Send` returns would be wrong after a backward step: the cut has been made, and later events belong to the later round
 whatever their date. Protocol 1 dropped such events, and the oracle excused that. It no longer does.
 
+### A clock that passes a boundary twice
+
+The oracle first took the first crossing that was at most `max_source_gap` early by the true time. `relay-faults.toml` then showed 55 wrong
+counters in 3 of 24 runs under load. Its relay-15 jumps 3 s ahead at 2 s before the round's end, and returns a second later. When the timer read
+the clock just after the jump, the crossing was a few milliseconds within the limit. The relay's readings could not show that, so it refused
+the crossing, as the protocol requires, and cut at the true end. Its total was the exact count of the true round; the oracle was wrong.
+
+| Option | Verdict |
+|---|---|
+| A margin around the limit | The readings' delay has no bound under load |
+| The cut from the relay's acknowledgments | Takes the truth from the code under test, and acknowledgments can be lost |
+| Excluding a relay whose refusal is in doubt | Loses a right count, to simplify a test |
+| Record every crossing, and require the total to equal one choice exactly (chosen) | The choice binds the adjacent round, and the check of coverage. Only relays with a repeated crossing have one. |
+
 ## What the checker accepts
 
 | Rule | Protocol 1 | Protocol 2 |

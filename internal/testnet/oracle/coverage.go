@@ -19,11 +19,11 @@ const gapResolution = 250 * time.Millisecond
 func (o *oracle) checkCoverage(summary *RoundSummary, id protocol.RoundID, inclusions []protocol.Inclusion) {
 	missing, foreign := map[int]time.Duration{}, map[int]time.Duration{}
 	for _, displacement := range o.record.Displacements {
-		switch {
-		case inclusions[displacement.Relay] != protocol.Included:
+		switch filed := o.findCountingRound(displacement.Relay, displacement.Crossing); {
+		case inclusions[displacement.Relay] != protocol.Included || filed == displacement.Actual:
 		case displacement.Actual == id:
 			missing[displacement.Relay] += displacement.Duration
-		case displacement.Filed == id:
+		case filed == id:
 			foreign[displacement.Relay] += displacement.Duration
 		}
 	}

@@ -66,7 +66,7 @@ func newFixture(t *testing.T) *fixture {
 	for index := range plan.Relays {
 		key := identity.NewPrivateKey([32]byte{byte(index)}).Public()
 		plan.Relays[index].PublicKey = key
-		segment := record.Segment{Relay: index, Round: 1, End: f.oracle.model.CountEvents(index), Filed: fixtureRound}
+		segment := record.Segment{Relay: index, Round: 1, End: f.oracle.model.CountEvents(index), Crossing: record.Crossing{Filed: fixtureRound}}
 		f.oracle.segments[fixtureRound] = append(f.oracle.segments[fixtureRound], segment)
 
 		roles := plan.Relays[index].Roles

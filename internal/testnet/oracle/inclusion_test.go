@@ -107,7 +107,7 @@ func TestRoundMustPublishWithOneFaultyNodePerCollector(t *testing.T) {
 func TestMaxSourceGapIsTheOnlyTolerance(t *testing.T) {
 	const id, next = fixtureRound, fixtureRound + 20
 	displace := func(relay int, actual, filed protocol.RoundID, seconds time.Duration) record.Displacement {
-		return record.Displacement{Relay: relay, Actual: actual, Filed: filed, Duration: seconds * time.Second}
+		return record.Displacement{Relay: relay, Actual: actual, Crossing: record.Crossing{Filed: filed}, Duration: seconds * time.Second}
 	}
 	inclusions := append(slices.Repeat([]protocol.Inclusion{protocol.Included}, 9), protocol.NoReport)
 	for expected, displacements := range map[string][]record.Displacement{

@@ -24,8 +24,10 @@ type oracle struct {
 	rules           [traffic.KindCount][]rule
 	collectorFaults []int
 	segments        map[protocol.RoundID][]record.Segment
-	confirmations   map[protocol.RoundID][]record.Confirmation
-	violations      []string
+	// cutIndexes has the index of the crossing that a result has shown to be a cut.
+	cutIndexes    map[boundary]int
+	confirmations map[protocol.RoundID][]record.Confirmation
+	violations    []string
 }
 
 // Check returns the summary of a run. It fails only if observed is not a record of plan.
@@ -53,7 +55,7 @@ func newOracle(plan *workload.Plan, observed *record.Record) *oracle {
 	o := &oracle{
 		plan: plan, record: observed, model: traffic.NewModel(plan), rules: compileRules(plan.Measurement),
 		segments: map[protocol.RoundID][]record.Segment{}, confirmations: map[protocol.RoundID][]record.Confirmation{},
-		violations: append([]string{}, observed.Violations...),
+		violations: append([]string{}, observed.Violations...), cutIndexes: map[boundary]int{},
 	}
 	for _, segment := range observed.Segments {
 		o.segments[segment.Filed] = append(o.segments[segment.Filed], segment)
@@ -99,13 +101,14 @@ func (o *oracle) checkRound(number int) RoundSummary {
 			o.addViolation(&summary, "%v", err)
 		} else {
 			o.checkInclusions(&summary, result.Proposal.Inclusions, verdicts)
-			o.checkCoverage(&summary, id, result.Proposal.Inclusions)
 			violationCount := len(o.violations)
 			o.checkTotals(&summary, round, result)
 			// No promise covers the totals of a round with a lie, which shows in Exact.
 			if summary.Liars = o.listLiars(result.Proposal.Inclusions, times); len(summary.Liars) > 0 {
 				o.violations = o.violations[:violationCount]
 			}
+			// The totals have selected the cuts.
+			o.checkCoverage(&summary, id, result.Proposal.Inclusions)
 		}
 	}
 	o.checkExpectations(&summary, len(unmaskedFaults) == 0 && o.meetThresholds(verdicts))

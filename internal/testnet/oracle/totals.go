@@ -1,9 +1,10 @@
 package oracle
 
 import (
+	"slices"
+
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/roster"
-	"github.com/kalvane/kalcount/internal/testnet/record"
 )
 
 // Answer compares one published value with the true count of the included relays.
@@ -23,22 +24,36 @@ func (o *oracle) checkTotals(summary *RoundSummary, round *protocol.Round, resul
 			included = append(included, result.Roster.Relays[index])
 		}
 	}
-	var segments []record.Segment
-	for _, segment := range o.segments[round.ID] {
-		if isCounted[segment.Relay] {
-			segments = append(segments, segment)
-		}
-	}
-	counts := o.countSegments(segments)
+	noise := o.drawNoise(summary, round, result, included)
+	segments := o.listCandidateSegments(round.ID, isCounted)
+	o.selectCuts(round.ID, segments, func(counters []uint64) bool {
+		return slices.Equal(computeExpectedCounters(round, result, counters, noise), result.Totals.Counters)
+	})
+	counts := o.countSegments(o.filterSegments(round.ID, segments))
 	summary.EventCount = counts.eventCount
-	summary.Exact = new(o.checkCounters(summary, round, result, counts, o.drawNoise(summary, round, result, included)))
+	summary.Exact = new(o.checkCounters(summary, round, result, counts, computeExpectedCounters(round, result, counts.counters, noise)))
 	if !result.Totals.IsWithheld(round.Measurement.Distincts[0].Role) {
 		o.checkDistinctCount(summary, round, &result.Totals, counts.clientCounts)
 	}
 }
 
-// checkCounters reports whether every counter equals its true count plus its noise, or 0 if its role is withheld.
-func (o *oracle) checkCounters(summary *RoundSummary, round *protocol.Round, result *protocol.Result, counts truth, noise []uint64) bool {
+// computeExpectedCounters returns each counter's true count plus its noise, or 0 if its role is withheld.
+func computeExpectedCounters(round *protocol.Round, result *protocol.Result, trueCounts, noise []uint64) (expected []int64) {
+	for statisticIndex := range round.Measurement.Statistics {
+		statistic := &round.Measurement.Statistics[statisticIndex]
+		for range statistic.ListBinNames() {
+			value := int64(trueCounts[len(expected)] + noise[len(expected)])
+			if result.Totals.IsWithheld(statistic.Role) {
+				value = 0
+			}
+			expected = append(expected, value)
+		}
+	}
+	return expected
+}
+
+// checkCounters reports whether the published counters equal expectedCounters.
+func (o *oracle) checkCounters(summary *RoundSummary, round *protocol.Round, result *protocol.Result, counts truth, expectedCounters []int64) bool {
 	counterIndex, mismatchCount := 0, 0
 	for statisticIndex := range round.Measurement.Statistics {
 		statistic := &round.Measurement.Statistics[statisticIndex]
@@ -46,11 +61,7 @@ func (o *oracle) checkCounters(summary *RoundSummary, round *protocol.Round, res
 		isWithheld := result.Totals.IsWithheld(statistic.Role)
 		for _, bin := range statistic.ListBinNames() {
 			trueCount, published := counts.counters[counterIndex], result.Totals.Counters[counterIndex]
-			expected := int64(trueCount + noise[counterIndex])
-			if isWithheld {
-				expected = 0
-			}
-			if published != expected {
+			if expected := expectedCounters[counterIndex]; published != expected {
 				mismatchCount++
 				if mismatchCount == 1 {
 					o.addViolation(summary, "%s, bin %q, is %d, expected %d (true count %d plus noise)", statistic.Name, bin, published, expected, trueCount)

@@ -97,20 +97,28 @@ type KeyFile struct {
 	Time  time.Time
 }
 
+// Crossing is a heartbeat at which a source's clock has passed the start of the round Filed, at most max_source_gap early by the
+// true time. A clock that steps back passes it again, and CrossingIndex counts those repeats. The relay's cut is one of them.
+type Crossing struct {
+	Filed         protocol.RoundID
+	CrossingIndex int `json:",omitempty"`
+}
+
 // Segment is a range [Start, End) of a relay's events of one round of the workload, all of which its stream has
-// between the cuts of the round with the ID Filed.
+// between a Crossing and the next. A repeated crossing has at least an empty segment.
 type Segment struct {
 	Relay, Round int
 	Start, End   uint64
-	Filed        protocol.RoundID
+	Crossing
 }
 
-// Displacement is the duration of the traffic that a relay's source handled in the round Actual, by the true time, but
-// that its stream has between the cuts of the round Filed. Filed is 0 for traffic that no client received.
+// Displacement is the duration of the traffic that a relay's source handled in the round Actual, by the true time, and
+// that its stream has between a Crossing and the next. Filed is 0 for traffic that no client received, and may equal Actual.
 type Displacement struct {
-	Relay         int
-	Actual, Filed protocol.RoundID
-	Duration      time.Duration
+	Relay  int
+	Actual protocol.RoundID
+	Crossing
+	Duration time.Duration
 }
 
 // Confirmation is the tally's answer to a relay's enrollment or report.

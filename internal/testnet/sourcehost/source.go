@@ -99,31 +99,34 @@ func (s *source) sendEvents(round int, start, end uint64) {
 		return
 	}
 	earliest := s.clock.findRound(truetime.Now())
-	var filed protocol.RoundID
+	var crossing record.Crossing
 	for index := start; index < end; index++ {
 		event := s.host.model.Generate(s.relayIndex, round, index)
 		s.line = event.AppendJSON(s.line[:0])
-		earlierRound := s.clock.getCurrentRound()
+		earlierCrossing := s.clock.getLatestCrossing()
 		// An event that the client discards or refuses happened: a relay that reports without it is wrong.
 		second, _ := s.client.Send(s.line)
 		// The client's timer may have written a cut just after the event.
-		if filed = s.clock.getCurrentRound(); second < int64(filed) {
-			filed = earlierRound
+		if crossing = s.clock.getLatestCrossing(); second < int64(crossing.Filed) {
+			crossing = earlierCrossing
 		}
-		if last := len(s.segments) - 1; last >= 0 && s.segments[last].Round == round && s.segments[last].End == index && s.segments[last].Filed == filed {
+		if last := len(s.segments) - 1; last >= 0 && s.segments[last].Round == round && s.segments[last].End == index && s.segments[last].Crossing == crossing {
 			s.segments[last].End++
 		} else {
-			s.segments = append(s.segments, record.Segment{Relay: s.relayIndex, Round: round, Start: index, End: index + 1, Filed: filed})
+			s.segments = append(s.segments, record.Segment{Relay: s.relayIndex, Round: round, Start: index, End: index + 1, Crossing: crossing})
 		}
 	}
-	if actual := s.clock.findRound(truetime.Now()); filed < earliest || filed > actual {
-		s.addDisplacement(actual, filed, time.Second)
+	// The call may have spanned a boundary of the true time.
+	actual := s.clock.findRound(truetime.Now())
+	if earliest <= crossing.Filed {
+		actual = min(actual, crossing.Filed)
 	}
+	s.addDisplacement(actual, crossing, time.Second)
 }
 
-func (s *source) addDisplacement(actual, filed protocol.RoundID, duration time.Duration) {
-	if last := len(s.displacements) - 1; last < 0 || s.displacements[last].Actual != actual || s.displacements[last].Filed != filed {
-		s.displacements = append(s.displacements, record.Displacement{Relay: s.relayIndex, Actual: actual, Filed: filed})
+func (s *source) addDisplacement(actual protocol.RoundID, crossing record.Crossing, duration time.Duration) {
+	if last := len(s.displacements) - 1; last < 0 || s.displacements[last].Actual != actual || s.displacements[last].Crossing != crossing {
+		s.displacements = append(s.displacements, record.Displacement{Relay: s.relayIndex, Actual: actual, Crossing: crossing})
 	}
 	s.displacements[len(s.displacements)-1].Duration += duration
 }
@@ -135,7 +138,7 @@ func (s *source) recordDowntime() {
 		round := s.clock.findRound(s.downSince)
 		roundEnd := round.Time().Add(s.host.plan.RoundDuration.Duration)
 		duration := min(roundEnd.Sub(s.downSince), now.Sub(s.downSince))
-		s.addDisplacement(round, 0, duration)
+		s.addDisplacement(round, record.Crossing{}, duration)
 		s.downSince = s.downSince.Add(duration)
 	}
 }
@@ -145,6 +148,9 @@ func (s *source) moveRecord(observations *record.Observations) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.recordDowntime()
+	for _, crossing := range s.clock.takeRepeatedCrossings() {
+		s.segments = append(s.segments, record.Segment{Relay: s.relayIndex, Crossing: crossing})
+	}
 	observations.Add(&record.Observations{Segments: s.segments, Displacements: s.displacements})
 	s.segments, s.displacements = nil, nil
 }
