@@ -129,6 +129,8 @@ func (s *Selector) Step(alarm *node.Alarm, waitingSince time.Time, isIdle bool) 
 	case alarm.PollElapsed(s.answeredAt, s.heartbeatInterval) || s.Address != addresses[0] && alarm.PollElapsed(s.heartbeatAt, s.heartbeatInterval):
 		s.heartbeatAt = alarm.Now
 		return []string{s.Address, addresses[0]}
+	case s.answeredAt.Before(s.revisionProbeTime) && alarm.PollDeadline(s.revisionProbeTime):
+		return []string{s.Address}
 	}
 	return nil
 }

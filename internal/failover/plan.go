@@ -27,6 +27,8 @@ type plan struct {
 	heartbeatInterval time.Duration
 	// The interval between the probes that follow a request doubles up to maxProbeInterval, which is within the stall timeout.
 	maxProbeInterval time.Duration
+	// revisionProbeTime is when the node in use must show that it runs before the next start, or zero without a round.
+	revisionProbeTime time.Time
 	// spread bounds the random delay before a dial, which keeps the relays of a large network from dialing at once.
 	spread time.Duration
 	// queueTime bounds the wait of a small request for a socket or for the link of the node in use.
@@ -45,6 +47,7 @@ func (s *Selector) UpdatePlan(tally network.Collector, membership *network.Membe
 	if round != nil {
 		s.heartbeatInterval = ComputeHeartbeatInterval(round)
 		s.maxProbeInterval = ComputeStallTimeout(round) / 4
+		s.revisionProbeTime = s.computeRevisionProbeTime(round)
 		s.RetryLimit = ComputeRetryLimit(round)
 		s.spread, preferred = computeSpread(s.Admission, round), s.listShardMembers(round)
 		s.queueTime = min(max(s.Admission.Enrollment, s.Admission.Report, 0), round.Measurement.Schedule.ReportGrace/4)
@@ -58,6 +61,18 @@ func (s *Selector) UpdatePlan(tally network.Collector, membership *network.Membe
 			}
 		}
 	}
+}
+
+// computeRevisionProbeTime spreads the relays over one interval after the last time for a revision of the next descriptor. It
+// leaves time to turn to another node.
+func (s *Selector) computeRevisionProbeTime(round *protocol.Round) time.Time {
+	const slotCount = 1024
+	schedule := round.Measurement.Schedule
+	seconds := int64(schedule.RoundDuration / time.Second)
+	nextStart := time.Unix((s.Env.Now().Unix()/seconds+1)*seconds, 0)
+	interval := protocol.ComputeSyncInterval(schedule)
+	offset := interval * time.Duration(protocol.HashRelay(s.Env.Key.Public())%slotCount) / slotCount
+	return nextStart.Add(-max(interval/2+offset, 3*minProbeTimeout/2))
 }
 
 // ListAddresses returns every address of the tally, in order of preference.

@@ -259,11 +259,19 @@ func TestAnswersPostponeTheHeartbeat(t *testing.T) {
 		f.advanceTo(second)
 		f.tally.announce()
 	}
-	f.requireConfirmation(60.1, shard, 1, 0, 0)
-	for _, request := range shard[0].requests {
-		if status, isStatus := request.(*protocol.StatusRequest); isStatus && status.Token == 0 {
-			t.Fatal("the relay probed a node that has answered every 15 s in a round of 60 s")
+	countProbes := func() (count int) {
+		for _, request := range shard[0].requests {
+			if status, isStatus := request.(*protocol.StatusRequest); isStatus && status.Token == 0 {
+				count++
+			}
 		}
+		return count
+	}
+	f.advanceTo(58)
+	earlyCount := countProbes()
+	f.requireConfirmation(60.1, shard, 1, 0, 0)
+	if earlyCount != 0 || countProbes() != 1 {
+		t.Errorf("the relay sent %d probes by second 58 and %d in all, expected only the one for a revision", earlyCount, countProbes())
 	}
 }
 

@@ -9,7 +9,6 @@ import (
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/protocol"
-	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
 // runFirstRound runs plan, and returns the round that starts at 0 and an error unless it includes every relay.
@@ -52,8 +51,7 @@ func TestRelaysOfASilentTallyNodeReceiveARevision(t *testing.T) {
 		return err
 	}
 	assert.RequireNoError(t, runRevision(time.Second))
-	violation := runRevision(6 * time.Second)
-	knownissue.ExpectFailure(t, "silent-tally-node-withholds-revision", violation, `false, with 4 confirmed reports and the violation ""`)
+	assert.RequireNoError(t, runRevision(6*time.Second))
 }
 
 // The tally polls the new nodes after they have reached node 0, and before they have the descriptor or node 0 has reached them.
