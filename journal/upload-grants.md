@@ -53,11 +53,13 @@ Every status with a descriptor now needs a grant from a second queue, and withou
 
 ## Waiting cheaply
 
-Small requests were over half of the remaining overhead: a probe costs the node about 400 bytes, and a relay sent six per round. These rules were measured only together, in the [benchmark](links-benchmark.md).
+Small requests were over half of the remaining overhead: a probe costs the node about 400 bytes, and a relay sent six per round.
 
-- A grant says how long uploads have lately waited for their answer, and the relay sends no probe before that. Later probes double their interval.
+- The probes that follow an upload double their interval.
 - A relay that has left a silent node returns when that answers after all, unless the next has granted its upload. It keeps its position in the queue, and repeats no upload that the node holds.
 - A status no longer asks for an enrollment that a majority of the keepers have confirmed and the rest are about to. That had repeated 1,180 of 6,500.
 - The timeout of a register's small request, which starts at 2 s, no longer closes the connection. It had failed the polls too, so nodes took each other for unreachable.
+
+**Rejected: a grant that names the recent wait for an answer,** before which the relay sent no probe ([patch](experiments/announced-answer-time.patch)). It had no measurable gain.
 
 **Not built: priority for a closing round's traffic.** It seemed necessary when a round with all 60 reports expired behind the next round's uploads. With the smaller window and the last rule above, its share of the link sufficed.

@@ -20,6 +20,7 @@ import (
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/relay"
+	"github.com/kalvane/kalcount/internal/roster"
 	"github.com/kalvane/kalcount/internal/stream"
 	"github.com/kalvane/kalcount/internal/transport"
 	"github.com/kalvane/kalcount/internal/transport/wire"
@@ -55,7 +56,7 @@ func getRelayAddress(relayIndex int) netip.Addr {
 	return netip.AddrFrom4(address)
 }
 
-// getRelayValue returns what a relay adds to the last counter, which every role has.
+// getRelayValue returns what a relay adds to the last counter of the common segment, which is the last published one.
 func getRelayValue(relayIndex int) int64 { return int64(relayIndex+1) * int64(relayIndex+1) }
 
 // startRelay runs a relay in batch mode until the end of the test.
@@ -157,7 +158,8 @@ func (r *relayRuntime) CreateLayer(request *mask.LayerRequest, output vector.Vec
 	encapsulations, err := mask.CreateLayer(&noiseless, [32]byte{}, output)
 	if request.Slice != nil {
 		counts := vector.New(output.GetShape())
-		counts.Counters()[len(counts.Counters())-1] = uint64(getRelayValue(r.index))
+		common, _, _, _ := counts.GetSegment(string(roster.Common))
+		common[len(common)-1] = uint64(getRelayValue(r.index))
 		counts.SetChecksums()
 		output.Add(counts)
 	}
