@@ -13,8 +13,15 @@ var runsCountries = flag.Bool("countries", false, "run the workloads of 2 millio
 func TestAllocationFollowsACountrysSurge(t *testing.T) {
 	t.Parallel()
 	rounds := checkWorkload(t, "countries")
-	if before, after := rounds[0].Distinct[3], rounds[4].Distinct[3]; after.True < 29*before.True || after.StandardError == 0 || after.StandardError > 0.2*after.True {
-		t.Errorf("country 3 is %+v in round 1 and %+v in round 5, expected 30 times the clients and a standard error within 20%%", before, after)
+	before, surge, after := rounds[0].Distinct[3], rounds[1].Distinct[3], rounds[4].Distinct[3]
+	if after.True < 29*before.True {
+		t.Errorf("country 3 is %+v in round 1 and %+v in round 5, expected 30 times the clients", before, after)
+	}
+	// Round 5 is allocated for the estimate of round 2, whose standard error is about 40%. From half the true count on, which 97% of the
+	// estimates reach, a standard error of 10% is about 15 standard deviations away.
+	isPrecise := after.StandardError > 0 && after.StandardError <= 0.1*after.True
+	if surge.Estimate >= surge.True/2 && !isPrecise {
+		t.Errorf("country 3 is %+v in round 2 and %+v in round 5, expected a standard error within 10%%", surge, after)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"strings"
@@ -27,6 +28,8 @@ type example struct {
 	events [2]map[string]int
 	// expected is indexed by "statistic/bin". Every other counter and distinct count is 0.
 	expected map[string]float64
+	// variancePerIdentifier bounds the variance of a distinct count over its true value. It is 2 / sample fraction - 1, plus collisions.
+	variancePerIdentifier float64
 }
 
 var examples = map[string]example{
@@ -40,20 +43,25 @@ var examples = map[string]example{
 			"clients_by_country/xa": 200, "clients_by_country/xb": 3000, "clients_by_country/other": 100, "clients_by_country/": 3300,
 			"users_by_country/xa": 2000, "users_by_country/xb": 800, "users_by_country/other": 400,
 		},
+		variancePerIdentifier: 1.25,
 	},
 	"bridges-by-transport.toml": {
 		events: [2]map[string]int{{
 			`"bridge_connection","client":"2001:db8::#","transport":"obfs4"`: 5000, `"bridge_connection","client":"2001:db8::#","transport":"Snowflake"`: 2000,
-			`"bridge_connection","client":"192.0.2.#","transport":null`: 250,
+			`"bridge_connection","client":"192.0.2.#","transport":null`: 250, `"bridge_connection","client":"2001:db8::#","transport":"meek"`: 750,
 		}},
 		expected: map[string]float64{
 			"bridge_connections/obfs4|ipv6": 20_000, "bridge_connections/snowflake|ipv6": 8000, "bridge_connections/other|ipv4": 1000,
-			"bridge_clients/obfs4": 5000, "bridge_clients/snowflake": 2000, "bridge_clients/other": 250,
+			"bridge_connections/other|ipv6": 3000,
+			"bridge_clients/obfs4":          5000, "bridge_clients/snowflake": 2000, "bridge_clients/other": 1000,
 		},
+		variancePerIdentifier: 7.7,
 	},
 	"onion-services.toml": {
 		events:   [2]map[string]int{{`"descriptor_upload","service":"key#"`: 1500, `"descriptor_fetch","found":true`: 1000, `"descriptor_fetch","found":false`: 3000}},
 		expected: map[string]float64{"onion_services/": 1500, "descriptor_fetches/": 16_000, "failed_descriptor_fetches/": 12_000, "fetch_failure_rate/": 0.75},
+
+		variancePerIdentifier: 2.1,
 	},
 	"top-sites.toml": {
 		events: [2]map[string]int{{
@@ -137,7 +145,7 @@ func TestExamplePublishesTheTotalsOfItsEvents(t *testing.T) {
 			}
 			_, err := network.Tally.WaitForRoundState(timeout, round.ID, "published")
 			assert.RequireNoError(t, err)
-			checkTotals(t, network.Tally.URL+"/v1/rounds/"+round.ID+"/totals.json", examples[name].expected)
+			checkTotals(t, network.Tally.URL+"/v1/rounds/"+round.ID+"/totals.json", examples[name])
 		})
 	}
 }
@@ -151,7 +159,7 @@ func formatEvents(events map[string]int) (lines []byte) {
 	return lines
 }
 
-func checkTotals(t *testing.T, url string, expected map[string]float64) {
+func checkTotals(t *testing.T, url string, e example) {
 	var totals struct {
 		Counters, Distinct, Derived []struct {
 			Statistic, Bin                    string
@@ -162,6 +170,7 @@ func checkTotals(t *testing.T, url string, expected map[string]float64) {
 	body, err := api.FetchBytes(url)
 	assert.RequireNoError(t, err)
 	assert.RequireNoError(t, json.Unmarshal(body, &totals))
+	expected := e.expected
 	foundCount := 0
 	checkInterval := func(name string, low, high float64) {
 		value, isListed := expected[name]
@@ -176,7 +185,17 @@ func checkTotals(t *testing.T, url string, expected map[string]float64) {
 		checkInterval(row.Statistic+"/"+row.Bin, row.Value-7*row.Sigma, row.Value+7*row.Sigma)
 	}
 	for _, row := range totals.Distinct {
-		checkInterval(row.Statistic+"/"+row.Bin, row.Estimate-6*row.StandardError-3, row.Estimate+6*row.StandardError+3)
+		// The tolerance follows from the true count: a declared standard error shrinks with its estimate, so that errors of over
+		// 6 of them are not rare. One flipped bit moves an estimate by at most 8. A false failure has a probability below 1e-7.
+		name := row.Statistic + "/" + row.Bin
+		deviation := math.Sqrt(e.variancePerIdentifier * expected[name])
+		tolerance := max(6*deviation, 20)
+		if math.Abs(row.Estimate-expected[name]) > tolerance || row.StandardError < deviation/2 || row.StandardError > 1.3*deviation+12 {
+			t.Errorf("%s is %+v, expected %g within %.0f and a standard error of about %.0f", name, row, expected[name], tolerance, deviation)
+		}
+		if expected[name] > 0 {
+			foundCount++
+		}
 	}
 	for _, row := range totals.Derived {
 		if name := row.Statistic + "/" + row.Bin; expected[name] > 0 {

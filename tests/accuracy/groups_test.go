@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"testing"
+
+	"github.com/kalvane/kalcount/tests/harness/api"
 )
 
 const groupedMeasurement = `[privacy]
@@ -41,25 +43,37 @@ func TestGroupedCountsMatchTheirClients(t *testing.T) {
 			}
 		}
 	}
-	trueCounts := map[string]float64{
-		"by_country/": 12_000, "by_country/xa": 8000, "by_country/xb": 3000, "by_country/other": 1000,
-		"by_transport/obfs4": 12_000, "by_transport/snowflake": 6000, "by_transport/other": 0,
+	// Each deviation is the standard error at the true count. A declared one follows the estimate, which skews the ratio of error to
+	// declared error. Together the checks fail falsely with a probability below 5e-7.
+	expectations := map[string]struct{ count, deviation float64 }{
+		"by_country/": {12_000, 203}, "by_country/xa": {8000, 158}, "by_country/xb": {3000, 119}, "by_country/other": {1000, 46},
+		"by_transport/obfs4": {12_000, 550}, "by_transport/snowflake": {6000, 261}, "by_transport/other": {0, 43},
 	}
 	countrySum, published := 0.0, n.waitForTotals(t, roundID).Distinct
 	for _, distinct := range published {
 		key := distinct.Statistic + "/" + distinct.Bin
-		trueCount, isExpected := trueCounts[key]
-		delete(trueCounts, key)
-		isAccurate := math.Abs(distinct.Estimate-trueCount) <= maxZScore*distinct.StandardError && distinct.StandardError < 1000
-		hasInterval := distinct.High != nil && math.Abs((*distinct.High-distinct.Low)/distinct.StandardError-2*1.96) < 0.2
-		if !isExpected || !isAccurate || !hasInterval {
-			t.Errorf("%s is %+v, expected %.0f with a standard error below 1,000 and its interval", key, distinct, trueCount)
+		expected, isExpected := expectations[key]
+		delete(expectations, key)
+		isAccurate := math.Abs(distinct.Estimate-expected.count) <= maxZScore*expected.deviation
+		isErrorDeclared := math.Abs(distinct.StandardError/expected.deviation-1) < 0.5
+		if !isExpected || !isAccurate || !isErrorDeclared || !hasInterval(distinct, expected.count == 0) {
+			t.Errorf("%s is %+v, expected %+v and a 95%% interval", key, distinct, expected)
 		}
 		if distinct.Statistic == "by_country" && distinct.Bin != "" {
 			countrySum += distinct.Estimate
 		}
 	}
-	if len(trueCounts) > 0 || math.Abs(countrySum-published[0].Estimate) > 2 {
-		t.Errorf("the result lacks %q, or the countries' sum %.0f is not the first entry: %+v", slices.Sorted(maps.Keys(trueCounts)), countrySum, published)
+	if len(expectations) > 0 || math.Abs(countrySum-published[0].Estimate) > 2 {
+		t.Errorf("the result lacks %q, or the countries' sum %.0f is not the first entry: %+v", slices.Sorted(maps.Keys(expectations)), countrySum, published)
 	}
+}
+
+// hasInterval reports whether the interval of distinct contains its estimate and spans 2 * 1.96 standard errors. That of an empty group
+// may be narrower: a negative estimate has the standard error of 0, but its bits have less variance.
+func hasInterval(distinct api.Distinct, isEmpty bool) bool {
+	if distinct.High == nil || distinct.Estimate <= distinct.Low || distinct.Estimate >= *distinct.High {
+		return false
+	}
+	width := (*distinct.High - distinct.Low) / distinct.StandardError
+	return math.Abs(width-2*1.96) < 0.2 || isEmpty && width > 1 && width < 2*1.96
 }
