@@ -116,16 +116,13 @@ func (b *batch) requireAllEvents() {
 	}
 }
 
-func (b *batch) writeBatch(ctx context.Context, connection io.Writer) error {
+func (b *batch) writeBatch(ctx context.Context, connection io.Writer) {
 	b.buffer.Lock()
 	isWelcomed := b.buffer.WaitUntil(ctx, func() bool { return b.offeredID != "" })
 	id := b.offeredID
 	b.buffer.Unlock()
-	if !isWelcomed {
-		return ctx.Err()
-	}
-	if err := b.buffer.WriteFlushed(ctx, connection); err != nil {
-		return err
+	if !isWelcomed || b.buffer.WriteFlushed(ctx, connection) != nil {
+		return
 	}
 	if b.options.SaveBatchID != nil {
 		if err := b.options.SaveBatchID(id); err != nil {
@@ -133,11 +130,9 @@ func (b *batch) writeBatch(ctx context.Context, connection io.Writer) error {
 		}
 	}
 	// A client that has finished has erased its events, and has told its caller that they do not count.
-	if !b.runLocked(func() { b.recordCommit(id) }) {
-		return ErrClosed
+	if b.runLocked(func() { b.recordCommit(id) }) {
+		_, _ = connection.Write(stream.Append(nil, stream.Commit{})) // The next hello asks for the outcome.
 	}
-	_, err := connection.Write(stream.Append(nil, stream.Commit{}))
-	return err
 }
 
 func (b *batch) recordCommit(id string) {

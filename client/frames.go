@@ -72,10 +72,9 @@ func (p *producer) sendFrames() {
 			p.runLocked(p.buffer.Rewind)
 			return stream.Hello{StopTimeoutMilliseconds: p.options.StopTimeout.Milliseconds()}
 		},
-		WriteInput: func(ctx context.Context, connection io.Writer) error {
+		WriteInput: func(ctx context.Context, connection io.Writer) {
 			err := p.buffer.WriteFlushed(ctx, connection)
 			p.runLocked(func() { p.status.IsDelivered = err == nil })
-			return err
 		},
 		HandleReply: p.handleReply,
 		EndAttempt:  func(cause error) { p.runLocked(func() { p.recordDisconnection(cause) }) },

@@ -34,8 +34,6 @@ func (c *Client) recordDisconnection(cause error) {
 	c.status.IsDelivered = false
 	if cause != nil {
 		c.status.Reason = cause.Error()
-	} else if c.status.Reason == "" {
-		c.status.Reason = "the relay has closed the connection"
 	}
 	c.buffer.NotifyWaiters()
 }

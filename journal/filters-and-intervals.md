@@ -36,9 +36,11 @@ The bound holds because the frames before and after a frame cover known uptimes,
 
 Readings give a lower bound, so a heartbeat at 13:00:00.000 is known only to follow 12:59:59.998. Dating a frame's start would put each hour's first second into the previous hour. The relay dates the middle of the frame's second.
 
+A frame of `send --continuous` has no bound of one second: after a stall it holds the whole backlog. A model found by reading that such a frame put up to `max_source_gap`, 14 minutes of a day, into the earlier hour, with the relay included. The rule of the round's boundaries now holds at the end of each interval that the relay counts. Spreading the backlog over the stall would guess, and failing only a frame with events would publish whether it had one. `TestPlainPipeMustBeReadAtAnIntervalsEnd` runs each case with and without events.
+
 ## Batches
 
-Dating a batch at its commit would put a day's log into one hour. Dropping only its events would publish low totals at full coverage. Excluding every relay that gets any batch would make the inclusion independent of events, but would end all jobs of other types as soon as one statistic has an interval. So the batch is refused by the type of its events, without a retry, which would cost the next round too. The exclusion reveals that this misconfigured relay had one such event; the threat model says so.
+Dating a batch at its commit would put a day's log into one hour. Dropping only its events would publish low totals at full coverage. Excluding every relay that gets any batch would make the inclusion independent of events, but would end all jobs of other types as soon as one statistic has an interval. So the batch is refused by the type of its events, without a retry, which would cost the next round too. The exclusion reveals that this misconfigured relay had one such event; the threat model says so. A relay without sources that declares `event_types` has said that its batches report the type, so that alone excludes it.
 
 ## Planning
 

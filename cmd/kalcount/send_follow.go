@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"github.com/kalvane/kalcount/client"
@@ -74,29 +75,36 @@ func (s *eventSender) copyStream(ended, interrupted context.Context, input follo
 	})()
 	var uncountedReason string
 	var attemptErr error
-	hasReceipt := false
+	var hasReceipt bool
+	// isCopied is set once the current connection has taken the whole input.
+	var isCopied atomic.Bool
 	link := sender.Link{SocketPath: s.socketPath, Dial: unixsocket.Dial, ReportOutage: s.printOutage}
 	link.BeginAttempt = func() stream.Hello {
 		input.Rewind()
-		return stream.Hello{StopTimeoutMilliseconds: client.DefaultStopTimeout.Milliseconds()}
+		isCopied.Store(false)
+		return stream.Hello{EndReceipt: true, StopTimeoutMilliseconds: client.DefaultStopTimeout.Milliseconds()}
 	}
-	link.WriteInput = func(attempt context.Context, connection io.Writer) error {
-		if err := input.CopyTo(attempt, connection); err != nil {
-			return err
+	link.WriteInput = func(attempt context.Context, connection io.Writer) {
+		if input.CopyTo(attempt, connection) != nil {
+			return
 		}
+		isCopied.Store(true)
 		go func() {
 			if waitForDuration(attempt, sendShutdownTimeout) {
 				cancel(errors.New("the relay is connected but has not answered"))
 			}
 		}()
-		return nil
 	}
 	link.HandleReply = func(reply stream.Message) {
 		attemptErr = nil
 		switch reply := reply.(type) {
 		case stream.Received:
-			hasReceipt = true
-			input.DropReceived(int64(reply))
+			if reply != stream.EndOfInput {
+				hasReceipt = true
+				input.DropReceived(int64(reply))
+			} else if isCopied.Load() {
+				cancel(errCopyComplete)
+			}
 		case stream.EventError:
 			log.LogRejection(reply.Cause)
 		case stream.Warning:
@@ -114,7 +122,7 @@ func (s *eventSender) copyStream(ended, interrupted context.Context, input follo
 	link.EndAttempt = func(cause error) {
 		attemptErr = cause
 		// At a shutdown, the relay may exit as soon as it has the last heartbeat.
-		if cause == nil || ended.Err() != nil && hasReceipt && isOneLineLeft(ctx, input) {
+		if ended.Err() != nil && hasReceipt && isOneLineLeft(ctx, input) {
 			cancel(errCopyComplete)
 		}
 	}

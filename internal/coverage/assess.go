@@ -141,7 +141,7 @@ func (t *Tracker) explainRejectedCut(round *Round, boundary int64, h Heartbeat, 
 	case t.Timeline.findBoot(h.Instant.Boot) < 0 || t.Timeline.computeElapsed(t.Timeline.GetNow(), h.Instant) > maxFrameCoverage:
 		return describeForeignUptime(h)
 	case h.IsUndated && (h.Sequence == 0 || h.Date > boundary+maxUndatedDelay):
-		return describeUndatedBoundary(h)
+		return describeUndatedBoundary(h, "the round's start or end")
 	case bound.Earliest == -Unbounded:
 		return missingReadingProblem
 	case !e.fits(round):

@@ -97,9 +97,9 @@ func describeForeignUptime(h Heartbeat) *Problem {
 		"%s states a boot ID or an uptime that the relay has not had", FormatSource(h.Source))
 }
 
-func describeUndatedBoundary(h Heartbeat) *Problem {
+func describeUndatedBoundary(h Heartbeat, boundary string) *Problem {
 	return NewProblem("give `kalcount send` enough CPU time, or let the daemon write heartbeats itself",
-		"%s cannot date its events, and has passed the round's start or end over 0.5 s late", FormatSource(h.Source))
+		"%s cannot date its events, and has passed %s over 0.5 s late", FormatSource(h.Source), boundary)
 }
 
 func describeEarlyCut(round *Round) *Problem {

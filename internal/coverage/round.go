@@ -7,6 +7,8 @@ type Schedule struct {
 	Start, End int64
 	// Allowance is max_source_gap. Margin is further downtime that is tolerated.
 	Allowance, Margin int64
+	// Intervals has the lengths of those into which the relay's statistics divide the round.
+	Intervals []int64
 }
 
 func (s Schedule) getDuration() int64 { return s.End - s.Start }

@@ -169,14 +169,16 @@ func (t *Tracker) AcceptHeartbeat(c *Connection, h Heartbeat) (isAdded bool) {
 		if source == nil || source.isComplete() || !c.follows(h, source.Cursor) || source.hasPassed(h) {
 			continue
 		}
-		if h.Sequence == 0 {
-			t.advanceCursor(round, h)
-		} else if round == c.staged {
+		if h.Sequence > 0 && round != c.staged {
+			continue
+		}
+		t.checkIntervals(round, source.Cursor, h)
+		if h.Sequence > 0 {
 			source.Covered += min(max(h.Instant.Uptime-source.Cursor.Instant.Uptime, 0), maxFrameCoverage)
 			source.LastFrameEnd = &h.Instant
-			t.advanceCursor(round, h)
 			isAdded = true
 		}
+		t.advanceCursor(round, h)
 	}
 	c.SetOpening(h)
 	c.Latest = h

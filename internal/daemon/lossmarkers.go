@@ -2,9 +2,12 @@ package daemon
 
 import (
 	"errors"
+	"io/fs"
 	"os"
+	"path/filepath"
 
 	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/storage"
 )
 
 // lossMarkers implements relay.LossMarkers with an empty file per round beside the event socket, whose path it is.
@@ -16,10 +19,14 @@ func (m lossMarkers) formatPath(id protocol.RoundID) string {
 
 func (m lossMarkers) AddRound(id protocol.RoundID) error {
 	file, err := os.OpenFile(m.formatPath(id), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
+	if err == nil {
+		err = errors.Join(file.Sync(), file.Close())
+	}
+	// After a failed fsync, the next call finds the file.
+	if err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	return errors.Join(file.Sync(), file.Close())
+	return storage.SyncDirectory(filepath.Dir(string(m)))
 }
 
 func (m lossMarkers) HasRound(id protocol.RoundID) bool {

@@ -25,7 +25,7 @@ const (
 var batchLimitProblem = coverage.NewProblem("send fewer and larger batches", "it has reached the limit of %d batches", maxBatchCount)
 
 var undatedBatchProblem = coverage.NewProblem("declare the daemon among the sources, and let it send those events as a stream",
-	"a batch, which has no dates, has events that a statistic with an interval reads")
+	"a statistic with an interval reads a type of event that batches report, and those have no dates")
 
 // batchDecision is the final state of a batch ID in its round. The zero value says that it can still commit.
 type batchDecision byte
@@ -169,7 +169,7 @@ func (s *Session) commitBatch(now time.Time) {
 		s.decideBatch(batchCommitted, "")
 	}
 	// Collectors that withhold the outcome must not make the sender keep its raw events.
-	if round := s.batch.round; s.needsBatchReceipt && round.Batches[s.batch.id] == batchCommitted && s.relay.withholdsReplies(round) {
+	if round := s.batch.round; s.hello.BatchReceipt && round.Batches[s.batch.id] == batchCommitted && s.relay.withholdsReplies(round) {
 		s.receiptSize = s.unreceivedSize
 	}
 	s.unreceivedSize = 0

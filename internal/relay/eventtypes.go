@@ -57,3 +57,14 @@ func (round *roundState) listEventTypes() (eventTypes []string) {
 	}
 	return slices.Compact(slices.Sorted(slices.Values(eventTypes)))
 }
+
+// listIntervals returns the milliseconds of each interval of a statistic that the relay's vector counts.
+func (round *roundState) listIntervals() (intervals []int64) {
+	layout := round.Measurement.ComputeLayout(round.Roles)
+	for index, statistic := range round.Measurement.Statistics {
+		if statistic.Interval > 0 && layout.FirstCounters[index] != measurement.Absent {
+			intervals = append(intervals, statistic.Interval.Milliseconds())
+		}
+	}
+	return intervals
+}

@@ -1,6 +1,7 @@
 package relay_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -66,4 +67,51 @@ func TestBatchWithAnEventOfAnIntervalStatisticCostsTheRound(t *testing.T) {
 	f.advanceTo(61)
 	f.sendBatch(0).requireOutcome(stream.Committed)
 	f.requireCounts(noReport, 0)
+}
+
+func TestDeclaredEventTypesExcludeABatchRelayFromIntervalsWithoutAnEvent(t *testing.T) {
+	f := newFixtureWithStatistic(t, batchOnly, "interval = '10s'")
+	f.declareEventTypes("exit_stream", "exit_circuit", "guard_circuit", "guard_connection")
+	f.announceRounds()
+	f.sendBatch(0)
+	f.advanceTo(1)
+	f.requireCause(2, "a statistic with an interval")
+	f.requireCounts(noReport)
+}
+
+func TestPlainPipeMustBeReadAtAnIntervalsEnd(t *testing.T) {
+	stall := func(from, until float64) func(*fixture, *daemon) {
+		return func(f *fixture, d *daemon) { f.stallDaemon(d, from, until) }
+	}
+	restart := func(from, until float64, configure func(*daemon)) func(*fixture, *daemon) {
+		return func(f *fixture, d *daemon) { f.replaceDaemon(d, from, until, configure) }
+	}
+	addBacklog := func(d *daemon) { d.editStamp = func(stamp *stream.Stamp) { stamp.IsUndated = true } }
+	for name, test := range map[string]struct {
+		injectFault func(*fixture, *daemon)
+		isReported  bool
+	}{
+		"stall inside an interval":    {stall(16.6, 18.9), true},
+		"short stall across its end":  {stall(19.6, 20.4), true},
+		"long stall across its end":   {stall(19.6, 20.6), false},
+		"stall from an earlier frame": {stall(18.6, 21), false},
+		"restart across its end":      {restart(19.2, 20.8, usePlainPipe), true},
+		"the same with a backlog":     {restart(19.2, 20.2, addBacklog), false},
+		"backlog inside an interval":  {restart(15.2, 16.8, addBacklog), true},
+		"step of the clock":           {func(f *fixture, _ *daemon) { f.offsetClockBetween(19.2, 29.2, 20700*time.Millisecond) }, true},
+	} {
+		for _, eventCount := range []int{0, 1} {
+			t.Run(fmt.Sprintf("%s, %d events a second", name, eventCount), func(t *testing.T) {
+				f := newFixtureWithStatistic(t, oneSource, "interval = '10s'")
+				f.announceRounds()
+				test.injectFault(f, f.startDaemon(usePlainPipe, func(d *daemon) { d.eventCount = eventCount }))
+				if !test.isReported {
+					f.requireCause(25, "an interval's end")
+				}
+				if f.advanceTo(129); f.readReport(0).IsAllocated() != test.isReported || !f.readReport(1).IsAllocated() {
+					t.Errorf("expected a report of the first round: %t, and one of the second; rounds: %+v", test.isReported, f.relay.GetHealth().Rounds)
+				}
+			})
+		}
+	}
 }

@@ -26,14 +26,6 @@ func TestPowerLossInTheEnrollWindow(t *testing.T) {
 	knownissue.ExpectFailure(t, "crash-in-enroll-window", f.checkReported(), "another run has enrolled")
 }
 
-func TestRelayThatReceivesNothingAfterTheEnd(t *testing.T) {
-	f := newDescribedFixture(t, oneSource)
-	f.startDaemon()
-	f.advanceTo(59)
-	f.tally.nodes[0].dropsAnswers = true
-	knownissue.ExpectFailure(t, "report-needs-collectors-time", f.checkReported(), "waiting for the collectors' time")
-}
-
 func TestRelayWithAReadOnlyDiskReportsAndShowsNoConsent(t *testing.T) {
 	f := newDescribedFixture(t, oneSource)
 	f.isDiskReadOnly = true

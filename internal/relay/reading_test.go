@@ -91,3 +91,16 @@ func TestOverloadIsNotBlamedOnTheClock(t *testing.T) {
 		})
 	}
 }
+
+func TestRelayThatReceivesNothingAfterTheEndReportsOnlyAfterAnAnswer(t *testing.T) {
+	f := newDescribedFixture(t, oneSource)
+	f.startDaemon()
+	f.advanceTo(59)
+	f.tally.nodes[0].dropsAnswers = true
+	f.requireCounts(noReport)
+	if round := fmt.Sprint(f.relay.GetHealth().Rounds[0]); !strings.Contains(round, "waiting for the collectors' time") {
+		t.Errorf("the round's status is %s, expected the missing time", round)
+	}
+	f.tally.nodes[0].dropsAnswers = false
+	f.requireCounts(60, 60)
+}

@@ -122,6 +122,10 @@ func (r *Relay) failStartedRounds(problem *coverage.Problem, now time.Time) {
 func (r *Relay) stepRound(round *roundState, alarm *node.Alarm) {
 	if round.Phase.isCounting() && round.hasStarted(alarm.Now) {
 		round.requireEventTypes(r.declaration.EventTypes, "config.toml")
+		// By the declaration alone, so that the exclusion does not show whether a batch has had such an event.
+		if r.isBatchOnly() && r.declaration.EventTypes != nil && len(round.Coverage.Intervals) > 0 {
+			round.Coverage.Fail(undatedBatchProblem)
+		}
 	}
 	r.enforceTableTimeout(round, alarm.Now)
 	r.applyFailure(round)

@@ -42,9 +42,9 @@ type Session struct {
 	receiptSize int64
 	// isSkipping is set while the rest of an over-long line is arriving.
 	isSkipping, hasReadLine bool
-	needsBatchReceipt       bool
 
 	// That goroutine changes these fields only with the relay's mutex.
+	hello    stream.Hello
 	position coverage.Connection
 	// batch is nil for a stream.
 	batch *batchState
@@ -57,8 +57,8 @@ type Session struct {
 	pendingAcks             []pendingAck
 	hasInputEnded, hasEnded bool
 	// isOverLimit is set for a session that is refused as soon as the relay knows what it would have carried.
-	isOverLimit                   bool
-	openedAt, idleAt, stopTimeout time.Duration
+	isOverLimit      bool
+	openedAt, idleAt time.Duration
 
 	outputMutex sync.Mutex
 	output      []byte
@@ -171,7 +171,7 @@ func (s *Session) consumeControl(line []byte) bool {
 func (s *Session) handleHello(hello stream.Hello, now time.Time) {
 	const versionFormat = "event protocol version %d is not supported, expected %d: rebuild or update the source"
 	r := s.relay
-	s.stopTimeout = min(convertMilliseconds(hello.StopTimeoutMilliseconds), maxStopTimeout)
+	s.hello = hello
 	if hello.Warnings {
 		s.stage.enableWarnings()
 	}
@@ -186,7 +186,6 @@ func (s *Session) handleHello(hello stream.Hello, now time.Time) {
 	case hello.Batch && s.isOverLimit:
 		s.refuse(true, sessionLimitFormat, maxSessionCount)
 	case hello.Batch:
-		s.needsBatchReceipt = hello.BatchReceipt
 		s.beginBatch(hello.BatchID, now)
 	default:
 		reason := r.explainUncountedDate(now.UnixMilli())
@@ -210,6 +209,9 @@ func (s *Session) sendDueReplies() bool {
 	}
 	hasReplied := s.sendAcks()
 	if s.hasInputEnded && len(s.pendingAcks) == 0 {
+		if s.hello.EndReceipt {
+			s.reply(stream.EndOfInput)
+		}
 		s.end()
 		return true
 	}

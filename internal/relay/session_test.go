@@ -155,3 +155,18 @@ func FuzzSessionConsume(f *testing.F) {
 		}
 	})
 }
+
+func TestEndReceiptFollowsTheLastAck(t *testing.T) {
+	f := newDescribedFixture(t, oneSource)
+	f.advanceTo(60)
+	session := f.connectSource(formatLine(stream.Hello{Version: stream.Version, EndReceipt: true}) + f.formatStream(streamEvent))
+	session.EndInput()
+	endLine := formatLine(stream.EndOfInput)
+	if strings.Contains(readOutput(session), endLine) {
+		t.Fatal("the end receipt precedes the acknowledgments that wait for the keepers")
+	}
+	f.advanceTo(62)
+	if output := readOutput(session); !strings.Contains(output, `["ack"`) || !strings.HasSuffix(output, endLine) {
+		t.Errorf("output is %q, expected an ack and then %q", output, endLine)
+	}
+}

@@ -16,6 +16,6 @@ func (r *Relay) HasStoppingSource(signaledAt time.Time) bool {
 	elapsed := r.env.Now().Sub(signaledAt).Abs()
 	return slices.ContainsFunc(r.sessions, func(s *Session) bool {
 		hasFinished := s.hasInputEnded || s.IsWaiting()
-		return elapsed < s.stopTimeout && !hasFinished
+		return elapsed < min(convertMilliseconds(s.hello.StopTimeoutMilliseconds), maxStopTimeout) && !hasFinished
 	})
 }

@@ -19,6 +19,8 @@ type Hello struct {
 	// StopTimeoutMilliseconds is the time that the source needs from a signal to its last heartbeat. A relay that is
 	// stopped with it waits that long.
 	StopTimeoutMilliseconds int64 `json:"stop_timeout_ms,omitempty"`
+	// EndReceipt asks for EndOfInput, by which a sender that parses no heartbeat tells the end of a session from a crash.
+	EndReceipt bool `json:"end_receipt,omitempty"`
 	// Batch announces undated events and a Commit, in place of a stream.
 	Batch bool `json:"batch,omitempty"`
 	// BatchReceipt asks for a Received line once the relay has added the batch, if its Outcome must wait for the collectors.
@@ -39,6 +41,9 @@ type Welcome struct {
 // Received is the number of further bytes, after any Hello, that the sender of a stream may drop. What remains starts
 // with a heartbeat.
 type Received int64
+
+// EndOfInput is the last line of a session that has read its whole input, and sent every Ack.
+const EndOfInput Received = 0
 
 // Ack acknowledges the connection's heartbeats up to the one that it names.
 type Ack struct {

@@ -1,8 +1,10 @@
-# Open: a relay that receives nothing after a round's end sends no report
+# A relay that receives nothing after a round's end sends no report
 
-**Verdict: open**, by a model that checked the argument for a limit. The argument proves too much: an unknown source can also deliver after the last message of a verified report, and that relay is included. The other two rows show faults of one attempt, and not of every rule.
+**Verdict: it [breaks no promise](limits-that-break-no-promise.md).** A report needs a handshake and an upload grant, so a relay that receives nothing is cut off, and the brief has it excluded and named.
 
-**Rule that would fix it** (not built). The relay sends an unverified report under a fresh layer, and the tally bounds its cuts by the time of arrival. That is not recommended: a relay that receives nothing completes no handshake and gets no upload grant. The brief has such a relay excluded and named, so this could join [the findings that break no promise](limits-that-break-no-promise.md).
+It is no proven limit, by a model that checked the argument. That proves too much: an unknown source can also deliver after the last message of a verified report, and that relay is included. The other two rows show faults of one attempt, and not of every rule.
+
+**Rule that would fix it** (not built). The relay sends an unverified report under a fresh layer, and the tally bounds its cuts by the time of arrival. Without an answer, that report could not be uploaded.
 
 Found by an independent model, reproducing the known limits.
 
@@ -22,4 +24,4 @@ Found by an independent model, reproducing the known limits.
 
 **Cost of the remedy.** That wrong total. It would help only on a connection that is already open, and whose TCP acknowledgments still arrive. In a real one-way outage they do not, and no handshake completes.
 
-**Test.** `TestRelayWithoutAnswersSendsNoReportThatALateSourceRefutes`, `TestSlowReadingOfTheTimeIsRepeated` and `TestRevertedRelayWithoutAnswersSendsNoVector` are the three rows. Expected to fail: `TestRelayThatReceivesNothingAfterTheEnd`.
+**Test.** `TestRelayWithoutAnswersSendsNoReportThatALateSourceRefutes`, `TestSlowReadingOfTheTimeIsRepeated` and `TestRevertedRelayWithoutAnswersSendsNoVector` are the three rows. `TestRelayThatReceivesNothingAfterTheEndReportsOnlyAfterAnAnswer` asserts the outcome.

@@ -2,7 +2,19 @@
 
 **Fixed** by `event_types` in the relay's configuration, which covers batches too. A round that measures another type excludes the relay. An event whose type is neither measured nor declared gets a warning. The default declares the four types of the shipped measurement and each measured type, so `kalvane.exit_stream` is reported without any setting. Tests: `TestRoundThatMeasuresAnUndeclaredTypeExcludesTheRelay`, `TestOnlyTheSourceLearnsOfAnEventOfAnUndeclaredType`.
 
-**What remains** is a [proven limit](../../docs/threat-model.md#proven-limits): only the source learns of such an event. It cannot be told from one that the measurement leaves out on purpose, and no `user_bound` limits those. If they added to `rejected_events`, one user could move that counter beyond its noise. If one cost the round, the inclusion would publish it without noise. So no published value may depend on them, whatever is declared.
+**What remains** is a [proven limit](../../docs/threat-model.md#proven-limits): only the source learns of such an event. It cannot be told from one that the measurement leaves out on purpose, and no `user_bound` limits those. If they added to `rejected_events`, one user could move that counter beyond its noise. If one cost the round, the inclusion would publish it without noise. So no published value may depend on them.
+
+**With explicit `event_types`** the relay knows that the event is undeclared, but not what it means. A model that checked the proof asked for this case. Let the declaration list `sample`, and let one user cause one `kalvane.sample`.
+
+| Execution | The daemon | The total of `sample` |
+|---|---|---|
+| 1 | Misnames `sample` | Lacks 1 |
+| 2 | Reports every `sample`, and has gained an unrelated type in an upgrade | Is exact |
+| 3 | The same, without that user | Is exact |
+
+The relay has the same inputs in 1 and 2. It must be included in 3, and the privacy guarantee then requires its inclusion in 2, which differs by one user. So it is included in 1.
+
+A [batch with an event that an interval reads](../filters-and-intervals.md#batches) does cost the round by one event. That case has no execution 2: the event is a measured one, and a total without it is certainly wrong. The threat model lists it as a leak.
 
 **Not chosen.** A required declaration would exclude every relay with a custom measurement at the upgrade, and an operator who declares the intended name would still get a total of 0. An error in place of the warning would cost a reply per event, and would turn the exit status of a correct `send --continuous` into 1.
 

@@ -79,11 +79,17 @@ func TestFollowerStopsAfterItsRelayOnlyIfThatHasEverything(t *testing.T) {
 	for log, expectedStatus := range map[string]int{start + rest: 0, start + rest + "\n": 1} {
 		relay := streamtest.StartRelay(t, streamtest.Behavior{})
 		send := startSend(t, relay, "--timeout", "2s", "--follow", writeFile(t, log))
-		relay.WaitUntil(streamtest.Record.HasEnded)
+		relay.WaitUntil(func(record streamtest.Record) bool { return record.HasAnsweredEnd })
 		relay.Start(streamtest.Behavior{})
 		relay.WaitUntil(func(record streamtest.Record) bool { return len(record.Hellos) > 1 })
-		time.Sleep(200 * time.Millisecond)
 		relay.Stop()
 		send.sendSignal(syscall.SIGTERM).expectExit(expectedStatus)
 	}
+}
+
+func TestFollowerFailsIfTheRelayCrashesAtTheEndOfItsInput(t *testing.T) {
+	t.Parallel()
+	start, _ := encodeRun()
+	relay := streamtest.StartRelay(t, streamtest.Behavior{CrashesAtEnd: true})
+	startSend(t, relay, "--timeout", "2s", "--follow", "-").writeInput(start+firstEvent+"\n").endInput().expectExit(1, "has not confirmed")
 }

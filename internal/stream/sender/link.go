@@ -12,7 +12,6 @@ import (
 	"net"
 	"os"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/stream"
@@ -36,11 +35,11 @@ type Link struct {
 	Dial       DialFunc
 	// BeginAttempt rewinds the input before each connection attempt, and returns its hello.
 	BeginAttempt func() stream.Hello
-	// WriteInput writes to the connection until ctx ends, or returns nil at the end of the input.
-	WriteInput func(ctx context.Context, connection io.Writer) error
+	// WriteInput writes to the connection until ctx or the input ends, or a write fails.
+	WriteInput func(ctx context.Context, connection io.Writer)
 	// HandleReply gets each of the relay's lines other than a refusal.
 	HandleReply func(reply stream.Message)
-	// EndAttempt gets the cause of an attempt's end. That is nil if the relay has closed the connection after the whole input.
+	// EndAttempt gets the cause of an attempt's end.
 	EndAttempt func(cause error)
 	// ReportOutage gets the cause of the first attempt without an answer, and "" at the next answer.
 	ReportOutage func(reason string)
@@ -97,19 +96,16 @@ func (l *Link) runAttempt(ctx context.Context) error {
 	defer cancel()
 	context.AfterFunc(ctx, func() { connection.Close() })
 
-	var isWritten atomic.Bool
 	writer.Go(func() {
-		_, err := connection.Write(stream.Append(nil, hello))
-		isWritten.Store(err == nil && l.WriteInput(ctx, connection) == nil)
 		// After a failed write, the reader still gets the relay's refusal.
+		if _, err := connection.Write(stream.Append(nil, hello)); err == nil {
+			l.WriteInput(ctx, connection)
+		}
 		if socket, canShutDown := connection.(interface{ CloseWrite() error }); canShutDown {
 			_ = socket.CloseWrite() // The reader notices a broken connection.
 		}
 	})
-	if err := l.readReplies(connection); !errors.Is(err, io.EOF) || !isWritten.Load() || !l.isAnswered {
-		return err
-	}
-	return nil
+	return l.readReplies(connection)
 }
 
 // readReplies returns the cause of the connection's end.

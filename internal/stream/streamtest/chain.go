@@ -23,6 +23,8 @@ type Record struct {
 	Hellos     []stream.Hello
 	// BatchIDs are those of the committed batches.
 	BatchIDs []string
+	// HasAnsweredEnd is HasEnded once the replies to that heartbeat are written.
+	HasAnsweredEnd bool
 }
 
 // HasEnded reports whether the latest heartbeat is the last of its run.

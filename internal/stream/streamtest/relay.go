@@ -39,6 +39,8 @@ type Behavior struct {
 	Refusal stream.Refused
 	// WithholdsReplies suppresses acknowledgments and outcomes.
 	WithholdsReplies bool
+	// CrashesAtEnd closes a connection at the end of its input, without stream.EndOfInput.
+	CrashesAtEnd bool
 	// Outcome, unless it is empty, answers a commit or a batch ID that has not committed.
 	Outcome stream.BatchState
 }
@@ -124,11 +126,11 @@ func (r *Relay) WaitUntil(condition func(Record) bool) {
 // session is one connection. Its methods need the relay's mutex.
 type session struct {
 	*Relay
-	frames          frameReader
-	batchID         string
-	unreceivedBytes int
-	replies         []byte
-	isClosing       bool
+	frames                     frameReader
+	batchID                    string
+	unreceivedBytes            int
+	replies                    []byte
+	isClosing, needsEndReceipt bool
 }
 
 func (r *Relay) serveConnection(connection net.Conn) {
@@ -136,18 +138,30 @@ func (r *Relay) serveConnection(connection net.Conn) {
 	s := session{Relay: r}
 	for reader := bufio.NewReader(connection); !s.isClosing; s.replies = nil {
 		line, err := reader.ReadBytes('\n')
-		if err != nil {
-			break
-		}
 		r.mutex.Lock()
-		s.consumeLine(line)
+		if err == nil {
+			s.consumeLine(line)
+		} else {
+			s.endInput()
+		}
+		hasEnded := r.record.HasEnded()
 		r.mutex.Unlock()
 		if len(s.replies) > 0 {
 			_, _ = connection.Write(s.replies) // The next read fails too.
 		}
+		r.mutex.Lock()
+		r.record.HasAnsweredEnd = hasEnded
+		r.mutex.Unlock()
 	}
 	for r.behavior.WithholdsReplies && connection.SetDeadline(time.Time{}) == nil {
 		time.Sleep(5 * time.Millisecond)
+	}
+}
+
+func (s *session) endInput() {
+	s.isClosing = true
+	if s.needsEndReceipt && !s.behavior.WithholdsReplies && !s.behavior.CrashesAtEnd {
+		s.addReply(stream.EndOfInput)
 	}
 }
 
@@ -174,7 +188,9 @@ func (s *session) consumeLine(line []byte) {
 }
 
 func (s *session) acknowledgeHeartbeat(h stream.Heartbeat) {
-	s.addReply(stream.Received(s.unreceivedBytes))
+	if s.unreceivedBytes > 0 {
+		s.addReply(stream.Received(s.unreceivedBytes))
+	}
 	s.unreceivedBytes = 0
 	if reason := s.behavior.UncountedReason; !s.behavior.WithholdsReplies {
 		s.addReply(stream.Ack{Run: h.Run, Sequence: h.Sequence, Counted: reason == "", Reason: reason})
@@ -183,6 +199,7 @@ func (s *session) acknowledgeHeartbeat(h stream.Heartbeat) {
 
 func (s *session) handleHello(hello stream.Hello) {
 	s.record.Hellos = append(s.record.Hellos, hello)
+	s.needsEndReceipt = hello.EndReceipt
 	s.batchID = cmp.Or(hello.BatchID, rand.Text())
 	switch reason := s.behavior.UncountedReason; {
 	case s.behavior.Refusal != stream.Refused{}:

@@ -12,3 +12,21 @@ func (t *Tracker) DateFrame(round *Round, opening Heartbeat) (second int) {
 	// A frame's events are within one second of the wall clock. Dating its middle tolerates rounding and slow readings.
 	return int(max(max(byUptime, byClocks)-opening.Date%1000+500, 0) / 1000)
 }
+
+// checkIntervals costs the round if the undated heartbeat h, which follows cursor, leaves open in which interval an event lies.
+// That is the rule of the round's own boundaries. It holds for an empty frame too, or inclusion would show an event.
+func (t *Tracker) checkIntervals(round *Round, cursor, h Heartbeat) {
+	if !h.IsUndated || len(round.Intervals) == 0 {
+		return
+	}
+	from := int64(t.DateFrame(round, cursor)) * 1000
+	until := from + cursor.Date%1000 + t.Timeline.computeElapsed(cursor.Instant, h.Instant)
+	if h.Sequence > 0 {
+		until -= maxUndatedDelay + 1
+	}
+	for _, interval := range round.Intervals {
+		if min(until, round.getDuration()-1)/interval > from/interval {
+			round.Fail(describeUndatedBoundary(h, "an interval's end"))
+		}
+	}
+}

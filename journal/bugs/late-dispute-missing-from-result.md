@@ -1,0 +1,13 @@
+# Open: a result's file lacks the flag of a copy that the tally knew before most votes
+
+Found by an independent model, checking the proof of [a limit](copy-reaches-tally-after-closing.md).
+
+**How it shows.** Keeper 0 has voted, and half of the keepers or more have not, as during an outage. A copy of an included relay then sends its conflict notice. The site and `results` show a late dispute. The result's file, and so `verify`, show no `disputed` flag.
+
+**Cause.** Each vote signs the proposal with its flags, and a keeper votes once. The total could not change in any case, because keeper 0 has erased its key.
+
+**Why it is no limit.** The proof needs an execution in which the result is published already, and those keepers have forgotten their votes. That takes old `round-keys/` at half of the keepers or more, which is outside the fault model.
+
+**Rule that would fix it** (not built). The keepers agree on the flags apart from the set, by a majority. Votes that name different flags must then be resolved, so that is a second consensus, with its own messages and a change of the result's format. It would only move the edge from the first vote to the majority's.
+
+**Test.** `TestNoticeBeforeMostKeepersHaveVoted`, expected to fail.
