@@ -47,6 +47,9 @@ A reader that polled every collector during restores and changes of the tally fo
 **A dropped branch did not notice.** A node inferred that it lacked a successor from a peer's later start. A new tally's generation often starts before the successor that it replaces, and the returning tally then denied the new rounds. Polls now carry the digest.
 The dropped successor's incoming keeper gets no answer at all, and concluded that no round could run without it. A refused key now counts like an unknown generation.
 
+**Half of a successor did not exclude its replacement.** In 10 of about 10,000 simulated schedules with commands, a committed successor exchanged one of two keepers, and both former keepers then installed another with a new tally. The former tally and the incoming keeper were half of their generation, reached only each other, and omitted the published rounds.
+Half of a generation excludes its successors, but not its siblings. Until it has a result, half of its predecessor must witness too. A forced successor is exempt, since those collectors are gone and its nodes would wait for good.
+
 ## Cost
 
 One small write per round and start, which nothing waits for. A 404 for a closing round takes a round trip to a read quorum, and readers can cause four more polls a second.

@@ -11,6 +11,7 @@ import (
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/protocol/protocoltest"
 )
 
 // keeper-2 succeeds keeper-1 in generation 3, which publishes a round. keeper-1 and a restored keeper-0 then drop it.
@@ -45,6 +46,51 @@ func TestRoundOfADroppedGenerationIsNotDenied(t *testing.T) {
 	c.startNode(first.Keepers[1], 0, c.peers.BuildSettings(), c.findNode("keeper-1/0").store)
 	c.runFor(time.Minute)
 	assert.RequireNoError(t, restored.checkNoDenial(publishedID))
+}
+
+// The first successor replaces keeper-1 by keeper-2. Before its first result, keeper-0 and keeper-1 install one with a new tally instead.
+// The former tally and keeper-2 are half of the first successor, and reach only each other.
+func TestHalfOfAReplacedSuccessorDeniesNoRound(t *testing.T) {
+	const publishedID = roundID + 240
+	c := newCluster(t, 1)
+	first := c.peers.Chain[0]
+	second := c.appendSuccessor(func(g *network.Generation) { g.Keepers = g.Keepers[:2] })
+	replaced := *second
+	replaced.Start = int64(roundID + 180)
+	replaced.Previous = second.ComputeDigest()
+	replacement := replaced
+	replacement.Start = int64(publishedID)
+	replaced.Keepers = []network.Collector{first.Keepers[0], first.Keepers[2]}
+	c.peers.Chain = network.Chain{first, second, &replaced}
+	for _, collector := range first.ListCollectors() {
+		c.startNode(collector, 0, c.peers.BuildSettings(), nodetest.NewStore())
+	}
+	c.runFor(2 * time.Minute)
+	c.publishRound(roundID + 60)
+	c.runFor(time.Minute)
+
+	key := protocoltest.NewKey("new tally")
+	c.peers.Keys[key.Public()] = key
+	replacement.Tally = network.Collector{Name: "new tally", Address: "new tally/0", PublicKey: key.Public()}
+	c.peers.Chain = network.Chain{first, second, &replacement}
+	c.startNode(replacement.Tally, 0, c.peers.BuildSettings(), nodetest.NewStore())
+	for _, keeper := range replacement.Keepers {
+		c.startNode(keeper, 0, c.peers.BuildSettings(), c.findNode(keeper.Address).store)
+	}
+	isolated := []*clusterNode{c.findNode("tally/0"), c.findNode("keeper-2/0")}
+	for _, n := range isolated {
+		n.routes = map[string]string{"keeper-0/0": "unreachable", "keeper-1/0": "unreachable"}
+	}
+	c.runFor(2 * time.Minute)
+	published := c.peers.BuildPublication(t, publishedID, protocoltest.Outcome{})
+	evidence := &protocol.Evidence{Round: publishedID, Result: published.Encoded, Receipts: published.Summary.Receipts}
+	assert.RequireNoError(t, c.findNode("new tally/0").Merge(evidence))
+	c.runFor(5 * time.Second)
+	for _, n := range isolated {
+		if err := n.checkNoDenial(publishedID); err != nil {
+			t.Errorf("%s: %v", n.address, err)
+		}
+	}
 }
 
 func TestRemovedCollectorThatIsCutOffDeniesNoRound(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/succession"
 )
 
 // That a node lacks a round shows nothing, unless the round is in one of its ranges. This file derives the ranges from
@@ -138,16 +139,19 @@ func (l *Ledger) listQuorumRanges(generation *network.Generation, selectSet sele
 		}
 		return listWitnessed(&p.fetchedAnswer.History, selectSet).Intersect(l.listPolledTime(p))
 	}
-	collectorSets := l.listCollectorRanges(generation, listWitnessedByPeer)
-	fetched := protocol.FindCommonRanges(collectorSets, getReadQuorum(generation))
-	if generation.HasCollector(l.env.Key.Public()) {
-		nodeSets := []protocol.Ranges{listWitnessed(&l.history.History, selectSet)}
-		for _, p := range l.listReplicaSiblings() {
-			nodeSets = append(nodeSets, listWitnessedByPeer(p))
-		}
-		collectorSets = append(collectorSets, protocol.FindCommonRanges(nodeSets, min(len(nodeSets), 2)))
+	ownNodeSets := []protocol.Ranges{listWitnessed(&l.history.History, selectSet)}
+	for _, p := range l.listReplicaSiblings() {
+		ownNodeSets = append(ownNodeSets, listWitnessedByPeer(p))
 	}
-	return fetched.Intersect(protocol.FindCommonRanges(collectorSets, generation.GetMajority()))
+	ranges := protocol.FindCommonRanges(l.listCollectorRanges(generation, listWitnessedByPeer), getReadQuorum(generation))
+	for _, extensible := range succession.ListExtensibleGenerations(l.GetChain(), generation, l.getProgress()) {
+		sets := l.listCollectorRanges(extensible, listWitnessedByPeer)
+		if extensible.HasCollector(l.env.Key.Public()) {
+			sets = append(sets, protocol.FindCommonRanges(ownNodeSets, min(len(ownNodeSets), 2)))
+		}
+		ranges = ranges.Intersect(protocol.FindCommonRanges(sets, extensible.GetMajority()))
+	}
+	return ranges
 }
 
 // listCollectorRanges returns, for each other collector of generation, the seconds that listRanges returns for enough nodes.

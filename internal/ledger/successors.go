@@ -28,16 +28,21 @@ func (l *Ledger) GetNetworkUpdate() *protocol.NetworkUpdate {
 }
 
 // GetProgress is ReadProgress for the running node.
-func (l *Ledger) GetProgress() (progress succession.Progress) {
+func (l *Ledger) GetProgress() succession.Progress {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for _, entry := range l.entries {
-		progress.Descriptor = int64(entry.ID)
+	return l.getProgress()
+}
+
+func (l *Ledger) getProgress() (progress succession.Progress) {
+	for _, entry := range slices.Backward(l.entries) {
+		progress.Descriptor = max(progress.Descriptor, int64(entry.ID))
+		if entry.Inventory.HasResult() || entry.IsCertified() {
+			progress.Certificate = max(progress.Certificate, int64(entry.ID))
+		}
 		if entry.Inventory.HasResult() {
 			progress.Result = int64(entry.ID)
-		}
-		if entry.Inventory.HasResult() || entry.IsCertified() {
-			progress.Certificate = int64(entry.ID)
+			break
 		}
 	}
 	return progress

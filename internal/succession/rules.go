@@ -46,6 +46,17 @@ func FindExtensiblePrefix(chain network.Chain, progress Progress) network.Chain 
 	return chain[:slices.Index(chain, chain.At(progress.Result))+1]
 }
 
+// ListExtensibleGenerations returns generation and its predecessors in chain that another branch may extend: one without a
+// result can be replaced. A forced successor ends the list, since most collectors of its predecessor are gone.
+func ListExtensibleGenerations(chain network.Chain, generation *network.Generation, progress Progress) network.Chain {
+	last := slices.Index(chain, generation)
+	first := last
+	for first > 0 && progress.Result < chain[first].Start && CheckOverlap(chain[first-1], chain[first]) == nil {
+		first--
+	}
+	return chain[first : last+1]
+}
+
 // NewCommittedError returns the refusal to withdraw the committed generation with the given number, counted from 1.
 func NewCommittedError(number int) error {
 	return fmt.Errorf("the tally has endorsed generation %d, which may have reached relays, so it cannot be withdrawn", number)
