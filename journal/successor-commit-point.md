@@ -34,8 +34,10 @@ Two successors could also have no collector in common, so commands polled peers 
 ## The simulation
 
 The profile `commands` runs `control` as coroutines: approvals, withdrawals and rollbacks, competing proposals, endorsements, installations and node replacements, under crashes, partitions, wipes, old disks and restores.
-Its oracle knows only what the commands returned and what was signed. It does not check totals, moves of addresses, followed rosters or the files' formats, which other tests cover.
+Its oracle knows only what the commands returned and what was signed. It does not check the files' formats, which other tests cover.
 
 Seeds 0 to 449 had 1,059 faults and 2,610 published rounds, at about 1.1 s of CPU each. They found [an approval that an old disk revived](approval-compare-and-swap.md#where-the-design-was-not-enough), and have no violation since its fix.
 In 3 of 1,500 further seeds, a tally's node called an empty address, for a keeper whose generation was dropped during a description. The ledger now fails such a request.
 About one schedule in eight needed the runbook's forced successor, after installations without every endorsement or after lost disks.
+In 1 of 10,000 later seeds, `node replace` ran at a restored tally before that had fetched a committed successor which moved it. The new membership ended at the successor's start, and no sibling polled the new node again. The node commands now fetch the committed successors first.
+Four more seeds were the oracle's fault: two proposals that move different nodes have one digest, and it took the addresses in a keeper's own file for an uncommitted generation.

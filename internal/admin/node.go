@@ -65,14 +65,14 @@ func changeNodes(ctx context.Context, output io.Writer, cfg *config.Config, opti
 		}
 	}
 	return runCommand(ctx, output, cfg, func(n *control.Node) error {
-		return n.WithLock(func() error {
-			settings, err := installed.LoadSettings(cfg)
-			if err != nil {
-				return err
-			}
-			if err := installed.CheckChain(cfg, settings.Chain, n.Key.Public()); err != nil {
-				return err
-			}
+		settings, err := installed.LoadSettings(cfg)
+		if err != nil {
+			return err
+		}
+		if err := installed.CheckChain(cfg, settings.Chain, n.Key.Public()); err != nil {
+			return err
+		}
+		return n.WithLatestChain(func() error {
 			change, err := plan(n)
 			if err != nil {
 				return err

@@ -216,6 +216,8 @@ func TestNodeKeepsACommittedSuccessorThatASiblingsLaterFileLacks(t *testing.T) {
 	s := newSuccession(t)
 	assert.RequireNoError(t, s.endorse(s.keeperA, s.keeperB, s.tally))
 	keeper := configtest.NewNode(t, config.Keeper, 1)
+	// node add would fetch the successor from a running collector.
+	clear(runningNodes)
 	stale := addSibling(t, keeper)
 	configtest.WriteFile(t, keeper.Network, configtest.ReadFile(t, s.path))
 	clear(runningNodes)

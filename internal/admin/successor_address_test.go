@@ -133,6 +133,22 @@ func TestReplacedNodeDoesNotOverrideAPendingAddress(t *testing.T) {
 	expectAddresses(t, settings.Chain, 1, settings.Memberships, "new:1", "b:1", "d:1")
 }
 
+// The restored keeper has lost the committed successor, which gives it another address.
+func TestNodeThatIsAddedAfterARestoreOutlastsACommittedMove(t *testing.T) {
+	s := newSuccession(t)
+	entry := config.Entry{Role: config.Keeper, Collector: configtest.NewChain()[0].Keepers[0].At("new:1")}
+	var err error
+	s.path, err = s.propose(s.keeperA, Proposal{Entries: []config.Entry{entry}, RoundsAhead: MinRoundsAhead})
+	assert.RequireNoError(t, err)
+	assert.RequireNoError(t, s.endorse(s.keeperA, s.keeperB, s.tally))
+	stopNode(s.keeperA)
+	restored := configtest.NewNode(t, config.Keeper, 1)
+	assert.RequireNoError(t, AddNode(t.Context(), io.Discard, restored, NodeOptions{Directory: t.TempDir() + "/added", Address: "b:1"}))
+	settings, err := installed.LoadSettings(restored)
+	assert.RequireNoError(t, err)
+	expectAddresses(t, s.loadChain(s.path), 1, settings.Memberships, "new:1", "b:1")
+}
+
 // The endorsement stems from a copy of the keeper's directory.
 func TestReplicatedKeeperFetchesOnlyAMoveThatItHasEndorsed(t *testing.T) {
 	for _, hasEndorsed := range []bool{false, true} {

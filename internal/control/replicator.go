@@ -120,6 +120,29 @@ func (n *Node) FetchSuccessors(nodes []network.Collector, timeout time.Duration)
 	return err == nil && len(listResponses(answers)) == len(answers), err
 }
 
+// WithLatestChain installs the committed successors that the other nodes of the generation in force have, and then calls change
+// with the lock. A successor that a restore has lost would end a membership that change signs.
+func (n *Node) WithLatestChain(change func() error) error {
+	files, err := n.LoadNetwork()
+	if err != nil {
+		return err
+	}
+	var nodes []network.Collector
+	for _, entry := range files.Chain.At(n.Now().Unix()).ListCollectors() {
+		collector, err := n.resolveCollector(files.Chain, entry.PublicKey)
+		if err != nil {
+			return err
+		}
+		for _, address := range collector.ListAddresses() {
+			nodes = append(nodes, collector.At(address))
+		}
+	}
+	if _, err := n.FetchSuccessors(nodes, probeTimeout); err != nil {
+		return err
+	}
+	return n.WithLock(change)
+}
+
 // PollSibling copies what the node in slot has and this one lacks. The ledger reports a sibling that does not answer.
 func (r *Replicator) PollSibling(slot int) {
 	var problem *node.Problem

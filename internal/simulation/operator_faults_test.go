@@ -88,7 +88,11 @@ func (o *operator) replaceNode(h *host) {
 		}
 		h.stop(o.schedule.RoundDuration, false)
 		added := o.addNode(c, h.slot, new(node.Settings))
-		change, err := n.PlanReplacement(h.slot, added.address)
+		var change control.NodeChange
+		err := n.WithLatestChain(func() (err error) {
+			change, err = n.PlanReplacement(h.slot, added.address)
+			return err
+		})
 		if err != nil {
 			c.hosts = c.hosts[:len(c.hosts)-1]
 			return err
