@@ -202,9 +202,12 @@ func (o *operators) checkEntries(p *process) {
 }
 
 // checkGeneration requires that each collector of a round has installed its generation, unless every predecessor has endorsed it.
+// A round's signatures cover the generation's digest, and not the addresses that entry has from its node's network file.
 func (o *operators) checkGeneration(entry *ledger.Entry) {
+	digest := entry.Network.ComputeDigest()
+	isCommitted := slices.ContainsFunc(o.committed, func(chain network.Chain) bool { return chain.GetLatest().ComputeDigest() == digest })
 	for _, c := range o.listCollectors(entry.Network) {
-		if !o.installations[decisionKey{c, entry.Network.ComputeDigest()}] && !o.isCommitted(entry.Network) {
+		if !o.installations[decisionKey{c, digest}] && !isCommitted {
 			o.reportViolation("endorsement", "%s signs round %s of a generation that is neither committed nor installed", c.name, entry.ID)
 		}
 	}

@@ -80,8 +80,8 @@ func (o *operators) findFile(digest codec.Digest) *approvedFile {
 	return o.files[slices.IndexFunc(o.files, func(file *approvedFile) bool { return file.digest == digest })]
 }
 
-// planCommands installs the first files, and plans procedures and faults for some rounds.
-func (s *simulator) planCommands() {
+// createOperators installs the first files.
+func (s *simulator) createOperators() *operators {
 	o := &operators{simulator: s, busy: map[*collector]bool{}, lastRosterCommandAt: -never, commandOracle: newCommandOracle(s.chain)}
 	s.operators = o
 	s.dropsNeedlessReports = false
@@ -92,6 +92,12 @@ func (s *simulator) planCommands() {
 	for _, c := range s.collectors {
 		o.setUpCollector(c, s.chain, o.files[:2])
 	}
+	return o
+}
+
+// planCommands plans procedures and faults for some rounds.
+func (s *simulator) planCommands() {
+	o := s.createOperators()
 	s.faultHorizon = time.Duration(3+s.random.IntN(3)) * s.schedule.RoundDuration
 	procedures := [](func(*operator)){(*operator).changeFiles, (*operator).changeCollectors}
 	selected := drawElement(s, [][]func(*operator){procedures[:1], procedures[1:], procedures})
@@ -347,5 +353,35 @@ func TestCommandSchedules(t *testing.T) {
 		if s := runSchedule(t, runOptions{seed: seed, profile: commandsProfile}); s.violation != "" {
 			t.Errorf("seed %d: %s", seed, s.violation)
 		}
+	}
+}
+
+// Two proposals move different keepers, and so have one digest. The tally commits one, and keeper 0 installs the other.
+func TestCommittedGenerationRunsWithTheAddressesOfAnotherProposal(t *testing.T) {
+	changeCollectors := func(o *operator) {
+		var chains []network.Chain
+		for index := range 2 {
+			chains = append(chains, o.proposeSuccessor(o.collectors[0], false, func(successor *network.Generation) {
+				o.planMove(successor, &successor.Keepers[index])
+			}))
+		}
+		committed := chains[1]
+		for _, c := range slices.Backward(o.collectors) {
+			committed, _ = o.endorseSuccessor(c, committed) // The file shows the outcome.
+		}
+		if !committed.IsCommitted(1) || chains[0][1].ComputeDigest() != committed[1].ComputeDigest() {
+			t.Error("the second proposal is not committed, or has another digest than the first")
+		}
+		if err := o.installChain(o.collectors[1], chains[0]); err != nil {
+			t.Error(err)
+		}
+		o.recoverNetwork()
+	}
+	size := newSmallLayout(1, 1, 1)
+	s := runSchedule(t, runOptions{isLogged: *isLogged, profile: &profile{name: "two moves", layout: size, plan: func(s *simulator) {
+		s.createOperators().startProcedure(time.Second, changeCollectors)
+	}}})
+	if s.violation != "" {
+		t.Error(s.violation)
 	}
 }

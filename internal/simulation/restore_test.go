@@ -4,6 +4,7 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"testing"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/assert"
@@ -105,4 +106,29 @@ func (h *host) hasStoredRound(round *observedRound) bool {
 	}
 	resultName, _ := ledger.FindResultName(record[0])
 	return resultName != "" || round.summary == [32]byte{}
+}
+
+// Keeper 0 is down from the first proposal until the notice has reached the tally.
+func TestNoticeBeforeTheFirstVoteChangesOnlyTheDisputesOfTheProposal(t *testing.T) {
+	round, err := runFirstRound(t, []int{1, 1, 1}, func(s *simulator) {
+		s.onProposal = func(*observedRound, *protocol.Proposal) {
+			s.collectors[1].nodes[0].stop(time.Second, false)
+			s.runAfter(0, func() { s.sendNoticeOfCopy(s.relays[4], s.now+time.Second) })
+		}
+	})
+	assert.RequireNoError(t, err)
+	amended := *round.result.Proposal
+	if len(round.proposal.Disputed) > 0 || len(amended.Disputed) != 1 {
+		t.Fatalf("the proposals dispute %d and %d, expected no relay and one", round.proposal.Disputed, amended.Disputed)
+	}
+	for name, change := range map[string]func(*protocol.Proposal){
+		"a dispute without a notice": func(p *protocol.Proposal) { p.Disputed = []int{0, 1} },
+		"another deadline":           func(p *protocol.Proposal) { p.Deadline++ },
+	} {
+		changed := amended
+		change(&changed)
+		if round.isFirstProposal(&changed) {
+			t.Errorf("the check accepts a proposal with %s", name)
+		}
+	}
 }

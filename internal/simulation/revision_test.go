@@ -11,12 +11,17 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
+func newSmallLayout(nodeCounts ...int) *layout {
+	return &layout{relayCount: 6, nodeCounts: nodeCounts, schedule: measurement.Schedule{
+		RoundDuration: 12 * time.Second, EnrollWindow: 8 * time.Second, ReportGrace: 8 * time.Second,
+		PublishTimeout: 24 * time.Second, MaxSourceGap: 2 * time.Second,
+	}}
+}
+
 // runFirstRound runs plan, and returns the round that starts at 0 and an error unless it includes every relay.
 func runFirstRound(t *testing.T, nodeCounts []int, plan func(*simulator)) (*observedRound, error) {
-	size := layout{relayCount: 6, nodeCounts: nodeCounts, schedule: measurement.Schedule{
-		RoundDuration: 12 * time.Second, EnrollWindow: 8 * time.Second, ReportGrace: 8 * time.Second, PublishTimeout: 24 * time.Second, MaxSourceGap: 2 * time.Second,
-	}}
-	s := runSchedule(t, runOptions{isLogged: *isLogged, profile: &profile{name: "revision", layout: &size, plan: func(s *simulator) {
+	size := newSmallLayout(nodeCounts...)
+	s := runSchedule(t, runOptions{isLogged: *isLogged, profile: &profile{name: "revision", layout: size, plan: func(s *simulator) {
 		s.setHorizon(1)
 		plan(s)
 	}}})

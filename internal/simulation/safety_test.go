@@ -94,8 +94,8 @@ func (s *simulator) recordVote(round *observedRound, keeperIndex int, proposal c
 	}
 }
 
-// checkProposal requires that one proposal leaves a tally that has kept its state, and one masked sum any other. Two would
-// differ by single reports.
+// checkProposal requires that one proposal leaves a tally that has kept its state, apart from the disputes that conflict
+// notices add, and one masked sum any other. Two would differ by single reports.
 func (p *process) checkProposal(id protocol.RoundID, proposal *protocol.Proposal) {
 	s := p.simulator
 	round := s.observations.findRound(id)
@@ -105,11 +105,33 @@ func (p *process) checkProposal(id protocol.RoundID, proposal *protocol.Proposal
 		if s.onProposal != nil && s.now < s.faultHorizon {
 			s.onProposal(round, proposal)
 		}
-	case !bytes.Equal(round.proposal.Signature, proposal.Signature) && s.hasKeptState(round):
+	case !round.isFirstProposal(proposal) && s.hasKeptState(round):
 		s.reportViolation("one proposal", "%s sends a second proposal for %s", p.name, round)
 	case !bytes.Equal(round.proposal.MaskedSum, proposal.MaskedSum):
 		s.reportViolation("one proposal", "%s sends a second masked sum for %s", p.name, round)
 	}
+}
+
+// isFirstProposal reports whether proposal is the first that the tally has sent, or differs from it only in the disputes of
+// relays that have sent a conflict notice.
+func (round *observedRound) isFirstProposal(proposal *protocol.Proposal) bool {
+	first := *round.proposal
+	if slices.Equal(first.Disputed, proposal.Disputed) {
+		return bytes.Equal(first.Signature, proposal.Signature)
+	}
+	hasNotice := map[int]bool{}
+	for relay := range round.hasConflictNotice {
+		if index, isListed := round.roster.Indexes[relay.key.Public()]; isListed {
+			hasNotice[index] = true
+		}
+	}
+	for _, index := range slices.Concat(first.Disputed, proposal.Disputed) {
+		if slices.Contains(first.Disputed, index) != slices.Contains(proposal.Disputed, index) && !hasNotice[index] {
+			return false
+		}
+	}
+	first.Disputed = proposal.Disputed
+	return first.ComputeDigest() == proposal.ComputeDigest()
 }
 
 // checkAdvance checks invariant 3 on a vote or release that leaves a keeper's node.
