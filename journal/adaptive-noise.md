@@ -12,6 +12,8 @@ So a false history can cost only accuracy, which any collector can destroy anywa
 
 The design allowed any t from c + 3 on. With h = 3, 3,445 guards would add 1,148 times the required variance. No total has fewer relays than the threshold, so that is the least target.
 
+A model that had not written this checked it, and found that it holds. Each collector's `CheckCounts` ties h to t and to its own c, whether or not it has the results, and `TestEveryAcceptedTargetMeetsTheBudget` covers the range.
+
 ## The margin
 
 The variance is M / h times the required one. With 7 collectors and 85% included, a point of t above the attendance adds 6.6%, and a point below it 1.7%. The best t is therefore the 20th percentile of the attendance, which a fixed margin matches for only one spread.

@@ -34,6 +34,9 @@ A filtered statistic protects a user with any number of events that do not match
 
 The bound holds because the frames before and after a frame cover known uptimes, and coverage limits what is left of the round. The first four rows are reasoned, and `TestEventsStayInTheirTrueInterval` tests the last.
 
+A second model checked the bound, and found that it holds. The date is at least the covered uptime, which is short by at most the uncovered time. Its first term is ahead by at most the cut's error, and its second only if both clocks are.
+Coverage limits the sum of those errors to `max_source_gap`.
+
 Readings give a lower bound, so a heartbeat at 13:00:00.000 is known only to follow 12:59:59.998. Dating a frame's start would put each hour's first second into the previous hour. The relay dates the middle of the frame's second.
 
 A frame of `send --continuous` has no bound of one second: after a stall it holds the whole backlog. A model found by reading that such a frame put up to `max_source_gap`, 14 minutes of a day, into the earlier hour, with the relay included. The rule of the round's boundaries now holds at the end of each interval that the relay counts. Spreading the backlog over the stall would guess, and failing only a frame with events would publish whether it had one. `TestPlainPipeMustBeReadAtAnIntervalsEnd` runs each case with and without events.

@@ -37,6 +37,8 @@ A model that had not written the design read it before any code existed.
 | The proof holds for any target t >= c + 3 | Holds: (m - c) + max(0, t - m) >= t - c for every m. t must be fixed before the slices are drawn, which the descriptor does. |
 | A tiny group, such as one address (not argued) | Reveals no more than an ungrouped sketch, in which anybody can locate an address's bit. |
 
+Another model later checked the code against this table, including the encoding by lengths, and found no flaw. `NewHasher` makes the intervals consecutive even for parameters that `Validate` would refuse, and `markIdentifier` selects the group from the bytes that it hashes.
+
 ## The design-stage mechanism
 
 Bits in proportion to the count to the power 2/3, at most 2.5 per identifier and at least 1,024. Four levels, with 13/16 and three times 1/16 of the bits, at
@@ -111,8 +113,15 @@ The groups' intervals covered 94.7 to 95.3% in every row, so coverage alone woul
 Both cold starts had 30 countries in round 5, and the total within 1% by round 7. By standard error over true count, rounds 10 to 30 had 32 to 37.
 The total's interval held the truth in 19 of those 21. The oracle checks each level's set bits, since no multiple of a small group's interval is a safe limit.
 
-The first outage began during the preceding round's reports, so four of seven results lowered the target. That explains part of the fall to 17 countries in the surge.
+The first outage began during the preceding round's reports, so four of seven results lowered the target. That run fell to 17 countries in the surge, and had coverages of 94.7% in the outage and 95.0% in the surge. A second run, with the outage after those reports, kept 31 countries.
 3,000 relays on 3 cores published only one of 15 rounds, because too few reported.
+
+## Tolerances in tests
+
+Two tests of real processes failed in 61% and 25% of their runs, and the estimator was suspected. In 60,000 simulated rounds of each of their groups, the intervals covered 94.7 to 95.5%, and the errors were 0.95 to 1.04 times the declared ones.
+The tests were wrong. One required that 250 identifiers exceed six standard errors of 42. The other required an interval of 3.92 standard errors for an empty group, but a negative estimate has the standard error of 0 and a narrower interval.
+
+The simulation also showed that a multiple of the declared error is a poor limit. That error shrinks with the estimate, so one of 60,000 estimates of 250 was 6.5 of them too low. The tests now use the standard error at the true count.
 
 ## Weak points
 

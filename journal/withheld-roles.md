@@ -30,6 +30,34 @@ A keeper clears the segment inside its worker, so the words are erased with the 
 
 No total is partial: a statistic has the exact sum over the included relays of its role, or no value.
 
+## Second reading
+
+A model that had not written the mechanism checked it against the code.
+
+| Claim | Verdict |
+|---|---|
+| The checksum words of a cleared sum say nothing of the withheld total | Holds for all three words. Each is the residue plus the checksum of what is published. An unmasked report and a top-up have residue zero, so a sum's residue is the sum of its tags. |
+| A tag says nothing of its mask | Holds: the mask's checksum word is uniform and enters nothing else. The coefficients restart in each segment, so withholding discloses no second linear function. |
+| The audit's segment need not be cleared | Holds. It is noise that depends on no count, and an audit requires at least the role's threshold, so no collector keeps sums of a withheld role. |
+| A collector cannot give a withheld role a value | Holds: the honest one clears its own sum, and a verifier clears the total. |
+| No published value depends on a withheld role's counts | Holds only for its own statistics. Its relays still count in their other roles, and in `rejected_events`, which equals their number of events if their daemon omits a field. |
+| The thresholds keep one relay's count hidden | **Fails if overlapping roles count one type of event.** |
+
+## Overlapping roles on one event
+
+Let one statistic count an event at all relays, and another at the guards. Their difference is the count of the included relays that are not guards, and no threshold applies to those. With 53% guards and a threshold of 63%, they
+can be 10% of all relays, fewer than the 25% that may collude. A dishonest tally then includes one honest relay among them, and reads its count under the noise of both totals. A withheld role can be derived likewise.
+Users keep their guarantee, because both totals are paid for. v0.3.0 has the same flaw, and neither the shipped measurement nor an example counts an event in two roles.
+
+| Option | Outcome |
+|---|---|
+| A threshold for each combination of roles | Sound, but it withholds totals that a measurement of v0.3.0 publishes, and nearly equal roles would never be published. |
+| Refuse the approval | The roster decides it too, so a network that runs such a measurement could no longer update its roster. It also refuses small networks that follow the manual of v0.3.0. |
+| **`plan` and `approve` name the roles** | Chosen. It does not remove the leak: like a `group_by` on a field that identifies a relay, it is a property of the totals that every collector has approved. |
+
+`privacy.CheckOverlappingRoles` removes one role at a time. A role can go if its threshold exceeds its relays in the remaining roles by c + 3, since every combination with its total then covers 3 honest relays, or if another role has the same relays.
+If at most one remains, no combination is small. Disjoint roles always pass, and so do all relays beside 24% exits.
+
 ## When to give up on a role
 
 Before, the tally waited until the expiry. That would now delay every other total by `publish_timeout` on each day of a blockade, and leave no time for a collector's failure. Not waiting would lose a role whose relays are a minute late.

@@ -104,16 +104,19 @@ func writeNetwork(options initOptions) (err error) {
 	if len(nodes) > layout.NodesPerBlock {
 		return fmt.Errorf("the collectors have %d nodes, but %d ports fit at most %d: lower --keepers, --keeper-nodes or --tally-nodes", len(nodes), layout.BlockSize, layout.NodesPerBlock)
 	}
+	applySchedule := func(m *measurement.Measurement) {
+		schedule := measurement.NewSchedule(options.roundDuration, options.reportGrace, options.publishTimeout)
+		schedule.MaxSourceGap = min(m.Schedule.MaxSourceGap, options.roundDuration)
+		m.SetSchedule(schedule)
+	}
 	m := measurement.Default()
+	applySchedule(m)
 	if options.measurementPath != "" {
-		m, err = measurement.Load(options.measurementPath)
+		m, err = measurement.Load(options.measurementPath, applySchedule)
 		if err != nil {
 			return err
 		}
 	}
-	maxSourceGap := m.Schedule.MaxSourceGap
-	m.SetSchedule(measurement.NewSchedule(options.roundDuration, options.reportGrace, options.publishTimeout))
-	m.Schedule.MaxSourceGap = min(maxSourceGap, options.roundDuration)
 	secret := rand.Text()
 	files := layout.Layout{
 		Directory: options.directory, BasePort: options.basePort, Measurement: m,

@@ -76,6 +76,18 @@ func TestInitWritesLoadableNetwork(t *testing.T) {
 	}
 }
 
+// With the file's own daily rounds, the statistic would have too many bins.
+func TestInitChecksIntervalsAgainstTheRoundDurationOfItsFlag(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "intervals.toml")
+	text := "privacy = {epsilon = 0.3, delta = 1e-11}\n[[statistic]]\nname = 's'\nevent = 'e'\nuser_bound = 1\n" +
+		"group_by = 'port'\nvalue_ranges = ['1-99']\ninterval = '4s'\n"
+	assert.RequireNoError(t, os.WriteFile(path, []byte(text), 0o600))
+	for roundDuration, cause := range map[string]string{"20s": "", "10s": "intervals.toml:8: "} {
+		_, err := executeCommand(t.Context(), "init", "--dir", t.TempDir(), "--measurement", path, "--round-duration", roundDuration)
+		assert.RequireError(t, err, cause)
+	}
+}
+
 func TestInitWritesReplicatedCollectors(t *testing.T) {
 	directory := t.TempDir()
 	if _, err := executeCommand(t.Context(), "init", "--dir", directory, "--keepers", "11", "--tally-nodes", "16", "--keeper-nodes", "3"); err != nil {

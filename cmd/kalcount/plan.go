@@ -11,6 +11,7 @@ import (
 	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/plan"
+	"github.com/kalvane/kalcount/internal/privacy"
 	"github.com/kalvane/kalcount/internal/roster"
 )
 
@@ -99,6 +100,9 @@ func (o *planOptions) computePlan(stderr io.Writer, path string) (_ *plan.Plan, 
 	}
 	if err := m.CheckCounterRange(); err != nil {
 		fmt.Fprintf(stderr, "%s: warning: approve will refuse this file: %v\n", path, err)
+	}
+	if err := privacy.CheckOverlappingRoles(m, relays); err != nil {
+		fmt.Fprintf(stderr, "%s: warning: %v\n", path, err)
 	}
 	return prediction, nil
 }

@@ -120,7 +120,7 @@ func reviewFile(output listing, directory installed.Directory, kind approval.Kin
 		before = before.withFile(latestKind, latest)
 	}
 	after := before.withFile(kind, content)
-	if err := after.check(kind); err != nil {
+	if err := after.check(output, kind); err != nil {
 		return false, err
 	}
 	latest := files.Log.FindLatest()
@@ -189,11 +189,15 @@ func getApprovalKind(path string) approval.Kind {
 	return approval.Roster
 }
 
-// check returns why a, in which the file of changedKind is new, must not be approved.
-func (a filePair) check(changedKind approval.Kind) error {
+// check returns why a, in which the file of changedKind is new, must not be approved. It writes a warning on overlapping
+// roles, which earlier releases have accepted.
+func (a filePair) check(output io.Writer, changedKind approval.Kind) error {
 	if a.measurement != nil && a.roster != nil {
 		if _, err := privacy.Calibrate(a.measurement, a.roster); err != nil {
 			return err
+		}
+		if err := privacy.CheckOverlappingRoles(a.measurement, a.roster); err != nil {
+			fmt.Fprintf(output, "Warning: %v.\n", err)
 		}
 	}
 	if changedKind == approval.Measurement {

@@ -87,6 +87,20 @@ user_bound = 1
 	}
 }
 
+func TestApproveWarnsOfTotalsThatDifferByOneRelay(t *testing.T) {
+	cfg := configtest.NewNode(t, config.Keeper, 1)
+	var output strings.Builder
+	approve := func(name, text string) {
+		assert.RequireNoError(t, Approve(t.Context(), &output, cfg, configtest.WriteFile(t, filepath.Join(t.TempDir(), name), text), ApproveOptions{}))
+	}
+	approve("new.toml", measurement.DefaultTOML+"[[statistic]]\nname = 'all_streams'\nevent = 'exit_stream'\nuser_bound = 1\n")
+	if strings.Contains(output.String(), "overlap") {
+		t.Errorf("approve warns although every relay is an exit:\n%s", output.String())
+	}
+	approve("roster.csv", strings.Replace(configtest.FormatRoster(12), "guard exit", "guard", 1))
+	assert.ExpectText(t, output.String(), `Warning: "exit_stream" events are counted at relays and at exit relays`)
+}
+
 func TestApproveRefusesTotalThatCouldWrap(t *testing.T) {
 	cfg := configtest.NewNode(t, config.Keeper, 1)
 	approve := func(keys string) error {

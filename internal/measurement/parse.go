@@ -58,17 +58,18 @@ func Default() *Measurement {
 	return measurement
 }
 
-// Load reads and validates the measurement file at path.
-func Load(path string) (*Measurement, error) {
+// Load is Parse for the file at path.
+func Load(path string, edits ...func(*Measurement)) (*Measurement, error) {
 	data, err := textfile.Read(path, MaxFileBytes)
 	if err != nil {
 		return nil, err
 	}
-	return Parse(path, data)
+	return Parse(path, data, edits...)
 }
 
 // Parse parses and validates the contents of a measurement file. Errors cite name, the line and the key.
-func Parse(name string, data []byte) (*Measurement, error) {
+// edits apply before the validation.
+func Parse(name string, data []byte, edits ...func(*Measurement)) (*Measurement, error) {
 	text, err := textfile.DecodeCanonicalText(name, data)
 	if err != nil {
 		return nil, err
@@ -85,6 +86,9 @@ func Parse(name string, data []byte) (*Measurement, error) {
 		measurement.Audit, err = file.Audit.buildAudit()
 	}
 	if err == nil {
+		for _, edit := range edits {
+			edit(measurement)
+		}
 		err = measurement.Validate()
 	}
 	if err == nil {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"strings"
 
 	"github.com/kalvane/kalcount/internal/measurement"
@@ -29,10 +30,12 @@ type Outages struct {
 type Outage struct {
 	MissingFraction float64 `json:"missing_fraction"`
 	IsPublished     bool    `json:"published"`
-	// SigmaFactors holds, for each group of Plan.Thresholds, sigma as a multiple of that of the group's honest slices.
-	// Above the slice floor, the latter is SigmaRequired.
-	SigmaFactors []float64 `json:"sigma_factors"`
-	// DistinctErrors holds the relative error of each distinct count, or nil if its sketch is saturated.
+	// Withheld names the statistics and distinct counts whose role is below its threshold.
+	Withheld []string `json:"withheld,omitempty"`
+	// SigmaFactors holds, for each group of Plan.Thresholds, sigma as a multiple of that of the group's honest slices, or nil if
+	// the group is withheld. Above the slice floor, the latter is SigmaRequired.
+	SigmaFactors []*float64 `json:"sigma_factors"`
+	// DistinctErrors holds the relative error of each distinct count, or nil if it is saturated or withheld.
 	DistinctErrors []*float64 `json:"distinct_relative_errors"`
 	// AccurateGroupCounts holds the Distinct.AccurateGroupCount of each.
 	AccurateGroupCounts []int `json:"groups_within_10_percent"`
@@ -57,17 +60,31 @@ func predictOutage(m *measurement.Measurement, parameters privacy.Parameters, th
 	includedCounts := privacy.SliceCounts{}
 	for _, threshold := range thresholds {
 		includedCounts[threshold.Role] = threshold.ListedCount - (threshold.ListedCount*percent+50)/100
-		if includedCounts[threshold.Role] < threshold.MinIncludedCount {
-			return row
-		}
+	}
+	withheld, hasResult := privacy.SelectWithheldRoles(m, thresholds, includedCounts)
+	if !hasResult {
+		return row
 	}
 	row.IsPublished = true
+	isWithheld := func(role roster.Role) bool { return slices.Contains(withheld.List(), role) }
 	sliceCounts := parameters.CountSlices(includedCounts, keeperCount+1)
-	for _, threshold := range thresholds {
-		honestCount := parameters.GetSegment(threshold.Role).HonestCount
-		row.SigmaFactors = append(row.SigmaFactors, math.Sqrt(float64(sliceCounts[threshold.Role])/float64(honestCount)))
+	row.SigmaFactors = make([]*float64, len(thresholds))
+	for index, threshold := range thresholds {
+		if !isWithheld(threshold.Role) {
+			honestCount := parameters.GetSegment(threshold.Role).HonestCount
+			row.SigmaFactors[index] = new(math.Sqrt(float64(sliceCounts[threshold.Role]) / float64(honestCount)))
+		}
 	}
-	for _, distinct := range predictDistincts(m, parameters, sliceCounts) {
+	for _, statistic := range m.Statistics {
+		if isWithheld(statistic.Role) {
+			row.Withheld = append(row.Withheld, statistic.Name)
+		}
+	}
+	for index, distinct := range predictDistincts(m, parameters, sliceCounts) {
+		if isWithheld(m.Distincts[index].Role) {
+			row.Withheld = append(row.Withheld, distinct.Name)
+			distinct = Distinct{}
+		}
 		row.DistinctErrors = append(row.DistinctErrors, distinct.RelativeError)
 		row.AccurateGroupCounts = append(row.AccurateGroupCounts, distinct.AccurateGroupCount)
 	}
@@ -99,13 +116,20 @@ func (p *Plan) writeOutageRows(table io.Writer, rows []Outage) {
 			fmt.Fprint(table, "\tno result")
 		}
 		for _, factor := range row.SigmaFactors {
-			fmt.Fprintf(table, "\t%.2f", factor)
+			if factor == nil {
+				fmt.Fprint(table, "\twithheld")
+			} else {
+				fmt.Fprintf(table, "\t%.2f", *factor)
+			}
 		}
 		for index, relativeError := range row.DistinctErrors {
 			cell := formatPercent(relativeError)
-			if len(p.Distincts[index].Groups) > 0 {
+			switch {
+			case slices.Contains(row.Withheld, p.Distincts[index].Name):
+				cell = "withheld"
+			case len(p.Distincts[index].Groups) > 0:
 				cell += fmt.Sprintf(", %d groups within 10%%", row.AccurateGroupCounts[index])
-			} else if relativeError == nil {
+			case relativeError == nil:
 				cell = "saturated"
 			}
 			fmt.Fprint(table, "\t", cell)

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -128,6 +129,25 @@ func TestGroupsHaveTheirOwnErrors(t *testing.T) {
 	m.Distincts[0].GroupBy = "address"
 	_, table = computePlan(t, m, 6500)
 	assert.ExpectText(t, table, "no total")
+}
+
+// Of four guards, all must be included.
+func TestOutageWithholdsOnlyTheSmallRole(t *testing.T) {
+	m := measurement.Default()
+	r, err := BuildRoster(100, m.ListSegmentRoles(), map[string]int{"guard": 4})
+	assert.RequireNoError(t, err)
+	p, err := Compute(m, r, 6)
+	assert.RequireNoError(t, err)
+	for _, row := range slices.Concat(p.Outages.Rows, p.Outages.LastingRows) {
+		var expected []string
+		if row.MissingFraction >= 0.15 && row.IsPublished {
+			expected = []string{"guard_circuits", "guard_connections", "guard_clients"}
+		}
+		if row.IsPublished != (row.MissingFraction <= 0.37) || !slices.Equal(row.Withheld, expected) {
+			t.Errorf("the row is %+v, expected a result up to 37%% missing that withholds %q", row, expected)
+		}
+	}
+	assert.ExpectText(t, renderTable(t, p), "15% 1.44 withheld 1.44 withheld 30%", "40% no result")
 }
 
 func TestComparisonMatchesByName(t *testing.T) {

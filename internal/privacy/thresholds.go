@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
+	"slices"
 
 	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/roster"
@@ -106,19 +107,42 @@ func CheckIncluded(m *measurement.Measurement, r *roster.Roster, thresholds []Th
 
 // CountIncluded returns the number of included relays of each role.
 func CountIncluded(r *roster.Roster, isIncluded func(relayIndex int) bool) SliceCounts {
-	countsBySet := map[roster.RoleSet]int{}
-	for index := range r.Relays {
-		if isIncluded(index) {
-			countsBySet[r.Relays[index].Roles]++
-		}
-	}
 	counts := SliceCounts{}
-	for roles, count := range countsBySet {
+	for roles, count := range countRoleSets(r, isIncluded) {
 		for _, role := range append(roles.List(), roster.Common) {
 			counts[role] += count
 		}
 	}
 	return counts
+}
+
+func countRoleSets(r *roster.Roster, isIncluded func(relayIndex int) bool) map[roster.RoleSet]int {
+	relayCounts := map[roster.RoleSet]int{}
+	for index := range r.Relays {
+		if isIncluded(index) {
+			relayCounts[r.Relays[index].Roles]++
+		}
+	}
+	return relayCounts
+}
+
+// SelectWithheldRoles returns the roles that are below their thresholds. There is no result, and no role is withheld, if the
+// common segment is below its threshold, or only rejected_events would remain.
+func SelectWithheldRoles(m *measurement.Measurement, thresholds []Threshold, includedCounts SliceCounts) (withheld roster.RoleSet, hasResult bool) {
+	var roles []roster.Role
+	for _, threshold := range thresholds {
+		if includedCounts[threshold.Role] < threshold.MinIncludedCount {
+			roles = append(roles, threshold.Role)
+		}
+	}
+	hasStatistic := slices.ContainsFunc(m.Statistics, func(s measurement.Statistic) bool {
+		return s.Name != measurement.RejectedEventsName && !slices.Contains(roles, s.Role)
+	})
+	hasDistinct := slices.ContainsFunc(m.Distincts, func(d measurement.Distinct) bool { return !slices.Contains(roles, d.Role) })
+	if slices.Contains(roles, roster.Common) || !hasStatistic && !hasDistinct {
+		return "", false
+	}
+	return roster.NewRoleSet(roles...), true
 }
 
 // DescribeGroup names the relays of t.

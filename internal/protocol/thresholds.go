@@ -3,10 +3,8 @@ package protocol
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"weak"
 
-	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/privacy"
 	"github.com/kalvane/kalcount/internal/roster"
 )
@@ -62,23 +60,13 @@ func (r *Round) CheckInclusions(relays *roster.Roster, inclusions []Inclusion) e
 // SelectWithheldRoles returns the roles that are below their thresholds, or none if inclusions give no result.
 // inclusions has one element per relay.
 func (r *Round) SelectWithheldRoles(relays *roster.Roster, inclusions []Inclusion) roster.RoleSet {
-	// A roster without thresholds gives no result.
-	thresholds, _ := r.GetThresholds(relays)
-	includedCounts := countIncluded(relays, inclusions)
-	var roles []roster.Role
-	for _, threshold := range thresholds {
-		if includedCounts[threshold.Role] < threshold.MinIncludedCount {
-			roles = append(roles, threshold.Role)
-		}
-	}
-	hasStatistic := slices.ContainsFunc(r.Measurement.Statistics, func(s measurement.Statistic) bool {
-		return s.Name != measurement.RejectedEventsName && !slices.Contains(roles, s.Role)
-	})
-	hasDistinct := slices.ContainsFunc(r.Measurement.Distincts, func(d measurement.Distinct) bool { return !slices.Contains(roles, d.Role) })
-	if r.Version < firstWithholdingFormat || slices.Contains(roles, roster.Common) || !hasStatistic && !hasDistinct {
+	if r.Version < firstWithholdingFormat {
 		return ""
 	}
-	return roster.NewRoleSet(roles...)
+	// A roster without thresholds gives no result.
+	thresholds, _ := r.GetThresholds(relays)
+	withheld, _ := privacy.SelectWithheldRoles(&r.Measurement, thresholds, countIncluded(relays, inclusions))
+	return withheld
 }
 
 func countIncluded(relays *roster.Roster, inclusions []Inclusion) privacy.SliceCounts {

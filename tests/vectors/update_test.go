@@ -193,6 +193,7 @@ func (g *generator) writeResults(valid *protocol.Result) {
 	g.writeOverflowResult(decodeValue[protocol.Result](g.t, encoded))
 	g.writeDisputedResult(decodeValue[protocol.Result](g.t, encoded))
 	g.writeAuditedResult()
+	g.writeWithheldResults()
 	edits := map[string]func(*protocol.Result){
 		"version":    func(r *protocol.Result) { r.Version++ },
 		"descriptor": func(r *protocol.Result) { r.Descriptor.Signatures[2] = r.Descriptor.Signatures[1] },

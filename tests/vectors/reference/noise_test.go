@@ -7,37 +7,88 @@ import (
 	"math/big"
 	"slices"
 	"strconv"
+	"strings"
 )
 
-// This file follows docs/privacy.md. The role 0 stands for all relays.
+// This file follows docs/privacy.md. The role "" stands for all relays.
 
 const includedState = 3
 
+// decodeRoles returns the names in an encoded set of roles, which may be absent, followed by "".
+func decodeRoles(encoded any) []string {
+	text, isText := encoded.(string)
+	if number, _ := encoded.(int64); !isText {
+		text = []string{"", "guard", "exit", "guard exit"}[number]
+	}
+	return append(strings.Fields(text), "")
+}
+
+// encodeRoles takes names in ascending order.
+func encodeRoles(roles []string) any {
+	number := 0
+	var first, others []string
+	for bitIndex, role := range []string{"guard", "exit"} {
+		if slices.Contains(roles, role) {
+			number += 1 << bitIndex
+			first = append(first, role)
+		}
+	}
+	for _, role := range roles {
+		if !slices.Contains(first, role) {
+			others = append(others, role)
+		}
+	}
+	if len(others) == 0 {
+		return number
+	}
+	return strings.Join(append(first, others...), " ")
+}
+
 // listRelays yields the relays of a role, and whether each is included.
-func listRelays(result object, role int64) iter.Seq2[any, bool] {
+func listRelays(result object, role string) iter.Seq2[any, bool] {
 	return func(yield func(any, bool) bool) {
 		for index, relay := range getField[[]any](result, "roster", "relays") {
-			if getField[int64](relay, 3)&role == role && !yield(relay, getField[[]byte](result, "proposal", "inclusions")[index] == includedState) {
+			if slices.Contains(decodeRoles(getField[any](relay, 3)), role) && !yield(relay, getField[[]byte](result, "proposal", "inclusions")[index] == includedState) {
 				return
 			}
 		}
 	}
 }
 
-func (r *round) listSegmentRoles() []int64 {
-	m, roles := getField[object](r.descriptor, "measurement"), []int64{0}
-	for _, entry := range slices.Concat(getField[[]any](m, "statistics"), getField[[]any](m, "distincts")) {
-		roles = append(roles, getField[int64](entry, "role"))
+// listEntries returns the statistics and distinct counts.
+func (r *round) listEntries() []any {
+	m := getField[object](r.descriptor, "measurement")
+	return slices.Concat(getField[[]any](m, "statistics"), getField[[]any](m, "distincts"))
+}
+
+// listSegmentRoles returns the named roles in ascending order, and then "".
+func (r *round) listSegmentRoles() (roles []string) {
+	for _, entry := range r.listEntries() {
+		roles = append(roles, decodeRoles(entry.(object)["role"])...)
 	}
-	return roles
+	slices.Sort(roles)
+	return append(slices.Compact(roles)[1:], "")
 }
 
-// group holds n, m, c, t and the threshold of the relays of one role.
+// listWithheldRoles returns the roles below their thresholds, and whether there is a result nevertheless.
+func (r *round) listWithheldRoles(result object) (roles []string, hasResult bool) {
+	for _, role := range r.listSegmentRoles() {
+		if g := r.describeGroup(result, role); g.includedCount < g.minIncludedCount {
+			roles = append(roles, role)
+		}
+	}
+	hasValue := slices.ContainsFunc(r.listEntries(), func(entry any) bool {
+		return getField[string](entry, "name") != "rejected_events" && !slices.Contains(roles, r.getSegmentRole(entry))
+	})
+	return roles, len(roles) == 0 || r.version >= 4 && hasValue && !slices.Contains(roles, "")
+}
+
+// group holds n, m, c and the threshold of the relays of one role.
 type group struct {
-	listedCount, includedCount, colludingCount, targetCount, minIncludedCount int64
+	listedCount, includedCount, colludingCount, minIncludedCount int64
 }
 
-func (r *round) describeGroup(result object, role int64) (g group) {
+func (r *round) describeGroup(result object, role string) (g group) {
 	countByOperator := map[string]int64{}
 	for relay, isIncluded := range listRelays(result, role) {
 		g.listedCount++
@@ -47,15 +98,10 @@ func (r *round) describeGroup(result object, role int64) (g group) {
 			g.includedCount++
 		}
 	}
-	// Only noise_fraction can be absent.
-	computeShare := func(key string) int64 {
-		fraction, _ := new(big.Rat).SetString(cmp.Or(getField[string](r.descriptor, "measurement", "privacy", key), "0.93"))
-		return (fraction.Num().Int64()*g.listedCount + fraction.Denom().Int64() - 1) / fraction.Denom().Int64()
-	}
+	computeShare := func(key string) int64 { return r.computeShare(key, g.listedCount) }
 	g.colludingCount = max(g.colludingCount, computeShare("max_colluding_fraction"))
-	g.targetCount = max(computeShare("noise_fraction"), g.colludingCount+3)
 	switch {
-	case role != 0:
+	case role != "":
 		g.minIncludedCount = max(computeShare("min_role_fraction"), g.colludingCount+3)
 	case r.version == 1:
 		g.minIncludedCount = computeShare("min_included_fraction")
@@ -67,22 +113,40 @@ func (r *round) describeGroup(result object, role int64) (g group) {
 	return g
 }
 
+// computeShare rounds up. Only noise_fraction can be absent.
+func (r *round) computeShare(key string, listedCount int64) int64 {
+	fraction, _ := new(big.Rat).SetString(cmp.Or(getField[string](r.descriptor, "measurement", "privacy", key), "0.93"))
+	return (fraction.Num().Int64()*listedCount + fraction.Denom().Int64() - 1) / fraction.Denom().Int64()
+}
+
+func (r *round) getNoiseSegment(role string) object {
+	switch role {
+	case "":
+		return getField[object](r.descriptor, "noise")
+	case "guard", "exit":
+		return getField[object](r.descriptor, "noise", role)
+	}
+	return getField[object](r.descriptor, "noise", "roles", role)
+}
+
 func (r *round) hasSegmentsOfRoster(result object) bool {
-	noise := getField[object](r.descriptor, "noise")
-	segments := []any{noise, noise["guard"], noise["exit"]}
-	return !slices.ContainsFunc(r.listSegmentRoles(), func(role int64) bool {
-		g := r.describeGroup(result, role)
-		return getField[int64](segments[role], "target_count") != g.targetCount || getField[int64](segments[role], "honest_count") != g.targetCount-g.colludingCount
+	return !slices.ContainsFunc(r.listSegmentRoles(), func(role string) bool {
+		g, targetCount := r.describeGroup(result, role), getField[int64](r.getNoiseSegment(role), "target_count")
+		isAllowed := targetCount >= g.minIncludedCount && targetCount <= g.listedCount
+		if getField[string](r.descriptor, "measurement", "privacy", "noise_fraction") != "auto" {
+			isAllowed = targetCount == max(r.computeShare("noise_fraction", g.listedCount), g.colludingCount+3)
+		}
+		return !isAllowed || getField[int64](r.getNoiseSegment(role), "honest_count") != targetCount-g.colludingCount
 	})
 }
 
 // countSlices returns M.
-func (r *round) countSlices(result object, role int64) int64 {
+func (r *round) countSlices(result object, role string) int64 {
 	g := r.describeGroup(result, role)
 	if r.version == 1 {
 		return g.includedCount
 	}
-	return g.includedCount + int64(len(r.listCollectors()))*max(g.targetCount-g.includedCount, 0)
+	return g.includedCount + int64(len(r.listCollectors()))*max(getField[int64](r.getNoiseSegment(role), "target_count")-g.includedCount, 0)
 }
 
 func (r *round) visitStatistics(result object, visit func(statistic any, values []float64, sigma float64)) {

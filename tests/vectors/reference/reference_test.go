@@ -48,9 +48,10 @@ func (f *fixture) checkTopUp(t *testing.T) {
 		mac.Write(append([]byte("kalcount/v2/top-up\x00"), computeProposalDigest(getField[object](f.result, "proposal"))...))
 		checkBytes(t, "top-up seed", mac.Sum(nil), f.vectors.TopUpSeeds[index])
 	}
-	for role, expected := range f.vectors.SliceCounts {
-		if actual := f.round.countSlices(f.result, int64(role)); actual != int64(expected) {
-			t.Errorf("role %d has %d slices, expected %d", role, actual, expected)
+	for index, expected := range f.vectors.SliceCounts {
+		role := []string{"", "guard", "exit"}[index]
+		if actual := f.round.countSlices(f.result, role); actual != int64(expected) {
+			t.Errorf("role %q has %d slices, expected %d", role, actual, expected)
 		}
 	}
 }
@@ -74,7 +75,7 @@ func (f *fixture) checkMasks(t *testing.T) {
 		layersKey = "layers"
 	}
 	layers, roles := getField[[]any](enrollment, "header", layersKey), getField[int64](enrollment, "header", "roles")
-	unmasked := r.parseVector(report, roles)
+	unmasked := r.parseVector(report, decodeRoles(roles))
 	encapsulations := slices.Collect(slices.Chunk(getField[[]byte](enrollment, "encapsulations"), 1120+16))
 	for index, encapsulation := range encapsulations {
 		layerIndex, keeperIndex, expected := index/len(vectors.RoundKeys), index%len(vectors.RoundKeys), vectors.Masks[index]
@@ -91,7 +92,7 @@ func (f *fixture) checkMasks(t *testing.T) {
 		checkBytes(t, "seed", seed, expected.Seed)
 		share := expandSeed(seed, len(report))
 		checkBytes(t, "expansion", share, expected.Expansion)
-		if residue := r.parseVector(share, roles).computeResidue(); !slices.Equal(residue[:min(max(r.version, 2), 3)], readWords(expected.Residue)) {
+		if residue := r.parseVector(share, decodeRoles(roles)).computeResidue(); !slices.Equal(residue[:min(max(r.version, 2), 3)], readWords(expected.Residue)) {
 			t.Errorf("%s: residue is %x, expected the words of %x", expected.Comment, residue, expected.Residue)
 		}
 		unmasked.subtractVector(share)
@@ -155,10 +156,12 @@ func (f *fixture) checkFiles(t *testing.T) {
 			t.Errorf("%s fails the check %q, expected %q", file.Name, actual, file.Failure)
 		}
 		if file.Failure == "" && filepath.Ext(file.Name) == ".result" {
-			if actual := f.round.listImplausible(decodeObject(f.readFile(file.Name))); !slices.Equal(actual, file.Implausible) {
+			result := decodeObject(f.readFile(file.Name))
+			r := parseRound(vectors.Generations, getField[[]byte](result, "descriptor", "body"))
+			if actual := r.listImplausible(result); !slices.Equal(actual, file.Implausible) {
 				t.Errorf("%s has the implausible statistics %q, expected %q", file.Name, actual, file.Implausible)
 			}
-			if actual := f.round.listOverflows(decodeObject(f.readFile(file.Name))); !slices.Equal(actual, file.Overflows) {
+			if actual := r.listOverflows(result); !slices.Equal(actual, file.Overflows) {
 				t.Errorf("%s has overflows in %q, expected %q", file.Name, actual, file.Overflows)
 			}
 		}

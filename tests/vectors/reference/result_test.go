@@ -3,6 +3,7 @@ package reference
 import (
 	"bytes"
 	"math/big"
+	"slices"
 )
 
 // findResultFailure returns the name of the first check that a result fails, or "".
@@ -32,7 +33,7 @@ func findResultFailure(generations []Generation, data []byte) string {
 	if !bytes.Equal(getField[[]byte](proposal, "descriptor"), r.digest) || !r.isSignedBy(0, "proposal", digest, getField[[]byte](proposal, "signature")) {
 		return "proposal"
 	}
-	total := r.parseVector(getField[[]byte](proposal, "masked_sum"), bothRoles)
+	total := r.parseVector(getField[[]byte](proposal, "masked_sum"), r.listSegmentRoles())
 	for index := range r.listCollectors()[1:] {
 		maskSum := getField[[]byte](result, "releases", index, "mask_sum")
 		if !r.isSignedBy(index+1, "vote", digest, getField[[]byte](result, "votes", index)) {
@@ -43,15 +44,14 @@ func findResultFailure(generations []Generation, data []byte) string {
 		}
 		total.subtractVector(maskSum)
 	}
-	for _, role := range r.listSegmentRoles() {
-		if g := r.describeGroup(result, role); g.includedCount < g.minIncludedCount {
-			return "threshold"
-		}
+	withheldRoles, hasResult := r.listWithheldRoles(result)
+	if !hasResult {
+		return "threshold"
 	}
 	if total.computeResidue() != [3]uint64{} {
 		return "checksum"
 	}
-	result["totals"] = decodeObject(encodeValue(r.computeTotals(result, total)))
+	result["totals"] = decodeObject(encodeValue(r.computeTotals(result, total, withheldRoles)))
 	if r.version == 1 && r.hasDeficit(result) {
 		return "deficit"
 	}
@@ -87,7 +87,13 @@ func countLevelOnes(words []uint64, groups []any) (oneCounts []int) {
 	return oneCounts
 }
 
-func (r *round) computeTotals(result object, total *vector) object {
+func (r *round) computeTotals(result object, total *vector, withheldRoles []string) object {
+	for _, entry := range r.listEntries() {
+		if slices.Contains(withheldRoles, r.getSegmentRole(entry)) {
+			clear(total.byName[getField[string](entry, "name")])
+			clear(total.overflowsByName[getField[string](entry, "name")])
+		}
+	}
 	counters, oneCounts, overflows := []int64{}, []int{}, []int{}
 	for index, statistic := range getField[[]any](r.descriptor, "measurement", "statistics") {
 		if total.hasOverflow(getField[string](statistic, "name")) {
@@ -100,7 +106,7 @@ func (r *round) computeTotals(result object, total *vector) object {
 	for index, distinct := range getField[[]any](r.descriptor, "measurement", "distincts") {
 		oneCounts = append(oneCounts, countLevelOnes(total.byName[getField[string](distinct, "name")], getField[[]any](r.descriptor, "sketches", index, "groups"))...)
 	}
-	all := r.describeGroup(result, 0)
+	all := r.describeGroup(result, "")
 	totals := object{"counters": counters, "sketch_one_counts": oneCounts, "relay_count": all.listedCount, "included_count": all.includedCount}
 	if disputed := getField[[]any](result, "proposal", "disputed"); len(disputed) > 0 {
 		totals["disputed_count"] = len(disputed)
@@ -111,13 +117,23 @@ func (r *round) computeTotals(result object, total *vector) object {
 	if getField[[]any](result, "roster", "unlisted") != nil {
 		totals["network_known"] = true
 	}
-	for role, name := range []string{"all", "guard", "exit"} {
-		totals[name] = r.computeCoverage(result, int64(role))
+	if len(withheldRoles) > 0 {
+		totals["withheld"] = encodeRoles(withheldRoles)
+	}
+	for name, role := range map[string]string{"all": "", "guard": "guard", "exit": "exit"} {
+		totals[name] = r.computeCoverage(result, role)
+	}
+	others := object{}
+	for _, role := range r.listSegmentRoles() {
+		if !slices.Contains([]string{"", "guard", "exit"}, role) {
+			others[role] = r.computeCoverage(result, role)
+			totals["roles"] = others
+		}
 	}
 	return totals
 }
 
-func (r *round) computeCoverage(result object, role int64) object {
+func (r *round) computeCoverage(result object, role string) object {
 	// weights is indexed by the name of a sum of squares, and then by relay or operator.
 	weights, sums := map[string]map[string]int64{}, map[string]int64{}
 	for relay, isIncluded := range listRelays(result, role) {
@@ -177,16 +193,16 @@ func findSummaryFailure(generations []Generation, data []byte) string {
 	return ""
 }
 
-func findWeight(weights []any, role, defaultWeight int64) int64 {
+func findWeight(weights []any, role string, defaultWeight int64) int64 {
 	for _, pair := range weights {
-		if getField[string](pair, 0) == []string{"", "guard", "exit"}[role] {
+		if getField[string](pair, 0) == role {
 			return getField[int64](pair, 1)
 		}
 	}
 	return defaultWeight
 }
 
-func getRelayWeight(relay any, role int64) int64 {
+func getRelayWeight(relay any, role string) int64 {
 	var overrides []any
 	if len(relay.([]any)) > 5 {
 		overrides = getField[[]any](relay, 5)

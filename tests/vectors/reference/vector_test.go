@@ -8,19 +8,16 @@ import (
 	"slices"
 )
 
-const (
-	guardRole = 1
-	exitRole  = 2
-	// bothRoles selects every segment, as a sum has.
-	bothRoles = guardRole + exitRole
-)
-
+// countBins takes a statistic, or one of its subgroupings.
 func countBins(statistic any) int {
 	count := 1 + len(getField[[]any](statistic, "classes")) + len(getField[[]any](statistic, "edges")) + len(getField[[]any](statistic, "values", "strings"))
 	for _, bounds := range getField[[]any](statistic, "values", "ranges") {
 		count += int(getField[int64](bounds, 1)-getField[int64](bounds, 0)) + 1
 	}
-	return count
+	for _, grouping := range getField[[]any](statistic, "subgroupings") {
+		count *= countBins(grouping)
+	}
+	return count * int(max(getField[int64](statistic, "interval_count"), 1))
 }
 
 func readWords(data []byte) (words []uint64) {
@@ -44,21 +41,21 @@ type vector struct {
 }
 
 // getSegmentRole returns the role of the segment of a statistic or distinct count.
-func (r *round) getSegmentRole(entry any) int64 {
+func (r *round) getSegmentRole(entry any) string {
 	if r.version == 1 {
-		return 0
+		return ""
 	}
-	return getField[int64](entry, "role")
+	return decodeRoles(entry.(object)["role"])[0]
 }
 
 // parseVector reads the vector of a relay with the given roles.
-func (r *round) parseVector(data []byte, roles int64) *vector {
+func (r *round) parseVector(data []byte, roles []string) *vector {
 	v, offset := &vector{words: readWords(data), byName: map[string][]uint64{}, overflowsByName: map[string][]uint64{}}, 0
 	readSegments := func(key string, byName map[string][]uint64, countWords func(entry any) int) (segments [][]uint64) {
-		for _, role := range []int64{exitRole, guardRole, 0} {
+		for _, role := range r.listSegmentRoles() {
 			start := offset
 			for _, entry := range getField[[]any](r.descriptor, "measurement", key) {
-				if r.getSegmentRole(entry) == role && roles&role == role {
+				if r.getSegmentRole(entry) == role && slices.Contains(roles, role) {
 					byName[getField[string](entry, "name")] = v.words[offset : offset+countWords(entry)]
 					offset += countWords(entry)
 				}
@@ -68,11 +65,11 @@ func (r *round) parseVector(data []byte, roles int64) *vector {
 		return segments
 	}
 	readAuditSegments := func(key, selectionKey string, countWords func(entry any) int) (segments [][]uint64) {
-		for _, role := range []int64{exitRole, guardRole, 0} {
+		for _, role := range r.listSegmentRoles() {
 			start := offset
 			for index, selected := range getField[[]any](r.descriptor, "audit", selectionKey) {
 				entry := getField[any](r.descriptor, "measurement", key, index)
-				if isAudited := !slices.Contains([]any{int64(0), false}, selected); isAudited && r.getSegmentRole(entry) == role && roles&role == role {
+				if isAudited := !slices.Contains([]any{int64(0), false}, selected); isAudited && r.getSegmentRole(entry) == role && slices.Contains(roles, role) {
 					offset += countWords(entry)
 				}
 			}
