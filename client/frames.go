@@ -88,11 +88,7 @@ func (p *producer) handleReply(reply stream.Message) {
 	case stream.Received:
 		p.runLocked(func() { p.buffer.DropReceived(int64(reply)) })
 	case stream.Ack:
-		// Empty frames have reasons too, so no call of OnUncounted shows an event.
-		if p.runLocked(func() { p.applyAck(reply) }) && reply.Reason != p.reportedReason {
-			p.reportedReason = reply.Reason
-			p.options.OnUncounted(reply.Reason)
-		}
+		p.runLocked(func() { p.applyAck(reply) })
 	default:
 		p.reportLine(reply, p.locateLine)
 	}

@@ -10,6 +10,7 @@ func (c *Client) runLink(link sender.Link) {
 	link.SocketPath = c.socketPath
 	link.Dial = c.options.Dial
 	link.ReportOutage = c.options.OnOutage
+	link.ReportUncounted = c.options.OnUncounted
 	err := link.Run(c.background)
 	c.runLocked(func() { c.finish(err) })
 }

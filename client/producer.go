@@ -25,8 +25,6 @@ type producer struct {
 	blockedCount int
 	// logWriter is nil without Options.LogPath.
 	logWriter *logWriter
-	// reportedReason is the last argument of Options.OnUncounted. It belongs to the goroutine that reads replies.
-	reportedReason string
 }
 
 func startProducer(c *Client) *producer {

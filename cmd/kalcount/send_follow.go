@@ -78,7 +78,7 @@ func (s *eventSender) copyStream(ended, interrupted context.Context, input follo
 	var hasReceipt bool
 	// isCopied is set once the current connection has taken the whole input.
 	var isCopied atomic.Bool
-	link := sender.Link{SocketPath: s.socketPath, Dial: unixsocket.Dial, ReportOutage: s.printOutage}
+	link := sender.Link{SocketPath: s.socketPath, Dial: unixsocket.Dial, ReportOutage: s.printOutage, ReportUncounted: s.printUncounted}
 	link.BeginAttempt = func() stream.Hello {
 		input.Rewind()
 		isCopied.Store(false)
@@ -113,10 +113,7 @@ func (s *eventSender) copyStream(ended, interrupted context.Context, input follo
 			if follower, isLog := input.(*logfile.Follower); isLog {
 				follower.SetRoundEnd(reply.RoundEndMilliseconds)
 			}
-			if reply.Reason != uncountedReason {
-				uncountedReason = reply.Reason
-				s.printUncounted(reply.Reason)
-			}
+			uncountedReason = reply.GetUncountedReason()
 		}
 	}
 	link.EndAttempt = func(cause error) {

@@ -192,7 +192,7 @@ class SocketOutput:
         self._is_ended = False
         self._is_stopped = False
         self._has_discarded = False
-        self._ack: dict[str, Any] = {"run": "", "sequence": 0, "reason": ""}
+        self._ack: dict[str, Any] = {"run": "", "sequence": 0, "counted": False}
         self._reported_problem = ""
         threading.Thread(target=self._run_connections, daemon=True).start()
 
@@ -221,7 +221,7 @@ class SocketOutput:
             self._changed.wait_for(lambda: is_acknowledged() or self._is_stopped, timeout_seconds)
             self._is_stopped = True
         self._shut_down_connection()
-        return is_acknowledged() and not self._ack["reason"] and not self._has_discarded
+        return is_acknowledged() and bool(self._ack["counted"]) and not self._has_discarded
 
     def close_descriptor(self) -> None:
         if self._connection and self._connection.fileno() >= 0:
@@ -283,7 +283,9 @@ class SocketOutput:
         if name == "received":
             self._drop_received(argument)
         elif name == "ack":
-            self._report_problem(argument["reason"] and f"the relay does not count events: {argument['reason']}")
+            if argument["counted"] and argument.get("revoked") and not self._ack.get("revoked"):
+                self._report_problem(f"the relay has lost an earlier round: {argument['reason']}")
+            self._report_problem("" if argument["counted"] else f"the relay does not count events: {argument['reason']}")
             with self._changed:
                 self._ack = argument
                 self._changed.notify_all()

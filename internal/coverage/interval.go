@@ -8,7 +8,12 @@ package coverage
 func (t *Tracker) DateFrame(round *Round, opening Heartbeat) (second int) {
 	source := round.Sources[opening.Source]
 	byUptime := max(t.Timeline.computeElapsed(source.StartCut.Heartbeat.Instant, opening.Instant), source.Covered)
-	byClocks := min(opening.Date, t.Timeline.ComputeEarliest(opening.Instant, round.getDuration())) - round.Start
+	collectorTime := t.Timeline.ComputeEarliest(opening.Instant, round.getDuration())
+	// Before a boot's first reading, that lacks the time for which the machine was off, at most the allowance.
+	if lowest, _ := t.Timeline.estimateTime(opening.Instant); lowest == -Unbounded {
+		collectorTime += round.Allowance
+	}
+	byClocks := min(opening.Date, collectorTime) - round.Start
 	// A frame's events are within one second of the wall clock. Dating its middle tolerates rounding and slow readings.
 	return int(max(max(byUptime, byClocks)-opening.Date%1000+500, 0) / 1000)
 }

@@ -102,3 +102,20 @@ func TestDaemonLearnsWhetherItsFramesCount(t *testing.T) {
 	}
 	f.requireHealth("will not count", node.RoundIncomplete)
 }
+
+func TestAcksOfALostRoundKeepOneReason(t *testing.T) {
+	f := newDescribedFixture(t, oneSource)
+	d := f.startDaemon()
+	f.stallDaemon(d, 10.2, 16.2)
+	f.stallDaemon(d, 20.2, 26.2)
+	f.advanceTo(30)
+	reasons := map[string]bool{}
+	for _, reply := range d.replies {
+		if ack, isAck := reply.(stream.Ack); isAck && !ack.Counted && ack.Sequence > 10 {
+			reasons[ack.Reason] = true
+		}
+	}
+	if len(reasons) != 1 {
+		t.Errorf("the acks have the reasons %v, expected one", reasons)
+	}
+}

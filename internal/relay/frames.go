@@ -172,6 +172,12 @@ func (s *Session) sendAcks() (hasReplied bool) {
 		} else {
 			reason = r.explainLoss(pending.round)
 		}
+		// The durations in a reason vary with each reading, and a sender logs each new text.
+		if reason != "" && pending.round != nil && pending.round == s.ackedRound {
+			reason = cmp.Or(s.ackedReason, reason)
+		}
+		s.ackedRound = pending.round
+		s.ackedReason = reason
 		revocation := r.findRevocation(pending.heartbeat)
 		ack := stream.Ack{
 			Run: pending.heartbeat.Run, Sequence: pending.heartbeat.Sequence,

@@ -37,6 +37,13 @@ func TestEventsStayInTheirTrueInterval(t *testing.T) {
 		"relay restarts":      {func(f *fixture, _ *daemon) { f.stopRelayBetween(15, 35) }, 10},
 		"daemon restarts":     {func(f *fixture, d *daemon) { f.replaceDaemon(d, 15.2, 16.8) }, 8},
 		"machine is rebooted": {func(f *fixture, d *daemon) { f.reboot(d, 15.2, 16.8, 0) }, 8},
+		"the same without the tally": {func(f *fixture, d *daemon) {
+			f.advanceTo(15)
+			f.isCutOff = true
+			f.reboot(d, 15.2, 16.8, 0)
+			f.advanceTo(25)
+			f.isCutOff = false
+		}, 8},
 		"tally's clock ahead": {func(f *fixture, _ *daemon) {
 			f.advanceTo(5)
 			f.tally.timeOffset = 20 * time.Second

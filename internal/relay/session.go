@@ -56,6 +56,9 @@ type Session struct {
 	// These fields are guarded by the relay's mutex. Times are uptimes.
 	pendingAcks             []pendingAck
 	hasInputEnded, hasEnded bool
+	// ackedRound and ackedReason are those of the latest acknowledgment.
+	ackedRound  *roundState
+	ackedReason string
 	// isOverLimit is set for a session that is refused as soon as the relay knows what it would have carried.
 	isOverLimit      bool
 	openedAt, idleAt time.Duration

@@ -58,6 +58,14 @@ type Ack struct {
 	RoundEndMilliseconds int64 `json:"round_end_ms,omitempty"`
 }
 
+// GetUncountedReason returns Reason, unless that only explains the revocation of an earlier round.
+func (a Ack) GetUncountedReason() string {
+	if a.Counted {
+		return ""
+	}
+	return a.Reason
+}
+
 // EventError reports that the relay rejected an event line. It may repeat after a resend.
 type EventError struct {
 	// Sequence is that of the heartbeat before the line. It is 0 in a batch.

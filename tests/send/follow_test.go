@@ -93,3 +93,10 @@ func TestFollowerFailsIfTheRelayCrashesAtTheEndOfItsInput(t *testing.T) {
 	relay := streamtest.StartRelay(t, streamtest.Behavior{CrashesAtEnd: true})
 	startSend(t, relay, "--timeout", "2s", "--follow", "-").writeInput(start+firstEvent+"\n").endInput().expectExit(1, "has not confirmed")
 }
+
+func TestFollowerReportsALostEarlierRoundAndSucceeds(t *testing.T) {
+	t.Parallel()
+	start, rest := encodeRun()
+	relay := streamtest.StartRelay(t, streamtest.Behavior{Revocation: "round 1 is lost"})
+	startSend(t, relay, "--follow", "-").writeInput(start+rest).endInput().expectExit(0, "round 1 is lost\nthe relay counts events")
+}

@@ -43,8 +43,11 @@ type Link struct {
 	EndAttempt func(cause error)
 	// ReportOutage gets the cause of the first attempt without an answer, and "" at the next answer.
 	ReportOutage func(reason string)
+	// ReportUncounted gets each new reason why frames do not count, and "" once they count again.
+	ReportUncounted func(reason string)
 
 	isAnswered, isInOutage bool
+	latestAck              stream.Ack
 }
 
 // Run connects again and again. It returns the cause of ctx, or an error that wraps ErrRefused.
@@ -134,6 +137,22 @@ func (l *Link) readReplies(connection net.Conn) error {
 			l.ReportOutage("")
 		}
 		l.HandleReply(reply)
+		if ack, isAck := reply.(stream.Ack); isAck {
+			l.reportAck(ack)
+		}
 	}
 	return fmt.Errorf("the connection to the relay ended: %w", cmp.Or(scanner.Err(), io.EOF))
+}
+
+// reportAck reports a change from the previous acknowledgment. Empty frames have reasons too, so no report shows an event.
+func (l *Link) reportAck(ack stream.Ack) {
+	previous := l.latestAck
+	l.latestAck = ack
+	switch {
+	case ack.GetUncountedReason() != previous.GetUncountedReason():
+		l.ReportUncounted(ack.GetUncountedReason())
+	case ack.Counted && ack.Revoked && !previous.Revoked:
+		l.ReportUncounted(ack.Reason)
+		l.ReportUncounted("")
+	}
 }

@@ -35,6 +35,8 @@ const (
 type Behavior struct {
 	// UncountedReason makes the relay count nothing.
 	UncountedReason string
+	// Revocation, unless it is empty, is the reason why an earlier round was lost.
+	Revocation string
 	// Refusal, unless it is zero, answers each hello.
 	Refusal stream.Refused
 	// WithholdsReplies suppresses acknowledgments and outcomes.
@@ -192,8 +194,8 @@ func (s *session) acknowledgeHeartbeat(h stream.Heartbeat) {
 		s.addReply(stream.Received(s.unreceivedBytes))
 	}
 	s.unreceivedBytes = 0
-	if reason := s.behavior.UncountedReason; !s.behavior.WithholdsReplies {
-		s.addReply(stream.Ack{Run: h.Run, Sequence: h.Sequence, Counted: reason == "", Reason: reason})
+	if reason, revocation := s.behavior.UncountedReason, s.behavior.Revocation; !s.behavior.WithholdsReplies {
+		s.addReply(stream.Ack{Run: h.Run, Sequence: h.Sequence, Counted: reason == "", Reason: cmp.Or(reason, revocation), Revoked: revocation != ""})
 	}
 }
 
