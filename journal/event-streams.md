@@ -50,6 +50,7 @@ Two of the model's schedules still gave wrong totals. Each now has a rule:
 | A daemon's restart in a pause of the relay may cost the round. | The later run's connection can be read first. | For 1 s after a pause, heartbeat 0 waits for its predecessor. |
 | `absent` needs the round's end. | A clock that is briefly ahead would close the round to batches for good. | The round stores the aborted ID. |
 | Evidence counts until the report. | The relay delivered reports that it knew to be incomplete. | It withdraws them with a conflict notice. |
+| A frame is dated by its readings. | An independent test showed that a reboot's first frames, which precede its first reading, went to the interval in which the downtime began. | The wall clock dates them, within the allowance. Waiting for a reading would fail in an outage of the tally. |
 
 ## Speed
 

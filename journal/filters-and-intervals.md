@@ -39,8 +39,6 @@ Coverage limits the sum of those errors to `max_source_gap`.
 
 Readings give a lower bound, so a heartbeat at 13:00:00.000 is known only to follow 12:59:59.998. Dating a frame's start would put each hour's first second into the previous hour. The relay dates the middle of the frame's second.
 
-An independent test on real processes showed that a reboot's first frames, before its first reading, were dated at the start of the downtime. The wall clock now dates them, within the allowance. Waiting for a reading would fail in an outage of the tally.
-
 A frame of `send --continuous` has no bound of one second: after a stall it holds the whole backlog. A model found by reading that such a frame put up to `max_source_gap`, 14 minutes of a day, into the earlier hour, with the relay included. The rule of the round's boundaries now holds at the end of each interval that the relay counts. Spreading the backlog over the stall would guess, and failing only a frame with events would publish whether it had one. `TestPlainPipeMustBeReadAtAnIntervalsEnd` runs each case with and without events.
 
 ## Batches

@@ -5,16 +5,14 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
-	"os/user"
-	"strconv"
 	"syscall"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/installed"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/relay"
+	"github.com/kalvane/kalcount/internal/relay/eventsocket"
 	"github.com/kalvane/kalcount/internal/status"
-	"github.com/kalvane/kalcount/internal/unixsocket"
 	"github.com/kalvane/kalcount/internal/worker"
 )
 
@@ -26,27 +24,14 @@ const (
 
 // startRelay opens every listener first. Creating the relay consumes its checkpoint, so nothing may fail after that.
 func (d *daemon) startRelay(ctx context.Context) (node.Machine, error) {
-	groupID, err := lookUpGroup(d.config.EventSocketGroup)
-	if err != nil {
-		return nil, fmt.Errorf("event_socket_group: %w", err)
-	}
-	eventListener, err := unixsocket.Listen(ctx, d.config.EventSocket, 0o660, groupID)
-	if err != nil {
-		return nil, fmt.Errorf("event_socket: %w", err)
-	}
-	d.addCloser(eventListener.Close)
-	// Only the owner of the socket may touch its run files. They exist before it answers a connection.
-	sources := &sourceDeclarer{key: d.environment.Key.Public(), groupID: groupID, logger: d.logger}
-	declaration, err := sources.declare(d.config)
+	socket, err := eventsocket.Listen(ctx, d.config, d.environment.Key.Public(), d.logger)
 	if err != nil {
 		return nil, err
 	}
-	eventListener.OnRebind = func(err error) {
-		if err != nil {
-			d.logger.Error("the event socket has been removed, and cannot be created again", "path", d.config.EventSocket, "error", err)
-		} else {
-			d.logger.Warn("the event socket had been removed, and has been created again", "path", d.config.EventSocket)
-		}
+	d.addCloser(socket.Close)
+	declaration, err := socket.DeclareSources(d.config)
+	if err != nil {
+		return nil, err
 	}
 	listeners, err := d.listenForStatus(ctx)
 	if err != nil {
@@ -58,11 +43,11 @@ func (d *daemon) startRelay(ctx context.Context) (node.Machine, error) {
 	}
 	d.environment.RawClock = openRawClock(d.logger)
 	machine := relay.New(d.environment, relay.Options{
-		Masker: masker, NetworkBackup: installed.Open(d.config), LossMarkers: lossMarkers(d.config.EventSocket),
+		Masker: masker, NetworkBackup: installed.Open(d.config), LossMarkers: eventsocket.LossMarkers(d.config.EventSocket),
 		LockID:      identifyLock(d.config.StateDirectory, d.environment.RawClock.BootID),
-		Declaration: declaration, ReloadDeclaration: func() (relay.Declaration, error) { return sources.reload(d.config) },
+		Declaration: declaration, ReloadDeclaration: socket.ReloadSources,
 	})
-	d.services.Go(func() { sources.keepRunFiles(ctx) })
+	d.services.Go(func() { socket.KeepRunFiles(ctx) })
 	// Closers run in reverse order: stopping sources finish, the relay reads the rest of its input, the listeners close, the relay
 	// writes its checkpoint, and then its tasks end.
 	d.watchContinuations(machine)
@@ -73,11 +58,9 @@ func (d *daemon) startRelay(ctx context.Context) (node.Machine, error) {
 		<-prepared
 		return machine.Shutdown()
 	})
-	d.serveConnections(eventListener, machine.ServeConnection)
-	d.serveStatus(listeners, func() *status.Report {
-		return d.buildReport(addSocketProblem(sources.addProblem(machine.GetHealth()), eventListener.GetError()))
-	})
-	d.addCloser(func() error { return eventListener.Drain(inputDrainTimeout) })
+	d.serveConnections(socket, machine.ServeConnection)
+	d.serveStatus(listeners, func() *status.Report { return d.buildReport(socket.AddProblems(machine.GetHealth())) })
+	d.addCloser(func() error { return socket.Drain(inputDrainTimeout) })
 	d.addCloser(func() error {
 		for signaledAt := d.environment.Now(); machine.HasStoppingSource(signaledAt); {
 			time.Sleep(stopPollInterval)
@@ -111,31 +94,4 @@ func identifyLock(directory, bootID string) string {
 		return ""
 	}
 	return fmt.Sprintf("%s/%016x/%016x", bootID, stat.Dev, stat.Ino)
-}
-
-// addSocketProblem reports an event socket that has been removed, and that err keeps the relay from creating again.
-func addSocketProblem(health node.Health, err error) node.Health {
-	if err != nil {
-		health.Headline = "No source can connect to this relay, because its event socket is gone."
-		health.Problems = append([]node.Problem{{
-			Kind: node.NoSource, Description: fmt.Sprintf("The event socket has been removed, and cannot be created again: %v.", err),
-			Action: "Restore its directory and restart the relay, or set event_socket to a directory that no other service removes.",
-		}}, health.Problems...)
-	}
-	return health
-}
-
-// lookUpGroup returns the ID of a group given by name or number, and -1 for the empty string.
-func lookUpGroup(name string) (int, error) {
-	if name == "" {
-		return -1, nil
-	}
-	if id, err := strconv.ParseUint(name, 10, 31); err == nil {
-		return int(id), nil
-	}
-	group, err := user.LookupGroup(name)
-	if err != nil {
-		return 0, err
-	}
-	return strconv.Atoi(group.Gid)
 }

@@ -31,7 +31,7 @@ var layers = []layer{
 	{"system", "config storage stream/bootclock stream/runfile stream/sender transport transport/wire worker", "primitives definitions protocol system"},
 	{"server", "httpserver transport/peerserver", "primitives definitions protocol system"},
 	{"tools", "admin backup client control estimate follow installed logfile migrate plan reload results status web", "primitives definitions protocol evidence system tools"},
-	{"programs", "cmd/kalcount commandline daemon keyexpiry", "primitives definitions protocol evidence audit roles system server tools programs"},
+	{"programs", "cmd/kalcount commandline daemon keyexpiry relay/eventsocket", "primitives definitions protocol evidence audit roles system server tools programs"},
 }
 
 var targetSystems = []string{"linux", "freebsd"}

@@ -1,4 +1,4 @@
-package daemon
+package eventsocket
 
 import (
 	"errors"
@@ -10,14 +10,15 @@ import (
 	"github.com/kalvane/kalcount/internal/storage"
 )
 
-// lossMarkers implements relay.LossMarkers with an empty file per round beside the event socket, whose path it is.
-type lossMarkers string
+// LossMarkers implements relay.LossMarkers with an empty file per round beside the event socket, whose path it is.
+type LossMarkers string
 
-func (m lossMarkers) formatPath(id protocol.RoundID) string {
+func (m LossMarkers) formatPath(id protocol.RoundID) string {
 	return string(m) + ".lost-" + id.String()
 }
 
-func (m lossMarkers) AddRound(id protocol.RoundID) error {
+// AddRound durably records the round.
+func (m LossMarkers) AddRound(id protocol.RoundID) error {
 	file, err := os.OpenFile(m.formatPath(id), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err == nil {
 		err = errors.Join(file.Sync(), file.Close())
@@ -29,11 +30,13 @@ func (m lossMarkers) AddRound(id protocol.RoundID) error {
 	return storage.SyncDirectory(filepath.Dir(string(m)))
 }
 
-func (m lossMarkers) HasRound(id protocol.RoundID) bool {
+// HasRound reports whether the round has a marker.
+func (m LossMarkers) HasRound(id protocol.RoundID) bool {
 	_, err := os.Lstat(m.formatPath(id))
 	return err == nil
 }
 
-func (m lossMarkers) RemoveRound(id protocol.RoundID) {
+// RemoveRound deletes the round's marker.
+func (m LossMarkers) RemoveRound(id protocol.RoundID) {
 	_ = os.Remove(m.formatPath(id)) // The marker of a closed round has no effect.
 }

@@ -1,4 +1,4 @@
-package daemon
+package eventsocket
 
 import (
 	"errors"
@@ -11,7 +11,7 @@ import (
 
 func TestLossMarkerIsAddedOnlyOnceItsDirectoryIsDurable(t *testing.T) {
 	directory := t.TempDir()
-	markers := lossMarkers(directory + "/events.sock")
+	markers := LossMarkers(directory + "/events.sock")
 	original := storage.SyncDirectory
 	defer func() { storage.SyncDirectory = original }()
 	storage.SyncDirectory = func(path string) error {
