@@ -56,5 +56,5 @@ One small write per round and start, which nothing waits for. A 404 for a closin
 
 ## Limits
 
-An old disk cannot tell that it lacks rounds, and counts as a witness: it has the files of a node that was stopped for that long, which must say that an outage has cost those rounds. A denial then needs a second collector that lacks the round.
+An old disk cannot tell that it lacks rounds. It first counted as a witness, and [now counts only once every collector has answered](bugs/old-disks-deny-round.md).
 Two later rules cover a [dropped generation](bugs/dropped-generation-denies-rounds.md) and a [removed collector](bugs/removed-collector-denies-rounds.md).

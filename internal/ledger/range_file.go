@@ -40,9 +40,12 @@ func MarkRestored(store node.Store) error {
 func (l *Ledger) restoreRanges() {
 	l.env.LoadOrExit(RangesName, &l.history)
 	l.addRanges(listPeriods(l.entries, true), nil)
+	l.history.StartedAt = 0
+	// The node may have stored their results after the backup, or the old disk, that it has started from.
+	open := listPeriods(l.entries, false)
+	l.history.Complete = l.history.Complete.Subtract(open)
 	if l.history.CreatedAt == 0 {
-		// The node may have stored their results after the backup.
-		l.removeRanges(listPeriods(l.entries, false))
+		l.removeRanges(open)
 	}
 	l.savedHistory = l.history.History
 }

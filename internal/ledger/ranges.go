@@ -26,15 +26,25 @@ type pollAnswer struct {
 	hasUnknownGeneration bool
 }
 
-// selectRanges returns one of the two sets of a history. The same rules derive each from the peers' sets of its kind.
-type selectRanges func(*protocol.History) protocol.Ranges
+// witnessRule returns the periods of which the node with the given history has lost no round.
+type witnessRule func(*protocol.History) protocol.Ranges
 
-func selectComplete(history *protocol.History) protocol.Ranges { return history.Complete }
-func selectSearched(history *protocol.History) protocol.Ranges { return history.Searched }
+// listWitnessedByProcess omits the time in which the node was stopped, because an old disk has the same files.
+func listWitnessedByProcess(history *protocol.History) protocol.Ranges {
+	return history.Complete.Union(listTimeSince(history.StartedAt))
+}
 
-// listWitnessed returns the periods of which a node has lost no round: those of its state directory, and of its ranges.
-func listWitnessed(history *protocol.History, selectSet selectRanges) protocol.Ranges {
-	return selectSet(history).Union(protocol.NewRange(cmp.Or(history.CreatedAt, protocol.EndOfTime), protocol.EndOfTime))
+func listWitnessedByDisk(history *protocol.History) protocol.Ranges {
+	return history.Complete.Union(listTimeSince(history.CreatedAt))
+}
+
+func listSearchedByDisk(history *protocol.History) protocol.Ranges {
+	return history.Searched.Union(listTimeSince(history.CreatedAt))
+}
+
+// listTimeSince returns no time if start is 0.
+func listTimeSince(start int64) protocol.Ranges {
+	return protocol.NewRange(cmp.Or(start, protocol.EndOfTime), protocol.EndOfTime)
 }
 
 // limitRanges returns the longest maxRangeCount of ranges, which need not be a valid set.
@@ -106,7 +116,8 @@ func (l *Ledger) updateRanges() {
 		return
 	}
 	// Both corrections apply if the agreed time has been ahead.
-	l.history.CreatedAt = min(cmp.Or(l.history.CreatedAt, protocol.EndOfTime), l.convertUptime(l.openedAt))
+	l.history.StartedAt = l.convertUptime(l.openedAt)
+	l.history.CreatedAt = min(cmp.Or(l.history.CreatedAt, protocol.EndOfTime), l.history.StartedAt)
 	l.removeRanges(protocol.NewRange(now.Unix(), protocol.EndOfTime))
 
 	chain := l.GetChain()
@@ -115,8 +126,11 @@ func (l *Ledger) updateRanges() {
 		if !missing.Overlaps(0, now.Unix()) {
 			continue
 		}
-		complete := l.listQuorumRanges(generation, selectComplete)
-		searched := l.listQuorumRanges(generation, selectSearched).Union(l.listTimePolledAtAll(generation))
+		polledAtAll := l.listTimePolledAtAll(generation)
+		// A period in which the witnesses were stopped is complete only once no collector can have a round of it.
+		complete := l.listQuorumRanges(generation, listWitnessedByDisk).Intersect(polledAtAll)
+		complete = complete.Union(l.listQuorumRanges(generation, listWitnessedByProcess))
+		searched := l.listQuorumRanges(generation, listSearchedByDisk).Union(polledAtAll)
 		l.addRanges(complete.Intersect(missing), searched.Intersect(missing))
 	}
 	if unknown := l.listUnknownPeriods(); len(unknown) > 0 {
@@ -132,14 +146,14 @@ func (l *Ledger) updateRanges() {
 
 // listQuorumRanges returns the periods for which the ledger has fetched from a read quorum of generation that has lost nothing,
 // and in which no other generation has run. A successor keeps more than half of the collectors, so half of them exclude one.
-func (l *Ledger) listQuorumRanges(generation *network.Generation, selectSet selectRanges) protocol.Ranges {
+func (l *Ledger) listQuorumRanges(generation *network.Generation, listWitnessed witnessRule) protocol.Ranges {
 	listWitnessedByPeer := func(p *peer) protocol.Ranges {
 		if p.fetchedAnswer.hasUnknownGeneration {
 			return nil
 		}
-		return listWitnessed(&p.fetchedAnswer.History, selectSet).Intersect(l.listPolledTime(p))
+		return listWitnessed(&p.fetchedAnswer.History).Intersect(l.listPolledTime(p))
 	}
-	ownNodeSets := []protocol.Ranges{listWitnessed(&l.history.History, selectSet)}
+	ownNodeSets := []protocol.Ranges{listWitnessed(&l.history.History)}
 	for _, p := range l.listReplicaSiblings() {
 		ownNodeSets = append(ownNodeSets, listWitnessedByPeer(p))
 	}

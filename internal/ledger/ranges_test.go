@@ -58,6 +58,7 @@ func TestNetworkThatIsRestoredFromOldBackupsDeniesNoRound(t *testing.T) {
 	// That every collector has answered is stored, and passed on to an empty node.
 	c.findNode("keeper-2/0").isDown = true
 	c.startNode(c.peers.Chain[0].Tally, 0, c.peers.BuildSettings(), c.findNode("tally/0").store)
+	c.runFor(5 * time.Second)
 	wiped := c.startNode(c.peers.Chain[0].Keepers[0], 0, c.peers.BuildSettings(), nodetest.NewStore())
 	c.runFor(5 * time.Second)
 	c.expectReadError(lostID, ledger.ErrNoRecord)
@@ -70,6 +71,59 @@ func TestNetworkThatIsRestoredFromOldBackupsDeniesNoRound(t *testing.T) {
 			t.Errorf("the list has %+v, expected an unknown period only before round %s", round, laterID)
 		}
 	}
+}
+
+// revertAfterRound publishes round id, and returns each collector's disk from before its descriptor or before its result.
+func (c *cluster) revertAfterRound(id protocol.RoundID, hasDescriptor bool) (oldDisks []*nodetest.Store) {
+	c.runRound(id - 120)
+	if hasDescriptor {
+		assert.RequireNoError(c.t, c.nodes[0].Merge(&protocol.Evidence{Round: id, Descriptor: &c.peers.BuildRound(c.t, id).Signed}))
+		c.runFor((id + 65).Time().Sub(c.now))
+		// The start of a later round makes each node store its ranges.
+		assert.RequireNoError(c.t, c.nodes[0].Merge(&protocol.Evidence{Round: id + 60, Descriptor: &c.peers.BuildRound(c.t, id+60).Signed}))
+		c.runFor(5 * time.Second)
+	}
+	for _, n := range c.nodes {
+		oldDisks = append(oldDisks, n.store.(*nodetest.Store).Clone())
+	}
+	c.runRound(id)
+	for _, n := range c.nodes {
+		n.isDown = true
+	}
+	return oldDisks
+}
+
+func TestOldDisksDenyNoRoundThatAStoppedCollectorHas(t *testing.T) {
+	const publishedID = roundID + 180
+	for _, hasDescriptor := range []bool{false, true} {
+		c := newCluster(t, 1)
+		oldDisks := c.revertAfterRound(publishedID, hasDescriptor)
+		collectors := c.peers.Chain[0].ListCollectors()
+		for index, collector := range collectors[:3] {
+			c.startNode(collector, 0, c.peers.BuildSettings(), oldDisks[index])
+		}
+		c.runFor(10 * time.Second)
+		for _, collector := range collectors[:3] {
+			if err := c.findNode(collector.Address).checkNoDenial(publishedID); err != nil {
+				t.Errorf("with the descriptor: %t, %s: %v", hasDescriptor, collector.Name, err)
+			}
+		}
+		c.startNode(collectors[3], 0, c.peers.BuildSettings(), c.findNode(collectors[3].Address).store)
+		c.runFor(10 * time.Second)
+		c.expectReadError(publishedID, nil)
+	}
+}
+
+// These are also the disks after an outage of all collectors, in which the round has not run.
+func TestRoundIsDeniedOnceEveryCollectorHasAnsweredFromADiskThatPrecedesIt(t *testing.T) {
+	const lostID = roundID + 180
+	c := newCluster(t, 1)
+	oldDisks := c.revertAfterRound(lostID, false)
+	for index, collector := range c.peers.Chain[0].ListCollectors() {
+		c.startNode(collector, 0, c.peers.BuildSettings(), oldDisks[index])
+	}
+	c.runFor(10 * time.Second)
+	c.expectReadError(lostID, ledger.ErrNotPublished)
 }
 
 func TestOnlyAKeeperWithItsStateCanDenyAResult(t *testing.T) {

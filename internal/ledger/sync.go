@@ -122,7 +122,7 @@ func (l *Ledger) requestInventories(p *peer, timing Timing) {
 		l.adoptWitnesses(response.Witnesses)
 		l.recordInventories(p, response, wasReachable)
 		if !response.IsWithheld {
-			answer.CreatedAt = response.History.CreatedAt
+			answer.History = response.History
 			answer.Complete = limitRanges(response.History.Complete)
 			answer.Searched = limitRanges(response.History.Searched)
 			answer.hasUnknownGeneration = p.hasUnknownGeneration

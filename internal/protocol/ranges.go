@@ -95,4 +95,6 @@ type History struct {
 	Searched Ranges `cbor:"searched,omitempty"`
 	// CreatedAt is the Unix time since which the state directory has been in use, or 0 until a time is confirmed.
 	CreatedAt int64 `cbor:"created_at,omitempty"`
+	// StartedAt is the Unix time since which the node has been running, or 0 until a time is confirmed.
+	StartedAt int64 `cbor:"started_at,omitempty"`
 }

@@ -271,10 +271,11 @@ func (o *operators) listFilesInUse() []*approvedFile {
 	return files
 }
 
-// mayDeny reports whether no node can know that it may lack round: after a fork, or if an old disk has forgotten the round and a
-// second collector has lost a disk, or is not part of the round. See journal/complete-ranges.md.
-func (o *operators) mayDeny(round *observedRound) bool {
+// mayDeny reports whether p cannot know that it may lack round: after a fork, or if an old disk has forgotten the round and every
+// collector of it that p asks has lost a disk. See journal/bugs/old-disks-deny-round.md.
+func (o *operators) mayDeny(p *process, round *observedRound) bool {
 	start, _, _ := round.getTimes()
-	hasSecondWitness := len(o.hasLostDisk) > 1 || round.Network.Previous != codec.Digest{}
-	return o.hasFork || hasSecondWitness && o.oldDisks.overlaps(stateReverted, start, round.publishedAt)
+	isHolder := func(c *collector) bool { return round.Network.HasCollector(c.key.Public()) && !o.hasLostDisk[c] }
+	hasHolder := slices.ContainsFunc(o.listCollectors(p.ledger.GetChain().At(int64(round.ID))), isHolder)
+	return o.hasFork || !hasHolder && o.oldDisks.overlaps(stateReverted, start, round.publishedAt)
 }

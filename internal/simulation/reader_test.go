@@ -15,7 +15,7 @@ const readInterval = 100 * time.Millisecond
 // startReader asks every node for a round that one has just served. Half of the schedules have no reader, because its
 // requests cause polls, which could hide a node that fails to catch up by itself.
 func (s *simulator) startReader(round *observedRound) {
-	if s.seed%2 == 0 || s.operators != nil && s.operators.mayDeny(round) {
+	if s.seed%2 == 0 {
 		return
 	}
 	for _, c := range s.collectors {
@@ -32,7 +32,7 @@ func (s *simulator) startReader(round *observedRound) {
 func (p *process) readRound(round *observedRound) {
 	s := p.simulator
 	entry := p.ledger.Get(round.ID)
-	if entry != nil && entry.IsPublished() {
+	if entry != nil && entry.IsPublished() || s.operators != nil && s.operators.mayDeny(p, round) {
 		return
 	}
 	s.statistics["reads of a missing result"]++
