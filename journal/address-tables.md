@@ -39,6 +39,17 @@ If the table is late, dropping events would be wrong, and giving up at once woul
 
 I expected the tree to win clearly, because it touches fewer cache lines. It gained nothing: a profile showed three dependent misses at its end, of about 200 ns each, whereas speculation lets a binary search overlap its own. Reading a whole block makes those three overlap. It beat the binary search for IPv6 in all six pairs, by 2 to 28%, and made no clear difference for IPv4. One miss of the cache and the TLB remains, which was about 300 ns here.
 
+A later series had ten alternating runs for IPv6, at a load average of about 70. Each row adds to the one before it.
+
+| Change | Median | Best; worst |
+|---|---|---|
+| None | 795 | 571; 944 |
+| **The high halves in their own array**, so that a block has two cache lines instead of four | 707 | 568; 766 |
+| **A table for hexadecimal digits**, instead of a branch | 657 | 497; 732 |
+| [Huge pages](experiments/address-huge-pages.patch), of which the kernel granted 4 of 10 MB | 644 | 453; 717 |
+
+Huge pages gained too little for code that is specific to Linux. The miss in the block is still 290 ns, and one in the tree 100 ns. No encoding fits a million boundaries in a core's own 1 MB of cache, and single events leave nothing to overlap a miss with.
+
 ## Parsing
 
 The real file takes 1 s and 200 MB to parse, a third of it for sorting. Sizing the lists of entries beforehand took the allocations from 355 to 213 MB. A collector parsed it twice at its start and again at each change of any file, and `approve` took 5.4 s. `approval` now keeps the latest large measurements by the hash of their text.

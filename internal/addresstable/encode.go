@@ -117,14 +117,17 @@ func Decode(data []byte) (*Table, error) {
 	if int64(ipv4Count)+int64(ipv6Count) > int64(min(maxBoundaryCount, len(data)/minBoundarySize)) {
 		return nil, errMalformed
 	}
-	t := &Table{ipv4Starts: make([]uint32, ipv4Count), ipv4Bins: make([]uint16, ipv4Count), ipv6Starts: make([]uint128, ipv6Count), ipv6Bins: make([]uint16, ipv6Count)}
+	t := &Table{ipv4Starts: make([]uint32, ipv4Count), ipv4Bins: make([]uint16, ipv4Count), ipv6Highs: make([]uint64, ipv6Count), ipv6Lows: make([]uint64, ipv6Count), ipv6Bins: make([]uint16, ipv6Count)}
 	data, ipv4Err := decodeFamily(data[headerSize:], 4, t.ipv4Bins, func(index int, start uint128) { t.ipv4Starts[index] = uint32(start.high >> 32) })
-	data, ipv6Err := decodeFamily(data, 16, t.ipv6Bins, func(index int, start uint128) { t.ipv6Starts[index] = start })
+	data, ipv6Err := decodeFamily(data, 16, t.ipv6Bins, func(index int, start uint128) {
+		t.ipv6Highs[index] = start.high
+		t.ipv6Lows[index] = start.low
+	})
 	if ipv4Err != nil || ipv6Err != nil || len(data) > 0 {
 		return nil, errMalformed
 	}
 	t.ipv4Tree = newSearchTree(len(t.ipv4Starts), func(index int) uint32 { return t.ipv4Starts[index] })
-	t.ipv6Tree = newSearchTree(len(t.ipv6Starts), func(index int) uint64 { return t.ipv6Starts[index].high })
+	t.ipv6Tree = newSearchTree(len(t.ipv6Highs), func(index int) uint64 { return t.ipv6Highs[index] })
 	return t, nil
 }
 

@@ -13,10 +13,11 @@ import (
 // Table partitions the addresses of each family into bins. It is immutable and safe for concurrent use.
 type Table struct {
 	// The starts of a family ascend from 0. The bin at the same index lasts until the next start.
-	ipv4Starts         []uint32
-	ipv6Starts         []uint128
-	ipv4Bins, ipv6Bins []uint16
-	ipv4Tree           searchTree[uint32]
+	ipv4Starts []uint32
+	// The halves of the IPv6 starts are apart, because few lookups read a low one.
+	ipv6Highs, ipv6Lows []uint64
+	ipv4Bins, ipv6Bins  []uint16
+	ipv4Tree            searchTree[uint32]
 	// ipv6Tree has only the high halves.
 	ipv6Tree searchTree[uint64]
 }
@@ -52,11 +53,17 @@ func (t *Table) FindBin(address *[16]byte) (bin int) {
 		return bin
 	}
 	first := t.ipv6Tree.findBlock(key.high)
-	if key.isLess(t.ipv6Starts[first]) {
-		first = sort.Search(first, func(index int) bool { return key.isLess(t.ipv6Starts[index]) }) - 1
+	highs := t.ipv6Highs[first:min(first+fanout, len(t.ipv6Highs))]
+	bins := t.ipv6Bins[first:][:len(highs)]
+	index := first - 1
+	for offset, high := range highs {
+		isBefore := convertBool(high <= key.high)
+		index += isBefore
+		bin += (int(bins[offset]) - bin) & -isBefore
 	}
-	for offset, start := range t.ipv6Starts[first:min(first+fanout, len(t.ipv6Starts))] {
-		bin += (int(t.ipv6Bins[first+offset]) - bin) & -convertBool(!key.isLess(start))
+	if t.ipv6Highs[index] == key.high {
+		end := sort.Search(index+1, func(index int) bool { return key.isLess(uint128{t.ipv6Highs[index], t.ipv6Lows[index]}) })
+		return int(t.ipv6Bins[end-1])
 	}
 	return bin
 }
@@ -66,7 +73,7 @@ func (t *Table) ListEntries() iter.Seq[Entry] {
 	return func(yield func(Entry) bool) {
 		_ = yieldFamily(yield, t.ipv4Bins, func(index int) []byte { return binary.BigEndian.AppendUint32(nil, t.ipv4Starts[index]) }) &&
 			yieldFamily(yield, t.ipv6Bins, func(index int) []byte {
-				return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, t.ipv6Starts[index].high), t.ipv6Starts[index].low)
+				return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, t.ipv6Highs[index]), t.ipv6Lows[index])
 			})
 	}
 }

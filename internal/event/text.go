@@ -163,16 +163,20 @@ func decodeCodeUnit(text []byte) rune {
 	return rune(unit)
 }
 
+// hexDigitValues has 255 for each other character. A branch between digits and letters would often be mispredicted.
+var hexDigitValues = func() (values [256]byte) {
+	for character := range values {
+		values[character] = byte(max(strings.IndexByte("0123456789abcdef", byte(character)), strings.IndexByte("0123456789ABCDEF", byte(character))))
+	}
+	return values
+}()
+
 // parseHexDigits parses up to four hexadecimal digits at the start of text.
 func parseHexDigits(text []byte) (value uint16, digitCount int) {
 	for ; digitCount < min(4, len(text)); digitCount++ {
-		digit := text[digitCount] - '0'
-		if digit > 9 {
-			digit = text[digitCount] | 0x20 - 'a'
-			if digit > 5 {
-				break
-			}
-			digit += 10
+		digit := hexDigitValues[text[digitCount]]
+		if digit > 15 {
+			break
 		}
 		value = value<<4 | uint16(digit)
 	}
