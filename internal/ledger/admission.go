@@ -88,7 +88,7 @@ func (l *Ledger) isAdmitted(key identity.PublicKey) bool {
 		if !generation.HasCollector(key) {
 			continue
 		}
-		if index == len(chain)-1 || key == l.env.Key.Public() {
+		if index == len(chain)-1 || key == l.key {
 			return true
 		}
 		end := chain[index+1].Start

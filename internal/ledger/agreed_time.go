@@ -11,10 +11,9 @@ import (
 func (l *Ledger) updateClock() {
 	voters := l.listUnexpiredGenerations(l.env.Now())
 	peers := make([]clock.Peer, 0, len(l.peers))
-	ownKey := l.env.Key.Public()
 	isIsolated := true
 	for _, p := range l.peers {
-		isSibling := p.PublicKey == ownKey
+		isSibling := p.PublicKey == l.key
 		if !isSibling && !hasCollector(voters, p.PublicKey) {
 			continue
 		}

@@ -26,101 +26,102 @@ func (l *Ledger) DescribeApprovals() protocol.KeeperStatus {
 	return status
 }
 
-// collectorApprovals holds the digests of one kind that a collector approves, oldest first.
+// collectorApprovals is what a collector approves. Each list of digests is ordered oldest first.
 type collectorApprovals struct {
 	name string
 	// isIncoming is set if only a generation that has not started lists the collector.
 	isIncoming bool
 	// isNew is set if only generations after that of the latest round list the collector, so that it has no file in use.
-	isNew   bool
-	digests []codec.Digest
+	isNew bool
+	// digests is indexed by the kind of file.
+	digests map[string][]codec.Digest
 }
 
 // listMissingApprovals names the present and incoming collectors that lack another's newest generation, measurement or roster.
 func (l *Ledger) listMissingApprovals(now time.Time) []node.Problem {
-	chain, ownKey := l.GetChain(), l.env.Key.Public()
-	present, described := chain.At(now.Unix()), chain.At(int64(l.GetLatestID()))
+	chain := l.GetChain()
+	present := chain.At(now.Unix())
+	described := chain.At(l.GetProgress().Descriptor)
 	var keys []identity.PublicKey
-	var generations, measurements, rosters []collectorApprovals
+	var collectors []collectorApprovals
 	for _, generation := range chain[slices.Index(chain, present):] {
 		for _, collector := range generation.ListCollectors() {
 			if slices.Contains(keys, collector.PublicKey) {
 				continue
 			}
 			keys = append(keys, collector.PublicKey)
-			status := l.DescribeApprovals()
-			if collector.PublicKey != ownKey {
-				peer := l.GetPeerStatus(collector.PublicKey)
-				// What an unreachable collector approves is unknown, and a problem of its own names it.
-				if !peer.IsReachable {
-					continue
-				}
-				status.Generations, status.Measurements, status.Rosters = peer.Generations, peer.Measurements, peer.Rosters
+			status := l.GetPeerStatus(collector.PublicKey)
+			if collector.PublicKey == l.key {
+				own := l.DescribeApprovals()
+				status = CollectorStatus{IsReachable: true, Generations: own.Generations, Measurements: own.Measurements, Rosters: own.Rosters}
 			}
-			isNew := generation.Start > described.Start && !described.HasCollector(collector.PublicKey)
-			generations = append(generations, collectorApprovals{collector.Name, generation != present, isNew, status.Generations})
-			measurements = append(measurements, collectorApprovals{collector.Name, generation != present, isNew, status.Measurements})
-			rosters = append(rosters, collectorApprovals{collector.Name, generation != present, isNew, status.Rosters})
+			// What an unreachable collector approves is unknown, and a problem of its own names it.
+			if status.IsReachable {
+				isNew := generation.Start > described.Start && !described.HasCollector(collector.PublicKey)
+				digests := map[string][]codec.Digest{"generation": status.Generations, "measurement": status.Measurements, "roster": status.Rosters}
+				collectors = append(collectors, collectorApprovals{collector.Name, generation != present, isNew, digests})
+			}
 		}
 	}
-	if !slices.Contains(keys, ownKey) {
+	if !slices.Contains(keys, l.key) {
 		return nil
 	}
-	return slices.Concat(compareApprovals("generation", generationAction, generations),
-		compareApprovals("measurement", formatApprovalAction("measurement"), measurements), compareApprovals("roster", formatApprovalAction("roster"), rosters),
-		listIncomingProblems("measurement", measurements), listIncomingProblems("roster", rosters))
+	return slices.Concat(compareApprovals("generation", collectors), compareApprovals("measurement", collectors),
+		compareApprovals("roster", collectors), listIncomingProblems("measurement", collectors), listIncomingProblems("roster", collectors))
+}
+
+// formatMissingApprovers names the collectors that approve files of a kind, but not the one with the given digest.
+func formatMissingApprovers(fileKind string, digest codec.Digest, collectors []collectorApprovals) string {
+	var names []string
+	for _, collector := range collectors {
+		if digests := collector.digests[fileKind]; len(digests) > 0 && !slices.Contains(digests, digest) {
+			names = append(names, collector.name)
+		}
+	}
+	return strings.Join(names, ", ")
 }
 
 // listIncomingProblems names the new collectors that lack the file in use, which is any other collector's first.
 func listIncomingProblems(fileKind string, collectors []collectorApprovals) []node.Problem {
-	index := slices.IndexFunc(collectors, func(collector collectorApprovals) bool { return !collector.isNew && len(collector.digests) > 0 })
+	index := slices.IndexFunc(collectors, func(c collectorApprovals) bool { return !c.isNew && len(c.digests[fileKind]) > 0 })
 	if index < 0 {
 		return nil
 	}
-	inUse := collectors[index].digests[0]
-	var names []string
-	for _, collector := range collectors {
-		if collector.isNew && len(collector.digests) > 0 && !slices.Contains(collector.digests, inUse) {
-			names = append(names, collector.name)
-		}
-	}
-	if len(names) == 0 {
+	inUse := collectors[index].digests[fileKind][0]
+	names := formatMissingApprovers(fileKind, inUse, slices.DeleteFunc(slices.Clone(collectors), func(c collectorApprovals) bool { return !c.isNew }))
+	if names == "" {
 		return nil
 	}
 	return []node.Problem{{
 		Kind:        node.ApprovalMissing,
-		Description: fmt.Sprintf("The %s in use, %.16s, lacks the approval of %s, which a new generation adds.", fileKind, inUse, strings.Join(names, ", ")),
+		Description: fmt.Sprintf("The %s in use, %.16s, lacks the approval of %s, which a new generation adds.", fileKind, inUse, names),
 		Action:      "Their operators review the file and run kalcount approve on it. Otherwise no round of that generation is described.",
 	}}
 }
 
-const generationAction = "Their operators review the network file and run kalcount network endorse on it, the tally's last. " +
-	"If a collector has installed it instead, no round is described from its start until all have."
-
 func formatApprovalAction(fileKind string) string {
+	if fileKind == "generation" {
+		return "Their operators review the network file and run kalcount network endorse on it, the tally's last. " +
+			"If a collector has installed it instead, no round is described from its start until all have."
+	}
 	return fmt.Sprintf("Their operators review the file and run kalcount approve on it. Until then, rounds use the newest %s that all approve.", fileKind)
 }
 
-func compareApprovals(fileKind, action string, collectors []collectorApprovals) (problems []node.Problem) {
+func compareApprovals(fileKind string, collectors []collectorApprovals) (problems []node.Problem) {
 	var compared []codec.Digest
 	for _, proposer := range collectors {
+		digests := proposer.digests[fileKind]
 		// A collector's only file is the one in use. If another lacks that, no round can be described.
-		if proposer.isIncoming || len(proposer.digests) < 2 || slices.Contains(compared, proposer.digests[len(proposer.digests)-1]) {
+		if proposer.isIncoming || len(digests) < 2 || slices.Contains(compared, digests[len(digests)-1]) {
 			continue
 		}
-		newest := proposer.digests[len(proposer.digests)-1]
+		newest := digests[len(digests)-1]
 		compared = append(compared, newest)
-		var names []string
-		for _, collector := range collectors {
-			if len(collector.digests) > 0 && !slices.Contains(collector.digests, newest) {
-				names = append(names, collector.name)
-			}
-		}
-		if len(names) > 0 {
+		if names := formatMissingApprovers(fileKind, newest, collectors); names != "" {
 			problems = append(problems, node.Problem{
 				Kind:        node.ApprovalMissing,
-				Description: fmt.Sprintf("A newer %s, %.16s, lacks the approval of %s.", fileKind, newest, strings.Join(names, ", ")),
-				Action:      action,
+				Description: fmt.Sprintf("A newer %s, %.16s, lacks the approval of %s.", fileKind, newest, names),
+				Action:      formatApprovalAction(fileKind),
 			})
 		}
 	}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/codec"
-	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/roster"
@@ -135,7 +134,7 @@ func (l *Ledger) recordUsage(round *protocol.Round, relays *node.Roster) {
 		return
 	}
 	previousRoster := l.usages[approval.Roster].Digest
-	isSigned := round.Network.HasCollector(l.env.Key.Public())
+	isSigned := round.Network.HasCollector(l.key)
 	if next := l.usages[approval.Roster].Merge(round.GetFileVersion(approval.Roster), round, isSigned); next.Digest != previousRoster {
 		l.rosterInUse = l.findRoster(next.Digest)
 	}
@@ -173,26 +172,4 @@ func (l *Ledger) selectWitnesses(versions []approval.Version) (witnesses []proto
 		}
 	}
 	return witnesses
-}
-
-// HasHistoryAfter reports whether the ledger has fetched, since it was opened, the rounds after the given one from the tally and a
-// majority of the other keepers, of any generation that can still describe a round.
-func (l *Ledger) HasHistoryAfter(id protocol.RoundID) bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	chain, ownKey := l.GetChain(), l.env.Key.Public()
-	generations := chain[slices.Index(chain, chain.At(l.env.Now().Unix())):]
-	// A peer that lacks the history counts only once the ledger has fetched that from others, or from every collector. Those
-	// of a successor suffice, since its first round is described before its start, without a collector that it replaces.
-	hasFetchedHistory := l.hasFetchedHistory() || slices.ContainsFunc(generations[1:], func(successor *network.Generation) bool {
-		return successor.HasCollector(ownKey) && l.hasCaughtUpWithGeneration(successor)
-	})
-	isCaughtUp := func(p *peer) bool { return p.isCaughtUp(id) }
-	return hasFetchedHistory && slices.ContainsFunc(generations, func(generation *network.Generation) bool {
-		tallyKey := generation.Tally.PublicKey
-		hasTally := tallyKey == ownKey || slices.ContainsFunc(l.peersByCollector[tallyKey], isCaughtUp)
-		others := slices.DeleteFunc(slices.Clone(generation.Keepers), func(keeper network.Collector) bool { return keeper.PublicKey == ownKey })
-		pending := slices.DeleteFunc(slices.Clone(others), func(keeper network.Collector) bool { return l.hasEnoughNodes(keeper.PublicKey, isCaughtUp) })
-		return hasTally && len(others)-len(pending) >= node.ComputeMajority(len(others))
-	})
 }

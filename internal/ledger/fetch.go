@@ -7,12 +7,12 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-// startFetches uses only the first slot of a peer that fails to answer. A fetch that yields keeps its slot while it
+// startFetches uses only the first slot of a peer that fails to answer. A fetch of low priority keeps its slot while it
 // waits, so it never takes the last one.
 func (l *Ledger) startFetches(p *peer, alarm *node.Alarm, timing Timing) {
 	for index := range p.fetches {
 		id, found := l.choosePending(p)
-		if !found || index > 0 && !p.isResponsive() || index == len(p.fetches)-1 && l.yieldsToClosingRound(p, id) {
+		if !found || index > 0 && !p.isResponsive() || index == len(p.fetches)-1 && l.isLowPriorityFetch(p, id) {
 			return
 		}
 		if slot := &p.fetches[index]; slot.Begin(alarm) {
@@ -21,10 +21,10 @@ func (l *Ledger) startFetches(p *peer, alarm *node.Alarm, timing Timing) {
 	}
 }
 
-// yieldsToClosingRound reports whether round id is new to the ledger and decided at p, while a later round is closing.
+// isLowPriorityFetch reports whether round id is new to the ledger and decided at p, while a later round is closing.
 // Such rounds are stored one at a time, because the closing round's writes would queue behind theirs.
 // See journal/catch-up-priority.md.
-func (l *Ledger) yieldsToClosingRound(p *peer, id protocol.RoundID) bool {
+func (l *Ledger) isLowPriorityFetch(p *peer, id protocol.RoundID) bool {
 	isDecided := func(inventory protocol.Inventory) bool { return inventory.HasResult() || inventory.Aborts != 0 }
 	if !isDecided(p.inventories[id]) || l.findEntry(id) != nil {
 		return false
@@ -53,7 +53,7 @@ func (l *Ledger) choosePending(p *peer) (protocol.RoundID, bool) {
 	for index := len(p.pending) - 1; index >= 0; index-- {
 		if id := p.pending[index]; !l.lacksEvidence(p.inventories[id]) {
 			p.removePending(id)
-		} else if !l.awaitsRunningFetch(p, id) {
+		} else if !l.isBlockedByRunningFetch(p, id) {
 			return id, true
 		}
 	}
@@ -74,23 +74,25 @@ func (l *Ledger) dropFetchedRounds(p *peer) (isEmpty bool) {
 // maxResultFetchCount limits the copies of one result that are in transit at once.
 const maxResultFetchCount = 2
 
-// awaitsRunningFetch reports whether a fetch of round id from p must wait for one that is running. A peer that has
+// isBlockedByRunningFetch reports whether a fetch of round id from p must wait for one that is running. A peer that has
 // stopped answering must not delay a round that others can supply. But a result is so large that its own transfer delays
 // the peer's polls, and each further copy slows the others.
-func (l *Ledger) awaitsRunningFetch(p *peer, id protocol.RoundID) bool {
-	now, lacksResult, resultFetchCount := l.env.Now(), !l.getInventory(id).HasResult(), 0
+func (l *Ledger) isBlockedByRunningFetch(p *peer, id protocol.RoundID) bool {
+	now := l.env.Now()
+	lacksResult := !l.getInventory(id).HasResult()
+	resultFetchCount := 0
 	for _, other := range l.peers {
 		if !other.isFetching(id) {
 			continue
 		}
-		isSilent := !other.isResponsive()
+		isUnresponsive := !other.isResponsive()
 		if lacksResult && other.inventories[id].HasResult() {
 			resultFetchCount++
 		} else {
 			// If the poll of p is overdue too, this node's link may be full.
-			isSilent = isSilent || other.isPollOverdue(now) && !p.isPollOverdue(now)
+			isUnresponsive = isUnresponsive || other.isPollOverdue(now) && !p.isPollOverdue(now)
 		}
-		if other == p || !isSilent {
+		if other == p || !isUnresponsive {
 			return true
 		}
 	}
@@ -98,11 +100,13 @@ func (l *Ledger) awaitsRunningFetch(p *peer, id protocol.RoundID) bool {
 }
 
 func (l *Ledger) requestEvidence(p *peer, slot *fetch, id protocol.RoundID, timing Timing) {
-	local, remote, yields := l.getInventory(id), p.inventories[id], l.yieldsToClosingRound(p, id)
+	local := l.getInventory(id)
+	remote := p.inventories[id]
+	isLowPriority := l.isLowPriorityFetch(p, id)
 	slot.round, slot.isAbandoned = id, false
 	node.Request(l.env, p.Collector, &protocol.FetchRequest{Inventory: local}, timing.RequestTimeout, func(evidence *protocol.Evidence, err error) {
 		if err == nil {
-			if yields {
+			if isLowPriority {
 				l.historyMutex.Lock()
 				defer l.historyMutex.Unlock()
 			}

@@ -108,7 +108,7 @@ func (l *Ledger) updateGaps(now time.Time) {
 	present := Outage{Start: findRoundStart(now), End: findRoundStart(now) + roundSeconds}
 	hasChanged := false
 	for _, collector := range l.GetChain().At(now.Unix()).ListCollectors() {
-		if collector.PublicKey != l.env.Key.Public() {
+		if collector.PublicKey != l.key {
 			if _, isDown := l.listFailingNodes(collector.PublicKey, last.GetEndTime()); isDown {
 				present.Unanswered = append(present.Unanswered, collector.Name)
 			}

@@ -20,15 +20,15 @@ func (l *Ledger) GetHealth(describe func(*Entry, *node.RoundProgress)) node.Heal
 	lacksSuccessor := l.LacksSuccessor()
 	if chain := l.GetChain(); lacksSuccessor {
 		health.Headline = "The other collectors have changed their network file, and run no round with this node."
-	} else if last := chain.FindEntryGeneration(l.env.Key.Public(), math.MaxInt64); last != nil && last.Start < chain.At(now.Unix()).Start {
+	} else if last := chain.FindEntryGeneration(l.key, math.MaxInt64); last != nil && last.Start < chain.At(now.Unix()).Start {
 		health.Headline = fmt.Sprintf("This collector is in no round from %s on.", chain[slices.Index(chain, last)+1].FormatStart())
 	}
-	l.describeNodes(now, &health)
+	l.addNodeHealth(now, &health)
 	health.Problems = append(health.Problems, l.listMissingApprovals(now)...)
 	for _, entry := range l.ListOpen() {
 		info := l.DescribeEntry(entry)
 		progress := node.RoundProgress{ID: entry.ID.String(), State: string(info.State), Detail: info.Reason}
-		if info.State == Counting && entry.Network.HasCollector(l.env.Key.Public()) && !lacksSuccessor {
+		if info.State == Counting && entry.Network.HasCollector(l.key) && !lacksSuccessor {
 			health.Headline = fmt.Sprintf("Round %s is counting until %s.", entry.ID, entry.Times.GetEndTime().Format(time.RFC3339))
 		}
 		if info.State != Unconfirmed {
@@ -70,11 +70,12 @@ func isOverdue(entry *Entry, now time.Time) bool {
 
 // countRelays leaves the counts unknown in a round of other collectors, whose enrollments this one never sees.
 func (l *Ledger) countRelays(entry *Entry, progress *node.RoundProgress) {
-	if entry.Roster == nil || !entry.Network.HasCollector(l.env.Key.Public()) {
+	if entry.Roster == nil || !entry.Network.HasCollector(l.key) {
 		return
 	}
 	if thresholds, err := entry.Round.GetThresholds(entry.Roster.Roster); err == nil {
-		progress.ListedCount, progress.RequiredCount = thresholds[0].ListedCount, thresholds[0].MinIncludedCount
+		progress.ListedCount = thresholds[0].ListedCount
+		progress.RequiredCount = thresholds[0].MinIncludedCount
 	}
 }
 
@@ -86,7 +87,7 @@ func (l *Ledger) listOwnProblems(now time.Time) (problems []node.Problem) {
 			Action:      "Wait a moment; if this persists, restore the connections to the keepers.",
 		})
 	}
-	if l.awaitsFormerCollectors() {
+	if l.hasRecentUnsearchedPeriod() {
 		problems = append(problems, node.Problem{
 			Kind:        node.CatchingUp,
 			Description: "This node may lack rounds from before its generation's start, and lists that period as unknown.",
@@ -113,8 +114,8 @@ func (l *Ledger) listOwnProblems(now time.Time) (problems []node.Problem) {
 // unknownPeriodAlertRounds is the number of rounds for which an unknown period is a problem. Its collectors may be gone.
 const unknownPeriodAlertRounds = 7
 
-// awaitsFormerCollectors reports whether a collector has yet to answer for a recent period of an earlier generation.
-func (l *Ledger) awaitsFormerCollectors() bool {
+// hasRecentUnsearchedPeriod reports whether a collector has yet to answer for a recent period of an earlier generation.
+func (l *Ledger) hasRecentUnsearchedPeriod() bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	var since int64

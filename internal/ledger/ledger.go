@@ -41,6 +41,7 @@ type Ledger struct {
 	// env has clock as its runtime.
 	env       *node.Environment
 	clock     *clock.Clock
+	key       identity.PublicKey
 	runID     uint64
 	runSecret string
 	// openedAt is the uptime of Open.
@@ -51,7 +52,7 @@ type Ledger struct {
 	// roundMutexes serializes the changes of a round, so that its files can be written without mutex. It is indexed
 	// by round start modulo a prime, and taken before mutex.
 	roundMutexes [61]sync.Mutex
-	// historyMutex serializes the merges for which yieldsToClosingRound holds. It is taken before roundMutexes.
+	// historyMutex serializes the merges for which isLowPriorityFetch holds. It is taken before roundMutexes.
 	historyMutex sync.Mutex
 
 	mutex       sync.Mutex
@@ -95,11 +96,11 @@ type Ledger struct {
 	peerGenerations network.Chain
 	arePeersCurrent bool
 	// confirmedTime is the latest confirmed time that boundTime has seen.
-	confirmedTime     time.Time
-	readQuotas        map[identity.PublicKey]readQuota
-	hedgedCalls       []*hedgedCall
-	draftObservations map[protocol.RoundID]*protocol.Observation
-	gaps              []gap
+	confirmedTime        time.Time
+	readQuotas           map[identity.PublicKey]readQuota
+	hedgedCalls          []*hedgedCall
+	unsignedObservations map[protocol.RoundID]*protocol.Observation
+	gaps                 []gap
 }
 
 // Open loads the ledger from the store of env.
@@ -107,9 +108,11 @@ func Open(env *node.Environment) *Ledger {
 	agreedClock := clock.New(env.Runtime, env.Key.Public())
 	agreedEnv := *env
 	agreedEnv.Runtime = agreedClock
-	l := &Ledger{env: &agreedEnv, clock: agreedClock, incarnation: env.Random() | 1, runSecret: rand.Text()}
-	l.draftObservations = map[protocol.RoundID]*protocol.Observation{}
-	l.runID, l.readQuotas = l.incarnation, map[identity.PublicKey]readQuota{}
+	runID := env.Random() | 1
+	l := &Ledger{
+		env: &agreedEnv, clock: agreedClock, key: env.Key.Public(), runID: runID, runSecret: rand.Text(), incarnation: runID,
+		unsignedObservations: map[protocol.RoundID]*protocol.Observation{}, readQuotas: map[identity.PublicKey]readQuota{},
+	}
 	settings := env.GetSettings()
 	l.chainState.Store(&chainState{checked: settings, chain: settings.Chain})
 	if err := cmp.Or(l.restoreEntries(), l.checkStoredResults()); err != nil {
@@ -175,7 +178,8 @@ func (l *Ledger) putEntry(entry *Entry) {
 }
 
 func (l *Ledger) removeEntries(isSelected func(*Entry) bool) {
-	l.entries, l.open = slices.DeleteFunc(l.entries, isSelected), slices.DeleteFunc(slices.Clone(l.open), isSelected)
+	l.entries = slices.DeleteFunc(l.entries, isSelected)
+	l.open = slices.DeleteFunc(slices.Clone(l.open), isSelected)
 }
 
 func (l *Ledger) findEntry(id protocol.RoundID) *Entry {

@@ -215,8 +215,8 @@ func TestPeersWithoutHistoryDoNotEndTheReplayOfApprovals(t *testing.T) {
 	for _, isHolderDown := range []bool{true, false} {
 		c.findNode("keeper-2/0").isDown = isHolderDown
 		c.runFor(5 * time.Second)
-		if hasHistory := reverted.HasHistoryAfter(missedID - 600); hasHistory == isHolderDown || (reverted.GetLatestID() == missedID) == isHolderDown {
-			t.Errorf("with isHolderDown %t, HasHistoryAfter is %t and the latest round is %s", isHolderDown, hasHistory, reverted.GetLatestID())
+		if hasHistory := reverted.HasHistoryAfter(missedID - 600); hasHistory == isHolderDown || (protocol.RoundID(reverted.GetProgress().Descriptor) == missedID) == isHolderDown {
+			t.Errorf("with isHolderDown %t, HasHistoryAfter is %t and the latest round is %s", isHolderDown, hasHistory, protocol.RoundID(reverted.GetProgress().Descriptor))
 		}
 	}
 }

@@ -41,7 +41,7 @@ func (l *Ledger) amendsChain(membership *network.Membership) bool {
 // shares, because whoever has one node's disk can sign a record.
 func (l *Ledger) adoptMemberships(isFromOwnNode bool, offered ...protocol.CollectorMembership) {
 	for _, record := range offered {
-		if record.Collector == l.env.Key.Public() && !isFromOwnNode && l.isReplicatedKeeper() {
+		if record.Collector == l.key && !isFromOwnNode && l.GetChain().IsReplicatedKeeper(l.resolveCollector(l.key)) {
 			continue
 		}
 		isNew := selectMemberships(l.memberships, record.Collector).Accepts(record.Membership) && l.amendsChain(record.Membership)
@@ -56,11 +56,6 @@ func (l *Ledger) adoptMemberships(isFromOwnNode bool, offered ...protocol.Collec
 	}
 }
 
-func (l *Ledger) isReplicatedKeeper() bool {
-	key := l.env.Key.Public()
-	return l.GetChain().IsReplicatedKeeper(l.findCollector(key).WithMembership(l.findMembership(key)))
-}
-
 // putMembership replaces the slice, which responses share.
 func (l *Ledger) putMembership(record protocol.CollectorMembership) {
 	isReplaced := func(known protocol.CollectorMembership) bool {
@@ -72,22 +67,21 @@ func (l *Ledger) putMembership(record protocol.CollectorMembership) {
 	l.env.Wake()
 }
 
-// findCollector returns the entry of key, with the addresses that the network file gives it now, or the zero value.
-func (l *Ledger) findCollector(key identity.PublicKey) network.Collector {
-	return l.GetChain().FindCollector(key, l.env.Now().Unix())
+// resolveCollector returns the entry of key with the addresses in force, or the zero value.
+func (l *Ledger) resolveCollector(key identity.PublicKey) network.Collector {
+	return l.GetChain().ResolveCollector(key, l.env.Now().Unix(), selectMemberships(l.memberships, key))
 }
 
 // adoptInstalledMembership adopts the installed records or, without one in force, the addresses of the network file.
 func (l *Ledger) adoptInstalledMembership() {
-	key := l.env.Key.Public()
 	for _, installed := range l.env.GetSettings().Memberships {
-		l.adoptMemberships(true, protocol.CollectorMembership{Collector: key, Membership: installed})
+		l.adoptMemberships(true, protocol.CollectorMembership{Collector: l.key, Membership: installed})
 	}
-	addresses := l.findCollector(key).ListAddresses()
-	known := cmp.Or(l.findMembership(key), &network.Membership{Addresses: addresses[:1]})
+	addresses := l.GetChain().FindCollector(l.key, l.env.Now().Unix()).ListAddresses()
+	known := cmp.Or(l.findMembership(l.key), &network.Membership{Addresses: addresses[:1]})
 	if known.Version == 0 && len(known.Addresses) <= len(addresses) && !slices.Equal(known.Addresses, addresses) {
-		generation := l.GetChain().FindEntryGeneration(key, l.env.Now().Unix())
-		l.putMembership(protocol.CollectorMembership{Collector: key, Membership: generation.SignMembership(l.env.Key, 0, addresses)})
+		generation := l.GetChain().FindEntryGeneration(l.key, l.env.Now().Unix())
+		l.putMembership(protocol.CollectorMembership{Collector: l.key, Membership: generation.SignMembership(l.env.Key, 0, addresses)})
 	}
 }
 
@@ -109,7 +103,7 @@ func (l *Ledger) GetMembershipOf(key identity.PublicKey) *network.Membership {
 // A relay learns a successor's addresses from them, and so depends on no single node of it.
 func (l *Ledger) ListTallyMemberships() (records []protocol.CollectorMembership) {
 	chain := l.GetChain()
-	chain = chain[max(slices.IndexFunc(chain, func(generation *network.Generation) bool { return generation.Tally.PublicKey == l.env.Key.Public() }), 0):]
+	chain = chain[max(slices.IndexFunc(chain, func(generation *network.Generation) bool { return generation.Tally.PublicKey == l.key }), 0):]
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, record := range l.memberships {
@@ -125,24 +119,16 @@ func (l *Ledger) ListTallyMemberships() (records []protocol.CollectorMembership)
 func (l *Ledger) ListOwnNodes() []network.Collector {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.listEndpoints(l.env.Key.Public())
-}
-
-func (l *Ledger) listEndpoints(key identity.PublicKey) (endpoints []network.Collector) {
-	collector := l.findCollector(key)
-	for _, address := range collector.WithMembership(l.findMembership(key)).ListAddresses() {
-		endpoints = append(endpoints, collector.At(address))
-	}
-	return endpoints
+	return l.resolveCollector(l.key).ListEndpoints()
 }
 
 // IsReplaced reports whether a later record than the installed one gives this node's slot another address or none.
 func (l *Ledger) IsReplaced() bool {
-	latest := l.GetMembershipOf(l.env.Key.Public())
+	latest := l.GetMembershipOf(l.key)
 	slot := l.env.NodeIndex
 	if latest == nil || latest.Version == 0 {
 		return false
 	}
-	installed := l.GetChain().ResolveCollector(l.env.Key.Public(), l.env.Now().Unix(), l.env.GetSettings().Memberships).ListAddresses()
+	installed := l.GetChain().ResolveCollector(l.key, l.env.Now().Unix(), l.env.GetSettings().Memberships).ListAddresses()
 	return slot >= len(latest.Addresses) || slot < len(installed) && installed[slot] != latest.Addresses[slot]
 }

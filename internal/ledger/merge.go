@@ -81,7 +81,9 @@ func (l *Ledger) updateLockedEntry(id protocol.RoundID, described *protocol.Roun
 	err := change(entry)
 	entry.updateInventory()
 	if entry.IsAborted() {
-		entry.Proposal, entry.Votes, entry.Roster = nil, nil, nil
+		entry.Proposal = nil
+		entry.Votes = nil
+		entry.Roster = nil
 		entry.setDraftSets(nil)
 		entry.updateInventory()
 	}
@@ -102,7 +104,7 @@ func (l *Ledger) updateLockedEntry(id protocol.RoundID, described *protocol.Roun
 	}
 	if entry.IsClosed() && !current.IsClosed() {
 		l.hasNewOutcome = true
-		info := describeEntry(entry, l.env.Now())
+		info := buildRoundInfo(entry, l.env.Now())
 		l.env.Logger.Info("round closed", "round", id, "state", info.State, "reason", info.Reason)
 	}
 	if len(entry.LateDisputes) > len(current.LateDisputes) {
@@ -135,7 +137,7 @@ func (l *Ledger) saveRecordUnlocked(entry *Entry) {
 func (l *Ledger) needsSave(current, entry *Entry) bool {
 	rest := entry.Inventory
 	rest.Votes, rest.Receipts = current.Inventory.Votes, current.Inventory.Receipts
-	if entry.Network.FindKeeper(l.env.Key.Public()) >= 0 && entry.Inventory.Votes != 0 {
+	if entry.Network.FindKeeper(l.key) >= 0 && entry.Inventory.Votes != 0 {
 		// A keeper's ballot holds the proposal that it has voted for.
 		rest.Proposal = current.Inventory.Proposal
 	}
@@ -176,7 +178,9 @@ func (l *Ledger) mergeProposal(entry *Entry, described *protocol.Round, evidence
 	if round != entry.Round {
 		l.setRound(entry, round)
 	}
-	entry.Proposal, entry.Inventory.Proposal, entry.Votes = evidence.Proposal, offered.Proposal, votes
+	entry.Proposal = evidence.Proposal
+	entry.Inventory.Proposal = offered.Proposal
+	entry.Votes = votes
 	return nil
 }
 

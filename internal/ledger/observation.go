@@ -15,15 +15,15 @@ func (l *Ledger) SetParticipation(id protocol.RoundID, participation protocol.Pa
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if entry := l.findEntry(id); entry != nil && now.Before(entry.Times.GetExpiryTime()) {
-		l.getDraftObservation(id).Participation = participation
+		l.getUnsignedObservation(id).Participation = participation
 	}
 }
 
-func (l *Ledger) getDraftObservation(id protocol.RoundID) *protocol.Observation {
-	if l.draftObservations[id] == nil {
-		l.draftObservations[id] = new(protocol.Observation)
+func (l *Ledger) getUnsignedObservation(id protocol.RoundID) *protocol.Observation {
+	if l.unsignedObservations[id] == nil {
+		l.unsignedObservations[id] = new(protocol.Observation)
 	}
-	return l.draftObservations[id]
+	return l.unsignedObservations[id]
 }
 
 // updateObservations records the collectors that fail their polls in the last report_grace before a round's expiry,
@@ -34,11 +34,11 @@ func (l *Ledger) updateObservations(alarm *node.Alarm) (signed []*protocol.Evide
 		if entry.Round == nil || alarm.PollDeadline(expiry) || !alarm.PollDeadline(expiry.Add(-entry.Round.Measurement.Schedule.ReportGrace)) {
 			continue
 		}
-		draft := l.getDraftObservation(entry.ID)
+		draft := l.getUnsignedObservation(entry.ID)
 		for index, collector := range entry.Network.ListCollectors() {
 			since := expiry.Add(-entry.Round.Measurement.Schedule.ReportGrace)
 			switch failing, isDown := l.listFailingNodes(collector.PublicKey, since); {
-			case collector.PublicKey == l.env.Key.Public():
+			case collector.PublicKey == l.key:
 			case isDown && len(failing) > 0 || l.lacksRoundNodes(entry, collector, since):
 				draft.Unanswered.Add(index)
 			case l.isBlocked(entry, collector) || index == 0 && l.isPartitioned(collector):
@@ -46,16 +46,16 @@ func (l *Ledger) updateObservations(alarm *node.Alarm) (signed []*protocol.Evide
 			}
 		}
 	}
-	for _, id := range slices.Sorted(maps.Keys(l.draftObservations)) {
-		entry, draft := l.findEntry(id), l.draftObservations[id]
+	for _, id := range slices.Sorted(maps.Keys(l.unsignedObservations)) {
+		entry, draft := l.findEntry(id), l.unsignedObservations[id]
 		if entry != nil && !entry.Inventory.HasResult() && !alarm.PollDeadline(entry.Times.GetExpiryTime()) {
 			continue
 		}
-		delete(l.draftObservations, id)
+		delete(l.unsignedObservations, id)
 		if entry == nil || entry.Inventory.HasResult() || entry.IsAborted() && selectAbortsByCause(entry, protocol.AbortExpired) == 0 {
 			continue
 		}
-		if index := entry.Network.FindCollector(l.env.Key.Public()); index >= 0 {
+		if index := entry.Network.FindCollector(l.key); index >= 0 {
 			entry.SignObservation(l.env.Key, draft)
 			signed = append(signed, &protocol.Evidence{Round: id, Observations: append(make([]protocol.Observation, index), *draft)})
 		}

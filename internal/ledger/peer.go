@@ -6,7 +6,6 @@ import (
 
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/ledger/clock"
-	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
@@ -33,8 +32,8 @@ type peer struct {
 	unfetched protocol.Ranges
 	// pendingSince has the time at which each round of pending was announced, or zero if the peer was unreachable before.
 	pendingSince map[protocol.RoundID]time.Time
-	// isWithholding and hasUnknownGeneration are from the latest answer.
-	isWithholding        bool
+	// isRateLimited and hasUnknownGeneration are from the latest answer.
+	isRateLimited        bool
 	hasUnknownGeneration bool
 	fetches              [maxFetchesPerPeer]fetch
 
@@ -73,7 +72,9 @@ func (p *peer) isPollOverdue(now time.Time) bool {
 }
 
 func (p *peer) restartSync() {
-	p.cursor, p.isSyncRequested, p.isSynced = protocol.SyncCursor{}, true, false
+	p.cursor = protocol.SyncCursor{}
+	p.isSyncRequested = true
+	p.isSynced = false
 	p.latestAnswer = pollAnswer{}
 	p.fetchedAnswer = pollAnswer{}
 }
@@ -95,16 +96,18 @@ func (p *peer) removePending(id protocol.RoundID) {
 // isCaughtUp reports whether the ledger has fetched what the peer held, at first contact, of the rounds that
 // end after the given time.
 func (p *peer) isCaughtUp(after protocol.RoundID) bool {
-	return p.isSynced && p.isFetchedAfter(p.backlog, after)
-}
-
-// isFetchedAfter reports whether no round of backlog ends after the given time.
-func (p *peer) isFetchedAfter(backlog []protocol.RoundID, after protocol.RoundID) bool {
-	return len(backlog) == 0 || p.inventories[backlog[len(backlog)-1]].Times.End <= int64(after)
+	return p.isSynced && (len(p.backlog) == 0 || p.inventories[p.backlog[len(p.backlog)-1]].Times.End <= int64(after))
 }
 
 func (p *peer) isReachable(now time.Time, timing Timing) bool {
 	return !p.LastContact.IsZero() && p.sync.LastError == nil && now.Sub(p.LastContact).Abs() <= timing.SyncTimeout
+}
+
+// listReachableNodes returns the other nodes of a collector that are reachable now.
+func (l *Ledger) listReachableNodes(key identity.PublicKey) []*peer {
+	now := l.env.Now()
+	timing := l.computeTiming()
+	return slices.DeleteFunc(slices.Clone(l.peersByCollector[key]), func(p *peer) bool { return !p.isReachable(now, timing) })
 }
 
 // isCurrent reports whether the peer answers, and the ledger has stored all that the peer held one SyncTimeout ago.
@@ -114,7 +117,7 @@ func (p *peer) isCurrent(now time.Time, timing Timing) bool {
 			return false
 		}
 	}
-	return p.isReachable(now, timing) && !p.isWithholding
+	return p.isReachable(now, timing) && !p.isRateLimited
 }
 
 // updatePeers makes the peers every other node of the active generations' collectors, and of this one. A node at a new
@@ -131,7 +134,7 @@ func (l *Ledger) updatePeers(now time.Time) {
 	if l.arePeersCurrent && slices.Equal(generations, l.peerGenerations) {
 		return
 	}
-	keys := []identity.PublicKey{l.env.Key.Public()}
+	keys := []identity.PublicKey{l.key}
 	for _, generation := range slices.Backward(generations) {
 		for _, collector := range generation.ListCollectors() {
 			if !slices.Contains(keys, collector.PublicKey) {
@@ -141,9 +144,12 @@ func (l *Ledger) updatePeers(now time.Time) {
 	}
 	previous := l.peersByCollector
 	l.peerKeys = keys
-	l.peers, l.peersByCollector, l.peerGenerations, l.arePeersCurrent = nil, map[identity.PublicKey][]*peer{}, generations, true
+	l.peers = nil
+	l.peersByCollector = map[identity.PublicKey][]*peer{}
+	l.peerGenerations = generations
+	l.arePeersCurrent = true
 	for _, key := range keys {
-		for slot, endpoint := range l.listEndpoints(key) {
+		for slot, endpoint := range l.resolveCollector(key).ListEndpoints() {
 			if key == keys[0] && slot == l.env.NodeIndex {
 				continue
 			}
@@ -156,46 +162,4 @@ func (l *Ledger) updatePeers(now time.Time) {
 		}
 	}
 	l.updateClock()
-}
-
-// hasCaughtUpWith reports whether the ledger has fetched from so many nodes of another collector that the loss of one
-// node's disk hides nothing.
-func (l *Ledger) hasCaughtUpWith(key identity.PublicKey, after protocol.RoundID) bool {
-	return l.hasEnoughNodes(key, func(p *peer) bool { return p.isCaughtUp(after) })
-}
-
-// listUsableNodes returns the usable nodes of another collector, and how many speak for it: two, or the only one.
-func (l *Ledger) listUsableNodes(key identity.PublicKey) (nodes []*peer, minCount int) {
-	nodes = l.peersByCollector[key]
-	nodes = nodes[:min(len(nodes), network.CountUsableNodes(len(nodes)))]
-	return nodes, max(min(len(nodes), 2), 1)
-}
-
-// hasEnoughNodes reports whether key is another collector's, and isMatch holds for two of its usable nodes or the only one.
-func (l *Ledger) hasEnoughNodes(key identity.PublicKey, isMatch func(*peer) bool) bool {
-	nodes, minCount := l.listUsableNodes(key)
-	matchCount := 0
-	for _, p := range nodes {
-		if isMatch(p) {
-			matchCount++
-		}
-	}
-	return key != l.env.Key.Public() && matchCount >= minCount
-}
-
-// IsCaughtUp reports whether the ledger has fetched, since it was opened, what a majority of the other keepers
-// hold of the given round and of later ones. Until then, this collector may have forgotten its own signatures.
-func (l *Ledger) IsCaughtUp(id protocol.RoundID) bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	otherCount, caughtUpCount := 0, 0
-	for _, keeper := range l.GetChain().At(int64(id)).Keepers {
-		if keeper.PublicKey != l.env.Key.Public() {
-			otherCount++
-		}
-		if l.hasCaughtUpWith(keeper.PublicKey, id) {
-			caughtUpCount++
-		}
-	}
-	return caughtUpCount > otherCount/2
 }

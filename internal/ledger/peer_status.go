@@ -30,12 +30,6 @@ type PeerStatus struct {
 	LastError             error
 }
 
-func (p *peer) getStatus(now time.Time, timing Timing) PeerStatus {
-	status := p.PeerStatus
-	status.IsReachable, status.LastError = p.isReachable(now, timing), p.sync.LastError
-	return status
-}
-
 // ListNodes returns the status of each node of the collector with the given key in the order of slots, without this node.
 func (l *Ledger) ListNodes(key identity.PublicKey) []PeerStatus { return l.appendNodes(nil, key) }
 
@@ -45,7 +39,10 @@ func (l *Ledger) appendNodes(nodes []PeerStatus, key identity.PublicKey) []PeerS
 	now, timing := l.env.Now(), l.computeTiming()
 	nodes = slices.Grow(nodes, len(l.peersByCollector[key]))
 	for _, p := range l.peersByCollector[key] {
-		nodes = append(nodes, p.getStatus(now, timing))
+		status := p.PeerStatus
+		status.IsReachable = p.isReachable(now, timing)
+		status.LastError = p.sync.LastError
+		nodes = append(nodes, status)
 	}
 	return nodes
 }
@@ -74,7 +71,9 @@ func (l *Ledger) GetPeerStatus(key identity.PublicKey) CollectorStatus {
 	if len(nodes) == 0 {
 		return CollectorStatus{}
 	}
-	whole, pendingCount, listingCount := CollectorStatus{LastError: nodes[0].LastError}, 0, 0
+	whole := CollectorStatus{LastError: nodes[0].LastError}
+	pendingCount := 0
+	listingCount := 0
 	for _, status := range nodes {
 		if status.LastContact.After(whole.LastContact) {
 			whole.LastContact = status.LastContact
@@ -86,7 +85,9 @@ func (l *Ledger) GetPeerStatus(key identity.PublicKey) CollectorStatus {
 			continue
 		}
 		if !whole.IsReachable || status.ReachableSince.Before(whole.ReachableSince) {
-			whole.IsReachable, whole.ReachableSince, whole.LastError = true, status.ReachableSince, nil
+			whole.IsReachable = true
+			whole.ReachableSince = status.ReachableSince
+			whole.LastError = nil
 		}
 		whole.IsWorking = whole.IsWorking || !status.IsCutOff || status.Slot == 0 && len(nodes) < network.ReplicaCount
 		if status.Keeper.IsSettled || !status.IsCutOff {
@@ -109,13 +110,10 @@ func (l *Ledger) GetPeerStatus(key identity.PublicKey) CollectorStatus {
 func (l *Ledger) ListReachableTallyNodes() (sets []protocol.TallyNodeSet) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	now, timing := l.env.Now(), l.computeTiming()
 	for _, generation := range l.peerGenerations {
 		set := protocol.TallyNodeSet{Tally: generation.Tally.PublicKey}
-		for _, p := range l.peersByCollector[set.Tally] {
-			if p.isReachable(now, timing) {
-				set.Slots |= 1 << p.Slot
-			}
+		for _, p := range l.listReachableNodes(set.Tally) {
+			set.Slots |= 1 << p.Slot
 		}
 		if set.Slots != 0 && !slices.Contains(sets, set) {
 			sets = append(sets, set)
@@ -129,16 +127,13 @@ func (l *Ledger) ListReachableTallyNodes() (sets []protocol.TallyNodeSet) {
 func (l *Ledger) GetReachedTallySlots(generation *network.Generation) (slots uint32, isComplete bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	now, timing := l.env.Now(), l.computeTiming()
 	for _, keeper := range generation.Keepers {
-		peers := l.peersByCollector[keeper.PublicKey]
-		isMissing := func(p *peer) bool {
-			return p.Slot < network.CountUsableNodes(len(peers)) && !p.isReachable(now, timing)
-		}
-		isComplete = isComplete || len(peers) > 0 && !slices.ContainsFunc(peers, isMissing)
-		for _, p := range peers {
+		usable, _ := l.listUsableNodes(keeper.PublicKey)
+		reachable := l.listReachableNodes(keeper.PublicKey)
+		isComplete = isComplete || len(usable) > 0 && countPeers(reachable, func(p *peer) bool { return p.Slot < len(usable) }) == len(usable)
+		for _, p := range reachable {
 			for _, set := range p.Keeper.ReachableTallyNodes {
-				if set.Tally == generation.Tally.PublicKey && p.isReachable(now, timing) {
+				if set.Tally == generation.Tally.PublicKey {
 					slots |= set.Slots
 				}
 			}
@@ -170,19 +165,20 @@ func listApprovedByMajority(nodes []PeerStatus, listApproved func(protocol.Keepe
 // collector cannot work without them. A minority may fail. After a pause of this node, that poll can be old.
 func (l *Ledger) listFailingNodes(key identity.PublicKey, since time.Time) (failing []*peer, isDown bool) {
 	nodeCount := len(l.peersByCollector[key])
-	if key == l.env.Key.Public() {
+	if key == l.key {
 		nodeCount++
 	}
-	usableCount, failingUsableCount := network.CountUsableNodes(nodeCount), 0
 	for _, p := range l.peersByCollector[key] {
 		if p.sync.LastError != nil && !p.failedAt.Before(since) {
 			failing = append(failing, p)
-			if p.Slot < usableCount {
-				failingUsableCount++
-			}
 		}
 	}
-	return failing, usableCount-failingUsableCount < node.ComputeMajority(usableCount)
+	return failing, lacksMajority(network.CountUsableNodes(nodeCount), failing)
+}
+
+// lacksMajority reports whether the first nodeCount slots of a collector have no majority without the failing nodes.
+func lacksMajority(nodeCount int, failing []*peer) bool {
+	return nodeCount-countPeers(failing, func(p *peer) bool { return p.Slot < nodeCount }) < node.ComputeMajority(nodeCount)
 }
 
 // ListDownCollectors returns the names of the other collectors of generation that have too few nodes that answer, or
@@ -191,7 +187,9 @@ func (l *Ledger) ListDownCollectors(generation *network.Generation) (names []str
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, collector := range generation.ListCollectors() {
-		if failing, isDown := l.listFailingNodes(collector.PublicKey, time.Time{}); (isDown && len(failing) > 0 || l.isPartitioned(collector)) && collector.PublicKey != l.env.Key.Public() {
+		failing, isDown := l.listFailingNodes(collector.PublicKey, time.Time{})
+		isFailing := isDown && len(failing) > 0
+		if collector.PublicKey != l.key && (isFailing || l.isPartitioned(collector)) {
 			names = append(names, collector.Name)
 		}
 	}

@@ -4,8 +4,10 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
 )
 
 // getGeneration returns the generation in force.
@@ -17,15 +19,74 @@ func getReadQuorum(generation *network.Generation) int {
 	return len(generation.Keepers) - generation.GetMajority() + 1
 }
 
-// hasReadQuorum reports whether isMatch holds for enough nodes of a read quorum of the other collectors of generation.
-func (l *Ledger) hasReadQuorum(generation *network.Generation, isMatch func(*peer) bool) bool {
-	matchCount := 0
-	for _, collector := range generation.ListCollectors() {
-		if l.hasEnoughNodes(collector.PublicKey, isMatch) {
+// countNodeQuorums returns the number of collectors, apart from this one, and of those of which enough nodes satisfy isMatch.
+func (l *Ledger) countNodeQuorums(collectors []network.Collector, isMatch func(*peer) bool) (totalCount, matchCount int) {
+	for _, collector := range collectors {
+		if collector.PublicKey == l.key {
+			continue
+		}
+		totalCount++
+		if nodes, minCount := l.listUsableNodes(collector.PublicKey); countPeers(nodes, isMatch) >= minCount {
 			matchCount++
 		}
 	}
+	return totalCount, matchCount
+}
+
+func countPeers(peers []*peer, isMatch func(*peer) bool) (matchCount int) {
+	for _, p := range peers {
+		if isMatch(p) {
+			matchCount++
+		}
+	}
+	return matchCount
+}
+
+// listUsableNodes returns the usable nodes of another collector, and how many speak for it: two, so that the loss of one
+// node's disk hides nothing, or the only one.
+func (l *Ledger) listUsableNodes(key identity.PublicKey) (nodes []*peer, minCount int) {
+	nodes = l.peersByCollector[key]
+	nodes = nodes[:min(len(nodes), network.CountUsableNodes(len(nodes)))]
+	return nodes, max(min(len(nodes), 2), 1)
+}
+
+// hasReadQuorum reports whether isMatch holds for enough nodes of a read quorum of the other collectors of generation.
+func (l *Ledger) hasReadQuorum(generation *network.Generation, isMatch func(*peer) bool) bool {
+	_, matchCount := l.countNodeQuorums(generation.ListCollectors(), isMatch)
 	return matchCount >= getReadQuorum(generation)
+}
+
+// hasCaughtUpWithKeepers reports whether a majority of the other keepers of generation satisfy peer.isCaughtUp.
+func (l *Ledger) hasCaughtUpWithKeepers(generation *network.Generation, after protocol.RoundID) bool {
+	totalCount, matchCount := l.countNodeQuorums(generation.Keepers, func(p *peer) bool { return p.isCaughtUp(after) })
+	return matchCount >= node.ComputeMajority(totalCount)
+}
+
+// IsCaughtUp reports whether the ledger has fetched, since it was opened, what a majority of the other keepers
+// hold of the given round and of later ones. Until then, this collector may have forgotten its own signatures.
+func (l *Ledger) IsCaughtUp(id protocol.RoundID) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.hasCaughtUpWithKeepers(l.GetChain().At(int64(id)), id)
+}
+
+// HasHistoryAfter reports whether the ledger has fetched, since it was opened, the rounds after the given one from the tally and a
+// majority of the other keepers, of any generation that can still describe a round.
+func (l *Ledger) HasHistoryAfter(id protocol.RoundID) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	chain := l.GetChain()
+	generations := chain[slices.Index(chain, chain.At(l.env.Now().Unix())):]
+	// A peer that lacks the history counts only once the ledger has fetched that from others, or from every collector. Those
+	// of a successor suffice, since its first round is described before its start, without a collector that it replaces.
+	hasFetchedHistory := l.hasFetchedHistory() || slices.ContainsFunc(generations[1:], func(successor *network.Generation) bool {
+		return successor.HasCollector(l.key) && l.hasCaughtUpWithGeneration(successor)
+	})
+	return hasFetchedHistory && slices.ContainsFunc(generations, func(generation *network.Generation) bool {
+		tallyKey := generation.Tally.PublicKey
+		hasTally := tallyKey == l.key || slices.ContainsFunc(l.peersByCollector[tallyKey], func(p *peer) bool { return p.isCaughtUp(id) })
+		return hasTally && l.hasCaughtUpWithKeepers(generation, id)
+	})
 }
 
 func (l *Ledger) isCurrent(p *peer) bool { return p.isCurrent(l.env.Now(), l.computeTiming()) }
@@ -33,25 +94,19 @@ func (l *Ledger) isCurrent(p *peer) bool { return p.isCurrent(l.env.Now(), l.com
 // isInEveryQuorum reports whether rounds need this collector, and it cannot act without this node or a sibling for
 // which isMatch holds.
 func (l *Ledger) isInEveryQuorum(isMatch func(*peer) bool) bool {
-	key := l.env.Key.Public()
-	siblings := l.peersByCollector[key]
-	usableCount := network.CountUsableNodes(len(siblings) + 1)
-	otherCount := 0
-	for _, p := range siblings {
-		if p.Slot < usableCount && !isMatch(p) {
-			// Node 0 finishes alone the rounds from before the collector was replicated.
-			if p.Slot == 0 {
-				return false
-			}
-			otherCount++
-		}
-	}
-	return otherCount < min(usableCount, 2) && l.getGeneration().HasCollector(key)
+	usableCount := network.CountUsableNodes(len(l.listSiblings()) + 1)
+	isMissing := func(p *peer) bool { return p.Slot < usableCount && !isMatch(p) }
+	// Node 0 finishes alone the rounds from before the collector was replicated.
+	lacksFirstNode := slices.ContainsFunc(l.listSiblings(), func(p *peer) bool { return p.Slot == 0 && isMissing(p) })
+	return !lacksFirstNode && countPeers(l.listSiblings(), isMissing) < min(usableCount, 2) && l.getGeneration().HasCollector(l.key)
 }
+
+// listSiblings returns the other nodes of this collector.
+func (l *Ledger) listSiblings() []*peer { return l.peersByCollector[l.key] }
 
 // listReplicaSiblings returns the other nodes of this collector, if it has enough for replication.
 func (l *Ledger) listReplicaSiblings() []*peer {
-	if siblings := l.peersByCollector[l.env.Key.Public()]; network.CountUsableNodes(len(siblings)+1) > 1 {
+	if siblings := l.listSiblings(); network.CountUsableNodes(len(siblings)+1) > 1 {
 		return siblings
 	}
 	return nil
@@ -62,13 +117,9 @@ func (p *peer) hasFetchedBacklog() bool { return p.isCaughtUp(0) }
 // hasCaughtUpWithGeneration reports whether the ledger has caught up, since it was opened, with every collector of
 // generation. If this collector is replicated, that includes one of its other nodes.
 func (l *Ledger) hasCaughtUpWithGeneration(generation *network.Generation) bool {
-	for _, collector := range generation.ListCollectors() {
-		if collector.PublicKey != l.env.Key.Public() && !l.hasCaughtUpWith(collector.PublicKey, 0) {
-			return false
-		}
-	}
+	totalCount, matchCount := l.countNodeQuorums(generation.ListCollectors(), (*peer).hasFetchedBacklog)
 	siblings := l.listReplicaSiblings()
-	return len(siblings) == 0 || slices.ContainsFunc(siblings, (*peer).hasFetchedBacklog)
+	return matchCount == totalCount && (len(siblings) == 0 || slices.ContainsFunc(siblings, (*peer).hasFetchedBacklog))
 }
 
 // hasFetchedHistory reports whether the ledger has caught up, since it was opened, with a read quorum. While a period of the

@@ -126,7 +126,7 @@ func (l *Ledger) updateRanges() {
 		if !missing.Overlaps(0, now.Unix()) {
 			continue
 		}
-		polledAtAll := l.listTimePolledAtAll(generation)
+		polledAtAll := l.listTimePolledAtEveryCollector(generation)
 		// A period in which the witnesses were stopped is complete only once no collector can have a round of it.
 		complete := l.listQuorumRanges(generation, listWitnessedByDisk).Intersect(polledAtAll)
 		complete = complete.Union(l.listQuorumRanges(generation, listWitnessedByProcess))
@@ -160,7 +160,7 @@ func (l *Ledger) listQuorumRanges(generation *network.Generation, listWitnessed 
 	ranges := protocol.FindCommonRanges(l.listCollectorRanges(generation, listWitnessedByPeer), getReadQuorum(generation))
 	for _, extensible := range succession.ListExtensibleGenerations(l.GetChain(), generation, l.getProgress()) {
 		sets := l.listCollectorRanges(extensible, listWitnessedByPeer)
-		if extensible.HasCollector(l.env.Key.Public()) {
+		if extensible.HasCollector(l.key) {
 			sets = append(sets, protocol.FindCommonRanges(ownNodeSets, min(len(ownNodeSets), 2)))
 		}
 		ranges = ranges.Intersect(protocol.FindCommonRanges(sets, extensible.GetMajority()))
@@ -171,7 +171,7 @@ func (l *Ledger) listQuorumRanges(generation *network.Generation, listWitnessed 
 // listCollectorRanges returns, for each other collector of generation, the seconds that listRanges returns for enough nodes.
 func (l *Ledger) listCollectorRanges(generation *network.Generation, listRanges func(*peer) protocol.Ranges) (sets []protocol.Ranges) {
 	for _, collector := range generation.ListCollectors() {
-		if collector.PublicKey == l.env.Key.Public() {
+		if collector.PublicKey == l.key {
 			continue
 		}
 		nodes, minCount := l.listUsableNodes(collector.PublicKey)
@@ -184,9 +184,9 @@ func (l *Ledger) listCollectorRanges(generation *network.Generation, listRanges 
 	return sets
 }
 
-// listTimePolledAtAll returns the time for which the ledger has fetched from every collector of generation. If this
+// listTimePolledAtEveryCollector returns the time for which the ledger has fetched from every collector of generation. If this
 // collector is replicated, that includes one of its other nodes.
-func (l *Ledger) listTimePolledAtAll(generation *network.Generation) protocol.Ranges {
+func (l *Ledger) listTimePolledAtEveryCollector(generation *network.Generation) protocol.Ranges {
 	sets := l.listCollectorRanges(generation, l.listPolledTime)
 	if siblings := l.listReplicaSiblings(); len(siblings) > 0 {
 		var ownSet protocol.Ranges
@@ -206,11 +206,11 @@ func (l *Ledger) listTimeBeforeFirstRound() protocol.Ranges {
 	if len(l.entries) > 0 {
 		firstStart = int64(l.entries[0].ID)
 	}
-	isOfFirstGeneration := chain.At(l.history.CreatedAt) == chain[0] && chain[0].HasCollector(l.env.Key.Public())
+	isOfFirstGeneration := chain.At(l.history.CreatedAt) == chain[0] && chain[0].HasCollector(l.key)
 	if l.history.IsRestored || !isOfFirstGeneration || firstStart < l.history.CreatedAt {
 		return nil
 	}
-	return l.listTimePolledAtAll(chain.At(l.env.Now().Unix())).Intersect(protocol.NewRange(0, firstStart))
+	return l.listTimePolledAtEveryCollector(chain.At(l.env.Now().Unix())).Intersect(protocol.NewRange(0, firstStart))
 }
 
 // copyPeerRanges adds the parts of unknown that single peers have. It omits the rounds without an outcome, whose results

@@ -95,7 +95,7 @@ func (l *Ledger) isUnpublished(entry *Entry, isMatch func(*peer) bool) bool {
 	// At its publication, a result may be on only one node of each collector.
 	matchCount := 0
 	for _, collector := range entry.Network.ListCollectors() {
-		if collector.PublicKey != l.env.Key.Public() && l.hasAllNodes(collector.PublicKey, isMatch) {
+		if collector.PublicKey != l.key && l.hasAllNodes(collector.PublicKey, isMatch) {
 			matchCount++
 		}
 	}
@@ -105,13 +105,10 @@ func (l *Ledger) isUnpublished(entry *Entry, isMatch func(*peer) bool) bool {
 // wouldHaveCertificate reports whether this node or a peer for which isMatch holds has the certificate of each published
 // round. Before a release, that is on one node of the tally and on a majority of each keeper's nodes.
 func (l *Ledger) wouldHaveCertificate(generation *network.Generation, isMatch func(*peer) bool) bool {
-	ownKey := l.env.Key.Public()
-	isOwnKeeperHolder := generation.FindKeeper(ownKey) >= 0 && l.isInEveryQuorum(isMatch)
-	isOwnTallyHolder := generation.Tally.PublicKey == ownKey && l.hasAllNodes(ownKey, isMatch)
-	hasOtherKeeper := slices.ContainsFunc(generation.Keepers, func(keeper network.Collector) bool {
-		return l.hasEnoughNodes(keeper.PublicKey, isMatch)
-	})
-	return isOwnKeeperHolder || isOwnTallyHolder || hasOtherKeeper && l.hasReadQuorum(generation, isMatch)
+	isOwnKeeperHolder := generation.FindKeeper(l.key) >= 0 && l.isInEveryQuorum(isMatch)
+	isOwnTallyHolder := generation.Tally.PublicKey == l.key && l.hasAllNodes(l.key, isMatch)
+	_, otherKeeperCount := l.countNodeQuorums(generation.Keepers, isMatch)
+	return isOwnKeeperHolder || isOwnTallyHolder || otherKeeperCount > 0 && l.hasReadQuorum(generation, isMatch)
 }
 
 // hasAllNodes reports whether isMatch holds for every node of a collector, apart from this one.

@@ -82,7 +82,7 @@ func Request[Response any](l *Ledger, key identity.PublicKey, request protocol.M
 		})
 	} else if !l.sendToNextNode(call) {
 		// The collector belongs only to generations whose rounds have all expired.
-		call.send(&peer{PeerStatus: PeerStatus{Collector: l.listEndpoints(key)[0]}})
+		call.send(&peer{PeerStatus: PeerStatus{Collector: l.resolveCollector(key).ListEndpoints()[0]}})
 	} else if len(l.peersByCollector[key]) > 1 {
 		l.hedgedCalls = append(l.hedgedCalls, call)
 		if len(l.hedgedCalls) == 1 {
@@ -109,7 +109,9 @@ func (l *Ledger) resendToRecoveredNode(call *hedgedCall) {
 }
 
 func (l *Ledger) sendToNode(call *hedgedCall, p *peer) {
-	call.targets, call.running, call.sentAt = append(call.targets, p), append(call.running, p), l.env.GetUptime()
+	call.targets = append(call.targets, p)
+	call.running = append(call.running, p)
+	call.sentAt = l.env.GetUptime()
 	call.send(p)
 }
 
@@ -129,7 +131,9 @@ func (l *Ledger) recordAnswer(call *hedgedCall, p *peer, err error) (isOutcome b
 		call.isDone, p.avoidedUntil = true, 0
 		return true, nil
 	}
-	call.errs, call.failed, call.failedAt = append(call.errs, err), append(call.failed, p), l.env.Now()
+	call.errs = append(call.errs, err)
+	call.failed = append(call.failed, p)
+	call.failedAt = l.env.Now()
 	call.isDone = !l.sendToNextNode(call) && len(call.errs) >= len(call.targets)
 	return call.isDone, call.selectError()
 }
@@ -149,10 +153,10 @@ func (c *hedgedCall) selectError() error {
 	return slices.MaxFunc(c.errs, func(a, b error) int { return rank(a) - rank(b) })
 }
 
-// mayGiveUp reports whether a call that has no node left may end with a refusal, although other nodes have not
+// mayEndWithRefusal reports whether a call that has no node left may end with a refusal, although other nodes have not
 // answered. It may once per node: that node may be slow rather than dead, and every retry would then discard its
 // answer too. Later calls wait for it until one of its polls fails, or would have timed out.
-func (l *Ledger) mayGiveUp(call *hedgedCall) bool {
+func (l *Ledger) mayEndWithRefusal(call *hedgedCall) bool {
 	uptime, timing := l.env.GetUptime(), l.computeTiming()
 	isAwaited := func(p *peer) bool { return uptime < p.awaitedUntil && p.sync.LastError == nil }
 	if !slices.ContainsFunc(call.errs, isRefusal) || uptime-call.startedAt < timing.SyncTimeout && slices.ContainsFunc(call.running, isAwaited) {
@@ -165,7 +169,7 @@ func (l *Ledger) mayGiveUp(call *hedgedCall) bool {
 }
 
 // hedgeCalls asks the next node for each call whose latest node is silent. A call that has no node left ends if
-// mayGiveUp holds, and otherwise returns to those that have failed. So a silent node cannot keep the others from being asked again.
+// mayEndWithRefusal holds, and otherwise returns to those that have failed. So a silent node cannot keep the others from being asked again.
 func (l *Ledger) hedgeCalls(alarm *node.Alarm) {
 	uptime := l.env.GetUptime()
 	l.hedgedCalls = slices.DeleteFunc(l.hedgedCalls, func(call *hedgedCall) bool {
@@ -174,7 +178,8 @@ func (l *Ledger) hedgeCalls(alarm *node.Alarm) {
 		}
 		if !l.sendToNextNode(call) {
 			call.sentAt = uptime
-			if call.isDone = l.mayGiveUp(call); !call.isDone {
+			call.isDone = l.mayEndWithRefusal(call)
+			if !call.isDone {
 				l.resendToRecoveredNode(call)
 			}
 		}

@@ -83,7 +83,7 @@ func (l *Ledger) storeResult(encoded *encodedResult, evidence *protocol.Evidence
 			entry.setDraftSets(nil)
 			entry.record = record{Times: round.Times, Summary: codec.HashBytes(encoded.summary), Receipts: entry.Receipts}
 			entry.Round, entry.Roster = nil, nil
-			if index := entry.Network.FindKeeper(l.env.Key.Public()); index >= 0 {
+			if index := entry.Network.FindKeeper(l.key); index >= 0 {
 				entry.Receipts[index] = entry.SignReceipt(l.env.Key, entry.Summary)
 			}
 		}
@@ -111,18 +111,6 @@ func (l *Ledger) loadOutcomeFile(directory string, id protocol.RoundID) ([]byte,
 	return nil, false
 }
 
-func (l *Ledger) loadSummary(id protocol.RoundID) (*protocol.Round, *protocol.Summary) {
-	body, found := l.loadOutcomeFile(SummaryDirectory, id)
-	if !found {
-		return nil, nil
-	}
-	round, summary, err := protocol.ParseSummary(l.GetChain(), body)
-	if err != nil {
-		l.env.Exit(fmt.Errorf("stored summary of round %s: %w", id, err))
-	}
-	return round, summary
-}
-
 // LoadLatestSummary returns the summary of the latest round with a result, or nils.
 func (l *Ledger) LoadLatestSummary() (*protocol.Round, *protocol.Summary) {
 	return l.LoadSummaryBefore(math.MaxInt64)
@@ -142,5 +130,13 @@ func (l *Ledger) LoadSummaryBefore(end protocol.RoundID) (*protocol.Round, *prot
 	if id == 0 {
 		return nil, nil
 	}
-	return l.loadSummary(id)
+	body, found := l.loadOutcomeFile(SummaryDirectory, id)
+	if !found {
+		return nil, nil
+	}
+	round, summary, err := protocol.ParseSummary(l.GetChain(), body)
+	if err != nil {
+		l.env.Exit(fmt.Errorf("stored summary of round %s: %w", id, err))
+	}
+	return round, summary
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/network"
-	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
@@ -19,14 +18,11 @@ func (l *Ledger) lacksRoundNodes(entry *Entry, collector network.Collector, sinc
 	if entry.Round == nil || len(failing) == 0 {
 		return false
 	}
-	lacksMajority := func(nodeCount int) bool {
-		return nodeCount-len(slices.DeleteFunc(failing, func(p *peer) bool { return p.Slot >= nodeCount })) < node.ComputeMajority(nodeCount)
-	}
 	if collector.PublicKey == entry.Network.Tally.PublicKey {
-		return lacksMajority(max(entry.Round.TallyNodeCount, 1))
+		return lacksMajority(max(entry.Round.TallyNodeCount, 1), failing)
 	}
 	first, hasAnswer := l.findFirstSplitRound(collector)
-	return hasAnswer && (first == 0 || entry.ID < first) && lacksMajority(1)
+	return hasAnswer && (first == 0 || entry.ID < first) && lacksMajority(1, failing)
 }
 
 // findFirstSplitRound returns the earliest KeeperStatus.FirstSplitRound of a keeper's other nodes, or 0, and whether
@@ -49,24 +45,17 @@ func (l *Ledger) lacksAnnouncement(collector network.Collector, failing []*peer,
 }
 
 // isBlocked reports whether every other node of a keeper that answers lists a round in KeeperStatus.BlockedRounds.
-func (l *Ledger) isBlocked(entry *Entry, collector network.Collector) (isBlocked bool) {
-	now, timing := l.env.Now(), l.computeTiming()
-	for _, p := range l.peersByCollector[collector.PublicKey] {
-		if p.isReachable(now, timing) {
-			if isBlocked = slices.Contains(p.Keeper.BlockedRounds, entry.ID); !isBlocked {
-				break
-			}
-		}
-	}
-	return isBlocked
+func (l *Ledger) isBlocked(entry *Entry, collector network.Collector) bool {
+	reachable := l.listReachableNodes(collector.PublicKey)
+	return len(reachable) > 0 && !slices.ContainsFunc(reachable, func(p *peer) bool { return !slices.Contains(p.Keeper.BlockedRounds, entry.ID) })
 }
 
 // isPartitioned reports whether another collector is replicated, and every node of it that answers reaches no sibling.
 func (l *Ledger) isPartitioned(collector network.Collector) bool {
-	now, timing, peers := l.env.Now(), l.computeTiming(), l.peersByCollector[collector.PublicKey]
-	return len(peers) >= network.ReplicaCount && collector.PublicKey != l.env.Key.Public() &&
-		slices.ContainsFunc(peers, func(p *peer) bool { return p.isReachable(now, timing) }) &&
-		!slices.ContainsFunc(peers, func(p *peer) bool { return p.sync.LastError == nil && !p.IsCutOff })
+	peers := l.peersByCollector[collector.PublicKey]
+	isOtherReplicated := len(peers) >= network.ReplicaCount && collector.PublicKey != l.key
+	reachesSibling := func(p *peer) bool { return p.sync.LastError == nil && !p.IsCutOff }
+	return isOtherReplicated && !slices.ContainsFunc(peers, reachesSibling) && len(l.listReachableNodes(collector.PublicKey)) > 0
 }
 
 // findStalledRound returns the first unexpired round that a collector cannot finish with the nodes that answer.

@@ -63,7 +63,7 @@ func (l *Ledger) ListRunIDs(slotCount int) []uint64 {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	ids := []uint64{l.runID}
-	for _, p := range l.peersByCollector[l.env.Key.Public()] {
+	for _, p := range l.listSiblings() {
 		if p.Slot < slotCount && p.holder.run.ID != 0 {
 			ids = append(ids, p.holder.run.ID)
 		}
@@ -118,7 +118,7 @@ func (l *Ledger) checkSibling(sender protocol.NodeRun, addsClaim bool) *protocol
 	if !l.arePeersCurrent {
 		l.updatePeers(l.env.Now())
 	}
-	siblings := l.peersByCollector[l.env.Key.Public()]
+	siblings := l.listSiblings()
 	peerIndex := slices.IndexFunc(siblings, func(p *peer) bool { return p.Slot == sender.Slot })
 	if peerIndex < 0 {
 		return protocol.Refuse(protocol.Unavailable, "node %d knows no other node in slot %d", l.env.NodeIndex, sender.Slot)
@@ -143,6 +143,5 @@ func (l *Ledger) checkSibling(sender protocol.NodeRun, addsClaim bool) *protocol
 func (l *Ledger) IsSuperseded() bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	now, timing := l.env.Now(), l.computeTiming()
-	return slices.ContainsFunc(l.peersByCollector[l.env.Key.Public()], func(p *peer) bool { return p.holder.hasRefutedOwnRun && p.isReachable(now, timing) })
+	return slices.ContainsFunc(l.listReachableNodes(l.key), func(p *peer) bool { return p.holder.hasRefutedOwnRun })
 }

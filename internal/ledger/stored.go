@@ -45,21 +45,25 @@ func ReadProgress(store StoreReader, chain network.Chain) (progress succession.P
 		if err := readStored(store, RecordDirectory+"/"+name, &stored); err != nil {
 			return progress, err
 		}
-		if !stored.belongsTo(chain) {
-			continue
-		}
-		start := int64(stored.Times.ID)
-		hasResult := stored.Summary != codec.Digest{}
-		progress.Descriptor = max(progress.Descriptor, start)
-		if hasResult || stored.hasCertificate() {
-			progress.Certificate = max(progress.Certificate, start)
-		}
-		if hasResult {
-			progress.Result = start
+		if stored.belongsTo(chain) && stored.addToProgress(&progress) {
 			break
 		}
 	}
 	return progress, err
+}
+
+// addToProgress applies r, and reports whether it has a result, so that no earlier record changes progress.
+func (r *record) addToProgress(progress *succession.Progress) (hasResult bool) {
+	start := int64(r.Times.ID)
+	hasResult = r.Summary != codec.Digest{}
+	progress.Descriptor = max(progress.Descriptor, start)
+	if hasResult || r.hasCertificate() {
+		progress.Certificate = max(progress.Certificate, start)
+	}
+	if hasResult {
+		progress.Result = start
+	}
+	return hasResult
 }
 
 // belongsTo verifies the descriptor or a receipt. A result that has neither yet counts for every chain.

@@ -36,12 +36,7 @@ func (l *Ledger) GetProgress() succession.Progress {
 
 func (l *Ledger) getProgress() (progress succession.Progress) {
 	for _, entry := range slices.Backward(l.entries) {
-		progress.Descriptor = max(progress.Descriptor, int64(entry.ID))
-		if entry.Inventory.HasResult() || entry.IsCertified() {
-			progress.Certificate = max(progress.Certificate, int64(entry.ID))
-		}
-		if entry.Inventory.HasResult() {
-			progress.Result = int64(entry.ID)
+		if entry.addToProgress(&progress) {
 			break
 		}
 	}
@@ -66,14 +61,4 @@ func (l *Ledger) ListNodesWithOtherChain() (nodes []network.Collector, digest co
 // hashEndorsements returns protocol.KeeperStatus.Endorsements.
 func hashEndorsements(chain network.Chain) codec.Digest {
 	return codec.HashValue([]any{chain.GetLatest().ComputeDigest(), chain.GetLatest().Endorsements})
-}
-
-// GetLatestID returns the latest round that has a descriptor, or 0.
-func (l *Ledger) GetLatestID() protocol.RoundID {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if len(l.entries) == 0 {
-		return 0
-	}
-	return l.entries[len(l.entries)-1].ID
 }

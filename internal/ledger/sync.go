@@ -54,17 +54,18 @@ func (l *Ledger) stepPeers(alarm *node.Alarm) []*protocol.Evidence {
 
 // announceChange makes the siblings fetch at once, because any of them may get the next request about the change.
 func (l *Ledger) announceChange() {
-	for _, p := range l.peersByCollector[l.env.Key.Public()] {
+	for _, p := range l.listSiblings() {
 		p.isSyncRequested, p.lacksAnnouncement = true, true
 	}
 }
 
 func (l *Ledger) requestInventories(p *peer, timing Timing) {
-	request, sequence := &protocol.SyncRequest{Cursor: p.cursor, Files: l.listFileVersions()}, l.sequence
-	if membership := l.findMembership(l.env.Key.Public()); membership != nil {
-		request.Membership = &protocol.CollectorMembership{Collector: l.env.Key.Public(), Membership: membership}
+	request := &protocol.SyncRequest{Cursor: p.cursor, Files: l.listFileVersions()}
+	sequence := l.sequence
+	if membership := l.findMembership(l.key); membership != nil {
+		request.Membership = &protocol.CollectorMembership{Collector: l.key, Membership: membership}
 	}
-	if p.PublicKey == l.env.Key.Public() {
+	if p.PublicKey == l.key {
 		request.Sibling, request.HasChange = new(l.GetRun()), p.lacksAnnouncement
 	}
 	claims := slices.Clone(p.holder.claims)
@@ -98,7 +99,7 @@ func (l *Ledger) requestInventories(p *peer, timing Timing) {
 		}
 		p.ClockOffset = l.clock.RecordAnswer(&p.samples, poll, response.Time)
 		// The peer must not vote for its collector alone if the same answer shows that there are other nodes.
-		l.adoptMemberships(p.PublicKey == l.env.Key.Public(), response.Memberships...)
+		l.adoptMemberships(p.PublicKey == l.key, response.Memberships...)
 		if !l.arePeersCurrent {
 			l.updatePeers(l.env.Now())
 		}
@@ -115,7 +116,9 @@ func (l *Ledger) requestInventories(p *peer, timing Timing) {
 			p.ReachableSince = now
 		}
 		p.Shortfalls = response.Shortfalls
-		p.Keeper, p.RequestSequence, p.IsCutOff = response.Keeper, sequence, response.IsCutOff
+		p.Keeper = response.Keeper
+		p.RequestSequence = sequence
+		p.IsCutOff = response.IsCutOff
 		// All collectors poll at the same times, so each wakes once for all of its exchanges. Those times lie halfway
 		// between the multiples of the interval, on which a round's deadlines fall.
 		p.LastContact, p.nextSync = now, now.Round(timing.SyncInterval).Add(timing.SyncInterval/2)
@@ -140,8 +143,9 @@ func (l *Ledger) chooseMaxRetryDelay(p *peer, timing Timing) time.Duration {
 }
 
 func (l *Ledger) recordInventories(p *peer, response *protocol.SyncResponse, wasReachable bool) {
-	wasReachable = wasReachable && !p.isWithholding
-	if p.isWithholding = response.IsWithheld; p.isWithholding {
+	wasReachable = wasReachable && !p.isRateLimited
+	p.isRateLimited = response.IsWithheld
+	if p.isRateLimited {
 		return
 	}
 	if response.Cursor.Incarnation != p.cursor.Incarnation {
@@ -179,9 +183,9 @@ func (l *Ledger) recordInventories(p *peer, response *protocol.SyncResponse, was
 			p.pendingSince[id] = p.LastContact
 		}
 	}
-	isSettled := func(id protocol.RoundID) bool { return !p.isPending(id) }
-	p.backlog = slices.DeleteFunc(p.backlog, isSettled)
-	maps.DeleteFunc(p.pendingSince, func(id protocol.RoundID, _ time.Time) bool { return isSettled(id) })
+	isFetched := func(id protocol.RoundID) bool { return !p.isPending(id) }
+	p.backlog = slices.DeleteFunc(p.backlog, isFetched)
+	maps.DeleteFunc(p.pendingSince, func(id protocol.RoundID, _ time.Time) bool { return isFetched(id) })
 }
 
 // HandleSync answers a SyncRequest. The caller adds its approvals, and a keeper its round keys.
@@ -197,7 +201,7 @@ func (l *Ledger) HandleSync(request *protocol.SyncRequest) *protocol.SyncRespons
 		Generation: l.getGeneration().ComputeDigest(),
 		History:    l.history.History,
 	}
-	siblings := l.peersByCollector[l.env.Key.Public()]
+	siblings := l.listSiblings()
 	response.IsCutOff = len(siblings) > 0 && !slices.ContainsFunc(siblings, func(p *peer) bool { return p.sync.LastError == nil })
 	if sibling := request.Sibling; sibling != nil {
 		refusal := l.checkSibling(*sibling, true)

@@ -38,6 +38,14 @@ func (c Collector) At(address string) Collector {
 	return c
 }
 
+// ListEndpoints returns the result of At for each node, by slot.
+func (c Collector) ListEndpoints() (endpoints []Collector) {
+	for _, address := range c.ListAddresses() {
+		endpoints = append(endpoints, c.At(address))
+	}
+	return endpoints
+}
+
 // Generation is one set of collectors. It is immutable once it is part of a chain.
 type Generation struct {
 	Name string `cbor:"name"`
