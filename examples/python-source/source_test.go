@@ -184,7 +184,7 @@ func TestEachLossBreaksTheChain(t *testing.T) {
 		"copytruncate":      "__import__('shutil').copy(log_path, log_path + '.1')\nos.truncate(log_path, 0)",
 		"unwritable log":    "source.close()\nassert not Source(socket_path, log_path=log_path + '/log').close()",
 		"second daemon":     "Source(socket_path, log_path=log_path + '.other').close()",
-		"event of a child":  "if os.fork() == 0:\n    with contextlib.suppress(RuntimeError): source.send_event({'n': 1})\n    os._exit(0)\nos.wait()",
+		"event of a child":  "if os.fork() == 0:\n    with contextlib.suppress(RuntimeError): os._exit(source.send_event({'n': 1}) or 1)\n    os._exit(0)\nassert os.wait()[1] == 0",
 		"event after close": "source.close()\nwith contextlib.suppress(RuntimeError): sys.exit(str(source.send_event({'n': 1})))",
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -27,7 +27,7 @@ type logFile struct {
 	*os.File
 	// content is the file itself, or a *gzipContent.
 	content io.ReaderAt
-	// info is from the time at which the file was opened.
+	// info is from the end of the scan that opened the file.
 	info os.FileInfo
 	// The bytes from received to written have been written to the current connection, and the relay may lack them.
 	received, written int64
@@ -52,6 +52,8 @@ type Follower struct {
 	current int
 	// closedFiles describes the files that are still in the directory, and must not be copied again.
 	closedFiles []os.FileInfo
+	// closedSizes has the sizes of the latest closed files, modulo 2^32, newest first.
+	closedSizes [4]uint32
 	// truncatedBytes were written to the current connection before their file shrank. The next receipts cover those first.
 	truncatedBytes int64
 }
@@ -130,6 +132,8 @@ func (f *Follower) closeFiles(fileCount int) {
 		if info, err := file.Stat(); err == nil && !isDeleted(info) {
 			f.closedFiles = append(f.closedFiles, info)
 		}
+		copy(f.closedSizes[1:], f.closedSizes[:])
+		f.closedSizes[0] = uint32(file.written)
 		file.Close()
 	}
 	f.files = slices.Delete(f.files, 0, fileCount)

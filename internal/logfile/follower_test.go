@@ -101,6 +101,7 @@ func (s *scenario) writeEventAcrossPoll() {
 func (s *scenario) renameLog() {
 	for index := 40; index > 0; index-- {
 		_ = os.Rename(fmt.Sprint(s.path, ".", index), fmt.Sprint(s.path, ".", index+1)) // Most do not exist.
+		_ = os.Rename(fmt.Sprint(s.path, ".", index, ".gz"), fmt.Sprint(s.path, ".", index+1, ".gz"))
 	}
 	s.requireNoError(os.Rename(s.path, s.path+".1"))
 }
@@ -141,6 +142,17 @@ func (s *scenario) restartRelay() {
 	s.output.Truncate(s.receivedSize + bytes.IndexByte(s.output.Bytes()[s.receivedSize:], '\n') + 1)
 	s.receivedSize = s.output.Len()
 	s.follower.Rewind()
+}
+
+// runPaused runs steps while the follower can open no file.
+func runPaused(steps ...step) step {
+	return func(s *scenario) {
+		s.follower.mutex.Lock()
+		defer s.follower.mutex.Unlock()
+		for _, runStep := range steps {
+			runStep(s)
+		}
+	}
 }
 
 func (s *scenario) pollLog() {
@@ -193,9 +205,16 @@ func TestHealthyLogCountsExactly(t *testing.T) {
 		"shredding of a received file":   {rotateLog, reopenLog, writeFrame, pollLog, (*scenario).shredLog},
 		"follower's restart":             {writeFrame, rotateLog, restartDaemon, writeEvent, rotateLog, writeEvent, restartFollower},
 		"compression without a follower": {writeFrame, writeFrame, rotateLog, reopenLog, compressLog, restartFollower, pollLog, restartRelay},
-		"line in two writes":             {(*scenario).writeEventAcrossPoll},
-		"truncation between two runs":    {(*scenario).endRun, pollLog, truncateLog, (*scenario).startRun},
-		"text between two runs":          {(*scenario).endRun, func(s *scenario) { s.writeBytes([]byte("started")) }, (*scenario).startRun},
+		"compressions in a pause":        {runPaused(slices.Repeat([]step{writeEvent, rotateLog, reopenLog, compressLog}, 3)...)},
+		"compressions between polls":     slices.Repeat([]step{writeEvent, rotateLog, reopenLog, compressLog, pollLog}, 3),
+		"delayed compression with a new modification time": {
+			rotateLog, reopenLog, writeFrame, writeFrame, writeEvent, pollLog, (*scenario).renameLog, func(s *scenario) {
+				s.requireNoError(exec.Command("gzip", s.path+".2").Run(), os.Chtimes(s.path+".2.gz", time.Time{}, time.Now()))
+			}, pollLog, pollLog, reopenLog,
+		},
+		"line in two writes":          {(*scenario).writeEventAcrossPoll},
+		"truncation between two runs": {(*scenario).endRun, pollLog, truncateLog, (*scenario).startRun},
+		"text between two runs":       {(*scenario).endRun, func(s *scenario) { s.writeBytes([]byte("started")) }, (*scenario).startRun},
 		"dateext and an unrelated file": {
 			func(s *scenario) {
 				s.requireNoError(os.Rename(s.path, s.path+"-2027-01-09_13"), os.WriteFile(s.path+".old", []byte("{}\n"), 0o600))

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -31,21 +32,29 @@ func (f *Follower) openNewFiles() error {
 	knownCount := len(f.files)
 	var log *logFile
 	var logErr error
-	var listed []os.FileInfo
-	// A listing can miss a file that is being renamed, so the last one must find nothing new.
-	for previousCount := -1; previousCount != len(f.files); {
-		previousCount = len(f.files)
-		listed = append(listed, f.openRotatedFiles(directory, name, knownCount == 0)...)
+	var listing map[string]uint64
+	// A listing can miss a file that is being renamed, so the last one must equal its predecessor, and find nothing new.
+	for isStable := false; !isStable; {
+		previousCount, previousListing := len(f.files), listing
+		listing = f.openRotatedFiles(directory, name, knownCount)
 		opened, err := f.openFile(f.path)
 		log = cmp.Or(opened, log)
 		logErr = err
+		isStable = previousListing != nil && previousCount == len(f.files) && maps.Equal(previousListing, listing)
 	}
-	f.closedFiles = slices.DeleteFunc(f.closedFiles, func(closed os.FileInfo) bool { return !containsFile(listed, closed) })
+	inodes := slices.Collect(maps.Values(listing))
+	f.closedFiles = slices.DeleteFunc(f.closedFiles, func(closed os.FileInfo) bool { return !slices.Contains(inodes, getInode(closed)) })
+	// A file may have been written and rotated since its opening.
+	for _, file := range f.files[knownCount:] {
+		if info, err := file.Stat(); err == nil {
+			file.info = info
+		}
+	}
 	computeRank := func(file *logFile) int {
 		switch {
 		case file.isCompressed():
 			return 0
-		case file == log:
+		case file == log && !slices.Contains(inodes, getInode(file.info)):
 			return 3
 		case file.info.Size() == 0: // The writer may yet open it, and its modification time is that of its creation.
 			return 2
@@ -58,9 +67,10 @@ func (f *Follower) openNewFiles() error {
 	return logErr
 }
 
-// openRotatedFiles opens the new rotated files, and describes all. Only a follower that is starting may lack the bytes
-// of a compressed one, and it takes those up to the age f.retention.
-func (f *Follower) openRotatedFiles(directory, logName string, isStarting bool) (listed []os.FileInfo) {
+// openRotatedFiles opens the new rotated files, and returns the inodes of all by name, or 0 for one that has just gone.
+// The first knownCount of f.files precede them.
+func (f *Follower) openRotatedFiles(directory, logName string, knownCount int) map[string]uint64 {
+	listing := map[string]uint64{}
 	entries, err := os.ReadDir(directory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		f.reportError(err)
@@ -73,25 +83,31 @@ func (f *Follower) openRotatedFiles(directory, logName string, isStarting bool) 
 		}
 		info, err := os.Stat(directory + entry.Name())
 		if err != nil {
+			listing[entry.Name()] = 0
 			continue
 		}
-		listed = append(listed, info)
+		listing[entry.Name()] = getInode(info)
 		// An older file, such as a backup or one that was decompressed, would land within the frame that a rotation divides.
-		if !isStarting && f.files[f.current].hasLaterData(info) {
+		if knownCount > 0 && f.files[f.current].hasLaterData(info) {
 			continue
 		}
 		// While the plain file exists, its compression is in progress.
 		_, plainErr := os.Stat(directory + plainName)
-		if isCompressed && (!isStarting || plainErr == nil || time.Since(info.ModTime()) > f.retention) {
+		if isCompressed && (plainErr == nil || time.Since(info.ModTime()) > f.retention) {
 			continue
 		}
-		if file, err := f.openFile(directory + entry.Name()); err != nil {
+		switch file, err := f.openFile(directory + entry.Name()); {
+		case err != nil:
 			f.reportError(err)
-		} else if file != nil && isCompressed {
+		case file == nil || !isCompressed:
+		case f.isRepeat(file, f.files[:knownCount]):
+			f.files = f.files[:len(f.files)-1]
+			file.Close()
+		default:
 			file.content = &gzipContent{file: file.File}
 		}
 	}
-	return listed
+	return listing
 }
 
 // openFile appends the file at path to f.files and returns it, unless it is absent or known.
@@ -116,6 +132,16 @@ func (f *Follower) openFile(path string) (*logFile, error) {
 	return file, nil
 }
 
+// isRepeat reports whether a compressed file precedes one of known, or has the content of one or of a closed file. Only its size
+// shows the latter, because a compressor need not keep the modification time.
+func (f *Follower) isRepeat(compressed *logFile, known []*logFile) bool {
+	size := readGzipSize(compressed.File, compressed.info.Size())
+	return slices.Contains(f.closedSizes[:], size) || slices.ContainsFunc(known, func(file *logFile) bool {
+		info, err := file.Stat()
+		return err == nil && uint32(info.Size()) == size || file.hasLaterData(compressed.info)
+	})
+}
+
 // hasLaterData reports whether both files have data, and file was written after other.
 func (file *logFile) hasLaterData(other os.FileInfo) bool {
 	info, err := file.Stat()
@@ -130,3 +156,5 @@ func (f *Follower) isOpen(info os.FileInfo) bool {
 func containsFile(infos []os.FileInfo, info os.FileInfo) bool {
 	return slices.ContainsFunc(infos, func(other os.FileInfo) bool { return os.SameFile(other, info) && other.Size() == info.Size() })
 }
+
+func getInode(info os.FileInfo) uint64 { return info.Sys().(*syscall.Stat_t).Ino }

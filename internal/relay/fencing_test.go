@@ -252,7 +252,7 @@ func TestUncountedFramesWaitForTheCollectorsToo(t *testing.T) {
 		}
 		f.tally.areKeepersDown = sourceCount == batchOnly
 		f.isCutOff = false
-		f.advanceTo(25)
+		f.advanceTo(21)
 		if ack := findReply[stream.Ack](d.replies); ack.Counted || ack.Reason == "" {
 			t.Errorf("replies are %+v, expected an uncounted frame", d.replies)
 		}
