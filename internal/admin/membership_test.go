@@ -81,3 +81,45 @@ func TestCommandsRefuseAnAddressThatNoHostCanReach(t *testing.T) {
 	}
 	assert.RequireNoError(t, config.ValidateNewAddresses("a-1.example.org:7300", "[2001:db8::1]:7300", "[fe80::1%eth0]:1", "192.0.2.1:65535"))
 }
+
+// Whoever has one node's disk can sign the record that the tally reports here.
+func TestKeeperSignsNoAddressThatOnlyAnotherCollectorReports(t *testing.T) {
+	const reportedVersion = 1 << 50
+	key := configtest.NewKey(1)
+	ownAddress := configtest.NewChain()[0].Keepers[0].Address
+	setUp := func(t *testing.T, reportedAddresses ...string) (cfg *config.Config, directory string) {
+		cfg = configtest.NewNode(t, config.Keeper, 1)
+		configtest.WriteMembership(t, cfg, network.SignMembership(key, 1, []string{ownAddress, "b:1", "c:1"}))
+		tally := configtest.NewNode(t, config.Tally, 0)
+		startNode(t, tally, configtest.NewChain()[0].Tally.Address)
+		reported := network.SignMembership(key, reportedVersion, reportedAddresses)
+		writeStateFile(t, tally, ledger.MembershipsName, []protocol.CollectorMembership{{Collector: key.Public(), Membership: reported}})
+		return cfg, t.TempDir() + "/new"
+	}
+	t.Run("other slot", func(t *testing.T) {
+		cfg, directory := setUp(t, ownAddress, "b:1", "foreign:1")
+		assert.RequireNoError(t, ReplaceNode(t.Context(), io.Discard, cfg, 1, NodeOptions{Directory: directory, Address: "new:1"}))
+		expectNodes(t, directory, 1, reportedVersion+2, ownAddress, "new:1", "c:1")
+	})
+	t.Run("default address", func(t *testing.T) {
+		cfg, directory := setUp(t, "foreign:1", "foreign:2", "foreign:3")
+		assert.RequireNoError(t, ReplaceNode(t.Context(), io.Discard, cfg, 1, NodeOptions{Directory: directory}))
+		expectNodes(t, directory, 1, reportedVersion+1, ownAddress, "b:1", "c:1")
+	})
+	t.Run("equal addresses", func(t *testing.T) {
+		cfg, directory := setUp(t, ownAddress, "b:1", "c:1")
+		assert.RequireNoError(t, ReplaceNode(t.Context(), io.Discard, cfg, 1, NodeOptions{Directory: directory, Address: "new:1"}))
+		expectNodes(t, directory, 1, reportedVersion+1, ownAddress, "new:1", "c:1")
+	})
+	t.Run("running node", func(t *testing.T) {
+		cfg, directory := setUp(t, ownAddress, "b:1", "foreign:1")
+		foreign := configtest.NewNode(t, config.Keeper, 1)
+		foreign.NodeIndex = 2
+		startNode(t, foreign, "foreign:1")
+		err := ReplaceNode(t.Context(), io.Discard, cfg, 1, NodeOptions{Directory: directory, Address: "new:1"})
+		assert.ExpectError(t, err, "node 2 runs at foreign:1")
+		if version := readMembershipVersion(t, cfg); version != 1 {
+			t.Errorf("the installed membership has version %d, expected 1", version)
+		}
+	})
+}

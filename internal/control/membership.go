@@ -18,14 +18,15 @@ type NodeChange struct {
 	Memberships network.Memberships
 }
 
-// nodePlanner holds the latest memberships that this node or any answering collector knows. The installed ones of a restored
-// node can be older.
+// nodePlanner holds the collector's latest memberships. The installed ones of a restored node can be older.
 type nodePlanner struct {
 	*Node
 	// chain is the installed one, and plannedChain also has the successor that the collector has endorsed.
 	chain, plannedChain network.Chain
 	memberships         network.Memberships
-	now                 int64
+	// reported also has the records that only other collectors know.
+	reported network.Memberships
+	now      int64
 }
 
 func (n *Node) newNodePlanner(newAddress string) (*nodePlanner, error) {
@@ -58,13 +59,8 @@ func (n *Node) newNodePlanner(newAddress string) (*nodePlanner, error) {
 			}
 		}
 	}
-	// Another collector may have a record from a stolen disk, so a keeper takes those only if it has lost its other nodes.
-	responses := listResponses(n.askForNetwork(p.getCollector()))
-	if len(responses) == 0 || !p.chain.IsReplicatedKeeper(p.getCollector()) {
-		responses = append(responses, listResponses(collectAnswers(n, answers, new(protocol.NetworkRequest), probeTimeout))...)
-	}
-	for _, response := range responses {
-		p.memberships = p.memberships.Merge(key, response.Memberships...)
+	if err := p.learnMemberships(answers); err != nil {
+		return nil, err
 	}
 	if own := p.getCollector(); !slices.Contains(own.ListAddresses(), newAddress) {
 		if err := succession.CheckAddressesAreUnused(own.At(newAddress), others); err != nil {
@@ -72,6 +68,60 @@ func (n *Node) newNodePlanner(newAddress string) (*nodePlanner, error) {
 		}
 	}
 	return p, p.reclaimSlot(p.chain.ResolveCollector(key, p.now, installed).ListAddresses()[n.Slot])
+}
+
+// learnMemberships asks the siblings and otherNodes for later records. Whoever has one node's disk can sign a record, and would
+// receive shares at its addresses. So a replicated keeper adopts only its siblings' records, and supersedes any other.
+func (p *nodePlanner) learnMemberships(otherNodes []networkAnswer) error {
+	key := p.Key.Public()
+	merge := func(responses []*protocol.NetworkResponse) network.Memberships {
+		merged := p.memberships
+		for _, response := range responses {
+			merged = merged.Merge(key, response.Memberships...)
+		}
+		return merged
+	}
+	siblings := listResponses(p.askForNetwork(p.getCollector()))
+	p.memberships = merge(siblings)
+	isReplicatedKeeper := p.chain.IsReplicatedKeeper(p.getCollector())
+	if isReplicatedKeeper && len(siblings) > 0 {
+		return nil
+	}
+	p.reported = merge(listResponses(collectAnswers(p.Node, otherNodes, new(protocol.NetworkRequest), probeTimeout)))
+	if !isReplicatedKeeper {
+		p.memberships = p.reported
+	}
+	for _, instant := range p.listInstants() {
+		own := p.plannedChain.ResolveCollector(key, instant, p.memberships).ListAddresses()
+		reported := p.plannedChain.ResolveCollector(key, instant, slices.Concat(p.memberships, p.reported)).ListAddresses()
+		if slices.Equal(own, reported) {
+			continue
+		}
+		for slot, address := range reported {
+			if !slices.Contains(own, address) && p.isRunning(slot, address) {
+				return fmt.Errorf("node %d runs at %s, but this node knows only %q: if that node is yours, run the command beside it; "+
+					"otherwise the identity key is stolen, so re-key the collector", slot, address, own)
+			}
+		}
+		p.signAddresses(instant, own)
+	}
+	return nil
+}
+
+// listInstants returns a Unix time for the entry in force, and one for that of the latest successor.
+func (p *nodePlanner) listInstants() []int64 {
+	return []int64{p.now, max(p.now, p.plannedChain.GetLatest().Start)}
+}
+
+// signAddresses adds a record for the entry at a Unix time, which supersedes every known one.
+func (p *nodePlanner) signAddresses(instant int64, addresses []string) {
+	// The time orders two commands beside different nodes, the second of which has not heard of the first.
+	version := uint64(max(p.Now().UnixMilli(), 1))
+	for _, known := range slices.Concat(p.memberships, p.reported) {
+		version = max(version, known.Version+1)
+	}
+	key := p.Key.Public()
+	p.memberships = p.memberships.Merge(key, p.plannedChain.FindAmendedGeneration(key, instant).SignMembership(p.Key, version, addresses))
 }
 
 func (p *nodePlanner) getCollector() network.Collector {
@@ -83,17 +133,16 @@ func (p *nodePlanner) reclaimSlot(ownAddress string) error {
 	switch addresses := p.getCollector().ListAddresses(); {
 	case p.Slot >= len(addresses):
 		return fmt.Errorf("the nodes of %s are now %q, without node %d", p.getCollector().Name, addresses, p.Slot)
-	case addresses[p.Slot] != ownAddress && p.isRunning(p.Slot):
+	case addresses[p.Slot] != ownAddress && p.isRunning(p.Slot, addresses[p.Slot]):
 		return fmt.Errorf("the node at %s has replaced node %d at %s: run the command beside another node", addresses[p.Slot], p.Slot, ownAddress)
 	}
 	_, err := p.assignSlot(p.Slot, ownAddress)
 	return err
 }
 
-// isRunning reports whether the node of slot answers at its address.
-func (p *nodePlanner) isRunning(slot int) bool {
-	own := p.getCollector()
-	a := askNode[protocol.NetworkResponse](p.Node, own.At(own.ListAddresses()[slot]), new(protocol.NetworkRequest), probeTimeout)
+// isRunning reports whether a node of this collector answers at address with the index slot.
+func (p *nodePlanner) isRunning(slot int, address string) bool {
+	a := askNode[protocol.NetworkResponse](p.Node, p.getCollector().At(address), new(protocol.NetworkRequest), probeTimeout)
 	return a.err == nil && a.response.Slot == slot
 }
 
@@ -103,7 +152,7 @@ func (p *nodePlanner) assignSlot(slot int, address string) (NodeChange, error) {
 	key := p.Key.Public()
 	getAddress := func(addresses []string) string { return append(addresses, "")[min(slot, len(addresses))] }
 	formerAddress := getAddress(p.getCollector().ListAddresses())
-	for _, instant := range []int64{p.now, max(p.now, p.plannedChain.GetLatest().Start)} {
+	for _, instant := range p.listInstants() {
 		addresses := p.plannedChain.ResolveCollector(key, instant, p.memberships).ListAddresses()
 		if address == formerAddress || slot > len(addresses) || getAddress(addresses) != formerAddress {
 			continue
@@ -112,12 +161,7 @@ func (p *nodePlanner) assignSlot(slot int, address string) (NodeChange, error) {
 		if err := network.ValidateAddresses(addresses); err != nil {
 			return NodeChange{}, err
 		}
-		// The time orders two commands beside different nodes, the second of which has not heard of the first.
-		version := uint64(max(p.Now().UnixMilli(), 1))
-		for _, known := range p.memberships {
-			version = max(version, known.Version+1)
-		}
-		p.memberships = p.memberships.Merge(key, p.plannedChain.FindAmendedGeneration(key, instant).SignMembership(p.Key, version, addresses))
+		p.signAddresses(instant, addresses)
 	}
 	return NodeChange{p.getCollector(), slot, p.memberships}, nil
 }
@@ -166,7 +210,7 @@ func (n *Node) PlanMove(address string) (NodeChange, error) {
 	if err != nil {
 		return NodeChange{}, err
 	}
-	if p.isRunning(p.Slot) {
+	if p.isRunning(p.Slot, p.getCollector().ListAddresses()[p.Slot]) {
 		return NodeChange{}, p.newRunningError(p.Slot)
 	}
 	return p.assignSlot(p.Slot, address)
@@ -183,7 +227,7 @@ func (p *nodePlanner) replaceNode(slot int, address string) (NodeChange, error) 
 		return NodeChange{}, fmt.Errorf("node index is %d, but the nodes of %s are, from index 0, %q", slot, p.getCollector().Name, addresses)
 	case slot == p.Slot:
 		return NodeChange{}, fmt.Errorf("the configuration belongs to node %d at %s itself: run the command beside another node", slot, addresses[slot])
-	case p.isRunning(slot):
+	case p.isRunning(slot, addresses[slot]):
 		return NodeChange{}, p.newRunningError(slot)
 	}
 	return p.assignSlot(slot, cmp.Or(address, addresses[slot]))
