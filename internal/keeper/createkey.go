@@ -101,7 +101,8 @@ func (k *Keeper) probeSiblings(r *replica, times protocol.Times, respond func(pr
 	}
 	probe := &keyProbe{times: times, responders: []func(protocol.Message){respond}, pendingCount: len(siblings), deadline: k.env.GetUptime() + timing.SyncInterval}
 	r.probe, probe.startTime, probe.offerDeadline = probe, k.env.Now().UnixMicro(), k.computeOfferDeadline(times)
-	request := &protocol.ReplicaRequest{Times: times, EscrowKeys: k.ensureEscrowKeys(), Sender: k.prepareMessageState(r, times), IsProbe: true, ProbeTime: probe.startTime}
+	request := &protocol.ReplicaRequest{Times: times, EscrowKeys: k.ensureEscrowKeys(), IsProbe: true, ProbeTime: probe.startTime}
+	k.setSender(r, request)
 	for _, status := range siblings {
 		node.Request(k.env, status.Collector, request, timing.SyncTimeout, func(response *protocol.ReplicaResponse, err error) {
 			k.decisionMutex.Lock()

@@ -45,7 +45,7 @@ func TestHoldersInDifferentEpochsCompleteEachOthersBallots(t *testing.T) {
 		}
 		joiner := c.getKeyInfo(2)
 		poll := &protocol.ReplicaPoll{Key: c.round.RoundKeyDigests[0], Epoch: joiner.Epoch.ComputeNext(2)}
-		request := &protocol.ReplicaRequest{Times: c.round.Times, Sender: protocol.ReplicaState{Placement: *joiner.Placement}, Poll: poll}
+		request := &protocol.ReplicaRequest{Times: c.round.Times, Run: c.nodes[2].GetLedger().GetRun(), Sender: protocol.ReplicaState{Placement: *joiner.Placement}, Poll: poll}
 		c.nodes[0].Handle(c.GetKeeperKey(0).Public(), request, func(protocol.Message) {})
 		if c.getKeyInfo(0).Epoch != poll.Epoch || c.getKeyInfo(1).Epoch != joiner.Epoch {
 			t.Fatal("node 0 is not one epoch ahead of node 1")
@@ -101,7 +101,7 @@ func TestPredecessorGetsNoConsentThatNeedsNoShare(t *testing.T) {
 	c.runFor(recoveryTime)
 	c.requireRelease(0, c.buildProposal())
 	var answer protocol.Message
-	request := &protocol.ReplicaRequest{Times: c.round.Times, Sender: predecessor, IsRelease: true}
+	request := &protocol.ReplicaRequest{Times: c.round.Times, Run: c.nodes[2].GetLedger().GetRun(), Sender: predecessor, IsRelease: true}
 	c.nodes[0].Handle(c.GetKeeperKey(0).Public(), request, func(message protocol.Message) { answer = message })
 	nodetest.RequireRefusal(t, answer, "has been replaced")
 }

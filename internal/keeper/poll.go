@@ -63,7 +63,7 @@ func (k *Keeper) pollSiblings(r *replica, entry *ledger.Entry, alarm *node.Alarm
 
 func (k *Keeper) sendPoll(r *replica, entry *ledger.Entry, status ledger.PeerStatus) {
 	s, timing, descriptor := &r.siblings[status.Slot], k.ledger.GetTiming(), r.descriptor
-	poll := &protocol.ReplicaPoll{Run: k.ledger.GetRun(), NeedsBallot: r.lacksBallot(s), NeedsEscrows: r.record == nil, Cursor: s.parts.cursor}
+	poll := &protocol.ReplicaPoll{NeedsBallot: r.lacksBallot(s), NeedsEscrows: r.record == nil, Cursor: s.parts.cursor}
 	if !r.isMember && entry != nil {
 		poll.Inventory = &entry.Inventory
 	}
@@ -83,7 +83,8 @@ func (k *Keeper) sendPoll(r *replica, entry *ledger.Entry, status ledger.PeerSta
 	if poll.NeedsBallot || len(poll.MissingParts) > 0 {
 		timeout = timing.RequestTimeout
 	}
-	request := &protocol.ReplicaRequest{Times: r.times, Sender: k.prepareMessageState(r, r.times), Poll: poll}
+	request := &protocol.ReplicaRequest{Times: r.times, Poll: poll}
+	k.setSender(r, request)
 	if r.record == nil && !k.holdsKey(r.times.ID, heldKey.isShare) {
 		request.EscrowKeys = k.escrow.ownKeys.Load()
 	}

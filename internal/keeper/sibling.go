@@ -121,7 +121,7 @@ func (k *Keeper) requestMajority(r *replica, isSingle bool, request *protocol.Re
 		done(nil, nil)
 		return
 	}
-	request.Sender = k.prepareMessageState(r, request.Times)
+	k.setSender(r, request)
 	siblings := k.listSiblings()
 	peers := make([]network.Collector, len(siblings))
 	for index, status := range siblings {
@@ -144,21 +144,22 @@ func (k *Keeper) requestMajority(r *replica, isSingle bool, request *protocol.Re
 	})
 }
 
-// handleSibling answers a request of another node of this keeper.
+func (k *Keeper) setSender(r *replica, request *protocol.ReplicaRequest) {
+	request.Run = k.ledger.GetRun()
+	request.Sender = k.prepareMessageState(r, request.Times)
+}
+
+// handleSibling answers only the process at a sibling's address. Any other sender may have a stolen disk, with which it could
+// obtain a second share, or complete the ballots of two nodes for different proposals.
 func (k *Keeper) handleSibling(peer identity.PublicKey, request *protocol.ReplicaRequest, respond func(protocol.Message)) *protocol.Refusal {
 	if peer != k.env.Key.Public() {
 		return protocol.Refuse(protocol.Rejected, "key %s is not that of this keeper", peer)
 	}
-	if poll := request.Poll; poll == nil || !poll.NeedsBallot && poll.Recipient == nil {
-		return k.serveSibling(request, respond)
-	}
-	k.ledger.AdmitSibling(request.Poll.Run, func(refusal *protocol.Refusal) {
-		if refusal != nil {
-			// The sender may have a stolen disk, with which either secret would give the key or a sum.
-			request.Poll.NeedsBallot = false
-			request.Poll.Key = codec.Digest{}
+	k.ledger.AdmitSibling(request.Run, func(refusal *protocol.Refusal) {
+		if refusal == nil {
+			refusal = k.serveSibling(request, respond)
 		}
-		if refusal := k.serveSibling(request, respond); refusal != nil {
+		if refusal != nil {
 			respond(refusal)
 		}
 	})

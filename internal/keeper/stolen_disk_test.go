@@ -30,12 +30,34 @@ func TestOneDiskObtainsNoSecretFromARunningSibling(t *testing.T) {
 		c.nodes[1].isStopped = true
 		c.nodes[2].isStopped = true
 		for _, run := range []protocol.NodeRun{{Slot: 2}, invented, overheard, genuine} {
-			poll := &protocol.ReplicaPoll{Run: run, NeedsBallot: true, Key: c.round.RoundKeyDigests[0], Epoch: info.Epoch, Recipient: recipient}
-			request := &protocol.ReplicaRequest{Times: c.round.Times, Sender: protocol.ReplicaState{Placement: *info.Placement}, Poll: poll}
-			response := nodetest.RequireAnswer[protocol.ReplicaResponse](t, c.sendAsSibling(0, request))
-			if hasSecret := response.Share != nil || response.Ballot != nil; hasSecret != (run == genuine) {
-				t.Errorf("with a ballot: %t, the run %+v gets a share or ballot: %t", hasBallot, run, hasSecret)
+			poll := &protocol.ReplicaPoll{NeedsBallot: true, Key: c.round.RoundKeyDigests[0], Epoch: info.Epoch, Recipient: recipient}
+			request := &protocol.ReplicaRequest{Times: c.round.Times, Run: run, Sender: protocol.ReplicaState{Placement: *info.Placement}, Poll: poll}
+			answer := c.sendAsSibling(0, request)
+			if run != genuine {
+				nodetest.RequireRefusal(t, answer, "has not reached the sender")
+			} else if response := nodetest.RequireAnswer[protocol.ReplicaResponse](t, answer); response.Share == nil && response.Ballot == nil {
+				t.Errorf("with a ballot: %t, the process at the address of slot 2 gets neither a share nor a ballot", hasBallot)
 			}
 		}
 	}
+}
+
+// Nodes 0 and 1 have ballots for different proposals. With the share of node 2, the sender could complete both, and the two sums
+// would differ by one relay's masks.
+func TestOneDiskCompletesNoBallot(t *testing.T) {
+	c := newEnrolledCluster(t, 1)
+	info := c.getKeyInfo(2)
+	stolenKeys := nodetest.NewRoundKeys(c.nodes[2].keys.Clone())
+	c.castLoneBallot(0, c.buildProposal())
+	c.nodes[1].isStopped = true
+	c.nodes[2].isStopped = true
+	ballot := c.listBallots(0)[0]
+	pieces, err := stolenKeys.DeriveSumKey(info.KeyID, 2, ballot.Proposal)
+	assert.RequireNoError(t, err)
+	sender := protocol.ReplicaState{Placement: *info.Placement, Ballot: ballot.Proposal, SumKey: pieces, BallotEpoch: info.Epoch}
+	response := c.sendAsSibling(0, &protocol.ReplicaRequest{Times: c.round.Times, Run: protocol.NodeRun{Slot: 2}, Sender: sender, Poll: new(protocol.ReplicaPoll)})
+	if c.listBallots(0)[0].IsChosen() {
+		t.Error("node 0 can decrypt its sum, although no process at a sibling's address has given up a share")
+	}
+	nodetest.RequireRefusal(t, response, "has not reached the sender")
 }

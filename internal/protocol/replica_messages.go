@@ -91,7 +91,9 @@ func (s *ReplicaState) GetEpoch(digest codec.Digest) keyshare.Epoch {
 
 // ReplicaRequest goes from a node of a keeper to another. Exactly one of the fields after EscrowKeys is set.
 type ReplicaRequest struct {
-	Times  Times        `cbor:"times"`
+	Times Times `cbor:"times"`
+	// Run shows that the sender is the process at a sibling's address.
+	Run    NodeRun      `cbor:"run"`
 	Sender ReplicaState `cbor:"sender"`
 	// Evidence holds the votes or abort votes on which the request rests.
 	Evidence *Evidence `cbor:"evidence,omitempty"`
@@ -115,8 +117,6 @@ type ReplicaRequest struct {
 
 // ReplicaPoll asks a node for whatever the sender lacks.
 type ReplicaPoll struct {
-	// Run is the sender. Only the process at a sibling's address gets a share or a ballot.
-	Run NodeRun `cbor:"run"`
 	// Inventory is set until the sender is a member, and asks for the evidence that it lacks.
 	Inventory   *Inventory `cbor:"outline,omitempty"`
 	NeedsBallot bool       `cbor:"needs_ballot,omitempty"`
