@@ -72,6 +72,7 @@ func New(env *node.Environment, keys node.RoundKeys) *Keeper {
 	k.ledger = ledger.Open(&guarded)
 	k.env = k.ledger.GetEnvironment()
 	k.audits = audit.NewRecorder(k.ledger)
+	k.eraseSharesOfUnknownSiblings()
 	k.restoreFirstSplitRound()
 	k.updateGrowth()
 	k.restoreReplicas()

@@ -35,6 +35,17 @@ func (k *Keeper) updateGrowth() {
 	}
 }
 
+// eraseSharesOfUnknownSiblings runs at the start. A node whose files precede its keeper's growth takes the siblings' addresses from
+// other collectors, and whoever has one node's disk can sign such a list.
+func (k *Keeper) eraseSharesOfUnknownSiblings() {
+	for _, key := range k.listKeys() {
+		if key.isShare() && len(k.ledger.ListOwnNodes()) < keyshare.NodeCount {
+			k.eraseEscrowKeys(protocol.EndOfTime)
+			k.eraseKey(key.KeyID)
+		}
+	}
+}
+
 func (k *Keeper) holdsAnyWholeKey() bool { return slices.ContainsFunc(k.listKeys(), heldKey.isWhole) }
 
 // getFirstSplitRound returns the earliest announcement of slot 0 that this node has heard of, or 0.

@@ -61,3 +61,19 @@ func TestOneDiskCompletesNoBallot(t *testing.T) {
 	}
 	nodetest.RequireRefusal(t, response, "has not reached the sender")
 }
+
+// Such a node takes its siblings' addresses from other collectors, whose record may stem from a stolen disk.
+func TestNodeWhoseFilesPrecedeTheGrowthErasesItsSecrets(t *testing.T) {
+	c := newEnrolledCluster(t, 1)
+	keys := c.nodes[0].keys
+	c.restartNode(0, disk{nodetest.NewStore(), keys})
+	if len(c.listKeyFiles(0)) == 0 {
+		t.Fatal("a node that has installed its siblings' addresses has erased its share")
+	}
+	c.setAddressCount(1)
+	c.restartNode(0, disk{nodetest.NewStore(), keys})
+	escrowKeys := readKeyDirectory(nodetest.EscrowKeyDirectory, c.listDisks([]int{0}))
+	if shares := c.listKeyFiles(0); len(shares) > 0 || len(escrowKeys) > 0 {
+		t.Errorf("the node has %d shares and %d escrow keys, expected none", len(shares), len(escrowKeys))
+	}
+}

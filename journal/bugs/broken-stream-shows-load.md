@@ -1,5 +1,7 @@
 # A relay's reaction to a broken stream depended on its events
 
+**Verdict: a [proven limit](../../docs/threat-model.md#proven-limits)**, checked by a model that did not write the proof. Without an event, the damaged log equals a healthy one. With one, including the relay would publish a wrong total.
+
 **Found by** the simulation, in 2 of 1,500 schedules of the profile `relays`. It repeats some schedules with other events, and compares everything that the nodes log, store and send.
 
 **How it showed.** After overlapping runs of a daemon (seed 1056) and after a corrupt frame (seed 1248), the relay logs "a round is not expected to count". With other events, that entry is absent at that point of the trace. The totals are exact.

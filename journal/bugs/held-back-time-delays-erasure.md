@@ -1,5 +1,7 @@
 # Collectors that hold back the time delay a key's erasure
 
+**Verdict: a [proven limit](../../docs/threat-model.md#proven-limits)**, checked by a model that did not write the proof. A keeper cannot tell a right clock among liars from a fast clock among honest collectors. The gain is the lead of the request, which `computeMaxKeyLead` caps at an honest tally's. The proof covers less for a network's first round: one round and an enroll window, where the code allows two rounds. That round is described while the operators watch, and the threat model states its bound.
+
 Found by a model, while designing [the keeper's replication](../keeper-replication.md#time).
 
 **How it showed.** If the other collectors stated too early a time, a keeper kept the key of a round without an outcome for one round past its true expiry, and for about six more per restart.

@@ -1,6 +1,6 @@
 # After a late return, a second failure costs a round that an immediate proposal would have saved
 
-**Verdict: a trade-off that [breaks no promise](limits-that-break-no-promise.md)**, by a model that checked the argument for a limit. The manual promises neither this round nor the wait.
+**Verdict: a trade-off that [breaks no promise](limits-that-break-no-promise.md)**, by a model that checked the argument for a limit. The manual promises neither this round nor the wait. A second check agreed: the two executions are indistinguishable, and the lost round lacks a keeper in its last grace period.
 
 Found by an independent model, reviewing [the deadline](../reasons-of-lost-rounds.md).
 

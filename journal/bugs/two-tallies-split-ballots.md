@@ -1,5 +1,7 @@
 # Two tallies split the ballots of keeper 0's nodes
 
+**Verdict: a [proven limit](../../docs/threat-model.md#proven-limits) for a node whose two directories are reverted**, checked by a model that did not write the proof. The two running nodes have the same files and messages in both executions, and must vote in the one with a single fault. The test asserts that the round then has no vote.
+
 Found by an independent model, reproducing the known limits.
 
 **How it showed.** With one node dead, and the other two partitioned and each reaching another tally, both erased their shares for different proposals. The round expired. After a first fix, the third node could still agree to both, and be lost before it received either ballot.

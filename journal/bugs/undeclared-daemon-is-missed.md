@@ -1,6 +1,6 @@
 # A second daemon that is not declared and has never connected is missed
 
-**Verdict: a [proven limit](../../docs/threat-model.md#proven-limits)**, checked by a model that did not write the proof. The second daemon changes no input of any party, and the execution without it has no fault.
+**Verdict: a [proven limit](../../docs/threat-model.md#proven-limits)**, checked by a model that did not write the proof. The second daemon changes no input of any party, and the execution without it has no fault. A second check found that this also covers a daemon whose only trace was in the memory of a relay that [could neither store nor send it](read-only-disk-forgets-late-source.md).
 
 **Narrowed** by [event protocol 2](../event-streams.md). A second daemon that writes a run file, or delivers a heartbeat of the round, costs the round. One that does neither is still missed. The rest of this entry describes event protocol 1.
 

@@ -1,5 +1,7 @@
 # An event type that resembles no measured type was ignored silently
 
+**Verdict: a [proven limit](../../docs/threat-model.md#proven-limits)**, checked by a model that did not write the proof. A misspelled type and an unmeasured one are the same bytes. The second is no fault, and no published value may depend on it.
+
 **Fixed** by `event_types` in the relay's configuration, which covers batches too. A round that measures another type excludes the relay. An event whose type is neither measured nor declared gets a warning. The default declares the four types of the shipped measurement and each measured type, so `kalvane.exit_stream` is reported without any setting. Tests: `TestRoundThatMeasuresAnUndeclaredTypeExcludesTheRelay`, `TestOnlyTheSourceLearnsOfAnEventOfAnUndeclaredType`.
 
 **What remains** is a [proven limit](../../docs/threat-model.md#proven-limits): only the source learns of such an event. It cannot be told from one that the measurement leaves out on purpose, and no `user_bound` limits those. If they added to `rejected_events`, one user could move that counter beyond its noise. If one cost the round, the inclusion would publish it without noise. So no published value may depend on them.
