@@ -34,7 +34,7 @@ func (d *daemon) openRoundKeys(ctx context.Context) (*worker.RoundKeys, error) {
 		if err != nil {
 			return nil, err
 		}
-		if err := migrate.MovePartLogs(store, keys); err != nil {
+		if err := migrate.ImportRoundKeys(store, keys); err != nil {
 			return nil, errors.Join(err, keys.Close())
 		}
 		return keys, nil

@@ -37,23 +37,17 @@ func (e Epoch) CanAdvanceTo(next Epoch, slot int) bool {
 	return e.Number > 0 && next.Number == e.Number+1 && next.ExcludedSlot < NodeCount && int(next.ExcludedSlot) != slot
 }
 
-// Encode returns the EpochSize bytes that follow a stored share, or none for the zero value.
+// Encode returns the EpochSize bytes that follow a stored share.
 func (e Epoch) Encode() []byte {
-	if e.Number == 0 {
-		return nil
-	}
 	return append(binary.LittleEndian.AppendUint32(nil, e.Number), e.ExcludedSlot)
 }
 
 // DecodeEpoch is the inverse of Epoch.Encode.
 func DecodeEpoch(data []byte) (Epoch, error) {
-	switch len(data) {
-	case 0:
-		return Epoch{}, nil
-	case EpochSize:
-		return Epoch{Number: binary.LittleEndian.Uint32(data), ExcludedSlot: data[4]}, nil
+	if len(data) != EpochSize {
+		return Epoch{}, fmt.Errorf("epoch has %d bytes, expected %d", len(data), EpochSize)
 	}
-	return Epoch{}, fmt.Errorf("epoch has %d bytes, expected 0 or %d", len(data), EpochSize)
+	return Epoch{Number: binary.LittleEndian.Uint32(data), ExcludedSlot: data[4]}, nil
 }
 
 // refresh returns the known pieces in the next epoch, which have the same XOR. The changes derive from the piece that

@@ -44,7 +44,8 @@ func TestRefreshKeepsTheKeyAndExcludesOneSlot(t *testing.T) {
 func TestSharesOfReleasedVersionGiveTheirKey(t *testing.T) {
 	piece := func(value byte) []byte { return bytes.Repeat([]byte{value}, keyshare.SecretSize) }
 	expected := sha256.Sum256(slices.Concat([]byte("kalcount/v2/round key\x00"), piece(1), piece(2), piece(3)))
-	if actual, err := keyshare.Rebuild(slices.Concat(piece(0), piece(2), piece(3)), slices.Concat(piece(1), piece(0), piece(3))); err != nil || actual != expected {
+	epoch := keyshare.Epoch{}.Encode()
+	if actual, err := keyshare.Rebuild(slices.Concat(piece(0), piece(2), piece(3), epoch), slices.Concat(piece(1), piece(0), piece(3), epoch)); err != nil || actual != expected {
 		t.Errorf("the shares give another key, with error %v", err)
 	}
 }

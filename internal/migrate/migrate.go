@@ -34,6 +34,7 @@ type step struct {
 var steps = []step{
 	{1, "record the complete ranges", importRanges},
 	{1, "import the installed files", func(cfg *config.Config, _ node.Store) error { return ImportInstalledFiles(cfg) }},
+	{1, "delete the sums of protocol 1", deleteLegacySums},
 	{1, "import a relay's rounds", func(cfg *config.Config, store node.Store) error {
 		if cfg.Role != config.Relay {
 			return nil
@@ -60,6 +61,15 @@ func Run(cfg *config.Config, store node.Store) error {
 		}
 	}
 	return store.Write(VersionName, codec.Encode(CurrentVersion))
+}
+
+// deleteLegacySums deletes what the tally of v0.1.0 has summed. Its open rounds end without a result.
+func deleteLegacySums(_ *config.Config, store node.Store) error {
+	names, err := store.List("sums")
+	for _, name := range names {
+		err = errors.Join(err, store.Remove("sums/"+name))
+	}
+	return err
 }
 
 // loadFile decodes a file of store into target. A corrupt file counts as missing, as it does in the roles.

@@ -7,8 +7,7 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-// MovePartLogs moves the logs of LegacyPartDirectory beside the round keys. It is no step of Run, because a keeper may
-// have to wait for the volume of its keys. The keeper deletes the logs that no round needs.
+// MovePartLogs moves the logs of LegacyPartDirectory beside the round keys. The keeper deletes the logs that no round needs.
 func MovePartLogs(store node.Store, keys node.RoundKeys) error {
 	names, err := store.List(LegacyPartDirectory)
 	if err != nil {

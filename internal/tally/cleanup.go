@@ -8,12 +8,8 @@ import (
 	"github.com/kalvane/kalcount/internal/register"
 )
 
-const (
-	// draftsName begins the name of the drafts' register. That of every other file begins with its collection's name.
-	draftsName = "drafts"
-	// version1SumDirectory holds the sums of rounds of protocol 1, which end without a result.
-	version1SumDirectory = "sums"
-)
+// draftsName begins the name of the drafts' register. That of every other file begins with its collection's name.
+const draftsName = "drafts"
 
 func (t *Tally) stepCleanup(hasDroppedRound bool) {
 	t.needsCleanup = t.needsCleanup || hasDroppedRound
@@ -32,10 +28,10 @@ func (t *Tally) stepCleanup(hasDroppedRound bool) {
 
 // deleteObsoleteFiles is the only place that deletes a collection's registers. The caller does not hold the mutex.
 func (t *Tally) deleteObsoleteFiles() {
-	for _, directory := range append(register.ListDirectories(), enrollmentDirectory, version1SumDirectory) {
+	for _, directory := range append(register.ListDirectories(), enrollmentDirectory) {
 		for _, name := range t.env.ListFilesOrExit(directory) {
 			// No collection opens after the outcome, so the order of the two tests excludes a race.
-			if directory == version1SumDirectory || t.isFileObsolete(name) && !t.isFileOpen(name) {
+			if t.isFileObsolete(name) && !t.isFileOpen(name) {
 				t.env.DeleteOrExit(directory + "/" + name)
 			}
 		}

@@ -2,6 +2,7 @@ package worker
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -19,17 +20,16 @@ import (
 )
 
 // A key file is a sequence of storage records: the times with the public key, and then either the secret, or a share
-// followed by its epoch, which v0.2.0 lacks, and by placements, of which the last intact one counts. It is written in place under its final name, so a
-// crash leaves only a corrupt key that List erases.
+// followed by its trailer: the epoch, and placements, of which the last intact one counts. It is written in place under its
+// final name, so a crash leaves only a corrupt key that List erases.
 const (
-	timesSize        = 3 * 8
-	publicRecordSize = storage.RecordHeaderSize + timesSize + mask.PublicKeySize
-	secretRecordSize = storage.RecordHeaderSize + keyshare.SecretSize
-	shareRecordSize  = storage.RecordHeaderSize + keyshare.ShareSize
-	epochRecordSize  = storage.RecordHeaderSize + keyshare.EpochSize
-	// The placements in a file of v0.3.0 or earlier lack the grants.
-	legacyPlacementRecordSize = storage.RecordHeaderSize + 1 + 8*keyshare.NodeCount
-	placementRecordSize       = legacyPlacementRecordSize + (8+32)*keyshare.NodeCount
+	timesSize           = 3 * 8
+	publicRecordSize    = storage.RecordHeaderSize + timesSize + mask.PublicKeySize
+	secretRecordSize    = storage.RecordHeaderSize + keyshare.SecretSize
+	shareRecordSize     = storage.RecordHeaderSize + keyshare.ShareSize
+	epochRecordSize     = storage.RecordHeaderSize + keyshare.EpochSize
+	trailerOffset       = publicRecordSize + shareRecordSize
+	placementRecordSize = storage.RecordHeaderSize + 1 + (8+8+32)*keyshare.NodeCount
 )
 
 // formatKeyFileName returns START-END-EXPIRY.key, or START-END-EXPIRY-INDEX.key from index 1 on.
@@ -60,10 +60,10 @@ type placementRecord struct {
 	Grants       protocol.Grants
 }
 
-func appendPlacementRecord(content []byte, placement protocol.Placement, grants protocol.Grants, recordSize int) []byte {
+func appendPlacementRecord(content []byte, placement protocol.Placement, grants protocol.Grants) []byte {
 	record := placementRecord{uint8(placement.Slot), placement.Incarnations, grants}
 	payload, _ := binary.Append(nil, binary.LittleEndian, record) // The type has a fixed size.
-	return storage.AppendRecord(content, payload[:recordSize-storage.RecordHeaderSize])
+	return storage.AppendRecord(content, payload)
 }
 
 // A key file counts as lost, and is erased, only after readAttemptCount errors that report a bad sector or inode.
@@ -102,46 +102,33 @@ func readKeyRecord(file io.ReaderAt, offset int64, size int) ([]byte, error) {
 	return payload, err
 }
 
-// readEpoch returns the epoch of a share, and the offset of its first placement. If the epoch's record is corrupt, so is
-// what readPlacement then finds at its offset.
-func readEpoch(file io.ReaderAt) (_ keyshare.Epoch, end int64, _ error) {
-	const offset = publicRecordSize + shareRecordSize
-	payload, err := readKeyRecord(file, offset, epochRecordSize)
-	if errors.Is(err, node.ErrRoundKeyLost) {
-		return keyshare.Epoch{}, offset, nil
-	} else if err != nil {
-		return keyshare.Epoch{}, 0, err
+// readTrailer adds the epoch and the placement of a share to info.
+func readTrailer(file io.ReaderAt, size int64, info *node.RoundKeyInfo) error {
+	epoch, epochErr := readKeyRecord(file, trailerOffset, epochRecordSize)
+	record, _, err := readPlacement(file, size)
+	if err := cmp.Or(epochErr, err); err != nil {
+		return err
 	}
-	epoch, err := keyshare.DecodeEpoch(payload)
-	return epoch, offset + epochRecordSize, err
+	info.Placement = &protocol.Placement{Slot: int(record.Slot), Incarnations: record.Incarnations}
+	info.Grants = record.Grants
+	info.Epoch, err = keyshare.DecodeEpoch(epoch)
+	return err
 }
 
-// readPlacement returns the placement of a share, and the offset and size of the next one. Only the last record may be torn:
+// readPlacement returns the placement of a share, and the offset of the next one. Only the last record may be torn:
 // a share with an earlier placement would accept a node that it has promised to refuse.
-func readPlacement(file io.ReaderAt, size int64) (record placementRecord, end int64, recordSize int, _ error) {
-	_, start, err := readEpoch(file)
-	if err != nil {
-		return record, 0, 0, err
-	}
-	recordSize = placementRecordSize
-	if _, err := readKeyRecord(file, start, legacyPlacementRecordSize); !errors.Is(err, node.ErrRoundKeyLost) {
-		if err != nil {
-			return record, 0, 0, err
-		}
-		recordSize = legacyPlacementRecordSize
-	}
-	latest := make([]byte, placementRecordSize)
-	for end = start; end == start || end < size; end += int64(recordSize) {
-		payload, err := readKeyRecord(file, end, recordSize)
-		if errors.Is(err, node.ErrRoundKeyLost) && end > start && end+int64(recordSize) >= size {
+func readPlacement(file io.ReaderAt, size int64) (record placementRecord, end int64, _ error) {
+	const start = trailerOffset + epochRecordSize
+	for end = start; end == start || end < size; end += placementRecordSize {
+		payload, err := readKeyRecord(file, end, placementRecordSize)
+		if errors.Is(err, node.ErrRoundKeyLost) && end > start && end+placementRecordSize >= size {
 			break
 		} else if err != nil {
-			return record, 0, 0, err
+			return record, 0, err
 		}
-		copy(latest, payload)
+		_, _ = binary.Decode(payload, binary.LittleEndian, &record) // readKeyRecord has checked the size.
 	}
-	_, err = binary.Decode(latest, binary.LittleEndian, &record)
-	return record, end, recordSize, err
+	return record, end, nil
 }
 
 // readKeyInfo reads no byte of the secret or share.
@@ -156,12 +143,7 @@ func readKeyInfo(file io.ReaderAt, size int64, id node.KeyID) (info node.RoundKe
 	}
 	info = node.RoundKeyInfo{KeyID: id, PublicKey: publicKey}
 	if size > publicRecordSize+secretRecordSize {
-		var record placementRecord
-		if record, _, _, err = readPlacement(file, size); err == nil {
-			info.Placement = &protocol.Placement{Slot: int(record.Slot), Incarnations: record.Incarnations}
-			info.Grants = record.Grants
-			info.Epoch, _, err = readEpoch(file)
-		}
+		err = readTrailer(file, size, &info)
 	}
 	return info, err
 }
@@ -173,14 +155,16 @@ func loadKey(file io.ReaderAt, size int64, id node.KeyID, holder *keyshare.Holde
 		return err
 	}
 	recordSize := secretRecordSize
+	var epoch []byte
 	if info.Placement != nil {
 		recordSize = shareRecordSize
+		epoch = info.Epoch.Encode()
 	}
 	secret, err := readKeyRecord(file, publicRecordSize, recordSize)
 	if err != nil {
 		return err
 	}
-	return holder.Load(info.PublicKey, append(secret, info.Epoch.Encode()...))
+	return holder.Load(info.PublicKey, append(secret, epoch...))
 }
 
 // openFunc is os.OpenFile, or that method of an os.Root.
@@ -212,7 +196,7 @@ func writeKeyFile(path string, info node.RoundKeyInfo, secret []byte) error {
 		content = storage.AppendRecord(content, record)
 	}
 	if info.Placement != nil {
-		content = appendPlacementRecord(content, *info.Placement, info.Grants, placementRecordSize)
+		content = appendPlacementRecord(content, *info.Placement, info.Grants)
 	}
 	return useKeyFile(os.OpenFile, path, os.O_WRONLY|os.O_CREATE, func(file *os.File, size int64) error {
 		// Zeros replace the rest of a longer file before it is cut off.
@@ -223,11 +207,11 @@ func writeKeyFile(path string, info node.RoundKeyInfo, secret []byte) error {
 
 func savePlacement(root *os.Root, name string, placement protocol.Placement, grants protocol.Grants) error {
 	return useKeyFile(root.OpenFile, name, os.O_RDWR, func(file *os.File, size int64) error {
-		_, end, recordSize, err := readPlacement(file, size)
+		_, end, err := readPlacement(file, size)
 		if err != nil {
 			return err
 		}
-		_, err = file.WriteAt(appendPlacementRecord(nil, placement, grants, recordSize), end)
+		_, err = file.WriteAt(appendPlacementRecord(nil, placement, grants), end)
 		return errors.Join(err, file.Sync())
 	})
 }
@@ -243,6 +227,41 @@ func installReplacement(root *os.Root, name string) error {
 		}
 		return overwriteFile(former, size)
 	})
+}
+
+// ConvertTrailers replaces the trailer of each share with the result of convert, unless that is nil. It precedes List.
+func (k *RoundKeys) ConvertTrailers(convert func(trailer []byte) []byte) error {
+	ids, err := listKeyFiles(k.directory.FS())
+	for _, id := range ids {
+		name := formatKeyFileName(id)
+		var trailer []byte
+		readErr := useKeyFile(k.directory.OpenFile, name, os.O_RDONLY, func(file *os.File, size int64) (err error) {
+			trailer, err = io.ReadAll(io.NewSectionReader(file, trailerOffset, max(size-trailerOffset, 0)))
+			return err
+		})
+		// List erases a file with a bad sector.
+		if readErr != nil && !errors.Is(readErr, node.ErrRoundKeyLost) && !errors.Is(storage.MarkCorruption(readErr), node.ErrCorrupt) {
+			return readErr
+		}
+		if trailer = convert(trailer); trailer != nil && readErr == nil {
+			err = errors.Join(err, replaceTrailer(k.directory, name, trailer))
+		}
+	}
+	return err
+}
+
+func replaceTrailer(root *os.Root, name string, trailer []byte) error {
+	if err := copyFile(root, name, root, name+replacementSuffix); err != nil {
+		return err
+	}
+	err := useKeyFile(root.OpenFile, name+replacementSuffix, os.O_WRONLY, func(file *os.File, _ int64) error {
+		_, err := file.WriteAt(trailer, trailerOffset)
+		return errors.Join(err, file.Truncate(trailerOffset+int64(len(trailer))), file.Sync())
+	})
+	if err != nil {
+		return err
+	}
+	return installReplacement(root, name)
 }
 
 // eraseReplacement erases what an interrupted refresh has left.

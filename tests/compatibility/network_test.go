@@ -94,7 +94,7 @@ func openNetwork(t *testing.T, directory string, offset int64) *testNetwork {
 		case config.Keeper:
 			keys, err := worker.OpenRoundKeys(cfg.RoundKeyDirectory)
 			assert.RequireNoError(t, err)
-			assert.RequireNoError(t, migrate.MovePartLogs(env.Store, keys))
+			assert.RequireNoError(t, migrate.ImportRoundKeys(env.Store, keys))
 			machine, n.closers = keeper.New(env, keys), append(n.closers, keys.Close)
 		default:
 			machine = n.openRelay(env)
