@@ -11,6 +11,7 @@ import (
 
 	"github.com/kalvane/kalcount/internal/admin"
 	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/difference"
 	"github.com/kalvane/kalcount/internal/results"
 	"github.com/kalvane/kalcount/internal/roster"
 	"github.com/kalvane/kalcount/internal/textfile"
@@ -106,7 +107,7 @@ func newRosterCompareCommand() *cobra.Command {
 			if err := errors.Join(beforeErr, afterErr); err != nil {
 				return err
 			}
-			admin.CompareRosters(command.OutOrStdout(), before, after)
+			difference.CompareRosters(difference.Writer{Writer: command.OutOrStdout(), IsComplete: true}, before, after)
 			return nil
 		},
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/control"
+	"github.com/kalvane/kalcount/internal/difference"
 	"github.com/kalvane/kalcount/internal/installed"
 	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/privacy"
@@ -62,7 +63,7 @@ func Approve(ctx context.Context, output io.Writer, cfg *config.Config, path str
 	directory := installed.Open(cfg)
 	var isChanged bool
 	review := func() (err error) {
-		if isChanged, err = reviewFile(listing{output, options.ListsAll}, directory, kind, content); err != nil {
+		if isChanged, err = reviewFile(difference.Writer{Writer: output, IsComplete: options.ListsAll}, directory, kind, content); err != nil {
 			return fmt.Errorf("%s is not approved: %w", path, err)
 		}
 		return nil
@@ -105,7 +106,7 @@ func updateConfiguredFile(directory installed.Directory, kind approval.Kind, tex
 }
 
 // reviewFile checks content, and writes how it differs from the latest approval.
-func reviewFile(output listing, directory installed.Directory, kind approval.Kind, content approval.Content) (isChanged bool, _ error) {
+func reviewFile(output difference.Writer, directory installed.Directory, kind approval.Kind, content approval.Content) (isChanged bool, _ error) {
 	files, err := directory.LoadApprovedFiles(kind)
 	if err != nil {
 		return false, err
@@ -147,7 +148,7 @@ func loadBaseline(output io.Writer, files *installed.ApprovedFiles) *roster.Rost
 }
 
 // compareWithFileInUse completes the listing at a node whose latest approval rounds have retired, as after a restore.
-func compareWithFileInUse(output listing, files *installed.ApprovedFiles, kind approval.Kind, after filePair) error {
+func compareWithFileInUse(output difference.Writer, files *installed.ApprovedFiles, kind approval.Kind, after filePair) error {
 	_, content, _ := files.LoadFile(files.InUse.Digest) // Without it there is nothing to list.
 	var witness protocol.Descriptor
 	if kind == approval.Measurement && files.Witness != nil && codec.Decode(files.Witness.Body, &witness) == nil {
@@ -206,19 +207,19 @@ func (a filePair) check(output io.Writer, changedKind approval.Kind) error {
 	return nil
 }
 
-func compareApprovals(output listing, kind approval.Kind, before, after filePair) (isChanged bool, err error) {
+func compareApprovals(output difference.Writer, kind approval.Kind, before, after filePair) (isChanged bool, err error) {
 	switch {
 	case kind == approval.Measurement:
 		if before.measurement != nil && before.measurement.ComputeDigest() == after.measurement.ComputeDigest() {
 			return false, nil
 		}
-		return true, compareMeasurements(output, before.measurement, after.measurement)
+		return true, difference.CompareMeasurements(output, before.measurement, after.measurement)
 	case before.roster == nil:
-		fmt.Fprintf(output, "First roster: %s\n", summarizeRoster(after.roster))
+		fmt.Fprintf(output, "First roster: %s\n", difference.SummarizeRoster(after.roster))
 	case before.roster.ComputeDigest() == after.roster.ComputeDigest():
 		return false, nil
 	default:
-		output.compareRosters(before.roster, after.roster)
+		difference.CompareRosters(output, before.roster, after.roster)
 	}
 	return true, nil
 }

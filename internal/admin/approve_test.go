@@ -13,6 +13,7 @@ import (
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
 	"github.com/kalvane/kalcount/internal/control"
+	"github.com/kalvane/kalcount/internal/difference"
 	"github.com/kalvane/kalcount/internal/installed"
 	"github.com/kalvane/kalcount/internal/installed/installedtest"
 	"github.com/kalvane/kalcount/internal/measurement"
@@ -79,7 +80,7 @@ user_bound = 1
 `))
 	assert.RequireNoError(t, err)
 	var output strings.Builder
-	assert.RequireNoError(t, compareMeasurements(listing{Writer: &output}, measurement.Default(), after))
+	assert.RequireNoError(t, difference.CompareMeasurements(difference.Writer{Writer: &output}, measurement.Default(), after))
 	assert.ExpectText(t, output.String(), `"cells" of "exit_circuit" events stays near zero`, `"country" of "exit_stream" events`,
 		`on "lookup" events`, `"bytes" of "lookup" events`)
 	if count := strings.Count(output.String(), "stays near zero"); count != 4 {

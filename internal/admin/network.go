@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strings"
 
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/control"
+	"github.com/kalvane/kalcount/internal/difference"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/storage"
 	"github.com/kalvane/kalcount/internal/succession"
@@ -124,7 +124,7 @@ func DescribeChain(output io.Writer, chain network.Chain) {
 	for index, generation := range chain {
 		fmt.Fprintf(output, "Generation %d of %s, digest %s\n", index+1, generation.Name, generation.ComputeDigest())
 		for collectorIndex, collector := range generation.ListCollectors() {
-			fmt.Fprintf(output, "  %s at %s, public key %s\n", describeCollector(collectorIndex, collector), formatAddresses(collector), collector.PublicKey)
+			fmt.Fprintf(output, "  %s at %s, public key %s\n", difference.DescribeCollector(collectorIndex, collector), difference.FormatAddresses(collector), collector.PublicKey)
 		}
 		if index > 0 {
 			fmt.Fprintf(output, "  Starts at %s. %s\n", generation.FormatStart(), describeEndorsements(chain[:index+1]))
@@ -133,14 +133,10 @@ func DescribeChain(output io.Writer, chain network.Chain) {
 	}
 }
 
-func formatAddresses(collector network.Collector) string {
-	return strings.Join(collector.ListAddresses(), " and ")
-}
-
 func describeSuccessor(output io.Writer, chain network.Chain) {
 	successor := chain.GetLatest()
 	fmt.Fprintf(output, "Generation %d of %s starts at %s, digest %s\n", len(chain), successor.Name, successor.FormatStart(), successor.ComputeDigest())
-	compareGenerations(output, chain[len(chain)-2], successor)
+	difference.CompareGenerations(output, chain[len(chain)-2], successor)
 	describeTransition(output, chain[len(chain)-2], successor)
 	fmt.Fprintln(output, describeEndorsements(chain))
 }
@@ -148,7 +144,7 @@ func describeSuccessor(output io.Writer, chain network.Chain) {
 func describeTransition(output io.Writer, previous, successor *network.Generation) {
 	for _, collector := range successor.ListCollectors() {
 		if slices.Contains(successor.Moved, collector.PublicKey) {
-			fmt.Fprintf(output, "  Moves %s to %s.\n", collector.Name, formatAddresses(collector))
+			fmt.Fprintf(output, "  Moves %s to %s.\n", collector.Name, difference.FormatAddresses(collector))
 		}
 	}
 	if succession.CheckOverlap(previous, successor) != nil {

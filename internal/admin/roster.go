@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/difference"
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/results"
@@ -116,7 +117,7 @@ func ImportRoster(output io.Writer, listing Listing) (*roster.Roster, error) {
 	fmt.Fprintf(output, "Shared or invalid names, which now end in the start of the public key: %d\n", repairs.RenamedCount)
 	fmt.Fprintf(output, "Missing operators, which count as the one operator %q: %d\n", roster.UnknownOperator, repairs.MissingOperatorCount)
 	fmt.Fprintf(output, "Operators that were shortened, or merged with another spelling: %d\n", repairs.ChangedOperatorCount)
-	fmt.Fprintf(output, "Roster: %s\n", summarizeRoster(imported))
+	fmt.Fprintf(output, "Roster: %s\n", difference.SummarizeRoster(imported))
 	return imported, nil
 }
 
@@ -139,7 +140,7 @@ func PruneRoster(ctx context.Context, r *roster.Roster, source ResultSource, rou
 	rounds = slices.DeleteFunc(rounds, func(round results.RoundEntry) bool { return round.State != results.StatePublished })
 	if len(rounds) < roundCount {
 		return nil, fmt.Errorf("the collector lists %s, fewer than the %d for which a relay must be absent",
-			formatCount(len(rounds), "published round"), roundCount)
+			difference.FormatCount(len(rounds), "published round"), roundCount)
 	}
 	absenceCounts := map[identity.PublicKey]int{}
 	for _, round := range rounds[len(rounds)-roundCount:] {
@@ -170,7 +171,7 @@ func PruneRosterAtTally(ctx context.Context, output io.Writer, r *roster.Roster,
 	if absence == nil {
 		return nil, fmt.Errorf("the tally is collecting for no round that has started, cannot reach one of its nodes, or has just returned and relays are still reconnecting. Its status is: %s", report.Headline)
 	}
-	fmt.Fprintf(output, "In round %s, the tally has no %s from %s.\n", absence.Round, absence.Message, formatCount(len(absence.Relays), "relay"))
+	fmt.Fprintf(output, "In round %s, the tally has no %s from %s.\n", absence.Round, absence.Message, difference.FormatCount(len(absence.Relays), "relay"))
 	isAbsent := map[identity.PublicKey]bool{}
 	for _, key := range absence.Relays {
 		isAbsent[key] = true

@@ -14,6 +14,7 @@ import (
 
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/difference"
 	"github.com/kalvane/kalcount/internal/roster"
 	"github.com/kalvane/kalcount/internal/storage"
 )
@@ -46,11 +47,10 @@ type RosterEdit struct {
 // differences. Concurrent calls for one file take effect in turn.
 func EditRoster(output io.Writer, paths RosterEdit, edit func(*roster.Roster) (*roster.Roster, error)) error {
 	outputPath := cmp.Or(paths.OutputPath, paths.Path)
-	lock, err := lockRosterDirectory(outputPath)
-	if err != nil {
-		return err
-	}
-	defer lock.Close()
+	return withRosterLock(outputPath, func() error { return editRoster(output, paths, outputPath, edit) })
+}
+
+func editRoster(output io.Writer, paths RosterEdit, outputPath string, edit func(*roster.Roster) (*roster.Roster, error)) error {
 	file, err := roster.LoadFile(paths.Path)
 	if paths.MayCreate && errors.Is(err, fs.ErrNotExist) {
 		file, err = &roster.File{Roster: &roster.Roster{}}, nil
@@ -69,23 +69,13 @@ func EditRoster(output io.Writer, paths RosterEdit, edit func(*roster.Roster) (*
 	if err := replaceRosterFile(outputPath, text); err != nil {
 		return err
 	}
-	CompareRosters(output, before, file.Roster)
+	difference.CompareRosters(difference.Writer{Writer: output, IsComplete: true}, before, file.Roster)
 	return nil
 }
 
-// lockRosterDirectory locks the directory of the file at path, because each edit replaces the file itself.
-func lockRosterDirectory(path string) (io.Closer, error) {
-	if target, err := filepath.EvalSymlinks(path); err == nil {
-		path = target
-	}
-	directory, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return nil, err
-	}
-	if err := syscall.Flock(int(directory.Fd()), syscall.LOCK_EX); err != nil {
-		return nil, errors.Join(fmt.Errorf("lock %s: %w", directory.Name(), err), directory.Close())
-	}
-	return directory, nil
+// withRosterLock locks the directory of the file at path, because each edit replaces the file itself.
+func withRosterLock(path string, change func() error) error {
+	return storage.CallWithFlock(filepath.Dir(storage.ResolveLinks(path)), syscall.LOCK_EX, change)
 }
 
 // WriteRoster validates r, which was made from the files at inputPaths, and stores it at path.
@@ -94,12 +84,7 @@ func WriteRoster(path string, r *roster.Roster, inputPaths ...string) error {
 	if err != nil {
 		return fmt.Errorf("%s is unchanged: %w", path, err)
 	}
-	lock, err := lockRosterDirectory(path)
-	if err != nil {
-		return err
-	}
-	defer lock.Close()
-	return replaceRosterFile(path, text, inputPaths...)
+	return withRosterLock(path, func() error { return replaceRosterFile(path, text, inputPaths...) })
 }
 
 // replaceRosterFile replaces only an empty file or a roster, and none of inputPaths.
@@ -122,11 +107,10 @@ func replaceRosterFile(path string, text []byte, inputPaths ...string) error {
 
 // SignRoster writes the roster at path to outputPath, signed by the key at keyPath. networkPath may be empty.
 func SignRoster(output io.Writer, path, keyPath, networkPath, outputPath string, now time.Time) error {
-	lock, err := lockRosterDirectory(outputPath)
-	if err != nil {
-		return err
-	}
-	defer lock.Close()
+	return withRosterLock(outputPath, func() error { return signRoster(output, path, keyPath, networkPath, outputPath, now) })
+}
+
+func signRoster(output io.Writer, path, keyPath, networkPath, outputPath string, now time.Time) error {
 	file, rosterErr := roster.LoadFile(path)
 	key, keyErr := config.LoadKey(keyPath)
 	if err := cmp.Or(rosterErr, keyErr); err != nil {
@@ -151,6 +135,6 @@ func SignRoster(output io.Writer, path, keyPath, networkPath, outputPath string,
 	if err := replaceRosterFile(outputPath, text, inputPaths...); err != nil {
 		return err
 	}
-	fmt.Fprintf(output, "Signed with the public key %s: %s\n", key.Public(), summarizeRoster(file.Roster))
+	fmt.Fprintf(output, "Signed with the public key %s: %s\n", key.Public(), difference.SummarizeRoster(file.Roster))
 	return nil
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config/configtest"
+	"github.com/kalvane/kalcount/internal/difference"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/results"
 	"github.com/kalvane/kalcount/internal/roster"
@@ -99,8 +100,8 @@ func TestPruneRemovesOnlyRelaysAbsentFromEveryLatestResult(t *testing.T) {
 }
 
 func TestRosterSummaryUsesSingularForOne(t *testing.T) {
-	assert.ExpectText(t, summarizeRoster(parseTestRoster(t, 1)), "1 relay, 1 guard, 1 exit, 1 operator,")
-	assert.ExpectText(t, summarizeRoster(parseTestRoster(t, 2)), "2 relays, 2 guards, 2 exits, 2 operators,")
+	assert.ExpectText(t, difference.SummarizeRoster(parseTestRoster(t, 1)), "1 relay, 1 guard, 1 exit, 1 operator,")
+	assert.ExpectText(t, difference.SummarizeRoster(parseTestRoster(t, 2)), "2 relays, 2 guards, 2 exits, 2 operators,")
 }
 
 func TestRemoveRelaysByNameKeyOrOperator(t *testing.T) {

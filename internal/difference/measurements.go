@@ -1,4 +1,4 @@
-package admin
+package difference
 
 import (
 	"bytes"
@@ -14,8 +14,8 @@ import (
 	"github.com/kalvane/kalcount/internal/privacy"
 )
 
-// compareMeasurements writes the differences between two measurements. before is nil at the first approval.
-func compareMeasurements(output listing, before, after *measurement.Measurement) error {
+// CompareMeasurements writes the differences between two measurements. before is nil at the first approval.
+func CompareMeasurements(output Writer, before, after *measurement.Measurement) error {
 	oldItems, oldErr := listMeasurementProperties(before)
 	newItems, newErr := listMeasurementProperties(after)
 	if err := cmp.Or(oldErr, newErr); err != nil {
@@ -95,6 +95,6 @@ func listMeasurementProperties(m *measurement.Measurement) (properties, error) {
 func summarizeMeasurement(m *measurement.Measurement) string {
 	const dayCount = 365
 	return fmt.Sprintf("%s, %s, epsilon %.6g per round in total and %.1f over %d days; digest %.12s",
-		formatCount(m.GetCounterCount(), "counter"), formatCount(len(m.Distincts), "distinct count"), privacy.ComputeTotalEpsilon(m),
+		FormatCount(m.GetCounterCount(), "counter"), FormatCount(len(m.Distincts), "distinct count"), privacy.ComputeTotalEpsilon(m),
 		privacy.ComposeEpsilon(m, privacy.CountRounds(m, dayCount)), dayCount, m.ComputeDigest())
 }

@@ -1,35 +1,28 @@
-package admin
+package difference
 
 import (
 	"fmt"
-	"io"
 	"strings"
 
-	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/privacy"
 	"github.com/kalvane/kalcount/internal/results"
 	"github.com/kalvane/kalcount/internal/roster"
 )
 
 // CompareRosters writes the differences between two rosters, either of which may be empty.
-func CompareRosters(output io.Writer, before, after *roster.Roster) {
-	listing{output, true}.compareRosters(before, after)
-}
-
-func (l listing) compareRosters(before, after *roster.Roster) {
-	output := l.Writer
+func CompareRosters(output Writer, before, after *roster.Roster) {
 	var lines strings.Builder
-	addedCount, removedCount, changedCount := listing{&lines, true}.writeDifferences(listRelayProperties(before), listRelayProperties(after))
-	if l.isComplete || strings.Count(lines.String(), "\n") <= maxListedChangeCount {
+	addedCount, removedCount, changedCount := Writer{&lines, true}.writeDifferences(listRelayProperties(before), listRelayProperties(after))
+	if output.IsComplete || strings.Count(lines.String(), "\n") <= maxListedChangeCount {
 		fmt.Fprint(output, &lines)
 	} else {
 		writeRosterSummary(output, before, after)
 	}
 	fmt.Fprintf(output, "Relays: %d added, %d removed, %d changed.\n", addedCount, removedCount, changedCount)
 	if len(before.Relays) > 0 {
-		fmt.Fprintf(output, "Before: %s\n", summarizeRoster(before))
+		fmt.Fprintf(output, "Before: %s\n", SummarizeRoster(before))
 	}
-	fmt.Fprintf(output, "After:  %s\n", summarizeRoster(after))
+	fmt.Fprintf(output, "After:  %s\n", SummarizeRoster(after))
 }
 
 func listRelayProperties(r *roster.Roster) properties {
@@ -43,8 +36,8 @@ func listRelayProperties(r *roster.Roster) properties {
 	return items
 }
 
-// summarizeRoster includes the largest operator, because that can set the number of colluding relays.
-func summarizeRoster(r *roster.Roster) string {
+// SummarizeRoster returns one line. It includes the largest operator, because that can set the number of colluding relays.
+func SummarizeRoster(r *roster.Roster) string {
 	operatorCounts := map[string]int{}
 	largestCount := 0
 	for _, relay := range r.Relays {
@@ -52,12 +45,12 @@ func summarizeRoster(r *roster.Roster) string {
 		largestCount = max(largestCount, operatorCounts[relay.Operator])
 	}
 	relayCounts := privacy.CountIncluded(r, func(int) bool { return true })
-	counts := []string{formatCount(len(r.Relays), "relay")}
+	counts := []string{FormatCount(len(r.Relays), "relay")}
 	for _, role := range r.CollectRoles().Union(roster.GuardAndExit).List() {
-		counts = append(counts, formatCount(relayCounts[role], role.FormatNoun()))
+		counts = append(counts, FormatCount(relayCounts[role], role.FormatNoun()))
 	}
 	return fmt.Sprintf("%s, %s, of which the largest runs %d; %s; digest %.12s", strings.Join(counts, ", "),
-		formatCount(len(operatorCounts), "operator"), largestCount, describeUnlistedWeights(r), r.ComputeDigest())
+		FormatCount(len(operatorCounts), "operator"), largestCount, describeUnlistedWeights(r), r.ComputeDigest())
 }
 
 // describeUnlistedWeights returns the share of each role's weight that is outside the roster.
@@ -73,30 +66,10 @@ func describeUnlistedWeights(r *roster.Roster) string {
 	return "outside it " + strings.Join(shares, ", ")
 }
 
-// formatCount returns count and noun, which gets a plural s unless count is 1.
-func formatCount(count int, noun string) string {
+// FormatCount returns count and noun, which gets a plural s unless count is 1.
+func FormatCount(count int, noun string) string {
 	if count != 1 {
 		noun += "s"
 	}
 	return fmt.Sprint(count, " ", noun)
-}
-
-// compareGenerations writes the differences between the collectors of two generations.
-func compareGenerations(output io.Writer, before, after *network.Generation) {
-	listProperties := func(generation *network.Generation) properties {
-		items := properties{}
-		for index, collector := range generation.ListCollectors() {
-			items[describeCollector(index, collector)] = map[string]any{"address": formatAddresses(collector), "public_key": collector.PublicKey}
-		}
-		return items
-	}
-	listing{output, true}.writeDifferences(listProperties(before), listProperties(after))
-}
-
-// describeCollector names the collector at index of Generation.ListCollectors.
-func describeCollector(index int, collector network.Collector) string {
-	if index == 0 {
-		return "tally " + collector.Name
-	}
-	return "keeper " + collector.Name
 }

@@ -1,4 +1,4 @@
-package admin
+package difference
 
 import (
 	"cmp"
@@ -91,6 +91,6 @@ func writeTableChange(output io.Writer, name string, before, after measurement.G
 	})
 	moves["all moves"] = total
 	for _, direction := range append(directions[:min(len(directions), maxListedCount)], "all moves") {
-		fmt.Fprintf(output, "  %s: %s, with %d IPv4 addresses\n", direction, formatCount(int(moves[direction].rangeCount), "range"), moves[direction].ipv4Count)
+		fmt.Fprintf(output, "  %s: %s, with %d IPv4 addresses\n", direction, FormatCount(int(moves[direction].rangeCount), "range"), moves[direction].ipv4Count)
 	}
 }

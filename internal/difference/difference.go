@@ -1,4 +1,5 @@
-package admin
+// Package difference describes measurements, rosters and generations, and their changes, to the operator who approves them.
+package difference
 
 import (
 	"cmp"
@@ -18,29 +19,29 @@ const maxValueBytes, maxListedCount = 2048, 20
 // properties maps the name of each item in a file to the values of its keys.
 type properties map[string]map[string]any
 
-// listing receives the differences between two files.
-type listing struct {
+// Writer receives the differences between two files.
+type Writer struct {
 	io.Writer
-	// isComplete disables the summary of rosters and the abbreviation of values.
-	isComplete bool
+	// IsComplete disables the summary of rosters and the abbreviation of values.
+	IsComplete bool
 }
 
 // writeDifferences writes one line per added item (+), removed item (-) and changed key (~), and returns the
 // number of items of each kind.
-func (l listing) writeDifferences(before, after properties) (addedCount, removedCount, changedCount int) {
+func (w Writer) writeDifferences(before, after properties) (addedCount, removedCount, changedCount int) {
 	for _, name := range listKeys(before, after) {
 		switch oldItem, newItem := before[name], after[name]; {
 		case oldItem == nil:
 			addedCount++
-			fmt.Fprintf(l, "+ %s:%s\n", name, l.formatItem(newItem))
+			fmt.Fprintf(w, "+ %s:%s\n", name, w.formatItem(newItem))
 		case newItem == nil:
 			removedCount++
-			fmt.Fprintf(l, "- %s:%s\n", name, l.formatItem(oldItem))
+			fmt.Fprintf(w, "- %s:%s\n", name, w.formatItem(oldItem))
 		case formatValue(oldItem) != formatValue(newItem):
 			changedCount++
 			for _, key := range listKeys(oldItem, newItem) {
-				if change := l.describeChange(oldItem[key], newItem[key]); change != "" {
-					fmt.Fprintf(l, "~ %s: %s %s\n", name, key, change)
+				if change := w.describeChange(oldItem[key], newItem[key]); change != "" {
+					fmt.Fprintf(w, "~ %s: %s %s\n", name, key, change)
 				}
 			}
 		}
@@ -49,12 +50,12 @@ func (l listing) writeDifferences(before, after properties) (addedCount, removed
 }
 
 // describeChange returns "" for equal values.
-func (l listing) describeChange(before, after any) string {
+func (w Writer) describeChange(before, after any) string {
 	oldText := formatValue(before)
 	newText := formatValue(after)
 	if oldText == newText {
 		return ""
-	} else if l.isComplete || max(len(oldText), len(newText)) <= maxValueBytes {
+	} else if w.IsComplete || max(len(oldText), len(newText)) <= maxValueBytes {
 		return oldText + " -> " + newText
 	}
 	subtract := func(a, b any) []string {
@@ -89,7 +90,7 @@ func listElements(prefix string, value any) (elements []string) {
 }
 
 func abbreviateList(elements []string) string {
-	count := formatCount(len(elements), "item")
+	count := FormatCount(len(elements), "item")
 	if len(elements) > maxListedCount {
 		elements = append(elements[:maxListedCount], "...")
 	}
@@ -102,10 +103,10 @@ func listKeys[Value any](a, b map[string]Value) []string {
 	return slices.Compact(keys)
 }
 
-func (l listing) formatItem(item map[string]any) (text string) {
+func (w Writer) formatItem(item map[string]any) (text string) {
 	for _, key := range listKeys(item, nil) {
 		value := formatValue(item[key])
-		if !l.isComplete && len(value) > maxValueBytes {
+		if !w.IsComplete && len(value) > maxValueBytes {
 			value = "(" + abbreviateList(listElements("", item[key])) + ")"
 		}
 		text += " " + key + "=" + value

@@ -1,4 +1,4 @@
-package admin
+package difference
 
 import (
 	"fmt"
@@ -14,7 +14,7 @@ func TestComparisonShowsTheYearlyPrivacyLossOfShorterRounds(t *testing.T) {
 	hourly := measurement.Default()
 	hourly.Schedule.RoundDuration = time.Hour
 	var output strings.Builder
-	assert.RequireNoError(t, compareMeasurements(listing{Writer: &output}, measurement.Default(), hourly))
+	assert.RequireNoError(t, CompareMeasurements(Writer{Writer: &output}, measurement.Default(), hourly))
 	before, after, _ := strings.Cut(output.String(), "After:")
 	assert.ExpectText(t, before, "epsilon 0.8 per round in total and 87.4 over 365 days")
 	assert.ExpectText(t, after, "epsilon 0.8 per round in total and 1043.8 over 365 days")
@@ -37,8 +37,8 @@ statistic = [
 	}
 	before := parse("old.example", `xb = ["192.0.2.0/24", "2001:db8::/32"]`)
 	var output strings.Builder
-	assert.RequireNoError(t, compareMeasurements(listing{Writer: &output}, nil, before))
-	assert.RequireNoError(t, compareMeasurements(listing{Writer: &output}, before, parse("new.example", `xb = ["192.0.2.0/24", "10.0.0.0/30"]`)))
+	assert.RequireNoError(t, CompareMeasurements(Writer{Writer: &output}, nil, before))
+	assert.RequireNoError(t, CompareMeasurements(Writer{Writer: &output}, before, parse("new.example", `xb = ["192.0.2.0/24", "10.0.0.0/30"]`)))
 	assert.ExpectText(t, output.String(), "values=(10001 items: ", "other -> xa: 10000 ranges, with 1280000 IPv4 addresses",
 		`values loses 1 item: "old.example"; gains 1 item: "new.example"`,
 		"xa -> xb: 1 range, with 4 IPv4 addresses", "xb -> other: 1 range, with 0 IPv4", "all moves: 2 ranges")
