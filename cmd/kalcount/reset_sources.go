@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/migrate"
 	"github.com/kalvane/kalcount/internal/relay"
 	"github.com/kalvane/kalcount/internal/storage"
 	"github.com/kalvane/kalcount/internal/unixsocket"
@@ -37,7 +38,7 @@ The command also deletes the number of daemons that a release up to v0.3.0 has l
 		// An earlier reset that the relay is still applying must not confirm this one.
 		wasReady := waitForRelayFile(command.Context(), cfg, statePath)
 		// The relay notices the removal of the last file.
-		for _, path := range []string{cfg.GetSourceCountPath(), filepath.Join(cfg.StateDirectory, relay.LearnedCountName), statePath} {
+		for _, path := range append(migrate.ListSourceCountPaths(cfg), statePath) {
 			if err := removeDurably(path); err != nil {
 				return err
 			}

@@ -9,6 +9,7 @@ import (
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/confine"
 	"github.com/kalvane/kalcount/internal/daemon"
+	"github.com/kalvane/kalcount/internal/system"
 	"github.com/kalvane/kalcount/internal/worker"
 )
 
@@ -31,7 +32,7 @@ func newRunCommand(role config.Role) *cobra.Command {
 				return err
 			}
 		}
-		daemon.TuneProcess(role)
+		system.TuneProcess(role)
 		if err := worker.ForbidCoreDumps(); err != nil {
 			return err
 		}

@@ -119,10 +119,10 @@ func TestRestoreKeepsAMeasurementThatNeedsACorrection(t *testing.T) {
 
 func TestRelayBackupHoldsTheLearnedNetwork(t *testing.T) {
 	cfg := configtest.NewNode(t, config.Relay, 100)
-	assert.RequireNoError(t, errors.Join(installed.Open(cfg).WriteLearnedNetwork(protocol.NetworkUpdate{Successors: configtest.NewChain()}), storage.ReplaceFile(cfg.GetSourceCountPath(), []byte("2\n"))))
+	assert.RequireNoError(t, errors.Join(installed.Open(cfg).WriteLearnedNetwork(protocol.NetworkUpdate{Successors: configtest.NewChain()}), storage.ReplaceFile(migrate.ListSourceCountPaths(cfg)[0], []byte("2\n"))))
 	restored := backUpAndRestore(t, cfg)
 	update, updateErr := installed.Open(restored).ReadLearnedNetwork()
-	sourceCount, err := installed.Open(restored).ReadSourceCount()
+	sourceCount, err := migrate.ReadSourceCount(restored)
 	if err := errors.Join(updateErr, err); err != nil || len(update.Successors) != 1 || sourceCount != 2 {
 		t.Errorf("restored %d successors and %d sources (error %v), expected 1 and 2", len(update.Successors), sourceCount, err)
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/installed"
+	"github.com/kalvane/kalcount/internal/migrate"
 )
 
 // member is a file with its name in the default layout of a node's directory.
@@ -24,7 +25,7 @@ type member struct {
 type visitor func(member) error
 
 // relayFileNames lists the optional files that a relay writes beside its configuration.
-var relayFileNames = []string{"source-count", installed.LearnedNetworkFileName}
+var relayFileNames = []string{migrate.SourceCountName, installed.LearnedNetworkFileName}
 
 // CopyInstalledFiles writes cfg, its identity key and its installed files to an empty directory, without any state, and
 // returns the configuration there. The caller holds the lock.

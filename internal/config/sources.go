@@ -61,6 +61,3 @@ func (c *Config) GetRelayFilePath(name string) string {
 	}
 	return filepath.Join(filepath.Dir(c.Path), name)
 }
-
-// GetSourceCountPath returns the file in which releases up to v0.3.0 kept the most daemons that had fed a relay at once.
-func (c *Config) GetSourceCountPath() string { return c.GetRelayFilePath("source-count") }

@@ -1,30 +1,13 @@
 package config_test
 
 import (
-	"fmt"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
-	"github.com/kalvane/kalcount/internal/config/configtest"
-	"github.com/kalvane/kalcount/internal/installed"
 )
-
-func TestRelaysInOneDirectoryKeepTheirOwnSourceCounts(t *testing.T) {
-	directory := t.TempDir()
-	names := []string{config.FileName, "relay-1.toml", "relay-2.toml"}
-	for index, name := range names {
-		configtest.WriteFile(t, (&config.Config{Path: filepath.Join(directory, name)}).GetSourceCountPath(), fmt.Sprintln(index+2))
-	}
-	for index, name := range names {
-		if count, err := installed.Open(&config.Config{Path: filepath.Join(directory, name)}).ReadSourceCount(); count != index+2 || err != nil {
-			t.Errorf("ReadSourceCount for %s returned %d and %v, expected %d", name, count, err, index+2)
-		}
-	}
-}
 
 func TestKeysThatDeclareSources(t *testing.T) {
 	for text, expected := range map[string][]string{

@@ -41,7 +41,7 @@ func (d *daemon) startCollector(ctx context.Context) (node.Machine, error) {
 		d.environment.AnnounceAdmission = func(relayCount int) *protocol.Admission { return server.AnnounceAdmission(relayCount) }
 		d.environment.CountReceivedBytes = func(peer identity.PublicKey) int { return server.CountReceivedBytes(peer) }
 		// One round's reports and the next one's enrollments can wait at once, and other requests need sockets too.
-		d.environment.MaxQueuedUploads = max(d.descriptors.relays/3, 1)
+		d.environment.MaxQueuedUploads = max(d.descriptors.Relays/3, 1)
 		machine = tally.New(d.environment)
 		getNetworkUpdate = machine.GetLedger().GetNetworkUpdate
 	} else {
@@ -51,7 +51,7 @@ func (d *daemon) startCollector(ctx context.Context) (node.Machine, error) {
 		d.environment.Go(func() { eraseKeysPeriodically(ctx, keeperMachine) })
 		machine = keeperMachine
 	}
-	d.addCloser(d.runtime.tasks.stop)
+	d.addCloser(d.runtime.StopTasks)
 	d.replicator = d.newReplicator(ctx, machine)
 	d.settings.AttachLedger(machine.GetLedger())
 
@@ -62,8 +62,8 @@ func (d *daemon) startCollector(ctx context.Context) (node.Machine, error) {
 		return nil, err
 	}
 	server = peerserver.New(d.environment.Key, wrap[node.Server](d.options.WrapServer, d.replicator.WrapServer(machine)), d.logger, peerserver.Options{
-		MaxHandshakes:      d.descriptors.handshakes,
-		MaxRelaySockets:    d.descriptors.relays,
+		MaxHandshakes:      d.descriptors.Handshakes,
+		MaxRelaySockets:    d.descriptors.Relays,
 		MaxHeldConnections: cmp.Or(d.config.MaxHeldConnections, peerserver.DefaultMaxHeldConnections),
 		GetNetworkUpdate:   getNetworkUpdate,
 		GetPollSchedule:    machine.GetLedger().GetPollSchedule,
@@ -86,7 +86,7 @@ func (d *daemon) startCollector(ctx context.Context) (node.Machine, error) {
 	mux := http.NewServeMux()
 	status.RegisterHandlers(mux, getReport)
 	mux.Handle("/", web.NewHandler(source))
-	d.serveHTTP("http_listen", httpListener, d.descriptors.http, mux)
+	d.serveHTTP("http_listen", httpListener, d.descriptors.HTTP, mux)
 	return machine, nil
 }
 

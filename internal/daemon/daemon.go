@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -21,6 +20,7 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/reload"
 	"github.com/kalvane/kalcount/internal/status"
+	"github.com/kalvane/kalcount/internal/system"
 	"github.com/kalvane/kalcount/internal/worker"
 )
 
@@ -53,9 +53,9 @@ type daemon struct {
 	options     Options
 	logger      *slog.Logger
 	settings    *reload.Watcher
-	runtime     *systemRuntime
+	runtime     *system.Runtime
 	environment *node.Environment
-	descriptors descriptorBudget
+	descriptors system.DescriptorBudget
 	// replicator is nil on a relay.
 	replicator *control.Replicator
 	// roundKeys is nil unless the node is a keeper.
@@ -76,16 +76,16 @@ type daemon struct {
 // Run runs one node until ctx ends, and returns nil after a clean stop. One process may run many nodes.
 func Run(ctx context.Context, cfg *config.Config, options Options) (err error) {
 	d := &daemon{config: cfg, options: options, logger: options.Logger}
-	d.descriptors = computeDescriptorBudget(getOpenFileLimit(), cfg.MetricsListen != "")
+	d.descriptors = system.DivideOpenFileLimit(cfg.MetricsListen != "")
 	if d.logger == nil {
-		d.logger = slog.New(slog.NewTextHandler(&logWriter{output: os.Stderr}, &slog.HandlerOptions{Level: cfg.LogLevel}))
+		d.logger = system.NewLogger(cfg.LogLevel)
 	}
 	// Start-up is not interrupted: a relay that has consumed its checkpoint must get to write the next one.
 	nodeContext, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
 	d.cancel = cancel
 	hasStarted, stopStartWatch := false, func() {}
 	if cfg.Role == config.Keeper {
-		d.keyEraser = keyexpiry.Eraser{Config: cfg, Logger: d.logger, Dial: options.Dial, RawClock: openRawClock(d.logger)}
+		d.keyEraser = keyexpiry.Eraser{Config: cfg, Logger: d.logger, Dial: options.Dial, RawClock: system.OpenRawClock(d.logger)}
 		stopStartWatch = d.keyEraser.WatchStart(ctx)
 	}
 	defer func() {
@@ -123,7 +123,7 @@ func Run(ctx context.Context, cfg *config.Config, options Options) (err error) {
 
 	defer context.AfterFunc(ctx, func() { cancel(nil) })()
 	d.services.Go(func() { d.settings.Run(nodeContext, d.environment.Wake) })
-	d.runtime.runSteps(nodeContext, machine, d.environment.Now)
+	d.runtime.RunSteps(nodeContext, machine, d.environment.Now)
 	d.logger.Info("stopping")
 	if cause := context.Cause(nodeContext); !errors.Is(cause, context.Canceled) {
 		return cause

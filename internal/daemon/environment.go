@@ -14,6 +14,7 @@ import (
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/reload"
 	"github.com/kalvane/kalcount/internal/storage"
+	"github.com/kalvane/kalcount/internal/system"
 	"github.com/kalvane/kalcount/internal/transport"
 )
 
@@ -56,7 +57,7 @@ func (d *daemon) openEnvironment() error {
 	}
 	client := newClient(key, dial)
 	d.addCloser(client.Close)
-	d.runtime = newRuntime(client, d.logger)
+	d.runtime = system.NewRuntime(client, d.logger)
 	d.environment = &node.Environment{
 		Runtime: wrap[node.Runtime](d.options.WrapRuntime, d.runtime), Store: wrap[node.Store](d.options.WrapStore, store),
 		Key: key, Logger: d.logger, GetSettings: d.settings.GetSettings,

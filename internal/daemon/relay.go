@@ -2,7 +2,6 @@ package daemon
 
 import (
 	"context"
-	"fmt"
 	"os"
 	"os/signal"
 	"syscall"
@@ -13,6 +12,7 @@ import (
 	"github.com/kalvane/kalcount/internal/relay"
 	"github.com/kalvane/kalcount/internal/relay/eventsocket"
 	"github.com/kalvane/kalcount/internal/status"
+	"github.com/kalvane/kalcount/internal/system"
 	"github.com/kalvane/kalcount/internal/worker"
 )
 
@@ -41,17 +41,17 @@ func (d *daemon) startRelay(ctx context.Context) (node.Machine, error) {
 	if masker == nil {
 		masker = worker.NewMasker(worker.DrawNoiseSeed)
 	}
-	d.environment.RawClock = openRawClock(d.logger)
+	d.environment.RawClock = system.OpenRawClock(d.logger)
 	machine := relay.New(d.environment, relay.Options{
 		Masker: masker, NetworkBackup: installed.Open(d.config), LossMarkers: eventsocket.LossMarkers(d.config.EventSocket),
-		LockID:      identifyLock(d.config.StateDirectory, d.environment.RawClock.BootID),
+		LockID:      system.IdentifyLock(d.config.StateDirectory, d.environment.RawClock.BootID),
 		Declaration: declaration, ReloadDeclaration: socket.ReloadSources,
 	})
 	d.services.Go(func() { socket.KeepRunFiles(ctx) })
 	// Closers run in reverse order: stopping sources finish, the relay reads the rest of its input, the listeners close, the relay
 	// writes its checkpoint, and then its tasks end.
 	d.watchContinuations(machine)
-	d.addCloser(d.runtime.tasks.stop)
+	d.addCloser(d.runtime.StopTasks)
 	d.addCloser(func() error {
 		prepared := make(chan struct{})
 		machine.PrepareShutdown(func() { close(prepared) })
@@ -84,14 +84,4 @@ func (d *daemon) watchContinuations(machine *relay.Relay) {
 		close(signals)
 		return nil
 	})
-}
-
-// identifyLock returns relay.Options.LockID for a locked directory, or "" if it is unknown. The kernel reuses neither number
-// while a process holds the directory open, so a copy never has the value of a running relay.
-func identifyLock(directory, bootID string) string {
-	var stat syscall.Stat_t
-	if err := syscall.Stat(directory, &stat); err != nil || bootID == "" {
-		return ""
-	}
-	return fmt.Sprintf("%s/%016x/%016x", bootID, stat.Dev, stat.Ino)
 }

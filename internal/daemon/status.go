@@ -31,7 +31,7 @@ func (d *daemon) serveStatus(listeners statusListeners, getReport func() *status
 	if listeners.metrics != nil {
 		mux := http.NewServeMux()
 		status.RegisterHandlers(mux, getReport)
-		d.serveHTTP("metrics_listen", listeners.metrics, d.descriptors.metrics, mux)
+		d.serveHTTP("metrics_listen", listeners.metrics, d.descriptors.Metrics, mux)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/node"
 )
 
@@ -73,7 +74,7 @@ func deleteLegacySums(_ *config.Config, store node.Store) error {
 }
 
 // loadFile decodes a file of store into target. A corrupt file counts as missing, as it does in the roles.
-func loadFile(store node.Store, name string, target any) (isFound bool, _ error) {
+func loadFile(store ledger.StoreReader, name string, target any) (isFound bool, _ error) {
 	content, err := store.Read(name)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, node.ErrCorrupt) {
 		return false, nil

@@ -2,11 +2,13 @@ package migrate
 
 import (
 	"errors"
+	"io/fs"
 	"testing"
 
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/config/configtest"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 )
@@ -33,4 +35,13 @@ func TestStateOfALaterReleaseIsRefused(t *testing.T) {
 	store := nodetest.NewStore()
 	assert.RequireNoError(t, store.Write(VersionName, codec.Encode(CurrentVersion+1)))
 	assert.ExpectError(t, Run(new(config.Config), store), "upgrade kalcount")
+}
+
+func TestRunImportsTheStateOfARelay(t *testing.T) {
+	store := nodetest.NewStore()
+	assert.RequireNoError(t, store.Write("started-rounds", codec.Encode(0)))
+	assert.RequireNoError(t, Run(configtest.NewNode(t, config.Relay, 100), store))
+	if _, err := store.Read("started-rounds"); !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("Read of a file of event protocol 1 returned %v, expected fs.ErrNotExist", err)
+	}
 }

@@ -11,13 +11,9 @@ import (
 	"github.com/kalvane/kalcount/internal/coverage"
 )
 
-const (
-	// SourcesName is the state file with the declared sources. Deleting it makes a running relay reload the declaration,
-	// and its return confirms that.
-	SourcesName = "sources"
-	// LearnedCountName is the state file in which releases up to v0.3.0 kept Declaration.LearnedCount.
-	LearnedCountName = "source-count"
-)
+// SourcesName is the state file with the declared sources. Deleting it makes a running relay reload the declaration,
+// and its return confirms that.
+const SourcesName = "sources"
 
 var changedDeclarationProblem = coverage.NewProblem("keep the relay and its sources running",
 	"the declared sources have changed since its start")
@@ -50,9 +46,6 @@ func (r *Relay) loadDeclaration() (isChanged bool) {
 }
 
 func (r *Relay) setDeclaration(declaration Declaration) {
-	var storedCount int
-	r.env.LoadOrExit(LearnedCountName, &storedCount)
-	declaration.LearnedCount = max(declaration.LearnedCount, storedCount)
 	declaration.Sources = slices.Sorted(slices.Values(declaration.Sources))
 	r.declaration = declarationState{Declaration: declaration}
 }

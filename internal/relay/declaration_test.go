@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/kalvane/kalcount/internal/assert"
-	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/relay"
 )
 
@@ -65,7 +64,7 @@ func TestRestartWithOtherSourcesCostsTheStartedRounds(t *testing.T) {
 
 func TestLearnedCountOfAnEarlierReleaseMustBeDeclared(t *testing.T) {
 	runScenarios(t, map[string]scenario{
-		"file beside the configuration": {func(f *fixture, _ *daemon) {
+		"number that is not declared": {func(f *fixture, _ *daemon) {
 			f.options.Declaration.LearnedCount = 2
 			f.options.ReloadDeclaration = func() (relay.Declaration, error) { return declareSources(1), nil }
 			f.restartCleanly()
@@ -73,10 +72,6 @@ func TestLearnedCountOfAnEarlierReleaseMustBeDeclared(t *testing.T) {
 			f.advanceTo(70)
 			assert.RequireNoError(f.t, f.store.Remove(relay.SourcesName))
 		}, []int64{noReport, noReport, 60}},
-		"state file": {func(f *fixture, _ *daemon) {
-			assert.RequireNoError(f.t, f.store.Write(relay.LearnedCountName, codec.Encode(2)))
-			f.restartCleanly()
-		}, []int64{noReport, noReport}},
 		"number that is declared": {func(f *fixture, _ *daemon) {
 			f.options.Declaration.LearnedCount = 1
 			f.restartCleanly()

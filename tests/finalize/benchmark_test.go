@@ -27,6 +27,7 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/protocol/protocoltest"
 	"github.com/kalvane/kalcount/internal/results"
+	"github.com/kalvane/kalcount/internal/system"
 	"github.com/kalvane/kalcount/internal/testnet/layout"
 	"github.com/kalvane/kalcount/internal/testnet/workload"
 	"github.com/kalvane/kalcount/tests/harness"
@@ -91,7 +92,7 @@ func startCollectors(b *testing.B, relayCount int) *collectors {
 	}
 	cfg, err := config.Load(c.GetPath(workload.Node{}.GetName(), config.FileName))
 	assert.RequireNoError(b, err)
-	daemon.TuneProcess(config.Tally)
+	system.TuneProcess(config.Tally)
 	started, startErr := make(chan node.Server), make(chan error, 1)
 	running.Go(func() {
 		startErr <- daemon.Run(b.Context(), cfg, daemon.Options{Logger: slog.New(slog.DiscardHandler), WrapRuntime: c.stages.wrapRuntime, WrapServer: func(server node.Server) node.Server {

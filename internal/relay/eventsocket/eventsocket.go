@@ -14,6 +14,7 @@ import (
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/installed"
+	"github.com/kalvane/kalcount/internal/migrate"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/relay"
 	"github.com/kalvane/kalcount/internal/stream"
@@ -74,7 +75,7 @@ func lookUpGroup(name string) (int, error) {
 
 // DeclareSources creates the run files of the sources in cfg, and returns their declaration.
 func (s *Socket) DeclareSources(cfg *config.Config) (relay.Declaration, error) {
-	learnedCount, err := installed.Open(cfg).ReadSourceCount()
+	learnedCount, err := migrate.ReadSourceCount(cfg)
 	if err != nil {
 		return relay.Declaration{}, err
 	}

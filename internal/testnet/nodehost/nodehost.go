@@ -24,6 +24,7 @@ import (
 	"github.com/kalvane/kalcount/internal/installed"
 	"github.com/kalvane/kalcount/internal/mask"
 	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/system"
 	"github.com/kalvane/kalcount/internal/testnet/control"
 	"github.com/kalvane/kalcount/internal/testnet/failpoint"
 	"github.com/kalvane/kalcount/internal/testnet/truetime"
@@ -82,7 +83,7 @@ func runNodes(ctx context.Context, first *control.Command, commands <-chan *cont
 			return err
 		}
 	}
-	daemon.TuneProcess(configs[0].Role)
+	system.TuneProcess(configs[0].Role)
 	settings, err := installed.LoadSettings(configs[0])
 	if err != nil {
 		return err

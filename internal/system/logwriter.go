@@ -1,14 +1,21 @@
-package daemon
+package system
 
 import (
 	"bytes"
 	"fmt"
 	"io"
+	"log/slog"
+	"os"
 	"time"
 )
 
 // logWriteTimeout bounds the time for which a reader that has stopped reading delays a node.
 const logWriteTimeout = 100 * time.Millisecond
+
+// NewLogger returns a logger that writes text to standard error.
+func NewLogger(level slog.Level) *slog.Logger {
+	return slog.New(slog.NewTextHandler(&logWriter{output: os.Stderr}, &slog.HandlerOptions{Level: level}))
+}
 
 // logWriter drops log entries while its output is blocked: state machines log while they hold their locks. It is not
 // safe for concurrent use, which slog's handlers do not need.

@@ -1,4 +1,4 @@
-package daemon
+package system
 
 import (
 	"context"
@@ -15,12 +15,12 @@ func (step machineFunc) Step() time.Time { return step() }
 
 func TestRuntimeStepsWhenDueWhenWokenAndEverySecond(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		runtime, start := newRuntime(nil, nil), time.Now()
+		runtime, start := NewRuntime(nil, nil), time.Now()
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 		defer cancel()
 		time.AfterFunc(500*time.Millisecond, runtime.Wake)
 		var offsets []int64
-		runtime.runSteps(ctx, machineFunc(func() time.Time {
+		runtime.RunSteps(ctx, machineFunc(func() time.Time {
 			offsets = append(offsets, time.Since(start).Milliseconds())
 			if len(offsets) == 1 {
 				runtime.Wake()
@@ -39,7 +39,7 @@ func TestRuntimeStepsWhenDueWhenWokenAndEverySecond(t *testing.T) {
 }
 
 func TestRuntimeClockHasNoMonotonicReading(t *testing.T) {
-	if now := newRuntime(nil, nil).Now(); now.String() != now.Round(0).String() {
+	if now := NewRuntime(nil, nil).Now(); now.String() != now.Round(0).String() {
 		t.Errorf("Now returned %v", now)
 	}
 }

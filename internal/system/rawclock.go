@@ -1,4 +1,4 @@
-package daemon
+package system
 
 import (
 	"log/slog"
@@ -7,7 +7,8 @@ import (
 	"github.com/kalvane/kalcount/internal/stream/bootclock"
 )
 
-func openRawClock(logger *slog.Logger) node.RawClock {
+// OpenRawClock returns the uptime of the machine.
+func OpenRawClock(logger *slog.Logger) node.RawClock {
 	bootID, err := bootclock.ReadBootID()
 	if err != nil {
 		logger.Warn("cannot read the boot ID, so a restart cannot be told from a reboot", "error", err)

@@ -1,4 +1,5 @@
-package daemon
+// Package system adapts a real process to a node: its clocks, goroutines, log, file descriptors and garbage collector.
+package system
 
 import (
 	"context"
@@ -12,19 +13,15 @@ import (
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/transport"
 )
 
 // maxSleep bounds the time for which a step of the wall clock, or a suspended machine, goes unnoticed.
 const maxSleep = time.Second
 
-// caller is the part of transport.Client that the runtime uses.
-type caller interface {
-	Call(peer network.Collector, request protocol.Message, timeout time.Duration, done func(protocol.Message, error))
-}
-
-// systemRuntime is the node.Runtime of a real process.
-type systemRuntime struct {
-	client    caller
+// Runtime is the node.Runtime of a real process.
+type Runtime struct {
+	client    *transport.Client
 	logger    *slog.Logger
 	startedAt time.Time
 	// wakeups has capacity 1, so that any number of Wake calls during a Step cause one more Step.
@@ -32,30 +29,39 @@ type systemRuntime struct {
 	tasks   taskGroup
 }
 
-func newRuntime(client caller, logger *slog.Logger) *systemRuntime {
-	return &systemRuntime{client: client, logger: logger, startedAt: time.Now(), wakeups: make(chan struct{}, 1)}
+// NewRuntime returns a runtime that sends its requests through client.
+func NewRuntime(client *transport.Client, logger *slog.Logger) *Runtime {
+	return &Runtime{client: client, logger: logger, startedAt: time.Now(), wakeups: make(chan struct{}, 1)}
 }
 
 // Now strips the monotonic reading, with which comparisons would ignore steps of the wall clock.
-func (r *systemRuntime) Now() time.Time { return time.Now().Round(0) }
+func (r *Runtime) Now() time.Time { return time.Now().Round(0) }
 
-func (r *systemRuntime) GetUptime() time.Duration { return time.Since(r.startedAt) }
+// GetUptime implements node.Runtime.
+func (r *Runtime) GetUptime() time.Duration { return time.Since(r.startedAt) }
 
-func (r *systemRuntime) Random() uint64 {
+// Random implements node.Runtime.
+func (r *Runtime) Random() uint64 {
 	var data [8]byte
 	_, _ = rand.Read(data[:])
 	return binary.LittleEndian.Uint64(data[:])
 }
 
-func (r *systemRuntime) Call(peer network.Collector, request protocol.Message, timeout time.Duration, done func(protocol.Message, error)) {
+// Call implements node.Runtime.
+func (r *Runtime) Call(peer network.Collector, request protocol.Message, timeout time.Duration, done func(protocol.Message, error)) {
 	r.client.Call(peer, request, timeout, func(response protocol.Message, err error) {
 		r.tasks.run(func() { done(response, err) })
 	})
 }
 
-func (r *systemRuntime) Go(task func()) { r.tasks.start(task) }
+// Go implements node.Runtime.
+func (r *Runtime) Go(task func()) { r.tasks.start(task) }
 
-func (r *systemRuntime) Wake() {
+// StopTasks drops new tasks, and waits for the running ones. It never fails.
+func (r *Runtime) StopTasks() error { return r.tasks.stop() }
+
+// Wake implements node.Runtime.
+func (r *Runtime) Wake() {
 	select {
 	case r.wakeups <- struct{}{}:
 	default:
@@ -63,13 +69,13 @@ func (r *systemRuntime) Wake() {
 }
 
 // Exit exits without cleanup: the caller may hold locks, and no other goroutine may act on unsaved state.
-func (r *systemRuntime) Exit(err error) {
+func (r *Runtime) Exit(err error) {
 	r.logger.Error("stopping after a fatal error", "error", err)
 	os.Exit(1)
 }
 
-// runSteps calls machine.Step until ctx ends. getTime is the clock that machine reads.
-func (r *systemRuntime) runSteps(ctx context.Context, machine node.Machine, getTime func() time.Time) {
+// RunSteps calls machine.Step until ctx ends. getTime is the clock that machine reads.
+func (r *Runtime) RunSteps(ctx context.Context, machine node.Machine, getTime func() time.Time) {
 	timer := time.NewTimer(maxSleep)
 	defer timer.Stop()
 	for ctx.Err() == nil {
