@@ -4,6 +4,8 @@
 
 **Rule that would fix it** (not built). A run claims its chain at a majority of keepers after the round's start, before its first acknowledgment. Any run may extend a chain that nobody has claimed. That costs one small request per relay and round.
 
+**Why it is not built.** The claim must outlive the tally's disk, so each keeper stores it on two nodes: twice the keepers' durable requests, all in the first seconds of a round. An outage of the collectors at a start would also hold back every batch's outcome. The gain is at most 8 of 6,500 relays a day, if all of the 3% that fail lose power, with an enroll window of one hour (computed). Those are excluded and named.
+
 Found by an independent model, reproducing the known limits.
 
 **How it showed.** A relay crashed after it had enrolled, restarted before the round's start, counted all of it, and was excluded as `conflict`.

@@ -2,7 +2,7 @@
 
 **Verdict: open**, by a model that checked the argument for a limit. The proof omits a node that is cut off and runs, which could erase its key before the others vote. For a paused node it shows that memory outlives the vote, but not that this memory must have the whole key.
 
-**Rule that would fix it** (not built). For a running node: a worker's lease needs a sibling's answer, and siblings vote without a node only once that lease has expired. For a paused one: three independent keys per keeper, two at each node. That triples the enrollments.
+**A second check** found no proof either. A keeper of one node that is paused must keep its key, since it may resume in time. A keeper of three need not: [a design exists](#what-would-end-it), and is not built because of its cost.
 
 Found by a model, while designing [the keeper's replication](../keeper-replication.md#where-the-key-is). Partly fixed.
 
@@ -23,3 +23,18 @@ No vote precedes the round's end, so both leases now end at most 30 s after it o
 **Cost.** After such a cut, stall or stop, the node recovers its seeds again, as after a restart. One message per worker and quarter of a lease.
 
 **Test.** `TestIsolatedNodeKeepsOnlyItsShareAndVotesAfterItsReturn`, `TestWorkerEndsWithItsLease`, `TestRunningKeeperHoldsAShortLeaseAtAllTimes`; expected to fail: `TestPausedNodeHasNoKeyInMemoryAfterTheVote`.
+
+## What would end it
+
+A machine can be paused at any instruction. So no node may ever be able to compute a relay's whole mask for its keeper, and no rule of timing or erasure suffices. The tally has the encapsulations and the reports, whether or not the keeper votes.
+A paused machine thus gives what a copy of its memory gives at that moment, which the threat model already counts as the loss of that keeper. The options are computed, and none was built:
+
+| Option | Ends it | Cost |
+|---|---|---|
+| The vote waits for an absent node's lease | No: the key lives as long, and a dishonest tally can delay the vote anyway | Up to 30 s per result after a node's failure |
+| Only one node loads the key, or each only for a request | No: that node can be the paused one | 1.5 s more for a vote that recovers 6,500 seeds |
+| Threshold decapsulation | No: the node that combines the seeds has the masks | A round trip per part |
+| Three keys per keeper, two at each node | For one paused node | 18 encapsulations instead of 6: 20.4 KB and three masks per keeper for each relay, and two decapsulations at each node |
+| One ML-KEM key, and three X25519 keys under one ephemeral key | For one paused node, without a quantum computer | The bytes of today. Per keeper, two more exchanges and masks at the relay, and one more at each node |
+
+Both designs that work also need two nodes for every tag, sum, audit share and top-up. Their keys are fixed by the descriptor, so they cannot be refreshed as shares are: [a replaced disk and an offline one](replaced-disk-gives-round-key.md) would give the round's masks again, unless the present sharing stayed beneath them. A replaced disk is more common than a seized, paused machine.
