@@ -1,6 +1,6 @@
 # A relay was included without a flag although the tally knew of its copy
 
-**Verdict: a [proven limit](../../docs/threat-model.md#proven-limits) once more than half of the keepers have voted**, checked by a model that did not write the proof. The argument for the total holds from keeper 0's vote on. That for the bytes does not hold until a majority has voted: its second execution needs copies of keepers with their keys, which the threat model excludes. A majority of keepers could still promise not to vote, and the tally could then sign the flag. That is not built, because it would only move the flag from the list of rounds into the file: the total is the same, and readers are told in both.
+**Verdict: a [proven limit](../../docs/threat-model.md#proven-limits) once more than half of the keepers have voted**, checked by a model that did not write the proof. The second execution then needs only old disks that the threat model allows.
 
 **Fixed** until the first vote. A tally that learns of a conflict while its proposal has no vote signs it again with the flag. The set and the masked sum are the same, so the consent holds, and keeper 0 chooses one of the two as it does between two tallies. Test: `TestNoticeBeforeTheFirstVoteFlagsTheRelay`.
 

@@ -1,6 +1,6 @@
 # An event type that resembles no measured type was ignored silently
 
-**Verdict: a [proven limit](../../docs/threat-model.md#proven-limits)**, checked by a model that did not write the proof. A misspelled type and an unmeasured one are the same bytes. The second is no fault, and no published value may depend on it.
+**Verdict: a [proven limit](../../docs/threat-model.md#proven-limits)**, checked by a model that did not write the proof. A misspelled type and an unmeasured one are the same bytes. The second is no fault, and no published value may depend on it. That holds with explicit `event_types` too.
 
 **Fixed** by `event_types` in the relay's configuration, which covers batches too. A round that measures another type excludes the relay. An event whose type is neither measured nor declared gets a warning. The default declares the four types of the shipped measurement and each measured type, so `kalvane.exit_stream` is reported without any setting. Tests: `TestRoundThatMeasuresAnUndeclaredTypeExcludesTheRelay`, `TestOnlyTheSourceLearnsOfAnEventOfAnUndeclaredType`.
 
