@@ -223,9 +223,11 @@ func (t *Tracker) DateHeartbeat(c *Connection) {
 	}
 }
 
-// recordCut makes h the cut of boundary in both of its rounds, unless one of them has one or rejects it.
+// recordCut makes h the cut of boundary in both of its rounds, unless one of them has one or rejects it. A clock that steps back
+// over the boundary will pass it again, so its rejection no longer says anything.
 func (t *Tracker) recordCut(boundary int64, predecessor, h Heartbeat) {
-	if !predecessor.exists() || predecessor.Date >= boundary || h.Date < boundary {
+	isBefore := h.Date < boundary
+	if !predecessor.exists() || (predecessor.Date < boundary) == isBefore {
 		return
 	}
 	var targets []*cut
@@ -237,6 +239,10 @@ func (t *Tracker) recordCut(boundary int64, predecessor, h Heartbeat) {
 		}
 		if target.Heartbeat.exists() {
 			return
+		}
+		if isBefore {
+			target.Rejection = nil
+			continue
 		}
 		targets = append(targets, target)
 		recorded.Anchor = t.Timeline.computeAnchor(h.Instant, round.getDuration())

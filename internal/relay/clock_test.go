@@ -1,6 +1,7 @@
 package relay_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -190,4 +191,18 @@ func TestWrongClockIsNoProblemOfAReportedRound(t *testing.T) {
 	f.stepClockAt(70, -3*time.Hour)
 	f.advanceTo(71)
 	f.requireHealth("Round "+(roundID+60).String()+" will not count while", node.ClockSkew)
+}
+
+func TestCorrectedClockIsNotBlamedWhileTheCutIsOnItsWay(t *testing.T) {
+	f := newDescribedFixture(t, oneSource)
+	d := f.startDaemon()
+	f.offsetClockBetween(20.2, 30.2, 50*time.Second)
+	f.advanceTo(59.5)
+	d.disconnect()
+	f.advanceTo(61)
+	if headline := f.relay.GetHealth().Headline; strings.Contains(headline, "clock") {
+		t.Errorf("headline is %q, expected no problem of the clock", headline)
+	}
+	d.isDisconnected = false
+	f.requireCounts(60, 60)
 }
