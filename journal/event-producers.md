@@ -76,6 +76,6 @@ An idle follower took 0.44 to 0.74% of a core under protocol 1. One poll a secon
 | After `chdir`, a relative path lost the socket, the run file and the log. | `Open` makes the paths absolute, without removing `..`. Python connects to a long path through its directory's descriptor, as Go does. | Holding a descriptor of the directory, which a restored directory would not match |
 | Python's `close` deadlocked in a signal handler that had interrupted another method. | It then leaves the work to a thread, for which the interpreter waits at its exit. | Closing within the interrupted method, whose frame may be half written |
 | A follower took the end of its connection after its last write for success, also when the relay had crashed. A test failed at times because of it. | The relay confirms the end of the input, if the `hello` asks for that. | Parsing the log for its last heartbeat; sending the receipt unasked, which would not leave a heartbeat in front of an empty stream |
-| A follower that was paused over two rotations skipped the files that had been compressed meanwhile, as an independent test showed. | Every scan takes a recent `.gz` file, unless it is older than an open file, or its gzip trailer has the size of a recent one. | The modification time alone, which a compressor may renew: an old file would then land within a frame |
+| A follower that was paused over two rotations skipped the files that had been compressed meanwhile, as an independent test showed. | Every scan takes a recent `.gz` file, unless it is older than an open file, or has the size and the first bytes of a recent one. | The modification time alone, which a compressor may renew: an old file would then land within a frame. The size alone, which a steady source repeats |
 | Under load, 59 of 5,600 runs of 12 quick rotations lost or misordered a file. | A scan ends with two equal listings, and orders by the files' state after it: 2 of 5,600. A former log ranks as a rotated file: 0 of 16,000. | |
 | A stalled `fsync` blocked `Open`, and `Send` after a broken chain. | `Open` waits at most `ConnectTimeout`, and a later failure starts a new run. A power loss before the `fsync` ends leaves [a run without a trace](bugs/run-with-wrong-socket-path.md). | Failing the start at the timeout, by which a slow disk would cost a round at each restart |

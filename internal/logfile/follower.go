@@ -52,8 +52,8 @@ type Follower struct {
 	current int
 	// closedFiles describes the files that are still in the directory, and must not be copied again.
 	closedFiles []os.FileInfo
-	// closedSizes has the sizes of the latest closed files, modulo 2^32, newest first.
-	closedSizes [4]uint32
+	// closedFingerprints are those of the latest closed files, newest first.
+	closedFingerprints [4]fingerprint
 	// truncatedBytes were written to the current connection before their file shrank. The next receipts cover those first.
 	truncatedBytes int64
 }
@@ -132,8 +132,8 @@ func (f *Follower) closeFiles(fileCount int) {
 		if info, err := file.Stat(); err == nil && !isDeleted(info) {
 			f.closedFiles = append(f.closedFiles, info)
 		}
-		copy(f.closedSizes[1:], f.closedSizes[:])
-		f.closedSizes[0] = uint32(file.written)
+		copy(f.closedFingerprints[1:], f.closedFingerprints[:])
+		f.closedFingerprints[0] = file.readFingerprint()
 		file.Close()
 	}
 	f.files = slices.Delete(f.files, 0, fileCount)

@@ -206,7 +206,10 @@ func TestHealthyLogCountsExactly(t *testing.T) {
 		"follower's restart":             {writeFrame, rotateLog, restartDaemon, writeEvent, rotateLog, writeEvent, restartFollower},
 		"compression without a follower": {writeFrame, writeFrame, rotateLog, reopenLog, compressLog, restartFollower, pollLog, restartRelay},
 		"compressions in a pause":        {runPaused(slices.Repeat([]step{writeEvent, rotateLog, reopenLog, compressLog}, 3)...)},
-		"compressions between polls":     slices.Repeat([]step{writeEvent, rotateLog, reopenLog, compressLog, pollLog}, 3),
+		"the same with equal sizes": {
+			rotateLog, reopenLog, writeEvent, pollLog, runPaused(slices.Repeat([]step{rotateLog, reopenLog, compressLog, writeEvent}, 3)...),
+		},
+		"compressions between polls": slices.Repeat([]step{writeEvent, rotateLog, reopenLog, compressLog, pollLog}, 3),
 		"delayed compression with a new modification time": {
 			rotateLog, reopenLog, writeFrame, writeFrame, writeEvent, pollLog, (*scenario).renameLog, func(s *scenario) {
 				s.requireNoError(exec.Command("gzip", s.path+".2").Run(), os.Chtimes(s.path+".2.gz", time.Time{}, time.Now()))

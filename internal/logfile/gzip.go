@@ -2,7 +2,6 @@ package logfile
 
 import (
 	"compress/gzip"
-	"encoding/binary"
 	"errors"
 	"io"
 	"math"
@@ -33,11 +32,4 @@ func (c *gzipContent) ReadAt(buffer []byte, offset int64) (size int, err error) 
 		return size, io.EOF
 	}
 	return size, err
-}
-
-// readGzipSize returns the decompressed size modulo 2^32, which is a gzip file's last field.
-func readGzipSize(file *os.File, fileSize int64) uint32 {
-	var field [4]byte
-	_, _ = file.ReadAt(field[:], fileSize-int64(len(field))) // An unreadable file counts as empty.
-	return binary.LittleEndian.Uint32(field[:])
 }

@@ -2,8 +2,11 @@ package logfile
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
+	"io"
 	"io/fs"
 	"maps"
 	"os"
@@ -14,6 +17,9 @@ import (
 	"syscall"
 	"time"
 )
+
+// fingerprintBytes holds a heartbeat of all but the busiest sources.
+const fingerprintBytes = 64 << 10
 
 // rotationSuffixPattern matches what a rotation appends to the log's name, as in events.log.1 and events.log-20270109.
 var rotationSuffixPattern = regexp.MustCompile(`^[.-][0-9_-]+$`)
@@ -96,15 +102,14 @@ func (f *Follower) openRotatedFiles(directory, logName string, knownCount int) m
 		if isCompressed && (plainErr == nil || time.Since(info.ModTime()) > f.retention) {
 			continue
 		}
-		switch file, err := f.openFile(directory + entry.Name()); {
-		case err != nil:
+		if file, err := f.openFile(directory + entry.Name()); err != nil {
 			f.reportError(err)
-		case file == nil || !isCompressed:
-		case f.isRepeat(file, f.files[:knownCount]):
-			f.files = f.files[:len(f.files)-1]
-			file.Close()
-		default:
+		} else if file != nil && isCompressed {
 			file.content = &gzipContent{file: file.File}
+			if f.isRepeat(file, f.files[:knownCount]) {
+				f.files = f.files[:len(f.files)-1]
+				file.Close()
+			}
 		}
 	}
 	return listing
@@ -132,14 +137,34 @@ func (f *Follower) openFile(path string) (*logFile, error) {
 	return file, nil
 }
 
-// isRepeat reports whether a compressed file precedes one of known, or has the content of one or of a closed file. Only its size
-// shows the latter, because a compressor need not keep the modification time.
+// isRepeat reports whether a compressed file precedes one of known, or has the content of one or of a closed file. A compressor
+// need not keep the modification time.
 func (f *Follower) isRepeat(compressed *logFile, known []*logFile) bool {
-	size := readGzipSize(compressed.File, compressed.info.Size())
-	return slices.Contains(f.closedSizes[:], size) || slices.ContainsFunc(known, func(file *logFile) bool {
-		info, err := file.Stat()
-		return err == nil && uint32(info.Size()) == size || file.hasLaterData(compressed.info)
+	expected := compressed.readFingerprint()
+	return slices.Contains(f.closedFingerprints[:], expected) || slices.ContainsFunc(known, func(file *logFile) bool {
+		return file.hasLaterData(compressed.info) || file.readFingerprint() == expected
 	})
+}
+
+// fingerprint has the size of a file's content modulo 2^32, and the CRC of its start. Files of a steady source often have equal sizes.
+type fingerprint struct{ size, startChecksum uint32 }
+
+func (file *logFile) readFingerprint() fingerprint {
+	start := make([]byte, fingerprintBytes)
+	defer clear(start)
+	_, _ = file.content.ReadAt(start, 0) // An unreadable file counts as empty.
+	return fingerprint{file.readContentSize(), crc32.ChecksumIEEE(start)}
+}
+
+// readContentSize returns the decompressed size modulo 2^32, which is a gzip file's last field.
+func (file *logFile) readContentSize() uint32 {
+	size, _ := file.Seek(0, io.SeekEnd)
+	if !file.isCompressed() {
+		return uint32(size)
+	}
+	var field [4]byte
+	_, _ = file.ReadAt(field[:], size-int64(len(field)))
+	return binary.LittleEndian.Uint32(field[:])
 }
 
 // hasLaterData reports whether both files have data, and file was written after other.
