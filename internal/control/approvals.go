@@ -199,15 +199,9 @@ func (n *Node) FetchVersion(kind approval.Kind) approval.Version {
 	if err != nil || files.Chain == nil {
 		return approval.Version{}
 	}
-	var answers []networkAnswer
-	for _, entry := range files.Chain.At(n.Now().Unix()).ListCollectors() {
-		collector, _ := n.resolveCollector(files.Chain, entry.PublicKey) // The network file's addresses are then the only ones.
-		for _, address := range collector.ListAddresses() {
-			answers = append(answers, networkAnswer{node: collector.At(address)})
-		}
-	}
 	var usage ledger.Usage
-	for _, response := range listResponses(collectAnswers(n, answers, &protocol.NetworkRequest{WitnessKind: kind}, probeTimeout)) {
+	request := &protocol.NetworkRequest{WitnessKind: kind}
+	for _, response := range listResponses(askEndpoints[protocol.NetworkResponse](n, n.listPresentEndpoints(files.Chain), request, probeTimeout)) {
 		if response.Witness == nil {
 			continue
 		}

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/kalvane/kalcount/internal/network"
-	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/succession"
 )
 
@@ -116,11 +115,7 @@ func (n *Node) commitSuccessor(view *networkView, intent succession.Decision, ch
 func (n *Node) confirmEndorsements(tally network.Collector, chain network.Chain) error {
 	base := chain[:len(chain)-1]
 	successor := chain.GetLatest()
-	var answers []networkAnswer
-	for _, address := range tally.ListAddresses() {
-		answers = append(answers, networkAnswer{node: tally.At(address)})
-	}
-	collectAnswers(n, answers, new(protocol.NetworkRequest), probeTimeout)
+	answers := n.askEndpointsForNetwork(tally.ListEndpoints(), probeTimeout)
 	for _, entry := range base.GetLatest().Keepers {
 		keeper, err := n.resolveCollector(base, entry.PublicKey)
 		if err != nil {

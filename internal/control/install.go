@@ -100,5 +100,5 @@ func (n *Node) askTally(decision succession.Decision) (hasMajority bool, _ error
 			return false, fmt.Errorf("the withdrawal is stored, but the tally is endorsing generation %d: repeat this command later", number)
 		}
 	}
-	return findSilentMajority(tally, answers) == nil, nil
+	return findUnresponsiveMajority(tally, answers) == nil, nil
 }

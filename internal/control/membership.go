@@ -42,24 +42,16 @@ func (n *Node) newNodePlanner(newAddress string) (*nodePlanner, error) {
 		p.plannedChain = append(slices.Clone(p.chain), pending)
 	}
 	var others []network.Collector
-	var answers []networkAnswer
-	present := p.chain.At(p.now)
-	for _, generation := range p.plannedChain[slices.Index(p.chain, present):] {
+	for _, generation := range p.plannedChain[slices.Index(p.chain, p.chain.At(p.now)):] {
 		for _, entry := range generation.ListCollectors() {
 			records, err := n.listMemberships(entry.PublicKey)
 			if err != nil {
 				return nil, err
 			}
-			other := p.plannedChain.ResolveCollector(entry.PublicKey, max(p.now, generation.Start), records)
-			others = append(others, other)
-			for _, address := range other.ListAddresses() {
-				if generation == present && other.PublicKey != key {
-					answers = append(answers, networkAnswer{node: other.At(address)})
-				}
-			}
+			others = append(others, p.plannedChain.ResolveCollector(entry.PublicKey, max(p.now, generation.Start), records))
 		}
 	}
-	if err := p.learnMemberships(answers); err != nil {
+	if err := p.learnMemberships(); err != nil {
 		return nil, err
 	}
 	if own := p.getCollector(); !slices.Contains(own.ListAddresses(), newAddress) {
@@ -70,9 +62,9 @@ func (n *Node) newNodePlanner(newAddress string) (*nodePlanner, error) {
 	return p, p.reclaimSlot(p.chain.ResolveCollector(key, p.now, installed).ListAddresses()[n.Slot])
 }
 
-// learnMemberships asks the siblings and otherNodes for later records. Whoever has one node's disk can sign a record, and would
+// learnMemberships asks the siblings and the other collectors for later records. Whoever has one node's disk can sign a record, and would
 // receive shares at its addresses. So a replicated keeper adopts only its siblings' records, and supersedes any other.
-func (p *nodePlanner) learnMemberships(otherNodes []networkAnswer) error {
+func (p *nodePlanner) learnMemberships() error {
 	key := p.Key.Public()
 	merge := func(responses []*protocol.NetworkResponse) network.Memberships {
 		merged := p.memberships
@@ -87,7 +79,8 @@ func (p *nodePlanner) learnMemberships(otherNodes []networkAnswer) error {
 	if isReplicatedKeeper && len(siblings) > 0 {
 		return nil
 	}
-	p.reported = merge(listResponses(collectAnswers(p.Node, otherNodes, new(protocol.NetworkRequest), probeTimeout)))
+	otherNodes := slices.DeleteFunc(p.listPresentEndpoints(p.chain), func(other network.Collector) bool { return other.PublicKey == key })
+	p.reported = merge(listResponses(p.askEndpointsForNetwork(otherNodes, probeTimeout)))
 	if !isReplicatedKeeper {
 		p.memberships = p.reported
 	}

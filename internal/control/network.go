@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/network"
@@ -23,6 +24,10 @@ type networkView struct {
 
 func (n *Node) askForNetwork(collector network.Collector) []networkAnswer {
 	return askNodes[protocol.NetworkResponse](n, collector, new(protocol.NetworkRequest))
+}
+
+func (n *Node) askEndpointsForNetwork(endpoints []network.Collector, timeout time.Duration) []networkAnswer {
+	return askEndpoints[protocol.NetworkResponse](n, endpoints, new(protocol.NetworkRequest), timeout)
 }
 
 // readNetwork copies the siblings' decisions, so that the command follows them.

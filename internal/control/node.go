@@ -96,26 +96,31 @@ type answer[Response any] struct {
 }
 
 // askNodes sends request to every node of collector but this one.
-func askNodes[Response any](n *Node, collector network.Collector, request protocol.Message) (answers []answer[Response]) {
-	for slot, address := range collector.ListAddresses() {
-		if isSelf := collector.PublicKey == n.Key.Public() && slot == n.Slot; !isSelf && address != "" {
-			answers = append(answers, answer[Response]{node: collector.At(address), slot: slot})
+func askNodes[Response any](n *Node, collector network.Collector, request protocol.Message) []answer[Response] {
+	var endpoints []network.Collector
+	var slots []int
+	for slot, endpoint := range collector.ListEndpoints() {
+		if isSelf := collector.PublicKey == n.Key.Public() && slot == n.Slot; !isSelf && endpoint.Address != "" {
+			endpoints = append(endpoints, endpoint)
+			slots = append(slots, slot)
 		}
 	}
-	return collectAnswers(n, answers, request, probeTimeout)
+	answers := askEndpoints[Response](n, endpoints, request, probeTimeout)
+	for index, slot := range slots {
+		answers[index].slot = slot
+	}
+	return answers
 }
 
 func askNode[Response any](n *Node, endpoint network.Collector, request protocol.Message, timeout time.Duration) answer[Response] {
-	return collectAnswers(n, []answer[Response]{{node: endpoint}}, request, timeout)[0]
+	return askEndpoints[Response](n, []network.Collector{endpoint}, request, timeout)[0]
 }
 
-// collectAnswers sends request to the node of each element of answers, and completes that.
-func collectAnswers[Response any](n *Node, answers []answer[Response], request protocol.Message, timeout time.Duration) []answer[Response] {
-	var endpoints []network.Collector
-	for _, a := range answers {
-		endpoints = append(endpoints, a.node)
-	}
+// askEndpoints returns an answer without a slot for each element of endpoints.
+func askEndpoints[Response any](n *Node, endpoints []network.Collector, request protocol.Message, timeout time.Duration) []answer[Response] {
+	answers := make([]answer[Response], len(endpoints))
 	for index, reply := range n.CallAll(endpoints, request, timeout) {
+		answers[index].node = endpoints[index]
 		answers[index].response, answers[index].err = decodeReply[Response](reply)
 	}
 	return answers
@@ -151,8 +156,8 @@ func listResponses[Response any](answers []answer[Response]) (responses []*Respo
 	return responses
 }
 
-// findSilentMajority returns the addresses of the nodes without an answer if those suffice to sign a round, and otherwise nil.
-func findSilentMajority[Response any](collector network.Collector, answers []answer[Response]) (addresses []string) {
+// findUnresponsiveMajority returns the addresses of the nodes without an answer if those suffice to sign a round, and otherwise nil.
+func findUnresponsiveMajority[Response any](collector network.Collector, answers []answer[Response]) (addresses []string) {
 	usableCount := network.CountUsableNodes(len(collector.ListAddresses()))
 	for _, a := range answers {
 		if a.err != nil && a.slot < usableCount {
@@ -181,6 +186,15 @@ func (n *Node) resolveCollector(chain network.Chain, key identity.PublicKey) (ne
 	return chain.ResolveCollector(key, n.Now().Unix(), memberships), err
 }
 
+// listPresentEndpoints returns every node of the generation of chain that is in force.
+func (n *Node) listPresentEndpoints(chain network.Chain) (endpoints []network.Collector) {
+	for _, entry := range chain.At(n.Now().Unix()).ListCollectors() {
+		collector, _ := n.resolveCollector(chain, entry.PublicKey) // The network file's addresses are then the only ones.
+		endpoints = append(endpoints, collector.ListEndpoints()...)
+	}
+	return endpoints
+}
+
 // change is what a command has stored at its node.
 type change[Response any] struct {
 	subject string
@@ -197,23 +211,24 @@ func waitForCopies[Response any](n *Node, own network.Collector, c change[Respon
 	isLacking := func(a answer[Response]) bool { return a.err == nil && !c.isCopied(a.response) }
 	answers := askNodes[Response](n, own, c.request)
 	for index := range answers {
-		for waited := time.Duration(0); isLacking(answers[index]); waited += retryInterval {
+		a := &answers[index]
+		for waited := time.Duration(0); isLacking(*a); waited += retryInterval {
 			if waited >= copyTimeout {
 				return fmt.Errorf("the %s is stored at this node, but is missing at %s after %s, so rounds may go by the earlier ones. "+
 					"Nodes copy only from a node that runs and is not replaced: repeat the command at one of those",
-					c.subject, answers[index].node.Address, copyTimeout)
+					c.subject, a.node.Address, copyTimeout)
 			}
 			n.Sleep(retryInterval)
-			collectAnswers(n, answers[index:index+1], c.request, probeTimeout)
+			a.response, a.err = decodeReply[Response](n.CallAll([]network.Collector{a.node}, c.request, probeTimeout)[0])
 		}
-		if a := answers[index]; a.err != nil {
+		if a.err != nil {
 			fmt.Fprintf(n.Output, "Node %d (%s) does not answer, and keeps its earlier %ss until it reaches a node that has this one.\n",
 				a.slot, a.node.Address, c.subject)
 		}
 	}
-	if silent := findSilentMajority(own, answers); silent != nil && (c.isWithdrawal || n.HasStarted()) {
+	if unresponsive := findUnresponsiveMajority(own, answers); unresponsive != nil && (c.isWithdrawal || n.HasStarted()) {
 		return fmt.Errorf("the %s is stored at this node, but %q do not answer and can sign rounds without it: "+
-			"repeat the command once they answer, or run it there", c.subject, silent)
+			"repeat the command once they answer, or run it there", c.subject, unresponsive)
 	}
 	return nil
 }

@@ -110,11 +110,8 @@ func (r *Replicator) PollSuccessors() error {
 
 // FetchSuccessors installs the committed successors that nodes have. isComplete is set if it has those of all.
 func (n *Node) FetchSuccessors(nodes []network.Collector, timeout time.Duration) (isComplete bool, err error) {
-	var answers []networkAnswer
-	for _, other := range nodes {
-		answers = append(answers, networkAnswer{node: other})
-	}
-	for _, a := range collectAnswers(n, answers, new(protocol.NetworkRequest), timeout) {
+	answers := n.askEndpointsForNetwork(nodes, timeout)
+	for _, a := range answers {
 		err = cmp.Or(err, n.copyNetwork(a))
 	}
 	return err == nil && len(listResponses(answers)) == len(answers), err
@@ -127,17 +124,7 @@ func (n *Node) WithLatestChain(change func() error) error {
 	if err != nil {
 		return err
 	}
-	var nodes []network.Collector
-	for _, entry := range files.Chain.At(n.Now().Unix()).ListCollectors() {
-		collector, err := n.resolveCollector(files.Chain, entry.PublicKey)
-		if err != nil {
-			return err
-		}
-		for _, address := range collector.ListAddresses() {
-			nodes = append(nodes, collector.At(address))
-		}
-	}
-	if _, err := n.FetchSuccessors(nodes, probeTimeout); err != nil {
+	if _, err := n.FetchSuccessors(n.listPresentEndpoints(files.Chain), probeTimeout); err != nil {
 		return err
 	}
 	return n.WithLock(change)

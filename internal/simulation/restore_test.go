@@ -132,3 +132,29 @@ func TestNoticeBeforeTheFirstVoteChangesOnlyTheDisputesOfTheProposal(t *testing.
 		}
 	}
 }
+
+// The keepers' old disks have the published round open, like those of keepers that never voted, and the tally is stopped.
+// See journal/bugs/old-disks-deny-round.md.
+func TestOnlyKeepersWithOldDisksAbortAPublishedRound(t *testing.T) {
+	for _, isBackup := range []bool{false, true} {
+		plan := func(s *simulator) {
+			s.setHorizon(2)
+			s.runAt(22*time.Second, func() { s.collectors[0].nodes[0].stop(30*time.Second, false) })
+			for _, keeper := range s.collectors[1:] {
+				s.runAt(6*time.Second, func() {
+					image := keeper.nodes[0].takeBackup()
+					if !isBackup {
+						image[ledger.RangesName] = keeper.nodes[0].disk.image[ledger.RangesName]
+					}
+					s.runAt(22*time.Second, func() { keeper.restoreBackup(image, time.Second) })
+				})
+			}
+		}
+		s := runSchedule(t, runOptions{isLogged: *isLogged, profile: &profile{name: "old disks", layout: newSmallLayout(1, 1, 1), plan: plan}})
+		round := s.observations.rounds[0]
+		if round.result == nil || round.isAborted == isBackup || isBackup && s.violation != "" {
+			t.Errorf("from backups: %t, %s is published: %t and aborted: %t, with the violation %q",
+				isBackup, round, round.result != nil, round.isAborted, s.violation)
+		}
+	}
+}
