@@ -1,5 +1,7 @@
 # Old disks deny a published round
 
+**Verdict: a [proven limit](../../docs/threat-model.md#proven-limits) once every collector has answered**, checked by a model that did not write the proof. No running party then has a trace of the round. The argument rests on the manual's promise to name the rounds that an outage has cost: `unknown` would be true in both executions, but would break that promise in the one without a lost disk.
+
 Found by a check of the argument that this was a limit.
 
 **How it showed.** The tally and two of three keepers started from disk images that preceded a published round, without `kalcount restore`. The third keeper had the result, and was stopped. All three answered 404, and marked no unknown period.

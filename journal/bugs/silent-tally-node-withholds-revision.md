@@ -1,5 +1,7 @@
 # Relays whose tally node is silent miss a revision
 
+**Verdict: a [proven limit](../../docs/threat-model.md#proven-limits) after the last probe**, checked by a model that did not write the proof. Until that probe a relay could tell, and afterwards it cannot. Completing no revision after the first probe would remove the case, but would lose the whole round where this loses one node's relays. The proof requires some last probe; its time is a choice for load.
+
 **Found by** an independent model, testing with the simulation (seed 24000401). It has not been run on separate processes.
 
 **How it shows.** One of three tally nodes is paused from 3.8 s before a 12 s round until 1.4 s after its start. The other two describe revision 2 meanwhile, there [for a keeper's growth](keeper-growth-causes-revision.md). Two of six relays give up the round with "revision 2 of its descriptor arrived after its start", and it is aborted for too few relays. No total is wrong.
