@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/identity"
@@ -155,15 +156,23 @@ func (k *Keeper) handleSibling(peer identity.PublicKey, request *protocol.Replic
 	if peer != k.env.Key.Public() {
 		return protocol.Refuse(protocol.Rejected, "key %s is not that of this keeper", peer)
 	}
+	k.admitRequest(request, k.env.GetUptime()+k.ledger.GetTiming().SyncTimeout, respond)
+	return nil
+}
+
+// admitRequest lets a poll wait for its admission until deadline, an uptime, because its sender takes a refusal for an outage.
+func (k *Keeper) admitRequest(request *protocol.ReplicaRequest, deadline time.Duration, respond func(protocol.Message)) {
 	k.ledger.AdmitSibling(request.Run, func(refusal *protocol.Refusal) {
 		if refusal == nil {
 			refusal = k.serveSibling(request, respond)
+		} else if refusal.Code == protocol.Unavailable && request.Poll != nil && k.env.GetUptime() < deadline {
+			k.admitRequest(request, deadline, respond)
+			return
 		}
 		if refusal != nil {
 			respond(refusal)
 		}
 	})
-	return nil
 }
 
 func (k *Keeper) serveSibling(request *protocol.ReplicaRequest, respond func(protocol.Message)) *protocol.Refusal {

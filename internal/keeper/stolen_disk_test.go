@@ -77,3 +77,18 @@ func TestNodeWhoseFilesPrecedeTheGrowthErasesItsSecrets(t *testing.T) {
 		t.Errorf("the node has %d shares and %d escrow keys, expected none", len(shares), len(escrowKeys))
 	}
 }
+
+// A refusal would let the sender hold enrollments without the chains of a sibling that runs.
+func TestPollOfARestartedNodeWaitsForASlowAdmission(t *testing.T) {
+	c := newEnrolledCluster(t, 1)
+	sender := protocol.ReplicaState{Placement: *c.getKeyInfo(2).Placement}
+	c.restartNode(2, c.nodes[2].disk)
+	c.nodes[2].isPaused = true
+	var answer protocol.Message
+	request := &protocol.ReplicaRequest{Times: c.round.Times, Run: c.nodes[2].GetLedger().GetRun(), Sender: sender, Poll: new(protocol.ReplicaPoll)}
+	c.nodes[0].Handle(c.GetKeeperKey(0).Public(), request, func(message protocol.Message) { answer = message })
+	c.runFor(c.nodes[0].GetLedger().GetTiming().SyncTimeout / 2)
+	c.nodes[2].isPaused = false
+	c.runFor(clockTick)
+	nodetest.RequireAnswer[protocol.ReplicaResponse](t, answer)
+}

@@ -29,4 +29,6 @@ Found by a model, reading the threat model.
 | While no sibling answered, `node replace` and `node add` started from the other collectors' copy of the list, and so signed a thief's address. | They sign only the addresses that the keeper's own nodes or its operator name, under a version above that copy. They refuse while a node runs at another address, since that may be a replacement which the backup lacks. | `TestKeeperSignsNoAddressThatOnlyAnotherCollectorReports` |
 | A node that is restored from a backup before the growth takes its siblings from other collectors, and may still have its key volume. | It erases its shares and escrow keys at that start, and joins again through both siblings. | `TestNodeWhoseFilesPrecedeTheGrowthErasesItsSecrets` |
 
+A poll waits a whole timeout for its admission. The ledger's 250 ms are less than a new connection takes on a long path, and a restarted node would take the refusal for an outage and merge only one sibling's chains (`TestPollOfARestartedNodeWaitsForASlowAdmission`).
+
 Ignoring the other collectors' list at such a node was rejected: it would run rounds alone while its siblings run them too.
