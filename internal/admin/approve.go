@@ -97,7 +97,7 @@ func Approve(ctx context.Context, output io.Writer, cfg *config.Config, path str
 // updateConfiguredFile follows the approval of text. It creates the file that the configuration names, or lets the node
 // ignore an invalid one.
 func updateConfiguredFile(directory installed.Directory, kind approval.Kind, text []byte) error {
-	if path := directory.GetConfiguredPath(kind); isMissing(path) {
+	if path := directory.GetConfiguredPath(kind); installed.IsMissing(path) {
 		if err := storage.ReplaceFiles(storage.File{Path: path, Data: text, IsInstalled: true}); err != nil {
 			return err
 		}

@@ -6,9 +6,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io/fs"
 	"net"
-	"os"
 	"path/filepath"
 	"strconv"
 
@@ -156,10 +154,4 @@ func CreateCollector(options CollectorOptions) (entry []byte, err error) {
 	}
 	entry, _, err = nodeTemplate{cfg, nil, EntryFileName, announce}.ensureNode(directory)
 	return entry, err
-}
-
-// isMissing reports whether no file exists at path.
-func isMissing(path string) bool {
-	_, err := os.Lstat(path)
-	return errors.Is(err, fs.ErrNotExist)
 }

@@ -82,7 +82,7 @@ func TestSmallStepsEndAtTheLimitUntilAPersonApproves(t *testing.T) {
 	assert.RequireNoError(t, Approve(t.Context(), &output, f.cfg, waiting.Path, ApproveOptions{}))
 	assert.ExpectText(t, output.String(), "Relays: 4 added")
 	assert.RequireNoError(t, f.offer(f.sign(20), 20))
-	if !isMissing(waiting.Path) {
+	if !installed.IsMissing(waiting.Path) {
 		t.Errorf("%s remains after its approval", waiting.Path)
 	}
 

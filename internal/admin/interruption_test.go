@@ -16,6 +16,7 @@ import (
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
+	"github.com/kalvane/kalcount/internal/installed"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/status"
 	"github.com/kalvane/kalcount/internal/storage"
@@ -102,7 +103,7 @@ func TestKilledCommandLeavesWholeOutputOrNone(t *testing.T) {
 			if isKilled = child.ProcessState.ExitCode() < 0; err != nil && !isKilled {
 				t.Fatalf("%s: %v: %s", name, err, output)
 			}
-			if isMissing(path) {
+			if installed.IsMissing(path) {
 				assert.RequireNoError(t, command(cfg, path))
 			}
 			if actual, expected := listTree(t, parent), listTree(t, reference); !slices.Equal(actual, expected) {
@@ -115,7 +116,7 @@ func TestKilledCommandLeavesWholeOutputOrNone(t *testing.T) {
 func TestFileGetsItsNameOnlyWhenComplete(t *testing.T) {
 	path := t.TempDir() + "/output"
 	err := storage.CreateFileWith(path, 0o600, func(io.Writer) error {
-		if !isMissing(path) {
+		if !installed.IsMissing(path) {
 			t.Error("the file exists before its content")
 		}
 		configtest.WriteFile(t, path, "concurrent")

@@ -10,6 +10,7 @@ import (
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
+	"github.com/kalvane/kalcount/internal/installed"
 	"github.com/kalvane/kalcount/internal/succession"
 )
 
@@ -121,7 +122,7 @@ func TestProposeRefusesInvalidSuccessors(t *testing.T) {
 	} {
 		path := filepath.Join(t.TempDir(), "next.toml")
 		assert.ExpectError(t, ProposeSuccessor(t.Context(), io.Discard, keeper, path, proposal), expected)
-		if !isMissing(path) {
+		if !installed.IsMissing(path) {
 			t.Errorf("refusal %q left a file", expected)
 		}
 	}

@@ -66,7 +66,7 @@ func TestNodesAreAddedAndReplacedWithoutSecretsOfRounds(t *testing.T) {
 	expectNodes(t, filepath.Dir(cfg.Path), 0, firstVersion, "127.0.0.2:0", "127.0.0.10:1")
 	added := expectNodes(t, parent+"/added", 1, firstVersion, "127.0.0.2:0", "127.0.0.10:1")
 	for _, path := range []string{added.RoundKeyDirectory, added.StateDirectory} {
-		if !config.IsInside(path, parent) || !isMissing(path) {
+		if !config.IsInside(path, parent) || !installed.IsMissing(path) {
 			t.Errorf("%s exists or is outside the new directory", path)
 		}
 	}
@@ -79,7 +79,7 @@ func TestNodesAreAddedAndReplacedWithoutSecretsOfRounds(t *testing.T) {
 	for address, expected := range map[string]string{"127.0.0.2:0": "has port 0", "no-port": "expected HOST:PORT"} {
 		assert.ExpectError(t, ReplaceNode(t.Context(), io.Discard, cfg, 1, NodeOptions{Directory: refused.Directory, Address: address}), expected)
 	}
-	if !isMissing(refused.Directory) {
+	if !installed.IsMissing(refused.Directory) {
 		t.Errorf("a refused command has left %s", refused.Directory)
 	}
 

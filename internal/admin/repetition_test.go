@@ -85,11 +85,11 @@ func TestFailedNodeAdditionNamesTheMembershipThatItHasChanged(t *testing.T) {
 		if !errors.Is(err, syscall.EIO) {
 			assert.RequireNoError(t, err)
 			break
-		} else if !isMissing(options.Directory) {
+		} else if !installed.IsMissing(options.Directory) {
 			// The command has printed the new node.
 			continue
 		}
-		if isChanged := !isMissing(cfg.Membership); isChanged != strings.Contains(err.Error(), "are now") {
+		if isChanged := !installed.IsMissing(cfg.Membership); isChanged != strings.Contains(err.Error(), "are now") {
 			t.Errorf("sync %d: the error is %q, and a change of the membership is %t", failedIndex, err, isChanged)
 		} else if isChanged {
 			changedCount++

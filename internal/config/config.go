@@ -163,17 +163,11 @@ func (c *Config) resolve() (key string, err error) {
 	if !slices.Contains(AllRoles, c.Role) {
 		return "role", fmt.Errorf("is %.40q, expected relay, keeper or tally", c.Role)
 	}
-	if c.Role != Relay && c.CheckpointInterval.Duration != 0 {
-		return "checkpoint_interval", fmt.Errorf("does not apply to a %s", c.Role)
+	if key := c.findKeyOfOtherRole(); key != "" {
+		return key, fmt.Errorf("does not apply to a %s", c.Role)
 	}
-	if c.Role != Tally && c.MaxHeldConnections != 0 {
-		return "max_held_connections", fmt.Errorf("does not apply to a %s", c.Role)
-	}
-	if key, err := c.checkAudit(); err != nil {
-		return key, err
-	}
-	if c.Role == Relay && c.NodeIndex != 0 {
-		return "node_index", fmt.Errorf("does not apply to a %s", c.Role)
+	if count := c.GetAuditRetainedRounds(); count < 0 || count > maxAuditRetainedRounds {
+		return "audit_retained_rounds", fmt.Errorf("is %d, expected 0 to %d", count, maxAuditRetainedRounds)
 	}
 	if c.NodeIndex < 0 || c.NodeIndex >= c.Role.GetMaxNodeCount() {
 		return "node_index", fmt.Errorf("is %d, expected 0 to %d", c.NodeIndex, c.Role.GetMaxNodeCount()-1)
@@ -199,14 +193,34 @@ func (c *Config) resolve() (key string, err error) {
 		}
 	}
 	if c.FollowRoster != nil {
-		if c.Role == Relay {
-			return "follow_roster", fmt.Errorf("does not apply to a %s", c.Role)
-		}
 		if key, err := c.FollowRoster.resolve(); err != nil {
 			return "follow_roster." + key, err
 		}
 	}
 	return c.checkLayout()
+}
+
+// findKeyOfOtherRole returns a key that is set and does not apply to the role, or "". It omits those of listStringKeys.
+func (c *Config) findKeyOfOtherRole() string {
+	for _, key := range []struct {
+		name           string
+		isSet, applies bool
+	}{
+		{"checkpoint_interval", c.CheckpointInterval.Duration != 0, c.Role == Relay},
+		{"max_held_connections", c.MaxHeldConnections != 0, c.Role == Tally},
+		{"blocked_relays", len(c.BlockedRelays) > 0, c.Role == Tally},
+		{"audit_retained_rounds", c.AuditRetainedRounds != nil, c.Role != Relay},
+		{"node_index", c.NodeIndex != 0, c.Role != Relay},
+		{"source_count", c.SourceCount != 0, c.Role == Relay},
+		{"sources", c.Sources != nil, c.Role == Relay},
+		{"event_types", c.EventTypes != nil, c.Role == Relay},
+		{"follow_roster", c.FollowRoster != nil, c.Role != Relay},
+	} {
+		if key.isSet && !key.applies {
+			return key.name
+		}
+	}
+	return ""
 }
 
 func (c *Config) resolvePath(path string) (string, error) {

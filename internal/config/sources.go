@@ -27,12 +27,6 @@ func (c *Config) ListSources() []string {
 // checkSources returns an error that is a predicate of key.
 func (c *Config) checkSources() (key string, err error) {
 	switch {
-	case c.Role != Relay && c.SourceCount != 0:
-		return "source_count", fmt.Errorf("does not apply to a %s", c.Role)
-	case c.Role != Relay && c.Sources != nil:
-		return "sources", fmt.Errorf("does not apply to a %s", c.Role)
-	case c.Role != Relay && c.EventTypes != nil:
-		return "event_types", fmt.Errorf("does not apply to a %s", c.Role)
 	case c.EventTypes != nil && len(c.EventTypes) == 0:
 		return "event_types", errors.New("is empty, expected each type of event that the relay's daemons and jobs report")
 	case c.SourceCount < 0 || c.SourceCount > maxSourceCount:

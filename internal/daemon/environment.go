@@ -1,14 +1,10 @@
 package daemon
 
 import (
-	"bytes"
-	"errors"
 	"fmt"
-	"io/fs"
 	"net/url"
 
 	"github.com/kalvane/kalcount/internal/config"
-	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/installed"
 	"github.com/kalvane/kalcount/internal/migrate"
 	"github.com/kalvane/kalcount/internal/node"
@@ -33,7 +29,7 @@ func (d *daemon) openEnvironment() error {
 	}
 	d.addCloser(store.Close)
 	store.OnDamage = d.reportDamage
-	if err := claimStore(store, key.Public()); err != nil {
+	if err := installed.ClaimState(store, key.Public()); err != nil {
 		return fmt.Errorf("state_directory %s: %w", d.config.StateDirectory, err)
 	}
 	if err := migrate.Run(d.config, store); err != nil {
@@ -70,16 +66,4 @@ func (d *daemon) openEnvironment() error {
 func (d *daemon) reportDamage(err error) {
 	d.logger.Error("a log is corrupt, and the node continues from its intact part: check the disk", "error", err)
 	d.corruptLogCount.Add(1)
-}
-
-// claimStore refuses the state of another node, whose votes or checkpoint this node would take for its own.
-func claimStore(store node.Store, key identity.PublicKey) error {
-	owner, err := store.Read(installed.OwnerName)
-	switch {
-	case errors.Is(err, fs.ErrNotExist), errors.Is(err, node.ErrCorrupt):
-		return store.Write(installed.OwnerName, key[:])
-	case err == nil && !bytes.Equal(owner, key[:]):
-		return fmt.Errorf("it belongs to the public key %x, but identity_key has %s: use that key or an empty directory", owner, key)
-	}
-	return err
 }

@@ -54,24 +54,17 @@ func (d *daemon) openRoundKeys(ctx context.Context) (*worker.RoundKeys, error) {
 		status.Send(connection, d.buildReport(node.Health{Headline: "The keeper is waiting for its round keys, and takes part in no round.", Problems: []node.Problem{problem}}))
 	})
 	for errors.Is(err, worker.ErrKeysAbsent) {
-		select {
-		case <-ctx.Done():
+		if !node.WaitForDelay(ctx, keyDirectoryPollInterval) {
 			return nil, nil
-		case <-time.After(keyDirectoryPollInterval):
-			keys, err = open()
 		}
+		keys, err = open()
 	}
 	return keys, err
 }
 
 // watchRoundKeys stops the node once another directory is at round_key_directory. Closing keys then merges the two.
 func (d *daemon) watchRoundKeys(ctx context.Context, keys *worker.RoundKeys) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(keyDirectoryPollInterval):
-		}
+	for node.WaitForDelay(ctx, keyDirectoryPollInterval) {
 		if err := keys.CheckPath(); err != nil {
 			d.cancel(fmt.Errorf("%w: start the keeper again", err))
 		}
@@ -80,12 +73,7 @@ func (d *daemon) watchRoundKeys(ctx context.Context, keys *worker.RoundKeys) {
 
 // eraseKeysPeriodically runs beside the keeper's steps, which a stalled state directory blocks.
 func eraseKeysPeriodically(ctx context.Context, machine *keeper.Keeper) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(keyDirectoryPollInterval):
-			machine.EraseExpiredKeys()
-		}
+	for node.WaitForDelay(ctx, keyDirectoryPollInterval) {
+		machine.EraseExpiredKeys()
 	}
 }

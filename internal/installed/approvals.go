@@ -45,7 +45,7 @@ func (d Directory) GetConfiguredPath(kind approval.Kind) string {
 // LoadApprovals implements control.Files.
 func (d Directory) LoadApprovals(kind approval.Kind) (approvals control.Approvals, err error) {
 	// An interrupted first approval leaves one text. With more, the configured file would count as if nothing had retired it.
-	if path := d.GetRecordPath(kind); isMissing(path) && len(d.listTextPaths(kind)) > 1 {
+	if path := d.GetRecordPath(kind); IsMissing(path) && len(d.listTextPaths(kind)) > 1 {
 		return approvals, fmt.Errorf("%s is missing: replace the node or restore a backup", path)
 	}
 	err = LoadRecord(d.GetRecordPath(kind), &approvals)
@@ -100,7 +100,7 @@ func (d Directory) checkNames() error {
 
 // HasText implements control.Files.
 func (d Directory) HasText(kind approval.Kind, digest codec.Digest) bool {
-	return !isMissing(d.GetTextPath(kind, digest))
+	return !IsMissing(d.GetTextPath(kind, digest))
 }
 
 // ReadText implements control.Files.
@@ -125,7 +125,7 @@ func (d Directory) LoadApprovedFiles(kind approval.Kind) (*ApprovedFiles, error)
 	approvals, err := d.LoadApprovals(kind)
 	files := &ApprovedFiles{Approvals: approvals, directory: d, kind: kind}
 	path := d.GetConfiguredPath(kind)
-	if err != nil || isMissing(path) {
+	if err != nil || IsMissing(path) {
 		return files, err
 	}
 	text, readErr := textfile.Read(path, roster.MaxFileBytes)

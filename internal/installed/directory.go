@@ -2,6 +2,7 @@
 package installed
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -14,6 +15,7 @@ import (
 	"github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/storage"
@@ -90,15 +92,28 @@ func (d Directory) syncInstalledFiles() error {
 	return nil
 }
 
+// ClaimState refuses the state of another node, whose votes or checkpoint this node would take for its own.
+func ClaimState(store node.Store, key identity.PublicKey) error {
+	owner, err := store.Read(OwnerName)
+	switch {
+	case errors.Is(err, fs.ErrNotExist), errors.Is(err, node.ErrCorrupt):
+		return store.Write(OwnerName, key[:])
+	case err == nil && !bytes.Equal(owner, key[:]):
+		return fmt.Errorf("it belongs to the public key %x, but identity_key has %s: use that key or an empty directory", owner, key)
+	}
+	return err
+}
+
 // HasStarted implements control.Files.
 func (d Directory) HasStarted() bool {
-	return !isMissing(filepath.Join(d.config.StateDirectory, OwnerName))
+	return !IsMissing(filepath.Join(d.config.StateDirectory, OwnerName))
 }
 
 // GetState implements control.Files.
 func (d Directory) GetState() ledger.StoreReader { return stateReader(d.config.StateDirectory) }
 
-func isMissing(path string) bool {
+// IsMissing reports whether neither a file nor a link exists at path.
+func IsMissing(path string) bool {
 	_, err := os.Lstat(path)
 	return errors.Is(err, fs.ErrNotExist)
 }
@@ -107,7 +122,7 @@ func isMissing(path string) bool {
 type stateReader string
 
 func (r stateReader) Read(name string) ([]byte, error) {
-	return readRecord(filepath.Join(string(r), name))
+	return storage.ReadRecordFile(filepath.Join(string(r), name))
 }
 
 func (r stateReader) List(directory string) (names []string, _ error) {
@@ -123,17 +138,17 @@ func (r stateReader) List(directory string) (names []string, _ error) {
 	return names, err
 }
 
-func readRecord(path string) ([]byte, error) {
-	data, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
+// LoadIntactRecord is LoadRecord, but counts a corrupt file as missing.
+func LoadIntactRecord(path string, value any) error {
+	if err := LoadRecord(path, value); !errors.Is(err, node.ErrCorrupt) {
+		return err
 	}
-	return storage.ParseRecord(data)
+	return nil
 }
 
 // LoadRecord decodes a checksummed file into value, which a missing file leaves unchanged.
 func LoadRecord(path string, value any) error {
-	data, err := readRecord(path)
+	data, err := storage.ReadRecordFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if errors.Is(err, node.ErrCorrupt) {

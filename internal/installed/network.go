@@ -8,7 +8,6 @@ import (
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/control"
 	"github.com/kalvane/kalcount/internal/network"
-	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/storage"
 	"github.com/kalvane/kalcount/internal/succession"
@@ -23,7 +22,7 @@ func (d Directory) GetNetworkRecordPath() string {
 // endorses nothing.
 func (d Directory) LoadNetwork() (files control.NetworkFiles, err error) {
 	if d.config.Role != config.Relay {
-		if err := LoadRecord(d.GetNetworkRecordPath(), &files.Record); err != nil && !errors.Is(err, node.ErrCorrupt) {
+		if err := LoadIntactRecord(d.GetNetworkRecordPath(), &files.Record); err != nil {
 			return files, err
 		}
 	}
@@ -69,9 +68,7 @@ const LearnedNetworkFileName = "learned-network"
 
 // ReadLearnedNetwork implements relay.NetworkBackup. A corrupt file counts as missing.
 func (d Directory) ReadLearnedNetwork() (update protocol.NetworkUpdate, err error) {
-	if err = LoadRecord(d.config.GetRelayFilePath(LearnedNetworkFileName), &update); errors.Is(err, node.ErrCorrupt) {
-		err = nil
-	}
+	err = LoadIntactRecord(d.config.GetRelayFilePath(LearnedNetworkFileName), &update)
 	return update, err
 }
 

@@ -9,11 +9,11 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/control"
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/installed"
 	"github.com/kalvane/kalcount/internal/network"
@@ -204,8 +204,7 @@ func (e *Eraser) pollCollectors() *collectorAnswers {
 	membership := chain.SelectMembership(key.Public(), time.Now().Unix(), memberships...)
 	client := transport.NewClient(key, e.Dial)
 	defer client.Close()
-	var mutex sync.Mutex
-	var calls sync.WaitGroup
+	var endpoints []network.Collector
 	for _, generation := range chain {
 		for _, collector := range generation.ListCollectors() {
 			addresses, isSibling := collector.ListAddresses(), collector.PublicKey == result.ownKey
@@ -213,28 +212,20 @@ func (e *Eraser) pollCollectors() *collectorAnswers {
 				addresses = membership.Addresses
 			}
 			for slot, address := range addresses {
-				if isSibling && slot == e.Config.NodeIndex {
-					continue
+				if !isSibling || slot != e.Config.NodeIndex {
+					endpoints = append(endpoints, collector.At(address))
 				}
-				calls.Add(1)
-				go client.Call(collector.At(address), new(protocol.SyncRequest), timeRequestTimeout, func(answer protocol.Message, _ error) {
-					defer calls.Done()
-					mutex.Lock()
-					defer mutex.Unlock()
-					if response, _ := answer.(*protocol.SyncResponse); response != nil {
-						result.recordResponse(response)
-					}
-				})
 			}
 		}
 	}
-	calls.Wait()
-	return result
-}
-
-func (a *collectorAnswers) recordResponse(response *protocol.SyncResponse) {
-	if remoteTime := time.UnixMilli(response.Time); remoteTime.After(a.latestTime) {
-		a.latestTime = remoteTime
+	runtime := control.SystemRuntime{Context: context.Background(), Call: client.Call}
+	for _, reply := range runtime.CallAll(endpoints, new(protocol.SyncRequest), timeRequestTimeout) {
+		if response, _ := reply.Message.(*protocol.SyncResponse); response != nil {
+			if remoteTime := time.UnixMilli(response.Time); remoteTime.After(result.latestTime) {
+				result.latestTime = remoteTime
+			}
+			result.inventories = append(result.inventories, response.Inventories...)
+		}
 	}
-	a.inventories = append(a.inventories, response.Inventories...)
+	return result
 }

@@ -45,7 +45,7 @@ func writeApprovals(r legacyReader) error {
 	approvals := control.Approvals{InUse: approval.Version{Digest: usage.Digest}, Round: usage.Round}
 	// An invalid configured file without a correction stays an edit, whose error names it.
 	hasValidFile := len(entries) > 1 || entries[0].content != nil
-	if hasValidFile && !isMissing(directory.GetConfiguredPath(r.kind)) {
+	if hasValidFile && !installed.IsMissing(directory.GetConfiguredPath(r.kind)) {
 		approvals.ConfiguredHash = codec.HashBytes(entries[0].text)
 		approvals.ConfiguredDigest = entries[0].Digest
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -28,7 +27,7 @@ func ImportInstalledFiles(cfg *config.Config) error {
 	if cfg.Role == config.Relay || isImported(cfg) {
 		return nil
 	}
-	if isMissing(filepath.Join(cfg.StateDirectory, VersionName)) {
+	if installed.IsMissing(filepath.Join(cfg.StateDirectory, VersionName)) {
 		if report, err := status.Fetch(context.Background(), cfg); err == nil && report.Version != "" {
 			return fmt.Errorf("the node still runs kalcount %s: restart it with this release first", report.Version)
 		}
@@ -46,7 +45,7 @@ func ImportInstalledFiles(cfg *config.Config) error {
 func isImported(cfg *config.Config) bool {
 	directory := installed.Open(cfg)
 	records := []string{directory.GetNetworkRecordPath(), directory.GetRecordPath(approval.Measurement), directory.GetRecordPath(approval.Roster)}
-	return !slices.ContainsFunc(records, isMissing) && len(listLegacyPaths(cfg, "")) == 0
+	return !slices.ContainsFunc(records, installed.IsMissing) && len(listLegacyPaths(cfg, "")) == 0
 }
 
 // listLegacyPaths returns the files of earlier releases whose names end in suffix.
@@ -60,17 +59,12 @@ func listLegacyPaths(cfg *config.Config, suffix string) (paths []string) {
 	return paths
 }
 
-func isMissing(path string) bool {
-	_, err := os.Lstat(path)
-	return errors.Is(err, fs.ErrNotExist)
-}
-
 // importOnce calls convert if the record at recordPath is missing or an earlier call was interrupted. It then deletes the files
 // of earlier releases whose names end in suffix.
 func importOnce(cfg *config.Config, suffix, recordPath string, convert func(hasRecord bool) error) error {
 	markerPath := filepath.Join(cfg.ApprovedDirectory, ".importing-"+suffix)
-	hasRecord := !isMissing(recordPath)
-	if hasRecord && isMissing(markerPath) {
+	hasRecord := !installed.IsMissing(recordPath)
+	if hasRecord && installed.IsMissing(markerPath) {
 		return nil
 	}
 	if err := storage.ReplaceFile(markerPath, nil); err != nil {

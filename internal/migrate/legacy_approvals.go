@@ -17,7 +17,6 @@ import (
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/installed"
 	"github.com/kalvane/kalcount/internal/measurement"
-	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/roster"
 	"github.com/kalvane/kalcount/internal/textfile"
@@ -73,14 +72,6 @@ func (r legacyReader) getPath(prefix string) string {
 	return filepath.Join(r.config.ApprovedDirectory, prefix+"-"+string(r.kind))
 }
 
-// loadLegacyRecord counts a corrupt file as missing, as v0.3.0 did.
-func loadLegacyRecord(path string, value any) error {
-	if err := installed.LoadRecord(path, value); !errors.Is(err, node.ErrCorrupt) {
-		return err
-	}
-	return nil
-}
-
 // readText completes entry from the file at path. An invalid text has its hash as its digest.
 func (r legacyReader) readText(entry *legacyEntry, path string) (err error) {
 	if entry.text, err = textfile.Read(path, roster.MaxFileBytes); err != nil {
@@ -102,7 +93,7 @@ func (r legacyReader) readText(entry *legacyEntry, path string) (err error) {
 // readEntries returns the configured file, the numbered ones and the entries of the log, in that order.
 func (r legacyReader) readEntries() (entries []legacyEntry, _ error) {
 	paths := map[int64]string{}
-	if path := installed.Open(r.config).GetConfiguredPath(r.kind); !isMissing(path) {
+	if path := installed.Open(r.config).GetConfiguredPath(r.kind); !installed.IsMissing(path) {
 		paths[-1] = path
 	}
 	for _, path := range listLegacyPaths(r.config, string(r.kind)) {
@@ -112,7 +103,7 @@ func (r legacyReader) readEntries() (entries []legacyEntry, _ error) {
 		}
 	}
 	var logged []legacyEntry
-	if err := loadLegacyRecord(r.getPath(".log"), &logged); err != nil {
+	if err := installed.LoadIntactRecord(r.getPath(".log"), &logged); err != nil {
 		return nil, err
 	}
 	for _, number := range slices.Sorted(maps.Keys(paths)) {
@@ -160,8 +151,8 @@ func (r legacyReader) readUsage() (usage legacyUsage, _ error) {
 		Measurement *measurement.Measurement `cbor:"measurement"`
 		Roster      codec.Digest             `cbor:"roster"`
 	}
-	err := errors.Join(loadLegacyRecord(r.getPath(".in-use"), &usage),
-		loadLegacyRecord(filepath.Join(r.config.StateDirectory, "files-in-use"), &state))
+	err := errors.Join(installed.LoadIntactRecord(r.getPath(".in-use"), &usage),
+		installed.LoadIntactRecord(filepath.Join(r.config.StateDirectory, "files-in-use"), &state))
 	if err == nil && state.Measurement == nil {
 		err = decodeLatestDescriptor(r.config, &state)
 	}
@@ -193,7 +184,7 @@ func decodeLatestDescriptor(cfg *config.Config, target any) error {
 			Times      protocol.Times             `cbor:"times"`
 			Descriptor *protocol.SignedDescriptor `cbor:"descriptor"`
 		}
-		if err := loadLegacyRecord(filepath.Join(cfg.StateDirectory, recordDirectory, name), &record); err != nil {
+		if err := installed.LoadIntactRecord(filepath.Join(cfg.StateDirectory, recordDirectory, name), &record); err != nil {
 			return err
 		}
 		if record.Descriptor != nil && chain.At(int64(record.Times.ID)).HasCollector(key.Public()) {

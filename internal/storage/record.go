@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"os"
 	"sync"
 
 	"github.com/kalvane/kalcount/internal/node"
@@ -68,4 +69,13 @@ func checkPayloadSize(payload []byte) error {
 		return fmt.Errorf("record of %d bytes exceeds the limit of %d", len(payload), maxPayloadSize)
 	}
 	return nil
+}
+
+// ReadRecordFile is Store.Read for a directory that is not open.
+func ReadRecordFile(path string) ([]byte, error) {
+	record, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	return ParseRecord(record)
 }

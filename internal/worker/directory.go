@@ -32,15 +32,6 @@ func listKeyFiles(directory fs.FS) ([]node.KeyID, error) {
 	return listFiles(directory, parseKeyFileName)
 }
 
-// readStoredFile is storage.Store.Read for a directory that is not open.
-func readStoredFile(path string) ([]byte, error) {
-	record, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	return storage.ParseRecord(record)
-}
-
 func syncRoot(root *os.Root) error {
 	directory, err := root.Open(".")
 	if err != nil {

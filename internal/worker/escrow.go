@@ -96,7 +96,7 @@ func ReadEscrowFiles(directory string) (files []EscrowKeyFile, state []byte, _ e
 			files = append(files, EscrowKeyFile{firstRound, info.ModTime()})
 		}
 	}
-	state, _ = readStoredFile(filepath.Join(directory, escrowStateName))
+	state, _ = storage.ReadRecordFile(filepath.Join(directory, escrowStateName))
 	return files, state, err
 }
 
@@ -115,7 +115,7 @@ func EraseEscrowKeyFile(directory string, firstRound protocol.RoundID) error {
 }
 
 // callOnce sends request to a new worker for id, which has no file yet, and then ends that worker.
-func (k *RoundKeys) callOnce(id node.KeyID, request keyRequest) (*keyResponse, error) {
+func (k *RoundKeys) callOnce(id node.KeyID, request keyRequest) (keyResponse, error) {
 	defer k.Unload(id)
 	return k.storeKey(id, request)
 }

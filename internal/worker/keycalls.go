@@ -20,41 +20,27 @@ func (k *RoundKeys) SealShare(id node.KeyID, recipient []byte) ([]byte, error) {
 	return getBytes(k.callWorker(id, keyRequest{Operation: operationSeal, PublicKey: recipient}))
 }
 
-func getBytes(response *keyResponse, err error) ([]byte, error) {
-	if err != nil {
-		return nil, err
-	}
-	return response.Bytes, nil
-}
+func getBytes(response keyResponse, err error) ([]byte, error) { return response.Bytes, err }
 
 // DeriveSumKey implements node.RoundKeys.
 func (k *RoundKeys) DeriveSumKey(id node.KeyID, slot int, proposal codec.Digest) (*keyshare.SumKey, error) {
 	response, err := k.callWorker(id, keyRequest{Operation: operationDeriveSumKey, Placement: &protocol.Placement{Slot: slot}, Proposal: proposal})
-	if err != nil {
-		return nil, err
-	}
-	return response.SumKey, nil
+	return response.SumKey, err
 }
 
 // DeriveSuccessorPieces implements node.RoundKeys.
 func (k *RoundKeys) DeriveSuccessorPieces(id node.KeyID, slot int, proposal codec.Digest) (*keyshare.SuccessorPieces, error) {
 	response, err := k.callWorker(id, keyRequest{Operation: operationDeriveSuccessorPieces, Placement: &protocol.Placement{Slot: slot}, Proposal: proposal})
-	if err != nil {
-		return nil, err
-	}
-	return response.Successors, nil
+	return response.Successors, err
 }
 
 // Add implements node.RoundKeys.
 func (k *RoundKeys) Add(id node.KeyID, scope mask.Scope, parts []mask.Part) ([]mask.Tag, error) {
 	response, err := k.callWorker(id, keyRequest{Operation: operationAdd, Scope: scope, Parts: parts})
-	if err != nil {
-		return nil, err
-	}
 	for index, share := range response.AuditShares {
 		parts[index].AuditShare = share
 	}
-	return response.Tags, nil
+	return response.Tags, err
 }
 
 // DeriveAuditPadKey implements node.RoundKeys.
@@ -65,10 +51,7 @@ func (k *RoundKeys) DeriveAuditPadKey(id node.KeyID) ([]byte, error) {
 // Sum implements node.RoundKeys.
 func (k *RoundKeys) Sum(id node.KeyID, scope mask.Scope, proposal codec.Digest, enrollments []codec.Digest, topUp *mask.TopUp) (mask.Sum, error) {
 	response, err := k.callWorker(id, keyRequest{Operation: operationSum, Scope: scope, Proposal: proposal, TopUp: topUp, enrollments: enrollments})
-	if err != nil {
-		return mask.Sum{}, err
-	}
-	return response.Sum, nil
+	return response.Sum, err
 }
 
 // PrepareSum implements node.RoundKeys.

@@ -188,7 +188,7 @@ func (w *keyWorker) readResponses() {
 }
 
 // call sends request and waits for the response. After errWorkerFailed the process has been reaped.
-func (w *keyWorker) call(request keyRequest) (*keyResponse, error) {
+func (w *keyWorker) call(request keyRequest) (keyResponse, error) {
 	timer := time.AfterFunc(keyWorkerCallTimeout, w.child.kill)
 	defer timer.Stop()
 	receiver := make(chan *keyResponse, 1)
@@ -206,11 +206,11 @@ func (w *keyWorker) call(request keyRequest) (*keyResponse, error) {
 		select {
 		case response := <-receiver:
 			if response.Failure != nil {
-				return nil, response.Failure
+				return keyResponse{}, response.Failure
 			}
-			return response, nil
+			return *response, nil
 		case <-w.reaped:
-			return nil, fmt.Errorf("%w (%s)", errWorkerFailed, w.exitState)
+			return keyResponse{}, fmt.Errorf("%w (%s)", errWorkerFailed, w.exitState)
 		case <-ticker.C:
 		}
 		if count := w.responseCount.Load(); count != responseCount {

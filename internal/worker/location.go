@@ -12,6 +12,7 @@ import (
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/storage"
 )
 
 // LocationFileName is the file of the state directory that records where the round keys are.
@@ -94,7 +95,7 @@ func (r locationRecord) resolvePath(directory, nodeDirectory string) string {
 // nor syncs stateDirectory, and ignores a record that it cannot read.
 func ListKeyDirectories(directory, nodeDirectory, stateDirectory string) []string {
 	var record locationRecord
-	if content, err := readStoredFile(filepath.Join(stateDirectory, LocationFileName)); err != nil || codec.Decode(content, &record) != nil {
+	if content, err := storage.ReadRecordFile(filepath.Join(stateDirectory, LocationFileName)); err != nil || codec.Decode(content, &record) != nil {
 		record = locationRecord{}
 	}
 	directories := []string{directory}

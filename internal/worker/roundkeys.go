@@ -139,7 +139,7 @@ func (k *RoundKeys) verifyKey(id node.KeyID) (info node.RoundKeyInfo, err error)
 }
 
 // storeKey has the worker write the key file. It holds the mutex, so that no file appears after an erasure.
-func (k *RoundKeys) storeKey(id node.KeyID, request keyRequest) (response *keyResponse, err error) {
+func (k *RoundKeys) storeKey(id node.KeyID, request keyRequest) (response keyResponse, err error) {
 	err = k.withLock(func() error {
 		worker, err := k.ensureWorker(id, request.Operation != operationCombine && request.Operation != operationRefresh)
 		if err != nil {
@@ -160,7 +160,7 @@ func (k *RoundKeys) storeKey(id node.KeyID, request keyRequest) (response *keyRe
 		return wrapStorageError(errors.Join(syncRoot(k.directory), k.recordKeys(nil)))
 	})
 	if err != nil {
-		return nil, fmt.Errorf("store key of round %s: %w", id.Times.ID, err)
+		return keyResponse{}, fmt.Errorf("store key of round %s: %w", id.Times.ID, err)
 	}
 	return response, nil
 }
@@ -250,7 +250,7 @@ func (k *RoundKeys) ensureWorker(id node.KeyID, allowsEmpty bool) (*keyWorker, e
 }
 
 // callWorker tries a second worker if the first one ends. If Erase ended it, the error wraps node.ErrRoundKeyLost.
-func (k *RoundKeys) callWorker(id node.KeyID, request keyRequest) (response *keyResponse, err error) {
+func (k *RoundKeys) callWorker(id node.KeyID, request keyRequest) (response keyResponse, err error) {
 	for range 2 {
 		var worker *keyWorker
 		err = k.withLock(func() (err error) {
@@ -265,7 +265,7 @@ func (k *RoundKeys) callWorker(id node.KeyID, request keyRequest) (response *key
 		}
 	}
 	if err != nil {
-		return nil, fmt.Errorf("key of round %s: %w", id.Times.ID, err)
+		return keyResponse{}, fmt.Errorf("key of round %s: %w", id.Times.ID, err)
 	}
 	return response, nil
 }
