@@ -17,4 +17,4 @@ Found by a check of the argument that this was a limit.
 **Limit.** If every collector has lost the round, and half of them by an old disk, all disks and messages equal those after an outage of these collectors in which the round did not run. The manual promises `not_run` for that. `kalcount restore` marks a state directory, so its time stays unknown.
 Likewise, a majority of keepers whose old disks have the round open equal keepers that never voted, and abort it.
 
-**Test.** `TestOldDisksDenyNoRoundThatAStoppedCollectorHas`, and `TestRoundIsDeniedOnceEveryCollectorHasAnsweredFromADiskThatPrecedesIt` for the limit. The simulation's reader exempts only the limit.
+**Test.** `TestOldDisksDenyNoRoundThatAStoppedCollectorHas`, and `TestRoundIsDeniedOnceEveryCollectorHasAnsweredFromADiskThatPrecedesIt` and `TestOnlyKeepersWithOldDisksAbortAPublishedRound` for the limit. The simulation's reader exempts only the limit.
