@@ -168,12 +168,27 @@ func (l *Ledger) mayEndWithRefusal(call *hedgedCall) bool {
 	return true
 }
 
+// measureIdleTime returns the time since call was last sent, or since a transfer with one of its running nodes last advanced.
+// A further copy would share this node's link with that transfer, and delay both.
+func (l *Ledger) measureIdleTime(call *hedgedCall) time.Duration {
+	idleTime := l.env.GetUptime() - call.sentAt
+	for _, p := range call.running {
+		if l.env.GetProgressAge == nil {
+			break
+		}
+		if age, isKnown := l.env.GetProgressAge(p.Collector); isKnown {
+			idleTime = min(idleTime, age)
+		}
+	}
+	return idleTime
+}
+
 // hedgeCalls asks the next node for each call whose latest node is silent. A call that has no node left ends if
 // mayEndWithRefusal holds, and otherwise returns to those that have failed. So a silent node cannot keep the others from being asked again.
 func (l *Ledger) hedgeCalls(alarm *node.Alarm) {
 	uptime := l.env.GetUptime()
 	l.hedgedCalls = slices.DeleteFunc(l.hedgedCalls, func(call *hedgedCall) bool {
-		if call.isDone || !alarm.PollDeadline(alarm.Now.Add(call.sentAt+hedgeDelay-uptime)) {
+		if call.isDone || !alarm.PollDeadline(alarm.Now.Add(hedgeDelay-l.measureIdleTime(call))) {
 			return call.isDone
 		}
 		if !l.sendToNextNode(call) {

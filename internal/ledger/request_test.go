@@ -7,6 +7,7 @@ import (
 
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/ledger"
+	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/protocol/protocoltest"
 )
@@ -50,6 +51,20 @@ func TestSilentNodeDelaysOnlyOneRequest(t *testing.T) {
 		if duration, err := c.requestFromKeeper(); err != nil || duration != expected {
 			t.Errorf("request ended after %s with %v, expected success after %s", duration, err, expected)
 		}
+	}
+}
+
+func TestRequestInTransferGoesToNoSecondNode(t *testing.T) {
+	c := newCluster(t, 3)
+	c.runFor(0)
+	c.findNode("keeper-0/0").isSilent = true
+	transferEnd := c.now.Add(time.Second)
+	c.nodes[0].GetEnvironment().GetProgressAge = func(peer network.Collector) (time.Duration, bool) {
+		return max(c.now.Sub(transferEnd), 0), peer.Address == "keeper-0/0"
+	}
+	const expected = 1700 * time.Millisecond
+	if duration, err := c.requestFromKeeper(); err != nil || duration != expected {
+		t.Errorf("request ended after %s with %v, expected success after %s", duration, err, expected)
 	}
 }
 
