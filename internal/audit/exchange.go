@@ -154,8 +154,7 @@ func (r *Recorder) takeShares(state *recording, hasSiblings bool) [][]uint64 {
 func (r *Recorder) buildSiblingRequest(state *recording) *protocol.AuditRequest {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	// A sibling's request is never empty, which tells the transport that its response can be large.
-	request := &protocol.AuditRequest{Round: state.round.ID, KnownRelays: []byte{0}}
+	request := &protocol.AuditRequest{Round: state.round.ID, Sender: r.ledger.GetRun()}
 	for _, share := range state.shares {
 		for len(request.KnownRelays) <= share.RelayIndex/8 {
 			request.KnownRelays = append(request.KnownRelays, 0)
@@ -187,19 +186,26 @@ func (r *Recorder) mergeResponse(state *recording, response *protocol.AuditRespo
 	return wordCount >= maxResponseWordCount
 }
 
-// Handle answers the request of a collector. No other collector gets a sum or a share, and none gets the nonce before
-// this node has the result, whose included set is final.
-func (r *Recorder) Handle(peer identity.PublicKey, request *protocol.AuditRequest) protocol.Message {
+// Handle answers the request of a collector. Only the process at a sibling's address gets a sum or a share, so the identity
+// key of a backup obtains none. No collector gets the nonce before this node has the result, whose included set is final.
+func (r *Recorder) Handle(peer identity.PublicKey, request *protocol.AuditRequest, respond func(protocol.Message)) {
 	entry := r.ledger.Get(request.Round)
 	switch {
 	case r.env.AuditRetainedRounds == 0:
-		return protocol.Refuse(protocol.Rejected, "audit_retained_rounds is 0")
-	case peer == r.env.Key.Public() && len(r.ledger.ListOwnNodes()) > 1:
-		return r.answerSibling(request)
+		respond(protocol.Refuse(protocol.Rejected, "audit_retained_rounds is 0"))
+	case peer == r.env.Key.Public():
+		r.ledger.AdmitSibling(request.Sender, func(refusal *protocol.Refusal) {
+			if refusal != nil {
+				respond(refusal)
+			} else {
+				respond(r.answerSibling(request))
+			}
+		})
 	case entry == nil || !entry.Inventory.HasResult():
-		return protocol.Refuse(protocol.Unavailable, "this node lacks the result of round %s", request.Round)
+		respond(protocol.Refuse(protocol.Unavailable, "this node lacks the result of round %s", request.Round))
+	default:
+		respond(&protocol.AuditResponse{Nonce: entry.DeriveAuditNonce(r.env.Key)})
 	}
-	return &protocol.AuditResponse{Nonce: entry.DeriveAuditNonce(r.env.Key)}
 }
 
 func (r *Recorder) answerSibling(request *protocol.AuditRequest) *protocol.AuditResponse {

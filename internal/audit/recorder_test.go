@@ -8,6 +8,7 @@ import (
 
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
@@ -67,6 +68,11 @@ func (f *keeperFixture) advanceTo(now time.Time) {
 	})
 }
 
+func (f *keeperFixture) sendRequest(peer identity.PublicKey, request *protocol.AuditRequest) (answer protocol.Message) {
+	f.recorder.Handle(peer, request, func(response protocol.Message) { answer = response })
+	return answer
+}
+
 func (f *keeperFixture) publishResult() {
 	assert.RequireNoError(f.t, f.recorder.ledger.Merge(&protocol.Evidence{Round: roundID, Result: f.Encoded, Receipts: f.Summary.Receipts}))
 	f.advanceTo(f.runtime.Now())
@@ -101,7 +107,7 @@ func TestRetentionOfZeroErasesRecordsAndWithholdsTheNonce(t *testing.T) {
 	f.restartNode(0)
 	f.advanceTo(f.runtime.Now())
 	f.expectState(false, false)
-	answer := f.recorder.Handle(f.Round.Network.Tally.PublicKey, &protocol.AuditRequest{Round: roundID})
+	answer := f.sendRequest(f.Round.Network.Tally.PublicKey, &protocol.AuditRequest{Round: roundID})
 	assert.ExpectError(t, answer.(*protocol.Refusal), "audit_retained_rounds is 0")
 }
 
@@ -123,14 +129,31 @@ func TestKeeperErasesItsSharesOneGracePeriodAfterItsBallot(t *testing.T) {
 func TestOtherCollectorsGetOnlyTheNonceAndOnlyAfterTheResult(t *testing.T) {
 	f := newKeeperFixture(t)
 	request := &protocol.AuditRequest{Round: roundID, KnownRelays: []byte{0}}
-	assert.ExpectError(t, f.recorder.Handle(f.Round.Network.Tally.PublicKey, request).(*protocol.Refusal), "lacks the result")
+	assert.ExpectError(t, f.sendRequest(f.Round.Network.Tally.PublicKey, request).(*protocol.Refusal), "lacks the result")
 	f.publishResult()
-	// A keeper with one node has no sibling, so its own key gets no more.
-	for _, collector := range f.Round.Network.ListCollectors() {
-		response := nodetest.RequireAnswer[protocol.AuditResponse](t, f.recorder.Handle(collector.PublicKey, request))
+	for _, collector := range []network.Collector{f.Round.Network.Tally, f.Round.Network.Keepers[1]} {
+		response := nodetest.RequireAnswer[protocol.AuditResponse](t, f.sendRequest(collector.PublicKey, request))
 		if codec.HashValue(response.Nonce) != f.Round.Audit.NonceHashes[1] || len(response.Record)+len(response.Shares) > 0 {
 			t.Errorf("%s gets %+v, expected only the committed nonce", collector.Name, response)
 		}
+	}
+}
+
+// A backup has the identity key, but no run's secret.
+func TestOwnIdentityKeyWithoutASiblingsRunGetsNoRecord(t *testing.T) {
+	f := newKeeperFixture(t)
+	f.publishResult()
+	var answer protocol.Message
+	request := &protocol.AuditRequest{Round: roundID, Sender: protocol.NodeRun{Slot: 1, ID: 1}}
+	f.recorder.Handle(f.env.Key.Public(), request, func(response protocol.Message) { answer = response })
+	f.runtime.SetTime(f.runtime.Now().Add(time.Second))
+	f.recorder.ledger.Step(node.NewAlarm(f.runtime.Now(), time.Minute))
+	f.advanceTo(f.runtime.Now())
+	nodetest.RequireRefusal(t, answer, "knows no other node in slot 1")
+
+	request.Sender = f.recorder.ledger.GetRun()
+	if response := nodetest.RequireAnswer[protocol.AuditResponse](t, f.sendRequest(f.env.Key.Public(), request)); len(response.Record) == 0 {
+		t.Error("an admitted run gets no record")
 	}
 }
 

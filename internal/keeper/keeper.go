@@ -194,7 +194,7 @@ func (k *Keeper) Handle(peer identity.PublicKey, request protocol.Message, respo
 	case *protocol.FetchRequest:
 		respond(k.ledger.HandleFetch(request))
 	case *protocol.AuditRequest:
-		respond(k.audits.Handle(peer, request))
+		k.audits.Handle(peer, request, respond)
 	case *protocol.DraftSetRequest:
 		if _, refusal = k.authorizeTally(peer, request.Round); refusal == nil {
 			respond(k.ledger.HandleDraftSet(request))

@@ -30,8 +30,8 @@ type Settings struct {
 	Witnesses []protocol.SignedDescriptor
 	// AwaitsSiblings is set from a node's start until it has asked its siblings for the withdrawals that it has missed.
 	AwaitsSiblings bool
-	// BlockedRelays holds the relays whose reports a node of the tally refuses.
-	BlockedRelays map[identity.PublicKey]bool
+	// BlockedRelays is the blocked_relays of a node of the tally, sorted and without repetitions.
+	BlockedRelays []identity.PublicKey
 }
 
 // Approved is the content of a file with its canonical digest.

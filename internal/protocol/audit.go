@@ -42,6 +42,8 @@ type AuditOffer struct {
 // AuditRequest asks another collector for its nonce, or a node of the same collector for what the sender lacks.
 type AuditRequest struct {
 	Round RoundID `cbor:"round"`
+	// Sender is set only in a request to a node of the same collector.
+	Sender NodeRun `cbor:"sender,omitzero"`
 	// KnownRelays has one bit per relay of which the sender has a share, least significant first.
 	KnownRelays []byte `cbor:"known_relays,omitempty"`
 }

@@ -107,6 +107,8 @@ type KeeperStatus struct {
 	ReachableTallyNodes []TallyNodeSet `cbor:"reachable_tally_nodes,omitempty"`
 	// FirstSplitRound tells the keeper's other nodes that its node 0 has no whole key for that round or a later one.
 	FirstSplitRound RoundID `cbor:"first_split_round,omitempty"`
+	// BlockedRelays is the blocked_relays of a node of the tally. It is set only for the tally's other nodes.
+	BlockedRelays []identity.PublicKey `cbor:"blocked_relays,omitempty"`
 	// EscrowKeys is set only for the keeper's other nodes.
 	EscrowKeys *EscrowKeySet `cbor:"escrow_keys,omitempty"`
 }

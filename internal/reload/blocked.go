@@ -1,7 +1,9 @@
 package reload
 
 import (
+	"bytes"
 	"fmt"
+	"slices"
 
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/identity"
@@ -19,10 +21,9 @@ func addBlockedRelays(settings *node.Settings, started *config.Config) error {
 	if err != nil || len(cfg.BlockedRelays) == 0 {
 		return err
 	}
-	settings.BlockedRelays = map[identity.PublicKey]bool{}
-	for _, key := range cfg.BlockedRelays {
-		settings.BlockedRelays[key] = true
-	}
+	compareKeys := func(a, b identity.PublicKey) int { return bytes.Compare(a[:], b[:]) }
+	slices.SortFunc(cfg.BlockedRelays, compareKeys)
+	settings.BlockedRelays = slices.Compact(cfg.BlockedRelays)
 	if len(settings.Measurements) == 0 {
 		return nil
 	}
@@ -35,7 +36,7 @@ func addBlockedRelays(settings *node.Settings, started *config.Config) error {
 		}
 		isIncluded := make([]bool, len(relays.Relays))
 		for index := range relays.Relays {
-			isIncluded[index] = !settings.BlockedRelays[relays.Relays[index].PublicKey]
+			isIncluded[index] = !slices.Contains(settings.BlockedRelays, relays.Relays[index].PublicKey)
 		}
 		if err := privacy.CheckIncluded(latest, relays, thresholds, isIncluded); err != nil {
 			return fmt.Errorf("%s: blocked_relays makes the thresholds unreachable: %w", cfg.Path, err)

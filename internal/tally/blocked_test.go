@@ -1,19 +1,19 @@
 package tally_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/assert"
-	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
 func (f *fixture) blockRelays(relayIndexes ...int) {
-	f.settings.BlockedRelays = map[identity.PublicKey]bool{}
 	for _, index := range relayIndexes {
-		f.settings.BlockedRelays[f.Roster.Relays[index].PublicKey] = true
+		f.settings.BlockedRelays = append(f.settings.BlockedRelays, f.Roster.Relays[index].PublicKey)
 	}
 }
 
@@ -56,6 +56,27 @@ func TestEveryNodeConfirmsAReportThatPrecedesItsBlock(t *testing.T) {
 		c.requireRefusalCode(c.sendToNode(slot, 7, c.contributions[7].Report), protocol.Rejected)
 	}
 	c.requireTotal(0x7f)
+}
+
+func TestBlockAtOneNodeHoldsAtEveryNodeAndIsReportedAsADifference(t *testing.T) {
+	for slot := range 3 {
+		c := newCluster(t, 3)
+		shared, own := c.settings, *c.settings
+		own.BlockedRelays = append(own.BlockedRelays, c.Roster.Relays[7].PublicKey)
+		c.settings = &own
+		c.startNode(2, nodetest.NewStore())
+		c.settings = shared
+		c.describeRound()
+		c.enrollRelays()
+		c.advanceTo(c.round.Times.GetEndTime())
+		assert.ExpectError(t, c.sendToNode(slot, 7, c.contributions[7].Report).(*protocol.Refusal), "blocked_relays")
+		isDifference := func(problem node.Problem) bool { return problem.Kind == node.NodesDiffer }
+		if !slices.ContainsFunc(c.nodes[slot].tally.GetHealth().Problems, isDifference) {
+			t.Errorf("node %d does not report nodes_differ", slot)
+		}
+		c.sendReports(0x7f)
+		c.requireTotal(0x7f)
+	}
 }
 
 func TestRestoredTallyRebuildsADraftSetWithABlockedRelay(t *testing.T) {

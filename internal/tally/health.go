@@ -49,7 +49,7 @@ func (t *Tally) GetHealth() node.Health {
 			problems = append(problems, t.checkReplicas(r, entry.Round, timing)...)
 		}
 	})
-	health.Problems = slices.Concat(health.Problems, problems)
+	health.Problems = slices.Concat(health.Problems, problems, t.checkBlockedRelays())
 	if err := t.describer.retry.LastError; err != nil && !t.ledger.LacksSuccessor() {
 		health.Problems = append(health.Problems, node.Problem{
 			Kind:        node.NoDescriptor,

@@ -2,9 +2,11 @@ package tally
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
@@ -244,13 +246,14 @@ func (t *Tally) updateProposal(r *round, isDrafting bool, timing ledger.Timing) 
 	if isDrafting {
 		enrolled = t.mergeProgress(r, timing)
 	}
+	blocked := t.listBlockedRelays()
 	var draft []byte
 	c.proposal.Update(func(current register.Value) (register.Value, bool) {
 		if len(current.Head) > 0 || !isDrafting {
 			return current, false
 		}
 		if draft == nil {
-			draft = codec.Encode(c.draftProposal(latest, enrolled, deadline))
+			draft = codec.Encode(c.draftProposal(latest, enrolled, blocked, deadline))
 		}
 		return register.Value{Head: draft}, true
 	}, func(committed register.Value, err error) { t.adoptProposalRegister(r, c, committed, err, timing) })
@@ -301,13 +304,13 @@ func (t *Tally) adoptProposalRegister(r *round, c *collection, committed registe
 
 // draftProposal returns the unsigned proposal for a snapshot of closed shards. deadline is zero if another node or run
 // has closed them.
-func (c *collection) draftProposal(closed *snapshot, flags []relayFlags, deadline time.Time) *protocol.Proposal {
+func (c *collection) draftProposal(closed *snapshot, flags []relayFlags, blocked []identity.PublicKey, deadline time.Time) *protocol.Proposal {
 	if deadline.IsZero() {
 		deadline = findLatest(closed.start, c.round.GetReportDeadline())
 	}
 	inclusions := make([]protocol.Inclusion, len(closed.inclusions))
 	for index, inclusion := range closed.inclusions {
-		if inclusion == protocol.NotEnrolled && c.isBlocked(index) {
+		if inclusion == protocol.NotEnrolled && slices.Contains(blocked, c.roster.Relays[index].PublicKey) {
 			inclusion = protocol.Blocked
 		} else if inclusion == protocol.NotEnrolled && flags[index]&flagEnrolled != 0 {
 			inclusion = protocol.NoReport

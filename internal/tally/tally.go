@@ -224,13 +224,16 @@ func (t *Tally) Handle(peer identity.PublicKey, request protocol.Message, respon
 			}
 			response := t.ledger.HandleSync(request)
 			response.Keeper = t.ledger.DescribeApprovals()
+			if peer == t.key {
+				response.Keeper.BlockedRelays = t.env.GetSettings().BlockedRelays
+			}
 			response.Shortfalls = t.shortfalls.getShortfalls()
 			respond(response)
 			return
 		}
 	case *protocol.AuditRequest:
 		if t.ledger.IsCollector(peer) {
-			respond(t.audits.Handle(peer, request))
+			t.audits.Handle(peer, request, respond)
 			return
 		}
 	case *protocol.FetchRequest:

@@ -41,7 +41,7 @@ func isBulkRequest(request protocol.Message) bool {
 	case *protocol.ApprovalRequest:
 		return request.Digest != codec.Digest{}
 	case *protocol.AuditRequest:
-		return len(request.KnownRelays) > 0
+		return request.Sender != protocol.NodeRun{}
 	case *protocol.ShardRequest:
 		return request.Closes
 	}
