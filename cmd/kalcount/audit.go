@@ -33,7 +33,7 @@ const (
 const exportNotice = `Round %s, %s: %d sums over groups of relays, of which %d are omitted.
 Together with the exports of all other collectors, this file opens those sums with their noise.
 %s
-Every further audit of the same relays reveals more about their usual traffic.
+Every further audit, of another round or statistic, reveals more about the same relays.
 Earlier exports of this node: %d
 %s`
 

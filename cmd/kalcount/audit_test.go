@@ -107,7 +107,7 @@ func TestAuditExportNeedsConfirmationAndListsEarlierExports(t *testing.T) {
 	}
 	output, err := runCommandLine(t, formatExportLine("tally", "exit_bytes"), "Yes\r\n")
 	assert.RequireNoError(t, err)
-	assert.ExpectText(t, output, "The epsilon of the round's counters rises from 0.3 to 0.3000.")
+	assert.ExpectText(t, output, "The epsilon of the round's counters rises from 0.3 to at most 0.3001.", "each relay's total with a standard error of about")
 	assert.ExpectText(t, output, "Earlier exports of this node: 0")
 	if info, err := os.Stat("tally.exit_bytes"); err != nil || info.Mode() != 0o600 {
 		t.Errorf("the export is %v with error %v, expected mode 0600", info, err)

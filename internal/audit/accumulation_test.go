@@ -36,7 +36,15 @@ func orthonormalize(equations [][]float64) (basis [][]float64) {
 
 // The relays' counts are the same in every round, and the adversary updates its Gaussian prior with each audit.
 func TestRepeatedAuditsLeaveTheMedianRelaysCountUnknown(t *testing.T) {
-	const rowsPerBin = (projection.RowCount + projection.TotalRowCount) / 2
+	// Four shipped statistics total the exits' streams.
+	for name, statisticCount := range map[string]float64{"one statistic": 1, "four statistics": 4} {
+		t.Run(name, func(t *testing.T) {
+			accumulateAudits(t, statisticCount*(projection.RowCount+projection.TotalRowCount)/2)
+		})
+	}
+}
+
+func accumulateAudits(t *testing.T, rowsPerBin float64) {
 	s, auditCount := newScenario(byteStatistic, 400, 0, nil), 12
 	s.missingFraction = 0
 	if *printsFigures {

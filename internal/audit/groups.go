@@ -143,11 +143,13 @@ func (p *partitions) sumGroups(target *projection.Target, shares [][]uint64) [][
 
 func (r *Round) describeLoss(target *projection.Target, p *partitions) string {
 	if target.IsSketch {
-		distinct := &r.Measurement.Distincts[target.Index]
-		return fmt.Sprintf("For the identifiers in about 3072 of the sketch's %d bits, the round's epsilon rises from %s to %.2f.",
-			distinct.Bits, distinct.Epsilon, target.ComputeSketchEpsilon(r.Noise, len(p.members), p.colludingCount))
+		return fmt.Sprintf("The round's epsilon for this distinct count rises from %s to %s.",
+			r.Measurement.Distincts[target.Index].Epsilon, target.ComputeSketchLoss(r.Noise, len(p.members), p.colludingCount))
 	}
 	budget := &r.Measurement.Privacy
 	rho := noise.ComputeRho(budget.Epsilon.Float(), budget.Delta.Float()) + target.ComputeRho(&r.Measurement)
-	return fmt.Sprintf("The epsilon of the round's counters rises from %s to %.4f.", budget.Epsilon, noise.ComputeEpsilon(rho, budget.Delta.Float()))
+	// The increment is one unit of the last printed digit, so that rounding keeps an upper bound.
+	epsilon := noise.ComputeEpsilon(rho, budget.Delta.Float()) + 0.0001
+	return fmt.Sprintf("They estimate each relay's total with a standard error of about %.2g or more, and so expose any that is far greater.\n"+
+		"The epsilon of the round's counters rises from %s to at most %.4f.", target.ComputeEstimateError(len(p.members), p.colludingCount), budget.Epsilon, epsilon)
 }

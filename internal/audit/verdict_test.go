@@ -138,7 +138,10 @@ func TestFigures(t *testing.T) {
 		"sketch, 512 relays, 3 random":  newScenario(clientSketch, 512, 3, sendRandomWords),
 		"sketch, 20 random":             newScenario(clientSketch, guardCount, 20, sendRandomWords),
 		// One further identifier per bit inverts (1 - 1/e) / 2 of the bits.
-		"sketch, expected_total": newScenario(clientSketch, guardCount, 1, invertSketch(0.316)),
+		"sketch, expected_total":  newScenario(clientSketch, guardCount, 1, invertSketch(0.316)),
+		"sketch, 25% of the bits": newScenario(clientSketch, guardCount, 1, invertSketch(0.25)),
+		"sketch, 20% of the bits": newScenario(clientSketch, guardCount, 1, invertSketch(0.2)),
+		"sketch, 15% of the bits": newScenario(clientSketch, guardCount, 1, invertSketch(0.15)),
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

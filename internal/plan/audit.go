@@ -20,7 +20,7 @@ type Audit struct {
 	// CounterEpsilon replaces the measurement's epsilon.
 	CounterEpsilon float64 `json:"counter_epsilon"`
 	// DistinctEpsilons replaces the epsilon of each distinct count, for the identifiers whose bits the audit reads.
-	DistinctEpsilons map[string]float64 `json:"distinct_epsilons"`
+	DistinctEpsilons map[string]projection.SketchLoss `json:"distinct_epsilons"`
 	// Omissions says, by name, why the rest is not audited.
 	Omissions map[string]string `json:"not_audited"`
 }
@@ -31,7 +31,7 @@ func (p *Plan) addAudit(m *measurement.Measurement, r *roster.Roster, parameters
 		return
 	}
 	selection, omissions := projection.Select(m, r, parameters)
-	audit := &Audit{Sigmas: map[string]uint64{}, DistinctEpsilons: map[string]float64{}, Omissions: omissions}
+	audit := &Audit{Sigmas: map[string]uint64{}, DistinctEpsilons: map[string]projection.SketchLoss{}, Omissions: omissions}
 	rho := noise.ComputeRho(m.Privacy.Epsilon.Float(), m.Privacy.Delta.Float())
 	targets, _ := selection.ListTargets(m)
 	for _, target := range targets {
@@ -42,7 +42,9 @@ func (p *Plan) addAudit(m *measurement.Measurement, r *roster.Roster, parameters
 		case threshold.ListedCount < projection.CountRequiredRelays(threshold):
 			omissions[target.Name] = "too many of its relays may collude"
 		case target.IsSketch:
-			audit.DistinctEpsilons[target.Name] = target.ComputeSketchEpsilon(parameters, threshold.ListedCount, threshold.ColludingCount)
+			// A round with more relays than the target has more slices, and one with fewer has a top-up that no group shows.
+			leastCount := max(parameters.GetSegment(target.Role).TargetCount, projection.CountRequiredRelays(threshold))
+			audit.DistinctEpsilons[target.Name] = target.ComputeSketchLoss(parameters, leastCount, threshold.ColludingCount)
 		default:
 			audit.Sigmas[target.Name] = target.Sigma
 			rho += target.ComputeRho(m)
@@ -59,7 +61,7 @@ func (p *Plan) writeAudit(table io.Writer) {
 	}
 	fmt.Fprintf(table, "\nIn a round in which the operators audit all %d statistics that allow it, the counters have epsilon %.3f.\n", len(p.Audit.Sigmas), p.Audit.CounterEpsilon)
 	for _, name := range slices.Sorted(maps.Keys(p.Audit.DistinctEpsilons)) {
-		fmt.Fprintf(table, "An audit of %s raises its epsilon to %.2f for the identifiers in about 3072 bits.\n", name, p.Audit.DistinctEpsilons[name])
+		fmt.Fprintf(table, "An audit of %s raises its epsilon to %s.\n", name, p.Audit.DistinctEpsilons[name])
 	}
 	for _, name := range slices.Sorted(maps.Keys(p.Audit.Omissions)) {
 		fmt.Fprintf(table, "Not audited:\t%s\t%s\n", name, p.Audit.Omissions[name])

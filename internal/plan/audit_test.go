@@ -10,7 +10,7 @@ import (
 func TestPlanGivesTheAuditsLossAndItsOmissions(t *testing.T) {
 	m := measurement.Default()
 	_, table := computePlan(t, m, 6500)
-	assert.ExpectText(t, table, "audit all 11 statistics that allow it, the counters have epsilon 0.300", "An audit of guard_clients raises its epsilon to 2.49")
+	assert.ExpectText(t, table, "audit all 11 statistics that allow it, the counters have epsilon 0.300", "An audit of guard_clients raises its epsilon to 2.60", "plus 0.64 for each relay")
 	_, table = computePlan(t, m, 200)
 	assert.ExpectText(t, table, "Not audited: guard_clients fewer than 512 relays")
 	m.Privacy.MaxColludingFraction = "0.55"

@@ -22,11 +22,13 @@ import (
 )
 
 const (
-	nodeCount   = 3
-	waitTimeout = 10 * time.Minute
+	nodeCount     = 3
+	sketchName    = "guard_clients"
+	smallWorkload = "liars-small"
+	waitTimeout   = 10 * time.Minute
 )
 
-var workloadName = flag.String("workload", "liars-small", "`name` of a file in examples/workloads")
+var workloadName = flag.String("workload", smallWorkload, "`name` of a file in examples/workloads")
 
 func TestMain(m *testing.M) { os.Exit(harness.RunMain(m)) }
 
@@ -104,9 +106,10 @@ func (n *testNetwork) waitForImplausibleRound() (totals api.Totals) {
 	return totals
 }
 
-// runAudit exports at the node with nodeIndex of each collector, and returns the names and the quoted keys of the named relays.
-func (n *testNetwork) runAudit(roundID, statistic string, nodeIndex int) (names, keys []string) {
-	arguments := []string{"audit", "combine", "--network", n.getPath("network.toml"), n.getPath("round.result")}
+// runAudit exports at the node with nodeIndex of each collector, and returns the relays' names by verdict, and the quoted keys
+// of the named ones.
+func (n *testNetwork) runAudit(roundID, statistic string, nodeIndex int) (names map[string][]string, keys []string) {
+	arguments := []string{"audit", "combine", "--max-chance", "5", "--network", n.getPath("network.toml"), n.getPath("round.result")}
 	for _, match := range regexp.MustCompile(`name = ['"](tally|keeper-\d+)['"]`).FindAllSubmatch(n.waitForFile(n.getPath("network.toml")), -1) {
 		node := formatNodeName(string(match[1]), nodeIndex)
 		exportPath := n.getPath(node + "-" + statistic + ".audit")
@@ -115,9 +118,14 @@ func (n *testNetwork) runAudit(roundID, statistic string, nodeIndex int) (names,
 	}
 	output := n.runKalcount(arguments...)
 	n.t.Log(output)
+	names = map[string][]string{}
 	for line := range strings.Lines(output) {
-		if fields := strings.Fields(line); len(fields) > 0 && fields[0] == "named" {
-			names = append(names, fields[1])
+		fields := strings.Fields(line)
+		if len(fields) < 2 {
+			continue
+		}
+		names[fields[0]] = append(names[fields[0]], fields[1])
+		if fields[0] == "named" {
 			keys = append(keys, strconv.Quote(fields[len(fields)-1]))
 		}
 	}
@@ -153,17 +161,11 @@ func TestAuditsNameThreeLiarsAndTheRoundAfterTheirBlockIsExact(t *testing.T) {
 	harness.RequireLongTests(t)
 	n := startTestNetwork(t)
 	totals := n.waitForImplausibleRound()
-	var blockedKeys []string
-	namesByStatistic := map[string][]string{}
-	for index, statistic := range listStatistics(totals) {
-		names, keys := n.runAudit(totals.Round, statistic, index%nodeCount)
-		namesByStatistic[statistic] = names
-		blockedKeys = append(blockedKeys, keys...)
-	}
-	for nodeIndex := range nodeCount {
-		path := n.getPath(formatNodeName("tally", nodeIndex), "config.toml")
-		assert.RequireNoError(t, os.WriteFile(path, fmt.Appendf(n.waitForFile(path), "blocked_relays = [%s]\n", strings.Join(blockedKeys, ", ")), 0o600))
-	}
+	statistics := listStatistics(totals)
+	firstNames, blockedKeys := n.runAudit(totals.Round, statistics[0], 0)
+	// One node's list holds on the whole tally.
+	path := n.getPath(formatNodeName("tally", nodeCount-1), "config.toml")
+	assert.RequireNoError(t, os.WriteFile(path, fmt.Appendf(n.waitForFile(path), "blocked_relays = [%s]\n", strings.Join(blockedKeys, ", ")), 0o600))
 
 	rounds := n.waitForSummary()
 	liars := rounds[0].Liars
@@ -171,13 +173,31 @@ func TestAuditsNameThreeLiarsAndTheRoundAfterTheirBlockIsExact(t *testing.T) {
 		t.Errorf("the rounds have the liars %q and %q, and exact is %t and %t, expected three liars and then an exact round",
 			liars, rounds[1].Liars, rounds[0].Exact, rounds[1].Exact)
 	}
-	// One audit in a hundred also names an honest relay.
-	for statistic, names := range namesByStatistic {
-		if len(names) > len(liars)+1 || slices.ContainsFunc(liars, func(liar string) bool { return !slices.Contains(names, liar) }) {
-			t.Errorf("the audit of %s names %q, expected %q", statistic, names, liars)
-		}
+	expectLiars(t, statistics[0], firstNames, liars)
+	for index, statistic := range statistics[1:] {
+		names, _ := n.runAudit(totals.Round, statistic, (index+1)%nodeCount)
+		expectLiars(t, statistic, names, liars)
 	}
-	if len(namesByStatistic["guard_clients"]) == 0 {
+	if !slices.Contains(statistics, sketchName) {
 		t.Error("no audit has covered the sketch")
+	}
+}
+
+// expectLiars fails by chance in under 1e-7 of the runs of smallWorkload. An audit names at most 0.01 honest relays on
+// average, so more than maxHonestCount with probability 4e-10. A group with random counters is always out of bounds. One
+// with a random sketch is within them with probability 0.023 among so few guards, which leaves 2% of the liars unnamed,
+// and 2e-5 of them unsuspected too.
+func expectLiars(t *testing.T, statistic string, names map[string][]string, liars []string) {
+	const maxHonestCount = 3
+	countLiars := func(candidates []string) int {
+		return len(slices.DeleteFunc(slices.Clone(candidates), func(name string) bool { return !slices.Contains(liars, name) }))
+	}
+	namedCount := countLiars(names["named"])
+	hasLiars := namedCount == len(liars)
+	if statistic == sketchName && *workloadName == smallWorkload {
+		hasLiars = namedCount+countLiars(names["suspected"]) >= len(liars)-1
+	}
+	if !hasLiars || len(names["named"])-namedCount > maxHonestCount {
+		t.Errorf("the audit of %s names %q and suspects %q, expected %q", statistic, names["named"], names["suspected"], liars)
 	}
 }

@@ -67,12 +67,12 @@ func startFixture(t *testing.T, publishTimeout time.Duration, keeperNodeCount in
 	return startNetwork(t, harness.Options{RelayCount: relayCount, KeeperNodeCount: keeperNodeCount, Measurement: measurementText, PublishTimeout: publishTimeout})
 }
 
-// startNetwork sets the default number of keepers, the round's duration and the grace period in options.
+// startNetwork sets the round's duration in options, and the default number of keepers and grace period.
 func startNetwork(t *testing.T, options harness.Options) *fixture {
 	requirePtraceCapability(t)
 	options.KeeperCount = cmp.Or(options.KeeperCount, 2)
 	options.RoundDuration = 6 * time.Second
-	options.ReportGrace = time.Second
+	options.ReportGrace = cmp.Or(options.ReportGrace, time.Second)
 	options.HasDaemons = true
 	f := &fixture{Network: harness.NewNetwork(t, options)}
 	for _, collector := range f.ListCollectors() {

@@ -2,6 +2,7 @@ package projection
 
 import (
 	"crypto/sha256"
+	"fmt"
 	"math"
 
 	"github.com/kalvane/kalcount/internal/measurement"
@@ -56,9 +57,26 @@ func (t *Target) ComputeRho(m *measurement.Measurement) float64 {
 	return RowCount * ratio * ratio / 2
 }
 
-// ComputeSketchEpsilon returns the epsilon of the distinct count t in an audited round, for an identifier whose bit is in a
-// parity and that one relay sees, if each group has the average number of honest relays. docs/audit.md derives it.
-func (t *Target) ComputeSketchEpsilon(parameters privacy.Parameters, includedCount, colludingCount int) float64 {
+// ComputeEstimateError returns about the least standard error with which one audit of the statistic t estimates an honest
+// relay's total, for an adversary who knows every other relay's total. docs/audit.md derives it.
+func (t *Target) ComputeEstimateError(includedCount, colludingCount int) float64 {
+	equationCount := PartitionCount*(CountGroups(includedCount)-1) + 1
+	return float64(t.Sigma) * math.Sqrt(float64(includedCount-colludingCount)/float64(RowCount*equationCount))
+}
+
+// SketchLoss bounds the epsilon of a distinct count in an audited round, for an identifier whose bit is in a parity.
+type SketchLoss struct {
+	// Epsilon applies if one relay sees the identifier. Each further relay adds EpsilonPerRelay.
+	Epsilon         float64 `json:"epsilon"`
+	EpsilonPerRelay float64 `json:"epsilon_per_further_relay"`
+}
+
+func (l SketchLoss) String() string {
+	return fmt.Sprintf("%.2f for the identifiers in about %d bits, plus %.2f for each relay beyond the first that sees one", l.Epsilon, 3*ParityCount/2, l.EpsilonPerRelay)
+}
+
+// ComputeSketchLoss assumes that each group has the average number of honest relays. docs/audit.md derives it.
+func (t *Target) ComputeSketchLoss(parameters privacy.Parameters, includedCount, colludingCount int) SketchLoss {
 	groupCount := float64(CountGroups(includedCount))
 	honestCount := float64(includedCount-colludingCount) / groupCount
 	parityBias := math.Pow(1-2*FlipProbability, honestCount)
@@ -66,5 +84,6 @@ func (t *Target) ComputeSketchEpsilon(parameters privacy.Parameters, includedCou
 	groupBias := math.Pow(sliceBias, honestCount)
 	topUpBias := math.Pow(sliceBias, float64(max(parameters.GetSegment(t.Role).TargetCount-includedCount, 0)))
 	totalBias := topUpBias * math.Pow((groupBias+parityBias)/(1+groupBias*parityBias), groupCount)
-	return math.Log(2/(1-totalBias)) - math.Log(1-parityBias)
+	perRelay := -math.Log(1 - parityBias)
+	return SketchLoss{math.Log(2/(1-totalBias)) + perRelay, perRelay}
 }
