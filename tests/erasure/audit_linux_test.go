@@ -81,8 +81,9 @@ func waitUntilInMemory(t *testing.T, node *harness.Node, value secret) {
 func TestAuditSharesReachNoDiskAndLeaveTheKeepersMemory(t *testing.T) {
 	harness.RequireLongTests(t)
 	f := startNetwork(t, harness.Options{
-		RelayCount: auditedRelayCount, KeeperCount: minKeeperCountWithPause, TallyNodeCount: 3, Measurement: auditedMeasurementText,
-		ReportGrace: 2 * time.Minute, PublishTimeout: 10 * time.Minute,
+		RelayCount: auditedRelayCount, KeeperCount: minKeeperCountWithPause, Measurement: auditedMeasurementText,
+		// The vote follows the report deadline, and the shares last for one more grace period.
+		ReportGrace: 40 * time.Second, PublishTimeout: 10 * time.Minute,
 	})
 	tallyKey, err := config.LoadKey(filepath.Join(f.Tally.Directory, "identity.key"))
 	assert.RequireNoError(t, err)
@@ -95,6 +96,9 @@ func TestAuditSharesReachNoDiskAndLeaveTheKeepersMemory(t *testing.T) {
 		secrets = append(secrets, p.padKey, p.shares, p.encryptedShares)
 	}
 
+	for _, r := range f.relays[:len(f.relays)-1] {
+		r.source.advanceTo(f.round.Times.GetEndTime().Unix())
+	}
 	var tallyShares [][]uint64
 	for index, r := range f.relays {
 		if index == len(f.relays)-1 {
