@@ -90,20 +90,22 @@ func TestEachKindOfLieIsNamed(t *testing.T) {
 // Three relays see each client, so a sketch is at 3 times a group's expected count without a surge.
 func TestHonestRelaysWithinTheSlackAreNotNamed(t *testing.T) {
 	for name, test := range map[string]struct {
-		definition   string
-		surge, slack float64
+		definition                  string
+		surge, slack, maxNamedCount float64
 	}{
-		"counters":            {byteStatistic, 3, 4},
-		"counters in a surge": {byteStatistic, 30, 120},
-		"sketch":              {clientSketch, 1, 4},
+		"counters":            {byteStatistic, 3, 4, 0.03},
+		"counters in a surge": {byteStatistic, 30, 120, 0.03},
+		"sketch":              {clientSketch, 1, 4, 0.03},
+		// The largest guard then really sees most of expected_total. See journal/group-audit.md.
+		"sketch in a surge": {clientSketch, 3, 12, 0.08},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := newScenario(test.definition, exitCount, 0, nil)
 			s.surge = test.surge
 			s.options.Slack = test.slack
-			if runAudits(t, s, 200).honest[Named] > 0.03 {
-				t.Error("expected at most 0.03 honest relays named per audit")
+			if runAudits(t, s, 200).honest[Named] > test.maxNamedCount {
+				t.Errorf("expected at most %g honest relays named per audit", test.maxNamedCount)
 			}
 		})
 	}
