@@ -68,3 +68,26 @@ What the simulation changed:
 On a test network with 100,000 clients in 2^21 bits, three relays that added ten times `expected_total` inverted 19% of the bits, and raised the grouped estimate 370-fold. The sketch's audit only suspected one of them, while that of `exit_bytes` named all three.
 
 In a CPU profile of the [measured network](../docs/audit.md#cost), the audit's own functions take 1% of the tally's samples and 1.2% of a keeper's main process. The tally's measured 10% is within the runs' spread, but may also be the copying of shares, whose TLS and encoding that 1% omits.
+
+## A reading of the finished code
+
+**What all exports reveal.** The design asks that nothing determines one relay's count. No sum does, but the average of a relay's eight groups estimates it, with an error that is fixed by sigma. For a relay at 20 times the largest expected count, that is 10%.
+The first manual missed this, and quoted the noise of one row, which is three times that of a bin's nine.
+
+| Option | Why not |
+|---|---|
+| `combine` prints only names | It always has. Whoever has the exports can run another program, or bisect with `--slack` |
+| Compare each group with its bound in a secure computation | It would hide how far a count is out of bounds, but not that it is. It needs an interactive protocol among up to 33 collectors, in place of one file each |
+| Multiply sigma by the root of the number of statistics that total the same events | The lie that is named grows with sigma. At 0.7 of `expected_total` only 45% are named, so twice the sigma would miss a lie of `expected_total` |
+| One export per event type and round | A liar can spoil any one of those statistics, so the operators may need a second |
+
+So the mechanism stays, `export` prints the error before it asks, and the manual has the figures.
+
+**An identifier's epsilon.** The bound is right: an enumeration of all outcomes gives 2.14 against 2.60. But the printed 2.5 assumed that every listed relay is included, and that one relay sees the identifier. A client has three guards, for which the figures are 3.09 and 3.89. `plan` and `export` now print both terms.
+
+**Siblings.** A node gave its record, and a tally's node its shares, to any caller with the collector's identity key, which every backup and deposit has. These requests now pass the same admission as those for round keys.
+
+**One list for the whole tally.** A relay chooses the node that gets its report, so a list on two of three nodes blocked nothing. A warning alone would leave that round spoiled. Storing the list like an approval would need a second source of truth beside `config.toml`, and a rule for removals.
+Instead each poll between the tally's nodes carries the list, and a node blocks the union. A sibling's list is held only in memory, so a difference is also reported.
+
+**Small lies in a sketch stay unnamed.** One relay that inverts 25%, 20% or 15% of the bits is named in 98%, 76% and 28% of 1,000 audits. The threshold falls only with the root of the number of parities, and each parity costs the identifiers of 1.5 bits their privacy. A group's reserve level has at most 0.05% of 2^21 bits, which is out of reach.
