@@ -76,6 +76,8 @@ func startNetwork(t *testing.T, options harness.Options) *fixture {
 	options.HasDaemons = true
 	f := &fixture{Network: harness.NewNetwork(t, options)}
 	for _, collector := range f.ListCollectors() {
+		// The default retention of 7 rounds can be shorter than the grace period.
+		assert.RequireNoError(t, collector.SetConfigValue("audit_retained_rounds", 1000))
 		assert.RequireNoError(t, collector.Start())
 	}
 	assert.RequireNoError(t, f.Tally.WaitUntilListening(waitTimeout))
