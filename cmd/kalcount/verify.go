@@ -26,6 +26,8 @@ const verifiedSummary = `Verified  a summary, signed by %d of %d keepers. Only t
           That result has the SHA-256 %s
 `
 
+const lateDisputeNotice = "Note      No file shows a dispute that came after its signature. kalcount results and the site do.\n"
+
 func newVerifyCommand() *cobra.Command {
 	var networkPath string
 	command := &cobra.Command{
@@ -50,7 +52,7 @@ majority of the keepers. The exit status is 0 only if the file is valid.`,
 			if err != nil {
 				return fmt.Errorf("%s does not verify against %s: %w\n%s", arguments[0], networkPath, err, results.OutdatedNetworkHint)
 			}
-			_, err = fmt.Fprintf(command.OutOrStdout(), "%s is valid.\n%s", arguments[0], description)
+			_, err = fmt.Fprintf(command.OutOrStdout(), "%s is valid.\n%s%s", arguments[0], description, lateDisputeNotice)
 			return err
 		},
 	}

@@ -4,6 +4,7 @@ package logs_test
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"os"
 	"os/exec"
@@ -50,7 +51,8 @@ type followedLog struct {
 	path       string
 	writer     *client.Client
 	follower   *exec.Cmd
-	eventCount int
+	// eventCounts is indexed by the start of the round in which the writer has dated them, in Unix seconds.
+	eventCounts map[int64]int
 }
 
 func newNetwork(t *testing.T, relayCount int, hasDaemons bool) *harness.Network {
@@ -71,7 +73,7 @@ func startNetwork(t *testing.T, network *harness.Network) api.Round {
 
 func startLogs(t *testing.T, network *harness.Network) (logs []*followedLog) {
 	for index, relay := range network.Relays {
-		l := &followedLog{T: t, network: network, relayIndex: index, relay: relay, path: t.TempDir() + "/events.jsonl"}
+		l := &followedLog{T: t, network: network, relayIndex: index, relay: relay, path: t.TempDir() + "/events.jsonl", eventCounts: map[int64]int{}}
 		l.openWriter(l.path)
 		l.startFollower()
 		logs = append(logs, l)
@@ -96,14 +98,24 @@ func countEvents(totals api.Totals, relayIndex int) int {
 	return int(math.Round(float64(totals.Counters[index].Value) / eventValue))
 }
 
-func (l *followedLog) expectOutcome(name string, totals api.Totals, expectsInclusion bool) {
-	expected := 0
-	if expectsInclusion {
-		expected = l.eventCount
+// expectOutcome checks every round from first on in which the log has events, since a slow machine writes beyond the first.
+// Each must be exact or exclude the relay, and expectsInclusion says whether none does the latter.
+func (l *followedLog) expectOutcome(name string, first api.Round, expectsInclusion bool) {
+	var exclusions []string
+	lastStart := slices.Max(slices.Collect(maps.Keys(l.eventCounts)))
+	for start := first.Start; start.Unix() <= lastStart; start = start.Add(roundDuration) {
+		round := api.Round{ID: api.FormatRoundID(start)}
+		totals, expected := fetchTotals(l.T, l.network, round), l.eventCounts[start.Unix()]
+		if !slices.Contains(totals.Included, l.relay.Name) {
+			exclusions = append(exclusions, round.ID)
+			expected = 0
+		}
+		if count := countEvents(totals, l.relayIndex); count != expected {
+			l.Errorf("%s: round %s has %d events, expected %d", name, round.ID, count, expected)
+		}
 	}
-	isIncluded := slices.Contains(totals.Included, l.relay.Name)
-	if count := countEvents(totals, l.relayIndex); isIncluded != expectsInclusion || count != expected {
-		l.Errorf("%s: included is %t with %d events, expected %t with %d", name, isIncluded, count, expectsInclusion, expected)
+	if (len(exclusions) == 0) != expectsInclusion {
+		l.Errorf("%s: the rounds %q exclude the relay, whose expected inclusion is %t", name, exclusions, expectsInclusion)
 	}
 }
 
@@ -135,11 +147,12 @@ func (l *followedLog) restartWriter(path string) {
 func (l *followedLog) writeEvents(eventCount int) {
 	event := []byte(formatEvent(l.relayIndex))
 	for range eventCount {
-		if _, err := l.writer.Send(event); err != nil {
+		second, err := l.writer.Send(event)
+		if err != nil {
 			l.Fatal(err)
 		}
+		l.eventCounts[second-second%int64(roundDuration/time.Second)]++
 	}
-	l.eventCount += eventCount
 }
 
 var faults = []struct {
@@ -201,8 +214,7 @@ func TestFollowedLogCountsExactlyOrItsRelayIsExcluded(t *testing.T) {
 		fault.inject(logs[index])
 		logs[index].writeEvents(50)
 	}
-	totals := fetchTotals(t, network, round)
 	for index, fault := range faults {
-		logs[index].expectOutcome(fault.name, totals, fault.isIncluded)
+		logs[index].expectOutcome(fault.name, round, fault.isIncluded)
 	}
 }
