@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/assert"
@@ -136,4 +137,23 @@ func TestRoundOfFormatVersion1PutsItsFilesInUse(t *testing.T) {
 	if usage := opened.GetUsage(approval.Roster); usage.Digest != round.Roster {
 		t.Errorf("the roster in use is %.8s, expected %.8s", usage.Digest, round.Roster)
 	}
+}
+
+// The only round with the roster in use is aborted, so its evidence lacks the roster.
+func TestRestoredKeeperFetchesTheRosterInUse(t *testing.T) {
+	c := newCluster(t, 1)
+	restoredSettings := c.peers.BuildSettings()
+	c.peers.Roster = protocoltest.NewRoster(nodetest.RelayCount + 1)
+	c.peers.RosterVersion = 1
+	round := c.peers.BuildRound(t, roundID-600)
+	aborts := []protocol.Abort{{Cause: protocol.AbortExpired}, {Cause: protocol.AbortExpired}}
+	for index := range aborts {
+		round.SignAbort(c.peers.GetKeeperKey(index), &aborts[index])
+	}
+	holder := c.startNode(c.peers.Chain[0].Tally, 0, c.peers.BuildSettings(), nodetest.NewStore())
+	assert.RequireNoError(t, holder.Merge(&protocol.Evidence{Round: round.ID, Descriptor: &round.Signed, Aborts: aborts}))
+	holder.keeperStatus = holder.DescribeApprovals()
+	restored := c.startNode(c.peers.Chain[0].Keepers[2], 0, restoredSettings, nodetest.NewStore())
+	c.runFor(5 * time.Second)
+	expectSignable(t, restored.Ledger, fmt.Sprint(nodetest.RelayCount+1, "@1"))
 }

@@ -3,6 +3,7 @@ package ledger
 import (
 	"slices"
 
+	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
@@ -129,6 +130,9 @@ func (l *Ledger) requestEvidence(p *peer, slot *fetch, id protocol.RoundID, timi
 
 // HandleFetch answers a FetchRequest.
 func (l *Ledger) HandleFetch(request *protocol.FetchRequest) *protocol.Evidence {
+	if request.Roster != (codec.Digest{}) {
+		return l.answerRosterFetch(request.Roster)
+	}
 	_, evidence := l.Answer(request.Inventory)
 	return &evidence
 }

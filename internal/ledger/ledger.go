@@ -81,6 +81,7 @@ type Ledger struct {
 	usages        map[approval.Kind]Usage
 	usageSettings *node.Settings
 	rosterInUse   *node.Roster
+	rosterFetch   node.Retry
 
 	// memberships holds the latest record of each collector for each generation that it has amended.
 	memberships []protocol.CollectorMembership

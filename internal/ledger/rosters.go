@@ -1,11 +1,13 @@
 package ledger
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/roster"
 )
 
@@ -56,4 +58,44 @@ func (l *Ledger) saveRoster(entry *Entry) {
 			l.env.DeleteOrExit(rosterDirectory + "/" + name)
 		}
 	}
+}
+
+// fetchRosterInUse asks one peer at a time for the roster in use, if this collector has signed it and this node lacks it.
+// No evidence supplies it while every round that has used it is aborted.
+func (l *Ledger) fetchRosterInUse(alarm *node.Alarm, timing Timing) {
+	usage := l.usages[approval.Roster]
+	if l.rosterInUse != nil || !usage.IsSigned {
+		return
+	}
+	holders := slices.DeleteFunc(slices.Clone(l.peers), func(p *peer) bool {
+		return !p.isResponsive() || !p.hasFetchedBacklog() || !slices.Contains(p.Keeper.Rosters, usage.Digest)
+	})
+	if len(holders) == 0 || !l.rosterFetch.Begin(alarm) {
+		return
+	}
+	holder := holders[l.env.Random()%uint64(len(holders))]
+	request := &protocol.FetchRequest{Roster: usage.Digest}
+	node.Request(l.env, holder.Collector, request, timing.RequestTimeout, func(evidence *protocol.Evidence, err error) {
+		var fetched node.Approved[*node.Roster]
+		if err == nil && evidence.Roster != nil {
+			fetched = node.ApproveRoster(evidence.Roster)
+		}
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		if fetched.Digest == l.usages[approval.Roster].Digest {
+			l.rosterInUse = fetched.Content
+		} else if err == nil {
+			err = fmt.Errorf("%s has not supplied roster %.16s", holder.Name, usage.Digest)
+		}
+		l.rosterFetch.End(l.env, err, timing.SyncInterval)
+	})
+}
+
+func (l *Ledger) answerRosterFetch(digest codec.Digest) *protocol.Evidence {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if known := l.findLoadedRoster(digest); known != nil {
+		return &protocol.Evidence{Roster: known.Roster}
+	}
+	return new(protocol.Evidence)
 }

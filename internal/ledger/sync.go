@@ -45,6 +45,7 @@ func (l *Ledger) stepPeers(alarm *node.Alarm) []*protocol.Evidence {
 		}
 		l.startFetches(p, alarm, timing)
 	}
+	l.fetchRosterInUse(alarm, timing)
 	l.resolveAdmissions(alarm)
 	l.hedgeCalls(alarm)
 	l.updateGaps(alarm.Now)

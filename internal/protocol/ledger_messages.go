@@ -122,6 +122,8 @@ type TallyNodeSet struct {
 // FetchRequest asks a collector for the Evidence that the holder of Inventory lacks.
 type FetchRequest struct {
 	Inventory Inventory `cbor:"outline"`
+	// Roster, unless it is zero, asks only for that roster, if it is in use or an open round has it.
+	Roster codec.Digest `cbor:"roster,omitzero"`
 }
 
 // DraftSetRequest asks a keeper's node to store Set. The answer is Evidence with the node's own draft sets.
