@@ -137,5 +137,13 @@ func rewriteTOML(source, destination string, edit func(map[string]any) error) er
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(destination, content, 0o600)
+	return ReplaceFile(destination, content)
+}
+
+// ReplaceFile writes a file atomically, so that a running node never reloads a part of it.
+func ReplaceFile(path string, content []byte) error {
+	if err := os.WriteFile(path+".new", content, 0o600); err != nil {
+		return err
+	}
+	return os.Rename(path+".new", path)
 }

@@ -30,16 +30,17 @@ type Node struct {
 	// Siblings holds all nodes of this node's collector by index, itself included. It is nil for a relay.
 	Siblings []*Node
 
-	binary          string
-	original        *Node // of a collector's cloned node
-	linkMode        atomic.Int32
-	sentByteCount   atomic.Int64 // since SetLinkMode
-	proxies         []*proxy
-	resumptionCount atomic.Int64
-	flippedBitCount atomic.Int64
-	clockOffset     atomic.Int64
-	restoreCount    atomic.Int64
-	mayExit         atomic.Bool
+	binary           string
+	original         *Node // of a collector's cloned node
+	linkMode         atomic.Int32
+	sentByteCount    atomic.Int64 // since SetLinkMode
+	uplink, downlink sharedLink
+	proxies          []*proxy
+	resumptionCount  atomic.Int64
+	flippedBitCount  atomic.Int64
+	clockOffset      atomic.Int64
+	restoreCount     atomic.Int64
+	mayExit          atomic.Bool
 
 	mutex         sync.Mutex
 	openFileLimit int    // 0 keeps the limit of the test process

@@ -169,20 +169,25 @@ func (p *proxy) forwardBytes(input, output net.Conn, sender, receiver *Node) {
 		flipCount := corrupter.corruptBytes(buffer[:byteCount], sender.getLinkMode(), receiver.getLinkMode())
 		sender.flippedBitCount.Add(flipCount)
 		receiver.flippedBitCount.Add(flipCount)
-		if err := p.writeBytes(output, buffer[:byteCount]); err != nil {
+		if err := p.writeBytes(output, buffer[:byteCount], sender, receiver); err != nil {
 			return
 		}
 	}
 }
 
-// writeBytes writes data at the rate of LinkSlow while either node has that mode.
-func (p *proxy) writeBytes(output net.Conn, data []byte) error {
+// writeBytes writes data at the rate of LinkSlow while either node has that mode, and at the rates of their shared links.
+func (p *proxy) writeBytes(output net.Conn, data []byte, sender, receiver *Node) error {
 	for len(data) > 0 {
 		segmentSize := len(data)
+		if sender.uplink.isLimited() || receiver.downlink.isLimited() {
+			segmentSize = min(segmentSize, packetSize)
+		}
 		if p.client.getLinkMode() == LinkSlow || p.server.getLinkMode() == LinkSlow {
 			segmentSize = min(segmentSize, slowSegmentSize)
 			time.Sleep(slowSegmentInterval * time.Duration(segmentSize) / slowSegmentSize)
 		}
+		sender.uplink.waitForTransfer(segmentSize)
+		receiver.downlink.waitForTransfer(segmentSize)
 		if _, err := output.Write(data[:segmentSize]); err != nil {
 			return err
 		}

@@ -12,10 +12,11 @@ import (
 
 // RunCommand runs a kalcount command with the node's configuration. Its error includes the output.
 func (n *Node) RunCommand(arguments ...string) (string, error) {
-	return n.runKalcount(append(arguments, "--config", n.GetConfigFile())...)
+	return n.RunKalcount(append(arguments, "--config", n.GetConfigFile())...)
 }
 
-func (n *Node) runKalcount(arguments ...string) (string, error) {
+// RunKalcount is RunCommand for a command without --config.
+func (n *Node) RunKalcount(arguments ...string) (string, error) {
 	output, err := n.NewCommand(arguments...).CombinedOutput()
 	if err != nil {
 		err = fmt.Errorf("kalcount %q: %w: %s", arguments, err, output)
@@ -35,7 +36,7 @@ func (n *Node) SaveBackup() error {
 // RestoreBackup replaces the directory of a node that is not running by `kalcount restore` of the archive of original.
 func (n *Node) RestoreBackup(original *Node) error {
 	removalError := os.RemoveAll(n.Directory)
-	_, err := n.runKalcount("restore", "--dir", n.Directory, original.getBackupFile())
+	_, err := n.RunKalcount("restore", "--dir", n.Directory, original.getBackupFile())
 	return errors.Join(removalError, err)
 }
 

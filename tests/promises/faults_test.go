@@ -38,6 +38,9 @@ const move, moveWithTraffic record.Action = "move", "move_with_traffic"
 // dropConfirmations is a record.DropInbound that begins only within the node's next upload.
 const dropConfirmations record.Action = "drop_confirmations"
 
+// throttle is a record.SlowLink on which all connections of the node share throttledRate.
+const throttle record.Action = "throttle"
+
 // moveDirectory stops the daemon and the relay, and starts both on a copy of the directory, for good.
 const moveDirectory record.Action = "move_directory"
 
@@ -91,6 +94,9 @@ func (s scenario) getTarget(f fault) string {
 	if slices.Contains(sourceActions, f.action) {
 		return f.node + " source"
 	}
+	if f.action == record.Blocked || f.action == throttle {
+		return f.node + " " + string(f.action)
+	}
 	if s.hasAction(awaitStatus) {
 		return record.GetCollectorName(f.node)
 	}
@@ -110,6 +116,13 @@ func (r *run) injectFaults() {
 		faultsByTarget[target] = append(faultsByTarget[target], planned)
 	}
 	var group sync.WaitGroup
+	for _, runProcedure := range r.listProcedures() {
+		group.Go(func() {
+			if err := runProcedure(); err != nil {
+				r.writer.AppendFailure("runbook", "%v", err)
+			}
+		})
+	}
 	for _, faults := range faultsByTarget {
 		slices.SortStableFunc(faults, func(a, b fault) int { return cmp.Compare(a.offset, b.offset) })
 		group.Go(func() {
@@ -167,6 +180,12 @@ func (r *run) applyAction(node *harness.Node, entry *record.Fault) (undo func() 
 		return func() error { node.SetLinkMode(harness.LinkUp); return nil }, nil
 	}
 	switch entry.Action {
+	case record.Blocked:
+		return r.blockRelay(node)
+	case throttle:
+		entry.Action = record.SlowLink
+		node.SetLinkRate(throttledRate)
+		return func() error { r.resetLinkRate(node); return nil }, nil
 	case record.Kill:
 		node.Kill()
 		return restartNode, nil

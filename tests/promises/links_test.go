@@ -3,6 +3,7 @@ package promises
 import (
 	"slices"
 
+	"github.com/kalvane/kalcount/tests/harness"
 	"github.com/kalvane/kalcount/tests/promises/record"
 )
 
@@ -65,5 +66,16 @@ func (r *run) checkFlippedBits() {
 		if !r.scenario.isRandom() && slices.Contains(linkCorruptions, planned.action) && r.network.FindNode(planned.node).GetFlippedBitCount() == 0 {
 			r.t.Errorf("%s of %s at %v s flipped no bit", planned.action, planned.node, planned.offset)
 		}
+	}
+}
+
+func (r *run) resetLinkRate(node *harness.Node) {
+	switch {
+	case !r.scenario.hasSlowLinks:
+		node.SetLinkRate(0)
+	case node.Role == "relay":
+		node.SetLinkRate(slowRelayRate)
+	default:
+		node.SetLinkRate(slowCollectorRate)
 	}
 }

@@ -25,6 +25,7 @@ import (
 var (
 	firstSeed        = flag.Uint64("first-seed", 1, "seed of the first random scenario")
 	seedCount        = flag.Uint64("seeds", 0, "number of random scenarios")
+	changeSeedCount  = flag.Uint64("change-seeds", 0, "number of random scenarios with breakdowns and a change of files or collectors, also from -first-seed")
 	randomRoundCount = flag.Int("rounds", 8, "rounds in each random scenario")
 	faultRate        = flag.Float64("fault-rate", 1, "multiplies the frequency of random faults")
 	isExtended       = flag.Bool("extended", false, "run every scripted scenario; off because they take two hours on 2 cores")
@@ -81,13 +82,17 @@ func TestPromises(t *testing.T) {
 	}
 	group.Wait()
 
-	var total check.Report
+	total := check.Report{Counts: map[string]int{}}
 	for _, report := range reports {
 		total.Rounds = append(total.Rounds, report.Rounds...)
 		total.Violations = append(total.Violations, report.Violations...)
 		total.FaultCount += report.FaultCount
 		total.WrongTotalCount += report.WrongTotalCount
+		for name, count := range report.Counts {
+			total.Counts[name] += count
+		}
 	}
+	t.Logf("counts: %v", total.Counts)
 	t.Logf("total: scenarios=%d rounds=%d published=%d faults=%d wrong_totals=%d violations=%d longest_stall=%.1fs failed=%t",
 		scenarioCount.Load(), len(total.Rounds), total.CountPublished(), total.FaultCount, total.WrongTotalCount, len(total.Violations), stopMeasuring().Seconds(), t.Failed())
 }
@@ -116,7 +121,7 @@ func listScenarios() []scenario {
 	scenarios := slices.Concat(
 		addSuspendedVariants(slices.Concat(relayScenarios, volunteerScenarios, collectorScenarios, listLinkScenarios(), listHistoryScenarios())),
 		streamScenarios, replicaScenarios, consentScenarios, listPhaseScenarios(), listClockScenarios(), listDiagnosticScenarios(), listLateReturnScenarios(), listOutageScenarios(),
-		runbookScenarios, listRejoinScenarios(), diskScenarios, listAlertScenarios(), listReplicatedVariants(), listForwardedVariants(),
+		runbookScenarios, listRejoinScenarios(), diskScenarios, listAlertScenarios(), listReplicatedVariants(), listForwardedVariants(), listChangeScenarios(),
 		[]scenario{newOpenFileLimitScenario(64), newOpenFileLimitScenario(160)},
 	)
 	if !*isExtended {
@@ -124,6 +129,9 @@ func listScenarios() []scenario {
 	}
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		scenarios = append(scenarios, generateScenario(seed, *randomRoundCount, *faultRate))
+	}
+	for seed := *firstSeed; seed < *firstSeed+*changeSeedCount; seed++ {
+		scenarios = append(scenarios, generateChangeScenario(seed, *randomRoundCount, *faultRate))
 	}
 	slices.SortStableFunc(scenarios, func(a, b scenario) int { return cmp.Compare(b.estimateDuration(), a.estimateDuration()) })
 	// Each scenario goes to the shard with the least load so far.
@@ -147,6 +155,11 @@ func listUnmetExpectations(s scenario, report check.Report) (details []string) {
 	if report.UnavailableCount < s.minUnavailableCount {
 		addDetail("readers got status 503 %d times, expected at least %d", report.UnavailableCount, s.minUnavailableCount)
 	}
+	for name, minCount := range s.minCounts {
+		if report.Counts[name] < minCount {
+			addDetail("the count of %s is %d, expected at least %d", name, report.Counts[name], minCount)
+		}
+	}
 	for _, clause := range s.reasonClauses {
 		reasons := report.Rounds[0].Reasons
 		if len(reasons) == 0 || slices.ContainsFunc(reasons, func(reason string) bool { return !strings.Contains(reason, clause) }) {
@@ -166,6 +179,9 @@ func listUnmetExpectations(s scenario, report check.Report) (details []string) {
 				continue
 			}
 			relay := record.FormatRelayName(relayIndex)
+			if relay == round.UnlistedRelay {
+				continue
+			}
 			if slices.Contains(expected.includedOrConflicted, relayIndex) && slices.Contains(round.Totals.Excluded, api.Exclusion{Relay: relay, Reason: "conflict"}) {
 				continue
 			}

@@ -29,7 +29,12 @@ type generator struct {
 //	seed mod 12 = 3  nodes that are replaced, and so no faults of links
 //	seed mod 13 > 9  full disks
 func generateScenario(seed uint64, roundCount int, faultRate float64) scenario {
-	g := generator{scenario: scenario{name: fmt.Sprint("seed_", seed), roundCount: roundCount, isSuspended: seed%4 == 2}, random: rand.New(rand.NewPCG(seed, 0)), faultRate: faultRate}
+	return drawFaults(scenario{name: fmt.Sprint("seed_", seed)}, seed, roundCount, faultRate)
+}
+
+func drawFaults(base scenario, seed uint64, roundCount int, faultRate float64) scenario {
+	base.roundCount, base.isSuspended = roundCount, seed%4 == 2
+	g := generator{scenario: base, random: rand.New(rand.NewPCG(seed, 0)), faultRate: faultRate}
 	setup := record.Setup{KeeperCount: keeperCount}
 	if seed%2 == 1 {
 		g.tallyNodeCount, g.keeperNodeCount, setup.TallyNodeCount, setup.KeeperNodeCount = replicaCount, replicaCount, replicaCount, replicaCount
@@ -42,7 +47,7 @@ func generateScenario(seed uint64, roundCount int, faultRate float64) scenario {
 	case 4:
 		recoverable = append(recoverable, linkCorruptions...)
 	}
-	if g.replacesNodes = seed%12 == 3; g.replacesNodes {
+	if g.replacesNodes = seed%12 == 3 && g.change != rekeying; g.replacesNodes || g.change == rekeying {
 		recoverable = []record.Action{record.Kill, record.Stop, record.Pause}
 	}
 	if seed%11 > 7 {

@@ -47,7 +47,9 @@ type run struct {
 	cleanups     []func()
 	// sources holds each relay's first daemon. Only that relay's source faults access an element during the run.
 	sources []daemon
-	// logDirectory holds the followed logs. It is outside the network's directory, because they hold raw events.
+	// leavingNodes are those of the collector that a successor replaces.
+	leavingNodes []*harness.Node
+	// logDirectory holds the followed logs and the batches. It is outside the network's directory, because they hold raw events.
 	logDirectory string
 }
 
@@ -87,6 +89,9 @@ func requireNoError(t *testing.T, err error) {
 func (r *run) recordRun() {
 	r.configureNodes()
 	nodes := r.network.ListNodes()
+	if r.scenario.change == rekeying {
+		nodes = r.detachLeavingCollector()
+	}
 	for _, planned := range r.scenario.faults {
 		if node := r.network.FindNode(planned.node); planned.action == record.Unlisted {
 			requireNoError(r.t, r.network.UnlistNode(node))
@@ -103,18 +108,25 @@ func (r *run) recordRun() {
 	defer stopProbes()
 
 	earliestStart := time.Now().Add(r.scenario.scaleSeconds(settleSeconds))
-	first, err := r.network.Tally.WaitForRound(startupTimeout, "a future round", func(round api.Round) bool {
+	first, err := nodes[0].WaitForRound(startupTimeout, "a future round", func(round api.Round) bool {
 		return round.Start.After(earliestStart)
 	})
 	requireNoError(r.t, err)
 	timeScale := r.scenario.getTimeScale()
 	r.setup = record.Setup{
-		RelayCount: len(r.sources), KeeperCount: keeperCount, MinIncludedCount: record.ComputeMinIncludedCount(len(r.sources)),
+		RelayCount: len(r.sources), KeeperCount: keeperCount, HasPendingChanges: r.scenario.change != "",
 		TallyNodeCount: r.scenario.tallyNodeCount, KeeperNodeCount: r.scenario.keeperNodeCount, MaxSourceGapSeconds: timeScale * maxSourceGapSeconds,
 		RoundSeconds: timeScale * roundSeconds, GraceSeconds: timeScale * graceSeconds,
 		PublishTimeoutSeconds: timeScale * timeoutSeconds, SettleSeconds: timeScale * settleSeconds,
 		FirstRound: first.Start, RoundCount: r.scenario.roundCount,
 	}
+	if r.scenario.hasBreakdowns {
+		r.setup.Rosters = rosters
+	}
+	if r.scenario.hasLiar {
+		r.setup.Liar = record.FormatRelayName(liarIndex)
+	}
+	r.setup.MinIncludedCount = record.ComputeMinIncludedCount(r.setup.CountListedRelays())
 	r.writer.Append(record.Record{Setup: &r.setup})
 	initialSamples := r.scrapeMetrics()
 	r.injectFaults()
@@ -126,6 +138,15 @@ func (r *run) recordRun() {
 }
 
 func (r *run) configureNodes() {
+	if r.scenario.hasBreakdowns {
+		r.writeVersions()
+	}
+	if r.scenario.change == followedRosters {
+		r.configureFollowing()
+	}
+	for _, node := range r.network.ListNodes() {
+		r.resetLinkRate(node)
+	}
 	for _, node := range r.network.Tally.Siblings {
 		node.SetOpenFileLimit(r.scenario.tallyOpenFileLimit)
 		if r.scenario.isSuspended {
@@ -157,6 +178,10 @@ func (r *run) startProbes() func() {
 			Kalcount: r.network.Binaries.Kalcount, NetworkFile: r.network.GetNetworkFile(), Writer: r.writer,
 		}
 		readers.Go(func() { reader.Run(readerContext) })
+	}
+	if r.scenario.hasBreakdowns {
+		scanner := &probe.Scanner{Directory: r.network.Directory, RecordFile: r.getPath(recordFileName), Writer: r.writer}
+		readers.Go(func() { scanner.Run(readerContext) })
 	}
 	for index, relay := range r.network.Relays {
 		r.startDaemons(index)
@@ -207,7 +232,7 @@ func (r *run) waitForOutcomes() {
 // recordNodeFailures records each node that exited by itself, and each file, snapshot or log that
 // holds the client address or unmasked counters.
 func (r *run) recordNodeFailures() {
-	for _, node := range r.network.ListNodes() {
+	for _, node := range slices.Concat(r.network.ListNodes(), r.leavingNodes) {
 		for _, status := range node.ListUnexpectedExits() {
 			r.writer.AppendFailure("stays-up", "%s exited by itself: %s", node.Name, status)
 		}
@@ -222,7 +247,7 @@ func (r *run) recordNodeFailures() {
 			r.writer.AppendFailure("no-raw-events", "%s holds the client address", path)
 		}
 		// A collector's results and summaries hold the published totals, and the record holds the sources' counts.
-		holdsTotals := slices.Contains([]string{"results", "summaries"}, filepath.Base(filepath.Dir(path)))
+		holdsTotals := slices.Contains([]string{"results", "summaries"}, filepath.Base(filepath.Dir(path))) || filepath.Ext(path) == resultSuffix
 		if !holdsTotals && entry.Name() != recordFileName && probe.ContainsUnmaskedCounters(content) {
 			r.writer.AppendFailure("no-unmasked-counters", "%s holds counters without a mask", path)
 		}

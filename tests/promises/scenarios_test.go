@@ -51,6 +51,18 @@ type scenario struct {
 	proposalLimitSeconds float64
 	// reasonClauses holds substrings that every final reason of the first round must have.
 	reasonClauses []string
+
+	// hasBreakdowns and firstVersion are set by addBreakdowns, and change and rekeyedCollector by setChange.
+	hasBreakdowns    bool
+	firstVersion     int
+	change           changeMode
+	rekeyedCollector string
+	// hasSlowLinks limits every node's link for the whole run, which is no fault.
+	hasSlowLinks bool
+	// hasLiar inflates the events of relay liarIndex, and audits each round.
+	hasLiar bool
+	// minCounts holds the least values of check.Report.Counts, so that the scenario cannot pass without its checks.
+	minCounts map[string]int
 }
 
 type forwardingMode string
@@ -145,7 +157,7 @@ func (s scenario) hasClockFault() bool {
 
 // changesAddresses reports whether a collector signs a list of its addresses, which would bypass the links' proxies.
 func (s scenario) changesAddresses() bool {
-	return s.hasAction(record.Unlisted, replace, replaceElsewhere, replacePaused, replaceAfterTypo, restore)
+	return s.change == rekeying || s.hasAction(record.Unlisted, replace, replaceElsewhere, replacePaused, replaceAfterTypo, restore)
 }
 
 func (s scenario) hasAction(actions ...record.Action) bool {

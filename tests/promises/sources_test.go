@@ -25,10 +25,15 @@ type daemon interface {
 
 // describeRelay gives the relay's first daemon its relay's clock, and the last of the declared names.
 func (r *run) describeRelay(index int, socket string) probe.Relay {
-	return probe.Relay{
+	relay := probe.Relay{
 		Index: index, RelayCount: len(r.sources), Socket: socket, GetClockOffset: r.network.Relays[index].GetClockOffset,
-		SourceName: formatSourceName(r.scenario.getDaemonPlan(index).getDeclaredCount()),
+		SourceName:    formatSourceName(r.scenario.getDaemonPlan(index).getDeclaredCount()),
+		HasBreakdowns: r.scenario.hasBreakdowns, IsLying: r.scenario.hasLiar && index == liarIndex,
 	}
+	if r.scenario.hasBreakdowns {
+		relay.BatchDirectory = r.logDirectory
+	}
+	return relay
 }
 
 func formatSourceName(number int) string { return fmt.Sprint("daemon-", number) }

@@ -81,6 +81,10 @@ func newOpenFileLimitScenario(openFileLimit int) scenario {
 func (r *run) checkResumptions() {
 	isSuspending := r.scenario.isSuspended || r.scenario.tallyOpenFileLimit > 0
 	for _, relay := range r.network.Relays {
+		// Only proxies count resumptions, and an unlisted relay may have none.
+		if r.scenario.changesAddresses() || r.scenario.hasBreakdowns && relay.Name == rosters[r.scenario.firstVersion].Unlisted {
+			continue
+		}
 		if resumptionCount := relay.GetResumptionCount(); (resumptionCount > 0) != isSuspending {
 			r.writer.AppendFailure("suspended", "%s resumed %d connections, but its suspension is expected: %t", relay.Name, resumptionCount, isSuspending)
 		}

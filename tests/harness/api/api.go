@@ -34,6 +34,8 @@ type Totals struct {
 	// Coverage is indexed by role.
 	Coverage map[string]float64 `json:"coverage"`
 	Distinct []Distinct         `json:"distinct"`
+	// Withheld names the statistics and distinct counts that have no value.
+	Withheld []string `json:"withheld"`
 }
 
 // Distinct is one published distinct count.

@@ -28,6 +28,8 @@ type Report struct {
 	StatusCounts map[bool]int
 	// StatementCounts is the same for the other statements in the relays' logs and statuses.
 	StatementCounts map[bool]int
+	// Counts holds, by name, how often the other checks have applied.
+	Counts map[string]int
 }
 
 // RoundReport describes one of the rounds that the Setup selects.
@@ -36,6 +38,8 @@ type RoundReport struct {
 	ExpectedOutcome ExpectedOutcome
 	// RequiredRelays must be included if the round is published.
 	RequiredRelays []string
+	// UnlistedRelay is the relay that the roster of Totals omits, if any.
+	UnlistedRelay string
 	// Totals is nil if no collector served a result.
 	Totals *api.Totals
 	// Reasons holds the final states and reasons of a round without a result.
@@ -63,7 +67,7 @@ type checker struct {
 func VerifyRecord(input *record.Record) Report {
 	c := &checker{
 		Record:         input,
-		report:         Report{Violations: slices.Clone(input.Failures), FaultCount: len(input.Faults), StatusCounts: map[bool]int{}, StatementCounts: map[bool]int{}},
+		report:         Report{Violations: slices.Clone(input.Failures), FaultCount: len(input.Faults), StatusCounts: map[bool]int{}, StatementCounts: map[bool]int{}, Counts: map[string]int{}},
 		roundDuration:  time.Duration(input.Setup.RoundSeconds) * time.Second,
 		grace:          time.Duration(input.Setup.GraceSeconds) * time.Second,
 		publishTimeout: time.Duration(input.Setup.PublishTimeoutSeconds) * time.Second,
@@ -87,7 +91,11 @@ func VerifyRecord(input *record.Record) Report {
 	c.checkErasure()
 	c.checkHealths()
 	c.checkEarlyAcknowledgments()
+	c.checkVersions()
+	c.checkAudits()
+	c.checkSightings()
 	noise := c.checkTotals()
+	c.checkIntervalShifts()
 	for index := range input.Setup.RoundCount {
 		roundReport := c.checkRound(c.newRound(input.Setup.FirstRound.Add(time.Duration(index) * c.roundDuration)))
 		roundReport.Noise = noise[roundReport.ID]
@@ -114,6 +122,12 @@ func (c *checker) newRound(start time.Time) round {
 	return round{api.FormatRoundID(start), start.Add(-c.roundDuration / 2), start, end, end.Add(c.grace), end.Add(c.grace + c.publishTimeout)}
 }
 
+// parseRound returns a round with another ID if roundID is malformed.
+func (c *checker) parseRound(roundID string) round {
+	start, _ := time.Parse(roundIDLayout, roundID)
+	return c.newRound(start)
+}
+
 func (c *checker) findRoundAt(moment time.Time) round {
 	return c.newRound(time.Unix(moment.Unix()-moment.Unix()%int64(c.Setup.RoundSeconds), 0))
 }
@@ -135,12 +149,12 @@ func (r Report) CountPublished() int {
 
 // String returns one line for the run, each round and each violation.
 func (r Report) String() string {
-	text := fmt.Sprintf("rounds=%d published=%d faults=%d wrong_totals=%d violations=%d longest_gap=%.1fs unavailable=%d statuses=%v statements=%v\n",
-		len(r.Rounds), r.CountPublished(), r.FaultCount, r.WrongTotalCount, len(r.Violations), r.LongestGap.Seconds(), r.UnavailableCount, r.StatusCounts, r.StatementCounts)
+	text := fmt.Sprintf("rounds=%d published=%d faults=%d wrong_totals=%d violations=%d longest_gap=%.1fs unavailable=%d statuses=%v statements=%v counts=%v\n",
+		len(r.Rounds), r.CountPublished(), r.FaultCount, r.WrongTotalCount, len(r.Violations), r.LongestGap.Seconds(), r.UnavailableCount, r.StatusCounts, r.StatementCounts, r.Counts)
 	for _, round := range r.Rounds {
 		text += fmt.Sprintf("%s expected=%s required=%d", round.ID, round.ExpectedOutcome, len(round.RequiredRelays))
 		if round.Totals != nil {
-			text += fmt.Sprintf(" included=%d excluded=%v noise: %s", len(round.Totals.Included), round.Totals.Excluded, round.Noise)
+			text += fmt.Sprintf(" included=%d excluded=%v withheld=%v noise: %s", len(round.Totals.Included), round.Totals.Excluded, round.Totals.Withheld, round.Noise)
 		} else {
 			text += fmt.Sprintf(" no result: %q", round.Reasons)
 		}

@@ -184,11 +184,13 @@ func keepShares(nodes ...string) func(*record.Record) {
 	}
 }
 
-// Each case edits a valid record. promise is the only one that the edit breaks, or "" if it is legal.
-var editedRecords = []struct {
+type editedRecord struct {
 	name, promise string
 	edit          func(*record.Record)
-}{
+}
+
+// Each case edits a valid record. promise is the only one that the edit breaks, or "" if it is legal.
+var editedRecords = []editedRecord{
 	{"unchanged", "", func(*record.Record) {}},
 	{"acknowledgment after the tally's outage", "", restartDuringOutage(17, "tally")},
 	{"acknowledgment without the tally", "ack-early", restartDuringOutage(7, "tally")},
@@ -423,9 +425,13 @@ var editedRecords = []struct {
 }
 
 func TestVerifyRecordFindsEachBrokenPromise(t *testing.T) {
-	for _, testCase := range editedRecords {
+	checkEditedRecords(t, newValidRecord, editedRecords)
+}
+
+func checkEditedRecords(t *testing.T, newRecord func() *record.Record, testCases []editedRecord) {
+	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {
-			input := newValidRecord()
+			input := newRecord()
 			testCase.edit(input)
 			report := VerifyRecord(input)
 			hasOtherViolation := slices.ContainsFunc(report.Violations, func(violation record.Failure) bool { return violation.Promise != testCase.promise })

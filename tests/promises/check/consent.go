@@ -14,7 +14,7 @@ const storageRetryInterval = 10 * time.Second
 
 // hasConsents reports whether the relays that canConsent accepts are a quorum, or all that mayBeIncluded accepts.
 func (c *checker) hasConsents(canConsent, mayBeIncluded func(relay string) bool) bool {
-	limit := c.Setup.RelayCount + int(math.Ceil(record.MaxColludingFraction*float64(c.Setup.RelayCount)))
+	limit := c.Setup.CountListedRelays() + int(math.Ceil(record.MaxColludingFraction*float64(c.Setup.CountListedRelays())))
 	consentCount, lacksIncluded := 0, false
 	for index := range c.Setup.RelayCount {
 		if relay := record.FormatRelayName(index); canConsent(relay) {
@@ -35,7 +35,7 @@ func (c *checker) mayHaveReported(relay string, r round, until time.Time) bool {
 // time. A crash leaves that record.
 func (c *checker) holdsRound(relay string, r round, until time.Time) bool {
 	faults := c.nodeFaults
-	if faults.hasFault(relay, r.start.Add(-2*c.roundDuration), until, record.WrongClock) || faults.hasFault(relay, r.enrollStart, until, record.Duplicate) {
+	if !c.isListed(relay, r) || faults.hasFault(relay, r.start.Add(-2*c.roundDuration), until, record.WrongClock) || faults.hasFault(relay, r.enrollStart, until, record.Duplicate) {
 		return false
 	}
 	fetchedTime, isFetched := c.findLastWindow(append(c.Setup.ListCollectors(), relay), r)
@@ -93,7 +93,7 @@ func (c *checker) checkConsentReason(r round) {
 func (c *checker) checkConsents(r round) {
 	from, served := r.deadline.Add(-time.Second), c.firstResults[r.id].Time
 	canConsent := func(relay string) bool {
-		return !c.nodeFaults.isDown(relay, from, served) || c.nodeFaults.hasFault(relay, from, served, record.Duplicate)
+		return c.isListed(relay, r) && (!c.nodeFaults.isDown(relay, from, served) || c.nodeFaults.hasFault(relay, from, served, record.Duplicate))
 	}
 	if !c.hasConsents(canConsent, func(relay string) bool { return slices.Contains(c.totals[r.id].Included, relay) }) {
 		c.addViolation("consent", "round %s has a result, although too few relays had run since its report deadline to consent", r.id)

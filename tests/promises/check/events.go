@@ -19,6 +19,8 @@ type eventMatcher struct {
 	// missingTime and foreignTime hold, by relay, the time of the events that the result lacks, and of
 	// those of other rounds that it has.
 	missingTime, foreignTime map[string]time.Duration
+	// countedTicks holds the events of the truth, and after matchBin those that the result has.
+	countedTicks []record.Tick
 }
 
 type deviation struct {
@@ -29,7 +31,7 @@ type deviation struct {
 // newEventMatcher lets events deviate only if their source wrote no run file, a copy of the relay was running, or a
 // wrong clock put them on the other side of a cut. All others must count exactly once.
 func (c *checker) newEventMatcher(r round, included []string) *eventMatcher {
-	matcher := &eventMatcher{map[int]int64{}, map[int][]deviation{}, map[string]time.Duration{}, map[string]time.Duration{}}
+	matcher := &eventMatcher{map[int]int64{}, map[int][]deviation{}, map[string]time.Duration{}, map[string]time.Duration{}, nil}
 	for _, tick := range c.Ticks {
 		isTrue, isFiled := r.containsTick(tick.Time.Unix()), r.containsTick(c.findFiledSecond(tick))
 		if !slices.Contains(included, tick.Relay) || (!isTrue && !isFiled) {
@@ -37,6 +39,7 @@ func (c *checker) newEventMatcher(r round, included []string) *eventMatcher {
 		}
 		if isTrue {
 			matcher.truth[tick.Bin] += tick.Sum
+			matcher.countedTicks = append(matcher.countedTicks, tick)
 			tick.Interval -= c.computeExcessInterval(r, tick)
 		}
 		if isTrue != isFiled || !slices.Contains(c.RecordedSources, tick.Source) || c.nodeFaults.hasFault(tick.Relay, tick.Time, tick.Time, record.Duplicate) {
@@ -106,12 +109,22 @@ func (m *eventMatcher) matchBin(bin int, value int64) int64 {
 		}
 		if max(value-sum, sum-value) < record.Unit/2 {
 			for _, entry := range selected {
-				map[bool]map[string]time.Duration{true: m.foreignTime, false: m.missingTime}[entry.isForeign][entry.Relay] += entry.Interval
+				m.applyDeviation(entry)
 			}
 			return sum
 		}
 	}
 	return truth
+}
+
+func (m *eventMatcher) applyDeviation(entry deviation) {
+	if entry.isForeign {
+		m.foreignTime[entry.Relay] += entry.Interval
+		m.countedTicks = append(m.countedTicks, entry.Tick)
+		return
+	}
+	m.missingTime[entry.Relay] += entry.Interval
+	m.countedTicks = slices.DeleteFunc(m.countedTicks, func(tick record.Tick) bool { return tick.Source == entry.Source && tick.Time.Equal(entry.Time) })
 }
 
 // checkAllowance reports whether each relay's deviations fit within max_source_gap.

@@ -67,7 +67,7 @@ func isDisruptive(fault record.Fault) bool {
 	if fault.Action == record.DiskFull {
 		return !record.IsRelayName(fault.Node)
 	}
-	return !slices.Contains(gapActions, fault.Action) && fault.Action != record.Replay && fault.Action != record.WrongClock
+	return !slices.Contains(gapActions, fault.Action) && !slices.Contains([]record.Action{record.Replay, record.WrongClock, record.Blocked}, fault.Action)
 }
 
 // isFaultFree reports whether each of nodes runs and is connected between from and to.
@@ -145,10 +145,14 @@ func (c *checker) findLastWindow(parties []string, r round) (time.Time, bool) {
 
 // findClosingTime returns the time by which the collectors have had the chance to close r: the end
 // of their first fault-free period after the round that lasts a grace period plus the settle time,
-// or that lasts from one grace period before the expiry to the expiry.
+// or that lasts from one grace period before the expiry to the expiry. A role with too few relays adds a grace period.
 func (c *checker) findClosingTime(r round) (time.Time, bool) {
+	duration := c.grace + c.settle
+	if totals := c.totals[r.id]; len(c.Setup.Rosters) > 0 && (totals == nil || len(totals.Withheld) > 0) {
+		duration += c.grace
+	}
 	for _, start := range c.partyFaults.listWindowStarts(r.end, r.expiry.Add(-c.grace)) {
-		end := getEarlier(start.Add(c.grace+c.settle), r.expiry)
+		end := getEarlier(start.Add(duration), r.expiry)
 		if c.partyFaults.isFaultFree(start, end, c.collectors...) {
 			return end, true
 		}

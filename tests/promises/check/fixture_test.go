@@ -54,7 +54,7 @@ func newValidRecord() *record.Record {
 	for roundIndex := range 2 {
 		totals := &api.Totals{
 			Round: getRoundID(roundIndex), Coverage: map[string]float64{"guard": 1, "exit": 1},
-			Distinct: []api.Distinct{{Estimate: -80, StandardError: 100}},
+			Distinct: []api.Distinct{{Statistic: record.ClientDistinct, Estimate: -80, StandardError: 100}},
 		}
 		for _, statistic := range []string{record.TickStatistic, record.BatchStatistic} {
 			for bin := range fixtureBinCount {

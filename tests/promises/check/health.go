@@ -7,6 +7,19 @@ import (
 	"github.com/kalvane/kalcount/tests/promises/record"
 )
 
+// minAnomalyHistory is the number of earlier results that an anomaly needs. The bins of ticks and batches vary enough for one.
+const minAnomalyHistory = 3
+
+// countResults returns the number of rounds that were served before limit.
+func (c *checker) countResults(limit time.Time) (resultCount int) {
+	for _, result := range c.firstResults {
+		if result.Time.Before(limit) {
+			resultCount++
+		}
+	}
+	return resultCount
+}
+
 // checkHealths checks each answer of /healthz and /metrics against the faults from two settle times before it.
 func (c *checker) checkHealths() {
 	for _, health := range c.Healths {
@@ -83,6 +96,12 @@ func (c *checker) checkFalseAlarms(health record.Health, from, to time.Time) {
 	hasEarlierFault := !c.partyFaults.isFaultFree(time.Time{}, to, c.collectors...) ||
 		slices.ContainsFunc(c.Setup.ListNodes(c.collectors...), func(node string) bool { return c.nodeFaults.hasFault(node, time.Time{}, to, record.WrongClock) })
 	possibleKinds := []string{"redundancy_lost", "too_few_relays", "round_overdue"}
+	if c.Setup.HasPendingChanges {
+		possibleKinds = append(possibleKinds, "approval_missing")
+	}
+	if c.countResults(to) > minAnomalyHistory {
+		possibleKinds = append(possibleKinds, "result_anomalous")
+	}
 	// The tally truly reports a description that waits for a node that has just failed. Each of two calls can time out.
 	if slices.ContainsFunc(c.Setup.ListNodes(c.collectors...), func(node string) bool {
 		return c.nodeFaults.hasFaultStart(node, from.Add(-c.settle), to, append([]record.Action{record.DiskFull}, outageActions...)...)

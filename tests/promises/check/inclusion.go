@@ -13,6 +13,9 @@ const firstHeartbeatDelay = 500 * time.Millisecond
 
 // isRelayRequired reports whether relay could learn of r, count all of it and report in time.
 func (c *checker) isRelayRequired(relay string, r round, closingTime time.Time) bool {
+	if !c.isListed(relay, r) || c.mayBeBlocked(relay, r, closingTime) {
+		return false
+	}
 	faults := c.partyFaults
 	preparedTime, isPrepared := c.findLastWindow(append(c.Setup.ListCollectors(), relay), r)
 	// A keeper's new round key needs a new descriptor.

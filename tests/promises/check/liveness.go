@@ -44,6 +44,7 @@ func (c *checker) checkRound(r round) RoundReport {
 	if report.ExpectedOutcome == MustNotPublish {
 		c.addViolation("unconfirmed-set", "round %s has a result, although keepers %q were lost or too few relays ran", r.id, lostKeepers)
 	}
+	report.UnlistedRelay = c.findRoster(report.Totals).Unlisted
 	c.checkConsents(r)
 	for _, relay := range report.RequiredRelays {
 		if !slices.Contains(report.Totals.Included, relay) && !c.isExcludedByLateCollector(relay, r) {

@@ -82,12 +82,13 @@ func computeCorrelationZScore(a, b []float64) float64 {
 // 2018), for user_bound 1 and the declared noise less the slices of the relays that may collude and
 // the top-up of all collectors but one.
 func (c *checker) checkBudget(totals *api.Totals) {
-	includedCount := float64(len(totals.Included))
-	missingCount := max(0, math.Ceil(record.NoiseFraction*float64(c.Setup.RelayCount))-includedCount)
-	colludingCount := math.Ceil(record.MaxColludingFraction * float64(c.Setup.RelayCount))
-	honestFraction := (includedCount - colludingCount + missingCount) / (includedCount + float64(len(c.collectors))*missingCount)
+	bridges := c.findRoster(totals).Bridges
 	precisions := map[string]float64{}
 	for _, counter := range totals.Counters {
+		honestFraction := c.computeHonestFraction(len(totals.Included), c.Setup.CountListedRelays())
+		if counter.Statistic == record.BridgeStatistic {
+			honestFraction = c.computeHonestFraction(countIncluded(totals, bridges), len(bridges))
+		}
 		precisions[counter.Statistic] = max(precisions[counter.Statistic], 1/(counter.Sigma*counter.Sigma*honestFraction))
 	}
 	var totalPrecision float64
@@ -99,4 +100,11 @@ func (c *checker) checkBudget(totals *api.Totals) {
 	if !(delta <= record.Delta) {
 		c.addViolation("enough-noise", "round %s: the declared noise gives delta %g at epsilon %g, expected at most %g", totals.Round, delta, record.Epsilon, record.Delta)
 	}
+}
+
+// computeHonestFraction returns the share of a total's variance that no adversary knows.
+func (c *checker) computeHonestFraction(includedCount, listedCount int) float64 {
+	missingCount := max(0, math.Ceil(record.NoiseFraction*float64(listedCount))-float64(includedCount))
+	colludingCount := math.Ceil(record.MaxColludingFraction * float64(listedCount))
+	return (float64(includedCount) - colludingCount + missingCount) / (float64(includedCount) + float64(len(c.collectors))*missingCount)
 }

@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 	"strconv"
-	"time"
 
 	"github.com/kalvane/kalcount/tests/harness/api"
 	"github.com/kalvane/kalcount/tests/promises/record"
@@ -30,14 +29,15 @@ func (c *checker) checkTotals() map[string]NoiseSummary {
 	var previousNoise []float64
 	for _, roundID := range slices.Sorted(maps.Keys(c.totals)) {
 		totals := c.totals[roundID]
-		start, err := time.Parse(roundIDLayout, roundID)
-		if err != nil || totals.Round != roundID {
+		r := c.parseRound(roundID)
+		if r.id != roundID || totals.Round != roundID {
 			c.addViolation("exact", "the totals of round %s name round %s", roundID, totals.Round)
 			continue
 		}
 		c.checkRelaySets(totals)
+		c.checkBlocks(r, totals)
 		c.checkDistinctCount(totals)
-		if noise, isExact := c.checkCounters(c.newRound(start), totals, batches); isExact {
+		if noise, isExact := c.checkCounters(r, totals, batches); isExact {
 			summaries[roundID] = c.checkNoise(totals, noise, previousNoise)
 			previousNoise = noise
 		} else {
@@ -45,6 +45,7 @@ func (c *checker) checkTotals() map[string]NoiseSummary {
 		}
 	}
 	c.checkBatchesComplete(batches)
+	c.checkBatchStatuses(batches)
 	return summaries
 }
 
@@ -57,7 +58,9 @@ func (c *checker) checkRelaySets(totals *api.Totals) {
 	}
 	var roster []string
 	for index := range c.Setup.RelayCount {
-		roster = append(roster, record.FormatRelayName(index))
+		if relay := record.FormatRelayName(index); relay != c.findRoster(totals).Unlisted {
+			roster = append(roster, relay)
+		}
 	}
 	slices.Sort(named)
 	slices.Sort(roster)
@@ -65,7 +68,7 @@ func (c *checker) checkRelaySets(totals *api.Totals) {
 		c.addViolation("relays-named", "round %s includes or excludes with a reason %q, expected each of %q once", totals.Round, named, roster)
 	}
 	// Every relay has both roles and weight 1.
-	expectedCoverage := float64(len(totals.Included)) / float64(c.Setup.RelayCount)
+	expectedCoverage := float64(len(totals.Included)) / float64(c.Setup.CountListedRelays())
 	for _, role := range []string{"guard", "exit"} {
 		if math.Abs(totals.Coverage[role]-expectedCoverage) > 1e-9 {
 			c.addViolation("relays-named", "round %s has %s coverage %v, expected %v", totals.Round, role, totals.Coverage[role], expectedCoverage)
@@ -79,23 +82,32 @@ func (c *checker) checkRelaySets(totals *api.Totals) {
 // checkDistinctCount checks the count of the one client that every event names. A mask left in the
 // sketch makes its bits uniform, which saturates it.
 func (c *checker) checkDistinctCount(totals *api.Totals) {
-	if len(totals.Distinct) != 1 || totals.Distinct[0].Saturated || math.Abs(totals.Distinct[0].Estimate-1) > maxDeviation*totals.Distinct[0].StandardError {
-		c.addViolation("exact", "round %s has the distinct counts %+v, expected one estimate of 1", totals.Round, totals.Distinct)
+	counts := slices.DeleteFunc(slices.Clone(totals.Distinct), func(distinct api.Distinct) bool { return distinct.Statistic != record.ClientDistinct })
+	if len(counts) != 1 || counts[0].Saturated || math.Abs(counts[0].Estimate-1) > maxDeviation*counts[0].StandardError {
+		c.addViolation("exact", "round %s has the distinct counts %+v, expected one estimate of 1", totals.Round, counts)
 	}
 }
 
 // checkCounters returns (value - truth) / sigma for each counter, and whether all are plausible.
 func (c *checker) checkCounters(r round, totals *api.Totals, batches []*batchState) ([]float64, bool) {
 	matcher := c.newEventMatcher(r, totals.Included)
+	truth := map[binKey]int64{}
+	for _, counter := range totals.Counters {
+		if bin, err := strconv.Atoi(counter.Bin); err == nil && counter.Statistic == record.TickStatistic {
+			truth[binKey{counter.Statistic, counter.Bin}] = matcher.matchBin(bin, counter.Value)
+		} else if err == nil && counter.Statistic == record.BatchStatistic {
+			truth[binKey{counter.Statistic, counter.Bin}] = matchBatch(r, totals, batches, bin, counter.Value)
+		}
+	}
+	breakdowns := c.computeBreakdowns(r, totals, matcher.countedTicks)
+	c.checkDistinctGroups(totals, breakdowns)
+	maps.Copy(truth, breakdowns.sums)
+
 	var noise []float64
 	wrongCount := 0
 	for _, counter := range totals.Counters {
-		var expected int64
-		if bin, err := strconv.Atoi(counter.Bin); err == nil && counter.Statistic == record.TickStatistic {
-			expected = matcher.matchBin(bin, counter.Value)
-		} else if err == nil && counter.Statistic == record.BatchStatistic {
-			expected = matchBatch(r, totals, batches, bin, counter.Value)
-		}
+		expected := truth[binKey{counter.Statistic, counter.Bin}]
+		delete(truth, binKey{counter.Statistic, counter.Bin})
 		zScore := float64(counter.Value-expected) / counter.Sigma
 		noise = append(noise, zScore)
 		// The bound on sigma keeps a declared noise from hiding an event.
@@ -106,10 +118,11 @@ func (c *checker) checkCounters(r round, totals *api.Totals, batches []*batchSta
 			}
 		}
 	}
-	if wrongCount > 3 || len(matcher.truth) > 0 {
-		c.addViolation("exact", "round %s has %d wrong counters and lacks %d", r.id, wrongCount, len(matcher.truth))
+	missingCount := len(matcher.truth) + len(truth)
+	if wrongCount > 3 || missingCount > 0 {
+		c.addViolation("exact", "round %s has %d wrong counters and lacks %d", r.id, wrongCount, missingCount)
 	}
-	return noise, c.checkAllowance(r, matcher) && wrongCount == 0 && len(matcher.truth) == 0
+	return noise, c.checkAllowance(r, matcher) && wrongCount == 0 && missingCount == 0
 }
 
 // mergeBatches keeps the last entry of each batch. One that never ended gets the latest possible End.
@@ -157,6 +170,25 @@ func (c *checker) checkBatchesComplete(batches []*batchState) {
 		}
 		if isCovered && batch.Succeeded && !batch.isCounted {
 			c.addViolation("send-counted", "kalcount send to %s at %s exited 0, but no result holds its batch", batch.Relay, formatTime(batch.Begin))
+		}
+	}
+}
+
+// checkBatchStatuses checks that each run has one of the documented exit statuses, and a defective input that of a failure.
+func (c *checker) checkBatchStatuses(batches []*batchState) {
+	for _, batch := range batches {
+		allowed := []int{-1, 0, 1, 3}
+		if batch.Form == record.FailingCommandForm || batch.Form == record.TornPipeForm {
+			allowed = []int{-1, 1}
+		}
+		for _, status := range batch.Statuses {
+			if !slices.Contains(allowed, status) {
+				c.addViolation("send-status", "kalcount send (%s) to %s at %s exited with %d: %s", batch.Form, batch.Relay, formatTime(batch.Begin), status, batch.Output)
+			}
+		}
+		c.report.Counts["batches"]++
+		if len(batch.Statuses) > 1 {
+			c.report.Counts["repeated_batches"]++
 		}
 	}
 }

@@ -3,12 +3,30 @@ package probe
 import (
 	"bytes"
 	"context"
-	"errors"
+	"math/rand/v2"
+	"os"
 	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
 	"syscall"
 	"time"
 
 	"github.com/kalvane/kalcount/tests/promises/record"
+)
+
+// The exit statuses of `kalcount send`, and that of a process that a signal has ended.
+const committedStatus, failedStatus, undecidedStatus, killedStatus = 0, 1, 3, -1
+
+const (
+	// maxKillDelay is about twice the duration of a batch on an idle machine.
+	maxKillDelay   = 30 * time.Millisecond
+	maxRepeatCount = 3
+)
+
+var (
+	printedBatchID = regexp.MustCompile(`--batch-id (\S+)`)
+	batchForms     = []record.BatchForm{record.PipeForm, record.FileForm, record.KilledForm, record.CommandForm, record.KilledForm, record.FailingCommandForm, record.TornPipeForm}
 )
 
 // SendBatches runs `kalcount send` again and again until ctx ends, one run at a time. It takes the
@@ -23,11 +41,15 @@ func SendBatches(ctx context.Context, kalcount string, relay Relay, earlierBatch
 		begin := time.Now()
 		bin = (bin + relay.RelayCount) % (relay.RelayCount * record.BatchBinsPerRelay)
 		batch := record.Batch{Relay: record.FormatRelayName(relay.Index), Bin: bin, Begin: begin}
+		if relay.BatchDirectory != "" {
+			batch.Form = batchForms[bin/relay.RelayCount%len(batchForms)]
+		}
 		writer.Append(record.Record{Batches: []record.Batch{batch}})
-		output, err := runSend(ctx, kalcount, relay.Socket, batch.Bin)
-		batch.End, batch.Succeeded, batch.Output = time.Now(), err == nil, string(output)
-		exitError, hasExited := errors.AsType[*exec.ExitError](err)
-		batch.Failed = hasExited && exitError.ExitCode() == 1
+		sender := batchSender{kalcount: kalcount, relay: relay, batch: &batch}
+		if err := sender.sendBatch(ctx); err != nil {
+			writer.AppendFailure("send-status", "the probe cannot write its batch: %v", err)
+		}
+		batch.End = time.Now()
 		writer.Append(record.Record{Batches: []record.Batch{batch}})
 		select {
 		case <-ctx.Done():
@@ -36,17 +58,88 @@ func SendBatches(ctx context.Context, kalcount string, relay Relay, earlierBatch
 	}
 }
 
-func runSend(ctx context.Context, kalcount, socket string, bin int) ([]byte, error) {
-	var lines []byte
+// batchSender sends one batch, and stores each outcome in it.
+type batchSender struct {
+	kalcount string
+	relay    Relay
+	batch    *record.Batch
+	lines    []byte
+}
+
+func (s *batchSender) sendBatch(ctx context.Context) error {
 	for index := range record.BatchEventCount {
-		lines = record.AppendEvent(lines, record.BatchStatistic, bin, record.Unit<<(2*index))
+		s.lines = record.AppendEvent(s.lines, record.BatchStatistic, s.batch.Bin, record.Unit<<(2*index))
 	}
 	ctx, cancel := context.WithTimeout(ctx, record.BatchTimeout)
 	defer cancel()
-	command := exec.CommandContext(ctx, kalcount, "send", "--socket", socket)
-	command.Stdin = bytes.NewReader(lines)
+	if s.batch.Form == "" {
+		s.runSend(ctx, 0)
+		return nil
+	}
+	directory, err := os.MkdirTemp(s.relay.BatchDirectory, "batch-")
+	if err != nil {
+		return err
+	}
+	eventFile, idFile := filepath.Join(directory, "events.jsonl"), filepath.Join(directory, "id")
+	if err := os.WriteFile(eventFile, s.lines, 0o600); err != nil {
+		return err
+	}
+	// A short timeout leaves the outcome undecided in more outages.
+	arguments := append([]string{"--timeout", "2s"}, map[record.BatchForm][]string{
+		record.FileForm:           {eventFile},
+		record.KilledForm:         {"--batch-id-file", idFile, eventFile},
+		record.CommandForm:        {"--", "cat", eventFile},
+		record.FailingCommandForm: {"--", "sh", "-c", `cat "$0"; exit 3`, eventFile},
+	}[s.batch.Form]...)
+	var killDelay time.Duration
+	switch s.batch.Form {
+	case record.KilledForm:
+		killDelay = 1 + rand.N(maxKillDelay)
+	case record.TornPipeForm:
+		s.lines = s.lines[:len(s.lines)-2]
+	}
+	status := s.runSend(ctx, killDelay, arguments...)
+	for repeatCount := 0; (status == undecidedStatus || status == killedStatus) && repeatCount < maxRepeatCount && ctx.Err() == nil; repeatCount++ {
+		batchID := s.findBatchID(idFile)
+		if batchID == "" {
+			// The ID is saved before the commit.
+			s.batch.Failed = s.batch.Form == record.KilledForm
+			break
+		}
+		status = s.runSend(ctx, 0, append([]string{"--batch-id", batchID}, arguments...)...)
+	}
+	return nil
+}
+
+// findBatchID returns the ID in idFile if the batch has one, and otherwise the last that `kalcount send` has printed.
+func (s *batchSender) findBatchID(idFile string) string {
+	if s.batch.Form == record.KilledForm {
+		text, _ := os.ReadFile(idFile) // A command that is killed early has not created it.
+		return strings.TrimSpace(string(text))
+	}
+	if matches := printedBatchID.FindAllStringSubmatch(s.batch.Output, -1); matches != nil {
+		return matches[len(matches)-1][1]
+	}
+	return ""
+}
+
+// runSend returns the exit status. It kills the command after killDelay, unless that is zero.
+func (s *batchSender) runSend(ctx context.Context, killDelay time.Duration, arguments ...string) int {
+	command := exec.CommandContext(ctx, s.kalcount, append([]string{"send", "--socket", s.relay.Socket}, arguments...)...)
+	var output bytes.Buffer
+	command.Stdin, command.Stdout, command.Stderr = bytes.NewReader(s.lines), &output, &output
 	// After SIGTERM, the exit status still says whether the batch counts.
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
 	command.WaitDelay = 10 * time.Second
-	return command.CombinedOutput()
+	if command.Start() == nil {
+		if killDelay > 0 {
+			defer time.AfterFunc(killDelay, func() { _ = command.Process.Kill() }).Stop()
+		}
+		_ = command.Wait() // ProcessState has the outcome.
+	}
+	status := command.ProcessState.ExitCode()
+	s.batch.Statuses = append(s.batch.Statuses, status)
+	s.batch.Succeeded, s.batch.Failed = status == committedStatus, status == failedStatus
+	s.batch.Output += output.String()
+	return status
 }

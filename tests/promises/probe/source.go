@@ -14,10 +14,7 @@ import (
 	"github.com/kalvane/kalcount/tests/promises/record"
 )
 
-const (
-	eventsPerTick = 10
-	stepInterval  = 250 * time.Millisecond
-)
+const stepInterval = 250 * time.Millisecond
 
 // Relay identifies the relay that a source feeds.
 type Relay struct {
@@ -28,6 +25,10 @@ type Relay struct {
 	SourceName string
 	// GetClockOffset returns the error of the machine's wall clock in addition to any real step, unless it is nil.
 	GetClockOffset func() time.Duration
+	// HasBreakdowns adds the fields of record.Event to the events, and IsLying inflates their pooled values.
+	HasBreakdowns, IsLying bool
+	// BatchDirectory holds the files of batches, which then take every record.BatchForm in turn, unless it is empty.
+	BatchDirectory string
 }
 
 // Damage is a change to one frame between its producer and its relay.
@@ -190,17 +191,4 @@ func (s *Source) handleEvents(trueTime, wallTime time.Time) {
 	s.lastEventTime = trueTime
 	s.stream.WriteDueHeartbeat(wallTime)
 	s.stream.WriteEvents(generateEvents(s.relay, s.binsPerRelay, entry, s.writer))
-}
-
-// generateEvents returns the lines of the events of one second, and records them as entry.
-func generateEvents(relay Relay, binsPerRelay int, entry record.Tick, writer *record.Writer) (lines []byte) {
-	entry.Relay, entry.Bin = record.FormatRelayName(relay.Index), int(entry.Time.Unix())%binsPerRelay*relay.RelayCount+relay.Index
-	for range eventsPerTick {
-		// Random values keep a lost event from cancelling a repeated one.
-		value := record.Unit * (1 + mathrand.Int64N(1<<20))
-		entry.Sum += value
-		lines = record.AppendEvent(lines, record.TickStatistic, entry.Bin, value)
-	}
-	writer.Append(record.Record{Ticks: []record.Tick{entry}})
-	return lines
 }

@@ -99,6 +99,9 @@ func (r *Record) readFile(path string) error {
 		r.Statements = append(r.Statements, line.Statements...)
 		r.Commands = append(r.Commands, line.Commands...)
 		r.KeyScans = append(r.KeyScans, line.KeyScans...)
+		r.Approvals = append(r.Approvals, line.Approvals...)
+		r.Audits = append(r.Audits, line.Audits...)
+		r.Sightings = append(r.Sightings, line.Sightings...)
 		r.Failures = append(r.Failures, line.Failures...)
 	}
 }

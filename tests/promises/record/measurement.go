@@ -25,6 +25,8 @@ const (
 	BatchTimeout = 100 * time.Second
 	// ClientAddress is in every event, and must appear in no file or log.
 	ClientAddress = "203.0.113.199"
+	// ClientDistinct counts that one address.
+	ClientDistinct = "clients"
 
 	// Epsilon is the counters' privacy budget, together with Delta.
 	Epsilon = 0.3
@@ -54,13 +56,13 @@ min_included_fraction = 0.5
 max_colluding_fraction = %v
 
 [[distinct]]
-name = "clients"
+name = %q
 event = %q
 field = "client"
 epsilon = 1
 bits = 4096
 expected_total = 1000
-`, maxSourceGap, Epsilon, Delta, MaxColludingFraction, TickStatistic)
+`, maxSourceGap, Epsilon, Delta, MaxColludingFraction, ClientDistinct, TickStatistic)
 	const statistic = `
 [[statistic]]
 name = %[1]q

@@ -5,13 +5,16 @@ import (
 	"strings"
 )
 
-const relayPrefix, nodeSeparator = "relay-", "-node-"
+// RelayPrefix precedes a relay's index in its name.
+const RelayPrefix = "relay-"
+
+const nodeSeparator = "-node-"
 
 // FormatRelayName returns the name of the relay with the given index.
-func FormatRelayName(index int) string { return fmt.Sprint(relayPrefix, index) }
+func FormatRelayName(index int) string { return fmt.Sprint(RelayPrefix, index) }
 
 // IsRelayName reports whether node names a relay.
-func IsRelayName(node string) bool { return strings.HasPrefix(node, relayPrefix) }
+func IsRelayName(node string) bool { return strings.HasPrefix(node, RelayPrefix) }
 
 // FormatNodeName returns the name of a collector's node. Node 0 has the collector's name.
 func FormatNodeName(collector string, index int) string {

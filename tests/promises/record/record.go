@@ -25,6 +25,9 @@ type Record struct {
 	Statements      []Statement      `json:"statements,omitempty"`
 	Commands        []Command        `json:"commands,omitempty"`
 	KeyScans        []KeyScan        `json:"key_scans,omitempty"`
+	Approvals       []Approval       `json:"approvals,omitempty"`
+	Audits          []Audit          `json:"audits,omitempty"`
+	Sightings       []Sighting       `json:"sightings,omitempty"`
 	Failures        []Failure        `json:"failures,omitempty"`
 }
 
@@ -38,6 +41,12 @@ type Setup struct {
 	KeeperNodeCount int `json:"keeper_node_count,omitempty"`
 	// MinIncludedCount is the least number of relays in a result.
 	MinIncludedCount int `json:"min_included_count"`
+	// Rosters holds the versions of the roster, and is empty unless the measurement has breakdowns.
+	Rosters []Roster `json:"rosters,omitempty"`
+	// Liar is the relay whose daemon inflates the pooled statistic, if any.
+	Liar string `json:"liar,omitempty"`
+	// HasPendingChanges is set if a file or a successor can lack an approval.
+	HasPendingChanges bool `json:"has_pending_changes,omitempty"`
 
 	// The enroll window is half a round.
 	RoundSeconds          int `json:"round_seconds"`
@@ -68,6 +77,8 @@ type Tick struct {
 	IsForwarded bool `json:"is_forwarded,omitempty"`
 	// IsUndated is set if the daemon writes the events to a plain pipe.
 	IsUndated bool `json:"is_undated,omitempty"`
+	// Events is empty unless the measurement has breakdowns.
+	Events []Event `json:"events,omitempty"`
 }
 
 // Acknowledgment is an ack that newly covers the frames of the seconds FirstTick to LastTick. Time is after its receipt.
@@ -81,7 +92,22 @@ type Acknowledgment struct {
 	Reason    string    `json:"reason,omitempty"`
 }
 
-// Batch is one run of `kalcount send`. It is written before the run with a zero End, and again after it.
+// BatchForm is a way to run `kalcount send`. The empty one is a pipe without a repeat.
+type BatchForm string
+
+// The values of BatchForm. Each is repeated with --batch-id while its outcome is undecided.
+const (
+	PipeForm    BatchForm = "pipe"
+	FileForm    BatchForm = "file"
+	CommandForm BatchForm = "command"
+	// KilledForm has --batch-id-file, and gets SIGKILL at a random time.
+	KilledForm BatchForm = "killed"
+	// FailingCommandForm and TornPipeForm, which ends within an event, must fail.
+	FailingCommandForm BatchForm = "failing_command"
+	TornPipeForm       BatchForm = "torn_pipe"
+)
+
+// Batch is one run of `kalcount send`, with its repeats. It is written before the run with a zero End, and again after it.
 type Batch struct {
 	Relay     string    `json:"relay"`
 	Bin       int       `json:"bin"`
@@ -89,8 +115,11 @@ type Batch struct {
 	End       time.Time `json:"end,omitzero"`
 	Succeeded bool      `json:"succeeded,omitempty"`
 	// Failed is set for exit status 1, after which the batch must never count.
-	Failed bool   `json:"failed,omitempty"`
-	Output string `json:"output,omitempty"`
+	Failed bool      `json:"failed,omitempty"`
+	Form   BatchForm `json:"form,omitempty"`
+	// Statuses holds each run's exit status, which is -1 after a signal.
+	Statuses []int  `json:"statuses,omitempty"`
+	Output   string `json:"output,omitempty"`
 }
 
 // Action is a kind of fault.
@@ -132,6 +161,8 @@ const (
 	SlowLink Action = "slow_link"
 	// DiskFull fails the node's writes. It may exit, and is then restarted.
 	DiskFull Action = "disk_full"
+	// Blocked lasts while the relay is in blocked_relays at a node of the tally.
+	Blocked Action = "blocked"
 	// Unlisted lasts from the zero time until `kalcount node add` has created the node, and that listens.
 	Unlisted Action = "unlisted"
 )

@@ -1,0 +1,109 @@
+package promises
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/kalvane/kalcount/tests/promises/record"
+)
+
+// changeMode is what operators change while rounds run.
+type changeMode string
+
+const approvedFiles, followedRosters, rekeying changeMode = "approved_files", "followed_rosters", "rekeying"
+
+const (
+	// The rates of hasSlowLinks, in bytes per second: 1 Mbit/s and 128 kbit/s. No round may need more.
+	slowCollectorRate, slowRelayRate = 125_000, 16_000
+	// throttledRate makes the reports of one round outlast the grace period.
+	throttledRate = 5_000
+
+	// auditedRelayCount is the least for an audit, and the relay that the roster omits.
+	auditedRelayCount = 129
+	liarIndex         = 20
+)
+
+// addBreakdowns gives the scenario the statistics of record.FormatBreakdowns, five bridges, every form of batch, and the search for relays' counts.
+func (s scenario) addBreakdowns(minCounts map[string]int) scenario {
+	s.hasBreakdowns, s.firstVersion, s.relayCount, s.minCounts = true, withBridges, max(s.relayCount, breakdownRelayCount), minCounts
+	return s
+}
+
+func (s scenario) setChange(mode changeMode, rekeyedCollector string) scenario {
+	s.change = mode
+	switch mode {
+	case approvedFiles:
+		s.firstVersion = withoutBridges
+	case rekeying:
+		s.rekeyedCollector = rekeyedCollector
+	}
+	return s
+}
+
+// listProcedures returns what operators do beside the faults.
+func (r *run) listProcedures() (procedures []func() error) {
+	if r.scenario.hasBreakdowns {
+		procedures = append(procedures, r.saveExports)
+	}
+	if r.scenario.hasLiar {
+		procedures = append(procedures, r.auditRounds)
+	}
+	if change := map[changeMode]func() error{approvedFiles: r.approveVersions, followedRosters: r.signVersions, rekeying: r.rekeyCollector}[r.scenario.change]; change != nil {
+		procedures = append(procedures, change)
+	}
+	return procedures
+}
+
+func listChangeScenarios() (scenarios []scenario) {
+	repeatPublished := func(roundCount int) []expectation { return slices.Repeat([]expectation{published}, roundCount) }
+	// With one bridge excluded the other four have a total, and with two it is withheld.
+	withheld := newScenario("breakdowns_withheld_and_blocked", []expectation{expectExcluded(1), expectExcluded(2, 3), published},
+		fault{3, "relay-1", record.Kill, 1}, fault{7, "relay-4", record.Stop, 1}, fault{12, "relay-6", record.Replay, 0}, fault{23, "relay-2", record.Kill, 1},
+		fault{24, "relay-3", record.Blocked, 31},
+	).addBreakdowns(map[string]int{"role_totals": 2, "withheld_roles": 1, "blocked_relays": 1, "exact_intervals": 1})
+	withheld.expected[2] = expectUndecided(3)
+
+	slow := newScenario("breakdowns_slow_links", repeatPublished(3), fault{19, "tally", throttle, 22}, fault{48, "keeper-0", throttle, 30}).addBreakdowns(nil)
+	slow.hasSlowLinks = true
+	scenarios = append(scenarios, withheld, slow)
+
+	for _, nodeCount := range []int{1, replicaCount} {
+		for _, s := range []scenario{
+			newScenario("change_approved_files", repeatPublished(8)).addBreakdowns(map[string]int{"adopted_files": 4}).setChange(approvedFiles, ""),
+			newScenario("change_followed_rosters", repeatPublished(7)).addBreakdowns(map[string]int{"adopted_files": 2}).setChange(followedRosters, ""),
+			newScenario("change_keeper_key", repeatPublished(6)).addBreakdowns(nil).setChange(rekeying, "keeper-2"),
+			newScenario("change_tally_key", repeatPublished(6)).addBreakdowns(nil).setChange(rekeying, "tally"),
+		} {
+			if nodeCount > 1 {
+				s.name, s.tallyNodeCount, s.keeperNodeCount = s.name+"_replicated", nodeCount, nodeCount
+				s.faults = slices.Concat(failEachCollector(1, 0, record.Wipe, 4), failEachCollector(41, 1, record.Kill, 12), failEachCollector(83, 2, record.Wipe, 10))
+			}
+			scenarios = append(scenarios, s.removeSuccessorConflicts())
+		}
+	}
+
+	// Each round has a failed node of every collector: while it counts, during its vote, and during its audit.
+	audited := newReplicatedScenario("audit_names_a_liar", []expectation{published, expectExcluded(3), expectExcluded(liarIndex)},
+		failEachCollector(8, 0, record.Wipe, 3), failEachCollector(49, 1, record.Kill, 3),
+		[]fault{{25, "relay-3", record.Kill, 1}, {47, record.FormatRelayName(liarIndex), record.Blocked, 30}},
+	)
+	audited.relayCount, audited.hasLiar = auditedRelayCount, true
+	return append(scenarios, audited.addBreakdowns(map[string]int{"complete_audits": 2, "blocked_relays": 1}))
+}
+
+// generateChangeScenario is generateScenario with breakdowns, and a change during the rounds. The seed also selects slow links and a blocked relay.
+func generateChangeScenario(seed uint64, roundCount int, faultRate float64) scenario {
+	random := rand.New(rand.NewPCG(seed, 1))
+	mode := []changeMode{approvedFiles, followedRosters, rekeying}[random.IntN(3)]
+	base := scenario{name: fmt.Sprint("seed_", seed, "_", mode)}.addBreakdowns(nil).setChange(mode, []string{"tally", "keeper-2"}[random.IntN(2)])
+	s := drawFaults(base, seed, max(roundCount, 6), faultRate).removeSuccessorConflicts()
+	if !s.changesAddresses() {
+		s.hasSlowLinks = random.IntN(2) == 0
+	}
+	if random.IntN(2) == 0 && !s.hasAction(replace, replaceElsewhere) {
+		relay := record.FormatRelayName(random.IntN(4))
+		s.faults = append(s.faults, fault{endorsedSeconds + random.Float64()*3*roundSeconds, relay, record.Blocked, random.Float64() * 3 * roundSeconds})
+	}
+	return s
+}
