@@ -16,8 +16,8 @@ const approvedFiles, followedRosters, rekeying changeMode = "approved_files", "f
 const (
 	// The rates of hasSlowLinks, in bytes per second: 1 Mbit/s and 128 kbit/s. No round may need more.
 	slowCollectorRate, slowRelayRate = 125_000, 16_000
-	// throttledRate makes the reports of one round outlast the grace period.
-	throttledRate = 5_000
+	// throttledRate makes the reports of one round, 250 KB, take about two grace periods.
+	throttledRate = 14_000
 
 	// auditedRelayCount is the least for an audit, and the relay that the roster omits.
 	auditedRelayCount = 129

@@ -19,6 +19,7 @@ type seriesRow struct {
 	api.Counter
 	Round string `json:"round"`
 	Kind  string `json:"kind"`
+	State string `json:"state"`
 }
 
 // runRoundCommands runs `kalcount verify` and `kalcount results` on one round. For the latest one, it
@@ -55,13 +56,16 @@ func (r *Reader) runSeriesCommands() {
 	r.Writer.Append(record.Record{Commands: []record.Command{series}})
 }
 
-// matchesSeries accepts one `missing` row only for a round that was not listed as published.
+// matchesSeries accepts one `missing` row only for a round that was not listed as published, and one for each withheld statistic.
 func (r *Reader) matchesSeries(round api.Round, rows []seriesRow) bool {
 	var counters []api.Counter
+	var withheld []string
 	missingCount := 0
 	for _, row := range rows {
 		if row.Round == round.ID && row.Kind == "counter" {
 			counters = append(counters, row.Counter)
+		} else if row.Round == round.ID && row.Kind == "missing" && row.State == "withheld" {
+			withheld = append(withheld, row.Statistic)
 		} else if row.Round == round.ID && row.Kind == "missing" {
 			missingCount++
 		}
@@ -70,7 +74,7 @@ func (r *Reader) matchesSeries(round api.Round, rows []seriesRow) bool {
 		return missingCount == 1 && len(counters) == 0 && round.State != "published"
 	}
 	totals, err := api.FetchTotals(r.URL, round.ID)
-	return err == nil && reflect.DeepEqual(counters, totals.Counters)
+	return err == nil && reflect.DeepEqual(counters, totals.Counters) && slices.Equal(withheld, totals.Withheld)
 }
 
 func (r *Reader) runCommand(name, roundID string, input []byte, arguments ...string) (record.Command, []byte) {
