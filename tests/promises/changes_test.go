@@ -60,13 +60,14 @@ func listChangeScenarios() (scenarios []scenario) {
 	// With one bridge excluded the other four have a total, and with two it is withheld.
 	withheld := newScenario("breakdowns_withheld_and_blocked", []expectation{expectExcluded(1), expectExcluded(2, 3), published},
 		fault{3, "relay-1", record.Kill, 1}, fault{7, "relay-4", record.Stop, 1}, fault{12, "relay-6", record.Replay, 0}, fault{23, "relay-2", record.Kill, 1},
-		fault{24, "relay-3", record.Blocked, 31},
+		fault{29, "relay-3", record.Blocked, 26},
 	).addBreakdowns(map[string]int{"role_totals": 2, "withheld_roles": 1, "blocked_relays": 1, "exact_intervals": 1})
 	withheld.expected[2] = expectUndecided(3)
 
 	slow := newScenario("breakdowns_slow_links", repeatPublished(3), fault{19, "tally", throttle, 22}, fault{48, "keeper-0", throttle, 30}).addBreakdowns(nil)
-	slow.hasSlowLinks = true
-	scenarios = append(scenarios, withheld, slow)
+	slowReplicated := newReplicatedScenario("breakdowns_slow_links_replicated", repeatPublished(4), failEachCollector(45, 0, record.Wipe, 3)).addBreakdowns(nil)
+	slow.hasSlowLinks, slowReplicated.hasSlowLinks = true, true
+	scenarios = append(scenarios, withheld, slow, slowReplicated)
 
 	for _, nodeCount := range []int{1, replicaCount} {
 		for _, s := range []scenario{
@@ -98,8 +99,8 @@ func generateChangeScenario(seed uint64, roundCount int, faultRate float64) scen
 	mode := []changeMode{approvedFiles, followedRosters, rekeying}[random.IntN(3)]
 	base := scenario{name: fmt.Sprint("seed_", seed, "_", mode)}.addBreakdowns(nil).setChange(mode, []string{"tally", "keeper-2"}[random.IntN(2)])
 	s := drawFaults(base, seed, max(roundCount, 6), faultRate).removeSuccessorConflicts()
-	if !s.changesAddresses() {
-		s.hasSlowLinks = random.IntN(2) == 0
+	if !s.changesAddresses() && random.IntN(2) == 0 {
+		s.name, s.hasSlowLinks = s.name+"_slow", true
 	}
 	if random.IntN(2) == 0 && !s.hasAction(replace, replaceElsewhere) {
 		relay := record.FormatRelayName(random.IntN(4))

@@ -6,6 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"regexp"
 	"runtime"
 	"slices"
 	"strings"
@@ -29,6 +30,7 @@ var (
 	randomRoundCount = flag.Int("rounds", 8, "rounds in each random scenario")
 	faultRate        = flag.Float64("fault-rate", 1, "multiplies the frequency of random faults")
 	isExtended       = flag.Bool("extended", false, "run every scripted scenario; off because they take two hours on 2 cores")
+	scenarioPattern  = flag.String("scenarios", "", "regular expression for the names of scenarios; unlike -run, it applies before they are divided into shards")
 	shardCount       = flag.Int("shard-count", 1, "number of processes that share the scenarios; each needs up to 170 file descriptors per unit of -concurrency")
 	shardIndex       = flag.Int("shard-index", 0, "this process's share, from 0")
 	concurrency      = flag.Int64("concurrency", int64(max(12, 5*runtime.NumCPU())), "scenarios that run at once; one with three nodes per collector counts three times")
@@ -39,6 +41,7 @@ var defaultScenarioNames = []string{
 	"clean_restarts_and_replays", "relay_crashes", "daemons_miss_the_socket", "relays_move", "tally_wiped_suspended", "keeper_wiped",
 	"nodes_fail_in_turn", "nodes_replaced_before_others_are_lost", "proposal_forgotten_by_wipe",
 	"frames_are_damaged", "frames_are_repeated_logged", "sources_and_relays_fail_together_suspended",
+	"breakdowns_withheld_and_blocked",
 }
 
 func TestMain(m *testing.M) { os.Exit(harness.RunMain(m)) }
@@ -133,6 +136,8 @@ func listScenarios() []scenario {
 	for seed := *firstSeed; seed < *firstSeed+*changeSeedCount; seed++ {
 		scenarios = append(scenarios, generateChangeScenario(seed, *randomRoundCount, *faultRate))
 	}
+	pattern := regexp.MustCompile(*scenarioPattern)
+	scenarios = slices.DeleteFunc(scenarios, func(s scenario) bool { return !pattern.MatchString(s.name) })
 	slices.SortStableFunc(scenarios, func(a, b scenario) int { return cmp.Compare(b.estimateDuration(), a.estimateDuration()) })
 	// Each scenario goes to the shard with the least load so far.
 	loads := make([]int64, *shardCount)

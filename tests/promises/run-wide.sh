@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Usage: run-wide.sh LOG_DIRECTORY CORES...
-# Runs every scripted scenario and 24 random ones, with one test process on each list of 8 cores, and prints one line of totals.
+# Runs every scripted scenario and the random ones, with one test process on each list of up to 8 cores, and prints one line of totals.
+# FIRST_SEED and SEED_COUNT select the seeds of both kinds of random scenario, and the regular expression SCENARIOS a subset of all.
 # A single process would exceed a limit of 20,000 open files with the links' proxies.
 set -euo pipefail
 mkdir -p "$1"
@@ -13,13 +14,14 @@ go test -c -o "$log_directory/promises.test" .
 log_files=()
 for cores in "$@"; do
 	log_file=$log_directory/shard-${#log_files[@]}.log
-	taskset -c "$cores" "$log_directory/promises.test" -test.v -test.timeout 0 -extended -first-seed 1000 -seeds 24 -concurrency 52 \
+	taskset -c "$cores" "$log_directory/promises.test" -test.v -test.timeout 0 -extended -scenarios "${SCENARIOS:-}" \
+		-first-seed "${FIRST_SEED:-1000}" -seeds "${SEED_COUNT:-24}" -change-seeds "${SEED_COUNT:-24}" \
 		-shard-count $# -shard-index ${#log_files[@]} >"$log_file" 2>&1 &
 	log_files+=("$log_file")
 done
 wait
 
-grep -H -e '--- FAIL' "${log_files[@]}" || true
+grep -H -e '--- FAIL' -e 'counts: ' "${log_files[@]}" || true
 awk -v shard_count=$# '
 	/^PASS$/ { passed_count++ }
 	$2 == "total:" {

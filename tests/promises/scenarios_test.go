@@ -118,7 +118,11 @@ func expectUndecided(relays ...int) expectation {
 
 // computeCost returns the scenario's CPU load, in units of a network of single nodes.
 func (s scenario) computeCost() int64 {
-	return int64((max(s.tallyNodeCount, 1)+keeperCount*max(s.keeperNodeCount, 1)+3)/4 + (s.getRelayCount()-defaultRelayCount)/8)
+	collectorCost := (max(s.tallyNodeCount, 1) + keeperCount*max(s.keeperNodeCount, 1) + 3) / 4
+	if s.hasBreakdowns {
+		collectorCost += (collectorCost + 1) / 2
+	}
+	return int64(collectorCost + (s.getRelayCount()-defaultRelayCount)/8)
 }
 
 // estimateDuration returns the scenario's duration, in rounds of the default length.

@@ -28,8 +28,8 @@ var (
 
 func drawElement[T any](values []T) T { return values[rand.IntN(len(values))] }
 
-// generateEvents returns the lines of the events of one second, and records them as entry.
-func generateEvents(relay Relay, binsPerRelay int, entry record.Tick, writer *record.Writer) (lines []byte) {
+// generateEvents returns the lines of the events of one second, and adds them to entry.
+func generateEvents(relay Relay, binsPerRelay int, entry *record.Tick) (lines []byte) {
 	entry.Relay, entry.Bin = record.FormatRelayName(relay.Index), int(entry.Time.Unix())%binsPerRelay*relay.RelayCount+relay.Index
 	for index := range eventsPerTick {
 		// Random values keep a lost event from cancelling a repeated one.
@@ -48,7 +48,6 @@ func generateEvents(relay Relay, binsPerRelay int, entry record.Tick, writer *re
 		entry.Events = append(entry.Events, event)
 		lines = appendBreakdownEvent(lines, relay.Index, entry.Bin, event)
 	}
-	writer.Append(record.Record{Ticks: []record.Tick{entry}})
 	return lines
 }
 

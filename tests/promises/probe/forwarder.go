@@ -52,6 +52,8 @@ func (f *Forwarder) runDaemon(ctx context.Context, binsPerRelay int) {
 	earliest, interval := time.Now(), time.Duration(0)
 	for {
 		writeTime := earliest.Add(-firstWriteOffset).Truncate(time.Second).Add(time.Second + firstWriteOffset)
+		entry := record.Tick{Source: f.id, Time: writeTime, Interval: interval, IsForwarded: true, IsUndated: true}
+		lines := generateEvents(f.relay, binsPerRelay, &entry)
 		select {
 		case <-ctx.Done():
 			return
@@ -62,10 +64,10 @@ func (f *Forwarder) runDaemon(ctx context.Context, binsPerRelay int) {
 		if earliest.Sub(writeTime) > lastWriteOffset-firstWriteOffset {
 			continue
 		}
-		entry := record.Tick{Source: f.id, Time: earliest, Interval: interval, IsForwarded: true, IsUndated: true}
-		entry.Tick = earliest.Add(f.relay.GetClockOffset()).Unix()
-		// The daemon goes on if `kalcount send` has exited.
-		_, _ = f.output.Write(generateEvents(f.relay, binsPerRelay, entry, f.writer))
+		// The write dates the events, so nothing that can block precedes it. The daemon goes on if `kalcount send` has exited.
+		_, _ = f.output.Write(lines)
+		entry.Time, entry.Tick = earliest, earliest.Add(f.relay.GetClockOffset()).Unix()
+		f.writer.Append(record.Record{Ticks: []record.Tick{entry}})
 		interval = time.Second
 	}
 }

@@ -73,8 +73,8 @@ func (r *Reader) readCollector(isFinal bool) {
 		return
 	}
 	r.lastDownload = time.Now()
-	// Rounds in every state are requested, because only a published one may have a result.
-	for _, round := range rounds {
+	// Rounds in every state are requested, because only a published one may have a result. The latest is first, because its time is checked.
+	for _, round := range slices.Backward(rounds) {
 		r.downloadResult(round.ID, isFinal)
 	}
 }

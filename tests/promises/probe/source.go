@@ -131,6 +131,11 @@ func (s *Source) Replay() { s.carrier.replay() }
 // DamageFrame applies damage to the next frame that has events.
 func (s *Source) DamageFrame(damage Damage) {
 	s.runStep(func(_, _ time.Time) { s.nextDamage = damage })
+	s.expectErrors()
+}
+
+// expectErrors lets the relay answer with `error`, as it must to a frame whose checksum is wrong.
+func (s *Source) expectErrors() {
 	if connected, isSession := s.carrier.(*session); isSession {
 		connected.update(func() { connected.isDamaged = true })
 	}
@@ -138,6 +143,8 @@ func (s *Source) DamageFrame(damage Damage) {
 
 // SaveSnapshot returns a function that reverts the producer's memory to its present state. The clocks are not reverted.
 func (s *Source) SaveSnapshot() (revert func()) {
+	// The snapshot has the checksum of a part of a frame.
+	s.expectErrors()
 	var snapshot producer.Stream
 	s.runStep(func(_, _ time.Time) { snapshot = *s.stream })
 	return func() { s.runStep(func(_, _ time.Time) { *s.stream = snapshot }) }
@@ -190,5 +197,7 @@ func (s *Source) handleEvents(trueTime, wallTime time.Time) {
 	}
 	s.lastEventTime = trueTime
 	s.stream.WriteDueHeartbeat(wallTime)
-	s.stream.WriteEvents(generateEvents(s.relay, s.binsPerRelay, entry, s.writer))
+	lines := generateEvents(s.relay, s.binsPerRelay, &entry)
+	s.writer.Append(record.Record{Ticks: []record.Tick{entry}})
+	s.stream.WriteEvents(lines)
 }

@@ -61,8 +61,8 @@ type Setup struct {
 	RoundCount int       `json:"round_count"`
 }
 
-// Tick is the sum of the events that a daemon handled at Time, by the true clock. It is written before
-// they are sent, and also if they never are.
+// Tick is the sum of the events that a daemon handled at Time, by the true clock. It is written also
+// if they are never sent.
 type Tick struct {
 	Relay  string    `json:"relay"`
 	Source string    `json:"source"`
