@@ -43,19 +43,8 @@ type Network struct {
 func NewNetwork(t testing.TB, options Options) *Network {
 	t.Helper()
 	network := &Network{Binaries: GetBinaries(t)}
-	// t.TempDir contains the test name, which can exceed the length limit of a Unix socket path.
-	directory, err := os.MkdirTemp("", "kalcount-")
-	if err != nil {
-		t.Fatal(err)
-	}
+	directory := createTestDirectory(t)
 	network.Directory = filepath.Join(directory, "net")
-	t.Cleanup(func() {
-		if t.Failed() {
-			t.Logf("files and logs are kept in %s", network.Directory)
-		} else if err := os.RemoveAll(directory); err != nil {
-			t.Error(err)
-		}
-	})
 	network.addresses = ReserveAddresses(t)
 	arguments := []string{
 		"init", "--dir", network.Directory, "--base-port", strconv.Itoa(network.addresses.basePort),
@@ -95,6 +84,24 @@ func NewNetwork(t testing.TB, options Options) *Network {
 		}
 	}
 	return network
+}
+
+// createTestDirectory returns a directory that is removed at the end of the test, unless that has failed. The path of
+// t.TempDir contains the test's name, and can exceed the length limit of a Unix socket's.
+func createTestDirectory(t testing.TB) string {
+	t.Helper()
+	directory, err := os.MkdirTemp("", "kalcount-")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Logf("files and logs are kept in %s", directory)
+		} else if err := os.RemoveAll(directory); err != nil {
+			t.Error(err)
+		}
+	})
+	return directory
 }
 
 func (n *Network) newNode(role, name string) *Node {

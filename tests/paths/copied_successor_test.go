@@ -16,47 +16,47 @@ func TestSuccessorCopiedOverDescribedRound(t *testing.T) {
 	for name, copySuccessor := range map[string]func(*lateChange){
 		"all running": func(c *lateChange) {
 			c.waitForOldRound("scheduled")
-			c.copyNetworkFile("next.toml", c.listCollectors()...)
+			c.copyNetworkFile("next.toml", c.ListCollectors()...)
 			time.Sleep(time.Until(c.start.Add(time.Second)))
 		},
 		"all stopped": func(c *lateChange) {
 			c.waitForOldRound("scheduled")
-			c.stopNodes(c.listCollectors()...)
-			c.copyNetworkFile("next.toml", c.listCollectors()...)
-			c.startNodes(c.listCollectors()...)
+			c.StopNodes(c.ListCollectors()...)
+			c.copyNetworkFile("next.toml", c.ListCollectors()...)
+			c.StartNodes(c.ListCollectors()...)
 		},
-		"a keeper first":  func(c *lateChange) { c.copyInTwoSteps(c.keepers[0]) },
-		"the tally first": func(c *lateChange) { c.copyInTwoSteps(c.tally) },
+		"a keeper first":  func(c *lateChange) { c.copyInTwoSteps(c.Keepers[0]) },
+		"the tally first": func(c *lateChange) { c.copyInTwoSteps(c.Tally) },
 		"while counting": func(c *lateChange) {
 			c.waitForOldRound("counting")
-			c.copyNetworkFile("next.toml", c.listCollectors()...)
+			c.copyNetworkFile("next.toml", c.ListCollectors()...)
 			time.Sleep(time.Until(c.start.Add(2 * roundDuration)))
 		},
 		"withdrawn by a keeper": func(c *lateChange) {
 			c.waitForOldRound("scheduled")
-			c.copyNetworkFile("proposed.toml", c.keepers[0])
-			c.restartAfterKill(c.keepers[0])
-			c.runAt(c.keepers[0], "network", "install", "network.toml")
+			c.copyNetworkFile("proposed.toml", c.Keepers[0])
+			c.restartAfterKill(c.Keepers[0])
+			c.RunAt(c.Keepers[0], "network", "install", "network.toml")
 			c.stopJoiningKeeper()
 		},
 		"unendorsed": func(c *lateChange) {
 			c.waitForOldRound("scheduled")
-			c.copyNetworkFile("proposed.toml", c.listNodes()...)
+			c.copyNetworkFile("proposed.toml", c.ListNodes()...)
 		},
 		"endorsed after the copy": func(c *lateChange) {
 			c.expectRefusalWithClockAhead()
-			c.copyNetworkFile("proposed.toml", c.listCollectors()...)
+			c.copyNetworkFile("proposed.toml", c.ListCollectors()...)
 			for _, collector := range c.listEndorsers() {
-				c.runAt(collector, "network", "endorse", "proposed.toml")
+				c.RunAt(collector, "network", "endorse", "proposed.toml")
 			}
 		},
-		"the tally's disk lost": func(c *lateChange) { c.copyToEmptyDisk(c.tally) },
-		"a keeper's disk lost":  func(c *lateChange) { c.copyToEmptyDisk(c.keepers[0]) },
+		"the tally's disk lost": func(c *lateChange) { c.copyToEmptyDisk(c.Tally) },
+		"a keeper's disk lost":  func(c *lateChange) { c.copyToEmptyDisk(c.Keepers[0]) },
 		"keepers at the vote":   (*lateChange).copyAtVote,
 		"after the result":      (*lateChange).restoreAfterRefusal,
 		"tally clock ahead": func(c *lateChange) {
 			c.expectRefusalWithClockAhead()
-			c.copyNetworkFile("next.toml", c.listCollectors()...)
+			c.copyNetworkFile("next.toml", c.ListCollectors()...)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -77,20 +77,20 @@ func (c *lateChange) copyInTwoSteps(first *node) {
 	c.copyNetworkFile("next.toml", first)
 	c.restartAfterKill(first)
 	time.Sleep(time.Until(c.start.Add(2 * roundDuration)))
-	c.checkResults(c.listCollectors()...)
-	c.copyNetworkFile("next.toml", c.listCollectors()...)
+	c.checkResults(c.ListCollectors()...)
+	c.copyNetworkFile("next.toml", c.ListCollectors()...)
 }
 
 // expectRefusalWithClockAhead checks that no collector endorses a successor whose first round a tally with a fast
 // clock has described over two rounds ahead.
 func (c *lateChange) expectRefusalWithClockAhead() {
-	c.t.Helper()
+	c.T.Helper()
 	time.Sleep(time.Until(c.start.Add(-3*roundDuration + time.Second)))
 	c.describeWithClockAhead(2 * roundDuration)
-	for _, collector := range c.listCollectors() {
+	for _, collector := range c.ListCollectors() {
 		c.expectFailure("already belongs to its predecessor", "network", "endorse", "--config", collector.GetConfigFile(), "proposed.toml")
-		if c.readFile(filepath.Join(collector.Name, "network.toml")) != c.readFile("network.toml") {
-			c.t.Errorf("the refused endorsement has changed the network file of %s", collector.Name)
+		if c.ReadFile(filepath.Join(collector.Name, "network.toml")) != c.ReadFile("network.toml") {
+			c.T.Errorf("the refused endorsement has changed the network file of %s", collector.Name)
 		}
 	}
 }
@@ -99,19 +99,19 @@ func (c *lateChange) expectRefusalWithClockAhead() {
 // old generation, and a stopped one must refuse to start until the previous file is restored.
 func (c *lateChange) restoreAfterRefusal() {
 	c.waitForOldRound("published")
-	c.copyNetworkFile("next.toml", c.listCollectors()...)
-	for _, collector := range c.listCollectors() {
-		c.waitForStatus(collector, false, "settings_invalid")
+	c.copyNetworkFile("next.toml", c.ListCollectors()...)
+	for _, collector := range c.ListCollectors() {
+		c.WaitForStatus(collector, false, "settings_invalid")
 	}
-	c.checkRound(c.tally, findNextStart(time.Now()), c.relays)
-	for _, collector := range c.listCollectors() {
-		c.stopNodes(collector)
-		refused := c.startProcess(collector.Name, c.getCommandLine(collector)...)
+	c.checkRound(c.Tally, findNextStart(time.Now()), c.Relays)
+	for _, collector := range c.ListCollectors() {
+		c.StopNodes(collector)
+		refused := c.StartProcess(collector.Name, c.GetCommandLine(collector)...)
 		if !refused.WaitForExit(waitTimeout) {
-			c.t.Fatalf("%s runs with a file that would take over a published round", collector.Name)
+			c.T.Fatalf("%s runs with a file that would take over a published round", collector.Name)
 		}
 		c.copyNetworkFile("network.toml", collector)
-		c.startNodes(collector)
+		c.StartNodes(collector)
 	}
 	c.stopJoiningKeeper()
 }
@@ -120,10 +120,10 @@ func (c *lateChange) restoreAfterRefusal() {
 // successor's first round. It restores the previous file a round later.
 func (c *lateChange) copyToEmptyDisk(collector *node) {
 	c.waitForOldRound("published")
-	collector.process.Kill()
-	assert.RequireNoError(c.t, collector.Wipe())
+	collector.Process.Kill()
+	assert.RequireNoError(c.T, collector.Wipe())
 	c.copyNetworkFile("proposed.toml", collector)
-	c.startNodes(collector)
+	c.StartNodes(collector)
 	time.Sleep(roundDuration)
 	c.copyNetworkFile("network.toml", collector)
 	c.restartAfterKill(collector)
@@ -135,15 +135,15 @@ func (c *lateChange) copyToEmptyDisk(collector *node) {
 func (c *lateChange) copyAtVote() {
 	c.waitForOldRound("closing")
 	time.Sleep(time.Until(c.start.Add(roundDuration + reportGrace + 20*time.Millisecond)))
-	for _, keeper := range c.keepers {
-		keeper.process.Kill()
+	for _, keeper := range c.Keepers {
+		keeper.Process.Kill()
 	}
-	c.copyNetworkFile("proposed.toml", c.keepers...)
-	for _, keeper := range c.keepers {
-		keeper.process = c.startProcess(keeper.Name, c.getCommandLine(keeper)...)
+	c.copyNetworkFile("proposed.toml", c.Keepers...)
+	for _, keeper := range c.Keepers {
+		keeper.Process = c.StartProcess(keeper.Name, c.GetCommandLine(keeper)...)
 	}
 	time.Sleep(roundDuration)
-	c.copyNetworkFile("network.toml", c.keepers...)
-	c.restartAfterKill(c.keepers...)
+	c.copyNetworkFile("network.toml", c.Keepers...)
+	c.restartAfterKill(c.Keepers...)
 	c.stopJoiningKeeper()
 }

@@ -6,13 +6,13 @@ import "testing"
 func TestEndorsementOfRefusedSuccessorFails(t *testing.T) {
 	c := startLateChange(t)
 	c.waitForOldRound("published")
-	c.copyNetworkFile("proposed.toml", c.listCollectors()...)
-	proposed := c.readFile("proposed.toml")
+	c.copyNetworkFile("proposed.toml", c.ListCollectors()...)
+	proposed := c.ReadFile("proposed.toml")
 	for _, collector := range c.listEndorsers() {
-		c.waitForStatus(collector, false, "settings_invalid")
+		c.WaitForStatus(collector, false, "settings_invalid")
 		c.expectFailure("", "network", "endorse", "--config", collector.GetConfigFile(), "proposed.toml")
 	}
-	if c.readFile("proposed.toml") != proposed {
+	if c.ReadFile("proposed.toml") != proposed {
 		t.Error("a collector has added its endorsement to proposed.toml")
 	}
 }

@@ -18,37 +18,37 @@ func TestFilesInEditorEncodingsRunARound(t *testing.T) {
 	d := newDeployment(t)
 	d.createSmallNetwork()
 	const markupName = "=1+1<i>"
-	d.writeFile("measurement.toml", smallMeasurement+portStatistic+strings.Replace(portStatistic, "other_bytes_read", markupName, 1))
-	d.writeFile("roster.csv", strings.Replace(d.readFile("roster.csv"), "\ndave,", "\n"+markupName+",", 1))
-	d.writeFile("clean.csv", d.readFile("roster.csv"))
-	d.writeFile("clean.toml", d.readFile("measurement.toml"))
-	cleanNetwork := d.run("network", "show", "network.toml")
-	d.writeFile("roster.csv", strings.NewReplacer("name,public_key", "Name;PUBLIC_KEY", ",", ";").Replace(d.readFile("roster.csv"))+";;;\n")
+	d.WriteFile("measurement.toml", smallMeasurement+portStatistic+strings.Replace(portStatistic, "other_bytes_read", markupName, 1))
+	d.WriteFile("roster.csv", strings.Replace(d.ReadFile("roster.csv"), "\ndave,", "\n"+markupName+",", 1))
+	d.WriteFile("clean.csv", d.ReadFile("roster.csv"))
+	d.WriteFile("clean.toml", d.ReadFile("measurement.toml"))
+	cleanNetwork := d.RunKalcount("network", "show", "network.toml")
+	d.WriteFile("roster.csv", strings.NewReplacer("name,public_key", "Name;PUBLIC_KEY", ",", ";").Replace(d.ReadFile("roster.csv"))+";;;\n")
 	for _, name := range []string{"roster.csv", "measurement.toml", "network.toml", "tally/config.toml", "keeper-a/config.toml", "alice/config.toml", "alice/network.toml"} {
-		d.writeFile(name, convertToWindowsText(d.readFile(name)))
+		d.WriteFile(name, convertToWindowsText(d.ReadFile(name)))
 	}
-	d.writeFile("events.jsonl", strings.TrimSpace(convertToWindowsText(formatStreams(40))))
-	if output := d.run("network", "show", "network.toml"); output != cleanNetwork {
+	d.WriteFile("events.jsonl", strings.TrimSpace(convertToWindowsText(formatStreams(40))))
+	if output := d.RunKalcount("network", "show", "network.toml"); output != cleanNetwork {
 		t.Errorf("network show prints:\n%sexpected:\n%s", output, cleanNetwork)
 	}
 	d.startNetwork()
 	for _, name := range []string{"clean.csv", "clean.toml"} {
-		expectText(t, d.runAt(d.tally, "approve", name), "is the latest approval already")
+		expectText(t, d.RunAt(d.Tally, "approve", name), "is the latest approval already")
 	}
 
 	// The path of the socket is longer than a socket address.
-	linkName := filepath.Join(d.directory, strings.Repeat("d", 120))
+	linkName := filepath.Join(d.Directory, strings.Repeat("d", 120))
 	assert.RequireNoError(t, os.Symlink("alice", linkName))
 	d.measureOtherPorts(streamBytes, func() int64 {
-		d.run("send", "--socket", filepath.Join(linkName, "events.sock"), "events.jsonl")
+		d.RunKalcount("send", "--socket", filepath.Join(linkName, "events.sock"), "events.jsonl")
 		return 40 * streamBytes
 	})
 
-	latest := d.run("results", "--url", d.tally.URL, "--network", "network.toml", "--format", "csv")
+	latest := d.RunKalcount("results", "--url", d.Tally.URL, "--network", "network.toml", "--format", "csv")
 	expectText(t, latest, ",'"+markupName+",")
 	roundID, _, _ := strings.Cut(strings.Split(latest, "\n")[1], ",")
 	for _, path := range []string{"/statistics", "/rounds/" + roundID + "/relays"} {
-		if page := d.fetchPage(d.tally, path); strings.Contains(page, markupName) || !strings.Contains(page, "1&lt;i&gt;") {
+		if page := d.fetchPage(d.Tally, path); strings.Contains(page, markupName) || !strings.Contains(page, "1&lt;i&gt;") {
 			t.Errorf("expected the name %q to be escaped in %s:\n%s", markupName, path, page)
 		}
 	}
@@ -57,21 +57,21 @@ func TestFilesInEditorEncodingsRunARound(t *testing.T) {
 func TestMistakesInFilesAreRefusedWithFileLineAndCause(t *testing.T) {
 	d := newDeployment(t)
 	d.createSmallNetwork()
-	d.installFiles("network.toml", d.tally)
-	approve := []string{"approve", "--config", d.tally.GetConfigFile()}
-	lines := strings.SplitAfter(d.readFile("roster.csv"), "\n")
+	d.InstallFiles("network.toml", d.Tally)
+	approve := []string{"approve", "--config", d.Tally.GetConfigFile()}
+	lines := strings.SplitAfter(d.ReadFile("roster.csv"), "\n")
 	for _, mistake := range []struct {
 		name, text, position, cause string
 		command                     []string
 	}{
 		{"m.toml", strings.Replace(smallMeasurement, "report_grace", "report_grase", 1), "m.toml:3", "report_grase", approve},
-		{"r.csv", strings.Replace(d.readFile("roster.csv"), "\nbob,", "\nAlice,", 1), "r.csv:3", "duplicate name", approve},
-		{"r.csv", d.readFile("roster.csv") + "other" + lines[1], "r.csv:6", "duplicate public", approve},
-		{"r.csv", strings.Replace(d.readFile("roster.csv"), "roles", "rolls", 1), "r.csv:1", "rolls", approve},
+		{"r.csv", strings.Replace(d.ReadFile("roster.csv"), "\nbob,", "\nAlice,", 1), "r.csv:3", "duplicate name", approve},
+		{"r.csv", d.ReadFile("roster.csv") + "other" + lines[1], "r.csv:6", "duplicate public", approve},
+		{"r.csv", strings.Replace(d.ReadFile("roster.csv"), "roles", "rolls", 1), "r.csv:1", "rolls", approve},
 		{"c.toml", "role = 'relay'\nevent_sokcet = 'a.sock'\n", "c.toml:2", "event_sokcet", []string{"relay", "--config"}},
-		{"n.toml", "network_name = 'kalvane'\n" + d.readFile("network.toml"), "n.toml:1", "network_name", []string{"network", "show"}},
+		{"n.toml", "network_name = 'kalvane'\n" + d.ReadFile("network.toml"), "n.toml:1", "network_name", []string{"network", "show"}},
 	} {
-		d.writeFile(mistake.name, mistake.text)
+		d.WriteFile(mistake.name, mistake.text)
 		for _, fragment := range []string{mistake.position, mistake.cause} {
 			d.expectFailure(fragment, append(mistake.command, mistake.name)...)
 		}

@@ -41,20 +41,7 @@ func requireTools(t *testing.T, names ...string) {
 	}
 }
 
-// runTool returns the standard output of a command that must succeed.
-func runTool(t *testing.T, directory string, arguments ...string) string {
-	t.Helper()
-	var stderr strings.Builder
-	command := exec.Command(arguments[0], arguments[1:]...)
-	command.Dir, command.Stderr = directory, &stderr
-	stdout, err := command.Output()
-	if err != nil {
-		t.Fatalf("%s: %v\n%s%s", strings.Join(arguments, " "), err, stdout, &stderr)
-	}
-	return string(stdout)
-}
-
 func getRepository(t *testing.T) string {
 	t.Helper()
-	return strings.TrimSpace(runTool(t, "", "go", "list", "-m", "-f", "{{.Dir}}"))
+	return strings.TrimSpace(harness.RunTool(t, "", "go", "list", "-m", "-f", "{{.Dir}}"))
 }

@@ -29,47 +29,47 @@ func findFirstUndescribedRound() time.Time {
 
 func TestStatisticAndRelayAreAddedWithStaggeredApprovalsAndNoLostRound(t *testing.T) {
 	d := startSmallDeployment(t)
-	first, oldRelays := d.waitForFirstRound(), d.relays
-	d.writeFile("old.csv", d.readFile("roster.csv"))
-	newRelay := d.createRelays("erin")[0]
+	first, oldRelays := d.waitForFirstRound(), d.Relays
+	d.WriteFile("old.csv", d.ReadFile("roster.csv"))
+	newRelay := d.CreateRelays("erin")[0]
 	d.startRelays(newRelay)
-	d.waitForStatus(newRelay, true, "waiting until every collector has approved a roster")
-	expectText(t, d.run("roster", "compare", "old.csv", "roster.csv"), "+ erin", "1 added, 0 removed")
-	d.writeFile("next.toml", smallMeasurement+addedStatistic)
-	expectText(t, d.run("plan", "--measurement", "measurement.toml", "--roster", "roster.csv", "--compare", "next.toml"), "exit_bytes_by_port")
+	d.WaitForStatus(newRelay, true, "waiting until every collector has approved a roster")
+	expectText(t, d.RunKalcount("roster", "compare", "old.csv", "roster.csv"), "+ erin", "1 added, 0 removed")
+	d.WriteFile("next.toml", smallMeasurement+addedStatistic)
+	expectText(t, d.RunKalcount("plan", "--measurement", "measurement.toml", "--roster", "roster.csv", "--compare", "next.toml"), "exit_bytes_by_port")
 
 	approveBoth := func(collector *node) {
-		expectText(t, d.runAt(collector, "approve", "next.toml"), "+ ", "exit_bytes_by_port", "no restart")
-		expectText(t, d.runAt(collector, "approve", "roster.csv"), "+ erin")
+		expectText(t, d.RunAt(collector, "approve", "next.toml"), "+ ", "exit_bytes_by_port", "no restart")
+		expectText(t, d.RunAt(collector, "approve", "roster.csv"), "+ erin")
 	}
-	approveBoth(d.tally)
-	approveBoth(d.keepers[0])
-	expectText(t, d.runAt(d.keepers[1], "approve", "--dry-run", "next.toml"), "Nothing was approved")
+	approveBoth(d.Tally)
+	approveBoth(d.Keepers[0])
+	expectText(t, d.RunAt(d.Keepers[1], "approve", "--dry-run", "next.toml"), "Nothing was approved")
 	lastOld := findFirstUndescribedRound()
-	_, err := d.tally.WaitForRoundState(waitTimeout, api.FormatRoundID(lastOld), "scheduled")
+	_, err := d.Tally.WaitForRoundState(waitTimeout, api.FormatRoundID(lastOld), "scheduled")
 	assert.RequireNoError(t, err)
-	approveBoth(d.keepers[1])
+	approveBoth(d.Keepers[1])
 	firstNew := findFirstUndescribedRound()
 
 	for start := first; !start.After(lastOld); start = start.Add(roundDuration) {
-		if totals := d.checkRound(d.tally, start, oldRelays); findCounter(totals, "exit_bytes_by_port", "443") >= 0 || len(totals.Excluded) > 0 {
+		if totals := d.checkRound(d.Tally, start, oldRelays); findCounter(totals, "exit_bytes_by_port", "443") >= 0 || len(totals.Excluded) > 0 {
 			t.Errorf("round %s uses a file that keeper-b had not approved", totals.Round)
 		}
 	}
 	for start := lastOld.Add(roundDuration); start.Before(firstNew); start = start.Add(roundDuration) {
-		totals := d.fetchVerifiedTotals(d.tally, start)
+		totals := d.fetchVerifiedTotals(d.Tally, start)
 		d.expectValue(totals, "exit_bytes", "", d.sumSentBytes(start, totals.Included), eventBytes)
 	}
-	totals := d.checkRound(d.tally, firstNew, d.relays)
+	totals := d.checkRound(d.Tally, firstNew, d.Relays)
 	d.expectValue(totals, "exit_bytes_by_port", "443", d.sumSentBytes(firstNew, totals.Included), eventBytes)
 	d.expectValue(totals, "exit_bytes_by_port", "80", 0, eventBytes)
 }
 
 // approveEverywhere returns the start of the first round that is certain to use the file.
 func (d *deployment) approveEverywhere(name string) time.Time {
-	d.t.Helper()
-	for _, collector := range d.listCollectors() {
-		d.runAt(collector, "approve", name)
+	d.T.Helper()
+	for _, collector := range d.ListCollectors() {
+		d.RunAt(collector, "approve", name)
 	}
 	return findFirstUndescribedRound()
 }
@@ -77,10 +77,10 @@ func (d *deployment) approveEverywhere(name string) time.Time {
 // startWithAbsentRelays starts a network whose roster also lists relays that never run.
 func startWithAbsentRelays(t *testing.T, running, absent []string) *deployment {
 	d := newDeployment(t)
-	d.createCollectors()
-	d.createRelays(absent...)
-	d.relays = d.createRelays(running...)
-	d.writeFile("measurement.toml", smallMeasurement)
+	d.CreateCollectors()
+	d.CreateRelays(absent...)
+	d.Relays = d.CreateRelays(running...)
+	d.WriteFile("measurement.toml", smallMeasurement)
 	d.startNetwork()
 	return d
 }
@@ -88,36 +88,36 @@ func startWithAbsentRelays(t *testing.T, running, absent []string) *deployment {
 func TestPruneRemovesARelayThatIsAbsentFromPublishedRounds(t *testing.T) {
 	d := startWithAbsentRelays(t, strings.Fields("alice bob carol dave erin frank"), []string{"gone"})
 	first := d.waitForFirstRound()
-	d.checkRounds(d.keepers[0], first, first.Add(roundDuration))
-	output := d.run("roster", "prune", "--roster", "roster.csv", "--url", d.keepers[0].URL, "--network", "network.toml", "--absent-rounds", "2", "--output", "next.csv")
+	d.checkRounds(d.Keepers[0], first, first.Add(roundDuration))
+	output := d.RunKalcount("roster", "prune", "--roster", "roster.csv", "--url", d.Keepers[0].URL, "--network", "network.toml", "--absent-rounds", "2", "--output", "next.csv")
 	expectText(t, output, "- gone", "0 added, 1 removed")
-	if totals := d.checkRound(d.tally, d.approveEverywhere("next.csv"), d.relays); len(totals.Excluded) > 0 {
+	if totals := d.checkRound(d.Tally, d.approveEverywhere("next.csv"), d.Relays); len(totals.Excluded) > 0 {
 		t.Errorf("round %s excludes %v, expected none", totals.Round, totals.Excluded)
 	}
 }
 
 func TestPruneAtTheTallyResumesPublication(t *testing.T) {
 	d := startWithAbsentRelays(t, strings.Fields("alice bob carol dave"), []string{"gone-1", "gone-2", "silent"})
-	silent := d.newNode("relay", "silent")
-	d.startNodes(silent)
+	silent := d.NewNode("relay", "silent")
+	d.StartNodes(silent)
 	source, err := client.Open(silent.GetEventSocket(), client.Options{})
 	assert.RequireNoError(t, err)
 	first := d.waitForFirstRound()
-	warning := d.waitForStatus(d.tally, false, "Too few relays have enrolled for round "+api.FormatRoundID(first))
+	warning := d.WaitForStatus(d.Tally, false, "Too few relays have enrolled for round "+api.FormatRoundID(first))
 	expectText(t, warning, "roster prune --tally-config")
-	d.expectProblem(d.tally, "too_few_relays")
-	d.waitForStatus(d.tally, false, "counting     collecting enrollments and reports; 5 relays have reported or still can (relays: 7 listed, 6 required, 5 enrolled")
+	d.expectProblem(d.Tally, "too_few_relays")
+	d.WaitForStatus(d.Tally, false, "counting     collecting enrollments and reports; 5 relays have reported or still can (relays: 7 listed, 6 required, 5 enrolled")
 	// A relay whose source has ended keeps running, but does not report.
 	assert.RequireNoError(t, source.Close(t.Context()))
 
 	prune := []string{"roster", "prune", "--roster", "roster.csv", "--output", "next.csv", "--tally-config"}
-	d.expectFailure(`role is "keeper"`, append(prune, d.keepers[0].GetConfigFile())...)
-	prune = append(prune, d.tally.GetConfigFile())
-	expectText(t, d.run(prune...), "no enrollment from 2 relays", "- gone-1", "- gone-2", "0 added, 2 removed")
-	d.waitForStatus(d.tally, false, "Problem (round_overdue): Round "+api.FormatRoundID(first))
-	expectText(t, d.run(prune...), "no report from 3 relays", "- gone-1", "- gone-2", "- silent", "0 added, 3 removed")
-	d.checkRound(d.tally, d.approveEverywhere("next.csv"), d.relays)
-	if round := d.waitForOutcome(d.tally, first); round.State != "aborted" {
+	d.expectFailure(`role is "keeper"`, append(prune, d.Keepers[0].GetConfigFile())...)
+	prune = append(prune, d.Tally.GetConfigFile())
+	expectText(t, d.RunKalcount(prune...), "no enrollment from 2 relays", "- gone-1", "- gone-2", "0 added, 2 removed")
+	d.WaitForStatus(d.Tally, false, "Problem (round_overdue): Round "+api.FormatRoundID(first))
+	expectText(t, d.RunKalcount(prune...), "no report from 3 relays", "- gone-1", "- gone-2", "- silent", "0 added, 3 removed")
+	d.checkRound(d.Tally, d.approveEverywhere("next.csv"), d.Relays)
+	if round := d.waitForOutcome(d.Tally, first); round.State != "aborted" {
 		t.Errorf("round %s is %s with 4 of 7 relays, expected aborted", round.ID, round.State)
 	}
 }

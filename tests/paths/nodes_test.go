@@ -13,35 +13,35 @@ import (
 
 // createSibling runs kalcount node with the given arguments beside existing, for a node on a new host.
 func (d *deployment) createSibling(existing *node, name string, arguments ...string) *node {
-	d.t.Helper()
-	n, flags := d.newCollectorNode(existing.Role, name)
-	expectText(d.t, d.runAt(existing, slices.Concat([]string{"node"}, arguments, flags)...), "kalcount "+n.Role+" --config "+n.GetConfigFile())
+	d.T.Helper()
+	n, flags := d.NewCollectorNode(existing.Role, name)
+	expectText(d.T, d.RunAt(existing, slices.Concat([]string{"node"}, arguments, flags)...), "kalcount "+n.Role+" --config "+n.GetConfigFile())
 	return n
 }
 
 // addNodes follows the runbook until the running collector of first has nodeCount nodes, and returns them by index.
 func (d *deployment) addNodes(first *node, nodeCount int) []*node {
-	d.t.Helper()
+	d.T.Helper()
 	nodes := []*node{first}
 	for len(nodes) < nodeCount {
 		nodes = append(nodes, d.createSibling(first, fmt.Sprint(first.Name, "-", len(nodes)), "add"))
-		d.startNodes(nodes[len(nodes)-1])
+		d.StartNodes(nodes[len(nodes)-1])
 	}
 	return nodes
 }
 
 func (d *deployment) waitForAllNodes(nodes ...*node) {
-	d.t.Helper()
+	d.T.Helper()
 	for _, n := range nodes {
-		d.waitForStatus(n, true, fmt.Sprintf("%d of %[1]d answer\n  Node 0", len(nodes)))
+		d.WaitForStatus(n, true, fmt.Sprintf("%d of %[1]d answer\n  Node 0", len(nodes)))
 	}
 }
 
 // destroyNode kills n and deletes its directory.
 func (d *deployment) destroyNode(n *node) {
-	d.t.Helper()
-	n.process.Kill()
-	assert.RequireNoError(d.t, os.RemoveAll(n.Directory))
+	d.T.Helper()
+	n.Process.Kill()
+	assert.RequireNoError(d.T, os.RemoveAll(n.Directory))
 }
 
 // sleepIntoRound returns shortly after start.
@@ -51,8 +51,8 @@ func TestNodesAreAddedToRunningCollectorsAndTheFirstIsThenReplaced(t *testing.T)
 	d := startSmallDeployment(t)
 	first := d.waitForFirstRound()
 	sleepIntoRound(first)
-	collectors := [][]*node{d.addNodes(d.tally, 4), d.addNodes(d.keepers[0], 3)}
-	d.expectFailure("the limit for a keeper", "node", "add", "--config", d.keepers[0].GetConfigFile(), "--dir", "fourth", "--address", "127.0.0.99:7300")
+	collectors := [][]*node{d.addNodes(d.Tally, 4), d.addNodes(d.Keepers[0], 3)}
+	d.expectFailure("the limit for a keeper", "node", "add", "--config", d.Keepers[0].GetConfigFile(), "--dir", "fourth", "--address", "127.0.0.99:7300")
 	for _, nodes := range collectors {
 		d.waitForAllNodes(nodes...)
 		d.expectFailure("is running: stop it first", "node", "replace", "--config", nodes[1].GetConfigFile(), "--index", "0", "--dir", "refused")
@@ -60,16 +60,16 @@ func TestNodesAreAddedToRunningCollectorsAndTheFirstIsThenReplaced(t *testing.T)
 
 	// The network file of every other organization lists only the nodes that are destroyed here.
 	replicated := findFirstUndescribedRound()
-	d.checkRounds(d.tally, first, replicated.Add(-roundDuration))
+	d.checkRounds(d.Tally, first, replicated.Add(-roundDuration))
 	for _, nodes := range collectors {
 		d.destroyNode(nodes[0])
 	}
 	for _, nodes := range collectors {
 		answerCount := fmt.Sprintf("%d of %d answer", len(nodes)-1, len(nodes))
-		d.waitForStatus(nodes[1], false, "Problem (redundancy_lost)", "kalcount node replace", answerCount)
+		d.WaitForStatus(nodes[1], false, "Problem (redundancy_lost)", "kalcount node replace", answerCount)
 		d.expectProblem(nodes[1], "redundancy_lost")
 		nodes[0] = d.createSibling(nodes[1], nodes[0].Name+"-new", "replace", "--index", "0")
-		d.startNodes(nodes[0])
+		d.StartNodes(nodes[0])
 	}
 	for _, nodes := range collectors {
 		d.waitForAllNodes(nodes...)
@@ -83,11 +83,11 @@ func TestNodesAreAddedToRunningCollectorsAndTheFirstIsThenReplaced(t *testing.T)
 		d.checkRounds(nodes[0], first, last)
 	}
 
-	d.runAt(d.keepers[1], "network", "export", "--output", "current.toml")
-	d.writeFile("network.toml", d.readFile("current.toml"))
-	newRelay := d.createRelays("erin")[0]
-	d.startNodes(newRelay)
-	d.waitForStatus(newRelay, true, "waiting until every collector has approved a roster")
+	d.RunAt(d.Keepers[1], "network", "export", "--output", "current.toml")
+	d.WriteFile("network.toml", d.ReadFile("current.toml"))
+	newRelay := d.CreateRelays("erin")[0]
+	d.StartNodes(newRelay)
+	d.WaitForStatus(newRelay, true, "waiting until every collector has approved a roster")
 }
 
 // startReplicatedDeployment sets up a network whose file lists three addresses for the tally and for keeper-a.
@@ -96,26 +96,26 @@ func startReplicatedDeployment(t *testing.T) (d *deployment, collectors [][]*nod
 	var siblingFlags [][]string
 	var siblings []*node
 	createReplicated := func(role, name string) *node {
-		n, flags := d.newCollectorNode(role, name)
+		n, flags := d.NewCollectorNode(role, name)
 		for index := 1; index < 3; index++ {
-			sibling, ownFlags := d.newCollectorNode(role, fmt.Sprint(name, "-", index))
+			sibling, ownFlags := d.NewCollectorNode(role, fmt.Sprint(name, "-", index))
 			flags = append(flags, "--address", sibling.ListenAddress)
 			siblings, siblingFlags = append(siblings, sibling), append(siblingFlags, append(ownFlags, "--config", n.GetConfigFile()))
 		}
-		expectText(t, d.run(append([]string{"init", role}, flags...)...), "addresses = [")
+		expectText(t, d.RunKalcount(append([]string{"init", role}, flags...)...), "addresses = [")
 		collectors = append(collectors, append([]*node{n}, siblings[len(siblings)-2:]...))
 		return n
 	}
-	d.tally, d.keepers = createReplicated("tally", "tally"), []*node{createReplicated("keeper", "keeper-a"), d.createCollector("keeper", "keeper-b")}
-	d.createNetworkFile()
-	d.createRelays("alice", "bob", "carol", "dave")
-	d.writeFile("measurement.toml", smallMeasurement)
-	d.installFiles("network.toml", d.listCollectors()...)
+	d.Tally, d.Keepers = createReplicated("tally", "tally"), []*node{createReplicated("keeper", "keeper-a"), d.CreateCollector("keeper", "keeper-b")}
+	d.CreateNetworkFile()
+	d.CreateRelays("alice", "bob", "carol", "dave")
+	d.WriteFile("measurement.toml", smallMeasurement)
+	d.InstallFiles("network.toml", d.ListCollectors()...)
 	for _, flags := range siblingFlags {
-		d.run(append([]string{"node", "add"}, flags...)...)
+		d.RunKalcount(append([]string{"node", "add"}, flags...)...)
 	}
-	d.startNodes(append(d.listCollectors(), siblings...)...)
-	d.startRelays(d.relays...)
+	d.StartNodes(append(d.ListCollectors(), siblings...)...)
+	d.startRelays(d.Relays...)
 	return d, collectors
 }
 
@@ -125,13 +125,13 @@ func TestWipedAndRestoredNodesRejoinDuringARound(t *testing.T) {
 	first := d.waitForFirstRound()
 	sleepIntoRound(first)
 	for _, nodes := range collectors {
-		d.runAt(nodes[2], "backup", "--output", nodes[2].Name+".tar.gz")
+		d.RunAt(nodes[2], "backup", "--output", nodes[2].Name+".tar.gz")
 	}
 	d.expectNoRoundKey(collectors[1][2], collectors[1][2].Name+".tar.gz")
 	for _, nodes := range collectors {
-		nodes[0].process.Kill()
+		nodes[0].Process.Kill()
 		assert.RequireNoError(t, nodes[0].Wipe())
-		d.startNodes(nodes[0])
+		d.StartNodes(nodes[0])
 	}
 	for _, nodes := range collectors {
 		d.waitForAllNodes(nodes...)
@@ -155,13 +155,13 @@ func TestWipedAndRestoredNodesRejoinDuringARound(t *testing.T) {
 func TestApprovalAtOneNodeOutlivesThatNode(t *testing.T) {
 	d, collectors := startReplicatedDeployment(t)
 	first := d.waitForFirstRound()
-	d.writeFile("next.toml", smallMeasurement+addedStatistic)
-	_, digest, _ := strings.Cut(d.runAt(d.tally, "approve", "--dry-run", "next.toml"), "\nAfter:")
+	d.WriteFile("next.toml", smallMeasurement+addedStatistic)
+	_, digest, _ := strings.Cut(d.RunAt(d.Tally, "approve", "--dry-run", "next.toml"), "\nAfter:")
 	_, digest, _ = strings.Cut(digest, "digest ")
 	d.approveEverywhere("next.toml")
 	for _, nodes := range collectors {
-		d.waitForStatus(nodes[1], true, digest[:12])
-		d.waitForStatus(nodes[2], true, digest[:12])
+		d.WaitForStatus(nodes[1], true, digest[:12])
+		d.WaitForStatus(nodes[2], true, digest[:12])
 	}
 	for _, nodes := range collectors {
 		d.destroyNode(nodes[0])
@@ -174,12 +174,12 @@ func TestApprovalAtOneNodeOutlivesThatNode(t *testing.T) {
 
 func TestSuccessorIsEndorsedAtOneNodeOfEachCollector(t *testing.T) {
 	d, collectors := startReplicatedDeployment(t)
-	d.changeCollectors(d.keepers[1], d.createCollector("keeper", "keeper-c"), "--remove", "keeper-b")
+	d.changeCollectors(d.Keepers[1], d.CreateCollector("keeper", "keeper-c"), "--remove", "keeper-b")
 	for _, nodes := range collectors {
 		d.waitForAllNodes(nodes...)
 	}
 	for _, nodes := range collectors {
 		d.destroyNode(nodes[0])
 	}
-	d.checkRound(collectors[0][1], findFirstUndescribedRound(), d.relays)
+	d.checkRound(collectors[0][1], findFirstUndescribedRound(), d.Relays)
 }

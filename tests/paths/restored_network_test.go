@@ -11,19 +11,19 @@ import (
 func TestRoundThatWasOpenInEveryBackupIsUnknownAfterTheRestore(t *testing.T) {
 	d := startSmallDeployment(t)
 	first := d.waitForFirstRound()
-	for _, collector := range d.listCollectors() {
-		d.runAt(collector, "backup", "--output", collector.Name+".tar.gz")
+	for _, collector := range d.ListCollectors() {
+		d.RunAt(collector, "backup", "--output", collector.Name+".tar.gz")
 	}
-	d.checkRound(d.tally, first, d.relays)
-	for _, collector := range d.listCollectors() {
+	d.checkRound(d.Tally, first, d.Relays)
+	for _, collector := range d.ListCollectors() {
 		d.destroyNode(collector)
-		d.run("restore", "--dir", collector.Directory, collector.Name+".tar.gz")
+		d.RunKalcount("restore", "--dir", collector.Directory, collector.Name+".tar.gz")
 	}
-	d.startNodes(d.listCollectors()...)
-	for _, collector := range d.listCollectors() {
+	d.StartNodes(d.ListCollectors()...)
+	for _, collector := range d.ListCollectors() {
 		_, err := collector.WaitForRoundState(waitTimeout, api.FormatRoundID(first), "unknown")
 		assert.RequireNoError(t, err)
 	}
-	d.expectFailure("is unknown: state lost", "results", "--url", d.tally.URL, "--network", "network.toml", "--round", api.FormatRoundID(first))
-	d.checkRound(d.tally, findNextStart(time.Now().Add(roundDuration+enrollWindow)), d.relays)
+	d.expectFailure("is unknown: state lost", "results", "--url", d.Tally.URL, "--network", "network.toml", "--round", api.FormatRoundID(first))
+	d.checkRound(d.Tally, findNextStart(time.Now().Add(roundDuration+enrollWindow)), d.Relays)
 }

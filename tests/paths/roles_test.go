@@ -22,10 +22,10 @@ user_bound = 1
 }
 
 func (d *deployment) createRelayWithRoles(name, roles string, flags ...string) *node {
-	d.t.Helper()
-	n := d.newNode("relay", name)
+	d.T.Helper()
+	n := d.NewNode("relay", name)
 	arguments := []string{"init", "relay", "--dir", n.Directory, "--network", "network.toml", "--operator", name, "--roles", roles}
-	d.addToRoster(d.run(append(arguments, flags...)...), []*node{n})
+	d.AddToRoster(d.RunKalcount(append(arguments, flags...)...), []*node{n})
 	return n
 }
 
@@ -34,7 +34,7 @@ func TestSixteenRolesHaveTheirOwnTotalsAndThresholds(t *testing.T) {
 	harness.RequireLongTests(t)
 	const relayCount, roleCount = 8, 16
 	d := newDeployment(t)
-	d.createCollectors()
+	d.CreateCollectors()
 	text := scheduleText + "[privacy]\nepsilon = 8\ndelta = 1e-6\nnoise_fraction = \"auto\"\n"
 	relaysByRole := map[string][]string{}
 	var rolesByRelay [relayCount]string
@@ -50,10 +50,10 @@ func TestSixteenRolesHaveTheirOwnTotalsAndThresholds(t *testing.T) {
 	for index, roles := range rolesByRelay {
 		d.createRelayWithRoles(fmt.Sprint("relay-", index), roles)
 	}
-	d.writeFile("measurement.toml", text)
+	d.WriteFile("measurement.toml", text)
 	d.startNetwork()
 	checkRoles := func(start time.Time, withheldRoles string) {
-		totals := d.fetchVerifiedTotals(d.keepers[0], start)
+		totals := d.fetchVerifiedTotals(d.Keepers[0], start)
 		for role, names := range relaysByRole {
 			if !strings.Contains(withheldRoles+" ", role+" ") {
 				d.expectValue(totals, role+"_bytes", "", d.sumSentBytes(start, names), eventBytes)
@@ -63,32 +63,32 @@ func TestSixteenRolesHaveTheirOwnTotalsAndThresholds(t *testing.T) {
 		}
 	}
 	checkRoles(d.waitForFirstRound(), "")
-	d.relays[0].process.Kill()
+	d.Relays[0].Process.Kill()
 	start := findNextStart(time.Now())
-	d.waitForStatus(d.tally, false, "the result would withhold the statistics of: role_0")
+	d.WaitForStatus(d.Tally, false, "the result would withhold the statistics of: role_0")
 	checkRoles(start, rolesByRelay[0])
-	expectText(t, d.run("results", "--url", d.tally.URL, "--network", "network.toml"), "Withheld", "role_0_bytes")
+	expectText(t, d.RunKalcount("results", "--url", d.Tally.URL, "--network", "network.toml"), "Withheld", "role_0_bytes")
 }
 
 // The bridges could reach the tally directly, so the first round shows that they do not try.
 func TestBridgesReportOnlyThroughTheirProxy(t *testing.T) {
 	harness.RequireLongTests(t)
 	d := newDeployment(t)
-	d.createCollectors()
-	exits := d.createRelays("a", "b", "c", "d", "e", "f", "g", "h")
-	proxyAddress, _ := d.addresses.AllocateHost()
+	d.CreateCollectors()
+	exits := d.CreateRelays("a", "b", "c", "d", "e", "f", "g", "h")
+	proxyAddress, _ := d.Addresses.AllocateHost()
 	bridgeNames := []string{"bridge-1", "bridge-2", "bridge-3", "bridge-4"}
 	for _, name := range bridgeNames {
 		d.createRelayWithRoles(name, "bridge", "--proxy", "socks5://"+proxyAddress)
 	}
-	d.writeFile("measurement.toml", strings.Replace(smallMeasurement, "[privacy]", "[privacy]\nmin_included_fraction = 0.63", 1)+formatBytesStatistic("bridge"))
+	d.WriteFile("measurement.toml", strings.Replace(smallMeasurement, "[privacy]", "[privacy]\nmin_included_fraction = 0.63", 1)+formatBytesStatistic("bridge"))
 	d.startNetwork()
-	if totals := d.checkRound(d.tally, d.waitForFirstRound(), exits); findCounter(totals, "bridge_bytes", "") >= 0 {
+	if totals := d.checkRound(d.Tally, d.waitForFirstRound(), exits); findCounter(totals, "bridge_bytes", "") >= 0 {
 		t.Error("bridge_bytes has a value although no bridge is included")
 	}
-	d.waitForStatus(d.relays[len(exits)], false, "proxy: dial tcp "+proxyAddress)
+	d.WaitForStatus(d.Relays[len(exits)], false, "proxy: dial tcp "+proxyAddress)
 
-	socks.Serve(t, proxyAddress, map[string]string{d.tally.ListenAddress: d.tally.ListenAddress})
+	socks.Serve(t, proxyAddress, map[string]string{d.Tally.ListenAddress: d.Tally.ListenAddress})
 	start := findNextStart(time.Now().Add(roundDuration))
-	d.expectValue(d.fetchVerifiedTotals(d.tally, start), "bridge_bytes", "", d.sumSentBytes(start, bridgeNames), eventBytes)
+	d.expectValue(d.fetchVerifiedTotals(d.Tally, start), "bridge_bytes", "", d.sumSentBytes(start, bridgeNames), eventBytes)
 }

@@ -13,18 +13,18 @@ import (
 func TestNodesOutliveTheReaderOfTheirLog(t *testing.T) {
 	d := newDeployment(t)
 	d.createSmallNetwork()
-	d.installFiles("network.toml", d.listCollectors()...)
-	for _, n := range []*node{d.tally, d.keepers[0], d.relays[0]} {
+	d.InstallFiles("network.toml", d.ListCollectors()...)
+	for _, n := range []*node{d.Tally, d.Keepers[0], d.Relays[0]} {
 		logReader, logWriter, err := os.Pipe()
 		assert.RequireNoError(t, err)
 		assert.RequireNoError(t, logReader.Close())
-		command := exec.Command(d.binary, n.Role, "--config", n.GetConfigFile())
+		command := exec.Command(d.Binary, n.Role, "--config", n.GetConfigFile())
 		command.Stderr = logWriter
-		n.process = d.startCommand(n.Name, command)
+		n.Process = d.StartCommand(n.Name, command)
 		assert.RequireNoError(t, logWriter.Close())
-		d.waitForStart(n)
+		d.WaitForStart(n)
 		// The node logs at its start and at its stop. SIGHUP stops it cleanly, so its unit must restart it after status 0.
-		assert.RequireNoError(t, n.process.StopWith(syscall.SIGHUP))
+		assert.RequireNoError(t, n.Process.StopWith(syscall.SIGHUP))
 	}
 	unit, err := os.ReadFile(filepath.Join(getRepository(t), "packaging/systemd/kalcount-relay@.service.d/common.conf"))
 	assert.RequireNoError(t, err)

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/tests/harness"
 	"github.com/kalvane/kalcount/tests/harness/api"
 )
 
@@ -30,14 +31,14 @@ values = [443]
 // measureOtherPorts starts a network, calls send during a round, and checks that the bytes read from ports other
 // than 443, which the background traffic uses, add up to what send returns.
 func (d *deployment) measureOtherPorts(resolution int64, send func() int64) {
-	d.t.Helper()
+	d.T.Helper()
 	first := d.waitForFirstRound()
-	d.waitForStatus(d.relays[0], true, "Round "+api.FormatRoundID(first)+" will count")
+	d.WaitForStatus(d.Relays[0], true, "Round "+api.FormatRoundID(first)+" will count")
 	expected := send()
 	// On a slow machine the events may fall into several rounds.
 	var sum api.Counter
 	for start, end := first, time.Now(); start.Before(end); start = start.Add(roundDuration) {
-		totals := d.fetchVerifiedTotals(d.tally, start)
+		totals := d.fetchVerifiedTotals(d.Tally, start)
 		counter := totals.Counters[findCounter(totals, "other_bytes_read", "other")]
 		sum = api.Counter{Statistic: counter.Statistic, Value: sum.Value + counter.Value, Sigma: sum.Sigma + counter.Sigma}
 	}
@@ -47,16 +48,16 @@ func (d *deployment) measureOtherPorts(resolution int64, send func() int64) {
 // startPortMeasurement declares a second source at the first relay, which the test must start.
 func (d *deployment) startPortMeasurement() {
 	d.createSmallNetwork()
-	d.writeFile("alice/config.toml", d.readFile("alice/config.toml")+"source_count = 2\n")
-	d.writeFile("measurement.toml", smallMeasurement+portStatistic)
+	d.WriteFile("alice/config.toml", d.ReadFile("alice/config.toml")+"source_count = 2\n")
+	d.WriteFile("measurement.toml", smallMeasurement+portStatistic)
 	d.startNetwork()
 }
 
 func TestDownloadsThroughTheSOCKSExampleArePublished(t *testing.T) {
 	requireTools(t, "curl")
 	d := newDeployment(t)
-	proxyBinary := filepath.Join(d.directory, "socks-exit")
-	runTool(t, getRepository(t), "go", "build", "-buildvcs=false", "-o", proxyBinary, "./examples/socks-exit")
+	proxyBinary := filepath.Join(d.Directory, "socks-exit")
+	harness.RunTool(t, getRepository(t), "go", "build", "-buildvcs=false", "-o", proxyBinary, "./examples/socks-exit")
 	body := strings.Repeat("x", 100_000)
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 		writer.Header().Set("Content-Length", fmt.Sprint(len(body)))
@@ -65,15 +66,15 @@ func TestDownloadsThroughTheSOCKSExampleArePublished(t *testing.T) {
 	defer server.Close()
 	d.startPortMeasurement()
 
-	proxy := d.startProcess("proxy", proxyBinary, "--socket", d.relays[0].GetEventSocket(), "--listen", "127.0.0.1:0")
+	proxy := d.StartProcess("proxy", proxyBinary, "--socket", d.Relays[0].GetEventSocket(), "--listen", "127.0.0.1:0")
 	d.measureOtherPorts(int64(len(body)), func() (byteCount int64) {
 		var address string
-		d.waitUntil("the proxy prints its address", func() bool {
-			address = regexp.MustCompile(`127\.0\.0\.1:\d+`).FindString(d.readFile("proxy.log"))
+		d.WaitUntil("the proxy prints its address", func() bool {
+			address = regexp.MustCompile(`127\.0\.0\.1:\d+`).FindString(d.ReadFile("proxy.log"))
 			return address != ""
 		})
 		for range 3 {
-			response := runTool(t, d.directory, "curl", "--disable", "--silent", "--show-error", "--fail", "--include", "--noproxy", "", "--socks5", address, server.URL)
+			response := harness.RunTool(t, d.Directory, "curl", "--disable", "--silent", "--show-error", "--fail", "--include", "--noproxy", "", "--socks5", address, server.URL)
 			expectText(t, response[:min(len(response), 100)], "200 OK")
 			byteCount += int64(len(response))
 		}
@@ -102,12 +103,12 @@ func TestEventsOfThePythonSourceArePublished(t *testing.T) {
 	d := newDeployment(t)
 	program, err := os.ReadFile(filepath.Join(getRepository(t), "examples", "python-source", "kalcount_source.py"))
 	assert.RequireNoError(t, err)
-	d.writeFile("kalcount_source.py", string(program))
+	d.WriteFile("kalcount_source.py", string(program))
 	d.startPortMeasurement()
 	daemon := exec.Command("python3", "-c", pythonDaemon)
 	input, err := daemon.StdinPipe()
 	assert.RequireNoError(t, err)
-	d.startCommand("daemon", daemon)
+	d.StartCommand("daemon", daemon)
 	d.measureOtherPorts(streamBytes, func() int64 {
 		_, err := io.WriteString(input, formatStreams(250))
 		assert.RequireNoError(t, err)

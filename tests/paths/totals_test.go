@@ -30,19 +30,19 @@ type traffic struct {
 
 // startRelays starts relays, and gives each a source that sends streams until the test ends.
 func (d *deployment) startRelays(relays ...*node) {
-	d.t.Helper()
-	d.startNodes(relays...)
+	d.T.Helper()
+	d.StartNodes(relays...)
 	d.startSources(relays...)
 }
 
 func (d *deployment) startSources(relays ...*node) {
-	d.t.Helper()
+	d.T.Helper()
 	for _, relay := range relays {
 		source, err := client.Open(relay.GetEventSocket(), client.Options{})
-		assert.RequireNoError(d.t, err)
+		assert.RequireNoError(d.T, err)
 		var sender sync.WaitGroup
 		sender.Go(func() { d.sendStreams(relay, source) })
-		d.t.Cleanup(func() {
+		d.T.Cleanup(func() {
 			sender.Wait()
 			// Streams outside the checked rounds need not count, so the error is irrelevant.
 			ctx, cancel := context.WithTimeout(context.Background(), eventInterval)
@@ -53,18 +53,18 @@ func (d *deployment) startSources(relays ...*node) {
 }
 
 func (d *deployment) sendStreams(relay *node, source *client.Client) {
-	for ; d.t.Context().Err() == nil; time.Sleep(eventInterval) {
+	for ; d.T.Context().Err() == nil; time.Sleep(eventInterval) {
 		d.traffic.mutex.Lock()
 		tick, err := source.SendExitStream(443, eventBytes-1, 1)
 		if d.traffic.ticks == nil {
 			d.traffic.ticks = map[string][]int64{}
 		}
-		if !relay.isGuardOnly {
+		if !slices.Contains(d.guardOnlyRelays, relay) {
 			d.traffic.ticks[relay.Name] = append(d.traffic.ticks[relay.Name], tick)
 		}
 		d.traffic.mutex.Unlock()
 		if err != nil {
-			d.t.Errorf("source of %s: %v", relay.Name, err)
+			d.T.Errorf("source of %s: %v", relay.Name, err)
 			return
 		}
 	}
@@ -94,10 +94,10 @@ func findNextStart(instant time.Time) time.Time {
 // enroll window from now. Every node that is already running takes part in it. It first sleeps until that start is at
 // most roundDuration + enrollWindow/2 away, which findFirstUndescribedRound requires.
 func (d *deployment) waitForFirstRound() time.Time {
-	d.t.Helper()
+	d.T.Helper()
 	earliest := time.Now().Add(enrollWindow / 2)
-	round, err := d.tally.WaitForRound(waitTimeout, "a future round", func(round api.Round) bool { return round.Start.After(earliest) })
-	assert.RequireNoError(d.t, err)
+	round, err := d.Tally.WaitForRound(waitTimeout, "a future round", func(round api.Round) bool { return round.Start.After(earliest) })
+	assert.RequireNoError(d.T, err)
 	firstStart := round.Start
 	// A tally that has no future round, as at its first start or after an outage, describes one up to three rounds ahead.
 	time.Sleep(time.Until(firstStart.Add(-roundDuration - enrollWindow/2)))
@@ -106,21 +106,21 @@ func (d *deployment) waitForFirstRound() time.Time {
 
 // waitForOutcome returns the round that starts at start once collector lists it as closed.
 func (d *deployment) waitForOutcome(collector *node, start time.Time) api.Round {
-	d.t.Helper()
+	d.T.Helper()
 	round, err := collector.WaitForRoundState(waitTimeout, api.FormatRoundID(start), "published", "aborted", "unconfirmed")
-	assert.RequireNoError(d.t, err)
+	assert.RequireNoError(d.T, err)
 	return round
 }
 
 // fetchVerifiedTotals waits until the round is published, and verifies it against network.toml.
 func (d *deployment) fetchVerifiedTotals(collector *node, start time.Time) (totals api.Totals) {
-	d.t.Helper()
+	d.T.Helper()
 	round := d.waitForOutcome(collector, start)
 	if round.State != "published" {
-		d.t.Fatalf("round %s is %s at %s (%s), expected published", round.ID, round.State, collector.Name, round.Reason)
+		d.T.Fatalf("round %s is %s at %s (%s), expected published", round.ID, round.State, collector.Name, round.Reason)
 	}
-	output := d.run("results", "--url", collector.URL, "--network", "network.toml", "--round", round.ID, "--format", "json")
-	assert.RequireNoError(d.t, json.Unmarshal([]byte(output), &totals))
+	output := d.RunKalcount("results", "--url", collector.URL, "--network", "network.toml", "--round", round.ID, "--format", "json")
+	assert.RequireNoError(d.T, json.Unmarshal([]byte(output), &totals))
 	return totals
 }
 
@@ -130,20 +130,20 @@ func findCounter(totals api.Totals, statistic, bin string) int {
 
 // expectValue checks a counter, and that its noise could not hide an error of resolution.
 func (d *deployment) expectValue(totals api.Totals, statistic, bin string, expected, resolution int64) {
-	d.t.Helper()
+	d.T.Helper()
 	index := findCounter(totals, statistic, bin)
 	if index < 0 {
-		d.t.Fatalf("round %s has no counter %s[%s]", totals.Round, statistic, bin)
+		d.T.Fatalf("round %s has no counter %s[%s]", totals.Round, statistic, bin)
 	}
 	counter := totals.Counters[index]
 	if bound := noiseBound * counter.Sigma; math.Abs(float64(counter.Value-expected)) > bound || 2*bound >= float64(resolution) {
-		d.t.Errorf("round %s: %s[%s] is %d with sigma %g, expected %d at a resolution of %d", totals.Round, statistic, bin, counter.Value, counter.Sigma, expected, resolution)
+		d.T.Errorf("round %s: %s[%s] is %d with sigma %g, expected %d at a resolution of %d", totals.Round, statistic, bin, counter.Value, counter.Sigma, expected, resolution)
 	}
 }
 
 // checkRound checks that a round includes exactly relays, and that its total is what their sources have sent.
 func (d *deployment) checkRound(collector *node, start time.Time, relays []*node) api.Totals {
-	d.t.Helper()
+	d.T.Helper()
 	totals := d.fetchVerifiedTotals(collector, start)
 	var names []string
 	for _, relay := range relays {
@@ -151,11 +151,11 @@ func (d *deployment) checkRound(collector *node, start time.Time, relays []*node
 	}
 	slices.Sort(names)
 	if !slices.Equal(slices.Sorted(slices.Values(totals.Included)), names) {
-		d.t.Fatalf("round %s includes %q and excludes %v, expected it to include %q", totals.Round, totals.Included, totals.Excluded, names)
+		d.T.Fatalf("round %s includes %q and excludes %v, expected it to include %q", totals.Round, totals.Included, totals.Excluded, names)
 	}
 	expected := d.sumSentBytes(start, names)
 	if expected == 0 {
-		d.t.Fatalf("no stream was sent in round %s", totals.Round)
+		d.T.Fatalf("no stream was sent in round %s", totals.Round)
 	}
 	d.expectValue(totals, "exit_bytes", "", expected, eventBytes)
 	return totals
@@ -163,15 +163,15 @@ func (d *deployment) checkRound(collector *node, start time.Time, relays []*node
 
 // checkRounds is checkRound, with every relay, for each round from first to last.
 func (d *deployment) checkRounds(collector *node, first, last time.Time) {
-	d.t.Helper()
+	d.T.Helper()
 	for start := first; !start.After(last); start = start.Add(roundDuration) {
-		d.checkRound(collector, start, d.relays)
+		d.checkRound(collector, start, d.Relays)
 	}
 }
 
 func (d *deployment) fetchPage(collector *node, path string) string {
-	d.t.Helper()
+	d.T.Helper()
 	body, err := api.FetchBytes(collector.URL + path)
-	assert.RequireNoError(d.t, err)
+	assert.RequireNoError(d.T, err)
 	return string(body)
 }
