@@ -16,7 +16,8 @@ const (
 	IntervalStatistic = "interval_sum"
 	// BridgeStatistic has a bin for each relay, and BridgeDistinct a group for each of BridgePorts. Only BridgeRole counts
 	// them, from measurement version 1 on.
-	BridgeStatistic, BridgeDistinct = "bridge_sum", "bridge_addresses"
+	BridgeStatistic = "bridge_sum"
+	BridgeDistinct  = "bridge_addresses"
 	// CountryDistinct counts the addresses of each country.
 	CountryDistinct = "addresses_by_country"
 	// PooledPrefix and the measurement's version name a statistic with one bin for all relays. No result shows a relay's

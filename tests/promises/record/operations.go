@@ -16,7 +16,10 @@ func (s *Setup) CountListedRelays() int { return s.RelayCount - min(len(s.Roster
 type FileKind string
 
 // The values of FileKind.
-const MeasurementFile, RosterFile FileKind = "measurement", "roster"
+const (
+	MeasurementFile FileKind = "measurement"
+	RosterFile      FileKind = "roster"
+)
 
 // Approval is a collector's approval of a file, by a command or by following a signature. It can be in force
 // from Begin on, and must be from End on. One that was withdrawn before the last collector's approval is not recorded.
