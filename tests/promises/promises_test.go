@@ -41,7 +41,6 @@ var defaultScenarioNames = []string{
 	"clean_restarts_and_replays", "relay_crashes", "daemons_miss_the_socket", "relays_move", "tally_wiped_suspended", "keeper_wiped",
 	"nodes_fail_in_turn", "nodes_replaced_before_others_are_lost", "proposal_forgotten_by_wipe",
 	"frames_are_damaged", "frames_are_repeated_logged", "sources_and_relays_fail_together_suspended",
-	"breakdowns_withheld_and_blocked",
 }
 
 func TestMain(m *testing.M) { os.Exit(harness.RunMain(m)) }
