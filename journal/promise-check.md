@@ -88,6 +88,41 @@ All 448 scenarios ran once per commit, with `tests/promises/run-wide.sh` on 32 c
 
 Each failure showed in one run of the three, so the clean run does not show that the open ones are gone.
 
+## Breakdowns, changes and audits
+
+**Problem.** The check had one measurement and one roster, and never changed either. It read disks only after the last round, and only for vectors. Filters, intervals, roles, grouped distinct counts, audits,
+approvals and successors had been tested by their authors, and not together with faults. A model that wrote none of them listed their promises from the manual; the [table](../tests/promises/README.md#promises) has each with its check.
+
+| Question | Options | Choice and reason |
+|---|---|---|
+| The truth of a breakdown | its own tolerance for gaps; the seconds that the tick bins show | The latter. Every new statistic reads the same events, so none needs a tolerance, and a gap that one has and another lacks is a violation. |
+| Which files a round used | parse the descriptor; trust `status`; make each version visible in the totals | Visible: each roster omits another relay, and each measurement renames a statistic. The checker needs no binary format, and all rosters have the same thresholds. |
+| A successor | a set of collectors per round; keep the leaving one out of the record | The latter, which changes no rule. It is stopped after its last round, so later results prove the change. The price is that it has no faults. |
+| Finding a relay's count | a vector of multiples; the exact values | Exact values of a pooled statistic, in a prime unit. The tick bins are per relay and public by design, so they cannot serve. Results and timestamps resemble about 40 such numbers per network, and 128 relays gave one chance match, hence the threshold of five. |
+| A liar | alter its report; let its daemon send huge values | The daemon. It needs no failpoint, and the spoiled total must still be exact. |
+| Slow links | `tc`; a shared rate in the proxies | The proxies. The test machine has no `netem`, `tbf` needs privileges, and `tests/links` has real TCP. |
+
+All runs were on 3 cores of a shared machine, with the nodes on a tmpfs, while the product still changed.
+
+| Run | Scenarios | Rounds | Published | Faults | Wrong totals |
+|---|---|---|---|---|---|
+| The earlier check: the default set and 14 seeds | 26 | 174 | 144 | 1,981 | 0 |
+| Scripted scenarios, with repeats | 33 | 126 | 123 | 254 | 0 |
+| 16 change seeds; in 7 of them the cores had no idle time | 16 | 128 | 90 | 1,556 | 2, by the probe's dates |
+
+| Finding | Evidence | Outcome |
+|---|---|---|
+| **Slow links amplify the collectors' traffic.** | With three nodes per collector, a result of 108 KB and 1 Mbit/s per node, where `plan` states 0.97, a tally node sent 2.2 MB per round instead of 0.4 to 1.1. Without any fault, results fell behind until rounds were `unconfirmed` for a while. With single nodes failing on overloaded cores, a replicated network lost 7 of 8 rounds. An idle keeper node sends 24 KB/s, which `plan` does not count. | Reported. The scenarios use 4 Mbit/s, at which the settle time must hold; `slowCollectorRate = 125_000` reproduces it. |
+| A blocked relay's `status` says that the round will count. | It learned of the block only when its report was refused. | Reported. The check of `status` excuses a block. |
+| `status` said at a round's start that a wrong clock would exclude the relay, and the round included it exactly. | The round was described while that clock was a day ahead. Seen once. | Reported, not diagnosed. |
+| A relay did not report in the 11 s after a restart of the tally, and some nodes served results over 10 s late. | Only on the overloaded cores. | Not diagnosed. A network with breakdowns now counts for more of `-concurrency`. |
+
+Wrong guesses:
+
+- One second of a piped daemon counted in the next round, which made two totals wrong. The probe dated its events, then appended them to the record, and only then wrote them. On overloaded cores that can take over the remaining 0.65 s. This is the likely cause, not a proven one; the write now comes first.
+- A revert of a daemon's memory within a frame gives a wrong checksum, and the relay's `error` is then correct.
+- The first throttled tally had 40 kbit/s, because the sketches were left out of the reports' size. Its reports would have taken until the expiry, where the manual promises nothing.
+
 ## Findings with v0.1.0 that still shape the scenarios
 
 | Finding | Scenario |
