@@ -6,7 +6,7 @@ Found by an independent model, testing the operator's tools.
 
 **Cause.** It read only `membership.toml`.
 
-**Fix.** `node add` and `node replace` take the latest of that file, the state directory's record and the other collectors' answers. A node also installs a later list that it learns from another collector.
+**Fix.** `node add` and `node replace` take the latest of that file, the state directory's record and the other collectors' answers. A node also installs a later list that it learns from another collector. A replicated keeper [takes only the version](one-disk-obtains-share.md#what-the-check-found) from those.
 
 **Rejected designs.** Ordering lists by length would make relays keep a longer list that v0.2.0 has already shrunk.
 
