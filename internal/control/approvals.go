@@ -100,18 +100,12 @@ func (n *Node) updateApprovals(kind approval.Kind, texts map[codec.Digest][]byte
 	})
 }
 
-// findOwnCollector returns this collector with the addresses in force.
-func (n *Node) findOwnCollector() (network.Collector, error) {
-	files, networkErr := n.LoadNetwork()
-	own, err := n.resolveCollector(files.Chain, n.Key.Public())
-	return own, cmp.Or(networkErr, err)
-}
-
 // Approve makes text, whose content has the given digest, the collector's latest approval of kind. It first copies the
 // siblings' approvals, and then calls check, which can refuse the file.
 func (n *Node) Approve(kind approval.Kind, digest codec.Digest, text []byte, check func() error) error {
 	// A withdrawal is stored even if an invalid network file hides the siblings.
-	own, ownErr := n.findOwnCollector()
+	files, networkErr := n.LoadNetwork()
+	own, ownErr := n.resolveCollector(files.Chain, n.Key.Public())
 	request := &protocol.ApprovalRequest{Kind: kind}
 	for _, sibling := range askNodes[protocol.ApprovalResponse](n, own, request) {
 		if err := cmp.Or(sibling.err, n.copyApprovals(kind, sibling)); err != nil {
@@ -131,8 +125,8 @@ func (n *Node) Approve(kind approval.Kind, digest codec.Digest, text []byte, che
 	})
 	if err != nil {
 		return err
-	} else if ownErr != nil {
-		return fmt.Errorf("the approval is stored, but any other node of this collector copies it only after a correction: %w", ownErr)
+	} else if err := cmp.Or(networkErr, ownErr); err != nil {
+		return fmt.Errorf("the approval is stored, but any other node of this collector copies it only after a correction: %w", err)
 	}
 	entry := stored.Log.FindLatest()
 	isFirstFile := stored.InUse == approval.Version{} && len(stored.Log.ListRecent()) == 1

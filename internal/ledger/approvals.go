@@ -159,11 +159,6 @@ func (l *Ledger) recordResultUsage(round *protocol.Round, relays *roster.Roster)
 	}
 }
 
-// listFileVersions returns protocol.SyncRequest.Files.
-func (l *Ledger) listFileVersions() []approval.Version {
-	return []approval.Version{l.usages[approval.Measurement].Version, l.usages[approval.Roster].Version}
-}
-
 // selectWitnesses returns protocol.SyncResponse.Witnesses for a peer with the given versions.
 func (l *Ledger) selectWitnesses(versions []approval.Version) (witnesses []protocol.SignedDescriptor) {
 	for index, version := range versions[:min(len(versions), len(approval.Kinds))] {

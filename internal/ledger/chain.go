@@ -84,8 +84,8 @@ func (l *Ledger) restoreReassignedProposals() {
 // covers the earlier generations, so all earlier results then belong to the chain too.
 func (l *Ledger) checkStoredResults() error {
 	for _, entry := range slices.Backward(l.entries) {
-		if index := slices.IndexFunc(entry.Receipts, isSigned); index >= 0 {
-			if entry.VerifyReceipt(index, entry.Summary, entry.Receipts[index]) != nil {
+		if entry.Inventory.Receipts != 0 {
+			if !entry.belongsTo(l.GetChain()) {
 				return newReassignmentError(entry.ID)
 			}
 			break
@@ -143,16 +143,4 @@ func (l *Ledger) updateChain() {
 	for _, p := range l.peers {
 		p.cursor = protocol.SyncCursor{}
 	}
-}
-
-func (l *Ledger) listChainProblems() []node.Problem {
-	refusal := l.chainState.Load().refusal
-	if refusal == nil {
-		return nil
-	}
-	return []node.Problem{{
-		Kind:        node.SettingsInvalid,
-		Description: "the node keeps its previous collectors: " + refusal.Error(),
-		Action:      "copy the previous network file back before the next restart; the node reloads it by itself",
-	}}
 }

@@ -3,6 +3,7 @@ package ledger
 import (
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/node"
@@ -72,6 +73,13 @@ func (e *Entry) MayHaveLostResult() bool {
 
 // IsClosed reports whether the round has its outcome.
 func (e *Entry) IsClosed() bool { return e.IsPublished() || e.IsAborted() }
+
+// IsAbandoned reports whether a round has expired with both a certificate and an abort vote, and without a result.
+// The keeper that has aborted never releases, and the others never abort, because a result may exist already. No
+// collector can therefore advance the round. It stays unconfirmed, and is published only if such a result appears.
+func (e *Entry) IsAbandoned(now time.Time) bool {
+	return e.NeedsMasks() && e.IsCertified() && e.Inventory.Aborts != 0 && !now.Before(e.Times.GetExpiryTime())
+}
 
 // NeedsMasks reports whether enrollments, reports and mask sums can still contribute to a result.
 func (e *Entry) NeedsMasks() bool { return !e.Inventory.HasResult() && !e.IsAborted() }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/kalvane/kalcount/internal/codec"
@@ -131,7 +132,9 @@ func (l *Ledger) requestEvidence(p *peer, slot *fetch, id protocol.RoundID, timi
 // HandleFetch answers a FetchRequest.
 func (l *Ledger) HandleFetch(request *protocol.FetchRequest) *protocol.Evidence {
 	if request.Roster != (codec.Digest{}) {
-		return l.answerRosterFetch(request.Roster)
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		return &protocol.Evidence{Roster: cmp.Or(l.findLoadedRoster(request.Roster), new(node.Roster)).Roster}
 	}
 	_, evidence := l.Answer(request.Inventory)
 	return &evidence

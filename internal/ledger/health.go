@@ -15,7 +15,7 @@ import (
 // round's counts and detail through describe, and adds its own problems.
 func (l *Ledger) GetHealth(describe func(*Entry, *node.RoundProgress)) node.Health {
 	now := l.env.Now()
-	health := node.Health{Headline: "No round is counting.", Problems: append(l.listChainProblems(), l.listOwnProblems(now)...)}
+	health := node.Health{Headline: "No round is counting.", Problems: l.listOwnProblems(now)}
 	health.Network = l.GetChain()[0].Name
 	lacksSuccessor := l.LacksSuccessor()
 	if chain := l.GetChain(); lacksSuccessor {
@@ -80,34 +80,27 @@ func (l *Ledger) countRelays(entry *Entry, progress *node.RoundProgress) {
 }
 
 func (l *Ledger) listOwnProblems(now time.Time) (problems []node.Problem) {
-	if !l.IsCaughtUp(protocol.RoundID(now.Unix())) {
-		problems = append(problems, node.Problem{
-			Kind:        node.CatchingUp,
-			Description: "This collector has not heard from a majority of the other keepers since it started, so it neither describes rounds nor votes.",
-			Action:      "Wait a moment; if this persists, restore the connections to the keepers.",
-		})
+	addProblem := func(isPresent bool, kind node.ProblemKind, description, action string) {
+		if isPresent {
+			problems = append(problems, node.Problem{Kind: kind, Description: description, Action: action})
+		}
 	}
-	if l.hasRecentUnsearchedPeriod() {
-		problems = append(problems, node.Problem{
-			Kind:        node.CatchingUp,
-			Description: "This node may lack rounds from before its generation's start, and lists that period as unknown.",
-			Action:      "Wait while it fetches them. If this persists, start or restore a present or former collector that has them.",
-		})
-	}
-	if l.LacksSuccessor() {
-		problems = append(problems, node.Problem{
-			Kind:        node.SettingsInvalid,
-			Description: "A generation that this node lacks is in force at other collectors, so it cannot verify their rounds.",
-			Action:      "Get their network file. If it has replaced this collector, stop this node; otherwise run kalcount network install on it.",
-		})
-	}
-	if l.IsReplaced() || l.IsSuperseded() {
-		problems = append(problems, node.Problem{
-			Kind:        node.SettingsInvalid,
-			Description: fmt.Sprintf("Another node has replaced this one in slot %d.", l.env.NodeIndex),
-			Action:      "Stop this node and delete its directory, which holds the collector's identity key. If it is the right one, stop the other.",
-		})
-	}
+	refusal := l.chainState.Load().refusal
+	addProblem(refusal != nil, node.SettingsInvalid,
+		fmt.Sprint("the node keeps its previous collectors: ", refusal),
+		"copy the previous network file back before the next restart; the node reloads it by itself")
+	addProblem(!l.IsCaughtUp(protocol.RoundID(now.Unix())), node.CatchingUp,
+		"This collector has not heard from a majority of the other keepers since it started, so it neither describes rounds nor votes.",
+		"Wait a moment; if this persists, restore the connections to the keepers.")
+	addProblem(l.hasRecentUnsearchedPeriod(), node.CatchingUp,
+		"This node may lack rounds from before its generation's start, and lists that period as unknown.",
+		"Wait while it fetches them. If this persists, start or restore a present or former collector that has them.")
+	addProblem(l.LacksSuccessor(), node.SettingsInvalid,
+		"A generation that this node lacks is in force at other collectors, so it cannot verify their rounds.",
+		"Get their network file. If it has replaced this collector, stop this node; otherwise run kalcount network install on it.")
+	addProblem(l.IsReplaced() || l.IsSuperseded(), node.SettingsInvalid,
+		fmt.Sprintf("Another node has replaced this one in slot %d.", l.env.NodeIndex),
+		"Stop this node and delete its directory, which holds the collector's identity key. If it is the right one, stop the other.")
 	return problems
 }
 

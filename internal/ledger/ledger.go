@@ -183,6 +183,15 @@ func (l *Ledger) removeEntries(isSelected func(*Entry) bool) {
 	l.open = slices.DeleteFunc(slices.Clone(l.open), isSelected)
 }
 
+// dropAbandonedEntries removes the abandoned entries from the open ones. putEntry returns one that gains a result.
+func (l *Ledger) dropAbandonedEntries(now time.Time) {
+	isAbandoned := func(entry *Entry) bool { return entry.IsAbandoned(now) }
+	if slices.ContainsFunc(l.open, isAbandoned) {
+		// Callers of ListOpen keep the old slice.
+		l.open = slices.DeleteFunc(slices.Clone(l.open), isAbandoned)
+	}
+}
+
 func (l *Ledger) findEntry(id protocol.RoundID) *Entry {
 	if index, found := searchEntries(l.entries, id); found {
 		return l.entries[index]

@@ -158,7 +158,7 @@ func (l *Ledger) listQuorumRanges(generation *network.Generation, listWitnessed 
 		ownNodeSets = append(ownNodeSets, listWitnessedByPeer(p))
 	}
 	ranges := protocol.FindCommonRanges(l.listCollectorRanges(generation, listWitnessedByPeer), getReadQuorum(generation))
-	for _, extensible := range succession.ListExtensibleGenerations(l.GetChain(), generation, l.getProgress()) {
+	for _, extensible := range succession.ListExtensibleGenerations(l.GetChain(), generation, computeProgress(l.entries)) {
 		sets := l.listCollectorRanges(extensible, listWitnessedByPeer)
 		if extensible.HasCollector(l.key) {
 			sets = append(sets, protocol.FindCommonRanges(ownNodeSets, min(len(ownNodeSets), 2)))

@@ -63,7 +63,13 @@ func (l *Ledger) choosePeer(key identity.PublicKey, targets []*peer) (best *peer
 // Request is node.Request for the other collector with the given key. It asks one of its nodes, and also the next one
 // after an error, a refusal or hedgeDelay. The request must therefore be idempotent.
 func Request[Response any](l *Ledger, key identity.PublicKey, request protocol.Message, timeout time.Duration, done func(*Response, error)) {
-	call := &hedgedCall{collector: key, startedAt: l.env.GetUptime(), fail: func(err error) { done(nil, err) }}
+	call := &hedgedCall{collector: key, startedAt: l.env.GetUptime()}
+	call.fail = func(err error) {
+		l.env.Go(func() {
+			done(nil, err)
+			l.env.Wake()
+		})
+	}
 	call.send = func(p *peer) {
 		node.Request(l.env, p.Collector, request, timeout, func(response *Response, err error) {
 			if isOutcome, err := l.recordAnswer(call, p, err); isOutcome {
@@ -76,10 +82,7 @@ func Request[Response any](l *Ledger, key identity.PublicKey, request protocol.M
 	l.updatePeers(l.env.Now())
 	if !l.wasCollector(key) {
 		// The caller has taken key from a generation that was dropped since.
-		l.env.Go(func() {
-			call.fail(fmt.Errorf("the network file no longer lists the key %s", key))
-			l.env.Wake()
-		})
+		call.fail(fmt.Errorf("the network file no longer lists the key %s", key))
 	} else if !l.sendToNextNode(call) {
 		// The collector belongs only to generations whose rounds have all expired.
 		call.send(&peer{PeerStatus: PeerStatus{Collector: l.resolveCollector(key).ListEndpoints()[0]}})
@@ -199,11 +202,7 @@ func (l *Ledger) hedgeCalls(alarm *node.Alarm) {
 			}
 		}
 		if call.isDone {
-			err := fmt.Errorf("%w; %d other nodes are silent", call.selectError(), len(call.targets)-len(call.errs))
-			l.env.Go(func() {
-				call.fail(err)
-				l.env.Wake()
-			})
+			call.fail(fmt.Errorf("%w; %d other nodes are silent", call.selectError(), len(call.targets)-len(call.errs)))
 		}
 		alarm.ScheduleStep(alarm.Now.Add(hedgeDelay))
 		return call.isDone

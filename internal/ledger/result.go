@@ -3,7 +3,6 @@ package ledger
 import (
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 
 	"github.com/kalvane/kalcount/internal/codec"
@@ -89,54 +88,4 @@ func (l *Ledger) storeResult(encoded *encodedResult, evidence *protocol.Evidence
 		}
 		return errors.Join(mergeReceipts(entry, evidence), mergeLateDisputes(entry, encoded.proposal, sets))
 	})
-}
-
-// loadOutcomeFile reads the result or summary of a round whose entry has a result. If the file is corrupt or
-// missing, or hasCacheMismatch holds, it drops the entry, which the next Step fetches again from the other collectors.
-func (l *Ledger) loadOutcomeFile(directory string, id protocol.RoundID) ([]byte, bool) {
-	data, found := l.env.LoadBytesOrExit(formatName(directory, id))
-	if found && !l.hasCacheMismatch(id) {
-		return data, true
-	}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if entry := l.findEntry(id); entry != nil {
-		l.removeRanges(getPeriod(entry.Times))
-	}
-	l.removeEntries(func(entry *Entry) bool { return entry.ID == id })
-	for _, peer := range l.peers {
-		peer.restartSync()
-	}
-	l.env.Wake()
-	return nil, false
-}
-
-// LoadLatestSummary returns the summary of the latest round with a result, or nils.
-func (l *Ledger) LoadLatestSummary() (*protocol.Round, *protocol.Summary) {
-	return l.LoadSummaryBefore(math.MaxInt64)
-}
-
-// LoadSummaryBefore is LoadLatestSummary for the rounds that start before end.
-func (l *Ledger) LoadSummaryBefore(end protocol.RoundID) (*protocol.Round, *protocol.Summary) {
-	l.mutex.Lock()
-	var id protocol.RoundID
-	for _, entry := range slices.Backward(l.entries) {
-		if entry.Summary != (codec.Digest{}) && entry.ID < end {
-			id = entry.ID
-			break
-		}
-	}
-	l.mutex.Unlock()
-	if id == 0 {
-		return nil, nil
-	}
-	body, found := l.loadOutcomeFile(SummaryDirectory, id)
-	if !found {
-		return nil, nil
-	}
-	round, summary, err := protocol.ParseSummary(l.GetChain(), body)
-	if err != nil {
-		l.env.Exit(fmt.Errorf("stored summary of round %s: %w", id, err))
-	}
-	return round, summary
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -13,11 +14,8 @@ import (
 
 // findRoster returns the roster with the given digest from memory, the approved files or the store, or nil.
 func (l *Ledger) findRoster(digest codec.Digest) *node.Roster {
-	if known := l.findLoadedRoster(digest); known != nil {
+	if known := cmp.Or(l.findLoadedRoster(digest), node.FindApproved(l.env.GetSettings().Rosters, digest)); known != nil {
 		return known
-	}
-	if approved := node.FindApproved(l.env.GetSettings().Rosters, digest); approved != nil {
-		return approved
 	}
 	stored := new(roster.Roster)
 	if !l.env.LoadOrExit(rosterDirectory+"/"+digest.String(), stored) {
@@ -89,13 +87,4 @@ func (l *Ledger) fetchRosterInUse(alarm *node.Alarm, timing Timing) {
 		}
 		l.rosterFetch.End(l.env, err, timing.SyncInterval)
 	})
-}
-
-func (l *Ledger) answerRosterFetch(digest codec.Digest) *protocol.Evidence {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if known := l.findLoadedRoster(digest); known != nil {
-		return &protocol.Evidence{Roster: known.Roster}
-	}
-	return new(protocol.Evidence)
 }

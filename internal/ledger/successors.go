@@ -31,11 +31,11 @@ func (l *Ledger) GetNetworkUpdate() *protocol.NetworkUpdate {
 func (l *Ledger) GetProgress() succession.Progress {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.getProgress()
+	return computeProgress(l.entries)
 }
 
-func (l *Ledger) getProgress() (progress succession.Progress) {
-	for _, entry := range slices.Backward(l.entries) {
+func computeProgress(entries []*Entry) (progress succession.Progress) {
+	for _, entry := range slices.Backward(entries) {
 		if entry.addToProgress(&progress) {
 			break
 		}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
@@ -61,7 +62,8 @@ func (l *Ledger) announceChange() {
 }
 
 func (l *Ledger) requestInventories(p *peer, timing Timing) {
-	request := &protocol.SyncRequest{Cursor: p.cursor, Files: l.listFileVersions()}
+	files := []approval.Version{l.usages[approval.Measurement].Version, l.usages[approval.Roster].Version}
+	request := &protocol.SyncRequest{Cursor: p.cursor, Files: files}
 	sequence := l.sequence
 	if membership := l.findMembership(l.key); membership != nil {
 		request.Membership = &protocol.CollectorMembership{Collector: l.key, Membership: membership}

@@ -1,0 +1,123 @@
+package ledger
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/privacy"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+// loadOutcomeFile reads the result or summary of a round whose entry has a result. If the file is corrupt or
+// missing, or hasCacheMismatch holds, it drops the entry, which the next Step fetches again from the other collectors.
+func (l *Ledger) loadOutcomeFile(directory string, id protocol.RoundID) ([]byte, bool) {
+	data, found := l.env.LoadBytesOrExit(formatName(directory, id))
+	if found && !l.hasCacheMismatch(id) {
+		return data, true
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if entry := l.findEntry(id); entry != nil {
+		l.removeRanges(getPeriod(entry.Times))
+	}
+	l.removeEntries(func(entry *Entry) bool { return entry.ID == id })
+	for _, peer := range l.peers {
+		peer.restartSync()
+	}
+	l.env.Wake()
+	return nil, false
+}
+
+// LoadLatestSummary returns the summary of the latest round with a result, or nils.
+func (l *Ledger) LoadLatestSummary() (*protocol.Round, *protocol.Summary) {
+	return l.LoadSummaryBefore(math.MaxInt64)
+}
+
+// LoadSummaryBefore is LoadLatestSummary for the rounds that start before end.
+func (l *Ledger) LoadSummaryBefore(end protocol.RoundID) (*protocol.Round, *protocol.Summary) {
+	l.mutex.Lock()
+	index, _ := searchEntries(l.entries, end)
+	id := protocol.RoundID(computeProgress(l.entries[:index]).Result)
+	l.mutex.Unlock()
+	if id == 0 {
+		return nil, nil
+	}
+	body, found := l.loadOutcomeFile(SummaryDirectory, id)
+	if !found {
+		return nil, nil
+	}
+	round, summary, err := protocol.ParseSummary(l.GetChain(), body)
+	if err != nil {
+		l.env.Exit(fmt.Errorf("stored summary of round %s: %w", id, err))
+	}
+	return round, summary
+}
+
+// LoadRecentAttendance returns the latest rounds before end that have a result, latest first, with their attendance.
+func (l *Ledger) LoadRecentAttendance(end protocol.RoundID) (ids []protocol.RoundID, history []privacy.Attendance) {
+	for len(ids) < privacy.AttendanceRoundCount {
+		round, summary := l.LoadSummaryBefore(end)
+		if round == nil {
+			break
+		}
+		end = round.ID
+		ids = append(ids, round.ID)
+		history = append(history, summary.Totals.GetAttendance)
+	}
+	return ids, history
+}
+
+// LoadAttendance returns the attendance of the given rounds, unless this node lacks the result of one.
+func (l *Ledger) LoadAttendance(ids []protocol.RoundID) (history []privacy.Attendance, isComplete bool) {
+	for _, id := range ids {
+		round, summary := l.LoadSummaryBefore(id + 1)
+		if round == nil || round.ID != id {
+			return nil, false
+		}
+		history = append(history, summary.Totals.GetAttendance)
+	}
+	return history, true
+}
+
+// loadResult returns the result of a round whose entry has one, or nil if that must be fetched again.
+func (l *Ledger) loadResult(id protocol.RoundID) *protocol.Result {
+	data, found := l.loadOutcomeFile(ResultDirectory, id)
+	if !found {
+		return nil
+	}
+	result := new(protocol.Result)
+	if err := codec.Decode(data, result); err != nil {
+		l.env.Exit(fmt.Errorf("stored result of round %s: %w", id, err))
+	}
+	return result
+}
+
+// IncludedRelay is a relay of a result, with its index in the roster.
+type IncludedRelay struct {
+	Index      int
+	Enrollment codec.Digest
+}
+
+// IncludedSet holds the included relays of a result with the given descriptor.
+type IncludedSet struct {
+	Descriptor codec.Digest
+	Relays     map[identity.PublicKey]IncludedRelay
+}
+
+// LoadIncludedSet returns the set of a round whose entry has a result, or nil if that must be fetched again.
+func (l *Ledger) LoadIncludedSet(id protocol.RoundID) *IncludedSet {
+	result := l.loadResult(id)
+	if result == nil {
+		return nil
+	}
+	digests := result.Proposal.ListEnrollments()
+	relays := make(map[identity.PublicKey]IncludedRelay, len(digests))
+	for index, inclusion := range result.Proposal.Inclusions {
+		if inclusion == protocol.Included {
+			relays[result.Roster.Relays[index].PublicKey] = IncludedRelay{index, digests[len(relays)]}
+		}
+	}
+	return &IncludedSet{result.Proposal.Descriptor, relays}
+}
