@@ -285,7 +285,8 @@ class SocketOutput:
         elif name == "ack":
             if argument["counted"] and argument.get("revoked") and not self._ack.get("revoked"):
                 self._report_problem(f"the relay has lost an earlier round: {argument['reason']}")
-            self._report_problem("" if argument["counted"] else f"the relay does not count events: {argument['reason']}")
+            problem = "" if argument["counted"] else f"the relay does not count events: {argument['reason']}"
+            self._report_problem(problem)
             with self._changed:
                 self._ack = argument
                 self._changed.notify_all()
