@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"path/filepath"
-	"strings"
 	"syscall"
 	"time"
 )
@@ -64,31 +62,4 @@ func sleepUntil(ctx context.Context, instant time.Time) error {
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
-}
-
-// readProcessCPU returns the CPU time of a process without its children. /proc/PID/stat has a resolution of only 10 ms.
-func readProcessCPU(processID int) (total time.Duration, err error) {
-	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/schedstat", processID))
-	for _, path := range paths {
-		text, readErr := os.ReadFile(path)
-		var threadTime time.Duration
-		_, scanErr := fmt.Sscan(string(text), &threadTime)
-		total, err = total+threadTime, errors.Join(err, readErr, scanErr)
-	}
-	if len(paths) == 0 {
-		return 0, fmt.Errorf("process %d has no schedstat file in /proc", processID)
-	}
-	return total, err
-}
-
-// readPeakResidentBytes returns the highest resident memory that a running process has had.
-func readPeakResidentBytes(processID int) (int64, error) {
-	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", processID))
-	if err != nil {
-		return 0, err
-	}
-	_, text, _ := strings.Cut(string(status), "VmHWM:")
-	var kibibytes int64
-	_, err = fmt.Sscan(text, &kibibytes)
-	return kibibytes << 10, err
 }

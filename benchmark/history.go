@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kalvane/kalcount/benchmark/procfs"
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/measurement"
@@ -116,8 +117,8 @@ func (b *benchmark) timeStartup(h *history, name string, collectorIndex int) (*n
 		return nil, err
 	}
 	wallTime := time.Since(start)
-	cpuTime, cpuErr := readProcessCPU(process.id)
-	residentBytes, memoryErr := readPeakResidentBytes(process.id)
+	cpuTime, cpuErr := procfs.ReadCPUTime(process.id)
+	residentBytes, memoryErr := procfs.ReadPeakResidentBytes(process.id)
 	b.addInterfaceRow(name, fmt.Sprint(h.roundCount, " rounds"), wallTime, formatSeconds(cpuTime.Seconds())+" CPU, "+formatMebibytes(residentBytes))
 	return process, errors.Join(cpuErr, memoryErr)
 }

@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/kalvane/kalcount/benchmark/procfs"
 	"github.com/kalvane/kalcount/client"
 	"github.com/kalvane/kalcount/internal/testnet/layout"
 )
@@ -88,9 +89,9 @@ func (b *benchmark) measureProducers(ctx context.Context) error {
 func (p *producerBenchmark) measureRates(eventCount int, run func() (producerRun, error)) (rates []string, err error) {
 	var durations [3][]time.Duration
 	for range repeatCount {
-		relayStart, startErr := readProcessCPU(p.relayProcesses[0].id)
+		relayStart, startErr := procfs.ReadCPUTime(p.relayProcesses[0].id)
 		result, runErr := p.replaceIdleSource(run)
-		relayEnd, endErr := readProcessCPU(p.relayProcesses[0].id)
+		relayEnd, endErr := procfs.ReadCPUTime(p.relayProcesses[0].id)
 		if err := errors.Join(startErr, runErr, endErr); err != nil {
 			return nil, err
 		}
@@ -152,7 +153,7 @@ func (p *producerBenchmark) runProgram(program string, arguments ...string) (pro
 
 func (p *producerBenchmark) runClient(options client.Options) (producerRun, error) {
 	events, readErr := os.ReadFile(p.eventsPath)
-	cpuStart, startErr := readProcessCPU(os.Getpid())
+	cpuStart, startErr := procfs.ReadCPUTime(os.Getpid())
 	start := time.Now()
 	source, openErr := client.Open(p.socketPath, options)
 	if err := errors.Join(readErr, startErr, openErr); err != nil {
@@ -162,7 +163,7 @@ func (p *producerBenchmark) runClient(options client.Options) (producerRun, erro
 		_, _ = source.Send(line) // Close reports a loss.
 	}
 	closeErr := source.Close(p.ctx)
-	cpuEnd, endErr := readProcessCPU(os.Getpid())
+	cpuEnd, endErr := procfs.ReadCPUTime(os.Getpid())
 	return producerRun{time.Since(start), cpuEnd - cpuStart}, errors.Join(closeErr, endErr)
 }
 
@@ -200,9 +201,9 @@ func (p *producerBenchmark) measureIdleFollower(duration time.Duration) (fractio
 		}
 		return p.runFollower(func(processID int) error {
 			time.Sleep(time.Second)
-			cpuStart, startErr := readProcessCPU(processID)
+			cpuStart, startErr := procfs.ReadCPUTime(processID)
 			sleepErr := sleepUntil(p.ctx, time.Now().Add(duration))
-			cpuEnd, endErr := readProcessCPU(processID)
+			cpuEnd, endErr := procfs.ReadCPUTime(processID)
 			fraction = (cpuEnd - cpuStart).Seconds() / duration.Seconds()
 			return errors.Join(startErr, sleepErr, endErr, source.Close(p.ctx))
 		})

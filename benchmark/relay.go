@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kalvane/kalcount/benchmark/procfs"
 	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/testnet/oracle"
 )
@@ -95,14 +96,14 @@ func (b *benchmark) measureIdleRelays(ctx context.Context) error {
 	for index, instant := range instants {
 		err = errors.Join(err, sleepUntil(n.ctx, instant))
 		for _, relay := range relays {
-			cpuTime, readErr := readProcessCPU(relay.id)
+			cpuTime, readErr := procfs.ReadCPUTime(relay.id)
 			totals[index], err = totals[index]+cpuTime, errors.Join(err, readErr)
 		}
 	}
 	b.relay.idleFraction = (totals[1] - totals[0]).Seconds() / instants[1].Sub(instants[0]).Seconds() / float64(len(relays))
 	_, waitErr := n.waitForRound(round.Start, "published")
 	for _, relay := range relays {
-		residentBytes, readErr := readPeakResidentBytes(relay.id)
+		residentBytes, readErr := procfs.ReadPeakResidentBytes(relay.id)
 		b.relay.peakResidentBytes, err = max(b.relay.peakResidentBytes, residentBytes), errors.Join(err, readErr)
 	}
 	return errors.Join(err, waitErr)

@@ -1,0 +1,141 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"log/slog"
+	"os"
+	"reflect"
+	"runtime"
+	"runtime/debug"
+	"sync"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/tests/lightrelay"
+)
+
+const (
+	// maxConnectingCount bounds the relays of a process that wait for their first status.
+	maxConnectingCount = 32
+	// heapGrowthPercent is low because the relays' vectors are most of the machine's memory.
+	heapGrowthPercent = 50
+)
+
+// assignment starts a process of relays. It answers with a relayFigures once all have a status, and then after each query.
+type assignment struct {
+	Options      *options
+	ProcessIndex int
+}
+
+// query asks for the figures of Round. The missing relays stop at the first one.
+type query struct{ Round protocol.RoundID }
+
+// relayFigures has the time of each relay's first confirmations in one round, and the counts since the previous query.
+type relayFigures struct {
+	EnrolledAt, ReportedAt map[int]time.Time
+	// CallCounts is indexed by the type of the request, and FailureCounts by that and the refusal's code.
+	CallCounts, FailureCounts map[string]int
+}
+
+type recorder struct {
+	mutex                     sync.Mutex
+	enrolledAt, reportedAt    confirmationTimes
+	callCounts, failureCounts map[string]int
+}
+
+type confirmationTimes map[protocol.RoundID]map[int]time.Time
+
+func (r *recorder) recordConfirmation(times confirmationTimes, id protocol.RoundID, relayIndex int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if times[id] == nil {
+		times[id] = map[int]time.Time{}
+	}
+	if times[id][relayIndex].IsZero() {
+		times[id][relayIndex] = time.Now()
+	}
+}
+
+// recordOutcome reports whether the call has succeeded.
+func (r *recorder) recordOutcome(request, response protocol.Message, err error) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	name := reflect.TypeOf(request).Elem().Name()
+	r.callCounts[name]++
+	refusal, isRefusal := response.(*protocol.Refusal)
+	if isRefusal {
+		r.failureCounts[name+" "+string(refusal.Code)]++
+	} else if err != nil {
+		r.failureCounts[name]++
+	}
+	return err == nil && !isRefusal
+}
+
+func (r *recorder) wrapCall(call lightrelay.CallFunc, relayIndex int, onSuccess func()) lightrelay.CallFunc {
+	return func(peer network.Collector, request protocol.Message, timeout time.Duration, done func(protocol.Message, error)) {
+		call(peer, request, timeout, func(response protocol.Message, err error) {
+			if r.recordOutcome(request, response, err) {
+				onSuccess()
+				if enrollment, isEnrollment := request.(*protocol.EnrollRequest); isEnrollment {
+					r.recordConfirmation(r.enrolledAt, enrollment.Round, relayIndex)
+				}
+			}
+			done(response, err)
+		})
+	}
+}
+
+func (r *recorder) writeFigures(output *json.Encoder, id protocol.RoundID) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	err := output.Encode(relayFigures{r.enrolledAt[id], r.reportedAt[id], r.callCounts, r.failureCounts})
+	clear(r.callCounts)
+	clear(r.failureCounts)
+	return err
+}
+
+// runRelays ends with its input.
+func runRelays(ctx context.Context) error {
+	input, output := json.NewDecoder(os.Stdin), json.NewEncoder(os.Stdout)
+	var share assignment
+	if err := input.Decode(&share); err != nil {
+		return err
+	}
+	o := share.Options
+	files, err := o.buildLayout()
+	if err != nil {
+		return err
+	}
+	runtime.GOMAXPROCS(max(2*runtime.NumCPU()/o.ProcessCount, 2))
+	debug.SetGCPercent(heapGrowthPercent)
+	missingContext, stopMissing := context.WithCancel(ctx)
+	defer stopMissing()
+	r := &recorder{enrolledAt: confirmationTimes{}, reportedAt: confirmationTimes{}, callCounts: map[string]int{}, failureCounts: map[string]int{}}
+	settings := &node.Settings{Chain: files.BuildChain()}
+	logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
+	connectingSlots := make(chan struct{}, maxConnectingCount)
+	for index := share.ProcessIndex; index < o.RelayCount; index += o.ProcessCount {
+		relayContext := ctx
+		if o.isMissing(index) {
+			relayContext = missingContext
+		}
+		connectingSlots <- struct{}{}
+		releaseSlot := sync.OnceFunc(func() { <-connectingSlots })
+		go lightrelay.Run(relayContext, lightrelay.Options{
+			Index: index, Key: files.DeriveIdentity(files.Relays[index].Name), Settings: settings,
+			LogHandler: logger.With("relay", index).Handler(), PreparationLead: o.ReportGrace,
+			WrapCall:          func(call lightrelay.CallFunc) lightrelay.CallFunc { return r.wrapCall(call, index, releaseSlot) },
+			OnReportConfirmed: func(id protocol.RoundID) { r.recordConfirmation(r.reportedAt, id, index) },
+		})
+	}
+	for range maxConnectingCount {
+		connectingSlots <- struct{}{}
+	}
+	for next := (query{}); r.writeFigures(output, next.Round) == nil && input.Decode(&next) == nil; {
+		stopMissing()
+	}
+	return nil
+}
