@@ -38,14 +38,16 @@ type Selector struct {
 	// RetryLimit bounds the interval between dials in a long outage. In a short one the bound is twice as much. It is 0
 	// until the first round, and outlasts the last, because the tally describes the next at notice that suits the schedule.
 	RetryLimit time.Duration
-	// Upload is that of the request that the node in use has not answered, or the zero value.
-	Upload Upload
+	// HoldTime is that of the request that the node in use has not answered, or 0 unless that is one for a grant.
+	HoldTime time.Duration
 	// UrgentHeartbeatInterval, unless it is 0, bounds how long the node in use may be silent. It also applies to a tally's only
 	// node, since only a request shows that a connection has not survived a reboot.
 	UrgentHeartbeatInterval time.Duration
 
-	// silentAddress is that of the node that was last left for a probe which may still be answered.
-	silentAddress string
+	// extraTimeout lengthens each wait for a node while the relay has a request.
+	extraTimeout time.Duration
+	// isIdle is that of the latest Step.
+	isIdle bool
 	// probes holds the start of the running probes, by address.
 	probes map[string]time.Time
 	// answeredAt is the time of the latest answer of any kind from the node in use.
@@ -65,7 +67,7 @@ type Selector struct {
 // computeProbeTimeout grows with the round trip, so that a tally whose nodes are all slow is not searched.
 // It includes queueTime, because on a suspended connection a probe waits for a socket.
 func (s *Selector) computeProbeTimeout() time.Duration {
-	return minProbeTimeout + 4*min(s.roundTrip, time.Second) + s.queueTime
+	return minProbeTimeout + 4*min(s.roundTrip, time.Second) + s.queueTime + s.extraTimeout/2
 }
 
 // Step returns the addresses that are due for a probe. waitingSince is when a request was sent that the node in use has
@@ -73,22 +75,23 @@ func (s *Selector) computeProbeTimeout() time.Duration {
 func (s *Selector) Step(alarm *node.Alarm, waitingSince time.Time, isIdle bool) []string {
 	addresses := s.addresses
 	probedAt, isProbing := s.probes[s.Address]
-	extraTime := s.Upload.waitTime / waitDivisor
-	timeout := s.computeProbeTimeout() + extraTime
+	if s.isIdle = isIdle; isIdle {
+		s.extraTimeout = 0
+	}
+	timeout := s.computeProbeTimeout()
 	progressAt := s.GetProgressTime(s.Address, alarm.Now)
 	if progressAt.After(s.answeredAt) {
 		s.answeredAt = progressAt
 	}
 	if !waitingSince.IsZero() {
 		// The queue has been draining since the request that the probe follows.
-		timeout -= min(max(probedAt.Sub(waitingSince)-s.Upload.HoldTime, 0), s.queueTime)
+		timeout -= min(max(probedAt.Sub(waitingSince)-s.HoldTime, 0), s.queueTime)
 	}
 	if isProbing && !waitingSince.IsZero() && progressAt.After(waitingSince) {
 		// The probe travels behind a transfer. The longer that takes, the slower is the path, and the longer are its gaps.
 		timeout += max(progressAt.Sub(probedAt), 0) + progressAt.Sub(waitingSince)/4
 	}
 	if s.Address != "" && (!slices.Contains(addresses, s.Address) || len(addresses) > 1 && isProbing && alarm.PollElapsed(probedAt, timeout)) {
-		s.silentAddress = s.Address
 		s.Leave(errSilent)
 		// The relays' timeouts are already spread, as their requests were.
 		if s.LastError == nil {
@@ -104,7 +107,7 @@ func (s *Selector) Step(alarm *node.Alarm, waitingSince time.Time, isIdle bool) 
 		}
 		if alarm.PollElapsed(s.searchedAt, delay) {
 			// Each unanswered probe slows the search, in case the nodes are only busy. Another node's round trip does not.
-			s.searchedAt, s.searchDelay = alarm.Now, (minProbeTimeout+s.spread)*time.Duration(len(s.probes)+1)
+			s.searchedAt, s.searchDelay = alarm.Now, (minProbeTimeout+s.spread+s.extraTimeout/2)*time.Duration(len(s.probes)+1)
 			// An address whose probe is still running takes no turn, or silent nodes would delay the dial of one that is back.
 			for range addresses {
 				if address := s.takeSearchAddress(); !s.isProbing(address) {
@@ -117,12 +120,12 @@ func (s *Selector) Step(alarm *node.Alarm, waitingSince time.Time, isIdle bool) 
 		return []string{s.Address}
 	case len(addresses) == 1:
 	case !waitingSince.IsZero():
-		delay := probeDelay
-		if s.Upload.HoldTime > 0 {
-			delay = s.Upload.HoldTime + min(s.roundTrip, time.Second) + holdMargin
+		delay := probeDelay + s.extraTimeout
+		if s.HoldTime > 0 {
+			delay = s.HoldTime + min(s.roundTrip, time.Second) + holdMargin
 		}
-		interval := max(probeDelay, alarm.Now.Sub(waitingSince)/4, min(s.answeredAt.Sub(waitingSince), s.maxProbeInterval))
-		if alarm.PollElapsed(waitingSince, delay) && alarm.PollElapsed(s.answeredAt, interval+extraTime) {
+		interval := max(probeDelay+s.extraTimeout, alarm.Now.Sub(waitingSince)/4, min(s.answeredAt.Sub(waitingSince), s.maxProbeInterval))
+		if alarm.PollElapsed(waitingSince, delay) && alarm.PollElapsed(s.answeredAt, interval) {
 			return []string{s.Address}
 		}
 	// A silent node would hold a long poll for ever. The heartbeat also finds the preferred node once it is back.
@@ -173,18 +176,15 @@ func (s *Selector) BeginProbe(address string) bool {
 	return true
 }
 
-// EndProbe takes a node into use if it is the first to answer in a search, or if it is the preferred one and has answered
-// in time while no request is waiting that would have to be repeated. A node that only seemed silent is taken back until the
-// next one has granted the upload, because it holds the relay's position in its queue, or the upload itself.
-func (s *Selector) EndProbe(address string, err error, isWaiting bool) {
+// EndProbe takes a node into use if it is the first to answer in a search, or if it precedes the one in use and no upload would
+// have to be repeated. While the relay has a request, a late answer suffices: that node may hold its position in the queue, and a
+// shard commits fastest with one proposer.
+func (s *Selector) EndProbe(address string, err error, isUploading bool) {
 	now := s.Env.Now()
 	roundTrip := max(now.Sub(s.probes[address]), 0)
 	delete(s.probes, address)
-	isBetter := address == s.addresses[0] && roundTrip < s.computeProbeTimeout() && !isWaiting
-	if address == s.silentAddress {
-		s.silentAddress = ""
-		isBetter = isBetter || s.Upload.HoldTime > 0
-	}
+	isPreferred := slices.Contains(s.addresses[:max(slices.Index(s.addresses, s.Address), 0)], address)
+	isBetter := isPreferred && !isUploading && (!s.isIdle || roundTrip < s.computeProbeTimeout())
 	switch {
 	case err != nil && s.Address == "":
 		s.delaySearch(err)

@@ -27,6 +27,8 @@ type plan struct {
 	heartbeatInterval time.Duration
 	// The interval between the probes that follow a request doubles up to maxProbeInterval, which is within the stall timeout.
 	maxProbeInterval time.Duration
+	// maxExtraTimeout leaves a relay most of the grace period that follows the failure of a node.
+	maxExtraTimeout time.Duration
 	// revisionProbeTime is when the node in use must show that it runs before the next start, or zero without a round.
 	revisionProbeTime time.Time
 	// spread bounds the random delay before a dial, which keeps the relays of a large network from dialing at once.
@@ -47,6 +49,7 @@ func (s *Selector) UpdatePlan(tally network.Collector, membership *network.Membe
 	if round != nil {
 		s.heartbeatInterval = ComputeHeartbeatInterval(round)
 		s.maxProbeInterval = ComputeStallTimeout(round) / 4
+		s.maxExtraTimeout = round.Measurement.Schedule.ReportGrace / 6
 		s.revisionProbeTime = s.computeRevisionProbeTime(round)
 		s.RetryLimit = ComputeRetryLimit(round)
 		s.spread, preferred = computeSpread(s.Admission, round), s.listShardMembers(round)

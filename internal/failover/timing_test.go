@@ -34,8 +34,7 @@ func TestProbeBehindAnUploadWaitsForIt(t *testing.T) {
 }
 
 func TestLateAnswerReturnsAQueuedRelayToItsNode(t *testing.T) {
-	// A hold time of 0 means that the second node has granted the upload.
-	for holdTime, expectedIndex := range map[time.Duration]int{time.Second: 0, 0: 1} {
+	for isUploading, expectedIndex := range map[bool]int{false: 0, true: 1} {
 		peers, start := nodetest.NewPeers(t), time.Unix(1_800_000_000, 0)
 		env, runtime := nodetest.NewEnvironment(nodetest.GetRelayKey(0), nodetest.NewStore(), peers.BuildSettings(), start)
 		selector := failover.Selector{Env: env}
@@ -50,9 +49,8 @@ func TestLateAnswerReturnsAQueuedRelayToItsNode(t *testing.T) {
 			}
 		}
 		selector.EndProbe(addresses[1], nil, false)
-		selector.Upload.HoldTime = holdTime
-		if selector.EndProbe(addresses[0], nil, true); selector.Address != addresses[expectedIndex] {
-			t.Errorf("with a hold time of %s the node in use is %s, expected %s", holdTime, selector.Address, addresses[expectedIndex])
+		if selector.EndProbe(addresses[0], nil, isUploading); selector.Address != addresses[expectedIndex] {
+			t.Errorf("with isUploading %t the node in use is %s, expected %s", isUploading, selector.Address, addresses[expectedIndex])
 		}
 	}
 }

@@ -10,7 +10,7 @@ const (
 	// minSlowCount slow samples outlast the small requests with which a burst begins, which share the link.
 	minSlowCount = 2
 	// minTrialLimit exceeds the demand of any one upload.
-	minTrialLimit = initialLimit / 2
+	minTrialLimit = minInitialLimit / 2
 	// maxFailureCount bounds the interval between two trials.
 	maxFailureCount = 4
 	// A trial succeeds if it multiplies the rate by minTrialYield. Otherwise the floor falls to failureFactor times its former value.

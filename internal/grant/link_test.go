@@ -30,8 +30,8 @@ type upload struct {
 	// startsAt is the uptime of the first byte.
 	startsAt           time.Duration
 	receivedSize, rate float64
-	// respond is set once the upload has arrived.
-	respond func(protocol.Message)
+	// release is set once the upload has arrived.
+	release func()
 }
 
 func (u *upload) isGranted() bool {
@@ -103,8 +103,8 @@ func (l *link) transferOneStep() {
 			continue
 		}
 		l.receivedCount++
-		if u.respond = l.Receive(u.peer, u.request.Class, func(protocol.Message) {}); !l.withholdsAnswers {
-			u.respond(&protocol.Confirmation{})
+		if u.release = l.Receive(u.peer, u.request.Class); !l.withholdsAnswers {
+			u.release()
 		}
 	}
 	l.Step(node.NewAlarm(l.runtime.Now(), time.Minute))
@@ -155,7 +155,7 @@ func TestBurstFillsTheLinkWithFewUploads(t *testing.T) {
 					awaited = append(awaited, l.addUpload(reports, test.size, roundTrip, fast))
 				}
 			}
-			elapsed := l.runUntil(func() bool { return !slices.ContainsFunc(awaited, func(u *upload) bool { return u.respond == nil }) })
+			elapsed := l.runUntil(func() bool { return !slices.ContainsFunc(awaited, func(u *upload) bool { return u.release == nil }) })
 			linkTime := time.Duration(float64(test.count*test.size) / test.linkRate * float64(time.Second))
 			t.Logf("%s for %s of the link, with at most %d uploads at once", elapsed, linkTime, l.maxRunningCount)
 			if limit := linkTime*21/20 + 4*time.Second; elapsed > limit || l.maxRunningCount > test.maxRunningCount {

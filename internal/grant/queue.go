@@ -25,9 +25,9 @@ const (
 	maxShareRatio, maxLagRatio, maxLagSize = 2, 8, 32 << 10
 	// ticketTimeout ends the ticket of a relay that neither repeats its request nor uploads.
 	ticketTimeout = 20 * time.Second
-	// A burst ends after burstTimeout without a ticket. The next one measures the link anew.
+	// A burst ends after burstTimeout without a queue or a slot. The next one measures the link anew.
 	burstTimeout = 2 * time.Second
-	// A queue is long with minLongQueueLength relays at burstTimeout after the start of the burst, or later.
+	// A queue is long with minLongQueueLength relays at burstTimeout after the rate's latest growth, or later.
 	minLongQueueLength = 128
 	// Each relay gets the link's time for spreadSizePerRelay bytes, of which its first requests take a quarter. The node's
 	// buffers absorb a spread of minSpread.
@@ -87,10 +87,12 @@ type Queue struct {
 	// uploads has the granted tickets, and those that have ended since the latest update.
 	uploads []*ticket
 	window  window
+	// waitingSize is the size in bytes of the uploads without a grant, as of the latest update.
+	waitingSize int
 	// peakRate is the highest rate since the start of the latest burst with a long queue. hasQueued is set if there was one.
 	peakRate  float64
 	hasQueued bool
-	// These are uptimes: of the burst's first request, of the latest ticket, of the latest byte, and of the latest update.
+	// These are uptimes: of the burst's first request, of the latest queue or slot, of the latest byte, and of the latest update.
 	startedAt, busyAt, receivedAt, updatedAt time.Duration
 	// isStepDue is set while the runtime will call Step within updateInterval.
 	isStepDue bool
@@ -106,7 +108,7 @@ func (q *Queue) Request(peer identity.PublicKey, request *protocol.UploadRequest
 	defer q.mutex.Unlock()
 	now := q.update()
 	if now-q.busyAt >= burstTimeout {
-		q.window = window{}
+		q.window = window{load: q.window.load, initialLimit: max(q.peakRate/2, minInitialLimit)}
 		q.startedAt = now
 		q.receivedAt = now
 	}
@@ -161,25 +163,24 @@ func (q *Queue) scheduleReturn(l *lane, size int, now time.Duration) time.Durati
 }
 
 // Receive records that an upload of peer has arrived, which frees its slot. The upload stays in the backlog of its class until
-// the result is called in place of respond. An upload without a ticket counts for nothing.
-func (q *Queue) Receive(peer identity.PublicKey, class protocol.UploadClass, respond func(protocol.Message)) func(protocol.Message) {
+// the call of release. An upload without a ticket counts for nothing.
+func (q *Queue) Receive(peer identity.PublicKey, class protocol.UploadClass) (release func()) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	index, hasLane := q.findLane(class)
 	if !hasLane {
-		return respond
+		return func() {}
 	}
 	l := q.lanes[index]
 	t := l.tickets[peer]
 	if t == nil || t.state != granted {
-		return respond
+		return func() {}
 	}
 	q.recordProgress(t, t.size, q.env.GetUptime())
 	q.endTicket(t)
 	l.backlogSize += t.size
 	q.grantUploads(q.update())
-	return func(response protocol.Message) {
-		respond(response)
+	return func() {
 		q.mutex.Lock()
 		defer q.mutex.Unlock()
 		l.backlogSize -= t.size
@@ -252,8 +253,21 @@ func (q *Queue) ComputeSpread(relayCount int) time.Duration {
 	if !q.hasQueued {
 		return 0
 	}
-	seconds := float64(relayCount*spreadSizePerRelay) / max(q.peakRate, initialLimit/4)
+	seconds := float64(relayCount*spreadSizePerRelay) / max(q.peakRate, minInitialLimit/4)
 	return max(time.Duration(seconds*float64(time.Second))-minSpread, 0)
+}
+
+// ComputeExtraTimeout returns protocol.Status.ExtraTimeout. The other nodes' queues are as long as this one, so a relay that
+// noticed a failure of this node sooner would only wait there. The duration of the queue bounds the result, because the first
+// estimates of the rate are too low.
+func (q *Queue) ComputeExtraTimeout() time.Duration {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.waitingSize == 0 {
+		return 0
+	}
+	duration := q.window.age - max(q.window.idleAt, q.window.grewAt)
+	return min(max(q.window.estimateTransferTime(q.waitingSize)/2, duration/8), 2*duration)
 }
 
 // Step measures the uploads, grants further ones, and answers the requests whose hold time has ended.

@@ -60,7 +60,7 @@ func TestUnconfirmedUploadsAreBounded(t *testing.T) {
 	if l.receivedCount != expected {
 		t.Fatalf("%d reports have arrived without a confirmation, expected %d", l.receivedCount, expected)
 	}
-	if l.uploads[0].respond(&protocol.Confirmation{}); !l.uploads[expected].isGranted() || l.uploads[expected+1].isGranted() {
+	if l.uploads[0].release(); !l.uploads[expected].isGranted() || l.uploads[expected+1].isGranted() {
 		t.Error("expected one grant after one confirmation")
 	}
 }
@@ -72,11 +72,45 @@ func TestRepeatedRequestKeepsItsPosition(t *testing.T) {
 	repeating.request.HoldTime = 3 * time.Second
 	l.requestGrant(repeating)
 	l.runFor(3100 * time.Millisecond)
-	expectedWait := repeating.response.(*protocol.UploadResponse).ExpectedWait
 	repeating.request.HoldTime = time.Hour
 	l.requestGrant(repeating)
-	if wait := l.runUntil(repeating.isGranted); (wait-expectedWait).Abs() > expectedWait/4 || l.uploads[30].isGranted() {
-		t.Errorf("the grant came after %s, expected it after about %s and before those of later relays", wait, expectedWait)
+	if l.runUntil(repeating.isGranted); l.uploads[30].isGranted() {
+		t.Error("the grant came after those of later relays")
+	}
+}
+
+func TestExtraTimeoutEndsBeforeTheQueue(t *testing.T) {
+	for _, rate := range []float64{megabit, 50 * megabit, 1000 * megabit} {
+		l := newLink(rate)
+		const burstTime = 16 * time.Second
+		l.addReports(int(rate * burstTime.Seconds() / reportSize))
+		var longest time.Duration
+		for elapsed := time.Duration(0); l.receivedCount < len(l.uploads); elapsed += timeStep {
+			l.transferOneStep()
+			longest = max(longest, l.ComputeExtraTimeout())
+			// A relay leaves a silent node after 1.5 times the value.
+			if extra := l.ComputeExtraTimeout(); elapsed+extra*3/2 > burstTime*5/4 {
+				t.Fatalf("at %.0f bytes per second the extra timeout is %s after %s of a burst of %s", rate, extra, elapsed, burstTime)
+			}
+		}
+		if longest < burstTime/5 {
+			t.Errorf("at %.0f bytes per second the extra timeout is at most %s in a burst of %s", rate, longest, burstTime)
+		}
+	}
+}
+
+func TestAbandonedTicketDoesNotSlowTheNextBurst(t *testing.T) {
+	l := newLink(1000 * megabit)
+	l.SetPaused(nextEnrollments, true)
+	abandoned := l.addUpload(nextEnrollments, 8000, 0, l.rate)
+	abandoned.request.HoldTime = time.Second
+	l.requestGrant(abandoned)
+	l.runFor(15 * time.Second)
+	for range 20 {
+		l.addUpload(reports, reportSize, 150*time.Millisecond, l.rate)
+	}
+	if len(l.running) < 8 {
+		t.Errorf("the burst begins with %d uploads, expected at least 8", len(l.running))
 	}
 }
 

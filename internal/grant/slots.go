@@ -24,12 +24,20 @@ func (q *Queue) update() time.Duration {
 		return t.state == ended
 	})
 	q.window.advance(elapsed)
-	if !q.hasWaitingRelays() {
+	// A ticket that its relay has abandoned must not carry the end of one burst into the next.
+	hasQueue := slices.ContainsFunc(q.lanes, func(l *lane) bool { return l.hasQueue(now) })
+	if hasQueue || q.window.load >= 1 {
+		q.busyAt = now
+	}
+	if !hasQueue {
+		q.window.idleAt = q.window.age
+	}
+	if !slices.ContainsFunc(q.lanes, func(l *lane) bool { return l.hasRoom() && l.hasQueue(now) }) {
 		q.window.emptyAt = q.window.age
 	}
 	q.peakRate = max(q.peakRate, q.window.peakRate)
 	q.grantUploads(now)
-	precedingSize := 0
+	q.waitingSize = 0
 	for _, l := range q.lanes {
 		l.nextIndex = 0
 		l.waiting = slices.DeleteFunc(l.waiting, func(t *ticket) bool {
@@ -39,18 +47,15 @@ func (q *Queue) update() time.Duration {
 			return t.state == granted || t.state == ended
 		})
 		for _, t := range l.waiting {
-			precedingSize += t.size
+			q.waitingSize += t.size
 			if t.state == held && now >= t.heldUntil {
 				t.state = absent
-				t.answer(&protocol.UploadResponse{ExpectedWait: q.window.estimateTransferTime(precedingSize), IdleTime: now - q.receivedAt}, now)
+				t.answer(&protocol.UploadResponse{IdleTime: now - q.receivedAt}, now)
 			}
 		}
-		if len(l.waiting) >= minLongQueueLength && now-q.startedAt >= burstTimeout && l.hasRoom() {
+		if len(l.waiting) >= minLongQueueLength && q.window.age-q.window.grewAt >= burstTimeout && l.hasRoom() {
 			q.peakRate = q.window.peakRate
 			q.hasQueued = true
-		}
-		if len(l.tickets) > 0 {
-			q.busyAt = now
 		}
 	}
 	return now

@@ -19,9 +19,7 @@ const (
 	minSampleSize                                   = 128 << 10
 	sampleErrorTime, usualSampleTime, maxSampleTime = 40 * time.Millisecond, 500 * time.Millisecond, time.Second
 	capacityHalfLife                                = 3 * time.Second
-	// initialLimit is the window until a relay waits, and then decays as the capacity does. The rate of an earlier burst is no
-	// substitute, because the link may have become slower.
-	initialLimit = 512 << 10
+	minInitialLimit                                 = 512 << 10
 	// The window is growthGain times the capacity for usualSampleTime after the burst's peak has grown by minGrowth.
 	minGrowth, growthGain = 1.25, 2
 )
@@ -36,6 +34,8 @@ func computeDemand(size int, roundTrip time.Duration) float64 {
 type window struct {
 	// load is the sum of the demands of the uploads that hold a slot.
 	load float64
+	// initialLimit is the window until a relay waits. It then decays as the capacity does, because the link may have become slower.
+	initialLimit float64
 	// capacity is the highest rate of a sample, which decays with capacityHalfLife.
 	capacity float64
 	// peakRate is the highest capacity of this burst.
@@ -43,8 +43,8 @@ type window struct {
 	// age is the duration of the burst. At the age grewAt, peakRate has last grown by minGrowth, to grownRate.
 	age, grewAt time.Duration
 	grownRate   float64
-	// emptyAt is the latest age at which no relay was waiting.
-	emptyAt time.Duration
+	// idleAt is the latest age at which no relay was waiting, and emptyAt the latest at which none was waiting for the window.
+	idleAt, emptyAt time.Duration
 
 	sample sample
 	floor  floor
@@ -57,7 +57,7 @@ func (w *window) hasRoom() bool {
 		limit *= growthGain
 	}
 	// The sum of the demands has rounding errors.
-	return w.load < max(limit, applyDecay(initialLimit, w.age-w.emptyAt), w.floor.limit, w.floor.trialLimit, 1)
+	return w.load < max(limit, applyDecay(w.initialLimit, w.age-w.emptyAt), w.floor.limit, w.floor.trialLimit, 1)
 }
 
 func applyDecay(rate float64, elapsed time.Duration) float64 {
@@ -98,7 +98,7 @@ func (w *window) computeFairShare(demand float64, elapsed time.Duration) float64
 func (w *window) estimateTransferTime(size int) time.Duration {
 	rate := w.capacity
 	if rate == 0 {
-		rate = initialLimit
+		rate = w.initialLimit
 	}
 	return time.Duration(min(float64(size)/max(rate, 1), time.Hour.Seconds()) * float64(time.Second))
 }

@@ -87,6 +87,8 @@ type Status struct {
 	AwaitsApproval bool `cbor:"awaits_approval,omitempty"`
 	// Admission is omitted while the node can accept a socket from all of its relays at once.
 	Admission *Admission `cbor:"admission,omitempty"`
+	// ExtraTimeout is how much longer than usual a relay's request may go unanswered, because the node's link is full.
+	ExtraTimeout time.Duration `cbor:"extra_timeout,omitempty"`
 }
 
 // Admission holds the time that a node of the tally needs to accept a socket from each of its relays. A relay delays a dial by
@@ -111,6 +113,8 @@ type RoundStatus struct {
 	IncludedEnrollment codec.Digest `cbor:"included_enrollment,omitzero"`
 	// IsUnlisted is set if the roster of the tally's descriptor lacks the relay, which then holds another revision.
 	IsUnlisted bool `cbor:"is_unlisted,omitempty"`
+	// IsBlocked is set while the node would refuse the relay's report because of blocked_relays.
+	IsBlocked bool `cbor:"is_blocked,omitempty"`
 	// Reported is set once the relay's report is durable.
 	Reported bool `cbor:"reported,omitempty"`
 	// IsReportPending is set while the node holds the report for a commit that has not failed.

@@ -33,9 +33,10 @@ type UploadRequest struct {
 // UploadResponse answers UploadRequest. Without a grant, the relay repeats its request after RetryAfter.
 type UploadResponse struct {
 	IsGranted bool `cbor:"is_granted,omitempty"`
-	// RetryAfter is 0 if the relay has a position in the queue, and ExpectedWait then estimates the time until its grant.
-	RetryAfter   time.Duration `cbor:"retry_after,omitempty"`
-	ExpectedWait time.Duration `cbor:"expected_wait,omitempty"`
+	// RetryAfter is 0 if the relay has a position in the queue.
+	RetryAfter time.Duration `cbor:"retry_after,omitempty"`
+	// ExtraTimeout is that of Status.
+	ExtraTimeout time.Duration `cbor:"extra_timeout,omitempty"`
 	// IdleTime is the time since the node last received a part of any upload. It tells a long queue from a blocked one.
 	IdleTime time.Duration `cbor:"idle_time,omitempty"`
 }

@@ -91,6 +91,8 @@ func (r *Relay) assessRound(index int, now time.Time) (kind node.ProblemKind, de
 	switch {
 	case round.isUnlisted:
 		return node.NoDescriptor, prefix + " while " + unlistedReason, "ask the maintainers to list its public key again"
+	case round.isBlocked:
+		return node.RoundIncomplete, prefix + " while this relay is in the tally's blocked_relays", "ask the tally's operator why"
 	case clockProblem != nil:
 		return node.ClockSkew, prefix + " while " + clockProblem.Cause, clockProblem.Action
 	case reason != "":

@@ -57,9 +57,9 @@ type roundState struct {
 	isChainUnsaved bool
 	// isLossMarked is set once Options.LossMarkers has the round.
 	isLossMarked bool
-	// isUnlisted is from the latest status. It only informs the operator, because the node may have an earlier revision.
-	isUnlisted bool
-	submission submission
+	// isUnlisted and isBlocked are from the latest status. They only inform the operator, because either can change.
+	isUnlisted, isBlocked bool
+	submission            submission
 
 	sealTiming
 	// sequenceConfirmedAt is when the tally confirmed this run's latest SequenceRequest.

@@ -10,7 +10,8 @@ import (
 
 // grantWait is the state of the requests that precede an enrollment or a report. They are part of its attempt.
 type grantWait struct {
-	failover.Upload
+	// holdTime is that of the running request for the grant, or 0.
+	holdTime time.Duration
 	// isAnswered is set from an answer until the attempt's next request, which is the upload if isGranted.
 	isAnswered, isGranted bool
 }
@@ -19,13 +20,13 @@ type grantWait struct {
 func (r *Relay) acquireGrant(l *link, round *roundState, upload protocol.Message) (isGranted bool) {
 	s := &round.submission
 	if s.grant.isGranted || !failover.NeedsGrant(upload) {
-		s.grant = grantWait{Upload: s.grant.Upload}
+		s.grant = grantWait{}
 		s.runningUpload = s.target
 		return true
 	}
-	s.grant.isAnswered = false
 	attemptCount, address := s.attemptCount, s.target.address
-	request := s.grant.BuildRequest(&l.Selector, round.Round, upload)
+	request := l.BuildUploadRequest(round.Round, upload)
+	s.grant = grantWait{holdTime: request.HoldTime}
 	node.Request(r.env, l.tally.At(address), request, round.computeRequestTimeout(), func(response *protocol.UploadResponse, err error) {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
@@ -35,14 +36,14 @@ func (r *Relay) acquireGrant(l *link, round *roundState, upload protocol.Message
 		if err == nil {
 			l.RecordAnswer(address)
 			s.recordProgress(r.env.Now().Add(-max(response.IdleTime, 0)))
-			err = s.grant.ApplyResponse(&l.Selector, round.Round, response)
+			l.RecordExtraTimeout(response.ExtraTimeout)
+			err = failover.CheckUploadResponse(round.Round, response)
 		}
 		if err != nil {
 			r.endAttempt(l, round, err)
 			return
 		}
-		s.grant.isAnswered = true
-		s.grant.isGranted = response.IsGranted
+		s.grant = grantWait{isAnswered: true, isGranted: response.IsGranted}
 	})
 	return false
 }

@@ -10,7 +10,7 @@ import (
 )
 
 func (n *mockNode) answerUploadRequest(now time.Time) *protocol.UploadResponse {
-	response := &protocol.UploadResponse{IsGranted: !now.Before(n.grantAt), ExpectedWait: max(n.grantAt.Sub(now), 0)}
+	response := &protocol.UploadResponse{IsGranted: !now.Before(n.grantAt), ExtraTimeout: max(n.grantAt.Sub(now), 0) / 2}
 	if !n.blockedAt.IsZero() {
 		response.IdleTime = now.Sub(n.blockedAt)
 	}

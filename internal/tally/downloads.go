@@ -1,6 +1,7 @@
 package tally
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/grant"
@@ -41,7 +42,21 @@ func (a *announcer) paceStatus(peer identity.PublicKey, pending pendingRequest, 
 	})
 }
 
+// stepDownloads begins no download while the tally keeps reports waiting, because their grants, acknowledgments and commits need
+// the outgoing link. It also updates extraTimeout.
+func (t *Tally) stepDownloads(alarm *node.Alarm) {
+	isPaused := slices.ContainsFunc(*t.collections.Load(), func(c *collection) bool { return !alarm.PollElapsed(c.getLastDelay(), maxPromptWait) })
+	downloads := t.announcer.downloads
+	downloads.SetPaused(protocol.UploadClass{}, isPaused)
+	downloads.Step(alarm)
+	extraTimeout := t.uploads.ComputeExtraTimeout()
+	if !isPaused {
+		extraTimeout = max(extraTimeout, downloads.ComputeExtraTimeout())
+	}
+	t.extraTimeout.Store(int64(extraTimeout))
+}
+
 // endDownload frees the slot of the status that peer has received, if it had one.
 func (a *announcer) endDownload(peer identity.PublicKey) {
-	a.downloads.Receive(peer, protocol.UploadClass{}, func(protocol.Message) {})(nil)
+	a.downloads.Receive(peer, protocol.UploadClass{})()
 }

@@ -41,6 +41,8 @@ type Tally struct {
 	outages     outageDetector
 	draftSets   draftSetWriter
 	uploads     *grant.Queue
+	// extraTimeout is protocol.Status.ExtraTimeout, as of the latest Step.
+	extraTimeout atomic.Int64
 	// firstUse is the content of the file firstUseName, or 0 until it is known.
 	firstUse atomic.Int64
 	// isDatingDisk is set while that file is being written.
@@ -116,6 +118,7 @@ func (t *Tally) Step() time.Time {
 	t.stepTables()
 	t.stepShortfalls(timing)
 	t.stepAnnouncer(alarm, timing)
+	t.stepDownloads(alarm)
 	return t.ledger.ConvertToWallClock(alarm.Next)
 }
 
@@ -193,10 +196,10 @@ func (t *Tally) Handle(peer identity.PublicKey, request protocol.Message, respon
 		t.handleUploadRequest(peer, request, respond)
 		return
 	case *protocol.EnrollRequest:
-		t.handleEnroll(peer, request, t.uploads.Receive(peer, protocol.UploadClass{Round: request.Round}, respond))
+		t.handleEnroll(peer, request, t.receiveUpload(peer, protocol.UploadClass{Round: request.Round}, respond))
 		return
 	case *protocol.Report:
-		t.handleReport(peer, request, t.uploads.Receive(peer, protocol.UploadClass{Round: request.Round, IsReport: true}, respond))
+		t.handleReport(peer, request, t.receiveUpload(peer, protocol.UploadClass{Round: request.Round, IsReport: true}, respond))
 		return
 	case *protocol.ConflictNotice:
 		t.handleConflictNotice(peer, request, respond)

@@ -25,9 +25,28 @@ func (t *Tally) handleUploadRequest(peer identity.PublicKey, request *protocol.U
 		respond(refusal)
 		return
 	}
-	t.uploads.Request(peer, request, respond)
+	t.uploads.Request(peer, request, func(response protocol.Message) {
+		if answer, isAnswer := response.(*protocol.UploadResponse); isAnswer {
+			answer.ExtraTimeout = time.Duration(t.extraTimeout.Load())
+		}
+		respond(response)
+	})
 	if request.Class.IsReport && !s.c.expectsReports.Load() {
 		t.env.Wake()
+	}
+}
+
+// receiveUpload returns the function that replaces respond. The upload counts against the grants while the node holds it in
+// memory. A tally's only node holds no report, so its grants need not wait for its disk.
+func (t *Tally) receiveUpload(peer identity.PublicKey, class protocol.UploadClass, respond func(protocol.Message)) func(protocol.Message) {
+	release := t.uploads.Receive(peer, class)
+	if c := t.findCollection(class.Round); class.IsReport && c != nil && c.round.TallyNodeCount == 1 {
+		release()
+		return respond
+	}
+	return func(response protocol.Message) {
+		respond(response)
+		release()
 	}
 }
 

@@ -2,6 +2,7 @@ package links
 
 import (
 	"testing"
+	"time"
 
 	"github.com/kalvane/kalcount/tests/harness"
 )
@@ -11,12 +12,12 @@ var slowLinks = scenario{relayCount: 900, tallyNodeCount: 3, megabitRate: 5}
 
 func TestSlowLinksCarryEachUploadOnce(t *testing.T) {
 	harness.RequireLongTests(t)
-	// Probes and polls add about a third, and more on a loaded machine. BenchmarkBurst has the target for them.
-	const maxRatio = 2.0
+	// The polls between collectors have a greater share than with the benchmark's relays.
+	const maxRatio = 1.35
 	measured := runScenario(t, slowLinks)
 	printOutcome(t.Name(), slowLinks, measured)
-	if measured.byteRatio >= maxRatio {
-		t.Errorf("a node has received %.2f times its relays' uploads, expected less than %g", measured.byteRatio, maxRatio)
+	if measured.byteRatio > maxRatio {
+		t.Errorf("a node has received %.2f times its relays' uploads, expected at most %g", measured.byteRatio, maxRatio)
 	}
 }
 
@@ -25,5 +26,6 @@ func TestLossyLinksIncludeEveryRelayDespiteADestroyedNode(t *testing.T) {
 	s := slowLinks
 	s.isWideArea = true
 	s.destroysNode = true
+	s.reportGrace = 20 * time.Second
 	printOutcome(t.Name(), s, runScenario(t, s))
 }

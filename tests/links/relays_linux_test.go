@@ -36,6 +36,12 @@ func acquireComputeSlot() (release func()) {
 	return func() { <-computeSlots }
 }
 
+// discardingStore saves the memory of the files, which only a restart would read.
+type discardingStore struct{ node.Store }
+
+func (discardingStore) Write(string, []byte) error     { return nil }
+func (discardingStore) Overwrite(string, []byte) error { return nil }
+
 // relayRuntime is the node.Runtime and the node.Masker of one relay.
 type relayRuntime struct {
 	ctx context.Context
@@ -77,7 +83,7 @@ func (r *run) startRelay(index int, settings *node.Settings) *relay.Relay {
 	}
 	onConfirmation := sync.OnceFunc(func() { r.traffic.recordConfirmation(index) })
 	env := &node.Environment{
-		Runtime: process, Key: key, Store: nodetest.NewStore(), GetSettings: func() *node.Settings { return settings },
+		Runtime: process, Key: key, Store: discardingStore{nodetest.NewStore()}, GetSettings: func() *node.Settings { return settings },
 		RawClock:       node.RawClock{BootID: "boot", Read: process.GetUptime},
 		GetProgressAge: process.client.GetProgressAge,
 		Logger:         slog.New(confirmationHandler{r.traffic.logger.With("relay", index).Handler(), onConfirmation}),

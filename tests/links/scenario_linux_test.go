@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -43,6 +44,7 @@ const (
 
 	pollInterval       = 10 * time.Millisecond
 	traceInterval      = 100 * time.Millisecond
+	collectionTime     = 8 * time.Second
 	resultPollInterval = 200 * time.Millisecond
 
 	// workloadFormat has the shares and the vector of examples/workloads/full-size.toml. chooseSchedule replaces its schedule.
@@ -126,6 +128,8 @@ func (s scenario) chooseSchedule() (schedule measurement.Schedule, id protocol.R
 		isFirstRound := time.Until(start.Time().Add(-duration)) < schedule.EnrollWindow
 		if end := start.Time().Add(duration); isFirstRound && (id == 0 || end.Before(bestEnd)) {
 			schedule.RoundDuration = duration
+			// A loaded machine pauses all relays at once, which must not exclude them.
+			schedule.MaxSourceGap = duration
 			id = start
 			bestEnd = end
 		}
@@ -259,6 +263,9 @@ func (r *run) measureBurst(ctx context.Context, enrollStart time.Time) (measured
 	addresses := r.files.BuildChain().GetLatest().Tally.ListAddresses()
 	time.Sleep(time.Until(enrollStart.Add(r.files.Measurement.Schedule.RoundDuration)))
 	bytesAtEnrollStart := r.listReceivedBytes()
+	// A collection of all relays' memory would pause them in the burst.
+	time.Sleep(time.Until(r.traffic.round.Time().Add(r.files.Measurement.Schedule.RoundDuration - collectionTime)))
+	runtime.GC()
 	select {
 	case <-r.traffic.burstStarted:
 	case <-ctx.Done():
