@@ -129,11 +129,11 @@ func (s *Selector) Step(alarm *node.Alarm, waitingSince time.Time, isIdle bool) 
 			return []string{s.Address}
 		}
 	// A silent node would hold a long poll for ever. The heartbeat also finds the preferred node once it is back.
-	case alarm.PollElapsed(s.answeredAt, s.heartbeatInterval) || s.Address != addresses[0] && alarm.PollElapsed(s.heartbeatAt, s.heartbeatInterval):
+	case alarm.PollElapsed(s.answeredAt, s.heartbeatInterval),
+		s.Address != addresses[0] && alarm.PollElapsed(s.heartbeatAt, s.heartbeatInterval),
+		s.answeredAt.Before(s.revisionProbeTime) && alarm.PollDeadline(s.revisionProbeTime):
 		s.heartbeatAt = alarm.Now
 		return []string{s.Address, addresses[0]}
-	case s.answeredAt.Before(s.revisionProbeTime) && alarm.PollDeadline(s.revisionProbeTime):
-		return []string{s.Address}
 	}
 	return nil
 }
