@@ -44,7 +44,7 @@ type Selector struct {
 	// node, since only a request shows that a connection has not survived a reboot.
 	UrgentHeartbeatInterval time.Duration
 
-	// extraTimeout lengthens each wait for a node while the relay has a request.
+	// extraTimeout follows the latest announcement of any node.
 	extraTimeout time.Duration
 	// isIdle is that of the latest Step.
 	isIdle bool
@@ -64,10 +64,18 @@ type Selector struct {
 	failedAt time.Duration
 }
 
+// getExtraTimeout returns what each wait for a node grows by. A relay without a request does not add to a burst.
+func (s *Selector) getExtraTimeout() time.Duration {
+	if s.isIdle {
+		return 0
+	}
+	return s.extraTimeout
+}
+
 // computeProbeTimeout grows with the round trip, so that a tally whose nodes are all slow is not searched.
 // It includes queueTime, because on a suspended connection a probe waits for a socket.
 func (s *Selector) computeProbeTimeout() time.Duration {
-	return minProbeTimeout + 4*min(s.roundTrip, time.Second) + s.queueTime + s.extraTimeout/2
+	return minProbeTimeout + 4*min(s.roundTrip, time.Second) + s.queueTime + s.getExtraTimeout()/2
 }
 
 // Step returns the addresses that are due for a probe. waitingSince is when a request was sent that the node in use has
@@ -75,9 +83,7 @@ func (s *Selector) computeProbeTimeout() time.Duration {
 func (s *Selector) Step(alarm *node.Alarm, waitingSince time.Time, isIdle bool) []string {
 	addresses := s.addresses
 	probedAt, isProbing := s.probes[s.Address]
-	if s.isIdle = isIdle; isIdle {
-		s.extraTimeout = 0
-	}
+	s.isIdle = isIdle
 	timeout := s.computeProbeTimeout()
 	progressAt := s.GetProgressTime(s.Address, alarm.Now)
 	if progressAt.After(s.answeredAt) {
@@ -107,7 +113,7 @@ func (s *Selector) Step(alarm *node.Alarm, waitingSince time.Time, isIdle bool) 
 		}
 		if alarm.PollElapsed(s.searchedAt, delay) {
 			// Each unanswered probe slows the search, in case the nodes are only busy. Another node's round trip does not.
-			s.searchedAt, s.searchDelay = alarm.Now, (minProbeTimeout+s.spread+s.extraTimeout/2)*time.Duration(len(s.probes)+1)
+			s.searchedAt, s.searchDelay = alarm.Now, (minProbeTimeout+s.spread+s.getExtraTimeout()/2)*time.Duration(len(s.probes)+1)
 			// An address whose probe is still running takes no turn, or silent nodes would delay the dial of one that is back.
 			for range addresses {
 				if address := s.takeSearchAddress(); !s.isProbing(address) {

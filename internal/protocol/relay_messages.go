@@ -47,11 +47,12 @@ func CheckRelayRequest(data []byte) error {
 }
 
 // StatusRequest asks the tally for the open rounds. The tally answers once its status differs from Token's.
+// Its keys are integers, because it is also the probe that every waiting relay repeats.
 type StatusRequest struct {
-	Token uint64 `cbor:"token"`
+	Token uint64 `cbor:"1,keyasint"`
 	// Rounds lists the rounds that the relay holds, and Network is the digest of its latest generation.
-	Rounds  []HeldRound  `cbor:"rounds"`
-	Network codec.Digest `cbor:"network"`
+	Rounds  []HeldRound  `cbor:"2,keyasint"`
+	Network codec.Digest `cbor:"3,keyasint"`
 }
 
 // MaxHeldRoundCount limits the rounds that a relay holds, which are those that have neither closed nor expired.
@@ -59,12 +60,12 @@ const MaxHeldRoundCount = 256
 
 // HeldRound names a round and the descriptor that a relay holds for it. Descriptor is zero if the relay only consents.
 type HeldRound struct {
-	Round      RoundID      `cbor:"round"`
-	Descriptor codec.Digest `cbor:"descriptor"`
+	Round      RoundID      `cbor:"1,keyasint"`
+	Descriptor codec.Digest `cbor:"2,keyasint"`
 	// HasGivenUp is set while the relay does not expect to report the round. A late source can clear it again.
-	HasGivenUp bool `cbor:"has_given_up,omitempty"`
+	HasGivenUp bool `cbor:"3,keyasint,omitempty"`
 	// Consent is the only commitment of the round that the relay accepts.
-	Consent Commitment `cbor:"consent,omitzero"`
+	Consent Commitment `cbor:"4,keyasint,omitzero"`
 }
 
 // Status answers StatusRequest with what the relay lacks, and with one RoundStatus for each round in the request, and then for each

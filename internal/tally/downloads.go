@@ -49,7 +49,7 @@ func (t *Tally) stepDownloads(alarm *node.Alarm) {
 	downloads := t.announcer.downloads
 	downloads.SetPaused(protocol.UploadClass{}, isPaused)
 	downloads.Step(alarm)
-	extraTimeout := t.uploads.ComputeExtraTimeout()
+	extraTimeout := max(t.uploads.ComputeExtraTimeout(), t.announcer.spread)
 	if !isPaused {
 		extraTimeout = max(extraTimeout, downloads.ComputeExtraTimeout())
 	}
