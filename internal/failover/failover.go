@@ -130,7 +130,8 @@ func (s *Selector) Step(alarm *node.Alarm, waitingSince time.Time, isIdle bool) 
 		if s.HoldTime > 0 {
 			delay = s.HoldTime + min(s.roundTrip, time.Second) + holdMargin
 		}
-		interval := max(probeDelay+s.extraTimeout, alarm.Now.Sub(waitingSince)/4, min(s.answeredAt.Sub(waitingSince), s.maxProbeInterval))
+		waitTime := s.answeredAt.Sub(waitingSince)
+		interval := max(probeDelay+s.extraTimeout, min(waitTime, s.stallTimeout/4), min(waitTime/3, s.stallTimeout/2))
 		if alarm.PollElapsed(waitingSince, delay) && alarm.PollElapsed(s.answeredAt, interval) {
 			return []string{s.Address}
 		}

@@ -25,8 +25,8 @@ type plan struct {
 	// heartbeatInterval is how long the node in use may be silent while no request is waiting. A round's descriptor is
 	// due a round before its start, so half a round leaves time to get it from another node.
 	heartbeatInterval time.Duration
-	// The interval between the probes that follow a request doubles up to maxProbeInterval, which is within the stall timeout.
-	maxProbeInterval time.Duration
+	// The interval between the probes that follow a request stays well within stallTimeout, which their answers can restart.
+	stallTimeout time.Duration
 	// maxExtraTimeout leaves a relay most of the grace period that follows the failure of a node.
 	maxExtraTimeout time.Duration
 	// revisionProbeTime is when the node in use must show that it runs before the next start, or zero without a round.
@@ -48,7 +48,7 @@ func (s *Selector) UpdatePlan(tally network.Collector, membership *network.Membe
 	preferred := s.members[protocol.HashRelay(s.Env.Key.Public())%network.CountUsableNodes(len(s.members)):]
 	if round != nil {
 		s.heartbeatInterval = ComputeHeartbeatInterval(round)
-		s.maxProbeInterval = ComputeStallTimeout(round) / 4
+		s.stallTimeout = ComputeStallTimeout(round)
 		s.maxExtraTimeout = round.Measurement.Schedule.ReportGrace / 6
 		s.revisionProbeTime = s.computeRevisionProbeTime(round)
 		s.RetryLimit = ComputeRetryLimit(round)

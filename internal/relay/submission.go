@@ -158,6 +158,9 @@ func (r *Relay) sendRequest(l *link, round *roundState, now time.Time) {
 			request, confirm = &protocol.ConflictNotice{Round: round.ID}, r.confirmConflict
 		} else if !r.acquireGrant(l, round, request) {
 			return
+		} else if round.TallyNodeCount > 1 {
+			// A commit can take any time on a full link. The stall timeout ends the wait at a node that does not hold the report.
+			timeout = max(timeout, round.Times.GetExpiryTime().Sub(now))
 		}
 		callTally(r, l, round, request, timeout, func(confirmation *protocol.Confirmation) {
 			// The status of a later run of the node may have overtaken this answer, and no other would correct it.

@@ -40,6 +40,10 @@ func (s *shard) pollCommitTime(alarm *node.Alarm) bool {
 		return false
 	}
 	interval := min(time.Duration(cost)*time.Second/partialGroupRate, c.round.Measurement.Schedule.ReportGrace/intervalDivisor)
+	if len(s.records) == 0 && c.round.Shape.GetByteCount() > commitOverhead {
+		// The first reports of a burst are the small ones, which precede the requests for the others' grants.
+		return alarm.PollElapsed(alarm.Now.Add(-waitTime), interval)
+	}
 	return alarm.PollElapsed(s.lastCommit, max(interval, time.Duration(peerCount/2)*commitInterval))
 }
 
