@@ -47,7 +47,7 @@ func CheckRelayRequest(data []byte) error {
 }
 
 // StatusRequest asks the tally for the open rounds. The tally answers once its status differs from Token's.
-// Its keys are integers, because it is also the probe that every waiting relay repeats.
+// Its usual keys are integers, because it is also the probe that every waiting relay repeats.
 type StatusRequest struct {
 	Token uint64 `cbor:"1,keyasint"`
 	// Rounds lists the rounds that the relay holds, and Network is the digest of its latest generation.
@@ -65,7 +65,7 @@ type HeldRound struct {
 	// HasGivenUp is set while the relay does not expect to report the round. A late source can clear it again.
 	HasGivenUp bool `cbor:"3,keyasint,omitempty"`
 	// Consent is the only commitment of the round that the relay accepts.
-	Consent Commitment `cbor:"4,keyasint,omitzero"`
+	Consent Commitment `cbor:"consent,omitzero"`
 }
 
 // Status answers StatusRequest with what the relay lacks, and with one RoundStatus for each round in the request, and then for each
