@@ -11,7 +11,7 @@ import (
 )
 
 func TestProbeBehindAnUploadWaitsForIt(t *testing.T) {
-	for progressTime, expected := range map[time.Duration]time.Duration{0: 2 * time.Second, 81 * time.Second: 130 * time.Second} {
+	for progressTime, expected := range map[time.Duration]time.Duration{0: 2 * time.Second, 81 * time.Second: 104 * time.Second} {
 		peers, start := nodetest.NewPeers(t), time.Unix(1_800_000_000, 0)
 		env, runtime := nodetest.NewEnvironment(nodetest.GetRelayKey(0), nodetest.NewStore(), peers.BuildSettings(), start)
 		env.GetProgressAge = func(network.Collector) (time.Duration, bool) {

@@ -20,10 +20,9 @@ func NeedsGrant(upload protocol.Message) bool {
 	return protocol.EstimateMessageSize(upload) > maxUngrantedSize
 }
 
-// RecordExtraTimeout takes the announcement of the node in use. A random share of it keeps the relays' requests apart.
+// RecordExtraTimeout takes the announcement of the node in use.
 func (s *Selector) RecordExtraTimeout(announced time.Duration) {
-	announced = min(max(announced, 0), s.maxExtraTimeout)
-	s.extraTimeout = announced - drawDelay(s.Env, announced/2)
+	s.extraTimeout = min(max(announced, 0), s.maxExtraTimeout)
 }
 
 // BuildUploadRequest returns the next request for the grant of upload. The node holds it until the grant or for its hold time,

@@ -41,7 +41,7 @@ type Tally struct {
 	outages     outageDetector
 	draftSets   draftSetWriter
 	uploads     *grant.Queue
-	// extraTimeout is protocol.Status.ExtraTimeout, as of the latest Step.
+	// extraTimeout bounds protocol.Status.ExtraTimeout, as of the latest Step.
 	extraTimeout atomic.Int64
 	// firstUse is the content of the file firstUseName, or 0 until it is known.
 	firstUse atomic.Int64

@@ -27,13 +27,22 @@ func (t *Tally) handleUploadRequest(peer identity.PublicKey, request *protocol.U
 	}
 	t.uploads.Request(peer, request, func(response protocol.Message) {
 		if answer, isAnswer := response.(*protocol.UploadResponse); isAnswer {
-			answer.ExtraTimeout = time.Duration(t.extraTimeout.Load())
+			answer.ExtraTimeout = t.drawExtraTimeout()
 		}
 		respond(response)
 	})
 	if request.Class.IsReport && !s.c.expectsReports.Load() {
 		t.env.Wake()
 	}
+}
+
+// drawExtraTimeout returns between half of extraTimeout and all of it, which keeps the relays' requests apart.
+func (t *Tally) drawExtraTimeout() time.Duration {
+	limit := uint64(t.extraTimeout.Load())
+	if limit == 0 {
+		return 0
+	}
+	return time.Duration(limit - t.env.Random()%(limit/2+1))
 }
 
 // receiveUpload returns the function that replaces respond. The upload counts against the grants while the node holds it in
