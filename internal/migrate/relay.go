@@ -1,7 +1,9 @@
 package migrate
 
 import (
+	"bytes"
 	"errors"
+	"io/fs"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -32,22 +34,75 @@ type legacyRound struct {
 
 // ImportRelayState gives up what a relay has counted with event protocol 1, unless that is a final report.
 func ImportRelayState(store node.Store, now time.Time) error {
-	obsoleteNames := []string{"started-rounds", "undescribed-round", "clock", "awaited-sources", "uncounted-tick"}
-	reportNames, err := store.List("reports")
-	errs := []error{err, importCheckpoint(store, now)}
-	for _, name := range reportNames {
+	if err := errors.Join(importCheckpoint(store, now), importSchedule(store), importReports(store)); err != nil {
+		return err
+	}
+	var err error
+	for _, name := range []string{"started-rounds", "undescribed-round", "clock", "awaited-sources", "uncounted-tick", "schedule-log", "reports"} {
+		err = errors.Join(err, store.Remove(name))
+	}
+	return err
+}
+
+// importSchedule replaces the schedule by its latest version in the log. A log may be left over from an earlier file.
+func importSchedule(store node.Store) error {
+	type header struct {
+		Sequence int64 `cbor:"sequence"`
+	}
+	var latest header
+	var latestData []byte
+	if _, err := loadFile(store, "schedule", &latest); err != nil {
+		return err
+	}
+	var decodeErr error
+	log, err := store.OpenLog("schedule-log", func(_ int64, data []byte) {
+		var version header
+		if decodeErr = errors.Join(decodeErr, codec.Decode(data, &version)); version.Sequence > latest.Sequence {
+			latest = version
+			latestData = bytes.Clone(data)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(decodeErr, log.Close()); err != nil || latestData == nil {
+		return err
+	}
+	return store.Write("schedule", latestData)
+}
+
+// importReports moves the files of the directory reports into one list.
+func importReports(store node.Store) error {
+	names, err := store.List("reports")
+	if err != nil || len(names) == 0 {
+		return err
+	}
+	var records []cbor.RawMessage
+	for _, name := range names {
+		var record cbor.RawMessage
 		var report legacyRound
-		_, err := loadFile(store, "reports/"+name, &report)
-		errs = append(errs, err)
-		// It lacks the heartbeats by which a relay verifies its time.
-		if report.Progress["phase"] == "unverified" && report.Progress["coverage"] == nil {
-			obsoleteNames = append(obsoleteNames, "reports/"+name)
+		isFound, err := loadFile(store, "reports/"+name, &record)
+		if isFound {
+			err = codec.Decode(record, &report)
+		}
+		if err != nil {
+			return err
+		}
+		// An unverified report lacks the heartbeats by which a relay verifies its time.
+		if isFound && report.Progress["phase"] != "unverified" {
+			records = append(records, record)
 		}
 	}
-	for _, name := range obsoleteNames {
-		errs = append(errs, store.Remove(name))
+	// An interrupted run may have written the list, and removed some of the files.
+	if _, err = store.Read("sealed-reports"); errors.Is(err, fs.ErrNotExist) || errors.Is(err, node.ErrCorrupt) {
+		err = store.Write("sealed-reports", codec.Encode(records))
 	}
-	return errors.Join(errs...)
+	for _, name := range names {
+		if err == nil {
+			err = store.Remove("reports/" + name)
+		}
+	}
+	return err
 }
 
 func importCheckpoint(store node.Store, now time.Time) error {

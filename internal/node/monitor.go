@@ -80,6 +80,12 @@ func (s *MonitoredStore) Write(name string, data []byte) error {
 	return err
 }
 
+// Update implements Store.
+func (s *MonitoredStore) Update(name string, data []byte, capacity int) error {
+	defer s.BeginWrite()()
+	return s.Store.Update(name, data, capacity)
+}
+
 // Overwrite implements Store.
 func (s *MonitoredStore) Overwrite(name string, data []byte) error {
 	defer s.BeginWrite()()

@@ -14,11 +14,14 @@ var ErrCorrupt = errors.New("stored data is corrupt")
 // Store is a node's state directory. Names have the form "file" or "directory/file". It is safe for concurrent
 // use on different names. After an error from a method that writes, the write may or may not have happened.
 type Store interface {
-	// Read returns what Write stored, or an error that wraps fs.ErrNotExist or ErrCorrupt.
+	// Read returns what Write or Update stored, or an error that wraps fs.ErrNotExist or ErrCorrupt.
 	Read(name string) ([]byte, error)
 	// Write replaces a file atomically and durably.
 	Write(name string, data []byte) error
-	// Overwrite durably replaces a file whose data has the same length, in its own blocks, so that it needs no free space.
+	// Update is Write for a file that is replaced often. It reserves space for at least capacity bytes of data. A later
+	// Update that fits reuses the file's blocks, so it takes one sync and needs no free space.
+	Update(name string, data []byte, capacity int) error
+	// Overwrite durably replaces a file of Write whose data has the same length, in its own blocks, to erase that data.
 	// It is not atomic: a power loss can leave the file corrupt.
 	Overwrite(name string, data []byte) error
 	// Remove durably deletes a file or log. A missing one is no error.

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
@@ -67,16 +66,16 @@ func (r *Relay) awaitsChainWrite(round *roundState) bool {
 func (r *Relay) loadChains() {
 	r.chains.records = map[protocol.RoundID]chainRecord{}
 	r.env.LoadOrExit(chainsName, &r.chains.records)
-	r.chains.file.prepareWrite = func() func() error {
-		data := codec.Encode(r.chains.records)
-		return func() error { return r.env.Store.Write(chainsName, data) }
-	}
+	r.chains.file.name = chainsName
+	r.chains.file.snapshot = func() (any, func(error)) { return r.chains.records, nil }
 	// A failed write releases the acknowledgments too, because a full disk must not cost the round.
 	r.chains.file.finishWrite = func() {
 		for _, round := range r.rounds {
 			round.isChainUnsaved = false
 		}
 	}
+	// The first enrollment then finds the file's blocks allocated.
+	r.startWrite(&r.chains.file)
 }
 
 // lacksStoredChain reports whether the next enrollment for the round would fork the stored chain.

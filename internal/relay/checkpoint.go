@@ -46,7 +46,7 @@ func (c resumption) knowsPredecessor(times protocol.Times) bool {
 	return start <= c.heldUntil || start-(times.End-start) < c.savedAt
 }
 
-// roundRecord is a round in a checkpoint or, with Report, in a file of its own.
+// roundRecord is a round in a checkpoint or, with Report, in the file reportsName.
 type roundRecord struct {
 	Descriptor protocol.SignedDescriptor `cbor:"descriptor"`
 	Progress   roundProgress             `cbor:"progress"`
@@ -105,9 +105,7 @@ func (r *Relay) restore() {
 	r.updateChain()
 	isDeclarationChanged := r.loadDeclaration()
 	r.loadChains()
-	for _, name := range r.env.ListFilesOrExit(reportDirectory) {
-		r.restoreReport(reportDirectory + "/" + name)
-	}
+	r.loadReports()
 	if hasCheckpoint {
 		r.resume(&checkpoint)
 	}
@@ -115,6 +113,7 @@ func (r *Relay) restore() {
 	r.descriptorError = nil
 	r.applyDeclaration(isDeclarationChanged, r.env.Now())
 	r.loadConsents()
+	r.reserveReportSpace()
 }
 
 // restoreRound returns nil for a round that the relay holds already or can no longer use.
@@ -132,25 +131,6 @@ func (r *Relay) restoreRound(record *roundRecord) *roundState {
 		return nil
 	}
 	return r.insertRound(verified, record.Progress)
-}
-
-// restoreReport deletes a file that it cannot use.
-func (r *Relay) restoreReport(name string) {
-	var record roundRecord
-	if r.env.LoadOrExit(name, &record) && record.Enrollment.Header.Relay == r.env.Key.Public() {
-		if round := r.restoreRound(&record); round != nil {
-			round.enrollment = &record.Enrollment
-			round.report = record.Report
-			if round.Phase != unverified {
-				round.Phase = sealed
-			}
-			if record.Progress.Coverage == nil {
-				r.tracker.RemoveRound(round.Coverage)
-			}
-			return
-		}
-	}
-	r.recordStorageOutcome(r.env.Store.Remove(name))
 }
 
 // resume continues from a checkpoint, and removes it before any event arrives.

@@ -68,8 +68,8 @@ func TestRejectedReportIsDeleted(t *testing.T) {
 	f.tally.nodes[0].reportRefusal = protocol.Refuse(protocol.Rejected, "too late")
 	f.advanceTo(72)
 	f.requireHealth("the result shows whether the tally had a report")
-	if names, _ := f.store.List("reports"); len(names) > 0 {
-		t.Errorf("the relay kept the reports %v", names)
+	if ids := f.listStoredReports(); len(ids) > 0 {
+		t.Errorf("the relay kept the reports %v", ids)
 	}
 }
 
@@ -108,7 +108,7 @@ func TestSavedReportHasOneSizeWhetherOrNotItIsConfirmed(t *testing.T) {
 		f.tally.nodes[0].reportRefusal = refusal
 		f.advanceTo(66)
 		f.stopRelay()
-		data, err := f.store.Read("reports/" + roundID.String())
+		data, err := f.store.Read("sealed-reports")
 		assert.RequireNoError(t, err)
 		sizes = append(sizes, len(data))
 	}

@@ -5,10 +5,8 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
-	"syscall"
 	"time"
 
-	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
@@ -20,9 +18,8 @@ import (
 // with a wrong clock can take an ended round again.
 const consentsName = "consents"
 
-// consentsSize is the length of that file's data, so that a full disk has the blocks for every later consent.
-// Lengths from minPaddingSize to 65,535 have CBOR headers of one size.
-const consentsSize, minPaddingSize = 64 * protocol.MaxHeldRoundCount, 256
+// consentsCapacity exceeds the size of that file's data, so that a full disk has the blocks for every later consent.
+const consentsCapacity = 60 * protocol.MaxHeldRoundCount
 
 const lostConsentReason = "its state file " + consentsName + " was corrupt, so it cannot consent to the round's result; check the disk"
 
@@ -42,20 +39,6 @@ type consentHistory struct {
 	LostThrough protocol.RoundID `cbor:"lost_through"`
 	// IsLossUnbounded is set from the discovery of a corrupt file until the collectors' time has made LostThrough final.
 	IsLossUnbounded bool `cbor:"is_loss_unbounded"`
-	// Padding extends the encoding to consentsSize.
-	Padding []byte `cbor:"padding"`
-}
-
-// writeFile gives up atomicity only on a full disk. A file that a power loss then tears is corrupt, which loadConsents handles.
-func (h consentHistory) writeFile(store node.Store) error {
-	h.Padding = make([]byte, minPaddingSize)
-	h.Padding = make([]byte, minPaddingSize+consentsSize-len(codec.Encode(h)))
-	data := codec.Encode(h)
-	err := store.Write(consentsName, data)
-	if (errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)) && store.Overwrite(consentsName, data) == nil {
-		return nil
-	}
-	return err
 }
 
 // consentStore is the content and the state of the file consentsName.
@@ -77,16 +60,15 @@ func findConsent(records []consentRecord, id protocol.RoundID) protocol.Commitme
 }
 
 // loadConsents follows the restoration of the rounds. With a corrupt file, the relay may have consented in any that has started.
-// It always writes the file, to allocate its blocks: the file may be missing, or a sparse copy.
+// It always writes the file, to allocate its blocks: the file may be missing, or from an earlier release.
 func (r *Relay) loadConsents() {
 	c := &r.consents
 	_, err := r.env.Store.Read(consentsName)
 	isLoaded := r.env.LoadOrExit(consentsName, &c.consentHistory)
 	c.stored = c.Given
-	c.file.prepareWrite = func() func() error {
-		history := c.consentHistory
-		return func() error { return history.writeFile(r.env.Store) }
-	}
+	c.file.name = consentsName
+	c.file.capacity = consentsCapacity
+	c.file.snapshot = func() (any, func(error)) { return c.consentHistory, nil }
 	c.file.finishWrite = func() {
 		if !c.file.isStale {
 			c.stored = c.Given

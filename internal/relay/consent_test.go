@@ -200,8 +200,9 @@ func TestRelayProbesTheOnlyNodeWhileARoundIsOverdue(t *testing.T) {
 func TestRelayReservesTheSpaceForItsConsentsAtEveryStart(t *testing.T) {
 	for name, prepare := range map[string]func(*fixture){
 		"first start": func(*fixture) {},
-		"file without padding": func(f *fixture) {
+		"file without a reservation": func(f *fixture) {
 			f.stopRelay()
+			f.consentsCapacity = 0
 			assert.RequireNoError(f.t, f.store.Write("consents", codec.Encode(map[string]protocol.RoundID{"complete_from": roundID})))
 			f.startRelay()
 		},

@@ -85,7 +85,7 @@ func TestRelayWithCorruptConsentsAndAnEarlyClockGivesNoSecondConsent(t *testing.
 		removedFiles               []string
 		clockStep, tallyTimeOffset time.Duration
 	}{
-		"no schedule, both clocks before the end": {[]string{"schedule", "schedule-log"}, -20 * time.Second, -20 * time.Second},
+		"no schedule, both clocks before the end": {[]string{"schedule"}, -20 * time.Second, -20 * time.Second},
 		"wall clock before the start":             {nil, -time.Hour, 0},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -129,7 +129,6 @@ func (r *Relay) mayBeCurrent(round *roundState) bool {
 // insertRound begins to track the round's sources, from progress.Coverage if that is set.
 func (r *Relay) insertRound(verified *protocol.Round, progress roundProgress) *roundState {
 	round := &roundState{Round: verified, roundProgress: progress, delayFraction: float64(r.env.Random()) / (1 << 64)}
-	round.file.prepareWrite = func() func() error { return r.prepareReportWrite(round) }
 	if round.Coverage == nil {
 		round.Coverage = coverage.NewRound(r.declaration.Sources)
 		round.Batches = batchSet{}
@@ -166,7 +165,7 @@ func (r *Relay) dropRound(round *roundState) {
 	r.revokeDiscardedReport(round)
 	if round.report != nil {
 		round.report = nil
-		r.startWrite(&round.file)
+		r.startWrite(&r.reportFile)
 		// No other descriptor may get the reported events again, with independent noise.
 		r.history.ReportedUntil = max(r.history.ReportedUntil, round.Times.End)
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
@@ -48,6 +49,7 @@ type machine struct {
 	corruptFile                string
 	isDiskFull, isDiskReadOnly bool
 	isDiskCopyOnWrite          bool
+	consentsCapacity           int
 	fixture                    *fixture
 	options                    relay.Options
 	settings                   *node.Settings
@@ -113,13 +115,19 @@ func (s faultyStore) Write(name string, data []byte) error {
 	return s.Store.Write(name, data)
 }
 
-func (s faultyStore) Overwrite(name string, data []byte) error {
-	if s.machine.isDiskReadOnly {
+// Update assumes that a full disk has blocks only for the consents, and only if a run has reserved them.
+func (s faultyStore) Update(name string, data []byte, capacity int) error {
+	m := s.machine
+	isReserved := name == "consents" && len(data) <= m.consentsCapacity && !m.isDiskCopyOnWrite
+	if m.isDiskReadOnly {
 		return syscall.EROFS
-	} else if s.machine.isDiskFull && s.machine.isDiskCopyOnWrite {
+	} else if m.isDiskFull && !isReserved {
 		return syscall.ENOSPC
 	}
-	return s.Store.Overwrite(name, data)
+	if name == "consents" {
+		m.consentsCapacity = capacity
+	}
+	return s.Store.Update(name, data, capacity)
 }
 
 func (s faultyStore) Remove(name string) error {
@@ -134,6 +142,20 @@ func (s faultyStore) Read(name string) ([]byte, error) {
 		return nil, node.ErrCorrupt
 	}
 	return s.Store.Read(name)
+}
+
+// listStoredReports returns the rounds whose reports the state directory has.
+func (m *machine) listStoredReports() (ids []protocol.RoundID) {
+	var records []struct {
+		Report protocol.Report `cbor:"report"`
+	}
+	if data, err := m.store.Read("sealed-reports"); err == nil {
+		assert.RequireNoError(m.fixture.t, codec.Decode(data, &records))
+	}
+	for _, record := range records {
+		ids = append(ids, record.Report.Round)
+	}
+	return ids
 }
 
 // startRelay follows a crash if the relay is running.

@@ -91,8 +91,8 @@ func (r *Relay) giveUp(round *roundState, event transition, format string, argum
 	if round.report == nil {
 		r.revokeAcknowledgments(round, round.Exclusion)
 	} else {
-		round.discardedEnrollment, round.report = round.report.Enrollment, nil
-		r.env.ExitOnError(r.writeFile(&round.file))
+		round.discardedEnrollment = round.report.Enrollment
+		r.deleteReport(round)
 	}
 	round.masked, round.classifier = vector.Vector{}, nil
 	r.env.Logger.Warn("giving up a round", "round", round.ID, "reason", round.Exclusion)
@@ -106,7 +106,7 @@ func (r *Relay) withdrawReport(round *roundState, reason string) {
 	}
 	round.Exclusion = reason
 	r.revokeAcknowledgments(round, reason)
-	r.startWrite(&round.file)
+	r.saveReport(round)
 	r.env.Logger.Warn("giving up a round", "round", round.ID, "reason", reason)
 	r.env.Wake()
 }

@@ -8,7 +8,6 @@ package relay
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -59,10 +58,11 @@ type Relay struct {
 	memberships map[identity.PublicKey]*network.Membership
 	links       []*link
 	// rounds is ordered by start, and no two overlap.
-	rounds   []*roundState
-	schedule scheduleWriter
-	chains   chainStore
-	consents consentStore
+	rounds     []*roundState
+	schedule   scheduleStore
+	chains     chainStore
+	consents   consentStore
+	reportFile stateFile
 
 	declaration declarationState
 	tracker     coverage.Tracker
@@ -167,7 +167,7 @@ func (r *Relay) Shutdown() error {
 			_ = r.writeFile(file) // It logs the error, and the checkpoint may still succeed.
 		}
 	}
-	err := errors.Join(r.writeCheckpoint(), r.closeSchedule())
+	err := r.writeCheckpoint()
 	r.recordStorageOutcome(err)
 	for _, round := range r.rounds {
 		r.markLoss(round)

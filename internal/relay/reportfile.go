@@ -1,52 +1,120 @@
 package relay
 
 import (
-	"github.com/kalvane/kalcount/internal/codec"
+	"slices"
+	"time"
+
 	"github.com/kalvane/kalcount/internal/node"
-	"github.com/kalvane/kalcount/internal/protocol"
 )
 
 const (
-	reportDirectory = "reports"
+	// reportsName is the state file with a roundRecord for each round that has a report.
+	reportsName = "sealed-reports"
 	// saveTimeoutDivisor gives the part of report_grace for which a report waits for its file. A slow disk must not cost the deadline.
 	saveTimeoutDivisor = 10
+	// reportOverheadPerKeeper estimates a roundRecord's size without its descriptor and vector.
+	reportOverheadPerKeeper = 1536
 )
 
-func formatReportName(id protocol.RoundID) string { return reportDirectory + "/" + id.String() }
+// savedReport is a round's entry in the file reportsName.
+type savedReport struct {
+	record *roundRecord
+	// startedAt is zero unless the entry is being written.
+	startedAt time.Time
+}
 
-// prepareReportWrite returns a function that writes the round's present report, or removes the file if it has none.
-// It also removes a file that it cannot replace and that lacks evidence against its report, which works on a full disk.
-func (r *Relay) prepareReportWrite(round *roundState) (write func() error) {
-	var data []byte
-	lacksEvidence := round.Phase.isGivenUp()
-	if round.report != nil {
-		// The rest of the progress would make the file's size depend on the timing of the confirmation.
-		// The next run withdraws a refuted report again, by the evidence in Coverage.
-		progress := roundProgress{
-			Roles: round.Roles, Phase: sealed, Chain: round.Chain, IsHeld: round.IsHeld, Coverage: round.Coverage, Batches: round.Batches,
+// loadReports restores the sealed rounds. It writes an existing file again, which erases every other report in it.
+func (r *Relay) loadReports() {
+	r.reportFile.name = reportsName
+	r.reportFile.snapshot = r.snapshotReports
+	r.reportFile.finishWrite = func() {
+		for _, round := range r.rounds {
+			round.saved.startedAt = time.Time{}
 		}
-		if round.Phase == unverified {
-			progress.Phase = unverified
-			progress.Sequence = round.Sequence
-		}
-		record := roundRecord{Descriptor: round.Signed, Progress: progress, Enrollment: *round.enrollment, Report: round.report}
-		data = codec.Encode(record)
 	}
-	return func() error {
-		if data == nil {
-			return r.env.Store.Remove(formatReportName(round.ID))
+	var records []roundRecord
+	if !r.env.LoadOrExit(reportsName, &records) {
+		return
+	}
+	for index, record := range records {
+		if record.Enrollment.Header.Relay == r.env.Key.Public() {
+			r.restoreReport(&records[index])
 		}
-		err := r.env.Store.Write(formatReportName(round.ID), data)
-		if err != nil && lacksEvidence {
-			_ = r.env.Store.Remove(formatReportName(round.ID)) // err has the cause, and the write is repeated.
+	}
+	r.startWrite(&r.reportFile)
+}
+
+func (r *Relay) restoreReport(record *roundRecord) {
+	round := r.restoreRound(record)
+	if round == nil {
+		return
+	}
+	round.enrollment = &record.Enrollment
+	round.report = record.Report
+	round.saved.record = record
+	if round.Phase != unverified {
+		round.Phase = sealed
+	}
+	if record.Progress.Coverage == nil {
+		r.tracker.RemoveRound(round.Coverage)
+	}
+}
+
+// reserveReportSpace allocates the blocks of a report before the relays' reports compete for them.
+func (r *Relay) reserveReportSpace() {
+	for _, round := range r.rounds {
+		size := len(round.Signed.Body) + round.GetShape(round.Roles).GetByteCount() + len(round.Network.Keepers)*reportOverheadPerKeeper
+		if size > r.reportFile.capacity {
+			r.reportFile.capacity = size
+			r.startWrite(&r.reportFile)
 		}
-		return err
+	}
+}
+
+// saveReport stores the round's report with its present evidence.
+func (r *Relay) saveReport(round *roundState) {
+	// The rest of the progress would make the record's size depend on the timing of the confirmation.
+	// The next run withdraws a refuted report again, by the evidence in Coverage.
+	progress := roundProgress{
+		Roles: round.Roles, Phase: sealed, Chain: round.Chain, IsHeld: round.IsHeld, Coverage: round.Coverage, Batches: round.Batches,
+	}
+	if round.Phase == unverified {
+		progress.Phase = unverified
+		progress.Sequence = round.Sequence
+	}
+	round.saved.record = &roundRecord{Descriptor: round.Signed, Progress: progress, Enrollment: *round.enrollment, Report: round.report}
+	round.saved.startedAt = r.env.Now()
+	r.startWrite(&r.reportFile)
+}
+
+// deleteReport returns once the disk no longer has the round's report.
+func (r *Relay) deleteReport(round *roundState) {
+	round.report = nil
+	if r.writeFile(&r.reportFile) != nil {
+		r.env.DeleteOrExit(reportsName)
+	}
+}
+
+// snapshotReports removes a file that cannot be written, which works on any full disk, if that lacks evidence against a report
+// or has none that is needed.
+func (r *Relay) snapshotReports() (content any, afterWrite func(error)) {
+	var records []*roundRecord
+	for _, round := range r.rounds {
+		if round.report != nil {
+			records = append(records, round.saved.record)
+		}
+	}
+	isObsolete := len(records) == 0 || slices.ContainsFunc(r.rounds, func(round *roundState) bool { return round.Phase == withdrawing })
+	return records, func(err error) {
+		if err != nil && isObsolete {
+			_ = r.env.Store.Remove(reportsName) // err has the cause, and the write is repeated.
+		}
 	}
 }
 
 // pollReportSaved reports whether the report's write has ended or timed out. The write can have started after alarm.Now,
 // in the same Step, so only a larger difference than stepInterval is taken for a backward step.
 func (round *roundState) pollReportSaved(alarm *node.Alarm) bool {
-	startedAt, timeout := round.file.startedAt, round.Measurement.Schedule.ReportGrace/saveTimeoutDivisor
+	startedAt, timeout := round.saved.startedAt, round.Measurement.Schedule.ReportGrace/saveTimeoutDivisor
 	return startedAt.IsZero() || alarm.PollElapsed(startedAt.Add(-stepInterval), stepInterval+timeout)
 }

@@ -1,6 +1,7 @@
 package relay_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -87,8 +88,8 @@ func TestRejectionOfARepeatedReportRevokesOnlyAnOpenRound(t *testing.T) {
 			tallyNode.reportRefusal = protocol.Refuse(protocol.Rejected, "the included set is fixed")
 			f.advanceTo(80)
 			f.requireRevocation(d, !isClosed)
-			if names, _ := f.store.List("reports"); len(names) > 0 {
-				t.Errorf("the relay has kept the reports %v, expected none", names)
+			if ids := f.listStoredReports(); len(ids) > 0 {
+				t.Errorf("the relay has kept the reports %v, expected none", ids)
 			}
 		})
 	}
@@ -182,7 +183,7 @@ func TestRelayWithoutAStatusRevokesAnUnconfirmedRoundFromItsExpiry(t *testing.T)
 	f.advanceTo(float64(times.Expiry - startSecond))
 	f.requireRevocation(d, true)
 	f.advanceTo(times.GetInclusionCutoff().Sub(roundID.Time()).Seconds())
-	if _, err := f.store.Read("reports/" + roundID.String()); err == nil {
+	if slices.Contains(f.listStoredReports(), roundID) {
 		t.Error("the relay has kept its report beyond the cutoff")
 	}
 }

@@ -66,7 +66,7 @@ type roundState struct {
 	sequenceConfirmedAt time.Time
 
 	report *protocol.Report
-	file   stateFile
+	saved  savedReport
 	// Each of these warnings is logged once.
 	isProblemLogged, isDelayLogged bool
 	// isUnconfirmed is set from the seal until the report's first confirmation or the round's result. After a crash that is unknown, and it is not set.

@@ -42,7 +42,7 @@ func (r *Relay) stepSeal(round *roundState, alarm *node.Alarm) {
 	}
 	round.isUnconfirmed = true
 	// A tally that loses its disks asks for a confirmed report again, also after a crash of the relay.
-	r.startWrite(&round.file)
+	r.saveReport(round)
 }
 
 func (r *Relay) isVerified(round *roundState) bool {

@@ -3,6 +3,8 @@ package relay
 import (
 	"sync/atomic"
 	"time"
+
+	"github.com/kalvane/kalcount/internal/codec"
 )
 
 // storageStallTimeout is the time after which a write that has not returned is treated like one that has failed.
@@ -10,8 +12,11 @@ const storageStallTimeout = 30 * time.Second
 
 // stateFile is a file that is written without the relay's mutex, so that a slow disk delays no frame and no request.
 type stateFile struct {
-	// prepareWrite copies the file's content with the mutex held. The function that it returns needs only fileMutex.
-	prepareWrite func() (write func() error)
+	name string
+	// capacity is the size of the content for which the file reserves space.
+	capacity int
+	// snapshot is called with the mutex held. afterWrite, unless it is nil, gets the outcome of writing content, with only fileMutex held.
+	snapshot func() (content any, afterWrite func(error))
 	// finishWrite, unless it is nil, is called with the mutex held once the latest write has succeeded or failed.
 	finishWrite func()
 
@@ -34,7 +39,7 @@ func (f *stateFile) isStalled(uptime time.Duration) bool {
 
 // startWrite writes the file in a task.
 func (r *Relay) startWrite(file *stateFile) {
-	version, write := file.version.Add(1), file.prepareWrite()
+	version, write := file.version.Add(1), r.prepareWrite(file)
 	if file.startedAt.IsZero() {
 		file.busySince = r.env.GetUptime()
 	}
@@ -52,9 +57,22 @@ func (r *Relay) startWrite(file *stateFile) {
 
 // writeFile is startWrite for a caller that must wait, and keeps the mutex meanwhile.
 func (r *Relay) writeFile(file *stateFile) error {
-	err := r.runWrite(file, file.version.Add(1), file.prepareWrite())
+	err := r.runWrite(file, file.version.Add(1), r.prepareWrite(file))
 	r.endWrite(file, err)
 	return err
+}
+
+// prepareWrite copies the file's content. The function that it returns needs only fileMutex.
+func (r *Relay) prepareWrite(file *stateFile) (write func() error) {
+	content, afterWrite := file.snapshot()
+	data, capacity := codec.Encode(content), file.capacity
+	return func() error {
+		err := r.env.Store.Update(file.name, data, capacity)
+		if afterWrite != nil {
+			afterWrite(err)
+		}
+		return err
+	}
 }
 
 func (r *Relay) runWrite(file *stateFile, version int64, write func() error) error {

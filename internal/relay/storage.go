@@ -31,13 +31,7 @@ func (r *Relay) recordStorageOutcome(err error) bool {
 }
 
 func (r *Relay) listStateFiles() []*stateFile {
-	files := []*stateFile{&r.schedule.file, &r.chains.file, &r.consents.file}
-	for _, round := range r.rounds {
-		if round.report != nil {
-			files = append(files, &round.file)
-		}
-	}
-	return files
+	return []*stateFile{&r.schedule.file, &r.chains.file, &r.consents.file, &r.reportFile}
 }
 
 // findStorageError also reports a write that has stalled.

@@ -1,7 +1,9 @@
 package relay_test
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
@@ -69,8 +71,8 @@ func TestReportWaitsForItsFileOnlyUntilTheTimeout(t *testing.T) {
 	f.tally.closeRound(roundID)
 	f.advanceTo(62)
 	f.runtime.heldTasks[0]()
-	if names, _ := f.store.List("reports"); len(names) > 0 {
-		t.Errorf("a write that was late has left the reports %v of a closed round", names)
+	if ids := f.listStoredReports(); len(ids) > 0 {
+		t.Errorf("a write that was late has left the reports %v of a closed round", ids)
 	}
 }
 
@@ -83,14 +85,43 @@ func TestFailedWriteOfAReportIsRepeatedInATask(t *testing.T) {
 	f.advanceTo(65)
 	f.isDiskFull, f.runtime.areTasksHeld = false, true
 	f.advanceTo(85)
-	if names, _ := f.store.List("reports"); len(names) > 0 || len(f.runtime.heldTasks) != 2 {
-		t.Fatalf("the reports %v are stored and %d tasks are pending, expected none, and those of the schedule and the report", names, len(f.runtime.heldTasks))
+	if ids := f.listStoredReports(); len(ids) > 0 || len(f.runtime.heldTasks) != 2 {
+		t.Fatalf("the reports %v are stored and %d tasks are pending, expected none, and those of the schedule and the report", ids, len(f.runtime.heldTasks))
 	}
 	f.requireHealth("no space left", node.StorageFailing)
 	f.releaseTasks()
 	f.advanceTo(87)
-	if names, _ := f.store.List("reports"); len(names) != 1 {
-		t.Errorf("the reports %v are stored, expected one", names)
+	if ids := f.listStoredReports(); len(ids) != 1 {
+		t.Errorf("the reports %v are stored, expected one", ids)
 	}
 	f.requireHealth("will count")
+}
+
+func TestReportsOfTwoOpenRoundsOutliveACrashAndAreDeletedSeparately(t *testing.T) {
+	f := newDescribedFixture(t, oneSource)
+	f.startDaemon()
+	f.requireCounts(60, 60)
+	clear(f.tally.reports)
+	f.tally.nodes[0].restart()
+	f.startRelay()
+	f.advanceBy(time.Second)
+	f.advanceBy(time.Second)
+	f.requireCounts(60, 60)
+	f.tally.closeRound(roundID)
+	f.advanceTo(133)
+	if ids := f.listStoredReports(); !slices.Equal(ids, []protocol.RoundID{roundID + 60}) {
+		t.Errorf("the reports %v are stored, expected that of the second round", ids)
+	}
+}
+
+// A copy-on-write file system needs space to empty the file, and none to remove it.
+func TestReportOfAClosedRoundIsDeletedFromAFullDisk(t *testing.T) {
+	f := newReportedFixture(t)
+	f.requireStoredReport()
+	f.isDiskFull = true
+	f.tally.closeRound(roundID)
+	f.advanceTo(75)
+	if ids := f.listStoredReports(); len(ids) > 0 {
+		t.Errorf("the reports %v are stored, expected none", ids)
+	}
 }

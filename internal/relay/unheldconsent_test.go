@@ -40,7 +40,7 @@ func TestRelayConsentsOnceInARoundThatItDoesNotHold(t *testing.T) {
 		"crash after an exclusion": {roundID, newExcludedFixture},
 		"corrupt report": {roundID, func(t *testing.T) *fixture {
 			f := newReportedFixture(t)
-			f.corruptFile = "reports/" + roundID.String()
+			f.corruptFile = "sealed-reports"
 			return f
 		}},
 		"unsaved report": {roundID, func(t *testing.T) *fixture {

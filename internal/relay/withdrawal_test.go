@@ -35,8 +35,8 @@ func newUnverifiedFixture(t *testing.T) (f *fixture, deliver func()) {
 
 func (f *fixture) requireStoredReport() {
 	f.t.Helper()
-	if names, _ := f.store.List("reports"); len(names) != 1 {
-		f.t.Fatalf("the reports %v are stored, expected one", names)
+	if ids := f.listStoredReports(); len(ids) != 1 {
+		f.t.Fatalf("the reports %v are stored, expected one", ids)
 	}
 }
 

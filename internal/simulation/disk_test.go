@@ -109,6 +109,8 @@ func (s store) Write(name string, data []byte) error {
 	return s.commit(name, file{append([]byte{}, data...)})
 }
 
+func (s store) Update(name string, data []byte, _ int) error { return s.Write(name, data) }
+
 func (s store) Overwrite(name string, data []byte) error {
 	return s.commit(name, file{nil}, file{append([]byte{}, data...)})
 }

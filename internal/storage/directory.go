@@ -61,10 +61,12 @@ func createDirectory(path string) error {
 
 // SyncDirectory makes the entries of the directory at path durable. It is a variable so that a test can observe
 // the calls, which leave no trace.
-var SyncDirectory = func(path string) error {
-	directory, err := os.Open(path)
+var SyncDirectory = syncFile
+
+func syncFile(path string) error {
+	file, err := os.Open(path)
 	if err != nil {
 		return err
 	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return errors.Join(file.Sync(), file.Close())
 }

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/kalvane/kalcount/internal/node"
 )
@@ -33,6 +34,8 @@ type Store struct {
 	subdirectoryMutex sync.Mutex
 	// durableSubdirectories holds the paths of subdirectories whose entry in root has been synced.
 	durableSubdirectories map[string]bool
+	// hasFailedRename is set once a file has been renamed without a sync of its directory.
+	hasFailedRename atomic.Bool
 }
 
 var _ node.Store = (*Store)(nil)
@@ -131,64 +134,84 @@ func (s *Store) createParent(path string) error {
 // Read implements node.Store.
 func (s *Store) Read(name string) (data []byte, err error) {
 	err = s.withPath(name, func(path string) error {
-		record, err := os.ReadFile(path)
+		content, err := os.ReadFile(path)
 		if err != nil {
 			return MarkCorruption(err)
 		}
-		data, err = ParseRecord(record)
-		if err != nil {
+		if data, err = parseFile(content); err != nil {
 			return fmt.Errorf("read %s: %w", path, err)
+		}
+		if hasSlotLayout(content) {
+			// A crashed process may have written the latest version without syncing it.
+			return syncFile(path)
 		}
 		return nil
 	})
 	return data, err
 }
 
+// parseFile returns the data in the content of a file of Write or Update, with the errors of ParseRecord.
+func parseFile(content []byte) ([]byte, error) {
+	data, err := ParseRecord(content)
+	if errors.Is(err, node.ErrCorrupt) && hasSlotLayout(content) {
+		latest, err := parseSlots(content)
+		return latest.data, err
+	}
+	return data, err
+}
+
 // Write implements node.Store.
 func (s *Store) Write(name string, data []byte) error {
 	return s.withPath(name, func(path string) error {
-		if err := errors.Join(checkPayloadSize(data), s.createParent(path)); err != nil {
+		if err := checkPayloadSize(data); err != nil {
 			return err
 		}
-		parent := filepath.Dir(path)
-		file, err := os.CreateTemp(parent, temporaryPrefix)
-		if err != nil {
-			return err
-		}
-		if _, err = file.Write(appendRecordHeader(nil, data)); err == nil {
-			_, err = file.Write(data)
-		}
-		err = errors.Join(err, file.Sync(), file.Close())
-		if err == nil {
-			err = os.Rename(file.Name(), path)
-		}
-		if err != nil {
-			return errors.Join(err, os.Remove(file.Name()))
-		}
-		return SyncDirectory(parent)
+		return s.replaceFile(path, appendRecordHeader(nil, data), data)
 	})
+}
+
+// replaceFile atomically and durably gives path the concatenation of head and tail.
+func (s *Store) replaceFile(path string, head, tail []byte) error {
+	if err := s.createParent(path); err != nil {
+		return err
+	}
+	parent := filepath.Dir(path)
+	file, err := os.CreateTemp(parent, temporaryPrefix)
+	if err != nil {
+		return err
+	}
+	if _, err = file.Write(head); err == nil {
+		_, err = file.Write(tail)
+	}
+	err = errors.Join(err, file.Sync(), file.Close())
+	if err == nil {
+		err = os.Rename(file.Name(), path)
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(file.Name()))
+	}
+	if err = SyncDirectory(parent); err != nil {
+		s.hasFailedRename.Store(true)
+	}
+	return err
 }
 
 // Overwrite implements node.Store.
 func (s *Store) Overwrite(name string, data []byte) error {
 	return s.withPath(name, func(path string) error {
-		previous, err := os.ReadFile(path)
+		info, err := os.Stat(path)
 		if err != nil {
 			return err
 		}
-		if size := RecordHeaderSize + len(data); len(previous) != size {
-			return fmt.Errorf("overwrite %s: the file has %d bytes, expected %d", path, len(previous), size)
+		if size := int64(RecordHeaderSize + len(data)); info.Size() != size {
+			return fmt.Errorf("overwrite %s: the file has %d bytes, expected %d", path, info.Size(), size)
 		}
-		// The next process must not read data that is only in the page cache. O_SYNC leaves no crash point before the sync.
 		file, err := os.OpenFile(path, os.O_WRONLY|os.O_SYNC, 0)
 		if err != nil {
 			return err
 		}
-		if _, err = file.WriteAt(AppendRecord(nil, data), 0); err != nil {
-			_, _ = file.WriteAt(previous, 0) // This restores the page cache even if its sync fails too.
-		}
-		// The rename of an earlier Write that has failed may not be durable.
-		return errors.Join(err, file.Close(), SyncDirectory(filepath.Dir(path)))
+		_, err = file.Write(AppendRecord(nil, data))
+		return errors.Join(err, file.Close())
 	})
 }
 

@@ -66,6 +66,9 @@ func (s *Store) Write(name string, data []byte) error {
 	return nil
 }
 
+// Update implements node.Store.
+func (s *Store) Update(name string, data []byte, _ int) error { return s.Write(name, data) }
+
 // Overwrite implements node.Store.
 func (s *Store) Overwrite(name string, data []byte) error {
 	previous, err := s.Read(name)

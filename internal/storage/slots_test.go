@@ -1,0 +1,143 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/node"
+)
+
+// slotFixture is a store with one file of Update.
+type slotFixture struct {
+	t     *testing.T
+	store *Store
+	path  string
+}
+
+func newSlotFixture(t *testing.T) slotFixture {
+	directory := t.TempDir()
+	return slotFixture{t, openStore(t, directory), filepath.Join(directory, "file")}
+}
+
+// updateFile returns the bytes of the file after the update.
+func (f slotFixture) updateFile(data []byte, capacity int) []byte {
+	f.t.Helper()
+	assert.RequireNoError(f.t, f.store.Update("file", data, capacity))
+	if actual, err := f.store.Read("file"); err != nil || !bytes.Equal(actual, data) {
+		f.t.Fatalf("Read returned %d bytes and the error %v, expected the %d bytes of Update", len(actual), err, len(data))
+	}
+	content, err := os.ReadFile(f.path)
+	assert.RequireNoError(f.t, err)
+	return content
+}
+
+func (f slotFixture) statFile() os.FileInfo {
+	info, err := os.Stat(f.path)
+	assert.RequireNoError(f.t, err)
+	return info
+}
+
+func TestUpdateWithinTheCapacityKeepsTheInodeAndTheSize(t *testing.T) {
+	const capacity = 20_000
+	f := newSlotFixture(t)
+	assert.RequireNoError(t, f.store.Write("file", []byte("the format of Write")))
+	f.updateFile(nil, capacity)
+	reserved := f.statFile()
+	for _, size := range []int{capacity, 1, 0, sectorDataSize, capacity - 1, slotAlignment} {
+		f.updateFile(bytes.Repeat([]byte{byte(size)}, size), 0)
+		if info := f.statFile(); !os.SameFile(info, reserved) || info.Size() != reserved.Size() {
+			t.Fatalf("an update with %d bytes has replaced or resized the file", size)
+		}
+	}
+	f.updateFile(make([]byte, 3*capacity), capacity)
+}
+
+func TestUpdateErasesThePreviousData(t *testing.T) {
+	f := newSlotFixture(t)
+	for range 3 {
+		f.updateFile(bytes.Repeat([]byte("secret"), 2000), 0)
+		if bytes.Contains(f.updateFile(nil, 0), []byte("secret")) {
+			t.Fatal("the file still has the previous data")
+		}
+		// The next iteration uses the other slot.
+		f.updateFile(nil, 0)
+	}
+}
+
+// A power loss keeps any subset of the sectors that differ from the latest sync: those of the new version, and those that
+// blank the version before the present one, in the same slot.
+func TestInterruptedUpdateLeavesThePresentOrTheNewData(t *testing.T) {
+	const sectorCount, stateCount = 4, 3
+	var versions [3][]byte
+	for index := range versions {
+		versions[index] = bytes.Repeat([]byte{byte('a' + index)}, (sectorCount-1)*sectorDataSize)
+	}
+	f := newSlotFixture(t)
+	var states [stateCount][]byte
+	for index, data := range versions {
+		states[index] = f.updateFile(data, 0)
+	}
+	for combination := range stateCount * stateCount * stateCount * stateCount {
+		content, isComplete := bytes.Clone(states[1]), true
+		for index, digits := 0, combination; index < sectorCount; index, digits = index+1, digits/stateCount {
+			copy(content[index*sectorSize:][:sectorSize], states[digits%stateCount][index*sectorSize:])
+			isComplete = isComplete && digits%stateCount == 2
+		}
+		expected := versions[1]
+		if isComplete {
+			expected = versions[2]
+		}
+		assert.RequireNoError(t, os.WriteFile(f.path, content, 0o600))
+		if data, err := f.store.Read("file"); err != nil || !bytes.Equal(data, expected) {
+			t.Fatalf("combination %d reads as %.1q with the error %v, expected %.1q", combination, data, err, expected)
+		}
+		f.updateFile([]byte("later"), 0)
+	}
+}
+
+// The earlier version is still in its slot, as after a power loss, and must not take the place of a damaged later one.
+func TestDamageOfAnUpdatedFileIsCorruption(t *testing.T) {
+	f := newSlotFixture(t)
+	earlier, later := f.updateFile([]byte("earlier"), 0), f.updateFile([]byte("later"), 0)
+	content := slices.Concat(earlier[:slotAlignment], later[slotAlignment:])
+	if data, err := parseFile(content); string(data) != "later" {
+		t.Fatalf("the intact file has the data %q and the error %v, expected the later version", data, err)
+	}
+	for offset := range content {
+		flipped, zeroed := bytes.Clone(content), bytes.Clone(content)
+		flipped[offset] ^= 1 << (offset % 8)
+		clear(zeroed[offset/sectorSize*sectorSize:][:sectorSize])
+		for _, damaged := range [][]byte{flipped, zeroed, content[:offset]} {
+			if data, err := parseFile(damaged); !errors.Is(err, node.ErrCorrupt) {
+				t.Fatalf("damage at offset %d gives the data %q and the error %v, expected node.ErrCorrupt", offset, data, err)
+			}
+		}
+	}
+	assert.RequireNoError(t, os.WriteFile(f.path, make([]byte, len(content)), 0o600))
+	f.updateFile([]byte("repaired"), 0)
+}
+
+// The first half of a file of four blocks has the size of a file of two.
+func TestTruncationToOneSlotIsCorruption(t *testing.T) {
+	f := newSlotFixture(t)
+	earlier, later := f.updateFile([]byte("earlier"), slotAlignment), f.updateFile([]byte("later"), 0)
+	if data, err := parseFile(earlier[:len(later)/2]); !errors.Is(err, node.ErrCorrupt) {
+		t.Errorf("the first slot alone gives the data %q and the error %v, expected node.ErrCorrupt", data, err)
+	}
+}
+
+func TestUpdateAfterAnUnsyncedRenameSyncsTheDirectory(t *testing.T) {
+	f := newSlotFixture(t)
+	defer func(original func(string) error) { SyncDirectory = original }(SyncDirectory)
+	SyncDirectory = func(string) error { return errors.New("injected") }
+	for range 2 {
+		assert.ExpectError(t, f.store.Update("file", []byte("data"), 0), "injected")
+	}
+	SyncDirectory = syncFile
+	f.updateFile([]byte("later"), 0)
+}
