@@ -12,8 +12,8 @@ const (
 	reportsName = "sealed-reports"
 	// saveTimeoutDivisor gives the part of report_grace for which a report waits for its file. A slow disk must not cost the deadline.
 	saveTimeoutDivisor = 10
-	// reportOverheadPerKeeper estimates a roundRecord's size without its descriptor and vector.
-	reportOverheadPerKeeper = 1536
+	// reportOverheadPerKeeper exceeds the usual size of a roundRecord without its descriptor and vector.
+	reportOverheadPerKeeper = 2560
 )
 
 // savedReport is a round's entry in the file reportsName.

@@ -3,7 +3,6 @@ package relay_test
 import (
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
@@ -100,15 +99,13 @@ func TestFailedWriteOfAReportIsRepeatedInATask(t *testing.T) {
 func TestReportsOfTwoOpenRoundsOutliveACrashAndAreDeletedSeparately(t *testing.T) {
 	f := newDescribedFixture(t, oneSource)
 	f.startDaemon()
-	f.requireCounts(60, 60)
+	f.advanceTo(122)
 	clear(f.tally.reports)
 	f.tally.nodes[0].restart()
 	f.startRelay()
-	f.advanceBy(time.Second)
-	f.advanceBy(time.Second)
-	f.requireCounts(60, 60)
+	f.advanceTo(125)
 	f.tally.closeRound(roundID)
-	f.advanceTo(133)
+	f.requireCounts(60, 60)
 	if ids := f.listStoredReports(); !slices.Equal(ids, []protocol.RoundID{roundID + 60}) {
 		t.Errorf("the reports %v are stored, expected that of the second round", ids)
 	}

@@ -1,0 +1,3 @@
+module relaywriteoptions
+
+go 1.26
