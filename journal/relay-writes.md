@@ -1,6 +1,6 @@
 # What a relay writes in an ordinary round
 
-A relay now [saves every report before it sends it](bugs/report-not-saved.md), which replaces the choice below.
+A relay now [saves every report before it sends it](bugs/report-not-saved.md), and [updates its files in place](relay-state-files.md). That replaces the choices below.
 
 ## The report
 

@@ -113,7 +113,7 @@ func (r *Relay) restore() {
 	r.descriptorError = nil
 	r.applyDeclaration(isDeclarationChanged, r.env.Now())
 	r.loadConsents()
-	r.reserveReportSpace()
+	r.reserveSpace()
 }
 
 // restoreRound returns nil for a round that the relay holds already or can no longer use.

@@ -47,7 +47,7 @@ func (r *Relay) adoptOutdatedStatus(status *protocol.Status) {
 	}
 	isChanged := r.adoptSuccessors(status.Successors)
 	for index, signed := range status.Descriptors[:min(len(status.Descriptors), len(status.Roles))] {
-		offered, err := protocol.VerifyDescriptor(r.chain, signed)
+		offered, err := r.options.VerifyDescriptor(r.chain, signed)
 		if err != nil {
 			continue
 		}
@@ -63,7 +63,7 @@ func (r *Relay) adoptOutdatedStatus(status *protocol.Status) {
 // adoptDescriptors takes descriptors with the relay's roles in each. It reports whether anything changed.
 func (r *Relay) adoptDescriptors(descriptors []protocol.SignedDescriptor, roles []roster.RoleSet) (isChanged bool) {
 	for index, signed := range descriptors[:min(len(descriptors), len(roles))] {
-		verified, err := protocol.VerifyDescriptor(r.chain, signed)
+		verified, err := r.options.VerifyDescriptor(r.chain, signed)
 		if r.descriptorError = err; err != nil {
 			r.env.Logger.Error("refusing a descriptor", "error", err)
 		} else if verified.IsCurrentVersion() && r.env.Now().Before(verified.Times.GetEndTime()) && r.adoptDescriptor(verified, roles[index]) {

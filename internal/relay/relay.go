@@ -37,6 +37,8 @@ type Options struct {
 	// LockID identifies the lock on the state directory, and its boot: two runs with equal values cannot overlap in time.
 	// If it is empty, no run continues the chain of one that has crashed.
 	LockID string
+	// VerifyDescriptor, unless it is nil, replaces protocol.VerifyDescriptor for a tally's descriptors. A load generator's relays share its result.
+	VerifyDescriptor func(network.Chain, protocol.SignedDescriptor) (*protocol.Round, error)
 }
 
 // Relay implements node.Machine.
@@ -82,6 +84,9 @@ type Relay struct {
 
 // New restores a relay from its store. If it resumes from a checkpoint, it removes that checkpoint before it returns.
 func New(env *node.Environment, options Options) *Relay {
+	if options.VerifyDescriptor == nil {
+		options.VerifyDescriptor = protocol.VerifyDescriptor
+	}
 	r := &Relay{env: env, options: options, memberships: map[identity.PublicKey]*network.Membership{}, heardAt: map[string]time.Duration{}}
 	// The restoration starts writes, whose tasks take the mutex.
 	r.mutex.Lock()

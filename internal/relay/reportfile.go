@@ -12,8 +12,6 @@ const (
 	reportsName = "sealed-reports"
 	// saveTimeoutDivisor gives the part of report_grace for which a report waits for its file. A slow disk must not cost the deadline.
 	saveTimeoutDivisor = 10
-	// reportOverheadPerKeeper exceeds the usual size of a roundRecord without its descriptor and vector.
-	reportOverheadPerKeeper = 2560
 )
 
 // savedReport is a round's entry in the file reportsName.
@@ -57,17 +55,6 @@ func (r *Relay) restoreReport(record *roundRecord) {
 	}
 	if record.Progress.Coverage == nil {
 		r.tracker.RemoveRound(round.Coverage)
-	}
-}
-
-// reserveReportSpace allocates the blocks of a report before the relays' reports compete for them.
-func (r *Relay) reserveReportSpace() {
-	for _, round := range r.rounds {
-		size := len(round.Signed.Body) + round.GetShape(round.Roles).GetByteCount() + len(round.Network.Keepers)*reportOverheadPerKeeper
-		if size > r.reportFile.capacity {
-			r.reportFile.capacity = size
-			r.startWrite(&r.reportFile)
-		}
 	}
 }
 

@@ -48,8 +48,8 @@ func (r *Relay) loadSchedule() (record scheduleRecord) {
 }
 
 func (r *Relay) saveSchedule() {
+	r.reserveSpace()
 	r.startWrite(&r.schedule.file)
-	r.reserveReportSpace()
 }
 
 func (r *Relay) snapshotSchedule() (content any, afterWrite func(error)) {

@@ -6,8 +6,14 @@ import (
 	"time"
 )
 
-// storageRetryInterval is the time between two attempts to repeat the writes after a storage error.
-const storageRetryInterval = 10 * time.Second
+const (
+	// storageRetryInterval is the time between two attempts to repeat the writes after a storage error.
+	storageRetryInterval = 10 * time.Second
+	// scheduleSizeFactor gives the schedule's capacity from a descriptor's size. It usually has up to three, and some smaller fields.
+	scheduleSizeFactor = 4
+	// overheadPerKeeper exceeds a keeper's usual part of a stored report's enrollment and signatures.
+	overheadPerKeeper = 2560
+)
 
 // storageState describes the writes that only serve a later restart. Counting goes on without them.
 type storageState struct {
@@ -32,6 +38,18 @@ func (r *Relay) recordStorageOutcome(err error) bool {
 
 func (r *Relay) listStateFiles() []*stateFile {
 	return []*stateFile{&r.schedule.file, &r.chains.file, &r.consents.file, &r.reportFile}
+}
+
+// reserveSpace sizes the files for the held rounds, so that none needs new blocks when all relays report.
+func (r *Relay) reserveSpace() {
+	for _, round := range r.rounds {
+		r.schedule.file.capacity = scheduleSizeFactor * len(round.Signed.Body)
+		size := len(round.Signed.Body) + round.GetShape(round.Roles).GetByteCount() + len(round.Network.Keepers)*overheadPerKeeper
+		if size > r.reportFile.capacity {
+			r.reportFile.capacity = size
+			r.startWrite(&r.reportFile)
+		}
+	}
 }
 
 // findStorageError also reports a write that has stalled.

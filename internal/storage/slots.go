@@ -17,7 +17,7 @@ import (
 // A file of Update has two slots of equal size. A slot is a record, extended by zeros and cut into sectors, each of which begins
 // with a CRC-32C of its rest that starts from the slot's size. The record's payload is a sequence number (8 bytes) and the data. A disk writes a sector completely
 // or not at all, so an interrupted write leaves valid sectors and an invalid record, whereas damage leaves an invalid sector.
-// See journal/relay-writes.md.
+// See journal/relay-state-files.md.
 const (
 	sectorSize, sectorDataSize = 512, 512 - crc32.Size
 	// slotAlignment keeps the write of one slot from touching a block of the other.

@@ -114,19 +114,8 @@ func (p *process) Call(peer network.Collector, request protocol.Message, timeout
 // discardingStore saves the memory of the files, which only a restart would read.
 type discardingStore struct{ node.Store }
 
-func (discardingStore) Write(string, []byte) error     { return nil }
-func (discardingStore) Overwrite(string, []byte) error { return nil }
-
-func (s discardingStore) OpenLog(name string, visit func(int64, []byte)) (node.Log, error) {
-	empty, err := s.Store.OpenLog(name, visit)
-	return discardingLog{empty}, err
-}
-
-type discardingLog struct{ node.Log }
-
-func (discardingLog) Append(records [][]byte) ([]int64, error) {
-	return make([]int64, len(records)), nil
-}
+func (discardingStore) Write(string, []byte) error       { return nil }
+func (discardingStore) Update(string, []byte, int) error { return nil }
 
 type confirmationHandler struct {
 	slog.Handler
