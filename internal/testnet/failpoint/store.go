@@ -32,9 +32,9 @@ func (s *store) Write(name string, data []byte) error {
 	return s.injector.applyWrite(name, true, func() error { return s.Store.Write(name, data) })
 }
 
-// Update needs space unless the caller has reserved it.
+// Update assumes the worst case, in which only a relay's consents have their blocks.
 func (s *store) Update(name string, data []byte, capacity int) error {
-	return s.injector.applyWrite(name, len(data) > capacity, func() error { return s.Store.Update(name, data, capacity) })
+	return s.injector.applyWrite(name, name != "consents", func() error { return s.Store.Update(name, data, capacity) })
 }
 
 func (s *store) Overwrite(name string, data []byte) error {
