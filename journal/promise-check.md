@@ -98,7 +98,7 @@ approvals and successors had been tested by their authors, and not together with
 | The truth of a breakdown | its own tolerance for gaps; the seconds that the tick bins show | The latter. Every new statistic reads the same events, so none needs a tolerance, and a gap that one has and another lacks is a violation. |
 | Which files a round used | parse the descriptor; trust `status`; make each version visible in the totals | Visible: each roster omits another relay, and each measurement renames a statistic. The checker needs no binary format, and all rosters have the same thresholds. |
 | A successor | a set of collectors per round; keep the leaving one out of the record | The latter, which changes no rule. It is stopped after its last round, so later results prove the change. The price is that it has no faults. |
-| Finding a relay's count | a vector of multiples; the exact values | Exact values of a pooled statistic, in a prime unit. The tick bins are per relay and public by design, so they cannot serve. Results and timestamps resemble about 40 such numbers per network, and 128 relays gave one chance match, hence the threshold of five. |
+| Finding a relay's count | a vector of multiples; the exact values | Exact values of a pooled statistic, in a prime unit. The tick bins are per relay and public by design, so they cannot serve. Results and timestamps resemble about 40 such numbers per network, of which 3 in 1,000 equalled a count. A fixed threshold of five would fail by chance with 128 relays, so it follows from the density of the counts. |
 | A liar | alter its report; let its daemon send huge values | The daemon. It needs no failpoint, and the spoiled total must still be exact. |
 | Slow links | `tc`; a shared rate in the proxies | The proxies. The test machine has no `netem`, `tbf` needs privileges, and `tests/links` has real TCP. |
 

@@ -155,9 +155,12 @@ func TestVerifyRecordFindsEachBrokenPromiseOfBreakdowns(t *testing.T) {
 		{"blocked relay is included", "blocked", func(r *record.Record) { r.Faults = []record.Fault{newFault("relay-3", record.Blocked, 0, 60)} }},
 		{"block follows the report", "", func(r *record.Record) { r.Faults = []record.Fault{newFault("relay-3", record.Blocked, 42, 60)} }},
 		{"file holds running sums", "no-relay-counts", func(r *record.Record) {
-			for second := range int64(minLeakCount) {
+			for second := range int64(4) {
 				r.Sightings = append(r.Sightings, record.Sighting{Multiple: (10 + second) * fixturePooledMultiple})
 			}
+		}},
+		{"one number equals a count", "", func(r *record.Record) {
+			r.Sightings = append(r.Sightings, record.Sighting{Multiple: fixturePooledMultiple})
 		}},
 		{"scan finds nothing", "no-relay-counts", func(r *record.Record) { r.Sightings = nil }},
 		{"audit names the liar", "", addAudit("relay-2", record.Audit{Named: []string{"relay-2"}})},

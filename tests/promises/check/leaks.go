@@ -1,15 +1,19 @@
 package check
 
 import (
+	"maps"
 	"slices"
 	"strings"
 
 	"github.com/kalvane/kalcount/tests/promises/record"
 )
 
-// minLeakCount is the number of distinct counts that make a leak. A network of 10 relays has about 2,000 such counts among
-// 10^7 multiples, and its files have about 100 other numbers near a multiple, so five match by chance with probability 3e-11.
-const minLeakCount = 5
+const (
+	// maxMatchChance is the probability with which other numbers in the files may be taken for a leak.
+	maxMatchChance = 1e-9
+	// densityRadius is the distance, in multiples, within which the counts around a number give its chance to equal one.
+	densityRadius = 2000
+)
 
 // checkSightings checks that no file has held a relay's pooled count: that of one second, or its sum since the round's start.
 func (c *checker) checkSightings() {
@@ -26,12 +30,29 @@ func (c *checker) checkSightings() {
 	}
 	leaks := slices.DeleteFunc(slices.Clone(c.Sightings), func(sighting record.Sighting) bool { return !isCount[sighting.Multiple] })
 	c.report.Counts["numbers_like_counts"], c.report.Counts["numbers_equal_to_counts"] = len(c.Sightings), len(leaks)
-	if len(leaks) >= minLeakCount {
-		c.addViolation("no-relay-counts", "files have held %d counts of single relays, such as %+v", len(leaks), leaks[:minLeakCount])
+	if computeMatchChance(c.Sightings, isCount, len(leaks)) < maxMatchChance {
+		c.addViolation("no-relay-counts", "files have held %d counts of single relays, such as %+v", len(leaks), leaks[0])
 	}
 	if len(c.totals) > 0 && c.Setup.Liar == "" && !c.hasSightedTotal() {
 		c.addViolation("no-relay-counts", "the scan has found no published total in any file, so it cannot find a relay's count")
 	}
+}
+
+// computeMatchChance bounds the probability that at least matchCount unrelated sightings equal a count. For an expected
+// number m of matches, that is at most m^matchCount / matchCount!.
+func computeMatchChance(sightings []record.Sighting, isCount map[int64]bool, matchCount int) float64 {
+	counts := slices.Sorted(maps.Keys(isCount))
+	var expectedCount float64
+	for _, sighting := range sightings {
+		first, _ := slices.BinarySearch(counts, sighting.Multiple-densityRadius)
+		end, _ := slices.BinarySearch(counts, sighting.Multiple+densityRadius)
+		expectedCount += float64(end-first) / (2 * densityRadius)
+	}
+	chance := 1.0
+	for index := range matchCount {
+		chance *= expectedCount / float64(index+1)
+	}
+	return chance
 }
 
 func (c *checker) hasSightedTotal() bool {
