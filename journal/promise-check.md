@@ -107,12 +107,16 @@ All runs were on 3 cores of a shared machine, with the nodes on a tmpfs, while t
 | Run | Scenarios | Rounds | Published | Faults | Wrong totals |
 |---|---|---|---|---|---|
 | The earlier check: the default set and 14 seeds | 26 | 174 | 144 | 1,981 | 0 |
-| Scripted scenarios, with repeats | 33 | 126 | 123 | 254 | 0 |
-| 16 change seeds; in 7 of them the cores had no idle time | 16 | 128 | 90 | 1,556 | 2, by the probe's dates |
+| Scripted scenarios, with repeats | 41 | 156 | 153 | 293 | 0 |
+| 16 change seeds; in 7 of them the cores had no idle time | 16 | 128 | 90 | 1,556 | 2, probably by the probe's dates |
+| 12 further change seeds, with idle time, half as many faults of relays, and the corrected probe | 12 | 84 | 80 | 744 | 0 |
+
+The last row had no violation. Its results adopted 16 files, withheld a role 8 times and listed a blocked relay 17 times, and 96% of the groups' 95% intervals held the truth. No scan found more counts than chance explains.
+The new scenarios are not in the default set, because the limit on a small group's error has no proven probability of a false failure.
 
 | Finding | Evidence | Outcome |
 |---|---|---|
-| **Slow links amplify the collectors' traffic.** | With three nodes per collector, a result of 108 KB and 1 Mbit/s per node, where `plan` states 0.97, a tally node sent 2.2 MB per round instead of 0.4 to 1.1. Without any fault, results fell behind until rounds were `unconfirmed` for a while. With single nodes failing on overloaded cores, a replicated network lost 7 of 8 rounds. An idle keeper node sends 24 KB/s, which `plan` does not count. | Reported. The scenarios use 4 Mbit/s, at which the settle time must hold; `slowCollectorRate = 125_000` reproduces it. |
+| **Slow links amplify the collectors' traffic.** | With three nodes per collector, a result of 108 KB and 1 Mbit/s per node, where `plan` states 0.97, a tally node sent 2.2 MB per round instead of 0.4 to 1.1. Without any fault, results fell behind until rounds were `unconfirmed` for a while. With single nodes failing on overloaded cores, a replicated network lost 7 of 8 rounds. An idle keeper node sends 24 KB/s, which `plan` does not count. | **Open.** Sending a request to no second node during its transfer did not end it: results were still late and `unconfirmed` for a while. The scenarios use 4 Mbit/s, at which the settle time must hold; `slowCollectorRate = 125_000` reproduces it. |
 | A blocked relay's `status` says that the round will count. | It learned of the block only when its report was refused. | Reported. The check of `status` excuses a block. |
 | `status` said at a round's start that a wrong clock would exclude the relay, and the round included it exactly. | The round was described while that clock was a day ahead. Seen once. | Reported, not diagnosed. |
 | A relay did not report in the 11 s after a restart of the tally, and some nodes served results over 10 s late. | Only on the overloaded cores. | Not diagnosed. A network with breakdowns now counts for more of `-concurrency`. |
