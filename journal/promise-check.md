@@ -116,7 +116,7 @@ The new scenarios are not in the default set, because the limit on a small group
 
 | Finding | Evidence | Outcome |
 |---|---|---|
-| **Slow links amplify the collectors' traffic.** | With three nodes per collector, a result of 108 KB and 1 Mbit/s per node, where `plan` states 0.97, a tally node sent 2.2 MB per round instead of 0.4 to 1.1. Without any fault, results fell behind until rounds were `unconfirmed` for a while. With single nodes failing on overloaded cores, a replicated network lost 7 of 8 rounds. An idle keeper node sends 24 KB/s, which `plan` does not count. | **Open.** Sending a request to no second node during its transfer did not end it: results were still late and `unconfirmed` for a while. The scenarios use 4 Mbit/s, at which the settle time must hold; `slowCollectorRate = 125_000` reproduces it. |
+| **Slow links amplify the collectors' traffic.** | With three nodes per collector, a result of 108 KB and 1 Mbit/s per node, where `plan` states 0.97, a tally node sent 2.2 MB per round instead of 0.4 to 1.1. Without any fault, results fell behind until rounds were `unconfirmed` for a while. With single nodes failing on overloaded cores, a replicated network lost 7 of 8 rounds. An idle keeper node sends 24 KB/s, which `plan` does not count. | **Open.** Sending a request to no second node during its transfer did not end it: results were still late, and nodes reported a false `redundancy_lost`. The scenarios use 4 Mbit/s, at which the settle time must hold; `slowCollectorRate = 125_000` reproduces it. |
 | A blocked relay's `status` says that the round will count. | It learned of the block only when its report was refused. | Reported. The check of `status` excuses a block. |
 | `status` said at a round's start that a wrong clock would exclude the relay, and the round included it exactly. | The round was described while that clock was a day ahead. Seen once. | Reported, not diagnosed. |
 | A relay did not report in the 11 s after a restart of the tally, and some nodes served results over 10 s late. | Only on the overloaded cores. | Not diagnosed. A network with breakdowns now counts for more of `-concurrency`. |
