@@ -50,6 +50,8 @@ The dropped successor's incoming keeper gets no answer at all, and concluded tha
 **Half of a successor did not exclude its replacement.** In 10 of about 10,000 simulated schedules with commands, a committed successor exchanged one of two keepers, and both former keepers then installed another with a new tally. The former tally and the incoming keeper were half of their generation, reached only each other, and omitted the published rounds.
 Half of a generation excludes its successors, but not its siblings. Until it has a result, half of its predecessor must witness too. A forced successor is exempt, since those collectors are gone and its nodes would wait for good.
 
+**A collector's only node trusted itself.** It denied an ended round without a poll, since no round is published without it. With a copy of the tally running, 1 of 2,000 simulated schedules showed that denial. Every node now polls, and the two exceptions are gone.
+
 ## Cost
 
 One small write per round and start, which nothing waits for. A 404 for a closing round takes a round trip to a read quorum, and readers can cause four more polls a second.

@@ -226,3 +226,30 @@ func TestDenialAwaitsAPollThatFollowsTheRequest(t *testing.T) {
 		t.Errorf("an unconfirmed read gives the error %v, so the test does not exercise the poll", err)
 	}
 }
+
+// A copy of the reader has taken its part in the round.
+func TestOnlyNodeOfACollectorDeniesNoRoundWithoutAPoll(t *testing.T) {
+	for _, address := range []string{"tally/0", "keeper-0/0"} {
+		c := newCluster(t, 1)
+		c.runFor(time.Minute)
+		published := c.peers.BuildPublication(t, roundID, protocoltest.Outcome{})
+		assert.RequireNoError(t, c.nodes[0].Merge(&protocol.Evidence{Round: roundID, Descriptor: &published.Result.Descriptor}))
+		c.runFor(2 * time.Second)
+		reader := c.findNode(address)
+		for _, n := range c.nodes {
+			if n != reader {
+				assert.RequireNoError(t, n.Merge(&protocol.Evidence{Round: roundID, Result: published.Encoded, Receipts: published.Summary.Receipts}))
+			}
+		}
+		isConfirmed := false
+		reader.ConfirmRead(roundID, func(err error) { isConfirmed = err == nil })
+		reader.cannotDial = true
+		c.runFor(0)
+		if _, err := reader.ReadResult(roundID); isConfirmed && errors.Is(err, ledger.ErrNotPublished) {
+			t.Errorf("%s denies the round although no peer has answered", address)
+		}
+		reader.cannotDial = false
+		c.runFor(5 * time.Second)
+		c.expectReadError(roundID, nil)
+	}
+}

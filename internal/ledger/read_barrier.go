@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/ledger/clock"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
@@ -95,23 +94,17 @@ func (l *Ledger) isUnpublished(entry *Entry, isMatch func(*peer) bool) bool {
 	// At its publication, a result may be on only one node of each collector.
 	matchCount := 0
 	for _, collector := range entry.Network.ListCollectors() {
-		if collector.PublicKey != l.key && l.hasAllNodes(collector.PublicKey, isMatch) {
+		nodes := l.peersByCollector[collector.PublicKey]
+		if collector.PublicKey != l.key && len(nodes) > 0 && countPeers(nodes, isMatch) == len(nodes) {
 			matchCount++
 		}
 	}
 	return matchCount >= getReadQuorum(entry.Network)
 }
 
-// wouldHaveCertificate reports whether this node or a peer for which isMatch holds has the certificate of each published
-// round. Before a release, that is on one node of the tally and on a majority of each keeper's nodes.
+// wouldHaveCertificate reports whether a peer for which isMatch holds has the certificate of each published round. Before a
+// release, that is on a majority of each keeper's nodes. This node's own lack shows nothing, since a copy of it may be running.
 func (l *Ledger) wouldHaveCertificate(generation *network.Generation, isMatch func(*peer) bool) bool {
-	isOwnKeeperHolder := generation.FindKeeper(l.key) >= 0 && l.isInEveryQuorum(isMatch)
-	isOwnTallyHolder := generation.Tally.PublicKey == l.key && l.hasAllNodes(l.key, isMatch)
 	_, otherKeeperCount := l.countNodeQuorums(generation.Keepers, isMatch)
-	return isOwnKeeperHolder || isOwnTallyHolder || otherKeeperCount > 0 && l.hasReadQuorum(generation, isMatch)
-}
-
-// hasAllNodes reports whether isMatch holds for every node of a collector, apart from this one.
-func (l *Ledger) hasAllNodes(key identity.PublicKey, isMatch func(*peer) bool) bool {
-	return slices.Contains(l.peerKeys, key) && !slices.ContainsFunc(l.peersByCollector[key], func(p *peer) bool { return !isMatch(p) })
+	return otherKeeperCount > 0 && l.hasReadQuorum(generation, isMatch)
 }
