@@ -41,3 +41,4 @@ In 3 of 1,500 further seeds, a tally's node called an empty address, for a keepe
 About one schedule in eight needed the runbook's forced successor, after installations without every endorsement or after lost disks.
 In 1 of 10,000 later seeds, `node replace` ran at a restored tally before that had fetched a committed successor which moved it. The new membership ended at the successor's start, and no sibling polled the new node again. The node commands now fetch the committed successors first.
 Four more seeds were the oracle's fault: two proposals that move different nodes have one digest, and it took the addresses in a keeper's own file for an uncommitted generation.
+In 1 of 8,000 further seeds, a keeper withdrew from a committed successor, because the tally had installed a replacement and so forgotten the commit. Any holder of the file could still have passed it to that keeper. A node now keeps the digest of every committed successor that it has had.

@@ -256,3 +256,14 @@ func TestNodeThatHasMissedAnEndorsementCannotDropIt(t *testing.T) {
 		assert.RequireNoError(t, s.install(stale, s.path))
 	}
 }
+
+// Whoever still has the committed file can pass it on, and the keeper would then install it.
+func TestCommittedSuccessorThatTheTallyHasReplacedCannotBeWithdrawn(t *testing.T) {
+	s := newSuccession(t)
+	replacement, err := s.propose(s.tally, Proposal{Entries: []config.Entry{newKeeperEntry("keeper-d", 4)}})
+	assert.RequireNoError(t, err)
+	assert.RequireNoError(t, s.endorse(s.keeperA, s.keeperB, s.tally))
+	assert.RequireNoError(t, s.install(s.tally, replacement))
+	assert.ExpectError(t, s.install(s.keeperA, s.originalPath), "cannot be withdrawn")
+	assert.RequireNoError(t, s.install(s.keeperA, replacement))
+}

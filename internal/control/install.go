@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/succession"
@@ -94,7 +95,8 @@ func (n *Node) askTally(decision succession.Decision) (hasMajority bool, _ error
 	number := len(decision.Chain) + 1
 	answers := n.askForNetwork(tally)
 	for _, response := range listResponses(answers) {
-		if len(succession.AppendCommitted(decision.Chain, response.Chain)) >= number {
+		wasCommitted := decision.Endorsed != nil && slices.Contains(response.CommittedDigests, decision.Endorsed.ComputeDigest())
+		if wasCommitted || len(succession.AppendCommitted(decision.Chain, response.Chain)) >= number {
 			return false, succession.NewCommittedError(number)
 		} else if response.Decision.Endorses(decision.Endorsed) {
 			return false, fmt.Errorf("the withdrawal is stored, but the tally is endorsing generation %d: repeat this command later", number)

@@ -61,6 +61,8 @@ func (n *Node) updateNetwork(update func(*NetworkFiles) error) error {
 			return err
 		}
 		next.Committed = next.GetEndorsedChain().WithEndorsed(previous.GetEndorsedChain())
+		next.AddCommits(previous.GetEndorsedChain())
+		next.AddCommits(next.Committed)
 		if !hasEqualEncoding(next.Chain, previous.Chain) {
 			if err := n.SaveChain(next.Chain); err != nil {
 				return err

@@ -85,6 +85,7 @@ func (n *Node) DescribeNetwork(peer identity.PublicKey, request *protocol.Networ
 	}
 	response := &protocol.NetworkResponse{
 		Slot: n.Slot, Chain: files.GetEndorsedChain(), Decision: files.Decision, Progress: progress, Memberships: memberships,
+		CommittedDigests: files.CommittedDigests,
 	}
 	if slices.Contains(approval.Kinds, request.WitnessKind) {
 		approvals, _ := n.LoadApprovals(request.WitnessKind) // The node's status reports a corrupt record.

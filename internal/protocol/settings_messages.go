@@ -47,6 +47,8 @@ type NetworkResponse struct {
 	Decision succession.Decision `cbor:"decision"`
 	Progress succession.Progress `cbor:"progress"`
 	Witness  *SignedDescriptor   `cbor:"witness,omitempty"`
+	// CommittedDigests is that of the node's succession.Record.
+	CommittedDigests []codec.Digest `cbor:"committed_digests,omitempty"`
 	// Memberships holds the records of the requesting collector that the node knows.
 	Memberships network.Memberships `cbor:"memberships"`
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"maps"
+	"slices"
 
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/network"
@@ -98,4 +99,15 @@ type Record struct {
 	// Committed is the chain with each committed successor in the form that its endorsements cover. An edit of an address in
 	// the network file invalidates those there.
 	Committed network.Chain `cbor:"committed"`
+	// CommittedDigests names every committed successor that the node has installed, also if another file has replaced it since.
+	CommittedDigests []codec.Digest `cbor:"committed_digests,omitempty"`
+}
+
+// AddCommits extends CommittedDigests by the committed successors of chain.
+func (r *Record) AddCommits(chain network.Chain) {
+	for index, generation := range chain {
+		if digest := generation.ComputeDigest(); !slices.Contains(r.CommittedDigests, digest) && chain.IsCommitted(index) {
+			r.CommittedDigests = append(slices.Clip(r.CommittedDigests), digest)
+		}
+	}
 }
