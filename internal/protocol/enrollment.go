@@ -138,20 +138,44 @@ type Report struct {
 	Enrollment codec.Digest `cbor:"enrollment"`
 	Vector     []byte       `cbor:"vector"`
 	Signature  Signature    `cbor:"signature"`
+	// SealDigest shows that the report has not changed since its seal, which spares the tally the signature's verification.
+	// Anyone can compute it, so a relay sends it only with a report that has never left its memory. See journal/tally-cpu.md.
+	SealDigest codec.Digest `cbor:"seal_digest,omitzero"`
 }
 
-func (r *Report) computeDigest() codec.Digest {
-	return codec.HashValue([]codec.Digest{r.Enrollment, codec.HashBytes(r.Vector)})
+func (r *Report) computeSignedDigest(vectorDigest codec.Digest) codec.Digest {
+	return codec.HashValue([]codec.Digest{r.Enrollment, vectorDigest})
+}
+
+// ComputeFingerprint identifies the vector with the given hash. It cannot confirm a guess of the vector without the signature.
+func (r *Report) ComputeFingerprint(vectorDigest codec.Digest) codec.Digest {
+	return codec.HashValue([]codec.Digest{codec.HashBytes(r.Signature), vectorDigest})
+}
+
+func (r *Round) computeSealDigest(relay identity.PublicKey, enrollment, fingerprint codec.Digest) codec.Digest {
+	return codec.HashBytes(slices.Concat(r.Digest[:], relay[:], enrollment[:], fingerprint[:]))
 }
 
 // SignReport returns the signed report of a masked vector. The report shares the memory of maskedVector.
 func (r *Round) SignReport(key identity.PrivateKey, enrollment codec.Digest, maskedVector []byte) *Report {
 	report := &Report{Round: r.ID, Enrollment: enrollment, Vector: maskedVector}
-	report.Signature = r.sign(key, purposeReport, report.computeDigest())
+	vectorDigest := codec.HashBytes(maskedVector)
+	report.Signature = r.sign(key, purposeReport, report.computeSignedDigest(vectorDigest))
+	report.SealDigest = r.computeSealDigest(key.Public(), enrollment, report.ComputeFingerprint(vectorDigest))
 	return report
 }
 
 // VerifyReport checks the signature of the given relay on report.
 func (r *Round) VerifyReport(relay identity.PublicKey, report *Report) error {
-	return r.verify("the relay", relay, purposeReport, report.computeDigest(), report.Signature)
+	return r.verify("the relay", relay, purposeReport, report.computeSignedDigest(codec.HashBytes(report.Vector)), report.Signature)
+}
+
+// CheckReport returns the fingerprint of a report that the authenticated relay has sent. It requires the right SealDigest, or
+// else the relay's signature.
+func (r *Round) CheckReport(relay identity.PublicKey, report *Report) (fingerprint codec.Digest, err error) {
+	fingerprint = report.ComputeFingerprint(codec.HashBytes(report.Vector))
+	if report.SealDigest != r.computeSealDigest(relay, report.Enrollment, fingerprint) {
+		err = r.VerifyReport(relay, report)
+	}
+	return fingerprint, err
 }

@@ -1,6 +1,7 @@
 package tally
 
 import (
+	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/vector"
 )
@@ -21,7 +22,7 @@ func (t *Tally) recordShareOnCommit(s *shard, relayIndex int, record relayRecord
 // recordRepeatedShare recovers the share of a report whose first confirmation was lost with its commit's answer or its node.
 func (t *Tally) recordRepeatedShare(s *shard, relayIndex int, report *protocol.Report) {
 	known, _ := s.getRecord(relayIndex)
-	if !t.audits.IsRecording(s.c.round) || known.vector != computeVectorDigest(report) {
+	if !t.audits.IsRecording(s.c.round) || known.vector != report.ComputeFingerprint(codec.HashBytes(report.Vector)) {
 		return
 	}
 	if masked, err := vector.FromBytes(s.c.round.GetShape(s.c.roster.Relays[relayIndex].Roles), report.Vector); err == nil {

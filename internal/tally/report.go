@@ -30,7 +30,7 @@ func (t *Tally) handleReport(peer identity.PublicKey, report *protocol.Report, r
 	if t.refuseIfBlocked(s, relayIndex, record, respond) {
 		return
 	}
-	masked, err := c.checkReport(relayIndex, report)
+	masked, fingerprint, err := c.checkReport(relayIndex, report)
 	if refusal, isRefusal := errors.AsType[*protocol.Refusal](err); isRefusal {
 		respond(refusal)
 	} else if err != nil {
@@ -38,31 +38,26 @@ func (t *Tally) handleReport(peer identity.PublicKey, report *protocol.Report, r
 			respond(protocol.Refuse(protocol.Rejected, "%v", err))
 		})
 	} else {
-		record.vector = computeVectorDigest(report)
+		record.vector = fingerprint
 		s.submitRecord(relayIndex, record, masked, t.recordShareOnCommit(s, relayIndex, record, masked, respond))
 	}
 }
 
-// computeVectorDigest returns relayRecord.vector. The signature is never stored, so the digest cannot confirm a guess of the vector.
-func computeVectorDigest(report *protocol.Report) codec.Digest {
-	return codec.HashValue([]codec.Digest{codec.HashBytes(report.Signature), codec.HashBytes(report.Vector)})
-}
-
-// checkReport returns the vector of report, a refusal if not every keeper holds its enrollment, or why it is invalid.
-func (c *collection) checkReport(relayIndex int, report *protocol.Report) (vector.Vector, error) {
+// checkReport returns the vector of report and its fingerprint, a refusal if not every keeper holds its enrollment, or why it is invalid.
+func (c *collection) checkReport(relayIndex int, report *protocol.Report) (masked vector.Vector, fingerprint codec.Digest, err error) {
 	residue, isHeldByAll := c.findResidue(relayIndex, report.Enrollment)
 	if !isHeldByAll {
-		return vector.Vector{}, protocol.Refuse(protocol.EnrollFirst, "enrollment %s is not confirmed", report.Enrollment)
+		return masked, fingerprint, protocol.Refuse(protocol.EnrollFirst, "enrollment %s is not confirmed", report.Enrollment)
 	}
 	relay := &c.roster.Relays[relayIndex]
-	masked, err := vector.FromBytes(c.round.GetShape(relay.Roles), report.Vector)
+	masked, err = vector.FromBytes(c.round.GetShape(relay.Roles), report.Vector)
 	if err == nil {
-		err = c.round.VerifyReport(relay.PublicKey, report)
+		fingerprint, err = c.round.CheckReport(relay.PublicKey, report)
 	}
 	if err == nil && masked.ComputeResidue() != residue {
 		err = errors.New("the report fails its checksum, so its masks would not cancel")
 	}
-	return masked, err
+	return masked, fingerprint, err
 }
 
 // findEarlyAnswer returns the answer to a request for a relay's record if it needs no commit, and otherwise nil.
