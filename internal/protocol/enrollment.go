@@ -139,7 +139,7 @@ type Report struct {
 	Vector     []byte       `cbor:"vector"`
 	Signature  Signature    `cbor:"signature"`
 	// SealDigest shows that the report has not changed since its seal, which spares the tally the signature's verification.
-	// Anyone can compute it, so a relay sends it only with a report that has never left its memory. See journal/tally-cpu.md.
+	// Anyone can compute it, so a stored one does not count: see RestoreSealDigest and journal/tally-cpu.md.
 	SealDigest codec.Digest `cbor:"seal_digest,omitzero"`
 }
 
@@ -153,7 +153,7 @@ func (r *Report) ComputeFingerprint(vectorDigest codec.Digest) codec.Digest {
 }
 
 func (r *Round) computeSealDigest(relay identity.PublicKey, enrollment, fingerprint codec.Digest) codec.Digest {
-	return codec.HashBytes(slices.Concat(r.Digest[:], relay[:], enrollment[:], fingerprint[:]))
+	return codec.HashValue([]codec.Digest{r.Digest, codec.Digest(relay), enrollment, fingerprint})
 }
 
 // SignReport returns the signed report of a masked vector. The report shares the memory of maskedVector.
@@ -168,6 +168,14 @@ func (r *Round) SignReport(key identity.PrivateKey, enrollment codec.Digest, mas
 // VerifyReport checks the signature of the given relay on report.
 func (r *Round) VerifyReport(relay identity.PublicKey, report *Report) error {
 	return r.verify("the relay", relay, purposeReport, report.computeSignedDigest(codec.HashBytes(report.Vector)), report.Signature)
+}
+
+// RestoreSealDigest gives a report from the relay's disk a SealDigest only if its signature is valid.
+func (r *Round) RestoreSealDigest(relay identity.PublicKey, report *Report) {
+	report.SealDigest = codec.Digest{}
+	if fingerprint, err := r.CheckReport(relay, report); err == nil {
+		report.SealDigest = r.computeSealDigest(relay, report.Enrollment, fingerprint)
+	}
 }
 
 // CheckReport returns the fingerprint of a report that the authenticated relay has sent. It requires the right SealDigest, or

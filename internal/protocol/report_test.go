@@ -36,3 +36,23 @@ func TestCheckReportDetectsEveryChangeSinceTheSeal(t *testing.T) {
 		}
 	}
 }
+
+// Whoever can write a relay's state can compute a digest, but no signature.
+func TestStoredSealDigestDoesNotReplaceTheSignature(t *testing.T) {
+	round, key := protocoltest.NewBuilder("seal", 2, 10).BuildRound(t, 86_400), protocoltest.NewKey("relay")
+	report := round.SignReport(key, codec.Digest{1}, []byte{2, 3})
+	expected := report.SealDigest
+	if round.RestoreSealDigest(key.Public(), report); report.SealDigest != expected {
+		t.Errorf("an unchanged report has the seal digest %s, expected %s", report.SealDigest, expected)
+	}
+	report.Vector[0]++
+	fingerprint := report.ComputeFingerprint(codec.HashBytes(report.Vector))
+	report.SealDigest = codec.HashValue([]codec.Digest{round.Digest, codec.Digest(key.Public()), report.Enrollment, fingerprint})
+	if _, err := round.CheckReport(key.Public(), report); err != nil {
+		t.Fatalf("the documented digest is refused: %v", err)
+	}
+	round.RestoreSealDigest(key.Public(), report)
+	if _, err := round.CheckReport(key.Public(), report); err == nil {
+		t.Error("a changed report from the disk is accepted")
+	}
+}

@@ -49,6 +49,7 @@ func (r *Relay) restoreReport(record *roundRecord) {
 	}
 	round.enrollment = &record.Enrollment
 	round.report = record.Report
+	round.RestoreSealDigest(r.env.Key.Public(), round.report)
 	round.saved.record = record
 	if round.Phase != unverified {
 		round.Phase = sealed

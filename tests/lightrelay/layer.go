@@ -7,20 +7,17 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/mask"
+	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/roster"
 	"github.com/kalvane/kalcount/internal/vector"
 )
 
-// computeSlots bounds the relays that verify a descriptor or create masks at once. Thousands of runnable goroutines would delay
+// computeSlots bounds the relays that create masks at once. Thousands of runnable goroutines would delay
 // the others' timers and reads by seconds, which separate machines do not.
 var computeSlots = make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1))
-
-func acquireComputeSlot() (release func()) {
-	computeSlots <- struct{}{}
-	return func() { <-computeSlots }
-}
 
 // ComputeValue returns what a relay adds to the last counter of the common segment, which is the last published one.
 func ComputeValue(relayIndex int) int64 { return int64(relayIndex+1) * int64(relayIndex+1) }
@@ -52,24 +49,24 @@ type layer struct {
 	masked         vector.Vector
 }
 
-// parsedRounds maps the tally's signature of a descriptor to its *protocol.Round.
-var parsedRounds sync.Map
+// verifiedRounds maps the signatures of a descriptor to a func() (*protocol.Round, error) that verifies only once.
+var verifiedRounds sync.Map
+
+// verifyDescriptorOnce lets the relays of a process share each round. Its tally is honest.
+func verifyDescriptorOnce(chain network.Chain, signed protocol.SignedDescriptor) (*protocol.Round, error) {
+	getRound, _ := verifiedRounds.LoadOrStore(codec.HashValue(signed.Signatures), sync.OnceValues(func() (*protocol.Round, error) {
+		return protocol.VerifyDescriptor(chain, signed)
+	}))
+	return getRound.(func() (*protocol.Round, error))()
+}
 
 // schedulePreparations moves the masks of the rounds in status out of their enroll windows.
 func (p *process) schedulePreparations(status *protocol.Status) {
-	if p.PreparationLead == 0 {
-		return
-	}
 	for index, signed := range status.Descriptors {
-		parsed, isParsed := parsedRounds.Load(string(signed.Signatures[0]))
-		if !isParsed {
-			round, err := protocol.ParseDescriptor(p.Settings.Chain, signed)
-			if err != nil {
-				p.Exit(err)
-			}
-			parsed, _ = parsedRounds.LoadOrStore(string(signed.Signatures[0]), round)
+		round, err := verifyDescriptorOnce(p.Settings.Chain, signed)
+		if err != nil {
+			p.Exit(err)
 		}
-		round := parsed.(*protocol.Round)
 		request := round.NewLayerRequest(&protocol.EnrollmentHeader{Descriptor: round.Digest, Relay: p.Key.Public(), Roles: status.Roles[index]}, true)
 		getLayer := sync.OnceValues(func() (layer, error) { return p.computeLayer(request) })
 		if _, isScheduled := p.prepared.LoadOrStore(request.Context, getLayer); !isScheduled {
@@ -96,7 +93,8 @@ func (p *process) CreateLayer(request *mask.LayerRequest, output vector.Vector) 
 
 // computeLayer replaces the noise by the relay's value.
 func (p *process) computeLayer(request *mask.LayerRequest) (created layer, err error) {
-	defer acquireComputeSlot()()
+	computeSlots <- struct{}{}
+	defer func() { <-computeSlots }()
 	created.masked = vector.New(request.Shape)
 	noiseless := *request
 	noiseless.Slice = nil

@@ -64,7 +64,7 @@ func Run(ctx context.Context, options Options) {
 		RawClock:       node.RawClock{BootID: "boot", Read: p.GetUptime},
 		GetProgressAge: client.GetProgressAge,
 		Logger:         slog.New(confirmationHandler{p.LogHandler, p.OnReportConfirmed}),
-	}, relay.Options{Masker: p})
+	}, relay.Options{Masker: p, VerifyDescriptor: verifyDescriptorOnce})
 	connectSourceOnce(machine)
 	for timer := time.NewTimer(0); ctx.Err() == nil; {
 		timer.Reset(time.Until(machine.Step()))
@@ -103,8 +103,7 @@ func (p *process) Wake() {
 
 func (p *process) Call(peer network.Collector, request protocol.Message, timeout time.Duration, done func(protocol.Message, error)) {
 	p.call(peer, request, timeout, func(response protocol.Message, err error) {
-		if status, isStatus := response.(*protocol.Status); isStatus && len(status.Descriptors) > 0 {
-			defer acquireComputeSlot()()
+		if status, isStatus := response.(*protocol.Status); isStatus && p.PreparationLead > 0 {
 			p.schedulePreparations(status)
 		}
 		done(response, err)
