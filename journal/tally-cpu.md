@@ -114,3 +114,17 @@ re-arming epoll 27, and read deadlines 21, of 931.
 
 The target of 0.6 stays out of reach with five exchanges: on loopback each answer costs about 28 us in the kernel, which includes waking the relay. Edge-triggered epoll would save about 12 us, but a missed edge
 would hang a connection, so it was not built.
+
+## A digest in place of the signature's verification
+
+The tally hashed each report twice and verified its signature: 33, 33 and 78 us in one profile. The two tables above kept the signature because it was "the only cryptographic check between the seal and the addition". That asks for a hash, not for a signature.
+
+| The signature gave | Now |
+|---|---|
+| Detection of a change in the relay's or the tally's memory, which the linear checksum can miss | The report's `seal_digest`, computed at the seal. The tally's one hash of the vector serves this and the shard's record. |
+| The relay's identity, round and enrollment | The digest covers all three, and mutual TLS has authenticated the same key. The tally never stored or passed on the signature, so no third party relied on it. |
+| Protection from someone who can write the relay's state, but not read its key | A relay verifies the signature of a report that it loads, and only then sends a digest. |
+| A secret that salts the stored hash of the vector, and the seed of the tally's noise | Unchanged: the relay still signs, in 25 us, and the signature is hashed as before. A dishonest relay can now send any bytes instead, but could already choose among many valid signatures. |
+
+A report whose digest is absent or wrong is judged by its signature, so stored reports of earlier releases need no migration. What is lost is a second line behind TLS: whoever could forge records of an established connection, without the relay's key, could now change a report. The same attacker could already forge the tally's confirmation or the relay's consent.
+The change saves 111 us, and adds 46 bytes to a report. An HMAC as the salt would also have saved the relay's 25 us, but a report stored by v0.3.0 would then need a second rule for its record.
