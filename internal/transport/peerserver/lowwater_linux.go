@@ -3,6 +3,7 @@ package peerserver
 import (
 	"net"
 	"syscall"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -11,7 +12,9 @@ import (
 func countUnreadBytes(socket net.Conn) int {
 	var count uint32
 	if raw := getRawConnection(socket); raw != nil {
-		_ = raw.Control(func(descriptor uintptr) { count, _ = unix.IoctlGetUint32(int(descriptor), unix.SIOCINQ) })
+		_ = raw.Control(func(descriptor uintptr) {
+			_, _, _ = unix.RawSyscall(unix.SYS_IOCTL, descriptor, unix.SIOCINQ, uintptr(unsafe.Pointer(&count)))
+		})
 	}
 	return int(count)
 }

@@ -4,6 +4,7 @@ import (
 	"os"
 	"sync"
 	"syscall"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -96,8 +97,9 @@ func (p *idlePoller) dispatchEvents() {
 	events := make([]unix.EpollEvent, 256)
 	_ = p.raw.Read(func(descriptor uintptr) (isDone bool) {
 		for {
-			// A timeout of 0 never sleeps, so no signal interrupts the call.
-			count, _ := unix.EpollWait(int(descriptor), events, 0)
+			// A timeout of 0 never sleeps, so no signal interrupts the call, and the scheduler need not know of it.
+			result, _, _ := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, descriptor, uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
+			count := int(result)
 			for _, event := range events[:max(count, 0)] {
 				p.mutex.Lock()
 				records := p.waiting[event.Fd]

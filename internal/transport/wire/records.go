@@ -229,6 +229,5 @@ func (c *RecordConn) flush() error {
 	if err := c.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
 		return err
 	}
-	_, err := c.Conn.Write(data)
-	return err
+	return writeNonblocking(c.Conn, data)
 }

@@ -3,6 +3,7 @@
 package wire
 
 import (
+	"net"
 	"syscall"
 	"time"
 )
@@ -15,3 +16,10 @@ func setUserTimeout(syscall.Conn, time.Duration) {}
 
 // restartCongestionControl does nothing: only Linux has the options.
 func restartCongestionControl(syscall.Conn, int) {}
+
+func readNonblocking(socket net.Conn, target []byte) (int, error) { return socket.Read(target) }
+
+func writeNonblocking(socket net.Conn, data []byte) error {
+	_, err := socket.Write(data)
+	return err
+}
