@@ -3,8 +3,10 @@ package probe
 import (
 	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 	"math/bits"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/kalvane/kalcount/tests/promises/record"
@@ -35,7 +37,22 @@ func TestContainsUnmaskedCounters(t *testing.T) {
 		if actual := ContainsUnmaskedCounters(content); actual != test.expected {
 			t.Errorf("%s: ContainsUnmaskedCounters returned %t, expected %t", name, actual, test.expected)
 		}
+		// The checksum of a blank sector depends on the slot's size, and resembles a count for some sizes.
+		for slotSize := 4096; slotSize <= 64*4096; slotSize += 4096 {
+			if actual := ContainsUnmaskedCounters(encodeSlots(content, slotSize)); actual != test.expected {
+				t.Errorf("%s in slots of %d bytes: ContainsUnmaskedCounters returned %t, expected %t", name, slotSize, actual, test.expected)
+			}
+		}
 	}
+}
+
+func encodeSlots(data []byte, slotSize int) []byte {
+	content := make([]byte, 2*slotSize)
+	for sector := range slices.Chunk(content, sectorSize) {
+		data = data[copy(sector[crc32.Size:], data):]
+		binary.LittleEndian.PutUint32(sector, computeSectorChecksum(sector, slotSize))
+	}
+	return content
 }
 
 func TestContainsUnmaskedCountersInLog(t *testing.T) {

@@ -66,6 +66,7 @@ func (s *Scanner) scanFile(path string) {
 			content, _ = io.ReadAll(reader) // An archive that is still being written is read again.
 		}
 	}
+	content = removeSectorChecksums(content)
 	if bytes.Contains(content, []byte(record.ClientAddress)) || eventAddress.Match(content) {
 		s.Writer.AppendFailure("no-raw-events", "%s holds a client's address", path)
 	}
