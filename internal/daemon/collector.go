@@ -36,13 +36,16 @@ func (d *daemon) startCollector(ctx context.Context) (node.Machine, error) {
 	var machine collector
 	var server *peerserver.Server
 	var getNetworkUpdate func() *protocol.NetworkUpdate
+	var getPollSchedule func() node.PollSchedule
 	if d.config.Role == config.Tally {
 		// The tally announces only in answers to the requests that server has passed to it.
 		d.environment.AnnounceAdmission = func(relayCount int) *protocol.Admission { return server.AnnounceAdmission(relayCount) }
 		d.environment.CountReceivedBytes = func(peer identity.PublicKey) int { return server.CountReceivedBytes(peer) }
 		// One round's reports and the next one's enrollments can wait at once, and other requests need sockets too.
 		d.environment.MaxQueuedUploads = max(d.descriptors.Relays/3, 1)
-		machine = tally.New(d.environment)
+		tallyMachine := tally.New(d.environment)
+		machine = tallyMachine
+		getPollSchedule = tallyMachine.GetPollSchedule
 		getNetworkUpdate = machine.GetLedger().GetNetworkUpdate
 	} else {
 		d.services.Go(func() { d.watchRoundKeys(ctx, d.roundKeys) })
@@ -50,6 +53,7 @@ func (d *daemon) startCollector(ctx context.Context) (node.Machine, error) {
 		keeperMachine := keeper.New(d.environment, wrap[node.RoundKeys](d.options.WrapRoundKeys, d.roundKeys))
 		d.environment.Go(func() { eraseKeysPeriodically(ctx, keeperMachine) })
 		machine = keeperMachine
+		getPollSchedule = machine.GetLedger().GetPollSchedule
 	}
 	d.addCloser(d.runtime.StopTasks)
 	d.replicator = d.newReplicator(ctx, machine)
@@ -66,7 +70,7 @@ func (d *daemon) startCollector(ctx context.Context) (node.Machine, error) {
 		MaxRelaySockets:    d.descriptors.Relays,
 		MaxHeldConnections: cmp.Or(d.config.MaxHeldConnections, peerserver.DefaultMaxHeldConnections),
 		GetNetworkUpdate:   getNetworkUpdate,
-		GetPollSchedule:    machine.GetLedger().GetPollSchedule,
+		GetPollSchedule:    getPollSchedule,
 	})
 	if d.config.Role == config.Tally {
 		server.Calibrate()

@@ -26,7 +26,7 @@ func (l *Ledger) GetTiming() Timing {
 	return l.computeTiming()
 }
 
-// GetPollSchedule is peerserver.Options.GetPollSchedule. The interval is half a grace period, or 1 s, which
+// GetPollSchedule returns a schedule without commitments. The interval is half a grace period, or 1 s, which
 // leaves a relay that the tally has forgotten the other half to report again.
 func (l *Ledger) GetPollSchedule() node.PollSchedule {
 	timing, now := l.GetTiming(), l.env.Now()

@@ -3,6 +3,7 @@ package protocol
 import (
 	"crypto/hmac"
 	"crypto/sha256"
+	"math/bits"
 	"slices"
 
 	"github.com/kalvane/kalcount/internal/codec"
@@ -22,15 +23,12 @@ func ComputeConsentQuorum(all privacy.Threshold) int {
 }
 
 // CountMissingConsents returns the least number of further consents with which the tally may sign a proposal: it needs those of
-// a quorum of the listed relays, or of all included ones. inclusions and hasConsented are indexed by relay.
-func CountMissingConsents(all privacy.Threshold, inclusions []Inclusion, hasConsented []bool) int {
+// a quorum of the listed relays, or of all included ones. includedBits and consentBits are in the order of ListIncludedBits.
+func CountMissingConsents(all privacy.Threshold, includedBits, consentBits []byte) int {
 	missingInQuorum, missingIncluded := ComputeConsentQuorum(all), 0
-	for index, inclusion := range inclusions {
-		if hasConsented[index] {
-			missingInQuorum--
-		} else if inclusion == Included {
-			missingIncluded++
-		}
+	for index, consents := range consentBits {
+		missingInQuorum -= bits.OnesCount8(consents)
+		missingIncluded += bits.OnesCount8(includedBits[index] &^ consents)
 	}
 	return max(min(missingInQuorum, missingIncluded), 0)
 }

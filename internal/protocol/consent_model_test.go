@@ -20,8 +20,19 @@ type modelRelay struct {
 	consent    int
 }
 
-// consentRule has the signature of protocol.CountMissingConsents.
+// consentRule has the signature of countMissingConsents.
 type consentRule func(all privacy.Threshold, inclusions []protocol.Inclusion, hasConsented []bool) int
+
+// countMissingConsents is the product's rule. One byte has the bits of maxModelRelayCount relays.
+func countMissingConsents(all privacy.Threshold, inclusions []protocol.Inclusion, hasConsented []bool) int {
+	var consentBits byte
+	for index, isSet := range hasConsented {
+		if isSet {
+			consentBits |= 1 << index
+		}
+	}
+	return protocol.CountMissingConsents(all, protocol.ListIncludedBits(inclusions), []byte{consentBits})
+}
 
 // visitHonestRelays calls visit for each multiset that extends relays by count of the kinds from firstKind on.
 func visitHonestRelays(relays []modelRelay, count, firstKind int, visit func([]modelRelay)) {
@@ -84,12 +95,12 @@ func countConsents(hasConsented []bool) int {
 // acceptConsentCount returns the product's rule, which also signs with getCount consents.
 func acceptConsentCount(getCount func(privacy.Threshold) int) consentRule {
 	return func(all privacy.Threshold, inclusions []protocol.Inclusion, hasConsented []bool) int {
-		return min(protocol.CountMissingConsents(all, inclusions, hasConsented), max(getCount(all)-countConsents(hasConsented), 0))
+		return min(countMissingConsents(all, inclusions, hasConsented), max(getCount(all)-countConsents(hasConsented), 0))
 	}
 }
 
 func TestConsentModelIsolatesNoRelay(t *testing.T) {
-	if err := searchConsentModel(protocol.CountMissingConsents); err != nil {
+	if err := searchConsentModel(countMissingConsents); err != nil {
 		t.Fatal(err)
 	}
 	for defect, rule := range map[string]consentRule{
@@ -98,7 +109,7 @@ func TestConsentModelIsolatesNoRelay(t *testing.T) {
 		"quorum is one less":        acceptConsentCount(func(all privacy.Threshold) int { return protocol.ComputeConsentQuorum(all) - 1 }),
 		"quorum ignores small sets": acceptConsentCount(func(all privacy.Threshold) int { return (all.ListedCount+all.ColludingCount)/2 + 1 }),
 		"one consent may be missing": func(all privacy.Threshold, inclusions []protocol.Inclusion, hasConsented []bool) int {
-			return max(protocol.CountMissingConsents(all, inclusions, hasConsented)-1, 0)
+			return max(countMissingConsents(all, inclusions, hasConsented)-1, 0)
 		},
 	} {
 		if searchConsentModel(rule) == nil {

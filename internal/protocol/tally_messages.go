@@ -183,6 +183,8 @@ type ProgressResponse struct {
 	ReachesKeepers bool `cbor:"reaches_keepers,omitempty"`
 	// Commitment is the one that the node shows to its relays, or zero.
 	Commitment Commitment `cbor:"commitment,omitzero"`
+	// DraftTime is when the node, as an active coordinator, expects to have a draft, in Unix milliseconds.
+	DraftTime int64 `cbor:"draft_time,omitempty"`
 }
 
 // ResendRequest lists the included enrollments whose parts a keeper lacks. The answer is a Confirmation.
@@ -206,8 +208,8 @@ type ConsentRequest struct {
 
 // ConsentResponse answers ConsentRequest.
 type ConsentResponse struct {
-	// HasConsented is indexed by relay.
-	HasConsented []bool `cbor:"has_consented"`
+	// Relays has the bit of each relay that has consented, in the order of ListIncludedBits.
+	Relays []byte `cbor:"relays"`
 	// Conflicts has the indexes of the relays of which any node is known to have had a ConflictNotice.
 	Conflicts []int `cbor:"conflicts,omitempty"`
 }

@@ -24,6 +24,8 @@ var (
 // networkConditions holds the faults of the network.
 type networkConditions struct {
 	partitions []partition
+	// suspendsConnections makes relays collect their statuses by the poll schedule of their node.
+	suspendsConnections bool
 	// The probabilities apply to each message before degradedUntil.
 	degradedUntil                                           time.Duration
 	lossProbability, delayProbability, duplicateProbability float64
@@ -228,7 +230,7 @@ func (c *call) serve() {
 			server.server.Handle(peer, c.request, respond)
 		default:
 			c.fireTriggers()
-			server.server.Handle(peer, server.decodeMessage(c.encoded), respond)
+			server.server.Handle(peer, server.decodeMessage(c.encoded), c.withholdUntilPoll(server, respond))
 		}
 	})
 }

@@ -16,8 +16,8 @@ import (
 
 // The time between two polls for consents is the time since the first divided by consentPollDivisor, within limits.
 const (
-	minConsentPollInterval = 20 * time.Millisecond
-	consentPollDivisor     = 4
+	minConsentPollInterval = 5 * time.Millisecond
+	consentPollDivisor     = 16
 )
 
 // pendingProposal is the committed content of the proposal's register until it is signed. The tally's mutex guards it.
@@ -27,14 +27,13 @@ type pendingProposal struct {
 	proposal     *protocol.Proposal
 	commitment   protocol.Commitment
 	includedBits []byte
-	// conflicts holds the indexes of the relays that have a disputed record, or a conflict notice at any node.
-	conflicts map[int]bool
 	// firstPoll and lastPoll are the times of the requests to the nodes. polls is indexed by slot.
 	firstPoll, lastPoll time.Time
 	polls               []node.Retry
-	// hasConsented is the union of the responses. isChanged is set if missingCount does not reflect it yet.
-	hasConsented []bool
-	isChanged    bool
+	// consentSet is the union of the responses. Its conflicts include the relays that have a disputed record.
+	consentSet
+	// isChanged is set if missingCount does not reflect consentSet yet.
+	isChanged bool
 	// missingCount is the number of further consents that the proposal needs. It is 0 until the relays are asked.
 	missingCount int
 	isApproved   bool
@@ -43,7 +42,7 @@ type pendingProposal struct {
 }
 
 func (c *collection) newPendingProposal(draft []byte) *pendingProposal {
-	p := &pendingProposal{draft: draft, proposal: new(protocol.Proposal), conflicts: map[int]bool{}, hasConsented: make([]bool, len(c.relays)), isChanged: true}
+	p := &pendingProposal{draft: draft, proposal: new(protocol.Proposal), consentSet: newConsentSet(len(c.relays)), isChanged: true}
 	c.env.ExitOnError(codec.Decode(draft, p.proposal))
 	p.commitment = c.round.ComputeCommitment(c.env.Key, p.proposal)
 	p.includedBits = protocol.ListIncludedBits(p.proposal.Inclusions)
@@ -90,7 +89,7 @@ func (t *Tally) pollApproval(r *round, alarm *node.Alarm, timing ledger.Timing) 
 	if p.isChanged {
 		thresholds, err := c.round.GetThresholds(c.roster.Roster)
 		t.env.ExitOnError(err)
-		p.isChanged, p.missingCount = false, protocol.CountMissingConsents(thresholds[0], p.proposal.Inclusions, p.hasConsented)
+		p.isChanged, p.missingCount = false, protocol.CountMissingConsents(thresholds[0], p.includedBits, p.consentBits)
 	}
 	if p.isApproved = p.missingCount == 0; p.isApproved {
 		return
@@ -114,7 +113,7 @@ func (t *Tally) pollApproval(r *round, alarm *node.Alarm, timing ledger.Timing) 
 }
 
 func (t *Tally) pollConsents(c *collection, p *pendingProposal, alarm *node.Alarm, timing ledger.Timing) {
-	request := &protocol.ConsentRequest{Round: c.round.ID, Descriptor: c.round.Digest, Commitment: p.commitment, Known: describeConsents(p.hasConsented, p.conflicts)}
+	request := &protocol.ConsentRequest{Round: c.round.ID, Descriptor: c.round.Digest, Commitment: p.commitment, Known: p.describe()}
 	siblings := t.listSiblings()
 	for slot := range max(len(siblings), t.env.NodeIndex) + 1 {
 		if slot == len(p.polls) {
@@ -127,7 +126,7 @@ func (t *Tally) pollConsents(c *collection, p *pendingProposal, alarm *node.Alar
 			t.mutex.Lock()
 			defer t.mutex.Unlock()
 			if err == nil {
-				mergeConsents(p.hasConsented, p.conflicts, response)
+				p.merge(response)
 				p.isChanged = true
 			}
 			p.polls[slot].End(t.env, err, timing.SyncInterval)

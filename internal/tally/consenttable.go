@@ -10,32 +10,44 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-// consentTable is what this node has heard from the relays of one collection, and from coordinators. The tally's mutex guards it.
-type consentTable struct {
-	// offered is the commitment that this node shows to relays. hasConsented is indexed by relay, and refers to it.
-	offered      protocol.Commitment
-	hasConsented []bool
+// consentSet is what a node knows of the relays' answers to one commitment. Conflicts travel with the consents, so that a proposal
+// flags those of every node whose consents it counts.
+type consentSet struct {
+	// consentBits is protocol.ConsentResponse.Relays.
+	consentBits []byte
 	// conflicts holds the indexes of the relays that have a conflict notice at any node.
 	conflicts map[int]bool
 }
 
-// mergeConsents adds what another node knows to hasConsented and conflicts. Conflicts travel with the consents, so that a proposal
-// flags those of every node whose consents it counts.
-func mergeConsents(hasConsented []bool, conflicts map[int]bool, known *protocol.ConsentResponse) {
-	if len(known.HasConsented) != len(hasConsented) {
+func newConsentSet(relayCount int) consentSet {
+	return consentSet{make([]byte, (relayCount+7)/8), map[int]bool{}}
+}
+
+// merge adds what another node knows.
+func (s *consentSet) merge(known *protocol.ConsentResponse) {
+	if len(known.Relays) != len(s.consentBits) {
 		return
 	}
-	for index := range hasConsented {
-		hasConsented[index] = hasConsented[index] || known.HasConsented[index]
+	for index, consents := range known.Relays {
+		s.consentBits[index] |= consents
 	}
 	for _, relayIndex := range known.Conflicts {
-		conflicts[relayIndex] = true
+		s.conflicts[relayIndex] = true
 	}
 }
 
-func describeConsents(hasConsented []bool, conflicts map[int]bool) protocol.ConsentResponse {
-	return protocol.ConsentResponse{HasConsented: slices.Clone(hasConsented), Conflicts: slices.Sorted(maps.Keys(conflicts))}
+func (s *consentSet) describe() protocol.ConsentResponse {
+	return protocol.ConsentResponse{Relays: slices.Clone(s.consentBits), Conflicts: slices.Sorted(maps.Keys(s.conflicts))}
 }
+
+// consentTable is what this node has heard from the relays of one collection, and from coordinators. The tally's mutex guards it.
+type consentTable struct {
+	// offered is the commitment that this node shows to relays.
+	offered protocol.Commitment
+	consentSet
+}
+
+func (table *consentTable) isOffered() bool { return table.offered != (protocol.Commitment{}) }
 
 // recordConsent takes a held round of a status request. Relays repeat their consent in each. The caller holds the mutex.
 func (t *Tally) recordConsent(peer identity.PublicKey, held protocol.HeldRound) {
@@ -44,7 +56,7 @@ func (t *Tally) recordConsent(peer identity.PublicKey, held protocol.HeldRound) 
 		return
 	}
 	if relayIndex, isListed := r.collection.roster.Indexes[peer]; isListed {
-		r.consents.hasConsented[relayIndex] = true
+		r.consents.consentBits[relayIndex/8] |= 1 << (relayIndex % 8)
 	}
 }
 
@@ -62,15 +74,15 @@ func (t *Tally) answerConsent(c *collection, request *protocol.ConsentRequest) p
 func (t *Tally) updateConsentTable(r *round, commitment protocol.Commitment, known *protocol.ConsentResponse) protocol.ConsentResponse {
 	c, table := r.collection, &r.consents
 	if table.offered != commitment || table.conflicts == nil {
-		*table = consentTable{commitment, make([]bool, len(c.relays)), map[int]bool{}}
+		*table = consentTable{commitment, newConsentSet(len(c.relays))}
 		c.newsCount.Add(1)
 		t.env.Wake()
 	}
-	mergeConsents(table.hasConsented, table.conflicts, known)
+	table.merge(known)
 	for _, relayIndex := range c.listConflictNotices() {
 		table.conflicts[relayIndex] = true
 	}
-	return describeConsents(table.hasConsented, table.conflicts)
+	return table.describe()
 }
 
 // pushConsents takes the commitment of a sibling that cannot dial this node, and sends it the consents that it cannot read.
@@ -85,13 +97,13 @@ func (t *Tally) pushConsents(r *round, slot int, sibling *protocol.ProgressRespo
 	requestNode(t, slot, request, timeout, func(*protocol.ConsentResponse, error) {})
 }
 
-func (t *Tally) getOfferedCommitment(c *collection) protocol.Commitment {
+func (t *Tally) describeDraft(c *collection, response *protocol.ProgressResponse) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if r := t.findRound(c.round.ID); r != nil && r.collection == c {
-		return r.consents.offered
+		response.Commitment = r.consents.offered
+		response.DraftTime = max(r.coordinator.draftTime.UnixMilli(), 0)
 	}
-	return protocol.Commitment{}
 }
 
 // isBypassed reports whether a round awaits its proposal, and a majority of its nodes may work without this one. They

@@ -62,6 +62,8 @@ type siblingProgress struct {
 	residueCursor  protocol.ResidueCursor
 	reachableSlots uint32
 	silence        silence
+	// draftTime is the latest that the node has announced, or zero.
+	draftTime time.Time
 	// reachedKeepersAt is when the latest poll was sent, if the node has answered that it reaches every keeper.
 	reachedKeepersAt time.Time
 	// joinedReturn is the node's ReachableSince as of the latest poll that it has answered as a voter of all its registers.
@@ -123,6 +125,9 @@ func (t *Tally) stepProgress(r *round, entry *ledger.Entry, alarm *node.Alarm, t
 				c.mergeResidues(response.Residues)
 				c.recordDelay(time.UnixMilli(response.LastDelay))
 				c.mergeSequences(response.Sequences)
+				if response.DraftTime != 0 {
+					sibling.draftTime = time.UnixMilli(response.DraftTime)
+				}
 				t.pushConsents(r, slot, response, timing.SyncTimeout)
 				if response.IsJoining {
 					err = errJoining
@@ -219,7 +224,8 @@ func (t *Tally) getSharedFlags(c *collection) ([]relayFlags, codec.Digest) {
 }
 
 func (t *Tally) answerProgress(c *collection, request *protocol.ProgressRequest) *protocol.ProgressResponse {
-	response := &protocol.ProgressResponse{IsJoining: c.isJoining(), ReachesKeepers: t.reachesKeepers(c.round), Sequences: c.listSequences(), Commitment: t.getOfferedCommitment(c)}
+	response := &protocol.ProgressResponse{IsJoining: c.isJoining(), ReachesKeepers: t.reachesKeepers(c.round), Sequences: c.listSequences()}
+	t.describeDraft(c, response)
 	for _, sibling := range t.listSiblings() {
 		if sibling.IsReachable {
 			response.ReachableSlots |= 1 << sibling.Slot

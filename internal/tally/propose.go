@@ -47,7 +47,9 @@ type coordinator struct {
 	lastRecordLoss time.Time
 	// deadline is the one at which this node has begun to close the shards.
 	deadline time.Time
-	update   node.Retry
+	// draftTime is when this node expects to have a draft. It is zero unless isActive is set.
+	draftTime time.Time
+	update    node.Retry
 	// hasBallot is set once an update of the proposal's register has ended, so that the next needs no preparation.
 	hasBallot bool
 	// lastOfferPoll is when the keepers were last asked for a proposal of another run, or there was last no need.
@@ -96,6 +98,7 @@ func (t *Tally) stepCoordinator(r *round, entry *ledger.Entry, alarm *node.Alarm
 		t.updateProposal(r, isClosed && !hasProposal, timing)
 	}
 	if hasProposal || isClosed {
+		state.expectDraft(time.Time{}, alarm.Now)
 		return
 	}
 	if latest != nil && latest.awaitsDraftSet {
@@ -109,6 +112,7 @@ func (t *Tally) stepCoordinator(r *round, entry *ledger.Entry, alarm *node.Alarm
 		}
 		deadline = findLatest(deadline, state.retryDeadline)
 	}
+	state.expectDraft(deadline, alarm.Now)
 	isDeadlineDue := isOutageOver && alarm.PollDeadline(deadline)
 	if s := state.scan; s != nil && s.closes && !s.isComplete && !isDeadlineDue {
 		// An outage has moved the deadline. The shards that are still open may have lost reports that no scan has seen.

@@ -3,16 +3,10 @@ package peerserver
 import (
 	"math/rand/v2"
 	"time"
-
-	"github.com/kalvane/kalcount/internal/node"
 )
 
-const (
-	// maxLastPollRate, per second, keeps the last polls from delaying the reports that follow them.
-	maxLastPollRate = 2500
-	// maxPollScheduleAge keeps thousands of resumptions per second from each taking the ledger's mutex.
-	maxPollScheduleAge = 50 * time.Millisecond
-)
+// maxPollScheduleAge keeps thousands of resumptions per second from each taking the ledger's mutex.
+const maxPollScheduleAge = 50 * time.Millisecond
 
 // updatePollSchedule replaces a schedule that has reached maxPollScheduleAge.
 func (s *Server) updatePollSchedule() {
@@ -28,18 +22,9 @@ func (s *Server) updatePollSchedule() {
 	s.pollSchedule, s.pollScheduleTime = schedule, time.Now()
 }
 
-// drawPollDelay returns the time until the next poll of one of relayCount relays, from a schedule of the given age.
-func drawPollDelay(schedule node.PollSchedule, age time.Duration, relayCount int) time.Duration {
-	delay := schedule.Interval
-	if wait := schedule.TimeToBurst - age; wait > 0 && wait < delay {
-		delay += wait
-	}
-	delay = addJitter(delay)
-	wait, window := schedule.TimeToLastPoll-age, schedule.LastPollWindow
-	if wait > 0 && delay > wait+window && float64(relayCount) < maxLastPollRate*window.Seconds() {
-		return wait + rand.N(window)
-	}
-	return delay
+// drawPollDelay returns the time until a relay's next poll. The caller holds the mutex.
+func (s *Server) drawPollDelay() time.Duration {
+	return s.pollSchedule.DrawDelay(time.Since(s.pollScheduleTime), s.relays.Len()+s.suspended.Len(), rand.Uint64)
 }
 
 // addJitter shortens delay by up to a quarter.

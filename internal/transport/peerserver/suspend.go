@@ -102,7 +102,7 @@ func (c *serverConnection) createOffer(minDelay time.Duration) wire.OutgoingFram
 	state.offeredAt, state.expectsRequest = time.Now(), false
 	_, _ = rand.Read(state.token[:])
 	server.offers[state.token] = c
-	maxDelay := drawPollDelay(server.pollSchedule, time.Since(server.pollScheduleTime), server.relays.Len()+server.suspended.Len())
+	maxDelay := server.drawPollDelay()
 	if state.promptCount > 0 {
 		maxDelay = min(maxDelay, addJitter(max(time.Since(state.promptSince), server.limits.stallInterval)))
 	}
