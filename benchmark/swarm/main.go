@@ -15,6 +15,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/testnet/layout"
 	"github.com/kalvane/kalcount/internal/testnet/workload"
 )
@@ -28,8 +29,8 @@ const (
 	// workloadFormat has the shares of examples/workloads/full-size.toml. A loaded machine pauses all relays at once, which
 	// max_source_gap tolerates.
 	workloadFormat = `
-round_duration = %[1]q
-max_source_gap = %[1]q
+round_duration = %q
+max_source_gap = %q
 enroll_window = %q
 report_grace = %q
 publish_timeout = %q
@@ -53,9 +54,11 @@ type options struct {
 	workload.Topology
 	RelayCount, CounterCount, CountryCount, MaxHeldCount int
 	MissingPercent, RoundCount, ProcessCount, BitCount   int
-	ReportGrace, RoundDuration                           time.Duration
-	Binary, Directory                                    string
-	BasePort                                             int
+	MaxLatency                                           time.Duration
+	measurement.Schedule
+	IdleSpeedup, PausedNode int
+	Binary, Directory       string
+	BasePort                int
 }
 
 func main() {
@@ -74,6 +77,9 @@ func main() {
 	flag.IntVar(&o.ProcessCount, "processes", 0, "number of processes for the relays, or 0 for one per 8,000 and at least 4")
 	flag.DurationVar(&o.ReportGrace, "grace", 4*time.Second, "report_grace, which is half of enroll_window")
 	flag.DurationVar(&o.RoundDuration, "round-duration", 0, "round_duration, or 0 for the least, which is 5 times --grace")
+	flag.DurationVar(&o.MaxLatency, "latency", 0, "limit of a constant delay for each relay's requests")
+	flag.IntVar(&o.PausedNode, "pause-node", 0, "slot of a tally node that gets SIGSTOP during the last round's reports, or 0 for none")
+	flag.IntVar(&o.IdleSpeedup, "idle", 0, "measure the tally between the bursts, with the default schedule's intervals divided by this number")
 	flag.StringVar(&o.Binary, "binary", "", "kalcount binary of the collectors; by default it is built")
 	flag.StringVar(&o.Directory, "output-dir", "", "new directory that keeps the nodes' files, logs and process IDs")
 	isRelayProcess := flag.Bool("relay-process", false, "run relays as standard input directs; only swarm itself sets this")
@@ -95,6 +101,9 @@ func (o *options) applyDefaults() error {
 	if o.RoundDuration == 0 {
 		o.RoundDuration = minDuration
 	}
+	o.EnrollWindow = 2 * o.ReportGrace
+	o.PublishTimeout = 3 * o.ReportGrace
+	o.MaxSourceGap = o.RoundDuration
 	if o.ProcessCount == 0 {
 		o.ProcessCount = max((o.RelayCount+relaysPerProcess-1)/relaysPerProcess, 4)
 	}
@@ -105,6 +114,10 @@ func (o *options) applyDefaults() error {
 		return fmt.Errorf("--round-duration is %s, expected at least %s", o.RoundDuration, minDuration)
 	case o.MissingPercent < 0 || o.MissingPercent > maxMissingPercent:
 		return fmt.Errorf("--missing is %d, expected 0 to %d", o.MissingPercent, maxMissingPercent)
+	case o.PausedNode < 0 || o.PausedNode >= o.TallyNodeCount:
+		return fmt.Errorf("--pause-node is %d, expected less than --tally-nodes", o.PausedNode)
+	case o.IdleSpeedup < 0 || o.IdleSpeedup > maxIdleSpeedup:
+		return fmt.Errorf("--idle is %d, expected 0 to %d", o.IdleSpeedup, maxIdleSpeedup)
 	case o.RoundCount < 1 || o.ProcessCount < 1:
 		return fmt.Errorf("--rounds is %d and --processes is %d, expected positive numbers", o.RoundCount, o.ProcessCount)
 	}
@@ -112,7 +125,7 @@ func (o *options) applyDefaults() error {
 }
 
 func (o *options) buildLayout() (*layout.Layout, error) {
-	plan, err := workload.Parse("the options", fmt.Appendf(nil, workloadFormat, o.RoundDuration, 2*o.ReportGrace, o.ReportGrace, 3*o.ReportGrace,
+	plan, err := workload.Parse("the options", fmt.Appendf(nil, workloadFormat, o.RoundDuration, o.MaxSourceGap, o.EnrollWindow, o.ReportGrace, o.PublishTimeout,
 		o.RelayCount, o.RelayCount*6/13, o.KeeperCount, o.TallyNodeCount, o.KeeperNodeCount, o.CounterCount, o.CountryCount))
 	if err != nil {
 		return nil, err
@@ -145,6 +158,9 @@ func (o *options) runBenchmark(ctx context.Context) (err error) {
 	}
 	if err := o.buildBinary(ctx); err != nil {
 		return err
+	}
+	if o.IdleSpeedup > 0 {
+		o.Schedule = buildIdleSchedule(time.Duration(o.IdleSpeedup))
 	}
 	if err := measureRounds(ctx, o); err != nil {
 		return fmt.Errorf("%w\nfiles and logs are kept in %s", err, o.Directory)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"reflect"
 	"runtime"
@@ -88,6 +89,17 @@ func (r *recorder) wrapCall(call lightrelay.CallFunc, relayIndex int, onSuccess 
 	}
 }
 
+// delayCalls gives a relay a random latency, so that requests of the same instant arrive apart, as those of distant machines do.
+func delayCalls(call lightrelay.CallFunc, maxLatency time.Duration) lightrelay.CallFunc {
+	if maxLatency <= 0 {
+		return call
+	}
+	latency := rand.N(maxLatency)
+	return func(peer network.Collector, request protocol.Message, timeout time.Duration, done func(protocol.Message, error)) {
+		time.AfterFunc(latency, func() { call(peer, request, timeout, done) })
+	}
+}
+
 func (r *recorder) writeFigures(output *json.Encoder, id protocol.RoundID) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -127,7 +139,9 @@ func runRelays(ctx context.Context) error {
 		go lightrelay.Run(relayContext, lightrelay.Options{
 			Index: index, Key: files.DeriveIdentity(files.Relays[index].Name), Settings: settings,
 			LogHandler: logger.With("relay", index).Handler(), PreparationLead: o.ReportGrace,
-			WrapCall:          func(call lightrelay.CallFunc) lightrelay.CallFunc { return r.wrapCall(call, index, releaseSlot) },
+			WrapCall: func(call lightrelay.CallFunc) lightrelay.CallFunc {
+				return r.wrapCall(delayCalls(call, o.MaxLatency), index, releaseSlot)
+			},
 			OnReportConfirmed: func(id protocol.RoundID) { r.recordConfirmation(r.reportedAt, id, index) },
 		})
 	}

@@ -7,6 +7,7 @@ import (
 	"log"
 	"maps"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/kalvane/kalcount/benchmark/procfs"
@@ -19,6 +20,8 @@ import (
 
 const (
 	roundPollInterval = 100 * time.Millisecond
+	// pauseDelay follows the end of a round.
+	pauseDelay = 1500 * time.Millisecond
 	// The interval between the polls for a result is the time since the first divided by resultPollDivisor, or this minimum.
 	minResultPollInterval = 5 * time.Millisecond
 	resultPollDivisor     = 50
@@ -57,7 +60,8 @@ func (s *swarm) runRounds() error {
 		return err
 	}
 	defer client.Close()
-	if _, err := s.waitForRound(client, time.Now()); err != nil {
+	firstID, err := s.waitForRound(client, time.Now())
+	if err != nil {
 		return err
 	}
 	startedAt := time.Now()
@@ -65,6 +69,9 @@ func (s *swarm) runRounds() error {
 		return err
 	}
 	log.Printf("%d relays have connected in %.1f s", s.RelayCount, time.Since(startedAt).Seconds())
+	if s.IdleSpeedup > 0 {
+		return s.measureIdleTime(firstID)
+	}
 	id, err := s.waitForRound(client, time.Now().Add(s.files.Measurement.Schedule.EnrollWindow+s.ReportGrace))
 	if err != nil {
 		return err
@@ -76,7 +83,10 @@ func (s *swarm) runRounds() error {
 	if _, err := s.queryRelays(0); err != nil {
 		return err
 	}
-	for range s.RoundCount {
+	for index := range s.RoundCount {
+		if s.PausedNode > 0 && index == s.RoundCount-1 {
+			go s.pauseNodeAt(id.Time().Add(s.RoundDuration + pauseDelay))
+		}
 		if err := s.measureRound(client, id); err != nil {
 			return fmt.Errorf("round %s: %w", id, err)
 		}
@@ -87,6 +97,15 @@ func (s *swarm) runRounds() error {
 		fmt.Printf("peak memory: tally node %d MiB, keeper node %d MiB, all relays %d MiB\n", slices.Max(peaks.tallyNodes)>>20, slices.Max(peaks.keeperNodes)>>20, peaks.relays>>20)
 	}
 	return err
+}
+
+// pauseNodeAt makes a node silent for the rest of the run.
+func (s *swarm) pauseNodeAt(instant time.Time) {
+	if s.sleepUntil(instant) == nil {
+		if err := syscall.Kill(s.collectorIDs[s.PausedNode], syscall.SIGSTOP); err != nil {
+			s.cancel(err)
+		}
+	}
 }
 
 // waitForRound returns the first round that starts after earliestStart, once the tally has described it.
