@@ -148,7 +148,7 @@ type ConflictNotice struct {
 	Round RoundID `cbor:"round"`
 }
 
-// SequenceRequest carries a number that a relay raises while it counts a round. The answer is a Confirmation, or the refusal
+// SequenceRequest carries a number that a relay raises while it counts a round. The answer is a TimeResponse, or the refusal
 // Conflict if the node has had a higher one: the relay's memory has then been reverted.
 type SequenceRequest struct {
 	Round    RoundID `cbor:"round"`
@@ -161,8 +161,8 @@ type TimeRequest struct {
 	Sequence SequenceRequest `cbor:"sequence,omitzero"`
 }
 
-// TimeResponse answers TimeRequest.
+// TimeResponse answers TimeRequest and SequenceRequest.
 type TimeResponse struct {
-	// Time is in Unix milliseconds.
+	// Time is in Unix milliseconds. A node that doubts it refuses a TimeRequest, and answers a SequenceRequest with 0.
 	Time int64 `cbor:"time"`
 }

@@ -173,8 +173,8 @@ type ProgressResponse struct {
 	// Residues lists those that the node has completed since the request's cursor, and ResidueCursor follows them.
 	Residues      []EnrollmentResidue `cbor:"residues,omitempty"`
 	ResidueCursor ResidueCursor       `cbor:"residue_cursor"`
-	// Sequences has the highest number of each relay's SequenceRequests. It is empty if all are 0.
-	Sequences []uint32 `cbor:"sequences,omitempty"`
+	// Sequences has the highest number of each relay's SequenceRequests, as a varint. It is empty if all are 0.
+	Sequences []byte `cbor:"sequences,omitempty"`
 	// IsJoining is set while the node is no voter of one of the round's registers.
 	IsJoining bool `cbor:"is_joining,omitempty"`
 	// ReachableSlots has one bit per other node that answers the sender's polls.

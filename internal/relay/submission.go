@@ -139,7 +139,10 @@ func (r *Relay) sendRequest(l *link, round *roundState, now time.Time) {
 	sequence := protocol.SequenceRequest{Round: round.ID, Sequence: round.Sequence}
 	switch s.target.kind {
 	case sequenceRequest:
-		callTally(r, l, round, &sequence, timeout, func(*protocol.Confirmation) { round.advanceSequence(r.env.Now()) })
+		callTally(r, l, round, &sequence, timeout, func(response *protocol.TimeResponse) {
+			r.recordReading(response.Time, sentAt)
+			round.advanceSequence(r.env.Now())
+		})
 	case timeRequest:
 		callTally(r, l, round, &protocol.TimeRequest{Sequence: sequence}, timeout, func(response *protocol.TimeResponse) { r.applyTimeReading(round, response.Time, sentAt) })
 	case enrollRequest:

@@ -110,9 +110,7 @@ func (m *mockTally) answer(node *mockNode, request protocol.Message, now time.Ti
 	case *protocol.StatusRequest:
 		return m.answerStatus(node, request, now)
 	case *protocol.SequenceRequest:
-		if !node.recordSequence(*request) {
-			return protocol.Refuse(protocol.Conflict, "a higher sequence number")
-		}
+		return m.answer(node, &protocol.TimeRequest{Sequence: *request}, now)
 	case *protocol.TimeRequest:
 		if !node.recordSequence(request.Sequence) {
 			return protocol.Refuse(protocol.Conflict, "a higher sequence number")

@@ -224,7 +224,7 @@ func (t *Tally) getSharedFlags(c *collection) ([]relayFlags, codec.Digest) {
 }
 
 func (t *Tally) answerProgress(c *collection, request *protocol.ProgressRequest) *protocol.ProgressResponse {
-	response := &protocol.ProgressResponse{IsJoining: c.isJoining(), ReachesKeepers: t.reachesKeepers(c.round), Sequences: c.listSequences()}
+	response := &protocol.ProgressResponse{IsJoining: c.isJoining(), ReachesKeepers: t.reachesKeepers(c.round), Sequences: c.encodeSequences()}
 	t.describeDraft(c, response)
 	for _, sibling := range t.listSiblings() {
 		if sibling.IsReachable {

@@ -1,6 +1,7 @@
 package tally
 
 import (
+	"encoding/binary"
 	"slices"
 	"sync"
 	"time"
@@ -10,8 +11,8 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-// sequenceSaveInterval is below a relay's least interval, so a crash loses at most the latest of its numbers.
-const sequenceSaveInterval = 5 * time.Second
+// The table is saved savesPerSequenceInterval times between two numbers of a relay, so a crash rarely loses even its latest.
+const savesPerSequenceInterval = 6
 
 // sequenceTable holds the highest number of each relay's SequenceRequests to any node. No confirmation waits until a number
 // is saved or shared: a node that lacks one can miss a revert, but never suspects one.
@@ -45,13 +46,29 @@ func (c *collection) raiseSequence(relayIndex int, number uint32) uint32 {
 	return table.numbers[relayIndex]
 }
 
-// mergeSequences takes the numbers of another node.
-func (c *collection) mergeSequences(numbers []uint32) {
+// mergeSequences takes the result of another node's encodeSequences.
+func (c *collection) mergeSequences(encoded []byte) {
 	c.sequences.mutex.Lock()
 	defer c.sequences.mutex.Unlock()
-	for relayIndex, number := range numbers[:min(len(numbers), len(c.roster.Relays))] {
-		c.raiseSequence(relayIndex, number)
+	for relayIndex := range c.roster.Relays {
+		number, size := binary.Uvarint(encoded)
+		if size <= 0 {
+			return
+		}
+		c.raiseSequence(relayIndex, uint32(number))
+		encoded = encoded[size:]
 	}
+}
+
+// encodeSequences returns protocol.ProgressResponse.Sequences.
+func (c *collection) encodeSequences() []byte {
+	c.sequences.mutex.Lock()
+	defer c.sequences.mutex.Unlock()
+	encoded := make([]byte, 0, 2*len(c.sequences.numbers))
+	for _, number := range c.sequences.numbers {
+		encoded = binary.AppendUvarint(encoded, uint64(number))
+	}
+	return encoded
 }
 
 func (c *collection) listSequences() []uint32 {
@@ -72,7 +89,7 @@ func (c *collection) stepSequences(alarm *node.Alarm) {
 	table := &c.sequences
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
-	if !table.isChanged || table.isSaving || !alarm.PollElapsed(table.savedAt, sequenceSaveInterval) {
+	if !table.isChanged || table.isSaving || !alarm.PollElapsed(table.savedAt, c.round.ComputeSequenceInterval()/savesPerSequenceInterval) {
 		return
 	}
 	table.isChanged, table.isSaving, table.savedAt = false, true, alarm.Now
@@ -107,7 +124,12 @@ func (t *Tally) answerSequence(peer identity.PublicKey, request *protocol.Sequen
 	if refusal := t.recordSequence(peer, request); refusal != nil {
 		return refusal
 	}
-	return &protocol.Confirmation{Incarnation: t.incarnation}
+	now, _, isConfirmed := t.ledger.ReadClockForRelays()
+	if !isConfirmed {
+		return new(protocol.TimeResponse)
+	}
+	t.renewPoll(peer, now)
+	return &protocol.TimeResponse{Time: now.UnixMilli()}
 }
 
 func (t *Tally) answerTimeRequest(peer identity.PublicKey, request *protocol.TimeRequest) protocol.Message {

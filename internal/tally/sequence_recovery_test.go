@@ -32,14 +32,14 @@ func TestSequenceNumbersOutliveTheNodeThatHeardThem(t *testing.T) {
 			c.describeRound()
 			c.enrollRelays()
 			for sequence := range uint32(3) {
-				nodetest.RequireAnswer[protocol.Confirmation](t, c.sendToNode(0, 1, &protocol.SequenceRequest{Round: roundID, Sequence: sequence}))
+				nodetest.RequireAnswer[protocol.TimeResponse](t, c.sendToNode(0, 1, &protocol.SequenceRequest{Round: roundID, Sequence: sequence}))
 				c.advanceBy(6 * time.Second)
 			}
 			slot := test.fail(c)
 			c.advanceBy(6 * time.Second)
 			c.requireRefusalCode(c.sendToNode(slot, 1, &protocol.SequenceRequest{Round: roundID, Sequence: 1}), protocol.Conflict)
-			nodetest.RequireAnswer[protocol.Confirmation](t, c.sendToNode(slot, 1, &protocol.SequenceRequest{Round: roundID, Sequence: 2}))
-			nodetest.RequireAnswer[protocol.Confirmation](t, c.sendToNode(slot, 0, &protocol.SequenceRequest{Round: roundID}))
+			nodetest.RequireAnswer[protocol.TimeResponse](t, c.sendToNode(slot, 1, &protocol.SequenceRequest{Round: roundID, Sequence: 2}))
+			nodetest.RequireAnswer[protocol.TimeResponse](t, c.sendToNode(slot, 0, &protocol.SequenceRequest{Round: roundID}))
 			c.advanceTo(c.round.Times.GetEndTime())
 			c.sendReports(0xff)
 			c.advanceTo(c.round.Times.GetExpiryTime())
