@@ -101,7 +101,7 @@ func (s *swarm) queryRelays(id protocol.RoundID) (relayFigures, error) {
 
 // readFigures merges the next answer of every process.
 func (s *swarm) readFigures() (relayFigures, error) {
-	merged := relayFigures{map[int]time.Time{}, map[int]time.Time{}, map[string]int{}, map[string]int{}}
+	merged := relayFigures{map[int]time.Time{}, map[int]time.Time{}, map[string]int{}, map[string]int{}, map[int][]callRecord{}}
 	for _, process := range s.relayProcesses {
 		var figures relayFigures
 		if err := process.answers.Decode(&figures); err != nil {
@@ -109,6 +109,7 @@ func (s *swarm) readFigures() (relayFigures, error) {
 		}
 		maps.Copy(merged.EnrolledAt, figures.EnrolledAt)
 		maps.Copy(merged.ReportedAt, figures.ReportedAt)
+		maps.Copy(merged.Calls, figures.Calls)
 		for name, count := range figures.CallCounts {
 			merged.CallCounts[name] += count
 		}

@@ -39,12 +39,21 @@ type relayFigures struct {
 	EnrolledAt, ReportedAt map[int]time.Time
 	// CallCounts is indexed by the type of the request, and FailureCounts by that and the refusal's code.
 	CallCounts, FailureCounts map[string]int
+	// Calls has those of the relays with the last enrollment and the last report, by relay index.
+	Calls map[int][]callRecord
+}
+
+type callRecord struct {
+	SentAt, EndedAt time.Time
+	// Outcome is empty for a call that has succeeded.
+	Request, Address, Outcome string
 }
 
 type recorder struct {
 	mutex                     sync.Mutex
 	enrolledAt, reportedAt    confirmationTimes
 	callCounts, failureCounts map[string]int
+	calls                     map[int][]callRecord
 }
 
 type confirmationTimes map[protocol.RoundID]map[int]time.Time
@@ -61,24 +70,27 @@ func (r *recorder) recordConfirmation(times confirmationTimes, id protocol.Round
 }
 
 // recordOutcome reports whether the call has succeeded.
-func (r *recorder) recordOutcome(request, response protocol.Message, err error) bool {
+func (r *recorder) recordOutcome(relayIndex int, record callRecord, response protocol.Message, err error) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	name := reflect.TypeOf(request).Elem().Name()
-	r.callCounts[name]++
-	refusal, isRefusal := response.(*protocol.Refusal)
-	if isRefusal {
-		r.failureCounts[name+" "+string(refusal.Code)]++
+	r.callCounts[record.Request]++
+	if refusal, isRefusal := response.(*protocol.Refusal); isRefusal {
+		r.failureCounts[record.Request+" "+string(refusal.Code)]++
+		record.Outcome = refusal.Error()
 	} else if err != nil {
-		r.failureCounts[name]++
+		r.failureCounts[record.Request]++
+		record.Outcome = err.Error()
 	}
-	return err == nil && !isRefusal
+	r.calls[relayIndex] = append(r.calls[relayIndex], record)
+	return record.Outcome == ""
 }
 
 func (r *recorder) wrapCall(call lightrelay.CallFunc, relayIndex int, onSuccess func()) lightrelay.CallFunc {
 	return func(peer network.Collector, request protocol.Message, timeout time.Duration, done func(protocol.Message, error)) {
+		sentAt := time.Now()
 		call(peer, request, timeout, func(response protocol.Message, err error) {
-			if r.recordOutcome(request, response, err) {
+			record := callRecord{SentAt: sentAt, EndedAt: time.Now(), Request: reflect.TypeOf(request).Elem().Name(), Address: peer.Address}
+			if r.recordOutcome(relayIndex, record, response, err) {
 				onSuccess()
 				if enrollment, isEnrollment := request.(*protocol.EnrollRequest); isEnrollment {
 					r.recordConfirmation(r.enrolledAt, enrollment.Round, relayIndex)
@@ -103,10 +115,24 @@ func delayCalls(call lightrelay.CallFunc, maxLatency time.Duration) lightrelay.C
 func (r *recorder) writeFigures(output *json.Encoder, id protocol.RoundID) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	err := output.Encode(relayFigures{r.enrolledAt[id], r.reportedAt[id], r.callCounts, r.failureCounts})
+	calls := map[int][]callRecord{}
+	for _, relayIndex := range []int{findLastRelay(r.enrolledAt[id]), findLastRelay(r.reportedAt[id])} {
+		calls[relayIndex] = r.calls[relayIndex]
+	}
+	err := output.Encode(relayFigures{r.enrolledAt[id], r.reportedAt[id], r.callCounts, r.failureCounts, calls})
 	clear(r.callCounts)
 	clear(r.failureCounts)
 	return err
+}
+
+// findLastRelay returns the index with the latest time, or 0.
+func findLastRelay(confirmedAt map[int]time.Time) (lastIndex int) {
+	for index, instant := range confirmedAt {
+		if instant.After(confirmedAt[lastIndex]) {
+			lastIndex = index
+		}
+	}
+	return lastIndex
 }
 
 // runRelays ends with its input.
@@ -125,7 +151,7 @@ func runRelays(ctx context.Context) error {
 	debug.SetGCPercent(heapGrowthPercent)
 	missingContext, stopMissing := context.WithCancel(ctx)
 	defer stopMissing()
-	r := &recorder{enrolledAt: confirmationTimes{}, reportedAt: confirmationTimes{}, callCounts: map[string]int{}, failureCounts: map[string]int{}}
+	r := &recorder{enrolledAt: confirmationTimes{}, reportedAt: confirmationTimes{}, callCounts: map[string]int{}, failureCounts: map[string]int{}, calls: map[int][]callRecord{}}
 	settings := &node.Settings{Chain: files.BuildChain()}
 	logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
 	connectingSlots := make(chan struct{}, maxConnectingCount)

@@ -174,8 +174,8 @@ func (s *swarm) measureRound(client *results.Client, id protocol.RoundID) error 
 		return err
 	}
 	fmt.Printf("round %s: exact, with %d of %d relays\n", id, s.RelayCount-len(excludedIndexes), s.RelayCount)
-	enrollTime := printBurst("enroll", figures.EnrolledAt, id.Time().Add(-schedule.EnrollWindow))
-	reportTime := printBurst("report", figures.ReportedAt, end)
+	enrollTime := printBurst("enroll", figures.EnrolledAt, figures.Calls, id.Time().Add(-schedule.EnrollWindow))
+	reportTime := printBurst("report", figures.ReportedAt, figures.Calls, end)
 	if s.MissingPercent == 0 {
 		finalizeStart = end.Add(reportTime)
 	}
@@ -192,14 +192,19 @@ func (s *swarm) measureRound(client *results.Client, id protocol.RoundID) error 
 	return nil
 }
 
-// printBurst returns the time from start to the last confirmation.
-func printBurst(name string, confirmedAt map[int]time.Time, start time.Time) time.Duration {
+// printBurst returns the time from start to the last confirmation. It lists the calls that have led to that one.
+func printBurst(name string, confirmedAt map[int]time.Time, calls map[int][]callRecord, start time.Time) time.Duration {
 	instants := slices.SortedFunc(maps.Values(confirmedAt), time.Time.Compare)
 	if len(instants) == 0 {
 		return 0
 	}
 	computeDelay := func(percent int) time.Duration { return instants[(len(instants)-1)*percent/100].Sub(start) }
 	fmt.Printf("  %-10s %.3f s (median %.3f, 99th percentile %.3f)\n", name, computeDelay(100).Seconds(), computeDelay(50).Seconds(), computeDelay(99).Seconds())
+	for _, call := range calls[findLastRelay(confirmedAt)] {
+		if call.SentAt.After(start) && call.SentAt.Before(instants[len(instants)-1]) {
+			fmt.Printf("    %.2f to %.2f s: %s to %s %.80s\n", call.SentAt.Sub(start).Seconds(), call.EndedAt.Sub(start).Seconds(), call.Request, call.Address, call.Outcome)
+		}
+	}
 	return computeDelay(100)
 }
 
