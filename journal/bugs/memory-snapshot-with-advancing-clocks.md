@@ -20,7 +20,7 @@ Found by an independent model, reading the journal.
 
 **Fix.** The tally is a witness. While a relay counts, it sends a sequence number four times per `max_source_gap`, at most every 30 s, and once more with its reading of the time before the report. It raises the number only after a confirmation, so it cannot overtake the tally's while it is cut off. A node refuses a number below one that it has had, and the relay is then excluded as `conflict`. That takes two numbers from the lost execution, which three intervals contain. No pause can cause it.
 
-At first a node kept the numbers in memory, so its restart or a failover hid the revert. Each node now saves its table within 5 s of a change, and takes the other nodes' tables from its polls of their progress.
+At first a node kept the numbers in memory, so its restart or a failover hid the revert. Each node now saves its table within a sixth of the interval after a change, and takes the other nodes' tables from its polls of their progress.
 
 The times follow from the relay's key and the schedule, and the content from the answers, so neither shows its load. The first version stopped when the relay gave up, which an independent model showed to reveal the time of a failed batch. The requests now go on.
 
@@ -32,6 +32,6 @@ The times follow from the relay's key and the schedule, and the content from the
 - Taking every pause for a gap would exclude the relays of a machine that is merely paused, or overloaded in short rounds.
 - Storing the numbers in the shards' registers would cost a replicated write per request, and the relay's requests would depend on the shard's majority.
 
-**Cost.** A new message of protocol 3. With the shipped schedule a relay sends one every 216 s, which is 30 a second from 6,500 relays. Rounds of up to 60 s have none. A tally node writes up to 3 bytes per relay every 5 s, and adds as many to each answer to another node's poll.
+**Cost.** A new message of protocol 3. With the shipped schedule a relay sends one every 216 s, which is 30 a second from 6,500 relays. Rounds of up to 60 s have none. A tally node writes up to 3 bytes per relay every 36 s, and adds about as many to each answer to another node's poll. [Idle relays](../idle-relays.md) has the CPU time.
 
 **Test.** `TestTallyWitnessesARevertBeyondTheAllowance`, `TestSequenceRequestsDoNotDependOnEvents`, `TestSequenceRequestsGoOnAfterTheRoundIsGivenUp`, `TestTallyRefusesASequenceNumberBelowAnEarlierOne`, `TestSequenceNumbersOutliveTheNodeThatHeardThem`.
