@@ -33,7 +33,7 @@ func buildIdleSchedule(speedup time.Duration) measurement.Schedule {
 
 // measureIdleTime prints the tally's CPU time while the relays count the round.
 func (s *swarm) measureIdleTime(id protocol.RoundID) error {
-	interval := s.Schedule.MaxSourceGap / 4
+	interval := s.MaxSourceGap / 4
 	before, err := s.readCPUTimesAt(id.Time().Add(interval))
 	if err != nil {
 		return err
