@@ -86,6 +86,8 @@ type Client struct {
 	options    Options
 	log        sender.Log
 	delivery   delivery
+	// hasSystemClock is set unless the caller has given Options.Now.
+	hasSystemClock bool
 
 	// background is the context of goroutines. It ends in finish.
 	background context.Context
@@ -119,7 +121,7 @@ type Client struct {
 //
 // The run covers the time from Open to Close, so a daemon passes every event of that time to Send.
 func Open(socketPath string, options Options) (*Client, error) {
-	c := &Client{socketPath: resolvePath(socketPath), options: options, warnedCauses: map[string]bool{}}
+	c := &Client{socketPath: resolvePath(socketPath), options: options, hasSystemClock: options.Now == nil, warnedCauses: map[string]bool{}}
 	c.options.applyDefaults(&c.log)
 	if err := c.options.validate(); err != nil {
 		return nil, err

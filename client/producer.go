@@ -3,6 +3,8 @@ package client
 import (
 	"cmp"
 	"errors"
+	"runtime"
+	"syscall"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/stream"
@@ -139,7 +141,7 @@ func (p *producer) reserveSpace(eventCount int64, byteCount int) (tick int64, er
 	if errors.Is(err, ErrClosed) {
 		return 0, err
 	}
-	if !p.options.Undated {
+	if !p.options.Undated && !p.isInOpenSecond() {
 		p.writeDueHeartbeat(p.options.Now())
 	}
 	open := &p.frames[len(p.frames)-1]
@@ -152,6 +154,14 @@ func (p *producer) reserveSpace(eventCount int64, byteCount int) (tick int64, er
 		open.pendingCount += eventCount
 	}
 	return tick, err
+}
+
+// isInOpenSecond reports whether the system's clock is known to show the open frame's second. Where Gettimeofday needs no system
+// call, it costs half of time.Now, which also reads the monotonic clock. Under testing/synctest the seconds never match.
+func (p *producer) isInOpenSecond() bool {
+	var reading syscall.Timeval
+	isFast := runtime.GOOS == "linux" && runtime.GOARCH == "amd64"
+	return isFast && p.hasSystemClock && syscall.Gettimeofday(&reading) == nil && !p.writer.IsHeartbeatDue(reading.Nano()/1e6)
 }
 
 // makeSpace slows a burst down to the speed of a relay that is reading. Otherwise it discards the oldest frames.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"slices"
 
 	"github.com/kalvane/kalcount/internal/stream"
 )
@@ -11,53 +12,51 @@ import (
 // maxInputLineBytes is far over the relay's limit, so the start of a longer line is enough for the relay to reject it.
 const maxInputLineBytes = 4 * stream.MaxLineBytes
 
+const byteOrderMark = "\ufeff"
+
 var errTornInput = errors.New("the input ends within an event, so its writer may have crashed")
 
 // lineSplitter cuts an input into lines. It keeps only an incomplete line, and zeroes that once it is handled.
 type lineSplitter struct {
-	// handleLines gets one or more lines, blank ones too, without byte order marks and trailing white space. The last
-	// may lack its newline. It must not keep them.
+	// handleLines gets one or more lines, blank ones too, without byte order marks. The last may lack its newline.
+	// It must not keep them.
 	handleLines func(lines []byte) error
 	// partial has a fixed capacity, because a growing slice would leave copies of an event in freed memory.
 	partial []byte
 }
 
 // splitLines handles the lines that data completes, and zeroes data.
-func (s *lineSplitter) splitLines(data []byte) (err error) {
+func (s *lineSplitter) splitLines(data []byte) error {
 	defer clear(data)
-	for len(data) > 0 && err == nil {
-		length := bytes.IndexByte(data, '\n')
-		switch {
-		case length < 0:
-			s.extendPartialLine(data)
-			return nil
-		case len(s.partial) > 0:
-			s.extendPartialLine(data[:length])
-			err = s.flushPartialLine()
-		case isTrimmedObject(data[:length]):
-			length = measureTrimmedObjects(data) - 1
-			err = s.handleLines(data[:length+1])
-		default:
-			err = s.handleLine(data[:length])
+	if first, rest, hasNewline := bytes.Cut(data, []byte("\n")); hasNewline && len(s.partial) > 0 {
+		s.extendPartialLine(first)
+		if err := s.flushPartialLine(); err != nil {
+			return err
 		}
-		data = data[length+1:]
+		data = rest
 	}
-	return err
+	lines := data[:bytes.LastIndexByte(data, '\n')+1]
+	s.extendPartialLine(data[len(lines):])
+	if len(lines) > 0 && !mayNeedTrimming(lines) {
+		return s.handleLines(lines)
+	}
+	for line := range bytes.Lines(lines) {
+		if err := s.handleLine(line[:len(line)-1]); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-func isTrimmedObject(line []byte) bool {
-	return len(line) > 0 && line[0] == '{' && line[len(line)-1] == '}'
-}
-
-// measureTrimmedObjects returns the size of the first complete lines of data that need no trimming.
-func measureTrimmedObjects(data []byte) (size int) {
-	for {
-		length := bytes.IndexByte(data[size:], '\n')
-		if length < 0 || !isTrimmedObject(data[size:size+length]) {
-			return size
+// mayNeedTrimming reports whether lines have a carriage return or a byte order mark, or a line may be over the relay's limit only
+// by its trailing white space. It is several times faster than trimLine on each.
+func mayNeedTrimming(lines []byte) bool {
+	for window := range slices.Chunk(lines, stream.MaxLineBytes/2) {
+		if bytes.IndexByte(window, '\n') < 0 {
+			return true
 		}
-		size += length + 1
 	}
+	return bytes.IndexByte(lines, '\r') >= 0 || bytes.Contains(lines, []byte(byteOrderMark))
 }
 
 func (s *lineSplitter) handleLine(line []byte) error {
@@ -107,5 +106,5 @@ func trimLine(line []byte) []byte {
 	if len(line) >= maxInputLineBytes {
 		return line
 	}
-	return bytes.TrimRight(bytes.TrimPrefix(line, []byte("\ufeff")), " \t\r")
+	return bytes.TrimRight(bytes.TrimPrefix(line, []byte(byteOrderMark)), " \t\r")
 }

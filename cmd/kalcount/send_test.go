@@ -21,7 +21,10 @@ func TestSplitterGivesTheSameLinesForEveryReadSizeAndZeroesThem(t *testing.T) {
 	for size := 1; size <= len(text); size++ {
 		var lines []string
 		splitter := lineSplitter{handleLines: func(line []byte) error {
-			lines = append(lines, strings.Split(strings.TrimSuffix(string(line), "\n"), "\n")...)
+			// The relay ignores trailing white space.
+			for text := range strings.Lines(string(line)) {
+				lines = append(lines, strings.TrimRight(text, " \t\r\n"))
+			}
 			return nil
 		}}
 		data := []byte(text)

@@ -2,6 +2,7 @@ package event
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 	"time"
 
@@ -18,6 +19,8 @@ type compiler struct {
 	// ruleIndexes maps a plan and a field to the index of their rule.
 	ruleIndexes map[[2]int]int
 	tables      map[codec.Digest]*addresstable.Table
+	// latestBinnings has the filters, the groupings and the interval of each plan's latest statistic.
+	latestBinnings map[int][]any
 }
 
 // NewClassifier compiles a valid measurement for the vector of a relay with the given roles. sketches holds the
@@ -26,7 +29,7 @@ func NewClassifier(m *measurement.Measurement, sketches []sketch.Parameters, rol
 	layout, lastIndex := m.ComputeLayout(roles), len(m.Statistics)-1
 	c := compiler{
 		Classifier:  &Classifier{rejectedCounter: layout.FirstCounters[lastIndex], detachedMatchers: map[codec.Digest][]*matcher{}},
-		ruleIndexes: map[[2]int]int{}, tables: map[codec.Digest]*addresstable.Table{},
+		ruleIndexes: map[[2]int]int{}, tables: map[codec.Digest]*addresstable.Table{}, latestBinnings: map[int][]any{},
 	}
 	c.fields.addName("type")
 	for index, firstCounter := range layout.FirstCounters[:lastIndex] {
@@ -71,6 +74,9 @@ func (c compiler) addStatistic(statistic *measurement.Statistic, firstCounter in
 	if statistic.Interval > 0 {
 		plan.undatedError = fmt.Errorf("%s event: statistic %q %w", statistic.Event, statistic.Name, ErrUndated)
 	}
+	binning := []any{statistic.Where, statistic.ListGroupings(), statistic.Interval}
+	counter.hasPreviousBins = reflect.DeepEqual(binning, c.latestBinnings[planIndex])
+	c.latestBinnings[planIndex] = binning
 	plan.statistics = append(plan.statistics, counter)
 }
 

@@ -1,6 +1,7 @@
 package event
 
 import (
+	"maps"
 	"slices"
 	"testing"
 
@@ -43,5 +44,21 @@ func TestEventCountsInEverySegmentOfTheRelay(t *testing.T) {
 		if !slices.Equal(counts.Counters(), test.counters) {
 			t.Errorf("roles %q, %s: counters are %v, expected %v", test.roles, test.line, counts.Counters(), test.counters)
 		}
+	}
+}
+
+func TestStatisticsShareABinOnlyIfTheirFiltersAndGroupingsAreEqual(t *testing.T) {
+	state := newTestState(parseMeasurement(t, `statistic = [
+  {name = "count", event = "s", user_bound = 1, group_by = "p", values = [1, 2]},
+  {name = "sum", event = "s", user_bound = 1, group_by = "p", values = [1, 2], sum = ["q"]},
+  {name = "other_values", event = "s", user_bound = 1, group_by = "p", values = [2, 3]},
+  {name = "other_field", event = "s", user_bound = 1, group_by = "q", values = [2, 3]},
+  {name = "filtered", event = "s", user_bound = 1, group_by = "q", values = [2, 3], where.p = [9]},
+  {name = "filtered_sum", event = "s", user_bound = 1, group_by = "q", values = [2, 3], where.p = [9], sum = ["q"]},
+]
+`+privacyTable))
+	err := state.countEvent([]byte(`{"type":"s","p":2,"q":3}`))
+	if expected := (totals{"count/2": 1, "sum/2": 3, "other_values/2": 1, "other_field/3": 1}); err != nil || !maps.Equal(state.getTotals(), expected) {
+		t.Errorf("totals are %v with the error %v, expected %v", state.getTotals(), err, expected)
 	}
 }

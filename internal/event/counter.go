@@ -7,6 +7,8 @@ type statisticCounter struct {
 	filters, dimensions []*matcher
 	// Both are 0 for a statistic without an interval.
 	intervalSeconds, intervalCount int
+	// hasPreviousBins is set if the plan's previous statistic puts every event in the same bin, as a count and a sum by port do.
+	hasPreviousBins bool
 }
 
 // findBin returns the bin of an event at the given second of the round, or noBin.
@@ -31,9 +33,12 @@ func (s *statisticCounter) findBin(line []byte, values []fieldValue, second int)
 // addToCounters adds the event's increments times sign, and reports whether one of their counters has reached 2^63.
 func (p *typePlan) addToCounters(line []byte, second int, values []fieldValue, counters []uint64, sign int64) (hasOverflowed bool) {
 	var union uint64
+	var bin int
 	for index := range p.statistics {
 		statistic := &p.statistics[index]
-		bin := statistic.findBin(line, values, second)
+		if !statistic.hasPreviousBins {
+			bin = statistic.findBin(line, values, second)
+		}
 		if bin == noBin {
 			continue
 		}

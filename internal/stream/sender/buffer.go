@@ -17,7 +17,12 @@ const (
 
 // The pools hold zeroed memory. Fixed chunks, unlike a growing slice, leave no stale copy of an event in freed memory.
 var (
-	chunkPool = sync.Pool{New: func() any { return new([chunkBytes]byte) }}
+	chunkPool = sync.Pool{New: func() any {
+		chunk := new([chunkBytes]byte)
+		// If a nil check read a new page first, the kernel would map its zero page, and fault again at the first write.
+		clear(chunk[:])
+		return chunk
+	}}
 	writePool = sync.Pool{New: func() any { return new([WriteBytes]byte) }}
 )
 
