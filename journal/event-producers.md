@@ -62,6 +62,17 @@ A later profile of `send -- cat` had 26% of its time in wake-ups and context swi
 
 The Go client's last three rows have the same code, and so show the noise. [`Gettimeofday`](experiments/client-gettimeofday.patch) in place of `time.Now` cut its CPU time from 1.65 to 1.41 s. It was rejected because it ignores the clock of `testing/synctest`, in daemons' tests too.
 
+`Gettimeofday` is now only a filter: if it shows the open frame's second, `Send` skips `time.Now`. Under `synctest` the seconds never match. The following are medians of three alternating runs of the benchmark on a saturated machine, on which the first row is slower than the same code was before. Each row adds one change.
+
+| Change | Go client | `--continuous -- cat` | `-- cat` | `FILE` |
+|---|---|---|---|---|
+| None | 4.8 / 2.31 | 4.7 / 2.23 | 6.1 / 2.61 | 11.1 / 3.21 |
+| The relay [searches equal groupings once](event-scanner.md) | 4.8 / 2.35 | 5.1 / 2.43 | 5.8 / 2.59 | 11.5 / 3.46 |
+| The filter | 5.9 / 2.77 (two runs) | | | |
+| A new chunk is written before it is read; lines are trimmed only in a block that may need it | 6.1 / 2.63 | 7.0 / 2.72 | 8.5 / 3.38 | 13.6 / 3.51 |
+
+Go's nil check read each new page of the buffer, so the kernel mapped its zero page and faulted again, with a TLB flush. The last two changes were not measured apart. In three further alternating runs, all changes together gave 2.59, 2.69, 3.06 and 3.55 with the relay, against 2.39, 2.33, 2.64 and 3.27. The relay takes about 210 ns of each event, in a flat profile. The idle follower varied from 0.020 to 0.049% in both versions; it has five wake-ups per poll, two of them of Go's monitor thread.
+
 An idle follower took 0.44 to 0.74% of a core under protocol 1. One poll a second takes 0.066%, and with `GOMAXPROCS(1)` 0.039 to 0.067%, which misses the goal of 0.03%. It makes 6 system calls of its own a second, and the Go runtime turns those into 13 context switches.
 
 - [A timerfd](experiments/follower-timerfd.patch) in place of Go's timer took 500, 461 and 404 µs a second, against 393, 670 and 499 in alternating runs: no clear gain.

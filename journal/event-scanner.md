@@ -43,7 +43,7 @@ heap. `FuzzParseAddressMatchesNetip` ran 1.5 million inputs.
 The branch-free search was a wrong guess. Ports were expected to mispredict, but it measured no better than the plain loop, which is simpler.
 
 The 150 ns aim is missed at the median on the development machine and met only in its least loaded runs. Of a stream's 283 ns, reading takes about 119,
-and the rest is checks and five bin searches. One search per field instead of one per statistic is the next step if the socket path needs it.
+and the rest is checks and five bin searches. A statistic now takes the bin of its predecessor if their filters, groupings and intervals are equal, which leaves three. In five alternating runs on a saturated machine, a stream fell from 353 to 264 ns and the mix from 257 to 198. The branch-free search, tried again, gave 297 and 245.
 A table indexed by port was not built: at 2 bytes per port it is 128 KiB per statistic, to be filled every round.
 
 ## What a missing field means
