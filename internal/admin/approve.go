@@ -190,8 +190,8 @@ func getApprovalKind(path string) approval.Kind {
 	return approval.Roster
 }
 
-// check returns why a, in which the file of changedKind is new, must not be approved. It writes a warning on overlapping
-// roles, which earlier releases have accepted.
+// check returns why a, in which the file of changedKind is new, must not be approved. It writes a warning on roles that
+// every round would withhold, which earlier releases have accepted.
 func (a filePair) check(output io.Writer, changedKind approval.Kind) error {
 	if a.measurement != nil && a.roster != nil {
 		if _, err := privacy.Calibrate(a.measurement, a.roster); err != nil {

@@ -95,11 +95,11 @@ func TestApproveWarnsOfTotalsThatDifferByOneRelay(t *testing.T) {
 		assert.RequireNoError(t, Approve(t.Context(), &output, cfg, configtest.WriteFile(t, filepath.Join(t.TempDir(), name), text), ApproveOptions{}))
 	}
 	approve("new.toml", measurement.DefaultTOML+"[[statistic]]\nname = 'all_streams'\nevent = 'exit_stream'\nuser_bound = 1\n")
-	if strings.Contains(output.String(), "overlap") {
+	if strings.Contains(output.String(), "withholds") {
 		t.Errorf("approve warns although every relay is an exit:\n%s", output.String())
 	}
 	approve("roster.csv", strings.Replace(configtest.FormatRoster(12), "guard exit", "guard", 1))
-	assert.ExpectText(t, output.String(), `Warning: "exit_stream" events are counted at relays and at exit relays`)
+	assert.ExpectText(t, output.String(), "Warning: even if every relay reports, a round withholds the statistics of: exit.")
 }
 
 func TestApproveRefusesTotalThatCouldWrap(t *testing.T) {

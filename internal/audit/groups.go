@@ -73,6 +73,9 @@ func (r *Round) drawPartitions(role roster.Role, nonces []codec.Digest) (*partit
 	if minCount := projection.CountRequiredRelays(threshold); len(p.members) < minCount {
 		return nil, fmt.Errorf("%d %s are included and %d may collude, so an audit needs %d", len(p.members), threshold.DescribeGroup(), p.colludingCount, minCount)
 	}
+	if role != roster.Common && r.SelectWithheldRoles(r.Relays, r.Proposal.Inclusions).Has(role) {
+		return nil, fmt.Errorf("the result withholds the statistics of %s", threshold.DescribeGroup())
+	}
 	p.groupCount = projection.CountGroups(len(p.members))
 	p.groups = make([][projection.PartitionCount]int, len(p.members))
 	random := projection.NewRandom(codec.HashValue(nonces), "partitions", string(role))

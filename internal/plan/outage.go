@@ -30,7 +30,7 @@ type Outages struct {
 type Outage struct {
 	MissingFraction float64 `json:"missing_fraction"`
 	IsPublished     bool    `json:"published"`
-	// Withheld names the statistics and distinct counts whose role is below its threshold.
+	// Withheld names the statistics and distinct counts whose role is withheld.
 	Withheld []string `json:"withheld,omitempty"`
 	// SigmaFactors holds, for each group of Plan.Thresholds, sigma as a multiple of that of the group's honest slices, or nil if
 	// the group is withheld. Above the slice floor, the latter is SigmaRequired.
@@ -43,25 +43,31 @@ type Outage struct {
 
 func predictOutages(m *measurement.Measurement, r *roster.Roster, parameters privacy.Parameters, thresholds []privacy.Threshold, keeperCount int) *Outages {
 	outages := &Outages{KeeperCount: keeperCount, ConsentQuorum: thresholds[0].QuorumCount}
+	listed := privacy.CountRoleSets(r, func(int) bool { return true })
 	for _, percent := range outagePercents {
-		outages.Rows = append(outages.Rows, predictOutage(m, parameters, thresholds, keeperCount, percent))
+		outages.Rows = append(outages.Rows, predictOutage(m, parameters, thresholds, listed, keeperCount, percent))
 		if !m.Privacy.IsNoiseAdaptive() {
 			continue
 		}
 		if adapted, err := privacy.Calibrate(m, r, func(roster.Role) (int, int) { return 100 - percent, 100 }); err == nil {
-			outages.LastingRows = append(outages.LastingRows, predictOutage(m, adapted, thresholds, keeperCount, percent))
+			outages.LastingRows = append(outages.LastingRows, predictOutage(m, adapted, thresholds, listed, keeperCount, percent))
 		}
 	}
 	return outages
 }
 
-func predictOutage(m *measurement.Measurement, parameters privacy.Parameters, thresholds []privacy.Threshold, keeperCount, percent int) Outage {
+func predictOutage(m *measurement.Measurement, parameters privacy.Parameters, thresholds []privacy.Threshold, listed privacy.RoleSetCounts, keeperCount, percent int) Outage {
 	row := Outage{MissingFraction: float64(percent) / 100}
+	countIncluded := func(listedCount int) int { return listedCount - (listedCount*percent+50)/100 }
+	included := privacy.RoleSetCounts{}
+	for roles, listedCount := range listed {
+		included[roles] = countIncluded(listedCount)
+	}
 	includedCounts := privacy.SliceCounts{}
 	for _, threshold := range thresholds {
-		includedCounts[threshold.Role] = threshold.ListedCount - (threshold.ListedCount*percent+50)/100
+		includedCounts[threshold.Role] = countIncluded(threshold.ListedCount)
 	}
-	withheld, hasResult := privacy.SelectWithheldRoles(m, thresholds, includedCounts)
+	withheld, hasResult := privacy.SelectWithheldRoles(m, thresholds, includedCounts, included)
 	if !hasResult {
 		return row
 	}

@@ -107,34 +107,23 @@ func CheckIncluded(m *measurement.Measurement, r *roster.Roster, thresholds []Th
 
 // CountIncluded returns the number of included relays of each role.
 func CountIncluded(r *roster.Roster, isIncluded func(relayIndex int) bool) SliceCounts {
-	counts := SliceCounts{}
-	for roles, count := range countRoleSets(r, isIncluded) {
-		for _, role := range append(roles.List(), roster.Common) {
-			counts[role] += count
-		}
-	}
-	return counts
+	return CountRoleSets(r, isIncluded).CountByRole()
 }
 
-func countRoleSets(r *roster.Roster, isIncluded func(relayIndex int) bool) map[roster.RoleSet]int {
-	relayCounts := map[roster.RoleSet]int{}
-	for index := range r.Relays {
-		if isIncluded(index) {
-			relayCounts[r.Relays[index].Roles]++
-		}
-	}
-	return relayCounts
-}
-
-// SelectWithheldRoles returns the roles that are below their thresholds. There is no result, and no role is withheld, if the
-// common segment is below its threshold, or only rejected_events would remain.
-func SelectWithheldRoles(m *measurement.Measurement, thresholds []Threshold, includedCounts SliceCounts) (withheld roster.RoleSet, hasResult bool) {
+// SelectWithheldRoles returns the roles that are below their thresholds, and those whose totals would combine with other
+// roles' totals of one event to that of too few relays. There is no result, and no role is withheld, if the common segment
+// is below its threshold, or only rejected_events would remain. includedCounts is included.CountByRole(), except in a prediction.
+func SelectWithheldRoles(m *measurement.Measurement, thresholds []Threshold, includedCounts SliceCounts, included RoleSetCounts) (withheld roster.RoleSet, hasResult bool) {
 	var roles []roster.Role
+	var satisfied []Threshold
 	for _, threshold := range thresholds {
 		if includedCounts[threshold.Role] < threshold.MinIncludedCount {
 			roles = append(roles, threshold.Role)
+		} else {
+			satisfied = append(satisfied, threshold)
 		}
 	}
+	roles = append(roles, selectOverlappingRoles(m, satisfied, included)...)
 	hasStatistic := slices.ContainsFunc(m.Statistics, func(s measurement.Statistic) bool {
 		return s.Name != measurement.RejectedEventsName && !slices.Contains(roles, s.Role)
 	})

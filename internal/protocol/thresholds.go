@@ -57,7 +57,7 @@ func (r *Round) CheckInclusions(relays *roster.Roster, inclusions []Inclusion) e
 	return err
 }
 
-// SelectWithheldRoles returns the roles that are below their thresholds, or none if inclusions give no result.
+// SelectWithheldRoles returns the roles whose totals would cover too few relays, or none if inclusions give no result.
 // inclusions has one element per relay.
 func (r *Round) SelectWithheldRoles(relays *roster.Roster, inclusions []Inclusion) roster.RoleSet {
 	if r.Version < firstWithholdingFormat {
@@ -65,7 +65,8 @@ func (r *Round) SelectWithheldRoles(relays *roster.Roster, inclusions []Inclusio
 	}
 	// A roster without thresholds gives no result.
 	thresholds, _ := r.GetThresholds(relays)
-	withheld, _ := privacy.SelectWithheldRoles(&r.Measurement, thresholds, countIncluded(relays, inclusions))
+	included := privacy.CountRoleSets(relays, func(relayIndex int) bool { return inclusions[relayIndex] == Included })
+	withheld, _ := privacy.SelectWithheldRoles(&r.Measurement, thresholds, included.CountByRole(), included)
 	return withheld
 }
 

@@ -134,7 +134,11 @@ func (e SeriesEncoder) AppendRound(text []byte, entry RoundEntry, view *View) []
 
 // ExplainWithholding returns why a withheld statistic has no value.
 func (s *Statistic) ExplainWithholding() string {
-	return "too few " + privacy.DescribeGroup(s.Role) + " are included"
+	reason := "too few " + privacy.DescribeGroup(s.Role) + " are included"
+	if slices.Contains(slices.Concat(privacy.ListSharedEvents(&s.view.Round.Measurement)...), s.Role) {
+		reason += " or they overlap another role that counts the same events"
+	}
+	return reason
 }
 
 // Subtract returns the part of s that the selected statistics of view lack. A withheld statistic may have any bin.

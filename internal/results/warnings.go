@@ -82,7 +82,7 @@ func (v *View) describeOverflows() string {
 
 func (v *View) describeWithheld() string {
 	return v.describeStatistics("Withheld", selectName(func(s *Statistic) bool { return s.IsWithheld }),
-		"Too few relays of their role are included, so they have no value in this round.")
+		"Too few relays of their role are included, or too few that set it apart from another role with the same events, so they have no value in this round.")
 }
 
 func selectName(isSelected func(*Statistic) bool) func(*Statistic) string {

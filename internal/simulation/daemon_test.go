@@ -104,7 +104,10 @@ func (d *daemon) handleEvents() {
 	var lines []byte
 	if s.eventSeed == 0 || s.eventRandom.IntN(2) == 0 {
 		bin, shift := locateEvent(len(s.events))
-		lines = fmt.Appendf(nil, `{"type":"stream","bin":%d,"digit":%d,"client":%q}`+"\n", bin, 1<<shift, event.client)
+		// Overlapping roles that count one type of event would be withheld.
+		for _, eventType := range []string{"stream", "exit_stream", "guard_stream"} {
+			lines = fmt.Appendf(lines, `{"type":%q,"bin":%d,"digit":%d,"client":%q}`+"\n", eventType, bin, 1<<shift, event.client)
+		}
 		s.events = append(s.events, event)
 	}
 	if s.eventRandom.IntN(50) == 0 {

@@ -45,7 +45,7 @@ group_by = "bin"
 value_ranges = ["0-%d"]
 [[statistic]]
 name = "exit_events"
-event = "stream"
+event = "exit_stream"
 role = "exit"
 sum = ["digit"]
 user_bound = 1
@@ -53,7 +53,7 @@ group_by = "bin"
 values = [0]
 [[statistic]]
 name = "guard_events"
-event = "stream"
+event = "guard_stream"
 role = "guard"
 sum = ["digit"]
 user_bound = 1
@@ -61,7 +61,7 @@ group_by = "bin"
 values = [0]
 [[statistic]]
 name = "bridge_events"
-event = "stream"
+event = "exit_stream"
 role = "bridge"
 sum = ["digit"]
 user_bound = 1
@@ -70,7 +70,7 @@ values = [0]
 [[distinct]]
 name = "clients"
 role = "guard"
-event = "stream"
+event = "guard_stream"
 field = "client"
 epsilon = 4
 bits = %d

@@ -32,14 +32,14 @@ const (
 	maxZScore = 6
 )
 
-// statisticRoles has a statistic of each segment.
+// statisticRoles has a statistic of each segment. Each counts the type of event that has its name.
 var statisticRoles = map[string]string{"at_all": "", "at_guards": "guard", "at_exits": "exit"}
 
 // buildMeasurement has the shipped privacy parameters. Every distinct count has its own salt, and so its own error.
 func buildMeasurement() string {
 	text := "[privacy]\nepsilon = 0.3\ndelta = 1e-11\nmin_included_fraction = 0.6\n"
 	for _, name := range slices.Sorted(maps.Keys(statisticRoles)) {
-		text += fmt.Sprintf("[[statistic]]\nname = %q\nevent = 'flow'\nrole = %q\nsum = ['size']\nuser_bound = 100\ngroup_by = 'bin'\nvalue_ranges = ['1-%d']\n",
+		text += fmt.Sprintf("[[statistic]]\nname = %q\nevent = %[1]q\nrole = %q\nsum = ['size']\nuser_bound = 100\ngroup_by = 'bin'\nvalue_ranges = ['1-%d']\n",
 			name, statisticRoles[name], binCount-1)
 	}
 	for index := range distinctCount {
@@ -85,8 +85,11 @@ func (l trafficLog) sendTraffic(t *testing.T, relays []*relay) {
 	var guards []*relay
 	for _, r := range relays {
 		for range 20 {
-			bin, size := 1+rand.IntN(binCount-1), rand.Int64N(1e9)
-			l.getTruth(r.sendEvent(t, `{"type":"flow","bin":%d,"size":%d}`, bin, size), r).sizes[strconv.Itoa(bin)] += size
+			for name, role := range statisticRoles {
+				if bin, size := 1+rand.IntN(binCount-1), rand.Int64N(1e9); strings.Contains(r.roles, role) {
+					l.getTruth(r.sendEvent(t, `{"type":%q,"bin":%d,"size":%d}`, name, bin, size), r).sizes[name+strconv.Itoa(bin)] += size
+				}
+			}
 		}
 		if strings.Contains(r.roles, "guard") {
 			guards = append(guards, r)
@@ -116,7 +119,7 @@ func (l trafficLog) addRound(t *testing.T, samples map[string]*sample, totals ap
 		if role, isSampled := statisticRoles[counter.Statistic]; isSampled {
 			for _, r := range included {
 				if strings.Contains(r.roles, role) {
-					counter.Value -= l.getTruth(totals.Round, r).sizes[counter.Bin]
+					counter.Value -= l.getTruth(totals.Round, r).sizes[counter.Statistic+counter.Bin]
 				}
 			}
 			samples[counter.Statistic].addError(float64(counter.Value), counter.Sigma)

@@ -10,15 +10,15 @@ import (
 	"github.com/kalvane/kalcount/tests/harness/socks"
 )
 
-func formatBytesStatistic(role string) string {
+func formatBytesStatistic(role, eventType string) string {
 	return fmt.Sprintf(`
 [[statistic]]
 name = "%[1]s_bytes"
-event = "exit_stream"
+event = %[2]q
 role = "%[1]s"
 sum = ["bytes_read", "bytes_written"]
 user_bound = 1
-`, role)
+`, role, eventType)
 }
 
 func (d *deployment) createRelayWithRoles(name, roles string, flags ...string) *node {
@@ -29,7 +29,7 @@ func (d *deployment) createRelayWithRoles(name, roles string, flags ...string) *
 	return n
 }
 
-// Each role is at four of eight relays, which is its threshold.
+// Each role is at four of eight relays, which is its threshold, and counts its own type of event.
 func TestSixteenRolesHaveTheirOwnTotalsAndThresholds(t *testing.T) {
 	harness.RequireLongTests(t)
 	const relayCount, roleCount = 8, 16
@@ -40,14 +40,16 @@ func TestSixteenRolesHaveTheirOwnTotalsAndThresholds(t *testing.T) {
 	var rolesByRelay [relayCount]string
 	for roleIndex := range roleCount {
 		role := fmt.Sprint("role_", roleIndex)
-		text += formatBytesStatistic(role)
+		text += formatBytesStatistic(role, role)
 		for offset := range 4 {
 			relayIndex := (roleIndex + offset*(1+roleIndex/relayCount*2)) % relayCount
 			rolesByRelay[relayIndex] += " " + role
-			relaysByRole[role] = append(relaysByRole[role], fmt.Sprint("relay-", relayIndex))
+			relaysByRole[role] = append(relaysByRole[role], fmt.Sprint("relay-", relayIndex, " ", role))
 		}
 	}
+	d.traffic.furtherTypes = map[string][]string{}
 	for index, roles := range rolesByRelay {
+		d.traffic.furtherTypes[fmt.Sprint("relay-", index)] = strings.Fields(roles)
 		d.createRelayWithRoles(fmt.Sprint("relay-", index), roles)
 	}
 	d.WriteFile("measurement.toml", text)
@@ -70,6 +72,25 @@ func TestSixteenRolesHaveTheirOwnTotalsAndThresholds(t *testing.T) {
 	expectText(t, d.RunKalcount("results", "--url", d.Tally.URL, "--network", "network.toml"), "Withheld", "role_0_bytes")
 }
 
+// The total of all relays less that of the exits would be the count of the one relay that is no exit.
+func TestRoleIsWithheldUntilNoDifferenceOfTotalsIsOneRelays(t *testing.T) {
+	harness.RequireLongTests(t)
+	d := newDeployment(t)
+	d.CreateCollectors()
+	exits := d.CreateRelays("a", "b", "c", "d", "e", "f", "g")
+	guard := d.createRelayWithRoles("guard", "guard")
+	d.WriteFile("measurement.toml", strings.Replace(smallMeasurement, "[privacy]", "[privacy]\nmin_included_fraction = 0.63", 1)+addedStatistic)
+	d.startNetwork()
+	start := d.waitForFirstRound()
+	totals := d.fetchVerifiedTotals(d.Keepers[0], start)
+	d.expectValue(totals, "exit_bytes_by_port", "443", d.sumSentBytes(start, totals.Included), eventBytes)
+	if findCounter(totals, "exit_bytes", "") >= 0 {
+		t.Errorf("exit_bytes has a value although round %s includes %q", totals.Round, totals.Included)
+	}
+	guard.Process.Kill()
+	d.checkRound(d.Keepers[0], findNextStart(time.Now()), exits)
+}
+
 // The bridges could reach the tally directly, so the first round shows that they do not try.
 func TestBridgesReportOnlyThroughTheirProxy(t *testing.T) {
 	harness.RequireLongTests(t)
@@ -81,7 +102,7 @@ func TestBridgesReportOnlyThroughTheirProxy(t *testing.T) {
 	for _, name := range bridgeNames {
 		d.createRelayWithRoles(name, "bridge", "--proxy", "socks5://"+proxyAddress)
 	}
-	d.WriteFile("measurement.toml", strings.Replace(smallMeasurement, "[privacy]", "[privacy]\nmin_included_fraction = 0.63", 1)+formatBytesStatistic("bridge"))
+	d.WriteFile("measurement.toml", strings.Replace(smallMeasurement, "[privacy]", "[privacy]\nmin_included_fraction = 0.63", 1)+formatBytesStatistic("bridge", "exit_stream"))
 	d.startNetwork()
 	if totals := d.checkRound(d.Tally, d.waitForFirstRound(), exits); findCounter(totals, "bridge_bytes", "") >= 0 {
 		t.Error("bridge_bytes has a value although no bridge is included")

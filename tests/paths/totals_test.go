@@ -3,6 +3,8 @@ package paths_test
 import (
 	"context"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"sync"
@@ -26,6 +28,8 @@ type traffic struct {
 	mutex sync.Mutex
 	// ticks holds one element per stream, by relay name.
 	ticks map[string][]int64
+	// furtherTypes holds, by relay name, the types of further streams. Their key in ticks is "RELAY TYPE".
+	furtherTypes map[string][]string
 }
 
 // startRelays starts relays, and gives each a source that sends streams until the test ends.
@@ -61,6 +65,12 @@ func (d *deployment) sendStreams(relay *node, source *client.Client) {
 		}
 		if !slices.Contains(d.guardOnlyRelays, relay) {
 			d.traffic.ticks[relay.Name] = append(d.traffic.ticks[relay.Name], tick)
+		}
+		for _, eventType := range d.traffic.furtherTypes[relay.Name] {
+			tick, sendErr := source.Send(fmt.Appendf(nil, `{"type":%q,"bytes_read":%d,"bytes_written":1}`, eventType, eventBytes-1))
+			key := relay.Name + " " + eventType
+			d.traffic.ticks[key] = append(d.traffic.ticks[key], tick)
+			err = errors.Join(err, sendErr)
 		}
 		d.traffic.mutex.Unlock()
 		if err != nil {

@@ -25,14 +25,14 @@ const (
 
 const (
 	// breakdownRelayCount includes the relay that each roster omits.
-	breakdownRelayCount = 10
+	breakdownRelayCount = 13
 	commandTimeout      = 3 * roundSeconds * time.Second
 	pollSeconds         = 1
 	maintainersKeyName  = "maintainers.key"
 	signedRosterName    = "signed-roster.csv"
 )
 
-// rosters is indexed by version. A total of five or six bridges needs four.
+// rosters is indexed by version. A total of five or six bridges needs four, and five other relays, because those count the same events.
 var rosters = []record.Roster{newRoster(9), newRoster(8, 1, 2, 3, 4, 5), newRoster(5, 1, 2, 3, 4, 8, 9), newRoster(4, 0, 1, 2, 3, 6, 7, 8, 9)}
 
 func newRoster(unlistedIndex int, bridgeIndexes ...int) record.Roster {

@@ -30,17 +30,17 @@ const measurementText = `
 schedule = {round_duration = "24h", report_grace = "10m", publish_timeout = "20h", max_source_gap = "5m"}
 privacy = {epsilon = 0.3, delta = 1e-11, min_included_fraction = 0.6, max_colluding_fraction = 0.2, noise_fraction = 0.9}
 statistic = [
-  {name = "by_class", event = "exit_stream", user_bound = 2, group_by = "port", classes = {web = ["80", "443"]}},
-  {name = "by_port", event = "exit_stream", role = "guard", user_bound = 2, group_by = "port", values = [20, 21, "none"]},
+  {name = "by_class", event = "stream", user_bound = 2, group_by = "port", classes = {web = ["80", "443"]}},
+  {name = "by_port", event = "guard_connection", role = "guard", user_bound = 2, group_by = "port", values = [20, 21, "none"]},
   {name = "streams", event = "exit_stream", role = "exit", user_bound = 1, expected_total = 1e4},
   {name = "by_size", event = "exit_stream", role = "exit", user_bound = 100, sum = ["bytes"], group_by = "bytes", edges = [10, 100]},
   {name = "bytes", event = "exit_stream", role = "exit", user_bound = 100, sum = ["bytes"]},
-  {name = "guard_bytes", event = "connection", role = "guard", user_bound = 100, sum = ["bytes"]},
+  {name = "guard_bytes", event = "guard_connection", role = "guard", user_bound = 100, sum = ["bytes"]},
   {name = "all_bytes", event = "connection", user_bound = 100, sum = ["bytes"]},
 ]
 distinct = [
   {name = "clients", event = "connection", field = "client", epsilon = 2, bits = 4224, expected_total = 100, group_by = "transport", values = ["obfs4"]},
-  {name = "guard_clients", event = "connection", role = "guard", field = "client", epsilon = 2, bits = 128, expected_total = 100},
+  {name = "guard_clients", event = "guard_connection", role = "guard", field = "client", epsilon = 2, bits = 128, expected_total = 100},
   {name = "hosts", event = "exit_stream", role = "exit", field = "host", epsilon = 2, bits = 192, expected_total = 100},
 ]
 `

@@ -76,6 +76,17 @@ func (g *generator) writeWithheldResults() {
 	g.writeFile("invalid/withheld-role-omitted.result", "totals", codec.Encode(result))
 	g.writeFile("invalid/withheld-every-role.result", "threshold", codec.Encode(buildResult(0, 4, 8, 9, 10, 11, 12)))
 
+	// All but one of the guards are directories, and both roles count the fetches.
+	builder.Measurement.Statistics[2].Event = "fetch"
+	for index := 5; index < len(builder.Roster.Relays); index++ {
+		builder.Roster.Relays[index].Roles = "guard hsdir"
+	}
+	descriptor = builder.BuildRound(g.t, roundID).Descriptor
+	result = buildResult()
+	g.writeFile("overlapping.result", "", codec.Encode(result))
+	result.Totals.Withheld = ""
+	g.writeFile("invalid/overlapping-role-omitted.result", "totals", codec.Encode(result))
+
 	// The target is one below the threshold of all relays, 13. The slices meet the budget with fewer honest ones.
 	builder.Measurement.Privacy.NoiseFraction = "0.6"
 	descriptor.Noise, err = privacy.Calibrate(builder.Measurement, builder.Roster)

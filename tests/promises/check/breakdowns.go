@@ -63,8 +63,11 @@ func (c *checker) checkWithheld(totals *api.Totals, b *breakdowns) {
 	listedCount := float64(len(b.roster.Bridges))
 	requiredCount := max(math.Ceil(minRoleFraction*listedCount), math.Ceil(record.MaxColludingFraction*listedCount)+3)
 	includedCount := float64(countIncluded(totals, b.roster.Bridges))
+	// All relays count the bridges' events, so the difference of the totals is that of the other relays.
+	otherCount := float64(len(totals.Included)) - includedCount
+	isSeparable := otherCount == 0 || otherCount >= math.Ceil(record.MaxColludingFraction*float64(c.Setup.CountListedRelays()))+3
 	var expected []string
-	if b.hasBridgeTotals = b.version > 0 && includedCount >= requiredCount; b.hasBridgeTotals {
+	if b.hasBridgeTotals = b.version > 0 && includedCount >= requiredCount && isSeparable; b.hasBridgeTotals {
 		c.report.Counts["role_totals"]++
 		if coverage := totals.Coverage[record.BridgeRole]; math.Abs(coverage-includedCount/listedCount) > 1e-9 {
 			c.addViolation("relays-named", "round %s has bridge coverage %v, expected %v", totals.Round, coverage, includedCount/listedCount)

@@ -70,10 +70,21 @@ func (r *round) listSegmentRoles() (roles []string) {
 	return append(slices.Compact(roles)[1:], "")
 }
 
-// listWithheldRoles returns the roles below their thresholds, and whether there is a result nevertheless.
+// listWithheldRoles returns the roles that are below their thresholds or overlap, and whether there is a result nevertheless.
 func (r *round) listWithheldRoles(result object) (roles []string, hasResult bool) {
 	for _, role := range r.listSegmentRoles() {
 		if g := r.describeGroup(result, role); g.includedCount < g.minIncludedCount {
+			roles = append(roles, role)
+		}
+	}
+	published := []string{""}
+	for _, role := range slices.Concat([]string{"guard", "exit"}, r.listSegmentRoles()) {
+		if r.version < 4 || !slices.Contains(r.listSegmentRoles(), role) || slices.Contains(slices.Concat(published, roles), role) {
+			continue
+		}
+		if r.areSeparable(result, append(published, role)) {
+			published = append(published, role)
+		} else {
 			roles = append(roles, role)
 		}
 	}
@@ -81,6 +92,45 @@ func (r *round) listWithheldRoles(result object) (roles []string, hasResult bool
 		return getField[string](entry, "name") != "rejected_events" && !slices.Contains(roles, r.getSegmentRole(entry))
 	})
 	return roles, len(roles) == 0 || r.version >= 4 && hasValue && !slices.Contains(roles, "")
+}
+
+// areSeparable reports whether, for each type of event, all but one of the roles that count it can be removed in turn.
+func (r *round) areSeparable(result object, roles []string) bool {
+	relaysByEvent := map[string]map[string][]string{}
+	for _, entry := range r.listEntries() {
+		if event, role := getField[string](entry, "event"), r.getSegmentRole(entry); slices.Contains(roles, role) {
+			var names []string
+			for relay, isIncluded := range listRelays(result, role) {
+				if isIncluded {
+					names = append(names, getField[string](relay, 0))
+				}
+			}
+			if relaysByEvent[event] == nil {
+				relaysByEvent[event] = map[string][]string{}
+			}
+			relaysByEvent[event][role] = names
+		}
+	}
+	for _, remaining := range relaysByEvent {
+		for range roles {
+			for role, names := range remaining {
+				exclusive, hasEqual := slices.Clone(names), false
+				for otherRole, otherNames := range remaining {
+					if otherRole != role {
+						exclusive = slices.DeleteFunc(exclusive, func(name string) bool { return slices.Contains(otherNames, name) })
+						hasEqual = hasEqual || slices.Equal(names, otherNames)
+					}
+				}
+				if hasEqual || int64(len(exclusive)) >= r.describeGroup(result, role).colludingCount+3 {
+					delete(remaining, role)
+				}
+			}
+		}
+		if len(remaining) > 1 {
+			return false
+		}
+	}
+	return true
 }
 
 // group holds n, m, c and the threshold of the relays of one role.
