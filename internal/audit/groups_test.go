@@ -71,7 +71,8 @@ func TestRecordOmitsASegmentWithTooFewHonestRelays(t *testing.T) {
 			nonces := []codec.Digest{{1}}
 			n.Audit.NonceHashes = []codec.Digest{codec.HashValue(nonces[0])}
 			for includedCount, expectedError := range map[int]string{test.includedCount: test.expectedError, test.includedCount + 1: ""} {
-				n.Proposal = &protocol.Proposal{Inclusions: slices.Repeat([]protocol.Inclusion{protocol.Included}, includedCount)}
+				n.Proposal = &protocol.Proposal{Inclusions: make([]protocol.Inclusion, test.relayCount)}
+				copy(n.Proposal.Inclusions, slices.Repeat([]protocol.Inclusion{protocol.Included}, includedCount))
 				record := n.BuildRecord(nonces, make([][]uint64, test.relayCount))
 				if _, err := record.FindSums("target"); expectedError == "" {
 					assert.RequireNoError(t, err)
