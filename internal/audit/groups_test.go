@@ -2,6 +2,7 @@ package audit
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/kalvane/kalcount/internal/assert"
@@ -82,6 +83,18 @@ func TestRecordOmitsASegmentWithTooFewHonestRelays(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The sum of a partition's groups would be the total that the result withholds.
+func TestRecordOmitsARoleThatOverlapsAnother(t *testing.T) {
+	definition := strings.Replace(byteStatistic, "}]", `}, {name = "all", event = "e", user_bound = 1}]`, 1)
+	n := newSimulatedNetwork(t, newScenario(definition, 200, 0, nil))
+	n.Relays.Relays[0].Roles = ""
+	nonces := []codec.Digest{{1}}
+	n.Audit.NonceHashes = []codec.Digest{codec.HashValue(nonces[0])}
+	n.Proposal = &protocol.Proposal{Inclusions: slices.Repeat([]protocol.Inclusion{protocol.Included}, 200)}
+	_, err := n.BuildRecord(nonces, make([][]uint64, 200)).FindSums("target")
+	assert.ExpectError(t, err, "the result withholds the statistics of exit relays")
 }
 
 func TestCollectorCannotReplaceItsNonce(t *testing.T) {
