@@ -41,7 +41,7 @@ A model that had not written the mechanism checked it against the code.
 | The audit's segment need not be cleared | Holds. It is noise that depends on no count, and an audit requires at least the role's threshold, so no collector keeps sums of a withheld role. |
 | A collector cannot give a withheld role a value | Holds: the honest one clears its own sum, and a verifier clears the total. |
 | No published value depends on a withheld role's counts | Holds only for its own statistics. Its relays still count in their other roles, and in `rejected_events`, which equals their number of events if their daemon omits a field. |
-| The thresholds keep one relay's count hidden | **Fails if overlapping roles count one type of event.** |
+| The thresholds keep one relay's count hidden | Failed if overlapping roles counted one type of event. The next section has the fix. |
 
 ## Overlapping roles on one event
 
@@ -51,12 +51,22 @@ Users keep their guarantee, because both totals are paid for. v0.3.0 has the sam
 
 | Option | Outcome |
 |---|---|
-| A threshold for each combination of roles | Sound, but it withholds totals that a measurement of v0.3.0 publishes, and nearly equal roles would never be published. |
-| Refuse the approval | The roster decides it too, so a network that runs such a measurement could no longer update its roster. It also refuses small networks that follow the manual of v0.3.0. |
-| **`plan` and `approve` name the roles** | Chosen. It does not remove the leak: like a `group_by` on a field that identifies a relay, it is a property of the totals that every collector has approved. |
+| A threshold for each combination of roles | Sound, but a small combination, such as the few relays without any role, would withhold totals from which it cannot be derived. |
+| Refuse the approval | The roster decides it too, so a network that runs such a measurement could no longer update its roster. It must also assume the worst included set: all relays beside 53% guards would be refused, although that is safe with up to 37% missing at random. |
+| `plan` and `approve` name the roles | Built first. It left the leak, did not check a followed roster, and the tally chooses the included set after the approval. |
+| **Withhold a role, by the included set of each round** | Chosen. It reuses the clearing of a small role, so no message changes, and the honest collector alone enforces it. |
 
-`privacy.CheckOverlappingRoles` removes one role at a time. A role can go if its threshold exceeds its relays in the remaining roles by c + 3, since every combination with its total then covers 3 honest relays, or if another role has the same relays.
-If at most one remains, no combination is small. Disjoint roles always pass, and so do all relays beside 24% exits.
+**The rule** is in [Privacy](../docs/privacy.md#thresholds). Order the totals as they are removed, and take the first with a nonzero coefficient in a combination, after merging those with the same relays. Its c + 3 relays that no later total has keep that coefficient, and at most c of them collude. The last total has its threshold.
+A withheld role's total is such a combination or none, so it cannot be derived for too few relays either.
+
+A second reading found this argument sound in the earlier warning, which used the thresholds in place of the included counts. A test now tries all coefficients from -2 to 2 on 2,000 random rosters and included sets.
+The audit had relied on a withheld role being below its threshold. It now asks whether the role is withheld.
+
+**Costs.** The rule is sufficient, not necessary: the least number of relays in a combination is the minimum distance of a code. With all relays beside two roles that partition them, it withholds a role whose total follows from the other two.
+A measurement of v0.3.0 with nearly equal roles on one event stays approved, and loses the later role's statistics until that event gets one role. The simulation and three tests with real processes had such measurements.
+A role that is withheld for its overlap does not extend the deadline. That would delay every round of such a measurement.
+
+**What remains.** The rule knows events by their type. If a daemon reports one thing as two types, or omits a field so that `rejected_events` repeats a count, the totals can still be subtracted.
 
 ## When to give up on a role
 
