@@ -20,9 +20,13 @@ func (s *simulator) canReport(r *relayIdentity, round *observedRound) bool {
 		}
 	}
 	sealedBy := min(round.getCloseTime(), expiry)
+	// A report awaits each source's first heartbeat after the end.
+	awaitedSources := intervals.filter(sourceAbsent, end-maxClockSkew, end+maxClockSkew)
+	lastReportFrom := expiry - 2*s.schedule.ReportGrace
+	isLate := intervals.overlaps(unavailable, lastReportFrom, expiry) || awaitedSources.overlaps(anyEffect, lastReportFrom, expiry)
 	if !round.roster.HasRelay(r.key.Public()) || intervals.overlaps(stateLost|stateReverted, enrollAt-time.Second, sealedBy) ||
 		intervals.overlaps(clockWrong, lossFrom, sealedBy) || r.hasBrokenChain(start, end) || !s.hasEnoughSources(r, start, end) ||
-		round.result == nil && intervals.overlaps(unavailable, expiry-2*s.schedule.ReportGrace, expiry) {
+		round.result == nil && isLate {
 		return false
 	}
 	deliveredAt, isDelivered := s.observations.deliveries[delivery{r.host, round.Digest}]
