@@ -342,3 +342,16 @@ func TestNodeThatFetchesEarlierRoundsAdvisesWaiting(t *testing.T) {
 		t.Errorf("the problems are %v, expected only the advice to wait", problems)
 	}
 }
+
+func TestEmptyTallyAwaitsOneRoundBeforeItDescribesALaterOne(t *testing.T) {
+	c := newCluster(t, 1)
+	c.publishRound(roundID - 600)
+	empty := c.startNode(c.peers.Chain[0].Tally, 0, c.peers.BuildSettings(), nodetest.NewStore())
+	for _, canFetch := range []bool{false, true} {
+		empty.cannotFetch = !canFetch
+		c.runFor(5 * time.Second)
+		if isCaughtUp := empty.IsCaughtUp(roundID + 600); isCaughtUp != canFetch {
+			t.Errorf("with the earlier round: %t, the tally is caught up: %t", canFetch, isCaughtUp)
+		}
+	}
+}

@@ -67,7 +67,12 @@ func (l *Ledger) hasCaughtUpWithKeepers(generation *network.Generation, after pr
 func (l *Ledger) IsCaughtUp(id protocol.RoundID) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.hasCaughtUpWithKeepers(l.GetChain().At(int64(id)), id)
+	generation := l.GetChain().At(int64(id))
+	// Without any round the tally would schedule as in a new network, earlier than the keepers' key deadlines allow.
+	if len(l.entries) == 0 && generation.Tally.PublicKey == l.key {
+		id = 0
+	}
+	return l.hasCaughtUpWithKeepers(generation, id)
 }
 
 // HasHistoryAfter reports whether the ledger has fetched, since it was opened, the rounds after the given one from the tally and a
