@@ -40,7 +40,7 @@ func (p *process) checkVector(masked []byte, isResumable bool) {
 }
 
 // visitVectors calls visit for each masked vector in an encoded value, with the signature beside it or nil. It returns the value,
-// with its commitments cleared.
+// with its commitments and seal digests cleared.
 func (p *process) visitVectors(data []byte, visit func(masked, signature []byte)) (decoded any) {
 	if err := codec.Decode(data, &decoded); err != nil {
 		p.Exit(err)
@@ -56,6 +56,9 @@ func (p *process) visitVectors(data []byte, visit func(masked, signature []byte)
 			if masked, _ := value["vector"].([]byte); len(masked) > 0 {
 				signature, _ := value["signature"].([]byte)
 				visit(masked, signature)
+				// A seal digest is a public function of the vector and the signature beside it.
+				sealDigest, _ := value["seal_digest"].([]byte)
+				clear(sealDigest)
 			}
 			// A commitment is a function of the masked vectors.
 			if commitment, _ := value["consent"].([]byte); len(commitment) > 0 {
