@@ -56,6 +56,7 @@ The command also deletes the number of daemons that a release up to v0.3.0 has l
 }
 
 // waitForRelayFile reports whether, within resetTimeout, the file at path exists or no relay serves the status socket.
+// Each connection to that socket makes the relay look for the file.
 func waitForRelayFile(ctx context.Context, cfg *config.Config, path string) bool {
 	for deadline := time.Now().Add(resetTimeout); time.Now().Before(deadline) && ctx.Err() == nil; time.Sleep(resetPollInterval) {
 		if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {

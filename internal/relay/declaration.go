@@ -11,9 +11,11 @@ import (
 	"github.com/kalvane/kalcount/internal/coverage"
 )
 
-// SourcesName is the state file with the declared sources. Deleting it makes a running relay reload the declaration,
-// and its return confirms that.
+// SourcesName is the state file with the declared sources. Deleting it makes a running relay reload the declaration, at
+// the next GetHealth or within declarationPollInterval, and its return confirms that.
 const SourcesName = "sources"
+
+const declarationPollInterval = 10 * time.Second
 
 var changedDeclarationProblem = coverage.NewProblem("keep the relay and its sources running",
 	"the declared sources have changed since its start")
@@ -34,6 +36,8 @@ type declarationState struct {
 	isSaved bool
 	// hasReloadFailed is set while a reload waits for a readable configuration.
 	hasReloadFailed bool
+	// pollAt is the uptime of the next poll.
+	pollAt time.Duration
 }
 
 // loadDeclaration precedes the restoration of the rounds. It reports whether the previous run had other sources.
@@ -73,9 +77,16 @@ func (r *Relay) saveDeclaration() {
 	}
 }
 
+func (r *Relay) pollDeclaration(now time.Time) {
+	if uptime := r.env.GetUptime(); uptime >= r.declaration.pollAt {
+		r.declaration.pollAt = uptime + declarationPollInterval
+		r.reloadDeclaration(now)
+	}
+}
+
 // reloadDeclaration notices the deletion of the file SourcesName.
 func (r *Relay) reloadDeclaration(now time.Time) {
-	if !r.declaration.isSaved || r.options.ReloadDeclaration == nil {
+	if r.isStopped || !r.declaration.isSaved || r.options.ReloadDeclaration == nil {
 		return
 	}
 	if _, err := r.env.Store.Read(SourcesName); !errors.Is(err, fs.ErrNotExist) {
@@ -93,6 +104,7 @@ func (r *Relay) reloadDeclaration(now time.Time) {
 	r.setDeclaration(declaration)
 	r.applyDeclaration(!slices.Equal(previous, r.declaration.Sources), now)
 	r.env.Logger.Info("reloaded the declared sources", "sources", r.declaration.Sources)
+	r.env.Wake()
 }
 
 // findProblem returns nil unless an earlier release has known more daemons than are declared.

@@ -32,7 +32,7 @@ func TestReloadAppliesTheDeclaredSources(t *testing.T) {
 				retired.stop()
 			}
 			assert.RequireNoError(t, f.store.Remove(relay.SourcesName))
-			f.advanceTo(test.second + 1.1)
+			f.relay.GetHealth()
 			if _, err := f.store.Read(relay.SourcesName); (err == nil) != (test.err == nil) {
 				t.Errorf("reading %s returned %v, expected the file only after a reload", relay.SourcesName, err)
 			}

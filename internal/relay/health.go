@@ -21,6 +21,7 @@ func (r *Relay) GetHealth() node.Health {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	now := r.observeClock()
+	r.reloadDeclaration(now)
 	var health node.Health
 	addProblem := func(kind node.ProblemKind, action, format string, arguments ...any) {
 		health.Problems = append(health.Problems, node.Problem{Kind: kind, Description: fmt.Sprintf(format, arguments...), Action: action})

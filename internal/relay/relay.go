@@ -105,6 +105,8 @@ func (r *Relay) Step() time.Time {
 	if r.isStopped {
 		return alarm.Next
 	}
+	// A Step at a whole second shares the wake-up for a source's heartbeat.
+	alarm.ScheduleStep(alarm.Now.Truncate(stepInterval).Add(stepInterval))
 	r.updateChain()
 	// A wall clock that is ahead of the collectors' time must not make the relay forget its chains. Only a reading shows that.
 	for _, round := range slices.Clone(r.rounds) {
@@ -112,7 +114,7 @@ func (r *Relay) Step() time.Time {
 			r.dropRound(round)
 		}
 	}
-	r.reloadDeclaration(alarm.Now)
+	r.pollDeclaration(alarm.Now)
 	r.failStartedRounds(r.declaration.findProblem(), alarm.Now)
 	r.extendConsentHistory(alarm.Now)
 	r.retryWrites()

@@ -18,6 +18,7 @@ import (
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/storage"
 	"github.com/kalvane/kalcount/internal/succession"
+	"github.com/kalvane/kalcount/internal/unixsocket"
 )
 
 // A relay polls less often: its only file changes a few times a year, and each poll wakes an idle process.
@@ -112,7 +113,7 @@ func (w *Watcher) Run(ctx context.Context, onChange func()) {
 		select {
 		case <-ctx.Done():
 			return
-		case now := <-time.After(interval):
+		case now := <-time.After(unixsocket.ComputeAlignedDelay(interval)):
 			if w.poll(now) {
 				onChange()
 			}

@@ -1,11 +1,11 @@
 package storage
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,135 +14,169 @@ import (
 	"github.com/kalvane/kalcount/internal/node"
 )
 
-// A file of Update has two slots of equal size. A slot is a record, extended by zeros and cut into sectors, each of which begins
-// with a CRC-32C of its rest that starts from the slot's size. The record's payload is a sequence number (8 bytes) and the data. A disk writes a sector completely
-// or not at all, so an interrupted write leaves valid sectors and an invalid record, whereas damage leaves an invalid sector.
+// A file of Update has two slots of equal size. A slot is a sequence number (8 bytes) and a record, extended by zeros and cut into
+// sectors. Each sector begins with a CRC-32C of its rest, which starts from the slot's size. A disk writes a sector completely or
+// not at all, so an interrupted write leaves valid sectors and an invalid record, whereas damage leaves an invalid sector.
 // See journal/relay-state-files.md.
 const (
 	sectorSize, sectorDataSize = 512, 512 - crc32.Size
-	// slotAlignment keeps the write of one slot from touching a block of the other.
-	slotAlignment = 4096
-	sequenceSize  = 8
+	// blockSize is the unit of slots and of writes, so that the write of one slot touches no block of the other.
+	blockSize    = 4096
+	sequenceSize = 8
 )
 
-// slotVersion is the content of a slot.
-type slotVersion struct {
+// slotFile is the state of a file of Update.
+type slotFile struct {
+	slotSize int
+	// index is the slot with the latest version, which has the number sequence.
 	index    int
 	sequence uint64
-	data     []byte
+	// usedSizes has the length of each slot's prefix that may not be blank.
+	usedSizes [2]int
+	// info is from after the latest write.
+	info fs.FileInfo
 }
 
-// computeSlotSize returns the size of the smallest slot for dataSize bytes.
-func computeSlotSize(dataSize int) int {
-	const blockDataSize = slotAlignment / sectorSize * sectorDataSize
-	return (RecordHeaderSize + sequenceSize + dataSize + blockDataSize - 1) / blockDataSize * slotAlignment
+// computeUsedSize returns the length of the blocks that hold dataSize bytes in a slot.
+func computeUsedSize(dataSize int) int {
+	const blockDataSize = blockSize / sectorSize * sectorDataSize
+	return (sequenceSize + RecordHeaderSize + dataSize + blockDataSize - 1) / blockDataSize * blockSize
 }
 
-func computeSectorChecksum(sector []byte, slotSize int) uint32 {
-	return crc32.Update(uint32(slotSize), getChecksumTable(), sector[crc32.Size:])
+func (f *slotFile) computeChecksum(sector []byte) uint32 {
+	return crc32.Update(uint32(f.slotSize), getChecksumTable(), sector[crc32.Size:])
 }
 
-// encodeSlot returns a slot that holds record. With a nil record the slot is blank.
-func encodeSlot(record []byte, slotSize int) []byte {
-	slot := make([]byte, slotSize)
-	for sector := range slices.Chunk(slot, sectorSize) {
-		record = record[copy(sector[crc32.Size:], record):]
-		binary.LittleEndian.PutUint32(sector, computeSectorChecksum(sector, slotSize))
+// encodeSlot fills blocks with the first sectors of a slot. The sequence number 0 makes it blank.
+func (f *slotFile) encodeSlot(blocks []byte, sequence uint64, data []byte) {
+	var header []byte
+	if sequence > 0 {
+		header = appendRecordHeader(binary.LittleEndian.AppendUint64(nil, sequence), data)
 	}
-	return slot
-}
-
-func (v slotVersion) encode(slotSize int) []byte {
-	return encodeSlot(AppendRecord(nil, append(binary.LittleEndian.AppendUint64(nil, v.sequence), v.data...)), slotSize)
+	clear(blocks)
+	for sector := range slices.Chunk(blocks, sectorSize) {
+		offset := crc32.Size + copy(sector[crc32.Size:], header)
+		header = nil
+		data = data[copy(sector[offset:], data):]
+		binary.LittleEndian.PutUint32(sector, f.computeChecksum(sector))
+	}
 }
 
 func hasSlotLayout(content []byte) bool {
-	return len(content) > 0 && len(content)%(2*slotAlignment) == 0
+	return len(content) > 0 && len(content)%(2*blockSize) == 0
 }
 
 // parseSlots returns the latest complete version. Any invalid sector is an error, because it may have held a later one.
-func parseSlots(content []byte) (latest slotVersion, _ error) {
-	if !hasSlotLayout(content) {
-		return latest, fmt.Errorf("%w: the size of %d bytes is not that of two slots", node.ErrCorrupt, len(content))
-	}
-	slotSize := len(content) / 2
+// The file's state is valid after an error too.
+func parseSlots(content []byte) (f slotFile, data []byte, _ error) {
+	f.slotSize = len(content) / 2
+	f.usedSizes = [2]int{f.slotSize, f.slotSize}
 	for index := range 2 {
-		record := make([]byte, 0, slotSize)
-		for sector := range slices.Chunk(content[index*slotSize:][:slotSize], sectorSize) {
-			if binary.LittleEndian.Uint32(sector) != computeSectorChecksum(sector, slotSize) {
-				return slotVersion{}, fmt.Errorf("%w: checksum mismatch in a sector of slot %d", node.ErrCorrupt, index)
+		slot := make([]byte, 0, f.slotSize)
+		for sector := range slices.Chunk(content[index*f.slotSize:][:f.slotSize], sectorSize) {
+			if binary.LittleEndian.Uint32(sector) != f.computeChecksum(sector) {
+				return f, nil, fmt.Errorf("%w: checksum mismatch in a sector of slot %d", node.ErrCorrupt, index)
 			}
-			record = append(record, sector[crc32.Size:]...)
+			slot = append(slot, sector[crc32.Size:]...)
 		}
+		sequence, record := binary.LittleEndian.Uint64(slot), slot[sequenceSize:]
 		payload, err := ParseRecord(record[:min(getRecordSize(record), int64(len(record)))])
 		if errors.Is(err, ErrUnknownVersion) {
-			return slotVersion{}, err
+			return f, nil, err
 		}
-		if len(payload) >= sequenceSize && binary.LittleEndian.Uint64(payload) > latest.sequence {
-			latest = slotVersion{index, binary.LittleEndian.Uint64(payload), payload[sequenceSize:]}
+		if err == nil && sequence > f.sequence {
+			f.index = index
+			f.sequence = sequence
+			data = payload
 		}
 	}
-	if latest.sequence == 0 {
-		return latest, fmt.Errorf("%w: neither slot has a complete record", node.ErrCorrupt)
+	if f.sequence == 0 {
+		return f, nil, fmt.Errorf("%w: neither slot has a complete record", node.ErrCorrupt)
 	}
-	return latest, nil
+	return f, data, nil
 }
 
-// Update implements node.Store.
+// Update implements node.Store. It replaces a file that is too small, or that it has not written itself since Open.
 func (s *Store) Update(name string, data []byte, capacity int) error {
 	return s.withPath(name, func(path string) error {
-		if err := checkPayloadSize(data); err != nil {
+		err := checkPayloadSize(data)
+		if err != nil {
 			return err
 		}
-		// A file that cannot be read is replaced.
-		content, _ := os.ReadFile(path)
-		latest, err := parseSlots(content)
-		slotSize := len(content) / 2
-		if err != nil || computeSlotSize(max(len(data), capacity)) > slotSize {
-			newSize := computeSlotSize(max(len(data)+len(data)/4, capacity))
-			err := s.replaceFile(path, slotVersion{sequence: 1, data: data}.encode(newSize), encodeSlot(nil, newSize))
-			isDiskFull := errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
-			if !isDiskFull || !hasSlotLayout(content) || computeSlotSize(len(data)) > slotSize || s.hasFailedRename.Load() {
-				return err
-			}
+		stored, _ := s.slotFiles.LoadAndDelete(name)
+		f, _ := stored.(slotFile)
+		if computeUsedSize(max(len(data), capacity)) <= f.slotSize && f.isUnchanged(path) {
+			err = f.writeVersion(path, data)
+		} else if f, err = s.replaceSlotFile(path, data, capacity); errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+			f, err = reuseSlotFile(path, data, err)
 		}
-		next := slotVersion{1 - latest.index, latest.sequence + 1, data}
-		return s.writeSlot(path, content, next)
+		if err != nil {
+			return err
+		}
+		if f.info, err = os.Stat(path); err == nil {
+			s.slotFiles.Store(name, f)
+		}
+		return err
 	})
 }
 
-// writeSlot stores next in the file whose present bytes are content, and then blanks the other slot, normally without a sync.
-func (s *Store) writeSlot(path string, content []byte, next slotVersion) error {
+func (f *slotFile) isUnchanged(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && os.SameFile(info, f.info) && info.Size() == f.info.Size() && info.ModTime().Equal(f.info.ModTime())
+}
+
+// replaceSlotFile leaves room for a quarter more than data.
+func (s *Store) replaceSlotFile(path string, data []byte, capacity int) (slotFile, error) {
+	f := slotFile{slotSize: computeUsedSize(max(len(data)+len(data)/4, capacity)), sequence: 1}
+	f.usedSizes[0] = computeUsedSize(len(data))
+	slots := [2][]byte{make([]byte, f.slotSize), make([]byte, f.slotSize)}
+	f.encodeSlot(slots[0], f.sequence, data)
+	f.encodeSlot(slots[1], 0, nil)
+	return f, s.replaceFile(path, slots[0], slots[1])
+}
+
+// reuseSlotFile stores data on a full disk, in a file that may be corrupt. It returns fullErr if the file is too small.
+func reuseSlotFile(path string, data []byte, fullErr error) (slotFile, error) {
+	content, err := os.ReadFile(path)
+	if err != nil || !hasSlotLayout(content) || computeUsedSize(len(data)) > len(content)/2 {
+		return slotFile{}, fullErr
+	}
+	f, _, _ := parseSlots(content)
+	if err := f.writeVersion(path, data); err != nil {
+		return f, err
+	}
+	// In a corrupt file the new version is valid only with the blank slot. An earlier rename may not be durable either.
+	return f, errors.Join(syncFile(path), SyncDirectory(filepath.Dir(path)))
+}
+
+// writeVersion stores data in the unused slot, and then blanks the other without a sync.
+func (f *slotFile) writeVersion(path string, data []byte) error {
 	file, err := os.OpenFile(path, os.O_WRONLY, 0)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	blank := encodeSlot(nil, len(content)/2)
-	if err = overwriteSlot(file, content, next.index, next.encode(len(blank))); err == nil {
+	buffer := writeBuffers.Get().(*[]byte)
+	defer writeBuffers.Put(buffer)
+	writeSlot := func(index int, sequence uint64, data []byte) error {
+		*buffer = slices.Grow((*buffer)[:0], f.usedSizes[index])[:f.usedSizes[index]]
+		f.encodeSlot(*buffer, sequence, data)
+		_, err := file.WriteAt(*buffer, int64(index*f.slotSize))
+		return err
+	}
+	previous, next := f.index, 1-f.index
+	f.usedSizes[next] = max(f.usedSizes[next], computeUsedSize(len(data)))
+	if err = writeSlot(next, f.sequence+1, data); err == nil {
 		err = syncData(file)
 	}
-	if err == nil && s.hasFailedRename.Load() {
-		err = SyncDirectory(filepath.Dir(path))
-	}
 	if err != nil {
-		// After a failed sync, the page cache has a version that the disk lacks. The next write must keep the other one.
-		_, _ = file.WriteAt(content[next.index*len(blank):][:len(blank)], int64(next.index*len(blank)))
+		// After a failed sync, the page cache has a version that the disk lacks, and that no Read may return.
+		_ = writeSlot(next, 0, nil)
 		return err
 	}
-	if err := overwriteSlot(file, content, 1-next.index, blank); err != nil || next.sequence > 1 {
-		return err
-	}
-	// The file was corrupt, so the other slot may have had an invalid sector or a higher sequence number.
-	return syncData(file)
-}
-
-// overwriteSlot omits the last blocks of slot if they equal those of content.
-func overwriteSlot(file *os.File, content []byte, index int, slot []byte) error {
-	offset, size := index*len(slot), len(slot)
-	for size > 0 && bytes.Equal(slot[size-slotAlignment:size], content[offset+size-slotAlignment:offset+size]) {
-		size -= slotAlignment
-	}
-	_, err := file.WriteAt(slot[:size], int64(offset))
+	f.index = next
+	f.sequence++
+	err = writeSlot(previous, 0, nil)
+	f.usedSizes[previous] = 0
 	return err
 }

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/kalvane/kalcount/internal/assert"
@@ -36,6 +37,13 @@ func (f slotFixture) updateFile(data []byte, capacity int) []byte {
 	return content
 }
 
+// reopenWithContent returns the fixture of a later process, which finds content in the file.
+func (f slotFixture) reopenWithContent(content []byte) slotFixture {
+	assert.RequireNoError(f.t, errors.Join(f.store.Close(), os.WriteFile(f.path, content, 0o600)))
+	f.store = openStore(f.t, filepath.Dir(f.path))
+	return f
+}
+
 func (f slotFixture) statFile() os.FileInfo {
 	info, err := os.Stat(f.path)
 	assert.RequireNoError(f.t, err)
@@ -48,7 +56,7 @@ func TestUpdateWithinTheCapacityKeepsTheInodeAndTheSize(t *testing.T) {
 	assert.RequireNoError(t, f.store.Write("file", []byte("the format of Write")))
 	f.updateFile(nil, capacity)
 	reserved := f.statFile()
-	for _, size := range []int{capacity, 1, 0, sectorDataSize, capacity - 1, slotAlignment} {
+	for _, size := range []int{capacity, 1, 0, sectorDataSize, capacity - 1, blockSize} {
 		f.updateFile(bytes.Repeat([]byte{byte(size)}, size), 0)
 		if info := f.statFile(); !os.SameFile(info, reserved) || info.Size() != reserved.Size() {
 			t.Fatalf("an update with %d bytes has replaced or resized the file", size)
@@ -92,7 +100,7 @@ func TestInterruptedUpdateLeavesThePresentOrTheNewData(t *testing.T) {
 		if isComplete {
 			expected = versions[2]
 		}
-		assert.RequireNoError(t, os.WriteFile(f.path, content, 0o600))
+		f = f.reopenWithContent(content)
 		if data, err := f.store.Read("file"); err != nil || !bytes.Equal(data, expected) {
 			t.Fatalf("combination %d reads as %.1q with the error %v, expected %.1q", combination, data, err, expected)
 		}
@@ -104,7 +112,7 @@ func TestInterruptedUpdateLeavesThePresentOrTheNewData(t *testing.T) {
 func TestDamageOfAnUpdatedFileIsCorruption(t *testing.T) {
 	f := newSlotFixture(t)
 	earlier, later := f.updateFile([]byte("earlier"), 0), f.updateFile([]byte("later"), 0)
-	content := slices.Concat(earlier[:slotAlignment], later[slotAlignment:])
+	content := slices.Concat(earlier[:blockSize], later[blockSize:])
 	if data, err := parseFile(content); string(data) != "later" {
 		t.Fatalf("the intact file has the data %q and the error %v, expected the later version", data, err)
 	}
@@ -118,14 +126,13 @@ func TestDamageOfAnUpdatedFileIsCorruption(t *testing.T) {
 			}
 		}
 	}
-	assert.RequireNoError(t, os.WriteFile(f.path, make([]byte, len(content)), 0o600))
-	f.updateFile([]byte("repaired"), 0)
+	f.reopenWithContent(make([]byte, len(content))).updateFile([]byte("repaired"), 0)
 }
 
 // The first half of a file of four blocks has the size of a file of two.
 func TestTruncationToOneSlotIsCorruption(t *testing.T) {
 	f := newSlotFixture(t)
-	earlier, later := f.updateFile([]byte("earlier"), slotAlignment), f.updateFile([]byte("later"), 0)
+	earlier, later := f.updateFile([]byte("earlier"), blockSize), f.updateFile([]byte("later"), 0)
 	if data, err := parseFile(earlier[:len(later)/2]); !errors.Is(err, node.ErrCorrupt) {
 		t.Errorf("the first slot alone gives the data %q and the error %v, expected node.ErrCorrupt", data, err)
 	}
@@ -139,5 +146,35 @@ func TestUpdateAfterAnUnsyncedRenameSyncsTheDirectory(t *testing.T) {
 		assert.ExpectError(t, f.store.Update("file", []byte("data"), 0), "injected")
 	}
 	SyncDirectory = syncFile
+	f.updateFile([]byte("later"), 0)
+}
+
+func TestFullDiskReusesAnIntactOrCorruptFile(t *testing.T) {
+	for _, damagedOffset := range []int{-1, 0, blockSize, 2*blockSize - 1} {
+		for updateCount := 1; updateCount <= 3; updateCount++ {
+			f := newSlotFixture(t)
+			var content []byte
+			for range updateCount {
+				content = f.updateFile([]byte("earlier"), 0)
+			}
+			if damagedOffset >= 0 {
+				content[damagedOffset]++
+			}
+			assert.RequireNoError(t, os.WriteFile(f.path, content, 0o600))
+			_, err := reuseSlotFile(f.path, make([]byte, blockSize), syscall.ENOSPC)
+			expectError(t, err, syscall.ENOSPC)
+			_, err = reuseSlotFile(f.path, []byte("later"), syscall.ENOSPC)
+			assert.RequireNoError(t, err)
+			if data, err := f.store.Read("file"); string(data) != "later" {
+				t.Errorf("after %d updates and damage at %d the data is %q with the error %v, expected the later one", updateCount, damagedOffset, data, err)
+			}
+		}
+	}
+}
+
+func TestUpdateCreatesARemovedFileAgain(t *testing.T) {
+	f := newSlotFixture(t)
+	f.updateFile([]byte("earlier"), 0)
+	assert.RequireNoError(t, f.store.Remove("file"))
 	f.updateFile([]byte("later"), 0)
 }

@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
-	"sync/atomic"
 
 	"github.com/kalvane/kalcount/internal/node"
 )
@@ -34,8 +33,8 @@ type Store struct {
 	subdirectoryMutex sync.Mutex
 	// durableSubdirectories holds the paths of subdirectories whose entry in root has been synced.
 	durableSubdirectories map[string]bool
-	// hasFailedRename is set once a file has been renamed without a sync of its directory.
-	hasFailedRename atomic.Bool
+	// slotFiles has the slotFile of each name whose latest Update has succeeded.
+	slotFiles sync.Map
 }
 
 var _ node.Store = (*Store)(nil)
@@ -154,8 +153,7 @@ func (s *Store) Read(name string) (data []byte, err error) {
 func parseFile(content []byte) ([]byte, error) {
 	data, err := ParseRecord(content)
 	if errors.Is(err, node.ErrCorrupt) && hasSlotLayout(content) {
-		latest, err := parseSlots(content)
-		return latest.data, err
+		_, data, err = parseSlots(content)
 	}
 	return data, err
 }
@@ -190,10 +188,7 @@ func (s *Store) replaceFile(path string, head, tail []byte) error {
 	if err != nil {
 		return errors.Join(err, os.Remove(file.Name()))
 	}
-	if err = SyncDirectory(parent); err != nil {
-		s.hasFailedRename.Store(true)
-	}
-	return err
+	return SyncDirectory(parent)
 }
 
 // Overwrite implements node.Store.

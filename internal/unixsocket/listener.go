@@ -10,10 +10,10 @@ import (
 	"time"
 )
 
-// pathCheckInterval is the longest time for which an idle Accept does not notice that the socket has been removed.
+// pathCheckInterval is the longest time for which a listener does not notice that the socket has been removed.
 const pathCheckInterval = time.Second
 
-// Listener is a net.Listener that keeps a socket at its path: while Accept runs, it creates a removed one again.
+// Listener is a net.Listener that keeps a socket at its path: from the first Accept on, it creates a removed one again.
 type Listener struct {
 	// OnRebind, if it is set before the first Accept, is called with nil when the socket has been created again, and
 	// with the first error of each series of failed attempts.
@@ -27,6 +27,7 @@ type Listener struct {
 	draining                    context.Context
 	startDraining, endAccepting func()
 	unreadInputs                sync.WaitGroup
+	watchOnce                   sync.Once
 
 	mutex sync.Mutex
 	inner *net.UnixListener
@@ -81,27 +82,42 @@ func (l *Listener) ownsPath() bool {
 	return err == nil && os.SameFile(file, l.file)
 }
 
-// restoreSocket returns the socket to accept from.
-func (l *Listener) restoreSocket() *net.UnixListener {
+// watchPath creates a removed socket again, until the listener closes or drains. A deadline in Accept would cost an accept call each time.
+func (l *Listener) watchPath() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.isClosed || l.draining.Err() != nil || l.ownsPath() {
-		l.rebindError = nil
-		return l.inner
+	if l.isClosed || l.draining.Err() != nil {
+		return
 	}
-	err := l.bindSocket(context.Background())
-	if l.OnRebind != nil && (err == nil || l.rebindError == nil) {
-		l.OnRebind(err)
+	var err error
+	if !l.ownsPath() {
+		if err = l.bindSocket(context.Background()); l.OnRebind != nil && (err == nil || l.rebindError == nil) {
+			l.OnRebind(err)
+		}
 	}
 	l.rebindError = err
+	time.AfterFunc(ComputeAlignedDelay(pathCheckInterval), l.watchPath)
+}
+
+func (l *Listener) getInner() *net.UnixListener {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	return l.inner
+}
+
+// ComputeAlignedDelay returns the time until the next multiple of interval on the wall clock. Periodic work at whole seconds shares
+// one wake-up of the process with a source's heartbeat.
+func ComputeAlignedDelay(interval time.Duration) time.Duration {
+	return interval - time.Duration(time.Now().UnixNano())%interval
 }
 
 // Accept implements net.Listener. Only one goroutine may call it.
 func (l *Listener) Accept() (net.Conn, error) {
+	l.watchOnce.Do(l.watchPath)
 	for {
-		inner := l.restoreSocket()
-		if err := inner.SetDeadline(time.Now().Add(pathCheckInterval)); err != nil {
+		inner := l.getInner()
+		// Drain interrupts an accept by a deadline, which must not keep out the backlog.
+		if err := inner.SetDeadline(time.Time{}); err != nil && inner == l.getInner() {
 			return nil, err
 		}
 		if l.draining.Err() != nil && !hasBacklog(inner) {
@@ -110,7 +126,7 @@ func (l *Listener) Accept() (net.Conn, error) {
 		}
 		if connection, err := inner.AcceptUnix(); err == nil {
 			return l.trackConnection(connection), nil
-		} else if !errors.Is(err, os.ErrDeadlineExceeded) {
+		} else if !errors.Is(err, os.ErrDeadlineExceeded) && inner == l.getInner() {
 			return nil, err
 		}
 	}

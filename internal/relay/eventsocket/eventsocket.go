@@ -21,7 +21,8 @@ import (
 	"github.com/kalvane/kalcount/internal/unixsocket"
 )
 
-const runFileSyncInterval = time.Second
+// runFileSyncInterval can be long, because the removal of a run file costs the round in any case.
+const runFileSyncInterval = 5 * time.Second
 
 // Socket is a relay's listener. Only its owner may touch the run files.
 type Socket struct {
@@ -48,14 +49,16 @@ func Listen(ctx context.Context, cfg *config.Config, key identity.PublicKey, log
 	if err != nil {
 		return nil, fmt.Errorf("event_socket: %w", err)
 	}
+	s := &Socket{Listener: listener, startConfig: cfg, key: key, groupID: groupID, logger: logger}
 	listener.OnRebind = func(err error) {
 		if err != nil {
 			logger.Error("the event socket has been removed, and cannot be created again", "path", cfg.EventSocket, "error", err)
 		} else {
 			logger.Warn("the event socket had been removed, and has been created again", "path", cfg.EventSocket)
+			s.syncRunFiles()
 		}
 	}
-	return &Socket{Listener: listener, startConfig: cfg, key: key, groupID: groupID, logger: logger}, nil
+	return s, nil
 }
 
 // lookUpGroup returns the ID of a group given by name or number, and -1 for the empty string.
@@ -116,11 +119,11 @@ func (s *Socket) syncRunFiles() {
 
 // KeepRunFiles creates removed run files again, until ctx ends.
 func (s *Socket) KeepRunFiles(ctx context.Context) {
-	for ticks := time.Tick(runFileSyncInterval); ; {
+	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-ticks:
+		case <-time.After(unixsocket.ComputeAlignedDelay(runFileSyncInterval)):
 			s.syncRunFiles()
 		}
 	}
