@@ -38,7 +38,7 @@ It would have cost these properties:
   therefore gives the safe outcome of a corrupt file, never an earlier version.
 - **The checksums start from the slot's size.** Otherwise the first half of a truncated file would be a valid smaller file.
 - **Erasure.** A deleted report is overwritten, where it used to be unlinked. If power fails before the blank slot is written back, the next start writes the file again.
-- **Space.** The caller names a capacity. No sector is all zeros, so a sparse copy has every block. A file that is too small, or that a release wrote, is replaced as before.
+- **Space.** The caller names a capacity. No sector is all zeros, so a sparse copy has every block. A run replaces each file once, and again if it is too small. On a full disk it reuses the blocks that it finds.
 - **Reports share one file**, so that no round creates or removes one. Damage now costs all stored reports, of which there is usually one.
 
 The schedule's log, its sequence numbers, the consents' padding and their non-atomic fallback are gone. A round has 6 syncs, none of a directory.

@@ -202,7 +202,7 @@ func TestRelayReservesTheSpaceForItsConsentsAtEveryStart(t *testing.T) {
 		"first start": func(*fixture) {},
 		"file without a reservation": func(f *fixture) {
 			f.stopRelay()
-			f.consentsCapacity = 0
+			clear(f.capacities)
 			assert.RequireNoError(f.t, f.store.Write("consents", codec.Encode(map[string]protocol.RoundID{"complete_from": roundID})))
 			f.startRelay()
 		},

@@ -49,7 +49,7 @@ type machine struct {
 	corruptFile                string
 	isDiskFull, isDiskReadOnly bool
 	isDiskCopyOnWrite          bool
-	consentsCapacity           int
+	capacities                 map[string]int
 	fixture                    *fixture
 	options                    relay.Options
 	settings                   *node.Settings
@@ -95,6 +95,7 @@ func (f *fixture) announceRounds() {
 func (f *fixture) addMachine(sourceCount int, store *nodetest.Store) *machine {
 	options := relay.Options{Masker: nodetest.Masker{OmitNoise: true}, Declaration: declareSources(sourceCount), LossMarkers: lossMarkers{}}
 	m := &machine{fixture: f, options: options, settings: &node.Settings{Chain: f.Chain}, store: store, runFiles: map[string]string{}}
+	m.capacities = map[string]int{}
 	f.machines = append(f.machines, m)
 	m.startRelay()
 	return m
@@ -118,15 +119,13 @@ func (s faultyStore) Write(name string, data []byte) error {
 // Update assumes that a full disk has blocks only for the consents, and only if a run has reserved them.
 func (s faultyStore) Update(name string, data []byte, capacity int) error {
 	m := s.machine
-	isReserved := name == "consents" && len(data) <= m.consentsCapacity && !m.isDiskCopyOnWrite
+	isReserved := name == "consents" && len(data) <= m.capacities[name] && !m.isDiskCopyOnWrite
 	if m.isDiskReadOnly {
 		return syscall.EROFS
 	} else if m.isDiskFull && !isReserved {
 		return syscall.ENOSPC
 	}
-	if name == "consents" {
-		m.consentsCapacity = capacity
-	}
+	m.capacities[name] = capacity
 	return s.Store.Update(name, data, capacity)
 }
 

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"bytes"
 	"sync/atomic"
 	"time"
 
@@ -65,9 +66,11 @@ func (r *Relay) writeFile(file *stateFile) error {
 // prepareWrite copies the file's content. The function that it returns needs only fileMutex.
 func (r *Relay) prepareWrite(file *stateFile) (write func() error) {
 	content, afterWrite := file.snapshot()
-	data, capacity := codec.Encode(content), file.capacity
+	var buffer bytes.Buffer
+	codec.EncodeTo(&buffer, content)
+	capacity := file.capacity
 	return func() error {
-		err := r.env.Store.Update(file.name, data, capacity)
+		err := r.env.Store.Update(file.name, buffer.Bytes(), capacity)
 		if afterWrite != nil {
 			afterWrite(err)
 		}

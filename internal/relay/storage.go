@@ -11,8 +11,8 @@ const (
 	storageRetryInterval = 10 * time.Second
 	// scheduleSizeFactor gives the schedule's capacity from a descriptor's size. It usually has up to three, and some smaller fields.
 	scheduleSizeFactor = 4
-	// overheadPerKeeper exceeds a keeper's usual part of a stored report's enrollment and signatures.
-	overheadPerKeeper = 2560
+	// These exceed the usual size of a stored report's progress, and of a keeper's part of its enrollment and signatures.
+	progressSize, overheadPerKeeper = 14 << 10, 1536
 )
 
 // storageState describes the writes that only serve a later restart. Counting goes on without them.
@@ -44,7 +44,7 @@ func (r *Relay) listStateFiles() []*stateFile {
 func (r *Relay) reserveSpace() {
 	for _, round := range r.rounds {
 		r.schedule.file.capacity = scheduleSizeFactor * len(round.Signed.Body)
-		size := len(round.Signed.Body) + round.GetShape(round.Roles).GetByteCount() + len(round.Network.Keepers)*overheadPerKeeper
+		size := len(round.Signed.Body) + round.GetShape(round.Roles).GetByteCount() + progressSize + len(round.Network.Keepers)*overheadPerKeeper
 		if size > r.reportFile.capacity {
 			r.reportFile.capacity = size
 			r.startWrite(&r.reportFile)

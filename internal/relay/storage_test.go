@@ -122,3 +122,12 @@ func TestReportOfAClosedRoundIsDeletedFromAFullDisk(t *testing.T) {
 		t.Errorf("the reports %v are stored, expected none", ids)
 	}
 }
+
+func TestReportAndScheduleFitTheSpaceThatTheDescriptorHasReserved(t *testing.T) {
+	f := newReportedFixture(t)
+	for _, name := range []string{"sealed-reports", "schedule"} {
+		if data, err := f.store.Read(name); err != nil || len(data) > f.capacities[name] {
+			t.Errorf("%s has %d bytes with the error %v, expected at most %d", name, len(data), err, f.capacities[name])
+		}
+	}
+}

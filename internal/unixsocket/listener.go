@@ -105,10 +105,10 @@ func (l *Listener) getInner() *net.UnixListener {
 	return l.inner
 }
 
-// ComputeAlignedDelay returns the time until the next multiple of interval on the wall clock. Periodic work at whole seconds shares
-// one wake-up of the process with a source's heartbeat.
+// ComputeAlignedDelay shortens interval so that it ends at a whole second of the wall clock, or at a multiple of a shorter interval.
+// Periodic work then shares one wake-up of the process with a source's heartbeat.
 func ComputeAlignedDelay(interval time.Duration) time.Duration {
-	return interval - time.Duration(time.Now().UnixNano())%interval
+	return interval - time.Duration(time.Now().UnixNano())%min(interval, time.Second)
 }
 
 // Accept implements net.Listener. Only one goroutine may call it.
