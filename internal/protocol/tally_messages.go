@@ -168,6 +168,8 @@ type ProgressResponse struct {
 	Flags []byte `cbor:"flags,omitempty"`
 	// LastKeeperOutage is when an enrollment last waited for a keeper that did not answer, in Unix milliseconds.
 	LastKeeperOutage int64 `cbor:"last_keeper_outage,omitempty"`
+	// ServiceStart is since when the node knows that the tally has had no outage, in Unix milliseconds. It is 0 during one.
+	ServiceStart int64 `cbor:"service_start,omitempty"`
 	// LastDelay is when the node last kept a relay waiting, in Unix milliseconds.
 	LastDelay int64 `cbor:"last_delay,omitempty"`
 	// Residues lists those that the node has completed since the request's cursor, and ResidueCursor follows them.

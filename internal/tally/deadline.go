@@ -34,7 +34,8 @@ func (r *round) clampStoredTimes(now time.Time) {
 	c, state := r.collection, &r.coordinator
 	clampTimes(&state.lastJoinWait, &state.lastRecordLoss, &r.progress.lastKeeperOutage, &r.progress.lastShardOutage, &r.progress.keeperLossAt)
 	for slot := range r.progress.siblings {
-		clampTimes(&r.progress.siblings[slot].silence.changedAt, &r.progress.siblings[slot].reachedKeepersAt)
+		sibling := &r.progress.siblings[slot]
+		clampTimes(&sibling.silence.changedAt, &sibling.reachedKeepersAt, &sibling.serviceStart, &sibling.serviceConfirmedAt)
 	}
 	if state.snapshot != nil && state.snapshot.start.After(now) {
 		// An update of the proposal's register reads its snapshot without the mutex.
@@ -67,18 +68,50 @@ func (t *Tally) findConnectedSince(generation *network.Generation) (since time.T
 	return times[generation.GetMajority()-1], true
 }
 
-// findOutageEnd returns the end of the latest outage that could have kept reports out: of this node, of a keeper for
-// which an enrollment was waiting, or of another node of the round, whose relays have to turn elsewhere when it fails.
+// findOwnOutageEnd returns the time since which this node has run, has been connected, and has seen a majority of every shard.
+func (t *Tally) findOwnOutageEnd(r *round) (end time.Time, isConnected bool) {
+	end, isConnected = t.findConnectedSince(r.collection.round.Network)
+	return findLatest(end, t.getReturnTime(), r.progress.lastShardOutage, r.coordinator.lastJoinWait), isConnected
+}
+
+// findServiceStart returns the time since which the tally has taken reports. That precedes ownOutageEnd if another node has
+// served throughout, or knows of one that has. See journal/rolling-restarts.md.
+func (p *progress) findServiceStart(ownOutageEnd time.Time) time.Time {
+	start := ownOutageEnd
+	for slot := range p.siblings {
+		if sibling := &p.siblings[slot]; sibling.serviceConfirmedAt.After(ownOutageEnd) {
+			start = findEarliest(start, sibling.serviceStart)
+		}
+	}
+	return start
+}
+
+// describeServiceStart returns protocol.ProgressResponse.ServiceStart.
+func (t *Tally) describeServiceStart(c *collection) int64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if r := t.findRound(c.round.ID); r != nil && r.collection == c && !t.isShardUnavailable(r) {
+		if ownOutageEnd, isConnected := t.findOwnOutageEnd(r); isConnected {
+			return r.progress.findServiceStart(ownOutageEnd).UnixMilli()
+		}
+	}
+	return 0
+}
+
+// findOutageEnd returns the end of the latest outage that could have kept reports out: of the tally, of a keeper for
+// which an enrollment was waiting, or of a node of the round that is still down. A node that is back counts as an outage
+// that moves the deadline only by the time in which its relays turn elsewhere.
 // Relays that a node has kept waiting count as an outage that moves the deadline to computeDelayEnd.
 // isOver is false while this node is not connected, or a shard lacks its majority.
 func (t *Tally) findOutageEnd(r *round, timing ledger.Timing) (end time.Time, isOver bool) {
 	c := r.collection
-	end, isOver = t.findConnectedSince(c.round.Network)
-	end = findLatest(end, t.getReturnTime(), c.getLastKeeperOutage(), r.progress.lastKeeperOutage, r.progress.lastShardOutage, r.coordinator.lastJoinWait, r.coordinator.lastRecordLoss)
-	end = findLatest(end, c.computeDelayEnd().Add(-c.round.Measurement.Schedule.ReportGrace))
+	grace := c.round.Measurement.Schedule.ReportGrace
+	ownOutageEnd, isOver := t.findOwnOutageEnd(r)
+	end = findLatest(r.progress.findServiceStart(ownOutageEnd), c.getLastKeeperOutage(), r.progress.lastKeeperOutage, r.coordinator.lastRecordLoss)
+	end = findLatest(end, c.computeDelayEnd().Add(-grace))
 	siblings := t.listSiblings()
 	var unreachable []int
-	var nodeEvents, failures []time.Time
+	var returns, failures []time.Time
 	for slot := range c.round.TallyNodeCount {
 		var verdict silence
 		if slot < len(r.progress.siblings) {
@@ -91,21 +124,26 @@ func (t *Tally) findOutageEnd(r *round, timing ledger.Timing) (end time.Time, is
 		case verdict.isSilent:
 			failures = append(failures, verdict.changedAt)
 		case slot != t.env.NodeIndex || !verdict.changedAt.IsZero():
-			nodeEvents = append(nodeEvents, findLatest(sibling.ReachableSince, verdict.changedAt))
+			returns = append(returns, findLatest(sibling.ReachableSince, verdict.changedAt))
 		}
 	}
 	failoverTime := minFailoverTime + failover.ComputeSearchTime(len(failures), t.announcer.admission, c.round)
+	returnOffset := min(failoverTime-grace, 0)
+	end = findLatest(end, ownOutageEnd.Add(returnOffset))
 	if len(failures) > 0 {
 		// When a shard works again, its relays may be waiting at the node that is still silent.
-		end = findLatest(end, r.progress.lastShardOutage.Add(failoverTime-c.round.Measurement.Schedule.ReportGrace))
+		end = findLatest(end, r.progress.lastShardOutage.Add(failoverTime-grace))
+	}
+	var nodeEvents []time.Time
+	for _, instant := range returns {
+		nodeEvents = append(nodeEvents, instant.Add(returnOffset))
 	}
 	for _, failure := range failures {
-		nodeEvents = append(nodeEvents, failure.Add(max(failoverTime-c.round.Measurement.Schedule.ReportGrace, 0)))
+		nodeEvents = append(nodeEvents, failure.Add(max(failoverTime-grace, 0)))
 	}
 	if count := len(nodeEvents); count > 1 {
 		slices.SortFunc(nodeEvents, time.Time.Compare)
 		// Relays do without a minority of the nodes, so those that keep restarting move the deadline only twice.
-		grace := c.round.Measurement.Schedule.ReportGrace
 		for _, event := range nodeEvents[count-2:] {
 			limit := findLatest(c.round.GetReportDeadline(), end.Add(grace))
 			if len(failures) > 0 {

@@ -62,6 +62,8 @@ type siblingProgress struct {
 	residueCursor  protocol.ResidueCursor
 	reachableSlots uint32
 	silence        silence
+	// serviceStart is that of the latest answer that had one, and serviceConfirmedAt when its request was sent.
+	serviceStart, serviceConfirmedAt time.Time
 	// draftTime is the latest that the node has announced, or zero.
 	draftTime time.Time
 	// reachedKeepersAt is when the latest poll was sent, if the node has answered that it reaches every keeper.
@@ -95,12 +97,14 @@ func (t *Tally) stepProgress(r *round, entry *ledger.Entry, alarm *node.Alarm, t
 	t.updateSilences(r, alarm.Now)
 	t.updateSubstitutes(r, alarm.Now)
 	statuses := t.listSiblings()
+	ownOutageEnd, _ := t.findOwnOutageEnd(r)
 	for slot := range state.siblings {
 		sibling, status := &state.siblings[slot], findSibling(statuses, slot)
 		if !status.IsReachable && alarm.Now.Sub(status.LastContact) > failover.ComputeHeartbeatInterval(c.round)+minFailoverTime {
 			sibling.clearPollingFlags()
 		}
 		isDue := alarm.PollElapsed(sibling.lastPoll, timing.SyncInterval) || state.mayBeJoining(c.round, status) && alarm.PollElapsed(sibling.sentAt, joinPollInterval)
+		isDue = isDue || sibling.sentAt.Before(ownOutageEnd) && alarm.PollElapsed(ownOutageEnd, joinPollInterval)
 		if slot == t.env.NodeIndex || !isDue || !sibling.poll.Begin(alarm) {
 			continue
 		}
@@ -120,6 +124,10 @@ func (t *Tally) stepProgress(r *round, entry *ledger.Entry, alarm *node.Alarm, t
 			if err == nil && r.collection == c {
 				state.lastKeeperOutage = findLatest(state.lastKeeperOutage, time.UnixMilli(response.LastKeeperOutage))
 				sibling.reachableSlots = response.ReachableSlots
+				if response.ServiceStart != 0 {
+					sibling.serviceStart = time.UnixMilli(response.ServiceStart)
+					sibling.serviceConfirmedAt = sentAt
+				}
 				sibling.adoptResponse(c, response)
 				sibling.residueCursor = response.ResidueCursor
 				c.mergeResidues(response.Residues)
@@ -235,6 +243,7 @@ func (t *Tally) answerProgress(c *collection, request *protocol.ProgressRequest)
 		response.Flags = flags
 	}
 	response.Residues, response.ResidueCursor = c.listResidues(request.ResidueCursor)
+	response.ServiceStart = t.describeServiceStart(c)
 	response.LastDelay = max(c.getLastDelay().UnixMilli(), 0)
 	// A node that is cut off from the keepers is itself the outage, and its relays turn to another.
 	if _, isConnected := t.findConnectedSince(c.round.Network); isConnected {

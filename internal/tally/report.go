@@ -100,6 +100,10 @@ func findProposedRecord(entry *ledger.Entry, relayIndex int, requested relayReco
 func (s *shard) submitRecord(relayIndex int, record relayRecord, masked vector.Vector, respond func(protocol.Message)) {
 	o := &operation{relayIndex: relayIndex, record: record, report: masked, done: func(err error) {
 		if err != nil {
+			if record.inclusion == protocol.Included {
+				// The other nodes may be back before a poll has missed them.
+				s.c.recordDelay(s.c.env.Now())
+			}
 			respond(refuseAfterCommitError(err))
 		} else {
 			respond(s.c.answerWithRecord(record, s.records[relayIndex]))
