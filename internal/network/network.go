@@ -74,7 +74,13 @@ func (g *Generation) FindKeeper(key identity.PublicKey) int {
 
 // FindCollector returns the index in ListCollectors of the collector with the given key, or -1.
 func (g *Generation) FindCollector(key identity.PublicKey) int {
-	return slices.IndexFunc(g.ListCollectors(), func(collector Collector) bool { return collector.PublicKey == key })
+	if g.Tally.PublicKey == key {
+		return 0
+	}
+	if index := g.FindKeeper(key); index >= 0 {
+		return 1 + index
+	}
+	return -1
 }
 
 // HasCollector reports whether key belongs to the tally or to a keeper.

@@ -28,7 +28,7 @@ func TuneProcess(role config.Role) {
 		// A keeper's live heap is about 2 KB per relay, and its worker does most of the computing.
 		config.Keeper: {8, 100},
 		// Most of the tally's heap is idle connections, which a larger growth would double.
-		config.Tally: {16, 35},
+		config.Tally: {8, 35},
 	}[role]
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), settings.maxThreadCount))

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+
+	"github.com/kalvane/kalcount/internal/transport/wire"
 )
 
 // corruptedWriteDivisor is the mean number of writes per corrupted write.
@@ -95,7 +97,7 @@ type connection struct {
 }
 
 func (c *connection) Read(data []byte) (int, error) {
-	count, err := c.Conn.Read(data)
+	count, err := wire.ReadSocket(c.Conn, data)
 	c.link.waitUntilHealed(c.closed)
 	return count, err
 }
@@ -105,7 +107,7 @@ func (c *connection) Write(data []byte) (int, error) {
 	if c.link.IsCorrupting.Load() && rand.N(corruptedWriteDivisor) == 0 {
 		data = flipBit(data)
 	}
-	count, err := c.Conn.Write(data)
+	count, err := wire.WriteSocket(c.Conn, data)
 	c.link.SentBytes.Add(int64(count))
 	return count, err
 }

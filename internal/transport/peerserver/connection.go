@@ -24,6 +24,7 @@ type serverConnection struct {
 	startTask func(task func())
 	// handlerSlots is nil for a relay, whose handlers run on the goroutine that reads.
 	handlerSlots chan struct{}
+	readLimit    readLimit
 	// share is that of a relay's key, and isBusy is set while its request is in progress.
 	share  *share
 	isBusy atomic.Bool

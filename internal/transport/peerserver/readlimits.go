@@ -10,26 +10,39 @@ var errSlowSender = errors.New("peer sends its request too slowly")
 // getStallTimeout returns half a poll interval, which is at most a quarter of the grace period.
 func (s *Server) getStallTimeout() time.Duration { return s.getPollSchedule().Interval / 2 }
 
+const maxCheckCount = checksPerStallInterval * baseStallCount
+
+// readLimit is the state of limitReadTime. Only the connection's reader uses it.
+type readLimit struct {
+	remainingCount, progressCount uint64
+	holdsSharedBudget             bool
+}
+
 // limitReadTime bounds the time for which a frame makes no progress. It counts intervals instead of setting one deadline,
 // so that a pause of this process does not count against the peer.
 func (c *serverConnection) limitReadTime(holdsSharedBudget bool) {
 	records := &c.stream.Records
-	extendDeadline := func() {
-		records.DeferReadDeadline(time.Now().Add(c.server.limits.stallInterval / checksPerStallInterval))
+	c.readLimit = readLimit{maxCheckCount, records.GetProgressCount(), holdsSharedBudget}
+	if records.OnTimeout == nil {
+		records.OnTimeout = c.checkReadProgress
 	}
-	const maxCheckCount = checksPerStallInterval * baseStallCount
-	remainingCount, progress := uint64(maxCheckCount), records.GetProgressCount()
-	records.OnTimeout = func() error {
-		receivedSize := records.GetProgressCount() - progress
-		progress += receivedSize
-		remainingCount = min(remainingCount-1+checksPerStallInterval*receivedSize/bytesPerStallInterval, maxCheckCount)
-		isSlow := receivedSize+uint64(countUnreadBytes(records.Conn)) < minBytesPerCheck
-		isBlockingOthers := holdsSharedBudget && (c.budget.waiterCount.Load() > 0 || c.share.waiterCount.Load() > 0)
-		if remainingCount == 0 || isSlow && isBlockingOthers {
-			return errSlowSender
-		}
-		extendDeadline()
-		return nil
+	c.extendReadDeadline()
+}
+
+func (c *serverConnection) extendReadDeadline() {
+	c.stream.Records.DeferReadDeadline(time.Now().Add(c.server.limits.stallInterval / checksPerStallInterval))
+}
+
+func (c *serverConnection) checkReadProgress() error {
+	records, limit := &c.stream.Records, &c.readLimit
+	receivedSize := records.GetProgressCount() - limit.progressCount
+	limit.progressCount += receivedSize
+	limit.remainingCount = min(limit.remainingCount-1+checksPerStallInterval*receivedSize/bytesPerStallInterval, maxCheckCount)
+	isSlow := receivedSize+uint64(countUnreadBytes(records.Conn)) < minBytesPerCheck
+	isBlockingOthers := limit.holdsSharedBudget && (c.budget.waiterCount.Load() > 0 || c.share.waiterCount.Load() > 0)
+	if limit.remainingCount == 0 || isSlow && isBlockingOthers {
+		return errSlowSender
 	}
-	extendDeadline()
+	c.extendReadDeadline()
+	return nil
 }

@@ -1,9 +1,11 @@
 package wire
 
 import (
+	"errors"
 	"io"
 	"net"
 	"os"
+	"sync"
 	"syscall"
 	"unsafe"
 )
@@ -12,8 +14,8 @@ import (
 // which then polls every 20 microseconds, and gives the processor of a slow call to another thread. A socket's calls never
 // block, so these functions announce none. See journal/tally-cpu.md.
 
-// readNonblocking is socket.Read.
-func readNonblocking(socket net.Conn, target []byte) (int, error) {
+// ReadSocket is socket.Read.
+func ReadSocket(socket net.Conn, target []byte) (int, error) {
 	tcp, isTCP := socket.(*net.TCPConn)
 	if !isTCP || len(target) == 0 {
 		return socket.Read(target)
@@ -25,45 +27,60 @@ func readNonblocking(socket net.Conn, target []byte) (int, error) {
 	return count, err
 }
 
-// writeNonblocking is socket.Write.
-func writeNonblocking(socket net.Conn, data []byte) (err error) {
+// WriteSocket is socket.Write, for a socket that has one writer at a time.
+func WriteSocket(socket net.Conn, data []byte) (writtenCount int, err error) {
 	tcp, isTCP := socket.(*net.TCPConn)
 	if !isTCP {
-		_, err = socket.Write(data)
-		return err
+		return socket.Write(data)
 	}
-	for count := 0; len(data) > 0 && err == nil; data = data[count:] {
-		count, err = transferOnce(tcp, syscall.SYS_WRITE, data)
+	for count := 0; writtenCount < len(data) && err == nil; writtenCount += count {
+		count, err = transferOnce(tcp, syscall.SYS_WRITE, data[writtenCount:])
 	}
-	return err
+	return writtenCount, err
 }
 
-// transferOnce waits until the system call SYS_READ or SYS_WRITE moves a part of data, which is not empty, or fails.
+// systemCall is SYS_READ or SYS_WRITE with its outcome. attempt makes the call, and reports whether it has not ended with EAGAIN.
+type systemCall struct {
+	trap, count uintptr
+	data        []byte
+	errno       syscall.Errno
+	attempt     func(descriptor uintptr) (isDone bool)
+}
+
+var systemCalls = sync.Pool{New: func() any {
+	call := new(systemCall)
+	call.attempt = func(descriptor uintptr) bool {
+		call.count, _, call.errno = syscall.RawSyscall(call.trap, descriptor, uintptr(unsafe.Pointer(&call.data[0])), uintptr(len(call.data)))
+		return call.errno != syscall.EAGAIN
+	}
+	return call
+}}
+
+// transferOnce waits until the system call trap moves a part of data, which is not empty, or fails.
 func transferOnce(socket *net.TCPConn, trap uintptr, data []byte) (int, error) {
 	raw, err := socket.SyscallConn()
 	if err != nil {
 		return 0, err
 	}
-	var outcome struct {
-		count uintptr
-		errno syscall.Errno
-	}
-	attempt := func(descriptor uintptr) (isDone bool) {
-		outcome.count, _, outcome.errno = syscall.RawSyscall(trap, descriptor, uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)))
-		return outcome.errno != syscall.EAGAIN
-	}
+	call := systemCalls.Get().(*systemCall)
+	defer systemCalls.Put(call)
+	call.trap = trap
+	call.data = data
 	name := "read"
 	if trap == syscall.SYS_READ {
-		err = raw.Read(attempt)
+		err = raw.Read(call.attempt)
 	} else {
 		name = "write"
-		err = raw.Write(attempt)
+		err = raw.Write(call.attempt)
 	}
-	if err == nil && outcome.errno != 0 {
-		err = &net.OpError{Op: name, Net: "tcp", Source: socket.LocalAddr(), Addr: socket.RemoteAddr(), Err: os.NewSyscallError(name, outcome.errno)}
+	call.data = nil
+	if failure, isNetError := errors.AsType[*net.OpError](err); isNetError {
+		failure.Op = name
+	} else if err == nil && call.errno != 0 {
+		err = &net.OpError{Op: name, Net: "tcp", Source: socket.LocalAddr(), Addr: socket.RemoteAddr(), Err: os.NewSyscallError(name, call.errno)}
 	}
 	if err != nil {
 		return 0, err
 	}
-	return int(outcome.count), nil
+	return int(call.count), nil
 }

@@ -229,5 +229,6 @@ func (c *RecordConn) flush() error {
 	if err := c.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
 		return err
 	}
-	return writeNonblocking(c.Conn, data)
+	_, err := WriteSocket(c.Conn, data)
+	return err
 }

@@ -17,9 +17,8 @@ func setUserTimeout(syscall.Conn, time.Duration) {}
 // restartCongestionControl does nothing: only Linux has the options.
 func restartCongestionControl(syscall.Conn, int) {}
 
-func readNonblocking(socket net.Conn, target []byte) (int, error) { return socket.Read(target) }
+// ReadSocket is socket.Read.
+func ReadSocket(socket net.Conn, target []byte) (int, error) { return socket.Read(target) }
 
-func writeNonblocking(socket net.Conn, data []byte) error {
-	_, err := socket.Write(data)
-	return err
-}
+// WriteSocket is socket.Write.
+func WriteSocket(socket net.Conn, data []byte) (int, error) { return socket.Write(data) }

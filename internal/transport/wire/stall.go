@@ -73,7 +73,7 @@ func (c *RecordConn) readWithStallTimeout(target []byte) (int, error) {
 		_ = c.SetReadDeadline(c.readDeadline) // This fails only on a closed socket, which the read reports.
 	}
 	if c.GetStallTimeout == nil || !c.awaitsUnverifiedLength() {
-		return readNonblocking(c.Conn, target)
+		return ReadSocket(c.Conn, target)
 	}
 	for c.stallTime < minStallTimeout || c.stallTime < c.GetStallTimeout() {
 		startTime := time.Now()
@@ -82,7 +82,7 @@ func (c *RecordConn) readWithStallTimeout(target []byte) (int, error) {
 		}
 		// Setting a deadline fails only on a closed socket, which the read reports.
 		_ = c.Conn.SetReadDeadline(startTime.Add(stallCheckInterval - c.stallTime%stallCheckInterval))
-		count, err := readNonblocking(c.Conn, target)
+		count, err := ReadSocket(c.Conn, target)
 		_ = c.Conn.SetReadDeadline(c.readDeadline)
 		c.stallTime += min(time.Since(startTime), stallCheckInterval)
 		if !errors.Is(err, os.ErrDeadlineExceeded) {
