@@ -56,7 +56,7 @@ func TestUnconfirmedUploadsAreBounded(t *testing.T) {
 	l.withholdsAnswers = true
 	l.addReports(2000)
 	l.runFor(10 * time.Second)
-	const expected = 64<<20/reportSize + 1
+	const expected = 128<<20/reportSize + 1
 	if l.receivedCount != expected {
 		t.Fatalf("%d reports have arrived without a confirmation, expected %d", l.receivedCount, expected)
 	}

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/kalvane/kalcount/internal/testnet/workload"
 )
 
 var (
@@ -30,15 +32,32 @@ func BenchmarkBurst(b *testing.B) {
 			for _, fault := range []string{"healthy", "destroy"} {
 				s := scenario{
 					relayCount: *relayCount, slowRelayCount: *slowRelayCount, tallyNodeCount: *tallyNodeCount, reportGrace: *reportGrace,
-					megabitRate: megabitRate, isWideArea: path == "wide", destroysNode: fault == "destroy", startsAtOnce: *startsAtOnce,
+					megabitRate: megabitRate, destroysNode: fault == "destroy", startsAtOnce: *startsAtOnce,
 				}
-				b.Run(fmt.Sprintf("%gMbit/%s/%s", megabitRate, path, fault), func(b *testing.B) {
-					printOutcome(b.Name(), s, runScenario(b, s))
-					b.ReportMetric(0, "ns/op")
-				})
+				if path == "wide" {
+					s.roundTrip = wideRoundTrip
+					s.lossProbability = wideLossProbability
+				}
+				runRow(b, fmt.Sprintf("%gMbit/%s/%s", megabitRate, path, fault), s)
 			}
 		}
 	}
+}
+
+// BenchmarkLargeNetwork has the size and the measurement of a network like Tor. It needs about 16 cores and 25 GB.
+func BenchmarkLargeNetwork(b *testing.B) {
+	s := scenario{relayCount: 16_000, tallyNodeCount: 3, isLarge: true, megabitRate: 100, roundTrip: wideRoundTrip}
+	runRow(b, "healthy", s)
+	s.missingRelayCount = s.relayCount * 27 / 100
+	s.destroysNode = true
+	runRow(b, "destroy", s)
+}
+
+func runRow(b *testing.B, name string, s scenario) {
+	b.Run(name, func(b *testing.B) {
+		printOutcome(b.Name(), s, runScenario(b, s))
+		b.ReportMetric(0, "ns/op")
+	})
 }
 
 func formatVerdict(isMet bool) string {
@@ -49,10 +68,10 @@ func formatVerdict(isMet bool) string {
 }
 
 func printOutcome(name string, s scenario, measured outcome) {
-	healthyCount := s.relayCount - s.slowRelayCount
+	healthyCount := s.countHealthyRelays()
 	fmt.Printf("\n%s\n", name)
 	fmt.Printf("  included:    %d, expected %d: %s\n", measured.includedCount, healthyCount, formatVerdict(measured.includedCount >= healthyCount))
-	fmt.Printf("  bytes:       %.3f times the uploads (%.3f in the burst alone)", measured.byteRatio, measured.burstByteRatio)
+	fmt.Printf("  bytes:       %.3f times the uploads (%.3f without the time between the bursts)", measured.byteRatio, measured.burstByteRatio)
 	if !s.destroysNode {
 		fmt.Printf(", target %g: %s", maxByteRatio, formatVerdict(measured.byteRatio <= maxByteRatio))
 	}
@@ -66,4 +85,5 @@ func printOutcome(name string, s scenario, measured outcome) {
 	}
 	fmt.Printf("  %d confirmed reports in %d requests; last enrollment after %.1f s; result %.1f s after the scheduled deadline\n",
 		len(measured.confirmationTimes), measured.reportAttempts, measured.enrollTime.Seconds(), measured.publishDelay.Seconds())
+	fmt.Printf("  peak memory: tally %d MiB, keeper %d MiB\n", measured.peakMemory[workload.Tally]>>20, measured.peakMemory[workload.Keeper]>>20)
 }

@@ -179,6 +179,16 @@ func (h *host) countReceivedBytes() (byteCount int) {
 	return byteCount
 }
 
+// readPeakMemory returns the most bytes that have been resident in the host's running process.
+func (h *host) readPeakMemory() int {
+	var kibibyteCount int
+	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", h.process.Pid))
+	if _, row, found := strings.Cut(string(text), "VmHWM:"); found {
+		kibibyteCount, _ = strconv.Atoi(strings.Fields(row)[0])
+	}
+	return kibibyteCount << 10
+}
+
 // startEmulator connects hosts until the end of the test.
 func startEmulator(t testing.TB, hosts []*host, links topology) {
 	command := exec.Command("nice", "-n", emulatorNiceness, os.Args[0])

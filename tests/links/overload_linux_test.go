@@ -24,7 +24,8 @@ func TestSlowLinksCarryEachUploadOnce(t *testing.T) {
 func TestLossyLinksIncludeEveryRelayDespiteADestroyedNode(t *testing.T) {
 	harness.RequireLongTests(t)
 	s := slowLinks
-	s.isWideArea = true
+	s.roundTrip = wideRoundTrip
+	s.lossProbability = wideLossProbability
 	s.destroysNode = true
 	s.reportGrace = 20 * time.Second
 	printOutcome(t.Name(), s, runScenario(t, s))

@@ -35,8 +35,7 @@ var (
 )
 
 const (
-	bytesPerMegabit = 125_000
-	// A wide-area network has wideRoundTrip between any two hosts, and loses each packet with wideLossProbability.
+	bytesPerMegabit     = 125_000
 	wideRoundTrip       = 150 * time.Millisecond
 	wideLossProbability = 0.01
 	// slowRelayRate is 8 kbit/s.
@@ -47,14 +46,17 @@ const (
 	collectionTime     = 8 * time.Second
 	resultPollInterval = 200 * time.Millisecond
 
-	// workloadFormat has the shares and the vector of examples/workloads/full-size.toml. chooseSchedule replaces its schedule.
+	// workloadFormat has the shares of examples/workloads/full-size.toml. chooseSchedule replaces its schedule.
 	workloadFormat = `
 round_duration = "60s"
 report_grace = "10s"
 publish_timeout = "10s"
-network = {relays = %d, keepers = 6, tally_nodes = %d, counters = 2000, guard_fraction = 0.53, exit_fraction = 0.24}
 traffic = {events_per_round = 20_000_000, clients = 2_000_000}
+privacy = {min_included_fraction = %g}
+network = {relays = %d, keepers = 6, tally_nodes = %d, guard_fraction = 0.53, exit_fraction = 0.24, %s}
 `
+	usualNetworkKeys = "counters = 2000"
+	largeNetworkKeys = "counters = 8000, countries = 250, bridge_fraction = 0.13, keeper_nodes = 3"
 )
 
 // scenario describes the first round of a new network.
@@ -62,10 +64,16 @@ type scenario struct {
 	relayCount, tallyNodeCount int
 	// slowRelayCount of the relays have slowRelayRate, and need not be included.
 	slowRelayCount int
+	// The last missingRelayCount of the relays never start.
+	missingRelayCount int
+	// isLarge selects largeNetworkKeys.
+	isLarge bool
 	// megabitRate applies to each direction of the link of each collector's node.
 	megabitRate float64
-	isWideArea  bool
-	// destroysNode has the tally's first node destroyed once a quarter of its reports' bytes have arrived.
+	// roundTrip applies between any two hosts, and lossProbability to each packet.
+	roundTrip       time.Duration
+	lossProbability float64
+	// destroysNode has the first node of each replicated collector destroyed once the tally's has a quarter of its reports' bytes.
 	destroysNode bool
 	// startsAtOnce starts all relays at the same time, instead of one after another.
 	startsAtOnce bool
@@ -85,9 +93,11 @@ type outcome struct {
 	// publishDelay is from the scheduled deadline until a client has the result.
 	publishDelay time.Duration
 	// byteRatio is the greatest ratio of the IP bytes that a node has received to its relays' enrollments and reports. It covers one
-	// burst of each, from the opening of the next round's enroll window. burstByteRatio is for the reports' burst alone.
+	// burst of each, from the opening of the next round's enroll window. burstByteRatio omits the time between the two bursts.
 	byteRatio, burstByteRatio float64
 	reportAttempts            int
+	// peakMemory is the most bytes that have been resident in any remaining node of the tally, and of a keeper.
+	peakMemory map[workload.Target]int
 }
 
 // run is a scenario in progress.
@@ -97,11 +107,17 @@ type run struct {
 	files   *layout.Layout
 	traffic *trafficRecord
 	// hosts is in the order of files.ListNodes.
-	hosts  []*host
-	relays sync.WaitGroup
+	hosts []*host
+	// meanReportSize is in bytes.
+	meanReportSize int
+	relays         sync.WaitGroup
 }
 
 func (s scenario) getByteRate() float64 { return s.megabitRate * bytesPerMegabit }
+
+func (s scenario) countHealthyRelays() int {
+	return s.relayCount - s.slowRelayCount - s.missingRelayCount
+}
 
 func (s scenario) countRemainingNodes() int {
 	if s.destroysNode {
@@ -111,15 +127,15 @@ func (s scenario) countRemainingNodes() int {
 }
 
 // chooseSchedule returns the schedule whose first round ends soonest, among those with time for each phase on 4 cores.
-func (s scenario) chooseSchedule() (schedule measurement.Schedule, id protocol.RoundID) {
+func (s scenario) chooseSchedule(meanReportSize int) (schedule measurement.Schedule, id protocol.RoundID) {
 	estimateTime := func(fixedTime, timePerRelay time.Duration, sizePerRelay, nodeCount int) time.Duration {
 		transferTime := computeTransferTime(s.relayCount*sizePerRelay/nodeCount, s.getByteRate())
 		return (fixedTime + time.Duration(s.relayCount)*timePerRelay + transferTime).Round(time.Second)
 	}
 	connectTime := estimateTime(10*time.Second, 2*time.Millisecond, 18_000, s.tallyNodeCount)
 	schedule.EnrollWindow = estimateTime(10*time.Second, 4*time.Millisecond, 22_000, s.tallyNodeCount)
-	schedule.ReportGrace = cmp.Or(s.reportGrace, estimateTime(20*time.Second, 0, 52_000, s.countRemainingNodes()))
-	schedule.PublishTimeout = estimateTime(time.Minute, 0, 80_000, s.countRemainingNodes())
+	schedule.ReportGrace = cmp.Or(s.reportGrace, estimateTime(20*time.Second, 0, meanReportSize*4/3, s.countRemainingNodes()))
+	schedule.PublishTimeout = estimateTime(time.Minute, 0, meanReportSize*2, s.countRemainingNodes())
 	earliestStart := time.Now().Add(connectTime + schedule.EnrollWindow).Unix()
 	var bestEnd time.Time
 	for duration := schedule.EnrollWindow; duration < 3*schedule.EnrollWindow; duration += time.Second {
@@ -150,7 +166,7 @@ func runScenario(t testing.TB, s scenario) (measured outcome) {
 	ctx, cancel := context.WithTimeout(t.Context(), min(time.Until(times.GetExpiryTime()), *runTimeout))
 	defer cancel()
 	deadline := times.GetEndTime().Add(schedule.ReportGrace)
-	client, err := results.NewClient("http://"+r.files.GetHTTPAddress(workload.Node{Collector: 1}), r.files.BuildChain())
+	client, err := results.NewClient("http://"+r.files.GetHTTPAddress(workload.Node{Collector: 1, Index: r.files.KeeperNodeCount - 1}), r.files.BuildChain())
 	assert.RequireNoError(t, err)
 	defer client.Close()
 	published := make(chan *results.View, 1)
@@ -166,15 +182,29 @@ func runScenario(t testing.TB, s scenario) (measured outcome) {
 		r.checkResult(view)
 	}
 	measured.publishDelay = time.Since(deadline)
+	measured.peakMemory = map[workload.Target]int{}
+	for index, collectorNode := range r.files.ListNodes() {
+		role := collectorNode.GetRole()
+		measured.peakMemory[role] = max(measured.peakMemory[role], r.hosts[index].readPeakMemory())
+	}
 	return measured
 }
 
 func (r *run) writeFiles() (id protocol.RoundID) {
-	plan, err := workload.Parse("links", fmt.Appendf(nil, workloadFormat, r.relayCount, r.tallyNodeCount))
+	minIncludedFraction, networkKeys := 0.85, usualNetworkKeys
+	if r.isLarge {
+		minIncludedFraction, networkKeys = 0.6, largeNetworkKeys
+	}
+	plan, err := workload.Parse("links", fmt.Appendf(nil, workloadFormat, minIncludedFraction, r.relayCount, r.tallyNodeCount, networkKeys))
 	assert.RequireNoError(r.t, err)
+	sumShape := plan.Measurement.ComputeLayout(measurement.AllRoles).Shape
+	for _, listed := range plan.Relays {
+		r.meanReportSize += measurement.SelectSegments(sumShape, listed.Roles).GetByteCount()
+	}
+	r.meanReportSize /= r.relayCount
 	directory, err := os.MkdirTemp(cmp.Or(*outputDirectory, r.t.TempDir()), "")
 	assert.RequireNoError(r.t, err)
-	plan.Measurement.Schedule, id = r.chooseSchedule()
+	plan.Measurement.Schedule, id = r.chooseSchedule(r.meanReportSize)
 	r.files = &layout.Layout{
 		Topology: plan.Network.Topology, Directory: directory, BasePort: 3000, Measurement: plan.Measurement, Relays: plan.Relays,
 		DeriveKey: func(name string) [32]byte { return workload.DeriveSeed(1, name) },
@@ -196,11 +226,7 @@ func (r *run) createLog(name string) *os.File {
 }
 
 func (r *run) startCollectors(binary string) {
-	links := topology{Rates: map[netip.Addr]float64{}}
-	if r.isWideArea {
-		links.Delay = wideRoundTrip / 2
-		links.LossProbability = wideLossProbability
-	}
+	links := topology{Rates: map[netip.Addr]float64{}, Delay: r.roundTrip / 2, LossProbability: r.lossProbability}
 	for index := range r.slowRelayCount {
 		links.Rates[getRelayAddress(index)] = slowRelayRate
 	}
@@ -218,7 +244,7 @@ func (r *run) startRelays(id protocol.RoundID) {
 	logger := slog.New(slog.NewTextHandler(r.createLog("relays"), nil))
 	r.traffic = &trafficRecord{
 		round: id, logger: logger, slowRelayCount: r.slowRelayCount, burstStarted: make(chan struct{}),
-		uploads: map[uploadKey]upload{}, enrolledAt: map[int]time.Time{},
+		uploads: map[uploadKey]upload{}, enrolledAt: map[int]time.Time{}, isEnrolledNext: map[int]bool{},
 	}
 	r.relays.Go(r.traceReceivedBytes)
 	settings := &node.Settings{Chain: r.files.BuildChain()}
@@ -228,7 +254,7 @@ func (r *run) startRelays(id protocol.RoundID) {
 	r.t.Cleanup(r.relays.Wait)
 	start := time.Now()
 	interval := id.Time().Add(-r.files.Measurement.Schedule.EnrollWindow).Sub(start) * 3 / 4 / time.Duration(r.relayCount)
-	for index := range r.relayCount {
+	for index := range r.relayCount - r.missingRelayCount {
 		if !r.startsAtOnce {
 			time.Sleep(time.Until(start.Add(time.Duration(index) * interval)))
 		}
@@ -263,29 +289,40 @@ func (r *run) measureBurst(ctx context.Context, enrollStart time.Time) (measured
 	addresses := r.files.BuildChain().GetLatest().Tally.ListAddresses()
 	time.Sleep(time.Until(enrollStart.Add(r.files.Measurement.Schedule.RoundDuration)))
 	bytesAtEnrollStart := r.listReceivedBytes()
+	burstStart := r.traffic.round.Time().Add(r.files.Measurement.Schedule.RoundDuration)
+	waitUntil(ctx, func() bool {
+		return r.traffic.countNextEnrollments() == r.countHealthyRelays() || time.Until(burstStart) < collectionTime
+	})
+	bytesAtEnrollEnd := r.listReceivedBytes()
 	// A collection of all relays' memory would pause them in the burst.
-	time.Sleep(time.Until(r.traffic.round.Time().Add(r.files.Measurement.Schedule.RoundDuration - collectionTime)))
+	time.Sleep(time.Until(burstStart) - collectionTime)
 	runtime.GC()
+	time.Sleep(time.Until(burstStart))
+	bytesAtBurstStart := r.listReceivedBytes()
 	select {
 	case <-r.traffic.burstStarted:
 	case <-ctx.Done():
 		r.t.Fatal("no relay has sent a report")
 	}
-	bytesAtBurstStart := r.listReceivedBytes()
 	if r.destroysNode {
-		const meanReportSize = 39_000
-		threshold := bytesAtBurstStart[0] + r.relayCount*meanReportSize/r.tallyNodeCount/4
+		threshold := bytesAtBurstStart[0] + r.countHealthyRelays()*r.meanReportSize/r.tallyNodeCount/4
 		waitUntil(ctx, func() bool { return r.hosts[0].countReceivedBytes() >= threshold })
-		r.hosts[0].destroyHost()
-		r.traffic.logger.Info("the test has destroyed the tally's first node")
+		for index, collectorNode := range r.files.ListNodes() {
+			if collectorNode.Index == 0 && r.files.CountNodes(collectorNode.GetRole()) > 1 {
+				r.hosts[index].destroyHost()
+			}
+		}
+		r.traffic.logger.Info("the test has destroyed the first nodes")
 	}
-	waitUntil(ctx, func() bool { return r.traffic.countConfirmations() == r.relayCount-r.slowRelayCount })
+	waitUntil(ctx, func() bool { return r.traffic.countConfirmations() == r.countHealthyRelays() })
 	for slot, byteCount := range r.listReceivedBytes() {
 		enrollmentSize, reportSize := r.traffic.sumUploads(addresses[slot])
 		measured.linkTime += computeTransferTime(reportSize/r.countRemainingNodes(), r.getByteRate())
 		if isDestroyed := r.destroysNode && slot == 0; !isDestroyed {
-			measured.byteRatio = max(measured.byteRatio, float64(byteCount-bytesAtEnrollStart[slot])/float64(enrollmentSize+reportSize))
-			measured.burstByteRatio = max(measured.burstByteRatio, float64(byteCount-bytesAtBurstStart[slot])/float64(reportSize))
+			receivedSize, uploadSize := byteCount-bytesAtEnrollStart[slot], float64(enrollmentSize+reportSize)
+			idleSize := bytesAtBurstStart[slot] - bytesAtEnrollEnd[slot]
+			measured.byteRatio = max(measured.byteRatio, float64(receivedSize)/uploadSize)
+			measured.burstByteRatio = max(measured.burstByteRatio, float64(receivedSize-idleSize)/uploadSize)
 		}
 	}
 	r.traffic.mutex.Lock()
@@ -323,7 +360,7 @@ func (r *run) checkResult(view *results.View) {
 	for index, listed := range r.files.Relays {
 		if inclusions[listed.Name] == protocol.Included {
 			expected[len(expected)-1] += getRelayValue(index)
-		} else if index >= r.slowRelayCount {
+		} else if index >= r.slowRelayCount && index < r.relayCount-r.missingRelayCount {
 			excludedCount++
 		}
 	}

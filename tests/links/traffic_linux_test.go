@@ -36,8 +36,10 @@ type trafficRecord struct {
 	reportAttempts int
 	burstStart     time.Time
 	// enrolledAt is indexed by relay. confirmations is in ascending order.
-	enrolledAt    map[int]time.Time
-	confirmations []time.Time
+	enrolledAt map[int]time.Time
+	// isEnrolledNext holds the relays with a confirmed enrollment for the next round.
+	isEnrolledNext map[int]bool
+	confirmations  []time.Time
 }
 
 func (r *trafficRecord) recordRequest(relayIndex int, address string, request protocol.Message) {
@@ -87,9 +89,19 @@ func (r *trafficRecord) recordOutcome(relayIndex int, request, response protocol
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	enrollment, isEnrollment := request.(*protocol.EnrollRequest)
-	if isEnrollment && enrollment.Round == r.round && relayIndex >= r.slowRelayCount && r.enrolledAt[relayIndex].IsZero() {
+	switch {
+	case !isEnrollment || relayIndex < r.slowRelayCount:
+	case enrollment.Round != r.round:
+		r.isEnrolledNext[relayIndex] = true
+	case r.enrolledAt[relayIndex].IsZero():
 		r.enrolledAt[relayIndex] = time.Now()
 	}
+}
+
+func (r *trafficRecord) countNextEnrollments() int {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return len(r.isEnrolledNext)
 }
 
 func (r *trafficRecord) recordConfirmation(relayIndex int) {
