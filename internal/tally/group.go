@@ -13,7 +13,7 @@ import (
 // A commit sends the whole sum to every peer, however few reports it adds. See journal/tally-intake.md.
 const (
 	// A group is full at groupCostRatio times the bytes that its commit sends. Beside the sum, a peer gets commitOverhead bytes.
-	groupCostRatio = 40
+	groupCostRatio = 60
 	commitOverhead = 5 << 10
 	// Every group is full while the node's operations take maxDeferredSize bytes, so that the grants need not wait for memory.
 	maxDeferredSize = maxPendingSize / 3
