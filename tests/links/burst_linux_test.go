@@ -14,6 +14,7 @@ var (
 	slowRelayCount = flag.Int("slow-relays", 0, "number of those relays with a link of 8 kbit/s, at most 5% of them")
 	tallyNodeCount = flag.Int("tally-nodes", 3, "number of the tally's nodes in BenchmarkBurst")
 	startsAtOnce   = flag.Bool("start-at-once", false, "start all relays of BenchmarkBurst at the same time")
+	scale          = flag.Float64("scale", 1, "factor of the relays and the rate in BenchmarkLargeNetwork")
 	reportGrace    = flag.Duration("grace", 0, "report_grace in BenchmarkBurst; by default it suffices for the links")
 )
 
@@ -46,7 +47,7 @@ func BenchmarkBurst(b *testing.B) {
 
 // BenchmarkLargeNetwork has the size and the measurement of a network like Tor. It needs about 16 cores and 25 GB.
 func BenchmarkLargeNetwork(b *testing.B) {
-	s := scenario{relayCount: 16_000, tallyNodeCount: 3, isLarge: true, megabitRate: 100, roundTrip: wideRoundTrip}
+	s := scenario{relayCount: int(*scale * 16_000), tallyNodeCount: 3, isLarge: true, megabitRate: *scale * 100, roundTrip: wideRoundTrip}
 	runRow(b, "healthy", s)
 	s.missingRelayCount = s.relayCount * 27 / 100
 	s.destroysNode = true

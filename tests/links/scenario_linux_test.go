@@ -46,13 +46,14 @@ const (
 	collectionTime     = 8 * time.Second
 	resultPollInterval = 200 * time.Millisecond
 
-	// workloadFormat has the shares of examples/workloads/full-size.toml. chooseSchedule replaces its schedule.
+	// workloadFormat has the shares of examples/workloads/full-size.toml. chooseSchedule replaces its schedule. Its
+	// noise_fraction keeps the collectors from adding noise.
 	workloadFormat = `
 round_duration = "60s"
 report_grace = "10s"
 publish_timeout = "10s"
 traffic = {events_per_round = 20_000_000, clients = 2_000_000}
-privacy = {min_included_fraction = %g}
+privacy = {min_included_fraction = %[1]g, noise_fraction = %[1]g}
 network = {relays = %d, keepers = 6, tally_nodes = %d, guard_fraction = 0.53, exit_fraction = 0.24, %s}
 `
 	usualNetworkKeys = "counters = 2000"
