@@ -112,8 +112,11 @@ func (s *Selector) Step(alarm *node.Alarm, waitingSince time.Time, isIdle bool) 
 			delay += s.spread
 		}
 		if alarm.PollElapsed(s.searchedAt, delay) {
-			// Each unanswered probe slows the search, in case the nodes are only busy. Another node's round trip does not.
-			s.searchedAt, s.searchDelay = alarm.Now, (minProbeTimeout+s.spread+s.getExtraTimeout()/2)*time.Duration(len(s.probes)+1)
+			// Each unanswered probe slows the search, in case the nodes are only busy. A slow node's round trip does not.
+			// The delay outlasts a handshake with one lost SYN, whose relay would otherwise give its shard a second proposer.
+			dialTime := minProbeTimeout + min(4*s.minRoundTrip, minProbeTimeout)
+			s.searchedAt = alarm.Now
+			s.searchDelay = (dialTime + s.spread + s.getExtraTimeout()/2) * time.Duration(len(s.probes)+1)
 			// An address whose probe is still running takes no turn, or silent nodes would delay the dial of one that is back.
 			for range addresses {
 				if address := s.takeSearchAddress(); !s.isProbing(address) {

@@ -16,7 +16,7 @@ import (
 
 const (
 	// The backlog of a class is the size in bytes of its uploads that hold a slot, or that have arrived and have no answer.
-	maxReportBacklog, maxEnrollmentBacklog = 128 << 20, 32 << 20
+	maxReportBacklog, maxEnrollmentBacklog = 256 << 20, 32 << 20
 	// updateInterval is that of the measurements while a relay waits.
 	updateInterval = 50 * time.Millisecond
 	// An upload has no slot while none of its bytes has arrived for stallTimeout. It also has none if the relay's own link is

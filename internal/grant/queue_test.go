@@ -54,9 +54,9 @@ func TestPausedClassLeavesTheLinkToOthers(t *testing.T) {
 func TestUnconfirmedUploadsAreBounded(t *testing.T) {
 	l := newLink(1000 * megabit)
 	l.withholdsAnswers = true
-	l.addReports(2000)
+	l.addReports(4000)
 	l.runFor(10 * time.Second)
-	const expected = 128<<20/reportSize + 1
+	const expected = 256<<20/reportSize + 1
 	if l.receivedCount != expected {
 		t.Fatalf("%d reports have arrived without a confirmation, expected %d", l.receivedCount, expected)
 	}

@@ -11,8 +11,8 @@ import (
 const (
 	// partSize is that of one keeper's part of an enrollment, in bytes.
 	partSize = 1500
-	// linkOverhead covers packet headers, small requests and the replication of sums. See docs/performance.md.
-	linkOverhead = 1.25
+	// linkOverhead bounds the measured ratio of a long burst's duration to that of its bare vectors. See docs/performance.md.
+	linkOverhead = 1.5
 )
 
 // Links holds the rate, in Mbit/s in each direction, that a node needs to finish the enrollments in half of enroll_window, and the

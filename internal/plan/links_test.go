@@ -16,9 +16,9 @@ func TestLinksFollowTheBusiestPhase(t *testing.T) {
 		groups                    []Threshold
 		single, replicated        float64
 	}{
-		"40 MB of reports in 50 s":    {time.Hour, 100 * time.Second, groups, 8, 4},
-		"9 MB of enrollments in 10 s": {20 * time.Second, time.Hour, groups, 9, 4.5},
-		"results of 7 MB in 10 s":     {time.Hour, 20 * time.Second, []Threshold{{ListedCount: 10, SegmentBytes: 1e6}}, 42, 56},
+		"40 MB of reports in 50 s":    {time.Hour, 100 * time.Second, groups, 9.6, 4.8},
+		"9 MB of enrollments in 10 s": {20 * time.Second, time.Hour, groups, 10.8, 5.4},
+		"results of 7 MB in 10 s":     {time.Hour, 20 * time.Second, []Threshold{{ListedCount: 10, SegmentBytes: 1e6}}, 50.4, 67.2},
 	} {
 		links := predictLinks(measurement.Schedule{EnrollWindow: test.enrollWindow, ReportGrace: test.reportGrace}, test.groups, 6)
 		if math.Abs(links.SingleTally-test.single) > 1e-9 || math.Abs(links.ReplicatedTally-test.replicated) > 1e-9 {

@@ -11,7 +11,7 @@ import (
 const (
 	// maxPendingSize bounds the bytes of the relays' operations that wait for a commit. Each counts operationSize beside
 	// its vector. The grants stop well below it, so only uploads without one can reach it.
-	maxPendingSize = 192 << 20
+	maxPendingSize = 320 << 20
 	operationSize  = 1 << 10
 	// busyDelay is the RetryAfter of a refusal at that limit.
 	busyDelay = 250 * time.Millisecond

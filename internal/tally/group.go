@@ -12,11 +12,13 @@ import (
 
 // A commit sends the whole sum to every peer, however few reports it adds. See journal/tally-intake.md.
 const (
-	// A group is full at groupCostRatio times the bytes that its commit sends. Beside the sum, a peer gets commitOverhead bytes.
+	// A group is full at groupCostRatio times the bytes that its commit sends, or at maxGroupSize bytes. Beside the sum, a peer gets
+	// commitOverhead bytes.
 	groupCostRatio = 60
+	maxGroupSize   = 32 << 20
 	commitOverhead = 5 << 10
 	// Every group is full while the node's operations take maxDeferredSize bytes, so that the grants need not wait for memory.
-	maxDeferredSize = maxPendingSize / 3
+	maxDeferredSize = maxPendingSize / 2
 	// Groups that are not full send at most partialGroupRate bytes per second. Their interval is at least commitInterval per two
 	// peers, and beyond that at most report_grace / intervalDivisor.
 	partialGroupRate = 1 << 20
@@ -30,7 +32,7 @@ const (
 func (s *shard) pollCommitTime(alarm *node.Alarm) bool {
 	c, peerCount := s.c, len(s.register.Slots)-1
 	cost := peerCount * (c.round.Shape.GetByteCount() + commitOverhead)
-	isFull := s.waitingSize >= groupCostRatio*cost
+	isFull := s.waitingSize >= min(groupCostRatio*cost, maxGroupSize)
 	if isFull || s.hasWaitingRead || s.isDiscarded || c.buffers.pendingSize.Load() >= maxDeferredSize {
 		return true
 	}
