@@ -53,6 +53,9 @@ func (f *floor) advance(elapsed time.Duration, load float64) {
 	rate, meanLoad := f.sample.computeRate(), f.sample.demand/f.sample.duration.Seconds()
 	f.sample = sample{}
 	switch {
+	case f.trialLimit == 0 && rate > 2*f.referenceRate:
+		// The link has become faster, so the failed trials say nothing of the next.
+		f.failureCount = 0
 	case f.trialLimit == 0:
 	case rate > minTrialYield*f.referenceRate:
 		f.limit = f.trialLimit

@@ -267,7 +267,7 @@ func (q *Queue) ComputeExtraTimeout() time.Duration {
 		return 0
 	}
 	duration := q.window.age - max(q.window.idleAt, q.window.grewAt)
-	return min(max(q.window.estimateTransferTime(q.waitingSize)/2, duration/8), 2*duration)
+	return min(max(q.window.estimateTransferTime(q.waitingSize)/2, duration/8), 4*duration)
 }
 
 // Step measures the uploads, grants further ones, and answers the requests whose hold time has ended.

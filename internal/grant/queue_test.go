@@ -27,6 +27,18 @@ func TestWindowFallsToOneUploadOnASlowLink(t *testing.T) {
 	}
 }
 
+func TestWindowRegrowsOnceTheLinkIsFaster(t *testing.T) {
+	l := newLink(5000)
+	for range 100 {
+		l.addUpload(reports, 24_000, 0, 16_000)
+	}
+	l.runFor(2 * time.Minute)
+	l.rate = megabit
+	if elapsed := l.runUntil(func() bool { return len(l.running) >= 4 }); elapsed > 10*time.Second {
+		t.Errorf("four uploads were in flight after %s, expected at most 10 s", elapsed)
+	}
+}
+
 func TestReportsPrecedeTheNextEnrollments(t *testing.T) {
 	l := newLink(megabit)
 	for range 100 {
