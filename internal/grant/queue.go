@@ -17,6 +17,8 @@ import (
 const (
 	// The backlog of a class is the size in bytes of its uploads that hold a slot, or that have arrived and have no answer.
 	maxReportBacklog, maxEnrollmentBacklog = 256 << 20, 32 << 20
+	// maxSlotSize bounds the first part, which waits in the kernel's buffers.
+	maxSlotSize = 64 << 20
 	// updateInterval is that of the measurements while a relay waits.
 	updateInterval = 50 * time.Millisecond
 	// An upload has no slot while none of its bytes has arrived for stallTimeout. It also has none if the relay's own link is
@@ -68,10 +70,11 @@ type lane struct {
 	tickets map[identity.PublicKey]*ticket
 	// waiting has the held and the absent tickets in order of arrival, and those that have ended since the latest update.
 	// None before nextIndex is held.
-	waiting     []*ticket
-	nextIndex   int
-	backlogSize int
-	isPaused    bool
+	waiting   []*ticket
+	nextIndex int
+	// slotSize is the part of backlogSize that holds slots.
+	backlogSize, slotSize int
+	isPaused              bool
 	// deferredUntil is the uptime by which the relays that have got no ticket return.
 	deferredUntil time.Duration
 }

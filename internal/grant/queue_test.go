@@ -28,14 +28,16 @@ func TestWindowFallsToOneUploadOnASlowLink(t *testing.T) {
 }
 
 func TestWindowRegrowsOnceTheLinkIsFaster(t *testing.T) {
-	l := newLink(5000)
-	for range 100 {
-		l.addUpload(reports, 24_000, 0, 16_000)
-	}
-	l.runFor(2 * time.Minute)
-	l.rate = megabit
-	if elapsed := l.runUntil(func() bool { return len(l.running) >= 4 }); elapsed > 10*time.Second {
-		t.Errorf("four uploads were in flight after %s, expected at most 10 s", elapsed)
+	for slowTime := time.Minute; slowTime < 2*time.Minute; slowTime += 10 * time.Second {
+		l := newLink(5000)
+		for range 100 {
+			l.addUpload(reports, 24_000, 0, 16_000)
+		}
+		l.runFor(slowTime)
+		l.rate = megabit
+		if elapsed := l.runUntil(func() bool { return len(l.running) >= 4 }); elapsed > 10*time.Second {
+			t.Errorf("after %s on a slow link, four uploads were in flight %s later, expected at most 10 s", slowTime, elapsed)
+		}
 	}
 }
 

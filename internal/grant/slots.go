@@ -103,7 +103,7 @@ func (q *Queue) grantUploads(now time.Duration) {
 
 func (l *lane) hasRoom() bool {
 	if l.class.IsReport {
-		return !l.isPaused && l.backlogSize < maxReportBacklog
+		return !l.isPaused && l.backlogSize < maxReportBacklog && l.slotSize < maxSlotSize
 	}
 	return !l.isPaused && l.backlogSize < maxEnrollmentBacklog
 }
@@ -114,9 +114,11 @@ func (q *Queue) setSlot(t *ticket, hasSlot bool) {
 	case hasSlot:
 		q.window.load += t.demand
 		t.lane.backlogSize += t.size
+		t.lane.slotSize += t.size
 	default:
 		q.window.load -= t.demand
 		t.lane.backlogSize -= t.size
+		t.lane.slotSize -= t.size
 	}
 	t.hasSlot = hasSlot
 }
