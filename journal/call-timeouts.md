@@ -8,11 +8,11 @@ attempt. Closing has a purpose: a relay's status request waits for hours, and mu
 | Never close, and rely on TCP keepalive | A proxy or middlebox answers the probes of a dead path. |
 | Count acknowledged bytes as progress | The same proxy acknowledges each poll. Socket buffers also absorb 1 MiB at once. |
 | Give later calls a new connection | One handshake per timeout at a server that is already slow, and the waiting status request stays on the dead path. |
-| Progress frames from the server | It reads nothing while a request waits for the memory budget. |
+| Progress frames from the server | Rejected at first, because it read nothing while a request waited for the memory budget. They were [added later](upload-grants.md), count the bytes in the kernel, and restart a call's timeout. |
 | Close only if nothing has arrived since the call began, and no earlier request of 32 KiB or more is still unanswered | Chosen. |
 
 With a simulated clock, the transfer now completes in either direction on one connection, and the two polls that it delays fail alone. A dead path is noticed after one
-poll's timeout as before, or after the timeout of a large request that is ahead of the poll. The other options were not built.
+poll's timeout as before, or after the timeout of a large request that is ahead of the poll. The first three options were not built.
 
 **Name lookups.** The dial timeout is 3 to 10 s, because the kernel doubles the interval between SYN segments. One dead name server takes 5 s, so the timeout now begins after
 the lookup, and calls that expire meanwhile leave the dial running. Resolving the name separately would have lost the standard library's race between IPv6 and IPv4. The standard dialer

@@ -11,7 +11,7 @@ Other tests shared the cores in that run. The rules below are the tally's side. 
 
 | Rule | Replaces | Why |
 |---|---|---|
-| While reports are queued or in flight, a shard collects 40 times the bytes that its commit sends, for at most a relay's stall timeout or 32 MiB per node. Other groups send at most 1 MiB/s. | A commit every 20 ms or 64 reports | A commit costs two sums however few reports it adds. |
+| While reports are queued or in flight, a shard collects 60 times the bytes that its commit sends, up to 32 MiB and a relay's stall timeout. Other groups send at most 1 MiB/s, and a large sum's first one waits as long. | A commit every 20 ms or 64 reports | A commit costs two sums however few reports it adds. |
 | A commit that times out is repeated with its reports, for a relay's stall timeout. | Every waiting report was dropped. | The new uploads added to the load that had caused the timeout. A refusal still fails the reports at once, because another node can then do better. |
 | A node counts as cut off only after 5 s. | One failed poll | With one node down, one lost poll made a node drop its reports and refuse its queue. I found that by reading, and did not measure it alone. |
 | The status tells a relay that its report is pending, which restarts the relay's stall timeout. | The relay left after a third of a grace period. | It uploaded again, and made a second node a proposer of its shard. |
@@ -53,7 +53,9 @@ Over real TCP, with 6,500 relays at 50 Mbit/s, one run each. The bytes are those
 | Transfers do not count as latency | The same | 25.9 | 1.41 |
 | The grants' window at the link's rate | The same | 17.4 | 1.17 |
 
-The two rows before the last differ mostly in how many relays left a healthy node by chance, about 90 and 450. In the last, replication was 5.7% of the bytes, so I doubled the groups.
+The two rows before the last differ mostly in how many relays left a healthy node by chance, about 90 and 450. In the last, replication was 5.7% of the bytes, so I doubled the groups to 40 times their cost. At 60 it is 2%, and copying the [audit](group-audit.md)'s shares another 2.5%.
+
+The smallest reports arrive before any request for a grant, and each began a commit of the whole sum. With that first commit delayed, a simulated round on links that need 40 s had its result after 195 to 224 s, not 199 to 281 s (three seeds).
 
 ## What failed
 
@@ -69,4 +71,4 @@ The two rows before the last differ mostly in how many relays left a healthy nod
 | A proposer asks the previous one for its ballot | A failover would wait for the dead node's timeout. |
 | Send a sum only to a majority | It halves a cost of 3%, and the third node would have to fetch the sum in a failover. |
 
-**Not solved.** A relay that leaves a healthy node still costs a second upload and two changes of ballot. Nothing gives a round's closing priority over the next round's reports, which matters only if a burst outlasts a whole round.
+**Not solved.** A relay that leaves a healthy node costs a second upload and two changes of ballot. The [extra timeout](upload-grants.md#waiting-cheaply) makes that rare, not cheap. Nothing gives a round's closing priority over the next round's reports, which matters only if a burst outlasts a whole round.

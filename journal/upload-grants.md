@@ -31,11 +31,13 @@ grows until the link is full. Each connection then keeps several segments in fli
 | Option | Finding |
 |---|---|
 | A fixed number of slots | In the package's model, 136 kbit/s needs one, and 1 Gbit/s with 300 ms over 800. |
-| Start at the previous burst's rate | The link may have become slower. A window of four times the measured rate, up to 75% of the previous peak, was built. Twice the rate for as long as it grows replaced that, and needs no earlier burst. Neither was measured alone. |
+| Start at the previous burst's rate | The link may have become slower. A window of four times the measured rate, up to 75% of the previous peak, was built, and replaced by twice the rate for as long as it grows. From 512 KiB/s that took 2 s at round trips of 150 ms. |
+| **Start at half of the previous peak** | It decays in 3 s like any other estimate, so a slower link costs one large window. The burst at 50 Mbit/s and 150 ms filled the links 0.5 to 1 s sooner, together with the fix of abandoned tickets below. |
 | A constant floor of 512 KiB/s, and one more grant after a long wait | It kept three or more uploads on a link of 136 kbit/s whose queue holds four packets. Connections of waiting relays and of keepers timed out, and 37 of 40 reports were confirmed in 421 s. |
 | **A floor that only trials raise** | The rate cannot tell slow relays from a slow link. A trial doubles the window, which stays if the rate grows by 30%. The 40 reports took 243 s. |
 | Trials that double the load, not the window | An upload outlasts its trial, so failed trials added up to 37 uploads on that link. |
 
+Failed trials are repeated ever more rarely, unless the rate doubles by itself: after a throttled link had recovered, the model otherwise kept one upload in flight for up to 56 s.
 The price of trials is a slow start if most relays are slow. With 4,000 relays of 64 to 1,000 kbit/s on a link that needs 53 s, the model's last grant comes after up to 154 s.
 
 ## Descriptors need grants too
@@ -53,13 +55,43 @@ Every status with a descriptor now needs a grant from a second queue, and withou
 
 ## Waiting cheaply
 
-Small requests were over half of the remaining overhead: a probe costs the node about 400 bytes, and a relay sent six per round.
+A probe costs the node about 370 bytes, and a relay sent five to seventeen per round. A relay also left its node 1.6 s after an unanswered probe. On a full link that starts a loop: lost probes, handshakes and second uploads at other nodes, more losses, and two proposers per shard.
+One run at 10 Mbit/s collapsed that way: no commit for 110 s, 25,363 requests with a report, and the last report after 215 s.
 
-- The probes that follow an upload double their interval.
-- A relay that has left a silent node returns when that answers after all, unless the next has granted its upload. It keeps its position in the queue, and repeats no upload that the node holds.
-- A status no longer asks for an enrollment that a majority of the keepers have confirmed and the rest are about to. That had repeated 1,180 of 6,500.
-- The timeout of a register's small request, which starts at 2 s, no longer closes the connection. It had failed the polls too, so nodes took each other for unreachable.
+I first took fast failover for a fixed requirement. It is worthless in a long burst: the relays of a dead node would only queue at the others. So **the node announces an extra timeout** of half the time that its queue still needs, and relays add it to every wait.
+It is 0 while the measured rate still grows, and at most four times the queue's age, because early estimates at 1 Gbit/s are ten times too long. It replaced two rules at the relay, which had to guess the same from its own wait.
 
-**Rejected: a grant that names the recent wait for an answer,** before which the relay sent no probe ([patch](experiments/announced-answer-time.patch)). It had no measurable gain.
+Each row adds its changes to the row above it with the same link. They are single runs of the [benchmark](links-benchmark.md), without a fault unless stated.
 
-**Not built: priority for a closing round's traffic.** It seemed necessary when a round with all 60 reports expired behind the next round's uploads. With the smaller window and the last rule above, its share of the link sufficed.
+| Change | Link | Last report, s | Bytes |
+|---|---|---|---|
+| Before | 50 Mbit/s, 150 ms, 1% | 25.1 | 1.40 |
+| The extra timeout | | 22.5 | 1.22 |
+| Everything below, and groups of 60 times their cost | | 19.0 | 1.19 |
+| Before; the extra timeout | The same, with a destroyed node | 36.6; 38.2 | |
+| Downloads wait, the initial window, abandoned tickets, and the return to the preferred node | | 27.8 | |
+| Before | 10 Mbit/s | 105.1 | 1.32 |
+| All of those, and shorter probes | | 84.2 | 1.25 |
+
+The traces of those runs showed these causes:
+
+| Finding | Rule |
+|---|---|
+| A descriptor's broadcast inside the burst delayed grants and acknowledgments. The window took the lower rate for the link's, which was half idle for 25 s. | No download begins while the tally keeps reports waiting. |
+| A ticket whose relay had left counted as a queue for 20 s, in which the initial window decayed. One node began its burst with one upload, and lost 3 s. | Only a relay that still asks counts. |
+| A relay that had left a silent node was to return when that answered after all. It decided by a value from before its latest request, and mostly stayed. | It returns to any more preferred node unless an upload is running. The probe before a round's start goes to the preferred node too. |
+| The interval between probes grew past the stall timeout, and the report's call had a timeout of one grace period. Either made a relay leave a node that held its report. | The interval is at most half the stall timeout, and with several nodes the call lasts until the expiry. |
+| A relay tried the third node 1 s after the second, which one lost SYN exceeds. | It waits four round trips more. |
+| A tally's only node stopped granting at 64 MiB of unconfirmed reports, although it holds none in memory. On a disk shared with 6,500 relays, `full-size.toml` then killed its 3% before they had reported, in one of three runs. | Its reports leave the backlog on arrival. The next three runs included everyone. |
+| With sums of 390 KB, a commit has the share of one upload and takes 5 to 14 s. The reports that arrived meanwhile filled a backlog of 128 MiB, and the link went idle. | The backlog is 256 MiB, of which 64 MiB may be in flight. |
+
+Two earlier rules stay. A status does not ask for an enrollment that a majority of the keepers have confirmed and the rest are about to, which had repeated 1,180 of 6,500.
+The timeout of a register's small request does not close the connection, which had failed the polls too.
+
+| Rejected | Why |
+|---|---|
+| A grant that names the recent wait for an answer, before which the relay sends no probe ([patch](experiments/announced-answer-time.patch)) | No measurable gain, and nothing for relays without a grant |
+| Heartbeats from the node in place of probes | Not built. One per 400 ms to 2,000 relays costs 2 Mbit/s of acknowledgments. |
+| A window from the queueing delay of each grant | Not built. A link with a short queue gives no such signal. |
+| One commit over several connections | Not built. It would give a large sum four times its share of a full link, and needs reassembly in the transport. |
+| Priority for a closing round's traffic | Not built. With the smaller window, its share of the link sufficed. |

@@ -6,7 +6,7 @@ Found by an independent model, testing slow links.
 
 **Cause.** A probe travels behind the report, so relays took a busy link for a dead node and sent the report to the next. Every read of a shard also sent its whole sum to both peers.
 
-**Fix.** A probe's timeout grows by the time of the upload at 4 KiB/s, beyond its first 16 KiB. A sum that has not changed travels as its digest.
+**Fix.** A probe's timeout follows the upload's progress, and [grants](../upload-grants.md) keep the link from being overloaded. A sum that has not changed travels as its digest.
 
 **Failed attempts.** With the first change alone, the closing still took 41 s and 190 MB. TCP's acknowledgments as a sign of life were rejected, because a proxy sends them early.
 
