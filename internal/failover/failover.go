@@ -19,6 +19,8 @@ const (
 	// A node that leaves a request unanswered for probeDelay gets a probe, and minProbeTimeout or more to answer it.
 	probeDelay      = 600 * time.Millisecond
 	minProbeTimeout = time.Second
+	// A round trip above maxPathRoundTrip shows a slow node, and says nothing of the others.
+	maxPathRoundTrip = 300 * time.Millisecond
 	// MaxDialInterval applies early in an outage. Later the interval is the outage's duration divided by outageDivisor.
 	MaxDialInterval, outageDivisor = 1200 * time.Millisecond, 20
 )
@@ -78,6 +80,15 @@ func (s *Selector) computeProbeTimeout() time.Duration {
 	return minProbeTimeout + 4*min(s.roundTrip, time.Second) + s.queueTime + s.getExtraTimeout()/2
 }
 
+// computeDialTime outlasts a handshake with one lost SYN. Its relay would otherwise give its shard a second proposer.
+func (s *Selector) computeDialTime() time.Duration {
+	duration := minProbeTimeout + s.spread + s.getExtraTimeout()/2
+	if s.minRoundTrip <= maxPathRoundTrip {
+		duration += 4 * s.minRoundTrip
+	}
+	return duration
+}
+
 // Step returns the addresses that are due for a probe. waitingSince is when a request was sent that the node in use has
 // not answered, or zero. isIdle is set while the relay has no request to send.
 func (s *Selector) Step(alarm *node.Alarm, waitingSince time.Time, isIdle bool) []string {
@@ -112,11 +123,8 @@ func (s *Selector) Step(alarm *node.Alarm, waitingSince time.Time, isIdle bool) 
 			delay += s.spread
 		}
 		if alarm.PollElapsed(s.searchedAt, delay) {
-			// Each unanswered probe slows the search, in case the nodes are only busy. A slow node's round trip does not.
-			// The delay outlasts a handshake with one lost SYN, whose relay would otherwise give its shard a second proposer.
-			dialTime := minProbeTimeout + min(4*s.minRoundTrip, minProbeTimeout)
-			s.searchedAt = alarm.Now
-			s.searchDelay = (dialTime + s.spread + s.getExtraTimeout()/2) * time.Duration(len(s.probes)+1)
+			// Each unanswered probe slows the search, in case the nodes are only busy.
+			s.searchedAt, s.searchDelay = alarm.Now, s.computeDialTime()*time.Duration(len(s.probes)+1)
 			// An address whose probe is still running takes no turn, or silent nodes would delay the dial of one that is back.
 			for range addresses {
 				if address := s.takeSearchAddress(); !s.isProbing(address) {
