@@ -24,8 +24,8 @@ type mockTally struct {
 	commitments map[protocol.RoundID]protocol.Commitment
 	// areKeepersDown makes enrollments wait.
 	areKeepersDown bool
-	// isUnlisted marks the relay as missing from the roster of every held round.
-	isUnlisted bool
+	// isUnlisted marks the relay as missing from the roster of every held round, and isBlocked as in blocked_relays.
+	isUnlisted, isBlocked bool
 	// timeOffset is the error of the time in every answer.
 	timeOffset time.Duration
 	// table is the encoding of any address table, or nil.
@@ -52,7 +52,8 @@ type mockNode struct {
 	// The node grants no upload before grantAt. Its queue has not moved since blockedAt, unless that is zero.
 	grantAt, blockedAt time.Time
 	// isReceiving makes the node show the progress of an upload, even if it is silent.
-	isReceiving bool
+	isReceiving        bool
+	showsPendingReport bool
 	// reportRefusal, if set, answers reports.
 	reportRefusal *protocol.Refusal
 	tags          []codec.Digest
@@ -167,7 +168,8 @@ func (m *mockTally) answerStatus(node *mockNode, request *protocol.StatusRequest
 		status.Rounds = append(slices.Clip(status.Rounds), protocol.RoundStatus{
 			Round: held.Round, IsUnlisted: m.isUnlisted, Closed: slices.Contains(m.closed, held.Round), Reported: m.reports[held.Round] != nil, Conflicted: m.conflicts[held.Round],
 			NeedsEnrollment: m.reports[held.Round] == nil && len(chain) > 0 && !slices.Contains(node.tags, chain[len(chain)-1]),
-			Commitment:      m.commitments[held.Round], HasResult: hasResult, IncludedEnrollment: includedEnrollment,
+			IsBlocked:       m.isBlocked, IsReportPending: node.showsPendingReport,
+			Commitment: m.commitments[held.Round], HasResult: hasResult, IncludedEnrollment: includedEnrollment,
 		})
 		if last := &status.Rounds[len(status.Rounds)-1]; last.Reported && last.Conflicted {
 			last.Reported, last.Conflicted, last.NeedsReport = false, false, true

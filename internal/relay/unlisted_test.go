@@ -29,3 +29,15 @@ func TestRelayThatARevisionHasRemovedDoesNotExpectToCount(t *testing.T) {
 		})
 	}
 }
+
+func TestBlockedRelayDoesNotExpectToCount(t *testing.T) {
+	f := newDescribedFixture(t, oneSource)
+	f.startDaemon()
+	f.advanceTo(5)
+	f.tally.isBlocked = true
+	f.tally.announce()
+	f.advanceTo(6)
+	if health := f.relay.GetHealth(); !strings.Contains(health.Headline, "will not count while this relay is in the tally's blocked_relays") {
+		t.Errorf("health is %+v, expected a round that will not count", health)
+	}
+}

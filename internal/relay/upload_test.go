@@ -50,6 +50,29 @@ func TestRelayLeavesAQueueThatDoesNotMove(t *testing.T) {
 	f.requireConfirmation(63.6, shard, 1, 1, 0)
 }
 
+func TestRelayOutwaitsLossesForTheExtraTimeout(t *testing.T) {
+	for extraTimeout, expectedCounts := range map[time.Duration][]int{0: {1, 1, 0}, time.Hour: {1, 0, 0}} {
+		f, shard := newClusterFixture(t, 3)
+		f.tally.news.ExtraTimeout = extraTimeout
+		f.tally.announce()
+		shard[0].reportLatency = 500 * time.Millisecond
+		f.advanceTo(60.3)
+		shard[0].isSilent = true
+		f.advanceTo(62.5)
+		shard[0].isSilent = false
+		f.requireConfirmation(62.6, shard, expectedCounts...)
+	}
+}
+
+// The commit outlasts the timeout of other requests, and ten stall timeouts.
+func TestRelayStaysWithANodeThatHoldsItsReport(t *testing.T) {
+	f, shard := newClusterFixture(t, 3)
+	f.advanceTo(60)
+	shard[0].reportLatency = 35 * time.Second
+	shard[0].showsPendingReport = true
+	f.requireConfirmation(95.5, shard, 1, 0, 0)
+}
+
 func (r *heldRuntime) getProgressAge(peer network.Collector) (age time.Duration, isKnown bool) {
 	return 0, slices.ContainsFunc(r.fixture.tally.nodes, func(n *mockNode) bool { return n.address == peer.Address && n.isReceiving })
 }

@@ -51,6 +51,9 @@ func TestEveryNodeConfirmsAReportThatPrecedesItsBlock(t *testing.T) {
 	c.advanceTo(c.round.Times.GetEndTime())
 	c.sendReports(0x7f)
 	c.blockRelays(0, 7)
+	if slot := c.listRunningSlots(0)[0]; c.getRoundStatus(slot, 0).IsBlocked || !c.getRoundStatus(slot, 7).IsBlocked {
+		t.Error("expected IsBlocked in the status of the relay without a report only")
+	}
 	for slot := range 3 {
 		nodetest.RequireAnswer[protocol.Confirmation](t, c.sendToNode(slot, 0, c.contributions[0].Report))
 		c.requireRefusalCode(c.sendToNode(slot, 7, c.contributions[7].Report), protocol.Rejected)

@@ -65,6 +65,23 @@ func TestGroupWaitsForAGrantedReport(t *testing.T) {
 	nodetest.RequireAnswer[protocol.Confirmation](t, *second)
 }
 
+func TestDownloadsWaitForDelayedReports(t *testing.T) {
+	c := newReportingCluster(t, 3)
+	slot := c.listRunningSlots(0)[0]
+	countDescriptors := func() int {
+		return len(nodetest.RequireAnswer[protocol.Status](t, c.sendToNode(slot, 1, &protocol.StatusRequest{})).Descriptors)
+	}
+	c.nodes[slot].isCallTimedOut = isRegisterCall
+	c.beginReport(slot, 0)
+	c.advanceBy(2 * time.Second)
+	delayedCount := countDescriptors()
+	c.nodes[slot].isCallTimedOut = nil
+	c.advanceBy(4 * time.Second)
+	if laterCount := countDescriptors(); delayedCount > 0 || laterCount == 0 {
+		t.Errorf("a status has %d descriptors during a slow commit and %d after it, expected some only after it", delayedCount, laterCount)
+	}
+}
+
 func TestAnotherNodeTakesAReportWithoutItsEnrollment(t *testing.T) {
 	c := newReportingCluster(t, 3)
 	slots := c.listRunningSlots(0)
