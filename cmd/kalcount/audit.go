@@ -104,10 +104,10 @@ func (e *auditExport) writeExport(command *cobra.Command, cfg *config.Config) er
 
 func loadAuditRecord(cfg *config.Config, id protocol.RoundID) (*audit.Record, error) {
 	path := filepath.Join(cfg.StateDirectory, audit.FormatRecordName(id))
-	data, err := os.ReadFile(path)
+	data, err := storage.ReadRecordFile(path)
 	for errors.Is(err, fs.ErrNotExist) && isRoundChanging(cfg, id) {
 		time.Sleep(recordPollInterval)
-		data, err = os.ReadFile(path)
+		data, err = storage.ReadRecordFile(path)
 	}
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("this node has no audit record of round %s. It stores one a few seconds after a result if kalcount plan lists an audit, "+
@@ -115,9 +115,6 @@ func loadAuditRecord(cfg *config.Config, id protocol.RoundID) (*audit.Record, er
 			id, cfg.GetAuditRetainedRounds())
 	}
 	record := new(audit.Record)
-	if err == nil {
-		data, err = storage.ParseRecord(data)
-	}
 	if err == nil {
 		err = codec.Decode(data, record)
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/client"
+	"github.com/kalvane/kalcount/internal/node"
 )
 
 var errWriterRunning = errors.New("this command was stopped while the daemon is still running")
@@ -43,7 +44,7 @@ func (s *eventSender) forwardPipe(ctx context.Context) error {
 		if s.isTimeoutSet {
 			time.AfterFunc(s.timeout, func() { stopReading(errWriterRunning) })
 		}
-		if waitForDuration(reading, sendShutdownTimeout) {
+		if node.WaitForDelay(reading, sendShutdownTimeout) {
 			fmt.Fprintf(s.stderr, "%s: waiting for the daemon to stop; Ctrl-C gives up the current round\n", s.inputName)
 		}
 	})()

@@ -14,6 +14,7 @@ import (
 
 	"github.com/kalvane/kalcount/client"
 	"github.com/kalvane/kalcount/internal/logfile"
+	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/stream"
 	"github.com/kalvane/kalcount/internal/stream/sender"
 	"github.com/kalvane/kalcount/internal/unixsocket"
@@ -69,7 +70,7 @@ func (s *eventSender) copyStream(ended, interrupted context.Context, input follo
 	ctx, cancel := context.WithCancelCause(interrupted)
 	defer cancel(nil)
 	defer context.AfterFunc(ended, func() {
-		if waitForDuration(ctx, s.timeout) {
+		if node.WaitForDelay(ctx, s.timeout) {
 			cancel(s.buildTimeoutError())
 		}
 	})()
@@ -90,7 +91,7 @@ func (s *eventSender) copyStream(ended, interrupted context.Context, input follo
 		}
 		isCopied.Store(true)
 		go func() {
-			if waitForDuration(attempt, sendShutdownTimeout) {
+			if node.WaitForDelay(attempt, sendShutdownTimeout) {
 				cancel(errors.New("the relay is connected but has not answered"))
 			}
 		}()

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"github.com/kalvane/kalcount/client"
+	"github.com/kalvane/kalcount/internal/node"
 )
 
 const (
@@ -112,7 +113,7 @@ func (s *eventSender) readPipe(ctx context.Context, splitter *lineSplitter) erro
 		return err
 	}
 	// A signal to a whole pipeline ends its writer too, so the end of a pipe then proves nothing.
-	waitForDuration(ctx, maxSignalDelay)
+	node.WaitForDelay(ctx, maxSignalDelay)
 	return splitter.endPipe()
 }
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/client"
+	"github.com/kalvane/kalcount/internal/node"
 )
 
 // sendShutdownTimeout bounds the wait for the relay's answer after a signal, once the relay has everything.
@@ -56,7 +57,7 @@ func (s *eventSender) closeSource(stopping, aborted context.Context, source *cli
 	waitWhileRejecting := func(interval time.Duration) bool {
 		for rejectedCount := int64(-1); rejectedCount != source.GetStatus().RejectedCount; {
 			rejectedCount = source.GetStatus().RejectedCount
-			if !waitForDuration(ctx, interval) {
+			if !node.WaitForDelay(ctx, interval) {
 				return false
 			}
 		}
@@ -78,13 +79,3 @@ func (s *eventSender) closeSource(stopping, aborted context.Context, source *cli
 }
 
 func (s *eventSender) buildTimeoutError() error { return fmt.Errorf("--timeout %v expired", s.timeout) }
-
-// waitForDuration reports whether duration has passed before the end of ctx.
-func waitForDuration(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
-}

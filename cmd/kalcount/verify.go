@@ -78,8 +78,7 @@ func verifyFile(chain network.Chain, data []byte) (string, error) {
 }
 
 func addNetworkFlag(command *cobra.Command, networkPath *string) {
-	command.Flags().StringVar(networkPath, "network", "", "network `FILE` (TOML) that pins the collectors")
-	cobra.CheckErr(command.MarkFlagRequired("network"))
+	addRequiredFlag(command, networkPath, "network", "network `FILE` (TOML) that pins the collectors")
 }
 
 func readResultFile(path string) ([]byte, error) {

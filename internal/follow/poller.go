@@ -42,10 +42,8 @@ func (f *Poller) Run(ctx context.Context) {
 			f.poll(ctx)
 		}
 		for next := time.Now().Add(f.Config.FollowRoster.PollInterval.Duration); time.Now().Before(next) && f.GetSettings() == settings; {
-			select {
-			case <-ctx.Done():
+			if !node.WaitForDelay(ctx, reloadCheckInterval) {
 				return
-			case <-time.After(reloadCheckInterval):
 			}
 		}
 	}

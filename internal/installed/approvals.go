@@ -45,7 +45,7 @@ func (d Directory) GetConfiguredPath(kind approval.Kind) string {
 // LoadApprovals implements control.Files.
 func (d Directory) LoadApprovals(kind approval.Kind) (approvals control.Approvals, err error) {
 	// An interrupted first approval leaves one text. With more, the configured file would count as if nothing had retired it.
-	if path := d.GetRecordPath(kind); IsMissing(path) && len(d.listTextPaths(kind)) > 1 {
+	if path := d.GetRecordPath(kind); IsMissing(path) && len(d.ListPaths(textNamePattern, string(kind))) > 1 {
 		return approvals, fmt.Errorf("%s is missing: replace the node or restore a backup", path)
 	}
 	err = LoadRecord(d.GetRecordPath(kind), &approvals)
@@ -65,7 +65,7 @@ func (d Directory) SaveApprovals(kind approval.Kind, approvals control.Approvals
 	if err := storage.ReplaceFiles(append(files, formatRecord(d.GetRecordPath(kind), approvals))...); err != nil {
 		return err
 	}
-	for _, path := range d.listTextPaths(kind) {
+	for _, path := range d.ListPaths(textNamePattern, string(kind)) {
 		if !slices.Contains(neededPaths, path) {
 			_ = os.Remove(path) // A text that remains approves nothing.
 		}
@@ -73,10 +73,11 @@ func (d Directory) SaveApprovals(kind approval.Kind, approvals control.Approvals
 	return nil
 }
 
-func (d Directory) listTextPaths(kind approval.Kind) (paths []string) {
-	entries, _ := os.ReadDir(d.config.ApprovedDirectory) // checkNames reports an error.
+// ListPaths returns the files of approved_directory whose names match pattern and end in suffix.
+func (d Directory) ListPaths(pattern *regexp.Regexp, suffix string) (paths []string) {
+	entries, _ := os.ReadDir(d.config.ApprovedDirectory) // checkNames and WithLock report an error.
 	for _, entry := range entries {
-		if textNamePattern.MatchString(entry.Name()) && strings.HasSuffix(entry.Name(), string(kind)) {
+		if pattern.MatchString(entry.Name()) && strings.HasSuffix(entry.Name(), suffix) {
 			paths = append(paths, filepath.Join(d.config.ApprovedDirectory, entry.Name()))
 		}
 	}

@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"syscall"
 
 	"github.com/kalvane/kalcount/internal/approval"
@@ -125,17 +124,8 @@ func (r stateReader) Read(name string) ([]byte, error) {
 	return storage.ReadRecordFile(filepath.Join(string(r), name))
 }
 
-func (r stateReader) List(directory string) (names []string, _ error) {
-	entries, err := os.ReadDir(filepath.Join(string(r), directory))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	}
-	for _, entry := range entries {
-		if entry.Type().IsRegular() && !strings.HasPrefix(entry.Name(), ".") {
-			names = append(names, entry.Name())
-		}
-	}
-	return names, err
+func (r stateReader) List(directory string) ([]string, error) {
+	return storage.ListFiles(filepath.Join(string(r), directory))
 }
 
 // LoadIntactRecord is LoadRecord, but counts a corrupt file as missing.

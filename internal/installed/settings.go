@@ -85,7 +85,7 @@ func (d Directory) ComputeFingerprint() string {
 		paths = append(paths, d.config.Membership, d.GetNetworkRecordPath())
 		for _, kind := range approval.Kinds {
 			paths = append(paths, d.GetConfiguredPath(kind), d.GetRecordPath(kind))
-			paths = append(paths, d.listTextPaths(kind)...)
+			paths = append(paths, d.ListPaths(textNamePattern, string(kind))...)
 		}
 	}
 	if d.config.Role == config.Tally {

@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"errors"
-	"io/fs"
 	"slices"
 
 	"github.com/kalvane/kalcount/internal/codec"
@@ -24,11 +22,7 @@ type storedHistory struct {
 // MarkRestored records that store holds a backup, and so lacks what its node has stored since.
 func MarkRestored(store node.Store) error {
 	var stored storedHistory
-	content, err := store.Read(RangesName)
-	if err == nil {
-		err = codec.Decode(content, &stored)
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, node.ErrCorrupt) {
+	if err := readStored(store, RangesName, &stored); err != nil {
 		return err
 	}
 	stored.CreatedAt = 0

@@ -75,7 +75,10 @@ func convertText(entry legacyEntry) ([]byte, error) {
 	if !isRoster {
 		return entry.text, nil
 	}
-	text := roster.RemoveFollowRecord(entry.text)
+	text := entry.text
+	for parseFollowRecord(text) != nil {
+		_, text, _ = bytes.Cut(text, []byte("\n"))
+	}
 	if _, err := approval.Roster.ParseExpected("", text, entry.Digest); err == nil {
 		return text, nil
 	}
@@ -157,9 +160,9 @@ func isOverridden(entries []legacyEntry, index int, known map[int64]bool) bool {
 // clock of the command may have been ahead.
 func (r legacyReader) convertEntry(legacy legacyEntry) approval.Entry {
 	entry := approval.Entry{Digest: legacy.Digest, Time: legacy.SignedAt}
-	if record := roster.ParseFollowRecord(legacy.text); record != nil || legacy.Origin == followedOrigin {
+	if record := parseFollowRecord(legacy.text); record != nil || legacy.Origin == followedOrigin {
 		unknownBaseline := codec.Digest{1}
-		entry.Baseline = cmp.Or(cmp.Or(record, new(roster.FollowRecord)).Baseline, unknownBaseline)
+		entry.Baseline = cmp.Or(cmp.Or(record, new(followRecord)).baseline, unknownBaseline)
 		return entry
 	}
 	commandTime := time.UnixMicro(legacy.Version)

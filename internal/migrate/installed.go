@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
-	"strings"
 
 	"github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/config"
@@ -49,14 +48,8 @@ func isImported(cfg *config.Config) bool {
 }
 
 // listLegacyPaths returns the files of earlier releases whose names end in suffix.
-func listLegacyPaths(cfg *config.Config, suffix string) (paths []string) {
-	entries, _ := os.ReadDir(cfg.ApprovedDirectory) // Locking the directory reports an error.
-	for _, entry := range entries {
-		if legacyNamePattern.MatchString(entry.Name()) && strings.HasSuffix(entry.Name(), suffix) {
-			paths = append(paths, filepath.Join(cfg.ApprovedDirectory, entry.Name()))
-		}
-	}
-	return paths
+func listLegacyPaths(cfg *config.Config, suffix string) []string {
+	return installed.Open(cfg).ListPaths(legacyNamePattern, suffix)
 }
 
 // importOnce calls convert if the record at recordPath is missing or an earlier call was interrupted. It then deletes the files

@@ -1,6 +1,7 @@
 package migrate
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
@@ -134,8 +135,8 @@ func (r legacyReader) readEntries() (entries []legacyEntry, _ error) {
 func assignNumberedVersion(entries []legacyEntry) {
 	entry := &entries[len(entries)-1]
 	entry.Depth = len(entries) - 1
-	if record := roster.ParseFollowRecord(entry.text); record != nil && !record.SignedAt.IsZero() {
-		entry.SignedAt = record.SignedAt.UnixNano()
+	if record := parseFollowRecord(entry.text); record != nil && !record.signedAt.IsZero() {
+		entry.SignedAt = record.signedAt.UnixNano()
 	}
 	if entry.Depth > 0 {
 		entry.Parents = []int64{entries[entry.Depth-1].Version}
@@ -192,4 +193,24 @@ func decodeLatestDescriptor(cfg *config.Config, target any) error {
 		}
 	}
 	return nil
+}
+
+// followRecord is the first line of a roster that an earlier release has approved without a person.
+type followRecord struct {
+	signedAt time.Time
+	// baseline is the digest of the last roster that a person had approved.
+	baseline codec.Digest
+}
+
+// parseFollowRecord returns nil if text has no record. A corrupt record has zero fields, and so matches no baseline.
+func parseFollowRecord(text []byte) *followRecord {
+	if !bytes.HasPrefix(text, []byte(roster.FollowPrefix)) {
+		return nil
+	}
+	var baseline []byte
+	signedAt, isValid := roster.ScanAnnotation(text, roster.FollowPrefix+"time %s baseline %x\n", &baseline)
+	if !isValid || len(baseline) != len(codec.Digest{}) {
+		return &followRecord{}
+	}
+	return &followRecord{signedAt, codec.Digest(baseline)}
 }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
@@ -84,10 +85,8 @@ func (c *Client) fetch(ctx context.Context, path string, maxSize int64) ([]byte,
 			return body, err
 		}
 		waited += retryAfter
-		select {
-		case <-ctx.Done():
+		if !node.WaitForDelay(ctx, retryAfter) {
 			return nil, errors.Join(err, ctx.Err())
-		case <-time.After(retryAfter):
 		}
 	}
 }

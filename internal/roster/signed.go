@@ -12,21 +12,21 @@ import (
 )
 
 // A roster file may start with annotations, which are comments to the parser. The maintainers put a signature line before
-// the CSV text, and a collector that follows the result puts a FollowRecord before that.
+// the CSV text, and releases up to v0.3.0 put a line with FollowPrefix before that.
 const (
 	annotationPrefix = "# kalcount "
 	signaturePrefix  = annotationPrefix + "signature: "
 	signatureFormat  = signaturePrefix + "time %s key %x signature %x\n"
 	// The signed text may start with the digest of a network's first generation.
 	networkPrefix = annotationPrefix + "network: "
-	followPrefix  = annotationPrefix + "followed: "
-	followFormat  = followPrefix + "time %s baseline %x\n"
+	// FollowPrefix starts the line with which those releases marked a followed roster.
+	FollowPrefix = annotationPrefix + "followed: "
 	// maxAnnotationBytes exceeds the length of either line.
 	maxAnnotationBytes = 512
 )
 
-// scanAnnotation parses the first line of text, whose format has a time and then fields, and reports whether it could.
-func scanAnnotation(text []byte, format string, fields ...any) (instant time.Time, isValid bool) {
+// ScanAnnotation parses the first line of text, whose format has a time and then fields, and reports whether it could.
+func ScanAnnotation(text []byte, format string, fields ...any) (instant time.Time, isValid bool) {
 	var timeText string
 	if _, err := fmt.Sscanf(string(text[:min(len(text), maxAnnotationBytes)]), format, append([]any{&timeText}, fields...)...); err != nil {
 		return instant, false
@@ -62,7 +62,7 @@ func (r *Roster) SignForNetwork(key identity.PrivateKey, signedAt time.Time, net
 // VerifySignature returns the time at which key signed the file that has the given text. It does not parse the roster.
 func VerifySignature(text []byte, key identity.PublicKey) (signedAt time.Time, err error) {
 	var signer, signature []byte
-	signedAt, isValid := scanAnnotation(text, signatureFormat, &signer, &signature)
+	signedAt, isValid := ScanAnnotation(text, signatureFormat, &signer, &signature)
 	_, csvText, _ := bytes.Cut(text, []byte("\n"))
 	switch {
 	case !isValid:
@@ -85,37 +85,4 @@ func FindNetwork(text []byte) string {
 		}
 	}
 	return ""
-}
-
-// FollowRecord marks an approval that no person has made.
-type FollowRecord struct {
-	SignedAt time.Time
-	// Baseline is the digest of the last roster that a person had approved.
-	Baseline codec.Digest
-}
-
-// Annotate returns the text of a signed roster with the record before it.
-func (record FollowRecord) Annotate(signedText []byte) []byte {
-	return append(fmt.Appendf(nil, followFormat, formatTime(record.SignedAt), record.Baseline[:]), signedText...)
-}
-
-// ParseFollowRecord returns nil if text has no record. A damaged record has zero fields, and so matches no baseline.
-func ParseFollowRecord(text []byte) *FollowRecord {
-	if !bytes.HasPrefix(text, []byte(followPrefix)) {
-		return nil
-	}
-	var baseline []byte
-	signedAt, isValid := scanAnnotation(text, followFormat, &baseline)
-	if !isValid || len(baseline) != len(codec.Digest{}) {
-		return &FollowRecord{}
-	}
-	return &FollowRecord{signedAt, codec.Digest(baseline)}
-}
-
-// RemoveFollowRecord returns text without the line of a FollowRecord.
-func RemoveFollowRecord(text []byte) []byte {
-	for ParseFollowRecord(text) != nil {
-		_, text, _ = bytes.Cut(text, []byte("\n"))
-	}
-	return text
 }

@@ -224,15 +224,21 @@ func (s *Store) Remove(name string) error {
 // List implements node.Store.
 func (s *Store) List(directory string) (names []string, err error) {
 	err = s.withPath(directory, func(path string) error {
-		entries, err := os.ReadDir(path)
-		for _, entry := range entries {
-			if entry.Type().IsRegular() && !strings.HasPrefix(entry.Name(), ".") {
-				names = append(names, entry.Name())
-			}
-		}
-		return ignoreNotExist(err)
+		names, err = ListFiles(path)
+		return err
 	})
 	return names, err
+}
+
+// ListFiles returns the names of the visible regular files in the directory at path. A missing directory is empty.
+func ListFiles(path string) (names []string, _ error) {
+	entries, err := os.ReadDir(path)
+	for _, entry := range entries {
+		if entry.Type().IsRegular() && !strings.HasPrefix(entry.Name(), ".") {
+			names = append(names, entry.Name())
+		}
+	}
+	return names, ignoreNotExist(err)
 }
 
 func ignoreNotExist(err error) error {

@@ -187,12 +187,8 @@ func (h *handler) runWorker(ctx context.Context, worker chan struct{}, work func
 	case <-ctx.Done():
 		return errOverloaded
 	}
-	if delay := h.budget.getDelay(time.Now()); delay > 0 {
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
-			return errOverloaded
-		}
+	if delay := h.budget.getDelay(time.Now()); delay > 0 && !node.WaitForDelay(ctx, delay) {
+		return errOverloaded
 	}
 	start := time.Now()
 	defer func() { h.budget.charge(start, time.Since(start)+requestCost) }()

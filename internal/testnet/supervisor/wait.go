@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/testnet/truetime"
 )
 
@@ -15,10 +16,7 @@ func withDeadline(ctx context.Context, deadline time.Time) (context.Context, con
 
 // sleepUntil reports whether instant came before ctx ended.
 func sleepUntil(ctx context.Context, instant time.Time) bool {
-	waitContext, cancel := withDeadline(ctx, instant)
-	defer cancel()
-	<-waitContext.Done()
-	return ctx.Err() == nil
+	return node.WaitForDelay(ctx, instant.Sub(truetime.Now())) && ctx.Err() == nil
 }
 
 // waitForChannel reports whether channel was closed before ctx ended.
