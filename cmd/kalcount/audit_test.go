@@ -11,8 +11,8 @@ import (
 	"github.com/kalvane/kalcount/internal/audit"
 	"github.com/kalvane/kalcount/internal/audit/projection"
 	"github.com/kalvane/kalcount/internal/codec"
-	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
+	"github.com/kalvane/kalcount/internal/installed"
 	"github.com/kalvane/kalcount/internal/mask"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/protocol/protocoltest"
@@ -33,7 +33,7 @@ func writeAuditedNetwork(t *testing.T) {
 	published := builder.BuildPublication(t, auditedRound, protocoltest.Outcome{})
 	configtest.WriteFile(t, "round.result", string(published.Encoded))
 	configtest.WriteFile(t, "next.result", string(builder.BuildPublication(t, auditedRound+86_400, protocoltest.Outcome{}).Encoded))
-	assert.RequireNoError(t, config.WriteNetwork("network.toml", builder.Chain))
+	assert.RequireNoError(t, installed.WriteNetwork("network.toml", builder.Chain))
 	round := &audit.Round{Round: published.Round, Relays: builder.Roster, Proposal: published.Result.Proposal}
 	var nonces []codec.Digest
 	for _, collector := range round.Network.ListCollectors() {
@@ -50,7 +50,7 @@ func writeAuditedNetwork(t *testing.T) {
 		configtest.WriteFile(t, filepath.Join(collector.Name, "state", audit.FormatRecordName(auditedRound)), string(record))
 		role, _, _ := strings.Cut(collector.Name, "-")
 		configtest.WriteFile(t, collector.Name+"/config.toml", fmt.Sprintf("role = %q\nnetwork = '../network.toml'\nlisten = '127.0.0.1:0'\nhttp_listen = '127.0.0.1:0'\n", role))
-		assert.RequireNoError(t, config.WriteKey(collector.Name+"/identity.key", key))
+		assert.RequireNoError(t, installed.WriteKey(collector.Name+"/identity.key", key))
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kalvane/kalcount/internal/admin"
 	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/installed"
 	"github.com/kalvane/kalcount/internal/roster"
 )
 
@@ -20,7 +21,7 @@ func newKeygenCommand() *cobra.Command {
 		Example: "  kalcount keygen --output identity.key",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			key, err := config.GenerateKey(path)
+			key, err := installed.GenerateKey(path)
 			if err != nil {
 				return err
 			}

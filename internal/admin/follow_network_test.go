@@ -6,15 +6,15 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/assert"
-	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
+	"github.com/kalvane/kalcount/internal/installed"
 )
 
 func TestRosterOfAnotherNetworkIsNotFollowed(t *testing.T) {
 	f, directory, other := newFollower(t, 1), t.TempDir(), configtest.NewChain()
 	other[0].Name = "staging"
-	assert.RequireNoError(t, config.WriteNetwork(directory+"/other.toml", other))
-	assert.RequireNoError(t, config.WriteKey(directory+"/key", configtest.NewKey(configtest.MaintainersKeyNumber)))
+	assert.RequireNoError(t, installed.WriteNetwork(directory+"/other.toml", other))
+	assert.RequireNoError(t, installed.WriteKey(directory+"/key", configtest.NewKey(configtest.MaintainersKeyNumber)))
 	signRoster := func(relayCount int, networkPath string) string {
 		f.now = f.now.Add(time.Hour)
 		path := configtest.WriteFile(t, directory+"/roster.csv", configtest.FormatRoster(relayCount))

@@ -38,7 +38,7 @@ func EndorseSuccessor(ctx context.Context, output io.Writer, cfg *config.Config,
 			return err
 		}
 		return n.Endorse(proposed, func(chain network.Chain) error {
-			if err := config.WriteNetwork(path, chain); err != nil {
+			if err := installed.WriteNetwork(path, chain); err != nil {
 				return fmt.Errorf("the endorsement is stored, but is not in the file, so repeat the command: %w", err)
 			}
 			describeSuccessor(output, chain)

@@ -45,7 +45,7 @@ var creatingCommands = map[string]func(cfg *config.Config, path string) error{
 		return ReplaceNode(context.Background(), io.Discard, cfg, 1, NodeOptions{Directory: path, Address: "127.0.0.11:1"})
 	},
 	"keygen": func(_ *config.Config, path string) error {
-		_, err := config.GenerateKey(path)
+		_, err := installed.GenerateKey(path)
 		return err
 	},
 }

@@ -109,7 +109,7 @@ func TestProposeRefusesInvalidSuccessors(t *testing.T) {
 	sameAddress := newKeeperEntry("keeper-b", 3)
 	chain := configtest.NewChain()
 	chain[0].Keepers[1].Address = sameAddress.Address
-	assert.RequireNoError(t, config.WriteNetwork(keeper.Network, chain))
+	assert.RequireNoError(t, installed.WriteNetwork(keeper.Network, chain))
 	newTally := newTallyEntry(4)
 	for expected, proposal := range map[string]Proposal{
 		"2 rounds ahead":       {Entries: []config.Entry{newKeeperEntry("keeper-c", 3)}, RoundsAhead: 2},
@@ -141,10 +141,10 @@ func TestDecomposedAccentsAreRefusedInNewNamesOnly(t *testing.T) {
 	assert.ExpectError(t, err, cause)
 
 	keeper := configtest.NewNode(t, config.Keeper, 1)
-	installed, err := config.LoadNetwork(keeper.Network)
+	installedChain, err := config.LoadNetwork(keeper.Network)
 	assert.RequireNoError(t, err)
-	installed[0].Name, installed[0].Keepers[1].Name = decomposed, decomposed
-	assert.RequireNoError(t, config.WriteNetwork(keeper.Network, installed))
+	installedChain[0].Name, installedChain[0].Keepers[1].Name = decomposed, decomposed
+	assert.RequireNoError(t, installed.WriteNetwork(keeper.Network, installedChain))
 	path := filepath.Join(t.TempDir(), "next.toml")
 	propose := func(keeperName string) error {
 		return ProposeSuccessor(t.Context(), io.Discard, keeper, path, Proposal{Entries: []config.Entry{newKeeperEntry(keeperName, 3)}, RoundsAhead: MinRoundsAhead})
@@ -154,7 +154,7 @@ func TestDecomposedAccentsAreRefusedInNewNamesOnly(t *testing.T) {
 	assert.RequireNoError(t, EndorseSuccessor(t.Context(), io.Discard, keeper, path))
 	chain, err := config.LoadNetwork(path)
 	assert.RequireNoError(t, err)
-	if chain[0].ComputeDigest() != installed[0].ComputeDigest() || len(chain.ListMissingEndorsers()) != 2 {
-		t.Errorf("digest %s and missing endorsers %q, expected %s and the two other collectors", chain[0].ComputeDigest(), chain.ListMissingEndorsers(), installed[0].ComputeDigest())
+	if chain[0].ComputeDigest() != installedChain[0].ComputeDigest() || len(chain.ListMissingEndorsers()) != 2 {
+		t.Errorf("digest %s and missing endorsers %q, expected %s and the two other collectors", chain[0].ComputeDigest(), chain.ListMissingEndorsers(), installedChain[0].ComputeDigest())
 	}
 }

@@ -44,7 +44,7 @@ func TestLaterReplacementBesideAnotherNodePrevails(t *testing.T) {
 	for _, addresses := range [][]string{{"127.0.0.20:1", "127.0.0.21:1"}, {"127.0.0.21:1", "127.0.0.20:1"}} {
 		first, parent, chain := configtest.NewNode(t, config.Keeper, 1), t.TempDir(), configtest.NewChain()
 		chain[0].Keepers[0].OtherAddresses = []string{"127.0.0.10:1", "127.0.0.11:1"}
-		assert.RequireNoError(t, config.WriteNetwork(first.Network, chain))
+		assert.RequireNoError(t, installed.WriteNetwork(first.Network, chain))
 		assert.RequireNoError(t, ReplaceNode(t.Context(), io.Discard, first, 1, NodeOptions{Directory: parent + "/second"}))
 		second := expectNodes(t, parent+"/second", 1, 0, chain[0].Keepers[0].ListAddresses()...)
 		for index, cfg := range []*config.Config{first, second} {
@@ -99,13 +99,13 @@ func TestNodesAreAddedAndReplacedWithoutSecretsOfRounds(t *testing.T) {
 func TestListedAddressesKeepTheirSlotsUpToTheLimit(t *testing.T) {
 	cfg, parent, chain := configtest.NewNode(t, config.Keeper, 1), t.TempDir(), configtest.NewChain()
 	chain[0].Keepers[0].OtherAddresses = []string{"127.0.0.10:1", "127.0.0.11:1"}
-	assert.RequireNoError(t, config.WriteNetwork(cfg.Network, chain))
+	assert.RequireNoError(t, installed.WriteNetwork(cfg.Network, chain))
 	assert.RequireNoError(t, AddNode(t.Context(), io.Discard, cfg, NodeOptions{Directory: parent + "/last", Address: "127.0.0.11:1"}))
 	expectNodes(t, parent+"/last", 2, 0, chain[0].Keepers[0].ListAddresses()...)
 	assert.ExpectError(t, AddNode(t.Context(), io.Discard, cfg, NodeOptions{Directory: parent + "/fourth", Address: "127.0.0.12:1"}), "the limit for a keeper")
 
 	chain[0].Keepers[0].OtherAddresses = append(chain[0].Keepers[0].OtherAddresses, "127.0.0.12:1")
-	assert.ExpectError(t, config.WriteNetwork(cfg.Network, chain), "has 4 addresses")
+	assert.ExpectError(t, installed.WriteNetwork(cfg.Network, chain), "has 4 addresses")
 	_, err := CreateCollector(CollectorOptions{Role: config.Keeper, Directory: parent + "/new", Addresses: chain[0].Keepers[0].ListAddresses()})
 	assert.ExpectError(t, err, "1 to 3 nodes")
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
+	"github.com/kalvane/kalcount/internal/installed"
 )
 
 // buildEntries returns the entries of a tally and its keepers, in the order of addresses.
@@ -34,7 +35,7 @@ func TestTwoCollectorsCannotGetOneAddress(t *testing.T) {
 func TestNodeCannotGetTheAddressOfAnotherCollector(t *testing.T) {
 	cfg, chain := configtest.NewNode(t, config.Keeper, 1), configtest.NewChain()
 	chain[0].Keepers[1].OtherAddresses = []string{"b.example:1"}
-	assert.RequireNoError(t, config.WriteNetwork(cfg.Network, chain))
+	assert.RequireNoError(t, installed.WriteNetwork(cfg.Network, chain))
 	options := NodeOptions{Directory: t.TempDir() + "/sibling", Address: "b.example:1"}
 	assert.ExpectError(t, AddNode(t.Context(), io.Discard, cfg, options), "both have the address")
 	addSibling(t, cfg)

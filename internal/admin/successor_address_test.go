@@ -21,7 +21,7 @@ func installSuccessor(t *testing.T, cfg *config.Config, previous *network.Genera
 	t.Helper()
 	successor := &network.Generation{Name: previous.Name, Start: start, Previous: previous.ComputeDigest(), Tally: previous.Tally, Keepers: keepers}
 	successor.Moved = []identity.PublicKey{keepers[0].PublicKey}
-	assert.RequireNoError(t, config.WriteNetwork(cfg.Network, network.Chain{previous, successor}))
+	assert.RequireNoError(t, installed.WriteNetwork(cfg.Network, network.Chain{previous, successor}))
 }
 
 // newMovingKeeper returns node 0 of a keeper whose installed successor, which has not started, changes its addresses.

@@ -42,14 +42,14 @@ func (t nodeTemplate) ensureNode(directory string) (announcement []byte, isNew b
 func (t nodeTemplate) createNode(directory string) (announcement []byte, err error) {
 	err = storage.CreateDirectory(directory, func(directory string) error {
 		path := filepath.Join(directory, config.FileName)
-		if err := t.cfg.Write(path); err != nil {
+		if err := installed.WriteConfig(path, &t.cfg); err != nil {
 			return err
 		}
 		loaded, err := config.Load(path)
 		if err != nil {
 			return err
 		}
-		key, err := config.GenerateKey(loaded.IdentityKey)
+		key, err := installed.GenerateKey(loaded.IdentityKey)
 		if err != nil {
 			return err
 		}
@@ -63,7 +63,7 @@ func (t nodeTemplate) createNode(directory string) (announcement []byte, err err
 			}
 		}
 		if t.chain != nil {
-			if err := config.WriteNetwork(loaded.Network, t.chain); err != nil {
+			if err := installed.WriteNetwork(loaded.Network, t.chain); err != nil {
 				return err
 			}
 		}
@@ -101,8 +101,8 @@ func (t nodeTemplate) matchNode(directory string) ([]byte, error) {
 	if t.chain == nil {
 		return stored, nil
 	}
-	installed, err := config.LoadNetwork(cfg.Network)
-	if err == nil && installed[0].ComputeDigest() != t.chain[0].ComputeDigest() {
+	chain, err := config.LoadNetwork(cfg.Network)
+	if err == nil && chain[0].ComputeDigest() != t.chain[0].ComputeDigest() {
 		err = fmt.Errorf("%s describes another network", cfg.Network)
 	}
 	return stored, err

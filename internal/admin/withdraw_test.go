@@ -219,7 +219,7 @@ func TestTallyInstallsANewAddressAndKeepsTheEndorsements(t *testing.T) {
 	for _, address := range []string{"moved:1", "moved-again:1"} {
 		chain := s.loadChain(s.path)
 		chain[1].Keepers[0].Address = address
-		assert.RequireNoError(t, config.WriteNetwork(s.path, chain))
+		assert.RequireNoError(t, installed.WriteNetwork(s.path, chain))
 		assert.RequireNoError(t, s.install(s.tally, s.path))
 		assert.ExpectText(t, s.loadChain(s.tally.Network)[1].Keepers[0].Address, address)
 		s.requireEndorsementsForRelays()
@@ -232,7 +232,7 @@ func TestExportUpdatesTheGenerationInForce(t *testing.T) {
 	successor.Start, successor.Previous, successor.Tally = time.Now().AddDate(1, 0, 0).Unix(), chain[0].ComputeDigest(), configtest.NewCollector("tally", 4)
 	successor.Keepers = slices.Clone(successor.Keepers)
 	successor.Keepers[1].Address = "moved:1"
-	assert.RequireNoError(t, config.WriteNetwork(cfg.Network, append(chain, &successor)))
+	assert.RequireNoError(t, installed.WriteNetwork(cfg.Network, append(chain, &successor)))
 	serveReport(t, cfg, &status.Report{Health: node.Health{Nodes: []node.CollectorNodes{
 		{PublicKey: chain[0].Tally.PublicKey, Addresses: []string{"a:1", "b:1", "c:1"}},
 		{PublicKey: chain[0].Keepers[1].PublicKey, Addresses: chain[0].Keepers[1].ListAddresses()},

@@ -1,5 +1,5 @@
-// Package config reads and writes the files that an operator installs: a node's configuration, its identity key,
-// the network file, and approved measurements and rosters.
+// Package config parses and encodes the files that an operator installs: a node's configuration, its identity key,
+// the network file and the membership file. Package installed writes them.
 package config
 
 import (
@@ -16,7 +16,6 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/kalvane/kalcount/internal/identity"
-	"github.com/kalvane/kalcount/internal/storage"
 	"github.com/kalvane/kalcount/internal/textfile"
 )
 
@@ -250,18 +249,6 @@ func parseAddress(address string) (string, error) {
 
 // Encode returns the text of a file with the fields that are set. Paths are written as they are.
 func (c *Config) Encode() ([]byte, error) { return toml.Marshal(c) }
-
-// Write validates the configuration and stores it at path, replacing any file there.
-func (c *Config) Write(path string) error {
-	text, err := c.Encode()
-	if err != nil {
-		return err
-	}
-	if _, err := Parse(path, text); err != nil {
-		return err
-	}
-	return storage.ReplaceFile(path, text)
-}
 
 // RequireRole returns an error unless the node has one of roles.
 func (c *Config) RequireRole(roles ...Role) error {

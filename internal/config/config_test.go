@@ -11,6 +11,7 @@ import (
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
+	"github.com/kalvane/kalcount/internal/installed"
 	"github.com/kalvane/kalcount/internal/textfile"
 )
 
@@ -22,7 +23,7 @@ func TestConfigRoundTripsWithPathsRelativeToTheFile(t *testing.T) {
 	configtest.WriteFile(t, path, "")
 	interval := textfile.Duration{Duration: time.Minute}
 	file := config.Config{Role: config.Relay, Network: "../network.toml", LogLevel: slog.LevelWarn, CheckpointInterval: interval}
-	assert.RequireNoError(t, file.Write(path))
+	assert.RequireNoError(t, installed.WriteConfig(path, &file))
 	actual, err := config.Load(path)
 	assert.RequireNoError(t, err)
 	expected := config.Config{
@@ -76,9 +77,9 @@ func TestConfigRefusesBadAndUnsafeFiles(t *testing.T) {
 
 func TestKeyFileIsPrivateAndNeverReplaced(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "identity.key")
-	key, err := config.GenerateKey(path)
+	key, err := installed.GenerateKey(path)
 	assert.RequireNoError(t, err)
-	_, err = config.GenerateKey(path)
+	_, err = installed.GenerateKey(path)
 	assert.ExpectError(t, err, "file exists")
 	loaded, err := config.LoadKey(path)
 	assert.RequireNoError(t, err)

@@ -2,14 +2,12 @@ package config
 
 import (
 	"crypto/ed25519"
-	"crypto/rand"
 	"crypto/x509"
 	"encoding/pem"
 	"fmt"
 	"os"
 
 	"github.com/kalvane/kalcount/internal/identity"
-	"github.com/kalvane/kalcount/internal/storage"
 	"github.com/kalvane/kalcount/internal/textfile"
 )
 
@@ -18,21 +16,10 @@ const (
 	maxKeyFileBytes = 4096
 )
 
-// GenerateKey creates an identity key file at path, which must not exist.
-func GenerateKey(path string) (identity.PrivateKey, error) {
-	var seed [ed25519.SeedSize]byte
-	_, _ = rand.Read(seed[:])
-	key := identity.NewPrivateKey(seed)
-	return key, WriteKey(path, key)
-}
-
-// WriteKey stores key as PKCS #8 PEM with mode 0600 at path, which must not exist.
-func WriteKey(path string, key identity.PrivateKey) error {
+// EncodeKey returns the text of an identity key file, which is PKCS #8 PEM.
+func EncodeKey(key identity.PrivateKey) ([]byte, error) {
 	encoded, err := x509.MarshalPKCS8PrivateKey(key.Ed25519())
-	if err != nil {
-		return err
-	}
-	return storage.CreateFile(path, pem.EncodeToMemory(&pem.Block{Type: keyBlockType, Bytes: encoded}), 0o600)
+	return pem.EncodeToMemory(&pem.Block{Type: keyBlockType, Bytes: encoded}), err
 }
 
 // LoadKey reads an identity key file. It refuses a file that every user can access.

@@ -18,7 +18,6 @@ import (
 
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/network"
-	"github.com/kalvane/kalcount/internal/storage"
 	"github.com/kalvane/kalcount/internal/textfile"
 )
 
@@ -219,15 +218,6 @@ func ValidateNewAddresses(addresses ...string) error {
 		}
 	}
 	return nil
-}
-
-// WriteNetwork stores chain at path, replacing any file there.
-func WriteNetwork(path string, chain network.Chain) error {
-	text, err := EncodeNetwork(chain)
-	if err != nil {
-		return err
-	}
-	return storage.ReplaceFile(path, text)
 }
 
 // EncodeNetwork returns the text of a network file that LoadNetwork reads as chain.

@@ -18,6 +18,7 @@ import (
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/status"
+	"github.com/kalvane/kalcount/internal/status/ledgerstatus"
 	"github.com/kalvane/kalcount/internal/tally"
 	"github.com/kalvane/kalcount/internal/transport/peerserver"
 	"github.com/kalvane/kalcount/internal/web"
@@ -109,40 +110,9 @@ func (d *daemon) buildCollectorReport(machine collector, rosters *follow.Poller,
 	report := d.buildReport(machine.GetHealth())
 	report.NodeIndex = d.config.NodeIndex
 	report.Problems = slices.Concat(report.Problems, d.replicator.ListProblems(), rosters.ListProblems(), checker.ListProblems())
-	approvals := machine.GetLedger().GetApprovals()
-	for _, digest := range node.ListDigests(approvals.Measurements) {
-		report.Measurements = append(report.Measurements, digest.String())
-	}
-	for _, digest := range node.ListDigests(approvals.Rosters) {
-		report.Rosters = append(report.Rosters, digest.String())
-	}
+	ledgerstatus.AddToReport(report, machine.GetLedger())
 	if tallyMachine, isTally := machine.(*tally.Tally); isTally {
 		report.Absence = tallyMachine.GetAbsence()
 	}
-	if rounds, err := machine.GetLedger().ListRounds(); err == nil {
-		report.History = summarizeRounds(rounds)
-	}
 	return report
-}
-
-func summarizeRounds(rounds []ledger.RoundInfo) *status.History {
-	history := &status.History{RoundCounts: map[string]int{string(ledger.Published): 0, string(ledger.Aborted): 0, string(ledger.Unconfirmed): 0}}
-	if len(rounds) > 0 {
-		history.LatestID = rounds[len(rounds)-1].Times.ID.String()
-	}
-	for _, round := range slices.Backward(rounds) {
-		history.RoundCounts[string(round.State)]++
-		isClosed := slices.Contains([]ledger.State{ledger.Published, ledger.Aborted, ledger.Unconfirmed, ledger.Unknown}, round.State)
-		if isClosed && history.LatestClosed == nil {
-			history.LatestClosed = describeRound(round)
-		}
-		if round.State == ledger.Published && history.LatestPublished == nil {
-			history.LatestPublished = describeRound(round)
-		}
-	}
-	return history
-}
-
-func describeRound(round ledger.RoundInfo) *status.Round {
-	return &status.Round{ID: round.Times.ID.String(), End: round.Times.GetEndTime(), State: string(round.State), Reason: round.Reason}
 }

@@ -73,7 +73,7 @@ func TestNodesFollowEachOthersFilesAndNameAnEditedOne(t *testing.T) {
 	configtest.WriteMembership(t, second, network.SignMembership(configtest.NewKey(1), nextVersion, []string{firstAddress, secondAddress, "127.0.0.11:0"}))
 	chain := configtest.NewChain()
 	chain[0].Tally.Address = "127.0.0.20:0"
-	assert.RequireNoError(t, config.WriteNetwork(directory+"/moved.toml", chain))
+	assert.RequireNoError(t, installed.WriteNetwork(directory+"/moved.toml", chain))
 	assert.ExpectError(t, admin.InstallNetwork(t.Context(), io.Discard, second, directory+"/moved.toml"), "is stored at this node")
 	assert.RequireNoError(t, os.RemoveAll(first.StateDirectory))
 	siblings.startNode(t, first, firstAddress)

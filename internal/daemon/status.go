@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"slices"
 
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/status"
@@ -37,8 +38,6 @@ func (d *daemon) serveStatus(listeners statusListeners, getReport func() *status
 
 // buildReport adds what the daemon knows to a role's health.
 func (d *daemon) buildReport(health node.Health) *status.Report {
-	health.Problems = append([]node.Problem{}, health.Problems...)
-	health.Rounds = append([]node.RoundProgress{}, health.Rounds...)
-	health.Problems = append(health.Problems, d.settings.ListProblems()...)
+	health.Problems = slices.Concat(health.Problems, d.settings.ListProblems())
 	return &status.Report{Role: d.config.Role, PublicKey: d.environment.Key.Public(), Version: status.GetVersion(), Health: health, CorruptLogCount: d.corruptLogCount.Load()}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
+	"github.com/kalvane/kalcount/internal/installed"
 )
 
 func TestWatcherLoadsOnlyStableValidFiles(t *testing.T) {
@@ -46,7 +47,7 @@ func TestWatcherLoadsOnlyStableValidFiles(t *testing.T) {
 
 	rewritten := configtest.NewChain()
 	rewritten[0].Keepers[1] = configtest.NewCollector("keeper-c", 30)
-	assert.RequireNoError(t, config.WriteNetwork(cfg.Network, rewritten))
+	assert.RequireNoError(t, installed.WriteNetwork(cfg.Network, rewritten))
 	pollAndExpect(14, "")
 	pollAndExpect(14, "changes or omits generation 1")
 	if watcher.current.Load().Chain[0].ComputeDigest() != configtest.NewChain()[0].ComputeDigest() {

@@ -30,7 +30,7 @@ var layers = []layer{
 	{"roles", "keeper relay tally", "primitives definitions protocol evidence audit"},
 	{"system", "config storage stream/bootclock stream/runfile stream/sender system transport transport/wire worker", "primitives definitions protocol system"},
 	{"server", "httpserver transport/peerserver", "primitives definitions protocol system"},
-	{"tools", "admin backup client control difference estimate follow installed logfile migrate plan reload results status web", "primitives definitions protocol evidence system tools"},
+	{"tools", "admin backup client control difference estimate follow installed logfile migrate plan reload results status status/ledgerstatus web", "primitives definitions protocol evidence system tools"},
 	{"programs", "cmd/kalcount commandline daemon keyexpiry relay/eventsocket", "primitives definitions protocol evidence audit roles system server tools programs"},
 }
 

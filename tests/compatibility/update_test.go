@@ -11,6 +11,7 @@ import (
 	"github.com/kalvane/kalcount/internal/backup"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
+	"github.com/kalvane/kalcount/internal/installed"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/protocol/protocoltest"
@@ -72,7 +73,7 @@ func writeInstalledFiles(t *testing.T, directory string) {
 	firstKeeper, _ := writeCollector(t, directory, "keeper-0", 3)
 	secondKeeper, _ := writeCollector(t, directory, "keeper-1", 1)
 	chain := network.Chain{{Name: "compatibility", Tally: tally.At(tally.Address), Keepers: []network.Collector{firstKeeper, secondKeeper}}}
-	assert.RequireNoError(t, config.WriteNetwork(filepath.Join(directory, "network.toml"), chain))
+	assert.RequireNoError(t, installed.WriteNetwork(filepath.Join(directory, "network.toml"), chain))
 }
 
 func writeCollector(t *testing.T, directory, name string, nodeCount int) (collector network.Collector, configs []*config.Config) {
@@ -92,7 +93,7 @@ func writeNode(t *testing.T, directory, name, configText string) *config.Config 
 	role, _, _ := strings.Cut(name, "-")
 	path := filepath.Join(directory, config.FileName)
 	writeFile(t, path, fmt.Sprintf("role = %q\nnetwork = \"../network.toml\"\n%s", role, configText))
-	assert.RequireNoError(t, config.WriteKey(filepath.Join(directory, keyName), protocoltest.NewKey(name)))
+	assert.RequireNoError(t, installed.WriteKey(filepath.Join(directory, keyName), protocoltest.NewKey(name)))
 	cfg, err := config.Load(path)
 	assert.RequireNoError(t, err)
 	return cfg

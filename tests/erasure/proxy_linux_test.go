@@ -16,6 +16,7 @@ import (
 
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/installed"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/tests/harness"
 )
@@ -50,7 +51,7 @@ func insertRecorder(t *testing.T, network *harness.Network, relay *harness.Node)
 	tallyAddress, clientConfig := chain.GetLatest().Tally.Address, newTLSConfig(t, relay)
 	chain.GetLatest().Tally.Address = listener.Addr().String()
 	path := relay.Directory + ".network.toml"
-	assert.RequireNoError(t, config.WriteNetwork(path, chain))
+	assert.RequireNoError(t, installed.WriteNetwork(path, chain))
 	assert.RequireNoError(t, relay.SetConfigValue("network", path))
 
 	r := new(recorder)

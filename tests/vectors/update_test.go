@@ -12,8 +12,8 @@ import (
 
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/codec"
-	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/installed"
 	"github.com/kalvane/kalcount/internal/mask"
 	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
@@ -91,7 +91,7 @@ func writeVectors(t *testing.T) {
 	text, err := json.MarshalIndent(g.vectors, "", "  ")
 	assert.RequireNoError(t, err)
 	assert.RequireNoError(t, os.WriteFile(filepath.Join(directory, "vectors.json"), append(text, '\n'), 0o644))
-	assert.RequireNoError(t, config.WriteNetwork(filepath.Join(directory, "network.toml"), g.Chain))
+	assert.RequireNoError(t, installed.WriteNetwork(filepath.Join(directory, "network.toml"), g.Chain))
 }
 
 func newGenerator(t *testing.T) *generator {

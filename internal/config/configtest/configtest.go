@@ -11,6 +11,7 @@ import (
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/installed"
 	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/network"
 )
@@ -50,11 +51,11 @@ func NewNode(t *testing.T, role config.Role, keyNumber int) *config.Config {
 	if role != config.Relay {
 		file.Listen, file.HTTPListen = "127.0.0.1:0", "127.0.0.1:0"
 	}
-	assert.RequireNoError(t, file.Write(path))
+	assert.RequireNoError(t, installed.WriteConfig(path, &file))
 	cfg, err := config.Load(path)
 	assert.RequireNoError(t, err)
-	assert.RequireNoError(t, config.WriteKey(cfg.IdentityKey, NewKey(keyNumber)))
-	assert.RequireNoError(t, config.WriteNetwork(cfg.Network, NewChain()))
+	assert.RequireNoError(t, installed.WriteKey(cfg.IdentityKey, NewKey(keyNumber)))
+	assert.RequireNoError(t, installed.WriteNetwork(cfg.Network, NewChain()))
 	if role != config.Relay {
 		WriteFile(t, cfg.Measurement, measurement.DefaultTOML)
 		WriteFile(t, cfg.Roster, FormatRoster(RelayCount))

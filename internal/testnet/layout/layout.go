@@ -125,7 +125,7 @@ func (l *Layout) writeSharedFiles(chain network.Chain, relays *roster.Roster) er
 			return err
 		}
 	}
-	return config.WriteNetwork(networkPath, chain)
+	return installed.WriteNetwork(networkPath, chain)
 }
 
 // WriteTallyCopy creates the directory of a second copy of a tally node, with ports of its own.
@@ -168,7 +168,7 @@ func (l *Layout) writeNode(directoryName, keyName string, cfg config.Config) err
 	if err := os.Mkdir(l.GetPath(directoryName, ""), 0o755); err != nil {
 		return err
 	}
-	if err := config.WriteKey(l.GetPath(directoryName, keyFile), l.DeriveIdentity(keyName)); err != nil {
+	if err := installed.WriteKey(l.GetPath(directoryName, keyFile), l.DeriveIdentity(keyName)); err != nil {
 		return err
 	}
 	return storage.ReplaceFile(l.GetPath(directoryName, config.FileName), text)
