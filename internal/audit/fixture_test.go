@@ -121,37 +121,49 @@ func (o outcome) String() string {
 		100*o.liars[Named], 100*o.liars[Suspected], o.honest[Named], o.honest[Suspected])
 }
 
+func (o outcome) addReport(report *Report, isLiar map[string]bool, auditCount int) {
+	for _, finding := range report.Findings {
+		if isLiar[finding.Name] {
+			o.liars[finding.Verdict] += 1 / float64(auditCount*len(isLiar))
+		} else {
+			o.honest[finding.Verdict] += 1 / float64(auditCount)
+		}
+	}
+}
+
+func (n *simulatedNetwork) drawLiars(p *partitions) map[string]bool {
+	isLiar := map[string]bool{}
+	for len(isLiar) < n.liarCount {
+		isLiar[n.Relays.Relays[p.members[n.random.IntN(len(p.members))]].Name] = true
+	}
+	return isLiar
+}
+
+// drawLoad returns a relay's traffic as a multiple of its weight's share of expected_total.
+func (n *simulatedNetwork) drawLoad() float64 {
+	return n.surge * math.Exp(loadSigma*n.random.NormFloat64()-loadSigma*loadSigma/2)
+}
+
 // runAudits draws everything anew for each audit: the included set, the traffic, the noise, the liars and both keys.
 func runAudits(t *testing.T, s scenario, auditCount int) outcome {
 	n, o := newSimulatedNetwork(t, s), outcome{map[Verdict]float64{}, map[Verdict]float64{}}
-	target, report, totalWeight := &n.AuditTargets[0], vector.New(n.Shape), 0.0
-	for _, relay := range n.Relays.Relays {
-		totalWeight += float64(relay.Weight)
-	}
+	target, report := &n.AuditTargets[0], vector.New(n.Shape)
+	totalWeight, _ := n.Relays.SumWeights(target.Role)
 	for range auditCount {
-		p, isLiar := n.drawRound(t), map[string]bool{}
-		for len(isLiar) < s.liarCount {
-			isLiar[n.Relays.Relays[p.members[n.random.IntN(len(p.members))]].Name] = true
-		}
-		rows := projection.New(projection.Specification{Key: n.drawSeed(), Targets: n.AuditTargets[:1]})
+		p := n.drawRound(t)
+		isLiar := n.drawLiars(p)
+		rows := projection.New(projection.Specification{Key: n.drawSeed(), Targets: n.AuditTargets[:1], Layouts: n.ComputeParityLayouts()})
 		shares := make([][]uint64, s.relayCount)
 		for _, index := range p.members {
 			relay := &n.Relays.Relays[index]
-			load := math.Exp(loadSigma*n.random.NormFloat64() - loadSigma*loadSigma/2)
-			n.drawReport(s.surge*load*float64(relay.Weight)/totalWeight, report)
+			n.drawReport(n.drawLoad()*float64(relay.Weight)/float64(totalWeight), report)
 			if isLiar[relay.Name] {
 				_, _, overflowWords, _ := report.GetSegment(string(target.Role))
 				s.addLie(n.random, target, report.Counters(), report.Sketch(), overflowWords[:cap(overflowWords)])
 			}
 			shares[index] = rows.ComputeShare(report)
 		}
-		for _, finding := range n.judgeRelays(target, p, p.sumGroups(target, shares), s.options).Findings {
-			if isLiar[finding.Name] {
-				o.liars[finding.Verdict] += 1 / float64(auditCount*s.liarCount)
-			} else {
-				o.honest[finding.Verdict] += 1 / float64(auditCount)
-			}
-		}
+		o.addReport(n.judgeRelays(target, p, p.sumGroups(target, shares), s.options), isLiar, auditCount)
 	}
 	t.Logf("%d audits; %s", auditCount, o)
 	return o

@@ -71,6 +71,7 @@ type group struct {
 func (r *Round) judgeRelays(target *projection.Target, p *partitions, opened [][]uint64, options Options) *Report {
 	report := &Report{Round: r.ID.String(), Statistic: target.Name, RelayCount: len(p.members), GroupCount: len(opened), Findings: []Finding{}}
 	groups := r.describeGroups(target, p)
+	layout := r.ComputeParityLayouts()[target.Name]
 	var openedCounts, outCounts [projection.PartitionCount]float64
 	for index, words := range opened {
 		g := &groups[index]
@@ -79,7 +80,12 @@ func (r *Round) judgeRelays(target *projection.Target, p *partitions, opened [][
 			continue
 		}
 		openedCounts[index/p.groupCount] += g.relayCount
-		if g.isOutOfBounds = r.isOutOfBounds(target, words, g.relayCount, options.Slack*g.expectedShare); g.isOutOfBounds {
+		if target.IsSketch {
+			g.isOutOfBounds = r.hasUniformParities(target, layout, words, g.relayCount, options.Slack*g.expectedShare)
+		} else {
+			g.isOutOfBounds = r.hasExcessiveRows(target, words, g.relayCount, options.Slack*g.expectedShare)
+		}
+		if g.isOutOfBounds {
 			outCounts[index/p.groupCount] += g.relayCount
 			report.OutOfBoundsCount++
 		}
@@ -141,11 +147,8 @@ func (r *Round) describeGroups(target *projection.Target, p *partitions) []group
 	return groups
 }
 
-// isOutOfBounds tests the sum of relayCount relays, which may have maxShare of the target's expected_total.
-func (r *Round) isOutOfBounds(target *projection.Target, words []uint64, relayCount, maxShare float64) bool {
-	if target.IsSketch {
-		return r.hasUniformParities(target, words, relayCount, maxShare)
-	}
+// hasExcessiveRows tests the sum of relayCount relays, which may have maxShare of the target's expected_total.
+func (r *Round) hasExcessiveRows(target *projection.Target, words []uint64, relayCount, maxShare float64) bool {
 	rows := words[:projection.RowCount]
 	// A total row has the same noise in both rings, so the test of the overflow word is exact.
 	for index, overflowRow := range words[projection.RowCount:] {
@@ -163,16 +166,16 @@ func (r *Round) isOutOfBounds(target *projection.Target, words []uint64, relayCo
 }
 
 // hasUniformParities relies on the sample rate, which keeps a sketch at about one identifier per bit or fewer.
-func (r *Round) hasUniformParities(target *projection.Target, words []uint64, relayCount, maxShare float64) bool {
+func (r *Round) hasUniformParities(target *projection.Target, layout projection.ParityLayout, words []uint64, relayCount, maxShare float64) bool {
 	oddCount := 0
 	for _, word := range words {
 		oddCount += bits.OnesCount64(word)
 	}
 	distinct, parityCount := &r.Measurement.Distincts[target.Index], float64(64*len(words))
-	load := min(distinct.ExpectedTotal.Float()/float64(distinct.Bits), 1)
+	load := min(distinct.ExpectedTotal.Float()/float64(min(layout.Capacity, uint64(distinct.Bits))), 1)
 	sliceBias := 1 - math.Ldexp(float64(r.Noise.FlipThresholds[target.Index]), -63)
 	bitBias := math.Exp(-maxShare*load) * math.Pow(sliceBias, relayCount)
-	minBias := math.Pow(1-2*projection.FlipProbability, relayCount) * bitBias * (1 + bitBias) / 2
+	minBias := math.Pow(1-2*projection.FlipProbability, relayCount) * layout.ComputeBias(bitBias)
 	// Random words have bias 0. A group that may honestly be that close to it proves nothing.
 	tolerance := maxParityScore / math.Sqrt(parityCount)
 	return minBias > tolerance && 1-2*float64(oddCount)/parityCount < max(minBias-tolerance, minBias/2)

@@ -140,11 +140,23 @@ func (r *Round) CheckAudit(relays *roster.Roster, key identity.PrivateKey) error
 
 // DeriveProjection returns the projection of a round with an audit, for the collector with the given key.
 func (r *Round) DeriveProjection(key identity.PrivateKey) projection.Specification {
-	specification := projection.Specification{Key: r.deriveAuditSecret(key, purposeAuditKey), Targets: r.AuditTargets}
+	specification := projection.Specification{Key: r.deriveAuditSecret(key, purposeAuditKey), Targets: r.AuditTargets, Layouts: r.ComputeParityLayouts()}
 	if keeperIndex := r.Network.FindKeeper(key.Public()); keeperIndex >= 0 {
 		specification.Key = xorDigests(specification.Key, r.Audit.MaskedKeys[keeperIndex])
 	}
 	return specification
+}
+
+// ComputeParityLayouts returns the layout of each audited sketch, by name.
+func (r *Round) ComputeParityLayouts() map[string]projection.ParityLayout {
+	layouts := map[string]projection.ParityLayout{}
+	for _, target := range r.AuditTargets {
+		if target.IsSketch {
+			honestCount := r.Noise.GetSegment(target.Role).HonestCount
+			layouts[target.Name] = projection.NewParityLayout(&r.Measurement.Distincts[target.Index], r.Sketches[target.Index], honestCount)
+		}
+	}
+	return layouts
 }
 
 // SignAuditExport returns a collector's signature on the digest of an export.

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -106,30 +107,38 @@ func (n *testNetwork) waitForImplausibleRound() (totals api.Totals) {
 	return totals
 }
 
-// runAudit exports at the node with nodeIndex of each collector, and returns the relays' names by verdict, and the quoted keys
-// of the named ones.
-func (n *testNetwork) runAudit(roundID, statistic string, nodeIndex int) (names map[string][]string, keys []string) {
+// auditOutcome holds the exports of one audit, and what combine has printed for them.
+type auditOutcome struct {
+	statistic   string
+	exportPaths []string
+	// names holds the relays' names by verdict, and quotedKeys the keys of the named ones.
+	names      map[string][]string
+	quotedKeys []string
+}
+
+// runAudit exports at the node with nodeIndex of each collector, and combines the exports.
+func (n *testNetwork) runAudit(roundID, statistic string, nodeIndex int) auditOutcome {
+	outcome := auditOutcome{statistic: statistic, names: map[string][]string{}}
 	arguments := []string{"audit", "combine", "--max-chance", "5", "--network", n.getPath("network.toml"), n.getPath("round.result")}
 	for _, match := range regexp.MustCompile(`name = ['"](tally|keeper-\d+)['"]`).FindAllSubmatch(n.waitForFile(n.getPath("network.toml")), -1) {
 		node := formatNodeName(string(match[1]), nodeIndex)
 		exportPath := n.getPath(node + "-" + statistic + ".audit")
 		n.runKalcount("audit", "export", "--config", n.getPath(node, "config.toml"), "--round", roundID, "--statistic", statistic, "--output", exportPath, "--yes")
-		arguments = append(arguments, exportPath)
+		outcome.exportPaths = append(outcome.exportPaths, exportPath)
 	}
-	output := n.runKalcount(arguments...)
+	output := n.runKalcount(append(arguments, outcome.exportPaths...)...)
 	n.t.Log(output)
-	names = map[string][]string{}
 	for line := range strings.Lines(output) {
 		fields := strings.Fields(line)
 		if len(fields) < 2 {
 			continue
 		}
-		names[fields[0]] = append(names[fields[0]], fields[1])
+		outcome.names[fields[0]] = append(outcome.names[fields[0]], fields[1])
 		if fields[0] == "named" {
-			keys = append(keys, strconv.Quote(fields[len(fields)-1]))
+			outcome.quotedKeys = append(outcome.quotedKeys, strconv.Quote(fields[len(fields)-1]))
 		}
 	}
-	return names, keys
+	return outcome
 }
 
 func listStatistics(totals api.Totals) (names []string) {
@@ -162,10 +171,10 @@ func TestAuditsNameThreeLiarsAndTheRoundAfterTheirBlockIsExact(t *testing.T) {
 	n := startTestNetwork(t)
 	totals := n.waitForImplausibleRound()
 	statistics := listStatistics(totals)
-	firstNames, blockedKeys := n.runAudit(totals.Round, statistics[0], 0)
+	first := n.runAudit(totals.Round, statistics[0], 0)
 	// One node's list holds on the whole tally.
 	path := n.getPath(formatNodeName("tally", nodeCount-1), "config.toml")
-	assert.RequireNoError(t, os.WriteFile(path, fmt.Appendf(n.waitForFile(path), "blocked_relays = [%s]\n", strings.Join(blockedKeys, ", ")), 0o600))
+	assert.RequireNoError(t, os.WriteFile(path, fmt.Appendf(n.waitForFile(path), "blocked_relays = [%s]\n", strings.Join(first.quotedKeys, ", ")), 0o600))
 
 	rounds := n.waitForSummary()
 	liars := rounds[0].Liars
@@ -173,31 +182,53 @@ func TestAuditsNameThreeLiarsAndTheRoundAfterTheirBlockIsExact(t *testing.T) {
 		t.Errorf("the rounds have the liars %q and %q, and exact is %t and %t, expected three liars and then an exact round",
 			liars, rounds[1].Liars, rounds[0].Exact, rounds[1].Exact)
 	}
-	expectLiars(t, statistics[0], firstNames, liars)
+	n.expectLiars(first, liars)
 	for index, statistic := range statistics[1:] {
-		names, _ := n.runAudit(totals.Round, statistic, (index+1)%nodeCount)
-		expectLiars(t, statistic, names, liars)
+		n.expectLiars(n.runAudit(totals.Round, statistic, (index+1)%nodeCount), liars)
 	}
 	if !slices.Contains(statistics, sketchName) {
 		t.Error("no audit has covered the sketch")
 	}
 }
 
-// expectLiars fails by chance in under 1e-7 of the runs of smallWorkload. An audit names at most 0.01 honest relays on
-// average, so more than maxHonestCount with probability 4e-10. A group with random counters is always out of bounds. One
-// with a random sketch is within them with probability 0.023 among so few guards, which leaves 2% of the liars unnamed,
-// and 2e-5 of them unsuspected too.
-func expectLiars(t *testing.T, statistic string, names map[string][]string, liars []string) {
+// expectLiars requires that every liar is named, and at most one other relay, except where the exports show that no correct
+// audit could do that. It fails by chance in under 1e-6 of the runs of smallWorkload: journal/group-audit.md has the terms.
+func (n *testNetwork) expectLiars(outcome auditOutcome, liars []string) {
+	// An audit names at most 0.01 honest relays on average, so more than maxHonestCount with probability 4e-10.
 	const maxHonestCount = 3
-	countLiars := func(candidates []string) int {
-		return len(slices.DeleteFunc(slices.Clone(candidates), func(name string) bool { return !slices.Contains(liars, name) }))
+	subtractNames := func(names, others []string) []string {
+		return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(others, name) })
 	}
-	namedCount := countLiars(names["named"])
-	hasLiars := namedCount == len(liars)
-	if statistic == sketchName && *workloadName == smallWorkload {
-		hasLiars = namedCount+countLiars(names["suspected"]) >= len(liars)-1
+	r, named := n.loadReference(outcome.statistic, outcome.exportPaths), slices.Sorted(slices.Values(outcome.names["named"]))
+	isCorrect := len(subtractNames(liars, named)) == 0
+	var expected []string
+	if r.target.IsSketch {
+		n.expectRandomParities(r, liars)
+		// Among so few guards, a random sketch looks honest in 2% of its groups, which leaves 2% of the liars unnamed.
+		hasTwoLiars := len(subtractNames(liars, append(outcome.names["suspected"], named...))) <= 1
+		expected = r.listNames(r.hasUniformParities)
+		isCorrect = (isCorrect || hasTwoLiars && *workloadName == smallWorkload) && slices.Equal(named, expected)
+	} else {
+		// A group with random counters is always out of bounds. Nothing tells a liar from a relay that shares nearly all its groups.
+		expected = r.listNames(func(group referenceGroup) bool { return group.hasMember(liars...) })
+		isCorrect = isCorrect && len(subtractNames(named, expected)) <= 1
 	}
-	if !hasLiars || len(names["named"])-namedCount > maxHonestCount {
-		t.Errorf("the audit of %s names %q and suspects %q, expected %q", statistic, names["named"], names["suspected"], liars)
+	if !isCorrect || len(subtractNames(named, liars)) > maxHonestCount {
+		n.t.Errorf("the audit of %s names %q and suspects %q, expected %q, for the liars %q", outcome.statistic, named, outcome.names["suspected"], expected, liars)
+	}
+}
+
+// expectRandomParities requires that the exports have the evidence against each liar, whether or not it suffices for a name.
+func (n *testNetwork) expectRandomParities(r *reference, liars []string) {
+	// The bias of a liar's 2,048 parities has the standard deviation 0.022. That of an honest group is about 0.3.
+	const maxLiarBias, minHonestBias = 0.126, 0.25
+	for _, liar := range liars {
+		if bias := r.computeMeanBias(func(group referenceGroup) bool { return group.hasMember(liar) }); math.Abs(bias) > maxLiarBias {
+			n.t.Errorf("the parities of the groups of %s have the bias %.3f, expected at most %g", liar, bias, maxLiarBias)
+		}
+	}
+	bias := r.computeMeanBias(func(group referenceGroup) bool { return !group.hasMember(liars...) })
+	if n.t.Logf("the parities of the honest groups have the bias %.3f", bias); bias < minHonestBias {
+		n.t.Errorf("that bias is below %g", minHonestBias)
 	}
 }

@@ -72,7 +72,7 @@ type SketchLoss struct {
 }
 
 func (l SketchLoss) String() string {
-	return fmt.Sprintf("%.2f for the identifiers in about %d bits, plus %.2f for each relay beyond the first that sees one", l.Epsilon, 3*ParityCount/2, l.EpsilonPerRelay)
+	return fmt.Sprintf("%.2f for up to about %d of expected_total identifiers, plus %.2f for each relay beyond the first that sees one", l.Epsilon, identifiersPerParity*ParityCount, l.EpsilonPerRelay)
 }
 
 // ComputeSketchLoss assumes that each group has the average number of honest relays. docs/audit.md derives it.

@@ -20,6 +20,8 @@ const (
 type Specification struct {
 	Key     codec.Digest
 	Targets []Target
+	// Layouts holds that of each sketch, by name.
+	Layouts map[string]ParityLayout
 }
 
 // Projection maps a vector to its share: the words of each target that the vector has, in the order of the targets. All
@@ -33,11 +35,9 @@ type coefficients struct {
 	// Bit i of signs negates row i. Bit i of memberships[j] puts bin j in the i-th row after the total rows.
 	signs       uint64
 	memberships []uint8
-	parities    []parity
+	// parities holds the bits of each parity.
+	parities [][]uint32
 }
-
-// parity is the XOR of the bit first and, if secondFactor is 1, of the bit second.
-type parity struct{ first, second, secondFactor uint32 }
 
 // targetWords shares the memory of a vector.
 type targetWords struct {
@@ -113,7 +113,7 @@ func New(specification Specification) *Projection {
 		random := NewRandom(specification.Key, "projection", target.Name)
 		drawn := coefficients{signs: random.Uint64()}
 		if target.IsSketch {
-			drawn.parities = drawParities(random, uint32(64*target.Length))
+			drawn.parities = specification.Layouts[target.Name].DrawParities(random, uint32(64*target.Length))
 		} else {
 			for range target.Length {
 				drawn.memberships = append(drawn.memberships, uint8(random.UintN(subsetPatterns)))
@@ -122,24 +122,6 @@ func New(specification Specification) *Projection {
 		p.coefficients = append(p.coefficients, drawn)
 	}
 	return p
-}
-
-// drawParities gives half of the parities one bit. With equally many in all, a relay could invert every bit and correct
-// the parities in its noise.
-func drawParities(random *rand.Rand, bitCount uint32) (parities []parity) {
-	isUsed := make(map[uint32]bool, minBitCount)
-	drawBit := func() uint32 {
-		bit := random.Uint32N(bitCount)
-		for isUsed[bit] {
-			bit = random.Uint32N(bitCount)
-		}
-		isUsed[bit] = true
-		return bit
-	}
-	for range ParityCount {
-		parities = append(parities, parity{drawBit(), drawBit(), random.Uint32N(2)})
-	}
-	return parities
 }
 
 // ComputeShare returns the share of a report, or of a sum of masks.
@@ -168,10 +150,11 @@ func (p *Projection) ComputeShare(v vector.Vector) []uint64 {
 func (c *coefficients) addParities(output, sketch []uint64) {
 	for index := range output {
 		var word uint64
-		for _, p := range c.parities[64*index:][:64] {
-			first := sketch[p.first/64] >> (p.first % 64) & 1
-			second := sketch[p.second/64] >> (p.second % 64) & uint64(p.secondFactor)
-			word = word<<1 | (first ^ second)
+		for _, bits := range c.parities[64*index:][:64] {
+			word <<= 1
+			for _, bit := range bits {
+				word ^= sketch[bit/64] >> (bit % 64) & 1
+			}
 		}
 		output[index] ^= word
 	}
