@@ -65,7 +65,7 @@ What the simulation changed:
 - At first a role needed only 96 included relays, half of them honest. Then 2 of 500,000 rounds isolated a relay. A role now needs 64 honest relays, and none of 621,000 rounds does.
 - In a threefold surge of a sketch, 0.03 honest relays per audit are named even with a threefold slack. The largest guard then really has most of `expected_total`, since each client has three guards. Expecting three times as much of every group would leave 512 guards no test at all, so this stays a limit.
 
-On a test network with 100,000 clients in 2^21 bits, three relays that added ten times `expected_total` inverted 19% of the bits, and raised the grouped estimate 370-fold. The sketch's audit only suspected one of them, while that of `exit_bytes` named all three.
+On a test network with 100,000 clients in 2^21 bits, three relays that added ten times `expected_total` inverted 19% of the bits, and raised the grouped estimate 370-fold. The sketch's audit only suspected one of them, while that of `exit_bytes` named all three. That led to the [present parities](#parities-that-follow-the-levels).
 
 In a CPU profile of the [measured network](../docs/audit.md#cost), the audit's own functions take 1% of the tally's samples and 1.2% of a keeper's main process. The tally's measured 10% is within the runs' spread, but may also be the copying of shares, whose TLS and encoding that 1% omits.
 
@@ -90,4 +90,48 @@ So the mechanism stays, `export` prints the error before it asks, and the manual
 **One list for the whole tally.** A relay chooses the node that gets its report, so a list on two of three nodes blocked nothing. A warning alone would leave that round spoiled. Storing the list like an approval would need a second source of truth beside `config.toml`, and a rule for removals.
 Instead each poll between the tally's nodes carries the list, and a node blocks the union. A sibling's list is held only in memory, so a difference is also reported.
 
-**Small lies in a sketch stay unnamed.** One relay that inverts 25%, 20% or 15% of the bits is named in 98%, 76% and 28% of 1,000 audits. The threshold falls only with the root of the number of parities, and each parity costs the identifiers of 1.5 bits their privacy. A group's reserve level has at most 0.05% of 2^21 bits, which is out of reach.
+**Small lies in a sketch stay unnamed.** With parities of one or two bits, a relay that inverts 25%, 20% or 15% of the bits was named in 98%, 76% and 28% of 1,000 audits. The threshold falls only with the root of the number of parities, and each parity costs the identifiers of 1.5 bits their privacy. A group's reserve level has at most 0.05% of 2^21 bits, which is out of reach.
+
+## Parities that follow the levels
+
+**Problem.** The first parities had one or two of all bits, so they found a lie only if it inverted a quarter of the sketch. I expected the groups to be the cause. It was the load: 100,000 clients use a fifth of 2^21 bits, and an ungrouped sketch with five bits per client failed as well.
+
+**Options.** One of 3,445 guards lies, with 15% missing, and the 250 countries follow Zipf's law. Each cell is the share of 300 audits that name it. [parity-layouts.patch](experiments/parity-layouts.patch) selects a column for the tests in `internal/audit/grouped_test.go`.
+
+| The lie adds `expected_total` | All bits | Main levels, by capacity | And 1.5 identifiers per parity | **2** | 3 | 6 |
+|---|---|---|---|---|---|---|
+| Ungrouped, 2 million | 100% | 100% | 100% | 100% | 100% | 100% |
+| Ungrouped, 100,000 | 1.7% | 0.7% | 100% | 100% | 100% | 97% |
+| Like the clients, 2 million | 95% | 100% | 100% | 100% | 100% | 100% |
+| Like the clients, 500,000 | 1.7% | 95% | 100% | 100% | 100% | 100% |
+| Like the clients, 100,000 | 0 | 8.7% | 100% | 100% | 100% | 99% |
+| Ten times, over all bits, 100,000 | 2.7% | 81% | 100% | 100% | 100% | 100% |
+| Equally in each country, 2 million | 94% | 89% | 90% | 98% | 100% | 100% |
+| In the largest country, 2 million | 0 | 0.3% | 0 | 0 | 8.7% | 80% |
+| Most honest relays named per audit | 0.003 | 0.013 | 0.013 | 0.007 | 0.017 | 0.023 |
+
+Two identifiers per parity is the least that finds every spread lie. It puts 4,096 identifiers in parities, where a full sketch had 3,072. Six would triple that, and still miss a lie in any country but the largest.
+A relay's noise and report are unchanged, and so is the epsilon of an identifier in a parity: its bound gives the adversary every other bit.
+
+The tally chooses the levels, so it might have aimed the parities at one country. Drawing by capacity prevents that, because a level gains weight only by sampling fewer identifiers. The capacity and the width are also bounded by the approved `expected_total` and `bits`.
+
+**A lie in one country stays unnamed.** It adds `expected_total` to the total by saturating that country's levels, which for the median country are about 0.25% of the bits. A test needs about 64 parities per partition to tell a bias of 0.33 from 0.
+Testing each of 250 countries thus takes 128,000 parities, which is 16 KB per report and 62 times as many identifiers in parities, and nearly all of those of a small country. The parities are fixed before the result shows which country is spoiled, since keepers project the masks at the enrollment.
+Not tried: aiming a round's parities at the countries that were anomalous in the preceding result. That would find a persistent liar, but let a dishonest tally with one colluding relay expose a country of its choice.
+
+**Small networks.** Each bit of a parity adds the slices' flips of 32 relays, so the width is limited by the number of honest slices. The test network above has 855 guards, and keeps one or two bits. There, the audit of the tenfold lie now named one liar of three and suspected another.
+
+## The test with real processes
+
+The nonces and the noise differ in every run, and three liars among 725 guards are too many for a certain verdict: a random sketch is within bounds in 2% of its groups, and 2% of liars are not named. Requiring all three names, and at most one other, failed in up to 5% of runs. Requiring two was weaker.
+
+| Option | Why not |
+|---|---|
+| A stronger lie | Inverted parities are never within bounds, but two such liars cancel in a common group. |
+| More relays | By the binomial tails, 2,000 guards still fail in about 3e-5 of runs. |
+| More parities | Each costs identifiers their privacy. |
+| A seed | The keys derive from the round's start. |
+
+So the test also judges the exports itself. In the sketch, `combine` must name exactly whom that reference names, each liar's 2,048 parities must be within 5.7 standard deviations of uniform, and the honest groups' must not be.
+In a counter it must name every liar, and at most one relay beyond those that the liars' groups alone single out. The test thus excuses only the outcomes that the exports force.
+It fails by chance with about 4e-8 for the parities, 3e-7 for two such relays in any of the counters' audits, and under 1e-7 for the remaining conditions.

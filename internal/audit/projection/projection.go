@@ -35,9 +35,12 @@ type coefficients struct {
 	// Bit i of signs negates row i. Bit i of memberships[j] puts bin j in the i-th row after the total rows.
 	signs       uint64
 	memberships []uint8
-	// parities holds the bits of each parity.
-	parities [][]uint32
+	// parityTerms holds the terms of the 64 parities of each word, without the branches that their widths would cost.
+	parityTerms [parityWordCount][]parityTerm
 }
+
+// parityTerm is one bit of the sketch, and the position of its parity in a word.
+type parityTerm struct{ bit, position uint32 }
 
 // targetWords shares the memory of a vector.
 type targetWords struct {
@@ -113,7 +116,11 @@ func New(specification Specification) *Projection {
 		random := NewRandom(specification.Key, "projection", target.Name)
 		drawn := coefficients{signs: random.Uint64()}
 		if target.IsSketch {
-			drawn.parities = specification.Layouts[target.Name].DrawParities(random, uint32(64*target.Length))
+			for index, bits := range specification.Layouts[target.Name].DrawParities(random, uint32(64*target.Length)) {
+				for _, bit := range bits {
+					drawn.parityTerms[index/64] = append(drawn.parityTerms[index/64], parityTerm{bit, uint32(index % 64)})
+				}
+			}
 		} else {
 			for range target.Length {
 				drawn.memberships = append(drawn.memberships, uint8(random.UintN(subsetPatterns)))
@@ -150,11 +157,8 @@ func (p *Projection) ComputeShare(v vector.Vector) []uint64 {
 func (c *coefficients) addParities(output, sketch []uint64) {
 	for index := range output {
 		var word uint64
-		for _, bits := range c.parities[64*index:][:64] {
-			word <<= 1
-			for _, bit := range bits {
-				word ^= sketch[bit/64] >> (bit % 64) & 1
-			}
+		for _, term := range c.parityTerms[index] {
+			word ^= sketch[term.bit/64] >> (term.bit % 64) & 1 << (term.position % 64)
 		}
 		output[index] ^= word
 	}
