@@ -117,7 +117,7 @@ func newNetworkShowCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, arguments []string) error {
 			chain, err := config.LoadNetwork(arguments[0])
 			if err == nil {
-				admin.DescribeChain(command.OutOrStdout(), chain)
+				admin.PrintChain(command.OutOrStdout(), chain)
 			}
 			return err
 		},

@@ -68,13 +68,13 @@ func verifyFile(chain network.Chain, data []byte) (string, error) {
 			return "", err
 		}
 		receiptCount := bits.OnesCount32(uint32(protocol.CollectSigners(attested.Receipts)))
-		return view.DescribeRound() + fmt.Sprintf(verifiedSummary, receiptCount, len(view.Round.Network.Keepers), resultDigest), nil
+		return view.FormatRound() + fmt.Sprintf(verifiedSummary, receiptCount, len(view.Round.Network.Keepers), resultDigest), nil
 	}
 	view, err := results.VerifyResult(chain, data)
 	if err != nil {
 		return "", err
 	}
-	return view.DescribeRound() + fmt.Sprintf(verifiedParts, len(view.Round.Network.Keepers), len(view.Totals.Counters), len(view.Round.Sketches), codec.HashBytes(data)), nil
+	return view.FormatRound() + fmt.Sprintf(verifiedParts, len(view.Round.Network.Keepers), len(view.Totals.Counters), len(view.Round.Sketches), codec.HashBytes(data)), nil
 }
 
 func addNetworkFlag(command *cobra.Command, networkPath *string) {

@@ -38,7 +38,7 @@ func ExportNetwork(ctx context.Context, output io.Writer, cfg *config.Config, pa
 	if err := createNetworkFile(path, chain); err != nil {
 		return err
 	}
-	DescribeChain(output, chain)
+	PrintChain(output, chain)
 	return nil
 }
 

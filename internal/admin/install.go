@@ -41,7 +41,7 @@ func EndorseSuccessor(ctx context.Context, output io.Writer, cfg *config.Config,
 			if err := installed.WriteNetwork(path, chain); err != nil {
 				return fmt.Errorf("the endorsement is stored, but is not in the file, so repeat the command: %w", err)
 			}
-			describeSuccessor(output, chain)
+			printSuccessor(output, chain)
 			fmt.Fprintf(output, "Added the endorsement to %s. Collectors install the successor by themselves once the tally has endorsed it.\n", path)
 			return nil
 		})
@@ -88,7 +88,7 @@ func InstallNetwork(ctx context.Context, output io.Writer, cfg *config.Config, p
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
-	DescribeChain(output, chain)
+	PrintChain(output, chain)
 	fmt.Fprintf(output, "Installed as %s; no restart is needed.\n", cfg.Network)
 	return nil
 }

@@ -35,7 +35,7 @@ func CreateNetwork(output io.Writer, path, name string, entries []config.Entry) 
 	if err := createNetworkFile(path, chain); err != nil {
 		return err
 	}
-	DescribeChain(output, chain)
+	PrintChain(output, chain)
 	return nil
 }
 
@@ -114,34 +114,34 @@ func ProposeSuccessor(ctx context.Context, output io.Writer, cfg *config.Config,
 		if err := createNetworkFile(path, chain); err != nil {
 			return err
 		}
-		describeSuccessor(output, chain)
+		printSuccessor(output, chain)
 		return nil
 	})
 }
 
-// DescribeChain writes every generation with its collectors and endorsements.
-func DescribeChain(output io.Writer, chain network.Chain) {
+// PrintChain writes every generation with its collectors and endorsements.
+func PrintChain(output io.Writer, chain network.Chain) {
 	for index, generation := range chain {
 		fmt.Fprintf(output, "Generation %d of %s, digest %s\n", index+1, generation.Name, generation.ComputeDigest())
 		for collectorIndex, collector := range generation.ListCollectors() {
-			fmt.Fprintf(output, "  %s at %s, public key %s\n", difference.DescribeCollector(collectorIndex, collector), difference.FormatAddresses(collector), collector.PublicKey)
+			fmt.Fprintf(output, "  %s at %s, public key %s\n", difference.FormatCollector(collectorIndex, collector), difference.FormatAddresses(collector), collector.PublicKey)
 		}
 		if index > 0 {
-			fmt.Fprintf(output, "  Starts at %s. %s\n", generation.FormatStart(), describeEndorsements(chain[:index+1]))
-			describeTransition(output, chain[index-1], generation)
+			fmt.Fprintf(output, "  Starts at %s. %s\n", generation.FormatStart(), formatEndorsements(chain[:index+1]))
+			printTransition(output, chain[index-1], generation)
 		}
 	}
 }
 
-func describeSuccessor(output io.Writer, chain network.Chain) {
+func printSuccessor(output io.Writer, chain network.Chain) {
 	successor := chain.GetLatest()
 	fmt.Fprintf(output, "Generation %d of %s starts at %s, digest %s\n", len(chain), successor.Name, successor.FormatStart(), successor.ComputeDigest())
 	difference.CompareGenerations(output, chain[len(chain)-2], successor)
-	describeTransition(output, chain[len(chain)-2], successor)
-	fmt.Fprintln(output, describeEndorsements(chain))
+	printTransition(output, chain[len(chain)-2], successor)
+	fmt.Fprintln(output, formatEndorsements(chain))
 }
 
-func describeTransition(output io.Writer, previous, successor *network.Generation) {
+func printTransition(output io.Writer, previous, successor *network.Generation) {
 	for _, collector := range successor.ListCollectors() {
 		if slices.Contains(successor.Moved, collector.PublicKey) {
 			fmt.Fprintf(output, "  Moves %s to %s.\n", collector.Name, difference.FormatAddresses(collector))
@@ -152,7 +152,7 @@ func describeTransition(output io.Writer, previous, successor *network.Generatio
 	}
 }
 
-func describeEndorsements(chain network.Chain) string {
+func formatEndorsements(chain network.Chain) string {
 	if names := chain.ListMissingEndorsers(); len(names) > 0 {
 		return fmt.Sprintf("Not endorsed by %q, so relays do not accept it by themselves.", names)
 	}

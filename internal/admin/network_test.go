@@ -73,7 +73,7 @@ func TestSuccessorIsEndorsedByKeepersAndThenTheTally(t *testing.T) {
 
 	chain[1].Keepers[1].Address = "127.0.0.99:0"
 	var output strings.Builder
-	DescribeChain(&output, chain)
+	PrintChain(&output, chain)
 	assert.ExpectText(t, output.String(), `Not endorsed by ["tally" "keeper-a" "keeper-b"]`)
 }
 

@@ -81,13 +81,13 @@ func (r fakeRuntime) answerRequest(callee *control.Node, request protocol.Messag
 	result := cmp.Or(knownResult, new(protocol.Evidence))
 	switch request := request.(type) {
 	case *protocol.ApprovalRequest:
-		return callee.DescribeApprovals(request)
+		return callee.AnswerApprovalRequest(request)
 	case *protocol.SyncRequest:
 		return &protocol.SyncResponse{Inventories: []protocol.Inventory{{Times: protocol.Times{ID: result.Round}, Summary: codec.Digest{1}}}}
 	case *protocol.FetchRequest:
 		return result
 	}
-	return callee.DescribeNetwork(r.sender, request.(*protocol.NetworkRequest), knownProgress)
+	return callee.AnswerNetworkRequest(r.sender, request.(*protocol.NetworkRequest), knownProgress)
 }
 
 func openNode(cfg *config.Config) *control.Node {

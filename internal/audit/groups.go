@@ -71,10 +71,10 @@ func (r *Round) drawPartitions(role roster.Role, nonces []codec.Digest) (*partit
 		}
 	}
 	if minCount := projection.CountRequiredRelays(threshold); len(p.members) < minCount {
-		return nil, fmt.Errorf("%d %s are included and %d may collude, so an audit needs %d", len(p.members), threshold.DescribeGroup(), p.colludingCount, minCount)
+		return nil, fmt.Errorf("%d %s are included and %d may collude, so an audit needs %d", len(p.members), threshold.FormatGroup(), p.colludingCount, minCount)
 	}
 	if role != roster.Common && r.SelectWithheldRoles(r.Relays, r.Proposal.Inclusions).Has(role) {
-		return nil, fmt.Errorf("the result withholds the statistics of %s", threshold.DescribeGroup())
+		return nil, fmt.Errorf("the result withholds the statistics of %s", threshold.FormatGroup())
 	}
 	p.groupCount = projection.CountGroups(len(p.members))
 	p.groups = make([][projection.PartitionCount]int, len(p.members))
@@ -110,7 +110,7 @@ func (r *Round) BuildRecord(nonces []codec.Digest, shares [][]uint64) *Record {
 		if err != nil {
 			record.Sums = append(record.Sums, GroupSums{Name: target.Name, Omission: err.Error()})
 		} else {
-			record.Sums = append(record.Sums, GroupSums{Name: target.Name, Groups: p.sumGroups(target, remaining), PrivacyLoss: r.describeLoss(target, p)})
+			record.Sums = append(record.Sums, GroupSums{Name: target.Name, Groups: p.sumGroups(target, remaining), PrivacyLoss: r.formatPrivacyLoss(target, p)})
 		}
 		for relayIndex, share := range remaining {
 			if r.Relays.Relays[relayIndex].Roles.Has(target.Role) {
@@ -144,7 +144,7 @@ func (p *partitions) sumGroups(target *projection.Target, shares [][]uint64) [][
 	return sums
 }
 
-func (r *Round) describeLoss(target *projection.Target, p *partitions) string {
+func (r *Round) formatPrivacyLoss(target *projection.Target, p *partitions) string {
 	if target.IsSketch {
 		return fmt.Sprintf("The round's epsilon for this distinct count rises from %s to %s.",
 			r.Measurement.Distincts[target.Index].Epsilon, target.ComputeSketchLoss(r.Noise, len(p.members), p.colludingCount))

@@ -138,8 +138,8 @@ func (n *Node) Approve(kind approval.Kind, digest codec.Digest, text []byte, che
 	})
 }
 
-// DescribeApprovals answers a sibling's request from the files on disk.
-func (n *Node) DescribeApprovals(request *protocol.ApprovalRequest) protocol.Message {
+// AnswerApprovalRequest answers a sibling's request from the files on disk.
+func (n *Node) AnswerApprovalRequest(request *protocol.ApprovalRequest) protocol.Message {
 	if !slices.Contains(approval.Kinds, request.Kind) {
 		return protocol.Refuse(protocol.Rejected, "%.40q is no kind of approval", request.Kind)
 	}

@@ -63,7 +63,7 @@ func (s server) Handle(peer identity.PublicKey, request protocol.Message, respon
 // answerRequest returns the response to a request of the control plane, or nil for any other request or a sender without access.
 func (r *Replicator) answerRequest(peer identity.PublicKey, request protocol.Message) protocol.Message {
 	if approvalRequest, isApprovalRequest := request.(*protocol.ApprovalRequest); isApprovalRequest && peer == r.Key.Public() {
-		return r.DescribeApprovals(approvalRequest)
+		return r.AnswerApprovalRequest(approvalRequest)
 	}
 	networkRequest, isNetworkRequest := request.(*protocol.NetworkRequest)
 	if !isNetworkRequest || !r.Ledger.IsCollector(peer) {
@@ -73,11 +73,11 @@ func (r *Replicator) answerRequest(peer identity.PublicKey, request protocol.Mes
 	if r.GetLatestDraft != nil {
 		progress.Draft = int64(r.GetLatestDraft())
 	}
-	return r.DescribeNetwork(peer, networkRequest, progress)
+	return r.AnswerNetworkRequest(peer, networkRequest, progress)
 }
 
-// DescribeNetwork answers the protocol.NetworkRequest of peer from the files on disk.
-func (n *Node) DescribeNetwork(peer identity.PublicKey, request *protocol.NetworkRequest, progress succession.Progress) protocol.Message {
+// AnswerNetworkRequest answers the protocol.NetworkRequest of peer from the files on disk.
+func (n *Node) AnswerNetworkRequest(peer identity.PublicKey, request *protocol.NetworkRequest, progress succession.Progress) protocol.Message {
 	files, networkErr := n.LoadNetwork()
 	memberships, err := n.listMemberships(peer)
 	if networkErr != nil || err != nil {

@@ -71,7 +71,7 @@ func (t *Tracker) FindProblem(round *Round) *Problem {
 	}
 	if len(round.Sources) == 0 {
 		if e := t.computeUptimeError(round); !e.fits(round) {
-			return cmp.Or(explainSlowReadings(round, e), describeStoppedUptime(round))
+			return cmp.Or(explainSlowReadings(round, e), newStoppedUptimeProblem(round))
 		}
 		return t.FindClockProblem(round)
 	}
@@ -99,7 +99,7 @@ func (t *Tracker) findSourceProblem(round *Round, name string) *Problem {
 		return source.Break
 	}
 	if e := t.computeSourceError(round, source); !e.fits(round) {
-		return cmp.Or(explainSlowReadings(round, e), describeExcess(round, name, e))
+		return cmp.Or(explainSlowReadings(round, e), newExcessProblem(round, name, e))
 	}
 	return nil
 }
@@ -109,13 +109,13 @@ func (r *Round) FindUnknownProducer() *Problem {
 	if r.Failure != nil || len(r.UnenteredRuns) == 0 {
 		return r.Failure
 	}
-	return describeSecondRun(slices.Min(slices.Collect(maps.Values(r.UnenteredRuns))))
+	return newSecondRunProblem(slices.Min(slices.Collect(maps.Values(r.UnenteredRuns))))
 }
 
 // FindClockProblem returns nil unless the readings prove that the wall clock is now wrong by more than the round's allowance.
 func (t *Tracker) FindClockProblem(round *Round) *Problem {
 	if lowest, highest := t.Timeline.ComputeClockOffset(); max(lowest, -highest) > round.Allowance {
-		return describeClockOffset(round)
+		return newClockOffsetProblem(round)
 	}
 	return nil
 }
@@ -139,13 +139,13 @@ func (t *Tracker) explainRejectedCut(round *Round, boundary int64, h Heartbeat, 
 	e.addMisplaced(boundary-bound.Earliest, bound.getSlack())
 	switch {
 	case t.Timeline.findBoot(h.Instant.Boot) < 0 || t.Timeline.computeElapsed(t.Timeline.GetNow(), h.Instant) > maxFrameCoverage:
-		return describeForeignUptime(h)
+		return newForeignUptimeProblem(h)
 	case h.IsUndated && (h.Sequence == 0 || h.Date > boundary+maxUndatedDelay):
-		return describeUndatedBoundary(h, "the round's start or end")
+		return newUndatedBoundaryProblem(h, "the round's start or end")
 	case bound.Earliest == -Unbounded:
 		return missingReadingProblem
 	case !e.fits(round):
-		return cmp.Or(explainSlowReadings(round, e), describeEarlyCut(round))
+		return cmp.Or(explainSlowReadings(round, e), newEarlyCutProblem(round))
 	}
 	return nil
 }
@@ -156,5 +156,5 @@ func explainSlowReadings(round *Round, e timeError) *Problem {
 	if !e.fits(round) {
 		return nil
 	}
-	return describeSlowReadings(round)
+	return newSlowReadingsProblem(round)
 }

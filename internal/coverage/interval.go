@@ -31,7 +31,7 @@ func (t *Tracker) checkIntervals(round *Round, cursor, h Heartbeat) {
 	}
 	for _, interval := range round.Intervals {
 		if min(until, round.getDuration()-1)/interval > from/interval {
-			round.Fail(describeUndatedBoundary(h, "an interval's end"))
+			round.Fail(newUndatedBoundaryProblem(h, "an interval's end"))
 		}
 	}
 }

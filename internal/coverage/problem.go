@@ -56,8 +56,8 @@ func (s Schedule) formatAllowance() string {
 	return fmt.Sprintf("max_source_gap (%s)", convertDuration(s.Allowance))
 }
 
-// describeBreak says why h, which the cursor has not passed, does not follow it.
-func describeBreak(cursor, h Heartbeat) *Problem {
+// newBreakProblem says why h, which the cursor has not passed, does not follow it.
+func newBreakProblem(cursor, h Heartbeat) *Problem {
 	const logAction = "look for the loss in the daemon's own log, and rotate an event log with `create`, not `copytruncate`"
 	source, date := FormatSource(h.Source), FormatDate(cursor.Date)
 	switch {
@@ -74,12 +74,12 @@ func describeBreak(cursor, h Heartbeat) *Problem {
 		"the run of %s that followed its exit at %s is missing, or its run file was replaced", source, date)
 }
 
-func describeSecondRun(source string) *Problem {
+func newSecondRunProblem(source string) *Problem {
 	return NewProblem("stop a daemon before its successor starts, or "+DeclarationAction,
 		"%s has had a run outside its chain of runs, as that of a second daemon is", FormatSource(source))
 }
 
-func describeUnknownSource(h Heartbeat) *Problem {
+func newUnknownSourceProblem(h Heartbeat) *Problem {
 	if h.Source == "" {
 		return NewProblem(DeclarationAction+", and let the daemon write to the .sources directory beside the event socket",
 			"a daemon has run without a run file")
@@ -88,26 +88,26 @@ func describeUnknownSource(h Heartbeat) *Problem {
 		"a stream names the source %.64q, which is undeclared or another relay's", h.Source)
 }
 
-func describeRunLimit(h Heartbeat) *Problem {
+func newRunLimitProblem(h Heartbeat) *Problem {
 	return NewProblem("send the events of short jobs as batches", "%s has reached the limit of %d runs", FormatSource(h.Source), maxRunCount)
 }
 
-func describeForeignUptime(h Heartbeat) *Problem {
+func newForeignUptimeProblem(h Heartbeat) *Problem {
 	return NewProblem("run the relay in every boot and in the daemon's container, and let both read the boot ID",
 		"%s states a boot ID or an uptime that the relay has not had", FormatSource(h.Source))
 }
 
-func describeUndatedBoundary(h Heartbeat, boundary string) *Problem {
+func newUndatedBoundaryProblem(h Heartbeat, boundary string) *Problem {
 	return NewProblem("give `kalcount send` enough CPU time, or let the daemon write heartbeats itself",
 		"%s cannot date its events, and has passed %s over 0.5 s late", FormatSource(h.Source), boundary)
 }
 
-func describeEarlyCut(round *Round) *Problem {
+func newEarlyCutProblem(round *Round) *Problem {
 	return NewProblem(clockAction, "at the round's start or end this machine's clock was ahead, or the machine had been off or suspended, "+
 		"by more than %s", round.formatAllowance())
 }
 
-func describeExcess(round *Round, source string, e timeError) *Problem {
+func newExcessProblem(round *Round, source string, e timeError) *Problem {
 	if e.misplaced <= maxReadingError || e.uncovered-e.misplaced > round.Allowance {
 		return NewProblem("keep its daemon running, the machine awake and its clock right",
 			"%s has not covered %s of the round, which exceeds %s",
@@ -118,15 +118,15 @@ func describeExcess(round *Round, source string, e timeError) *Problem {
 		convertDuration(e.misplaced), convertDuration(e.uncovered), FormatSource(source), round.formatAllowance())
 }
 
-func describeSlowReadings(round *Round) *Problem {
+func newSlowReadingsProblem(round *Round) *Problem {
 	return NewProblem("reduce the load on this machine and its link, or tell the tally's operator if both are idle",
 		"the tally's answers have taken too long to place the round's start and end within %s", round.formatAllowance())
 }
 
-func describeStoppedUptime(round *Round) *Problem {
+func newStoppedUptimeProblem(round *Round) *Problem {
 	return NewProblem("keep the machine running", "this machine was stalled, off, suspended or reverted for more than %s", round.formatAllowance())
 }
 
-func describeClockOffset(round *Round) *Problem {
+func newClockOffsetProblem(round *Round) *Problem {
 	return NewProblem(clockAction, "this machine's clock differs from the collectors' time by more than %s", round.formatAllowance())
 }

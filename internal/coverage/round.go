@@ -151,10 +151,10 @@ func (r *Round) recordRun(h Heartbeat, isEntered bool) {
 	r.HasHeartbeat = true
 	switch {
 	case r.Sources[h.Source] == nil:
-		r.Fail(describeUnknownSource(h))
+		r.Fail(newUnknownSourceProblem(h))
 	case isEntered:
 	case len(r.UnenteredRuns) >= maxRunCount:
-		r.Fail(describeRunLimit(h))
+		r.Fail(newRunLimitProblem(h))
 	default:
 		r.UnenteredRuns[h.Run] = h.Source
 	}
@@ -163,6 +163,6 @@ func (r *Round) recordRun(h Heartbeat, isEntered bool) {
 // recordBreak notes a heartbeat that the cursor has not reached. It only informs the operator: missing frames may still arrive.
 func (r *Round) recordBreak(h Heartbeat) {
 	if source := r.Sources[h.Source]; r.AwaitsSource(h.Source) && source.Break == nil && !source.hasPassed(h) {
-		source.Break = describeBreak(source.Cursor, h)
+		source.Break = newBreakProblem(source.Cursor, h)
 	}
 }

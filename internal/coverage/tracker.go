@@ -261,7 +261,7 @@ func (t *Tracker) advanceCursor(round *Round, h Heartbeat) {
 	passed, isEntered := source.Runs[h.Run]
 	if !isEntered {
 		if len(source.Runs) >= maxRunCount {
-			round.Fail(describeRunLimit(h))
+			round.Fail(newRunLimitProblem(h))
 			return
 		}
 		passed.First = h.Sequence

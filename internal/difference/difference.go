@@ -40,7 +40,7 @@ func (w Writer) writeDifferences(before, after properties) (addedCount, removedC
 		case formatValue(oldItem) != formatValue(newItem):
 			changedCount++
 			for _, key := range listKeys(oldItem, newItem) {
-				if change := w.describeChange(oldItem[key], newItem[key]); change != "" {
+				if change := w.formatChange(oldItem[key], newItem[key]); change != "" {
 					fmt.Fprintf(w, "~ %s: %s %s\n", name, key, change)
 				}
 			}
@@ -49,8 +49,8 @@ func (w Writer) writeDifferences(before, after properties) (addedCount, removedC
 	return addedCount, removedCount, changedCount
 }
 
-// describeChange returns "" for equal values.
-func (w Writer) describeChange(before, after any) string {
+// formatChange returns "" for equal values.
+func (w Writer) formatChange(before, after any) string {
 	oldText := formatValue(before)
 	newText := formatValue(after)
 	if oldText == newText {

@@ -12,15 +12,15 @@ func CompareGenerations(output io.Writer, before, after *network.Generation) {
 	listProperties := func(generation *network.Generation) properties {
 		items := properties{}
 		for index, collector := range generation.ListCollectors() {
-			items[DescribeCollector(index, collector)] = map[string]any{"address": FormatAddresses(collector), "public_key": collector.PublicKey}
+			items[FormatCollector(index, collector)] = map[string]any{"address": FormatAddresses(collector), "public_key": collector.PublicKey}
 		}
 		return items
 	}
 	Writer{output, true}.writeDifferences(listProperties(before), listProperties(after))
 }
 
-// DescribeCollector names the collector at index of Generation.ListCollectors.
-func DescribeCollector(index int, collector network.Collector) string {
+// FormatCollector names the collector at index of Generation.ListCollectors.
+func FormatCollector(index int, collector network.Collector) string {
 	if index == 0 {
 		return "tally " + collector.Name
 	}

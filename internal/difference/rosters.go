@@ -50,11 +50,11 @@ func SummarizeRoster(r *roster.Roster) string {
 		counts = append(counts, FormatCount(relayCounts[role], role.FormatNoun()))
 	}
 	return fmt.Sprintf("%s, %s, of which the largest runs %d; %s; digest %.12s", strings.Join(counts, ", "),
-		FormatCount(len(operatorCounts), "operator"), largestCount, describeUnlistedWeights(r), r.ComputeDigest())
+		FormatCount(len(operatorCounts), "operator"), largestCount, formatUnlistedWeights(r), r.ComputeDigest())
 }
 
-// describeUnlistedWeights returns the share of each role's weight that is outside the roster.
-func describeUnlistedWeights(r *roster.Roster) string {
+// formatUnlistedWeights returns the share of each role's weight that is outside the roster.
+func formatUnlistedWeights(r *roster.Roster) string {
 	if r.UnlistedWeights == nil {
 		return "no record of the weight outside it"
 	}

@@ -61,13 +61,13 @@ func (f *Poller) poll(ctx context.Context) {
 	if isApproved {
 		f.Logger.Info("approved a signed roster")
 	}
-	problem := describeFollowError(f.Config, err)
+	problem := newFollowProblem(f.Config, err)
 	if previous := f.problem.Swap(problem); problem != nil && (previous == nil || *previous != *problem) {
 		f.Logger.Warn("the signed roster is not approved", "error", err)
 	}
 }
 
-func describeFollowError(cfg *config.Config, err error) *node.Problem {
+func newFollowProblem(cfg *config.Config, err error) *node.Problem {
 	if err == nil {
 		return nil
 	}

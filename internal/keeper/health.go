@@ -21,7 +21,7 @@ func (k *Keeper) GetHealth() node.Health {
 	health := k.ledger.GetHealth(func(entry *ledger.Entry, progress *node.RoundProgress) {
 		k.countParticipants(entry, progress)
 		progress.Shortfall = k.findShortfall(entry)
-		problems = append(problems, k.describeRound(entry, progress)...)
+		problems = append(problems, k.fillRoundProgress(entry, progress)...)
 	})
 	isScheduledOrCounting := func(round node.RoundProgress) bool {
 		return round.State == string(ledger.Scheduled) || round.State == string(ledger.Counting)
@@ -71,8 +71,8 @@ func (k *Keeper) listKeyProblems() []node.Problem {
 	}}
 }
 
-// describeRound sets the detail of progress, and returns the round's problems.
-func (k *Keeper) describeRound(entry *ledger.Entry, progress *node.RoundProgress) []node.Problem {
+// fillRoundProgress sets the detail of progress, and returns the round's problems.
+func (k *Keeper) fillRoundProgress(entry *ledger.Entry, progress *node.RoundProgress) []node.Problem {
 	keeperIndex := k.findOwnIndex(entry)
 	known, isKnown := (*k.summaries.Load())[entry.ID]
 	switch {

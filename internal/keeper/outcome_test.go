@@ -56,7 +56,7 @@ func TestCertifiedRoundWithAbortVoteEndsAtItsExpiry(t *testing.T) {
 				t.Errorf("with the abort votes %#b the round is open: %t, and overdue: %t; expected %t", aborts, isOpen, isOverdue, expected)
 			}
 			// A result may exist, so the keeper must not abort.
-			if state := evidence.DescribeEntry(evidence.Get(roundID)).State; state != ledger.Unconfirmed {
+			if state := evidence.BuildRoundInfo(evidence.Get(roundID)).State; state != ledger.Unconfirmed {
 				t.Errorf("the round is %s, expected %s", state, ledger.Unconfirmed)
 			}
 			f.requireAbortVote("")

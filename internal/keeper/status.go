@@ -83,7 +83,7 @@ func (k *Keeper) summarizeReplica(r *replica, entry *ledger.Entry) summary {
 
 // getStatus lists the keys of the keeper as a whole, so one node without a share does not make a key look lost.
 func (k *Keeper) getStatus() protocol.KeeperStatus {
-	status := k.ledger.DescribeApprovals()
+	status := k.ledger.BuildApprovalStatus()
 	status.IsSettled, status.FirstSplitRound = k.env.NodeIndex == 0, k.getFirstSplitRound()
 	if k.splitsKeys() {
 		status.IsSettled = slices.ContainsFunc(k.listSiblings(), func(sibling ledger.PeerStatus) bool { return sibling.IsReachable })

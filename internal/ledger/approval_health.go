@@ -12,8 +12,8 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-// DescribeApprovals returns the part of a collector's status that lists its approved files.
-func (l *Ledger) DescribeApprovals() protocol.KeeperStatus {
+// BuildApprovalStatus returns the part of a collector's status that lists its approved files.
+func (l *Ledger) BuildApprovalStatus() protocol.KeeperStatus {
 	approvals := l.GetApprovals()
 	status := protocol.KeeperStatus{Measurements: node.ListDigests(approvals.Measurements), Rosters: node.ListDigests(approvals.Rosters)}
 	for _, generation := range approvals.Chain {
@@ -52,7 +52,7 @@ func (l *Ledger) listMissingApprovals(now time.Time) []node.Problem {
 			keys = append(keys, collector.PublicKey)
 			status := l.GetPeerStatus(collector.PublicKey)
 			if collector.PublicKey == l.key {
-				own := l.DescribeApprovals()
+				own := l.BuildApprovalStatus()
 				status = CollectorStatus{IsReachable: true, Generations: own.Generations, Measurements: own.Measurements, Rosters: own.Rosters}
 			}
 			// What an unreachable collector approves is unknown, and a problem of its own names it.

@@ -152,7 +152,7 @@ func TestRestoredKeeperFetchesTheRosterInUse(t *testing.T) {
 	}
 	holder := c.startNode(c.peers.Chain[0].Tally, 0, c.peers.BuildSettings(), nodetest.NewStore())
 	assert.RequireNoError(t, holder.Merge(&protocol.Evidence{Round: round.ID, Descriptor: &round.Signed, Aborts: aborts}))
-	holder.keeperStatus = holder.DescribeApprovals()
+	holder.keeperStatus = holder.BuildApprovalStatus()
 	restored := c.startNode(c.peers.Chain[0].Keepers[2], 0, restoredSettings, nodetest.NewStore())
 	c.runFor(5 * time.Second)
 	expectSignable(t, restored.Ledger, fmt.Sprint(nodetest.RelayCount+1, "@1"))

@@ -26,7 +26,7 @@ func (l *Ledger) GetHealth(describe func(*Entry, *node.RoundProgress)) node.Heal
 	l.addNodeHealth(now, &health)
 	health.Problems = append(health.Problems, l.listMissingApprovals(now)...)
 	for _, entry := range l.ListOpen() {
-		info := l.DescribeEntry(entry)
+		info := l.BuildRoundInfo(entry)
 		progress := node.RoundProgress{ID: entry.ID.String(), State: string(info.State), Detail: info.Reason}
 		if info.State == Counting && entry.Network.HasCollector(l.key) && !lacksSuccessor {
 			health.Headline = fmt.Sprintf("Round %s is counting until %s.", entry.ID, entry.Times.GetEndTime().Format(time.RFC3339))

@@ -23,7 +23,7 @@ func TestStatusNamesANewTallyThatLacksTheRosterInUseAfterItsStart(t *testing.T) 
 	settings.Rosters = []node.Approved[*node.Roster]{{Digest: codec.Digest{1}, Content: settings.Rosters[0].Content}}
 	c.startNode(newTally, 0, settings, nodetest.NewStore())
 	for _, n := range c.nodes {
-		n.keeperStatus = n.DescribeApprovals()
+		n.keeperStatus = n.BuildApprovalStatus()
 	}
 	c.runFor(10 * time.Second)
 	for _, n := range c.nodes[1:] {

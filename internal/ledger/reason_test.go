@@ -28,7 +28,7 @@ func newExpiringCluster(t *testing.T, nodeCount int) (*cluster, *protocol.Round)
 func (c *cluster) requireReason(expected string) {
 	c.t.Helper()
 	for _, n := range c.nodes {
-		if reason := n.DescribeEntry(n.Get(roundID)).Reason; reason != expected {
+		if reason := n.BuildRoundInfo(n.Get(roundID)).Reason; reason != expected {
 			c.t.Fatalf("reason at %s is %q, expected %q", n.address, reason, expected)
 		}
 	}

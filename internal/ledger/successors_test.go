@@ -72,7 +72,7 @@ func TestEveryCollectorNamesOneThatLacksTheSuccessor(t *testing.T) {
 			}
 			for slot, address := range collector.ListAddresses() {
 				started := c.startNode(collector.At(address), slot, settings, nodetest.NewStore())
-				started.keeperStatus = started.DescribeApprovals()
+				started.keeperStatus = started.BuildApprovalStatus()
 			}
 		}
 		c.runFor(10 * time.Second)
@@ -93,7 +93,7 @@ func TestEveryCollectorNamesAnIncomingOneThatLacksTheRosterInUse(t *testing.T) {
 	settings.Rosters = []node.Approved[*node.Roster]{{Digest: codec.Digest{1}, Content: settings.Rosters[0].Content}}
 	c.startNode(incoming, 0, settings, nodetest.NewStore())
 	for _, n := range c.nodes {
-		n.keeperStatus = n.DescribeApprovals()
+		n.keeperStatus = n.BuildApprovalStatus()
 	}
 	c.runFor(10 * time.Second)
 	for _, n := range c.nodes {
@@ -146,7 +146,7 @@ func TestAddressesInAnEditedSuccessorApplyWithoutARound(t *testing.T) {
 // reportApprovals makes each node answer polls with its approved files and generations.
 func (c *cluster) reportApprovals() {
 	for _, n := range c.nodes {
-		n.keeperStatus = n.DescribeApprovals()
+		n.keeperStatus = n.BuildApprovalStatus()
 	}
 }
 

@@ -40,5 +40,5 @@ func TestReasonNamesATallyWhoseNodesDoNotReachEachOther(t *testing.T) {
 	c.findNode("tally/0").routes, c.findNode("tally/1").routes = map[string]string{"tally/1": "unlisted"}, map[string]string{"tally/0": "unlisted"}
 	c.runFor(4 * time.Second)
 	keeper := c.findNode("keeper-0/0")
-	assert.ExpectText(t, keeper.DescribeEntry(keeper.Get(roundID)).Reason, "tally reported a partition of its nodes to keeper-0, keeper-1, keeper-2")
+	assert.ExpectText(t, keeper.BuildRoundInfo(keeper.Get(roundID)).Reason, "tally reported a partition of its nodes to keeper-0, keeper-1, keeper-2")
 }

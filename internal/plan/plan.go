@@ -104,7 +104,7 @@ func Compute(m *measurement.Measurement, r *roster.Roster, keeperCount int) (*Pl
 	p.addSuggestions(m, r, listedCounts)
 	p.addNetworkErrors(m, r)
 	for _, t := range thresholds {
-		p.Thresholds = append(p.Thresholds, Threshold{t.DescribeGroup(), t.ListedCount, t.ColludingCount, t.MinIncludedCount, t.TargetCount, computeSegmentBytes(m, t.Role)})
+		p.Thresholds = append(p.Thresholds, Threshold{t.FormatGroup(), t.ListedCount, t.ColludingCount, t.MinIncludedCount, t.TargetCount, computeSegmentBytes(m, t.Role)})
 	}
 	p.addAudit(m, r, parameters, thresholds)
 	p.Links = predictLinks(m.Schedule, p.Thresholds, keeperCount)

@@ -77,7 +77,7 @@ func TestEveryAcceptedSetOfASmallRosterMeetsTheBudget(t *testing.T) {
 			for _, role := range m.ListSegmentRoles() {
 				honestCount := bits.OnesCount(includedBits&memberBits[role]) - colludingCounts[role]
 				if secretCounts[role] += honestCount; honestCount < 3 {
-					t.Fatalf("set %b of %+v has %d honest %s, expected at least 3", includedBits, r.Relays, honestCount, DescribeGroup(role))
+					t.Fatalf("set %b of %+v has %d honest %s, expected at least 3", includedBits, r.Relays, honestCount, FormatGroup(role))
 				}
 			}
 			if rho, sketchEpsilon := computeLoss(m, p, secretCounts); rho > referenceRho || sketchEpsilon > 0.5 {

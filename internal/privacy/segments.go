@@ -101,7 +101,7 @@ func (s Segments) validateCounts(m *measurement.Measurement) error {
 		_, isOther := s.Others[role]
 		isMisplaced := isOther && roster.GuardAndExit.Has(role)
 		if isPresent := isOther || (segment != Segment{}); isMisplaced || isPresent && !slices.Contains(roles, role) {
-			return fmt.Errorf("noise has a segment for %s, expected none", DescribeGroup(role))
+			return fmt.Errorf("noise has a segment for %s, expected none", FormatGroup(role))
 		}
 	}
 	for _, role := range roles {
@@ -111,7 +111,7 @@ func (s Segments) validateCounts(m *measurement.Measurement) error {
 		}
 		if segment.HonestCount < 1 || segment.HonestCount > limit || segment.TargetCount > maxSliceCount {
 			return fmt.Errorf("%s: honest_count is %d and target_count is %d, expected 1 <= honest_count <= target_count <= %d",
-				DescribeGroup(role), segment.HonestCount, segment.TargetCount, maxSliceCount)
+				FormatGroup(role), segment.HonestCount, segment.TargetCount, maxSliceCount)
 		}
 	}
 	return nil
@@ -132,7 +132,7 @@ func (s Segments) requireTargets(thresholds []Threshold, getTargetCount func(Thr
 	for _, threshold := range thresholds {
 		if actual, expected := s.GetSegment(threshold.Role), threshold.newSegment(getTargetCount(threshold)); actual != expected {
 			return fmt.Errorf("%s: honest_count is %d and target_count is %d, expected %d and %d for this roster",
-				threshold.DescribeGroup(), actual.HonestCount, actual.TargetCount, expected.HonestCount, expected.TargetCount)
+				threshold.FormatGroup(), actual.HonestCount, actual.TargetCount, expected.HonestCount, expected.TargetCount)
 		}
 	}
 	return nil

@@ -155,7 +155,7 @@ func BenchmarkWriteSlice(b *testing.B) {
 	p := mustCalibrate(b, m, newMixedRoster(6500))
 	for _, role := range m.ListSegmentRoles() {
 		roles := roster.NewRoleSet(role)
-		b.Run(DescribeGroup(role), func(b *testing.B) {
+		b.Run(FormatGroup(role), func(b *testing.B) {
 			output := vector.New(m.ComputeLayout(roles).Shape)
 			for seed := 0; b.Loop(); seed++ {
 				p.WriteSlice([32]byte{byte(seed), byte(seed >> 8)}, m, roles, output)

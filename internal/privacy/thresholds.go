@@ -70,7 +70,7 @@ func ComputeThresholdsOfFormat(version int, m *measurement.Measurement, r *roste
 		threshold.setTargetRange(m)
 		if threshold.ListedCount < threshold.MinIncludedCount {
 			return nil, fmt.Errorf("%w: it lists %d %s, expected %s",
-				ErrRosterTooSmall, threshold.ListedCount, threshold.DescribeGroup(), threshold.describeMinimum(m))
+				ErrRosterTooSmall, threshold.ListedCount, threshold.FormatGroup(), threshold.formatMinimum(m))
 		}
 	}
 	return thresholds, nil
@@ -99,7 +99,7 @@ func CheckIncluded(m *measurement.Measurement, r *roster.Roster, thresholds []Th
 	for _, threshold := range thresholds {
 		if includedCount := includedCounts[threshold.Role]; includedCount < threshold.MinIncludedCount {
 			return fmt.Errorf("%w: %d of %d %s, expected %s", ErrTooFewIncluded,
-				includedCount, threshold.ListedCount, threshold.DescribeGroup(), threshold.describeMinimum(m))
+				includedCount, threshold.ListedCount, threshold.FormatGroup(), threshold.formatMinimum(m))
 		}
 	}
 	return nil
@@ -134,19 +134,19 @@ func SelectWithheldRoles(m *measurement.Measurement, thresholds []Threshold, inc
 	return roster.NewRoleSet(roles...), true
 }
 
-// DescribeGroup names the relays of t.
-func (t Threshold) DescribeGroup() string { return DescribeGroup(t.Role) }
+// FormatGroup names the relays of t.
+func (t Threshold) FormatGroup() string { return FormatGroup(t.Role) }
 
-// DescribeGroup returns "relays", "guard relays" or "exit relays".
-func DescribeGroup(role roster.Role) string {
+// FormatGroup returns "relays", "guard relays" or "exit relays".
+func FormatGroup(role roster.Role) string {
 	if role == roster.Common {
 		return "relays"
 	}
 	return role.String() + " relays"
 }
 
-// describeMinimum names the rule that determines MinIncludedCount.
-func (t Threshold) describeMinimum(m *measurement.Measurement) string {
+// formatMinimum names the rule that determines MinIncludedCount.
+func (t Threshold) formatMinimum(m *measurement.Measurement) string {
 	switch {
 	case t.QuorumCount > max(t.FractionCount, t.ColludingCount+minHonestRelayCount):
 		return fmt.Sprintf("at least %d (more than half of the listed relays plus the %d that may collude)", t.QuorumCount, t.ColludingCount)

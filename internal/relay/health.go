@@ -50,7 +50,7 @@ func (r *Relay) GetHealth() node.Health {
 	var roundDuration time.Duration
 	for _, round := range r.rounds {
 		roundDuration = round.Measurement.Schedule.RoundDuration
-		health.Rounds = append(health.Rounds, r.describeRound(round, now))
+		health.Rounds = append(health.Rounds, r.buildRoundProgress(round, now))
 		if round.Phase == enrolling && min(now.Sub(round.ID.Time()), r.env.GetUptime()) > maxEnrollmentWait {
 			addProblem(node.CollectorUnreachable, "Check that the tally and a majority of the keepers are running. The round counts if they are back in time.",
 				"The collectors have not stored this relay's enrollment for round %s, so its sources get no confirmation.", round.ID)
@@ -113,7 +113,7 @@ func (r *Relay) isKeyRefusedIn(round *roundState) bool {
 	})
 }
 
-func (r *Relay) describeRound(round *roundState, now time.Time) node.RoundProgress {
+func (r *Relay) buildRoundProgress(round *roundState, now time.Time) node.RoundProgress {
 	progress := node.RoundProgress{ID: round.ID.String(), State: "closing"}
 	if now.Before(round.ID.Time()) {
 		progress.State = "scheduled"

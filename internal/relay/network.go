@@ -62,7 +62,7 @@ func (r *Relay) restoreNetworkBackup() {
 	r.adoptNetworkUpdate(update)
 	r.publishedRound = update.PublishedRound
 	r.schedule.backupDigest = codec.HashValue(update)
-	r.saveNetworkBackup(r.describeLearnedNetwork())
+	r.saveNetworkBackup(r.buildLearnedNetwork())
 }
 
 // recordPublication stores the first result of each successor, so that kalcount network install refuses to drop it.
@@ -73,7 +73,7 @@ func (r *Relay) recordPublication(round *roundState) {
 	}
 }
 
-func (r *Relay) describeLearnedNetwork() protocol.NetworkUpdate {
+func (r *Relay) buildLearnedNetwork() protocol.NetworkUpdate {
 	update := protocol.NetworkUpdate{Successors: slices.Clone(r.successors), PublishedRound: r.publishedRound}
 	for _, key := range slices.SortedFunc(maps.Keys(r.memberships), func(a, b identity.PublicKey) int { return bytes.Compare(a[:], b[:]) }) {
 		update.Memberships = append(update.Memberships, protocol.CollectorMembership{Collector: key, Membership: r.memberships[key]})

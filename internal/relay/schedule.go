@@ -62,6 +62,6 @@ func (r *Relay) snapshotSchedule() (content any, afterWrite func(error)) {
 		}
 	}
 	record.RetryLimit = r.schedule.retryLimit
-	learned := r.describeLearnedNetwork()
+	learned := r.buildLearnedNetwork()
 	return record, func(error) { r.saveNetworkBackup(learned) }
 }

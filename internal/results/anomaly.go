@@ -119,9 +119,9 @@ func (s *Statistic) FindAnomaly() (name string) {
 	return name
 }
 
-// DescribeAnomalies returns a sentence on the anomalous totals, or "" if there is none.
-func (v *View) DescribeAnomalies() string {
-	return v.describeStatistics("Anomalous", (*Statistic).FindAnomaly, fmt.Sprintf(
+// FormatAnomalies returns a sentence on the anomalous totals, or "" if there is none.
+func (v *View) FormatAnomalies() string {
+	return v.formatStatistics("Anomalous", (*Statistic).FindAnomaly, fmt.Sprintf(
 		"A total is over %d times, or under 1/%[1]d of, its recent median. Either the usage has changed, or a relay sent false values.",
 		anomalyFactor))
 }

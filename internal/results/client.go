@@ -226,7 +226,7 @@ func (c *Client) FetchLatestResult(ctx context.Context) (*View, error) {
 			view, err := c.FetchResult(ctx, entry.RoundID())
 			if err == nil {
 				view.LateDisputedCount = entry.LateDisputedCount
-				view.Staleness = DescribeStaleness(entries, time.Now())
+				view.Staleness = FormatStaleness(entries, time.Now())
 			}
 			return view, err
 		}

@@ -29,8 +29,8 @@ func (v *View) GetScope() Scope {
 	return ScopeRoster
 }
 
-// DescribeRelays returns the scope as a noun phrase.
-func (s Scope) DescribeRelays() string {
+// FormatRelays returns the scope as a noun phrase.
+func (s Scope) FormatRelays() string {
 	if s == ScopeNetwork {
 		return "the whole network"
 	}
@@ -47,11 +47,11 @@ func (v *View) ComputeCoverage(role roster.Role) float64 {
 	return float64(coverage.IncludedWeight) / float64(weight)
 }
 
-// DescribeCoverage returns the included share of role, and whether that is a share of its weight or only of its relays.
-func (v *View) DescribeCoverage(role roster.Role) string {
+// FormatCoverage returns the included share of role, and whether that is a share of its weight or only of its relays.
+func (v *View) FormatCoverage(role roster.Role) string {
 	coverage, unit := v.Totals.GetCoverage(role), "weight"
 	if coverage.ListedWeight == 0 {
-		return "no " + privacy.DescribeGroup(role)
+		return "no " + privacy.FormatGroup(role)
 	}
 	// Format 1 has no squares, but a roster without weights gives each relay the weight 1.
 	if v.Totals.All.ListedWeight == uint64(v.Totals.RelayCount) && !v.Round.IsCurrentVersion() ||
@@ -61,15 +61,15 @@ func (v *View) DescribeCoverage(role roster.Role) string {
 	return FormatPercent(v.ComputeCoverage(role)) + " of " + cmp.Or(string(role), "all") + " " + unit
 }
 
-// ListCoverages returns DescribeCoverage for each role that has relays, or else for all relays.
+// ListCoverages returns FormatCoverage for each role that has relays, or else for all relays.
 func (v *View) ListCoverages() (coverages []string) {
 	for _, role := range v.Totals.ListCoveredRoles() {
 		if v.Totals.GetCoverage(role).ListedWeight > 0 {
-			coverages = append(coverages, v.DescribeCoverage(role))
+			coverages = append(coverages, v.FormatCoverage(role))
 		}
 	}
 	if coverages == nil {
-		return []string{v.DescribeCoverage(roster.Common)}
+		return []string{v.FormatCoverage(roster.Common)}
 	}
 	return coverages
 }
@@ -85,8 +85,8 @@ func (v *View) extrapolate(role roster.Role) (estimate.Extrapolation, error) {
 	return estimate.Extrapolation{}, nil
 }
 
-// describeMissingEstimates returns a sentence on the roles whose counters have no network estimate, or "".
-func (v *View) describeMissingEstimates() string {
+// formatMissingEstimates returns a sentence on the roles whose counters have no network estimate, or "".
+func (v *View) formatMissingEstimates() string {
 	var groups, causes []string
 	for _, role := range append(v.Totals.ListCoveredRoles(), roster.Common) {
 		isUsed := slices.ContainsFunc(v.ListStatistics(), func(s *Statistic) bool { return s.Values != nil && s.Role == role })

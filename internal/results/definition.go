@@ -68,7 +68,7 @@ func defineBins(common string, groupings []*measurement.Grouping) func(binIndex 
 	var dimensions [][]string
 	for _, grouping := range groupings {
 		common = formatDigest(common, grouping.GroupBy, grouping.Match, grouping.Table)
-		dimensions = append(dimensions, describeMembers(grouping))
+		dimensions = append(dimensions, listMemberDigests(grouping))
 	}
 	digests := map[string]string{}
 	return func(binIndex int) string {
@@ -84,8 +84,8 @@ func defineBins(common string, groupings []*measurement.Grouping) func(binIndex 
 	}
 }
 
-// describeMembers returns for each bin of g what decides its members, besides its name and the address table.
-func describeMembers(g *measurement.Grouping) []string {
+// listMemberDigests returns for each bin of g what decides its members, besides its name and the address table.
+func listMemberDigests(g *measurement.Grouping) []string {
 	members := make([]string, g.GetBinCount())
 	if len(g.Edges) > 0 || g.Table != nil {
 		return members

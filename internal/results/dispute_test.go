@@ -39,8 +39,8 @@ func TestEveryOutputMarksADisputedRelay(t *testing.T) {
 		assert.ExpectText(t, output.String(), text)
 	}
 	assert.ExpectText(t, string(NewView(view.Round, view.Totals).appendRows(nil, tableEncoder{})), "disputed: may lack events")
-	assert.ExpectText(t, view.DescribeRound(), "Disputed: "+name+".")
-	assert.ExpectText(t, NewView(view.Round, view.Totals).DescribeRound(), "Disputed: 1 of the included relays.")
+	assert.ExpectText(t, view.FormatRound(), "Disputed: "+name+".")
+	assert.ExpectText(t, NewView(view.Round, view.Totals).FormatRound(), "Disputed: 1 of the included relays.")
 }
 
 func TestOnlyIncludedRelaysOfTheCurrentFormatCanBeDisputed(t *testing.T) {

@@ -44,7 +44,7 @@ func TestNetworkEstimateOfARoundWithoutItsBusiestRelay(t *testing.T) {
 		})
 		counter := view.BuildDocument().Counters[0]
 		if test.warning != "" {
-			assert.ExpectText(t, view.DescribeRound(), "No network estimate for the counters of guard relays, exit relays, all relays", test.warning)
+			assert.ExpectText(t, view.FormatRound(), "No network estimate for the counters of guard relays, exit relays, all relays", test.warning)
 			if counter.NetworkEstimate != nil || counter.NetworkLow != nil || counter.NetworkHigh != nil {
 				t.Errorf("%s: counter has a network estimate, expected none", name)
 			}
@@ -56,7 +56,7 @@ func TestNetworkEstimateOfARoundWithoutItsBusiestRelay(t *testing.T) {
 
 func TestNetworkEstimateOfACompleteRoundIsItsTotal(t *testing.T) {
 	view := buildView(t, 1, 1, protocoltest.Outcome{Counts: map[string][]int64{"exit_circuits": {-7}, "exit_streams": {-1 << 60}, "exit_bytes": {1<<53 + 1}}})
-	assert.ExpectText(t, view.DescribeRound(), "100.0% of guard relays")
+	assert.ExpectText(t, view.FormatRound(), "100.0% of guard relays")
 	for _, counter := range view.BuildDocument().Counters {
 		margin := int64(math.Ceil(1.96 * counter.Sigma))
 		if counter.Implausible != (counter.NetworkEstimate == nil) {

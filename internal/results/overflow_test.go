@@ -81,7 +81,7 @@ func TestEveryOutputMarksAnOverflow(t *testing.T) {
 			t.Errorf("the %s output has %q %d times, expected once for each of 2 bins:\n%s", format, text, count, &output)
 		}
 	}
-	assert.ExpectText(t, view.DescribeRound(), "Overflow: size.")
+	assert.ExpectText(t, view.FormatRound(), "Overflow: size.")
 }
 
 func TestRoundOfVersion2HasNoOverflowWords(t *testing.T) {

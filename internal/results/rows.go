@@ -134,7 +134,7 @@ func (e SeriesEncoder) AppendRound(text []byte, entry RoundEntry, view *View) []
 
 // ExplainWithholding returns why a withheld statistic has no value.
 func (s *Statistic) ExplainWithholding() string {
-	reason := "too few " + privacy.DescribeGroup(s.Role) + " are included"
+	reason := "too few " + privacy.FormatGroup(s.Role) + " are included"
 	if slices.Contains(slices.Concat(privacy.ListSharedEvents(&s.view.Round.Measurement)...), s.Role) {
 		reason += " or they overlap another role that counts the same events"
 	}
@@ -151,8 +151,8 @@ func (s Selection) Subtract(view *View) Selection {
 	return s
 }
 
-// DescribeFirst names one element of s, or returns "" if it is empty.
-func (s Selection) DescribeFirst() string {
+// FormatFirst names one element of s, or returns "" if it is empty.
+func (s Selection) FormatFirst() string {
 	if len(s.Statistics) > 0 {
 		return fmt.Sprintf("the statistic %.128q", s.Statistics[0])
 	} else if len(s.Bins) > 0 {

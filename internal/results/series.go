@@ -42,8 +42,8 @@ type seriesChunk struct {
 // definitionTracker holds the latest definition of each bin, by the names of its statistic and itself.
 type definitionTracker map[[2]string]string
 
-// describeChanges returns a line for each statistic of view with a bin that had another definition before.
-func (t definitionTracker) describeChanges(view *View) (text string) {
+// formatChanges returns a line for each statistic of view with a bin that had another definition before.
+func (t definitionTracker) formatChanges(view *View) (text string) {
 	for _, statistic := range view.ListStatistics() {
 		hasChanged := false
 		for binIndex, bin := range statistic.ListBins() {
@@ -151,7 +151,7 @@ func writeChunks(output io.Writer, pending <-chan chan *seriesChunk, buffers *sy
 				previous.GetScope() == view.GetScope() && previous.Totals.Withheld == view.Totals.Withheld
 			// Only a table has no column for definitions.
 			if options.Format == FormatTable && !isUnchanged {
-				chunk.text = append([]byte(tracker.describeChanges(view)), chunk.text...)
+				chunk.text = append([]byte(tracker.formatChanges(view)), chunk.text...)
 			}
 			previous = view
 		}
@@ -161,7 +161,7 @@ func writeChunks(output io.Writer, pending <-chan chan *seriesChunk, buffers *sy
 		skippedCount = 0
 		buffers.Put(chunk)
 	}
-	if subject := absent.DescribeFirst(); previous != nil && subject != "" {
+	if subject := absent.FormatFirst(); previous != nil && subject != "" {
 		return fmt.Errorf("no published round in the range has %s", subject)
 	}
 	_, err := io.WriteString(output, encoder.Footer)

@@ -9,8 +9,8 @@ import (
 // minClosingTime is the least time after its end for which a round may close without being overdue.
 const minClosingTime = time.Minute
 
-// DescribeStaleness returns a warning if the round after the latest published one has failed or is overdue, and else "".
-func DescribeStaleness(entries []RoundEntry, now time.Time) string {
+// FormatStaleness returns a warning if the round after the latest published one has failed or is overdue, and else "".
+func FormatStaleness(entries []RoundEntry, now time.Time) string {
 	for _, latest := range slices.Backward(entries) {
 		if latest.State != StatePublished {
 			continue

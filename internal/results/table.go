@@ -105,12 +105,12 @@ func (v *View) writeTable(output io.Writer, showsAllBins bool) error {
 		meaning = "the total of the listed relays only, because the roster has no record of the weight outside it"
 	}
 	footer := fmt.Sprintf(tableLegendLayout, meaning)
-	_, err := fmt.Fprintf(output, "%s\n%s%s%s", v.DescribeRound(), header, v.appendRows(nil, encoder), footer)
+	_, err := fmt.Fprintf(output, "%s\n%s%s%s", v.FormatRound(), header, v.appendRows(nil, encoder), footer)
 	return err
 }
 
-// DescribeRound returns a few lines on the round's times, privacy budget and relays. Only a result names the excluded.
-func (v *View) DescribeRound() string {
+// FormatRound returns a few lines on the round's times, privacy budget and relays. Only a result names the excluded.
+func (v *View) FormatRound() string {
 	var text strings.Builder
 	budget := v.Round.Measurement.Privacy
 	fmt.Fprintf(&text, "Round     %s of %s, %s to %s\n", v.Round.ID, v.Round.Network.Name,
@@ -119,7 +119,7 @@ func (v *View) DescribeRound() string {
 		budget.Epsilon.Float(), budget.Delta.Float(), v.ComputeTotalEpsilon())
 	fmt.Fprintf(&text, "Included  %d of %d relays: %s\n", v.Totals.IncludedCount,
 		v.Totals.RelayCount, strings.Join(v.ListCoverages(), ", "))
-	fmt.Fprintf(&text, "Scope     coverage and estimates refer to %s\n", v.GetScope().DescribeRelays())
+	fmt.Fprintf(&text, "Scope     coverage and estimates refer to %s\n", v.GetScope().FormatRelays())
 	var excluded []Exclusion
 	if v.Result != nil {
 		_, excluded = v.ListRelays()
@@ -134,7 +134,7 @@ func (v *View) DescribeRound() string {
 	if len(names) > 0 {
 		fmt.Fprintf(&text, "Excluded  %s\n", strings.Join(names, ", "))
 	}
-	if topUp := v.DescribeTopUp(); topUp != "" {
+	if topUp := v.FormatTopUp(); topUp != "" {
 		fmt.Fprintf(&text, "Noise     %s\n", topUp)
 	}
 	for _, warning := range v.ListWarnings() {

@@ -20,7 +20,7 @@ type View struct {
 	Recent []*View
 	// Estimates may be nil.
 	Estimates *EstimateCache
-	// Staleness is the warning of DescribeStaleness, if the round was fetched as the latest.
+	// Staleness is the warning of FormatStaleness, if the round was fetched as the latest.
 	Staleness string
 	// LateDisputedCount is that of the round's RoundEntry. No signature covers it.
 	LateDisputedCount int

@@ -16,14 +16,14 @@ const maxNameCount = 10
 // ListWarnings returns the sentences that a reader of the round's figures must see.
 func (v *View) ListWarnings() []string {
 	warnings := []string{
-		v.DescribeImplausible(), v.DescribeAnomalies(), v.describeOverflows(), v.describeWithheld(), v.describeDisputes(),
-		v.describeMissingEstimates(), v.describeRejections(),
+		v.FormatImplausible(), v.FormatAnomalies(), v.formatOverflows(), v.formatWithheld(), v.formatDisputes(),
+		v.formatMissingEstimates(), v.formatRejections(),
 	}
 	return slices.DeleteFunc(warnings, func(text string) bool { return text == "" })
 }
 
-// describeRejections returns a sentence on the rejected events if their count exceeds its noise, and else "".
-func (v *View) describeRejections() string {
+// formatRejections returns a sentence on the rejected events if their count exceeds its noise, and else "".
+func (v *View) formatRejections() string {
 	rejected := v.FindStatistic(measurement.RejectedEventsName)
 	if rejected.IsImplausible || rejected.GetValue(0).IsLost {
 		return ""
@@ -31,13 +31,13 @@ func (v *View) describeRejections() string {
 	return fmt.Sprintf("Relays rejected about %s event lines, or counted them only in the statistics whose fields they had. Other totals may lack them.", FormatQuantity(float64(rejected.Values[0]), false))
 }
 
-// DescribeTopUp returns a sentence on the segments to which the collectors added noise, or "" if there is none.
-func (v *View) DescribeTopUp() string {
+// FormatTopUp returns a sentence on the segments to which the collectors added noise, or "" if there is none.
+func (v *View) FormatTopUp() string {
 	var shortfalls []string
 	for _, role := range v.Round.Measurement.ListSegmentRoles() {
 		includedCount := v.Totals.GetCoverage(role).IncludedCount
 		if targetCount := v.Round.Noise.GetSegment(role).TargetCount; includedCount < targetCount && !v.Totals.IsWithheld(role) {
-			shortfalls = append(shortfalls, fmt.Sprintf("%d of %d %s", includedCount, targetCount, privacy.DescribeGroup(role)))
+			shortfalls = append(shortfalls, fmt.Sprintf("%d of %d %s", includedCount, targetCount, privacy.FormatGroup(role)))
 		}
 	}
 	if len(shortfalls) == 0 {
@@ -46,15 +46,15 @@ func (v *View) DescribeTopUp() string {
 	return "The total has the noise of only " + strings.Join(shortfalls, ", ") + ", so each collector added the rest. The stated errors include it."
 }
 
-// DescribeImplausible returns a sentence on the implausible statistics and distinct counts, or "" if there is none.
-func (v *View) DescribeImplausible() string {
+// FormatImplausible returns a sentence on the implausible statistics and distinct counts, or "" if there is none.
+func (v *View) FormatImplausible() string {
 	isSelected := func(s *Statistic) bool { return s.IsImplausible && !s.Kind.IsDerived() }
-	return v.describeStatistics("Implausible", selectName(isSelected), fmt.Sprintf("A total is far below zero, too large for its counter "+
+	return v.formatStatistics("Implausible", selectName(isSelected), fmt.Sprintf("A total is far below zero, too large for its counter "+
 		"or over %d times its expected_total, so a relay or a source probably sent false values.", protocol.ImplausibleFactor))
 }
 
-// describeDisputes returns a sentence on the disputed relays, or "" if there is none. Only a result has their names.
-func (v *View) describeDisputes() string {
+// formatDisputes returns a sentence on the disputed relays, or "" if there is none. Only a result has their names.
+func (v *View) formatDisputes() string {
 	if v.CountDisputed() == 0 {
 		return ""
 	}
@@ -74,14 +74,14 @@ func (v *View) listDisputed() (names []string) {
 	return names
 }
 
-// describeOverflows returns a sentence on the statistics with an overflow, or "" if there is none.
-func (v *View) describeOverflows() string {
-	return v.describeStatistics("Overflow", selectName(func(s *Statistic) bool { return s.HasOverflow }),
+// formatOverflows returns a sentence on the statistics with an overflow, or "" if there is none.
+func (v *View) formatOverflows() string {
+	return v.formatStatistics("Overflow", selectName(func(s *Statistic) bool { return s.HasOverflow }),
 		"A total is 2^63 or more and does not fit its counter, so these values are not the totals.")
 }
 
-func (v *View) describeWithheld() string {
-	return v.describeStatistics("Withheld", selectName(func(s *Statistic) bool { return s.IsWithheld }),
+func (v *View) formatWithheld() string {
+	return v.formatStatistics("Withheld", selectName(func(s *Statistic) bool { return s.IsWithheld }),
 		"Too few relays of their role are included, or too few that set it apart from another role with the same events, so they have no value in this round.")
 }
 
@@ -94,8 +94,8 @@ func selectName(isSelected func(*Statistic) bool) func(*Statistic) string {
 	}
 }
 
-// describeStatistics returns "label: names. explanation" with the non-empty results of getName, or "" if there is none.
-func (v *View) describeStatistics(label string, getName func(*Statistic) string, explanation string) string {
+// formatStatistics returns "label: names. explanation" with the non-empty results of getName, or "" if there is none.
+func (v *View) formatStatistics(label string, getName func(*Statistic) string, explanation string) string {
 	var names []string
 	for _, statistic := range v.ListStatistics() {
 		if name := getName(statistic); name != "" {

@@ -83,7 +83,7 @@ func (s *simulator) checkConsentReason(round *observedRound) {
 		if h.role == relayRole || h.process == nil || h.process.ledger.Get(round.ID) == nil {
 			continue
 		}
-		reason := h.process.ledger.DescribeEntry(h.process.ledger.Get(round.ID)).Reason
+		reason := h.process.ledger.BuildRoundInfo(h.process.ledger.Get(round.ID)).Reason
 		if strings.Contains(reason, "; consents: ") {
 			return
 		}

@@ -164,7 +164,7 @@ func (o *operator) followStatus(c *collector) {
 	if c.role == tallyRole && p.settings.PendingSuccessor != nil {
 		_ = o.installChain(c, chain) // The next call repeats it.
 	}
-	status := p.ledger.DescribeApprovals()
+	status := p.ledger.BuildApprovalStatus()
 	for _, kind := range approval.Kinds {
 		usage := p.ledger.GetUsage(kind)
 		isIncoming := usage.Witness != nil && !usage.IsSigned && chain.GetLatest().HasCollector(c.key.Public())

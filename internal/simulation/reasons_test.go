@@ -106,7 +106,7 @@ func (p *process) checkReason(round *observedRound) {
 	if entry == nil {
 		return
 	}
-	reason := p.ledger.DescribeEntry(entry).Reason
+	reason := p.ledger.BuildRoundInfo(entry).Reason
 	s.statistics["reasons checked"]++
 	for clause := range strings.SplitSeq(reason, "; ") {
 		isTrue := false

@@ -58,7 +58,7 @@ func (p Parameters) PredictGroups(shape Shape, counts []float64, emptySignal flo
 		}
 		estimate := o.estimateCount()
 		if !estimate.Saturated {
-			estimate = o.describePoint(o.scanLikelihood(), o.computePoint(math.Asinh(counts[index]*levels[0].GetDensity())))
+			estimate = o.buildEstimate(o.scanLikelihood(), o.computePoint(math.Asinh(counts[index]*levels[0].GetDensity())))
 		}
 		estimates = append(estimates, estimate)
 	}
@@ -84,9 +84,9 @@ func (o *observation) estimateCount() Estimate {
 		best = o.findMaximum(grid, func(position float64) float64 { return -math.Log(o.computeInformation(o.convertToCount(position))) / 4 })
 	}
 	if best.likelihood < rejectingLikelihood {
-		return o.describePoint(grid, ordinary)
+		return o.buildEstimate(grid, ordinary)
 	}
-	estimate := o.describePoint(grid, best)
+	estimate := o.buildEstimate(grid, best)
 	if math.IsInf(estimate.High, 1) {
 		return newLowerBound(estimate.Low)
 	}
@@ -102,11 +102,11 @@ func (o *observation) estimateSingleLevel(grid []point) Estimate {
 	if min(signal, o.emptySignal) < saturationDeviations*deviation {
 		return newLowerBound(math.Log(o.emptySignal/(max(signal, 0)+lowerBoundDeviations*deviation)) / o.levels[0].GetDensity())
 	}
-	return o.describePoint(grid, o.computePoint(math.Asinh(math.Log(o.emptySignal/signal))))
+	return o.buildEstimate(grid, o.computePoint(math.Asinh(math.Log(o.emptySignal/signal))))
 }
 
-// describePoint returns the estimate whose value is the count at center.
-func (o *observation) describePoint(grid []point, center point) Estimate {
+// buildEstimate returns the estimate whose value is the count at center.
+func (o *observation) buildEstimate(grid []point, center point) Estimate {
 	count := o.convertToCount(center.position)
 	information := o.computeInformation(count)
 	// Bits would be independent for a Poisson number of identifiers, whose own variance is count.

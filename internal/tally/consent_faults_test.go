@@ -182,7 +182,7 @@ func TestRoundIsLostIfFewerRelaysThanTheQuorumSurviveTheirReports(t *testing.T) 
 	f.silentRelays = 0xe0
 	f.advanceTo(f.round.Times.GetExpiryTime().Add(time.Second))
 	evidence := f.tally.GetLedger()
-	assert.ExpectText(t, evidence.DescribeEntry(evidence.Get(roundID)).Reason, "6 reported, 6 needed; consents: 1 missing")
+	assert.ExpectText(t, evidence.BuildRoundInfo(evidence.Get(roundID)).Reason, "6 reported, 6 needed; consents: 1 missing")
 	if len(f.proposals) > 0 {
 		t.Error("the tally has signed a proposal without a quorum")
 	}

@@ -122,7 +122,7 @@ func TestUnconfirmedRoundKeepsNoEnrollmentsAndStatesItsCounts(t *testing.T) {
 		t.Errorf("enrollments has %q after the expiry of round %s", names, roundID)
 	}
 	requireProblem(t, f.tally.GetHealth(), node.RoundOverdue, "6 reported, 7 needed")
-	participation := f.tally.GetLedger().DescribeEntry(f.tally.GetLedger().Get(roundID)).Participation
+	participation := f.tally.GetLedger().BuildRoundInfo(f.tally.GetLedger().Get(roundID)).Participation
 	for index := range nodetest.RelayCount {
 		if isMissing := participation.IsMissing(nodetest.GetRelayKey(index).Public()); isMissing != (index >= 6) {
 			t.Errorf("IsMissing is %t for relay %d, expected only relays 6 and 7", isMissing, index)

@@ -226,7 +226,7 @@ func (t *Tally) Handle(peer identity.PublicKey, request protocol.Message, respon
 				request.Sibling = nil
 			}
 			response := t.ledger.HandleSync(request)
-			response.Keeper = t.ledger.DescribeApprovals()
+			response.Keeper = t.ledger.BuildApprovalStatus()
 			if peer == t.key {
 				response.Keeper.BlockedRelays = t.env.GetSettings().BlockedRelays
 			}

@@ -59,7 +59,7 @@ func ParseTOML(name string, data []byte, target any) error {
 	if lines := bytes.SplitN(text, []byte("\n"), line+1); line <= len(lines) {
 		rest := lines[line-1][min(max(column-utf8.UTFMax, 0), len(lines[line-1])):]
 		code, _, _ := bytes.Cut(rest, []byte("#"))
-		if hint := describeLookalike(code); hint != "" {
+		if hint := formatLookalike(code); hint != "" {
 			cause = hint + " (" + cause + ")"
 		}
 	}
@@ -69,8 +69,8 @@ func ParseTOML(name string, data []byte, target any) error {
 	return fmt.Errorf("%s:%d: %s", name, line, cause)
 }
 
-// describeLookalike names the first character in line that looks like a space, a quote or a hyphen but is not one in TOML.
-func describeLookalike(line []byte) string {
+// formatLookalike names the first character in line that looks like a space, a quote or a hyphen but is not one in TOML.
+func formatLookalike(line []byte) string {
 	for _, character := range string(line) {
 		switch {
 		case character <= unicode.MaxASCII:

@@ -119,7 +119,7 @@ func (c *clientConnection) endCall(requestID uint64, response protocol.Message, 
 	}
 }
 
-func (c *clientConnection) describeError(cause error) error {
+func (c *clientConnection) explainError(cause error) error {
 	return fmt.Errorf("call %s at %s: %w", c.peer.Name, c.peer.Address, cause)
 }
 
@@ -176,7 +176,7 @@ func (c *clientConnection) failLocked(cause error) {
 	if c.socket != nil {
 		go c.socket.Close()
 	}
-	err := c.describeError(cause)
+	err := c.explainError(cause)
 	for _, call := range c.calls {
 		call.timer.Stop()
 		go call.done(nil, err)

@@ -69,7 +69,7 @@ func (c *clientConnection) expireCall(requestID uint64) {
 	if c.sender.Cancel(requestID) {
 		c.requestCount--
 	}
-	c.endCall(requestID, nil, c.describeError(cause))
+	c.endCall(requestID, nil, c.explainError(cause))
 }
 
 // isBehindUpload reports whether an earlier, large request may still be in transit. The timeout of that call then

@@ -82,8 +82,8 @@ func formatPeriod(entry results.RoundEntry) string {
 	return entry.Start.Format("2 Jan 2006, 15:04:05")
 }
 
-// describeStatistic returns the measurement's description, and one sentence on what a statistic counts.
-func describeStatistic(s *results.Statistic) string {
+// formatStatisticDefinition returns the measurement's description, and one sentence on what a statistic counts.
+func formatStatisticDefinition(s *results.Statistic) string {
 	var text string
 	var filters []measurement.Grouping
 	var dimensions []string
@@ -113,7 +113,7 @@ func describeStatistic(s *results.Statistic) string {
 		text += " at " + cmp.Or(string(s.Role), "all") + " relays"
 	}
 	for _, filter := range filters {
-		text += ", with " + describeClass(&filter, 0, maxBarMemberCount)
+		text += ", with " + formatClassDefinition(&filter, 0, maxBarMemberCount)
 	}
 	if names := strings.Join(dimensions, " and "); names != "" {
 		text += ", by " + names
@@ -149,11 +149,11 @@ func buildStatisticLink(query url.Values, name, bin string) string {
 
 func newHeading(query url.Values, statistic *results.Statistic) heading {
 	title, _ := findTitle(statistic.Name)
-	return heading{statistic.Name, title, describeStatistic(statistic), buildStatisticLink(query, statistic.Name, "")}
+	return heading{statistic.Name, title, formatStatisticDefinition(statistic), buildStatisticLink(query, statistic.Name, "")}
 }
 
-// describeBin says which events a bin takes, if its name does not. It lists up to maxMemberCount members of a class.
-func describeBin(statistic *results.Statistic, binIndex, maxMemberCount int) string {
+// formatBinDefinition says which events a bin takes, if its name does not. It lists up to maxMemberCount members of a class.
+func formatBinDefinition(statistic *results.Statistic, binIndex, maxMemberCount int) string {
 	var g *measurement.Grouping
 	if statistic.Distinct != nil {
 		g = &statistic.Distinct.Grouping
@@ -165,7 +165,7 @@ func describeBin(statistic *results.Statistic, binIndex, maxMemberCount int) str
 	case g == nil || binIndex < 0 || g.GroupBy == "" || len(g.Edges) > 0:
 		return ""
 	case binIndex < len(g.Classes) && g.Table == nil:
-		return describeClass(g, binIndex, maxMemberCount)
+		return formatClassDefinition(g, binIndex, maxMemberCount)
 	case binIndex < g.GetBinCount()-1:
 		return ""
 	case len(g.Classes) > 0:
@@ -174,7 +174,7 @@ func describeBin(statistic *results.Statistic, binIndex, maxMemberCount int) str
 	return fmt.Sprintf("any %s but the %s with a bin of their own", g.GroupBy, results.FormatInteger(int64(binIndex)))
 }
 
-func describeClass(g *measurement.Grouping, classIndex, maxMemberCount int) string {
+func formatClassDefinition(g *measurement.Grouping, classIndex, maxMemberCount int) string {
 	if g.Table != nil {
 		return g.GroupBy + " in the listed address ranges"
 	}

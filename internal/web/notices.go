@@ -44,7 +44,7 @@ func (p *pageRequest) listNotices() (notices []notice) {
 			break
 		}
 	}
-	if text := results.DescribeStaleness(p.entries, p.now); text != "" {
+	if text := results.FormatStaleness(p.entries, p.now); text != "" {
 		notices = append(notices, notice{text, "/rounds", "Later rounds"})
 	}
 	return notices

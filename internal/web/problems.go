@@ -70,7 +70,7 @@ func (h roundHistory) findProblems(end time.Time) (problems []node.Problem, err 
 			problems = append(problems, node.Problem{Kind: kind, Description: fmt.Sprintf("round %s: %s", view.Round.ID, text), Action: resultAction})
 		}
 	}
-	addProblem(node.ResultImplausible, view.DescribeImplausible())
-	addProblem(node.ResultAnomalous, view.DescribeAnomalies())
+	addProblem(node.ResultImplausible, view.FormatImplausible())
+	addProblem(node.ResultAnomalous, view.FormatAnomalies())
 	return problems, nil
 }

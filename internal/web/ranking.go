@@ -21,7 +21,7 @@ type figure struct {
 }
 
 func newFigure(view *results.View, statistic *results.Statistic, binIndex int) figure {
-	f := figure{statistic.BuildFigure(binIndex), view.DescribeCoverage(statistic.Role)}
+	f := figure{statistic.BuildFigure(binIndex), view.FormatCoverage(statistic.Role)}
 	if statistic.IsInBytes() && statistic.Scale == 1 && f.Digits != "" {
 		f.Digits += "\u00a0B"
 	}
@@ -102,7 +102,7 @@ func newBreakdown(query url.Values, view *results.View, statistic *results.Stati
 		f := newFigure(view, statistic, index)
 		interval := closeInterval(f.Scaled)
 		b.Bars = append(b.Bars, bar{
-			figure: f, Bin: statistic.FormatBin(index), Definition: describeBin(statistic, index, maxBarMemberCount),
+			figure: f, Bin: statistic.FormatBin(index), Definition: formatBinDefinition(statistic, index, maxBarMemberCount),
 			Link: buildStatisticLink(query, statistic.Name, statistic.ListBins()[index]), Share: shareBase.FormatShare(f.Value),
 			Length: computeLength(interval.Estimate), Start: computeLength(interval.Low), End: computeLength(interval.High),
 		})

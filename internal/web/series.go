@@ -93,14 +93,14 @@ func (c *seriesCursor) checkSelection(p *pageRequest) error {
 			return err
 		}
 		view.KeepStatistics(c.selection.Statistics)
-		if absent = absent.Subtract(view); absent.DescribeFirst() == "" {
+		if absent = absent.Subtract(view); absent.FormatFirst() == "" {
 			return nil
 		}
 	}
-	if absent.DescribeFirst() == "" {
+	if absent.FormatFirst() == "" {
 		return nil
 	}
-	return notFoundError("no published round has " + absent.DescribeFirst())
+	return notFoundError("no published round has " + absent.FormatFirst())
 }
 
 func (c *seriesCursor) encodePart(p *pageRequest) (text []byte, err error) {

@@ -83,7 +83,7 @@ func (p *pageRequest) buildStatisticPage() (any, error) {
 		binIndex := max(slices.Index(statistic.ListBins(), bin), 0)
 		data.Cards = []*card{newCard(p.query, view, statistic, binIndex)}
 		data.Title = data.Cards[0].Title
-		data.BinDefinition = describeBin(statistic, binIndex, math.MaxInt)
+		data.BinDefinition = formatBinDefinition(statistic, binIndex, math.MaxInt)
 		err := p.addCharts(w, data.Cards, visitors...)
 		data.Points = data.Cards[0].trend.points
 		slices.Reverse(data.Points)

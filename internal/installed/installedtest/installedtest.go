@@ -36,9 +36,9 @@ func (r siblingRuntime) CallAll(endpoints []network.Collector, request protocol.
 		return slices.Repeat([]control.Reply{{Err: errors.New("no node is running")}}, len(endpoints))
 	}
 	for range endpoints {
-		response := r.sibling.DescribeNetwork(r.sibling.Key.Public(), new(protocol.NetworkRequest), succession.Progress{})
+		response := r.sibling.AnswerNetworkRequest(r.sibling.Key.Public(), new(protocol.NetworkRequest), succession.Progress{})
 		if approvalRequest, isApprovalRequest := request.(*protocol.ApprovalRequest); isApprovalRequest {
-			response = r.sibling.DescribeApprovals(approvalRequest)
+			response = r.sibling.AnswerApprovalRequest(approvalRequest)
 		}
 		replies = append(replies, control.Reply{Message: response})
 	}

@@ -70,7 +70,7 @@ func (r *run) showStatus() {
 			case <-round.closed:
 			default:
 				if len(parts) == 0 || truetime.Now().After(r.getPhaseTime(round.number, workload.Enrolling)) {
-					parts = append(parts, fmt.Sprintf("round %d: %s", round.number, r.describeRound(round)))
+					parts = append(parts, fmt.Sprintf("round %d: %s", round.number, r.formatRoundStatus(round)))
 				}
 			}
 		}
@@ -81,7 +81,7 @@ func (r *run) showStatus() {
 	})
 }
 
-func (r *run) describeRound(round *roundState) string {
+func (r *run) formatRoundStatus(round *roundState) string {
 	getRemaining := func(phase workload.Phase) time.Duration {
 		return r.getPhaseTime(round.number, phase).Sub(truetime.Now())
 	}
