@@ -56,7 +56,7 @@ func runLedger(t *testing.T, peers *nodetest.Peers, cfg *config.Config, source *
 
 func TestAdviceRepairsEveryFileOfAPublishedRound(t *testing.T) {
 	// So many rounds make the ledger read their records from its cache.
-	const roundCount, damagedID = 17, nodetest.RoundID - 600
+	const roundCount, corruptID = 17, nodetest.RoundID - 600
 	peers := nodetest.NewPeers(t)
 	env, _ := nodetest.NewEnvironment(peers.GetTallyKey(), nodetest.NewStore(), peers.BuildSettings(), nodetest.RoundID.Time())
 	source := ledger.Open(env)
@@ -69,7 +69,7 @@ func TestAdviceRepairsEveryFileOfAPublishedRound(t *testing.T) {
 	for _, directory := range []string{ledger.RecordDirectory, ledger.ResultDirectory, ledger.SummaryDirectory} {
 		for _, fault := range []string{"corrupt", "missing"} {
 			t.Run(directory+" "+fault, func(t *testing.T) {
-				cfg, name := configtest.NewNode(t, config.Tally, 0), directory+"/"+damagedID.String()
+				cfg, name := configtest.NewNode(t, config.Tally, 0), directory+"/"+corruptID.String()
 				assert.RequireNoError(t, os.CopyFS(cfg.StateDirectory, os.DirFS(intact.StateDirectory)))
 				path := filepath.Join(cfg.StateDirectory, name)
 				data := []byte(configtest.ReadFile(t, path))
@@ -80,7 +80,7 @@ func TestAdviceRepairsEveryFileOfAPublishedRound(t *testing.T) {
 				err := Create(cfg, t.TempDir()+"/backup.tar.gz")
 				assert.ExpectError(t, err, name+" is "+fault)
 				assert.ExpectError(t, err, "restart the node and request /v1/rounds/ID/result and /v1/rounds/ID/summary")
-				runLedger(t, peers, cfg, source, func(l *ledger.Ledger) { _, _ = l.ReadResult(damagedID) }, func(l *ledger.Ledger) { _, _ = l.ReadSummary(damagedID) })
+				runLedger(t, peers, cfg, source, func(l *ledger.Ledger) { _, _ = l.ReadResult(corruptID) }, func(l *ledger.Ledger) { _, _ = l.ReadSummary(corruptID) })
 				configtest.ReadFile(t, filepath.Join(backUpAndRestore(t, cfg).StateDirectory, name))
 			})
 		}

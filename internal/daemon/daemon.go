@@ -104,7 +104,7 @@ func Run(ctx context.Context, cfg *config.Config, options Options) (err error) {
 			return err
 		}
 		d.addCloser(d.roundKeys.Close)
-		d.roundKeys.SetDamageHandler(d.reportDamage)
+		d.roundKeys.SetCorruptionHandler(d.reportCorruption)
 	}
 	start := d.startCollector
 	if cfg.Role == config.Relay {

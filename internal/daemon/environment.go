@@ -28,7 +28,7 @@ func (d *daemon) openEnvironment() error {
 		return err
 	}
 	d.addCloser(store.Close)
-	store.OnDamage = d.reportDamage
+	store.OnCorruption = d.reportCorruption
 	if err := installed.ClaimState(store, key.Public()); err != nil {
 		return fmt.Errorf("state_directory %s: %w", d.config.StateDirectory, err)
 	}
@@ -63,7 +63,7 @@ func (d *daemon) openEnvironment() error {
 	return nil
 }
 
-func (d *daemon) reportDamage(err error) {
+func (d *daemon) reportCorruption(err error) {
 	d.logger.Error("a log is corrupt, and the node continues from its intact part: check the disk", "error", err)
 	d.corruptLogCount.Add(1)
 }

@@ -42,8 +42,8 @@ type partLog struct {
 	order      []codec.Digest
 	relays     map[identity.PublicKey]*relayChain
 	isComplete bool
-	// isDamaged is set from the loss of records until their repair. The first intactCount parts of order precede the loss.
-	isDamaged   atomic.Bool
+	// isCorrupt is set from the loss of records until their repair. The first intactCount parts of order precede the loss.
+	isCorrupt   atomic.Bool
 	intactCount int
 	// required holds the missing parts of a proposal. They are stored whatever their chain, since the vote checks none.
 	required map[codec.Digest]bool
@@ -90,12 +90,12 @@ func (p *partLog) replayRecord(position int64, record []byte) {
 	switch {
 	case bytes.Equal(record, completeMarker):
 		p.isComplete = true
-	case bytes.Equal(record, node.PartLogDamageRecord):
-		if !p.isDamaged.Swap(true) {
+	case bytes.Equal(record, node.PartLogCorruptionRecord):
+		if !p.isCorrupt.Swap(true) {
 			p.intactCount = len(p.order)
 		}
 	case bytes.Equal(record, repairRecord):
-		p.isDamaged.Store(false)
+		p.isCorrupt.Store(false)
 	case len(record) <= maxDraftRecordSize:
 		var end int64
 		p.env.ExitOnError(codec.Decode(record, &end))
@@ -165,7 +165,7 @@ func (p *partLog) store(parts []checkedPart, origin partOrigin) bool {
 			p.indexPart(&part.Header, part.digest, 0)
 			records = append(records, codec.Encode(part.Enrollment))
 		}
-		part.mayConflict = p.isDamaged.Load() && p.parts[part.digest].orderIndex >= p.intactCount
+		part.mayConflict = p.isCorrupt.Load() && p.parts[part.digest].orderIndex >= p.intactCount
 	}
 	if len(records) == 0 {
 		return true

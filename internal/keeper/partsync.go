@@ -20,7 +20,7 @@ type partSync struct {
 	hasMore bool
 	// wasListed is set once a listing has reached the end of the log, and isMerged once its parts are stored.
 	wasListed, isMerged bool
-	// isMergedIntact is set once the node has had every part of the log at a time when that was not damaged.
+	// isMergedIntact is set once the node has had every part of the log at a time when that was not corrupt.
 	isMergedIntact bool
 }
 
@@ -36,7 +36,7 @@ func (s *partSync) recordResponse(log *partLog, response *protocol.ReplicaRespon
 	s.cursor, s.missing, s.hasMore = response.Cursor, log.selectMissing(response.StoredParts), response.HasMore
 	s.wasListed = !s.hasMore
 	s.isMerged = s.isMerged || !s.isBehind()
-	s.isMergedIntact = s.isMergedIntact || !s.isBehind() && response.Cursor.Incarnation != 0 && !response.IsLogDamaged
+	s.isMergedIntact = s.isMergedIntact || !s.isBehind() && response.Cursor.Incarnation != 0 && !response.IsLogCorrupt
 }
 
 // updateMergedChains decides when a run may answer that it holds an enrollment. Its log may be old, so it first merges
@@ -128,7 +128,7 @@ func (k *Keeper) listPartsForPoll(request *protocol.ReplicaRequest, response *pr
 	end := min(start+syncBatchLength, len(log.order))
 	response.StoredParts, response.HasMore = log.order[start:end:end], end < len(log.order)
 	response.Cursor = protocol.SyncCursor{Incarnation: log.incarnation, Sequence: uint64(end)}
-	response.IsLogDamaged = log.isDamaged.Load()
+	response.IsLogCorrupt = log.isCorrupt.Load()
 }
 
 func (p *partLog) storeCopies(enrollments []protocol.Enrollment) {

@@ -14,7 +14,7 @@ import (
 // overlapping round, and after its round's start it is erased.
 
 // noDraftEnd is recorded before a round's first key. A key without any record, such as one of an earlier release, or
-// with a damaged log counts as listed in a draft.
+// with a corrupt log counts as listed in a draft.
 const noDraftEnd = 1
 
 // beginDraftRecords precedes the storing of a key or share. The caller holds decisionMutex.
@@ -40,7 +40,7 @@ func (k *Keeper) getDraftEnd(id protocol.RoundID) (end int64) {
 		if key.Times.ID != id || !key.isStored() {
 			continue
 		}
-		if log := k.openPartLog(id); log == nil || log.draftEnd.Load() == 0 || log.isDamaged.Load() {
+		if log := k.openPartLog(id); log == nil || log.draftEnd.Load() == 0 || log.isCorrupt.Load() {
 			end = max(end, key.Times.End)
 		} else if recorded := log.draftEnd.Load(); recorded != noDraftEnd {
 			end = max(end, recorded)

@@ -255,7 +255,7 @@ func TestHealthyLogCountsExactly(t *testing.T) {
 	}
 }
 
-func TestDamagedLogBreaksTheChainAndLaterFramesCount(t *testing.T) {
+func TestCorruptLogBreaksTheChainAndLaterFramesCount(t *testing.T) {
 	for name, steps := range map[string][]step{
 		"copytruncate":              {writeEvent, truncateLog},
 		"appended old line":         {func(s *scenario) { s.writeBytes([]byte(s.events[0] + "\n")) }},

@@ -28,8 +28,8 @@ var (
 	ErrRoundKeyStorage = errors.New("cannot write to round_key_directory")
 )
 
-// PartLogDamageRecord stands in a part log for the records that corruption has removed. It is the CBOR value false.
-var PartLogDamageRecord = codec.Encode(false)
+// PartLogCorruptionRecord stands in a part log for the records that corruption has removed. It is the CBOR value false.
+var PartLogCorruptionRecord = codec.Encode(false)
 
 // KeyID names a round key at one node.
 type KeyID struct {
@@ -74,7 +74,7 @@ type RoundKeys interface {
 
 	// OpenPartLog is Store.OpenLog for a round's parts. They are stored beside the keys, so that no old or empty state
 	// directory leaves a node with a key and without the enrollments that it has confirmed under that key.
-	// A corrupt record and those after it are atomically replaced by PartLogDamageRecord.
+	// A corrupt record and those after it are atomically replaced by PartLogCorruptionRecord.
 	OpenPartLog(times protocol.Times, visit func(position int64, record []byte)) (Log, error)
 	// ListPartLogs returns the times with which the existing logs were created.
 	ListPartLogs() ([]protocol.Times, error)

@@ -11,7 +11,7 @@ import (
 // tableDirectory holds address tables, each named by its digest.
 const tableDirectory = "tables"
 
-// ReadCachedTable returns the encoding of an address table, or nil if it is missing or damaged.
+// ReadCachedTable returns the encoding of an address table, or nil if it is missing or corrupt.
 func (e *Environment) ReadCachedTable(digest codec.Digest) []byte {
 	if data, err := e.Store.Read(path.Join(tableDirectory, digest.String())); err == nil && codec.HashBytes(data) == digest {
 		return data

@@ -207,6 +207,6 @@ type ReplicaResponse struct {
 	StoredParts []codec.Digest `cbor:"stored_parts,omitempty"`
 	Cursor      SyncCursor     `cbor:"cursor"`
 	HasMore     bool           `cbor:"more,omitempty"`
-	// IsLogDamaged is set if the node has lost parts, and has not merged the intact logs of both siblings since.
-	IsLogDamaged bool `cbor:"log_damaged,omitempty"`
+	// IsLogCorrupt is set if the node has lost parts, and has not merged the intact logs of both siblings since.
+	IsLogCorrupt bool `cbor:"log_damaged,omitempty"`
 }

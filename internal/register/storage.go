@@ -47,7 +47,7 @@ func (r *Register) openPageLog() map[codec.Digest][]byte {
 	return records
 }
 
-// loadReplica returns an empty replica if a file is missing or damaged.
+// loadReplica returns an empty replica if a file is missing or corrupt.
 func (r *Register) loadReplica() replica {
 	var stored storedReplica
 	if !r.env.LoadOrExit(replicaDirectory+"/"+r.Name, &stored) {

@@ -41,7 +41,7 @@ func (s *Session) consumeHeartbeat(line []byte) bool {
 	r := s.relay
 	parsed, isParsed, isValid := stream.ParseHeartbeat(line, s.checksum)
 	if !isParsed {
-		// A torn heartbeat is damage like any other, whether it has run into an event or into the next heartbeat.
+		// A torn heartbeat is corruption like any other, whether it has run into an event or into the next heartbeat.
 		s.stage.countLine(line)
 		s.addFrameBytes(line)
 		return true

@@ -148,7 +148,7 @@ func (s *Session) addFrameBytes(data []byte) {
 func (s *Session) consumeControl(line []byte) bool {
 	var message stream.Message
 	if s.batch != nil || !s.hasReadLine {
-		// Any other line is an invalid event, or damage to a frame.
+		// Any other line is an invalid event, or corruption of a frame.
 		message, _ = stream.Parse(line)
 	}
 	hello, isHello := message.(stream.Hello)

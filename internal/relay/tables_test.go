@@ -32,7 +32,7 @@ func (f *fixture) sendListedAndUnlistedAddress() {
 		`{"type":"exit_stream","address":"10.9.9.1"}` + "\n" + `{"type":"exit_stream","address":"10.9.9.200"}` + "\n" + commitLine)
 }
 
-func TestTableIsFetchedOnceAndAgainOnlyIfItsCacheIsDamaged(t *testing.T) {
+func TestTableIsFetchedOnceAndAgainOnlyIfItsCacheIsCorrupt(t *testing.T) {
 	f, table := newTableFixture(t, batchOnly)
 	f.tally.table = table
 	for index, expectedCount := range []int{2, 2, 4} {

@@ -81,7 +81,7 @@ func TestOnlyCanonicalWeightsDecodeAndValidate(t *testing.T) {
 	}
 }
 
-func TestDamagedRecordIsRefused(t *testing.T) {
+func TestCorruptRecordIsRefused(t *testing.T) {
 	original := parseWeightedFile(t, "weight", "10", "30")
 	original.UnlistedWeights = RoleWeights{{Common, 77}}
 	for replacement, expected := range map[string]string{

@@ -86,8 +86,8 @@ func (d *daemon) overwriteOutput(from, until int) {
 	}
 }
 
-// damageFrame makes the open frame lack a line, have a foreign one, or end in a torn line that spoils the next.
-func (d *daemon) damageFrame() {
+// corruptFrame makes the open frame lack a line, have a foreign one, or end in a torn line that spoils the next.
+func (d *daemon) corruptFrame() {
 	const foreignEvent = `{"type":"stream","bin":1,"digit":3}` + "\n"
 	d.recordLossSince(d.producer.getOpenFrame())
 	switch d.host.simulator.random.IntN(5) {

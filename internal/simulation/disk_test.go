@@ -136,7 +136,7 @@ func (s store) OpenLog(name string, visit func(int64, []byte)) (node.Log, error)
 	if index := slices.IndexFunc(content, func(record []byte) bool { return record == nil }); index >= 0 || !found {
 		content = append(file{}, content[:max(index, 0)]...)
 		if found && strings.HasPrefix(name, partLogDirectory) {
-			content = append(content, node.PartLogDamageRecord)
+			content = append(content, node.PartLogCorruptionRecord)
 		}
 		if err := s.commit(name, content); err != nil {
 			return nil, err

@@ -33,7 +33,7 @@ var relayFaults = append([]fault{
 	newDaemonFault("daemon stall", nil, (*daemon).stall),
 	newDaemonFault("daemon replay", nil, (*daemon).replayFrames),
 	newDaemonFault("daemon buffer loss", isContinuous, (*daemon).discardFrames),
-	newDaemonFault("daemon with a damaged frame", isContinuous, (*daemon).damageFrame),
+	newDaemonFault("daemon with a damaged frame", isContinuous, (*daemon).corruptFrame),
 	newDaemonFault("daemon with repeated frames", isContinuous, (*daemon).repeatFrames),
 	newDaemonFault("daemon with a new run file", isContinuous, (*daemon).replaceRunFile),
 	newDaemonFault("daemon that overlaps its successor", isContinuous, (*daemon).overlapSuccessor),

@@ -65,7 +65,7 @@ func TestConcurrentAppendsAreReadable(t *testing.T) {
 	}
 }
 
-func TestDamagedRecordTruncatesLog(t *testing.T) {
+func TestCorruptRecordTruncatesLog(t *testing.T) {
 	store := openStore(t, t.TempDir())
 	first, second := AppendRecord(nil, []byte("a")), AppendRecord(nil, []byte("b"))
 	for offset := range second {
@@ -77,7 +77,7 @@ func TestDamagedRecordTruncatesLog(t *testing.T) {
 			_, err := log.Append([][]byte{[]byte("c")})
 			assert.RequireNoError(t, err)
 			if _, records := openLog(t, store); !slices.Equal(records, []string{"a", "c"}) {
-				t.Errorf("after damage at offset %d the log holds %q", offset, records)
+				t.Errorf("after corruption at offset %d the log holds %q", offset, records)
 			}
 		}
 	}
@@ -140,7 +140,7 @@ func TestAppendLargerThanOneWriteIsReplayedWhole(t *testing.T) {
 func TestEveryFlippedBitIsReportedAndNoTornTailIs(t *testing.T) {
 	store := openStore(t, t.TempDir())
 	var reports []error
-	store.OnDamage = func(err error) { reports = append(reports, err) }
+	store.OnCorruption = func(err error) { reports = append(reports, err) }
 	countReports := func(content []byte) int {
 		reports = nil
 		assert.RequireNoError(t, os.WriteFile(filepath.Join(store.path, logName), content, 0o600))
@@ -158,7 +158,7 @@ func TestEveryFlippedBitIsReportedAndNoTornTailIs(t *testing.T) {
 	}
 	for size := range len(content) + 1 {
 		if count := countReports(content[:size]) + countReports(append(content[:size:size], make([]byte, 512)...)); count != 0 {
-			t.Errorf("a log that is torn after %d bytes is reported as damaged", size)
+			t.Errorf("a log that is torn after %d bytes is reported as corrupt", size)
 		}
 	}
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // A record is a CRC-32C (4 bytes), the payload length (4 bytes), a format version (1 byte) and the payload, with
-// little-endian integers. The checksum covers everything after it, so a damaged version byte reads as corruption.
+// little-endian integers. The checksum covers everything after it, so a changed version byte reads as corruption.
 // Later versions must keep this envelope.
 const (
 	// RecordHeaderSize is the number of bytes that precede the payload of a record.

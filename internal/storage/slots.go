@@ -16,7 +16,7 @@ import (
 
 // A file of Update has two slots of equal size. A slot is a sequence number (8 bytes) and a record, extended by zeros and cut into
 // sectors. Each sector begins with a CRC-32C of its rest, which starts from the slot's size. A disk writes a sector completely or
-// not at all, so an interrupted write leaves valid sectors and an invalid record, whereas damage leaves an invalid sector.
+// not at all, so an interrupted write leaves valid sectors and an invalid record, whereas corruption leaves an invalid sector.
 // See journal/relay-state-files.md.
 const (
 	sectorSize, sectorDataSize = 512, 512 - crc32.Size

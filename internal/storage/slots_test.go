@@ -108,8 +108,8 @@ func TestInterruptedUpdateLeavesThePresentOrTheNewData(t *testing.T) {
 	}
 }
 
-// The earlier version is still in its slot, as after a power loss, and must not take the place of a damaged later one.
-func TestDamageOfAnUpdatedFileIsCorruption(t *testing.T) {
+// The earlier version is still in its slot, as after a power loss, and must not take the place of a corrupt later one.
+func TestChangedByteOfAnUpdatedFileIsCorruption(t *testing.T) {
 	f := newSlotFixture(t)
 	earlier, later := f.updateFile([]byte("earlier"), 0), f.updateFile([]byte("later"), 0)
 	content := slices.Concat(earlier[:blockSize], later[blockSize:])
@@ -120,9 +120,9 @@ func TestDamageOfAnUpdatedFileIsCorruption(t *testing.T) {
 		flipped, zeroed := bytes.Clone(content), bytes.Clone(content)
 		flipped[offset] ^= 1 << (offset % 8)
 		clear(zeroed[offset/sectorSize*sectorSize:][:sectorSize])
-		for _, damaged := range [][]byte{flipped, zeroed, content[:offset]} {
-			if data, err := parseFile(damaged); !errors.Is(err, node.ErrCorrupt) {
-				t.Fatalf("damage at offset %d gives the data %q and the error %v, expected node.ErrCorrupt", offset, data, err)
+		for _, corrupt := range [][]byte{flipped, zeroed, content[:offset]} {
+			if data, err := parseFile(corrupt); !errors.Is(err, node.ErrCorrupt) {
+				t.Fatalf("corruption at offset %d gives the data %q and the error %v, expected node.ErrCorrupt", offset, data, err)
 			}
 		}
 	}
@@ -150,15 +150,15 @@ func TestUpdateAfterAnUnsyncedRenameSyncsTheDirectory(t *testing.T) {
 }
 
 func TestFullDiskReusesAnIntactOrCorruptFile(t *testing.T) {
-	for _, damagedOffset := range []int{-1, 0, blockSize, 2*blockSize - 1} {
+	for _, corruptOffset := range []int{-1, 0, blockSize, 2*blockSize - 1} {
 		for updateCount := 1; updateCount <= 3; updateCount++ {
 			f := newSlotFixture(t)
 			var content []byte
 			for range updateCount {
 				content = f.updateFile([]byte("earlier"), 0)
 			}
-			if damagedOffset >= 0 {
-				content[damagedOffset]++
+			if corruptOffset >= 0 {
+				content[corruptOffset]++
 			}
 			assert.RequireNoError(t, os.WriteFile(f.path, content, 0o600))
 			_, err := reuseSlotFile(f.path, make([]byte, blockSize), syscall.ENOSPC)
@@ -166,7 +166,7 @@ func TestFullDiskReusesAnIntactOrCorruptFile(t *testing.T) {
 			_, err = reuseSlotFile(f.path, []byte("later"), syscall.ENOSPC)
 			assert.RequireNoError(t, err)
 			if data, err := f.store.Read("file"); string(data) != "later" {
-				t.Errorf("after %d updates and damage at %d the data is %q with the error %v, expected the later one", updateCount, damagedOffset, data, err)
+				t.Errorf("after %d updates and corruption at %d the data is %q with the error %v, expected the later one", updateCount, corruptOffset, data, err)
 			}
 		}
 	}

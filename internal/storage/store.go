@@ -18,10 +18,10 @@ const temporaryPrefix = ".tmp-"
 
 // Store is a locked state directory. It implements node.Store.
 type Store struct {
-	// OnDamage, if set before the first use, is called when OpenLog removes more than an interrupted append.
-	OnDamage func(error)
-	// DamageRecord, if set before the first use, is the record that then replaces what OpenLog removes.
-	DamageRecord []byte
+	// OnCorruption, if set before the first use, is called when OpenLog removes more than an interrupted append.
+	OnCorruption func(error)
+	// CorruptionRecord, if set before the first use, is the record that then replaces what OpenLog removes.
+	CorruptionRecord []byte
 
 	path string
 

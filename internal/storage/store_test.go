@@ -102,8 +102,8 @@ func TestEveryBitFlipAndTruncationIsCorruption(t *testing.T) {
 	for bit := range 8 * len(record) {
 		flipped := slices.Clone(record)
 		flipped[bit/8] ^= 1 << (bit % 8)
-		for _, damaged := range [][]byte{flipped, record[:bit/8], make([]byte, bit/8)} {
-			_, err := ParseRecord(damaged)
+		for _, corrupt := range [][]byte{flipped, record[:bit/8], make([]byte, bit/8)} {
+			_, err := ParseRecord(corrupt)
 			expectError(t, err, node.ErrCorrupt)
 		}
 	}

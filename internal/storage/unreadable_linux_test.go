@@ -25,8 +25,8 @@ func TestUnreadableFileIsCorruptAndCanBeReplaced(t *testing.T) {
 
 func TestUnreadableRecordEndsItsLog(t *testing.T) {
 	for _, cause := range []error{syscall.EIO, syscall.EUCLEAN} {
-		store, damageCount := openStore(t, t.TempDir()), 0
-		store.OnDamage = func(error) { damageCount++ }
+		store, corruptionCount := openStore(t, t.TempDir()), 0
+		store.OnCorruption = func(error) { corruptionCount++ }
 		opened, err := store.OpenLog("log", nil)
 		assert.RequireNoError(t, err)
 		positions, err := opened.Append([][]byte{[]byte("first"), []byte("second")})
@@ -40,8 +40,8 @@ func TestUnreadableRecordEndsItsLog(t *testing.T) {
 			return log.file.ReadAt(buffer, offset)
 		}
 		recordCount := 0
-		if err := log.replay(func(int64, []byte) { recordCount++ }); err != nil || recordCount != 1 || damageCount != 1 {
-			t.Errorf("%v: %d records, %d reports of damage and error %v, expected 1, 1 and none", cause, recordCount, damageCount, err)
+		if err := log.replay(func(int64, []byte) { recordCount++ }); err != nil || recordCount != 1 || corruptionCount != 1 {
+			t.Errorf("%v: %d records, %d reports of corruption and error %v, expected 1, 1 and none", cause, recordCount, corruptionCount, err)
 		}
 		assert.RequireNoError(t, log.Close())
 	}

@@ -86,9 +86,9 @@ func TestEveryChangedOrMissingByteBreaksTheChain(t *testing.T) {
 	for index := 1; index < len(data)-1; index++ {
 		changed := slices.Clone(data)
 		changed[index] ^= 1
-		for _, damaged := range [][]byte{changed, slices.Delete(slices.Clone(data), index, index+1)} {
-			if record := streamtest.VerifyStream(damaged); len(record.Heartbeats) == 3 {
-				t.Errorf("all heartbeats are valid in %s", damaged)
+		for _, corrupt := range [][]byte{changed, slices.Delete(slices.Clone(data), index, index+1)} {
+			if record := streamtest.VerifyStream(corrupt); len(record.Heartbeats) == 3 {
+				t.Errorf("all heartbeats are valid in %s", corrupt)
 			}
 		}
 	}

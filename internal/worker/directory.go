@@ -65,8 +65,10 @@ func parsePartLogName(name string) (times protocol.Times, isPartLog bool) {
 	return times, name == formatPartLogName(times)
 }
 
-// SetDamageHandler sets storage.Store.OnDamage for the part logs.
-func (k *RoundKeys) SetDamageHandler(onDamage func(error)) { k.store.OnDamage = onDamage }
+// SetCorruptionHandler sets storage.Store.OnCorruption for the part logs.
+func (k *RoundKeys) SetCorruptionHandler(onCorruption func(error)) {
+	k.store.OnCorruption = onCorruption
+}
 
 // ListPartLogs implements node.RoundKeys.
 func (k *RoundKeys) ListPartLogs() ([]protocol.Times, error) {

@@ -11,12 +11,12 @@ import (
 	"github.com/kalvane/kalcount/internal/storage"
 )
 
-func TestDamageRecordReplacesCorruptPartsButNoTornAppend(t *testing.T) {
+func TestCorruptionRecordReplacesCorruptPartsButNoTornAppend(t *testing.T) {
 	content := storage.AppendRecord(storage.AppendRecord(storage.AppendRecord(nil, []byte("first")), []byte("second")), []byte("third"))
 	corrupt := slices.Clone(content)
 	corrupt[2*storage.RecordHeaderSize+len("first")] ^= 1
 	for stored, expected := range map[string][]string{
-		string(corrupt):                  {"first", string(node.PartLogDamageRecord)},
+		string(corrupt):                  {"first", string(node.PartLogCorruptionRecord)},
 		string(content[:len(content)-1]): {"first", "second"},
 	} {
 		directory := t.TempDir()

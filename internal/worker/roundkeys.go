@@ -48,7 +48,7 @@ func OpenRoundKeys(directory string) (*RoundKeys, error) {
 	if err != nil {
 		return nil, fmt.Errorf("round_key_directory: %w", err)
 	}
-	store.DamageRecord = node.PartLogDamageRecord
+	store.CorruptionRecord = node.PartLogCorruptionRecord
 	root, err := os.OpenRoot(directory)
 	if err != nil {
 		return nil, errors.Join(err, store.Close())

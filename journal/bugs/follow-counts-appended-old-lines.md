@@ -1,6 +1,6 @@
 # Old lines that reach a followed log like new ones count again
 
-**Fixed** by [event streams](../event-streams.md). Repeated frames are dropped, and a repeated event fails its frame's CRC. Tests: `TestDamagedLogBreaksTheChainAndLaterFramesCount`, `TestRandomSchedulesAreExactOrBroken`. The rest of this entry describes event protocol 1 and its tests.
+**Fixed** by [event streams](../event-streams.md). Repeated frames are dropped, and a repeated event fails its frame's CRC. Tests: `TestCorruptLogBreaksTheChainAndLaterFramesCount`, `TestRandomSchedulesAreExactOrBroken`. The rest of this entry describes event protocol 1 and its tests.
 
 Found by an independent model, testing the fix of [a replaced log](follow-recounts-replaced-log.md).
 

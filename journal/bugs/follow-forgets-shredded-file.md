@@ -1,6 +1,6 @@
 # The follower stopped watching a rotated file once it was shredded
 
-**Fixed** by [event streams](../event-streams.md). Bytes that are shredded unread are in their frame's CRC. Test: `TestDamagedLogBreaksTheChainAndLaterFramesCount`. The rest of this entry describes event protocol 1 and its tests.
+**Fixed** by [event streams](../event-streams.md). Bytes that are shredded unread are in their frame's CRC. Test: `TestCorruptLogBreaksTheChainAndLaterFramesCount`. The rest of this entry describes event protocol 1 and its tests.
 
 **Found by** an independent model, testing the clients.
 

@@ -1,6 +1,6 @@
 # The follower missed a writer that overwrote the log in place
 
-**Fixed** by [event streams](../event-streams.md). Bytes that the follower misses are in their frame's CRC. Test: `TestDamagedLogBreaksTheChainAndLaterFramesCount`. The rest of this entry describes event protocol 1 and its tests.
+**Fixed** by [event streams](../event-streams.md). Bytes that the follower misses are in their frame's CRC. Test: `TestCorruptLogBreaksTheChainAndLaterFramesCount`. The rest of this entry describes event protocol 1 and its tests.
 
 **Found by** an independent model, testing the clients.
 

@@ -1,6 +1,6 @@
 # A restarted follower missed the writer of a rotated file
 
-**Fixed** by [event streams](../event-streams.md). A new follower copies the rotated files again. If it cannot find one, the round lacks frames and is not reported. Tests: `TestHealthyLogCountsExactly`, `TestDamagedLogBreaksTheChainAndLaterFramesCount`. The rest of this entry describes event protocol 1 and its tests.
+**Fixed** by [event streams](../event-streams.md). A new follower copies the rotated files again. If it cannot find one, the round lacks frames and is not reported. Tests: `TestHealthyLogCountsExactly`, `TestCorruptLogBreaksTheChainAndLaterFramesCount`. The rest of this entry describes event protocol 1 and its tests.
 
 **Found by** an independent model, testing the clients.
 

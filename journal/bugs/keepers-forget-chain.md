@@ -20,4 +20,4 @@ It also pointed out that a keeper knows when it has truncated a corrupt log. A d
 
 **Cost.** The key volume holds about 1.4 KB per relay and open round. A node that loses only its keys loses its chains too. A relay replaces one small file per enrollment, and a keeper one per sync interval in which it gets parts. Damage at most keepers excludes the relays that enroll or restart later in that round. If the tally then loses all its disks too, every relay enrolls again, so those whose parts were lost are excluded, and the round can end without a result. No collector then knows whether another run of such a relay was confirmed.
 
-**Test.** `TestCrashedRelayBeginsNoSecondChainAtCollectorsThatHaveForgottenTheFirst`, `TestAcknowledgmentWaitsForTheWriteOfTheChain`, `TestCopyIsFencedAlthoughMostKeepersHaveLostFiles`, `TestKeeperWithEmptyStateRefusesSecondChain`, `TestNodeWithOldStateRefusesSecondChainWhileTheOtherHolderIsDown`, `TestPartLogsOfReleasesAndOfMergedDirectoriesAreImported`, `TestDamageRecordReplacesCorruptPartsButNoTornAppend`, `TestEnrollmentIsRefusedOnlyIfMostKeepersMayHaveForgottenAChain`, and those of `internal/keeper/damage_test.go`; `TestKeeperHoldsASecondChainOnlyIfBothDirectoriesAreReverted`.
+**Test.** `TestCrashedRelayBeginsNoSecondChainAtCollectorsThatHaveForgottenTheFirst`, `TestAcknowledgmentWaitsForTheWriteOfTheChain`, `TestCopyIsFencedAlthoughMostKeepersHaveLostFiles`, `TestKeeperWithEmptyStateRefusesSecondChain`, `TestNodeWithOldStateRefusesSecondChainWhileTheOtherHolderIsDown`, `TestPartLogsOfReleasesAndOfMergedDirectoriesAreImported`, `TestCorruptionRecordReplacesCorruptPartsButNoTornAppend`, `TestEnrollmentIsRefusedOnlyIfMostKeepersMayHaveForgottenAChain`, and those of `internal/keeper/damage_test.go`; `TestKeeperHoldsASecondChainOnlyIfBothDirectoriesAreReverted`.

@@ -1,6 +1,6 @@
 # A truncation hid the lines that were written while the follower was stopped
 
-**Fixed** by [event streams](../event-streams.md). The next run names the truncated one as its predecessor, which breaks the chain. Test: `TestDamagedLogBreaksTheChainAndLaterFramesCount`. The rest of this entry describes event protocol 1 and its tests.
+**Fixed** by [event streams](../event-streams.md). The next run names the truncated one as its predecessor, which breaks the chain. Test: `TestCorruptLogBreaksTheChainAndLaterFramesCount`. The rest of this entry describes event protocol 1 and its tests.
 
 **Found by** an independent model, testing the fixes to `send`.
 

@@ -149,7 +149,7 @@ func (p *proxy) forwardBytes(input, output net.Conn, sender, receiver *Node) {
 	defer input.Close()
 	defer output.Close()
 	buffer := make([]byte, 16<<10)
-	isDamaged := false
+	isCorrupt := false
 	var corrupter recordCorrupter
 	for isFirstRead := true; ; isFirstRead = false {
 		byteCount, err := input.Read(buffer)
@@ -162,8 +162,8 @@ func (p *proxy) forwardBytes(input, output net.Conn, sender, receiver *Node) {
 		if sender.sentByteCount.Add(int64(byteCount)) >= minUploadSize {
 			sender.linkMode.CompareAndSwap(int32(LinkOutboundOnlyAfterUpload), int32(LinkOutboundOnly))
 		}
-		isDamaged = isDamaged || p.markIfBlocked(input, sender, receiver)
-		if isDamaged {
+		isCorrupt = isCorrupt || p.markIfBlocked(input, sender, receiver)
+		if isCorrupt {
 			continue
 		}
 		flipCount := corrupter.corruptBytes(buffer[:byteCount], sender.getLinkMode(), receiver.getLinkMode())

@@ -79,8 +79,8 @@ func newFixture(t *testing.T) *fixture {
 	return f
 }
 
-// buildResult returns the result without killedRelay, after damage has changed its unmasked total.
-func (f *fixture) buildResult(damage func(total vector.Vector)) *protocol.Result {
+// buildResult returns the result without killedRelay, after corrupt has changed its unmasked total.
+func (f *fixture) buildResult(corrupt func(total vector.Vector)) *protocol.Result {
 	result := &protocol.Result{Roster: f.relays, Proposal: new(protocol.Proposal)}
 	total := vector.New(f.round.Shape)
 	for index := range f.relays.Relays {
@@ -102,7 +102,7 @@ func (f *fixture) buildResult(damage func(total vector.Vector)) *protocol.Result
 		f.topUps = append(f.topUps, f.round.ComputeTopUp(f.relays, result.Proposal).DrawNoise(f.round.Shape, seed))
 		total.Add(f.topUps[index])
 	}
-	damage(total)
+	corrupt(total)
 	for _, counter := range total.Counters()[:f.round.Shape.CounterCount] {
 		result.Totals.Counters = append(result.Totals.Counters, int64(counter))
 	}

@@ -22,7 +22,7 @@ func TestOracleCatchesWrongTotals(t *testing.T) {
 	for _, test := range []struct {
 		name, expected string
 		isExact        bool
-		damage         func(total vector.Vector)
+		corrupt        func(total vector.Vector)
 	}{
 		{"correct total", "", true, func(vector.Vector) {}},
 		{"report added twice", "counters are wrong", false, func(total vector.Vector) {
@@ -44,7 +44,7 @@ func TestOracleCatchesWrongTotals(t *testing.T) {
 		t.Run(test.name, func(t *testing.T) {
 			var summary RoundSummary
 			f.oracle.violations = nil
-			f.oracle.checkTotals(&summary, f.round, f.buildResult(test.damage))
+			f.oracle.checkTotals(&summary, f.round, f.buildResult(test.corrupt))
 			requireViolation(t, f.oracle.violations, test.expected)
 			if *summary.Exact != test.isExact {
 				t.Errorf("exact is %t, expected %t", *summary.Exact, test.isExact)

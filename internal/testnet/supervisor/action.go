@@ -38,7 +38,7 @@ func (p *process) beginFault(faultIndex int) (end func() error, err error) {
 			p.rollbackTime.Store(new(truetime.Now()))
 		}
 		for _, name := range p.nodeNames {
-			fileErr = errors.Join(fileErr, damageFiles(fault.Action, p.run.layout.GetPath(name, ""), p.run.getSnapshotPath(faultIndex, name)))
+			fileErr = errors.Join(fileErr, applyFileFault(fault.Action, p.run.layout.GetPath(name, ""), p.run.getSnapshotPath(faultIndex, name)))
 		}
 	})
 	return func() error {

@@ -13,8 +13,8 @@ import (
 // writtenDirectories are those that a node writes to.
 var writtenDirectories = []string{layout.StateDirectory, layout.RoundKeyDirectory}
 
-// damageFiles applies action to the directory of a node that is not running.
-func damageFiles(action workload.Action, nodeDirectory, snapshotDirectory string) error {
+// applyFileFault applies action to the directory of a node that is not running.
+func applyFileFault(action workload.Action, nodeDirectory, snapshotDirectory string) error {
 	switch action {
 	case workload.Wipe:
 		return removeNodeFiles(nodeDirectory)

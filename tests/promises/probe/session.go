@@ -35,7 +35,7 @@ type session struct {
 	heartbeats []heartbeat
 	// receivedOffset and sentOffset are offsets in data, and acknowledgedIndex is an index in heartbeats.
 	receivedOffset, sentOffset, acknowledgedIndex int
-	isClosing, isReplayDue, isDamaged             bool
+	isClosing, isReplayDue, isCorrupt             bool
 }
 
 type heartbeat struct {
@@ -197,7 +197,7 @@ func (s *session) handleReply(kind string, body []byte) bool {
 	case "refused":
 		return fields.Retry
 	case "error":
-		return s.isDamaged
+		return s.isCorrupt
 	}
 	return kind == "welcome"
 }

@@ -137,7 +137,7 @@ func (s *Source) DamageFrame(damage Damage) {
 // expectErrors lets the relay answer with `error`, as it must to a frame whose checksum is wrong.
 func (s *Source) expectErrors() {
 	if connected, isSession := s.carrier.(*session); isSession {
-		connected.update(func() { connected.isDamaged = true })
+		connected.update(func() { connected.isCorrupt = true })
 	}
 }
 

@@ -9,10 +9,10 @@ import (
 	"github.com/kalvane/kalcount/internal/node"
 )
 
-// maxTornTailSize bounds the bytes that are searched for an intact record. A longer rest of a log counts as damage.
+// maxTornTailSize bounds the bytes that are searched for an intact record. A longer rest of a log counts as corruption.
 const maxTornTailSize = 16 << 20
 
-// MarkCorruption adds node.ErrCorrupt to the error of a read if it reports a bad sector or damage that the file system
+// MarkCorruption adds node.ErrCorrupt to the error of a read if it reports a bad sector or corruption that the file system
 // has found. Those last, so a restart would fail on them again.
 func MarkCorruption(err error) error {
 	if slices.ContainsFunc(corruptionErrors, func(target error) bool { return errors.Is(err, target) }) {
@@ -31,9 +31,9 @@ func (l *appendLog) removeInvalidTail(fileSize int64, cause error, visit func(po
 		return err
 	}
 	if err != nil || tailSize > maxTornTailSize || !isTornTail(tail) {
-		l.store.reportDamage(fmt.Errorf("%w; removed the %d bytes from there on, which held acknowledged records unless power was lost during their write", cause, tailSize))
-		if l.store.DamageRecord != nil {
-			return l.replaceTail(l.store.DamageRecord, visit)
+		l.store.reportCorruption(fmt.Errorf("%w; removed the %d bytes from there on, which held acknowledged records unless power was lost during their write", cause, tailSize))
+		if l.store.CorruptionRecord != nil {
+			return l.replaceTail(l.store.CorruptionRecord, visit)
 		}
 	}
 	return l.truncate()
@@ -79,8 +79,8 @@ func hasWrongLength(record []byte) bool {
 	return bytes.Equal(header[:lengthOffset], record[:lengthOffset])
 }
 
-func (s *Store) reportDamage(err error) {
-	if s.OnDamage != nil {
-		s.OnDamage(err)
+func (s *Store) reportCorruption(err error) {
+	if s.OnCorruption != nil {
+		s.OnCorruption(err)
 	}
 }

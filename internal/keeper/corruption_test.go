@@ -11,15 +11,15 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-// damagePartLog leaves what a start makes of a log in which the last lostCount records are corrupt.
-func damagePartLog(t testing.TB, keys *nodetest.RoundKeys, times protocol.Times, lostCount int) {
+// corruptPartLog leaves what a start makes of a log in which the last lostCount records are corrupt.
+func corruptPartLog(t testing.TB, keys *nodetest.RoundKeys, times protocol.Times, lostCount int) {
 	var records [][]byte
 	_, err := keys.OpenPartLog(times, func(_ int64, record []byte) { records = append(records, bytes.Clone(record)) })
 	assert.RequireNoError(t, err)
 	assert.RequireNoError(t, keys.RemovePartLog(times))
 	log, err := keys.OpenPartLog(times, nil)
 	assert.RequireNoError(t, err)
-	_, err = log.Append(append(records[:len(records)-lostCount], node.PartLogDamageRecord))
+	_, err = log.Append(append(records[:len(records)-lostCount], node.PartLogCorruptionRecord))
 	assert.RequireNoError(t, err)
 }
 
@@ -30,9 +30,9 @@ func requireMayConflict(t testing.TB, answer protocol.Message, expected bool) {
 	}
 }
 
-func TestKeeperWithDamagedLogMarksThePartsThatFollowTheDamage(t *testing.T) {
+func TestKeeperWithCorruptLogMarksThePartsThatFollowTheCorruption(t *testing.T) {
 	f := newScheduledFixture(t, 1)
-	damagePartLog(t, f.RoundKeys[f.index], f.round.Times, 1)
+	corruptPartLog(t, f.RoundKeys[f.index], f.round.Times, 1)
 	second := nodetest.BuildContribution(t, f.round, len(f.contributions)-1, 1)
 	for range 2 {
 		f.restartWithEmptyState()
@@ -41,7 +41,7 @@ func TestKeeperWithDamagedLogMarksThePartsThatFollowTheDamage(t *testing.T) {
 	}
 }
 
-func TestRevertedKeyDirectoryCountsAsDamagedOnlyIfItLacksParts(t *testing.T) {
+func TestRevertedKeyDirectoryCountsAsCorruptOnlyIfItLacksParts(t *testing.T) {
 	for _, lacksParts := range []bool{true, false} {
 		f := newFixture(t, 1)
 		round := f.describeRound(roundID)
@@ -58,18 +58,18 @@ func TestRevertedKeyDirectoryCountsAsDamagedOnlyIfItLacksParts(t *testing.T) {
 	}
 }
 
-func (c *cluster) restartWithDamagedLog(slot, lostCount int) {
-	damagePartLog(c.t, c.nodes[slot].roundKeys, c.round.Times, lostCount)
+func (c *cluster) restartWithCorruptLog(slot, lostCount int) {
+	corruptPartLog(c.t, c.nodes[slot].roundKeys, c.round.Times, lostCount)
 	c.restartNode(slot, c.nodes[slot].disk)
 }
 
-func TestDamagedNodeMarksPartsUntilItHasMergedBothSiblings(t *testing.T) {
+func TestCorruptNodeMarksPartsUntilItHasMergedBothSiblings(t *testing.T) {
 	c := newCluster(t, 1, nodeCount)
 	c.describeRound(0)
 	c.nodes[2].isStopped = true
 	c.sendRequest(0, c.buildPartsRequest(c.contributions[0]))
 	c.nodes[0].isStopped = true
-	c.restartWithDamagedLog(1, 1)
+	c.restartWithCorruptLog(1, 1)
 	c.startNode(2, c.nodes[2].disk)
 	c.runFor(recoveryTime)
 	second := c.buildPartsRequest(nodetest.BuildContribution(t, c.round, 0, 1))
@@ -87,13 +87,13 @@ func TestDamagedNodeMarksPartsUntilItHasMergedBothSiblings(t *testing.T) {
 	}
 }
 
-func TestTwoDamagedNodesDoNotRepairEachOther(t *testing.T) {
+func TestTwoCorruptNodesDoNotRepairEachOther(t *testing.T) {
 	c := newCluster(t, 1, nodeCount)
 	c.describeRound(0)
 	c.nodes[2].isStopped = true
 	c.sendRequest(0, c.buildPartsRequest(c.contributions[0]))
-	c.restartWithDamagedLog(0, 1)
-	c.restartWithDamagedLog(1, 1)
+	c.restartWithCorruptLog(0, 1)
+	c.restartWithCorruptLog(1, 1)
 	c.startNode(2, c.nodes[2].disk)
 	c.runFor(recoveryTime)
 	for slot := range nodeCount {
@@ -101,7 +101,7 @@ func TestTwoDamagedNodesDoNotRepairEachOther(t *testing.T) {
 	}
 }
 
-func TestDamageOutlivesTheLossOfItsMark(t *testing.T) {
+func TestCorruptionOutlivesTheLossOfItsMark(t *testing.T) {
 	f := newScheduledFixture(t, 1)
 	f.runFor(time.Second)
 	for range 2 {

@@ -32,11 +32,11 @@ const partCountsName = "part-counts"
 type partCount struct {
 	Round protocol.RoundID `cbor:"round"`
 	Count int64            `cbor:"count"`
-	// IsDamaged repeats the mark in the log, which the next damage may remove.
-	IsDamaged bool `cbor:"damaged,omitempty"`
+	// IsCorrupt repeats the mark in the log, which the next corruption may remove.
+	IsCorrupt bool `cbor:"damaged,omitempty"`
 }
 
-// detectShortenedPartLogs marks as damaged the logs that have been deleted or reverted beside a key. Without a key, a
+// detectShortenedPartLogs marks as corrupt the logs that have been deleted or reverted beside a key. Without a key, a
 // round needs a revision, which no earlier run of a relay can report.
 func (k *Keeper) detectShortenedPartLogs() {
 	k.env.LoadOrExit(partCountsName, &k.savedPartCounts)
@@ -44,9 +44,9 @@ func (k *Keeper) detectShortenedPartLogs() {
 		if !k.hasKeyForRound(saved.Round) {
 			continue
 		}
-		if log := k.openPartLog(saved.Round); (saved.IsDamaged || log.durableCount.Load() < saved.Count) && !log.isDamaged.Load() {
+		if log := k.openPartLog(saved.Round); (saved.IsCorrupt || log.durableCount.Load() < saved.Count) && !log.isCorrupt.Load() {
 			k.env.Logger.Error("the part log of a round has lost parts: check round_key_directory", "round", saved.Round)
-			log.appendMarker(node.PartLogDamageRecord)
+			log.appendMarker(node.PartLogCorruptionRecord)
 		}
 	}
 	k.savePartCounts(k.env.SaveOrExit)
@@ -56,8 +56,8 @@ func (k *Keeper) detectShortenedPartLogs() {
 func (k *Keeper) savePartCounts(save func(name string, value any)) {
 	var counts []partCount
 	for _, r := range k.replicas {
-		if log := k.findPartLog(r.times.ID); log != nil && (log.durableCount.Load() > 0 || log.isDamaged.Load()) {
-			counts = append(counts, partCount{r.times.ID, log.durableCount.Load(), log.isDamaged.Load()})
+		if log := k.findPartLog(r.times.ID); log != nil && (log.durableCount.Load() > 0 || log.isCorrupt.Load()) {
+			counts = append(counts, partCount{r.times.ID, log.durableCount.Load(), log.isCorrupt.Load()})
 		}
 	}
 	if uptime := k.env.GetUptime(); uptime >= k.nextPartCountSave && !k.isSavingBounds.Load() && !slices.Equal(counts, k.savedPartCounts) {
@@ -66,12 +66,12 @@ func (k *Keeper) savePartCounts(save func(name string, value any)) {
 	}
 }
 
-// repairPartLog ends the damage once the node has merged the undamaged logs of both siblings. One of them has each
+// repairPartLog ends the corruption once the node has merged the intact logs of both siblings. One of them has each
 // part that this node has helped to hold.
 func (k *Keeper) repairPartLog(r *replica) {
 	log := k.findPartLog(r.times.ID)
 	intact := slices.DeleteFunc(r.listCurrentSiblings(), func(s *sibling) bool { return !s.parts.isMergedIntact })
-	if log != nil && log.isDamaged.Load() && len(intact) == keyshare.NodeCount-1 {
+	if log != nil && log.isCorrupt.Load() && len(intact) == keyshare.NodeCount-1 {
 		log.appendMarker(repairRecord)
 	}
 }
