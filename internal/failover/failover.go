@@ -25,7 +25,7 @@ const (
 	MaxDialInterval, outageDivisor = 1200 * time.Millisecond, 20
 )
 
-var errSilent = errors.New("the node does not answer")
+var errUnresponsive = errors.New("the node does not answer")
 
 // Selector is the state of the selection. Its methods are not safe for concurrent use.
 type Selector struct {
@@ -109,7 +109,7 @@ func (s *Selector) Step(alarm *node.Alarm, waitingSince time.Time, isIdle bool) 
 		timeout += max(progressAt.Sub(probedAt), 0) + progressAt.Sub(waitingSince)/4
 	}
 	if s.Address != "" && (!slices.Contains(addresses, s.Address) || len(addresses) > 1 && isProbing && alarm.PollElapsed(probedAt, timeout)) {
-		s.Leave(errSilent)
+		s.Leave(errUnresponsive)
 		// The relays' timeouts are already spread, as their requests were.
 		if s.LastError == nil {
 			s.searchDelay = 0
@@ -156,10 +156,10 @@ func (s *Selector) Step(alarm *node.Alarm, waitingSince time.Time, isIdle bool) 
 	return nil
 }
 
-// ComputeSearchTime returns how much longer a relay takes to pass silentCount silent nodes than to leave one.
+// ComputeSearchTime returns how much longer a relay takes to pass unresponsiveCount silent nodes than to leave one.
 // admission is what its node has announced.
-func ComputeSearchTime(silentCount int, admission protocol.Admission, round *protocol.Round) time.Duration {
-	return (minProbeTimeout + computeSpread(admission, round)) * time.Duration(max(silentCount*(silentCount+1)/2-1, 0))
+func ComputeSearchTime(unresponsiveCount int, admission protocol.Admission, round *protocol.Round) time.Duration {
+	return (minProbeTimeout + computeSpread(admission, round)) * time.Duration(max(unresponsiveCount*(unresponsiveCount+1)/2-1, 0))
 }
 
 // computeSpread is at most a quarter of the grace period, which is what the tally leaves relays after a late outage.

@@ -25,8 +25,8 @@ const (
 	ShareSize = NodeCount * SecretSize
 
 	secretLabel = "kalcount/v3/round key\x00"
-	// releasedSecretLabel is that of a key of v0.2.0, whose secret is the hash of the concatenated pieces.
-	releasedSecretLabel = "kalcount/v2/round key\x00"
+	// legacySecretLabel is that of a key of v0.2.0, whose secret is the hash of the concatenated pieces.
+	legacySecretLabel = "kalcount/v2/round key\x00"
 )
 
 // pieces holds the known pieces of a split key. An unknown piece is zero.
@@ -92,7 +92,7 @@ func (s *sharing) merge(share []byte) error {
 
 func (s sharing) deriveSecret() [SecretSize]byte {
 	if s.epoch.Number == 0 {
-		return sha256.Sum256(append([]byte(releasedSecretLabel), s.pieces.encode()...))
+		return sha256.Sum256(append([]byte(legacySecretLabel), s.pieces.encode()...))
 	}
 	var sum [SecretSize]byte
 	for _, piece := range s.pieces {

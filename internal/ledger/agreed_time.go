@@ -11,7 +11,7 @@ import (
 func (l *Ledger) updateClock() {
 	voters := l.listUnexpiredGenerations(l.env.Now())
 	peers := make([]clock.Peer, 0, len(l.peers))
-	isIsolated := true
+	reachesNoCollector := true
 	for _, p := range l.peers {
 		isSibling := p.PublicKey == l.key
 		if !isSibling && !hasCollector(voters, p.PublicKey) {
@@ -19,9 +19,9 @@ func (l *Ledger) updateClock() {
 		}
 		p.samples.Collector = p.PublicKey
 		peers = append(peers, p.samples)
-		isIsolated = isIsolated && (isSibling || p.sync.LastError != nil && l.clock.HasFailedSinceStep(&p.samples))
+		reachesNoCollector = reachesNoCollector && (isSibling || p.sync.LastError != nil && l.clock.HasFailedSinceStep(&p.samples))
 	}
-	l.clock.SetPeers(peers, isIsolated)
+	l.clock.SetPeers(peers, reachesNoCollector)
 }
 
 // GetEnvironment returns the environment of Open with the collectors' agreed time as its clock. A role uses no other.

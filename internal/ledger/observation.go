@@ -34,20 +34,20 @@ func (l *Ledger) updateObservations(alarm *node.Alarm) (signed []*protocol.Evide
 		if entry.Round == nil || alarm.PollDeadline(expiry) || !alarm.PollDeadline(expiry.Add(-entry.Round.Measurement.Schedule.ReportGrace)) {
 			continue
 		}
-		draft := l.getUnsignedObservation(entry.ID)
+		observation := l.getUnsignedObservation(entry.ID)
 		for index, collector := range entry.Network.ListCollectors() {
 			since := expiry.Add(-entry.Round.Measurement.Schedule.ReportGrace)
 			switch failing, isDown := l.listFailingNodes(collector.PublicKey, since); {
 			case collector.PublicKey == l.key:
 			case isDown && len(failing) > 0 || l.lacksRoundNodes(entry, collector, since):
-				draft.Unanswered.Add(index)
+				observation.Unanswered.Add(index)
 			case l.isBlocked(entry, collector) || index == 0 && l.isPartitioned(collector):
-				draft.Blocked.Add(index)
+				observation.Blocked.Add(index)
 			}
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(l.unsignedObservations)) {
-		entry, draft := l.findEntry(id), l.unsignedObservations[id]
+		entry, observation := l.findEntry(id), l.unsignedObservations[id]
 		if entry != nil && !entry.Inventory.HasResult() && !alarm.PollDeadline(entry.Times.GetExpiryTime()) {
 			continue
 		}
@@ -56,8 +56,8 @@ func (l *Ledger) updateObservations(alarm *node.Alarm) (signed []*protocol.Evide
 			continue
 		}
 		if index := entry.Network.FindCollector(l.key); index >= 0 {
-			entry.SignObservation(l.env.Key, draft)
-			signed = append(signed, &protocol.Evidence{Round: id, Observations: append(make([]protocol.Observation, index), *draft)})
+			entry.SignObservation(l.env.Key, observation)
+			signed = append(signed, &protocol.Evidence{Round: id, Observations: append(make([]protocol.Observation, index), *observation)})
 		}
 	}
 	return signed

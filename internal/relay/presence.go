@@ -12,8 +12,8 @@ import (
 // maxStallTimeout is the longest time for which a connected source that sends no heartbeat is not reported as a problem.
 const maxStallTimeout = time.Minute
 
-// computeSilence returns for how long the running relay has had no valid heartbeat of source.
-func (r *Relay) computeSilence(source string) time.Duration {
+// computeHeartbeatAge returns for how long the running relay has had no valid heartbeat of source.
+func (r *Relay) computeHeartbeatAge(source string) time.Duration {
 	return r.env.GetUptime() - max(r.heardAt[source], r.clock.interruptedAt)
 }
 
@@ -30,8 +30,8 @@ func (r *Relay) findAbsentSource(round *roundState) *coverage.Problem {
 	return nil
 }
 
-// findSilentSource is findAbsentSource that also describes a stalled source, and a relay that has never had any.
-func (r *Relay) findSilentSource(round *roundState) *coverage.Problem {
+// findIdleSource is findAbsentSource that also describes a stalled source, and a relay that has never had any.
+func (r *Relay) findIdleSource(round *roundState) *coverage.Problem {
 	if r.isBatchOnly() && !r.history.HasHadBatch {
 		return coverage.NewProblem("send events, or /dev/null, with kalcount send", "no source has connected to the event socket")
 	}
@@ -39,7 +39,7 @@ func (r *Relay) findSilentSource(round *roundState) *coverage.Problem {
 		return problem
 	}
 	for _, source := range r.declaration.Sources {
-		if round.Coverage.AwaitsSource(source) && r.computeSilence(source) > min(max(round.getAllowance(), idleTimeout), maxStallTimeout) {
+		if round.Coverage.AwaitsSource(source) && r.computeHeartbeatAge(source) > min(max(round.getAllowance(), idleTimeout), maxStallTimeout) {
 			return coverage.NewProblem("resume or restart its daemon",
 				"%s is connected, but sends no valid heartbeat", coverage.FormatSource(source))
 		}
@@ -50,7 +50,7 @@ func (r *Relay) findSilentSource(round *roundState) *coverage.Problem {
 // isReportUnlikely reports whether the round is lost, or has started and awaits a source that has been silent beyond the allowance.
 func (r *Relay) isReportUnlikely(round *roundState) bool {
 	isOverdue := func(source string) bool {
-		return round.Coverage.AwaitsSource(source) && r.computeSilence(source) > max(round.getAllowance(), idleTimeout)
+		return round.Coverage.AwaitsSource(source) && r.computeHeartbeatAge(source) > max(round.getAllowance(), idleTimeout)
 	}
 	return r.explainLoss(round) != "" || round.hasStarted(r.env.Now()) && slices.ContainsFunc(r.declaration.Sources, isOverdue)
 }

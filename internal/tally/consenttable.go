@@ -106,10 +106,10 @@ func (t *Tally) describeDraft(c *collection, response *protocol.ProgressResponse
 	}
 }
 
-// isBypassed reports whether a round awaits its proposal, and a majority of its nodes may work without this one. They
+// isOutsideWorkingMajority reports whether a round awaits its proposal, and a majority of its nodes may work without this one. They
 // cannot read the consents of the relays that poll here. Only all nodes of a keeper can tell that those nodes are down.
 // The caller holds the mutex.
-func (t *Tally) isBypassed(now time.Time) bool {
+func (t *Tally) isOutsideWorkingMajority(now time.Time) bool {
 	return slices.ContainsFunc(t.rounds, func(r *round) bool {
 		c, entry := r.collection, t.ledger.Get(r.id)
 		if c == nil || entry == nil || !entry.NeedsMasks() || entry.Proposal != nil || now.Before(c.round.GetReportDeadline()) || t.env.NodeIndex >= c.round.TallyNodeCount {

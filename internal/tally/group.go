@@ -24,8 +24,8 @@ const (
 	partialGroupRate = 1 << 20
 	commitInterval   = 20 * time.Millisecond
 	intervalDivisor  = 100
-	// On a full link a poll can fail by chance. A node sends its relays away only after cutOffDelay without a majority.
-	cutOffDelay = 5 * time.Second
+	// On a full link a poll can fail by chance. A node sends its relays away only after majorityLossDelay without a majority.
+	majorityLossDelay = 5 * time.Second
 )
 
 // pollCommitTime reports whether to commit the waiting operations now. The caller holds the shard's mutex.
@@ -55,22 +55,22 @@ func (s *shard) pollCommitTime(alarm *node.Alarm) bool {
 func (s *shard) isRetryable(err error) bool {
 	isTimeout := errors.Is(err, os.ErrDeadlineExceeded) && !errors.As(err, new(*protocol.Refusal))
 	isAwaited := s.c.env.GetUptime()-s.failingSince < failover.ComputeStallTimeout(s.c.round)
-	return isTimeout && isAwaited && !s.isCutOff
+	return isTimeout && isAwaited && !s.lacksMajority
 }
 
-// updateCutOff needs the shard's mutex.
-func (s *shard) updateCutOff(isCutOff bool) {
+// updateMajorityLoss needs the shard's mutex.
+func (s *shard) updateMajorityLoss(lacksMajority bool) {
 	uptime := s.c.env.GetUptime()
-	if !isCutOff {
+	if !lacksMajority {
 		s.connectedAt = uptime
 	}
-	s.isCutOff = uptime-s.connectedAt > min(cutOffDelay, failover.ComputeRetryLimit(s.c.round))
+	s.lacksMajority = uptime-s.connectedAt > min(majorityLossDelay, failover.ComputeRetryLimit(s.c.round))
 }
 
-func (s *shard) refuseIfCutOff() *protocol.Refusal {
+func (s *shard) refuseWithoutMajority() *protocol.Refusal {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !s.isCutOff {
+	if !s.lacksMajority {
 		return nil
 	}
 	return protocol.Refuse(protocol.Unavailable, "this node reaches no other node of the shard, or too few for a majority")

@@ -78,7 +78,7 @@ func (t *Tally) findEarlyAnswer(s *shard, relayIndex int, requested relayRecord)
 	if t.contradictsDraftSet(c, relayIndex, requested.inclusion) {
 		return protocol.Refuse(protocol.Unavailable, "round %s has had a draft that this request would change, and the tally is rebuilding it", c.round.ID)
 	}
-	if refusal := s.refuseIfCutOff(); refusal != nil {
+	if refusal := s.refuseWithoutMajority(); refusal != nil {
 		return refusal
 	}
 	return nil

@@ -43,9 +43,9 @@ type shard struct {
 	// isRetrying is set while the running commit follows a failed one. failingSince is the uptime of the first of those failures.
 	isRetrying   bool
 	failingSince time.Duration
-	// connectedAt is the uptime of the latest step in which the node was not cut off. isCutOff is set once that is long ago.
-	connectedAt time.Duration
-	isCutOff    bool
+	// connectedAt is the uptime of the latest step in which the node was not cut off. lacksMajority is set once that is long ago.
+	connectedAt   time.Duration
+	lacksMajority bool
 }
 
 // operation is a request to change or read a shard.
@@ -135,12 +135,12 @@ func (s *shard) addWaiting(o *operation) {
 	s.hasWaitingRead = s.hasWaitingRead || o.isRead()
 }
 
-// step begins the commit that is due. isCutOff is set while too few of the shard's nodes answer polls for a majority.
-func (s *shard) step(alarm *node.Alarm, isCutOff bool) {
+// step begins the commit that is due. lacksMajority is set while too few of the shard's nodes answer polls for a majority.
+func (s *shard) step(alarm *node.Alarm, lacksMajority bool) {
 	s.register.Step(alarm)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.updateCutOff(isCutOff)
+	s.updateMajorityLoss(lacksMajority)
 	if !s.isLoaded && !s.isCommitting && s.register.IsVoter() {
 		// Only a commit tells which part of a replica's value relays may be told of.
 		if s.isLoaded = s.register.GetValue().IsEmpty(); !s.isLoaded {

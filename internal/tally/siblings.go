@@ -53,8 +53,8 @@ func (t *Tally) isCutOffFrom(slots []int) bool {
 	return answeringCount < node.ComputeMajority(len(slots))
 }
 
-// isIsolated reports whether this node reaches neither a majority of the tally's usable nodes nor the keepers of generation.
-func (t *Tally) isIsolated(generation *network.Generation) bool {
+// lacksEveryQuorum reports whether this node reaches neither a majority of the tally's usable nodes nor the keepers of generation.
+func (t *Tally) lacksEveryQuorum(generation *network.Generation) bool {
 	if !t.isCutOffFrom(listSlots(t.countUsableNodes())) {
 		return false
 	}

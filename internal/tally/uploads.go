@@ -68,7 +68,7 @@ func (s *shard) checkUploadRequest(relayIndex int, request *protocol.UploadReque
 	case !s.c.hasResidue(relayIndex):
 		return protocol.Refuse(protocol.EnrollFirst, "no enrollment of this relay is confirmed")
 	}
-	return s.refuseIfCutOff()
+	return s.refuseWithoutMajority()
 }
 
 func (t *Tally) stepUploads(c *collection, now time.Time) {

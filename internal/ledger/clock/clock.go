@@ -27,8 +27,8 @@ type Clock struct {
 
 	mutex sync.Mutex
 	peers []Peer
-	// isIsolated is set while no node of another collector answers. The local wall clock is then the only evidence.
-	isIsolated bool
+	// reachesNoCollector is set while no node of another collector answers. The local wall clock is then the only evidence.
+	reachesNoCollector bool
 }
 
 // clockReading is the immutable outcome of one evaluation of the samples.
@@ -95,11 +95,11 @@ func (s *clockSample) intersect(previous *clockSample) {
 	}
 }
 
-// SetPeers replaces the nodes that vote. isIsolated says that no node of another collector answers.
-func (c *Clock) SetPeers(peers []Peer, isIsolated bool) {
+// SetPeers replaces the nodes that vote. reachesNoCollector says that no node of another collector answers.
+func (c *Clock) SetPeers(peers []Peer, reachesNoCollector bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.peers, c.isIsolated = peers, isIsolated
+	c.peers, c.reachesNoCollector = peers, reachesNoCollector
 	c.evaluateSamples()
 }
 
@@ -161,7 +161,7 @@ func (c *Clock) evaluateSamples() {
 		median = computeMedian(votes, next.origin)
 	}
 	next.isConfirmed = hasClockQuorum(votes)
-	if (next.isConfirmed || c.isIsolated && len(votes) == 1) && median.Sub(next.origin).Abs() > Tolerance {
+	if (next.isConfirmed || c.reachesNoCollector && len(votes) == 1) && median.Sub(next.origin).Abs() > Tolerance {
 		next.origin = median
 	}
 	next.mayBeStale = c.mayHavePaused(next)
