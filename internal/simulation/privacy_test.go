@@ -60,10 +60,9 @@ func (p *process) visitVectors(data []byte, visit func(masked, signature []byte)
 				sealDigest, _ := value["seal_digest"].([]byte)
 				clear(sealDigest)
 			}
-			// A commitment and a report's seal digest are functions of the masked vectors.
-			for _, key := range []string{"consent", "seal_digest"} {
-				digest, _ := value[key].([]byte)
-				clear(digest)
+			// A commitment is a function of the masked vectors.
+			if commitment, _ := value["consent"].([]byte); len(commitment) > 0 {
+				clear(commitment)
 			}
 			for _, element := range value {
 				walk(element)
