@@ -34,7 +34,7 @@ type legacyRound struct {
 
 // ImportRelayState gives up what a relay has counted with event protocol 1, unless that is a final report.
 func ImportRelayState(store node.Store, now time.Time) error {
-	if err := errors.Join(importCheckpoint(store, now), importSchedule(store), importReports(store)); err != nil {
+	if err := errors.Join(importCheckpoint(store, now), importSchedule(store), importReports(store), createConsents(store)); err != nil {
 		return err
 	}
 	var err error
@@ -42,6 +42,14 @@ func ImportRelayState(store node.Store, now time.Time) error {
 		err = errors.Join(err, store.Remove(name))
 	}
 	return err
+}
+
+// createConsents records that a release before v0.3.0 has given no consent. A relay takes a missing file for a lost one.
+func createConsents(store node.Store) error {
+	if _, err := store.Read("consents"); !errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return store.Write("consents", codec.Encode(struct{}{}))
 }
 
 // importSchedule replaces the schedule by its latest version in the log. A log may be left over from an earlier file.

@@ -21,7 +21,7 @@ const consentsName = "consents"
 // consentsCapacity exceeds the size of that file's data, so that a full disk has the blocks for every later consent.
 const consentsCapacity = 60 * protocol.MaxHeldRoundCount
 
-const lostConsentReason = "its state file " + consentsName + " was corrupt, so it cannot consent to the round's result; check the disk"
+const lostConsentReason = "its state file " + consentsName + " was corrupt or missing, so it cannot consent to the round's result; check the disk"
 
 type consentRecord struct {
 	Round   protocol.RoundID    `cbor:"round"`
@@ -59,7 +59,7 @@ func findConsent(records []consentRecord, id protocol.RoundID) protocol.Commitme
 	return protocol.Commitment{}
 }
 
-// loadConsents follows the restoration of the rounds. With a corrupt file, the relay may have consented in any that has started.
+// loadConsents follows the restoration of the rounds. With a corrupt or lost file, the relay may have consented in any that has started.
 // It always writes the file, to allocate its blocks: the file may be missing, or from an earlier release.
 func (r *Relay) loadConsents() {
 	c := &r.consents
@@ -74,7 +74,9 @@ func (r *Relay) loadConsents() {
 			c.stored = c.Given
 		}
 	}
-	if !isLoaded && !errors.Is(err, fs.ErrNotExist) {
+	// The run that has stored a report or a checkpoint has written the file too.
+	hasPredecessor := r.resumed.heldUntil != 0 || slices.ContainsFunc(r.rounds, func(round *roundState) bool { return round.report != nil })
+	if !isLoaded && (hasPredecessor || !errors.Is(err, fs.ErrNotExist)) {
 		c.LostThrough, c.IsLossUnbounded = r.findLatestStartedRound(r.env.Now()), true
 	}
 	r.startWrite(&c.file)

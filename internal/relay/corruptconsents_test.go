@@ -117,3 +117,20 @@ func TestRelayThatFindsCorruptConsentsWithItsClockFarAheadConsentsInLaterRounds(
 		t.Errorf("the consent is %v, expected the commitment", consent)
 	}
 }
+
+func TestRelayWithMissingConsentsBesideItsRoundGivesNoSecondConsent(t *testing.T) {
+	for name, createFixture := range map[string]func(*testing.T) *fixture{"report": newReportedFixture, "checkpoint": newExcludedFixture} {
+		t.Run(name, func(t *testing.T) {
+			f := createFixture(t)
+			f.offerCommitment(protocol.Commitment{1})
+			if name == "checkpoint" {
+				f.stopRelay()
+			}
+			assert.RequireNoError(t, f.store.Remove("consents"))
+			f.startRelay()
+			if consent := f.offerCommitment(protocol.Commitment{2}); consent != (protocol.Commitment{}) {
+				t.Errorf("the consent is %v, expected none", consent)
+			}
+		})
+	}
+}

@@ -47,6 +47,10 @@ func (s *source) connect(r *relay) {
 	s.connection = connection
 	s.replies = bufio.NewScanner(connection)
 	s.write(append([]byte(`["hello",{"version":2}]`+"\n"), s.latestWrite...))
+	// A relay listens before it resumes from its checkpoint, and answers only once it has added that layer and erased its secrets.
+	if !s.replies.Scan() {
+		s.t.Fatalf("the connection ended before the welcome: %v", s.replies.Err())
+	}
 }
 
 func (s *source) write(data []byte) {
