@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	"net"
 	"net/netip"
 	"os"
 	"os/exec"
@@ -27,6 +26,7 @@ import (
 	"github.com/kalvane/kalcount/internal/testnet/layout"
 	"github.com/kalvane/kalcount/internal/testnet/workload"
 	"github.com/kalvane/kalcount/tests/harness"
+	"github.com/kalvane/kalcount/tests/lightrelay"
 )
 
 var (
@@ -249,9 +249,6 @@ func (r *run) startRelays(id protocol.RoundID) {
 	}
 	r.relays.Go(r.traceReceivedBytes)
 	settings := &node.Settings{Chain: r.files.BuildChain()}
-	listener, err := net.Listen("unix", filepath.Join(r.t.TempDir(), "events"))
-	assert.RequireNoError(r.t, err)
-	defer listener.Close()
 	r.t.Cleanup(r.relays.Wait)
 	start := time.Now()
 	interval := id.Time().Add(-r.files.Measurement.Schedule.EnrollWindow).Sub(start) * 3 / 4 / time.Duration(r.relayCount)
@@ -259,7 +256,7 @@ func (r *run) startRelays(id protocol.RoundID) {
 		if !r.startsAtOnce {
 			time.Sleep(time.Until(start.Add(time.Duration(index) * interval)))
 		}
-		connectSourceOnce(r.t, listener, r.startRelay(index, settings))
+		r.startRelay(index, settings)
 	}
 }
 
@@ -351,23 +348,11 @@ func waitForResult(ctx context.Context, client *results.Client, id protocol.Roun
 }
 
 func (r *run) checkResult(view *results.View) {
-	id := view.Round.ID
-	expected := make([]int64, len(view.Totals.Counters))
-	excludedCount := 0
-	inclusions := map[string]protocol.Inclusion{}
-	for index, listed := range view.Result.Roster.Relays {
-		inclusions[listed.Name] = view.Result.Proposal.Inclusions[index]
-	}
-	for index, listed := range r.files.Relays {
-		if inclusions[listed.Name] == protocol.Included {
-			expected[len(expected)-1] += getRelayValue(index)
-		} else if index >= r.slowRelayCount && index < r.relayCount-r.missingRelayCount {
-			excludedCount++
-		}
-	}
-	if excludedCount > 0 {
-		r.t.Errorf("round %s excludes %d healthy relays", id, excludedCount)
-	} else if !slices.Equal(view.Totals.Counters, expected) {
-		r.t.Errorf("round %s has the totals %v, expected zeros and then %d", id, view.Totals.Counters, expected[len(expected)-1])
+	excludedIndexes, err := lightrelay.CheckTotals(view.Result, r.files.Relays)
+	healthyIndexes := slices.DeleteFunc(excludedIndexes, func(index int) bool { return index < r.slowRelayCount || index >= r.relayCount-r.missingRelayCount })
+	if len(healthyIndexes) > 0 {
+		r.t.Errorf("round %s excludes %d healthy relays", view.Round.ID, len(healthyIndexes))
+	} else if err != nil {
+		r.t.Errorf("round %s: %v", view.Round.ID, err)
 	}
 }
