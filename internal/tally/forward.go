@@ -21,8 +21,9 @@ const (
 	// costs the keeper a write, and signatures verify faster in batches. See journal/keeper-cpu.md.
 	minBatchLength = 128
 	batchInterval  = 40 * time.Millisecond
-	// maxCachedSize bounds the bytes of stored encapsulations that wait in memory for a keeper's free slot.
-	maxCachedSize = 8 << 20
+	// maxCachedSize bounds the bytes of stored encapsulations that wait in memory for a keeper's free slot. It exceeds
+	// what batchesInFlight takes at once from six keepers' queues.
+	maxCachedSize = 16 << 20
 	// A keeper is behind while it has left minBacklogLength parts unanswered, one of them for maxPartDelay. The first keeps
 	// a distant keeper or a slow disk busy, and the second a fast one.
 	minBacklogLength = maxBatchLayerCount
