@@ -38,3 +38,15 @@ assigns each event to a tick. It exceeds 2 million events per second, and was le
 **Change.** The roster parser now sizes its rows from the number of lines. For 100,000 relays it allocates 51 MB instead
 of 92 MB. No gain in time was measurable: medians of five alternating runs were 188 ms before and 196 ms after, and
 single runs ranged from 114 to 226 ms.
+
+## Collectors without the relays' CPU time
+
+**Problem.** In `full-size.toml` the relays take about 20 ms each per round, and share the cores and the disk with the collectors. The turnaround of v0.3.0 was 7.3 to 8.2 s on one disk and 4.1 to 4.8 s in memory at the design stage, but 1.7 to 2.1 s under a scripted load generator.
+
+| Relays of the generator | Finding |
+|---|---|
+| A script of the requests, as at the design stage | It had no probes, backoff or failover, and would have needed the grants written a second time. Its fast retries exaggerated a collapse at 250,000 relays. |
+| The product's state machine, with files in memory | It follows every change of the protocol. 3,000 relays took 530 KB each at the peak, and 3.8 ms per round, of which 1.2 verified and parsed the descriptor. |
+| **The same, with one parsed descriptor per process, no stored data, and masks computed ahead** | 240 KB each. About 1 ms of a relay's time remains in the bursts of enrollments and reports. |
+
+`tests/lightrelay` has those relays for both `swarm` and `tests/links`. Each adds the square of its number in place of its noise, so a wrong set gives a wrong total. The noise fraction is 0.6, since a top-up would hide that.

@@ -131,3 +131,37 @@ A profile by 10 ms shows that the relays' and sources' tick fills all cores for 
 |---|---|
 | The tally does not save the certificate | Built, and not kept: 117 ms (104 to 135) against 119 (99 to 133), nine rounds each. |
 | The ledger does not save the proposal that the register holds | Not built. That copy keeps a second masked sum from leaving a tally whose register file is corrupt. |
+
+## A large vector between replicated collectors
+
+The target is 1.25 times the roofline at 100 Mbit/s and round trips of 150 ms, with 8,000 counters, 250 countries and three nodes per collector. **It is missed: 9.1 s against 4.65.**
+`tests/links` ran that network with 1,200 relays, Reno, no loss and a grace period of 40 s, once per row, on 3 cores. A scratch build logged every call between collectors. A sum has 328 KB, and the proposal 367.
+
+| Step | Round trips | MB through one link | Roofline, s | Measured | With warm windows |
+|---|---|---|---|---|---|
+| Read and close the shards | 2 | | 0.30 | 0.35 | 0.33 |
+| The draft's register, and the draft set | 2 | 0.73 | 0.36 | 0.95 | 0.35 |
+| Consent and approval | 3 | | 0.45 | 0.67 | 0.65 |
+| Keeper 0: proposal, agreement, ballot | 3 | 2.5 | 0.65 | 2.03 | 1.39 |
+| The other keepers' ballots | 2 | 1.4 | 0.41 | 2.00 | 0.94 |
+| Releases to the tally | 2 | 2.0 | 0.46 | 1.37 | 1.06 |
+| Releases to the keepers, and receipts | 1 | 11.8 | 1.09 | 1.77 | 1.21 |
+| Until the result is published | 15 | 18.4 | **3.72** | **9.1** | **5.9** |
+
+I expected the bytes to matter, and they are a sixth of it. Linux resets the congestion window of an idle connection to ten segments, so 330 KB take five round trips and 2 MB take eight. Seven such transfers follow one another, which adds about 29 round trips.
+The last column sets `net.ipv4.tcp_slow_start_after_idle = 0` on every collector, in their first round, so some connections had never grown a window. No socket option has that effect for an unprivileged process, and the [operators' manual](../docs/collector-operators.md#large-networks) now recommends the setting.
+The traces also showed work that was done twice: a vote that went to a keeper's next node while the first was sending its ballot, a second coordinator, and many nodes that fetched the whole result from one.
+
+Because the cost of a transfer is logarithmic in its size, each overlap gains at most one slow start. The gains are derived from the traces, and none was built.
+
+| Option | Gain, s | Why not |
+|---|---|---|
+| The proposal travels encrypted during the consent, and the approval releases its key | 0.65 | Two masked sums must never reach the keepers. A second key would become part of that guarantee. |
+| The agreement names the proposal by its digest | 0 | The ballot that follows would then pay the slow start of that connection. |
+| The other keepers pass the offered proposal to their siblings while keeper 0 votes | 0.8 | It needs a cache and a fallback in the code that decides a vote. |
+| The encrypted sum goes to the tally with the vote | 0.7 | The tally would keep the ciphertext of an aborted round, which the keepers' erasure could not reach. |
+| Keepers send their releases to each other | 1.3 | The tally cannot know that all have arrived, so it needs a wait and a second way to assemble the result. It is the best of these. |
+| Each large message is striped over four connections | 1.9 | Reassembly and its memory limits in the transport. It would also help on lossy paths. |
+| Padding warms each connection one step ahead | 2.5 | It doubles the bytes, which are the limit on slower links. |
+
+Even all of the first five would leave 5.6 s, which the one setting nearly gives. A daily result that comes 30 minutes after the round's end does not justify them.

@@ -128,3 +128,33 @@ The tally hashed each report twice and verified its signature: 33, 33 and 78 us 
 
 A report whose digest is absent or wrong is judged by its signature, so stored reports of earlier releases need no migration. What is lost is a second line behind TLS: whoever could forge records of an established connection, without the relay's key, could now change a report. The same attacker could already forge the tally's confirmation or the relay's consent.
 The change saves 111 us, and adds 46 bytes to a report. An HMAC as the salt would also have saved the relay's 25 us, but a report stored by v0.3.0 would then need a second rule for its record.
+
+## Protocol 4
+
+Grants and audits had raised the figure well above that of v0.3.0, and the target was 0.45 times the latter. A relay now has about eight exchanges per round: three statuses, the time, 1.7 grants, the enrollment and the report.
+The local profiles are of `swarm` with 3,000 relays on 3 cores of a busy machine, where equal runs differ by 30%. So each change is judged by its own category, in microseconds per relay and round.
+
+| Change | Gain by itself |
+|---|---|
+| The digest above | Hashes and signature from 144 to 27 |
+| Sockets are read and written with `RawSyscall` | The runtime's monitor thread from 118 to 32, and the scheduler from 90 to 54. In a keeper, from 46 to 36 and none. |
+| Fewer threads | With 6,500 relays on 32 cores, two rounds each: 1,114 and 1,007 with 16 threads, 789 and 814 with 5. The reports took 0.35 to 0.54 s with either. The limit is now 8, which leaves more for handshakes and larger rosters. That value was not compared by itself. |
+| No closures for a frame's read limit, and no list for a lookup of a collector | They were 12% of the allocations, and 5% of their bytes. The time was not resolved. |
+| 16 MiB of enrollments in memory instead of 8 | At most 30, which reading them back from the log took on 32 cores. Not measured alone. |
+
+**The monitor thread.** I had taken it for a fixed cost of the runtime. But every `syscall.Syscall` wakes it from its long sleep, after which it polls every 20 us, and a write on loopback outlasts that interval, so it also handed the processor to another thread. A non-blocking socket needs neither.
+The test network wraps its sockets, which bypassed the change in the first run at full size. Its wrapper now calls the same functions.
+
+**Threads.** With 16, a burst made requests queue at the mutexes until about 200 held the whole budget for reports, and each further one then got a goroutine and a new stack. Collection and spinning also grow with the idle processors.
+
+| Failed or not built | Finding |
+|---|---|
+| A timer slack of 300 us for the collectors | 1,078 and 1,041 against 1,114 and 1,007, and slower enrollments |
+| A limit on the running workers instead of the threads | A worker may block on a slow peer, so the limit would need a timeout, and would slow down slow links. |
+| The grant of a report also carries the time | About 75 us and a round trip. The relay would have to seal before its reading, and hold a grant while that reading fails its checks. It is the largest gain left. |
+| No grant for an enrollment on a link that was fast | About 100 us, but only above several Gbit/s, and the link may have become slower. |
+| More room for garbage | About 50 us for 40 MiB more, with a peak that is near 256 MiB already |
+| Edge-triggered polling | Up to 30 us. A late event for bytes that have been read would block a worker. |
+
+**Roofline.** In the profile at full size, the kernel's part of the socket reads and writes was 290 us, of which about 90 wake the relay's process on loopback. Hashing took 41, and TLS's cryptography about 60. With the vectors and the log that is 0.42 ms of that run's 1.37, before any encoding, scheduling or collection,
+on a machine where v0.3.0 took 1.57. The target of 0.45 times would leave 0.29 ms for all of those, which took 0.95. It needs fewer exchanges, not faster ones.
