@@ -12,6 +12,7 @@ import (
 	"github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/backup"
+	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
 	"github.com/kalvane/kalcount/internal/follow"
@@ -105,7 +106,7 @@ func TestReplayedAndForgedRostersAreRefused(t *testing.T) {
 	assert.ExpectError(t, f.offer(skipped, 13), "not after the latest approval")
 
 	valid := f.sign(15)
-	otherSigner, err := parseTestRoster(t, 15).Sign(configtest.NewKey(1), f.now)
+	otherSigner, err := parseTestRoster(t, 15).Sign(configtest.NewKey(1), f.now, codec.Digest{})
 	assert.RequireNoError(t, err)
 	signatureLine, _, _ := strings.Cut(valid, " key ")
 	_, oldSignature, _ := strings.Cut(skipped, " key ")

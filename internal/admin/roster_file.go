@@ -124,7 +124,7 @@ func signRoster(output io.Writer, path, keyPath, networkPath, outputPath string,
 		}
 		inputPaths, networkDigest = append(inputPaths, networkPath), chain[0].ComputeDigest()
 	}
-	text, err := file.Roster.SignForNetwork(key, now, networkDigest)
+	text, err := file.Roster.Sign(key, now, networkDigest)
 	if err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
 	"github.com/kalvane/kalcount/internal/roster"
@@ -33,7 +34,7 @@ func newPeriodFollower(t *testing.T, setting string) *periodFollower {
 }
 
 func (f *periodFollower) offerRoster(signedAt time.Time) error {
-	text, err := f.roster.Sign(configtest.NewKey(configtest.MaintainersKeyNumber), signedAt)
+	text, err := f.roster.Sign(configtest.NewKey(configtest.MaintainersKeyNumber), signedAt, codec.Digest{})
 	assert.RequireNoError(f.t, err)
 	_, err = ApproveSigned(f.cfg, text, f.now, approval.Version{})
 	return err

@@ -41,13 +41,9 @@ func encodeSignedMessage(signedAt time.Time, csvText []byte) []byte {
 	return fmt.Appendf(nil, "kalcount/v2/roster\x00%s\x00%s", formatTime(signedAt), codec.HashBytes(csvText))
 }
 
-// Sign returns the file of a valid roster with a signature line. signedAt orders the files of one key.
-func (r *Roster) Sign(key identity.PrivateKey, signedAt time.Time) ([]byte, error) {
-	return r.SignForNetwork(key, signedAt, codec.Digest{})
-}
-
-// SignForNetwork is Sign for the network whose first generation has the given digest. The zero digest names none.
-func (r *Roster) SignForNetwork(key identity.PrivateKey, signedAt time.Time, network codec.Digest) ([]byte, error) {
+// Sign returns the file of a valid roster with a signature line. signedAt orders the files of one key. network is the digest of
+// the first generation of the only network that may follow the roster, or zero for any.
+func (r *Roster) Sign(key identity.PrivateKey, signedAt time.Time, network codec.Digest) ([]byte, error) {
 	var csvText bytes.Buffer
 	if network != (codec.Digest{}) {
 		fmt.Fprintf(&csvText, "%s%s\n", networkPrefix, network)
@@ -75,7 +71,7 @@ func VerifySignature(text []byte, key identity.PublicKey) (signedAt time.Time, e
 	return signedAt, nil
 }
 
-// FindNetwork returns the hexadecimal digest that SignForNetwork has written to text, or the empty string.
+// FindNetwork returns the hexadecimal digest that Sign has written to text, or the empty string.
 func FindNetwork(text []byte) string {
 	for line := range bytes.Lines(text) {
 		if network, isFound := bytes.CutPrefix(line, []byte(networkPrefix)); isFound {

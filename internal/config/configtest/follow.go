@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/roster"
 )
@@ -35,7 +36,7 @@ func SignRoster(t *testing.T, relayCount int, signedAt time.Time) string {
 	t.Helper()
 	relays, err := roster.Parse("roster.csv", []byte(FormatRoster(relayCount)))
 	assert.RequireNoError(t, err)
-	text, err := relays.Sign(NewKey(MaintainersKeyNumber), signedAt)
+	text, err := relays.Sign(NewKey(MaintainersKeyNumber), signedAt, codec.Digest{})
 	assert.RequireNoError(t, err)
 	return string(text)
 }
