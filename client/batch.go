@@ -17,8 +17,8 @@ import (
 // it is empty, so at most one of a batch's IDs commits.
 type batch struct {
 	*Client
-	// offeredID is the ID in the current connection's welcome.
-	offeredID       string
+	// welcomeBatchID is the ID in the current connection's welcome.
+	welcomeBatchID  string
 	isLinkRequested bool
 	// isCommitted can be set before Close, if an earlier attempt has committed Options.BatchID. Further events are then dropped.
 	isCommitted bool
@@ -85,7 +85,7 @@ func (b *batch) beginAttempt() stream.Hello {
 	hello := stream.Hello{Batch: true, BatchReceipt: true}
 	b.runLocked(func() {
 		b.buffer.Rewind()
-		b.offeredID = ""
+		b.welcomeBatchID = ""
 		hello.BatchID = b.status.BatchID
 	})
 	return hello
@@ -118,8 +118,8 @@ func (b *batch) requireAllEvents() {
 
 func (b *batch) writeBatch(ctx context.Context, connection io.Writer) {
 	b.buffer.Lock()
-	isWelcomed := b.buffer.WaitUntil(ctx, func() bool { return b.offeredID != "" })
-	id := b.offeredID
+	isWelcomed := b.buffer.WaitUntil(ctx, func() bool { return b.welcomeBatchID != "" })
+	id := b.welcomeBatchID
 	b.buffer.Unlock()
 	if !isWelcomed || b.buffer.WriteFlushed(ctx, connection) != nil {
 		return
@@ -145,7 +145,7 @@ func (b *batch) handleReply(reply stream.Message) {
 	case stream.Welcome:
 		b.runLocked(func() {
 			b.requireAllEvents()
-			b.offeredID = reply.BatchID
+			b.welcomeBatchID = reply.BatchID
 			b.recordCounting(reply.BatchID != "", reply.Reason)
 		})
 	case stream.Received:

@@ -47,7 +47,7 @@ func TestGroupsAreFullWhateverIsMissing(t *testing.T) {
 	s := newScenario(byteStatistic, exitCount, 0, nil)
 	s.missingFraction = 0.37
 	n := newSimulatedNetwork(t, s)
-	for index, g := range n.describeGroups(&n.AuditTargets[0], n.drawRound(t)) {
+	for index, g := range n.buildGroups(&n.AuditTargets[0], n.drawRound(t)) {
 		if g.relayCount != projection.GroupSize && g.relayCount != projection.GroupSize+1 {
 			t.Errorf("group %d has %g relays, expected 32 or 33", index, g.relayCount)
 		}

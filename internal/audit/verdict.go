@@ -70,7 +70,7 @@ type group struct {
 // judgeRelays takes the unmasked sums of target, with nil for an omitted group.
 func (r *Round) judgeRelays(target *projection.Target, p *partitions, opened [][]uint64, options Options) *Report {
 	report := &Report{Round: r.ID.String(), Statistic: target.Name, RelayCount: len(p.members), GroupCount: len(opened), Findings: []Finding{}}
-	groups := r.describeGroups(target, p)
+	groups := r.buildGroups(target, p)
 	layout := r.ComputeParityLayouts()[target.Name]
 	var openedCounts, outCounts [projection.PartitionCount]float64
 	for index, words := range opened {
@@ -127,8 +127,8 @@ func chooseVerdict(chance float64, openedCount int, options Options) Verdict {
 	return ""
 }
 
-// describeGroups expects of each relay the greater of its share of the listed weight and an equal share.
-func (r *Round) describeGroups(target *projection.Target, p *partitions) []group {
+// buildGroups expects of each relay the greater of its share of the listed weight and an equal share.
+func (r *Round) buildGroups(target *projection.Target, p *partitions) []group {
 	var listedCount, listedWeight float64
 	for index := range r.Relays.Relays {
 		if relay := &r.Relays.Relays[index]; relay.Roles.Has(target.Role) {

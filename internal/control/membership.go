@@ -228,15 +228,15 @@ func (p *nodePlanner) replaceNode(slot int, address string) (NodeChange, error) 
 
 // copyMemberships keeps later records outside the state directory, for backups and for a start without that directory. It
 // omits them if they give this node's slot to another address: the installed records are how a node knows its own.
-func (n *Node) copyMemberships(chain network.Chain, offered network.Memberships) error {
+func (n *Node) copyMemberships(chain network.Chain, received network.Memberships) error {
 	key := n.Key.Public()
 	installed, err := n.LoadMemberships()
-	offered = slices.DeleteFunc(slices.Clone(offered), func(record *network.Membership) bool { return !installed.Accepts(record) || record.Version == 0 })
-	if err != nil || len(offered) == 0 {
+	received = slices.DeleteFunc(slices.Clone(received), func(record *network.Membership) bool { return !installed.Accepts(record) || record.Version == 0 })
+	if err != nil || len(received) == 0 {
 		return err
 	}
 	own := chain.ResolveCollector(key, n.Now().Unix(), installed).ListAddresses()
-	next := chain.ResolveCollector(key, n.Now().Unix(), installed.Merge(key, offered...)).ListAddresses()
+	next := chain.ResolveCollector(key, n.Now().Unix(), installed.Merge(key, received...)).ListAddresses()
 	if n.Slot >= len(own) || slices.Index(next, own[n.Slot]) != n.Slot {
 		return nil
 	}
@@ -245,6 +245,6 @@ func (n *Node) copyMemberships(chain network.Chain, offered network.Memberships)
 		if err != nil {
 			return err
 		}
-		return n.SaveMemberships(installed.Merge(key, offered...))
+		return n.SaveMemberships(installed.Merge(key, received...))
 	})
 }

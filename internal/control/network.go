@@ -95,26 +95,26 @@ func (n *Node) copyNetwork(source networkAnswer) error {
 	return n.updateNetwork(merge)
 }
 
-// removeForeignMoves cuts offered before a successor that moves this replicated keeper, unless its operator has endorsed that at
+// removeForeignMoves cuts remote before a successor that moves this replicated keeper, unless its operator has endorsed that at
 // one of its nodes. Whoever has one node's disk can sign an endorsement, and would receive the shares at the new address.
-func (n *Node) removeForeignMoves(files *NetworkFiles, offered network.Chain) network.Chain {
+func (n *Node) removeForeignMoves(files *NetworkFiles, remote network.Chain) network.Chain {
 	key := n.Key.Public()
 	memberships, _ := n.listMemberships(key) // The network files' addresses are then the only ones.
 	own := files.Chain.ResolveCollector(key, math.MaxInt64, memberships)
 	if !files.Chain.IsReplicatedKeeper(own) {
-		return offered
+		return remote
 	}
-	for index := len(files.Chain); index < len(offered); index++ {
-		addresses := offered.ResolveCollector(key, offered[index].Start, memberships).ListAddresses()
-		if !slices.Equal(addresses, own.ListAddresses()) && !files.Decision.Endorsed.IsSameProposal(offered[index]) {
-			return offered[:index]
+	for index := len(files.Chain); index < len(remote); index++ {
+		addresses := remote.ResolveCollector(key, remote[index].Start, memberships).ListAddresses()
+		if !slices.Equal(addresses, own.ListAddresses()) && !files.Decision.Endorsed.IsSameProposal(remote[index]) {
+			return remote[:index]
 		}
 	}
-	return offered
+	return remote
 }
 
-func (n *Node) mergeDecision(files *NetworkFiles, offered succession.Decision) error {
-	merged := files.Decision.Merge(offered)
+func (n *Node) mergeDecision(files *NetworkFiles, remote succession.Decision) error {
+	merged := files.Decision.Merge(remote)
 	if hasEqualEncoding(merged, files.Decision) {
 		return nil
 	}
@@ -128,12 +128,12 @@ func (n *Node) mergeDecision(files *NetworkFiles, offered succession.Decision) e
 	return err
 }
 
-func (n *Node) mergeCommitted(files *NetworkFiles, offered network.Chain) (err error) {
-	if extended := succession.AppendCommitted(files.Chain, offered); len(extended) > len(files.Chain) {
+func (n *Node) mergeCommitted(files *NetworkFiles, remote network.Chain) (err error) {
+	if extended := succession.AppendCommitted(files.Chain, remote); len(extended) > len(files.Chain) {
 		_, err = n.adoptChain(files, extended)
 	}
 	known := files.GetEndorsedChain()
-	if completed := known.WithEndorsed(offered); !slices.Equal(completed, known) {
+	if completed := known.WithEndorsed(remote); !slices.Equal(completed, known) {
 		files.Committed = completed
 	}
 	return err

@@ -42,7 +42,7 @@ type Selector struct {
 	RetryLimit time.Duration
 	// HoldTime is that of the request that the node in use has not answered, or 0 unless that is one for a grant.
 	HoldTime time.Duration
-	// UrgentHeartbeatInterval, unless it is 0, bounds how long the node in use may be silent. It also applies to a tally's only
+	// UrgentHeartbeatInterval, unless it is 0, bounds how long the node in use may be unresponsive. It also applies to a tally's only
 	// node, since only a request shows that a connection has not survived a reboot.
 	UrgentHeartbeatInterval time.Duration
 
@@ -125,7 +125,7 @@ func (s *Selector) Step(alarm *node.Alarm, waitingSince time.Time, isIdle bool) 
 		if alarm.PollElapsed(s.searchedAt, delay) {
 			// Each unanswered probe slows the search, in case the nodes are only busy.
 			s.searchedAt, s.searchDelay = alarm.Now, s.computeDialTime()*time.Duration(len(s.probes)+1)
-			// An address whose probe is still running takes no turn, or silent nodes would delay the dial of one that is back.
+			// An address whose probe is still running takes no turn, or unresponsive nodes would delay the dial of one that is back.
 			for range addresses {
 				if address := s.takeSearchAddress(); !s.isProbing(address) {
 					return []string{address}
@@ -146,7 +146,7 @@ func (s *Selector) Step(alarm *node.Alarm, waitingSince time.Time, isIdle bool) 
 		if alarm.PollElapsed(waitingSince, delay) && alarm.PollElapsed(s.answeredAt, interval) {
 			return []string{s.Address}
 		}
-	// A silent node would hold a long poll for ever. The heartbeat also finds the preferred node once it is back.
+	// An unresponsive node would hold a long poll for ever. The heartbeat also finds the preferred node once it is back.
 	case alarm.PollElapsed(s.answeredAt, s.heartbeatInterval),
 		s.Address != addresses[0] && alarm.PollElapsed(s.heartbeatAt, s.heartbeatInterval),
 		s.answeredAt.Before(s.revisionProbeTime) && alarm.PollDeadline(s.revisionProbeTime):
@@ -156,7 +156,7 @@ func (s *Selector) Step(alarm *node.Alarm, waitingSince time.Time, isIdle bool) 
 	return nil
 }
 
-// ComputeSearchTime returns how much longer a relay takes to pass unresponsiveCount silent nodes than to leave one.
+// ComputeSearchTime returns how much longer a relay takes to pass unresponsiveCount unresponsive nodes than to leave one.
 // admission is what its node has announced.
 func ComputeSearchTime(unresponsiveCount int, admission protocol.Admission, round *protocol.Round) time.Duration {
 	return (minProbeTimeout + computeSpread(admission, round)) * time.Duration(max(unresponsiveCount*(unresponsiveCount+1)/2-1, 0))

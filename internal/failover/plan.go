@@ -22,7 +22,7 @@ type plan struct {
 	// members is indexed by slot, and addresses is in order of preference. Its first memberCount are those of members.
 	members, addresses []string
 	memberCount        int
-	// heartbeatInterval is how long the node in use may be silent while no request is waiting. A round's descriptor is
+	// heartbeatInterval is how long the node in use may be unresponsive while no request is waiting. A round's descriptor is
 	// due a round before its start, so half a round leaves time to get it from another node.
 	heartbeatInterval time.Duration
 	// The interval between the probes that follow a request stays well within stallTimeout, which their answers can restart.

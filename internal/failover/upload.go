@@ -9,7 +9,7 @@ import (
 const (
 	// maxUngrantedSize is the protocol.EstimateMessageSize of a report that fits in one packet, as a request for its grant would.
 	maxUngrantedSize = 2 << 10
-	// minHoldTime and holdMargin add up to probeDelay, so a relay leaves a silent node as soon as after any other request.
+	// minHoldTime and holdMargin add up to probeDelay, so a relay leaves an unresponsive node as soon as after any other request.
 	minHoldTime, holdMargin = 400 * time.Millisecond, 200 * time.Millisecond
 	// ProgressTimeout is the time after a node's latest sign of progress for which an upload counts as being served.
 	ProgressTimeout = probeDelay + minProbeTimeout

@@ -24,20 +24,20 @@ type Usage struct {
 
 // Merge applies round, whose file has the given version. Between two files with one number, the later round decides.
 func (u Usage) Merge(version approval.Version, round *protocol.Round, isSigned bool) Usage {
-	offered := Usage{version, round, isSigned, round.ID}
+	candidate := Usage{version, round, isSigned, round.ID}
 	if u.Witness == nil || version.Number > u.Number {
-		return offered
+		return candidate
 	}
 	isLater := round.ID > u.Witness.ID || round.ID == u.Witness.ID && round.Supersedes(u.Witness)
 	if version == u.Version {
 		u.FirstRound = min(u.FirstRound, round.ID)
-		offered.FirstRound = u.FirstRound
+		candidate.FirstRound = u.FirstRound
 		if isSigned != u.IsSigned {
 			isLater = isSigned
 		}
 	}
 	if version.Number == u.Number && isLater {
-		return offered
+		return candidate
 	}
 	return u
 }

@@ -16,9 +16,9 @@ import (
 // maxDraftSetCount bounds a record. Each node of the tally signs only sets that cover all that it knows.
 const maxDraftSetCount = 2 * network.MaxTallyNodeCount
 
-// mergeDraftSets adds the offered sets that say something new about an entry without a result.
-func mergeDraftSets(entry *Entry, offered []protocol.DraftSet) error {
-	for _, set := range offered {
+// mergeDraftSets adds the received sets that say something new about an entry without a result.
+func mergeDraftSets(entry *Entry, received []protocol.DraftSet) error {
+	for _, set := range received {
 		if set.Descriptor != entry.Round.Digest || entry.DraftSet.Covers(set) {
 			continue
 		}
@@ -46,15 +46,15 @@ func (e *Entry) setDraftSets(sets []protocol.DraftSet) {
 	e.DraftSet = protocol.CombineDraftSets(sets...)
 }
 
-// mergeLateDisputes adds the offered sets that have a new late dispute. proposal is that of the entry's result.
-func mergeLateDisputes(entry *Entry, proposal *protocol.Proposal, offered []protocol.DraftSet) error {
+// mergeLateDisputes adds the received sets that have a new late dispute. proposal is that of the entry's result.
+func mergeLateDisputes(entry *Entry, proposal *protocol.Proposal, received []protocol.DraftSet) error {
 	isIrrelevant := func(relayIndex int) bool {
 		isListed := relayIndex >= 0 && relayIndex < len(proposal.Inclusions)
 		_, isFlagged := slices.BinarySearch(proposal.Disputed, relayIndex)
 		_, isKnown := slices.BinarySearch(entry.LateDisputes, relayIndex)
 		return !isListed || isFlagged || isKnown || proposal.Inclusions[relayIndex] != protocol.Included
 	}
-	for _, set := range offered {
+	for _, set := range received {
 		added := slices.DeleteFunc(slices.Clone(set.Conflicts), isIrrelevant)
 		if set.Descriptor != proposal.Descriptor || len(added) == 0 {
 			continue
@@ -143,7 +143,7 @@ func (l *Ledger) requestHalfOfKeepers(generation *network.Generation, request *p
 		nodes, minCount := l.listUsableNodes(keeper.PublicKey)
 		var endpoints []network.Collector
 		for _, p := range nodes {
-			// A silent node would delay the next attempt until the timeout.
+			// An unresponsive node would delay the next attempt until the timeout.
 			if p.sync.LastError == nil {
 				endpoints = append(endpoints, p.Collector)
 			}

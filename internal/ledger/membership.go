@@ -39,8 +39,8 @@ func (l *Ledger) amendsChain(membership *network.Membership) bool {
 //
 // isFromOwnNode is set for installed records and a sibling's answer. Only those move the addresses to which a node sends
 // shares, because whoever has one node's disk can sign a record.
-func (l *Ledger) adoptMemberships(isFromOwnNode bool, offered ...protocol.CollectorMembership) {
-	for _, record := range offered {
+func (l *Ledger) adoptMemberships(isFromOwnNode bool, received ...protocol.CollectorMembership) {
+	for _, record := range received {
 		if record.Collector == l.key && !isFromOwnNode && l.GetChain().IsReplicatedKeeper(l.resolveCollector(l.key)) {
 			continue
 		}

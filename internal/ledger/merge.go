@@ -155,8 +155,8 @@ func (l *Ledger) setRound(entry *Entry, round *protocol.Round) {
 
 // mergeProposal adopts a proposal only with the vote of keeper 0. described is the descriptor of evidence, or nil.
 func (l *Ledger) mergeProposal(entry *Entry, described *protocol.Round, evidence *protocol.Evidence) error {
-	offered := protocol.Inventory{Votes: protocol.CollectSigners(evidence.Votes)}
-	if evidence.Proposal == nil || evidence.Proposal == entry.Proposal || !offered.Votes.Has(0) || entry.IsAborted() {
+	received := protocol.Inventory{Votes: protocol.CollectSigners(evidence.Votes)}
+	if evidence.Proposal == nil || evidence.Proposal == entry.Proposal || !received.Votes.Has(0) || entry.IsAborted() {
 		return nil
 	}
 	round := entry.Round
@@ -164,22 +164,22 @@ func (l *Ledger) mergeProposal(entry *Entry, described *protocol.Round, evidence
 		round = described
 	}
 	var err error
-	offered.Proposal, err = round.VerifyProposal(evidence.Proposal)
+	received.Proposal, err = round.VerifyProposal(evidence.Proposal)
 	if err != nil {
 		return err
 	}
-	if !entry.Inventory.LacksProposal(offered, entry.GetAllKeepers()) {
+	if !entry.Inventory.LacksProposal(received, entry.GetAllKeepers()) {
 		return nil
 	}
 	votes := make([]protocol.Signature, len(entry.Votes))
-	if err := addSignatures(votes, evidence.Votes, offered.Proposal, entry.VerifyVote); err != nil {
+	if err := addSignatures(votes, evidence.Votes, received.Proposal, entry.VerifyVote); err != nil {
 		return err
 	}
 	if round != entry.Round {
 		l.setRound(entry, round)
 	}
 	entry.Proposal = evidence.Proposal
-	entry.Inventory.Proposal = offered.Proposal
+	entry.Inventory.Proposal = received.Proposal
 	entry.Votes = votes
 	return nil
 }
@@ -199,9 +199,9 @@ func mergeReceipts(entry *Entry, evidence *protocol.Evidence) error {
 	return addSignatures(entry.Receipts, evidence.Receipts, entry.Summary, entry.VerifyReceipt)
 }
 
-// addSignatures copies into known each offered signature on subject that it lacks, up to the first invalid one.
-func addSignatures(known, offered []protocol.Signature, subject codec.Digest, verify func(int, codec.Digest, protocol.Signature) error) error {
-	for index, signature := range offered {
+// addSignatures copies into known each received signature on subject that it lacks, up to the first invalid one.
+func addSignatures(known, received []protocol.Signature, subject codec.Digest, verify func(int, codec.Digest, protocol.Signature) error) error {
+	for index, signature := range received {
 		isKnown := index < len(known) && isSigned(known[index])
 		if !isSigned(signature) || isKnown {
 			continue

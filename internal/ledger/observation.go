@@ -65,15 +65,15 @@ func (l *Ledger) updateObservations(alarm *node.Alarm) (signed []*protocol.Evide
 
 // mergeObservations keeps one observation per collector, the same at every node whatever the order of arrival.
 func mergeObservations(entry *Entry, evidence *protocol.Evidence) error {
-	for index, offered := range evidence.Observations {
-		if !isSigned(offered.Signature) || index < len(entry.Observations) && !offered.Supersedes(&entry.Observations[index]) {
+	for index, received := range evidence.Observations {
+		if !isSigned(received.Signature) || index < len(entry.Observations) && !received.Supersedes(&entry.Observations[index]) {
 			continue
 		}
-		if err := entry.VerifyObservation(index, &offered); err != nil {
+		if err := entry.VerifyObservation(index, &received); err != nil {
 			return err
 		}
 		entry.Observations = resize(entry.Observations, len(entry.Network.Keepers)+1)
-		entry.Observations[index] = offered
+		entry.Observations[index] = received
 	}
 	return nil
 }

@@ -133,16 +133,16 @@ func (c Chain) FindAmendedGeneration(key identity.PublicKey, now int64) *Generat
 // Memberships holds verified records of one collector: the latest for each generation.
 type Memberships []*Membership
 
-// Accepts reports whether offered, which may be nil, supersedes the record of its generation.
-func (m Memberships) Accepts(offered *Membership) bool {
-	return offered != nil && !slices.ContainsFunc(m, func(known *Membership) bool {
-		return known.Generation == offered.Generation && !offered.Supersedes(known)
+// Accepts reports whether received, which may be nil, supersedes the record of its generation.
+func (m Memberships) Accepts(received *Membership) bool {
+	return received != nil && !slices.ContainsFunc(m, func(known *Membership) bool {
+		return known.Generation == received.Generation && !received.Supersedes(known)
 	})
 }
 
-// Merge returns m with the offered records that it accepts, and that key has signed. It does not modify m.
-func (m Memberships) Merge(key identity.PublicKey, offered ...*Membership) Memberships {
-	for _, record := range offered {
+// Merge returns m with the received records that it accepts, and that key has signed. It does not modify m.
+func (m Memberships) Merge(key identity.PublicKey, received ...*Membership) Memberships {
+	for _, record := range received {
 		if m.Accepts(record) && record.Verify(key) == nil {
 			m = slices.DeleteFunc(slices.Clone(m), func(known *Membership) bool { return known.Generation == record.Generation })
 			m = append(m, record)

@@ -11,7 +11,7 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-// partialJoinDelay is how long a node that may join partially waits for the silent peers. It exceeds minTimeout, so
+// partialJoinDelay is how long a node that may join partially waits for the unresponsive peers. It exceeds minTimeout, so
 // that one lost message does not end the wait.
 const partialJoinDelay = minTimeout * 5 / 4
 
@@ -40,7 +40,7 @@ func (r *Register) join() {
 				responses[index] = nil
 			}
 		}
-		// If only unreachable peers are silent, the duration is that of the timeout, and says nothing of the others.
+		// If only unreachable peers are unresponsive, the duration is that of the timeout, and says nothing of the others.
 		if answerCount == peerCount || answerCount+countRefusals(errs) < max(nodes.reachableCount, 1) {
 			r.recordDuration(r.env.GetUptime()-startUptime, answerCount == peerCount, nodes.reachableCount > 0)
 		}
@@ -48,7 +48,7 @@ func (r *Register) join() {
 		if voterCount >= node.ComputeMajority(len(r.Slots)) {
 			answerCount = peerCount
 		}
-		// A peer that has found another run in this slot is not silent, and may form a majority with that run.
+		// A peer that has found another run in this slot is not unresponsive, and may form a majority with that run.
 		if slices.ContainsFunc(errs, func(err error) bool { return protocol.HasRefusalCode(err, protocol.Conflict) }) {
 			answerCount = 0
 		}

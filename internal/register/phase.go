@@ -50,7 +50,7 @@ func (n nodeList) checkResponse(index int, response *protocol.RegisterResponse) 
 }
 
 // runPhase calls succeed once neededCount of nodes have granted request, whose Value, if any, encodes value. Otherwise it
-// fails the attempt. A higher promise counts as a response, so that a preempted proposer does not wait for a silent node.
+// fails the attempt. A higher promise counts as a response, so that a preempted proposer does not wait for an unresponsive node.
 func (r *Register) runPhase(nodes nodeList, request *protocol.RegisterRequest, value Value, neededCount int, succeed func([]*protocol.RegisterResponse)) {
 	start, timeout := r.env.GetUptime(), r.getTimeout()
 	refusalCount := new(atomic.Int64)

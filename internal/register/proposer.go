@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// minTimeout also bounds the requests that accumulate for a silent replica.
+	// minTimeout also bounds the requests that accumulate for an unresponsive replica.
 	minTimeout = 2 * time.Second
 	maxTimeout = 2 * time.Minute
 	// A backoff is the time for which a proposer leaves another's ballot alone. It lasts about backoffPhaseCount phases, and

@@ -31,7 +31,7 @@ type Options struct {
 	// FindNode returns the endpoint of another slot, and whether it has lately answered. The endpoint is the zero value
 	// if the slot has no address. It must not call the register.
 	FindNode func(slot int) (endpoint network.Collector, isReachable bool)
-	// AllowsPartialJoin reports whether this node may complete a majority of the join itself if the others stay silent. That is safe only
+	// AllowsPartialJoin reports whether this node may complete a majority of the join itself if the others stay unresponsive. That is safe only
 	// if the slot has no vote that the disk lacks. hasJoined is set if a run has joined with this disk before. It must not
 	// call the register.
 	AllowsPartialJoin func(hasJoined bool) bool

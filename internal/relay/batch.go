@@ -115,8 +115,8 @@ func (r *Relay) explainRefusedBatch(round *roundState, now time.Time) string {
 		return round.formatReason(r.tracker.FindClockProblem(round.Coverage).String())
 	case len(round.Coverage.ListCursors()) == len(round.Coverage.Sources):
 		return ""
-	case r.findIdleSource(round) != nil:
-		return round.formatReason(r.findIdleSource(round).String())
+	case r.findStalledSource(round) != nil:
+		return round.formatReason(r.findStalledSource(round).String())
 	}
 	return round.formatReason("a source has not yet passed its start")
 }

@@ -42,7 +42,7 @@ func (r *Relay) GetHealth() node.Health {
 		addProblem(kind, formatSentence(action), "%s.", description)
 		// A silent source costs the following rounds too.
 		if kind == node.RoundIncomplete {
-			if problem := r.findIdleSource(r.rounds[next]); problem != nil {
+			if problem := r.findStalledSource(r.rounds[next]); problem != nil {
 				addProblem(node.NoSource, formatSentence(problem.Action), "%s", formatSentence(problem.Cause))
 			}
 		}
@@ -88,7 +88,7 @@ func (r *Relay) assessRound(index int, now time.Time) (kind node.ProblemKind, de
 	problem := cmp.Or(r.declaration.findProblem(), r.tracker.FindProblem(round.Coverage))
 	// A reason that has advice gives it after a semicolon.
 	reason, advice, _ := strings.Cut(cmp.Or(round.Exclusion, problem.String()), "; ")
-	clockProblem, sourceProblem := r.tracker.FindClockProblem(round.Coverage), r.findIdleSource(round)
+	clockProblem, sourceProblem := r.tracker.FindClockProblem(round.Coverage), r.findStalledSource(round)
 	switch {
 	case round.isUnlisted:
 		return node.NoDescriptor, prefix + " while " + unlistedReason, "ask the maintainers to list its public key again"
@@ -120,7 +120,7 @@ func (r *Relay) buildRoundProgress(round *roundState, now time.Time) node.RoundP
 	} else if now.Before(round.Times.GetEndTime()) {
 		progress.State = "counting"
 	}
-	problem := cmp.Or(r.tracker.FindProblem(round.Coverage), r.findIdleSource(round))
+	problem := cmp.Or(r.tracker.FindProblem(round.Coverage), r.findStalledSource(round))
 	switch enrollTime := round.GetEnrollTime().Add(round.enrollDelay); {
 	case round.Phase.isGivenUp() && progress.State == "closing":
 		progress.Detail = "given up, and the result shows whether the tally had a report: " + round.Exclusion

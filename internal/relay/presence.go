@@ -30,8 +30,8 @@ func (r *Relay) findAbsentSource(round *roundState) *coverage.Problem {
 	return nil
 }
 
-// findIdleSource is findAbsentSource that also describes a stalled source, and a relay that has never had any.
-func (r *Relay) findIdleSource(round *roundState) *coverage.Problem {
+// findStalledSource is findAbsentSource that also describes a stalled source, and a relay that has never had any.
+func (r *Relay) findStalledSource(round *roundState) *coverage.Problem {
 	if r.isBatchOnly() && !r.history.HasHadBatch {
 		return coverage.NewProblem("send events, or /dev/null, with kalcount send", "no source has connected to the event socket")
 	}

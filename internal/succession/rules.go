@@ -94,10 +94,10 @@ func CheckStart(successor *network.Generation, latestRound int64) error {
 
 func formatTime(seconds int64) string { return time.Unix(seconds, 0).UTC().Format(time.RFC3339) }
 
-// AppendCommitted returns chain followed by the committed successors that continue it in offered, a valid chain.
-func AppendCommitted(chain, offered network.Chain) network.Chain {
-	for chain.CountCommonGenerations(offered) == len(chain) && offered.IsCommitted(len(chain)) {
-		chain = append(slices.Clone(chain), offered[len(chain)])
+// AppendCommitted returns chain followed by the committed successors that continue it in remote, a valid chain.
+func AppendCommitted(chain, remote network.Chain) network.Chain {
+	for chain.CountCommonGenerations(remote) == len(chain) && remote.IsCommitted(len(chain)) {
+		chain = append(slices.Clone(chain), remote[len(chain)])
 	}
 	return chain
 }
