@@ -8,6 +8,7 @@ import (
 	"io"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/kalvane/kalcount/internal/admin"
 	"github.com/kalvane/kalcount/internal/config"
@@ -102,9 +103,14 @@ func newRosterCompareCommand() *cobra.Command {
 		Example: "  kalcount roster compare roster.csv proposed.csv",
 		Args:    cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			before, beforeErr := roster.Load(arguments[0])
+			var before *roster.Roster
+			var group errgroup.Group
+			group.Go(func() (err error) {
+				before, err = roster.Load(arguments[0])
+				return err
+			})
 			after, afterErr := roster.Load(arguments[1])
-			if err := errors.Join(beforeErr, afterErr); err != nil {
+			if err := errors.Join(group.Wait(), afterErr); err != nil {
 				return err
 			}
 			difference.CompareRosters(difference.Writer{Writer: command.OutOrStdout(), IsComplete: true}, before, after)

@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/difference"
@@ -20,13 +21,15 @@ import (
 // RemoveRelays returns r without the relays that have one of the given names or public keys, or one of the given
 // operators. It refuses those that match no relay.
 func RemoveRelays(r *roster.Roster, namesAndKeys, operators []string) (*roster.Roster, error) {
-	indexes := r.IndexByKey()
+	getIndexes := sync.OnceValue(r.IndexByKey)
 	isRemoved := map[identity.PublicKey]bool{}
 	var unmatched []string
 	for _, text := range namesAndKeys {
-		key, err := identity.ParsePublicKey(text)
-		index, isListed := indexes[key]
-		if err != nil || !isListed {
+		index, isListed := 0, false
+		if key, err := identity.ParsePublicKey(text); err == nil {
+			index, isListed = getIndexes()[key]
+		}
+		if !isListed {
 			index, isListed = r.FindName(text)
 		}
 		if isListed {
@@ -179,12 +182,15 @@ func PruneRosterAtTally(ctx context.Context, output io.Writer, r *roster.Roster,
 	return r.RemoveRelays(func(key identity.PublicKey) bool { return isAbsent[key] }), nil
 }
 
-// RepeatRemovals returns r without the relays that before lists and after does not.
+// RepeatRemovals returns r without the relays that before lists and after, a result of before.RemoveRelays, does not.
 func RepeatRemovals(r, before, after *roster.Roster) *roster.Roster {
-	beforeIndexes, afterIndexes := before.IndexByKey(), after.IndexByKey()
-	return r.RemoveRelays(func(key identity.PublicKey) bool {
-		_, wasListed := beforeIndexes[key]
-		_, isListed := afterIndexes[key]
-		return wasListed && !isListed
-	})
+	isRemoved, remaining := map[identity.PublicKey]bool{}, after.Relays
+	for index := range before.Relays {
+		if key := before.Relays[index].PublicKey; len(remaining) > 0 && remaining[0].PublicKey == key {
+			remaining = remaining[1:]
+		} else {
+			isRemoved[key] = true
+		}
+	}
+	return r.RemoveRelays(func(key identity.PublicKey) bool { return isRemoved[key] })
 }

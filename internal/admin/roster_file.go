@@ -12,6 +12,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/difference"
@@ -19,16 +21,22 @@ import (
 	"github.com/kalvane/kalcount/internal/storage"
 )
 
+const usualRowBytes = 160
+
 func encodeRoster(r *roster.Roster) ([]byte, error) { return encodeRosterFile(&roster.File{Roster: r}) }
 
 // encodeRosterFile returns a text that reads back as file.Roster.
 func encodeRosterFile(file *roster.File) ([]byte, error) {
-	if err := file.Roster.Validate(); err != nil {
+	var group errgroup.Group
+	group.Go(file.Roster.Validate)
+	var text bytes.Buffer
+	text.Grow(usualRowBytes * len(file.Roster.Relays))
+	writeErr := file.WriteCSV(&text)
+	if err := cmp.Or(group.Wait(), writeErr); err != nil {
 		return nil, err
 	}
-	var text bytes.Buffer
-	if err := file.WriteCSV(&text); err != nil {
-		return nil, err
+	if !file.HasExtraContent() {
+		return text.Bytes(), nil
 	}
 	// An extra cell can be valid with the original delimiter only.
 	_, err := roster.Parse("the new text", text.Bytes())
@@ -66,7 +74,13 @@ func editRoster(output io.Writer, paths RosterEdit, outputPath string, edit func
 	if err != nil {
 		return fmt.Errorf("%s is unchanged: %w", outputPath, err)
 	}
-	if err := replaceRosterFile(outputPath, text); err != nil {
+	if outputPath == paths.Path {
+		// LoadFile has found a roster there.
+		err = storage.ReplaceFile(outputPath, text)
+	} else {
+		err = replaceRosterFile(outputPath, text)
+	}
+	if err != nil {
 		return err
 	}
 	difference.CompareRosters(difference.Writer{Writer: output, IsComplete: true}, before, file.Roster)

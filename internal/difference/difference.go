@@ -99,8 +99,15 @@ func abbreviateList(elements []string) string {
 
 func listKeys[Value any](a, b map[string]Value) []string {
 	keys := slices.AppendSeq(slices.Collect(maps.Keys(a)), maps.Keys(b))
-	slices.SortFunc(keys, func(a, b string) int { return cmp.Or(roster.CompareNames(a, b), cmp.Compare(a, b)) })
+	slices.SortFunc(keys, compareKeys)
 	return slices.Compact(keys)
+}
+
+func compareKeys(a, b string) int {
+	if a == b {
+		return 0
+	}
+	return cmp.Or(roster.CompareNames(a, b), cmp.Compare(a, b))
 }
 
 func (w Writer) formatItem(item map[string]any) (text string) {

@@ -55,14 +55,22 @@ func sumByOperator(r *roster.Roster, role roster.Role) (relayCounts, weightPerce
 // formatLargestGains applies format to the name and both values of the operators whose value rises the most.
 func formatLargestGains(before, after map[string]float64, format string) string {
 	const minVisibleGain = 0.005
-	computeGain := func(operator string) float64 { return after[operator] - before[operator] }
-	operators := slices.DeleteFunc(listKeys(after, nil), func(operator string) bool { return computeGain(operator) < minVisibleGain })
-	slices.SortStableFunc(operators, func(a, b string) int { return cmp.Compare(computeGain(b), computeGain(a)) })
-	var texts []string
-	for _, operator := range operators[:min(len(operators), maxOperatorCount)] {
-		texts = append(texts, fmt.Sprintf(format, operator, before[operator], after[operator]))
+	type gain struct {
+		operator string
+		value    float64
 	}
-	if omittedCount := len(operators) - len(texts); omittedCount > 0 {
+	var gains []gain
+	for operator, value := range after {
+		if value -= before[operator]; value >= minVisibleGain {
+			gains = append(gains, gain{operator, value})
+		}
+	}
+	slices.SortFunc(gains, func(a, b gain) int { return cmp.Or(cmp.Compare(b.value, a.value), compareKeys(a.operator, b.operator)) })
+	var texts []string
+	for _, g := range gains[:min(len(gains), maxOperatorCount)] {
+		texts = append(texts, fmt.Sprintf(format, g.operator, before[g.operator], after[g.operator]))
+	}
+	if omittedCount := len(gains) - len(texts); omittedCount > 0 {
 		texts = append(texts, fmt.Sprintf("and %d more", omittedCount))
 	}
 	return cmp.Or(strings.Join(texts, ", "), "none")

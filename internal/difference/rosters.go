@@ -2,7 +2,9 @@ package difference
 
 import (
 	"fmt"
+	"slices"
 	"strings"
+	"sync"
 
 	"github.com/kalvane/kalcount/internal/privacy"
 	"github.com/kalvane/kalcount/internal/results"
@@ -11,38 +13,115 @@ import (
 
 // CompareRosters writes the differences between two rosters, either of which may be empty.
 func CompareRosters(output Writer, before, after *roster.Roster) {
+	var beforeSummary, afterSummary string
+	var group sync.WaitGroup
+	if len(before.Relays) > 0 {
+		group.Go(func() { beforeSummary = "Before: " + SummarizeRoster(before) + "\n" })
+	}
+	group.Go(func() { afterSummary = SummarizeRoster(after) })
 	var lines strings.Builder
-	addedCount, removedCount, changedCount := Writer{&lines, true}.writeDifferences(listRelayProperties(before), listRelayProperties(after))
+	addedCount, removedCount, changedCount := Writer{&lines, true}.writeRelayDifferences(before.Relays, after.Relays)
 	if output.IsComplete || strings.Count(lines.String(), "\n") <= maxListedChangeCount {
 		fmt.Fprint(output, &lines)
 	} else {
 		writeRosterSummary(output, before, after)
 	}
 	fmt.Fprintf(output, "Relays: %d added, %d removed, %d changed.\n", addedCount, removedCount, changedCount)
-	if len(before.Relays) > 0 {
-		fmt.Fprintf(output, "Before: %s\n", SummarizeRoster(before))
-	}
-	fmt.Fprintf(output, "After:  %s\n", SummarizeRoster(after))
+	group.Wait()
+	fmt.Fprintf(output, "%sAfter:  %s\n", beforeSummary, afterSummary)
 }
 
-func listRelayProperties(r *roster.Roster) properties {
-	items := properties{}
-	for _, relay := range r.Relays {
-		items[relay.Name] = map[string]any{"public_key": relay.PublicKey, "operator": relay.Operator, "roles": relay.Roles.String(), "weight": relay.Weight}
-		for _, override := range relay.RoleWeights {
-			items[relay.Name][override.Role.FormatWeightHeading()] = override.Weight
+// writeRelayDifferences is writeDifferences for relays in canonical order. It formats only those that differ.
+func (w Writer) writeRelayDifferences(before, after []roster.Relay) (addedCount, removedCount, changedCount int) {
+	for len(before)+len(after) > 0 {
+		order := len(after) - len(before)
+		if len(before) > 0 && len(after) > 0 {
+			order = compareKeys(before[0].Name, after[0].Name)
+		}
+		switch {
+		case order > 0:
+			addedCount++
+			w.writeRelay("+", &after[0])
+			after = after[1:]
+		case order < 0:
+			removedCount++
+			w.writeRelay("-", &before[0])
+			before = before[1:]
+		default:
+			if w.writeRelayChanges(&before[0], &after[0]) {
+				changedCount++
+			}
+			before = before[1:]
+			after = after[1:]
 		}
 	}
-	return items
+	return addedCount, removedCount, changedCount
+}
+
+func (w Writer) writeRelay(sign string, relay *roster.Relay) {
+	fmt.Fprintf(w, "%s %s:", sign, relay.Name)
+	for _, key := range listRelayKeys(relay.RoleWeights) {
+		fmt.Fprintf(w, " %s=%s", key, formatValue(getRelayValue(relay, key)))
+	}
+	fmt.Fprintln(w)
+}
+
+func (w Writer) writeRelayChanges(before, after *roster.Relay) (isChanged bool) {
+	hasSameCells := before.PublicKey == after.PublicKey && before.Operator == after.Operator && before.Roles == after.Roles
+	if hasSameCells && before.Weight == after.Weight && slices.Equal(before.RoleWeights, after.RoleWeights) {
+		return false
+	}
+	for _, key := range listRelayKeys(slices.Concat(before.RoleWeights, after.RoleWeights)) {
+		if hasSameCells && !strings.HasSuffix(key, "weight") {
+			continue
+		}
+		if oldValue, newValue := getRelayValue(before, key), getRelayValue(after, key); oldValue != newValue {
+			fmt.Fprintf(w, "~ %s: %s %s\n", before.Name, key, w.formatChange(oldValue, newValue))
+		}
+	}
+	return true
+}
+
+var relayKeys = []string{"operator", "public_key", "roles", "weight"}
+
+func listRelayKeys(overrides roster.RoleWeights) []string {
+	if len(overrides) == 0 {
+		return relayKeys
+	}
+	keys := slices.Clone(relayKeys)
+	for _, override := range overrides {
+		keys = append(keys, override.Role.FormatWeightHeading())
+	}
+	slices.SortFunc(keys, compareKeys)
+	return slices.Compact(keys)
+}
+
+// getRelayValue returns nil for the weight of a role that the relay does not override.
+func getRelayValue(relay *roster.Relay, key string) any {
+	switch key {
+	case "operator":
+		return relay.Operator
+	case "public_key":
+		return relay.PublicKey
+	case "roles":
+		return relay.Roles.String()
+	case "weight":
+		return relay.Weight
+	}
+	if weight, isFound := relay.RoleWeights.FindWeight(roster.Role(strings.TrimSuffix(key, "_weight"))); isFound {
+		return weight
+	}
+	return nil
 }
 
 // SummarizeRoster returns one line. It includes the largest operator, because that can set the number of colluding relays.
 func SummarizeRoster(r *roster.Roster) string {
-	operatorCounts := map[string]int{}
-	largestCount := 0
-	for _, relay := range r.Relays {
-		operatorCounts[relay.Operator]++
-		largestCount = max(largestCount, operatorCounts[relay.Operator])
+	countsByOperator := make([]int, len(r.Relays)+1)
+	operatorCount := 0
+	for index, firstIndex := range r.IndexOperators() {
+		if countsByOperator[firstIndex]++; firstIndex == index {
+			operatorCount++
+		}
 	}
 	relayCounts := privacy.CountIncluded(r, func(int) bool { return true })
 	counts := []string{FormatCount(len(r.Relays), "relay")}
@@ -50,7 +129,7 @@ func SummarizeRoster(r *roster.Roster) string {
 		counts = append(counts, FormatCount(relayCounts[role], role.FormatNoun()))
 	}
 	return fmt.Sprintf("%s, %s, of which the largest runs %d; %s; digest %.12s", strings.Join(counts, ", "),
-		FormatCount(len(operatorCounts), "operator"), largestCount, formatUnlistedWeights(r), r.ComputeDigest())
+		FormatCount(operatorCount, "operator"), slices.Max(countsByOperator), formatUnlistedWeights(r), r.ComputeDigest())
 }
 
 // formatUnlistedWeights returns the share of each role's weight that is outside the roster.

@@ -7,7 +7,6 @@ import (
 
 	"github.com/kalvane/kalcount/internal/estimate"
 	"github.com/kalvane/kalcount/internal/measurement"
-	"github.com/kalvane/kalcount/internal/privacy"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/roster"
 )
@@ -33,7 +32,7 @@ type NetworkError struct {
 
 func (p *Plan) addNetworkErrors(m *measurement.Measurement, r *roster.Roster) {
 	p.IsNetworkKnown = r.UnlistedWeights != nil
-	operatorIndexes, errorsByRole := privacy.IndexOperators(r), map[roster.Role]NetworkError{}
+	operatorIndexes, errorsByRole := r.IndexOperators(), map[roster.Role]NetworkError{}
 	for index := range p.Statistics {
 		role, statistic := m.Statistics[index].Role, &p.Statistics[index]
 		if _, isKnown := errorsByRole[role]; !isKnown {

@@ -49,7 +49,7 @@ func predictOutages(m *measurement.Measurement, r *roster.Roster, parameters pri
 		if !m.Privacy.IsNoiseAdaptive() {
 			continue
 		}
-		if adapted, err := privacy.Calibrate(m, r, func(roster.Role) (int, int) { return 100 - percent, 100 }); err == nil {
+		if adapted, err := privacy.CalibrateThresholds(m, thresholds, func(roster.Role) (int, int) { return 100 - percent, 100 }); err == nil {
 			outages.LastingRows = append(outages.LastingRows, predictOutage(m, adapted, thresholds, listed, keeperCount, percent))
 		}
 	}

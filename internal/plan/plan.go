@@ -80,11 +80,11 @@ type PrivacyLoss struct {
 
 // Compute returns the plan for m on r with keeperCount keepers, or the error with which the collectors would refuse them.
 func Compute(m *measurement.Measurement, r *roster.Roster, keeperCount int) (*Plan, error) {
-	parameters, err := privacy.Calibrate(m, r)
+	thresholds, err := privacy.ComputeThresholds(m, r)
 	if err != nil {
 		return nil, err
 	}
-	thresholds, err := privacy.ComputeThresholds(m, r)
+	parameters, err := privacy.CalibrateThresholds(m, thresholds)
 	if err != nil {
 		return nil, err
 	}
@@ -101,7 +101,7 @@ func Compute(m *measurement.Measurement, r *roster.Roster, keeperCount int) (*Pl
 	if err != nil {
 		return nil, err
 	}
-	p.addSuggestions(m, r, listedCounts)
+	p.addSuggestions(m, thresholds, listedCounts)
 	p.addNetworkErrors(m, r)
 	for _, t := range thresholds {
 		p.Thresholds = append(p.Thresholds, Threshold{t.FormatGroup(), t.ListedCount, t.ColludingCount, t.MinIncludedCount, t.TargetCount, computeSegmentBytes(m, t.Role)})

@@ -7,7 +7,6 @@ import (
 
 	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/privacy"
-	"github.com/kalvane/kalcount/internal/roster"
 )
 
 // minSuggestedShare is the least suggested fraction of the weight. Less would benefit no other statistic.
@@ -16,7 +15,7 @@ const minSuggestedShare = 1e-6
 // addSuggestions redistributes the weight of the statistics whose smallest useful bin is known, in proportion to
 // (user_bound / that bin)^2, which equalizes their relative errors. The other statistics keep their share: a histogram's
 // total says nothing about its small bins. Weights that collectors would refuse are not suggested.
-func (p *Plan) addSuggestions(m *measurement.Measurement, r *roster.Roster, listedCounts privacy.SliceCounts) {
+func (p *Plan) addSuggestions(m *measurement.Measurement, thresholds []privacy.Threshold, listedCounts privacy.SliceCounts) {
 	demands := make([]float64, len(m.Statistics))
 	var totalDemand, totalWeight float64
 	for index := range m.Statistics {
@@ -34,7 +33,7 @@ func (p *Plan) addSuggestions(m *measurement.Measurement, r *roster.Roster, list
 			suggested.Statistics[index].BudgetWeight = roundWeight(totalWeight * max(demand/totalDemand, minSuggestedShare))
 		}
 	}
-	parameters, err := privacy.Calibrate(&suggested, r)
+	parameters, err := privacy.CalibrateThresholds(&suggested, thresholds)
 	if err != nil || suggested.Validate() != nil {
 		return
 	}

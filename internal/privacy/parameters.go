@@ -40,6 +40,11 @@ func Calibrate(m *measurement.Measurement, r *roster.Roster, history ...Attendan
 	if err != nil {
 		return Parameters{}, err
 	}
+	return CalibrateThresholds(m, thresholds, history...)
+}
+
+// CalibrateThresholds is Calibrate for the result of ComputeThresholds.
+func CalibrateThresholds(m *measurement.Measurement, thresholds []Threshold, history ...Attendance) (Parameters, error) {
 	return calibrateSegments(m, thresholds, newSegments(thresholds, history), calibrationMargin)
 }
 

@@ -51,7 +51,7 @@ func ComputeThresholds(m *measurement.Measurement, r *roster.Roster) ([]Threshol
 
 // ComputeThresholdsOfFormat is ComputeThresholds for a result of any format version.
 func ComputeThresholdsOfFormat(version int, m *measurement.Measurement, r *roster.Roster) ([]Threshold, error) {
-	operatorIndexes := IndexOperators(r)
+	operatorIndexes := r.IndexOperators()
 	minHonestCountOfAll := minHonestRelayCount
 	if version == 1 {
 		minHonestCountOfAll = 1
@@ -158,21 +158,6 @@ func (t Threshold) formatMinimum(m *measurement.Measurement) string {
 	default:
 		return fmt.Sprintf("at least %d (min_role_fraction %s)", t.MinIncludedCount, m.Privacy.MinRoleFraction)
 	}
-}
-
-// IndexOperators returns, for each relay, the index of the first relay with the same operator.
-func IndexOperators(r *roster.Roster) []int {
-	operatorIndexes := make([]int, len(r.Relays))
-	indexByOperator := make(map[string]int, len(r.Relays))
-	for index := range r.Relays {
-		firstIndex, isKnown := indexByOperator[r.Relays[index].Operator]
-		if !isKnown {
-			firstIndex = index
-			indexByOperator[r.Relays[index].Operator] = index
-		}
-		operatorIndexes[index] = firstIndex
-	}
-	return operatorIndexes
 }
 
 func computeThreshold(m *measurement.Measurement, r *roster.Roster, operatorIndexes []int, role roster.Role, includedFraction measurement.Decimal, minHonestCount int) Threshold {

@@ -7,7 +7,6 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/kalvane/kalcount/internal/privacy"
 	"github.com/kalvane/kalcount/internal/roster"
 	"github.com/kalvane/kalcount/internal/vector"
 )
@@ -114,7 +113,7 @@ func (r *Round) computeTotals(relays *roster.Roster, inclusions []Inclusion, sum
 		totals.SketchOneCounts = append(totals.SketchOneCounts, r.Sketches[index].CountOnes(r.Measurement.Distincts[index].GetSketchShape(), sum.Sketch()[firstWord:])...)
 	}
 	totals.IsNetworkKnown = relays.UnlistedWeights != nil
-	operatorIndexes := privacy.IndexOperators(relays)
+	operatorIndexes := relays.IndexOperators()
 	for _, role := range r.Measurement.ListSegmentRoles() {
 		if !roster.GuardAndExit.Has(role) {
 			if totals.Others == nil {
@@ -136,7 +135,7 @@ func (r *Round) computeTotals(relays *roster.Roster, inclusions []Inclusion, sum
 	return totals
 }
 
-// ComputeCoverage returns the coverage of role under inclusions. operatorIndexes is privacy.IndexOperators(relays).
+// ComputeCoverage returns the coverage of role under inclusions. operatorIndexes is relays.IndexOperators().
 func ComputeCoverage(relays *roster.Roster, operatorIndexes []int, inclusions []Inclusion, role roster.Role) (c Coverage) {
 	operatorWeights := make([]struct{ included, excluded uint64 }, len(relays.Relays))
 	for index := range relays.Relays {

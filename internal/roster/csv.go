@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	"github.com/kalvane/kalcount/internal/textfile"
 )
@@ -49,15 +50,53 @@ func (t *table) buildRoster() (*Roster, error) {
 	return t.assembleRoster(t.rows)
 }
 
+// packedText holds strings side by side, so that they share cache lines, and do not retain their rows of a file.
+type packedText struct{ chunk strings.Builder }
+
+func (p *packedText) appendCopy(text string) string {
+	if p.chunk.Len()+len(text) > p.chunk.Cap() {
+		p.chunk.Reset()
+		p.chunk.Grow(chunkSize + len(text))
+	}
+	p.chunk.WriteString(text)
+	return p.chunk.String()[p.chunk.Len()-len(text):]
+}
+
+// sortedRow has a packed copy of its row's name.
+type sortedRow struct {
+	name string
+	*row
+}
+
+// sortRows keeps rows of equal names in the order of their lines.
+func sortRows(rows []row) []sortedRow {
+	sorted := make([]sortedRow, len(rows))
+	var text packedText
+	for index := range rows {
+		sorted[index] = sortedRow{text.appendCopy(rows[index].relay.Name), &rows[index]}
+	}
+	slices.SortFunc(sorted, func(a, b sortedRow) int {
+		if order := CompareNames(a.name, b.name); order != 0 {
+			return order
+		}
+		return a.line - b.line
+	})
+	return sorted
+}
+
 // assembleRoster sorts and validates rows, whose weights are scaled.
 func (t *table) assembleRoster(rows []row) (*Roster, error) {
-	slices.SortFunc(rows, func(a, b row) int { return cmp.Or(CompareNames(a.relay.Name, b.relay.Name), a.line-b.line) })
+	sorted := sortRows(rows)
 	roster := &Roster{Relays: make([]Relay, len(rows))}
-	for index := range rows {
-		roster.Relays[index] = rows[index].relay
+	var text packedText
+	for index, row := range sorted {
+		relay := &roster.Relays[index]
+		*relay = row.relay
+		relay.Name = text.appendCopy(relay.Name)
+		relay.Operator = text.appendCopy(relay.Operator)
 	}
 	for defect := range roster.findDefects {
-		row, other := rows[defect.index], rows[defect.otherIndex]
+		row, other := sorted[defect.index], sorted[defect.otherIndex]
 		switch {
 		case defect.kind == duplicateKeys && (!row.hasKey || !other.hasKey):
 		case defect.otherIndex != defect.index:

@@ -35,19 +35,16 @@ func (r *Roster) AddRelays(additions []Relay) *Roster {
 	listCells := func(relay Relay) [4]string {
 		return [...]string{relay.Name, string(relay.PublicKey[:]), relay.Operator, relay.Roles.String()}
 	}
-	isListed := map[[4]string]bool{}
-	for _, relay := range r.Relays {
-		isListed[listCells(relay)] = true
-	}
-	extended := &Roster{Relays: slices.Clone(r.Relays)}
+	isAdded := map[[4]string]bool{}
+	extended := &Roster{Relays: append(make([]Relay, 0, len(r.Relays)+len(additions)), r.Relays...)}
 	getMedianWeight := computeMedianWeights(r.Relays)
 	finder := newRelayFinder(r.UnlistedRelays)
 	isMoved := map[int]bool{}
 	for _, relay := range additions {
-		if isListed[listCells(relay)] {
+		if index, isListed := r.FindName(relay.Name); isAdded[listCells(relay)] || isListed && listCells(r.Relays[index]) == listCells(relay) {
 			continue
 		}
-		isListed[listCells(relay)] = true
+		isAdded[listCells(relay)] = true
 		index, isFound := finder.findRelay(&relay)
 		relay.SetWeights(func(role Role) uint64 {
 			if isFound && !isMoved[index] && r.UnlistedRelays[index].HasRole(role) {
@@ -71,7 +68,7 @@ func (r *Roster) AddRelays(additions []Relay) *Roster {
 
 // RemoveRelays returns r without the relays that isRemoved selects. They may still carry traffic, so they become unlisted.
 func (r *Roster) RemoveRelays(isRemoved func(identity.PublicKey) bool) *Roster {
-	reduced := &Roster{UnlistedRelays: slices.Clone(r.UnlistedRelays)}
+	reduced := &Roster{Relays: make([]Relay, 0, len(r.Relays)), UnlistedRelays: slices.Clone(r.UnlistedRelays)}
 	for _, relay := range r.Relays {
 		if isRemoved(relay.PublicKey) {
 			reduced.UnlistedRelays = append(reduced.UnlistedRelays, relay)

@@ -48,8 +48,10 @@ func LoadFile(path string) (*File, error) {
 			file.extraHeadings = append(file.extraHeadings, t.header[index])
 		}
 	}
-	for _, row := range t.rows {
-		file.extraCells[row.relay.PublicKey] = row.extraCells
+	for index := range t.rows {
+		if row := &t.rows[index]; len(row.extraCells) > 0 {
+			file.extraCells[row.relay.PublicKey] = row.extraCells
+		}
 	}
 	return file, nil
 }
@@ -62,7 +64,9 @@ func (f *File) listWeightedRoles() []Role {
 	// Without the weight column, an extra heading such as "old weight" would be taken for its misspelling.
 	isNeeded := map[Role]bool{Common: f.hasWeightColumn && len(f.extraHeadings) > 0}
 	for _, relay := range f.Roster.Relays {
-		isNeeded[Common] = isNeeded[Common] || relay.Weight != 1 || len(relay.RoleWeights) > 0
+		if relay.Weight != 1 || len(relay.RoleWeights) > 0 {
+			isNeeded[Common] = true
+		}
 		for _, override := range relay.RoleWeights {
 			isNeeded[override.Role] = true
 		}
@@ -77,32 +81,42 @@ func (f *File) WriteCSV(output io.Writer) error {
 	for _, role := range roles {
 		header = append(header, role.FormatWeightHeading())
 	}
-	records := [][]string{append(header, f.extraHeadings...)}
-	for _, relay := range f.Roster.Relays {
-		name := textfile.EscapeCSVCell(relay.Name)
-		if strings.HasPrefix(name, "#") {
-			// The writer quotes a cell that starts with a space, so the row does not look like a comment.
-			name = " " + name
-		}
-		extraCells := make([]string, len(f.extraHeadings))
-		copy(extraCells, f.extraCells[relay.PublicKey])
-		record := []string{name, relay.PublicKey.String(), textfile.EscapeCSVCell(relay.Operator), relay.Roles.String()}
-		for _, role := range roles {
-			cell := ""
-			if relay.HasRole(role) {
-				cell = strconv.FormatUint(relay.GetWeight(role), 10)
-			}
-			record = append(record, cell)
-		}
-		records = append(records, append(record, extraCells...))
-	}
-	if cells := f.Roster.formatUnlisted(); cells != nil {
-		for index, cell := range append([]string{columnNames[unlistedColumn]}, cells...) {
-			records[index] = append(records[index], cell)
-		}
+	header = append(header, f.extraHeadings...)
+	unlistedCells := f.Roster.formatUnlisted()
+	if unlistedCells != nil {
+		header = append(header, columnNames[unlistedColumn])
 	}
 	if _, err := output.Write(f.comments); err != nil {
 		return err
 	}
-	return csv.NewWriter(output).WriteAll(records)
+	// Error returns the first error of any Write.
+	writer := csv.NewWriter(output)
+	_ = writer.Write(header)
+	record := make([]string, len(header))
+	for index := range f.Roster.Relays {
+		clear(record)
+		f.formatRow(record, &f.Roster.Relays[index], roles)
+		if unlistedCells != nil {
+			record[len(record)-1] = unlistedCells[index]
+		}
+		_ = writer.Write(record)
+	}
+	writer.Flush()
+	return writer.Error()
+}
+
+// formatRow sets the cells of record that concern relay.
+func (f *File) formatRow(record []string, relay *Relay, weightedRoles []Role) {
+	name := textfile.EscapeCSVCell(relay.Name)
+	if strings.HasPrefix(name, "#") {
+		// The writer quotes a cell that starts with a space, so the row does not look like a comment.
+		name = " " + name
+	}
+	record = record[copy(record, []string{name, relay.PublicKey.String(), textfile.EscapeCSVCell(relay.Operator), relay.Roles.String()}):]
+	for index, role := range weightedRoles {
+		if relay.HasRole(role) {
+			record[index] = strconv.FormatUint(relay.GetWeight(role), 10)
+		}
+	}
+	copy(record[len(weightedRoles):][:len(f.extraHeadings)], f.extraCells[relay.PublicKey])
 }

@@ -28,7 +28,7 @@ func Import(name string, data []byte, headings Headings, roles ...Role) (*Roster
 		return nil, Repairs{}, t.errs.join()
 	}
 	t.resolveWeights(t.rows)
-	var rows []row
+	rows := t.rows[:0]
 	var unlisted Roster
 	for _, row := range t.rows {
 		if row.hasKey {
@@ -93,6 +93,9 @@ func parseFlags(cell string, known []Role) (RoleSet, error) {
 
 // removeUnprintable keeps the characters that a name may have.
 func removeUnprintable(text string) string {
+	if isPlainName(text) {
+		return text
+	}
 	return normalizeName(strings.Map(func(character rune) rune {
 		if character == utf8.RuneError || !unicode.IsPrint(character) {
 			return -1
@@ -108,13 +111,20 @@ func truncateName(name string, maxBytes int) string {
 
 // repairNames renames every relay of a shared name, so that none passes for the name's owner.
 func repairNames(rows []row) (renamedCount int) {
-	nameCounts := map[string]int{}
-	for _, row := range rows {
-		nameCounts[strings.ToLower(row.relay.Name)]++
+	isShared := make([]bool, len(rows))
+	lowerNames := make([]string, len(rows))
+	for index := range rows {
+		lowerNames[index] = strings.ToLower(rows[index].relay.Name)
+	}
+	for index, firstIndex := range indexEqualKeys(len(rows), func(index int) string { return lowerNames[index] }) {
+		if firstIndex != index {
+			isShared[index] = true
+			isShared[firstIndex] = true
+		}
 	}
 	for index := range rows {
 		relay := &rows[index].relay
-		if nameCounts[strings.ToLower(relay.Name)] > 1 || validateName(relay.Name) != nil || hasKeySuffix(relay) {
+		if isShared[index] || validateName(relay.Name) != nil || hasKeySuffix(relay) {
 			prefix := truncateName(removeUnprintable(relay.Name), MaxNameBytes-keySuffixLength-1)
 			relay.Name = strings.TrimPrefix(prefix+"-"+relay.PublicKey.String()[:keySuffixLength], "-")
 			renamedCount++
@@ -137,13 +147,17 @@ func repairOperators(rows []row) (missingCount, changedCount int) {
 	// Spellings that differ by spaces would be truncated at different characters.
 	mergeSpellings(operators)
 	isMissing := make([]bool, len(rows))
+	isReplaced := false
 	for index, operator := range operators {
 		operators[index] = truncateName(operator, MaxNameBytes)
 		if isMissing[index] = operator == ""; isMissing[index] {
 			operators[index] = UnknownOperator
 		}
+		isReplaced = isReplaced || operators[index] != operator
 	}
-	mergeSpellings(operators)
+	if isReplaced {
+		mergeSpellings(operators)
+	}
 	for index, operator := range operators {
 		if isMissing[index] {
 			missingCount++
@@ -157,11 +171,11 @@ func repairOperators(rows []row) (missingCount, changedCount int) {
 
 // mergeSpellings replaces each operator by its greatest spelling, which prefers lowercase letters.
 func mergeSpellings(operators []string) {
-	spellings := map[string]string{}
-	for _, operator := range slices.Sorted(slices.Values(operators)) {
-		spellings[foldOperator(operator)] = operator
+	firstIndexes := indexSpellings(len(operators), func(index int) string { return operators[index] })
+	for index, firstIndex := range firstIndexes {
+		operators[firstIndex] = max(operators[firstIndex], operators[index])
 	}
-	for index, operator := range operators {
-		operators[index] = spellings[foldOperator(operator)]
+	for index, firstIndex := range firstIndexes {
+		operators[index] = operators[firstIndex]
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/kalvane/kalcount/internal/identity"
 )
@@ -49,30 +50,45 @@ func (r *Roster) ImportWeights(name string, data []byte, headings Headings) (*Im
 	return result, nil
 }
 
-// identifyRows gives a row without a key that of r's relay of the same name, unless another row states that key.
-// It refuses two rows for one key.
+// identifyRows sets each row's listedIndex. It gives a row without a key that of r's relay of the same name, unless another row
+// states that key. It refuses two rows for one key.
 func (t *table) identifyRows(r *Roster) {
-	isStated := map[identity.PublicKey]bool{}
-	for _, row := range t.rows {
-		isStated[row.relay.PublicKey] = row.hasKey
-	}
-	lines := map[identity.PublicKey]int{}
-	for index := range t.rows {
-		row := &t.rows[index]
-		if !row.hasKey && row.relay.Name == "" && !slices.Contains(t.columns, publicKeyColumn) {
-			t.errs.add(invalidNames, row.line, errors.New("name is missing or empty"))
+	listedCount := len(r.Relays)
+	// An index from listedCount on stands for a row.
+	getRelay := func(index int) *Relay {
+		if index < listedCount {
+			return &r.Relays[index]
 		}
-		if listedIndex, isListed := r.FindName(row.relay.Name); !row.hasKey && isListed && !isStated[r.Relays[listedIndex].PublicKey] {
-			row.relay.PublicKey = r.Relays[listedIndex].PublicKey
+		return &t.rows[index-listedCount].relay
+	}
+	lines := make([]int, listedCount+len(t.rows))
+	indexesByKey := indexEqualKeys(len(lines), func(index int) identity.PublicKey { return getRelay(index).PublicKey })[listedCount:]
+	getIndexesByName := sync.OnceValue(func() []int {
+		return indexEqualKeys(len(lines), func(index int) string { return foldName(getRelay(index).Name) })[listedCount:]
+	})
+	isStated := make([]bool, len(lines))
+	for index, firstIndex := range indexesByKey {
+		isStated[firstIndex] = isStated[firstIndex] || t.rows[index].hasKey
+	}
+	for index, firstIndex := range indexesByKey {
+		row := &t.rows[index]
+		row.listedIndex = -1
+		if !row.hasKey {
+			if row.relay.Name == "" && !slices.Contains(t.columns, publicKeyColumn) {
+				t.errs.add(invalidNames, row.line, errors.New("name is missing or empty"))
+			}
+			if firstIndex = getIndexesByName()[index]; firstIndex >= listedCount || isStated[firstIndex] {
+				continue
+			}
+			row.relay.PublicKey = r.Relays[firstIndex].PublicKey
 			row.hasKey = true
 		}
-		if !row.hasKey {
-			continue
+		if lines[firstIndex] > 0 {
+			t.errs.add(malformedRows, row.line, fmt.Errorf("second weight for %.128q (see line %d)", row.getLabel(), lines[firstIndex]))
 		}
-		if line, isRepeated := lines[row.relay.PublicKey]; isRepeated {
-			t.errs.add(malformedRows, row.line, fmt.Errorf("second weight for %.128q (see line %d)", row.getLabel(), line))
+		if lines[firstIndex] = row.line; firstIndex < listedCount {
+			row.listedIndex = firstIndex
 		}
-		lines[row.relay.PublicKey] = row.line
 	}
 }
 
@@ -85,12 +101,12 @@ func (r *row) getLabel() string {
 
 // assignRoles returns the rows of t whose roles are known, from the file or from previous, and records the labels of the unlisted.
 func (w *ImportedWeights) assignRoles(t *table, previous *Roster) (rows []row) {
-	indexes := previous.IndexByKey()
+	rows = make([]row, 0, len(t.rows))
 	finder := newRelayFinder(previous.UnlistedRelays)
 	hasRolesColumn := slices.Contains(t.columns, rolesColumn)
 	for _, row := range t.rows {
-		if index, isListed := indexes[row.relay.PublicKey]; isListed && row.hasKey {
-			row.relay.Roles = row.relay.Roles.Union(previous.Relays[index].Roles)
+		if row.listedIndex >= 0 {
+			row.relay.Roles = row.relay.Roles.Union(previous.Relays[row.listedIndex].Roles)
 			rows = append(rows, row)
 			continue
 		}
@@ -114,11 +130,13 @@ func (w *ImportedWeights) assignRoles(t *table, previous *Roster) (rows []row) {
 // so its weight in such a role is unlisted.
 func (w *ImportedWeights) applyRows(rows []row) {
 	r := w.Roster
-	indexes := r.IndexByKey()
-	var network, weighted Roster
+	network := Roster{Relays: make([]Relay, 0, len(rows))}
+	weighted := Roster{Relays: make([]Relay, 0, len(rows))}
+	hasRow := make([]bool, len(r.Relays))
 	for _, row := range rows {
 		network.Relays = append(network.Relays, row.relay)
-		if index, isListed := indexes[row.relay.PublicKey]; isListed && row.hasKey {
+		if index := row.listedIndex; index >= 0 {
+			hasRow[index] = true
 			r.Relays[index].SetWeights(row.relay.GetWeight)
 			weighted.Relays = append(weighted.Relays, r.Relays[index])
 		} else {
@@ -129,9 +147,8 @@ func (w *ImportedWeights) applyRows(rows []row) {
 		r.UnlistedWeights = network.subtractListedWeights(&weighted)
 	}
 	getMedianWeight := computeMedianWeights(weighted.Relays)
-	weightedIndexes := weighted.IndexByKey()
 	for index, relay := range r.Relays {
-		if _, hasRow := weightedIndexes[relay.PublicKey]; !hasRow {
+		if !hasRow[index] {
 			r.Relays[index].SetWeights(getMedianWeight)
 			w.Unweighted = append(w.Unweighted, relay.Name)
 		}

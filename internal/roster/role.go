@@ -129,8 +129,8 @@ func (s RoleSet) Has(role Role) bool {
 	if role == Common || s == UniversalSet {
 		return true
 	}
-	for name := range strings.SplitSeq(string(s), " ") {
-		if Role(name) == role {
+	for rest := string(s); len(rest) >= len(role); _, rest, _ = strings.Cut(rest, " ") {
+		if rest[:len(role)] == string(role) && (len(rest) == len(role) || rest[len(role)] == ' ') {
 			return true
 		}
 	}
@@ -139,6 +139,9 @@ func (s RoleSet) Has(role Role) bool {
 
 // Union returns the roles that are in s or in other.
 func (s RoleSet) Union(other RoleSet) RoleSet {
+	if s == other || s == "" {
+		return other
+	}
 	return NewRoleSet(append(s.List(), other.List()...)...)
 }
 

@@ -3,6 +3,7 @@ package roster
 import (
 	"cmp"
 	"slices"
+	"strings"
 )
 
 // RoleWeight is a weight in one role, or among all relays if Role is Common.
@@ -75,8 +76,8 @@ func (r *Relay) GetWeight(role Role) uint64 {
 func (r *Relay) SetWeights(getWeight func(Role) uint64) {
 	weight := getWeight(Common)
 	var overrides RoleWeights
-	for _, role := range r.Roles.List() {
-		if getWeight(role) != weight {
+	for name := range strings.FieldsSeq(string(r.Roles)) {
+		if role := Role(name); getWeight(role) != weight {
 			overrides = append(overrides, RoleWeight{role, getWeight(role)})
 		}
 	}

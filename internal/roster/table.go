@@ -34,6 +34,8 @@ type row struct {
 	roleCells   map[Role]string
 	roleWeights map[Role]float64
 	line        int
+	// listedIndex is that of the roster's relay to which a row of weights belongs, or -1.
+	listedIndex int
 	// hasKey is false if the cell is absent or invalid.
 	hasKey bool
 	// extraCells holds the cells of the ignored columns, if the table keeps them.
@@ -60,6 +62,7 @@ type table struct {
 	keepsExtraCells bool
 	weightParser
 	rows            []row
+	rolesByCell     map[string]RoleSet
 	unlistedEntries []unlistedEntry
 	errs            errorList
 	// recordCount includes malformed rows, and blankCount counts rows without text.
@@ -149,10 +152,12 @@ func findDelimiter(text []byte) rune {
 
 // readRows reads text, which follows lineOffset lines of its file, and reports whether it reached the end.
 func (t *table) readRows(text []byte, delimiter rune, lineOffset int) (isComplete bool) {
+	t.rows = slices.Grow(t.rows, min(bytes.Count(text, []byte("\n")), MaxRelayCount))
 	input := &rowLimiter{text: text}
 	reader := csv.NewReader(input)
 	reader.FieldsPerRecord, reader.ReuseRecord = -1, true
 	reader.Comma, reader.TrimLeadingSpace = delimiter, delimiter != '\t'
+	t.rolesByCell = map[string]RoleSet{}
 	t.delimiter, t.mayGroupWithPoint = delimiter, delimiter != ','
 	for {
 		start := int(reader.InputOffset())
@@ -254,8 +259,9 @@ func (t *table) parseRow(record []string, line int) row {
 		}
 		if column >= 0 && !utf8.ValidString(cell) {
 			t.errs.add(malformedRows, line, fmt.Errorf("%s %.40q is not valid UTF-8: save the file as UTF-8", t.getColumnName(column), cell))
+			cell = strings.ToValidUTF8(cell, "?")
 		}
-		if kind, err := t.parseCell(column, strings.ToValidUTF8(cell, "?"), &parsed); err != nil {
+		if kind, err := t.parseCell(column, cell, &parsed); err != nil {
 			t.errs.add(kind, line, err)
 		}
 	}
@@ -303,11 +309,7 @@ func (t *table) parseCell(column int, cell string, target *row) (kind errorKind,
 		target.relay.Operator = normalizeName(textfile.UnescapeCSVCell(cell))
 	case rolesColumn:
 		kind = invalidRoles
-		if t.isListing {
-			target.relay.Roles, err = parseFlags(cell, t.weightedRoles)
-		} else {
-			target.relay.Roles, err = ParseRoleSet(cell)
-		}
+		target.relay.Roles, err = t.parseRoles(cell)
 	case unlistedColumn:
 		for text := range strings.SplitSeq(cell, entrySeparator) {
 			if hasText(text) {
@@ -330,6 +332,26 @@ func (t *table) parseCell(column int, cell string, target *row) (kind errorKind,
 	return kind, err
 }
 
+// parseRoles parses each different cell once.
+func (t *table) parseRoles(cell string) (roles RoleSet, err error) {
+	roles, isParsed := t.rolesByCell[cell]
+	switch {
+	case isParsed:
+		return roles, nil
+	case t.isListing:
+		roles, err = parseFlags(cell, t.weightedRoles)
+	default:
+		roles, err = ParseRoleSet(cell)
+	}
+	if err == nil {
+		t.rolesByCell[cell] = roles
+	}
+	return roles, err
+}
+
 func normalizeName(name string) string {
+	if isPlainName(name) {
+		return name
+	}
 	return norm.NFC.String(strings.Join(strings.Fields(name), " "))
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 
 	"golang.org/x/text/unicode/norm"
 
@@ -51,8 +52,13 @@ func (r *Roster) validateLength() error {
 
 // findDefects yields the defects of the relays in their order.
 func (r *Roster) findDefects(yield func(defect) bool) {
-	indexByKey := make(map[identity.PublicKey]int32, len(r.Relays))
-	indexByOperator := make(map[string]int32, len(r.Relays)/2)
+	var keyIndexes []int
+	var group sync.WaitGroup
+	group.Go(func() {
+		keyIndexes = indexEqualKeys(len(r.Relays), func(index int) identity.PublicKey { return r.Relays[index].PublicKey })
+	})
+	operatorIndexes := indexSpellings(len(r.Relays), func(index int) string { return r.Relays[index].Operator })
+	group.Wait()
 	isStopped := false
 	for index := 0; index < len(r.Relays) && !isStopped; index++ {
 		relay := &r.Relays[index]
@@ -65,17 +71,12 @@ func (r *Roster) findDefects(yield func(defect) bool) {
 				report(duplicateNames, index-1, err)
 			}
 		}
-		if other, isListed := indexByKey[relay.PublicKey]; isListed {
-			report(duplicateKeys, int(other), fmt.Errorf("duplicate public_key: %.128q has the key of %.128q", relay.Name, r.Relays[other].Name))
+		if other := keyIndexes[index]; other != index {
+			report(duplicateKeys, other, fmt.Errorf("duplicate public_key: %.128q has the key of %.128q", relay.Name, r.Relays[other].Name))
 		}
-		indexByKey[relay.PublicKey] = int32(index)
-
 		// Two spellings of one operator would understate the largest operator, and with it the noise.
-		operator := foldOperator(relay.Operator)
-		if other, isListed := indexByOperator[operator]; !isListed {
-			indexByOperator[operator] = int32(index)
-		} else if spelling := r.Relays[other].Operator; spelling != relay.Operator {
-			report(respelledOperators, int(other), fmt.Errorf(
+		if spelling := r.Relays[operatorIndexes[index]].Operator; spelling != relay.Operator {
+			report(respelledOperators, operatorIndexes[index], fmt.Errorf(
 				"operator %.128q differs from %.128q only by letter case or spaces: use one spelling", relay.Operator, spelling))
 		}
 	}
@@ -101,20 +102,19 @@ func (r *Relay) visitDefects(visit func(errorKind, error)) {
 	}
 }
 
-// isPlainName reports whether name is visible ASCII without capitals, which needs no further check or folding.
+// isPlainName reports whether name is visible ASCII with single spaces between its words, which needs no further check.
 func isPlainName(name string) bool {
-	for index := range len(name) {
-		if character := name[index]; character <= ' ' || character > '~' || character != toLower(character) {
+	previous := byte(' ')
+	for _, character := range []byte(name) {
+		if character < ' ' || character > '~' || character == ' ' && previous == ' ' {
 			return false
 		}
+		previous = character
 	}
-	return name != "" && len(name) <= MaxNameBytes
+	return previous != ' ' && len(name) <= MaxNameBytes
 }
 
 func foldOperator(operator string) string {
-	if isPlainName(operator) {
-		return operator
-	}
 	return strings.ReplaceAll(strings.ToLower(operator), " ", "")
 }
 
