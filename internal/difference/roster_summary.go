@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"sync"
 	"text/tabwriter"
 
 	"github.com/kalvane/kalcount/internal/results"
@@ -19,58 +20,77 @@ const maxListedChangeCount, maxOperatorCount = 40, 5
 // lose the most.
 func writeRosterSummary(output io.Writer, before, after *roster.Roster) {
 	roles := roster.ListComparedRoles(before, after)
+	changes := make([]roster.Change, len(roles))
+	var group sync.WaitGroup
+	for index, role := range roles {
+		group.Go(func() { changes[index] = roster.ComputeChange(before, after, role) })
+	}
+	operators := formatOperatorChanges(before, after, roles)
+	group.Wait()
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "By public key\tbefore\tadded\tremoved\tother name, operator or roles\tother operator\tmoved weight")
-	for _, role := range roles {
-		change := roster.ComputeChange(before, after, role)
-		fmt.Fprintf(table, "%ss\t%d\t%d\t%d\t%d\t%d\t%s\n", role.FormatNoun(), change.OldCount, change.AddedCount, change.RemovedCount,
+	for index, change := range changes {
+		fmt.Fprintf(table, "%ss\t%d\t%d\t%d\t%d\t%d\t%s\n", roles[index].FormatNoun(), change.OldCount, change.AddedCount, change.RemovedCount,
 			change.ChangedCount, change.ReassignedCount, results.FormatPercent(change.MovedWeight))
 	}
 	_ = table.Flush()
-	for _, role := range roles {
-		oldCounts, oldPercentages := sumByOperator(before, role)
-		newCounts, newPercentages := sumByOperator(after, role)
-		fmt.Fprintf(output, "Operators of %ss:\n", role.FormatNoun())
-		fmt.Fprintln(output, "  More relays: ", formatLargestGains(oldCounts, newCounts, "%q %.0f -> %.0f"))
-		fmt.Fprintln(output, "  Fewer relays:", formatLargestGains(newCounts, oldCounts, "%q %.0[3]f -> %.0[2]f"))
-		fmt.Fprintln(output, "  More weight: ", formatLargestGains(oldPercentages, newPercentages, "%q %.2f%% -> %.2f%%"))
-	}
-	fmt.Fprintln(output, "This is a summary; --full lists every change.")
+	fmt.Fprintln(output, operators+"This is a summary; --full lists every change.")
 }
 
-// sumByOperator returns each operator's number of relays with role, and its percentage of their weight.
-func sumByOperator(r *roster.Roster, role roster.Role) (relayCounts, weightPercentages map[string]float64) {
-	relayCounts = map[string]float64{}
-	weightPercentages = map[string]float64{}
+func formatOperatorChanges(before, after *roster.Roster, roles []roster.Role) (text string) {
+	// An operator's number is the index of its first relay in both.
+	both := &roster.Roster{Relays: slices.Concat(before.Relays, after.Relays)}
+	operatorIndexes := both.IndexOperators()
+	for _, role := range roles {
+		oldCounts, oldPercentages := sumByOperator(before, role, operatorIndexes, len(both.Relays))
+		newCounts, newPercentages := sumByOperator(after, role, operatorIndexes[len(before.Relays):], len(both.Relays))
+		text += fmt.Sprintf("Operators of %ss:\n  More relays:  %s\n  Fewer relays: %s\n  More weight:  %s\n", role.FormatNoun(),
+			formatLargestGains(both, oldCounts, newCounts, "%q %.0f -> %.0f"),
+			formatLargestGains(both, newCounts, oldCounts, "%q %.0[3]f -> %.0[2]f"),
+			formatLargestGains(both, oldPercentages, newPercentages, "%q %.2f%% -> %.2f%%"))
+	}
+	return text
+}
+
+// sumByOperator returns each operator's number of relays with role, and its percentage of their weight. operatorIndexes
+// has an index below indexLimit for each relay.
+func sumByOperator(r *roster.Roster, role roster.Role, operatorIndexes []int, indexLimit int) (relayCounts, weightPercentages []float64) {
+	relayCounts = make([]float64, indexLimit)
+	weightPercentages = make([]float64, indexLimit)
 	totalWeight, _ := r.SumWeights(role)
-	for _, relay := range r.Relays {
-		if relay.HasRole(role) {
-			relayCounts[relay.Operator]++
-			weightPercentages[relay.Operator] += 100 * float64(relay.GetWeight(role)) / float64(max(totalWeight, 1))
+	for index := range r.Relays {
+		if relay := &r.Relays[index]; relay.HasRole(role) {
+			relayCounts[operatorIndexes[index]]++
+			weightPercentages[operatorIndexes[index]] += 100 * float64(relay.GetWeight(role)) / float64(max(totalWeight, 1))
 		}
 	}
 	return relayCounts, weightPercentages
 }
 
-// formatLargestGains applies format to the name and both values of the operators whose value rises the most.
-func formatLargestGains(before, after map[string]float64, format string) string {
+// formatLargestGains applies format to the name and both values of the operators whose value rises the most. The values are
+// indexed like the relays of r.
+func formatLargestGains(r *roster.Roster, before, after []float64, format string) string {
 	const minVisibleGain = 0.005
-	type gain struct {
-		operator string
-		value    float64
+	compareGains := func(a, b int) int {
+		if order := cmp.Compare(after[b]-before[b], after[a]-before[a]); order != 0 {
+			return order
+		}
+		return compareKeys(r.Relays[a].Operator, r.Relays[b].Operator)
 	}
-	var gains []gain
-	for operator, value := range after {
-		if value -= before[operator]; value >= minVisibleGain {
-			gains = append(gains, gain{operator, value})
+	var largest []int
+	gainCount := 0
+	for index := range after {
+		if after[index]-before[index] >= minVisibleGain {
+			gainCount++
+			position, _ := slices.BinarySearchFunc(largest, index, compareGains)
+			largest = slices.Insert(largest, position, index)[:min(gainCount, maxOperatorCount)]
 		}
 	}
-	slices.SortFunc(gains, func(a, b gain) int { return cmp.Or(cmp.Compare(b.value, a.value), compareKeys(a.operator, b.operator)) })
 	var texts []string
-	for _, g := range gains[:min(len(gains), maxOperatorCount)] {
-		texts = append(texts, fmt.Sprintf(format, g.operator, before[g.operator], after[g.operator]))
+	for _, index := range largest {
+		texts = append(texts, fmt.Sprintf(format, r.Relays[index].Operator, before[index], after[index]))
 	}
-	if omittedCount := len(gains) - len(texts); omittedCount > 0 {
+	if omittedCount := gainCount - len(texts); omittedCount > 0 {
 		texts = append(texts, fmt.Sprintf("and %d more", omittedCount))
 	}
 	return cmp.Or(strings.Join(texts, ", "), "none")

@@ -20,7 +20,7 @@ func CompareRosters(output Writer, before, after *roster.Roster) {
 	}
 	group.Go(func() { afterSummary = SummarizeRoster(after) })
 	var lines strings.Builder
-	addedCount, removedCount, changedCount := Writer{&lines, true}.writeRelayDifferences(before.Relays, after.Relays)
+	addedCount, removedCount, changedCount := Writer{&lines, output.IsComplete}.writeRelayDifferences(before.Relays, after.Relays)
 	if output.IsComplete || strings.Count(lines.String(), "\n") <= maxListedChangeCount {
 		fmt.Fprint(output, &lines)
 	} else {
@@ -31,27 +31,33 @@ func CompareRosters(output Writer, before, after *roster.Roster) {
 	fmt.Fprintf(output, "%sAfter:  %s\n", beforeSummary, afterSummary)
 }
 
-// writeRelayDifferences is writeDifferences for relays in canonical order. It formats only those that differ.
+// writeRelayDifferences is writeDifferences for relays in canonical order. It formats only those that differ,
+// and unless w is complete, no more than a summary would replace.
 func (w Writer) writeRelayDifferences(before, after []roster.Relay) (addedCount, removedCount, changedCount int) {
 	for len(before)+len(after) > 0 {
 		order := len(after) - len(before)
 		if len(before) > 0 && len(after) > 0 {
 			order = compareKeys(before[0].Name, after[0].Name)
 		}
+		isListed := w.IsComplete || addedCount+removedCount+changedCount <= maxListedChangeCount
 		switch {
 		case order > 0:
-			addedCount++
-			w.writeRelay("+", &after[0])
-			after = after[1:]
-		case order < 0:
-			removedCount++
-			w.writeRelay("-", &before[0])
-			before = before[1:]
-		default:
-			if w.writeRelayChanges(&before[0], &after[0]) {
-				changedCount++
+			if addedCount++; isListed {
+				w.writeRelay("+", &after[0])
 			}
+		case order < 0:
+			if removedCount++; isListed {
+				w.writeRelay("-", &before[0])
+			}
+		case !hasSameCells(&before[0], &after[0]) || before[0].Weight != after[0].Weight || !slices.Equal(before[0].RoleWeights, after[0].RoleWeights):
+			if changedCount++; isListed {
+				w.writeRelayChanges(&before[0], &after[0])
+			}
+		}
+		if order <= 0 {
 			before = before[1:]
+		}
+		if order >= 0 {
 			after = after[1:]
 		}
 	}
@@ -66,20 +72,21 @@ func (w Writer) writeRelay(sign string, relay *roster.Relay) {
 	fmt.Fprintln(w)
 }
 
-func (w Writer) writeRelayChanges(before, after *roster.Relay) (isChanged bool) {
-	hasSameCells := before.PublicKey == after.PublicKey && before.Operator == after.Operator && before.Roles == after.Roles
-	if hasSameCells && before.Weight == after.Weight && slices.Equal(before.RoleWeights, after.RoleWeights) {
-		return false
-	}
+// hasSameCells ignores the names and the weights.
+func hasSameCells(a, b *roster.Relay) bool {
+	return a.PublicKey == b.PublicKey && a.Operator == b.Operator && a.Roles == b.Roles
+}
+
+func (w Writer) writeRelayChanges(before, after *roster.Relay) {
+	differsByWeights := hasSameCells(before, after)
 	for _, key := range listRelayKeys(slices.Concat(before.RoleWeights, after.RoleWeights)) {
-		if hasSameCells && !strings.HasSuffix(key, "weight") {
+		if differsByWeights && !strings.HasSuffix(key, "weight") {
 			continue
 		}
 		if oldValue, newValue := getRelayValue(before, key), getRelayValue(after, key); oldValue != newValue {
 			fmt.Fprintf(w, "~ %s: %s %s\n", before.Name, key, w.formatChange(oldValue, newValue))
 		}
 	}
-	return true
 }
 
 var relayKeys = []string{"operator", "public_key", "roles", "weight"}

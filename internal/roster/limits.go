@@ -3,6 +3,8 @@ package roster
 import (
 	"fmt"
 	"math"
+
+	"github.com/kalvane/kalcount/internal/identity"
 )
 
 // ChangeLimits bounds how a roster differs from a baseline. Each is a fraction from 0 to 1, and all but
@@ -57,15 +59,13 @@ func ListComparedRoles(before, after *Roster) []Role {
 	return append([]Role{Common}, before.CollectRoles().Union(after.CollectRoles()).List()...)
 }
 
-// selectRole returns the relays that have role.
-func (r *Roster) selectRole(role Role) *Roster {
-	selected := &Roster{UnlistedWeights: r.UnlistedWeights}
-	for _, relay := range r.Relays {
-		if relay.HasRole(role) {
-			selected.Relays = append(selected.Relays, relay)
+func (r *Roster) countRole(role Role) (relayCount int) {
+	for index := range r.Relays {
+		if r.Relays[index].HasRole(role) {
+			relayCount++
 		}
 	}
-	return selected
+	return relayCount
 }
 
 func (r *Roster) collectOperators() map[string]bool {
@@ -94,19 +94,22 @@ type Change struct {
 
 // ComputeChange compares the relays that have role.
 func ComputeChange(before, after *Roster, role Role) Change {
-	before = before.selectRole(role)
-	after = after.selectRole(role)
-	change := Change{OldCount: len(before.Relays), AddedCount: len(after.Relays), RemovedCount: len(before.Relays)}
-	if len(before.Relays)+len(after.Relays) == 0 {
+	change := Change{OldCount: before.countRole(role), AddedCount: after.countRole(role)}
+	if change.RemovedCount = change.OldCount; change.OldCount+change.AddedCount == 0 {
 		return change
 	}
-	indexes := before.IndexByKey()
+	indexes := indexEqualKeys(len(before.Relays)+len(after.Relays), func(index int) identity.PublicKey {
+		if index < len(before.Relays) {
+			return before.Relays[index].PublicKey
+		}
+		return after.Relays[index-len(before.Relays)].PublicKey
+	})[len(before.Relays):]
 	oldTotal, oldShare := before.sumNetworkWeight(role)
 	newTotal, newShare := after.sumNetworkWeight(role)
 	keptWeight := 0.0
-	for _, relay := range after.Relays {
-		index, isKept := indexes[relay.PublicKey]
-		if !isKept {
+	for position, relay := range after.Relays {
+		index := indexes[position]
+		if index >= len(before.Relays) || !relay.HasRole(role) || !before.Relays[index].HasRole(role) {
 			continue
 		}
 		change.AddedCount--
