@@ -195,9 +195,12 @@ func (k *Keeper) offerKey(r *replica, probe *keyProbe, receivers []*protocol.Rep
 	}
 	escrow, err := k.sealEscrow(key, escrowKeys)
 	offer := &protocol.KeyOffer{PublicKey: key.PublicKey, Escrow: escrow}
+	var receiverSlots slotSet
 	for _, receiver := range receivers {
+		slot := receiver.State.Placement.Slot
+		receiverSlots[slot] = true
 		if err == nil {
-			offer.Sealed[receiver.State.Placement.Slot], err = k.keys.SealShare(id, receiver.Recipient)
+			offer.Sealed[slot], err = k.keys.SealShare(id, receiver.Recipient)
 		}
 	}
 	if err != nil {
@@ -208,14 +211,34 @@ func (k *Keeper) offerKey(r *replica, probe *keyProbe, receivers []*protocol.Rep
 	r.offeredKeys = append(r.offeredKeys, string(key.PublicKey))
 	k.requestMajority(r, false, &protocol.ReplicaRequest{Times: times, Offer: offer}, func(_ *protocol.ReplicaResponse, refusal *protocol.Refusal) {
 		r.offeredKeys = slices.DeleteFunc(r.offeredKeys, func(publicKey string) bool { return publicKey == string(key.PublicKey) })
-		// Failed offers would otherwise accumulate workers. No descriptor rests on a share that is in no draft.
-		if refusal != nil && k.findKey(times, key.digest).KeyID == id && key.digest != r.draftKey && key.digest != r.describedKey {
-			k.eraseKey(id)
-			k.deleteEscrow(key.PublicKey)
+		if refusal != nil && k.findKey(times, key.digest).KeyID == id {
+			k.modifyKey(id, func(key *heldKey) { key.unconfirmedReceivers = receiverSlots })
 		}
 		respondUnlessRefused(probe.respond, refusal, &protocol.RoundKeyResponse{PublicKey: key.PublicKey})
 	})
 	return nil
+}
+
+// resolveFailedOffers erases the key of a failed offer once each receiver has shown a state without it, because such keys
+// would accumulate workers. Until then a receiver may hold it, and pass it to the third node through the escrow.
+func (k *Keeper) resolveFailedOffers(r *replica, state *protocol.ReplicaState) {
+	slot := state.Placement.Slot
+	for _, key := range k.listStoredKeys(r.times) {
+		receivers := key.unconfirmedReceivers
+		if !receivers[slot] {
+			continue
+		}
+		receivers[slot] = false
+		isInUse := state.HasKey(key.digest) || key.digest == r.draftKey || key.digest == r.describedKey
+		if isInUse {
+			receivers = slotSet{}
+		}
+		k.modifyKey(key.KeyID, func(key *heldKey) { key.unconfirmedReceivers = receivers })
+		if !isInUse && receivers == (slotSet{}) {
+			k.eraseKey(key.KeyID)
+			k.deleteEscrow(key.PublicKey)
+		}
+	}
 }
 
 // beginPartLog precedes the storing of a new key's share. A crash after the share would otherwise leave a node that

@@ -97,6 +97,27 @@ func TestFailedOffersLeaveNoKeys(t *testing.T) {
 	}
 }
 
+// The siblings accept the offer of node 0, which gets no answer. The key is then described without node 0.
+func TestCreatorKeepsItsShareOfAnUnansweredOffer(t *testing.T) {
+	c := newCluster(t, 1, nodeCount)
+	c.startRequest(c.nodes[0], c.buildKeyRequest(), func(answer protocol.Message) { nodetest.RequireRefusal(t, answer, "no other node consents") })
+	for len(c.listKeyFiles(0)) == 0 {
+		c.runTasks(1)
+	}
+	c.isCut[1][0] = true
+	c.isCut[2][0] = true
+	c.runUntilIdle()
+	c.setIsolated(0, true)
+	c.runFor(6 * recoveryTime)
+	c.describeRound(1)
+	c.enrollRelays(1)
+	c.nodes[2].isStopped = true
+	c.setIsolated(0, false)
+	c.runFor(roundID.Time().Sub(c.now))
+	c.requireRelease(0, c.buildProposal())
+	c.requireNoKey()
+}
+
 // newRevisingCluster returns a cluster whose described key has shares at node 1 and at node 0, which is stopped. Node 2
 // has lost its escrow keys.
 func newRevisingCluster(t *testing.T) *cluster {

@@ -102,6 +102,7 @@ func (k *Keeper) sendPoll(r *replica, entry *ledger.Entry, status ledger.PeerSta
 		}
 		if err == nil {
 			k.renewIsolationDeadline(r)
+			k.resolveFailedOffers(r, &response.State)
 		}
 		s.poll.End(k.env, err, timing.SyncInterval)
 		if err == nil && !response.IsCreatingKey && s.offer == offer {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/keyshare"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
@@ -17,7 +18,11 @@ type heldKey struct {
 	digest codec.Digest
 	// isIncomplete is set for a share whose worker needs the share of another node, once the node is to rebuild the key.
 	isIncomplete bool
+	// unconfirmedReceivers holds the siblings that may have accepted the node's offer of this key, although it has failed.
+	unconfirmedReceivers slotSet
 }
+
+type slotSet [keyshare.NodeCount]bool
 
 func (h heldKey) isStored() bool { return h.PublicKey != nil }
 
