@@ -253,3 +253,23 @@ func TestOnlyNodeOfACollectorDeniesNoRoundWithoutAPoll(t *testing.T) {
 		c.expectReadError(roundID, nil)
 	}
 }
+
+// The tally that answers lacks the result, like a copy of the one that has published it.
+func TestTallyIsNoWitnessThatACertifiedRoundIsUnpublished(t *testing.T) {
+	c := newCluster(t, 1)
+	c.runFor(time.Minute)
+	published := c.peers.BuildPublication(t, roundID, protocoltest.Outcome{})
+	result := published.Result
+	certificate := &protocol.Evidence{Round: roundID, Descriptor: &result.Descriptor, Proposal: result.Proposal, Votes: result.Votes}
+	assert.RequireNoError(t, c.nodes[0].Merge(certificate))
+	c.runFor(2 * time.Second)
+	holder := c.findNode("keeper-0/0")
+	assert.RequireNoError(t, holder.Merge(&protocol.Evidence{Round: roundID, Result: published.Encoded, Receipts: published.Summary.Receipts}))
+	holder.hasHung = true
+	var outcome error
+	c.findNode("keeper-2/0").ConfirmRead(roundID, func(err error) { outcome = err })
+	c.runFor(3 * time.Second)
+	if !errors.Is(outcome, ledger.ErrCatchingUp) {
+		t.Errorf("the read gives the error %v, expected %v", outcome, ledger.ErrCatchingUp)
+	}
+}

@@ -91,9 +91,9 @@ func (l *Ledger) isUnpublished(entry *Entry, isMatch func(*peer) bool) bool {
 		// The round's collectors may have departed.
 		return l.hasReadQuorum(l.getGeneration(), isMatch)
 	}
-	// At its publication, a result may be on only one node of each collector.
+	// At its publication, a result may be on only one node of each collector. The tally's lack of it shows nothing, since a copy may have answered.
 	matchCount := 0
-	for _, collector := range entry.Network.ListCollectors() {
+	for _, collector := range entry.Network.Keepers {
 		nodes := l.peersByCollector[collector.PublicKey]
 		if collector.PublicKey != l.key && len(nodes) > 0 && countPeers(nodes, isMatch) == len(nodes) {
 			matchCount++
