@@ -108,7 +108,7 @@ All runs were on 3 cores of a shared machine, with the nodes on a tmpfs, while t
 |---|---|---|---|---|---|
 | The earlier check: the default set and 14 seeds | 26 | 174 | 144 | 1,981 | 0 |
 | Scripted scenarios, with repeats | 41 | 156 | 153 | 293 | 0 |
-| 16 change seeds; in 7 of them the cores had no idle time | 16 | 128 | 90 | 1,556 | 2, probably by the probe's dates |
+| 16 change seeds; in 7 of them the cores had no idle time | 16 | 128 | 90 | 1,556 | 2, by [the probe's dates](#the-two-wrong-totals) |
 | 12 further change seeds, with idle time, half as many faults of relays, and the corrected probe | 12 | 84 | 80 | 744 | 0 |
 
 The last row had no violation. Its results adopted 16 files, withheld a role 8 times and listed a blocked relay 17 times, and 96% of the groups' 95% intervals held the truth. No scan found more counts than chance explains.
@@ -116,16 +116,37 @@ The new scenarios are not in the default set, because the limit on a small group
 
 | Finding | Evidence | Outcome |
 |---|---|---|
-| **Slow links amplify the collectors' traffic.** | With three nodes per collector, a result of 108 KB and 1 Mbit/s per node, where `plan` states 0.97, a tally node sent 2.2 MB per round instead of 0.4 to 1.1. Without any fault, results fell behind until rounds were `unconfirmed` for a while. With single nodes failing on overloaded cores, a replicated network lost 7 of 8 rounds. An idle keeper node sends 24 KB/s, which `plan` does not count. | **Open.** Sending a request to no second node during its transfer did not end it: results were still late, and nodes reported a false `redundancy_lost`. The scenarios use 4 Mbit/s, at which the settle time must hold; `slowCollectorRate = 125_000` reproduces it. |
-| A blocked relay's `status` says that the round will count. | It learned of the block only when its report was refused. | Reported. The check of `status` excuses a block. |
+| **Slow links amplify the collectors' traffic.** | With three nodes per collector, a result of 108 KB and 1 Mbit/s per node, where `plan` states 0.97, a tally node sent 2.2 MB per round instead of 0.4 to 1.1. Without any fault, results fell behind until rounds were `unconfirmed` for a while. With single nodes failing on overloaded cores, a replicated network lost 7 of 8 rounds. An idle keeper node sends 24 KB/s, which `plan` does not count. | [Fixed](bugs/hedging-slows-transfer.md) without faults, and [open](bugs/slow-links-delay-results.md) with them. |
+| A blocked relay's `status` says that the round will count. | It learned of the block only when its report was refused. | Fixed. The check of `status` excuses only a block that is new. |
 | `status` said at a round's start that a wrong clock would exclude the relay, and the round included it exactly. | The round was described while that clock was a day ahead. Seen once. | Reported, not diagnosed. |
 | A relay did not report in the 11 s after a restart of the tally, and some nodes served results over 10 s late. | Only on the overloaded cores. | Not diagnosed. A network with breakdowns now counts for more of `-concurrency`. |
 
 Wrong guesses:
 
-- One second of a piped daemon counted in the next round, which made two totals wrong. The probe dated its events, then appended them to the record, and only then wrote them. On overloaded cores that can take over the remaining 0.65 s. This is the likely cause, not a proven one; the write now comes first.
+- One second of a piped daemon counted in the next round, which made two totals wrong. The probe dated its events, then appended them to the record, and only then wrote them. On overloaded cores that can take over the remaining 0.65 s. The write now comes first.
 - A revert of a daemon's memory within a frame gives a wrong checksum, and the relay's `error` is then correct.
 - The first throttled tally had 40 kbit/s, because the sketches were left out of the reports' size. Its reports would have taken until the expiry, where the manual promises nothing.
+
+### Restored scenarios
+
+After they had failed, the scenarios were weakened: collectors' links from 1 to 4 Mbit/s, the throttle from 5 to 14 KB/s, half as many faults of relays, and an excuse for the `status` of a blocked relay. The last row of runs above has those values.
+Another model has restored all four. The throttle of 14 KB/s stays as a further scenario.
+
+### The two wrong totals
+
+The files of that run were deleted, so another model reproduced it. Four networks with piped daemons shared one core with eight busy processes and up to seven busy goroutines of the test. Half of the relays had the old order of the probe, and half the new one. Both logged the time at which each write began.
+
+| Probe | Writes | Bins checked | Wrong by the probe's dates | Wrong by the times of the writes |
+|---|---|---|---|---|
+| Old: date, record, write | 4,480 | 3,072 | 20, in 6 of 48 rounds | 0 |
+| New: date, write, record | 2,985 | 3,840 | 0 | 0 |
+
+The wrong totals looked like those of seed 42008: a round's last second was in the next round, and the relay was included. Each such write had begun 0.3 to 1.1 s after the boundary, so `kalcount send` had dated it correctly. The old probe had waited for the mutex of the record file.
+Two runs under lighter load, one with seed 42008, had 67 results and no wrong total. The original run itself cannot be proven, since it has no times of writes; the record now has `write_duration`.
+
+### A blind scanner
+
+Once a relay's files had a checksum in each sector, the scanner for unmasked counters could find no vector in them: a sector holds 63 words, and it needs a run of 64. For some file sizes it also took the checksums of blank sectors for counts. It now removes the checksums first.
 
 ## Findings with v0.1.0 that still shape the scenarios
 

@@ -79,7 +79,7 @@ func (k *Keeper) listEscrows(request *protocol.ReplicaRequest) []protocol.Escrow
 	sender := &request.Sender
 	slot := sender.Placement.Slot
 	escrows := slices.DeleteFunc(slices.Clone(k.escrow.state.Escrows), func(escrow protocol.Escrow) bool {
-		// A key whose offer fails is erased.
+		// A key whose offer fails may be erased.
 		r := k.findReplica(escrow.Times.ID)
 		return escrow.Shares[slot] == nil || r == nil || slices.Contains(r.offeredKeys, string(escrow.PublicKey))
 	})

@@ -240,3 +240,15 @@ func TestEscrowGivesNoSecondVoteAndNoKeyAfterTheVote(t *testing.T) {
 		t.Error("no schedule has a vote")
 	}
 }
+
+func TestPollOmitsTheEscrowKeysThatItsSenderKnows(t *testing.T) {
+	c := newEnrolledCluster(t, 1)
+	fetchKeys := func(known *protocol.EscrowKeySet) *protocol.EscrowKeySet {
+		answer := c.sendAsSibling(0, &protocol.SyncRequest{EscrowKeys: known.ComputeDigest()})
+		return nodetest.RequireAnswer[protocol.SyncResponse](t, answer).Keeper.EscrowKeys
+	}
+	keys := fetchKeys(nil)
+	if keys == nil || fetchKeys(keys) != nil || fetchKeys(&protocol.EscrowKeySet{Incarnation: keys.Incarnation}) == nil {
+		t.Error("expected the escrow keys in exactly the answers to the requests with another digest")
+	}
+}

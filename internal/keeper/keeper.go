@@ -187,8 +187,8 @@ func (k *Keeper) Handle(peer identity.PublicKey, request protocol.Message, respo
 		}
 		response := k.ledger.HandleSync(request)
 		response.Keeper = k.getStatus()
-		if peer == k.env.Key.Public() {
-			response.Keeper.EscrowKeys = k.escrow.ownKeys.Load()
+		if keys := k.escrow.ownKeys.Load(); peer == k.env.Key.Public() && keys.ComputeDigest() != request.EscrowKeys {
+			response.Keeper.EscrowKeys = keys
 		}
 		respond(response)
 	case *protocol.FetchRequest:

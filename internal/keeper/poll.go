@@ -173,7 +173,7 @@ func (k *Keeper) answerPoll(r *replica, request *protocol.ReplicaRequest, respon
 	if poll.NeedsEscrows {
 		response.Escrows = k.listEscrows(request)
 	}
-	if poll.NeedsBallot && r.hasBallot() && !k.isSingle(r) {
+	if poll.NeedsBallot && r.hasBallot() && !k.isSingle(r) && !k.isSendingBallot(r, request.Sender.Placement.Slot) {
 		response.Ballot = &r.record.Ballot
 	}
 	key := k.findKey(request.Times, poll.Key)

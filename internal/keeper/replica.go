@@ -3,6 +3,7 @@ package keeper
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/codec"
@@ -45,6 +46,8 @@ type replica struct {
 
 	// siblings is indexed by slot. The element of this node is unused.
 	siblings [keyshare.NodeCount]sibling
+	// ballotSentAt holds by slot the uptime at which a running request with the ballot began, or nil.
+	ballotSentAt [keyshare.NodeCount]atomic.Pointer[time.Duration]
 	// recipient is the key to which sibling.share is sealed.
 	recipient    []byte
 	epochRequest epochRequest

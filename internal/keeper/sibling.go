@@ -129,7 +129,11 @@ func (k *Keeper) requestMajority(r *replica, isSingle bool, request *protocol.Re
 		peers[index] = status.Collector
 	}
 	neededCount := node.ComputeMajority(keyshare.NodeCount) - 1
-	node.RequestQuorum(k.env, peers, request, k.ledger.GetTiming().RequestTimeout, neededCount, nil, func(responses []*protocol.ReplicaResponse, err error) {
+	var runtime node.Runtime = k.env
+	if request.Ballot != nil {
+		runtime = ballotRuntime{k.env, r, siblings}
+	}
+	node.RequestQuorum(runtime, peers, request, k.ledger.GetTiming().RequestTimeout, neededCount, nil, func(responses []*protocol.ReplicaResponse, err error) {
 		k.decisionMutex.Lock()
 		defer k.decisionMutex.Unlock()
 		// A sibling's successor may join at any time, so a response is judged under the same lock as its consequence.
@@ -143,6 +147,31 @@ func (k *Keeper) requestMajority(r *replica, isSingle bool, request *protocol.Re
 			done(responses[index], nil)
 		}
 	})
+}
+
+// ballotRuntime records which siblings are being sent the ballot of replica.
+type ballotRuntime struct {
+	node.Runtime
+	replica  *replica
+	siblings []ledger.PeerStatus
+}
+
+// Call implements node.Runtime.
+func (b ballotRuntime) Call(peer network.Collector, request protocol.Message, timeout time.Duration, done func(protocol.Message, error)) {
+	index := slices.IndexFunc(b.siblings, func(status ledger.PeerStatus) bool { return status.Address == peer.Address })
+	sentAt := &b.replica.ballotSentAt[b.siblings[index].Slot]
+	sentAt.Store(new(b.GetUptime()))
+	b.Runtime.Call(peer, request, timeout, func(response protocol.Message, err error) {
+		sentAt.Store(nil)
+		done(response, err)
+	})
+}
+
+// isSendingBallot reports whether a request with the ballot has been on its way to slot for less than half a SyncTimeout. A
+// copy in the answer to a poll would halve its rate.
+func (k *Keeper) isSendingBallot(r *replica, slot int) bool {
+	sentAt := r.ballotSentAt[slot].Load()
+	return sentAt != nil && k.env.GetUptime()-*sentAt < k.ledger.GetTiming().SyncTimeout/2
 }
 
 func (k *Keeper) setSender(r *replica, request *protocol.ReplicaRequest) {

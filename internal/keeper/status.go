@@ -68,12 +68,17 @@ func (k *Keeper) summarizeReplica(r *replica, entry *ledger.Entry) summary {
 		if hasBallot || state.IsMember && !state.HasLostKey {
 			readyCount++
 		}
-		if !hasBallot && (!state.HasKey(result.key) || !state.HasMergedChains) {
+	}
+	majority := node.ComputeMajority(keyshare.NodeCount)
+	// After the vote, a member whose copy of the ballot is still in transfer can get it from either holder.
+	canCopyBallot := k.hasOwnVote(entry) && holderCount >= majority
+	for _, state := range states {
+		hasJoined := state.Ballot != codec.Digest{} || state.HasKey(result.key) && state.HasMergedChains || state.IsMember && canCopyBallot
+		if !hasJoined {
 			result.joiningSlots = append(result.joiningSlots, state.Placement.Slot)
 		}
 	}
 	// Before the start, a key that needs a node which is down is worth a revision. After it, the node may return.
-	majority := node.ComputeMajority(keyshare.NodeCount)
 	isUnusable := len(states) >= majority && len(states)+failingCount == keyshare.NodeCount && holderCount < majority
 	result.isKeyLost = k.isKeyLost(r, entry)
 	result.isBlocked = !result.isSingle && len(states)+failingCount == keyshare.NodeCount && readyCount < majority && !k.env.Now().Before(entry.ID.Time())

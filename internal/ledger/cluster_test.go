@@ -56,14 +56,15 @@ type silentRuntime struct {
 func (r silentRuntime) Call(peer network.Collector, request protocol.Message, timeout time.Duration, done func(protocol.Message, error)) {
 	target := r.cluster.findNode(peer.Address)
 	_, isFetch := request.(*protocol.FetchRequest)
-	_, isTimeRequest := request.(*protocol.TimeRequest)
+	_, isPoll := request.(*protocol.SyncRequest)
+	_, isDraftSet := request.(*protocol.DraftSetRequest)
 	target.hasHung = target.hasHung || isFetch && target.hangsAtFetch
 	switch {
 	case target.refusesKeys:
 		r.Go(func() { done(nil, node.ErrKeyNotListed) })
 	case target.hasHung:
 		target.heldCalls = append(target.heldCalls, done)
-	case !isTimeRequest || !target.isSilent:
+	case isPoll || isFetch || isDraftSet || !target.isSilent:
 		r.Runtime.Call(peer, request, timeout, done)
 	}
 }

@@ -55,11 +55,24 @@ func (l *Ledger) choosePending(p *peer) (protocol.RoundID, bool) {
 	for index := len(p.pending) - 1; index >= 0; index-- {
 		if id := p.pending[index]; !l.lacksEvidence(p.inventories[id]) {
 			p.removePending(id)
-		} else if !l.isBlockedByRunningFetch(p, id) {
+		} else if !l.isBlockedByRunningFetch(p, id) && !l.isExpectedFromSibling(p, id) {
 			return id, true
 		}
 	}
 	return 0, false
+}
+
+// isExpectedFromSibling reports whether the fetch of a new proposal or result from p, a node of another collector, must wait. The tally
+// sends those to one node of each keeper, and every other node would otherwise fetch them over the link of the first that announces them.
+func (l *Ledger) isExpectedFromSibling(p *peer, id protocol.RoundID) bool {
+	entry := l.findEntry(id)
+	if entry == nil || !entry.NeedsMasks() || p.PublicKey == l.key || !entry.Network.HasCollector(l.key) {
+		return false
+	}
+	remote := p.inventories[id]
+	hasVector := remote.HasResult() || remote.Aborts == 0 && entry.Inventory.LacksProposal(remote, entry.GetAllKeepers())
+	isNew := l.env.Now().Sub(p.pendingSince[id]).Abs() < l.computeTiming().SyncTimeout
+	return hasVector && isNew && len(l.listReachableNodes(l.key)) > 0
 }
 
 // dropFetchedRounds shortens p.pending from its end while the ledger has the evidence, and reports whether it is then empty.

@@ -1,6 +1,8 @@
 package ledger_test
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -11,6 +13,7 @@ import (
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
 func (n *clusterNode) listAddresses(collector network.Collector) (addresses []string) {
@@ -119,4 +122,32 @@ func TestKeeperApprovesByMajorityAndHoldsAnyKey(t *testing.T) {
 	if !slices.Equal(status.Rosters, []codec.Digest{first}) || !slices.Equal(status.RoundKeys, []codec.Digest{second}) || !status.IsSettled {
 		t.Errorf("status is %+v, expected one roster and one settled round key", status)
 	}
+}
+
+// Whoever has one node's disk has signed the record, and has sent it to the tally.
+func TestNodeWhoseFilesPrecedeTheGrowthAdoptsNoForeignAddress(t *testing.T) {
+	c := newCluster(t, 3)
+	c.runFor(time.Second)
+	keeper := c.peers.Chain[0].Keepers[1]
+	foreign := network.SignMembership(c.peers.GetKeeperKey(1), 1, []string{"keeper-1/0", "keeper-1/1", "foreign/2"})
+	c.nodes[0].HandleSync(&protocol.SyncRequest{Membership: &protocol.CollectorMembership{Collector: keeper.PublicKey, Membership: foreign}})
+	c.runFor(3 * time.Second)
+	if actual := c.findNode("keeper-1/1").listAddresses(keeper); slices.Contains(actual, "foreign/2") {
+		t.Fatalf("node 1 polls %q before the restore", actual)
+	}
+
+	generation := *c.peers.Chain[0]
+	generation.Keepers = slices.Clone(generation.Keepers)
+	generation.Keepers[1].OtherAddresses = nil
+	settings := c.peers.BuildSettings()
+	settings.Chain = network.Chain{&generation}
+	c.startNode(keeper.At("keeper-1/0"), 0, settings, nodetest.NewStore())
+	c.runFor(5 * time.Second)
+	var violation error
+	for _, address := range []string{"keeper-1/0", "keeper-1/1"} {
+		if slices.Contains(c.findNode(address).listAddresses(keeper), "foreign/2") {
+			violation = errors.Join(violation, fmt.Errorf("%s takes foreign/2 for a sibling", address))
+		}
+	}
+	knownissue.ExpectFailure(t, "restored-node-adopts-foreign-sibling", violation, "keeper-1/0 takes", "keeper-1/1 takes")
 }

@@ -30,7 +30,11 @@ type hedgedCall struct {
 	// failed holds the targets that have failed the request and have not been sent it again, the latest at failedAt.
 	failed   []*peer
 	failedAt time.Time
-	isDone   bool
+	// isLongRunning is set if the answer can follow transfers between the collector's nodes, whose progress this node does not see.
+	// The latest target then gets polls, the last of which was requested at polledAt.
+	isLongRunning bool
+	polledAt      time.Time
+	isDone        bool
 }
 
 // choosePeer returns the best node of a collector that is not in targets, or nil. Nodes of this collector start at
@@ -64,6 +68,7 @@ func (l *Ledger) choosePeer(key identity.PublicKey, targets []*peer) (best *peer
 // after an error, a refusal or hedgeDelay. The request must therefore be idempotent.
 func Request[Response any](l *Ledger, key identity.PublicKey, request protocol.Message, timeout time.Duration, done func(*Response, error)) {
 	call := &hedgedCall{collector: key, startedAt: l.env.GetUptime()}
+	_, call.isLongRunning = request.(*protocol.AdvanceRequest)
 	call.fail = func(err error) {
 		l.env.Go(func() {
 			done(nil, err)
@@ -116,6 +121,32 @@ func (l *Ledger) sendToNode(call *hedgedCall, p *peer) {
 	call.running = append(call.running, p)
 	call.sentAt = l.env.GetUptime()
 	call.send(p)
+	if call.isLongRunning && len(l.peersByCollector[call.collector]) > 1 {
+		l.pollTarget(call, p)
+	}
+}
+
+func (l *Ledger) pollTarget(call *hedgedCall, p *peer) {
+	call.polledAt = l.env.Now()
+	p.isSyncRequested = true
+	l.env.Wake()
+}
+
+// awaitWorkingNode reports whether a long-running call stays with its latest node, which it does while that answers a poll per
+// hedgeDelay, for up to half a SyncTimeout without a transfer. Each further node would send its own ballot to both siblings.
+func (l *Ledger) awaitWorkingNode(call *hedgedCall, alarm *node.Alarm) bool {
+	p := call.targets[len(call.targets)-1]
+	if !call.isLongRunning || !slices.Contains(call.running, p) || l.measureIdleTime(call) >= l.computeTiming().SyncTimeout/2 {
+		return false
+	}
+	if alarm.PollElapsed(call.polledAt, hedgeDelay) {
+		if p.LastContact.Before(call.polledAt) || p.IsCutOff {
+			return false
+		}
+		l.pollTarget(call, p)
+		alarm.ScheduleStep(alarm.Now.Add(hedgeDelay))
+	}
+	return true
 }
 
 // recordAnswer reports whether the answer of p, whose error is err, ends the call, and returns the call's error.
@@ -191,7 +222,7 @@ func (l *Ledger) measureIdleTime(call *hedgedCall) time.Duration {
 func (l *Ledger) hedgeCalls(alarm *node.Alarm) {
 	uptime := l.env.GetUptime()
 	l.hedgedCalls = slices.DeleteFunc(l.hedgedCalls, func(call *hedgedCall) bool {
-		if call.isDone || !alarm.PollDeadline(alarm.Now.Add(hedgeDelay-l.measureIdleTime(call))) {
+		if call.isDone || !alarm.PollDeadline(alarm.Now.Add(hedgeDelay-l.measureIdleTime(call))) || l.awaitWorkingNode(call, alarm) {
 			return call.isDone
 		}
 		if !l.sendToNextNode(call) {

@@ -175,3 +175,47 @@ func TestResultInTransitIsNotFetchedAgain(t *testing.T) {
 		t.Errorf("%d keepers were asked for the result, expected 1", len(asked))
 	}
 }
+
+func TestAdvanceStaysWithANodeThatAnswersItsPolls(t *testing.T) {
+	for _, hasHung := range []bool{false, true} {
+		c := newCluster(t, 3)
+		c.runFor(0)
+		first, second := c.findNode("keeper-0/0"), c.findNode("keeper-0/1")
+		first.isSilent = true
+		first.hasHung = hasHung
+		start := c.now
+		ledger.Request(c.nodes[0].Ledger, c.peers.Chain[0].Keepers[0].PublicKey, &protocol.AdvanceRequest{}, time.Minute, func(*protocol.TimeResponse, error) {})
+		c.runFor(100 * time.Millisecond)
+		for second.requestCount == 0 && c.now.Sub(start) < time.Minute {
+			c.runFor(100 * time.Millisecond)
+		}
+		expected := c.nodes[0].GetTiming().SyncTimeout / 2
+		if hasHung {
+			expected = 1400 * time.Millisecond
+		}
+		if delay := c.now.Sub(start); delay > expected || !hasHung && delay != expected {
+			t.Errorf("the second node is asked after %s if hasHung is %t, expected %s", delay, hasHung, expected)
+		}
+	}
+}
+
+func TestNewResultIsAwaitedFromASiblingForOneTimeout(t *testing.T) {
+	c := newCluster(t, 3)
+	published := c.peers.BuildPublication(t, roundID, protocoltest.Outcome{})
+	for _, n := range c.nodes {
+		assert.RequireNoError(t, n.Merge(&protocol.Evidence{Round: roundID, Descriptor: &published.Result.Descriptor}))
+	}
+	c.runFor(2 * time.Second)
+	for _, address := range []string{"tally/0", "keeper-0/0"} {
+		assert.RequireNoError(t, c.findNode(address).Merge(&protocol.Evidence{Round: roundID, Result: published.Encoded}))
+	}
+	timeout := c.nodes[0].GetTiming().SyncTimeout
+	hasResult := func(address string) bool { return c.findNode(address).Get(roundID).Inventory.HasResult() }
+	c.runFor(timeout / 2)
+	if !hasResult("keeper-0/1") || hasResult("keeper-1/1") {
+		t.Errorf("keeper-0/1 has the result: %t, and keeper-1/1: %t, expected only the former", hasResult("keeper-0/1"), hasResult("keeper-1/1"))
+	}
+	if c.runFor(timeout); !hasResult("keeper-1/1") {
+		t.Error("keeper-1/1 lacks the result after the timeout")
+	}
+}

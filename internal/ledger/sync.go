@@ -70,7 +70,9 @@ func (l *Ledger) requestInventories(p *peer, timing Timing) {
 	}
 	if p.PublicKey == l.key {
 		request.Sibling, request.HasChange = new(l.GetRun()), p.lacksAnnouncement
+		request.EscrowKeys = p.Keeper.EscrowKeys.ComputeDigest()
 	}
+	knownEscrowKeys := p.Keeper.EscrowKeys
 	claims := slices.Clone(p.holder.claims)
 	p.isSyncRequested, p.lacksAnnouncement = false, false
 	poll := l.clock.BeginPoll()
@@ -120,6 +122,10 @@ func (l *Ledger) requestInventories(p *peer, timing Timing) {
 		}
 		p.Shortfalls = response.Shortfalls
 		p.Keeper = response.Keeper
+		if p.Keeper.EscrowKeys == nil && knownEscrowKeys != nil {
+			// The keeper recognizes a new announcement by its pointer.
+			p.Keeper.EscrowKeys = new(*knownEscrowKeys)
+		}
 		p.RequestSequence = sequence
 		p.IsCutOff = response.IsCutOff
 		// All collectors poll at the same times, so each wakes once for all of its exchanges. Those times lie halfway

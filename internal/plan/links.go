@@ -6,24 +6,31 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/measurement"
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/protocol"
 )
 
 const (
 	// partSize is that of one keeper's part of an enrollment, in bytes.
 	partSize = 1500
+	// pollSize is what a node sends per other node and poll interval, in bytes.
+	pollSize = 1500
+	// ballotSumCount counts the sums that a keeper's node sends for its vote: to both siblings the proposal, and then a ballot
+	// with the proposal and the mask sum, and to the tally the release.
+	ballotSumCount = 2*(1+2) + 1
 	// linkOverhead bounds the measured ratio of a long burst's duration to that of its bare vectors. See docs/performance.md.
 	linkOverhead = 1.5
 )
 
 // Links holds the rate, in Mbit/s in each direction, that a node needs to finish the enrollments in half of enroll_window, and the
-// reports and the result in half of report_grace each.
+// reports and the result in half of report_grace each, beside the polls between the collectors.
 type Links struct {
 	ReportBytes     int     `json:"report_bytes"`
 	EnrollmentBytes int     `json:"enrollment_bytes"`
 	SingleTally     float64 `json:"single_tally_mbit"`
 	// ReplicatedTally is for each of three nodes, while one is down.
 	ReplicatedTally float64 `json:"replicated_tally_mbit"`
-	// Keeper allows for a node that passes each part on to two siblings.
+	// Keeper allows for a node that passes each part, its ballot and the result on to two siblings.
 	Keeper float64 `json:"keeper_mbit"`
 }
 
@@ -37,13 +44,14 @@ func predictLinks(schedule measurement.Schedule, groups []Threshold, keeperCount
 	links.EnrollmentBytes = keeperCount * partsSize
 	// A result has the masked sum and each keeper's release.
 	resultSize := (keeperCount + 1) * sumSize
-	computeRate := func(enrollSize, reportSize, resultCount int) float64 {
-		closingSize := max(reportSize, resultCount*resultSize)
-		return max(convertToMbit(enrollSize, schedule.EnrollWindow/2), convertToMbit(closingSize, schedule.ReportGrace/2))
+	// Any collector may have three nodes.
+	pollRate := convertToMbit(network.ReplicaCount*(keeperCount+1)*pollSize, protocol.ComputeSyncInterval(schedule))
+	computeRate := func(enrollSize, closingSize int) float64 {
+		return pollRate + max(convertToMbit(enrollSize, schedule.EnrollWindow/2), convertToMbit(closingSize, schedule.ReportGrace/2))
 	}
-	links.SingleTally = computeRate(links.EnrollmentBytes, links.ReportBytes, keeperCount)
-	links.ReplicatedTally = computeRate(links.EnrollmentBytes/2, links.ReportBytes/2, keeperCount+2)
-	links.Keeper = computeRate(2*partsSize, 0, 2)
+	links.SingleTally = computeRate(links.EnrollmentBytes, max(links.ReportBytes, keeperCount*resultSize))
+	links.ReplicatedTally = computeRate(links.EnrollmentBytes/2, max(links.ReportBytes/2, (keeperCount+2)*resultSize))
+	links.Keeper = computeRate(2*partsSize, ballotSumCount*sumSize+2*resultSize)
 	return links
 }
 

@@ -43,6 +43,14 @@ func (s *EscrowKeySet) IsLaterThan(other *EscrowKeySet) bool {
 	return s != nil && (other == nil || s.Incarnation > other.Incarnation || s.Incarnation == other.Incarnation && s.Version > other.Version)
 }
 
+// ComputeDigest returns zero for a nil set.
+func (s *EscrowKeySet) ComputeDigest() codec.Digest {
+	if s == nil {
+		return codec.Digest{}
+	}
+	return codec.HashBytes(codec.Encode(s))
+}
+
 // Escrow holds the shares that the creator of a round key has sealed to its siblings' escrow keys.
 type Escrow struct {
 	_         struct{} `cbor:",toarray"`

@@ -28,6 +28,8 @@ type SyncRequest struct {
 	Sibling *NodeRun `cbor:"sibling,omitempty"`
 	// HasChange is set if that sibling has evidence which the receiver should fetch at once.
 	HasChange bool `cbor:"has_change,omitempty"`
+	// EscrowKeys is the digest of the receiver's escrow keys as that sibling knows them.
+	EscrowKeys codec.Digest `cbor:"escrow_keys,omitzero"`
 }
 
 // NodeRun identifies one process among the nodes of a collector. ID is random, and not 0.
@@ -109,7 +111,7 @@ type KeeperStatus struct {
 	FirstSplitRound RoundID `cbor:"first_split_round,omitempty"`
 	// BlockedRelays is the blocked_relays of a node of the tally. It is set only for the tally's other nodes.
 	BlockedRelays []identity.PublicKey `cbor:"blocked_relays,omitempty"`
-	// EscrowKeys is set only for the keeper's other nodes.
+	// EscrowKeys is set only for the keeper's other nodes, and only if their request has another digest.
 	EscrowKeys *EscrowKeySet `cbor:"escrow_keys,omitempty"`
 }
 

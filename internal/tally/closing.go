@@ -1,7 +1,9 @@
 package tally
 
 import (
+	"math/bits"
 	"slices"
+	"time"
 
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/ledger"
@@ -61,7 +63,8 @@ func (t *Tally) advanceKeepers(r *round, entry *ledger.Entry, alarm *node.Alarm,
 			t.env.Go(func() { t.requestAdvance(r, call, timing) })
 		})
 	}
-	if state.isActive || state.standby.pollTakeover(t, len(due) > 0, nil, alarm, timing) {
+	state.standby.recordProgress(countClosingSteps(entry.Inventory), alarm.Now)
+	if state.isActive || state.standby.pollTakeover(t, len(due) > 0, t.estimateStepTimes(r, entry, alarm.Now, timing), alarm, timing) {
 		state.isActive = state.isActive || len(due) > 0 && entry.Inventory.Votes != 0
 		for _, sendRequest := range due {
 			sendRequest()
@@ -72,6 +75,35 @@ func (t *Tally) advanceKeepers(r *round, entry *ledger.Entry, alarm *node.Alarm,
 		releases := state.releases
 		t.env.Go(func() { t.assembleResult(r, entry, releases) })
 	}
+}
+
+func countClosingSteps(inventory protocol.Inventory) int {
+	stepCount := bits.OnesCount32(uint32(inventory.Votes)) + bits.OnesCount32(uint32(inventory.Receipts))
+	if inventory.HasResult() {
+		stepCount++
+	}
+	return stepCount
+}
+
+// estimateStepTimes returns by slot how long a step after the proposal may take, since each transfers vectors. It has only the nodes that
+// have answered their latest polls and reach every keeper.
+func (t *Tally) estimateStepTimes(r *round, entry *ledger.Entry, now time.Time, timing ledger.Timing) map[int]time.Duration {
+	if !entry.Inventory.HasProposal() && !entry.Inventory.HasResult() {
+		return nil
+	}
+	stepTimes := map[int]time.Duration{}
+	for _, sibling := range t.listSiblings() {
+		lacksKeeper := false
+		if sibling.Slot < len(r.progress.siblings) {
+			// A node refuses the polls of a round's progress once it has the result.
+			known := &r.progress.siblings[sibling.Slot]
+			lacksKeeper = known.reachedKeepersAt.IsZero() && !protocol.HasRefusalCode(known.poll.LastError, protocol.Unavailable)
+		}
+		if !lacksKeeper && now.Sub(sibling.LastContact) < 2*timing.SyncInterval {
+			stepTimes[sibling.Slot] = timing.SyncTimeout
+		}
+	}
+	return stepTimes
 }
 
 // canAdvance reports whether an AdvanceRequest would change the state of the keeper whose inventory is remote.

@@ -160,8 +160,8 @@ func (t *Tally) chooseScan(r *round, deadline time.Time, isDeadlineDue bool, ala
 	switch {
 	case closes:
 		state.deadline = deadline
-	case !isDeadlineDue && !alarm.PollDeadline(c.computeDelayEnd()):
-		// A scan costs every shard a commit, and would lengthen the queue.
+	case !isDeadlineDue && recordCount < uint64(len(c.roster.Relays)) && !alarm.PollDeadline(c.computeDelayEnd()):
+		// A scan costs every shard a commit, and would lengthen the queue. It is worth that once every relay may have reported.
 		return
 	case latest == nil || isDeadlineDue && latest.start.Before(deadline):
 	case !alarm.PollDeadline(c.round.GetReportDeadline()):

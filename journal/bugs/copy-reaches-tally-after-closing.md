@@ -7,7 +7,7 @@
 **From keeper 0's vote on** it is a [proven limit](../../docs/threat-model.md#proven-limits), and the flag is a late dispute beside the result.
 
 - *The total* cannot change. Keeper 0 has erased its key, and has one sum. Withholding the result would let any relay cost the round.
-- *The bytes* cannot change once a majority has voted. Let a majority have voted, and the others be down when the notice arrives. In a second execution all have voted and the result was published. Then the tally's disk, the minority's disks and the other keepers' `state/` were reverted to that moment, and the notice arrived. Every collector has the same state in both, and the second must give the published bytes. A model that checked this rejected the argument for the time before, which is [an open bug](late-dispute-missing-from-result.md).
+- *The bytes* cannot change once a majority has voted. Let a majority have voted, and the others be down when the notice arrives. In a second execution all have voted and the result was published. Then the tally's disk, the minority's disks and the other keepers' `state/` were reverted to that moment, and the notice arrived. Every collector has the same state in both, and the second must give the published bytes. A model that checked this rejected the argument for the time before, which is [an open bug](late-dispute-missing-from-result.md). A further model has checked the argument in its present form.
 
 **Not chosen.** Disputes in the votes, the releases or a second statement of the tally would give that execution two results.
 

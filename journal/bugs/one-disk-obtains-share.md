@@ -1,6 +1,6 @@
 # One disk of a keeper obtains the round key from a running node
 
-**Verdict: a [proven limit](../../docs/threat-model.md#proven-limits) for a thief who also answers at a node's address**, checked by a model that did not write the proof. The check found three ways around the address, which are fixed [below](#what-the-check-found).
+**Verdict: a [proven limit](../../docs/threat-model.md#proven-limits) for a thief who also answers at a node's address**, checked by a model that did not write the proof. The check found three ways around the address, of which two are fixed [below](#what-the-check-found). A further model has reviewed the fixes: it accepted the first two, and found that the third leaves [an open bug](restored-node-adopts-foreign-sibling.md).
 
 Found by a model, reading the threat model.
 

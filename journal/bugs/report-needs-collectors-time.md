@@ -1,6 +1,6 @@
 # A relay that receives nothing after a round's end sends no report
 
-**Verdict: it [breaks no promise](limits-that-break-no-promise.md).** A report needs a handshake and an upload grant, so a relay that receives nothing is cut off, and the brief has it excluded and named.
+**Verdict: it [breaks no promise](limits-that-break-no-promise.md).** A report needs a handshake and an upload grant, so a relay that receives nothing is cut off, and the brief has it excluded and named. A further model has checked this verdict. It also holds for a proxy that drops only the answers, since the manual requires the grant and the collectors' time before a report.
 
 It is no proven limit, by a model that checked the argument. That proves too much: an unknown source can also deliver after the last message of a verified report, and that relay is included. The other two rows show faults of one attempt, and not of every rule.
 

@@ -14,7 +14,7 @@
 | 2 | Reports every `sample`, and has gained an unrelated type in an upgrade | Is exact |
 | 3 | The same, without that user | Is exact |
 
-The relay has the same inputs in 1 and 2. It must be included in 3, and the privacy guarantee then requires its inclusion in 2, which differs by one user. So it is included in 1.
+The relay has the same inputs in 1 and 2. It must be included in 3, and the privacy guarantee then requires its inclusion in 2, which differs by one user. So it is included in 1. A further model has checked this argument.
 
 A [batch with an event that an interval reads](../filters-and-intervals.md#batches) does cost the round by one event. That case has no execution 2: the event is a measured one, and a total without it is certainly wrong. The threat model lists it as a leak.
 

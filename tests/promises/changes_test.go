@@ -14,11 +14,8 @@ type changeMode string
 const approvedFiles, followedRosters, rekeying changeMode = "approved_files", "followed_rosters", "rekeying"
 
 const (
-	// The rates of hasSlowLinks, in bytes per second. That of a collector, 4 Mbit/s, is four times what `kalcount plan` states: on slower
-	// links results may come later, which the settle time does not allow (journal/promise-check.md).
-	slowCollectorRate, slowRelayRate = 500_000, 16_000
-	// throttledRate makes the reports of one round, 250 KB, take about two grace periods.
-	throttledRate = 14_000
+	// The rates of hasSlowLinks, in bytes per second. That of a collector is 1 Mbit/s.
+	slowCollectorRate, slowRelayRate = 125_000, 16_000
 
 	// auditedRelayCount is the least for an audit, and the relay that the roster omits.
 	auditedRelayCount = 129
@@ -68,7 +65,11 @@ func listChangeScenarios() (scenarios []scenario) {
 	slow := newScenario("breakdowns_slow_links", repeatPublished(3), fault{19, "tally", throttle, 22}, fault{48, "keeper-0", throttle, 30}).addBreakdowns(nil)
 	slowReplicated := newReplicatedScenario("breakdowns_slow_links_replicated", repeatPublished(4), failEachCollector(45, 0, record.Wipe, 3)).addBreakdowns(nil)
 	slow.hasSlowLinks, slowReplicated.hasSlowLinks = true, true
-	scenarios = append(scenarios, withheld, slow, slowReplicated)
+	// At both rates the reports of one round outlast the grace period.
+	throttled := slow
+	throttled.name, throttled.throttledRate = "breakdowns_throttled_links", 14_000
+	slow.throttledRate, slow.losesFirstRound = 5_000, true
+	scenarios = append(scenarios, withheld, slow, throttled, slowReplicated)
 
 	for _, nodeCount := range []int{1, replicaCount} {
 		for _, s := range []scenario{

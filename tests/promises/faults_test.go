@@ -38,7 +38,7 @@ const move, moveWithTraffic record.Action = "move", "move_with_traffic"
 // dropConfirmations is a record.DropInbound that begins only within the node's next upload.
 const dropConfirmations record.Action = "drop_confirmations"
 
-// throttle is a record.SlowLink on which all connections of the node share throttledRate.
+// throttle is a record.SlowLink on which all connections of the node share the scenario's throttledRate.
 const throttle record.Action = "throttle"
 
 // moveDirectory stops the daemon and the relay, and starts both on a copy of the directory, for good.
@@ -184,7 +184,7 @@ func (r *run) applyAction(node *harness.Node, entry *record.Fault) (undo func() 
 		return r.blockRelay(node)
 	case throttle:
 		entry.Action = record.SlowLink
-		node.SetLinkRate(throttledRate)
+		node.SetLinkRate(r.scenario.throttledRate)
 		return func() error { r.resetLinkRate(node); return nil }, nil
 	case record.Kill:
 		node.Kill()

@@ -64,10 +64,6 @@ func drawFaults(base scenario, seed uint64, roundCount int, faultRate float64) s
 	if nodes := setup.ListNodes(collectorNames...); seed%7 > 4 {
 		g.addFaults([]string{nodes[g.random.IntN(len(nodes))]}, 40, 8, 1, clockActions)
 	}
-	// A role's total needs most of its relays.
-	if g.hasBreakdowns {
-		g.faultRate /= 2
-	}
 	for index := range g.getRelayCount() {
 		relay := []string{record.FormatRelayName(index)}
 		g.faults = append(g.faults, fault{-1, relay[0], saveSnapshot, 0})

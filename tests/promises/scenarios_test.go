@@ -59,6 +59,10 @@ type scenario struct {
 	rekeyedCollector string
 	// hasSlowLinks limits every node's link for the whole run, which is no fault.
 	hasSlowLinks bool
+	// throttledRate is that of the fault throttle, in bytes per second.
+	throttledRate int64
+	// losesFirstRound is set if an open bug makes that round miss its expected outcome.
+	losesFirstRound bool
 	// hasLiar inflates the events of relay liarIndex, and audits each round.
 	hasLiar bool
 	// minCounts holds the least values of check.Report.Counts, so that the scenario cannot pass without its checks.

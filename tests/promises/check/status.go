@@ -42,10 +42,11 @@ func (c *checker) isPredictionBinding(status record.Status, willCount bool, serv
 	if !willCount {
 		return !c.nodeFaults.hasFault(status.Relay, status.Time, servedTime, record.OldState, record.Rollback, record.Blocked)
 	}
-	// A relay learns of a block only when its report is refused. It needs the settle time to learn that the tally refuses its enrollment.
+	// A relay needs the settle time to learn that the tally refuses its enrollment.
 	from := status.Time.Add(-c.settle)
 	return c.partyFaults.isFaultFree(from, servedTime, status.Relay, "tally") &&
-		!c.nodeFaults.hasFault(status.Relay, from, servedTime, record.SourceStop, record.WrongSocket, record.WrongClock, record.Blocked)
+		!c.nodeFaults.hasFault(status.Relay, from, servedTime, record.SourceStop, record.WrongSocket, record.WrongClock) &&
+		!c.nodeFaults.hasFaultStart(status.Relay, from.Add(-c.settle), servedTime, record.Blocked)
 }
 
 // hasCopy reports whether a copy of relay or of the tally can have decided otherwise than relay stated at statedTime.

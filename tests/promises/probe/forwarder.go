@@ -66,6 +66,7 @@ func (f *Forwarder) runDaemon(ctx context.Context, binsPerRelay int) {
 		}
 		// The write dates the events, so nothing that can block precedes it. The daemon goes on if `kalcount send` has exited.
 		_, _ = f.output.Write(lines)
+		entry.WriteDuration = time.Since(earliest)
 		entry.Time, entry.Tick = earliest, earliest.Add(f.relay.GetClockOffset()).Unix()
 		f.writer.Append(record.Record{Ticks: []record.Tick{entry}})
 		interval = time.Second

@@ -77,6 +77,8 @@ type Tick struct {
 	IsForwarded bool `json:"is_forwarded,omitempty"`
 	// IsUndated is set if the daemon writes the events to a plain pipe.
 	IsUndated bool `json:"is_undated,omitempty"`
+	// WriteDuration is the time from Time to the return of that write. It excuses nothing, and shows whether the probe has stalled.
+	WriteDuration time.Duration `json:"write_duration,omitempty"`
 	// Events is empty unless the measurement has breakdowns.
 	Events []Event `json:"events,omitempty"`
 }
