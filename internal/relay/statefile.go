@@ -67,6 +67,10 @@ func (r *Relay) writeFile(file *stateFile) error {
 func (r *Relay) prepareWrite(file *stateFile) (write func() error) {
 	content, afterWrite := file.snapshot()
 	var buffer bytes.Buffer
+	// A buffer that grows would allocate a report three times, just when all relays of a machine seal theirs.
+	if records, isReportList := content.([]*roundRecord); isReportList {
+		buffer.Grow(len(records) * file.capacity)
+	}
 	codec.EncodeTo(&buffer, content)
 	capacity := file.capacity
 	return func() error {
