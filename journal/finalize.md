@@ -150,7 +150,7 @@ The target is 1.25 times the roofline at 100 Mbit/s and round trips of 150 ms, w
 
 I expected the bytes to matter, and they are a sixth of it. Linux resets the congestion window of an idle connection to ten segments, so 330 KB take five round trips and 2 MB take eight. Seven such transfers follow one another, which adds about 29 round trips.
 The last column sets `net.ipv4.tcp_slow_start_after_idle = 0` on every collector, in their first round, so some connections had never grown a window. No socket option has that effect for an unprivileged process, and the [operators' manual](../docs/collector-operators.md#large-networks) now recommends the setting.
-The traces also showed work that was done twice: a vote that went to a keeper's next node while the first was sending its ballot, a second coordinator, and many nodes that fetched the whole result from one.
+The traces also showed work that was done twice: a vote that went to a keeper's next node while the first was sending its ballot, a second coordinator, and many nodes that fetched the whole result from one. A later build with fewer such copies also took 9.2 s, in one run.
 
 Because the cost of a transfer is logarithmic in its size, each overlap gains at most one slow start. The gains are derived from the traces, and none was built.
 
