@@ -11,8 +11,8 @@ import (
 const (
 	// maxIdleSpeedup keeps the interval between sequence numbers above its minimum.
 	maxIdleSpeedup = 7
-	// idleIntervalCount is the number of intervals between sequence numbers that are measured. The first begins one interval
-	// after the round's start.
+	// idleIntervalCount is the number of intervals between sequence numbers that are measured. The first begins two intervals
+	// after the round's start, when every relay has sent a number.
 	idleIntervalCount = 2
 )
 
@@ -34,14 +34,14 @@ func buildIdleSchedule(speedup time.Duration) measurement.Schedule {
 // measureIdleTime prints the tally's CPU time while the relays count the round.
 func (s *swarm) measureIdleTime(id protocol.RoundID) error {
 	interval := s.MaxSourceGap / 4
-	before, err := s.readCPUTimesAt(id.Time().Add(interval))
+	before, err := s.readCPUTimesAt(id.Time().Add(2 * interval))
 	if err != nil {
 		return err
 	}
 	if _, err := s.queryRelays(0); err != nil {
 		return err
 	}
-	after, err := s.readCPUTimesAt(id.Time().Add((1 + idleIntervalCount) * interval))
+	after, err := s.readCPUTimesAt(id.Time().Add((2 + idleIntervalCount) * interval))
 	if err != nil {
 		return err
 	}

@@ -13,7 +13,7 @@ const (
 	minSequenceInterval = 30 * time.Second
 	// relaysPerSequenceSlot is about the number of a node's relays that send at once. Their requests then share the node's
 	// wake-ups, and fill no link for long. See journal/idle-relays.md.
-	relaysPerSequenceSlot = 256
+	relaysPerSequenceSlot = 1024
 )
 
 // ComputeSequenceInterval returns the time between two SequenceRequests of a relay.

@@ -23,8 +23,8 @@ func TestEachNodeGetsItsSequenceNumbersInSlotsOfSimilarSize(t *testing.T) {
 		}
 	}
 	for offset, count := range counts {
-		if offset < interval || offset >= 2*interval || count < 150 || count > 350 {
-			t.Errorf("%d relays begin at %s, expected 150 to 350 in the second interval of %s", count, offset, interval)
+		if offset < interval || offset >= 2*interval || count < 800 || count > 1200 {
+			t.Errorf("%d relays begin at %s, expected 800 to 1200 in the second interval of %s", count, offset, interval)
 		}
 	}
 }
