@@ -12,6 +12,7 @@ import (
 	"github.com/kalvane/kalcount/internal/privacy"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/register"
+	"github.com/kalvane/kalcount/internal/roster"
 )
 
 // GetHealth returns the tally's problems and its progress in each open round.
@@ -40,7 +41,11 @@ func (t *Tally) GetHealth() node.Health {
 		progress.Detail = describeClosing(entry, &r.closing)
 		if r.collection != nil && entry.NeedsMasks() {
 			problems = append(problems, t.listLostKeys(entry)...)
-			problems = append(problems, t.listShortfalls(r, entry, progress)...)
+			flags, isReportDue := t.assessRelays(r, entry)
+			r.collection.countParticipants(flags, progress)
+			if r.collection.isParticipationDue(entry) {
+				problems = append(problems, t.listShortfalls(r, flags, isReportDue, progress)...)
+			}
 			if entry.Proposal == nil {
 				problems = append(problems, r.checkConsents(progress)...)
 			}
@@ -178,7 +183,6 @@ func (t *Tally) assessRelays(r *round, entry *ledger.Entry) (flags []relayFlags,
 		keeperDeadline := findLatest(c.getLastKeeperOutage(), r.progress.lastKeeperOutage).Add(c.round.Measurement.Schedule.ReportGrace)
 		return flags, !isViewPartial && t.env.Now().After(findLatest(c.round.GetReportDeadline(), keeperDeadline))
 	}
-	flags = slices.Clone(flags)
 	for index := range flags {
 		if flags[index]&flagEnrolling != 0 {
 			flags[index] |= flagEnrolled
@@ -197,21 +201,19 @@ func canBeIncluded(flags relayFlags) bool {
 	return isIncluded(flags) || hasSentEnrollment(flags) && flags&(flagPolling|flagGivenUp|flagConflicted) == flagPolling
 }
 
-// checkParticipation fills in the counts of progress. From the middle of the enroll window on, it reports a problem
-// if the relays that can still report could not carry the round.
-func (c *collection) checkParticipation(entry *ledger.Entry, flags []relayFlags, isReportDue bool, progress *node.RoundProgress) []node.Problem {
+// isParticipationDue holds from the middle of the enroll window until the proposal.
+func (c *collection) isParticipationDue(entry *ledger.Entry) bool {
+	return entry.Proposal == nil && !c.env.Now().Before(c.round.ID.Time().Add(-c.round.Measurement.Schedule.EnrollWindow/2))
+}
+
+// checkParticipation reports a problem if the relays that can still report could not carry the round.
+func (c *collection) checkParticipation(flags []relayFlags, isReportDue bool, progress *node.RoundProgress) []node.Problem {
 	enrolled, _ := selectRelays(flags, hasSentEnrollment)
-	_, enrolledCount := selectRelays(flags, isEnrolled)
-	reported, reportedCount := selectRelays(flags, isIncluded)
 	remaining, remainingCount := selectRelays(flags, canBeIncluded)
-	progress.EnrolledCount, progress.ReportedCount, progress.Roles = enrolledCount, reportedCount, c.countByRole(flags)
-	now := c.env.Now()
-	if entry.Proposal != nil || now.Before(c.round.ID.Time().Add(-c.round.Measurement.Schedule.EnrollWindow/2)) {
-		return nil
-	}
 	progress.Detail += fmt.Sprintf("; %d relays have reported or still can", remainingCount)
 	subject, shortfall := "have enrolled", c.checkThresholds(enrolled)
 	if shortfall == nil && isReportDue {
+		reported, _ := selectRelays(flags, isIncluded)
 		subject, shortfall = "have reported", c.checkThresholds(reported)
 	} else if shortfall == nil {
 		subject, shortfall = "can still report", c.checkThresholds(remaining)
@@ -237,20 +239,22 @@ func (c *collection) checkThresholds(inclusions []protocol.Inclusion) error {
 	return err
 }
 
-func (c *collection) countByRole(flags []relayFlags) (roles []node.RoleProgress) {
-	thresholds, err := c.round.GetThresholds(c.roster.Roster)
-	if err != nil {
-		return nil
-	}
+// countParticipants fills in the counts of progress.
+func (c *collection) countParticipants(flags []relayFlags, progress *node.RoundProgress) {
 	enrolled := privacy.CountIncluded(c.roster.Roster, func(index int) bool { return isEnrolled(flags[index]) })
 	reported := privacy.CountIncluded(c.roster.Roster, func(index int) bool { return isIncluded(flags[index]) })
+	progress.EnrolledCount = enrolled[roster.Common]
+	progress.ReportedCount = reported[roster.Common]
+	thresholds, err := c.round.GetThresholds(c.roster.Roster)
+	if err != nil {
+		return
+	}
 	for _, threshold := range thresholds[1:] {
-		roles = append(roles, node.RoleProgress{
+		progress.Roles = append(progress.Roles, node.RoleProgress{
 			Role: threshold.Role.String(), ListedCount: threshold.ListedCount, RequiredCount: threshold.MinIncludedCount,
 			EnrolledCount: enrolled[threshold.Role], ReportedCount: reported[threshold.Role],
 		})
 	}
-	return roles
 }
 
 // isJoining reports whether this node has no vote yet in one of the round's registers.

@@ -30,20 +30,23 @@ func (t *Tally) stepShortfalls(timing ledger.Timing) {
 	t.shortfalls.nextUpdate = t.env.GetUptime() + timing.SyncInterval
 	shortfalls := map[string]string{}
 	for _, entry := range t.ledger.ListOpen() {
-		var progress node.RoundProgress
 		r := t.findRound(entry.ID)
-		if r != nil && r.collection != nil && entry.NeedsMasks() && len(t.listShortfalls(r, entry, &progress)) > 0 {
+		if r == nil || r.collection == nil || !entry.NeedsMasks() || !r.collection.isParticipationDue(entry) {
+			continue
+		}
+		var progress node.RoundProgress
+		flags, isReportDue := t.assessRelays(r, entry)
+		if len(t.listShortfalls(r, flags, isReportDue, &progress)) > 0 {
 			shortfalls[entry.ID.String()] = progress.Shortfall
 		}
 	}
 	t.shortfalls.byRound.Store(&shortfalls)
 }
 
-// listShortfalls fills in the counts of progress, and returns the problems for which the relays are to blame.
+// listShortfalls fills in the shortfall of progress, and returns the problems for which the relays are to blame.
 // Those of a shard without a majority, or of a node that this one cannot poll, are not.
-func (t *Tally) listShortfalls(r *round, entry *ledger.Entry, progress *node.RoundProgress) []node.Problem {
-	flags, isReportDue := t.assessRelays(r, entry)
-	problems := r.collection.checkParticipation(entry, flags, isReportDue, progress)
+func (t *Tally) listShortfalls(r *round, flags []relayFlags, isReportDue bool, progress *node.RoundProgress) []node.Problem {
+	problems := r.collection.checkParticipation(flags, isReportDue, progress)
 	if t.isShardUnavailable(r) || t.isViewPartial(r) {
 		return nil
 	}
