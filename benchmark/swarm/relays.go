@@ -5,16 +5,21 @@ import (
 	"encoding/json"
 	"log/slog"
 	"math/rand/v2"
+	"net"
 	"os"
 	"reflect"
 	"runtime"
 	"runtime/debug"
 	"sync"
+	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/transport/wire"
 	"github.com/kalvane/kalcount/tests/lightrelay"
 )
 
@@ -101,6 +106,18 @@ func (r *recorder) wrapCall(call lightrelay.CallFunc, relayIndex int, onSuccess 
 	}
 }
 
+// newDialer gives a relay its own loopback address. Relays would otherwise share the ephemeral ports and the tally's limits of one.
+func newDialer(relayIndex int) *net.Dialer {
+	source := &net.TCPAddr{IP: net.IPv4(127, byte(1+relayIndex>>16), byte(relayIndex>>8), byte(relayIndex))}
+	return &net.Dialer{KeepAlive: -1, LocalAddr: source, Control: func(_, _ string, raw syscall.RawConn) error {
+		wire.TuneSocket(raw)
+		return raw.Control(func(descriptor uintptr) {
+			// Without the option, bind searches for a port that no other address uses.
+			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1)
+		})
+	}}
+}
+
 // delayCalls gives a relay a random latency, so that requests of the same instant arrive apart, as those of distant machines do.
 func delayCalls(call lightrelay.CallFunc, maxLatency time.Duration) lightrelay.CallFunc {
 	if maxLatency <= 0 {
@@ -163,7 +180,7 @@ func runRelays(ctx context.Context) error {
 		connectingSlots <- struct{}{}
 		releaseSlot := sync.OnceFunc(func() { <-connectingSlots })
 		go lightrelay.Run(relayContext, lightrelay.Options{
-			Index: index, Key: files.DeriveIdentity(files.Relays[index].Name), Settings: settings,
+			Index: index, Key: files.DeriveIdentity(files.Relays[index].Name), Settings: settings, Dial: newDialer(index).DialContext,
 			LogHandler: logger.With("relay", index).Handler(), PreparationLead: o.ReportGrace,
 			WrapCall: func(call lightrelay.CallFunc) lightrelay.CallFunc {
 				return r.wrapCall(delayCalls(call, o.MaxLatency), index, releaseSlot)
