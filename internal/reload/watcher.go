@@ -16,6 +16,7 @@ import (
 	"github.com/kalvane/kalcount/internal/installed"
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/storage"
 	"github.com/kalvane/kalcount/internal/succession"
 	"github.com/kalvane/kalcount/internal/unixsocket"
@@ -25,6 +26,8 @@ import (
 const (
 	collectorPollInterval = 250 * time.Millisecond
 	relayPollInterval     = 5 * time.Second
+	// idlePollInterval applies to a collector with long rounds until its files change.
+	idlePollInterval = time.Second
 )
 
 // Watcher holds the latest valid settings. Only one goroutine calls poll.
@@ -105,20 +108,31 @@ func (w *Watcher) importEdits(directory installed.Directory, isComplete func() b
 
 // Run polls until ctx ends, and calls onChange after each reload.
 func (w *Watcher) Run(ctx context.Context, onChange func()) {
-	interval := collectorPollInterval
-	if w.config.Role == config.Relay {
-		interval = relayPollInterval
-	}
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case now := <-time.After(unixsocket.ComputeAlignedDelay(interval)):
+		case now := <-time.After(unixsocket.ComputeAlignedDelay(w.computePollInterval())):
 			if w.poll(now) {
 				onChange()
 			}
 		}
 	}
+}
+
+func (w *Watcher) computePollInterval() time.Duration {
+	switch {
+	case w.config.Role == config.Relay:
+		return relayPollInterval
+	case w.ledger != nil && w.isLoaded() && !w.awaitsSiblings.Load() && w.ledger.GetTiming().SyncInterval == protocol.MaxSyncInterval:
+		return idlePollInterval
+	}
+	return collectorPollInterval
+}
+
+// isLoaded reports whether the settings are those of the latest poll.
+func (w *Watcher) isLoaded() bool {
+	return w.polledFingerprint == w.loadedFingerprint && w.current.Load().AwaitsSiblings == w.awaitsSiblings.Load()
 }
 
 // poll reloads changed files and reports whether it did. It loads only files that are the same at two successive
@@ -129,8 +143,7 @@ func (w *Watcher) poll(now time.Time) bool {
 		w.polledFingerprint, w.retryTime = fingerprint, time.Time{}
 		return false
 	}
-	isLoaded := fingerprint == w.loadedFingerprint && w.current.Load().AwaitsSiblings == w.awaitsSiblings.Load()
-	if isLoaded && w.problem.Load() == nil || now.Before(w.retryTime) {
+	if w.isLoaded() && w.problem.Load() == nil || now.Before(w.retryTime) {
 		return false
 	}
 	isStable := func() bool { return w.directory.ComputeFingerprint() == fingerprint }

@@ -297,8 +297,10 @@ func (t *Tally) listOwnFlags(c *collection, timing ledger.Timing) []relayFlags {
 // mergeProgress returns the union of all nodes' flags by relay. The caller holds the tally's mutex.
 func (t *Tally) mergeProgress(r *round, timing ledger.Timing) []relayFlags {
 	flags := t.listOwnFlags(r.collection, timing)
-	for index := range flags {
-		flags[index] |= r.progress.getSiblingFlags(index)
+	for slot := range r.progress.siblings {
+		for index, known := range r.progress.siblings[slot].flags {
+			flags[index] |= known
+		}
 	}
 	return flags
 }
