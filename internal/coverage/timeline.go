@@ -13,6 +13,8 @@ const (
 	maxBootCount, maxReadingsPerBoot = 8, 64
 	// maxReadingError is the most by which two readings differ and still agree, given rounding and the tally's several nodes.
 	maxReadingError = 100
+	// A reading that has taken longer than maxPromptDuration may have been delayed on its way back, and then is a weak lower bound.
+	maxPromptDuration = 500
 )
 
 // Instant is a moment by the machine's uptime, which can stop but which no clock setting changes.
@@ -122,17 +124,22 @@ func (t *Timeline) computeElapsed(from, to Instant) int64 {
 }
 
 // ComputeEarliest returns a lower bound of the collectors' time at instant, or -Unbounded. Oscillators drift, so it uses a reading
-// that is over maxAge older only if there is no later one.
+// that is over maxAge older only if no later one was prompt, and then by at most maxAge older than the latest.
 func (t *Timeline) ComputeEarliest(instant Instant, maxAge int64) int64 {
-	earliest := int64(-Unbounded)
+	earliest, ageLimit := int64(-Unbounded), int64(Unbounded)
 	for _, b := range slices.Backward(t.Boots) {
 		for _, reading := range slices.Backward(b.Readings) {
 			elapsed := t.computeElapsed(Instant{b.ID, reading.ReceivedAt}, instant)
-			if elapsed > maxAge && earliest > -Unbounded {
+			if elapsed > ageLimit {
 				return earliest
 			}
-			if elapsed >= 0 {
-				earliest = max(earliest, reading.Time+elapsed)
+			if elapsed < 0 {
+				continue
+			}
+			earliest = max(earliest, reading.Time+elapsed)
+			ageLimit = min(ageLimit, elapsed+maxAge)
+			if reading.ReceivedAt-reading.SentAt <= maxPromptDuration {
+				ageLimit = maxAge
 			}
 		}
 	}

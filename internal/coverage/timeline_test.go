@@ -67,3 +67,21 @@ func TestReadingsFromALaterUptimeOfTheSameBootAreForgotten(t *testing.T) {
 		t.Errorf("after a revert of the uptime the upper bound is %d, expected none", latest)
 	}
 }
+
+func TestOnlyAPromptReadingSupersedesAnOldOne(t *testing.T) {
+	const maxAge = 8000
+	for name, test := range map[string]struct{ sentAt, receivedAt, expected int64 }{
+		"prompt":              {6900, 7000, 1_002_000},
+		"delayed":             {1000, 7000, 1_009_000},
+		"delayed, much later": {1000, 8500, 1_000_500},
+	} {
+		var tracker Tracker
+		tracker.Timeline.Start(Instant{"boot", 0}, 0)
+		tracker.AddReading(0, 1_000_000)
+		tracker.Timeline.Advance(test.receivedAt, 0)
+		tracker.AddReading(test.sentAt, 1_000_000)
+		if earliest := tracker.Timeline.ComputeEarliest(Instant{"boot", 9000}, maxAge); earliest != test.expected {
+			t.Errorf("%s: earliest is %d, expected %d", name, earliest, test.expected)
+		}
+	}
+}

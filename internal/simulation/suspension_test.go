@@ -31,8 +31,7 @@ func (c *call) withholdUntilPoll(server *process, respond func(protocol.Message)
 	return func(response protocol.Message) { withheld = response }
 }
 
-// The poll interval is 30 s. As in the default schedule, max_source_gap exceeds it, and so the age of a withheld status.
-// One relay dies in each case, so that the tally cannot propose early because every relay has reported.
+// The poll interval is 30 s. One relay dies in each case, so that the tally cannot propose early because every relay has reported.
 func TestSuspendedRelaysConsentPromptlyAfterAnyDeadline(t *testing.T) {
 	const end, grace, maxDelay = 2 * time.Minute, time.Minute, 2 * time.Second
 	for name, test := range map[string]struct {
@@ -52,7 +51,7 @@ func TestSuspendedRelaysConsentPromptlyAfterAnyDeadline(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			network := layout{relayCount: 9, nodeCounts: []int{test.tallyNodeCount, 1, 1}, schedule: measurement.Schedule{
-				RoundDuration: end, EnrollWindow: grace, ReportGrace: grace, PublishTimeout: 6 * grace, MaxSourceGap: grace,
+				RoundDuration: end, EnrollWindow: grace, ReportGrace: grace, PublishTimeout: 6 * grace, MaxSourceGap: 2 * time.Second,
 			}}
 			plan := func(s *simulator) {
 				s.faultHorizon = end + 4*grace

@@ -30,7 +30,7 @@ func (t *Tally) GetPollSchedule() node.PollSchedule {
 
 // updateCommitmentPolls omits a round once the answer to every held status request has its commitment.
 func (t *Tally) updateCommitmentPolls() {
-	polls := &commitmentPolls{window: t.announcer.admission.Report}
+	polls := &commitmentPolls{window: max(t.announcer.admission.Report, t.announcer.spread)}
 	for _, r := range t.rounds {
 		entry := t.ledger.Get(r.id)
 		isAnnounced := r.consents.isOffered() && t.announcer.dueCount == 0
