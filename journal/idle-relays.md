@@ -9,6 +9,6 @@ at about 400 us each, where an exchange in a burst takes 50 to 75. Half of the t
 |---|---|
 | A sequence number replaces the heartbeat | Only while the heartbeat would repeat the relay's status, and the node would hold the next request. An isolated node thus still sends its relays away. A relay that falls silent gets its heartbeat within the same poll interval as before. |
 | The answer to a sequence number has the time | The relay's readings came from the heartbeats. These are prompt, so they bound the time from both sides. |
-| About 256 of a node's relays share a slot | The times follow from the key and the descriptor alone. They no longer drift by a round trip per number. |
+| About 1,024 of a node's relays share a slot | The times follow from the key and the descriptor alone. They no longer drift by a round trip per number. |
 | The table is saved six times per interval, not every 5 s | A crash still loses at most a relay's latest number. |
 | Nodes share the table as varints | The content is the same. |

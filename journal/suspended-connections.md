@@ -84,3 +84,31 @@ The second and third step were made together, so their gains on the turnaround a
 | A keeper was wiped shortly before a round's start, and a suspended relay learned of the revision too late (promise check, seed 8010). I had documented that loss instead of avoiding it. | A last poll after the latest possible revision, where the rate allows it. It first covered only described rounds, and so missed a late first descriptor. |
 | With a limit of 64 open files the tally ran out of descriptors and exited. The reserve also had to cover 512 HTTP connections, at any limit. | Separate shares for the tally's own files and for HTTP. |
 | The review: resumptions ignored the limit on sockets, an offer's timeout could cut off a response, and a failed connection kept its upload slot. | Fixed, with a stress test. |
+
+## Polls for the commitment
+
+**Problem.** A suspended relay saw the commitment only at its next poll. With the default schedule the consent took 139 s for 10 real relays, and 327 s for 25,000 of a load generator (design stage).
+
+**Roofline.** A quorum is 63% of the relays, and each needs one resumption for the commitment and one for its consent. A node of 8 cores announces 1.8 s for a socket from each of 16,700 relays, so the quorum takes 1.2 s after the draft (derived).
+
+| Option | Finding |
+|---|---|
+| One poll just after the scheduled deadline | At the design stage, 8.9 to 1.7 s for 25,000 relays and a poll interval of 10 s. A relay that arrives before the draft waits a whole interval, and so do all if the deadline has moved. |
+| Poll at the node's capacity from the scheduled deadline on | It needs no knowledge of the deadline. But it adds 9,000 connections per second for up to 20 hours, also while a full link is what has moved the deadline. Not built. |
+| The same, at intervals of a quarter of the time since | The middle column below. A deadline that has moved by 30 minutes costs a whole poll interval again. |
+| Each node computes the deadline | Only the active coordinator knows of an extension for too few reports, or of the wait for a draft set. Not built. |
+| **The coordinator announces when it expects a draft, and the back-off starts there** | Chosen. The time travels in the answers to the nodes' polls of each other. A relay polls at the earliest time that its node knew, so it learns of each move. |
+
+`TestSuspendedRelaysConsentPromptlyAfterAnyDeadline` simulates the polls, with an interval of 30 s. Cells are the seconds from the final deadline to the result, for one seed.
+
+| Case | The deadline moves by | Before | Back-off from the scheduled deadline | Chosen |
+|---|---|---|---|---|
+| One node | 0 | 15.6 | 0.3 | 0.3 |
+| Five nodes | 0 | 15.4 | 0.4 | 0.4 |
+| The coordinator is lost | 3 | 12.3 | 1.0 | 0.5 |
+| The only node restarts | 20 | 5.5 | 3.8 | 0.3 |
+| Too few reports | 72 | 4.0 | 4.5 | 0.4 |
+
+Two cases stay slower. A draft that waits for keeper 0 is seen up to a quarter of that wait later. And if the last of all listed relays reports before a moved deadline, the result can take a poll interval, though never beyond that deadline.
+
+Consents now travel as bitmaps: 31 KB instead of 254 per request at 250,000 relays. That let the coordinator poll four times as often. A node announces news to 256 relays per 2 ms instead of 10, which at the design stage halved the consent of 6,500 held relays, from 0.21 to 0.10 s.
