@@ -387,7 +387,7 @@ func (c *cluster) isKeyReportedLost(slots ...int) (isLost bool) {
 		if slices.Contains(status.RoundKeys, c.round.RoundKeyDigests[0]) {
 			return false
 		}
-		isLost = isLost || status.IsSettled
+		isLost = isLost || status.IsKeyListComplete
 	}
 	return isLost
 }

@@ -89,9 +89,9 @@ func (k *Keeper) summarizeReplica(r *replica, entry *ledger.Entry) summary {
 // getStatus lists the keys of the keeper as a whole, so one node without a share does not make a key look lost.
 func (k *Keeper) getStatus() protocol.KeeperStatus {
 	status := k.ledger.BuildApprovalStatus()
-	status.IsSettled, status.FirstSplitRound = k.env.NodeIndex == 0, k.getFirstSplitRound()
+	status.IsKeyListComplete, status.FirstSplitRound = k.env.NodeIndex == 0, k.getFirstSplitRound()
 	if k.splitsKeys() {
-		status.IsSettled = slices.ContainsFunc(k.listSiblings(), func(sibling ledger.PeerStatus) bool { return sibling.IsReachable })
+		status.IsKeyListComplete = slices.ContainsFunc(k.listSiblings(), func(sibling ledger.PeerStatus) bool { return sibling.IsReachable })
 	}
 	status.ReachableTallyNodes = k.ledger.ListReachableTallyNodes()
 	for _, key := range k.listKeys() {

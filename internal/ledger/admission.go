@@ -135,7 +135,7 @@ func (l *Ledger) AnswerFormerCollector(key identity.PublicKey, request protocol.
 		switch request := request.(type) {
 		case *protocol.SyncRequest:
 			if !l.takeReadQuota(key) {
-				return &protocol.SyncResponse{Cursor: request.Cursor, Time: l.clock.Runtime.Now().UnixMilli(), IsWithheld: true}
+				return &protocol.SyncResponse{Cursor: request.Cursor, Time: l.clock.Runtime.Now().UnixMilli(), IsRateLimited: true}
 			}
 			return l.HandleSync(&protocol.SyncRequest{Cursor: request.Cursor})
 		case *protocol.FetchRequest:

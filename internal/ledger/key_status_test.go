@@ -11,7 +11,7 @@ import (
 // Node 2 has missed a round's key, and answers before the two nodes that hold it.
 func TestKeeperStatusIsAsOldAsThatOfItsOldestReachableNode(t *testing.T) {
 	c := newCluster(t, 3)
-	c.setKeeperStatus("keeper-1", protocol.KeeperStatus{IsSettled: true})
+	c.setKeeperStatus("keeper-1", protocol.KeeperStatus{IsKeyListComplete: true})
 	c.runFor(time.Second)
 	tally, key := c.findNode("tally/0"), c.peers.Chain[0].Keepers[1].PublicKey
 	c.findNode("keeper-1/0").hasHung, c.findNode("keeper-1/1").hasHung = true, true
@@ -31,12 +31,12 @@ func TestKeeperStatusIsAsOldAsThatOfItsOldestReachableNode(t *testing.T) {
 func TestKeeperStatusIsNotSettledWhileMostFirstPollsArePending(t *testing.T) {
 	for _, pendingCount := range []int{1, 2} {
 		c := newCluster(t, 3)
-		c.setKeeperStatus("keeper-1", protocol.KeeperStatus{IsSettled: true})
+		c.setKeeperStatus("keeper-1", protocol.KeeperStatus{IsKeyListComplete: true})
 		c.findNode("keeper-1/0").hasHung, c.findNode("keeper-1/1").hasHung = true, pendingCount == 2
 		c.runFor(0)
 		status := c.findNode("tally/0").GetPeerStatus(c.peers.Chain[0].Keepers[1].PublicKey)
-		if expected := pendingCount == 1; status.IsSettled != expected {
-			t.Errorf("IsSettled is %t with %d pending polls, expected %t", status.IsSettled, pendingCount, expected)
+		if expected := pendingCount == 1; status.IsKeyListComplete != expected {
+			t.Errorf("IsKeyListComplete is %t with %d pending polls, expected %t", status.IsKeyListComplete, pendingCount, expected)
 		}
 	}
 }

@@ -116,10 +116,10 @@ func TestKeeperApprovesByMajorityAndHoldsAnyKey(t *testing.T) {
 	c := newCluster(t, 3)
 	first, second := codec.Digest{1}, codec.Digest{2}
 	c.findNode("keeper-0/0").keeperStatus = protocol.KeeperStatus{Rosters: []codec.Digest{first, second, second}}
-	c.findNode("keeper-0/2").keeperStatus = protocol.KeeperStatus{Rosters: []codec.Digest{first}, RoundKeys: []codec.Digest{second}, IsSettled: true}
+	c.findNode("keeper-0/2").keeperStatus = protocol.KeeperStatus{Rosters: []codec.Digest{first}, RoundKeys: []codec.Digest{second}, IsKeyListComplete: true}
 	c.runFor(0)
 	status := c.nodes[0].GetPeerStatus(c.peers.Chain[0].Keepers[0].PublicKey)
-	if !slices.Equal(status.Rosters, []codec.Digest{first}) || !slices.Equal(status.RoundKeys, []codec.Digest{second}) || !status.IsSettled {
+	if !slices.Equal(status.Rosters, []codec.Digest{first}) || !slices.Equal(status.RoundKeys, []codec.Digest{second}) || !status.IsKeyListComplete {
 		t.Errorf("status is %+v, expected one roster and one settled round key", status)
 	}
 }

@@ -13,7 +13,7 @@ import (
 
 func TestCutOffNodeDoesNotSpeakForItsKeepersKeys(t *testing.T) {
 	c := newCluster(t, 3)
-	c.setKeeperStatus("keeper-1", protocol.KeeperStatus{IsSettled: true})
+	c.setKeeperStatus("keeper-1", protocol.KeeperStatus{IsKeyListComplete: true})
 	cutOff := c.findNode("keeper-1/1")
 	cutOff.cannotDial, cutOff.keeperStatus = true, protocol.KeeperStatus{RoundKeys: []codec.Digest{{1}}}
 	c.runFor(3 * time.Second)

@@ -25,9 +25,9 @@ type PeerStatus struct {
 	LastContact, ReachableSince time.Time
 	// ClockOffset is a lower bound of how far the peer's wall clock is ahead of this node's, or if negative behind.
 	ClockOffset time.Duration
-	// IsCutOff is that of the latest answer. A node that cannot open connections still answers.
-	IsReachable, IsCutOff bool
-	LastError             error
+	// ReachesNoSibling is that of the latest answer. A node that cannot open connections still answers.
+	IsReachable, ReachesNoSibling bool
+	LastError                     error
 }
 
 // ListNodes returns the status of each node of the collector with the given key in the order of slots, without this node.
@@ -58,10 +58,10 @@ type CollectorStatus struct {
 	Measurements, Rosters, Generations []codec.Digest
 	// RoundKeys has those that any reachable node lists, unless that one is cut off from the siblings that it needs.
 	RoundKeys []codec.Digest
-	// IsSettled is set if a reachable node is settled, unless the polls of a majority have yet to succeed or fail.
+	// IsKeyListComplete is set if a reachable node sets it, unless the polls of a majority have yet to succeed or fail.
 	// RequestSequence is the least of the nodes in RoundKeys. One node can lack a key that the other two hold.
-	IsSettled       bool
-	RequestSequence uint64
+	IsKeyListComplete bool
+	RequestSequence   uint64
 }
 
 // GetPeerStatus returns the status of another collector.
@@ -89,16 +89,16 @@ func (l *Ledger) GetPeerStatus(key identity.PublicKey) CollectorStatus {
 			whole.ReachableSince = status.ReachableSince
 			whole.LastError = nil
 		}
-		whole.IsWorking = whole.IsWorking || !status.IsCutOff || status.Slot == 0 && len(nodes) < network.ReplicaCount
-		if status.Keeper.IsSettled || !status.IsCutOff {
+		whole.IsWorking = whole.IsWorking || !status.ReachesNoSibling || status.Slot == 0 && len(nodes) < network.ReplicaCount
+		if status.Keeper.IsKeyListComplete || !status.ReachesNoSibling {
 			whole.RoundKeys = append(whole.RoundKeys, status.Keeper.RoundKeys...)
 			if listingCount++; listingCount == 1 || status.RequestSequence < whole.RequestSequence {
 				whole.RequestSequence = status.RequestSequence
 			}
 		}
-		whole.IsSettled = whole.IsSettled || status.Keeper.IsSettled
+		whole.IsKeyListComplete = whole.IsKeyListComplete || status.Keeper.IsKeyListComplete
 	}
-	whole.IsSettled = whole.IsSettled && pendingCount < node.ComputeMajority(len(nodes))
+	whole.IsKeyListComplete = whole.IsKeyListComplete && pendingCount < node.ComputeMajority(len(nodes))
 	nodes = nodes[:network.CountUsableNodes(len(nodes))]
 	whole.Measurements = listApprovedByMajority(nodes, func(status protocol.KeeperStatus) []codec.Digest { return status.Measurements })
 	whole.Rosters = listApprovedByMajority(nodes, func(status protocol.KeeperStatus) []codec.Digest { return status.Rosters })

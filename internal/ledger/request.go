@@ -11,7 +11,7 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-// hedgeDelay is how long a node may be silent before a request also goes to the collector's next node. It exceeds an
+// hedgeDelay is how long a node may be unresponsive before a request also goes to the collector's next node. It exceeds an
 // intercontinental round trip with a write at a majority, and is far below a poll's timeout.
 const hedgeDelay = 700 * time.Millisecond
 
@@ -54,7 +54,7 @@ func (l *Ledger) choosePeer(key identity.PublicKey, targets []*peer) (best *peer
 		if p.LastContact.IsZero() {
 			rank += 2
 		}
-		if uptime < p.avoidedUntil || p.IsCutOff {
+		if uptime < p.avoidedUntil || p.ReachesNoSibling {
 			rank++
 		}
 		if rank < bestRank && !slices.Contains(targets, p) {
@@ -140,7 +140,7 @@ func (l *Ledger) awaitWorkingNode(call *hedgedCall, alarm *node.Alarm) bool {
 		return false
 	}
 	if alarm.PollElapsed(call.polledAt, hedgeDelay) {
-		if p.LastContact.Before(call.polledAt) || p.IsCutOff {
+		if p.LastContact.Before(call.polledAt) || p.ReachesNoSibling {
 			return false
 		}
 		l.pollTarget(call, p)
@@ -217,8 +217,8 @@ func (l *Ledger) measureIdleTime(call *hedgedCall) time.Duration {
 	return idleTime
 }
 
-// hedgeCalls asks the next node for each call whose latest node is silent. A call that has no node left ends if
-// mayEndWithRefusal holds, and otherwise returns to those that have failed. So a silent node cannot keep the others from being asked again.
+// hedgeCalls asks the next node for each call whose latest node is unresponsive. A call that has no node left ends if
+// mayEndWithRefusal holds, and otherwise returns to those that have failed. So an unresponsive node cannot keep the others from being asked again.
 func (l *Ledger) hedgeCalls(alarm *node.Alarm) {
 	uptime := l.env.GetUptime()
 	l.hedgedCalls = slices.DeleteFunc(l.hedgedCalls, func(call *hedgedCall) bool {

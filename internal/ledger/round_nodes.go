@@ -54,7 +54,7 @@ func (l *Ledger) isBlocked(entry *Entry, collector network.Collector) bool {
 func (l *Ledger) isPartitioned(collector network.Collector) bool {
 	peers := l.peersByCollector[collector.PublicKey]
 	isOtherReplicated := len(peers) >= network.ReplicaCount && collector.PublicKey != l.key
-	reachesSibling := func(p *peer) bool { return p.sync.LastError == nil && !p.IsCutOff }
+	reachesSibling := func(p *peer) bool { return p.sync.LastError == nil && !p.ReachesNoSibling }
 	return isOtherReplicated && !slices.ContainsFunc(peers, reachesSibling) && len(l.listReachableNodes(collector.PublicKey)) > 0
 }
 

@@ -127,13 +127,13 @@ func (l *Ledger) requestInventories(p *peer, timing Timing) {
 			p.Keeper.EscrowKeys = new(*knownEscrowKeys)
 		}
 		p.RequestSequence = sequence
-		p.IsCutOff = response.IsCutOff
+		p.ReachesNoSibling = response.ReachesNoSibling
 		// All collectors poll at the same times, so each wakes once for all of its exchanges. Those times lie halfway
 		// between the multiples of the interval, on which a round's deadlines fall.
 		p.LastContact, p.nextSync = now, now.Round(timing.SyncInterval).Add(timing.SyncInterval/2)
 		l.adoptWitnesses(response.Witnesses)
 		l.recordInventories(p, response, wasReachable)
-		if !response.IsWithheld {
+		if !response.IsRateLimited {
 			answer.History = response.History
 			answer.Complete = limitRanges(response.History.Complete)
 			answer.Searched = limitRanges(response.History.Searched)
@@ -153,7 +153,7 @@ func (l *Ledger) chooseMaxRetryDelay(p *peer, timing Timing) time.Duration {
 
 func (l *Ledger) recordInventories(p *peer, response *protocol.SyncResponse, wasReachable bool) {
 	wasReachable = wasReachable && !p.isRateLimited
-	p.isRateLimited = response.IsWithheld
+	p.isRateLimited = response.IsRateLimited
 	if p.isRateLimited {
 		return
 	}
@@ -211,7 +211,7 @@ func (l *Ledger) HandleSync(request *protocol.SyncRequest) *protocol.SyncRespons
 		History:    l.history.History,
 	}
 	siblings := l.listSiblings()
-	response.IsCutOff = len(siblings) > 0 && !slices.ContainsFunc(siblings, func(p *peer) bool { return p.sync.LastError == nil })
+	response.ReachesNoSibling = len(siblings) > 0 && !slices.ContainsFunc(siblings, func(p *peer) bool { return p.sync.LastError == nil })
 	if sibling := request.Sibling; sibling != nil {
 		refusal := l.checkSibling(*sibling, true)
 		response.Run = l.GetRun().ConcealSecret()

@@ -76,14 +76,14 @@ type SyncResponse struct {
 	Witnesses []SignedDescriptor `cbor:"witnesses,omitempty"`
 	// Time is the sender's wall clock in Unix milliseconds. The collectors' agreed time derives from it.
 	Time int64 `cbor:"time"`
-	// IsCutOff is set if the sender has siblings and its latest poll of each has failed, so that it can get no majority.
-	IsCutOff bool `cbor:"is_cut_off,omitempty"`
+	// ReachesNoSibling is set if the sender has siblings and its latest poll of each has failed, so that it can get no majority.
+	ReachesNoSibling bool `cbor:"is_cut_off,omitempty"`
 	// History holds for the inventories up to Cursor.
 	History History `cbor:"history,omitzero"`
 	// Generation is the digest of the generation that is in force at the sender.
 	Generation codec.Digest `cbor:"generation,omitzero"`
-	// IsWithheld is set in the answer to a former collector that has exceeded its quota. It lacks the inventories.
-	IsWithheld bool `cbor:"is_withheld,omitempty"`
+	// IsRateLimited is set in the answer to a former collector that has exceeded its quota. It lacks the inventories.
+	IsRateLimited bool `cbor:"is_withheld,omitempty"`
 	// Run is the sender, in an answer to a sibling. IsSuperseded tells the sibling that another run answers at the address
 	// of its slot.
 	Run          NodeRun `cbor:"run,omitzero"`
@@ -101,8 +101,8 @@ type KeeperStatus struct {
 	Generations []codec.Digest `cbor:"generations,omitempty"`
 	// Endorsements changes with the latest generation of that file and with its endorsements.
 	Endorsements codec.Digest `cbor:"endorsements,omitzero"`
-	// IsSettled is set once RoundKeys speaks for the keeper, so that a key that it lacks is lost.
-	IsSettled bool `cbor:"settled,omitempty"`
+	// IsKeyListComplete is set once RoundKeys speaks for the keeper, so that a key that it lacks is lost.
+	IsKeyListComplete bool `cbor:"settled,omitempty"`
 	// BlockedRounds lists the started rounds whose key is held by fewer than two of the nodes that the sender reaches.
 	BlockedRounds []RoundID `cbor:"blocked_rounds,omitempty"`
 	// ReachableTallyNodes has the nodes that answer the sender's polls, for each tally that may have an open round.

@@ -135,7 +135,7 @@ func (t *Tally) canAdvance(entry *ledger.Entry, keeperIndex int, remote protocol
 // hasLostKey reports whether a keeper's status, requested after the descriptor was signed, lacks its round key.
 func (t *Tally) hasLostKey(entry *ledger.Entry, keeperIndex int) bool {
 	status := t.ledger.GetPeerStatus(entry.Network.Keepers[keeperIndex].PublicKey)
-	return status.IsReachable && status.IsSettled && status.RequestSequence >= entry.DescribedSequence && !slices.Contains(status.RoundKeys, entry.Round.RoundKeyDigests[keeperIndex])
+	return status.IsReachable && status.IsKeyListComplete && status.RequestSequence >= entry.DescribedSequence && !slices.Contains(status.RoundKeys, entry.Round.RoundKeyDigests[keeperIndex])
 }
 
 func (t *Tally) assembleResult(r *round, entry *ledger.Entry, releases []*protocol.Release) {

@@ -146,7 +146,7 @@ func (t *Tally) stepRegisters(c *collection, alarm *node.Alarm) {
 	}
 	for _, s := range c.shards {
 		if s != nil {
-			s.step(alarm, t.isCutOffFrom(s.register.Slots))
+			s.step(alarm, t.lacksMajorityOf(s.register.Slots))
 		}
 	}
 }

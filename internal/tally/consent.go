@@ -60,7 +60,7 @@ func (t *Tally) stepConsent(r *round, alarm *node.Alarm, timing ledger.Timing) {
 	}
 	// Another node may have stored its approval, and failed since.
 	isDue := state.pending.isApproved || len(c.proposal.GetValue().ReadLog()) > 0
-	if isDue && !t.isCutOffFrom(c.proposal.Slots) && state.update.Begin(alarm) {
+	if isDue && !t.lacksMajorityOf(c.proposal.Slots) && state.update.Begin(alarm) {
 		for relayIndex, flags := range t.mergeProgress(r, timing) {
 			if flags&flagConflictNotice != 0 {
 				state.pending.conflicts[relayIndex] = true
@@ -71,7 +71,7 @@ func (t *Tally) stepConsent(r *round, alarm *node.Alarm, timing ledger.Timing) {
 				state.pending.conflicts[relayIndex] = true
 			}
 		}
-		t.approveProposal(r, timing)
+		t.commitProposal(r, timing)
 	}
 }
 

@@ -116,7 +116,7 @@ func (t *Tally) isOutsideWorkingMajority(now time.Time) bool {
 			return false
 		}
 		slots := listCoordinatorSlots(c.round.TallyNodeCount)
-		if !t.isCutOffFrom(slots) && !r.progress.siblings[t.env.NodeIndex].silence.isSilent {
+		if !t.lacksMajorityOf(slots) && !r.progress.siblings[t.env.NodeIndex].silence.isSilent {
 			return false
 		}
 		reachedSlots, isComplete := t.ledger.GetReachedTallySlots(c.round.Network)

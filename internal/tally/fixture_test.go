@@ -133,7 +133,7 @@ func (f *fixture) advanceTo(end time.Time) {
 func (f *fixture) answerAsKeeper(keeperIndex int, request protocol.Message) protocol.Message {
 	switch request := request.(type) {
 	case *protocol.SyncRequest:
-		status := protocol.KeeperStatus{Measurements: node.ListDigests(f.settings.Measurements), Rosters: node.ListDigests(f.settings.Rosters), IsSettled: true}
+		status := protocol.KeeperStatus{Measurements: node.ListDigests(f.settings.Measurements), Rosters: node.ListDigests(f.settings.Rosters), IsKeyListComplete: true}
 		infos, _ := f.RoundKeys[keeperIndex].List()
 		for _, info := range infos {
 			status.RoundKeys = append(status.RoundKeys, codec.HashBytes(info.PublicKey))

@@ -60,7 +60,7 @@ func (c *cluster) partitionNodes(minoritySlots []int, access keeperAccess) {
 		if response, isSync := answer.(*protocol.SyncResponse); isSync {
 			slots := uint32(1)<<len(c.nodes) - 1
 			if isCallerInMinority && access != allKeeperNodes {
-				slots, response.IsCutOff = minorityBits, access == cutOffKeeperNodes
+				slots, response.ReachesNoSibling = minorityBits, access == cutOffKeeperNodes
 			}
 			response.Keeper.ReachableTallyNodes = []protocol.TallyNodeSet{{Tally: tally.PublicKey, Slots: slots}}
 		}
@@ -171,7 +171,7 @@ func TestUnstartedNodesDoNotIsolateTheFirst(t *testing.T) {
 		c.nodes[0].isPeerUnreachable = func(peer network.Collector) bool { return slices.Contains(addedAddresses, peer.Address) }
 		c.tamper = func(_ int, answer protocol.Message) protocol.Message {
 			if response, isSync := answer.(*protocol.SyncResponse); isSync {
-				response.IsCutOff, response.Memberships = true, []protocol.CollectorMembership{{Collector: tally.PublicKey, Membership: membership}}
+				response.ReachesNoSibling, response.Memberships = true, []protocol.CollectorMembership{{Collector: tally.PublicKey, Membership: membership}}
 			}
 			return answer
 		}

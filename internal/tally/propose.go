@@ -90,7 +90,7 @@ func (t *Tally) stepCoordinator(r *round, entry *ledger.Entry, alarm *node.Alarm
 		state.isActive = state.standby.pollTakeover(t, hasProposal || alarm.PollDeadline(findEarliest(deadline, lastWait)), t.estimateWriteTimes(r), alarm, timing)
 	}
 	// The attempts of a node that is cut off would only preempt the one that has taken over.
-	if !state.isActive || t.isCutOffFrom(c.proposal.Slots) {
+	if !state.isActive || t.lacksMajorityOf(c.proposal.Slots) {
 		return
 	}
 	isClosed := latest != nil && latest.sum.IsAllocated() && latest.shortfall == nil
@@ -263,9 +263,9 @@ func (t *Tally) updateProposal(r *round, isDrafting bool, timing ledger.Timing) 
 	}, func(committed register.Value, err error) { t.adoptProposalRegister(r, c, committed, err, timing) })
 }
 
-// approveProposal writes the final list of disputed relays to the log of the proposal's register, unless it has one. A
+// commitProposal writes the final list of disputed relays to the log of the proposal's register, unless it has one. A
 // draft with that list needs no further consent, and every node signs the same bytes.
-func (t *Tally) approveProposal(r *round, timing ledger.Timing) {
+func (t *Tally) commitProposal(r *round, timing ledger.Timing) {
 	c, p := r.collection, r.coordinator.pending
 	isApproved, approval := p.isApproved, codec.Encode(c.listDisputed(p.proposal, p.conflicts))
 	c.proposal.Update(func(current register.Value) (register.Value, bool) {

@@ -41,8 +41,8 @@ func findSibling(siblings []ledger.PeerStatus, slot int) ledger.PeerStatus {
 	return ledger.PeerStatus{}
 }
 
-// isCutOffFrom reports whether the latest polls of so many of slots have failed that the rest are no majority.
-func (t *Tally) isCutOffFrom(slots []int) bool {
+// lacksMajorityOf reports whether the latest polls of so many of slots have failed that the rest are no majority.
+func (t *Tally) lacksMajorityOf(slots []int) bool {
 	answering := slices.DeleteFunc(t.listSiblings(), func(sibling ledger.PeerStatus) bool {
 		return sibling.LastError != nil || !slices.Contains(slots, sibling.Slot)
 	})
@@ -55,11 +55,11 @@ func (t *Tally) isCutOffFrom(slots []int) bool {
 
 // lacksEveryQuorum reports whether this node reaches neither a majority of the tally's usable nodes nor the keepers of generation.
 func (t *Tally) lacksEveryQuorum(generation *network.Generation) bool {
-	if !t.isCutOffFrom(listSlots(t.countUsableNodes())) {
+	if !t.lacksMajorityOf(listSlots(t.countUsableNodes())) {
 		return false
 	}
 	// A round from before a growth needs none of the added nodes, and may need none of the keepers' either.
-	if slices.ContainsFunc(*t.collections.Load(), func(c *collection) bool { return !t.isCutOffFrom(listSlots(c.round.TallyNodeCount)) }) {
+	if slices.ContainsFunc(*t.collections.Load(), func(c *collection) bool { return !t.lacksMajorityOf(listSlots(c.round.TallyNodeCount)) }) {
 		_, isConnected := t.findConnectedSince(generation)
 		return !isConnected
 	}
@@ -229,7 +229,7 @@ func (s *standby) pollTakeover(t *Tally, isDue bool, writeTimes map[int]time.Dur
 	var delay, progressTimeout time.Duration
 	for _, sibling := range t.listSiblings() {
 		// A sibling that this run has not polled yet may well be running.
-		if sibling.Slot < t.env.NodeIndex && (sibling.IsReachable && !sibling.IsCutOff || sibling.LastContact.IsZero() && sibling.LastError == nil) {
+		if sibling.Slot < t.env.NodeIndex && (sibling.IsReachable && !sibling.ReachesNoSibling || sibling.LastContact.IsZero() && sibling.LastError == nil) {
 			delay += min(max(2*timing.SyncInterval, minTakeoverDelay)+writeTimes[sibling.Slot], maxTakeoverDelay)
 			progressTimeout += min(writeTimes[sibling.Slot], maxTakeoverDelay)
 		}
