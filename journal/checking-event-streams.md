@@ -67,3 +67,63 @@ exact, and the scenarios require that.
 Seed 1013 failed `every-node` on overloaded cores: the nodes' logs show the result within a second, but the reader needed 1 to 4 s for each download.
 Of 159 further scripted scenarios at that load, 22 failed, none with a wrong total. Three were the suspended connections above. Four of the other 19 were
 repeated at under half the load, and passed.
+
+## Two independent tests on real processes
+
+Two testers who wrote none of the code ran networks of up to 78 relays, one after the other. Each relay has its own bins, and the noise is
+negligible, so a result shows every relay's count in each of four intervals, and every batch. The daemons log the time before and after each event.
+They use the Go client, the Python and C examples, `send --continuous`, and a Rust producer that was written from the manual alone,
+over sockets, pipes and logs under logrotate. An event may count on either side of a boundary within 2 ms, or 0.5 s behind `send --continuous`.
+Rounds last 16 s unless stated, and `max_source_gap` is 5 s. A reboot is a new boot ID in a time namespace.
+
+| | First | Second |
+|---|---|---|
+| Commits | 165f806e to f118b78d | 3fde0a64 (80 rounds), d6e6199f (29) |
+| Rounds | 186 | 109 |
+| Faults | 1,828 | 1,719 |
+| Rotations | 9,564 | 2,599, and those by size |
+| Included relays' totals compared | 5,713 | 4,637, of which 21 were flagged as disputed and may be too low |
+| Batches compared | 8,343 | 13,201 |
+| Exclusions checked against the manual | 1,204 | 1,197 |
+| Wrong totals of a round, wrong batches | 0 | 0 |
+| Wrong intervals | 2 causes | 0 |
+
+| Test | Finding | Fix |
+|---|---|---|
+| First | After any revoked round, `send --follow` exited with 1 although its events counted, and it logged a line per `ack` | 11b93d3a |
+| First | The first frame after a reboot counted in the interval in which the downtime began | 11b93d3a |
+| First | A stall of `send --continuous` put its backlog in the earlier interval | 934d958a |
+| First | A follower that was paused over rotations took a compressed file of equal size for a repeat, which excluded its relay | Its script passes at 3fde0a64 |
+| Second | A relay that had lost only its file `consents`, and kept its report, consented to a second commitment | 43726787; its script then passed |
+
+### What the second test added
+
+It repeated the first one's faults on both commits, after the [state files](relay-state-files.md), the report's digest and the sequence numbers had changed.
+
+- **Storage.** 82 zeroed, torn or stale sectors in running, stopped and killed relays; 251 syncs that `strace` failed; slow syncs; full disks;
+  and 32 power losses on ext4, as a copy of the loop device's image, which lacks the unsynced writes.
+- **Copies and reverts.** 253, also of running relays and to old disks. The first checker had excused any exclusion near one. The second accepts only
+  a round in which the other run could enroll and whose report the snapshot lacks. It also compares each logged confirmation with the result.
+- **Collectors.** Three nodes each, 30 faults of nodes, and `max_held_connections = 1`.
+- **Sequence numbers.** A round of 60 s or less has none, so the first test had sent none. Five rounds lasted 96 s, and four 144 s with a
+  `report_grace` of 70 s, in which the numbers replace the heartbeats.
+- **Distinct counts.** 82 estimates, each within 5 standard errors. That shows a mask that does not cancel, but not a few missing identifiers.
+- **Upgrades.** Two networks of v0.3.0 were stopped or killed within 3 s of a round's end, and went on with their state directories.
+- **Two commitments.** Fewer relays than a quorum consented, the tally got an old disk, and one included relay stayed down. Meanwhile each consenting
+  relay had one of 14 faults of its process or its file. None consented again, and the round expired. A relay whose whole file is reverted does consent
+  again, as the threat model says, which shows that the script detects it.
+
+### Alarms that were no findings
+
+| Alarm | Cause |
+|---|---|
+| 37 exclusions after power losses on ext4 | The harness had edited `config.toml` without a sync, so those relays could not start. The 32 above are from the run that followed. |
+| A batch relay was excluded after a power loss | Its sender still had the old mount, and a crashed relay reports nothing until it has had a batch. |
+| One confirmed report was excluded, and one disputed, without a copy | A second daemon started within a second of the round's end, and the relay withdrew the report. That is specified for an undated one; its kind was not recorded. |
+| Four exclusions after corrupt sectors | The checker had ignored the downtime, and that a crash with corrupt `chains` is two faults. |
+| Six totals in the first upgrade | Five were pipes of v0.3.0, checked with the tolerance of a dated stream. One had a batch that the checker expected to fail. |
+
+One observation has no explanation. Once in each test, a relay under SIGSTOP logged a clean stop up to 0.6 s before the harness resumed it.
+That needs a SIGCONT and a SIGTERM or SIGHUP from another process, on a machine that was shared. No total was wrong.
+
+Neither test stepped a clock, suspended a machine, reverted a process's memory, or sent a batch of over 192 MiB.
