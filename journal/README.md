@@ -45,6 +45,7 @@ The *starting design* is the plan from which the first release was built. An ent
 | [Fencing](fencing.md) | One chain of enrollments per relay and round |
 | [Log files](log-files.md) | A log is followed by heartbeats, without a stored position |
 | [Relay writes](relay-writes.md) | A report is saved only when it is overdue |
+| [Relay state files](relay-state-files.md) | A relay updates its state files in place |
 | [Relay footprint](relay-footprint.md) | Keeping an idle relay small |
 
 ## Collectors
@@ -61,6 +62,7 @@ The *starting design* is the plan from which the first release was built. An ent
 | [Tally intake](tally-intake.md) | Commits that grow with their cost, a deadline that moves, and back pressure from the keepers |
 | [Calls to a replicated collector](calls-to-a-replicated-collector.md) | Hedged requests, and signed lists of addresses |
 | [Tally failover](tally-failover.md) | A relay tells a busy node from a dead one by a probe |
+| [Rolling restarts](rolling-restarts.md) | A restart that leaves a majority serving delays no result |
 | [Agreed clock](agreed-clock.md) | Collectors follow the median of their clocks |
 | [Reasons of lost rounds](reasons-of-lost-rounds.md) | Signed observations instead of inference, and the deadline after an outage |
 | [Catch-up priority](catch-up-priority.md) | A closing round comes before the history |
@@ -112,6 +114,10 @@ The *starting design* is the plan from which the first release was built. An ent
 | [Benchmark and interfaces](benchmark-and-interfaces.md) | The benchmark's method, and the other commands' times |
 | [Links benchmark](links-benchmark.md) | A round over real TCP on emulated links |
 | [Collector speed](collector-speed.md) | The first profiles of the tally and the keepers |
+| [Turnaround](turnaround.md) | 6,500 relays on one machine |
+| [Idle relays](idle-relays.md) | What they cost the tally between the bursts |
+| [Roster speed](roster-speed.md) | The commands at 250,000 relays |
+| [Rejected speed-ups](rejected-speedups.md) | Why closing early and X25519 in AVX-512 stay out of the product |
 | [Layer cryptography](layer-cryptography.md) | CIRCL's X-Wing in place of the standard library's |
 | [Tally CPU](tally-cpu.md) | The tally's profile, change by change |
 | [Keeper CPU](keeper-cpu.md) | A keeper's profile and roofline |
