@@ -92,6 +92,35 @@ The other 11,000 then competed with them and took another minute. The control be
 | Recovery during the next enrollments | Each kind of burst is announced as if it had the node to itself, and outstanding reports have no priority. | A schedule whose enroll window opens after the report deadline keeps them apart, unless the outage is long. No priority was built. |
 | Recovery, in the run of 33.6 s | 3.7 s pass while the tally replays 700 MB of enrollments. Each relay then dials once within the announced 27 s. | A shorter interval would do when half of the relays have reported, and overload the node when none has. An index beside the log would save about 3 s for a second file to keep consistent. Neither was built. |
 
+## With upload grants, on one machine
+
+`swarm` shares the cores among the relays and all collectors, so these runs had about an eighth of the CPU that the separate machines have, while each node announced its time as if it had its own.
+
+| Run | Outcome |
+|---|---|
+| 100,000 relays, 6 nodes, 32 cores, grace period 30 s | **No result within 400 s.** 20 cores were busy on average, nodes ran out of sockets, and collectors failed each other's polls. |
+| 9,000 relays, 3 nodes, 3 cores, grace period 12 s | **Aborted**, with 3,448 reports. In a second run, one process of relays sent about 1,000 grant requests and probes per second, and 40 enrollments. |
+| The same with 60 s | Every relay enrolled within 9 s, with 22,000 grant requests and 13,000 statuses. |
+
+A queued relay repeats its request after 0.4 s plus the extra timeout, which is at most a sixth of the grace period, and probes if the answer is late. Once the CPU is saturated, those requests keep it so. The relays' processes took 70% of the CPU time.
+
+| Trial, at 9,000 relays and 30 s | Enrollment, s | Statuses |
+|---|---|---|
+| None | 9, 9 | 15,600, 17,000 |
+| [The accept time as the least extra timeout](experiments/accept-time-as-extra-timeout.patch) | 8, 7 | 10,200, 10,100 |
+| A first window of 3 MiB/s | 9 | 11,600, 10,200 |
+| An announced time 2.5 times as long | 9, 8 | 12,800, 10,600 |
+| That extra timeout, with a nominal round trip of 300 ms | 10 | 10,500 |
+| And no window at all | 12 | 15,500 |
+
+**A wrong guess.** The first seconds had only 100 enrollments each, so I blamed the window. Without it nothing improved, though other tests shared the cores in the last two rows. No trial is in the product: the bottleneck here is the load generator's, and the first would delay a failover.
+
+**What grows with the roster.** Consents are now [bitmaps](suspended-connections.md#polls-for-the-commitment), and sequence numbers [varints](idle-relays.md). Progress flags stay a byte per relay and pair of nodes: 46 KB/s per node at 250,000 relays and the default schedule (derived).
+A profile of a node with a roster of 250,000 and 6,000 running relays showed no work per request that follows the roster.
+
+**Open, for separate machines.** Does a queue of grants drain when each node and relay has its own CPU? What delays the last report, which at d549214 came after 9.8 s, and 99% within 4.7? Should the announced time for enrollments include the keepers',
+which is three times a node's own with 12 nodes? `hundred-thousand-six-nodes.toml` and `quarter-million.toml` ask these.
+
 ## Protocol 1
 
 With 27 such machines, v0.1.0 took 5.0 s at 6,500 relays and 39 s at 100,000, in 1.9 GiB. These findings still shape the transport.

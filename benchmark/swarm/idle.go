@@ -34,14 +34,16 @@ func buildIdleSchedule(speedup time.Duration) measurement.Schedule {
 // measureIdleTime prints the tally's CPU time while the relays count the round.
 func (s *swarm) measureIdleTime(id protocol.RoundID) error {
 	interval := s.MaxSourceGap / 4
-	before, err := s.readCPUTimesAt(id.Time().Add(2 * interval))
+	// The first slot begins with each interval.
+	start := id.Time().Add(2*interval - time.Second)
+	before, err := s.readCPUTimesAt(start)
 	if err != nil {
 		return err
 	}
 	if _, err := s.queryRelays(0); err != nil {
 		return err
 	}
-	after, err := s.readCPUTimesAt(id.Time().Add((2 + idleIntervalCount) * interval))
+	after, err := s.readCPUTimesAt(start.Add(idleIntervalCount * interval))
 	if err != nil {
 		return err
 	}
