@@ -6,6 +6,7 @@ import (
 
 	"github.com/kalvane/kalcount/internal/grant"
 	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
@@ -43,9 +44,11 @@ func (a *announcer) paceStatus(peer identity.PublicKey, pending pendingRequest, 
 }
 
 // stepDownloads begins no download while the tally keeps reports waiting, because their grants, acknowledgments and commits need
-// the outgoing link. It also updates extraTimeout.
-func (t *Tally) stepDownloads(alarm *node.Alarm) {
-	isPaused := slices.ContainsFunc(*t.collections.Load(), func(c *collection) bool { return !alarm.PollElapsed(c.getLastDelay(), maxPromptWait) })
+// the outgoing link. Another node's delay is known only from the latest poll. It also updates extraTimeout.
+func (t *Tally) stepDownloads(alarm *node.Alarm, timing ledger.Timing) {
+	isPaused := slices.ContainsFunc(*t.collections.Load(), func(c *collection) bool {
+		return !alarm.PollElapsed(c.getLastDelay(), timing.SyncInterval+maxPromptWait)
+	})
 	downloads := t.announcer.downloads
 	downloads.SetPaused(protocol.UploadClass{}, isPaused)
 	downloads.Step(alarm)

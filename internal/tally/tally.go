@@ -118,7 +118,7 @@ func (t *Tally) Step() time.Time {
 	t.stepTables()
 	t.stepShortfalls(timing)
 	t.stepAnnouncer(alarm, timing)
-	t.stepDownloads(alarm)
+	t.stepDownloads(alarm, timing)
 	return t.ledger.ConvertToWallClock(alarm.Next)
 }
 
