@@ -37,6 +37,7 @@ grows until the link is full. Each connection then keeps several segments in fli
 | **A floor that only trials raise** | The rate cannot tell slow relays from a slow link. A trial doubles the window, which stays if the rate grows by 30%. The 40 reports took 243 s. |
 | Trials that double the load, not the window | An upload outlasts its trial, so failed trials added up to 37 uploads on that link. |
 
+An independent tester found that relays of 8 kbit/s at the head of the queue excluded healthy ones: they filled the initial window, which was larger than any trial. The first trial now doubles such a load, which took the model from over 130 s to at most 18 s.
 Failed trials are repeated ever more rarely, unless the rate doubles by itself: after a throttled link had recovered, the model otherwise kept one upload in flight for up to 56 s.
 The price of trials is a slow start if most relays are slow. With 4,000 relays of 64 to 1,000 kbit/s on a link that needs 53 s, the model's last grant comes after up to 154 s.
 

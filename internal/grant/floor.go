@@ -6,7 +6,7 @@ const (
 	// A sample of the floor ends with minSampleSize bytes and maxSampleTime, or after maxFloorSampleTime.
 	maxFloorSampleTime = 2 * time.Second
 	// A sample is slow if the uploads have arrived at less than slowEfficiency times their nominal rate.
-	slowEfficiency = 0.75
+	slowEfficiency, verySlowEfficiency = 0.75, 0.125
 	// minSlowCount slow samples outlast the small requests with which a burst begins, which share the link.
 	minSlowCount = 2
 	// minTrialLimit exceeds the demand of any one upload.
@@ -73,5 +73,10 @@ func (f *floor) advance(elapsed time.Duration, load float64) {
 	f.trialLimit = 0
 	if f.slowCount >= minSlowCount<<f.failureCount {
 		f.trialLimit = max(2*f.referenceRate, 2*f.limit, minTrialLimit)
+		// Uploads of the initial window that are very slow would leave the trial no room. Failed trials that double them would add up.
+		isFirstTrial, isVerySlow := f.failureCount == 0, rate < verySlowEfficiency*load
+		if isFirstTrial && isVerySlow && load >= f.trialLimit {
+			f.trialLimit = 2 * load
+		}
 	}
 }

@@ -41,6 +41,29 @@ func TestWindowRegrowsOnceTheLinkIsFaster(t *testing.T) {
 	}
 }
 
+// The first uploads fill the window, and make the link seem as slow as they are.
+func TestSlowRelaysAtTheHeadOfTheQueueDoNotHoldIt(t *testing.T) {
+	for _, slowCount := range []int{4, 12, 40} {
+		for _, slowRoundTrip := range []time.Duration{0, 150 * time.Millisecond, 520 * time.Millisecond} {
+			l := newLink(2.75 * megabit)
+			for range slowCount {
+				l.addUpload(reports, reportSize, slowRoundTrip, 1000)
+			}
+			const healthyCount = 28
+			for range healthyCount {
+				l.addUpload(reports, reportSize, 520*time.Millisecond, l.rate)
+			}
+			elapsed := l.runUntil(func() bool {
+				return !slices.ContainsFunc(l.uploads[slowCount:], func(u *upload) bool { return u.release == nil })
+			})
+			t.Logf("%d slow relays with round trips of %s: %s", slowCount, slowRoundTrip, elapsed)
+			if elapsed > 25*time.Second {
+				t.Errorf("expected at most 25 s for reports that need 7 s of the link")
+			}
+		}
+	}
+}
+
 func TestReportsPrecedeTheNextEnrollments(t *testing.T) {
 	l := newLink(megabit)
 	for range 100 {

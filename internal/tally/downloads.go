@@ -47,7 +47,8 @@ func (a *announcer) paceStatus(peer identity.PublicKey, pending pendingRequest, 
 // the outgoing link. Another node's delay is known only from the latest poll. It also updates extraTimeout.
 func (t *Tally) stepDownloads(alarm *node.Alarm, timing ledger.Timing) {
 	isPaused := slices.ContainsFunc(*t.collections.Load(), func(c *collection) bool {
-		return !alarm.PollElapsed(c.getLastDelay(), timing.SyncInterval+maxPromptWait)
+		// A round whose commits keep failing needs no link.
+		return c.isAdvancing(alarm.Now) && !alarm.PollElapsed(c.getLastDelay(), timing.SyncInterval+maxPromptWait)
 	})
 	downloads := t.announcer.downloads
 	downloads.SetPaused(protocol.UploadClass{}, isPaused)
