@@ -40,7 +40,7 @@ The rows were not all repeated after the last changes. v0.3.0 has no valid run. 
 | 1,000 | 150 ms, 1% | None | | 4.5 (1.195), 5.0 (1.17) | 5.8 |
 | 1,000 | 150 ms, 1% | Destroyed node | 11.0 | 11.6, 9.4, 8.4, 9.1 | 6.3 |
 | 50 | Local | None | 17.4 (1.22) | 16.5 (1.19) | 22.0 |
-| 50 | Local | Destroyed node | | XXX | 30.5 |
+| 50 | Local | Destroyed node | | 27.1 | 30.5 |
 | 50 | 150 ms, 1% | None | 25.1 (1.40) | 22.5 (1.22), 19.0 (1.19) | 22.0 |
 | 50 | 150 ms, 1% | Destroyed node | 36.6 | 38.2, 27.8 | 30.5 |
 | 50 | 150 ms, 1% | None, with one node | | 45.8 (1.12) | 55.9 |
