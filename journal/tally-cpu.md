@@ -158,3 +158,14 @@ The test network wraps its sockets, which bypassed the change in the first run a
 
 **Roofline.** In the profile at full size, the kernel's part of the socket reads and writes was 290 us, of which about 90 wake the relay's process on loopback. Hashing took 41, and TLS's cryptography about 60. With the vectors and the log that is 0.42 ms of that run's 1.37, before any encoding, scheduling or collection,
 on a machine where v0.3.0 took 1.57. The target of 0.45 times would leave 0.29 ms for all of those, which took 0.95. It needs fewer exchanges, not faster ones.
+
+**Outcome: the target is missed.** `full-size.toml` ran in memory on 32 cores, in turn with v0.3.0. The cores waited for their host for about a fifth of the time that they had work, and the last pair is the worst for both versions' tally.
+
+| Pair | Tally, ms: v0.3.0, now | Keeper, ms | Turnaround of each round, s |
+|---|---|---|---|
+| Before the last three changes | 1.57, 1.35 | 0.39, 0.32 | 5.59 and 5.38, 3.00 and 2.58 |
+| 1 | 1.04, 1.04 | 0.29, 0.31 | 2.46 and 2.05, 2.12 and 1.99 |
+| 2 | 1.18, 1.17 | 0.28, 0.33 | 2.11 and 2.45, 2.72 and 2.40 |
+| 3 | 1.26, 1.54 | 0.29, 0.41 | 2.53 and 2.52, 4.31 and 4.59 |
+
+The changes have paid for the grants and the audit, and no more. Nothing but the host's load is known to explain the third run. `swarm` gave 1.22 and 1.00 ms just after it, so these runs do not confirm a gain from eight threads.
