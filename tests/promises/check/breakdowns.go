@@ -59,9 +59,30 @@ func countIncluded(totals *api.Totals, relays []string) int {
 	return len(slices.DeleteFunc(slices.Clone(relays), func(relay string) bool { return !slices.Contains(totals.Included, relay) }))
 }
 
+func computeBridgeThreshold(roster record.Roster) float64 {
+	listedCount := float64(len(roster.Bridges))
+	return max(math.Ceil(minRoleFraction*listedCount), math.Ceil(record.MaxColludingFraction*listedCount)+3)
+}
+
+// mayLackBridges reports whether the result of r withholds a role or, without a result, whether the faults up to closingTime
+// permit fewer reports than the threshold of the bridges, in any approved roster.
+func (c *checker) mayLackBridges(r round, closingTime time.Time) bool {
+	if totals := c.totals[r.id]; totals != nil {
+		return len(totals.Withheld) > 0
+	}
+	return slices.ContainsFunc(c.Approvals, func(approval record.Approval) bool {
+		if approval.Kind != record.RosterFile {
+			return false
+		}
+		roster := c.Setup.Rosters[approval.Version]
+		required := slices.DeleteFunc(slices.Clone(roster.Bridges), func(relay string) bool { return !c.isRelayRequired(relay, r, closingTime) })
+		return len(roster.Bridges) > 0 && float64(len(required)) < computeBridgeThreshold(roster)
+	})
+}
+
 func (c *checker) checkWithheld(totals *api.Totals, b *breakdowns) {
 	listedCount := float64(len(b.roster.Bridges))
-	requiredCount := max(math.Ceil(minRoleFraction*listedCount), math.Ceil(record.MaxColludingFraction*listedCount)+3)
+	requiredCount := computeBridgeThreshold(b.roster)
 	includedCount := float64(countIncluded(totals, b.roster.Bridges))
 	// All relays count the bridges' events, so the difference of the totals is that of the other relays.
 	otherCount := float64(len(totals.Included)) - includedCount

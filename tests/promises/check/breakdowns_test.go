@@ -181,3 +181,15 @@ func TestAnomalyNeedsEarlierResults(t *testing.T) {
 		t.Errorf("expected a false alarm after two results, got:\n%s", report)
 	}
 }
+
+// Round 1 ends at 40 s, so the keeper fails within the extra grace period of a role with too few relays.
+func TestOnlyAMissingRoleExtendsARoundWithoutResult(t *testing.T) {
+	for killedRelay, expected := range map[string]ExpectedOutcome{"relay-2": MustPublish, "relay-4": Either} {
+		input := newBreakdownRecord()
+		withdrawSecondRound(input, "aborted", "expired")
+		input.Faults = []record.Fault{newFault(killedRelay, record.Kill, 30, 31), newFault("keeper-0", record.Pause, 57, 95)}
+		if actual := VerifyRecord(input).Rounds[1].ExpectedOutcome; actual != expected {
+			t.Errorf("without %s, the checker requires the outcome %q of round 1, expected %q", killedRelay, actual, expected)
+		}
+	}
+}

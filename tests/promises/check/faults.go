@@ -147,10 +147,14 @@ func (c *checker) findLastWindow(parties []string, r round) (time.Time, bool) {
 // of their first fault-free period after the round that lasts a grace period plus the settle time,
 // or that lasts from one grace period before the expiry to the expiry. A role with too few relays adds a grace period.
 func (c *checker) findClosingTime(r round) (time.Time, bool) {
-	duration := c.grace + c.settle
-	if totals := c.totals[r.id]; len(c.Setup.Rosters) > 0 && (totals == nil || len(totals.Withheld) > 0) {
-		duration += c.grace
+	closingTime, canClose := c.findClosingWindowEnd(r, c.grace+c.settle)
+	if c.mayLackBridges(r, closingTime) {
+		return c.findClosingWindowEnd(r, 2*c.grace+c.settle)
 	}
+	return closingTime, canClose
+}
+
+func (c *checker) findClosingWindowEnd(r round, duration time.Duration) (time.Time, bool) {
 	for _, start := range c.partyFaults.listWindowStarts(r.end, r.expiry.Add(-c.grace)) {
 		end := getEarlier(start.Add(duration), r.expiry)
 		if c.partyFaults.isFaultFree(start, end, c.collectors...) {
