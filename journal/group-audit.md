@@ -115,6 +115,13 @@ A relay's noise and report are unchanged, and so is the epsilon of an identifier
 
 The tally chooses the levels, so it might have aimed the parities at one country. Drawing by capacity prevents that, because a level gains weight only by sampling fewer identifiers. The capacity and the width are also bounded by the approved `expected_total` and `bits`.
 
+**Proof of that bound**, by a model that had not written the code. Let N be `bits`, E the lesser of `expected_total` and N, and C >= E the capacity. The number D of drawn bits is independent of their positions, and its mean is at most 4,096 min(C, N) / E.
+Draw t, counted from 0, picks a given unused bit with probability at most p + (1 - p) / (N - t), where p is at most 1 / (r C) in a main level and 0 elsewhere. So the bit is drawn with probability at most D (p + 1 / N).
+Weighted by the sample rates, whose sum is at most 1, an identifier of one group is in a parity with probability at most D (1 / C + 1 / N), whose mean is at most 2 * 4,096 / E. This assumes a random key and salt.
+
+The claim was false for an identifier in k groups, which a `group_by` of another field permits. Each of its groups adds 1 / C, so the factor is k + 1, not 2. With G groups of rate 1 / G and E / G^2 bits, an identifier in all of them reaches about G * 4,096 / E.
+It still affects one bit, so its epsilon is unchanged. The manual now states the factor.
+
 **A lie in one country stays unnamed.** It adds `expected_total` to the total by saturating that country's levels, which for the median country are about 0.25% of the bits. A test needs about 64 parities per partition to tell a bias of 0.33 from 0.
 Testing each of 250 countries thus takes 128,000 parities, which is 16 KB per report and 62 times as many identifiers in parities, and nearly all of those of a small country. The parities are fixed before the result shows which country is spoiled, since keepers project the masks at the enrollment.
 Not tried: aiming a round's parities at the countries that were anomalous in the preceding result. That would find a persistent liar, but let a dishonest tally with one colluding relay expose a country of its choice.

@@ -62,6 +62,9 @@ A withheld role's total is such a combination or none, so it cannot be derived f
 A second reading found this argument sound in the earlier warning, which used the thresholds in place of the included counts. A test now tries all coefficients from -2 to 2 on 2,000 random rosters and included sets.
 The audit had relied on a withheld role being below its threshold. It now asks whether the role is withheld.
 
+**A reading of this rule**, by a model that had not written it, found that it holds. A role's c bounds the colluding relays in every subset of the role. Adding a role rechecks each of its events with all earlier published roles, so the final set is separable.
+The choice of the total to remove cannot matter, since a removal only enlarges the others' exclusive sets. The order of the map of role sets only permutes terms of sums, so all collectors withhold the same roles.
+
 **Costs.** The rule is sufficient, not necessary: the least number of relays in a combination is the minimum distance of a code. With all relays beside two roles that partition them, it withholds a role whose total follows from the other two.
 A measurement of v0.3.0 with nearly equal roles on one event stays approved, and loses the later role's statistics until that event gets one role. The simulation and three tests with real processes had such measurements.
 A role that is withheld for its overlap does not extend the deadline. That would delay every round of such a measurement.
