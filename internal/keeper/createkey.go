@@ -221,11 +221,13 @@ func (k *Keeper) offerKey(r *replica, probe *keyProbe, receivers []*protocol.Rep
 
 // resolveFailedOffers erases the key of a failed offer once each receiver has shown a state without it, because such keys
 // would accumulate workers. Until then a receiver may hold it, and pass it to the third node through the escrow.
-func (k *Keeper) resolveFailedOffers(r *replica, state *protocol.ReplicaState) {
+// state answers a poll at whose start the node held earlierKeys, so it says nothing of an offer that was still open then.
+func (k *Keeper) resolveFailedOffers(r *replica, earlierKeys []heldKey, state *protocol.ReplicaState) {
 	slot := state.Placement.Slot
-	for _, key := range k.listStoredKeys(r.times) {
+	for _, earlier := range earlierKeys {
+		key := k.findKey(earlier.Times, earlier.digest)
 		receivers := key.unconfirmedReceivers
-		if !receivers[slot] {
+		if !earlier.unconfirmedReceivers[slot] || !receivers[slot] {
 			continue
 		}
 		receivers[slot] = false

@@ -90,6 +90,7 @@ func (k *Keeper) sendPoll(r *replica, entry *ledger.Entry, status ledger.PeerSta
 	}
 	s.nextPoll = k.env.GetUptime() + k.limitLease(r.times, timing.SyncInterval, closingLeaseDuration/6)
 	isAfterDraftDeadline, offer := k.hasPassed(k.getDraftDeadline(r.times.ID)), s.offer
+	earlierKeys := k.listStoredKeys(r.times)
 	node.Request(k.env, status.Collector, request, timeout, func(response *protocol.ReplicaResponse, err error) {
 		if err == nil {
 			k.mergeEvidence(response.Evidence)
@@ -102,7 +103,7 @@ func (k *Keeper) sendPoll(r *replica, entry *ledger.Entry, status ledger.PeerSta
 		}
 		if err == nil {
 			k.renewIsolationDeadline(r)
-			k.resolveFailedOffers(r, &response.State)
+			k.resolveFailedOffers(r, earlierKeys, &response.State)
 		}
 		s.poll.End(k.env, err, timing.SyncInterval)
 		if err == nil && !response.IsCreatingKey && s.offer == offer {

@@ -6,7 +6,7 @@ Found by the simulation, in one of 3,000 schedules.
 
 **Cause.** The node polls a read quorum before it denies an ended round, and counted the tally in it. The copy had answered that poll.
 
-**Fix.** For a round that may be certified, only keepers count. As many are needed as before, and a majority of keepers holds every result.
+**Fix.** For a round that may be certified, only keepers count, until its inclusion cutoff, after which its collectors may have departed. As many are needed as before, and a majority of keepers holds every result.
 
 **Cost.** With two or three keepers, a keeper answers 503 instead of 404 for such a round while another keeper is down.
 
