@@ -1,10 +1,12 @@
 package simulation
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/measurement"
+	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
 const (
@@ -80,6 +82,28 @@ func TestSlowRelayDoesNotMoveTheDeadline(t *testing.T) {
 			t.Errorf("with %d nodes the deadline is %s, expected %s", nodeCount, time.UnixMilli(deadline).UTC(), round.GetReportDeadline())
 		}
 	}
+}
+
+// The link of one node falls to a fraction of its rate, and loses the other nodes' polls.
+func TestRelaysLeaveTheQueueOfADegradedNode(t *testing.T) {
+	_, round := runOverload(t, 0, newOverloadProfile(3, 4*time.Second, func(s *simulator) {
+		degraded := s.collectors[0].nodes[2]
+		s.runFaultStep(s.schedule.RoundDuration-time.Second-s.now, func() {
+			const duration = 2 * time.Minute
+			s.limitRate(degraded, s.links.rates[degraded]/25)
+			s.addPartition(duration, func(caller, callee *host, _ bool) bool { return callee == degraded && caller.role != relayRole })
+			degraded.addInterval(unavailable, s.now, s.now+duration)
+			// The oracle would otherwise report the exclusions as a violation of its own.
+			for _, relay := range s.relays {
+				relay.host.addInterval(unavailable, s.now, s.now+duration)
+			}
+		})
+	}))
+	var violation error
+	if count := round.result.Totals.IncludedCount; count < overloadRelayCount {
+		violation = fmt.Errorf("the round excludes %d healthy relays", overloadRelayCount-count)
+	}
+	knownissue.ExpectFailure(t, "degraded-node-keeps-its-queue", violation, "healthy relays")
 }
 
 func TestOverloadedTallyIncludesEveryRelayDespiteAFaultyNode(t *testing.T) {
