@@ -94,13 +94,15 @@ The other 11,000 then competed with them and took another minute. The control be
 
 ## With upload grants, on one machine
 
-`swarm` shares the cores among the relays and all collectors, so these runs had about an eighth of the CPU that the separate machines have, while each node announced its time as if it had its own.
+The runs on 3 cores have 2 keepers, 400 counters and a sketch of 64 bits. `swarm` shares the cores among the relays and all collectors, so the large runs had about an eighth of the CPU that the separate machines have, while each node announced its time as if it had its own.
 
 | Run | Outcome |
 |---|---|
 | 100,000 relays, 6 nodes, 32 cores, grace period 30 s | **No result within 400 s.** 20 cores were busy on average, nodes ran out of sockets, and collectors failed each other's polls. |
 | 9,000 relays, 3 nodes, 3 cores, grace period 12 s | **Aborted**, with 3,448 reports. In a second run, one process of relays sent about 1,000 grant requests and probes per second, and 40 enrollments. |
 | The same with 60 s | Every relay enrolled within 9 s, with 22,000 grant requests and 13,000 statuses. |
+| 4,500 suspended relays, 3 nodes, 3 cores, 12 s | Exact. Enrollment 3.3 s, reports 2.4, and finalize with the consent 1.6, at a poll interval of 6. |
+| Its next round, with a node paused 1.5 s into the reports | Exact, with every running relay. The last report came after 4.6 s: its relay probed at 2.7 s and left the node at 4.6. Finalize took 4.1 s, with the moved deadline. |
 
 A queued relay repeats its request after 0.4 s plus the extra timeout, which is at most a sixth of the grace period, and probes if the answer is late. Once the CPU is saturated, those requests keep it so. The relays' processes took 70% of the CPU time.
 
