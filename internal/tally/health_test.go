@@ -130,6 +130,27 @@ func TestUnconfirmedRoundKeepsNoEnrollmentsAndStatesItsCounts(t *testing.T) {
 	}
 }
 
+func TestRestartedNodeStatesNoCountUntilItHasLoadedItsShards(t *testing.T) {
+	for restartsAlone, expected := range map[bool]string{false: "6 reported", true: ""} {
+		c := newCluster(t, 3)
+		c.describeRound()
+		c.enrollRelays()
+		c.advanceTo(c.round.Times.GetEndTime())
+		c.sendReports(0x3f)
+		if restartsAlone {
+			c.stopNode(1)
+			c.stopNode(2)
+		}
+		c.startNode(0, c.nodes[0].store)
+		c.advanceTo(c.round.Times.GetExpiryTime().Add(2 * c.round.Measurement.Schedule.ReportGrace))
+		history := c.nodes[0].tally.GetLedger()
+		participation := history.BuildRoundInfo(history.Get(roundID)).Participation
+		if (participation == nil) != restartsAlone || participation != nil && !strings.Contains(participation.String(), expected) {
+			t.Errorf("with restartsAlone %t the participation is %v, expected %q", restartsAlone, participation, expected)
+		}
+	}
+}
+
 func TestHealthShowsTooFewReportsAfterTheDeadline(t *testing.T) {
 	f := newEnrolledFixture(t)
 	f.sendReports(0x3f)

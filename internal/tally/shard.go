@@ -82,6 +82,12 @@ func (s *shard) getRecord(relayIndex int) (_ relayRecord, isClosed bool) {
 	return s.records[relayIndex], s.isClosed
 }
 
+func (s *shard) hasLoadedRecords() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.isLoaded
+}
+
 // isReplicaClosed reports whether this node has accepted the closing, which need not be committed.
 func (s *shard) isReplicaClosed() bool {
 	s.mutex.Lock()
