@@ -81,7 +81,11 @@ func (k *Keeper) listEscrows(request *protocol.ReplicaRequest) []protocol.Escrow
 	escrows := slices.DeleteFunc(slices.Clone(k.escrow.state.Escrows), func(escrow protocol.Escrow) bool {
 		// A key whose offer fails may be erased.
 		r := k.findReplica(escrow.Times.ID)
-		return escrow.Shares[slot] == nil || r == nil || slices.Contains(r.offeredKeys, string(escrow.PublicKey))
+		if escrow.Shares[slot] == nil || r == nil {
+			return true
+		}
+		isUnconfirmed := k.findKey(escrow.Times, codec.HashBytes(escrow.PublicKey)).unconfirmedReceivers != slotSet{}
+		return isUnconfirmed || slices.Contains(r.offeredKeys, string(escrow.PublicKey))
 	})
 	if !slices.ContainsFunc(escrows, func(escrow protocol.Escrow) bool {
 		return escrow.Times == request.Times && escrow.Placement.Incarnations[slot] == sender.Placement.Incarnations[slot] && !sender.HasKey(codec.HashBytes(escrow.PublicKey))
