@@ -85,6 +85,8 @@ and drops the approvals that those have retired. Repeat any approval or withdraw
 	flags := command.Flags()
 	flags.StringVar(&identityPath, "identity", "", "`FILE` with the age key of an encrypted backup")
 	flags.StringVar(&options.Address, "address", "", "new `HOST:PORT` at which other nodes reach a collector (default: that of the backup)")
+	flags.StringArrayVar(&options.SiblingAddresses, "sibling", nil,
+		"`HOST:PORT` of another node of a keeper that has grown since the backup (give both, in index order)")
 	addListenerFlags(command, &options.Listeners)
 	return command
 }
@@ -105,7 +107,8 @@ func restoreNode(command *cobra.Command, archivePath, identityPath string, optio
 	}
 	undo := storage.PrepareUndo(options.Directory)
 	cfg, err := backup.Restore(archivePath, options.Directory, identities...)
-	if err != nil || options.Address == "" {
+	keepsAddresses := options.Address == "" && len(options.SiblingAddresses) == 0
+	if err != nil || keepsAddresses {
 		return cfg, err
 	}
 	if err := admin.MoveNode(command.Context(), command.OutOrStdout(), cfg, options); err != nil {

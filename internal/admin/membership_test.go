@@ -3,6 +3,7 @@ package admin
 import (
 	"fmt"
 	"io"
+	"path/filepath"
 	"testing"
 
 	"github.com/kalvane/kalcount/internal/assert"
@@ -122,4 +123,31 @@ func TestKeeperSignsNoAddressThatOnlyAnotherCollectorReports(t *testing.T) {
 			t.Errorf("the installed membership has version %d, expected 1", version)
 		}
 	})
+}
+
+func TestKeeperWhoseFilesPrecedeTheGrowthSignsOnlyTheSiblingsThatItsOperatorNames(t *testing.T) {
+	const reportedVersion = 1 << 50
+	key := configtest.NewKey(1)
+	ownAddress := configtest.NewChain()[0].Keepers[0].Address
+	cfg := configtest.NewNode(t, config.Keeper, 1)
+	tally := configtest.NewNode(t, config.Tally, 0)
+	startNode(t, tally, configtest.NewChain()[0].Tally.Address)
+	reported := network.SignMembership(key, reportedVersion, []string{ownAddress, "b:1", "foreign:1"})
+	writeStateFile(t, tally, ledger.MembershipsName, []protocol.CollectorMembership{{Collector: key.Public(), Membership: reported}})
+	moveNode := func(cfg *config.Config, siblingAddresses ...string) error {
+		return MoveNode(t.Context(), io.Discard, cfg, NodeOptions{Address: "new:1", SiblingAddresses: siblingAddresses})
+	}
+
+	options := NodeOptions{Directory: t.TempDir() + "/new", Address: "new:1"}
+	assert.ExpectError(t, AddNode(t.Context(), io.Discard, cfg, options), "restore it with --sibling")
+	assert.ExpectError(t, ReplaceNode(t.Context(), io.Discard, cfg, 1, options), "restore it with --sibling")
+	assert.ExpectError(t, moveNode(cfg), "restore it with --sibling")
+	assert.ExpectError(t, moveNode(cfg, "b:1"), "expected 2 addresses")
+	assert.ExpectError(t, moveNode(cfg, "b:1", "b:1"), "listed twice")
+	assert.ExpectError(t, moveNode(cfg, "b:1", "0.0.0.0:1"), "address")
+	assert.ExpectError(t, moveNode(tally, "b:1", "c:1"), "backup of a keeper")
+
+	assert.RequireNoError(t, moveNode(cfg, "b:1", "c:1"))
+	expectNodes(t, filepath.Dir(cfg.Path), 0, reportedVersion+2, "new:1", "b:1", "c:1")
+	assert.ExpectError(t, moveNode(cfg, "b:1", "c:1"), "fewer than 3 nodes")
 }

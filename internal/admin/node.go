@@ -22,6 +22,8 @@ import (
 type NodeOptions struct {
 	Directory, Address string
 	Listeners
+	// SiblingAddresses is for MoveNode: the other nodes, in slot order, of a keeper whose files precede its growth.
+	SiblingAddresses []string
 }
 
 // AddNode creates the directory of a further node of the collector of cfg. An address that the collector lists
@@ -43,13 +45,16 @@ func ReplaceNode(ctx context.Context, output io.Writer, cfg *config.Config, slot
 	})
 }
 
-// MoveNode gives the stopped node of cfg the address and the listeners of options. It announces them at its start.
+// MoveNode gives the stopped node of cfg the addresses and the listeners of options. It announces them at its start.
 func MoveNode(ctx context.Context, output io.Writer, cfg *config.Config, options NodeOptions) error {
 	if err := cfg.RequireRole(config.CollectorRoles...); err != nil {
 		return err
 	}
+	if err := config.ValidateNewAddresses(options.SiblingAddresses...); err != nil {
+		return err
+	}
 	return changeNodes(ctx, output, cfg, options, saveMove, func(n *control.Node) (control.NodeChange, error) {
-		return n.PlanMove(options.Address)
+		return n.PlanMove(options.Address, options.SiblingAddresses)
 	})
 }
 
@@ -84,7 +89,9 @@ func changeNodes(ctx context.Context, output io.Writer, cfg *config.Config, opti
 
 func saveMove(output io.Writer, cfg *config.Config, change control.NodeChange, options NodeOptions) error {
 	moved := backup.RelocateConfig(*cfg)
-	options.apply(moved, options.Address)
+	if options.Address != "" {
+		options.apply(moved, options.Address)
+	}
 	text, err := moved.Encode()
 	if err != nil {
 		return err

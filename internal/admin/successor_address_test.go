@@ -171,3 +171,30 @@ func TestReplicatedKeeperFetchesOnlyAMoveThatItHasEndorsed(t *testing.T) {
 		}
 	}
 }
+
+// The endorsement stems from a copy of the keeper's directory, and the restored node's files precede the keeper's growth.
+func TestRestoredNodeNeitherFetchesSiblingsNorForwardsAMove(t *testing.T) {
+	for _, otherAddresses := range [][]string{nil, {"b:1", "foreign:2"}} {
+		s := newSuccession(t)
+		entry := config.Entry{Role: config.Keeper, Collector: configtest.NewChain()[0].Keepers[0].At("foreign:1")}
+		entry.OtherAddresses = otherAddresses
+		var err error
+		s.path, err = s.propose(s.keeperA, Proposal{Entries: []config.Entry{entry}, RoundsAhead: MinRoundsAhead})
+		assert.RequireNoError(t, err)
+		assert.RequireNoError(t, s.endorse(s.keeperA, s.keeperB, s.tally))
+		restored := configtest.NewNode(t, config.Keeper, 1)
+		_, err = openNode(restored).FetchSuccessors([]network.Collector{configtest.NewChain()[0].Tally}, 0)
+		if isInstalled := len(s.loadChain(restored.Network)) == 2; err != nil || isInstalled != (otherAddresses == nil) {
+			t.Errorf("with the other addresses %q, node 0 has installed the move: %t (error %v)", otherAddresses, isInstalled, err)
+		}
+
+		startNode(t, restored, "restored:1")
+		sibling := configtest.NewNode(t, config.Keeper, 1)
+		sibling.NodeIndex = 1
+		configtest.WriteMembership(t, sibling, network.SignMembership(configtest.NewKey(1), 1, []string{"restored:1", "b:1", "c:1"}))
+		isComplete, err := openNode(sibling).FetchSuccessors([]network.Collector{entry.At("restored:1")}, 0)
+		if count := len(s.loadChain(sibling.Network)); err != nil || !isComplete || count != 1 {
+			t.Errorf("node 1 has %d generations, expected 1 (isComplete %t, error %v)", count, isComplete, err)
+		}
+	}
+}

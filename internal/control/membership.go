@@ -29,7 +29,8 @@ type nodePlanner struct {
 	now      int64
 }
 
-func (n *Node) newNodePlanner(newAddress string) (*nodePlanner, error) {
+// newNodePlanner passes siblingAddresses, if any, to addSiblings.
+func (n *Node) newNodePlanner(newAddress string, siblingAddresses ...string) (*nodePlanner, error) {
 	key := n.Key.Public()
 	files, networkErr := n.LoadNetwork()
 	installed, installedErr := n.LoadMemberships()
@@ -51,6 +52,9 @@ func (n *Node) newNodePlanner(newAddress string) (*nodePlanner, error) {
 			others = append(others, p.plannedChain.ResolveCollector(entry.PublicKey, max(p.now, generation.Start), records))
 		}
 	}
+	if err := p.addSiblings(siblingAddresses); err != nil {
+		return nil, err
+	}
 	if err := p.learnMemberships(); err != nil {
 		return nil, err
 	}
@@ -62,8 +66,31 @@ func (n *Node) newNodePlanner(newAddress string) (*nodePlanner, error) {
 	return p, p.reclaimSlot(p.chain.ResolveCollector(key, p.now, installed).ListAddresses()[n.Slot])
 }
 
+// addSiblings completes the list of a keeper whose files precede its growth. The record gets the lowest possible version, so that
+// the record of a sibling that answers supersedes it.
+func (p *nodePlanner) addSiblings(siblingAddresses []string) error {
+	if len(siblingAddresses) == 0 {
+		return nil
+	}
+	key := p.Key.Public()
+	known := p.getCollector().ListAddresses()
+	if !p.chain.HasKeeper(key) || len(known) >= network.ReplicaCount || p.Slot >= len(known) {
+		return fmt.Errorf("--sibling is for the backup of a keeper with fewer than %d nodes, but this one lists %q", network.ReplicaCount, known)
+	}
+	if len(siblingAddresses) != network.ReplicaCount-1 {
+		return fmt.Errorf("--sibling has the values %q, expected %d addresses", siblingAddresses, network.ReplicaCount-1)
+	}
+	addresses := slices.Insert(slices.Clone(siblingAddresses), p.Slot, known[p.Slot])
+	version := uint64(1)
+	for _, record := range p.memberships {
+		version = max(version, record.Version+1)
+	}
+	p.memberships = p.memberships.Merge(key, p.chain.FindAmendedGeneration(key, p.now).SignMembership(p.Key, version, addresses))
+	return network.ValidateAddresses(addresses)
+}
+
 // learnMemberships asks the siblings and the other collectors for later records. Whoever has one node's disk can sign a record, and would
-// receive shares at its addresses. So a replicated keeper adopts only its siblings' records, and supersedes any other.
+// receive shares at its addresses. So a keeper adopts only its siblings' records, and supersedes any other.
 func (p *nodePlanner) learnMemberships() error {
 	key := p.Key.Public()
 	merge := func(responses []*protocol.NetworkResponse) network.Memberships {
@@ -75,13 +102,13 @@ func (p *nodePlanner) learnMemberships() error {
 	}
 	siblings := listResponses(p.askForNetwork(p.getCollector()))
 	p.memberships = merge(siblings)
-	isReplicatedKeeper := p.chain.IsReplicatedKeeper(p.getCollector())
-	if isReplicatedKeeper && len(siblings) > 0 {
+	isKeeper := p.chain.HasKeeper(key)
+	if isKeeper && len(siblings) > 0 {
 		return nil
 	}
 	otherNodes := slices.DeleteFunc(p.listPresentEndpoints(p.chain), func(other network.Collector) bool { return other.PublicKey == key })
 	p.reported = merge(listResponses(p.askEndpointsForNetwork(otherNodes, probeTimeout)))
-	if !isReplicatedKeeper {
+	if !isKeeper {
 		p.memberships = p.reported
 	}
 	for _, instant := range p.listInstants() {
@@ -89,6 +116,10 @@ func (p *nodePlanner) learnMemberships() error {
 		reported := p.plannedChain.ResolveCollector(key, instant, slices.Concat(p.memberships, p.reported)).ListAddresses()
 		if slices.Equal(own, reported) {
 			continue
+		}
+		if len(own) < min(len(reported), network.ReplicaCount) {
+			return fmt.Errorf("other collectors list this keeper's nodes as %q, but this node knows only %q: restore it with --sibling "+
+				"for each other node; if an address is not yours, also re-key the collector", reported, own)
 		}
 		for slot, address := range reported {
 			if !slices.Contains(own, address) && p.isRunning(slot, address) {
@@ -197,16 +228,17 @@ func (n *Node) PlanReplacement(slot int, address string) (NodeChange, error) {
 	return p.replaceNode(slot, address)
 }
 
-// PlanMove gives this node's own slot a new address, unless the node runs at the present one. The caller holds the lock.
-func (n *Node) PlanMove(address string) (NodeChange, error) {
-	p, err := n.newNodePlanner(address)
+// PlanMove gives this node's own slot address, which defaults to the present one, unless the node runs there. siblingAddresses
+// is empty, or has the other slots of a keeper whose files precede its growth. The caller holds the lock.
+func (n *Node) PlanMove(address string, siblingAddresses []string) (NodeChange, error) {
+	p, err := n.newNodePlanner(address, siblingAddresses...)
 	if err != nil {
 		return NodeChange{}, err
 	}
 	if p.isRunning(p.Slot, p.getCollector().ListAddresses()[p.Slot]) {
 		return NodeChange{}, p.newRunningError(p.Slot)
 	}
-	return p.assignSlot(p.Slot, address)
+	return p.assignSlot(p.Slot, cmp.Or(address, p.getCollector().ListAddresses()[p.Slot]))
 }
 
 func (p *nodePlanner) newRunningError(slot int) error {

@@ -79,13 +79,12 @@ func (n *Node) copyNetwork(source networkAnswer) error {
 		return err
 	}
 	merge := func(files *NetworkFiles) error {
-		if source.node.PublicKey != n.Key.Public() {
-			return n.mergeCommitted(files, n.removeForeignMoves(files, source.response.Chain))
+		if source.node.PublicKey == n.Key.Public() {
+			if err := n.mergeDecision(files, source.response.Decision); err != nil {
+				return err
+			}
 		}
-		if err := n.mergeDecision(files, source.response.Decision); err != nil {
-			return err
-		}
-		return n.mergeCommitted(files, source.response.Chain)
+		return n.mergeCommitted(files, n.removeForeignMoves(files, source.response.Chain))
 	}
 	// Most polls find nothing new, and take no lock.
 	merged := files
@@ -95,18 +94,19 @@ func (n *Node) copyNetwork(source networkAnswer) error {
 	return n.updateNetwork(merge)
 }
 
-// removeForeignMoves cuts remote before a successor that moves this replicated keeper, unless its operator has endorsed that at
-// one of its nodes. Whoever has one node's disk can sign an endorsement, and would receive the shares at the new address.
+// removeForeignMoves cuts remote before a successor that moves this keeper from or to several nodes, unless its operator has endorsed
+// that at one of its nodes. Whoever has one node's disk can sign an endorsement, and would receive the shares at the new address.
 func (n *Node) removeForeignMoves(files *NetworkFiles, remote network.Chain) network.Chain {
 	key := n.Key.Public()
 	memberships, _ := n.listMemberships(key) // The network files' addresses are then the only ones.
 	own := files.Chain.ResolveCollector(key, math.MaxInt64, memberships)
-	if !files.Chain.IsReplicatedKeeper(own) {
+	if !files.Chain.HasKeeper(key) {
 		return remote
 	}
 	for index := len(files.Chain); index < len(remote); index++ {
 		addresses := remote.ResolveCollector(key, remote[index].Start, memberships).ListAddresses()
-		if !slices.Equal(addresses, own.ListAddresses()) && !files.Decision.Endorsed.IsSameProposal(remote[index]) {
+		movesSiblings := !slices.Equal(addresses, own.ListAddresses()) && max(len(addresses), len(own.ListAddresses())) > 1
+		if movesSiblings && !files.Decision.Endorsed.IsSameProposal(remote[index]) {
 			return remote[:index]
 		}
 	}

@@ -35,8 +35,8 @@ func (k *Keeper) updateGrowth() {
 	}
 }
 
-// eraseSharesOfUnknownSiblings runs at the start. A node whose files precede its keeper's growth takes the siblings' addresses from
-// other collectors, and whoever has one node's disk can sign such a list.
+// eraseSharesOfUnknownSiblings runs at the start. A node whose files precede its keeper's growth knows no sibling, so it can neither
+// use its shares nor learn when to erase them.
 func (k *Keeper) eraseSharesOfUnknownSiblings() {
 	for _, key := range k.listKeys() {
 		if key.isShare() && len(k.ledger.ListOwnNodes()) < keyshare.NodeCount {

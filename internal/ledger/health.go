@@ -89,7 +89,13 @@ func (l *Ledger) listOwnProblems(now time.Time) (problems []node.Problem) {
 	addProblem(refusal != nil, node.SettingsInvalid,
 		fmt.Sprint("the node keeps its previous collectors: ", refusal),
 		"copy the previous network file back before the next restart; the node reloads it by itself")
-	addProblem(!l.IsCaughtUp(protocol.RoundID(now.Unix())), node.CatchingUp,
+	l.mutex.Lock()
+	unconfirmed := l.findUnconfirmedAddresses()
+	l.mutex.Unlock()
+	addProblem(unconfirmed != nil && !l.IsReplaced(), node.SettingsInvalid,
+		fmt.Sprintf("Other collectors list this keeper's nodes as %q, which this node's files do not confirm, so it runs no round.", unconfirmed),
+		"If this persists, stop the node, and restore it with --sibling for each other node. If an address is not yours, also re-key the collector.")
+	addProblem(unconfirmed == nil && !l.IsCaughtUp(protocol.RoundID(now.Unix())), node.CatchingUp,
 		"This collector has not heard from a majority of the other keepers since it started, so it neither describes rounds nor votes.",
 		"Wait a moment; if this persists, restore the connections to the keepers.")
 	addProblem(l.hasRecentUnsearchedPeriod(), node.CatchingUp,

@@ -85,6 +85,8 @@ type Ledger struct {
 
 	// memberships holds the latest record of each collector for each generation that it has amended.
 	memberships []protocol.CollectorMembership
+	// reportedMemberships holds this keeper's records as other parties report them. The node neither uses nor forwards them.
+	reportedMemberships network.Memberships
 	// peers is derived from peerSettings, peerGenerations and, if arePeersCurrent is set, memberships.
 	peers []*peer
 	// peerKeys lists the keys of the collectors in peers, after this collector's.

@@ -37,11 +37,14 @@ func (l *Ledger) amendsChain(membership *network.Membership) bool {
 // adoptMemberships durably adopts the valid records of collectors that supersede the known ones. A record of version 0
 // is kept in memory only, because its signer replaces it by editing a network file.
 //
-// isFromOwnNode is set for installed records and a sibling's answer. Only those move the addresses to which a node sends
-// shares, because whoever has one node's disk can sign a record.
+// isFromOwnNode is set for installed records and a sibling's answer. Only those change a keeper's own addresses, to which
+// it sends shares, because whoever has one node's disk can sign a record.
 func (l *Ledger) adoptMemberships(isFromOwnNode bool, received ...protocol.CollectorMembership) {
 	for _, record := range received {
-		if record.Collector == l.key && !isFromOwnNode && l.GetChain().IsReplicatedKeeper(l.resolveCollector(l.key)) {
+		if record.Collector == l.key && !isFromOwnNode && l.GetChain().HasKeeper(l.key) {
+			if record.Membership != nil && l.amendsChain(record.Membership) {
+				l.reportedMemberships = l.reportedMemberships.Merge(l.key, record.Membership)
+			}
 			continue
 		}
 		isNew := selectMemberships(l.memberships, record.Collector).Accepts(record.Membership) && l.amendsChain(record.Membership)
@@ -54,6 +57,27 @@ func (l *Ledger) adoptMemberships(isFromOwnNode bool, received ...protocol.Colle
 			l.env.Logger.Info("adopted a membership", "collector", record.Collector, "version", record.Membership.Version, "addresses", record.Membership.Addresses)
 		}
 	}
+}
+
+// findLatestOwnMembership includes the reported records, unless this collector is replicated and so learns changes from its siblings.
+func (l *Ledger) findLatestOwnMembership() *network.Membership {
+	if len(l.listReplicaSiblings()) > 0 {
+		return l.findMembership(l.key)
+	}
+	return l.GetChain().SelectMembership(l.key, l.env.Now().Unix(), append(selectMemberships(l.memberships, l.key), l.reportedMemberships...)...)
+}
+
+// findUnconfirmedAddresses returns the addresses of findLatestOwnMembership if they differ from the adopted ones, and otherwise nil.
+// The node then runs no round, because siblings that it does not know may run them.
+func (l *Ledger) findUnconfirmedAddresses() []string {
+	if len(l.reportedMemberships) == 0 {
+		return nil
+	}
+	latest := l.GetChain().FindCollector(l.key, l.env.Now().Unix()).WithMembership(l.findLatestOwnMembership()).ListAddresses()
+	if slices.Equal(latest, l.resolveCollector(l.key).ListAddresses()) {
+		return nil
+	}
+	return latest
 }
 
 // putMembership replaces the slice, which responses share.
@@ -124,7 +148,9 @@ func (l *Ledger) ListOwnNodes() []network.Collector {
 
 // IsReplaced reports whether a later record than the installed one gives this node's slot another address or none.
 func (l *Ledger) IsReplaced() bool {
-	latest := l.GetMembershipOf(l.key)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	latest := l.findLatestOwnMembership()
 	slot := l.env.NodeIndex
 	if latest == nil || latest.Version == 0 {
 		return false

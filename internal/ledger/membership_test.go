@@ -1,9 +1,8 @@
 package ledger_test
 
 import (
-	"errors"
-	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -13,7 +12,6 @@ import (
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
-	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
 func (n *clusterNode) listAddresses(collector network.Collector) (addresses []string) {
@@ -141,13 +139,38 @@ func TestNodeWhoseFilesPrecedeTheGrowthAdoptsNoForeignAddress(t *testing.T) {
 	generation.Keepers[1].OtherAddresses = nil
 	settings := c.peers.BuildSettings()
 	settings.Chain = network.Chain{&generation}
-	c.startNode(keeper.At("keeper-1/0"), 0, settings, nodetest.NewStore())
-	c.runFor(5 * time.Second)
-	var violation error
-	for _, address := range []string{"keeper-1/0", "keeper-1/1"} {
-		if slices.Contains(c.findNode(address).listAddresses(keeper), "foreign/2") {
-			violation = errors.Join(violation, fmt.Errorf("%s takes foreign/2 for a sibling", address))
+	restored := c.startNode(keeper.At("keeper-1/0"), 0, settings, nodetest.NewStore())
+	requireNoAdoption := func() {
+		t.Helper()
+		c.runFor(5 * time.Second)
+		for _, address := range keeper.ListAddresses() {
+			if actual := c.findNode(address).listAddresses(keeper); slices.Contains(actual, "foreign/2") {
+				t.Fatalf("%s polls %q", address, actual)
+			}
 		}
 	}
-	knownissue.ExpectFailure(t, "restored-node-adopts-foreign-sibling", violation, "keeper-1/0 takes", "keeper-1/1 takes")
+	requireNoAdoption()
+	if problems := restored.listProblems(node.SettingsInvalid); restored.IsCaughtUp(roundID) || len(problems) != 1 || !strings.Contains(problems[0], "foreign/2") {
+		t.Errorf("IsCaughtUp is %t and the problems are %q, expected false and the reported addresses", restored.IsCaughtUp(roundID), problems)
+	}
+
+	// restore --sibling installs this record.
+	settings.Memberships = network.Memberships{network.SignMembership(c.peers.GetKeeperKey(1), 2, keeper.ListAddresses())}
+	restored = c.startNode(keeper.At("keeper-1/0"), 0, settings, nodetest.NewStore())
+	requireNoAdoption()
+	if !restored.IsCaughtUp(roundID) {
+		t.Error("IsCaughtUp is false after the installation of the siblings' addresses")
+	}
+}
+
+func TestSingleKeeperNodeDetectsItsReplacementWithoutAdoptingTheRecord(t *testing.T) {
+	c := newCluster(t, 1)
+	keeper := c.peers.Chain[0].Keepers[1]
+	moved := network.SignMembership(c.peers.GetKeeperKey(1), 1, []string{"new/0"})
+	c.nodes[0].HandleSync(&protocol.SyncRequest{Membership: &protocol.CollectorMembership{Collector: keeper.PublicKey, Membership: moved}})
+	c.runFor(3 * time.Second)
+	former := c.findNode("keeper-1/0")
+	if records := former.ListMembershipsOf(keeper.PublicKey); !former.IsReplaced() || len(records) > 0 {
+		t.Errorf("IsReplaced is %t and the node forwards %d records, expected true and 0", former.IsReplaced(), len(records))
+	}
 }

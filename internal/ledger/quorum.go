@@ -64,6 +64,7 @@ func (l *Ledger) hasCaughtUpWithKeepers(generation *network.Generation, after pr
 
 // IsCaughtUp reports whether the ledger has fetched, since it was opened, what a majority of the other keepers
 // hold of the given round and of later ones. Until then, this collector may have forgotten its own signatures.
+// It is false while the keeper has unconfirmed addresses.
 func (l *Ledger) IsCaughtUp(id protocol.RoundID) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -72,7 +73,7 @@ func (l *Ledger) IsCaughtUp(id protocol.RoundID) bool {
 	if len(l.entries) == 0 && generation.Tally.PublicKey == l.key {
 		id = 0
 	}
-	return l.hasCaughtUpWithKeepers(generation, id)
+	return l.hasCaughtUpWithKeepers(generation, id) && l.findUnconfirmedAddresses() == nil
 }
 
 // HasHistoryAfter reports whether the ledger has fetched, since it was opened, the rounds after the given one from the tally and a

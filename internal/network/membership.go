@@ -172,8 +172,7 @@ func (c Chain) ResolveCollector(key identity.PublicKey, now int64, records Membe
 	return c.FindCollector(key, now).WithMembership(c.SelectMembership(key, now, records...))
 }
 
-// IsReplicatedKeeper reports whether collector, which has the addresses in force, is a keeper that splits its round keys.
-func (c Chain) IsReplicatedKeeper(collector Collector) bool {
-	isKeeper := slices.ContainsFunc(c, func(generation *Generation) bool { return generation.FindKeeper(collector.PublicKey) >= 0 })
-	return isKeeper && len(collector.ListAddresses()) >= ReplicaCount
+// HasKeeper reports whether key is that of a keeper in any generation.
+func (c Chain) HasKeeper(key identity.PublicKey) bool {
+	return slices.ContainsFunc(c, func(generation *Generation) bool { return generation.FindKeeper(key) >= 0 })
 }

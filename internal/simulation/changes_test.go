@@ -61,7 +61,14 @@ func (s *simulator) growCollector(c *collector) {
 		c.nodes = append(c.nodes, s.addNode(c, slot, c.nodes[0].settings))
 	}
 	c.replicatedAt = s.now + time.Second
-	c.installMembership(c.nodes[s.random.IntN(2):]...)
+	firstIndex := s.random.IntN(2)
+	c.installMembership(c.nodes[firstIndex:]...)
+	if firstIndex > 0 && c.role == keeperRole {
+		// A keeper's node 0 takes the record only from its own files. It reloads them after the added nodes have started.
+		s.runAt(c.replicatedAt, func() {
+			c.nodes[0].install(func(settings *node.Settings) { settings.Memberships = c.nodes[1].settings.Memberships })
+		})
+	}
 	for _, h := range c.nodes[1:] {
 		s.runAfter(s.drawDuration(0, time.Second), h.start)
 	}

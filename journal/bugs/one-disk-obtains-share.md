@@ -1,6 +1,6 @@
 # One disk of a keeper obtains the round key from a running node
 
-**Verdict: a [proven limit](../../docs/threat-model.md#proven-limits) for a thief who also answers at a node's address**, checked by a model that did not write the proof. The check found three ways around the address, of which two are fixed [below](#what-the-check-found). A further model has reviewed the fixes: it accepted the first two, and found that the third leaves [an open bug](restored-node-adopts-foreign-sibling.md).
+**Verdict: a [proven limit](../../docs/threat-model.md#proven-limits) for a thief who also answers at a node's address**, checked by a model that did not write the proof. The check found three ways around the address, of which two are fixed [below](#what-the-check-found). A further model has reviewed the fixes: it accepted the first two, and found that the third left [a bug that is now fixed](restored-node-adopts-foreign-sibling.md).
 
 Found by a model, reading the threat model.
 
@@ -11,7 +11,7 @@ Found by a model, reading the threat model.
 **Fix.** The address of a slot is the credential that no disk has.
 
 - Each process draws a secret, sends it only to its siblings' addresses, and shows its hash to whoever polls it. A node answers only a request with the secret whose hash it has fetched from that slot's address. The existing run ID could not serve, since every holder of the identity key can read it.
-- A replicated keeper's node takes a new list of its own addresses only from its installed files or from a sibling's answer, and fetches a successor that moves it only if its operator has endorsed that there or at a sibling.
+- A keeper's node takes a new list of its own addresses only from its installed files or from a sibling's answer, and fetches a successor that moves it only if its operator has endorsed that there or at a sibling.
 
 **A wrong guess.** This was first held to be a limit: an operator who moves a disk and a thief seemed to send the same messages, so that only an offline key could separate them. A model that checked the argument saw that the operator can also run a command beside a sibling.
 
@@ -27,8 +27,6 @@ Found by a model, reading the threat model.
 |---|---|---|
 | Only requests for a share or a ballot needed the secret. With the stolen share, any other request completed a node's ballot. A tally that gave the other two nodes different proposals could thus get two sums, which differ by one relay's masks. | Every request of a sibling needs the secret, as at the tally. | `TestOneDiskCompletesNoBallot` |
 | While no sibling answered, `node replace` and `node add` started from the other collectors' copy of the list, and so signed a thief's address. | They sign only the addresses that the keeper's own nodes or its operator name, under a version above that copy. They refuse while a node runs at another address, since that may be a replacement which the backup lacks. | `TestKeeperSignsNoAddressThatOnlyAnotherCollectorReports` |
-| A node that is restored from a backup before the growth takes its siblings from other collectors, and may still have its key volume. | It erases its shares and escrow keys at that start, and joins again through both siblings. | `TestNodeWhoseFilesPrecedeTheGrowthErasesItsSecrets` |
+| A node that is restored from a backup before the growth takes its siblings from other collectors, and may still have its key volume. | It erases its shares and escrow keys at that start, and [waits for its operator](restored-node-adopts-foreign-sibling.md) to name the siblings. | `TestNodeWhoseFilesPrecedeTheGrowthErasesItsSecrets` |
 
 A poll waits a whole timeout for its admission. The ledger's 250 ms are less than a new connection takes on a long path, and a restarted node would take the refusal for an outage and merge only one sibling's chains (`TestPollOfARestartedNodeWaitsForASlowAdmission`).
-
-Ignoring the other collectors' list at such a node was rejected: it would run rounds alone while its siblings run them too.

@@ -90,6 +90,24 @@ func TestNodesAreAddedToRunningCollectorsAndTheFirstIsThenReplaced(t *testing.T)
 	d.WaitForStatus(newRelay, true, "waiting until every collector has approved a roster")
 }
 
+func TestKeeperIsRestoredFromABackupThatPrecedesItsGrowth(t *testing.T) {
+	d := startSmallDeployment(t)
+	d.waitForFirstRound()
+	keeper := d.Keepers[0]
+	d.RunAt(keeper, "backup", "--output", "single.tar.gz")
+	nodes := d.addNodes(keeper, 3)
+	d.waitForAllNodes(nodes...)
+	d.replaceDisk(keeper, "single.tar.gz")
+	d.WaitForStatus(keeper, false, "restore it with --sibling", nodes[2].ListenAddress)
+
+	d.destroyNode(keeper)
+	d.RunKalcount("restore", "--dir", keeper.Directory, "--sibling", nodes[1].ListenAddress, "--sibling", nodes[2].ListenAddress, "single.tar.gz")
+	d.StartNodes(keeper)
+	d.waitForAllNodes(nodes...)
+	next := findFirstUndescribedRound()
+	d.checkRounds(keeper, next, next)
+}
+
 // startReplicatedDeployment sets up a network whose file lists three addresses for the tally and for keeper-a.
 func startReplicatedDeployment(t *testing.T) (d *deployment, collectors [][]*node) {
 	d = newDeployment(t)
