@@ -52,7 +52,7 @@ func (h *history) writeRounds() error {
 	if err != nil {
 		return err
 	}
-	settings := &node.Settings{Chain: h.builder.Chain}
+	settings := &node.Settings{Generations: h.builder.Generations}
 	settings.Measurements = append(settings.Measurements, node.ApproveMeasurement(h.builder.Measurement))
 	settings.Rosters = append(settings.Rosters, node.ApproveRoster(h.builder.Roster))
 	env, _ := nodetest.NewEnvironment(protocoltest.NewKey(name), store, settings, time.Now())

@@ -71,7 +71,7 @@ func (b *benchmark) measureFileCommands(ctx context.Context, relayCount int) err
 	var rosterText bytes.Buffer
 	if err := errors.Join(builder.Roster.WriteCSV(&rosterText), os.WriteFile(rosterPath, rosterText.Bytes(), 0o600),
 		os.WriteFile(measurementPath, []byte(measurement.DefaultTOML), 0o600), os.WriteFile(resultPath, result, 0o600),
-		installed.WriteNetwork(networkPath, builder.Chain)); err != nil {
+		installed.WriteNetwork(networkPath, builder.Generations)); err != nil {
 		return err
 	}
 	input, digest := fmt.Sprint(relayCount, " relays"), codec.HashBytes(result).String()

@@ -61,7 +61,7 @@ func (b *benchmark) createNetwork(ctx context.Context, name string, m *measureme
 		builder.Keys[key.Public()] = key
 	}
 	n.ctx, n.cancel = context.WithCancelCause(ctx)
-	builder.Chain = n.BuildChain()
+	builder.Generations = n.BuildGenerations()
 	if err := n.Write(n.ListNodes(), workload.ListIndexes(localRelayCount)); err != nil {
 		n.stopNodes()
 		return nil, err

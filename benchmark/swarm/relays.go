@@ -169,7 +169,7 @@ func runRelays(ctx context.Context) error {
 	missingContext, stopMissing := context.WithCancel(ctx)
 	defer stopMissing()
 	r := &recorder{enrolledAt: confirmationTimes{}, reportedAt: confirmationTimes{}, callCounts: map[string]int{}, failureCounts: map[string]int{}, calls: map[int][]callRecord{}}
-	settings := &node.Settings{Chain: files.BuildChain()}
+	settings := &node.Settings{Generations: files.BuildGenerations()}
 	logger := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
 	connectingSlots := make(chan struct{}, maxConnectingCount)
 	for index := share.ProcessIndex; index < o.RelayCount; index += o.ProcessCount {

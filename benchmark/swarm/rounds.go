@@ -55,7 +55,7 @@ func (s *swarm) runRounds() error {
 	if err := s.startCollectors(); err != nil {
 		return err
 	}
-	client, err := results.NewClient("http://"+s.files.GetHTTPAddress(workload.Node{}), s.files.BuildChain())
+	client, err := results.NewClient("http://"+s.files.GetHTTPAddress(workload.Node{}), s.files.BuildGenerations())
 	if err != nil {
 		return err
 	}

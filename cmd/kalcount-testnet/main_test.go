@@ -61,8 +61,8 @@ func TestInitWritesLoadableNetwork(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if cfg.HTTPListen != httpListen || len(settings.Chain[0].Keepers) != 2 {
-			t.Errorf("%s has http_listen %q and %d keepers, expected %q and 2", name, cfg.HTTPListen, len(settings.Chain[0].Keepers), httpListen)
+		if cfg.HTTPListen != httpListen || len(settings.Generations[0].Keepers) != 2 {
+			t.Errorf("%s has http_listen %q and %d keepers, expected %q and 2", name, cfg.HTTPListen, len(settings.Generations[0].Keepers), httpListen)
 		}
 		if name == "tally" && (settings.Measurements[0].Content.Schedule.RoundDuration != 6*time.Second || len(settings.Rosters[0].Content.Relays) != 8) {
 			t.Error("the measurement or the roster does not follow the flags")
@@ -98,10 +98,10 @@ func TestInitWritesReplicatedCollectors(t *testing.T) {
 	for _, path := range paths {
 		cfg, err := config.Load(path)
 		assert.RequireNoError(t, err)
-		chain, err := config.LoadNetwork(cfg.Network)
+		generations, err := config.LoadNetwork(cfg.Network)
 		assert.RequireNoError(t, err)
 		name, suffix, _ := strings.Cut(filepath.Base(filepath.Dir(path)), "-node-")
-		collectors := chain[0].ListCollectors()
+		collectors := generations[0].ListCollectors()
 		collector := collectors[slices.IndexFunc(collectors, func(c network.Collector) bool { return c.Name == name })]
 		if cmp.Or(suffix, "0") != strconv.Itoa(cfg.NodeIndex) || collector.ListAddresses()[cfg.NodeIndex] != cfg.Listen {
 			t.Errorf("%s has node_index %d and listens on %s, but its collector has %q", path, cfg.NodeIndex, cfg.Listen, collector.ListAddresses())

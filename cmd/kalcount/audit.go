@@ -68,8 +68,8 @@ who runs kalcount audit combine. Audits accumulate, so never automate them.`,
 func (e *auditExport) writeExport(command *cobra.Command, cfg *config.Config) error {
 	id, roundErr := protocol.ParseRoundID(e.round)
 	key, keyErr := config.LoadKey(cfg.IdentityKey)
-	chain, chainErr := config.LoadNetwork(cfg.Network)
-	if err := errors.Join(roundErr, keyErr, chainErr); err != nil {
+	generations, generationsErr := config.LoadNetwork(cfg.Network)
+	if err := errors.Join(roundErr, keyErr, generationsErr); err != nil {
 		return err
 	}
 	if _, err := os.Lstat(e.outputPath); err == nil {
@@ -97,7 +97,7 @@ func (e *auditExport) writeExport(command *cobra.Command, cfg *config.Config) er
 		if err := storage.ReplaceFile(logPath, log); err != nil {
 			return err
 		}
-		_, err := output.Write(codec.Encode(record.SignExport(protocol.NewScope(chain, id), key, sums)))
+		_, err := output.Write(codec.Encode(record.SignExport(protocol.NewScope(generations, id), key, sums)))
 		return err
 	})
 }

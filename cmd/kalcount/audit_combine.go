@@ -50,7 +50,7 @@ printed. Add the named relays or, if there are none, the suspected ones to the t
 }
 
 func combineExports(networkPath, resultPath string, exportPaths []string, options audit.Options) (*audit.Report, error) {
-	chain, err := config.LoadNetwork(networkPath)
+	generations, err := config.LoadNetwork(networkPath)
 	if err != nil {
 		return nil, err
 	}
@@ -58,7 +58,7 @@ func combineExports(networkPath, resultPath string, exportPaths []string, option
 	if err != nil {
 		return nil, err
 	}
-	described, result, err := protocol.VerifyResult(chain, data)
+	described, result, err := protocol.VerifyResult(generations, data)
 	if err != nil {
 		return nil, fmt.Errorf("%s does not verify against %s: %w", resultPath, networkPath, err)
 	}

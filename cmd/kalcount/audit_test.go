@@ -33,7 +33,7 @@ func writeAuditedNetwork(t *testing.T) {
 	published := builder.BuildPublication(t, auditedRound, protocoltest.Outcome{})
 	configtest.WriteFile(t, "round.result", string(published.Encoded))
 	configtest.WriteFile(t, "next.result", string(builder.BuildPublication(t, auditedRound+86_400, protocoltest.Outcome{}).Encoded))
-	assert.RequireNoError(t, installed.WriteNetwork("network.toml", builder.Chain))
+	assert.RequireNoError(t, installed.WriteNetwork("network.toml", builder.Generations))
 	round := &audit.Round{Round: published.Round, Relays: builder.Roster, Proposal: published.Result.Proposal}
 	var nonces []codec.Digest
 	for _, collector := range round.Network.ListCollectors() {

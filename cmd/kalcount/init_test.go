@@ -17,7 +17,7 @@ func TestInitFillsAnEmptyDirectoryAndKeepsTheKeyWhenRepeated(t *testing.T) {
 		"init keeper --dir node --address 127.0.0.1:7301":                                       "--http-listen 127.0.0.1:1",
 	} {
 		t.Chdir(t.TempDir())
-		assert.RequireNoError(t, installed.WriteNetwork("network.toml", configtest.NewChain()))
+		assert.RequireNoError(t, installed.WriteNetwork("network.toml", configtest.NewGenerations()))
 		assert.RequireNoError(t, os.Mkdir("node", 0o700))
 		first, err := runCommandLine(t, line, "")
 		assert.RequireNoError(t, err)
@@ -34,7 +34,7 @@ func TestVolunteersWhoCopyTheExampleGetDifferentNames(t *testing.T) {
 	var lines string
 	for range 2 {
 		t.Chdir(t.TempDir())
-		assert.RequireNoError(t, installed.WriteNetwork("network.toml", configtest.NewChain()))
+		assert.RequireNoError(t, installed.WriteNetwork("network.toml", configtest.NewGenerations()))
 		line, err := runCommandLine(t, strings.TrimPrefix(example, "  kalcount"), "")
 		assert.RequireNoError(t, err)
 		lines += line

@@ -115,9 +115,9 @@ func newNetworkShowCommand() *cobra.Command {
 		Example: "  kalcount network show network.toml",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			chain, err := config.LoadNetwork(arguments[0])
+			generations, err := config.LoadNetwork(arguments[0])
 			if err == nil {
-				admin.PrintChain(command.OutOrStdout(), chain)
+				admin.PrintGenerations(command.OutOrStdout(), generations)
 			}
 			return err
 		},

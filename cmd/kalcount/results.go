@@ -63,11 +63,11 @@ func (f *resultsFlags) printResults(ctx context.Context, output, stderr io.Write
 	for index, name := range f.statistics {
 		f.statistics[index] = strings.TrimSpace(name)
 	}
-	chain, err := config.LoadNetwork(f.networkPath)
+	generations, err := config.LoadNetwork(f.networkPath)
 	if err != nil {
 		return err
 	}
-	client, err := results.NewClient(f.url, chain)
+	client, err := results.NewClient(f.url, generations)
 	if err != nil {
 		return err
 	}

@@ -15,11 +15,11 @@ import (
 
 func TestReadersFollowOnlyFullyEndorsedSuccessors(t *testing.T) {
 	const firstChange protocol.RoundID = 1736121600 + 4*webtest.Day
-	for name, breakChain := range map[string]func(network.Chain){
+	for name, breakChain := range map[string]func(network.Generations){
 		"every endorsement":              nil,
-		"no endorsement of one keeper":   func(chain network.Chain) { chain[2].Endorsements[2] = nil },
-		"an unendorsed middle successor": func(chain network.Chain) { chain[1].Endorsements[0] = nil },
-		"one endorsement twice":          func(chain network.Chain) { chain[2].Endorsements[1] = chain[2].Endorsements[0] },
+		"no endorsement of one keeper":   func(generations network.Generations) { generations[2].Endorsements[2] = nil },
+		"an unendorsed middle successor": func(generations network.Generations) { generations[1].Endorsements[0] = nil },
+		"one endorsement twice":          func(generations network.Generations) { generations[2].Endorsements[1] = generations[2].Endorsements[0] },
 	} {
 		t.Run(name, func(t *testing.T) {
 			collector, networkPath, _ := publishSampleRounds(t)
@@ -27,7 +27,7 @@ func TestReadersFollowOnlyFullyEndorsedSuccessors(t *testing.T) {
 			collector.AddGeneration("Kalvane", firstChange+webtest.Day, 4)
 			expected := "20250111T000000Z"
 			if breakChain != nil {
-				breakChain(collector.Chain)
+				breakChain(collector.Generations)
 				expected = "get the current network file"
 			}
 			publication := collector.Publish(t, firstChange+webtest.Day, protocoltest.Outcome{})

@@ -21,7 +21,7 @@ import (
 func publishSampleRounds(t *testing.T) (collector *webtest.Collector, networkPath string, result []byte) {
 	const firstRound protocol.RoundID = 1736121600
 	collector, networkPath = webtest.NewCollector(3, 10), filepath.Join(t.TempDir(), "network.toml")
-	if err := installed.WriteNetwork(networkPath, collector.Chain); err != nil {
+	if err := installed.WriteNetwork(networkPath, collector.Generations); err != nil {
 		t.Fatal(err)
 	}
 	collector.Roster.Relays[0].Weight = 2

@@ -177,11 +177,11 @@ func pruneAtTally(command *cobra.Command, before *roster.Roster, configPath stri
 }
 
 func pruneByResults(ctx context.Context, before *roster.Roster, url, networkPath string, roundCount int) (*roster.Roster, error) {
-	chain, err := config.LoadNetwork(networkPath)
+	generations, err := config.LoadNetwork(networkPath)
 	if err != nil {
 		return nil, err
 	}
-	client, err := results.NewClient(url, chain)
+	client, err := results.NewClient(url, generations)
 	if err != nil {
 		return nil, err
 	}

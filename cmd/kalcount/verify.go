@@ -40,7 +40,7 @@ majority of the keepers. The exit status is 0 only if the file is valid.`,
   kalcount verify --network network.toml round.result`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			chain, err := config.LoadNetwork(networkPath)
+			generations, err := config.LoadNetwork(networkPath)
 			if err != nil {
 				return err
 			}
@@ -48,7 +48,7 @@ majority of the keepers. The exit status is 0 only if the file is valid.`,
 			if err != nil {
 				return err
 			}
-			description, err := verifyFile(chain, data)
+			description, err := verifyFile(generations, data)
 			if err != nil {
 				return fmt.Errorf("%s does not verify against %s: %w\n%s", arguments[0], networkPath, err, results.OutdatedNetworkHint)
 			}
@@ -61,16 +61,16 @@ majority of the keepers. The exit status is 0 only if the file is valid.`,
 }
 
 // verifyFile verifies a result or a summary, and describes it.
-func verifyFile(chain network.Chain, data []byte) (string, error) {
+func verifyFile(generations network.Generations, data []byte) (string, error) {
 	if attested := new(protocol.AttestedSummary); codec.Decode(data, attested) == nil && len(attested.Body) > 0 {
-		view, resultDigest, err := results.VerifySummary(chain, attested)
+		view, resultDigest, err := results.VerifySummary(generations, attested)
 		if err != nil {
 			return "", err
 		}
 		receiptCount := bits.OnesCount32(uint32(protocol.CollectSigners(attested.Receipts)))
 		return view.FormatRound() + fmt.Sprintf(verifiedSummary, receiptCount, len(view.Round.Network.Keepers), resultDigest), nil
 	}
-	view, err := results.VerifyResult(chain, data)
+	view, err := results.VerifyResult(generations, data)
 	if err != nil {
 		return "", err
 	}

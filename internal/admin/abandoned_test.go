@@ -35,13 +35,13 @@ func TestRelayDropsAStartedSuccessorUnlessItHasARoundOfIt(t *testing.T) {
 // The round was described between a command's check and the node's reload.
 func TestRoundOfThePredecessorIsNoRoundOfTheSuccessor(t *testing.T) {
 	peers, cfg := nodetest.NewPeers(t), configtest.NewNode(t, config.Tally, 0)
-	round, previous := peers.BuildRound(t, nodetest.RoundID), peers.Chain[0]
+	round, previous := peers.BuildRound(t, nodetest.RoundID), peers.Generations[0]
 	successor := &network.Generation{Start: int64(round.ID), Tally: previous.Tally, Keepers: previous.Keepers}
 	writeStateFile(t, cfg, "rounds/"+round.ID.String(), map[string]any{"times": round.Times, "descriptor": round.Signed})
-	for expected, chain := range map[int64]network.Chain{int64(round.ID): {previous}, 0: {previous, successor}} {
-		progress, err := ledger.ReadProgress(installed.Open(cfg).GetState(), chain)
+	for expected, generations := range map[int64]network.Generations{int64(round.ID): {previous}, 0: {previous, successor}} {
+		progress, err := ledger.ReadProgress(installed.Open(cfg).GetState(), generations)
 		if err != nil || progress != (succession.Progress{Descriptor: expected}) {
-			t.Errorf("%d generations have the progress %+v (error %v), expected only the descriptor %d", len(chain), progress, err, expected)
+			t.Errorf("%d generations have the progress %+v (error %v), expected only the descriptor %d", len(generations), progress, err, expected)
 		}
 	}
 }
@@ -61,7 +61,7 @@ func TestAnotherGenerationReplacesAStartedSuccessorWithoutACertificate(t *testin
 		assert.ExpectError(t, s.install(restored, s.path), "which has started")
 		assert.RequireNoError(t, os.RemoveAll(restored.StateDirectory))
 		assert.RequireNoError(t, s.install(restored, s.path))
-		s.expectChain(s.path, restored)
+		s.expectGenerations(s.path, restored)
 	}
 }
 
@@ -78,7 +78,7 @@ func TestRestoredCollectorRepeatsItsEndorsementAfterTheInstallation(t *testing.T
 	}
 	configtest.WriteFile(t, s.path, unsignedText)
 	assert.RequireNoError(t, s.endorse(keeper))
-	if names := s.loadChain(keeper.Network).ListMissingEndorsers(); len(names) > 0 {
+	if names := s.loadGenerations(keeper.Network).ListMissingEndorsers(); len(names) > 0 {
 		t.Errorf("the installed file lacks the endorsements of %q, expected all", names)
 	}
 
@@ -91,12 +91,12 @@ func TestKeepersThatAreRestoredTogetherInstallTheNewTallysGeneration(t *testing.
 	assert.RequireNoError(t, ProposeSuccessor(t.Context(), io.Discard, s.keeperB, path, Proposal{Entries: []config.Entry{entry}, RoundsAhead: MinRoundsAhead}))
 	assert.RequireNoError(t, s.endorse(s.keeperA, s.keeperB))
 	assert.RequireNoError(t, s.install(incoming, path))
-	delete(runningNodes, configtest.NewChain()[0].Tally.Address)
+	delete(runningNodes, configtest.NewGenerations()[0].Tally.Address)
 	startNode(t, incoming, entry.Address)
 	commandTime = proposalTime.AddDate(0, 0, 9)
 	for _, keeper := range []*config.Config{s.keeperA, s.keeperB} {
 		assert.RequireNoError(t, s.install(keeper, path))
-		s.expectChain(path, keeper)
+		s.expectGenerations(path, keeper)
 		s.expectPending(false, keeper)
 	}
 }
@@ -105,14 +105,14 @@ func TestKeeperCannotWithdrawAFinalSuccessorWhileTheTallyIsDown(t *testing.T) {
 	s := newSuccession(t)
 	assert.RequireNoError(t, s.endorse(s.keeperA, s.keeperB, s.tally))
 	assert.ExpectError(t, s.install(s.keeperA, s.originalPath), "cannot be withdrawn")
-	delete(runningNodes, configtest.NewChain()[0].Tally.Address)
+	delete(runningNodes, configtest.NewGenerations()[0].Tally.Address)
 	assert.ExpectError(t, s.install(s.keeperA, s.originalPath), "the tally may have endorsed")
 }
 
 func TestWithdrawalNeedsAMajorityOfTheTallysNodes(t *testing.T) {
 	s := newSuccession(t)
 	assert.RequireNoError(t, s.endorse(s.keeperA))
-	storeMembership(t, s.keeperA, configtest.NewKey(0), configtest.NewChain()[0].Tally.Address, "b:1", "c:1")
+	storeMembership(t, s.keeperA, configtest.NewKey(0), configtest.NewGenerations()[0].Tally.Address, "b:1", "c:1")
 	assert.ExpectError(t, s.install(s.keeperA, s.originalPath), "the tally may have endorsed")
 	startNode(t, s.tally, "c:1")
 	assert.RequireNoError(t, s.install(s.keeperA, s.originalPath))
@@ -120,9 +120,9 @@ func TestWithdrawalNeedsAMajorityOfTheTallysNodes(t *testing.T) {
 
 func TestTallyWithdrawsAnUnfinishedEndorsementOnlyIfAllItsNodesAnswer(t *testing.T) {
 	s := newSuccession(t)
-	sibling, chain := addSibling(t, s.tally), s.loadChain(s.path)
-	intent := succession.Decision{Chain: chain[:1], Endorsed: chain[1]}.Advance(1)
-	assert.RequireNoError(t, installed.Open(s.tally).SaveNetworkRecord(succession.Record{Decision: intent, Committed: chain[:1]}))
+	sibling, generations := addSibling(t, s.tally), s.loadGenerations(s.path)
+	intent := succession.Decision{Generations: generations[:1], Endorsed: generations[1]}.Advance(1)
+	assert.RequireNoError(t, installed.Open(s.tally).SaveNetworkRecord(succession.Record{Decision: intent, Committed: generations[:1]}))
 	assert.ExpectError(t, s.install(s.tally, s.originalPath), "may have committed")
 	s.expectPending(true, s.tally)
 	startNode(t, sibling, siblingAddress)
@@ -135,10 +135,10 @@ func TestStoppedRelayKeepsAGenerationWithAResult(t *testing.T) {
 		s := newSuccession(t)
 		relay := configtest.NewNode(t, config.Relay, 100)
 		otherPath := s.proposeNewTally(s.keeperA, 2)
-		learned := protocol.NetworkUpdate{PublishedRound: protocol.RoundID(s.loadChain(s.path)[1].Start)}
+		learned := protocol.NetworkUpdate{PublishedRound: protocol.RoundID(s.loadGenerations(s.path)[1].Start)}
 		if isLearned {
 			assert.RequireNoError(t, s.endorse(s.keeperA, s.keeperB, s.tally))
-			learned.Successors = s.loadChain(s.path)[1:]
+			learned.Successors = s.loadGenerations(s.path)[1:]
 		} else {
 			assert.RequireNoError(t, s.install(relay, s.path))
 		}

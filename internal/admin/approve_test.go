@@ -143,7 +143,7 @@ classes = { p2p = ["6881:6999"] }
 func TestApprovalTakesItsBaseOnlyFromAVerifiedDescriptor(t *testing.T) {
 	for _, isValid := range []bool{true, false} {
 		s, peers := newSuccession(t), nodetest.NewPeers(t)
-		peers.Chain = configtest.NewChain()
+		peers.Generations = configtest.NewGenerations()
 		peers.RosterVersion = 3
 		for keyNumber := range 3 {
 			peers.Keys[configtest.NewKey(keyNumber).Public()] = configtest.NewKey(keyNumber)

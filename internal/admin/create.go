@@ -49,7 +49,7 @@ func CreateRelays(options RelayOptions) (lines []byte, err error) {
 	if options.Count < 1 || options.Count > maxRelaysPerMachine {
 		return nil, fmt.Errorf("relay count is %d, expected 1 to %d", options.Count, maxRelaysPerMachine)
 	}
-	chain, err := config.LoadNetwork(options.NetworkPath)
+	generations, err := config.LoadNetwork(options.NetworkPath)
 	if err != nil {
 		return nil, err
 	}
@@ -58,17 +58,17 @@ func CreateRelays(options RelayOptions) (lines []byte, err error) {
 		return nil, err
 	}
 	if options.Count == 1 {
-		return createRelayDirectories(options, directory, chain)
+		return createRelayDirectories(options, directory, generations)
 	}
 	// Another command must not keep a directory that this one removes after an error.
 	err = storage.WithDirectoryLock(filepath.Dir(directory), func() error {
-		lines, err = createRelayDirectories(options, directory, chain)
+		lines, err = createRelayDirectories(options, directory, generations)
 		return err
 	})
 	return lines, err
 }
 
-func createRelayDirectories(options RelayOptions, directory string, chain network.Chain) (lines []byte, err error) {
+func createRelayDirectories(options RelayOptions, directory string, generations network.Generations) (lines []byte, err error) {
 	var undoSteps []func() error
 	for number := 1; number <= options.Count; number++ {
 		suffix := ""
@@ -82,7 +82,7 @@ func createRelayDirectories(options RelayOptions, directory string, chain networ
 			}
 			return encodeRosterLine(roster.Relay{Name: name, PublicKey: key, Operator: options.Operator, Roles: options.Roles, Weight: 1})
 		}
-		template := nodeTemplate{config.Config{Role: config.Relay, EventSocketGroup: options.EventSocketGroup, Proxy: options.Proxy}, chain, RosterLineFileName, announce}
+		template := nodeTemplate{config.Config{Role: config.Relay, EventSocketGroup: options.EventSocketGroup, Proxy: options.Proxy}, generations, RosterLineFileName, announce}
 		undo := storage.PrepareUndo(directory + suffix)
 		line, isNew, err := template.ensureNode(directory + suffix)
 		if err != nil {

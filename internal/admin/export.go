@@ -16,7 +16,7 @@ import (
 // ExportNetwork writes the collector's network file to path, which must not exist, with the addresses that its running
 // node knows in the generation in force and in later ones.
 func ExportNetwork(ctx context.Context, output io.Writer, cfg *config.Config, path string) error {
-	chain, err := config.LoadNetwork(cfg.Network)
+	generations, err := config.LoadNetwork(cfg.Network)
 	if err != nil {
 		return err
 	}
@@ -30,15 +30,15 @@ func ExportNetwork(ctx context.Context, output io.Writer, cfg *config.Config, pa
 	now := time.Now().Unix()
 	// A collector whose nodes are those of the file keeps the addresses that a successor gives it.
 	changed := slices.DeleteFunc(report.Nodes, func(nodes node.CollectorNodes) bool {
-		return slices.Equal(nodes.Addresses, chain.FindCollector(nodes.PublicKey, now).ListAddresses())
+		return slices.Equal(nodes.Addresses, generations.FindCollector(nodes.PublicKey, now).ListAddresses())
 	})
-	for _, generation := range chain[slices.Index(chain, chain.At(now)):] {
+	for _, generation := range generations[slices.Index(generations, generations.At(now)):] {
 		updateAddresses(generation, changed)
 	}
-	if err := createNetworkFile(path, chain); err != nil {
+	if err := createNetworkFile(path, generations); err != nil {
 		return err
 	}
-	PrintChain(output, chain)
+	PrintGenerations(output, generations)
 	return nil
 }
 

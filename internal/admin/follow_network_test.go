@@ -11,7 +11,7 @@ import (
 )
 
 func TestRosterOfAnotherNetworkIsNotFollowed(t *testing.T) {
-	f, directory, other := newFollower(t, 1), t.TempDir(), configtest.NewChain()
+	f, directory, other := newFollower(t, 1), t.TempDir(), configtest.NewGenerations()
 	other[0].Name = "staging"
 	assert.RequireNoError(t, installed.WriteNetwork(directory+"/other.toml", other))
 	assert.RequireNoError(t, installed.WriteKey(directory+"/key", configtest.NewKey(configtest.MaintainersKeyNumber)))

@@ -37,11 +37,11 @@ func EndorseSuccessor(ctx context.Context, output io.Writer, cfg *config.Config,
 		if err := checkLeadTime(cfg, proposed.GetLatest(), n.Now()); err != nil {
 			return err
 		}
-		return n.Endorse(proposed, func(chain network.Chain) error {
-			if err := installed.WriteNetwork(path, chain); err != nil {
+		return n.Endorse(proposed, func(generations network.Generations) error {
+			if err := installed.WriteNetwork(path, generations); err != nil {
 				return fmt.Errorf("the endorsement is stored, but is not in the file, so repeat the command: %w", err)
 			}
-			printSuccessor(output, chain)
+			printSuccessor(output, generations)
 			fmt.Fprintf(output, "Added the endorsement to %s. Collectors install the successor by themselves once the tally has endorsed it.\n", path)
 			return nil
 		})
@@ -76,36 +76,36 @@ func findLongestRoundSeconds(cfg *config.Config) (seconds int64, _ error) {
 
 // InstallNetwork makes the file at path the node's network file.
 func InstallNetwork(ctx context.Context, output io.Writer, cfg *config.Config, path string) error {
-	chain, err := config.LoadNetwork(path)
+	generations, err := config.LoadNetwork(path)
 	if err != nil {
 		return err
 	}
 	if cfg.Role == config.Relay {
-		err = installed.Open(cfg).WithLock(func() error { return installAtRelay(ctx, cfg, chain) })
+		err = installed.Open(cfg).WithLock(func() error { return installAtRelay(ctx, cfg, generations) })
 	} else {
-		err = runCommand(ctx, output, cfg, func(n *control.Node) error { return installAtCollector(n, cfg, chain) })
+		err = runCommand(ctx, output, cfg, func(n *control.Node) error { return installAtCollector(n, cfg, generations) })
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
-	PrintChain(output, chain)
+	PrintGenerations(output, generations)
 	fmt.Fprintf(output, "Installed as %s; no restart is needed.\n", cfg.Network)
 	return nil
 }
 
-func installAtCollector(n *control.Node, cfg *config.Config, chain network.Chain) error {
-	err := installed.CheckChain(cfg, chain, n.Key.Public())
-	if latest := chain.GetLatest(); err == nil && len(chain) > 1 && latest.Start > n.Now().Unix() {
+func installAtCollector(n *control.Node, cfg *config.Config, generations network.Generations) error {
+	err := installed.CheckGenerations(cfg, generations, n.Key.Public())
+	if latest := generations.GetLatest(); err == nil && len(generations) > 1 && latest.Start > n.Now().Unix() {
 		err = checkLeadTime(cfg, latest, n.Now())
 	}
 	if err != nil {
 		return err
 	}
-	return n.Install(chain)
+	return n.Install(generations)
 }
 
 // installAtRelay refuses to drop a generation that has had a result, or of which the running relay has a round.
-func installAtRelay(ctx context.Context, cfg *config.Config, chain network.Chain) error {
+func installAtRelay(ctx context.Context, cfg *config.Config, generations network.Generations) error {
 	directory := installed.Open(cfg)
 	files, err := directory.LoadNetwork()
 	if err != nil {
@@ -115,7 +115,7 @@ func installAtRelay(ctx context.Context, cfg *config.Config, chain network.Chain
 	if err != nil {
 		return err
 	}
-	if known := files.Chain; known != nil && learned.PublishedRound != 0 {
+	if known := files.Generations; known != nil && learned.PublishedRound != 0 {
 		for _, successor := range learned.Successors {
 			if extended, err := known.Append(successor); err == nil {
 				known = extended
@@ -123,20 +123,20 @@ func installAtRelay(ctx context.Context, cfg *config.Config, chain network.Chain
 		}
 		// The relay appends the committed successors to a shorter file again.
 		progress := succession.Progress{Certificate: int64(learned.PublishedRound)}
-		if err := succession.CheckCertificates(known, succession.AppendCommitted(chain, known), progress); err != nil {
+		if err := succession.CheckCertificates(known, succession.AppendCommitted(generations, known), progress); err != nil {
 			return fmt.Errorf("%w: ask the collectors for a file that continues that generation", err)
 		}
 	}
-	if commonCount := files.Chain.CountCommonGenerations(chain); commonCount < len(files.Chain) {
+	if commonCount := files.Generations.CountCommonGenerations(generations); commonCount < len(files.Generations) {
 		report, err := status.Fetch(ctx, cfg)
-		if err := cmp.Or(succession.CheckReplacement(files.Chain, chain), err); err != nil {
+		if err := cmp.Or(succession.CheckReplacement(files.Generations, generations), err); err != nil {
 			return err
 		}
 		for _, round := range report.Rounds {
-			if id, err := protocol.ParseRoundID(round.ID); err == nil && int64(id) >= files.Chain[commonCount].Start {
+			if id, err := protocol.ParseRoundID(round.ID); err == nil && int64(id) >= files.Generations[commonCount].Start {
 				return fmt.Errorf("the file changes or omits generation %d, which has started and runs round %s", commonCount+1, id)
 			}
 		}
 	}
-	return directory.SaveChain(chain)
+	return directory.SaveGenerations(generations)
 }

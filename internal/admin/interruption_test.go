@@ -60,7 +60,7 @@ func createCommandNode(t *testing.T, commandName string) *config.Config {
 	case "node replace":
 		addSibling(t, cfg)
 	case "network export":
-		own := configtest.NewChain().GetLatest().Keepers[0]
+		own := configtest.NewGenerations().GetLatest().Keepers[0]
 		nodes := []node.CollectorNodes{{PublicKey: own.PublicKey, Addresses: own.ListAddresses()}}
 		serveReport(t, cfg, &status.Report{Health: node.Health{Nodes: nodes}})
 	}

@@ -26,7 +26,7 @@ func TestRestoredNodeReplacesNodesOfTheListInForce(t *testing.T) {
 		},
 		"other collector": func(t *testing.T, _ *config.Config) {
 			other := configtest.NewNode(t, config.Keeper, 1)
-			startNode(t, other, configtest.NewChain()[0].Keepers[0].Address)
+			startNode(t, other, configtest.NewGenerations()[0].Keepers[0].Address)
 			writeStateFile(t, other, ledger.MembershipsName, records)
 		},
 	} {
@@ -87,12 +87,12 @@ func TestCommandsRefuseAnAddressThatNoHostCanReach(t *testing.T) {
 func TestKeeperSignsNoAddressThatOnlyAnotherCollectorReports(t *testing.T) {
 	const reportedVersion = 1 << 50
 	key := configtest.NewKey(1)
-	ownAddress := configtest.NewChain()[0].Keepers[0].Address
+	ownAddress := configtest.NewGenerations()[0].Keepers[0].Address
 	setUp := func(t *testing.T, reportedAddresses ...string) (cfg *config.Config, directory string) {
 		cfg = configtest.NewNode(t, config.Keeper, 1)
 		configtest.WriteMembership(t, cfg, network.SignMembership(key, 1, []string{ownAddress, "b:1", "c:1"}))
 		tally := configtest.NewNode(t, config.Tally, 0)
-		startNode(t, tally, configtest.NewChain()[0].Tally.Address)
+		startNode(t, tally, configtest.NewGenerations()[0].Tally.Address)
 		reported := network.SignMembership(key, reportedVersion, reportedAddresses)
 		writeStateFile(t, tally, ledger.MembershipsName, []protocol.CollectorMembership{{Collector: key.Public(), Membership: reported}})
 		return cfg, t.TempDir() + "/new"
@@ -128,10 +128,10 @@ func TestKeeperSignsNoAddressThatOnlyAnotherCollectorReports(t *testing.T) {
 func TestKeeperWhoseFilesPrecedeTheGrowthSignsOnlyTheSiblingsThatItsOperatorNames(t *testing.T) {
 	const reportedVersion = 1 << 50
 	key := configtest.NewKey(1)
-	ownAddress := configtest.NewChain()[0].Keepers[0].Address
+	ownAddress := configtest.NewGenerations()[0].Keepers[0].Address
 	cfg := configtest.NewNode(t, config.Keeper, 1)
 	tally := configtest.NewNode(t, config.Tally, 0)
-	startNode(t, tally, configtest.NewChain()[0].Tally.Address)
+	startNode(t, tally, configtest.NewGenerations()[0].Tally.Address)
 	reported := network.SignMembership(key, reportedVersion, []string{ownAddress, "b:1", "foreign:1"})
 	writeStateFile(t, tally, ledger.MembershipsName, []protocol.CollectorMembership{{Collector: key.Public(), Membership: reported}})
 	moveNode := func(cfg *config.Config, siblingAddresses ...string) error {

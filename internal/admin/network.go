@@ -31,16 +31,16 @@ func CreateNetwork(output io.Writer, path, name string, entries []config.Entry) 
 	if err := addEntries(generation, entries); err != nil {
 		return err
 	}
-	chain := network.Chain{generation}
-	if err := createNetworkFile(path, chain); err != nil {
+	generations := network.Generations{generation}
+	if err := createNetworkFile(path, generations); err != nil {
 		return err
 	}
-	PrintChain(output, chain)
+	PrintGenerations(output, generations)
 	return nil
 }
 
-func createNetworkFile(path string, chain network.Chain) error {
-	text, err := config.EncodeNetwork(chain)
+func createNetworkFile(path string, generations network.Generations) error {
+	text, err := config.EncodeNetwork(generations)
 	if err != nil {
 		return err
 	}
@@ -103,7 +103,7 @@ func ProposeSuccessor(ctx context.Context, output io.Writer, cfg *config.Config,
 		if err != nil {
 			return err
 		}
-		chain, err := n.Propose(control.Proposal{
+		generations, err := n.Propose(control.Proposal{
 			Start:        (n.Now().Unix()/roundSeconds + 1 + int64(proposal.RoundsAhead)) * roundSeconds,
 			RemovedNames: proposal.RemovedNames, IsForced: proposal.IsForced,
 			AddEntries: func(successor *network.Generation) error { return addEntries(successor, proposal.Entries) },
@@ -111,34 +111,34 @@ func ProposeSuccessor(ctx context.Context, output io.Writer, cfg *config.Config,
 		if err != nil {
 			return err
 		}
-		if err := createNetworkFile(path, chain); err != nil {
+		if err := createNetworkFile(path, generations); err != nil {
 			return err
 		}
-		printSuccessor(output, chain)
+		printSuccessor(output, generations)
 		return nil
 	})
 }
 
-// PrintChain writes every generation with its collectors and endorsements.
-func PrintChain(output io.Writer, chain network.Chain) {
-	for index, generation := range chain {
+// PrintGenerations writes every generation with its collectors and endorsements.
+func PrintGenerations(output io.Writer, generations network.Generations) {
+	for index, generation := range generations {
 		fmt.Fprintf(output, "Generation %d of %s, digest %s\n", index+1, generation.Name, generation.ComputeDigest())
 		for collectorIndex, collector := range generation.ListCollectors() {
 			fmt.Fprintf(output, "  %s at %s, public key %s\n", difference.FormatCollector(collectorIndex, collector), difference.FormatAddresses(collector), collector.PublicKey)
 		}
 		if index > 0 {
-			fmt.Fprintf(output, "  Starts at %s. %s\n", generation.FormatStart(), formatEndorsements(chain[:index+1]))
-			printTransition(output, chain[index-1], generation)
+			fmt.Fprintf(output, "  Starts at %s. %s\n", generation.FormatStart(), formatEndorsements(generations[:index+1]))
+			printTransition(output, generations[index-1], generation)
 		}
 	}
 }
 
-func printSuccessor(output io.Writer, chain network.Chain) {
-	successor := chain.GetLatest()
-	fmt.Fprintf(output, "Generation %d of %s starts at %s, digest %s\n", len(chain), successor.Name, successor.FormatStart(), successor.ComputeDigest())
-	difference.CompareGenerations(output, chain[len(chain)-2], successor)
-	printTransition(output, chain[len(chain)-2], successor)
-	fmt.Fprintln(output, formatEndorsements(chain))
+func printSuccessor(output io.Writer, generations network.Generations) {
+	successor := generations.GetLatest()
+	fmt.Fprintf(output, "Generation %d of %s starts at %s, digest %s\n", len(generations), successor.Name, successor.FormatStart(), successor.ComputeDigest())
+	difference.CompareGenerations(output, generations[len(generations)-2], successor)
+	printTransition(output, generations[len(generations)-2], successor)
+	fmt.Fprintln(output, formatEndorsements(generations))
 }
 
 func printTransition(output io.Writer, previous, successor *network.Generation) {
@@ -152,8 +152,8 @@ func printTransition(output io.Writer, previous, successor *network.Generation) 
 	}
 }
 
-func formatEndorsements(chain network.Chain) string {
-	if names := chain.ListMissingEndorsers(); len(names) > 0 {
+func formatEndorsements(generations network.Generations) string {
+	if names := generations.ListMissingEndorsers(); len(names) > 0 {
 		return fmt.Sprintf("Not endorsed by %q, so relays do not accept it by themselves.", names)
 	}
 	return "Endorsed by every previous collector, so relays accept it by themselves."

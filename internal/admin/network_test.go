@@ -57,9 +57,9 @@ func TestSuccessorIsEndorsedByKeepersAndThenTheTally(t *testing.T) {
 	assert.RequireNoError(t, endorse(keeperB))
 	assert.RequireNoError(t, endorse(tally))
 
-	chain, err := config.LoadNetwork(tally.Network)
+	generations, err := config.LoadNetwork(tally.Network)
 	assert.RequireNoError(t, err)
-	assert.RequireNoError(t, chain[1].VerifyEndorsements(chain[0]))
+	assert.RequireNoError(t, generations[1].VerifyEndorsements(generations[0]))
 	assert.ExpectError(t, install(tally, originalPath), "cannot be withdrawn")
 	assert.RequireNoError(t, install(tally, partialPath))
 	s.requireEndorsementsForRelays()
@@ -71,9 +71,9 @@ func TestSuccessorIsEndorsedByKeepersAndThenTheTally(t *testing.T) {
 	assert.ExpectError(t, install(keeperC, originalPath), "does not list the public key")
 	assert.RequireNoError(t, install(keeperC, path))
 
-	chain[1].Keepers[1].Address = "127.0.0.99:0"
+	generations[1].Keepers[1].Address = "127.0.0.99:0"
 	var output strings.Builder
-	PrintChain(&output, chain)
+	PrintGenerations(&output, generations)
 	assert.ExpectText(t, output.String(), `Not endorsed by ["tally" "keeper-a" "keeper-b"]`)
 }
 
@@ -92,24 +92,24 @@ func TestRestoredCollectorRepeatsItsEndorsement(t *testing.T) {
 func TestTallyCommitsNoSuccessorFromWhoseStartItHasADraft(t *testing.T) {
 	s := newSuccession(t)
 	assert.RequireNoError(t, s.endorse(s.keeperA, s.keeperB))
-	start := s.loadChain(s.path).GetLatest().Start
+	start := s.loadGenerations(s.path).GetLatest().Start
 	for _, progress := range []succession.Progress{{Draft: start}, {Descriptor: start}} {
 		setForTest(t, &knownProgress, progress)
 		assert.ExpectError(t, s.endorse(s.tally), "round of 2027-01-10T00:00:00Z already belongs to its predecessor")
-		s.expectChain(s.originalPath, s.tally)
+		s.expectGenerations(s.originalPath, s.tally)
 		s.expectPending(false, s.tally)
 	}
 	knownProgress = succession.Progress{Draft: start - 1, Descriptor: start - 1}
 	assert.RequireNoError(t, s.endorse(s.tally))
-	s.expectChain(s.path, s.tally)
+	s.expectGenerations(s.path, s.tally)
 }
 
 func TestProposeRefusesInvalidSuccessors(t *testing.T) {
 	keeper := configtest.NewNode(t, config.Keeper, 1)
 	sameAddress := newKeeperEntry("keeper-b", 3)
-	chain := configtest.NewChain()
-	chain[0].Keepers[1].Address = sameAddress.Address
-	assert.RequireNoError(t, installed.WriteNetwork(keeper.Network, chain))
+	generations := configtest.NewGenerations()
+	generations[0].Keepers[1].Address = sameAddress.Address
+	assert.RequireNoError(t, installed.WriteNetwork(keeper.Network, generations))
 	newTally := newTallyEntry(4)
 	for expected, proposal := range map[string]Proposal{
 		"2 rounds ahead":       {Entries: []config.Entry{newKeeperEntry("keeper-c", 3)}, RoundsAhead: 2},
@@ -141,10 +141,10 @@ func TestDecomposedAccentsAreRefusedInNewNamesOnly(t *testing.T) {
 	assert.ExpectError(t, err, cause)
 
 	keeper := configtest.NewNode(t, config.Keeper, 1)
-	installedChain, err := config.LoadNetwork(keeper.Network)
+	installedGenerations, err := config.LoadNetwork(keeper.Network)
 	assert.RequireNoError(t, err)
-	installedChain[0].Name, installedChain[0].Keepers[1].Name = decomposed, decomposed
-	assert.RequireNoError(t, installed.WriteNetwork(keeper.Network, installedChain))
+	installedGenerations[0].Name, installedGenerations[0].Keepers[1].Name = decomposed, decomposed
+	assert.RequireNoError(t, installed.WriteNetwork(keeper.Network, installedGenerations))
 	path := filepath.Join(t.TempDir(), "next.toml")
 	propose := func(keeperName string) error {
 		return ProposeSuccessor(t.Context(), io.Discard, keeper, path, Proposal{Entries: []config.Entry{newKeeperEntry(keeperName, 3)}, RoundsAhead: MinRoundsAhead})
@@ -152,9 +152,9 @@ func TestDecomposedAccentsAreRefusedInNewNamesOnly(t *testing.T) {
 	assert.ExpectError(t, propose("new-"+decomposed), cause)
 	assert.RequireNoError(t, propose(decomposed))
 	assert.RequireNoError(t, EndorseSuccessor(t.Context(), io.Discard, keeper, path))
-	chain, err := config.LoadNetwork(path)
+	generations, err := config.LoadNetwork(path)
 	assert.RequireNoError(t, err)
-	if chain[0].ComputeDigest() != installedChain[0].ComputeDigest() || len(chain.ListMissingEndorsers()) != 2 {
-		t.Errorf("digest %s and missing endorsers %q, expected %s and the two other collectors", chain[0].ComputeDigest(), chain.ListMissingEndorsers(), installedChain[0].ComputeDigest())
+	if generations[0].ComputeDigest() != installedGenerations[0].ComputeDigest() || len(generations.ListMissingEndorsers()) != 2 {
+		t.Errorf("digest %s and missing endorsers %q, expected %s and the two other collectors", generations[0].ComputeDigest(), generations.ListMissingEndorsers(), installedGenerations[0].ComputeDigest())
 	}
 }

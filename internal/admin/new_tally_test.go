@@ -28,7 +28,7 @@ func (s *testNetwork) proposeNewTally(keeper *config.Config, expectedNumber int)
 	s.t.Helper()
 	path, err := s.propose(keeper, Proposal{Entries: []config.Entry{newTallyEntry(4)}})
 	assert.RequireNoError(s.t, err)
-	if number := len(s.loadChain(path)); number != expectedNumber {
+	if number := len(s.loadGenerations(path)); number != expectedNumber {
 		s.t.Errorf("the proposal is generation %d, expected %d", number, expectedNumber)
 	}
 	return path
@@ -45,12 +45,12 @@ func (s *testNetwork) expectOneResultPerRound(paths ...string) {
 	}
 	hasPublished := map[string]bool{}
 	for _, path := range slices.Repeat(paths, 2) {
-		branch := s.loadChain(path).GetLatest()
+		branch := s.loadGenerations(path).GetLatest()
 		var holders []*config.Config
 		for _, collector := range branch.ListCollectors() {
 			cfg := nodes[collector.PublicKey]
 			_ = s.install(cfg, path) // The installed file tells the outcome.
-			if s.loadChain(cfg.Network).GetLatest().ComputeDigest() == branch.ComputeDigest() {
+			if s.loadGenerations(cfg.Network).GetLatest().ComputeDigest() == branch.ComputeDigest() {
 				holders = append(holders, cfg)
 			}
 		}
@@ -110,7 +110,7 @@ func TestSuccessorWithoutMostCollectorsIsOnlyForcedAndInstalled(t *testing.T) {
 	assert.RequireNoError(t, err)
 	assert.ExpectError(t, s.endorse(s.keeperA), "only kalcount network install accepts")
 	assert.RequireNoError(t, s.install(s.tally, s.path))
-	s.expectChain(s.path, s.tally)
+	s.expectGenerations(s.path, s.tally)
 }
 
 func TestSuccessorIsExtendedOnlyOnceItHasAResult(t *testing.T) {
@@ -134,7 +134,7 @@ func TestNewTallyKeepsAKeeperThatHasNotEndorsedItsRemoval(t *testing.T) {
 	assert.RequireNoError(t, s.endorse(s.keeperA))
 	stopNode(s.tally)
 	for _, commandTime = range []time.Time{proposalTime, proposalTime.AddDate(0, 0, 9)} {
-		if !s.loadChain(s.proposeNewTally(s.keeperA, 2)).GetLatest().HasCollector(configtest.NewKey(2).Public()) {
+		if !s.loadGenerations(s.proposeNewTally(s.keeperA, 2)).GetLatest().HasCollector(configtest.NewKey(2).Public()) {
 			t.Errorf("the proposal of %s lacks keeper-b", commandTime)
 		}
 	}
@@ -146,16 +146,16 @@ func TestFormerKeeperDropsNoGenerationWhoseResultACollectorSupplies(t *testing.T
 	replacementPath := s.proposeNewTally(s.keeperA, 2)
 	assert.RequireNoError(t, s.endorse(s.keeperA, s.keeperB, s.tally, s.keeperB))
 	peers := nodetest.NewPeers(t)
-	peers.Chain = s.loadChain(s.path)
+	peers.Generations = s.loadGenerations(s.path)
 	for keyNumber := range 4 {
 		peers.Keys[configtest.NewKey(keyNumber).Public()] = configtest.NewKey(keyNumber)
 	}
-	published := peers.BuildPublication(t, protocol.RoundID(peers.Chain[1].Start), protocoltest.Outcome{})
+	published := peers.BuildPublication(t, protocol.RoundID(peers.Generations[1].Start), protocoltest.Outcome{})
 	commandTime = proposalTime.AddDate(0, 0, 9)
 	setForTest(t, &knownResult, &protocol.Evidence{Round: published.Round.ID, Result: published.Encoded})
 	assert.ExpectError(t, s.install(s.keeperB, replacementPath), "has certified it")
 	// A claim that does not verify must not block a recovery.
 	knownResult.Result = published.Encoded[1:]
 	assert.RequireNoError(t, s.install(s.keeperB, replacementPath))
-	s.expectChain(replacementPath, s.keeperB)
+	s.expectGenerations(replacementPath, s.keeperB)
 }

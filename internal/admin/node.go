@@ -74,10 +74,10 @@ func changeNodes(ctx context.Context, output io.Writer, cfg *config.Config, opti
 		if err != nil {
 			return err
 		}
-		if err := installed.CheckChain(cfg, settings.Chain, n.Key.Public()); err != nil {
+		if err := installed.CheckGenerations(cfg, settings.Generations, n.Key.Public()); err != nil {
 			return err
 		}
-		return n.WithLatestChain(func() error {
+		return n.WithLatestGenerations(func() error {
 			change, err := plan(n)
 			if err != nil {
 				return err

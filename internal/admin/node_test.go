@@ -22,7 +22,7 @@ func expectNodes(t *testing.T, directory string, slot int, version uint64, addre
 	assert.RequireNoError(t, err)
 	settings, err := installed.LoadSettings(cfg)
 	assert.RequireNoError(t, err)
-	actual := settings.Chain.ResolveCollector(openNode(cfg).Key.Public(), 0, settings.Memberships).ListAddresses()
+	actual := settings.Generations.ResolveCollector(openNode(cfg).Key.Public(), 0, settings.Memberships).ListAddresses()
 	if actualVersion := readMembershipVersion(t, cfg); cfg.NodeIndex != slot || actualVersion != version || !slices.Equal(actual, addresses) {
 		t.Errorf("%s is node %d of %q in version %d, expected node %d of %q in version %d", directory, cfg.NodeIndex, actual, actualVersion, slot, addresses, version)
 	}
@@ -42,11 +42,11 @@ func readMembershipVersion(t *testing.T, cfg *config.Config) uint64 {
 // Neither node hears of the other's command. The addresses are tried in both orders, because they break a tie.
 func TestLaterReplacementBesideAnotherNodePrevails(t *testing.T) {
 	for _, addresses := range [][]string{{"127.0.0.20:1", "127.0.0.21:1"}, {"127.0.0.21:1", "127.0.0.20:1"}} {
-		first, parent, chain := configtest.NewNode(t, config.Keeper, 1), t.TempDir(), configtest.NewChain()
-		chain[0].Keepers[0].OtherAddresses = []string{"127.0.0.10:1", "127.0.0.11:1"}
-		assert.RequireNoError(t, installed.WriteNetwork(first.Network, chain))
+		first, parent, generations := configtest.NewNode(t, config.Keeper, 1), t.TempDir(), configtest.NewGenerations()
+		generations[0].Keepers[0].OtherAddresses = []string{"127.0.0.10:1", "127.0.0.11:1"}
+		assert.RequireNoError(t, installed.WriteNetwork(first.Network, generations))
 		assert.RequireNoError(t, ReplaceNode(t.Context(), io.Discard, first, 1, NodeOptions{Directory: parent + "/second"}))
-		second := expectNodes(t, parent+"/second", 1, 0, chain[0].Keepers[0].ListAddresses()...)
+		second := expectNodes(t, parent+"/second", 1, 0, generations[0].Keepers[0].ListAddresses()...)
 		for index, cfg := range []*config.Config{first, second} {
 			setForTest(t, &commandTime, commandTime.Add(2*time.Millisecond))
 			assert.RequireNoError(t, ReplaceNode(t.Context(), io.Discard, cfg, 2, NodeOptions{Directory: filepath.Join(parent, addresses[index]), Address: addresses[index]}))
@@ -89,23 +89,23 @@ func TestNodesAreAddedAndReplacedWithoutSecretsOfRounds(t *testing.T) {
 	expectNodes(t, parent+"/moved", 0, max(readMembershipVersion(t, added), firstVersion+1), "127.0.0.12:1", "127.0.0.10:1")
 
 	configtest.WriteFile(t, added.Membership, strings.Replace(configtest.ReadFile(t, added.Membership), "0.12", "0.13", 1))
-	err := installed.CheckChain(added, configtest.NewChain(), openNode(added).Key.Public())
+	err := installed.CheckGenerations(added, configtest.NewGenerations(), openNode(added).Key.Public())
 	assert.ExpectError(t, err, "lacks a valid signature")
 	assert.RequireNoError(t, os.Remove(added.Membership))
-	err = installed.CheckChain(added, configtest.NewChain(), openNode(added).Key.Public())
+	err = installed.CheckGenerations(added, configtest.NewGenerations(), openNode(added).Key.Public())
 	assert.ExpectError(t, err, "node_index is 1")
 }
 
 func TestListedAddressesKeepTheirSlotsUpToTheLimit(t *testing.T) {
-	cfg, parent, chain := configtest.NewNode(t, config.Keeper, 1), t.TempDir(), configtest.NewChain()
-	chain[0].Keepers[0].OtherAddresses = []string{"127.0.0.10:1", "127.0.0.11:1"}
-	assert.RequireNoError(t, installed.WriteNetwork(cfg.Network, chain))
+	cfg, parent, generations := configtest.NewNode(t, config.Keeper, 1), t.TempDir(), configtest.NewGenerations()
+	generations[0].Keepers[0].OtherAddresses = []string{"127.0.0.10:1", "127.0.0.11:1"}
+	assert.RequireNoError(t, installed.WriteNetwork(cfg.Network, generations))
 	assert.RequireNoError(t, AddNode(t.Context(), io.Discard, cfg, NodeOptions{Directory: parent + "/last", Address: "127.0.0.11:1"}))
-	expectNodes(t, parent+"/last", 2, 0, chain[0].Keepers[0].ListAddresses()...)
+	expectNodes(t, parent+"/last", 2, 0, generations[0].Keepers[0].ListAddresses()...)
 	assert.ExpectError(t, AddNode(t.Context(), io.Discard, cfg, NodeOptions{Directory: parent + "/fourth", Address: "127.0.0.12:1"}), "the limit for a keeper")
 
-	chain[0].Keepers[0].OtherAddresses = append(chain[0].Keepers[0].OtherAddresses, "127.0.0.12:1")
-	assert.ExpectError(t, installed.WriteNetwork(cfg.Network, chain), "has 4 addresses")
-	_, err := CreateCollector(CollectorOptions{Role: config.Keeper, Directory: parent + "/new", Addresses: chain[0].Keepers[0].ListAddresses()})
+	generations[0].Keepers[0].OtherAddresses = append(generations[0].Keepers[0].OtherAddresses, "127.0.0.12:1")
+	assert.ExpectError(t, installed.WriteNetwork(cfg.Network, generations), "has 4 addresses")
+	_, err := CreateCollector(CollectorOptions{Role: config.Keeper, Directory: parent + "/new", Addresses: generations[0].Keepers[0].ListAddresses()})
 	assert.ExpectError(t, err, "1 to 3 nodes")
 }

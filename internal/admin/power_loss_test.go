@@ -24,7 +24,7 @@ import (
 func listInstalledDigests(t *testing.T, cfg *config.Config) []codec.Digest {
 	settings, err := installed.LoadSettings(cfg)
 	assert.RequireNoError(t, err)
-	return append(node.ListDigests(settings.Rosters), cmp.Or(settings.PendingSuccessor, settings.Chain.GetLatest()).ComputeDigest())
+	return append(node.ListDigests(settings.Rosters), cmp.Or(settings.PendingSuccessor, settings.Generations.GetLatest()).ComputeDigest())
 }
 
 // listPowerLossStates runs command, and returns a copy of the node as of each sync of a directory. A command syncs after

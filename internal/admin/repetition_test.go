@@ -40,7 +40,7 @@ func TestApprovalOfAnEditedFileReachesTheSiblings(t *testing.T) {
 			}
 			sibling := addSibling(t, cfg)
 			startNode(t, sibling, siblingAddress)
-			startNode(t, cfg, configtest.NewChain()[0].Keepers[0].Address)
+			startNode(t, cfg, configtest.NewGenerations()[0].Keepers[0].Address)
 			editedPath := configtest.WriteFile(t, cfg.Roster, configtest.FormatRoster(14))
 			assert.RequireNoError(t, Approve(t.Context(), io.Discard, cfg, editedPath, ApproveOptions{}))
 			if latest, err := installed.Open(sibling).LoadLatest(approval.Roster); err != nil || len(latest.(*roster.Roster).Relays) != 14 {

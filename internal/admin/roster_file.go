@@ -132,11 +132,11 @@ func signRoster(output io.Writer, path, keyPath, networkPath, outputPath string,
 	}
 	inputPaths, networkDigest := []string{keyPath}, codec.Digest{}
 	if networkPath != "" {
-		chain, err := config.LoadNetwork(networkPath)
+		generations, err := config.LoadNetwork(networkPath)
 		if err != nil {
 			return err
 		}
-		inputPaths, networkDigest = append(inputPaths, networkPath), chain[0].ComputeDigest()
+		inputPaths, networkDigest = append(inputPaths, networkPath), generations[0].ComputeDigest()
 	}
 	text, err := file.Roster.Sign(key, now, networkDigest)
 	if err != nil {

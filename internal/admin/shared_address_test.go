@@ -33,9 +33,9 @@ func TestTwoCollectorsCannotGetOneAddress(t *testing.T) {
 }
 
 func TestNodeCannotGetTheAddressOfAnotherCollector(t *testing.T) {
-	cfg, chain := configtest.NewNode(t, config.Keeper, 1), configtest.NewChain()
-	chain[0].Keepers[1].OtherAddresses = []string{"b.example:1"}
-	assert.RequireNoError(t, installed.WriteNetwork(cfg.Network, chain))
+	cfg, generations := configtest.NewNode(t, config.Keeper, 1), configtest.NewGenerations()
+	generations[0].Keepers[1].OtherAddresses = []string{"b.example:1"}
+	assert.RequireNoError(t, installed.WriteNetwork(cfg.Network, generations))
 	options := NodeOptions{Directory: t.TempDir() + "/sibling", Address: "b.example:1"}
 	assert.ExpectError(t, AddNode(t.Context(), io.Discard, cfg, options), "both have the address")
 	addSibling(t, cfg)

@@ -36,7 +36,7 @@ func TestApprovalFollowsTheWithdrawalOfASiblingThatAnswers(t *testing.T) {
 	assert.RequireNoError(t, Approve(t.Context(), &output, sibling, cfg.Roster, ApproveOptions{}))
 	assert.ExpectText(t, output.String(), "Cannot read the approvals of node 0")
 	startNode(t, sibling, siblingAddress)
-	startNode(t, cfg, configtest.NewChain()[0].Keepers[0].Address)
+	startNode(t, cfg, configtest.NewGenerations()[0].Keepers[0].Address)
 	assert.RequireNoError(t, approveText(t, cfg, approval.Roster, configtest.FormatRoster(13)))
 	if settings, err := installed.LoadSettings(cfg); err != nil || len(settings.Rosters) != 2 {
 		t.Errorf("the settings are %+v (error %v), expected 2 rosters", settings, err)
@@ -53,7 +53,7 @@ func TestApprovalThatARunningSiblingDoesNotCopyIsAnError(t *testing.T) {
 	assert.ExpectText(t, output.String(), "Node 1", "keeps its earlier approvals")
 	startNode(t, sibling, siblingAddress)
 	assert.ExpectError(t, approveRoster(), siblingAddress)
-	startNode(t, cfg, configtest.NewChain()[0].Keepers[0].Address)
+	startNode(t, cfg, configtest.NewGenerations()[0].Keepers[0].Address)
 	assert.RequireNoError(t, approveRoster())
 	configtest.WriteFile(t, cfg.Network, "[[keeper")
 	assert.ExpectError(t, approveRoster(), "after a correction")
@@ -100,7 +100,7 @@ func TestWithdrawalBeforeTheFirstStartReachesTheSigningNodeOrFails(t *testing.T)
 		return approveText(t, added, approval.Roster, configtest.FormatRoster(configtest.RelayCount))
 	}
 	assert.ExpectError(t, withdraw(), "can sign rounds without it")
-	startNode(t, cfg, configtest.NewChain()[0].Keepers[0].Address)
+	startNode(t, cfg, configtest.NewGenerations()[0].Keepers[0].Address)
 	synchronizeNodes(t, added)
 	if settings, err := installed.LoadSettings(cfg); err != nil || len(settings.Rosters) != 1 {
 		t.Errorf("node 0 has the settings %+v (error %v), expected the stored withdrawal", settings, err)
@@ -169,7 +169,7 @@ func TestRevisionOfAnEarlierReleaseUndoesNoWithdrawal(t *testing.T) {
 	s.expectPending(true, stopped)
 	synchronizeNodes(t, stopped)
 	s.expectPending(false, s.keeperB, stopped)
-	s.expectChain(s.originalPath, s.keeperB, stopped)
+	s.expectGenerations(s.originalPath, s.keeperB, stopped)
 }
 
 func TestConcurrentFileDropsNoFinalEndorsement(t *testing.T) {
@@ -190,12 +190,12 @@ func TestConcurrentFileDropsNoGenerationThatHasACertificate(t *testing.T) {
 		stopped := addSibling(t, s.keeperA)
 		assert.ExpectError(t, s.install(stopped, s.originalPath), "is stored at this node")
 		assert.RequireNoError(t, s.install(s.keeperA, s.path))
-		storeResult(t, s.loadChain(s.path).GetLatest().Start, s.keeperA)
+		storeResult(t, s.loadGenerations(s.path).GetLatest().Start, s.keeperA)
 		if isStoppedNodeFirst {
 			assert.RequireNoError(t, openNode(stopped).CopyFromSiblings())
 		}
 		synchronizeNodes(t, stopped)
-		s.expectChain(s.path, s.keeperA, stopped)
+		s.expectGenerations(s.path, s.keeperA, stopped)
 		stopNode(stopped)
 	}
 }
@@ -207,7 +207,7 @@ func TestNodeThatWasDownUnderAnEarlierReleaseCopiesTheSuccessor(t *testing.T) {
 		writeReleasedNetwork(t, stopped, s.originalPath, earlier)
 		writeReleasedNetwork(t, s.keeperB, s.path, later)
 		synchronizeNodes(t, stopped)
-		s.expectChain(s.path, s.keeperB, stopped)
+		s.expectGenerations(s.path, s.keeperB, stopped)
 		stopNode(stopped)
 	}
 }
@@ -222,7 +222,7 @@ func TestNodeKeepsACommittedSuccessorThatASiblingsLaterFileLacks(t *testing.T) {
 	configtest.WriteFile(t, keeper.Network, configtest.ReadFile(t, s.path))
 	clear(runningNodes)
 	assert.RequireNoError(t, s.install(stale, s.originalPath))
-	startNode(t, keeper, configtest.NewChain()[0].Keepers[0].Address)
+	startNode(t, keeper, configtest.NewGenerations()[0].Keepers[0].Address)
 	synchronizeNodes(t, stale)
-	s.expectChain(s.path, keeper, stale)
+	s.expectGenerations(s.path, keeper, stale)
 }

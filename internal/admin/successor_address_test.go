@@ -21,12 +21,12 @@ func installSuccessor(t *testing.T, cfg *config.Config, previous *network.Genera
 	t.Helper()
 	successor := &network.Generation{Name: previous.Name, Start: start, Previous: previous.ComputeDigest(), Tally: previous.Tally, Keepers: keepers}
 	successor.Moved = []identity.PublicKey{keepers[0].PublicKey}
-	assert.RequireNoError(t, installed.WriteNetwork(cfg.Network, network.Chain{previous, successor}))
+	assert.RequireNoError(t, installed.WriteNetwork(cfg.Network, network.Generations{previous, successor}))
 }
 
 // newMovingKeeper returns node 0 of a keeper whose installed successor, which has not started, changes its addresses.
 func newMovingKeeper(t *testing.T, presentAddresses, nextAddresses []string) *config.Config {
-	cfg, first := configtest.NewNode(t, config.Keeper, 1), configtest.NewChain()[0]
+	cfg, first := configtest.NewNode(t, config.Keeper, 1), configtest.NewGenerations()[0]
 	moved := first.Keepers[0]
 	first.Keepers[0].Address, first.Keepers[0].OtherAddresses = presentAddresses[0], presentAddresses[1:]
 	moved.Address, moved.OtherAddresses = nextAddresses[0], nextAddresses[1:]
@@ -34,12 +34,12 @@ func newMovingKeeper(t *testing.T, presentAddresses, nextAddresses []string) *co
 	return cfg
 }
 
-// expectAddresses checks the addresses of the keeper with keyNumber from the start of the latest generation of chain.
-func expectAddresses(t *testing.T, chain network.Chain, keyNumber int, memberships network.Memberships, expected ...string) {
+// expectAddresses checks the addresses of the keeper with keyNumber from the start of the latest element of generations.
+func expectAddresses(t *testing.T, generations network.Generations, keyNumber int, memberships network.Memberships, expected ...string) {
 	t.Helper()
-	actual := chain.ResolveCollector(configtest.NewKey(keyNumber).Public(), chain.GetLatest().Start, memberships).ListAddresses()
+	actual := generations.ResolveCollector(configtest.NewKey(keyNumber).Public(), generations.GetLatest().Start, memberships).ListAddresses()
 	if !slices.Equal(actual, expected) {
-		t.Errorf("generation %d has the addresses %q, expected %q", len(chain), actual, expected)
+		t.Errorf("generation %d has the addresses %q, expected %q", len(generations), actual, expected)
 	}
 }
 
@@ -59,7 +59,7 @@ func TestSuccessorMovesACollectorUnlessItLosesNodes(t *testing.T) {
 				assert.ExpectError(t, err, "to fewer addresses")
 			} else {
 				assert.RequireNoError(t, err)
-				expectAddresses(t, s.loadChain(s.path), 1, network.Memberships{membership}, addresses...)
+				expectAddresses(t, s.loadGenerations(s.path), 1, network.Memberships{membership}, addresses...)
 			}
 		}
 	}
@@ -71,12 +71,12 @@ func TestNodeChangeAfterAProposalDoesNotPreventItsEndorsement(t *testing.T) {
 		s, key := newSuccession(t), configtest.NewKey(1)
 		storeMembership(t, s.keeperB, key, "a:1", "b:1")
 		s.path = proposeReplacementOfKeeperB(t, s.keeperB)
-		expectAddresses(t, s.loadChain(s.path), 1, nil, "a:1", "b:1")
+		expectAddresses(t, s.loadGenerations(s.path), 1, nil, "a:1", "b:1")
 		membership := network.SignMembership(key, 2, addresses)
 		configtest.WriteMembership(t, s.keeperA, membership)
 		assert.RequireNoError(t, s.endorse(s.keeperA))
 		s.expectPending(true, s.keeperA)
-		expectAddresses(t, s.loadChain(s.path), 1, network.Memberships{membership}, addresses...)
+		expectAddresses(t, s.loadGenerations(s.path), 1, network.Memberships{membership}, addresses...)
 	}
 }
 
@@ -89,28 +89,28 @@ func TestReturningKeeperGetsTheAddressOfItsEntry(t *testing.T) {
 	path, err := s.propose(s.keeperA, Proposal{Entries: []config.Entry{entry}})
 	assert.RequireNoError(t, err)
 	former := network.SignMembership(configtest.NewKey(2), 1, []string{"a:1", "b:1", "c:1"})
-	expectAddresses(t, s.loadChain(path), 2, network.Memberships{former}, entry.Address)
+	expectAddresses(t, s.loadGenerations(path), 2, network.Memberships{former}, entry.Address)
 }
 
 func TestMembershipOfAWithdrawnIncomingKeeperEndsWithItsGeneration(t *testing.T) {
 	s := newSuccession(t)
-	withdrawn := s.loadChain(s.path)
+	withdrawn := s.loadGenerations(s.path)
 	memberships := network.Memberships{withdrawn[1].SignMembership(configtest.NewKey(3), 1, []string{"a:1", "b:1"})}
 	expectAddresses(t, withdrawn, 3, memberships, "a:1", "b:1")
 	entry := newKeeperEntry("keeper-c", 3)
 	path, err := s.propose(s.keeperA, Proposal{Entries: []config.Entry{entry}})
 	assert.RequireNoError(t, err)
-	expectAddresses(t, s.loadChain(path), 3, memberships, entry.Address)
+	expectAddresses(t, s.loadGenerations(path), 3, memberships, entry.Address)
 }
 
 func TestAddedNodeDoesNotKeepAWithdrawnAddress(t *testing.T) {
-	cfg, first := configtest.NewNode(t, config.Keeper, 1), configtest.NewChain()[0]
+	cfg, first := configtest.NewNode(t, config.Keeper, 1), configtest.NewGenerations()[0]
 	installSuccessor(t, cfg, first, 1, first.Keepers[0].At("new:1"), first.Keepers[1])
 	assert.RequireNoError(t, AddNode(t.Context(), io.Discard, cfg, NodeOptions{Directory: t.TempDir() + "/added", Address: "b:1"}))
 	settings, err := installed.LoadSettings(cfg)
 	assert.RequireNoError(t, err)
-	expectAddresses(t, settings.Chain, 1, settings.Memberships, "new:1", "b:1")
-	expectAddresses(t, settings.Chain[:1], 1, settings.Memberships, first.Keepers[0].Address)
+	expectAddresses(t, settings.Generations, 1, settings.Memberships, "new:1", "b:1")
+	expectAddresses(t, settings.Generations[:1], 1, settings.Memberships, first.Keepers[0].Address)
 }
 
 func TestAddedNodeDoesNotOverrideAPendingAddress(t *testing.T) {
@@ -119,8 +119,8 @@ func TestAddedNodeDoesNotOverrideAPendingAddress(t *testing.T) {
 		assert.RequireNoError(t, AddNode(t.Context(), io.Discard, cfg, NodeOptions{Directory: t.TempDir() + "/added", Address: "b:1"}))
 		settings, err := installed.LoadSettings(cfg)
 		assert.RequireNoError(t, err)
-		expectAddresses(t, settings.Chain[:1], 1, settings.Memberships, "a:1", "b:1")
-		expectAddresses(t, settings.Chain, 1, settings.Memberships, strings.Fields(expected)...)
+		expectAddresses(t, settings.Generations[:1], 1, settings.Memberships, "a:1", "b:1")
+		expectAddresses(t, settings.Generations, 1, settings.Memberships, strings.Fields(expected)...)
 	}
 }
 
@@ -129,14 +129,14 @@ func TestReplacedNodeDoesNotOverrideAPendingAddress(t *testing.T) {
 	assert.RequireNoError(t, ReplaceNode(t.Context(), io.Discard, cfg, 2, NodeOptions{Directory: t.TempDir() + "/new", Address: "d:1"}))
 	settings, err := installed.LoadSettings(cfg)
 	assert.RequireNoError(t, err)
-	expectAddresses(t, settings.Chain[:1], 1, settings.Memberships, "a:1", "b:1", "d:1")
-	expectAddresses(t, settings.Chain, 1, settings.Memberships, "new:1", "b:1", "d:1")
+	expectAddresses(t, settings.Generations[:1], 1, settings.Memberships, "a:1", "b:1", "d:1")
+	expectAddresses(t, settings.Generations, 1, settings.Memberships, "new:1", "b:1", "d:1")
 }
 
 // The restored keeper has lost the committed successor, which gives it another address.
 func TestNodeThatIsAddedAfterARestoreOutlastsACommittedMove(t *testing.T) {
 	s := newSuccession(t)
-	entry := config.Entry{Role: config.Keeper, Collector: configtest.NewChain()[0].Keepers[0].At("new:1")}
+	entry := config.Entry{Role: config.Keeper, Collector: configtest.NewGenerations()[0].Keepers[0].At("new:1")}
 	var err error
 	s.path, err = s.propose(s.keeperA, Proposal{Entries: []config.Entry{entry}, RoundsAhead: MinRoundsAhead})
 	assert.RequireNoError(t, err)
@@ -146,7 +146,7 @@ func TestNodeThatIsAddedAfterARestoreOutlastsACommittedMove(t *testing.T) {
 	assert.RequireNoError(t, AddNode(t.Context(), io.Discard, restored, NodeOptions{Directory: t.TempDir() + "/added", Address: "b:1"}))
 	settings, err := installed.LoadSettings(restored)
 	assert.RequireNoError(t, err)
-	expectAddresses(t, s.loadChain(s.path), 1, settings.Memberships, "new:1", "b:1")
+	expectAddresses(t, s.loadGenerations(s.path), 1, settings.Memberships, "new:1", "b:1")
 }
 
 // The endorsement stems from a copy of the keeper's directory.
@@ -154,7 +154,7 @@ func TestReplicatedKeeperFetchesOnlyAMoveThatItHasEndorsed(t *testing.T) {
 	for _, hasEndorsed := range []bool{false, true} {
 		s := newSuccession(t)
 		keeper := configtest.NewNode(t, config.Keeper, 1)
-		entry := config.Entry{Role: config.Keeper, Collector: configtest.NewChain()[0].Keepers[0]}
+		entry := config.Entry{Role: config.Keeper, Collector: configtest.NewGenerations()[0].Keepers[0]}
 		configtest.WriteMembership(t, keeper, network.SignMembership(configtest.NewKey(1), 1, []string{entry.Address, "b:1", "c:1"}))
 		entry.Address = "elsewhere:1"
 		entry.OtherAddresses = []string{"b:1", "c:1"}
@@ -165,8 +165,8 @@ func TestReplicatedKeeperFetchesOnlyAMoveThatItHasEndorsed(t *testing.T) {
 			assert.RequireNoError(t, s.endorse(keeper))
 		}
 		assert.RequireNoError(t, s.endorse(s.keeperA, s.keeperB, s.tally))
-		_, err = openNode(keeper).FetchSuccessors([]network.Collector{configtest.NewChain()[0].Tally}, 0)
-		if isInstalled := len(s.loadChain(keeper.Network)) == 2; err != nil || isInstalled != hasEndorsed {
+		_, err = openNode(keeper).FetchSuccessors([]network.Collector{configtest.NewGenerations()[0].Tally}, 0)
+		if isInstalled := len(s.loadGenerations(keeper.Network)) == 2; err != nil || isInstalled != hasEndorsed {
 			t.Errorf("with its endorsement: %t, the keeper has installed the move: %t (error %v)", hasEndorsed, isInstalled, err)
 		}
 	}
@@ -176,15 +176,15 @@ func TestReplicatedKeeperFetchesOnlyAMoveThatItHasEndorsed(t *testing.T) {
 func TestRestoredNodeNeitherFetchesSiblingsNorForwardsAMove(t *testing.T) {
 	for _, otherAddresses := range [][]string{nil, {"b:1", "foreign:2"}} {
 		s := newSuccession(t)
-		entry := config.Entry{Role: config.Keeper, Collector: configtest.NewChain()[0].Keepers[0].At("foreign:1")}
+		entry := config.Entry{Role: config.Keeper, Collector: configtest.NewGenerations()[0].Keepers[0].At("foreign:1")}
 		entry.OtherAddresses = otherAddresses
 		var err error
 		s.path, err = s.propose(s.keeperA, Proposal{Entries: []config.Entry{entry}, RoundsAhead: MinRoundsAhead})
 		assert.RequireNoError(t, err)
 		assert.RequireNoError(t, s.endorse(s.keeperA, s.keeperB, s.tally))
 		restored := configtest.NewNode(t, config.Keeper, 1)
-		_, err = openNode(restored).FetchSuccessors([]network.Collector{configtest.NewChain()[0].Tally}, 0)
-		if isInstalled := len(s.loadChain(restored.Network)) == 2; err != nil || isInstalled != (otherAddresses == nil) {
+		_, err = openNode(restored).FetchSuccessors([]network.Collector{configtest.NewGenerations()[0].Tally}, 0)
+		if isInstalled := len(s.loadGenerations(restored.Network)) == 2; err != nil || isInstalled != (otherAddresses == nil) {
 			t.Errorf("with the other addresses %q, node 0 has installed the move: %t (error %v)", otherAddresses, isInstalled, err)
 		}
 
@@ -193,7 +193,7 @@ func TestRestoredNodeNeitherFetchesSiblingsNorForwardsAMove(t *testing.T) {
 		sibling.NodeIndex = 1
 		configtest.WriteMembership(t, sibling, network.SignMembership(configtest.NewKey(1), 1, []string{"restored:1", "b:1", "c:1"}))
 		isComplete, err := openNode(sibling).FetchSuccessors([]network.Collector{entry.At("restored:1")}, 0)
-		if count := len(s.loadChain(sibling.Network)); err != nil || !isComplete || count != 1 {
+		if count := len(s.loadGenerations(sibling.Network)); err != nil || !isComplete || count != 1 {
 			t.Errorf("node 1 has %d generations, expected 1 (isComplete %t, error %v)", count, isComplete, err)
 		}
 	}

@@ -19,8 +19,8 @@ import (
 // nodeTemplate describes a node in the default layout, but for its key.
 type nodeTemplate struct {
 	cfg config.Config
-	// chain is nil if the network file comes later.
-	chain network.Chain
+	// generations is nil if the network file comes later.
+	generations network.Generations
 	// announcementName is the file that stores the result of announce, which tells others the node's public key.
 	announcementName string
 	announce         func(identity.PublicKey) ([]byte, error)
@@ -62,8 +62,8 @@ func (t nodeTemplate) createNode(directory string) (announcement []byte, err err
 				return err
 			}
 		}
-		if t.chain != nil {
-			if err := installed.WriteNetwork(loaded.Network, t.chain); err != nil {
+		if t.generations != nil {
+			if err := installed.WriteNetwork(loaded.Network, t.generations); err != nil {
 				return err
 			}
 		}
@@ -98,11 +98,11 @@ func (t nodeTemplate) matchNode(directory string) ([]byte, error) {
 			return nil, fmt.Errorf("%s is %q, expected %q", setting.name, setting.actual, setting.expected)
 		}
 	}
-	if t.chain == nil {
+	if t.generations == nil {
 		return stored, nil
 	}
-	chain, err := config.LoadNetwork(cfg.Network)
-	if err == nil && chain[0].ComputeDigest() != t.chain[0].ComputeDigest() {
+	generations, err := config.LoadNetwork(cfg.Network)
+	if err == nil && generations[0].ComputeDigest() != t.generations[0].ComputeDigest() {
 		err = fmt.Errorf("%s describes another network", cfg.Network)
 	}
 	return stored, err

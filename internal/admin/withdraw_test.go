@@ -32,7 +32,7 @@ func newSuccession(t *testing.T) *testNetwork {
 	s := &testNetwork{t: t, originalPath: configtest.NewNode(t, config.Relay, 100).Network}
 	s.tally, s.keeperA, s.keeperB = configtest.NewNode(t, config.Tally, 0), configtest.NewNode(t, config.Keeper, 1), configtest.NewNode(t, config.Keeper, 2)
 	for index, cfg := range []*config.Config{s.tally, s.keeperA, s.keeperB} {
-		startNode(t, cfg, configtest.NewChain()[0].ListCollectors()[index].Address)
+		startNode(t, cfg, configtest.NewGenerations()[0].ListCollectors()[index].Address)
 	}
 	s.path = proposeReplacementOfKeeperB(t, s.keeperA)
 	return s
@@ -51,10 +51,10 @@ func (s *testNetwork) install(cfg *config.Config, path string) error {
 	return InstallNetwork(s.t.Context(), io.Discard, cfg, path)
 }
 
-func (s *testNetwork) loadChain(path string) network.Chain {
-	chain, err := config.LoadNetwork(path)
+func (s *testNetwork) loadGenerations(path string) network.Generations {
+	generations, err := config.LoadNetwork(path)
 	assert.RequireNoError(s.t, err)
-	return chain
+	return generations
 }
 
 // serveReport makes the status socket of cfg answer with report.
@@ -77,11 +77,11 @@ func TestWithdrawalAndTheTallysEndorsementExcludeEachOther(t *testing.T) {
 	assert.ExpectError(t, s.endorse(s.tally), "keeper-b has withdrawn")
 	assert.RequireNoError(t, s.endorse(s.keeperB))
 
-	address := configtest.NewChain()[0].Keepers[1].Address
+	address := configtest.NewGenerations()[0].Keepers[1].Address
 	delete(runningNodes, address)
 	assert.ExpectError(t, s.endorse(s.tally), "keeper-b must confirm")
 	startNode(t, s.keeperB, address)
-	if len(s.loadChain(s.tally.Network)) != 1 {
+	if len(s.loadGenerations(s.tally.Network)) != 1 {
 		t.Fatal("a refused endorsement has installed the successor")
 	}
 
@@ -89,12 +89,12 @@ func TestWithdrawalAndTheTallysEndorsementExcludeEachOther(t *testing.T) {
 	assert.ExpectError(t, s.install(s.keeperA, s.originalPath), "the tally has endorsed")
 }
 
-// expectChain checks that each node has the generations of the file at path.
-func (s *testNetwork) expectChain(path string, nodes ...*config.Config) {
+// expectGenerations checks that each node has the generations of the file at path.
+func (s *testNetwork) expectGenerations(path string, nodes ...*config.Config) {
 	s.t.Helper()
-	expected := s.loadChain(path)
+	expected := s.loadGenerations(path)
 	for _, cfg := range nodes {
-		if actual := s.loadChain(cfg.Network); actual.GetLatest().ComputeDigest() != expected.GetLatest().ComputeDigest() {
+		if actual := s.loadGenerations(cfg.Network); actual.GetLatest().ComputeDigest() != expected.GetLatest().ComputeDigest() {
 			s.t.Errorf("%s has %d generations, expected the %d of %s", cfg.Network, len(actual), len(expected), path)
 		}
 	}
@@ -139,7 +139,7 @@ func TestConcurrentWithdrawalAndCommitDoNotBothSucceed(t *testing.T) {
 func TestAbandonedSuccessorIsWithdrawnAfterItsStart(t *testing.T) {
 	s := newSuccession(t)
 	assert.RequireNoError(t, s.endorse(s.keeperA))
-	s.expectChain(s.originalPath, s.keeperA)
+	s.expectGenerations(s.originalPath, s.keeperA)
 	s.expectPending(true, s.keeperA)
 	commandTime = proposalTime.AddDate(0, 0, 5)
 	assert.RequireNoError(t, s.install(s.keeperA, s.originalPath))
@@ -148,7 +148,7 @@ func TestAbandonedSuccessorIsWithdrawnAfterItsStart(t *testing.T) {
 
 func TestInstalledSuccessorIsDroppedOnlyWithoutACertificate(t *testing.T) {
 	s := newSuccession(t)
-	start := s.loadChain(s.path).GetLatest().Start
+	start := s.loadGenerations(s.path).GetLatest().Start
 	assert.RequireNoError(t, errors.Join(s.install(s.keeperA, s.path), s.install(s.tally, s.path)))
 	storeResult(t, start-1, s.tally)
 	storeResult(t, start, s.keeperA)
@@ -156,8 +156,8 @@ func TestInstalledSuccessorIsDroppedOnlyWithoutACertificate(t *testing.T) {
 		assert.ExpectError(t, s.install(s.keeperA, s.originalPath), "which has started")
 	}
 	assert.RequireNoError(t, s.install(s.tally, s.originalPath))
-	s.expectChain(s.originalPath, s.tally)
-	s.expectChain(s.path, s.keeperA)
+	s.expectGenerations(s.originalPath, s.tally)
+	s.expectGenerations(s.path, s.keeperA)
 }
 
 func TestEndorsementThatCannotWriteItsFileChangesNothing(t *testing.T) {
@@ -167,7 +167,7 @@ func TestEndorsementThatCannotWriteItsFileChangesNothing(t *testing.T) {
 	writablePath, text := s.path, configtest.ReadFile(t, s.path)
 	s.path = configtest.WriteFile(t, filepath.Join(t.TempDir(), strings.Repeat("n", 255)), text)
 	assert.ExpectError(t, s.endorse(s.tally), "too long")
-	if len(s.loadChain(s.tally.Network)) != 1 {
+	if len(s.loadGenerations(s.tally.Network)) != 1 {
 		t.Error("the failed endorsement has installed the successor")
 	}
 	// An interruption after the installation leaves the file without the tally's signature.
@@ -182,7 +182,7 @@ func TestRestoredCollectorInstallsAStartedSuccessorWithoutAnyAnswer(t *testing.T
 	clear(runningNodes)
 	commandTime = proposalTime.AddDate(0, 0, 9)
 	assert.RequireNoError(t, s.install(s.keeperA, s.path))
-	s.expectChain(s.path, s.keeperA)
+	s.expectGenerations(s.path, s.keeperA)
 }
 
 func TestEndorsementDoesNotTrustTheWallClock(t *testing.T) {
@@ -209,7 +209,7 @@ func TestTallyInstallsAKeepersProposalAndKeepsEarlierEndorsements(t *testing.T) 
 func (s *testNetwork) requireEndorsementsForRelays() {
 	settings, err := installed.LoadSettings(s.tally)
 	assert.RequireNoError(s.t, err)
-	assert.RequireNoError(s.t, settings.EndorsedChain[1].VerifyEndorsements(settings.EndorsedChain[0]))
+	assert.RequireNoError(s.t, settings.EndorsedGenerations[1].VerifyEndorsements(settings.EndorsedGenerations[0]))
 }
 
 func TestTallyInstallsANewAddressAndKeepsTheEndorsements(t *testing.T) {
@@ -217,25 +217,25 @@ func TestTallyInstallsANewAddressAndKeepsTheEndorsements(t *testing.T) {
 	assert.RequireNoError(t, s.endorse(s.keeperA, s.keeperB, s.tally))
 	commandTime = proposalTime.AddDate(0, 0, 5)
 	for _, address := range []string{"moved:1", "moved-again:1"} {
-		chain := s.loadChain(s.path)
-		chain[1].Keepers[0].Address = address
-		assert.RequireNoError(t, installed.WriteNetwork(s.path, chain))
+		generations := s.loadGenerations(s.path)
+		generations[1].Keepers[0].Address = address
+		assert.RequireNoError(t, installed.WriteNetwork(s.path, generations))
 		assert.RequireNoError(t, s.install(s.tally, s.path))
-		assert.ExpectText(t, s.loadChain(s.tally.Network)[1].Keepers[0].Address, address)
+		assert.ExpectText(t, s.loadGenerations(s.tally.Network)[1].Keepers[0].Address, address)
 		s.requireEndorsementsForRelays()
 	}
 }
 
 func TestExportUpdatesTheGenerationInForce(t *testing.T) {
-	cfg, chain := configtest.NewNode(t, config.Keeper, 1), configtest.NewChain()
-	successor := *chain[0]
-	successor.Start, successor.Previous, successor.Tally = time.Now().AddDate(1, 0, 0).Unix(), chain[0].ComputeDigest(), configtest.NewCollector("tally", 4)
+	cfg, generations := configtest.NewNode(t, config.Keeper, 1), configtest.NewGenerations()
+	successor := *generations[0]
+	successor.Start, successor.Previous, successor.Tally = time.Now().AddDate(1, 0, 0).Unix(), generations[0].ComputeDigest(), configtest.NewCollector("tally", 4)
 	successor.Keepers = slices.Clone(successor.Keepers)
 	successor.Keepers[1].Address = "moved:1"
-	assert.RequireNoError(t, installed.WriteNetwork(cfg.Network, append(chain, &successor)))
+	assert.RequireNoError(t, installed.WriteNetwork(cfg.Network, append(generations, &successor)))
 	serveReport(t, cfg, &status.Report{Health: node.Health{Nodes: []node.CollectorNodes{
-		{PublicKey: chain[0].Tally.PublicKey, Addresses: []string{"a:1", "b:1", "c:1"}},
-		{PublicKey: chain[0].Keepers[1].PublicKey, Addresses: chain[0].Keepers[1].ListAddresses()},
+		{PublicKey: generations[0].Tally.PublicKey, Addresses: []string{"a:1", "b:1", "c:1"}},
+		{PublicKey: generations[0].Keepers[1].PublicKey, Addresses: generations[0].Keepers[1].ListAddresses()},
 	}}})
 	var output strings.Builder
 	assert.RequireNoError(t, ExportNetwork(t.Context(), &output, cfg, filepath.Join(t.TempDir(), "current.toml")))
@@ -248,7 +248,7 @@ func TestNodeThatHasMissedAnEndorsementCannotDropIt(t *testing.T) {
 	for keyNumber, role := range []config.Role{config.Tally, config.Keeper} {
 		stale := configtest.NewNode(t, role, keyNumber)
 		stale.NodeIndex = 1
-		addresses := []string{configtest.NewChain()[0].ListCollectors()[keyNumber].Address, "b:1", "c:1"}
+		addresses := []string{configtest.NewGenerations()[0].ListCollectors()[keyNumber].Address, "b:1", "c:1"}
 		configtest.WriteMembership(t, stale, network.SignMembership(configtest.NewKey(keyNumber), 1, addresses))
 		storeMembership(t, runningNodes[addresses[0]], configtest.NewKey(keyNumber), addresses...)
 		startNode(t, stale, "b:1")

@@ -67,7 +67,7 @@ func (r *Recorder) loadRound(id protocol.RoundID) (*Round, error) {
 	if err != nil {
 		return nil, err
 	}
-	round, err := protocol.ParseDescriptor(r.ledger.GetChain(), result.Descriptor)
+	round, err := protocol.ParseDescriptor(r.ledger.GetGenerations(), result.Descriptor)
 	if err != nil {
 		return nil, err
 	}

@@ -159,7 +159,7 @@ func TestOwnIdentityKeyWithoutASiblingsRunGetsNoRecord(t *testing.T) {
 
 func TestKeeperRefusesADraftWithAWeakerAudit(t *testing.T) {
 	builder := protocoltest.NewBuilder("test", 2, 128)
-	key := builder.Keys[builder.Chain[0].Keepers[1].PublicKey]
+	key := builder.Keys[builder.Generations[0].Keepers[1].PublicKey]
 	assert.RequireNoError(t, builder.BuildRound(t, roundID).CheckAudit(builder.Roster, key))
 	for _, test := range []struct {
 		change   func(*protocol.AuditParameters)

@@ -86,7 +86,7 @@ func TestCopiesKeepEveryVersion(t *testing.T) {
 	cfg := configtest.NewNode(t, config.Keeper, 1)
 	configtest.WriteFile(t, cfg.ApprovedDirectory+"/.revision-roster.csv", "1700000000000\n")
 	assert.RequireNoError(t, migrate.ImportInstalledFiles(cfg))
-	record := succession.Record{Decision: succession.Decision{}.Advance(0), Committed: configtest.NewChain()}
+	record := succession.Record{Decision: succession.Decision{}.Advance(0), Committed: configtest.NewGenerations()}
 	assert.RequireNoError(t, installed.Open(cfg).SaveNetworkRecord(record))
 	listVersions := func(cfg *config.Config) []int64 {
 		files, revisionErr := installed.Open(cfg).LoadNetwork()
@@ -119,7 +119,7 @@ func TestRestoreKeepsAMeasurementThatNeedsACorrection(t *testing.T) {
 
 func TestRelayBackupHoldsTheLearnedNetwork(t *testing.T) {
 	cfg := configtest.NewNode(t, config.Relay, 100)
-	assert.RequireNoError(t, errors.Join(installed.Open(cfg).WriteLearnedNetwork(protocol.NetworkUpdate{Successors: configtest.NewChain()}), storage.ReplaceFile(migrate.ListSourceCountPaths(cfg)[0], []byte("2\n"))))
+	assert.RequireNoError(t, errors.Join(installed.Open(cfg).WriteLearnedNetwork(protocol.NetworkUpdate{Successors: configtest.NewGenerations()}), storage.ReplaceFile(migrate.ListSourceCountPaths(cfg)[0], []byte("2\n"))))
 	restored := backUpAndRestore(t, cfg)
 	update, updateErr := installed.Open(restored).ReadLearnedNetwork()
 	sourceCount, err := migrate.ReadSourceCount(restored)

@@ -74,7 +74,7 @@ func (t collectorTable) buildCollector() network.Collector {
 const composedMark = "# Keep this line: names are in Unicode normalization form C."
 
 // LoadNetwork reads a network file. It does not verify endorsements: the operator who installs a file trusts it.
-func LoadNetwork(path string) (network.Chain, error) {
+func LoadNetwork(path string) (network.Generations, error) {
 	text, err := textfile.Read(path, textfile.MaxTOMLBytes)
 	if err != nil {
 		return nil, err
@@ -83,7 +83,7 @@ func LoadNetwork(path string) (network.Chain, error) {
 }
 
 // ParseNetwork is LoadNetwork for the text of the file at path.
-func ParseNetwork(path string, text []byte) (network.Chain, error) {
+func ParseNetwork(path string, text []byte) (network.Generations, error) {
 	if bytes.Contains(text, []byte(composedMark)) {
 		text = norm.NFC.Bytes(text)
 	}
@@ -95,17 +95,17 @@ func ParseNetwork(path string, text []byte) (network.Chain, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	chain := network.Chain{first}
+	generations := network.Generations{first}
 	for index, table := range file.Successors {
-		successor, err := table.buildGeneration(chain.GetLatest())
+		successor, err := table.buildGeneration(generations.GetLatest())
 		if err == nil {
-			chain, err = chain.Append(successor)
+			generations, err = generations.Append(successor)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("%s: successor %d: %w", path, index+1, err)
 		}
 	}
-	return chain, nil
+	return generations, nil
 }
 
 func (t *generationTable) buildGeneration(previous *network.Generation) (*network.Generation, error) {
@@ -220,10 +220,10 @@ func ValidateNewAddresses(addresses ...string) error {
 	return nil
 }
 
-// EncodeNetwork returns the text of a network file that LoadNetwork reads as chain.
-func EncodeNetwork(chain network.Chain) ([]byte, error) {
+// EncodeNetwork returns the text of a network file that LoadNetwork reads as generations.
+func EncodeNetwork(generations network.Generations) ([]byte, error) {
 	var tables []generationTable
-	for index, generation := range chain {
+	for index, generation := range generations {
 		if err := ValidateGeneration(generation); err != nil {
 			return nil, err
 		}
@@ -238,7 +238,7 @@ func EncodeNetwork(chain network.Chain) ([]byte, error) {
 		}
 		for endorserIndex, signature := range generation.Endorsements {
 			if index > 0 && len(signature) > 0 {
-				table.Endorsements[chain[index-1].ListCollectors()[endorserIndex].Name] = hex.EncodeToString(signature)
+				table.Endorsements[generations[index-1].ListCollectors()[endorserIndex].Name] = hex.EncodeToString(signature)
 			}
 		}
 		tables = append(tables, table)

@@ -16,27 +16,27 @@ import (
 
 var successorStart = time.Date(2027, 2, 1, 0, 0, 0, 0, time.UTC)
 
-func newChainWithSuccessor(t *testing.T) (chain network.Chain, text string) {
+func newGenerationsWithSuccessor(t *testing.T) (generations network.Generations, text string) {
 	t.Helper()
-	first := configtest.NewChain()[0]
+	first := configtest.NewGenerations()[0]
 	successor := &network.Generation{
 		Name: first.Name, Start: successorStart.Unix(), Previous: first.ComputeDigest(), Tally: first.Tally,
 		Keepers: []network.Collector{first.Keepers[1], configtest.NewCollector("keeper-c", 3)},
 	}
 	successor.Endorsements = [][]byte{nil, successor.Endorse(configtest.NewKey(1)), nil}
-	chain = network.Chain{first, successor}
-	encoded, err := config.EncodeNetwork(chain)
+	generations = network.Generations{first, successor}
+	encoded, err := config.EncodeNetwork(generations)
 	assert.RequireNoError(t, err)
-	return chain, string(encoded)
+	return generations, string(encoded)
 }
 
-func loadNetworkText(t *testing.T, text string) (network.Chain, error) {
+func loadNetworkText(t *testing.T, text string) (network.Generations, error) {
 	t.Helper()
 	return config.LoadNetwork(configtest.WriteFile(t, filepath.Join(t.TempDir(), "network.toml"), text))
 }
 
 func TestNetworkReadsOrdinarySpellingsAlike(t *testing.T) {
-	expected, text := newChainWithSuccessor(t)
+	expected, text := newGenerationsWithSuccessor(t)
 	key := expected[0].Tally.PublicKey.String()
 	for _, spelling := range []string{
 		text,
@@ -55,11 +55,11 @@ func TestNetworkReadsOrdinarySpellingsAlike(t *testing.T) {
 }
 
 func TestNetworkRefusesBadFiles(t *testing.T) {
-	chain, text := newChainWithSuccessor(t)
+	generations, text := newGenerationsWithSuccessor(t)
 	for _, test := range []struct{ before, after, expected string }{
 		{"address", "host", `network.toml:5: unknown key`},
-		{chain[0].Tally.PublicKey.String(), "abc", "network.toml:6:"},
-		{chain[0].Tally.PublicKey.String(), chain[0].Keepers[0].PublicKey.String(), "same name or public_key"},
+		{generations[0].Tally.PublicKey.String(), "abc", "network.toml:6:"},
+		{generations[0].Tally.PublicKey.String(), generations[0].Keepers[0].PublicKey.String(), "same name or public_key"},
 		{"127.0.0.1:0", "127.0.0.1", `address of "tally"`},
 		{"2027-02-01T00:00:00Z", "2027-02-01T00:00:00", "is not a time such as"},
 		{"2027-02-01T00:00:00Z", "1969-02-01", "not after its predecessor"},
@@ -71,10 +71,10 @@ func TestNetworkRefusesBadFiles(t *testing.T) {
 	}
 }
 
-func TestCheckChainRequiresTheConfiguredRole(t *testing.T) {
-	chain, _ := newChainWithSuccessor(t)
+func TestCheckGenerationsRequiresTheConfiguredRole(t *testing.T) {
+	generations, _ := newGenerationsWithSuccessor(t)
 	keeper := config.Config{Role: config.Keeper}
-	assert.RequireNoError(t, installed.CheckChain(&keeper, chain, configtest.NewKey(1).Public()))
-	assert.RequireNoError(t, installed.CheckChain(&keeper, chain, configtest.NewKey(3).Public()))
-	assert.ExpectError(t, installed.CheckChain(&keeper, chain, chain[0].Tally.PublicKey), "as a keeper")
+	assert.RequireNoError(t, installed.CheckGenerations(&keeper, generations, configtest.NewKey(1).Public()))
+	assert.RequireNoError(t, installed.CheckGenerations(&keeper, generations, configtest.NewKey(3).Public()))
+	assert.ExpectError(t, installed.CheckGenerations(&keeper, generations, generations[0].Tally.PublicKey), "as a keeper")
 }

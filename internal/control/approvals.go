@@ -105,7 +105,7 @@ func (n *Node) updateApprovals(kind approval.Kind, texts map[codec.Digest][]byte
 func (n *Node) Approve(kind approval.Kind, digest codec.Digest, text []byte, check func() error) error {
 	// A withdrawal is stored even if an invalid network file hides the siblings.
 	files, networkErr := n.LoadNetwork()
-	own, ownErr := n.resolveCollector(files.Chain, n.Key.Public())
+	own, ownErr := n.resolveCollector(files.Generations, n.Key.Public())
 	request := &protocol.ApprovalRequest{Kind: kind}
 	for _, sibling := range askNodes[protocol.ApprovalResponse](n, own, request) {
 		if err := cmp.Or(sibling.err, n.copyApprovals(kind, sibling)); err != nil {
@@ -190,16 +190,16 @@ func (n *Node) fetchText(kind approval.Kind, digest codec.Digest, sibling networ
 // or the zero value. It lets a node that is stopped or has not caught up approve a file on the right base.
 func (n *Node) FetchVersion(kind approval.Kind) approval.Version {
 	files, err := n.LoadNetwork()
-	if err != nil || files.Chain == nil {
+	if err != nil || files.Generations == nil {
 		return approval.Version{}
 	}
 	var usage ledger.Usage
 	request := &protocol.NetworkRequest{WitnessKind: kind}
-	for _, response := range listResponses(askEndpoints[protocol.NetworkResponse](n, n.listPresentEndpoints(files.Chain), request, probeTimeout)) {
+	for _, response := range listResponses(askEndpoints[protocol.NetworkResponse](n, n.listPresentEndpoints(files.Generations), request, probeTimeout)) {
 		if response.Witness == nil {
 			continue
 		}
-		if round, err := protocol.VerifyDescriptor(files.Chain, *response.Witness); err == nil {
+		if round, err := protocol.VerifyDescriptor(files.Generations, *response.Witness); err == nil {
 			usage = usage.Merge(round.GetFileVersion(kind), round, false)
 		}
 	}

@@ -11,14 +11,14 @@ import (
 )
 
 // Endorse signs the latest generation of proposed. A keeper's endorsement is pending, and changes no round. The tally's
-// commits the successor. Once the endorsement is stored, publish receives the chain with the new signature.
-func (n *Node) Endorse(proposed network.Chain, publish func(network.Chain) error) error {
+// commits the successor. Once the endorsement is stored, publish receives the generation list with the new signature.
+func (n *Node) Endorse(proposed network.Generations, publish func(network.Generations) error) error {
 	view, err := n.readNetwork()
 	if err != nil {
 		return err
 	}
 	previousCount := len(proposed) - 1
-	if previousCount == 0 || view.Chain.CountCommonGenerations(proposed) < previousCount {
+	if previousCount == 0 || view.Generations.CountCommonGenerations(proposed) < previousCount {
 		return errors.New("the file does not end in a successor of an installed generation; " +
 			"after a restore, run kalcount network install on the current network file")
 	}
@@ -28,49 +28,49 @@ func (n *Node) Endorse(proposed network.Chain, publish func(network.Chain) error
 	}
 	// Only the successor is taken from the file, because only the successor is shown to the operator.
 	successor := *proposed.GetLatest()
-	chain := append(slices.Clone(view.Chain[:previousCount]), &successor)
-	if known := view.GetEndorsedChain(); known.IsCommitted(previousCount) {
+	generations := append(slices.Clone(view.Generations[:previousCount]), &successor)
+	if known := view.GetEndorsedGenerations(); known.IsCommitted(previousCount) {
 		if !known[previousCount].IsSameProposal(&successor) {
 			return fmt.Errorf("%w; only kalcount network install, also at every relay, replaces it", succession.NewCommittedError(previousCount+1))
 		}
 		successor.Endorsements = known[previousCount].Endorsements
-		return cmp.Or(publish(chain), n.waitForDecision(view, false))
+		return cmp.Or(publish(generations), n.waitForDecision(view, false))
 	}
-	if chain.IsCommitted(previousCount) {
-		return cmp.Or(n.Install(chain), publish(chain))
+	if generations.IsCommitted(previousCount) {
+		return cmp.Or(n.Install(generations), publish(generations))
 	}
-	successor.Endorsements = make([][]byte, len(chain[previousCount-1].ListCollectors()))
+	successor.Endorsements = make([][]byte, len(generations[previousCount-1].ListCollectors()))
 	copy(successor.Endorsements, proposed.GetLatest().Endorsements)
 	successor.Endorsements[ownIndex] = successor.Endorse(n.Key)
-	return n.storeEndorsement(view, chain, publish)
+	return n.storeEndorsement(view, generations, publish)
 }
 
-// storeEndorsement checks and stores this collector's signature in the latest generation of chain, which is not committed.
-func (n *Node) storeEndorsement(view networkView, chain network.Chain, publish func(network.Chain) error) error {
-	base := chain[:len(chain)-1]
-	decision := succession.Decision{Chain: base, Endorsed: chain.GetLatest()}
-	if view.Chain.CountCommonGenerations(chain) == len(chain) {
-		decision.Chain = view.Chain
+// storeEndorsement checks and stores this collector's signature in the latest element of generations, which is not committed.
+func (n *Node) storeEndorsement(view networkView, generations network.Generations, publish func(network.Generations) error) error {
+	base := generations[:len(generations)-1]
+	decision := succession.Decision{Generations: base, Endorsed: generations.GetLatest()}
+	if view.Generations.CountCommonGenerations(generations) == len(generations) {
+		decision.Generations = view.Generations
 	}
-	if err := cmp.Or(n.checkSuccessor(view, base, decision.Endorsed), n.checkCertificates(view, decision.Chain)); err != nil {
+	if err := cmp.Or(n.checkSuccessor(view, base, decision.Endorsed), n.checkCertificates(view, decision.Generations)); err != nil {
 		return err
 	}
-	isReplacement := view.Decision.ExtendsChain(base) && !view.Decision.Endorses(decision.Endorsed)
+	isReplacement := view.Decision.ExtendsGenerations(base) && !view.Decision.Endorses(decision.Endorsed)
 	store := n.storeDecision
 	if base.GetLatest().Tally.PublicKey == n.Key.Public() {
 		store = func(view *networkView, intent succession.Decision) error {
-			return n.commitSuccessor(view, intent, chain)
+			return n.commitSuccessor(view, intent, generations)
 		}
-	} else if chain.IsCommitted(len(base)) {
+	} else if generations.IsCommitted(len(base)) {
 		return errors.New("the file has the tally's endorsement but lacks this keeper's: use the tally's file")
 	}
 	if err := store(&view, decision); err != nil {
 		return err
 	}
-	return cmp.Or(publish(chain), n.waitForDecision(view, isReplacement))
+	return cmp.Or(publish(generations), n.waitForDecision(view, isReplacement))
 }
 
-func (n *Node) checkSuccessor(view networkView, base network.Chain, successor *network.Generation) error {
+func (n *Node) checkSuccessor(view networkView, base network.Generations, successor *network.Generation) error {
 	progress, err := n.readProgress(view, base)
 	if err != nil {
 		return err
@@ -85,14 +85,14 @@ func (n *Node) checkSuccessor(view networkView, base network.Chain, successor *n
 		n.checkMoves(base, successor))
 }
 
-// commitSuccessor stores the tally's intent at a majority of its nodes, asks the keepers, and then installs chain.
-func (n *Node) commitSuccessor(view *networkView, intent succession.Decision, chain network.Chain) error {
-	if names := chain.ListMissingEndorsers(); len(names) > 0 {
+// commitSuccessor stores the tally's intent at a majority of its nodes, asks the keepers, and then installs generations.
+func (n *Node) commitSuccessor(view *networkView, intent succession.Decision, generations network.Generations) error {
+	if names := generations.ListMissingEndorsers(); len(names) > 0 {
 		return fmt.Errorf("the tally endorses last, and %q have not endorsed yet", names)
 	}
 	previous := view.Decision
-	previous.Chain = view.Chain
-	if open := previous.FindPending(chain[:len(chain)-1]); open != nil && !open.IsSameProposal(intent.Endorsed) {
+	previous.Generations = view.Generations
+	if open := previous.FindPending(generations[:len(generations)-1]); open != nil && !open.IsSameProposal(intent.Endorsed) {
 		return fmt.Errorf("the tally's endorsement of the successor at %s is unfinished: repeat it, or install the previous file",
 			open.FormatStart())
 	}
@@ -101,20 +101,20 @@ func (n *Node) commitSuccessor(view *networkView, intent succession.Decision, ch
 	}
 	err := n.waitForDecision(*view, true)
 	if err == nil {
-		err = n.confirmEndorsements(view.own, chain)
+		err = n.confirmEndorsements(view.own, generations)
 	}
 	if err != nil {
 		// An earlier intent stays, since its command may have committed at a node that does not answer.
 		return errors.Join(err, n.storeDecision(view, previous))
 	}
-	return n.storeDecision(view, succession.Decision{Chain: slices.Concat(chain, view.Chain[min(len(chain), len(view.Chain)):])})
+	return n.storeDecision(view, succession.Decision{Generations: slices.Concat(generations, view.Generations[min(len(generations), len(view.Generations)):])})
 }
 
-// confirmEndorsements checks that no keeper has withdrawn from the latest generation of chain, and that no node has a round
+// confirmEndorsements checks that no keeper has withdrawn from the latest element of generations, and that no node has a round
 // of the predecessor from its start on. Every node of each keeper must answer, so that one old disk hides no withdrawal.
-func (n *Node) confirmEndorsements(tally network.Collector, chain network.Chain) error {
-	base := chain[:len(chain)-1]
-	successor := chain.GetLatest()
+func (n *Node) confirmEndorsements(tally network.Collector, generations network.Generations) error {
+	base := generations[:len(generations)-1]
+	successor := generations.GetLatest()
 	answers := n.askEndpointsForNetwork(tally.ListEndpoints(), probeTimeout)
 	for _, entry := range base.GetLatest().Keepers {
 		keeper, err := n.resolveCollector(base, entry.PublicKey)
@@ -131,12 +131,12 @@ func (n *Node) confirmEndorsements(tally network.Collector, chain network.Chain)
 			answers = append(answers, a)
 		}
 		if !decision.Endorses(successor) {
-			return fmt.Errorf("%s has withdrawn from generation %d, or has lost it: it must endorse the file again", keeper.Name, len(chain))
+			return fmt.Errorf("%s has withdrawn from generation %d, or has lost it: it must endorse the file again", keeper.Name, len(generations))
 		}
 	}
 	var latestRound int64
 	for _, response := range listResponses(answers) {
-		if response.Chain.CountCommonGenerations(chain) < len(chain) {
+		if response.Generations.CountCommonGenerations(generations) < len(generations) {
 			latestRound = max(latestRound, response.Progress.Draft, response.Progress.Descriptor)
 		}
 	}

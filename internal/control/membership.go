@@ -21,9 +21,9 @@ type NodeChange struct {
 // nodePlanner holds the collector's latest memberships. The installed ones of a restored node can be older.
 type nodePlanner struct {
 	*Node
-	// chain is the installed one, and plannedChain also has the successor that the collector has endorsed.
-	chain, plannedChain network.Chain
-	memberships         network.Memberships
+	// generations is the installed one, and plannedGenerations also has the successor that the collector has endorsed.
+	generations, plannedGenerations network.Generations
+	memberships                     network.Memberships
 	// reported also has the records that only other collectors know.
 	reported network.Memberships
 	now      int64
@@ -38,18 +38,18 @@ func (n *Node) newNodePlanner(newAddress string, siblingAddresses ...string) (*n
 	if err := cmp.Or(networkErr, installedErr, knownErr); err != nil {
 		return nil, err
 	}
-	p := &nodePlanner{Node: n, chain: files.Chain, plannedChain: files.Chain, memberships: known, now: n.Now().Unix()}
-	if pending := files.Decision.FindPending(files.Chain); pending != nil && pending.Start > p.now {
-		p.plannedChain = append(slices.Clone(p.chain), pending)
+	p := &nodePlanner{Node: n, generations: files.Generations, plannedGenerations: files.Generations, memberships: known, now: n.Now().Unix()}
+	if pending := files.Decision.FindPending(files.Generations); pending != nil && pending.Start > p.now {
+		p.plannedGenerations = append(slices.Clone(p.generations), pending)
 	}
 	var others []network.Collector
-	for _, generation := range p.plannedChain[slices.Index(p.chain, p.chain.At(p.now)):] {
+	for _, generation := range p.plannedGenerations[slices.Index(p.generations, p.generations.At(p.now)):] {
 		for _, entry := range generation.ListCollectors() {
 			records, err := n.listMemberships(entry.PublicKey)
 			if err != nil {
 				return nil, err
 			}
-			others = append(others, p.plannedChain.ResolveCollector(entry.PublicKey, max(p.now, generation.Start), records))
+			others = append(others, p.plannedGenerations.ResolveCollector(entry.PublicKey, max(p.now, generation.Start), records))
 		}
 	}
 	if err := p.addSiblings(siblingAddresses); err != nil {
@@ -63,7 +63,7 @@ func (n *Node) newNodePlanner(newAddress string, siblingAddresses ...string) (*n
 			return nil, err
 		}
 	}
-	return p, p.reclaimSlot(p.chain.ResolveCollector(key, p.now, installed).ListAddresses()[n.Slot])
+	return p, p.reclaimSlot(p.generations.ResolveCollector(key, p.now, installed).ListAddresses()[n.Slot])
 }
 
 // addSiblings completes the list of a keeper whose files precede its growth. The record gets the lowest possible version, so that
@@ -74,7 +74,7 @@ func (p *nodePlanner) addSiblings(siblingAddresses []string) error {
 	}
 	key := p.Key.Public()
 	known := p.getCollector().ListAddresses()
-	if !p.chain.HasKeeper(key) || len(known) >= network.ReplicaCount || p.Slot >= len(known) {
+	if !p.generations.HasKeeper(key) || len(known) >= network.ReplicaCount || p.Slot >= len(known) {
 		return fmt.Errorf("--sibling is for the backup of a keeper with fewer than %d nodes, but this one lists %q", network.ReplicaCount, known)
 	}
 	if len(siblingAddresses) != network.ReplicaCount-1 {
@@ -85,7 +85,7 @@ func (p *nodePlanner) addSiblings(siblingAddresses []string) error {
 	for _, record := range p.memberships {
 		version = max(version, record.Version+1)
 	}
-	p.memberships = p.memberships.Merge(key, p.chain.FindAmendedGeneration(key, p.now).SignMembership(p.Key, version, addresses))
+	p.memberships = p.memberships.Merge(key, p.generations.FindAmendedGeneration(key, p.now).SignMembership(p.Key, version, addresses))
 	return network.ValidateAddresses(addresses)
 }
 
@@ -102,18 +102,18 @@ func (p *nodePlanner) learnMemberships() error {
 	}
 	siblings := listResponses(p.askForNetwork(p.getCollector()))
 	p.memberships = merge(siblings)
-	isKeeper := p.chain.HasKeeper(key)
+	isKeeper := p.generations.HasKeeper(key)
 	if isKeeper && len(siblings) > 0 {
 		return nil
 	}
-	otherNodes := slices.DeleteFunc(p.listPresentEndpoints(p.chain), func(other network.Collector) bool { return other.PublicKey == key })
+	otherNodes := slices.DeleteFunc(p.listPresentEndpoints(p.generations), func(other network.Collector) bool { return other.PublicKey == key })
 	p.reported = merge(listResponses(p.askEndpointsForNetwork(otherNodes, probeTimeout)))
 	if !isKeeper {
 		p.memberships = p.reported
 	}
 	for _, instant := range p.listInstants() {
-		own := p.plannedChain.ResolveCollector(key, instant, p.memberships).ListAddresses()
-		reported := p.plannedChain.ResolveCollector(key, instant, slices.Concat(p.memberships, p.reported)).ListAddresses()
+		own := p.plannedGenerations.ResolveCollector(key, instant, p.memberships).ListAddresses()
+		reported := p.plannedGenerations.ResolveCollector(key, instant, slices.Concat(p.memberships, p.reported)).ListAddresses()
 		if slices.Equal(own, reported) {
 			continue
 		}
@@ -134,7 +134,7 @@ func (p *nodePlanner) learnMemberships() error {
 
 // listInstants returns a Unix time for the entry in force, and one for that of the latest successor.
 func (p *nodePlanner) listInstants() []int64 {
-	return []int64{p.now, max(p.now, p.plannedChain.GetLatest().Start)}
+	return []int64{p.now, max(p.now, p.plannedGenerations.GetLatest().Start)}
 }
 
 // signAddresses adds a record for the entry at a Unix time, which supersedes every known one.
@@ -145,11 +145,11 @@ func (p *nodePlanner) signAddresses(instant int64, addresses []string) {
 		version = max(version, known.Version+1)
 	}
 	key := p.Key.Public()
-	p.memberships = p.memberships.Merge(key, p.plannedChain.FindAmendedGeneration(key, instant).SignMembership(p.Key, version, addresses))
+	p.memberships = p.memberships.Merge(key, p.plannedGenerations.FindAmendedGeneration(key, instant).SignMembership(p.Key, version, addresses))
 }
 
 func (p *nodePlanner) getCollector() network.Collector {
-	return p.chain.ResolveCollector(p.Key.Public(), p.now, p.memberships)
+	return p.generations.ResolveCollector(p.Key.Public(), p.now, p.memberships)
 }
 
 // reclaimSlot gives this node its slot back if it stems from a backup that precedes its own replacement.
@@ -177,7 +177,7 @@ func (p *nodePlanner) assignSlot(slot int, address string) (NodeChange, error) {
 	getAddress := func(addresses []string) string { return append(addresses, "")[min(slot, len(addresses))] }
 	formerAddress := getAddress(p.getCollector().ListAddresses())
 	for _, instant := range p.listInstants() {
-		addresses := p.plannedChain.ResolveCollector(key, instant, p.memberships).ListAddresses()
+		addresses := p.plannedGenerations.ResolveCollector(key, instant, p.memberships).ListAddresses()
 		if address == formerAddress || slot > len(addresses) || getAddress(addresses) != formerAddress {
 			continue
 		}
@@ -260,15 +260,15 @@ func (p *nodePlanner) replaceNode(slot int, address string) (NodeChange, error) 
 
 // copyMemberships keeps later records outside the state directory, for backups and for a start without that directory. It
 // omits them if they give this node's slot to another address: the installed records are how a node knows its own.
-func (n *Node) copyMemberships(chain network.Chain, received network.Memberships) error {
+func (n *Node) copyMemberships(generations network.Generations, received network.Memberships) error {
 	key := n.Key.Public()
 	installed, err := n.LoadMemberships()
 	received = slices.DeleteFunc(slices.Clone(received), func(record *network.Membership) bool { return !installed.Accepts(record) || record.Version == 0 })
 	if err != nil || len(received) == 0 {
 		return err
 	}
-	own := chain.ResolveCollector(key, n.Now().Unix(), installed).ListAddresses()
-	next := chain.ResolveCollector(key, n.Now().Unix(), installed.Merge(key, received...)).ListAddresses()
+	own := generations.ResolveCollector(key, n.Now().Unix(), installed).ListAddresses()
+	next := generations.ResolveCollector(key, n.Now().Unix(), installed.Merge(key, received...)).ListAddresses()
 	if n.Slot >= len(own) || slices.Index(next, own[n.Slot]) != n.Slot {
 		return nil
 	}

@@ -32,10 +32,10 @@ func (n *Node) askEndpointsForNetwork(endpoints []network.Collector, timeout tim
 
 // readNetwork copies the siblings' decisions, so that the command follows them.
 func (n *Node) readNetwork() (view networkView, err error) {
-	if view.NetworkFiles, err = n.LoadNetwork(); err != nil || view.Chain == nil {
+	if view.NetworkFiles, err = n.LoadNetwork(); err != nil || view.Generations == nil {
 		return view, err
 	}
-	if view.own, err = n.resolveCollector(view.Chain, n.Key.Public()); err != nil {
+	if view.own, err = n.resolveCollector(view.Generations, n.Key.Public()); err != nil {
 		return view, err
 	}
 	view.siblings = n.askForNetwork(view.own)
@@ -48,7 +48,7 @@ func (n *Node) readNetwork() (view networkView, err error) {
 	return view, err
 }
 
-// updateNetwork applies update to the node's files under the lock. The chain is written before the record, so a reader that
+// updateNetwork applies update to the node's files under the lock. The generation list is written before the record, so a reader that
 // finds the tally's endorsement finished also finds the successor.
 func (n *Node) updateNetwork(update func(*NetworkFiles) error) error {
 	return n.WithLock(func() error {
@@ -60,11 +60,11 @@ func (n *Node) updateNetwork(update func(*NetworkFiles) error) error {
 		if err := update(&next); err != nil {
 			return err
 		}
-		next.Committed = next.GetEndorsedChain().WithEndorsed(previous.GetEndorsedChain())
-		next.AddCommits(previous.GetEndorsedChain())
+		next.Committed = next.GetEndorsedGenerations().WithEndorsed(previous.GetEndorsedGenerations())
+		next.AddCommits(previous.GetEndorsedGenerations())
 		next.AddCommits(next.Committed)
-		if !hasEqualEncoding(next.Chain, previous.Chain) {
-			if err := n.SaveChain(next.Chain); err != nil {
+		if !hasEqualEncoding(next.Generations, previous.Generations) {
+			if err := n.SaveGenerations(next.Generations); err != nil {
 				return err
 			}
 		}
@@ -75,7 +75,7 @@ func (n *Node) updateNetwork(update func(*NetworkFiles) error) error {
 // copyNetwork adopts the committed successors of any node that has answered, and the decision of a sibling.
 func (n *Node) copyNetwork(source networkAnswer) error {
 	files, err := n.LoadNetwork()
-	if err != nil || source.err != nil || files.Chain.CountCommonGenerations(source.response.Chain) == 0 {
+	if err != nil || source.err != nil || files.Generations.CountCommonGenerations(source.response.Generations) == 0 {
 		return err
 	}
 	merge := func(files *NetworkFiles) error {
@@ -84,7 +84,7 @@ func (n *Node) copyNetwork(source networkAnswer) error {
 				return err
 			}
 		}
-		return n.mergeCommitted(files, n.removeForeignMoves(files, source.response.Chain))
+		return n.mergeCommitted(files, n.removeForeignMoves(files, source.response.Generations))
 	}
 	// Most polls find nothing new, and take no lock.
 	merged := files
@@ -96,14 +96,14 @@ func (n *Node) copyNetwork(source networkAnswer) error {
 
 // removeForeignMoves cuts remote before a successor that moves this keeper from or to several nodes, unless its operator has endorsed
 // that at one of its nodes. Whoever has one node's disk can sign an endorsement, and would receive the shares at the new address.
-func (n *Node) removeForeignMoves(files *NetworkFiles, remote network.Chain) network.Chain {
+func (n *Node) removeForeignMoves(files *NetworkFiles, remote network.Generations) network.Generations {
 	key := n.Key.Public()
 	memberships, _ := n.listMemberships(key) // The network files' addresses are then the only ones.
-	own := files.Chain.ResolveCollector(key, math.MaxInt64, memberships)
-	if !files.Chain.HasKeeper(key) {
+	own := files.Generations.ResolveCollector(key, math.MaxInt64, memberships)
+	if !files.Generations.HasKeeper(key) {
 		return remote
 	}
-	for index := len(files.Chain); index < len(remote); index++ {
+	for index := len(files.Generations); index < len(remote); index++ {
 		addresses := remote.ResolveCollector(key, remote[index].Start, memberships).ListAddresses()
 		movesSiblings := !slices.Equal(addresses, own.ListAddresses()) && max(len(addresses), len(own.ListAddresses())) > 1
 		if movesSiblings && !files.Decision.Endorsed.IsSameProposal(remote[index]) {
@@ -119,41 +119,41 @@ func (n *Node) mergeDecision(files *NetworkFiles, remote succession.Decision) er
 		return nil
 	}
 	files.Decision = merged
-	isAdopted, err := n.adoptChain(files, succession.AppendCommitted(merged.Chain, files.GetEndorsedChain()))
+	isAdopted, err := n.adoptGenerations(files, succession.AppendCommitted(merged.Generations, files.GetEndorsedGenerations()))
 	if !isAdopted {
-		// The sibling has missed a certificate. A later version makes it copy this node's chain.
+		// The sibling has missed a certificate. A later version makes it copy this node's generation list.
 		files.Decision = merged.Advance(n.Slot)
-		files.Decision.Chain = files.Chain
+		files.Decision.Generations = files.Generations
 	}
 	return err
 }
 
-func (n *Node) mergeCommitted(files *NetworkFiles, remote network.Chain) (err error) {
-	if extended := succession.AppendCommitted(files.Chain, remote); len(extended) > len(files.Chain) {
-		_, err = n.adoptChain(files, extended)
+func (n *Node) mergeCommitted(files *NetworkFiles, remote network.Generations) (err error) {
+	if extended := succession.AppendCommitted(files.Generations, remote); len(extended) > len(files.Generations) {
+		_, err = n.adoptGenerations(files, extended)
 	}
-	known := files.GetEndorsedChain()
+	known := files.GetEndorsedGenerations()
 	if completed := known.WithEndorsed(remote); !slices.Equal(completed, known) {
 		files.Committed = completed
 	}
 	return err
 }
 
-// adoptChain sets files.Chain, unless chain contradicts a stored certificate.
-func (n *Node) adoptChain(files *NetworkFiles, chain network.Chain) (isAdopted bool, _ error) {
-	progress, err := ledger.ReadProgress(n.GetState(), files.Chain)
-	if err != nil || succession.CheckCertificates(files.Chain, chain, progress) != nil {
+// adoptGenerations sets files.Generations, unless generations contradict a stored certificate.
+func (n *Node) adoptGenerations(files *NetworkFiles, generations network.Generations) (isAdopted bool, _ error) {
+	progress, err := ledger.ReadProgress(n.GetState(), files.Generations)
+	if err != nil || succession.CheckCertificates(files.Generations, generations, progress) != nil {
 		return false, err
 	}
-	files.Chain = chain
+	files.Generations = generations
 	return true, nil
 }
 
-// readProgress returns the progress of the rounds of chain, by this node and the siblings that have the same chain.
-func (n *Node) readProgress(view networkView, chain network.Chain) (succession.Progress, error) {
-	progress, err := ledger.ReadProgress(n.GetState(), chain)
+// readProgress returns the progress of the rounds of generations, by this node and the siblings that have the same generation list.
+func (n *Node) readProgress(view networkView, generations network.Generations) (succession.Progress, error) {
+	progress, err := ledger.ReadProgress(n.GetState(), generations)
 	for _, sibling := range listResponses(view.siblings) {
-		if sibling.Chain.GetLatest().ComputeDigest() == chain.GetLatest().ComputeDigest() {
+		if sibling.Generations.GetLatest().ComputeDigest() == generations.GetLatest().ComputeDigest() {
 			progress.Descriptor = max(progress.Descriptor, sibling.Progress.Descriptor)
 			progress.Certificate = max(progress.Certificate, sibling.Progress.Certificate)
 			progress.Result = max(progress.Result, sibling.Progress.Result)
@@ -162,24 +162,24 @@ func (n *Node) readProgress(view networkView, chain network.Chain) (succession.P
 	return progress, err
 }
 
-// checkCertificates refuses a chain that contradicts a certificate of this node or of a sibling, or a result that a collector
+// checkCertificates refuses a generation list that contradicts a certificate of this node or of a sibling, or a result that a collector
 // of a dropped generation supplies. A collector that has left and stopped holds none of its successor's.
-func (n *Node) checkCertificates(view networkView, chain network.Chain) error {
-	progress, err := n.readProgress(view, view.Chain)
-	for _, dropped := range view.Chain[view.Chain.CountCommonGenerations(chain):] {
+func (n *Node) checkCertificates(view networkView, generations network.Generations) error {
+	progress, err := n.readProgress(view, view.Generations)
+	for _, dropped := range view.Generations[view.Generations.CountCommonGenerations(generations):] {
 		for _, entry := range dropped.ListCollectors() {
 			if err == nil && progress.Certificate < dropped.Start && dropped.Start <= n.Now().Unix() {
-				entry, err = n.resolveCollector(view.Chain, entry.PublicKey)
-				progress.Certificate = max(progress.Certificate, n.fetchLatestResult(view.Chain, entry))
+				entry, err = n.resolveCollector(view.Generations, entry.PublicKey)
+				progress.Certificate = max(progress.Certificate, n.fetchLatestResult(view.Generations, entry))
 			}
 		}
 	}
-	return cmp.Or(err, succession.CheckCertificates(view.Chain, chain, progress))
+	return cmp.Or(err, succession.CheckCertificates(view.Generations, generations, progress))
 }
 
-// fetchLatestResult returns the start of the collector's latest round with a result, if that verifies with chain, or else 0.
+// fetchLatestResult returns the start of the collector's latest round with a result, if that verifies with generations, or else 0.
 // It uses the requests that a former collector may send too.
-func (n *Node) fetchLatestResult(chain network.Chain, collector network.Collector) int64 {
+func (n *Node) fetchLatestResult(generations network.Generations, collector network.Collector) int64 {
 	for _, a := range askNodes[protocol.SyncResponse](n, collector, new(protocol.SyncRequest)) {
 		if a.err != nil {
 			continue
@@ -191,7 +191,7 @@ func (n *Node) fetchLatestResult(chain network.Chain, collector network.Collecto
 			}
 		}
 		if fetched := askNode[protocol.Evidence](n, a.node, request, transferTimeout); fetched.err == nil {
-			if round, _, err := protocol.VerifyResult(chain, fetched.response.Result); err == nil {
+			if round, _, err := protocol.VerifyResult(generations, fetched.response.Result); err == nil {
 				return int64(round.ID)
 			}
 		}
@@ -199,15 +199,15 @@ func (n *Node) fetchLatestResult(chain network.Chain, collector network.Collecto
 	return 0
 }
 
-// storeDecision installs decision.Chain, and stores decision as the next after that of view, which it updates.
+// storeDecision installs decision.Generations, and stores decision as the next after that of view, which it updates.
 func (n *Node) storeDecision(view *networkView, decision succession.Decision) error {
 	return n.updateNetwork(func(files *NetworkFiles) error {
-		if !view.Decision.Version.Includes(files.Decision.Version) || len(files.Chain) != len(view.Chain) {
+		if !view.Decision.Version.Includes(files.Decision.Version) || len(files.Generations) != len(view.Generations) {
 			return errors.New("the network file has changed during the command: repeat it")
 		}
 		decision.Version = files.Decision.Version
 		files.Decision = decision.Advance(n.Slot)
-		files.Chain = decision.Chain
+		files.Generations = decision.Generations
 		view.NetworkFiles = *files
 		return nil
 	})
@@ -215,7 +215,7 @@ func (n *Node) storeDecision(view *networkView, decision succession.Decision) er
 
 // waitForDecision is waitForCopies for the decision of view.
 func (n *Node) waitForDecision(view networkView, isWithdrawal bool) error {
-	own, err := n.resolveCollector(view.Chain, n.Key.Public())
+	own, err := n.resolveCollector(view.Generations, n.Key.Public())
 	if err != nil {
 		return err
 	}

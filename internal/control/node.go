@@ -28,27 +28,29 @@ const (
 	copyTimeout = 20 * time.Second
 )
 
-// NetworkFiles is a node's network file with its record. Chain is nil before the first installation.
+// NetworkFiles is a node's network file with its record. Generations is nil before the first installation.
 type NetworkFiles struct {
-	Chain network.Chain
+	Generations network.Generations
 	succession.Record
 }
 
-// GetEndorsedChain returns Chain with each committed successor in the form that its endorsements cover.
-func (f NetworkFiles) GetEndorsedChain() network.Chain { return f.Chain.WithEndorsed(f.Committed) }
+// GetEndorsedGenerations returns Generations with each committed successor in the form that its endorsements cover.
+func (f NetworkFiles) GetEndorsedGenerations() network.Generations {
+	return f.Generations.WithEndorsed(f.Committed)
+}
 
 // BuildSettings returns a collector's settings without its memberships and approvals.
 func (f NetworkFiles) BuildSettings() *node.Settings {
-	return &node.Settings{Chain: f.Chain, EndorsedChain: f.GetEndorsedChain(), PendingSuccessor: f.Decision.FindPending(f.Chain)}
+	return &node.Settings{Generations: f.Generations, EndorsedGenerations: f.GetEndorsedGenerations(), PendingSuccessor: f.Decision.FindPending(f.Generations)}
 }
 
 // Files is a node's directory. Each write is durable and atomic.
 type Files interface {
 	// WithLock calls change while no other process changes the files.
 	WithLock(change func() error) error
-	// LoadNetwork reads the record before the chain.
+	// LoadNetwork reads the record before the generation list.
 	LoadNetwork() (NetworkFiles, error)
-	SaveChain(network.Chain) error
+	SaveGenerations(network.Generations) error
 	SaveNetworkRecord(succession.Record) error
 	LoadMemberships() (network.Memberships, error)
 	SaveMemberships(network.Memberships) error
@@ -132,8 +134,8 @@ func decodeReply[Response any](reply Reply) (*Response, error) {
 	case *protocol.Refusal:
 		err = message
 	case *protocol.NetworkResponse:
-		if err = message.Chain.Validate(); err == nil && len(message.Decision.Chain) > 0 {
-			err = message.Decision.Chain.Validate()
+		if err = message.Generations.Validate(); err == nil && len(message.Decision.Generations) > 0 {
+			err = message.Decision.Generations.Validate()
 		}
 	}
 	if err != nil {
@@ -181,15 +183,15 @@ func (n *Node) listMemberships(key identity.PublicKey) (network.Memberships, err
 }
 
 // resolveCollector returns the entry of key with the addresses in force, or the zero value.
-func (n *Node) resolveCollector(chain network.Chain, key identity.PublicKey) (network.Collector, error) {
+func (n *Node) resolveCollector(generations network.Generations, key identity.PublicKey) (network.Collector, error) {
 	memberships, err := n.listMemberships(key)
-	return chain.ResolveCollector(key, n.Now().Unix(), memberships), err
+	return generations.ResolveCollector(key, n.Now().Unix(), memberships), err
 }
 
-// listPresentEndpoints returns every node of the generation of chain that is in force.
-func (n *Node) listPresentEndpoints(chain network.Chain) (endpoints []network.Collector) {
-	for _, entry := range chain.At(n.Now().Unix()).ListCollectors() {
-		collector, _ := n.resolveCollector(chain, entry.PublicKey) // The network file's addresses are then the only ones.
+// listPresentEndpoints returns every node of the element of generations that is in force.
+func (n *Node) listPresentEndpoints(generations network.Generations) (endpoints []network.Collector) {
+	for _, entry := range generations.At(n.Now().Unix()).ListCollectors() {
+		collector, _ := n.resolveCollector(generations, entry.PublicKey) // The network file's addresses are then the only ones.
 		endpoints = append(endpoints, collector.ListEndpoints()...)
 	}
 	return endpoints

@@ -22,30 +22,30 @@ type Proposal struct {
 	IsForced bool
 }
 
-// Propose returns the collector's chain with a successor, which has the addresses that this node knows. It stores nothing new.
-func (n *Node) Propose(proposal Proposal) (network.Chain, error) {
+// Propose returns the collector's generations with a successor, which has the addresses that this node knows. It stores nothing new.
+func (n *Node) Propose(proposal Proposal) (network.Generations, error) {
 	view, err := n.readNetwork()
 	if err != nil {
 		return nil, err
 	}
-	progress, err := n.readProgress(view, view.Chain)
+	progress, err := n.readProgress(view, view.Generations)
 	if err != nil {
 		return nil, err
 	}
-	base := succession.FindExtensiblePrefix(view.Chain, progress)
-	successor, err := n.buildSuccessor(base, view.Chain.GetLatest(), proposal)
+	base := succession.FindExtensiblePrefix(view.Generations, progress)
+	successor, err := n.buildSuccessor(base, view.Generations.GetLatest(), proposal)
 	if err != nil {
 		return nil, err
 	}
-	if len(base) < len(view.Chain) {
-		hasNewTally := view.Chain.FindEntryGeneration(successor.Tally.PublicKey, proposal.Start) == nil
+	if len(base) < len(view.Generations) {
+		hasNewTally := view.Generations.FindEntryGeneration(successor.Tally.PublicKey, proposal.Start) == nil
 		if !hasNewTally && !proposal.IsForced {
 			return nil, fmt.Errorf("generation %d starts at %s and has no result yet: propose the next change after that; "+
-				"if it cannot run, --force replaces it", len(base)+1, view.Chain[len(base)].FormatStart())
+				"if it cannot run, --force replaces it", len(base)+1, view.Generations[len(base)].FormatStart())
 		}
 		fmt.Fprintf(n.Output, "The successor replaces the installed generation %d, which has no result at this node.\n", len(base)+1)
 	}
-	chain, err := base.Append(successor)
+	generations, err := base.Append(successor)
 	if err := cmp.Or(err, n.checkMoves(base, successor), succession.CheckTransition(base.GetLatest(), successor)); err != nil {
 		return nil, err
 	}
@@ -54,11 +54,11 @@ func (n *Node) Propose(proposal Proposal) (network.Chain, error) {
 	} else if err != nil {
 		fmt.Fprintln(n.Output, "Only kalcount network install accepts this file. If the replaced collectors return, a round can have two results.")
 	}
-	return chain, nil
+	return generations, nil
 }
 
 // buildSuccessor applies proposal to the latest generation of base. latest is that generation, or one that the successor replaces.
-func (n *Node) buildSuccessor(base network.Chain, latest *network.Generation, proposal Proposal) (*network.Generation, error) {
+func (n *Node) buildSuccessor(base network.Generations, latest *network.Generation, proposal Proposal) (*network.Generation, error) {
 	previous := base.GetLatest()
 	var current []network.Collector
 	for _, entry := range previous.ListCollectors() {
@@ -95,7 +95,7 @@ func (n *Node) buildSuccessor(base network.Chain, latest *network.Generation, pr
 }
 
 // checkMoves refuses to move a present collector to fewer nodes, because its open rounds need every slot.
-func (n *Node) checkMoves(base network.Chain, successor *network.Generation) error {
+func (n *Node) checkMoves(base network.Generations, successor *network.Generation) error {
 	for _, moved := range successor.ListCollectors() {
 		if !slices.Contains(successor.Moved, moved.PublicKey) || !base.GetLatest().HasCollector(moved.PublicKey) {
 			continue

@@ -31,8 +31,8 @@ type Replicator struct {
 	// GetLatestDraft is nil on a keeper.
 	GetLatestDraft func() protocol.RoundID
 
-	// fetchedChains identifies the other nodes' chains at the latest complete PollSuccessors.
-	fetchedChains codec.Digest
+	// fetchedGenerations identifies the other nodes' generation lists at the latest complete PollSuccessors.
+	fetchedGenerations codec.Digest
 
 	mutex       sync.Mutex
 	differences [network.MaxTallyNodeCount]difference
@@ -84,7 +84,7 @@ func (n *Node) AnswerNetworkRequest(peer identity.PublicKey, request *protocol.N
 		return protocol.Refuse(protocol.Unavailable, "the node cannot read its network file or its memberships")
 	}
 	response := &protocol.NetworkResponse{
-		Slot: n.Slot, Chain: files.GetEndorsedChain(), Decision: files.Decision, Progress: progress, Memberships: memberships,
+		Slot: n.Slot, Generations: files.GetEndorsedGenerations(), Decision: files.Decision, Progress: progress, Memberships: memberships,
 		CommittedDigests: files.CommittedDigests,
 	}
 	if slices.Contains(approval.Kinds, request.WitnessKind) {
@@ -96,15 +96,15 @@ func (n *Node) AnswerNetworkRequest(peer identity.PublicKey, request *protocol.N
 
 // PollSuccessors fetches the committed successors that the ledger's polls have revealed at other nodes.
 func (r *Replicator) PollSuccessors() error {
-	nodes, digest := r.Ledger.ListNodesWithOtherChain()
-	digest = codec.HashValue([]any{digest, r.Ledger.GetChain().GetLatest().ComputeDigest()})
-	if len(nodes) == 0 || digest == r.fetchedChains {
-		r.fetchedChains = digest
+	nodes, digest := r.Ledger.ListNodesWithOtherGenerations()
+	digest = codec.HashValue([]any{digest, r.Ledger.GetGenerations().GetLatest().ComputeDigest()})
+	if len(nodes) == 0 || digest == r.fetchedGenerations {
+		r.fetchedGenerations = digest
 		return nil
 	}
 	isComplete, err := r.FetchSuccessors(nodes, r.Ledger.GetTiming().SyncTimeout)
 	if isComplete {
-		r.fetchedChains = digest
+		r.fetchedGenerations = digest
 	}
 	return err
 }
@@ -118,14 +118,14 @@ func (n *Node) FetchSuccessors(nodes []network.Collector, timeout time.Duration)
 	return err == nil && len(listResponses(answers)) == len(answers), err
 }
 
-// WithLatestChain installs the committed successors that the other nodes of the generation in force have, and then calls change
+// WithLatestGenerations installs the committed successors that the other nodes of the generation in force have, and then calls change
 // with the lock. A successor that a restore has lost would end a membership that change signs.
-func (n *Node) WithLatestChain(change func() error) error {
+func (n *Node) WithLatestGenerations(change func() error) error {
 	files, err := n.LoadNetwork()
 	if err != nil {
 		return err
 	}
-	if _, err := n.FetchSuccessors(n.listPresentEndpoints(files.Chain), probeTimeout); err != nil {
+	if _, err := n.FetchSuccessors(n.listPresentEndpoints(files.Generations), probeTimeout); err != nil {
 		return err
 	}
 	return n.WithLock(change)
@@ -150,19 +150,19 @@ func (r *Replicator) PollSibling(slot int) {
 }
 
 func (r *Replicator) pollNetwork(sibling network.Collector, slot int) *node.Problem {
-	chain := r.Ledger.GetChain()
-	err := r.copyMemberships(chain, r.Ledger.ListMembershipsOf(r.Key.Public()))
+	generations := r.Ledger.GetGenerations()
+	err := r.copyMemberships(generations, r.Ledger.ListMembershipsOf(r.Key.Public()))
 	a := askNode[protocol.NetworkResponse](r.Node, sibling, new(protocol.NetworkRequest), r.Ledger.GetTiming().SyncTimeout)
 	if a.err == nil {
-		err = cmp.Or(err, r.copyMemberships(chain, a.response.Memberships), r.copyNetwork(a))
+		err = cmp.Or(err, r.copyMemberships(generations, a.response.Memberships), r.copyNetwork(a))
 	}
 	const command = "kalcount network install"
 	if err != nil {
 		return newDifference(command, "This node cannot store the network file or the membership of node %d (%s): %v.", slot, sibling.Address, err)
 	}
-	if own := chain.GetLatest().ComputeDigest(); a.err == nil && a.response.Chain.GetLatest().ComputeDigest() != own {
+	if own := generations.GetLatest().ComputeDigest(); a.err == nil && a.response.Generations.GetLatest().ComputeDigest() != own {
 		return newDifference(command, "The latest network.toml has the digest %.12s at node %d (%s), and %.12s at this node.",
-			a.response.Chain.GetLatest().ComputeDigest(), slot, sibling.Address, own)
+			a.response.Generations.GetLatest().ComputeDigest(), slot, sibling.Address, own)
 	}
 	return nil
 }

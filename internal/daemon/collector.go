@@ -84,7 +84,7 @@ func (d *daemon) startCollector(ctx context.Context) (node.Machine, error) {
 		d.services.Go(func() { rosters.Run(ctx) })
 	}
 
-	source := web.Source{Ledger: machine.GetLedger(), GetHealth: machine.GetHealth, GetChain: machine.GetLedger().GetChain}
+	source := web.Source{Ledger: machine.GetLedger(), GetHealth: machine.GetHealth, GetGenerations: machine.GetLedger().GetGenerations}
 	checker := &web.ResultChecker{Source: source}
 	getReport := func() *status.Report { return d.buildCollectorReport(machine, rosters, checker) }
 	d.serveStatus(listeners, getReport)

@@ -35,7 +35,7 @@ func (m mockPeer) Handle(_ identity.PublicKey, _ protocol.Message, respond func(
 
 // startMockPeer returns options with which a keeper reaches peer, as its sibling or as the tally, and no other node.
 func startMockPeer(t *testing.T, peer mockPeer, isSibling bool) Options {
-	key, peerAddress := configtest.NewKey(0), configtest.NewChain()[0].Tally.Address
+	key, peerAddress := configtest.NewKey(0), configtest.NewGenerations()[0].Tally.Address
 	if isSibling {
 		key, peerAddress = configtest.NewKey(1), siblingAddress
 	}

@@ -71,15 +71,15 @@ func TestNodesFollowEachOthersFilesAndNameAnEditedOne(t *testing.T) {
 	assert.RequireNoError(t, err)
 	nextVersion := previous.Memberships[0].Version + 1
 	configtest.WriteMembership(t, second, network.SignMembership(configtest.NewKey(1), nextVersion, []string{firstAddress, secondAddress, "127.0.0.11:0"}))
-	chain := configtest.NewChain()
-	chain[0].Tally.Address = "127.0.0.20:0"
-	assert.RequireNoError(t, installed.WriteNetwork(directory+"/moved.toml", chain))
+	generations := configtest.NewGenerations()
+	generations[0].Tally.Address = "127.0.0.20:0"
+	assert.RequireNoError(t, installed.WriteNetwork(directory+"/moved.toml", generations))
 	assert.ExpectError(t, admin.InstallNetwork(t.Context(), io.Discard, second, directory+"/moved.toml"), "is stored at this node")
 	assert.RequireNoError(t, os.RemoveAll(first.StateDirectory))
 	siblings.startNode(t, first, firstAddress)
 	waitForReport(t, first, func(*status.Report) bool {
 		settings, err := installed.LoadSettings(first)
-		return err == nil && settings.Memberships[0].Version == nextVersion && settings.Chain[0].Tally.Address == chain[0].Tally.Address
+		return err == nil && settings.Memberships[0].Version == nextVersion && settings.Generations[0].Tally.Address == generations[0].Tally.Address
 	})
 
 	// An edit of the configured file is an approval, and one of a stored file is an error.

@@ -16,7 +16,7 @@ func TestSearchTriesMembersBeforeReplacedAddresses(t *testing.T) {
 	peers, start := nodetest.NewPeers(t), time.Unix(1_800_000_000, 0)
 	env, runtime := nodetest.NewEnvironment(nodetest.GetRelayKey(0), nodetest.NewStore(), peers.BuildSettings(), start)
 	selector := failover.Selector{Env: env}
-	selector.UpdatePlan(peers.Chain[0].Tally, network.SignMembership(peers.GetTallyKey(), 1, []string{"a.example:1", "b.example:1", "c.example:1"}), nil)
+	selector.UpdatePlan(peers.Generations[0].Tally, network.SignMembership(peers.GetTallyKey(), 1, []string{"a.example:1", "b.example:1", "c.example:1"}), nil)
 	addresses := selector.ListAddresses()
 	selector.BeginProbe(addresses[2])
 	runtime.SetTime(start.Add(2 * time.Second))
@@ -31,7 +31,7 @@ func TestSearchTriesMembersBeforeReplacedAddresses(t *testing.T) {
 		}
 		runtime.SetTime(runtime.Now().Add(time.Second))
 	}
-	if expected := []string{addresses[0], addresses[1], peers.Chain[0].Tally.Address}; !slices.Equal(probed, expected) {
+	if expected := []string{addresses[0], addresses[1], peers.Generations[0].Tally.Address}; !slices.Equal(probed, expected) {
 		t.Errorf("the search probed %q within 3 s, expected %q", probed, expected)
 	}
 }
@@ -40,7 +40,7 @@ func TestOneSlowAnswerDoesNotLengthenTheProbeTimeout(t *testing.T) {
 	peers, start := nodetest.NewPeers(t), time.Unix(1_800_000_000, 0)
 	env, runtime := nodetest.NewEnvironment(nodetest.GetRelayKey(0), nodetest.NewStore(), peers.BuildSettings(), start)
 	selector := failover.Selector{Env: env}
-	selector.UpdatePlan(peers.Chain[0].Tally, network.SignMembership(peers.GetTallyKey(), 1, []string{"a.example:1", "b.example:1", "c.example:1"}), nil)
+	selector.UpdatePlan(peers.Generations[0].Tally, network.SignMembership(peers.GetTallyKey(), 1, []string{"a.example:1", "b.example:1", "c.example:1"}), nil)
 	address := selector.ListAddresses()[0]
 	for _, roundTrip := range []time.Duration{10 * time.Millisecond, 900 * time.Millisecond} {
 		selector.BeginProbe(address)
@@ -58,7 +58,7 @@ func TestForwardClockStepDoesNotLengthenTheDialInterval(t *testing.T) {
 	peers := nodetest.NewPeers(t)
 	env, runtime := nodetest.NewEnvironment(nodetest.GetRelayKey(0), nodetest.NewStore(), peers.BuildSettings(), time.Unix(1_800_000_000, 0))
 	selector := failover.Selector{Env: env}
-	selector.UpdatePlan(peers.Chain[0].Tally, nil, nil)
+	selector.UpdatePlan(peers.Generations[0].Tally, nil, nil)
 	for range 3 {
 		addresses := selector.Step(node.NewAlarm(runtime.Now(), time.Minute), time.Time{}, false)
 		if len(addresses) != 1 {
@@ -75,8 +75,8 @@ func TestSilentAddressesDoNotDelayTheDialsOfAThird(t *testing.T) {
 	peers := nodetest.NewPeers(t)
 	env, runtime := nodetest.NewEnvironment(nodetest.GetRelayKey(0), nodetest.NewStore(), peers.BuildSettings(), time.Unix(1_800_000_000, 0))
 	selector := failover.Selector{Env: env}
-	refusingAddress := peers.Chain[0].Tally.Address
-	selector.UpdatePlan(peers.Chain[0].Tally, network.SignMembership(peers.GetTallyKey(), 1, []string{"a.example:1", "b.example:1", refusingAddress}), nil)
+	refusingAddress := peers.Generations[0].Tally.Address
+	selector.UpdatePlan(peers.Generations[0].Tally, network.SignMembership(peers.GetTallyKey(), 1, []string{"a.example:1", "b.example:1", refusingAddress}), nil)
 	dialCount := 0
 	for range 200 {
 		for _, address := range selector.Step(node.NewAlarm(runtime.Now(), time.Minute), time.Time{}, false) {

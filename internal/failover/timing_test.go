@@ -18,7 +18,7 @@ func TestProbeBehindAnUploadWaitsForIt(t *testing.T) {
 			return max(runtime.Now().Sub(start)-progressTime, 0), progressTime > 0
 		}
 		selector := failover.Selector{Env: env}
-		selector.UpdatePlan(peers.Chain[0].Tally, network.SignMembership(peers.GetTallyKey(), 1, []string{"a.example:1", "b.example:1", "c.example:1"}), nil)
+		selector.UpdatePlan(peers.Generations[0].Tally, network.SignMembership(peers.GetTallyKey(), 1, []string{"a.example:1", "b.example:1", "c.example:1"}), nil)
 		selector.BeginProbe(selector.ListAddresses()[0])
 		selector.EndProbe(selector.ListAddresses()[0], nil, false)
 		for selector.Address != "" {
@@ -38,7 +38,7 @@ func TestLateAnswerReturnsAQueuedRelayToItsNode(t *testing.T) {
 		peers, start := nodetest.NewPeers(t), time.Unix(1_800_000_000, 0)
 		env, runtime := nodetest.NewEnvironment(nodetest.GetRelayKey(0), nodetest.NewStore(), peers.BuildSettings(), start)
 		selector := failover.Selector{Env: env}
-		selector.UpdatePlan(peers.Chain[0].Tally, network.SignMembership(peers.GetTallyKey(), 1, []string{"a.example:1", "b.example:1", "c.example:1"}), nil)
+		selector.UpdatePlan(peers.Generations[0].Tally, network.SignMembership(peers.GetTallyKey(), 1, []string{"a.example:1", "b.example:1", "c.example:1"}), nil)
 		addresses := selector.ListAddresses()
 		selector.BeginProbe(addresses[0])
 		selector.EndProbe(addresses[0], nil, false)
@@ -60,8 +60,8 @@ func TestDialIntervalKeepsItsLimitAfterTheLastRound(t *testing.T) {
 	round := peers.BuildRound(t, nodetest.RoundID)
 	env, runtime := nodetest.NewEnvironment(nodetest.GetRelayKey(0), nodetest.NewStore(), peers.BuildSettings(), round.ID.Time())
 	selector := failover.Selector{Env: env}
-	selector.UpdatePlan(peers.Chain[0].Tally, nil, round)
-	selector.UpdatePlan(peers.Chain[0].Tally, nil, nil)
+	selector.UpdatePlan(peers.Generations[0].Tally, nil, round)
+	selector.UpdatePlan(peers.Generations[0].Tally, nil, nil)
 	for end := runtime.Now().Add(10 * time.Minute); runtime.Now().Before(end); {
 		alarm := node.NewAlarm(runtime.Now(), time.Hour)
 		if addresses := selector.Step(alarm, time.Time{}, true); len(addresses) > 0 {

@@ -45,10 +45,10 @@ func ApproveSigned(cfg *config.Config, text []byte, now time.Time, base approval
 	if err != nil {
 		return false, err
 	}
-	chain, err := config.LoadNetwork(cfg.Network)
+	generations, err := config.LoadNetwork(cfg.Network)
 	if err != nil {
 		return false, err
-	} else if named, own := roster.FindNetwork(text), chain[0].ComputeDigest().String(); named != "" && named != own {
+	} else if named, own := roster.FindNetwork(text), generations[0].ComputeDigest().String(); named != "" && named != own {
 		return false, fmt.Errorf("the roster is signed for the network whose first generation is %.12s, expected %.12s", named, own)
 	}
 	// Following it would block every roster that is signed before that time.

@@ -27,7 +27,7 @@ func TestRootLeavesEveryFileToTheNodesUser(t *testing.T) {
 	directory := filepath.Dir(cfg.Path)
 	assert.RequireNoError(t, filepath.WalkDir(directory, func(path string, _ fs.DirEntry, _ error) error { return os.Chown(path, userID, userID) }))
 	assert.RequireNoError(t, installed.Open(cfg).WithLock(func() error {
-		return installed.Open(cfg).SaveChain(configtest.NewChain())
+		return installed.Open(cfg).SaveGenerations(configtest.NewGenerations())
 	}))
 	installedtest.Approve(t, cfg, approval.Roster, configtest.FormatRoster(13), time.Now())
 	assert.RequireNoError(t, storage.CreateDirectory(directory+"/nodes/new", func(path string) error { return storage.CreateFile(path+"/key", nil, 0o600) }))

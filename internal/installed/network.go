@@ -26,15 +26,15 @@ func (d Directory) LoadNetwork() (files control.NetworkFiles, err error) {
 			return files, err
 		}
 	}
-	if files.Chain, err = config.LoadNetwork(d.config.Network); errors.Is(err, fs.ErrNotExist) {
+	if files.Generations, err = config.LoadNetwork(d.config.Network); errors.Is(err, fs.ErrNotExist) {
 		return files, nil
 	}
 	return files, err
 }
 
-// SaveChain implements control.Files.
-func (d Directory) SaveChain(chain network.Chain) error {
-	text, err := config.EncodeNetwork(chain)
+// SaveGenerations implements control.Files.
+func (d Directory) SaveGenerations(generations network.Generations) error {
+	text, err := config.EncodeNetwork(generations)
 	if err != nil {
 		return err
 	}

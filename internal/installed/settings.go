@@ -24,11 +24,11 @@ func LoadSettings(cfg *config.Config) (*node.Settings, error) {
 	files, err := d.LoadNetwork()
 	if err != nil {
 		return nil, err
-	} else if files.Chain == nil {
+	} else if files.Generations == nil {
 		return nil, fmt.Errorf("%s: %w (kalcount network install creates it)", cfg.Network, fs.ErrNotExist)
 	}
 	if cfg.Role == config.Relay {
-		return &node.Settings{Chain: files.Chain}, nil
+		return &node.Settings{Generations: files.Generations}, nil
 	}
 	settings := files.BuildSettings()
 	if settings.Memberships, err = d.LoadMemberships(); err != nil {
@@ -106,15 +106,15 @@ func fingerprintFile(path string) string {
 	return fmt.Sprint(stat.Dev, stat.Ino, stat.Size, stat.Mtim, stat.Ctim, stat.Mode)
 }
 
-// CheckChain returns an error unless chain and the installed memberships give the node with key its role and its slot.
-func CheckChain(cfg *config.Config, chain network.Chain, key identity.PublicKey) error {
+// CheckGenerations returns an error unless generations and the installed memberships give the node with key its role and its slot.
+func CheckGenerations(cfg *config.Config, generations network.Generations, key identity.PublicKey) error {
 	if cfg.Role == config.Relay {
 		return nil
 	}
 	hasRole := func(generation *network.Generation) bool {
 		return generation.HasCollector(key) && (generation.Tally.PublicKey == key) == (cfg.Role == config.Tally)
 	}
-	if !slices.ContainsFunc(chain, hasRole) {
+	if !slices.ContainsFunc(generations, hasRole) {
 		return fmt.Errorf("network file does not list the public key %s of %s as a %s", key, cfg.IdentityKey, cfg.Role)
 	}
 	memberships, err := Open(cfg).LoadMemberships()
@@ -126,7 +126,7 @@ func CheckChain(cfg *config.Config, chain network.Chain, key identity.PublicKey)
 			return fmt.Errorf("%s: %w", cfg.Membership, err)
 		}
 	}
-	own := chain.ResolveCollector(key, time.Now().Unix(), memberships)
+	own := generations.ResolveCollector(key, time.Now().Unix(), memberships)
 	if count := len(own.ListAddresses()); cfg.NodeIndex >= count {
 		return fmt.Errorf("node_index is %d, but the last address of %s has index %d: create further nodes with kalcount node add",
 			cfg.NodeIndex, own.Name, count-1)

@@ -22,9 +22,9 @@ func WriteConfig(path string, cfg *config.Config) error {
 	return storage.ReplaceFile(path, text)
 }
 
-// WriteNetwork stores chain at path, replacing any file there.
-func WriteNetwork(path string, chain network.Chain) error {
-	text, err := config.EncodeNetwork(chain)
+// WriteNetwork stores generations at path, replacing any file there.
+func WriteNetwork(path string, generations network.Generations) error {
+	text, err := config.EncodeNetwork(generations)
 	if err != nil {
 		return err
 	}

@@ -88,7 +88,7 @@ func (k *Keeper) signAbort(r *replica, entry *ledger.Entry, cause protocol.Abort
 	entry.SignAbort(k.env.Key, vote)
 	if err := k.ledger.Merge(&protocol.Evidence{Round: entry.ID, Aborts: aborts}); err != nil {
 		// The network file may have moved the round since entry was read.
-		if !entry.BelongsTo(k.ledger.GetChain()) {
+		if !entry.BelongsTo(k.ledger.GetGenerations()) {
 			return
 		}
 		k.env.Exit(err)

@@ -52,7 +52,7 @@ func TestRestoredKeeperAbortsOnlyOnceItHasTheHistory(t *testing.T) {
 	for range 60 {
 		f.runtime.SetTime(f.runtime.Now().Add(time.Second))
 		f.runtime.RunUntilIdle(f.keeper, func(peer network.Collector, _ protocol.Message) protocol.Message {
-			if peer.PublicKey == f.Chain[0].Tally.PublicKey {
+			if peer.PublicKey == f.Generations[0].Tally.PublicKey {
 				return nil
 			}
 			return &protocol.SyncResponse{Time: f.runtime.Now().UnixMilli()}

@@ -14,7 +14,7 @@ import (
 // castLoneBallot lets a slot obtain the agreement to proposal and store its ballot, and loses its messages from then on.
 func (c *cluster) castLoneBallot(slot int, proposal *protocol.Proposal) {
 	c.t.Helper()
-	c.nodes[slot].Handle(c.Chain[0].Tally.PublicKey, c.buildAdvance(proposal, 0), func(protocol.Message) {})
+	c.nodes[slot].Handle(c.Generations[0].Tally.PublicKey, c.buildAdvance(proposal, 0), func(protocol.Message) {})
 	c.isCut[slot] = [nodeCount]bool{true, true, true}
 	c.runUntilIdle()
 	if len(c.listBallots(slot)) != 1 {

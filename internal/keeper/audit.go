@@ -11,7 +11,7 @@ import (
 func (k *Keeper) attachAuditOffer(id protocol.RoundID, respond func(protocol.Message)) func(protocol.Message) {
 	return func(answer protocol.Message) {
 		if response, isKey := answer.(*protocol.RoundKeyResponse); isKey {
-			response.Audit = protocol.NewScope(k.ledger.GetChain(), id).DeriveAuditOffer(k.env.Key)
+			response.Audit = protocol.NewScope(k.ledger.GetGenerations(), id).DeriveAuditOffer(k.env.Key)
 		}
 		respond(answer)
 	}

@@ -180,7 +180,7 @@ func (k *Keeper) signVote(r *replica) {
 		return
 	}
 	r.hasSigned = true
-	scope := protocol.NewScope(k.ledger.GetChain(), r.times.ID)
+	scope := protocol.NewScope(k.ledger.GetGenerations(), r.times.ID)
 	evidence := r.record.Evidence
 	evidence.Votes = make([]protocol.Signature, len(scope.Network.Keepers))
 	copy(evidence.Votes, r.record.Evidence.Votes)

@@ -15,9 +15,9 @@ import (
 // installSuccessor makes the ledger adopt a generation that starts with roundID, and its descriptor of that round.
 // The generation has two keepers, of which the fixture's is the first.
 func (f *fixture) installSuccessor() {
-	own := f.Chain[0].Keepers[f.index]
-	f.AddGeneration(f.Chain[0].Name, roundID, 2)
-	f.Chain[1].Keepers[0] = own
+	own := f.Generations[0].Keepers[f.index]
+	f.AddGeneration(f.Generations[0].Name, roundID, 2)
+	f.Generations[1].Keepers[0] = own
 	f.settings = f.BuildSettings()
 	f.keeper.GetLedger().Step(node.NewAlarm(f.runtime.Now(), time.Minute))
 	assert.RequireNoError(f.t, f.keeper.GetLedger().Merge(&protocol.Evidence{Round: roundID, Descriptor: &f.BuildRound(f.t, roundID).Signed}))
@@ -41,7 +41,7 @@ func TestKeeperSurvivesReassignmentWhileItAborts(t *testing.T) {
 	f.runtime.SetTime(f.round.Times.GetExpiryTime())
 	defer failOnPanic(t)
 	f.sendEvidence(protocol.Evidence{Round: roundID})
-	if entry := f.keeper.GetLedger().Get(roundID); entry.Network != f.Chain[1] || entry.Inventory.Aborts != 0 {
+	if entry := f.keeper.GetLedger().Get(roundID); entry.Network != f.Generations[1] || entry.Inventory.Aborts != 0 {
 		t.Errorf("entry has %d keepers and aborts %#b, expected 2 and none", len(entry.Network.Keepers), entry.Inventory.Aborts)
 	}
 }
@@ -57,7 +57,7 @@ func TestKeeperSurvivesReassignmentAfterItAuthorizesTheTally(t *testing.T) {
 	request.Forecast = f.buildProposal().Enrollments
 	defer failOnPanic(t)
 	response := nodetest.RequireAnswer[protocol.AdvanceResponse](t, f.sendRequest(request))
-	if response.Release != nil || response.Inventory.Aborts != 0 || len(f.keeper.GetLedger().GetChain()) != 2 {
+	if response.Release != nil || response.Inventory.Aborts != 0 || len(f.keeper.GetLedger().GetGenerations()) != 2 {
 		t.Errorf("answer is %+v, expected no release and no abort vote for the successor's round", response.Inventory)
 	}
 }
@@ -83,7 +83,7 @@ func TestKeeperDeletesBallotOfReassignedRound(t *testing.T) {
 	f := newEnrolledFixture(t, 0)
 	proposal := f.buildProposal()
 	f.sendProposal(proposal, 0)
-	f.AddGeneration(f.Chain[0].Name, roundID, 2)
+	f.AddGeneration(f.Generations[0].Name, roundID, 2)
 	for _, settings := range []*node.Settings{f.BuildSettings(), f.settings} {
 		f.settings = settings
 		f.synchronize()

@@ -229,7 +229,7 @@ func (c *cluster) runFor(duration time.Duration) {
 // startRequest sends the tally's request to a process, and passes on the answer if one comes.
 func (c *cluster) startRequest(p *process, request protocol.Message, done func(protocol.Message)) {
 	p.Go(func() {
-		p.Handle(c.Chain[0].Tally.PublicKey, nodetest.CopyMessage(request), func(answer protocol.Message) { done(nodetest.CopyMessage(answer)) })
+		p.Handle(c.Generations[0].Tally.PublicKey, nodetest.CopyMessage(request), func(answer protocol.Message) { done(nodetest.CopyMessage(answer)) })
 	})
 }
 
@@ -255,7 +255,7 @@ func (c *cluster) draftRound(slot int) *protocol.Round {
 	round := c.SignRound(c.t, descriptor)
 	draft := protocol.SignedDescriptor{Body: round.Signed.Body, Signatures: round.Signed.Signatures[:1]}
 	signature := nodetest.RequireAnswer[protocol.DescribeResponse](c.t, c.sendRequest(slot, &protocol.DescribeRequest{Draft: draft})).Signature
-	assert.RequireNoError(c.t, round.VerifyDescriptorSignature(c.Chain[0].Keepers[0], signature))
+	assert.RequireNoError(c.t, round.VerifyDescriptorSignature(c.Generations[0].Keepers[0], signature))
 	return round
 }
 

@@ -50,7 +50,7 @@ func (k *Keeper) checkRoundTimes(times protocol.Times) *protocol.Refusal {
 }
 
 func (k *Keeper) handleDescribe(peer identity.PublicKey, request *protocol.DescribeRequest, respond func(protocol.Message)) *protocol.Refusal {
-	round, err := protocol.ParseDescriptor(k.ledger.GetChain(), request.Draft)
+	round, err := protocol.ParseDescriptor(k.ledger.GetGenerations(), request.Draft)
 	if err != nil {
 		return protocol.Refuse(protocol.Rejected, "%v", err)
 	}
@@ -78,7 +78,7 @@ func (k *Keeper) handleDescribe(peer identity.PublicKey, request *protocol.Descr
 
 // checkDraft parses a draft that a sibling has passed on, and applies checkDraftContents.
 func (k *Keeper) checkDraft(draft protocol.SignedDescriptor) (*protocol.Round, *protocol.Refusal) {
-	round, err := protocol.ParseDescriptor(k.ledger.GetChain(), draft)
+	round, err := protocol.ParseDescriptor(k.ledger.GetGenerations(), draft)
 	if err != nil {
 		return nil, protocol.Refuse(protocol.Rejected, "%v", err)
 	}

@@ -36,7 +36,7 @@ func TestHoldersInDifferentEpochsCompleteEachOthersBallots(t *testing.T) {
 		c.nodes[2].isStopped = true
 		proposal := c.buildProposal()
 		for _, slot := range castingSlots {
-			c.nodes[slot].Handle(c.Chain[0].Tally.PublicKey, c.buildAdvance(proposal, 0), func(protocol.Message) {})
+			c.nodes[slot].Handle(c.Generations[0].Tally.PublicKey, c.buildAdvance(proposal, 0), func(protocol.Message) {})
 		}
 		deliveries := c.tasks
 		c.tasks = nil

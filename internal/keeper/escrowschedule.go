@@ -54,10 +54,10 @@ func predictNextRound(earliestStart int64, schedule measurement.Schedule) protoc
 
 // FindUnsignedExpiry returns the earliest expiry of a round of inventories, from first on, without the vote or abort of the
 // keeper with ownKey.
-func FindUnsignedExpiry(chain network.Chain, ownKey identity.PublicKey, inventories []protocol.Inventory, first protocol.RoundID) (earliest time.Time, found bool) {
+func FindUnsignedExpiry(generations network.Generations, ownKey identity.PublicKey, inventories []protocol.Inventory, first protocol.RoundID) (earliest time.Time, found bool) {
 	for _, inventory := range inventories {
 		times := inventory.Times
-		if times.ID >= first && (!found || times.GetExpiryTime().Before(earliest)) && !showsSignedOutcome(inventory, chain.At(int64(times.ID)).FindKeeper(ownKey)) {
+		if times.ID >= first && (!found || times.GetExpiryTime().Before(earliest)) && !showsSignedOutcome(inventory, generations.At(int64(times.ID)).FindKeeper(ownKey)) {
 			earliest, found = times.GetExpiryTime(), true
 		}
 	}

@@ -22,7 +22,7 @@ func (k *Keeper) readTrustedClock() (now time.Time, isTrusted bool) {
 		return now, true
 	}
 	wallTime := k.ledger.ConvertToWallClock(now)
-	for _, generation := range k.ledger.GetChain() {
+	for _, generation := range k.ledger.GetGenerations() {
 		for _, collector := range generation.ListCollectors() {
 			for _, status := range k.ledger.ListNodes(collector.PublicKey) {
 				if peerTime := wallTime.Add(status.ClockOffset); status.IsReachable && peerTime.Before(now) {

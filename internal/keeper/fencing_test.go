@@ -16,7 +16,7 @@ func TestReplacedProcessGetsNoMajority(t *testing.T) {
 	c.runFor(recoveryTime)
 	c.nodes[1].isPaused, c.nodes[2].isPaused, replaced.isPaused = true, true, false
 	c.restartNode(0, disk{oldState, c.nodes[0].keys})
-	replaced.Handle(c.Chain[0].Tally.PublicKey, c.buildAdvance(c.buildProposal(7), 0), func(protocol.Message) {})
+	replaced.Handle(c.Generations[0].Tally.PublicKey, c.buildAdvance(c.buildProposal(7), 0), func(protocol.Message) {})
 	c.runFor(recoveryTime)
 	for _, p := range []*process{replaced, c.nodes[0]} {
 		if p.GetLedger().Get(roundID).Inventory.Votes != 0 {

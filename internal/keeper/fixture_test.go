@@ -94,7 +94,7 @@ func (f *fixture) sendFrom(peer identity.PublicKey, request protocol.Message) (a
 }
 
 func (f *fixture) sendRequest(request protocol.Message) protocol.Message {
-	return f.sendFrom(f.Chain[0].Tally.PublicKey, request)
+	return f.sendFrom(f.Generations[0].Tally.PublicKey, request)
 }
 
 func (f *fixture) requestRoundKey(id protocol.RoundID) protocol.Message {

@@ -11,7 +11,7 @@ func TestNodesAddedToTheNetworkFileSplitNoKeyWithoutFirstNode(t *testing.T) {
 	c := newCluster(t, 1, 1)
 	c.describeRound(0)
 	c.nodes[0].isStopped = true
-	c.Chain[0].Keepers[0].Address, c.Chain[0].Keepers[0].OtherAddresses = formatAddress(0), []string{formatAddress(1), formatAddress(2)}
+	c.Generations[0].Keepers[0].Address, c.Generations[0].Keepers[0].OtherAddresses = formatAddress(0), []string{formatAddress(1), formatAddress(2)}
 	c.settings = c.BuildSettings()
 	c.startNode(1, newDisk())
 	c.startNode(2, newDisk())

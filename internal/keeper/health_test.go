@@ -21,7 +21,7 @@ func TestHealthAfterVoteNamesAwaitedKeeper(t *testing.T) {
 	}
 	f.sendProposal(f.buildProposal(), 0)
 	f.startKeeper(f.runtime.Now().Add(time.Second))
-	absent := f.Chain[0].Keepers[2]
+	absent := f.Generations[0].Keepers[2]
 	f.runtime.RunUntilIdle(f.keeper, func(peer network.Collector, _ protocol.Message) protocol.Message {
 		if peer.Equal(absent) {
 			return nil

@@ -131,7 +131,7 @@ func TestBootClockThatTheOnlyAnswerContradictsErasesNoKey(t *testing.T) {
 	runWithTallyAlone := func(duration time.Duration) {
 		for range duration / time.Second {
 			f.runtime.RunUntilIdle(f.keeper, func(peer network.Collector, _ protocol.Message) protocol.Message {
-				if !peer.Equal(f.Chain[0].Tally) {
+				if !peer.Equal(f.Generations[0].Tally) {
 					return nil
 				}
 				return &protocol.SyncResponse{Time: f.runtime.Now().Add(f.peerClockOffset).UnixMilli()}

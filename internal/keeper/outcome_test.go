@@ -30,7 +30,7 @@ func TestKeeperSignsNoVoteAfterItsAbortVote(t *testing.T) {
 		c.nodes[1].isStopped = true
 		c.isCut[0][2], c.isCut[2][0] = false, false
 		// Node 2 has not fetched the abort vote when the tally's request reaches it.
-		c.nodes[2].Handle(c.Chain[0].Tally.PublicKey, c.buildAdvance(c.buildProposal(), 0), func(protocol.Message) {})
+		c.nodes[2].Handle(c.Generations[0].Tally.PublicKey, c.buildAdvance(c.buildProposal(), 0), func(protocol.Message) {})
 		c.runFor(recoveryTime)
 		for slot, p := range c.nodes {
 			if votes := p.GetLedger().Get(roundID).Inventory.Votes; votes != 0 || c.getAbortCause(0) != protocol.AbortExpired {

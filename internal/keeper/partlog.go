@@ -61,7 +61,7 @@ type storedPart struct {
 
 // relayChain is the first chain of a relay.
 type relayChain struct {
-	chain protocol.Chain
+	chain protocol.EnrollmentChain
 	// isForked is set once the log also has a part of another chain, as when two runs have raced at different nodes.
 	// The node may then have held either before it lost its disk, and holds neither.
 	isForked bool
@@ -117,7 +117,7 @@ func (p *partLog) indexPart(header *protocol.EnrollmentHeader, digest codec.Dige
 		relay = new(relayChain)
 		p.relays[header.Relay] = relay
 	}
-	merged, isHeld := relay.chain.Merge(protocol.NewChain(header, digest))
+	merged, isHeld := relay.chain.Merge(protocol.NewEnrollmentChain(header, digest))
 	relay.chain, relay.isForked = merged, relay.isForked || !isHeld
 	p.parts[digest], p.order = storedPart{position, len(p.order), header.Relay, unique.Make(header.Descriptor)}, append(p.order, digest)
 }
@@ -128,7 +128,7 @@ func (p *partLog) admitsChain(part *checkedPart) bool {
 	if relay == nil {
 		return true
 	}
-	_, isHeld := relay.chain.Merge(protocol.NewChain(&part.Header, part.digest))
+	_, isHeld := relay.chain.Merge(protocol.NewEnrollmentChain(&part.Header, part.digest))
 	return isHeld && !relay.isForked
 }
 

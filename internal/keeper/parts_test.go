@@ -107,7 +107,7 @@ func TestVoteChecksNoChain(t *testing.T) {
 
 // extendChain makes next, a contribution of the relay with the given index, the successor of previous.
 func extendChain(round *protocol.Round, previous protocol.Enrollment, next *nodetest.Contribution, relayIndex int) *nodetest.Contribution {
-	next.Enrollment.Header.Ancestors = protocol.NewChain(&previous.Header, previous.Header.ComputeDigest())
+	next.Enrollment.Header.Ancestors = protocol.NewEnrollmentChain(&previous.Header, previous.Header.ComputeDigest())
 	next.Report.Enrollment = round.SignEnrollment(nodetest.GetRelayKey(relayIndex), &next.Enrollment)
 	return next
 }

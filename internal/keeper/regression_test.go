@@ -35,7 +35,7 @@ func TestKeeperLimitsInventoriesOfOnePeer(t *testing.T) {
 		f.runtime.RunUntilIdle(f.keeper, func(peer network.Collector, request protocol.Message) protocol.Message {
 			if _, isSync := request.(*protocol.SyncRequest); !isSync {
 				isFetched = true
-			} else if peer.Equal(f.Chain[0].Tally) {
+			} else if peer.Equal(f.Generations[0].Tally) {
 				return response
 			}
 			return nil

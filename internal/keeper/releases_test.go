@@ -60,7 +60,7 @@ func TestKeeperAssemblesOnlyTheTallysResult(t *testing.T) {
 	}
 	f.restartKeeper()
 	stored := nodetest.RequireAnswer[protocol.Evidence](t, f.sendRequest(&protocol.FetchRequest{Inventory: protocol.Inventory{Times: f.round.Times}}))
-	_, _, err := protocol.VerifyResult(f.Chain, stored.Result)
+	_, _, err := protocol.VerifyResult(f.Generations, stored.Result)
 	assert.RequireNoError(t, err)
 }
 

@@ -11,7 +11,7 @@ import (
 func TestHealthRepeatsOnlyTheTallysLatestShortfall(t *testing.T) {
 	f := newEnrolledFixture(t, 0)
 	for _, test := range []struct{ sender, expected string }{
-		{f.Chain[0].Tally.Name, `The tally reports: "Too few relays."`}, {f.Chain[0].Keepers[1].Name, ""},
+		{f.Generations[0].Tally.Name, `The tally reports: "Too few relays."`}, {f.Generations[0].Keepers[1].Name, ""},
 	} {
 		f.runtime.SetTime(f.runtime.Now().Add(4 * time.Second))
 		f.runtime.RunUntilIdle(f.keeper, func(peer network.Collector, _ protocol.Message) protocol.Message {

@@ -13,7 +13,7 @@ func TestRequestsToEveryNodeCreateOneKey(t *testing.T) {
 	for seed := range uint64(30) {
 		c, answerCount, firstSlot := newCluster(t, seed, nodeCount), 0, int(seed%nodeCount)
 		for offset := range nodeCount {
-			c.nodes[(firstSlot+offset)%nodeCount].Handle(c.Chain[0].Tally.PublicKey, c.buildKeyRequest(), func(answer protocol.Message) {
+			c.nodes[(firstSlot+offset)%nodeCount].Handle(c.Generations[0].Tally.PublicKey, c.buildKeyRequest(), func(answer protocol.Message) {
 				nodetest.RequireAnswer[protocol.RoundKeyResponse](t, answer)
 				answerCount++
 			})

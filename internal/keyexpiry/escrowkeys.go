@@ -39,7 +39,7 @@ func (e *Eraser) expireEscrowKeys(directory string) (timeout time.Duration) {
 		}
 		isExpired := isMarked && !now.Before(expiry)
 		if isMarked && !answers.latestTime.IsZero() {
-			expiry, isExpired = keeper.FindUnsignedExpiry(answers.chain, answers.ownKey, answers.inventories, file.FirstRound)
+			expiry, isExpired = keeper.FindUnsignedExpiry(answers.generations, answers.ownKey, answers.inventories, file.FirstRound)
 			isExpired = isExpired && !answers.limitTime(now).Before(expiry)
 		}
 		if !isExpired || file.MarkTime.Before(expiry) {

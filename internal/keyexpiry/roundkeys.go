@@ -176,8 +176,8 @@ func (e *Eraser) removeKeyLocation() {
 
 // collectorAnswers is the result of one poll of every collector's nodes.
 type collectorAnswers struct {
-	chain  network.Chain
-	ownKey identity.PublicKey
+	generations network.Generations
+	ownKey      identity.PublicKey
 	// latestTime is the latest wall clock among the answers, so that no minority can delay an erasure, or the zero value.
 	latestTime time.Time
 	// inventories holds those of all answers, so any node that knows of a round counts.
@@ -195,17 +195,17 @@ func (a *collectorAnswers) limitTime(now time.Time) time.Time {
 // pollCollectors gets no answer if the identity key or the network file cannot be loaded.
 func (e *Eraser) pollCollectors() *collectorAnswers {
 	key, keyErr := config.LoadKey(e.Config.IdentityKey)
-	chain, chainErr := config.LoadNetwork(e.Config.Network)
-	if keyErr != nil || chainErr != nil {
+	generations, generationsErr := config.LoadNetwork(e.Config.Network)
+	if keyErr != nil || generationsErr != nil {
 		return new(collectorAnswers)
 	}
-	result := &collectorAnswers{chain: chain, ownKey: key.Public()}
+	result := &collectorAnswers{generations: generations, ownKey: key.Public()}
 	memberships, _ := config.LoadMemberships(e.Config.Membership) // The network file's addresses are then the only ones.
-	membership := chain.SelectMembership(key.Public(), time.Now().Unix(), memberships...)
+	membership := generations.SelectMembership(key.Public(), time.Now().Unix(), memberships...)
 	client := transport.NewClient(key, e.Dial)
 	defer client.Close()
 	var endpoints []network.Collector
-	for _, generation := range chain {
+	for _, generation := range generations {
 		for _, collector := range generation.ListCollectors() {
 			addresses, isSibling := collector.ListAddresses(), collector.PublicKey == result.ownKey
 			if isSibling && membership != nil {

@@ -35,9 +35,9 @@ func (l *Ledger) boundTime(now time.Time) time.Time {
 
 // listActiveGenerations returns the generations that have rounds to come or to close, which can be after the expiry. They
 // begin no later than the first period for which a collector has yet to answer.
-func (l *Ledger) listActiveGenerations(now time.Time) network.Chain {
+func (l *Ledger) listActiveGenerations(now time.Time) network.Generations {
 	start := l.boundTime(now).Unix()
-	if unsearched := protocol.NewRange(l.GetChain()[0].Start, start).Subtract(l.history.Searched); len(unsearched) > 0 {
+	if unsearched := protocol.NewRange(l.GetGenerations()[0].Start, start).Subtract(l.history.Searched); len(unsearched) > 0 {
 		start = unsearched[0].Start
 	}
 	return l.listGenerationsFrom(start, 0)
@@ -45,22 +45,22 @@ func (l *Ledger) listActiveGenerations(now time.Time) network.Chain {
 
 // listUnexpiredGenerations omits the active generations whose rounds have all expired. Their collectors may be gone
 // for good, so they neither vote on the time nor count as unreachable.
-func (l *Ledger) listUnexpiredGenerations(now time.Time) network.Chain {
+func (l *Ledger) listUnexpiredGenerations(now time.Time) network.Generations {
 	seconds := l.boundTime(now).Unix()
 	return l.listGenerationsFrom(seconds, seconds)
 }
 
 // listGenerationsFrom starts with the generation at the Unix time start, or with that of an earlier open round that
 // expires at or after minExpiry.
-func (l *Ledger) listGenerationsFrom(start, minExpiry int64) network.Chain {
+func (l *Ledger) listGenerationsFrom(start, minExpiry int64) network.Generations {
 	if index := slices.IndexFunc(l.open, func(entry *Entry) bool { return entry.Times.Expiry >= minExpiry }); index >= 0 {
 		start = min(start, int64(l.open[index].ID))
 	}
-	chain := l.GetChain()
-	return chain[slices.Index(chain, chain.At(start)):]
+	generations := l.GetGenerations()
+	return generations[slices.Index(generations, generations.At(start)):]
 }
 
-func hasCollector(generations network.Chain, key identity.PublicKey) bool {
+func hasCollector(generations network.Generations, key identity.PublicKey) bool {
 	return slices.ContainsFunc(generations, func(generation *network.Generation) bool { return generation.HasCollector(key) })
 }
 
@@ -78,20 +78,20 @@ func (l *Ledger) IsCollector(key identity.PublicKey) bool {
 }
 
 func (l *Ledger) wasCollector(key identity.PublicKey) bool {
-	return hasCollector(l.GetChain(), key)
+	return hasCollector(l.GetGenerations(), key)
 }
 
 // isAdmitted is IsCollector for a caller that holds the mutex.
 func (l *Ledger) isAdmitted(key identity.PublicKey) bool {
-	chain := l.GetChain()
-	for index, generation := range slices.Backward(chain) {
+	generations := l.GetGenerations()
+	for index, generation := range slices.Backward(generations) {
 		if !generation.HasCollector(key) {
 			continue
 		}
-		if index == len(chain)-1 || key == l.key {
+		if index == len(generations)-1 || key == l.key {
 			return true
 		}
-		end := chain[index+1].Start
+		end := generations[index+1].Start
 		if next, _ := searchEntries(l.entries, protocol.RoundID(end)); next > 0 {
 			end = max(end, l.entries[next-1].Times.Expiry)
 		}

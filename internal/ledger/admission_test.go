@@ -19,8 +19,8 @@ import (
 func newClusterWithSuccessor(t *testing.T, start protocol.RoundID) (*cluster, *protocol.Round) {
 	c := newCluster(t, 1)
 	published := c.peers.BuildPublication(t, roundID-60, protocoltest.Outcome{})
-	c.peers.AddGeneration(c.peers.Chain[0].Name, start, 2)
-	for _, collector := range c.peers.Chain[0].ListCollectors() {
+	c.peers.AddGeneration(c.peers.Generations[0].Name, start, 2)
+	for _, collector := range c.peers.Generations[0].ListCollectors() {
 		started := c.startNode(collector, 0, c.peers.BuildSettings(), nodetest.NewStore())
 		assert.RequireNoError(t, started.Merge(&protocol.Evidence{Round: published.Round.ID, Result: published.Encoded, Receipts: published.Summary.Receipts}))
 	}
@@ -30,17 +30,17 @@ func newClusterWithSuccessor(t *testing.T, start protocol.RoundID) (*cluster, *p
 func TestKeyOfARemovedCollectorEndsWithItsLastRound(t *testing.T) {
 	c, last := newClusterWithSuccessor(t, roundID)
 	c.now = last.Times.GetExpiryTime().Add(-2 * time.Second)
-	for _, collector := range c.peers.Chain[1].ListCollectors() {
+	for _, collector := range c.peers.Generations[1].ListCollectors() {
 		c.startNode(collector, 0, c.peers.BuildSettings(), nodetest.NewStore())
 	}
-	successor, removedKey := c.findNode(c.peers.Chain[1].Tally.Address), c.peers.Chain[0].Keepers[0].PublicKey
+	successor, removedKey := c.findNode(c.peers.Generations[1].Tally.Address), c.peers.Generations[0].Keepers[0].PublicKey
 	assert.RequireNoError(t, successor.Merge(c.nodes[0].HandleFetch(&protocol.FetchRequest{Inventory: protocol.Inventory{Times: last.Times}})))
 	c.runFor(time.Second)
 	if !successor.IsCollector(removedKey) {
 		t.Error("the key is refused before the expiry of its last round")
 	}
 	c.runFor(2 * time.Second)
-	if successor.IsCollector(removedKey) || !successor.IsCollector(c.peers.Chain[1].Keepers[0].PublicKey) {
+	if successor.IsCollector(removedKey) || !successor.IsCollector(c.peers.Generations[1].Keepers[0].PublicKey) {
 		t.Error("expected only the keys of the successor to be admitted")
 	}
 	if limit := successor.GetFormerCollectorLimit(removedKey); limit != 16<<10 {
@@ -59,11 +59,11 @@ func TestKeyOfARemovedCollectorEndsWithItsLastRound(t *testing.T) {
 
 func TestKeeperThatIsRemovedWhileDownLosesItsKeyAndDeniesNoRound(t *testing.T) {
 	c := newCluster(t, 1)
-	last, previous := c.peers.BuildRound(t, roundID), c.peers.Chain[0]
+	last, previous := c.peers.BuildRound(t, roundID), c.peers.Generations[0]
 	removed := c.findNode("keeper-2/0")
 	successor := *previous
 	successor.Start, successor.Previous, successor.Keepers = int64(roundID+60), previous.ComputeDigest(), previous.Keepers[:2]
-	c.peers.Chain = append(c.peers.Chain, &successor)
+	c.peers.Generations = append(c.peers.Generations, &successor)
 	c.now = last.Times.GetExpiryTime().Add(time.Minute)
 	removed.runtime.SetTime(c.now)
 	for _, collector := range successor.ListCollectors() {
@@ -87,17 +87,17 @@ func TestKeeperThatIsRemovedWhileDownLosesItsKeyAndDeniesNoRound(t *testing.T) {
 
 func TestFormerCollectorThatLacksALaterSuccessorDeniesNoRound(t *testing.T) {
 	c := newCluster(t, 1)
-	first := c.peers.Chain[0]
+	first := c.peers.Generations[0]
 	addSuccessor := func(start protocol.RoundID) {
 		successor := *first
-		successor.Start, successor.Previous, successor.Keepers = int64(start), c.peers.Chain.GetLatest().ComputeDigest(), first.Keepers[:2]
-		c.peers.Chain = append(c.peers.Chain, &successor)
+		successor.Start, successor.Previous, successor.Keepers = int64(start), c.peers.Generations.GetLatest().ComputeDigest(), first.Keepers[:2]
+		c.peers.Generations = append(c.peers.Generations, &successor)
 	}
 	addSuccessor(roundID)
 	c.now = (roundID + 600).Time()
 	former := c.startNode(first.Keepers[2], 0, c.peers.BuildSettings(), nodetest.NewStore())
 	addSuccessor(roundID + 620)
-	for _, collector := range c.peers.Chain.GetLatest().ListCollectors() {
+	for _, collector := range c.peers.Generations.GetLatest().ListCollectors() {
 		c.startNode(collector, 0, c.peers.BuildSettings(), nodetest.NewStore())
 	}
 	c.runFor(10 * time.Second)
@@ -118,7 +118,7 @@ func TestPendingSuccessorDoesNotHideTheCollectorsFromAClockThatIsAhead(t *testin
 	c, _ := newClusterWithSuccessor(t, roundID+600)
 	previous := c.findNode("keeper-0/0")
 	c.now = c.now.Add(clockError)
-	restarted := c.startNode(c.peers.Chain[0].Keepers[0], 0, previous.settings, previous.store)
+	restarted := c.startNode(c.peers.Generations[0].Keepers[0], 0, previous.settings, previous.store)
 	c.now = c.now.Add(-clockError)
 	c.runFor(2 * time.Second)
 	if now, _, isConfirmed := restarted.ReadClock(); !isConfirmed || now.Sub(c.now).Abs() > time.Second {
@@ -129,8 +129,8 @@ func TestPendingSuccessorDoesNotHideTheCollectorsFromAClockThatIsAhead(t *testin
 func TestIncomingCollectorKnowsNoRelayCountsOfEarlierRounds(t *testing.T) {
 	c := newCluster(t, 1)
 	round := c.peers.BuildRound(t, roundID)
-	c.peers.AddGeneration(c.peers.Chain[0].Name, roundID+600, 2)
-	incoming := c.startNode(c.peers.Chain[1].Keepers[0], 0, c.peers.BuildSettings(), nodetest.NewStore())
+	c.peers.AddGeneration(c.peers.Generations[0].Name, roundID+600, 2)
+	incoming := c.startNode(c.peers.Generations[1].Keepers[0], 0, c.peers.BuildSettings(), nodetest.NewStore())
 	assert.RequireNoError(t, incoming.Merge(&protocol.Evidence{Round: roundID, Descriptor: &round.Signed}))
 	if progress := incoming.GetHealth(func(*ledger.Entry, *node.RoundProgress) {}).Rounds[0]; progress.ListedCount != 0 {
 		t.Errorf("progress is %+v, expected no counts", progress)
@@ -140,9 +140,9 @@ func TestIncomingCollectorKnowsNoRelayCountsOfEarlierRounds(t *testing.T) {
 func TestExpiredRoundCanStillCloseAfterItsGenerationHasEnded(t *testing.T) {
 	c := newCluster(t, 1)
 	last := c.peers.BuildRound(t, roundID)
-	c.peers.AddGeneration(c.peers.Chain[0].Name, roundID+60, 2)
+	c.peers.AddGeneration(c.peers.Generations[0].Name, roundID+60, 2)
 	c.now = last.Times.GetExpiryTime().Add(time.Minute)
-	for _, generation := range c.peers.Chain {
+	for _, generation := range c.peers.Generations {
 		for _, collector := range generation.ListCollectors() {
 			started := c.startNode(collector, 0, c.peers.BuildSettings(), nodetest.NewStore())
 			assert.RequireNoError(t, started.Merge(&protocol.Evidence{Round: roundID, Descriptor: &last.Signed}))

@@ -16,13 +16,13 @@ import (
 func (l *Ledger) BuildApprovalStatus() protocol.KeeperStatus {
 	approvals := l.GetApprovals()
 	status := protocol.KeeperStatus{Measurements: node.ListDigests(approvals.Measurements), Rosters: node.ListDigests(approvals.Rosters)}
-	for _, generation := range approvals.Chain {
+	for _, generation := range approvals.Generations {
 		status.Generations = append(status.Generations, generation.ComputeDigest())
 	}
 	if pending := approvals.PendingSuccessor; pending != nil && pending.Start > l.env.Now().Unix() {
 		status.Generations = append(status.Generations, pending.ComputeDigest())
 	}
-	status.Endorsements = hashEndorsements(l.GetEndorsedChain())
+	status.Endorsements = hashEndorsements(l.GetEndorsedGenerations())
 	return status
 }
 
@@ -39,12 +39,12 @@ type collectorApprovals struct {
 
 // listMissingApprovals names the present and incoming collectors that lack another's newest generation, measurement or roster.
 func (l *Ledger) listMissingApprovals(now time.Time) []node.Problem {
-	chain := l.GetChain()
-	present := chain.At(now.Unix())
-	described := chain.At(l.GetProgress().Descriptor)
+	generations := l.GetGenerations()
+	present := generations.At(now.Unix())
+	described := generations.At(l.GetProgress().Descriptor)
 	var keys []identity.PublicKey
 	var collectors []collectorApprovals
-	for _, generation := range chain[slices.Index(chain, present):] {
+	for _, generation := range generations[slices.Index(generations, present):] {
 		for _, collector := range generation.ListCollectors() {
 			if slices.Contains(keys, collector.PublicKey) {
 				continue

@@ -50,14 +50,14 @@ func (l *Ledger) GetUsage(kind approval.Kind) Usage {
 	return l.usages[kind]
 }
 
-// GetApprovals returns the installed settings with the chain in force, and with the files that the collector may sign now.
+// GetApprovals returns the installed settings with the generation list in force, and with the files that the collector may sign now.
 func (l *Ledger) GetApprovals() node.Settings {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	settings := l.env.GetSettings()
 	l.adoptInstalledUsage(settings)
 	approvals := *settings
-	approvals.Chain = l.GetChain()
+	approvals.Generations = l.GetGenerations()
 	if usage := l.usages[approval.Measurement]; usage.Witness != nil {
 		approvals.Measurements = listSignable(settings.Measurements, settings.Bases[approval.Measurement], usage, &usage.Witness.Measurement)
 		approvals.Rosters = listSignable(settings.Rosters, settings.Bases[approval.Roster], l.usages[approval.Roster], l.rosterInUse)
@@ -87,7 +87,7 @@ func (l *Ledger) MaySignFiles(approvals node.Settings, measurementDigest, roster
 	return areInUse || !approvals.AwaitsSiblings
 }
 
-// restoreUsage derives the usages from the rounds of the chain in force.
+// restoreUsage derives the usages from the rounds of the generation list in force.
 func (l *Ledger) restoreUsage() {
 	// Until the node has recorded witnesses, its latest result has one. A summary lacks the descriptor's signatures.
 	settings := l.env.GetSettings()
@@ -122,7 +122,7 @@ func (l *Ledger) adoptInstalledUsage(settings *node.Settings) {
 
 func (l *Ledger) adoptWitnesses(witnesses []protocol.SignedDescriptor) {
 	for _, witness := range witnesses[:min(len(witnesses), len(approval.Kinds))] {
-		if round, err := protocol.VerifyDescriptor(l.GetChain(), witness); err == nil {
+		if round, err := protocol.VerifyDescriptor(l.GetGenerations(), witness); err == nil {
 			l.recordUsage(round, nil)
 		}
 	}
@@ -150,7 +150,7 @@ func (l *Ledger) recordUsage(round *protocol.Round, relays *node.Roster) {
 func (l *Ledger) recordResultUsage(round *protocol.Round, relays *roster.Roster) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if !round.BelongsTo(l.GetChain()) {
+	if !round.BelongsTo(l.GetGenerations()) {
 		return
 	}
 	l.recordUsage(round, nil)

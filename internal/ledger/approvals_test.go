@@ -150,10 +150,10 @@ func TestRestoredKeeperFetchesTheRosterInUse(t *testing.T) {
 	for index := range aborts {
 		round.SignAbort(c.peers.GetKeeperKey(index), &aborts[index])
 	}
-	holder := c.startNode(c.peers.Chain[0].Tally, 0, c.peers.BuildSettings(), nodetest.NewStore())
+	holder := c.startNode(c.peers.Generations[0].Tally, 0, c.peers.BuildSettings(), nodetest.NewStore())
 	assert.RequireNoError(t, holder.Merge(&protocol.Evidence{Round: round.ID, Descriptor: &round.Signed, Aborts: aborts}))
 	holder.keeperStatus = holder.BuildApprovalStatus()
-	restored := c.startNode(c.peers.Chain[0].Keepers[2], 0, restoredSettings, nodetest.NewStore())
+	restored := c.startNode(c.peers.Generations[0].Keepers[2], 0, restoredSettings, nodetest.NewStore())
 	c.runFor(5 * time.Second)
 	expectSignable(t, restored.Ledger, fmt.Sprint(nodetest.RelayCount+1, "@1"))
 }

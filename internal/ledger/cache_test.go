@@ -243,7 +243,7 @@ func TestSuccessorOverCachedRoundIsRefusedAtStart(t *testing.T) {
 	}
 	f.catchUp(f.reopenLedger())
 	f.requireReadCountAtOpen(1)
-	f.peers.AddGeneration(f.peers.Chain[0].Name, roundID, 4)
+	f.peers.AddGeneration(f.peers.Generations[0].Name, roundID, 4)
 	r := &reassignment{peers: f.peers, store: f.store.Store, installed: f.peers.BuildSettings()}
 	r.requireRefusalAtStart(t)
 }

@@ -71,7 +71,7 @@ func (r silentRuntime) Call(peer network.Collector, request protocol.Message, ti
 
 func newCluster(t *testing.T, nodeCount int) *cluster {
 	c := &cluster{t: t, peers: nodetest.NewPeers(t), now: roundID.Time()}
-	generation := c.peers.Chain[0]
+	generation := c.peers.Generations[0]
 	for _, collector := range []*network.Collector{&generation.Tally, &generation.Keepers[0], &generation.Keepers[1], &generation.Keepers[2]} {
 		collector.Address = collector.Name + "/0"
 		for slot := 1; slot < nodeCount; slot++ {

@@ -18,13 +18,13 @@ import (
 func TestRoundOfADroppedGenerationIsNotDenied(t *testing.T) {
 	const publishedID = roundID + 180
 	c := newCluster(t, 1)
-	first := c.peers.Chain[0]
+	first := c.peers.Generations[0]
 	second := c.appendSuccessor(func(g *network.Generation) { g.Keepers = g.Keepers[:2] })
 	third := *second
 	third.Start = int64(publishedID)
 	third.Previous = second.ComputeDigest()
 	third.Keepers = []network.Collector{first.Keepers[0], first.Keepers[2]}
-	c.peers.Chain = network.Chain{first, second, &third}
+	c.peers.Generations = network.Generations{first, second, &third}
 	for _, collector := range first.ListCollectors() {
 		c.startNode(collector, 0, c.peers.BuildSettings(), nodetest.NewStore())
 	}
@@ -39,7 +39,7 @@ func TestRoundOfADroppedGenerationIsNotDenied(t *testing.T) {
 	replacement := third
 	replacement.Start += 3600
 	replacement.Keepers = second.Keepers
-	c.peers.Chain = network.Chain{first, second, &replacement}
+	c.peers.Generations = network.Generations{first, second, &replacement}
 	backup := nodetest.NewStore()
 	assert.RequireNoError(t, ledger.MarkRestored(backup))
 	restored := c.startNode(first.Keepers[0], 0, c.peers.BuildSettings(), backup)
@@ -53,7 +53,7 @@ func TestRoundOfADroppedGenerationIsNotDenied(t *testing.T) {
 func TestHalfOfAReplacedSuccessorDeniesNoRound(t *testing.T) {
 	const publishedID = roundID + 240
 	c := newCluster(t, 1)
-	first := c.peers.Chain[0]
+	first := c.peers.Generations[0]
 	second := c.appendSuccessor(func(g *network.Generation) { g.Keepers = g.Keepers[:2] })
 	replaced := *second
 	replaced.Start = int64(roundID + 180)
@@ -61,7 +61,7 @@ func TestHalfOfAReplacedSuccessorDeniesNoRound(t *testing.T) {
 	replacement := replaced
 	replacement.Start = int64(publishedID)
 	replaced.Keepers = []network.Collector{first.Keepers[0], first.Keepers[2]}
-	c.peers.Chain = network.Chain{first, second, &replaced}
+	c.peers.Generations = network.Generations{first, second, &replaced}
 	for _, collector := range first.ListCollectors() {
 		c.startNode(collector, 0, c.peers.BuildSettings(), nodetest.NewStore())
 	}
@@ -72,7 +72,7 @@ func TestHalfOfAReplacedSuccessorDeniesNoRound(t *testing.T) {
 	key := protocoltest.NewKey("new tally")
 	c.peers.Keys[key.Public()] = key
 	replacement.Tally = network.Collector{Name: "new tally", Address: "new tally/0", PublicKey: key.Public()}
-	c.peers.Chain = network.Chain{first, second, &replacement}
+	c.peers.Generations = network.Generations{first, second, &replacement}
 	c.startNode(replacement.Tally, 0, c.peers.BuildSettings(), nodetest.NewStore())
 	for _, keeper := range replacement.Keepers {
 		c.startNode(keeper, 0, c.peers.BuildSettings(), c.findNode(keeper.Address).store)
@@ -98,7 +98,7 @@ func TestRemovedCollectorThatIsCutOffDeniesNoRound(t *testing.T) {
 	c := newCluster(t, 1)
 	previous := c.peers.BuildSettings()
 	c.appendSuccessor(func(g *network.Generation) { g.Keepers = g.Keepers[:2] })
-	removed := c.startNode(previous.Chain[0].Keepers[2], 0, previous, nodetest.NewStore())
+	removed := c.startNode(previous.Generations[0].Keepers[2], 0, previous, nodetest.NewStore())
 	c.runFor(10 * time.Second)
 	removed.cannotDial = true
 	c.runFor(2 * time.Minute)
@@ -124,7 +124,7 @@ func (n *clusterNode) checkNoDenial(id protocol.RoundID) error {
 func TestFormerCollectorSaysThatItIsInNoRound(t *testing.T) {
 	c := newCluster(t, 1)
 	successor := c.appendSuccessor(func(g *network.Generation) { g.Keepers = g.Keepers[:2] })
-	former := c.startNode(c.peers.Chain[0].Keepers[2], 0, c.peers.BuildSettings(), nodetest.NewStore())
+	former := c.startNode(c.peers.Generations[0].Keepers[2], 0, c.peers.BuildSettings(), nodetest.NewStore())
 	c.runFor(3 * time.Minute)
 	assert.ExpectText(t, former.GetHealth(nil).Headline, "in no round from "+successor.FormatStart())
 }

@@ -13,7 +13,7 @@ func TestRestoredCollectorsListRoundsAfterAGenerationWithoutRounds(t *testing.T)
 	successor := c.rekeyCollectors(4)
 	c.restartLatestGeneration()
 	c.runFor(10 * time.Minute)
-	for _, collector := range c.peers.Chain[0].ListCollectors() {
+	for _, collector := range c.peers.Generations[0].ListCollectors() {
 		c.findNode(collector.Address).isDown = true
 	}
 	c.runFor(time.Minute)

@@ -28,7 +28,7 @@ func TestGapNamesTheCollectorThatWasDown(t *testing.T) {
 	requireGapReason(reason)
 
 	stopped := c.findNode("tally/0")
-	restarted := c.startNode(c.peers.Chain[0].Tally, 0, stopped.settings, stopped.store)
+	restarted := c.startNode(c.peers.Generations[0].Tally, 0, stopped.settings, stopped.store)
 	requireGapReason(reason)
 	c.runFor(time.Second)
 	requireGapReason("tally was not running and " + reason)
@@ -48,7 +48,7 @@ func TestEachRoundOfAGapNamesOnlyTheCollectorsThatWereDownInIt(t *testing.T) {
 		stopped.isDown = true
 		c.runFor(2 * duration)
 		if stopped.isDown = false; name == "tally/0" {
-			c.startNode(c.peers.Chain[0].Tally, 0, stopped.settings, stopped.store)
+			c.startNode(c.peers.Generations[0].Tally, 0, stopped.settings, stopped.store)
 		}
 	}
 	c.runFor(2 * duration)

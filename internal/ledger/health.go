@@ -16,12 +16,12 @@ import (
 func (l *Ledger) GetHealth(describe func(*Entry, *node.RoundProgress)) node.Health {
 	now := l.env.Now()
 	health := node.Health{Headline: "No round is counting.", Problems: l.listOwnProblems(now)}
-	health.Network = l.GetChain()[0].Name
+	health.Network = l.GetGenerations()[0].Name
 	lacksSuccessor := l.LacksSuccessor()
-	if chain := l.GetChain(); lacksSuccessor {
+	if generations := l.GetGenerations(); lacksSuccessor {
 		health.Headline = "The other collectors have changed their network file, and run no round with this node."
-	} else if last := chain.FindEntryGeneration(l.key, math.MaxInt64); last != nil && last.Start < chain.At(now.Unix()).Start {
-		health.Headline = fmt.Sprintf("This collector is in no round from %s on.", chain[slices.Index(chain, last)+1].FormatStart())
+	} else if last := generations.FindEntryGeneration(l.key, math.MaxInt64); last != nil && last.Start < generations.At(now.Unix()).Start {
+		health.Headline = fmt.Sprintf("This collector is in no round from %s on.", generations[slices.Index(generations, last)+1].FormatStart())
 	}
 	l.addNodeHealth(now, &health)
 	health.Problems = append(health.Problems, l.listMissingApprovals(now)...)
@@ -51,7 +51,7 @@ func (l *Ledger) GetHealth(describe func(*Entry, *node.RoundProgress)) node.Heal
 				Action:      action,
 			})
 		}
-		if info.State == Unconfirmed && entry.Network == l.GetChain().At(now.Unix()) && !lacksSuccessor {
+		if info.State == Unconfirmed && entry.Network == l.GetGenerations().At(now.Unix()) && !lacksSuccessor {
 			health.Problems = append(health.Problems, node.Problem{
 				Kind:        node.RoundOverdue,
 				Description: fmt.Sprintf("Round %s is unconfirmed: %s.", entry.ID, info.Reason),
@@ -85,7 +85,7 @@ func (l *Ledger) listOwnProblems(now time.Time) (problems []node.Problem) {
 			problems = append(problems, node.Problem{Kind: kind, Description: description, Action: action})
 		}
 	}
-	refusal := l.chainState.Load().refusal
+	refusal := l.generationState.Load().refusal
 	addProblem(refusal != nil, node.SettingsInvalid,
 		fmt.Sprint("the node keeps its previous collectors: ", refusal),
 		"copy the previous network file back before the next restart; the node reloads it by itself")

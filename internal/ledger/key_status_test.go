@@ -13,7 +13,7 @@ func TestKeeperStatusIsAsOldAsThatOfItsOldestReachableNode(t *testing.T) {
 	c := newCluster(t, 3)
 	c.setKeeperStatus("keeper-1", protocol.KeeperStatus{IsKeyListComplete: true})
 	c.runFor(time.Second)
-	tally, key := c.findNode("tally/0"), c.peers.Chain[0].Keepers[1].PublicKey
+	tally, key := c.findNode("tally/0"), c.peers.Generations[0].Keepers[1].PublicKey
 	c.findNode("keeper-1/0").hasHung, c.findNode("keeper-1/1").hasHung = true, true
 	round := c.peers.BuildRound(t, roundID+60)
 	assert.RequireNoError(t, tally.Merge(&protocol.Evidence{Round: round.ID, Descriptor: &round.Signed}))
@@ -34,7 +34,7 @@ func TestKeeperStatusIsNotSettledWhileMostFirstPollsArePending(t *testing.T) {
 		c.setKeeperStatus("keeper-1", protocol.KeeperStatus{IsKeyListComplete: true})
 		c.findNode("keeper-1/0").hasHung, c.findNode("keeper-1/1").hasHung = true, pendingCount == 2
 		c.runFor(0)
-		status := c.findNode("tally/0").GetPeerStatus(c.peers.Chain[0].Keepers[1].PublicKey)
+		status := c.findNode("tally/0").GetPeerStatus(c.peers.Generations[0].Keepers[1].PublicKey)
 		if expected := pendingCount == 1; status.IsKeyListComplete != expected {
 			t.Errorf("IsKeyListComplete is %t with %d pending polls, expected %t", status.IsKeyListComplete, pendingCount, expected)
 		}

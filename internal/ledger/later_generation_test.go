@@ -14,7 +14,7 @@ import (
 
 // startThirdGeneration re-keys the last rekeyedCount collectors, stops those that they replace, and runs past the start.
 func (c *cluster) startThirdGeneration(rekeyedCount int) {
-	previous := c.peers.Chain.GetLatest()
+	previous := c.peers.Generations.GetLatest()
 	third := *previous
 	third.Start, third.Previous, third.Keepers = c.now.Add(time.Minute).Unix(), previous.ComputeDigest(), slices.Clone(previous.Keepers)
 	for _, collector := range []*network.Collector{&third.Tally, &third.Keepers[0], &third.Keepers[1], &third.Keepers[2]}[4-rekeyedCount:] {
@@ -22,14 +22,14 @@ func (c *cluster) startThirdGeneration(rekeyedCount int) {
 		key := protocoltest.NewKey("third " + collector.Name)
 		collector.PublicKey, collector.Address, c.peers.Keys[key.Public()] = key.Public(), "third "+collector.Name, key
 	}
-	c.peers.Chain = append(slices.Clone(c.peers.Chain), &third)
+	c.peers.Generations = append(slices.Clone(c.peers.Generations), &third)
 	c.restartLatestGeneration()
 	c.runFor(2 * time.Minute)
 }
 
 // restartLatestGeneration gives a collector that has never run an empty store.
 func (c *cluster) restartLatestGeneration() {
-	for _, collector := range c.peers.Chain.GetLatest().ListCollectors() {
+	for _, collector := range c.peers.Generations.GetLatest().ListCollectors() {
 		store := c.findNode(collector.Address).store
 		if store == nil {
 			store = nodetest.NewStore()
@@ -61,7 +61,7 @@ func TestThirdGenerationWithTheHistoryDoesNotAwaitTheFirst(t *testing.T) {
 	assert.RequireNoError(t, c.checkEarlierRound(nil))
 
 	// The keepers are restored from backups, and the tally loses its disk.
-	third := c.peers.Chain.GetLatest()
+	third := c.peers.Generations.GetLatest()
 	for _, keeper := range third.Keepers {
 		assert.RequireNoError(t, ledger.MarkRestored(c.findNode(keeper.Address).store))
 	}
@@ -77,7 +77,7 @@ func TestFirstGenerationDoesNotEndTheWaitForTheSecond(t *testing.T) {
 	c.findNode("keeper-0/0").isDown = false
 	c.runFor(time.Minute)
 	// No collector of the second generation has answered.
-	tally := c.findNode(c.peers.Chain.GetLatest().Tally.Address)
+	tally := c.findNode(c.peers.Generations.GetLatest().Tally.Address)
 	assert.RequireNoError(t, checkList(tally.Ledger, true))
 	_, err := tally.ReadResult(roundID + 300)
 	assert.ExpectError(t, err, "catching up")

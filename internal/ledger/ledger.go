@@ -46,8 +46,8 @@ type Ledger struct {
 	runSecret string
 	// openedAt is the uptime of Open.
 	openedAt time.Duration
-	// The generations in chainState change only while mutex and all roundMutexes are held.
-	chainState atomic.Pointer[chainState]
+	// The generations in generationState change only while mutex and all roundMutexes are held.
+	generationState atomic.Pointer[generationState]
 
 	// roundMutexes serializes the changes of a round, so that its files can be written without mutex. It is indexed
 	// by round start modulo a prime, and taken before mutex.
@@ -96,7 +96,7 @@ type Ledger struct {
 	peerSettings     *node.Settings
 	// peerGeneration was in force then, and has given each collector its addresses.
 	peerGeneration  *network.Generation
-	peerGenerations network.Chain
+	peerGenerations network.Generations
 	arePeersCurrent bool
 	// confirmedTime is the latest confirmed time that boundTime has seen.
 	confirmedTime        time.Time
@@ -117,7 +117,7 @@ func Open(env *node.Environment) *Ledger {
 		unsignedObservations: map[protocol.RoundID]*protocol.Observation{}, readQuotas: map[identity.PublicKey]readQuota{},
 	}
 	settings := env.GetSettings()
-	l.chainState.Store(&chainState{checked: settings, chain: settings.Chain})
+	l.generationState.Store(&generationState{checked: settings, generations: settings.Generations})
 	if err := cmp.Or(l.restoreEntries(), l.checkStoredResults()); err != nil {
 		env.Exit(fmt.Errorf("%w: restore the previous file", err))
 	}
@@ -130,12 +130,12 @@ func Open(env *node.Environment) *Ledger {
 	return l
 }
 
-// restoreEntry fails if the descriptor does not verify with the chain.
+// restoreEntry fails if the descriptor does not verify with the generation list.
 func (l *Ledger) restoreEntry(stored record) (_ *Entry, isValid bool) {
-	chain := l.GetChain()
-	entry := &Entry{record: stored, Scope: protocol.NewScope(chain, stored.Times.ID)}
+	generations := l.GetGenerations()
+	entry := &Entry{record: stored, Scope: protocol.NewScope(generations, stored.Times.ID)}
 	if stored.Descriptor != nil {
-		round, err := protocol.VerifyDescriptor(chain, *stored.Descriptor)
+		round, err := protocol.VerifyDescriptor(generations, *stored.Descriptor)
 		if err != nil {
 			return nil, false
 		}

@@ -82,7 +82,7 @@ func buildEvidence(t testing.TB, peers *nodetest.Peers) map[string]protocol.Evid
 		"receipts":           {Receipts: published.Summary.Receipts},
 		"other round":        {Descriptor: &peers.BuildRound(t, roundID+60).Signed},
 		"forged certificate": {Proposal: second, Votes: slices.Repeat(vote(second, 1).Votes[:1], 3)},
-		"forged abort":       {Aborts: peers.SignAborts(protocol.NewScope(peers.Chain, roundID+60), 0b111)},
+		"forged abort":       {Aborts: peers.SignAborts(protocol.NewScope(peers.Generations, roundID+60), 0b111)},
 		"forged receipts":    {Receipts: published.Result.Votes},
 		"surplus votes":      {Votes: append(make([]protocol.Signature, 40), published.Result.Votes[0])},
 		"truncated result":   {Result: published.Encoded[:len(published.Encoded)-1]},

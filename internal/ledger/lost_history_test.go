@@ -42,7 +42,7 @@ func TestCollectorsWithoutHistoryDoNotEndEachOthersCatchUp(t *testing.T) {
 	const publishedID = roundID - 600
 	c := newCluster(t, 1)
 	c.publishRound(publishedID)
-	collectors := c.peers.Chain[0].ListCollectors()
+	collectors := c.peers.Generations[0].ListCollectors()
 	holder := c.findNode(collectors[3].Address)
 	holder.isDown = true
 	expectError := func(expected error) {
@@ -88,7 +88,7 @@ func TestNewCollectorsFetchTheHistoryAfterTheirGenerationHasStarted(t *testing.T
 		c.startNode(collector, 0, c.peers.BuildSettings(), nodetest.NewStore())
 	}
 	for _, expected := range []error{ledger.ErrCatchingUp, nil} {
-		for _, collector := range c.peers.Chain[0].ListCollectors() {
+		for _, collector := range c.peers.Generations[0].ListCollectors() {
 			c.findNode(collector.Address).isDown = expected != nil
 		}
 		c.runFor(5 * time.Second)
@@ -108,7 +108,7 @@ func TestWipedNodeAwaitsItsSiblingsIfNoOtherCollectorHasTheHistory(t *testing.T)
 	c := newCluster(t, 3)
 	c.publishRound(publishedID)
 	siblings := []*clusterNode{c.findNode("tally/1"), c.findNode("tally/2")}
-	for _, collector := range c.peers.Chain[0].ListCollectors() {
+	for _, collector := range c.peers.Generations[0].ListCollectors() {
 		for slot, address := range collector.ListAddresses() {
 			if !slices.Contains(siblings, c.findNode(address)) {
 				c.startNode(collector.At(address), slot, c.peers.BuildSettings(), nodetest.NewStore())
@@ -203,7 +203,7 @@ func TestCollectorsWithoutHistoryMaySignTheFirstRoundOfASuccessor(t *testing.T) 
 func TestPeersWithoutHistoryDoNotEndTheReplayOfApprovals(t *testing.T) {
 	const missedID = roundID - 600
 	c := newCluster(t, 1)
-	generation := c.peers.Chain[0]
+	generation := c.peers.Generations[0]
 	assert.RequireNoError(t, c.nodes[0].Merge(&protocol.Evidence{Round: missedID - 600, Descriptor: &c.peers.BuildRound(t, missedID-600).Signed}))
 	c.runFor(5 * time.Second)
 	oldStore := c.findNode("tally/0").store.(*nodetest.Store).Clone()
@@ -241,7 +241,7 @@ func TestRestartedNodeCatchesUpOnlyByFetchingFromTheTallyAndMostKeepers(t *testi
 			stopped := c.findNode("keeper-0/0")
 			stopped.isDown = true
 			c.publishRound(missedID)
-			restarted := c.startNode(c.peers.Chain[0].Keepers[0], 0, c.peers.BuildSettings(), stopped.store)
+			restarted := c.startNode(c.peers.Generations[0].Keepers[0], 0, c.peers.BuildSettings(), stopped.store)
 			restarted.cannotFetch, c.findNode(test.downAddress).isDown = test.cannotFetch, true
 			c.runFor(5 * time.Second)
 			if isCaughtUp, hasHistory := restarted.IsCaughtUp(missedID), restarted.HasHistoryAfter(0); isCaughtUp != test.isCaughtUp || hasHistory != test.hasHistory {
@@ -311,7 +311,7 @@ func TestEarlierRoundThatAPeerHasAnnouncedIsNotDenied(t *testing.T) {
 	}
 	store := c.findNode("keeper-0/0").store
 	assert.RequireNoError(t, ledger.MarkRestored(store))
-	restored := c.startNode(c.peers.Chain.GetLatest().Keepers[0], 0, c.peers.BuildSettings(), store)
+	restored := c.startNode(c.peers.Generations.GetLatest().Keepers[0], 0, c.peers.BuildSettings(), store)
 	restored.cannotDial = true
 	c.runFor(5 * time.Second)
 	assert.RequireNoError(t, tally.Merge(&protocol.Evidence{Round: latest.ID, Descriptor: &latest.Signed}))
@@ -346,7 +346,7 @@ func TestNodeThatFetchesEarlierRoundsAdvisesWaiting(t *testing.T) {
 func TestEmptyTallyAwaitsOneRoundBeforeItDescribesALaterOne(t *testing.T) {
 	c := newCluster(t, 1)
 	c.publishRound(roundID - 600)
-	empty := c.startNode(c.peers.Chain[0].Tally, 0, c.peers.BuildSettings(), nodetest.NewStore())
+	empty := c.startNode(c.peers.Generations[0].Tally, 0, c.peers.BuildSettings(), nodetest.NewStore())
 	for _, canFetch := range []bool{false, true} {
 		empty.cannotFetch = !canFetch
 		c.runFor(5 * time.Second)

@@ -15,7 +15,7 @@ const MembershipsName = "memberships"
 
 // findMembership returns the record in force of the collector with the given key, or nil.
 func (l *Ledger) findMembership(key identity.PublicKey) *network.Membership {
-	return l.GetChain().SelectMembership(key, l.env.Now().Unix(), selectMemberships(l.memberships, key)...)
+	return l.GetGenerations().SelectMembership(key, l.env.Now().Unix(), selectMemberships(l.memberships, key)...)
 }
 
 func selectMemberships(records []protocol.CollectorMembership, key identity.PublicKey) (selected network.Memberships) {
@@ -27,9 +27,9 @@ func selectMemberships(records []protocol.CollectorMembership, key identity.Publ
 	return selected
 }
 
-// amendsChain reports whether membership names a generation of the chain. That bounds the records of one collector.
-func (l *Ledger) amendsChain(membership *network.Membership) bool {
-	return membership.Generation == codec.Digest{} || slices.ContainsFunc(l.GetChain(), func(generation *network.Generation) bool {
+// amendsGenerations reports whether membership names a listed generation. That bounds the records of one collector.
+func (l *Ledger) amendsGenerations(membership *network.Membership) bool {
+	return membership.Generation == codec.Digest{} || slices.ContainsFunc(l.GetGenerations(), func(generation *network.Generation) bool {
 		return generation.ComputeDigest() == membership.Generation
 	})
 }
@@ -41,13 +41,13 @@ func (l *Ledger) amendsChain(membership *network.Membership) bool {
 // it sends shares, because whoever has one node's disk can sign a record.
 func (l *Ledger) adoptMemberships(isFromOwnNode bool, received ...protocol.CollectorMembership) {
 	for _, record := range received {
-		if record.Collector == l.key && !isFromOwnNode && l.GetChain().HasKeeper(l.key) {
-			if record.Membership != nil && l.amendsChain(record.Membership) {
+		if record.Collector == l.key && !isFromOwnNode && l.GetGenerations().HasKeeper(l.key) {
+			if record.Membership != nil && l.amendsGenerations(record.Membership) {
 				l.reportedMemberships = l.reportedMemberships.Merge(l.key, record.Membership)
 			}
 			continue
 		}
-		isNew := selectMemberships(l.memberships, record.Collector).Accepts(record.Membership) && l.amendsChain(record.Membership)
+		isNew := selectMemberships(l.memberships, record.Collector).Accepts(record.Membership) && l.amendsGenerations(record.Membership)
 		if !isNew || !l.isAdmitted(record.Collector) || record.Membership.Verify(record.Collector) != nil {
 			continue
 		}
@@ -64,7 +64,7 @@ func (l *Ledger) findLatestOwnMembership() *network.Membership {
 	if len(l.listReplicaSiblings()) > 0 {
 		return l.findMembership(l.key)
 	}
-	return l.GetChain().SelectMembership(l.key, l.env.Now().Unix(), append(selectMemberships(l.memberships, l.key), l.reportedMemberships...)...)
+	return l.GetGenerations().SelectMembership(l.key, l.env.Now().Unix(), append(selectMemberships(l.memberships, l.key), l.reportedMemberships...)...)
 }
 
 // findUnconfirmedAddresses returns the addresses of findLatestOwnMembership if they differ from the adopted ones, and otherwise nil.
@@ -73,7 +73,7 @@ func (l *Ledger) findUnconfirmedAddresses() []string {
 	if len(l.reportedMemberships) == 0 {
 		return nil
 	}
-	latest := l.GetChain().FindCollector(l.key, l.env.Now().Unix()).WithMembership(l.findLatestOwnMembership()).ListAddresses()
+	latest := l.GetGenerations().FindCollector(l.key, l.env.Now().Unix()).WithMembership(l.findLatestOwnMembership()).ListAddresses()
 	if slices.Equal(latest, l.resolveCollector(l.key).ListAddresses()) {
 		return nil
 	}
@@ -93,7 +93,7 @@ func (l *Ledger) putMembership(record protocol.CollectorMembership) {
 
 // resolveCollector returns the entry of key with the addresses in force, or the zero value.
 func (l *Ledger) resolveCollector(key identity.PublicKey) network.Collector {
-	return l.GetChain().ResolveCollector(key, l.env.Now().Unix(), selectMemberships(l.memberships, key))
+	return l.GetGenerations().ResolveCollector(key, l.env.Now().Unix(), selectMemberships(l.memberships, key))
 }
 
 // adoptInstalledMembership adopts the installed records or, without one in force, the addresses of the network file.
@@ -101,10 +101,10 @@ func (l *Ledger) adoptInstalledMembership() {
 	for _, installed := range l.env.GetSettings().Memberships {
 		l.adoptMemberships(true, protocol.CollectorMembership{Collector: l.key, Membership: installed})
 	}
-	addresses := l.GetChain().FindCollector(l.key, l.env.Now().Unix()).ListAddresses()
+	addresses := l.GetGenerations().FindCollector(l.key, l.env.Now().Unix()).ListAddresses()
 	known := cmp.Or(l.findMembership(l.key), &network.Membership{Addresses: addresses[:1]})
 	if known.Version == 0 && len(known.Addresses) <= len(addresses) && !slices.Equal(known.Addresses, addresses) {
-		generation := l.GetChain().FindEntryGeneration(l.key, l.env.Now().Unix())
+		generation := l.GetGenerations().FindEntryGeneration(l.key, l.env.Now().Unix())
 		l.putMembership(protocol.CollectorMembership{Collector: l.key, Membership: generation.SignMembership(l.env.Key, 0, addresses)})
 	}
 }
@@ -126,13 +126,13 @@ func (l *Ledger) GetMembershipOf(key identity.PublicKey) *network.Membership {
 // ListTallyMemberships returns the latest records of the tallies, from the first generation whose tally is this collector.
 // A relay learns a successor's addresses from them, and so depends on no single node of it.
 func (l *Ledger) ListTallyMemberships() (records []protocol.CollectorMembership) {
-	chain := l.GetChain()
-	chain = chain[max(slices.IndexFunc(chain, func(generation *network.Generation) bool { return generation.Tally.PublicKey == l.key }), 0):]
+	generations := l.GetGenerations()
+	generations = generations[max(slices.IndexFunc(generations, func(generation *network.Generation) bool { return generation.Tally.PublicKey == l.key }), 0):]
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, record := range l.memberships {
 		isTally := func(generation *network.Generation) bool { return generation.Tally.PublicKey == record.Collector }
-		if slices.ContainsFunc(chain, isTally) && record.Membership == l.findMembership(record.Collector) {
+		if slices.ContainsFunc(generations, isTally) && record.Membership == l.findMembership(record.Collector) {
 			records = append(records, record)
 		}
 	}
@@ -155,6 +155,6 @@ func (l *Ledger) IsReplaced() bool {
 	if latest == nil || latest.Version == 0 {
 		return false
 	}
-	installed := l.GetChain().ResolveCollector(l.key, l.env.Now().Unix(), l.env.GetSettings().Memberships).ListAddresses()
+	installed := l.GetGenerations().ResolveCollector(l.key, l.env.Now().Unix(), l.env.GetSettings().Memberships).ListAddresses()
 	return slot >= len(latest.Addresses) || slot < len(installed) && installed[slot] != latest.Addresses[slot]
 }

@@ -24,7 +24,7 @@ func (n *clusterNode) listAddresses(collector network.Collector) (addresses []st
 func TestReplacementMakesItselfKnown(t *testing.T) {
 	c := newCluster(t, 3)
 	c.runFor(time.Second)
-	keeper, settings := c.peers.Chain[0].Keepers[1], c.peers.BuildSettings()
+	keeper, settings := c.peers.Generations[0].Keepers[1], c.peers.BuildSettings()
 	expected := []string{"keeper-1/0", "new/1", "keeper-1/2"}
 	settings.Memberships = network.Memberships{network.SignMembership(c.peers.GetKeeperKey(1), 1, expected)}
 	replacement := c.startNode(keeper.At("new/1"), 1, settings, nodetest.NewStore())
@@ -37,7 +37,7 @@ func TestReplacementMakesItselfKnown(t *testing.T) {
 	c.runFor(2 * time.Second)
 	c.requireHolder(replacement, c.findNode("keeper-1/1"))
 	old := c.findNode("tally/2")
-	restarted := c.startNode(c.peers.Chain[0].Tally.At(old.address), 2, old.settings, old.store)
+	restarted := c.startNode(c.peers.Generations[0].Tally.At(old.address), 2, old.settings, old.store)
 	if actual := restarted.listAddresses(keeper); !slices.Equal(actual, expected) {
 		t.Errorf("a restarted node polls %q, expected %q", actual, expected)
 	}
@@ -48,7 +48,7 @@ func TestReplacementMakesItselfKnown(t *testing.T) {
 
 func TestForgedOrOlderMembershipIsIgnored(t *testing.T) {
 	c := newCluster(t, 1)
-	tally, keeper := c.nodes[0], c.peers.Chain[0].Keepers[0]
+	tally, keeper := c.nodes[0], c.peers.Generations[0].Keepers[0]
 	for _, membership := range []*network.Membership{
 		network.SignMembership(c.peers.GetKeeperKey(0), 2, []string{"current/0"}),
 		network.SignMembership(c.peers.GetKeeperKey(0), 1, []string{"older/0"}),
@@ -116,7 +116,7 @@ func TestKeeperApprovesByMajorityAndHoldsAnyKey(t *testing.T) {
 	c.findNode("keeper-0/0").keeperStatus = protocol.KeeperStatus{Rosters: []codec.Digest{first, second, second}}
 	c.findNode("keeper-0/2").keeperStatus = protocol.KeeperStatus{Rosters: []codec.Digest{first}, RoundKeys: []codec.Digest{second}, IsKeyListComplete: true}
 	c.runFor(0)
-	status := c.nodes[0].GetPeerStatus(c.peers.Chain[0].Keepers[0].PublicKey)
+	status := c.nodes[0].GetPeerStatus(c.peers.Generations[0].Keepers[0].PublicKey)
 	if !slices.Equal(status.Rosters, []codec.Digest{first}) || !slices.Equal(status.RoundKeys, []codec.Digest{second}) || !status.IsKeyListComplete {
 		t.Errorf("status is %+v, expected one roster and one settled round key", status)
 	}
@@ -126,7 +126,7 @@ func TestKeeperApprovesByMajorityAndHoldsAnyKey(t *testing.T) {
 func TestNodeWhoseFilesPrecedeTheGrowthAdoptsNoForeignAddress(t *testing.T) {
 	c := newCluster(t, 3)
 	c.runFor(time.Second)
-	keeper := c.peers.Chain[0].Keepers[1]
+	keeper := c.peers.Generations[0].Keepers[1]
 	foreign := network.SignMembership(c.peers.GetKeeperKey(1), 1, []string{"keeper-1/0", "keeper-1/1", "foreign/2"})
 	c.nodes[0].HandleSync(&protocol.SyncRequest{Membership: &protocol.CollectorMembership{Collector: keeper.PublicKey, Membership: foreign}})
 	c.runFor(3 * time.Second)
@@ -134,11 +134,11 @@ func TestNodeWhoseFilesPrecedeTheGrowthAdoptsNoForeignAddress(t *testing.T) {
 		t.Fatalf("node 1 polls %q before the restore", actual)
 	}
 
-	generation := *c.peers.Chain[0]
+	generation := *c.peers.Generations[0]
 	generation.Keepers = slices.Clone(generation.Keepers)
 	generation.Keepers[1].OtherAddresses = nil
 	settings := c.peers.BuildSettings()
-	settings.Chain = network.Chain{&generation}
+	settings.Generations = network.Generations{&generation}
 	restored := c.startNode(keeper.At("keeper-1/0"), 0, settings, nodetest.NewStore())
 	requireNoAdoption := func() {
 		t.Helper()
@@ -165,7 +165,7 @@ func TestNodeWhoseFilesPrecedeTheGrowthAdoptsNoForeignAddress(t *testing.T) {
 
 func TestSingleKeeperNodeDetectsItsReplacementWithoutAdoptingTheRecord(t *testing.T) {
 	c := newCluster(t, 1)
-	keeper := c.peers.Chain[0].Keepers[1]
+	keeper := c.peers.Generations[0].Keepers[1]
 	moved := network.SignMembership(c.peers.GetKeeperKey(1), 1, []string{"new/0"})
 	c.nodes[0].HandleSync(&protocol.SyncRequest{Membership: &protocol.CollectorMembership{Collector: keeper.PublicKey, Membership: moved}})
 	c.runFor(3 * time.Second)

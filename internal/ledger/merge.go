@@ -13,7 +13,7 @@ import (
 // Merge verifies evidence and durably adopts the parts that are new. It adopts nothing of a part that is
 // invalid, and ignores parts that refer to a descriptor or proposal that the ledger does not hold.
 func (l *Ledger) Merge(evidence *protocol.Evidence) error {
-	chain := l.GetChain()
+	generations := l.GetGenerations()
 	current := l.Get(evidence.Round)
 	hasResult := current != nil && current.Inventory.HasResult()
 	var round *protocol.Round
@@ -23,13 +23,13 @@ func (l *Ledger) Merge(evidence *protocol.Evidence) error {
 		return l.mergeIntoResult(evidence)
 	case len(evidence.Result) > 0:
 		var result *protocol.Result
-		round, result, err = protocol.VerifyResult(chain, evidence.Result)
+		round, result, err = protocol.VerifyResult(generations, evidence.Result)
 		if err == nil && round.ID == evidence.Round {
 			l.recordResultUsage(round, result.Roster)
 			return l.storeResult(newEncodedResult(round, result, evidence.Result), evidence)
 		}
 	case evidence.Descriptor != nil && (current == nil || codec.HashBytes(evidence.Descriptor.Body) != current.Inventory.Descriptor):
-		round, err = protocol.VerifyDescriptor(chain, *evidence.Descriptor)
+		round, err = protocol.VerifyDescriptor(generations, *evidence.Descriptor)
 	}
 	if err != nil {
 		return err
@@ -56,8 +56,8 @@ func (l *Ledger) updateEntry(id protocol.RoundID, described *protocol.Round, cha
 	roundMutex := l.getRoundMutex(id)
 	roundMutex.Lock()
 	defer roundMutex.Unlock()
-	// The chain may have changed since the descriptor was verified.
-	if described != nil && !described.BelongsTo(l.GetChain()) {
+	// The generation list may have changed since the descriptor was verified.
+	if described != nil && !described.BelongsTo(l.GetGenerations()) {
 		return nil
 	}
 	return l.updateLockedEntry(id, described, change)

@@ -26,7 +26,7 @@ func (l *Ledger) addNodeHealth(now time.Time, health *node.Health) {
 		failing, isDown := l.listFailingNodes(key, time.Time{})
 		nodes := node.CollectorNodes{
 			Name: collector.Name, PublicKey: key, Addresses: collector.ListAddresses(), Unreachable: []string{},
-			IsOwn: key == l.key, IsDown: isDown, IsIncoming: l.GetChain().IsIncoming(key, now, l.getRoundDuration()),
+			IsOwn: key == l.key, IsDown: isDown, IsIncoming: l.GetGenerations().IsIncoming(key, now, l.getRoundDuration()),
 		}
 		for _, p := range failing {
 			nodes.Unreachable = append(nodes.Unreachable, p.Address)
@@ -58,7 +58,7 @@ func (l *Ledger) findNodeProblem(collector network.Collector, nodes node.Collect
 	}
 	problem := node.Problem{Kind: node.CollectorUnreachable, Description: strings.Join(failures, "; ") + "."}
 	stalled, isStalled := l.findStalledRound(collector, now)
-	isOwnOrTally := nodes.IsOwn || l.GetChain().At(now.Unix()).Tally.PublicKey == l.key
+	isOwnOrTally := nodes.IsOwn || l.GetGenerations().At(now.Unix()).Tally.PublicKey == l.key
 	switch {
 	case nodes.IsIncoming && nodes.IsDown:
 		problem.Kind = node.ApprovalMissing

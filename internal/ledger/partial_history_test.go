@@ -18,7 +18,7 @@ func newPartialHistoryCluster(t *testing.T) *cluster {
 	c := newCluster(t, 1)
 	latest := c.peers.BuildRound(t, roundID-300)
 	c.startGenerationWithoutPredecessors()
-	keeper := c.findNode(c.peers.Chain.GetLatest().Keepers[1].Address)
+	keeper := c.findNode(c.peers.Generations.GetLatest().Keepers[1].Address)
 	assert.RequireNoError(t, keeper.Merge(&protocol.Evidence{Round: latest.ID, Descriptor: &latest.Signed}))
 	c.runFor(5 * time.Second)
 	return c
@@ -27,7 +27,7 @@ func newPartialHistoryCluster(t *testing.T) *cluster {
 // checkEarlierRound fails unless every present collector returns expected for the previous generation's published round.
 // With an error, its list must mark an unknown period.
 func (c *cluster) checkEarlierRound(expected error) error {
-	for _, collector := range c.peers.Chain.GetLatest().ListCollectors() {
+	for _, collector := range c.peers.Generations.GetLatest().ListCollectors() {
 		n := c.findNode(collector.Address)
 		if _, err := n.ReadResult(roundID - 600); !errors.Is(err, expected) {
 			return fmt.Errorf("the actual and the expected error of %s for the result are %v", n.address, []error{err, expected})
@@ -72,7 +72,7 @@ func TestCopyOfAPartialHistoryDoesNotEndTheWait(t *testing.T) {
 			assert.RequireNoError(t, c.checkEarlierRound(ledger.ErrCatchingUp))
 			store := c.findNode("keeper-0/0").store
 			assert.RequireNoError(t, ledger.MarkRestored(store))
-			c.startNode(c.peers.Chain[generationIndex].Keepers[0], 0, c.peers.BuildSettings(), store)
+			c.startNode(c.peers.Generations[generationIndex].Keepers[0], 0, c.peers.BuildSettings(), store)
 			c.runFor(time.Minute)
 			assert.RequireNoError(t, c.checkEarlierRound(nil))
 		})
@@ -81,7 +81,7 @@ func TestCopyOfAPartialHistoryDoesNotEndTheWait(t *testing.T) {
 
 func TestRestartWithAPartialHistoryDoesNotEndTheWait(t *testing.T) {
 	c := newPartialHistoryCluster(t)
-	tally := c.peers.Chain.GetLatest().Tally
+	tally := c.peers.Generations.GetLatest().Tally
 	c.startNode(tally, 0, c.peers.BuildSettings(), c.findNode(tally.Address).store)
 	c.runFor(5 * time.Second)
 	assert.RequireNoError(t, c.checkEarlierRound(ledger.ErrCatchingUp))
@@ -90,7 +90,7 @@ func TestRestartWithAPartialHistoryDoesNotEndTheWait(t *testing.T) {
 // The tally opens with the latest earlier round, so only the announcement of an older one makes it wait.
 func TestRestartedNodeDoesNotDenyAnOlderRoundThatAPeerHasAnnounced(t *testing.T) {
 	c := newPartialHistoryCluster(t)
-	generation, store := c.peers.Chain.GetLatest(), c.findNode("keeper-0/0").store
+	generation, store := c.peers.Generations.GetLatest(), c.findNode("keeper-0/0").store
 	assert.RequireNoError(t, ledger.MarkRestored(store))
 	c.startNode(generation.Tally, 0, c.peers.BuildSettings(), c.findNode(generation.Tally.Address).store)
 	// The tally catches up with keeper 0 before its restore, and with keeper 2 after it.

@@ -14,7 +14,7 @@ import (
 func TestRestartOfSiblingBetweenTwoPollsEndsItsRunOfAnswers(t *testing.T) {
 	c := newCluster(t, 3)
 	c.runFor(3 * time.Second)
-	tally, stopped, restartedAt := c.peers.Chain[0].Tally, c.findNode("tally/1"), c.now
+	tally, stopped, restartedAt := c.peers.Generations[0].Tally, c.findNode("tally/1"), c.now
 	c.startNode(tally.At(stopped.address), 1, stopped.settings, stopped.store)
 	c.runFor(3 * time.Second)
 	for _, sibling := range c.findNode("tally/0").ListNodes(tally.PublicKey) {
@@ -32,7 +32,7 @@ func TestKeepersNameTheReachableNodesOfEachRoundsTally(t *testing.T) {
 	successor := c.appendSuccessor(func(g *network.Generation) {
 		g.Tally = network.Collector{Name: "successor", Address: "successor/0", PublicKey: key.Public()}
 	})
-	for _, collector := range append(c.peers.Chain[0].ListCollectors(), successor.Tally) {
+	for _, collector := range append(c.peers.Generations[0].ListCollectors(), successor.Tally) {
 		for slot, address := range collector.ListAddresses() {
 			started := c.startNode(collector.At(address), slot, c.peers.BuildSettings(), nodetest.NewStore())
 			assert.RequireNoError(t, started.Merge(&protocol.Evidence{Round: roundID, Descriptor: &descriptor}))
@@ -45,7 +45,7 @@ func TestKeepersNameTheReachableNodesOfEachRoundsTally(t *testing.T) {
 	}
 	c.runFor(2 * time.Second)
 	for index, expected := range []uint32{0b110, 0b001} {
-		if slots, _ := c.findNode("tally/2").GetReachedTallySlots(c.peers.Chain[index]); slots != expected {
+		if slots, _ := c.findNode("tally/2").GetReachedTallySlots(c.peers.Generations[index]); slots != expected {
 			t.Errorf("the keepers reach the slots %03b of the tally of generation %d, expected %03b", slots, index, expected)
 		}
 	}

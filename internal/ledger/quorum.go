@@ -11,7 +11,9 @@ import (
 )
 
 // getGeneration returns the generation in force.
-func (l *Ledger) getGeneration() *network.Generation { return l.GetChain().At(l.env.Now().Unix()) }
+func (l *Ledger) getGeneration() *network.Generation {
+	return l.GetGenerations().At(l.env.Now().Unix())
+}
 
 // getReadQuorum returns so many collectors that one of them holds each published result: the tally and a majority of
 // keepers hold it.
@@ -68,7 +70,7 @@ func (l *Ledger) hasCaughtUpWithKeepers(generation *network.Generation, after pr
 func (l *Ledger) IsCaughtUp(id protocol.RoundID) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	generation := l.GetChain().At(int64(id))
+	generation := l.GetGenerations().At(int64(id))
 	// Without any round the tally would schedule as in a new network, earlier than the keepers' key deadlines allow.
 	if len(l.entries) == 0 && generation.Tally.PublicKey == l.key {
 		id = 0
@@ -81,14 +83,14 @@ func (l *Ledger) IsCaughtUp(id protocol.RoundID) bool {
 func (l *Ledger) HasHistoryAfter(id protocol.RoundID) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	chain := l.GetChain()
-	generations := chain[slices.Index(chain, chain.At(l.env.Now().Unix())):]
+	generations := l.GetGenerations()
+	unended := generations[slices.Index(generations, generations.At(l.env.Now().Unix())):]
 	// A peer that lacks the history counts only once the ledger has fetched that from others, or from every collector. Those
 	// of a successor suffice, since its first round is described before its start, without a collector that it replaces.
-	hasFetchedHistory := l.hasFetchedHistory() || slices.ContainsFunc(generations[1:], func(successor *network.Generation) bool {
+	hasFetchedHistory := l.hasFetchedHistory() || slices.ContainsFunc(unended[1:], func(successor *network.Generation) bool {
 		return successor.HasCollector(l.key) && l.hasCaughtUpWithGeneration(successor)
 	})
-	return hasFetchedHistory && slices.ContainsFunc(generations, func(generation *network.Generation) bool {
+	return hasFetchedHistory && slices.ContainsFunc(unended, func(generation *network.Generation) bool {
 		tallyKey := generation.Tally.PublicKey
 		hasTally := tallyKey == l.key || slices.ContainsFunc(l.peersByCollector[tallyKey], func(p *peer) bool { return p.isCaughtUp(id) })
 		return hasTally && l.hasCaughtUpWithKeepers(generation, id)

@@ -22,7 +22,7 @@ type pollAnswer struct {
 	// sentAt is the uptime of the request, and number its position among all polls of this run, from 1.
 	sentAt time.Duration
 	number uint64
-	// hasUnknownGeneration is set if the generation in force at the peer is not in this node's chain.
+	// hasUnknownGeneration is set if the generation in force at the peer is not in this node's generation list.
 	hasUnknownGeneration bool
 }
 
@@ -71,10 +71,10 @@ func getPeriod(times protocol.Times) protocol.Ranges {
 	return protocol.NewRange(int64(times.ID), times.End)
 }
 
-// getGenerationPeriod returns the period in which a generation of chain is in force.
-func getGenerationPeriod(chain network.Chain, generation *network.Generation) protocol.Ranges {
-	if next := slices.Index(chain, generation) + 1; next < len(chain) {
-		return protocol.NewRange(generation.Start, chain[next].Start)
+// getGenerationPeriod returns the period in which a element of generations is in force.
+func getGenerationPeriod(generations network.Generations, generation *network.Generation) protocol.Ranges {
+	if next := slices.Index(generations, generation) + 1; next < len(generations) {
+		return protocol.NewRange(generation.Start, generations[next].Start)
 	}
 	return protocol.NewRange(generation.Start, protocol.EndOfTime)
 }
@@ -120,9 +120,9 @@ func (l *Ledger) updateRanges() {
 	l.history.CreatedAt = min(cmp.Or(l.history.CreatedAt, protocol.EndOfTime), l.history.StartedAt)
 	l.removeRanges(protocol.NewRange(now.Unix(), protocol.EndOfTime))
 
-	chain := l.GetChain()
-	for _, generation := range chain {
-		missing := getGenerationPeriod(chain, generation).Subtract(l.history.Complete)
+	generations := l.GetGenerations()
+	for _, generation := range generations {
+		missing := getGenerationPeriod(generations, generation).Subtract(l.history.Complete)
 		if !missing.Overlaps(0, now.Unix()) {
 			continue
 		}
@@ -158,7 +158,7 @@ func (l *Ledger) listQuorumRanges(generation *network.Generation, listWitnessed 
 		ownNodeSets = append(ownNodeSets, listWitnessedByPeer(p))
 	}
 	ranges := protocol.FindCommonRanges(l.listCollectorRanges(generation, listWitnessedByPeer), getReadQuorum(generation))
-	for _, extensible := range succession.ListExtensibleGenerations(l.GetChain(), generation, computeProgress(l.entries)) {
+	for _, extensible := range succession.ListExtensibleGenerations(l.GetGenerations(), generation, computeProgress(l.entries)) {
 		sets := l.listCollectorRanges(extensible, listWitnessedByPeer)
 		if extensible.HasCollector(l.key) {
 			sets = append(sets, protocol.FindCommonRanges(ownNodeSets, min(len(ownNodeSets), 2)))
@@ -201,16 +201,16 @@ func (l *Ledger) listTimePolledAtEveryCollector(generation *network.Generation) 
 // listTimeBeforeFirstRound returns the time before the first round that any collector has, if this node is as old as the
 // network: its state directory precedes that round, was created in the first generation, and was not restored.
 func (l *Ledger) listTimeBeforeFirstRound() protocol.Ranges {
-	chain := l.GetChain()
+	generations := l.GetGenerations()
 	firstStart := int64(protocol.EndOfTime)
 	if len(l.entries) > 0 {
 		firstStart = int64(l.entries[0].ID)
 	}
-	isOfFirstGeneration := chain.At(l.history.CreatedAt) == chain[0] && chain[0].HasCollector(l.key)
+	isOfFirstGeneration := generations.At(l.history.CreatedAt) == generations[0] && generations[0].HasCollector(l.key)
 	if l.history.IsRestored || !isOfFirstGeneration || firstStart < l.history.CreatedAt {
 		return nil
 	}
-	return l.listTimePolledAtEveryCollector(chain.At(l.env.Now().Unix())).Intersect(protocol.NewRange(0, firstStart))
+	return l.listTimePolledAtEveryCollector(generations.At(l.env.Now().Unix())).Intersect(protocol.NewRange(0, firstStart))
 }
 
 // copyPeerRanges adds the parts of unknown that single peers have. It omits the rounds without an outcome, whose results
@@ -234,14 +234,14 @@ func (l *Ledger) listUnknownPeriods() protocol.Ranges {
 	if searched := l.history.Searched; len(searched) > 0 {
 		end = max(end, searched[len(searched)-1].End)
 	}
-	return protocol.NewRange(l.GetChain()[0].Start, end).Subtract(l.history.Complete)
+	return protocol.NewRange(l.GetGenerations()[0].Start, end).Subtract(l.history.Complete)
 }
 
 // listUnpolledTime returns the past in which collectors that this node does not reach may have run rounds. Even a collector that
 // every round needs can be removed without its endorsement. A round takes longer than the omitted last SyncTimeout.
 func (l *Ledger) listUnpolledTime() protocol.Ranges {
 	end := l.env.Now().Add(-l.computeTiming().SyncTimeout).Unix()
-	return protocol.NewRange(l.GetChain()[0].Start, end).Subtract(l.history.Searched)
+	return protocol.NewRange(l.GetGenerations()[0].Start, end).Subtract(l.history.Searched)
 }
 
 // listPeriodsForReaders returns the periods in which the node denies no round, and those of them that a poll may yet resolve.

@@ -45,7 +45,7 @@ func TestNetworkThatIsRestoredFromOldBackupsDeniesNoRound(t *testing.T) {
 		n.store = backup
 		n.isDown = true
 	}
-	for _, collector := range c.peers.Chain[0].ListCollectors()[:3] {
+	for _, collector := range c.peers.Generations[0].ListCollectors()[:3] {
 		c.startNode(collector, 0, c.peers.BuildSettings(), c.findNode(collector.Address).store)
 	}
 	c.runFor(5 * time.Second)
@@ -57,9 +57,9 @@ func TestNetworkThatIsRestoredFromOldBackupsDeniesNoRound(t *testing.T) {
 
 	// That every collector has answered is stored, and passed on to an empty node.
 	c.findNode("keeper-2/0").isDown = true
-	c.startNode(c.peers.Chain[0].Tally, 0, c.peers.BuildSettings(), c.findNode("tally/0").store)
+	c.startNode(c.peers.Generations[0].Tally, 0, c.peers.BuildSettings(), c.findNode("tally/0").store)
 	c.runFor(5 * time.Second)
-	wiped := c.startNode(c.peers.Chain[0].Keepers[0], 0, c.peers.BuildSettings(), nodetest.NewStore())
+	wiped := c.startNode(c.peers.Generations[0].Keepers[0], 0, c.peers.BuildSettings(), nodetest.NewStore())
 	c.runFor(5 * time.Second)
 	c.expectReadError(lostID, ledger.ErrNoRecord)
 	rounds, err := wiped.ListRounds()
@@ -98,7 +98,7 @@ func TestOldDisksDenyNoRoundThatAStoppedCollectorHas(t *testing.T) {
 	for _, hasDescriptor := range []bool{false, true} {
 		c := newCluster(t, 1)
 		oldDisks := c.revertAfterRound(publishedID, hasDescriptor)
-		collectors := c.peers.Chain[0].ListCollectors()
+		collectors := c.peers.Generations[0].ListCollectors()
 		for index, collector := range collectors[:3] {
 			c.startNode(collector, 0, c.peers.BuildSettings(), oldDisks[index])
 		}
@@ -119,7 +119,7 @@ func TestRoundIsDeniedOnceEveryCollectorHasAnsweredFromADiskThatPrecedesIt(t *te
 	const lostID = roundID + 180
 	c := newCluster(t, 1)
 	oldDisks := c.revertAfterRound(lostID, false)
-	for index, collector := range c.peers.Chain[0].ListCollectors() {
+	for index, collector := range c.peers.Generations[0].ListCollectors() {
 		c.startNode(collector, 0, c.peers.BuildSettings(), oldDisks[index])
 	}
 	c.runFor(10 * time.Second)
@@ -157,11 +157,11 @@ func TestTallyWithADroppedSuccessorDeniesNoRound(t *testing.T) {
 	for _, startOffset := range []int64{-60, 0, 600} {
 		c := newCluster(t, 1)
 		dropped := *c.appendSuccessor(func(g *network.Generation) { g.Keepers = g.Keepers[:2] })
-		first := c.peers.Chain[0]
+		first := c.peers.Generations[0]
 		dropped.Keepers = first.Keepers[1:]
 		dropped.Start += startOffset
 		settings := c.peers.BuildSettings()
-		settings.Chain = network.Chain{first, &dropped}
+		settings.Generations = network.Generations{first, &dropped}
 		tally := c.startNode(first.Tally, 0, settings, nodetest.NewStore())
 		c.runFor(3 * time.Minute)
 		if _, err := tally.ReadResult(roundID + 60); !errors.Is(err, ledger.ErrCatchingUp) || !tally.LacksSuccessor() {

@@ -15,7 +15,7 @@ import (
 // requestFromKeeper sends a request from node 0 of the tally to keeper-0, and returns its error and duration.
 func (c *cluster) requestFromKeeper() (duration time.Duration, err error) {
 	start, doneCount := c.now, 0
-	ledger.Request(c.nodes[0].Ledger, c.peers.Chain[0].Keepers[0].PublicKey, &protocol.TimeRequest{}, time.Minute, func(_ *protocol.TimeResponse, callErr error) {
+	ledger.Request(c.nodes[0].Ledger, c.peers.Generations[0].Keepers[0].PublicKey, &protocol.TimeRequest{}, time.Minute, func(_ *protocol.TimeResponse, callErr error) {
 		doneCount, duration, err = doneCount+1, c.now.Sub(start), callErr
 	})
 	c.runFor(2 * time.Second)
@@ -95,7 +95,7 @@ func TestSilentNodeDoesNotHideTheReturnOfTheOthers(t *testing.T) {
 	restarted := []*clusterNode{c.findNode("keeper-0/0"), c.findNode("keeper-0/1")}
 	restarted[0].isDown, restarted[1].isDown, c.findNode("keeper-0/2").isSilent = true, true, true
 	var outcomes []error
-	ledger.Request(c.nodes[0].Ledger, c.peers.Chain[0].Keepers[0].PublicKey, &protocol.TimeRequest{}, time.Minute, func(_ *protocol.TimeResponse, err error) {
+	ledger.Request(c.nodes[0].Ledger, c.peers.Generations[0].Keepers[0].PublicKey, &protocol.TimeRequest{}, time.Minute, func(_ *protocol.TimeResponse, err error) {
 		outcomes = append(outcomes, err)
 	})
 	c.runFor(time.Second)
@@ -135,7 +135,7 @@ func TestFetchFromAReplacedProcessDelaysNoOther(t *testing.T) {
 		t.Fatal("expected a pending fetch at keeper-0, and no descriptor at the tally")
 	}
 
-	c.startNode(c.peers.Chain[0].Keepers[0], 0, predecessor.settings, predecessor.store)
+	c.startNode(c.peers.Generations[0].Keepers[0], 0, predecessor.settings, predecessor.store)
 	c.runFor(3 * time.Second)
 	if tally.Get(roundID) == nil {
 		t.Error("the tally lacks the descriptor, expected it to fetch that from the successor")
@@ -151,7 +151,7 @@ func TestRefusalsDoNotDiscardEveryAnswerOfASlowNode(t *testing.T) {
 	var outcomes []error
 	for range 2 {
 		slow.heldCalls = nil
-		ledger.Request(c.nodes[0].Ledger, c.peers.Chain[0].Keepers[0].PublicKey, &protocol.TimeRequest{}, time.Minute, func(_ *protocol.TimeResponse, err error) {
+		ledger.Request(c.nodes[0].Ledger, c.peers.Generations[0].Keepers[0].PublicKey, &protocol.TimeRequest{}, time.Minute, func(_ *protocol.TimeResponse, err error) {
 			outcomes = append(outcomes, err)
 		})
 		c.runFor(3 * time.Second)
@@ -184,7 +184,7 @@ func TestAdvanceStaysWithANodeThatAnswersItsPolls(t *testing.T) {
 		first.isSilent = true
 		first.hasHung = hasHung
 		start := c.now
-		ledger.Request(c.nodes[0].Ledger, c.peers.Chain[0].Keepers[0].PublicKey, &protocol.AdvanceRequest{}, time.Minute, func(*protocol.TimeResponse, error) {})
+		ledger.Request(c.nodes[0].Ledger, c.peers.Generations[0].Keepers[0].PublicKey, &protocol.AdvanceRequest{}, time.Minute, func(*protocol.TimeResponse, error) {})
 		c.runFor(100 * time.Millisecond)
 		for second.requestCount == 0 && c.now.Sub(start) < time.Minute {
 			c.runFor(100 * time.Millisecond)

@@ -66,7 +66,7 @@ func (l *Ledger) storeResult(encoded *encodedResult, evidence *protocol.Evidence
 	roundMutex := l.getRoundMutex(round.ID)
 	roundMutex.Lock()
 	defer roundMutex.Unlock()
-	if !round.BelongsTo(l.GetChain()) {
+	if !round.BelongsTo(l.GetGenerations()) {
 		return fmt.Errorf("the network file has moved round %s to other collectors", round.ID)
 	}
 	if current := l.Get(round.ID); current == nil || current.NeedsMasks() || current.MayHaveLostResult() {

@@ -37,15 +37,15 @@ func ReadMemberships(store StoreReader, key identity.PublicKey) (network.Members
 	return selectMemberships(records, key), err
 }
 
-// ReadProgress summarizes the stored rounds whose signatures verify with chain.
-func ReadProgress(store StoreReader, chain network.Chain) (progress succession.Progress, _ error) {
+// ReadProgress summarizes the stored rounds whose signatures verify with generations.
+func ReadProgress(store StoreReader, generations network.Generations) (progress succession.Progress, _ error) {
 	names, err := store.List(RecordDirectory)
 	for _, name := range slices.Backward(names) {
 		var stored record
 		if err := readStored(store, RecordDirectory+"/"+name, &stored); err != nil {
 			return progress, err
 		}
-		if stored.belongsTo(chain) && stored.addToProgress(&progress) {
+		if stored.belongsTo(generations) && stored.addToProgress(&progress) {
 			break
 		}
 	}
@@ -66,14 +66,14 @@ func (r *record) addToProgress(progress *succession.Progress) (hasResult bool) {
 	return hasResult
 }
 
-// belongsTo verifies the descriptor or a receipt. A result that has neither yet counts for every chain.
-func (r *record) belongsTo(chain network.Chain) bool {
+// belongsTo verifies the descriptor or a receipt. A result that has neither yet counts for any generations.
+func (r *record) belongsTo(generations network.Generations) bool {
 	if r.Descriptor != nil {
-		_, err := protocol.VerifyDescriptor(chain, *r.Descriptor)
+		_, err := protocol.VerifyDescriptor(generations, *r.Descriptor)
 		return err == nil
 	}
 	if index := slices.IndexFunc(r.Receipts, isSigned); index >= 0 {
-		return protocol.NewScope(chain, r.Times.ID).VerifyReceipt(index, r.Summary, r.Receipts[index]) == nil
+		return protocol.NewScope(generations, r.Times.ID).VerifyReceipt(index, r.Summary, r.Receipts[index]) == nil
 	}
 	return r.Summary != codec.Digest{}
 }

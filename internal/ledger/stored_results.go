@@ -48,7 +48,7 @@ func (l *Ledger) LoadSummaryBefore(end protocol.RoundID) (*protocol.Round, *prot
 	if !found {
 		return nil, nil
 	}
-	round, summary, err := protocol.ParseSummary(l.GetChain(), body)
+	round, summary, err := protocol.ParseSummary(l.GetGenerations(), body)
 	if err != nil {
 		l.env.Exit(fmt.Errorf("stored summary of round %s: %w", id, err))
 	}

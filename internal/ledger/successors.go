@@ -9,18 +9,18 @@ import (
 	"github.com/kalvane/kalcount/internal/succession"
 )
 
-// GetEndorsedChain returns the chain in force for relays. A generation whose addresses an operator has changed has those
+// GetEndorsedGenerations returns the generation list in force for relays. A generation whose addresses an operator has changed has those
 // that its endorsements cover.
-func (l *Ledger) GetEndorsedChain() network.Chain {
-	if state := l.chainState.Load(); state.refusal == nil && state.checked.EndorsedChain != nil {
-		return state.checked.EndorsedChain
+func (l *Ledger) GetEndorsedGenerations() network.Generations {
+	if state := l.generationState.Load(); state.refusal == nil && state.checked.EndorsedGenerations != nil {
+		return state.checked.EndorsedGenerations
 	}
-	return l.GetChain()
+	return l.GetGenerations()
 }
 
 // GetNetworkUpdate returns what a relay with the first network file lacks, or nil.
 func (l *Ledger) GetNetworkUpdate() *protocol.NetworkUpdate {
-	update := &protocol.NetworkUpdate{Successors: slices.Clip(l.GetEndorsedChain()[1:]), Memberships: l.ListTallyMemberships()}
+	update := &protocol.NetworkUpdate{Successors: slices.Clip(l.GetEndorsedGenerations()[1:]), Memberships: l.ListTallyMemberships()}
 	if len(update.Successors)+len(update.Memberships) == 0 {
 		return nil
 	}
@@ -43,10 +43,10 @@ func computeProgress(entries []*Entry) (progress succession.Progress) {
 	return progress
 }
 
-// ListNodesWithOtherChain returns the reachable nodes whose generations or endorsements differ from this node's, and a
+// ListNodesWithOtherGenerations returns the reachable nodes whose generations or endorsements differ from this node's, and a
 // digest of theirs.
-func (l *Ledger) ListNodesWithOtherChain() (nodes []network.Collector, digest codec.Digest) {
-	own := hashEndorsements(l.GetEndorsedChain())
+func (l *Ledger) ListNodesWithOtherGenerations() (nodes []network.Collector, digest codec.Digest) {
+	own := hashEndorsements(l.GetEndorsedGenerations())
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, p := range l.peers {
@@ -59,6 +59,6 @@ func (l *Ledger) ListNodesWithOtherChain() (nodes []network.Collector, digest co
 }
 
 // hashEndorsements returns protocol.KeeperStatus.Endorsements.
-func hashEndorsements(chain network.Chain) codec.Digest {
-	return codec.HashValue([]any{chain.GetLatest().ComputeDigest(), chain.GetLatest().Endorsements})
+func hashEndorsements(generations network.Generations) codec.Digest {
+	return codec.HashValue([]any{generations.GetLatest().ComputeDigest(), generations.GetLatest().Endorsements})
 }

@@ -20,11 +20,11 @@ import (
 
 // appendSuccessor gives every node of c a successor that starts in a minute.
 func (c *cluster) appendSuccessor(change func(*network.Generation)) *network.Generation {
-	previous := c.peers.Chain[0]
+	previous := c.peers.Generations[0]
 	successor := *previous
 	successor.Start, successor.Previous, successor.Keepers = c.now.Add(time.Minute).Unix(), previous.ComputeDigest(), slices.Clone(previous.Keepers)
 	change(&successor)
-	c.peers.Chain = network.Chain{previous, &successor}
+	c.peers.Generations = network.Generations{previous, &successor}
 	for _, collector := range previous.ListCollectors() {
 		c.startNode(collector, 0, c.peers.BuildSettings(), nodetest.NewStore())
 	}
@@ -65,7 +65,7 @@ func TestEveryCollectorNamesOneThatLacksTheSuccessor(t *testing.T) {
 		c := newCluster(t, nodeCount)
 		former := c.peers.BuildSettings()
 		c.appendSuccessor(func(g *network.Generation) { g.Keepers = g.Keepers[:2] })
-		for _, collector := range former.Chain[0].ListCollectors() {
+		for _, collector := range former.Generations[0].ListCollectors() {
 			settings := c.peers.BuildSettings()
 			if collector.Name == "keeper-1" {
 				settings = former
@@ -134,7 +134,7 @@ func TestAddressesInAnEditedSuccessorApplyWithoutARound(t *testing.T) {
 	edited.Keepers = slices.Clone(edited.Keepers)
 	addKeeperAddresses(&edited)
 	settings, keeper := c.peers.BuildSettings(), edited.Keepers[1]
-	settings.Chain = network.Chain{settings.Chain[0], &edited}
+	settings.Generations = network.Generations{settings.Generations[0], &edited}
 	c.startNode(keeper, 0, settings, nodetest.NewStore())
 	c.reportApprovals()
 	c.runFor(70 * time.Second)
@@ -153,7 +153,7 @@ func (c *cluster) reportApprovals() {
 func TestUnendorsedAddressesAreNotSignedWhileACollectorLacksTheSuccessor(t *testing.T) {
 	for index := range 2 {
 		c := newCluster(t, 1)
-		assert.RequireNoError(t, c.checkAddressesAfterWithdrawal(addKeeperAddresses, c.peers.Chain[0].ListCollectors()[index]))
+		assert.RequireNoError(t, c.checkAddressesAfterWithdrawal(addKeeperAddresses, c.peers.Generations[0].ListCollectors()[index]))
 	}
 }
 
@@ -170,7 +170,7 @@ func TestIncomingKeepersAddressesApplyOnlyWithTheSuccessor(t *testing.T) {
 		c.reportApprovals()
 		c.runFor(10 * time.Second)
 		if actual := c.findNode("tally/0").GetMembershipOf(key.Public()); (actual == nil) != (settings == previous) {
-			t.Errorf("the tally has the membership %v while it has %d generations, expected one only with 2", actual, len(settings.Chain))
+			t.Errorf("the tally has the membership %v while it has %d generations, expected one only with 2", actual, len(settings.Generations))
 		}
 	}
 }
@@ -179,14 +179,14 @@ func TestWithdrawalDropsTheListedAddressesOfAnIncomingCollector(t *testing.T) {
 	r := newReassignment(t)
 	running := r.openCollector()
 	r.install(running, r.successor)
-	collectors := r.successor.Chain.GetLatest().ListCollectors()
+	collectors := r.successor.Generations.GetLatest().ListCollectors()
 	for _, collector := range collectors {
 		membership := network.SignMembership(r.peers.Keys[collector.PublicKey], 0, []string{collector.Address, "b:1", "c:1"})
 		running.HandleSync(&protocol.SyncRequest{Membership: &protocol.CollectorMembership{Collector: collector.PublicKey, Membership: membership}})
 	}
 	r.install(running, r.previous)
 	for _, collector := range collectors {
-		if actual, expected := running.GetMembershipOf(collector.PublicKey) != nil, r.previous.Chain[0].HasCollector(collector.PublicKey); actual != expected {
+		if actual, expected := running.GetMembershipOf(collector.PublicKey) != nil, r.previous.Generations[0].HasCollector(collector.PublicKey); actual != expected {
 			t.Errorf("having a membership of %s is %t, expected %t", collector.Name, actual, expected)
 		}
 	}
@@ -195,14 +195,14 @@ func TestWithdrawalDropsTheListedAddressesOfAnIncomingCollector(t *testing.T) {
 // checkAddressesAfterWithdrawal withdraws a started successor, and returns an error for each node that keeps its addresses.
 // lackingCollectors never install the successor.
 func (c *cluster) checkAddressesAfterWithdrawal(change func(*network.Generation), lackingCollectors ...network.Collector) (violation error) {
-	previous, keeper := c.peers.BuildSettings(), c.peers.Chain[0].Keepers[1]
+	previous, keeper := c.peers.BuildSettings(), c.peers.Generations[0].Keepers[1]
 	c.appendSuccessor(change)
 	for _, collector := range lackingCollectors {
 		c.startNode(collector, 0, previous, nodetest.NewStore())
 	}
 	c.reportApprovals()
 	c.runFor(70 * time.Second)
-	for _, collector := range previous.Chain[0].ListCollectors() {
+	for _, collector := range previous.Generations[0].ListCollectors() {
 		c.startNode(collector, 0, previous, nodetest.NewStore())
 		c.runFor(2 * time.Second)
 	}

@@ -19,7 +19,7 @@ const maxInventoryCount = 1 << 18
 // Step checks a newly installed network file, polls each other node for its inventories, and fetches the evidence that
 // they show to be missing. alarm has the time of GetEnvironment.
 func (l *Ledger) Step(alarm *node.Alarm) {
-	l.updateChain()
+	l.updateGenerations()
 	l.saveRecordCacheIfDue()
 	for _, evidence := range l.stepPeers(alarm) {
 		_ = l.Merge(evidence) // It fails only if the network file has just moved the round.
@@ -170,7 +170,7 @@ func (l *Ledger) recordInventories(p *peer, response *protocol.SyncResponse, was
 	}
 	p.cursor = response.Cursor
 	isInForce := func(generation *network.Generation) bool { return generation.ComputeDigest() == response.Generation }
-	p.hasUnknownGeneration = response.Generation != codec.Digest{} && !slices.ContainsFunc(l.GetChain(), isInForce)
+	p.hasUnknownGeneration = response.Generation != codec.Digest{} && !slices.ContainsFunc(l.GetGenerations(), isInForce)
 	for _, inventory := range response.Inventories {
 		if len(p.inventories) >= maxInventoryCount {
 			break

@@ -11,10 +11,10 @@ import (
 func TestFurtherSuccessorDoesNotEndTheWaitForEarlierRounds(t *testing.T) {
 	c := newCluster(t, 1)
 	c.startGenerationWithoutPredecessors()
-	second := c.peers.Chain.GetLatest()
+	second := c.peers.Generations.GetLatest()
 	third := *second
 	third.Start, third.Previous, third.Keepers = c.now.Add(time.Minute).Unix(), second.ComputeDigest(), second.Keepers[:2]
-	c.peers.Chain = append(c.peers.Chain, &third)
+	c.peers.Generations = append(c.peers.Generations, &third)
 	for _, collector := range second.ListCollectors() {
 		c.startNode(collector, 0, c.peers.BuildSettings(), c.findNode(collector.Address).store)
 	}

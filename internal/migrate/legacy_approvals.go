@@ -176,7 +176,7 @@ func decodeLatestDescriptor(cfg *config.Config, target any) error {
 		return err
 	}
 	key, keyErr := config.LoadKey(cfg.IdentityKey)
-	chain, err := config.LoadNetwork(cfg.Network)
+	generations, err := config.LoadNetwork(cfg.Network)
 	if err := cmp.Or(keyErr, err); err != nil {
 		return err
 	}
@@ -188,7 +188,7 @@ func decodeLatestDescriptor(cfg *config.Config, target any) error {
 		if err := installed.LoadIntactRecord(filepath.Join(cfg.StateDirectory, recordDirectory, name), &record); err != nil {
 			return err
 		}
-		if record.Descriptor != nil && chain.At(int64(record.Times.ID)).HasCollector(key.Public()) {
+		if record.Descriptor != nil && generations.At(int64(record.Times.ID)).HasCollector(key.Public()) {
 			return codec.Decode(record.Descriptor.Body, target)
 		}
 	}

@@ -93,7 +93,7 @@ func isLegacyKeySplit(env *node.Environment, firstSplitRound, id protocol.RoundI
 	if firstSplitRound != 0 {
 		return id >= firstSplitRound
 	}
-	return env.NodeIndex != 0 && !slices.ContainsFunc(env.GetSettings().Chain, func(generation *network.Generation) bool {
+	return env.NodeIndex != 0 && !slices.ContainsFunc(env.GetSettings().Generations, func(generation *network.Generation) bool {
 		index := generation.FindKeeper(env.Key.Public())
 		return index >= 0 && len(generation.Keepers[index].ListAddresses()) < keyshare.NodeCount
 	})

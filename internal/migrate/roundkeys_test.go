@@ -35,7 +35,7 @@ func TestReleasedPartLogShowsAKeyOnlyAtItsHolder(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			peers, store := nodetest.NewPeersWithKeepers(t, keeperCount), nodetest.NewStore()
 			if test.hasThreeAddresses {
-				peers.Chain[0].Keepers[0].OtherAddresses = []string{"node-1.invalid:7000", "node-2.invalid:7000"}
+				peers.Generations[0].Keepers[0].OtherAddresses = []string{"node-1.invalid:7000", "node-2.invalid:7000"}
 			}
 			env, _ := nodetest.NewEnvironment(peers.GetKeeperKey(0), store, peers.BuildSettings(), first.Time())
 			if env.NodeIndex = test.nodeIndex; test.firstSplitRound != 0 {

@@ -30,27 +30,27 @@ func importSuccession(cfg *config.Config) error {
 	directory := installed.Open(cfg)
 	return importOnce(cfg, "network.toml", directory.GetNetworkRecordPath(), func(hasRecord bool) error {
 		files, err := directory.LoadNetwork()
-		if err != nil || files.Chain == nil {
+		if err != nil || files.Generations == nil {
 			return err
 		}
 		if !hasRecord {
-			if files.Record, err = buildSuccessionRecord(cfg, files.Chain); err != nil {
+			if files.Record, err = buildSuccessionRecord(cfg, files.Generations); err != nil {
 				return err
 			}
 		}
-		if err := directory.SaveNetworkRecord(files.Record); err != nil || !files.Decision.Endorses(files.Chain.GetLatest()) {
+		if err := directory.SaveNetworkRecord(files.Record); err != nil || !files.Decision.Endorses(files.Generations.GetLatest()) {
 			return err
 		}
-		return directory.SaveChain(files.Decision.Chain)
+		return directory.SaveGenerations(files.Decision.Generations)
 	})
 }
 
-func buildSuccessionRecord(cfg *config.Config, chain network.Chain) (record succession.Record, _ error) {
+func buildSuccessionRecord(cfg *config.Config, generations network.Generations) (record succession.Record, _ error) {
 	endorsed, err := config.LoadNetwork(filepath.Join(cfg.ApprovedDirectory, ".endorsed-network.toml"))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return record, err
 	}
-	record.Committed = chain.WithEndorsed(endorsed)
+	record.Committed = generations.WithEndorsed(endorsed)
 	revision, err := os.ReadFile(filepath.Join(cfg.ApprovedDirectory, ".revision-network.toml"))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return record, err
@@ -64,20 +64,20 @@ func buildSuccessionRecord(cfg *config.Config, chain network.Chain) (record succ
 		}
 	}
 	if len(version) > 0 {
-		record.Decision = succession.Decision{Version: version, Chain: chain}
+		record.Decision = succession.Decision{Version: version, Generations: generations}
 	}
-	last := len(chain) - 1
+	last := len(generations) - 1
 	if last == 0 || record.Committed.IsCommitted(last) {
 		return record, nil
 	}
 	key, keyErr := config.LoadKey(cfg.IdentityKey)
-	progress, err := ledger.ReadProgress(installed.Open(cfg).GetState(), chain)
+	progress, err := ledger.ReadProgress(installed.Open(cfg).GetState(), generations)
 	if err := cmp.Or(keyErr, err); err != nil {
 		return record, err
 	}
-	keeperIndex := chain[last-1].FindKeeper(key.Public())
-	if keeperIndex >= 0 && chain[last].HasEndorsement(chain[last-1], 1+keeperIndex) && progress.Descriptor < chain[last].Start {
-		record.Decision = succession.Decision{Version: version, Chain: chain[:last], Endorsed: chain[last]}
+	keeperIndex := generations[last-1].FindKeeper(key.Public())
+	if keeperIndex >= 0 && generations[last].HasEndorsement(generations[last-1], 1+keeperIndex) && progress.Descriptor < generations[last].Start {
+		record.Decision = succession.Decision{Version: version, Generations: generations[:last], Endorsed: generations[last]}
 	}
 	return record, nil
 }

@@ -114,7 +114,7 @@ func CountUsableNodes(nodeCount int) int {
 
 // listAmendableGenerations returns the generations that a membership of key may name at a Unix time: those from the latest
 // that has moved key, or else from the first, to the result of FindEntryGeneration.
-func (c Chain) listAmendableGenerations(key identity.PublicKey, now int64) Chain {
+func (c Generations) listAmendableGenerations(key identity.PublicKey, now int64) Generations {
 	generations := c[:slices.Index(c, c.FindEntryGeneration(key, now))+1]
 	for index, generation := range slices.Backward(generations) {
 		if slices.Contains(generation.Moved, key) {
@@ -126,7 +126,7 @@ func (c Chain) listAmendableGenerations(key identity.PublicKey, now int64) Chain
 
 // FindAmendedGeneration returns the generation that has added or last moved key as of a Unix time, or nil. A command's record
 // names it, and so outlives the withdrawal of a later generation.
-func (c Chain) FindAmendedGeneration(key identity.PublicKey, now int64) *Generation {
+func (c Generations) FindAmendedGeneration(key identity.PublicKey, now int64) *Generation {
 	return c.listAmendableGenerations(key, now).FindEntryGeneration(key, math.MinInt64)
 }
 
@@ -152,7 +152,7 @@ func (m Memberships) Merge(key identity.PublicKey, received ...*Membership) Memb
 }
 
 // SelectMembership returns the latest of the records of key that apply at a Unix time, or nil. A record may be nil.
-func (c Chain) SelectMembership(key identity.PublicKey, now int64, records ...*Membership) (selected *Membership) {
+func (c Generations) SelectMembership(key identity.PublicKey, now int64, records ...*Membership) (selected *Membership) {
 	for _, record := range records {
 		isNamed := func(generation *Generation) bool {
 			if record.Generation == (codec.Digest{}) {
@@ -168,11 +168,11 @@ func (c Chain) SelectMembership(key identity.PublicKey, now int64, records ...*M
 }
 
 // ResolveCollector returns the entry of key with the addresses in force at a Unix time, given its verified records.
-func (c Chain) ResolveCollector(key identity.PublicKey, now int64, records Memberships) Collector {
+func (c Generations) ResolveCollector(key identity.PublicKey, now int64, records Memberships) Collector {
 	return c.FindCollector(key, now).WithMembership(c.SelectMembership(key, now, records...))
 }
 
 // HasKeeper reports whether key is that of a keeper in any generation.
-func (c Chain) HasKeeper(key identity.PublicKey) bool {
+func (c Generations) HasKeeper(key identity.PublicKey) bool {
 	return slices.ContainsFunc(c, func(generation *Generation) bool { return generation.FindKeeper(key) >= 0 })
 }

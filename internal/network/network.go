@@ -46,7 +46,7 @@ func (c Collector) ListEndpoints() (endpoints []Collector) {
 	return endpoints
 }
 
-// Generation is one set of collectors. It is immutable once it is part of a chain.
+// Generation is one set of collectors. It is immutable once it is part of a generation list.
 type Generation struct {
 	Name string `cbor:"name"`
 	// Start is in Unix seconds. The generation runs the rounds that start from then until its successor's Start.

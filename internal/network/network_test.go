@@ -28,19 +28,19 @@ func TestSuccessorChecks(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			builder := protocoltest.NewBuilder("test", 3, 0)
 			builder.AddGeneration("test", 60, 3)
-			successor := builder.Chain[1]
+			successor := builder.Generations[1]
 			test.change(successor)
-			_, err := builder.Chain[:1].Append(successor)
+			_, err := builder.Generations[:1].Append(successor)
 			assert.RequireError(t, err, test.appendCause)
-			assert.RequireError(t, successor.VerifyEndorsements(builder.Chain[0]), test.endorsementCause)
+			assert.RequireError(t, successor.VerifyEndorsements(builder.Generations[0]), test.endorsementCause)
 		})
 	}
 }
 
-func TestChainSelectsGenerationByRoundStart(t *testing.T) {
-	chain := network.Chain{{Start: 10}, {Start: 60}, {Start: 120}}
+func TestGenerationIsSelectedByRoundStart(t *testing.T) {
+	generations := network.Generations{{Start: 10}, {Start: 60}, {Start: 120}}
 	for roundStart, index := range map[int64]int{0: 0, 59: 0, 60: 1, 119: 1, 120: 2} {
-		if actual := chain.At(roundStart); actual != chain[index] {
+		if actual := generations.At(roundStart); actual != generations[index] {
 			t.Errorf("At(%d) starts at %d, expected generation %d", roundStart, actual.Start, index)
 		}
 	}

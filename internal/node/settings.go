@@ -14,10 +14,10 @@ import (
 
 // Settings holds the parsed files that an operator has installed.
 type Settings struct {
-	Chain network.Chain
-	// EndorsedChain is nil, or Chain with each committed successor in the form that its endorsements cover.
-	EndorsedChain network.Chain
-	// PendingSuccessor is the successor of Chain that this collector has endorsed, or nil.
+	Generations network.Generations
+	// EndorsedGenerations is nil, or Generations with each committed successor in the form that its endorsements cover.
+	EndorsedGenerations network.Generations
+	// PendingSuccessor is the successor of Generations that this collector has endorsed, or nil.
 	PendingSuccessor *network.Generation
 	// Memberships holds the installed records of this collector's nodes. The ledger may know later ones.
 	Memberships network.Memberships

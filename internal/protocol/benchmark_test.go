@@ -16,7 +16,7 @@ func BenchmarkVerifyResult(b *testing.B) {
 			b.SetBytes(int64(len(encoded)))
 			b.ReportAllocs()
 			for b.Loop() {
-				assert.RequireNoError(b, verifyEncodedResult(builder.Chain, encoded))
+				assert.RequireNoError(b, verifyEncodedResult(builder.Generations, encoded))
 			}
 		})
 	}

@@ -87,12 +87,12 @@ type Round struct {
 }
 
 // ParseDescriptor decodes and validates a descriptor without looking at its signatures.
-func ParseDescriptor(chain network.Chain, signed SignedDescriptor) (*Round, error) {
+func ParseDescriptor(generations network.Generations, signed SignedDescriptor) (*Round, error) {
 	round := &Round{Digest: codec.HashBytes(signed.Body), Signed: signed}
 	if err := codec.DecodeCanonical(signed.Body, &round.Descriptor); err != nil {
 		return nil, fmt.Errorf("descriptor: %w", err)
 	}
-	round.Scope = NewScope(chain, round.Round)
+	round.Scope = NewScope(generations, round.Round)
 	if err := round.validate(); err != nil {
 		return nil, fmt.Errorf("descriptor of round %s: %w", round.ID, err)
 	}
@@ -160,14 +160,14 @@ func (r *Round) validate() error {
 
 // VerifyDescriptor is ParseDescriptor, and also requires the signature of every collector. It checks those first,
 // because a decoded body can take 200 times its size.
-func VerifyDescriptor(chain network.Chain, signed SignedDescriptor) (*Round, error) {
+func VerifyDescriptor(generations network.Generations, signed SignedDescriptor) (*Round, error) {
 	var header struct {
 		Round RoundID `cbor:"round"`
 	}
 	if err := codec.Decode(signed.Body, &header); err != nil {
 		return nil, fmt.Errorf("descriptor: %w", err)
 	}
-	unparsed := &Round{Scope: NewScope(chain, header.Round), Digest: codec.HashBytes(signed.Body)}
+	unparsed := &Round{Scope: NewScope(generations, header.Round), Digest: codec.HashBytes(signed.Body)}
 	collectors := unparsed.Network.ListCollectors()
 	if len(signed.Signatures) != len(collectors) {
 		return nil, fmt.Errorf("descriptor of round %s has %d signatures for %d collectors", header.Round, len(signed.Signatures), len(collectors))
@@ -179,7 +179,7 @@ func VerifyDescriptor(chain network.Chain, signed SignedDescriptor) (*Round, err
 	if err := errors.Join(errs...); err != nil {
 		return nil, err
 	}
-	return ParseDescriptor(chain, signed)
+	return ParseDescriptor(generations, signed)
 }
 
 // SignDescriptor returns a collector's signature on the descriptor.

@@ -76,7 +76,7 @@ func (r *Round) checkVersionRules(relays *roster.Roster, totals *Totals) error {
 
 // VerifyResult checks an encoded result against nothing but the pinned collectors. It accepts exactly one
 // encoding of the totals that follow from the signed parts.
-func VerifyResult(chain network.Chain, data []byte) (*Round, *Result, error) {
+func VerifyResult(generations network.Generations, data []byte) (*Round, *Result, error) {
 	var claimed Result
 	if err := codec.Decode(data, &claimed); err != nil {
 		return nil, nil, fmt.Errorf("not a result: %w", err)
@@ -84,7 +84,7 @@ func VerifyResult(chain network.Chain, data []byte) (*Round, *Result, error) {
 	if claimed.Version < 1 || claimed.Version > FormatVersion {
 		return nil, nil, fmt.Errorf("result has format version %d, expected 1 to %d", claimed.Version, FormatVersion)
 	}
-	round, err := VerifyDescriptor(chain, claimed.Descriptor)
+	round, err := VerifyDescriptor(generations, claimed.Descriptor)
 	if err != nil {
 		return nil, nil, err
 	}

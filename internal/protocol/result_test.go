@@ -42,14 +42,14 @@ func buildSmallPublication(t testing.TB) (*protocoltest.Builder, *protocoltest.P
 	return builder, builder.BuildPublication(t, publishedRoundID, publishedOutcome)
 }
 
-func verifyEncodedResult(chain network.Chain, data []byte) error {
-	_, _, err := protocol.VerifyResult(chain, data)
+func verifyEncodedResult(generations network.Generations, data []byte) error {
+	_, _, err := protocol.VerifyResult(generations, data)
 	return err
 }
 
 func TestVerifyResultReturnsTotals(t *testing.T) {
 	builder, publication := buildSmallPublication(t)
-	round, result, err := protocol.VerifyResult(builder.Chain, publication.Encoded)
+	round, result, err := protocol.VerifyResult(builder.Generations, publication.Encoded)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -167,7 +167,7 @@ func TestResultEncodeEqualsCodecEncode(t *testing.T) {
 func TestVerifyResultRejectsEveryChange(t *testing.T) {
 	t.Parallel()
 	builder, publication := buildSmallPublication(t)
-	requireMutationsRejected(t, publication.Encoded, func(data []byte) error { return verifyEncodedResult(builder.Chain, data) },
+	requireMutationsRejected(t, publication.Encoded, func(data []byte) error { return verifyEncodedResult(builder.Generations, data) },
 		".totals.counters[1]+1", ".descriptor.body.measurement.privacy.epsilon+character", ".roster.relays[3][4]+1", ".proposal.inclusions~rotated", ".releases-[2]")
 }
 
@@ -175,7 +175,7 @@ func TestVerifySummaryRejectsEveryChange(t *testing.T) {
 	t.Parallel()
 	builder, publication := buildSmallPublication(t)
 	requireMutationsRejected(t, publication.Summary.Body, func(body []byte) error {
-		_, _, err := protocol.VerifySummary(builder.Chain, &protocol.AttestedSummary{Body: body, Receipts: publication.Summary.Receipts})
+		_, _, err := protocol.VerifySummary(builder.Generations, &protocol.AttestedSummary{Body: body, Receipts: publication.Summary.Receipts})
 		return err
 	}, ".totals.counters[1]+1", ".descriptor.round+1", ".result^bit")
 }
@@ -196,7 +196,7 @@ func TestVerifySummaryRequiresMajority(t *testing.T) {
 		"index 32":         {append(append([]protocol.Signature{receipts[0]}, make([]protocol.Signature, 31)...), receipts[0]), false},
 		"votes":            {votes, false},
 	} {
-		_, summary, err := protocol.VerifySummary(builder.Chain, &protocol.AttestedSummary{Body: publication.Summary.Body, Receipts: test.receipts})
+		_, summary, err := protocol.VerifySummary(builder.Generations, &protocol.AttestedSummary{Body: publication.Summary.Body, Receipts: test.receipts})
 		if (err == nil) != test.isValid || err == nil && summary.Result != codec.HashBytes(publication.Encoded) {
 			t.Errorf("%s: error is %v, expected validity %t", name, err, test.isValid)
 		}
@@ -213,7 +213,7 @@ func TestVerifyResultRejectsSignedDefects(t *testing.T) {
 		"did not cancel": staleMask,
 		"too few relays": builder.SignResult(round, protocoltest.Outcome{Excluded: map[int]protocol.Inclusion{0: protocol.NoReport, 1: protocol.NotEnrolled}}),
 	} {
-		if err := verifyEncodedResult(builder.Chain, codec.Encode(result)); err == nil || !strings.Contains(err.Error(), expected) {
+		if err := verifyEncodedResult(builder.Generations, codec.Encode(result)); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error is %v, expected %q", err, expected)
 		}
 	}
@@ -221,18 +221,18 @@ func TestVerifyResultRejectsSignedDefects(t *testing.T) {
 
 func TestVerifyResultUsesTheRoundsGeneration(t *testing.T) {
 	builder, publication := buildSmallPublication(t)
-	if verifyEncodedResult(protocoltest.NewBuilder("other", 3, 8).Chain, publication.Encoded) == nil {
+	if verifyEncodedResult(protocoltest.NewBuilder("other", 3, 8).Generations, publication.Encoded) == nil {
 		t.Error("a result of another network is accepted")
 	}
 	const successorStart = publishedRoundID + 24*60*60
 	byFormerCollectors := builder.BuildPublication(t, successorStart, publishedOutcome)
 	builder.AddGeneration("test", successorStart, 3)
 	for _, valid := range []*protocoltest.Publication{publication, builder.BuildPublication(t, successorStart, publishedOutcome)} {
-		if err := verifyEncodedResult(builder.Chain, valid.Encoded); err != nil {
+		if err := verifyEncodedResult(builder.Generations, valid.Encoded); err != nil {
 			t.Errorf("round %s after a change of collectors: %v", valid.Round.ID, err)
 		}
 	}
-	if verifyEncodedResult(builder.Chain, byFormerCollectors.Encoded) == nil {
+	if verifyEncodedResult(builder.Generations, byFormerCollectors.Encoded) == nil {
 		t.Error("a result that replaced collectors signed is accepted")
 	}
 }
@@ -241,7 +241,7 @@ func FuzzVerifyResult(f *testing.F) {
 	builder, publication := buildSmallPublication(f)
 	f.Add(publication.Encoded)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if err := verifyEncodedResult(builder.Chain, data); (err == nil) != bytes.Equal(data, publication.Encoded) {
+		if err := verifyEncodedResult(builder.Generations, data); (err == nil) != bytes.Equal(data, publication.Encoded) {
 			t.Errorf("error is %v, but exactly the genuine result is valid", err)
 		}
 	})
@@ -255,7 +255,7 @@ func FuzzVerifySummary(f *testing.F) {
 		if codec.Decode(data, attested) != nil {
 			return
 		}
-		if _, _, err := protocol.VerifySummary(builder.Chain, attested); err == nil && !bytes.Equal(attested.Body, publication.Summary.Body) {
+		if _, _, err := protocol.VerifySummary(builder.Generations, attested); err == nil && !bytes.Equal(attested.Body, publication.Summary.Body) {
 			t.Error("a changed summary is accepted")
 		}
 	})

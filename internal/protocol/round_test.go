@@ -11,13 +11,13 @@ import (
 
 func TestVoteIsBoundToItsContext(t *testing.T) {
 	builder := protocoltest.NewBuilder("test", 2, 0)
-	key, scope, subject := builder.Keys[builder.Chain[0].Keepers[0].PublicKey], protocol.NewScope(builder.Chain, 60), codec.Digest{1}
+	key, scope, subject := builder.Keys[builder.Generations[0].Keepers[0].PublicKey], protocol.NewScope(builder.Generations, 60), codec.Digest{1}
 	assert.RequireNoError(t, scope.VerifyVote(0, subject, scope.SignVote(key, subject)))
 	for name, signature := range map[string]protocol.Signature{
 		"purpose": scope.SignReceipt(key, subject),
 		"subject": scope.SignVote(key, codec.Digest{2}),
-		"round":   protocol.NewScope(builder.Chain, 120).SignVote(key, subject),
-		"network": protocol.NewScope(protocoltest.NewBuilder("other", 2, 0).Chain, 60).SignVote(key, subject),
+		"round":   protocol.NewScope(builder.Generations, 120).SignVote(key, subject),
+		"network": protocol.NewScope(protocoltest.NewBuilder("other", 2, 0).Generations, 60).SignVote(key, subject),
 	} {
 		if scope.VerifyVote(0, subject, signature) == nil {
 			t.Errorf("a signature for another %s verifies", name)
@@ -29,8 +29,8 @@ func TestVoteIsBoundToItsContext(t *testing.T) {
 
 func TestUnsignedDescriptorIsRefusedBeforeItsMeasurementIsDecoded(t *testing.T) {
 	body := codec.Encode(map[string]any{"round": 60, "measurement": map[string]any{"statistics": make([]struct{}, 1<<20)}})
-	chain := protocoltest.NewBuilder("test", 2, 0).Chain
-	_, err := protocol.VerifyDescriptor(chain, protocol.SignedDescriptor{Body: body, Signatures: make([]protocol.Signature, 3)})
+	generations := protocoltest.NewBuilder("test", 2, 0).Generations
+	_, err := protocol.VerifyDescriptor(generations, protocol.SignedDescriptor{Body: body, Signatures: make([]protocol.Signature, 3)})
 	assert.RequireError(t, err, "descriptor signature")
 }
 

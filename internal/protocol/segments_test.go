@@ -97,7 +97,7 @@ func TestVerifyResultRejectsSegmentsOfAnotherRoster(t *testing.T) {
 	descriptor := builder.BuildRound(t, publishedRoundID).Descriptor
 	descriptor.Noise.Exit.TargetCount--
 	round := builder.SignDescriptorOfRound(t, descriptor)
-	assert.RequireError(t, verifyEncodedResult(builder.Chain, codec.Encode(builder.SignResult(round, protocoltest.Outcome{}))), "exit relays: honest_count is 7 and target_count is 9")
+	assert.RequireError(t, verifyEncodedResult(builder.Generations, codec.Encode(builder.SignResult(round, protocoltest.Outcome{}))), "exit relays: honest_count is 7 and target_count is 9")
 }
 
 func BenchmarkAddPartsByRole(b *testing.B) {
@@ -152,12 +152,12 @@ func TestRoleIsWithheldOnlyIfTheRestCanBePublished(t *testing.T) {
 				return
 			}
 			assert.RequireNoError(t, err)
-			assert.RequireNoError(t, verifyEncodedResult(builder.Chain, result.Encode()))
+			assert.RequireNoError(t, verifyEncodedResult(builder.Generations, result.Encode()))
 			if totals := result.Totals; totals.Withheld != roster.Exit || slices.Contains(totals.Counters, 7) || !slices.Contains(totals.Counters, 9) {
 				t.Errorf("the result withholds %q, expected the exits' counts and not the guards'", totals.Withheld)
 			}
 			result.Totals.Withheld = ""
-			assert.RequireError(t, verifyEncodedResult(builder.Chain, result.Encode()), "do not follow")
+			assert.RequireError(t, verifyEncodedResult(builder.Generations, result.Encode()), "do not follow")
 		})
 	}
 }

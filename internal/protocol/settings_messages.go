@@ -42,11 +42,11 @@ type NetworkRequest struct {
 // NetworkResponse answers NetworkRequest.
 type NetworkResponse struct {
 	Slot int `cbor:"slot"`
-	// Chain is the installed one, with each committed successor as it was endorsed.
-	Chain    network.Chain       `cbor:"chain"`
-	Decision succession.Decision `cbor:"decision"`
-	Progress succession.Progress `cbor:"progress"`
-	Witness  *SignedDescriptor   `cbor:"witness,omitempty"`
+	// Generations is the installed one, with each committed successor as it was endorsed.
+	Generations network.Generations `cbor:"chain"`
+	Decision    succession.Decision `cbor:"decision"`
+	Progress    succession.Progress `cbor:"progress"`
+	Witness     *SignedDescriptor   `cbor:"witness,omitempty"`
 	// CommittedDigests is that of the node's succession.Record.
 	CommittedDigests []codec.Digest `cbor:"committed_digests,omitempty"`
 	// Memberships holds the records of the requesting collector that the node knows.

@@ -41,14 +41,14 @@ type Scope struct {
 }
 
 // NewScope returns the scope of round id.
-func NewScope(chain network.Chain, id RoundID) Scope {
-	generation := chain.At(int64(id))
+func NewScope(generations network.Generations, id RoundID) Scope {
+	generation := generations.At(int64(id))
 	return Scope{ID: id, Network: generation, networkDigest: generation.ComputeDigest()}
 }
 
 // BelongsTo reports whether chain assigns the round to the scope's generation.
-func (s Scope) BelongsTo(chain network.Chain) bool {
-	generation := chain.At(int64(s.ID))
+func (s Scope) BelongsTo(generations network.Generations) bool {
+	generation := generations.At(int64(s.ID))
 	return generation == s.Network || generation.ComputeDigest() == s.networkDigest
 }
 

@@ -10,33 +10,33 @@ import (
 // maxSuccessorsSize bounds what is decoded before any signature is checked. A generation of seven collectors takes 1.3 kB.
 const maxSuccessorsSize = 1 << 20
 
-// EncodeSuccessors returns Descriptor.Successors for the round id of chain.
-func EncodeSuccessors(chain network.Chain, id RoundID) []byte {
-	if index := slices.Index(chain, chain.At(int64(id))); index > 0 {
-		return codec.Encode(chain[1 : index+1])
+// EncodeSuccessors returns Descriptor.Successors for the round id of generations.
+func EncodeSuccessors(generations network.Generations, id RoundID) []byte {
+	if index := slices.Index(generations, generations.At(int64(id))); index > 0 {
+		return codec.Encode(generations[1 : index+1])
 	}
 	return nil
 }
 
-// FollowSuccessors returns chain with the fully endorsed successors of an encoded descriptor, which need not be valid.
-func FollowSuccessors(chain network.Chain, descriptor []byte) network.Chain {
+// FollowSuccessors returns generations with the fully endorsed successors of an encoded descriptor, which need not be valid.
+func FollowSuccessors(generations network.Generations, descriptor []byte) network.Generations {
 	var header struct {
 		Successors []byte `cbor:"successors"`
 	}
 	if codec.Decode(descriptor, &header) != nil || len(header.Successors) > maxSuccessorsSize {
-		return chain
+		return generations
 	}
 	var successors []*network.Generation
 	if codec.Decode(header.Successors, &successors) != nil {
-		return chain
+		return generations
 	}
 	for _, successor := range successors {
 		if successor == nil {
 			break
 		}
-		if extended, err := chain.Append(successor); err == nil && extended.IsCommitted(len(chain)) {
-			chain = extended
+		if extended, err := generations.Append(successor); err == nil && extended.IsCommitted(len(generations)) {
+			generations = extended
 		}
 	}
-	return chain
+	return generations
 }

@@ -46,12 +46,12 @@ type AttestedSummary struct {
 }
 
 // ParseSummary decodes a summary without looking at its receipts. The round has no descriptor signatures.
-func ParseSummary(chain network.Chain, body []byte) (*Round, *Summary, error) {
+func ParseSummary(generations network.Generations, body []byte) (*Round, *Summary, error) {
 	summary := new(Summary)
 	if err := codec.Decode(body, summary); err != nil {
 		return nil, nil, fmt.Errorf("not a summary: %w", err)
 	}
-	round, err := ParseDescriptor(chain, SignedDescriptor{Body: summary.Descriptor})
+	round, err := ParseDescriptor(generations, SignedDescriptor{Body: summary.Descriptor})
 	if err != nil {
 		return nil, nil, err
 	}
@@ -62,8 +62,8 @@ func ParseSummary(chain network.Chain, body []byte) (*Round, *Summary, error) {
 }
 
 // VerifySummary is ParseSummary, and also requires the receipts of a majority of the keepers.
-func VerifySummary(chain network.Chain, attested *AttestedSummary) (*Round, *Summary, error) {
-	round, summary, err := ParseSummary(chain, attested.Body)
+func VerifySummary(generations network.Generations, attested *AttestedSummary) (*Round, *Summary, error) {
+	round, summary, err := ParseSummary(generations, attested.Body)
 	if err != nil {
 		return nil, nil, err
 	}

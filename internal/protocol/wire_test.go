@@ -28,7 +28,7 @@ func FuzzDecodeMessage(f *testing.F) {
 	contribution := nodetest.BuildContribution(f, round, 0, 1)
 	evidence := protocol.Evidence{Roster: peers.Roster, Proposal: peers.BuildProposal(round, nil), Aborts: peers.SignAborts(round.Scope, 1)}
 	for _, message := range []protocol.Message{
-		contribution.Report, &protocol.EnrollRequest{Enrollment: contribution.Enrollment}, &protocol.Status{Successors: peers.Chain},
+		contribution.Report, &protocol.EnrollRequest{Enrollment: contribution.Enrollment}, &protocol.Status{Successors: peers.Generations},
 		&protocol.AdvanceResponse{Evidence: evidence, Release: new(protocol.Release)}, &protocol.SyncResponse{Inventories: make([]protocol.Inventory, 2)},
 	} {
 		f.Add(protocol.EncodeMessage(message))
@@ -57,7 +57,7 @@ func FuzzParseDescriptor(f *testing.F) {
 			nodetest.Mutate(descriptor, program)
 			body = codec.Encode(descriptor)
 		}
-		round, err := protocol.ParseDescriptor(peers.Chain, protocol.SignedDescriptor{Body: body})
+		round, err := protocol.ParseDescriptor(peers.Generations, protocol.SignedDescriptor{Body: body})
 		if err != nil {
 			return
 		}

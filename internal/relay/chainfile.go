@@ -19,10 +19,10 @@ const (
 // chainRecord is what the runs with this state directory have enrolled for one round.
 type chainRecord struct {
 	// Held is the latest chain that a majority of the keepers have held. No later run forks it.
-	Held protocol.Chain `cbor:"chain"`
+	Held protocol.EnrollmentChain `cbor:"chain"`
 	// Signed extends Held to the latest enrollment, which some keepers may hold. LockID is Options.LockID of its run.
-	Signed protocol.Chain `cbor:"signed"`
-	LockID string         `cbor:"lock_id"`
+	Signed protocol.EnrollmentChain `cbor:"signed"`
+	LockID string                   `cbor:"lock_id"`
 	// IsLost is set once a run has given up the round before the keepers held any enrollment.
 	IsLost bool `cbor:"is_lost,omitempty"`
 }
@@ -49,7 +49,7 @@ func (r *Relay) recordSignedEnrollment(round *roundState) {
 	}
 }
 
-func (r *Relay) saveChain(round *roundState, held protocol.Chain) {
+func (r *Relay) saveChain(round *roundState, held protocol.EnrollmentChain) {
 	records := r.chains.records
 	records[round.ID] = chainRecord{Held: held, Signed: round.Chain, LockID: r.options.LockID, IsLost: round.Phase == fencing && len(held) == 0}
 	if len(records) > maxStoredChainCount {

@@ -120,7 +120,7 @@ func TestUnconfirmedChainIsInherited(t *testing.T) {
 	f.advanceTo(-3)
 	for _, request := range f.tally.nodes[0].requests {
 		if enroll, isEnroll := request.(*protocol.EnrollRequest); isEnroll {
-			f.tally.chains[roundID] = protocol.Chain{enroll.Enrollment.Header.ComputeDigest()}
+			f.tally.chains[roundID] = protocol.EnrollmentChain{enroll.Enrollment.Header.ComputeDigest()}
 		}
 	}
 	f.startRelay()

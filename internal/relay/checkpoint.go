@@ -102,7 +102,7 @@ func (r *Relay) restore() {
 	r.tracker.Timeline.Start(r.clock.start, r.env.Now().UnixMilli())
 	r.history.Revocations = map[string]revocation{}
 	r.expectDescriptors()
-	r.updateChain()
+	r.updateGenerations()
 	isDeclarationChanged := r.loadDeclaration()
 	r.loadChains()
 	r.loadReports()
@@ -118,10 +118,10 @@ func (r *Relay) restore() {
 
 // restoreRound returns nil for a round that the relay holds already or can no longer use.
 func (r *Relay) restoreRound(record *roundRecord) *roundState {
-	verified, err := protocol.VerifyDescriptor(r.chain, record.Descriptor)
+	verified, err := protocol.VerifyDescriptor(r.generations, record.Descriptor)
 	// A successor may have taken over the round since. Its descriptor continues the round's chain of enrollments.
-	for length := len(r.chain) - 1; err != nil && length > 0; length-- {
-		verified, err = protocol.VerifyDescriptor(r.chain[:length], record.Descriptor)
+	for length := len(r.generations) - 1; err != nil && length > 0; length-- {
+		verified, err = protocol.VerifyDescriptor(r.generations[:length], record.Descriptor)
 	}
 	if err != nil || !verified.IsCurrentVersion() {
 		r.env.Logger.Warn("dropping a stored round of another network file or of protocol 1", "error", err)

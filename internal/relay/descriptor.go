@@ -15,11 +15,11 @@ import (
 // that stops for the least default, 2 s, has time to start. See journal/coverage.md.
 const minDefaultGapLimit = 2250 * time.Millisecond
 
-// updateChain extends the installed chain by the successors that continue it with every endorsement.
-func (r *Relay) updateChain() {
+// updateGenerations extends the installed generation list by the successors that continue it with every endorsement.
+func (r *Relay) updateGenerations() {
 	if settings := r.env.GetSettings(); settings != r.settings {
 		received := r.successors
-		r.settings, r.chain, r.successors = settings, settings.Chain, nil
+		r.settings, r.generations, r.successors = settings, settings.Generations, nil
 		r.adoptSuccessors(received)
 		// The tally would repeat a descriptor that the previous file refused only with its next change.
 		r.refreshStatuses()
@@ -28,11 +28,11 @@ func (r *Relay) updateChain() {
 
 func (r *Relay) adoptSuccessors(successors []*network.Generation) (isChanged bool) {
 	for _, successor := range successors {
-		if successor == nil || successor.VerifyEndorsements(r.chain.GetLatest()) != nil {
+		if successor == nil || successor.VerifyEndorsements(r.generations.GetLatest()) != nil {
 			continue
 		}
-		if extended, err := r.chain.Append(successor); err == nil {
-			r.chain, r.successors, isChanged = extended, append(r.successors, successor), true
+		if extended, err := r.generations.Append(successor); err == nil {
+			r.generations, r.successors, isChanged = extended, append(r.successors, successor), true
 			r.env.Logger.Info("following a successor network", "start", protocol.RoundID(successor.Start))
 		}
 	}
@@ -47,11 +47,11 @@ func (r *Relay) adoptOutdatedStatus(status *protocol.Status) {
 	}
 	isChanged := r.adoptSuccessors(status.Successors)
 	for index, signed := range status.Descriptors[:min(len(status.Descriptors), len(status.Roles))] {
-		offered, err := r.options.VerifyDescriptor(r.chain, signed)
+		offered, err := r.options.VerifyDescriptor(r.generations, signed)
 		if err != nil {
 			continue
 		}
-		if held := r.findRound(int64(offered.ID)); held == nil || !held.BelongsTo(r.chain) || offered.Supersedes(held.Round) {
+		if held := r.findRound(int64(offered.ID)); held == nil || !held.BelongsTo(r.generations) || offered.Supersedes(held.Round) {
 			isChanged = r.adoptDescriptors(status.Descriptors[index:index+1], status.Roles[index:]) || isChanged
 		}
 	}
@@ -63,7 +63,7 @@ func (r *Relay) adoptOutdatedStatus(status *protocol.Status) {
 // adoptDescriptors takes descriptors with the relay's roles in each. It reports whether anything changed.
 func (r *Relay) adoptDescriptors(descriptors []protocol.SignedDescriptor, roles []roster.RoleSet) (isChanged bool) {
 	for index, signed := range descriptors[:min(len(descriptors), len(roles))] {
-		verified, err := r.options.VerifyDescriptor(r.chain, signed)
+		verified, err := r.options.VerifyDescriptor(r.generations, signed)
 		if r.descriptorError = err; err != nil {
 			r.env.Logger.Error("refusing a descriptor", "error", err)
 		} else if verified.IsCurrentVersion() && r.env.Now().Before(verified.Times.GetEndTime()) && r.adoptDescriptor(verified, roles[index]) {
@@ -84,7 +84,7 @@ func (r *Relay) adoptDescriptor(verified *protocol.Round, roles roster.RoleSet) 
 	isRevision := old != nil && old.ID == verified.ID
 	if isRevision {
 		// A successor's descriptor can have the same body as its predecessor's.
-		isSame := old.Digest == verified.Digest && old.BelongsTo(r.chain)
+		isSame := old.Digest == verified.Digest && old.BelongsTo(r.generations)
 		// Before the start the relay follows its tally. Later, another descriptor costs the round, so it must be
 		// one that every collector will prefer.
 		if isSame || old.Phase.isSealed() || old.mayHaveCounts() && !verified.Supersedes(old.Round) {
@@ -154,7 +154,7 @@ func (r *Relay) insertRound(verified *protocol.Round, progress roundProgress) *r
 // isAbandoned reports whether a round's frames wait for collectors from which a successor has taken the round. Those would
 // never answer its enrollment, so the sources would get no acknowledgment, also of later rounds, until its expiry.
 func (r *Relay) isAbandoned(round *roundState) bool {
-	return round.hasSource() && round.Phase.awaitsCollectors() && !round.BelongsTo(r.chain)
+	return round.hasSource() && round.Phase.awaitsCollectors() && !round.BelongsTo(r.generations)
 }
 
 func (r *Relay) dropRound(round *roundState) {

@@ -78,17 +78,17 @@ func TestRelayAddsNoise(t *testing.T) {
 func TestRelayRequiresEveryEndorsement(t *testing.T) {
 	f := newFixture(t, batchOnly)
 	f.AddGeneration("test", roundID+60, nodetest.KeeperCount)
-	successor, signed := f.Chain[1], f.SignDescriptor(f.DraftDescriptor(t, roundID+60))
+	successor, signed := f.Generations[1], f.SignDescriptor(f.DraftDescriptor(t, roundID+60))
 	for index := range successor.Endorsements {
 		partial := *successor
 		partial.Endorsements = slices.Clone(successor.Endorsements)
 		partial.Endorsements[index] = nil
 		f.tally.news.Successors = []*network.Generation{nil, &partial}
-		if f.offerDescriptor(signed) || f.tally.latestPoll.Network != f.Chain[0].ComputeDigest() {
+		if f.offerDescriptor(signed) || f.tally.latestPoll.Network != f.Generations[0].ComputeDigest() {
 			t.Fatalf("the relay followed a successor without endorsement %d", index)
 		}
 	}
-	f.tally.news.Successors = f.Chain[1:]
+	f.tally.news.Successors = f.Generations[1:]
 	f.offerDescriptor(f.rounds[0].Signed)
 	f.tally.news.Successors = nil
 	f.startRelay()
@@ -105,7 +105,7 @@ func TestRelayAdoptsRefusedDescriptorOnceItsNetworkIsInstalled(t *testing.T) {
 		t.Fatal("the relay adopted a descriptor of collectors that it does not know")
 	}
 	f.requireHealth("latest descriptor was refused", node.NoDescriptor, node.NoDescriptor)
-	f.settings = &node.Settings{Chain: f.Chain}
+	f.settings = &node.Settings{Generations: f.Generations}
 	f.advanceTo(-9)
 	f.requireHealth((roundID + 60).String(), node.NoSource)
 }
@@ -118,17 +118,17 @@ func TestRelayFollowsSuccessorWhoseDescriptorHasTheSameBody(t *testing.T) {
 	if moved.Digest != f.rounds[1].Digest {
 		t.Fatal("the descriptors have different bodies")
 	}
-	f.rounds[1], f.tally.news.Successors = moved, f.Chain[1:]
+	f.rounds[1], f.tally.news.Successors = moved, f.Generations[1:]
 	f.offerDescriptor(moved.Signed)
 	f.requireCounts(60, 60)
 }
 
-func TestRestartBeforeTheSuccessorsDescriptorKeepsTheChain(t *testing.T) {
+func TestRestartBeforeTheSuccessorsDescriptorKeepsTheGenerations(t *testing.T) {
 	f := newDescribedFixture(t, oneSource)
 	f.startDaemon()
 	f.advanceTo(58)
 	f.AddGeneration("test", roundID+60, nodetest.KeeperCount)
-	f.tally.news.Successors = f.Chain[1:]
+	f.tally.news.Successors = f.Generations[1:]
 	f.offerDescriptor(f.rounds[0].Signed)
 	if len(f.tally.chains[roundID+60]) == 0 {
 		t.Fatal("the relay has not enrolled under the predecessor's descriptor")
@@ -161,9 +161,9 @@ func FuzzStatus(f *testing.F) {
 	f.Fuzz(func(t *testing.T, isSignedAgain bool, program []byte) {
 		honest := base.cloneFixture(t)
 		status := nodetest.CopyMessage(&protocol.Status{
-			Token: 2, Successors: base.Chain[1:], Descriptors: []protocol.SignedDescriptor{base.rounds[0].Signed},
+			Token: 2, Successors: base.Generations[1:], Descriptors: []protocol.SignedDescriptor{base.rounds[0].Signed},
 			Roles: []roster.RoleSet{nodetest.GetRelayRoles(0)}, Rounds: []protocol.RoundStatus{{Round: roundID, NeedsEnrollment: true}},
-			Memberships: listMembership(base.GetTallyKey().Public(), base.GetTallyKey(), base.Chain[0].Tally.ListAddresses()...),
+			Memberships: listMembership(base.GetTallyKey().Public(), base.GetTallyKey(), base.Generations[0].Tally.ListAddresses()...),
 		}).(*protocol.Status)
 		if isSignedAgain {
 			var descriptor protocol.Descriptor

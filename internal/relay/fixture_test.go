@@ -72,7 +72,7 @@ type machine struct {
 // newFixture returns a relay that holds no descriptor, at second -10.
 func newFixture(t testing.TB, sourceCount int) *fixture {
 	f := &fixture{Peers: nodetest.NewPeers(t), t: t, now: time.Unix(startSecond-10, 0)}
-	f.tally = newMockTally(f.Chain[0].Tally.Address)
+	f.tally = newMockTally(f.Generations[0].Tally.Address)
 	for index := range f.rounds {
 		f.rounds[index] = f.SignRound(t, f.DraftDescriptor(t, roundID+protocol.RoundID(60*index)))
 	}
@@ -94,7 +94,7 @@ func (f *fixture) announceRounds() {
 
 func (f *fixture) addMachine(sourceCount int, store *nodetest.Store) *machine {
 	options := relay.Options{Masker: nodetest.Masker{OmitNoise: true}, Declaration: declareSources(sourceCount), LossMarkers: lossMarkers{}}
-	m := &machine{fixture: f, options: options, settings: &node.Settings{Chain: f.Chain}, store: store, runFiles: map[string]string{}}
+	m := &machine{fixture: f, options: options, settings: &node.Settings{Generations: f.Generations}, store: store, runFiles: map[string]string{}}
 	m.capacities = map[string]int{}
 	f.machines = append(f.machines, m)
 	m.startRelay()
@@ -279,7 +279,7 @@ func (f *fixture) cloneFixture(t *testing.T) *fixture {
 	for index, keys := range peers.RoundKeys {
 		peers.RoundKeys[index] = keys.Clone()
 	}
-	clone := &fixture{Peers: &peers, t: t, now: f.now, tally: newMockTally(f.Chain[0].Tally.Address), rounds: f.rounds}
+	clone := &fixture{Peers: &peers, t: t, now: f.now, tally: newMockTally(f.Generations[0].Tally.Address), rounds: f.rounds}
 	clone.machine = clone.addMachine(len(f.options.Declaration.Sources), f.store.Clone())
 	clone.settings = f.settings
 	clone.advanceBy(timeStep)

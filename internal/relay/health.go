@@ -57,7 +57,7 @@ func (r *Relay) GetHealth() node.Health {
 		}
 	}
 	for _, l := range r.links {
-		if r.chain.IsIncoming(l.tally.PublicKey, now, roundDuration) {
+		if r.generations.IsIncoming(l.tally.PublicKey, now, roundDuration) {
 			continue
 		}
 		if err := l.LastError; err != nil && (!awaitsApproval || !errors.Is(err, node.ErrKeyNotListed)) {

@@ -10,12 +10,12 @@ import (
 func TestSilentTallyOfASuccessorIsAProblemOnlyTwoRoundsBeforeItsStart(t *testing.T) {
 	f := newDescribedFixture(t, batchOnly)
 	f.AddGeneration("test", roundID+180, nodetest.KeeperCount)
-	successor := f.Chain[1]
+	successor := f.Generations[1]
 	successor.Tally.Address = "incoming.invalid:7000"
-	for index, collector := range f.Chain[0].ListCollectors() {
+	for index, collector := range f.Generations[0].ListCollectors() {
 		successor.Endorsements[index] = successor.Endorse(f.Keys[collector.PublicKey])
 	}
-	f.tally.news.Successors = f.Chain[1:]
+	f.tally.news.Successors = f.Generations[1:]
 	f.startRelay()
 	f.sendBatch(0)
 	f.advanceTo(20)

@@ -68,7 +68,7 @@ func (r *Relay) installVector(round *roundState, layered maskedVector, err error
 	default:
 		round.enrollment = &layered.enrollment
 		round.enrollment.Header.Ancestors = round.Chain
-		round.Chain = protocol.NewChain(&round.enrollment.Header, round.SignEnrollment(r.env.Key, round.enrollment))
+		round.Chain = protocol.NewEnrollmentChain(&round.enrollment.Header, round.SignEnrollment(r.env.Key, round.enrollment))
 		r.recordSignedEnrollment(round)
 		if round.applyTransition(vectorCreated) {
 			round.masked = layered.vector

@@ -27,7 +27,7 @@ func newClusterFixture(t *testing.T, nodeCount int) (f *fixture, shard []*mockNo
 // newClusterFixtureWithGap is newClusterFixture with maxSourceGap, of which 0 selects the default.
 func newClusterFixtureWithGap(t *testing.T, nodeCount int, maxSourceGap time.Duration) (f *fixture, shard []*mockNode) {
 	f = newFixture(t, oneSource)
-	addresses := []string{f.Chain[0].Tally.Address}
+	addresses := []string{f.Generations[0].Tally.Address}
 	for slot := 1; slot < nodeCount; slot++ {
 		addresses = append(addresses, fmt.Sprintf("tally-%d.example:1", slot))
 	}
@@ -296,9 +296,9 @@ func TestRelayRepeatsLostReportWhileItPollsOutsideTheShard(t *testing.T) {
 func TestRelayLearnsTheSuccessorsNodesFromThePreviousTally(t *testing.T) {
 	f := newDescribedFixture(t, oneSource)
 	f.AddGeneration("test", roundID+60, nodetest.KeeperCount)
-	key, other := f.Chain[1].Tally.PublicKey, &mockNode{address: "other.example:1"}
+	key, other := f.Generations[1].Tally.PublicKey, &mockNode{address: "other.example:1"}
 	f.tally.nodes = append(f.tally.nodes, other)
-	f.tally.news.Successors, f.tally.news.Memberships = f.Chain[1:], listMembership(key, f.Keys[key], other.address)
+	f.tally.news.Successors, f.tally.news.Memberships = f.Generations[1:], listMembership(key, f.Keys[key], other.address)
 	f.announceRounds()
 	f.advanceTo(30)
 	if len(other.requests) == 0 {

@@ -25,10 +25,10 @@ type NetworkBackup interface {
 func (r *Relay) adoptNetworkUpdate(update protocol.NetworkUpdate) (isChanged bool) {
 	isChanged = r.adoptSuccessors(update.Successors)
 	for _, record := range update.Memberships {
-		isTally := slices.ContainsFunc(r.chain, func(generation *network.Generation) bool { return generation.Tally.PublicKey == record.Collector })
+		isTally := slices.ContainsFunc(r.generations, func(generation *network.Generation) bool { return generation.Tally.PublicKey == record.Collector })
 		known := r.memberships[record.Collector]
 		// The tally sends only the record in force, which after a withdrawal is an earlier one.
-		inForce := r.chain.SelectMembership(record.Collector, r.env.Now().Unix(), known, record.Membership)
+		inForce := r.generations.SelectMembership(record.Collector, r.env.Now().Unix(), known, record.Membership)
 		isNew := inForce != nil && inForce != known || record.Membership.Supersedes(known)
 		if isTally && isNew && record.Membership.Verify(record.Collector) == nil {
 			r.memberships[record.Collector], isChanged = record.Membership, true
@@ -58,7 +58,7 @@ func (r *Relay) restoreNetworkBackup() {
 	if err != nil {
 		r.env.Logger.Warn("cannot read the copy of the collectors' addresses", "error", err)
 	}
-	r.updateChain()
+	r.updateGenerations()
 	r.adoptNetworkUpdate(update)
 	r.publishedRound = update.PublishedRound
 	r.schedule.backupDigest = codec.HashValue(update)
@@ -67,7 +67,7 @@ func (r *Relay) restoreNetworkBackup() {
 
 // recordPublication stores the first result of each successor, so that kalcount network install refuses to drop it.
 func (r *Relay) recordPublication(round *roundState) {
-	if int64(r.publishedRound) < round.Network.Start && round.BelongsTo(r.chain) {
+	if int64(r.publishedRound) < round.Network.Start && round.BelongsTo(r.generations) {
 		r.publishedRound = round.ID
 		r.saveSchedule()
 	}

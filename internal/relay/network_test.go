@@ -37,7 +37,7 @@ func TestRelayWithoutItsStateFindsTheTallysLaterNodes(t *testing.T) {
 
 func TestUnlistedRelayLearnsTheTallysNodesFromItsRefusal(t *testing.T) {
 	f := newFixture(t, oneSource)
-	addresses := []string{f.Chain[0].Tally.Address, "tally-1.example:1", "tally-2.example:1"}
+	addresses := []string{f.Generations[0].Tally.Address, "tally-1.example:1", "tally-2.example:1"}
 	f.tally = newMockTally(addresses...)
 	refusal := protocol.Refuse(protocol.Unavailable, "not listed")
 	refusal.Network = &protocol.NetworkUpdate{Memberships: listMembership(f.GetTallyKey().Public(), f.GetTallyKey(), addresses...)}
@@ -53,9 +53,9 @@ func TestUnlistedRelayLearnsTheTallysNodesFromItsRefusal(t *testing.T) {
 
 func TestSuccessorsAddressAppliesFromItsStart(t *testing.T) {
 	f := newFixture(t, oneSource)
-	successor := *f.Chain[0]
-	successor.Start, successor.Previous, successor.Tally.Address = startSecond+180, f.Chain[0].ComputeDigest(), "moved.example:1"
-	f.settings.Chain, f.tally = network.Chain{f.Chain[0], &successor}, newMockTally(f.Chain[0].Tally.Address, successor.Tally.Address)
+	successor := *f.Generations[0]
+	successor.Start, successor.Previous, successor.Tally.Address = startSecond+180, f.Generations[0].ComputeDigest(), "moved.example:1"
+	f.settings.Generations, f.tally = network.Generations{f.Generations[0], &successor}, newMockTally(f.Generations[0].Tally.Address, successor.Tally.Address)
 	f.tally.nodes[1].err = nodetest.ErrUnreachable
 	f.startRelay()
 	f.announceRounds()
@@ -70,11 +70,11 @@ func TestSuccessorsAddressAppliesFromItsStart(t *testing.T) {
 
 func TestRelayRemembersASuccessorsResult(t *testing.T) {
 	f := newFixture(t, oneSource)
-	successor := *f.Chain[0]
+	successor := *f.Generations[0]
 	successor.Start = startSecond
-	successor.Previous = f.Chain[0].ComputeDigest()
-	f.Chain = network.Chain{f.Chain[0], &successor}
-	f.settings.Chain = f.Chain
+	successor.Previous = f.Generations[0].ComputeDigest()
+	f.Generations = network.Generations{f.Generations[0], &successor}
+	f.settings.Generations = f.Generations
 	for index, round := range f.rounds {
 		f.rounds[index] = f.SignRound(t, f.DraftDescriptor(t, round.ID))
 	}

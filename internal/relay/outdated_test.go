@@ -47,7 +47,7 @@ func TestRoundThatASuccessorHasTakenOverWithholdsNoAcknowledgment(t *testing.T) 
 	f.tally.areKeepersDown = true
 	d := f.startDaemon()
 	f.AddGeneration("test", roundID, nodetest.KeeperCount)
-	f.tally.news.Successors = f.Chain[1:]
+	f.tally.news.Successors = f.Generations[1:]
 	f.tally.announce()
 	f.advanceTo(5)
 	f.advanceBy(time.Second / 2)

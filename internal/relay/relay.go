@@ -38,7 +38,7 @@ type Options struct {
 	// If it is empty, no run continues the chain of one that has crashed.
 	LockID string
 	// VerifyDescriptor, unless it is nil, replaces protocol.VerifyDescriptor for a tally's descriptors. A load generator's relays share its result.
-	VerifyDescriptor func(network.Chain, protocol.SignedDescriptor) (*protocol.Round, error)
+	VerifyDescriptor func(network.Generations, protocol.SignedDescriptor) (*protocol.Round, error)
 }
 
 // Relay implements node.Machine.
@@ -56,7 +56,7 @@ type Relay struct {
 	// chain is the installed chain of settings, extended by the successors that tallies have sent.
 	settings    *node.Settings
 	successors  []*network.Generation
-	chain       network.Chain
+	generations network.Generations
 	memberships map[identity.PublicKey]*network.Membership
 	links       []*link
 	// rounds is ordered by start, and no two overlap.
@@ -107,7 +107,7 @@ func (r *Relay) Step() time.Time {
 	}
 	// A Step at a whole second shares the wake-up for a source's heartbeat.
 	alarm.ScheduleStep(alarm.Now.Truncate(stepInterval).Add(stepInterval))
-	r.updateChain()
+	r.updateGenerations()
 	// A wall clock that is ahead of the collectors' time must not make the relay forget its chains. Only a reading shows that.
 	for _, round := range slices.Clone(r.rounds) {
 		if r.isAbandoned(round) || r.tracker.Timeline.HasReading() && r.pollDropTime(round, alarm) {

@@ -21,7 +21,7 @@ type roundProgress struct {
 	// Exclusion says why the relay has given up the round.
 	Exclusion string `cbor:"exclusion,omitempty"`
 	// Chain ends in the latest enrollment that this run, or the one whose checkpoint it resumed, has signed.
-	Chain protocol.Chain `cbor:"chain"`
+	Chain protocol.EnrollmentChain `cbor:"chain"`
 	// Sequence is the number of the next SequenceRequest, and at least that of every earlier one.
 	Sequence uint32 `cbor:"sequence,omitempty"`
 	// IsHeld is set from the keepers' confirmation of the latest enrollment until a refusal shows another run.

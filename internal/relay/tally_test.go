@@ -31,7 +31,7 @@ type mockTally struct {
 	// table is the encoding of any address table, or nil.
 	table []byte
 
-	chains      map[protocol.RoundID]protocol.Chain
+	chains      map[protocol.RoundID]protocol.EnrollmentChain
 	enrollments []protocol.Enrollment
 	reports     map[protocol.RoundID]*protocol.Report
 	confirmedAt map[protocol.RoundID]time.Time
@@ -63,7 +63,7 @@ type mockNode struct {
 
 func newMockTally(addresses ...string) *mockTally {
 	tally := &mockTally{
-		news: protocol.Status{Token: 1}, chains: map[protocol.RoundID]protocol.Chain{}, reports: map[protocol.RoundID]*protocol.Report{},
+		news: protocol.Status{Token: 1}, chains: map[protocol.RoundID]protocol.EnrollmentChain{}, reports: map[protocol.RoundID]*protocol.Report{},
 		confirmedAt: map[protocol.RoundID]time.Time{}, conflicts: map[protocol.RoundID]bool{},
 	}
 	for index, address := range addresses {
@@ -126,7 +126,7 @@ func (m *mockTally) answer(node *mockNode, request protocol.Message, now time.Ti
 			return nil
 		}
 		header := &request.Enrollment.Header
-		merged, isHeld := m.chains[request.Round].Merge(protocol.NewChain(header, header.ComputeDigest()))
+		merged, isHeld := m.chains[request.Round].Merge(protocol.NewEnrollmentChain(header, header.ComputeDigest()))
 		if !isHeld {
 			return protocol.Refuse(protocol.Conflict, "another chain")
 		}

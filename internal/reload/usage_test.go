@@ -92,7 +92,7 @@ func TestNodeRetiresWhatTheRoundsThatItHasMissedHaveRetired(t *testing.T) {
 			t.Run(fmt.Sprint(name, " restored=", isRestored), func(t *testing.T) {
 				peers, cfg := nodetest.NewPeers(t), configtest.NewNode(t, config.Tally, 0)
 				assert.RequireNoError(t, errors.Join(os.Remove(cfg.IdentityKey), os.Remove(cfg.Network)))
-				assert.RequireNoError(t, errors.Join(installed.WriteKey(cfg.IdentityKey, peers.GetTallyKey()), installed.WriteNetwork(cfg.Network, peers.Chain)))
+				assert.RequireNoError(t, errors.Join(installed.WriteKey(cfg.IdentityKey, peers.GetTallyKey()), installed.WriteNetwork(cfg.Network, peers.Generations)))
 				configtest.WriteFile(t, cfg.Roster, string(formatTestRoster(t, 20)))
 				env, _ := nodetest.NewEnvironment(peers.GetTallyKey(), nodetest.NewStore(), peers.BuildSettings(), nodetest.RoundID.Time())
 				source := ledger.Open(env)
@@ -137,7 +137,7 @@ func TestNodeRetiresWhatTheRoundsThatItHasMissedHaveRetired(t *testing.T) {
 
 func TestNodeThatCannotRecordItsRoundsSaysSo(t *testing.T) {
 	peers, cfg := nodetest.NewPeers(t), configtest.NewNode(t, config.Tally, 0)
-	assert.RequireNoError(t, installed.WriteNetwork(cfg.Network, peers.Chain))
+	assert.RequireNoError(t, installed.WriteNetwork(cfg.Network, peers.Generations))
 	opened := openWatchedLedger(t, peers, cfg)
 	path := installed.Open(cfg).GetRecordPath(approval.Roster)
 	for _, record := range []string{"corrupt", configtest.ReadFile(t, path)} {

@@ -36,7 +36,7 @@ type Watcher struct {
 	directory installed.Directory
 	key       identity.PublicKey
 	logger    *slog.Logger
-	// ledger is nil on a relay. It can refuse the chain of current.
+	// ledger is nil on a relay. It can refuse the generation list of current.
 	ledger *ledger.Ledger
 
 	current atomic.Pointer[node.Settings]
@@ -71,7 +71,7 @@ func NewWatcher(cfg *config.Config, key identity.PublicKey, logger *slog.Logger,
 		return nil, err
 	}
 	w.current.Store(settings)
-	return w, installed.CheckChain(cfg, settings.Chain, key)
+	return w, installed.CheckGenerations(cfg, settings.Generations, key)
 }
 
 // GetSettings is node.Environment.GetSettings.
@@ -177,7 +177,7 @@ func (w *Watcher) poll(now time.Time) bool {
 	w.loadedFingerprint = fingerprint
 	w.current.Store(settings)
 	w.problem.Store(nil)
-	w.logger.Info("reloaded settings", "generations", len(settings.Chain), "measurements", len(settings.Measurements), "rosters", len(settings.Rosters))
+	w.logger.Info("reloaded settings", "generations", len(settings.Generations), "measurements", len(settings.Measurements), "rosters", len(settings.Rosters))
 	return true
 }
 
@@ -197,12 +197,12 @@ func (w *Watcher) loadChecked() (*node.Settings, error) {
 	for index, approved := range settings.Rosters {
 		settings.Rosters[index].Content = cmp.Or(node.FindApproved(previous.Rosters, approved.Digest), approved.Content)
 	}
-	chain := previous.Chain
+	generations := previous.Generations
 	if w.ledger != nil {
-		chain = w.ledger.GetChain()
+		generations = w.ledger.GetGenerations()
 	}
-	if err := succession.CheckReplacement(chain, settings.Chain); err != nil {
+	if err := succession.CheckReplacement(generations, settings.Generations); err != nil {
 		return nil, fmt.Errorf("%s: %w", w.config.Network, err)
 	}
-	return settings, installed.CheckChain(w.config, settings.Chain, w.key)
+	return settings, installed.CheckGenerations(w.config, settings.Generations, w.key)
 }

@@ -45,12 +45,12 @@ func TestWatcherLoadsOnlyStableValidFiles(t *testing.T) {
 	pollAndExpect(20, "roster.csv:15")
 	pollAndExpect(14, "")
 
-	rewritten := configtest.NewChain()
+	rewritten := configtest.NewGenerations()
 	rewritten[0].Keepers[1] = configtest.NewCollector("keeper-c", 30)
 	assert.RequireNoError(t, installed.WriteNetwork(cfg.Network, rewritten))
 	pollAndExpect(14, "")
 	pollAndExpect(14, "changes or omits generation 1")
-	if watcher.current.Load().Chain[0].ComputeDigest() != configtest.NewChain()[0].ComputeDigest() {
+	if watcher.current.Load().Generations[0].ComputeDigest() != configtest.NewGenerations()[0].ComputeDigest() {
 		t.Error("the rewritten network file was loaded")
 	}
 }

@@ -43,7 +43,7 @@ func BenchmarkDecade(b *testing.B) {
 	summary, _ := collector.ReadSummary(latest)
 	b.Run("verify result", func(b *testing.B) {
 		for b.Loop() {
-			if _, err := results.VerifyResult(collector.Chain, encoded); err != nil {
+			if _, err := results.VerifyResult(collector.Generations, encoded); err != nil {
 				b.Fatal(err)
 			}
 		}
@@ -51,7 +51,7 @@ func BenchmarkDecade(b *testing.B) {
 	})
 	b.Run("verify summary", func(b *testing.B) {
 		for b.Loop() {
-			if _, _, err := protocol.VerifySummary(collector.Chain, summary); err != nil {
+			if _, _, err := protocol.VerifySummary(collector.Generations, summary); err != nil {
 				b.Fatal(err)
 			}
 		}

@@ -44,9 +44,9 @@ var ErrNotPublished = errors.New("not published")
 // Client fetches from one collector's public HTTP API, and verifies results and summaries against the pinned
 // collectors. The list of rounds is not signed. A Client is safe for concurrent use.
 type Client struct {
-	baseURL    *url.URL
-	chain      network.Chain
-	httpClient *http.Client
+	baseURL     *url.URL
+	generations network.Generations
+	httpClient  *http.Client
 	// resultSlot is a semaphore. Concurrent results would share a slow link until each missed the server's minimum rate.
 	resultSlot chan struct{}
 	// successCount tells a refused request that a rate limit admits others.
@@ -54,12 +54,12 @@ type Client struct {
 }
 
 // NewClient returns a client for the collector at baseURL.
-func NewClient(baseURL string, chain network.Chain) (*Client, error) {
+func NewClient(baseURL string, generations network.Generations) (*Client, error) {
 	parsed, err := url.Parse(baseURL)
 	if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Host == "" {
 		return nil, fmt.Errorf("URL %q is not of the form http://HOST:PORT or https://HOST", baseURL)
 	}
-	return &Client{baseURL: parsed, chain: chain, httpClient: NewHTTPClient(), resultSlot: make(chan struct{}, 1)}, nil
+	return &Client{baseURL: parsed, generations: generations, httpClient: NewHTTPClient(), resultSlot: make(chan struct{}, 1)}, nil
 }
 
 // Close closes the idle connections.
@@ -184,7 +184,7 @@ func (c *Client) FetchResult(ctx context.Context, id protocol.RoundID) (*View, e
 	if err != nil {
 		return nil, err
 	}
-	view, err := VerifyResult(c.chain, data)
+	view, err := VerifyResult(c.generations, data)
 	if err != nil {
 		return nil, fmt.Errorf("result of round %s is invalid: %w\n%s", id, err, OutdatedNetworkHint)
 	}
@@ -201,7 +201,7 @@ func (c *Client) FetchSummary(ctx context.Context, id protocol.RoundID) (*View, 
 	if err := codec.Decode(data, attested); err != nil {
 		return nil, fmt.Errorf("summary of round %s is invalid: %w", id, err)
 	}
-	view, _, err := VerifySummary(c.chain, attested)
+	view, _, err := VerifySummary(c.generations, attested)
 	if err != nil {
 		return nil, fmt.Errorf("summary of round %s is invalid: %w\n%s", id, err, OutdatedNetworkHint)
 	}

@@ -28,7 +28,7 @@ const firstRound protocol.RoundID = 1736121600
 
 func newClient(t testing.TB, url string, collector *webtest.Collector) *results.Client {
 	t.Helper()
-	client, err := results.NewClient(url, collector.Chain)
+	client, err := results.NewClient(url, collector.Generations)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -20,7 +20,7 @@ func verifyDisputedResult(t *testing.T, version int, disputed ...int) (*View, er
 	builder.SignParts(round, signed)
 	assembled, err := round.AssembleResult(signed.Roster, signed.Proposal, signed.Votes, signed.Releases)
 	assert.RequireNoError(t, err)
-	round, result, err := protocol.VerifyResult(builder.Chain, assembled.Encode())
+	round, result, err := protocol.VerifyResult(builder.Generations, assembled.Encode())
 	if err != nil {
 		return nil, err
 	}

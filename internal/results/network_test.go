@@ -19,7 +19,7 @@ func buildView(t *testing.T, firstWeight, otherWeight uint64, outcome protocolte
 		builder.Roster.Relays[index].Weight = otherWeight
 	}
 	builder.Roster.Relays[0].Weight = firstWeight
-	view, err := results.VerifyResult(builder.Chain, builder.BuildPublication(t, firstRound, outcome).Encoded)
+	view, err := results.VerifyResult(builder.Generations, builder.BuildPublication(t, firstRound, outcome).Encoded)
 	assert.RequireNoError(t, err)
 	return view
 }

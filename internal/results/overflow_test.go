@@ -45,9 +45,9 @@ func publishLargeTicks(t *testing.T, version, tickCount int) []*View {
 	builder.SignParts(round, result)
 	result, err = round.AssembleResult(result.Roster, result.Proposal, result.Votes, result.Releases)
 	assert.RequireNoError(t, err)
-	view, err := VerifyResult(builder.Chain, result.Encode())
+	view, err := VerifyResult(builder.Generations, result.Encode())
 	assert.RequireNoError(t, err)
-	round, summary, err := protocol.VerifySummary(builder.Chain, builder.AttestSummary(round.Scope, result.Summarize(result.Encode())))
+	round, summary, err := protocol.VerifySummary(builder.Generations, builder.AttestSummary(round.Scope, result.Summarize(result.Encode())))
 	assert.RequireNoError(t, err)
 	return []*View{view, NewView(round, &summary.Totals)}
 }

@@ -42,7 +42,7 @@ func buildRatioView(t *testing.T, text string, userCount int64) *results.View {
 		Counts:   map[string][]int64{"users": {userCount}, "streams": {19e6}, "sites": {95e5, 475e4, 475e4}},
 		Excluded: map[int]protocol.Inclusion{39: protocol.NoReport},
 	})
-	view, err := results.VerifyResult(builder.Chain, publication.Encoded)
+	view, err := results.VerifyResult(builder.Generations, publication.Encoded)
 	assert.RequireNoError(t, err)
 	return view
 }

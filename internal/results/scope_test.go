@@ -20,7 +20,7 @@ func buildWeightedView(t *testing.T, editRoster func(*roster.Roster), outcome pr
 		builder.Roster.Relays[index].Weight = uint64(25 + 10*index)
 	}
 	editRoster(builder.Roster)
-	view, err := results.VerifyResult(builder.Chain, builder.BuildPublication(t, firstRound, outcome).Encoded)
+	view, err := results.VerifyResult(builder.Generations, builder.BuildPublication(t, firstRound, outcome).Encoded)
 	assert.RequireNoError(t, err)
 	return view
 }

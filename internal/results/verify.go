@@ -15,13 +15,13 @@ func newResultView(round *protocol.Round, result *protocol.Result) *View {
 	return view
 }
 
-// VerifyResult verifies an encoded result against chain and its fully endorsed successors, and returns its view.
-func VerifyResult(chain network.Chain, data []byte) (*View, error) {
+// VerifyResult verifies an encoded result against generations and its fully endorsed successors, and returns its view.
+func VerifyResult(generations network.Generations, data []byte) (*View, error) {
 	var header struct {
 		Descriptor protocol.SignedDescriptor `cbor:"descriptor"`
 	}
 	_ = codec.Decode(data, &header) // protocol.VerifyResult reports malformed data.
-	round, result, err := protocol.VerifyResult(protocol.FollowSuccessors(chain, header.Descriptor.Body), data)
+	round, result, err := protocol.VerifyResult(protocol.FollowSuccessors(generations, header.Descriptor.Body), data)
 	if err != nil {
 		return nil, err
 	}
@@ -29,12 +29,12 @@ func VerifyResult(chain network.Chain, data []byte) (*View, error) {
 }
 
 // VerifySummary is VerifyResult for a summary. It also returns the digest of the round's result.
-func VerifySummary(chain network.Chain, attested *protocol.AttestedSummary) (*View, codec.Digest, error) {
+func VerifySummary(generations network.Generations, attested *protocol.AttestedSummary) (*View, codec.Digest, error) {
 	var header struct {
 		Descriptor []byte `cbor:"descriptor"`
 	}
 	_ = codec.Decode(attested.Body, &header) // protocol.VerifySummary reports malformed data.
-	round, summary, err := protocol.VerifySummary(protocol.FollowSuccessors(chain, header.Descriptor), attested)
+	round, summary, err := protocol.VerifySummary(protocol.FollowSuccessors(generations, header.Descriptor), attested)
 	if err != nil {
 		return nil, codec.Digest{}, err
 	}
@@ -42,12 +42,12 @@ func VerifySummary(chain network.Chain, attested *protocol.AttestedSummary) (*Vi
 }
 
 // ParseStoredResult returns the view of a result that this node has verified before, without checking signatures.
-func ParseStoredResult(chain network.Chain, data []byte) (*View, error) {
+func ParseStoredResult(generations network.Generations, data []byte) (*View, error) {
 	result := new(protocol.Result)
 	if err := codec.Decode(data, result); err != nil {
 		return nil, fmt.Errorf("stored result: %w", err)
 	}
-	round, err := protocol.ParseDescriptor(chain, result.Descriptor)
+	round, err := protocol.ParseDescriptor(generations, result.Descriptor)
 	if err != nil {
 		return nil, err
 	}

@@ -123,7 +123,7 @@ func (s *simulator) planWithdrawal() {
 // use. No round of its generation may be described without it. The operator acts only on a status that names the
 // collector and the file, which is due once the faults after since have ended.
 func (s *simulator) reapproveFilesInUse(c *collector, installed *node.Settings, since time.Duration) {
-	if s.chain[0].HasCollector(c.key.Public()) {
+	if s.generations[0].HasCollector(c.key.Public()) {
 		return
 	}
 	inUse, ownInUse := listFilesInUse(s.hosts), listFilesInUse(c.hosts)
@@ -187,14 +187,14 @@ func (s *simulator) isReportedAsMissing(c *collector, digest codec.Digest) bool 
 // collector installs the successor before that round is due to be described or, with every fourth seed, as late as its middle.
 func (s *simulator) planSuccessor(settings *node.Settings) {
 	s.statistics["change: successor"]++
-	previous := s.chain[0]
+	previous := s.generations[0]
 	successor := &network.Generation{
 		Name: previous.Name, Start: firstStart.Add(2 * s.schedule.RoundDuration).Unix(), Previous: previous.ComputeDigest(),
 		Tally: previous.Tally, Keepers: slices.Clone(previous.Keepers),
 	}
-	s.chain = network.Chain{previous, successor}
+	s.generations = network.Generations{previous, successor}
 	endorsers := s.collectors
-	successorSettings := &node.Settings{Chain: s.chain, Measurements: settings.Measurements, Rosters: settings.Rosters}
+	successorSettings := &node.Settings{Generations: s.generations, Measurements: settings.Measurements, Rosters: settings.Rosters}
 	kind := s.random.IntN(3)
 	if kind != 0 {
 		successor.Tally = s.addCollector("new-tally", tallyRole, len(endorsers[0].nodes), successorSettings)
@@ -213,7 +213,7 @@ func (s *simulator) planSuccessor(settings *node.Settings) {
 		installedAt := s.drawDuration(s.now, latestInstallation)
 		s.runAt(installedAt, func() {
 			s.writeLog(c.name, "installs the successor")
-			c.install(func(settings *node.Settings) { settings.Chain = s.chain })
+			c.install(func(settings *node.Settings) { settings.Generations = s.generations })
 		})
 		if c.role == tallyRole || successor.HasCollector(c.key.Public()) {
 			s.successorInstalledAt = max(s.successorInstalledAt, installedAt)

@@ -50,8 +50,8 @@ func (f hostFiles) ReadText(_ approval.Kind, digest codec.Digest) ([]byte, error
 	return f.files.texts[digest], nil
 }
 
-func (f hostFiles) SaveChain(chain network.Chain) error {
-	f.files.network.Chain = chain
+func (f hostFiles) SaveGenerations(generations network.Generations) error {
+	f.files.network.Generations = generations
 	return f.scheduleReload()
 }
 
@@ -81,7 +81,7 @@ func (f hostFiles) scheduleReload() error {
 
 func (h *host) reloadSettings(awaitsSiblings bool) {
 	files := h.files.network
-	if files.Chain == nil {
+	if files.Generations == nil {
 		return
 	}
 	h.install(func(settings *node.Settings) {

@@ -191,8 +191,8 @@ func (s *simulator) buildNetwork() {
 	s.statistics["profile: "+s.profile.name]++
 
 	generation := &network.Generation{Name: "simulation"}
-	s.chain = network.Chain{generation}
-	settings := &node.Settings{Chain: s.chain}
+	s.generations = network.Generations{generation}
+	settings := &node.Settings{Generations: s.generations}
 	settings.Measurements = append(settings.Measurements, node.ApproveMeasurement(s.buildMeasurement(s.schedule, 1)))
 	settings.Rosters = append(settings.Rosters, node.ApproveRoster(buildRoster(drawn.relayCount)))
 	generation.Tally = s.addCollector("tally", tallyRole, drawn.nodeCounts[0], settings)
@@ -203,7 +203,7 @@ func (s *simulator) buildNetwork() {
 		s.statistics["schedules with replicated collectors"]++
 	}
 	for index := range drawn.relayCount {
-		s.addRelay(index, &node.Settings{Chain: s.chain})
+		s.addRelay(index, &node.Settings{Generations: s.generations})
 	}
 	if s.profile.hasChanges {
 		s.planChanges(settings)

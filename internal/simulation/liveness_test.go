@@ -60,7 +60,7 @@ func (s *simulator) checkLiveness() {
 	previousEnd := time.Duration(0)
 	for _, round := range s.observations.rounds {
 		// A successor has taken over this round and has not described it, so it counts as missing.
-		if !round.BelongsTo(s.chain) && round.result == nil {
+		if !round.BelongsTo(s.generations) && round.result == nil {
 			s.statistics["rounds reassigned"]++
 			continue
 		}
@@ -105,7 +105,7 @@ func (s *simulator) hasOutage(start, from, to time.Duration) bool {
 // isEnrollWindowFaultFree reports whether the collectors were available, and had the round's network file, during the
 // enroll window before start.
 func (s *simulator) isEnrollWindowFaultFree(start time.Duration) bool {
-	lacksFile := len(s.chain) > 1 && start >= convertTick(s.chain[1].Start) && s.successorInstalledAt > start-s.schedule.EnrollWindow
+	lacksFile := len(s.generations) > 1 && start >= convertTick(s.generations[1].Start) && s.successorInstalledAt > start-s.schedule.EnrollWindow
 	return !lacksFile && !s.hasOutage(start, start-s.schedule.EnrollWindow, start+maxClockSkew) && !s.isTimeUndecided(start, start)
 }
 
@@ -191,7 +191,7 @@ func (s *simulator) checkPublication(round *observedRound) {
 // checkReaders checks that every current node that has been available serves the result or a true reason.
 func (s *simulator) checkReaders(round *observedRound) {
 	for _, c := range s.collectors {
-		if !s.chain.GetLatest().HasCollector(c.key.Public()) {
+		if !s.generations.GetLatest().HasCollector(c.key.Public()) {
 			continue
 		}
 		recent := s.listNodeIntervals(c).filter(anyEffect, s.now-rejoinTime, never)

@@ -44,13 +44,13 @@ type commandOracle struct {
 	approvals                   map[decisionKey]*approvalRecord
 	endorsements, installations map[decisionKey]bool
 	hasLostDisk                 map[*collector]bool
-	committed                   []network.Chain
+	committed                   []network.Generations
 	versions                    map[approval.Kind][]describedVersion
 	results                     map[protocol.RoundID]*ledger.Entry
 	// published is indexed by the digest of the summary, because a fork gives a round two.
 	published map[codec.Digest]*observedRound
-	// certifiedChain ends in the generation of the latest certificate.
-	certifiedChain                   network.Chain
+	// certifiedGenerations ends in the generation of the latest certificate.
+	certifiedGenerations             network.Generations
 	latestCertified, latestPublished protocol.RoundID
 	hasFaults, hasForcedInstallation bool
 	// hasFork is set once two branches have certificates, after every collector that they share has lost a disk.
@@ -59,11 +59,11 @@ type commandOracle struct {
 	oldDisks intervalList
 }
 
-func newCommandOracle(chain network.Chain) commandOracle {
+func newCommandOracle(generations network.Generations) commandOracle {
 	return commandOracle{
 		approvals: map[decisionKey]*approvalRecord{}, endorsements: map[decisionKey]bool{}, installations: map[decisionKey]bool{},
 		hasLostDisk: map[*collector]bool{}, versions: map[approval.Kind][]describedVersion{}, results: map[protocol.RoundID]*ledger.Entry{},
-		published: map[codec.Digest]*observedRound{}, certifiedChain: chain,
+		published: map[codec.Digest]*observedRound{}, certifiedGenerations: generations,
 	}
 }
 
@@ -102,8 +102,8 @@ func (o *operators) recordDiskLoss(c *collector) {
 	}
 }
 
-func (o *operators) recordInstallation(c *collector, chain network.Chain) {
-	for _, generation := range chain {
+func (o *operators) recordInstallation(c *collector, generations network.Generations) {
+	for _, generation := range generations {
 		o.installations[decisionKey{c, generation.ComputeDigest()}] = true
 	}
 }
@@ -117,10 +117,10 @@ type signatureObserver struct {
 func (s signatureObserver) Handle(peer identity.PublicKey, request protocol.Message, respond func(protocol.Message)) {
 	o := s.process.simulator.operators
 	arrivedAt := o.now
-	chain := s.process.ledger.GetChain()
+	generations := s.process.ledger.GetGenerations()
 	s.Server.Handle(peer, request, func(response protocol.Message) {
 		if _, isSigned := response.(*protocol.DescribeResponse); isSigned {
-			round, err := protocol.ParseDescriptor(chain, request.(*protocol.DescribeRequest).Draft)
+			round, err := protocol.ParseDescriptor(generations, request.(*protocol.DescribeRequest).Draft)
 			assert.RequireNoError(o.t, err)
 			o.checkSignature(s.process.collector, round, arrivedAt)
 			// The tally has chosen the files before it asked for the round keys.
@@ -153,19 +153,19 @@ func (o *operators) checkSignature(c *collector, round *protocol.Round, decidedA
 }
 
 func (o *operators) isCommitted(generation *network.Generation) bool {
-	return slices.ContainsFunc(o.committed, func(chain network.Chain) bool { return chain.GetLatest().IsSameProposal(generation) })
+	return slices.ContainsFunc(o.committed, func(generations network.Generations) bool { return generations.GetLatest().IsSameProposal(generation) })
 }
 
-// checkCommit requires, of a chain that ends in a newly committed successor, that no keeper has withdrawn from it.
-func (o *operators) checkCommit(chain network.Chain) {
-	if !chain.IsCommitted(len(chain)-1) || o.isCommitted(chain.GetLatest()) {
+// checkCommit requires, of a generation list that ends in a newly committed successor, that no keeper has withdrawn from it.
+func (o *operators) checkCommit(generations network.Generations) {
+	if !generations.IsCommitted(len(generations)-1) || o.isCommitted(generations.GetLatest()) {
 		return
 	}
-	o.committed = append(o.committed, chain)
+	o.committed = append(o.committed, generations)
 	o.statistics["successors committed"]++
-	for _, c := range o.listCollectors(chain[len(chain)-2]) {
-		if !o.endorsements[decisionKey{c, chain.GetLatest().ComputeDigest()}] && !o.hasLostDisk[c] {
-			o.reportViolation("endorsement", "the tally commits generation %d, from which %s has withdrawn", len(chain), c.name)
+	for _, c := range o.listCollectors(generations[len(generations)-2]) {
+		if !o.endorsements[decisionKey{c, generations.GetLatest().ComputeDigest()}] && !o.hasLostDisk[c] {
+			o.reportViolation("endorsement", "the tally commits generation %d, from which %s has withdrawn", len(generations), c.name)
 		}
 	}
 }
@@ -174,9 +174,9 @@ func (o *operators) checkCommit(chain network.Chain) {
 func (o *operators) checkWithdrawal(c *collector, successor *network.Generation) {
 	o.statistics["endorsements withdrawn"]++
 	delete(o.endorsements, decisionKey{c, successor.ComputeDigest()})
-	for _, chain := range o.committed {
-		if chain.GetLatest().IsSameProposal(successor) && !o.hasLostDisk[o.findCollector(chain[len(chain)-2].Tally.PublicKey)] {
-			o.reportViolation("endorsement", "%s withdraws from the committed generation %d", c.name, len(chain))
+	for _, generations := range o.committed {
+		if generations.GetLatest().IsSameProposal(successor) && !o.hasLostDisk[o.findCollector(generations[len(generations)-2].Tally.PublicKey)] {
+			o.reportViolation("endorsement", "%s withdraws from the committed generation %d", c.name, len(generations))
 		}
 	}
 }
@@ -205,7 +205,7 @@ func (o *operators) checkEntries(p *process) {
 // A round's signatures cover the generation's digest, and not the addresses that entry has from its node's network file.
 func (o *operators) checkGeneration(entry *ledger.Entry) {
 	digest := entry.Network.ComputeDigest()
-	isCommitted := slices.ContainsFunc(o.committed, func(chain network.Chain) bool { return chain.GetLatest().ComputeDigest() == digest })
+	isCommitted := slices.ContainsFunc(o.committed, func(generations network.Generations) bool { return generations.GetLatest().ComputeDigest() == digest })
 	for _, c := range o.listCollectors(entry.Network) {
 		if !o.installations[decisionKey{c, digest}] && !isCommitted {
 			o.reportViolation("endorsement", "%s signs round %s of a generation that is neither committed nor installed", c.name, entry.ID)
@@ -225,10 +225,10 @@ func (o *operators) checkResult(p *process, entry *ledger.Entry) {
 	if !entry.IsCertified() && !entry.Inventory.HasResult() {
 		return
 	}
-	chain := succession.FindExtensiblePrefix(p.ledger.GetEndorsedChain(), succession.Progress{Result: int64(entry.ID)})
+	generations := succession.FindExtensiblePrefix(p.ledger.GetEndorsedGenerations(), succession.Progress{Result: int64(entry.ID)})
 	if entry.ID > o.latestCertified {
 		o.latestCertified = entry.ID
-		o.certifiedChain = chain
+		o.certifiedGenerations = generations
 	}
 	if !entry.Inventory.HasResult() {
 		return
@@ -238,7 +238,7 @@ func (o *operators) checkResult(p *process, entry *ledger.Entry) {
 		isShared := func(c *collector) bool { return other.Network.HasCollector(c.key.Public()) }
 		shared := slices.DeleteFunc(o.listCollectors(entry.Network), func(c *collector) bool { return !isShared(c) })
 		mayFork := len(shared) > 0 && !slices.ContainsFunc(shared, func(c *collector) bool { return !o.hasLostDisk[c] })
-		isOtherBranch := id <= entry.ID && !other.BelongsTo(chain)
+		isOtherBranch := id <= entry.ID && !other.BelongsTo(generations)
 		if isOtherBranch && mayFork {
 			o.hasFork = true
 		} else if isOtherBranch || id == entry.ID && other.Summary != entry.Summary {
@@ -276,6 +276,6 @@ func (o *operators) listFilesInUse() []*approvedFile {
 func (o *operators) mayDeny(p *process, round *observedRound) bool {
 	start, _, _ := round.getTimes()
 	isHolder := func(c *collector) bool { return round.Network.HasCollector(c.key.Public()) && !o.hasLostDisk[c] }
-	hasHolder := slices.ContainsFunc(o.listCollectors(p.ledger.GetChain().At(int64(round.ID))), isHolder)
+	hasHolder := slices.ContainsFunc(o.listCollectors(p.ledger.GetGenerations().At(int64(round.ID))), isHolder)
 	return o.hasFork || !hasHolder && o.oldDisks.overlaps(stateReverted, start, round.publishedAt)
 }

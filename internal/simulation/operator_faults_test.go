@@ -21,7 +21,7 @@ func (o *operators) planFault() {
 	o.startProcedure(o.drawDuration(o.now, dueAt), func(o *operator) {
 		c := drawElement(o.simulator, o.collectors)
 		h := drawElement(o.simulator, c.nodes)
-		if h.files.network.Chain == nil {
+		if h.files.network.Generations == nil {
 			return
 		}
 		files := h.files
@@ -89,7 +89,7 @@ func (o *operator) replaceNode(h *host) {
 		h.stop(o.schedule.RoundDuration, false)
 		added := o.addNode(c, h.slot, new(node.Settings))
 		var change control.NodeChange
-		err := n.WithLatestChain(func() (err error) {
+		err := n.WithLatestGenerations(func() (err error) {
 			change, err = n.PlanReplacement(h.slot, added.address)
 			return err
 		})
@@ -139,8 +139,8 @@ func (o *operator) recoverNetwork() {
 func (o *operator) waitForPublication() bool {
 	earliest := o.now + o.schedule.RoundDuration + o.schedule.EnrollWindow/2
 	for _, h := range o.hosts {
-		if chain := h.files.network.Chain; h.process != nil && chain != nil {
-			earliest = max(earliest, convertTick(chain.GetLatest().Start))
+		if generations := h.files.network.Generations; h.process != nil && generations != nil {
+			earliest = max(earliest, convertTick(generations.GetLatest().Start))
 		}
 	}
 	for deadline := earliest + 4*o.schedule.RoundDuration + o.schedule.ReportGrace; o.now < deadline && !o.hasFork; o.Sleep(time.Second) {
@@ -160,14 +160,14 @@ func (o *operator) followStatus(c *collector) {
 	if p == nil {
 		return
 	}
-	chain := p.ledger.GetChain()
+	generations := p.ledger.GetGenerations()
 	if c.role == tallyRole && p.settings.PendingSuccessor != nil {
-		_ = o.installChain(c, chain) // The next call repeats it.
+		_ = o.installGenerations(c, generations) // The next call repeats it.
 	}
 	status := p.ledger.BuildApprovalStatus()
 	for _, kind := range approval.Kinds {
 		usage := p.ledger.GetUsage(kind)
-		isIncoming := usage.Witness != nil && !usage.IsSigned && chain.GetLatest().HasCollector(c.key.Public())
+		isIncoming := usage.Witness != nil && !usage.IsSigned && generations.GetLatest().HasCollector(c.key.Public())
 		if isIncoming && !slices.Contains(slices.Concat(status.Measurements, status.Rosters), usage.Digest) {
 			_ = o.approveFile(c, o.findFile(usage.Digest))
 		}
@@ -177,11 +177,11 @@ func (o *operator) followStatus(c *collector) {
 // installNewGeneration follows the runbook for collectors with different network files.
 func (o *operator) installNewGeneration() {
 	o.statistics["recoveries by a forced successor"]++
-	proposer := o.findCollector(o.certifiedChain.GetLatest().Tally.PublicKey)
-	chain := o.proposeSuccessor(proposer, true, func(successor *network.Generation) {
+	proposer := o.findCollector(o.certifiedGenerations.GetLatest().Tally.PublicKey)
+	generations := o.proposeSuccessor(proposer, true, func(successor *network.Generation) {
 		successor.Keepers = append(successor.Keepers, o.createEntry(keeperRole))
 	})
-	if chain != nil {
-		o.installEverywhere(chain, 1)
+	if generations != nil {
+		o.installEverywhere(generations, 1)
 	}
 }

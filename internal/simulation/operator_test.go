@@ -82,7 +82,7 @@ func (o *operators) findFile(digest codec.Digest) *approvedFile {
 
 // createOperators installs the first files.
 func (s *simulator) createOperators() *operators {
-	o := &operators{simulator: s, busy: map[*collector]bool{}, lastRosterCommandAt: -never, commandOracle: newCommandOracle(s.chain)}
+	o := &operators{simulator: s, busy: map[*collector]bool{}, lastRosterCommandAt: -never, commandOracle: newCommandOracle(s.generations)}
 	s.operators = o
 	s.dropsNeedlessReports = false
 	for variant := range variantCount {
@@ -90,7 +90,7 @@ func (s *simulator) createOperators() *operators {
 		o.addRoster()
 	}
 	for _, c := range s.collectors {
-		o.setUpCollector(c, s.chain, o.files[:2])
+		o.setUpCollector(c, s.generations, o.files[:2])
 	}
 	return o
 }
@@ -114,10 +114,10 @@ func (s *simulator) planCommands() {
 }
 
 // setUpCollector writes the files that the first commands leave, before any node has started.
-func (o *operators) setUpCollector(c *collector, chain network.Chain, files []*approvedFile) {
-	o.recordInstallation(c, chain)
+func (o *operators) setUpCollector(c *collector, generations network.Generations, files []*approvedFile) {
+	o.recordInstallation(c, generations)
 	for _, h := range c.nodes {
-		h.files.network.Chain = chain
+		h.files.network.Generations = generations
 		for _, file := range files {
 			log := approval.Log{}.Append(approval.Entry{Digest: file.digest, Time: h.readClock().UnixNano()}, approval.Version{})
 			texts := map[codec.Digest][]byte{file.digest: file.text}
@@ -219,10 +219,10 @@ func (o *operators) listCollectors(generation *network.Generation) (collectors [
 }
 
 // proposeSuccessor returns nil if the command refuses. change edits a copy of the predecessor.
-func (o *operator) proposeSuccessor(c *collector, isForced bool, change func(*network.Generation)) (chain network.Chain) {
+func (o *operator) proposeSuccessor(c *collector, isForced bool, change func(*network.Generation)) (generations network.Generations) {
 	_ = o.runCommand(c, "propose", func(n *control.Node) (err error) {
 		start := floorTime(o.now, o.schedule.RoundDuration) + 3*o.schedule.RoundDuration
-		chain, err = n.Propose(control.Proposal{
+		generations, err = n.Propose(control.Proposal{
 			Start: firstStart.Add(start).Unix(), IsForced: isForced,
 			AddEntries: func(successor *network.Generation) error {
 				change(successor)
@@ -231,7 +231,7 @@ func (o *operator) proposeSuccessor(c *collector, isForced bool, change func(*ne
 		})
 		return err
 	})
-	return chain
+	return generations
 }
 
 // createEntry adds a collector whose nodes stay stopped until startIncoming.
@@ -271,75 +271,75 @@ func (o *operators) drawChange(successor *network.Generation) {
 // changeCollectors passes a proposal from collector to collector, some of which decline or withdraw. Some operators then
 // install it, endorsed or not.
 func (o *operator) changeCollectors() {
-	proposer := drawElement(o.simulator, o.listCollectors(o.certifiedChain.GetLatest()))
-	chain := o.proposeSuccessor(proposer, false, o.drawChange)
-	if chain == nil {
+	proposer := drawElement(o.simulator, o.listCollectors(o.certifiedGenerations.GetLatest()))
+	generations := o.proposeSuccessor(proposer, false, o.drawChange)
+	if generations == nil {
 		return
 	}
-	base := chain[:len(chain)-1]
+	base := generations[:len(generations)-1]
 	endorsers := o.listCollectors(base.GetLatest())
 	for _, c := range slices.Backward(endorsers) {
 		if o.drawChance(0.1) {
 			continue
 		}
-		chain, _ = o.endorseSuccessor(c, chain) // The file shows the outcome.
+		generations, _ = o.endorseSuccessor(c, generations) // The file shows the outcome.
 		if o.drawChance(0.15) {
-			o.startProcedure(o.now+o.drawDuration(0, 2*time.Second), func(other *operator) { _ = other.installChain(c, base) })
+			o.startProcedure(o.now+o.drawDuration(0, 2*time.Second), func(other *operator) { _ = other.installGenerations(c, base) })
 		}
 	}
-	if chain.IsCommitted(len(base)) {
-		o.startIncoming(chain)
+	if generations.IsCommitted(len(base)) {
+		o.startIncoming(generations)
 	} else if o.drawChance(0.5) {
 		o.hasForcedInstallation = true
-		o.installEverywhere(chain, 0.9)
+		o.installEverywhere(generations, 0.9)
 	}
 }
 
 // endorseSuccessor returns the file after the command.
-func (o *operator) endorseSuccessor(c *collector, chain network.Chain) (network.Chain, error) {
+func (o *operator) endorseSuccessor(c *collector, generations network.Generations) (network.Generations, error) {
 	err := o.runCommand(c, "endorse", func(n *control.Node) error {
-		o.endorsements[decisionKey{c, chain.GetLatest().ComputeDigest()}] = true
-		return n.Endorse(chain, func(signed network.Chain) error {
-			chain = signed
+		o.endorsements[decisionKey{c, generations.GetLatest().ComputeDigest()}] = true
+		return n.Endorse(generations, func(signed network.Generations) error {
+			generations = signed
 			o.checkCommit(signed)
 			return nil
 		})
 	})
-	return chain, err
+	return generations, err
 }
 
-func (o *operator) installChain(c *collector, chain network.Chain) error {
+func (o *operator) installGenerations(c *collector, generations network.Generations) error {
 	return o.runCommand(c, "install", func(n *control.Node) error {
-		o.recordInstallation(c, chain)
+		o.recordInstallation(c, generations)
 		files, _ := n.LoadNetwork() // hostFiles returns no error.
-		err := n.Install(chain)
-		if pending := files.Decision.FindPending(chain); pending != nil && err == nil {
+		err := n.Install(generations)
+		if pending := files.Decision.FindPending(generations); pending != nil && err == nil {
 			o.checkWithdrawal(c, pending)
 		}
 		return err
 	})
 }
 
-// installEverywhere has each collector of the latest generation, and each relay, install chain with the given probability.
-func (o *operator) installEverywhere(chain network.Chain, probability float64) {
-	o.startIncoming(chain)
-	for _, c := range o.listCollectors(chain.GetLatest()) {
+// installEverywhere has each collector of the latest generation, and each relay, install generations with the given probability.
+func (o *operator) installEverywhere(generations network.Generations, probability float64) {
+	o.startIncoming(generations)
+	for _, c := range o.listCollectors(generations.GetLatest()) {
 		if o.drawChance(probability) {
-			_ = o.installChain(c, chain) // Rounds show the outcome.
+			_ = o.installGenerations(c, generations) // Rounds show the outcome.
 		}
 	}
 	for _, r := range o.relays {
 		if o.drawChance(probability) {
-			r.host.install(func(settings *node.Settings) { settings.Chain = chain })
+			r.host.install(func(settings *node.Settings) { settings.Generations = generations })
 		}
 	}
 }
 
-// startIncoming sets up the new collectors of chain with the files in use, and starts them.
-func (o *operators) startIncoming(chain network.Chain) {
-	for _, c := range o.listCollectors(chain.GetLatest()) {
-		if c.nodes[0].files.network.Chain == nil {
-			o.setUpCollector(c, chain, o.listFilesInUse())
+// startIncoming sets up the new collectors of generations with the files in use, and starts them.
+func (o *operators) startIncoming(generations network.Generations) {
+	for _, c := range o.listCollectors(generations.GetLatest()) {
+		if c.nodes[0].files.network.Generations == nil {
+			o.setUpCollector(c, generations, o.listFilesInUse())
 			for _, h := range c.nodes {
 				h.downUntil = o.now
 				o.runAfter(o.drawDuration(0, time.Second), h.start)
@@ -359,7 +359,7 @@ func TestCommandSchedules(t *testing.T) {
 // Two proposals move different keepers, and so have one digest. The tally commits one, and keeper 0 installs the other.
 func TestCommittedGenerationRunsWithTheAddressesOfAnotherProposal(t *testing.T) {
 	changeCollectors := func(o *operator) {
-		var chains []network.Chain
+		var chains []network.Generations
 		for index := range 2 {
 			chains = append(chains, o.proposeSuccessor(o.collectors[0], false, func(successor *network.Generation) {
 				o.planMove(successor, &successor.Keepers[index])
@@ -372,7 +372,7 @@ func TestCommittedGenerationRunsWithTheAddressesOfAnotherProposal(t *testing.T) 
 		if !committed.IsCommitted(1) || chains[0][1].ComputeDigest() != committed[1].ComputeDigest() {
 			t.Error("the second proposal is not committed, or has another digest than the first")
 		}
-		if err := o.installChain(o.collectors[1], chains[0]); err != nil {
+		if err := o.installGenerations(o.collectors[1], chains[0]); err != nil {
 			t.Error(err)
 		}
 		o.recoverNetwork()

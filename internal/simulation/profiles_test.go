@@ -87,8 +87,8 @@ func (s *simulator) setHorizon(roundCount int) {
 	s.faultHorizon = time.Duration(roundCount)*s.schedule.RoundDuration + s.schedule.ReportGrace + time.Second
 	s.verifiesRecovery = s.drawChance(0.2)
 	s.collectors[0].mayLoseState = true
-	keepers := s.collectors[1:][:len(s.chain[0].Keepers)]
-	for _, index := range s.random.Perm(len(keepers))[:s.chain[0].GetMajority()-1] {
+	keepers := s.collectors[1:][:len(s.generations[0].Keepers)]
+	for _, index := range s.random.Perm(len(keepers))[:s.generations[0].GetMajority()-1] {
 		keepers[index].mayLoseState = true
 	}
 }

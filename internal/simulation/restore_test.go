@@ -67,7 +67,7 @@ func (s *simulator) sendNoticeOfCopy(relay *relayIdentity, stopsAt time.Duration
 	if p == nil || s.now >= stopsAt || s.observations.findRound(id) == nil {
 		return
 	}
-	tally := s.chain[0].Tally.At(drawElement(s, s.collectors[0].nodes).address)
+	tally := s.generations[0].Tally.At(drawElement(s, s.collectors[0].nodes).address)
 	p.Call(tally, &protocol.ConflictNotice{Round: id}, time.Second, func(answer protocol.Message, _ error) {
 		if refusal, isRefusal := answer.(*protocol.Refusal); isRefusal && refusal.Code == protocol.Unavailable {
 			s.runAfter(50*time.Millisecond, func() { s.sendNoticeOfCopy(relay, stopsAt) })
@@ -91,7 +91,7 @@ func (s *simulator) markLostRounds() {
 	}
 	// Notices are stored at half of the keepers.
 	keepers := slices.DeleteFunc(slices.Clone(s.collectors[1:]), func(c *collector) bool { return c.nodes[0].process != nil })
-	if 2*len(keepers) >= len(s.chain[0].Keepers) {
+	if 2*len(keepers) >= len(s.generations[0].Keepers) {
 		for _, round := range s.observations.rounds {
 			round.rejectedNotices = nil
 		}

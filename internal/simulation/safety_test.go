@@ -47,7 +47,7 @@ func (p *process) checkDescriptor(round *observedRound, entry *ledger.Entry) {
 			s.reportViolation("approval", "%s uses a file that %s has not approved", round, keeper.Name)
 		}
 	}
-	switch isCurrent, wasCurrent := entry.BelongsTo(s.chain), round.BelongsTo(s.chain); {
+	switch isCurrent, wasCurrent := entry.BelongsTo(s.generations), round.BelongsTo(s.generations); {
 	case wasCurrent && !isCurrent:
 		return
 	case isCurrent && !wasCurrent && round.result == nil:
@@ -70,7 +70,7 @@ func (p *process) checkVotes(round *observedRound, entry *ledger.Entry) {
 			s.reportViolation("enough noise", "%s holds a proposal of %d of %d relays for %s", p.name, includedCount, len(entry.Proposal.Inclusions), round)
 		}
 	}
-	if !entry.BelongsTo(s.chain) && round.BelongsTo(s.chain) {
+	if !entry.BelongsTo(s.generations) && round.BelongsTo(s.generations) {
 		return
 	}
 	for index := range entry.Network.Keepers {
@@ -200,7 +200,7 @@ func (p *process) checkPublishedResult(round *observedRound) {
 	switch {
 	case err != nil:
 	case round.encoded == nil:
-		round.Round, round.result, err = protocol.VerifyResult(p.ledger.GetChain(), encoded)
+		round.Round, round.result, err = protocol.VerifyResult(p.ledger.GetGenerations(), encoded)
 		if err != nil {
 			p.Exit(err)
 		}

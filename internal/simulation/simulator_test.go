@@ -68,7 +68,7 @@ type simulator struct {
 	sequence            uint64
 
 	// chain includes the successor, which its collectors and the previous tally have installed by successorInstalledAt.
-	chain                network.Chain
+	generations          network.Generations
 	successorInstalledAt time.Duration
 	// schedule is that of the first measurement. Later ones differ from it in round duration only.
 	schedule               measurement.Schedule

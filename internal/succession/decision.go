@@ -35,8 +35,8 @@ func (v VersionVector) join(other VersionVector) VersionVector {
 // Decision is the outcome of a collector's network commands, which its nodes replicate. The zero value precedes every command.
 type Decision struct {
 	Version VersionVector `cbor:"version"`
-	// Chain is the one that the latest command has installed.
-	Chain network.Chain `cbor:"chain"`
+	// Generations is the one that the latest command has installed.
+	Generations network.Generations `cbor:"chain"`
 	// Endorsed is the successor that the collector has endorsed last, or nil.
 	Endorsed *network.Generation `cbor:"endorsed"`
 	// IsWithdrawn is set from a withdrawal of Endorsed until the tally has confirmed that it came in time.
@@ -55,14 +55,14 @@ func (d Decision) Endorses(successor *network.Generation) bool {
 	return !d.IsWithdrawn && d.Endorsed.IsSameProposal(successor)
 }
 
-// ExtendsChain reports whether Endorsed, withdrawn or not, is a successor of the latest generation of chain.
-func (d Decision) ExtendsChain(chain network.Chain) bool {
-	return d.Endorsed != nil && d.Endorsed.Previous == chain.GetLatest().ComputeDigest()
+// ExtendsGenerations reports whether Endorsed, withdrawn or not, is a successor of the latest element of generations.
+func (d Decision) ExtendsGenerations(generations network.Generations) bool {
+	return d.Endorsed != nil && d.Endorsed.Previous == generations.GetLatest().ComputeDigest()
 }
 
-// FindPending returns the successor of chain whose endorsement stands, or nil.
-func (d Decision) FindPending(chain network.Chain) *network.Generation {
-	if d.IsWithdrawn || !d.ExtendsChain(chain) {
+// FindPending returns the successor of generations whose endorsement stands, or nil.
+func (d Decision) FindPending(generations network.Generations) *network.Generation {
+	if d.IsWithdrawn || !d.ExtendsGenerations(generations) {
 		return nil
 	}
 	return d.Endorsed
@@ -74,9 +74,9 @@ func (d Decision) Merge(other Decision) Decision {
 	includesOther := d.Version.Includes(other.Version)
 	isIncluded := other.Version.Includes(d.Version)
 	switch {
-	case len(other.Chain) == 0, includesOther && !isIncluded:
+	case len(other.Generations) == 0, includesOther && !isIncluded:
 		return d
-	case len(d.Chain) == 0, isIncluded && !includesOther:
+	case len(d.Generations) == 0, isIncluded && !includesOther:
 		return other
 	}
 	// Both nodes must choose the same addresses.
@@ -84,9 +84,9 @@ func (d Decision) Merge(other Decision) Decision {
 		return other.Merge(d)
 	}
 	merged := Decision{
-		Version:  d.Version.join(other.Version),
-		Chain:    d.Chain[:d.Chain.CountCommonGenerations(other.Chain)],
-		Endorsed: cmp.Or(d.Endorsed, other.Endorsed),
+		Version:     d.Version.join(other.Version),
+		Generations: d.Generations[:d.Generations.CountCommonGenerations(other.Generations)],
+		Endorsed:    cmp.Or(d.Endorsed, other.Endorsed),
 	}
 	isEndorsedByBoth := d.Endorses(merged.Endorsed) && other.Endorses(merged.Endorsed)
 	merged.IsWithdrawn = merged.Endorsed != nil && !isEndorsedByBoth
@@ -96,17 +96,17 @@ func (d Decision) Merge(other Decision) Decision {
 // Record is what a collector's node stores beside its network file.
 type Record struct {
 	Decision Decision `cbor:"decision"`
-	// Committed is the chain with each committed successor in the form that its endorsements cover. An edit of an address in
+	// Committed is the generation list with each committed successor in the form that its endorsements cover. An edit of an address in
 	// the network file invalidates those there.
-	Committed network.Chain `cbor:"committed"`
+	Committed network.Generations `cbor:"committed"`
 	// CommittedDigests names every committed successor that the node has installed, also if another file has replaced it since.
 	CommittedDigests []codec.Digest `cbor:"committed_digests,omitempty"`
 }
 
-// AddCommits extends CommittedDigests by the committed successors of chain.
-func (r *Record) AddCommits(chain network.Chain) {
-	for index, generation := range chain {
-		if digest := generation.ComputeDigest(); !slices.Contains(r.CommittedDigests, digest) && chain.IsCommitted(index) {
+// AddCommits extends CommittedDigests by the committed successors of generations.
+func (r *Record) AddCommits(generations network.Generations) {
+	for index, generation := range generations {
+		if digest := generation.ComputeDigest(); !slices.Contains(r.CommittedDigests, digest) && generations.IsCommitted(index) {
 			r.CommittedDigests = append(slices.Clip(r.CommittedDigests), digest)
 		}
 	}

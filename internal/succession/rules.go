@@ -41,20 +41,20 @@ func CheckOverlap(previous, successor *network.Generation) error {
 	return nil
 }
 
-// FindExtensiblePrefix returns the longest prefix of chain that a successor may extend.
-func FindExtensiblePrefix(chain network.Chain, progress Progress) network.Chain {
-	return chain[:slices.Index(chain, chain.At(progress.Result))+1]
+// FindExtensiblePrefix returns the longest prefix of generations that a successor may extend.
+func FindExtensiblePrefix(generations network.Generations, progress Progress) network.Generations {
+	return generations[:slices.Index(generations, generations.At(progress.Result))+1]
 }
 
-// ListExtensibleGenerations returns generation and its predecessors in chain that another branch may extend: one without a
+// ListExtensibleGenerations returns generation and its predecessors in generations that another branch may extend: one without a
 // result can be replaced. A forced successor ends the list, since most collectors of its predecessor are gone.
-func ListExtensibleGenerations(chain network.Chain, generation *network.Generation, progress Progress) network.Chain {
-	last := slices.Index(chain, generation)
+func ListExtensibleGenerations(generations network.Generations, generation *network.Generation, progress Progress) network.Generations {
+	last := slices.Index(generations, generation)
 	first := last
-	for first > 0 && progress.Result < chain[first].Start && CheckOverlap(chain[first-1], chain[first]) == nil {
+	for first > 0 && progress.Result < generations[first].Start && CheckOverlap(generations[first-1], generations[first]) == nil {
 		first--
 	}
-	return chain[first : last+1]
+	return generations[first : last+1]
 }
 
 // NewCommittedError returns the refusal to withdraw the committed generation with the given number, counted from 1.
@@ -62,8 +62,8 @@ func NewCommittedError(number int) error {
 	return fmt.Errorf("the tally has endorsed generation %d, which may have reached relays, so it cannot be withdrawn", number)
 }
 
-// CheckReplacement refuses a chain of another network, and one that ends before a committed successor of installed.
-func CheckReplacement(installed, replacement network.Chain) error {
+// CheckReplacement refuses a generation list of another network, and one that ends before a committed successor of installed.
+func CheckReplacement(installed, replacement network.Generations) error {
 	commonCount := installed.CountCommonGenerations(replacement)
 	if commonCount == 0 {
 		return errors.New("the file changes or omits generation 1, which has started: change collectors with kalcount network propose")
@@ -74,8 +74,8 @@ func CheckReplacement(installed, replacement network.Chain) error {
 	return nil
 }
 
-// CheckCertificates refuses to replace installed by a chain that assigns a certified round to other collectors.
-func CheckCertificates(installed, replacement network.Chain, progress Progress) error {
+// CheckCertificates refuses to replace installed by a generation list that assigns a certified round to other collectors.
+func CheckCertificates(installed, replacement network.Generations, progress Progress) error {
 	if certified := installed.At(progress.Certificate); certified.ComputeDigest() != replacement.At(progress.Certificate).ComputeDigest() {
 		return fmt.Errorf("the file takes the round of %s from generation %d, which has started and has certified it",
 			formatTime(progress.Certificate), slices.Index(installed, certified)+1)
@@ -94,12 +94,12 @@ func CheckStart(successor *network.Generation, latestRound int64) error {
 
 func formatTime(seconds int64) string { return time.Unix(seconds, 0).UTC().Format(time.RFC3339) }
 
-// AppendCommitted returns chain followed by the committed successors that continue it in remote, a valid chain.
-func AppendCommitted(chain, remote network.Chain) network.Chain {
-	for chain.CountCommonGenerations(remote) == len(chain) && remote.IsCommitted(len(chain)) {
-		chain = append(slices.Clone(chain), remote[len(chain)])
+// AppendCommitted returns generations followed by the committed successors that continue it in remote, a valid list.
+func AppendCommitted(generations, remote network.Generations) network.Generations {
+	for generations.CountCommonGenerations(remote) == len(generations) && remote.IsCommitted(len(generations)) {
+		generations = append(slices.Clone(generations), remote[len(generations)])
 	}
-	return chain
+	return generations
 }
 
 // CheckTransition checks that processes can serve two generations at once: each has one key, one role and its own address.

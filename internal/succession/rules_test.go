@@ -43,24 +43,24 @@ func TestAnyTwoSuccessorsShareACollector(t *testing.T) {
 }
 
 func TestConcurrentDecisionsKeepOnlyWhatBothHave(t *testing.T) {
-	chain := network.Chain{buildGeneration(0b111), buildGeneration(0b1110)}
+	generations := network.Generations{buildGeneration(0b111), buildGeneration(0b1110)}
 	other := buildGeneration(0b1011)
-	other.Previous = chain[0].ComputeDigest()
-	chain[1].Previous = other.Previous
+	other.Previous = generations[0].ComputeDigest()
+	generations[1].Previous = other.Previous
 	for name, test := range map[string]struct {
 		first, second   succession.Decision
 		generationCount int
 		isPending       bool
 	}{
-		"equal installations": {succession.Decision{Chain: chain}, succession.Decision{Chain: chain}, 2, false},
-		"other installations": {succession.Decision{Chain: chain}, succession.Decision{Chain: network.Chain{chain[0], other}}, 1, false},
-		"equal endorsements":  {endorseSuccessor(chain, chain[1]), endorseSuccessor(chain, chain[1]), 1, true},
-		"other endorsements":  {endorseSuccessor(chain, chain[1]), endorseSuccessor(chain, other), 1, false},
-		"possible withdrawal": {endorseSuccessor(chain, chain[1]), succession.Decision{Chain: chain[:1]}, 1, false},
+		"equal installations": {succession.Decision{Generations: generations}, succession.Decision{Generations: generations}, 2, false},
+		"other installations": {succession.Decision{Generations: generations}, succession.Decision{Generations: network.Generations{generations[0], other}}, 1, false},
+		"equal endorsements":  {endorseSuccessor(generations, generations[1]), endorseSuccessor(generations, generations[1]), 1, true},
+		"other endorsements":  {endorseSuccessor(generations, generations[1]), endorseSuccessor(generations, other), 1, false},
+		"possible withdrawal": {endorseSuccessor(generations, generations[1]), succession.Decision{Generations: generations[:1]}, 1, false},
 	} {
 		first, second := test.first.Advance(0), test.second.Advance(1)
 		merged := first.Merge(second)
-		if len(merged.Chain) != test.generationCount || (merged.FindPending(merged.Chain) != nil) != test.isPending {
+		if len(merged.Generations) != test.generationCount || (merged.FindPending(merged.Generations) != nil) != test.isPending {
 			t.Errorf("%s give %+v, expected %d generations and the pending state %t", name, merged, test.generationCount, test.isPending)
 		}
 		for _, repeated := range []succession.Decision{second.Merge(first), first.Merge(merged), merged.Merge(second), merged.Merge(merged)} {
@@ -71,6 +71,6 @@ func TestConcurrentDecisionsKeepOnlyWhatBothHave(t *testing.T) {
 	}
 }
 
-func endorseSuccessor(chain network.Chain, successor *network.Generation) succession.Decision {
-	return succession.Decision{Chain: chain[:1], Endorsed: successor}
+func endorseSuccessor(generations network.Generations, successor *network.Generation) succession.Decision {
+	return succession.Decision{Generations: generations[:1], Endorsed: successor}
 }

@@ -78,7 +78,7 @@ func TestRelaysOfAnIsolatedNodeAreNotTooFew(t *testing.T) {
 	}
 	c.tamper = func(_ int, answer protocol.Message) protocol.Message {
 		if response, isSync := answer.(*protocol.SyncResponse); isSync {
-			response.Keeper.ReachableTallyNodes = []protocol.TallyNodeSet{{Tally: c.Chain[0].Tally.PublicKey, Slots: 0b111}}
+			response.Keeper.ReachableTallyNodes = []protocol.TallyNodeSet{{Tally: c.Generations[0].Tally.PublicKey, Slots: 0b111}}
 		}
 		return answer
 	}

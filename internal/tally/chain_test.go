@@ -14,7 +14,7 @@ import (
 // The ledger can fetch the successor's descriptor before the tally's next Step.
 func TestTallyDropsItsStateOfReassignedRound(t *testing.T) {
 	f := newEnrolledFixture(t)
-	f.AddGeneration(f.Chain[0].Name, roundID, 4)
+	f.AddGeneration(f.Generations[0].Name, roundID, 4)
 	f.settings = f.BuildSettings()
 	f.tally.GetLedger().Step(node.NewAlarm(f.runtime.Now(), time.Minute))
 	assert.RequireNoError(t, f.tally.GetLedger().Merge(&protocol.Evidence{Round: roundID, Descriptor: &f.BuildRound(t, roundID).Signed}))
@@ -26,7 +26,7 @@ func TestTallyDropsItsStateOfReassignedRound(t *testing.T) {
 
 func TestStatusHasTheMembershipOfTheSuccessorsTally(t *testing.T) {
 	f := newEnrolledFixture(t)
-	f.AddGeneration(f.Chain[0].Name, roundID+600, nodetest.KeeperCount)
+	f.AddGeneration(f.Generations[0].Name, roundID+600, nodetest.KeeperCount)
 	f.settings = f.BuildSettings()
 	f.onRequest = func(keeperIndex int, _ protocol.Message) protocol.Message {
 		if keeperIndex < 0 {
@@ -35,12 +35,12 @@ func TestStatusHasTheMembershipOfTheSuccessorsTally(t *testing.T) {
 		return nil
 	}
 	f.runUntilIdle()
-	for _, collector := range f.Chain[1].ListCollectors() {
+	for _, collector := range f.Generations[1].ListCollectors() {
 		membership := network.SignMembership(f.Keys[collector.PublicKey], 1, []string{collector.Address, "other:7000"})
 		f.sendFrom(collector.PublicKey, &protocol.SyncRequest{Membership: &protocol.CollectorMembership{Collector: collector.PublicKey, Membership: membership}})
 	}
 	records := nodetest.RequireAnswer[protocol.Status](t, f.sendFromRelay(0, new(protocol.StatusRequest))).Memberships
-	if len(records) != 1 || records[0].Collector != f.Chain[1].Tally.PublicKey {
+	if len(records) != 1 || records[0].Collector != f.Generations[1].Tally.PublicKey {
 		t.Errorf("the status has the memberships %+v, expected only that of the successor's tally", records)
 	}
 }

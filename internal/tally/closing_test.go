@@ -18,7 +18,7 @@ func TestTallySendsResultToKeepersThatDoNotAssembleIt(t *testing.T) {
 	f.sendReports(0xff)
 	var received [nodetest.KeeperCount][]string
 	answer := func(keeper network.Collector, message protocol.Message) protocol.Message {
-		keeperIndex := f.Chain[0].FindKeeper(keeper.PublicKey)
+		keeperIndex := f.Generations[0].FindKeeper(keeper.PublicKey)
 		request, isAdvance := message.(*protocol.AdvanceRequest)
 		if !isAdvance {
 			return f.answerAsKeeper(keeperIndex, message)
@@ -61,7 +61,7 @@ func TestTallyIncludesReportThatFollowsItsForecast(t *testing.T) {
 		if request, isAdvance := message.(*protocol.AdvanceRequest); isAdvance && !request.NeedsRelease {
 			forecasts = append(forecasts, request.Forecast)
 		}
-		return f.answerAsKeeper(f.Chain[0].FindKeeper(keeper.PublicKey), message)
+		return f.answerAsKeeper(f.Generations[0].FindKeeper(keeper.PublicKey), message)
 	})
 	expected := f.BuildProposal(f.round, append(slices.Clone(f.contributions[:7]), nil)).Enrollments
 	if !slices.EqualFunc(forecasts, slices.Repeat([][]byte{expected}, nodetest.KeeperCount), bytes.Equal) {
@@ -89,7 +89,7 @@ func TestKeeperGetsTheProposalOnceUnlessItLosesIt(t *testing.T) {
 		}
 		received[keeperIndex] = append(received[keeperIndex], form)
 		if keeperIndex == 2 && form != "whole" {
-			return &protocol.AdvanceResponse{Inventory: f.tally.GetLedger().GetPeerInventory(f.Chain[0].Keepers[2].PublicKey, roundID), Evidence: protocol.Evidence{Round: roundID}}
+			return &protocol.AdvanceResponse{Inventory: f.tally.GetLedger().GetPeerInventory(f.Generations[0].Keepers[2].PublicKey, roundID), Evidence: protocol.Evidence{Round: roundID}}
 		}
 		return nil
 	}

@@ -50,7 +50,7 @@ type clusterNode struct {
 func newCluster(t *testing.T, nodeCount int) *cluster {
 	c := &cluster{fixture: newFixture(t), nodes: make([]*clusterNode, nodeCount)}
 	for slot := 1; slot < nodeCount; slot++ {
-		c.Chain[0].Tally.OtherAddresses = append(c.Chain[0].Tally.OtherAddresses, fmt.Sprintf("tally-%d:7000", slot))
+		c.Generations[0].Tally.OtherAddresses = append(c.Generations[0].Tally.OtherAddresses, fmt.Sprintf("tally-%d:7000", slot))
 	}
 	for slot := range c.nodes {
 		c.startNode(slot, nodetest.NewStore())
@@ -93,7 +93,7 @@ func (n *clusterNode) Call(peer network.Collector, request protocol.Message, tim
 		return
 	}
 	c := n.cluster
-	slot := slices.Index(c.Chain[0].Tally.ListAddresses(), peer.Address)
+	slot := slices.Index(c.Generations[0].Tally.ListAddresses(), peer.Address)
 	if slot < 0 {
 		n.Runtime.Call(peer, request, timeout, done)
 		return

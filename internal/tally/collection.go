@@ -89,7 +89,7 @@ type relayState struct {
 	// isDisputedAtSibling is set once another node has shown a disputed record of the relay.
 	isDisputedAtSibling bool
 	// chain is the longest that a majority of the keepers are known to have held.
-	chain protocol.Chain
+	chain protocol.EnrollmentChain
 }
 
 func formatCollectionName(round *protocol.Round) string {

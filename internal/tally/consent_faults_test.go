@@ -56,13 +56,13 @@ func TestNodeThatIsCutOffFromItsSiblingsSendsItsRelaysOnAtTheDeadline(t *testing
 	c.sendReports(allRelays)
 	c.tamper = func(_ int, answer protocol.Message) protocol.Message {
 		if response, isSync := answer.(*protocol.SyncResponse); isSync {
-			response.Keeper.ReachableTallyNodes = []protocol.TallyNodeSet{{Tally: c.Chain[0].Tally.PublicKey, Slots: 0b111}}
+			response.Keeper.ReachableTallyNodes = []protocol.TallyNodeSet{{Tally: c.Generations[0].Tally.PublicKey, Slots: 0b111}}
 		}
 		return answer
 	}
 	for slot, n := range c.nodes {
 		n.isPeerUnreachable = func(peer network.Collector) bool {
-			return peer.PublicKey == c.Chain[0].Tally.PublicKey && (slot == 2 || peer.Address == "tally-2:7000")
+			return peer.PublicKey == c.Generations[0].Tally.PublicKey && (slot == 2 || peer.Address == "tally-2:7000")
 		}
 	}
 	c.silentRelays = allRelays
@@ -78,7 +78,7 @@ func TestNodeThatIsCutOffFromItsSiblingsSendsItsRelaysOnAtTheDeadline(t *testing
 func TestNodeWithoutTheFirstKeeperCollectsConsentsForItsSiblings(t *testing.T) {
 	c := newReportingCluster(t, 3)
 	c.sendReports(allRelays)
-	addresses := c.Chain[0].Tally.ListAddresses()
+	addresses := c.Generations[0].Tally.ListAddresses()
 	c.nodes[0].isPeerUnreachable = func(peer network.Collector) bool { return peer.Address == addresses[2] }
 	c.nodes[1].isPeerUnreachable = func(peer network.Collector) bool { return peer.Name == "keeper-0" }
 	c.nodes[2].isPeerUnreachable = func(peer network.Collector) bool { return peer.Address == addresses[0] }

@@ -16,7 +16,7 @@ type enrollment struct {
 	digest     codec.Digest
 	relayIndex int
 	layerCount int
-	chain      protocol.Chain
+	chain      protocol.EnrollmentChain
 	// position is valid once isStored is set.
 	position int64
 	isStored bool
@@ -80,7 +80,7 @@ func (c *collection) enroll(relayIndex int, request *protocol.EnrollRequest, res
 			return protocol.Refuse(protocol.Conflict, "relay has reached the limit of %d enrollments in one round", protocol.MaxEnrollmentCount)
 		}
 		// A missing part is that of a report that the proposal includes already.
-		if _, isHeld := c.relays[relayIndex].chain.Merge(protocol.NewChain(header, digest)); !isHeld && !c.relays[relayIndex].isPartMissing {
+		if _, isHeld := c.relays[relayIndex].chain.Merge(protocol.NewEnrollmentChain(header, digest)); !isHeld && !c.relays[relayIndex].isPartMissing {
 			return protocol.Refuse(protocol.Conflict, "the keepers have held an enrollment of another run of this relay")
 		}
 		e = c.addEnrollment(digest, relayIndex, header)
@@ -95,7 +95,7 @@ func (c *collection) enroll(relayIndex int, request *protocol.EnrollRequest, res
 }
 
 func (c *collection) addEnrollment(digest codec.Digest, relayIndex int, header *protocol.EnrollmentHeader) *enrollment {
-	e := &enrollment{digest: digest, relayIndex: relayIndex, layerCount: len(header.Layers), chain: protocol.NewChain(header, digest)}
+	e := &enrollment{digest: digest, relayIndex: relayIndex, layerCount: len(header.Layers), chain: protocol.NewEnrollmentChain(header, digest)}
 	c.enrollments, c.byDigest[digest] = append(c.enrollments, e), e
 	c.relays[relayIndex].enrollmentCount++
 	c.relays[relayIndex].isEnrolling = true

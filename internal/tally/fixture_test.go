@@ -108,7 +108,7 @@ func (f *fixture) pollAsKeeper(polled *tally.Tally) {
 }
 
 func (f *fixture) answerCall(keeper network.Collector, request protocol.Message) protocol.Message {
-	keeperIndex := f.Chain[0].FindKeeper(keeper.PublicKey)
+	keeperIndex := f.Generations[0].FindKeeper(keeper.PublicKey)
 	if f.onRequest != nil {
 		if answer := f.onRequest(keeperIndex, request); answer != nil {
 			return answer
@@ -142,7 +142,7 @@ func (f *fixture) answerAsKeeper(keeperIndex int, request protocol.Message) prot
 	case *protocol.RoundKeyRequest:
 		return &protocol.RoundKeyResponse{PublicKey: f.GetRoundKey(f.t, keeperIndex, request.Round)}
 	case *protocol.DescribeRequest:
-		round, err := protocol.ParseDescriptor(f.Chain, request.Draft)
+		round, err := protocol.ParseDescriptor(f.Generations, request.Draft)
 		assert.RequireNoError(f.t, err)
 		return &protocol.DescribeResponse{Signature: round.SignDescriptor(f.GetKeeperKey(keeperIndex))}
 	case *protocol.PartsRequest:
@@ -155,7 +155,7 @@ func (f *fixture) answerAsKeeper(keeperIndex int, request protocol.Message) prot
 
 func (f *fixture) answerAdvance(keeperIndex int, request *protocol.AdvanceRequest) *protocol.AdvanceResponse {
 	inventory, key := request.Inventory, f.GetKeeperKey(keeperIndex)
-	scope := protocol.NewScope(f.Chain, inventory.Times.ID)
+	scope := protocol.NewScope(f.Generations, inventory.Times.ID)
 	response := &protocol.AdvanceResponse{Inventory: inventory, Evidence: protocol.Evidence{Round: scope.ID}}
 	if proposal := f.offers[keeperIndex].CompleteRequest(*request).Evidence.Proposal; proposal != nil {
 		f.proposals[proposal.ComputeDigest()] = proposal
@@ -235,7 +235,7 @@ func (f *fixture) readResult() *protocol.Result {
 	if err != nil {
 		return nil
 	}
-	_, result, err := protocol.VerifyResult(f.Chain, data)
+	_, result, err := protocol.VerifyResult(f.Generations, data)
 	assert.RequireNoError(f.t, err)
 	return result
 }

@@ -31,7 +31,7 @@ func FuzzHandle(f *testing.F) {
 		request := nodetest.CopyMessage([requestCount]protocol.Message{
 			&protocol.EnrollRequest{Round: roundID, Enrollment: base.contributions[7].Enrollment},
 			base.contributions[7].Report,
-			&protocol.StatusRequest{Rounds: []protocol.HeldRound{{Round: roundID, Descriptor: base.round.Digest}}, Network: base.Chain[0].ComputeDigest()},
+			&protocol.StatusRequest{Rounds: []protocol.HeldRound{{Round: roundID, Descriptor: base.round.Digest}}, Network: base.Generations[0].ComputeDigest()},
 		}[selector%requestCount])
 		nodetest.Mutate(request, program)
 		if enroll, isEnroll := request.(*protocol.EnrollRequest); isEnroll && isSignedAgain {

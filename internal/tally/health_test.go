@@ -193,7 +193,7 @@ func TestHealthNamesAbsentKeeperAndCountsTheRelaysThatWaitForIt(t *testing.T) {
 func TestHealthShowsNodeAtANewAddressBeforeItsFirstPoll(t *testing.T) {
 	c := newReportingCluster(t, 3)
 	first := c.nodes[0].tally
-	addresses := c.Chain[0].Tally.ListAddresses()
+	addresses := c.Generations[0].Tally.ListAddresses()
 	addresses[2] = "new.example:1"
 	membership := &protocol.CollectorMembership{Collector: c.GetTallyKey().Public(), Membership: network.SignMembership(c.GetTallyKey(), 1, addresses)}
 	first.Handle(c.GetTallyKey().Public(), &protocol.SyncRequest{Membership: membership}, func(protocol.Message) {})

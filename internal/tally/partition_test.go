@@ -14,8 +14,8 @@ import (
 // newClusterWithReplicatedKeepers returns a tally at the end of the round, whose keepers have three nodes each.
 func newClusterWithReplicatedKeepers(t *testing.T, nodeCount int) *cluster {
 	c := newCluster(t, nodeCount)
-	for index := range c.Chain[0].Keepers {
-		keeper := &c.Chain[0].Keepers[index]
+	for index := range c.Generations[0].Keepers {
+		keeper := &c.Generations[0].Keepers[index]
 		keeper.OtherAddresses = []string{keeper.Name + "-1:7000", keeper.Name + "-2:7000"}
 	}
 	for slot := range c.nodes {
@@ -40,7 +40,7 @@ const (
 
 // partitionNodes cuts the links between minoritySlots and the tally's other nodes. Relays reach all nodes.
 func (c *cluster) partitionNodes(minoritySlots []int, access keeperAccess) {
-	tally := c.Chain[0].Tally
+	tally := c.Generations[0].Tally
 	var minorityBits uint32
 	for _, slot := range minoritySlots {
 		minorityBits |= 1 << slot
@@ -116,7 +116,7 @@ func TestLastNodeServesItsRelaysAfterTheDeadline(t *testing.T) {
 	c.stopNode(2)
 	c.tamper = func(_ int, answer protocol.Message) protocol.Message {
 		if response, isSync := answer.(*protocol.SyncResponse); isSync {
-			response.Keeper.ReachableTallyNodes = []protocol.TallyNodeSet{{Tally: c.Chain[0].Tally.PublicKey, Slots: 0b001}}
+			response.Keeper.ReachableTallyNodes = []protocol.TallyNodeSet{{Tally: c.Generations[0].Tally.PublicKey, Slots: 0b001}}
 		}
 		return answer
 	}
@@ -141,7 +141,7 @@ func TestConsentsAndConflictsPassThroughSiblings(t *testing.T) {
 			c := newReportingCluster(t, slices.Max(test.relaySlots)+1)
 			c.sendReports(allRelays)
 			c.silentRelays = allRelays
-			addresses := c.Chain[0].Tally.ListAddresses()
+			addresses := c.Generations[0].Tally.ListAddresses()
 			for slot, n := range c.nodes {
 				n.isPeerUnreachable = func(peer network.Collector) bool {
 					return slices.Contains(test.cutLinks, [2]int{slot, slices.Index(addresses, peer.Address)})
@@ -166,7 +166,7 @@ func TestConsentsAndConflictsPassThroughSiblings(t *testing.T) {
 func TestUnstartedNodesDoNotIsolateTheFirst(t *testing.T) {
 	for _, addedAddresses := range [][]string{{"added-1:7000"}, {"added-1:7000", "added-2:7000"}} {
 		c := newReportingCluster(t, 1)
-		tally := c.Chain[0].Tally
+		tally := c.Generations[0].Tally
 		membership := network.SignMembership(c.GetTallyKey(), 1, append([]string{tally.Address}, addedAddresses...))
 		c.nodes[0].isPeerUnreachable = func(peer network.Collector) bool { return slices.Contains(addedAddresses, peer.Address) }
 		c.tamper = func(_ int, answer protocol.Message) protocol.Message {

@@ -53,7 +53,7 @@ func TestSuccessorTallyDescribesItsFirstRoundWithTheUsualLead(t *testing.T) {
 		f := newFixture(t)
 		f.AddGeneration("test", roundID, nodetest.KeeperCount)
 		settings := f.BuildSettings()
-		env, runtime := nodetest.NewEnvironment(f.Keys[f.Chain[1].Tally.PublicKey], nodetest.NewStore(), settings, roundID.Time().Add(-lead))
+		env, runtime := nodetest.NewEnvironment(f.Keys[f.Generations[1].Tally.PublicKey], nodetest.NewStore(), settings, roundID.Time().Add(-lead))
 		status := protocol.KeeperStatus{Measurements: node.ListDigests(settings.Measurements), Rosters: node.ListDigests(settings.Rosters)}
 		isRequested := false
 		runtime.RunUntilIdle(tally.New(env), func(_ network.Collector, request protocol.Message) protocol.Message {

@@ -156,7 +156,7 @@ func TestTallyBoundsStatusSize(t *testing.T) {
 	f := newEnrolledFixture(t)
 	enrollment := f.contributions[0].Enrollment
 	for range protocol.MaxEnrollmentCount - 1 {
-		enrollment.Header.Ancestors = protocol.NewChain(&enrollment.Header, enrollment.Header.ComputeDigest())
+		enrollment.Header.Ancestors = protocol.NewEnrollmentChain(&enrollment.Header, enrollment.Header.ComputeDigest())
 		f.round.SignEnrollment(nodetest.GetRelayKey(0), &enrollment)
 		nodetest.RequireRefusal(t, f.sendEnrollment(0, enrollment), "")
 	}

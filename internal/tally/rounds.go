@@ -30,7 +30,7 @@ type round struct {
 func (t *Tally) updateRounds() {
 	// The ledger may already hold another generation's entry for a round that the network file has reassigned.
 	t.rounds = slices.DeleteFunc(t.rounds, func(r *round) bool {
-		isReassigned := !r.scope.BelongsTo(t.ledger.GetChain())
+		isReassigned := !r.scope.BelongsTo(t.ledger.GetGenerations())
 		if isReassigned && r.collection != nil {
 			t.discardCollection(r)
 		}

@@ -42,11 +42,11 @@ func (t *Tally) listCandidates(drafts *register.Register, approvals node.Setting
 				from = findEarliest(from, draft.Round.Time())
 			}
 		}
-		id, found = t.findNextStart(approvals.Chain, from, schedule.RoundDuration)
+		id, found = t.findNextStart(approvals.Generations, from, schedule.RoundDuration)
 		// A successor's tally, or a clock that was ahead, may have described a later round first.
 		for _, times := range described {
 			if found && int64(id) < times.End && times.ID.Time().Before(id.Time().Add(schedule.RoundDuration)) {
-				id, found = t.findNextStart(approvals.Chain, times.GetEndTime(), schedule.RoundDuration)
+				id, found = t.findNextStart(approvals.Generations, times.GetEndTime(), schedule.RoundDuration)
 			}
 		}
 		return from, id, found
@@ -70,7 +70,7 @@ func (t *Tally) listCandidates(drafts *register.Register, approvals node.Setting
 			}
 		}
 		lead := protocol.ComputeDescriptionLead(schedule)
-		if len(described) == 0 && approvals.Chain.At(int64(id)) == approvals.Chain.At(from.Unix()) {
+		if len(described) == 0 && approvals.Generations.At(int64(id)) == approvals.Generations.At(from.Unix()) {
 			lead = 3 * schedule.RoundDuration
 		}
 		// The descriptor retires the older measurements, and a round of another duration needs one of those for a revision.
@@ -80,7 +80,7 @@ func (t *Tally) listCandidates(drafts *register.Register, approvals node.Setting
 		})
 		if found && !isBlocked && alarm.PollDeadline(id.Time().Add(-lead)) {
 			candidates = append(candidates, candidate{id, 1, approved})
-		} else if found && t.checkApproval(approvals.Chain.At(int64(id)), approved.Digest, "measurement") == nil {
+		} else if found && t.checkApproval(approvals.Generations.At(int64(id)), approved.Digest, "measurement") == nil {
 			// An older schedule must not take the next round only because it would describe it sooner.
 			break
 		}
@@ -90,7 +90,7 @@ func (t *Tally) listCandidates(drafts *register.Register, approvals node.Setting
 
 func (t *Tally) isApprovedByAll(approvals node.Settings, id protocol.RoundID, measurementDigest codec.Digest) bool {
 	return slices.Contains(node.ListDigests(approvals.Measurements), measurementDigest) &&
-		t.checkApproval(approvals.Chain.At(int64(id)), measurementDigest, "measurement") == nil
+		t.checkApproval(approvals.Generations.At(int64(id)), measurementDigest, "measurement") == nil
 }
 
 // findRoundToRevise returns the first round that starts after earliest, and whose key a keeper has lost or that has an unfinished draft.
@@ -118,11 +118,11 @@ func (t *Tally) hasAnyLostKey(entry *ledger.Entry) bool {
 }
 
 // findNextStart returns the first multiple of duration, not before from, in a generation that has this tally.
-func (t *Tally) findNextStart(chain network.Chain, from time.Time, duration time.Duration) (protocol.RoundID, bool) {
+func (t *Tally) findNextStart(generations network.Generations, from time.Time, duration time.Duration) (protocol.RoundID, bool) {
 	seconds := int64(duration / time.Second)
-	for _, generation := range chain {
+	for _, generation := range generations {
 		start := (max(from.Add(time.Second-1).Unix(), generation.Start) + seconds - 1) / seconds * seconds
-		if chain.At(start) == generation && generation.Tally.PublicKey == t.key {
+		if generations.At(start) == generation && generation.Tally.PublicKey == t.key {
 			return protocol.RoundID(start), true
 		}
 	}
@@ -165,7 +165,7 @@ func (t *Tally) checkLaterMeasurements(generation *network.Generation, approvals
 func (t *Tally) chooseFiles(approvals node.Settings, candidates []candidate) (*protocol.Descriptor, candidate, error) {
 	err := errors.New("the tally approves no roster")
 	for _, chosen := range candidates {
-		generation := approvals.Chain.At(int64(chosen.id))
+		generation := approvals.Generations.At(int64(chosen.id))
 		if err := cmp.Or(checkNoCommitIsOpen(approvals, chosen.id), t.checkLaterMeasurements(generation, approvals, chosen)); err != nil {
 			return nil, candidate{}, err
 		}
@@ -189,7 +189,7 @@ func (t *Tally) chooseFiles(approvals node.Settings, candidates []candidate) (*p
 					Version: protocol.FormatVersion, TallyNodeCount: nodeCount, ShardCount: chooseShardCount(nodeCount, len(relays.Content.Relays)),
 					Round: chosen.id, Revision: chosen.revision, Measurement: *chosen.measurement.Content, Roster: relays.Digest, Noise: noise,
 					MeasurementVersion: chosen.measurement.Version, RosterVersion: relays.Version, NoiseRounds: noiseRounds,
-					Successors: protocol.EncodeSuccessors(t.ledger.GetEndorsedChain(), chosen.id),
+					Successors: protocol.EncodeSuccessors(t.ledger.GetEndorsedGenerations(), chosen.id),
 				}, chosen, nil
 			}
 		}

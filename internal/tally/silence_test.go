@@ -19,7 +19,7 @@ func TestNodesWhoseAnswersAreLostMoveTheDeadline(t *testing.T) {
 	c.advanceTo(c.round.GetReportDeadline().Add(-3 * time.Second))
 	for _, n := range c.nodes[1:4] {
 		n.isPeerUnreachable = func(peer network.Collector) bool {
-			return peer.Address == c.Chain[0].Tally.Address || peer.Address == "tally-4:7000"
+			return peer.Address == c.Generations[0].Tally.Address || peer.Address == "tally-4:7000"
 		}
 	}
 	c.advanceTo(c.round.GetReportDeadline().Add(5 * time.Second))

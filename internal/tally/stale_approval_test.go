@@ -68,14 +68,14 @@ func TestTallyNodeUsesNoSuccessorThatItsSiblingsHaveWithdrawn(t *testing.T) {
 	}{{3, 1, false}, {3, 2, true}, {4, 2, false}, {4, 2, true}, {4, 3, true}, {5, 2, false}, {5, 2, true}, {5, 3, true}} {
 		c, isWithdrawn := newCluster(t, test.nodeCount), 2*test.approvingCount <= test.nodeCount
 		c.describeRound()
-		successor, stale := *c.Chain[0], *c.settings
-		successor.Start, successor.Previous = c.round.Times.End, c.Chain[0].ComputeDigest()
-		c.Chain = append(slices.Clone(c.Chain), &successor)
-		stale.Chain, c.settings = c.Chain, &stale
+		successor, stale := *c.Generations[0], *c.settings
+		successor.Start, successor.Previous = c.round.Times.End, c.Generations[0].ComputeDigest()
+		c.Generations = append(slices.Clone(c.Generations), &successor)
+		stale.Generations, c.settings = c.Generations, &stale
 		isUsed := false
 		c.onRequest = func(_ int, request protocol.Message) protocol.Message {
 			if describe, isDescribe := request.(*protocol.DescribeRequest); isDescribe {
-				round, err := protocol.ParseDescriptor(c.Chain, protocol.SignedDescriptor{Body: describe.Draft.Body})
+				round, err := protocol.ParseDescriptor(c.Generations, protocol.SignedDescriptor{Body: describe.Draft.Body})
 				assert.RequireNoError(t, err)
 				isUsed = isUsed || round.Network == &successor && slices.Equal(describe.Draft.Signatures[0], round.SignDescriptor(c.GetTallyKey()))
 			}

@@ -52,7 +52,7 @@ func measureProposalTakeover(t *testing.T, latency time.Duration, slotsWithoutKe
 	for _, slot := range slotsWithoutKeepers {
 		// Node 1 keeps a majority of the keepers, without which it would wait for the end of its outage.
 		c.nodes[slot].isPeerUnreachable = func(peer network.Collector) bool {
-			return peer.Name == "keeper-2" || slot == 0 && peer.PublicKey != c.Chain[0].Tally.PublicKey
+			return peer.Name == "keeper-2" || slot == 0 && peer.PublicKey != c.Generations[0].Tally.PublicKey
 		}
 	}
 	c.advanceTo(c.round.GetReportDeadline().Add(-30 * time.Second))

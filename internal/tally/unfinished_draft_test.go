@@ -98,7 +98,7 @@ func TestDraftThatAKeeperRefusesIsReplaced(t *testing.T) {
 	lostKey := c.GetRoundKey(t, 0, roundID)
 	c.onRequest = func(_ int, request protocol.Message) protocol.Message {
 		if request, isDescribe := request.(*protocol.DescribeRequest); isDescribe {
-			if draft, _ := protocol.ParseDescriptor(c.Chain, request.Draft); slices.Equal(draft.RoundKeys[0], lostKey) {
+			if draft, _ := protocol.ParseDescriptor(c.Generations, request.Draft); slices.Equal(draft.RoundKeys[0], lostKey) {
 				return protocol.Refuse(protocol.Unavailable, "the draft does not list this node's round key")
 			}
 		}

@@ -12,7 +12,7 @@ func TestStatusMarksAHeldRoundWhoseRosterLacksThePeer(t *testing.T) {
 	f := newDescribedFixture(t)
 	request := &protocol.StatusRequest{Rounds: []protocol.HeldRound{{Round: roundID}}}
 	listed := nodetest.RequireAnswer[protocol.Status](t, f.sendFromRelay(0, request))
-	unlisted := nodetest.RequireAnswer[protocol.Status](t, f.sendFrom(f.Chain[0].Keepers[0].PublicKey, request))
+	unlisted := nodetest.RequireAnswer[protocol.Status](t, f.sendFrom(f.Generations[0].Keepers[0].PublicKey, request))
 	if listed.Rounds[0].IsUnlisted || !unlisted.Rounds[0].IsUnlisted {
 		t.Errorf("the statuses have %+v and %+v, expected IsUnlisted in the second only", listed.Rounds[0], unlisted.Rounds[0])
 	}

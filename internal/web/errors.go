@@ -56,7 +56,7 @@ func (h *handler) writeError(writer http.ResponseWriter, request *http.Request, 
 		page
 		Message string
 		Status  int
-	}{page{Title: title, Network: h.GetChain().GetLatest().Name}, strings.ToUpper(message[:1]) + message[1:], status}
+	}{page{Title: title, Network: h.GetGenerations().GetLatest().Name}, strings.ToUpper(message[:1]) + message[1:], status}
 	writer.Header().Set("Content-Type", typeHTML)
 	writer.WriteHeader(status)
 	_ = getTemplates().ExecuteTemplate(writer, "error.html", data) // It fails only if the client has disconnected.

@@ -45,10 +45,10 @@ type Ledger interface {
 
 // Source is what the handler reads. Its functions must be safe for concurrent use.
 type Source struct {
-	Ledger    Ledger
-	GetChain  func() network.Chain
-	GetHealth func() node.Health
-	estimates *results.EstimateCache
+	Ledger         Ledger
+	GetGenerations func() network.Generations
+	GetHealth      func() node.Health
+	estimates      *results.EstimateCache
 }
 
 // resource is a response before its body is built.

@@ -116,7 +116,7 @@ func TestCacheEvictsLeastRecentlyUsed(t *testing.T) {
 
 func TestStalledDownloadsLockOutNoPage(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		handler, resume := NewHandler(Source{Ledger: &uniformLedger{resultSize: 1 << 20}, GetChain: func() network.Chain { return network.Chain{{}} }}), make(chan struct{})
+		handler, resume := NewHandler(Source{Ledger: &uniformLedger{resultSize: 1 << 20}, GetGenerations: func() network.Generations { return network.Generations{{}} }}), make(chan struct{})
 		defer close(resume)
 		for index := range 20 {
 			go requestResult(handler, index, resume)

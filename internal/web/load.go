@@ -44,7 +44,7 @@ func (s Source) loadSummary(id protocol.RoundID) (*results.View, error) {
 	if err != nil {
 		return nil, err
 	}
-	round, summary, err := protocol.ParseSummary(s.GetChain(), attested.Body)
+	round, summary, err := protocol.ParseSummary(s.GetGenerations(), attested.Body)
 	if err != nil {
 		return nil, err
 	}
@@ -58,7 +58,7 @@ func (s Source) loadResult(id protocol.RoundID) (*results.View, error) {
 	if err != nil {
 		return nil, err
 	}
-	return results.ParseStoredResult(s.GetChain(), data)
+	return results.ParseStoredResult(s.GetGenerations(), data)
 }
 
 // roundHistory is a list of rounds with the source of their results.

@@ -62,7 +62,7 @@ func TestOldFiguresHaveANotice(t *testing.T) {
 func TestSiteShowsNodesWithoutTheirAddresses(t *testing.T) {
 	collector, addresses := webtest.NewCollector(2, 10), []string{"a.invalid:1", "b.invalid:1", "c.invalid:1"}
 	var nodes []node.CollectorNodes
-	for index, member := range collector.Chain.GetLatest().ListCollectors() {
+	for index, member := range collector.Generations.GetLatest().ListCollectors() {
 		nodes = append(nodes, node.CollectorNodes{Name: member.Name, PublicKey: member.PublicKey, Addresses: addresses, Unreachable: addresses[:index], IsDown: index == 2})
 	}
 	collector.SetNodes(nodes...)

@@ -56,7 +56,7 @@ func TestPagesOfASeriesHoldTheRowsOfTheCommand(t *testing.T) {
 	collector := publishCountries(t, 30, 9)
 	collector.SetRound(webtest.GetToday()-4*webtest.Day, ledger.Aborted, "too few relays")
 	handler := web.NewHandler(collector.GetSource())
-	client, err := results.NewClient(collector.StartServer(t), collector.Chain)
+	client, err := results.NewClient(collector.StartServer(t), collector.Generations)
 	assert.RequireNoError(t, err)
 	defer client.Close()
 	var output bytes.Buffer

@@ -141,7 +141,7 @@ func (p *pageRequest) listRounds() ([]ledger.RoundInfo, error) {
 }
 
 func (p *pageRequest) newPage(title, section string) page {
-	return page{Title: title, Network: p.GetChain().GetLatest().Name, Section: section, Notices: p.listNotices()}
+	return page{Title: title, Network: p.GetGenerations().GetLatest().Name, Section: section, Notices: p.listNotices()}
 }
 
 // buildLink returns the URL of this page with one query parameter replaced, or removed if value is empty.

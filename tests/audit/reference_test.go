@@ -38,9 +38,9 @@ func (g referenceGroup) hasMember(names ...string) bool {
 }
 
 func (n *testNetwork) loadReference(statistic string, exportPaths []string) *reference {
-	chain, err := config.LoadNetwork(n.getPath("network.toml"))
+	generations, err := config.LoadNetwork(n.getPath("network.toml"))
 	assert.RequireNoError(n.t, err)
-	round, result, err := protocol.VerifyResult(chain, n.waitForFile(n.getPath("round.result")))
+	round, result, err := protocol.VerifyResult(generations, n.waitForFile(n.getPath("round.result")))
 	assert.RequireNoError(n.t, err)
 	r := &reference{round: round}
 	r.target = round.AuditTargets[slices.IndexFunc(round.AuditTargets, func(target projection.Target) bool { return target.Name == statistic })]

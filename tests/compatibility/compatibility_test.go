@@ -104,7 +104,7 @@ func checkState(t *testing.T, directory string) {
 	}
 	n.advanceTo(finishOffset)
 
-	chain, err := config.LoadNetwork(filepath.Join(directory, "network.toml"))
+	generations, err := config.LoadNetwork(filepath.Join(directory, "network.toml"))
 	assert.RequireNoError(t, err)
 	for name, machine := range n.collectors {
 		evidence := machine.GetLedger()
@@ -123,7 +123,7 @@ func checkState(t *testing.T, directory string) {
 			if round := rounds[(id-firstRound)/roundSeconds]; round.Times.ID != id || round.State != expected {
 				t.Errorf("%s lists round %s as %s (%s), expected round %s as %s", name, round.Times.ID, round.State, round.Reason, id, expected)
 			} else if expected == ledger.Published {
-				checkTotal(t, evidence, chain, id)
+				checkTotal(t, evidence, generations, id)
 			}
 		}
 	}
@@ -134,11 +134,11 @@ func checkState(t *testing.T, directory string) {
 	}
 }
 
-func checkTotal(t *testing.T, evidence *ledger.Ledger, chain network.Chain, id protocol.RoundID) {
+func checkTotal(t *testing.T, evidence *ledger.Ledger, generations network.Generations, id protocol.RoundID) {
 	t.Helper()
 	data, err := evidence.ReadResult(id)
 	assert.RequireNoError(t, err)
-	round, result, err := protocol.VerifyResult(chain, data)
+	round, result, err := protocol.VerifyResult(generations, data)
 	assert.RequireNoError(t, err)
 	if actual, expected := result.Totals.Counters[0], int64(roundSeconds*relayCount); actual != expected {
 		t.Errorf("round %s has the total %d, expected %d", id, actual, expected)
@@ -155,11 +155,11 @@ func checkTotal(t *testing.T, evidence *ledger.Ledger, chain network.Chain, id p
 // A reader may hold the result of any round that a release has published.
 func TestResultsVerify(t *testing.T) {
 	for _, path := range listFiles(t, "testdata", "*/*.result") {
-		chain, err := config.LoadNetwork(filepath.Join(filepath.Dir(path), "network.toml"))
+		generations, err := config.LoadNetwork(filepath.Join(filepath.Dir(path), "network.toml"))
 		assert.RequireNoError(t, err)
 		data, err := os.ReadFile(path)
 		assert.RequireNoError(t, err)
-		if _, _, err := protocol.VerifyResult(chain, data); err != nil {
+		if _, _, err := protocol.VerifyResult(generations, data); err != nil {
 			t.Errorf("%s: %v", path, err)
 		}
 	}

@@ -153,7 +153,7 @@ func (n *testNetwork) openNode(directory string) (*config.Config, *node.Environm
 	assert.RequireNoError(n.t, migrate.Run(cfg, store))
 	settings, err := installed.LoadSettings(cfg)
 	assert.RequireNoError(n.t, err)
-	assert.RequireNoError(n.t, installed.CheckChain(cfg, settings.Chain, key.Public()))
+	assert.RequireNoError(n.t, installed.CheckGenerations(cfg, settings.Generations, key.Public()))
 	return cfg, &node.Environment{
 		Runtime: queueRuntime{n, key.Public()}, Key: key, Store: store, GetSettings: func() *node.Settings { return settings },
 		NodeIndex: cfg.NodeIndex, DrawNoiseSeed: func(protocol.RoundID) [32]byte { return worker.DrawNoiseSeed(nil) },

@@ -117,10 +117,10 @@ func TestEndorsementAndMembershipSurviveAnUpgradeAndARestore(t *testing.T) {
 			key, keyErr := config.LoadKey(cfg.IdentityKey)
 			settings, err := installed.LoadSettings(cfg)
 			assert.RequireNoError(t, errors.Join(keyErr, err))
-			if len(settings.Chain) != 1 || !settings.PendingSuccessor.IsSameProposal(proposed.GetLatest()) {
-				t.Errorf("%s of %s has %d generations, expected 1 and a pending successor", cfg.Path, directory, len(settings.Chain))
+			if len(settings.Generations) != 1 || !settings.PendingSuccessor.IsSameProposal(proposed.GetLatest()) {
+				t.Errorf("%s of %s has %d generations, expected 1 and a pending successor", cfg.Path, directory, len(settings.Generations))
 			}
-			addresses := settings.Chain.ResolveCollector(key.Public(), 0, settings.Memberships).ListAddresses()
+			addresses := settings.Generations.ResolveCollector(key.Public(), 0, settings.Memberships).ListAddresses()
 			if expected := 1 + len(listFiles(t, copied, "keeper-a-[0-9]")); len(addresses) != expected {
 				t.Errorf("%s of %s has the nodes %q, expected %d", cfg.Path, directory, addresses, expected)
 			}

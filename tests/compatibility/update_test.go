@@ -72,8 +72,8 @@ func writeInstalledFiles(t *testing.T, directory string) {
 	}
 	firstKeeper, _ := writeCollector(t, directory, "keeper-0", 3)
 	secondKeeper, _ := writeCollector(t, directory, "keeper-1", 1)
-	chain := network.Chain{{Name: "compatibility", Tally: tally.At(tally.Address), Keepers: []network.Collector{firstKeeper, secondKeeper}}}
-	assert.RequireNoError(t, installed.WriteNetwork(filepath.Join(directory, "network.toml"), chain))
+	generations := network.Generations{{Name: "compatibility", Tally: tally.At(tally.Address), Keepers: []network.Collector{firstKeeper, secondKeeper}}}
+	assert.RequireNoError(t, installed.WriteNetwork(filepath.Join(directory, "network.toml"), generations))
 }
 
 func writeCollector(t *testing.T, directory, name string, nodeCount int) (collector network.Collector, configs []*config.Config) {

@@ -21,9 +21,9 @@ func (f *fixture) waitForResult(t *testing.T) *protocol.Result {
 	assert.RequireNoError(t, err)
 	encoded, err := api.FetchBytes(f.Tally.URL + "/v1/rounds/" + f.round.ID.String() + "/result")
 	assert.RequireNoError(t, err)
-	chain, err := config.LoadNetwork(f.GetNetworkFile())
+	generations, err := config.LoadNetwork(f.GetNetworkFile())
 	assert.RequireNoError(t, err)
-	_, result, err := protocol.VerifyResult(chain, encoded)
+	_, result, err := protocol.VerifyResult(generations, encoded)
 	assert.RequireNoError(t, err)
 	return result
 }

@@ -105,11 +105,11 @@ func startNetwork(t *testing.T, options harness.Options) *fixture {
 }
 
 func (f *fixture) selectRound(t *testing.T) bool {
-	chain, err := config.LoadNetwork(f.GetNetworkFile())
+	generations, err := config.LoadNetwork(f.GetNetworkFile())
 	assert.RequireNoError(t, err)
 	for _, status := range listMessages[protocol.Status](t, f.relays[0].traffic) {
 		for _, signed := range status.Descriptors {
-			f.round, err = protocol.VerifyDescriptor(chain, signed)
+			f.round, err = protocol.VerifyDescriptor(generations, signed)
 			assert.RequireNoError(t, err)
 			isUnready := func(r *relay) bool {
 				return r.source.stream.Second >= int64(f.round.ID) || len(f.listEnrollments(t, r)) == 0

@@ -53,9 +53,9 @@ func TestMain(m *testing.M) { os.Exit(harness.RunMain(m)) }
 // collectors is a tally in this process, and a process for each keeper.
 type collectors struct {
 	layout.Layout
-	chain  network.Chain
-	tally  node.Server
-	stages stageRecorder
+	generations network.Generations
+	tally       node.Server
+	stages      stageRecorder
 }
 
 func startCollectors(b *testing.B, relayCount int) *collectors {
@@ -80,12 +80,12 @@ func startCollectors(b *testing.B, relayCount int) *collectors {
 	for index := range c.Relays {
 		c.Relays[index].Roles = nodetest.GetRelayRoles(index)
 	}
-	c.chain = c.BuildChain()
+	c.generations = c.BuildGenerations()
 	assert.RequireNoError(b, c.Write(c.ListNodes(), nil))
 
 	var running sync.WaitGroup
 	b.Cleanup(running.Wait)
-	for _, keeper := range c.chain.GetLatest().Keepers {
+	for _, keeper := range c.generations.GetLatest().Keepers {
 		command := exec.CommandContext(b.Context(), harness.GetBinaries(b).Kalcount, "keeper", "--config", c.GetPath(keeper.Name, config.FileName))
 		assert.RequireNoError(b, command.Start())
 		running.Go(func() { _ = command.Wait() })
@@ -120,7 +120,7 @@ func (c *collectors) waitForRound(b *testing.B) (round *protocol.Round) {
 	assert.RequireNoError(b, harness.WaitUntil(2*c.Measurement.Schedule.RoundDuration, "a round is described", func() bool {
 		status, isStatus := c.call(0, new(protocol.StatusRequest)).(*protocol.Status)
 		for index := 0; isStatus && index < len(status.Descriptors) && round == nil; index++ {
-			described, err := protocol.VerifyDescriptor(c.chain, status.Descriptors[index])
+			described, err := protocol.VerifyDescriptor(c.generations, status.Descriptors[index])
 			assert.RequireNoError(b, err)
 			if described.ID.Time().After(time.Now()) {
 				round = described
@@ -163,7 +163,7 @@ func (c *collectors) runRound(b *testing.B) time.Duration {
 	reportCount := len(reports) * reportedPercent / 100
 	c.sendRequests(b, reportCount, round.GetReportDeadline(), func(index int) protocol.Message { return reports[index] })
 
-	client, err := results.NewClient("http://"+c.GetHTTPAddress(workload.Node{}), c.chain)
+	client, err := results.NewClient("http://"+c.GetHTTPAddress(workload.Node{}), c.generations)
 	assert.RequireNoError(b, err)
 	defer client.Close()
 	ctx, cancel := context.WithDeadline(b.Context(), round.Times.GetExpiryTime())

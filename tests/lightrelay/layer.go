@@ -53,9 +53,9 @@ type layer struct {
 var verifiedRounds sync.Map
 
 // verifyDescriptorOnce lets the relays of a process share each round. Its tally is honest.
-func verifyDescriptorOnce(chain network.Chain, signed protocol.SignedDescriptor) (*protocol.Round, error) {
+func verifyDescriptorOnce(generations network.Generations, signed protocol.SignedDescriptor) (*protocol.Round, error) {
 	getRound, _ := verifiedRounds.LoadOrStore(codec.HashValue(signed.Signatures), sync.OnceValues(func() (*protocol.Round, error) {
-		return protocol.VerifyDescriptor(chain, signed)
+		return protocol.VerifyDescriptor(generations, signed)
 	}))
 	return getRound.(func() (*protocol.Round, error))()
 }
@@ -63,7 +63,7 @@ func verifyDescriptorOnce(chain network.Chain, signed protocol.SignedDescriptor)
 // schedulePreparations moves the masks of the rounds in status out of their enroll windows.
 func (p *process) schedulePreparations(status *protocol.Status) {
 	for index, signed := range status.Descriptors {
-		round, err := verifyDescriptorOnce(p.Settings.Chain, signed)
+		round, err := verifyDescriptorOnce(p.Settings.Generations, signed)
 		if err != nil {
 			p.Exit(err)
 		}

@@ -167,7 +167,7 @@ func runScenario(t testing.TB, s scenario) (measured outcome) {
 	ctx, cancel := context.WithTimeout(t.Context(), min(time.Until(times.GetExpiryTime()), *runTimeout))
 	defer cancel()
 	deadline := times.GetEndTime().Add(schedule.ReportGrace)
-	client, err := results.NewClient("http://"+r.files.GetHTTPAddress(workload.Node{Collector: 1, Index: r.files.KeeperNodeCount - 1}), r.files.BuildChain())
+	client, err := results.NewClient("http://"+r.files.GetHTTPAddress(workload.Node{Collector: 1, Index: r.files.KeeperNodeCount - 1}), r.files.BuildGenerations())
 	assert.RequireNoError(t, err)
 	defer client.Close()
 	published := make(chan *results.View, 1)
@@ -248,7 +248,7 @@ func (r *run) startRelays(id protocol.RoundID) {
 		uploads: map[uploadKey]upload{}, enrolledAt: map[int]time.Time{}, isEnrolledNext: map[int]bool{},
 	}
 	r.relays.Go(r.traceReceivedBytes)
-	settings := &node.Settings{Chain: r.files.BuildChain()}
+	settings := &node.Settings{Generations: r.files.BuildGenerations()}
 	r.t.Cleanup(r.relays.Wait)
 	start := time.Now()
 	interval := id.Time().Add(-r.files.Measurement.Schedule.EnrollWindow).Sub(start) * 3 / 4 / time.Duration(r.relayCount)
@@ -284,7 +284,7 @@ func (r *run) traceReceivedBytes() {
 
 // measureBurst returns once every report is confirmed, or ctx has ended.
 func (r *run) measureBurst(ctx context.Context, enrollStart time.Time) (measured outcome) {
-	addresses := r.files.BuildChain().GetLatest().Tally.ListAddresses()
+	addresses := r.files.BuildGenerations().GetLatest().Tally.ListAddresses()
 	time.Sleep(time.Until(enrollStart.Add(r.files.Measurement.Schedule.RoundDuration)))
 	bytesAtEnrollStart := r.listReceivedBytes()
 	burstStart := r.traffic.round.Time().Add(r.files.Measurement.Schedule.RoundDuration)

@@ -47,14 +47,14 @@ func startLateChange(t *testing.T) *lateChange {
 
 // signSuccessor adds every endorsement to a file. The command would install it, and at the tally needs running keepers.
 func (c *lateChange) signSuccessor(name string) {
-	chain, err := config.ParseNetwork(name, []byte(c.ReadFile(name)))
+	generations, err := config.ParseNetwork(name, []byte(c.ReadFile(name)))
 	assert.RequireNoError(c.T, err)
 	for _, collector := range c.listEndorsers() {
 		key, err := config.LoadKey(filepath.Join(filepath.Dir(collector.GetConfigFile()), "identity.key"))
 		assert.RequireNoError(c.T, err)
-		chain[1].Endorsements[chain[0].FindCollector(key.Public())] = chain[1].Endorse(key)
+		generations[1].Endorsements[generations[0].FindCollector(key.Public())] = generations[1].Endorse(key)
 	}
-	text, err := config.EncodeNetwork(chain)
+	text, err := config.EncodeNetwork(generations)
 	assert.RequireNoError(c.T, err)
 	c.WriteFile(name, string(text))
 }

@@ -14,8 +14,8 @@ import (
 )
 
 func TestRoundOfVersion1AppearsInSeries(t *testing.T) {
-	_, chain := loadVectors(t, version1Directory)
-	view, err := results.VerifyResult(chain, readFile(t, version1Directory, "round.result"))
+	_, generations := loadVectors(t, version1Directory)
+	view, err := results.VerifyResult(generations, readFile(t, version1Directory, "round.result"))
 	assert.RequireNoError(t, err)
 	entry := results.NewRoundEntry(view.Round.Times, results.StatePublished, "")
 	list, err := json.Marshal([]results.RoundEntry{entry})
@@ -25,7 +25,7 @@ func TestRoundOfVersion1AppearsInSeries(t *testing.T) {
 		_, _ = writer.Write(bodies[path.Base(request.URL.Path)])
 	}))
 	defer server.Close()
-	client, err := results.NewClient(server.URL, chain)
+	client, err := results.NewClient(server.URL, generations)
 	assert.RequireNoError(t, err)
 	defer client.Close()
 	for _, verifiesFully := range []bool{false, true} {

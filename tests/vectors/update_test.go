@@ -91,13 +91,13 @@ func writeVectors(t *testing.T) {
 	text, err := json.MarshalIndent(g.vectors, "", "  ")
 	assert.RequireNoError(t, err)
 	assert.RequireNoError(t, os.WriteFile(filepath.Join(directory, "vectors.json"), append(text, '\n'), 0o644))
-	assert.RequireNoError(t, installed.WriteNetwork(filepath.Join(directory, "network.toml"), g.Chain))
+	assert.RequireNoError(t, installed.WriteNetwork(filepath.Join(directory, "network.toml"), g.Generations))
 }
 
 func newGenerator(t *testing.T) *generator {
 	g := &generator{Peers: &nodetest.Peers{Builder: protocoltest.NewBuilder("vectors", keeperCount, len(relayRoles))}, t: t}
 	g.AddGeneration("vectors", roundID+86400, keeperCount)
-	for _, generation := range g.Chain {
+	for _, generation := range g.Generations {
 		described := reference.Generation{Name: generation.Name, Start: generation.Start}
 		for _, collector := range generation.ListCollectors() {
 			described.Collectors = append(described.Collectors, reference.Collector{Name: collector.Name, Address: collector.Address, PublicKey: collector.PublicKey[:]})
@@ -326,7 +326,7 @@ func (g *generator) addSignatures(result *protocol.Result) {
 	observation := protocol.Observation{Unanswered: 0b100, Participation: protocol.Participation{Role: roster.Exit, ReportedCount: 4, RequiredCount: 5}}
 	g.round.SignObservation(g.GetTallyKey(), &observation)
 	g.vectors.Observation = codec.Encode(observation)
-	signers := listSigners(g.t, &g.vectors, g.Chain, g.round, result)
+	signers := listSigners(g.t, &g.vectors, g.Generations, g.round, result)
 	for _, purpose := range slices.Sorted(maps.Keys(signers)) {
 		key := g.GetKeeperKey(0)
 		switch purpose {

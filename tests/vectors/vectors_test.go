@@ -50,8 +50,8 @@ func TestVectors(t *testing.T) {
 }
 
 func checkVectors(t *testing.T, directory string) {
-	vectors, chain := loadVectors(t, directory)
-	round, result, err := protocol.VerifyResult(chain, readFile(t, directory, "round.result"))
+	vectors, generations := loadVectors(t, directory)
+	round, result, err := protocol.VerifyResult(generations, readFile(t, directory, "round.result"))
 	assert.RequireNoError(t, err)
 
 	t.Run("masks", func(t *testing.T) {
@@ -66,7 +66,7 @@ func checkVectors(t *testing.T, directory string) {
 		}
 	})
 	t.Run("signatures", func(t *testing.T) {
-		signers := listSigners(t, vectors, chain, round, result)
+		signers := listSigners(t, vectors, generations, round, result)
 		for _, expected := range vectors.Signatures {
 			if actual := signers[expected.Purpose](identity.NewPrivateKey([32]byte(expected.PrivateKey))); !bytes.Equal(actual, expected.Signature) {
 				t.Errorf("%s signature is %x, expected %x", expected.Purpose, actual, expected.Signature)
@@ -87,9 +87,9 @@ func checkVectors(t *testing.T, directory string) {
 }
 
 func TestFilesOfVersion1KeepTheirRulesAndBytes(t *testing.T) {
-	chain := checkFiles(t, version1Directory)
+	generations := checkFiles(t, version1Directory)
 	data := readFile(t, version1Directory, "round.result")
-	view, err := results.VerifyResult(chain, data)
+	view, err := results.VerifyResult(generations, data)
 	assert.RequireNoError(t, err)
 	served := decodeValue[protocol.AttestedSummary](t, readFile(t, version1Directory, "round.summary"))
 	if !bytes.Equal(view.Result.Encode(), data) || !bytes.Equal(codec.Encode(view.Result.Summarize(data)), served.Body) {
@@ -104,17 +104,17 @@ func TestFilesOfVersion1KeepTheirRulesAndBytes(t *testing.T) {
 }
 
 // checkFiles verifies each result and summary in directory, and returns their chain.
-func checkFiles(t *testing.T, directory string) network.Chain {
-	vectors, chain := loadVectors(t, directory)
+func checkFiles(t *testing.T, directory string) network.Generations {
+	vectors, generations := loadVectors(t, directory)
 	for _, file := range vectors.Files {
 		t.Run(file.Name, func(t *testing.T) {
 			data := readFile(t, directory, file.Name)
 			if filepath.Ext(file.Name) == ".summary" {
-				_, _, err := protocol.VerifySummary(chain, decodeValue[protocol.AttestedSummary](t, data))
+				_, _, err := protocol.VerifySummary(generations, decodeValue[protocol.AttestedSummary](t, data))
 				assert.RequireError(t, err, causeByFailure[file.Failure])
 				return
 			}
-			view, err := results.VerifyResult(chain, data)
+			view, err := results.VerifyResult(generations, data)
 			assert.RequireError(t, err, causeByFailure[file.Failure])
 			if err != nil {
 				return
@@ -129,15 +129,15 @@ func checkFiles(t *testing.T, directory string) network.Chain {
 			}
 		})
 	}
-	return chain
+	return generations
 }
 
-func loadVectors(t *testing.T, directory string) (*reference.Vectors, network.Chain) {
+func loadVectors(t *testing.T, directory string) (*reference.Vectors, network.Generations) {
 	vectors, err := reference.Load(directory)
 	assert.RequireNoError(t, err)
-	chain, err := config.LoadNetwork(filepath.Join(directory, "network.toml"))
+	generations, err := config.LoadNetwork(filepath.Join(directory, "network.toml"))
 	assert.RequireNoError(t, err)
-	return vectors, chain
+	return vectors, generations
 }
 
 func deriveNoiseSeed(t *testing.T, privateKey []byte, proposal *protocol.Proposal) []byte {
@@ -177,12 +177,12 @@ func completeMask(vectors *reference.Vectors, round *protocol.Round, share refer
 }
 
 // listSigners returns, for each purpose, the function that signs its subject in the vectors.
-func listSigners(t *testing.T, vectors *reference.Vectors, chain network.Chain, round *protocol.Round, result *protocol.Result) map[string]func(identity.PrivateKey) []byte {
+func listSigners(t *testing.T, vectors *reference.Vectors, generations network.Generations, round *protocol.Round, result *protocol.Result) map[string]func(identity.PrivateKey) []byte {
 	enrollment, report := decodeValue[protocol.Enrollment](t, vectors.Enrollment), decodeValue[protocol.Report](t, vectors.Report)
 	abort, proposal := decodeValue[protocol.Abort](t, vectors.Abort), *result.Proposal
 	summary := codec.HashValue(result.Summarize(codec.Encode(result)))
 	return map[string]func(identity.PrivateKey) []byte{
-		"successor":  chain[1].Endorse,
+		"successor":  generations[1].Endorse,
 		"descriptor": round.SignDescriptor,
 		"enrollment": func(key identity.PrivateKey) []byte {
 			round.SignEnrollment(key, enrollment)

@@ -30,8 +30,8 @@ func NewCollector(name string, keyNumber int) network.Collector {
 }
 
 // NewChain returns the network that NewNode installs.
-func NewChain() network.Chain {
-	return network.Chain{{Name: "test", Tally: NewCollector("tally", 0), Keepers: []network.Collector{NewCollector("keeper-a", 1), NewCollector("keeper-b", 2)}}}
+func NewGenerations() network.Generations {
+	return network.Generations{{Name: "test", Tally: NewCollector("tally", 0), Keepers: []network.Collector{NewCollector("keeper-a", 1), NewCollector("keeper-b", 2)}}}
 }
 
 // FormatRoster returns a roster file with relayCount relays of different operators.
@@ -55,7 +55,7 @@ func NewNode(t *testing.T, role config.Role, keyNumber int) *config.Config {
 	cfg, err := config.Load(path)
 	assert.RequireNoError(t, err)
 	assert.RequireNoError(t, installed.WriteKey(cfg.IdentityKey, NewKey(keyNumber)))
-	assert.RequireNoError(t, installed.WriteNetwork(cfg.Network, NewChain()))
+	assert.RequireNoError(t, installed.WriteNetwork(cfg.Network, NewGenerations()))
 	if role != config.Relay {
 		WriteFile(t, cfg.Measurement, measurement.DefaultTOML)
 		WriteFile(t, cfg.Roster, FormatRoster(RelayCount))

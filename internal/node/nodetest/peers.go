@@ -63,18 +63,18 @@ func NewPeersWithKeepers(t testing.TB, keeperCount int) *Peers {
 // BuildSettings returns settings that approve the current Measurement and Roster.
 func (p *Peers) BuildSettings() *node.Settings {
 	return &node.Settings{
-		Chain:        p.Chain,
+		Generations:  p.Generations,
 		Measurements: []node.Approved[*measurement.Measurement]{node.ApproveMeasurement(p.Measurement)},
 		Rosters:      []node.Approved[*node.Roster]{node.ApproveRoster(p.Roster)},
 	}
 }
 
 // GetTallyKey returns the private key of the first generation's tally.
-func (p *Peers) GetTallyKey() identity.PrivateKey { return p.Keys[p.Chain[0].Tally.PublicKey] }
+func (p *Peers) GetTallyKey() identity.PrivateKey { return p.Keys[p.Generations[0].Tally.PublicKey] }
 
 // GetKeeperKey returns the private key of a keeper of the first generation.
 func (p *Peers) GetKeeperKey(index int) identity.PrivateKey {
-	return p.Keys[p.Chain[0].Keepers[index].PublicKey]
+	return p.Keys[p.Generations[0].Keepers[index].PublicKey]
 }
 
 // GetRelayKey returns the private key of a relay. The roster does not list an index of RelayCount or more.
@@ -116,7 +116,7 @@ func (p *Peers) DraftDescriptor(t testing.TB, id protocol.RoundID) protocol.Desc
 // SignDescriptor signs descriptor, which need not be valid, with the key of every collector.
 func (p *Peers) SignDescriptor(descriptor protocol.Descriptor) protocol.SignedDescriptor {
 	signed := protocol.SignedDescriptor{Body: codec.Encode(descriptor)}
-	round := protocol.Round{Scope: protocol.NewScope(p.Chain, descriptor.Round), Digest: codec.HashBytes(signed.Body)}
+	round := protocol.Round{Scope: protocol.NewScope(p.Generations, descriptor.Round), Digest: codec.HashBytes(signed.Body)}
 	for _, collector := range round.Network.ListCollectors() {
 		signed.Signatures = append(signed.Signatures, round.SignDescriptor(p.Keys[collector.PublicKey]))
 	}
@@ -125,7 +125,7 @@ func (p *Peers) SignDescriptor(descriptor protocol.Descriptor) protocol.SignedDe
 
 // SignRound is SignDescriptor for a valid descriptor.
 func (p *Peers) SignRound(t testing.TB, descriptor protocol.Descriptor) *protocol.Round {
-	round, err := protocol.VerifyDescriptor(p.Chain, p.SignDescriptor(descriptor))
+	round, err := protocol.VerifyDescriptor(p.Generations, p.SignDescriptor(descriptor))
 	assert.RequireNoError(t, err)
 	return round
 }
@@ -180,7 +180,7 @@ func (p *Peers) BuildProposal(round *protocol.Round, contributions []*Contributi
 
 // SignForKeepers returns a list, indexed by keeper, with the result of sign for each member of signers.
 func SignForKeepers[Signed any](p *Peers, signers protocol.KeeperSet, sign func(identity.PrivateKey) Signed) []Signed {
-	signed := make([]Signed, len(p.Chain[0].Keepers))
+	signed := make([]Signed, len(p.Generations[0].Keepers))
 	for index := range signed {
 		if signers.Has(index) {
 			signed[index] = sign(p.GetKeeperKey(index))

@@ -20,10 +20,10 @@ import (
 	"github.com/kalvane/kalcount/internal/vector"
 )
 
-// Builder signs for every collector of a chain. Fields may be replaced between calls.
+// Builder signs for every collector of a generation list. Fields may be replaced between calls.
 type Builder struct {
-	Chain network.Chain
-	// Keys holds the private key of each collector of Chain.
+	Generations network.Generations
+	// Keys holds the private key of each collector of Generations.
 	Keys        map[identity.PublicKey]identity.PrivateKey
 	Measurement *measurement.Measurement
 	Roster      *roster.Roster
@@ -66,13 +66,13 @@ func (b *Builder) AddGeneration(networkName string, start protocol.RoundID, keep
 	for index := range keeperCount {
 		generation.Keepers = append(generation.Keepers, addCollector(fmt.Sprintf("keeper-%d", index)))
 	}
-	if len(b.Chain) > 0 {
-		generation.Previous = b.Chain.GetLatest().ComputeDigest()
-		for _, collector := range b.Chain.GetLatest().ListCollectors() {
+	if len(b.Generations) > 0 {
+		generation.Previous = b.Generations.GetLatest().ComputeDigest()
+		for _, collector := range b.Generations.GetLatest().ListCollectors() {
 			generation.Endorsements = append(generation.Endorsements, generation.Endorse(b.Keys[collector.PublicKey]))
 		}
 	}
-	b.Chain = append(b.Chain, generation)
+	b.Generations = append(b.Generations, generation)
 }
 
 func newRandom(id protocol.RoundID, purpose string) *rand.ChaCha8 {
@@ -96,17 +96,17 @@ func (b *Builder) BuildRound(t testing.TB, id protocol.RoundID) *protocol.Round 
 	descriptor := protocol.Descriptor{Version: protocol.FormatVersion, TallyNodeCount: 1, ShardCount: 1, Round: id, Revision: 1, Measurement: *b.Measurement, Roster: b.Roster.ComputeDigest(), Noise: noise}
 	descriptor.MeasurementVersion = b.MeasurementVersion
 	descriptor.RosterVersion = b.RosterVersion
-	descriptor.Successors = protocol.EncodeSuccessors(b.Chain, id)
+	descriptor.Successors = protocol.EncodeSuccessors(b.Generations, id)
 	for _, distinct := range b.Measurement.Distincts {
 		parameters := sketch.Allocate(distinct.GetSketchShape(), distinct.ListExpectedCounts(), nil)
 		parameters.Salt = [16]byte(readRandom(source, 16))
 		descriptor.Sketches = append(descriptor.Sketches, parameters)
 	}
-	for range b.Chain.At(int64(id)).Keepers {
+	for range b.Generations.At(int64(id)).Keepers {
 		descriptor.RoundKeys = append(descriptor.RoundKeys, readRandom(source, mask.PublicKeySize))
 	}
 	var offers []protocol.AuditOffer
-	scope := protocol.NewScope(b.Chain, id)
+	scope := protocol.NewScope(b.Generations, id)
 	for _, collector := range scope.Network.ListCollectors() {
 		offers = append(offers, scope.DeriveAuditOffer(b.Keys[collector.PublicKey]))
 	}
@@ -117,7 +117,7 @@ func (b *Builder) BuildRound(t testing.TB, id protocol.RoundID) *protocol.Round 
 // SignDescriptorOfRound returns the round of a valid descriptor, with the signature of every collector.
 func (b *Builder) SignDescriptorOfRound(t testing.TB, descriptor protocol.Descriptor) *protocol.Round {
 	t.Helper()
-	round, err := protocol.ParseDescriptor(b.Chain, protocol.SignedDescriptor{Body: codec.Encode(descriptor)})
+	round, err := protocol.ParseDescriptor(b.Generations, protocol.SignedDescriptor{Body: codec.Encode(descriptor)})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -24,7 +24,7 @@ func (n *Node) addLies(report *protocol.Report) *protocol.Report {
 			continue // The report is from an earlier run of the relay.
 		}
 		masked.Add(added)
-		round := protocol.Round{Scope: protocol.NewScope(n.injector.settings.Chain, report.Round)}
+		round := protocol.Round{Scope: protocol.NewScope(n.injector.settings.Generations, report.Round)}
 		report = round.SignReport(identity.NewPrivateKey(lie.KeySeed), report.Enrollment, masked.Bytes())
 	}
 	return report

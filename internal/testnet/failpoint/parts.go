@@ -27,7 +27,7 @@ type holderSet struct {
 
 // observeTags reports the relays whose enrollment every keeper holds with this response.
 func (i *Injector) observeTags(keeper identity.PublicKey, request *protocol.PartsRequest, response *protocol.PartsResponse, sentAt time.Time) {
-	generation, relays := i.settings.Chain.GetLatest(), i.settings.Rosters[0].Content
+	generation, relays := i.settings.Generations.GetLatest(), i.settings.Rosters[0].Content
 	var held []record.Confirmation
 	keeperIndex, now := generation.FindKeeper(keeper), truetime.Now()
 	i.holders.mutex.Lock()
@@ -57,7 +57,7 @@ func (i *Injector) observeTags(keeper identity.PublicKey, request *protocol.Part
 // observeDecisions reports the keeper's own vote and its release, if response has them.
 func (i *Injector) observeDecisions(keeper identity.PublicKey, response *protocol.AdvanceResponse) {
 	var decisions []record.Decision
-	inventory, keeperIndex := response.Inventory, i.settings.Chain.GetLatest().FindKeeper(keeper)
+	inventory, keeperIndex := response.Inventory, i.settings.Generations.GetLatest().FindKeeper(keeper)
 	if inventory.Votes.Has(keeperIndex) {
 		decisions = append(decisions, record.Decision{Keeper: keeperIndex, Round: inventory.Times.ID, Digest: inventory.Proposal})
 	}
@@ -70,5 +70,5 @@ func (i *Injector) observeDecisions(keeper identity.PublicKey, response *protoco
 }
 
 func (i *Injector) hasAllKeepers(keepers protocol.KeeperSet) bool {
-	return uint64(keepers) == 1<<len(i.settings.Chain.GetLatest().Keepers)-1
+	return uint64(keepers) == 1<<len(i.settings.Generations.GetLatest().Keepers)-1
 }

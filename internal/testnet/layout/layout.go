@@ -59,8 +59,8 @@ type Layout struct {
 // GetPath returns the path of a file in the directory of the named node.
 func (l *Layout) GetPath(name, file string) string { return filepath.Join(l.Directory, name, file) }
 
-// BuildChain returns the content of the network file.
-func (l *Layout) BuildChain() network.Chain {
+// BuildGenerations returns the content of the network file.
+func (l *Layout) BuildGenerations() network.Generations {
 	collectors := make([]network.Collector, 1+l.KeeperCount)
 	for _, node := range l.ListNodes() {
 		collector, address := &collectors[node.Collector], l.formatAddress(node, l.findPortIndex(node), tlsPortOffset)
@@ -70,26 +70,26 @@ func (l *Layout) BuildChain() network.Chain {
 			collector.OtherAddresses = append(collector.OtherAddresses, address)
 		}
 	}
-	return network.Chain{{Name: "testnet", Tally: collectors[0], Keepers: collectors[1:]}}
+	return network.Generations{{Name: "testnet", Tally: collectors[0], Keepers: collectors[1:]}}
 }
 
 // Write creates the shared files, and the directories of the given collector nodes and relays. It refuses to replace
 // a network, and a roster that could never publish.
 func (l *Layout) Write(nodes []workload.Node, relayIndexes []int) error {
-	chain := l.BuildChain()
+	generations := l.BuildGenerations()
 	relays := &roster.Roster{Relays: slices.Clone(l.Relays)}
 	parallel.ForRanges(len(relays.Relays), func(start, end int) {
 		for index := start; index < end; index++ {
 			relays.Relays[index].PublicKey = l.DeriveIdentity(relays.Relays[index].Name).Public()
 		}
 	})
-	if err := errors.Join(chain.GetLatest().Validate(), relays.Validate(), l.Measurement.Validate()); err != nil {
+	if err := errors.Join(generations.GetLatest().Validate(), relays.Validate(), l.Measurement.Validate()); err != nil {
 		return err
 	}
 	if _, err := privacy.Calibrate(l.Measurement, relays); err != nil {
 		return err
 	}
-	if err := l.writeSharedFiles(chain, relays); err != nil {
+	if err := l.writeSharedFiles(generations, relays); err != nil {
 		return err
 	}
 	var group errgroup.Group
@@ -108,7 +108,7 @@ func (l *Layout) DeriveIdentity(name string) identity.PrivateKey {
 	return identity.NewPrivateKey(l.DeriveKey(name))
 }
 
-func (l *Layout) writeSharedFiles(chain network.Chain, relays *roster.Roster) error {
+func (l *Layout) writeSharedFiles(generations network.Generations, relays *roster.Roster) error {
 	networkPath := filepath.Join(l.Directory, NetworkFile)
 	if _, err := os.Lstat(networkPath); err == nil {
 		return fmt.Errorf("%s already holds a network: remove it or choose another directory", l.Directory)
@@ -125,7 +125,7 @@ func (l *Layout) writeSharedFiles(chain network.Chain, relays *roster.Roster) er
 			return err
 		}
 	}
-	return installed.WriteNetwork(networkPath, chain)
+	return installed.WriteNetwork(networkPath, generations)
 }
 
 // WriteTallyCopy creates the directory of a second copy of a tally node, with ports of its own.

@@ -119,7 +119,7 @@ func (o *oracle) verifyResult(id protocol.RoundID, data []byte) (*protocol.Round
 	if data == nil {
 		return nil, nil, errors.New("no record holds the result: add that of a host with a tally node, or with node 0 of keeper-0")
 	}
-	round, result, err := protocol.VerifyResult(o.record.Chain, data)
+	round, result, err := protocol.VerifyResult(o.record.Generations, data)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -27,7 +27,7 @@ type Record struct {
 	// Workload is the digest of the workload file.
 	Workload             codec.Digest
 	HostIndex, HostCount int
-	Chain                network.Chain
+	Generations          network.Generations `json:"Chain"`
 	FirstRound           protocol.RoundID
 	// Rounds has one element per round of the workload, and Faults one per fault.
 	Rounds []Round

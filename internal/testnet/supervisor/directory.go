@@ -53,9 +53,9 @@ func (r *run) createNetwork(basePort int) (err error) {
 	if err := checkThreadLimit(len(r.processes), len(relayIndexes)); err != nil {
 		return err
 	}
-	r.record.Chain, r.clients = r.layout.BuildChain(), map[workload.Node]*results.Client{}
+	r.record.Generations, r.clients = r.layout.BuildGenerations(), map[workload.Node]*results.Client{}
 	for _, node := range r.layout.ListNodes() {
-		client, err := results.NewClient("http://"+r.layout.GetHTTPAddress(node), r.record.Chain)
+		client, err := results.NewClient("http://"+r.layout.GetHTTPAddress(node), r.record.Generations)
 		if err != nil {
 			return err
 		}

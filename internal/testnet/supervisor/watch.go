@@ -135,7 +135,7 @@ func (w *outcomeWatch) setOutcome(outcome record.Round) {
 	}
 	if outcome.Result != nil {
 		// The oracle reports a result that does not verify. It is verified here because that is part of finalize.
-		_, _, _ = protocol.VerifyResult(w.run.record.Chain, outcome.Result)
+		_, _, _ = protocol.VerifyResult(w.run.record.Generations, outcome.Result)
 	}
 	outcome.ClosedAt = truetime.Now()
 	if outcome.Result != nil {

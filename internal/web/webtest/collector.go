@@ -55,7 +55,7 @@ func (c *Collector) SkewWeights() {
 
 // GetSource returns the source of a handler that serves c.
 func (c *Collector) GetSource() web.Source {
-	return web.Source{Ledger: c, GetChain: func() network.Chain { return c.Chain }, GetHealth: func() node.Health {
+	return web.Source{Ledger: c, GetGenerations: func() network.Generations { return c.Generations }, GetHealth: func() node.Health {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		return c.health

@@ -15,22 +15,22 @@ import (
 // record stays on disk, in case the file is withdrawn. With a certificate it refuses the file.
 // See journal/changing-collectors.md.
 
-// chainState is the outcome of the latest check of the installed network file.
-type chainState struct {
+// generationState is the outcome of the latest check of the installed network file.
+type generationState struct {
 	checked *node.Settings
-	// chain is the chain in force. It is that of checked unless refusal is set.
-	chain   network.Chain
-	refusal error
+	// generations is the generation list in force. It is that of checked unless refusal is set.
+	generations network.Generations
+	refusal     error
 }
 
-// GetChain returns the latest installed chain that agrees with the certified and published rounds.
-func (l *Ledger) GetChain() network.Chain { return l.chainState.Load().chain }
+// GetGenerations returns the latest installed generation list that agrees with the certified and published rounds.
+func (l *Ledger) GetGenerations() network.Generations { return l.generationState.Load().generations }
 
 func newReassignmentError(id protocol.RoundID) error {
 	return fmt.Errorf("the network file assigns round %s to other collectors than those that have all voted in it", id)
 }
 
-// restoreEntries adds the stored records that have no entry and verify with the chain.
+// restoreEntries adds the stored records that have no entry and verify with the generation list.
 func (l *Ledger) restoreEntries() (err error) {
 	cache := l.loadRecordCache()
 	for _, name := range l.env.ListFilesOrExit(RecordDirectory) {
@@ -61,7 +61,7 @@ func (l *Ledger) saveReassignedProposal(stored record) {
 	}
 }
 
-// restoreReassignedProposals moves back the copies that verify with the chain.
+// restoreReassignedProposals moves back the copies that verify with the generation list.
 func (l *Ledger) restoreReassignedProposals() {
 	for _, name := range l.env.ListFilesOrExit(reassignedDirectory) {
 		var stored record
@@ -81,11 +81,11 @@ func (l *Ledger) restoreReassignedProposals() {
 }
 
 // checkStoredResults verifies the latest receipt, and the later results, which have none yet. A generation's digest
-// covers the earlier generations, so all earlier results then belong to the chain too.
+// covers the earlier generations, so all earlier results then belong to the generation list too.
 func (l *Ledger) checkStoredResults() error {
 	for _, entry := range slices.Backward(l.entries) {
 		if entry.Inventory.Receipts != 0 {
-			if !entry.belongsTo(l.GetChain()) {
+			if !entry.belongsTo(l.GetGenerations()) {
 				return newReassignmentError(entry.ID)
 			}
 			break
@@ -94,7 +94,7 @@ func (l *Ledger) checkStoredResults() error {
 			continue
 		}
 		if encoded, found := l.env.LoadBytesOrExit(formatName(ResultDirectory, entry.ID)); found {
-			if _, _, err := protocol.VerifyResult(l.GetChain(), encoded); err != nil {
+			if _, _, err := protocol.VerifyResult(l.GetGenerations(), encoded); err != nil {
 				return newReassignmentError(entry.ID)
 			}
 		}
@@ -102,15 +102,15 @@ func (l *Ledger) checkStoredResults() error {
 	return nil
 }
 
-// updateChain adopts or refuses the chain of newly installed settings.
-func (l *Ledger) updateChain() {
-	previous, settings := l.chainState.Load(), l.env.GetSettings()
+// updateGenerations adopts or refuses the generation list of newly installed settings.
+func (l *Ledger) updateGenerations() {
+	previous, settings := l.generationState.Load(), l.env.GetSettings()
 	if settings == previous.checked {
 		return
 	}
-	next := &chainState{checked: settings, chain: settings.Chain}
-	if settings.Chain.GetLatest().ComputeDigest() == previous.chain.GetLatest().ComputeDigest() {
-		l.chainState.Store(next)
+	next := &generationState{checked: settings, generations: settings.Generations}
+	if settings.Generations.GetLatest().ComputeDigest() == previous.generations.GetLatest().ComputeDigest() {
+		l.generationState.Store(next)
 		return
 	}
 	defer l.restoreUsage()
@@ -122,23 +122,23 @@ func (l *Ledger) updateChain() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	// A result whose file is being fetched again has a record but no entry.
-	_ = l.restoreEntries() // The previous chain has passed this check.
-	isReassigned := func(entry *Entry) bool { return !entry.BelongsTo(settings.Chain) }
+	_ = l.restoreEntries() // The previous generations has passed this check.
+	isReassigned := func(entry *Entry) bool { return !entry.BelongsTo(settings.Generations) }
 	for _, entry := range l.entries {
 		if isReassigned(entry) && (entry.Inventory.HasResult() || entry.IsCertified()) {
-			next.chain, next.refusal = previous.chain, newReassignmentError(entry.ID)
+			next.generations, next.refusal = previous.generations, newReassignmentError(entry.ID)
 			l.env.Logger.Error("keeping the previous network file", "error", next.refusal)
-			l.chainState.Store(next)
+			l.generationState.Store(next)
 			return
 		}
 	}
-	l.chainState.Store(next)
+	l.generationState.Store(next)
 	// The next updatePeers adopts the installed memberships that name a new generation.
 	l.peerSettings = nil
 	l.removeEntries(isReassigned)
 	// Every record with a certificate has an entry, and none of those is reassigned.
 	_ = l.restoreEntries()
-	// The peers forget this ledger's inventories, and it fetches again what did not verify with the previous chain.
+	// The peers forget this ledger's inventories, and it fetches again what did not verify with the previous generations.
 	l.incarnation += 2
 	for _, p := range l.peers {
 		p.cursor = protocol.SyncCursor{}

@@ -6,17 +6,17 @@ import (
 	"github.com/kalvane/kalcount/internal/codec"
 )
 
-// Chain holds the digests of one relay's enrollments for one round, oldest first.
-type Chain []codec.Digest
+// EnrollmentChain holds the digests of one relay's enrollments for one round, oldest first.
+type EnrollmentChain []codec.Digest
 
-// NewChain returns the chain that ends in the enrollment with the given header and digest.
-func NewChain(header *EnrollmentHeader, digest codec.Digest) Chain {
+// NewEnrollmentChain returns the chain that ends in the enrollment with the given header and digest.
+func NewEnrollmentChain(header *EnrollmentHeader, digest codec.Digest) EnrollmentChain {
 	return append(slices.Clip(header.Ancestors), digest)
 }
 
 // Merge returns the longer of two chains if the shorter is its prefix. Otherwise it returns c, and isHeld is false:
 // the first chain wins.
-func (c Chain) Merge(offered Chain) (merged Chain, isHeld bool) {
+func (c EnrollmentChain) Merge(offered EnrollmentChain) (merged EnrollmentChain, isHeld bool) {
 	length := min(len(c), len(offered))
 	switch {
 	case !slices.Equal(c[:length], offered[:length]):

@@ -24,7 +24,7 @@ type reassignment struct {
 func newReassignment(t *testing.T) *reassignment {
 	peers := nodetest.NewPeers(t)
 	r := &reassignment{peers: peers, evidence: buildEvidence(t, peers), previous: peers.BuildSettings(), store: nodetest.NewStore()}
-	peers.AddGeneration(peers.Chain[0].Name, roundID, 4)
+	peers.AddGeneration(peers.Generations[0].Name, roundID, 4)
 	r.installed, r.successor = r.previous, peers.BuildSettings()
 	return r
 }
@@ -60,8 +60,8 @@ func TestSuccessorTakesOverRoundWithoutCertificate(t *testing.T) {
 		assert.RequireNoError(t, running.mergeAll(r.evidence, names...))
 		r.install(running, r.successor)
 		for name, c := range map[string]*collector{"running": running, "restarted": r.openCollector()} {
-			if len(c.GetChain()) != 2 || c.Get(roundID) != nil || hasSettingsProblem(c) {
-				t.Errorf("%q: the %s ledger has %d generations and entry %v, expected 2 and none", names, name, len(c.GetChain()), c.Get(roundID))
+			if len(c.GetGenerations()) != 2 || c.Get(roundID) != nil || hasSettingsProblem(c) {
+				t.Errorf("%q: the %s ledger has %d generations and entry %v, expected 2 and none", names, name, len(c.GetGenerations()), c.Get(roundID))
 			}
 		}
 		assert.RequireError(t, running.mergeAll(r.evidence, "result"), "4 signatures for 5 collectors")
@@ -94,8 +94,8 @@ func TestSuccessorOverCertifiedRoundIsRefused(t *testing.T) {
 		assert.RequireNoError(t, c.mergeAll(r.evidence, names...))
 		expected := c.Get(roundID).Inventory
 		r.install(c, r.successor)
-		if len(c.GetChain()) != 1 || len(c.GetApprovals().Chain) != 1 || c.Get(roundID).Inventory != expected || !hasSettingsProblem(c) {
-			t.Errorf("%q: the ledger has %d generations, expected 1, its entry and the problem %s", names, len(c.GetChain()), node.SettingsInvalid)
+		if len(c.GetGenerations()) != 1 || len(c.GetApprovals().Generations) != 1 || c.Get(roundID).Inventory != expected || !hasSettingsProblem(c) {
+			t.Errorf("%q: the ledger has %d generations, expected 1, its entry and the problem %s", names, len(c.GetGenerations()), node.SettingsInvalid)
 		}
 		r.requireRefusalAtStart(t)
 		r.install(c, r.previous)
@@ -108,7 +108,7 @@ func TestSuccessorOverCertifiedRoundIsRefused(t *testing.T) {
 func TestRoundOfSuccessorIsFetchedAfterLateInstallation(t *testing.T) {
 	r := newReassignment(t)
 	// The ledger keeps its cursor only for a peer that is in both generations.
-	r.peers.Chain[1].Keepers[0] = r.peers.Chain[0].Keepers[0]
+	r.peers.Generations[1].Keepers[0] = r.peers.Generations[0].Keepers[0]
 	source, late := openCollector(r.peers, nodetest.NewStore()), r.openCollector()
 	assert.RequireNoError(t, source.Merge(&protocol.Evidence{Round: roundID, Descriptor: &r.peers.BuildRound(t, roundID).Signed}))
 	for _, settings := range []*node.Settings{r.previous, r.successor} {
@@ -116,7 +116,7 @@ func TestRoundOfSuccessorIsFetchedAfterLateInstallation(t *testing.T) {
 		late.runtime.SetTime(late.runtime.Now().Add(2 * late.GetTiming().SyncInterval))
 		late.pullFrom(t, source, "keeper-0")
 		if hasRound, expected := late.Get(roundID) != nil, settings == r.successor; hasRound != expected {
-			t.Errorf("with %d generations the ledger has the round: %t, expected %t", len(settings.Chain), hasRound, expected)
+			t.Errorf("with %d generations the ledger has the round: %t, expected %t", len(settings.Generations), hasRound, expected)
 		}
 	}
 }
@@ -164,7 +164,7 @@ func TestSuccessorOverResultWithMissingFileIsRefused(t *testing.T) {
 	_, err := c.ReadResult(roundID)
 	assert.RequireError(t, err, "catching up")
 	r.install(c, r.successor)
-	if len(c.GetChain()) != 1 || !hasSettingsProblem(c) {
-		t.Errorf("the ledger has %d generations, expected 1 and the problem %s", len(c.GetChain()), node.SettingsInvalid)
+	if len(c.GetGenerations()) != 1 || !hasSettingsProblem(c) {
+		t.Errorf("the ledger has %d generations, expected 1 and the problem %s", len(c.GetGenerations()), node.SettingsInvalid)
 	}
 }

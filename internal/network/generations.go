@@ -9,11 +9,11 @@ import (
 	"github.com/kalvane/kalcount/internal/identity"
 )
 
-// Chain lists the generations of a network, oldest first. It is never empty.
-type Chain []*Generation
+// Generations lists the generations of a network, oldest first. It is never empty.
+type Generations []*Generation
 
 // At returns the generation that runs the round with the given start time.
-func (c Chain) At(roundStart int64) *Generation {
+func (c Generations) At(roundStart int64) *Generation {
 	index := len(c) - 1
 	for index > 0 && c[index].Start > roundStart {
 		index--
@@ -23,14 +23,14 @@ func (c Chain) At(roundStart int64) *Generation {
 
 // IsIncoming reports whether rounds do not need the collector with key yet: the first generation that lists it starts over two
 // rounds after now, and so cannot be described.
-func (c Chain) IsIncoming(key identity.PublicKey, now time.Time, roundDuration time.Duration) bool {
+func (c Generations) IsIncoming(key identity.PublicKey, now time.Time, roundDuration time.Duration) bool {
 	index := slices.IndexFunc(c, func(generation *Generation) bool { return generation.HasCollector(key) })
 	return index > 0 && c[index].Start > now.Add(2*roundDuration).Unix()
 }
 
 // FindEntryGeneration returns the generation whose entry of key applies at a Unix time: the latest started one that lists
 // key, or else the first one that does, or else nil.
-func (c Chain) FindEntryGeneration(key identity.PublicKey, now int64) (found *Generation) {
+func (c Generations) FindEntryGeneration(key identity.PublicKey, now int64) (found *Generation) {
 	for _, generation := range c {
 		if generation.HasCollector(key) && (generation.Start <= now || found == nil) {
 			found = generation
@@ -40,7 +40,7 @@ func (c Chain) FindEntryGeneration(key identity.PublicKey, now int64) (found *Ge
 }
 
 // FindCollector returns the entry of key in the result of FindEntryGeneration, or the zero value.
-func (c Chain) FindCollector(key identity.PublicKey, now int64) Collector {
+func (c Generations) FindCollector(key identity.PublicKey, now int64) Collector {
 	generation := c.FindEntryGeneration(key, now)
 	if generation == nil {
 		return Collector{}
@@ -48,9 +48,9 @@ func (c Chain) FindCollector(key identity.PublicKey, now int64) Collector {
 	return generation.ListCollectors()[generation.FindCollector(key)]
 }
 
-// WithEndorsed returns the chain with each generation that is not fully endorsed replaced by its counterpart in other, if
+// WithEndorsed returns the generation list with each generation that is not fully endorsed replaced by its counterpart in other, if
 // that is.
-func (c Chain) WithEndorsed(other Chain) Chain {
+func (c Generations) WithEndorsed(other Generations) Generations {
 	merged := c
 	for index := 1; index < min(len(c), len(other)) && c[index].ComputeDigest() == other[index].ComputeDigest(); index++ {
 		if c[index].VerifyEndorsements(c[index-1]) != nil && other[index].VerifyEndorsements(other[index-1]) == nil {
@@ -62,11 +62,11 @@ func (c Chain) WithEndorsed(other Chain) Chain {
 }
 
 // GetLatest returns the last generation, which may not have started yet.
-func (c Chain) GetLatest() *Generation { return c[len(c)-1] }
+func (c Generations) GetLatest() *Generation { return c[len(c)-1] }
 
-// Append returns a new chain that ends in successor. It does not check endorsements: a file that the operator
+// Append returns a new list that ends in successor. It does not check endorsements: a file that the operator
 // installed needs none, and a successor received from a peer must pass VerifyEndorsements first.
-func (c Chain) Append(successor *Generation) (Chain, error) {
+func (c Generations) Append(successor *Generation) (Generations, error) {
 	if err := successor.Validate(); err != nil {
 		return nil, err
 	}
@@ -79,8 +79,8 @@ func (c Chain) Append(successor *Generation) (Chain, error) {
 	return append(slices.Clone(c), successor), nil
 }
 
-// Validate checks a chain that a peer has sent. It does not verify endorsements.
-func (c Chain) Validate() error {
+// Validate checks a generation list that a peer has sent. It does not verify endorsements.
+func (c Generations) Validate() error {
 	if len(c) == 0 || slices.Contains(c, nil) {
 		return errors.New("chain lacks a generation")
 	}
@@ -97,7 +97,7 @@ func (c Chain) Validate() error {
 
 // CountCommonGenerations returns the length of the longest common prefix of two chains, ignoring addresses, collector names
 // and endorsements.
-func (c Chain) CountCommonGenerations(other Chain) int {
+func (c Generations) CountCommonGenerations(other Generations) int {
 	count := 0
 	for count < min(len(c), len(other)) && c[count].ComputeDigest() == other[count].ComputeDigest() {
 		count++
@@ -105,13 +105,13 @@ func (c Chain) CountCommonGenerations(other Chain) int {
 	return count
 }
 
-// IsCommitted reports whether the chain has a successor at index, with every endorsement.
-func (c Chain) IsCommitted(index int) bool {
+// IsCommitted reports whether the generation list has a successor at index, with every endorsement.
+func (c Generations) IsCommitted(index int) bool {
 	return index > 0 && index < len(c) && c[index].VerifyEndorsements(c[index-1]) == nil
 }
 
 // ListMissingEndorsers returns the names of the collectors without a valid endorsement of the latest generation.
-func (c Chain) ListMissingEndorsers() (names []string) {
+func (c Generations) ListMissingEndorsers() (names []string) {
 	if len(c) < 2 {
 		return nil
 	}
