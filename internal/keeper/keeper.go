@@ -195,9 +195,9 @@ func (k *Keeper) Handle(peer identity.PublicKey, request protocol.Message, respo
 		respond(k.ledger.HandleFetch(request))
 	case *protocol.AuditRequest:
 		k.audits.Handle(peer, request, respond)
-	case *protocol.DraftSetRequest:
+	case *protocol.PendingSetRequest:
 		if _, refusal = k.authorizeTally(peer, request.Round); refusal == nil {
-			respond(k.ledger.HandleDraftSet(request))
+			respond(k.ledger.HandlePendingSet(request))
 		}
 	case *protocol.RoundKeyRequest:
 		refusal = k.handleRoundKey(peer, request, k.attachAuditOffer(request.Round, respond))

@@ -57,14 +57,14 @@ func (r silentRuntime) Call(peer network.Collector, request protocol.Message, ti
 	target := r.cluster.findNode(peer.Address)
 	_, isFetch := request.(*protocol.FetchRequest)
 	_, isPoll := request.(*protocol.SyncRequest)
-	_, isDraftSet := request.(*protocol.DraftSetRequest)
+	_, isPendingSet := request.(*protocol.PendingSetRequest)
 	target.hasHung = target.hasHung || isFetch && target.hangsAtFetch
 	switch {
 	case target.refusesKeys:
 		r.Go(func() { done(nil, node.ErrKeyNotListed) })
 	case target.hasHung:
 		target.heldCalls = append(target.heldCalls, done)
-	case isPoll || isFetch || isDraftSet || !target.isSilent:
+	case isPoll || isFetch || isPendingSet || !target.isSilent:
 		r.Runtime.Call(peer, request, timeout, done)
 	}
 }
@@ -114,8 +114,8 @@ func (c *cluster) respond(peer network.Collector, request protocol.Message) prot
 		return response
 	case *protocol.FetchRequest:
 		return target.HandleFetch(request)
-	case *protocol.DraftSetRequest:
-		return target.HandleDraftSet(request)
+	case *protocol.PendingSetRequest:
+		return target.HandlePendingSet(request)
 	}
 	if target.requestCount++; target.answer != nil {
 		return target.answer

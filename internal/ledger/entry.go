@@ -22,9 +22,9 @@ type record struct {
 	Receipts   []protocol.Signature       `cbor:"receipts,omitempty"`
 	// Observations is empty, or has one element per collector. Clones share it.
 	Observations []protocol.Observation `cbor:"observations,omitempty"`
-	// No element of DraftSets covers another. LateDisputes has ascending relay indexes. Clones share both.
-	DraftSets    []protocol.DraftSet `cbor:"draft_sets,omitempty"`
-	LateDisputes []int               `cbor:"late_disputes,omitempty"`
+	// No element of PendingSets covers another. LateDisputes has ascending relay indexes. Clones share both.
+	PendingSets  []protocol.PendingSet `cbor:"draft_sets,omitempty"`
+	LateDisputes []int                 `cbor:"late_disputes,omitempty"`
 }
 
 // hasCertificate is Entry.IsCertified for a record whose generation is unknown.
@@ -46,8 +46,8 @@ type Entry struct {
 	// Round is nil once the entry has a result. Roster is nil then too, and until this collector has the roster.
 	Round  *protocol.Round
 	Roster *node.Roster
-	// DraftSet is the combination of DraftSets.
-	DraftSet protocol.DraftSet
+	// PendingSet is the combination of PendingSets.
+	PendingSet protocol.PendingSet
 
 	// sequence orders the changes of one run of the collector. DescribedSequence is that of the change that set Round.
 	sequence          uint64
@@ -128,9 +128,9 @@ func (e *Entry) updateInventory() {
 		inventory.Observations = computeShortHash(e.Observations)
 	}
 	if len(e.LateDisputes) > 0 {
-		inventory.DraftSets = computeShortHash(e.LateDisputes)
-	} else if len(e.DraftSets) > 0 {
-		inventory.DraftSets = computeShortHash([]any{len(e.DraftSet.Relays), e.DraftSet.Conflicts})
+		inventory.PendingSets = computeShortHash(e.LateDisputes)
+	} else if len(e.PendingSets) > 0 {
+		inventory.PendingSets = computeShortHash([]any{len(e.PendingSet.Relays), e.PendingSet.Conflicts})
 	}
 	if e.Proposal != nil {
 		inventory.Proposal = e.Inventory.Proposal
@@ -151,8 +151,8 @@ func computeShortHash(value any) uint64 {
 // selectEvidence returns what the holder of remote lacks, except for the result, which is on disk.
 func (e *Entry) selectEvidence(remote protocol.Inventory) protocol.Evidence {
 	evidence := protocol.Evidence{Round: e.ID, Receipts: slices.Clone(e.Receipts)}
-	if remote.DraftSets != e.Inventory.DraftSets {
-		evidence.DraftSets = e.DraftSets
+	if remote.PendingSets != e.Inventory.PendingSets {
+		evidence.PendingSets = e.PendingSets
 	}
 	if e.Inventory.HasResult() || remote.HasResult() {
 		return evidence

@@ -144,7 +144,7 @@ func (l *Ledger) restoreEntry(stored record) (_ *Entry, isValid bool) {
 	if stored.Proposal != nil {
 		entry.Inventory.Proposal = stored.Proposal.ComputeDigest()
 	}
-	entry.setDraftSets(stored.DraftSets)
+	entry.setPendingSets(stored.PendingSets)
 	entry.updateInventory()
 	return entry, true
 }

@@ -42,7 +42,7 @@ func (l *Ledger) Merge(evidence *protocol.Evidence) error {
 			return nil
 		}
 		return errors.Join(l.mergeProposal(entry, round, evidence), mergeVotes(entry, evidence),
-			mergeRoster(entry, evidence), mergeAborts(entry, evidence), mergeObservations(entry, evidence), mergeDraftSets(entry, evidence.DraftSets))
+			mergeRoster(entry, evidence), mergeAborts(entry, evidence), mergeObservations(entry, evidence), mergePendingSets(entry, evidence.PendingSets))
 	})
 	if hasResult {
 		return l.mergeIntoResult(evidence)
@@ -84,7 +84,7 @@ func (l *Ledger) updateLockedEntry(id protocol.RoundID, described *protocol.Roun
 		entry.Proposal = nil
 		entry.Votes = nil
 		entry.Roster = nil
-		entry.setDraftSets(nil)
+		entry.setPendingSets(nil)
 		entry.updateInventory()
 	}
 	if entry.Inventory == current.Inventory {
@@ -147,7 +147,7 @@ func (l *Ledger) needsSave(current, entry *Entry) bool {
 
 func (l *Ledger) setRound(entry *Entry, round *protocol.Round) {
 	if entry.Round != nil && entry.Round.Digest != round.Digest {
-		entry.setDraftSets(nil)
+		entry.setPendingSets(nil)
 	}
 	entry.Times, entry.Descriptor = round.Times, &round.Signed
 	entry.Round, entry.Roster = round, l.findRoster(round.Roster)

@@ -77,9 +77,9 @@ func (l *Ledger) storeResult(encoded *encodedResult, evidence *protocol.Evidence
 		if entry.IsAborted() && !entry.MayHaveLostResult() {
 			return fmt.Errorf("round %s is aborted and cannot have a result", round.ID)
 		}
-		sets := slices.Concat(entry.DraftSets, evidence.DraftSets)
+		sets := slices.Concat(entry.PendingSets, evidence.PendingSets)
 		if !entry.Inventory.HasResult() {
-			entry.setDraftSets(nil)
+			entry.setPendingSets(nil)
 			entry.record = record{Times: round.Times, Summary: codec.HashBytes(encoded.summary), Receipts: entry.Receipts}
 			entry.Round, entry.Roster = nil, nil
 			if index := entry.Network.FindKeeper(l.key); index >= 0 {

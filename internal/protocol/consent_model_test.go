@@ -9,12 +9,12 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-// The model has two drafts with different commitments. Their tallies share no state and have no clocks, so it covers copies that
-// run at once, and runs in sequence with any disks. Each honest relay is in any of the drafts, and consents to at most one,
-// whether that includes it or not. Colluding relays consent to both, and each draft includes any number of them.
+// The model has two proposals with different commitments. Their tallies share no state and have no clocks, so it covers copies that
+// run at once, and runs in sequence with any disks. Each honest relay is in any of the proposals, and consents to at most one,
+// whether that includes it or not. Colluding relays consent to both, and each proposal includes any number of them.
 const maxModelRelayCount = 8
 
-// modelRelay is an honest relay. consent is the index of a draft, or -1.
+// modelRelay is an honest relay. consent is the index of a proposal, or -1.
 type modelRelay struct {
 	isIncluded [2]bool
 	consent    int
@@ -44,15 +44,15 @@ func visitHonestRelays(relays []modelRelay, count, firstKind int, visit func([]m
 	}
 }
 
-// canSignDraft reports whether rule admits the draft with some number of included colluding relays, and counts its consents.
-func canSignDraft(rule consentRule, all privacy.Threshold, honest []modelRelay, draftIndex int) (canSign bool, consentCount int) {
+// canSignProposal reports whether rule admits the proposal with some number of included colluding relays, and counts its consents.
+func canSignProposal(rule consentRule, all privacy.Threshold, honest []modelRelay, proposalIndex int) (canSign bool, consentCount int) {
 	inclusions, hasConsented := make([]protocol.Inclusion, all.ListedCount), slices.Repeat([]bool{true}, all.ListedCount)
 	includedCount, consentCount := 0, all.ColludingCount
 	for index, relay := range honest {
-		if relay.isIncluded[draftIndex] {
+		if relay.isIncluded[proposalIndex] {
 			inclusions[index], includedCount = protocol.Included, includedCount+1
 		}
-		if hasConsented[index] = relay.consent == draftIndex; hasConsented[index] {
+		if hasConsented[index] = relay.consent == proposalIndex; hasConsented[index] {
 			consentCount++
 		}
 	}
@@ -64,7 +64,7 @@ func canSignDraft(rule consentRule, all privacy.Threshold, honest []modelRelay, 
 	}
 }
 
-// searchConsentModel returns an error if rule can sign both drafts, unless they share no honest relay, neither has a quorum, and
+// searchConsentModel returns an error if rule can sign both proposals, unless they share no honest relay, neither has a quorum, and
 // two sets of the least size fit into the roster with only colluding relays in common.
 func searchConsentModel(rule consentRule) (violation error) {
 	for listedCount := 4; listedCount <= maxModelRelayCount; listedCount++ {
@@ -72,13 +72,13 @@ func searchConsentModel(rule consentRule) (violation error) {
 			for minIncludedCount := colludingCount + 3; minIncludedCount <= listedCount && violation == nil; minIncludedCount++ {
 				all := privacy.Threshold{ListedCount: listedCount, ColludingCount: colludingCount, MinIncludedCount: minIncludedCount}
 				visitHonestRelays(nil, listedCount-colludingCount, 0, func(honest []modelRelay) {
-					canSignFirst, consentCount := canSignDraft(rule, all, honest, 0)
+					canSignFirst, consentCount := canSignProposal(rule, all, honest, 0)
 					if !canSignFirst {
 						return
 					}
 					sharesRelay := slices.ContainsFunc(honest, func(relay modelRelay) bool { return relay.isIncluded[0] && relay.isIncluded[1] })
 					isForbidden := sharesRelay || consentCount >= protocol.ComputeConsentQuorum(all) || 2*minIncludedCount > listedCount+colludingCount
-					if canSignSecond, _ := canSignDraft(rule, all, honest, 1); canSignSecond && isForbidden {
+					if canSignSecond, _ := canSignProposal(rule, all, honest, 1); canSignSecond && isForbidden {
 						violation = fmt.Errorf("both drafts are signed with %+v and the honest relays %+v", all, honest)
 					}
 				})

@@ -18,8 +18,8 @@ type Evidence struct {
 	Receipts []Signature `cbor:"receipts,omitempty"`
 	// Observations is indexed by collector, the tally first.
 	Observations []Observation `cbor:"observations,omitempty"`
-	// DraftSets has several elements if the tally's nodes have signed concurrently.
-	DraftSets []DraftSet `cbor:"draft_sets,omitempty"`
+	// PendingSets has several elements if the tally's nodes have signed concurrently.
+	PendingSets []PendingSet `cbor:"draft_sets,omitempty"`
 }
 
 // Inventory says which evidence a collector holds for one round. A digest is zero if its subject is absent.
@@ -36,8 +36,8 @@ type Inventory struct {
 	Receipts   KeeperSet
 	// Observations is a hash of the observations, or zero.
 	Observations uint64
-	// DraftSets is a hash of what the draft sets say or, with a result, of its late disputes. It is zero without any.
-	DraftSets uint64
+	// PendingSets is a hash of what the pending sets say or, with a result, of its late disputes. It is zero without any.
+	PendingSets uint64
 }
 
 // HasDescriptor reports whether the holder knows the round at all.
@@ -71,16 +71,16 @@ func (o Inventory) LacksRoster(other Inventory) bool {
 
 // Lacks reports whether the holder of other has evidence that the holder of o would adopt.
 func (o Inventory) Lacks(other Inventory, scope Scope) bool {
-	lacksDraftSets := other.DraftSets != 0 && other.DraftSets != o.DraftSets && other.Descriptor == o.Descriptor
+	lacksPendingSets := other.PendingSets != 0 && other.PendingSets != o.PendingSets && other.Descriptor == o.Descriptor
 	switch {
 	case o.HasResult():
 		lacksReceipts := other.Receipts&^o.Receipts != 0 && !scope.IsMajority(o.Receipts)
-		return other.Summary == o.Summary && lacksReceipts || lacksDraftSets
+		return other.Summary == o.Summary && lacksReceipts || lacksPendingSets
 	case other.HasResult() || other.Aborts&^o.Aborts != 0 || other.Observations != 0 && other.Observations != o.Observations:
 		return true
 	case scope.IsMajority(o.Aborts) || scope.IsMajority(other.Aborts):
 		return false
 	}
 	lacksVotes := o.Proposal == other.Proposal && other.Votes&^o.Votes != 0
-	return o.LacksDescriptor(other) || o.LacksRoster(other) || o.LacksProposal(other, scope.GetAllKeepers()) || lacksVotes || lacksDraftSets
+	return o.LacksDescriptor(other) || o.LacksRoster(other) || o.LacksProposal(other, scope.GetAllKeepers()) || lacksVotes || lacksPendingSets
 }

@@ -14,7 +14,7 @@ var ledgerMessageTypes = []reflect.Type{
 	reflect.TypeFor[*SyncResponse](),
 	reflect.TypeFor[*FetchRequest](),
 	reflect.TypeFor[*Evidence](),
-	reflect.TypeFor[*DraftSetRequest](),
+	reflect.TypeFor[*PendingSetRequest](),
 }
 
 // SyncRequest asks a collector for the inventories that changed after Cursor. The zero cursor asks for all.
@@ -128,8 +128,8 @@ type FetchRequest struct {
 	Roster codec.Digest `cbor:"roster,omitzero"`
 }
 
-// DraftSetRequest asks a keeper's node to store Set. The answer is Evidence with the node's own draft sets.
-type DraftSetRequest struct {
-	Round RoundID  `cbor:"round"`
-	Set   DraftSet `cbor:"set"`
+// PendingSetRequest asks a keeper's node to store Set. The answer is Evidence with the node's own pending sets.
+type PendingSetRequest struct {
+	Round RoundID    `cbor:"round"`
+	Set   PendingSet `cbor:"set"`
 }

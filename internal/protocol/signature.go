@@ -23,7 +23,7 @@ const (
 	purposeDescriptor  purpose = "descriptor"
 	purposeEnrollment  purpose = "enrollment"
 	purposeReport      purpose = "report"
-	purposeDraftSet    purpose = "draft-set"
+	purposePendingSet  purpose = "draft-set"
 	purposeProposal    purpose = "proposal"
 	purposeVote        purpose = "vote"
 	purposeRelease     purpose = "release"

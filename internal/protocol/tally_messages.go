@@ -185,8 +185,8 @@ type ProgressResponse struct {
 	ReachesKeepers bool `cbor:"reaches_keepers,omitempty"`
 	// Commitment is the one that the node shows to its relays, or zero.
 	Commitment Commitment `cbor:"commitment,omitzero"`
-	// DraftTime is when the node, as an active coordinator, expects to have a draft, in Unix milliseconds.
-	DraftTime int64 `cbor:"draft_time,omitempty"`
+	// ProposalTime is when the node, as an active coordinator, expects to have a pending proposal, in Unix milliseconds.
+	ProposalTime int64 `cbor:"draft_time,omitempty"`
 }
 
 // ResendRequest lists the included enrollments whose parts a keeper lacks. The answer is a Confirmation.

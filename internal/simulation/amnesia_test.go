@@ -13,14 +13,14 @@ import (
 var amnesiaSeedRange = flag.String("amnesia-seeds", "0:12", "`first:end` range of seeds of TestTallyAmnesiaGivesNoSecondMaskedSum")
 
 type amnesiaVariant struct {
-	// restartsKeepers erases their draft sets, with which the tally would avoid a second masked sum even without consents.
+	// restartsKeepers erases their pending sets, with which the tally would avoid a second masked sum even without consents.
 	restartsKeepers    bool
 	isolatesEveryRelay bool
 }
 
 // planAmnesia has the keepers hide the first proposal. Every node of the tally then returns with an empty disk, or with one
 // from before the report deadline, and an included relay may be gone. In some schedules some relays do not hear of that
-// proposal, and if the others are too few, the tally forgets a draft that has only their consents.
+// proposal, and if the others are too few, the tally forgets a pending proposal that has only their consents.
 func (s *simulator) planAmnesia(variant amnesiaVariant) {
 	s.setHorizon(1)
 	end, grace, tally := s.schedule.RoundDuration, s.schedule.ReportGrace, s.collectors[0]
@@ -87,12 +87,12 @@ func TestTallyAmnesiaGivesNoSecondMaskedSum(t *testing.T) {
 }
 
 // Of 7 relays, 5 must be included and 5 are a quorum. Relay 0 misses the deadline. Relays 1 and 2 are cut off after their reports,
-// so the draft has 4 consents when the tally loses its disks. Relay 0 is the first to return.
+// so the pending proposal has 4 consents when the tally loses its disks. Relay 0 is the first to return.
 func TestRestoredTallyRebuildsTheSetThatRelaysHaveConsentedTo(t *testing.T) {
 	for _, nodeCounts := range [][]int{{1, 1, 1}, {3, 3, 3}} {
 		// The second delay exceeds the grace period that follows the tally's outage.
 		for _, returnDelay := range []time.Duration{2 * time.Second, 14 * time.Second} {
-			s := runForgottenDraft(t, nodeCounts, returnDelay, false)
+			s := runForgottenProposal(t, nodeCounts, returnDelay, false)
 			if round := s.observations.rounds[0]; round.result == nil || len(round.result.Proposal.ListEnrollments()) != 6 {
 				t.Errorf("%s with nodeCounts %v and returnDelay %s is published: %t, expected a result of 6 relays", round, nodeCounts, returnDelay, round.result != nil)
 			}
@@ -101,13 +101,13 @@ func TestRestoredTallyRebuildsTheSetThatRelaysHaveConsentedTo(t *testing.T) {
 }
 
 func TestRestoredTallyRebuildsItsSetAfterARestartOfEveryKeeper(t *testing.T) {
-	if s := runForgottenDraft(t, []int{1, 1, 1}, 2*time.Second, true); s.observations.rounds[0].result == nil {
+	if s := runForgottenProposal(t, []int{1, 1, 1}, 2*time.Second, true); s.observations.rounds[0].result == nil {
 		t.Error("the round is lost, although every relay runs until the expiry")
 	}
 }
 
-// runForgottenDraft has relays 1 and 2 return returnDelay after the loss of the tally's disks.
-func runForgottenDraft(t *testing.T, nodeCounts []int, returnDelay time.Duration, restartsKeepers bool) *simulator {
+// runForgottenProposal has relays 1 and 2 return returnDelay after the loss of the tally's disks.
+func runForgottenProposal(t *testing.T, nodeCounts []int, returnDelay time.Duration, restartsKeepers bool) *simulator {
 	plan := func(s *simulator) {
 		s.setHorizon(1)
 		end, grace := s.schedule.RoundDuration, s.schedule.ReportGrace

@@ -35,13 +35,13 @@ func (t *Tally) checkBlockedRelays() (problems []node.Problem) {
 }
 
 // refuseIfBlocked answers the report of a relay in blocked_relays, and reports whether it does. A block comes too late for
-// a report that is in the sum, or in a draft set: the relays may have consented to that set, and then to no other.
+// a report that is in the sum, or in a pending set: the relays may have consented to that set, and then to no other.
 func (t *Tally) refuseIfBlocked(s *shard, relayIndex int, requested relayRecord, respond func(protocol.Message)) bool {
 	if !slices.Contains(t.listBlockedRelays(), s.c.roster.Relays[relayIndex].PublicKey) {
 		return false
 	}
 	known, _ := s.getRecord(relayIndex)
-	set := t.findDraftSet(s.c.round)
+	set := t.findPendingSet(s.c.round)
 	if known.isFinal() || set != nil && set.HasRelay(relayIndex) {
 		return false
 	}

@@ -82,8 +82,8 @@ func TestBlockAtOneNodeHoldsAtEveryNodeAndIsReportedAsADifference(t *testing.T) 
 	}
 }
 
-func TestRestoredTallyRebuildsADraftSetWithABlockedRelay(t *testing.T) {
-	f := newForgottenDraftFixture(t, 0xf0, keepSet)
+func TestRestoredTallyRebuildsAPendingSetWithABlockedRelay(t *testing.T) {
+	f := newForgottenSetFixture(t, 0xf0, keepSet)
 	f.blockRelays(0)
 	f.sendReports(0x7f)
 	f.advanceTo(f.runtime.Now().Add(2 * time.Second))

@@ -39,7 +39,7 @@ type collection struct {
 	// substituteSlots has one bit per node that reaches every keeper while this one does not.
 	substituteSlots atomic.Uint32
 	sequences       sequenceTable
-	// acceptsAnySet is set while this node takes records that contradict the round's draft set.
+	// acceptsAnySet is set while this node takes records that contradict the round's pending set.
 	acceptsAnySet atomic.Bool
 	// expectsReports is set while a relay waits for the grant of its report, or is using one.
 	expectsReports atomic.Bool

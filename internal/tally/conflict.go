@@ -60,7 +60,7 @@ func refuseUnstoredNotice(id protocol.RoundID) *protocol.Refusal {
 }
 
 func (t *Tally) storeConflict(id protocol.RoundID, descriptor codec.Digest, relayIndex int, isAwaited bool) (isStored bool) {
-	return t.draftSets.enqueue(id, protocol.DraftSet{Descriptor: descriptor, Conflicts: []int{relayIndex}}, isAwaited)
+	return t.pendingSets.enqueue(id, protocol.PendingSet{Descriptor: descriptor, Conflicts: []int{relayIndex}}, isAwaited)
 }
 
 // answerLateNotice records a late dispute, if the result of entry includes the relay peer.
@@ -102,9 +102,9 @@ func (c *collection) listConflictNotices() (relayIndexes []int) {
 	return relayIndexes
 }
 
-// listDisputed returns Proposal.Disputed for a draft, given the relays that have a conflict.
-func (c *collection) listDisputed(draft *protocol.Proposal, conflicts map[int]bool) (relayIndexes []int) {
-	for index, inclusion := range draft.Inclusions {
+// listDisputed returns Proposal.Disputed for a pending proposal, given the relays that have a conflict.
+func (c *collection) listDisputed(proposal *protocol.Proposal, conflicts map[int]bool) (relayIndexes []int) {
+	for index, inclusion := range proposal.Inclusions {
 		if inclusion == protocol.Included && conflicts[index] && c.round.AllowsDisputes() {
 			relayIndexes = append(relayIndexes, index)
 		}
@@ -115,11 +115,11 @@ func (c *collection) listDisputed(draft *protocol.Proposal, conflicts map[int]bo
 // amendProposal signs a proposal that has no vote again, with the disputes that have arrived since. The set and the masked sum stay,
 // so it needs no further consent. Keeper 0 votes for only one of the two.
 func (t *Tally) amendProposal(c *collection, entry *ledger.Entry) {
-	if entry.Proposal == nil || entry.Inventory.Votes != 0 || !entry.NeedsMasks() || len(entry.DraftSet.Conflicts) == 0 {
+	if entry.Proposal == nil || entry.Inventory.Votes != 0 || !entry.NeedsMasks() || len(entry.PendingSet.Conflicts) == 0 {
 		return
 	}
 	conflicts := map[int]bool{}
-	for _, relayIndex := range slices.Concat(entry.Proposal.Disputed, entry.DraftSet.Conflicts) {
+	for _, relayIndex := range slices.Concat(entry.Proposal.Disputed, entry.PendingSet.Conflicts) {
 		conflicts[relayIndex] = true
 	}
 	amended := *entry.Proposal
@@ -140,7 +140,7 @@ func (t *Tally) submitDeferredConflicts(c *collection, alarm *node.Alarm, timing
 	for _, relayIndex := range slices.Sorted(maps.Keys(c.deferredConflicts)) {
 		t.storeConflict(c.round.ID, c.round.Digest, relayIndex, false)
 		retry, s := c.deferredConflicts[relayIndex], c.findShard(relayIndex)
-		if s == nil || !t.ledger.IsCaughtUp(c.round.ID) || t.contradictsDraftSet(c, relayIndex, protocol.Conflicted) || !retry.Begin(alarm) {
+		if s == nil || !t.ledger.IsCaughtUp(c.round.ID) || t.contradictsPendingSet(c, relayIndex, protocol.Conflicted) || !retry.Begin(alarm) {
 			continue
 		}
 		finish := func(answer protocol.Message) {

@@ -21,7 +21,7 @@ func TestConflictExcludesRelayUnlessItHasReported(t *testing.T) {
 	c := newReportingCluster(t, 3)
 	notice := &protocol.ConflictNotice{Round: roundID}
 	c.sendReports(0x7f)
-	c.refuseDraftSets(1)
+	c.refusePendingSets(1)
 	answer := c.sendToNode(c.listRunningSlots(0)[1], 0, notice)
 	c.requireRefusalCode(answer, protocol.Unavailable)
 	assert.ExpectText(t, answer.(*protocol.Refusal).Reason, "the keepers have not stored this notice")

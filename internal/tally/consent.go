@@ -10,7 +10,7 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-// No process of the tally can know that no other has proposed: its disk may be an old one, and a copy may be running. A draft
+// No process of the tally can know that no other has proposed: its disk may be an old one, and a copy may be running. A pending proposal
 // is therefore signed only with the consent of the relays, each of which consents to one commitment per round.
 // See protocol.CountMissingConsents and journal/bugs/second-proposal-from-concurrent-tally.md.
 
@@ -22,8 +22,8 @@ const (
 
 // pendingProposal is the committed content of the proposal's register until it is signed. The tally's mutex guards it.
 type pendingProposal struct {
-	// draft is the encoding of proposal.
-	draft        []byte
+	// encoding is that of proposal.
+	encoding     []byte
 	proposal     *protocol.Proposal
 	commitment   protocol.Commitment
 	includedBits []byte
@@ -41,9 +41,9 @@ type pendingProposal struct {
 	isOverdue bool
 }
 
-func (c *collection) newPendingProposal(draft []byte) *pendingProposal {
-	p := &pendingProposal{draft: draft, proposal: new(protocol.Proposal), consentSet: newConsentSet(len(c.relays)), isChanged: true}
-	c.env.ExitOnError(codec.Decode(draft, p.proposal))
+func (c *collection) newPendingProposal(encoding []byte) *pendingProposal {
+	p := &pendingProposal{encoding: encoding, proposal: new(protocol.Proposal), consentSet: newConsentSet(len(c.relays)), isChanged: true}
+	c.env.ExitOnError(codec.Decode(encoding, p.proposal))
 	p.commitment = c.round.ComputeCommitment(c.env.Key, p.proposal)
 	p.includedBits = protocol.ListIncludedBits(p.proposal.Inclusions)
 	for _, relayIndex := range p.proposal.Disputed {
@@ -66,7 +66,7 @@ func (t *Tally) stepConsent(r *round, alarm *node.Alarm, timing ledger.Timing) {
 				state.pending.conflicts[relayIndex] = true
 			}
 		}
-		if set := t.findDraftSet(c.round); set != nil {
+		if set := t.findPendingSet(c.round); set != nil {
 			for _, relayIndex := range set.Conflicts {
 				state.pending.conflicts[relayIndex] = true
 			}
@@ -81,8 +81,8 @@ func (t *Tally) pollApproval(r *round, alarm *node.Alarm, timing ledger.Timing) 
 	// A tally that loses its disks between the consent and keeper 0's copy of the proposal can only propose the same set.
 	// Once a sibling has shown the commitment here, waiting protects nothing, and only this node may reach all the others.
 	if p.firstPoll.IsZero() && r.consents.offered != p.commitment {
-		set := protocol.DraftSet{Descriptor: c.round.Digest, Relays: p.includedBits, Conflicts: p.proposal.Disputed}
-		if !t.ledger.GetPeerStatus(c.round.Network.Keepers[0].PublicKey).IsReachable || !t.draftSets.enqueue(r.id, set, true) {
+		set := protocol.PendingSet{Descriptor: c.round.Digest, Relays: p.includedBits, Conflicts: p.proposal.Disputed}
+		if !t.ledger.GetPeerStatus(c.round.Network.Keepers[0].PublicKey).IsReachable || !t.pendingSets.enqueue(r.id, set, true) {
 			return
 		}
 	}

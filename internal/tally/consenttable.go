@@ -97,12 +97,12 @@ func (t *Tally) pushConsents(r *round, slot int, sibling *protocol.ProgressRespo
 	requestNode(t, slot, request, timeout, func(*protocol.ConsentResponse, error) {})
 }
 
-func (t *Tally) describeDraft(c *collection, response *protocol.ProgressResponse) {
+func (t *Tally) addProposalProgress(c *collection, response *protocol.ProgressResponse) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if r := t.findRound(c.round.ID); r != nil && r.collection == c {
 		response.Commitment = r.consents.offered
-		response.DraftTime = max(r.coordinator.draftTime.UnixMilli(), 0)
+		response.ProposalTime = max(r.coordinator.proposalTime.UnixMilli(), 0)
 	}
 }
 

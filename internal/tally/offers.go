@@ -11,7 +11,7 @@ import (
 // stepOffers asks the keepers for a signed proposal once per SyncInterval while this node lacks reports or consents for its own.
 func (t *Tally) stepOffers(r *round, alarm *node.Alarm, timing ledger.Timing) {
 	state := &r.coordinator
-	isWaiting := state.pending != nil || !state.extendedDeadline.IsZero() || state.snapshot != nil && state.snapshot.awaitsDraftSet
+	isWaiting := state.pending != nil || !state.extendedDeadline.IsZero() || state.snapshot != nil && state.snapshot.awaitsPendingSet
 	if !isWaiting || state.lastOfferPoll.IsZero() {
 		state.lastOfferPoll = alarm.Now
 	} else if alarm.PollElapsed(state.lastOfferPoll, timing.SyncInterval) {

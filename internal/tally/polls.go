@@ -35,17 +35,17 @@ func (t *Tally) updateCommitmentPolls() {
 		entry := t.ledger.Get(r.id)
 		isAnnounced := r.consents.isOffered() && t.announcer.dueCount == 0
 		if r.collection != nil && entry != nil && entry.NeedsMasks() && entry.Proposal == nil && !isAnnounced {
-			polls.times = append(polls.times, t.listDraftTimes(r)...)
+			polls.times = append(polls.times, t.listProposalTimes(r)...)
 		}
 	}
 	t.announcer.commitmentPolls.Store(polls)
 }
 
-// listDraftTimes returns the latest draftTime of each coordinator. Without any, it returns the scheduled deadline or this node's return.
-func (t *Tally) listDraftTimes(r *round) []time.Time {
-	times := []time.Time{r.coordinator.draftTime}
+// listProposalTimes returns the latest proposalTime of each coordinator. Without any, it returns the scheduled deadline or this node's return.
+func (t *Tally) listProposalTimes(r *round) []time.Time {
+	times := []time.Time{r.coordinator.proposalTime}
 	for index := range r.progress.siblings {
-		times = append(times, r.progress.siblings[index].draftTime)
+		times = append(times, r.progress.siblings[index].proposalTime)
 	}
 	if times = slices.DeleteFunc(times, time.Time.IsZero); len(times) > 0 {
 		return times
@@ -53,9 +53,9 @@ func (t *Tally) listDraftTimes(r *round) []time.Time {
 	return []time.Time{findLatest(r.collection.round.GetReportDeadline(), t.getReturnTime())}
 }
 
-// expectDraft sets draftTime to deadline or, if that has passed, to when the coordinator has first found so.
-func (state *coordinator) expectDraft(deadline, now time.Time) {
-	if deadline.After(now) || state.draftTime.IsZero() || state.draftTime.After(now) {
-		state.draftTime = findLatest(deadline, now)
+// expectProposal sets proposalTime to deadline or, if that has passed, to when the coordinator has first found so.
+func (state *coordinator) expectProposal(deadline, now time.Time) {
+	if deadline.After(now) || state.proposalTime.IsZero() || state.proposalTime.After(now) {
+		state.proposalTime = findLatest(deadline, now)
 	}
 }

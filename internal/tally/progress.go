@@ -64,8 +64,8 @@ type siblingProgress struct {
 	silence        silence
 	// serviceStart is that of the latest answer that had one, and serviceConfirmedAt when its request was sent.
 	serviceStart, serviceConfirmedAt time.Time
-	// draftTime is the latest that the node has announced, or zero.
-	draftTime time.Time
+	// proposalTime is the latest that the node has announced, or zero.
+	proposalTime time.Time
 	// reachedKeepersAt is when the latest poll was sent, if the node has answered that it reaches every keeper.
 	reachedKeepersAt time.Time
 	// joinedReturn is the node's ReachableSince as of the latest poll that it has answered as a voter of all its registers.
@@ -133,8 +133,8 @@ func (t *Tally) stepProgress(r *round, entry *ledger.Entry, alarm *node.Alarm, t
 				c.mergeResidues(response.Residues)
 				c.recordDelay(time.UnixMilli(response.LastDelay))
 				c.mergeSequences(response.Sequences)
-				if response.DraftTime != 0 {
-					sibling.draftTime = time.UnixMilli(response.DraftTime)
+				if response.ProposalTime != 0 {
+					sibling.proposalTime = time.UnixMilli(response.ProposalTime)
 				}
 				t.pushConsents(r, slot, response, timing.SyncTimeout)
 				if response.IsJoining {
@@ -233,7 +233,7 @@ func (t *Tally) getSharedFlags(c *collection) ([]relayFlags, codec.Digest) {
 
 func (t *Tally) answerProgress(c *collection, request *protocol.ProgressRequest) *protocol.ProgressResponse {
 	response := &protocol.ProgressResponse{IsJoining: c.isJoining(), ReachesKeepers: t.reachesKeepers(c.round), Sequences: c.encodeSequences()}
-	t.describeDraft(c, response)
+	t.addProposalProgress(c, response)
 	for _, sibling := range t.listSiblings() {
 		if sibling.IsReachable {
 			response.ReachableSlots |= 1 << sibling.Slot

@@ -25,7 +25,7 @@ const (
 
 // coordinator is this node's volatile state on the way to a round's proposal:
 //
-//	read the shards -> at the deadline, if the thresholds hold, close them -> store the draft -> consent -> store the approval -> sign
+//	read the shards -> at the deadline, if the thresholds hold, close them -> store the pending proposal -> consent -> store the approval -> sign
 //
 // A node that takes over starts from the beginning, and finds what an earlier one has closed or written.
 type coordinator struct {
@@ -39,22 +39,22 @@ type coordinator struct {
 	extendedDeadline time.Time
 	// retryDeadline is set once per outage, when the shards could first be closed.
 	retryDeadline time.Time
-	// draftSetDeadline ends the wait for the reports of an earlier draft.
-	draftSetDeadline time.Time
+	// pendingSetDeadline ends the wait for the reports of an earlier pending proposal.
+	pendingSetDeadline time.Time
 	// lastJoinWait is when this node was last seen catching up or waiting to join a register.
 	lastJoinWait time.Time
 	// lastRecordLoss is when a scan last found that a shard has lost records. Their relays need time to report again.
 	lastRecordLoss time.Time
 	// deadline is the one at which this node has begun to close the shards.
 	deadline time.Time
-	// draftTime is when this node expects to have a draft. It is zero unless isActive is set.
-	draftTime time.Time
-	update    node.Retry
+	// proposalTime is when this node expects to have a pending proposal. It is zero unless isActive is set.
+	proposalTime time.Time
+	update       node.Retry
 	// hasBallot is set once an update of the proposal's register has ended, so that the next needs no preparation.
 	hasBallot bool
 	// lastOfferPoll is when the keepers were last asked for a proposal of another run, or there was last no need.
 	lastOfferPoll time.Time
-	// pending is set once this node has read a committed draft.
+	// pending is set once this node has read a committed pending proposal.
 	pending *pendingProposal
 }
 
@@ -98,11 +98,11 @@ func (t *Tally) stepCoordinator(r *round, entry *ledger.Entry, alarm *node.Alarm
 		t.updateProposal(r, isClosed && !hasProposal, timing)
 	}
 	if hasProposal || isClosed {
-		state.expectDraft(time.Time{}, alarm.Now)
+		state.expectProposal(time.Time{}, alarm.Now)
 		return
 	}
-	if latest != nil && latest.awaitsDraftSet {
-		deadline = findLatest(deadline, state.draftSetDeadline)
+	if latest != nil && latest.awaitsPendingSet {
+		deadline = findLatest(deadline, state.pendingSetDeadline)
 	}
 	if !isOutageOver || c.isWaitingForKeeper() {
 		state.retryDeadline = time.Time{}
@@ -112,7 +112,7 @@ func (t *Tally) stepCoordinator(r *round, entry *ledger.Entry, alarm *node.Alarm
 		}
 		deadline = findLatest(deadline, state.retryDeadline)
 	}
-	state.expectDraft(deadline, alarm.Now)
+	state.expectProposal(deadline, alarm.Now)
 	isDeadlineDue := isOutageOver && alarm.PollDeadline(deadline)
 	if s := state.scan; s != nil && s.closes && !s.isComplete && !isDeadlineDue {
 		// An outage has moved the deadline. The shards that are still open may have lost reports that no scan has seen.
@@ -128,7 +128,7 @@ func (t *Tally) stepCoordinator(r *round, entry *ledger.Entry, alarm *node.Alarm
 }
 
 // countCompletedSteps counts what this node's replicas have accepted from any coordinator: the closing of each shard, the
-// draft and its approval.
+// pending proposal and its approval.
 func (c *collection) countCompletedSteps() (stepCount int) {
 	for _, s := range c.shards {
 		if s != nil && s.isReplicaClosed() {
@@ -194,7 +194,7 @@ func (t *Tally) chooseScan(r *round, deadline time.Time, isDeadlineDue bool, ala
 func (t *Tally) finishScan(c *collection, state *coordinator, s *scan, timing ledger.Timing) {
 	latest, err := c.buildSnapshot(s)
 	t.env.ExitOnError(err)
-	latest.compareWithDraftSet(t.findDraftSet(c.round))
+	latest.compareWithPendingSet(t.findPendingSet(c.round))
 	latest.duration = t.env.Now().Sub(s.start)
 	if latest.shortfall == nil && t.env.Now().Before(c.round.GetReportDeadline()) {
 		t.sendForecast(c, latest, timing)
@@ -208,8 +208,8 @@ func (t *Tally) finishScan(c *collection, state *coordinator, s *scan, timing le
 		if isOpen := !latest.isFinal && !s.closes; isOpen && hasTime && state.extendedDeadline.IsZero() {
 			latest.shortfall = roleShortfall
 		}
-		if latest.awaitsDraftSet && (state.snapshot == nil || !state.snapshot.awaitsDraftSet) {
-			t.env.Logger.Warn("waiting for the reports of an earlier draft, to which relays may have consented", "round", c.round.ID, "until", state.draftSetDeadline)
+		if latest.awaitsPendingSet && (state.snapshot == nil || !state.snapshot.awaitsPendingSet) {
+			t.env.Logger.Warn("waiting for the reports of an earlier draft, to which relays may have consented", "round", c.round.ID, "until", state.pendingSetDeadline)
 		}
 		state.scan, state.snapshot = nil, latest
 		if latest.hasLostRecords {
@@ -241,42 +241,42 @@ func (t *Tally) sendForecast(c *collection, latest *snapshot, timing ledger.Timi
 	}
 }
 
-// updateProposal reads the proposal's register and, if isDrafting is set, writes a draft to it while it is empty. The
+// updateProposal reads the proposal's register and, if isProposing is set, writes a pending proposal to it while it is empty. The
 // head is written once, and only its committed content is offered to the relays, so the nodes do not split their consent.
-func (t *Tally) updateProposal(r *round, isDrafting bool, timing ledger.Timing) {
+func (t *Tally) updateProposal(r *round, isProposing bool, timing ledger.Timing) {
 	c, state := r.collection, &r.coordinator
 	latest, deadline := state.snapshot, state.deadline
 	var enrolled []relayFlags
-	if isDrafting {
+	if isProposing {
 		enrolled = t.mergeProgress(r, timing)
 	}
 	blocked := t.listBlockedRelays()
-	var draft []byte
+	var encoding []byte
 	c.proposal.Update(func(current register.Value) (register.Value, bool) {
-		if len(current.Head) > 0 || !isDrafting {
+		if len(current.Head) > 0 || !isProposing {
 			return current, false
 		}
-		if draft == nil {
-			draft = codec.Encode(c.draftProposal(latest, enrolled, blocked, deadline))
+		if encoding == nil {
+			encoding = codec.Encode(c.buildProposal(latest, enrolled, blocked, deadline))
 		}
-		return register.Value{Head: draft}, true
+		return register.Value{Head: encoding}, true
 	}, func(committed register.Value, err error) { t.adoptProposalRegister(r, c, committed, err, timing) })
 }
 
 // commitProposal writes the final list of disputed relays to the log of the proposal's register, unless it has one. A
-// draft with that list needs no further consent, and every node signs the same bytes.
+// pending proposal with that list needs no further consent, and every node signs the same bytes.
 func (t *Tally) commitProposal(r *round, timing ledger.Timing) {
 	c, p := r.collection, r.coordinator.pending
 	isApproved, approval := p.isApproved, codec.Encode(c.listDisputed(p.proposal, p.conflicts))
 	c.proposal.Update(func(current register.Value) (register.Value, bool) {
-		if !isApproved || len(current.ReadLog()) > 0 || len(current.Head) > 0 && !bytes.Equal(current.Head, p.draft) {
+		if !isApproved || len(current.ReadLog()) > 0 || len(current.Head) > 0 && !bytes.Equal(current.Head, p.encoding) {
 			return current, false
 		}
-		return register.Value{Head: p.draft}.Append(approval), true
+		return register.Value{Head: p.encoding}.Append(approval), true
 	}, func(committed register.Value, err error) { t.adoptProposalRegister(r, c, committed, err, timing) })
 }
 
-// adoptProposalRegister ends an update of the proposal's register, and signs its draft if that is approved.
+// adoptProposalRegister ends an update of the proposal's register, and signs its pending proposal if that is approved.
 func (t *Tally) adoptProposalRegister(r *round, c *collection, committed register.Value, err error, timing ledger.Timing) {
 	var pending *pendingProposal
 	approval := committed.ReadLog()
@@ -298,7 +298,7 @@ func (t *Tally) adoptProposalRegister(r *round, c *collection, committed registe
 	defer t.mutex.Unlock()
 	if state := &r.coordinator; r.collection == c {
 		state.update.End(t.env, err, timing.SyncInterval)
-		if pending != nil && (state.pending == nil || !bytes.Equal(state.pending.draft, pending.draft)) {
+		if pending != nil && (state.pending == nil || !bytes.Equal(state.pending.encoding, pending.encoding)) {
 			state.pending = pending
 		}
 		state.hasBallot, r.closing.isActive = true, r.closing.isActive || len(approval) > 0
@@ -306,9 +306,9 @@ func (t *Tally) adoptProposalRegister(r *round, c *collection, committed registe
 	t.env.Wake()
 }
 
-// draftProposal returns the unsigned proposal for a snapshot of closed shards. deadline is zero if another node or run
+// buildProposal returns the unsigned proposal for a snapshot of closed shards. deadline is zero if another node or run
 // has closed them.
-func (c *collection) draftProposal(closed *snapshot, flags []relayFlags, blocked []identity.PublicKey, deadline time.Time) *protocol.Proposal {
+func (c *collection) buildProposal(closed *snapshot, flags []relayFlags, blocked []identity.PublicKey, deadline time.Time) *protocol.Proposal {
 	if deadline.IsZero() {
 		deadline = findLatest(closed.start, c.round.GetReportDeadline())
 	}

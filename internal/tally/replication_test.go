@@ -267,7 +267,7 @@ func TestPartsThatAKeeperLacksComeFromAnyNodeOrTheRelay(t *testing.T) {
 	c.requireTotal(0xff)
 }
 
-func TestNodeThatTakesOverSignsTheSameDraft(t *testing.T) {
+func TestNodeThatTakesOverSignsTheSameProposal(t *testing.T) {
 	c := newCluster(t, 3)
 	drafts := map[codec.Digest]bool{}
 	c.onRequest = func(_ int, message protocol.Message) protocol.Message {

@@ -75,7 +75,7 @@ func (t *Tally) findEarlyAnswer(s *shard, relayIndex int, requested relayRecord)
 	if known.isFinal() && known.merge(requested) == known && !isRepetitionNeeded || isClosed || !entry.NeedsMasks() {
 		return c.answerWithRecord(requested, known)
 	}
-	if t.contradictsDraftSet(c, relayIndex, requested.inclusion) {
+	if t.contradictsPendingSet(c, relayIndex, requested.inclusion) {
 		return protocol.Refuse(protocol.Unavailable, "round %s has had a draft that this request would change, and the tally is rebuilding it", c.round.ID)
 	}
 	if refusal := s.refuseWithoutMajority(); refusal != nil {

@@ -62,8 +62,8 @@ type snapshot struct {
 	// isFinal is set if no relay can report any more, and sum is allocated if every shard is closed.
 	isFinal bool
 	sum     vector.Vector
-	// awaitsDraftSet is set if the shards are open, and differ from the set of an earlier draft.
-	awaitsDraftSet bool
+	// awaitsPendingSet is set if the shards are open, and differ from the set of an earlier pending proposal.
+	awaitsPendingSet bool
 	// hasLostRecords is set if a shard lacks a record of the previous scan, as after the loss of two of its disks.
 	hasLostRecords bool
 	// shortfall says why the included set cannot be proposed.

@@ -39,7 +39,7 @@ type Tally struct {
 	buffers     operationBuffers
 	pacer       register.Pacer
 	outages     outageDetector
-	draftSets   draftSetWriter
+	pendingSets pendingSetWriter
 	uploads     *grant.Queue
 	// extraTimeout bounds protocol.Status.ExtraTimeout, as of the latest Step.
 	extraTimeout atomic.Int64
@@ -109,7 +109,7 @@ func (t *Tally) Step() time.Time {
 	t.stepOutageDetector(timing)
 	roundCount := len(t.rounds)
 	t.rounds = slices.DeleteFunc(t.rounds, func(r *round) bool { return !t.stepRound(r, alarm, timing) })
-	t.stepDraftSetWriter(alarm, timing)
+	t.stepPendingSetWriter(alarm, timing)
 	t.stepCleanup(len(t.rounds) < roundCount)
 	if !t.isSuperseded.Load() {
 		t.stepDescriber(alarm, timing)
@@ -135,7 +135,7 @@ func (t *Tally) stepRound(r *round, alarm *node.Alarm, timing ledger.Timing) boo
 	if !t.isSuperseded.Load() {
 		if r.collection != nil {
 			t.forwardParts(r.collection, entry, alarm, timing)
-			t.stepDraftSet(r, alarm, timing)
+			t.stepPendingSet(r, alarm, timing)
 			t.submitDeferredConflicts(r.collection, alarm, timing)
 			t.stepCoordinator(r, entry, alarm, timing)
 			t.amendProposal(r.collection, entry)

@@ -10,4 +10,4 @@
 
 **Cost.** After a late outage, relays outside the draft set are refused for up to a quarter of a grace period.
 
-**Test.** `TestKeeperOutageExtendsTheWaitForTheDraftSet`.
+**Test.** `TestKeeperOutageExtendsTheWaitForThePendingSet`.

@@ -12,4 +12,4 @@
 
 **Second attempt.** Only the copy of an included relay retried until the signature. A copy that stopped for good, or was told that the set lacked its relay, was still forgotten with the tally's disks.
 
-**Test.** `TestDraftSetKeepsAConflictNotice`, `TestConflictNoticeFlagsARelayOfTheDraftSet`, `TestNoticeAndConsentAwaitHalfOfTheKeepers`, `TestConflictNoticeOutlivesItsSenderAndTheTally`.
+**Test.** `TestPendingSetKeepsAConflictNotice`, `TestConflictNoticeFlagsARelayOfThePendingSet`, `TestNoticeAndConsentAwaitHalfOfTheKeepers`, `TestConflictNoticeOutlivesItsSenderAndTheTally`.

@@ -60,7 +60,7 @@ type relay struct {
 // relayCount is the least that a roster allows.
 const relayCount = 4
 
-// minKeeperCountWithPause leaves a majority to store the draft set while one keeper is paused.
+// minKeeperCountWithPause leaves a majority to store the pending set while one keeper is paused.
 const minKeeperCountWithPause = 3
 
 func startFixture(t *testing.T, publishTimeout time.Duration, keeperNodeCount int) *fixture {

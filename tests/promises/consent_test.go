@@ -13,7 +13,7 @@ import (
 // Messages of the tally's log.
 const (
 	extensionMessage      = "extending the report deadline"
-	draftMessage          = "asking the relays for their consent"
+	consentMessage        = "asking the relays for their consent"
 	proposalMessage       = "proposing the included set"
 	missingConsentMessage = "the proposal lacks the relays' consent"
 )
@@ -30,7 +30,7 @@ var consentScenarios = []scenario{
 	newConsentScenario("consents_of_excluded_relays", expectExcluded(3, 4), 0, fault{5, "relay-3", record.Kill, 1}, fault{5, "relay-4", record.Kill, 1}),
 	newForgottenProposalScenario("proposal_forgotten_by_wipe", record.Wipe),
 	newForgottenProposalScenario("proposal_forgotten_by_rollback", record.Rollback),
-	// The draft lacks relay 3 and has 4 consents when the tally loses its disk. Relay 3 is the first to return.
+	// The pending proposal lacks relay 3 and has 4 consents when the tally loses its disk. Relay 3 is the first to return.
 	newScenario("consents_outlive_the_tally", []expectation{expectExcluded(3)},
 		fault{19.5, "relay-3", record.Partition, 14.5}, fault{25, "relay-1", record.Partition, 14}, fault{25, "relay-2", record.Partition, 14},
 		fault{25, "relay-4", record.Partition, 14}, fault{33, "tally", record.Wipe, 1},
@@ -94,7 +94,7 @@ func (r *run) checkTallyLogs() {
 			r.writer.AppendFailure("expected", "the tally has logged %q %d times for the first round, expected %d", message, count, expectedCount)
 		}
 	}
-	for message, seconds := range map[string]float64{draftMessage: r.scenario.draftLimitSeconds, proposalMessage: r.scenario.proposalLimitSeconds} {
+	for message, seconds := range map[string]float64{consentMessage: r.scenario.consentLimitSeconds, proposalMessage: r.scenario.proposalLimitSeconds} {
 		limit := r.setup.FirstRound.Add(r.scenario.scaleSeconds(seconds))
 		if times := r.listTallyLogTimes(message); seconds > 0 && !slices.ContainsFunc(times, limit.After) {
 			r.writer.AppendFailure("expected", "the tally has logged %q for the first round at %v, expected before %s", message, times, limit)

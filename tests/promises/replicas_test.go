@@ -100,12 +100,12 @@ func newConfirmedReportScenario(nodeIndex int) scenario {
 			s.faults = append(s.faults, fault{25, record.FormatRelayName(index), record.Partition, 24})
 		}
 	}
-	s.tallyLogCounts, s.draftLimitSeconds = map[string]int{extensionMessage: 0}, 25+24
+	s.tallyLogCounts, s.consentLimitSeconds = map[string]int{extensionMessage: 0}, 25+24
 	return s.setTallyNodeCount(replicaCount)
 }
 
 // newDestroyedRelaysScenario destroys a node of the tally, and every relay, once their reports are confirmed. The round
-// lacks all consents, and its reason must show that the draft has every report.
+// lacks all consents, and its reason must show that the pending proposal has every report.
 func newDestroyedRelaysScenario(nodeIndex int) scenario {
 	s := newScenario(fmt.Sprint("confirmed_reports_outlive_every_relay_and_node_", nodeIndex), []expectation{noResult},
 		failNodes(25, "tally", record.Wipe, permanent, nodeIndex)...)
@@ -126,7 +126,7 @@ func newReportBurstScenario(nodeIndex int, offset float64) scenario {
 		fault{offset, "relay-1", record.Wipe, permanent}, fault{offset, "relay-2", record.Wipe, permanent},
 		fault{offset, "relay-3", record.Partition, 28}, fault{offset, "relay-4", record.Partition, 28},
 	)
-	s.tallyLogCounts, s.draftLimitSeconds = map[string]int{extensionMessage: 0}, offset+28
+	s.tallyLogCounts, s.consentLimitSeconds = map[string]int{extensionMessage: 0}, offset+28
 	return s.setTallyNodeCount(replicaCount)
 }
 

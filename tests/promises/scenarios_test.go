@@ -45,8 +45,8 @@ type scenario struct {
 	tallyOpenFileLimit int
 	// tallyLogCounts holds, by message, how many lines on the first round the tally's nodes must log together.
 	tallyLogCounts map[string]int
-	// draftLimitSeconds, unless it is zero, is the offset before which the tally must have fixed the first round's set.
-	draftLimitSeconds float64
+	// consentLimitSeconds, unless it is zero, is the offset before which the tally must have fixed the first round's set.
+	consentLimitSeconds float64
 	// proposalLimitSeconds is that for the signature of the proposal.
 	proposalLimitSeconds float64
 	// reasonClauses holds substrings that every final reason of the first round must have.

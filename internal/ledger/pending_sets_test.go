@@ -11,21 +11,21 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-func TestConcurrentDraftSetsOfTheTallysNodesAreCombined(t *testing.T) {
+func TestConcurrentPendingSetsOfTheTallysNodesAreCombined(t *testing.T) {
 	c := newCluster(t, 3)
 	round := c.peers.BuildRound(t, roundID)
 	assert.RequireNoError(t, c.nodes[0].Merge(&protocol.Evidence{Round: roundID, Descriptor: &round.Signed}))
 	c.runFor(3 * time.Second)
 	storedCount := 0
 	for slot, n := range c.nodes[:3] {
-		n.StoreDraftSet(roundID, protocol.DraftSet{Descriptor: round.Digest, Conflicts: []int{slot}}, func(err error) {
+		n.StorePendingSet(roundID, protocol.PendingSet{Descriptor: round.Digest, Conflicts: []int{slot}}, func(err error) {
 			assert.RequireNoError(t, err)
 			storedCount++
 		})
 	}
 	c.runFor(3 * time.Second)
 	for _, n := range c.nodes {
-		if conflicts := n.Get(roundID).DraftSet.Conflicts; storedCount != 3 || !slices.Equal(conflicts, []int{0, 1, 2}) {
+		if conflicts := n.Get(roundID).PendingSet.Conflicts; storedCount != 3 || !slices.Equal(conflicts, []int{0, 1, 2}) {
 			t.Errorf("%s has the conflicts %d after %d writes, expected all of 3", n.address, conflicts, storedCount)
 		}
 	}
@@ -35,11 +35,11 @@ func TestLateDisputeOfACachedRoundSurvivesARestartAndReachesAnEmptyNode(t *testi
 	f := newCacheFixture(t, cacheBatchSize)
 	expected, err := f.source.ReadResult(roundID)
 	assert.RequireNoError(t, err)
-	sets := []protocol.DraftSet{{Descriptor: f.source.LoadIncludedSet(roundID).Descriptor, Conflicts: []int{-1, 3, nodetest.RelayCount}}}
-	f.source.Get(roundID).SignDraftSet(f.peers.GetKeeperKey(0), &sets[0])
-	assert.ExpectError(t, f.source.Merge(&protocol.Evidence{Round: roundID, DraftSets: sets}), "signature")
-	f.source.Get(roundID).SignDraftSet(f.peers.GetTallyKey(), &sets[0])
-	f.mergeEvidence(&protocol.Evidence{Round: roundID, DraftSets: sets})
+	sets := []protocol.PendingSet{{Descriptor: f.source.LoadIncludedSet(roundID).Descriptor, Conflicts: []int{-1, 3, nodetest.RelayCount}}}
+	f.source.Get(roundID).SignPendingSet(f.peers.GetKeeperKey(0), &sets[0])
+	assert.ExpectError(t, f.source.Merge(&protocol.Evidence{Round: roundID, PendingSets: sets}), "signature")
+	f.source.Get(roundID).SignPendingSet(f.peers.GetTallyKey(), &sets[0])
+	f.mergeEvidence(&protocol.Evidence{Round: roundID, PendingSets: sets})
 	f.catchUp(f.reopenLedger())
 	empty := openCollector(f.peers, nodetest.NewStore())
 	f.catchUp(empty)

@@ -13,41 +13,41 @@ import (
 // Draft sets are evidence, so they outlive the tally's disks. With a result, an entry keeps only those with a late dispute: the
 // conflict of a relay that the result includes and does not flag. See journal/draft-sets-as-evidence.md.
 
-// maxDraftSetCount bounds a record. Each node of the tally signs only sets that cover all that it knows.
-const maxDraftSetCount = 2 * network.MaxTallyNodeCount
+// maxPendingSetCount bounds a record. Each node of the tally signs only sets that cover all that it knows.
+const maxPendingSetCount = 2 * network.MaxTallyNodeCount
 
-// mergeDraftSets adds the received sets that say something new about an entry without a result.
-func mergeDraftSets(entry *Entry, received []protocol.DraftSet) error {
+// mergePendingSets adds the received sets that say something new about an entry without a result.
+func mergePendingSets(entry *Entry, received []protocol.PendingSet) error {
 	for _, set := range received {
-		if set.Descriptor != entry.Round.Digest || entry.DraftSet.Covers(set) {
+		if set.Descriptor != entry.Round.Digest || entry.PendingSet.Covers(set) {
 			continue
 		}
-		if err := addDraftSet(entry, set); err != nil {
+		if err := addPendingSet(entry, set); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func addDraftSet(entry *Entry, set protocol.DraftSet) error {
-	if err := entry.VerifyDraftSet(&set); err != nil {
+func addPendingSet(entry *Entry, set protocol.PendingSet) error {
+	if err := entry.VerifyPendingSet(&set); err != nil {
 		return err
 	}
-	kept := slices.DeleteFunc(slices.Clone(entry.DraftSets), set.Covers)
-	if len(kept) >= maxDraftSetCount {
-		return fmt.Errorf("round %s has more than %d draft sets", entry.ID, maxDraftSetCount)
+	kept := slices.DeleteFunc(slices.Clone(entry.PendingSets), set.Covers)
+	if len(kept) >= maxPendingSetCount {
+		return fmt.Errorf("round %s has more than %d draft sets", entry.ID, maxPendingSetCount)
 	}
-	entry.setDraftSets(append(kept, set))
+	entry.setPendingSets(append(kept, set))
 	return nil
 }
 
-func (e *Entry) setDraftSets(sets []protocol.DraftSet) {
-	e.DraftSets = sets
-	e.DraftSet = protocol.CombineDraftSets(sets...)
+func (e *Entry) setPendingSets(sets []protocol.PendingSet) {
+	e.PendingSets = sets
+	e.PendingSet = protocol.CombinePendingSets(sets...)
 }
 
 // mergeLateDisputes adds the received sets that have a new late dispute. proposal is that of the entry's result.
-func mergeLateDisputes(entry *Entry, proposal *protocol.Proposal, received []protocol.DraftSet) error {
+func mergeLateDisputes(entry *Entry, proposal *protocol.Proposal, received []protocol.PendingSet) error {
 	isIrrelevant := func(relayIndex int) bool {
 		isListed := relayIndex >= 0 && relayIndex < len(proposal.Inclusions)
 		_, isFlagged := slices.BinarySearch(proposal.Disputed, relayIndex)
@@ -59,7 +59,7 @@ func mergeLateDisputes(entry *Entry, proposal *protocol.Proposal, received []pro
 		if set.Descriptor != proposal.Descriptor || len(added) == 0 {
 			continue
 		}
-		if err := addDraftSet(entry, set); err != nil {
+		if err := addPendingSet(entry, set); err != nil {
 			return err
 		}
 		added = append(added, entry.LateDisputes...)
@@ -72,7 +72,7 @@ func mergeLateDisputes(entry *Entry, proposal *protocol.Proposal, received []pro
 // mergeIntoResult is Merge for an entry that has a result.
 func (l *Ledger) mergeIntoResult(evidence *protocol.Evidence) error {
 	var proposal *protocol.Proposal
-	if len(evidence.DraftSets) > 0 {
+	if len(evidence.PendingSets) > 0 {
 		result := l.loadResult(evidence.Round)
 		if result == nil {
 			return ErrCatchingUp
@@ -83,34 +83,34 @@ func (l *Ledger) mergeIntoResult(evidence *protocol.Evidence) error {
 		if !entry.Inventory.HasResult() {
 			return ErrCatchingUp
 		}
-		return errors.Join(mergeReceipts(entry, evidence), mergeLateDisputes(entry, proposal, evidence.DraftSets))
+		return errors.Join(mergeReceipts(entry, evidence), mergeLateDisputes(entry, proposal, evidence.PendingSets))
 	})
 }
 
-// HandleDraftSet stores the set of request, and returns the answer.
-func (l *Ledger) HandleDraftSet(request *protocol.DraftSetRequest) protocol.Message {
-	if err := l.Merge(&protocol.Evidence{Round: request.Round, DraftSets: []protocol.DraftSet{request.Set}}); err != nil {
+// HandlePendingSet stores the set of request, and returns the answer.
+func (l *Ledger) HandlePendingSet(request *protocol.PendingSetRequest) protocol.Message {
+	if err := l.Merge(&protocol.Evidence{Round: request.Round, PendingSets: []protocol.PendingSet{request.Set}}); err != nil {
 		return protocol.Refuse(protocol.Rejected, "%v", err)
 	}
 	entry := l.Get(request.Round)
-	if entry == nil || entry.NeedsMasks() && !entry.DraftSet.Covers(request.Set) {
+	if entry == nil || entry.NeedsMasks() && !entry.PendingSet.Covers(request.Set) {
 		return protocol.Refuse(protocol.Unavailable, "this node lacks descriptor %.16s of round %s", request.Set.Descriptor, request.Round)
 	}
-	return &protocol.Evidence{Round: entry.ID, DraftSets: slices.DeleteFunc(slices.Clone(entry.DraftSets), request.Set.Covers)}
+	return &protocol.Evidence{Round: entry.ID, PendingSets: slices.DeleteFunc(slices.Clone(entry.PendingSets), request.Set.Covers)}
 }
 
-// StoreDraftSet signs addition together with the known sets of round id, and stores that at this node of the tally. It calls
+// StorePendingSet signs addition together with the known sets of round id, and stores that at this node of the tally. It calls
 // done once half of the keepers have stored it too, each on two nodes or its only one, or once that has failed.
-func (l *Ledger) StoreDraftSet(id protocol.RoundID, addition protocol.DraftSet, done func(error)) {
+func (l *Ledger) StorePendingSet(id protocol.RoundID, addition protocol.PendingSet, done func(error)) {
 	entry := l.Get(id)
 	if entry == nil {
 		done(ErrCatchingUp)
 		return
 	}
-	request := &protocol.DraftSetRequest{Round: id, Set: protocol.CombineDraftSets(entry.DraftSet, addition)}
+	request := &protocol.PendingSetRequest{Round: id, Set: protocol.CombinePendingSets(entry.PendingSet, addition)}
 	request.Set.Descriptor = addition.Descriptor
-	entry.SignDraftSet(l.env.Key, &request.Set)
-	if refusal, isRefusal := l.HandleDraftSet(request).(*protocol.Refusal); isRefusal {
+	entry.SignPendingSet(l.env.Key, &request.Set)
+	if refusal, isRefusal := l.HandlePendingSet(request).(*protocol.Refusal); isRefusal {
 		done(refusal)
 		return
 	}
@@ -118,7 +118,7 @@ func (l *Ledger) StoreDraftSet(id protocol.RoundID, addition protocol.DraftSet, 
 }
 
 // requestHalfOfKeepers needs no majority: any half shares a keeper with the majority that a restored tally reads.
-func (l *Ledger) requestHalfOfKeepers(generation *network.Generation, request *protocol.DraftSetRequest, done func(error)) {
+func (l *Ledger) requestHalfOfKeepers(generation *network.Generation, request *protocol.PendingSetRequest, done func(error)) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	var errs []error
@@ -136,7 +136,7 @@ func (l *Ledger) requestHalfOfKeepers(generation *network.Generation, request *p
 		return len(errs) == len(generation.Keepers)-neededCount+1, errors.Join(errs...)
 	}
 	mergeAnswer := func(_ int, answer *protocol.Evidence) error {
-		return l.Merge(&protocol.Evidence{Round: request.Round, DraftSets: answer.DraftSets})
+		return l.Merge(&protocol.Evidence{Round: request.Round, PendingSets: answer.PendingSets})
 	}
 	timeout := l.computeTiming().SyncTimeout
 	for _, keeper := range generation.Keepers {

@@ -8,13 +8,13 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-// newForgottenDraftFixture returns a tally that has lost its reports after it has drafted a set without relay 7, for which all but
-// silentRelays have given their consent. The keepers hide any proposal from that run, and return the draft sets to the next.
-// A copy of each of copiedRelays has sent its notice after the draft.
-func newForgottenDraftFixture(t *testing.T, silentRelays uint8, editSet func(*protocol.DraftSet), copiedRelays ...int) *fixture {
+// newForgottenSetFixture returns a tally that has lost its reports after it has drafted a set without relay 7, for which all but
+// silentRelays have given their consent. The keepers hide any proposal from that run, and return the pending sets to the next.
+// A copy of each of copiedRelays has sent its notice after the pending proposal.
+func newForgottenSetFixture(t *testing.T, silentRelays uint8, editSet func(*protocol.PendingSet), copiedRelays ...int) *fixture {
 	f := newEnrolledFixture(t)
 	reverted := f.store.Clone()
-	set := f.recordDraftSet()
+	set := f.recordPendingSet()
 	f.sendReports(0x7f)
 	f.hideProposals()
 	f.silentRelays = silentRelays
@@ -28,15 +28,15 @@ func newForgottenDraftFixture(t *testing.T, silentRelays uint8, editSet func(*pr
 	}
 	editSet(set)
 	f.store, f.silentRelays = reverted, 0
-	f.restartWithDraftSet(*set)
+	f.restartWithPendingSet(*set)
 	return f
 }
 
-// recordDraftSet returns the address at which the keepers store the latest draft set.
-func (f *fixture) recordDraftSet() *protocol.DraftSet {
-	set := new(protocol.DraftSet)
+// recordPendingSet returns the address at which the keepers store the latest pending set.
+func (f *fixture) recordPendingSet() *protocol.PendingSet {
+	set := new(protocol.PendingSet)
 	f.onRequest = func(_ int, request protocol.Message) protocol.Message {
-		if request, isDraftSet := request.(*protocol.DraftSetRequest); isDraftSet {
+		if request, isPendingSet := request.(*protocol.PendingSetRequest); isPendingSet {
 			*set = request.Set
 		}
 		return nil
@@ -44,18 +44,18 @@ func (f *fixture) recordDraftSet() *protocol.DraftSet {
 	return set
 }
 
-// restartWithDraftSet makes the keepers offer set as evidence to the next run.
-func (f *fixture) restartWithDraftSet(set protocol.DraftSet) {
+// restartWithPendingSet makes the keepers offer set as evidence to the next run.
+func (f *fixture) restartWithPendingSet(set protocol.PendingSet) {
 	f.onRequest = func(_ int, request protocol.Message) protocol.Message {
 		if _, isFetch := request.(*protocol.FetchRequest); isFetch {
-			return &protocol.Evidence{Round: roundID, DraftSets: []protocol.DraftSet{set}}
+			return &protocol.Evidence{Round: roundID, PendingSets: []protocol.PendingSet{set}}
 		}
 		return nil
 	}
 	f.tamper = func(_ int, answer protocol.Message) protocol.Message {
 		switch response := answer.(type) {
 		case *protocol.SyncResponse:
-			response.Inventories = []protocol.Inventory{{Times: f.round.Times, Descriptor: f.round.Digest, DraftSets: 1}}
+			response.Inventories = []protocol.Inventory{{Times: f.round.Times, Descriptor: f.round.Digest, PendingSets: 1}}
 		case *protocol.AdvanceResponse:
 			response.Offer = f.offers[0].GetProposal()
 		}
@@ -64,10 +64,10 @@ func (f *fixture) restartWithDraftSet(set protocol.DraftSet) {
 	f.restartTally()
 }
 
-func keepSet(*protocol.DraftSet) {}
+func keepSet(*protocol.PendingSet) {}
 
-func TestRestoredTallyTakesOnlyTheReportsOfItsDraftSet(t *testing.T) {
-	f := newForgottenDraftFixture(t, 0xf0, keepSet)
+func TestRestoredTallyTakesOnlyTheReportsOfItsPendingSet(t *testing.T) {
+	f := newForgottenSetFixture(t, 0xf0, keepSet)
 	f.requireRefusalCode(f.sendFromRelay(7, f.contributions[7].Report), protocol.Unavailable)
 	f.sendReports(0x7f)
 	if f.advanceTo(f.runtime.Now().Add(2 * time.Second)); f.readResult() == nil {
@@ -76,8 +76,8 @@ func TestRestoredTallyTakesOnlyTheReportsOfItsDraftSet(t *testing.T) {
 	f.requireTotal(0x7f)
 }
 
-func TestTallyThatIsRestoredOneGracePeriodBeforeTheExpiryRebuildsItsDraftSet(t *testing.T) {
-	f := newForgottenDraftFixture(t, 0xf0, keepSet)
+func TestTallyThatIsRestoredOneGracePeriodBeforeTheExpiryRebuildsItsPendingSet(t *testing.T) {
+	f := newForgottenSetFixture(t, 0xf0, keepSet)
 	f.startTally(f.round.Times.GetExpiryTime().Add(-f.Measurement.Schedule.ReportGrace))
 	f.runUntilIdle()
 	f.requireRefusalCode(f.sendFromRelay(7, f.contributions[7].Report), protocol.Unavailable)
@@ -86,9 +86,9 @@ func TestTallyThatIsRestoredOneGracePeriodBeforeTheExpiryRebuildsItsDraftSet(t *
 }
 
 // The tally has lost the enrollments too, and confirms none until keeper 2 returns. If relay 6 is gone, no relay has consented.
-func TestKeeperOutageExtendsTheWaitForTheDraftSet(t *testing.T) {
+func TestKeeperOutageExtendsTheWaitForThePendingSet(t *testing.T) {
 	for _, test := range []struct{ silentRelays, earlyRelays, lateRelays uint8 }{{0xf0, 0x7f, 0}, {allRelays, 0x3f, 0x80}} {
-		f := newForgottenDraftFixture(t, test.silentRelays, keepSet)
+		f := newForgottenSetFixture(t, test.silentRelays, keepSet)
 		for _, name := range f.env.ListFilesOrExit("enrollments") {
 			f.env.DeleteOrExit("enrollments/" + name)
 		}
@@ -117,9 +117,9 @@ func TestKeeperOutageExtendsTheWaitForTheDraftSet(t *testing.T) {
 }
 
 // No relay has consented. Relay 6 is gone, or reports a quarter of a grace period after relay 7.
-func TestIncompleteDraftSetYieldsBeforeTheExpiry(t *testing.T) {
+func TestIncompletePendingSetYieldsBeforeTheExpiry(t *testing.T) {
 	for _, slowRelays := range []uint8{0, 0x40} {
-		f := newForgottenDraftFixture(t, allRelays, keepSet)
+		f := newForgottenSetFixture(t, allRelays, keepSet)
 		grace, deadline := f.Measurement.Schedule.ReportGrace, f.round.Times.GetExpiryTime().Add(-12*time.Second)
 		f.sendReports(0x3f)
 		f.advanceTo(deadline.Add(-grace / 4))
@@ -136,13 +136,13 @@ func TestIncompleteDraftSetYieldsBeforeTheExpiry(t *testing.T) {
 	}
 }
 
-func TestTallyThatAwaitsItsDraftSetAdoptsItsProposalFromAKeeper(t *testing.T) {
-	f := newForgottenDraftFixture(t, 0, keepSet)
+func TestTallyThatAwaitsItsPendingSetAdoptsItsProposalFromAKeeper(t *testing.T) {
+	f := newForgottenSetFixture(t, 0, keepSet)
 	f.requireTotal(0x7f)
 }
 
-func TestForgedDraftSetExcludesNoRelay(t *testing.T) {
-	f := newForgottenDraftFixture(t, allRelays, func(set *protocol.DraftSet) { set.Relays = []byte{0xef} })
+func TestForgedPendingSetExcludesNoRelay(t *testing.T) {
+	f := newForgottenSetFixture(t, allRelays, func(set *protocol.PendingSet) { set.Relays = []byte{0xef} })
 	f.sendReports(allRelays)
 	f.requireTotal(allRelays)
 }
@@ -155,16 +155,16 @@ func (f *fixture) requireDisputedTotal(expected int64, relayIndex int) {
 }
 
 // The copy of relay 6 has told only the run that has lost its disk.
-func TestDraftSetKeepsAConflictNotice(t *testing.T) {
-	f := newForgottenDraftFixture(t, 0xf0, keepSet, 6)
+func TestPendingSetKeepsAConflictNotice(t *testing.T) {
+	f := newForgottenSetFixture(t, 0xf0, keepSet, 6)
 	f.sendReports(0x7f)
 	f.requireDisputedTotal(0x7f, 6)
 }
 
 // Excluding relay 6 would give another commitment.
-func TestConflictNoticeFlagsARelayOfTheDraftSet(t *testing.T) {
+func TestConflictNoticeFlagsARelayOfThePendingSet(t *testing.T) {
 	for _, earlierRelays := range []uint8{0, 0x40} {
-		f := newForgottenDraftFixture(t, 0xf0, keepSet)
+		f := newForgottenSetFixture(t, 0xf0, keepSet)
 		f.sendReports(earlierRelays)
 		f.requireRefusalCode(f.sendFromRelay(6, &protocol.ConflictNotice{Round: roundID}), protocol.Unavailable)
 		f.advanceTo(f.runtime.Now().Add(2 * time.Second))
@@ -173,10 +173,10 @@ func TestConflictNoticeFlagsARelayOfTheDraftSet(t *testing.T) {
 	}
 }
 
-// refuseDraftSets makes the keepers from the given index on refuse to store a draft set.
-func (f *fixture) refuseDraftSets(firstKeeperIndex int) {
+// refusePendingSets makes the keepers from the given index on refuse to store a pending set.
+func (f *fixture) refusePendingSets(firstKeeperIndex int) {
 	f.onRequest = func(keeperIndex int, request protocol.Message) protocol.Message {
-		if _, isDraftSet := request.(*protocol.DraftSetRequest); isDraftSet && keeperIndex >= firstKeeperIndex {
+		if _, isPendingSet := request.(*protocol.PendingSetRequest); isPendingSet && keeperIndex >= firstKeeperIndex {
 			return protocol.Refuse(protocol.Unavailable, "the disk is stalled")
 		}
 		return nil
@@ -185,7 +185,7 @@ func (f *fixture) refuseDraftSets(firstKeeperIndex int) {
 
 func TestNoticeAndConsentAwaitHalfOfTheKeepers(t *testing.T) {
 	f, notice := newEnrolledFixture(t), &protocol.ConflictNotice{Round: roundID}
-	f.refuseDraftSets(1)
+	f.refusePendingSets(1)
 	f.sendReports(allRelays)
 	f.requireRefusalCode(f.sendFromRelay(7, notice), protocol.Unavailable)
 	f.requireTotal(-1)
@@ -194,7 +194,7 @@ func TestNoticeAndConsentAwaitHalfOfTheKeepers(t *testing.T) {
 		t.Error("the tally has asked for consent to a set that one of three keepers has stored")
 	}
 	f.silentRelays = allRelays
-	f.refuseDraftSets(2)
+	f.refusePendingSets(2)
 	f.advanceTo(f.runtime.Now().Add(time.Second))
 	f.requireRefusalCode(f.sendFromRelay(7, notice), protocol.Rejected)
 	f.silentRelays = 0
@@ -213,14 +213,14 @@ func TestConflictNoticeOfAnExcludedRelayAwaitsNoSignature(t *testing.T) {
 	f.requireRefusalCode(f.sendFromRelay(7, &protocol.ConflictNotice{Round: roundID}), protocol.Rejected)
 }
 
-// The copy of relay 7 stops after its notice, and the tally loses its disk before any draft.
+// The copy of relay 7 stops after its notice, and the tally loses its disk before any pending proposal.
 func TestConflictNoticeOutlivesItsSenderAndTheTally(t *testing.T) {
 	f := newEnrolledFixture(t)
 	reverted := f.store.Clone()
-	set := f.recordDraftSet()
+	set := f.recordPendingSet()
 	f.sendFromRelay(7, &protocol.ConflictNotice{Round: roundID})
 	f.store = reverted
-	f.restartWithDraftSet(*set)
+	f.restartWithPendingSet(*set)
 	f.repeatReports(allRelays)
 	f.requireDisputedTotal(allRelays, 7)
 }

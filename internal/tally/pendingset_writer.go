@@ -10,18 +10,18 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-// draftSetWriter batches this node's additions to the draft sets, and repeats each batch until the keepers have stored it.
-type draftSetWriter struct {
+// pendingSetWriter batches this node's additions to the pending sets, and repeats each batch until the keepers have stored it.
+type pendingSetWriter struct {
 	// mutex is taken after any other of the tally.
 	mutex  sync.Mutex
-	rounds []*draftSetQueue
+	rounds []*pendingSetQueue
 }
 
-// draftSetQueue holds the additions for one descriptor.
-type draftSetQueue struct {
+// pendingSetQueue holds the additions for one descriptor.
+type pendingSetQueue struct {
 	id protocol.RoundID
 	// queued covers stored, which half of the keepers have.
-	queued, stored protocol.DraftSet
+	queued, stored protocol.PendingSet
 	// isAwaited is set if a relay or the consent waits for queued. Other additions cause one write per SyncInterval.
 	isAwaited bool
 	lastWrite time.Time
@@ -29,31 +29,31 @@ type draftSetQueue struct {
 }
 
 // enqueue has addition stored, and reports whether that is complete.
-func (w *draftSetWriter) enqueue(id protocol.RoundID, addition protocol.DraftSet, isAwaited bool) (isStored bool) {
+func (w *pendingSetWriter) enqueue(id protocol.RoundID, addition protocol.PendingSet, isAwaited bool) (isStored bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	index := slices.IndexFunc(w.rounds, func(q *draftSetQueue) bool { return q.queued.Descriptor == addition.Descriptor })
+	index := slices.IndexFunc(w.rounds, func(q *pendingSetQueue) bool { return q.queued.Descriptor == addition.Descriptor })
 	if index < 0 {
 		index = len(w.rounds)
-		w.rounds = append(w.rounds, &draftSetQueue{id: id, queued: protocol.DraftSet{Descriptor: addition.Descriptor}})
+		w.rounds = append(w.rounds, &pendingSetQueue{id: id, queued: protocol.PendingSet{Descriptor: addition.Descriptor}})
 	}
 	q := w.rounds[index]
 	if q.stored.Covers(addition) {
 		return true
 	}
 	if !q.queued.Covers(addition) {
-		q.queued = protocol.CombineDraftSets(q.queued, addition)
+		q.queued = protocol.CombinePendingSets(q.queued, addition)
 		q.queued.Descriptor = addition.Descriptor
 	}
 	q.isAwaited = q.isAwaited || isAwaited
 	return false
 }
 
-func (t *Tally) stepDraftSetWriter(alarm *node.Alarm, timing ledger.Timing) {
-	w := &t.draftSets
+func (t *Tally) stepPendingSetWriter(alarm *node.Alarm, timing ledger.Timing) {
+	w := &t.pendingSets
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.rounds = slices.DeleteFunc(w.rounds, func(q *draftSetQueue) bool {
+	w.rounds = slices.DeleteFunc(w.rounds, func(q *pendingSetQueue) bool {
 		entry := t.ledger.Get(q.id)
 		if entry == nil || entry.IsAborted() {
 			return true
@@ -66,16 +66,16 @@ func (t *Tally) stepDraftSetWriter(alarm *node.Alarm, timing ledger.Timing) {
 			q.isAwaited = false
 		} else if isDue := q.isAwaited || alarm.PollElapsed(q.lastWrite, timing.SyncInterval); isDue && q.retry.Begin(alarm) {
 			q.lastWrite = alarm.Now
-			t.writeDraftSet(q, q.queued, timing)
+			t.writePendingSet(q, q.queued, timing)
 		}
 	}
 }
 
-func (t *Tally) writeDraftSet(q *draftSetQueue, batch protocol.DraftSet, timing ledger.Timing) {
+func (t *Tally) writePendingSet(q *pendingSetQueue, batch protocol.PendingSet, timing ledger.Timing) {
 	t.env.Go(func() {
-		t.ledger.StoreDraftSet(q.id, batch, func(err error) {
-			t.draftSets.mutex.Lock()
-			defer t.draftSets.mutex.Unlock()
+		t.ledger.StorePendingSet(q.id, batch, func(err error) {
+			t.pendingSets.mutex.Lock()
+			defer t.pendingSets.mutex.Unlock()
 			if err == nil {
 				q.stored = batch
 			} else if q.retry.LastError == nil {

@@ -7,11 +7,11 @@ import (
 	"github.com/kalvane/kalcount/internal/identity"
 )
 
-// DraftSet names the included relays of a draft for which the tally has asked for consent. A tally that has lost its disks
+// PendingSet names the included relays of a pending proposal for which the tally has asked for consent. A tally that has lost its disks
 // can use those consents only for the same set, and must still flag the relays with a conflict.
-type DraftSet struct {
+type PendingSet struct {
 	Descriptor codec.Digest `cbor:"descriptor"`
-	// Relays has one bit per listed relay, from the least significant bit of the first byte. It is empty before the draft.
+	// Relays has one bit per listed relay, from the least significant bit of the first byte. It is empty before the pending proposal.
 	Relays []byte `cbor:"relays"`
 	// Conflicts has the ascending indexes of the relays of which the tally has had a ConflictNotice.
 	Conflicts []int     `cbor:"conflicts,omitempty"`
@@ -19,15 +19,15 @@ type DraftSet struct {
 }
 
 // HasRelay reports whether the set includes the relay with the given index.
-func (s *DraftSet) HasRelay(relayIndex int) bool {
+func (s *PendingSet) HasRelay(relayIndex int) bool {
 	return relayIndex/8 < len(s.Relays) && s.Relays[relayIndex/8]>>(relayIndex%8)&1 != 0
 }
 
-func (s *DraftSet) computeDigest() codec.Digest {
+func (s *PendingSet) computeDigest() codec.Digest {
 	return codec.HashValue([]any{s.Descriptor, s.Relays, append([]int{}, s.Conflicts...)})
 }
 
-// ListIncludedBits returns DraftSet.Relays for inclusions.
+// ListIncludedBits returns PendingSet.Relays for inclusions.
 func ListIncludedBits(inclusions []Inclusion) []byte {
 	bits := make([]byte, (len(inclusions)+7)/8)
 	for index, inclusion := range inclusions {
@@ -39,19 +39,19 @@ func ListIncludedBits(inclusions []Inclusion) []byte {
 }
 
 // HasConflict reports whether Conflicts has the given index.
-func (s *DraftSet) HasConflict(relayIndex int) bool {
+func (s *PendingSet) HasConflict(relayIndex int) bool {
 	_, isFound := slices.BinarySearch(s.Conflicts, relayIndex)
 	return isFound
 }
 
 // Covers reports whether s has every conflict of other, and has relays if other does.
-func (s *DraftSet) Covers(other DraftSet) bool {
+func (s *PendingSet) Covers(other PendingSet) bool {
 	lacksRelays := len(s.Relays) == 0 && len(other.Relays) > 0
 	return !lacksRelays && !slices.ContainsFunc(other.Conflicts, func(relayIndex int) bool { return !s.HasConflict(relayIndex) })
 }
 
-// CombineDraftSets returns an unsigned set with the relays of the first of sets that has any, and the conflicts of all.
-func CombineDraftSets(sets ...DraftSet) (combined DraftSet) {
+// CombinePendingSets returns an unsigned set with the relays of the first of sets that has any, and the conflicts of all.
+func CombinePendingSets(sets ...PendingSet) (combined PendingSet) {
 	for _, set := range sets {
 		if len(combined.Relays) == 0 {
 			combined.Relays = set.Relays
@@ -63,12 +63,12 @@ func CombineDraftSets(sets ...DraftSet) (combined DraftSet) {
 	return combined
 }
 
-// SignDraftSet signs set with the tally's key.
-func (s Scope) SignDraftSet(key identity.PrivateKey, set *DraftSet) {
-	set.Signature = s.sign(key, purposeDraftSet, set.computeDigest())
+// SignPendingSet signs set with the tally's key.
+func (s Scope) SignPendingSet(key identity.PrivateKey, set *PendingSet) {
+	set.Signature = s.sign(key, purposePendingSet, set.computeDigest())
 }
 
-// VerifyDraftSet checks that the tally has signed set for this round.
-func (s Scope) VerifyDraftSet(set *DraftSet) error {
-	return s.verify(s.Network.Tally.Name, s.Network.Tally.PublicKey, purposeDraftSet, set.computeDigest(), set.Signature)
+// VerifyPendingSet checks that the tally has signed set for this round.
+func (s Scope) VerifyPendingSet(set *PendingSet) error {
+	return s.verify(s.Network.Tally.Name, s.Network.Tally.PublicKey, purposePendingSet, set.computeDigest(), set.Signature)
 }
