@@ -7,11 +7,11 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-// attachAuditOffer returns respond for the tally's RoundKeyRequest.
-func (k *Keeper) attachAuditOffer(id protocol.RoundID, respond func(protocol.Message)) func(protocol.Message) {
+// attachAuditInput returns respond for the tally's RoundKeyRequest.
+func (k *Keeper) attachAuditInput(id protocol.RoundID, respond func(protocol.Message)) func(protocol.Message) {
 	return func(answer protocol.Message) {
 		if response, isKey := answer.(*protocol.RoundKeyResponse); isKey {
-			response.Audit = protocol.NewScope(k.ledger.GetGenerations(), id).DeriveAuditOffer(k.env.Key)
+			response.Audit = protocol.NewScope(k.ledger.GetGenerations(), id).DeriveAuditInput(k.env.Key)
 		}
 		respond(answer)
 	}

@@ -131,7 +131,7 @@ func (k *Keeper) advanceProbe(r *replica) {
 	if publicKey == nil && probe.pendingCount > 0 && (len(receivers) == 0 || k.env.GetUptime() < probe.deadline) {
 		return
 	}
-	if publicKey == nil && k.awaitsOffer(r, probe) {
+	if publicKey == nil && k.awaitsKeyOffer(r, probe) {
 		return
 	}
 	r.probe = nil
@@ -142,8 +142,8 @@ func (k *Keeper) advanceProbe(r *replica) {
 	}
 }
 
-// expectedOffer is a sibling's probe that the node has answered with a recipient. deadline is an uptime.
-type expectedOffer struct {
+// expectedKeyOffer is a sibling's probe that the node has answered with a recipient. deadline is an uptime.
+type expectedKeyOffer struct {
 	times     protocol.Times
 	probeTime int64
 	deadline  time.Duration
@@ -154,9 +154,9 @@ func (k *Keeper) computeOfferDeadline(times protocol.Times) time.Duration {
 	return k.env.GetUptime() + min(k.ledger.GetTiming().RequestTimeout, times.ID.Time().Sub(k.env.Now()))/2
 }
 
-// awaitsOffer reports whether a sibling has begun earlier to create a key, and may still offer it. The tally asks every
+// awaitsKeyOffer reports whether a sibling has begun earlier to create a key, and may still offer it. The tally asks every
 // node if the first is slow, and each further key would slow all three.
-func (k *Keeper) awaitsOffer(r *replica, probe *keyProbe) bool {
+func (k *Keeper) awaitsKeyOffer(r *replica, probe *keyProbe) bool {
 	return slices.ContainsFunc(k.listSiblings(), func(status ledger.PeerStatus) bool {
 		offer := r.siblings[status.Slot].offer
 		isEarlier := cmp.Or(cmp.Compare(offer.probeTime, probe.startTime), status.Slot-k.env.NodeIndex) < 0
@@ -219,10 +219,10 @@ func (k *Keeper) offerKey(r *replica, probe *keyProbe, receivers []*protocol.Rep
 	return nil
 }
 
-// resolveFailedOffers erases the key of a failed offer once each receiver has shown a state without it, because such keys
+// resolveFailedKeyOffers erases the key of a failed offer once each receiver has shown a state without it, because such keys
 // would accumulate workers. Until then a receiver may hold it, and pass it to the third node through the escrow.
 // state answers a poll at whose start the node held earlierKeys, so it says nothing of an offer that was still open then.
-func (k *Keeper) resolveFailedOffers(r *replica, earlierKeys []heldKey, state *protocol.ReplicaState) {
+func (k *Keeper) resolveFailedKeyOffers(r *replica, earlierKeys []heldKey, state *protocol.ReplicaState) {
 	slot := state.Placement.Slot
 	for _, earlier := range earlierKeys {
 		key := k.findKey(earlier.Times, earlier.digest)
@@ -254,7 +254,7 @@ func respondUnlessRefused(respond func(protocol.Message), refusal *protocol.Refu
 	respond(response)
 }
 
-// answerProbe does not wait for the node's catch-up, and nor does acceptOffer: a share commits it to nothing.
+// answerProbe does not wait for the node's catch-up, and nor does acceptKeyOffer: a share commits it to nothing.
 func (k *Keeper) answerProbe(r *replica, request *protocol.ReplicaRequest, response *protocol.ReplicaResponse) {
 	keySets, sharesKey := k.escrow.state.KeySets, false
 	keySets[k.env.NodeIndex], response.EscrowKeys = k.ensureEscrowKeys(), &keySets
@@ -263,11 +263,11 @@ func (k *Keeper) answerProbe(r *replica, request *protocol.ReplicaRequest, respo
 	}
 	if !sharesKey && k.checkRoundTimes(request.Times) == nil {
 		response.Recipient = k.getRecipient(request.Times, codec.Digest{})
-		r.siblings[request.Sender.Placement.Slot].offer = expectedOffer{request.Times, request.ProbeTime, k.computeOfferDeadline(request.Times)}
+		r.siblings[request.Sender.Placement.Slot].offer = expectedKeyOffer{request.Times, request.ProbeTime, k.computeOfferDeadline(request.Times)}
 	}
 }
 
-func (k *Keeper) acceptOffer(r *replica, times protocol.Times, offer *protocol.KeyOffer) *protocol.Refusal {
+func (k *Keeper) acceptKeyOffer(r *replica, times protocol.Times, offer *protocol.KeyOffer) *protocol.Refusal {
 	slot := k.env.NodeIndex
 	digest := codec.HashBytes(offer.PublicKey)
 	id, found := k.findReceiver(times, digest)

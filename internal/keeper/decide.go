@@ -22,8 +22,8 @@ func (k *Keeper) handleAdvance(peer identity.PublicKey, request *protocol.Advanc
 	}
 	var response protocol.AdvanceResponse
 	if log := k.findPartLog(id); log != nil {
-		if request = log.offers.CompleteRequest(*request); request.NeedsOffer {
-			response.Offer = log.offers.GetProposal()
+		if request = log.proposalCache.CompleteRequest(*request); request.NeedsLatestProposal {
+			response.LatestProposal = log.proposalCache.GetProposal()
 		}
 	}
 	var releasesErr error

@@ -200,7 +200,7 @@ func (k *Keeper) Handle(peer identity.PublicKey, request protocol.Message, respo
 			respond(k.ledger.HandlePendingSet(request))
 		}
 	case *protocol.RoundKeyRequest:
-		refusal = k.handleRoundKey(peer, request, k.attachAuditOffer(request.Round, respond))
+		refusal = k.handleRoundKey(peer, request, k.attachAuditInput(request.Round, respond))
 	case *protocol.DescribeRequest:
 		refusal = k.handleDescribe(peer, request, respond)
 	case *protocol.PartsRequest:

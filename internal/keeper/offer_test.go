@@ -15,8 +15,8 @@ func TestKeeperReturnsTheOfferedProposalToTheTally(t *testing.T) {
 	offer.NeedsRelease, offer.Inventory.Proposal = false, proposal.ComputeDigest()
 	c.sendRequest(0, offer)
 	request := c.buildAdvance(nil, 0)
-	request.NeedsRelease, request.NeedsOffer = false, true
-	if returned := nodetest.RequireAnswer[protocol.AdvanceResponse](t, c.sendRequest(0, request)).Offer; returned == nil || returned.ComputeDigest() != proposal.ComputeDigest() {
+	request.NeedsRelease, request.NeedsLatestProposal = false, true
+	if returned := nodetest.RequireAnswer[protocol.AdvanceResponse](t, c.sendRequest(0, request)).LatestProposal; returned == nil || returned.ComputeDigest() != proposal.ComputeDigest() {
 		t.Errorf("the keeper returns %+v, expected the offered proposal", returned)
 	}
 }

@@ -32,8 +32,8 @@ type partLog struct {
 	durableCount atomic.Int64
 	// incarnation identifies order, which may differ after a restart.
 	incarnation uint64
-	// offers is not part of the log, but is of use for the same time.
-	offers protocol.OfferCache
+	// proposalCache is not part of the log, but is of use for the same time.
+	proposalCache protocol.ProposalCache
 
 	mutex sync.Mutex
 	// log is nil once the partLog is closed.

@@ -20,7 +20,7 @@ type sibling struct {
 	ballot *protocol.Ballot
 	share  *protocol.SealedShare
 	parts  partSync
-	offer  expectedOffer
+	offer  expectedKeyOffer
 	// address is the one that has answered with state.
 	address string
 	// hasMissedDraft is set if the latest answer, requested after the draft deadline, shows no draft.
@@ -103,11 +103,11 @@ func (k *Keeper) sendPoll(r *replica, entry *ledger.Entry, status ledger.PeerSta
 		}
 		if err == nil {
 			k.renewIsolationDeadline(r)
-			k.resolveFailedOffers(r, earlierKeys, &response.State)
+			k.resolveFailedKeyOffers(r, earlierKeys, &response.State)
 		}
 		s.poll.End(k.env, err, timing.SyncInterval)
 		if err == nil && !response.IsCreatingKey && s.offer == offer {
-			s.offer = expectedOffer{}
+			s.offer = expectedKeyOffer{}
 		}
 		// A refresh would need both siblings, and would void the share in escrow.
 		if err == nil && k.openEscrows(response.Escrows, request.EscrowKeys) {

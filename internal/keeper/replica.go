@@ -142,7 +142,7 @@ func (k *Keeper) adoptKey(r *replica, info node.RoundKeyInfo) {
 	}
 	r.isMember = r.isMember || r.descriptor == codec.Digest{} || k.findDescribedKey(r).isStored()
 	for slot := range r.siblings {
-		r.siblings[slot].offer = expectedOffer{}
+		r.siblings[slot].offer = expectedKeyOffer{}
 	}
 	// A share that arrives during a probe is one of a key that a sibling holds too.
 	if probe := r.probe; probe != nil && probe.times == info.Times {

@@ -261,7 +261,7 @@ func (k *Keeper) answerSibling(request *protocol.ReplicaRequest, draft *protocol
 	case k.getState(r, request.Times).IsSingle:
 		refusal = protocol.Refuse(protocol.Unavailable, "round %s runs on one node", request.Times.ID)
 	case request.Offer != nil:
-		refusal = k.acceptOffer(r, request.Times, request.Offer)
+		refusal = k.acceptKeyOffer(r, request.Times, request.Offer)
 	case request.Draft != nil:
 		refusal = k.checkDraftKey(draft)
 	case request.Agreement != nil:

@@ -29,12 +29,12 @@ type AuditParameters struct {
 	projection.Selection
 	// NonceHashes commits each collector, the tally first, to its part of the key of the partitions.
 	NonceHashes []codec.Digest `cbor:"nonce_hashes"`
-	// MaskedKeys holds, for each keeper, the key of the projection XOR its AuditOffer.KeyMask.
+	// MaskedKeys holds, for each keeper, the key of the projection XOR its AuditInput.KeyMask.
 	MaskedKeys []codec.Digest `cbor:"masked_keys"`
 }
 
-// AuditOffer is a collector's input to AuditParameters. The tally's KeyMask is the key of the projection.
-type AuditOffer struct {
+// AuditInput is a collector's input to AuditParameters. The tally's KeyMask is the key of the projection.
+type AuditInput struct {
 	NonceHash codec.Digest `cbor:"nonce_hash"`
 	KeyMask   codec.Digest `cbor:"key_mask"`
 }
@@ -76,9 +76,9 @@ func (s Scope) DeriveAuditNonce(key identity.PrivateKey) codec.Digest {
 	return s.deriveAuditSecret(key, purposeAuditNonce)
 }
 
-// DeriveAuditOffer returns a collector's offer, which only the tally may see.
-func (s Scope) DeriveAuditOffer(key identity.PrivateKey) AuditOffer {
-	return AuditOffer{NonceHash: codec.HashValue(s.DeriveAuditNonce(key)), KeyMask: s.deriveAuditSecret(key, purposeAuditKey)}
+// DeriveAuditInput returns a collector's input, which only the tally may see.
+func (s Scope) DeriveAuditInput(key identity.PrivateKey) AuditInput {
+	return AuditInput{NonceHash: codec.HashValue(s.DeriveAuditNonce(key)), KeyMask: s.deriveAuditSecret(key, purposeAuditKey)}
 }
 
 // selectAudit returns parameters with only their Selection, or nil if nothing can be audited.
@@ -93,16 +93,16 @@ func (d *Descriptor) selectAudit(relays *roster.Roster) *AuditParameters {
 	return &AuditParameters{Selection: selection}
 }
 
-// SetAudit sets Audit, given the descriptor's roster and each collector's offer, the tally's first.
-func (d *Descriptor) SetAudit(relays *roster.Roster, offers []AuditOffer) {
+// SetAudit sets Audit, given the descriptor's roster and each collector's input, the tally's first.
+func (d *Descriptor) SetAudit(relays *roster.Roster, inputs []AuditInput) {
 	if d.Audit = d.selectAudit(relays); d.Audit == nil {
 		return
 	}
-	for _, offer := range offers {
-		d.Audit.NonceHashes = append(d.Audit.NonceHashes, offer.NonceHash)
+	for _, input := range inputs {
+		d.Audit.NonceHashes = append(d.Audit.NonceHashes, input.NonceHash)
 	}
-	for _, offer := range offers[1:] {
-		d.Audit.MaskedKeys = append(d.Audit.MaskedKeys, xorDigests(offers[0].KeyMask, offer.KeyMask))
+	for _, input := range inputs[1:] {
+		d.Audit.MaskedKeys = append(d.Audit.MaskedKeys, xorDigests(inputs[0].KeyMask, input.KeyMask))
 	}
 }
 
@@ -132,7 +132,7 @@ func (r *Round) CheckAudit(relays *roster.Roster, key identity.PrivateKey) error
 	if !slices.Equal(r.AuditTargets, expected) {
 		return errors.New("the audit's sigmas do not follow from the measurement and the roster")
 	}
-	if r.Audit != nil && r.Audit.NonceHashes[r.Network.FindKeeper(key.Public())+1] != r.DeriveAuditOffer(key).NonceHash {
+	if r.Audit != nil && r.Audit.NonceHashes[r.Network.FindKeeper(key.Public())+1] != r.DeriveAuditInput(key).NonceHash {
 		return errors.New("the audit lacks the hash of this keeper's nonce")
 	}
 	return nil

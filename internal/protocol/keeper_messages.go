@@ -30,7 +30,7 @@ type RoundKeyRequest struct {
 // RoundKeyResponse answers RoundKeyRequest.
 type RoundKeyResponse struct {
 	PublicKey []byte     `cbor:"public_key"`
-	Audit     AuditOffer `cbor:"audit"`
+	Audit     AuditInput `cbor:"audit"`
 }
 
 // DescribeRequest asks a keeper to sign a descriptor that has the tally's signature as its only one.
@@ -72,8 +72,8 @@ type AdvanceRequest struct {
 	ProposalDelta *ProposalDelta `cbor:"proposal_delta,omitempty"`
 	// Releases replaces Evidence.Result for a keeper that holds the result's other parts and has set AcceptsReleases.
 	Releases []*Release `cbor:"releases,omitempty"`
-	// NeedsOffer asks for that latest proposal, to which the relays may have consented at a run of the tally that is gone.
-	NeedsOffer bool `cbor:"needs_offer,omitempty"`
+	// NeedsLatestProposal asks for that latest proposal, to which the relays may have consented at a run of the tally that is gone.
+	NeedsLatestProposal bool `cbor:"needs_offer,omitempty"`
 }
 
 // AdvanceResponse answers AdvanceRequest.
@@ -86,6 +86,6 @@ type AdvanceResponse struct {
 	Missing []codec.Digest `cbor:"missing,omitempty"`
 	// AcceptsReleases accompanies Release if the keeper can assemble the result from AdvanceRequest.Releases.
 	AcceptsReleases bool `cbor:"accepts_releases,omitempty"`
-	// Offer answers NeedsOffer. It is not verified.
-	Offer *Proposal `cbor:"offer,omitempty"`
+	// LatestProposal answers NeedsLatestProposal. It is not verified.
+	LatestProposal *Proposal `cbor:"offer,omitempty"`
 }

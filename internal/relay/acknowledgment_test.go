@@ -46,7 +46,7 @@ func TestRoundThatWasReplacedDoesNotBlockItsSuccessors(t *testing.T) {
 	f := newFixture(t, batchOnly)
 	long := f.DraftDescriptor(t, roundID)
 	long.Measurement.Schedule.RoundDuration = 300 * time.Second
-	if !f.offerDescriptor(f.SignDescriptor(long)) {
+	if !f.announceDescriptor(f.SignDescriptor(long)) {
 		t.Fatal("the relay has not adopted the long round")
 	}
 	f.advanceTo(50)
@@ -61,7 +61,7 @@ func TestCountingRoundIsNotReplacedByAnOverlap(t *testing.T) {
 		f.advanceTo(10)
 		short := f.DraftDescriptor(f.t, roundID+60)
 		short.Measurement.Schedule.RoundDuration, short.Round = 30*time.Second, roundID+30
-		f.offerDescriptor(f.SignDescriptor(short))
+		f.announceDescriptor(f.SignDescriptor(short))
 	}, []int64{60}}})
 }
 

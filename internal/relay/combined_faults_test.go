@@ -58,7 +58,7 @@ func TestCrashHidesNoClockErrorAtABoundary(t *testing.T) {
 func TestJumpBeforeACrashMovesNoEventToTheNextRound(t *testing.T) {
 	for restartSecond, expected := range map[float64][]int64{50: {conflict, 60}, 62: {noReport, noReport}} {
 		f := newFixture(t, oneSource)
-		f.offerDescriptor(f.rounds[0].Signed)
+		f.announceDescriptor(f.rounds[0].Signed)
 		d := f.startDaemon()
 		f.offsetClockBetween(30, 43.2, 18*time.Second)
 		f.advanceTo(45)

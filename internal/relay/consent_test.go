@@ -16,8 +16,8 @@ func newReportedFixture(t *testing.T) *fixture {
 	return f
 }
 
-// offerCommitment returns the consent that the relay shows after the tally has asked for one.
-func (f *fixture) offerCommitment(commitment protocol.Commitment) protocol.Commitment {
+// announceCommitment returns the consent that the relay shows after the tally has asked for one.
+func (f *fixture) announceCommitment(commitment protocol.Commitment) protocol.Commitment {
 	f.tally.news.Rounds = []protocol.RoundStatus{{Round: roundID, Reported: f.tally.reports[roundID] != nil, Commitment: commitment}}
 	f.tally.news.Token++
 	for range 40 {
@@ -39,7 +39,7 @@ func TestRelayConsentsToOneCommitmentPerRound(t *testing.T) {
 			f := newReportedFixture(t)
 			expected := protocol.Commitment{1}
 			for _, commitment := range []protocol.Commitment{{1}, {2}} {
-				if actual := f.offerCommitment(commitment); actual != expected {
+				if actual := f.announceCommitment(commitment); actual != expected {
 					t.Fatalf("the consent is %+v, expected %+v", actual, expected)
 				}
 				interrupt(f.machine)
@@ -51,12 +51,12 @@ func TestRelayConsentsToOneCommitmentPerRound(t *testing.T) {
 func TestRelayShowsOnlyAStoredConsent(t *testing.T) {
 	f := newReportedFixture(t)
 	f.isDiskFull, f.isDiskCopyOnWrite = true, true
-	if consent := f.offerCommitment(protocol.Commitment{1}); consent != (protocol.Commitment{}) {
+	if consent := f.announceCommitment(protocol.Commitment{1}); consent != (protocol.Commitment{}) {
 		t.Fatalf("the consent is %+v with a full disk", consent)
 	}
 	f.isDiskFull = false
 	f.advanceTo(85)
-	if consent := f.offerCommitment(protocol.Commitment{2}); consent != (protocol.Commitment{1}) {
+	if consent := f.announceCommitment(protocol.Commitment{2}); consent != (protocol.Commitment{1}) {
 		t.Errorf("the consent is %+v, expected the first commitment", consent)
 	}
 }
@@ -67,7 +67,7 @@ func TestRelayWithAFullDiskConsentsToOneCommitment(t *testing.T) {
 	f.startDaemon()
 	f.requireCounts(60)
 	for _, commitment := range []protocol.Commitment{{1}, {2}} {
-		if consent := f.offerCommitments(commitment, roundID)[roundID]; consent != (protocol.Commitment{1}) {
+		if consent := f.announceCommitments(commitment, roundID)[roundID]; consent != (protocol.Commitment{1}) {
 			t.Fatalf("the consent is %v after the offer %v, expected the first commitment", consent, commitment)
 		}
 		f.startRelay()
@@ -82,7 +82,7 @@ func TestFullDiskHoldsTheLongestConsentHistory(t *testing.T) {
 	f.startRelay()
 	f.advanceBy(time.Second) // The stored rounds expire.
 	for index := range protocol.RoundID(protocol.MaxHeldRoundCount + 1) {
-		if id := roundID + 60*index; f.offerCommitments(protocol.Commitment{1}, id)[id] != (protocol.Commitment{1}) {
+		if id := roundID + 60*index; f.announceCommitments(protocol.Commitment{1}, id)[id] != (protocol.Commitment{1}) {
 			t.Fatalf("round %d has no consent", index)
 		}
 	}
@@ -105,11 +105,11 @@ func TestExcludedRelayConsentsToOneCommitment(t *testing.T) {
 	for name, interrupt := range map[string]func(*machine){"same run": func(*machine) {}, "restart": (*machine).restartCleanly, "crash": (*machine).startRelay} {
 		t.Run(name, func(t *testing.T) {
 			f := newExcludedFixture(t)
-			if consent := f.offerCommitment(protocol.Commitment{1}); consent != (protocol.Commitment{1}) {
+			if consent := f.announceCommitment(protocol.Commitment{1}); consent != (protocol.Commitment{1}) {
 				t.Fatalf("the consent is %v, expected the first commitment", consent)
 			}
 			interrupt(f.machine)
-			if consent := f.offerCommitment(protocol.Commitment{2}); consent != (protocol.Commitment{1}) {
+			if consent := f.announceCommitment(protocol.Commitment{2}); consent != (protocol.Commitment{1}) {
 				t.Errorf("the consent is %v, expected the first commitment", consent)
 			}
 		})
@@ -122,7 +122,7 @@ func TestRelayConsentsWhenItReturnsAfterItsReport(t *testing.T) {
 			f := newReportedFixture(t)
 			f.advanceTo(f.rounds[0].Times.GetExpiryTime().Sub(roundID.Time()).Seconds() - 5)
 			interrupt(f.machine)
-			if consent := f.offerCommitment(protocol.Commitment{1}); consent != (protocol.Commitment{1}) {
+			if consent := f.announceCommitment(protocol.Commitment{1}); consent != (protocol.Commitment{1}) {
 				t.Errorf("the consent is %v, expected the commitment", consent)
 			}
 		})
@@ -132,7 +132,7 @@ func TestRelayConsentsWhenItReturnsAfterItsReport(t *testing.T) {
 // The run's clock is before the round's end for its first second, so it takes the round from its schedule again.
 func TestRelayThatTakesAnEndedRoundAgainGivesNoSecondConsent(t *testing.T) {
 	f := newReportedFixture(t)
-	f.offerCommitment(protocol.Commitment{1})
+	f.announceCommitment(protocol.Commitment{1})
 	f.tally.news.Rounds = nil
 	f.tally.closeRound(roundID)
 	f.advanceBy(time.Second)
@@ -141,7 +141,7 @@ func TestRelayThatTakesAnEndedRoundAgainGivesNoSecondConsent(t *testing.T) {
 	f.startRelay()
 	f.advanceBy(time.Second)
 	f.stepClock(20 * time.Second)
-	if consent := f.offerCommitment(protocol.Commitment{2}); consent != (protocol.Commitment{1}) {
+	if consent := f.announceCommitment(protocol.Commitment{2}); consent != (protocol.Commitment{1}) {
 		t.Errorf("the consent is %v, expected the first commitment", consent)
 	}
 }
@@ -165,7 +165,7 @@ func TestRelayWhoseClockJumpsPastTheExpiryConsents(t *testing.T) {
 			f.stepClock(24 * time.Hour)
 			interrupt(f.machine)
 			f.advanceBy(3 * time.Second)
-			if consent := f.offerCommitment(protocol.Commitment{1}); consent != (protocol.Commitment{1}) {
+			if consent := f.announceCommitment(protocol.Commitment{1}); consent != (protocol.Commitment{1}) {
 				t.Errorf("the consent is %v, expected the commitment", consent)
 			}
 		})
@@ -215,7 +215,7 @@ func TestRelayReservesTheSpaceForItsConsentsAtEveryStart(t *testing.T) {
 			f.announceRounds()
 			f.startDaemon()
 			f.requireCounts(60)
-			if consent := f.offerCommitment(protocol.Commitment{1}); consent != (protocol.Commitment{1}) {
+			if consent := f.announceCommitment(protocol.Commitment{1}); consent != (protocol.Commitment{1}) {
 				t.Errorf("the consent is %v, expected the commitment", consent)
 			}
 		})
@@ -227,7 +227,7 @@ func TestRelayWithAnUnstoredConsentReportsAfterAnAbortedRound(t *testing.T) {
 	f.isDiskReadOnly = true
 	f.startDaemon()
 	f.requireCounts(60)
-	f.offerCommitment(protocol.Commitment{1})
+	f.announceCommitment(protocol.Commitment{1})
 	f.tally.closeRound(roundID)
 	f.requireCounts(60, 60, 60)
 }

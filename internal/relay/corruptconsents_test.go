@@ -20,11 +20,11 @@ func TestRelayWithCorruptConsentsGivesNoSecondConsent(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := test.createFixture(t)
-			f.offerCommitment(protocol.Commitment{1})
+			f.announceCommitment(protocol.Commitment{1})
 			// The second start finds the file that the first has written.
 			for _, f.corruptFile = range []string{"consents", ""} {
 				test.interrupt(f.machine)
-				if consent := f.offerCommitment(protocol.Commitment{2}); consent != (protocol.Commitment{}) {
+				if consent := f.announceCommitment(protocol.Commitment{2}); consent != (protocol.Commitment{}) {
 					t.Fatalf("with corruptFile = %q the consent is %v, expected none", f.corruptFile, consent)
 				}
 			}
@@ -90,7 +90,7 @@ func TestRelayWithCorruptConsentsAndAnEarlyClockGivesNoSecondConsent(t *testing.
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newExcludedFixture(t)
-			f.offerCommitment(protocol.Commitment{1})
+			f.announceCommitment(protocol.Commitment{1})
 			f.relay = nil
 			for _, name := range test.removedFiles {
 				assert.RequireNoError(t, f.store.Remove(name))
@@ -99,7 +99,7 @@ func TestRelayWithCorruptConsentsAndAnEarlyClockGivesNoSecondConsent(t *testing.
 			f.corruptFile, f.tally.timeOffset = "consents", test.tallyTimeOffset
 			f.startRelay()
 			f.advanceBy(time.Second)
-			if consent := f.offerCommitment(protocol.Commitment{2}); consent != (protocol.Commitment{}) {
+			if consent := f.announceCommitment(protocol.Commitment{2}); consent != (protocol.Commitment{}) {
 				t.Errorf("the consent is %v, expected none", consent)
 			}
 		})
@@ -113,7 +113,7 @@ func TestRelayThatFindsCorruptConsentsWithItsClockFarAheadConsentsInLaterRounds(
 	f.announceRounds()
 	f.stepClock(-24 * time.Hour)
 	f.advanceTo(65)
-	if consent := f.offerCommitment(protocol.Commitment{1}); consent != (protocol.Commitment{1}) {
+	if consent := f.announceCommitment(protocol.Commitment{1}); consent != (protocol.Commitment{1}) {
 		t.Errorf("the consent is %v, expected the commitment", consent)
 	}
 }
@@ -122,13 +122,13 @@ func TestRelayWithMissingConsentsBesideItsRoundGivesNoSecondConsent(t *testing.T
 	for name, createFixture := range map[string]func(*testing.T) *fixture{"report": newReportedFixture, "checkpoint": newExcludedFixture} {
 		t.Run(name, func(t *testing.T) {
 			f := createFixture(t)
-			f.offerCommitment(protocol.Commitment{1})
+			f.announceCommitment(protocol.Commitment{1})
 			if name == "checkpoint" {
 				f.stopRelay()
 			}
 			assert.RequireNoError(t, f.store.Remove("consents"))
 			f.startRelay()
-			if consent := f.offerCommitment(protocol.Commitment{2}); consent != (protocol.Commitment{}) {
+			if consent := f.announceCommitment(protocol.Commitment{2}); consent != (protocol.Commitment{}) {
 				t.Errorf("the consent is %v, expected none", consent)
 			}
 		})

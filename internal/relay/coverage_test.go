@@ -25,7 +25,7 @@ func TestDefaultMaxSourceGapOfALongRoundHasNoMargin(t *testing.T) {
 		f := newFixture(t, oneSource)
 		f.Measurement.Schedule.RoundDuration = 300 * time.Second
 		f.rounds[0] = f.SignRound(t, f.DraftDescriptor(t, roundID))
-		f.offerDescriptor(f.rounds[0].Signed)
+		f.announceDescriptor(f.rounds[0].Signed)
 		f.replaceDaemon(f.startDaemon(), 20.9, until)
 		f.advanceTo(309)
 		if isReported := f.readReport(0).IsAllocated(); isReported != isExpectedReported {

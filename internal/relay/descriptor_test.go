@@ -15,7 +15,7 @@ import (
 	"github.com/kalvane/kalcount/internal/roster"
 )
 
-func (f *fixture) offerDescriptor(signed protocol.SignedDescriptor) (isAdopted bool) {
+func (f *fixture) announceDescriptor(signed protocol.SignedDescriptor) (isAdopted bool) {
 	f.tally.announce(signed)
 	f.advanceBy(timeStep)
 	f.advanceBy(timeStep)
@@ -29,12 +29,12 @@ func TestRelayRequiresEverySignature(t *testing.T) {
 	for index := range valid.Signatures {
 		for _, replacement := range [][]protocol.Signature{nil, {nil}, {valid.Signatures[(index+1)%len(valid.Signatures)]}, {f.rounds[1].Signed.Signatures[index]}} {
 			signatures := slices.Replace(slices.Clone(valid.Signatures), index, index+1, replacement...)
-			if f.offerDescriptor(protocol.SignedDescriptor{Body: valid.Body, Signatures: signatures}) || len(f.tally.enrollments) > 0 {
+			if f.announceDescriptor(protocol.SignedDescriptor{Body: valid.Body, Signatures: signatures}) || len(f.tally.enrollments) > 0 {
 				t.Fatalf("the relay adopted a descriptor with %x for signature %d", replacement, index)
 			}
 		}
 	}
-	if !f.offerDescriptor(valid) || len(f.tally.enrollments) != 1 {
+	if !f.announceDescriptor(valid) || len(f.tally.enrollments) != 1 {
 		t.Fatal("the relay did not enroll for a descriptor with every signature")
 	}
 }
@@ -54,10 +54,10 @@ func TestRelayChecksSignedDescriptor(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, batchOnly)
-			f.offerDescriptor(f.rounds[0].Signed)
+			f.announceDescriptor(f.rounds[0].Signed)
 			descriptor := f.DraftDescriptor(t, roundID+60)
 			test.change(&descriptor)
-			if isAdopted := f.offerDescriptor(f.SignDescriptor(descriptor)); isAdopted != test.isAdopted {
+			if isAdopted := f.announceDescriptor(f.SignDescriptor(descriptor)); isAdopted != test.isAdopted {
 				t.Errorf("isAdopted is %t, expected %t", isAdopted, test.isAdopted)
 			}
 		})
@@ -84,15 +84,15 @@ func TestRelayRequiresEveryEndorsement(t *testing.T) {
 		partial.Endorsements = slices.Clone(successor.Endorsements)
 		partial.Endorsements[index] = nil
 		f.tally.news.Successors = []*network.Generation{nil, &partial}
-		if f.offerDescriptor(signed) || f.tally.latestPoll.Network != f.Generations[0].ComputeDigest() {
+		if f.announceDescriptor(signed) || f.tally.latestPoll.Network != f.Generations[0].ComputeDigest() {
 			t.Fatalf("the relay followed a successor without endorsement %d", index)
 		}
 	}
 	f.tally.news.Successors = f.Generations[1:]
-	f.offerDescriptor(f.rounds[0].Signed)
+	f.announceDescriptor(f.rounds[0].Signed)
 	f.tally.news.Successors = nil
 	f.startRelay()
-	if !f.offerDescriptor(signed) {
+	if !f.announceDescriptor(signed) {
 		t.Fatal("the relay did not follow a successor with every endorsement")
 	}
 }
@@ -101,7 +101,7 @@ func TestRelayRequiresEveryEndorsement(t *testing.T) {
 func TestRelayAdoptsRefusedDescriptorOnceItsNetworkIsInstalled(t *testing.T) {
 	f := newFixture(t, batchOnly)
 	f.AddGeneration("test", roundID+60, nodetest.KeeperCount)
-	if f.offerDescriptor(f.SignDescriptor(f.DraftDescriptor(t, roundID+60))) {
+	if f.announceDescriptor(f.SignDescriptor(f.DraftDescriptor(t, roundID+60))) {
 		t.Fatal("the relay adopted a descriptor of collectors that it does not know")
 	}
 	f.requireHealth("latest descriptor was refused", node.NoDescriptor, node.NoDescriptor)
@@ -119,7 +119,7 @@ func TestRelayFollowsSuccessorWhoseDescriptorHasTheSameBody(t *testing.T) {
 		t.Fatal("the descriptors have different bodies")
 	}
 	f.rounds[1], f.tally.news.Successors = moved, f.Generations[1:]
-	f.offerDescriptor(moved.Signed)
+	f.announceDescriptor(moved.Signed)
 	f.requireCounts(60, 60)
 }
 
@@ -129,13 +129,13 @@ func TestRestartBeforeTheSuccessorsDescriptorKeepsTheGenerations(t *testing.T) {
 	f.advanceTo(58)
 	f.AddGeneration("test", roundID+60, nodetest.KeeperCount)
 	f.tally.news.Successors = f.Generations[1:]
-	f.offerDescriptor(f.rounds[0].Signed)
+	f.announceDescriptor(f.rounds[0].Signed)
 	if len(f.tally.chains[roundID+60]) == 0 {
 		t.Fatal("the relay has not enrolled under the predecessor's descriptor")
 	}
 	f.restartCleanly()
 	f.rounds[1] = f.SignRound(t, f.rounds[1].Descriptor)
-	f.offerDescriptor(f.rounds[1].Signed)
+	f.announceDescriptor(f.rounds[1].Signed)
 	f.requireCounts(60, 60)
 }
 

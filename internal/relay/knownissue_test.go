@@ -30,7 +30,7 @@ func TestRelayWithAReadOnlyDiskReportsAndShowsNoConsent(t *testing.T) {
 	f := newDescribedFixture(t, oneSource)
 	f.isDiskReadOnly = true
 	f.startDaemon()
-	if err := f.checkReported(); err != nil || f.offerCommitment(protocol.Commitment{1}) != (protocol.Commitment{}) {
+	if err := f.checkReported(); err != nil || f.announceCommitment(protocol.Commitment{1}) != (protocol.Commitment{}) {
 		t.Errorf("the report has the error %v, or the relay shows a consent that it has not stored", err)
 	}
 	f.requireHealth("cannot store its consent", node.StorageFailing)

@@ -87,7 +87,7 @@ func BenchmarkSocketEvents(b *testing.B) {
 	// roundID is a multiple of 8 hours.
 	f.Measurement.Schedule.RoundDuration /= 3
 	f.rounds[0] = f.SignRound(b, f.DraftDescriptor(b, roundID))
-	f.offerDescriptor(f.rounds[0].Signed)
+	f.announceDescriptor(f.rounds[0].Signed)
 	d := f.startDaemon()
 	f.advanceTo(0)
 	d.kill()

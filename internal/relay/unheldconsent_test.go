@@ -10,8 +10,8 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-// offerCommitments returns the consents that the relay shows after the tally has offered commitment in each of the rounds.
-func (f *fixture) offerCommitments(commitment protocol.Commitment, ids ...protocol.RoundID) map[protocol.RoundID]protocol.Commitment {
+// announceCommitments returns the consents that the relay shows after the tally has offered commitment in each of the rounds.
+func (f *fixture) announceCommitments(commitment protocol.Commitment, ids ...protocol.RoundID) map[protocol.RoundID]protocol.Commitment {
 	f.tally.commitments, f.tally.news.Token = map[protocol.RoundID]protocol.Commitment{}, f.tally.news.Token+1
 	for _, id := range ids {
 		f.tally.commitments[id] = commitment
@@ -65,7 +65,7 @@ func TestRelayConsentsOnceInARoundThatItDoesNotHold(t *testing.T) {
 			f := test.createFixture(t)
 			for _, commitment := range []protocol.Commitment{{1}, {2}} {
 				f.startRelay()
-				if consent := f.offerCommitments(commitment, test.id)[test.id]; consent != (protocol.Commitment{1}) {
+				if consent := f.announceCommitments(commitment, test.id)[test.id]; consent != (protocol.Commitment{1}) {
 					t.Fatalf("the consent is %v after the offer %v, expected the first commitment", consent, commitment)
 				}
 			}
@@ -90,21 +90,21 @@ func TestRelayThatHasLostItsConsentsGivesNoneInAnEndedRound(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newExcludedFixture(t)
-			f.offerCommitments(protocol.Commitment{1}, roundID)
+			f.announceCommitments(protocol.Commitment{1}, roundID)
 			loseConsents(f)
 			// The second start finds the file that the first has written.
 			for range 2 {
 				f.startRelay()
 				f.corruptFile = ""
 				for range 2 {
-					if consents := f.offerCommitments(protocol.Commitment{2}, roundID); len(consents) > 0 {
+					if consents := f.announceCommitments(protocol.Commitment{2}, roundID); len(consents) > 0 {
 						t.Fatalf("the consents are %v, expected none", consents)
 					}
 				}
 			}
 			f.advanceTo(182)
 			f.startRelay()
-			if consents := f.offerCommitments(protocol.Commitment{3}, roundID, roundID+120); len(consents) != 1 || consents[roundID+120] != (protocol.Commitment{3}) {
+			if consents := f.announceCommitments(protocol.Commitment{3}, roundID, roundID+120); len(consents) != 1 || consents[roundID+120] != (protocol.Commitment{3}) {
 				t.Errorf("the consents are %v, expected one in the third round", consents)
 			}
 		})
@@ -115,12 +115,12 @@ func TestSavedReportDoesNotReplaceMissingConsentsOfLaterRounds(t *testing.T) {
 	f := newReportedFixture(t)
 	f.startRelay()
 	f.advanceTo(125)
-	if consents := f.offerCommitments(protocol.Commitment{1}, roundID+60); len(consents) != 1 {
+	if consents := f.announceCommitments(protocol.Commitment{1}, roundID+60); len(consents) != 1 {
 		t.Fatalf("the consents are %v, expected one", consents)
 	}
 	assert.RequireNoError(t, f.store.Remove("consents"))
 	f.startRelay()
-	if consents := f.offerCommitments(protocol.Commitment{2}, roundID+60); len(consents) > 0 {
+	if consents := f.announceCommitments(protocol.Commitment{2}, roundID+60); len(consents) > 0 {
 		t.Errorf("the consents are %v, expected none", consents)
 	}
 }
@@ -132,19 +132,19 @@ func TestRelayGivesNoSecondConsentAfterTheFirstHasLeftItsRecord(t *testing.T) {
 	f.startRelay()
 	f.advanceBy(time.Second) // The stored rounds expire.
 	for index := range protocol.RoundID(protocol.MaxHeldRoundCount + 1) {
-		if id := roundID + 60*index; f.offerCommitments(protocol.Commitment{1}, id)[id] != (protocol.Commitment{1}) {
+		if id := roundID + 60*index; f.announceCommitments(protocol.Commitment{1}, id)[id] != (protocol.Commitment{1}) {
 			t.Fatalf("round %d has no consent", index)
 		}
 	}
 	f.restartCleanly()
-	if consents := f.offerCommitments(protocol.Commitment{2}, roundID); len(consents) > 0 {
+	if consents := f.announceCommitments(protocol.Commitment{2}, roundID); len(consents) > 0 {
 		t.Errorf("the consents are %v, expected none", consents)
 	}
 }
 
 func TestRelayGivesNoConsentInAFutureRoundWithoutADescriptor(t *testing.T) {
 	f := newReportedFixture(t)
-	if consents := f.offerCommitments(protocol.Commitment{1}, roundID+600); len(consents) > 0 {
+	if consents := f.announceCommitments(protocol.Commitment{1}, roundID+600); len(consents) > 0 {
 		t.Errorf("the consents are %v, expected none", consents)
 	}
 }
@@ -181,7 +181,7 @@ func TestRelayShowsOnlyAStoredConsentInARoundThatItDoesNotHold(t *testing.T) {
 	f := newExcludedFixture(t)
 	f.startRelay()
 	f.isDiskFull, f.isDiskCopyOnWrite = true, true
-	if consents := f.offerCommitments(protocol.Commitment{1}, roundID); len(consents) > 0 {
+	if consents := f.announceCommitments(protocol.Commitment{1}, roundID); len(consents) > 0 {
 		t.Fatalf("the consents are %v with a full disk, expected none", consents)
 	}
 	if held := f.tally.latestPoll.Rounds[0]; held != (protocol.HeldRound{Round: roundID}) {
@@ -189,7 +189,7 @@ func TestRelayShowsOnlyAStoredConsentInARoundThatItDoesNotHold(t *testing.T) {
 	}
 	f.isDiskFull = false
 	f.advanceTo(85)
-	if consent := f.offerCommitments(protocol.Commitment{2}, roundID)[roundID]; consent != (protocol.Commitment{1}) {
+	if consent := f.announceCommitments(protocol.Commitment{2}, roundID)[roundID]; consent != (protocol.Commitment{1}) {
 		t.Errorf("the consent is %v, expected the first commitment", consent)
 	}
 }

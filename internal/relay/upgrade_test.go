@@ -49,7 +49,7 @@ func TestUpgradeKeepsReportsAndConsentsAndGivesUpStartedRounds(t *testing.T) {
 	f.connectSource(`["hello",{"version":1}]` + "\n")
 	f.startDaemon()
 	f.requireCause(70, "upgrade")
-	if consent := f.offerCommitment(protocol.Commitment{2}); consent != (protocol.Commitment{1}) {
+	if consent := f.announceCommitment(protocol.Commitment{2}); consent != (protocol.Commitment{1}) {
 		t.Errorf("the consent is %v, expected the stored one", consent)
 	}
 	f.advanceTo(185)

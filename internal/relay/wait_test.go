@@ -37,7 +37,7 @@ func TestStreamWaitsBrieflyForItsDescriptor(t *testing.T) {
 		})
 		t.Run(name+", second round", func(t *testing.T) {
 			f := newFixture(t, oneSource)
-			f.offerDescriptor(f.rounds[0].Signed)
+			f.announceDescriptor(f.rounds[0].Signed)
 			f.startDaemon()
 			test.announce(f, 60)
 			f.requireCounts(60, test.expected, 60)

@@ -156,8 +156,8 @@ func (c *call) observeRoundRequest() {
 	case *protocol.ConflictNotice:
 		o.findRound(request.Round).hasConflictNotice[p.identity] = true
 	case *protocol.AdvanceRequest:
-		offers, _ := p.offers.LoadOrStore(request.Evidence.Round, new(protocol.OfferCache))
-		request = offers.(*protocol.OfferCache).CompleteRequest(*request)
+		offers, _ := p.offers.LoadOrStore(request.Evidence.Round, new(protocol.ProposalCache))
+		request = offers.(*protocol.ProposalCache).CompleteRequest(*request)
 		if p.role == tallyRole && p.ledger != nil && request.Evidence.Proposal != nil {
 			p.checkProposal(request.Evidence.Round, request.Evidence.Proposal)
 		}

@@ -37,7 +37,7 @@ func (c *closing) omitCachedEvidence(call *advanceCall) {
 	}
 	call.holdsProposal = take(&c.proposalHolders)
 	if call.isOffer {
-		c.offered.Add(call.keeperIndex)
+		c.earlyRecipients.Add(call.keeperIndex)
 	}
 }
 

@@ -137,14 +137,14 @@ func TestRestoredTallyAdoptsOnlyItsOwnProposalFromAKeeper(t *testing.T) {
 	f.store, f.silentRelays = reverted, 0x80
 	f.tamper = func(_ int, answer protocol.Message) protocol.Message {
 		if response, isAdvance := answer.(*protocol.AdvanceResponse); isAdvance {
-			response.Offer = offer
+			response.LatestProposal = offer
 		}
 		return answer
 	}
 	f.restartTally()
 	f.sendReports(0x7f)
 	f.requireTotal(-1)
-	offer = f.offers[0].GetProposal()
+	offer = f.proposalCache[0].GetProposal()
 	f.requireTotal(allRelays)
 	f.requireMaskedSumCount(1)
 }

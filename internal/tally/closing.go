@@ -20,9 +20,9 @@ type closing struct {
 	// forecast is what this node has sent the keepers, and forecastHolders those that have answered it.
 	forecast        []byte
 	forecastHolders protocol.KeeperSet
-	// offered holds the keepers that have been sent proposal ahead of the first vote, and proposalHolders those that have
+	// earlyRecipients holds the keepers that have been sent proposal ahead of the first vote, and proposalHolders those that have
 	// answered. A keeper may have restarted since, so only one request relies on its membership of a set of holders.
-	offered, proposalHolders protocol.KeeperSet
+	earlyRecipients, proposalHolders protocol.KeeperSet
 	// assemblers holds the keepers that get the releases instead of the result. Each gets them once.
 	assemblers protocol.KeeperSet
 	// isAssembled is set once the result has been attempted, and failure holds why there is none.
@@ -41,7 +41,7 @@ func (t *Tally) advanceKeepers(r *round, entry *ledger.Entry, alarm *node.Alarm,
 	}
 	if state.releases == nil || (entry.NeedsMasks() && state.proposal != entry.Inventory.Proposal) {
 		state.releases, state.proposal, state.isAssembled = make([]*protocol.Release, len(state.retries)), entry.Inventory.Proposal, false
-		state.offered, state.proposalHolders = 0, 0
+		state.earlyRecipients, state.proposalHolders = 0, 0
 	}
 	var due []func()
 	hasStarted := alarm.PollDeadline(entry.ID.Time())
@@ -50,7 +50,7 @@ func (t *Tally) advanceKeepers(r *round, entry *ledger.Entry, alarm *node.Alarm,
 		needsRelease := entry.NeedsMasks() && state.releases[keeperIndex] == nil
 		canAdvance := t.canAdvance(entry, keeperIndex, remote, needsRelease, hasStarted)
 		// While keeper 0 votes, the proposal already travels to the others. They take no step without that vote.
-		isOffer := !canAdvance && entry.NeedsMasks() && entry.Proposal != nil && entry.Inventory.Votes|entry.Inventory.Aborts == 0 && !state.offered.Has(keeperIndex)
+		isOffer := !canAdvance && entry.NeedsMasks() && entry.Proposal != nil && entry.Inventory.Votes|entry.Inventory.Aborts == 0 && !state.earlyRecipients.Has(keeperIndex)
 		if !canAdvance && !isOffer {
 			continue
 		}

@@ -80,7 +80,7 @@ func (t *Tally) pollApproval(r *round, alarm *node.Alarm, timing ledger.Timing) 
 	c, p := r.collection, r.coordinator.pending
 	// A tally that loses its disks between the consent and keeper 0's copy of the proposal can only propose the same set.
 	// Once a sibling has shown the commitment here, waiting protects nothing, and only this node may reach all the others.
-	if p.firstPoll.IsZero() && r.consents.offered != p.commitment {
+	if p.firstPoll.IsZero() && r.consents.announced != p.commitment {
 		set := protocol.PendingSet{Descriptor: c.round.Digest, Relays: p.includedBits, Conflicts: p.proposal.Disputed}
 		if !t.ledger.GetPeerStatus(c.round.Network.Keepers[0].PublicKey).IsReachable || !t.pendingSets.enqueue(r.id, set, true) {
 			return

@@ -121,7 +121,7 @@ func TestRestoredTallyWithoutReportsAdoptsItsProposalFromAKeeper(t *testing.T) {
 	f.store, f.silentRelays = reverted, allRelays
 	f.tamper = func(_ int, answer protocol.Message) protocol.Message {
 		if response, isAdvance := answer.(*protocol.AdvanceResponse); isAdvance {
-			response.Offer = f.offers[0].GetProposal()
+			response.LatestProposal = f.proposalCache[0].GetProposal()
 		}
 		return answer
 	}

@@ -42,17 +42,17 @@ func (s *consentSet) describe() protocol.ConsentResponse {
 
 // consentTable is what this node has heard from the relays of one collection, and from coordinators. The tally's mutex guards it.
 type consentTable struct {
-	// offered is the commitment that this node shows to relays.
-	offered protocol.Commitment
+	// announced is the commitment that this node shows to relays.
+	announced protocol.Commitment
 	consentSet
 }
 
-func (table *consentTable) isOffered() bool { return table.offered != (protocol.Commitment{}) }
+func (table *consentTable) isAnnounced() bool { return table.announced != (protocol.Commitment{}) }
 
 // recordConsent takes a held round of a status request. Relays repeat their consent in each. The caller holds the mutex.
 func (t *Tally) recordConsent(peer identity.PublicKey, held protocol.HeldRound) {
 	r := t.findRound(held.Round)
-	if held.Consent == (protocol.Commitment{}) || r == nil || r.collection == nil || held.Consent != r.consents.offered {
+	if held.Consent == (protocol.Commitment{}) || r == nil || r.collection == nil || held.Consent != r.consents.announced {
 		return
 	}
 	if relayIndex, isListed := r.collection.roster.Indexes[peer]; isListed {
@@ -73,7 +73,7 @@ func (t *Tally) answerConsent(c *collection, request *protocol.ConsentRequest) p
 // updateConsentTable shows commitment to the relays, adds known, and returns the table's content. The caller holds the mutex.
 func (t *Tally) updateConsentTable(r *round, commitment protocol.Commitment, known *protocol.ConsentResponse) protocol.ConsentResponse {
 	c, table := r.collection, &r.consents
-	if table.offered != commitment || table.conflicts == nil {
+	if table.announced != commitment || table.conflicts == nil {
 		*table = consentTable{commitment, newConsentSet(len(c.relays))}
 		c.newsCount.Add(1)
 		t.env.Wake()
@@ -88,8 +88,8 @@ func (t *Tally) updateConsentTable(r *round, commitment protocol.Commitment, kno
 // pushConsents takes the commitment of a sibling that cannot dial this node, and sends it the consents that it cannot read.
 // The caller holds the mutex.
 func (t *Tally) pushConsents(r *round, slot int, sibling *protocol.ProgressResponse, timeout time.Duration) {
-	commitment, offered := sibling.Commitment, r.consents.offered
-	if commitment == (protocol.Commitment{}) || sibling.ReachableSlots>>t.env.NodeIndex&1 != 0 || offered != commitment && offered != (protocol.Commitment{}) {
+	commitment, announced := sibling.Commitment, r.consents.announced
+	if commitment == (protocol.Commitment{}) || sibling.ReachableSlots>>t.env.NodeIndex&1 != 0 || announced != commitment && announced != (protocol.Commitment{}) {
 		return
 	}
 	known := t.updateConsentTable(r, commitment, new(protocol.ConsentResponse))
@@ -101,7 +101,7 @@ func (t *Tally) addProposalProgress(c *collection, response *protocol.ProgressRe
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if r := t.findRound(c.round.ID); r != nil && r.collection == c {
-		response.Commitment = r.consents.offered
+		response.Commitment = r.consents.announced
 		response.ProposalTime = max(r.coordinator.proposalTime.UnixMilli(), 0)
 	}
 }

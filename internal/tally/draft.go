@@ -71,34 +71,34 @@ func (t *Tally) listUnfinishedDrafts(drafts *register.Register, earliest time.Ti
 	})
 }
 
-// registerDraft calls done with the draft that the tally signs for the round of offered. That is an earlier draft of any node
+// registerDraft calls done with the draft that the tally signs for the round of candidate. That is an earlier draft of any node
 // if it differs only in its salts, runs and noise targets, or in keys that no keeper has refused: two nodes that describe at once can get different
-// keys, and a needless revision costs the round if it spreads late. Otherwise it is offered, with a revision above every earlier one.
-func (t *Tally) registerDraft(drafts *register.Register, offered *protocol.Descriptor, refusedDraft codec.Digest, done func(*protocol.Descriptor, error)) {
+// keys, and a needless revision costs the round if it spreads late. Otherwise it is candidate, with a revision above every earlier one.
+func (t *Tally) registerDraft(drafts *register.Register, candidate *protocol.Descriptor, refusedDraft codec.Digest, done func(*protocol.Descriptor, error)) {
 	var chosen protocol.Descriptor
 	drafts.Update(func(current register.Value) (register.Value, bool) {
 		known := t.decodeDrafts(current)
-		chosen = *offered
-		if index := slices.IndexFunc(known, func(draft protocol.Descriptor) bool { return draft.Round == offered.Round }); index >= 0 {
+		chosen = *candidate
+		if index := slices.IndexFunc(known, func(draft protocol.Descriptor) bool { return draft.Round == candidate.Round }); index >= 0 {
 			earlier := known[index]
-			chosen.Revision, chosen.Sketches = max(offered.Revision, earlier.Revision), earlier.Sketches
+			chosen.Revision, chosen.Sketches = max(candidate.Revision, earlier.Revision), earlier.Sketches
 			chosen.TallyRuns = earlier.TallyRuns
 			chosen.Noise = earlier.Noise
 			chosen.NoiseRounds = earlier.NoiseRounds
 			earlierDigest := codec.HashValue(&earlier)
-			if earlierDigest != refusedDraft && len(earlier.RoundKeys) == len(offered.RoundKeys) {
+			if earlierDigest != refusedDraft && len(earlier.RoundKeys) == len(candidate.RoundKeys) {
 				chosen.RoundKeys = earlier.RoundKeys
 				chosen.Audit = earlier.Audit
 			}
 			if codec.HashValue(&chosen) == earlierDigest {
 				return current, false
 			}
-			chosen = *offered
-			chosen.Revision = max(offered.Revision, earlier.Revision+1)
+			chosen = *candidate
+			chosen.Revision = max(candidate.Revision, earlier.Revision+1)
 		}
 		now := t.env.Now()
 		known = slices.DeleteFunc(known, func(draft protocol.Descriptor) bool {
-			return draft.Round == offered.Round || draft.Round.Time().Before(now)
+			return draft.Round == candidate.Round || draft.Round.Time().Before(now)
 		})
 		return register.Value{Head: codec.Encode(append(known, chosen))}, true
 	}, func(_ register.Value, err error) {

@@ -38,8 +38,8 @@ type fixture struct {
 	round         *protocol.Round
 	contributions []*nodetest.Contribution
 	// proposals holds every proposal that the tally has sent, by digest.
-	proposals map[codec.Digest]*protocol.Proposal
-	offers    *[nodetest.KeeperCount]protocol.OfferCache
+	proposals     map[codec.Digest]*protocol.Proposal
+	proposalCache *[nodetest.KeeperCount]protocol.ProposalCache
 	// consents is indexed by relay. silentRelays has a bit for each relay that the fixture does not ask for its consent.
 	consents     [nodetest.RelayCount]protocol.Commitment
 	silentRelays uint8
@@ -48,7 +48,7 @@ type fixture struct {
 // newFixture returns a tally that is about to describe roundID.
 func newFixture(t testing.TB) *fixture {
 	f := &fixture{Peers: nodetest.NewPeers(t), t: t, store: nodetest.NewStore(), proposals: map[codec.Digest]*protocol.Proposal{}}
-	f.settings, f.offers = f.BuildSettings(), new([nodetest.KeeperCount]protocol.OfferCache)
+	f.settings, f.proposalCache = f.BuildSettings(), new([nodetest.KeeperCount]protocol.ProposalCache)
 	f.startTally(roundID.Time().Add(-time.Minute))
 	return f
 }
@@ -157,7 +157,7 @@ func (f *fixture) answerAdvance(keeperIndex int, request *protocol.AdvanceReques
 	inventory, key := request.Inventory, f.GetKeeperKey(keeperIndex)
 	scope := protocol.NewScope(f.Generations, inventory.Times.ID)
 	response := &protocol.AdvanceResponse{Inventory: inventory, Evidence: protocol.Evidence{Round: scope.ID}}
-	if proposal := f.offers[keeperIndex].CompleteRequest(*request).Evidence.Proposal; proposal != nil {
+	if proposal := f.proposalCache[keeperIndex].CompleteRequest(*request).Evidence.Proposal; proposal != nil {
 		f.proposals[proposal.ComputeDigest()] = proposal
 	}
 	switch {

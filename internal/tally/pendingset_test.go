@@ -57,7 +57,7 @@ func (f *fixture) restartWithPendingSet(set protocol.PendingSet) {
 		case *protocol.SyncResponse:
 			response.Inventories = []protocol.Inventory{{Times: f.round.Times, Descriptor: f.round.Digest, PendingSets: 1}}
 		case *protocol.AdvanceResponse:
-			response.Offer = f.offers[0].GetProposal()
+			response.LatestProposal = f.proposalCache[0].GetProposal()
 		}
 		return answer
 	}

@@ -33,7 +33,7 @@ func (t *Tally) updateCommitmentPolls() {
 	polls := &commitmentPolls{window: max(t.announcer.admission.Report, t.announcer.spread)}
 	for _, r := range t.rounds {
 		entry := t.ledger.Get(r.id)
-		isAnnounced := r.consents.isOffered() && t.announcer.dueCount == 0
+		isAnnounced := r.consents.isAnnounced() && t.announcer.dueCount == 0
 		if r.collection != nil && entry != nil && entry.NeedsMasks() && entry.Proposal == nil && !isAnnounced {
 			polls.times = append(polls.times, t.listProposalTimes(r)...)
 		}

@@ -52,8 +52,8 @@ type coordinator struct {
 	update       node.Retry
 	// hasBallot is set once an update of the proposal's register has ended, so that the next needs no preparation.
 	hasBallot bool
-	// lastOfferPoll is when the keepers were last asked for a proposal of another run, or there was last no need.
-	lastOfferPoll time.Time
+	// lastRecoveryPoll is when the keepers were last asked for a proposal of another run, or there was last no need.
+	lastRecoveryPoll time.Time
 	// pending is set once this node has read a committed pending proposal.
 	pending *pendingProposal
 }
@@ -71,7 +71,7 @@ func (t *Tally) stepCoordinator(r *round, entry *ledger.Entry, alarm *node.Alarm
 	if !alarm.PollDeadline(forecastTime) || !isCaughtUp {
 		return
 	}
-	t.stepOffers(r, alarm, timing)
+	t.stepProposalRecovery(r, alarm, timing)
 	if state.pending != nil {
 		t.stepConsent(r, alarm, timing)
 		return
@@ -242,7 +242,7 @@ func (t *Tally) sendForecast(c *collection, latest *snapshot, timing ledger.Timi
 }
 
 // updateProposal reads the proposal's register and, if isProposing is set, writes a pending proposal to it while it is empty. The
-// head is written once, and only its committed content is offered to the relays, so the nodes do not split their consent.
+// head is written once, and only its committed content is announced to the relays, so the nodes do not split their consent.
 func (t *Tally) updateProposal(r *round, isProposing bool, timing ledger.Timing) {
 	c, state := r.collection, &r.coordinator
 	latest, deadline := state.snapshot, state.deadline

@@ -105,12 +105,12 @@ func (b *Builder) BuildRound(t testing.TB, id protocol.RoundID) *protocol.Round 
 	for range b.Generations.At(int64(id)).Keepers {
 		descriptor.RoundKeys = append(descriptor.RoundKeys, readRandom(source, mask.PublicKeySize))
 	}
-	var offers []protocol.AuditOffer
+	var inputs []protocol.AuditInput
 	scope := protocol.NewScope(b.Generations, id)
 	for _, collector := range scope.Network.ListCollectors() {
-		offers = append(offers, scope.DeriveAuditOffer(b.Keys[collector.PublicKey]))
+		inputs = append(inputs, scope.DeriveAuditInput(b.Keys[collector.PublicKey]))
 	}
-	descriptor.SetAudit(b.Roster, offers)
+	descriptor.SetAudit(b.Roster, inputs)
 	return b.SignDescriptorOfRound(t, descriptor)
 }
 

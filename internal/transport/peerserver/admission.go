@@ -99,7 +99,7 @@ func (s *Server) evictConnection(connection *serverConnection) {
 		connection.cancelHandshake()
 	} else {
 		connection.handle.connection = nil
-		connection.closeOffer()
+		connection.closeSuspensionOffer()
 		connection.endTransfer()
 		if next := connection.suspension.next; next != nil {
 			next.Socket.Close()

@@ -68,7 +68,7 @@ func (c *serverConnection) resume(resumed *wire.Resumption) {
 	server.mutex.Lock()
 	isDeferred := resumed.HasRequests && server.lacksSockets()
 	c.setBusy(resumed.HasRequests && !isDeferred)
-	frames := c.closeOffer()
+	frames := c.closeSuspensionOffer()
 	// An answered status request is followed by a new one, and an unanswered request is waited for without a socket.
 	hasNothingToSend := !resumed.HasRequests && state.heldCount > 0
 	switch {
@@ -76,9 +76,9 @@ func (c *serverConnection) resume(resumed *wire.Resumption) {
 		resumed.Socket.Close()
 	case isDeferred:
 		delay := server.limits.stallInterval
-		frames = append(frames, c.createOffer(delay-rand.N(delay/2+1)))
-	case hasNothingToSend && c.canOffer():
-		frames = append(frames, c.createOffer(0))
+		frames = append(frames, c.createSuspensionOffer(delay-rand.N(delay/2+1)))
+	case hasNothingToSend && c.canOfferSuspension():
+		frames = append(frames, c.createSuspensionOffer(0))
 	default:
 		// The first request must not meet an offer.
 		state.isServing = resumed.HasRequests

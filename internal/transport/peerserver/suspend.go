@@ -38,7 +38,7 @@ func (s *Server) exceedsHeldLimit() bool {
 	return s.relays.Len()+s.suspended.Len() > s.limits.maxHeldConnections
 }
 
-func (c *serverConnection) canOffer() bool {
+func (c *serverConnection) canOfferSuspension() bool {
 	return c.suspension.offeredAt.IsZero() && c.suspension.grantCount == 0 && c.group == &c.server.relays && c.server.exceedsHeldLimit()
 }
 
@@ -88,16 +88,16 @@ func (c *serverConnection) sendFrames(frames ...wire.OutgoingFrame) {
 		return
 	}
 	isSocketNeeded := !state.isServing && state.requestCount > 0 && c.server.relays.Len() > c.server.limits.maxWaitingConnections
-	if (state.isIdle() || isSocketNeeded) && !state.expectsRequest && c.canOffer() {
-		frames = append(frames, c.createOffer(0))
+	if (state.isIdle() || isSocketNeeded) && !state.expectsRequest && c.canOfferSuspension() {
+		frames = append(frames, c.createSuspensionOffer(0))
 	}
 	if count, size := c.sender.Send(frames...); count > maxQueuedResponseCount || size > maxQueuedResponseSize {
 		c.sender.Abort()
 	}
 }
 
-// createOffer opens an offer. A relay that awaits an answer polls at doubling intervals.
-func (c *serverConnection) createOffer(minDelay time.Duration) wire.OutgoingFrame {
+// createSuspensionOffer opens an offer. A relay that awaits an answer polls at doubling intervals.
+func (c *serverConnection) createSuspensionOffer(minDelay time.Duration) wire.OutgoingFrame {
 	server, state := c.server, &c.suspension
 	state.offeredAt, state.expectsRequest = time.Now(), false
 	_, _ = rand.Read(state.token[:])
@@ -109,8 +109,8 @@ func (c *serverConnection) createOffer(minDelay time.Duration) wire.OutgoingFram
 	return wire.CreateControlFrame(&wire.SuspensionOffer{Token: state.token, RequestCount: state.requestCount, MinDelay: min(minDelay, maxDelay), MaxDelay: maxDelay})
 }
 
-// closeOffer returns the responses that the offer has withheld.
-func (c *serverConnection) closeOffer() (withheld []wire.OutgoingFrame) {
+// closeSuspensionOffer returns the responses that the offer has withheld.
+func (c *serverConnection) closeSuspensionOffer() (withheld []wire.OutgoingFrame) {
 	state := &c.suspension
 	delete(c.server.offers, state.token)
 	withheld, state.withheld, state.offeredAt = state.withheld, nil, time.Time{}
@@ -124,7 +124,7 @@ func (c *serverConnection) beginServing() {
 	c.suspension.isServing = true
 	c.suspension.requestCount++
 	if !c.suspension.offeredAt.IsZero() {
-		c.sendFrames(c.closeOffer()...)
+		c.sendFrames(c.closeSuspensionOffer()...)
 	}
 }
 
@@ -156,8 +156,8 @@ func (c *serverConnection) handleIdleError(err error) {
 	mayWait := errors.Is(err, os.ErrDeadlineExceeded) && (!isOffered || time.Since(state.offeredAt) < server.limits.stallInterval)
 	switch {
 	case mayWait:
-		if c.canOffer() {
-			c.sender.Send(c.createOffer(0))
+		if c.canOfferSuspension() {
+			c.sender.Send(c.createSuspensionOffer(0))
 		}
 		go c.waitForRequest()
 	case !isOffered || !isBetweenRecords:

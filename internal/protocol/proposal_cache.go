@@ -6,9 +6,9 @@ import (
 	"github.com/kalvane/kalcount/internal/codec"
 )
 
-// OfferCache holds the forecast and the proposal that the tally has last sent a keeper in a round, so that its later requests
+// ProposalCache holds the forecast and the proposal that the tally has last sent a keeper in a round, so that its later requests
 // need not repeat them. Neither is verified, stored, or shown to anyone but the tally. See journal/finalize.md.
-type OfferCache struct {
+type ProposalCache struct {
 	mutex    sync.Mutex
 	forecast []byte
 	proposal *Proposal
@@ -17,7 +17,7 @@ type OfferCache struct {
 
 // CompleteRequest returns a copy of request with the proposal that it refers to, if the cache has what that takes.
 // Otherwise the keeper answers without a step, and the tally sends the whole proposal.
-func (c *OfferCache) CompleteRequest(request AdvanceRequest) *AdvanceRequest {
+func (c *ProposalCache) CompleteRequest(request AdvanceRequest) *AdvanceRequest {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if len(request.Forecast) > 0 {
@@ -35,7 +35,7 @@ func (c *OfferCache) CompleteRequest(request AdvanceRequest) *AdvanceRequest {
 }
 
 // GetProposal returns the latest proposal, which is not verified, or nil.
-func (c *OfferCache) GetProposal() *Proposal {
+func (c *ProposalCache) GetProposal() *Proposal {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.proposal

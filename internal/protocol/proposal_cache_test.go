@@ -52,7 +52,7 @@ func TestOfferCacheSuppliesOnlyTheNamedProposal(t *testing.T) {
 	forecast, proposal := listEnrollments(0b011), &protocol.Proposal{Enrollments: listEnrollments(0b111)}
 	inventory := protocol.Inventory{Proposal: proposal.ComputeDigest()}
 	withDelta := protocol.AdvanceRequest{Inventory: inventory, ProposalDelta: protocol.NewProposalDelta(proposal, forecast)}
-	var cache protocol.OfferCache
+	var cache protocol.ProposalCache
 	for index, step := range []struct {
 		request     protocol.AdvanceRequest
 		hasProposal bool
