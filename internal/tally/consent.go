@@ -113,7 +113,7 @@ func (t *Tally) pollApproval(r *round, alarm *node.Alarm, timing ledger.Timing) 
 }
 
 func (t *Tally) pollConsents(c *collection, p *pendingProposal, alarm *node.Alarm, timing ledger.Timing) {
-	request := &protocol.ConsentRequest{Round: c.round.ID, Descriptor: c.round.Digest, Commitment: p.commitment, Known: p.describe()}
+	request := &protocol.ConsentRequest{Round: c.round.ID, Descriptor: c.round.Digest, Commitment: p.commitment, Known: p.buildResponse()}
 	siblings := t.listSiblings()
 	for slot := range max(len(siblings), t.env.NodeIndex) + 1 {
 		if slot == len(p.polls) {

@@ -36,7 +36,7 @@ func (s *consentSet) merge(known *protocol.ConsentResponse) {
 	}
 }
 
-func (s *consentSet) describe() protocol.ConsentResponse {
+func (s *consentSet) buildResponse() protocol.ConsentResponse {
 	return protocol.ConsentResponse{Relays: slices.Clone(s.consentBits), Conflicts: slices.Sorted(maps.Keys(s.conflicts))}
 }
 
@@ -82,7 +82,7 @@ func (t *Tally) updateConsentTable(r *round, commitment protocol.Commitment, kno
 	for _, relayIndex := range c.listConflictNotices() {
 		table.conflicts[relayIndex] = true
 	}
-	return table.describe()
+	return table.buildResponse()
 }
 
 // pushConsents takes the commitment of a sibling that cannot dial this node, and sends it the consents that it cannot read.

@@ -86,8 +86,8 @@ func (p *progress) findServiceStart(ownOutageEnd time.Time) time.Time {
 	return start
 }
 
-// describeServiceStart returns protocol.ProgressResponse.ServiceStart.
-func (t *Tally) describeServiceStart(c *collection) int64 {
+// computeServiceStartMillis returns protocol.ProgressResponse.ServiceStart.
+func (t *Tally) computeServiceStartMillis(c *collection) int64 {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if r := t.findRound(c.round.ID); r != nil && r.collection == c && !t.isShardUnavailable(r) {

@@ -38,7 +38,7 @@ func (t *Tally) GetHealth() node.Health {
 			// The next Step adds the round.
 			r = new(round)
 		}
-		progress.Detail = describeClosing(entry, &r.closing)
+		progress.Detail = formatClosing(entry, &r.closing)
 		if r.collection != nil && entry.NeedsMasks() {
 			problems = append(problems, t.listLostKeys(entry)...)
 			flags, isReportDue := t.assessRelays(r, entry)
@@ -120,7 +120,7 @@ func (c *collection) listAbsent(flags []relayFlags, isReportDue bool) *node.Abse
 	return absence
 }
 
-func describeClosing(entry *ledger.Entry, state *closing) string {
+func formatClosing(entry *ledger.Entry, state *closing) string {
 	listWaiting := func(subject string, isDone func(keeperIndex int) bool) string {
 		var names []string
 		for index, keeper := range entry.Network.Keepers {

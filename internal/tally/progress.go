@@ -243,7 +243,7 @@ func (t *Tally) answerProgress(c *collection, request *protocol.ProgressRequest)
 		response.Flags = flags
 	}
 	response.Residues, response.ResidueCursor = c.listResidues(request.ResidueCursor)
-	response.ServiceStart = t.describeServiceStart(c)
+	response.ServiceStart = t.computeServiceStartMillis(c)
 	response.LastDelay = max(c.getLastDelay().UnixMilli(), 0)
 	// A node that is cut off from the keepers is itself the outage, and its relays turn to another.
 	if _, isConnected := t.findConnectedSince(c.round.Network); isConnected {

@@ -4,7 +4,7 @@
 
 **How it showed.** An overdue round was described as `waiting for the release of .`
 
-**Cause.** `describeClosing` assumed that a certified round without a result lacks a release. The node also has no result while it assembles and writes it, which is three writes, or while it lacks the roster.
+**Cause.** `formatClosing` assumed that a certified round without a result lacks a release. The node also has no result while it assembles and writes it, which is three writes, or while it lacks the roster.
 
 **Fix.** Those two states have their own descriptions.
 

@@ -35,8 +35,8 @@ type auditProbe struct {
 	padKey, shares, encryptedShares secret
 }
 
-// describeAuditShares returns the words of bytes_by_port, which are the last of each share.
-func (f *fixture) describeAuditShares(name string, shares [][]uint64) secret {
+// buildAuditShareSecret returns the words of bytes_by_port, which are the last of each share.
+func (f *fixture) buildAuditShareSecret(name string, shares [][]uint64) secret {
 	wordCount := f.round.AuditTargets[len(f.round.AuditTargets)-1].CountWords()
 	result := secret{name: name}
 	for _, words := range shares {
@@ -66,7 +66,7 @@ func (f *fixture) probeAuditShares(t *testing.T, rows *projection.Projection) (p
 		}
 		probes = append(probes, auditProbe{
 			keeper, newRandomSecret("the pad key", padKey),
-			f.describeAuditShares("an audit share", shares), f.describeAuditShares("an encrypted audit share", encryptedShares),
+			f.buildAuditShareSecret("an audit share", shares), f.buildAuditShareSecret("an encrypted audit share", encryptedShares),
 		})
 	}
 	return probes
@@ -109,7 +109,7 @@ func TestAuditSharesReachNoDiskAndLeaveTheKeepersMemory(t *testing.T) {
 		assert.RequireNoError(t, err)
 		tallyShares = append(tallyShares, rows.ComputeShare(report))
 	}
-	secrets = append(secrets, f.describeAuditShares("the tally's audit share", tallyShares))
+	secrets = append(secrets, f.buildAuditShareSecret("the tally's audit share", tallyShares))
 	waitUntilInMemory(t, f.Tally, secrets[len(secrets)-1])
 	waitUntilInMemory(t, f.Keepers[0], probes[0].padKey)
 	for _, node := range f.ListCollectors() {

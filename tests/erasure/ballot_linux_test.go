@@ -28,9 +28,9 @@ func (f *fixture) waitForResult(t *testing.T) *protocol.Result {
 	return result
 }
 
-// describeTopUp returns the secrets that would remove a keeper's top-up noise from the total. The keeper's release must
+// listTopUpSecrets returns the secrets that would remove a keeper's top-up noise from the total. The keeper's release must
 // equal its masks less that noise, which is the positive control.
-func (f *fixture) describeTopUp(t *testing.T, result *protocol.Result, keeperIndex int, keySecret roundKeySecret, shares []share) []secret {
+func (f *fixture) listTopUpSecrets(t *testing.T, result *protocol.Result, keeperIndex int, keySecret roundKeySecret, shares []share) []secret {
 	key, err := mask.NewRoundKey(keySecret)
 	assert.RequireNoError(t, err)
 	topUp, seed := f.round.ComputeTopUp(result.Roster, result.Proposal), key.DeriveNoiseSeed(result.Proposal.ComputeDigest())
@@ -88,7 +88,7 @@ func TestSingleBallotAndTopUpAreUnreadable(t *testing.T) {
 	expectPresent(t, "disk of the tally", captureDisk(t, f.Tally), released)
 	for index, p := range probes {
 		keeperIndex := index / keeperNodeCount
-		topUp := f.describeTopUp(t, result, keeperIndex, keys[keeperIndex], shares)
+		topUp := f.listTopUpSecrets(t, result, keeperIndex, keys[keeperIndex], shares)
 		if p == voter {
 			expectAbsent(t, p.Name+" with the only ballot", withSingleBallot, append(topUp, released)...)
 		}

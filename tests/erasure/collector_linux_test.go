@@ -35,10 +35,10 @@ func (f *fixture) probeKeepers(t *testing.T) (probes []*keeperProbe) {
 	for keeperIndex, keeper := range f.Keepers {
 		for _, node := range keeper.Siblings {
 			p := &keeperProbe{Node: node, keyForms: keys[keeperIndex].listForms()}
-			p.seeds, p.masks = describeShares(slices.DeleteFunc(slices.Clone(shares), func(s share) bool { return s.keeperIndex != keeperIndex }))
+			p.seeds, p.masks = listShareSecrets(slices.DeleteFunc(slices.Clone(shares), func(s share) bool { return s.keeperIndex != keeperIndex }))
 			p.stored = p.keyForms[:1]
 			if len(keeper.Siblings) > 1 {
-				pieces := f.describePieces(t, keeper)
+				pieces := f.listPieceSecrets(t, keeper)
 				slot := slices.Index(keeper.Siblings, node)
 				p.keyForms, p.stored = append(p.keyForms, pieces...), slices.Delete(slices.Clone(pieces), slot, slot+1)
 			}

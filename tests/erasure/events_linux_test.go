@@ -66,8 +66,8 @@ const (
 	rejectedLineEnd   = "\n"
 )
 
-// describeText returns the text forms of the values in events.
-func describeText() []secret {
+// listTextSecrets returns the text forms of the values in events.
+func listTextSecrets() []secret {
 	return []secret{
 		newSecret("an IPv4 address as text", len(ipv4Prefix), 1, []byte(ipv4Prefix)),
 		newSecret("an IPv6 address as text", wordSize, 1, []byte(ipv6Prefix[len("2001:"):])),
@@ -75,8 +75,8 @@ func describeText() []secret {
 	}
 }
 
-// describeAddresses returns the binary forms of the addresses, and their hashes, whose key is public.
-func (f *fixture) describeAddresses(w *workload) []secret {
+// listAddressSecrets returns the binary forms of the addresses, and their hashes, whose key is public.
+func (f *fixture) listAddressSecrets(w *workload) []secret {
 	salt := f.round.Sketches[0].Salt
 	var hashes [][]byte
 	for _, address := range w.addresses {
@@ -94,8 +94,8 @@ func (f *fixture) describeAddresses(w *workload) []secret {
 	}
 }
 
-// describeCounts returns the true counts of the ports after 1 to frameCount frames, and the size of one stream.
-func (w *workload) describeCounts(frameCount int) secret {
+// buildCountSecret returns the true counts of the ports after 1 to frameCount frames, and the size of one stream.
+func (w *workload) buildCountSecret(frameCount int) secret {
 	result := secret{name: "a true count"}
 	counts := []uint64{streamBytes}
 	for _, increment := range w.increments.Counters()[:portCount] {
@@ -111,8 +111,8 @@ func (w *workload) describeCounts(frameCount int) secret {
 	return result
 }
 
-// describeBits returns the runs of four sketch words that have too many set bits to match other memory by chance.
-func describeBits(name string, words []uint64) secret {
+// buildBitSecret returns the runs of four sketch words that have too many set bits to match other memory by chance.
+func buildBitSecret(name string, words []uint64) secret {
 	const runLength, minBitCount = 4, 12
 	result := secret{name: name}
 	for run := range slices.Chunk(words, runLength) {

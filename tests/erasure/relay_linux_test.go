@@ -115,7 +115,7 @@ func sendWhileScraping(s *source, r *relay, lines []byte) {
 
 // expectOpenFrame is the positive control for events: an open frame's counts, bits and incomplete line are in memory.
 func expectOpenFrame(t *testing.T, r *relay, w *workload) {
-	secrets := append(describeText(), w.describeCounts(1), describeBits("the touched sketch bits", w.increments.Sketch()))
+	secrets := append(listTextSecrets(), w.buildCountSecret(1), buildBitSecret("the touched sketch bits", w.increments.Sketch()))
 	var memory snapshot
 	_ = harness.WaitUntil(waitTimeout, "the relay has read the open frame", func() bool {
 		var err error
@@ -135,26 +135,26 @@ func (f *fixture) searchObservations(t *testing.T, r *relay, w *workload, keys [
 		t.Fatalf("the initial vector minus its masks has residue %v, expected zero", residue)
 	}
 
-	seeds, masks := describeShares(shares)
-	derived := append(f.describeAddresses(w), seeds, masks, f.describeMaskSums(shares),
-		newSecret("the counters' noise", 2*wordSize, wordSize, noise.Bytes()[:portCount*wordSize]), describeBits("the sketch's noise", noise.Sketch()))
+	seeds, masks := listShareSecrets(shares)
+	derived := append(f.listAddressSecrets(w), seeds, masks, f.buildMaskSumSecret(shares),
+		newSecret("the counters' noise", 2*wordSize, wordSize, noise.Bytes()[:portCount*wordSize]), buildBitSecret("the sketch's noise", noise.Sketch()))
 	for index := 1; index < len(states); index++ {
 		if observations[index].frameCount > observations[index-1].frameCount {
-			derived = append(derived, describeBits(fmt.Sprint("the bits flipped ", observations[index].description), f.subtract(states[index], states[index-1]).Sketch()))
+			derived = append(derived, buildBitSecret(fmt.Sprint("the bits flipped ", observations[index].description), f.subtract(states[index], states[index-1]).Sketch()))
 		}
 	}
 	expectPresent(t, "process that was given the secrets", captureProcessHolding(t, derived), derived...)
-	secrets := slices.Concat(derived, describeText(), []secret{w.describeCounts(frameCount), describeBits("the touched sketch bits", w.increments.Sketch())})
+	secrets := slices.Concat(derived, listTextSecrets(), []secret{w.buildCountSecret(frameCount), buildBitSecret("the touched sketch bits", w.increments.Sketch())})
 
 	final := states[len(states)-1]
 	for index, o := range observations {
 		// The layers of earlier checkpoints stay secret too.
-		secrets = append(secrets, f.describeCheckpoint(t, keys, o, noise)...)
+		secrets = append(secrets, f.listCheckpointSecrets(t, keys, o, noise)...)
 		if o.memory != nil {
-			expectAbsent(t, "memory "+o.description, o.memory, slices.Concat(secrets, describeOtherStates(states, observations, states[index]))...)
+			expectAbsent(t, "memory "+o.description, o.memory, slices.Concat(secrets, listOtherStateSecrets(states, observations, states[index]))...)
 		}
 		// Only the report leaves the relay's memory with the masks of the live vector.
-		expectAbsent(t, "output "+o.description, o.output, slices.Concat(secrets, describeOtherStates(states, observations, final))...)
+		expectAbsent(t, "output "+o.description, o.output, slices.Concat(secrets, listOtherStateSecrets(states, observations, final))...)
 	}
 	reportVector := newRandomSecret("the report", final.Bytes())
 	expectPresent(t, "traffic", r.traffic.captureTraffic(), reportVector)
@@ -188,8 +188,8 @@ func (f *fixture) locateLiveVectors(t *testing.T, w *workload, shares []share, r
 	return states
 }
 
-// describeOtherStates returns the words of each state that differ from allowed. The difference would be a count.
-func describeOtherStates(states []vector.Vector, observations []observation, allowed vector.Vector) (secrets []secret) {
+// listOtherStateSecrets returns the words of each state that differ from allowed. The difference would be a count.
+func listOtherStateSecrets(states []vector.Vector, observations []observation, allowed vector.Vector) (secrets []secret) {
 	for index, state := range states {
 		value := secret{name: "the live vector from " + observations[index].description}
 		for offset := 0; offset < len(state.Bytes()); offset += wordSize {
@@ -204,9 +204,9 @@ func describeOtherStates(states []vector.Vector, observations []observation, all
 	return secrets
 }
 
-// describeCheckpoint returns the secrets of the layers of the observed checkpoint, if there is one. It checks that
+// listCheckpointSecrets returns the secrets of the layers of the observed checkpoint, if there is one. It checks that
 // the checkpoint has one layer more than the live vector, and that exactly those layers mask it.
-func (f *fixture) describeCheckpoint(t *testing.T, keys []roundKeySecret, o observation, noise vector.Vector) []secret {
+func (f *fixture) listCheckpointSecrets(t *testing.T, keys []roundKeySecret, o observation, noise vector.Vector) []secret {
 	if o.checkpoint == nil {
 		if o.memory == nil {
 			t.Errorf("%s: there is no checkpoint", o.description)
@@ -231,8 +231,8 @@ func (f *fixture) describeCheckpoint(t *testing.T, keys []roundKeySecret, o obse
 		if layerCount := len(saved.Enrollment.Header.Layers); layerCount != o.layerCount+1 || counts.ComputeResidue() != (vector.Residue{}) {
 			t.Errorf("%s: the checkpoint lists %d layers, expected that %d mask it", o.description, layerCount, o.layerCount+1)
 		}
-		seeds, masks := describeShares(shares)
-		return []secret{seeds, masks, f.describeMaskSums(shares)}
+		seeds, masks := listShareSecrets(shares)
+		return []secret{seeds, masks, f.buildMaskSumSecret(shares)}
 	}
 	return nil
 }

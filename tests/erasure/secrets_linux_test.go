@@ -64,8 +64,8 @@ func (f *fixture) readRoundKeys(t *testing.T) (keys []roundKeySecret) {
 	return keys
 }
 
-// describePieces returns the three pieces of a split key. The share of slot i lacks piece i.
-func (f *fixture) describePieces(t *testing.T, keeper *harness.Node) (pieces []secret) {
+// listPieceSecrets returns the three pieces of a split key. The share of slot i lacks piece i.
+func (f *fixture) listPieceSecrets(t *testing.T, keeper *harness.Node) (pieces []secret) {
 	stored := f.readKeySecrets(t, keeper)
 	for index := range stored {
 		piece := stored[(index+1)%len(stored)][index*keyshare.SecretSize:][:keyshare.SecretSize]
@@ -134,8 +134,8 @@ func (f *fixture) sumMasks(shares []share, firstLayer, endLayer int) vector.Vect
 	return sum
 }
 
-// describeShares returns the seeds and the masks of shares.
-func describeShares(shares []share) (seeds, masks secret) {
+// listShareSecrets returns the seeds and the masks of shares.
+func listShareSecrets(shares []share) (seeds, masks secret) {
 	var seedValues, maskValues [][]byte
 	for _, s := range shares {
 		seedValues, maskValues = append(seedValues, s.seed[:]), append(maskValues, s.mask.Bytes())
@@ -143,11 +143,11 @@ func describeShares(shares []share) (seeds, masks secret) {
 	return newRandomSecret("a seed", seedValues...), newRandomSecret("a keeper's mask", maskValues...)
 }
 
-// describeMaskSums returns the sum over the keepers of each run of consecutive layers.
+// buildMaskSumSecret returns the sum over the keepers of each run of consecutive layers.
 //
 // A masked vector equals that sum in each word whose noise and counts are zero, as happens to single sketch words.
 // One word is therefore evidence among the ports' counters, whose noise is wide, and two words elsewhere.
-func (f *fixture) describeMaskSums(shares []share) secret {
+func (f *fixture) buildMaskSumSecret(shares []share) secret {
 	result := secret{name: "a sum of masks"}
 	layerCount := len(shares) / len(f.Keepers)
 	for firstLayer := range layerCount {

@@ -33,8 +33,8 @@ func (f *fixture) listLogLines(output snapshot) []string {
 	return f.listLines(output.findRegion("log"))
 }
 
-// describeShape returns a relay's log, metrics and status, and the sizes of its files and messages.
-func (f *fixture) describeShape(t *testing.T, r *relay) (lines []string) {
+// formatShape returns a relay's log, metrics and status, and the sizes of its files and messages.
+func (f *fixture) formatShape(t *testing.T, r *relay) (lines []string) {
 	for _, part := range f.captureOutput(t, r) {
 		switch {
 		case part.name == "log" || part.name == "metrics" || strings.HasPrefix(part.name, "status"):
@@ -60,8 +60,8 @@ func (f *fixture) describeShape(t *testing.T, r *relay) (lines []string) {
 	return append(lines, slices.DeleteFunc(slices.Compact(messages), func(line string) bool { return line == "*protocol.Refusal" })...)
 }
 
-// describeDifference returns, on one line, the lines that each of two unequal shapes has more often than the other.
-func describeDifference(busyShape, idleShape []string) string {
+// formatDifference returns, on one line, the lines that each of two unequal shapes has more often than the other.
+func formatDifference(busyShape, idleShape []string) string {
 	var onlyBusy []string
 	onlyIdle := slices.Clone(idleShape)
 	for _, line := range busyShape {
@@ -79,7 +79,7 @@ func describeDifference(busyShape, idleShape []string) string {
 
 // compareWithIdleRelay gives idle as many empty frames as busy had full ones. Invariant 7 makes them look alike.
 func (f *fixture) compareWithIdleRelay(t *testing.T, busy, idle *relay) {
-	if slices.Equal(f.describeShape(t, busy), f.describeShape(t, idle)) {
+	if slices.Equal(f.formatShape(t, busy), f.formatShape(t, idle)) {
 		t.Error("positive control: a relay that has reported has the shape of one that has not")
 	}
 	s := idle.getSource(t)
@@ -91,11 +91,11 @@ func (f *fixture) compareWithIdleRelay(t *testing.T, busy, idle *relay) {
 	// A difference that results from the events would persist.
 	var busyShape, idleShape []string
 	err := harness.WaitUntil(waitTimeout/3, "the busy and the idle relay have the same shape", func() bool {
-		busyShape, idleShape = f.describeShape(t, busy), f.describeShape(t, idle)
+		busyShape, idleShape = f.formatShape(t, busy), f.formatShape(t, idle)
 		return slices.Equal(busyShape, idleShape)
 	})
 	if err != nil {
-		t.Errorf("%v: %s\nbusy relay:\n%s\nidle relay:\n%s", err, describeDifference(busyShape, idleShape), strings.Join(busyShape, "\n"), strings.Join(idleShape, "\n"))
+		t.Errorf("%v: %s\nbusy relay:\n%s\nidle relay:\n%s", err, formatDifference(busyShape, idleShape), strings.Join(busyShape, "\n"), strings.Join(idleShape, "\n"))
 	}
 	// A relay writes its report once the round is overdue.
 	report := []secret{newRandomSecret("the report", f.waitForReport(t, busy).Vector)}
@@ -110,7 +110,7 @@ func TestDescribeDifference(t *testing.T) {
 		{"a", "a a", `only the busy relay has [], only the idle relay has ["a"]`},
 		{"a b", "b a", "the lines differ only in their order"},
 	} {
-		if actual := describeDifference(strings.Fields(testCase.busy), strings.Fields(testCase.idle)); actual != testCase.expected {
+		if actual := formatDifference(strings.Fields(testCase.busy), strings.Fields(testCase.idle)); actual != testCase.expected {
 			t.Errorf("the difference of %q and %q is %q, expected %q", testCase.busy, testCase.idle, actual, testCase.expected)
 		}
 	}

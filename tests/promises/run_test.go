@@ -187,7 +187,7 @@ func (r *run) startProbes() func() {
 		r.startDaemons(index)
 		if r.scenario.getDaemonPlan(index).sendsBatches {
 			senders.Go(func() {
-				probe.SendBatches(senderContext, r.network.Binaries.Kalcount, r.describeRelay(index, relay.GetEventSocket()), nil, r.writer)
+				probe.SendBatches(senderContext, r.network.Binaries.Kalcount, r.buildProbeRelay(index, relay.GetEventSocket()), nil, r.writer)
 			})
 		}
 		readers.Go(func() {

@@ -23,8 +23,8 @@ type daemon interface {
 	Replay()
 }
 
-// describeRelay gives the relay's first daemon its relay's clock, and the last of the declared names.
-func (r *run) describeRelay(index int, socket string) probe.Relay {
+// buildProbeRelay gives the relay's first daemon its relay's clock, and the last of the declared names.
+func (r *run) buildProbeRelay(index int, socket string) probe.Relay {
 	relay := probe.Relay{
 		Index: index, RelayCount: len(r.sources), Socket: socket, GetClockOffset: r.network.Relays[index].GetClockOffset,
 		SourceName:    formatSourceName(r.scenario.getDaemonPlan(index).getDeclaredCount()),
@@ -39,7 +39,7 @@ func (r *run) describeRelay(index int, socket string) probe.Relay {
 func formatSourceName(number int) string { return fmt.Sprint("daemon-", number) }
 
 func (r *run) startSource(index int, socket string) daemon {
-	return r.startDaemon(r.describeRelay(index, socket))
+	return r.startDaemon(r.buildProbeRelay(index, socket))
 }
 
 func (r *run) startDaemon(relay probe.Relay) (started daemon) {
@@ -76,7 +76,7 @@ func (r *run) getWrongSocket(index int) string {
 func (r *run) startDaemons(index int) {
 	plan, socket := r.scenario.getDaemonPlan(index), r.network.Relays[index].GetEventSocket()
 	for number := 1; number < plan.count; number++ {
-		other := r.describeRelay(index, socket)
+		other := r.buildProbeRelay(index, socket)
 		other.SourceName = formatSourceName(number)
 		r.startDaemon(other)
 	}

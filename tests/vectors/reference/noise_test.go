@@ -73,7 +73,7 @@ func (r *round) listSegmentRoles() (roles []string) {
 // listWithheldRoles returns the roles that are below their thresholds or overlap, and whether there is a result nevertheless.
 func (r *round) listWithheldRoles(result object) (roles []string, hasResult bool) {
 	for _, role := range r.listSegmentRoles() {
-		if g := r.describeGroup(result, role); g.includedCount < g.minIncludedCount {
+		if g := r.buildGroup(result, role); g.includedCount < g.minIncludedCount {
 			roles = append(roles, role)
 		}
 	}
@@ -121,7 +121,7 @@ func (r *round) areSeparable(result object, roles []string) bool {
 						hasEqual = hasEqual || slices.Equal(names, otherNames)
 					}
 				}
-				if hasEqual || int64(len(exclusive)) >= r.describeGroup(result, role).colludingCount+3 {
+				if hasEqual || int64(len(exclusive)) >= r.buildGroup(result, role).colludingCount+3 {
 					delete(remaining, role)
 				}
 			}
@@ -138,7 +138,7 @@ type group struct {
 	listedCount, includedCount, colludingCount, minIncludedCount int64
 }
 
-func (r *round) describeGroup(result object, role string) (g group) {
+func (r *round) buildGroup(result object, role string) (g group) {
 	countByOperator := map[string]int64{}
 	for relay, isIncluded := range listRelays(result, role) {
 		g.listedCount++
@@ -181,7 +181,7 @@ func (r *round) getNoiseSegment(role string) object {
 
 func (r *round) hasSegmentsOfRoster(result object) bool {
 	return !slices.ContainsFunc(r.listSegmentRoles(), func(role string) bool {
-		g, targetCount := r.describeGroup(result, role), getField[int64](r.getNoiseSegment(role), "target_count")
+		g, targetCount := r.buildGroup(result, role), getField[int64](r.getNoiseSegment(role), "target_count")
 		isAllowed := targetCount >= g.minIncludedCount && targetCount <= g.listedCount
 		if getField[string](r.descriptor, "measurement", "privacy", "noise_fraction") != "auto" {
 			isAllowed = targetCount == max(r.computeShare("noise_fraction", g.listedCount), g.colludingCount+3)
@@ -192,7 +192,7 @@ func (r *round) hasSegmentsOfRoster(result object) bool {
 
 // countSlices returns M.
 func (r *round) countSlices(result object, role string) int64 {
-	g := r.describeGroup(result, role)
+	g := r.buildGroup(result, role)
 	if r.version == 1 {
 		return g.includedCount
 	}

@@ -106,7 +106,7 @@ func (r *round) computeTotals(result object, total *vector, withheldRoles []stri
 	for index, distinct := range getField[[]any](r.descriptor, "measurement", "distincts") {
 		oneCounts = append(oneCounts, countLevelOnes(total.byName[getField[string](distinct, "name")], getField[[]any](r.descriptor, "sketches", index, "groups"))...)
 	}
-	all := r.describeGroup(result, "")
+	all := r.buildGroup(result, "")
 	totals := object{"counters": counters, "sketch_one_counts": oneCounts, "relay_count": all.listedCount, "included_count": all.includedCount}
 	if disputed := getField[[]any](result, "proposal", "disputed"); len(disputed) > 0 {
 		totals["disputed_count"] = len(disputed)
