@@ -27,7 +27,7 @@ func (r *replica) hasBallot() bool { return r.record != nil && r.record.Proposal
 
 func (r *replica) hasChosenBallot() bool { return r.hasBallot() && r.record.IsChosen() }
 
-// isAborting reports whether the node has consented to its keeper's abort vote, or has signed or learned of that vote.
+// isAborting reports whether the node has accepted its keeper's abort vote, or has signed or learned of that vote.
 func (k *Keeper) isAborting(r *replica) bool {
 	if entry := k.ledger.Get(r.times.ID); entry != nil {
 		if keeperIndex := k.findOwnIndex(entry); keeperIndex >= 0 && entry.Inventory.Aborts.Has(keeperIndex) {

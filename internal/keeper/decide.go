@@ -199,7 +199,7 @@ func (a *advance) castBallot(entry *ledger.Entry) *protocol.Refusal {
 }
 
 // release adds the mask sum to the response once a majority of the round's nodes have saved the certificate. None of
-// them consents to an abort after that, unless the sum is lost.
+// them accepts an abort after that, unless the sum is lost.
 func (a *advance) release() {
 	r, entry := a.replica, a.findUndecidedEntry()
 	if entry == nil || !entry.IsCertified() || !entry.Round.IsCurrentVersion() {
@@ -216,8 +216,8 @@ func (a *advance) release() {
 		a.finish(refusal)
 		return
 	}
-	consent := &protocol.ReplicaRequest{Times: r.times, Evidence: &protocol.Evidence{Round: entry.ID, Votes: entry.Votes}, IsRelease: true}
-	a.requestMajority(r, a.isSingle(r), consent, func(_ *protocol.ReplicaResponse, refusal *protocol.Refusal) {
+	replicaRequest := &protocol.ReplicaRequest{Times: r.times, Evidence: &protocol.Evidence{Round: entry.ID, Votes: entry.Votes}, IsRelease: true}
+	a.requestMajority(r, a.isSingle(r), replicaRequest, func(_ *protocol.ReplicaResponse, refusal *protocol.Refusal) {
 		if refusal = cmp.Or(refusal, checkSum()); refusal == nil {
 			maskSum, err := r.record.DecryptSum()
 			a.env.ExitOnError(err)
@@ -236,7 +236,7 @@ func (k *Keeper) checkReady(r *replica) *protocol.Refusal {
 	return k.checkMember(r)
 }
 
-// checkRelease refuses unless this node consents to the release. entry may be nil.
+// checkRelease refuses unless this node accepts the release. entry may be nil.
 func (k *Keeper) checkRelease(r *replica, entry *ledger.Entry) *protocol.Refusal {
 	if entry == nil || !k.isUndecided(entry) || !entry.IsCertified() || k.isAborting(r) {
 		return protocol.Refuse(protocol.Unavailable, "node %d lacks the certificate of round %s, or has consented to its abort", k.env.NodeIndex, r.times.ID)

@@ -65,8 +65,8 @@ func (k *Keeper) handleDescribe(peer identity.PublicKey, request *protocol.Descr
 	if refusal := k.checkDraftKey(round); refusal != nil {
 		return refusal
 	}
-	consent := &protocol.ReplicaRequest{Times: round.Times, Draft: &request.Draft}
-	k.requestMajority(k.getReplica(round.Times), k.findRoundKey(round, round.Network.FindKeeper(k.env.Key.Public())).isWhole(), consent, func(_ *protocol.ReplicaResponse, refusal *protocol.Refusal) {
+	replicaRequest := &protocol.ReplicaRequest{Times: round.Times, Draft: &request.Draft}
+	k.requestMajority(k.getReplica(round.Times), k.findRoundKey(round, round.Network.FindKeeper(k.env.Key.Public())).isWhole(), replicaRequest, func(_ *protocol.ReplicaResponse, refusal *protocol.Refusal) {
 		if refusal != nil {
 			respond(refusal)
 		} else {

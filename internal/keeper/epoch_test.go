@@ -94,7 +94,7 @@ func TestVoteSurvivesJoinAndRestartsAfterAnyTask(t *testing.T) {
 }
 
 // The refresh voids the predecessor's share, but only its incarnation keeps it from a release or an abort.
-func TestPredecessorGetsNoConsentThatNeedsNoShare(t *testing.T) {
+func TestPredecessorGetsNoAcceptanceThatNeedsNoShare(t *testing.T) {
 	c := newEnrolledCluster(t, 1)
 	predecessor := protocol.ReplicaState{Placement: *c.getKeyInfo(2).Placement, IsMember: true}
 	c.restartNode(2, newDisk())

@@ -29,7 +29,7 @@ func TestReplacedProcessGetsNoMajority(t *testing.T) {
 	c.requireRelease(2, c.buildProposal())
 }
 
-// Only the tally has the abort vote, and only node 0 remembers its consent.
+// Only the tally has the abort vote, and only node 0 remembers its acceptance.
 func TestSuccessorOfAbortingNodeSupportsNoRelease(t *testing.T) {
 	c := newEnrolledCluster(t, 1)
 	proposal := c.buildProposal()
@@ -40,7 +40,7 @@ func TestSuccessorOfAbortingNodeSupportsNoRelease(t *testing.T) {
 	abort.Evidence.Aborts = c.SignAborts(c.round.Scope, 0b100)
 	c.startRequest(c.nodes[2], abort, func(protocol.Message) {})
 	for c.getAbortCause(2) == "" {
-		// Node 0 learns of the other keeper's abort from the request for its consent, and takes no step of its own.
+		// Node 0 learns of the other keeper's abort from the request for its acceptance, and takes no step of its own.
 		c.nodes[0].isPaused = c.nodes[0].GetLedger().Get(roundID).Inventory.Aborts != 0
 		if c.runTasks(1) {
 			t.Fatal("node 2 has not aborted")

@@ -1,7 +1,7 @@
 // Package keeper is the state machine of one node of a share keeper. For each round a keeper holds a key that recovers
 // its share of every relay's masks, and it releases one sum of them, for a set that every keeper has signed.
 //
-// A round runs on one node, or on three, of which two must consent to everything that the keeper answers or signs.
+// A round runs on one node, or on three, of which two must accept everything that the keeper answers or signs.
 // See journal/keeper-replication.md.
 package keeper
 

@@ -20,7 +20,7 @@ func TestKeeperSignsNoVoteAfterItsAbortVote(t *testing.T) {
 		c.setIsolated(2, true)
 		c.runFor(c.round.Times.GetExpiryTime().Sub(c.now) + clockTick)
 		c.isCut[0][1], c.isCut[1][0] = false, false
-		// Node 1 consents, and takes no step of its own.
+		// Node 1 accepts, and takes no step of its own.
 		c.startRequest(c.nodes[0], c.buildAdvance(nil, 0), func(protocol.Message) {})
 		for timeout := c.now.Add(time.Minute); c.getAbortCause(0) == "" && c.now.Before(timeout); {
 			if c.nodes[1].isStepRequested = false; c.runTasks(1) {

@@ -16,8 +16,8 @@ import (
 // completeMarker is the record that shows that a log has every chain that its slot had held when it was written.
 var completeMarker = codec.Encode(true)
 
-// maxDraftRecordSize is that of an integer. Such a record holds the round's end in a draft to which the node has
-// consented, or noDraftEnd.
+// maxDraftRecordSize is that of an integer. Such a record holds the round's end in a draft that the node has
+// accepted, or noDraftEnd.
 const maxDraftRecordSize = 9
 
 // partLog stores and indexes a node's parts for all descriptors of one round. It holds encapsulations, never seeds, and

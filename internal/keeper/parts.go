@@ -58,7 +58,7 @@ type partsAnswer struct {
 
 	tags       []mask.Tag
 	tagRefusal *protocol.Refusal
-	// siblingConflicts holds the indexes of the parts that the consenting sibling does not hold.
+	// siblingConflicts holds the indexes of the parts that the accepting sibling does not hold.
 	siblingConflicts []int
 	// possibleSiblingConflicts holds the indexes of those that it holds with mask.Tag.MayConflict.
 	possibleSiblingConflicts []int

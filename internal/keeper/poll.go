@@ -120,7 +120,7 @@ func (k *Keeper) sendPoll(r *replica, entry *ledger.Entry, status ledger.PeerSta
 			s.address = status.Address
 			s.hasMissedDraft = isAfterDraftDeadline && response.DraftEnd == 0
 			if entry == nil {
-				// The node's predecessor may have consented to that draft.
+				// The node's predecessor may have accepted that draft.
 				log.recordDraft(response.DraftEnd)
 			}
 			s.parts.recordResponse(log, response)

@@ -114,8 +114,8 @@ func (k *Keeper) acceptResponse(r *replica, slot int, state *protocol.ReplicaSta
 	return nil
 }
 
-// requestMajority calls done, with decisionMutex held, once a majority of the round's nodes have consented to request,
-// or with a refusal. The caller has checked this node's own consent. For a round on one node that is the majority: done
+// requestMajority calls done, with decisionMutex held, once a majority of the round's nodes have accepted request,
+// or with a refusal. The caller has checked this node's own acceptance. For a round on one node that is the majority: done
 // runs at once, and gets no response.
 func (k *Keeper) requestMajority(r *replica, isSingle bool, request *protocol.ReplicaRequest, done func(*protocol.ReplicaResponse, *protocol.Refusal)) {
 	if isSingle {

@@ -9,7 +9,7 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-// The tally asks for keys before it has a draft. A key commits a node to nothing until the node consents to a draft,
+// The tally asks for keys before it has a draft. A key commits a node to nothing until the node accepts a draft,
 // which it records beside the key: the tally can then complete the descriptor, and withhold it. Until then a key blocks no
 // overlapping round, and after its round's start it is erased.
 
@@ -24,7 +24,7 @@ func (k *Keeper) beginDraftRecords(id protocol.RoundID) {
 	}
 }
 
-// recordDraft durably records the consent to a draft with the given end. p may be nil.
+// recordDraft durably records the acceptance of a draft with the given end. p may be nil.
 func (p *partLog) recordDraft(end int64) {
 	if p != nil && p.draftEnd.Load() < end {
 		p.appendMarker(codec.Encode(end))
@@ -49,13 +49,13 @@ func (k *Keeper) getDraftEnd(id protocol.RoundID) (end int64) {
 	return end
 }
 
-// getDraftDeadline returns the time after which no node consents to a draft of a round, with a margin for their clocks.
+// getDraftDeadline returns the time after which no node accepts a draft of a round, with a margin for their clocks.
 func (k *Keeper) getDraftDeadline(id protocol.RoundID) time.Time {
 	return id.Time().Add(k.ledger.GetTiming().SyncTimeout)
 }
 
-// eraseUnusedKeys erases the keys of a round that has no entry, once a majority of its nodes are known to have consented
-// to no draft.
+// eraseUnusedKeys erases the keys of a round that has no entry, once a majority of its nodes are known to have accepted
+// no draft.
 func (k *Keeper) eraseUnusedKeys(r *replica, alarm *node.Alarm) {
 	id := r.times.ID
 	if r.isUnused || r.record != nil || !alarm.PollDeadline(k.getDraftDeadline(id)) || !k.hasPassed(k.getDraftDeadline(id)) || !k.ledger.IsCaughtUp(id) {

@@ -107,7 +107,7 @@ type ReplicaRequest struct {
 	ProbeTime int64             `cbor:"probe_time,omitempty"`
 	Offer     *KeyOffer         `cbor:"offer,omitempty"`
 	Agreement *AgreementRequest `cbor:"agreement,omitempty"`
-	// The other fields ask for the node's consent to the keeper's answer or signature.
+	// The other fields ask for the node's acceptance of the keeper's answer or signature.
 	Draft     *SignedDescriptor `cbor:"draft,omitempty"`
 	Parts     *PartsRequest     `cbor:"parts,omitempty"`
 	Ballot    *Ballot           `cbor:"ballot,omitempty"`
@@ -195,8 +195,8 @@ type ReplicaResponse struct {
 
 	// IsCreatingKey answers a poll while a probe or an offer of the node is under way.
 	IsCreatingKey bool `cbor:"creating_key,omitempty"`
-	// DraftEnd answers a poll with the latest end of the round in its descriptor or in a draft to which the node has
-	// consented. It is 0 if there is neither.
+	// DraftEnd answers a poll with the latest end of the round in its descriptor or in a draft that the node has
+	// accepted. It is 0 if there is neither.
 	DraftEnd int64 `cbor:"draft_end,omitempty"`
 
 	Evidence *Evidence    `cbor:"evidence,omitempty"`
