@@ -22,7 +22,7 @@ func (r *Register) recordJoin(index int, ballot protocol.RegisterBallot) {
 		return
 	}
 	r.joins[index] = ballot
-	r.revision++
+	r.changeCount++
 	r.observeBallot(ballot)
 	if r.isVoter && !r.isCurrentRun(r.joins) {
 		r.env.Logger.Warn("another process has joined a register in this node's slot", "register", r.Name)

@@ -139,7 +139,7 @@ func (r *Register) becomeVoter(ballot protocol.RegisterBallot, version protocol.
 	r.accepted, r.value, r.hasJoined = version, latest, true
 	r.isVoter, r.isAttempting, r.failureCount = r.isCurrentRun(r.joins), false, 0
 	r.isEvicted, r.isWaiting = !r.isVoter, false
-	r.revision++
+	r.changeCount++
 	r.deferUntilStored(func(bool) {})
 	r.endDeletedUpdate()
 }

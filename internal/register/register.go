@@ -61,10 +61,10 @@ type Register struct {
 	// isEvicted is set from then until the next join: the disk may lack the other run's votes.
 	isVoter, isEvicted bool
 	isDeleted          bool
-	// revision counts the changes of replica, and storedRevision those that are durable.
-	revision, storedRevision uint64
-	isStoring                bool
-	storeWaiters             []func(isStored bool)
+	// changeCount counts the changes of replica, and storedChangeCount those that are durable.
+	changeCount, storedChangeCount uint64
+	isStoring                      bool
+	storeWaiters                   []func(isStored bool)
 
 	proposer
 	transfers
@@ -151,7 +151,7 @@ func (r *Register) applyRequest(request *protocol.RegisterRequest) (_ protocol.M
 	isSenderCurrent := ballot.Counter > 0 && r.joins[senderIndex].Proposer == ballot.Proposer
 	if isSenderCurrent && ballot.Compare(r.promise) > 0 {
 		r.promise = ballot
-		r.revision++
+		r.changeCount++
 		if ballot.Proposer != r.proposerID {
 			r.backOffAfterPreemption(request.IsJoin)
 		}
@@ -171,7 +171,7 @@ func (r *Register) applyRequest(request *protocol.RegisterRequest) (_ protocol.M
 			return response, false
 		}
 		r.accepted, r.value = request.Version, value
-		r.revision++
+		r.changeCount++
 		if ballot.Proposer != r.proposerID {
 			r.recordPeerCommit()
 		}

@@ -71,7 +71,7 @@ func (r *Register) loadReplica() replica {
 // deferUntilStored reports whether the replica has changes that are not durable, and if so calls done once they are, or
 // once the register is deleted.
 func (r *Register) deferUntilStored(done func(isStored bool)) bool {
-	if r.storedRevision == r.revision {
+	if r.storedChangeCount == r.changeCount {
 		return false
 	}
 	r.storeWaiters = append(r.storeWaiters, done)
@@ -95,7 +95,7 @@ func (r *Register) writeLatestReplica() (_ []func(bool), isStored bool) {
 	r.fileMutex.Lock()
 	defer r.fileMutex.Unlock()
 	r.mutex.Lock()
-	latest, revision, waiters, isDeleted, isChanged := r.replica, r.revision, r.storeWaiters, r.isDeleted, r.storedRevision != r.revision
+	latest, changeCount, waiters, isDeleted, isChanged := r.replica, r.changeCount, r.storeWaiters, r.isDeleted, r.storedChangeCount != r.changeCount
 	r.storeWaiters = nil
 	r.mutex.Unlock()
 	if isDeleted {
@@ -107,7 +107,7 @@ func (r *Register) writeLatestReplica() (_ []func(bool), isStored bool) {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.storedRevision, r.isStoring = revision, len(r.storeWaiters) > 0
+	r.storedChangeCount, r.isStoring = changeCount, len(r.storeWaiters) > 0
 	if r.isStoring {
 		r.env.Go(r.storeReplica)
 	}

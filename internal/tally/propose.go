@@ -50,8 +50,8 @@ type coordinator struct {
 	// proposalTime is when this node expects to have a pending proposal. It is zero unless isActive is set.
 	proposalTime time.Time
 	update       node.Retry
-	// hasBallot is set once an update of the proposal's register has ended, so that the next needs no preparation.
-	hasBallot bool
+	// hasRegisterBallot is set once an update of the proposal's register has ended, so that the next needs no preparation.
+	hasRegisterBallot bool
 	// lastRecoveryPoll is when the keepers were last asked for a proposal of another run, or there was last no need.
 	lastRecoveryPoll time.Time
 	// pending is set once this node has read a committed pending proposal.
@@ -94,7 +94,7 @@ func (t *Tally) stepCoordinator(r *round, entry *ledger.Entry, alarm *node.Alarm
 		return
 	}
 	isClosed := latest != nil && latest.sum.IsAllocated() && latest.shortfall == nil
-	if (hasProposal || isClosed || !state.hasBallot) && state.update.Begin(alarm) {
+	if (hasProposal || isClosed || !state.hasRegisterBallot) && state.update.Begin(alarm) {
 		t.updateProposal(r, isClosed && !hasProposal, timing)
 	}
 	if hasProposal || isClosed {
@@ -301,7 +301,7 @@ func (t *Tally) adoptProposalRegister(r *round, c *collection, committed registe
 		if pending != nil && (state.pending == nil || !bytes.Equal(state.pending.encoding, pending.encoding)) {
 			state.pending = pending
 		}
-		state.hasBallot, r.closing.isActive = true, r.closing.isActive || len(approval) > 0
+		state.hasRegisterBallot, r.closing.isActive = true, r.closing.isActive || len(approval) > 0
 	}
 	t.env.Wake()
 }
