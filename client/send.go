@@ -24,7 +24,7 @@ func (c *Client) Send(line []byte) (int64, error) {
 	byteCount := min(len(line)+2, stream.MaxEventBytes)
 	c.buffer.Lock()
 	defer c.buffer.Unlock()
-	tick, err := c.admitEvents(1, byteCount)
+	tick, err := c.reserveEvents(1, byteCount)
 	if err == nil {
 		c.line = stream.AppendEventLine(slices.Grow(c.line[:0], byteCount), line)
 		c.appendLines(c.line)
@@ -72,14 +72,14 @@ func measureBlock(text []byte) (size int, lineCount int64) {
 func (c *Client) sendBlock(lines []byte, lineCount int64) error {
 	c.buffer.Lock()
 	defer c.buffer.Unlock()
-	_, err := c.admitEvents(lineCount, len(lines))
+	_, err := c.reserveEvents(lineCount, len(lines))
 	if err == nil {
 		c.appendLines(lines)
 	}
 	return err
 }
 
-func (c *Client) admitEvents(eventCount int64, byteCount int) (tick int64, err error) {
+func (c *Client) reserveEvents(eventCount int64, byteCount int) (tick int64, err error) {
 	if c.sendErr != nil {
 		return 0, c.sendErr
 	}

@@ -194,7 +194,7 @@ func (r *Recorder) Handle(peer identity.PublicKey, request *protocol.AuditReques
 	case r.env.AuditRetainedRounds == 0:
 		respond(protocol.Refuse(protocol.Rejected, "audit_retained_rounds is 0"))
 	case peer == r.env.Key.Public():
-		r.ledger.AdmitSibling(request.Sender, func(refusal *protocol.Refusal) {
+		r.ledger.VerifySibling(request.Sender, func(refusal *protocol.Refusal) {
 			if refusal != nil {
 				respond(refusal)
 			} else {

@@ -122,8 +122,8 @@ func (p *partLog) indexPart(header *protocol.EnrollmentHeader, digest codec.Dige
 	p.parts[digest], p.order = storedPart{position, len(p.order), header.Relay, unique.Make(header.Descriptor)}, append(p.order, digest)
 }
 
-// admitsChain reports whether the chain of part extends, or is a prefix of, all that the log has of its relay.
-func (p *partLog) admitsChain(part *checkedPart) bool {
+// acceptsChain reports whether the chain of part extends, or is a prefix of, all that the log has of its relay.
+func (p *partLog) acceptsChain(part *checkedPart) bool {
 	relay := p.relays[part.Header.Relay]
 	if relay == nil {
 		return true
@@ -158,7 +158,7 @@ func (p *partLog) store(parts []checkedPart, origin partOrigin) bool {
 		if part.err != nil {
 			continue
 		}
-		if !p.admitsChain(part) {
+		if !p.acceptsChain(part) {
 			part.err = errConflict
 		}
 		if _, isStored := p.parts[part.digest]; !isStored && (part.err == nil || origin == fromSiblingLog || p.required[part.digest]) {

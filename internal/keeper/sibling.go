@@ -185,17 +185,17 @@ func (k *Keeper) handleSibling(peer identity.PublicKey, request *protocol.Replic
 	if peer != k.env.Key.Public() {
 		return protocol.Refuse(protocol.Rejected, "key %s is not that of this keeper", peer)
 	}
-	k.admitRequest(request, k.env.GetUptime()+k.ledger.GetTiming().SyncTimeout, respond)
+	k.verifySender(request, k.env.GetUptime()+k.ledger.GetTiming().SyncTimeout, respond)
 	return nil
 }
 
-// admitRequest lets a poll wait for its admission until deadline, an uptime, because its sender takes a refusal for an outage.
-func (k *Keeper) admitRequest(request *protocol.ReplicaRequest, deadline time.Duration, respond func(protocol.Message)) {
-	k.ledger.AdmitSibling(request.Run, func(refusal *protocol.Refusal) {
+// verifySender lets a poll wait for its verification until deadline, an uptime, because its sender takes a refusal for an outage.
+func (k *Keeper) verifySender(request *protocol.ReplicaRequest, deadline time.Duration, respond func(protocol.Message)) {
+	k.ledger.VerifySibling(request.Run, func(refusal *protocol.Refusal) {
 		if refusal == nil {
 			refusal = k.serveSibling(request, respond)
 		} else if refusal.Code == protocol.Unavailable && request.Poll != nil && k.env.GetUptime() < deadline {
-			k.admitRequest(request, deadline, respond)
+			k.verifySender(request, deadline, respond)
 			return
 		}
 		if refusal != nil {

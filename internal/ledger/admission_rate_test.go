@@ -15,7 +15,7 @@ func TestRequestsOfManyFormerRunsCauseOnePoll(t *testing.T) {
 	c.runFor(time.Second)
 	resumed, pollCount := c.findNode("tally/0"), 0
 	for index := range uint64(runCount) {
-		resumed.AdmitSibling(protocol.NodeRun{Slot: 1, ID: index + 1}, func(*protocol.Refusal) {})
+		resumed.VerifySibling(protocol.NodeRun{Slot: 1, ID: index + 1}, func(*protocol.Refusal) {})
 	}
 	resumed.runtime.RunUntilIdle(resumed, func(peer network.Collector, request protocol.Message) protocol.Message {
 		if _, isPoll := request.(*protocol.SyncRequest); isPoll && peer.Address == "tally/1" {

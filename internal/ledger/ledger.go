@@ -92,7 +92,7 @@ type Ledger struct {
 	// peerKeys lists the keys of the collectors in peers, after this collector's.
 	peerKeys         []identity.PublicKey
 	peersByCollector map[identity.PublicKey][]*peer
-	admissions       []pendingAdmission
+	verifications    []pendingVerification
 	peerSettings     *node.Settings
 	// peerGeneration was in force then, and has given each collector its addresses.
 	peerGeneration  *network.Generation

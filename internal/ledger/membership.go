@@ -48,7 +48,7 @@ func (l *Ledger) adoptMemberships(isFromOwnNode bool, received ...protocol.Colle
 			continue
 		}
 		isNew := selectMemberships(l.memberships, record.Collector).Accepts(record.Membership) && l.amendsGenerations(record.Membership)
-		if !isNew || !l.isAdmitted(record.Collector) || record.Membership.Verify(record.Collector) != nil {
+		if !isNew || !l.isAuthorized(record.Collector) || record.Membership.Verify(record.Collector) != nil {
 			continue
 		}
 		l.putMembership(record)

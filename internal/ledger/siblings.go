@@ -14,12 +14,12 @@ import (
 // maxClaimCount bounds the claims that a node remembers per slot.
 const maxClaimCount = 8
 
-// maxAdmissionDelay is how long the request of an unknown run waits for the poll that identifies it. A node that has just
+// maxVerificationDelay is how long the request of an unknown run waits for the poll that identifies it. A node that has just
 // started sends one for each register and shard, and would repeat every one after each refusal.
-const maxAdmissionDelay = 250 * time.Millisecond
+const maxVerificationDelay = 250 * time.Millisecond
 
-// pendingAdmission is a request that waits for that poll.
-type pendingAdmission struct {
+// pendingVerification is a request that waits for that poll.
+type pendingVerification struct {
 	sender    protocol.NodeRun
 	arrivedAt time.Time
 	done      func(*protocol.Refusal)
@@ -72,9 +72,9 @@ func (l *Ledger) ListRunIDs(slotCount int) []uint64 {
 	return ids
 }
 
-// AdmitSibling calls done with nil if sender, a run of this collector, holds its slot. The code of a refusal is Conflict if
-// another run does, and Unavailable if that is still unknown after maxAdmissionDelay.
-func (l *Ledger) AdmitSibling(sender protocol.NodeRun, done func(*protocol.Refusal)) {
+// VerifySibling calls done with nil if sender, a run of this collector, holds its slot. The code of a refusal is Conflict if
+// another run does, and Unavailable if that is still unknown after maxVerificationDelay.
+func (l *Ledger) VerifySibling(sender protocol.NodeRun, done func(*protocol.Refusal)) {
 	if sender == l.GetRun() {
 		done(nil)
 		return
@@ -84,7 +84,7 @@ func (l *Ledger) AdmitSibling(sender protocol.NodeRun, done func(*protocol.Refus
 	refusal := l.checkSibling(sender, true)
 	isPending := isUnavailable(refusal)
 	if isPending {
-		l.admissions = append(l.admissions, pendingAdmission{sender, now, done})
+		l.verifications = append(l.verifications, pendingVerification{sender, now, done})
 	}
 	l.mutex.Unlock()
 	if isPending {
@@ -98,16 +98,16 @@ func isUnavailable(refusal *protocol.Refusal) bool {
 	return refusal != nil && refusal.Code == protocol.Unavailable
 }
 
-// resolveAdmissions ends the admissions that a poll has decided, or that have waited for maxAdmissionDelay.
-func (l *Ledger) resolveAdmissions(alarm *node.Alarm) {
-	l.admissions = slices.DeleteFunc(l.admissions, func(admission pendingAdmission) bool {
+// resolveVerifications ends the verifications that a poll has decided, or that have waited for maxVerificationDelay.
+func (l *Ledger) resolveVerifications(alarm *node.Alarm) {
+	l.verifications = slices.DeleteFunc(l.verifications, func(verification pendingVerification) bool {
 		// With more than maxClaimCount senders, new claims would evict each other and poll without a pause.
-		refusal := l.checkSibling(admission.sender, false)
-		// The interval begins early, because an admission that arrives after alarm.Now would pass for a backward clock step.
-		if isUnavailable(refusal) && !alarm.PollElapsed(admission.arrivedAt.Add(-maxAdmissionDelay), 2*maxAdmissionDelay) {
+		refusal := l.checkSibling(verification.sender, false)
+		// The interval begins early, because a verification that arrives after alarm.Now would pass for a backward clock step.
+		if isUnavailable(refusal) && !alarm.PollElapsed(verification.arrivedAt.Add(-maxVerificationDelay), 2*maxVerificationDelay) {
 			return false
 		}
-		l.env.Go(func() { admission.done(refusal) })
+		l.env.Go(func() { verification.done(refusal) })
 		return true
 	})
 }

@@ -79,7 +79,7 @@ func TestMisroutedPollsSupersedeNoSibling(t *testing.T) {
 // checkAdmission returns the outcome of an admission that needs no poll, or else a refusal.
 func (n *clusterNode) checkAdmission(sender protocol.NodeRun) *protocol.Refusal {
 	outcome := protocol.Refuse(protocol.Unavailable, "the admission is pending")
-	n.AdmitSibling(sender, func(refusal *protocol.Refusal) { outcome = refusal })
+	n.VerifySibling(sender, func(refusal *protocol.Refusal) { outcome = refusal })
 	return outcome
 }
 
@@ -91,7 +91,7 @@ func TestRequestOfAnUnknownRunWaitsBrieflyForThePoll(t *testing.T) {
 		old.isDown = true
 		restarted := c.startNode(c.peers.Generations[0].Keepers[1].At(address), 1, old.settings, old.store)
 		var codes []protocol.RefusalCode
-		c.findNode("keeper-1/0").AdmitSibling(restarted.GetRun(), func(refusal *protocol.Refusal) {
+		c.findNode("keeper-1/0").VerifySibling(restarted.GetRun(), func(refusal *protocol.Refusal) {
 			codes = append(codes, cmp.Or(refusal, &protocol.Refusal{}).Code)
 		})
 		c.runFor(300 * time.Millisecond)
@@ -109,7 +109,7 @@ func TestAdmissionThatArrivesDuringAStepStaysPending(t *testing.T) {
 	alarm := node.NewAlarm(now, time.Minute)
 	sibling.runtime.SetTime(sibling.runtime.Now().Add(time.Microsecond))
 	var outcome *protocol.Refusal
-	sibling.AdmitSibling(protocol.NodeRun{Slot: 1, ID: 2}, func(refusal *protocol.Refusal) { outcome = refusal })
+	sibling.VerifySibling(protocol.NodeRun{Slot: 1, ID: 2}, func(refusal *protocol.Refusal) { outcome = refusal })
 	sibling.Ledger.Step(alarm)
 	c.runFor(time.Second)
 	if outcome == nil || outcome.Code != protocol.Conflict {

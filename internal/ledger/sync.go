@@ -47,7 +47,7 @@ func (l *Ledger) stepPeers(alarm *node.Alarm) []*protocol.Evidence {
 		l.startFetches(p, alarm, timing)
 	}
 	l.fetchRosterInUse(alarm, timing)
-	l.resolveAdmissions(alarm)
+	l.resolveVerifications(alarm)
 	l.hedgeCalls(alarm)
 	l.updateGaps(alarm.Now)
 	l.dropAbandonedEntries(alarm.Now)
@@ -145,7 +145,7 @@ func (l *Ledger) requestInventories(p *peer, timing Timing) {
 
 // chooseMaxRetryDelay is longer for a former collector, which has probably stopped for good.
 func (l *Ledger) chooseMaxRetryDelay(p *peer, timing Timing) time.Duration {
-	if l.isAdmitted(p.PublicKey) {
+	if l.isAuthorized(p.PublicKey) {
 		return timing.SyncInterval
 	}
 	return timing.SyncTimeout

@@ -97,7 +97,7 @@ type taskGroup struct {
 	running   sync.WaitGroup
 }
 
-func (g *taskGroup) admit() bool {
+func (g *taskGroup) tryAdd() bool {
 	g.mutex.RLock()
 	defer g.mutex.RUnlock()
 	if !g.isStopped {
@@ -108,7 +108,7 @@ func (g *taskGroup) admit() bool {
 
 // run calls task on the calling goroutine.
 func (g *taskGroup) run(task func()) {
-	if g.admit() {
+	if g.tryAdd() {
 		defer g.running.Done()
 		task()
 	}
@@ -116,7 +116,7 @@ func (g *taskGroup) run(task func()) {
 
 // start calls task on a new goroutine.
 func (g *taskGroup) start(task func()) {
-	if g.admit() {
+	if g.tryAdd() {
 		go func() {
 			defer g.running.Done()
 			task()

@@ -144,7 +144,7 @@ func (t *Tally) handleSibling(request protocol.Message, respond func(protocol.Me
 		}
 	}
 	withAdmission := func(sender protocol.NodeRun, handle func()) {
-		t.ledger.AdmitSibling(sender, func(refusal *protocol.Refusal) {
+		t.ledger.VerifySibling(sender, func(refusal *protocol.Refusal) {
 			if refusal != nil {
 				respond(refusal)
 			} else {

@@ -74,15 +74,15 @@ func (l *Ledger) IsCollector(key identity.PublicKey) bool {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.isAdmitted(key)
+	return l.isAuthorized(key)
 }
 
 func (l *Ledger) wasCollector(key identity.PublicKey) bool {
 	return hasCollector(l.GetGenerations(), key)
 }
 
-// isAdmitted is IsCollector for a caller that holds the mutex.
-func (l *Ledger) isAdmitted(key identity.PublicKey) bool {
+// isAuthorized is IsCollector for a caller that holds the mutex.
+func (l *Ledger) isAuthorized(key identity.PublicKey) bool {
 	generations := l.GetGenerations()
 	for index, generation := range slices.Backward(generations) {
 		if !generation.HasCollector(key) {
