@@ -8,7 +8,7 @@
 | Ask all three, and count a majority at the tally | 3 | None | It triples the tally's upload, which is what limits scaling out, and the tally would decide what a keeper holds. |
 | **Ask one node, and also the next after 700 ms, an error or a refusal** | 1, or 2 once per failure | 700 ms, once | Requests must be idempotent, which retries already required. |
 
-The first two rows are reasoning; `TestSilentNodeDelaysOnlyOneRequest` shows the third. A node that loses such a race is avoided for one poll timeout. A hedged duplicate costs a keeper little, because every node processes every part anyway.
+The first two rows are reasoning; `TestUnresponsiveNodeDelaysOnlyOneRequest` shows the third. A node that loses such a race is avoided for one poll timeout. A hedged duplicate costs a keeper little, because every node processes every part anyway.
 
 One case needed a rule of its own: if one node refuses and another is silent, the call ends with the refusal. Waiting for the silent one would keep the caller from retrying at the node that has meanwhile caught up.
 Two lost connections and a silent node had the same effect, for the whole timeout. Such a call goes back to a failed node once that answers a poll. Ending it instead would restart work that is only slow.

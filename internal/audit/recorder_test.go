@@ -28,8 +28,8 @@ type keeperFixture struct {
 	// shares and padKey share the memory of the recorder's.
 	shares [][]uint64
 	padKey []byte
-	// silentCollector names a collector that does not answer.
-	silentCollector string
+	// unresponsiveCollector names a collector that does not answer.
+	unresponsiveCollector string
 }
 
 func newKeeperFixture(t *testing.T) *keeperFixture {
@@ -61,7 +61,7 @@ func (f *keeperFixture) Step() time.Time {
 func (f *keeperFixture) advanceTo(now time.Time) {
 	f.runtime.SetTime(now)
 	f.runtime.RunUntilIdle(f, func(peer network.Collector, _ protocol.Message) protocol.Message {
-		if peer.Name == f.silentCollector {
+		if peer.Name == f.unresponsiveCollector {
 			return nil
 		}
 		return &protocol.AuditResponse{Nonce: f.Round.DeriveAuditNonce(f.builder.Keys[peer.PublicKey])}
@@ -114,7 +114,7 @@ func TestRetentionOfZeroErasesRecordsAndWithholdsTheNonce(t *testing.T) {
 func TestKeeperErasesItsSharesOneGracePeriodAfterItsBallot(t *testing.T) {
 	for _, isPublished := range []bool{false, true} {
 		f := newKeeperFixture(t)
-		f.silentCollector = "keeper-1"
+		f.unresponsiveCollector = "keeper-1"
 		deadline := f.runtime.Now().Add(f.Round.Measurement.Schedule.ReportGrace)
 		f.advanceTo(deadline.Add(-time.Second))
 		if isPublished {

@@ -71,7 +71,7 @@ func TestForwardClockStepDoesNotLengthenTheDialInterval(t *testing.T) {
 	}
 }
 
-func TestSilentAddressesDoNotDelayTheDialsOfAThird(t *testing.T) {
+func TestUnresponsiveAddressesDoNotDelayTheDialsOfAThird(t *testing.T) {
 	peers := nodetest.NewPeers(t)
 	env, runtime := nodetest.NewEnvironment(nodetest.GetRelayKey(0), nodetest.NewStore(), peers.BuildSettings(), time.Unix(1_800_000_000, 0))
 	selector := failover.Selector{Env: env}

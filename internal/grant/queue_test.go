@@ -125,7 +125,7 @@ func TestExtraTimeoutEndsBeforeTheQueue(t *testing.T) {
 		for elapsed := time.Duration(0); l.receivedCount < len(l.uploads); elapsed += timeStep {
 			l.transferOneStep()
 			longest = max(longest, l.ComputeExtraTimeout())
-			// A relay leaves a silent node after 1.5 times the value.
+			// A relay leaves an unresponsive node after 1.5 times the value.
 			if extra := l.ComputeExtraTimeout(); elapsed+extra*3/2 > burstTime*5/4 {
 				t.Fatalf("at %.0f bytes per second the extra timeout is %s after %s of a burst of %s", rate, extra, elapsed, burstTime)
 			}

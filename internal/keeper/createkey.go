@@ -72,7 +72,7 @@ type keyProbe struct {
 	responders   []func(protocol.Message)
 	answers      []*protocol.ReplicaResponse
 	pendingCount int
-	// deadline is the uptime from which a new key does not wait for a silent sibling, which then joins later.
+	// deadline is the uptime from which a new key does not wait for an unresponsive sibling, which then joins later.
 	deadline time.Duration
 	// startTime orders the probes of different nodes, as protocol.ReplicaRequest.ProbeTime.
 	startTime int64

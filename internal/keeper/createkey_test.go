@@ -39,7 +39,7 @@ func TestNodeThatMissesTheOfferJoinsWithoutDescriptorOrDelay(t *testing.T) {
 	}
 }
 
-func TestKeyCreationWaitsOneIntervalForSilentNode(t *testing.T) {
+func TestKeyCreationWaitsOneIntervalForUnresponsiveNode(t *testing.T) {
 	c, answerCount := newCluster(t, 1, nodeCount), 0
 	c.nodes[2].isPaused = true
 	for slot := range 2 {

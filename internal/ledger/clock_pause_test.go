@@ -30,11 +30,11 @@ func (c *cluster) checkTimeForRelays() error {
 	return nil
 }
 
-func TestSilentKeepersDoNotConfirmTheTimeAfterAPause(t *testing.T) {
+func TestUnresponsiveKeepersDoNotConfirmTheTimeAfterAPause(t *testing.T) {
 	assert.RequireNoError(t, newPausedTallyCluster(t).checkTimeForRelays())
 }
 
-func TestSilentKeepersDoNotConfirmTheTimeAfterTheirPollsTimeOut(t *testing.T) {
+func TestUnresponsiveKeepersDoNotConfirmTheTimeAfterTheirPollsTimeOut(t *testing.T) {
 	c := newPausedTallyCluster(t)
 	for _, n := range c.nodes {
 		for _, done := range n.heldCalls {

@@ -27,8 +27,8 @@ type clusterNode struct {
 	address  string
 	store    node.Store
 	settings *node.Settings
-	// A node that is down fails its calls. One that is silent never answers those that are not polls or fetches.
-	isDown, isSilent bool
+	// A node that is down fails its calls. One that is unresponsive never answers those that are not polls or fetches.
+	isDown, isUnresponsive bool
 	// cannotDial fails the calls of this node, and none to it.
 	cannotDial bool
 	// cannotFetch fails only its FetchRequests.
@@ -47,13 +47,13 @@ type clusterNode struct {
 	requestCount int
 }
 
-// silentRuntime drops the calls to silent nodes.
-type silentRuntime struct {
+// unresponsiveRuntime drops the calls to unresponsive nodes.
+type unresponsiveRuntime struct {
 	node.Runtime
 	cluster *cluster
 }
 
-func (r silentRuntime) Call(peer network.Collector, request protocol.Message, timeout time.Duration, done func(protocol.Message, error)) {
+func (r unresponsiveRuntime) Call(peer network.Collector, request protocol.Message, timeout time.Duration, done func(protocol.Message, error)) {
 	target := r.cluster.findNode(peer.Address)
 	_, isFetch := request.(*protocol.FetchRequest)
 	_, isPoll := request.(*protocol.SyncRequest)
@@ -64,7 +64,7 @@ func (r silentRuntime) Call(peer network.Collector, request protocol.Message, ti
 		r.Go(func() { done(nil, node.ErrKeyNotListed) })
 	case target.hasHung:
 		target.heldCalls = append(target.heldCalls, done)
-	case isPoll || isFetch || isPendingSet || !target.isSilent:
+	case isPoll || isFetch || isPendingSet || !target.isUnresponsive:
 		r.Runtime.Call(peer, request, timeout, done)
 	}
 }
@@ -89,7 +89,7 @@ func newCluster(t *testing.T, nodeCount int) *cluster {
 // startNode replaces any node at the endpoint's address.
 func (c *cluster) startNode(endpoint network.Collector, slot int, settings *node.Settings, store node.Store) *clusterNode {
 	env, runtime := nodetest.NewEnvironment(c.peers.Keys[endpoint.PublicKey], store, settings, c.now)
-	env.Runtime, env.NodeIndex = silentRuntime{runtime, c}, slot
+	env.Runtime, env.NodeIndex = unresponsiveRuntime{runtime, c}, slot
 	started := &clusterNode{collector: collector{ledger.Open(env), runtime}, address: endpoint.Address, store: store, settings: settings}
 	c.nodes = append(slices.DeleteFunc(c.nodes, func(other *clusterNode) bool { return other.address == endpoint.Address }), started)
 	return started

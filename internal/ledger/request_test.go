@@ -43,10 +43,10 @@ func TestRequestFailsOverAtOnce(t *testing.T) {
 	}
 }
 
-func TestSilentNodeDelaysOnlyOneRequest(t *testing.T) {
+func TestUnresponsiveNodeDelaysOnlyOneRequest(t *testing.T) {
 	c := newCluster(t, 3)
 	c.runFor(0)
-	c.findNode("keeper-0/0").isSilent = true
+	c.findNode("keeper-0/0").isUnresponsive = true
 	for _, expected := range []time.Duration{700 * time.Millisecond, 0} {
 		if duration, err := c.requestFromKeeper(); err != nil || duration != expected {
 			t.Errorf("request ended after %s with %v, expected success after %s", duration, err, expected)
@@ -57,7 +57,7 @@ func TestSilentNodeDelaysOnlyOneRequest(t *testing.T) {
 func TestRequestInTransferGoesToNoSecondNode(t *testing.T) {
 	c := newCluster(t, 3)
 	c.runFor(0)
-	c.findNode("keeper-0/0").isSilent = true
+	c.findNode("keeper-0/0").isUnresponsive = true
 	transferEnd := c.now.Add(time.Second)
 	c.nodes[0].GetEnvironment().GetProgressAge = func(peer network.Collector) (time.Duration, bool) {
 		return max(c.now.Sub(transferEnd), 0), peer.Address == "keeper-0/0"
@@ -71,29 +71,29 @@ func TestRequestInTransferGoesToNoSecondNode(t *testing.T) {
 func TestRequestAvoidsANodeThatCannotDial(t *testing.T) {
 	c := newCluster(t, 3)
 	cutOff := c.findNode("keeper-0/0")
-	cutOff.cannotDial, cutOff.isSilent = true, true
+	cutOff.cannotDial, cutOff.isUnresponsive = true, true
 	c.runFor(5 * time.Second)
 	if duration, err := c.requestFromKeeper(); err != nil || duration != 0 {
 		t.Errorf("request ended after %s with %v, expected success at once", duration, err)
 	}
 }
 
-func TestSilentNodeDoesNotHideARefusal(t *testing.T) {
+func TestUnresponsiveNodeDoesNotHideARefusal(t *testing.T) {
 	c := newCluster(t, 3)
 	c.runFor(0)
 	c.findNode("keeper-0/0").answer = protocol.Refuse(protocol.Rejected, "not approved")
 	c.findNode("keeper-0/1").answer = protocol.Refuse(protocol.Unavailable, "catching up")
-	c.findNode("keeper-0/2").isSilent = true
+	c.findNode("keeper-0/2").isUnresponsive = true
 	if _, err := c.requestFromKeeper(); !protocol.HasRefusalCode(err, protocol.Unavailable) {
 		t.Errorf("error is %v, expected the refusal that allows a retry", err)
 	}
 }
 
-func TestSilentNodeDoesNotHideTheReturnOfTheOthers(t *testing.T) {
+func TestUnresponsiveNodeDoesNotHideTheReturnOfTheOthers(t *testing.T) {
 	c := newCluster(t, 3)
 	c.runFor(0)
 	restarted := []*clusterNode{c.findNode("keeper-0/0"), c.findNode("keeper-0/1")}
-	restarted[0].isDown, restarted[1].isDown, c.findNode("keeper-0/2").isSilent = true, true, true
+	restarted[0].isDown, restarted[1].isDown, c.findNode("keeper-0/2").isUnresponsive = true, true, true
 	var outcomes []error
 	ledger.Request(c.nodes[0].Ledger, c.peers.Generations[0].Keepers[0].PublicKey, &protocol.TimeRequest{}, time.Minute, func(_ *protocol.TimeResponse, err error) {
 		outcomes = append(outcomes, err)
@@ -106,7 +106,7 @@ func TestSilentNodeDoesNotHideTheReturnOfTheOthers(t *testing.T) {
 	}
 }
 
-func TestFetchDoesNotWaitForThePollTimeoutOfASilentNode(t *testing.T) {
+func TestFetchDoesNotWaitForThePollTimeoutOfAnUnresponsiveNode(t *testing.T) {
 	c := newCluster(t, 1)
 	c.runFor(time.Second)
 	for _, n := range c.nodes[1:] {
@@ -181,7 +181,7 @@ func TestAdvanceStaysWithANodeThatAnswersItsPolls(t *testing.T) {
 		c := newCluster(t, 3)
 		c.runFor(0)
 		first, second := c.findNode("keeper-0/0"), c.findNode("keeper-0/1")
-		first.isSilent = true
+		first.isUnresponsive = true
 		first.hasHung = hasHung
 		start := c.now
 		ledger.Request(c.nodes[0].Ledger, c.peers.Generations[0].Keepers[0].PublicKey, &protocol.AdvanceRequest{}, time.Minute, func(*protocol.TimeResponse, error) {})

@@ -27,7 +27,7 @@ func TestJoinThatCannotSucceedSendsNoRequest(t *testing.T) {
 	}
 }
 
-// Node 1 refuses because it has not joined, and node 2 is down and silent.
+// Node 1 refuses because it has not joined, and node 2 is down and unresponsive.
 func TestWaitForAJoinDoesNotLengthenTheTimeout(t *testing.T) {
 	c := newRunningCluster(t, 3, []byte("entry"))
 	c.nodes[2].run = nil
@@ -42,7 +42,7 @@ func TestWaitForAJoinDoesNotLengthenTheTimeout(t *testing.T) {
 	}
 }
 
-func TestJoinThatHasWaitedForASilentPeerEndsAtOnce(t *testing.T) {
+func TestJoinThatHasWaitedForAnUnresponsivePeerEndsAtOnce(t *testing.T) {
 	c := newRunningCluster(t, 3, []byte("entry"))
 	c.nodes[2].run = nil
 	c.cutLinks([2]int{0, 2}, [2]int{1, 2})

@@ -57,7 +57,7 @@ func TestStableProposerNeedsOneRoundTripAndOneBoundedWrite(t *testing.T) {
 	}
 }
 
-func TestCommitDoesNotResendPagesToSilentNode(t *testing.T) {
+func TestCommitDoesNotResendPagesToUnresponsiveNode(t *testing.T) {
 	c := newRunningCluster(t, 3, nil)
 	c.nodes[2].run = nil
 	log := bytes.Repeat([]byte("page"), 1<<18)

@@ -149,7 +149,7 @@ func (r *Relay) applyCommitment(id protocol.RoundID, commitment protocol.Commitm
 }
 
 // pollConsentHeartbeat returns the interval of the probes while a round is overdue, or 0. The tally may be waiting for this
-// relay's consent, and a silent node would hold its long poll past the expiry. A round that closes on time causes no probe.
+// relay's consent, and an unresponsive node would hold its long poll past the expiry. A round that closes on time causes no probe.
 func (l *link) pollConsentHeartbeat(alarm *node.Alarm) time.Duration {
 	for _, round := range l.rounds {
 		grace, deadline := round.Measurement.Schedule.ReportGrace, round.GetReportDeadline()

@@ -146,10 +146,10 @@ func TestRelayThatTakesAnEndedRoundAgainGivesNoSecondConsent(t *testing.T) {
 	}
 }
 
-func TestRelayLeavesASilentNodeToConsent(t *testing.T) {
+func TestRelayLeavesAnUnresponsiveNodeToConsent(t *testing.T) {
 	f, shard := newClusterFixture(t, 3)
 	f.requireCounts(60)
-	shard[0].isSilent = true
+	shard[0].isUnresponsive = true
 	f.tally.news.Rounds = []protocol.RoundStatus{{Round: roundID, Reported: true, Commitment: protocol.Commitment{1}}}
 	round := f.rounds[0]
 	f.advanceTo(round.GetReportDeadline().Add(round.Measurement.Schedule.ReportGrace / 2).Sub(roundID.Time()).Seconds())

@@ -7,7 +7,7 @@ import (
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 )
 
-func TestSilentTallyOfASuccessorIsAProblemOnlyTwoRoundsBeforeItsStart(t *testing.T) {
+func TestUnresponsiveTallyOfASuccessorIsAProblemOnlyTwoRoundsBeforeItsStart(t *testing.T) {
 	f := newDescribedFixture(t, batchOnly)
 	f.AddGeneration("test", roundID+180, nodetest.KeeperCount)
 	successor := f.Generations[1]

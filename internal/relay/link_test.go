@@ -74,9 +74,9 @@ func TestReportFailsOver(t *testing.T) {
 		reportCounts []int
 	}{
 		"no fault":                    {0, func([]*mockNode) {}, 60.1, []int{1, 0, 0}},
-		"silent before the time":      {59.9, func(shard []*mockNode) { shard[0].isSilent = true }, 62, []int{0, 1, 0}},
-		"silent before the report":    {60.05, func(shard []*mockNode) { shard[0].isSilent = true }, 62, []int{1, 1, 0}},
-		"two silent nodes":            {59.9, func(shard []*mockNode) { shard[0].isSilent, shard[1].isSilent = true, true }, 64, []int{0, 0, 1}},
+		"silent before the time":      {59.9, func(shard []*mockNode) { shard[0].isUnresponsive = true }, 62, []int{0, 1, 0}},
+		"silent before the report":    {60.05, func(shard []*mockNode) { shard[0].isUnresponsive = true }, 62, []int{1, 1, 0}},
+		"two silent nodes":            {59.9, func(shard []*mockNode) { shard[0].isUnresponsive, shard[1].isUnresponsive = true, true }, 64, []int{0, 0, 1}},
 		"refused connections":         {60, func(shard []*mockNode) { shard[0].err = nodetest.ErrUnreachable }, 60.2, []int{0, 1, 0}},
 		"unavailable":                 {0, func(shard []*mockNode) { shard[0].reportRefusal = protocol.Refuse(protocol.Unavailable, "alone") }, 60.2, []int{1, 1, 0}},
 		"report that is never stored": {0, func(shard []*mockNode) { shard[0].reportLatency = time.Hour }, 63.6, []int{1, 1, 0}},
@@ -108,10 +108,10 @@ func TestRelayWaitsForRetryAfterAtTheSameNode(t *testing.T) {
 	f.requireConfirmation(62.2, shard, 2, 0, 0)
 }
 
-func TestPollLeavesSilentNodeAndReturnsOnce(t *testing.T) {
+func TestPollLeavesUnresponsiveNodeAndReturnsOnce(t *testing.T) {
 	f, shard := newClusterFixture(t, 3)
 	f.advanceTo(20)
-	shard[0].isSilent = true
+	shard[0].isUnresponsive = true
 	f.announceRounds()
 	f.advanceTo(37)
 	if roundCount := len(f.relay.GetHealth().Rounds); roundCount != len(f.rounds) {
@@ -119,7 +119,7 @@ func TestPollLeavesSilentNodeAndReturnsOnce(t *testing.T) {
 	}
 	f.requireHealth("will count")
 	f.advanceTo(70)
-	shard[0].isSilent = false
+	shard[0].isUnresponsive = false
 	f.requireCounts(60, 60, 60)
 	if first, second := countRequests[protocol.Report](shard[0]), countRequests[protocol.Report](shard[1]); first != 2 || second != 1 {
 		t.Errorf("the nodes got %d and %d reports, expected 2 and 1", first, second)
@@ -246,7 +246,7 @@ func TestRequestsAfterTheEndHaveTheTimeoutOfAReport(t *testing.T) {
 	f.advanceTo(61)
 	requireTimeouts(2*time.Minute, 30*time.Second)
 	shard[0].restart()
-	shard[0].isSilent = true
+	shard[0].isUnresponsive = true
 	f.advanceTo(63)
 	requireTimeouts(30 * time.Second)
 }

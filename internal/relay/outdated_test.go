@@ -21,7 +21,7 @@ func (f *fixture) answerPollAfterFailure(descriptors ...protocol.SignedDescripto
 	if _, isPoll := calls[0].request.(*protocol.StatusRequest); !isPoll {
 		calls[0], calls[1] = calls[1], calls[0]
 	}
-	f.runtime.calls, f.tally.nodes[0].isSilent = nil, true
+	f.runtime.calls, f.tally.nodes[0].isUnresponsive = nil, true
 	calls[1].done(nil, nodetest.ErrUnreachable)
 	f.tally.announce(descriptors...)
 	calls[0].done(f.tally.answer(calls[0].node, calls[0].request, f.now), nil)
@@ -38,7 +38,7 @@ func TestRelayAdoptsLaterDescriptorsFromNodeThatItHasLeft(t *testing.T) {
 	f.answerPollAfterFailure(outdated.Signed, f.rounds[1].Signed)
 	f.advanceTo(61)
 	f.tally.announce()
-	f.tally.nodes[0].isSilent, f.tally.areKeepersDown = false, false
+	f.tally.nodes[0].isUnresponsive, f.tally.areKeepersDown = false, false
 	f.requireCounts(60, 60)
 }
 

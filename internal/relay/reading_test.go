@@ -20,9 +20,9 @@ func TestStaleTimeOfTheTallyCostsNoRound(t *testing.T) {
 		}, []int64{60, 60}},
 		"after an answer that the pause has delayed": {func(f *fixture, _ *daemon) {
 			f.advanceTo(59.7)
-			f.tally.nodes[0].isSilent = true
+			f.tally.nodes[0].isUnresponsive = true
 			f.advanceTo(63.7)
-			f.tally.nodes[0].isSilent, f.tally.timeOffset = false, -4*time.Second
+			f.tally.nodes[0].isUnresponsive, f.tally.timeOffset = false, -4*time.Second
 			f.advanceTo(65)
 			f.tally.timeOffset = 0
 		}, []int64{60, 60}},

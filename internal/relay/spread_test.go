@@ -64,13 +64,13 @@ func TestDialsInAnOutageAreOneReconnectionTimeApartOrTwoWithoutARequest(t *testi
 	}
 }
 
-func TestRelayLeavesASilentNodeWithoutAFurtherDelay(t *testing.T) {
+func TestRelayLeavesAnUnresponsiveNodeWithoutAFurtherDelay(t *testing.T) {
 	f, shard := newClusterFixture(t, 3)
 	f.advanceTo(5)
 	f.tally.news.Admission = &protocol.Admission{Reconnection: time.Second}
 	f.tally.announce()
 	f.advanceTo(59.9)
-	shard[0].isSilent = true
+	shard[0].isUnresponsive = true
 	f.requireConfirmation(61.7, shard, 0, 1, 0)
 }
 
@@ -80,7 +80,7 @@ func TestProbeTimeoutCountsTheQueueFromTheRequest(t *testing.T) {
 	f.tally.news.Admission = &protocol.Admission{Enrollment: 600 * time.Millisecond}
 	f.tally.announce()
 	f.advanceTo(59.9)
-	shard[0].isSilent = true
+	shard[0].isUnresponsive = true
 	f.requireConfirmation(61.7, shard, 0, 1, 0)
 }
 
@@ -98,7 +98,7 @@ func TestRepeatedEnrollmentYieldsToThePreviousRoundsReport(t *testing.T) {
 	f, shard := newClusterFixture(t, 3)
 	f.announceRounds()
 	f.advanceTo(59.9)
-	shard[0].isSilent = true
+	shard[0].isUnresponsive = true
 	grace := f.rounds[0].Measurement.Schedule.ReportGrace.Seconds()
 	for expectedCount, second := range []float64{60, 60 + grace/2 - 0.2, 60 + grace/2 + 0.2} {
 		f.advanceTo(second)

@@ -42,16 +42,16 @@ type mockTally struct {
 type mockNode struct {
 	address     string
 	incarnation uint64
-	// err fails every call. A silent node lets them time out, and one that dropsAnswers handles them without a timeout.
-	err                    error
-	isSilent, dropsAnswers bool
+	// err fails every call. An unresponsive node lets them time out, and one that dropsAnswers handles them without a timeout.
+	err                          error
+	isUnresponsive, dropsAnswers bool
 	// latency delays every answer, and reportLatency that to a report further.
 	latency, reportLatency time.Duration
 	// answerDelay is the part of latency that follows the reading of the time.
 	answerDelay time.Duration
 	// The node grants no upload before grantAt. Its queue has not moved since blockedAt, unless that is zero.
 	grantAt, blockedAt time.Time
-	// isReceiving makes the node show the progress of an upload, even if it is silent.
+	// isReceiving makes the node show the progress of an upload, even if it is unresponsive.
 	isReceiving        bool
 	showsPendingReport bool
 	// reportRefusal, if set, answers reports.
@@ -260,7 +260,7 @@ func (r *heldRuntime) completeCalls(isCutOff bool) (hasCompleted bool) {
 			err = nodetest.ErrUnreachable
 		case now.Sub(call.sentAt) >= call.timeout:
 			err = os.ErrDeadlineExceeded
-		case !call.node.isSilent && now.Sub(call.sentAt) >= latency:
+		case !call.node.isUnresponsive && now.Sub(call.sentAt) >= latency:
 			if answer = r.fixture.tally.answer(call.node, call.request, now); answer != nil {
 				answer = nodetest.CopyMessage(answer)
 			}

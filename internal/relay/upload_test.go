@@ -37,10 +37,10 @@ func TestQueuedRelayStaysAndSendsFewRequests(t *testing.T) {
 	}
 }
 
-func TestQueuedRelayLeavesASilentNode(t *testing.T) {
+func TestQueuedRelayLeavesAnUnresponsiveNode(t *testing.T) {
 	f, shard := newQueueFixture(t)
 	f.advanceTo(62)
-	shard[0].isSilent = true
+	shard[0].isUnresponsive = true
 	f.requireConfirmation(65, shard, 1, 1, 0)
 }
 
@@ -57,9 +57,9 @@ func TestRelayOutwaitsLossesForTheExtraTimeout(t *testing.T) {
 		f.tally.announce()
 		shard[0].reportLatency = 500 * time.Millisecond
 		f.advanceTo(60.3)
-		shard[0].isSilent = true
+		shard[0].isUnresponsive = true
 		f.advanceTo(62.5)
-		shard[0].isSilent = false
+		shard[0].isUnresponsive = false
 		f.requireConfirmation(62.6, shard, expectedCounts...)
 	}
 }

@@ -20,9 +20,9 @@ func TestStreamWaitsBrieflyForItsDescriptor(t *testing.T) {
 		"in a pause of a relay with a slow link": {func(f *fixture, start float64) {
 			f.advanceTo(start - 4)
 			f.pauseRelay(func() { f.announceRounds(); f.advanceTo(start + 8) })
-			f.tally.nodes[0].isSilent = true
+			f.tally.nodes[0].isUnresponsive = true
 			f.advanceTo(start + 12)
-			f.tally.nodes[0].isSilent = false
+			f.tally.nodes[0].isUnresponsive = false
 		}, 60},
 		"in a stop of the relay": {func(f *fixture, start float64) {
 			f.tally.nodes[0].latency = 300 * time.Millisecond

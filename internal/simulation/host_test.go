@@ -32,8 +32,8 @@ type host struct {
 	// clockOffset is the error of the wall clock. revertedTime is the time that reverts have taken off both clocks.
 	clockOffset, revertedTime time.Duration
 	downUntil, pausedUntil    time.Duration
-	// silentUntil is the time until which the machine is off, and does not even refuse connections.
-	silentUntil time.Duration
+	// unresponsiveUntil is the time until which the machine is off, and does not even refuse connections.
+	unresponsiveUntil time.Duration
 	// prefersDuplicate routes the host's calls to the duplicate of the tally, while there is one.
 	prefersDuplicate bool
 
@@ -69,7 +69,7 @@ type host struct {
 func (s *simulator) addHost(name string, role role, key identity.PrivateKey, settings *node.Settings) *host {
 	h := &host{
 		simulator: s, name: name, role: role, key: key, settings: settings, disk: newDisk(),
-		clockOffset: s.drawDuration(-maxClockSkew, maxClockSkew), pausedUntil: s.now, downUntil: s.now, silentUntil: s.now, revertedUntil: s.now,
+		clockOffset: s.drawDuration(-maxClockSkew, maxClockSkew), pausedUntil: s.now, downUntil: s.now, unresponsiveUntil: s.now, revertedUntil: s.now,
 		rawOffset: never,
 	}
 	s.hosts = append(s.hosts, h)
@@ -145,7 +145,7 @@ func (h *host) stop(downtime time.Duration, isClean bool) {
 
 // powerOff is a crash that peers notice only by timeouts.
 func (h *host) powerOff(downtime time.Duration) {
-	h.silentUntil = max(h.silentUntil, h.simulator.now+downtime)
+	h.unresponsiveUntil = max(h.unresponsiveUntil, h.simulator.now+downtime)
 	h.stop(downtime, false)
 }
 

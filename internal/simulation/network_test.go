@@ -88,7 +88,7 @@ func (s *simulator) addPartition(duration time.Duration, blocks func(caller, cal
 
 func (c *call) isBlocked(isRequest bool) bool {
 	s := c.caller.simulator
-	return isRequest && s.now < c.callee.silentUntil || slices.ContainsFunc(s.conditions.partitions, func(p partition) bool {
+	return isRequest && s.now < c.callee.unresponsiveUntil || slices.ContainsFunc(s.conditions.partitions, func(p partition) bool {
 		return s.now < p.until && p.blocks(c.caller.host, c.callee, isRequest)
 	})
 }
@@ -143,7 +143,7 @@ func (c *call) fail(failed *host) {
 	s := c.caller.simulator
 	delay := drawElement(s, []time.Duration{s.drawLatency(), s.drawDuration(0, s.getKeepalivePeriod())})
 	if failed != nil {
-		delay = max(delay, min(failed.silentUntil-s.now, keepaliveLimit*s.getKeepalivePeriod()))
+		delay = max(delay, min(failed.unresponsiveUntil-s.now, keepaliveLimit*s.getKeepalivePeriod()))
 	}
 	c.complete(delay, nil, errConnectionLost)
 }

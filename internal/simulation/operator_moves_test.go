@@ -49,7 +49,7 @@ func (o *operators) resolveMovedAddress(address string) (found *host) {
 		isAgreed := o.isCommitted(move.successor) || o.installations[decisionKey{move.collector, move.successor.ComputeDigest()}]
 		found = move.collector.nodes[move.slot]
 		if isVacated || !isAgreed || o.now < convertTick(move.successor.Start)-2*maxClockSkew {
-			return &host{simulator: o.simulator, name: address, collector: move.collector, silentUntil: -never}
+			return &host{simulator: o.simulator, name: address, collector: move.collector, unresponsiveUntil: -never}
 		}
 	}
 	return found

@@ -42,7 +42,7 @@ func runFirstRound(t *testing.T, nodeCounts []int, plan func(*simulator)) (*obse
 }
 
 // A keeper loses its key 4 s before the start, and a tally node that holds relays' long polls is paused.
-func TestRelaysOfASilentTallyNodeReceiveARevision(t *testing.T) {
+func TestRelaysOfAnUnresponsiveTallyNodeReceiveARevision(t *testing.T) {
 	runRevision := func(pauseDuration time.Duration) error {
 		round, err := runFirstRound(t, []int{3, 1, 1, 1}, func(s *simulator) {
 			s.runAt(-3800*time.Millisecond, func() {

@@ -49,7 +49,7 @@ func (f *fixture) repeatReports(relayBits uint8) {
 func TestTallyThatLosesItsDiskMakesNoSecondProposal(t *testing.T) {
 	for _, test := range []struct {
 		// savedRelays have reported to the old disk. The others select the relays that give no consent to each run.
-		savedRelays, firstSilentRelays, secondSilentRelays uint8
+		savedRelays, firstUnresponsiveRelays, secondUnresponsiveRelays uint8
 		// firstCount is the number of masked sums of the first run, and totalCount that of both.
 		firstCount, totalCount int
 	}{
@@ -62,10 +62,10 @@ func TestTallyThatLosesItsDiskMakesNoSecondProposal(t *testing.T) {
 			reverted := f.store.Clone()
 			f.sendReports(allRelays)
 			f.hideProposals()
-			f.silentRelays = test.firstSilentRelays
+			f.unresponsiveRelays = test.firstUnresponsiveRelays
 			f.advanceTo(f.round.GetReportDeadline().Add(5 * time.Second))
 			f.requireMaskedSumCount(test.firstCount)
-			f.store, f.silentRelays = reverted, test.secondSilentRelays
+			f.store, f.unresponsiveRelays = reverted, test.secondUnresponsiveRelays
 			f.restartTally()
 			f.repeatReports(0x7f)
 			for f.runtime.Now().Before(f.round.Times.GetExpiryTime()) {
@@ -134,7 +134,7 @@ func TestRestoredTallyAdoptsOnlyItsOwnProposalFromAKeeper(t *testing.T) {
 	forged := f.BuildProposal(f.round, f.contributions)
 	f.round.SignProposal(f.GetKeeperKey(0), forged)
 	offer := forged
-	f.store, f.silentRelays = reverted, 0x80
+	f.store, f.unresponsiveRelays = reverted, 0x80
 	f.tamper = func(_ int, answer protocol.Message) protocol.Message {
 		if response, isAdvance := answer.(*protocol.AdvanceResponse); isAdvance {
 			response.LatestProposal = offer
@@ -152,7 +152,7 @@ func TestRestoredTallyAdoptsOnlyItsOwnProposalFromAKeeper(t *testing.T) {
 func TestQuorumOfConsentsPublishesAtTheDeadline(t *testing.T) {
 	f := newEnrolledFixture(t)
 	f.sendReports(allRelays)
-	f.silentRelays = 0x03
+	f.unresponsiveRelays = 0x03
 	f.advanceTo(f.round.GetReportDeadline().Add(time.Second))
 	if f.readResult() == nil {
 		t.Error("the round is not published 1 s after its deadline")
@@ -161,10 +161,10 @@ func TestQuorumOfConsentsPublishesAtTheDeadline(t *testing.T) {
 
 // Relay 0 shows a commitment that no tally has made, so the quorum needs 6 of the others.
 func TestConsentToAnotherCommitmentNeitherCountsNorBlocksTheQuorum(t *testing.T) {
-	for silentRelays, expectedCount := range map[uint8]int{0x02: 1, 0x06: 0} {
+	for unresponsiveRelays, expectedCount := range map[uint8]int{0x02: 1, 0x06: 0} {
 		f := newEnrolledFixture(t)
 		f.sendReports(allRelays)
-		f.silentRelays, f.consents[0] = silentRelays, protocol.Commitment{1}
+		f.unresponsiveRelays, f.consents[0] = unresponsiveRelays, protocol.Commitment{1}
 		f.advanceTo(f.round.Times.GetExpiryTime())
 		f.requireMaskedSumCount(expectedCount)
 	}
@@ -175,7 +175,7 @@ func TestTallyWaitsForMissingConsentsUntilTheExpiry(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newEnrolledFixture(t)
 			f.sendReports(allRelays)
-			f.silentRelays = 0x1f
+			f.unresponsiveRelays = 0x1f
 			interrupt(f)
 			f.advanceTo(f.round.Times.GetExpiryTime().Add(-2 * time.Second))
 			f.requireMaskedSumCount(0)
@@ -186,7 +186,7 @@ func TestTallyWaitsForMissingConsentsUntilTheExpiry(t *testing.T) {
 			if !isReported || health.Rounds[0].Detail != "waiting for the consent of 3 more relays" {
 				t.Errorf("the health is %+v, expected 3 missing consents", health)
 			}
-			f.silentRelays = 0x03
+			f.unresponsiveRelays = 0x03
 			f.requireTotal(allRelays)
 		})
 	}
@@ -195,9 +195,9 @@ func TestTallyWaitsForMissingConsentsUntilTheExpiry(t *testing.T) {
 // The copy runs from before the round's end, lacks the report of relay 4, and hears from no relay that consents to the other tally.
 func TestCopyOfTheTallyMakesNoSecondProposal(t *testing.T) {
 	for name, test := range map[string]struct {
-		newFixture                       func(*testing.T) *fixture
-		silentRelays, silentRelaysOfCopy uint8
-		expectedCount                    int
+		newFixture                                   func(*testing.T) *fixture
+		unresponsiveRelays, unresponsiveRelaysOfCopy uint8
+		expectedCount                                int
 	}{
 		"the copy hears no relay": {func(t *testing.T) *fixture { return newEnrolledFixture(t) }, 0, allRelays, 1},
 		// Relays 0 and 1 collude, so the relays that consent to each tally meet the thresholds.
@@ -212,7 +212,7 @@ func TestCopyOfTheTallyMakesNoSecondProposal(t *testing.T) {
 			copied.advanceTo(f.runtime.Now())
 			f.sendReports(allRelays)
 			copied.sendReports(0xef)
-			f.silentRelays, copied.silentRelays = test.silentRelays, test.silentRelaysOfCopy
+			f.unresponsiveRelays, copied.unresponsiveRelays = test.unresponsiveRelays, test.unresponsiveRelaysOfCopy
 			f.advanceTo(f.round.Times.GetExpiryTime())
 			copied.advanceTo(f.round.Times.GetExpiryTime())
 			f.requireMaskedSumCount(test.expectedCount)

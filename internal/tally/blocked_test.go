@@ -28,7 +28,7 @@ func TestBlockedRelayIsExcludedFromTheOpenRoundAndStillConsents(t *testing.T) {
 			assert.ExpectError(t, refusal.(*protocol.Refusal), "blocked_relays")
 		}
 		f.sendReports(0x7f)
-		f.silentRelays = 0x03
+		f.unresponsiveRelays = 0x03
 		f.requireTotal(0x7f)
 		if inclusion := f.readResult().Proposal.Inclusions[7]; inclusion != protocol.Blocked {
 			t.Errorf("with sendsReport %t the inclusion is %s, expected blocked", sendsReport, inclusion)

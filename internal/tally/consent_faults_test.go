@@ -14,7 +14,7 @@ import (
 
 // The keepers hide the first proposal. The next run's wall clock is before the round's end at its start.
 func TestTallyWithAnOldDiskAndAnOldClockMakesNoSecondProposal(t *testing.T) {
-	for name, test := range map[string]struct{ savedRelays, silentRelays uint8 }{"reports on the disk": {0x7f, allRelays}, "repeated reports": {0, 0x80}} {
+	for name, test := range map[string]struct{ savedRelays, unresponsiveRelays uint8 }{"reports on the disk": {0x7f, allRelays}, "repeated reports": {0, 0x80}} {
 		t.Run(name, func(t *testing.T) {
 			c := newReportingCluster(t, 1)
 			c.sendReports(test.savedRelays)
@@ -31,7 +31,7 @@ func TestTallyWithAnOldDiskAndAnOldClockMakesNoSecondProposal(t *testing.T) {
 				return answer
 			}
 			c.startNode(0, reverted)
-			c.nodes[0].clockOffset, c.silentRelays = -lag, test.silentRelays
+			c.nodes[0].clockOffset, c.unresponsiveRelays = -lag, test.unresponsiveRelays
 			c.advanceBy(2 * time.Second)
 			c.sendReports(0x7f &^ test.savedRelays)
 			c.advanceTo(c.round.Times.GetExpiryTime().Add(lag))
@@ -47,7 +47,7 @@ func TestTallyWhoseClockIsBehindPublishesWithAQuorumOfConsents(t *testing.T) {
 	c.enrollRelays()
 	c.advanceTo(c.round.Times.GetEndTime())
 	c.sendReports(allRelays)
-	c.silentRelays = 0x03
+	c.unresponsiveRelays = 0x03
 	c.requireTotal(allRelays)
 }
 
@@ -65,12 +65,12 @@ func TestNodeThatIsCutOffFromItsSiblingsSendsItsRelaysOnAtTheDeadline(t *testing
 			return peer.PublicKey == c.Generations[0].Tally.PublicKey && (slot == 2 || peer.Address == "tally-2:7000")
 		}
 	}
-	c.silentRelays = allRelays
+	c.unresponsiveRelays = allRelays
 	c.advanceTo(c.round.GetReportDeadline().Add(-2 * time.Second))
 	c.getRoundStatus(2, 0)
 	c.advanceTo(c.round.GetReportDeadline().Add(time.Second))
 	nodetest.RequireRefusal(t, c.sendToNode(2, 0, new(protocol.StatusRequest)), "cut off from a majority")
-	c.silentRelays = 0
+	c.unresponsiveRelays = 0
 	c.requireTotal(allRelays)
 }
 
@@ -82,7 +82,7 @@ func TestNodeWithoutTheFirstKeeperCollectsConsentsForItsSiblings(t *testing.T) {
 	c.nodes[0].isPeerUnreachable = func(peer network.Collector) bool { return peer.Address == addresses[2] }
 	c.nodes[1].isPeerUnreachable = func(peer network.Collector) bool { return peer.Name == "keeper-0" }
 	c.nodes[2].isPeerUnreachable = func(peer network.Collector) bool { return peer.Address == addresses[0] }
-	c.silentRelays = allRelays
+	c.unresponsiveRelays = allRelays
 	c.runUntil(c.round.GetReportDeadline().Sub(c.runtime.Now())+20*time.Second, func() bool {
 		for relayIndex := range 7 {
 			c.consentAt(c.nodes[relayIndex%3].tally, relayIndex)
@@ -118,7 +118,7 @@ func TestRestoredTallyWithoutReportsAdoptsItsProposalFromAKeeper(t *testing.T) {
 	f.sendReports(allRelays)
 	f.hideProposals()
 	f.closeRound()
-	f.store, f.silentRelays = reverted, allRelays
+	f.store, f.unresponsiveRelays = reverted, allRelays
 	f.tamper = func(_ int, answer protocol.Message) protocol.Message {
 		if response, isAdvance := answer.(*protocol.AdvanceResponse); isAdvance {
 			response.LatestProposal = f.proposalCache[0].GetProposal()
@@ -158,11 +158,11 @@ func newLowThresholdFixtureOfFormat(t *testing.T, version int) *fixture {
 }
 
 func TestSetBelowTheQuorumIsPublishedWithEnoughConsents(t *testing.T) {
-	for name, silentRelays := range map[string]uint8{"all included relays": 0xe0, "a quorum with excluded relays": 0x03} {
+	for name, unresponsiveRelays := range map[string]uint8{"all included relays": 0xe0, "a quorum with excluded relays": 0x03} {
 		t.Run(name, func(t *testing.T) {
 			f := newLowThresholdFixtureOfFormat(t, 3)
 			f.sendReports(0x1f)
-			f.silentRelays = silentRelays
+			f.unresponsiveRelays = unresponsiveRelays
 			f.requireTotal(0x1f)
 		})
 	}
@@ -171,15 +171,15 @@ func TestSetBelowTheQuorumIsPublishedWithEnoughConsents(t *testing.T) {
 func TestRoundIsPublishedWhileTheSurvivingRelaysMeetTheThresholds(t *testing.T) {
 	f := newLowThresholdFixture(t)
 	f.sendReports(0x7f)
-	f.silentRelays = 0xc0
+	f.unresponsiveRelays = 0xc0
 	f.requireTotal(0x7f)
 }
 
-// The silent relays may have consented to the set of another run of the tally.
+// The unresponsive relays may have consented to the set of another run of the tally.
 func TestRoundIsLostIfFewerRelaysThanTheQuorumSurviveTheirReports(t *testing.T) {
 	f := newLowThresholdFixture(t)
 	f.sendReports(0x3f)
-	f.silentRelays = 0xe0
+	f.unresponsiveRelays = 0xe0
 	f.advanceTo(f.round.Times.GetExpiryTime().Add(time.Second))
 	evidence := f.tally.GetLedger()
 	assert.ExpectText(t, evidence.BuildRoundInfo(evidence.Get(roundID)).Reason, "6 reported, 6 needed; consents: 1 missing")
@@ -195,9 +195,9 @@ func countSumsWithCollusion(t *testing.T, version int, firstRelays uint8) int {
 	reverted := f.store.Clone()
 	f.sendReports(firstRelays)
 	f.hideProposals()
-	f.silentRelays = 0xe0
+	f.unresponsiveRelays = 0xe0
 	f.closeRound()
-	f.store, f.silentRelays, f.consents[0], f.consents[1] = reverted, 0x1c, protocol.Commitment{}, protocol.Commitment{}
+	f.store, f.unresponsiveRelays, f.consents[0], f.consents[1] = reverted, 0x1c, protocol.Commitment{}, protocol.Commitment{}
 	f.restartTally()
 	f.sendReports(0xe3)
 	f.closeRound()
@@ -231,7 +231,7 @@ func TestStatusNamesAnEndedRoundThatTheRelayDoesNotHold(t *testing.T) {
 func TestTallyAsksForTheConsentOfARelayThatDoesNotHoldTheRound(t *testing.T) {
 	c := newReportingCluster(t, 1)
 	c.sendReports(allRelays)
-	c.silentRelays = allRelays
+	c.unresponsiveRelays = allRelays
 	listRoundStatuses := func() []protocol.RoundStatus {
 		return c.sendToNode(0, 0, new(protocol.StatusRequest)).(*protocol.Status).Rounds
 	}
@@ -240,7 +240,7 @@ func TestTallyAsksForTheConsentOfARelayThatDoesNotHoldTheRound(t *testing.T) {
 	if actual := listRoundStatuses(); expected.Commitment == (protocol.Commitment{}) || !slices.Equal(actual, []protocol.RoundStatus{expected}) {
 		t.Errorf("the rounds of the status are %+v, expected %+v with a commitment", actual, expected)
 	}
-	c.silentRelays = 0
+	c.unresponsiveRelays = 0
 	c.requireTotal(allRelays)
 	if actual := listRoundStatuses(); len(actual) > 0 {
 		t.Errorf("the rounds of the status are %+v after the result, expected none", actual)
@@ -254,7 +254,7 @@ func TestReportsOfRelaysThatCannotConsentCostNoRound(t *testing.T) {
 	if err != nil || thresholds[0].MinIncludedCount != 6 {
 		t.Fatalf("the thresholds are %+v with the error %v, expected 6 required relays", thresholds, err)
 	}
-	f.silentRelays = 0xc0
+	f.unresponsiveRelays = 0xc0
 	f.sendReports(allRelays)
 	f.requireTotal(allRelays)
 }

@@ -11,7 +11,7 @@ import (
 // consentLatency is the time that the relays take to consent.
 const consentLatency = 20 * time.Millisecond
 
-// consentAsRelays makes each relay that is not silent turn to the first node that answers it. It sends nothing before the
+// consentAsRelays makes each relay that is responsive turn to the first node that answers it. It sends nothing before the
 // report deadline, so that it leaves the relays' polling flags to the tests.
 func (f *fixture) consentAsRelays(listNodes func(relayIndex int) []*tally.Tally) (hasNewConsent bool) {
 	if f.round == nil || f.runtime.Now().Before(f.round.GetReportDeadline()) {
@@ -20,7 +20,7 @@ func (f *fixture) consentAsRelays(listNodes func(relayIndex int) []*tally.Tally)
 	previous := f.consents
 	for relayIndex := range f.consents {
 		for _, asked := range listNodes(relayIndex) {
-			if f.silentRelays>>relayIndex&1 != 0 || f.consentAt(asked, relayIndex) {
+			if f.unresponsiveRelays>>relayIndex&1 != 0 || f.consentAt(asked, relayIndex) {
 				break
 			}
 		}

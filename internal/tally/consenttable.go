@@ -116,7 +116,7 @@ func (t *Tally) isOutsideWorkingMajority(now time.Time) bool {
 			return false
 		}
 		slots := listCoordinatorSlots(c.round.TallyNodeCount)
-		if !t.lacksMajorityOf(slots) && !r.progress.siblings[t.env.NodeIndex].silence.isSilent {
+		if !t.lacksMajorityOf(slots) && !r.progress.siblings[t.env.NodeIndex].responsiveness.isUnresponsive {
 			return false
 		}
 		reachedSlots, isComplete := t.ledger.GetReachedTallySlots(c.round.Network)

@@ -12,7 +12,7 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-// minFailoverTime lets a relay notice that its node is silent, and enroll and report at another. It does not shrink with a
+// minFailoverTime lets a relay notice that its node is unresponsive, and enroll and report at another. It does not shrink with a
 // short report_grace.
 const minFailoverTime = 5 * time.Second
 
@@ -35,7 +35,7 @@ func (r *round) clampStoredTimes(now time.Time) {
 	clampTimes(&state.lastJoinWait, &state.lastRecordLoss, &r.progress.lastKeeperOutage, &r.progress.lastShardOutage, &r.progress.keeperLossAt)
 	for slot := range r.progress.siblings {
 		sibling := &r.progress.siblings[slot]
-		clampTimes(&sibling.silence.changedAt, &sibling.reachedKeepersAt, &sibling.serviceStart, &sibling.serviceConfirmedAt)
+		clampTimes(&sibling.responsiveness.changedAt, &sibling.reachedKeepersAt, &sibling.serviceStart, &sibling.serviceConfirmedAt)
 	}
 	if state.snapshot != nil && state.snapshot.start.After(now) {
 		// An update of the proposal's register reads its snapshot without the mutex.
@@ -113,15 +113,15 @@ func (t *Tally) findOutageEnd(r *round, timing ledger.Timing) (end time.Time, is
 	var unreachable []int
 	var returns, failures []time.Time
 	for slot := range c.round.TallyNodeCount {
-		var verdict silence
+		var verdict responsiveness
 		if slot < len(r.progress.siblings) {
-			verdict = r.progress.siblings[slot].silence
+			verdict = r.progress.siblings[slot].responsiveness
 		}
 		switch sibling := findSibling(siblings, slot); {
 		case slot != t.env.NodeIndex && !sibling.IsReachable:
 			// The node has failed by the poll that followed its last answer.
 			unreachable, failures = append(unreachable, slot), append(failures, sibling.LastContact.Add(timing.SyncInterval))
-		case verdict.isSilent:
+		case verdict.isUnresponsive:
 			failures = append(failures, verdict.changedAt)
 		case slot != t.env.NodeIndex || !verdict.changedAt.IsZero():
 			returns = append(returns, findLatest(sibling.ReachableSince, verdict.changedAt))
@@ -131,7 +131,7 @@ func (t *Tally) findOutageEnd(r *round, timing ledger.Timing) (end time.Time, is
 	returnOffset := min(failoverTime-grace, 0)
 	end = findLatest(end, ownOutageEnd.Add(returnOffset))
 	if len(failures) > 0 {
-		// When a shard works again, its relays may be waiting at the node that is still silent.
+		// When a shard works again, its relays may be waiting at the node that is still unresponsive.
 		end = findLatest(end, r.progress.lastShardOutage.Add(failoverTime-grace))
 	}
 	var nodeEvents []time.Time

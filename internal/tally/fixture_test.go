@@ -40,9 +40,9 @@ type fixture struct {
 	// proposals holds every proposal that the tally has sent, by digest.
 	proposals     map[codec.Digest]*protocol.Proposal
 	proposalCache *[nodetest.KeeperCount]protocol.ProposalCache
-	// consents is indexed by relay. silentRelays has a bit for each relay that the fixture does not ask for its consent.
-	consents     [nodetest.RelayCount]protocol.Commitment
-	silentRelays uint8
+	// consents is indexed by relay. unresponsiveRelays has a bit for each relay that the fixture does not ask for its consent.
+	consents           [nodetest.RelayCount]protocol.Commitment
+	unresponsiveRelays uint8
 }
 
 // newFixture returns a tally that is about to describe roundID.

@@ -133,7 +133,7 @@ func (t *Tally) forwardParts(c *collection, entry *ledger.Entry, alarm *node.Ala
 		if !entry.NeedsMasks() || (entry.Inventory.Aborts | entry.Inventory.Votes).Has(keeperIndex) || !queue.isBusy() {
 			continue
 		}
-		// A node whose siblings are silent answers its polls, and holds the request.
+		// A node whose siblings are unresponsive answers its polls, and holds the request.
 		uptime := t.env.GetUptime()
 		if !t.ledger.GetPeerStatus(keeper.PublicKey).IsReachable || queue.hasRequestBefore(uptime-timing.SyncTimeout) {
 			c.recordKeeperOutage(alarm.Now)

@@ -149,7 +149,7 @@ func formatClosing(entry *ledger.Entry, state *closing) string {
 	return "collecting enrollments and reports"
 }
 
-// listLostKeys is silent from the round's end on, and after an abort vote. A keeper then erases its key when it votes or
+// listLostKeys lists nothing from the round's end on, and after an abort vote. A keeper then erases its key when it votes or
 // follows, which its status can show before this node has the evidence. A real loss ends the round with its own reason.
 func (t *Tally) listLostKeys(entry *ledger.Entry) (problems []node.Problem) {
 	if !t.env.Now().Before(entry.Times.GetEndTime()) {

@@ -58,7 +58,7 @@ func getPartialJoinTime(round *protocol.Round) time.Time {
 }
 
 // allowsPartialJoin is register.Options.AllowsPartialJoin for the registers of round. A run that has started during the
-// round cannot tell its current disk from a reverted one, and the silent peer may hold the only copy of a confirmed report.
+// round cannot tell its current disk from a reverted one, and the unresponsive peer may hold the only copy of a confirmed report.
 // It therefore waits for that peer until waiting longer would lose the round, with all of its reports.
 func (t *Tally) allowsPartialJoin(round *protocol.Round, hasJoined bool) bool {
 	firstUse := t.firstUse.Load()

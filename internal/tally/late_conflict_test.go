@@ -24,11 +24,11 @@ func TestConflictThatCannotBeSubtractedIsFlaggedInTheResult(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := newReportingCluster(t, test.nodeCount)
 			c.sendReports(allRelays)
-			c.silentRelays = allRelays
+			c.unresponsiveRelays = allRelays
 			c.advanceTo(c.round.GetReportDeadline().Add(test.noticeDelay))
 			c.sendToNode(test.nodeCount-1, 7, &protocol.ConflictNotice{Round: roundID})
 			test.interrupt(c)
-			c.silentRelays = 0x80
+			c.unresponsiveRelays = 0x80
 			if result := c.requireTotal(allRelays); !slices.Equal(result.Proposal.Disputed, []int{7}) || result.Totals.DisputedCount != 1 {
 				t.Errorf("the result disputes %v, counted as %d, expected relay 7", result.Proposal.Disputed, result.Totals.DisputedCount)
 			}
@@ -51,7 +51,7 @@ func TestApprovedProposalNeedsNoConsentAfterARestart(t *testing.T) {
 	f.sendReports(allRelays)
 	f.hideProposals()
 	f.closeRound()
-	f.tamper, f.silentRelays = nil, allRelays
+	f.tamper, f.unresponsiveRelays = nil, allRelays
 	f.restartTally()
 	f.requireTotal(allRelays)
 }

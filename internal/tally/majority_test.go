@@ -45,7 +45,7 @@ func TestRestartedNodeJoinsThroughAMajorityOfVoters(t *testing.T) {
 	c.requireTotal(0xff)
 }
 
-// A relay passes three silent nodes in 6.6 s.
+// A relay passes three unresponsive nodes in 6.6 s.
 func TestDeadlineAllowsForTheFailoverFromSeveralNodes(t *testing.T) {
 	c := newCluster(t, 7)
 	c.Measurement.Schedule.ReportGrace = 5 * time.Second

@@ -83,7 +83,7 @@ func TestMinorityOfAPartitionRefusesItsRelaysAtTheDeadline(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := newClusterWithReplicatedKeepers(t, test.nodeCount)
 			c.sendReports(allRelays)
-			c.silentRelays = allRelays
+			c.unresponsiveRelays = allRelays
 			c.partitionNodes(test.minoritySlots, test.access)
 			c.advanceTo(c.round.GetReportDeadline().Add(time.Second))
 			for _, slot := range test.minoritySlots {
@@ -92,7 +92,7 @@ func TestMinorityOfAPartitionRefusesItsRelaysAtTheDeadline(t *testing.T) {
 			c.getRoundStatus(0, 0)
 			// Two of four nodes lack the majority of a shard.
 			if test.nodeCount != 4 {
-				c.silentRelays = 0
+				c.unresponsiveRelays = 0
 				c.requireTotal(allRelays)
 			}
 		})
@@ -140,7 +140,7 @@ func TestConsentsAndConflictsPassThroughSiblings(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := newReportingCluster(t, slices.Max(test.relaySlots)+1)
 			c.sendReports(allRelays)
-			c.silentRelays = allRelays
+			c.unresponsiveRelays = allRelays
 			addresses := c.Generations[0].Tally.ListAddresses()
 			for slot, n := range c.nodes {
 				n.isPeerUnreachable = func(peer network.Collector) bool {

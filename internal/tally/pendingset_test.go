@@ -9,15 +9,15 @@ import (
 )
 
 // newForgottenSetFixture returns a tally that has lost its reports after it has drafted a set without relay 7, for which all but
-// silentRelays have given their consent. The keepers hide any proposal from that run, and return the pending sets to the next.
+// unresponsiveRelays have given their consent. The keepers hide any proposal from that run, and return the pending sets to the next.
 // A copy of each of copiedRelays has sent its notice after the pending proposal.
-func newForgottenSetFixture(t *testing.T, silentRelays uint8, editSet func(*protocol.PendingSet), copiedRelays ...int) *fixture {
+func newForgottenSetFixture(t *testing.T, unresponsiveRelays uint8, editSet func(*protocol.PendingSet), copiedRelays ...int) *fixture {
 	f := newEnrolledFixture(t)
 	reverted := f.store.Clone()
 	set := f.recordPendingSet()
 	f.sendReports(0x7f)
 	f.hideProposals()
-	f.silentRelays = silentRelays
+	f.unresponsiveRelays = unresponsiveRelays
 	f.advanceTo(f.round.GetReportDeadline())
 	if len(set.Relays) == 0 {
 		t.Fatal("the keepers have no draft set at the deadline")
@@ -27,7 +27,7 @@ func newForgottenSetFixture(t *testing.T, silentRelays uint8, editSet func(*prot
 		f.advanceTo(f.runtime.Now().Add(time.Second))
 	}
 	editSet(set)
-	f.store, f.silentRelays = reverted, 0
+	f.store, f.unresponsiveRelays = reverted, 0
 	f.restartWithPendingSet(*set)
 	return f
 }
@@ -87,8 +87,8 @@ func TestTallyThatIsRestoredOneGracePeriodBeforeTheExpiryRebuildsItsPendingSet(t
 
 // The tally has lost the enrollments too, and confirms none until keeper 2 returns. If relay 6 is gone, no relay has consented.
 func TestKeeperOutageExtendsTheWaitForThePendingSet(t *testing.T) {
-	for _, test := range []struct{ silentRelays, earlyRelays, lateRelays uint8 }{{0xf0, 0x7f, 0}, {allRelays, 0x3f, 0x80}} {
-		f := newForgottenSetFixture(t, test.silentRelays, keepSet)
+	for _, test := range []struct{ unresponsiveRelays, earlyRelays, lateRelays uint8 }{{0xf0, 0x7f, 0}, {allRelays, 0x3f, 0x80}} {
+		f := newForgottenSetFixture(t, test.unresponsiveRelays, keepSet)
 		for _, name := range f.env.ListFilesOrExit("enrollments") {
 			f.env.DeleteOrExit("enrollments/" + name)
 		}
@@ -193,11 +193,11 @@ func TestNoticeAndConsentAwaitHalfOfTheKeepers(t *testing.T) {
 	if f.consents[0] != (protocol.Commitment{}) {
 		t.Error("the tally has asked for consent to a set that one of three keepers has stored")
 	}
-	f.silentRelays = allRelays
+	f.unresponsiveRelays = allRelays
 	f.refusePendingSets(2)
 	f.advanceTo(f.runtime.Now().Add(time.Second))
 	f.requireRefusalCode(f.sendFromRelay(7, notice), protocol.Rejected)
-	f.silentRelays = 0
+	f.unresponsiveRelays = 0
 	f.requireDisputedTotal(allRelays, 7)
 }
 
@@ -205,7 +205,7 @@ func TestNoticeAndConsentAwaitHalfOfTheKeepers(t *testing.T) {
 func TestConflictNoticeOfAnExcludedRelayAwaitsNoSignature(t *testing.T) {
 	f := newEnrolledFixture(t)
 	f.sendReports(0x7f)
-	f.silentRelays = allRelays
+	f.unresponsiveRelays = allRelays
 	f.advanceTo(f.round.GetReportDeadline().Add(2 * time.Second))
 	if len(f.proposals) > 0 {
 		t.Fatal("the proposal is signed without consents")

@@ -61,7 +61,7 @@ type siblingProgress struct {
 	// residueCursor and reachableSlots are those of the latest answer.
 	residueCursor  protocol.ResidueCursor
 	reachableSlots uint32
-	silence        silence
+	responsiveness responsiveness
 	// serviceStart is that of the latest answer that had one, and serviceConfirmedAt when its request was sent.
 	serviceStart, serviceConfirmedAt time.Time
 	// proposalTime is the latest that the node has announced, or zero.
@@ -94,7 +94,7 @@ func (t *Tally) stepProgress(r *round, entry *ledger.Entry, alarm *node.Alarm, t
 	if len(state.siblings) > 1 && t.isShardUnavailable(r) {
 		state.lastShardOutage = alarm.Now
 	}
-	t.updateSilences(r, alarm.Now)
+	t.updateResponsiveness(r, alarm.Now)
 	t.updateSubstitutes(r, alarm.Now)
 	statuses := t.listSiblings()
 	ownOutageEnd, _ := t.findOwnOutageEnd(r)

@@ -7,7 +7,7 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-// With a dial spread of a quarter of the grace period, a relay passes three silent nodes in 1.6 s + 5 * (1 s + 3 s).
+// With a dial spread of a quarter of the grace period, a relay passes three unresponsive nodes in 1.6 s + 5 * (1 s + 3 s).
 func TestDeadlineAllowsForTheDialSpreadInAFailover(t *testing.T) {
 	c := newCluster(t, 7)
 	c.Measurement.Schedule.ReportGrace, c.admission = 12*time.Second, &protocol.Admission{Reconnection: time.Minute}

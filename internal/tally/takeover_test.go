@@ -48,7 +48,7 @@ func (c *cluster) measureTakeover(start time.Time, latency time.Duration, isTask
 func measureProposalTakeover(t *testing.T, latency time.Duration, slotsWithoutKeepers ...int) time.Duration {
 	c := newReportingCluster(t, 3)
 	c.sendReports(allRelays)
-	c.silentRelays = allRelays
+	c.unresponsiveRelays = allRelays
 	for _, slot := range slotsWithoutKeepers {
 		// Node 1 keeps a majority of the keepers, without which it would wait for the end of its outage.
 		c.nodes[slot].isPeerUnreachable = func(peer network.Collector) bool {

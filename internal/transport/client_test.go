@@ -108,8 +108,8 @@ func TestTimeoutOnSilentConnectionFailsOtherCallsAndNextCallRedials(t *testing.T
 func TestTimeoutOfARegisterLeavesTheConnectionOpen(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		client := startClient(t, transporttest.FirstRelayIndex, func(context.Context, string, string) (net.Conn, error) {
-			silentSocket, _ := net.Pipe()
-			return silentSocket, nil
+			unresponsiveSocket, _ := net.Pipe()
+			return unresponsiveSocket, nil
 		})
 		const pollTimeout = 20 * time.Second
 		startTime := time.Now()

@@ -33,13 +33,13 @@ func TestProxyDialNeitherResolvesNorConnectsDirectly(t *testing.T) {
 }
 
 func TestProxyDialEndsWithItsContext(t *testing.T) {
-	silentProxy, err := net.Listen("tcp", "127.0.0.1:0")
+	unresponsiveProxy, err := net.Listen("tcp", "127.0.0.1:0")
 	assert.RequireNoError(t, err)
-	defer silentProxy.Close()
+	defer unresponsiveProxy.Close()
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{DNSStart: func(httptrace.DNSStartInfo) { cancel() }})
-	address := silentProxy.Addr().String()
+	address := unresponsiveProxy.Addr().String()
 	if _, err := NewProxyDial(&url.URL{Scheme: "socks5", Host: address})(ctx, "tcp", address); err == nil {
 		t.Error("the dial has succeeded without an answer of the proxy")
 	}

@@ -14,4 +14,4 @@
 
 **Cost.** If half of the keepers are down and another's clock really steps ahead, relays get no time until one of those faults ends.
 
-**Test.** `TestStoppedKeepersDoNotConfirmTheTimeAfterAPause` and `TestSilentKeepersDoNotConfirmTheTimeAfterAPause`; `TestStoppedKeepersOutvoteAClockThatWasAlreadyAhead` limits the cost.
+**Test.** `TestStoppedKeepersDoNotConfirmTheTimeAfterAPause` and `TestUnresponsiveKeepersDoNotConfirmTheTimeAfterAPause`; `TestStoppedKeepersOutvoteAClockThatWasAlreadyAhead` limits the cost.

@@ -10,4 +10,4 @@
 
 **Cost.** One optional field in `status --format json`.
 
-**Test.** `TestIncomingCollectorIsUnreachableOnlyOnceARoundNeedsIt`, `TestSilentTallyOfASuccessorIsAProblemOnlyTwoRoundsBeforeItsStart`, `TestSiteShowsNoOutageOfAnIncomingCollector`.
+**Test.** `TestIncomingCollectorIsUnreachableOnlyOnceARoundNeedsIt`, `TestUnresponsiveTallyOfASuccessorIsAProblemOnlyTwoRoundsBeforeItsStart`, `TestSiteShowsNoOutageOfAnIncomingCollector`.

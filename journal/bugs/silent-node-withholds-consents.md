@@ -12,4 +12,4 @@ The same model lost half of the rounds after a tally's return one grace period b
 
 **Cost.** Four status requests per relay and grace period while a round is overdue.
 
-**Test.** `TestRelayLeavesASilentNodeToConsent`, `TestRelayProbesTheOnlyNodeWhileARoundIsOverdue`.
+**Test.** `TestRelayLeavesAnUnresponsiveNodeToConsent`, `TestRelayProbesTheOnlyNodeWhileARoundIsOverdue`.

@@ -14,4 +14,4 @@
 
 **Cost.** One request per relay and round.
 
-**Test.** `TestRelaysOfASilentTallyNodeReceiveARevision`, `TestAnswersPostponeTheHeartbeat`.
+**Test.** `TestRelaysOfAnUnresponsiveTallyNodeReceiveARevision`, `TestAnswersPostponeTheHeartbeat`.

@@ -7,7 +7,7 @@ import (
 	"github.com/kalvane/kalcount/internal/transport/wire"
 )
 
-// progressInterval is below the time after which a relay probes a silent node.
+// progressInterval is below the time after which a relay probes an unresponsive node.
 const progressInterval = 400 * time.Millisecond
 
 // transfer is a request of several records that has not been read completely. The server's mutex guards it.

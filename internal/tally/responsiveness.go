@@ -9,15 +9,15 @@ import (
 // A node whose answers are lost still gets requests, and answers to its own. Only the others can tell that relays cannot
 // use it. See journal/bugs/silent-nodes-exclude-relays.md.
 
-// silence is the verdict of a round's nodes on one of them.
-type silence struct {
-	// isSilent is set while a majority of the round's nodes get no answer from the node.
-	isSilent  bool
-	changedAt time.Time
+// responsiveness is the verdict of a round's nodes on one of them.
+type responsiveness struct {
+	// isUnresponsive is set while a majority of the round's nodes get no answer from the node.
+	isUnresponsive bool
+	changedAt      time.Time
 }
 
-// updateSilences covers this node too. The caller holds the tally's mutex.
-func (t *Tally) updateSilences(r *round, now time.Time) {
+// updateResponsiveness covers this node too. The caller holds the tally's mutex.
+func (t *Tally) updateResponsiveness(r *round, now time.Time) {
 	siblings, statuses := r.progress.siblings, t.listSiblings()
 	for slot := range siblings {
 		witnessCount := 0
@@ -28,8 +28,8 @@ func (t *Tally) updateSilences(r *round, now time.Time) {
 				witnessCount++
 			}
 		}
-		if isSilent := witnessCount >= node.ComputeMajority(len(siblings)); isSilent != siblings[slot].silence.isSilent {
-			siblings[slot].silence = silence{isSilent, now}
+		if isUnresponsive := witnessCount >= node.ComputeMajority(len(siblings)); isUnresponsive != siblings[slot].responsiveness.isUnresponsive {
+			siblings[slot].responsiveness = responsiveness{isUnresponsive, now}
 		}
 	}
 }
