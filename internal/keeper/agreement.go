@@ -9,7 +9,7 @@ import (
 )
 
 // Two tallies can offer the nodes of keeper 0 different proposals, and a ballot cannot be changed. A node therefore
-// gives up its share only after a sibling has agreed to the proposal. The third node may have a ballot that neither of
+// discards its share only after a sibling has agreed to the proposal. The third node may have a ballot that neither of
 // the two knows of, but only for the latest of its requests to which one of them has agreed. They store those requests,
 // and take that proposal. No safety rule depends on any of this. See journal/bugs/two-tallies-split-ballots.md.
 
@@ -28,7 +28,7 @@ type grant struct {
 type agreements struct {
 	// granted is stored, and holds the latest grant to each slot.
 	granted [keyshare.NodeCount]grant
-	// pending is the node's own request, whose Proposal is zero once it is given up. pendingDeadline is an uptime.
+	// pending is the node's own request, whose Proposal is zero once it is discarded. pendingDeadline is an uptime.
 	pending         protocol.AgreementID
 	pendingDeadline time.Duration
 }
@@ -123,7 +123,7 @@ func (a *advance) adoptRequiredProposal(response *protocol.ReplicaResponse) *pro
 }
 
 // answerAgreement agrees if the node could complete a ballot for the proposal, and no ballot for another can exist. Of two
-// nodes that ask each other at once, the one with the greater slot gives up its request, and so does one whose request is overdue.
+// nodes that ask each other at once, the one with the greater slot discards its request, and so does one whose request is overdue.
 func (k *Keeper) answerAgreement(r *replica, senderSlot int, request *protocol.AgreementRequest, response *protocol.ReplicaResponse) *protocol.Refusal {
 	if request.Proposal == nil || request.Slot != nil && *request.Slot != k.env.NodeIndex {
 		return protocol.Refuse(protocol.Unavailable, "the request for agreement is not for node %d", k.env.NodeIndex)

@@ -11,7 +11,7 @@ import (
 
 const ballotDirectory = "ballots"
 
-// record is what a member stores when it gives up the round key. Without a proposal, it has only the ballot's round.
+// record is what a member stores when it discards the round key. Without a proposal, it has only the ballot's round.
 type record struct {
 	protocol.Ballot
 	// Placement is nil if the round runs on one node.
@@ -86,7 +86,7 @@ func (k *Keeper) restoreRecord(stored *record) {
 	}
 }
 
-// discardUnchosenBallot gives up what is left of the node's share. With the share on an offline disk, two ballots for
+// discardUnchosenBallot discards what is left of the node's share. With the share on an offline disk, two ballots for
 // different proposals would give both sums.
 func (r *record) discardUnchosenBallot() {
 	if !r.IsChosen() {
@@ -94,7 +94,7 @@ func (r *record) discardUnchosenBallot() {
 	}
 }
 
-// abstain gives up the round's keys, and a ballot that is not chosen. The record keeps one of three nodes a member after a restart.
+// abstain discards the round's keys, and a ballot that is not chosen. The record keeps one of three nodes a member after a restart.
 func (k *Keeper) abstain(r *replica) {
 	if r.record == nil && r.isMember && r.descriptor != (codec.Digest{}) && !k.isSingle(r) || r.record != nil && !r.record.IsChosen() {
 		k.updateRecord(r, (*record).discardUnchosenBallot)
@@ -103,7 +103,7 @@ func (k *Keeper) abstain(r *replica) {
 }
 
 // copyBallot stores the ballot of a current sibling. Any member copies one that is chosen. Another becomes chosen if
-// this node gives up its share for it.
+// this node discards its share for it.
 func (k *Keeper) copyBallot(r *replica, ballot protocol.Ballot) {
 	if r.hasChosenBallot() || r.record != nil && !ballot.IsChosen() {
 		return

@@ -93,7 +93,7 @@ func (m modelSearch) savePlacement(p *modelProcess) {
 	}
 }
 
-func (m modelSearch) giveUpShare(p *modelProcess) {
+func (m modelSearch) discardShare(p *modelProcess) {
 	p.share, p.requestedEpoch, p.answers = modelEpoch{}, modelEpoch{}, [nodeCount]modelAnswer{}
 	p.hasEscrowKey, p.hasEscrow = p.hasEscrowKey && m.keepsEscrowKeyAtBallot, p.hasEscrow && !m.dropsEscrowWithShare
 	m.savePlacement(p)
@@ -141,7 +141,7 @@ func (m modelSearch) pollSibling(p, q *modelProcess) {
 	case q.share.number == 0 || other.share.number == 0:
 		p.isMember, p.hasCertificate = true, p.hasCertificate || q.hasCertificate || other.hasCertificate
 		if p.isAborting = q.isAborting || other.isAborting; p.isAborting {
-			m.giveUpShare(p)
+			m.discardShare(p)
 		}
 	case q.share != other.share:
 	case q.share == p.requestedEpoch:
@@ -196,8 +196,8 @@ func (m modelSearch) listPairSteps(p, q *modelProcess, add func(label string, ch
 	if !p.hasCertificate && !q.hasCertificate {
 		add("aborts with", func(s *modelState, p, q *modelProcess) {
 			s.hasAborted, p.isAborting, q.isAborting = true, true, true
-			m.giveUpShare(p)
-			m.giveUpShare(q)
+			m.discardShare(p)
+			m.discardShare(q)
 		})
 	}
 	if p.ballot != 0 && !p.isAborting && !q.isAborting {
@@ -235,7 +235,7 @@ func (m modelSearch) listSteps(s modelState) (steps []modelStep) {
 			add("casts a ballot", 1<<index, func(s *modelState) {
 				p := &s.processes[index]
 				p.ballot, p.ballotEpoch = proposal, p.share
-				m.giveUpShare(p)
+				m.discardShare(p)
 			})
 		}
 		for otherIndex, q := range s.processes {

@@ -16,7 +16,7 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-// maxEscrowKeyCount bounds the escrow keys of a node that gives up no share. It exceeds the number of keys that
+// maxEscrowKeyCount bounds the escrow keys of a node that discards no share. It exceeds the number of keys that
 // listNeededEscrowKeys returns for MaxRoundsAhead rounds.
 const maxEscrowKeyCount = 2 * (protocol.MaxRoundsAhead + 2)
 
@@ -105,7 +105,7 @@ func hasEscrowKey(set *protocol.EscrowKeySet, firstRound protocol.RoundID) bool 
 }
 
 // eraseEscrowKeys erases the keys that may open a share of the round lastRound. No message shows before then that the node
-// has given up such a share.
+// has discarded such a share.
 func (k *Keeper) eraseEscrowKeys(lastRound protocol.RoundID) {
 	k.escrow.keyMutex.Lock()
 	defer k.escrow.keyMutex.Unlock()

@@ -16,7 +16,7 @@ const sumKeyLabel = "kalcount/v2/sum key\x00"
 
 // SumKey holds the known pieces of the key that encrypts the sum of masks for one proposal. Each derives from the
 // round key's piece with the same index, so a share gives two of the three. The sum thus stays unreadable unless two
-// slots have given up their shares for that proposal. The sums of two proposals would differ by single relays' masks.
+// slots have discarded their shares for that proposal. The sums of two proposals would differ by single relays' masks.
 type SumKey pieces
 
 func (p *pieces) deriveSumKey(proposal codec.Digest) (key SumKey) {

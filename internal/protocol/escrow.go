@@ -8,7 +8,7 @@ import (
 // EscrowKey is a public key to which a node's siblings seal its share of a round key, in case it misses the offer.
 type EscrowKey struct {
 	_ struct{} `cbor:",toarray"`
-	// FirstRound is the earliest round for which the key may be used. The node erases the secret when it gives up its
+	// FirstRound is the earliest round for which the key may be used. The node erases the secret when it discards its
 	// share of that round or a later one.
 	FirstRound RoundID
 	PublicKey  []byte

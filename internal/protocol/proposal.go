@@ -142,7 +142,7 @@ func (s Scope) VerifyRelease(keeperIndex int, proposal codec.Digest, release *Re
 	return s.verifyKeeper(keeperIndex, purposeRelease, computeReleaseDigest(proposal, release.MaskSum), release.Signature)
 }
 
-// AbortCause says why a keeper gave up a round.
+// AbortCause says why a keeper abandoned a round.
 type AbortCause string
 
 // The values of AbortCause.

@@ -62,8 +62,8 @@ const MaxHeldRoundCount = 256
 type HeldRound struct {
 	Round      RoundID      `cbor:"1,keyasint"`
 	Descriptor codec.Digest `cbor:"2,keyasint"`
-	// HasGivenUp is set while the relay does not expect to report the round. A late source can clear it again.
-	HasGivenUp bool `cbor:"3,keyasint,omitempty"`
+	// HasAbandoned is set while the relay does not expect to report the round. A late source can clear it again.
+	HasAbandoned bool `cbor:"3,keyasint,omitempty"`
 	// Consent is the only commitment of the round that the relay accepts.
 	Consent Commitment `cbor:"consent,omitzero"`
 }

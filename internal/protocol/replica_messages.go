@@ -43,7 +43,7 @@ func (b *Ballot) CompleteSumKey(pieces *keyshare.SumKey, epoch keyshare.Epoch) *
 	return merged
 }
 
-// IsChosen reports whether a majority of the round's nodes have given up the key for b. Only then is its sum readable.
+// IsChosen reports whether a majority of the round's nodes have discarded the key for b. Only then is its sum readable.
 func (b *Ballot) IsChosen() bool { return b.SumKey == nil || b.SumKey.IsComplete() }
 
 // DecryptSum returns the sum of masks of a ballot that is chosen.

@@ -74,7 +74,7 @@ func TestStalledFollowerIsAProblemUntilItGoesOn(t *testing.T) {
 	f.requireHealth("will count")
 	f.advanceTo(30)
 	f.requireHealth("is connected, but sends no valid heartbeat", node.NoSource)
-	if held := f.tally.latestPoll.Rounds[0]; held != (protocol.HeldRound{Round: roundID, Descriptor: held.Descriptor, HasGivenUp: true}) {
+	if held := f.tally.latestPoll.Rounds[0]; held != (protocol.HeldRound{Round: roundID, Descriptor: held.Descriptor, HasAbandoned: true}) {
 		t.Errorf("the tally is told %+v, expected a round that is at risk", held)
 	}
 	d.isDisconnected = false
@@ -97,7 +97,7 @@ func TestDaemonLearnsWhetherItsFramesCount(t *testing.T) {
 			t.Errorf("ack is %+v, expected the gap as the reason for no count", ack)
 		}
 	}
-	if rounds := f.tally.latestPoll.Rounds; findReply[stream.Ack](second.replies).Sequence != 10 || !rounds[0].HasGivenUp || rounds[1].HasGivenUp {
+	if rounds := f.tally.latestPoll.Rounds; findReply[stream.Ack](second.replies).Sequence != 10 || !rounds[0].HasAbandoned || rounds[1].HasAbandoned {
 		t.Errorf("replies are %+v and the poll has %+v, expected every frame acknowledged and the first round given up", second.replies, rounds)
 	}
 	f.requireHealth("will not count", node.RoundIncomplete)

@@ -23,7 +23,7 @@ type chainRecord struct {
 	// Signed extends Held to the latest enrollment, which some keepers may hold. LockID is Options.LockID of its run.
 	Signed protocol.EnrollmentChain `cbor:"signed"`
 	LockID string                   `cbor:"lock_id"`
-	// IsLost is set once a run has given up the round before the keepers held any enrollment.
+	// IsLost is set once a run has abandoned the round before the keepers held any enrollment.
 	IsLost bool `cbor:"is_lost,omitempty"`
 }
 

@@ -74,9 +74,9 @@ func (r *Relay) writeCheckpoint() error {
 		if round.masked.IsAllocated() && round.mayHaveCounts() {
 			// Resuming adds a layer too.
 			if len(round.enrollment.Header.Layers)+2 > protocol.MaxLayerCount {
-				r.giveUp(round, countsIncomplete, "the relay has restarted too often to resume it")
+				r.abandonRound(round, countsIncomplete, "the relay has restarted too often to resume it")
 			} else if layered, err := r.addLayer(round, maskedVector{round.masked, *round.enrollment}); err != nil {
-				r.giveUp(round, countsIncomplete, "its checkpoint failed: %v", err)
+				r.abandonRound(round, countsIncomplete, "its checkpoint failed: %v", err)
 			} else {
 				saved.Vector, saved.Enrollment = layered.vector.Bytes(), layered.enrollment
 			}
@@ -173,6 +173,6 @@ func (r *Relay) resumeRound(record *roundRecord) {
 		err = r.createVector(round, maskedVector{base, record.Enrollment})
 	}
 	if err != nil {
-		r.giveUp(round, countsIncomplete, "its checkpoint cannot be resumed: %v", err)
+		r.abandonRound(round, countsIncomplete, "its checkpoint cannot be resumed: %v", err)
 	}
 }

@@ -104,7 +104,7 @@ func (r *Relay) adoptDescriptor(verified *protocol.Round, roles roster.RoleSet) 
 	hasLostCounts := isRevision && old.mayHaveCounts()
 	round := r.insertRound(verified, progress)
 	if hasLostCounts || r.hasMissedStart(round) || int64(round.ID) < r.history.ReportedUntil {
-		r.giveUp(round, countsIncomplete, "revision %d of its descriptor arrived after its start", round.Revision)
+		r.abandonRound(round, countsIncomplete, "revision %d of its descriptor arrived after its start", round.Revision)
 	}
 	return true
 }

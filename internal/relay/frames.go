@@ -104,7 +104,7 @@ func (s *Session) openFrame() {
 	if opened == nil {
 		return
 	}
-	// The cursor of a round that is given up goes on without events.
+	// The cursor of a round that is abandoned goes on without events.
 	if round := r.findRound(opened.Start / 1000); r.prepareCounting(round) {
 		s.stage.open(round, r.tracker.DateFrame(opened, s.position.Opening))
 	} else if round.Phase.isCounting() {

@@ -122,9 +122,9 @@ func (r *Relay) buildRoundProgress(round *roundState, now time.Time) node.RoundP
 	}
 	problem := cmp.Or(r.tracker.FindProblem(round.Coverage), r.findStalledSource(round))
 	switch enrollTime := round.GetEnrollTime().Add(round.enrollDelay); {
-	case round.Phase.isGivenUp() && progress.State == "closing":
+	case round.Phase.isAbandoned() && progress.State == "closing":
 		progress.Detail = "given up, and the result shows whether the tally had a report: " + round.Exclusion
-	case round.Phase.isGivenUp():
+	case round.Phase.isAbandoned():
 		progress.Detail = "excluded: " + round.Exclusion
 	case round.Phase == described && now.Before(enrollTime):
 		progress.Detail = "enrolls at " + enrollTime.Format(time.RFC3339)

@@ -62,9 +62,9 @@ func (r *Relay) installVector(round *roundState, layered maskedVector, err error
 		r.env.Logger.Error("cannot mask the counters", "error", err)
 	case r.isStopped || !round.needsVector():
 	case r.lacksStoredChain(round):
-		r.giveUp(round, chainRefused, conflictReason)
+		r.abandonRound(round, chainRefused, conflictReason)
 	case len(round.Chain) >= protocol.MaxEnrollmentCount:
-		r.giveUp(round, roundRejected, "the relay has reached the limit of %d enrollments", protocol.MaxEnrollmentCount)
+		r.abandonRound(round, roundRejected, "the relay has reached the limit of %d enrollments", protocol.MaxEnrollmentCount)
 	default:
 		round.enrollment = &layered.enrollment
 		round.enrollment.Header.Ancestors = round.Chain

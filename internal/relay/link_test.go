@@ -322,7 +322,7 @@ func TestRelayRepeatsLostReportWhileTheShardsFirstNodeIsDown(t *testing.T) {
 	}
 }
 
-// A long poll bounds the offset from above only, and a round that is given up takes no reading of its own.
+// A long poll bounds the offset from above only, and a round that is abandoned takes no reading of its own.
 func TestClockThatIsNoLongerBehindCostsNoFurtherRound(t *testing.T) {
 	t.Run("slewed", func(t *testing.T) {
 		f := newDescribedFixture(t, oneSource)

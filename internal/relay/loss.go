@@ -17,7 +17,7 @@ type LossMarkers interface {
 	RemoveRound(protocol.RoundID)
 }
 
-// applyFailure gives up a round that no later input can save, and withdraws a report that a later input has refuted.
+// applyFailure abandons a round that no later input can save, and withdraws a report that a later input has refuted.
 func (r *Relay) applyFailure(round *roundState) {
 	if round.Phase.isSealed() {
 		if problem := round.Coverage.FindUnknownProducer(); problem != nil {
@@ -30,7 +30,7 @@ func (r *Relay) applyFailure(round *roundState) {
 		return
 	}
 	record := r.chains.records[round.ID]
-	r.giveUp(round, countsIncomplete, "%s", problem)
+	r.abandonRound(round, countsIncomplete, "%s", problem)
 	if round.Phase != fencing || len(record.Held) > 0 {
 		return
 	}

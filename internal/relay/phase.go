@@ -25,9 +25,9 @@ const (
 	reported phase = "reported"
 	// withdrawing: the report is incomplete, and the tally may have it. The tally must learn of that, and needs the report to subtract it.
 	withdrawing phase = "withdrawing"
-	// fencing: it has given up, and enrolls only to keep out the report of a copy, which would lack this run's events.
+	// fencing: it has abandoned the round, and enrolls only to keep out the report of a copy, which would lack this run's events.
 	fencing phase = "fencing"
-	// excluded: it has given up, and has nothing to send.
+	// excluded: it has abandoned the round, and has nothing to send.
 	excluded phase = "excluded"
 	// refused: a keeper or the state directory holds the chain of another run. If the round has a source, the tally must learn of that.
 	refused phase = "refused"
@@ -73,7 +73,7 @@ func (p phase) isSealed() bool {
 	return p == unverified || p == sealed || p == reported || p == withdrawing
 }
 
-func (p phase) isGivenUp() bool { return p == withdrawing || !p.isCounting() && !p.isSealed() }
+func (p phase) isAbandoned() bool { return p == withdrawing || !p.isCounting() && !p.isSealed() }
 
 // applyTransition reports whether event is defined in the round's phase.
 func (round *roundState) applyTransition(event transition) bool {
@@ -82,8 +82,8 @@ func (round *roundState) applyTransition(event transition) bool {
 	return isDefined
 }
 
-// giveUp applies an event after which the relay cannot report the round. It keeps the first reason.
-func (r *Relay) giveUp(round *roundState, event transition, format string, arguments ...any) {
+// abandonRound applies an event after which the relay cannot report the round. It keeps the first reason.
+func (r *Relay) abandonRound(round *roundState, event transition, format string, arguments ...any) {
 	if !round.applyTransition(event) || round.Exclusion != "" {
 		return
 	}
@@ -99,7 +99,7 @@ func (r *Relay) giveUp(round *roundState, event transition, format string, argum
 	r.env.Wake()
 }
 
-// withdrawReport gives up a round whose report an earlier request or run may have delivered. It keeps the report, for the tally.
+// withdrawReport abandons a round whose report an earlier request or run may have delivered. It keeps the report, for the tally.
 func (r *Relay) withdrawReport(round *roundState, reason string) {
 	if !round.applyTransition(reportRefuted) {
 		return

@@ -57,7 +57,7 @@ func (r *Relay) isReportUnlikely(round *roundState) bool {
 
 // explainLoss says why the events that the round has counted are not expected to be in a total, or returns "".
 func (r *Relay) explainLoss(round *roundState) string {
-	if round.Phase.isGivenUp() {
+	if round.Phase.isAbandoned() {
 		return round.formatReason(round.Exclusion)
 	}
 	if round.Phase.isCounting() || round.Phase == unverified {

@@ -81,7 +81,7 @@ func (r *Relay) applyResult(round *roundState, includedEnrollment codec.Digest) 
 	r.recordPublication(round)
 	if includedEnrollment != (codec.Digest{}) && includedEnrollment != round.getSealedEnrollment() {
 		r.distrustCheckpoint(round)
-		r.giveUp(round, chainRefused, conflictReason)
+		r.abandonRound(round, chainRefused, conflictReason)
 	}
 	if enrollment := round.getSealedEnrollment(); enrollment != (codec.Digest{}) {
 		if round.isIncluded, round.isUnconfirmed = enrollment == includedEnrollment, false; !round.isIncluded {

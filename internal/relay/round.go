@@ -18,7 +18,7 @@ import (
 type roundProgress struct {
 	Roles roster.RoleSet `cbor:"roles"`
 	Phase phase          `cbor:"phase"`
-	// Exclusion says why the relay has given up the round.
+	// Exclusion says why the relay has abandoned the round.
 	Exclusion string `cbor:"exclusion,omitempty"`
 	// Chain ends in the latest enrollment that this run, or the one whose checkpoint it resumed, has signed.
 	Chain protocol.EnrollmentChain `cbor:"chain"`
@@ -71,7 +71,7 @@ type roundState struct {
 	isProblemLogged, isDelayLogged bool
 	// isUnconfirmed is set from the seal until the report's first confirmation or the round's result. After a crash that is unknown, and it is not set.
 	isUnconfirmed bool
-	// discardedEnrollment is Report.Enrollment of a report that the relay has given up, and that the tally may have taken before.
+	// discardedEnrollment is Report.Enrollment of a report that the relay has abandoned, and that the tally may have taken before.
 	discardedEnrollment codec.Digest
 	// isIncluded is set once the result is known to have this run's report.
 	isIncluded bool
@@ -132,7 +132,7 @@ func (r *Relay) stepRound(round *roundState, alarm *node.Alarm) {
 	r.markLoss(round)
 	// The proposal of a set below the quorum needs the consent of every included relay. A sealed report may be in the sum already.
 	if round.ID <= r.consents.LostThrough {
-		r.giveUp(round, reportUnusable, lostConsentReason)
+		r.abandonRound(round, reportUnusable, lostConsentReason)
 	}
 	if round.needsVector() && !r.canInheritChain(round, alarm.Now) && r.pollEnrollmentTime(round, alarm) && round.maskRetry.Begin(alarm) {
 		r.createVectorAhead(round)

@@ -10,7 +10,7 @@ import (
 // snapshot with which all clocks have advanced, once the lost execution has sent two numbers. The requests depend on no
 // event. See journal/bugs/memory-snapshot-with-advancing-clocks.md.
 
-// sendsSequence also holds once the round is given up, or the last request would show when a source failed.
+// sendsSequence also holds once the round is abandoned, or the last request would show when a source failed.
 func (round *roundState) sendsSequence() bool {
 	return round.IsHeld && (round.Phase == counting || round.Phase == excluded)
 }

@@ -94,12 +94,12 @@ func TestSequenceRequestsDoNotDependOnEvents(t *testing.T) {
 	}
 }
 
-// In batch mode, the time at which the relay gives up is one at which it had a source.
+// In batch mode, the time at which the relay abandons a round is one at which it had a source.
 func TestSequenceRequestsGoOnAfterTheRoundIsGivenUp(t *testing.T) {
 	var requestCounts [2]int
-	for index, isGivenUp := range []bool{false, true} {
+	for index, isAbandoned := range []bool{false, true} {
 		f := newLongRoundFixture(t)
-		if f.advanceTo(100); isGivenUp {
+		if f.advanceTo(100); isAbandoned {
 			f.startDaemon(omitRunFile)
 		}
 		f.advanceTo(609)

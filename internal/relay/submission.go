@@ -176,7 +176,7 @@ func (r *Relay) sendRequest(l *link, round *roundState, now time.Time) {
 			if index := slices.IndexFunc(status.Rounds, func(other protocol.RoundStatus) bool { return other.Round == round.ID && other.Closed }); index >= 0 {
 				r.closeRound(round, status.Rounds[index])
 			} else {
-				r.giveUp(round, roundRejected, rejectionFormat, rejection)
+				r.abandonRound(round, roundRejected, rejectionFormat, rejection)
 			}
 		})
 	case noRequest:
@@ -192,7 +192,7 @@ func (r *Relay) confirmReport(round *roundState) {
 }
 
 func (r *Relay) confirmConflict(round *roundState) {
-	r.giveUp(round, chainRefused, conflictReason)
+	r.abandonRound(round, chainRefused, conflictReason)
 	round.applyTransition(conflictConfirmed)
 }
 
@@ -231,14 +231,14 @@ func (r *Relay) endAttempt(l *link, round *roundState, err error) {
 		s.needsEnrollment = true
 	case protocol.HasRefusalCode(err, protocol.Conflict):
 		round.IsHeld = false
-		r.giveUp(round, chainRefused, conflictReason)
+		r.abandonRound(round, chainRefused, conflictReason)
 		// The notice is no retry, and acknowledgments wait for it.
 		s.retry = node.Retry{}
 	case protocol.HasRefusalCode(err, protocol.Rejected) && round.Phase == sealed && s.rejection == nil:
 		// The request for the status is no retry, and the round may close during a backoff.
 		s.rejection, s.retry = err, node.Retry{}
 	case protocol.HasRefusalCode(err, protocol.Rejected):
-		r.giveUp(round, roundRejected, rejectionFormat, err)
+		r.abandonRound(round, roundRejected, rejectionFormat, err)
 	case failover.GetRetryAfter(err) > 0:
 		// Both times are from one reading, so that submit notices any backward step after it.
 		s.sentAt = r.env.Now()

@@ -65,7 +65,7 @@ func (r *Relay) enforceTableTimeout(round *roundState, now time.Time) {
 		round.tableDeadline = r.env.GetUptime() + tableTimeout
 	}
 	if r.env.GetUptime() >= round.tableDeadline || max(now.UnixMilli(), round.Coverage.LatestReading) >= round.Coverage.End {
-		r.giveUp(round, countsIncomplete, "the tally has not supplied its address table in time")
+		r.abandonRound(round, countsIncomplete, "the tally has not supplied its address table in time")
 	}
 }
 

@@ -95,7 +95,7 @@ type BatchState string
 const (
 	// Committed says that the ID's round has the batch.
 	Committed BatchState = "committed"
-	// Absent says that the round lacks the batch, and has ended or is given up.
+	// Absent says that the round lacks the batch, and has ended or is abandoned.
 	Absent BatchState = "absent"
 	// Unknown says that the relay does not have that round's IDs.
 	Unknown BatchState = "unknown"

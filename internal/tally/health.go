@@ -198,7 +198,7 @@ func hasSentEnrollment(flags relayFlags) bool { return flags&flagEnrolling != 0 
 
 // canBeIncluded reports whether a relay has reported, or has enrolled and is not known to have lost the round.
 func canBeIncluded(flags relayFlags) bool {
-	return isIncluded(flags) || hasSentEnrollment(flags) && flags&(flagPolling|flagGivenUp|flagConflicted) == flagPolling
+	return isIncluded(flags) || hasSentEnrollment(flags) && flags&(flagPolling|flagAbandoned|flagConflicted) == flagPolling
 }
 
 // isParticipationDue holds from the middle of the enroll window until the proposal.

@@ -26,9 +26,9 @@ func requireProblem(t *testing.T, health node.Health, kind node.ProblemKind, tex
 
 func TestHealthCountsRelaysThatCanStillReport(t *testing.T) {
 	for name, test := range map[string]struct {
-		stoppedBits, givenUpBits uint8
-		problem                  string
-		absentIndexes            []int
+		stoppedBits, abandonedBits uint8
+		problem                    string
+		absentIndexes              []int
 	}{
 		"all run":               {0, 0, "", nil},
 		"one has stopped":       {0x80, 0, "", []int{7}},
@@ -42,7 +42,7 @@ func TestHealthCountsRelaysThatCanStillReport(t *testing.T) {
 			// A stopped relay has left a request behind, and does not follow its answer with another.
 			var requestStatus func(relayIndex int, token uint64)
 			requestStatus = func(relayIndex int, token uint64) {
-				n, held := c.nodes[c.listRunningSlots(relayIndex)[0]], protocol.HeldRound{Round: roundID, HasGivenUp: test.givenUpBits>>relayIndex&1 != 0}
+				n, held := c.nodes[c.listRunningSlots(relayIndex)[0]], protocol.HeldRound{Round: roundID, HasAbandoned: test.abandonedBits>>relayIndex&1 != 0}
 				n.tally.Handle(nodetest.GetRelayKey(relayIndex).Public(), &protocol.StatusRequest{Token: token, Rounds: []protocol.HeldRound{held}}, func(answer protocol.Message) {
 					if test.stoppedBits>>relayIndex&1 == 0 || c.runtime.Now().Before(roundID.Time().Add(15*time.Second)) {
 						n.Go(func() { requestStatus(relayIndex, answer.(*protocol.Status).Token) })

@@ -57,8 +57,8 @@ func (t *Tally) addPollingFlags(c *collection, flags []relayFlags, timing ledger
 		relayIndex, isListed := c.roster.Indexes[key]
 		if isListed && (len(p.pending) > 0 || p.lastChange.After(recently)) {
 			flags[relayIndex] |= flagPolling
-			if slices.Contains(p.givenUp, c.round.ID) {
-				flags[relayIndex] |= flagGivenUp
+			if slices.Contains(p.abandoned, c.round.ID) {
+				flags[relayIndex] |= flagAbandoned
 			}
 		}
 	}

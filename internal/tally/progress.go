@@ -24,7 +24,7 @@ const (
 	flagConflicted
 	// flagPolling is set while the relay asks for its status, or the node cannot tell yet.
 	flagPolling
-	flagGivenUp
+	flagAbandoned
 	// flagDisputed accompanies flagIncluded for a record that is disputed.
 	flagDisputed
 	// flagConflictNotice is set once any node has had a ConflictNotice, which a closed shard no longer records.

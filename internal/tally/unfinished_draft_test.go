@@ -145,7 +145,7 @@ func (c *cluster) reportFirstKeysAsHeld() {
 	}
 }
 
-// Node 0 would otherwise bring revision 2 after the start, and every relay would give up the round.
+// Node 0 would otherwise bring revision 2 after the start, and every relay would abandon the round.
 func TestSiblingsCompleteTheRevisionOfANodeThatHasFailed(t *testing.T) {
 	c := newRevisingCluster(t)
 	c.tamper = nil

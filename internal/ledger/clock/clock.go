@@ -222,7 +222,7 @@ func (c *Clock) Read() (now time.Time, version uint64, isConfirmed bool) {
 	return reading.origin.Add(c.GetUptime()), reading.version, reading.isConfirmed
 }
 
-// ReadForRelays is Read, but does not confirm a time that may be stale. Relays give up rounds if theirs differs.
+// ReadForRelays is Read, but does not confirm a time that may be stale. Relays abandon rounds if theirs differs.
 func (c *Clock) ReadForRelays() (now time.Time, version uint64, isConfirmed bool) {
 	reading := c.read()
 	return reading.origin.Add(c.GetUptime()), reading.version, reading.isConfirmed && !reading.mayBeStale
