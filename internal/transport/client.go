@@ -99,7 +99,7 @@ func (c *Client) Call(peer network.Collector, request protocol.Message, timeout 
 		ctx, cancel := context.WithCancel(context.Background())
 		connection = &clientConnection{
 			client: c, peer: peer, endpoint: target, ctx: ctx, cancel: cancel,
-			requestWithheld: make(chan struct{}, 1), calls: map[uint64]*call{}, isDialing: true,
+			requestDeferred: make(chan struct{}, 1), calls: map[uint64]*call{}, isDialing: true,
 		}
 		c.connections[target] = connection
 		go connection.connect(min(dialPeriodCount*computeKeepalivePeriod(timeout), maxDialTimeout))
@@ -119,9 +119,9 @@ func (c *Client) Call(peer network.Collector, request protocol.Message, timeout 
 		connection.sender.Send(frame)
 		return
 	}
-	connection.withheld = append(connection.withheld, frame)
+	connection.deferred = append(connection.deferred, frame)
 	select {
-	case connection.requestWithheld <- struct{}{}:
+	case connection.requestDeferred <- struct{}{}:
 	default:
 	}
 }

@@ -23,8 +23,8 @@ type clientConnection struct {
 	// cancel ends the dial, the handshake and the connection.
 	ctx    context.Context
 	cancel context.CancelFunc
-	// requestWithheld has capacity 1, and wakes the reader of a suspended connection.
-	requestWithheld chan struct{}
+	// requestDeferred has capacity 1, and wakes the reader of a suspended connection.
+	requestDeferred chan struct{}
 
 	// socket is nil until a dial has succeeded, and calls is nil once the connection has failed.
 	socket net.Conn
@@ -38,9 +38,9 @@ type clientConnection struct {
 	// requestCount omits the requests that expired before they were written.
 	lastRequestID, lastAnsweredID, requestCount uint64
 	keepalivePeriod                             time.Duration
-	// isSuspended is set from an accepted offer until the server lets the client send. Requests then wait in withheld.
+	// isSuspended is set from an accepted offer until the server lets the client send. Requests then wait in deferred.
 	isSuspended bool
-	withheld    []wire.OutgoingFrame
+	deferred    []wire.OutgoingFrame
 	// progressAt is the time of the latest progress frame or part of a response, and uploadProgress is from the former.
 	progressAt     time.Time
 	uploadProgress wire.Progress

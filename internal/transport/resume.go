@@ -25,10 +25,10 @@ func (c *clientConnection) handleControl(header wire.FrameHeader) error {
 	}
 	c.client.mutex.Lock()
 	if message.Offer == nil {
-		c.sender.Send(c.withheld...)
-		c.withheld, c.isSuspended = nil, false
+		c.sender.Send(c.deferred...)
+		c.deferred, c.isSuspended = nil, false
 	}
-	isAccepted := message.Offer != nil && message.Offer.RequestCount == c.requestCount-uint64(len(c.withheld))
+	isAccepted := message.Offer != nil && message.Offer.RequestCount == c.requestCount-uint64(len(c.deferred))
 	if isAccepted {
 		c.isSuspended, c.keepalivePeriod = true, 0
 		wire.CloseWithReset(c.socket)
@@ -50,9 +50,9 @@ func (c *clientConnection) resume(offer *wire.SuspensionOffer) error {
 	case <-time.After(max(offer.MinDelay, minResumeDelay)):
 	case <-c.ctx.Done():
 	}
-	for isDue := false; !isDue && !c.hasWithheldRequests(); {
+	for isDue := false; !isDue && !c.hasDeferredRequests(); {
 		select {
-		case <-c.requestWithheld:
+		case <-c.requestDeferred:
 		case <-deadline:
 			isDue = true
 		case <-c.ctx.Done():
@@ -67,7 +67,7 @@ func (c *clientConnection) resume(offer *wire.SuspensionOffer) error {
 		return err
 	}
 	c.attachSocket(socket)
-	return (&wire.Resumption{Socket: socket, Token: offer.Token, HasRequests: c.hasWithheldRequests()}).WritePreface()
+	return (&wire.Resumption{Socket: socket, Token: offer.Token, HasRequests: c.hasDeferredRequests()}).WritePreface()
 }
 
 // closeIfUnused ends a connection without a pending call, which would otherwise poll a node that the relay has left.
@@ -80,10 +80,10 @@ func (c *clientConnection) closeIfUnused() (isClosed bool) {
 	return c.calls == nil
 }
 
-func (c *clientConnection) hasWithheldRequests() bool {
+func (c *clientConnection) hasDeferredRequests() bool {
 	c.client.mutex.Lock()
 	defer c.client.mutex.Unlock()
-	return len(c.withheld) > 0
+	return len(c.deferred) > 0
 }
 
 // redial repeats a dial that times out. Giving up would add a handshake to the load of a server that drops SYN segments.

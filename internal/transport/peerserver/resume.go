@@ -52,7 +52,7 @@ func (s *Server) lacksSockets() bool {
 		2*s.relays.Len() > s.limits.maxWaitingConnections+s.limits.maxRelayConnections
 }
 
-// resume continues on a new socket. It sends the withheld responses, and then either lets the client send or offers
+// resume continues on a new socket. It sends the deferred responses, and then either lets the client send or offers
 // the next suspension.
 func (c *serverConnection) resume(resumed *wire.Resumption) {
 	server, state := c.server, &c.suspension

@@ -24,10 +24,10 @@ type suspension struct {
 	// expectsRequest is set from a request for the time, or from a grant or a position in its queue, until the next request
 	// or offer. The socket is kept meanwhile.
 	expectsRequest bool
-	// offeredAt is zero unless an offer is open. Responses then wait in withheld.
+	// offeredAt is zero unless an offer is open. Responses then wait in deferred.
 	offeredAt time.Time
 	token     wire.ResumptionToken
-	withheld  []wire.OutgoingFrame
+	deferred  []wire.OutgoingFrame
 	// next is the socket of a client that has resumed before the server saw it close the last one.
 	next *wire.Resumption
 }
@@ -84,7 +84,7 @@ func (state *suspension) isIdle() bool {
 func (c *serverConnection) sendFrames(frames ...wire.OutgoingFrame) {
 	state := &c.suspension
 	if !state.offeredAt.IsZero() {
-		state.withheld = append(state.withheld, frames...)
+		state.deferred = append(state.deferred, frames...)
 		return
 	}
 	isSocketNeeded := !state.isServing && state.requestCount > 0 && c.server.relays.Len() > c.server.limits.maxWaitingConnections
@@ -109,12 +109,12 @@ func (c *serverConnection) createSuspensionOffer(minDelay time.Duration) wire.Ou
 	return wire.CreateControlFrame(&wire.SuspensionOffer{Token: state.token, RequestCount: state.requestCount, MinDelay: min(minDelay, maxDelay), MaxDelay: maxDelay})
 }
 
-// closeSuspensionOffer returns the responses that the offer has withheld.
-func (c *serverConnection) closeSuspensionOffer() (withheld []wire.OutgoingFrame) {
+// closeSuspensionOffer returns the responses that the offer has deferred.
+func (c *serverConnection) closeSuspensionOffer() (deferred []wire.OutgoingFrame) {
 	state := &c.suspension
 	delete(c.server.offers, state.token)
-	withheld, state.withheld, state.offeredAt = state.withheld, nil, time.Time{}
-	return withheld
+	deferred, state.deferred, state.offeredAt = state.deferred, nil, time.Time{}
+	return deferred
 }
 
 // beginServing voids an offer that has crossed the request.
