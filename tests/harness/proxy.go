@@ -56,7 +56,7 @@ func (n *Node) SetLinkMode(mode LinkMode) {
 	n.sentByteCount.Store(0)
 	n.linkMode.Store(int32(mode))
 	for _, link := range n.proxies {
-		link.closeDamagedConnections()
+		link.closeCorruptedConnections()
 	}
 }
 
@@ -79,8 +79,8 @@ type proxy struct {
 	// destination is server, or a clone of it.
 	destination atomic.Pointer[Node]
 
-	mutex   sync.Mutex
-	damaged []net.Conn
+	mutex     sync.Mutex
+	corrupted []net.Conn
 }
 
 // insertProxies gives each node its own network file, in which the addresses of the other nodes are
@@ -202,20 +202,20 @@ func (p *proxy) markIfBlocked(connection net.Conn, sender, receiver *Node) bool 
 	if isForwarding(sender, receiver) {
 		return false
 	}
-	p.damaged = append(p.damaged, connection)
+	p.corrupted = append(p.corrupted, connection)
 	return true
 }
 
-func (p *proxy) closeDamagedConnections() {
+func (p *proxy) closeCorruptedConnections() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if !isForwarding(p.client, p.server) || !isForwarding(p.server, p.client) {
 		return
 	}
-	for _, connection := range p.damaged {
+	for _, connection := range p.corrupted {
 		_ = connection.Close()
 	}
-	p.damaged = nil
+	p.corrupted = nil
 }
 
 func isForwarding(sender, receiver *Node) bool {

@@ -120,7 +120,7 @@ func (r *run) applySourceAction(index int, entry *record.Fault) (undo func() err
 		r.sources[index].Replay()
 		return func() error { return nil }, nil
 	case missingFrame, tornFrame, repeatedEvent, alteredEvent:
-		r.sources[index].(*probe.Source).DamageFrame(probe.Damage(entry.Action))
+		r.sources[index].(*probe.Source).CorruptFrame(probe.Corruption(entry.Action))
 		entry.Action = record.SourceCrash
 		return waitForIntactFrame, nil
 	case revertMemory:

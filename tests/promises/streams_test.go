@@ -9,7 +9,7 @@ var streamScenarios = []scenario{
 	newScenario("frames_are_damaged", []expectation{expectExcluded(1, 2, 3, 4), expectExcluded(0, 5, 6), published},
 		fault{4, "relay-1", missingFrame, 0}, fault{4, "relay-2", tornFrame, 0},
 		fault{4, "relay-3", repeatedEvent, 0}, fault{4, "relay-4", alteredEvent, 0},
-		// The frames around the damage are then repeated, or the relay restarts, or the damage is in a backlog.
+		// The frames around the corruption are then repeated, or the relay restarts, or the corruption is in a backlog.
 		fault{7, "relay-1", record.Replay, 0}, fault{7, "relay-2", record.Stop, 1},
 		fault{23, "relay-0", record.Stop, 5}, fault{24, "relay-0", missingFrame, 0},
 		fault{23, "relay-5", record.Pause, 5}, fault{24, "relay-5", tornFrame, 0},

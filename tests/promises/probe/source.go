@@ -31,15 +31,15 @@ type Relay struct {
 	BatchDirectory string
 }
 
-// Damage is a change to one frame between its producer and its relay.
-type Damage string
+// Corruption is a change to one frame between its producer and its relay.
+type Corruption string
 
-// The values of Damage. Each makes the frame differ from the events that the daemon handled.
+// The values of Corruption. Each makes the frame differ from the events that the daemon handled.
 const (
-	MissingFrame  Damage = "missing_frame"
-	TornFrame     Damage = "torn_frame"
-	RepeatedEvent Damage = "repeated_event"
-	AlteredEvent  Damage = "altered_event"
+	MissingFrame  Corruption = "missing_frame"
+	TornFrame     Corruption = "torn_frame"
+	RepeatedEvent Corruption = "repeated_event"
+	AlteredEvent  Corruption = "altered_event"
 )
 
 // carrier takes a stream to the relay.
@@ -66,8 +66,8 @@ type Source struct {
 	stream        *producer.Stream
 	hasEnded      bool
 	lastEventTime time.Time
-	// nextDamage applies to the next frame with events. isDroppingFrame lasts until that frame's heartbeat.
-	nextDamage      Damage
+	// nextCorruption applies to the next frame with events. isDroppingFrame lasts until that frame's heartbeat.
+	nextCorruption  Corruption
 	isDroppingFrame bool
 }
 
@@ -128,9 +128,9 @@ func (s *Source) Stop(timeout time.Duration) bool {
 // Replay interrupts the transfer, and repeats frames that the relay has received.
 func (s *Source) Replay() { s.carrier.replay() }
 
-// DamageFrame applies damage to the next frame that has events.
-func (s *Source) DamageFrame(damage Damage) {
-	s.runStep(func(_, _ time.Time) { s.nextDamage = damage })
+// CorruptFrame applies corruption to the next frame that has events.
+func (s *Source) CorruptFrame(corruption Corruption) {
+	s.runStep(func(_, _ time.Time) { s.nextCorruption = corruption })
 	s.expectErrors()
 }
 
@@ -159,7 +159,7 @@ func (s *Source) writeStream(data []byte) {
 		s.isDroppingFrame = false
 		return
 	}
-	switch s.nextDamage {
+	switch s.nextCorruption {
 	case MissingFrame:
 		s.isDroppingFrame = true
 		data = nil
@@ -170,7 +170,7 @@ func (s *Source) writeStream(data []byte) {
 	case AlteredEvent:
 		data = bytes.Replace(data, []byte(`"value":`), []byte(`"value":1`), 1)
 	}
-	s.nextDamage = ""
+	s.nextCorruption = ""
 	s.carrier.write(data)
 }
 
