@@ -109,7 +109,7 @@ func TestStartThatKeepsFailingErasesTheShareOfAMissedRound(t *testing.T) {
 				options = startMockPeer(t, test.peer, isSibling)
 			}
 			cfg.StateDirectory = filepath.Join(cfg.Path, "state")
-			// The timeout is two poll intervals, which are 10 minutes.
+			// The timeout is two sync timeouts, which are 10 minutes.
 			for index, delay := range []time.Duration{0, 5 * time.Minute, 6 * time.Minute} {
 				advanceMarks(t, cfg, delay)
 				assert.ExpectError(t, Run(t.Context(), cfg, options), "state")

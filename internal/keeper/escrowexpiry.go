@@ -61,7 +61,7 @@ func (k *Keeper) findExpiredEscrow(alarm *node.Alarm) (_ protocol.Times, found b
 			k.escrow.firstUnsignedRound = times.ID + 1
 		}
 	}
-	// The ledger lags by up to two poll intervals. A confirmed clock shows nothing: it stays so when the node is cut off.
+	// The ledger lags by up to two sync timeouts. A confirmed clock shows nothing: it stays so when the node is cut off.
 	if k.ledger.IsReadable() {
 		k.escrow.readableUntil = alarm.Now.Add(-k.getClockTimeout()).Unix()
 	}

@@ -10,7 +10,7 @@ import (
 	"github.com/kalvane/kalcount/internal/worker"
 )
 
-// A keeper may erase the escrow key of an expired round only after two to four poll intervals. These functions apply the
+// A keeper may erase the escrow key of an expired round only after two to four sync timeouts. These functions apply the
 // same rule across starts that fail, hang or soon crash. See journal/bugs/escrow-key-outlives-expiry.md.
 
 // minEscrowTimeout keeps a slow start under a short schedule from costing an escrow key.

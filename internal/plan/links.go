@@ -13,7 +13,7 @@ import (
 const (
 	// partSize is that of one keeper's part of an enrollment, in bytes.
 	partSize = 1500
-	// pollSize is what a node sends per other node and poll interval, in bytes.
+	// pollSize is what a node sends per other node and sync interval, in bytes.
 	pollSize = 1500
 	// ballotSumCount counts the sums that a keeper's node sends for its vote: to both siblings the proposal, and then a ballot
 	// with the proposal and the mask sum, and to the tally the release.

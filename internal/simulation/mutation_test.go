@@ -37,7 +37,7 @@ var mutations = []mutation{
 	{"relay ignores checksums", "relays", "damaged", "exact", "stream/heartbeat.go", "== *declaredChecksum", "!= 0"},
 	{"relay forgets batch IDs", "relays", "clean restart|replay", "exact", "relay/batch.go", "round.Batches[s.batch.id] = decision", ""},
 
-	{"fencing lets the last chain win", "relays", "", "exact", "protocol/chain.go", "return c, false", "return offered, true"},
+	{"fencing lets the last chain win", "relays", "", "exact", "protocol/enrollment_chain.go", "return c, false", "return offered, true"},
 	{"fencing acknowledges before keepers hold", "relays", "late enrollment", "exact", "relay/batch.go",
 		"r.withholdsReplies(round):\n\t\treturn false\n\tcase !round.IsHeld ||", ""},
 	{"fencing sends no conflict notice", "relays", "", "exact", "relay/submission.go", "case phase == refused &&", "case false &&"},
@@ -76,7 +76,7 @@ var mutations = []mutation{
 	{"command is acknowledged before its copies", "commands", "", "approval", "control/node.go",
 		"return a.err == nil && !c.isCopied(a.response) }", "return false }"},
 	{"withdrawn roster is followed again", "commands", "", "approval", "approval/log.go", "\treturn cutoff\n", "\treturn min(cutoff, 0)\n"},
-	{"move keeps the first address", "commands", "", "bounded wait", "network/chain.go", "(generation.Start <= now || found == nil)", "found == nil"},
+	{"move keeps the first address", "commands", "", "bounded wait", "network/generations.go", "(generation.Start <= now || found == nil)", "found == nil"},
 }
 
 // editSource returns the absolute path of the file and its text with the bug.

@@ -31,7 +31,7 @@ func (c *call) withholdUntilPoll(server *process, respond func(protocol.Message)
 	return func(response protocol.Message) { withheld = response }
 }
 
-// The poll interval is 30 s. One relay dies in each case, so that the tally cannot propose early because every relay has reported.
+// The sync timeout is 30 s. One relay dies in each case, so that the tally cannot propose early because every relay has reported.
 func TestSuspendedRelaysConsentPromptlyAfterAnyDeadline(t *testing.T) {
 	const end, grace, maxDelay = 2 * time.Minute, time.Minute, 2 * time.Second
 	for name, test := range map[string]struct {

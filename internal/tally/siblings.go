@@ -13,7 +13,7 @@ import (
 	"github.com/kalvane/kalcount/internal/register"
 )
 
-// A node leaves a task to each earlier coordinator that answers for two poll intervals, within these limits.
+// A node leaves a task to each earlier coordinator that answers for two sync intervals, within these limits.
 const (
 	minTakeoverDelay = 2 * time.Second
 	maxTakeoverDelay = 30 * time.Second

@@ -16,4 +16,4 @@
 
 **Second fix.** That set was in memory only, and was lost if every node of the keepers restarted while the tally was down. [Half of the keepers now store it](../draft-sets-as-evidence.md) before the tally asks for consent, and polls no longer carry it.
 
-**Test.** `TestRestoredTallyRebuildsTheSetThatRelaysHaveConsentedTo`, `TestRestoredTallyRebuildsItsSetAfterARestartOfEveryKeeper`, the tests in `internal/tally/draftset_test.go`, and the promise check's `consents_outlive_the_tally`.
+**Test.** `TestRestoredTallyRebuildsTheSetThatRelaysHaveConsentedTo`, `TestRestoredTallyRebuildsItsSetAfterARestartOfEveryKeeper`, the tests in `internal/tally/pendingset_test.go`, and the promise check's `consents_outlive_the_tally`.

@@ -29,7 +29,7 @@ func NewCollector(name string, keyNumber int) network.Collector {
 	return network.Collector{Name: name, Address: fmt.Sprintf("127.0.0.%d:0", keyNumber+1), PublicKey: NewKey(keyNumber).Public()}
 }
 
-// NewChain returns the network that NewNode installs.
+// NewGenerations returns the network that NewNode installs.
 func NewGenerations() network.Generations {
 	return network.Generations{{Name: "test", Tally: NewCollector("tally", 0), Keepers: []network.Collector{NewCollector("keeper-a", 1), NewCollector("keeper-b", 2)}}}
 }

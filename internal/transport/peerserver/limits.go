@@ -44,7 +44,7 @@ const (
 
 	// DefaultMaxHeldConnections is two thirds of the sockets for relays under a limit of 20,000 open files.
 	DefaultMaxHeldConnections = 12000
-	// A suspended connection is closed after three poll intervals and suspensionMargin.
+	// A suspended connection is closed after three sync timeouts and suspensionMargin.
 	suspensionMargin = time.Minute
 )
 

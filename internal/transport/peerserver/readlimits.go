@@ -7,7 +7,7 @@ import (
 
 var errSlowSender = errors.New("peer sends its request too slowly")
 
-// getStallTimeout returns half a poll interval, which is at most a quarter of the grace period.
+// getStallTimeout returns half a sync timeout, which is at most a quarter of the grace period.
 func (s *Server) getStallTimeout() time.Duration { return s.getPollSchedule().Interval / 2 }
 
 const maxCheckCount = checksPerStallInterval * baseStallCount
