@@ -124,7 +124,7 @@ func (b *benchmark) timeStartup(h *history, name string, collectorIndex int) (*n
 }
 
 func (b *benchmark) measureHistory(ctx context.Context, roundCount int) error {
-	n, err := b.createNetwork(ctx, fmt.Sprint("history-", roundCount), measurement.Default())
+	n, err := b.createNetwork(ctx, fmt.Sprint("history-", roundCount), measurement.NewDefault())
 	if err != nil {
 		return err
 	}

@@ -118,7 +118,7 @@ func (b *benchmark) writeEvents(path string, eventCount int) (circuitCount int64
 
 // startCountingNetwork returns a network with little noise, once its relays count in round.
 func (b *benchmark) startCountingNetwork(ctx context.Context, name string, schedule measurement.Schedule) (*localNetwork, api.Round, error) {
-	m := measurement.Default()
+	m := measurement.NewDefault()
 	m.Schedule = schedule
 	for index := range m.Statistics {
 		m.Statistics[index].UserBound = 1

@@ -75,7 +75,7 @@ func newShortSchedule(roundDuration time.Duration) measurement.Schedule {
 
 // measureIdleRelays samples CPU time between a round's start and the next enrollment, and memory after the result.
 func (b *benchmark) measureIdleRelays(ctx context.Context) error {
-	m := measurement.Default()
+	m := measurement.NewDefault()
 	m.Schedule = newShortSchedule(b.roundDuration)
 	n, err := b.createNetwork(ctx, "idle", m)
 	if err != nil {

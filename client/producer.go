@@ -136,7 +136,7 @@ func (p *producer) flushEvents() {
 
 func (p *producer) reserveSpace(eventCount int64, byteCount int) (tick int64, err error) {
 	if !p.hasSpace(byteCount) {
-		err = p.makeSpace(byteCount)
+		err = p.freeBufferSpace(byteCount)
 	}
 	if errors.Is(err, ErrClosed) {
 		return 0, err
@@ -164,8 +164,8 @@ func (p *producer) isInOpenSecond() bool {
 	return isFast && p.hasSystemClock && syscall.Gettimeofday(&reading) == nil && !p.writer.IsHeartbeatDue(reading.Nano()/1e6)
 }
 
-// makeSpace slows a burst down to the speed of a relay that is reading. Otherwise it discards the oldest frames.
-func (p *producer) makeSpace(byteCount int) error {
+// freeBufferSpace slows a burst down to the speed of a relay that is reading. Otherwise it discards the oldest frames.
+func (p *producer) freeBufferSpace(byteCount int) error {
 	p.blockedCount++
 	defer func() { p.blockedCount-- }()
 	// An open frame gets no receipt. Closing it early would show load in the sequence numbers, which the relay stores.

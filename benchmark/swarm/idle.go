@@ -21,7 +21,7 @@ func buildIdleSchedule(speedup time.Duration) measurement.Schedule {
 	// A longer enroll window or grace period would not lengthen any interval.
 	window := (10 * protocol.MaxSyncInterval / speedup).Truncate(time.Second)
 	schedule := measurement.Schedule{EnrollWindow: window, ReportGrace: window, PublishTimeout: window}
-	schedule.MaxSourceGap = (measurement.Default().Schedule.GetMaxSourceGap() / speedup).Truncate(time.Second)
+	schedule.MaxSourceGap = (measurement.NewDefault().Schedule.GetMaxSourceGap() / speedup).Truncate(time.Second)
 	earliestStart := time.Now().Add(window + window/4 + 10*time.Second).Unix()
 	seconds := int64(6 * window / time.Second)
 	for seconds-earliestStart%seconds > 20 {

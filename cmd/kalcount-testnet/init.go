@@ -109,7 +109,7 @@ func writeNetwork(options initOptions) (err error) {
 		schedule.MaxSourceGap = min(m.Schedule.MaxSourceGap, options.roundDuration)
 		m.SetSchedule(schedule)
 	}
-	m := measurement.Default()
+	m := measurement.NewDefault()
 	applySchedule(m)
 	if options.measurementPath != "" {
 		m, err = measurement.Load(options.measurementPath, applySchedule)

@@ -62,7 +62,7 @@ func buildAuditedVector(shape vector.Shape, relayIndex, collectorIndex int) vect
 		return built
 	}
 	if relayIndex == 7 {
-		built.Counters()[0] = 1 << 60
+		built.GetCounters()[0] = 1 << 60
 	}
 	built.Add(buildAuditedVector(shape, relayIndex, 1))
 	built.Add(buildAuditedVector(shape, relayIndex, 2))

@@ -79,7 +79,7 @@ func (o *planOptions) writePlan(stdout, stderr io.Writer) error {
 
 // computePlan takes the shipped measurement if path is empty.
 func (o *planOptions) computePlan(stderr io.Writer, path string) (_ *plan.Plan, err error) {
-	m := measurement.Default()
+	m := measurement.NewDefault()
 	if path != "" {
 		if m, err = measurement.Load(path); err != nil {
 			return nil, err

@@ -87,7 +87,7 @@ func TestRestoredCollectorRepeatsItsEndorsementAfterTheInstallation(t *testing.T
 // Both keepers have endorsed the abandoned successor.
 func TestKeepersThatAreRestoredTogetherInstallTheNewTallysGeneration(t *testing.T) {
 	s, path := newSuccession(t), t.TempDir()+"/current.toml"
-	incoming, entry := configtest.NewNode(t, config.Tally, 4), config.Entry{Role: config.Tally, Collector: configtest.NewCollector("tally", 4).At("new:1")}
+	incoming, entry := configtest.NewNode(t, config.Tally, 4), config.Entry{Role: config.Tally, Collector: configtest.NewCollector("tally", 4).WithAddress("new:1")}
 	assert.RequireNoError(t, ProposeSuccessor(t.Context(), io.Discard, s.keeperB, path, Proposal{Entries: []config.Entry{entry}, RoundsAhead: MinRoundsAhead}))
 	assert.RequireNoError(t, s.endorse(s.keeperA, s.keeperB))
 	assert.RequireNoError(t, s.install(incoming, path))

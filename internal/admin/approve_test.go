@@ -80,7 +80,7 @@ user_bound = 1
 `))
 	assert.RequireNoError(t, err)
 	var output strings.Builder
-	assert.RequireNoError(t, difference.CompareMeasurements(difference.Writer{Writer: &output}, measurement.Default(), after))
+	assert.RequireNoError(t, difference.CompareMeasurements(difference.Writer{Writer: &output}, measurement.NewDefault(), after))
 	assert.ExpectText(t, output.String(), `"cells" of "exit_circuit" events stays near zero`, `"country" of "exit_stream" events`,
 		`on "lookup" events`, `"bytes" of "lookup" events`)
 	if count := strings.Count(output.String(), "stays near zero"); count != 4 {

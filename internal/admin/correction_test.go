@@ -33,7 +33,7 @@ func TestMeasurementAndRosterOfAnEarlierReleaseAreBothCorrected(t *testing.T) {
 		assert.RequireNoError(t, approveText(t, cfg, approval.Measurement, measurement.DefaultTOML))
 		settings, err := installed.LoadSettings(cfg)
 		assert.RequireNoError(t, err)
-		expected := []codec.Digest{measurement.Default().ComputeDigest(), parseTestRoster(t, 12).ComputeDigest()}
+		expected := []codec.Digest{measurement.NewDefault().ComputeDigest(), parseTestRoster(t, 12).ComputeDigest()}
 		actual := append(node.ListDigests(settings.Measurements), settings.Rosters[len(settings.Rosters)-1].Digest)
 		if !slices.Equal(actual, expected) {
 			t.Errorf("the measurements and the latest roster are %.8s, expected %.8s", actual, expected)

@@ -32,7 +32,7 @@ func ExportNetwork(ctx context.Context, output io.Writer, cfg *config.Config, pa
 	changed := slices.DeleteFunc(report.Nodes, func(nodes node.CollectorNodes) bool {
 		return slices.Equal(nodes.Addresses, generations.FindCollector(nodes.PublicKey, now).ListAddresses())
 	})
-	for _, generation := range generations[slices.Index(generations, generations.At(now)):] {
+	for _, generation := range generations[slices.Index(generations, generations.FindByRoundStart(now)):] {
 		updateAddresses(generation, changed)
 	}
 	if err := createNetworkFile(path, generations); err != nil {

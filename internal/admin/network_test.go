@@ -19,7 +19,7 @@ var proposalTime = time.Date(2027, 1, 6, 12, 0, 0, 0, time.UTC)
 
 func newKeeperEntry(name string, keyNumber int) config.Entry {
 	collector := configtest.NewCollector(name, keyNumber)
-	return config.Entry{Role: config.Keeper, Collector: collector.At(strings.TrimSuffix(collector.Address, "0") + "1")}
+	return config.Entry{Role: config.Keeper, Collector: collector.WithAddress(strings.TrimSuffix(collector.Address, "0") + "1")}
 }
 
 func newTallyEntry(keyNumber int) config.Entry {

@@ -105,7 +105,7 @@ func TestMembershipOfAWithdrawnIncomingKeeperEndsWithItsGeneration(t *testing.T)
 
 func TestAddedNodeDoesNotKeepAWithdrawnAddress(t *testing.T) {
 	cfg, first := configtest.NewNode(t, config.Keeper, 1), configtest.NewGenerations()[0]
-	installSuccessor(t, cfg, first, 1, first.Keepers[0].At("new:1"), first.Keepers[1])
+	installSuccessor(t, cfg, first, 1, first.Keepers[0].WithAddress("new:1"), first.Keepers[1])
 	assert.RequireNoError(t, AddNode(t.Context(), io.Discard, cfg, NodeOptions{Directory: t.TempDir() + "/added", Address: "b:1"}))
 	settings, err := installed.LoadSettings(cfg)
 	assert.RequireNoError(t, err)
@@ -136,7 +136,7 @@ func TestReplacedNodeDoesNotOverrideAPendingAddress(t *testing.T) {
 // The restored keeper has lost the committed successor, which gives it another address.
 func TestNodeThatIsAddedAfterARestoreOutlastsACommittedMove(t *testing.T) {
 	s := newSuccession(t)
-	entry := config.Entry{Role: config.Keeper, Collector: configtest.NewGenerations()[0].Keepers[0].At("new:1")}
+	entry := config.Entry{Role: config.Keeper, Collector: configtest.NewGenerations()[0].Keepers[0].WithAddress("new:1")}
 	var err error
 	s.path, err = s.propose(s.keeperA, Proposal{Entries: []config.Entry{entry}, RoundsAhead: MinRoundsAhead})
 	assert.RequireNoError(t, err)
@@ -176,7 +176,7 @@ func TestReplicatedKeeperFetchesOnlyAMoveThatItHasEndorsed(t *testing.T) {
 func TestRestoredNodeNeitherFetchesSiblingsNorForwardsAMove(t *testing.T) {
 	for _, otherAddresses := range [][]string{nil, {"b:1", "foreign:2"}} {
 		s := newSuccession(t)
-		entry := config.Entry{Role: config.Keeper, Collector: configtest.NewGenerations()[0].Keepers[0].At("foreign:1")}
+		entry := config.Entry{Role: config.Keeper, Collector: configtest.NewGenerations()[0].Keepers[0].WithAddress("foreign:1")}
 		entry.OtherAddresses = otherAddresses
 		var err error
 		s.path, err = s.propose(s.keeperA, Proposal{Entries: []config.Entry{entry}, RoundsAhead: MinRoundsAhead})
@@ -192,7 +192,7 @@ func TestRestoredNodeNeitherFetchesSiblingsNorForwardsAMove(t *testing.T) {
 		sibling := configtest.NewNode(t, config.Keeper, 1)
 		sibling.NodeIndex = 1
 		configtest.WriteMembership(t, sibling, network.SignMembership(configtest.NewKey(1), 1, []string{"restored:1", "b:1", "c:1"}))
-		isComplete, err := openNode(sibling).FetchSuccessors([]network.Collector{entry.At("restored:1")}, 0)
+		isComplete, err := openNode(sibling).FetchSuccessors([]network.Collector{entry.WithAddress("restored:1")}, 0)
 		if count := len(s.loadGenerations(sibling.Network)); err != nil || !isComplete || count != 1 {
 			t.Errorf("node 1 has %d generations, expected 1 (isComplete %t, error %v)", count, isComplete, err)
 		}

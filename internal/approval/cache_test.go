@@ -21,7 +21,7 @@ func TestLargeMeasurementIsParsedOncePerText(t *testing.T) {
 		assert.RequireNoError(t, err)
 		second, err := parseMeasurement("copy.toml", formatLargeMeasurement(epsilon))
 		assert.RequireNoError(t, err)
-		if first != second || first.Privacy.Epsilon.Float() != float64(epsilon) {
+		if first != second || first.Privacy.Epsilon.ToFloat() != float64(epsilon) {
 			t.Errorf("epsilon is %s and the second call shares the first's result: %t, expected %d and true", first.Privacy.Epsilon, first == second, epsilon)
 		}
 		if cachedCount := len(parsedMeasurements.byHash); cachedCount > maxCachedCount {

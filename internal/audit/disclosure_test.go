@@ -25,7 +25,7 @@ func TestAllExportsEstimateADominantCountWithAtLeastTheDeclaredError(t *testing.
 		n.drawReport(share, report)
 		shares[p.members[0]] = rows.ComputeShare(report)
 		unit := vector.New(n.Shape)
-		unit.Counters()[0] = 1
+		unit.GetCounters()[0] = 1
 		sums, estimate := p.sumGroups(target, shares), 0.0
 		for _, group := range p.groups[0] {
 			for row, sign := range rows.ComputeShare(unit)[:projection.TotalRowCount] {

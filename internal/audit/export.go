@@ -85,7 +85,7 @@ func (r *Round) Combine(exports []*Export, options Options) (*Report, error) {
 			}
 		}
 	}
-	return r.judgeRelays(target, p, opened, options), nil
+	return r.computeVerdicts(target, p, opened, options), nil
 }
 
 // orderExports returns the first export of each collector, the tally's first.

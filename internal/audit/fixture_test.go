@@ -105,10 +105,10 @@ func (n *simulatedNetwork) drawReport(share float64, report vector.Vector) {
 	n.Noise.WriteSlice(seed, &n.Measurement, measurement.AllRoles, report)
 	if target.IsSketch {
 		for range int(1.5*share*64*float64(target.Length) + n.random.Float64()) {
-			report.Sketch()[n.random.IntN(target.Length)] ^= 1 << n.random.IntN(64)
+			report.GetSketch()[n.random.IntN(target.Length)] ^= 1 << n.random.IntN(64)
 		}
 	} else {
-		report.Counters()[0] += uint64(share * 2e14)
+		report.GetCounters()[0] += uint64(share * 2e14)
 	}
 	projection.WriteNoise(seed, n.AuditTargets[:1], report)
 }
@@ -159,11 +159,11 @@ func runAudits(t *testing.T, s scenario, auditCount int) outcome {
 			n.drawReport(n.drawLoad()*float64(relay.Weight)/float64(totalWeight), report)
 			if isLiar[relay.Name] {
 				_, _, overflowWords, _ := report.GetSegment(string(target.Role))
-				s.addLie(n.random, target, report.Counters(), report.Sketch(), overflowWords[:cap(overflowWords)])
+				s.addLie(n.random, target, report.GetCounters(), report.GetSketch(), overflowWords[:cap(overflowWords)])
 			}
 			shares[index] = rows.ComputeShare(report)
 		}
-		o.addReport(n.judgeRelays(target, p, p.sumGroups(target, shares), s.options), isLiar, auditCount)
+		o.addReport(n.computeVerdicts(target, p, p.sumGroups(target, shares), s.options), isLiar, auditCount)
 	}
 	t.Logf("%d audits; %s", auditCount, o)
 	return o

@@ -100,7 +100,7 @@ func runSketchAudits(t *testing.T, s sketchScenario, liarCount, auditCount int) 
 				}
 			}
 		}
-		o.addReport(n.judgeRelays(target, p, opened, n.options), isLiar, auditCount)
+		o.addReport(n.computeVerdicts(target, p, opened, n.options), isLiar, auditCount)
 	}
 	t.Logf("%d audits; %s", auditCount, o)
 	return o

@@ -150,9 +150,9 @@ func (r *Round) formatPrivacyLoss(target *projection.Target, p *partitions) stri
 			r.Measurement.Distincts[target.Index].Epsilon, target.ComputeSketchLoss(r.Noise, len(p.members), p.colludingCount))
 	}
 	budget := &r.Measurement.Privacy
-	rho := noise.ComputeRho(budget.Epsilon.Float(), budget.Delta.Float()) + target.ComputeRho(&r.Measurement)
+	rho := noise.ComputeRho(budget.Epsilon.ToFloat(), budget.Delta.ToFloat()) + target.ComputeRho(&r.Measurement)
 	// The increment is one unit of the last printed digit, so that rounding keeps an upper bound.
-	epsilon := noise.ComputeEpsilon(rho, budget.Delta.Float()) + 0.0001
+	epsilon := noise.ComputeEpsilon(rho, budget.Delta.ToFloat()) + 0.0001
 	return fmt.Sprintf("They estimate each relay's total with a standard error of about %.2g or more, and so expose any that is far greater.\n"+
 		"The epsilon of the round's counters rises from %s to at most %.4f.", target.ComputeEstimateError(len(p.members), p.colludingCount), budget.Epsilon, epsilon)
 }

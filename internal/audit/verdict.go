@@ -67,8 +67,8 @@ type group struct {
 	isOutOfBounds             bool
 }
 
-// judgeRelays takes the unmasked sums of target, with nil for an omitted group.
-func (r *Round) judgeRelays(target *projection.Target, p *partitions, opened [][]uint64, options Options) *Report {
+// computeVerdicts takes the unmasked sums of target, with nil for an omitted group.
+func (r *Round) computeVerdicts(target *projection.Target, p *partitions, opened [][]uint64, options Options) *Report {
 	report := &Report{Round: r.ID.String(), Statistic: target.Name, RelayCount: len(p.members), GroupCount: len(opened), Findings: []Finding{}}
 	groups := r.buildGroups(target, p)
 	layout := r.ComputeParityLayouts()[target.Name]
@@ -156,12 +156,12 @@ func (r *Round) hasExcessiveRows(target *projection.Target, words []uint64, rela
 			return true
 		}
 	}
-	maxTotal, score := maxShare*r.Measurement.Statistics[target.Index].ExpectedTotal.Float(), 0.0
+	maxTotal, score := maxShare*r.Measurement.Statistics[target.Index].ExpectedTotal.ToFloat(), 0.0
 	for _, row := range rows {
 		excess := max(math.Abs(float64(int64(row)))-maxTotal, 0)
 		score += excess * excess
 	}
-	relayVariance := float64(target.Sigma)*float64(target.Sigma) + float64(target.Length)*r.Noise.SliceVariances[target.Index].Float()
+	relayVariance := float64(target.Sigma)*float64(target.Sigma) + float64(target.Length)*r.Noise.SliceVariances[target.Index].ToFloat()
 	return score > maxRowScore*relayCount*relayVariance
 }
 
@@ -172,11 +172,11 @@ func (r *Round) hasUniformParities(target *projection.Target, layout projection.
 		oddCount += bits.OnesCount64(word)
 	}
 	distinct, parityCount := &r.Measurement.Distincts[target.Index], float64(64*len(words))
-	load := min(distinct.ExpectedTotal.Float()/float64(min(layout.Capacity, uint64(distinct.Bits))), 1)
+	load := min(distinct.ExpectedTotal.ToFloat()/float64(min(layout.Capacity, uint64(distinct.Bits))), 1)
 	sliceBias := 1 - math.Ldexp(float64(r.Noise.FlipThresholds[target.Index]), -63)
 	bitBias := math.Exp(-maxShare*load) * math.Pow(sliceBias, relayCount)
 	minBias := math.Pow(1-2*projection.FlipProbability, relayCount) * layout.ComputeBias(bitBias)
-	// Random words have bias 0. A group that may honestly be that close to it proves nothing.
+	// DrawRandom words have bias 0. A group that may honestly be that close to it proves nothing.
 	tolerance := maxParityScore / math.Sqrt(parityCount)
 	return minBias > tolerance && 1-2*float64(oddCount)/parityCount < max(minBias-tolerance, minBias/2)
 }

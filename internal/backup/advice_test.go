@@ -109,7 +109,7 @@ func TestBackupFailsIfTheRunningNodeMayHaveMoreResults(t *testing.T) {
 			catchUpTimeout = time.Duration(len(test.histories)-1) * time.Hour
 			if !test.hasNoRound {
 				writePublishedRound(t, cfg)
-				installedtest.RecordUsage(t, cfg, approval.Measurement, approval.Version{Digest: measurement.Default().ComputeDigest()}, nil)
+				installedtest.RecordUsage(t, cfg, approval.Measurement, approval.Version{Digest: measurement.NewDefault().ComputeDigest()}, nil)
 			}
 			assert.RequireNoError(t, os.MkdirAll(cfg.StateDirectory, 0o700))
 			listener, err := unixsocket.Listen(t.Context(), cfg.GetStatusSocket(), 0o600, -1)

@@ -47,7 +47,7 @@ func backUpAndRestore(t *testing.T, cfg *config.Config) *config.Config {
 func TestBackupHoldsEveryResultOrFails(t *testing.T) {
 	cfg, volume := configtest.NewNode(t, config.Tally, 0), t.TempDir()
 	create := func() error { return Create(cfg, t.TempDir()+"/backup.tar.gz") }
-	installedtest.RecordUsage(t, cfg, approval.Measurement, approval.Version{Digest: measurement.Default().ComputeDigest()}, nil)
+	installedtest.RecordUsage(t, cfg, approval.Measurement, approval.Version{Digest: measurement.NewDefault().ComputeDigest()}, nil)
 	assert.ExpectError(t, create(), "holds none")
 
 	id, err := protocol.ParseRoundID(roundName)

@@ -28,7 +28,7 @@ func (n *Node) Install(generations network.Generations) error {
 		return n.withdrawEndorsement(view, decision)
 	}
 	isWithdrawal := view.Generations.CountCommonGenerations(generations) < len(view.Generations)
-	if decision.Endorsed != nil && generations.At(decision.Endorsed.Start).ComputeDigest() != decision.Endorsed.ComputeDigest() {
+	if decision.Endorsed != nil && generations.FindByRoundStart(decision.Endorsed.Start).ComputeDigest() != decision.Endorsed.ComputeDigest() {
 		decision = succession.Decision{Generations: generations}
 		isWithdrawal = true
 	}

@@ -43,7 +43,7 @@ func (n *Node) newNodePlanner(newAddress string, siblingAddresses ...string) (*n
 		p.plannedGenerations = append(slices.Clone(p.generations), pending)
 	}
 	var others []network.Collector
-	for _, generation := range p.plannedGenerations[slices.Index(p.generations, p.generations.At(p.now)):] {
+	for _, generation := range p.plannedGenerations[slices.Index(p.generations, p.generations.FindByRoundStart(p.now)):] {
 		for _, entry := range generation.ListCollectors() {
 			records, err := n.listMemberships(entry.PublicKey)
 			if err != nil {
@@ -59,7 +59,7 @@ func (n *Node) newNodePlanner(newAddress string, siblingAddresses ...string) (*n
 		return nil, err
 	}
 	if own := p.getCollector(); !slices.Contains(own.ListAddresses(), newAddress) {
-		if err := succession.CheckAddressesAreUnused(own.At(newAddress), others); err != nil {
+		if err := succession.CheckAddressesAreUnused(own.WithAddress(newAddress), others); err != nil {
 			return nil, err
 		}
 	}
@@ -166,7 +166,7 @@ func (p *nodePlanner) reclaimSlot(ownAddress string) error {
 
 // isRunning reports whether a node of this collector answers at address with the index slot.
 func (p *nodePlanner) isRunning(slot int, address string) bool {
-	a := askNode[protocol.NetworkResponse](p.Node, p.getCollector().At(address), new(protocol.NetworkRequest), probeTimeout)
+	a := askNode[protocol.NetworkResponse](p.Node, p.getCollector().WithAddress(address), new(protocol.NetworkRequest), probeTimeout)
 	return a.err == nil && a.response.Slot == slot
 }
 

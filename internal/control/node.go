@@ -190,7 +190,7 @@ func (n *Node) resolveCollector(generations network.Generations, key identity.Pu
 
 // listPresentEndpoints returns every node of the element of generations that is in force.
 func (n *Node) listPresentEndpoints(generations network.Generations) (endpoints []network.Collector) {
-	for _, entry := range generations.At(n.Now().Unix()).ListCollectors() {
+	for _, entry := range generations.FindByRoundStart(n.Now().Unix()).ListCollectors() {
 		collector, _ := n.resolveCollector(generations, entry.PublicKey) // The network file's addresses are then the only ones.
 		endpoints = append(endpoints, collector.ListEndpoints()...)
 	}

@@ -62,7 +62,7 @@ type sourceProgress struct {
 	Break *Problem `cbor:"break"`
 }
 
-func (s *sourceProgress) isComplete() bool { return s.Cursor.names(s.EndCut.Heartbeat) }
+func (s *sourceProgress) isComplete() bool { return s.Cursor.isSameAs(s.EndCut.Heartbeat) }
 
 func (s *sourceProgress) hasPassed(h Heartbeat) bool {
 	passed, isEntered := s.Runs[h.Run]

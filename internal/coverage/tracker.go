@@ -33,8 +33,8 @@ type Heartbeat struct {
 
 func (h Heartbeat) exists() bool { return h.Run != "" }
 
-// names compares the date too, so that a daemon that is restored from a memory image cannot rejoin its chain.
-func (h Heartbeat) names(other Heartbeat) bool {
+// isSameAs compares the date too, so that a daemon that is restored from a memory image cannot rejoin its chain.
+func (h Heartbeat) isSameAs(other Heartbeat) bool {
 	return other.exists() && h.Run == other.Run && h.Sequence == other.Sequence && h.Date == other.Date
 }
 
@@ -57,7 +57,7 @@ func (c *Connection) SetOpening(h Heartbeat) {
 // follows reports whether next, a valid heartbeat that arrives on the connection, is the successor of previous.
 func (c *Connection) follows(next, previous Heartbeat) bool {
 	if next.Run == previous.Run {
-		return next.Sequence == previous.Sequence+1 && c.Opening.names(previous)
+		return next.Sequence == previous.Sequence+1 && c.Opening.isSameAs(previous)
 	}
 	return next.Sequence == 0 && previous.IsLast && next.Previous == previous.Run
 }
@@ -141,7 +141,7 @@ func (t *Tracker) applyReadings(round *Round) {
 // OpenFrame returns the round whose cursor the connection's opening line names, or nil. The caller stages the events that follow for it.
 func (t *Tracker) OpenFrame(c *Connection) *Round {
 	for _, round := range slices.Backward(t.rounds) {
-		if source := round.Sources[c.Opening.Source]; source != nil && !source.isComplete() && c.Opening.names(source.Cursor) {
+		if source := round.Sources[c.Opening.Source]; source != nil && !source.isComplete() && c.Opening.isSameAs(source.Cursor) {
 			c.staged = round
 			return round
 		}
@@ -208,7 +208,7 @@ func (t *Tracker) DateHeartbeat(c *Connection) {
 	for _, round := range t.rounds {
 		t.recordCut(round.Start, c.predecessor, h)
 		t.recordCut(round.End, c.predecessor, h)
-		if source := round.Sources[h.Source]; source != nil && !source.Cursor.exists() && h.names(source.StartCut.Heartbeat) {
+		if source := round.Sources[h.Source]; source != nil && !source.Cursor.exists() && h.isSameAs(source.StartCut.Heartbeat) {
 			t.advanceCursor(round, h)
 		}
 	}

@@ -11,10 +11,10 @@ import (
 )
 
 func TestComparisonShowsTheYearlyPrivacyLossOfShorterRounds(t *testing.T) {
-	hourly := measurement.Default()
+	hourly := measurement.NewDefault()
 	hourly.Schedule.RoundDuration = time.Hour
 	var output strings.Builder
-	assert.RequireNoError(t, CompareMeasurements(Writer{Writer: &output}, measurement.Default(), hourly))
+	assert.RequireNoError(t, CompareMeasurements(Writer{Writer: &output}, measurement.NewDefault(), hourly))
 	before, after, _ := strings.Cut(output.String(), "After:")
 	assert.ExpectText(t, before, "epsilon 0.8 per round in total and 87.4 over 365 days")
 	assert.ExpectText(t, after, "epsilon 0.8 per round in total and 1043.8 over 365 days")

@@ -45,10 +45,10 @@ type Group struct {
 
 // SplitCoverage returns the two groups of listed relays of a coverage of format 2.
 func SplitCoverage(c *protocol.Coverage) (included, excluded Group) {
-	included = Group{float64(c.IncludedCount), float64(c.IncludedWeight), c.IncludedRelaySquares.Float(), c.IncludedOperatorSquares.Float()}
+	included = Group{float64(c.IncludedCount), float64(c.IncludedWeight), c.IncludedRelaySquares.ToFloat(), c.IncludedOperatorSquares.ToFloat()}
 	excluded = Group{
 		float64(c.ListedCount - c.IncludedCount), float64(c.ListedWeight - c.IncludedWeight),
-		c.ExcludedRelaySquares.Float(), c.ExcludedOperatorSquares.Float(),
+		c.ExcludedRelaySquares.ToFloat(), c.ExcludedOperatorSquares.ToFloat(),
 	}
 	return included, excluded
 }

@@ -51,7 +51,7 @@ func BenchmarkCountEvent(b *testing.B) {
 		generate func(*rand.Rand) string
 	}{{"stream", generateStream}, {"connection", generateConnection}, {"circuit", generateCircuit}, {"mixed", generateMixed}} {
 		b.Run(workload.name, func(b *testing.B) {
-			lines, state := generateLines(workload.generate), newTestState(measurement.Default())
+			lines, state := generateLines(workload.generate), newTestState(measurement.NewDefault())
 			b.ReportAllocs()
 			for index := 0; b.Loop(); index++ {
 				if err := state.countEvent(lines[index&(len(lines)-1)]); err != nil {
@@ -116,7 +116,7 @@ func BenchmarkMatchLargeList(b *testing.B) {
 
 // BenchmarkPrepareRound is a relay's work on the measurement in one descriptor.
 func BenchmarkPrepareRound(b *testing.B) {
-	state := newTestState(measurement.Default())
+	state := newTestState(measurement.NewDefault())
 	encoded := codec.Encode(state.measurement)
 	b.ReportAllocs()
 	for b.Loop() {
@@ -134,7 +134,7 @@ func BenchmarkPrepareRound(b *testing.B) {
 
 // BenchmarkReadStream compares only the reading of fields: see journal/event-scanner.md.
 func BenchmarkReadStream(b *testing.B) {
-	lines, fields := generateLines(generateStream), &newTestState(measurement.Default()).classifier.fields
+	lines, fields := generateLines(generateStream), &newTestState(measurement.NewDefault()).classifier.fields
 	b.Run("scanner", func(b *testing.B) {
 		b.ReportAllocs()
 		for index := 0; b.Loop(); index++ {

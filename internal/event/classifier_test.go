@@ -176,7 +176,7 @@ func TestBadLinesChangeOnlyRejectedEvents(t *testing.T) {
 }
 
 func TestStatisticsOnUnsentFieldsChangeNoOtherTotal(t *testing.T) {
-	before, after := newTestState(measurement.Default()), newTestState(parseMeasurement(t, measurement.DefaultTOML+`
+	before, after := newTestState(measurement.NewDefault()), newTestState(parseMeasurement(t, measurement.DefaultTOML+`
 [[statistic]]
 name = "stream_cells"
 event = "exit_stream"
@@ -216,7 +216,7 @@ expected_total = 10
 }
 
 func TestSpellingsOfOneClientTouchOneBit(t *testing.T) {
-	state := newTestState(measurement.Default())
+	state := newTestState(measurement.NewDefault())
 	for index, spellings := range [][]string{
 		{"192.0.2.7", "::ffff:192.0.2.7", "::FFFF:C000:207", "0:0:0:0:0:ffff:c000:0207", `\u003192.0.2.7`},
 		{"192.0.2.8", "192.0.2.8:443", "192.0.2.8:51234", "[192.0.2.8]", "[::ffff:192.0.2.8]:80", "::ffff:192.0.2.8:51234",
@@ -245,7 +245,7 @@ func TestSpellingsOfOneClientTouchOneBit(t *testing.T) {
 }
 
 func TestUnsampledClientTouchesNoBit(t *testing.T) {
-	state := newTestState(measurement.Default())
+	state := newTestState(measurement.NewDefault())
 	state.classifier = NewClassifier(state.measurement, []sketch.Parameters{{SampleRate: 1}}, measurement.AllRoles)
 	err := state.countEvent([]byte(`{"type":"guard_connection","client":"192.0.2.7"}`))
 	if err != nil || state.countTouchedBits() != 0 || state.getTotals()["guard_connections"] != 1 {
@@ -291,7 +291,7 @@ func TestEachFieldCountIsCountedWithoutAllocation(t *testing.T) {
 }
 
 func TestDefaultMeasurementCountsAStream(t *testing.T) {
-	state := newTestState(measurement.Default())
+	state := newTestState(measurement.NewDefault())
 	err := state.countEvent([]byte(`{"type":"exit_stream","port":6999,"bytes_read":1234,"bytes_written":567}`))
 	expected := totals{
 		"exit_streams": 1, "exit_bytes": 1801, "exit_streams_by_port_class/p2p": 1, "exit_bytes_by_port_class/p2p": 1801,

@@ -40,9 +40,9 @@ func TestEventCountsInEverySegmentOfTheRelay(t *testing.T) {
 	} {
 		counts := vector.New(m.ComputeLayout(test.roles).Shape)
 		classifier := NewClassifier(m, []sketch.Parameters{{SampleRate: sketch.FullSampleRate}}, test.roles)
-		assert.RequireError(t, classifier.CountEvent([]byte(test.line), counts.Counters(), counts.Sketch(), nil), test.cause)
-		if !slices.Equal(counts.Counters(), test.counters) {
-			t.Errorf("roles %q, %s: counters are %v, expected %v", test.roles, test.line, counts.Counters(), test.counters)
+		assert.RequireError(t, classifier.CountEvent([]byte(test.line), counts.GetCounters(), counts.GetSketch(), nil), test.cause)
+		if !slices.Equal(counts.GetCounters(), test.counters) {
+			t.Errorf("roles %q, %s: counters are %v, expected %v", test.roles, test.line, counts.GetCounters(), test.counters)
 		}
 	}
 }

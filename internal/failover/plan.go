@@ -124,5 +124,5 @@ func drawDelay(runtime node.Runtime, limit time.Duration) time.Duration {
 	if limit <= 0 {
 		return 0
 	}
-	return time.Duration(runtime.Random() % uint64(limit))
+	return time.Duration(runtime.DrawRandom() % uint64(limit))
 }

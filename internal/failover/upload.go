@@ -53,7 +53,7 @@ func CheckUploadResponse(round *protocol.Round, response *protocol.UploadRespons
 // GetProgressTime returns when the node at address last showed that a request or a response is in transfer, or zero.
 func (s *Selector) GetProgressTime(address string, now time.Time) time.Time {
 	if s.Env.GetProgressAge != nil && address != "" {
-		if age, isKnown := s.Env.GetProgressAge(s.tally.At(address)); isKnown {
+		if age, isKnown := s.Env.GetProgressAge(s.tally.WithAddress(address)); isKnown {
 			return now.Add(-age)
 		}
 	}

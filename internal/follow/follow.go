@@ -24,8 +24,8 @@ import (
 // digest follows, so that the file cannot change between a dry run and the approval.
 const waitingPrefix = ".waiting-"
 
-// earlySightingName is the file of recordEarlySighting, in the approved directory.
-const earlySightingName = ".early-roster"
+// earlyRosterName is the file of recordEarlyRoster, in the approved directory.
+const earlyRosterName = ".early-roster"
 
 // WaitingError reports a signed roster that only a person can approve.
 type WaitingError struct {
@@ -54,7 +54,7 @@ func ApproveSigned(cfg *config.Config, text []byte, now time.Time, base approval
 	// Following it would block every roster that is signed before that time.
 	if signedAt.After(now) {
 		err := fmt.Errorf("the roster is dated %s, which is ahead of this node's clock", formatTime(signedAt))
-		return false, errors.Join(err, installed.Open(cfg).WithLock(func() error { return recordEarlySighting(cfg, signedAt) }))
+		return false, errors.Join(err, installed.Open(cfg).WithLock(func() error { return recordEarlyRoster(cfg, signedAt) }))
 	}
 	signed, err := roster.Parse("signed roster", text)
 	if err != nil {
@@ -94,7 +94,7 @@ func installSignedRoster(cfg *config.Config, signed *roster.Roster, text []byte,
 		}
 		return fmt.Errorf("the roster %.12s was signed at %s, not after the latest approval of %s", digest, formatTime(signedAt), formatTime(cutoff))
 	}
-	if sightedAt, sequence := loadEarlySighting(cfg); sightedAt == signedAt.UnixNano() && sequence != latest.Sequence && !latest.IsFollowed() {
+	if firstSeenAt, sequence := loadEarlyRoster(cfg); firstSeenAt == signedAt.UnixNano() && sequence != latest.Sequence && !latest.IsFollowed() {
 		return fmt.Errorf("the roster %.12s is dated %s, but was published before the latest approval", digest, formatTime(signedAt))
 	}
 	entry := approval.Entry{
@@ -134,20 +134,20 @@ func checkLimits(limits roster.ChangeLimits, rosters *installed.ApprovedFiles, e
 	return nil
 }
 
-// recordEarlySighting stores the latest approval at the time at which the node has first seen a roster that is dated ahead.
+// recordEarlyRoster stores the latest approval at the time at which the node has first seen a roster that is dated ahead.
 // Its date would otherwise put it after a person's later approval.
-func recordEarlySighting(cfg *config.Config, signedAt time.Time) error {
+func recordEarlyRoster(cfg *config.Config, signedAt time.Time) error {
 	rosters, err := installed.Open(cfg).LoadApprovedFiles(approval.Roster)
-	if sightedAt, _ := loadEarlySighting(cfg); err != nil || sightedAt == signedAt.UnixNano() {
+	if firstSeenAt, _ := loadEarlyRoster(cfg); err != nil || firstSeenAt == signedAt.UnixNano() {
 		return err
 	}
 	text := fmt.Appendln(nil, signedAt.UnixNano(), rosters.Log.FindLatest().Sequence)
-	return storage.ReplaceFiles(storage.File{Path: filepath.Join(cfg.ApprovedDirectory, earlySightingName), Data: text, IsInstalled: true})
+	return storage.ReplaceFiles(storage.File{Path: filepath.Join(cfg.ApprovedDirectory, earlyRosterName), Data: text, IsInstalled: true})
 }
 
-// loadEarlySighting returns the date of that roster in Unix nanoseconds and the sequence of that approval, or zeros.
-func loadEarlySighting(cfg *config.Config) (signedAt int64, sequence uint64) {
-	text, _ := os.ReadFile(filepath.Join(cfg.ApprovedDirectory, earlySightingName))
+// loadEarlyRoster returns the date of that roster in Unix nanoseconds and the sequence of that approval, or zeros.
+func loadEarlyRoster(cfg *config.Config) (signedAt int64, sequence uint64) {
+	text, _ := os.ReadFile(filepath.Join(cfg.ApprovedDirectory, earlyRosterName))
 	_, _ = fmt.Sscan(string(text), &signedAt, &sequence)
 	return signedAt, sequence
 }

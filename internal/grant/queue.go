@@ -160,7 +160,7 @@ func (q *Queue) scheduleReturn(l *lane, size int, now time.Duration) time.Durati
 	delay := max(l.deferredUntil-now, minDelay, updateInterval) + q.window.estimateTransferTime(size)/2
 	l.deferredUntil = now + min(delay, maxDelay)
 	if delay > maxDelay {
-		return maxDelay - time.Duration(q.env.Random()%uint64(maxDelay/2))
+		return maxDelay - time.Duration(q.env.DrawRandom()%uint64(maxDelay/2))
 	}
 	return delay
 }

@@ -28,7 +28,7 @@ func TestUpgradeKeepsPendingApprovalsOfAFileInUseThatIsNotImported(t *testing.T)
 	} {
 		t.Run(name, func(t *testing.T) {
 			cfg, content := createReleasedNode(t, letters, 0), parseRoster(t, test.inUse)
-			writeFilesInUse(t, cfg, measurement.Default(), content)
+			writeFilesInUse(t, cfg, measurement.NewDefault(), content)
 			directory := t.TempDir()
 			assert.RequireNoError(t, backup.Create(cfg, directory+"/backup.tar.gz"))
 			restored, err := backup.Restore(directory+"/backup.tar.gz", directory+"/restored")
@@ -41,7 +41,7 @@ func TestUpgradeKeepsPendingApprovalsOfAFileInUseThatIsNotImported(t *testing.T)
 
 func TestUpgradeKeepsAWithdrawalByAFileInUseThatWasApprovedLongAgo(t *testing.T) {
 	cfg, content := createReleasedNode(t, "a"+strings.Repeat("bcde", 5)+"af", 0), parseRoster(t, 12)
-	writeFilesInUse(t, cfg, measurement.Default(), content)
+	writeFilesInUse(t, cfg, measurement.NewDefault(), content)
 	expectRosters(t, cfg, 12, 17)
 }
 

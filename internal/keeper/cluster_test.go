@@ -138,7 +138,7 @@ func (c *cluster) setIsolated(slot int, isIsolated bool) {
 
 func (p *process) Now() time.Time           { return p.cluster.now.Add(p.cluster.clockOffsets[p.slot]) }
 func (p *process) GetUptime() time.Duration { return p.cluster.now.Sub(p.startTime) }
-func (p *process) Random() uint64           { return p.cluster.random.Uint64() }
+func (p *process) DrawRandom() uint64       { return p.cluster.random.Uint64() }
 func (p *process) Wake()                    { p.isStepRequested = true }
 func (p *process) Exit(err error)           { p.cluster.t.Fatalf("node %d fails: %v", p.slot, err) }
 func (p *process) Go(run func())            { p.cluster.tasks = append(p.cluster.tasks, task{p, run}) }

@@ -57,7 +57,7 @@ func predictNextRound(earliestStart int64, schedule measurement.Schedule) protoc
 func FindUnsignedExpiry(generations network.Generations, ownKey identity.PublicKey, inventories []protocol.Inventory, first protocol.RoundID) (earliest time.Time, found bool) {
 	for _, inventory := range inventories {
 		times := inventory.Times
-		if times.ID >= first && (!found || times.GetExpiryTime().Before(earliest)) && !showsSignedOutcome(inventory, generations.At(int64(times.ID)).FindKeeper(ownKey)) {
+		if times.ID >= first && (!found || times.GetExpiryTime().Before(earliest)) && !showsSignedOutcome(inventory, generations.FindByRoundStart(int64(times.ID)).FindKeeper(ownKey)) {
 			earliest, found = times.GetExpiryTime(), true
 		}
 	}

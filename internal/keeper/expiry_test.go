@@ -42,7 +42,7 @@ func (f *fixture) requireKeyCount(expected int) {
 }
 
 func TestWrongWallClockCostsNoRound(t *testing.T) {
-	for name, disturb := range map[string]func(*fixture){
+	for name, injectFault := range map[string]func(*fixture){
 		"for a second": func(f *fixture) {
 			f.stepOwnClock(clockError)
 			f.runFor(time.Second)
@@ -58,7 +58,7 @@ func TestWrongWallClockCostsNoRound(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newScheduledFixture(t, 1)
-			disturb(f)
+			injectFault(f)
 			f.runFor(30 * time.Second)
 			f.describeRound(roundID + 60)
 			f.runFor(100 * time.Second)

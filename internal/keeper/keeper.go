@@ -219,7 +219,7 @@ func (k *Keeper) Handle(peer identity.PublicKey, request protocol.Message, respo
 
 // authorizeTally returns this keeper's index in a round, provided that peer is the round's tally.
 func (k *Keeper) authorizeTally(peer identity.PublicKey, id protocol.RoundID) (int, *protocol.Refusal) {
-	generation := k.ledger.GetGenerations().At(int64(id))
+	generation := k.ledger.GetGenerations().FindByRoundStart(int64(id))
 	keeperIndex := generation.FindKeeper(k.env.Key.Public())
 	if generation.Tally.PublicKey != peer || keeperIndex < 0 {
 		return 0, protocol.Refuse(protocol.Rejected, "round %s does not have %s as its tally and this node as a keeper", id, peer)

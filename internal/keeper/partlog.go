@@ -77,7 +77,7 @@ type checkedPart struct {
 }
 
 func newPartLog(env *node.Environment, keys node.RoundKeys, times protocol.Times) *partLog {
-	p := &partLog{env: env, times: times, incarnation: env.Random() | 1, parts: map[codec.Digest]storedPart{}, relays: map[identity.PublicKey]*relayChain{}}
+	p := &partLog{env: env, times: times, incarnation: env.DrawRandom() | 1, parts: map[codec.Digest]storedPart{}, relays: map[identity.PublicKey]*relayChain{}}
 	var err error
 	p.log, err = keys.OpenPartLog(times, p.replayRecord)
 	env.ExitOnError(err)

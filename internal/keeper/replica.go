@@ -102,7 +102,7 @@ func (k *Keeper) chooseIncarnation(r *replica, previous uint64) {
 
 func (k *Keeper) drawIncarnation(previous uint64) uint64 {
 	prefix := max(previous>>incarnationRandomBits+1, uint64(max(k.env.Now().UnixMilli(), 0)))
-	return prefix<<incarnationRandomBits | k.env.Random()>>(64-incarnationRandomBits)
+	return prefix<<incarnationRandomBits | k.env.DrawRandom()>>(64-incarnationRandomBits)
 }
 
 // refreshReplica follows a new descriptor, and returns the round's entry or nil.

@@ -21,15 +21,15 @@ func TestOneDiskObtainsNoSecretFromARunningSibling(t *testing.T) {
 		info := c.getKeyInfo(2)
 		recipient, err := nodetest.NewRoundKeys(c.nodes[2].keys.Clone()).GetRecipient(info.KeyID)
 		assert.RequireNoError(t, err)
-		invented := protocol.NodeRun{Slot: 2, ID: 1, Secret: "invented"}
-		overheard := nodetest.RequireAnswer[protocol.SyncResponse](t, c.sendAsSibling(2, &protocol.SyncRequest{Sibling: &invented})).Run
+		forgedRun := protocol.NodeRun{Slot: 2, ID: 1, Secret: "invented"}
+		disclosedRun := nodetest.RequireAnswer[protocol.SyncResponse](t, c.sendAsSibling(2, &protocol.SyncRequest{Sibling: &forgedRun})).Run
 		genuine := c.nodes[2].GetLedger().GetRun()
 		if hasBallot {
 			c.castLoneBallot(0, c.buildProposal())
 		}
 		c.nodes[1].isStopped = true
 		c.nodes[2].isStopped = true
-		for _, run := range []protocol.NodeRun{{Slot: 2}, invented, overheard, genuine} {
+		for _, run := range []protocol.NodeRun{{Slot: 2}, forgedRun, disclosedRun, genuine} {
 			poll := &protocol.ReplicaPoll{NeedsBallot: true, Key: c.round.RoundKeyDigests[0], Epoch: info.Epoch, Recipient: recipient}
 			request := &protocol.ReplicaRequest{Times: c.round.Times, Run: run, Sender: protocol.ReplicaState{Placement: *info.Placement}, Poll: poll}
 			answer := c.sendAsSibling(0, request)

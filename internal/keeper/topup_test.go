@@ -89,10 +89,10 @@ func TestKeeperNeitherStoresNorReleasesTheSumOfARoleBelowItsThreshold(t *testing
 		plain, _ := vector.FromBytes(f.round.Shape, f.SumMasks(t, f.round, f.index, proposal.ListEnrollments()))
 		release, err := vector.FromBytes(f.round.Shape, f.sendProposal(proposal, allKeepers).Release.MaskSum)
 		assert.RequireNoError(t, err)
-		if slices.Max(release.Sketch()) != 0 || release.ComputeResidue() != plain.ComputeResidue() || !slices.Equal(release.Counters(), plain.Counters()) {
+		if slices.Max(release.GetSketch()) != 0 || release.ComputeResidue() != plain.ComputeResidue() || !slices.Equal(release.GetCounters(), plain.GetCounters()) {
 			t.Error("the release is not the common segment and the residue of the sum of masks")
 		}
-		if f.store.Contains(binary.LittleEndian.AppendUint64(nil, plain.Sketch()[0])) {
+		if f.store.Contains(binary.LittleEndian.AppendUint64(nil, plain.GetSketch()[0])) {
 			t.Error("the keeper has stored a word of the withheld sum")
 		}
 	})

@@ -213,7 +213,7 @@ func (e *Eraser) pollCollectors() *collectorAnswers {
 			}
 			for slot, address := range addresses {
 				if !isSibling || slot != e.Config.NodeIndex {
-					endpoints = append(endpoints, collector.At(address))
+					endpoints = append(endpoints, collector.WithAddress(address))
 				}
 			}
 		}

@@ -40,8 +40,8 @@ type collectorApprovals struct {
 // listMissingApprovals names the present and incoming collectors that lack another's newest generation, measurement or roster.
 func (l *Ledger) listMissingApprovals(now time.Time) []node.Problem {
 	generations := l.GetGenerations()
-	present := generations.At(now.Unix())
-	described := generations.At(l.GetProgress().Descriptor)
+	present := generations.FindByRoundStart(now.Unix())
+	described := generations.FindByRoundStart(l.GetProgress().Descriptor)
 	var keys []identity.PublicKey
 	var collectors []collectorApprovals
 	for _, generation := range generations[slices.Index(generations, present):] {

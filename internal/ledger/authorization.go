@@ -57,7 +57,7 @@ func (l *Ledger) listGenerationsFrom(start, minExpiry int64) network.Generations
 		start = min(start, int64(l.open[index].ID))
 	}
 	generations := l.GetGenerations()
-	return generations[slices.Index(generations, generations.At(start)):]
+	return generations[slices.Index(generations, generations.FindByRoundStart(start)):]
 }
 
 func hasCollector(generations network.Generations, key identity.PublicKey) bool {

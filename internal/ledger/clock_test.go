@@ -101,7 +101,7 @@ func TestFirstNodesToAnswerCannotMoveTheAgreedTime(t *testing.T) {
 		observer := c.findNode("tally/0")
 		if restarts {
 			c.now = c.now.Add(clockError)
-			observer = c.startNode(c.peers.Generations[0].Tally.At(observer.address), 0, observer.settings, observer.store)
+			observer = c.startNode(c.peers.Generations[0].Tally.WithAddress(observer.address), 0, observer.settings, observer.store)
 			c.now = c.now.Add(-clockError)
 		}
 		c.runFor(time.Second)

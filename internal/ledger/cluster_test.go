@@ -80,7 +80,7 @@ func newCluster(t *testing.T, nodeCount int) *cluster {
 	}
 	for _, collector := range generation.ListCollectors() {
 		for slot, address := range collector.ListAddresses() {
-			c.startNode(collector.At(address), slot, c.peers.BuildSettings(), nodetest.NewStore())
+			c.startNode(collector.WithAddress(address), slot, c.peers.BuildSettings(), nodetest.NewStore())
 		}
 	}
 	return c
@@ -132,7 +132,7 @@ func (c *cluster) runFor(duration time.Duration) {
 				if _, isFetch := request.(*protocol.FetchRequest); n.cannotDial || isFetch && n.cannotFetch {
 					return nil
 				}
-				return c.respond(peer.At(cmp.Or(n.routes[peer.Address], peer.Address)), request)
+				return c.respond(peer.WithAddress(cmp.Or(n.routes[peer.Address], peer.Address)), request)
 			}
 			if !n.isDown && !n.runtime.RunUntilIdle(n, respond) {
 				c.t.Fatalf("%s does not become idle", n.address)

@@ -107,7 +107,7 @@ func (l *Ledger) updateGaps(now time.Time) {
 	startTime := now.Add(-l.env.GetUptime())
 	present := Outage{Start: findRoundStart(now), End: findRoundStart(now) + roundSeconds}
 	hasChanged := false
-	for _, collector := range l.GetGenerations().At(now.Unix()).ListCollectors() {
+	for _, collector := range l.GetGenerations().FindByRoundStart(now.Unix()).ListCollectors() {
 		if collector.PublicKey != l.key {
 			if _, isDown := l.listFailingNodes(collector.PublicKey, last.GetEndTime()); isDown {
 				present.Unanswered = append(present.Unanswered, collector.Name)

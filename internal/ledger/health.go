@@ -20,7 +20,7 @@ func (l *Ledger) GetHealth(describe func(*Entry, *node.RoundProgress)) node.Heal
 	lacksSuccessor := l.LacksSuccessor()
 	if generations := l.GetGenerations(); lacksSuccessor {
 		health.Headline = "The other collectors have changed their network file, and run no round with this node."
-	} else if last := generations.FindEntryGeneration(l.key, math.MaxInt64); last != nil && last.Start < generations.At(now.Unix()).Start {
+	} else if last := generations.FindEntryGeneration(l.key, math.MaxInt64); last != nil && last.Start < generations.FindByRoundStart(now.Unix()).Start {
 		health.Headline = fmt.Sprintf("This collector is in no round from %s on.", generations[slices.Index(generations, last)+1].FormatStart())
 	}
 	l.addNodeHealth(now, &health)
@@ -51,7 +51,7 @@ func (l *Ledger) GetHealth(describe func(*Entry, *node.RoundProgress)) node.Heal
 				Action:      action,
 			})
 		}
-		if info.State == Unconfirmed && entry.Network == l.GetGenerations().At(now.Unix()) && !lacksSuccessor {
+		if info.State == Unconfirmed && entry.Network == l.GetGenerations().FindByRoundStart(now.Unix()) && !lacksSuccessor {
 			health.Problems = append(health.Problems, node.Problem{
 				Kind:        node.RoundOverdue,
 				Description: fmt.Sprintf("Round %s is unconfirmed: %s.", entry.ID, info.Reason),

@@ -111,7 +111,7 @@ func Open(env *node.Environment) *Ledger {
 	agreedClock := clock.New(env.Runtime, env.Key.Public())
 	agreedEnv := *env
 	agreedEnv.Runtime = agreedClock
-	runID := env.Random() | 1
+	runID := env.DrawRandom() | 1
 	l := &Ledger{
 		env: &agreedEnv, clock: agreedClock, key: env.Key.Public(), runID: runID, runSecret: rand.Text(), incarnation: runID,
 		unsignedObservations: map[protocol.RoundID]*protocol.Observation{}, readQuotas: map[identity.PublicKey]readQuota{},

@@ -111,7 +111,7 @@ func TestWipedNodeAwaitsItsSiblingsIfNoOtherCollectorHasTheHistory(t *testing.T)
 	for _, collector := range c.peers.Generations[0].ListCollectors() {
 		for slot, address := range collector.ListAddresses() {
 			if !slices.Contains(siblings, c.findNode(address)) {
-				c.startNode(collector.At(address), slot, c.peers.BuildSettings(), nodetest.NewStore())
+				c.startNode(collector.WithAddress(address), slot, c.peers.BuildSettings(), nodetest.NewStore())
 			}
 		}
 	}

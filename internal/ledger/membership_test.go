@@ -27,17 +27,17 @@ func TestReplacementMakesItselfKnown(t *testing.T) {
 	keeper, settings := c.peers.Generations[0].Keepers[1], c.peers.BuildSettings()
 	expected := []string{"keeper-1/0", "new/1", "keeper-1/2"}
 	settings.Memberships = network.Memberships{network.SignMembership(c.peers.GetKeeperKey(1), 1, expected)}
-	replacement := c.startNode(keeper.At("new/1"), 1, settings, nodetest.NewStore())
+	replacement := c.startNode(keeper.WithAddress("new/1"), 1, settings, nodetest.NewStore())
 	c.runFor(2 * time.Second)
 	if actual := c.findNode("keeper-1/0").listAddresses(keeper); slices.Contains(actual, "new/1") {
 		t.Errorf("a keeper's node polls %q, although no node of it has installed that record", actual)
 	}
 	// node replace also installs the record at the node beside which it runs.
-	c.startNode(keeper.At("keeper-1/0"), 0, settings, c.findNode("keeper-1/0").store)
+	c.startNode(keeper.WithAddress("keeper-1/0"), 0, settings, c.findNode("keeper-1/0").store)
 	c.runFor(2 * time.Second)
 	c.requireHolder(replacement, c.findNode("keeper-1/1"))
 	old := c.findNode("tally/2")
-	restarted := c.startNode(c.peers.Generations[0].Tally.At(old.address), 2, old.settings, old.store)
+	restarted := c.startNode(c.peers.Generations[0].Tally.WithAddress(old.address), 2, old.settings, old.store)
 	if actual := restarted.listAddresses(keeper); !slices.Equal(actual, expected) {
 		t.Errorf("a restarted node polls %q, expected %q", actual, expected)
 	}
@@ -139,7 +139,7 @@ func TestNodeWhoseFilesPrecedeTheGrowthAdoptsNoForeignAddress(t *testing.T) {
 	generation.Keepers[1].OtherAddresses = nil
 	settings := c.peers.BuildSettings()
 	settings.Generations = network.Generations{&generation}
-	restored := c.startNode(keeper.At("keeper-1/0"), 0, settings, nodetest.NewStore())
+	restored := c.startNode(keeper.WithAddress("keeper-1/0"), 0, settings, nodetest.NewStore())
 	requireNoAdoption := func() {
 		t.Helper()
 		c.runFor(5 * time.Second)
@@ -156,7 +156,7 @@ func TestNodeWhoseFilesPrecedeTheGrowthAdoptsNoForeignAddress(t *testing.T) {
 
 	// restore --sibling installs this record.
 	settings.Memberships = network.Memberships{network.SignMembership(c.peers.GetKeeperKey(1), 2, keeper.ListAddresses())}
-	restored = c.startNode(keeper.At("keeper-1/0"), 0, settings, nodetest.NewStore())
+	restored = c.startNode(keeper.WithAddress("keeper-1/0"), 0, settings, nodetest.NewStore())
 	requireNoAdoption()
 	if !restored.IsCaughtUp(roundID) {
 		t.Error("IsCaughtUp is false after the installation of the siblings' addresses")

@@ -58,7 +58,7 @@ func (l *Ledger) findNodeProblem(collector network.Collector, nodes node.Collect
 	}
 	problem := node.Problem{Kind: node.CollectorUnreachable, Description: strings.Join(failures, "; ") + "."}
 	stalled, isStalled := l.findStalledRound(collector, now)
-	isOwnOrTally := nodes.IsOwn || l.GetGenerations().At(now.Unix()).Tally.PublicKey == l.key
+	isOwnOrTally := nodes.IsOwn || l.GetGenerations().FindByRoundStart(now.Unix()).Tally.PublicKey == l.key
 	switch {
 	case nodes.IsIncoming && nodes.IsDown:
 		problem.Kind = node.ApprovalMissing

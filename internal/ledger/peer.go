@@ -125,7 +125,7 @@ func (p *peer) isCurrent(now time.Time, timing Timing) bool {
 func (l *Ledger) updatePeers(now time.Time) {
 	generations := l.listActiveGenerations(now)
 	settings := l.env.GetSettings()
-	if generation := l.GetGenerations().At(now.Unix()); settings != l.peerSettings || generation != l.peerGeneration {
+	if generation := l.GetGenerations().FindByRoundStart(now.Unix()); settings != l.peerSettings || generation != l.peerGeneration {
 		l.peerSettings = settings
 		l.peerGeneration = generation
 		l.arePeersCurrent = false

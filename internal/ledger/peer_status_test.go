@@ -15,7 +15,7 @@ func TestRestartOfSiblingBetweenTwoPollsEndsItsRunOfAnswers(t *testing.T) {
 	c := newCluster(t, 3)
 	c.runFor(3 * time.Second)
 	tally, stopped, restartedAt := c.peers.Generations[0].Tally, c.findNode("tally/1"), c.now
-	c.startNode(tally.At(stopped.address), 1, stopped.settings, stopped.store)
+	c.startNode(tally.WithAddress(stopped.address), 1, stopped.settings, stopped.store)
 	c.runFor(3 * time.Second)
 	for _, sibling := range c.findNode("tally/0").ListNodes(tally.PublicKey) {
 		if !sibling.IsReachable || sibling.ReachableSince.Before(restartedAt) == (sibling.Slot == 1) {
@@ -34,7 +34,7 @@ func TestKeepersNameTheReachableNodesOfEachRoundsTally(t *testing.T) {
 	})
 	for _, collector := range append(c.peers.Generations[0].ListCollectors(), successor.Tally) {
 		for slot, address := range collector.ListAddresses() {
-			started := c.startNode(collector.At(address), slot, c.peers.BuildSettings(), nodetest.NewStore())
+			started := c.startNode(collector.WithAddress(address), slot, c.peers.BuildSettings(), nodetest.NewStore())
 			assert.RequireNoError(t, started.Merge(&protocol.Evidence{Round: roundID, Descriptor: &descriptor}))
 		}
 	}

@@ -12,7 +12,7 @@ import (
 
 // getGeneration returns the generation in force.
 func (l *Ledger) getGeneration() *network.Generation {
-	return l.GetGenerations().At(l.env.Now().Unix())
+	return l.GetGenerations().FindByRoundStart(l.env.Now().Unix())
 }
 
 // getReadQuorum returns so many collectors that one of them holds each published result: the tally and a majority of
@@ -70,7 +70,7 @@ func (l *Ledger) hasCaughtUpWithKeepers(generation *network.Generation, after pr
 func (l *Ledger) IsCaughtUp(id protocol.RoundID) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	generation := l.GetGenerations().At(int64(id))
+	generation := l.GetGenerations().FindByRoundStart(int64(id))
 	// Without any round the tally would schedule as in a new network, earlier than the keepers' key deadlines allow.
 	if len(l.entries) == 0 && generation.Tally.PublicKey == l.key {
 		id = 0
@@ -84,7 +84,7 @@ func (l *Ledger) HasHistoryAfter(id protocol.RoundID) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	generations := l.GetGenerations()
-	unended := generations[slices.Index(generations, generations.At(l.env.Now().Unix())):]
+	unended := generations[slices.Index(generations, generations.FindByRoundStart(l.env.Now().Unix())):]
 	// A peer that lacks the history counts only once the ledger has fetched that from others, or from every collector. Those
 	// of a successor suffice, since its first round is described before its start, without a collector that it replaces.
 	hasFetchedHistory := l.hasFetchedHistory() || slices.ContainsFunc(unended[1:], func(successor *network.Generation) bool {

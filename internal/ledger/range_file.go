@@ -68,7 +68,7 @@ func (l *Ledger) saveRangesIfDue() {
 // hasUnsavedRanges ignores the time after the latest start of a round, of a generation or of this run.
 func (l *Ledger) hasUnsavedRanges() bool {
 	now := l.env.Now().Unix()
-	end := max(l.convertUptime(l.openedAt), l.GetGenerations().At(now).Start)
+	end := max(l.convertUptime(l.openedAt), l.GetGenerations().FindByRoundStart(now).Start)
 	for _, entry := range slices.Backward(l.entries) {
 		if int64(entry.ID) <= now {
 			end = max(end, int64(entry.ID))

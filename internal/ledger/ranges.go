@@ -206,11 +206,11 @@ func (l *Ledger) listTimeBeforeFirstRound() protocol.Ranges {
 	if len(l.entries) > 0 {
 		firstStart = int64(l.entries[0].ID)
 	}
-	isOfFirstGeneration := generations.At(l.history.CreatedAt) == generations[0] && generations[0].HasCollector(l.key)
+	isOfFirstGeneration := generations.FindByRoundStart(l.history.CreatedAt) == generations[0] && generations[0].HasCollector(l.key)
 	if l.history.IsRestored || !isOfFirstGeneration || firstStart < l.history.CreatedAt {
 		return nil
 	}
-	return l.listTimePolledAtEveryCollector(generations.At(l.env.Now().Unix())).Intersect(protocol.NewRange(0, firstStart))
+	return l.listTimePolledAtEveryCollector(generations.FindByRoundStart(l.env.Now().Unix())).Intersect(protocol.NewRange(0, firstStart))
 }
 
 // copyPeerRanges adds the parts of unknown that single peers have. It omits the rounds without an outcome, whose results

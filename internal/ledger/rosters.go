@@ -71,7 +71,7 @@ func (l *Ledger) fetchRosterInUse(alarm *node.Alarm, timing Timing) {
 	if len(holders) == 0 || !l.rosterFetch.Begin(alarm) {
 		return
 	}
-	holder := holders[l.env.Random()%uint64(len(holders))]
+	holder := holders[l.env.DrawRandom()%uint64(len(holders))]
 	request := &protocol.FetchRequest{Roster: usage.Digest}
 	node.Request(l.env, holder.Collector, request, timing.RequestTimeout, func(evidence *protocol.Evidence, err error) {
 		var fetched node.Approved[*node.Roster]

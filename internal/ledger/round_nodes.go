@@ -40,7 +40,7 @@ func (l *Ledger) findFirstSplitRound(collector network.Collector) (first protoco
 // lacksAnnouncement reports whether node 0 of a keeper fails before its other nodes have heard from it. They then create no key.
 func (l *Ledger) lacksAnnouncement(collector network.Collector, failing []*peer, now time.Time) bool {
 	first, hasAnswer := l.findFirstSplitRound(collector)
-	return hasAnswer && first == 0 && l.GetGenerations().At(now.Unix()).FindKeeper(collector.PublicKey) >= 0 &&
+	return hasAnswer && first == 0 && l.GetGenerations().FindByRoundStart(now.Unix()).FindKeeper(collector.PublicKey) >= 0 &&
 		slices.ContainsFunc(failing, func(p *peer) bool { return p.Slot == 0 })
 }
 

@@ -34,7 +34,7 @@ func TestSlotBelongsToTheRunAtItsAddress(t *testing.T) {
 	c := newCluster(t, 3)
 	c.runFor(time.Second)
 	original := c.findNode("keeper-1/1")
-	second := c.startNode(c.peers.Generations[0].Keepers[1].At("unlisted"), 1, original.settings, nodetest.NewStore())
+	second := c.startNode(c.peers.Generations[0].Keepers[1].WithAddress("unlisted"), 1, original.settings, nodetest.NewStore())
 	if c.findNode("keeper-1/0").checkAdmission(second.GetRun()) == nil {
 		t.Error("a sibling accepts a run that it has never polled")
 	}
@@ -50,7 +50,7 @@ func TestRestartedSiblingIsAcceptedWithoutWaitingForAPoll(t *testing.T) {
 	old := c.findNode("keeper-1/1")
 	old.isDown = true
 	c.runFor(20 * time.Second)
-	restarted := c.startNode(c.peers.Generations[0].Keepers[1].At(old.address), 1, old.settings, old.store)
+	restarted := c.startNode(c.peers.Generations[0].Keepers[1].WithAddress(old.address), 1, old.settings, old.store)
 	c.runFor(0)
 	if refusal := c.findNode("keeper-1/0").checkAdmission(restarted.GetRun()); refusal != nil || restarted.IsSuperseded() {
 		t.Errorf("the restarted node is refused with %v, or superseded", refusal)
@@ -89,7 +89,7 @@ func TestRequestOfAnUnknownRunWaitsBrieflyForThePoll(t *testing.T) {
 		c.runFor(time.Second)
 		old := c.findNode("keeper-1/1")
 		old.isDown = true
-		restarted := c.startNode(c.peers.Generations[0].Keepers[1].At(address), 1, old.settings, old.store)
+		restarted := c.startNode(c.peers.Generations[0].Keepers[1].WithAddress(address), 1, old.settings, old.store)
 		var codes []protocol.RefusalCode
 		c.findNode("keeper-1/0").VerifySibling(restarted.GetRun(), func(refusal *protocol.Refusal) {
 			codes = append(codes, cmp.Or(refusal, &protocol.Refusal{}).Code)

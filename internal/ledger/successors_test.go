@@ -71,7 +71,7 @@ func TestEveryCollectorNamesOneThatLacksTheSuccessor(t *testing.T) {
 				settings = former
 			}
 			for slot, address := range collector.ListAddresses() {
-				started := c.startNode(collector.At(address), slot, settings, nodetest.NewStore())
+				started := c.startNode(collector.WithAddress(address), slot, settings, nodetest.NewStore())
 				started.keeperStatus = started.BuildApprovalStatus()
 			}
 		}

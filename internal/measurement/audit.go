@@ -35,14 +35,14 @@ func (a *Audit) buildTable() *auditTable {
 	if a == nil {
 		return nil
 	}
-	return &auditTable{Enabled: true, NoiseFactor: new(a.NoiseFactor.Float())}
+	return &auditTable{Enabled: true, NoiseFactor: new(a.NoiseFactor.ToFloat())}
 }
 
 func (a *Audit) validate() error {
 	if a == nil {
 		return nil
 	}
-	factor := a.NoiseFactor.Float()
+	factor := a.NoiseFactor.ToFloat()
 	if isInRange := factor >= 1 && factor <= maxAuditNoiseFactor; !isInRange || NewDecimal(factor) != a.NoiseFactor {
 		return failKey("noise_factor", "is %.40s, expected 1 to %d", a.NoiseFactor, maxAuditNoiseFactor).setTable("audit", 0, "")
 	}

@@ -12,14 +12,14 @@ type Decimal string
 // NewDecimal returns the shortest decimal form that parses back to value.
 func NewDecimal(value float64) Decimal { return Decimal(strconv.FormatFloat(value, 'g', -1, 64)) }
 
-// Float returns the nearest float64, and 0 for the empty Decimal of an omitted parameter.
-func (d Decimal) Float() float64 {
+// ToFloat returns the nearest float64, and 0 for the empty Decimal of an omitted parameter.
+func (d Decimal) ToFloat() float64 {
 	value, _ := strconv.ParseFloat(string(d), 64)
 	return value
 }
 
-// Rat returns the exact value, and 0 for the empty Decimal of an omitted parameter.
-func (d Decimal) Rat() *big.Rat {
+// ToRat returns the exact value, and 0 for the empty Decimal of an omitted parameter.
+func (d Decimal) ToRat() *big.Rat {
 	if value, ok := new(big.Rat).SetString(string(d)); ok {
 		return value
 	}
@@ -31,7 +31,7 @@ func (d Decimal) checkRange(key string, low, high float64) *keyError {
 	if d == "" {
 		return failKey(key, "is missing")
 	}
-	value := d.Float()
+	value := d.ToFloat()
 	if isInRange := value >= low && value <= high; !isInRange {
 		return failKey(key, "must be a positive number from %g to %g, not %.40s", low, high, d)
 	}

@@ -26,7 +26,7 @@ func TestGeoIPFilesGroupClientsAndConnections(t *testing.T) {
 	assert.RequireNoError(t, err)
 	m, err := Parse("m.toml", text)
 	assert.RequireNoError(t, err)
-	if len(m.Statistics) != len(Default().Statistics)+1 || len(m.Distincts) != 1 || !m.Distincts[0].IsGroupedByIdentifier() {
+	if len(m.Statistics) != len(NewDefault().Statistics)+1 || len(m.Distincts) != 1 || !m.Distincts[0].IsGroupedByIdentifier() {
 		t.Fatalf("the measurement is not the default one with countries:\n%s", text)
 	}
 	for _, grouping := range []Grouping{m.Distincts[0].Grouping, m.Statistics[len(m.Statistics)-2].Grouping} {

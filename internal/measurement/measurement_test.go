@@ -90,8 +90,8 @@ func TestParseLaysOutBinsAndAppliesDefaults(t *testing.T) {
 	if m.Schedule.EnrollWindow != time.Hour || mustParseSample(t, "24h", "5s").Schedule.EnrollWindow != 2500*time.Millisecond {
 		t.Error("enroll_window is not the lesser of 1h and half a round")
 	}
-	if fraction := m.Privacy.MinIncludedFraction; fraction.Rat().Cmp(big.NewRat(17, 20)) != 0 || fraction.Float() != 0.85 {
-		t.Errorf("min_included_fraction is %v", fraction.Rat())
+	if fraction := m.Privacy.MinIncludedFraction; fraction.ToRat().Cmp(big.NewRat(17, 20)) != 0 || fraction.ToFloat() != 0.85 {
+		t.Errorf("min_included_fraction is %v", fraction.ToRat())
 	}
 }
 
@@ -131,7 +131,7 @@ func TestOrderOfTablesKeepsTheDigest(t *testing.T) {
 }
 
 func TestDefaultHasTheDocumentedSize(t *testing.T) {
-	m := Default()
+	m := NewDefault()
 	if count := m.GetCounterCount(); count < 1900 || count > 2000 {
 		t.Errorf("default has %d counters", count)
 	}

@@ -49,8 +49,8 @@ type (
 	}
 )
 
-// Default returns a new copy of the measurement in DefaultTOML.
-func Default() *Measurement {
+// NewDefault returns a new copy of the measurement in DefaultTOML.
+func NewDefault() *Measurement {
 	measurement, err := Parse("default.toml", []byte(DefaultTOML))
 	if err != nil {
 		panic(err)

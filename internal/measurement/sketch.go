@@ -10,13 +10,13 @@ func (d *Distinct) GetSketchShape() sketch.Shape {
 // ListExpectedCounts returns the number of identifiers that d expects in each bin. The bins that ExpectedTotals lacks share
 // the rest of ExpectedTotal equally.
 func (d *Distinct) ListExpectedCounts() (counts []float64) {
-	bins, remainder := d.ListBinNames(), d.ExpectedTotal.Float()
+	bins, remainder := d.ListBinNames(), d.ExpectedTotal.ToFloat()
 	for _, bin := range bins {
-		remainder -= d.ExpectedTotals[bin].Float()
+		remainder -= d.ExpectedTotals[bin].ToFloat()
 	}
 	for _, bin := range bins {
 		if expected, isStated := d.ExpectedTotals[bin]; isStated {
-			counts = append(counts, expected.Float())
+			counts = append(counts, expected.ToFloat())
 		} else {
 			counts = append(counts, max(remainder, 0)/float64(len(bins)-len(d.ExpectedTotals)))
 		}

@@ -52,7 +52,7 @@ type Presentation struct {
 }
 
 // GetScale returns the factor that converts a raw total to Unit.
-func (p *Presentation) GetScale() float64 { return cmp.Or(p.Scale, "1").Float() }
+func (p *Presentation) GetScale() float64 { return cmp.Or(p.Scale, "1").ToFloat() }
 
 // NewRejectedEventsStatistic returns the statistic that ends every measurement.
 func NewRejectedEventsStatistic(userBound uint64) Statistic {

@@ -162,15 +162,15 @@ func (p *Privacy) validate() *keyError {
 		p.MaxColludingFraction.checkRange("max_colluding_fraction", minParameter, 1),
 		p.GetNoiseFraction().checkRange("noise_fraction", minParameter, 1),
 	)
-	switch colluding := p.MaxColludingFraction.Float(); {
+	switch colluding := p.MaxColludingFraction.ToFloat(); {
 	case err != nil:
 		return err
-	case colluding >= p.MinIncludedFraction.Float():
+	case colluding >= p.MinIncludedFraction.ToFloat():
 		return failKey("max_colluding_fraction", "%s must be less than min_included_fraction, %s, or every included relay may collude",
 			p.MaxColludingFraction, p.MinIncludedFraction)
 	case p.NoiseFraction == defaultNoiseFraction:
 		return failKey("noise_fraction", "the default, %s, must be encoded as an absent field", p.NoiseFraction)
-	case p.NoiseFraction != "" && !p.IsNoiseAdaptive() && p.NoiseFraction.Float() <= colluding:
+	case p.NoiseFraction != "" && !p.IsNoiseAdaptive() && p.NoiseFraction.ToFloat() <= colluding:
 		return failKey("noise_fraction", "%s must be greater than max_colluding_fraction, %s, or no relay's noise is secret", p.NoiseFraction, p.MaxColludingFraction)
 	}
 	return nil

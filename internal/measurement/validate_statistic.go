@@ -83,7 +83,7 @@ func (s *Statistic) validateQuantiles() *keyError {
 		if err := quantile.checkRange("quantiles", minParameter, 1-minParameter); err != nil {
 			return err
 		}
-		if index > 0 && quantile.Float() <= s.Quantiles[index-1].Float() {
+		if index > 0 && quantile.ToFloat() <= s.Quantiles[index-1].ToFloat() {
 			return failKey("quantiles", "%s is listed twice or out of order", quantile)
 		}
 	}

@@ -65,7 +65,7 @@ func (s *Statistic) buildTable(tables namedTables) statisticTable {
 		table.Interval = &textfile.Duration{Duration: s.Interval}
 	}
 	for _, quantile := range s.Quantiles {
-		table.Quantiles = append(table.Quantiles, quantile.Float())
+		table.Quantiles = append(table.Quantiles, quantile.ToFloat())
 	}
 	if len(s.Subgroupings) == 0 {
 		table.GroupBy = s.GroupBy
@@ -85,7 +85,7 @@ func (d *Distinct) buildTable(tables namedTables) distinctTable {
 		Where: buildWhereTable(d.Where), presentationKeys: d.buildPresentationKeys(), GroupBy: d.GroupBy, binKeys: d.buildBinKeys(tables),
 	}
 	for bin, total := range d.ExpectedTotals {
-		table.ExpectedTotals[bin] = total.Float()
+		table.ExpectedTotals[bin] = total.ToFloat()
 	}
 	return table
 }
@@ -161,5 +161,5 @@ func toFloat(value Decimal) *float64 {
 	if value == "" {
 		return nil
 	}
-	return new(value.Float())
+	return new(value.ToFloat())
 }

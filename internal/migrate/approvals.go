@@ -147,8 +147,8 @@ func isOverridden(entries []legacyEntry, index int, known map[int64]bool) bool {
 	for otherIndex, other := range entries {
 		isFollowed := entry.Origin == followedOrigin
 		isConcurrent := otherIndex < index && !known[other.Version] || otherIndex > index && isFollowed && entry.SignedAt > other.SignedAt
-		prevails := isFollowed || isApproved[other.Digest] && other.Digest != entry.Digest
-		if other.Origin == commandOrigin && isConcurrent && prevails {
+		takesPrecedence := isFollowed || isApproved[other.Digest] && other.Digest != entry.Digest
+		if other.Origin == commandOrigin && isConcurrent && takesPrecedence {
 			return true
 		}
 		isApproved[other.Digest] = true

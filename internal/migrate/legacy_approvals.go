@@ -188,7 +188,7 @@ func decodeLatestDescriptor(cfg *config.Config, target any) error {
 		if err := installed.LoadIntactRecord(filepath.Join(cfg.StateDirectory, recordDirectory, name), &record); err != nil {
 			return err
 		}
-		if record.Descriptor != nil && generations.At(int64(record.Times.ID)).HasCollector(key.Public()) {
+		if record.Descriptor != nil && generations.FindByRoundStart(int64(record.Times.ID)).HasCollector(key.Public()) {
 			return codec.Decode(record.Descriptor.Body, target)
 		}
 	}

@@ -12,8 +12,8 @@ import (
 // Generations lists the generations of a network, oldest first. It is never empty.
 type Generations []*Generation
 
-// At returns the generation that runs the round with the given start time.
-func (c Generations) At(roundStart int64) *Generation {
+// FindByRoundStart returns the generation that runs the round with the given start time.
+func (c Generations) FindByRoundStart(roundStart int64) *Generation {
 	index := len(c) - 1
 	for index > 0 && c[index].Start > roundStart {
 		index--

@@ -32,8 +32,8 @@ type Collector struct {
 // ListAddresses returns the address of each of the collector's nodes, by slot.
 func (c Collector) ListAddresses() []string { return append([]string{c.Address}, c.OtherAddresses...) }
 
-// At returns the collector with address as its only one, which names one node in a call.
-func (c Collector) At(address string) Collector {
+// WithAddress returns the collector with address as its only one, which names one node in a call.
+func (c Collector) WithAddress(address string) Collector {
 	c.Address, c.OtherAddresses = address, nil
 	return c
 }
@@ -41,7 +41,7 @@ func (c Collector) At(address string) Collector {
 // ListEndpoints returns the result of At for each node, by slot.
 func (c Collector) ListEndpoints() (endpoints []Collector) {
 	for _, address := range c.ListAddresses() {
-		endpoints = append(endpoints, c.At(address))
+		endpoints = append(endpoints, c.WithAddress(address))
 	}
 	return endpoints
 }

@@ -40,7 +40,7 @@ func TestSuccessorChecks(t *testing.T) {
 func TestGenerationIsSelectedByRoundStart(t *testing.T) {
 	generations := network.Generations{{Start: 10}, {Start: 60}, {Start: 120}}
 	for roundStart, index := range map[int64]int{0: 0, 59: 0, 60: 1, 119: 1, 120: 2} {
-		if actual := generations.At(roundStart); actual != generations[index] {
+		if actual := generations.FindByRoundStart(roundStart); actual != generations[index] {
 			t.Errorf("At(%d) starts at %d, expected generation %d", roundStart, actual.Start, index)
 		}
 	}

@@ -21,8 +21,8 @@ type Runtime interface {
 	Now() time.Time
 	// GetUptime returns the time since the node's start by a clock that never steps.
 	GetUptime() time.Duration
-	// Random returns a uniformly random value.
-	Random() uint64
+	// DrawRandom returns a uniformly random value.
+	DrawRandom() uint64
 	// Call sends request to peer and later calls done exactly once, with the answer or with an error. After an
 	// error the peer may or may not have handled the request. Neither side may modify request afterwards.
 	// timeout restarts while the request, one ahead of it or a response is in transfer and makes progress.

@@ -49,6 +49,6 @@ func (r *Retry) End(runtime Runtime, err error, maxDelay time.Duration) {
 	if err != nil {
 		outage := runtime.GetUptime() - r.firstFailed
 		limit := max(min(max(min(firstRetryDelay+outage, promptRetryDelay), outage/outageDivisor), maxDelay), 2)
-		r.delay = limit/2 + time.Duration(runtime.Random()%uint64(limit/2))
+		r.delay = limit/2 + time.Duration(runtime.DrawRandom()%uint64(limit/2))
 	}
 }

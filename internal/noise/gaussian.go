@@ -9,7 +9,7 @@ const maxBlockIndex = 126
 // with probability proportional to exp(-x^2 / (2 * variance)). It panics unless variance is between
 // 1 and MaxVariance, so that no parameter can turn the noise off.
 func (g *Generator) AddGaussian(counters []uint64, variance Variance) {
-	if value := variance.Float(); value < 1 || value > MaxVariance {
+	if value := variance.ToFloat(); value < 1 || value > MaxVariance {
 		panic(fmt.Sprintf("noise variance is %g, expected 1 to %g", value, MaxVariance))
 	}
 	exactVariance := uint128{variance.High, variance.Low}
@@ -38,7 +38,7 @@ func (g *Generator) drawGaussian(variance uint128, blockSize uint64) uint64 {
 		if blockIndex > maxBlockIndex || (magnitude == 0 && sign == 1) {
 			continue
 		}
-		numerator := square(magnitude).add(variance).subtract(denominator.multiply(blockIndex))
+		numerator := computeSquare(magnitude).add(variance).subtract(denominator.multiply(blockIndex))
 		if g.drawBernoulliExp(numerator, denominator) {
 			return (magnitude ^ -sign) + sign
 		}

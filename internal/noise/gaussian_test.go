@@ -94,11 +94,11 @@ func drawSamples(seed byte, sampleCount int, variance Variance) []uint64 {
 
 func TestGaussianFitsMassFunction(t *testing.T) {
 	for index, variance := range testVariances {
-		t.Run(fmt.Sprint(variance.Float()), func(t *testing.T) {
+		t.Run(fmt.Sprint(variance.ToFloat()), func(t *testing.T) {
 			samples := drawSamples(byte(index), 1_000_000, variance)
-			fit := fitGaussian(samples, variance.Float())
+			fit := fitGaussian(samples, variance.ToFloat())
 			fit.requireFit(t)
-			if control := fitGaussian(samples, 1.03*variance.Float()); control.getScore() < 4.5 {
+			if control := fitGaussian(samples, 1.03*variance.ToFloat()); control.getScore() < 4.5 {
 				t.Errorf("score against a variance 3%% too large is %.1f, expected a rejection", control.getScore())
 			}
 		})
@@ -107,14 +107,14 @@ func TestGaussianFitsMassFunction(t *testing.T) {
 
 func TestGaussianMatchesReference(t *testing.T) {
 	for index, variance := range testVariances {
-		t.Run(fmt.Sprint(variance.Float()), func(t *testing.T) {
+		t.Run(fmt.Sprint(variance.ToFloat()), func(t *testing.T) {
 			reference, referenceSamples := newReferenceSampler(int64(index)), make([]uint64, 20_000)
 			for sampleIndex := range referenceSamples {
 				referenceSamples[sampleIndex] = uint64(reference.drawGaussian(variance))
 			}
-			actual := newHistogram(drawSamples(byte(index), len(referenceSamples), variance), variance.Float())
+			actual := newHistogram(drawSamples(byte(index), len(referenceSamples), variance), variance.ToFloat())
 			var fit chiSquare
-			for cellIndex, expected := range newHistogram(referenceSamples, variance.Float()).counts {
+			for cellIndex, expected := range newHistogram(referenceSamples, variance.ToFloat()).counts {
 				if sum := actual.counts[cellIndex] + expected; sum >= 10 {
 					fit.addCell(actual.counts[cellIndex]-expected, sum)
 				}
@@ -209,7 +209,7 @@ func TestInverseEConstantsMatchSeries(t *testing.T) {
 
 func TestCeilSquareRoot(t *testing.T) {
 	for _, root := range []uint64{2, 3, 1 << 32, 1<<32 + 1, 1<<56 - 1, 1 << 56} {
-		exact, one := square(root), uint128{low: 1}
+		exact, one := computeSquare(root), uint128{low: 1}
 		actual := [3]uint64{exact.subtract(one).ceilSquareRoot(), exact.ceilSquareRoot(), exact.add(one).ceilSquareRoot()}
 		if expected := [3]uint64{root, root, root + 1}; actual != expected {
 			t.Errorf("roots around %d squared are %v, expected %v", root, actual, expected)
@@ -221,7 +221,7 @@ func TestCeilVariance(t *testing.T) {
 	for value, expected := range map[float64]Variance{
 		4: {Low: 4}, 4.001: {Low: 5}, 0x1p64: {High: 1}, 0x1p70 + 0x1p63: {High: 64, Low: 1 << 63},
 	} {
-		if actual := CeilVariance(value); actual != expected || actual.Float() != math.Ceil(value) {
+		if actual := CeilVariance(value); actual != expected || actual.ToFloat() != math.Ceil(value) {
 			t.Errorf("CeilVariance(%g) is %v, expected %v", value, actual, expected)
 		}
 	}
@@ -229,7 +229,7 @@ func TestCeilVariance(t *testing.T) {
 
 func BenchmarkGaussian2000(b *testing.B) {
 	for _, variance := range []Variance{{Low: 4}, {Low: 5}, {Low: 1e6}, {High: 1 << 10}} {
-		b.Run(fmt.Sprint(variance.Float()), func(b *testing.B) {
+		b.Run(fmt.Sprint(variance.ToFloat()), func(b *testing.B) {
 			generator, counters := NewGenerator([32]byte{}), make([]uint64, 2000)
 			for b.Loop() {
 				generator.AddGaussian(counters, variance)

@@ -20,8 +20,8 @@ func CeilVariance(value float64) Variance {
 	return Variance{High: uint64(high), Low: uint64(math.Ldexp(fraction, 64))}
 }
 
-// Float returns the variance with a relative error of at most 2^-52.
-func (v Variance) Float() float64 { return math.Ldexp(float64(v.High), 64) + float64(v.Low) }
+// ToFloat returns the variance with a relative error of at most 2^-52.
+func (v Variance) ToFloat() float64 { return math.Ldexp(float64(v.High), 64) + float64(v.Low) }
 
 // Multiply returns factor times the variance, which must be below 2^128.
 func (v Variance) Multiply(factor uint64) Variance {
@@ -32,7 +32,7 @@ func (v Variance) Multiply(factor uint64) Variance {
 // uint128 is an unsigned integer. Callers keep every result in range.
 type uint128 struct{ high, low uint64 }
 
-func square(value uint64) uint128 {
+func computeSquare(value uint64) uint128 {
 	high, low := bits.Mul64(value, value)
 	return uint128{high, low}
 }
@@ -64,7 +64,7 @@ func (a uint128) isLess(b uint128) bool {
 func (a uint128) ceilSquareRoot() uint64 {
 	var below uint64 // the largest integer whose square is less than a
 	for bit := uint64(1) << 62; bit != 0; bit >>= 1 {
-		if square(below | bit).isLess(a) {
+		if computeSquare(below | bit).isLess(a) {
 			below |= bit
 		}
 	}

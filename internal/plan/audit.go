@@ -32,7 +32,7 @@ func (p *Plan) addAudit(m *measurement.Measurement, r *roster.Roster, parameters
 	}
 	selection, omissions := projection.Select(m, r, parameters)
 	audit := &Audit{Sigmas: map[string]uint64{}, DistinctEpsilons: map[string]projection.SketchLoss{}, Omissions: omissions}
-	rho := noise.ComputeRho(m.Privacy.Epsilon.Float(), m.Privacy.Delta.Float())
+	rho := noise.ComputeRho(m.Privacy.Epsilon.ToFloat(), m.Privacy.Delta.ToFloat())
 	targets, _ := selection.ListTargets(m)
 	for _, target := range targets {
 		index := slices.IndexFunc(thresholds, func(threshold privacy.Threshold) bool { return threshold.Role == target.Role })
@@ -50,7 +50,7 @@ func (p *Plan) addAudit(m *measurement.Measurement, r *roster.Roster, parameters
 			rho += target.ComputeRho(m)
 		}
 	}
-	audit.CounterEpsilon = noise.ComputeEpsilon(rho, m.Privacy.Delta.Float())
+	audit.CounterEpsilon = noise.ComputeEpsilon(rho, m.Privacy.Delta.ToFloat())
 	p.Audit = audit
 }
 

@@ -48,7 +48,7 @@ func predictDistincts(m *measurement.Measurement, parameters privacy.Parameters,
 }
 
 func predictDistinct(source *measurement.Distinct, emptySignal float64) Distinct {
-	distinct := Distinct{Name: source.Name, Bits: source.Bits, Epsilon: source.Epsilon.Float()}
+	distinct := Distinct{Name: source.Name, Bits: source.Bits, Epsilon: source.Epsilon.ToFloat()}
 	shape := source.GetSketchShape()
 	counts := source.ListExpectedCounts()
 	layout := sketch.Allocate(shape, counts, nil)

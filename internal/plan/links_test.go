@@ -29,6 +29,6 @@ func TestLinksFollowTheBusiestPhase(t *testing.T) {
 }
 
 func TestTableStatesTheLinks(t *testing.T) {
-	p, table := computePlan(t, measurement.Default(), 6500)
+	p, table := computePlan(t, measurement.NewDefault(), 6500)
 	assert.ExpectText(t, table, "Links for 58.5 MB of enrollments", "each of three tally nodes "+formatNumber(&p.Links.ReplicatedTally))
 }

@@ -93,7 +93,7 @@ func Compute(m *measurement.Measurement, r *roster.Roster, keeperCount int) (*Pl
 		RelayCount:  len(r.Relays),
 		HonestCount: parameters.HonestCount,
 		Epsilon:     privacy.ComputeTotalEpsilon(m),
-		Delta:       m.Privacy.Delta.Float(),
+		Delta:       m.Privacy.Delta.ToFloat(),
 		Distincts:   predictDistincts(m, parameters, listedCounts),
 		Outages:     predictOutages(m, r, parameters, thresholds, keeperCount),
 	}
@@ -144,12 +144,12 @@ func predictStatistics(m *measurement.Measurement, parameters privacy.Parameters
 			Name:                source.Name,
 			CounterCount:        source.GetBinCount(),
 			UserBound:           source.UserBound,
-			BudgetWeight:        source.BudgetWeight.Float(),
+			BudgetWeight:        source.BudgetWeight.ToFloat(),
 			BudgetShare:         share,
 			SigmaRequired:       math.Sqrt(requiredVariances[index]),
 			SigmaExpected:       sigma,
 			IsAtFloor:           requiredVariances[index] < noise.MinSliceVariance*float64(parameters.GetSegment(source.Role).HonestCount),
-			RelativeError:       computeRelativeError(sigma, source.ExpectedTotal.Float()),
+			RelativeError:       computeRelativeError(sigma, source.ExpectedTotal.ToFloat()),
 			BinRelativeError:    computeRelativeError(sigma, chooseBinTotal(source)),
 			SmallestAccurateBin: sigma / usefulRelativeError,
 		}
@@ -159,7 +159,7 @@ func predictStatistics(m *measurement.Measurement, parameters privacy.Parameters
 
 // chooseBinTotal returns the value by which a statistic's error is judged: its smallest_bin, or else its mean bin, or else 0.
 func chooseBinTotal(s *measurement.Statistic) float64 {
-	return cmp.Or(s.SmallestBin.Float(), s.ExpectedTotal.Float()/float64(s.GetBinCount()))
+	return cmp.Or(s.SmallestBin.ToFloat(), s.ExpectedTotal.ToFloat()/float64(s.GetBinCount()))
 }
 
 func computeRelativeError(sigma, total float64) *float64 {

@@ -45,7 +45,7 @@ func renderTable(t *testing.T, p *Plan) string {
 }
 
 func TestTwentyUnitStatisticsNeedSigma94(t *testing.T) {
-	m := measurement.Default()
+	m := measurement.NewDefault()
 	m.Statistics, m.Distincts = nil, nil
 	for index := range 20 {
 		m.Statistics = append(m.Statistics, measurement.Statistic{Name: "s" + strconv.Itoa(index), UserBound: 1, BudgetWeight: "1"})
@@ -59,11 +59,11 @@ func TestTwentyUnitStatisticsNeedSigma94(t *testing.T) {
 }
 
 func TestDefaultMeasurementPlan(t *testing.T) {
-	m := measurement.Default()
+	m := measurement.NewDefault()
 	p, table := computePlan(t, m, 6500)
 	s := p.Statistics[1]
 	if factor := s.SigmaExpected / s.SigmaRequired; math.Abs(factor-math.Sqrt(6500.0/4420)) > 1e-6 ||
-		*s.RelativeError != s.SigmaExpected/m.Statistics[1].ExpectedTotal.Float() {
+		*s.RelativeError != s.SigmaExpected/m.Statistics[1].ExpectedTotal.ToFloat() {
 		t.Errorf("statistic is %+v with slice factor %g, expected 1.213", s, factor)
 	}
 	if relativeError := *p.Distincts[0].RelativeError; relativeError < 0.014 || relativeError > 0.0152 {
@@ -73,7 +73,7 @@ func TestDefaultMeasurementPlan(t *testing.T) {
 }
 
 func TestSuggestedWeightsEqualizeErrorsWhenAdopted(t *testing.T) {
-	m := measurement.Default()
+	m := measurement.NewDefault()
 	m.Statistics[0].ExpectedTotal = ""
 	m.Statistics[3].SmallestBin = "1e+09"
 	p, _ := computePlan(t, m, 100)
@@ -98,7 +98,7 @@ func TestSuggestedWeightsEqualizeErrorsWhenAdopted(t *testing.T) {
 }
 
 func TestPrivacyLossCountsEveryRound(t *testing.T) {
-	m := measurement.Default()
+	m := measurement.NewDefault()
 	m.Schedule.RoundDuration = 7 * time.Hour
 	p, _ := computePlan(t, m, 10)
 	if expected := (PrivacyLoss{30, 103, privacy.ComposeEpsilon(m, 103)}); p.PrivacyLoss[0] != expected {
@@ -107,7 +107,7 @@ func TestPrivacyLossCountsEveryRound(t *testing.T) {
 }
 
 func TestSmallSketchIsReportedAsSaturated(t *testing.T) {
-	m := measurement.Default()
+	m := measurement.NewDefault()
 	m.Distincts[0].Bits = 256
 	_, table := computePlan(t, m, 6500)
 	assert.ExpectText(t, table, "saturated no estimate")
@@ -133,7 +133,7 @@ func TestGroupsHaveTheirOwnErrors(t *testing.T) {
 
 // Of four guards, all must be included.
 func TestOutageWithholdsOnlyTheSmallRole(t *testing.T) {
-	m := measurement.Default()
+	m := measurement.NewDefault()
 	r, err := BuildRoster(100, m.ListSegmentRoles(), map[string]int{"guard": 4})
 	assert.RequireNoError(t, err)
 	p, err := Compute(m, r, 6)
@@ -151,7 +151,7 @@ func TestOutageWithholdsOnlyTheSmallRole(t *testing.T) {
 }
 
 func TestComparisonMatchesByName(t *testing.T) {
-	m := measurement.Default()
+	m := measurement.NewDefault()
 	p, _ := computePlan(t, m, 6500)
 	m.Statistics[0].Name = "renamed"
 	m.Statistics[1].UserBound *= 2
@@ -165,7 +165,7 @@ func TestComparisonMatchesByName(t *testing.T) {
 }
 
 func TestNetworkErrorFollowsTheWeights(t *testing.T) {
-	m := measurement.Default()
+	m := measurement.NewDefault()
 	m.Statistics[1].ExpectedTotal = "1000"
 	unweighted, table := computePlan(t, m, 6500)
 	if e := unweighted.Statistics[0].NetworkError; e.DropoutAbove != nil || e.Dominant != "unknown" {
@@ -190,7 +190,7 @@ func TestNetworkErrorFollowsTheWeights(t *testing.T) {
 }
 
 func BenchmarkCompute100000Relays(b *testing.B) {
-	m, r := measurement.Default(), newRoster(100_000)
+	m, r := measurement.NewDefault(), newRoster(100_000)
 	for b.Loop() {
 		if _, err := Compute(m, r, 6); err != nil {
 			b.Fatal(err)

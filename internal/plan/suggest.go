@@ -23,7 +23,7 @@ func (p *Plan) addSuggestions(m *measurement.Measurement, thresholds []privacy.T
 		if statistic.SmallestBin != "" || statistic.GetBinCount() == 1 && statistic.ExpectedTotal != "" {
 			demands[index] = math.Pow(float64(statistic.UserBound)/chooseBinTotal(statistic), 2)
 			totalDemand += demands[index]
-			totalWeight += statistic.BudgetWeight.Float()
+			totalWeight += statistic.BudgetWeight.ToFloat()
 		}
 	}
 	suggested := *m
@@ -39,7 +39,7 @@ func (p *Plan) addSuggestions(m *measurement.Measurement, thresholds []privacy.T
 	}
 	for index, demand := range demands {
 		if statistic := &suggested.Statistics[index]; demand > 0 {
-			p.Statistics[index].SuggestedWeight = new(statistic.BudgetWeight.Float())
+			p.Statistics[index].SuggestedWeight = new(statistic.BudgetWeight.ToFloat())
 			p.Statistics[index].SuggestedRelativeError = computeRelativeError(parameters.ComputeSigma(index, listedCounts[statistic.Role]), chooseBinTotal(statistic))
 		}
 	}
@@ -47,5 +47,5 @@ func (p *Plan) addSuggestions(m *measurement.Measurement, thresholds []privacy.T
 
 // roundWeight returns weight with three significant digits.
 func roundWeight(weight float64) measurement.Decimal {
-	return measurement.NewDecimal(measurement.Decimal(strconv.FormatFloat(weight, 'g', 3, 64)).Float())
+	return measurement.NewDecimal(measurement.Decimal(strconv.FormatFloat(weight, 'g', 3, 64)).ToFloat())
 }

@@ -22,7 +22,7 @@ func buildHistory(percentages ...int) (history []Attendance) {
 }
 
 func TestAdaptiveTargetFollowsTheMedian(t *testing.T) {
-	m, r := measurement.Default(), newRoster(1000, 100)
+	m, r := measurement.NewDefault(), newRoster(1000, 100)
 	thresholds, err := ComputeThresholds(m, r)
 	assert.RequireNoError(t, err)
 	for name, test := range map[string]struct {
@@ -52,7 +52,7 @@ func TestAdaptiveTargetFollowsTheMedian(t *testing.T) {
 }
 
 func TestNumericNoiseFractionIgnoresHistory(t *testing.T) {
-	m := measurement.Default()
+	m := measurement.NewDefault()
 	m.Privacy.NoiseFraction = "0.9"
 	if p, err := Calibrate(m, newRoster(1000, 100), buildHistory(70)...); err != nil || p.Guard.TargetCount != 900 {
 		t.Errorf("target is %d with error %v, expected 900", p.Guard.TargetCount, err)
@@ -62,7 +62,7 @@ func TestNumericNoiseFractionIgnoresHistory(t *testing.T) {
 // A collector without the named results accepts any target that passes Check.
 func TestEveryAcceptedTargetMeetsTheBudget(t *testing.T) {
 	const listedCount, colludingCount, minIncludedCount = 40, 10, 24
-	m, r := measurement.Default(), newRoster(listedCount, listedCount)
+	m, r := measurement.NewDefault(), newRoster(listedCount, listedCount)
 	segments, acceptedCount := mustCalibrate(t, m, r).Segments, 0
 	for targetCount := 1; targetCount <= listedCount+2; targetCount++ {
 		for honestCount := 1; honestCount <= targetCount; honestCount++ {

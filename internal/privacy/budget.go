@@ -12,9 +12,9 @@ import (
 // ComputeTotalEpsilon returns the epsilon of one round: that of the counters plus that of each sketch.
 // The decimals are added exactly, so 0.1 and 0.2 give 0.3.
 func ComputeTotalEpsilon(m *measurement.Measurement) float64 {
-	sum := m.Privacy.Epsilon.Rat()
+	sum := m.Privacy.Epsilon.ToRat()
 	for index := range m.Distincts {
-		sum.Add(sum, m.Distincts[index].Epsilon.Rat())
+		sum.Add(sum, m.Distincts[index].Epsilon.ToRat())
 	}
 	total, _ := sum.Float64()
 	return total
@@ -29,11 +29,11 @@ func CountRounds(m *measurement.Measurement, dayCount int) int {
 // ComposeEpsilon returns the epsilon, at the measurement's delta, of roundCount rounds for a user
 // who is active up to the bounds in all of them.
 func ComposeEpsilon(m *measurement.Measurement, roundCount int) float64 {
-	delta, rounds := m.Privacy.Delta.Float(), float64(roundCount)
-	counterRho := noise.ComputeRho(m.Privacy.Epsilon.Float(), delta)
+	delta, rounds := m.Privacy.Delta.ToFloat(), float64(roundCount)
+	counterRho := noise.ComputeRho(m.Privacy.Epsilon.ToFloat(), delta)
 	var sketchEpsilon, sketchRho float64
 	for index := range m.Distincts {
-		epsilon := m.Distincts[index].Epsilon.Float()
+		epsilon := m.Distincts[index].Epsilon.ToFloat()
 		sketchEpsilon += epsilon
 		sketchRho += noise.ComputeSketchRho(epsilon)
 	}
@@ -47,7 +47,7 @@ func ComputeBudgetShares(m *measurement.Measurement) []float64 {
 	shares := make([]float64, len(m.Statistics))
 	totalWeight := 0.0
 	for index := range shares {
-		shares[index] = m.Statistics[index].BudgetWeight.Float()
+		shares[index] = m.Statistics[index].BudgetWeight.ToFloat()
 		totalWeight += shares[index]
 	}
 	for index := range shares {
@@ -59,7 +59,7 @@ func ComputeBudgetShares(m *measurement.Measurement) []float64 {
 // ComputeRequiredVariances returns, for each statistic, the least variance that the honest slices of its segment
 // must add together to each of its counters.
 func ComputeRequiredVariances(m *measurement.Measurement, segments Segments) ([]float64, error) {
-	epsilon, delta := m.Privacy.Epsilon.Float(), m.Privacy.Delta.Float()
+	epsilon, delta := m.Privacy.Epsilon.ToFloat(), m.Privacy.Delta.ToFloat()
 	if !isPositiveFinite(epsilon) || !isPositiveFinite(delta) || delta >= 1 {
 		return nil, fmt.Errorf("epsilon is %q and delta is %q, expected epsilon > 0 and 0 < delta < 1", m.Privacy.Epsilon, m.Privacy.Delta)
 	}

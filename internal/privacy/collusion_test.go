@@ -47,7 +47,7 @@ func findSegment(r *roster.Roster, role roster.Role, colludingPercent int) (memb
 func TestEveryAcceptedSetOfASmallRosterMeetsTheBudget(t *testing.T) {
 	random, setCount, topUpSetCount := rand.New(rand.NewPCG(1, 2)), 0, 0
 	for range 1000 {
-		m, r, colludingPercent := measurement.Default(), drawRoster(random), []int{1, 25, 34}[random.IntN(3)]
+		m, r, colludingPercent := measurement.NewDefault(), drawRoster(random), []int{1, 25, 34}[random.IntN(3)]
 		m.Privacy.MaxColludingFraction = measurement.Decimal(strconv.FormatFloat(float64(colludingPercent)/100, 'g', -1, 64))
 		m.Privacy.NoiseFraction = []measurement.Decimal{"", "0.5", "1"}[random.IntN(3)]
 		p, err := Calibrate(m, r)
@@ -94,7 +94,7 @@ func TestEveryAcceptedSetOfASmallRosterMeetsTheBudget(t *testing.T) {
 // computeLoss returns the rho of the counters and the epsilon of the first sketch under the given numbers of slices.
 func computeLoss(m *measurement.Measurement, p Parameters, sliceCounts SliceCounts) (rho, sketchEpsilon float64) {
 	for index, statistic := range m.Statistics {
-		rho += math.Pow(float64(statistic.UserBound), 2) / (2 * p.SliceVariances[index].Float() * float64(sliceCounts[statistic.Role]))
+		rho += math.Pow(float64(statistic.UserBound), 2) / (2 * p.SliceVariances[index].ToFloat() * float64(sliceCounts[statistic.Role]))
 	}
 	signal := math.Pow(1-math.Ldexp(float64(p.FlipThresholds[0]), -63), float64(sliceCounts[m.Distincts[0].Role]))
 	return rho, -math.Log(1 - signal)
@@ -102,18 +102,18 @@ func computeLoss(m *measurement.Measurement, p Parameters, sliceCounts SliceCoun
 
 // A test of the variance of a whole statistic misses one counter without noise, such as rejected_events.
 func TestEveryCounterGetsNoiseFromEachSliceAndTopUp(t *testing.T) {
-	m := measurement.Default()
+	m := measurement.NewDefault()
 	p := mustCalibrate(t, m, newRoster(100, 50))
 	for _, roles := range []roster.RoleSet{"", roster.Guard, roster.Exit, measurement.AllRoles} {
 		slice := vector.New(m.ComputeLayout(roles).Shape)
 		p.WriteSlice([32]byte{byte(len(roles))}, m, roles, slice)
-		if index := slices.Index(slice.Counters(), 0); index >= 0 {
+		if index := slices.Index(slice.GetCounters(), 0); index >= 0 {
 			t.Errorf("counter %d of a relay with the roles %q has no noise", index, roles)
 		}
 	}
 	topUp := vector.New(m.ComputeLayout(measurement.AllRoles).Shape)
 	p.WriteTopUp([32]byte{}, m, SliceCounts{roster.Common: 1, roster.Guard: 1, roster.Exit: 1}, topUp)
-	if index := slices.Index(topUp.Counters(), 0); index >= 0 {
+	if index := slices.Index(topUp.GetCounters(), 0); index >= 0 {
 		t.Errorf("counter %d of a top-up has no noise", index)
 	}
 }

@@ -113,7 +113,7 @@ func TestNoCombinationOfPublishedTotalsCoversTooFewHonestRelays(t *testing.T) {
 }
 
 func TestShippedMeasurementCountsEachEventInOneRole(t *testing.T) {
-	if eventRoles := ListSharedEvents(measurement.Default()); len(eventRoles) > 0 {
+	if eventRoles := ListSharedEvents(measurement.NewDefault()); len(eventRoles) > 0 {
 		t.Errorf("the roles %q count the same events", eventRoles)
 	}
 }

@@ -74,10 +74,10 @@ func computeSlices(m *measurement.Measurement, segments Segments, margin float64
 	}
 	for index := range m.Distincts {
 		distinct := &m.Distincts[index]
-		if !isPositiveFinite(distinct.Epsilon.Float()) {
+		if !isPositiveFinite(distinct.Epsilon.ToFloat()) {
 			return Parameters{}, fmt.Errorf("distinct %q: epsilon is %q, expected a positive number", distinct.Name, distinct.Epsilon)
 		}
-		probability := noise.ComputeFlipProbability(distinct.Epsilon.Float(), segments.GetSegment(distinct.Role).HonestCount) * margin
+		probability := noise.ComputeFlipProbability(distinct.Epsilon.ToFloat(), segments.GetSegment(distinct.Role).HonestCount) * margin
 		p.FlipThresholds[index] = uint64(min(max(math.Ceil(math.Ldexp(probability, 64)), 1), noise.MaxFlipThreshold))
 	}
 	return p, nil
@@ -112,7 +112,7 @@ func (p Parameters) Validate(m *measurement.Measurement) error {
 		return err
 	}
 	for index, variance := range p.SliceVariances {
-		if value, minimum := variance.Float(), lower.SliceVariances[index].Float(); value < minimum || value > noise.MaxVariance {
+		if value, minimum := variance.ToFloat(), lower.SliceVariances[index].ToFloat(); value < minimum || value > noise.MaxVariance {
 			return fmt.Errorf("statistic %q: slice variance is %g, expected %g to %g", m.Statistics[index].Name, value, minimum, noise.MaxVariance)
 		}
 	}
@@ -140,7 +140,7 @@ func (p Parameters) Check(m *measurement.Measurement, r *roster.Roster) error {
 		return err
 	}
 	for index, variance := range p.SliceVariances {
-		if value, maximum := variance.Float(), upper.SliceVariances[index].Float(); value > maximum {
+		if value, maximum := variance.ToFloat(), upper.SliceVariances[index].ToFloat(); value > maximum {
 			return fmt.Errorf("statistic %q: slice variance is %g, expected at most %g", m.Statistics[index].Name, value, maximum)
 		}
 	}
@@ -154,5 +154,5 @@ func (p Parameters) Check(m *measurement.Measurement, r *roster.Roster) error {
 
 // ComputeSigma returns the standard deviation of sliceCount slices in each counter of a statistic. See CountSlices.
 func (p Parameters) ComputeSigma(statisticIndex, sliceCount int) float64 {
-	return math.Sqrt(p.SliceVariances[statisticIndex].Float() * float64(sliceCount))
+	return math.Sqrt(p.SliceVariances[statisticIndex].ToFloat() * float64(sliceCount))
 }

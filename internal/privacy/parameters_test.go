@@ -15,7 +15,7 @@ import (
 
 // newUnitMeasurement returns statistics of bound 1 and no role, followed by rejected_events.
 func newUnitMeasurement(statisticCount int) *measurement.Measurement {
-	m := &measurement.Measurement{Privacy: measurement.Default().Privacy}
+	m := &measurement.Measurement{Privacy: measurement.NewDefault().Privacy}
 	for index := range statisticCount {
 		m.Statistics = append(m.Statistics, measurement.Statistic{Name: "s" + strconv.Itoa(index), UserBound: 1, BudgetWeight: "1"})
 	}
@@ -33,7 +33,7 @@ func mustCalibrate(t testing.TB, m *measurement.Measurement, r *roster.Roster) P
 }
 
 func TestLargestEpsilonKeepsMinimumNoise(t *testing.T) {
-	m := measurement.Default()
+	m := measurement.NewDefault()
 	m.Privacy.Epsilon, m.Distincts[0].Epsilon = "1e+18", "1e+18"
 	p := mustCalibrate(t, m, newRoster(6500, 1500))
 	if slices.ContainsFunc(p.SliceVariances, func(v noise.Variance) bool { return v != noise.Variance{Low: 4} }) || p.FlipThresholds[0] != 1 {
@@ -50,7 +50,7 @@ func TestCalibrateRefusesBadParametersByName(t *testing.T) {
 			"budget_weight":                     func(m *measurement.Measurement) *measurement.Decimal { return &m.Statistics[0].BudgetWeight },
 			`distinct "guard_clients": epsilon`: func(m *measurement.Measurement) *measurement.Decimal { return &m.Distincts[0].Epsilon },
 		} {
-			m := measurement.Default()
+			m := measurement.NewDefault()
 			*getField(m) = value
 			_, err := Calibrate(m, r)
 			assert.ExpectError(t, err, name)
@@ -65,9 +65,9 @@ func TestCalibrateRefusesBadParametersByName(t *testing.T) {
 }
 
 func TestChecksRefuseAlteredParameters(t *testing.T) {
-	m, r := measurement.Default(), newRoster(6500, 1500)
+	m, r := measurement.NewDefault(), newRoster(6500, 1500)
 	scaleVariance := func(factor float64) func(*Parameters) {
-		return func(p *Parameters) { p.SliceVariances[2] = noise.CeilVariance(p.SliceVariances[2].Float() * factor) }
+		return func(p *Parameters) { p.SliceVariances[2] = noise.CeilVariance(p.SliceVariances[2].ToFloat() * factor) }
 	}
 	for name, test := range map[string]struct {
 		alter        func(*Parameters)
@@ -105,7 +105,7 @@ func TestChecksRefuseAlteredParameters(t *testing.T) {
 }
 
 func TestCheckToleratesFloatingPointDifferences(t *testing.T) {
-	m, r := measurement.Default(), newRoster(6500, 1500)
+	m, r := measurement.NewDefault(), newRoster(6500, 1500)
 	for _, factor := range []float64{1 - 1e-11, 1 + 1e-11} {
 		thresholds, err := ComputeThresholds(m, r)
 		assert.RequireNoError(t, err)
@@ -124,7 +124,7 @@ func TestCheckToleratesFloatingPointDifferences(t *testing.T) {
 }
 
 func TestEpsilonComposition(t *testing.T) {
-	m := measurement.Default()
+	m := measurement.NewDefault()
 	m.Privacy.Epsilon, m.Distincts[0].Epsilon = "0.1", "0.2"
 	if total, composed := ComputeTotalEpsilon(m), ComposeEpsilon(m, 1); total != 0.3 || math.Abs(composed-0.3) > 1e-12 {
 		t.Errorf("epsilon of one round is %v and composed %v, expected 0.3", total, composed)
@@ -137,7 +137,7 @@ func TestEpsilonComposition(t *testing.T) {
 }
 
 func BenchmarkValidate(b *testing.B) {
-	m := measurement.Default()
+	m := measurement.NewDefault()
 	p := mustCalibrate(b, m, newRoster(6500, 1500))
 	for b.Loop() {
 		if err := p.Validate(m); err != nil {

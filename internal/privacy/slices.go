@@ -37,13 +37,13 @@ func (p Parameters) writeSlices(seed [32]byte, m *measurement.Measurement, layou
 	for index, firstCounter := range layout.FirstCounters {
 		statistic := &m.Statistics[index]
 		if sliceCount := sliceCounts[statistic.Role]; firstCounter != measurement.Absent && sliceCount > 0 {
-			generator.AddGaussian(output.Counters()[firstCounter:][:statistic.GetBinCount()], p.SliceVariances[index].Multiply(uint64(sliceCount)))
+			generator.AddGaussian(output.GetCounters()[firstCounter:][:statistic.GetBinCount()], p.SliceVariances[index].Multiply(uint64(sliceCount)))
 		}
 	}
 	for index, firstWord := range layout.FirstWords {
 		if distinct := &m.Distincts[index]; firstWord != measurement.Absent {
 			for range sliceCounts[distinct.Role] {
-				generator.FlipBits(output.Sketch()[firstWord:][:distinct.Bits/64], p.FlipThresholds[index])
+				generator.FlipBits(output.GetSketch()[firstWord:][:distinct.Bits/64], p.FlipThresholds[index])
 			}
 		}
 	}

@@ -35,7 +35,7 @@ func TestSecretSlicesMeetTheBudgetAtEveryIncludedCount(t *testing.T) {
 		"smallest": newRoster(4, 4), "large operator": mergeOperators(newRoster(100, 50), 0, 46), "target size": newMixedRoster(6500), "large": newMixedRoster(100_000),
 	} {
 		for _, noiseFraction := range []measurement.Decimal{"", "0.26", "0.7", "1"} {
-			m := measurement.Default()
+			m := measurement.NewDefault()
 			m.Privacy.NoiseFraction = noiseFraction
 			p := mustCalibrate(t, m, r)
 			thresholds, err := ComputeThresholds(m, r)
@@ -65,7 +65,7 @@ func TestSecretSlicesMeetTheBudgetAtEveryIncludedCount(t *testing.T) {
 }
 
 func TestSegmentsCountTheirOwnRelaysAndOperators(t *testing.T) {
-	p := mustCalibrate(t, measurement.Default(), mergeOperators(newRoster(1000, 100), 60, 110))
+	p := mustCalibrate(t, measurement.NewDefault(), mergeOperators(newRoster(1000, 100), 60, 110))
 	// The operator has 40 of the 100 exits, but fewer than a quarter of the guards.
 	if expected := (Segments{Segment{680, 930}, Segment{680, 930}, Segment{53, 93}, nil}); !reflect.DeepEqual(p.Segments, expected) {
 		t.Errorf("segments are %+v, expected %+v", p.Segments, expected)
@@ -85,7 +85,7 @@ func checkNoise(t *testing.T, m *measurement.Measurement, p Parameters, sum vect
 	for index, statistic := range m.Statistics[:len(m.Statistics)-1] {
 		var mean, variance float64
 		binCount := float64(statistic.GetBinCount())
-		for _, counter := range sum.Counters()[layout.FirstCounters[index]:][:statistic.GetBinCount()] {
+		for _, counter := range sum.GetCounters()[layout.FirstCounters[index]:][:statistic.GetBinCount()] {
 			score := float64(int64(counter)) / p.ComputeSigma(index, sliceCounts[statistic.Role])
 			mean, variance = mean+score/binCount, variance+score*score/binCount
 		}
@@ -95,7 +95,7 @@ func checkNoise(t *testing.T, m *measurement.Measurement, p Parameters, sum vect
 	}
 	for index, distinct := range m.Distincts {
 		oneCount, bitCount := 0, float64(distinct.Bits)
-		for _, word := range sum.Sketch()[layout.FirstWords[index]:][:distinct.Bits/64] {
+		for _, word := range sum.GetSketch()[layout.FirstWords[index]:][:distinct.Bits/64] {
 			oneCount += bits.OnesCount64(word)
 		}
 		expected := math.Pow(1-math.Ldexp(float64(p.FlipThresholds[index]), -63), float64(sliceCounts[distinct.Role]))
@@ -151,7 +151,7 @@ distinct = [
 }
 
 func BenchmarkWriteSlice(b *testing.B) {
-	m := measurement.Default()
+	m := measurement.NewDefault()
 	p := mustCalibrate(b, m, newMixedRoster(6500))
 	for _, role := range m.ListSegmentRoles() {
 		roles := roster.NewRoleSet(role)
@@ -165,7 +165,7 @@ func BenchmarkWriteSlice(b *testing.B) {
 }
 
 func BenchmarkWriteTopUpAt30PercentMissing(b *testing.B) {
-	m, r := measurement.Default(), newMixedRoster(6500)
+	m, r := measurement.NewDefault(), newMixedRoster(6500)
 	p, output := mustCalibrate(b, m, r), vector.New(m.ComputeLayout(measurement.AllRoles).Shape)
 	topUp := p.ComputeTopUp(CountIncluded(r, func(index int) bool { return index >= 1950 }))
 	for b.Loop() {

@@ -179,7 +179,7 @@ func computeThreshold(m *measurement.Measurement, r *roster.Roster, operatorInde
 
 // multiplyRoundingUp returns ceil(fraction * count) exactly. In floating point, 0.55 * 100 exceeds 55.
 func multiplyRoundingUp(fraction measurement.Decimal, count int) int {
-	exact := fraction.Rat()
+	exact := fraction.ToRat()
 	negatedProduct := new(big.Int).Mul(exact.Num(), big.NewInt(-int64(count)))
 	return -int(negatedProduct.Div(negatedProduct, exact.Denom()).Int64())
 }

@@ -58,7 +58,7 @@ func TestCheckIncludedAtEachBoundary(t *testing.T) {
 		"role largest operator": {mergeOperators(newRoster(100, 20), 8, 22), 0, 5, "expected at least 15 (3 more than the 12 that may collude"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			m, relayCount, endIndex := measurement.Default(), len(test.roster.Relays), test.startIndex+test.maxAbsentCount
+			m, relayCount, endIndex := measurement.NewDefault(), len(test.roster.Relays), test.startIndex+test.maxAbsentCount
 			if err := checkWithThresholds(m, test.roster, excludeRange(relayCount, test.startIndex, endIndex)); err != nil {
 				t.Error(err)
 			}
@@ -69,11 +69,11 @@ func TestCheckIncludedAtEachBoundary(t *testing.T) {
 			}
 		})
 	}
-	assert.ExpectError(t, checkWithThresholds(measurement.Default(), newRoster(10, 10), make([]bool, 9)), "9 entries")
+	assert.ExpectError(t, checkWithThresholds(measurement.NewDefault(), newRoster(10, 10), make([]bool, 9)), "9 entries")
 }
 
 func TestFractionsAreExact(t *testing.T) {
-	m := measurement.Default()
+	m := measurement.NewDefault()
 	m.Privacy.MinIncludedFraction, m.Privacy.MaxColludingFraction = "0.55", "0.07"
 	thresholds, err := ComputeThresholds(m, newRoster(100, 100))
 	if err != nil || thresholds[0].MinIncludedCount != 55 || thresholds[0].ColludingCount != 7 {
@@ -98,7 +98,7 @@ func TestCalibrateRefusesRosterTooSmall(t *testing.T) {
 		"3 exit relays":                     newRoster(100, 3),
 		"more than the 98 that may collude": mergeOperators(newRoster(100, 100), 0, 98),
 	} {
-		_, err := Calibrate(measurement.Default(), r)
+		_, err := Calibrate(measurement.NewDefault(), r)
 		assert.ExpectError(t, err, expectedText)
 		if !errors.Is(err, ErrRosterTooSmall) {
 			t.Errorf("error is %v, expected ErrRosterTooSmall", err)
@@ -109,7 +109,7 @@ func TestCalibrateRefusesRosterTooSmall(t *testing.T) {
 func BenchmarkCheckIncluded(b *testing.B) {
 	for _, relayCount := range []int{6500, 100_000} {
 		b.Run(strconv.Itoa(relayCount), func(b *testing.B) {
-			m, r, included := measurement.Default(), newRoster(relayCount, relayCount/4), excludeRange(relayCount, 0, 10)
+			m, r, included := measurement.NewDefault(), newRoster(relayCount, relayCount/4), excludeRange(relayCount, 0, 10)
 			thresholds, err := ComputeThresholds(m, r)
 			assert.RequireNoError(b, err)
 			for b.Loop() {
@@ -123,7 +123,7 @@ func BenchmarkCheckIncluded(b *testing.B) {
 
 func TestEarlierFormatsKeepTheirThresholds(t *testing.T) {
 	for version, expected := range map[int]int{1: 71, 2: 73, 3: 73, 4: 86} {
-		thresholds, err := ComputeThresholdsOfFormat(version, measurement.Default(), mergeOperators(newRoster(100, 20), 20, 90))
+		thresholds, err := ComputeThresholdsOfFormat(version, measurement.NewDefault(), mergeOperators(newRoster(100, 20), 20, 90))
 		if err != nil || thresholds[0].MinIncludedCount != expected {
 			t.Errorf("format %d has the thresholds %+v and the error %v, expected %d relays", version, thresholds, err, expected)
 		}

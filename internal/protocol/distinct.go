@@ -34,7 +34,7 @@ func (r *Round) ComputeDistinctCount(totals *Totals, distinctIndex int) Distinct
 		count.Estimates = slices.Insert(groups, 0, sketch.SumEstimates(groups))
 	}
 	count.IsImplausible = slices.ContainsFunc(count.Estimates, func(estimate sketch.Estimate) bool {
-		return IsImplausible([]float64{estimate.Value}, estimate.StandardError, distinct.ExpectedTotal.Float())
+		return IsImplausible([]float64{estimate.Value}, estimate.StandardError, distinct.ExpectedTotal.ToFloat())
 	})
 	return count
 }

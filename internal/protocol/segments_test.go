@@ -39,7 +39,7 @@ func TestTopUpFollowsEachSegmentsShortfall(t *testing.T) {
 		t.Fatalf("97 relays with 17 exits get the top-up %v, expected 2 slices for the exits", topUp.SliceCounts)
 	}
 	round.AddTallyNoise(builder.Roster, proposal.Inclusions, tallyNoise, func(protocol.RoundID) [32]byte { return [32]byte{1} })
-	if !bytes.Equal(tallyNoise.Bytes(), topUp.DrawNoise(round.Shape, [32]byte{1}).Bytes()) || tallyNoise.Counters()[2] == 0 || tallyNoise.Counters()[round.Shape.Segments[0].CounterCount] != 0 {
+	if !bytes.Equal(tallyNoise.Bytes(), topUp.DrawNoise(round.Shape, [32]byte{1}).Bytes()) || tallyNoise.GetCounters()[2] == 0 || tallyNoise.GetCounters()[round.Shape.Segments[0].CounterCount] != 0 {
 		t.Error("the tally's noise is not that of its seed, in the exit segment alone")
 	}
 

@@ -13,7 +13,7 @@ import (
 
 func TestEachNodeGetsItsSequenceNumbersInSlotsOfSimilarSize(t *testing.T) {
 	const relayCount = 60_000
-	d := &protocol.Descriptor{Round: 86400, Measurement: *measurement.Default(), TallyNodeCount: 6, ShardCount: 24}
+	d := &protocol.Descriptor{Round: 86400, Measurement: *measurement.NewDefault(), TallyNodeCount: 6, ShardCount: 24}
 	d.Noise.TargetCount = relayCount
 	interval, counts := d.ComputeSequenceInterval(), map[time.Duration]int{}
 	for index := range uint64(relayCount) {

@@ -42,13 +42,13 @@ type Scope struct {
 
 // NewScope returns the scope of round id.
 func NewScope(generations network.Generations, id RoundID) Scope {
-	generation := generations.At(int64(id))
+	generation := generations.FindByRoundStart(int64(id))
 	return Scope{ID: id, Network: generation, networkDigest: generation.ComputeDigest()}
 }
 
 // BelongsTo reports whether chain assigns the round to the scope's generation.
 func (s Scope) BelongsTo(generations network.Generations) bool {
-	generation := generations.At(int64(s.ID))
+	generation := generations.FindByRoundStart(int64(s.ID))
 	return generation == s.Network || generation.ComputeDigest() == s.networkDigest
 }
 

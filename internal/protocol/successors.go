@@ -12,7 +12,7 @@ const maxSuccessorsSize = 1 << 20
 
 // EncodeSuccessors returns Descriptor.Successors for the round id of generations.
 func EncodeSuccessors(generations network.Generations, id RoundID) []byte {
-	if index := slices.Index(generations, generations.At(int64(id))); index > 0 {
+	if index := slices.Index(generations, generations.FindByRoundStart(int64(id))); index > 0 {
 		return codec.Encode(generations[1 : index+1])
 	}
 	return nil

@@ -57,8 +57,8 @@ type SquareSum struct {
 	Low  uint64 `cbor:"low"`
 }
 
-// Float returns the sum with a relative error of at most 2^-52.
-func (s SquareSum) Float() float64 { return math.Ldexp(float64(s.High), 64) + float64(s.Low) }
+// ToFloat returns the sum with a relative error of at most 2^-52.
+func (s SquareSum) ToFloat() float64 { return math.Ldexp(float64(s.High), 64) + float64(s.Low) }
 
 func (s *SquareSum) addSquare(weight uint64) {
 	high, low := bits.Mul64(weight, weight)
@@ -105,12 +105,12 @@ func (r *Round) computeTotals(relays *roster.Roster, inclusions []Inclusion, sum
 		if slices.Contains(overflows, firstCounter) {
 			totals.Overflows = append(totals.Overflows, index)
 		}
-		for _, word := range sum.Counters()[firstCounter:][:r.Measurement.Statistics[index].GetBinCount()] {
+		for _, word := range sum.GetCounters()[firstCounter:][:r.Measurement.Statistics[index].GetBinCount()] {
 			totals.Counters = append(totals.Counters, int64(word))
 		}
 	}
 	for index, firstWord := range layout.FirstWords {
-		totals.SketchOneCounts = append(totals.SketchOneCounts, r.Sketches[index].CountOnes(r.Measurement.Distincts[index].GetSketchShape(), sum.Sketch()[firstWord:])...)
+		totals.SketchOneCounts = append(totals.SketchOneCounts, r.Sketches[index].CountOnes(r.Measurement.Distincts[index].GetSketchShape(), sum.GetSketch()[firstWord:])...)
 	}
 	totals.IsNetworkKnown = relays.UnlistedWeights != nil
 	operatorIndexes := relays.IndexOperators()

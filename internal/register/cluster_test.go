@@ -171,7 +171,7 @@ func (r *run) schedule(delay time.Duration, task func()) {
 
 func (r *run) Now() time.Time           { return epoch.Add(r.cluster.now + r.cluster.nodes[r.slot].clockOffset) }
 func (r *run) GetUptime() time.Duration { return r.cluster.now }
-func (r *run) Random() uint64           { return r.cluster.random.Uint64() }
+func (r *run) DrawRandom() uint64       { return r.cluster.random.Uint64() }
 func (r *run) Go(task func())           { r.schedule(r.cluster.taskDelay(), task) }
 func (r *run) Wake()                    { r.scheduleStep(0) }
 func (r *run) Exit(err error)           { panic(err) }

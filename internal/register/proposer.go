@@ -174,7 +174,7 @@ func (r *Register) startBackoff(minimum time.Duration, awaitsCommit bool) {
 		joinDelay = time.Duration(max(len(r.Slots)-3, 0)) * minRetryDelay
 	}
 	backoff := max(joinDelay, backoffPhaseCount*latency, min(max(backoffPhaseCount*latency, minimum)<<min(r.failureCount, 10), maxBackoff))
-	r.backoffStart, r.backoff = r.env.Now(), backoff+time.Duration(r.env.Random()%uint64(backoff))
+	r.backoffStart, r.backoff = r.env.Now(), backoff+time.Duration(r.env.DrawRandom()%uint64(backoff))
 }
 
 // observeBallot makes every later ballot of this node exceed ballot, and updates highestBallot.

@@ -93,7 +93,7 @@ type replica struct {
 // result of FindNode or AllowsPartialJoin changes.
 func Open(env *node.Environment, options Options) *Register {
 	r := &Register{env: env, Options: options, isVoter: len(options.Slots) == 1}
-	r.proposerID, r.timeout = env.Random(), minTimeout
+	r.proposerID, r.timeout = env.DrawRandom(), minTimeout
 	r.nextValues = map[string]*valueRequest{}
 	r.replica = r.loadReplica()
 	if r.isVoter {

@@ -128,7 +128,7 @@ func (s *Session) beginBatch(text string, now time.Time) {
 		r.history.HasHadBatch = true
 		r.env.Wake()
 	}
-	s.batch = &batchState{round: r.findRound(now.Unix()), id: r.env.Random()}
+	s.batch = &batchState{round: r.findRound(now.Unix()), id: r.env.DrawRandom()}
 	if text != "" {
 		found := r.findBatch(text)
 		if found == nil {

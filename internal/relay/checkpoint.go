@@ -39,9 +39,9 @@ type resumption struct {
 	savedAt, heldUntil int64
 }
 
-// knowsPredecessor reports whether no unknown run can have reported the round before times: the checkpoint has that round, whose
+// hasKnownPredecessor reports whether no unknown run can have reported the round before times: the checkpoint has that round, whose
 // status would show such a report, or is from after its start.
-func (c resumption) knowsPredecessor(times protocol.Times) bool {
+func (c resumption) hasKnownPredecessor(times protocol.Times) bool {
 	start := int64(times.ID)
 	return start <= c.heldUntil || start-(times.End-start) < c.savedAt
 }
@@ -149,9 +149,9 @@ func (r *Relay) resume(record *checkpointRecord) {
 	r.env.Logger.Info("resumed from the checkpoint")
 }
 
-// distrustCheckpoint handles the news that an unknown run has reported round. The disk is then an old one, and that run may have
+// invalidateCheckpoint handles the news that an unknown run has reported round. The disk is then an old one, and that run may have
 // ended the round at other cuts, so later rounds count only as they would after a crash.
-func (r *Relay) distrustCheckpoint(round *roundState) {
+func (r *Relay) invalidateCheckpoint(round *roundState) {
 	r.resumed = resumption{}
 	if next := r.findRound(round.Times.End); next != nil {
 		r.tracker.SetOrigin(next.Coverage, r.clock.start)

@@ -87,9 +87,9 @@ func (r *Relay) computeRecentClockLead() time.Duration {
 	return convertMilliseconds(timeline.WallTime - timeline.ComputeEarliest(timeline.GetNow(), maxAge.Milliseconds()))
 }
 
-// repeatDoubtfulReading requests statuses, at doubling intervals, while the readings do not confirm the wall clock. After a
+// repeatUnconfirmedReading requests statuses, at doubling intervals, while the readings do not confirm the wall clock. After a
 // suspension, a slow answer or a stale one, the next round would otherwise begin without a bound that its sources can meet.
-func (r *Relay) repeatDoubtfulReading() {
+func (r *Relay) repeatUnconfirmedReading() {
 	if !r.tracker.Timeline.HasReading() {
 		return
 	}

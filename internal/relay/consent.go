@@ -123,7 +123,7 @@ func (r *Relay) applyUnheldStatus(l *link, status protocol.RoundStatus) {
 	c, id := &r.consents, status.Round
 	l.unheldRounds = slices.DeleteFunc(l.unheldRounds, func(other protocol.RoundID) bool { return other == id })
 	isPast := int64(id) < r.env.Now().Unix() || len(r.rounds) > 0 && id < r.rounds[len(r.rounds)-1].ID
-	if status.Commitment == (protocol.Commitment{}) || !isPast || r.generations.At(int64(id)).Tally.PublicKey != l.tally.PublicKey {
+	if status.Commitment == (protocol.Commitment{}) || !isPast || r.generations.FindByRoundStart(int64(id)).Tally.PublicKey != l.tally.PublicKey {
 		return
 	}
 	if c.CompleteFrom != 0 && id >= c.CompleteFrom {

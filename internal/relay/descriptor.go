@@ -128,11 +128,11 @@ func (r *Relay) mayBeCurrent(round *roundState) bool {
 
 // insertRound begins to track the round's sources, from progress.Coverage if that is set.
 func (r *Relay) insertRound(verified *protocol.Round, progress roundProgress) *roundState {
-	round := &roundState{Round: verified, roundProgress: progress, delayFraction: float64(r.env.Random()) / (1 << 64)}
+	round := &roundState{Round: verified, roundProgress: progress, delayFraction: float64(r.env.DrawRandom()) / (1 << 64)}
 	if round.Coverage == nil {
 		round.Coverage = coverage.NewRound(r.declaration.Sources)
 		round.Batches = batchSet{}
-		if !r.resumed.knowsPredecessor(round.Times) {
+		if !r.resumed.hasKnownPredecessor(round.Times) {
 			round.Coverage.Origin = &r.clock.start
 		}
 	}

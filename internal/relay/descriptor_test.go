@@ -70,7 +70,7 @@ func TestRelayAddsNoise(t *testing.T) {
 	f.startRelay()
 	f.sendBatch(0)
 	f.advanceTo(65)
-	if !slices.ContainsFunc(f.readReport(0).Sketch(), func(word uint64) bool { return word != 0 }) {
+	if !slices.ContainsFunc(f.readReport(0).GetSketch(), func(word uint64) bool { return word != 0 }) {
 		t.Error("the report of a round without events has no flipped sketch bit")
 	}
 }
@@ -185,8 +185,8 @@ func FuzzStatus(f *testing.F) {
 		honest.tally.news.Token++
 		honest.advanceTo(66)
 		honest.relay.GetHealth()
-		if plain := honest.readReport(0); plain.IsAllocated() && plain.Counters()[0] != 3 {
-			t.Fatalf("the relay reported %d streams, expected 3", plain.Counters()[0])
+		if plain := honest.readReport(0); plain.IsAllocated() && plain.GetCounters()[0] != 3 {
+			t.Fatalf("the relay reported %d streams, expected 3", plain.GetCounters()[0])
 		}
 		honest.restartCleanly()
 	})

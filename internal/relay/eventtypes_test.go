@@ -35,7 +35,7 @@ func TestOnlyTheSourceLearnsOfAnEventOfAnUndeclaredType(t *testing.T) {
 		const hello = `["hello",{"version":2,"batch":true,"warnings":true}]` + "\n"
 		output := readOutput(f.connectSource(hello + `{"type":"` + test.eventType + `"}` + "\n" + commitLine))
 		f.requireCounts(0)
-		if rejectedCount := f.readReport(0).Counters()[1]; rejectedCount != 0 || strings.Contains(output, "neither measured nor") != test.hasWarning {
+		if rejectedCount := f.readReport(0).GetCounters()[1]; rejectedCount != 0 || strings.Contains(output, "neither measured nor") != test.hasWarning {
 			t.Errorf("%+v: rejected_events is %d, and the replies are %s", test, rejectedCount, output)
 		}
 	}

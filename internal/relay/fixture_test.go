@@ -252,7 +252,7 @@ func (f *fixture) requireCounts(expected ...int64) {
 	actual := slices.Repeat([]int64{noReport}, len(expected))
 	for index := range actual {
 		if plain := f.readReport(index); plain.IsAllocated() {
-			actual[index] = int64(plain.Counters()[0])
+			actual[index] = int64(plain.GetCounters()[0])
 		} else if f.tally.conflicts[f.rounds[index].ID] {
 			actual[index] = conflict
 		}

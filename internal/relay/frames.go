@@ -80,7 +80,7 @@ func (s *Session) consumeHeartbeat(line []byte) bool {
 func (s *Session) closeFrame(h coverage.Heartbeat, eventTypes []string) {
 	r := s.relay
 	if slices.Contains(r.declaration.Sources, h.Source) {
-		r.heardAt[h.Source] = r.env.GetUptime()
+		r.lastHeartbeatAt[h.Source] = r.env.GetUptime()
 	}
 	isFirst := h.Run != s.position.Latest.Run
 	isAdded := r.tracker.AcceptHeartbeat(&s.position, h)

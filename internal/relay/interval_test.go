@@ -57,7 +57,7 @@ func TestEventsStayInTheirTrueInterval(t *testing.T) {
 			f.announceRounds()
 			test.injectFault(f, f.startDaemon())
 			f.requireCounts(10)
-			if actual, expected := f.readReport(0).Counters()[:6], []uint64{10, test.secondCount, 10, 10, 10, 10}; !slices.Equal(actual, expected) {
+			if actual, expected := f.readReport(0).GetCounters()[:6], []uint64{10, test.secondCount, 10, 10, 10, 10}; !slices.Equal(actual, expected) {
 				t.Errorf("counts are %v, expected %v", actual, expected)
 			}
 		})

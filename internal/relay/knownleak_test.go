@@ -29,10 +29,10 @@ func TestTwoImagesOfARelaysMemory(t *testing.T) {
 	f.startRelay()
 	f.startDaemon()
 	f.advanceTo(5)
-	first := masker.vectors[0].Counters()[0]
+	first := masker.vectors[0].GetCounters()[0]
 	f.advanceTo(25)
 	var violation error
-	if difference := masker.vectors[0].Counters()[0] - first; difference == 20 {
+	if difference := masker.vectors[0].GetCounters()[0] - first; difference == 20 {
 		violation = fmt.Errorf("two images differ by %d, the exact count between them", difference)
 	}
 	knownissue.ExpectFailure(t, "memory-images-reveal-counts", violation)

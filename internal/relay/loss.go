@@ -44,7 +44,7 @@ func (r *Relay) applyFailure(round *roundState) {
 }
 
 func (r *Relay) markLoss(round *roundState) {
-	isLossUnconfirmed := round.Phase == fencing || round.owesNotice()
+	isLossUnconfirmed := round.Phase == fencing || round.needsNotice()
 	if isLossUnconfirmed && r.storage.err != nil && !round.isLossMarked && r.options.LossMarkers != nil {
 		round.isLossMarked = r.options.LossMarkers.AddRound(round.ID) == nil
 	}

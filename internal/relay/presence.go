@@ -14,7 +14,7 @@ const maxStallTimeout = time.Minute
 
 // computeHeartbeatAge returns for how long the running relay has had no valid heartbeat of source.
 func (r *Relay) computeHeartbeatAge(source string) time.Duration {
-	return r.env.GetUptime() - max(r.heardAt[source], r.clock.interruptedAt)
+	return r.env.GetUptime() - max(r.lastHeartbeatAt[source], r.clock.interruptedAt)
 }
 
 // findAbsentSource describes a source that the round awaits and that has no running producer on a connection, or returns nil.

@@ -11,7 +11,7 @@ import (
 // The rounds last an hour to shorten the test, and have the report_grace and max_source_gap of a shipped day.
 func TestShippedScheduleCountsBothRoundsAroundATenMinuteReboot(t *testing.T) {
 	const roundSeconds, downSeconds = 3600, 600
-	shipped := measurement.Default().Schedule
+	shipped := measurement.NewDefault().Schedule
 	f := newFixture(t, oneSource)
 	f.Measurement.Schedule = measurement.NewSchedule(roundSeconds*time.Second, shipped.ReportGrace, shipped.PublishTimeout)
 	f.Measurement.Schedule.MaxSourceGap = shipped.GetMaxSourceGap()
@@ -23,7 +23,7 @@ func TestShippedScheduleCountsBothRoundsAroundATenMinuteReboot(t *testing.T) {
 	f.reboot(d, roundSeconds, roundSeconds+downSeconds, 0)
 	for index, expected := range []int64{roundSeconds, roundSeconds - downSeconds} {
 		f.advanceTo(f.rounds[index].GetReportDeadline().Sub(roundID.Time()).Seconds())
-		if report := f.readReport(index); !report.IsAllocated() || int64(report.Counters()[0]) != expected {
+		if report := f.readReport(index); !report.IsAllocated() || int64(report.GetCounters()[0]) != expected {
 			t.Errorf("round %d has no report of %d streams at its deadline: %+v", index, expected, f.relay.GetHealth())
 		}
 	}

@@ -70,9 +70,9 @@ type Relay struct {
 	tracker     coverage.Tracker
 	history     sourceHistory
 	sessions    []*Session
-	// heardAt has the uptime of each declared source's latest valid heartbeat in this run.
-	heardAt map[string]time.Duration
-	resumed resumption
+	// lastHeartbeatAt has the uptime of each declared source's latest valid heartbeat in this run.
+	lastHeartbeatAt map[string]time.Duration
+	resumed         resumption
 	// descriptorWait lasts from an interruption of the relay until it has learned of the rounds described meanwhile.
 	descriptorWait descriptorWait
 
@@ -87,7 +87,7 @@ func New(env *node.Environment, options Options) *Relay {
 	if options.VerifyDescriptor == nil {
 		options.VerifyDescriptor = protocol.VerifyDescriptor
 	}
-	r := &Relay{env: env, options: options, memberships: map[identity.PublicKey]*network.Membership{}, heardAt: map[string]time.Duration{}}
+	r := &Relay{env: env, options: options, memberships: map[identity.PublicKey]*network.Membership{}, lastHeartbeatAt: map[string]time.Duration{}}
 	// The restoration starts writes, whose tasks take the mutex.
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -118,7 +118,7 @@ func (r *Relay) Step() time.Time {
 	r.failStartedRounds(r.declaration.findProblem(), alarm.Now)
 	r.extendConsentHistory(alarm.Now)
 	r.retryWrites()
-	r.repeatDoubtfulReading()
+	r.repeatUnconfirmedReading()
 	r.updateLinks(alarm.Now)
 	// A session's evidence must precede a seal.
 	for _, session := range r.sessions {
@@ -148,7 +148,7 @@ func (r *Relay) PrepareShutdown(done func()) {
 	}
 	l, sentAt := r.links[0], r.readMachineUptime()
 	address := cmp.Or(l.Address, l.ListAddresses()[0])
-	node.Request(r.env, l.tally.At(address), new(protocol.TimeRequest), lastReadingTimeout, func(response *protocol.TimeResponse, err error) {
+	node.Request(r.env, l.tally.WithAddress(address), new(protocol.TimeRequest), lastReadingTimeout, func(response *protocol.TimeResponse, err error) {
 		defer done()
 		r.mutex.Lock()
 		defer r.mutex.Unlock()

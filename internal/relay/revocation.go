@@ -80,7 +80,7 @@ func (round *roundState) getSealedEnrollment() codec.Digest {
 func (r *Relay) applyResult(round *roundState, includedEnrollment codec.Digest) {
 	r.recordPublication(round)
 	if includedEnrollment != (codec.Digest{}) && includedEnrollment != round.getSealedEnrollment() {
-		r.distrustCheckpoint(round)
+		r.invalidateCheckpoint(round)
 		r.abandonRound(round, chainRefused, conflictReason)
 	}
 	if enrollment := round.getSealedEnrollment(); enrollment != (codec.Digest{}) {
@@ -91,8 +91,8 @@ func (r *Relay) applyResult(round *roundState, includedEnrollment codec.Digest) 
 	}
 }
 
-// owesNotice reports whether the tally has yet to learn that any report of this relay lacks events of the round.
-func (round *roundState) owesNotice() bool {
+// needsNotice reports whether the tally has yet to learn that any report of this relay lacks events of the round.
+func (round *roundState) needsNotice() bool {
 	return round.Phase == withdrawing || round.Phase == refused && round.hasSource()
 }
 
@@ -105,6 +105,6 @@ func (r *Relay) pollDropTime(round *roundState, alarm *node.Alarm) bool {
 	awaitsStatus := needsResult && slices.ContainsFunc(r.links, func(l *link) bool {
 		return l.tally.PublicKey == round.Network.Tally.PublicKey && l.answeredAt.Before(expiry)
 	})
-	awaitsTally := awaitsStatus || round.owesNotice()
+	awaitsTally := awaitsStatus || round.needsNotice()
 	return alarm.PollDeadline(expiry) && (!awaitsTally || alarm.PollDeadline(round.Times.GetInclusionCutoff().Add(clockLead)))
 }

@@ -60,7 +60,7 @@ func TestSessionHandlesSplitAndLongLines(t *testing.T) {
 			t.Errorf("chunkSize %d: the lines %v are rejected and %q is not received, expected 3, 4 and one line", chunkSize, rejectedLines, text)
 		}
 		f.requireCounts(4)
-		if rejectedCount := f.readReport(0).Counters()[1]; rejectedCount != 2 {
+		if rejectedCount := f.readReport(0).GetCounters()[1]; rejectedCount != 2 {
 			t.Errorf("chunkSize %d: rejected_events is %d, expected 2", chunkSize, rejectedCount)
 		}
 	}
@@ -146,7 +146,7 @@ func FuzzSessionConsume(f *testing.F) {
 			session.Close()
 			honest.advanceTo(65)
 			if plain := honest.readReport(0); plain.IsAllocated() {
-				counters[index] = plain.Counters()
+				counters[index] = plain.GetCounters()
 			}
 		}
 		isExact := counters[0] != nil && counters[0][0] == 2

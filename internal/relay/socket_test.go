@@ -83,7 +83,7 @@ func generateEvents(eventCount int) (lines []byte, circuitCount uint64) {
 func BenchmarkSocketEvents(b *testing.B) {
 	const eventsPerFrame = 50_000
 	f := newFixture(b, oneSource)
-	f.Measurement, f.Roster = measurement.Default(), protocoltest.NewRoster(100)
+	f.Measurement, f.Roster = measurement.NewDefault(), protocoltest.NewRoster(100)
 	// roundID is a multiple of 8 hours.
 	f.Measurement.Schedule.RoundDuration /= 3
 	f.rounds[0] = f.SignRound(b, f.DraftDescriptor(b, roundID))
@@ -116,7 +116,7 @@ func BenchmarkSocketEvents(b *testing.B) {
 	}
 	f.connectSource(string(rest))
 	f.advanceTo(float64(endSecond + 60))
-	if actual, expected := f.readReport(0).Counters()[0], circuitCount*uint64(frameCount); actual != expected {
+	if actual, expected := f.readReport(0).GetCounters()[0], circuitCount*uint64(frameCount); actual != expected {
 		b.Fatalf("exit_circuits is %d, expected %d", actual, expected)
 	}
 }

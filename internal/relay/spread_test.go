@@ -12,7 +12,7 @@ import (
 // halfRuntime makes every random delay half of its limit.
 type halfRuntime struct{ *heldRuntime }
 
-func (halfRuntime) Random() uint64 { return 1 << 63 }
+func (halfRuntime) DrawRandom() uint64 { return 1 << 63 }
 
 func newAdmissionFixture(t *testing.T, admission *protocol.Admission) *fixture {
 	f := newFixture(t, oneSource)

@@ -47,8 +47,8 @@ func (s *stage) open(round *roundState, second int) {
 	s.classifier = round.classifier
 	if shape := round.GetShape(round.Roles); !s.counts.IsAllocated() || !s.counts.GetShape().Equal(shape) {
 		s.counts = vector.New(shape)
-		s.counters = s.counts.Counters()
-		s.touched = s.counts.Sketch()
+		s.counters = s.counts.GetCounters()
+		s.touched = s.counts.GetSketch()
 	}
 }
 

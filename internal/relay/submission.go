@@ -201,7 +201,7 @@ func callTally[Response any](r *Relay, l *link, round *roundState, request proto
 	s := &round.submission
 	attemptCount, address := s.attemptCount, s.target.address
 	target, sentAt := s.target, r.env.GetUptime()
-	node.Request(r.env, l.tally.At(address), request, timeout, func(response *Response, err error) {
+	node.Request(r.env, l.tally.WithAddress(address), request, timeout, func(response *Response, err error) {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		isResumed := s.runningUpload == target && s.target == target && s.retry.IsRunning()

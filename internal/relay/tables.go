@@ -80,7 +80,7 @@ func (r *Relay) fetchTables(l *link, round *roundState, alarm *node.Alarm) {
 			continue
 		}
 		request := &protocol.TableRequest{Digest: table.Digest, Offset: uint32(len(table.received)), HoldTime: round.computeRequestTimeout() / 2}
-		node.Request(r.env, l.tally.At(l.Address), request, round.computeRequestTimeout(), func(response *protocol.TableResponse, err error) {
+		node.Request(r.env, l.tally.WithAddress(l.Address), request, round.computeRequestTimeout(), func(response *protocol.TableResponse, err error) {
 			r.mutex.Lock()
 			defer r.mutex.Unlock()
 			if err == nil && !r.isStopped {

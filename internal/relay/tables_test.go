@@ -70,7 +70,7 @@ func TestFramesWaitForALateTable(t *testing.T) {
 		f.advanceTo(129)
 		for index, isExpected := range []bool{isReported, true} {
 			// The daemon's events have no address, so they count in the second bin.
-			if report := f.readReport(index); report.IsAllocated() != isExpected || isExpected && report.Counters()[1] != 60 {
+			if report := f.readReport(index); report.IsAllocated() != isExpected || isExpected && report.GetCounters()[1] != 60 {
 				t.Errorf("table at second %v: round %d has a report: %t, expected %t and 60 events", arrival, index, report.IsAllocated(), isExpected)
 			}
 		}

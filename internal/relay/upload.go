@@ -27,7 +27,7 @@ func (r *Relay) acquireGrant(l *link, round *roundState, upload protocol.Message
 	attemptCount, address := s.attemptCount, s.target.address
 	request := l.BuildUploadRequest(round.Round, upload)
 	s.grant = grantWait{holdTime: request.HoldTime}
-	node.Request(r.env, l.tally.At(address), request, round.computeRequestTimeout(), func(response *protocol.UploadResponse, err error) {
+	node.Request(r.env, l.tally.WithAddress(address), request, round.computeRequestTimeout(), func(response *protocol.UploadResponse, err error) {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		if attemptCount != s.attemptCount || r.isStopped {

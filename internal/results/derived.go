@@ -100,9 +100,9 @@ func (v *View) newQuantiles(histogram *Statistic) *Statistic {
 	for _, fraction := range counter.Quantiles {
 		value := Value{Kind: KindQuantile, Interval: unknownInterval, IsPartial: s.Coverage < 1}
 		if !s.IsImplausible {
-			value.Interval = estimateQuantile(counter.Edges, histogram.Values, histogram.Sigma, fraction.Float())
+			value.Interval = estimateQuantile(counter.Edges, histogram.Values, histogram.Sigma, fraction.ToFloat())
 		}
-		s.bins = append(s.bins, strconv.FormatFloat(fraction.Float(), 'f', -1, 64))
+		s.bins = append(s.bins, strconv.FormatFloat(fraction.ToFloat(), 'f', -1, 64))
 		s.estimates = append(s.estimates, value)
 	}
 	return s

@@ -94,7 +94,7 @@ func (v *View) BuildDocument() *Document {
 	budget := v.Round.Measurement.Privacy
 	document := &Document{
 		Round: v.Round.ID.String(), Start: v.Round.ID.Time(), End: v.Round.Times.GetEndTime(),
-		Epsilon: budget.Epsilon.Float(), Delta: budget.Delta.Float(), TotalEpsilon: v.ComputeTotalEpsilon(),
+		Epsilon: budget.Epsilon.ToFloat(), Delta: budget.Delta.ToFloat(), TotalEpsilon: v.ComputeTotalEpsilon(),
 		Coverage: DocumentCoverage{}, Scope: v.GetScope(),
 		Counters: make([]DocumentCounter, 0, len(v.Totals.Counters)), Distinct: []DocumentDistinct{}, Disputed: v.listDisputed(),
 		Derived: []DocumentDerived{}, LateDisputedCount: v.LateDisputedCount,

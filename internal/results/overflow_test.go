@@ -36,7 +36,7 @@ func publishLargeTicks(t *testing.T, version, tickCount int) []*View {
 	assert.RequireNoError(t, err)
 	tick, classifier := vector.New(round.Shape), round.NewClassifier(measurement.AllRoles)
 	for range 1 << 14 {
-		assert.RequireNoError(t, classifier.CountEvent(fmt.Appendf(nil, `{"type":"upload","port":80,"size":%d}`, int64(1<<48)), tick.Counters(), tick.Sketch(), nil))
+		assert.RequireNoError(t, classifier.CountEvent(fmt.Appendf(nil, `{"type":"upload","port":80,"size":%d}`, int64(1<<48)), tick.GetCounters(), tick.GetSketch(), nil))
 	}
 	tick.SetChecksums()
 	for range tickCount {

@@ -131,7 +131,7 @@ func (v *View) newCounter(index int, values []int64) *Statistic {
 	s.Values = values
 	s.Sigma = v.Round.ComputeSigma(v.Totals, index)
 	s.HasOverflow = slices.Contains(v.Totals.Overflows, index)
-	s.IsImplausible = s.HasOverflow || protocol.IsImplausible(values, s.Sigma, counter.ExpectedTotal.Float())
+	s.IsImplausible = s.HasOverflow || protocol.IsImplausible(values, s.Sigma, counter.ExpectedTotal.ToFloat())
 	if extrapolation, err := v.extrapolate(counter.Role); err == nil && !s.IsImplausible {
 		s.extrapolation = &extrapolation
 	}

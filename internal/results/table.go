@@ -116,7 +116,7 @@ func (v *View) FormatRound() string {
 	fmt.Fprintf(&text, "Round     %s of %s, %s to %s\n", v.Round.ID, v.Round.Network.Name,
 		v.Round.ID.Time().Format(time.RFC3339), v.Round.Times.GetEndTime().Format(time.RFC3339))
 	fmt.Fprintf(&text, "Privacy   epsilon %g and delta %g for the counters; epsilon %g with the distinct counts\n",
-		budget.Epsilon.Float(), budget.Delta.Float(), v.ComputeTotalEpsilon())
+		budget.Epsilon.ToFloat(), budget.Delta.ToFloat(), v.ComputeTotalEpsilon())
 	fmt.Fprintf(&text, "Included  %d of %d relays: %s\n", v.Totals.IncludedCount,
 		v.Totals.RelayCount, strings.Join(v.ListCoverages(), ", "))
 	fmt.Fprintf(&text, "Scope     coverage and estimates refer to %s\n", v.GetScope().FormatRelays())

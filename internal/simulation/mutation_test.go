@@ -53,7 +53,7 @@ var mutations = []mutation{
 	{"register trusts an old disk", "minority", "misses", "confirmation", "register/register.go", "r.replica = r.loadReplica()",
 		"r.replica = r.loadReplica()\nif r.hasJoined {\nr.isVoter, r.proposerID = true, r.joins[slices.Index(r.Slots, env.NodeIndex)].Proposer\n}"},
 	{"register grants before its write", "majority", "crash", "confirmation", "register/register.go", "isGranted && r.deferUntilStored(", "isGranted && !r.deferUntilStored(func(bool) {}) && r.deferUntilStored("},
-	{"register fences no predecessor", "majority", "one address", "confirmation", "register/register.go", "r.proposerID, r.timeout = env.Random(),",
+	{"register fences no predecessor", "majority", "one address", "confirmation", "register/register.go", "r.proposerID, r.timeout = env.DrawRandom(),",
 		"r.proposerID, r.timeout = uint64(env.NodeIndex)+1,"},
 
 	{"ballot on one node suffices", "equivocation", "", "erasure", "keeper/decide.go", "if r.hasSigned ||", "if a.signVote(r); r.hasSigned ||"},

@@ -63,7 +63,7 @@ func (s *simulator) subtractNoise(round *observedRound) vector.Vector {
 	counters := round.result.Totals.Counters
 	for index, firstCounter := range round.ComputeSumLayout().FirstCounters {
 		for bin := range round.Measurement.Statistics[index].GetBinCount() {
-			total.Counters()[firstCounter+bin], counters = uint64(counters[0]), counters[1:]
+			total.GetCounters()[firstCounter+bin], counters = uint64(counters[0]), counters[1:]
 		}
 	}
 	tallyNoise, _ := vector.FromBytes(round.Shape, bytes.Clone(proposal.MaskedSum))

@@ -276,6 +276,6 @@ func (o *operators) listFilesInUse() []*approvedFile {
 func (o *operators) mayDeny(p *process, round *observedRound) bool {
 	start, _, _ := round.getTimes()
 	isHolder := func(c *collector) bool { return round.Network.HasCollector(c.key.Public()) && !o.hasLostDisk[c] }
-	hasHolder := slices.ContainsFunc(o.listCollectors(p.ledger.GetGenerations().At(int64(round.ID))), isHolder)
+	hasHolder := slices.ContainsFunc(o.listCollectors(p.ledger.GetGenerations().FindByRoundStart(int64(round.ID))), isHolder)
 	return o.hasFork || !hasHolder && o.oldDisks.overlaps(stateReverted, start, round.publishedAt)
 }

@@ -42,13 +42,13 @@ func (o *operators) completeMoves(generation *network.Generation) {
 // resolveMovedAddress returns the host at an address that a move concerns, which is a stopped one if none listens, or else nil.
 func (o *operators) resolveMovedAddress(address string) (found *host) {
 	for _, move := range o.moves {
-		isVacated := address == move.formerAddress && move.isComplete
-		if address != move.address && !isVacated {
+		isFormerAddress := address == move.formerAddress && move.isComplete
+		if address != move.address && !isFormerAddress {
 			continue
 		}
 		isAgreed := o.isCommitted(move.successor) || o.installations[decisionKey{move.collector, move.successor.ComputeDigest()}]
 		found = move.collector.nodes[move.slot]
-		if isVacated || !isAgreed || o.now < convertTick(move.successor.Start)-2*maxClockSkew {
+		if isFormerAddress || !isAgreed || o.now < convertTick(move.successor.Start)-2*maxClockSkew {
 			return &host{simulator: o.simulator, name: address, collector: move.collector, unresponsiveUntil: -never}
 		}
 	}

@@ -128,7 +128,7 @@ func (p *process) Now() time.Time { return p.readClock() }
 
 func (p *process) GetUptime() time.Duration { return p.readMonotonicClock() - p.startedAt }
 
-func (p *process) Random() uint64 { return p.simulator.random.Uint64() }
+func (p *process) DrawRandom() uint64 { return p.simulator.random.Uint64() }
 
 func (p *process) Go(work func()) { p.runAfter(p.drawTaskDelay(), work) }
 

@@ -67,7 +67,7 @@ func (s *simulator) sendNoticeOfCopy(relay *relayIdentity, stopsAt time.Duration
 	if p == nil || s.now >= stopsAt || s.observations.findRound(id) == nil {
 		return
 	}
-	tally := s.generations[0].Tally.At(drawElement(s, s.collectors[0].nodes).address)
+	tally := s.generations[0].Tally.WithAddress(drawElement(s, s.collectors[0].nodes).address)
 	p.Call(tally, &protocol.ConflictNotice{Round: id}, time.Second, func(answer protocol.Message, _ error) {
 		if refusal, isRefusal := answer.(*protocol.Refusal); isRefusal && refusal.Code == protocol.Unavailable {
 			s.runAfter(50*time.Millisecond, func() { s.sendNoticeOfCopy(relay, stopsAt) })

@@ -25,7 +25,7 @@ func (c *call) withholdUntilPoll(server *process, respond func(protocol.Message)
 			return
 		}
 		schedule := machine.GetPollSchedule()
-		server.runAfter(schedule.DrawDelay(0, len(server.simulator.relays), server.Random), poll)
+		server.runAfter(schedule.DrawDelay(0, len(server.simulator.relays), server.DrawRandom), poll)
 	}
 	server.runAfter(0, poll)
 	return func(response protocol.Message) { withheld = response }

@@ -77,7 +77,7 @@ func (s *simulator) selectEvents(round *observedRound) (indexes []int) {
 // checkTotals checks invariants 1 and 2. It takes the counted events out of the total without noise, and nothing may remain.
 func (s *simulator) checkTotals(round *observedRound) {
 	total, layout := s.subtractNoise(round), round.ComputeSumLayout()
-	counters := total.Counters()
+	counters := total.GetCounters()
 	hasher := sketch.NewHasher(round.Sketches[0], round.Measurement.Distincts[0].GetSketchShape())
 	for _, index := range s.selectEvents(round) {
 		event := s.events[index]
@@ -100,13 +100,13 @@ func (s *simulator) checkTotals(round *observedRound) {
 			}
 		}
 		if bitIndex, isSampled := hasher.Locate([]byte(event.client), 0); isSampled && roles.Has(roster.Guard) {
-			total.Sketch()[bitIndex/64] &^= 1 << (bitIndex % 64)
+			total.GetSketch()[bitIndex/64] &^= 1 << (bitIndex % 64)
 		}
 	}
 	// The last statistic is rejected_events.
 	counters[layout.FirstCounters[len(layout.FirstCounters)-1]] = 0
 	isNonzero := func(word uint64) bool { return word != 0 }
-	if slices.ContainsFunc(counters, isNonzero) || slices.ContainsFunc(total.Sketch(), isNonzero) {
+	if slices.ContainsFunc(counters, isNonzero) || slices.ContainsFunc(total.GetSketch(), isNonzero) {
 		s.reportWrongTotal("%s has a count or a sketch bit that no event explains", round)
 	}
 	for _, digest := range round.result.Proposal.ListEnrollments() {

@@ -43,7 +43,7 @@ func CheckOverlap(previous, successor *network.Generation) error {
 
 // FindExtensiblePrefix returns the longest prefix of generations that a successor may extend.
 func FindExtensiblePrefix(generations network.Generations, progress Progress) network.Generations {
-	return generations[:slices.Index(generations, generations.At(progress.Result))+1]
+	return generations[:slices.Index(generations, generations.FindByRoundStart(progress.Result))+1]
 }
 
 // ListExtensibleGenerations returns generation and its predecessors in generations that another branch may extend: one without a
@@ -76,7 +76,7 @@ func CheckReplacement(installed, replacement network.Generations) error {
 
 // CheckCertificates refuses to replace installed by a generation list that assigns a certified round to other collectors.
 func CheckCertificates(installed, replacement network.Generations, progress Progress) error {
-	if certified := installed.At(progress.Certificate); certified.ComputeDigest() != replacement.At(progress.Certificate).ComputeDigest() {
+	if certified := installed.FindByRoundStart(progress.Certificate); certified.ComputeDigest() != replacement.FindByRoundStart(progress.Certificate).ComputeDigest() {
 		return fmt.Errorf("the file takes the round of %s from generation %d, which has started and has certified it",
 			formatTime(progress.Certificate), slices.Index(installed, certified)+1)
 	}

@@ -40,8 +40,8 @@ func (r *Runtime) Now() time.Time { return time.Now().Round(0) }
 // GetUptime implements node.Runtime.
 func (r *Runtime) GetUptime() time.Duration { return time.Since(r.startedAt) }
 
-// Random implements node.Runtime.
-func (r *Runtime) Random() uint64 {
+// DrawRandom implements node.Runtime.
+func (r *Runtime) DrawRandom() uint64 {
 	var data [8]byte
 	_, _ = rand.Read(data[:])
 	return binary.LittleEndian.Uint64(data[:])

@@ -122,7 +122,7 @@ func TestOnlyTheIncludedVectorIsSubtracted(t *testing.T) {
 	other, err := vector.FromBytes(f.round.GetShape(nodetest.GetRelayRoles(7)), bytes.Clone(included.Vector))
 	assert.RequireNoError(t, err)
 	difference := vector.New(other.GetShape())
-	difference.Counters()[0] = 1 << 20
+	difference.GetCounters()[0] = 1 << 20
 	difference.SetChecksums()
 	other.Subtract(difference)
 	f.sendFromRelay(7, f.round.SignReport(nodetest.GetRelayKey(7), included.Enrollment, other.Bytes()))

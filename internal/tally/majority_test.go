@@ -64,16 +64,16 @@ func TestDeadlineAllowsForTheFailoverFromSeveralNodes(t *testing.T) {
 
 // The first rounds have no reports and stay open. After the restarts, no node can join their registers.
 func TestRetriesOfStuckRoundsDoNotStarveANewOne(t *testing.T) {
-	const stuckCount = 8
+	const unfinishedCount = 8
 	c := newCluster(t, 5)
 	c.Measurement.Schedule.PublishTimeout = time.Hour
 	*c.settings = *c.BuildSettings()
-	c.advanceTo(roundID.Time().Add(stuckCount * time.Minute))
+	c.advanceTo(roundID.Time().Add(unfinishedCount * time.Minute))
 	c.stopNode(4)
 	for _, slot := range []int{2, 3} {
 		c.startNode(slot, c.nodes[slot].store)
 	}
-	newID := roundID + (stuckCount+2)*60
+	newID := roundID + (unfinishedCount+2)*60
 	c.advanceTo(newID.Time().Add(-30 * time.Second))
 	if c.nodes[0].tally.GetLedger().Get(newID) == nil {
 		t.Fatalf("round %s is not described", newID)

@@ -34,8 +34,8 @@ func (t *Tally) chooseSketches(descriptor *protocol.Descriptor) []sketch.Paramet
 	sketches := make([]sketch.Parameters, len(descriptor.Measurement.Distincts))
 	for index := range sketches {
 		sketches[index] = allocateSketch(&descriptor.Measurement.Distincts[index], preceding, latest, earlier)
-		binary.LittleEndian.PutUint64(sketches[index].Salt[:8], t.env.Random())
-		binary.LittleEndian.PutUint64(sketches[index].Salt[8:], t.env.Random())
+		binary.LittleEndian.PutUint64(sketches[index].Salt[:8], t.env.DrawRandom())
+		binary.LittleEndian.PutUint64(sketches[index].Salt[8:], t.env.DrawRandom())
 	}
 	return sketches
 }

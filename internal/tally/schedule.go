@@ -70,7 +70,7 @@ func (t *Tally) listCandidates(drafts *register.Register, approvals node.Setting
 			}
 		}
 		lead := protocol.ComputeDescriptionLead(schedule)
-		if len(described) == 0 && approvals.Generations.At(int64(id)) == approvals.Generations.At(from.Unix()) {
+		if len(described) == 0 && approvals.Generations.FindByRoundStart(int64(id)) == approvals.Generations.FindByRoundStart(from.Unix()) {
 			lead = 3 * schedule.RoundDuration
 		}
 		// The descriptor retires the older measurements, and a round of another duration needs one of those for a revision.
@@ -80,7 +80,7 @@ func (t *Tally) listCandidates(drafts *register.Register, approvals node.Setting
 		})
 		if found && !isBlocked && alarm.PollDeadline(id.Time().Add(-lead)) {
 			candidates = append(candidates, candidate{id, 1, approved})
-		} else if found && t.checkApproval(approvals.Generations.At(int64(id)), approved.Digest, "measurement") == nil {
+		} else if found && t.checkApproval(approvals.Generations.FindByRoundStart(int64(id)), approved.Digest, "measurement") == nil {
 			// An older schedule must not take the next round only because it would describe it sooner.
 			break
 		}
@@ -90,7 +90,7 @@ func (t *Tally) listCandidates(drafts *register.Register, approvals node.Setting
 
 func (t *Tally) isApprovedByAll(approvals node.Settings, id protocol.RoundID, measurementDigest codec.Digest) bool {
 	return slices.Contains(node.ListDigests(approvals.Measurements), measurementDigest) &&
-		t.checkApproval(approvals.Generations.At(int64(id)), measurementDigest, "measurement") == nil
+		t.checkApproval(approvals.Generations.FindByRoundStart(int64(id)), measurementDigest, "measurement") == nil
 }
 
 // findRoundToRevise returns the first round that starts after earliest, and whose key a keeper has lost or that has an unfinished draft.
@@ -122,7 +122,7 @@ func (t *Tally) findNextStart(generations network.Generations, from time.Time, d
 	seconds := int64(duration / time.Second)
 	for _, generation := range generations {
 		start := (max(from.Add(time.Second-1).Unix(), generation.Start) + seconds - 1) / seconds * seconds
-		if generations.At(start) == generation && generation.Tally.PublicKey == t.key {
+		if generations.FindByRoundStart(start) == generation && generation.Tally.PublicKey == t.key {
 			return protocol.RoundID(start), true
 		}
 	}
@@ -165,7 +165,7 @@ func (t *Tally) checkLaterMeasurements(generation *network.Generation, approvals
 func (t *Tally) chooseFiles(approvals node.Settings, candidates []candidate) (*protocol.Descriptor, candidate, error) {
 	err := errors.New("the tally approves no roster")
 	for _, chosen := range candidates {
-		generation := approvals.Generations.At(int64(chosen.id))
+		generation := approvals.Generations.FindByRoundStart(int64(chosen.id))
 		if err := cmp.Or(checkNoCommitIsOpen(approvals, chosen.id), t.checkLaterMeasurements(generation, approvals, chosen)); err != nil {
 			return nil, candidate{}, err
 		}

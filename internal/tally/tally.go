@@ -75,7 +75,7 @@ func New(env *node.Environment) *Tally {
 	store, monitoredEnv := node.NewMonitoredStore(env.Store, env.Runtime), *env
 	monitoredEnv.Store = store
 	evidence := ledger.Open(&monitoredEnv)
-	t := &Tally{env: evidence.GetEnvironment(), key: env.Key.Public(), ledger: evidence, incarnation: env.Random() | 1}
+	t := &Tally{env: evidence.GetEnvironment(), key: env.Key.Public(), ledger: evidence, incarnation: env.DrawRandom() | 1}
 	t.outages.store = store
 	t.audits = audit.NewRecorder(evidence)
 	t.uploads = grant.NewQueue(t.env)

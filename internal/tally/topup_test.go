@@ -105,7 +105,7 @@ func TestRoleBelowItsThresholdGetsOneExtensionAndIsThenWithheld(t *testing.T) {
 		f.requireTotal(0xfe | int64(lateBits))
 		result := f.readResult()
 		maskedSum, _ := vector.FromBytes(f.round.Shape, result.Proposal.MaskedSum)
-		if isDisclosed := slices.Max(maskedSum.Sketch()) != 0; result.Totals.Withheld != expectedRoles || isDisclosed != (expectedRoles == "") {
+		if isDisclosed := slices.Max(maskedSum.GetSketch()) != 0; result.Totals.Withheld != expectedRoles || isDisclosed != (expectedRoles == "") {
 			t.Errorf("the result withholds %q, expected %q; the masked sketch is disclosed: %t", result.Totals.Withheld, expectedRoles, isDisclosed)
 		}
 	}

@@ -42,7 +42,7 @@ func (t *Tally) drawExtraTimeout() time.Duration {
 	if limit == 0 {
 		return 0
 	}
-	return time.Duration(limit - t.env.Random()%(limit/2+1))
+	return time.Duration(limit - t.env.DrawRandom()%(limit/2+1))
 }
 
 // receiveUpload returns the function that replaces respond. The upload counts against the grants while the node holds it in

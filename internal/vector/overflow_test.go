@@ -31,12 +31,12 @@ func TestFindOverflowsAgreesWithIntegerArithmetic(t *testing.T) {
 			hasExit, hasGuard := random.IntN(2) == 0, random.IntN(2) == 0
 			shape := selectSegments(checkedShape, hasExit, hasGuard)
 			report, mask, widened := vector.New(shape), newRandomVector(shape, byte(random.Uint32())), vector.New(checkedShape)
-			for index := range report.Counters() {
-				report.Counters()[index] = uint64(values[random.IntN(len(values))])
+			for index := range report.GetCounters() {
+				report.GetCounters()[index] = uint64(values[random.IntN(len(values))])
 			}
 			report.SetChecksums()
 			widened.Add(report)
-			for index, counter := range widened.Counters() {
+			for index, counter := range widened.GetCounters() {
 				totals[index].Add(&totals[index], big.NewInt(int64(counter)))
 			}
 			report.Add(mask)
@@ -53,7 +53,7 @@ func TestFindOverflowsAgreesWithIntegerArithmetic(t *testing.T) {
 			}
 		}
 		if actual := sum.FindOverflows(); !slices.Equal(actual, slices.Compact(expected)) || sum.ComputeResidue() != (vector.Residue{}) {
-			t.Fatalf("the counters %x have the overflows %v and the residue %x, expected %v and zero", sum.Counters(), actual, sum.ComputeResidue(), expected)
+			t.Fatalf("the counters %x have the overflows %v and the residue %x, expected %v and zero", sum.GetCounters(), actual, sum.ComputeResidue(), expected)
 		}
 	}
 }
@@ -63,11 +63,11 @@ func TestSumWithoutOverflowFollowsFromItsCounters(t *testing.T) {
 	sum, expected := vector.New(checkedShape), vector.New(checkedShape)
 	for _, value := range []int64{math.MaxInt64, 5, -1 << 62, -1 << 62, -4} {
 		term := vector.New(checkedShape)
-		term.Counters()[1], term.Counters()[4] = uint64(value), uint64(value/2)
+		term.GetCounters()[1], term.GetCounters()[4] = uint64(value), uint64(value/2)
 		term.SetChecksums()
 		sum.Add(term)
 	}
-	copy(expected.Counters(), sum.Counters())
+	copy(expected.GetCounters(), sum.GetCounters())
 	expected.SetChecksums()
 	if !bytes.Equal(sum.Bytes(), expected.Bytes()) {
 		t.Errorf("the sum is %x, expected %x", sum.Bytes(), expected.Bytes())

@@ -28,9 +28,9 @@ func TestSumTakesEverySelectionOfSegments(t *testing.T) {
 		sum.Add(report)
 		expected := make([]uint64, segmentedShape.CounterCount)
 		for index, counterIndex := range test.counterIndexes {
-			expected[counterIndex] = report.Counters()[index]
+			expected[counterIndex] = report.GetCounters()[index]
 		}
-		if !slices.Equal(sum.Counters(), expected) || sum.Sketch()[test.firstWord] != report.Sketch()[0] || sum.Sketch()[72] != report.Sketch()[len(report.Sketch())-1] {
+		if !slices.Equal(sum.GetCounters(), expected) || sum.GetSketch()[test.firstWord] != report.GetSketch()[0] || sum.GetSketch()[72] != report.GetSketch()[len(report.GetSketch())-1] {
 			t.Errorf("%+v: the sum has the report's words at other indexes", test)
 		}
 		if sum.ComputeResidue() != report.ComputeResidue() {
@@ -58,13 +58,13 @@ func TestClearedSegmentLeavesNoTrace(t *testing.T) {
 		counts := newRandomVector(checkedShape.Select(func(other string) bool { return other == name }), 2)
 		counts.SetChecksums()
 		second.Add(counts)
-		residue, commonCounter := first.ComputeResidue(), first.Counters()[5]
+		residue, commonCounter := first.ComputeResidue(), first.GetCounters()[5]
 		first.ClearSegment(name)
 		second.ClearSegment(name)
 		if !bytes.Equal(first.Bytes(), second.Bytes()) {
 			t.Errorf("a sum without the segment %s still depends on its counts", name)
 		}
-		if first.ComputeResidue() != residue || first.Counters()[5] != commonCounter {
+		if first.ComputeResidue() != residue || first.GetCounters()[5] != commonCounter {
 			t.Errorf("clearing the segment %s has changed the residue or another segment", name)
 		}
 	}

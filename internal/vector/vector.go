@@ -45,11 +45,11 @@ func (v Vector) IsAllocated() bool { return v.words != nil }
 // GetShape returns the shape of v.
 func (v Vector) GetShape() Shape { return v.shape }
 
-// Counters returns the counters of all segments.
-func (v Vector) Counters() []uint64 { return v.words[:v.shape.CounterCount:v.shape.CounterCount] }
+// GetCounters returns the counters of all segments.
+func (v Vector) GetCounters() []uint64 { return v.words[:v.shape.CounterCount:v.shape.CounterCount] }
 
-// Sketch returns the sketch words of all segments.
-func (v Vector) Sketch() []uint64 {
+// GetSketch returns the sketch words of all segments.
+func (v Vector) GetSketch() []uint64 {
 	return v.words[v.shape.CounterCount+1 : v.shape.getOverflowOffset()-1]
 }
 
@@ -80,7 +80,7 @@ func (v Vector) iterateSegments(yield func(segmentWords) bool) {
 }
 
 func (v Vector) viewAllSegments() segmentWords {
-	return segmentWords{counters: v.Counters(), sketch: v.Sketch(), overflowWords: v.getOverflowSection()}
+	return segmentWords{counters: v.GetCounters(), sketch: v.GetSketch(), overflowWords: v.getOverflowSection()}
 }
 
 // cutSegment removes segment from the start of w, and returns its words.

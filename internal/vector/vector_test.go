@@ -23,13 +23,13 @@ func TestAddAndSubtract(t *testing.T) {
 	for _, shape := range shapes {
 		first, second, sum := newRandomVector(shape, 1), newRandomVector(shape, 2), newRandomVector(shape, 1)
 		sum.Add(second)
-		for index, word := range sum.Counters() {
-			if word != first.Counters()[index]+second.Counters()[index] {
+		for index, word := range sum.GetCounters() {
+			if word != first.GetCounters()[index]+second.GetCounters()[index] {
 				t.Errorf("%+v: counter %d is not the sum modulo 2^64", shape, index)
 			}
 		}
-		for index, word := range sum.Sketch() {
-			if word != first.Sketch()[index]^second.Sketch()[index] {
+		for index, word := range sum.GetSketch() {
+			if word != first.GetSketch()[index]^second.GetSketch()[index] {
 				t.Errorf("%+v: sketch word %d is not the XOR", shape, index)
 			}
 		}
@@ -85,7 +85,7 @@ func TestResidueDetectsEveryBitFlip(t *testing.T) {
 // The layout and the coefficients are part of the wire format.
 func TestChecksumsAreStable(t *testing.T) {
 	v := vector.New(vector.Shape{CounterCount: 1, SketchWordCount: 2})
-	v.Counters()[0], v.Sketch()[1] = 1, 1
+	v.GetCounters()[0], v.GetSketch()[1] = 1, 1
 	v.SetChecksums()
 	const one, zero = "\x01\x00\x00\x00\x00\x00\x00\x00", "\x00\x00\x00\x00\x00\x00\x00\x00"
 	if expected := one + "\xad\x05\x7d\xe1\xb9\x79\x37\x9e" + zero + one + "\x02" + zero[1:]; string(v.Bytes()) != expected {

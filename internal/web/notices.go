@@ -62,7 +62,7 @@ type collectorRow struct {
 
 func (p *pageRequest) buildAboutPage() (any, error) {
 	var rows []collectorRow
-	for _, collector := range p.GetGenerations().At(p.now.Unix()).ListCollectors() {
+	for _, collector := range p.GetGenerations().FindByRoundStart(p.now.Unix()).ListCollectors() {
 		row := collectorRow{Collector: collector}
 		if index := slices.IndexFunc(p.health.Nodes, func(nodes node.CollectorNodes) bool { return nodes.PublicKey == collector.PublicKey }); index >= 0 {
 			nodes := p.health.Nodes[index]

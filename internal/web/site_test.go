@@ -173,15 +173,15 @@ func TestEveryPageMarksALateDispute(t *testing.T) {
 }
 
 func TestNamesStayText(t *testing.T) {
-	const hostile = `=1+<img src=x>"/../&`
+	const injectedText = `=1+<img src=x>"/../&`
 	collector, id := webtest.NewCollector(2, 10), webtest.GetToday()-webtest.Day
-	setMeasurement(t, collector, fmt.Sprintf("[[statistic]]\nname = %q\nevent = %[1]q\nuser_bound = 1\ngroup_by = \"g\"\nvalues = [%[1]q]\n", hostile))
-	collector.Roster.Relays[0].Name, collector.Roster.Relays[0].Operator = hostile, hostile
+	setMeasurement(t, collector, fmt.Sprintf("[[statistic]]\nname = %q\nevent = %[1]q\nuser_bound = 1\ngroup_by = \"g\"\nvalues = [%[1]q]\n", injectedText))
+	collector.Roster.Relays[0].Name, collector.Roster.Relays[0].Operator = injectedText, injectedText
 	collector.Publish(t, id, protocoltest.Outcome{Excluded: map[int]protocol.Inclusion{0: protocol.NoReport}})
-	collector.SetRound(id-webtest.Day, ledger.Aborted, hostile)
+	collector.SetRound(id-webtest.Day, ledger.Aborted, injectedText)
 	handler := web.NewHandler(collector.GetSource())
-	requireText(t, html.UnescapeString(crawlSite(t, handler)), hostile)
-	if body := getBody(t, handler, fmt.Sprint("/rounds/", id, "/relays?search=", url.QueryEscape(hostile))); invalidPattern.MatchString(body) {
+	requireText(t, html.UnescapeString(crawlSite(t, handler)), injectedText)
+	if body := getBody(t, handler, fmt.Sprint("/rounds/", id, "/relays?search=", url.QueryEscape(injectedText))); invalidPattern.MatchString(body) {
 		t.Errorf("search text is not escaped: %s", body)
 	}
 	requireText(t, getBody(t, handler, fmt.Sprint("/v1/rounds/", id, "/totals.csv")), `Z,"'=1+<img src=x>""/../&","'=1+<img src=x>""/../&",0,`)

@@ -88,7 +88,7 @@ func openKeys(t testing.TB, directory string) *RoundKeys {
 
 // createFullRequest returns the request of a first layer of the default measurement in a network of 6,500 relays.
 func createFullRequest(t testing.TB, keeperCount int) (*mask.LayerRequest, []mask.RoundKey) {
-	m := measurement.Default()
+	m := measurement.NewDefault()
 	relays := make([]roster.Relay, 6500)
 	for index := range relays {
 		relays[index] = roster.Relay{Name: strconv.Itoa(index), Operator: strconv.Itoa(index), Roles: roster.GuardAndExit}

@@ -46,9 +46,9 @@ func TestLayerIsMasksPlusNoise(t *testing.T) {
 func TestInvalidLayerRequestsFail(t *testing.T) {
 	request := &mask.LayerRequest{RoundKeys: [][]byte{{1, 2, 3}}, Shape: smallScope.Shape}
 	output := vector.New(request.Shape)
-	output.Counters()[0] = 1
-	if _, err := newChildMasker().CreateLayer(request, output); err == nil || !strings.Contains(err.Error(), "keeper 0") || output.Counters()[0] != 0 {
-		t.Errorf("invalid round key: error %v, first counter %d", err, output.Counters()[0])
+	output.GetCounters()[0] = 1
+	if _, err := newChildMasker().CreateLayer(request, output); err == nil || !strings.Contains(err.Error(), "keeper 0") || output.GetCounters()[0] != 0 {
+		t.Errorf("invalid round key: error %v, first counter %d", err, output.GetCounters()[0])
 	}
 	if _, err := newChildMasker().CreateLayer(&mask.LayerRequest{}, output); err == nil {
 		t.Error("an output of another shape was accepted")

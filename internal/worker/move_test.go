@@ -27,15 +27,15 @@ func TestFailedMoveChangesNeitherDirectory(t *testing.T) {
 	// A directory under the name of a later key cannot be copied.
 	laterID := testKeyID
 	laterID.Times.ID++
-	obstacle := filepath.Join(n.directory, formatKeyFileName(laterID))
-	assert.RequireNoError(t, os.Mkdir(obstacle, 0o700))
+	conflictingPath := filepath.Join(n.directory, formatKeyFileName(laterID))
+	assert.RequireNoError(t, os.Mkdir(conflictingPath, 0o700))
 	if _, err := OpenRecordedRoundKeys(volume, n.nodeDirectory, n.state, n.now); err == nil {
 		t.Fatal("the move has not failed")
 	}
 	if entries, _ := os.ReadDir(volume); len(entries) > 0 {
 		t.Errorf("the destination has %v", entries)
 	}
-	assert.RequireNoError(t, os.Remove(obstacle))
+	assert.RequireNoError(t, os.Remove(conflictingPath))
 	requireBoundKeys(t, n.requireOpen(), n.key)
 }
 

@@ -61,7 +61,7 @@ type queueRuntime struct {
 
 func (r queueRuntime) Now() time.Time           { return r.network.now }
 func (r queueRuntime) GetUptime() time.Duration { return time.Duration(r.network.now.UnixNano()) }
-func (r queueRuntime) Random() uint64           { return rand.Uint64() }
+func (r queueRuntime) DrawRandom() uint64       { return rand.Uint64() }
 func (r queueRuntime) Go(task func())           { r.network.tasks = append(r.network.tasks, task) }
 func (r queueRuntime) Wake()                    { r.Go(func() {}) }
 func (r queueRuntime) Exit(err error)           { r.network.t.Fatal(err) }

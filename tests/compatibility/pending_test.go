@@ -95,7 +95,7 @@ func checkPendingChanges(t *testing.T, directory string) {
 func summarizeApprovals(evidence *ledger.Ledger) (epsilons []float64, relayCounts []int) {
 	approvals := evidence.GetApprovals()
 	for _, approved := range approvals.Measurements {
-		epsilons = append(epsilons, approved.Content.Privacy.Epsilon.Float())
+		epsilons = append(epsilons, approved.Content.Privacy.Epsilon.ToFloat())
 	}
 	for _, approved := range approvals.Rosters {
 		relayCounts = append(relayCounts, len(approved.Content.Relays))

@@ -72,7 +72,7 @@ func writeInstalledFiles(t *testing.T, directory string) {
 	}
 	firstKeeper, _ := writeCollector(t, directory, "keeper-0", 3)
 	secondKeeper, _ := writeCollector(t, directory, "keeper-1", 1)
-	generations := network.Generations{{Name: "compatibility", Tally: tally.At(tally.Address), Keepers: []network.Collector{firstKeeper, secondKeeper}}}
+	generations := network.Generations{{Name: "compatibility", Tally: tally.WithAddress(tally.Address), Keepers: []network.Collector{firstKeeper, secondKeeper}}}
 	assert.RequireNoError(t, installed.WriteNetwork(filepath.Join(directory, "network.toml"), generations))
 }
 

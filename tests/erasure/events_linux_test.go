@@ -54,9 +54,9 @@ func (f *fixture) newWorkload(t *testing.T) *workload {
 	w.lines = bytes.Repeat(w.lines, repetitionCount)
 	classifier := f.round.NewClassifier(measurement.AllRoles)
 	for line := range bytes.Lines(w.lines) {
-		assert.RequireNoError(t, classifier.CountEvent(line, w.increments.Counters(), w.increments.Sketch(), nil))
+		assert.RequireNoError(t, classifier.CountEvent(line, w.increments.GetCounters(), w.increments.GetSketch(), nil))
 	}
-	classifier.CountRejected(w.increments.Counters())
+	classifier.CountRejected(w.increments.GetCounters())
 	return w
 }
 
@@ -98,7 +98,7 @@ func (f *fixture) listAddressSecrets(w *workload) []secret {
 func (w *workload) buildCountSecret(frameCount int) secret {
 	result := secret{name: "a true count"}
 	counts := []uint64{streamBytes}
-	for _, increment := range w.increments.Counters()[:portCount] {
+	for _, increment := range w.increments.GetCounters()[:portCount] {
 		for frames := range uint64(frameCount) {
 			counts = append(counts, (frames+1)*increment)
 		}

@@ -115,7 +115,7 @@ func sendWhileScraping(s *source, r *relay, lines []byte) {
 
 // expectOpenFrame is the positive control for events: an open frame's counts, bits and incomplete line are in memory.
 func expectOpenFrame(t *testing.T, r *relay, w *workload) {
-	secrets := append(listTextSecrets(), w.buildCountSecret(1), buildBitSecret("the touched sketch bits", w.increments.Sketch()))
+	secrets := append(listTextSecrets(), w.buildCountSecret(1), buildBitSecret("the touched sketch bits", w.increments.GetSketch()))
 	var memory snapshot
 	_ = harness.WaitUntil(waitTimeout, "the relay has read the open frame", func() bool {
 		var err error
@@ -137,14 +137,14 @@ func (f *fixture) searchObservations(t *testing.T, r *relay, w *workload, keys [
 
 	seeds, masks := listShareSecrets(shares)
 	derived := append(f.listAddressSecrets(w), seeds, masks, f.buildMaskSumSecret(shares),
-		newSecret("the counters' noise", 2*wordSize, wordSize, noise.Bytes()[:portCount*wordSize]), buildBitSecret("the sketch's noise", noise.Sketch()))
+		newSecret("the counters' noise", 2*wordSize, wordSize, noise.Bytes()[:portCount*wordSize]), buildBitSecret("the sketch's noise", noise.GetSketch()))
 	for index := 1; index < len(states); index++ {
 		if observations[index].frameCount > observations[index-1].frameCount {
-			derived = append(derived, buildBitSecret(fmt.Sprint("the bits flipped ", observations[index].description), f.subtract(states[index], states[index-1]).Sketch()))
+			derived = append(derived, buildBitSecret(fmt.Sprint("the bits flipped ", observations[index].description), f.subtract(states[index], states[index-1]).GetSketch()))
 		}
 	}
 	expectPresent(t, "process that was given the secrets", captureProcessHolding(t, derived), derived...)
-	secrets := slices.Concat(derived, listTextSecrets(), []secret{w.buildCountSecret(frameCount), buildBitSecret("the touched sketch bits", w.increments.Sketch())})
+	secrets := slices.Concat(derived, listTextSecrets(), []secret{w.buildCountSecret(frameCount), buildBitSecret("the touched sketch bits", w.increments.GetSketch())})
 
 	final := states[len(states)-1]
 	for index, o := range observations {

@@ -66,7 +66,7 @@ func startCollectors(b *testing.B, relayCount int) *collectors {
 	m := nodetest.NewPeers(b).Measurement
 	if *hasFullVector {
 		schedule := m.Schedule
-		m = measurement.Default()
+		m = measurement.NewDefault()
 		m.Schedule = schedule
 	}
 	m.Schedule.RoundDuration = cmp.Or(*roundDuration, time.Duration(max(relayCount/relaysPerSecond, 6))*time.Second)

@@ -90,7 +90,7 @@ func connectSourceOnce(machine *relay.Relay) {
 
 func (p *process) Now() time.Time           { return time.Now().Round(0) }
 func (p *process) GetUptime() time.Duration { return time.Since(p.startedAt) }
-func (p *process) Random() uint64           { return rand.Uint64() }
+func (p *process) DrawRandom() uint64       { return rand.Uint64() }
 func (p *process) Go(task func())           { go task() }
 func (p *process) Exit(err error)           { log.Panicf("relay %d: %v", p.Index, err) }
 

@@ -60,7 +60,7 @@ func TestMistakesInFilesAreRefusedWithFileLineAndCause(t *testing.T) {
 	d.InstallFiles("network.toml", d.Tally)
 	approve := []string{"approve", "--config", d.Tally.GetConfigFile()}
 	lines := strings.SplitAfter(d.ReadFile("roster.csv"), "\n")
-	for _, mistake := range []struct {
+	for _, invalidFile := range []struct {
 		name, text, position, cause string
 		command                     []string
 	}{
@@ -71,9 +71,9 @@ func TestMistakesInFilesAreRefusedWithFileLineAndCause(t *testing.T) {
 		{"c.toml", "role = 'relay'\nevent_sokcet = 'a.sock'\n", "c.toml:2", "event_sokcet", []string{"relay", "--config"}},
 		{"n.toml", "network_name = 'kalvane'\n" + d.ReadFile("network.toml"), "n.toml:1", "network_name", []string{"network", "show"}},
 	} {
-		d.WriteFile(mistake.name, mistake.text)
-		for _, fragment := range []string{mistake.position, mistake.cause} {
-			d.expectFailure(fragment, append(mistake.command, mistake.name)...)
+		d.WriteFile(invalidFile.name, invalidFile.text)
+		for _, fragment := range []string{invalidFile.position, invalidFile.cause} {
+			d.expectFailure(fragment, append(invalidFile.command, invalidFile.name)...)
 		}
 	}
 }

@@ -134,7 +134,7 @@ func (g *generator) buildContribution(relayIndex int, maskSums []vector.Vector) 
 	shape := g.round.GetShape(roles)
 	enrollment := protocol.Enrollment{Header: protocol.EnrollmentHeader{Descriptor: g.round.Digest, Relay: key.Public(), Roles: roles}}
 	unmasked, masked := protocoltest.DrawSlice(g.round, roles, codec.HashValue(relayIndex)), vector.New(shape)
-	unmasked.Counters()[0] += 2500
+	unmasked.GetCounters()[0] += 2500
 	unmasked.SetChecksums()
 	masked.Add(unmasked)
 	var shares []reference.Mask
@@ -237,7 +237,7 @@ func (g *generator) writeAuditedResult() {
 // writeImplausibleResult shifts the first counter, which is that of streams, far below zero.
 func (g *generator) writeImplausibleResult(result *protocol.Result) {
 	shift := vector.New(g.round.Shape)
-	shift.Counters()[0] = 1 << 20
+	shift.GetCounters()[0] = 1 << 20
 	shift.SetChecksums()
 	g.viewSum(result.Releases[1].MaskSum).Add(shift)
 	g.signResult(result)
@@ -251,7 +251,7 @@ func (g *generator) writeImplausibleResult(result *protocol.Result) {
 func (g *generator) writeOverflowResult(result *protocol.Result) {
 	const statisticIndex = 3
 	tick := vector.New(g.round.Shape)
-	tick.Counters()[g.round.ComputeSumLayout().FirstCounters[statisticIndex]+1] = 1 << 62
+	tick.GetCounters()[g.round.ComputeSumLayout().FirstCounters[statisticIndex]+1] = 1 << 62
 	tick.SetChecksums()
 	for range 4 {
 		g.viewSum(result.Proposal.MaskedSum).Add(tick)

@@ -53,7 +53,7 @@ func NewParityLayout(distinct *measurement.Distinct, parameters sketch.Parameter
 	}
 	// The tally chooses the levels. Bounds from the approved measurement limit the share of identifiers that it can put in parities.
 	bitCount := uint64(distinct.Bits)
-	expectedCount := uint64(min(distinct.ExpectedTotal.Float(), float64(bitCount)))
+	expectedCount := uint64(min(distinct.ExpectedTotal.ToFloat(), float64(bitCount)))
 	layout.Capacity = max(layout.Capacity, expectedCount)
 	widthLimit := uint64(max(min(maxWidth, honestCount/honestCountPerWidth, distinct.Bits/minBitCount), 1))
 	meanWidth := identifiersPerParity * widthUnit * min(layout.Capacity, bitCount) / expectedCount

@@ -36,12 +36,12 @@ func selectTargets(t testing.TB, m *measurement.Measurement, relays *roster.Rost
 }
 
 func newShippedProjection(t testing.TB) *Projection {
-	targets, _, _ := selectTargets(t, measurement.Default(), newRoster(600, roster.GuardAndExit))
+	targets, _, _ := selectTargets(t, measurement.NewDefault(), newRoster(600, roster.GuardAndExit))
 	return New(Specification{Key: codec.Digest{1}, Targets: targets})
 }
 
 func drawVector(t testing.TB, roles roster.RoleSet, seed byte) vector.Vector {
-	_, shape, _ := selectTargets(t, measurement.Default(), newRoster(600, roster.GuardAndExit))
+	_, shape, _ := selectTargets(t, measurement.NewDefault(), newRoster(600, roster.GuardAndExit))
 	drawn := vector.New(measurement.SelectSegments(shape, roles))
 	_, _ = rand.NewChaCha8([32]byte{seed}).Read(drawn.Bytes())
 	return drawn
@@ -75,7 +75,7 @@ distinct = [{name = "d", event = "e", field = "f", epsilon = 1, expected_total =
 	rows, parities := New(Specification{Targets: targets[:1]}), New(Specification{Targets: targets[2:]})
 	for bin := range 1000 {
 		unit.Clear()
-		unit.Counters()[bin] = 1
+		unit.GetCounters()[bin] = 1
 		for row, word := range rows.ComputeShare(unit) {
 			if word+1 > 2 || word == 0 && row < TotalRowCount {
 				t.Fatalf("bin %d has the coefficient %d in row %d", bin, int64(word), row)
@@ -85,7 +85,7 @@ distinct = [{name = "d", event = "e", field = "f", epsilon = 1, expected_total =
 	}
 	for bit := range 4096 {
 		unit.Clear()
-		unit.Sketch()[bit/64] = 1 << (bit % 64)
+		unit.GetSketch()[bit/64] = 1 << (bit % 64)
 		count := countOnes(parities.ComputeShare(unit))
 		if parityCount += count; count > 1 {
 			t.Fatalf("bit %d is in %d parities", bit, count)

@@ -138,7 +138,7 @@ func computeSigma(m *measurement.Measurement, index int, largestShare float64, n
 	statistic := &m.Statistics[index]
 	relaySigma := float64(maxSigma)
 	if statistic.ExpectedTotal != "" {
-		relaySigma = rowGain * m.Audit.NoiseFactor.Float() * largestShare * statistic.ExpectedTotal.Float()
+		relaySigma = rowGain * m.Audit.NoiseFactor.ToFloat() * largestShare * statistic.ExpectedTotal.ToFloat()
 	}
 	requiredSigma := noise.ComputeSigma(index, noise.GetSegment(statistic.Role).HonestCount)
 	return math.Ceil(max(relaySigma, minSigmaRatio*requiredSigma))

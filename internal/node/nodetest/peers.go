@@ -141,7 +141,7 @@ func BuildContribution(t testing.TB, round *protocol.Round, relayIndex, layerCou
 	key, roles := GetRelayKey(relayIndex), GetRelayRoles(relayIndex)
 	enrollment := protocol.Enrollment{Header: protocol.EnrollmentHeader{Descriptor: round.Digest, Relay: key.Public(), Roles: roles}}
 	masked, layer := vector.New(round.GetShape(roles)), vector.New(round.GetShape(roles))
-	masked.Counters()[0] = 1 << relayIndex
+	masked.GetCounters()[0] = 1 << relayIndex
 	masked.SetChecksums()
 	for range layerCount {
 		encapsulations, err := Masker{}.CreateLayer(round.NewLayerRequest(&enrollment.Header, false), layer)

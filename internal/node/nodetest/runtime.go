@@ -70,8 +70,8 @@ func (r *Runtime) StepWallClock(offset time.Duration) {
 	r.now = r.now.Add(offset)
 }
 
-// Random implements node.Runtime.
-func (r *Runtime) Random() uint64 {
+// DrawRandom implements node.Runtime.
+func (r *Runtime) DrawRandom() uint64 {
 	// cryptotest.SetGlobalRandom makes this source repeatable.
 	var value [8]byte
 	rand.Read(value[:])

@@ -50,7 +50,7 @@ func NewRoster(relayCount int) *roster.Roster {
 
 // NewBuilder returns a builder with one generation, NewRoster(relayCount) and the default measurement.
 func NewBuilder(networkName string, keeperCount, relayCount int) *Builder {
-	b := &Builder{Keys: map[identity.PublicKey]identity.PrivateKey{}, Measurement: measurement.Default(), Roster: NewRoster(relayCount)}
+	b := &Builder{Keys: map[identity.PublicKey]identity.PrivateKey{}, Measurement: measurement.NewDefault(), Roster: NewRoster(relayCount)}
 	b.AddGeneration(networkName, 0, keeperCount)
 	return b
 }
@@ -102,7 +102,7 @@ func (b *Builder) BuildRound(t testing.TB, id protocol.RoundID) *protocol.Round 
 		parameters.Salt = [16]byte(readRandom(source, 16))
 		descriptor.Sketches = append(descriptor.Sketches, parameters)
 	}
-	for range b.Generations.At(int64(id)).Keepers {
+	for range b.Generations.FindByRoundStart(int64(id)).Keepers {
 		descriptor.RoundKeys = append(descriptor.RoundKeys, readRandom(source, mask.PublicKeySize))
 	}
 	var inputs []protocol.AuditInput
@@ -224,7 +224,7 @@ func buildTotal(round *protocol.Round, outcome Outcome, sliceCounts privacy.Slic
 		counts, sigma := make([]int64, statistic.GetBinCount()), round.Noise.ComputeSigma(index, sliceCounts[statistic.Role])
 		copy(counts, outcome.Counts[statistic.Name])
 		for binIndex, count := range counts {
-			total.Counters()[layout.FirstCounters[index]+binIndex] = uint64(count + int64(drawNoise(sigma)))
+			total.GetCounters()[layout.FirstCounters[index]+binIndex] = uint64(count + int64(drawNoise(sigma)))
 		}
 	}
 	for index, distinct := range round.Measurement.Distincts {
@@ -238,7 +238,7 @@ func buildTotal(round *protocol.Round, outcome Outcome, sliceCounts privacy.Slic
 				bitCount, signal := float64(level.Bits), emptySignal*math.Exp(-counts[groupIndex]*level.GetDensity())
 				oneCount := int(math.Round(bitCount*(1-signal)/2 + drawNoise(math.Sqrt(bitCount*(1-signal*signal))/2)))
 				for bitIndex := firstBit; bitIndex < firstBit+min(oneCount, level.Bits); bitIndex++ {
-					total.Sketch()[bitIndex/64] |= 1 << (bitIndex % 64)
+					total.GetSketch()[bitIndex/64] |= 1 << (bitIndex % 64)
 				}
 				firstBit += level.Bits
 			}

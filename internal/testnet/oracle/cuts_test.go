@@ -38,7 +38,7 @@ func TestTotalMustEndExactlyAtACrossing(t *testing.T) {
 			f := newFixture(t)
 			next := f.addCrossings(test.crossingCount)
 			added := f.oracle.countSegments([]record.Segment{{Round: 2, End: test.addedCount}})
-			result := f.buildResult(func(total vector.Vector) { addCounters(total.Counters(), added.counters) })
+			result := f.buildResult(func(total vector.Vector) { addCounters(total.GetCounters(), added.counters) })
 			f.oracle.checkTotals(new(RoundSummary), f.round, result)
 			requireViolation(t, f.oracle.violations, test.expected)
 			if test.expected != "" {

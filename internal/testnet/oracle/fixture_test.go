@@ -71,7 +71,7 @@ func newFixture(t *testing.T) *fixture {
 
 		roles := plan.Relays[index].Roles
 		counts, masks := vector.New(f.round.Shape), vector.New(f.round.GetShape(roles))
-		copy(counts.Counters(), f.oracle.countSegments([]record.Segment{segment}).counters)
+		copy(counts.GetCounters(), f.oracle.countSegments([]record.Segment{segment}).counters)
 		noise := protocoltest.DrawSlice(f.round, roles, workload.DeriveNoiseSeed(plan.Seed, int64(fixtureRound), key))
 		(&mask.Seed{byte(index)}).Expand(masks)
 		f.counts, f.noise, f.masks = append(f.counts, counts), append(f.noise, noise), append(f.masks, masks)
@@ -103,10 +103,10 @@ func (f *fixture) buildResult(corrupt func(total vector.Vector)) *protocol.Resul
 		total.Add(f.topUps[index])
 	}
 	corrupt(total)
-	for _, counter := range total.Counters()[:f.round.Shape.CounterCount] {
+	for _, counter := range total.GetCounters()[:f.round.Shape.CounterCount] {
 		result.Totals.Counters = append(result.Totals.Counters, int64(counter))
 	}
-	result.Totals.SketchOneCounts = []int{countOneBits(total.Sketch()[:f.round.Shape.SketchWordCount])}
+	result.Totals.SketchOneCounts = []int{countOneBits(total.GetSketch()[:f.round.Shape.SketchWordCount])}
 	return result
 }
 

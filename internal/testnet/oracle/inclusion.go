@@ -31,7 +31,7 @@ type relayProgress struct {
 	enrolled, reported time.Time
 }
 
-func precedes(confirmed, instant time.Time) bool {
+func isConfirmedBefore(confirmed, instant time.Time) bool {
 	return !confirmed.IsZero() && confirmed.Before(instant)
 }
 
@@ -41,7 +41,7 @@ func isCrash(action workload.Action) bool { return action == workload.Kill || ac
 func (o *oracle) classifyFault(fault firedFault, times roundTimes, progress relayProgress) verdict {
 	isSource := fault.Target == workload.Source
 	isInterruption := slices.Contains([]workload.Action{workload.Stop, workload.Pause, workload.Partition, workload.TearFrames}, fault.Action)
-	isEnrolled := precedes(progress.enrolled, fault.began)
+	isEnrolled := isConfirmedBefore(progress.enrolled, fault.began)
 	isBackBeforeStart := fault.ended.Add(recoveryTime).Before(times.start)
 	// A fault at the enrolling failpoint lands before the enrollment leaves the relay.
 	isHeld := fault.Phase == workload.Enrolling && fault.Offset == nil && !fault.began.Before(times.enroll) && !isEnrolled
@@ -81,7 +81,7 @@ func (o *oracle) classifyRelay(faults []firedFault, times roundTimes, progress r
 	var sourceGap time.Duration
 	faults = slices.DeleteFunc(faults, firedFault.isLie)
 	for _, fault := range faults {
-		if precedes(progress.reported, fault.began) {
+		if isConfirmedBefore(progress.reported, fault.began) {
 			continue
 		}
 		isUnreachable := fault.Action.EndsProcess() || fault.Action == workload.Pause || fault.Action == workload.Partition
@@ -124,7 +124,7 @@ func (o *oracle) classifyRelays(times roundTimes, unmaskedFaults []firedFault) [
 			if confirmation.IsReport {
 				first = &progress[confirmation.Relay].reported
 			}
-			if !precedes(*first, confirmation.Time) {
+			if !isConfirmedBefore(*first, confirmation.Time) {
 				*first = confirmation.Time
 			}
 		}

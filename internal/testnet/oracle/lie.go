@@ -11,9 +11,9 @@ func (f firedFault) isLie() bool { return f.Action == workload.Lie }
 
 // listLiars returns the names of the included relays that were lying at some time between the round's end and its close.
 func (o *oracle) listLiars(inclusions []protocol.Inclusion, times roundTimes) (names []string) {
-	spoilsReport := func(fault firedFault) bool { return fault.isLie() && fault.ended.After(times.end) }
+	corruptsReport := func(fault firedFault) bool { return fault.isLie() && fault.ended.After(times.end) }
 	for index, inclusion := range inclusions {
-		if inclusion == protocol.Included && slices.ContainsFunc(o.listOverlapping(o.plan.RelayFaults[index], times), spoilsReport) {
+		if inclusion == protocol.Included && slices.ContainsFunc(o.listOverlapping(o.plan.RelayFaults[index], times), corruptsReport) {
 			names = append(names, workload.FormatRelayName(index))
 		}
 	}

@@ -34,7 +34,7 @@ func (o *oracle) drawNoise(summary *RoundSummary, round *protocol.Round, result 
 		total.Add(topUp)
 	}
 	for index, firstCounter := range round.ComputeSumLayout().FirstCounters {
-		noise = append(noise, total.Counters()[firstCounter:][:round.Measurement.Statistics[index].GetBinCount()]...)
+		noise = append(noise, total.GetCounters()[firstCounter:][:round.Measurement.Statistics[index].GetBinCount()]...)
 	}
 	return noise
 }

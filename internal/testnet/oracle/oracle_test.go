@@ -38,8 +38,8 @@ func TestOracleCatchesWrongTotals(t *testing.T) {
 		{"missing noise slice", "counters are wrong", false, func(total vector.Vector) { total.Subtract(f.noise[0]) }},
 		{"missing top-up of the tally", "true count", false, func(total vector.Vector) { total.Subtract(f.topUps[0]) }},
 		{"missing top-up of a keeper", "true count", false, func(total vector.Vector) { total.Subtract(f.topUps[fixtureKeeperCount]) }},
-		{"one event too many", "exit_circuits", false, func(total vector.Vector) { total.Counters()[0]++ }},
-		{"sketch without noise", "guard_clients", true, func(total vector.Vector) { clear(total.Sketch()) }},
+		{"one event too many", "exit_circuits", false, func(total vector.Vector) { total.GetCounters()[0]++ }},
+		{"sketch without noise", "guard_clients", true, func(total vector.Vector) { clear(total.GetSketch()) }},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			var summary RoundSummary

@@ -22,14 +22,14 @@ func (p *Plan) DrawLie(fault *Fault, relayIndex int) vector.Vector {
 	}
 	for index, firstCounter := range layout.FirstCounters {
 		if firstCounter != measurement.Absent {
-			lie.Counters()[firstCounter] = uint64(int64(multiple * p.Measurement.Statistics[index].ExpectedTotal.Float()))
+			lie.GetCounters()[firstCounter] = uint64(int64(multiple * p.Measurement.Statistics[index].ExpectedTotal.ToFloat()))
 		}
 	}
 	generator := noise.NewGenerator(seed)
 	for index, firstWord := range layout.FirstWords {
 		if distinct := &p.Measurement.Distincts[index]; firstWord != measurement.Absent {
-			load := math.Abs(multiple) * min(distinct.ExpectedTotal.Float()/float64(distinct.Bits), 1)
-			generator.FlipBits(lie.Sketch()[firstWord:][:distinct.Bits/64], uint64(math.Ceil(-math.Expm1(-load)*noise.MaxFlipThreshold)))
+			load := math.Abs(multiple) * min(distinct.ExpectedTotal.ToFloat()/float64(distinct.Bits), 1)
+			generator.FlipBits(lie.GetSketch()[firstWord:][:distinct.Bits/64], uint64(math.Ceil(-math.Expm1(-load)*noise.MaxFlipThreshold)))
 		}
 	}
 	lie.SetChecksums()

@@ -71,7 +71,7 @@ func (w *Workload) addOptionalParts(m *measurement.Measurement) error {
 // buildMeasurement returns the default measurement with the workload's schedule and number of counters, and with
 // bounds that give the workload's traffic about the relative error of a real day.
 func (w *Workload) buildMeasurement() (*measurement.Measurement, error) {
-	m := measurement.Default()
+	m := measurement.NewDefault()
 	m.Schedule, m.Privacy.MinIncludedFraction = w.GetSchedule(), measurement.NewDecimal(w.Privacy.MinIncludedFraction)
 	if err := w.addOptionalParts(m); err != nil {
 		return nil, err
@@ -84,7 +84,7 @@ func (w *Workload) buildMeasurement() (*measurement.Measurement, error) {
 		statistic := &m.Statistics[index]
 		statistic.UserBound = uint64(max(math.Round(float64(statistic.UserBound)*scale), 1))
 		if statistic.ExpectedTotal != "" {
-			statistic.ExpectedTotal = measurement.NewDecimal(max(math.Round(statistic.ExpectedTotal.Float()*scale), 1))
+			statistic.ExpectedTotal = measurement.NewDecimal(max(math.Round(statistic.ExpectedTotal.ToFloat()*scale), 1))
 		}
 	}
 	for index := range m.Distincts {

@@ -101,7 +101,7 @@ func (p *Plan) selectTargets(random *rand.Rand, operators []int) error {
 	for _, faultIndex := range order {
 		fault := &p.Faults[faultIndex]
 		// A fraction spares the relays that are down or lying.
-		isSpared := func(relayIndex int) bool {
+		isExempt := func(relayIndex int) bool {
 			return slices.ContainsFunc(p.RelayFaults[relayIndex], func(earlierIndex int) bool {
 				earlier := &p.Faults[earlierIndex]
 				return (earlier.Action.EndsProcess() || earlier.Action == Pause || earlier.Action == Lie) &&
@@ -113,7 +113,7 @@ func (p *Plan) selectTargets(random *rand.Rand, operators []int) error {
 			selected = random.Perm(p.countCandidates(fault.Target))
 			count := max(scaleCount(fault.Fraction, len(selected)), 1)
 			if fault.Target == Relay || fault.Target == Source {
-				selected = slices.DeleteFunc(selected, isSpared)
+				selected = slices.DeleteFunc(selected, isExempt)
 			}
 			selected = selected[:min(count, len(selected))]
 			if len(selected) == 0 {

@@ -61,7 +61,7 @@ func checkNoiseFraction(value any) *keyError {
 	if err != nil {
 		return &keyError{key: "noise_fraction", cause: err.Error()}
 	}
-	return checkRange("noise_fraction", fraction.Float(), 0, 1)
+	return checkRange("noise_fraction", fraction.ToFloat(), 0, 1)
 }
 
 func (w *Workload) validate() *keyError {

@@ -181,11 +181,11 @@ func (c *Collector) DrawOutcome(id protocol.RoundID) protocoltest.Outcome {
 	}
 	for _, statistic := range c.Measurement.Statistics {
 		if statistic.ExpectedTotal != "" {
-			outcome.Counts[statistic.Name] = splitTotal(&statistic, statistic.ExpectedTotal.Float()*drawLevel(statistic.Event))
+			outcome.Counts[statistic.Name] = splitTotal(&statistic, statistic.ExpectedTotal.ToFloat()*drawLevel(statistic.Event))
 		}
 	}
 	for _, distinct := range c.Measurement.Distincts {
-		outcome.DistinctCounts[distinct.Name] = distinct.ExpectedTotal.Float() * drawLevel(distinct.Event)
+		outcome.DistinctCounts[distinct.Name] = distinct.ExpectedTotal.ToFloat() * drawLevel(distinct.Event)
 	}
 	return outcome
 }

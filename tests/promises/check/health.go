@@ -109,11 +109,11 @@ func (c *checker) checkFalseAlarms(health record.Health, from, to time.Time) {
 		possibleKinds = append(possibleKinds, "no_descriptor")
 	}
 	// Each such collector explains one problem.
-	excusedCount := len(slices.DeleteFunc(slices.Clone(c.collectors), func(collector string) bool { return !c.lacksOnlyNode(collector, from, to) }))
+	exemptCount := len(slices.DeleteFunc(slices.Clone(c.collectors), func(collector string) bool { return !c.lacksOnlyNode(collector, from, to) }))
 	if slices.ContainsFunc(health.Problems, func(kind string) bool {
 		if kind == "collector_unreachable" {
-			excusedCount--
-			return excusedCount < 0
+			exemptCount--
+			return exemptCount < 0
 		}
 		return !hasEarlierFault && !slices.Contains(possibleKinds, kind)
 	}) {

@@ -32,7 +32,7 @@ func drawElement[T any](values []T) T { return values[rand.IntN(len(values))] }
 func generateEvents(relay Relay, binsPerRelay int, entry *record.Tick) (lines []byte) {
 	entry.Relay, entry.Bin = record.FormatRelayName(relay.Index), int(entry.Time.Unix())%binsPerRelay*relay.RelayCount+relay.Index
 	for index := range eventsPerTick {
-		// Random values keep a lost event from cancelling a repeated one.
+		// DrawRandom values keep a lost event from cancelling a repeated one.
 		value := record.Unit * (1 + rand.Int64N(1<<20))
 		entry.Sum += value
 		if !relay.HasBreakdowns {

@@ -13,7 +13,7 @@ import (
 )
 
 // Each bug replaces original in file, and the random schedules of the given kind must then break the given rule.
-var plantedBugs = map[string]struct{ file, original, replacement, schedules, rule string }{
+var mutations = map[string]struct{ file, original, replacement, schedules, rule string }{
 	"empty disk joins with one peer": {"join.go", "r.AllowsPartialJoin(r.hasJoined)", "r.AllowsPartialJoin(true)", "wipes", "safety"},
 	"join adopts no value":           {"join.go", "r.accepted, r.value, r.hasJoined = version, latest, true", "r.hasJoined = true", "wipes", "safety"},
 	"old disk is trusted":            {"register.go", "r.replica = r.loadReplica()", "r.replica = r.loadReplica()\nr.isVoter = r.hasJoined", "old_disks", "safety"},
@@ -28,7 +28,7 @@ var plantedBugs = map[string]struct{ file, original, replacement, schedules, rul
 }
 
 func TestSchedulesFindPlantedBugs(t *testing.T) {
-	for name, bug := range plantedBugs {
+	for name, bug := range mutations {
 		t.Run(name, func(t *testing.T) {
 			path, err := filepath.Abs(bug.file)
 			assert.RequireNoError(t, err)
