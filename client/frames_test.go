@@ -214,5 +214,5 @@ func TestLossInAnOutageAtTwoEventRates(t *testing.T) {
 	if (discardedCounts[0] > 0) != (discardedCounts[1] > 0) {
 		violation = fmt.Errorf("without a relay, a quiet and a busy source discard %v events, expected one outcome", discardedCounts)
 	}
-	knownissue.ExpectFailure(t, "overflow-exclusion-shows-load", violation)
+	knownissue.ExpectFailure(t, "overflow-exclusion-shows-load", violation, "a quiet and a busy source discard [0 ")
 }

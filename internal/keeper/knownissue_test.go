@@ -16,5 +16,5 @@ func TestPausedNodeHasNoKeyInMemoryAfterTheVote(t *testing.T) {
 	if len(c.nodes[2].roundKeys.ListWholeKeys()) > 0 {
 		violation = errors.New("the memory of node 2 has the whole key after the vote")
 	}
-	knownissue.ExpectFailure(t, "cut-off-node-keeps-key-in-memory", violation)
+	knownissue.ExpectFailure(t, "cut-off-node-keeps-key-in-memory", violation, "node 2 has the whole key")
 }

@@ -35,7 +35,7 @@ func TestTwoImagesOfARelaysMemory(t *testing.T) {
 	if difference := masker.vectors[0].GetCounters()[0] - first; difference == 20 {
 		violation = fmt.Errorf("two images differ by %d, the exact count between them", difference)
 	}
-	knownissue.ExpectFailure(t, "memory-images-reveal-counts", violation)
+	knownissue.ExpectFailure(t, "memory-images-reveal-counts", violation, "two images differ by 20,")
 }
 
 func TestFirstEnrollmentOfABatchRelay(t *testing.T) {
@@ -47,5 +47,5 @@ func TestFirstEnrollmentOfABatchRelay(t *testing.T) {
 	if earlierCount == 0 && len(f.tally.enrollments) > 0 {
 		violation = errors.New("the relay enrolled at second 20, when its first batch came")
 	}
-	knownissue.ExpectFailure(t, "batch-enrollment-shows-activity", violation)
+	knownissue.ExpectFailure(t, "batch-enrollment-shows-activity", violation, "when its first batch came")
 }

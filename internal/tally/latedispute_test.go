@@ -28,5 +28,5 @@ func TestNoticeBeforeMostKeepersHaveVoted(t *testing.T) {
 	if len(f.readResult().Proposal.Disputed) == 0 {
 		violation = errors.New("the result flags no relay, although the tally had the notice before the second vote")
 	}
-	knownissue.ExpectFailure(t, "late-dispute-missing-from-result", violation)
+	knownissue.ExpectFailure(t, "late-dispute-missing-from-result", violation, "the result flags no relay")
 }

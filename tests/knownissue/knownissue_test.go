@@ -21,6 +21,7 @@ func TestOnlyTheExpectedCausePasses(t *testing.T) {
 	}{
 		{wrongTotal, "total is 5,", false},
 		{wrongTotal, "total is 7,", true},
+		{wrongTotal, "", true},
 		{nil, "total is 5,", true},
 	} {
 		recorder := &failureRecorder{TB: t}
