@@ -42,10 +42,18 @@ func EndorseSuccessor(ctx context.Context, output io.Writer, cfg *config.Config,
 				return fmt.Errorf("the endorsement is stored, but is not in the file, so repeat the command: %w", err)
 			}
 			printSuccessor(output, generations)
-			fmt.Fprintf(output, "Added the endorsement to %s. Collectors install the successor by themselves once the tally has endorsed it.\n", path)
+			fmt.Fprintf(output, "Added the endorsement to %s. %s\n", path, formatNextStep(generations))
 			return nil
 		})
 	})
+}
+
+// formatNextStep says what the operators do after an endorsement.
+func formatNextStep(generations network.Generations) string {
+	if len(generations.ListMissingEndorsers()) > 0 {
+		return "Pass that file to the next keeper, and last to the tally."
+	}
+	return "The present collectors install the successor by themselves. Give that file to each new collector, for kalcount network install."
 }
 
 // checkLeadTime refuses a start that would prevent other changes for longer than a proposal can.

@@ -63,7 +63,7 @@ func TestAnswerOfAnotherSlotIsNoRunningNode(t *testing.T) {
 	cfg, parent := configtest.NewNode(t, config.Keeper, 1), t.TempDir()
 	startNode(t, cfg, "alias:1")
 	assert.RequireNoError(t, AddNode(t.Context(), io.Discard, cfg, NodeOptions{Directory: parent + "/mistyped", Address: "alias:1"}))
-	assert.ExpectError(t, AddNode(t.Context(), io.Discard, cfg, NodeOptions{Directory: parent + "/third", Address: "third:1"}), "no node answers")
+	assert.ExpectError(t, AddNode(t.Context(), io.Discard, cfg, NodeOptions{Directory: parent + "/third", Address: "third:1"}), "do not answer, or have another node_index")
 	assert.RequireNoError(t, ReplaceNode(t.Context(), io.Discard, cfg, 1, NodeOptions{Directory: parent + "/second", Address: "second:1"}))
 	second, err := config.Load(parent + "/second/" + config.FileName)
 	assert.RequireNoError(t, err)

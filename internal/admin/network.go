@@ -115,6 +115,7 @@ func ProposeSuccessor(ctx context.Context, output io.Writer, cfg *config.Config,
 			return err
 		}
 		printSuccessor(output, generations)
+		fmt.Fprintf(output, "Wrote %s, and installed nothing.\n", path)
 		return nil
 	})
 }

@@ -158,3 +158,13 @@ func TestDecomposedAccentsAreRefusedInNewNamesOnly(t *testing.T) {
 		t.Errorf("digest %s and missing endorsers %q, expected %s and the two other collectors", generations[0].ComputeDigest(), generations.ListMissingEndorsers(), installedGenerations[0].ComputeDigest())
 	}
 }
+
+func TestEndorsementNamesTheNextStep(t *testing.T) {
+	s := newSuccession(t)
+	assert.RequireNoError(t, s.endorse(s.keeperA))
+	var keeperOutput, tallyOutput strings.Builder
+	assert.RequireNoError(t, EndorseSuccessor(t.Context(), &keeperOutput, s.keeperB, s.path))
+	assert.ExpectText(t, keeperOutput.String(), "Pass that file to the next keeper")
+	assert.RequireNoError(t, EndorseSuccessor(t.Context(), &tallyOutput, s.tally, s.path))
+	assert.ExpectText(t, tallyOutput.String(), "Give that file to each new collector")
+}

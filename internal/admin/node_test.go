@@ -72,7 +72,7 @@ func TestNodesAreAddedAndReplacedWithoutSecretsOfRounds(t *testing.T) {
 	}
 
 	refused := NodeOptions{Directory: parent + "/refused", Address: "127.0.0.11:1"}
-	assert.ExpectError(t, AddNode(t.Context(), io.Discard, cfg, refused), `no node answers at ["127.0.0.10:1"]`)
+	assert.ExpectError(t, AddNode(t.Context(), io.Discard, cfg, refused), `the nodes at ["127.0.0.10:1"] do not answer`)
 	assert.ExpectError(t, ReplaceNode(t.Context(), io.Discard, cfg, 0, refused), "run the command beside another node")
 	assert.ExpectError(t, ReplaceNode(t.Context(), io.Discard, cfg, 2, refused), "node index is 2")
 	assert.ExpectError(t, ReplaceNode(t.Context(), io.Discard, cfg, 1, NodeOptions{Directory: parent + "/added", Address: refused.Address}), "file exists")

@@ -213,7 +213,7 @@ func (n *Node) PlanAddition(address, role string, maxNodeCount int) (NodeChange,
 		}
 	}
 	if len(stopped) > 0 {
-		return NodeChange{}, fmt.Errorf("no node answers at %q with the index of that address: start or replace each first, "+
+		return NodeChange{}, fmt.Errorf("the nodes at %q do not answer, or have another node_index: start or replace each before you add a node, "+
 			"so that a majority of the nodes stays available", stopped)
 	}
 	return p.assignSlot(len(addresses), address)

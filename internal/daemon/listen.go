@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"syscall"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/httpserver"
@@ -38,7 +39,9 @@ type listenFunc func(ctx context.Context, network, address string) (net.Listener
 // listenTCP opens a listener that is closed when the node stops.
 func (d *daemon) listenTCP(ctx context.Context, listen listenFunc, configKey, address string) (net.Listener, error) {
 	listener, err := listen(ctx, "tcp", address)
-	if err != nil {
+	if errors.Is(err, syscall.EADDRINUSE) {
+		return nil, fmt.Errorf("%s: %w; each node on this machine needs its own %s in config.toml", configKey, err, configKey)
+	} else if err != nil {
 		return nil, fmt.Errorf("%s: %w", configKey, err)
 	}
 	d.addCloser(listener.Close)

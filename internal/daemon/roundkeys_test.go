@@ -150,3 +150,12 @@ func TestKeeperWaitsForItsKeyVolume(t *testing.T) {
 		stop()
 	}
 }
+
+func TestPortInUseNamesTheSettingToChange(t *testing.T) {
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	assert.RequireNoError(t, err)
+	defer listener.Close()
+	cfg := configtest.NewNode(t, config.Keeper, 1)
+	cfg.HTTPListen = listener.Addr().String()
+	assert.ExpectError(t, Run(t.Context(), cfg, isolatedOptions), "needs its own http_listen in config.toml")
+}

@@ -59,7 +59,12 @@ func (p *Plan) writeAudit(table io.Writer) {
 		fmt.Fprintln(table, "\nWithout [audit] enabled = true, no audit can name a relay that spoils a total.")
 		return
 	}
-	fmt.Fprintf(table, "\nIn a round in which the operators audit all %d statistics that allow it, the counters have epsilon %.3f.\n", len(p.Audit.Sigmas), p.Audit.CounterEpsilon)
+	if len(p.Audit.Sigmas) == 0 {
+		fmt.Fprintln(table, "\nNo statistic can be audited with this roster.")
+	} else {
+		fmt.Fprintf(table, "\nIn a round in which the operators audit all %d statistics that allow it, the counters have epsilon %.3f.\n",
+			len(p.Audit.Sigmas), p.Audit.CounterEpsilon)
+	}
 	for _, name := range slices.Sorted(maps.Keys(p.Audit.DistinctEpsilons)) {
 		fmt.Fprintf(table, "An audit of %s raises its epsilon to %s.\n", name, p.Audit.DistinctEpsilons[name])
 	}

@@ -19,8 +19,8 @@ func (r *Relay) computeHeartbeatAge(source string) time.Duration {
 
 // findAbsentSource describes a source that the round awaits and that has no running producer on a connection, or returns nil.
 func (r *Relay) findAbsentSource(round *roundState) *coverage.Problem {
-	const action = "start its daemon, and `kalcount send --follow` if that writes a log, or else remove it from config.toml " +
-		"(source_mode = \"batch\" declares no source) and run `kalcount reset-sources --config FILE`"
+	const action = "start its daemon (and `kalcount send --follow`, if the daemon writes a log). If the relay has no such daemon, " +
+		"correct sources in config.toml, or set source_mode = \"batch\" for none, and run `kalcount reset-sources --config FILE`"
 	for _, source := range r.declaration.Sources {
 		isConnected := slices.ContainsFunc(r.sessions, func(s *Session) bool { return s.isStreaming() && s.position.Opening.Source == source })
 		if !isConnected && round.Coverage.AwaitsSource(source) {

@@ -231,7 +231,7 @@ func (c *Client) FetchLatestResult(ctx context.Context) (*View, error) {
 			return view, err
 		}
 	}
-	return nil, fmt.Errorf("%w: the collector has no result yet (rounds listed: %d)", ErrNotPublished, len(entries))
+	return nil, fmt.Errorf("%w: the collector has no result yet (rounds listed: %d); kalcount status at the tally says what they wait for", ErrNotPublished, len(entries))
 }
 
 // lateDisputeTimeout bounds the wait for the list, which a collector that is catching up withholds.

@@ -219,6 +219,7 @@ func (c *collection) checkParticipation(flags []relayFlags, isReportDue bool, pr
 		subject, shortfall = "can still report", c.checkThresholds(remaining)
 	}
 	if shortfall == nil {
+		progress.Detail += c.formatOutlook(remaining)
 		return nil
 	}
 	progress.Shortfall = fmt.Sprintf("Too few relays %s: %v.", subject, shortfall)
@@ -228,6 +229,18 @@ func (c *collection) checkParticipation(flags []relayFlags, isReportDue bool, pr
 		Action: "Check that relays can reach the tally and have an event source; kalcount status on a relay says why it does not report. " +
 			"If relays have left for good, run kalcount roster prune --tally-config with this configuration, and have the roster approved.",
 	}}
+}
+
+// formatOutlook says when an ended round closes, and which roles it withholds although inclusions meet every threshold.
+func (c *collection) formatOutlook(inclusions []protocol.Inclusion) (text string) {
+	now := c.env.Now()
+	if deadline := c.round.GetReportDeadline(); !now.Before(c.round.Times.GetEndTime()) && now.Before(deadline) {
+		text += "; no result before the report deadline, " + deadline.UTC().Format(time.RFC3339)
+	}
+	if withheld := c.round.SelectWithheldRoles(c.roster.Roster, inclusions); withheld != "" {
+		text += fmt.Sprintf("; the result would withhold the statistics of: %s, because another role counts their events at nearly the same relays", withheld)
+	}
+	return text
 }
 
 // checkThresholds also reports a role whose shortfall costs only its own statistics.

@@ -290,7 +290,7 @@ func (t *Tally) adoptProposalRegister(r *round, c *collection, committed registe
 		c.round.SignProposal(t.env.Key, &proposal)
 		t.env.Logger.Info("proposing the included set", "round", c.round.ID, "included", len(proposal.Enrollments)/len(codec.Digest{}), "listed", len(c.relays))
 		if withheld := c.round.SelectWithheldRoles(c.roster.Roster, proposal.Inclusions); withheld != "" {
-			t.env.Logger.Warn("withholding the roles with too few included relays", "round", c.round.ID, "roles", withheld)
+			t.env.Logger.Warn("withholding the roles that have too few included relays or overlap another role", "round", c.round.ID, "roles", withheld)
 		}
 		t.ledger.Propose(c.round.ID, &proposal)
 	}
