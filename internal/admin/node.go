@@ -148,6 +148,8 @@ func createSibling(output io.Writer, cfg *config.Config, change control.NodeChan
 	}
 	if len(addresses) < network.ReplicaCount {
 		fmt.Fprintf(output, "Then add another: rounds use only node 0 until there are %d, of which any %d suffice.\n", network.ReplicaCount, node.ComputeMajority(network.ReplicaCount))
+	} else {
+		fmt.Fprintln(output, "Then take a new backup, so that a restored node knows these addresses.")
 	}
 	return nil
 }
