@@ -139,10 +139,12 @@ class Network:
         self.processes[node].wait()
         shutil.rmtree(self.directory / node)
 
-    def start_daemons(self, relay: str) -> None:
+    def start_daemon(self, relay: str) -> subprocess.Popen[bytes]:
         flags = ["--continuous"] if self.minor_version > 1 else []
-        self.daemons[relay] = [self.start_process(f"{relay}-send", "send", "--socket", f"{relay}/events.sock", *flags)
-                               for _ in range(DAEMON_COUNTS[relay])]
+        return self.start_process(f"{relay}-send", "send", "--socket", f"{relay}/events.sock", *flags)
+
+    def start_daemons(self, relay: str) -> None:
+        self.daemons[relay] = [self.start_daemon(relay) for _ in range(DAEMON_COUNTS[relay])]
 
     def stop_daemons(self, relay: str) -> None:
         for daemon in self.daemons.pop(relay):
@@ -246,6 +248,8 @@ def set_up_network(network: Network) -> None:
     for relay in DAEMON_COUNTS:
         network.start_node(relay)
         network.start_daemons(relay)
+    # relay-2 learns of a second daemon, which gets no events and is retired at the upgrade.
+    network.daemons["retired"] = [network.start_daemon("relay-2")]
     wait_until(network.find_described_start, "a described round")
     threading.Thread(target=network.feed_relays, args=(network.find_described_start(),), daemon=True).start()
     network.run_at_node("keeper-b", "backup", "--output", "keeper-b-one-node.tar.gz")
@@ -274,6 +278,9 @@ def upgrade_network(network: Network, binary: str) -> None:
             network.append_config(relay, 'source_mode = "batch"')
         network.stop_node(relay)
         network.start_node(relay)
+        if relay == "relay-2":
+            network.stop_daemons("retired")
+            network.run_at_node(relay, "reset-sources")
         network.stop_daemons(relay)
         network.start_daemons(relay)
     for collector in COLLECTORS:
