@@ -2,7 +2,7 @@
 
 **Verdict: a [proven limit](../../docs/threat-model.md#proven-limits)**, checked by a model that did not write the proof. No message reaches the node, and its clocks read the same in both executions. The promise of erasure at the expiry requires the action.
 
-Found by the model that designed [the agreed clock](../agreed-clock.md#cost), as its cost.
+Found by the model that designed [the agreed clock](../agreed-clock.md), as its cost.
 
 **How it shows.** A keeper's node that reaches no other collector follows its wall clock. If that jumps past the expiry, the node erases its keys, and a keeper of one node loses its open rounds.
 
