@@ -9,12 +9,13 @@ import (
 
 	"github.com/kalvane/kalcount/internal/commandline"
 	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/keystore"
 	"github.com/kalvane/kalcount/internal/status"
 	"github.com/kalvane/kalcount/internal/worker"
 )
 
 func main() {
-	worker.RunAndExitIfRequested(worker.DrawNoiseSeed)
+	worker.RunAndExitIfRequested(worker.DrawNoiseSeed, keystore.ServeRoundKey)
 	if err := executeCommand(newRootCommand()); err != nil {
 		fmt.Fprintln(os.Stderr, "kalcount:", err)
 		os.Exit(getExitStatus(err))

@@ -16,12 +16,12 @@ import (
 	"github.com/kalvane/kalcount/internal/control"
 	"github.com/kalvane/kalcount/internal/keeper"
 	"github.com/kalvane/kalcount/internal/keyexpiry"
+	"github.com/kalvane/kalcount/internal/keystore"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/reload"
 	"github.com/kalvane/kalcount/internal/status"
 	"github.com/kalvane/kalcount/internal/system"
-	"github.com/kalvane/kalcount/internal/worker"
 )
 
 const drainTimeout = time.Second
@@ -59,7 +59,7 @@ type daemon struct {
 	// replicator is nil on a relay.
 	replicator *control.Replicator
 	// roundKeys is nil unless the node is a keeper.
-	roundKeys *worker.RoundKeys
+	roundKeys *keystore.RoundKeys
 	keyEraser keyexpiry.Eraser
 
 	corruptLogCount atomic.Int64

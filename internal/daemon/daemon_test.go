@@ -17,6 +17,7 @@ import (
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
 	"github.com/kalvane/kalcount/internal/installed/installedtest"
+	"github.com/kalvane/kalcount/internal/keystore"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/status"
 	"github.com/kalvane/kalcount/internal/storage"
@@ -24,7 +25,7 @@ import (
 )
 
 func TestMain(m *testing.M) {
-	worker.RunAndExitIfRequested(worker.DrawNoiseSeed)
+	worker.RunAndExitIfRequested(worker.DrawNoiseSeed, keystore.ServeRoundKey)
 	os.Exit(m.Run())
 }
 

@@ -14,12 +14,12 @@ import (
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
 	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/keystore"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/status"
 	"github.com/kalvane/kalcount/internal/transport/peerserver"
-	"github.com/kalvane/kalcount/internal/worker"
 )
 
 const siblingAddress = "sibling:1"
@@ -57,8 +57,8 @@ func startMockPeer(t *testing.T, peer mockPeer, isSibling bool) Options {
 	return options
 }
 
-func listEscrowFiles(t *testing.T, cfg *config.Config) []worker.EscrowKeyFile {
-	files, _, err := worker.ReadEscrowFiles(cfg.RoundKeyDirectory)
+func listEscrowFiles(t *testing.T, cfg *config.Config) []keystore.EscrowKeyFile {
+	files, _, err := keystore.ReadEscrowFiles(cfg.RoundKeyDirectory)
 	assert.RequireNoError(t, err)
 	return files
 }
@@ -82,7 +82,7 @@ func newAbsentKeeper(t *testing.T, absence time.Duration) *config.Config {
 // advanceMarks has the effect of a wait for duration on the marks of the escrow keys.
 func advanceMarks(t *testing.T, cfg *config.Config, duration time.Duration) {
 	for _, file := range listEscrowFiles(t, cfg) {
-		assert.RequireNoError(t, worker.MarkEscrowKey(cfg.RoundKeyDirectory, file.FirstRound, file.MarkTime.Add(-duration)))
+		assert.RequireNoError(t, keystore.MarkEscrowKey(cfg.RoundKeyDirectory, file.FirstRound, file.MarkTime.Add(-duration)))
 	}
 }
 

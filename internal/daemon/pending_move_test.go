@@ -10,8 +10,8 @@ import (
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
+	"github.com/kalvane/kalcount/internal/keystore"
 	"github.com/kalvane/kalcount/internal/node"
-	"github.com/kalvane/kalcount/internal/worker"
 )
 
 // newKeeperWithPendingMove returns a keeper with a new round_key_directory, and a function that counts the keys in the
@@ -24,7 +24,7 @@ func newKeeperWithPendingMove(t *testing.T) (cfg *config.Config, countKeys func(
 	createRoundKey(t, cfg, time.Hour)
 	cfg.RoundKeyDirectory = filepath.Join(t.TempDir(), "keys")
 	return cfg, func() int {
-		keys, _ := worker.ListKeyTimes(previous)
+		keys, _ := keystore.ListKeyTimes(previous)
 		return len(keys)
 	}
 }

@@ -15,16 +15,16 @@ import (
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
+	"github.com/kalvane/kalcount/internal/keystore"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/status"
 	"github.com/kalvane/kalcount/internal/storage"
-	"github.com/kalvane/kalcount/internal/worker"
 )
 
 // createRoundKey stores a key whose round starts offset after now, and expires an hour later.
 func createRoundKey(t *testing.T, cfg *config.Config, offset time.Duration) {
-	keys, err := worker.OpenRoundKeys(cfg.RoundKeyDirectory)
+	keys, err := keystore.OpenRoundKeys(cfg.RoundKeyDirectory)
 	assert.RequireNoError(t, err)
 	start := time.Now().Add(offset).Unix()
 	_, err = keys.Create(node.KeyID{Times: protocol.Times{ID: protocol.RoundID(start), End: start + 60, Expiry: start + 3600}}, nil)
@@ -45,7 +45,7 @@ func TestFailedStartErasesOnlyExpiredKeys(t *testing.T) {
 		"new key directory cannot be created": func(t *testing.T, cfg *config.Config) {
 			store, err := storage.Open(cfg.StateDirectory)
 			assert.RequireNoError(t, err)
-			keys, err := worker.OpenRecordedRoundKeys(cfg.RoundKeyDirectory, filepath.Dir(cfg.Path), store, time.Now())
+			keys, err := keystore.OpenRecordedRoundKeys(cfg.RoundKeyDirectory, filepath.Dir(cfg.Path), store, time.Now())
 			assert.RequireNoError(t, err)
 			cfg.RoundKeyDirectory = filepath.Join(t.TempDir(), "link")
 			assert.RequireNoError(t, errors.Join(keys.Close(), store.Close(), os.Symlink("unmounted/keys", cfg.RoundKeyDirectory)))
@@ -118,14 +118,14 @@ func TestFailedStartErasesNoKeyThatTheOtherCollectorsFindValid(t *testing.T) {
 	}
 
 	// The raw clock now confirms the wall clock.
-	keys, err := worker.ListKeyTimes(cfg.RoundKeyDirectory)
+	keys, err := keystore.ListKeyTimes(cfg.RoundKeyDirectory)
 	assert.RequireNoError(t, err)
 	store, err := storage.Open(cfg.StateDirectory)
 	assert.RequireNoError(t, err)
 	deadlines := node.KeyDeadlines{Deadlines: []node.KeyDeadline{{Round: keys[0].ID, Expiry: keys[0].Expiry}}}
 	assert.RequireNoError(t, errors.Join(store.Write(node.KeyDeadlinesName, codec.Encode(deadlines)), store.Close()))
 	err = Run(t.Context(), cfg, options)
-	if keys, _ := worker.ListKeyTimes(cfg.RoundKeyDirectory); err == nil || len(keys) != 0 {
+	if keys, _ := keystore.ListKeyTimes(cfg.RoundKeyDirectory); err == nil || len(keys) != 0 {
 		t.Errorf("Run returns %v and leaves %d keys, expected an error and none", err, len(keys))
 	}
 }

@@ -9,8 +9,8 @@ import (
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
+	"github.com/kalvane/kalcount/internal/keystore"
 	"github.com/kalvane/kalcount/internal/node"
-	"github.com/kalvane/kalcount/internal/worker"
 )
 
 // callbackStore calls beforeWrite at the start of each write.
@@ -29,7 +29,7 @@ func TestStartThatHangsInAWriteErasesOnlyExpiredKeys(t *testing.T) {
 	createRoundKey(t, cfg, -2*time.Hour)
 	createRoundKey(t, cfg, time.Hour)
 	countKeys := func() int {
-		keys, _ := worker.ListKeyTimes(cfg.RoundKeyDirectory)
+		keys, _ := keystore.ListKeyTimes(cfg.RoundKeyDirectory)
 		return len(keys)
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)

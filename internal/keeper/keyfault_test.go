@@ -13,11 +13,11 @@ import (
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/keeper"
+	"github.com/kalvane/kalcount/internal/keystore"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
-	"github.com/kalvane/kalcount/internal/worker"
 )
 
 // failingKeys fails to create and to bind keys.
@@ -78,7 +78,7 @@ func (k unwritableKeys) BindProposal(id node.KeyID, proposal codec.Digest) error
 	keyPath := filepath.Join(directory, fmt.Sprintf("%d-%d-%d.key", int64(id.Times.ID), id.Times.End, id.Times.Expiry))
 	// A directory in its place fails the write for every user, unlike a file mode.
 	assert.RequireNoError(k.t, errors.Join(os.WriteFile(keyPath, nil, 0o600), os.Mkdir(keyPath+"."+proposal.String(), 0o700)))
-	keys, err := worker.OpenRoundKeys(directory)
+	keys, err := keystore.OpenRoundKeys(directory)
 	assert.RequireNoError(k.t, err)
 	defer keys.Close()
 	return keys.BindProposal(id, proposal)

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/keeper"
+	"github.com/kalvane/kalcount/internal/keystore"
 	"github.com/kalvane/kalcount/internal/node"
-	"github.com/kalvane/kalcount/internal/worker"
 )
 
 // A keeper may erase the escrow key of an expired round only after two to four sync timeouts. These functions apply the
@@ -24,7 +24,7 @@ func getEscrowTimeout(schedule keeper.EscrowSchedule) time.Duration {
 // the timeout that it returns. A key's mark is the time of the first start after that expiry, or until then of a recent one.
 // The other nodes show the rounds, and without them the stored schedule does.
 func (e *Eraser) expireEscrowKeys(directory string) (timeout time.Duration) {
-	files, state, err := worker.ReadEscrowFiles(directory)
+	files, state, err := keystore.ReadEscrowFiles(directory)
 	schedule := keeper.ParseEscrowSchedule(state)
 	timeout = getEscrowTimeout(schedule)
 	var answers *collectorAnswers
@@ -43,10 +43,10 @@ func (e *Eraser) expireEscrowKeys(directory string) (timeout time.Duration) {
 			isExpired = isExpired && !answers.limitTime(now).Before(expiry)
 		}
 		if !isExpired || file.MarkTime.Before(expiry) {
-			err = errors.Join(err, worker.MarkEscrowKey(directory, file.FirstRound, now))
+			err = errors.Join(err, keystore.MarkEscrowKey(directory, file.FirstRound, now))
 		} else if isMarkOld {
 			e.Logger.Warn("erasing an escrow key, because its round has expired and no start has lasted", "first_round", file.FirstRound)
-			err = errors.Join(err, worker.EraseEscrowKeyFile(directory, file.FirstRound))
+			err = errors.Join(err, keystore.EraseEscrowKeyFile(directory, file.FirstRound))
 		}
 	}
 	if err != nil {
@@ -69,10 +69,10 @@ func (e *Eraser) ClearEscrowMarks(ctx context.Context, machine *keeper.Keeper) {
 		if !machine.HasCheckedEscrowKeys() {
 			continue
 		}
-		files, _, _ := worker.ReadEscrowFiles(directory)
+		files, _, _ := keystore.ReadEscrowFiles(directory)
 		for _, file := range files {
 			if unmarked := file.FirstRound.Time(); file.MarkTime.After(unmarked) {
-				_ = worker.MarkEscrowKey(directory, file.FirstRound, unmarked) // The keeper may have erased the key meanwhile.
+				_ = keystore.MarkEscrowKey(directory, file.FirstRound, unmarked) // The keeper may have erased the key meanwhile.
 			}
 		}
 	}

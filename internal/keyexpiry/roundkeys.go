@@ -16,12 +16,12 @@ import (
 	"github.com/kalvane/kalcount/internal/control"
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/installed"
+	"github.com/kalvane/kalcount/internal/keystore"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/storage"
 	"github.com/kalvane/kalcount/internal/transport"
-	"github.com/kalvane/kalcount/internal/worker"
 	"golang.org/x/sync/singleflight"
 )
 
@@ -52,7 +52,7 @@ func (e *Eraser) EraseKeysAfterFailedStart(ctx context.Context, cause error) (er
 	var keys []protocol.Times
 	directories := e.ListKeyDirectories()
 	for _, directory := range directories {
-		listed, listErr := worker.ListKeyTimes(directory)
+		listed, listErr := keystore.ListKeyTimes(directory)
 		keys, err = append(keys, listed...), errors.Join(err, listErr)
 	}
 	now, isDue := e.confirmExpiry(ctx, keys, func(timeout time.Duration) {
@@ -62,7 +62,7 @@ func (e *Eraser) EraseKeysAfterFailedStart(ctx context.Context, cause error) (er
 		return err
 	}
 	for _, directory := range directories {
-		err = errors.Join(err, worker.EraseExpiredKeys(directory, now))
+		err = errors.Join(err, keystore.EraseExpiredKeys(directory, now))
 	}
 	if err == nil && !slices.ContainsFunc(keys, func(times protocol.Times) bool { return now.Before(times.GetExpiryTime()) }) {
 		e.removeKeyLocation()
@@ -72,7 +72,7 @@ func (e *Eraser) EraseKeysAfterFailedStart(ctx context.Context, cause error) (er
 
 // ListKeyDirectories returns round_key_directory, and then any earlier one that may still hold keys.
 func (e *Eraser) ListKeyDirectories() []string {
-	return worker.ListKeyDirectories(e.Config.RoundKeyDirectory, filepath.Dir(e.Config.Path), e.Config.StateDirectory)
+	return keystore.ListKeyDirectories(e.Config.RoundKeyDirectory, filepath.Dir(e.Config.Path), e.Config.StateDirectory)
 }
 
 // WatchStart erases the keys that expire while the start hangs, as on a stalled state directory. It does so until the
@@ -100,9 +100,9 @@ func (e *Eraser) WatchStart(ctx context.Context) (stop func()) {
 // watchExpiredKeys erases the expired round keys in directory, from startTimeout on and until ctx ends.
 func (e *Eraser) watchExpiredKeys(ctx context.Context, directory string) {
 	for delay := startTimeout; node.WaitForDelay(ctx, delay); delay = time.Second {
-		keys, _ := worker.ListKeyTimes(directory)
+		keys, _ := keystore.ListKeyTimes(directory)
 		if now, isDue := e.confirmExpiry(ctx, keys, func(time.Duration) {}); isDue && ctx.Err() == nil {
-			_ = worker.EraseExpiredKeyFiles(directory, now) // The next iteration tries again.
+			_ = keystore.EraseExpiredKeyFiles(directory, now) // The next iteration tries again.
 		}
 	}
 }
@@ -166,11 +166,11 @@ func (e *Eraser) loadDeadlines() node.KeyDeadlines {
 // removeKeyLocation keeps the next start, whose clock may be earlier, from waiting for keys that this one has erased.
 // If it fails, that start says which file to delete.
 func (e *Eraser) removeKeyLocation() {
-	if _, err := os.Stat(filepath.Join(e.Config.StateDirectory, worker.LocationFileName)); err != nil {
+	if _, err := os.Stat(filepath.Join(e.Config.StateDirectory, keystore.LocationFileName)); err != nil {
 		return
 	}
 	if store, err := storage.Open(e.Config.StateDirectory); err == nil {
-		_ = errors.Join(store.Remove(worker.LocationFileName), store.Close())
+		_ = errors.Join(store.Remove(keystore.LocationFileName), store.Close())
 	}
 }
 

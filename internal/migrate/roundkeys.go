@@ -8,11 +8,11 @@ import (
 
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/keyshare"
+	"github.com/kalvane/kalcount/internal/keystore"
 	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
-	"github.com/kalvane/kalcount/internal/worker"
 )
 
 // Releases up to v0.2.0 record neither their keys nor the directory of those. A part log alone shows no key: a node
@@ -35,15 +35,15 @@ type roundRecord struct {
 	Summary codec.Digest `cbor:"summary"`
 }
 
-// CheckRoundKeys returns worker.ErrKeysAbsent in the first start after an upgrade, if the state directory shows a round
+// CheckRoundKeys returns keystore.ErrKeysAbsent in the first start after an upgrade, if the state directory shows a round
 // that needs its key and none of keyDirectories has it.
 func CheckRoundKeys(env *node.Environment, keyDirectories []string) error {
-	if _, err := env.Store.Read(worker.LocationFileName); err == nil {
+	if _, err := env.Store.Read(keystore.LocationFileName); err == nil {
 		return nil
 	}
 	var latestKeyRound protocol.RoundID
 	for _, directory := range keyDirectories {
-		keys, _ := worker.ListKeyTimes(directory)
+		keys, _ := keystore.ListKeyTimes(directory)
 		for _, times := range keys {
 			latestKeyRound = max(latestKeyRound, times.ID)
 		}
@@ -55,7 +55,7 @@ func CheckRoundKeys(env *node.Environment, keyDirectories []string) error {
 	if err != nil || id == 0 || !slices.ContainsFunc(env.GetSettings().Measurements, isUnexpired) {
 		return err
 	}
-	return fmt.Errorf("%w: the previous release had a key for round %s, which is not in %s", worker.ErrKeysAbsent, id, keyDirectories[0])
+	return fmt.Errorf("%w: the previous release had a key for round %s, which is not in %s", keystore.ErrKeysAbsent, id, keyDirectories[0])
 }
 
 // findLegacyKeyRound returns the latest round after the given one of which, by env.Store, an earlier release has left a

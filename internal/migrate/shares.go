@@ -3,9 +3,9 @@ package migrate
 import (
 	"slices"
 
+	"github.com/kalvane/kalcount/internal/keystore"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/storage"
-	"github.com/kalvane/kalcount/internal/worker"
 )
 
 // The sizes of the payloads after a share. v0.2.0 has no epoch, and no placement up to v0.3.0 has the grants.
@@ -17,7 +17,7 @@ const (
 
 // ImportRoundKeys converts the shares, and moves the part logs beside them. It is no step of Run, because a keeper may have
 // to wait for the volume of its keys.
-func ImportRoundKeys(store node.Store, keys *worker.RoundKeys) error {
+func ImportRoundKeys(store node.Store, keys *keystore.RoundKeys) error {
 	if err := keys.ConvertTrailers(convertTrailer); err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 
+	"github.com/kalvane/kalcount/internal/keystore"
 	"github.com/kalvane/kalcount/internal/testnet/control"
 	"github.com/kalvane/kalcount/internal/testnet/nodehost"
 	"github.com/kalvane/kalcount/internal/testnet/sourcehost"
@@ -14,7 +15,7 @@ import (
 
 // RunChildAndExitIfRequested does not return in a process that the supervisor or a node has started. Call it first in main.
 func RunChildAndExitIfRequested() {
-	worker.RunAndExitIfRequested(nodehost.DeriveNoiseSeed)
+	worker.RunAndExitIfRequested(nodehost.DeriveNoiseSeed, keystore.ServeRoundKey)
 	var err error
 	switch {
 	case os.Getenv(control.NodeVariable) != "":

@@ -18,9 +18,6 @@ const layerTimeout = time.Minute
 // layerEnvironment avoids threads and collections that a process of a few milliseconds cannot use.
 var layerEnvironment = []string{"GOMAXPROCS=1", "GOGC=off"}
 
-// errWorkerFailed reports a worker that ended, or was killed at its timeout, before it had answered.
-var errWorkerFailed = errors.New("worker process ended without an answer")
-
 // layerResponse is followed on the pipe by the bytes of the vector, unless Error is set.
 type layerResponse struct {
 	_              struct{} `cbor:",toarray"`
@@ -65,7 +62,7 @@ func (m *childMasker) CreateLayer(request *mask.LayerRequest, output vector.Vect
 		return nil, fmt.Errorf("output has %d bytes, expected %d", len(output.Bytes()), request.Shape.GetByteCount())
 	}
 	encapsulations, err := m.runChild(request, output)
-	if errors.Is(err, errWorkerFailed) {
+	if errors.Is(err, ErrFailed) {
 		// A service manager signals all processes of a service at once, just when the relay needs a layer for
 		// its shutdown checkpoint.
 		encapsulations, err = m.runChild(request, output)
@@ -78,23 +75,23 @@ func (m *childMasker) CreateLayer(request *mask.LayerRequest, output vector.Vect
 }
 
 func (m *childMasker) runChild(request *mask.LayerRequest, output vector.Vector) ([]byte, error) {
-	child, err := startChild(layerArgument, layerEnvironment)
+	child, err := StartChild(layerArgument, layerEnvironment)
 	if err != nil {
 		return nil, err
 	}
-	timer := time.AfterFunc(m.timeout, child.kill)
+	timer := time.AfterFunc(m.timeout, child.Kill)
 	defer timer.Stop()
 	var response layerResponse
-	err = writeMessage(child.input, request)
+	err = WriteMessage(child.Input, request)
 	if err == nil {
-		err = readMessage(child.output, &response)
+		err = ReadMessage(child.Output, &response)
 	}
 	if err == nil && response.Error == "" {
 		// The kernel copies from the pipe into output, so this process holds no other copy.
-		_, err = io.ReadFull(child.output, output.Bytes())
+		_, err = io.ReadFull(child.Output, output.Bytes())
 	}
-	if state := child.reap(); err != nil {
-		return nil, fmt.Errorf("%w (%s, timeout %s): %w", errWorkerFailed, state, m.timeout, err)
+	if state := child.Reap(); err != nil {
+		return nil, fmt.Errorf("%w (%s, timeout %s): %w", ErrFailed, state, m.timeout, err)
 	}
 	if response.Error != "" {
 		return nil, errors.New(response.Error)
@@ -105,15 +102,15 @@ func (m *childMasker) runChild(request *mask.LayerRequest, output vector.Vector)
 // serveLayer is the child's side of runChild.
 func serveLayer(noiseSeed func(*mask.LayerRequest) [32]byte) error {
 	var request mask.LayerRequest
-	if err := readMessage(os.Stdin, &request); err != nil {
+	if err := ReadMessage(os.Stdin, &request); err != nil {
 		return err
 	}
 	output := vector.New(request.Shape)
 	encapsulations, err := mask.CreateLayer(&request, noiseSeed(&request), output)
 	if err != nil {
-		return writeMessage(os.Stdout, layerResponse{Error: err.Error()})
+		return WriteMessage(os.Stdout, layerResponse{Error: err.Error()})
 	}
-	if err := writeMessage(os.Stdout, layerResponse{Encapsulations: encapsulations}); err != nil {
+	if err := WriteMessage(os.Stdout, layerResponse{Encapsulations: encapsulations}); err != nil {
 		return err
 	}
 	_, err = os.Stdout.Write(output.Bytes())

@@ -6,28 +6,21 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/mask"
 	"github.com/kalvane/kalcount/internal/vector"
+	"github.com/kalvane/kalcount/internal/worker/workertest"
 )
-
-func checkNoChildren(t *testing.T) {
-	t.Helper()
-	if pid, err := syscall.Wait4(-1, nil, syscall.WNOHANG, nil); !errors.Is(err, syscall.ECHILD) {
-		t.Errorf("a child process remains: wait4 returned %d, %v", pid, err)
-	}
-}
 
 func TestLayerIsMasksPlusNoise(t *testing.T) {
 	request, keys := createFullRequest(t, 3)
 	output := vector.New(request.Shape)
 	encapsulations, err := newChildMasker().CreateLayer(request, output)
 	assert.RequireNoError(t, err)
-	checkNoChildren(t)
+	workertest.ExpectNoChildren(t)
 	share := vector.New(request.Shape)
 	for index, key := range keys {
 		seed, err := key.Decapsulate(encapsulations[index*mask.EncapsulationSize:][:mask.EncapsulationSize], request.Context, index)
@@ -44,7 +37,7 @@ func TestLayerIsMasksPlusNoise(t *testing.T) {
 }
 
 func TestInvalidLayerRequestsFail(t *testing.T) {
-	request := &mask.LayerRequest{RoundKeys: [][]byte{{1, 2, 3}}, Shape: smallScope.Shape}
+	request := &mask.LayerRequest{RoundKeys: [][]byte{{1, 2, 3}}, Shape: vector.Shape{CounterCount: 5, SketchWordCount: 3}}
 	output := vector.New(request.Shape)
 	output.GetCounters()[0] = 1
 	if _, err := newChildMasker().CreateLayer(request, output); err == nil || !strings.Contains(err.Error(), "keeper 0") || output.GetCounters()[0] != 0 {
@@ -53,16 +46,16 @@ func TestInvalidLayerRequestsFail(t *testing.T) {
 	if _, err := newChildMasker().CreateLayer(&mask.LayerRequest{}, output); err == nil {
 		t.Error("an output of another shape was accepted")
 	}
-	checkNoChildren(t)
+	workertest.ExpectNoChildren(t)
 }
 
 func TestHangingChildIsKilled(t *testing.T) {
 	t.Setenv(faultVariable, "hang")
 	_, err := (&childMasker{timeout: 50 * time.Millisecond}).CreateLayer(&mask.LayerRequest{}, vector.New(vector.Shape{}))
-	if !errors.Is(err, errWorkerFailed) {
-		t.Errorf("error is %v, expected errWorkerFailed", err)
+	if !errors.Is(err, ErrFailed) {
+		t.Errorf("error is %v, expected ErrFailed", err)
 	}
-	checkNoChildren(t)
+	workertest.ExpectNoChildren(t)
 }
 
 func TestTerminatedChildIsReplaced(t *testing.T) {

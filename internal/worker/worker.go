@@ -1,5 +1,5 @@
-// Package worker handles seeds, masks, noise and round keys where they can be erased, although Go's heap keeps
-// copies that a program cannot reach: in child processes of the running executable, or under package confine.
+// Package worker handles seeds, masks and noise where they can be erased, although Go's heap keeps copies that a program
+// cannot reach: in child processes of the running executable, or under package confine. Package keystore uses its children too.
 package worker
 
 import (
@@ -25,14 +25,17 @@ import (
 const (
 	argumentPrefix   = "--kalcount-worker="
 	layerArgument    = argumentPrefix + "layer/2"
-	roundKeyArgument = argumentPrefix + "round-key/7"
+	RoundKeyArgument = argumentPrefix + "round-key/7"
 )
 
 const maxMessageSize = 1 << 30
 
+// ErrFailed reports a worker that ended, or was killed at its timeout, before it had answered.
+var ErrFailed = errors.New("worker process ended without an answer")
+
 // RunAndExitIfRequested does not return if this process was started as a worker. Call it first in main or TestMain.
-// noiseSeed runs in the child that creates a layer; the product passes DrawNoiseSeed.
-func RunAndExitIfRequested(noiseSeed func(*mask.LayerRequest) [32]byte) {
+// noiseSeed runs in the child that creates a layer; the product passes DrawNoiseSeed. serveRoundKey is keystore.ServeRoundKey.
+func RunAndExitIfRequested(noiseSeed func(*mask.LayerRequest) [32]byte, serveRoundKey func() error) {
 	if len(os.Args) != 2 || !strings.HasPrefix(os.Args[1], argumentPrefix) {
 		return
 	}
@@ -41,7 +44,7 @@ func RunAndExitIfRequested(noiseSeed func(*mask.LayerRequest) [32]byte) {
 	case err != nil:
 	case os.Args[1] == layerArgument:
 		err = serveLayer(noiseSeed)
-	case os.Args[1] == roundKeyArgument:
+	case os.Args[1] == RoundKeyArgument:
 		err = serveRoundKey()
 	default:
 		err = errors.New("the parent process is from another release: restart it")
@@ -69,15 +72,15 @@ func ForbidCoreDumps() error {
 	return nil
 }
 
-// child is a running worker process with unbuffered pipes to its standard input and from its standard output.
-type child struct {
+// Child is a running worker process with unbuffered pipes to its standard input and from its standard output.
+type Child struct {
 	command *exec.Cmd
-	input   io.Writer
-	output  io.Reader
+	Input   io.Writer
+	Output  io.Reader
 }
 
-// startChild starts a worker. environment overrides inherited variables.
-func startChild(argument string, environment []string) (*child, error) {
+// StartChild starts a worker. environment overrides inherited variables.
+func StartChild(argument string, environment []string) (*Child, error) {
 	path, err := findExecutable()
 	if err != nil {
 		return nil, fmt.Errorf("start worker: %w", err)
@@ -99,23 +102,26 @@ func startChild(argument string, environment []string) (*child, error) {
 	if err != nil {
 		return nil, fmt.Errorf("start worker: %w", err)
 	}
-	return &child{command, input, output}, nil
+	return &Child{command, input, output}, nil
 }
 
-// kill sends SIGKILL. It is harmless after the process has ended.
-func (c *child) kill() { _ = c.command.Process.Kill() }
+// GetPID returns the process ID.
+func (c *Child) GetPID() int { return c.command.Process.Pid }
 
-// reap kills the process, waits until it has ended, and returns how it ended. Call it once.
-func (c *child) reap() string {
-	c.kill()
+// Kill sends SIGKILL. It is harmless after the process has ended.
+func (c *Child) Kill() { _ = c.command.Process.Kill() }
+
+// Reap kills the process, waits until it has ended, and returns how it ended. Call it once.
+func (c *Child) Reap() string {
+	c.Kill()
 	_ = c.command.Wait() // ProcessState has the same information.
 	return c.command.ProcessState.String()
 }
 
 var messageBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
-// writeMessage writes the length and encoding of message in one call.
-func writeMessage(writer io.Writer, message any) error {
+// WriteMessage writes the length and encoding of message in one call.
+func WriteMessage(writer io.Writer, message any) error {
 	buffer := messageBuffers.Get().(*bytes.Buffer)
 	defer messageBuffers.Put(buffer)
 	buffer.Reset()
@@ -126,8 +132,8 @@ func writeMessage(writer io.Writer, message any) error {
 	return err
 }
 
-// readMessage is the inverse of writeMessage. It reads no byte past the message.
-func readMessage(reader io.Reader, message any) error {
+// ReadMessage is the inverse of WriteMessage. It reads no byte past the message.
+func ReadMessage(reader io.Reader, message any) error {
 	var header [4]byte
 	if _, err := io.ReadFull(reader, header[:]); err != nil {
 		return err

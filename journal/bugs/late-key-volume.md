@@ -12,4 +12,4 @@ Found by two independent models, testing the operator's tools.
 
 **Cost.** One more state write per key. After the loss of a key volume alone, the keeper takes no part until its keys expire or its operator deletes the record. A deleted `round-keys/` in the node's directory causes no wait.
 
-**Test.** `internal/worker/location_test.go`, `TestKeeperWaitsForItsKeyVolume`.
+**Test.** `internal/keystore/location_test.go`, `TestKeeperWaitsForItsKeyVolume`.

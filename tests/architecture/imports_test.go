@@ -28,7 +28,7 @@ var layers = []layer{
 	{"evidence", "failover grant ledger register", "primitives definitions protocol"},
 	{"audit", "audit", "primitives definitions protocol evidence"},
 	{"roles", "keeper relay tally", "primitives definitions protocol evidence audit"},
-	{"system", "config storage stream/bootclock stream/runfile stream/sender system transport transport/wire worker", "primitives definitions protocol system"},
+	{"system", "config keystore storage stream/bootclock stream/runfile stream/sender system transport transport/wire worker", "primitives definitions protocol system"},
 	{"server", "httpserver transport/peerserver", "primitives definitions protocol system"},
 	{"tools", "admin backup client control difference estimate follow installed logfile migrate plan reload results status status/ledgerstatus web", "primitives definitions protocol evidence system tools"},
 	{"programs", "cmd/kalcount commandline daemon keyexpiry relay/eventsocket", "primitives definitions protocol evidence audit roles system server tools programs"},

@@ -12,6 +12,7 @@ import (
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/backup"
 	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/keystore"
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/protocol"
@@ -48,7 +49,7 @@ const (
 )
 
 func TestMain(m *testing.M) {
-	worker.RunAndExitIfRequested(worker.DrawNoiseSeed)
+	worker.RunAndExitIfRequested(worker.DrawNoiseSeed, keystore.ServeRoundKey)
 	os.Exit(m.Run())
 }
 

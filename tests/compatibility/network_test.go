@@ -12,6 +12,7 @@ import (
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/installed"
 	"github.com/kalvane/kalcount/internal/keeper"
+	"github.com/kalvane/kalcount/internal/keystore"
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/migrate"
 	"github.com/kalvane/kalcount/internal/network"
@@ -92,7 +93,7 @@ func openNetwork(t *testing.T, directory string, offset int64) *testNetwork {
 		case config.Tally:
 			machine = tally.New(env)
 		case config.Keeper:
-			keys, err := worker.OpenRoundKeys(cfg.RoundKeyDirectory)
+			keys, err := keystore.OpenRoundKeys(cfg.RoundKeyDirectory)
 			assert.RequireNoError(t, err)
 			assert.RequireNoError(t, migrate.ImportRoundKeys(env.Store, keys))
 			machine, n.closers = keeper.New(env, keys), append(n.closers, keys.Close)

@@ -1,4 +1,4 @@
-package worker
+package keystore
 
 import (
 	"bytes"
@@ -20,6 +20,7 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/storage"
 	"github.com/kalvane/kalcount/internal/vector"
+	"github.com/kalvane/kalcount/internal/worker/workertest"
 )
 
 func listEnrollments(parts []mask.Part) (digests []codec.Digest) {
@@ -101,7 +102,7 @@ func TestKeysSurviveRestart(t *testing.T) {
 		t.Errorf("second OpenRoundKeys returned %v, expected ErrLocked", err)
 	}
 	assert.RequireNoError(t, keys.Close())
-	checkNoChildren(t)
+	workertest.ExpectNoChildren(t)
 	if _, err := keys.List(); !errors.Is(err, fs.ErrClosed) {
 		t.Errorf("List after Close returned %v", err)
 	}
@@ -151,7 +152,7 @@ func TestEraseDuringAddsOverwritesFileAndEndsWorker(t *testing.T) {
 		t.Errorf("wait4 for the key's worker returned %v, expected ECHILD", err)
 	}
 	finished.Wait()
-	checkNoChildren(t)
+	workertest.ExpectNoChildren(t)
 	checkListed(t, keys)
 	assert.RequireNoError(t, keys.Erase(testKeyID))
 	if content, err := os.ReadFile(link); err != nil || !bytes.Equal(content, make([]byte, publicRecordSize+secretRecordSize)) {
@@ -180,7 +181,7 @@ func TestListErasesCorruptKeys(t *testing.T) {
 				t.Errorf("Add returned %v, expected ErrRoundKeyLost", err)
 			}
 			checkListed(t, keys)
-			checkNoChildren(t)
+			workertest.ExpectNoChildren(t)
 		})
 	}
 }
@@ -191,14 +192,14 @@ func TestRenamingDoesNotExtendExpiry(t *testing.T) {
 	laterID.Times.Expiry++
 	assert.RequireNoError(t, os.Rename(keys.getKeyPath(testKeyID), keys.getKeyPath(laterID)))
 	checkListed(t, keys)
-	checkNoChildren(t)
+	workertest.ExpectNoChildren(t)
 }
 
 func TestDeletedDirectoryLosesKey(t *testing.T) {
 	keys, _ := createKey(t)
 	assert.RequireNoError(t, os.RemoveAll(keys.path))
 	checkListed(t, keys)
-	checkNoChildren(t)
+	workertest.ExpectNoChildren(t)
 }
 
 func FuzzLoadKey(f *testing.F) {

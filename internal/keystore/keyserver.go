@@ -1,4 +1,4 @@
-package worker
+package keystore
 
 import (
 	"errors"
@@ -13,6 +13,7 @@ import (
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/keyshare"
 	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/worker"
 )
 
 // keyServer is the child's side of keyWorker.
@@ -21,15 +22,15 @@ type keyServer struct {
 	holder keyshare.Holder
 }
 
-// serveRoundKey returns when the parent's end of the pipe closes. The process also ends with its lease.
-func serveRoundKey() error {
+// ServeRoundKey returns when the parent's end of the pipe closes. The process also ends with its lease.
+func ServeRoundKey() error {
 	// A terminal or service manager signals the whole process group. The parent decides when this process ends.
 	signal.Ignore(syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP)
 	var server keyServer
-	if err := readMessage(os.Stdin, &server.startRequest); err != nil {
+	if err := worker.ReadMessage(os.Stdin, &server.startRequest); err != nil {
 		return err
 	}
-	if err := writeMessage(os.Stdout, keyResponse{Failure: newFailure(server.loadFile())}); err != nil {
+	if err := worker.WriteMessage(os.Stdout, keyResponse{Failure: newFailure(server.loadFile())}); err != nil {
 		return err
 	}
 	var idleLease lease
@@ -38,7 +39,7 @@ func serveRoundKey() error {
 	var lastEnrollments []codec.Digest
 	for {
 		var request keyRequest
-		if err := readMessage(os.Stdin, &request); errors.Is(err, io.EOF) {
+		if err := worker.ReadMessage(os.Stdin, &request); errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
 			return err
@@ -54,7 +55,7 @@ func serveRoundKey() error {
 			response.Failure = newFailure(server.handle(&request, &response))
 			writeMutex.Lock()
 			defer writeMutex.Unlock()
-			_ = writeMessage(os.Stdout, &response) // If the parent has exited, the read loop ends the process.
+			_ = worker.WriteMessage(os.Stdout, &response) // If the parent has exited, the read loop ends the process.
 		}()
 	}
 }

@@ -1,4 +1,4 @@
-package worker
+package keystore
 
 import (
 	"bytes"
@@ -11,6 +11,7 @@ import (
 
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/worker"
 )
 
 func TestDirectoryNameNeedNotBeUTF8(t *testing.T) {
@@ -88,18 +89,18 @@ func TestWorkerWithBlockedRequestAnswersPings(t *testing.T) {
 	_, err := keys.GetRecipient(testKeyID)
 	// The worker blocks when it opens the key file, until this process opens it too.
 	assert.RequireNoError(t, errors.Join(err, syscall.Mkfifo(keys.getKeyPath(testKeyID), 0o600)))
-	worker, result := keys.workers[testKeyID], make(chan error, 1)
+	w, result := keys.workers[testKeyID], make(chan error, 1)
 	go func() {
-		_, err := worker.call(keyRequest{Operation: operationCreate})
+		_, err := w.call(keyRequest{Operation: operationCreate})
 		result <- err
 	}()
-	for worker.responseCount.Load() <= 2*initialMissedPingLimit && worker.isRunning() {
+	for w.responseCount.Load() <= 2*initialMissedPingLimit && w.isRunning() {
 		time.Sleep(pingInterval)
 	}
 	reader, err := os.OpenFile(keys.getKeyPath(testKeyID), os.O_RDONLY|syscall.O_NONBLOCK, 0)
 	assert.RequireNoError(t, err)
 	defer reader.Close()
-	if err := <-result; errors.Is(err, errWorkerFailed) {
+	if err := <-result; errors.Is(err, worker.ErrFailed) {
 		t.Errorf("the call returns %v, expected the worker's own answer", err)
 	}
 }

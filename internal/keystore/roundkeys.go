@@ -1,4 +1,4 @@
-package worker
+package keystore
 
 import (
 	"cmp"
@@ -15,6 +15,7 @@ import (
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/storage"
+	"github.com/kalvane/kalcount/internal/worker"
 )
 
 // RoundKeys keeps each round key or share in one file and one worker process. It implements node.RoundKeys.
@@ -41,7 +42,7 @@ type RoundKeys struct {
 var _ node.RoundKeys = (*RoundKeys)(nil)
 
 // OpenRoundKeys locks a directory of round keys, which it creates if necessary. The executable must call
-// RunAndExitIfRequested.
+// worker.RunAndExitIfRequested.
 func OpenRoundKeys(directory string) (*RoundKeys, error) {
 	// OpenForLogs syncs the directory: the previous process may have crashed before it synced a creation or an erasure.
 	store, err := storage.OpenForLogs(directory)
@@ -141,11 +142,11 @@ func (k *RoundKeys) verifyKey(id node.KeyID) (info node.RoundKeyInfo, err error)
 // storeKey has the worker write the key file. It holds the mutex, so that no file appears after an erasure.
 func (k *RoundKeys) storeKey(id node.KeyID, request keyRequest) (response keyResponse, err error) {
 	err = k.withLock(func() error {
-		worker, err := k.ensureWorker(id, request.Operation != operationCombine && request.Operation != operationRefresh)
+		w, err := k.ensureWorker(id, request.Operation != operationCombine && request.Operation != operationRefresh)
 		if err != nil {
 			return err
 		}
-		if response, err = worker.call(request); err != nil {
+		if response, err = w.call(request); err != nil {
 			// The next worker loads what the file really holds.
 			k.stopWorker(id)
 			return err
@@ -188,7 +189,7 @@ func (k *RoundKeys) CombineShares(info node.RoundKeyInfo, sealed [][]byte) error
 func (k *RoundKeys) RefreshShare(info node.RoundKeyInfo) error {
 	request := keyRequest{Operation: operationRefresh, PublicKey: info.PublicKey, Placement: info.Placement, Epoch: info.Epoch, Grants: info.Grants}
 	_, err := k.storeKey(info.KeyID, request)
-	if errors.Is(err, errWorkerFailed) {
+	if errors.Is(err, worker.ErrFailed) {
 		_, err = k.storeKey(info.KeyID, request)
 	}
 	return err
@@ -212,8 +213,8 @@ func (k *RoundKeys) Unload(id node.KeyID) {
 }
 
 func (k *RoundKeys) eraseKey(id node.KeyID) error {
-	if worker := k.workers[id]; worker != nil {
-		worker.child.kill() // The kernel tears the process down while the disk syncs.
+	if w := k.workers[id]; w != nil {
+		w.child.Kill() // The kernel tears the process down while the disk syncs.
 	}
 	defer k.stopWorker(id)
 	if err := errors.Join(k.recordKeys(&id), eraseKeyFile(k.directory, formatKeyFileName(id)), syncRoot(k.directory)); err != nil {
@@ -224,9 +225,9 @@ func (k *RoundKeys) eraseKey(id node.KeyID) error {
 
 // stopWorker returns once the worker of a key, if there is one, has been reaped.
 func (k *RoundKeys) stopWorker(id node.KeyID) {
-	if worker := k.workers[id]; worker != nil {
-		worker.child.kill()
-		<-worker.reaped
+	if w := k.workers[id]; w != nil {
+		w.child.Kill()
+		<-w.reaped
 		delete(k.workers, id)
 	}
 }
@@ -242,25 +243,25 @@ func (k *RoundKeys) ensureWorker(id node.KeyID, allowsEmpty bool) (*keyWorker, e
 	if err := k.checkPath(); err != nil {
 		return nil, err
 	}
-	worker, err := startKeyWorker(startRequest{ID: id, Path: []byte(k.getKeyPath(id)), AllowsEmpty: allowsEmpty, LeaseDuration: k.leaseDuration}, missedPingLimit)
+	w, err := startKeyWorker(startRequest{ID: id, Path: []byte(k.getKeyPath(id)), AllowsEmpty: allowsEmpty, LeaseDuration: k.leaseDuration}, missedPingLimit)
 	if err == nil {
-		k.workers[id] = worker
+		k.workers[id] = w
 	}
-	return worker, err
+	return w, err
 }
 
 // callWorker tries a second worker if the first one ends. If Erase ended it, the error wraps node.ErrRoundKeyLost.
 func (k *RoundKeys) callWorker(id node.KeyID, request keyRequest) (response keyResponse, err error) {
 	for range 2 {
-		var worker *keyWorker
+		var w *keyWorker
 		err = k.withLock(func() (err error) {
-			worker, err = k.ensureWorker(id, request.Operation == operationGetRecipient)
+			w, err = k.ensureWorker(id, request.Operation == operationGetRecipient)
 			return err
 		})
 		if err == nil {
-			response, err = worker.call(request)
+			response, err = w.call(request)
 		}
-		if !errors.Is(err, errWorkerFailed) {
+		if !errors.Is(err, worker.ErrFailed) {
 			break
 		}
 	}

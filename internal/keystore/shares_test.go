@@ -1,4 +1,4 @@
-package worker
+package keystore
 
 import (
 	"bytes"
@@ -11,6 +11,7 @@ import (
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/worker/workertest"
 )
 
 func createShare(t *testing.T) (*RoundKeys, node.RoundKeyInfo) {
@@ -66,7 +67,7 @@ func TestRecipientLeavesNoFileAndEndsWithErase(t *testing.T) {
 		t.Errorf("Stat of the key file returned %v, expected no file", err)
 	}
 	assert.RequireNoError(t, receiver.Erase(testKeyID))
-	checkNoChildren(t)
+	workertest.ExpectNoChildren(t)
 	if err := receiver.CombineShares(info, [][]byte{sealed}); !errors.Is(err, node.ErrRoundKeyLost) {
 		t.Errorf("CombineShares after Erase returned %v, expected ErrRoundKeyLost", err)
 	}

@@ -1,4 +1,4 @@
-package worker
+package keystore
 
 import (
 	"sync"
@@ -13,10 +13,10 @@ func (k *RoundKeys) RenewLeases(firstRound protocol.RoundID, duration time.Durat
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	k.leaseDuration = duration
-	for id, worker := range k.workers {
-		if id.Times.ID >= firstRound && worker.isRunning() {
+	for id, w := range k.workers {
+		if id.Times.ID >= firstRound && w.isRunning() {
 			// The write blocks once the pipe of a stopped worker is full.
-			go worker.sendRequest(keyRequest{Operation: operationPing, LeaseDuration: duration})
+			go w.sendRequest(keyRequest{Operation: operationPing, LeaseDuration: duration})
 		}
 	}
 }

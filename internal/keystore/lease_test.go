@@ -1,4 +1,4 @@
-package worker
+package keystore
 
 import (
 	"errors"
@@ -18,10 +18,10 @@ func buildKeyID(roundIndex int) node.KeyID {
 	return node.KeyID{Times: protocol.Times{ID: testKeyID.Times.ID + protocol.RoundID(roundIndex), End: testKeyID.Times.End, Expiry: testKeyID.Times.Expiry}}
 }
 
-func waitForExit(t *testing.T, worker *keyWorker) {
+func waitForExit(t *testing.T, w *keyWorker) {
 	t.Helper()
 	select {
-	case <-worker.reaped:
+	case <-w.reaped:
 	case <-time.After(time.Minute):
 		t.Fatal("the worker outlives its lease")
 	}

@@ -1,4 +1,4 @@
-package worker
+package keystore
 
 import (
 	"github.com/kalvane/kalcount/internal/codec"

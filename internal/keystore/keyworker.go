@@ -1,4 +1,4 @@
-package worker
+package keystore
 
 import (
 	"errors"
@@ -15,6 +15,7 @@ import (
 	"github.com/kalvane/kalcount/internal/mask"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/worker"
 )
 
 const (
@@ -126,7 +127,7 @@ func (f *failure) Is(target error) bool {
 
 // keyWorker is the parent's handle of the process that holds one round key.
 type keyWorker struct {
-	child *child
+	child *worker.Child
 	// reaped is closed once the process has been reaped. exitState is set before.
 	reaped    chan struct{}
 	exitState string
@@ -147,24 +148,24 @@ type keyWorker struct {
 
 // startKeyWorker returns once a new process has loaded the key file.
 func startKeyWorker(request startRequest, missedPingLimit int) (*keyWorker, error) {
-	child, err := startChild(roundKeyArgument, keyWorkerEnvironment)
+	child, err := worker.StartChild(worker.RoundKeyArgument, keyWorkerEnvironment)
 	if err != nil {
 		return nil, err
 	}
-	timer := time.AfterFunc(keyWorkerStartTimeout, child.kill)
+	timer := time.AfterFunc(keyWorkerStartTimeout, child.Kill)
 	defer timer.Stop()
 	var response keyResponse
-	err = writeMessage(child.input, request)
+	err = worker.WriteMessage(child.Input, request)
 	if err == nil {
-		err = readMessage(child.output, &response)
+		err = worker.ReadMessage(child.Output, &response)
 	}
 	if err == nil && response.Failure == nil {
-		worker := &keyWorker{child: child, reaped: make(chan struct{}), pending: map[uint64]chan *keyResponse{}, missedPingLimit: missedPingLimit}
-		go worker.readResponses()
-		return worker, nil
+		w := &keyWorker{child: child, reaped: make(chan struct{}), pending: map[uint64]chan *keyResponse{}, missedPingLimit: missedPingLimit}
+		go w.readResponses()
+		return w, nil
 	}
-	if state := child.reap(); err != nil {
-		return nil, fmt.Errorf("%w (%s): %w", errWorkerFailed, state, err)
+	if state := child.Reap(); err != nil {
+		return nil, fmt.Errorf("%w (%s): %w", worker.ErrFailed, state, err)
 	}
 	return nil, fmt.Errorf("load %s: %w", request.Path, response.Failure)
 }
@@ -172,8 +173,8 @@ func startKeyWorker(request startRequest, missedPingLimit int) (*keyWorker, erro
 func (w *keyWorker) readResponses() {
 	for {
 		response := new(keyResponse)
-		if readMessage(w.child.output, response) != nil {
-			w.exitState = w.child.reap()
+		if worker.ReadMessage(w.child.Output, response) != nil {
+			w.exitState = w.child.Reap()
 			close(w.reaped)
 			return
 		}
@@ -187,9 +188,9 @@ func (w *keyWorker) readResponses() {
 	}
 }
 
-// call sends request and waits for the response. After errWorkerFailed the process has been reaped.
+// call sends request and waits for the response. After worker.ErrFailed the process has been reaped.
 func (w *keyWorker) call(request keyRequest) (keyResponse, error) {
-	timer := time.AfterFunc(keyWorkerCallTimeout, w.child.kill)
+	timer := time.AfterFunc(keyWorkerCallTimeout, w.child.Kill)
 	defer timer.Stop()
 	receiver := make(chan *keyResponse, 1)
 	w.mutex.Lock()
@@ -210,7 +211,7 @@ func (w *keyWorker) call(request keyRequest) (keyResponse, error) {
 			}
 			return *response, nil
 		case <-w.reaped:
-			return keyResponse{}, fmt.Errorf("%w (%s)", errWorkerFailed, w.exitState)
+			return keyResponse{}, fmt.Errorf("%w (%s)", worker.ErrFailed, w.exitState)
 		case <-ticker.C:
 		}
 		if count := w.responseCount.Load(); count != responseCount {
@@ -221,7 +222,7 @@ func (w *keyWorker) call(request keyRequest) (keyResponse, error) {
 			go w.sendRequest(keyRequest{Operation: operationPing})
 		case w.missedPingLimit:
 			w.isUnresponsive.Store(true)
-			w.child.kill()
+			w.child.Kill()
 		}
 	}
 }
@@ -235,8 +236,8 @@ func (w *keyWorker) sendRequest(request keyRequest) {
 			request.JoinedEnrollments, w.lastEnrollments = codec.JoinDigests(request.enrollments), slices.Clone(request.enrollments)
 		}
 	}
-	if writeMessage(w.child.input, &request) != nil {
-		w.child.kill()
+	if worker.WriteMessage(w.child.Input, &request) != nil {
+		w.child.Kill()
 	}
 }
 
