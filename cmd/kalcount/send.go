@@ -145,8 +145,9 @@ func (s *eventSender) parseArguments(command *cobra.Command, paths []string) err
 	for index, eventType := range s.eventTypes {
 		s.eventTypes[index] = strings.TrimSpace(eventType)
 	}
+	hasInvalidPath := len(paths) == 1 && (s.commandLine != nil || paths[0] == "")
 	switch {
-	case len(paths) > 1 || len(paths) == 1 && (s.commandLine != nil || paths[0] == ""):
+	case len(paths) > 1 || hasInvalidPath:
 		return fmt.Errorf("got the paths %q, expected one FILE or a COMMAND after --", paths)
 	case command.ArgsLenAtDash() >= 0 && s.commandLine == nil:
 		return errors.New("expected a COMMAND after --")

@@ -29,7 +29,9 @@ func (s *eventSender) openSource(pipe *daemonPipe) (err error) {
 // forwardPipe is the producer for the daemon that writes to standard input.
 func (s *eventSender) forwardPipe(ctx context.Context) error {
 	input, isFile := s.stdin.(*os.File)
-	if info, err := input.Stat(); !isFile || err != nil || info.Mode()&(os.ModeNamedPipe|os.ModeSocket) == 0 && !isTerminal(input) {
+	info, err := input.Stat()
+	isStream := isFile && err == nil && (info.Mode()&(os.ModeNamedPipe|os.ModeSocket) != 0 || isTerminal(input))
+	if !isStream {
 		return errors.New("--continuous needs a pipe or a COMMAND, not a regular file or a device: use --follow for a log")
 	}
 	stopping, interrupted, release := watchSignals(ctx)
@@ -48,7 +50,7 @@ func (s *eventSender) forwardPipe(ctx context.Context) error {
 			fmt.Fprintf(s.stderr, "%s: waiting for the daemon to stop; Ctrl-C gives up the current round\n", s.inputName)
 		}
 	})()
-	err := pipe.sendEvents(reading)
+	err = pipe.sendEvents(reading)
 	stopReading(nil)
 	if err != nil {
 		return s.abortRun(pipe.source, err)

@@ -186,7 +186,8 @@ func (r *Recorder) stepRecording(state *recording, alarm *node.Alarm) bool {
 	}
 	// The tally's nodes copy each other's shares while the reports arrive, so that the audit survives the loss of one.
 	copiesShares := r.isTally(state.round) && state.round.TallyNodeCount > 1 && alarm.PollDeadline(entry.Times.GetEndTime())
-	if (entry.IsPublished() || copiesShares) && !state.isAttempting && pollUptime(state.nextAttempt) {
+	needsShares := entry.IsPublished() || copiesShares
+	if needsShares && !state.isAttempting && pollUptime(state.nextAttempt) {
 		state.isAttempting = true
 		r.env.Go(func() { r.runAttempt(state, entry) })
 	}

@@ -38,10 +38,12 @@ type FollowRoster struct {
 func (f *FollowRoster) resolve() (key string, err error) {
 	errMissing := errors.New("is missing")
 	f.PollInterval.Duration = cmp.Or(f.PollInterval.Duration, defaultFollowInterval)
-	switch parsed, err := url.Parse(f.Source); {
+	parsed, err := url.Parse(f.Source)
+	isHTTP := err == nil && (parsed.Scheme == "http" || parsed.Scheme == "https") && parsed.Host != ""
+	switch {
 	case f.Source == "":
 		return "source", errMissing
-	case f.HasURL() && (err != nil || parsed.Scheme != "http" && parsed.Scheme != "https" || parsed.Host == ""):
+	case f.HasURL() && !isHTTP:
 		return "source", errors.New("is neither a path nor an http or https URL")
 	case f.PublicKey == identity.PublicKey{}:
 		return "public_key", errMissing

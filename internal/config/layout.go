@@ -17,7 +17,8 @@ func (c *Config) checkLayout() (key string, err error) {
 	}
 	for _, directory := range paths[:3] {
 		for _, other := range paths {
-			if other.key != directory.key && other.path != "" && directory.path != "" && IsInside(other.path, directory.path) {
+			areBothSet := other.path != "" && directory.path != ""
+			if other.key != directory.key && areBothSet && IsInside(other.path, directory.path) {
 				return other.key, fmt.Errorf("%s must be outside %s %s", other.path, directory.key, directory.path)
 			}
 		}

@@ -208,10 +208,11 @@ func ValidateNewAddresses(addresses ...string) error {
 		}
 		host, port, _ := net.SplitHostPort(address)
 		ip, ipErr := netip.ParseAddr(host)
+		isWildcard := ipErr == nil && (ip.Unmap().WithZone("").IsUnspecified() || ip.IsMulticast())
 		switch {
 		case strings.Trim(port, "0") == "":
 			return fmt.Errorf("address %.80q has port 0, expected 1 to 65535", address)
-		case host == "" || ipErr == nil && (ip.Unmap().WithZone("").IsUnspecified() || ip.IsMulticast()):
+		case host == "" || isWildcard:
 			return fmt.Errorf("address %.80q names no host, expected one at which other nodes reach this one: give a wildcard to --listen", address)
 		case !addressPattern.MatchString(address) || ipErr != nil && strings.ContainsAny(host, ":%"):
 			return fmt.Errorf("address %+.80q is invalid, expected an IP address or a DNS name in ASCII, and a port", address)

@@ -166,7 +166,8 @@ func (t *Tracker) AcceptHeartbeat(c *Connection, h Heartbeat) (isAdded bool) {
 	}
 	for _, round := range t.rounds {
 		source := round.Sources[h.Source]
-		if source == nil || source.isComplete() || !c.follows(h, source.Cursor) || source.hasPassed(h) {
+		isOpen := source != nil && !source.isComplete()
+		if !isOpen || !c.follows(h, source.Cursor) || source.hasPassed(h) {
 			continue
 		}
 		if h.Sequence > 0 && round != c.staged {

@@ -31,7 +31,8 @@ func (e *Eraser) expireEscrowKeys(directory string) (timeout time.Duration) {
 	for _, file := range files {
 		now, expiry := time.Now(), schedule.PredictExpiry(file.FirstRound)
 		isMarked, isMarkOld := file.MarkTime.After(file.FirstRound.Time()), now.Sub(file.MarkTime).Abs() >= timeout
-		if now.Before(file.FirstRound.Time()) || isMarked && !isMarkOld && now.Before(expiry) {
+		awaitsTimeout := isMarked && !isMarkOld && now.Before(expiry)
+		if now.Before(file.FirstRound.Time()) || awaitsTimeout {
 			continue
 		}
 		if isMarked && answers == nil {

@@ -60,7 +60,9 @@ func (m *Measurement) ListDetachedTables(roles roster.RoleSet) (tables []*Table)
 	isListed := map[codec.Digest]bool{}
 	addTables := func(role roster.Role, groupings []Grouping) {
 		for _, grouping := range groupings {
-			if table := grouping.Table; roles.Has(role) && table != nil && table.IsDetached() && !isListed[table.Digest] {
+			table := grouping.Table
+			isDetached := table != nil && table.IsDetached()
+			if roles.Has(role) && isDetached && !isListed[table.Digest] {
 				isListed[table.Digest] = true
 				tables = append(tables, table)
 			}

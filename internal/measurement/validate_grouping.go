@@ -12,7 +12,8 @@ import (
 var suffixPattern = regexp.MustCompile(`^[a-z0-9_-]+(\.[a-z0-9_-]+)*$`)
 
 func (g *Grouping) isZero() bool {
-	return g.GroupBy == "" && g.Match == MatchExact && g.Table == nil && len(g.Classes)+len(g.Edges) == 0 && g.Values.isEmpty()
+	hasNoBins := g.Table == nil && len(g.Classes)+len(g.Edges) == 0 && g.Values.isEmpty()
+	return g.GroupBy == "" && g.Match == MatchExact && hasNoBins
 }
 
 // validate checks a grouping whose field has the key fieldKey in the file.

@@ -43,7 +43,8 @@ func ParseInteger[Text string | []byte](text Text) (value int64, ok bool) {
 	if len(text) > 1 && text[0] == '-' && text[1] != '0' {
 		sign, text = -1, text[1:]
 	}
-	if len(text) == 0 || len(text) > 18 || (text[0] == '0' && len(text) > 1) {
+	hasLeadingZero := len(text) > 1 && text[0] == '0'
+	if len(text) == 0 || len(text) > 18 || hasLeadingZero {
 		return 0, false
 	}
 	for index := range len(text) {

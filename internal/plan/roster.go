@@ -16,7 +16,8 @@ func BuildRoster(relayCount int, roles []roster.Role, roleCounts map[string]int)
 		return nil, fmt.Errorf("--relays is %d, expected 1 to %d", relayCount, roster.MaxRelayCount)
 	}
 	for _, name := range slices.Sorted(maps.Keys(roleCounts)) {
-		if name == "" || !slices.Contains(roles, roster.Role(name)) || roleCounts[name] < 0 || roleCounts[name] > relayCount {
+		isKnownRole := name != "" && slices.Contains(roles, roster.Role(name))
+		if !isKnownRole || roleCounts[name] < 0 || roleCounts[name] > relayCount {
 			return nil, fmt.Errorf("--role is %s=%d, expected a role that the measurement names and at most %d relays", name, roleCounts[name], relayCount)
 		}
 	}

@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"cmp"
+
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/keyshare"
 )
@@ -40,7 +42,10 @@ func (s *EscrowKeySet) FindKey(id RoundID) (found *EscrowKey) {
 
 // IsLaterThan reports whether s, which may be nil, is a later set of its slot than other, which may be nil too.
 func (s *EscrowKeySet) IsLaterThan(other *EscrowKeySet) bool {
-	return s != nil && (other == nil || s.Incarnation > other.Incarnation || s.Incarnation == other.Incarnation && s.Version > other.Version)
+	if s == nil || other == nil {
+		return s != nil
+	}
+	return cmp.Or(cmp.Compare(s.Incarnation, other.Incarnation), cmp.Compare(s.Version, other.Version)) > 0
 }
 
 // ComputeDigest returns zero for a nil set.

@@ -72,11 +72,12 @@ func (o Inventory) LacksRoster(other Inventory) bool {
 // Lacks reports whether the holder of other has evidence that the holder of o would adopt.
 func (o Inventory) Lacks(other Inventory, scope Scope) bool {
 	lacksPendingSets := other.PendingSets != 0 && other.PendingSets != o.PendingSets && other.Descriptor == o.Descriptor
+	lacksObservations := other.Observations != 0 && other.Observations != o.Observations
 	switch {
 	case o.HasResult():
 		lacksReceipts := other.Receipts&^o.Receipts != 0 && !scope.IsMajority(o.Receipts)
 		return other.Summary == o.Summary && lacksReceipts || lacksPendingSets
-	case other.HasResult() || other.Aborts&^o.Aborts != 0 || other.Observations != 0 && other.Observations != o.Observations:
+	case other.HasResult() || other.Aborts&^o.Aborts != 0 || lacksObservations:
 		return true
 	case scope.IsMajority(o.Aborts) || scope.IsMajority(other.Aborts):
 		return false

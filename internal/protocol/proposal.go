@@ -95,7 +95,8 @@ func (r *Round) VerifyProposal(proposal *Proposal) (codec.Digest, error) {
 	}
 	previousIndex := -1
 	for _, index := range proposal.Disputed {
-		if !r.AllowsDisputes() || index <= previousIndex || index >= len(proposal.Inclusions) || proposal.Inclusions[index] != Included {
+		isInRange := index > previousIndex && index < len(proposal.Inclusions)
+		if !r.AllowsDisputes() || !isInRange || proposal.Inclusions[index] != Included {
 			return codec.Digest{}, fmt.Errorf("proposal disputes relay %d, expected ascending indexes of included relays, and format 3 or later", index)
 		}
 		previousIndex = index

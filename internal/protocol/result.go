@@ -106,7 +106,8 @@ func VerifyResult(generations network.Generations, data []byte) (*Round, *Result
 
 func (r *Round) verifySignedParts(result *Result) error {
 	keeperCount := len(r.Network.Keepers)
-	if result.Roster == nil || result.Proposal == nil || len(result.Votes) != keeperCount || len(result.Releases) != keeperCount {
+	hasEveryKeeper := len(result.Votes) == keeperCount && len(result.Releases) == keeperCount
+	if result.Roster == nil || result.Proposal == nil || !hasEveryKeeper {
 		return fmt.Errorf("result needs a roster, a proposal, and a vote and a release of each of %d keepers", keeperCount)
 	}
 	if result.Roster.ComputeDigest() != r.Roster {

@@ -66,7 +66,8 @@ func (s *Statistic) listRecent(yield func(*Statistic) bool) {
 		if other != nil && s.Kind == KindQuantile {
 			other = other.Quantiles
 		}
-		if other != nil && other.Kind == s.Kind && !other.IsImplausible && !s.IsImplausible && !yield(other) {
+		isComparable := other != nil && other.Kind == s.Kind && !other.IsImplausible
+		if isComparable && !s.IsImplausible && !yield(other) {
 			return
 		}
 	}

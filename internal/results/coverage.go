@@ -54,8 +54,11 @@ func (v *View) FormatCoverage(role roster.Role) string {
 		return "no " + privacy.FormatGroup(role)
 	}
 	// Format 1 has no squares, but a roster without weights gives each relay the weight 1.
-	if v.Totals.All.ListedWeight == uint64(v.Totals.RelayCount) && !v.Round.IsCurrentVersion() ||
-		v.Round.IsCurrentVersion() && coverage.UnlistedWeight == 0 && !estimate.HasWeights(estimate.SplitCoverage(coverage)) {
+	isUnweighted := v.Totals.All.ListedWeight == uint64(v.Totals.RelayCount)
+	if v.Round.IsCurrentVersion() {
+		isUnweighted = coverage.UnlistedWeight == 0 && !estimate.HasWeights(estimate.SplitCoverage(coverage))
+	}
+	if isUnweighted {
 		unit = "relays"
 	}
 	return FormatPercent(v.ComputeCoverage(role)) + " of " + cmp.Or(string(role), "all") + " " + unit

@@ -21,7 +21,8 @@ func (v *View) newRatio(ratio *measurement.Ratio) *Statistic {
 	}
 	s := v.newStatistic(ratio.Name, KindRatio, role, ratio.Presentation)
 	s.Ratio = ratio
-	if s.Unit == "" && s.Scale == 1 && numerator.Unit == unitBytes && denominator.Unit != unitBytes {
+	dividesBytes := numerator.Unit == unitBytes && denominator.Unit != unitBytes
+	if s.Unit == "" && s.Scale == 1 && dividesBytes {
 		s.Unit = unitBytes
 	}
 	s.Scale *= numerator.Scale / denominator.Scale

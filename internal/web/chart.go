@@ -125,7 +125,9 @@ func newChart(title string, t *trend) *chart {
 			c.Changes = append(c.Changes, x)
 		}
 		previous = p
-		if next := index + 1; next == len(t.points) || t.points[next].definition != p.definition || p.isBound() || t.points[next].isBound() {
+		next := index + 1
+		continuesRun := next < len(t.points) && t.points[next].definition == p.definition && !t.points[next].isBound()
+		if p.isBound() || !continuesRun {
 			c.addRun(yAxis, runStart, t.points[runStart:next], len(t.points) <= maxMarkerCount)
 			runStart = next
 		}

@@ -161,8 +161,9 @@ func formatBinDefinition(statistic *results.Statistic, binIndex, maxMemberCount 
 	} else if statistic.Kind == results.KindCounter && statistic.CountBins() == statistic.Counter.Grouping.GetBinCount() {
 		g = &statistic.Counter.Grouping
 	}
+	hasNamedBins := g != nil && g.GroupBy != "" && len(g.Edges) == 0
 	switch {
-	case g == nil || binIndex < 0 || g.GroupBy == "" || len(g.Edges) > 0:
+	case !hasNamedBins || binIndex < 0:
 		return ""
 	case binIndex < len(g.Classes) && g.Table == nil:
 		return formatClassDefinition(g, binIndex, maxMemberCount)

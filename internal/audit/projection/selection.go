@@ -147,7 +147,8 @@ func computeSigma(m *measurement.Measurement, index int, largestShare float64, n
 // Validate is the check that needs no roster: s has the layout of m, and WriteNoise accepts its targets.
 func (s Selection) Validate(m *measurement.Measurement) error {
 	isTooLarge := func(sigma uint64) bool { return sigma > maxSigma }
-	if m.Audit == nil || len(s.Sigmas) != len(m.Statistics) || len(s.Distincts) != len(m.Distincts) || slices.ContainsFunc(s.Sigmas, isTooLarge) {
+	hasSameShape := len(s.Sigmas) == len(m.Statistics) && len(s.Distincts) == len(m.Distincts)
+	if m.Audit == nil || !hasSameShape || slices.ContainsFunc(s.Sigmas, isTooLarge) {
 		return fmt.Errorf("audit with %d sigmas and %d distincts does not match the measurement", len(s.Sigmas), len(s.Distincts))
 	}
 	for index, isAudited := range s.Distincts {
