@@ -26,19 +26,15 @@ type Writer struct {
 	IsComplete bool
 }
 
-// writeDifferences writes one line per added item (+), removed item (-) and changed key (~), and returns the
-// number of items of each kind.
-func (w Writer) writeDifferences(before, after properties) (addedCount, removedCount, changedCount int) {
+// writeDifferences writes one line per added item (+), removed item (-) and changed key (~).
+func (w Writer) writeDifferences(before, after properties) {
 	for _, name := range listKeys(before, after) {
 		switch oldItem, newItem := before[name], after[name]; {
 		case oldItem == nil:
-			addedCount++
 			fmt.Fprintf(w, "+ %s:%s\n", name, w.formatItem(newItem))
 		case newItem == nil:
-			removedCount++
 			fmt.Fprintf(w, "- %s:%s\n", name, w.formatItem(oldItem))
 		case formatValue(oldItem) != formatValue(newItem):
-			changedCount++
 			for _, key := range listKeys(oldItem, newItem) {
 				if change := w.formatChange(oldItem[key], newItem[key]); change != "" {
 					fmt.Fprintf(w, "~ %s: %s %s\n", name, key, change)
@@ -46,7 +42,6 @@ func (w Writer) writeDifferences(before, after properties) (addedCount, removedC
 			}
 		}
 	}
-	return addedCount, removedCount, changedCount
 }
 
 // formatChange returns "" for equal values.
