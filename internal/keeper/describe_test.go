@@ -1,6 +1,7 @@
 package keeper_test
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -161,4 +162,13 @@ func TestKeeperSignsAChangedFileOnlyWithTheNextVersion(t *testing.T) {
 			nodetest.RequireRefusal(t, f.sendRequest(f.buildDescribeRequest(f.DraftDescriptor(t, roundID+60))), cause)
 		}
 	}
+}
+
+// No relay could create a layer for such a descriptor.
+func TestKeeperRefusesInvalidRoundKeyOfAnotherKeeper(t *testing.T) {
+	f := newFixture(t, 1)
+	nodetest.RequireRefusal(t, f.requestRoundKey(roundID), "")
+	descriptor := f.DraftDescriptor(t, roundID)
+	descriptor.RoundKeys[2] = bytes.Repeat([]byte{0xff}, len(descriptor.RoundKeys[2]))
+	nodetest.RequireRefusal(t, f.sendRequest(f.buildDescribeRequest(descriptor)), "draft of round")
 }

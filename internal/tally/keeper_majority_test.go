@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
@@ -29,6 +30,23 @@ func TestKeeperThatAnswersOnlyPollsIsNoShortageOfRelays(t *testing.T) {
 			if problem.Kind == node.TooFewRelays && strings.Contains(problem.Description, roundID.String()) {
 				t.Fatalf("the tally reports %q at %s", problem.Description, f.runtime.Now())
 			}
+		}
+	}
+}
+
+// The relay acknowledges events after this confirmation, so it must not depend on the tally's disk.
+func TestTallyConfirmsStorageOnlyWithMajorityOfKeepers(t *testing.T) {
+	for answeringCount, isExpected := range []bool{false, false, true} {
+		f := newDescribedFixture(t)
+		f.tamper = func(keeperIndex int, answer protocol.Message) protocol.Message {
+			if keeperIndex >= answeringCount {
+				return nil
+			}
+			return answer
+		}
+		answer := f.sendFromRelay(7, &protocol.EnrollRequest{Round: roundID, Enrollment: nodetest.BuildContribution(t, f.round, 7, 1).Enrollment})
+		if _, isConfirmed := answer.(*protocol.Confirmation); isConfirmed != isExpected {
+			t.Errorf("%d of 3 keepers answer: isConfirmed is %t, expected %t", answeringCount, isConfirmed, isExpected)
 		}
 	}
 }

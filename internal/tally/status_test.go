@@ -35,3 +35,16 @@ func TestStatusNamesTheIncludedEnrollmentUntilTheCutoff(t *testing.T) {
 	f.advanceTo(f.round.Times.GetInclusionCutoff())
 	requireStatus(0, protocol.RoundStatus{Round: roundID, Closed: true})
 }
+
+func TestTallyLimitsRoundsInStatusRequest(t *testing.T) {
+	f := newEnrolledFixture(t)
+	request := new(protocol.StatusRequest)
+	for index := range protocol.RoundID(protocol.MaxHeldRoundCount) {
+		request.Rounds = append(request.Rounds, protocol.HeldRound{Round: roundID + 60*index})
+	}
+	nodetest.RequireRefusal(t, f.sendFromRelay(0, request), "")
+	request.Rounds = append(request.Rounds, protocol.HeldRound{Round: roundID + 60*protocol.MaxHeldRoundCount})
+	nodetest.RequireRefusal(t, f.sendFromRelay(0, request), "at most 256 rounds")
+	request.Rounds = []protocol.HeldRound{{Round: roundID}, {Round: roundID}}
+	nodetest.RequireRefusal(t, f.sendFromRelay(0, request), "ascending order")
+}

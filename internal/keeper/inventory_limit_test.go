@@ -1,25 +1,12 @@
 package keeper_test
 
 import (
-	"bytes"
 	"testing"
 
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/network"
-	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
-
-// Each test here scripts a fixed bug.
-
-// No relay could create a layer for such a descriptor.
-func TestKeeperRefusesInvalidRoundKeyOfAnotherKeeper(t *testing.T) {
-	f := newFixture(t, 1)
-	nodetest.RequireRefusal(t, f.requestRoundKey(roundID), "")
-	descriptor := f.DraftDescriptor(t, roundID)
-	descriptor.RoundKeys[2] = bytes.Repeat([]byte{0xff}, len(descriptor.RoundKeys[2]))
-	nodetest.RequireRefusal(t, f.sendRequest(f.buildDescribeRequest(descriptor)), "draft of round")
-}
 
 func TestKeeperLimitsInventoriesOfOnePeer(t *testing.T) {
 	const inventoryLimit = 1 << 18
