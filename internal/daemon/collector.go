@@ -13,7 +13,6 @@ import (
 	"github.com/kalvane/kalcount/internal/follow"
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/installed"
-	"github.com/kalvane/kalcount/internal/keeper"
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
@@ -49,20 +48,16 @@ func (d *daemon) startCollector(ctx context.Context) (node.Machine, error) {
 		getPollSchedule = tallyMachine.GetPollSchedule
 		getNetworkUpdate = machine.GetLedger().GetNetworkUpdate
 	} else {
-		d.services.Go(func() { d.watchRoundKeys(ctx, d.roundKeys) })
-		d.environment.RawClock = d.keyEraser.RawClock
-		keeperMachine := keeper.New(d.environment, wrap[node.RoundKeys](d.options.WrapRoundKeys, d.roundKeys))
-		d.environment.Go(func() { eraseKeysPeriodically(ctx, keeperMachine) })
-		machine = keeperMachine
+		machine = d.newKeeper(ctx)
 		getPollSchedule = machine.GetLedger().GetPollSchedule
 	}
-	d.addCloser(d.runtime.StopTasks)
+	d.services.AddCloser(d.runtime.StopTasks)
 	d.replicator = d.newReplicator(ctx, machine)
 	d.settings.AttachLedger(machine.GetLedger())
 
-	peerListener, peerErr := d.listenTCP(ctx, peerserver.Listen, "listen", d.config.Listen)
-	httpListener, httpErr := d.listenTCP(ctx, new(net.ListenConfig).Listen, "http_listen", d.config.HTTPListen)
-	listeners, statusErr := d.listenForStatus(ctx)
+	peerListener, peerErr := d.services.ListenTCP(ctx, peerserver.Listen, "listen", d.config.Listen)
+	httpListener, httpErr := d.services.ListenTCP(ctx, new(net.ListenConfig).Listen, "http_listen", d.config.HTTPListen)
+	listeners, statusErr := d.services.ListenForStatus(ctx, d.config)
 	if err := errors.Join(peerErr, httpErr, statusErr); err != nil {
 		return nil, err
 	}
@@ -76,10 +71,10 @@ func (d *daemon) startCollector(ctx context.Context) (node.Machine, error) {
 	if d.config.Role == config.Tally {
 		server.Calibrate()
 	}
-	d.startService("listen", func() error { return server.Serve(wrap(d.options.WrapListener, peerListener)) }, server.Close)
+	d.services.Start("listen", func() error { return server.Serve(wrap(d.options.WrapListener, peerListener)) }, server.Close)
 
 	rosters := &follow.Poller{Config: d.config, Logger: d.logger, GetSettings: d.settings.GetSettings, FetchVersion: d.replicator.FetchVersion}
-	d.settings.StartReplication(ctx, d.replicator, &d.services)
+	d.settings.StartReplication(ctx, d.replicator, d.services.Go)
 	if d.config.FollowRoster != nil {
 		d.services.Go(func() { rosters.Run(ctx) })
 	}
@@ -87,11 +82,11 @@ func (d *daemon) startCollector(ctx context.Context) (node.Machine, error) {
 	source := web.Source{Ledger: machine.GetLedger(), GetHealth: machine.GetHealth, GetGenerations: machine.GetLedger().GetGenerations}
 	checker := &web.ResultChecker{Source: source}
 	getReport := func() *status.Report { return d.buildCollectorReport(machine, rosters, checker) }
-	d.serveStatus(listeners, getReport)
+	d.services.ServeStatus(listeners, d.descriptors.Metrics, getReport)
 	mux := http.NewServeMux()
 	status.RegisterHandlers(mux, getReport)
 	mux.Handle("/", web.NewHandler(source))
-	d.serveHTTP("http_listen", httpListener, d.descriptors.HTTP, mux)
+	d.services.StartHTTP("http_listen", httpListener, d.descriptors.HTTP, mux)
 	return machine, nil
 }
 

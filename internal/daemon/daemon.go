@@ -4,13 +4,10 @@ package daemon
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"slices"
-	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/control"
@@ -20,11 +17,10 @@ import (
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/reload"
+	"github.com/kalvane/kalcount/internal/service"
 	"github.com/kalvane/kalcount/internal/status"
 	"github.com/kalvane/kalcount/internal/system"
 )
-
-const drainTimeout = time.Second
 
 // Options lets the test network inject faults. The kalcount command passes the zero value.
 type Options struct {
@@ -56,6 +52,7 @@ type daemon struct {
 	runtime     *system.Runtime
 	environment *node.Environment
 	descriptors system.DescriptorBudget
+	services    *service.Group
 	// replicator is nil on a relay.
 	replicator *control.Replicator
 	// roundKeys is nil unless the node is a keeper.
@@ -63,14 +60,6 @@ type daemon struct {
 	keyEraser keyexpiry.Eraser
 
 	corruptLogCount atomic.Int64
-
-	// cancel ends the node's context. Its cause is the error of a service that failed.
-	cancel context.CancelCauseFunc
-	// closers run in reverse order when the node stops.
-	closers  []func() error
-	services sync.WaitGroup
-	// connections counts the connections of Unix sockets that are being served.
-	connections sync.WaitGroup
 }
 
 // Run runs one node until ctx ends, and returns nil after a clean stop. One process may run many nodes.
@@ -81,8 +70,8 @@ func Run(ctx context.Context, cfg *config.Config, options Options) (err error) {
 		d.logger = system.NewLogger(cfg.LogLevel)
 	}
 	// Start-up is not interrupted: a relay that has consumed its checkpoint must get to write the next one.
-	nodeContext, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
-	d.cancel = cancel
+	services, nodeContext := service.NewGroup(ctx, d.logger)
+	d.services = services
 	hasStarted, stopStartWatch := false, func() {}
 	if cfg.Role == config.Keeper {
 		d.keyEraser = keyexpiry.Eraser{Config: cfg, Logger: d.logger, Dial: options.Dial, RawClock: system.OpenRawClock(d.logger)}
@@ -91,7 +80,8 @@ func Run(ctx context.Context, cfg *config.Config, options Options) (err error) {
 	defer func() {
 		stopStartWatch()
 		hasFailedToStart := err != nil && !hasStarted
-		if err = errors.Join(err, d.stop()); hasFailedToStart && cfg.Role == config.Keeper {
+		err = errors.Join(err, services.Stop())
+		if hasFailedToStart && cfg.Role == config.Keeper {
 			err = errors.Join(err, d.keyEraser.EraseKeysAfterFailedStart(ctx, err))
 		}
 	}()
@@ -100,10 +90,11 @@ func Run(ctx context.Context, cfg *config.Config, options Options) (err error) {
 		return err
 	}
 	if cfg.Role == config.Keeper {
-		if d.roundKeys, err = d.openRoundKeys(ctx); d.roundKeys == nil {
+		d.roundKeys, err = d.openRoundKeys(ctx)
+		if d.roundKeys == nil {
 			return err
 		}
-		d.addCloser(d.roundKeys.Close)
+		d.services.AddCloser(d.roundKeys.Close)
 		d.roundKeys.SetCorruptionHandler(d.reportCorruption)
 	}
 	start := d.startCollector
@@ -121,7 +112,7 @@ func Run(ctx context.Context, cfg *config.Config, options Options) (err error) {
 	}
 	d.logger.Info("started", "role", cfg.Role, "public_key", d.environment.Key.Public(), "version", status.GetVersion())
 
-	defer context.AfterFunc(ctx, func() { cancel(nil) })()
+	defer context.AfterFunc(ctx, func() { services.Cancel(nil) })()
 	d.services.Go(func() { d.settings.Run(nodeContext, d.environment.Wake) })
 	d.runtime.RunSteps(nodeContext, machine, d.environment.Now)
 	d.logger.Info("stopping")
@@ -131,34 +122,13 @@ func Run(ctx context.Context, cfg *config.Config, options Options) (err error) {
 	return nil
 }
 
-func (d *daemon) addCloser(closer func() error) { d.closers = append(d.closers, closer) }
-
-func (d *daemon) stop() (err error) {
-	d.cancel(nil)
-	for _, closer := range slices.Backward(d.closers) {
-		if closeErr := closer(); !errors.Is(closeErr, net.ErrClosed) {
-			err = errors.Join(err, closeErr)
-		}
+// buildReport adds what the daemon knows to a role's health.
+func (d *daemon) buildReport(health node.Health) *status.Report {
+	health.Problems = slices.Concat(health.Problems, d.settings.ListProblems())
+	return &status.Report{
+		Role: d.config.Role, PublicKey: d.environment.Key.Public(), Version: status.GetVersion(),
+		Health: health, CorruptLogCount: d.corruptLogCount.Load(),
 	}
-	d.services.Wait()
-	// A stopped relay's last acknowledgments are still being written. A source that does not read is not awaited.
-	drainContext, cancel := context.WithTimeout(context.Background(), drainTimeout)
-	go func() {
-		d.connections.Wait()
-		cancel()
-	}()
-	<-drainContext.Done()
-	return err
-}
-
-// startService runs serve until the node stops and calls closer. If serve returns earlier, the node stops.
-func (d *daemon) startService(name string, serve, closer func() error) {
-	d.addCloser(closer)
-	d.services.Go(func() {
-		if err := serve(); err != nil {
-			d.cancel(fmt.Errorf("%s: %w", name, err))
-		}
-	})
 }
 
 // wrap returns value itself if wrapper is nil.

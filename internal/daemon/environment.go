@@ -27,7 +27,7 @@ func (d *daemon) openEnvironment() error {
 	if err != nil {
 		return err
 	}
-	d.addCloser(store.Close)
+	d.services.AddCloser(store.Close)
 	store.OnCorruption = d.reportCorruption
 	if err := installed.ClaimState(store, key.Public()); err != nil {
 		return fmt.Errorf("state_directory %s: %w", d.config.StateDirectory, err)
@@ -52,7 +52,7 @@ func (d *daemon) openEnvironment() error {
 		dial = transport.NewProxyDial(proxyURL)
 	}
 	client := newClient(key, dial)
-	d.addCloser(client.Close)
+	d.services.AddCloser(client.Close)
 	d.runtime = system.NewRuntime(client, d.logger)
 	d.environment = &node.Environment{
 		Runtime: wrap[node.Runtime](d.options.WrapRuntime, d.runtime), Store: wrap[node.Store](d.options.WrapStore, store),

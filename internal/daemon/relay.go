@@ -28,12 +28,12 @@ func (d *daemon) startRelay(ctx context.Context) (node.Machine, error) {
 	if err != nil {
 		return nil, err
 	}
-	d.addCloser(socket.Close)
+	d.services.AddCloser(socket.Close)
 	declaration, err := socket.DeclareSources(d.config)
 	if err != nil {
 		return nil, err
 	}
-	listeners, err := d.listenForStatus(ctx)
+	listeners, err := d.services.ListenForStatus(ctx, d.config)
 	if err != nil {
 		return nil, err
 	}
@@ -51,17 +51,17 @@ func (d *daemon) startRelay(ctx context.Context) (node.Machine, error) {
 	// Closers run in reverse order: stopping sources finish, the relay reads the rest of its input, the listeners close, the relay
 	// writes its checkpoint, and then its tasks end.
 	d.watchContinuations(machine)
-	d.addCloser(d.runtime.StopTasks)
-	d.addCloser(func() error {
+	d.services.AddCloser(d.runtime.StopTasks)
+	d.services.AddCloser(func() error {
 		prepared := make(chan struct{})
 		machine.PrepareShutdown(func() { close(prepared) })
 		<-prepared
 		return machine.Shutdown()
 	})
-	d.serveConnections(socket, machine.ServeConnection)
-	d.serveStatus(listeners, func() *status.Report { return d.buildReport(socket.AddProblems(machine.GetHealth())) })
-	d.addCloser(func() error { return socket.Drain(inputDrainTimeout) })
-	d.addCloser(func() error {
+	d.services.ServeConnections(socket, machine.ServeConnection)
+	d.services.ServeStatus(listeners, d.descriptors.Metrics, func() *status.Report { return d.buildReport(socket.AddProblems(machine.GetHealth())) })
+	d.services.AddCloser(func() error { return socket.Drain(inputDrainTimeout) })
+	d.services.AddCloser(func() error {
 		for signaledAt := d.environment.Now(); machine.HasStoppingSource(signaledAt); {
 			time.Sleep(stopPollInterval)
 		}
@@ -79,7 +79,7 @@ func (d *daemon) watchContinuations(machine *relay.Relay) {
 			machine.RecordContinuation()
 		}
 	}()
-	d.addCloser(func() error {
+	d.services.AddCloser(func() error {
 		signal.Stop(signals)
 		close(signals)
 		return nil

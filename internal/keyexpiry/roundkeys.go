@@ -1,4 +1,4 @@
-// Package keyexpiry erases the expired keys of a keeper whose start fails or hangs. A running keeper erases its own.
+// Package keyexpiry erases the expired keys of a keeper whose start fails or hangs, or whose steps are blocked.
 package keyexpiry
 
 import (
@@ -16,6 +16,7 @@ import (
 	"github.com/kalvane/kalcount/internal/control"
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/installed"
+	"github.com/kalvane/kalcount/internal/keeper"
 	"github.com/kalvane/kalcount/internal/keystore"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
@@ -33,6 +34,8 @@ const (
 	clockWaitsPerRound = 144
 	// startTimeout is how long a keeper's start may take before WatchStart acts.
 	startTimeout = 5 * time.Second
+	// erasureInterval separates two checks of a running keeper's keys.
+	erasureInterval = 200 * time.Millisecond
 )
 
 // Eraser acts for the keeper of Config, and needs no state directory.
@@ -47,10 +50,17 @@ type Eraser struct {
 	deadlineReads singleflight.Group
 }
 
+// EraseKeysPeriodically runs beside the steps of machine, which a stalled state directory blocks.
+func EraseKeysPeriodically(ctx context.Context, machine *keeper.Keeper) {
+	for node.WaitForDelay(ctx, erasureInterval) {
+		machine.EraseExpiredKeys()
+	}
+}
+
 // EraseKeysAfterFailedStart erases the keys that have expired, since a keeper whose start keeps failing never gets to that.
 func (e *Eraser) EraseKeysAfterFailedStart(ctx context.Context, cause error) (err error) {
 	var keys []protocol.Times
-	directories := e.ListKeyDirectories()
+	directories := e.listKeyDirectories()
 	for _, directory := range directories {
 		listed, listErr := keystore.ListKeyTimes(directory)
 		keys, err = append(keys, listed...), errors.Join(err, listErr)
@@ -70,8 +80,8 @@ func (e *Eraser) EraseKeysAfterFailedStart(ctx context.Context, cause error) (er
 	return err
 }
 
-// ListKeyDirectories returns round_key_directory, and then any earlier one that may still hold keys.
-func (e *Eraser) ListKeyDirectories() []string {
+// listKeyDirectories returns round_key_directory, and then any earlier one that may still hold keys.
+func (e *Eraser) listKeyDirectories() []string {
 	return keystore.ListKeyDirectories(e.Config.RoundKeyDirectory, filepath.Dir(e.Config.Path), e.Config.StateDirectory)
 }
 
@@ -91,7 +101,7 @@ func (e *Eraser) WatchStart(ctx context.Context) (stop func()) {
 	}
 	// The other directories need a read of the state directory, which may hang.
 	watchDirectory(e.Config.RoundKeyDirectory)
-	for _, directory := range e.ListKeyDirectories()[1:] {
+	for _, directory := range e.listKeyDirectories()[1:] {
 		watchDirectory(directory)
 	}
 	return cancel

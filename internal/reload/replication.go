@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 
 	"github.com/kalvane/kalcount/internal/control"
 	"github.com/kalvane/kalcount/internal/node"
@@ -12,15 +11,15 @@ import (
 )
 
 // StartReplication polls each sibling separately, so that one that hangs delays no other.
-func (w *Watcher) StartReplication(ctx context.Context, replicator *control.Replicator, services *sync.WaitGroup) {
+func (w *Watcher) StartReplication(ctx context.Context, replicator *control.Replicator, startTask func(func())) {
 	repeatPoll := func(poll func()) {
-		services.Go(func() {
+		startTask(func() {
 			for node.WaitForDelay(ctx, control.PollInterval) {
 				poll()
 			}
 		})
 	}
-	services.Go(func() {
+	startTask(func() {
 		// The polls repeat and report any other failure.
 		for errors.Is(replicator.CopyFromSiblings(), storage.ErrLocked) {
 			if !node.WaitForDelay(ctx, collectorPollInterval) {

@@ -31,7 +31,7 @@ var layers = []layer{
 	{"system", "config keystore storage stream/bootclock stream/runfile stream/sender system transport transport/wire worker", "primitives definitions protocol system"},
 	{"server", "httpserver transport/peerserver", "primitives definitions protocol system"},
 	{"tools", "admin backup client control difference estimate follow installed logfile migrate plan reload results status status/ledgerstatus web", "primitives definitions protocol evidence system tools"},
-	{"programs", "cmd/kalcount commandline daemon keyexpiry relay/eventsocket", "primitives definitions protocol evidence audit roles system server tools programs"},
+	{"programs", "cmd/kalcount commandline daemon keyexpiry keyvolume relay/eventsocket service", "primitives definitions protocol evidence audit roles system server tools programs"},
 }
 
 var targetSystems = []string{"linux", "freebsd"}
