@@ -132,3 +132,39 @@ func TestRelaysThatFailAfterTheirReportsConsentOnTheirReturn(t *testing.T) {
 		})
 	}
 }
+
+// Keeper 0 returns after the deadlines of two rounds, which then both await the consent of paused relays.
+func TestRoundsThatAwaitConsentsShareOneRequestRate(t *testing.T) {
+	// One poll of four siblings in each of the two rounds can fall on both ends of a second.
+	const maxRequestCount = 100 + 2*4
+	for _, nodeCount := range []int{3, 5} {
+		var requestTimes []time.Duration
+		plan := func(s *simulator) {
+			s.setHorizon(3)
+			s.runAt(13*time.Second, func() { s.collectors[1].nodes[0].stop(20*time.Second, false) })
+			s.runAt(32500*time.Millisecond, func() {
+				for _, r := range s.relays {
+					r.host.pause(3 * time.Second)
+				}
+			})
+			s.callHooks = append(s.callHooks, func(c *call, response protocol.Message) bool {
+				if _, isConsent := c.request.(*protocol.ConsentRequest); isConsent && response == nil && c.caller.host == s.collectors[0].nodes[0] {
+					requestTimes = append(requestTimes, s.now)
+				}
+				return false
+			})
+		}
+		s := runSchedule(t, runOptions{isLogged: *isLogged, profile: &profile{name: "consent rate", layout: newSmallLayout(nodeCount, 1, 1), plan: plan}})
+		if rounds := s.observations.rounds; s.violation != "" || rounds[0].result == nil || rounds[1].result == nil {
+			t.Fatalf("with %d nodes the violation is %q, expected none and the results of two rounds", nodeCount, s.violation)
+		}
+		peakCount := 0
+		for index, sentAt := range requestTimes {
+			endIndex, _ := slices.BinarySearch(requestTimes, sentAt+time.Second)
+			peakCount = max(peakCount, endIndex-index)
+		}
+		if peakCount < maxRequestCount/2 || peakCount > maxRequestCount {
+			t.Errorf("node 0 of %d sends up to %d requests for consents per second, expected %d to %d", nodeCount, peakCount, maxRequestCount/2, maxRequestCount)
+		}
+	}
+}

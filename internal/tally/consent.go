@@ -18,6 +18,8 @@ import (
 const (
 	minConsentPollInterval = 5 * time.Millisecond
 	consentPollDivisor     = 16
+	// consentRequestSpacing is the least mean time between two requests of a node, whatever the numbers of rounds and siblings.
+	consentRequestSpacing = 10 * time.Millisecond
 )
 
 // pendingProposal is the committed content of the proposal's register until it is signed. The tally's mutex guards it.
@@ -105,11 +107,22 @@ func (t *Tally) pollApproval(r *round, alarm *node.Alarm, timing ledger.Timing) 
 		t.env.Logger.Warn("the proposal lacks the relays' consent", "round", c.round.ID, "missing", p.missingCount, "expiry", c.round.Times.GetExpiryTime())
 	}
 	interval := min(max(p.lastPoll.Sub(p.firstPoll)/consentPollDivisor, minConsentPollInterval), timing.SyncInterval)
+	interval = max(interval, time.Duration(t.countConsentRequests())*consentRequestSpacing)
 	if alarm.PollElapsed(p.lastPoll, interval) {
 		p.lastPoll = alarm.Now
 		alarm.ScheduleStep(alarm.Now.Add(interval))
 		t.pollConsents(c, p, alarm, timing)
 	}
+}
+
+// countConsentRequests returns the number of requests that this node sends when every round that awaits consents polls once.
+func (t *Tally) countConsentRequests() (requestCount int) {
+	for _, r := range t.rounds {
+		if p := r.coordinator.pending; p != nil && p.missingCount > 0 {
+			requestCount += len(t.listSiblings())
+		}
+	}
+	return requestCount
 }
 
 func (t *Tally) pollConsents(c *collection, p *pendingProposal, alarm *node.Alarm, timing ledger.Timing) {

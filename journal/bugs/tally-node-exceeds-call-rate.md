@@ -14,6 +14,9 @@ The second had a whole second's burst of the pacer on top of its steady rate. Th
 **A fourth case.** Seed 85 of `TestTallyAmnesiaGivesNoSecondMaskedSum` wiped all four nodes of a tally with six open rounds. In one second, one node sent 176 register requests, 69 batches of parts, and 84 polls of siblings that were joining, which it repeated after 50 ms.
 Those polls are now 0.5 s apart. On the commit on which the seed fails, that leaves 382 requests. The rest is a finite burst: pacing registers of three nodes would delay every join.
 
-**Cost.** After a start, a node of five or more joins its registers up to 0.5 s later, and a sibling's join shows up to 0.5 s later.
+**A fifth case.** After a restore (seed 438580 of `restores`), two rounds awaited consents at once. Each polled four siblings on a schedule of its own, which made 226 requests in a second.
+The rounds of a node now share 100 requests per second. A token bucket like the pacer was not used, because a stuck round could drain it before a new one.
 
-**Test.** `TestRequestsOfManyFormerRunsCauseOnePoll`, `TestJoiningNodesArePolledAtABoundedRate`, and the simulation's limit on calls.
+**Cost.** After a start, a node of five or more joins its registers up to 0.5 s later, and a sibling's join shows up to 0.5 s later. Three nodes poll for consents every 20 ms at first, instead of 5.
+
+**Test.** `TestRoundsThatAwaitConsentsShareOneRequestRate` (270 requests per second before), `TestRequestsOfManyFormerRunsCauseOnePoll`, `TestJoiningNodesArePolledAtABoundedRate`, and the simulation's limit on calls.
