@@ -36,6 +36,8 @@ type cluster struct {
 	processes []*process
 	// isCut[from][to] loses the messages in one direction.
 	isCut [nodeCount][nodeCount]bool
+	// cannotDial[from][to] fails the calls in one direction, and none in the other.
+	cannotDial [nodeCount][nodeCount]bool
 	// isCutFromCollectors fails a slot's calls to the other collectors.
 	isCutFromCollectors [nodeCount]bool
 	// clockOffsets holds how far each slot's wall clock is ahead of now.
@@ -163,7 +165,7 @@ func (p *process) Call(peer network.Collector, request protocol.Message, timeout
 	}
 	c.calls = append(c.calls, pending)
 	target := c.nodes[slices.IndexFunc([]int{0, 1, 2}, func(slot int) bool { return formatAddress(slot) == peer.Address })]
-	if target == nil || target.isStopped {
+	if target == nil || target.isStopped || c.cannotDial[p.slot][target.slot] {
 		pending.finish(nil, nodetest.ErrUnreachable)
 	} else if request := nodetest.CopyMessage(request); !c.isCut[p.slot][target.slot] {
 		target.Go(func() {

@@ -227,11 +227,12 @@ func (k *Keeper) resolveFailedKeyOffers(r *replica, earlierKeys []heldKey, state
 	for _, earlier := range earlierKeys {
 		key := k.findKey(earlier.Times, earlier.digest)
 		receivers := key.unconfirmedReceivers
-		if !earlier.unconfirmedReceivers[slot] || !receivers[slot] {
+		isInUse := state.HasKey(key.digest) || key.digest == r.draftKey || key.digest == r.describedKey
+		isAwaitedAnswer := earlier.unconfirmedReceivers[slot] && receivers[slot]
+		if receivers == (slotSet{}) || !isInUse && !isAwaitedAnswer {
 			continue
 		}
 		receivers[slot] = false
-		isInUse := state.HasKey(key.digest) || key.digest == r.draftKey || key.digest == r.describedKey
 		if isInUse {
 			receivers = slotSet{}
 		}

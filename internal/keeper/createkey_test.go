@@ -118,6 +118,30 @@ func TestCreatorKeepsItsShareOfAnUnansweredOffer(t *testing.T) {
 	c.requireNoKey()
 }
 
+// Node 1 accepts the offer of node 0, and fails before node 0 has had an answer. Node 2 has been stopped throughout.
+func TestCreatorPassesOnTheEscrowOfAnUnansweredOfferOnceItsKeyIsDescribed(t *testing.T) {
+	c := newCluster(t, 1, nodeCount)
+	c.nodes[2].isStopped = true
+	c.startRequest(c.nodes[0], c.buildKeyRequest(), func(protocol.Message) {})
+	for len(c.listKeyFiles(0)) == 0 {
+		c.runTasks(1)
+	}
+	c.isCut[1][0] = true
+	c.runUntilIdle()
+	c.isCut[1][0] = false
+	c.cannotDial[0][1] = true
+	c.runFor(6 * recoveryTime)
+	c.describeRound(1)
+	c.nodes[1].isStopped = true
+	c.startNode(2, c.nodes[2].disk)
+	c.adoptRound(0, c.round)
+	c.runFor(recoveryTime)
+	c.enrollRelays(0)
+	c.runFor(roundID.Time().Sub(c.now))
+	c.requireRelease(0, c.buildProposal())
+	c.requireNoKey()
+}
+
 // newRevisingCluster returns a cluster whose described key has shares at node 1 and at node 0, which is stopped. Node 2
 // has lost its escrow keys.
 func newRevisingCluster(t *testing.T) *cluster {

@@ -24,6 +24,7 @@ The breadth-first search has three nodes, two proposals, release and abort, and 
 **Tried or rejected.** Creating keys only with all three nodes loses every round while one is down. Taking the share from one holder lets two pairs vote twice, and does not help after that holder's restart. A stock of one-time keys ends after as many rounds. An escrow only for nodes that are known to be down misses one that stops between the probe and the offer. The search at first let two slots be empty at once, and found that a keeper then forgets its release; it does so without an escrow too.
 
 **The creator's own share.** It has no escrow, and the creator used to erase it when its offer failed. A simulated schedule cut the creator off just after a sibling had accepted: the key was described, and the round was lost when another node left. The creator now keeps its share until each receiver has answered a poll without the key (`TestCreatorKeepsItsShareOfAnUnansweredOffer`).
+It withholds the escrow meanwhile. An independent model found that this did not end with the key's description, so the round was lost if the only receiver failed. Any sibling's answer now ends it for a key that is in use (`TestCreatorPassesOnTheEscrowOfAnUnansweredOfferOnceItsKeyIsDescribed`).
 
 **Limit.** A node needs to have announced a key since it got its disk, or since the upgrade. Otherwise it is like a wiped node, and needs both siblings.
 
