@@ -29,8 +29,11 @@ func (c *cluster) expectReadError(id protocol.RoundID, expected error) {
 	}
 }
 
-func TestNetworkThatIsRestoredFromOldBackupsDeniesNoRound(t *testing.T) {
-	const skippedID, savedID, lostID, laterID = roundID + 120, roundID + 180, roundID + 240, roundID + 360
+// Of the rounds of newRestoredCluster, skippedID never starts, and lostID is in no backup.
+const skippedID, savedID, lostID, laterID = roundID + 120, roundID + 180, roundID + 240, roundID + 360
+
+// newRestoredCluster returns a cluster that has published a round since all of its collectors were restored from old backups.
+func newRestoredCluster(t *testing.T) *cluster {
 	c := newCluster(t, 1)
 	c.runRound(roundID + 60)
 	c.runRound(savedID)
@@ -54,15 +57,52 @@ func TestNetworkThatIsRestoredFromOldBackupsDeniesNoRound(t *testing.T) {
 	c.runRound(laterID)
 	c.expectReadError(lostID, ledger.ErrNoRecord)
 	c.expectReadError(skippedID, ledger.ErrNotPublished)
+	return c
+}
 
-	// That every collector has answered is stored, and passed on to an empty node.
+// That every collector has answered is stored, and passed on to an empty node.
+func TestNetworkThatIsRestoredFromOldBackupsDeniesNoRound(t *testing.T) {
+	c := newRestoredCluster(t)
 	c.findNode("keeper-2/0").isDown = true
 	c.startNode(c.peers.Generations[0].Tally, 0, c.peers.BuildSettings(), c.findNode("tally/0").store)
 	c.runFor(5 * time.Second)
 	wiped := c.startNode(c.peers.Generations[0].Keepers[0], 0, c.peers.BuildSettings(), nodetest.NewStore())
 	c.runFor(5 * time.Second)
+	c.expectOnlyLostRoundUnknown(wiped)
+}
+
+// The tally restarts at the instant at which one keeper stops and another loses its disk.
+func TestSimultaneousFaultsAfterARestoreDenyNoRound(t *testing.T) {
+	c := newRestoredCluster(t)
+	stopped := c.findNode("keeper-2/0")
+	stopped.isDown = true
+	c.startNode(c.peers.Generations[0].Tally, 0, c.peers.BuildSettings(), c.findNode("tally/0").store)
+	wiped := c.startNode(c.peers.Generations[0].Keepers[0], 0, c.peers.BuildSettings(), nodetest.NewStore())
+	for range 100 {
+		c.runFor(100 * time.Millisecond)
+		for _, n := range c.nodes {
+			for _, id := range []protocol.RoundID{savedID, lostID, laterID} {
+				if err := n.checkNoDenial(id); !n.isDown && err != nil {
+					t.Fatalf("%s, round %s: %v", n.address, id, err)
+				}
+			}
+		}
+	}
 	c.expectReadError(lostID, ledger.ErrNoRecord)
-	rounds, err := wiped.ListRounds()
+	c.expectReadError(skippedID, ledger.ErrNotPublished)
+	c.expectReadError(savedID, nil)
+	c.expectReadError(laterID, nil)
+	c.startNode(c.peers.Generations[0].Keepers[2], 0, c.peers.BuildSettings(), stopped.store)
+	c.runFor(5 * time.Second)
+	c.expectOnlyLostRoundUnknown(wiped)
+}
+
+// expectOnlyLostRoundUnknown checks every node's answer for lostID, and the list of rounds of n.
+func (c *cluster) expectOnlyLostRoundUnknown(n *clusterNode) {
+	t := c.t
+	t.Helper()
+	c.expectReadError(lostID, ledger.ErrNoRecord)
+	rounds, err := n.ListRounds()
 	if err != nil || len(rounds) != 3 {
 		t.Fatalf("the list is %v with the error %v, expected 3 rounds", rounds, err)
 	}
@@ -271,5 +311,26 @@ func TestTallyIsNoWitnessThatACertifiedRoundIsUnpublished(t *testing.T) {
 	c.runFor(3 * time.Second)
 	if !errors.Is(outcome, ledger.ErrCatchingUp) {
 		t.Errorf("the read gives the error %v, expected %v", outcome, ledger.ErrCatchingUp)
+	}
+}
+
+// Node 0 of each keeper is down. If the round has run there alone, the nodes that were added later may lack its certificate.
+func TestAddedNodesAreNoWitnessesOfARoundThatPrecedesTheirKeepersGrowth(t *testing.T) {
+	for firstSplitRound, expected := range map[protocol.RoundID]error{0: ledger.ErrCatchingUp, roundID + 1: ledger.ErrCatchingUp, roundID: nil} {
+		c := newCluster(t, 3)
+		assert.RequireNoError(t, c.nodes[0].Merge(&protocol.Evidence{Round: roundID, Descriptor: &c.peers.BuildRound(t, roundID).Signed}))
+		for _, keeper := range c.peers.Generations[0].Keepers {
+			c.setKeeperStatus(keeper.Name, protocol.KeeperStatus{FirstSplitRound: firstSplitRound})
+		}
+		c.runFor(62 * time.Second)
+		for _, keeper := range c.peers.Generations[0].Keepers {
+			c.findNode(keeper.Address).isDown = true
+		}
+		outcome := errors.New("the read has not ended")
+		c.findNode("tally/2").ConfirmRead(roundID, func(err error) { outcome = err })
+		c.runFor(3 * time.Second)
+		if !errors.Is(outcome, expected) {
+			t.Errorf("with the first split round %d, the read gives the error %v, expected %v", firstSplitRound, outcome, expected)
+		}
 	}
 }

@@ -118,14 +118,19 @@ func (d *daemon) replaceRunFile() {
 
 // overlapSuccessor starts the daemon's successor before it stops the daemon, as some reloads do.
 func (d *daemon) overlapSuccessor() {
-	h, s := d.host, d.host.simulator
+	s := d.host.simulator
 	duration := time.Second + startPhase + s.drawDuration(0, drawElement(s, []time.Duration{time.Second, s.schedule.RoundDuration}))
+	d.overlapSuccessorFor(duration, drawElement(s, []func(){d.stop, d.kill}))
+}
+
+func (d *daemon) overlapSuccessorFor(duration time.Duration, end func()) {
+	h, s := d.host, d.host.simulator
 	h.identity.reservedUntil = s.now + duration + exitTimeout
 	d.addInterval(eventsLost, d.producer.getOpenFrame().openedAt, s.now+duration+2*time.Second)
 	d.onExit = func() {}
 	h.daemons[d.index] = nil
 	h.startDaemon(d.index, 0, nil)
-	s.runFaultStep(duration, drawElement(s, []func(){d.stop, d.kill}))
+	s.runFaultStep(duration, end)
 }
 
 // restoreImage takes a memory image of the daemon's process, and restores it some seconds later. No clock is reverted.

@@ -17,4 +17,4 @@
 
 **What remains** is a [proven limit](../../docs/threat-model.md#proven-limits). If a fault adds or destroys only events, then without events the relay reads the bytes of a healthy stream, which must count. With one, the frame must not count.
 
-**Test.** `TestTornLineHasTheSameEffectWithAndWithoutEvents`, `TestForeignWriterCostsTheRoundOnlyIfItHasAnEvent`. They replace a test of the two seeds, which any change to the simulation would have moved.
+**Test.** `TestTornLineHasTheSameEffectWithAndWithoutEvents`, `TestForeignWriterCostsTheRoundOnlyIfItHasAnEvent`. They replace a test of the two seeds, which any change to the simulation would have moved. `TestOverlapInOneLogShowsAnEventOnlyIfTheOldDaemonIsKilled` compares the whole traces for the fault of seed 1056, which the profiles still generate.
