@@ -6,9 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/protocol/protocoltest"
 )
 
 // recoveryTime allows for a poll's timeout and the few polls of a join.
@@ -274,4 +276,23 @@ func TestGrowthLeavesDescribedRoundOnOneNode(t *testing.T) {
 	c.setIsolated(0, true)
 	c.runFor(time.Minute)
 	c.requireRelease(0, c.buildProposal())
+}
+
+func TestFirstSplitRoundOutlastsTheLastWholeKey(t *testing.T) {
+	c := newCluster(t, 1, 1)
+	c.describeRound(0)
+	c.setAddressCount(nodeCount)
+	c.startNode(1, newDisk())
+	c.startNode(2, newDisk())
+	c.runFor(roundID.Time().Add(time.Minute).Sub(c.now))
+	published := c.BuildPublication(t, roundID, protocoltest.Outcome{})
+	evidence := &protocol.Evidence{Round: roundID, Result: published.Encoded, Receipts: published.Summary.Receipts}
+	assert.RequireNoError(t, c.nodes[0].GetLedger().Merge(evidence))
+	c.runFor(recoveryTime)
+	for slot := range nodeCount {
+		status := nodetest.RequireAnswer[protocol.SyncResponse](t, c.sendRequest(slot, new(protocol.SyncRequest))).Keeper
+		if status.FirstSplitRound != roundID+1 || len(status.RoundKeys) > 0 {
+			t.Errorf("node %d announces round %d and has %d keys, expected %d and none", slot, status.FirstSplitRound, len(status.RoundKeys), roundID+1)
+		}
+	}
 }

@@ -60,11 +60,13 @@ func (k *Keeper) restoreFirstSplitRound() {
 }
 
 // updateFirstSplitRound stores the announcement, so that the other two nodes can create keys while slot 0 is down.
+// Slot 0 does not lower it when a round closes: readers would take the other nodes for witnesses of that round.
 // The caller holds decisionMutex.
 func (k *Keeper) updateFirstSplitRound() {
 	known := []protocol.RoundID{k.getFirstSplitRound()}
 	isGrowthStored := k.escrow.ownKeys.Load().Version > 0 || !k.holdsAnyWholeKey()
-	if k.env.NodeIndex == 0 && k.splitsKeys() && isGrowthStored {
+	isAnnouncementDue := k.env.NodeIndex == 0 && k.getFirstSplitRound() == 0
+	if isAnnouncementDue && k.splitsKeys() && isGrowthStored {
 		known = append(known, k.findLastWholeKeyRound()+1)
 	}
 	for _, status := range k.listSiblings() {

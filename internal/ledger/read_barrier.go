@@ -85,7 +85,7 @@ func (l *Ledger) isUnpublished(entry *Entry, isMatch func(*peer) bool) bool {
 	case entry.Inventory.HasResult():
 		// Another node may have more receipts.
 		return false
-	case !entry.IsCertified() && l.wouldHaveCertificate(entry.Network, isMatch):
+	case !entry.IsCertified() && l.wouldHaveCertificate(entry, isMatch):
 		return true
 	case !l.env.Now().Before(entry.Times.GetInclusionCutoff()):
 		// The round's collectors may have departed.
@@ -102,9 +102,14 @@ func (l *Ledger) isUnpublished(entry *Entry, isMatch func(*peer) bool) bool {
 	return matchCount >= getReadQuorum(entry.Network)
 }
 
-// wouldHaveCertificate reports whether a peer for which isMatch holds has the certificate of each published round. Before a
-// release, that is on a majority of each keeper's nodes. This node's own lack shows nothing, since a copy of it may be running.
-func (l *Ledger) wouldHaveCertificate(generation *network.Generation, isMatch func(*peer) bool) bool {
-	_, otherKeeperCount := l.countNodeQuorums(generation.Keepers, isMatch)
-	return otherKeeperCount > 0 && l.hasReadQuorum(generation, isMatch)
+// wouldHaveCertificate reports whether a peer for which isMatch holds has the certificate of entry, if that is published. Before a
+// release, each keeper has it on a majority of the nodes that run the round. This node's own lack shows nothing, since a copy of it
+// may be running.
+func (l *Ledger) wouldHaveCertificate(entry *Entry, isMatch func(*peer) bool) bool {
+	isWitness := func(keeper network.Collector) bool {
+		nodes, minCount := l.listUsableNodes(keeper.PublicKey)
+		hasNodeQuorum := keeper.PublicKey != l.key && countPeers(nodes, isMatch) >= minCount
+		return hasNodeQuorum && (isMatch(nodes[0]) || !l.mayRunOnFirstNode(entry, keeper))
+	}
+	return slices.ContainsFunc(entry.Network.Keepers, isWitness) && l.hasReadQuorum(entry.Network, isMatch)
 }

@@ -21,8 +21,13 @@ func (l *Ledger) lacksRoundNodes(entry *Entry, collector network.Collector, sinc
 	if collector.PublicKey == entry.Network.Tally.PublicKey {
 		return lacksMajority(max(entry.Round.TallyNodeCount, 1), failing)
 	}
-	first, hasAnswer := l.findFirstSplitRound(collector)
-	return hasAnswer && (first == 0 || entry.ID < first) && lacksMajority(1, failing)
+	return l.mayRunOnFirstNode(entry, collector) && lacksMajority(1, failing)
+}
+
+// mayRunOnFirstNode reports whether a keeper has answered, and has not announced that it splits the key of the round of entry.
+func (l *Ledger) mayRunOnFirstNode(entry *Entry, keeper network.Collector) bool {
+	first, hasAnswer := l.findFirstSplitRound(keeper)
+	return hasAnswer && (first == 0 || entry.ID < first)
 }
 
 // findFirstSplitRound returns the earliest KeeperStatus.FirstSplitRound of a keeper's other nodes, or 0, and whether
