@@ -18,9 +18,10 @@ import (
 
 const (
 	stopPollInterval = 20 * time.Millisecond
-	// inputDrainTimeout bounds a stopping relay's wait for a connection that it cannot read to its end.
-	inputDrainTimeout = time.Second
 )
+
+// inputDrainTimeout bounds a stopping relay's wait for a connection that it cannot read to its end. A test raises it.
+var inputDrainTimeout = time.Second
 
 // startRelay opens every listener first. Creating the relay consumes its checkpoint, so nothing may fail after that.
 func (d *daemon) startRelay(ctx context.Context) (node.Machine, error) {

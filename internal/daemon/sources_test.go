@@ -55,3 +55,45 @@ func TestStoppedRelayWaitsForTheLastHeartbeatOfASourceWithAStopTimeout(t *testin
 		t.Errorf("reply is %+v, expected an ack", reply)
 	}
 }
+
+// A source that reads no replies blocks the relay's reading, so that the stop finds input in the socket.
+func TestStoppingRelayReadsAllInputBeforeItsCheckpoint(t *testing.T) {
+	defaultTimeout := inputDrainTimeout
+	inputDrainTimeout = time.Hour
+	t.Cleanup(func() { inputDrainTimeout = defaultTimeout })
+	cfg := configtest.NewNode(t, config.Relay, 100)
+	stop := startNode(t, cfg, isolatedOptions)
+	connection, err := unixsocket.Dial(t.Context(), cfg.EventSocket)
+	assert.RequireNoError(t, err)
+	defer connection.Close()
+	_, err = connection.Write(stream.Append(nil, stream.Hello{Version: stream.Version}))
+	assert.RequireNoError(t, err)
+	var writer stream.Writer
+	opening := writer.AppendStart(nil, stream.Run{ID: strings.Repeat("a", stream.RunIDLength)}, stream.Stamp{})
+	_, err = connection.Write(writer.AppendHeartbeat(opening, stream.Stamp{}))
+	assert.RequireNoError(t, err)
+	replies := bufio.NewScanner(connection)
+	readAcks := func(lastSequence int64) {
+		for replies.Scan() {
+			reply, err := stream.Parse(replies.Bytes())
+			assert.RequireNoError(t, err)
+			if ack, isAck := reply.(stream.Ack); isAck && ack.Sequence == lastSequence {
+				return
+			}
+		}
+		t.Fatalf("the replies end without an ack of heartbeat %d", lastSequence)
+	}
+	// This ack follows the relay's wait for a first status.
+	readAcks(1)
+	for err == nil {
+		assert.RequireNoError(t, connection.SetWriteDeadline(time.Now().Add(200*time.Millisecond)))
+		_, err = connection.Write(writer.AppendHeartbeat(nil, stream.Stamp{}))
+	}
+
+	go stop()
+	for _, err := os.Stat(cfg.EventSocket); err == nil; _, err = os.Stat(cfg.EventSocket) {
+		time.Sleep(10 * time.Millisecond)
+	}
+	time.Sleep(200 * time.Millisecond) // A relay that does not wait has written its checkpoint by now.
+	readAcks(writer.GetLatestHeartbeat().Sequence - 1)
+}
