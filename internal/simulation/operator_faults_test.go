@@ -154,7 +154,8 @@ func (o *operator) waitForPublication() bool {
 	return false
 }
 
-// followStatus approves the files in use at an incoming collector, and ends an unfinished endorsement of a tally.
+// followStatus approves the files in use at an incoming collector, and ends an unfinished endorsement of a tally. Before the first
+// descriptor no file is in use, so operators who have withdrawn their only common one approve it again.
 func (o *operator) followStatus(c *collector) {
 	p := c.nodes[0].process
 	if p == nil {
@@ -165,7 +166,10 @@ func (o *operator) followStatus(c *collector) {
 		_ = o.installGenerations(c, generations) // The next call repeats it.
 	}
 	status := p.ledger.BuildApprovalStatus()
-	for _, kind := range approval.Kinds {
+	for index, kind := range approval.Kinds {
+		if first := o.approvals[decisionKey{c, o.files[index].digest}]; len(o.versions[kind]) == 0 && first.withdrawnAt < never {
+			_ = o.approveFile(c, o.files[index])
+		}
 		usage := p.ledger.GetUsage(kind)
 		isIncoming := usage.Witness != nil && !usage.IsSigned && generations.GetLatest().HasCollector(c.key.Public())
 		if isIncoming && !slices.Contains(slices.Concat(status.Measurements, status.Rosters), usage.Digest) {

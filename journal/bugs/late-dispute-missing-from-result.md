@@ -10,4 +10,7 @@ Found by an independent model, checking the proof of [a limit](copy-reaches-tall
 
 **Rule that would fix it** (not built). The keepers agree on the flags apart from the set, by a majority. Votes that name different flags must then be resolved, so that is a second consensus, with its own messages and a change of the result's format. It would only move the edge from the first vote to the majority's.
 
+Without a new format, all keepers but the last could sign the same set again with more flags. The last keeper's only vote would keep the result unique while its disk lasts. After its loss, two certificates
+would give one round two files, which is worse than the missing flag. A ballot is also bound to the proposal's digest on three disks.
+
 **Test.** `TestNoticeBeforeMostKeepersHaveVoted`, expected to fail.
