@@ -21,8 +21,10 @@ type command struct{ *exec.Cmd }
 
 func newCommand(ctx context.Context, program string, arguments ...string) command {
 	c := exec.CommandContext(ctx, program, arguments...)
-	c.Dir, c.Env = repositoryRoot, append(os.Environ(), "CGO_ENABLED=0")
-	c.Cancel, c.WaitDelay = func() error { return c.Process.Signal(syscall.SIGTERM) }, 30*time.Second
+	c.Dir = repositoryRoot
+	c.Env = append(os.Environ(), "CGO_ENABLED=0")
+	c.Cancel = func() error { return c.Process.Signal(syscall.SIGTERM) }
+	c.WaitDelay = 30 * time.Second
 	c.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
 	return command{c}
 }

@@ -164,7 +164,8 @@ func (b *benchmark) measureHistory(ctx context.Context, roundCount int) error {
 }
 
 func (b *benchmark) measureResults(h *history) error {
-	rowsPerRound, lastIndex := h.Measurement.GetCounterCount()+len(h.Measurement.Distincts), h.roundCount-1
+	rowsPerRound := h.Measurement.GetCounterCount() + len(h.Measurement.Distincts)
+	lastIndex := h.roundCount - 1
 	selectSeries := func(firstIndex int, flags ...string) []string {
 		return append(flags, "--from", h.getRoundID(firstIndex).String(), "--to", h.getRoundID(lastIndex).String())
 	}
@@ -197,7 +198,8 @@ func (b *benchmark) measureResults(h *history) error {
 // checkSeries checks the number of CSV rows, and the value of checkedStatistic in each round from firstIndex on.
 func checkSeries(output io.Reader, firstIndex, roundCount, rowsPerRound int) error {
 	const valueColumn = 4
-	lines, marker := bufio.NewScanner(output), []byte(","+checkedStatistic+",")
+	lines := bufio.NewScanner(output)
+	marker := []byte("," + checkedStatistic + ",")
 	lines.Buffer(make([]byte, mebibyte), mebibyte)
 	rowCount, checkedCount := -1, 0
 	for ; lines.Scan(); rowCount++ {

@@ -52,11 +52,13 @@ func (b *benchmark) addInterfaceRow(name, input string, wallTime time.Duration, 
 func (b *benchmark) timeCommand(ctx context.Context, name, input string, arguments []string, run func(command) error) error {
 	var wallTimes, cpuTimes []time.Duration
 	for range repeatCount {
-		c, start := newCommand(ctx, b.getPath("kalcount"), arguments...), time.Now()
+		c := newCommand(ctx, b.getPath("kalcount"), arguments...)
+		start := time.Now()
 		if err := run(c); err != nil {
 			return fmt.Errorf("%s with %s: %w", name, input, err)
 		}
-		wallTimes, cpuTimes = append(wallTimes, time.Since(start)), append(cpuTimes, c.ProcessState.UserTime()+c.ProcessState.SystemTime())
+		wallTimes = append(wallTimes, time.Since(start))
+		cpuTimes = append(cpuTimes, c.ProcessState.UserTime()+c.ProcessState.SystemTime())
 	}
 	b.addInterfaceRow("`"+name+"`", input, findMedian(wallTimes), formatSeconds(findMedian(cpuTimes).Seconds())+" CPU")
 	return nil
@@ -67,7 +69,10 @@ func (b *benchmark) measureFileCommands(ctx context.Context, relayCount int) err
 	builder := protocoltest.NewBuilder("benchmark", b.plan.Network.KeeperCount, relayCount)
 	result := builder.BuildPublication(panicReporter{}, getToday(), protocoltest.Outcome{HasNoise: true}).Encoded
 	getPath := func(name string) string { return b.getPath(fmt.Sprint(relayCount, "-", name)) }
-	rosterPath, measurementPath, networkPath, resultPath := getPath("roster.csv"), getPath("measurement.toml"), getPath("network.toml"), getPath("result")
+	rosterPath := getPath("roster.csv")
+	measurementPath := getPath("measurement.toml")
+	networkPath := getPath("network.toml")
+	resultPath := getPath("result")
 	var rosterText bytes.Buffer
 	if err := errors.Join(builder.Roster.WriteCSV(&rosterText), os.WriteFile(rosterPath, rosterText.Bytes(), 0o600),
 		os.WriteFile(measurementPath, []byte(measurement.DefaultTOML), 0o600), os.WriteFile(resultPath, result, 0o600),
@@ -177,7 +182,8 @@ func (n *localNetwork) checkCircuitTotal(round api.Round, expected int64) (err e
 			return errors.Join(fmt.Errorf("round %s has no total of %s", round.ID, checkedStatistic), err)
 		}
 		counter := totals.Counters[index]
-		actual, variance = actual+counter.Value, variance+counter.Sigma*counter.Sigma
+		actual = actual + counter.Value
+		variance = variance + counter.Sigma*counter.Sigma
 	}
 	if tolerance := 6 * math.Sqrt(variance); math.Abs(float64(actual-expected)) > tolerance {
 		return fmt.Errorf("published %s is %d, expected %d within %.0f", checkedStatistic, actual, expected, tolerance)

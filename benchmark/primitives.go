@@ -177,7 +177,8 @@ func (b *benchmark) measurePrimitives(context.Context) error {
 		return err
 	}
 	defer listener.Close()
-	round, states := b.buildRound(), make([]*primitiveState, runtime.GOMAXPROCS(0))
+	round := b.buildRound()
+	states := make([]*primitiveState, runtime.GOMAXPROCS(0))
 	for index := range states {
 		states[index], err = newPrimitiveState(round, listener, b.directory)
 		if err != nil {

@@ -46,7 +46,8 @@ const (
 )
 
 func (b *benchmark) measurePrio3(context.Context) error {
-	vectors, keeperCount := b.countVectors(b.scaleCount(20, 3)), b.plan.Network.KeeperCount
+	vectors := b.countVectors(b.scaleCount(20, 3))
+	keeperCount := b.plan.Network.KeeperCount
 	b.prio3 = make([]prio3Figures, prio3RunCount)
 	b.prio3[prio3TwoAggregators] = prio3Figures{aggregatorCount: 2, coreCount: 1}
 	b.prio3[prio3OneCore] = prio3Figures{aggregatorCount: keeperCount, coreCount: 1}
@@ -74,17 +75,23 @@ func (p *prio3Figures) measureReports(vectors [][]uint64) error {
 	}
 	var shardTimes, leaderTimes, helperTimes []time.Duration
 	for _, run := range runs {
-		shardTimes, leaderTimes, helperTimes = append(shardTimes, run.shardTimes...), append(leaderTimes, run.leaderTimes...), append(helperTimes, run.helperTimes...)
+		shardTimes = append(shardTimes, run.shardTimes...)
+		leaderTimes = append(leaderTimes, run.leaderTimes...)
+		helperTimes = append(helperTimes, run.helperTimes...)
 	}
-	p.shard, p.leader, p.helper = findMedian(shardTimes), findMedian(leaderTimes), findMedian(helperTimes)
+	p.shard = findMedian(shardTimes)
+	p.leader = findMedian(leaderTimes)
+	p.helper = findMedian(helperTimes)
 	p.reportCount, p.uploadBytes = len(shardTimes), runs[0].uploadBytes
 	return nil
 }
 
 // countVectors returns the counters, in round 1 of the workload, of the first vectorCount relays that have events.
 func (b *benchmark) countVectors(vectorCount int) (vectors [][]uint64) {
-	model, round := traffic.NewModel(b.plan), b.buildRound()
-	classifier, touched := round.NewClassifier(measurement.AllRoles), make([]uint64, round.Measurement.GetSketchWordCount())
+	model := traffic.NewModel(b.plan)
+	round := b.buildRound()
+	classifier := round.NewClassifier(measurement.AllRoles)
+	touched := make([]uint64, round.Measurement.GetSketchWordCount())
 	var line []byte
 	for relayIndex := 0; relayIndex < len(b.plan.Relays) && len(vectors) < vectorCount; relayIndex++ {
 		counters := make([]uint64, round.Measurement.GetCounterCount())
@@ -148,7 +155,9 @@ func (r *prio3Run) addReport(counters []uint64) error {
 		return err
 	}
 	count := len(inputShares)
-	times, states, shares := make([]time.Duration, count), make([]*sumvec.PrepState, count), make([]sumvec.PrepShare, count)
+	times := make([]time.Duration, count)
+	states := make([]*sumvec.PrepState, count)
+	shares := make([]sumvec.PrepShare, count)
 	uploads := []encoding.BinaryMarshaler{&publicShare}
 	for index := range count {
 		start = time.Now()
@@ -156,7 +165,10 @@ func (r *prio3Run) addReport(counters []uint64) error {
 		if err != nil {
 			return err
 		}
-		times[index], states[index], shares[index], uploads = time.Since(start), state, *share, append(uploads, &inputShares[index])
+		times[index] = time.Since(start)
+		states[index] = state
+		shares[index] = *share
+		uploads = append(uploads, &inputShares[index])
 	}
 	start = time.Now()
 	message, err := r.PrepSharesToPrep(shares)
@@ -173,10 +185,13 @@ func (r *prio3Run) addReport(counters []uint64) error {
 		r.AggregateUpdate(&r.aggregates[index], output)
 		times[index] += time.Since(start)
 	}
-	r.leaderTimes, r.helperTimes, r.uploadBytes = append(r.leaderTimes, times[0]), append(r.helperTimes, times[1:]...), 0
+	r.leaderTimes = append(r.leaderTimes, times[0])
+	r.helperTimes = append(r.helperTimes, times[1:]...)
+	r.uploadBytes = 0
 	for _, upload := range uploads {
 		data, marshalErr := upload.MarshalBinary()
-		r.uploadBytes, err = r.uploadBytes+len(data), errors.Join(err, marshalErr)
+		r.uploadBytes = r.uploadBytes + len(data)
+		err = errors.Join(err, marshalErr)
 	}
 	return err
 }

@@ -143,7 +143,8 @@ func (p *producerBenchmark) runProgram(program string, arguments ...string) (pro
 		return producerRun{}, err
 	}
 	defer events.Close()
-	c, start := newCommand(p.ctx, program, arguments...), time.Now()
+	c := newCommand(p.ctx, program, arguments...)
+	start := time.Now()
 	c.Stdin = events
 	if _, err := c.readOutput(); err != nil {
 		return producerRun{}, err
@@ -176,7 +177,8 @@ func (p *producerBenchmark) followWrittenLog() (producerRun, error) {
 
 // runFollower stops the follower after whileRunning, and then removes the log.
 func (p *producerBenchmark) runFollower(whileRunning func(processID int) error) (producerRun, error) {
-	c, start := newCommand(p.ctx, p.binary, "send", "--socket", p.socketPath, "--follow", p.logPath), time.Now()
+	c := newCommand(p.ctx, p.binary, "send", "--socket", p.socketPath, "--follow", p.logPath)
+	start := time.Now()
 	stderr, pipeErr := c.StderrPipe()
 	if err := errors.Join(pipeErr, c.Start()); err != nil {
 		return producerRun{}, err

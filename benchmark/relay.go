@@ -97,14 +97,16 @@ func (b *benchmark) measureIdleRelays(ctx context.Context) error {
 		err = errors.Join(err, sleepUntil(n.ctx, instant))
 		for _, relay := range relays {
 			cpuTime, readErr := procfs.ReadCPUTime(relay.id)
-			totals[index], err = totals[index]+cpuTime, errors.Join(err, readErr)
+			totals[index] = totals[index] + cpuTime
+			err = errors.Join(err, readErr)
 		}
 	}
 	b.relay.idleFraction = (totals[1] - totals[0]).Seconds() / instants[1].Sub(instants[0]).Seconds() / float64(len(relays))
 	_, waitErr := n.waitForRound(round.Start, "published")
 	for _, relay := range relays {
 		residentBytes, readErr := procfs.ReadPeakResidentBytes(relay.id)
-		b.relay.peakResidentBytes, err = max(b.relay.peakResidentBytes, residentBytes), errors.Join(err, readErr)
+		b.relay.peakResidentBytes = max(b.relay.peakResidentBytes, residentBytes)
+		err = errors.Join(err, readErr)
 	}
 	return errors.Join(err, waitErr)
 }

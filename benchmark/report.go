@@ -77,7 +77,9 @@ func (b *benchmark) listRooflineRows() [][]string {
 		return nil
 	}
 	size := b.getRoundSize()
-	single, loaded, phases := b.primitives.oneCore.computeRoleCosts(size), b.primitives.allCores.computeRoleCosts(size), b.primitives.computeTurnaround(size)
+	single := b.primitives.oneCore.computeRoleCosts(size)
+	loaded := b.primitives.allCores.computeRoleCosts(size)
+	phases := b.primitives.computeTurnaround(size)
 	return [][]string{
 		{"relay CPU per round", formatSeconds(single.relay.getTotal()), formatSeconds(loaded.relay.getTotal())},
 		{"tally CPU per relay", formatSeconds(single.tally.getTotal()), formatSeconds(loaded.tally.getTotal())},
@@ -104,7 +106,8 @@ type references struct{ turnaround, enroll, report, finalize, tally, keeper, rel
 func (b *benchmark) formatReferences() (roofline, prio3 references) {
 	if b.primitives != nil {
 		size := b.getRoundSize()
-		roles, phases := b.primitives.allCores.computeRoleCosts(size), b.primitives.computeTurnaround(size)
+		roles := b.primitives.allCores.computeRoleCosts(size)
+		phases := b.primitives.computeTurnaround(size)
 		roofline = references{
 			turnaround: formatSeconds(phases.getTotal()), enroll: formatSeconds(phases.enroll),
 			report: formatSeconds(phases.report), finalize: formatSeconds(phases.finalize),
@@ -138,7 +141,8 @@ func (b *benchmark) listRatioRows() [][]string {
 	}
 	const minRatio = 80
 	seconds := (b.network.tally.RoundCPU + float64(b.plan.Network.KeeperCount)*b.network.keeper.RoundCPU) / 1000
-	idleRatio, busyRatio := b.prio3[prio3OneCore].sumCollectorSeconds()/seconds, b.prio3[prio3AllCores].sumCollectorSeconds()/seconds
+	idleRatio := b.prio3[prio3OneCore].sumCollectorSeconds() / seconds
+	busyRatio := b.prio3[prio3AllCores].sumCollectorSeconds() / seconds
 	return [][]string{
 		{"Prio3 on an idle core / collectors' CPU", fmt.Sprintf("%.0f", idleRatio), fmt.Sprint("≥ ", minRatio), formatVerdict(idleRatio >= minRatio), "", ""},
 		{"– with all cores busy for Prio3 too", fmt.Sprintf("%.0f", busyRatio), "", "", "", ""},

@@ -48,7 +48,9 @@ const finalizeWriteCount = 5
 
 // computeTurnaround spreads enrollment and reports over all cores. Finalizing is a sequence of steps.
 func (p *primitiveFigures) computeTurnaround(size roundSize) turnaroundRoofline {
-	roles, relaysPerCore, single := p.allCores.computeRoleCosts(size), size.relayCount/size.coreCount, &p.oneCore
+	roles := p.allCores.computeRoleCosts(size)
+	relaysPerCore := size.relayCount / size.coreCount
+	single := &p.oneCore
 	// Each keeper receives the proposal, sends its mask sum, and receives a result that has all of those vectors.
 	vectorCount := 2 + (1 + size.keeperCount)
 	return turnaroundRoofline{

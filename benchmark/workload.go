@@ -113,7 +113,8 @@ func (panicReporter) Fatal(arguments ...any) { panic(fmt.Sprint(arguments...)) }
 // buildRound returns a descriptor with the vector shape, noise and sketch parameters of the workload.
 func (b *benchmark) buildRound() *protocol.Round {
 	builder := protocoltest.NewBuilder("benchmark", b.plan.Network.KeeperCount, 0)
-	builder.Measurement, builder.Roster.Relays = b.plan.Measurement, slices.Clone(b.plan.Relays)
+	builder.Measurement = b.plan.Measurement
+	builder.Roster.Relays = slices.Clone(b.plan.Relays)
 	for index, relay := range builder.Roster.Relays {
 		builder.Roster.Relays[index].PublicKey = protocoltest.NewKey(relay.Name).Public()
 	}

@@ -72,7 +72,8 @@ func expectWrapped(t *testing.T, err, expected error) {
 func TestConcurrentEventsCountOnceAcrossRelayRestarts(t *testing.T) {
 	t.Parallel()
 	const senderCount, eventCount = 4, 5000
-	relay, clock := streamtest.StartRelay(t, streamtest.Behavior{}), &testClock{}
+	relay := streamtest.StartRelay(t, streamtest.Behavior{})
+	clock := &testClock{}
 	c := openClient(t, relay, Options{Now: clock.getTime})
 	var expected []string
 	for index := range senderCount * eventCount {
@@ -154,7 +155,8 @@ func TestTypedEvents(t *testing.T) {
 
 func TestWarningIsReportedOncePerCauseAndIsNoRejection(t *testing.T) {
 	t.Parallel()
-	relay, clock := streamtest.StartRelay(t, streamtest.Behavior{}), &testClock{}
+	relay := streamtest.StartRelay(t, streamtest.Behavior{})
+	clock := &testClock{}
 	var warnings []Warning
 	c := openClient(t, relay, Options{Now: clock.getTime, OnWarning: func(warning Warning) { warnings = append(warnings, warning) }})
 	sendEvents(t, c, firstEvent)
@@ -183,7 +185,8 @@ func TestWaitUntilCountingReturnsTheRelaysReason(t *testing.T) {
 func TestCloseFailsOnlyIfAFrameSinceTheFirstEventIsUncounted(t *testing.T) {
 	t.Parallel()
 	for _, hasEarlyEvent := range []bool{false, true} {
-		relay, clock := streamtest.StartRelay(t, streamtest.Behavior{}), &testClock{}
+		relay := streamtest.StartRelay(t, streamtest.Behavior{})
+		clock := &testClock{}
 		reasons := make(chan string, 2)
 		c := openClient(t, relay, Options{Now: clock.getTime, OnUncounted: func(reason string) { reasons <- reason }})
 		var expected error

@@ -74,7 +74,8 @@ func TestWritesDependOnEventsOnlyAboveTheWriteSize(t *testing.T) {
 
 func TestOverflowDiscardsTheOldestFrameAndKeepsLaterOnes(t *testing.T) {
 	t.Parallel()
-	relay, clock := streamtest.StartRelay(t, streamtest.Behavior{}), &testClock{}
+	relay := streamtest.StartRelay(t, streamtest.Behavior{})
+	clock := &testClock{}
 	c := openClient(t, relay, Options{Now: clock.getTime, BufferBytes: MinBufferBytes})
 	relay.WaitUntil(func(record streamtest.Record) bool { return len(record.Heartbeats) > 0 })
 	relay.Stop()
@@ -84,7 +85,8 @@ func TestOverflowDiscardsTheOldestFrameAndKeepsLaterOnes(t *testing.T) {
 	}
 	relay.Start(streamtest.Behavior{})
 	expectWrapped(t, c.Close(t.Context()), ErrDiscarded)
-	record, status := relay.GetRecord(), c.GetStatus()
+	record := relay.GetRecord()
+	status := c.GetStatus()
 	if record.BreakCount != 1 || !record.HasEnded() || status.DiscardedCount != 2 || status.CountedCount != 4 {
 		t.Errorf("the chain has %d breaks, and the status is %+v, expected 1 break and 2 discarded events", record.BreakCount, status)
 	}
@@ -130,7 +132,8 @@ func TestBurstBeyondTheBufferIsOneFrame(t *testing.T) {
 
 func TestStreamedFrameIsLostWholeWithItsConnection(t *testing.T) {
 	t.Parallel()
-	relay, clock := streamtest.StartRelay(t, streamtest.Behavior{}), &testClock{}
+	relay := streamtest.StartRelay(t, streamtest.Behavior{})
+	clock := &testClock{}
 	c := openClient(t, relay, Options{Now: clock.getTime, BufferBytes: MinBufferBytes, BlockTimeout: time.Minute})
 	relay.WaitUntil(func(record streamtest.Record) bool { return len(record.Heartbeats) > 0 })
 	events := slices.Repeat([]string{largeEvent}, 20)

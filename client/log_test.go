@@ -24,7 +24,8 @@ func redirectLog(t *testing.T, output io.Writer) {
 func TestDefaultOptionsLogEachCauseOnce(t *testing.T) {
 	var output bytes.Buffer
 	redirectLog(t, &output)
-	relay, clock := streamtest.NewRelay(t), &testClock{}
+	relay := streamtest.NewRelay(t)
+	clock := &testClock{}
 	c := openClient(t, relay, Options{Source: "undeclared", Now: clock.getTime})
 	time.Sleep(600 * time.Millisecond)
 	relay.Start(streamtest.Behavior{})

@@ -89,7 +89,8 @@ func (w *logWriter) appendToFile(data []byte) error {
 }
 
 func (w *logWriter) openFile() error {
-	path, access := w.producer.options.LogPath, os.O_WRONLY
+	path := w.producer.options.LogPath
+	access := os.O_WRONLY
 	info, err := os.Stat(path)
 	isRegular := err != nil || info.Mode().IsRegular()
 	if !isRegular {

@@ -37,7 +37,8 @@ func TestRelativePathsOutliveAChangeOfDirectory(t *testing.T) {
 
 func TestLogPathCanBeAPipe(t *testing.T) {
 	t.Parallel()
-	relay, path := streamtest.NewRelay(t), t.TempDir()+"/fifo"
+	relay := streamtest.NewRelay(t)
+	path := t.TempDir() + "/fifo"
 	assert.RequireNoError(t, syscall.Mkfifo(path, 0o600))
 	c := openClient(t, relay, Options{LogPath: path})
 	sendEvents(t, c, firstEvent)

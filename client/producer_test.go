@@ -20,7 +20,8 @@ func syncRunFiles(t *testing.T, relay *streamtest.Relay, names ...string) {
 // The steps stand for a late timer, a stall, and settings of the clock.
 func TestHeartbeatPrecedesTheEventsOfItsSecond(t *testing.T) {
 	t.Parallel()
-	relay, clock := streamtest.StartRelay(t, streamtest.Behavior{}), &testClock{}
+	relay := streamtest.StartRelay(t, streamtest.Behavior{})
+	clock := &testClock{}
 	c := openClient(t, relay, Options{Now: clock.getTime})
 	var expected []int64
 	for _, step := range []time.Duration{999 * time.Millisecond, time.Millisecond, time.Hour, -2 * time.Hour, -time.Millisecond} {
@@ -38,7 +39,8 @@ func TestHeartbeatPrecedesTheEventsOfItsSecond(t *testing.T) {
 
 func TestIdleSourceWritesHeartbeatsWithTheKernelsClocks(t *testing.T) {
 	t.Parallel()
-	relay, openedAt := streamtest.StartRelay(t, streamtest.Behavior{}), bootclock.ReadUptime()
+	relay := streamtest.StartRelay(t, streamtest.Behavior{})
+	openedAt := bootclock.ReadUptime()
 	openClient(t, relay, Options{EventTypes: []string{"a", "b"}, StopTimeout: time.Second})
 	relay.WaitUntil(func(record streamtest.Record) bool { return len(record.Heartbeats) >= 3 })
 	bootID, err := bootclock.ReadBootID()
@@ -106,7 +108,8 @@ func TestOnlyACleanRestartKeepsTheChain(t *testing.T) {
 
 func TestSecondDaemonBreaksTheChainWithoutReachingTheRelay(t *testing.T) {
 	t.Parallel()
-	relay, clock := streamtest.StartRelay(t, streamtest.Behavior{}), &testClock{}
+	relay := streamtest.StartRelay(t, streamtest.Behavior{})
+	clock := &testClock{}
 	c := openClient(t, relay, Options{Now: clock.getTime})
 	sendEvents(t, c, firstEvent)
 	assert.RequireNoError(t, openClient(t, relay, Options{LogPath: t.TempDir() + "/unfollowed"}).Close(t.Context()))
@@ -120,7 +123,8 @@ func TestSecondDaemonBreaksTheChainWithoutReachingTheRelay(t *testing.T) {
 
 func TestSourceFindsARunFileThatIsCreatedLater(t *testing.T) {
 	t.Parallel()
-	relay, clock := streamtest.StartRelay(t, streamtest.Behavior{}), &testClock{}
+	relay := streamtest.StartRelay(t, streamtest.Behavior{})
+	clock := &testClock{}
 	c := openClient(t, relay, Options{Now: clock.getTime, Source: "exit"})
 	syncRunFiles(t, relay, "another", "exit")
 	clock.stepBy(time.Second)
@@ -143,7 +147,8 @@ func TestSourceWithoutARelayOrEventsClosesAtOnce(t *testing.T) {
 func TestAdapterWritesItsOwnUndatedHeartbeats(t *testing.T) {
 	t.Parallel()
 	for _, hasBacklog := range []bool{false, true} {
-		relay, clock := streamtest.StartRelay(t, streamtest.Behavior{}), &testClock{}
+		relay := streamtest.StartRelay(t, streamtest.Behavior{})
+		clock := &testClock{}
 		c := openClient(t, relay, Options{Now: clock.getTime, Undated: true, HasBacklog: func() bool { return hasBacklog }})
 		clock.stepBy(time.Second)
 		fireTimer(c)
@@ -162,7 +167,8 @@ func TestAdapterWritesItsOwnUndatedHeartbeats(t *testing.T) {
 
 func TestLogIsOneChainAcrossRotationsAndRuns(t *testing.T) {
 	t.Parallel()
-	relay, path := streamtest.NewRelay(t), t.TempDir()+"/events.jsonl"
+	relay := streamtest.NewRelay(t)
+	path := t.TempDir() + "/events.jsonl"
 	c := openClient(t, relay, Options{LogPath: path})
 	sendEvents(t, c, firstEvent)
 	relay.WaitUntil(func(streamtest.Record) bool { return os.Rename(path, path+".1") == nil })
@@ -180,7 +186,8 @@ func TestLogIsOneChainAcrossRotationsAndRuns(t *testing.T) {
 // Otherwise only idle relays would survive copytruncate.
 func TestTruncationOfTheLogBreaksTheChainWithoutEvents(t *testing.T) {
 	t.Parallel()
-	relay, path := streamtest.NewRelay(t), t.TempDir()+"/events.jsonl"
+	relay := streamtest.NewRelay(t)
+	path := t.TempDir() + "/events.jsonl"
 	c := openClient(t, relay, Options{LogPath: path, Now: new(testClock).getTime})
 	relay.WaitUntil(func(streamtest.Record) bool { return len(readLog(path)) > 0 })
 	copied := readLog(path)

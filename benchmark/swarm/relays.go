@@ -154,7 +154,8 @@ func findLastRelay(confirmedAt map[int]time.Time) (lastIndex int) {
 
 // runRelays ends with its input.
 func runRelays(ctx context.Context) error {
-	input, output := json.NewDecoder(os.Stdin), json.NewEncoder(os.Stdout)
+	input := json.NewDecoder(os.Stdin)
+	output := json.NewEncoder(os.Stdout)
 	var share assignment
 	if err := input.Decode(&share); err != nil {
 		return err

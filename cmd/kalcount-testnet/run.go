@@ -64,7 +64,9 @@ func runWorkload(command *cobra.Command, flags *commonFlags, keepsRunning bool) 
 	if err != nil {
 		return err
 	}
-	ctx, output, isChecked := command.Context(), command.OutOrStdout(), false
+	ctx := command.Context()
+	output := command.OutOrStdout()
+	isChecked := false
 	err = supervisor.Run(ctx, plan, supervisor.Options{
 		OutputDirectory: flags.outputDirectory, Progress: output, WritesProfiles: flags.writesProfiles, KeepsRunning: keepsRunning,
 		Placement: supervisor.Placement{Hosts: []string{layout.Loopback}},

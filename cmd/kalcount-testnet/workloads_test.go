@@ -75,7 +75,8 @@ func runKeepingFailures(t *testing.T, text []byte) []oracle.RoundSummary {
 // have one node, and the tally and one keeper fail, which keeps its disk.
 func generateWorkload(seed uint64, roundCount int) []byte {
 	const relayCount, keeperCount, relayFaultCount = 120, 3, 4
-	random, isReplicated := rand.New(rand.NewPCG(seed, 0)), seed%2 == 1
+	random := rand.New(rand.NewPCG(seed, 0))
+	isReplicated := seed%2 == 1
 	tallyNodeCount, keeperNodeCount := 1, 1
 	if isReplicated {
 		tallyNodeCount, keeperNodeCount = 3+random.IntN(3), 3

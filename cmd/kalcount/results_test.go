@@ -20,7 +20,8 @@ import (
 // publishSampleRounds publishes 6 and 8 January 2025, aborts the 7th, and returns the network file and the last result.
 func publishSampleRounds(t *testing.T) (collector *webtest.Collector, networkPath string, result []byte) {
 	const firstRound protocol.RoundID = 1736121600
-	collector, networkPath = webtest.NewCollector(3, 10), filepath.Join(t.TempDir(), "network.toml")
+	collector = webtest.NewCollector(3, 10)
+	networkPath = filepath.Join(t.TempDir(), "network.toml")
 	if err := installed.WriteNetwork(networkPath, collector.Generations); err != nil {
 		t.Fatal(err)
 	}

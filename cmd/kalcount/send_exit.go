@@ -21,7 +21,8 @@ func (c *childProcess) waitForExit() {
 	commandResult := make(chan error, 1)
 	orphansResult := make(chan error, 1)
 	go reapChildren(c.command.Process.Pid, commandResult, orphansResult)
-	if c.failure = <-commandResult; c.failure != nil {
+	c.failure = <-commandResult
+	if c.failure != nil {
 		return
 	}
 	if !c.waitForOutputEnd() {

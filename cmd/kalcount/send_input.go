@@ -74,7 +74,8 @@ func (s *eventSender) openBatchInput(ctx context.Context) (batchInput, error) {
 		}
 	}
 	info, err := file.Stat()
-	if s.isRegularFile = err == nil && info.Mode().IsRegular(); !s.isRegularFile {
+	s.isRegularFile = err == nil && info.Mode().IsRegular()
+	if !s.isRegularFile {
 		input.readEvents = s.readPipe
 		return input, nil
 	}

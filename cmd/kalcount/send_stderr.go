@@ -25,7 +25,8 @@ func (w *queuedWriter) Write(message []byte) (int, error) {
 	if len(w.queue) < maxQueuedBytes {
 		w.queue = append(w.queue, message...)
 	} else if !w.hasOmitted {
-		w.queue, w.hasOmitted = append(w.queue, "messages were omitted while standard error was blocked\n"...), true
+		w.queue = append(w.queue, "messages were omitted while standard error was blocked\n"...)
+		w.hasOmitted = true
 	}
 	if w.drained == nil {
 		w.drained = make(chan struct{})
@@ -39,7 +40,8 @@ func (w *queuedWriter) drainQueue() {
 	defer w.mutex.Unlock()
 	for len(w.queue) > 0 {
 		data := w.queue
-		w.queue, w.hasOmitted = nil, false
+		w.queue = nil
+		w.hasOmitted = false
 		w.mutex.Unlock()
 		_, _ = w.output.Write(data) // There is nowhere to report an error.
 		w.mutex.Lock()

@@ -20,7 +20,8 @@ import (
 
 func TestRelayDropsAStartedSuccessorUnlessItHasARoundOfIt(t *testing.T) {
 	for roundName, expectedError := range map[string]string{"20270109T000000Z": "", "20270110T000000Z": "has started and runs round"} {
-		s, relay := newSuccession(t), configtest.NewNode(t, config.Relay, 100)
+		s := newSuccession(t)
+		relay := configtest.NewNode(t, config.Relay, 100)
 		assert.RequireNoError(t, s.install(relay, s.path))
 		commandTime = proposalTime.AddDate(0, 0, 5)
 		serveReport(t, relay, &status.Report{Health: node.Health{Rounds: []node.RoundProgress{{ID: roundName}}}})
@@ -34,8 +35,10 @@ func TestRelayDropsAStartedSuccessorUnlessItHasARoundOfIt(t *testing.T) {
 
 // The round was described between a command's check and the node's reload.
 func TestRoundOfThePredecessorIsNoRoundOfTheSuccessor(t *testing.T) {
-	peers, cfg := nodetest.NewPeers(t), configtest.NewNode(t, config.Tally, 0)
-	round, previous := peers.BuildRound(t, nodetest.RoundID), peers.Generations[0]
+	peers := nodetest.NewPeers(t)
+	cfg := configtest.NewNode(t, config.Tally, 0)
+	round := peers.BuildRound(t, nodetest.RoundID)
+	previous := peers.Generations[0]
 	successor := &network.Generation{Start: int64(round.ID), Tally: previous.Tally, Keepers: previous.Keepers}
 	writeStateFile(t, cfg, "rounds/"+round.ID.String(), map[string]any{"times": round.Times, "descriptor": round.Signed})
 	for expected, generations := range map[int64]network.Generations{int64(round.ID): {previous}, 0: {previous, successor}} {
@@ -48,7 +51,9 @@ func TestRoundOfThePredecessorIsNoRoundOfTheSuccessor(t *testing.T) {
 
 func TestAnotherGenerationReplacesAStartedSuccessorWithoutACertificate(t *testing.T) {
 	for _, isCommitted := range []bool{false, true} {
-		s, restored, abandonedPath := newSuccession(t), configtest.NewNode(t, config.Keeper, 1), t.TempDir()+"/abandoned.toml"
+		s := newSuccession(t)
+		restored := configtest.NewNode(t, config.Keeper, 1)
+		abandonedPath := t.TempDir() + "/abandoned.toml"
 		proposal := Proposal{Entries: []config.Entry{newKeeperEntry("keeper-x", 4)}, RoundsAhead: MinRoundsAhead}
 		assert.RequireNoError(t, ProposeSuccessor(t.Context(), io.Discard, restored, abandonedPath, proposal))
 		assert.RequireNoError(t, s.install(restored, abandonedPath))
@@ -86,8 +91,10 @@ func TestRestoredCollectorRepeatsItsEndorsementAfterTheInstallation(t *testing.T
 
 // Both keepers have endorsed the abandoned successor.
 func TestKeepersThatAreRestoredTogetherInstallTheNewTallysGeneration(t *testing.T) {
-	s, path := newSuccession(t), t.TempDir()+"/current.toml"
-	incoming, entry := configtest.NewNode(t, config.Tally, 4), config.Entry{Role: config.Tally, Collector: configtest.NewCollector("tally", 4).WithAddress("new:1")}
+	s := newSuccession(t)
+	path := t.TempDir() + "/current.toml"
+	incoming := configtest.NewNode(t, config.Tally, 4)
+	entry := config.Entry{Role: config.Tally, Collector: configtest.NewCollector("tally", 4).WithAddress("new:1")}
 	assert.RequireNoError(t, ProposeSuccessor(t.Context(), io.Discard, s.keeperB, path, Proposal{Entries: []config.Entry{entry}, RoundsAhead: MinRoundsAhead}))
 	assert.RequireNoError(t, s.endorse(s.keeperA, s.keeperB))
 	assert.RequireNoError(t, s.install(incoming, path))
@@ -120,7 +127,8 @@ func TestWithdrawalNeedsAMajorityOfTheTallysNodes(t *testing.T) {
 
 func TestTallyWithdrawsAnUnfinishedEndorsementOnlyIfAllItsNodesAnswer(t *testing.T) {
 	s := newSuccession(t)
-	sibling, generations := addSibling(t, s.tally), s.loadGenerations(s.path)
+	sibling := addSibling(t, s.tally)
+	generations := s.loadGenerations(s.path)
 	intent := succession.Decision{Generations: generations[:1], Endorsed: generations[1]}.Advance(1)
 	assert.RequireNoError(t, installed.Open(s.tally).SaveNetworkRecord(succession.Record{Decision: intent, Committed: generations[:1]}))
 	assert.ExpectError(t, s.install(s.tally, s.originalPath), "may have committed")

@@ -115,7 +115,8 @@ func TestApproveRefusesTotalThatCouldWrap(t *testing.T) {
 }
 
 func TestCorrectedMeasurementSupersedesOneThatOnlyAnEarlierReleaseAccepted(t *testing.T) {
-	cfg, directory := configtest.NewNode(t, config.Keeper, 1), t.TempDir()
+	cfg := configtest.NewNode(t, config.Keeper, 1)
+	directory := t.TempDir()
 	configtest.WriteFile(t, cfg.Measurement, measurement.DefaultTOML+`
 [[statistic]]
 name = "p2p"
@@ -142,7 +143,8 @@ classes = { p2p = ["6881:6999"] }
 // keeper-a is stopped, and has missed three versions.
 func TestApprovalTakesItsBaseOnlyFromAVerifiedDescriptor(t *testing.T) {
 	for _, isValid := range []bool{true, false} {
-		s, peers := newSuccession(t), nodetest.NewPeers(t)
+		s := newSuccession(t)
+		peers := nodetest.NewPeers(t)
 		peers.Generations = configtest.NewGenerations()
 		peers.RosterVersion = 3
 		for keyNumber := range 3 {

@@ -53,7 +53,8 @@ func TestApprovalTakesEffectWithoutTheFirstFile(t *testing.T) {
 
 func TestRestoredCollectorFollowsARosterThatWasSignedAfterTheApproval(t *testing.T) {
 	for _, isFirstFile := range []bool{true, false} {
-		f, directory := newFollower(t, 1), t.TempDir()
+		f := newFollower(t, 1)
+		directory := t.TempDir()
 		if !isFirstFile {
 			assert.RequireNoError(t, approveText(t, f.cfg, approval.Roster, configtest.FormatRoster(13)))
 		}

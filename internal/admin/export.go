@@ -46,7 +46,8 @@ func ExportNetwork(ctx context.Context, output io.Writer, cfg *config.Config, pa
 func updateAddresses(generation *network.Generation, known []node.CollectorNodes) {
 	update := func(collector *network.Collector) {
 		if index := slices.IndexFunc(known, func(nodes node.CollectorNodes) bool { return nodes.PublicKey == collector.PublicKey }); index >= 0 {
-			collector.Address, collector.OtherAddresses = known[index].Addresses[0], known[index].Addresses[1:]
+			collector.Address = known[index].Addresses[0]
+			collector.OtherAddresses = known[index].Addresses[1:]
 		}
 	}
 	update(&generation.Tally)

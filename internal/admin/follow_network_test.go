@@ -11,7 +11,9 @@ import (
 )
 
 func TestRosterOfAnotherNetworkIsNotFollowed(t *testing.T) {
-	f, directory, other := newFollower(t, 1), t.TempDir(), configtest.NewGenerations()
+	f := newFollower(t, 1)
+	directory := t.TempDir()
+	other := configtest.NewGenerations()
 	other[0].Name = "staging"
 	assert.RequireNoError(t, installed.WriteNetwork(directory+"/other.toml", other))
 	assert.RequireNoError(t, installed.WriteKey(directory+"/key", configtest.NewKey(configtest.MaintainersKeyNumber)))

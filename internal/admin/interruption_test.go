@@ -95,7 +95,8 @@ func TestKilledCommandLeavesWholeOutputOrNone(t *testing.T) {
 		reference := t.TempDir()
 		assert.RequireNoError(t, command(createCommandNode(t, name), reference+"/"+outputName))
 		for syncCount, isKilled := 0, true; isKilled; syncCount++ {
-			cfg, parent := createCommandNode(t, name), t.TempDir()
+			cfg := createCommandNode(t, name)
+			parent := t.TempDir()
 			path := filepath.Join(parent, outputName)
 			child := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
 			child.Env = append(os.Environ(), commandVariable+"="+name, configVariable+"="+cfg.Path, outputVariable+"="+path, syncVariable+"="+strconv.Itoa(syncCount))

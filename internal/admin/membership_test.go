@@ -31,7 +31,8 @@ func TestRestoredNodeReplacesNodesOfTheListInForce(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			cfg, directory := configtest.NewNode(t, config.Tally, 0), t.TempDir()+"/new"
+			cfg := configtest.NewNode(t, config.Tally, 0)
+			directory := t.TempDir() + "/new"
 			configtest.WriteMembership(t, cfg, network.SignMembership(key, 1, inForce.Addresses[:3]))
 			reveal(t, cfg)
 			assert.RequireNoError(t, ReplaceNode(t.Context(), io.Discard, cfg, 1, NodeOptions{Directory: directory, Address: "new:1"}))
@@ -42,7 +43,9 @@ func TestRestoredNodeReplacesNodesOfTheListInForce(t *testing.T) {
 
 func TestOneOfConcurrentAdditionsSucceeds(t *testing.T) {
 	const commandCount = 8
-	cfg, parent, errs := configtest.NewNode(t, config.Keeper, 1), t.TempDir(), make(chan error)
+	cfg := configtest.NewNode(t, config.Keeper, 1)
+	parent := t.TempDir()
+	errs := make(chan error)
 	for index := range commandCount {
 		go func() {
 			errs <- AddNode(t.Context(), io.Discard, cfg, NodeOptions{Directory: fmt.Sprint(parent, "/", index), Address: fmt.Sprintf("host-%d:1", index)})
@@ -60,7 +63,8 @@ func TestOneOfConcurrentAdditionsSucceeds(t *testing.T) {
 }
 
 func TestAnswerOfAnotherSlotIsNoRunningNode(t *testing.T) {
-	cfg, parent := configtest.NewNode(t, config.Keeper, 1), t.TempDir()
+	cfg := configtest.NewNode(t, config.Keeper, 1)
+	parent := t.TempDir()
 	startNode(t, cfg, "alias:1")
 	assert.RequireNoError(t, AddNode(t.Context(), io.Discard, cfg, NodeOptions{Directory: parent + "/mistyped", Address: "alias:1"}))
 	assert.ExpectError(t, AddNode(t.Context(), io.Discard, cfg, NodeOptions{Directory: parent + "/third", Address: "third:1"}), "do not answer, or have another node_index")
@@ -71,7 +75,8 @@ func TestAnswerOfAnotherSlotIsNoRunningNode(t *testing.T) {
 }
 
 func TestCommandsRefuseAnAddressThatNoHostCanReach(t *testing.T) {
-	cfg, directory := configtest.NewNode(t, config.Keeper, 1), t.TempDir()+"/new"
+	cfg := configtest.NewNode(t, config.Keeper, 1)
+	directory := t.TempDir() + "/new"
 	for _, address := range []string{"0.0.0.0:7300", "[::]:7300", ":7300", "127.0.0.1:0", " host:7300", "host\xa0:7300", "host\u00a0:7300"} {
 		_, err := CreateCollector(CollectorOptions{Role: config.Keeper, Directory: directory, Addresses: []string{address}})
 		assert.ExpectError(t, err, "address")

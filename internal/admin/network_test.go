@@ -38,7 +38,11 @@ func proposeReplacementOfKeeperB(t *testing.T, cfg *config.Config) (path string)
 
 func TestSuccessorIsEndorsedByKeepersAndThenTheTally(t *testing.T) {
 	s := newSuccession(t)
-	tally, keeperA, keeperB, originalPath, path := s.tally, s.keeperA, s.keeperB, s.originalPath, s.path
+	tally := s.tally
+	keeperA := s.keeperA
+	keeperB := s.keeperB
+	originalPath := s.originalPath
+	path := s.path
 	endorse := func(cfg *config.Config) error {
 		return EndorseSuccessor(t.Context(), io.Discard, cfg, path)
 	}

@@ -42,7 +42,9 @@ func readMembershipVersion(t *testing.T, cfg *config.Config) uint64 {
 // Neither node hears of the other's command. The addresses are tried in both orders, because they break a tie.
 func TestLaterReplacementBesideAnotherNodePrevails(t *testing.T) {
 	for _, addresses := range [][]string{{"127.0.0.20:1", "127.0.0.21:1"}, {"127.0.0.21:1", "127.0.0.20:1"}} {
-		first, parent, generations := configtest.NewNode(t, config.Keeper, 1), t.TempDir(), configtest.NewGenerations()
+		first := configtest.NewNode(t, config.Keeper, 1)
+		parent := t.TempDir()
+		generations := configtest.NewGenerations()
 		generations[0].Keepers[0].OtherAddresses = []string{"127.0.0.10:1", "127.0.0.11:1"}
 		assert.RequireNoError(t, installed.WriteNetwork(first.Network, generations))
 		assert.RequireNoError(t, ReplaceNode(t.Context(), io.Discard, first, 1, NodeOptions{Directory: parent + "/second"}))
@@ -58,7 +60,8 @@ func TestLaterReplacementBesideAnotherNodePrevails(t *testing.T) {
 }
 
 func TestNodesAreAddedAndReplacedWithoutSecretsOfRounds(t *testing.T) {
-	cfg, parent := configtest.NewNode(t, config.Keeper, 1), t.TempDir()
+	cfg := configtest.NewNode(t, config.Keeper, 1)
+	parent := t.TempDir()
 	configtest.WriteFile(t, cfg.RoundKeyDirectory+"/round.key", "secret")
 	configtest.WriteFile(t, cfg.StateDirectory+"/ballots/round", "secret")
 	assert.RequireNoError(t, AddNode(t.Context(), io.Discard, cfg, NodeOptions{Directory: parent + "/added", Address: "127.0.0.10:1"}))
@@ -97,7 +100,9 @@ func TestNodesAreAddedAndReplacedWithoutSecretsOfRounds(t *testing.T) {
 }
 
 func TestListedAddressesKeepTheirSlotsUpToTheLimit(t *testing.T) {
-	cfg, parent, generations := configtest.NewNode(t, config.Keeper, 1), t.TempDir(), configtest.NewGenerations()
+	cfg := configtest.NewNode(t, config.Keeper, 1)
+	parent := t.TempDir()
+	generations := configtest.NewGenerations()
 	generations[0].Keepers[0].OtherAddresses = []string{"127.0.0.10:1", "127.0.0.11:1"}
 	assert.RequireNoError(t, installed.WriteNetwork(cfg.Network, generations))
 	assert.RequireNoError(t, AddNode(t.Context(), io.Discard, cfg, NodeOptions{Directory: parent + "/last", Address: "127.0.0.11:1"}))

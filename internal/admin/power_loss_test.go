@@ -45,7 +45,8 @@ func listPowerLossStates(t *testing.T, cfg *config.Config, command func(*config.
 }
 
 func TestPowerLossLeavesACommandRepeatableAndApprovesNothingElse(t *testing.T) {
-	s, signedAt := newSuccession(t), time.Now().Add(time.Hour)
+	s := newSuccession(t)
+	signedAt := time.Now().Add(time.Hour)
 	cfg := configtest.EnableFollowing(t, s.keeperA, "signed.csv", 1)
 	installedtest.RecordUsage(t, cfg, approval.Roster, approval.Version{Digest: parseTestRoster(t, configtest.RelayCount).ComputeDigest()}, nil)
 	approveRoster := func(relayCount int) func(*config.Config) error {
@@ -63,7 +64,8 @@ func TestPowerLossLeavesACommandRepeatableAndApprovesNothingElse(t *testing.T) {
 		func(cfg *config.Config) error { return s.install(cfg, s.originalPath) },
 	} {
 		before := listInstalledDigests(t, cfg)
-		states, after := listPowerLossStates(t, cfg, command), listInstalledDigests(t, cfg)
+		states := listPowerLossStates(t, cfg, command)
+		after := listInstalledDigests(t, cfg)
 		if len(states) == 0 || !slices.Equal(listInstalledDigests(t, states[len(states)-1]), after) {
 			t.Fatalf("command %d has succeeded before its last change was synced", index)
 		}

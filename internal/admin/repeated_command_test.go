@@ -80,7 +80,8 @@ func TestRepeatedCommandSyncsWhatAFailedOneHasRenamed(t *testing.T) {
 func TestFailedNodeAdditionNamesTheMembershipThatItHasChanged(t *testing.T) {
 	changedCount := 0
 	for failedIndex := 0; ; failedIndex++ {
-		cfg, options := configtest.NewNode(t, config.Keeper, 1), NodeOptions{Directory: t.TempDir() + "/sibling", Address: siblingAddress}
+		cfg := configtest.NewNode(t, config.Keeper, 1)
+		options := NodeOptions{Directory: t.TempDir() + "/sibling", Address: siblingAddress}
 		err := failSync(failedIndex, func() error { return AddNode(t.Context(), io.Discard, cfg, options) })
 		if !errors.Is(err, syscall.EIO) {
 			assert.RequireNoError(t, err)
@@ -109,7 +110,8 @@ func TestRelaysAreCompletedOnlyWithTheSameOptions(t *testing.T) {
 		t.Errorf("the repeated command returns %q, expected %q; error %v", lines, firstLines, err)
 	}
 	other := options
-	other.Operator, other.Count = "bob", 3
+	other.Operator = "bob"
+	other.Count = 3
 	_, err = CreateRelays(other)
 	assert.ExpectError(t, err, "file exists")
 	options.Count = 3
@@ -121,7 +123,8 @@ func TestRelaysAreCompletedOnlyWithTheSameOptions(t *testing.T) {
 }
 
 func TestNoOtherCommandCanKeepARelayThatMayYetBeRemoved(t *testing.T) {
-	parent, syncCount := t.TempDir(), 0
+	parent := t.TempDir()
+	syncCount := 0
 	options := RelayOptions{Directory: parent + "/alice", NetworkPath: configtest.NewNode(t, config.Relay, 100).Network, Operator: "alice", Count: 3}
 	original := storage.SyncDirectory
 	defer func() { storage.SyncDirectory = original }()

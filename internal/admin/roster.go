@@ -25,7 +25,8 @@ func RemoveRelays(r *roster.Roster, namesAndKeys, operators []string) (*roster.R
 	isRemoved := map[identity.PublicKey]bool{}
 	var unmatched []string
 	for _, text := range namesAndKeys {
-		index, isListed := 0, false
+		index := 0
+		isListed := false
 		if key, err := identity.ParsePublicKey(text); err == nil {
 			index, isListed = getIndexes()[key]
 		}
@@ -184,7 +185,8 @@ func PruneRosterAtTally(ctx context.Context, output io.Writer, r *roster.Roster,
 
 // RepeatRemovals returns r without the relays that before lists and after, a result of before.RemoveRelays, does not.
 func RepeatRemovals(r, before, after *roster.Roster) *roster.Roster {
-	isRemoved, remaining := map[identity.PublicKey]bool{}, after.Relays
+	isRemoved := map[identity.PublicKey]bool{}
+	remaining := after.Relays
 	for index := range before.Relays {
 		if key := before.Relays[index].PublicKey; len(remaining) > 0 && remaining[0].PublicKey == key {
 			remaining = remaining[1:]

@@ -61,7 +61,8 @@ func EditRoster(output io.Writer, paths RosterEdit, edit func(*roster.Roster) (*
 func editRoster(output io.Writer, paths RosterEdit, outputPath string, edit func(*roster.Roster) (*roster.Roster, error)) error {
 	file, err := roster.LoadFile(paths.Path)
 	if paths.MayCreate && errors.Is(err, fs.ErrNotExist) {
-		file, err = &roster.File{Roster: &roster.Roster{}}, nil
+		file = &roster.File{Roster: &roster.Roster{}}
+		err = nil
 	}
 	if err != nil {
 		return err
@@ -130,13 +131,15 @@ func signRoster(output io.Writer, path, keyPath, networkPath, outputPath string,
 	if err := cmp.Or(rosterErr, keyErr); err != nil {
 		return err
 	}
-	inputPaths, networkDigest := []string{keyPath}, codec.Digest{}
+	inputPaths := []string{keyPath}
+	networkDigest := codec.Digest{}
 	if networkPath != "" {
 		generations, err := config.LoadNetwork(networkPath)
 		if err != nil {
 			return err
 		}
-		inputPaths, networkDigest = append(inputPaths, networkPath), generations[0].ComputeDigest()
+		inputPaths = append(inputPaths, networkPath)
+		networkDigest = generations[0].ComputeDigest()
 	}
 	text, err := file.Roster.Sign(key, now, networkDigest)
 	if err != nil {

@@ -33,7 +33,8 @@ func TestTwoCollectorsCannotGetOneAddress(t *testing.T) {
 }
 
 func TestNodeCannotGetTheAddressOfAnotherCollector(t *testing.T) {
-	cfg, generations := configtest.NewNode(t, config.Keeper, 1), configtest.NewGenerations()
+	cfg := configtest.NewNode(t, config.Keeper, 1)
+	generations := configtest.NewGenerations()
 	generations[0].Keepers[1].OtherAddresses = []string{"b.example:1"}
 	assert.RequireNoError(t, installed.WriteNetwork(cfg.Network, generations))
 	options := NodeOptions{Directory: t.TempDir() + "/sibling", Address: "b.example:1"}

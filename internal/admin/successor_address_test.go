@@ -26,10 +26,12 @@ func installSuccessor(t *testing.T, cfg *config.Config, previous *network.Genera
 
 // newMovingKeeper returns node 0 of a keeper whose installed successor, which has not started, changes its addresses.
 func newMovingKeeper(t *testing.T, presentAddresses, nextAddresses []string) *config.Config {
-	cfg, first := configtest.NewNode(t, config.Keeper, 1), configtest.NewGenerations()[0]
+	cfg := configtest.NewNode(t, config.Keeper, 1)
+	first := configtest.NewGenerations()[0]
 	moved := first.Keepers[0]
 	first.Keepers[0].Address, first.Keepers[0].OtherAddresses = presentAddresses[0], presentAddresses[1:]
-	moved.Address, moved.OtherAddresses = nextAddresses[0], nextAddresses[1:]
+	moved.Address = nextAddresses[0]
+	moved.OtherAddresses = nextAddresses[1:]
 	installSuccessor(t, cfg, first, time.Now().AddDate(1, 0, 0).Unix(), moved, first.Keepers[1])
 	return cfg
 }
@@ -49,7 +51,8 @@ func TestSuccessorMovesACollectorUnlessItLosesNodes(t *testing.T) {
 		s := newSuccession(t)
 		configtest.WriteMembership(t, s.keeperA, membership)
 		entry := newKeeperEntry("keeper-a", 1)
-		entry.Address, entry.OtherAddresses = addresses[0], addresses[1:]
+		entry.Address = addresses[0]
+		entry.OtherAddresses = addresses[1:]
 		_, proposalErr := s.propose(s.keeperA, Proposal{Entries: []config.Entry{entry}})
 		var err error
 		s.path, err = s.propose(s.keeperB, Proposal{Entries: []config.Entry{entry}})
@@ -68,7 +71,8 @@ func TestSuccessorMovesACollectorUnlessItLosesNodes(t *testing.T) {
 // keeper-a has no file with the addresses that the proposal has copied.
 func TestNodeChangeAfterAProposalDoesNotPreventItsEndorsement(t *testing.T) {
 	for _, addresses := range [][]string{{"a:1", "new:1"}, {"new:1", "b:1"}, {"a:1", "b:1", "c:1"}} {
-		s, key := newSuccession(t), configtest.NewKey(1)
+		s := newSuccession(t)
+		key := configtest.NewKey(1)
 		storeMembership(t, s.keeperB, key, "a:1", "b:1")
 		s.path = proposeReplacementOfKeeperB(t, s.keeperB)
 		expectAddresses(t, s.loadGenerations(s.path), 1, nil, "a:1", "b:1")
@@ -104,7 +108,8 @@ func TestMembershipOfAWithdrawnIncomingKeeperEndsWithItsGeneration(t *testing.T)
 }
 
 func TestAddedNodeDoesNotKeepAWithdrawnAddress(t *testing.T) {
-	cfg, first := configtest.NewNode(t, config.Keeper, 1), configtest.NewGenerations()[0]
+	cfg := configtest.NewNode(t, config.Keeper, 1)
+	first := configtest.NewGenerations()[0]
 	installSuccessor(t, cfg, first, 1, first.Keepers[0].WithAddress("new:1"), first.Keepers[1])
 	assert.RequireNoError(t, AddNode(t.Context(), io.Discard, cfg, NodeOptions{Directory: t.TempDir() + "/added", Address: "b:1"}))
 	settings, err := installed.LoadSettings(cfg)

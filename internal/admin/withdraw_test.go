@@ -30,7 +30,9 @@ type testNetwork struct {
 func newSuccession(t *testing.T) *testNetwork {
 	setForTest(t, &commandTime, proposalTime)
 	s := &testNetwork{t: t, originalPath: configtest.NewNode(t, config.Relay, 100).Network}
-	s.tally, s.keeperA, s.keeperB = configtest.NewNode(t, config.Tally, 0), configtest.NewNode(t, config.Keeper, 1), configtest.NewNode(t, config.Keeper, 2)
+	s.tally = configtest.NewNode(t, config.Tally, 0)
+	s.keeperA = configtest.NewNode(t, config.Keeper, 1)
+	s.keeperB = configtest.NewNode(t, config.Keeper, 2)
 	for index, cfg := range []*config.Config{s.tally, s.keeperA, s.keeperB} {
 		startNode(t, cfg, configtest.NewGenerations()[0].ListCollectors()[index].Address)
 	}
@@ -227,9 +229,12 @@ func TestTallyInstallsANewAddressAndKeepsTheEndorsements(t *testing.T) {
 }
 
 func TestExportUpdatesTheGenerationInForce(t *testing.T) {
-	cfg, generations := configtest.NewNode(t, config.Keeper, 1), configtest.NewGenerations()
+	cfg := configtest.NewNode(t, config.Keeper, 1)
+	generations := configtest.NewGenerations()
 	successor := *generations[0]
-	successor.Start, successor.Previous, successor.Tally = time.Now().AddDate(1, 0, 0).Unix(), generations[0].ComputeDigest(), configtest.NewCollector("tally", 4)
+	successor.Start = time.Now().AddDate(1, 0, 0).Unix()
+	successor.Previous = generations[0].ComputeDigest()
+	successor.Tally = configtest.NewCollector("tally", 4)
 	successor.Keepers = slices.Clone(successor.Keepers)
 	successor.Keepers[1].Address = "moved:1"
 	assert.RequireNoError(t, installed.WriteNetwork(cfg.Network, append(generations, &successor)))

@@ -45,13 +45,15 @@ func TestRepeatedAuditsLeaveTheMedianRelaysCountUnknown(t *testing.T) {
 }
 
 func accumulateAudits(t *testing.T, rowsPerBin float64) {
-	s, auditCount := newScenario(byteStatistic, 400, 0, nil), 12
+	s := newScenario(byteStatistic, 400, 0, nil)
+	auditCount := 12
 	s.missingFraction = 0
 	if *printsFigures {
 		s.relayCount = exitCount
 		auditCount = 56
 	}
-	n, totalWeight := newSimulatedNetwork(t, s), 0.0
+	n := newSimulatedNetwork(t, s)
+	totalWeight := 0.0
 	for _, relay := range n.Relays.Relays {
 		totalWeight += float64(relay.Weight)
 	}

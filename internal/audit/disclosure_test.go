@@ -12,7 +12,8 @@ import (
 func TestAllExportsEstimateADominantCountWithAtLeastTheDeclaredError(t *testing.T) {
 	const auditCount, share = 200, 2
 	n := newSimulatedNetwork(t, newScenario(byteStatistic, 400, 0, nil))
-	target, report := &n.AuditTargets[0], vector.New(n.Shape)
+	target := &n.AuditTargets[0]
+	report := vector.New(n.Shape)
 	var squareSum, declaredError float64
 	for range auditCount {
 		p := n.drawRound(t)
@@ -26,7 +27,8 @@ func TestAllExportsEstimateADominantCountWithAtLeastTheDeclaredError(t *testing.
 		shares[p.members[0]] = rows.ComputeShare(report)
 		unit := vector.New(n.Shape)
 		unit.GetCounters()[0] = 1
-		sums, estimate := p.sumGroups(target, shares), 0.0
+		sums := p.sumGroups(target, shares)
+		estimate := 0.0
 		for _, group := range p.groups[0] {
 			for row, sign := range rows.ComputeShare(unit)[:projection.TotalRowCount] {
 				estimate += float64(int64(sign*sums[group][row])) / (projection.PartitionCount * projection.TotalRowCount)
@@ -52,7 +54,8 @@ type sketchModel struct {
 func (m sketchModel) computeLikelihood(seenBias float64, seenCount, seenOddCount, otherOddCount int, totalSign float64) float64 {
 	marginal, correlation := 1.0, totalSign*m.topUpBias
 	for group := range m.groupCount {
-		sliceBias, isOdd := m.groupSliceBias, group-seenCount < otherOddCount
+		sliceBias := m.groupSliceBias
+		isOdd := group-seenCount < otherOddCount
 		if group < seenCount {
 			sliceBias = seenBias
 			isOdd = group < seenOddCount
@@ -95,7 +98,8 @@ func TestSketchLossBoundsTheExactLikelihoodRatio(t *testing.T) {
 		}
 		loss := n.AuditTargets[0].ComputeSketchLoss(n.Noise, includedCount, colludingCount)
 		for _, seenCount := range []int{1, 2, 3, 10} {
-			exact, bound := model.computeEpsilon(seenCount), loss.Epsilon+float64(seenCount-1)*loss.EpsilonPerRelay
+			exact := model.computeEpsilon(seenCount)
+			bound := loss.Epsilon + float64(seenCount-1)*loss.EpsilonPerRelay
 			t.Logf("%d included, seen at %d: epsilon %.2f, bound %.2f", includedCount, seenCount, exact, bound)
 			if exact > bound || exact < bound/2 {
 				t.Errorf("epsilon is %.2f, expected between half of the bound %.2f and all of it", exact, bound)

@@ -117,7 +117,8 @@ func (r *Recorder) takeShares(state *recording, hasSiblings bool) [][]uint64 {
 		return nil
 	}
 	round := state.published
-	proposal, enrollments := round.Proposal.ComputeDigest(), round.Proposal.ListEnrollments()
+	proposal := round.Proposal.ComputeDigest()
+	enrollments := round.Proposal.ListEnrollments()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if len(state.shares) == 0 || !r.isTally(round.Round) && state.padProposal != proposal {
@@ -214,7 +215,9 @@ func (r *Recorder) answerSibling(request *protocol.AuditRequest) *protocol.Audit
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	response, state, wordCount := new(protocol.AuditResponse), r.findRecording(request.Round), 0
+	response := new(protocol.AuditResponse)
+	state := r.findRecording(request.Round)
+	wordCount := 0
 	if state == nil || !r.isTally(state.round) {
 		return response
 	}

@@ -101,7 +101,8 @@ func (n *simulatedNetwork) drawRound(t testing.TB) *partitions {
 
 // drawReport overwrites report with the product's noise, and share of the expected traffic. Three relays see each client.
 func (n *simulatedNetwork) drawReport(share float64, report vector.Vector) {
-	seed, target := n.drawSeed(), &n.AuditTargets[0]
+	seed := n.drawSeed()
+	target := &n.AuditTargets[0]
 	n.Noise.WriteSlice(seed, &n.Measurement, measurement.AllRoles, report)
 	if target.IsSketch {
 		for range int(1.5*share*64*float64(target.Length) + n.random.Float64()) {
@@ -146,8 +147,10 @@ func (n *simulatedNetwork) drawLoad() float64 {
 
 // runAudits draws everything anew for each audit: the included set, the traffic, the noise, the liars and both keys.
 func runAudits(t *testing.T, s scenario, auditCount int) outcome {
-	n, o := newSimulatedNetwork(t, s), outcome{map[Verdict]float64{}, map[Verdict]float64{}}
-	target, report := &n.AuditTargets[0], vector.New(n.Shape)
+	n := newSimulatedNetwork(t, s)
+	o := outcome{map[Verdict]float64{}, map[Verdict]float64{}}
+	target := &n.AuditTargets[0]
+	report := vector.New(n.Shape)
 	totalWeight, _ := n.Relays.SumWeights(target.Role)
 	for range auditCount {
 		p := n.drawRound(t)

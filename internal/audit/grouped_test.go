@@ -44,8 +44,10 @@ func runSketchAudits(t *testing.T, s sketchScenario, liarCount, auditCount int) 
 	}
 	n := newSimulatedNetwork(t, newScenario(fmt.Sprintf(`distinct = [{name = "target", event = "e", role = "exit", field = "client", epsilon = 0.5, `+
 		`expected_total = %d, bits = %d%s}]`, s.clientCount, s.bitCount, grouping), guardCount, liarCount, nil))
-	target, shape := &n.AuditTargets[0], n.Measurement.Distincts[0].GetSketchShape()
-	counts, harmonicSum := make([]float64, s.countryCount), 0.0
+	target := &n.AuditTargets[0]
+	shape := n.Measurement.Distincts[0].GetSketchShape()
+	counts := make([]float64, s.countryCount)
+	harmonicSum := 0.0
 	for index := range counts {
 		harmonicSum += 1 / float64(index+1)
 	}
@@ -69,10 +71,12 @@ func runSketchAudits(t *testing.T, s sketchScenario, liarCount, auditCount int) 
 	sliceLoad := -math.Log1p(-math.Ldexp(float64(n.Noise.FlipThresholds[0]), -63))
 	flipLoad := -math.Log1p(-2 * projection.FlipProbability)
 	totalWeight, _ := n.Relays.SumWeights(target.Role)
-	layout, o := n.ComputeParityLayouts()[target.Name], outcome{map[Verdict]float64{}, map[Verdict]float64{}}
+	layout := n.ComputeParityLayouts()[target.Name]
+	o := outcome{map[Verdict]float64{}, map[Verdict]float64{}}
 	for range auditCount {
 		p := n.drawRound(t)
-		isLiar, opened := n.drawLiars(p), p.newSums(target)
+		isLiar := n.drawLiars(p)
+		opened := p.newSums(target)
 		groups := make([]struct{ relayCount, liarCount, clientShare float64 }, len(opened))
 		for member, relayIndex := range p.members {
 			relay := &n.Relays.Relays[relayIndex]

@@ -171,7 +171,8 @@ func (r *Recorder) Step(alarm *node.Alarm) {
 
 // stepRecording reports whether the recording continues.
 func (r *Recorder) stepRecording(state *recording, alarm *node.Alarm) bool {
-	entry, uptime := r.ledger.Get(state.round.ID), r.env.GetUptime()
+	entry := r.ledger.Get(state.round.ID)
+	uptime := r.env.GetUptime()
 	pollUptime := func(deadline time.Duration) bool { return alarm.PollDeadline(alarm.Now.Add(deadline - uptime)) }
 	switch {
 	case entry == nil || entry.IsAborted() || state.isClosed:

@@ -171,7 +171,8 @@ func (r *Round) hasUniformParities(target *projection.Target, layout projection.
 	for _, word := range words {
 		oddCount += bits.OnesCount64(word)
 	}
-	distinct, parityCount := &r.Measurement.Distincts[target.Index], float64(64*len(words))
+	distinct := &r.Measurement.Distincts[target.Index]
+	parityCount := float64(64 * len(words))
 	load := min(distinct.ExpectedTotal.ToFloat()/float64(min(layout.Capacity, uint64(distinct.Bits))), 1)
 	sliceBias := 1 - math.Ldexp(float64(r.Noise.FlipThresholds[target.Index]), -63)
 	bitBias := math.Exp(-maxShare*load) * math.Pow(sliceBias, relayCount)

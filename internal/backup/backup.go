@@ -152,7 +152,8 @@ func visitLedgerDirectory(cfg *config.Config, directory string, visit func(name 
 		}
 		payload, parseErr := storage.ParseRecord(record)
 		if errors.Is(err, syscall.EIO) || err == nil && parseErr != nil {
-			corruptNames, err = append(corruptNames, name), nil
+			corruptNames = append(corruptNames, name)
+			err = nil
 		} else if err == nil {
 			err = visit(name, record, payload)
 		}

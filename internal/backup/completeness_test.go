@@ -45,7 +45,8 @@ func backUpAndRestore(t *testing.T, cfg *config.Config) *config.Config {
 }
 
 func TestBackupHoldsEveryResultOrFails(t *testing.T) {
-	cfg, volume := configtest.NewNode(t, config.Tally, 0), t.TempDir()
+	cfg := configtest.NewNode(t, config.Tally, 0)
+	volume := t.TempDir()
 	create := func() error { return Create(cfg, t.TempDir()+"/backup.tar.gz") }
 	installedtest.RecordUsage(t, cfg, approval.Measurement, approval.Version{Digest: measurement.NewDefault().ComputeDigest()}, nil)
 	assert.ExpectError(t, create(), "holds none")
@@ -68,7 +69,8 @@ func TestBackupHoldsEveryResultOrFails(t *testing.T) {
 }
 
 func TestRestoreKeepsTheVolumeOfTheRoundKeys(t *testing.T) {
-	cfg, volume := configtest.NewNode(t, config.Keeper, 1), t.TempDir()
+	cfg := configtest.NewNode(t, config.Keeper, 1)
+	volume := t.TempDir()
 	assert.RequireNoError(t, os.Symlink(volume, cfg.RoundKeyDirectory))
 	if actual := backUpAndRestore(t, cfg).RoundKeyDirectory; !config.IsInside(actual, volume) {
 		t.Errorf("round_key_directory is %s, expected the link's target %s", actual, volume)
@@ -104,7 +106,8 @@ func TestCopiesKeepEveryVersion(t *testing.T) {
 }
 
 func TestRestoreKeepsAMeasurementThatNeedsACorrection(t *testing.T) {
-	cfg, path := configtest.NewNode(t, config.Keeper, 1), t.TempDir()+"/backup.tar.gz"
+	cfg := configtest.NewNode(t, config.Keeper, 1)
+	path := t.TempDir() + "/backup.tar.gz"
 	configtest.WriteFile(t, cfg.Measurement, "[schedule]\nkey_of_an_earlier_release = 1\n")
 	file, err := os.Create(path)
 	assert.RequireNoError(t, err)

@@ -24,7 +24,8 @@ func observeSyncs(t *testing.T, observe func(path string)) {
 }
 
 func TestCommandsSyncEveryDirectoryThatTheyChange(t *testing.T) {
-	cfg, directory := configtest.NewNode(t, config.Tally, 0), t.TempDir()
+	cfg := configtest.NewNode(t, config.Tally, 0)
+	directory := t.TempDir()
 	writePublishedRound(t, cfg)
 	var syncedNames []string
 	observeSyncs(t, func(path string) {

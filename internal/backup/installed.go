@@ -126,7 +126,13 @@ func visitFile(name, source string, visit visitor) error {
 // RelocateConfig returns cfg for the default layout. It keeps the round key directory and the event socket, which move
 // with the node's directory if their paths are inside it.
 func RelocateConfig(cfg config.Config) *config.Config {
-	cfg.IdentityKey, cfg.Network, cfg.StateDirectory, cfg.Measurement, cfg.Roster, cfg.ApprovedDirectory, cfg.Membership = "", "", "", "", "", "", ""
+	cfg.IdentityKey = ""
+	cfg.Network = ""
+	cfg.StateDirectory = ""
+	cfg.Measurement = ""
+	cfg.Roster = ""
+	cfg.ApprovedDirectory = ""
+	cfg.Membership = ""
 	for _, path := range []*string{&cfg.RoundKeyDirectory, &cfg.EventSocket} {
 		if relativePath, err := filepath.Rel(filepath.Dir(cfg.Path), *path); err == nil && filepath.IsLocal(relativePath) {
 			*path = relativePath

@@ -69,7 +69,8 @@ func TestAdviceRepairsEveryFileOfAPublishedRound(t *testing.T) {
 	for _, directory := range []string{ledger.RecordDirectory, ledger.ResultDirectory, ledger.SummaryDirectory} {
 		for _, fault := range []string{"corrupt", "missing"} {
 			t.Run(directory+" "+fault, func(t *testing.T) {
-				cfg, name := configtest.NewNode(t, config.Tally, 0), directory+"/"+corruptID.String()
+				cfg := configtest.NewNode(t, config.Tally, 0)
+				name := directory + "/" + corruptID.String()
 				assert.RequireNoError(t, os.CopyFS(cfg.StateDirectory, os.DirFS(intact.StateDirectory)))
 				path := filepath.Join(cfg.StateDirectory, name)
 				data := []byte(configtest.ReadFile(t, path))
@@ -137,7 +138,8 @@ func TestBackupFailsIfTheRunningNodeMayHaveMoreResults(t *testing.T) {
 }
 
 func TestBackupIsWrittenAlthoughTheNodeCannotBeAsked(t *testing.T) {
-	cfg, path := configtest.NewNode(t, config.Keeper, 1), t.TempDir()+"/backup.tar.gz"
+	cfg := configtest.NewNode(t, config.Keeper, 1)
+	path := t.TempDir() + "/backup.tar.gz"
 	writePublishedRound(t, cfg)
 	// A loop of links fails for root too, as the socket's mode does for another user.
 	assert.RequireNoError(t, os.Symlink(cfg.GetStatusSocket(), cfg.GetStatusSocket()))

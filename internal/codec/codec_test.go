@@ -37,7 +37,8 @@ func TestDecodeAcceptsOneEncodingAsCanonical(t *testing.T) {
 }
 
 func TestDecodeDoesNotAliasInput(t *testing.T) {
-	data, decoded := codec.Encode(sample{Long: []byte("value")}), new(sample)
+	data := codec.Encode(sample{Long: []byte("value")})
+	decoded := new(sample)
 	err := codec.Decode(data, decoded)
 	clear(data)
 	if err != nil || string(decoded.Long) != "value" {

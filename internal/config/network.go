@@ -122,7 +122,8 @@ func (t *generationTable) buildGeneration(previous *network.Generation) (*networ
 	}
 	var endorsers []network.Collector
 	if previous != nil {
-		generation.Name, generation.Previous = cmp.Or(t.Name, previous.Name), previous.ComputeDigest()
+		generation.Name = cmp.Or(t.Name, previous.Name)
+		generation.Previous = previous.ComputeDigest()
 		endorsers = previous.ListCollectors()
 		generation.Endorsements = make([][]byte, len(endorsers))
 	}

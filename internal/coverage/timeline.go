@@ -90,7 +90,8 @@ func (t *Timeline) GetNow() Instant { return Instant{t.getBoot().ID, t.getBoot()
 func (t *Timeline) addReading(added reading) {
 	readings := append(t.getBoot().Readings, added)
 	if len(readings) > maxReadingsPerBoot {
-		removedIndex, leastRatio := 0, math.Inf(1)
+		removedIndex := 0
+		leastRatio := math.Inf(1)
 		for index := 1; index < len(readings)-1; index++ {
 			distance := readings[index+1].ReceivedAt - readings[index-1].ReceivedAt
 			if ratio := float64(distance) / float64(added.ReceivedAt-readings[index].ReceivedAt+1); ratio < leastRatio {

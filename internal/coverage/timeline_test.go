@@ -13,7 +13,8 @@ import (
 func TestBoundsContainTheTrueTime(t *testing.T) {
 	for seed := range uint64(50) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		trueTime, now := int64(1_800_000_000_000), Instant{Boot: "first"}
+		trueTime := int64(1_800_000_000_000)
+		now := Instant{Boot: "first"}
 		trueTimes := map[Instant]int64{}
 		tracker := new(Tracker)
 		tracker.Timeline.Start(now, trueTime)

@@ -29,7 +29,8 @@ func TestNodesMergeTheCommandsThatTheyHaveMissed(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			first, directory := configtest.NewNode(t, config.Keeper, 1), t.TempDir()
+			first := configtest.NewNode(t, config.Keeper, 1)
+			directory := t.TempDir()
 			assert.RequireNoError(t, admin.AddNode(t.Context(), io.Discard, first, admin.NodeOptions{Directory: directory + "/second", Address: secondAddress, Listeners: anyPortListeners}))
 			second, err := config.Load(filepath.Join(directory, "second", config.FileName))
 			assert.RequireNoError(t, err)

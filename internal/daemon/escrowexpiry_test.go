@@ -35,9 +35,11 @@ func (m mockPeer) Handle(_ identity.PublicKey, _ protocol.Message, respond func(
 
 // startMockPeer returns options with which a keeper reaches peer, as its sibling or as the tally, and no other node.
 func startMockPeer(t *testing.T, peer mockPeer, isSibling bool) Options {
-	key, peerAddress := configtest.NewKey(0), configtest.NewGenerations()[0].Tally.Address
+	key := configtest.NewKey(0)
+	peerAddress := configtest.NewGenerations()[0].Tally.Address
 	if isSibling {
-		key, peerAddress = configtest.NewKey(1), siblingAddress
+		key = configtest.NewKey(1)
+		peerAddress = siblingAddress
 	}
 	listener, err := peerserver.Listen(t.Context(), "tcp", "127.0.0.1:0")
 	assert.RequireNoError(t, err)
@@ -104,7 +106,8 @@ func TestStartThatKeepsFailingErasesTheShareOfAMissedRound(t *testing.T) {
 		"the keeper has voted or aborted":    {10 * day, mockPeer{buildInventory(11*day, 0, 0), buildInventory(4*day, 0b01, 0), buildInventory(3*day, 0, 0b01), buildInventory(day, 0, 0)}, false},
 	} {
 		for _, isSibling := range []bool{true, false} {
-			cfg, options := newAbsentKeeper(t, test.absence), isolatedOptions
+			cfg := newAbsentKeeper(t, test.absence)
+			options := isolatedOptions
 			if test.peer != nil {
 				options = startMockPeer(t, test.peer, isSibling)
 			}
@@ -133,7 +136,8 @@ func TestRunThatLastsClearsTheMarks(t *testing.T) {
 
 func TestStartThatHangsErasesTheShareOfAMissedRound(t *testing.T) {
 	t.Parallel()
-	cfg, options := newAbsentKeeper(t, 240*time.Hour), isolatedOptions
+	cfg := newAbsentKeeper(t, 240*time.Hour)
+	options := isolatedOptions
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	options.WrapStore = func(store node.Store) node.Store {

@@ -48,7 +48,8 @@ func TestNodesShareFollowedRostersAndTheirBaseline(t *testing.T) {
 	publish := func(directory, text string) {
 		assert.RequireNoError(t, storage.ReplaceFile(directory+"/signed.csv", []byte(text)))
 	}
-	first, secondDirectory := configtest.NewNode(t, config.Keeper, 1), t.TempDir()+"/second"
+	first := configtest.NewNode(t, config.Keeper, 1)
+	secondDirectory := t.TempDir() + "/second"
 	assert.RequireNoError(t, admin.AddNode(t.Context(), io.Discard, first, admin.NodeOptions{Directory: secondDirectory, Address: secondAddress, Listeners: anyPortListeners}))
 	first = configtest.EnableFollowing(t, first, server.URL+"/signed.csv", 0.25)
 	second := configtest.EnableFollowing(t, &config.Config{Path: filepath.Join(secondDirectory, config.FileName)}, secondSource+"/signed.csv", 0.25)

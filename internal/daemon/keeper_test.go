@@ -67,7 +67,8 @@ func TestFailedStartErasesOnlyExpiredKeys(t *testing.T) {
 }
 
 func TestFailedStartLogsItsErrorBeforeItWaits(t *testing.T) {
-	cfg, options := configtest.NewNode(t, config.Keeper, 1), isolatedOptions
+	cfg := configtest.NewNode(t, config.Keeper, 1)
+	options := isolatedOptions
 	var output strings.Builder
 	options.Logger = slog.New(slog.NewTextHandler(&output, nil))
 	createRoundKey(t, cfg, -2*time.Hour)
@@ -79,7 +80,8 @@ func TestFailedStartLogsItsErrorBeforeItWaits(t *testing.T) {
 }
 
 func TestKeeperDoesNotWaitForKeysThatAFailedStartHasErased(t *testing.T) {
-	cfg, lagging := configtest.NewNode(t, config.Keeper, 1), isolatedOptions
+	cfg := configtest.NewNode(t, config.Keeper, 1)
+	lagging := isolatedOptions
 	lagging.WrapRuntime = func(runtime node.Runtime) node.Runtime { return laggingRuntime{runtime} }
 	createRoundKey(t, cfg, -2*time.Hour)
 	startNode(t, cfg, lagging)()
@@ -98,14 +100,17 @@ type laggingRuntime struct{ node.Runtime }
 func (r laggingRuntime) Now() time.Time { return r.Runtime.Now().Add(-24 * time.Hour) }
 
 func TestFailedStartErasesNoKeyThatTheOtherCollectorsFindValid(t *testing.T) {
-	tallyOptions, addresses := isolatedOptions, make(chan string, 1)
+	tallyOptions := isolatedOptions
+	addresses := make(chan string, 1)
 	tallyOptions.WrapRuntime = func(runtime node.Runtime) node.Runtime { return laggingRuntime{runtime} }
 	tallyOptions.WrapListener = func(listener net.Listener) net.Listener {
 		addresses <- listener.Addr().String()
 		return listener
 	}
 	startNode(t, configtest.NewNode(t, config.Tally, 0), tallyOptions)
-	cfg, options, tallyAddress := configtest.NewNode(t, config.Keeper, 1), isolatedOptions, <-addresses
+	cfg := configtest.NewNode(t, config.Keeper, 1)
+	options := isolatedOptions
+	tallyAddress := <-addresses
 	options.Dial = func(ctx context.Context, network, _ string) (net.Conn, error) {
 		return new(net.Dialer).DialContext(ctx, network, tallyAddress)
 	}

@@ -17,7 +17,8 @@ import (
 // newKeeperWithPendingMove returns a keeper with a new round_key_directory, and a function that counts the keys in the
 // previous one. One of those two has expired.
 func newKeeperWithPendingMove(t *testing.T) (cfg *config.Config, countKeys func() int) {
-	cfg, previous := configtest.NewNode(t, config.Keeper, 1), t.TempDir()
+	cfg = configtest.NewNode(t, config.Keeper, 1)
+	previous := t.TempDir()
 	cfg.RoundKeyDirectory = previous
 	startNode(t, cfg, isolatedOptions)()
 	createRoundKey(t, cfg, -2*time.Hour)
@@ -34,7 +35,8 @@ func TestStartThatHangsErasesExpiredKeysInThePreviousDirectory(t *testing.T) {
 	cfg, countKeys := newKeeperWithPendingMove(t)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	options, remainingCount := isolatedOptions, 0
+	options := isolatedOptions
+	remainingCount := 0
 	options.WrapStore = func(store node.Store) node.Store {
 		for countKeys() > 1 && ctx.Err() == nil {
 			time.Sleep(10 * time.Millisecond)

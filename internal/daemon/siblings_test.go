@@ -51,7 +51,8 @@ func hasProblem(report *status.Report, kind node.ProblemKind) bool {
 
 func TestNodesFollowEachOthersFilesAndNameAnEditedOne(t *testing.T) {
 	const firstAddress, secondAddress = "127.0.0.2:0", "127.0.0.10:1"
-	first, directory := configtest.NewNode(t, config.Keeper, 1), t.TempDir()
+	first := configtest.NewNode(t, config.Keeper, 1)
+	directory := t.TempDir()
 	assert.RequireNoError(t, admin.AddNode(t.Context(), io.Discard, first, admin.NodeOptions{Directory: directory + "/second", Address: secondAddress, Listeners: anyPortListeners}))
 	second, err := config.Load(filepath.Join(directory, "second", config.FileName))
 	assert.RequireNoError(t, err)

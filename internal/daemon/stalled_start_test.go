@@ -25,7 +25,8 @@ func (s callbackStore) Write(name string, data []byte) error {
 }
 
 func TestStartThatHangsInAWriteErasesOnlyExpiredKeys(t *testing.T) {
-	cfg, options := configtest.NewNode(t, config.Keeper, 1), isolatedOptions
+	cfg := configtest.NewNode(t, config.Keeper, 1)
+	options := isolatedOptions
 	createRoundKey(t, cfg, -2*time.Hour)
 	createRoundKey(t, cfg, time.Hour)
 	countKeys := func() int {

@@ -110,7 +110,8 @@ func NewExtrapolation(included, excluded Group, unlistedWeight float64) (Extrapo
 	}
 	relayVariance := max(relayLogVariance, minTrafficLogVariance-operatorLogVariance-math.Log1p(computeWeightSkew(included, excluded)))
 	excluded = addUnlisted(included, excluded, unlistedWeight)
-	includedVariance, excludedVariance := included.computeLogVariance(relayVariance), excluded.computeLogVariance(relayVariance)
+	includedVariance := included.computeLogVariance(relayVariance)
+	excludedVariance := excluded.computeLogVariance(relayVariance)
 	factor := math.Exp(upperSigmas*math.Sqrt(includedVariance+excludedVariance) + (includedVariance-excludedVariance)/2)
 	weight := included.Weight + excluded.Weight
 	highWeight := excluded.Weight + uniformShare*max(weight*excluded.Count/(included.Count+excluded.Count)-excluded.Weight, 0)

@@ -71,7 +71,8 @@ func parseIPv4(text, address []byte) bool {
 func parseIPv6(text []byte, address *[16]byte) bool {
 	length, gapOffset := 0, -1 // gapOffset is where "::" stands in address
 	if hasByte(text, 0, ':') && hasByte(text, 1, ':') {
-		text, gapOffset = text[2:], 0
+		text = text[2:]
+		gapOffset = 0
 	}
 	for len(text) > 0 {
 		group, digitCount := parseHexDigits(text)
@@ -93,7 +94,8 @@ func parseIPv6(text []byte, address *[16]byte) bool {
 		case len(text) == 1 || text[0] != ':':
 			return false
 		case text[1] == ':' && gapOffset < 0:
-			text, gapOffset = text[2:], length
+			text = text[2:]
+			gapOffset = length
 		default:
 			text = text[1:]
 		}

@@ -51,7 +51,8 @@ func BenchmarkCountEvent(b *testing.B) {
 		generate func(*rand.Rand) string
 	}{{"stream", generateStream}, {"connection", generateConnection}, {"circuit", generateCircuit}, {"mixed", generateMixed}} {
 		b.Run(workload.name, func(b *testing.B) {
-			lines, state := generateLines(workload.generate), newTestState(measurement.NewDefault())
+			lines := generateLines(workload.generate)
+			state := newTestState(measurement.NewDefault())
 			b.ReportAllocs()
 			for index := 0; b.Loop(); index++ {
 				if err := state.countEvent(lines[index&(len(lines)-1)]); err != nil {
@@ -134,7 +135,8 @@ func BenchmarkPrepareRound(b *testing.B) {
 
 // BenchmarkReadStream compares only the reading of fields: see journal/event-scanner.md.
 func BenchmarkReadStream(b *testing.B) {
-	lines, fields := generateLines(generateStream), &newTestState(measurement.NewDefault()).classifier.fields
+	lines := generateLines(generateStream)
+	fields := &newTestState(measurement.NewDefault()).classifier.fields
 	b.Run("scanner", func(b *testing.B) {
 		b.ReportAllocs()
 		for index := 0; b.Loop(); index++ {

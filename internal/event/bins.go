@@ -94,7 +94,8 @@ func (m *matcher) findBin(line []byte, values []fieldValue) int {
 
 // findInteger is a binary search for the last segment that starts at or below integer.
 func (m *matcher) findInteger(integer int64) int {
-	segments, first := m.segments, 0
+	segments := m.segments
+	first := 0
 	for end := len(segments); end-first > 1; {
 		if middle := (first + end) >> 1; segments[middle].low <= integer {
 			first = middle

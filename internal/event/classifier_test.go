@@ -59,7 +59,8 @@ func (s *testState) countEvent(line []byte) error {
 
 // getTotals returns the counters that are not 0, by "statistic/bin".
 func (s *testState) getTotals() map[string]uint64 {
-	result, counters := map[string]uint64{}, s.counters
+	result := map[string]uint64{}
+	counters := s.counters
 	for _, statistic := range s.measurement.Statistics {
 		for index, bin := range statistic.ListBinNames() {
 			if counters[index] != 0 {
@@ -176,7 +177,8 @@ func TestBadLinesChangeOnlyRejectedEvents(t *testing.T) {
 }
 
 func TestStatisticsOnUnsentFieldsChangeNoOtherTotal(t *testing.T) {
-	before, after := newTestState(measurement.NewDefault()), newTestState(parseMeasurement(t, measurement.DefaultTOML+`
+	before := newTestState(measurement.NewDefault())
+	after := newTestState(parseMeasurement(t, measurement.DefaultTOML+`
 [[statistic]]
 name = "stream_cells"
 event = "exit_stream"
@@ -275,7 +277,8 @@ func TestEachFieldCountIsCountedWithoutAllocation(t *testing.T) {
 			text = fmt.Appendf(text, "[[statistic]]\nname = 's%d'\nevent = 'e'\nuser_bound = 1\nsum = ['f%d']\n", index, index)
 			line = fmt.Appendf(line, `,"f%d":%d`, index, index)
 		}
-		state, line := newTestState(parseMeasurement(t, string(text))), append(line, '}')
+		state := newTestState(parseMeasurement(t, string(text)))
+		line = append(line, '}')
 		if err := state.countEvent(line); err != nil {
 			t.Fatal(err)
 		}

@@ -26,7 +26,8 @@ type compiler struct {
 // NewClassifier compiles a valid measurement for the vector of a relay with the given roles. sketches holds the
 // parameters of each of m.Distincts.
 func NewClassifier(m *measurement.Measurement, sketches []sketch.Parameters, roles roster.RoleSet) *Classifier {
-	layout, lastIndex := m.ComputeLayout(roles), len(m.Statistics)-1
+	layout := m.ComputeLayout(roles)
+	lastIndex := len(m.Statistics) - 1
 	c := compiler{
 		Classifier:  &Classifier{rejectedCounter: layout.FirstCounters[lastIndex], detachedMatchers: map[codec.Digest][]*matcher{}},
 		ruleIndexes: map[[2]int]int{}, tables: map[codec.Digest]*addresstable.Table{}, latestBinnings: map[int][]any{},
@@ -156,11 +157,13 @@ func (c compiler) addPlan(eventType string) int {
 
 // addUse adds a use to the rule of a field, and returns the field's index.
 func (c compiler) addUse(planIndex int, fieldName string, use fieldUse, isRequired bool) int {
-	plan, field := &c.plans[planIndex], c.fields.addName(fieldName)
+	plan := &c.plans[planIndex]
+	field := c.fields.addName(fieldName)
 	ruleIndex, hasRule := c.ruleIndexes[[2]int{planIndex, field}]
 	if !hasRule {
 		ruleIndex = len(plan.rules)
-		plan.rules, c.ruleIndexes[[2]int{planIndex, field}] = append(plan.rules, fieldRule{field: field}), ruleIndex
+		plan.rules = append(plan.rules, fieldRule{field: field})
+		c.ruleIndexes[[2]int{planIndex, field}] = ruleIndex
 	}
 	rule := &plan.rules[ruleIndex]
 	rule.uses |= use

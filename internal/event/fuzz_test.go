@@ -176,7 +176,8 @@ func FuzzCountEventMatchesReference(f *testing.F) {
 			return
 		}
 		members, ok := decodeMembers(line)
-		reference, touched := referenceEvent{members: members, isBad: !ok}, make([]uint64, len(state.touched))
+		reference := referenceEvent{members: members, isBad: !ok}
+		touched := make([]uint64, len(state.touched))
 		expected := reference.computeTotals(state, touched)
 		if len(bytes.Trim(line, " \t\r\n")) == 0 {
 			reference.isBad = false

@@ -56,7 +56,8 @@ var matchedLines = map[string]totals{
 func TestMatchersSelectBinsWithoutAllocating(t *testing.T) {
 	m := parseMeasurement(t, matcherTOML)
 	for line, expected := range matchedLines {
-		state, data := newTestState(m), []byte(line)
+		state := newTestState(m)
+		data := []byte(line)
 		countLine := func() {
 			assert.RequireNoError(t, state.classifier.CountEventAt(data, 6*3600, state.counters, nil, nil))
 		}
@@ -118,7 +119,8 @@ func TestEverySpellingOfAnIdentifierSetsTheOneBitOfItsGroup(t *testing.T) {
 		sampledCount := 0
 		for salt := range byte(50) {
 			parameters.Salt[0] = salt
-			state, hasher := newTestState(parseMeasurement(t, testTOML)), sketch.NewHasher(parameters, shape)
+			state := newTestState(parseMeasurement(t, testTOML))
+			hasher := sketch.NewHasher(parameters, shape)
 			state.classifier = NewClassifier(m, []sketch.Parameters{parameters}, measurement.AllRoles)
 			state.touched = make([]uint64, m.GetSketchWordCount())
 			expected := slices.Clone(state.touched)

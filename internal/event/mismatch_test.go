@@ -25,7 +25,8 @@ func TestMisspelledTypeCountsInRejectedEvents(t *testing.T) {
 		" tcp4_stream": true, "tcp4_streem": true, `\u0074cp4_strem`: true, "tcp4_circuit": false, "tcp4_stream_end": false, "udp4_stream": false,
 		"tcp6_stream": false, "tcp4": false, "": false,
 	} {
-		state, expectedTotals := newTestState(m), totals{}
+		state := newTestState(m)
+		expectedTotals := totals{}
 		var expectedCauses []string
 		if isMisspelled {
 			expectedTotals["rejected_events"] = 1

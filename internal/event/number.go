@@ -7,7 +7,8 @@ const saturatedInteger = measurement.MaxInteger + 1
 
 // scanNumber scans a number. It handles a plain integer itself and leaves other forms to scanDecimal.
 func scanNumber(line []byte, offset int, value *fieldValue) int {
-	end, integer := offset, int64(0)
+	end := offset
+	integer := int64(0)
 	for ; uint(end) < uint(len(line)) && line[end]-'0' <= 9; end++ {
 		integer = integer*10 + int64(line[end]-'0')
 	}
@@ -16,7 +17,8 @@ func scanNumber(line []byte, offset int, value *fieldValue) int {
 		end == len(line) || line[end] == '.' || line[end]|0x20 == 'e' {
 		return scanDecimal(line, offset, value)
 	}
-	value.kind, value.integer = kindInteger, integer
+	value.kind = kindInteger
+	value.integer = integer
 	return end
 }
 
@@ -59,7 +61,8 @@ func scanDecimal(line []byte, offset int, value *fieldValue) int {
 // truncateMantissa returns the integer made of the first digitCount digits of mantissa, padded with
 // zeros, and kindFraction if a later digit is not 0.
 func truncateMantissa(mantissa []byte, digitCount int) (int64, valueKind) {
-	integer, kind := uint64(0), kindInteger
+	integer := uint64(0)
+	kind := kindInteger
 	for _, character := range mantissa {
 		switch {
 		case character == '.':

@@ -136,15 +136,21 @@ func scanValue(line []byte, offset int, value *fieldValue) (end int) {
 		end, value.kind = scanString(line, offset)
 		value.start, value.end = uint16(offset+1), uint16(end-1)
 	case '{', '[':
-		end, value.kind = scanComposite(line, offset), kindComposite
+		end = scanComposite(line, offset)
+		value.kind = kindComposite
 	case 't':
 		end = scanLiteral(line, offset, "true")
-		value.kind, value.start, value.end = kindBoolean, uint16(offset), uint16(end)
+		value.kind = kindBoolean
+		value.start = uint16(offset)
+		value.end = uint16(end)
 	case 'f':
 		end = scanLiteral(line, offset, "false")
-		value.kind, value.start, value.end = kindBoolean, uint16(offset), uint16(end)
+		value.kind = kindBoolean
+		value.start = uint16(offset)
+		value.end = uint16(end)
 	case 'n':
-		end, value.kind = scanLiteral(line, offset, "null"), kindNull
+		end = scanLiteral(line, offset, "null")
+		value.kind = kindNull
 	default:
 		end = scanNumber(line, offset, value)
 	}

@@ -34,11 +34,14 @@ func TestEveryLineIsCountedWithinTheErasedStack(t *testing.T) {
 	for _, fieldCount := range []int{1, 255, measurement.MaxFieldCount} {
 		m := parseMeasurement(t, testTOML)
 		statistic := m.Statistics[0]
-		statistic.Event, statistic.GroupBy, statistic.Sum = "wide", "", nil
+		statistic.Event = "wide"
+		statistic.GroupBy = ""
+		statistic.Sum = nil
 		for index := range fieldCount {
 			statistic.Sum = append(statistic.Sum, fmt.Sprint("f", index))
 		}
-		m.Statistics, m.Distincts = []measurement.Statistic{statistic, m.Statistics[len(m.Statistics)-1]}, nil
+		m.Statistics = []measurement.Statistic{statistic, m.Statistics[len(m.Statistics)-1]}
+		m.Distincts = nil
 		state := newTestState(m)
 		for _, value := range []string{
 			"0", strings.Repeat(`{"a":`, maxDepth-1) + "0" + strings.Repeat("}", maxDepth-1), strings.Repeat("[", maxDepth-1) + strings.Repeat("]", maxDepth-1),

@@ -71,7 +71,8 @@ func (n *nameIndex) addName(name string) int {
 			n.indexes = map[string]int{}
 		}
 		index = len(n.names)
-		n.names, n.indexes[name] = append(n.names, name), index
+		n.names = append(n.names, name)
+		n.indexes[name] = index
 		if decomposed := norm.NFD.String(name); len(decomposed) <= measurement.MaxNameBytes {
 			n.indexes[decomposed] = index
 		}
@@ -120,10 +121,12 @@ func unescapeText(scratch, text []byte) []byte {
 	for len(text) > 0 && length+utf8.UTFMax <= len(scratch) {
 		if text[0] == '\\' {
 			character, size := decodeEscape(text)
-			length, text = length+utf8.EncodeRune(scratch[length:], character), text[size:]
+			length = length + utf8.EncodeRune(scratch[length:], character)
+			text = text[size:]
 		} else {
 			scratch[length] = text[0]
-			length, text = length+1, text[1:]
+			length = length + 1
+			text = text[1:]
 		}
 	}
 	return scratch[:length]

@@ -211,7 +211,10 @@ func (s *Selector) EndProbe(address string, err error, isUploading bool) {
 	case err == nil && s.Address == address:
 		s.answeredAt = now
 	case err == nil && (s.Address == "" || isBetter):
-		s.Address, s.answeredAt, s.roundTrip, s.LastError = address, now, roundTrip, nil
+		s.Address = address
+		s.answeredAt = now
+		s.roundTrip = roundTrip
+		s.LastError = nil
 	}
 	if err == nil {
 		s.RecordRoundTrip(address, roundTrip)
@@ -239,13 +242,15 @@ func (s *Selector) Leave(cause error) {
 	if index := slices.Index(s.addresses[:s.memberCount], s.Address); index >= 0 {
 		s.searchStart, s.attemptCount = index, 1
 	}
-	s.Address, s.heartbeatAt = "", s.Env.Now()
+	s.Address = ""
+	s.heartbeatAt = s.Env.Now()
 	s.delaySearch(cause)
 }
 
 // delaySearch schedules the next probe after a failure: without a backoff only while an address is untried.
 func (s *Selector) delaySearch(cause error) {
-	s.searchedAt, s.searchDelay = s.Env.Now(), drawDelay(s.Env, s.spread)
+	s.searchedAt = s.Env.Now()
+	s.searchDelay = drawDelay(s.Env, s.spread)
 	if s.attemptCount < len(s.addresses) {
 		return
 	}
@@ -262,7 +267,8 @@ func (s *Selector) delaySearch(cause error) {
 	}
 	retryLimit := min(cmp.Or(s.RetryLimit, idleInterval), idleInterval)
 	interval := max(min(MaxDialInterval, 2*retryLimit), min((s.Env.GetUptime()-s.failedAt)/outageDivisor, retryLimit))
-	s.LastError, s.searchDelay = cause, max(s.searchDelay, interval/2+drawDelay(s.Env, interval/2), GetRetryAfter(cause))
+	s.LastError = cause
+	s.searchDelay = max(s.searchDelay, interval/2+drawDelay(s.Env, interval/2), GetRetryAfter(cause))
 }
 
 // GetRetryAfter returns the delay for which a refusal asks, or zero for another error.

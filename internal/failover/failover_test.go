@@ -13,7 +13,8 @@ import (
 
 // The node in use is the last member, and has answered slowly. Every later probe stays unanswered.
 func TestSearchTriesMembersBeforeReplacedAddresses(t *testing.T) {
-	peers, start := nodetest.NewPeers(t), time.Unix(1_800_000_000, 0)
+	peers := nodetest.NewPeers(t)
+	start := time.Unix(1_800_000_000, 0)
 	env, runtime := nodetest.NewEnvironment(nodetest.GetRelayKey(0), nodetest.NewStore(), peers.BuildSettings(), start)
 	selector := failover.Selector{Env: env}
 	selector.UpdatePlan(peers.Generations[0].Tally, network.SignMembership(peers.GetTallyKey(), 1, []string{"a.example:1", "b.example:1", "c.example:1"}), nil)
@@ -37,7 +38,8 @@ func TestSearchTriesMembersBeforeReplacedAddresses(t *testing.T) {
 }
 
 func TestOneSlowAnswerDoesNotLengthenTheProbeTimeout(t *testing.T) {
-	peers, start := nodetest.NewPeers(t), time.Unix(1_800_000_000, 0)
+	peers := nodetest.NewPeers(t)
+	start := time.Unix(1_800_000_000, 0)
 	env, runtime := nodetest.NewEnvironment(nodetest.GetRelayKey(0), nodetest.NewStore(), peers.BuildSettings(), start)
 	selector := failover.Selector{Env: env}
 	selector.UpdatePlan(peers.Generations[0].Tally, network.SignMembership(peers.GetTallyKey(), 1, []string{"a.example:1", "b.example:1", "c.example:1"}), nil)

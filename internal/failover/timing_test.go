@@ -12,7 +12,8 @@ import (
 
 func TestProbeBehindAnUploadWaitsForIt(t *testing.T) {
 	for progressTime, expected := range map[time.Duration]time.Duration{0: 2 * time.Second, 81 * time.Second: 104 * time.Second} {
-		peers, start := nodetest.NewPeers(t), time.Unix(1_800_000_000, 0)
+		peers := nodetest.NewPeers(t)
+		start := time.Unix(1_800_000_000, 0)
 		env, runtime := nodetest.NewEnvironment(nodetest.GetRelayKey(0), nodetest.NewStore(), peers.BuildSettings(), start)
 		env.GetProgressAge = func(network.Collector) (time.Duration, bool) {
 			return max(runtime.Now().Sub(start)-progressTime, 0), progressTime > 0
@@ -35,7 +36,8 @@ func TestProbeBehindAnUploadWaitsForIt(t *testing.T) {
 
 func TestLateAnswerReturnsAQueuedRelayToItsNode(t *testing.T) {
 	for isUploading, expectedIndex := range map[bool]int{false: 0, true: 1} {
-		peers, start := nodetest.NewPeers(t), time.Unix(1_800_000_000, 0)
+		peers := nodetest.NewPeers(t)
+		start := time.Unix(1_800_000_000, 0)
 		env, runtime := nodetest.NewEnvironment(nodetest.GetRelayKey(0), nodetest.NewStore(), peers.BuildSettings(), start)
 		selector := failover.Selector{Env: env}
 		selector.UpdatePlan(peers.Generations[0].Tally, network.SignMembership(peers.GetTallyKey(), 1, []string{"a.example:1", "b.example:1", "c.example:1"}), nil)

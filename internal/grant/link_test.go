@@ -76,7 +76,8 @@ func (l *link) addReports(count int) {
 
 func (l *link) requestGrant(u *upload) {
 	l.Request(u.peer, &u.request, func(response protocol.Message) {
-		if u.response = response; u.isGranted() {
+		u.response = response
+		if u.isGranted() {
 			u.startsAt = l.env.GetUptime() + u.request.RoundTrip
 			l.running = append(l.running, u)
 		}
@@ -98,12 +99,14 @@ func (l *link) transferOneStep() {
 	for index, u := range running {
 		size := min(u.rate*timeStep.Seconds(), spareSize/float64(len(running)-index), float64(u.request.Size)-u.receivedSize)
 		spareSize -= size
-		if u.receivedSize += size; u.receivedSize < float64(u.request.Size) {
+		u.receivedSize += size
+		if u.receivedSize < float64(u.request.Size) {
 			l.running = append(l.running, u)
 			continue
 		}
 		l.receivedCount++
-		if u.release = l.Receive(u.peer, u.request.Class); !l.withholdsAnswers {
+		u.release = l.Receive(u.peer, u.request.Class)
+		if !l.withholdsAnswers {
 			u.release()
 		}
 	}

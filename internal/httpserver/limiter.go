@@ -72,9 +72,11 @@ func (l *connectionLimiter) remove(socket net.Conn) (wasTracked bool) {
 // waitForSlot releases the mutex while it waits.
 func (l *connectionLimiter) waitForSlot() {
 	for len(l.connections) >= l.maxCount {
-		group, minTimePerSlot := &l.waiting, minWaitingTimePerSlot
+		group := &l.waiting
+		minTimePerSlot := minWaitingTimePerSlot
 		if l.active.Len() > l.waiting.Len() {
-			group, minTimePerSlot = &l.active, minActiveTimePerSlot
+			group = &l.active
+			minTimePerSlot = minActiveTimePerSlot
 		}
 		oldest := group.Front().Value.(*limitedConnection)
 		delay := time.Until(oldest.joinedAt.Add(minTimePerSlot * time.Duration(l.maxCount)))

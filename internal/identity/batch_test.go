@@ -15,7 +15,8 @@ import (
 
 func signMessages(count int) (messages []identity.SignedMessage) {
 	for index := range count {
-		key, message := identity.NewPrivateKey([32]byte{byte(index)}), fmt.Appendf(nil, "%095d", index)
+		key := identity.NewPrivateKey([32]byte{byte(index)})
+		message := fmt.Appendf(nil, "%095d", index)
 		messages = append(messages, identity.SignedMessage{Signer: key.Public(), Message: message, Signature: ed25519.Sign(key.Ed25519(), message)})
 	}
 	return messages
@@ -74,7 +75,9 @@ func signWithTorsion(t *testing.T) identity.SignedMessage {
 	}
 	torsion, err := new(edwards25519.Point).SetBytes(make([]byte, 32))
 	assert.RequireNoError(t, err)
-	secret, nonce, message := hashToScalar([]byte("secret")), hashToScalar([]byte("nonce")), []byte("message")
+	secret := hashToScalar([]byte("secret"))
+	nonce := hashToScalar([]byte("nonce"))
+	message := []byte("message")
 	signer := new(edwards25519.Point).ScalarBaseMult(secret).Bytes()
 	commitment := new(edwards25519.Point).Add(new(edwards25519.Point).ScalarBaseMult(nonce), torsion).Bytes()
 	scalar := edwards25519.NewScalar().MultiplyAdd(hashToScalar(commitment, signer, message), secret, nonce)

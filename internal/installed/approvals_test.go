@@ -127,7 +127,8 @@ func TestRosterFollowedFromAnOutdatedBaselineIsVoid(t *testing.T) {
 }
 
 func TestFingerprintChangesWithAFileOfEqualSizeAndTime(t *testing.T) {
-	cfg, instant := configtest.NewNode(t, config.Keeper, 1), time.Unix(1, 0)
+	cfg := configtest.NewNode(t, config.Keeper, 1)
+	instant := time.Unix(1, 0)
 	next := configtest.WriteFile(t, t.TempDir()+"/next.toml", strings.Replace(measurement.DefaultTOML, "epsilon = 0.3", "epsilon = 0.1", 1))
 	for _, path := range []string{cfg.Measurement, next} {
 		assert.RequireNoError(t, os.Chtimes(path, instant, instant))

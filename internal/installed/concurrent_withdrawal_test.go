@@ -34,7 +34,9 @@ func TestWithdrawalPrevailsOverAConcurrentApprovalWithAnyClock(t *testing.T) {
 }
 
 func TestRepetitionDoesNotOverrideAWithdrawalFromTheFuture(t *testing.T) {
-	cfg, sibling, now := configtest.NewNode(t, config.Keeper, 1), configtest.NewNode(t, config.Keeper, 1), time.Now()
+	cfg := configtest.NewNode(t, config.Keeper, 1)
+	sibling := configtest.NewNode(t, config.Keeper, 1)
+	now := time.Now()
 	useRoster(t, cfg, 12)
 	approveRoster(t, cfg, 13, now.Add(-time.Hour))
 	installedtest.CopyFromSibling(t, sibling, cfg)

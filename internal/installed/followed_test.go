@@ -36,7 +36,9 @@ func (s *signer) publishRoster(size int, followers ...*config.Config) {
 func TestWithdrawalOutlastsTheFollowedRosterThatItRepeats(t *testing.T) {
 	for _, name := range []string{"pruned", "pruned before a followed roster", "void", "withdrawn at a node that has missed both"} {
 		t.Run(name, func(t *testing.T) {
-			cfg, stopped, s := newFollowingNode(t), newFollowingNode(t), &signer{t, time.Now()}
+			cfg := newFollowingNode(t)
+			stopped := newFollowingNode(t)
+			s := &signer{t, time.Now()}
 			s.publishRoster(13, cfg)
 			if name == "pruned before a followed roster" {
 				s.publishRoster(14, cfg)
@@ -64,7 +66,9 @@ func TestWithdrawalOutlastsTheFollowedRosterThatItRepeats(t *testing.T) {
 func TestNodeThatHasMissedARosterOrARollbackKeepsTheNextOne(t *testing.T) {
 	for _, missedSizes := range [][]int{{13}, {13, 12}} {
 		for _, hasOutdatedBase := range []bool{true, false} {
-			running, stopped, s := newFollowingNode(t), newFollowingNode(t), &signer{t, time.Now()}
+			running := newFollowingNode(t)
+			stopped := newFollowingNode(t)
+			s := &signer{t, time.Now()}
 			for _, size := range missedSizes {
 				s.publishRoster(size, running)
 				useRoster(t, running, size)
@@ -90,7 +94,9 @@ func TestNodeThatHasMissedARosterOrARollbackKeepsTheNextOne(t *testing.T) {
 
 // No round is open, so the ledger has only the digest of the roster in use.
 func TestRosterInUseCountsOnceASiblingSuppliesIt(t *testing.T) {
-	running, stopped, inUse := newFollowingNode(t), newFollowingNode(t), parseRoster(t, 13)
+	running := newFollowingNode(t)
+	stopped := newFollowingNode(t)
+	inUse := parseRoster(t, 13)
 	approveRoster(t, running, 13, time.Now())
 	useRoster(t, running, 13)
 	installedtest.RecordUsage(t, stopped, approval.Roster, approval.Version{Number: 1, Digest: inUse.ComputeDigest()}, nil)
@@ -100,7 +106,8 @@ func TestRosterInUseCountsOnceASiblingSuppliesIt(t *testing.T) {
 }
 
 func TestRepeatedSignaturesDisplaceNoOtherRoster(t *testing.T) {
-	cfg, s := newFollowingNode(t), &signer{t, time.Now()}
+	cfg := newFollowingNode(t)
+	s := &signer{t, time.Now()}
 	s.publishRoster(13, cfg)
 	for range 2 * 2 * approval.MaxFileCount {
 		s.publishRoster(14, cfg)
@@ -111,7 +118,9 @@ func TestRepeatedSignaturesDisplaceNoOtherRoster(t *testing.T) {
 }
 
 func TestSiblingSuppliesTheRosterInUseAfterManyLaterApprovals(t *testing.T) {
-	running, stopped, inUse := newFollowingNode(t), newFollowingNode(t), parseRoster(t, 13)
+	running := newFollowingNode(t)
+	stopped := newFollowingNode(t)
+	inUse := parseRoster(t, 13)
 	approveRoster(t, running, 13, time.Now())
 	useRoster(t, running, 13)
 	for index := range approval.MaxFileCount {
@@ -145,7 +154,8 @@ func TestApprovalAtAStoppedNodeCountsAfterTheCatchUp(t *testing.T) {
 func TestSignedRosterInUseIsAcceptedAfterARepeatedApproval(t *testing.T) {
 	inUse := parseRoster(t, 14)
 	for _, text := range [][]byte{[]byte(configtest.FormatRoster(14)), nil} {
-		cfg, s := newFollowingNode(t), &signer{t, time.Now().AddDate(0, 0, -1)}
+		cfg := newFollowingNode(t)
+		s := &signer{t, time.Now().AddDate(0, 0, -1)}
 		approveRoster(t, cfg, 12, time.Now())
 		installedtest.RecordUsage(t, cfg, approval.Roster, approval.Version{Number: 1, Digest: inUse.ComputeDigest()}, text)
 		s.publishRoster(14, cfg)

@@ -27,7 +27,8 @@ func TestUpgradeKeepsPendingApprovalsOfAFileInUseThatIsNotImported(t *testing.T)
 		"missed file":   {40, []int{31}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			cfg, content := createReleasedNode(t, letters, 0), parseRoster(t, test.inUse)
+			cfg := createReleasedNode(t, letters, 0)
+			content := parseRoster(t, test.inUse)
 			writeFilesInUse(t, cfg, measurement.NewDefault(), content)
 			directory := t.TempDir()
 			assert.RequireNoError(t, backup.Create(cfg, directory+"/backup.tar.gz"))
@@ -40,7 +41,8 @@ func TestUpgradeKeepsPendingApprovalsOfAFileInUseThatIsNotImported(t *testing.T)
 }
 
 func TestUpgradeKeepsAWithdrawalByAFileInUseThatWasApprovedLongAgo(t *testing.T) {
-	cfg, content := createReleasedNode(t, "a"+strings.Repeat("bcde", 5)+"af", 0), parseRoster(t, 12)
+	cfg := createReleasedNode(t, "a"+strings.Repeat("bcde", 5)+"af", 0)
+	content := parseRoster(t, 12)
 	writeFilesInUse(t, cfg, measurement.NewDefault(), content)
 	expectRosters(t, cfg, 12, 17)
 }

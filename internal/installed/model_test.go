@@ -73,11 +73,13 @@ type model struct {
 
 // newModel upgrades nodes of v0.2.0, of which each has missed some of the latest commands, and has a random revision.
 func newModel(t *testing.T, seed uint64) *model {
-	m, letters := &model{t: t, isUndated: commandSet{}, isFollowed: commandSet{}, signedAt: time.Now().AddDate(2, 0, 0), random: rand.New(rand.NewPCG(seed, 0))}, "a"
+	m := &model{t: t, isUndated: commandSet{}, isFollowed: commandSet{}, signedAt: time.Now().AddDate(2, 0, 0), random: rand.New(rand.NewPCG(seed, 0))}
+	letters := "a"
 	m.commands = []modelCommand{{size: 12}}
 	for range m.random.IntN(5) {
 		offset := m.random.IntN(modelFileCount)
-		letters, m.commands = letters+string(rune('a'+offset)), append(m.commands, modelCommand{12 + offset, listFirst(len(m.commands))})
+		letters = letters + string(rune('a'+offset))
+		m.commands = append(m.commands, modelCommand{12 + offset, listFirst(len(m.commands))})
 	}
 	m.releasedCount = len(letters)
 	for index := range m.nodes {
@@ -172,13 +174,15 @@ func (m *model) runStep() {
 		if pending := m.listPending(n); len(pending) > 0 {
 			size := pending[m.random.IntN(len(pending))]
 			m.trace = append(m.trace, fmt.Sprint(index, " signs ", size))
-			m.rounds, n.appliedCount = append(m.rounds, modelRound{size, maps.Clone(n.known)}), n.appliedCount+1
+			m.rounds = append(m.rounds, modelRound{size, maps.Clone(n.known)})
+			n.appliedCount = n.appliedCount + 1
 			m.replayRounds(n)
 		}
 	case choice < 11 || len(m.backups) == 0:
 		saved := modelBackup{m.t.TempDir() + "/backup.tar.gz", *n}
 		saved.state.known = maps.Clone(n.known)
-		m.trace, m.backups = append(m.trace, fmt.Sprint(index, " makes backup ", len(m.backups))), append(m.backups, saved)
+		m.trace = append(m.trace, fmt.Sprint(index, " makes backup ", len(m.backups)))
+		m.backups = append(m.backups, saved)
 		assert.RequireNoError(m.t, backup.Create(n.config, saved.path))
 	default:
 		backupIndex := m.random.IntN(len(m.backups))
@@ -186,7 +190,10 @@ func (m *model) runStep() {
 		restored, err := backup.Restore(m.backups[backupIndex].path, m.t.TempDir()+"/restored")
 		assert.RequireNoError(m.t, err)
 		*n = m.backups[backupIndex].state
-		n.config, n.known, n.isRestored, restored.NodeIndex = restored, maps.Clone(n.known), true, index
+		n.config = restored
+		n.known = maps.Clone(n.known)
+		n.isRestored = true
+		restored.NodeIndex = index
 	}
 }
 

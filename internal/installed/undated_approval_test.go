@@ -22,7 +22,8 @@ func TestRosterSignedBeforeAnApprovalWithoutAModificationTimeIsNotFollowed(t *te
 			cfg = createReleasedNode(t, "ab", 0)
 			path = cfg.ApprovedDirectory + "/000001-roster.csv"
 		}
-		cfg, now := configtest.EnableFollowing(t, cfg, "signed.csv", 1), time.Now()
+		cfg = configtest.EnableFollowing(t, cfg, "signed.csv", 1)
+		now := time.Now()
 		assert.RequireNoError(t, errors.Join(os.Chtimes(path, time.Unix(1, 0), time.Unix(1, 0)), migrate.ImportInstalledFiles(cfg)))
 		_, err := follow.ApproveSigned(cfg, []byte(configtest.SignRoster(t, 14, now.Add(-time.Hour))), now, approval.Version{})
 		assert.ExpectError(t, err, "not after the latest approval")

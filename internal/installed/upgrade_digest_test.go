@@ -31,7 +31,8 @@ func createNodeWithMeasurements(t *testing.T, epsilons ...float64) *config.Confi
 
 // The nodes' files start differently, so their imported entries have different versions.
 func TestSiblingRevivesNoMeasurementIfTheUpgradeChangesTheDigestInUse(t *testing.T) {
-	cfg, sibling := createNodeWithMeasurements(t, 0.9, 0.1, 0.2), createNodeWithMeasurements(t, 0.5, 0.9, 0.1, 0.2)
+	cfg := createNodeWithMeasurements(t, 0.9, 0.1, 0.2)
+	sibling := createNodeWithMeasurements(t, 0.5, 0.9, 0.1, 0.2)
 	inUse, err := measurement.Parse("measurement.toml", []byte(formatMeasurementWithEpsilon(0.1)))
 	assert.RequireNoError(t, err)
 	index := slices.IndexFunc(inUse.Statistics, func(s measurement.Statistic) bool { return s.Name == measurement.RejectedEventsName })

@@ -77,7 +77,8 @@ func (k *Keeper) deleteAgreements(r *replica) {
 // requestAgreement continues with decide once a sibling has agreed to proposal, or has named another that it would agree
 // to. The next request then goes to that sibling alone, since the other may name a third.
 func (a *advance) requestAgreement(proposal *protocol.Proposal) {
-	r, digest := a.replica, proposal.ComputeDigest()
+	r := a.replica
+	digest := proposal.ComputeDigest()
 	state := &r.agreements
 	if state.pending.Proposal != digest {
 		state.pending = protocol.AgreementID{Sequence: max(state.pending.Sequence+1, a.env.Now().UnixMicro()), Proposal: digest}
@@ -118,7 +119,8 @@ func (a *advance) adoptRequiredProposal(response *protocol.ReplicaResponse) *pro
 	if proposal == nil || a.requiredProposal != nil || a.replica.isBoundToOtherProposal {
 		return protocol.Refuse(protocol.Unavailable, "another node may have a ballot for another proposal of round %s", a.replica.times.ID)
 	}
-	a.requiredProposal, a.requiringSlot = proposal, new(response.State.Placement.Slot)
+	a.requiredProposal = proposal
+	a.requiringSlot = new(response.State.Placement.Slot)
 	return nil
 }
 
@@ -128,7 +130,8 @@ func (k *Keeper) answerAgreement(r *replica, senderSlot int, request *protocol.A
 	if request.Proposal == nil || request.Slot != nil && *request.Slot != k.env.NodeIndex {
 		return protocol.Refuse(protocol.Unavailable, "the request for agreement is not for node %d", k.env.NodeIndex)
 	}
-	state, digest := &r.agreements, request.Proposal.ComputeDigest()
+	state := &r.agreements
+	digest := request.Proposal.ComputeDigest()
 	if r.hasBallot() && r.record.Proposal == digest {
 		return nil
 	}
@@ -146,7 +149,8 @@ func (k *Keeper) answerAgreement(r *replica, senderSlot int, request *protocol.A
 		required = grant{protocol.AgreementID{Proposal: entry.Inventory.Proposal}, entry.Proposal}
 	}
 	if required.ID.Proposal != (codec.Digest{}) && required.ID.Proposal != digest {
-		response.RequiredProposal, response.Proposal = required.ID.Proposal, required.Proposal
+		response.RequiredProposal = required.ID.Proposal
+		response.Proposal = required.Proposal
 		return nil
 	}
 	if isPendingOther {

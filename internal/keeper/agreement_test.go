@@ -84,7 +84,8 @@ func TestVoteSurvivesLossOfNodeThatWasAskedForTwoProposals(t *testing.T) {
 	c.restartNode(0, c.nodes[0].disk)
 	c.runFor(recoveryTime)
 	c.runUntilBallot(2, c.buildProposal(7))
-	c.nodes[0].isStopped, c.isCut = true, [nodeCount][nodeCount]bool{}
+	c.nodes[0].isStopped = true
+	c.isCut = [nodeCount][nodeCount]bool{}
 	c.runFor(recoveryTime)
 	c.requireRelease(2, c.buildProposal())
 }
@@ -107,7 +108,8 @@ func TestAgreementSurvivesLossOfEveryFileButTheShare(t *testing.T) {
 		for isIdle := false; !isIdle && len(c.listBallots(2)) == 0; {
 			isIdle = c.runTasks(1)
 		}
-		c.nodes[0].isStopped, c.isCut = true, [nodeCount][nodeCount]bool{}
+		c.nodes[0].isStopped = true
+		c.isCut = [nodeCount][nodeCount]bool{}
 		c.runFor(recoveryTime)
 		c.requireRelease(2, c.buildProposal())
 	}
@@ -162,7 +164,8 @@ func TestNodesNeverCastBallotsForDifferentProposals(t *testing.T) {
 		for slot, p := range s.nodes {
 			s.restartNode(slot, p.disk)
 		}
-		s.nodes[lostSlot].isStopped, s.isCut = true, [nodeCount][nodeCount]bool{}
+		s.nodes[lostSlot].isStopped = true
+		s.isCut = [nodeCount][nodeCount]bool{}
 		slot := (lostSlot + 1) % nodeCount
 		for range 2 {
 			s.runFor(recoveryTime)
@@ -181,7 +184,8 @@ func TestNodeWhoseWholeDiskIsRevertedCausesNoSecondVote(t *testing.T) {
 	c.castLoneBallot(1, c.buildProposal())
 	c.loseAgreements(0)
 	c.runUntilBallot(2, c.buildProposal(7))
-	c.nodes[0].isStopped, c.isCut = true, [nodeCount][nodeCount]bool{}
+	c.nodes[0].isStopped = true
+	c.isCut = [nodeCount][nodeCount]bool{}
 	c.runFor(recoveryTime)
 	c.sendRequest(1, c.buildAdvance(c.buildProposal(), 0))
 	for slot := 1; slot < nodeCount; slot++ {

@@ -49,7 +49,8 @@ func (k *Keeper) updateRecord(r *replica, change func(*record)) {
 	}
 	change(&updated)
 	k.env.SaveOrExit(formatRecordName(r.times.ID), &updated)
-	r.record, r.isMember = &updated, true
+	r.record = &updated
+	r.isMember = true
 	k.eraseRoundKeys(r.times.ID)
 	k.eraseEscrowKeys(r.times.ID)
 	k.env.Wake()
@@ -58,21 +59,24 @@ func (k *Keeper) updateRecord(r *replica, change func(*record)) {
 func (k *Keeper) deleteRecord(r *replica) {
 	if r.record != nil {
 		k.env.DeleteOrExit(formatRecordName(r.times.ID))
-		r.record, r.hasSigned = nil, false
+		r.record = nil
+		r.hasSigned = false
 	}
 }
 
 // restoreRecord discards a record of another slot, or of an earlier incarnation than the node's share: it comes from a
 // copied or old state directory.
 func (k *Keeper) restoreRecord(stored *record) {
-	id, slot := stored.Evidence.Round, k.env.NodeIndex
+	id := stored.Evidence.Round
+	slot := k.env.NodeIndex
 	r := k.findReplica(id)
 	if !k.isOwnPlacement(stored.Placement) || r != nil && stored.Placement != nil && !r.hasWholeKey && r.placement.Incarnations[slot] > stored.Placement.Incarnations[slot] {
 		k.env.DeleteOrExit(formatRecordName(id))
 		return
 	}
 	r = k.getReplica(protocol.Times{ID: id})
-	r.record, r.isMember = stored, true
+	r.record = stored
+	r.isMember = true
 	k.eraseRoundKeys(id)
 	k.eraseEscrowKeys(id)
 	k.mergeEvidence(&stored.Evidence)
@@ -125,7 +129,8 @@ func (k *Keeper) copyBallot(r *replica, ballot protocol.Ballot) {
 	}
 	own, err := k.keys.DeriveSumKey(key.KeyID, k.env.NodeIndex, ballot.Proposal)
 	if err == nil {
-		if ballot.SumKey = ballot.CompleteSumKey(own, key.Epoch); ballot.SumKey != nil {
+		ballot.SumKey = ballot.CompleteSumKey(own, key.Epoch)
+		if ballot.SumKey != nil {
 			err = k.storeBallotWithKey(r, key.KeyID, ballot)
 		}
 	}

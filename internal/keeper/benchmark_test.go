@@ -49,7 +49,8 @@ func BenchmarkOneNode(b *testing.B) {
 			nodetest.RequireRefusal(b, f.sendRequest(request), "")
 			f.keeper.Step()
 		}
-		partsTime, start = partsTime+time.Since(start), time.Now()
+		partsTime = partsTime + time.Since(start)
+		start = time.Now()
 		if f.sendProposal(proposal, allKeepers).Release == nil {
 			b.Fatal("the keeper has not released")
 		}
@@ -78,7 +79,8 @@ func BenchmarkThreeNodes(b *testing.B) {
 			nodetest.RequireRefusal(b, c.sendRequest(0, request), "")
 		}
 		c.runFor(clockTick)
-		partsTime, start = partsTime+time.Since(start), time.Now()
+		partsTime = partsTime + time.Since(start)
+		start = time.Now()
 		c.sendRequest(1, advance)
 		if nodetest.RequireAnswer[protocol.AdvanceResponse](b, c.sendRequest(1, advance)).Release == nil {
 			b.Fatal("the keeper has not released")

@@ -15,7 +15,9 @@ func (unerasedKeys) Erase(node.KeyID) error { return nil }
 
 func TestOldStateAfterCrashBeforeErasureGivesNoSecondBallot(t *testing.T) {
 	f := newEnrolledFixture(t, 0)
-	first, second, oldState := f.buildProposal(), f.buildProposal(7), f.store.Clone()
+	first := f.buildProposal()
+	second := f.buildProposal(7)
+	oldState := f.store.Clone()
 	f.keeper = keeper.New(f.env, unerasedKeys{f.RoundKeys[f.index]})
 	f.synchronize()
 	f.sendProposal(first, 0)

@@ -115,7 +115,9 @@ func (c *cluster) setAddressCount(count int) {
 func (c *cluster) startNode(slot int, d disk) {
 	p := &process{disk: d, cluster: c, slot: slot, roundKeys: nodetest.NewRoundKeys(d.keys), startTime: c.now, isStepRequested: true}
 	env, _ := nodetest.NewEnvironment(c.GetKeeperKey(0), d.state, nil, c.now)
-	env.Runtime, env.NodeIndex, env.GetSettings = p, slot, func() *node.Settings { return c.settings }
+	env.Runtime = p
+	env.NodeIndex = slot
+	env.GetSettings = func() *node.Settings { return c.settings }
 	if c.wrapState != nil {
 		env.Store = c.wrapState(env.Store)
 	}
@@ -124,7 +126,8 @@ func (c *cluster) startNode(slot int, d disk) {
 	}
 	p.roundKeys.OnEscrow = func(escrow nodetest.SealedEscrow) { c.escrows = append(c.escrows, escrow) }
 	p.Keeper = keeper.New(env, p.roundKeys)
-	c.nodes[slot], c.processes = p, append(c.processes, p)
+	c.nodes[slot] = p
+	c.processes = append(c.processes, p)
 }
 
 func (c *cluster) restartNode(slot int, d disk) {
@@ -263,7 +266,8 @@ func (c *cluster) draftRound(slot int) *protocol.Round {
 
 // adoptRound makes round the cluster's round, and sends its descriptor to a slot.
 func (c *cluster) adoptRound(slot int, round *protocol.Round) {
-	c.round, c.contributions = round, nodetest.BuildContributions(c.t, round)
+	c.round = round
+	c.contributions = nodetest.BuildContributions(c.t, round)
 	c.sendRequest(slot, &protocol.AdvanceRequest{Inventory: protocol.Inventory{Times: round.Times}, Evidence: protocol.Evidence{Round: roundID, Descriptor: &round.Signed}})
 	c.runFor(2 * clockTick)
 }

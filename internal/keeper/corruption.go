@@ -62,7 +62,8 @@ func (k *Keeper) savePartCounts(save func(name string, value any)) {
 	}
 	if uptime := k.env.GetUptime(); uptime >= k.nextPartCountSave && !k.isSavingBounds.Load() && !slices.Equal(counts, k.savedPartCounts) {
 		save(partCountsName, counts)
-		k.savedPartCounts, k.nextPartCountSave = counts, uptime+k.ledger.GetTiming().SyncInterval
+		k.savedPartCounts = counts
+		k.nextPartCountSave = uptime + k.ledger.GetTiming().SyncInterval
 	}
 }
 

@@ -92,7 +92,8 @@ func (k *Keeper) probeSiblings(r *replica, times protocol.Times, respond func(pr
 		r.probe.responders = append(r.probe.responders, respond)
 		return nil
 	}
-	siblings, timing := k.listSiblings(), k.ledger.GetTiming()
+	siblings := k.listSiblings()
+	timing := k.ledger.GetTiming()
 	if reachable := slices.DeleteFunc(slices.Clone(siblings), func(status ledger.PeerStatus) bool { return status.LastError != nil }); len(reachable) > 0 {
 		siblings = reachable
 	}
@@ -100,7 +101,9 @@ func (k *Keeper) probeSiblings(r *replica, times protocol.Times, respond func(pr
 		return protocol.Refuse(protocol.Unavailable, "node %d knows no other node of its keeper yet, or is creating another key", k.env.NodeIndex)
 	}
 	probe := &keyProbe{times: times, responders: []func(protocol.Message){respond}, pendingCount: len(siblings), deadline: k.env.GetUptime() + timing.SyncInterval}
-	r.probe, probe.startTime, probe.offerDeadline = probe, k.env.Now().UnixMicro(), k.computeOfferDeadline(times)
+	r.probe = probe
+	probe.startTime = k.env.Now().UnixMicro()
+	probe.offerDeadline = k.computeOfferDeadline(times)
 	request := &protocol.ReplicaRequest{Times: times, EscrowKeys: k.ensureEscrowKeys(), IsProbe: true, ProbeTime: probe.startTime}
 	k.setSender(r, request)
 	for _, status := range siblings {
@@ -187,7 +190,8 @@ func (k *Keeper) offerKey(r *replica, probe *keyProbe, receivers []*protocol.Rep
 	if refusal := k.checkSchedulable(times); refusal != nil {
 		return refusal
 	}
-	escrowKeys, id := k.chooseEscrowKeys(r, probe.answers), k.reserveKey(times)
+	escrowKeys := k.chooseEscrowKeys(r, probe.answers)
+	id := k.reserveKey(times)
 	k.beginPartLog(times.ID)
 	key, refusal := k.createKey(r, id, new(r.placement))
 	if refusal != nil {
@@ -257,10 +261,12 @@ func respondUnlessRefused(respond func(protocol.Message), refusal *protocol.Refu
 
 // answerProbe does not wait for the node's catch-up, and nor does acceptKeyOffer: a share commits it to nothing.
 func (k *Keeper) answerProbe(r *replica, request *protocol.ReplicaRequest, response *protocol.ReplicaResponse) {
-	keySets, sharesKey := k.escrow.state.KeySets, false
+	keySets := k.escrow.state.KeySets
+	sharesKey := false
 	keySets[k.env.NodeIndex], response.EscrowKeys = k.ensureEscrowKeys(), &keySets
 	for _, key := range k.listStoredKeys(request.Times) {
-		response.PublicKeys, sharesKey = append(response.PublicKeys, key.PublicKey), sharesKey || request.Sender.HasKey(key.digest)
+		response.PublicKeys = append(response.PublicKeys, key.PublicKey)
+		sharesKey = sharesKey || request.Sender.HasKey(key.digest)
 	}
 	if !sharesKey && k.checkRoundTimes(request.Times) == nil {
 		response.Recipient = k.getRecipient(request.Times, codec.Digest{})

@@ -40,7 +40,8 @@ func TestNodeThatMissesTheOfferJoinsWithoutDescriptorOrDelay(t *testing.T) {
 }
 
 func TestKeyCreationWaitsOneIntervalForUnresponsiveNode(t *testing.T) {
-	c, answerCount := newCluster(t, 1, nodeCount), 0
+	c := newCluster(t, 1, nodeCount)
+	answerCount := 0
 	c.nodes[2].isPaused = true
 	for slot := range 2 {
 		c.startRequest(c.nodes[slot], c.buildKeyRequest(), func(answer protocol.Message) {

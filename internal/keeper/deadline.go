@@ -107,7 +107,8 @@ func (k *Keeper) restoreDeadlines() {
 	}
 	for _, deadline := range stored.Deadlines {
 		if r := k.findReplica(deadline.Round); r != nil && deadline.Expiry >= r.times.Expiry {
-			r.deadline, r.deadlineExpiry = max(k.env.GetUptime()+deadline.Remaining-elapsed, time.Nanosecond), deadline.Expiry
+			r.deadline = max(k.env.GetUptime()+deadline.Remaining-elapsed, time.Nanosecond)
+			r.deadlineExpiry = deadline.Expiry
 		}
 	}
 }

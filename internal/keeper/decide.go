@@ -140,7 +140,10 @@ func (a *advance) decide() {
 // castBallot stores a ballot for the proposal in entry, which has the vote of keeper 0. Keeper 0 itself may vote for one
 // that it has stored before a restart, or else for the offered one. It lists in the response the enrollments whose parts it needs first, if any.
 func (a *advance) castBallot(entry *ledger.Entry) *protocol.Refusal {
-	r, round, proposal, digest := a.replica, entry.Round, entry.Proposal, entry.Inventory.Proposal
+	r := a.replica
+	round := entry.Round
+	proposal := entry.Proposal
+	digest := entry.Inventory.Proposal
 	key := a.findRoundKey(round, a.keeperIndex)
 	if !key.isStored() && a.isSingle(r) {
 		return nil
@@ -201,7 +204,8 @@ func (a *advance) castBallot(entry *ledger.Entry) *protocol.Refusal {
 // release adds the mask sum to the response once a majority of the round's nodes have saved the certificate. None of
 // them accepts an abort after that, unless the sum is lost.
 func (a *advance) release() {
-	r, entry := a.replica, a.findUndecidedEntry()
+	r := a.replica
+	entry := a.findUndecidedEntry()
 	if entry == nil || !entry.IsCertified() || !entry.Round.IsCurrentVersion() {
 		a.finish(nil)
 		return

@@ -45,7 +45,8 @@ func TestKeeperReleasesOneSetOnly(t *testing.T) {
 		"restart":  func(f *fixture, _ *nodetest.RoundKeys) { f.restartKeeper() },
 		"old disk with the key, and the vote from a peer": func(f *fixture, keysBeforeVote *nodetest.RoundKeys) {
 			vote := f.keeper.GetLedger().SelectEvidence(f.keeper.GetLedger().Get(roundID), protocol.Inventory{})
-			f.store, f.RoundKeys[f.index] = nodetest.NewStore(), keysBeforeVote
+			f.store = nodetest.NewStore()
+			f.RoundKeys[f.index] = keysBeforeVote
 			f.restartKeeper()
 			assert.RequireNoError(f.t, f.keeper.GetLedger().Merge(&vote))
 			for _, contribution := range f.contributions {
@@ -59,7 +60,9 @@ func TestKeeperReleasesOneSetOnly(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runForKeepers(t, func(t *testing.T, f *fixture) {
-				first, second, keys := f.buildProposal(), f.buildProposal(7), f.RoundKeys[f.index].Clone()
+				first := f.buildProposal()
+				second := f.buildProposal(7)
+				keys := f.RoundKeys[f.index].Clone()
 				expected := f.SumMasks(t, f.round, f.index, first.ListEnrollments())
 				f.sendProposal(first, allKeepers)
 				interrupt(f, keys)

@@ -14,7 +14,8 @@ import (
 
 // checkSchedulable is checkRoundTimes for a node that knows what its keeper may have signed before a restart.
 func (k *Keeper) checkSchedulable(times protocol.Times) *protocol.Refusal {
-	isCaughtUp, refusal := k.ledger.IsCaughtUp(times.ID), k.checkRoundTimes(times)
+	isCaughtUp := k.ledger.IsCaughtUp(times.ID)
+	refusal := k.checkRoundTimes(times)
 	if refusal == nil && !isCaughtUp {
 		return protocol.Refuse(protocol.Unavailable, "keeper is catching up")
 	}
@@ -30,7 +31,8 @@ func (k *Keeper) checkRoundTimes(times protocol.Times) *protocol.Refusal {
 		return protocol.Refuse(protocol.Rejected, "round %s starts in %s by this keeper's clock, expected within %d rounds",
 			times.ID, leadTime.Round(time.Millisecond), protocol.MaxRoundsAhead)
 	}
-	entry, r := k.ledger.Get(times.ID), k.findReplica(times.ID)
+	entry := k.ledger.Get(times.ID)
+	r := k.findReplica(times.ID)
 	if entry != nil && (!entry.NeedsMasks() || entry.Inventory.HasProposal() || entry.Inventory.Aborts != 0) || r != nil && r.record != nil {
 		return protocol.Refuse(protocol.Rejected, "round %s already has a vote", times.ID)
 	}

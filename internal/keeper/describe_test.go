@@ -70,7 +70,8 @@ func TestKeeperRefusesRetiredFiles(t *testing.T) {
 		"measurement": func(f *fixture) {
 			newer := *f.Measurement
 			newer.Schedule.EnrollWindow -= time.Second
-			f.Measurement, f.settings.Measurements = &newer, append(f.settings.Measurements, node.ApproveMeasurement(&newer))
+			f.Measurement = &newer
+			f.settings.Measurements = append(f.settings.Measurements, node.ApproveMeasurement(&newer))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -99,7 +100,8 @@ func TestKeeperRefusesOverlappingRound(t *testing.T) {
 			describe(f)
 			shorter := *f.Measurement
 			shorter.Schedule.RoundDuration /= 2
-			f.Measurement, f.settings.Measurements = &shorter, append(f.settings.Measurements, node.ApproveMeasurement(&shorter))
+			f.Measurement = &shorter
+			f.settings.Measurements = append(f.settings.Measurements, node.ApproveMeasurement(&shorter))
 			f.restartKeeper()
 			nodetest.RequireRefusal(t, f.requestRoundKey(roundID+30), "overlaps")
 			nodetest.RequireRefusal(t, f.requestRoundKey(roundID+60), "")

@@ -28,7 +28,8 @@ func (k *Keeper) chooseEpoch(r *replica, digest codec.Digest) keyshare.Epoch {
 	if r.epochRequest.key != digest {
 		r.epochRequest = epochRequest{key: digest}
 	}
-	siblings, requested := r.listCurrentSiblings(), r.epochRequest.epoch
+	siblings := r.listCurrentSiblings()
+	requested := r.epochRequest.epoch
 	if len(siblings) < keyshare.NodeCount-1 {
 		return requested
 	}
@@ -58,9 +59,11 @@ func (k *Keeper) followEpoch(r *replica, key heldKey, epoch keyshare.Epoch) held
 		return key
 	}
 	k.eraseEscrowKeys(key.Times.ID)
-	info, err := key.RoundKeyInfo, node.ErrRoundKeyLost
+	info := key.RoundKeyInfo
+	err := node.ErrRoundKeyLost
 	if key.Epoch.CanAdvanceTo(epoch, k.env.NodeIndex) {
-		info.Epoch, info.Placement = epoch, new(r.placement)
+		info.Epoch = epoch
+		info.Placement = new(r.placement)
 		info.Grants = r.agreements.listGrants()
 		err = k.keys.RefreshShare(info)
 	}

@@ -25,7 +25,8 @@ type schedule struct {
 }
 
 func (s *schedule) sendRandomRequest() {
-	p, index := s.processes[s.random.IntN(len(s.processes))], s.random.IntN(len(s.proposals))
+	p := s.processes[s.random.IntN(len(s.processes))]
+	index := s.random.IntN(len(s.proposals))
 	var request protocol.Message = s.chains[index]
 	switch choice := s.random.IntN(20); {
 	case choice < 3:

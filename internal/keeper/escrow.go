@@ -33,7 +33,8 @@ func (k *Keeper) chooseEscrowKeys(r *replica, answers []*protocol.ReplicaRespons
 			}
 		}
 		if key := set.FindKey(r.times.ID); key != nil && slot != k.env.NodeIndex {
-			keys[slot], r.placement.Incarnations[slot] = key, cmp.Or(r.placement.Incarnations[slot], set.Incarnation)
+			keys[slot] = key
+			r.placement.Incarnations[slot] = cmp.Or(r.placement.Incarnations[slot], set.Incarnation)
 		}
 	}
 	if r.placement != previous {
@@ -62,7 +63,8 @@ func (k *Keeper) sealEscrow(key heldKey, escrowKeys [keyshare.NodeCount]*protoco
 func (k *Keeper) storeEscrow(escrow protocol.Escrow) {
 	state := &k.escrow.state
 	if !slices.ContainsFunc(state.Escrows, func(stored protocol.Escrow) bool { return bytes.Equal(stored.PublicKey, escrow.PublicKey) }) {
-		state.Escrows, k.escrow.isModified = append(state.Escrows, escrow), true
+		state.Escrows = append(state.Escrows, escrow)
+		k.escrow.isModified = true
 		k.flushEscrowState()
 	}
 }
@@ -97,8 +99,11 @@ func (k *Keeper) listEscrows(request *protocol.ReplicaRequest) []protocol.Escrow
 
 // findEscrowKey returns the key with which the node may open its share in escrow, or nil.
 func (k *Keeper) findEscrowKey(escrow *protocol.Escrow) *protocol.EscrowKey {
-	id, slot, digest := escrow.Times.ID, k.env.NodeIndex, codec.HashBytes(escrow.PublicKey)
-	own, entry := k.escrow.ownKeys.Load(), k.ledger.Get(id)
+	id := escrow.Times.ID
+	slot := k.env.NodeIndex
+	digest := codec.HashBytes(escrow.PublicKey)
+	own := k.escrow.ownKeys.Load()
+	entry := k.ledger.Get(id)
 	index := slices.IndexFunc(own.Keys, func(key protocol.EscrowKey) bool {
 		return escrow.Shares[slot] != nil && codec.HashBytes(key.PublicKey) == escrow.Shares[slot].EscrowKey
 	})

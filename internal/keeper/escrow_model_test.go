@@ -77,7 +77,12 @@ func newModelState() (s modelState) {
 		p := modelProcess{exists: true, slot: slot, hasEscrowKey: slot > 0}
 		p.placement[slot] = 1
 		if slot < 2 {
-			p.isMember, p.hasEscrow, p.isReservationUsed, p.hasUsedKey, p.share, p.placement = true, true, true, true, firstModelEpoch, [nodeCount]int8{1, 1, 1}
+			p.isMember = true
+			p.hasEscrow = true
+			p.isReservationUsed = true
+			p.hasUsedKey = true
+			p.share = firstModelEpoch
+			p.placement = [nodeCount]int8{1, 1, 1}
 		}
 		p.savedPlacement = p.placement
 		s.processes[slot] = p
@@ -94,8 +99,11 @@ func (m modelSearch) savePlacement(p *modelProcess) {
 }
 
 func (m modelSearch) discardShare(p *modelProcess) {
-	p.share, p.requestedEpoch, p.answers = modelEpoch{}, modelEpoch{}, [nodeCount]modelAnswer{}
-	p.hasEscrowKey, p.hasEscrow = p.hasEscrowKey && m.keepsEscrowKeyAtBallot, p.hasEscrow && !m.dropsEscrowWithShare
+	p.share = modelEpoch{}
+	p.requestedEpoch = modelEpoch{}
+	p.answers = [nodeCount]modelAnswer{}
+	p.hasEscrowKey = p.hasEscrowKey && m.keepsEscrowKeyAtBallot
+	p.hasEscrow = p.hasEscrow && !m.dropsEscrowWithShare
 	m.savePlacement(p)
 }
 
@@ -115,7 +123,8 @@ func (m modelSearch) exchangePlacements(p, q *modelProcess) bool {
 
 func (m modelSearch) followEpoch(p *modelProcess, epoch modelEpoch) {
 	if p.share.canAdvanceTo(epoch, p.slot) {
-		p.share, p.hasEscrowKey = epoch, p.hasEscrowKey && m.keepsEscrowKeyAtRefresh
+		p.share = epoch
+		p.hasEscrowKey = p.hasEscrowKey && m.keepsEscrowKeyAtRefresh
 	}
 }
 
@@ -140,16 +149,21 @@ func (m modelSearch) pollSibling(p, q *modelProcess) {
 	switch p.isReservationUsed = true; {
 	case q.share.number == 0 || other.share.number == 0:
 		p.isMember, p.hasCertificate = true, p.hasCertificate || q.hasCertificate || other.hasCertificate
-		if p.isAborting = q.isAborting || other.isAborting; p.isAborting {
+		p.isAborting = q.isAborting || other.isAborting
+		if p.isAborting {
 			m.discardShare(p)
 		}
 	case q.share != other.share:
 	case q.share == p.requestedEpoch:
-		p.isMember, p.share, p.requestedEpoch, p.answers = true, q.share, modelEpoch{}, [nodeCount]modelAnswer{}
+		p.isMember = true
+		p.share = q.share
+		p.requestedEpoch = modelEpoch{}
+		p.answers = [nodeCount]modelAnswer{}
 		p.hasCertificate = p.hasCertificate || q.hasCertificate || other.hasCertificate
 		m.savePlacement(p)
 	case q.share.number >= p.requestedEpoch.number:
-		p.hasUsedKey, p.requestedEpoch = true, modelEpoch{q.share.number + 1, p.slot}
+		p.hasUsedKey = true
+		p.requestedEpoch = modelEpoch{q.share.number + 1, p.slot}
 	}
 }
 
@@ -159,8 +173,11 @@ func (m modelSearch) mayOpenEscrow(p *modelProcess) bool {
 }
 
 func (m modelSearch) restartProcess(s *modelState, p *modelProcess) {
-	p.isMember, p.answers, p.requestedEpoch = p.share.number > 0 || p.hasRecord(), [nodeCount]modelAnswer{}, modelEpoch{}
-	if p.placement = p.savedPlacement; !p.isMember && (p.isReservationUsed || m.opensUnderAnyIncarnation) {
+	p.isMember = p.share.number > 0 || p.hasRecord()
+	p.answers = [nodeCount]modelAnswer{}
+	p.requestedEpoch = modelEpoch{}
+	p.placement = p.savedPlacement
+	if !p.isMember && (p.isReservationUsed || m.opensUnderAnyIncarnation) {
 		s.lastIncarnation++
 		p.placement = [nodeCount]int8{}
 		p.placement[p.slot] = s.lastIncarnation
@@ -227,14 +244,17 @@ func (m modelSearch) listSteps(s modelState) (steps []modelStep) {
 			add("opens its escrow", 1<<index, func(s *modelState) {
 				p := &s.processes[index]
 				p.isMember, p.isReservationUsed, p.hasUsedKey = true, true, true
-				p.share, p.requestedEpoch, p.answers = firstModelEpoch, modelEpoch{}, [nodeCount]modelAnswer{}
+				p.share = firstModelEpoch
+				p.requestedEpoch = modelEpoch{}
+				p.answers = [nodeCount]modelAnswer{}
 				m.savePlacement(p)
 			})
 		}
 		for proposal := int8(1); p.share.number > 0 && (proposal == 1 || proposal == 2 && !m.isLivenessRun); proposal++ {
 			add("casts a ballot", 1<<index, func(s *modelState) {
 				p := &s.processes[index]
-				p.ballot, p.ballotEpoch = proposal, p.share
+				p.ballot = proposal
+				p.ballotEpoch = p.share
 				m.discardShare(p)
 			})
 		}
@@ -300,7 +320,8 @@ func (m modelSearch) run() (violation string, stateCount int) {
 		parent int
 		step   modelStep
 	}
-	visits, isVisited := []visit{{step: modelStep{next: newModelState()}}}, map[modelState]bool{}
+	visits := []visit{{step: modelStep{next: newModelState()}}}
+	isVisited := map[modelState]bool{}
 	for index := 0; index < len(visits); index++ {
 		s := visits[index].step.next
 		violation = s.findViolation()
@@ -316,7 +337,8 @@ func (m modelSearch) run() (violation string, stateCount int) {
 		}
 		for _, step := range m.listSteps(s) {
 			if !isVisited[step.next] {
-				isVisited[step.next], visits = true, append(visits, visit{index, step})
+				isVisited[step.next] = true
+				visits = append(visits, visit{index, step})
 			}
 		}
 	}

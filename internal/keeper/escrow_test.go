@@ -58,7 +58,8 @@ func TestKeyCreatedWithoutOneNodeSurvivesLossOfAnother(t *testing.T) {
 func TestEscrowSurvivesAWipedSiblingAndRestartsAfterAnyTask(t *testing.T) {
 	for seed := range uint64(60) {
 		c := newEscrowCluster(t, seed)
-		if c.nodes[1].isStopped = true; seed%2 == 0 {
+		c.nodes[1].isStopped = true
+		if seed%2 == 0 {
 			c.startNode(1, newDisk())
 		}
 		for range 3 {
@@ -206,7 +207,9 @@ func TestEscrowGivesNoSecondVoteAndNoKeyAfterTheVote(t *testing.T) {
 		s := &schedule{cluster: newEscrowCluster(t, seed), votes: map[codec.Digest]bool{}, sums: map[string]bool{}, heldChains: map[int]bool{}}
 		s.proposals = []*protocol.Proposal{s.buildProposal(), s.buildProposal(7)}
 		s.chains = []*protocol.PartsRequest{s.buildPartsRequest(s.contributions[0]), s.buildPartsRequest(s.contributions[1])}
-		replacedSlot, replacementStep, returnStep := s.random.IntN(nodeCount), s.random.IntN(60), s.random.IntN(40)
+		replacedSlot := s.random.IntN(nodeCount)
+		replacementStep := s.random.IntN(60)
+		returnStep := s.random.IntN(40)
 		disks := []disk{s.nodes[0].disk, s.nodes[1].disk, s.nodes[2].disk}
 		for step := range 100 {
 			if step == returnStep {

@@ -28,7 +28,8 @@ func (k *Keeper) expireEscrowKeys(alarm *node.Alarm) {
 	}
 	if k.pollUptimeDeadline(alarm, k.escrow.expiryDeadline) {
 		k.eraseEscrowKeys(expired.ID)
-		k.escrow.firstUnexpiredRound, k.escrow.expiryDeadline = max(k.escrow.firstUnexpiredRound, expired.ID+1), 0
+		k.escrow.firstUnexpiredRound = max(k.escrow.firstUnexpiredRound, expired.ID+1)
+		k.escrow.expiryDeadline = 0
 	}
 }
 
@@ -48,12 +49,14 @@ func (k *Keeper) findExpiredEscrow(alarm *node.Alarm) (_ protocol.Times, found b
 		return alarm.PollDeadline(times.GetExpiryTime()) && k.hasPassed(times.GetExpiryTime())
 	}
 	first := max(keys[0].FirstRound, k.escrow.firstUnsignedRound)
-	next, isPrefixSigned := int64(first), true
+	next := int64(first)
+	isPrefixSigned := true
 	for _, times := range k.ledger.ListTimesFrom(first.Time().Add(-time.Second)) {
 		switch next = max(next, times.End); {
 		case times.ID < first:
 		case !hasExpired(times):
-			isPrefixSigned, nextExpiry = false, min(nextExpiry, times.Expiry)
+			isPrefixSigned = false
+			nextExpiry = min(nextExpiry, times.Expiry)
 		case !k.hasSignedOutcome(times.ID):
 			nextExpiry = times.Expiry
 			return times, true

@@ -34,7 +34,8 @@ func TestUnopenedShareExpires(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newEscrowCluster(t, 1)
-			if c.nodes[1].isStopped = true; !c.canRebuildKey(1, 2) {
+			c.nodes[1].isStopped = true
+			if !c.canRebuildKey(1, 2) {
 				t.Fatal("the disk of node 2 opens no share")
 			}
 			if runToExpiry(c, c.round.Times.GetExpiryTime()); c.canRebuildKey(0, 1, 2) {
@@ -98,7 +99,8 @@ func TestExpiredRoundCostsAReturningNodeNoLaterShare(t *testing.T) {
 		advance := c.buildAdvance(nil, 0)
 		if hasVote {
 			c.requireRelease(0, c.buildProposal())
-			advance.Evidence.Proposal, advance.Evidence.Votes = c.buildProposal(), c.nodes[0].GetLedger().Get(roundID).Votes
+			advance.Evidence.Proposal = c.buildProposal()
+			advance.Evidence.Votes = c.nodes[0].GetLedger().Get(roundID).Votes
 		}
 		c.nodes[1].isStopped = true
 		c.runFor(2 * recoveryTime)
@@ -127,7 +129,8 @@ func TestNodeWithoutSiblingsCreatesNoFurtherEscrowKeys(t *testing.T) {
 }
 
 func TestUnopenedShareExpiresAlthoughTheStateDirectoryStalls(t *testing.T) {
-	c, store := newEscrowCluster(t, 1), new(stallingStore)
+	c := newEscrowCluster(t, 1)
+	store := new(stallingStore)
 	c.nodes[1].isStopped = true
 	c.setIsolated(2, true)
 	c.wrapState = func(state node.Store) node.Store { store.Store = state; return store }

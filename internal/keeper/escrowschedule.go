@@ -58,7 +58,8 @@ func FindUnsignedExpiry(generations network.Generations, ownKey identity.PublicK
 	for _, inventory := range inventories {
 		times := inventory.Times
 		if times.ID >= first && (!found || times.GetExpiryTime().Before(earliest)) && !showsSignedOutcome(inventory, generations.FindByRoundStart(int64(times.ID)).FindKeeper(ownKey)) {
-			earliest, found = times.GetExpiryTime(), true
+			earliest = times.GetExpiryTime()
+			found = true
 		}
 	}
 	return earliest, found

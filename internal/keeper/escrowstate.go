@@ -64,7 +64,8 @@ func (k *Keeper) restoreEscrowState() {
 	data, readErr := k.keys.ReadEscrowState()
 	firstRounds, listErr := k.keys.ListEscrowKeys()
 	k.env.ExitOnError(errors.Join(readErr, listErr))
-	state, slot := &k.escrow.state, k.env.NodeIndex
+	state := &k.escrow.state
+	slot := k.env.NodeIndex
 	if data != nil {
 		k.env.ExitOnError(codec.Decode(data, state))
 	}
@@ -94,7 +95,8 @@ func (k *Keeper) flushEscrowState() {
 
 func (k *Keeper) writeEscrowState(own *protocol.EscrowKeySet) {
 	if slot := k.env.NodeIndex; slot < keyshare.NodeCount {
-		k.escrow.state.KeySets[slot], k.escrow.isModified = own, false
+		k.escrow.state.KeySets[slot] = own
+		k.escrow.isModified = false
 		k.env.ExitOnError(k.keys.WriteEscrowState(codec.Encode(&k.escrow.state)))
 	}
 }
@@ -162,7 +164,8 @@ func (k *Keeper) createEscrowKey(firstRound protocol.RoundID) error {
 		return err
 	}
 	own := *k.escrow.ownKeys.Load()
-	own.Version, own.Keys = own.Version+1, append(slices.Clone(own.Keys), protocol.EscrowKey{FirstRound: firstRound, PublicKey: publicKey})
+	own.Version = own.Version + 1
+	own.Keys = append(slices.Clone(own.Keys), protocol.EscrowKey{FirstRound: firstRound, PublicKey: publicKey})
 	slices.SortFunc(own.Keys, func(a, b protocol.EscrowKey) int { return cmp.Compare(a.FirstRound, b.FirstRound) })
 	k.escrow.state.Schedule = k.getEscrowSchedule()
 	k.writeEscrowState(&own)
@@ -174,7 +177,8 @@ func (k *Keeper) createEscrowKey(firstRound protocol.RoundID) error {
 func (k *Keeper) recordEscrowKeys(slot int, set *protocol.EscrowKeySet) {
 	known := &k.escrow.state.KeySets[slot]
 	if set != nil && len(set.Keys) > 0 && (set.IsLaterThan(*known) || set.Incarnation != (*known).Incarnation) {
-		*known, k.escrow.isModified = set, true
+		*known = set
+		k.escrow.isModified = true
 	}
 }
 

@@ -10,7 +10,8 @@ import (
 // Node 0 has only the record beside its share to tell the replaced process from its successor.
 func TestReplacedProcessGetsNoMajority(t *testing.T) {
 	c := newEnrolledCluster(t, 1)
-	replaced, oldState := c.nodes[2], c.nodes[0].state.Clone()
+	replaced := c.nodes[2]
+	oldState := c.nodes[0].state.Clone()
 	replaced.isPaused = true
 	c.startNode(2, newDisk())
 	c.runFor(recoveryTime)

@@ -62,7 +62,8 @@ func newScheduledFixture(t testing.TB, keeperIndex int) *fixture {
 
 // enrollRelays makes round the fixture's round, and sends the keeper its descriptor and every relay's part.
 func (f *fixture) enrollRelays(round *protocol.Round) {
-	f.round, f.contributions = round, nodetest.BuildContributions(f.t, round)
+	f.round = round
+	f.contributions = nodetest.BuildContributions(f.t, round)
 	f.sendEvidence(protocol.Evidence{Round: round.ID, Descriptor: &round.Signed})
 	for _, contribution := range f.contributions {
 		f.requireTag(contribution.Enrollment, "")
@@ -71,7 +72,8 @@ func (f *fixture) enrollRelays(round *protocol.Round) {
 
 func (f *fixture) startKeeper(now time.Time) {
 	f.env, f.runtime = nodetest.NewEnvironment(f.GetKeeperKey(f.index), f.store, f.settings, now)
-	f.env.GetSettings, f.env.RawClock = func() *node.Settings { return f.settings }, f.rawClock
+	f.env.GetSettings = func() *node.Settings { return f.settings }
+	f.env.RawClock = f.rawClock
 	f.RoundKeys[f.index] = f.RoundKeys[f.index].Clone()
 	f.keeper = keeper.New(f.env, f.RoundKeys[f.index])
 }

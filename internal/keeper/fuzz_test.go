@@ -39,11 +39,14 @@ func FuzzHandle(f *testing.F) {
 	f.Fuzz(func(t *testing.T, selector byte, isFirst, isSignedAgain bool, program []byte) {
 		honest := *bases[isFirst]
 		peers := *honest.Peers
-		honest.t, honest.Peers, honest.store = t, &peers, honest.store.Clone()
+		honest.t = t
+		honest.Peers = &peers
+		honest.store = honest.store.Clone()
 		honest.startKeeper(roundID.Time().Add(-time.Second))
 		honest.synchronize()
 		evidence := honest.buildEvidence(honest.buildProposal(7), allKeepers)
-		evidence.Descriptor, evidence.Roster = &honest.round.Signed, honest.Roster
+		evidence.Descriptor = &honest.round.Signed
+		evidence.Roster = honest.Roster
 		request := nodetest.CopyMessage([requestCount]protocol.Message{
 			buildAdvanceRequest(evidence),
 			buildAdvanceRequest(protocol.Evidence{Round: roundID, Aborts: honest.SignAborts(honest.round.Scope, 0b100)}),

@@ -107,7 +107,8 @@ func (k *Keeper) fillRoundProgress(entry *ledger.Entry, progress *node.RoundProg
 	}
 	if !isKnown && k.splitsKeys() && !k.hasKey(entry.Round, keeperIndex) {
 		// No Step has seen the round yet.
-		known.joiningSlots, known.describedAt = []int{k.env.NodeIndex}, k.env.Now()
+		known.joiningSlots = []int{k.env.NodeIndex}
+		known.describedAt = k.env.Now()
 	}
 	// The ledger reports the nodes that are down.
 	siblings := k.listSiblings()
@@ -127,7 +128,8 @@ func (k *Keeper) fillRoundProgress(entry *ledger.Entry, progress *node.RoundProg
 // isJoinDue reports whether every node should have joined round. A description awaits only two nodes, so the third has
 // one SyncTimeout from describedAt. It has none in the enroll window, or after a recent start or outage of any node.
 func (k *Keeper) isJoinDue(round *protocol.Round, describedAt time.Time, siblings []ledger.PeerStatus) bool {
-	now, timeout := k.env.Now(), k.ledger.GetTiming().SyncTimeout
+	now := k.env.Now()
+	timeout := k.ledger.GetTiming().SyncTimeout
 	hasRecentOutage := slices.ContainsFunc(siblings, func(status ledger.PeerStatus) bool {
 		return !status.IsReachable || describedAt.Sub(status.ReachableSince) < timeout
 	})
@@ -200,7 +202,8 @@ func (k *Keeper) findLatestRound() *protocol.Round {
 // listApprovalProblems names the files of the latest round that this node does not approve, as after the restoring of
 // a backup that precedes their approval. The other collectors have retired the earlier files.
 func (k *Keeper) listApprovalProblems() (problems []node.Problem) {
-	round, approvals := k.findLatestRound(), k.ledger.GetApprovals()
+	round := k.findLatestRound()
+	approvals := k.ledger.GetApprovals()
 	if round == nil || round.Network.FindKeeper(k.env.Key.Public()) < 0 {
 		return nil
 	}

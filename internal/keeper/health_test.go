@@ -159,7 +159,8 @@ func (c *cluster) isRedundancyLostAfterAnyTask() (isLost bool) {
 
 func TestJoiningANewRoundIsAProblemOnlyAfterARestart(t *testing.T) {
 	for seed := range uint64(20) {
-		c, hasRestarted := newCluster(t, seed, nodeCount), seed%2 == 1
+		c := newCluster(t, seed, nodeCount)
+		hasRestarted := seed%2 == 1
 		c.runFor(recoveryTime)
 		if hasRestarted {
 			c.restartNode(2, newDisk())

@@ -79,7 +79,8 @@ func (k *Keeper) joinWithoutShare(r *replica) {
 	isAborting := r.countSiblings(func(state *protocol.ReplicaState) bool { return state.IsAborting }) > 0
 	if ballot != nil || isAborting {
 		k.updateRecord(r, func(updated *record) {
-			if updated.IsAborting = isAborting; ballot != nil {
+			updated.IsAborting = isAborting
+			if ballot != nil {
 				updated.Ballot = *ballot
 			}
 		})

@@ -68,7 +68,8 @@ func New(env *node.Environment, keys node.RoundKeys) *Keeper {
 	k.restoreKeys()
 	k.restoreEscrowState()
 	guarded := *env
-	guarded.Runtime, guarded.Store = erasingRuntime{env.Runtime, k}, disk
+	guarded.Runtime = erasingRuntime{env.Runtime, k}
+	guarded.Store = disk
 	k.ledger = ledger.Open(&guarded)
 	k.env = k.ledger.GetEnvironment()
 	k.audits = audit.NewRecorder(k.ledger)

@@ -12,7 +12,8 @@ func TestKeeperReturnsTheOfferedProposalToTheTally(t *testing.T) {
 	c.describeRound(0)
 	proposal := c.buildProposal()
 	offer := c.buildAdvance(proposal, 0)
-	offer.NeedsRelease, offer.Inventory.Proposal = false, proposal.ComputeDigest()
+	offer.NeedsRelease = false
+	offer.Inventory.Proposal = proposal.ComputeDigest()
 	c.sendRequest(0, offer)
 	request := c.buildAdvance(nil, 0)
 	request.NeedsRelease, request.NeedsLatestProposal = false, true

@@ -59,7 +59,8 @@ func (f *fixture) takePartRecords() (records [][]byte) {
 
 func TestPartLogsOfReleasesAndOfMergedDirectoriesAreImported(t *testing.T) {
 	f := newEnrolledFixture(t, 1)
-	records, otherTimes := f.takePartRecords(), f.round.Times
+	records := f.takePartRecords()
+	otherTimes := f.round.Times
 	otherTimes.Expiry++
 	for index, times := range []protocol.Times{f.round.Times, otherTimes} {
 		log, err := f.RoundKeys[f.index].OpenPartLog(times, nil)

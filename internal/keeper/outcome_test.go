@@ -23,7 +23,8 @@ func TestKeeperSignsNoVoteAfterItsAbortVote(t *testing.T) {
 		// Node 1 accepts, and takes no step of its own.
 		c.startRequest(c.nodes[0], c.buildAdvance(nil, 0), func(protocol.Message) {})
 		for timeout := c.now.Add(time.Minute); c.getAbortCause(0) == "" && c.now.Before(timeout); {
-			if c.nodes[1].isStepRequested = false; c.runTasks(1) {
+			c.nodes[1].isStepRequested = false
+			if c.runTasks(1) {
 				c.advanceClock()
 			}
 		}

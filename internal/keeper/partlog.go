@@ -118,8 +118,10 @@ func (p *partLog) indexPart(header *protocol.EnrollmentHeader, digest codec.Dige
 		p.relays[header.Relay] = relay
 	}
 	merged, isHeld := relay.chain.Merge(protocol.NewEnrollmentChain(header, digest))
-	relay.chain, relay.isForked = merged, relay.isForked || !isHeld
-	p.parts[digest], p.order = storedPart{position, len(p.order), header.Relay, unique.Make(header.Descriptor)}, append(p.order, digest)
+	relay.chain = merged
+	relay.isForked = relay.isForked || !isHeld
+	p.parts[digest] = storedPart{position, len(p.order), header.Relay, unique.Make(header.Descriptor)}
+	p.order = append(p.order, digest)
 }
 
 // acceptsChain reports whether the chain of part extends, or is a prefix of, all that the log has of its relay.
@@ -208,14 +210,16 @@ func (p *partLog) load(digests []codec.Digest) (parts []checkedPart) {
 func (p *partLog) requireParts(proposal *protocol.Proposal, relays *node.Roster) (missing []codec.Digest, err error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	enrollments, descriptor := proposal.ListEnrollments(), unique.Make(proposal.Descriptor)
+	enrollments := proposal.ListEnrollments()
+	descriptor := unique.Make(proposal.Descriptor)
 	p.required = map[codec.Digest]bool{}
 	for relayIndex, inclusion := range proposal.Inclusions {
 		if inclusion != protocol.Included {
 			continue
 		}
 		if part := p.parts[enrollments[0]]; part.descriptor != descriptor {
-			missing, p.required[enrollments[0]] = append(missing, enrollments[0]), true
+			missing = append(missing, enrollments[0])
+			p.required[enrollments[0]] = true
 		} else if part.relay != relays.Relays[relayIndex].PublicKey {
 			return nil, fmt.Errorf("proposal lists an enrollment of relay %d for relay %d", relays.Indexes[part.relay], relayIndex)
 		}

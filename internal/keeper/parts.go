@@ -93,7 +93,8 @@ func (k *Keeper) replicateParts(entry *ledger.Entry, answer *partsAnswer) {
 	var indexes []int
 	for index, part := range answer.parts {
 		if part.err == nil {
-			held.Parts, indexes = append(held.Parts, *part.Enrollment), append(indexes, index)
+			held.Parts = append(held.Parts, *part.Enrollment)
+			indexes = append(indexes, index)
 		}
 	}
 	answer.pendingCount.Add(1)
@@ -101,7 +102,8 @@ func (k *Keeper) replicateParts(entry *ledger.Entry, answer *partsAnswer) {
 	defer k.decisionMutex.Unlock()
 	k.requestMajority(k.getReplica(entry.Times), false, &protocol.ReplicaRequest{Times: entry.Times, Parts: held}, func(response *protocol.ReplicaResponse, refusal *protocol.Refusal) {
 		defer answer.finishTask()
-		if answer.siblingRefusal = refusal; refusal != nil {
+		answer.siblingRefusal = refusal
+		if refusal != nil {
 			return
 		}
 		for heldIndex, index := range indexes {

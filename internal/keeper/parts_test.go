@@ -26,7 +26,8 @@ func TestKeeperChecksPart(t *testing.T) {
 		}, "not in the roster"},
 		"layer of another relay": {func(f *fixture, e *protocol.Enrollment) {
 			*e = f.contributions[0].Enrollment
-			e.Header.Relay, e.Header.Roles = colluder.Public(), nodetest.GetRelayRoles(colluderIndex)
+			e.Header.Relay = colluder.Public()
+			e.Header.Roles = nodetest.GetRelayRoles(colluderIndex)
 		}, "key confirmation"},
 		"layer of another round": {func(f *fixture, e *protocol.Enrollment) {
 			other := f.round.Descriptor

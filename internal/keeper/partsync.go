@@ -29,11 +29,14 @@ func (s *partSync) isBehind() bool { return s.hasMore || len(s.missing) > 0 }
 // recordResponse follows the storing of the parts in response.
 func (s *partSync) recordResponse(log *partLog, response *protocol.ReplicaResponse) {
 	if log == nil {
-		s.missing, s.hasMore = nil, false
+		s.missing = nil
+		s.hasMore = false
 		return
 	}
 	s.isMerged = s.isMerged || s.wasListed && s.cursor.Incarnation == response.Cursor.Incarnation
-	s.cursor, s.missing, s.hasMore = response.Cursor, log.selectMissing(response.StoredParts), response.HasMore
+	s.cursor = response.Cursor
+	s.missing = log.selectMissing(response.StoredParts)
+	s.hasMore = response.HasMore
 	s.wasListed = !s.hasMore
 	s.isMerged = s.isMerged || !s.isBehind()
 	s.isMergedIntact = s.isMergedIntact || !s.isBehind() && response.Cursor.Incarnation != 0 && !response.IsLogCorrupt
@@ -98,7 +101,8 @@ func (k *Keeper) storeSiblingParts(request *protocol.ReplicaRequest, response *p
 		return protocol.Refuse(protocol.Unavailable, "node %d has stopped taking parts for round %s", k.env.NodeIndex, request.Times.ID)
 	}
 	for _, part := range parts {
-		response.AreHeld, response.MayConflict = append(response.AreHeld, part.err == nil), append(response.MayConflict, part.mayConflict)
+		response.AreHeld = append(response.AreHeld, part.err == nil)
+		response.MayConflict = append(response.MayConflict, part.mayConflict)
 	}
 	return nil
 }
@@ -126,7 +130,8 @@ func (k *Keeper) listPartsForPoll(request *protocol.ReplicaRequest, response *pr
 		start = int(min(cursor.Sequence, uint64(len(log.order))))
 	}
 	end := min(start+syncBatchLength, len(log.order))
-	response.StoredParts, response.HasMore = log.order[start:end:end], end < len(log.order)
+	response.StoredParts = log.order[start:end:end]
+	response.HasMore = end < len(log.order)
 	response.Cursor = protocol.SyncCursor{Incarnation: log.incarnation, Sequence: uint64(end)}
 	response.IsLogCorrupt = log.isCorrupt.Load()
 }

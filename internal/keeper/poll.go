@@ -62,12 +62,15 @@ func (k *Keeper) pollSiblings(r *replica, entry *ledger.Entry, alarm *node.Alarm
 }
 
 func (k *Keeper) sendPoll(r *replica, entry *ledger.Entry, status ledger.PeerStatus) {
-	s, timing, descriptor := &r.siblings[status.Slot], k.ledger.GetTiming(), r.descriptor
+	s := &r.siblings[status.Slot]
+	timing := k.ledger.GetTiming()
+	descriptor := r.descriptor
 	poll := &protocol.ReplicaPoll{NeedsBallot: r.lacksBallot(s), NeedsEscrows: r.record == nil, Cursor: s.parts.cursor}
 	if !r.isMember && entry != nil {
 		poll.Inventory = &entry.Inventory
 	}
-	if poll.Key = k.selectNeededKey(r, entry); poll.Key != (codec.Digest{}) {
+	poll.Key = k.selectNeededKey(r, entry)
+	if poll.Key != (codec.Digest{}) {
 		if recipient := k.getRecipient(r.times, poll.Key); !bytes.Equal(recipient, r.recipient) {
 			r.dropSealedShares()
 			r.recipient = recipient
@@ -89,7 +92,8 @@ func (k *Keeper) sendPoll(r *replica, entry *ledger.Entry, status ledger.PeerSta
 		request.EscrowKeys = k.escrow.ownKeys.Load()
 	}
 	s.nextPoll = k.env.GetUptime() + k.limitLease(r.times, timing.SyncInterval, closingLeaseDuration/6)
-	isAfterDraftDeadline, offer := k.hasPassed(k.getDraftDeadline(r.times.ID)), s.offer
+	isAfterDraftDeadline := k.hasPassed(k.getDraftDeadline(r.times.ID))
+	offer := s.offer
 	earlierKeys := k.listStoredKeys(r.times)
 	node.Request(k.env, status.Collector, request, timeout, func(response *protocol.ReplicaResponse, err error) {
 		if err == nil {
@@ -133,7 +137,8 @@ func (k *Keeper) sendPoll(r *replica, entry *ledger.Entry, status ledger.PeerSta
 
 func (k *Keeper) recordPollResponse(r *replica, entry *ledger.Entry, s *sibling, poll *protocol.ReplicaPoll, response *protocol.ReplicaResponse) {
 	previousKey := k.selectNeededKey(r, entry)
-	s.state, s.share = &response.State, nil
+	s.state = &response.State
+	s.share = nil
 	if response.Ballot != nil {
 		s.ballot = response.Ballot
 	} else if s.hasFetchedBallot() && s.state.SumKey.IsComplete() {
@@ -166,7 +171,8 @@ func (r *replica) pollNow() {
 
 func (k *Keeper) answerPoll(r *replica, request *protocol.ReplicaRequest, response *protocol.ReplicaResponse) {
 	poll := request.Poll
-	response.DraftEnd, response.IsCreatingKey = k.getDraftEnd(r.times.ID), r.probe != nil || len(r.offeredKeys) > 0
+	response.DraftEnd = k.getDraftEnd(r.times.ID)
+	response.IsCreatingKey = r.probe != nil || len(r.offeredKeys) > 0
 	if poll.Inventory != nil {
 		_, evidence := k.ledger.Answer(*poll.Inventory)
 		response.Evidence = &evidence

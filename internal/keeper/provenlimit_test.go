@@ -14,7 +14,8 @@ func TestKeeperHoldsASecondChainOnlyIfBothDirectoriesAreReverted(t *testing.T) {
 	for _, test := range []struct{ areKeysReverted, isStateReverted bool }{{true, true}, {true, false}, {false, true}} {
 		f := newFixture(t, 1)
 		round := f.describeRound(roundID)
-		keys, state := f.RoundKeys[f.index].Clone(), f.store.Clone()
+		keys := f.RoundKeys[f.index].Clone()
+		state := f.store.Clone()
 		f.enrollRelays(round)
 		f.runFor(time.Second)
 		if test.areKeysReverted {

@@ -83,15 +83,19 @@ func TestForecastChangesNoVoteOrRelease(t *testing.T) {
 
 func TestOfferedProposalNeedsTheFirstVote(t *testing.T) {
 	f := newEnrolledFixture(t, 1)
-	proposal, forecast := f.buildProposal(7), f.buildProposal(0, 7).Enrollments
+	proposal := f.buildProposal(7)
+	forecast := f.buildProposal(0, 7).Enrollments
 	request := buildAdvanceRequest(protocol.Evidence{Round: roundID})
 	request.Forecast = forecast
 	f.sendRequest(request)
-	request.Forecast, request.ProposalDelta, request.Inventory.Proposal = nil, protocol.NewProposalDelta(proposal, forecast), proposal.ComputeDigest()
+	request.Forecast = nil
+	request.ProposalDelta = protocol.NewProposalDelta(proposal, forecast)
+	request.Inventory.Proposal = proposal.ComputeDigest()
 	if nodetest.RequireAnswer[protocol.AdvanceResponse](t, f.sendRequest(request)).Inventory.HasProposal() || f.hasVoted() {
 		t.Fatal("keeper 1 has adopted a proposal without the vote of keeper 0")
 	}
-	request.ProposalDelta, request.Evidence.Votes = nil, f.SignVotes(f.round.Scope, proposal.ComputeDigest(), 1)
+	request.ProposalDelta = nil
+	request.Evidence.Votes = f.SignVotes(f.round.Scope, proposal.ComputeDigest(), 1)
 	if nodetest.RequireAnswer[protocol.AdvanceResponse](t, f.sendRequest(request)).Inventory.Proposal != proposal.ComputeDigest() || !f.hasVoted() {
 		t.Fatal("keeper 1 has not voted for the offered proposal")
 	}

@@ -109,11 +109,15 @@ func (k *Keeper) drawIncarnation(previous uint64) uint64 {
 func (k *Keeper) refreshReplica(r *replica) *ledger.Entry {
 	entry := k.ledger.Get(r.times.ID)
 	if entry != nil && k.isUndecided(entry) && entry.Round.Digest != r.descriptor {
-		r.times, r.descriptor, r.describedKey = entry.Times, entry.Round.Digest, entry.Round.RoundKeyDigests[k.findOwnIndex(entry)]
+		r.times = entry.Times
+		r.descriptor = entry.Round.Digest
+		r.describedKey = entry.Round.RoundKeyDigests[k.findOwnIndex(entry)]
 		key := k.findDescribedKey(r)
 		// A whole key of any revision keeps the round on this node, which alone can erase it.
-		r.hasWholeKey, r.isMember = !key.isShare() && k.holdsKey(r.times.ID, heldKey.isWhole), r.record != nil || key.isStored()
-		r.isUnused, r.describedAt = false, k.env.Now()
+		r.hasWholeKey = !key.isShare() && k.holdsKey(r.times.ID, heldKey.isWhole)
+		r.isMember = r.record != nil || key.isStored()
+		r.isUnused = false
+		r.describedAt = k.env.Now()
 		r.forgetAnswers()
 		k.findPartLog(r.times.ID).requeueParts()
 	}
@@ -181,10 +185,14 @@ func (k *Keeper) prepareMessageState(r *replica, times protocol.Times) protocol.
 func (k *Keeper) getState(r *replica, times protocol.Times) protocol.ReplicaState {
 	state := protocol.ReplicaState{Placement: r.placement, IsMember: r.isMember, IsSingle: r.hasWholeKey, HasMergedChains: r.hasMergedChains, HasLostKey: k.hasLostKey(r), IsAborting: k.isAborting(r)}
 	for _, key := range k.listStoredKeys(times) {
-		state.Keys, state.Epochs = append(state.Keys, key.digest), append(state.Epochs, key.Epoch)
+		state.Keys = append(state.Keys, key.digest)
+		state.Epochs = append(state.Epochs, key.Epoch)
 	}
 	if r.record != nil {
-		state.IsSingle, state.Ballot, state.SumKey, state.BallotEpoch = r.record.Placement == nil, r.record.Proposal, r.record.SumKey, r.record.Epoch
+		state.IsSingle = r.record.Placement == nil
+		state.Ballot = r.record.Proposal
+		state.SumKey = r.record.SumKey
+		state.BallotEpoch = r.record.Epoch
 	}
 	return state
 }

@@ -59,7 +59,8 @@ func TestRoundSurvivesLossOfOneNode(t *testing.T) {
 	for name, fault := range nodeFaults {
 		for faultPhase := range phases {
 			t.Run(fmt.Sprintf("%s before phase %d", name, faultPhase), func(t *testing.T) {
-				c, slot := newCluster(t, 1, nodeCount), 0
+				c := newCluster(t, 1, nodeCount)
+				slot := 0
 				for index, runPhase := range phases {
 					if index == faultPhase {
 						fault(c, 0, nil)
@@ -83,13 +84,15 @@ func TestRoundSurvivesSecondLossAfterRecovery(t *testing.T) {
 	for name, fault := range recoverableFaults {
 		for faultPhase := range phases {
 			t.Run(fmt.Sprintf("%s before phase %d", name, faultPhase), func(t *testing.T) {
-				c, slot := newCluster(t, 1, nodeCount), 1
+				c := newCluster(t, 1, nodeCount)
+				slot := 1
 				oldState := c.nodes[0].state.Clone()
 				for index, runPhase := range phases {
 					if index == faultPhase {
 						fault(c, 0, oldState)
 						c.runFor(recoveryTime)
-						c.nodes[1].isStopped, slot = true, 0
+						c.nodes[1].isStopped = true
+						slot = 0
 						c.runFor(2 * clockTick)
 					}
 					runPhase(c, slot)

@@ -45,7 +45,8 @@ func (k *Keeper) updateReservation(r *replica, usedKeys ...codec.Digest) {
 	}
 	stored := k.findReservation(r.times.ID)
 	stored.Times.Expiry = max(stored.Times.Expiry, r.times.Expiry)
-	stored.Placement, stored.UsedKeys = r.placement, append(stored.UsedKeys, usedKeys...)
+	stored.Placement = r.placement
+	stored.UsedKeys = append(stored.UsedKeys, usedKeys...)
 	k.escrow.isModified = true
 }
 

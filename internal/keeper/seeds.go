@@ -39,7 +39,8 @@ func (k *Keeper) computeTags(id node.KeyID, round *protocol.Round, keeperIndex i
 		if part.err != nil {
 			tags[index] = newRefusalTag(part.err)
 		} else {
-			tags[index], computed = computed[0], computed[1:]
+			tags[index] = computed[0]
+			computed = computed[1:]
 		}
 	}
 	return tags, nil
@@ -74,7 +75,8 @@ func (k *Keeper) recoverSeeds(entry *ledger.Entry) {
 		return
 	}
 	digests := log.unrecovered
-	log.unrecovered, log.isRecovering = nil, true
+	log.unrecovered = nil
+	log.isRecovering = true
 	k.env.Go(func() {
 		if err := k.reloadParts(key.KeyID, log, entry.Round, keeperIndex, digests); err != nil {
 			k.recordKeyError(key.KeyID, err)

@@ -49,10 +49,12 @@ func (k *Keeper) combineShares(r *replica, digest codec.Digest) {
 	if digest == (codec.Digest{}) {
 		return
 	}
-	isNew, epoch := !k.findKey(r.times, digest).isStored(), k.chooseEpoch(r, digest)
+	isNew := !k.findKey(r.times, digest).isStored()
+	epoch := k.chooseEpoch(r, digest)
 	for _, s := range r.listCurrentSiblings() {
 		if s.share != nil && codec.HashBytes(s.share.PublicKey) == digest && s.share.Epoch == epoch {
-			publicKey, sealed = s.share.PublicKey, append(sealed, s.share.Sealed)
+			publicKey = s.share.PublicKey
+			sealed = append(sealed, s.share.Sealed)
 		} else if isNew {
 			// The other sibling's worker may know only its own share.
 			return

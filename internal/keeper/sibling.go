@@ -36,7 +36,8 @@ func (k *Keeper) mergePlacement(r *replica, remote protocol.Placement, isRequest
 		if !k.getState(r, r.times).IsSingle {
 			k.leaveRound(r)
 		}
-		if r.isSuperseded = !isRequest || k.ledger.IsReplaced(); r.isSuperseded {
+		r.isSuperseded = !isRequest || k.ledger.IsReplaced()
+		if r.isSuperseded {
 			return false
 		}
 		k.chooseIncarnation(r, successor)

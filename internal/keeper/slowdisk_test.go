@@ -11,7 +11,9 @@ import (
 // The first node stalls after it has sent its probe, so the tally also asks the other two.
 func TestRequestsToEveryNodeCreateOneKey(t *testing.T) {
 	for seed := range uint64(30) {
-		c, answerCount, firstSlot := newCluster(t, seed, nodeCount), 0, int(seed%nodeCount)
+		c := newCluster(t, seed, nodeCount)
+		answerCount := 0
+		firstSlot := int(seed % nodeCount)
 		for offset := range nodeCount {
 			c.nodes[(firstSlot+offset)%nodeCount].Handle(c.Generations[0].Tally.PublicKey, c.buildKeyRequest(), func(answer protocol.Message) {
 				nodetest.RequireAnswer[protocol.RoundKeyResponse](t, answer)

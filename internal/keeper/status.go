@@ -42,9 +42,11 @@ func (k *Keeper) summarizeReplica(r *replica, entry *ledger.Entry) summary {
 	if result.isOutside {
 		return result
 	}
-	states, failingCount := []protocol.ReplicaState{k.getState(r, r.times)}, 0
+	states := []protocol.ReplicaState{k.getState(r, r.times)}
+	failingCount := 0
 	for _, status := range k.listSiblings() {
-		slot, s := status.Slot, &r.siblings[status.Slot]
+		slot := status.Slot
+		s := &r.siblings[status.Slot]
 		// An answer from the slot's previous address says nothing of the node that has replaced it.
 		if r.isAnswering(s) && s.address == status.Address {
 			states = append(states, *s.state)
@@ -89,7 +91,8 @@ func (k *Keeper) summarizeReplica(r *replica, entry *ledger.Entry) summary {
 // getStatus lists the keys of the keeper as a whole, so one node without a share does not make a key look lost.
 func (k *Keeper) getStatus() protocol.KeeperStatus {
 	status := k.ledger.BuildApprovalStatus()
-	status.IsKeyListComplete, status.FirstSplitRound = k.env.NodeIndex == 0, k.getFirstSplitRound()
+	status.IsKeyListComplete = k.env.NodeIndex == 0
+	status.FirstSplitRound = k.getFirstSplitRound()
 	if k.splitsKeys() {
 		status.IsKeyListComplete = slices.ContainsFunc(k.listSiblings(), func(sibling ledger.PeerStatus) bool { return sibling.IsReachable })
 	}

@@ -24,7 +24,8 @@ func TestKeyWithoutDraftBlocksNoOverlappingRound(t *testing.T) {
 	longDraft := f.buildDescribeRequest(f.DraftDescriptor(t, roundID))
 	shorter := *f.Measurement
 	shorter.Schedule.RoundDuration /= 2
-	f.Measurement, f.settings.Measurements = &shorter, append(f.settings.Measurements, node.ApproveMeasurement(&shorter))
+	f.Measurement = &shorter
+	f.settings.Measurements = append(f.settings.Measurements, node.ApproveMeasurement(&shorter))
 	f.restartKeeper()
 	f.signWithheldDraft(roundID + 30)
 	f.store = nodetest.NewStore()

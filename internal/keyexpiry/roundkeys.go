@@ -217,7 +217,8 @@ func (e *Eraser) pollCollectors() *collectorAnswers {
 	var endpoints []network.Collector
 	for _, generation := range generations {
 		for _, collector := range generation.ListCollectors() {
-			addresses, isSibling := collector.ListAddresses(), collector.PublicKey == result.ownKey
+			addresses := collector.ListAddresses()
+			isSibling := collector.PublicKey == result.ownKey
 			if isSibling && membership != nil {
 				addresses = membership.Addresses
 			}

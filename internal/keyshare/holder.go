@@ -46,9 +46,12 @@ func (h *Holder) setKey(publicKey, value []byte) error {
 	case publicKey != nil && !bytes.Equal(key.Public(), publicKey):
 		return errors.New("the secret does not match the public key")
 	default:
-		publicKey, accumulator = key.Public(), mask.NewAccumulator(key)
+		publicKey = key.Public()
+		accumulator = mask.NewAccumulator(key)
 	}
-	h.publicKey, h.accumulator, h.known = publicKey, accumulator, sharing{}
+	h.publicKey = publicKey
+	h.accumulator = accumulator
+	h.known = sharing{}
 	if len(value) != SecretSize {
 		return h.known.merge(value)
 	}

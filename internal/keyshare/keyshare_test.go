@@ -59,7 +59,9 @@ func TestOnlySharesOfTwoSlotsGiveTheKey(t *testing.T) {
 
 func TestRestartedHoldersRebuildKeyAndLostShare(t *testing.T) {
 	publicKey, shares := createShares(t)
-	first, second, joiner := loadHolder(t, publicKey, shares[0]), loadHolder(t, publicKey, shares[1]), new(keyshare.Holder)
+	first := loadHolder(t, publicKey, shares[0])
+	second := loadHolder(t, publicKey, shares[1])
+	joiner := new(keyshare.Holder)
 	if _, err := joiner.Combine(publicKey, 2, [][]byte{sealFor(t, first, joiner)}); !errors.Is(err, keyshare.ErrIncomplete) {
 		t.Errorf("Combine with one share returned %v, expected ErrIncomplete", err)
 	}
@@ -78,7 +80,9 @@ func TestRestartedHoldersRebuildKeyAndLostShare(t *testing.T) {
 func TestSealedShareOpensOnlyForItsHolderAndKey(t *testing.T) {
 	publicKey, shares := createShares(t)
 	otherKey, _ := createShares(t)
-	sender, receiver, successor := loadHolder(t, publicKey, shares[0]), loadHolder(t, publicKey, shares[1]), loadHolder(t, publicKey, shares[1])
+	sender := loadHolder(t, publicKey, shares[0])
+	receiver := loadHolder(t, publicKey, shares[1])
+	successor := loadHolder(t, publicKey, shares[1])
 	sealed := [][]byte{sealFor(t, sender, receiver)}
 	_, err := receiver.Combine(otherKey, 1, sealed)
 	assert.RequireError(t, err, "open a sealed share")
@@ -100,7 +104,8 @@ func TestWholeKeyIsNeverSealed(t *testing.T) {
 }
 
 func TestSumNeedsTheSharesOfTwoSlotsForItsProposal(t *testing.T) {
-	holder, proposal := new(keyshare.Holder), codec.Digest{1}
+	holder := new(keyshare.Holder)
+	proposal := codec.Digest{1}
 	_, _, err := holder.GenerateSplit(0)
 	assert.RequireNoError(t, err)
 	scope := mask.Scope{Shape: vector.Shape{CounterCount: 4}}

@@ -55,7 +55,8 @@ func (s sharing) deriveSuccessorPieces(slot int, proposal codec.Digest) *Success
 
 // MergeSuccessor is Merge for the pieces of another slot in the next epoch.
 func (k *SumKey) MergeSuccessor(successors *SuccessorPieces, next Epoch, other *SumKey) *SumKey {
-	merged, slot := *k, slices.Index(k[:], [SecretSize]byte{})
+	merged := *k
+	slot := slices.Index(k[:], [SecretSize]byte{})
 	if slot >= 0 && other[slot] != [SecretSize]byte{} && next.ExcludedSlot < NodeCount {
 		subtle.XORBytes(merged[slot][:], successors[next.ExcludedSlot][:], other[slot][:])
 	}

@@ -27,7 +27,8 @@ func TestEscrowGivesOneShareUntilItsKeyIsErased(t *testing.T) {
 	assert.RequireNoError(t, err)
 	sealed, err := creator.SealEscrow(testKeyID, 2, escrowKey)
 	assert.RequireNoError(t, err)
-	if info.Placement = (&protocol.Placement{Slot: 1}); absent.OpenEscrow(info, 7, sealed) == nil {
+	info.Placement = (&protocol.Placement{Slot: 1})
+	if absent.OpenEscrow(info, 7, sealed) == nil {
 		t.Error("slot 1 opens the share of slot 2")
 	}
 	info.Placement = &protocol.Placement{Slot: 2}

@@ -47,7 +47,8 @@ func ServeRoundKey() error {
 		if request.hasEnrollments() && !request.RepeatsEnrollments {
 			lastEnrollments = codec.SplitDigests(request.JoinedEnrollments)
 		}
-		request.enrollments, request.JoinedEnrollments = lastEnrollments, nil
+		request.enrollments = lastEnrollments
+		request.JoinedEnrollments = nil
 		endRequest := idleLease.beginRequest(request.LeaseDuration)
 		go func() {
 			defer endRequest()

@@ -215,7 +215,8 @@ func (w *keyWorker) call(request keyRequest) (keyResponse, error) {
 		case <-ticker.C:
 		}
 		if count := w.responseCount.Load(); count != responseCount {
-			responseCount, missedCount = count, 0
+			responseCount = count
+			missedCount = 0
 		}
 		switch missedCount++; missedCount {
 		case 1:
@@ -233,7 +234,8 @@ func (w *keyWorker) sendRequest(request keyRequest) {
 	if request.hasEnrollments() {
 		request.RepeatsEnrollments = slices.Equal(request.enrollments, w.lastEnrollments)
 		if !request.RepeatsEnrollments {
-			request.JoinedEnrollments, w.lastEnrollments = codec.JoinDigests(request.enrollments), slices.Clone(request.enrollments)
+			request.JoinedEnrollments = codec.JoinDigests(request.enrollments)
+			w.lastEnrollments = slices.Clone(request.enrollments)
 		}
 	}
 	if worker.WriteMessage(w.child.Input, &request) != nil {

@@ -72,7 +72,8 @@ func TestPartLogsShareABoundedNumberOfFiles(t *testing.T) {
 		defer log.Close()
 		appended, err := log.Append([][]byte{[]byte("first"), fmt.Append(nil, index)})
 		assert.RequireNoError(t, err)
-		logs, positions = append(logs, log.(*partLog)), append(positions, appended[1])
+		logs = append(logs, log.(*partLog))
+		positions = append(positions, appended[1])
 	}
 	assert.RequireNoError(t, errors.Join(os.Truncate(filepath.Join(keys.path, logs[0].name), positions[0]), logs[1].Close()))
 	for index, expected := range []error{node.ErrCorrupt, fs.ErrClosed, nil} {

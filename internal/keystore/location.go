@@ -116,7 +116,9 @@ type location struct {
 
 // saveRecord writes record after the earlier ones. It returns errRecordPending if that takes until timeout, which may be nil.
 func (l *location) saveRecord(record locationRecord, timeout <-chan time.Time) error {
-	previous, done, result := l.lastSave, make(chan struct{}), make(chan error, 1)
+	previous := l.lastSave
+	done := make(chan struct{})
+	result := make(chan error, 1)
 	l.lastSave = done
 	go func() {
 		defer close(done)
@@ -176,7 +178,8 @@ func OpenRecordedRoundKeys(directory, nodeDirectory string, state node.Store, no
 		}
 	}
 	if err == nil && previous != directory && hasSecrets(previous) {
-		if record.MovePath = []byte(directory); len(record.Path) == 0 {
+		record.MovePath = []byte(directory)
+		if len(record.Path) == 0 {
 			record.Path = []byte(previous)
 		}
 		if err = state.Write(LocationFileName, codec.Encode(record)); err == nil {

@@ -122,7 +122,8 @@ func TestOpenStopsWaitingForLostVolume(t *testing.T) {
 
 func TestOpenDoesNotWaitForErasedKeys(t *testing.T) {
 	n := newRecordedNode(t)
-	oldState, later := n.state.Clone(), testKeyID
+	oldState := n.state.Clone()
+	later := testKeyID
 	later.Times.ID++
 	keys := n.requireOpen()
 	assert.RequireNoError(t, errors.Join(keys.Erase(testKeyID), keys.Close()))
@@ -155,7 +156,8 @@ func TestMountOverOpenDirectoryLeavesNoKeyBelowIt(t *testing.T) {
 	volume := n.exchangeDirectory(t.TempDir())
 	n.state = nodetest.NewStore()
 	keys := n.requireOpen()
-	coveredKey, erasedID := storeBoundKeyAndPart(t, keys), node.KeyID{Times: testKeyID.Times, Index: 5}
+	coveredKey := storeBoundKeyAndPart(t, keys)
+	erasedID := node.KeyID{Times: testKeyID.Times, Index: 5}
 	_, err := keys.Create(erasedID, nil)
 	assert.RequireNoError(t, errors.Join(err, keys.CheckPath()))
 	covered := n.exchangeDirectory(volume)

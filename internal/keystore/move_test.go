@@ -23,7 +23,8 @@ func TestKeysMoveFromTheDefaultDirectoryWithoutARecord(t *testing.T) {
 }
 
 func TestFailedMoveChangesNeitherDirectory(t *testing.T) {
-	n, volume := newRecordedNode(t), t.TempDir()
+	n := newRecordedNode(t)
+	volume := t.TempDir()
 	// A directory under the name of a later key cannot be copied.
 	laterID := testKeyID
 	laterID.Times.ID++
@@ -53,7 +54,8 @@ func (s *failingStore) Write(name string, data []byte) error {
 }
 
 func TestKeysReturnFromTheDestinationOfAnInterruptedMove(t *testing.T) {
-	n, volume := newRecordedNode(t), t.TempDir()
+	n := newRecordedNode(t)
+	volume := t.TempDir()
 	if _, err := OpenRecordedRoundKeys(volume, n.nodeDirectory, &failingStore{n.state, 1}, n.now); err == nil {
 		t.Fatal("the move has recorded its end")
 	}
@@ -76,7 +78,8 @@ func (s blockingStore) Write(string, []byte) error {
 
 func TestLastKeyIsErasedAlthoughItsRecordCannotBeWritten(t *testing.T) {
 	n := newRecordedNode(t)
-	keys, blocking := n.requireOpen(), blockingStore{n.state, make(chan struct{})}
+	keys := n.requireOpen()
+	blocking := blockingStore{n.state, make(chan struct{})}
 	defer close(blocking.isReleased)
 	keys.location.state = blocking
 	assert.RequireNoError(t, keys.Erase(testKeyID))
@@ -103,7 +106,8 @@ func TestStartAwaitsNoKeyWhoseErasureWasNotRecorded(t *testing.T) {
 
 func TestEscrowsMoveAlsoWithoutARoundKey(t *testing.T) {
 	n := newRecordedNode(t)
-	keys, previous := n.requireOpen(), n.directory
+	keys := n.requireOpen()
+	previous := n.directory
 	escrowKey, err := keys.CreateEscrowKey(7)
 	assert.RequireNoError(t, errors.Join(err, keys.WriteEscrowState([]byte("state")), keys.Erase(testKeyID), keys.Close()))
 	n.directory = t.TempDir()

@@ -51,7 +51,8 @@ func (k *RoundKeys) OpenPartLog(times protocol.Times, visit func(position int64,
 func (k *RoundKeys) recordOpenLog(opened *partLog) {
 	k.logMutex.Lock()
 	defer k.logMutex.Unlock()
-	if k.openLogs = append(k.openLogs, opened); len(k.openLogs) <= maxOpenLogCount {
+	k.openLogs = append(k.openLogs, opened)
+	if len(k.openLogs) <= maxOpenLogCount {
 		return
 	}
 	oldest := k.openLogs[0]
@@ -63,7 +64,8 @@ func (k *RoundKeys) recordOpenLog(opened *partLog) {
 
 func (p *partLog) closeFile() (err error) {
 	if p.log != nil {
-		err, p.log = p.log.Close(), nil
+		err = p.log.Close()
+		p.log = nil
 	}
 	return err
 }

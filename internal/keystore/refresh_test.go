@@ -14,7 +14,8 @@ import (
 
 func TestRefreshOverwritesTheFormerShareAndKeepsTheKey(t *testing.T) {
 	first, firstInfo := createShare(t)
-	second, secondInfo := openKeys(t, t.TempDir()), firstInfo
+	second := openKeys(t, t.TempDir())
+	secondInfo := firstInfo
 	secondInfo.Placement = &protocol.Placement{Slot: 1}
 	transferShare(t, first, second, secondInfo)
 	link := filepath.Join(t.TempDir(), "link")

@@ -103,7 +103,8 @@ func (k *RoundKeys) List() (keys []node.RoundKeyInfo, err error) {
 			if errors.Is(err, node.ErrRoundKeyLost) {
 				err = k.eraseKey(id)
 			} else {
-				keys, isListed[id] = append(keys, info), true
+				keys = append(keys, info)
+				isListed[id] = true
 				err = errors.Join(err, eraseReplacement(k.directory, formatKeyFileName(id)))
 			}
 			if err != nil {

@@ -17,7 +17,9 @@ func TestNodeDeniesNoResultThatItIsFetching(t *testing.T) {
 	// The round ends after the creation of the state directories, so that its period is complete.
 	c.runFor(time.Minute)
 	published := c.peers.BuildPublication(t, roundID, protocoltest.Outcome{})
-	fetching, id, result := c.findNode("keeper-0/2"), published.Round.ID, published.Result
+	fetching := c.findNode("keeper-0/2")
+	id := published.Round.ID
+	result := published.Result
 	assert.RequireNoError(t, fetching.Merge(&protocol.Evidence{Round: id, Descriptor: &result.Descriptor, Proposal: result.Proposal, Votes: result.Votes}))
 	c.runFor(time.Second)
 	if _, err := fetching.ReadResult(id); !errors.Is(err, ledger.ErrNotPublished) {

@@ -98,7 +98,8 @@ func TestWipedLedgerKeepsTheInstalledFileInUse(t *testing.T) {
 
 func TestVersionOfASupersededDescriptorReachesTheOtherCollectors(t *testing.T) {
 	f := newUsageFixture(t)
-	source, other := openCollector(f.Peers, nodetest.NewStore()), openCollector(f.Peers, nodetest.NewStore())
+	source := openCollector(f.Peers, nodetest.NewStore())
+	other := openCollector(f.Peers, nodetest.NewStore())
 	revised := f.BuildRound(t, roundID).Descriptor
 	revised.Revision = 2
 	assert.RequireNoError(t, source.Merge(f.buildEvidence(describedRoster{0, 21, 1})))
@@ -130,7 +131,8 @@ func TestNodeThatAwaitsItsSiblingsSignsOnlyTheFilesInUse(t *testing.T) {
 // A backup of v0.1.0 tells its files in use only by its rounds.
 func TestRoundOfFormatVersion1PutsItsFilesInUse(t *testing.T) {
 	peers := nodetest.NewPeers(t)
-	opened, descriptor := openCollector(peers, nodetest.NewStore()), peers.DraftDescriptor(t, roundID)
+	opened := openCollector(peers, nodetest.NewStore())
+	descriptor := peers.DraftDescriptor(t, roundID)
 	protocoltest.ConvertToVersion1(&descriptor)
 	round := peers.SignRound(t, descriptor)
 	assert.RequireNoError(t, opened.Merge(&protocol.Evidence{Round: round.ID, Descriptor: &round.Signed}))

@@ -118,7 +118,8 @@ type readQuota struct {
 func (l *Ledger) takeReadQuota(key identity.PublicKey) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	quota, uptime := l.readQuotas[key], l.env.GetUptime()
+	quota := l.readQuotas[key]
+	uptime := l.env.GetUptime()
 	if uptime-quota.start >= l.computeTiming().SyncInterval {
 		quota = readQuota{start: uptime}
 	}

@@ -33,7 +33,8 @@ func TestKeyOfARemovedCollectorEndsWithItsLastRound(t *testing.T) {
 	for _, collector := range c.peers.Generations[1].ListCollectors() {
 		c.startNode(collector, 0, c.peers.BuildSettings(), nodetest.NewStore())
 	}
-	successor, removedKey := c.findNode(c.peers.Generations[1].Tally.Address), c.peers.Generations[0].Keepers[0].PublicKey
+	successor := c.findNode(c.peers.Generations[1].Tally.Address)
+	removedKey := c.peers.Generations[0].Keepers[0].PublicKey
 	assert.RequireNoError(t, successor.Merge(c.nodes[0].HandleFetch(&protocol.FetchRequest{Inventory: protocol.Inventory{Times: last.Times}})))
 	c.runFor(time.Second)
 	if !successor.IsCollector(removedKey) {
@@ -59,10 +60,13 @@ func TestKeyOfARemovedCollectorEndsWithItsLastRound(t *testing.T) {
 
 func TestKeeperThatIsRemovedWhileDownLosesItsKeyAndDeniesNoRound(t *testing.T) {
 	c := newCluster(t, 1)
-	last, previous := c.peers.BuildRound(t, roundID), c.peers.Generations[0]
+	last := c.peers.BuildRound(t, roundID)
+	previous := c.peers.Generations[0]
 	removed := c.findNode("keeper-2/0")
 	successor := *previous
-	successor.Start, successor.Previous, successor.Keepers = int64(roundID+60), previous.ComputeDigest(), previous.Keepers[:2]
+	successor.Start = int64(roundID + 60)
+	successor.Previous = previous.ComputeDigest()
+	successor.Keepers = previous.Keepers[:2]
 	c.peers.Generations = append(c.peers.Generations, &successor)
 	c.now = last.Times.GetExpiryTime().Add(time.Minute)
 	removed.runtime.SetTime(c.now)
@@ -90,7 +94,9 @@ func TestFormerCollectorThatLacksALaterSuccessorDeniesNoRound(t *testing.T) {
 	first := c.peers.Generations[0]
 	addSuccessor := func(start protocol.RoundID) {
 		successor := *first
-		successor.Start, successor.Previous, successor.Keepers = int64(start), c.peers.Generations.GetLatest().ComputeDigest(), first.Keepers[:2]
+		successor.Start = int64(start)
+		successor.Previous = c.peers.Generations.GetLatest().ComputeDigest()
+		successor.Keepers = first.Keepers[:2]
 		c.peers.Generations = append(c.peers.Generations, &successor)
 	}
 	addSuccessor(roundID)

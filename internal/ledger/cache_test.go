@@ -109,7 +109,8 @@ func (f *cacheFixture) reopenLedger() *collector {
 func (f *cacheFixture) requireSourceInventories(c *collector) {
 	f.t.Helper()
 	uncached := openCollector(f.peers, f.sourceStore)
-	actual, expected := c.HandleSync(&protocol.SyncRequest{}).Inventories, uncached.HandleSync(&protocol.SyncRequest{}).Inventories
+	actual := c.HandleSync(&protocol.SyncRequest{}).Inventories
+	expected := uncached.HandleSync(&protocol.SyncRequest{}).Inventories
 	if !slices.Equal(actual, expected) {
 		f.t.Fatalf("the ledger announces %+v, expected %+v", actual, expected)
 	}
@@ -176,7 +177,8 @@ func TestFailedCacheWriteStopsNoCollector(t *testing.T) {
 func TestStaleRecordCacheHidesNoChange(t *testing.T) {
 	f := newCacheFixture(t, 0)
 	running := f.reopenLedger()
-	aborted, unconfirmed := f.peers.BuildRound(t, f.allocateRoundID()), f.peers.BuildPublication(t, f.allocateRoundID(), protocoltest.Outcome{})
+	aborted := f.peers.BuildRound(t, f.allocateRoundID())
+	unconfirmed := f.peers.BuildPublication(t, f.allocateRoundID(), protocoltest.Outcome{})
 	f.mergeEvidence(&protocol.Evidence{Round: aborted.ID, Descriptor: &aborted.Signed, Aborts: f.peers.SignAborts(aborted.Scope, 0b011)})
 	f.mergeEvidence(&protocol.Evidence{Round: unconfirmed.Round.ID, Result: unconfirmed.Encoded})
 	f.publishRounds(cacheBatchSize)

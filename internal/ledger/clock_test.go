@@ -94,7 +94,8 @@ func TestFirstNodesToAnswerCannotMoveTheAgreedTime(t *testing.T) {
 		c := newCluster(t, 3)
 		c.runFor(time.Second)
 		for _, n := range c.nodes {
-			if n.hasHung = !strings.HasSuffix(n.address, "/0"); !n.hasHung {
+			n.hasHung = !strings.HasSuffix(n.address, "/0")
+			if !n.hasHung {
 				n.runtime.StepWallClock(clockError)
 			}
 		}

@@ -89,7 +89,8 @@ func newCluster(t *testing.T, nodeCount int) *cluster {
 // startNode replaces any node at the endpoint's address.
 func (c *cluster) startNode(endpoint network.Collector, slot int, settings *node.Settings, store node.Store) *clusterNode {
 	env, runtime := nodetest.NewEnvironment(c.peers.Keys[endpoint.PublicKey], store, settings, c.now)
-	env.Runtime, env.NodeIndex = unresponsiveRuntime{runtime, c}, slot
+	env.Runtime = unresponsiveRuntime{runtime, c}
+	env.NodeIndex = slot
 	started := &clusterNode{collector: collector{ledger.Open(env), runtime}, address: endpoint.Address, store: store, settings: settings}
 	c.nodes = append(slices.DeleteFunc(c.nodes, func(other *clusterNode) bool { return other.address == endpoint.Address }), started)
 	return started

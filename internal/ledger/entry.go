@@ -122,7 +122,8 @@ func (e *Entry) updateInventory() {
 		Receipts:  protocol.CollectSigners(e.Receipts),
 	}
 	if e.Round != nil {
-		inventory.Revision, inventory.Descriptor = e.Round.Revision, e.Round.Digest
+		inventory.Revision = e.Round.Revision
+		inventory.Descriptor = e.Round.Digest
 	}
 	if len(e.Observations) > 0 {
 		inventory.Observations = computeShortHash(e.Observations)
@@ -157,7 +158,8 @@ func (e *Entry) selectEvidence(remote protocol.Inventory) protocol.Evidence {
 	if e.Inventory.HasResult() || remote.HasResult() {
 		return evidence
 	}
-	evidence.Aborts, evidence.Observations = e.Aborts, e.Observations
+	evidence.Aborts = e.Aborts
+	evidence.Observations = e.Observations
 	if remote.Descriptor != e.Inventory.Descriptor {
 		evidence.Descriptor = e.Descriptor
 	} else if !remote.HasRoster && e.Roster != nil {

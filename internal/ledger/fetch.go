@@ -118,7 +118,8 @@ func (l *Ledger) requestEvidence(p *peer, slot *fetch, id protocol.RoundID, timi
 	local := l.getInventory(id)
 	remote := p.inventories[id]
 	isLowPriority := l.isLowPriorityFetch(p, id)
-	slot.round, slot.isAbandoned = id, false
+	slot.round = id
+	slot.isAbandoned = false
 	node.Request(l.env, p.Collector, &protocol.FetchRequest{Inventory: local}, timing.RequestTimeout, func(evidence *protocol.Evidence, err error) {
 		if err == nil {
 			if isLowPriority {

@@ -81,7 +81,8 @@ const historyCount = 14
 
 func TestHistoryIsStoredOneAtATimeWhileARoundCloses(t *testing.T) {
 	peers := nodetest.NewPeers(t)
-	source, round := openCollector(peers, nodetest.NewStore()), peers.BuildRound(t, roundID)
+	source := openCollector(peers, nodetest.NewStore())
+	round := peers.BuildRound(t, roundID)
 	assert.RequireNoError(t, source.Merge(&protocol.Evidence{Round: roundID, Descriptor: &round.Signed}))
 	for index := range protocol.RoundID(historyCount) {
 		published := peers.BuildPublication(t, roundID-60*(index+1), protocoltest.Outcome{})

@@ -47,7 +47,8 @@ func TestEachRoundOfAGapNamesOnlyTheCollectorsThatWereDownInIt(t *testing.T) {
 		stopped := c.findNode(name)
 		stopped.isDown = true
 		c.runFor(2 * duration)
-		if stopped.isDown = false; name == "tally/0" {
+		stopped.isDown = false
+		if name == "tally/0" {
 			c.startNode(c.peers.Generations[0].Tally, 0, stopped.settings, stopped.store)
 		}
 	}

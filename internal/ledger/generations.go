@@ -104,7 +104,8 @@ func (l *Ledger) checkStoredResults() error {
 
 // updateGenerations adopts or refuses the generation list of newly installed settings.
 func (l *Ledger) updateGenerations() {
-	previous, settings := l.generationState.Load(), l.env.GetSettings()
+	previous := l.generationState.Load()
+	settings := l.env.GetSettings()
 	if settings == previous.checked {
 		return
 	}
@@ -126,7 +127,8 @@ func (l *Ledger) updateGenerations() {
 	isReassigned := func(entry *Entry) bool { return !entry.BelongsTo(settings.Generations) }
 	for _, entry := range l.entries {
 		if isReassigned(entry) && (entry.Inventory.HasResult() || entry.IsCertified()) {
-			next.generations, next.refusal = previous.generations, newReassignmentError(entry.ID)
+			next.generations = previous.generations
+			next.refusal = newReassignmentError(entry.ID)
 			l.env.Logger.Error("keeping the previous network file", "error", next.refusal)
 			l.generationState.Store(next)
 			return

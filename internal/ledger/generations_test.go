@@ -127,7 +127,8 @@ func TestProposalSurvivesDescriptorOfWithdrawnSuccessor(t *testing.T) {
 		r := newReassignment(t)
 		c := r.openCollector()
 		install := func(settings *node.Settings) {
-			if r.installed = settings; isRestarted {
+			r.installed = settings
+			if isRestarted {
 				c = r.openCollector()
 			}
 			c.Step()
@@ -150,7 +151,8 @@ func TestSuccessorOverResultWithoutReceiptIsRefusedAtStart(t *testing.T) {
 	assert.RequireNoError(t, r.openCollector().Merge(&protocol.Evidence{Round: roundID, Result: r.evidence["result"].Result}))
 	r.installed = r.successor
 	r.requireRefusalAtStart(t)
-	if r.installed = r.previous; !r.openCollector().Get(roundID).Inventory.HasResult() {
+	r.installed = r.previous
+	if !r.openCollector().Get(roundID).Inventory.HasResult() {
 		t.Error("the previous file does not restore the result")
 	}
 }

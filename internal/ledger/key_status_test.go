@@ -13,11 +13,13 @@ func TestKeeperStatusIsAsOldAsThatOfItsOldestReachableNode(t *testing.T) {
 	c := newCluster(t, 3)
 	c.setKeeperStatus("keeper-1", protocol.KeeperStatus{IsKeyListComplete: true})
 	c.runFor(time.Second)
-	tally, key := c.findNode("tally/0"), c.peers.Generations[0].Keepers[1].PublicKey
+	tally := c.findNode("tally/0")
+	key := c.peers.Generations[0].Keepers[1].PublicKey
 	c.findNode("keeper-1/0").hasHung, c.findNode("keeper-1/1").hasHung = true, true
 	round := c.peers.BuildRound(t, roundID+60)
 	assert.RequireNoError(t, tally.Merge(&protocol.Evidence{Round: round.ID, Descriptor: &round.Signed}))
-	timing, describedSequence := tally.GetTiming(), tally.Get(round.ID).DescribedSequence
+	timing := tally.GetTiming()
+	describedSequence := tally.Get(round.ID).DescribedSequence
 	c.runFor(2 * timing.SyncInterval)
 	if sequence := tally.GetPeerStatus(key).RequestSequence; sequence >= describedSequence {
 		t.Errorf("RequestSequence is %d while two answers are pending, expected less than %d", sequence, describedSequence)

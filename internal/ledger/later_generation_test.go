@@ -16,11 +16,15 @@ import (
 func (c *cluster) startThirdGeneration(rekeyedCount int) {
 	previous := c.peers.Generations.GetLatest()
 	third := *previous
-	third.Start, third.Previous, third.Keepers = c.now.Add(time.Minute).Unix(), previous.ComputeDigest(), slices.Clone(previous.Keepers)
+	third.Start = c.now.Add(time.Minute).Unix()
+	third.Previous = previous.ComputeDigest()
+	third.Keepers = slices.Clone(previous.Keepers)
 	for _, collector := range []*network.Collector{&third.Tally, &third.Keepers[0], &third.Keepers[1], &third.Keepers[2]}[4-rekeyedCount:] {
 		c.findNode(collector.Address).isDown = true
 		key := protocoltest.NewKey("third " + collector.Name)
-		collector.PublicKey, collector.Address, c.peers.Keys[key.Public()] = key.Public(), "third "+collector.Name, key
+		collector.PublicKey = key.Public()
+		collector.Address = "third " + collector.Name
+		c.peers.Keys[key.Public()] = key
 	}
 	c.peers.Generations = append(slices.Clone(c.peers.Generations), &third)
 	c.restartLatestGeneration()

@@ -139,7 +139,8 @@ func (l *Ledger) restoreEntry(stored record) (_ *Entry, isValid bool) {
 		if err != nil {
 			return nil, false
 		}
-		entry.Round, entry.Roster = round, l.findRoster(round.Roster)
+		entry.Round = round
+		entry.Roster = l.findRoster(round.Roster)
 	}
 	if stored.Proposal != nil {
 		entry.Inventory.Proposal = stored.Proposal.ComputeDigest()

@@ -61,7 +61,8 @@ func (c *collector) pullFrom(t *testing.T, source *collector, keeperNames ...str
 // buildEvidence returns valid and invalid evidence for roundID by name.
 func buildEvidence(t testing.TB, peers *nodetest.Peers) map[string]protocol.Evidence {
 	published := peers.BuildPublication(t, roundID, protocoltest.Outcome{})
-	round, first := published.Round, published.Result.Proposal
+	round := published.Round
+	first := published.Result.Proposal
 	second := peers.SignResult(round, protocoltest.Outcome{Excluded: map[int]protocol.Inclusion{7: protocol.NoReport}}).Proposal
 	revised := round.Descriptor
 	revised.Revision++
@@ -148,7 +149,8 @@ func TestMergeRules(t *testing.T) {
 
 func TestMergeOrderDoesNotMatter(t *testing.T) {
 	peers := nodetest.NewPeers(t)
-	evidence, random := buildEvidence(t, peers), rand.New(rand.NewPCG(1, 2))
+	evidence := buildEvidence(t, peers)
+	random := rand.New(rand.NewPCG(1, 2))
 	names := []string{"descriptor", "revision", "first by 0", "second by 0 and 1", "second certified", "forged certificate"}
 	for range 20 {
 		random.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
@@ -179,7 +181,8 @@ func TestConcurrentMergesLeaveTheSameOutcomeInMemoryAndOnDisk(t *testing.T) {
 
 func TestEmptyLedgerCatchesUp(t *testing.T) {
 	peers := nodetest.NewPeers(t)
-	evidence, store := buildEvidence(t, peers), nodetest.NewStore()
+	evidence := buildEvidence(t, peers)
+	store := nodetest.NewStore()
 	source, empty := openCollector(peers, nodetest.NewStore()), openCollector(peers, store)
 	requireResult := func(expected error) {
 		t.Helper()
@@ -221,7 +224,8 @@ func TestEmptyLedgerCatchesUp(t *testing.T) {
 func TestLedgerFetchesEachRoundOnceDespiteFailures(t *testing.T) {
 	const roundCount = 20
 	peers := nodetest.NewPeers(t)
-	source, empty := openCollector(peers, nodetest.NewStore()), openCollector(peers, nodetest.NewStore())
+	source := openCollector(peers, nodetest.NewStore())
+	empty := openCollector(peers, nodetest.NewStore())
 	for index := range protocol.RoundID(roundCount) {
 		published := peers.BuildPublication(t, roundID-60*index, protocoltest.Outcome{})
 		assert.RequireNoError(t, source.Merge(&protocol.Evidence{Round: published.Round.ID, Result: published.Encoded, Receipts: published.Summary.Receipts}))

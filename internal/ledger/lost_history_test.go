@@ -33,7 +33,9 @@ func (c *cluster) rekeyCollectors(count int) *network.Generation {
 	return c.appendSuccessor(func(g *network.Generation) {
 		for _, collector := range []*network.Collector{&g.Tally, &g.Keepers[0], &g.Keepers[1], &g.Keepers[2]}[4-count:] {
 			key := protocoltest.NewKey("new " + collector.Name)
-			collector.PublicKey, collector.Address, c.peers.Keys[key.Public()] = key.Public(), "new "+collector.Address, key
+			collector.PublicKey = key.Public()
+			collector.Address = "new " + collector.Address
+			c.peers.Keys[key.Public()] = key
 		}
 	})
 }
@@ -145,7 +147,8 @@ func TestCollectorsThatAllLackTheHistoryAwaitNoDepartedOneForever(t *testing.T) 
 			}
 			stores := map[string]node.Store{}
 			for _, n := range c.nodes {
-				stores[n.address], n.isDown = n.store, true
+				stores[n.address] = n.store
+				n.isDown = true
 			}
 			for _, collector := range successor.ListCollectors() {
 				assert.RequireNoError(t, ledger.MarkRestored(stores[collector.Address]))

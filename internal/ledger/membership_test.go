@@ -24,7 +24,8 @@ func (n *clusterNode) listAddresses(collector network.Collector) (addresses []st
 func TestReplacementMakesItselfKnown(t *testing.T) {
 	c := newCluster(t, 3)
 	c.runFor(time.Second)
-	keeper, settings := c.peers.Generations[0].Keepers[1], c.peers.BuildSettings()
+	keeper := c.peers.Generations[0].Keepers[1]
+	settings := c.peers.BuildSettings()
 	expected := []string{"keeper-1/0", "new/1", "keeper-1/2"}
 	settings.Memberships = network.Memberships{network.SignMembership(c.peers.GetKeeperKey(1), 1, expected)}
 	replacement := c.startNode(keeper.WithAddress("new/1"), 1, settings, nodetest.NewStore())
@@ -48,7 +49,8 @@ func TestReplacementMakesItselfKnown(t *testing.T) {
 
 func TestForgedOrOlderMembershipIsIgnored(t *testing.T) {
 	c := newCluster(t, 1)
-	tally, keeper := c.nodes[0], c.peers.Generations[0].Keepers[0]
+	tally := c.nodes[0]
+	keeper := c.peers.Generations[0].Keepers[0]
 	for _, membership := range []*network.Membership{
 		network.SignMembership(c.peers.GetKeeperKey(0), 2, []string{"current/0"}),
 		network.SignMembership(c.peers.GetKeeperKey(0), 1, []string{"older/0"}),
@@ -94,7 +96,8 @@ func TestHealthTellsLostRedundancyFromAnOutage(t *testing.T) {
 	c := newCluster(t, 3)
 	requireCounts := func(address string, redundancyCount, outageCount int) {
 		t.Helper()
-		redundancy, outages := c.findNode(address).listProblems(node.RedundancyLost), c.findNode(address).listProblems(node.CollectorUnreachable)
+		redundancy := c.findNode(address).listProblems(node.RedundancyLost)
+		outages := c.findNode(address).listProblems(node.CollectorUnreachable)
 		if len(redundancy) != redundancyCount || len(outages) != outageCount {
 			t.Errorf("%s reports %q and %q, expected %d and %d problems", address, redundancy, outages, redundancyCount, outageCount)
 		}

@@ -149,8 +149,10 @@ func (l *Ledger) setRound(entry *Entry, round *protocol.Round) {
 	if entry.Round != nil && entry.Round.Digest != round.Digest {
 		entry.setPendingSets(nil)
 	}
-	entry.Times, entry.Descriptor = round.Times, &round.Signed
-	entry.Round, entry.Roster = round, l.findRoster(round.Roster)
+	entry.Times = round.Times
+	entry.Descriptor = &round.Signed
+	entry.Round = round
+	entry.Roster = l.findRoster(round.Roster)
 }
 
 // mergeProposal adopts a proposal only with the vote of keeper 0. described is the descriptor of evidence, or nil.
@@ -247,7 +249,8 @@ func (l *Ledger) Propose(id protocol.RoundID, proposal *protocol.Proposal) {
 	_ = l.updateEntry(id, nil, func(entry *Entry) error {
 		isReplaceable := entry.Proposal == nil || entry.Inventory.Votes == 0 && proposal.AddsDisputes(entry.Proposal)
 		if entry.NeedsMasks() && isReplaceable && entry.Round.Digest == proposal.Descriptor {
-			entry.Proposal, entry.Inventory.Proposal = proposal, digest
+			entry.Proposal = proposal
+			entry.Inventory.Proposal = digest
 		}
 		return nil
 	})

@@ -15,7 +15,8 @@ import (
 )
 
 func TestStatusNamesANewTallyThatLacksTheRosterInUseAfterItsStart(t *testing.T) {
-	c, key := newCluster(t, 1), protocoltest.NewKey("new-tally")
+	c := newCluster(t, 1)
+	key := protocoltest.NewKey("new-tally")
 	newTally := network.Collector{Name: "new-tally", Address: "new-tally/0", PublicKey: key.Public()}
 	c.peers.Keys[key.Public()] = key
 	c.appendSuccessor(func(g *network.Generation) { g.Tally, g.Start = newTally, c.now.Unix() })

@@ -47,7 +47,8 @@ func (l *Ledger) updateObservations(alarm *node.Alarm) (signed []*protocol.Evide
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(l.unsignedObservations)) {
-		entry, observation := l.findEntry(id), l.unsignedObservations[id]
+		entry := l.findEntry(id)
+		observation := l.unsignedObservations[id]
 		if entry != nil && !entry.Inventory.HasResult() && !alarm.PollDeadline(entry.Times.GetExpiryTime()) {
 			continue
 		}

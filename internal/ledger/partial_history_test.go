@@ -90,7 +90,8 @@ func TestRestartWithAPartialHistoryDoesNotEndTheWait(t *testing.T) {
 // The tally opens with the latest earlier round, so only the announcement of an older one makes it wait.
 func TestRestartedNodeDoesNotDenyAnOlderRoundThatAPeerHasAnnounced(t *testing.T) {
 	c := newPartialHistoryCluster(t)
-	generation, store := c.peers.Generations.GetLatest(), c.findNode("keeper-0/0").store
+	generation := c.peers.Generations.GetLatest()
+	store := c.findNode("keeper-0/0").store
 	assert.RequireNoError(t, ledger.MarkRestored(store))
 	c.startNode(generation.Tally, 0, c.peers.BuildSettings(), c.findNode(generation.Tally.Address).store)
 	// The tally catches up with keeper 0 before its restore, and with keeper 2 after it.

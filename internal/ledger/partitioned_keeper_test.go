@@ -15,7 +15,8 @@ func TestCutOffNodeDoesNotSpeakForItsKeepersKeys(t *testing.T) {
 	c := newCluster(t, 3)
 	c.setKeeperStatus("keeper-1", protocol.KeeperStatus{IsKeyListComplete: true})
 	cutOff := c.findNode("keeper-1/1")
-	cutOff.cannotDial, cutOff.keeperStatus = true, protocol.KeeperStatus{RoundKeys: []codec.Digest{{1}}}
+	cutOff.cannotDial = true
+	cutOff.keeperStatus = protocol.KeeperStatus{RoundKeys: []codec.Digest{{1}}}
 	c.runFor(3 * time.Second)
 	if keys := c.findNode("tally/0").GetPeerStatus(c.peers.Generations[0].Keepers[1].PublicKey).RoundKeys; len(keys) > 0 {
 		t.Errorf("the keeper has the keys %v, expected none", keys)

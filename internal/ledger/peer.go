@@ -157,7 +157,8 @@ func (l *Ledger) updatePeers(now time.Time) {
 			if index := slices.IndexFunc(previous[key], func(known *peer) bool { return known.Slot == slot && known.Address == endpoint.Address }); index >= 0 {
 				p = previous[key][index]
 			}
-			p.Collector, p.Slot = endpoint, slot
+			p.Collector = endpoint
+			p.Slot = slot
 			l.peers, l.peersByCollector[key] = append(l.peers, p), append(l.peersByCollector[key], p)
 		}
 	}

@@ -36,7 +36,8 @@ func (l *Ledger) ListNodes(key identity.PublicKey) []PeerStatus { return l.appen
 func (l *Ledger) appendNodes(nodes []PeerStatus, key identity.PublicKey) []PeerStatus {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	now, timing := l.env.Now(), l.computeTiming()
+	now := l.env.Now()
+	timing := l.computeTiming()
 	nodes = slices.Grow(nodes, len(l.peersByCollector[key]))
 	for _, p := range l.peersByCollector[key] {
 		status := p.PeerStatus

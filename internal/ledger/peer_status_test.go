@@ -14,7 +14,9 @@ import (
 func TestRestartOfSiblingBetweenTwoPollsEndsItsRunOfAnswers(t *testing.T) {
 	c := newCluster(t, 3)
 	c.runFor(3 * time.Second)
-	tally, stopped, restartedAt := c.peers.Generations[0].Tally, c.findNode("tally/1"), c.now
+	tally := c.peers.Generations[0].Tally
+	stopped := c.findNode("tally/1")
+	restartedAt := c.now
 	c.startNode(tally.WithAddress(stopped.address), 1, stopped.settings, stopped.store)
 	c.runFor(3 * time.Second)
 	for _, sibling := range c.findNode("tally/0").ListNodes(tally.PublicKey) {
@@ -26,7 +28,8 @@ func TestRestartOfSiblingBetweenTwoPollsEndsItsRunOfAnswers(t *testing.T) {
 
 // The successor has a tally of one node, and the last round of the former tally is still open.
 func TestKeepersNameTheReachableNodesOfEachRoundsTally(t *testing.T) {
-	c, key := newCluster(t, 3), protocoltest.NewKey("successor")
+	c := newCluster(t, 3)
+	key := protocoltest.NewKey("successor")
 	c.peers.Keys[key.Public()] = key
 	descriptor := c.peers.SignDescriptor(c.peers.DraftDescriptor(t, roundID))
 	successor := c.appendSuccessor(func(g *network.Generation) {

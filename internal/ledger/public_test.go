@@ -14,7 +14,8 @@ import (
 func TestCutOffNodeDeniesNoPublishedRound(t *testing.T) {
 	c := newCluster(t, 3)
 	c.runFor(time.Second)
-	cutOff, published := c.findNode("keeper-0/2"), c.peers.BuildPublication(t, roundID-60, protocoltest.Outcome{})
+	cutOff := c.findNode("keeper-0/2")
+	published := c.peers.BuildPublication(t, roundID-60, protocoltest.Outcome{})
 	cutOff.cannotDial = true
 	assert.RequireNoError(t, c.nodes[0].Merge(&protocol.Evidence{Round: published.Round.ID, Result: published.Encoded, Receipts: published.Summary.Receipts}))
 	c.runFor(2 * time.Second)
@@ -32,7 +33,8 @@ func TestCutOffNodeDeniesNoPublishedRound(t *testing.T) {
 func TestNodeThatPollsButStoresNothingDeniesNoPublishedRound(t *testing.T) {
 	c := newCluster(t, 3)
 	c.runFor(time.Second)
-	stalled, published := c.findNode("keeper-0/2"), c.peers.BuildPublication(t, roundID-60, protocoltest.Outcome{})
+	stalled := c.findNode("keeper-0/2")
+	published := c.peers.BuildPublication(t, roundID-60, protocoltest.Outcome{})
 	stalled.cannotFetch = true
 	assert.RequireNoError(t, c.nodes[0].Merge(&protocol.Evidence{Round: published.Round.ID, Result: published.Encoded, Receipts: published.Summary.Receipts}))
 	c.runFor(2 * stalled.GetTiming().SyncTimeout)
@@ -50,7 +52,8 @@ func TestNodeThatPollsButStoresNothingDeniesNoPublishedRound(t *testing.T) {
 func TestOnlyNodeOfACollectorListsItsRoundsWhileTheOthersAreDown(t *testing.T) {
 	c := newCluster(t, 1)
 	c.runFor(time.Second)
-	only, result := c.findNode("keeper-0/0"), c.peers.BuildPublication(t, roundID-60, protocoltest.Outcome{}).Result
+	only := c.findNode("keeper-0/0")
+	result := c.peers.BuildPublication(t, roundID-60, protocoltest.Outcome{}).Result
 	only.cannotDial = true
 	assert.RequireNoError(t, only.Merge(&protocol.Evidence{Round: roundID - 60, Descriptor: &result.Descriptor, Proposal: result.Proposal, Votes: result.Votes}))
 	c.runFor(2 * time.Second)
@@ -67,7 +70,8 @@ func TestOnlyNodeOfACollectorListsItsRoundsWhileTheOthersAreDown(t *testing.T) {
 func TestCutOffNodeDeniesNoResultThatLacksReceipts(t *testing.T) {
 	c := newCluster(t, 1)
 	c.runFor(time.Second)
-	only, published := c.findNode("keeper-0/0"), c.peers.BuildPublication(t, roundID-60, protocoltest.Outcome{})
+	only := c.findNode("keeper-0/0")
+	published := c.peers.BuildPublication(t, roundID-60, protocoltest.Outcome{})
 	assert.RequireNoError(t, only.Merge(&protocol.Evidence{Round: published.Round.ID, Result: published.Encoded}))
 	for _, n := range c.nodes {
 		n.cannotDial = true

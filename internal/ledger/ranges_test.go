@@ -238,7 +238,8 @@ func TestDenialAwaitsAPollThatFollowsTheRequest(t *testing.T) {
 	// The round ends after the creation of the state directories, so that its period is complete.
 	c.runFor(time.Minute)
 	published := c.peers.BuildPublication(t, roundID, protocoltest.Outcome{})
-	id, result := published.Round.ID, published.Result
+	id := published.Round.ID
+	result := published.Result
 	certificate := &protocol.Evidence{Round: id, Descriptor: &result.Descriptor, Proposal: result.Proposal, Votes: result.Votes}
 	assert.RequireNoError(t, c.nodes[0].Merge(certificate))
 	c.runFor(2 * time.Second)

@@ -100,7 +100,9 @@ func TestReasonOmitsFailuresFromBeforeAPause(t *testing.T) {
 	failed.isDown, hung.hasHung = true, true
 	c.runFor(2 * time.Second)
 
-	c.now, failed.isDown, hung.hasHung = round.Times.GetExpiryTime().Add(-time.Second), false, false
+	c.now = round.Times.GetExpiryTime().Add(-time.Second)
+	failed.isDown = false
+	hung.hasHung = false
 	for _, n := range c.nodes {
 		n.runtime.SetTime(c.now)
 	}

@@ -40,14 +40,16 @@ type hedgedCall struct {
 // choosePeer returns the best node of a collector that is not in targets, or nil. Nodes of this collector start at
 // different slots, which spreads their requests. A node that fails its polls is only ever a first choice.
 func (l *Ledger) choosePeer(key identity.PublicKey, targets []*peer) (best *peer) {
-	nodes, uptime := l.peersByCollector[key], l.env.GetUptime()
+	nodes := l.peersByCollector[key]
+	uptime := l.env.GetUptime()
 	const failingRank = 4
 	bestRank := 2 * failingRank
 	if len(targets) > 0 {
 		bestRank = failingRank
 	}
 	for offset := range nodes {
-		p, rank := nodes[(l.env.NodeIndex+offset)%len(nodes)], 0
+		p := nodes[(l.env.NodeIndex+offset)%len(nodes)]
+		rank := 0
 		if p.sync.LastError != nil {
 			rank += failingRank
 		}
@@ -58,7 +60,8 @@ func (l *Ledger) choosePeer(key identity.PublicKey, targets []*peer) (best *peer
 			rank++
 		}
 		if rank < bestRank && !slices.Contains(targets, p) {
-			best, bestRank = p, rank
+			best = p
+			bestRank = rank
 		}
 	}
 	return best
@@ -162,7 +165,8 @@ func (l *Ledger) recordAnswer(call *hedgedCall, p *peer, err error) (isOutcome b
 		for _, other := range call.targets[:max(slices.Index(call.targets, p), 0)] {
 			other.avoidedUntil = l.env.GetUptime() + l.computeTiming().SyncTimeout
 		}
-		call.isDone, p.avoidedUntil = true, 0
+		call.isDone = true
+		p.avoidedUntil = 0
 		return true, nil
 	}
 	call.errs = append(call.errs, err)
@@ -191,7 +195,8 @@ func (c *hedgedCall) selectError() error {
 // answered. It may once per node: that node may be slow rather than dead, and every retry would then discard its
 // answer too. Later calls wait for it until one of its polls fails, or would have timed out.
 func (l *Ledger) mayEndWithRefusal(call *hedgedCall) bool {
-	uptime, timing := l.env.GetUptime(), l.computeTiming()
+	uptime := l.env.GetUptime()
+	timing := l.computeTiming()
 	isAwaited := func(p *peer) bool { return uptime < p.awaitedUntil && p.sync.LastError == nil }
 	if !slices.ContainsFunc(call.errs, isRefusal) || uptime-call.startedAt < timing.SyncTimeout && slices.ContainsFunc(call.running, isAwaited) {
 		return false

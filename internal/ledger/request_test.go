@@ -14,9 +14,12 @@ import (
 
 // requestFromKeeper sends a request from node 0 of the tally to keeper-0, and returns its error and duration.
 func (c *cluster) requestFromKeeper() (duration time.Duration, err error) {
-	start, doneCount := c.now, 0
+	start := c.now
+	doneCount := 0
 	ledger.Request(c.nodes[0].Ledger, c.peers.Generations[0].Keepers[0].PublicKey, &protocol.TimeRequest{}, time.Minute, func(_ *protocol.TimeResponse, callErr error) {
-		doneCount, duration, err = doneCount+1, c.now.Sub(start), callErr
+		doneCount = doneCount + 1
+		duration = c.now.Sub(start)
+		err = callErr
 	})
 	c.runFor(2 * time.Second)
 	if doneCount != 1 {

@@ -81,7 +81,8 @@ func (l *Ledger) storeResult(encoded *encodedResult, evidence *protocol.Evidence
 		if !entry.Inventory.HasResult() {
 			entry.setPendingSets(nil)
 			entry.record = record{Times: round.Times, Summary: codec.HashBytes(encoded.summary), Receipts: entry.Receipts}
-			entry.Round, entry.Roster = nil, nil
+			entry.Round = nil
+			entry.Roster = nil
 			if index := entry.Network.FindKeeper(l.key); index >= 0 {
 				entry.Receipts[index] = entry.SignReceipt(l.env.Key, entry.Summary)
 			}

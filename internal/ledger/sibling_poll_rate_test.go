@@ -13,7 +13,8 @@ func TestRequestsOfManyFormerRunsCauseOnePoll(t *testing.T) {
 	const runCount = 20
 	c := newCluster(t, 3)
 	c.runFor(time.Second)
-	resumed, pollCount := c.findNode("tally/0"), 0
+	resumed := c.findNode("tally/0")
+	pollCount := 0
 	for index := range uint64(runCount) {
 		resumed.VerifySibling(protocol.NodeRun{Slot: 1, ID: index + 1}, func(*protocol.Refusal) {})
 	}

@@ -22,7 +22,9 @@ import (
 func (c *cluster) appendSuccessor(change func(*network.Generation)) *network.Generation {
 	previous := c.peers.Generations[0]
 	successor := *previous
-	successor.Start, successor.Previous, successor.Keepers = c.now.Add(time.Minute).Unix(), previous.ComputeDigest(), slices.Clone(previous.Keepers)
+	successor.Start = c.now.Add(time.Minute).Unix()
+	successor.Previous = previous.ComputeDigest()
+	successor.Keepers = slices.Clone(previous.Keepers)
 	change(&successor)
 	c.peers.Generations = network.Generations{previous, &successor}
 	for _, collector := range previous.ListCollectors() {
@@ -44,7 +46,8 @@ func TestSuccessorsAddressAppliesFromItsStart(t *testing.T) {
 }
 
 func TestIncomingCollectorIsUnreachableOnlyOnceARoundNeedsIt(t *testing.T) {
-	c, key := newCluster(t, 1), protocoltest.NewKey("incoming")
+	c := newCluster(t, 1)
+	key := protocoltest.NewKey("incoming")
 	c.appendSuccessor(func(g *network.Generation) {
 		g.Keepers = append(g.Keepers, network.Collector{Name: "incoming", Address: "incoming/0", PublicKey: key.Public()})
 		g.Start = c.now.Add(3 * time.Minute).Unix()
@@ -85,7 +88,8 @@ func TestEveryCollectorNamesOneThatLacksTheSuccessor(t *testing.T) {
 }
 
 func TestEveryCollectorNamesAnIncomingOneThatLacksTheRosterInUse(t *testing.T) {
-	c, key := newCluster(t, 1), protocoltest.NewKey("incoming")
+	c := newCluster(t, 1)
+	key := protocoltest.NewKey("incoming")
 	incoming := network.Collector{Name: "incoming", Address: "incoming/0", PublicKey: key.Public()}
 	c.peers.Keys[key.Public()] = key
 	c.appendSuccessor(func(g *network.Generation) { g.Keepers = append(g.Keepers, incoming) })
@@ -133,7 +137,8 @@ func TestAddressesInAnEditedSuccessorApplyWithoutARound(t *testing.T) {
 	edited := *c.appendSuccessor(c.endorseSuccessor)
 	edited.Keepers = slices.Clone(edited.Keepers)
 	addKeeperAddresses(&edited)
-	settings, keeper := c.peers.BuildSettings(), edited.Keepers[1]
+	settings := c.peers.BuildSettings()
+	keeper := edited.Keepers[1]
 	settings.Generations = network.Generations{settings.Generations[0], &edited}
 	c.startNode(keeper, 0, settings, nodetest.NewStore())
 	c.reportApprovals()
@@ -158,7 +163,8 @@ func TestUnendorsedAddressesAreNotSignedWhileACollectorLacksTheSuccessor(t *test
 }
 
 func TestIncomingKeepersAddressesApplyOnlyWithTheSuccessor(t *testing.T) {
-	c, key := newCluster(t, 1), protocoltest.NewKey("incoming")
+	c := newCluster(t, 1)
+	key := protocoltest.NewKey("incoming")
 	incoming := network.Collector{Name: "incoming", Address: "incoming/0", OtherAddresses: []string{"incoming/1", "incoming/2"}, PublicKey: key.Public()}
 	c.peers.Keys[key.Public()] = key
 	previous := c.peers.BuildSettings()
@@ -195,7 +201,8 @@ func TestWithdrawalDropsTheListedAddressesOfAnIncomingCollector(t *testing.T) {
 // checkAddressesAfterWithdrawal withdraws a started successor, and returns an error for each node that keeps its addresses.
 // lackingCollectors never install the successor.
 func (c *cluster) checkAddressesAfterWithdrawal(change func(*network.Generation), lackingCollectors ...network.Collector) (violation error) {
-	previous, keeper := c.peers.BuildSettings(), c.peers.Generations[0].Keepers[1]
+	previous := c.peers.BuildSettings()
+	keeper := c.peers.Generations[0].Keepers[1]
 	c.appendSuccessor(change)
 	for _, collector := range lackingCollectors {
 		c.startNode(collector, 0, previous, nodetest.NewStore())

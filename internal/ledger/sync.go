@@ -69,7 +69,8 @@ func (l *Ledger) requestInventories(p *peer, timing Timing) {
 		request.Membership = &protocol.CollectorMembership{Collector: l.key, Membership: membership}
 	}
 	if p.PublicKey == l.key {
-		request.Sibling, request.HasChange = new(l.GetRun()), p.lacksAnnouncement
+		request.Sibling = new(l.GetRun())
+		request.HasChange = p.lacksAnnouncement
 		request.EscrowKeys = p.Keeper.EscrowKeys.ComputeDigest()
 	}
 	knownEscrowKeys := p.Keeper.EscrowKeys
@@ -183,7 +184,8 @@ func (l *Ledger) recordInventories(p *peer, response *protocol.SyncResponse, was
 	slices.Sort(p.pending)
 	p.pending = slices.Compact(p.pending)
 	if !p.isSynced {
-		p.isSynced, p.backlog = true, slices.Clone(p.pending)
+		p.isSynced = true
+		p.backlog = slices.Clone(p.pending)
 	}
 	for _, id := range p.pending {
 		if !wasReachable {

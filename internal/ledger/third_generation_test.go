@@ -13,7 +13,9 @@ func TestFurtherSuccessorDoesNotEndTheWaitForEarlierRounds(t *testing.T) {
 	c.startGenerationWithoutPredecessors()
 	second := c.peers.Generations.GetLatest()
 	third := *second
-	third.Start, third.Previous, third.Keepers = c.now.Add(time.Minute).Unix(), second.ComputeDigest(), second.Keepers[:2]
+	third.Start = c.now.Add(time.Minute).Unix()
+	third.Previous = second.ComputeDigest()
+	third.Keepers = second.Keepers[:2]
 	c.peers.Generations = append(c.peers.Generations, &third)
 	for _, collector := range second.ListCollectors() {
 		c.startNode(collector, 0, c.peers.BuildSettings(), c.findNode(collector.Address).store)

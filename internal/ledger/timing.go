@@ -29,7 +29,8 @@ func (l *Ledger) GetTiming() Timing {
 // GetPollSchedule returns a schedule without commitments. The interval is half a grace period, or 1 s, which
 // leaves a relay that the tally has forgotten the other half to report again.
 func (l *Ledger) GetPollSchedule() node.PollSchedule {
-	timing, now := l.GetTiming(), l.env.Now()
+	timing := l.GetTiming()
+	now := l.env.Now()
 	schedule := node.PollSchedule{Interval: timing.SyncTimeout, LastPollWindow: timing.SyncInterval}
 	keepEarliest := func(wait *time.Duration, instant time.Time) {
 		if instant.After(now) && (*wait == 0 || instant.Sub(now) < *wait) {

@@ -28,9 +28,12 @@ func TestLastPollPrecedesStartOfRoundWithoutDescriptor(t *testing.T) {
 
 func TestOpenRoundKeepsItsTimingAfterASlowerScheduleIsDescribed(t *testing.T) {
 	peers := nodetest.NewPeers(t)
-	settings, shortRound, slower := peers.BuildSettings(), peers.BuildRound(t, roundID), *peers.Measurement
+	settings := peers.BuildSettings()
+	shortRound := peers.BuildRound(t, roundID)
+	slower := *peers.Measurement
 	slower.Schedule.ReportGrace = time.Minute
-	peers.Measurement, settings.Measurements = &slower, append(settings.Measurements, node.ApproveMeasurement(&slower))
+	peers.Measurement = &slower
+	settings.Measurements = append(settings.Measurements, node.ApproveMeasurement(&slower))
 	env, _ := nodetest.NewEnvironment(peers.GetTallyKey(), nodetest.NewStore(), settings, roundID.Time())
 	l := ledger.Open(env)
 	assert.RequireNoError(t, l.Merge(&protocol.Evidence{Round: roundID, Descriptor: &shortRound.Signed}))

@@ -41,7 +41,8 @@ func (f *Follower) openNewFiles() error {
 	var listing map[string]uint64
 	// A listing can miss a file that is being renamed, so the last one must equal its predecessor, and find nothing new.
 	for isStable := false; !isStable; {
-		previousCount, previousListing := len(f.files), listing
+		previousCount := len(f.files)
+		previousListing := listing
 		listing = f.openRotatedFiles(directory, name, knownCount)
 		opened, err := f.openFile(f.path)
 		log = cmp.Or(opened, log)

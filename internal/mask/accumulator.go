@@ -106,7 +106,10 @@ func (a *Accumulator) takePartialSum(shape vector.Shape) *partialSum {
 // selectScope discards the state of any other scope, which belongs to a superseded revision of the descriptor.
 func (a *Accumulator) selectScope(scope Scope) {
 	if !a.scope.Equal(scope) || a.entries == nil {
-		a.scope, a.entries, a.total, a.selection = scope, map[codec.Digest]*accumulatorEntry{}, vector.New(scope.Shape), nil
+		a.scope = scope
+		a.entries = map[codec.Digest]*accumulatorEntry{}
+		a.total = vector.New(scope.Shape)
+		a.selection = nil
 		a.audit = nil
 	}
 }
@@ -123,7 +126,8 @@ func (a *Accumulator) addRange(scope Scope, parts []Part, tags []Tag) {
 	defer func() { <-a.rangeSlots }()
 	partial := a.takePartialSum(scope.Shape)
 	defer a.partialSums.Put(partial)
-	audit, padKey := a.getProjection(scope), a.DeriveAuditPadKey()
+	audit := a.getProjection(scope)
+	padKey := a.DeriveAuditPadKey()
 	added := make([]accumulatorEntry, 0, len(parts))
 	for index := range parts {
 		if entry, found := a.findEntry(scope, parts[index].Enrollment); found {
@@ -201,7 +205,8 @@ func (a *Accumulator) commitEntries(scope Scope, added []accumulatorEntry, parti
 		if a.entries[entry.enrollment] != nil {
 			repeated = append(repeated, &added[index])
 		} else {
-			a.entries[entry.enrollment], a.selection = &added[index], nil
+			a.entries[entry.enrollment] = &added[index]
+			a.selection = nil
 		}
 	}
 	partial.applyTo(a.total.Add)

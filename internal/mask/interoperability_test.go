@@ -12,7 +12,8 @@ import (
 // Stored round keys and other implementations depend on a layer having the bytes of the standard.
 func TestLayersMatchTheStandardLibrary(t *testing.T) {
 	for keyIndex := range 50 {
-		secret, context := [32]byte{byte(keyIndex)}, Context{Preceding: [32]byte{1, byte(keyIndex)}}
+		secret := [32]byte{byte(keyIndex)}
+		context := Context{Preceding: [32]byte{1, byte(keyIndex)}}
 		info := context.encodeInfo(keyIndex)
 		key, err := NewRoundKey(secret)
 		assert.RequireNoError(t, err)

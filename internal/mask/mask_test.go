@@ -92,10 +92,13 @@ func TestCreateLayerClearsOutputOnError(t *testing.T) {
 func TestAccumulatorSumsExactlyTheSet(t *testing.T) {
 	// Both the parts and the excluded seeds are numerous enough to be split between goroutines.
 	const partCount = 40
-	key, scope := newRoundKey(t, 1), mask.Scope{Shape: shape}
-	parts, masks := make([]mask.Part, partCount), make([]vector.Vector, partCount)
+	key := newRoundKey(t, 1)
+	scope := mask.Scope{Shape: shape}
+	parts := make([]mask.Part, partCount)
+	masks := make([]vector.Vector, partCount)
 	for index := range parts {
-		parts[index].Enrollment, masks[index] = codec.Digest{byte(index)}, vector.New(shape)
+		parts[index].Enrollment = codec.Digest{byte(index)}
+		masks[index] = vector.New(shape)
 		for layerIndex := range 1 + index%2 {
 			context := mask.Context{Roles: selectRoles(index / 2), Preceding: codec.Digest{byte(layerIndex)}}
 			layer := vector.New(measurement.SelectSegments(shape, context.Roles))
@@ -125,7 +128,8 @@ func TestAccumulatorSumsExactlyTheSet(t *testing.T) {
 			accumulator.PrepareSum(scope, []codec.Digest{{1}, {7}})
 			accumulator.PrepareSum(scope, []codec.Digest{{2}, {100}})
 		}
-		expected, enrollments := vector.New(shape), []codec.Digest{}
+		expected := vector.New(shape)
+		enrollments := []codec.Digest{}
 		for index := range includedCount {
 			expected.Add(masks[index])
 			enrollments = append(enrollments, parts[index].Enrollment, parts[index].Enrollment)

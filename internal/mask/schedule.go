@@ -32,7 +32,8 @@ func runKeySchedule(sharedSecret [keySize]byte, info []byte) (confirmation []byt
 	infoHash := extractLabeled([keySize]byte{}, "info_hash", info)
 	context := append(append(append(make([]byte, 0, inputCapacity), baseMode), emptyPSKIDHash[:]...), infoHash[:]...)
 	secret := extractLabeled(sharedSecret, "secret", nil)
-	key, nonce := expandLabeled(secret, "key", context, keySize), expandLabeled(secret, "base_nonce", context, nonceSize)
+	key := expandLabeled(secret, "key", context, keySize)
+	nonce := expandLabeled(secret, "base_nonce", context, nonceSize)
 	confirmation = requireValue(cipher.NewGCM(requireValue(aes.NewCipher(key[:])))).Seal(nil, nonce[:nonceSize], nil, nil)
 	return confirmation, expandLabeled(expandLabeled(secret, "exp", context, keySize), "sec", []byte(exporterContext), byte(len(Seed{})))
 }

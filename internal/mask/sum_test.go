@@ -17,7 +17,8 @@ import (
 func TestSumCoversItsSetUnderConcurrentCalls(t *testing.T) {
 	const partCount, callerCount, callCount = 8, 4, 300
 	key := newRoundKey(t, 1)
-	parts, masks := make([]mask.Part, partCount), make([]vector.Vector, partCount)
+	parts := make([]mask.Part, partCount)
+	masks := make([]vector.Vector, partCount)
 	for index := range parts {
 		masks[index] = vector.New(measurement.SelectSegments(shape, ""))
 		encapsulation, err := mask.CreateLayer(&mask.LayerRequest{RoundKeys: [][]byte{key.Public()}, Shape: masks[index].GetShape()}, [32]byte{}, masks[index])
@@ -26,14 +27,16 @@ func TestSumCoversItsSetUnderConcurrentCalls(t *testing.T) {
 	}
 	accumulator := mask.NewAccumulator(key)
 	callAccumulator := func(random *rand.Rand) {
-		scope, expected := mask.Scope{Shape: shape}, vector.New(shape)
+		scope := mask.Scope{Shape: shape}
+		expected := vector.New(shape)
 		if random.IntN(50) == 0 {
 			scope.Descriptor[0]++
 		}
 		var batch []mask.Part
 		var enrollments []codec.Digest
 		for _, index := range random.Perm(partCount)[:random.IntN(4)] {
-			batch, enrollments = append(batch, parts[index]), append(enrollments, parts[index].Enrollment)
+			batch = append(batch, parts[index])
+			enrollments = append(enrollments, parts[index].Enrollment)
 			expected.Add(masks[index])
 		}
 		switch random.IntN(3) {

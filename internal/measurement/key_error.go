@@ -51,7 +51,9 @@ func failKey(key, format string, arguments ...any) *keyError {
 }
 
 func (e *keyError) setTable(table string, index int, name string) error {
-	e.table, e.index, e.name = table, index, name
+	e.table = table
+	e.index = index
+	e.name = name
 	return e
 }
 

@@ -194,7 +194,8 @@ func TestNonPositiveParametersAreRefusedByName(t *testing.T) {
 	if err := mustParseSample(t).WriteTOML(&text); err != nil {
 		t.Fatal(err)
 	}
-	lines, parameterCount := strings.Split(text.String(), "\n"), 0
+	lines := strings.Split(text.String(), "\n")
+	parameterCount := 0
 	for index, line := range lines {
 		key, value, _ := strings.Cut(line, " = ")
 		if value == "" || value[0] < '0' || value[0] > '9' {

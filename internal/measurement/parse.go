@@ -103,7 +103,8 @@ func Parse(name string, data []byte, edits ...func(*Measurement)) (*Measurement,
 }
 
 func (f *measurementFile) buildMeasurement() (*Measurement, error) {
-	schedule, privacy := f.Schedule, f.Privacy
+	schedule := f.Schedule
+	privacy := f.Privacy
 	measurement := &Measurement{
 		Schedule: NewSchedule(schedule.RoundDuration.Duration, schedule.ReportGrace.Duration, schedule.PublishTimeout.Duration),
 		Privacy: Privacy{

@@ -10,7 +10,8 @@ func (d *Distinct) GetSketchShape() sketch.Shape {
 // ListExpectedCounts returns the number of identifiers that d expects in each bin. The bins that ExpectedTotals lacks share
 // the rest of ExpectedTotal equally.
 func (d *Distinct) ListExpectedCounts() (counts []float64) {
-	bins, remainder := d.ListBinNames(), d.ExpectedTotal.ToFloat()
+	bins := d.ListBinNames()
+	remainder := d.ExpectedTotal.ToFloat()
 	for _, bin := range bins {
 		remainder -= d.ExpectedTotals[bin].ToFloat()
 	}

@@ -41,7 +41,8 @@ func (r Range) String() string {
 func ParseInteger[Text string | []byte](text Text) (value int64, ok bool) {
 	sign := int64(1)
 	if len(text) > 1 && text[0] == '-' && text[1] != '0' {
-		sign, text = -1, text[1:]
+		sign = -1
+		text = text[1:]
 	}
 	hasLeadingZero := len(text) > 1 && text[0] == '0'
 	if len(text) == 0 || len(text) > 18 || hasLeadingZero {

@@ -39,7 +39,8 @@ func (m *Measurement) WriteTOML(output io.Writer) error {
 	if m.Privacy.IsNoiseAdaptive() {
 		file.Privacy.NoiseFraction = string(AutoNoiseFraction)
 	}
-	statistics, rejected := m.Statistics[:len(m.Statistics)-1], m.Statistics[len(m.Statistics)-1]
+	statistics := m.Statistics[:len(m.Statistics)-1]
+	rejected := m.Statistics[len(m.Statistics)-1]
 	for index := range statistics {
 		file.Statistics = append(file.Statistics, statistics[index].buildTable(tables))
 	}

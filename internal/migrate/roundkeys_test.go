@@ -33,12 +33,14 @@ func TestReleasedPartLogShowsAKeyOnlyAtItsHolder(t *testing.T) {
 		"node 0 has never run":               {nodeIndex: 1, hasThreeAddresses: true, lastMarked: second, expected: second},
 	} {
 		t.Run(name, func(t *testing.T) {
-			peers, store := nodetest.NewPeersWithKeepers(t, keeperCount), nodetest.NewStore()
+			peers := nodetest.NewPeersWithKeepers(t, keeperCount)
+			store := nodetest.NewStore()
 			if test.hasThreeAddresses {
 				peers.Generations[0].Keepers[0].OtherAddresses = []string{"node-1.invalid:7000", "node-2.invalid:7000"}
 			}
 			env, _ := nodetest.NewEnvironment(peers.GetKeeperKey(0), store, peers.BuildSettings(), first.Time())
-			if env.NodeIndex = test.nodeIndex; test.firstSplitRound != 0 {
+			env.NodeIndex = test.nodeIndex
+			if test.firstSplitRound != 0 {
 				env.SaveOrExit("first-split-round", test.firstSplitRound)
 			}
 			if test.hasBallot {
@@ -70,7 +72,8 @@ func TestReleasedPartLogShowsAKeyOnlyAtItsHolder(t *testing.T) {
 func TestOnlyTheMarkerOfAnInterruptedJoinMakesANodeAwaitItsShare(t *testing.T) {
 	for name, hasShare := range map[string]bool{"only the marker": false, "only the share": true} {
 		t.Run(name, func(t *testing.T) {
-			peers, store := nodetest.NewPeersWithKeepers(t, keeperCount), nodetest.NewStore()
+			peers := nodetest.NewPeersWithKeepers(t, keeperCount)
+			store := nodetest.NewStore()
 			env, _ := nodetest.NewEnvironment(peers.GetKeeperKey(0), store, peers.BuildSettings(), roundID.Time())
 			env.NodeIndex = 1
 			env.SaveOrExit("first-split-round", roundID)

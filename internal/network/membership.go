@@ -99,7 +99,8 @@ func ValidateAddresses(addresses []string) error {
 // only completes a shorter list, so that an operator can still edit the addresses in the network file.
 func (c Collector) WithMembership(m *Membership) Collector {
 	if m != nil && (m.Version > 0 || len(m.Addresses) > 1+len(c.OtherAddresses)) {
-		c.Address, c.OtherAddresses = m.Addresses[0], m.Addresses[1:]
+		c.Address = m.Addresses[0]
+		c.OtherAddresses = m.Addresses[1:]
 	}
 	return c
 }

@@ -34,7 +34,8 @@ func (c Collector) ListAddresses() []string { return append([]string{c.Address},
 
 // WithAddress returns the collector with address as its only one, which names one node in a call.
 func (c Collector) WithAddress(address string) Collector {
-	c.Address, c.OtherAddresses = address, nil
+	c.Address = address
+	c.OtherAddresses = nil
 	return c
 }
 

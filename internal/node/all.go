@@ -23,11 +23,13 @@ func RequestFromAll[Response any](runtime Runtime, peers []network.Collector, re
 // CollectOutcomes returns a function that gives the callback for each of count requests. The last of those calls done.
 func CollectOutcomes[Response any](count int, done func([]*Response, []error)) func(index int) func(*Response, error) {
 	var mutex sync.Mutex
-	responses, errs := make([]*Response, count), make([]error, count)
+	responses := make([]*Response, count)
+	errs := make([]error, count)
 	return func(index int) func(*Response, error) {
 		return func(response *Response, err error) {
 			mutex.Lock()
-			responses[index], errs[index] = response, err
+			responses[index] = response
+			errs[index] = err
 			count--
 			isLast := count == 0
 			mutex.Unlock()

@@ -47,7 +47,8 @@ func (s *MonitoredStore) BeginWrite() (endWrite func()) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	start := s.runtime.GetUptime()
-	s.writeStarts, s.lastWriteStart = append(s.writeStarts, start), start
+	s.writeStarts = append(s.writeStarts, start)
+	s.lastWriteStart = start
 	return func() {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()

@@ -11,7 +11,8 @@ import (
 func TestRetrySpacesAttempts(t *testing.T) {
 	const maxDelay = time.Minute
 	var retry node.Retry
-	runtime, start := new(nodetest.Runtime), nodetest.RoundID.Time()
+	runtime := new(nodetest.Runtime)
+	start := nodetest.RoundID.Time()
 	var delay time.Duration
 	for now := start; now.Sub(start) < time.Hour; now = now.Add(delay) {
 		runtime.SetTime(now)

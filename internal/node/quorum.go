@@ -22,7 +22,8 @@ func RequestQuorum[Response any](runtime Runtime, peers []network.Collector, req
 ) {
 	var mutex sync.Mutex
 	var errs []error
-	responses, acceptedCount := make([]*Response, len(peers)), 0
+	responses := make([]*Response, len(peers))
+	acceptedCount := 0
 	isDone := neededCount <= 0 || neededCount > len(peers)
 	if isDone {
 		var err error

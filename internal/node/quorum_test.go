@@ -34,7 +34,8 @@ func TestRequestQuorumCallsBackOnce(t *testing.T) {
 			}
 			return nil
 		}
-		runtime, outcomes := new(nodetest.Runtime), []bool{}
+		runtime := new(nodetest.Runtime)
+		outcomes := []bool{}
 		node.RequestQuorum(runtime, peers, &protocol.TimeRequest{}, time.Second, test.neededCount, check, func(_ []*protocol.TimeResponse, err error) {
 			outcomes = append(outcomes, err == nil)
 		})

@@ -45,7 +45,9 @@ func (r *Retry) End(runtime Runtime, err error, maxDelay time.Duration) {
 	if r.LastError == nil {
 		r.firstFailed = runtime.GetUptime()
 	}
-	r.isRunning, r.LastError, r.lastFailed = false, err, now
+	r.isRunning = false
+	r.LastError = err
+	r.lastFailed = now
 	if err != nil {
 		outage := runtime.GetUptime() - r.firstFailed
 		limit := max(min(max(min(firstRetryDelay+outage, promptRetryDelay), outage/outageDivisor), maxDelay), 2)

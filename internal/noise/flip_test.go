@@ -46,12 +46,14 @@ func TestGapsBetweenFlipsAreGeometric(t *testing.T) {
 			NewGenerator([32]byte{3}).FlipBits(words, convertToThreshold(probability))
 			cellWidth := math.Ceil(0.125 / probability)
 			var counts [25]float64
-			previousIndex, flipCount := -1, 0.0
+			previousIndex := -1
+			flipCount := 0.0
 			for wordIndex, word := range words {
 				for ; word != 0; word &= word - 1 {
 					bitIndex := 64*wordIndex + bits.TrailingZeros64(word)
 					counts[min((bitIndex-previousIndex-1)/int(cellWidth), len(counts)-1)]++
-					previousIndex, flipCount = bitIndex, flipCount+1
+					previousIndex = bitIndex
+					flipCount = flipCount + 1
 				}
 			}
 			var fit chiSquare
@@ -88,7 +90,8 @@ func (g *Generator) flipEachBit(words []uint64, threshold uint64) {
 }
 
 func BenchmarkFlipSketch(b *testing.B) {
-	generator, words := NewGenerator([32]byte{}), make([]uint64, 1<<19/64)
+	generator := NewGenerator([32]byte{})
+	words := make([]uint64, 1<<19/64)
 	methods := []struct {
 		name     string
 		flipBits func([]uint64, uint64)

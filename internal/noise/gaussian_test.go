@@ -108,7 +108,8 @@ func TestGaussianFitsMassFunction(t *testing.T) {
 func TestGaussianMatchesReference(t *testing.T) {
 	for index, variance := range testVariances {
 		t.Run(fmt.Sprint(variance.ToFloat()), func(t *testing.T) {
-			reference, referenceSamples := newReferenceSampler(int64(index)), make([]uint64, 20_000)
+			reference := newReferenceSampler(int64(index))
+			referenceSamples := make([]uint64, 20_000)
 			for sampleIndex := range referenceSamples {
 				referenceSamples[sampleIndex] = uint64(reference.drawGaussian(variance))
 			}
@@ -138,7 +139,8 @@ func TestGaussianLowBitsAreUniformAtMaxVariance(t *testing.T) {
 }
 
 func TestSeedDeterminesNoiseOnEveryArchitecture(t *testing.T) {
-	generator, words := NewGenerator([32]byte{1}), []uint64{10, 10, 10, 0, 0, 0, 0, 0, 0}
+	generator := NewGenerator([32]byte{1})
+	words := []uint64{10, 10, 10, 0, 0, 0, 0, 0, 0}
 	generator.AddGaussian(words[:3], Variance{Low: 437})
 	generator.AddGaussian(words[3:4], Variance{High: 1 << 20, Low: 1})
 	generator.FlipBits(words[4:5], 1<<60)
@@ -172,7 +174,8 @@ func TestZeroAndOversizedNoisePanics(t *testing.T) {
 
 // Statistical tests cannot reach a comparison that one digit leaves undecided.
 func TestCompareDigitMatchesBigArithmetic(t *testing.T) {
-	source, undecidedCount := rand.New(rand.NewPCG(1, 2)), 0
+	source := rand.New(rand.NewPCG(1, 2))
+	undecidedCount := 0
 	for range 20_000 {
 		denominator := uint128{source.Uint64() >> source.IntN(80), source.Uint64()>>source.IntN(64) | 1}
 		numerator := uint128{source.Uint64N(denominator.high/2 + 1), source.Uint64N(denominator.low)}
@@ -230,7 +233,8 @@ func TestCeilVariance(t *testing.T) {
 func BenchmarkGaussian2000(b *testing.B) {
 	for _, variance := range []Variance{{Low: 4}, {Low: 5}, {Low: 1e6}, {High: 1 << 10}} {
 		b.Run(fmt.Sprint(variance.ToFloat()), func(b *testing.B) {
-			generator, counters := NewGenerator([32]byte{}), make([]uint64, 2000)
+			generator := NewGenerator([32]byte{})
+			counters := make([]uint64, 2000)
 			for b.Loop() {
 				generator.AddGaussian(counters, variance)
 			}

@@ -32,9 +32,11 @@ type NetworkError struct {
 
 func (p *Plan) addNetworkErrors(m *measurement.Measurement, r *roster.Roster) {
 	p.IsNetworkKnown = r.UnlistedWeights != nil
-	operatorIndexes, errorsByRole := r.IndexOperators(), map[roster.Role]NetworkError{}
+	operatorIndexes := r.IndexOperators()
+	errorsByRole := map[roster.Role]NetworkError{}
 	for index := range p.Statistics {
-		role, statistic := m.Statistics[index].Role, &p.Statistics[index]
+		role := m.Statistics[index].Role
+		statistic := &p.Statistics[index]
 		if _, isKnown := errorsByRole[role]; !isKnown {
 			errorsByRole[role] = predictDropouts(r, operatorIndexes, role)
 		}
@@ -64,7 +66,8 @@ func predictDropouts(r *roster.Roster, operatorIndexes []int, role roster.Role) 
 }
 
 func (e *NetworkError) addNoise(margin float64, binTotal float64) {
-	e.Noise, e.Dominant = computeRelativeError(margin, binTotal), "unknown"
+	e.Noise = computeRelativeError(margin, binTotal)
+	e.Dominant = "unknown"
 	if e.DropoutBelow == nil {
 		return
 	}
@@ -81,7 +84,8 @@ func (p *Plan) writeNetworkErrors(table io.Writer) {
 	fmt.Fprintln(table, "STATISTIC\tFROM DROPOUTS\tFROM NOISE\tDOMINANT ERROR\tBREAK-EVEN TOTAL\tLARGEST OPERATOR")
 	lacksWeights := false
 	for _, s := range p.Statistics {
-		e, dropouts := s.NetworkError, "no weights"
+		e := s.NetworkError
+		dropouts := "no weights"
 		if e.DropoutBelow != nil {
 			dropouts = "-" + formatPercent(e.DropoutBelow) + " +" + formatPercent(e.DropoutAbove)
 		}

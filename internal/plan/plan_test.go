@@ -46,7 +46,8 @@ func renderTable(t *testing.T, p *Plan) string {
 
 func TestTwentyUnitStatisticsNeedSigma94(t *testing.T) {
 	m := measurement.NewDefault()
-	m.Statistics, m.Distincts = nil, nil
+	m.Statistics = nil
+	m.Distincts = nil
 	for index := range 20 {
 		m.Statistics = append(m.Statistics, measurement.Statistic{Name: "s" + strconv.Itoa(index), UserBound: 1, BudgetWeight: "1"})
 	}
@@ -90,7 +91,8 @@ func TestSuggestedWeightsEqualizeErrorsWhenAdopted(t *testing.T) {
 			}
 			continue
 		}
-		promised, common := *p.Statistics[index].SuggestedRelativeError, adopted.Statistics[3].SigmaExpected/1e9
+		promised := *p.Statistics[index].SuggestedRelativeError
+		common := adopted.Statistics[3].SigmaExpected / 1e9
 		if *s.BinRelativeError != promised || math.Abs(promised/common-1) > 0.01 {
 			t.Errorf("%s: relative error is %g, expected %g and about %g", s.Name, *s.BinRelativeError, promised, common)
 		}
@@ -190,7 +192,8 @@ func TestNetworkErrorFollowsTheWeights(t *testing.T) {
 }
 
 func BenchmarkCompute100000Relays(b *testing.B) {
-	m, r := measurement.NewDefault(), newRoster(100_000)
+	m := measurement.NewDefault()
+	r := newRoster(100_000)
 	for b.Loop() {
 		if _, err := Compute(m, r, 6); err != nil {
 			b.Fatal(err)

@@ -22,7 +22,8 @@ func buildHistory(percentages ...int) (history []Attendance) {
 }
 
 func TestAdaptiveTargetFollowsTheMedian(t *testing.T) {
-	m, r := measurement.NewDefault(), newRoster(1000, 100)
+	m := measurement.NewDefault()
+	r := newRoster(1000, 100)
 	thresholds, err := ComputeThresholds(m, r)
 	assert.RequireNoError(t, err)
 	for name, test := range map[string]struct {
@@ -62,8 +63,10 @@ func TestNumericNoiseFractionIgnoresHistory(t *testing.T) {
 // A collector without the named results accepts any target that passes Check.
 func TestEveryAcceptedTargetMeetsTheBudget(t *testing.T) {
 	const listedCount, colludingCount, minIncludedCount = 40, 10, 24
-	m, r := measurement.NewDefault(), newRoster(listedCount, listedCount)
-	segments, acceptedCount := mustCalibrate(t, m, r).Segments, 0
+	m := measurement.NewDefault()
+	r := newRoster(listedCount, listedCount)
+	segments := mustCalibrate(t, m, r).Segments
+	acceptedCount := 0
 	for targetCount := 1; targetCount <= listedCount+2; targetCount++ {
 		for honestCount := 1; honestCount <= targetCount; honestCount++ {
 			segments.Guard = Segment{honestCount, targetCount}

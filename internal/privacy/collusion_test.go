@@ -45,9 +45,13 @@ func findSegment(r *roster.Roster, role roster.Role, colludingPercent int) (memb
 
 // The adversary chooses the included set, has all of its relays in it, and knows every top-up but one.
 func TestEveryAcceptedSetOfASmallRosterMeetsTheBudget(t *testing.T) {
-	random, setCount, topUpSetCount := rand.New(rand.NewPCG(1, 2)), 0, 0
+	random := rand.New(rand.NewPCG(1, 2))
+	setCount := 0
+	topUpSetCount := 0
 	for range 1000 {
-		m, r, colludingPercent := measurement.NewDefault(), drawRoster(random), []int{1, 25, 34}[random.IntN(3)]
+		m := measurement.NewDefault()
+		r := drawRoster(random)
+		colludingPercent := []int{1, 25, 34}[random.IntN(3)]
 		m.Privacy.MaxColludingFraction = measurement.Decimal(strconv.FormatFloat(float64(colludingPercent)/100, 'g', -1, 64))
 		m.Privacy.NoiseFraction = []measurement.Decimal{"", "0.5", "1"}[random.IntN(3)]
 		p, err := Calibrate(m, r)
@@ -76,7 +80,8 @@ func TestEveryAcceptedSetOfASmallRosterMeetsTheBudget(t *testing.T) {
 			}
 			for _, role := range m.ListSegmentRoles() {
 				honestCount := bits.OnesCount(includedBits&memberBits[role]) - colludingCounts[role]
-				if secretCounts[role] += honestCount; honestCount < 3 {
+				secretCounts[role] += honestCount
+				if honestCount < 3 {
 					t.Fatalf("set %b of %+v has %d honest %s, expected at least 3", includedBits, r.Relays, honestCount, FormatGroup(role))
 				}
 			}

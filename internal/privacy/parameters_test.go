@@ -65,7 +65,8 @@ func TestCalibrateRefusesBadParametersByName(t *testing.T) {
 }
 
 func TestChecksRefuseAlteredParameters(t *testing.T) {
-	m, r := measurement.NewDefault(), newRoster(6500, 1500)
+	m := measurement.NewDefault()
+	r := newRoster(6500, 1500)
 	scaleVariance := func(factor float64) func(*Parameters) {
 		return func(p *Parameters) { p.SliceVariances[2] = noise.CeilVariance(p.SliceVariances[2].ToFloat() * factor) }
 	}
@@ -105,7 +106,8 @@ func TestChecksRefuseAlteredParameters(t *testing.T) {
 }
 
 func TestCheckToleratesFloatingPointDifferences(t *testing.T) {
-	m, r := measurement.NewDefault(), newRoster(6500, 1500)
+	m := measurement.NewDefault()
+	r := newRoster(6500, 1500)
 	for _, factor := range []float64{1 - 1e-11, 1 + 1e-11} {
 		thresholds, err := ComputeThresholds(m, r)
 		assert.RequireNoError(t, err)

@@ -105,7 +105,8 @@ func (s Segments) validateCounts(m *measurement.Measurement) error {
 		}
 	}
 	for _, role := range roles {
-		segment, limit := s.GetSegment(role), maxSliceCount
+		segment := s.GetSegment(role)
+		limit := maxSliceCount
 		if s.IsSegmented() {
 			limit = min(limit, segment.TargetCount)
 		}

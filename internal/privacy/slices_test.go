@@ -94,7 +94,8 @@ func checkNoise(t *testing.T, m *measurement.Measurement, p Parameters, sum vect
 		}
 	}
 	for index, distinct := range m.Distincts {
-		oneCount, bitCount := 0, float64(distinct.Bits)
+		oneCount := 0
+		bitCount := float64(distinct.Bits)
 		for _, word := range sum.GetSketch()[layout.FirstWords[index]:][:distinct.Bits/64] {
 			oneCount += bits.OnesCount64(word)
 		}
@@ -118,8 +119,11 @@ distinct = [
   {name = "at_exits", event = "e", role = "exit", field = "c", epsilon = 2, expected_total = 1},
 ]`))
 	assert.RequireNoError(t, err)
-	r, shape := newMixedRoster(200), m.ComputeLayout(measurement.AllRoles).Shape
-	p, sum, secret := mustCalibrate(t, m, r), vector.New(shape), vector.New(shape)
+	r := newMixedRoster(200)
+	shape := m.ComputeLayout(measurement.AllRoles).Shape
+	p := mustCalibrate(t, m, r)
+	sum := vector.New(shape)
+	secret := vector.New(shape)
 	isIncluded := func(index int) bool { return index%10 < includedCount/20 }
 	isSecret := func(index int) bool { return index%10 >= 2 && isIncluded(index) }
 	for index, relay := range r.Relays {
@@ -132,7 +136,8 @@ distinct = [
 			secret.Add(slice)
 		}
 	}
-	includedCounts, topUp := CountIncluded(r, isIncluded), vector.New(shape)
+	includedCounts := CountIncluded(r, isIncluded)
+	topUp := vector.New(shape)
 	for index := range byte(collectorCount) {
 		p.WriteTopUp([32]byte{index, 1}, m, p.ComputeTopUp(includedCounts), topUp)
 		sum.Add(topUp)
@@ -165,8 +170,10 @@ func BenchmarkWriteSlice(b *testing.B) {
 }
 
 func BenchmarkWriteTopUpAt30PercentMissing(b *testing.B) {
-	m, r := measurement.NewDefault(), newMixedRoster(6500)
-	p, output := mustCalibrate(b, m, r), vector.New(m.ComputeLayout(measurement.AllRoles).Shape)
+	m := measurement.NewDefault()
+	r := newMixedRoster(6500)
+	p := mustCalibrate(b, m, r)
+	output := vector.New(m.ComputeLayout(measurement.AllRoles).Shape)
 	topUp := p.ComputeTopUp(CountIncluded(r, func(index int) bool { return index >= 1950 }))
 	for b.Loop() {
 		p.WriteTopUp([32]byte{}, m, topUp, output)

@@ -161,7 +161,8 @@ func (t Threshold) formatMinimum(m *measurement.Measurement) string {
 }
 
 func computeThreshold(m *measurement.Measurement, r *roster.Roster, operatorIndexes []int, role roster.Role, includedFraction measurement.Decimal, minHonestCount int) Threshold {
-	t, largestOperatorCount := Threshold{Role: role}, 0
+	t := Threshold{Role: role}
+	largestOperatorCount := 0
 	countByOperator := make([]int, len(r.Relays))
 	for index, operatorIndex := range operatorIndexes {
 		if r.Relays[index].HasRole(role) {

@@ -58,7 +58,9 @@ func TestCheckIncludedAtEachBoundary(t *testing.T) {
 		"role largest operator": {mergeOperators(newRoster(100, 20), 8, 22), 0, 5, "expected at least 15 (3 more than the 12 that may collude"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			m, relayCount, endIndex := measurement.NewDefault(), len(test.roster.Relays), test.startIndex+test.maxAbsentCount
+			m := measurement.NewDefault()
+			relayCount := len(test.roster.Relays)
+			endIndex := test.startIndex + test.maxAbsentCount
 			if err := checkWithThresholds(m, test.roster, excludeRange(relayCount, test.startIndex, endIndex)); err != nil {
 				t.Error(err)
 			}
@@ -82,7 +84,8 @@ func TestFractionsAreExact(t *testing.T) {
 }
 
 func TestOnlyNamedRolesHaveThresholds(t *testing.T) {
-	m, r := newUnitMeasurement(1), newRoster(10, 0)
+	m := newUnitMeasurement(1)
+	r := newRoster(10, 0)
 	if err := checkWithThresholds(m, r, excludeRange(10, 0, 0)); err != nil {
 		t.Error(err)
 	}
@@ -109,7 +112,9 @@ func TestCalibrateRefusesRosterTooSmall(t *testing.T) {
 func BenchmarkCheckIncluded(b *testing.B) {
 	for _, relayCount := range []int{6500, 100_000} {
 		b.Run(strconv.Itoa(relayCount), func(b *testing.B) {
-			m, r, included := measurement.NewDefault(), newRoster(relayCount, relayCount/4), excludeRange(relayCount, 0, 10)
+			m := measurement.NewDefault()
+			r := newRoster(relayCount, relayCount/4)
+			included := excludeRange(relayCount, 0, 10)
 			thresholds, err := ComputeThresholds(m, r)
 			assert.RequireNoError(b, err)
 			for b.Loop() {

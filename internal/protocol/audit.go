@@ -95,7 +95,8 @@ func (d *Descriptor) selectAudit(relays *roster.Roster) *AuditParameters {
 
 // SetAudit sets Audit, given the descriptor's roster and each collector's input, the tally's first.
 func (d *Descriptor) SetAudit(relays *roster.Roster, inputs []AuditInput) {
-	if d.Audit = d.selectAudit(relays); d.Audit == nil {
+	d.Audit = d.selectAudit(relays)
+	if d.Audit == nil {
 		return
 	}
 	for _, input := range inputs {

@@ -50,9 +50,11 @@ func canSignProposal(rule consentRule, all privacy.Threshold, honest []modelRela
 	includedCount, consentCount := 0, all.ColludingCount
 	for index, relay := range honest {
 		if relay.isIncluded[proposalIndex] {
-			inclusions[index], includedCount = protocol.Included, includedCount+1
+			inclusions[index] = protocol.Included
+			includedCount = includedCount + 1
 		}
-		if hasConsented[index] = relay.consent == proposalIndex; hasConsented[index] {
+		hasConsented[index] = relay.consent == proposalIndex
+		if hasConsented[index] {
 			consentCount++
 		}
 	}

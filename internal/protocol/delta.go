@@ -22,7 +22,8 @@ func NewProposalDelta(proposal *Proposal, forecast []byte) *ProposalDelta {
 	for position, enrollment := range proposal.ListEnrollments() {
 		var isForecast bool
 		if forecast, isForecast = bytes.CutPrefix(forecast, enrollment[:]); !isForecast {
-			delta.Rest.Enrollments, delta.Positions = append(delta.Rest.Enrollments, enrollment[:]...), append(delta.Positions, position)
+			delta.Rest.Enrollments = append(delta.Rest.Enrollments, enrollment[:]...)
+			delta.Positions = append(delta.Positions, position)
 		}
 	}
 	if len(forecast) > 0 {

@@ -52,7 +52,9 @@ type Enrollment struct {
 func (e *Enrollment) AddLayer(encapsulations []byte) {
 	leaves := hashLeaves(encapsulations)
 	e.Header.Layers = append(slices.Clip(e.Header.Layers), computeRoot(leaves))
-	e.Encapsulations, e.Digests, e.Signature = slices.Concat(e.Encapsulations, encapsulations), slices.Concat(e.Digests, leaves), nil
+	e.Encapsulations = slices.Concat(e.Encapsulations, encapsulations)
+	e.Digests = slices.Concat(e.Digests, leaves)
+	e.Signature = nil
 }
 
 // SignEnrollment sets the signature of enrollment and returns its digest.

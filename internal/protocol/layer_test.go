@@ -15,7 +15,8 @@ import (
 
 func TestPartIsLogarithmicAndVerifiesOnlyUnchangedAtItsKeeper(t *testing.T) {
 	for keeperCount := 2; keeperCount <= network.MaxKeeperCount; keeperCount++ {
-		round, whole := new(Round), new(Enrollment)
+		round := new(Round)
+		whole := new(Enrollment)
 		round.RoundKeys = make([][]byte, keeperCount)
 		for layerCount := 1; layerCount <= 2; layerCount++ {
 			encapsulations := make([]byte, keeperCount*mask.EncapsulationSize)

@@ -8,8 +8,10 @@ import (
 // VerifyParts checks one keeper's parts and returns each enrollment's digest or error. The wider rule of
 // identity.VerifyBatch is harmless: nobody verifies a stored part again, and no digest covers the signature.
 func (r *Round) VerifyParts(parts []Enrollment, keeperIndex int) ([]codec.Digest, []error) {
-	digests, errs := make([]codec.Digest, len(parts)), make([]error, len(parts))
-	messages, indexes := make([]identity.SignedMessage, 0, len(parts)), make([]int, 0, len(parts))
+	digests := make([]codec.Digest, len(parts))
+	errs := make([]error, len(parts))
+	messages := make([]identity.SignedMessage, 0, len(parts))
+	indexes := make([]int, 0, len(parts))
 	for index := range parts {
 		errs[index] = r.checkPart(&parts[index], keeperIndex)
 		if errs[index] == nil {

@@ -27,7 +27,8 @@ func (c *ProposalCache) CompleteRequest(request AdvanceRequest) *AdvanceRequest 
 		request.Evidence.Proposal = request.ProposalDelta.Apply(c.forecast)
 	}
 	if request.Evidence.Proposal != nil {
-		c.proposal, c.digest = request.Evidence.Proposal, request.Inventory.Proposal
+		c.proposal = request.Evidence.Proposal
+		c.digest = request.Inventory.Proposal
 	} else if request.Inventory.Proposal == c.digest {
 		request.Evidence.Proposal = c.proposal
 	}

@@ -22,7 +22,8 @@ func listEnrollments(relayBits int) (enrollments []byte) {
 func TestProposalDeltaHoldsOnlyWhatTheForecastLacks(t *testing.T) {
 	for proposalBits := range 32 {
 		for forecastBits := range 32 {
-			proposal, forecast := &protocol.Proposal{Enrollments: listEnrollments(proposalBits), MaskedSum: []byte{1}}, listEnrollments(forecastBits)
+			proposal := &protocol.Proposal{Enrollments: listEnrollments(proposalBits), MaskedSum: []byte{1}}
+			forecast := listEnrollments(forecastBits)
 			delta := protocol.NewProposalDelta(proposal, forecast)
 			switch isSubset := forecastBits&^proposalBits == 0; {
 			case isSubset != (delta != nil):
@@ -49,7 +50,8 @@ func TestMalformedProposalDeltaGivesNoProposal(t *testing.T) {
 }
 
 func TestOfferCacheSuppliesOnlyTheNamedProposal(t *testing.T) {
-	forecast, proposal := listEnrollments(0b011), &protocol.Proposal{Enrollments: listEnrollments(0b111)}
+	forecast := listEnrollments(0b011)
+	proposal := &protocol.Proposal{Enrollments: listEnrollments(0b111)}
 	inventory := protocol.Inventory{Proposal: proposal.ComputeDigest()}
 	withDelta := protocol.AdvanceRequest{Inventory: inventory, ProposalDelta: protocol.NewProposalDelta(proposal, forecast)}
 	var cache protocol.ProposalCache

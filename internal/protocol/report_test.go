@@ -9,7 +9,8 @@ import (
 )
 
 func TestCheckReportDetectsEveryChangeSinceTheSeal(t *testing.T) {
-	round, key := protocoltest.NewBuilder("seal", 2, 10).BuildRound(t, 86_400), protocoltest.NewKey("relay")
+	round := protocoltest.NewBuilder("seal", 2, 10).BuildRound(t, 86_400)
+	key := protocoltest.NewKey("relay")
 	for name, test := range map[string]struct {
 		change  func(*protocol.Report)
 		isValid bool
@@ -39,7 +40,8 @@ func TestCheckReportDetectsEveryChangeSinceTheSeal(t *testing.T) {
 
 // Whoever can write a relay's state can compute a digest, but no signature.
 func TestStoredSealDigestDoesNotReplaceTheSignature(t *testing.T) {
-	round, key := protocoltest.NewBuilder("seal", 2, 10).BuildRound(t, 86_400), protocoltest.NewKey("relay")
+	round := protocoltest.NewBuilder("seal", 2, 10).BuildRound(t, 86_400)
+	key := protocoltest.NewKey("relay")
 	report := round.SignReport(key, codec.Digest{1}, []byte{2, 3})
 	expected := report.SealDigest
 	if round.RestoreSealDigest(key.Public(), report); report.SealDigest != expected {

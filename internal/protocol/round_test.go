@@ -11,7 +11,9 @@ import (
 
 func TestVoteIsBoundToItsContext(t *testing.T) {
 	builder := protocoltest.NewBuilder("test", 2, 0)
-	key, scope, subject := builder.Keys[builder.Generations[0].Keepers[0].PublicKey], protocol.NewScope(builder.Generations, 60), codec.Digest{1}
+	key := builder.Keys[builder.Generations[0].Keepers[0].PublicKey]
+	scope := protocol.NewScope(builder.Generations, 60)
+	subject := codec.Digest{1}
 	assert.RequireNoError(t, scope.VerifyVote(0, subject, scope.SignVote(key, subject)))
 	for name, signature := range map[string]protocol.Signature{
 		"purpose": scope.SignReceipt(key, subject),

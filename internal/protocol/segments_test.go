@@ -33,7 +33,8 @@ func TestTopUpFollowsEachSegmentsShortfall(t *testing.T) {
 	if topUp := round.ComputeTopUp(builder.Roster, buildProposal(0, 20, 21, 22, 23, 24, 25)); topUp != nil {
 		t.Errorf("93 relays with 19 exits get the top-up %v, expected none", topUp.SliceCounts)
 	}
-	proposal, tallyNoise := buildProposal(0, 1, 2), vector.New(round.Shape)
+	proposal := buildProposal(0, 1, 2)
+	tallyNoise := vector.New(round.Shape)
 	topUp := round.ComputeTopUp(builder.Roster, proposal)
 	if !maps.Equal(topUp.SliceCounts, privacy.SliceCounts{roster.Exit: 2}) || topUp.Proposal != proposal.ComputeDigest() {
 		t.Fatalf("97 relays with 17 exits get the top-up %v, expected 2 slices for the exits", topUp.SliceCounts)

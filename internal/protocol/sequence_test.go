@@ -15,7 +15,8 @@ func TestEachNodeGetsItsSequenceNumbersInSlotsOfSimilarSize(t *testing.T) {
 	const relayCount = 60_000
 	d := &protocol.Descriptor{Round: 86400, Measurement: *measurement.NewDefault(), TallyNodeCount: 6, ShardCount: 24}
 	d.Noise.TargetCount = relayCount
-	interval, counts := d.ComputeSequenceInterval(), map[time.Duration]int{}
+	interval := d.ComputeSequenceInterval()
+	counts := map[time.Duration]int{}
 	for index := range uint64(relayCount) {
 		key := identity.PublicKey(codec.HashBytes(binary.AppendUvarint(nil, index)))
 		if d.ListShardNodes(d.FindShard(key))[0] == 0 {

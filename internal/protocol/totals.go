@@ -100,7 +100,8 @@ func (t *Totals) IsWithheld(role roster.Role) bool {
 // computeTotals reads the totals from the unmasked sum.
 func (r *Round) computeTotals(relays *roster.Roster, inclusions []Inclusion, sum vector.Vector) Totals {
 	totals := Totals{Counters: make([]int64, 0, r.Shape.CounterCount), SketchOneCounts: []int{}}
-	layout, overflows := r.ComputeSumLayout(), sum.FindOverflows()
+	layout := r.ComputeSumLayout()
+	overflows := sum.FindOverflows()
 	for index, firstCounter := range layout.FirstCounters {
 		if slices.Contains(overflows, firstCounter) {
 			totals.Overflows = append(totals.Overflows, index)
@@ -139,7 +140,8 @@ func (r *Round) computeTotals(relays *roster.Roster, inclusions []Inclusion, sum
 func ComputeCoverage(relays *roster.Roster, operatorIndexes []int, inclusions []Inclusion, role roster.Role) (c Coverage) {
 	operatorWeights := make([]struct{ included, excluded uint64 }, len(relays.Relays))
 	for index := range relays.Relays {
-		relay, operator := &relays.Relays[index], &operatorWeights[operatorIndexes[index]]
+		relay := &relays.Relays[index]
+		operator := &operatorWeights[operatorIndexes[index]]
 		if !relay.HasRole(role) {
 			continue
 		}

@@ -104,7 +104,8 @@ func (c *cluster) runUntil(limit time.Duration, isDone func() bool) bool {
 			return false
 		}
 		next := c.events[last]
-		c.events, c.now = c.events[:last], next.at
+		c.events = c.events[:last]
+		c.now = next.at
 		next.run()
 	}
 	return true
@@ -140,13 +141,17 @@ func (c *cluster) startAllNodes() {
 
 func (c *cluster) wipeNode(slot int) {
 	n := c.nodes[slot]
-	n.run, n.store, n.isDiskOlder = nil, nodetest.NewStore(), false
+	n.run = nil
+	n.store = nodetest.NewStore()
+	n.isDiskOlder = false
 }
 
 // replaceNode starts a run with store, and leaves the present one running.
 func (c *cluster) replaceNode(slot int, store *nodetest.Store) {
 	n := c.nodes[slot]
-	n.predecessor, n.store, n.isDiskOlder = n.run, store, false
+	n.predecessor = n.run
+	n.store = store
+	n.isDiskOlder = false
 	c.startNode(slot)
 }
 
@@ -194,7 +199,8 @@ func (r *run) scheduleStep(delay time.Duration) {
 
 // Call delivers a request to whichever run its node has by then, even after the timeout or the end of the sender's run.
 func (r *run) Call(peer network.Collector, request protocol.Message, timeout time.Duration, done func(protocol.Message, error)) {
-	c, isDone := r.cluster, false
+	c := r.cluster
+	isDone := false
 	target, _ := strconv.Atoi(peer.Address)
 	finish := func(delay time.Duration, answer protocol.Message, err error) {
 		r.schedule(delay, func() {

@@ -22,7 +22,8 @@ func (c *cluster) cutLinks(pairs ...[2]int) {
 
 // The successor and node 2 have committed an entry that the predecessor and node 1 lack.
 func newClusterWithPredecessor(t *testing.T, isCopy bool) *cluster {
-	c, store := newRunningCluster(t, 3, []byte("first")), nodetest.NewStore()
+	c := newRunningCluster(t, 3, []byte("first"))
+	store := nodetest.NewStore()
 	if isCopy {
 		store = c.nodes[0].store.Clone()
 	}

@@ -11,7 +11,8 @@ import (
 
 // Each node reads and appends in turn, so each has to prepare and to commit under a ballot of its own.
 func TestUnchangedHeadIsNotSentAgain(t *testing.T) {
-	c, head := newRunningCluster(t, 3, nil), bytes.Repeat([]byte("sum"), 100_000)
+	c := newRunningCluster(t, 3, nil)
+	head := bytes.Repeat([]byte("sum"), 100_000)
 	_, err := c.update(0, func(current register.Value) (register.Value, bool) {
 		current.Head = head
 		return current, true

@@ -21,12 +21,16 @@ const partialJoinDelay = minTimeout * 5 / 4
 // A peer that is not a voter answers too, with whatever its disk holds. After the loss of two or three disks, the
 // register therefore continues from the latest value that any node has.
 func (r *Register) join() {
-	nodes, start, startUptime := r.selectJoinPeers(), r.env.Now(), r.env.GetUptime()
+	nodes := r.selectJoinPeers()
+	start := r.env.Now()
+	startUptime := r.env.GetUptime()
 	peerCount := len(r.Slots) - 1
 	request, known := r.newPromiseRequest()
 	request.IsJoin = true
 	node.RequestFromAll(r.env, nodes.endpoints, r.attachJoins(*request), r.getTimeout(), func(responses []*protocol.RegisterResponse, errs []error) {
-		isPreempted, answerCount, voterCount := r.recordPromises(request, responses), 0, 0
+		isPreempted := r.recordPromises(request, responses)
+		answerCount := 0
+		voterCount := 0
 		for index, response := range responses {
 			if errs[index] == nil {
 				errs[index] = cmp.Or(nodes.checkResponse(index, response), r.checkResponder(response))
@@ -87,7 +91,8 @@ func (r *Register) canJoin() bool {
 	if missingCount != 1 {
 		r.isWaiting = false
 	} else if !canJoin && !r.isWaiting {
-		r.isWaiting, r.blockedSince = true, r.env.GetUptime()
+		r.isWaiting = true
+		r.blockedSince = r.env.GetUptime()
 	}
 	return canJoin
 }
@@ -105,7 +110,8 @@ func (r *Register) selectJoinPeers() nodeList {
 	nodes := r.selectNodes(false, true)
 	for index := len(nodes.slots) - 1; index >= 0 && r.hasWaitedForPeers(); index-- {
 		if _, isReachable := r.FindNode(nodes.slots[index]); !isReachable {
-			nodes.slots, nodes.endpoints = slices.Delete(nodes.slots, index, index+1), slices.Delete(nodes.endpoints, index, index+1)
+			nodes.slots = slices.Delete(nodes.slots, index, index+1)
+			nodes.endpoints = slices.Delete(nodes.endpoints, index, index+1)
 		}
 	}
 	return nodes
@@ -137,7 +143,9 @@ func (r *Register) becomeVoter(ballot protocol.RegisterBallot, version protocol.
 		r.promise = ballot
 	}
 	r.accepted, r.value, r.hasJoined = version, latest, true
-	r.isVoter, r.isAttempting, r.failureCount = r.isCurrentRun(r.joins), false, 0
+	r.isVoter = r.isCurrentRun(r.joins)
+	r.isAttempting = false
+	r.failureCount = 0
 	r.isEvicted, r.isWaiting = !r.isVoter, false
 	r.changeCount++
 	r.deferUntilStored(func(bool) {})

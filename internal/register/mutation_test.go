@@ -40,7 +40,8 @@ func TestSchedulesFindPlantedBugs(t *testing.T) {
 				t.Skip("compiles the package again")
 			}
 			t.Parallel()
-			editedPath, overlayPath := filepath.Join(t.TempDir(), bug.file), filepath.Join(t.TempDir(), "overlay.json")
+			editedPath := filepath.Join(t.TempDir(), bug.file)
+			overlayPath := filepath.Join(t.TempDir(), "overlay.json")
 			overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{path: editedPath}})
 			assert.RequireNoError(t, err)
 			assert.RequireNoError(t, os.WriteFile(overlayPath, overlay, 0o600))

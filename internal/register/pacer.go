@@ -21,7 +21,8 @@ type Pacer struct {
 
 // pollPacer reports whether requestCount requests may be sent now, and if so counts them. It needs the register's mutex.
 func (r *Register) pollPacer(alarm *node.Alarm, requestCount int) bool {
-	p, peerCount := r.Pacer, len(r.Slots)-1
+	p := r.Pacer
+	peerCount := len(r.Slots) - 1
 	if p == nil || peerCount <= 2 {
 		return true
 	}

@@ -29,7 +29,8 @@ func (r *Register) selectNodes(includesSelf, includesPeers bool) (nodes nodeList
 			continue
 		}
 		if endpoint, isReachable := r.FindNode(slot); endpoint.Address != "" {
-			nodes.slots, nodes.endpoints = append(nodes.slots, slot), append(nodes.endpoints, endpoint)
+			nodes.slots = append(nodes.slots, slot)
+			nodes.endpoints = append(nodes.endpoints, endpoint)
 			if isReachable {
 				nodes.reachableCount++
 			}

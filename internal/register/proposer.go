@@ -71,7 +71,8 @@ type proposer struct {
 func (r *Register) Update(change Change, done func(committed Value, err error)) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.change, r.done = change, done
+	r.change = change
+	r.done = done
 	r.endDeletedUpdate()
 	if !r.beginAttempt(node.NewAlarm(r.env.Now(), 0)) {
 		r.env.Wake()
@@ -101,9 +102,12 @@ func (r *Register) beginAttempt(alarm *node.Alarm) bool {
 	if isBlocked && r.change == nil || !isBlocked && !hasBallot && !r.pollPacer(alarm, requestCount) {
 		return false
 	}
-	r.isAttempting, r.backoffCount = true, 0
+	r.isAttempting = true
+	r.backoffCount = 0
 	r.outgoing = protocol.RegisterVersion{}
-	change, version, base := r.change, r.version, r.base
+	change := r.change
+	version := r.version
+	base := r.base
 	switch {
 	case isBlocked:
 		r.env.Go(func() { r.failAttempt(errJoinBlocked) })
@@ -145,7 +149,8 @@ func (r *Register) isProposerReachable() bool {
 // The slots' timeouts differ, so that two waiting nodes do not prepare at once.
 func (r *Register) recordPeerCommit() {
 	offset := maxBackoff * time.Duration(slices.Index(r.Slots, r.env.NodeIndex)) / time.Duration(len(r.Slots))
-	r.lastAccept, r.idleTimeout = r.env.Now(), max(r.latency, r.GetWriteLatency())*5/4+maxBackoff+offset
+	r.lastAccept = r.env.Now()
+	r.idleTimeout = max(r.latency, r.GetWriteLatency())*5/4 + maxBackoff + offset
 	if r.change != nil {
 		r.env.Wake()
 	}
@@ -174,7 +179,8 @@ func (r *Register) startBackoff(minimum time.Duration, awaitsCommit bool) {
 		joinDelay = time.Duration(max(len(r.Slots)-3, 0)) * minRetryDelay
 	}
 	backoff := max(joinDelay, backoffPhaseCount*latency, min(max(backoffPhaseCount*latency, minimum)<<min(r.failureCount, 10), maxBackoff))
-	r.backoffStart, r.backoff = r.env.Now(), backoff+time.Duration(r.env.DrawRandom()%uint64(backoff))
+	r.backoffStart = r.env.Now()
+	r.backoff = backoff + time.Duration(r.env.DrawRandom()%uint64(backoff))
 }
 
 // observeBallot makes every later ballot of this node exceed ballot, and updates highestBallot.
@@ -224,7 +230,10 @@ func (r *Register) commit(change Change, version protocol.RegisterVersion, base 
 	r.runPhase(r.selectNodes(true, true), request, next, node.ComputeMajority(len(r.Slots)), func([]*protocol.RegisterResponse) {
 		r.mutex.Lock()
 		done := r.takeUpdate()
-		r.version, r.base, r.isAttempting, r.failureCount = version, next, false, 0
+		r.version = version
+		r.base = next
+		r.isAttempting = false
+		r.failureCount = 0
 		r.mutex.Unlock()
 		done(next, nil)
 	})
@@ -235,7 +244,9 @@ func selectLatest(version protocol.RegisterVersion, known Value, responses []*pr
 	var delta *protocol.RegisterDelta
 	for _, response := range responses {
 		if response != nil && response.Accepted.Compare(version) > 0 {
-			if version, delta = response.Accepted, response.Value; delta == nil {
+			version = response.Accepted
+			delta = response.Value
+			if delta == nil {
 				return version, Value{}, errors.New("a replica has announced a later version without its value")
 			}
 		}
@@ -252,13 +263,17 @@ func selectLatest(version protocol.RegisterVersion, known Value, responses []*pr
 
 // failAttempt gives up the ballot. The update continues after a preemption, and otherwise ends with err.
 func (r *Register) failAttempt(err error) {
-	done, minimum := func(Value, error) {}, minBackoff
+	done := func(Value, error) {}
+	minimum := minBackoff
 	r.mutex.Lock()
 	if !errors.Is(err, errPreempted) {
-		done, minimum = r.takeUpdate(), minRetryDelay
+		done = r.takeUpdate()
+		minimum = minRetryDelay
 	}
 	r.startBackoff(minimum, errors.Is(err, errPreempted))
-	r.version, r.base, r.isAttempting = protocol.RegisterVersion{}, Value{}, false
+	r.version = protocol.RegisterVersion{}
+	r.base = Value{}
+	r.isAttempting = false
 	r.failureCount++
 	r.endDeletedUpdate()
 	r.mutex.Unlock()
@@ -269,7 +284,8 @@ func (r *Register) failAttempt(err error) {
 // takeUpdate ends the running update, and returns its callback for the caller to run without the mutex.
 func (r *Register) takeUpdate() func(Value, error) {
 	done := r.done
-	r.change, r.done = nil, nil
+	r.change = nil
+	r.done = nil
 	if done == nil {
 		return func(Value, error) {}
 	}

@@ -135,7 +135,8 @@ func (r *Register) Handle(request *protocol.RegisterRequest, respond func(protoc
 }
 
 func (r *Register) applyRequest(request *protocol.RegisterRequest) (_ protocol.Message, isGranted bool) {
-	senderIndex, ballot := slices.Index(r.Slots, request.Sender.Slot), request.Version.Ballot
+	senderIndex := slices.Index(r.Slots, request.Sender.Slot)
+	ballot := request.Version.Ballot
 	if senderIndex < 0 {
 		return protocol.Refuse(protocol.Rejected, "slot %d does not store register %s", request.Sender.Slot, r.Name), false
 	}
@@ -161,16 +162,19 @@ func (r *Register) applyRequest(request *protocol.RegisterRequest) (_ protocol.M
 	case !isSenderCurrent || ballot != r.promise:
 		return response, false
 	case request.Value == nil && r.accepted.Compare(request.Known) > 0:
-		if response.Value = r.value.encodeDelta(request.KnownPages); request.KnownHead == r.value.getHeadDigest() {
+		response.Value = r.value.encodeDelta(request.KnownPages)
+		if request.KnownHead == r.value.getHeadDigest() {
 			r.value.omitHead(response.Value)
 		}
 	case request.Value != nil && request.Version.Compare(r.accepted) > 0:
 		value, hasBase := r.value.applyDelta(request.Value)
 		if !hasBase {
-			response.LacksPages, response.Pages = true, r.value.getEnd()
+			response.LacksPages = true
+			response.Pages = r.value.getEnd()
 			return response, false
 		}
-		r.accepted, r.value = request.Version, value
+		r.accepted = request.Version
+		r.value = value
 		r.changeCount++
 		if ballot.Proposer != r.proposerID {
 			r.recordPeerCommit()

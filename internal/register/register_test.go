@@ -42,7 +42,8 @@ func (c *cluster) requireLog(t *testing.T, slot int, expected []byte) {
 func TestStableProposerNeedsOneRoundTripAndOneBoundedWrite(t *testing.T) {
 	for nodeCount, expectedDuration := range map[int]time.Duration{1: 0, 3: 2 * oneWayDelay} {
 		c := newRunningCluster(t, nodeCount, make([]byte, 1<<20))
-		start, before := c.now, *c.nodes[nodeCount-1]
+		start := c.now
+		before := *c.nodes[nodeCount-1]
 		c.sentCount, c.sentSize = 0, 0
 		_, err := c.update(0, appendData([]byte("entry")))
 		assert.RequireNoError(t, err)

@@ -49,7 +49,8 @@ func (h *history) scheduleAppend(r *run) {
 		h.entryCount++
 		name, known := fmt.Appendf(nil, "<%d>", h.entryCount), h.longest
 		// A few entries are long enough to fill pages, and some updates only read.
-		padding, isRead := make([]byte, max(h.random.IntN(200_000)-195_000, 0)), h.random.IntN(5) == 0
+		padding := make([]byte, max(h.random.IntN(200_000)-195_000, 0))
+		isRead := h.random.IntN(5) == 0
 		r.register.Update(func(current register.Value) (register.Value, bool) {
 			if isRead || bytes.Contains(current.ReadLog(), name) {
 				return current, false
@@ -134,7 +135,8 @@ func runWithWipes(seed uint64, nodeCount int, keepsPredecessors bool) error {
 				isOutdated[slot][other] = !isOutdated[slot][other]
 				break
 			}
-			if wiped, h.commitCounts[slot] = slot, 0; keepsPredecessors {
+			wiped, h.commitCounts[slot] = slot, 0
+			if keepsPredecessors {
 				h.replaceNode(slot, nodetest.NewStore())
 				isOutdated[other][slot] = true
 			} else {
@@ -156,7 +158,8 @@ func runWithOldDisks(seed uint64, nodeCount int) error {
 		slot := h.random.IntN(nodeCount)
 		old := h.nodes[slot].store.Clone()
 		h.runFor(h.drawDuration(3 * time.Second))
-		h.nodes[slot].store, h.commitCounts[slot] = old, 0
+		h.nodes[slot].store = old
+		h.commitCounts[slot] = 0
 		h.startNode(slot)
 		if !h.runUntil(2*time.Minute, func() bool { return h.commitCounts[slot] > 0 }) {
 			return fmt.Errorf("liveness: node %d has not committed since its restart", slot)

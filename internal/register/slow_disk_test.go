@@ -24,7 +24,8 @@ func TestFirstUpdateAllowsForSlowWrites(t *testing.T) {
 }
 
 func TestFirstBackoffAllowsForSlowWrites(t *testing.T) {
-	c, isCommitted := newSlowCluster(t), false
+	c := newSlowCluster(t)
+	isCommitted := false
 	c.nodes[0].run = nil
 	c.sentCount = 0
 	c.nodes[1].run.register.Update(keepValue, func(_ register.Value, err error) { isCommitted = err == nil })
@@ -56,7 +57,8 @@ func TestBackoffEndsAfterTheOtherProposersCommit(t *testing.T) {
 // newPreparedCluster returns slow nodes that have just received the prepare request of node 1.
 func newPreparedCluster(t *testing.T, failsPolls bool) *cluster {
 	c := newSlowCluster(t)
-	c.nodes[1].failsPolls, c.sentCount = failsPolls, 0
+	c.nodes[1].failsPolls = failsPolls
+	c.sentCount = 0
 	c.nodes[1].run.register.Update(keepValue, func(register.Value, error) {})
 	c.runUntil(time.Minute, func() bool { return c.sentCount > 0 })
 	c.runFor(2 * oneWayDelay)

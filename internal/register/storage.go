@@ -41,7 +41,8 @@ func (r *Register) openPageLog() map[codec.Digest][]byte {
 	var err error
 	r.files.pageLog, err = r.env.Store.OpenLog(pageDirectory+"/"+r.Name, func(_ int64, record []byte) {
 		digest := newPage(codec.Digest(record), record[digestSize:]).digest
-		records[digest], r.files.storedPages[digest] = bytes.Clone(record), true
+		records[digest] = bytes.Clone(record)
+		r.files.storedPages[digest] = true
 	})
 	r.env.ExitOnError(err)
 	return records
@@ -55,14 +56,16 @@ func (r *Register) loadReplica() replica {
 	}
 	value := Value{Head: stored.Head, pages: make([]page, stored.Pages.Count), tail: stored.Tail}
 	if len(value.pages) > 0 {
-		records, digest := r.openPageLog(), stored.Pages.Digest
+		records := r.openPageLog()
+		digest := stored.Pages.Digest
 		for index := range slices.Backward(value.pages) {
 			record := records[digest]
 			if record == nil {
 				r.env.Logger.Error("ignoring a register whose page is missing", "register", r.Name, "page", index)
 				return replica{}
 			}
-			value.pages[index], digest = page{record[len(digest):], digest}, codec.Digest(record)
+			value.pages[index] = page{record[len(digest):], digest}
+			digest = codec.Digest(record)
 		}
 	}
 	return replica{stored.Promise, stored.Accepted, value, stored.Joins, stored.HasJoined}
@@ -95,7 +98,11 @@ func (r *Register) writeLatestReplica() (_ []func(bool), isStored bool) {
 	r.fileMutex.Lock()
 	defer r.fileMutex.Unlock()
 	r.mutex.Lock()
-	latest, changeCount, waiters, isDeleted, isChanged := r.replica, r.changeCount, r.storeWaiters, r.isDeleted, r.storedChangeCount != r.changeCount
+	latest := r.replica
+	changeCount := r.changeCount
+	waiters := r.storeWaiters
+	isDeleted := r.isDeleted
+	isChanged := r.storedChangeCount != r.changeCount
 	r.storeWaiters = nil
 	r.mutex.Unlock()
 	if isDeleted {
@@ -107,7 +114,8 @@ func (r *Register) writeLatestReplica() (_ []func(bool), isStored bool) {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.storedChangeCount, r.isStoring = changeCount, len(r.storeWaiters) > 0
+	r.storedChangeCount = changeCount
+	r.isStoring = len(r.storeWaiters) > 0
 	if r.isStoring {
 		r.env.Go(r.storeReplica)
 	}

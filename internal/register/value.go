@@ -38,9 +38,11 @@ func newPage(previous codec.Digest, data []byte) page {
 
 // Append returns v with data at the end of its log.
 func (v Value) Append(data []byte) Value {
-	v.pages, v.tail = slices.Clip(v.pages), slices.Concat(v.tail, data)
+	v.pages = slices.Clip(v.pages)
+	v.tail = slices.Concat(v.tail, data)
 	for len(v.tail) >= pageSize {
-		v.pages, v.tail = append(v.pages, newPage(v.getEnd().Digest, bytes.Clone(v.tail[:pageSize]))), v.tail[pageSize:]
+		v.pages = append(v.pages, newPage(v.getEnd().Digest, bytes.Clone(v.tail[:pageSize])))
+		v.tail = v.tail[pageSize:]
 	}
 	return v
 }
@@ -64,7 +66,8 @@ func (v Value) ReadLogAfter(older Value) (_ []byte, isExtension bool) {
 		parts = append(parts, added.data)
 	}
 	parts = append(parts, v.tail)
-	if parts[0], isExtension = bytes.CutPrefix(parts[0], older.tail); !isExtension {
+	parts[0], isExtension = bytes.CutPrefix(parts[0], older.tail)
+	if !isExtension {
 		return nil, false
 	}
 	return slices.Concat(parts...), true
@@ -114,7 +117,8 @@ func (v Value) getHeadDigest() codec.Digest {
 
 // omitHead removes the head of v from delta, its encoding. Otherwise every read would send it to every replica.
 func (v Value) omitHead(delta *protocol.RegisterDelta) {
-	delta.Head, delta.HeadDigest = nil, v.getHeadDigest()
+	delta.Head = nil
+	delta.HeadDigest = v.getHeadDigest()
 }
 
 // applyDelta returns the value that delta encodes, unless v lacks its base.

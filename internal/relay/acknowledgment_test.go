@@ -60,7 +60,8 @@ func TestCountingRoundIsNotReplacedByAnOverlap(t *testing.T) {
 	runScenarios(t, map[string]scenario{"shorter round": {func(f *fixture, _ *daemon) {
 		f.advanceTo(10)
 		short := f.DraftDescriptor(f.t, roundID+60)
-		short.Measurement.Schedule.RoundDuration, short.Round = 30*time.Second, roundID+30
+		short.Measurement.Schedule.RoundDuration = 30 * time.Second
+		short.Round = roundID + 30
 		f.announceDescriptor(f.SignDescriptor(short))
 	}, []int64{60}}})
 }

@@ -196,7 +196,8 @@ func (s *Session) decideBatch(decision batchDecision, reason string) {
 // sendOutcome ends a decided batch's session, and reports whether it has. Until the keepers hold this run's enrollment, another run
 // could report the round with another decision.
 func (s *Session) sendOutcome() bool {
-	r, round := s.relay, s.batch.round
+	r := s.relay
+	round := s.batch.round
 	// A revision of the descriptor continues the round's decisions.
 	if held := r.findRound(int64(round.ID)); held != nil && held.Coverage == round.Coverage {
 		round = held

@@ -57,7 +57,8 @@ func TestAcknowledgmentWaitsForTheWriteOfTheChain(t *testing.T) {
 // releaseTasks runs the held tasks, and holds no more.
 func (f *fixture) releaseTasks() {
 	tasks := f.runtime.heldTasks
-	f.runtime.areTasksHeld, f.runtime.heldTasks = false, nil
+	f.runtime.areTasksHeld = false
+	f.runtime.heldTasks = nil
 	for _, task := range tasks {
 		task()
 	}

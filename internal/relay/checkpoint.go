@@ -78,7 +78,8 @@ func (r *Relay) writeCheckpoint() error {
 			} else if layered, err := r.addLayer(round, maskedVector{round.masked, *round.enrollment}); err != nil {
 				r.abandonRound(round, countsIncomplete, "its checkpoint failed: %v", err)
 			} else {
-				saved.Vector, saved.Enrollment = layered.vector.Bytes(), layered.enrollment
+				saved.Vector = layered.vector.Bytes()
+				saved.Enrollment = layered.enrollment
 			}
 		}
 		saved.Progress = round.roundProgress

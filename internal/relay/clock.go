@@ -45,7 +45,9 @@ func (r *Relay) readMachineUptime() int64 {
 
 // observeClock returns the wall clock, after it has advanced the timeline and noted any pause since the previous call.
 func (r *Relay) observeClock() time.Time {
-	before, now, after := r.readMachineUptime(), r.env.Now(), r.readMachineUptime()
+	before := r.readMachineUptime()
+	now := r.env.Now()
+	after := r.readMachineUptime()
 	// A pause between the two clocks would look like an offset.
 	if convertMilliseconds(after-before) > maxSamplingDelay {
 		now = r.env.Now()
@@ -93,7 +95,8 @@ func (r *Relay) repeatUnconfirmedReading() {
 	if !r.tracker.Timeline.HasReading() {
 		return
 	}
-	c, uptime := &r.clock, r.env.GetUptime()
+	c := &r.clock
+	uptime := r.env.GetUptime()
 	var allowance time.Duration
 	if len(r.rounds) > 0 {
 		allowance = r.rounds[len(r.rounds)-1].getAllowance()

@@ -26,7 +26,8 @@ func TestRepeatedInterruptionsOfTheRelayChangeNoOutcome(t *testing.T) {
 func TestTwoFollowersOfOneLogCountItOnce(t *testing.T) {
 	f := newDescribedFixture(t, oneSource)
 	d := f.startDaemon()
-	session, sentSize := f.connectSource(formatLine(stream.Hello{Version: stream.Version})), 0
+	session := f.connectSource(formatLine(stream.Hello{Version: stream.Version}))
+	sentSize := 0
 	for second := range 125 {
 		// The followers lead in turn.
 		d.isDisconnected = second%5 < 2

@@ -77,7 +77,8 @@ func (r *Relay) loadConsents() {
 	// The run that has stored a report or a checkpoint has written the file too.
 	hasPredecessor := r.resumed.heldUntil != 0 || slices.ContainsFunc(r.rounds, func(round *roundState) bool { return round.report != nil })
 	if !isLoaded && (hasPredecessor || !errors.Is(err, fs.ErrNotExist)) {
-		c.LostThrough, c.IsLossUnbounded = r.findLatestStartedRound(r.env.Now()), true
+		c.LostThrough = r.findLatestStartedRound(r.env.Now())
+		c.IsLossUnbounded = true
 	}
 	r.startWrite(&c.file)
 }
@@ -103,7 +104,8 @@ func (r *Relay) boundLostConsents(collectorTime int64) {
 	startedAt := time.UnixMilli(max(r.env.Now().UnixMilli(), collectorTime)).Add(-r.env.GetUptime())
 	c.LostThrough = max(c.LostThrough, r.findLatestStartedRound(startedAt))
 	if slices.ContainsFunc(r.rounds, func(round *roundState) bool { return startedAt.Before(round.ID.Time()) }) {
-		c.LostThrough, c.IsLossUnbounded = max(c.LostThrough, protocol.RoundID(startedAt.Unix())), false
+		c.LostThrough = max(c.LostThrough, protocol.RoundID(startedAt.Unix()))
+		c.IsLossUnbounded = false
 		r.startWrite(&c.file)
 	}
 }
@@ -120,7 +122,8 @@ func (r *Relay) extendConsentHistory(now time.Time) {
 // applyUnheldStatus consents in a round that the relay does not hold, and lists the round while the tally asks for that.
 // No descriptor vouches for status.Round, so it must be a past round of this tally: future ones could raise LostThrough.
 func (r *Relay) applyUnheldStatus(l *link, status protocol.RoundStatus) {
-	c, id := &r.consents, status.Round
+	c := &r.consents
+	id := status.Round
 	l.unheldRounds = slices.DeleteFunc(l.unheldRounds, func(other protocol.RoundID) bool { return other == id })
 	isPast := int64(id) < r.env.Now().Unix() || len(r.rounds) > 0 && id < r.rounds[len(r.rounds)-1].ID
 	if status.Commitment == (protocol.Commitment{}) || !isPast || r.generations.FindByRoundStart(int64(id)).Tally.PublicKey != l.tally.PublicKey {
@@ -143,7 +146,8 @@ func (r *Relay) applyCommitment(id protocol.RoundID, commitment protocol.Commitm
 	}
 	c.Given = slices.Concat(c.Given[:index], []consentRecord{{id, commitment}}, c.Given[index:])
 	if len(c.Given) > protocol.MaxHeldRoundCount {
-		c.LostThrough, c.Given = c.Given[0].Round, c.Given[1:]
+		c.LostThrough = c.Given[0].Round
+		c.Given = c.Given[1:]
 	}
 	r.startWrite(&c.file)
 }
@@ -152,7 +156,8 @@ func (r *Relay) applyCommitment(id protocol.RoundID, commitment protocol.Commitm
 // relay's consent, and an unresponsive node would hold its long poll past the expiry. A round that closes on time causes no probe.
 func (l *link) pollConsentHeartbeat(alarm *node.Alarm) time.Duration {
 	for _, round := range l.rounds {
-		grace, deadline := round.Measurement.Schedule.ReportGrace, round.GetReportDeadline()
+		grace := round.Measurement.Schedule.ReportGrace
+		deadline := round.GetReportDeadline()
 		// The schedule of a held round stands for that of an earlier one without a descriptor.
 		if l.closingRound != 0 && l.closingRound < round.ID {
 			deadline = deadline.Add(l.closingRound.Time().Sub(round.ID.Time()))

@@ -30,7 +30,8 @@ func TestRelayWithCorruptConsentsGivesNoSecondConsent(t *testing.T) {
 			}
 			later := protocol.HeldRound{Round: f.rounds[2].ID, Consent: protocol.Commitment{3}}
 			f.advanceTo(182)
-			f.tally.news.Rounds, f.tally.news.Token = []protocol.RoundStatus{{Round: later.Round, Commitment: later.Consent}}, f.tally.news.Token+1
+			f.tally.news.Rounds = []protocol.RoundStatus{{Round: later.Round, Commitment: later.Consent}}
+			f.tally.news.Token = f.tally.news.Token + 1
 			f.advanceTo(184)
 			isLater := func(held protocol.HeldRound) bool { return held.Round == later.Round && held.Consent == later.Consent }
 			if rounds := f.tally.latestPoll.Rounds; !slices.ContainsFunc(rounds, isLater) {
@@ -96,7 +97,8 @@ func TestRelayWithCorruptConsentsAndAnEarlyClockGivesNoSecondConsent(t *testing.
 				assert.RequireNoError(t, f.store.Remove(name))
 			}
 			f.stepClock(test.clockStep)
-			f.corruptFile, f.tally.timeOffset = "consents", test.tallyTimeOffset
+			f.corruptFile = "consents"
+			f.tally.timeOffset = test.tallyTimeOffset
 			f.startRelay()
 			f.advanceBy(time.Second)
 			if consent := f.announceCommitment(protocol.Commitment{2}); consent != (protocol.Commitment{}) {

@@ -50,7 +50,8 @@ func TestRestartWithOtherSourcesCostsTheStartedRounds(t *testing.T) {
 			d.stop()
 			d.kill()
 			f.advanceTo(restartSecond)
-			f.options.Declaration, f.tally.areKeepersDown = declareSources(0), false
+			f.options.Declaration = declareSources(0)
+			f.tally.areKeepersDown = false
 			restart(f.machine)
 			f.sendBatch(3).requireRefusal("declared sources have changed")
 		}

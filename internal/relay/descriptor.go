@@ -19,7 +19,9 @@ const minDefaultGapLimit = 2250 * time.Millisecond
 func (r *Relay) updateGenerations() {
 	if settings := r.env.GetSettings(); settings != r.settings {
 		received := r.successors
-		r.settings, r.generations, r.successors = settings, settings.Generations, nil
+		r.settings = settings
+		r.generations = settings.Generations
+		r.successors = nil
 		r.adoptSuccessors(received)
 		// The tally would repeat a descriptor that the previous file refused only with its next change.
 		r.refreshStatuses()
@@ -32,7 +34,9 @@ func (r *Relay) adoptSuccessors(successors []*network.Generation) (isChanged boo
 			continue
 		}
 		if extended, err := r.generations.Append(successor); err == nil {
-			r.generations, r.successors, isChanged = extended, append(r.successors, successor), true
+			r.generations = extended
+			r.successors = append(r.successors, successor)
+			isChanged = true
 			r.env.Logger.Info("following a successor network", "start", protocol.RoundID(successor.Start))
 		}
 	}
@@ -90,8 +94,11 @@ func (r *Relay) adoptDescriptor(verified *protocol.Round, roles roster.RoleSet) 
 		if isSame || old.Phase.isSealed() || old.mayHaveCounts() && !verified.Supersedes(old.Round) {
 			return false
 		}
-		progress.Chain, progress.Sequence = old.Chain, old.Sequence
-		progress.Coverage, progress.HasOtherSource, progress.Batches = old.Coverage, old.HasOtherSource, old.Batches
+		progress.Chain = old.Chain
+		progress.Sequence = old.Sequence
+		progress.Coverage = old.Coverage
+		progress.HasOtherSource = old.HasOtherSource
+		progress.Batches = old.Batches
 		r.dropRound(old)
 	}
 	for _, round := range overlapping {

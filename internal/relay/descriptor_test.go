@@ -118,7 +118,8 @@ func TestRelayFollowsSuccessorWhoseDescriptorHasTheSameBody(t *testing.T) {
 	if moved.Digest != f.rounds[1].Digest {
 		t.Fatal("the descriptors have different bodies")
 	}
-	f.rounds[1], f.tally.news.Successors = moved, f.Generations[1:]
+	f.rounds[1] = moved
+	f.tally.news.Successors = f.Generations[1:]
 	f.announceDescriptor(moved.Signed)
 	f.requireCounts(60, 60)
 }
@@ -144,7 +145,8 @@ func TestRelayLimitsHeldRounds(t *testing.T) {
 	descriptor := f.rounds[0].Descriptor
 	var descriptors []protocol.SignedDescriptor
 	for range protocol.MaxHeldRoundCount + 1 {
-		descriptors, descriptor.Round = append(descriptors, f.SignDescriptor(descriptor)), descriptor.Round+60
+		descriptors = append(descriptors, f.SignDescriptor(descriptor))
+		descriptor.Round = descriptor.Round + 60
 	}
 	f.tally.announce(descriptors...)
 	f.advanceTo(-9)

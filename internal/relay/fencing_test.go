@@ -71,7 +71,8 @@ func TestOneChainCountsPerRound(t *testing.T) {
 			f.isCutOff, d = true, f.startDaemon()
 			f.advanceTo(40)
 			d.kill()
-			f.store, f.isCutOff = snapshot, false
+			f.store = snapshot
+			f.isCutOff = false
 			f.startRelay()
 			f.startDaemon()
 		}, []int64{noReport, 60}},
@@ -80,7 +81,8 @@ func TestOneChainCountsPerRound(t *testing.T) {
 			snapshot := f.takeSnapshot()
 			f.isCutOff = true
 			f.advanceTo(40)
-			f.store, f.isCutOff = snapshot, false
+			f.store = snapshot
+			f.isCutOff = false
 			f.startRelay()
 			d.resendLog()
 		}, []int64{60, 60}},
@@ -90,7 +92,8 @@ func TestOneChainCountsPerRound(t *testing.T) {
 			f.advanceTo(20)
 			f.tally.areKeepersDown = true
 			f.advanceTo(61.1)
-			f.store, f.tally.areKeepersDown = snapshot, false
+			f.store = snapshot
+			f.tally.areKeepersDown = false
 			f.publishFirstRound(true)
 			f.startRelay()
 			f.offsetClockBetween(61.2, 61.3, -2*time.Second)

@@ -162,7 +162,8 @@ func (m *machine) startRelay() {
 	env, runtime := nodetest.NewEnvironment(nodetest.GetRelayKey(0), faultyStore{m.store, m}, nil, m.readClock())
 	m.runtime = &heldRuntime{Runtime: runtime, fixture: m.fixture}
 	env.GetProgressAge = m.runtime.getProgressAge
-	env.Runtime, env.GetSettings = m.runtime, func() *node.Settings { return m.settings }
+	env.Runtime = m.runtime
+	env.GetSettings = func() *node.Settings { return m.settings }
 	env.RawClock = m.getRawClock()
 	m.options.LockID = m.getBootID()
 	m.relay = relay.New(env, m.options)

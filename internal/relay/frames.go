@@ -145,7 +145,8 @@ func (s *Session) checkHeartbeatTimeout(now time.Time) {
 
 // queueAck acknowledges h, which has arrived after the heartbeat line opening.
 func (s *Session) queueAck(opening, h coverage.Heartbeat) {
-	r, date := s.relay, h.Date
+	r := s.relay
+	date := h.Date
 	counting := r.tracker.FindCountingRound(h)
 	if counting != nil {
 		date = counting.Start

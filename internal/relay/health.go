@@ -88,7 +88,8 @@ func (r *Relay) assessRound(index int, now time.Time) (kind node.ProblemKind, de
 	problem := cmp.Or(r.declaration.findProblem(), r.tracker.FindProblem(round.Coverage))
 	// A reason that has advice gives it after a semicolon.
 	reason, advice, _ := strings.Cut(cmp.Or(round.Exclusion, problem.String()), "; ")
-	clockProblem, sourceProblem := r.tracker.FindClockProblem(round.Coverage), r.findStalledSource(round)
+	clockProblem := r.tracker.FindClockProblem(round.Coverage)
+	sourceProblem := r.findStalledSource(round)
 	switch {
 	case round.isUnlisted:
 		return node.NoDescriptor, prefix + " while " + unlistedReason, "ask the maintainers to list its public key again"

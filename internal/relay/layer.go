@@ -19,7 +19,9 @@ type maskedVector struct {
 func (r *Relay) addLayer(round *roundState, base maskedVector) (maskedVector, error) {
 	layered := maskedVector{vector.New(round.GetShape(round.Roles)), base.enrollment}
 	header := &layered.enrollment.Header
-	header.Descriptor, header.Relay, header.Roles = round.Digest, r.env.Key.Public(), round.Roles
+	header.Descriptor = round.Digest
+	header.Relay = r.env.Key.Public()
+	header.Roles = round.Roles
 	encapsulations, err := r.options.Masker.CreateLayer(round.NewLayerRequest(header, !base.vector.IsAllocated()), layered.vector)
 	if err != nil {
 		layered.vector.Clear()

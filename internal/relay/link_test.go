@@ -182,7 +182,8 @@ func TestRelayAwaitsApprovalWithoutProblem(t *testing.T) {
 	f.tally.nodes[0].err = fmt.Errorf("call tally: %w", node.ErrKeyNotListed)
 	f.advanceTo(-8)
 	f.requireHealth("waiting until every collector has approved")
-	f.tally.nodes[0].err, f.tally.news.AwaitsApproval = nil, true
+	f.tally.nodes[0].err = nil
+	f.tally.news.AwaitsApproval = true
 	f.advanceTo(-6)
 	f.requireHealth("waiting until every collector has approved")
 	f.tally.news.AwaitsApproval = false
@@ -242,7 +243,8 @@ func TestRequestsAfterTheEndHaveTheTimeoutOfAReport(t *testing.T) {
 		}
 	}
 	f.advanceTo(59)
-	shard[0].tags, f.tally.areKeepersDown = nil, true
+	shard[0].tags = nil
+	f.tally.areKeepersDown = true
 	f.advanceTo(61)
 	requireTimeouts(2*time.Minute, 30*time.Second)
 	shard[0].restart()
@@ -296,9 +298,11 @@ func TestRelayRepeatsLostReportWhileItPollsOutsideTheShard(t *testing.T) {
 func TestRelayLearnsTheSuccessorsNodesFromThePreviousTally(t *testing.T) {
 	f := newDescribedFixture(t, oneSource)
 	f.AddGeneration("test", roundID+60, nodetest.KeeperCount)
-	key, other := f.Generations[1].Tally.PublicKey, &mockNode{address: "other.example:1"}
+	key := f.Generations[1].Tally.PublicKey
+	other := &mockNode{address: "other.example:1"}
 	f.tally.nodes = append(f.tally.nodes, other)
-	f.tally.news.Successors, f.tally.news.Memberships = f.Generations[1:], listMembership(key, f.Keys[key], other.address)
+	f.tally.news.Successors = f.Generations[1:]
+	f.tally.news.Memberships = listMembership(key, f.Keys[key], other.address)
 	f.announceRounds()
 	f.advanceTo(30)
 	if len(other.requests) == 0 {

@@ -31,7 +31,8 @@ func (r *Relay) adoptNetworkUpdate(update protocol.NetworkUpdate) (isChanged boo
 		inForce := r.generations.SelectMembership(record.Collector, r.env.Now().Unix(), known, record.Membership)
 		isNew := inForce != nil && inForce != known || record.Membership.Supersedes(known)
 		if isTally && isNew && record.Membership.Verify(record.Collector) == nil {
-			r.memberships[record.Collector], isChanged = record.Membership, true
+			r.memberships[record.Collector] = record.Membership
+			isChanged = true
 		}
 	}
 	return isChanged

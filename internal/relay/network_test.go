@@ -54,7 +54,9 @@ func TestUnlistedRelayLearnsTheTallysNodesFromItsRefusal(t *testing.T) {
 func TestSuccessorsAddressAppliesFromItsStart(t *testing.T) {
 	f := newFixture(t, oneSource)
 	successor := *f.Generations[0]
-	successor.Start, successor.Previous, successor.Tally.Address = startSecond+180, f.Generations[0].ComputeDigest(), "moved.example:1"
+	successor.Start = startSecond + 180
+	successor.Previous = f.Generations[0].ComputeDigest()
+	successor.Tally.Address = "moved.example:1"
 	f.settings.Generations, f.tally = network.Generations{f.Generations[0], &successor}, newMockTally(f.Generations[0].Tally.Address, successor.Tally.Address)
 	f.tally.nodes[1].err = nodetest.ErrUnreachable
 	f.startRelay()

@@ -21,7 +21,8 @@ func (f *fixture) answerPollAfterFailure(descriptors ...protocol.SignedDescripto
 	if _, isPoll := calls[0].request.(*protocol.StatusRequest); !isPoll {
 		calls[0], calls[1] = calls[1], calls[0]
 	}
-	f.runtime.calls, f.tally.nodes[0].isUnresponsive = nil, true
+	f.runtime.calls = nil
+	f.tally.nodes[0].isUnresponsive = true
 	calls[1].done(nil, nodetest.ErrUnreachable)
 	f.tally.announce(descriptors...)
 	calls[0].done(f.tally.answer(calls[0].node, calls[0].request, f.now), nil)
@@ -29,9 +30,11 @@ func (f *fixture) answerPollAfterFailure(descriptors ...protocol.SignedDescripto
 
 func TestRelayAdoptsLaterDescriptorsFromNodeThatItHasLeft(t *testing.T) {
 	f := newFixture(t, oneSource)
-	outdated, revised := f.rounds[0], f.rounds[0].Descriptor
+	outdated := f.rounds[0]
+	revised := f.rounds[0].Descriptor
 	revised.Revision++
-	f.rounds[0], f.tally.areKeepersDown = f.SignRound(t, revised), true
+	f.rounds[0] = f.SignRound(t, revised)
+	f.tally.areKeepersDown = true
 	f.startDaemon()
 	f.tally.announce(f.rounds[0].Signed)
 	f.advanceTo(-1)
@@ -58,11 +61,13 @@ func TestRetryAfterEndsWhenTheClockStepsBack(t *testing.T) {
 	f := newDescribedFixture(t, oneSource)
 	f.startDaemon()
 	node := f.tally.nodes[0]
-	node.reportRefusal, node.reportLatency = &protocol.Refusal{Code: protocol.Unavailable, RetryAfter: time.Second}, time.Second
+	node.reportRefusal = &protocol.Refusal{Code: protocol.Unavailable, RetryAfter: time.Second}
+	node.reportLatency = time.Second
 	f.advanceTo(60.5)
 	f.stepClock(30 * time.Second)
 	f.advanceTo(61.5)
-	node.reportRefusal, node.reportLatency = nil, 0
+	node.reportRefusal = nil
+	node.reportLatency = 0
 	f.stepClock(-30 * time.Second)
 	f.requireCounts(60)
 }

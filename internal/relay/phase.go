@@ -94,7 +94,8 @@ func (r *Relay) abandonRound(round *roundState, event transition, format string,
 		round.discardedEnrollment = round.report.Enrollment
 		r.deleteReport(round)
 	}
-	round.masked, round.classifier = vector.Vector{}, nil
+	round.masked = vector.Vector{}
+	round.classifier = nil
 	r.env.Logger.Warn("giving up a round", "round", round.ID, "reason", round.Exclusion)
 	r.env.Wake()
 }

@@ -24,7 +24,8 @@ func compareIdleAndBusyTraces(t *testing.T, seed uint64) {
 		// Both relays draw the same random delays.
 		cryptotest.SetGlobalRandom(t, seed)
 		f := newDescribedFixture(t, oneSource)
-		d, node := f.startDaemon(), f.tally.nodes[0]
+		d := f.startDaemon()
+		node := f.tally.nodes[0]
 		record := func(format string, arguments ...any) {
 			traces[index] = append(traces[index], f.now.UTC().Format("04:05.00 ")+fmt.Sprintf(format, arguments...))
 		}
@@ -44,7 +45,8 @@ func compareIdleAndBusyTraces(t *testing.T, seed uint64) {
 			for _, request := range node.requests {
 				record("%T of %d bytes", request, len(protocol.EncodeMessage(request)))
 			}
-			if node.requests = nil; f.relay != nil {
+			node.requests = nil
+			if f.relay != nil {
 				record("%v", f.relay.GetHealth())
 			}
 		}

@@ -22,7 +22,8 @@ func TestStaleTimeOfTheTallyCostsNoRound(t *testing.T) {
 			f.advanceTo(59.7)
 			f.tally.nodes[0].isUnresponsive = true
 			f.advanceTo(63.7)
-			f.tally.nodes[0].isUnresponsive, f.tally.timeOffset = false, -4*time.Second
+			f.tally.nodes[0].isUnresponsive = false
+			f.tally.timeOffset = -4 * time.Second
 			f.advanceTo(65)
 			f.tally.timeOffset = 0
 		}, []int64{60, 60}},

@@ -103,6 +103,7 @@ func (r *Relay) snapshotReports() (content any, afterWrite func(error)) {
 // pollReportSaved reports whether the report's write has ended or timed out. The write can have started after alarm.Now,
 // in the same Step, so only a larger difference than stepInterval is taken for a backward step.
 func (round *roundState) pollReportSaved(alarm *node.Alarm) bool {
-	startedAt, timeout := round.saved.startedAt, round.Measurement.Schedule.ReportGrace/saveTimeoutDivisor
+	startedAt := round.saved.startedAt
+	timeout := round.Measurement.Schedule.ReportGrace / saveTimeoutDivisor
 	return startedAt.IsZero() || alarm.PollElapsed(startedAt.Add(-stepInterval), stepInterval+timeout)
 }

@@ -84,7 +84,8 @@ func (r *Relay) applyResult(round *roundState, includedEnrollment codec.Digest) 
 		r.abandonRound(round, chainRefused, conflictReason)
 	}
 	if enrollment := round.getSealedEnrollment(); enrollment != (codec.Digest{}) {
-		if round.isIncluded, round.isUnconfirmed = enrollment == includedEnrollment, false; !round.isIncluded {
+		round.isIncluded, round.isUnconfirmed = enrollment == includedEnrollment, false
+		if !round.isIncluded {
 			r.env.Logger.Warn("a round's result lacks this relay's report", "round", round.ID)
 			r.revokeAcknowledgments(round, "its result lacks this relay's report")
 		}

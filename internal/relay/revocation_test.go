@@ -73,10 +73,12 @@ func TestRejectionOfARepeatedReportRevokesOnlyAnOpenRound(t *testing.T) {
 	for name, isClosed := range map[string]bool{"round with a result": true, "open round": false} {
 		t.Run(name, func(t *testing.T) {
 			f := newReportedFixture(t)
-			d, tallyNode := f.daemons[0], f.tally.nodes[0]
+			d := f.daemons[0]
+			tallyNode := f.tally.nodes[0]
 			clear(f.tally.reports)
 			// A restart of the node would cause the repetition too, but after a random backoff.
-			f.tally.news.Rounds, f.tally.news.Token = []protocol.RoundStatus{{Round: roundID, NeedsReport: true}}, f.tally.news.Token+1
+			f.tally.news.Rounds = []protocol.RoundStatus{{Round: roundID, NeedsReport: true}}
+			f.tally.news.Token = f.tally.news.Token + 1
 			// The repeated report is answered before the round is overdue, from when the relay probes.
 			tallyNode.reportLatency = time.Second
 			f.advanceTo(69.9)
@@ -113,7 +115,8 @@ func TestRelayRevokesARoundExactlyIfItsResultLacksTheReport(t *testing.T) {
 		},
 		"rejection before the status": func(f *fixture) {
 			tallyNode := f.tally.nodes[0]
-			tallyNode.reportLatency, tallyNode.reportRefusal = time.Second, protocol.Refuse(protocol.Rejected, "the included set is fixed")
+			tallyNode.reportLatency = time.Second
+			tallyNode.reportRefusal = protocol.Refuse(protocol.Rejected, "the included set is fixed")
 			for countRequests[protocol.Report](tallyNode) == 0 && f.now.Before(f.rounds[0].GetReportDeadline()) {
 				f.advanceBy(timeStep)
 			}
@@ -127,7 +130,8 @@ func TestRelayRevokesARoundExactlyIfItsResultLacksTheReport(t *testing.T) {
 				run(f)
 				chain := f.tally.chains[roundID]
 				enrollment := map[string]codec.Digest{"own report": chain[len(chain)-1], "report of a copy": {1}}[inclusion]
-				f.tally.closed, f.tally.includedEnrollments = []protocol.RoundID{roundID}, map[protocol.RoundID]codec.Digest{roundID: enrollment}
+				f.tally.closed = []protocol.RoundID{roundID}
+				f.tally.includedEnrollments = map[protocol.RoundID]codec.Digest{roundID: enrollment}
 				f.advanceTo(75)
 				f.tally.news.Token++
 				f.advanceTo(80)
@@ -167,7 +171,8 @@ func TestRelayThatIsCutOffUntilTheExpiryGoesByTheResult(t *testing.T) {
 		f.publishFirstRound(isIncluded)
 		expirySecond := f.rounds[0].Times.GetExpiryTime().Sub(roundID.Time()).Seconds()
 		f.advanceTo(expirySecond + 1)
-		f.isCutOff, f.tally.nodes[0].reportLatency = false, 0
+		f.isCutOff = false
+		f.tally.nodes[0].reportLatency = 0
 		f.advanceTo(expirySecond + 15)
 		f.requireRevocation(d, !isIncluded)
 	}
@@ -192,7 +197,8 @@ func TestResultOverridesARefusedOrUnverifiedPhase(t *testing.T) {
 	// Each function runs from an unverified seal until the tally has taken the report, and the relay is in that phase.
 	for name, run := range map[string]func(*fixture){
 		"refused": func(f *fixture) {
-			f.tally.nodes[0].reportRefusal, f.isCutOff = protocol.Refuse(protocol.Conflict, "a copy has counted"), false
+			f.tally.nodes[0].reportRefusal = protocol.Refuse(protocol.Conflict, "a copy has counted")
+			f.isCutOff = false
 			f.advanceTo(80)
 			f.requireHealth("given up")
 		},

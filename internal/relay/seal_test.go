@@ -53,7 +53,8 @@ func TestReportWaitsForItsFileIfTheClockAdvancesWithinAStep(t *testing.T) {
 	f := newDescribedFixture(t, oneSource)
 	f.startDaemon()
 	f.advanceTo(59.9)
-	f.runtime.areTasksHeld, f.runtime.clockIncrement = true, 1
+	f.runtime.areTasksHeld = true
+	f.runtime.clockIncrement = 1
 	if f.advanceTo(60.7); f.readReport(0).IsAllocated() {
 		t.Error("the report has not waited for its file")
 	}

@@ -18,7 +18,8 @@ func (round *roundState) sendsSequence() bool {
 // pollSequenceTime reports whether the relay's slot has come since the latest confirmation. A round that has time for only one
 // number has none, because that would show nothing.
 func (r *Relay) pollSequenceTime(round *roundState, alarm *node.Alarm) bool {
-	interval, end := round.ComputeSequenceInterval(), round.Times.GetEndTime()
+	interval := round.ComputeSequenceInterval()
+	end := round.Times.GetEndTime()
 	firstAt := round.ComputeFirstSequenceTime(r.env.Key.Public())
 	if !firstAt.Add(interval).Before(end) || !alarm.Now.Before(end) || !alarm.PollDeadline(firstAt) {
 		return false
@@ -33,6 +34,7 @@ func (r *Relay) pollSequenceTime(round *roundState, alarm *node.Alarm) bool {
 // The number is final from the seal on, because an unverified report's file has it.
 func (round *roundState) advanceSequence(now time.Time) {
 	if round.sendsSequence() {
-		round.Sequence, round.sequenceConfirmedAt = round.Sequence+1, now
+		round.Sequence = round.Sequence + 1
+		round.sequenceConfirmedAt = now
 	}
 }

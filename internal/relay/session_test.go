@@ -41,7 +41,8 @@ func TestSessionHandlesSplitAndLongLines(t *testing.T) {
 	for _, chunkSize := range []int{7, 4096, event.MaxLineBytes + 1, 1 << 20} {
 		f := newDescribedFixture(t, oneSource)
 		f.advanceTo(60)
-		session, text := f.connectSource(""), f.formatStream(events)
+		session := f.connectSource("")
+		text := f.formatStream(events)
 		if remainder := sendChunks(session, text, chunkSize); remainder > event.MaxLineBytes+1 {
 			t.Errorf("chunkSize %d: Consume left %d bytes", chunkSize, remainder)
 		}

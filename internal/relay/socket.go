@@ -31,7 +31,8 @@ func (r *Relay) ServeConnection(connection net.Conn) {
 	defer connection.Close()
 	defer session.Close()
 
-	buffer, length := make([]byte, minBufferSize), 0
+	buffer := make([]byte, minBufferSize)
+	length := 0
 	defer func() { clear(buffer) }()
 	var err error
 	for writer.flush() {

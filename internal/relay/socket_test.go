@@ -68,7 +68,8 @@ func generateEvents(eventCount int) (lines []byte, circuitCount uint64) {
 			lines = fmt.Appendf(lines, `{"type":"exit_stream","port":%d,"bytes_read":%d,"bytes_written":%d}`+"\n",
 				port, random.IntN(16<<random.IntN(20)), random.IntN(16<<random.IntN(12)))
 		case percentile < 63:
-			lines, circuitCount = append(lines, `{"type":"exit_circuit"}`+"\n"...), circuitCount+1
+			lines = append(lines, `{"type":"exit_circuit"}`+"\n"...)
+			circuitCount = circuitCount + 1
 		case percentile < 96:
 			lines = append(lines, `{"type":"guard_circuit"}`+"\n"...)
 		default:
@@ -83,7 +84,8 @@ func generateEvents(eventCount int) (lines []byte, circuitCount uint64) {
 func BenchmarkSocketEvents(b *testing.B) {
 	const eventsPerFrame = 50_000
 	f := newFixture(b, oneSource)
-	f.Measurement, f.Roster = measurement.NewDefault(), protocoltest.NewRoster(100)
+	f.Measurement = measurement.NewDefault()
+	f.Roster = protocoltest.NewRoster(100)
 	// roundID is a multiple of 8 hours.
 	f.Measurement.Schedule.RoundDuration /= 3
 	f.rounds[0] = f.SignRound(b, f.DraftDescriptor(b, roundID))

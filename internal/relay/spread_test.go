@@ -19,7 +19,8 @@ func newAdmissionFixture(t *testing.T, admission *protocol.Admission) *fixture {
 	env, _ := nodetest.NewEnvironment(nodetest.GetRelayKey(0), f.store, f.settings, f.readClock())
 	env.RawClock = f.getRawClock()
 	f.runtime.calls, env.Runtime = nil, halfRuntime{f.runtime}
-	f.relay, f.tally.news.Admission = relay.New(env, f.options), admission
+	f.relay = relay.New(env, f.options)
+	f.tally.news.Admission = admission
 	f.announceRounds()
 	f.startDaemon()
 	return f
@@ -55,8 +56,10 @@ func TestDialsInAnOutageAreOneReconnectionTimeApartOrTwoWithoutARequest(t *testi
 	for startSecond, expectedCount := range map[float64]int{10: 4, 59.95: 8} {
 		f := newAdmissionFixture(t, &protocol.Admission{Reconnection: time.Hour})
 		f.advanceTo(startSecond)
-		tallyNode, interval := f.tally.nodes[0], f.rounds[0].Measurement.Schedule.ReportGrace/4
-		tallyNode.err, tallyNode.requests = nodetest.ErrUnreachable, nil
+		tallyNode := f.tally.nodes[0]
+		interval := f.rounds[0].Measurement.Schedule.ReportGrace / 4
+		tallyNode.err = nodetest.ErrUnreachable
+		tallyNode.requests = nil
 		f.advanceTo(startSecond + 8*interval.Seconds())
 		if count := len(tallyNode.requests); count < expectedCount-1 || count > expectedCount {
 			t.Errorf("from second %g the relay dialed %d times in 8 intervals of %s, expected %d", startSecond, count, interval, expectedCount)

@@ -40,7 +40,8 @@ func (f *stateFile) isStalled(uptime time.Duration) bool {
 
 // startWrite writes the file in a task.
 func (r *Relay) startWrite(file *stateFile) {
-	version, write := file.version.Add(1), r.prepareWrite(file)
+	version := file.version.Add(1)
+	write := r.prepareWrite(file)
 	if file.startedAt.IsZero() {
 		file.busySince = r.env.GetUptime()
 	}

@@ -106,7 +106,10 @@ func (r *Relay) submit(l *link, round *roundState, alarm *node.Alarm) {
 		if s.retry.IsRunning() {
 			s.retry = node.Retry{}
 		}
-		s.target, s.progressAt, s.notBefore, s.attemptCount = target, alarm.Now, time.Time{}, s.attemptCount+1
+		s.target = target
+		s.progressAt = alarm.Now
+		s.notBefore = time.Time{}
+		s.attemptCount = s.attemptCount + 1
 		s.grant = grantWait{}
 	}
 	s.recordProgress(l.GetProgressTime(target.address, alarm.Now))
@@ -135,7 +138,9 @@ func (r *Relay) avoidNode(l *link, round *roundState, cause error) {
 }
 
 func (r *Relay) sendRequest(l *link, round *roundState, now time.Time) {
-	s, timeout, sentAt := &round.submission, round.computeRequestTimeout(), r.readMachineUptime()
+	s := &round.submission
+	timeout := round.computeRequestTimeout()
+	sentAt := r.readMachineUptime()
 	sequence := protocol.SequenceRequest{Round: round.ID, Sequence: round.Sequence}
 	switch s.target.kind {
 	case sequenceRequest:
@@ -156,9 +161,11 @@ func (r *Relay) sendRequest(l *link, round *roundState, now time.Time) {
 			r.recordHeldEnrollment(round)
 		})
 	case reportRequest, conflictRequest:
-		request, confirm := protocol.Message(round.report), r.confirmReport
+		request := protocol.Message(round.report)
+		confirm := r.confirmReport
 		if s.target.kind == conflictRequest {
-			request, confirm = &protocol.ConflictNotice{Round: round.ID}, r.confirmConflict
+			request = &protocol.ConflictNotice{Round: round.ID}
+			confirm = r.confirmConflict
 		} else if !r.acquireGrant(l, round, request) {
 			return
 		} else if round.TallyNodeCount > 1 {
@@ -167,7 +174,8 @@ func (r *Relay) sendRequest(l *link, round *roundState, now time.Time) {
 		}
 		callTally(r, l, round, request, timeout, func(confirmation *protocol.Confirmation) {
 			// The status of a later run of the node may have overtaken this answer, and no other would correct it.
-			s.confirmedBy, l.isStatusStale = confirmation.Incarnation, l.isStatusStale || confirmation.Incarnation != l.incarnation
+			s.confirmedBy = confirmation.Incarnation
+			l.isStatusStale = l.isStatusStale || confirmation.Incarnation != l.incarnation
 			confirm(round)
 		})
 	case outcomeRequest:
@@ -186,7 +194,8 @@ func (r *Relay) sendRequest(l *link, round *roundState, now time.Time) {
 func (r *Relay) confirmReport(round *roundState) {
 	round.submission.needsReport = false
 	if round.applyTransition(reportConfirmed) {
-		round.isUnconfirmed, round.submission.rejection = false, nil
+		round.isUnconfirmed = false
+		round.submission.rejection = nil
 		r.env.Logger.Info("report confirmed", "round", round.ID)
 	}
 }
@@ -199,8 +208,10 @@ func (r *Relay) confirmConflict(round *roundState) {
 // callTally sends request to the target of the round's submission, and calls accept with the mutex held.
 func callTally[Response any](r *Relay, l *link, round *roundState, request protocol.Message, timeout time.Duration, accept func(*Response)) {
 	s := &round.submission
-	attemptCount, address := s.attemptCount, s.target.address
-	target, sentAt := s.target, r.env.GetUptime()
+	attemptCount := s.attemptCount
+	address := s.target.address
+	target := s.target
+	sentAt := r.env.GetUptime()
 	node.Request(r.env, l.tally.WithAddress(address), request, timeout, func(response *Response, err error) {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
@@ -236,7 +247,8 @@ func (r *Relay) endAttempt(l *link, round *roundState, err error) {
 		s.retry = node.Retry{}
 	case protocol.HasRefusalCode(err, protocol.Rejected) && round.Phase == sealed && s.rejection == nil:
 		// The request for the status is no retry, and the round may close during a backoff.
-		s.rejection, s.retry = err, node.Retry{}
+		s.rejection = err
+		s.retry = node.Retry{}
 	case protocol.HasRefusalCode(err, protocol.Rejected):
 		r.abandonRound(round, roundRejected, rejectionFormat, err)
 	case failover.GetRetryAfter(err) > 0:

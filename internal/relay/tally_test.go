@@ -73,19 +73,24 @@ func newMockTally(addresses ...string) *mockTally {
 }
 
 func (m *mockTally) announce(descriptors ...protocol.SignedDescriptor) {
-	m.news.Token, m.news.Descriptors, m.news.Roles = m.news.Token+1, descriptors, nil
+	m.news.Token = m.news.Token + 1
+	m.news.Descriptors = descriptors
+	m.news.Roles = nil
 	for range descriptors {
 		m.news.Roles = append(m.news.Roles, nodetest.GetRelayRoles(0))
 	}
 }
 
 func (m *mockTally) closeRound(id protocol.RoundID) {
-	m.closed, m.news.Token = append(m.closed, id), m.news.Token+1
+	m.closed = append(m.closed, id)
+	m.news.Token = m.news.Token + 1
 }
 
 // restart gives the node a new incarnation without tags.
 func (n *mockNode) restart() {
-	n.incarnation, n.tags, n.err = n.incarnation+1, nil, nil
+	n.incarnation = n.incarnation + 1
+	n.tags = nil
+	n.err = nil
 	clear(n.sequences)
 }
 
@@ -130,7 +135,9 @@ func (m *mockTally) answer(node *mockNode, request protocol.Message, now time.Ti
 		if !isHeld {
 			return protocol.Refuse(protocol.Conflict, "another chain")
 		}
-		m.chains[request.Round], m.enrollments, node.tags = merged, append(m.enrollments, request.Enrollment), append(node.tags, header.ComputeDigest())
+		m.chains[request.Round] = merged
+		m.enrollments = append(m.enrollments, request.Enrollment)
+		node.tags = append(node.tags, header.ComputeDigest())
 	case *protocol.Report:
 		switch {
 		case node.reportRefusal != nil:
@@ -141,7 +148,8 @@ func (m *mockTally) answer(node *mockNode, request protocol.Message, now time.Ti
 		case !slices.Contains(node.tags, request.Enrollment):
 			return protocol.Refuse(protocol.EnrollFirst, "no tags")
 		case m.reports[request.Round] == nil:
-			m.reports[request.Round], m.confirmedAt[request.Round] = request, now
+			m.reports[request.Round] = request
+			m.confirmedAt[request.Round] = now
 		}
 	case *protocol.ConflictNotice:
 		isFirst := !m.conflicts[request.Round]
@@ -161,7 +169,8 @@ func (m *mockTally) answerStatus(node *mockNode, request *protocol.StatusRequest
 		return nil
 	}
 	status := m.news
-	status.Incarnation, status.Time = node.incarnation, now.Add(m.timeOffset-node.answerDelay).UnixMilli()
+	status.Incarnation = node.incarnation
+	status.Time = now.Add(m.timeOffset - node.answerDelay).UnixMilli()
 	for _, held := range request.Rounds {
 		chain := m.chains[held.Round]
 		includedEnrollment, hasResult := m.includedEnrollments[held.Round]
@@ -222,7 +231,8 @@ type openCall struct {
 }
 
 func (r *heldRuntime) Call(peer network.Collector, request protocol.Message, timeout time.Duration, done func(protocol.Message, error)) {
-	tally, node := r.fixture.tally, &mockNode{err: fmt.Errorf("no node has address %s", peer.Address)}
+	tally := r.fixture.tally
+	node := &mockNode{err: fmt.Errorf("no node has address %s", peer.Address)}
 	if index := slices.IndexFunc(tally.nodes, func(node *mockNode) bool { return node.address == peer.Address }); index >= 0 {
 		node = tally.nodes[index]
 	}
@@ -236,7 +246,8 @@ func (r *heldRuntime) Call(peer network.Collector, request protocol.Message, tim
 
 // completeCalls reports whether any call has ended.
 func (r *heldRuntime) completeCalls(isCutOff bool) (hasCompleted bool) {
-	calls, now := r.calls, r.fixture.now
+	calls := r.calls
+	now := r.fixture.now
 	r.calls = nil
 	for _, call := range calls {
 		var answer protocol.Message

@@ -12,7 +12,8 @@ import (
 
 // announceCommitments returns the consents that the relay shows after the tally has offered commitment in each of the rounds.
 func (f *fixture) announceCommitments(commitment protocol.Commitment, ids ...protocol.RoundID) map[protocol.RoundID]protocol.Commitment {
-	f.tally.commitments, f.tally.news.Token = map[protocol.RoundID]protocol.Commitment{}, f.tally.news.Token+1
+	f.tally.commitments = map[protocol.RoundID]protocol.Commitment{}
+	f.tally.news.Token = f.tally.news.Token + 1
 	for _, id := range ids {
 		f.tally.commitments[id] = commitment
 	}
@@ -85,7 +86,8 @@ func TestRelayThatHasLostItsConsentsGivesNoneInAnEndedRound(t *testing.T) {
 		"missing consents": func(f *fixture) { assert.RequireNoError(f.t, f.store.Remove("consents")) },
 		"corrupt consents": func(f *fixture) { f.corruptFile = "consents" },
 		"corrupt consents without a schedule": func(f *fixture) {
-			f.store, f.corruptFile = nodetest.NewStore(), "consents"
+			f.store = nodetest.NewStore()
+			f.corruptFile = "consents"
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

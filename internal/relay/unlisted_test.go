@@ -10,7 +10,8 @@ import (
 func TestRelayThatARevisionHasRemovedDoesNotExpectToCount(t *testing.T) {
 	for name, remove := range map[string]func(*fixture){
 		"from one round": func(f *fixture) {
-			f.tally.isUnlisted, f.tally.news.Token = true, f.tally.news.Token+1
+			f.tally.isUnlisted = true
+			f.tally.news.Token = f.tally.news.Token + 1
 		},
 		"from every roster": func(f *fixture) { f.tally.nodes[0].err = node.ErrKeyNotListed },
 	} {
@@ -23,7 +24,9 @@ func TestRelayThatARevisionHasRemovedDoesNotExpectToCount(t *testing.T) {
 			if health := f.relay.GetHealth(); !strings.Contains(health.Headline, "will not count while the tally's roster") || len(health.Problems) == 0 {
 				t.Errorf("health is %+v, expected a round that will not count", health)
 			}
-			f.tally.isUnlisted, f.tally.news.Token, f.tally.nodes[0].err = false, f.tally.news.Token+1, nil
+			f.tally.isUnlisted = false
+			f.tally.news.Token = f.tally.news.Token + 1
+			f.tally.nodes[0].err = nil
 			f.advanceTo(10)
 			f.requireHealth("will count")
 		})

@@ -24,7 +24,8 @@ func (r *Relay) acquireGrant(l *link, round *roundState, upload protocol.Message
 		s.runningUpload = s.target
 		return true
 	}
-	attemptCount, address := s.attemptCount, s.target.address
+	attemptCount := s.attemptCount
+	address := s.target.address
 	request := l.BuildUploadRequest(round.Round, upload)
 	s.grant = grantWait{holdTime: request.HoldTime}
 	node.Request(r.env, l.tally.WithAddress(address), request, round.computeRequestTimeout(), func(response *protocol.UploadResponse, err error) {

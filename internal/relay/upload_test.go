@@ -31,7 +31,8 @@ func TestQueuedRelayStaysAndSendsFewRequests(t *testing.T) {
 	f, shard := newQueueFixture(t)
 	shard[0].requests = nil
 	f.requireConfirmation(68, shard, 2, 0, 0)
-	grantCount, probeCount := countRequests[protocol.UploadRequest](shard[0]), countRequests[protocol.StatusRequest](shard[0])
+	grantCount := countRequests[protocol.UploadRequest](shard[0])
+	probeCount := countRequests[protocol.StatusRequest](shard[0])
 	if grantCount > 7 || probeCount > 0 {
 		t.Errorf("the relay sent %d requests for a grant and %d probes, expected at most 7 and none", grantCount, probeCount)
 	}

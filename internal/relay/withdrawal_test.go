@@ -80,7 +80,8 @@ func TestUnverifiedReportOutlivesAReplayOfItsOwnFrames(t *testing.T) {
 func TestFullDiskDoesNotHideEvidenceAgainstAnUnverifiedReport(t *testing.T) {
 	for hasLateSource, expected := range map[bool]int64{false: 60, true: noReport} {
 		f, deliver := newUnverifiedFixture(t)
-		if f.isDiskFull = true; hasLateSource {
+		f.isDiskFull = true
+		if hasLateSource {
 			deliver()
 		}
 		f.restartAfterDiskFault()

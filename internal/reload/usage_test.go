@@ -90,7 +90,8 @@ func TestNodeRetiresWhatTheRoundsThatItHasMissedHaveRetired(t *testing.T) {
 	} {
 		for _, isRestored := range []bool{true, false} {
 			t.Run(fmt.Sprint(name, " restored=", isRestored), func(t *testing.T) {
-				peers, cfg := nodetest.NewPeers(t), configtest.NewNode(t, config.Tally, 0)
+				peers := nodetest.NewPeers(t)
+				cfg := configtest.NewNode(t, config.Tally, 0)
 				assert.RequireNoError(t, errors.Join(os.Remove(cfg.IdentityKey), os.Remove(cfg.Network)))
 				assert.RequireNoError(t, errors.Join(installed.WriteKey(cfg.IdentityKey, peers.GetTallyKey()), installed.WriteNetwork(cfg.Network, peers.Generations)))
 				configtest.WriteFile(t, cfg.Roster, string(formatTestRoster(t, 20)))
@@ -136,7 +137,8 @@ func TestNodeRetiresWhatTheRoundsThatItHasMissedHaveRetired(t *testing.T) {
 }
 
 func TestNodeThatCannotRecordItsRoundsSaysSo(t *testing.T) {
-	peers, cfg := nodetest.NewPeers(t), configtest.NewNode(t, config.Tally, 0)
+	peers := nodetest.NewPeers(t)
+	cfg := configtest.NewNode(t, config.Tally, 0)
 	assert.RequireNoError(t, installed.WriteNetwork(cfg.Network, peers.Generations))
 	opened := openWatchedLedger(t, peers, cfg)
 	path := installed.Open(cfg).GetRecordPath(approval.Roster)

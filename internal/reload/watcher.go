@@ -140,7 +140,8 @@ func (w *Watcher) isLoaded() bool {
 func (w *Watcher) poll(now time.Time) bool {
 	fingerprint := w.directory.ComputeFingerprint()
 	if fingerprint != w.polledFingerprint {
-		w.polledFingerprint, w.retryTime = fingerprint, time.Time{}
+		w.polledFingerprint = fingerprint
+		w.retryTime = time.Time{}
 		return false
 	}
 	if w.isLoaded() && w.problem.Load() == nil || now.Before(w.retryTime) {

@@ -27,7 +27,8 @@ func (c *byteCounter) Write(data []byte) (int, error) {
 // new handler, so nothing is cached. Client and collector share the process.
 func BenchmarkDecade(b *testing.B) {
 	const roundCount, resultCount = 3650, 365
-	collector, today := webtest.NewCollector(6, 6500), webtest.GetToday()
+	collector := webtest.NewCollector(6, 6500)
+	today := webtest.GetToday()
 	parallel.ForRanges(roundCount, func(start, end int) {
 		for index := start; index < end; index++ {
 			id := today - protocol.RoundID(index+1)*webtest.Day

@@ -49,7 +49,8 @@ func (v *View) ComputeCoverage(role roster.Role) float64 {
 
 // FormatCoverage returns the included share of role, and whether that is a share of its weight or only of its relays.
 func (v *View) FormatCoverage(role roster.Role) string {
-	coverage, unit := v.Totals.GetCoverage(role), "weight"
+	coverage := v.Totals.GetCoverage(role)
+	unit := "weight"
 	if coverage.ListedWeight == 0 {
 		return "no " + privacy.FormatGroup(role)
 	}

@@ -53,7 +53,8 @@ type progressBody struct {
 
 func (b *progressBody) Read(buffer []byte) (int, error) {
 	count, err := b.ReadCloser.Read(buffer)
-	if b.byteCount += count; b.byteCount >= minProgressBytes {
+	b.byteCount += count
+	if b.byteCount >= minProgressBytes {
 		b.byteCount = 0
 		b.timer.Reset(progressTimeout)
 	}

@@ -34,7 +34,8 @@ func publishLargeTicks(t *testing.T, version, tickCount int) []*View {
 	result := builder.SignResult(round, protocoltest.Outcome{Counts: map[string][]int64{"size": {1e6}}, HasNoise: true})
 	sum, err := vector.FromBytes(round.Shape, result.Proposal.MaskedSum)
 	assert.RequireNoError(t, err)
-	tick, classifier := vector.New(round.Shape), round.NewClassifier(measurement.AllRoles)
+	tick := vector.New(round.Shape)
+	classifier := round.NewClassifier(measurement.AllRoles)
 	for range 1 << 14 {
 		assert.RequireNoError(t, classifier.CountEvent(fmt.Appendf(nil, `{"type":"upload","port":80,"size":%d}`, int64(1<<48)), tick.GetCounters(), tick.GetSketch(), nil))
 	}

@@ -110,7 +110,8 @@ func formatFixedPoint(interval estimate.Interval, fractionDigitCount int, isByte
 		value -= (value%step + step) % step
 		sign := ""
 		if value < 0 {
-			sign, value = "-", -value
+			sign = "-"
+			value = -value
 		}
 		text := sign + FormatInteger(value/unit)
 		if decimalCount := unitExponent - stepExponent; decimalCount > 0 {

@@ -50,9 +50,11 @@ func TestFormatInterval(t *testing.T) {
 func TestPrintedIntervalContainsTheExactOne(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for range 10_000 {
-		value, margin := int64(math.Pow(10, 13*random.Float64()))*int64(1-2*random.IntN(2)), 1+int64(math.Pow(10, 13*random.Float64()))
+		value := int64(math.Pow(10, 13*random.Float64())) * int64(1-2*random.IntN(2))
+		margin := 1 + int64(math.Pow(10, 13*random.Float64()))
 		_, ends := FormatInterval(estimate.Interval{Value: value, Low: value - margin, High: value + margin}, false)
-		words, exponent := strings.Fields(strings.ReplaceAll(ends, ",", "")), 0
+		words := strings.Fields(strings.ReplaceAll(ends, ",", ""))
+		exponent := 0
 		if len(words) == 4 {
 			exponent = map[string]int{"million": 6, "billion": 9, "trillion": 12}[words[3]]
 		}

@@ -108,7 +108,8 @@ type Exclusion struct {
 
 // ListRelays returns the included and the excluded relays in roster order. It requires v.Result.
 func (v *View) ListRelays() (included []string, excluded []Exclusion) {
-	included, excluded = make([]string, 0, v.Totals.IncludedCount), []Exclusion{}
+	included = make([]string, 0, v.Totals.IncludedCount)
+	excluded = []Exclusion{}
 	for index, inclusion := range v.Result.Proposal.Inclusions {
 		if name := v.Result.Roster.Relays[index].Name; inclusion == protocol.Included {
 			included = append(included, name)

@@ -127,7 +127,8 @@ func ParseLines(name string, text []byte) (relays []Relay, err error) {
 	}
 	for lineOffset := bytes.Count(comments, []byte("\n")); len(text) > 0; {
 		if firstLine, _, _ := bytes.Cut(text, []byte("\n")); isHeader(firstLine) {
-			t.columns, delimiter = nil, findDelimiter(firstLine)
+			t.columns = nil
+			delimiter = findDelimiter(firstLine)
 		}
 		section := cutSection(text)
 		if !t.readRows(section, delimiter, lineOffset) {
@@ -138,7 +139,8 @@ func ParseLines(name string, text []byte) (relays []Relay, err error) {
 				errors.New("added relays get the median weight: remove the weight columns, and run kalcount roster weights afterwards"))
 			break
 		}
-		text, lineOffset = text[len(section):], lineOffset+bytes.Count(section, []byte("\n"))
+		text = text[len(section):]
+		lineOffset = lineOffset + bytes.Count(section, []byte("\n"))
 	}
 	for _, row := range t.rows {
 		row.relay.Weight = 1

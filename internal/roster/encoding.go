@@ -114,7 +114,9 @@ func readRelay(reader *codec.Reader, relay *Relay) (isValid bool) {
 // UnmarshalCBOR accepts only what MarshalCBOR returns. The names of all relays share one copy of data.
 func (r *Roster) UnmarshalCBOR(data []byte) error {
 	reader := codec.NewReader(data)
-	pairCount, key, relayCount := reader.ReadMapHead(), reader.ReadText(), reader.ReadArrayHead()
+	pairCount := reader.ReadMapHead()
+	key := reader.ReadText()
+	relayCount := reader.ReadArrayHead()
 	if key != relaysKey || relayCount > uint64(len(data)/minRelaySize) {
 		return errInvalidEncoding
 	}

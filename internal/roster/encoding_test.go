@@ -20,7 +20,9 @@ func generateBoundaryRoster() *Roster {
 	roster := generateRoster(len(weights))
 	for index, weight := range weights {
 		relay := &roster.Relays[index]
-		relay.Weight, relay.Roles, relay.Operator = weight, []RoleSet{"", Guard, Exit, GuardAndExit, "guard bridge"}[weight%5], strings.Repeat("ë", int(weight%300/2))
+		relay.Weight = weight
+		relay.Roles = []RoleSet{"", Guard, Exit, GuardAndExit, "guard bridge"}[weight%5]
+		relay.Operator = strings.Repeat("ë", int(weight%300/2))
 	}
 	return roster
 }

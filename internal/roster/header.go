@@ -67,7 +67,8 @@ func normalizeHeading(cell string) string {
 
 // indexHeadings maps each expected heading to its column.
 func (l layout) indexHeadings() (map[string]int, error) {
-	columns, unused := map[string]int{}, maps.Clone(l.headings)
+	columns := map[string]int{}
+	unused := maps.Clone(l.headings)
 	for _, column := range l.listColumns() {
 		heading := l.getHeading(column)
 		if other, isTaken := columns[heading]; isTaken {

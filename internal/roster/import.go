@@ -150,7 +150,8 @@ func repairOperators(rows []row) (missingCount, changedCount int) {
 	isReplaced := false
 	for index, operator := range operators {
 		operators[index] = truncateName(operator, MaxNameBytes)
-		if isMissing[index] = operator == ""; isMissing[index] {
+		isMissing[index] = operator == ""
+		if isMissing[index] {
 			operators[index] = UnknownOperator
 		}
 		isReplaced = isReplaced || operators[index] != operator

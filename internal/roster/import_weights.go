@@ -86,7 +86,8 @@ func (t *table) identifyRows(r *Roster) {
 		if lines[firstIndex] > 0 {
 			t.errs.add(malformedRows, row.line, fmt.Errorf("second weight for %.128q (see line %d)", row.getLabel(), lines[firstIndex]))
 		}
-		if lines[firstIndex] = row.line; firstIndex < listedCount {
+		lines[firstIndex] = row.line
+		if firstIndex < listedCount {
 			row.listedIndex = firstIndex
 		}
 	}

@@ -95,7 +95,8 @@ type Change struct {
 // ComputeChange compares the relays that have role.
 func ComputeChange(before, after *Roster, role Role) Change {
 	change := Change{OldCount: before.countRole(role), AddedCount: after.countRole(role)}
-	if change.RemovedCount = change.OldCount; change.OldCount+change.AddedCount == 0 {
+	change.RemovedCount = change.OldCount
+	if change.OldCount+change.AddedCount == 0 {
 		return change
 	}
 	indexes := indexEqualKeys(len(before.Relays)+len(after.Relays), func(index int) identity.PublicKey {

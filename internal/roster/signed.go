@@ -51,7 +51,8 @@ func (r *Roster) Sign(key identity.PrivateKey, signedAt time.Time, network codec
 	if err := r.WriteCSV(&csvText); err != nil {
 		return nil, err
 	}
-	signature, publicKey := ed25519.Sign(key.Ed25519(), encodeSignedMessage(signedAt, csvText.Bytes())), key.Public()
+	signature := ed25519.Sign(key.Ed25519(), encodeSignedMessage(signedAt, csvText.Bytes()))
+	publicKey := key.Public()
 	return append(fmt.Appendf(nil, signatureFormat, formatTime(signedAt), publicKey[:], signature), csvText.Bytes()...), nil
 }
 

@@ -97,7 +97,8 @@ func (t *table) readFile(name string, data []byte) (isComplete bool) {
 	}
 	t.comments, text = cutComments(text)
 	unread := *t
-	delimiter, lineOffset := findDelimiter(text), bytes.Count(t.comments, []byte("\n"))
+	delimiter := findDelimiter(text)
+	lineOffset := bytes.Count(t.comments, []byte("\n"))
 	if !t.readRows(text, delimiter, lineOffset) {
 		return false
 	}
@@ -155,10 +156,13 @@ func (t *table) readRows(text []byte, delimiter rune, lineOffset int) (isComplet
 	t.rows = slices.Grow(t.rows, min(bytes.Count(text, []byte("\n")), MaxRelayCount))
 	input := &rowLimiter{text: text}
 	reader := csv.NewReader(input)
-	reader.FieldsPerRecord, reader.ReuseRecord = -1, true
-	reader.Comma, reader.TrimLeadingSpace = delimiter, delimiter != '\t'
+	reader.FieldsPerRecord = -1
+	reader.ReuseRecord = true
+	reader.Comma = delimiter
+	reader.TrimLeadingSpace = delimiter != '\t'
 	t.rolesByCell = map[string]RoleSet{}
-	t.delimiter, t.mayGroupWithPoint = delimiter, delimiter != ','
+	t.delimiter = delimiter
+	t.mayGroupWithPoint = delimiter != ','
 	for {
 		start := int(reader.InputOffset())
 		input.limit = start + maxRowBytes
@@ -168,7 +172,8 @@ func (t *table) readRows(text []byte, delimiter rune, lineOffset int) (isComplet
 		case errors.Is(err, io.EOF):
 			return true
 		case isMalformed:
-			line, err = parseErr.StartLine+lineOffset, parseErr.Err
+			line = parseErr.StartLine + lineOffset
+			err = parseErr.Err
 		case err != nil:
 			t.errs.listed = append(t.errs.listed, lineError{lineOffset + 1 + bytes.Count(text[:start], []byte("\n")), err})
 			return false
@@ -304,7 +309,8 @@ func (t *table) parseCell(column int, cell string, target *row) (kind errorKind,
 			break
 		}
 		target.relay.PublicKey, err = identity.ParsePublicKey(cell)
-		kind, target.hasKey = invalidKeys, err == nil
+		kind = invalidKeys
+		target.hasKey = err == nil
 	case operatorColumn:
 		target.relay.Operator = normalizeName(textfile.UnescapeCSVCell(cell))
 	case rolesColumn:

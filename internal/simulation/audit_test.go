@@ -55,7 +55,8 @@ func (s *simulator) computeAuditRecord(round *observedRound, c *collector) *audi
 		nonces = append(nonces, round.DeriveAuditNonce(s.findCollector(member.PublicKey).key))
 	}
 	// Every collector must use the tally's projection.
-	rows, keeperIndex := projection.New(round.DeriveProjection(s.collectors[0].key)), round.Network.FindKeeper(c.key.Public())
+	rows := projection.New(round.DeriveProjection(s.collectors[0].key))
+	keeperIndex := round.Network.FindKeeper(c.key.Public())
 	roundKey := s.rebuildKey(round.RoundKeys[max(keeperIndex, 0)])
 	shares := make([][]uint64, len(round.roster.Relays))
 	for _, digest := range round.result.Proposal.ListEnrollments() {

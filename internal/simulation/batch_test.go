@@ -34,7 +34,8 @@ func (d *daemon) startBatch() {
 }
 
 func (d *daemon) handleBatchReply(message stream.Message) {
-	s, r := d.host.simulator, d.host.identity
+	s := d.host.simulator
+	r := d.host.identity
 	switch message := message.(type) {
 	case stream.Welcome:
 		r.welcomeTimes = append(r.welcomeTimes, s.now)

@@ -112,7 +112,8 @@ func (s *simulator) planWithdrawal() {
 		installed := c.nodes[0].settings
 		c.withdrawn = slices.Concat(node.ListDigests(installed.Measurements[1:]), node.ListDigests(installed.Rosters[1:]))
 		c.install(func(settings *node.Settings) {
-			settings.Measurements, settings.Rosters = settings.Measurements[:1], settings.Rosters[:1]
+			settings.Measurements = settings.Measurements[:1]
+			settings.Rosters = settings.Rosters[:1]
 		})
 		// The first generation describes its last round before a late successor is installed.
 		s.runAt(max(s.now, s.successorInstalledAt)+propagationDelay, func() { s.reapproveFilesInUse(c, installed, s.now) })

@@ -21,7 +21,9 @@ var marginSchedule = measurement.Schedule{
 // nodes then has a fault from after the reports until after the expiry.
 func (s *simulator) planFaultAfterReports() {
 	s.setHorizon(1)
-	end, grace, tally := s.schedule.RoundDuration, s.schedule.ReportGrace, s.collectors[0]
+	end := s.schedule.RoundDuration
+	grace := s.schedule.ReportGrace
+	tally := s.collectors[0]
 	s.faultHorizon = end + grace + s.schedule.PublishTimeout + time.Second
 	s.runAt(end/2, func() {
 		for _, r := range s.relays[1:3] {

@@ -16,7 +16,8 @@ func (s *simulator) recordCommitments(r *relayIdentity, status *protocol.Status)
 	for _, shown := range status.Rounds {
 		if round := s.observations.findRound(shown.Round); shown.Commitment != (protocol.Commitment{}) {
 			round.firstShownAt[shown.Commitment] = cmp.Or(round.firstShownAt[shown.Commitment], s.now)
-			if round.latestCommitment = shown.Commitment; !slices.Contains(round.commitments[r], shown.Commitment) {
+			round.latestCommitment = shown.Commitment
+			if !slices.Contains(round.commitments[r], shown.Commitment) {
 				round.commitments[r] = append(round.commitments[r], shown.Commitment)
 			}
 		}
@@ -60,7 +61,8 @@ func (s *simulator) mayLackConsents(round *observedRound) bool {
 func (s *simulator) lacksConsentsBetween(round *observedRound, from, to time.Duration) bool {
 	thresholds, err := round.GetThresholds(round.roster.Roster)
 	assert.RequireNoError(s.t, err)
-	all, consentCount := thresholds[0], 0
+	all := thresholds[0]
+	consentCount := 0
 	for _, r := range s.relays {
 		if round.roster.HasRelay(r.key.Public()) && s.canConsent(r, round, from, to) {
 			consentCount++

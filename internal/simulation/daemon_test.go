@@ -89,7 +89,8 @@ func (d *daemon) writesLog() bool { return slices.Contains(d.host.followers, d.o
 
 // handleEvents runs once per second. It draws the events from eventRandom only, and sends once whatever it draws.
 func (d *daemon) handleEvents() {
-	h, s := d.host, d.host.simulator
+	h := d.host
+	s := d.host.simulator
 	if d.isStopping || s.profile.hasAudit && slices.Index(s.relays, h.identity) >= auditActiveRelayCount {
 		return
 	}

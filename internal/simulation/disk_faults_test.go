@@ -37,9 +37,11 @@ func isInKeyDirectory(name string) bool {
 
 // revertState restores an earlier or empty state directory. The round keys and part logs stay or are deleted, and never come back.
 func (h *host) revertState() {
-	s, d := h.simulator, h.disk
+	s := h.simulator
+	d := h.disk
 	h.stop(s.drawOutage(), s.drawChance(0.5))
-	restored, effect := diskImage{}, stateReverted
+	restored := diskImage{}
+	effect := stateReverted
 	if len(d.history) > 0 && s.drawChance(0.85) {
 		restored = maps.Clone(d.history[len(d.history)-1-s.random.IntN(min(len(d.history), drawElement(s, []int{3, 10, 100})))])
 	}
@@ -58,11 +60,13 @@ func (h *host) revertState() {
 
 // corruptFile restarts the host at once, or after the running process has had time to find the file.
 func (h *host) corruptFile() {
-	s, d := h.simulator, h.disk
+	s := h.simulator
+	d := h.disk
 	if len(d.image) == 0 {
 		return
 	}
-	name, effect := drawElement(s, d.image.listNames("")), stateReverted
+	name := drawElement(s, d.image.listNames(""))
+	effect := stateReverted
 	if content := slices.Clone(d.image[name]); len(content) > 0 {
 		content[s.random.IntN(len(content))] = nil
 		d.setFile(name, content)
@@ -93,7 +97,8 @@ func (h *host) destroy() {
 // replace gives the slot to an empty machine at a new address. The predecessor is destroyed, or keeps running. One of the
 // addresses in the network file always stays.
 func (h *host) replace() {
-	s, c := h.simulator, h.collector
+	s := h.simulator
+	c := h.collector
 	if len(c.nodes) == 1 || c.nodes[h.slot] != h || c.membershipVersion > 0 && len(c.hosts) > len(c.nodes)+1 || h.slot == 0 && c.replicatedAt > -never {
 		h.wipeDisk(s.drawOutage())
 		return
@@ -109,7 +114,8 @@ func (h *host) replace() {
 }
 
 func (h *host) addSuccessor() {
-	s, c := h.simulator, h.collector
+	s := h.simulator
+	c := h.collector
 	successor := s.addNode(c, h.slot, h.settings)
 	c.nodes[h.slot] = successor
 	s.writeLog(h.name, "is replaced by %s", successor.name)

@@ -38,7 +38,8 @@ func newDisk() *disk { return &disk{image: diskImage{}, armedUntil: -never} }
 
 // setFile replaces a file, or removes it if content is nil.
 func (d *disk) setFile(name string, content file) {
-	d.history, d.image = append(d.history, d.image), maps.Clone(d.image)
+	d.history = append(d.history, d.image)
+	d.image = maps.Clone(d.image)
 	d.image[name] = content
 	if content == nil {
 		delete(d.image, name)
@@ -58,7 +59,8 @@ func (i diskImage) listNames(prefix string) (names []string) {
 // commit is the one path of every write. An interrupted write leaves one of the outcomes or the old content;
 // the last outcome is the complete write.
 func (p *process) commit(name string, outcomes ...file) error {
-	s, d := p.simulator, p.disk
+	s := p.simulator
+	d := p.disk
 	if s.now >= d.armedUntil {
 		d.crashCountdown, d.errorCountdown = 0, 0
 	}
@@ -162,7 +164,8 @@ func (l *recordLog) Append(records [][]byte) (positions []int64, err error) {
 	content := l.disk.image[l.fileName]
 	var outcomes []file
 	for _, record := range records {
-		positions, content = append(positions, int64(len(content))), append(slices.Clip(content), bytes.Clone(record))
+		positions = append(positions, int64(len(content)))
+		content = append(slices.Clip(content), bytes.Clone(record))
 		outcomes = append(outcomes, content)
 	}
 	if len(outcomes) == 0 {

@@ -38,7 +38,8 @@ func (s *simulator) planEquivocation() {
 		other.Deadline++
 		round.SignProposal(tally.key, &other)
 		e := &equivocator{process: h.process, round: round, proposals: [2]*protocol.Proposal{proposal, &other}, until: s.now + equivocationDuration}
-		e.chooseProposal, e.onVote = func() int { return s.random.IntN(2) }, func() {}
+		e.chooseProposal = func() int { return s.random.IntN(2) }
+		e.onVote = func() {}
 		s.addNetworkInterval(tallyDuplicated, e.until)
 		s.addPartition(s.drawDuration(time.Second, equivocationDuration), func(caller, callee *host, _ bool) bool {
 			return caller != h && (caller.collector == tally) != (callee.collector == tally)
@@ -48,7 +49,8 @@ func (s *simulator) planEquivocation() {
 }
 
 func (e *equivocator) begin() {
-	s, first := e.simulator, e.simulator.collectors[1]
+	s := e.simulator
+	first := e.simulator.collectors[1]
 	switch variant := s.random.IntN(4); {
 	case len(first.nodes) > 1 && variant == 0:
 		e.planSecondMajority(first)
@@ -95,7 +97,8 @@ func (e *equivocator) planSecondMajority(keeper *collector) {
 	}
 	e.chooseProposal = func() int { return 0 }
 	e.onVote = func() {
-		e.chooseProposal, e.onVote = func() int { return 1 }, func() {}
+		e.chooseProposal = func() int { return 1 }
+		e.onVote = func() {}
 		s.statistics["second majorities attempted"]++
 		s.writeLog(e.name, "hides %s, and lets %s return", hidden.name, isolated.name)
 		blocked = []*host{hidden, replaced}
@@ -140,7 +143,9 @@ func (e *equivocator) planLoneBallot(keeper *collector) {
 func (e *equivocator) planPredecessorVote(keeper *collector) {
 	s := e.simulator
 	order := s.random.Perm(len(keeper.nodes))
-	predecessor, itsSibling, splitAt := keeper.nodes[order[0]], keeper.nodes[order[1]], s.now+rejoinTime
+	predecessor := keeper.nodes[order[0]]
+	itsSibling := keeper.nodes[order[1]]
+	splitAt := s.now + rejoinTime
 	s.addPartition(equivocationDuration, func(caller, callee *host, _ bool) bool {
 		isSplitOff := func(h *host) bool { return h == predecessor || h == itsSibling && s.now >= splitAt }
 		isTallyCall := caller.role == tallyRole && callee.collector == keeper || callee.role == tallyRole && caller.collector == keeper
@@ -171,7 +176,8 @@ func (e *equivocator) offerRepeatedly() {
 }
 
 func (e *equivocator) offerProposal(h *host) {
-	index, round := e.chooseProposal(), e.round
+	index := e.chooseProposal()
+	round := e.round
 	proposal := e.proposals[index]
 	request := &protocol.AdvanceRequest{
 		Inventory:    protocol.Inventory{Times: round.Times, Revision: round.Revision, Descriptor: round.Digest, HasRoster: true, Proposal: proposal.ComputeDigest()},

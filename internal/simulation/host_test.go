@@ -93,7 +93,8 @@ func (h *host) start() {
 	}
 	s.writeLog(h.name, "starts")
 	p := newProcess(h)
-	h.process, h.pausedUntil = p, s.now
+	h.process = p
+	h.pausedUntil = s.now
 	p.execute(func() {
 		hasControlPlane := s.operators != nil && h.role != relayRole
 		if hasControlPlane {
@@ -109,7 +110,8 @@ func (h *host) start() {
 
 // stop ends the host's process, if it has one, and starts another after downtime.
 func (h *host) stop(downtime time.Duration, isClean bool) {
-	s, p := h.simulator, h.process
+	s := h.simulator
+	p := h.process
 	isClean = isClean && s.now >= h.pausedUntil
 	if isClean && p != nil && p.relay != nil {
 		p.execute(func() { isClean = p.relay.Shutdown() == nil })

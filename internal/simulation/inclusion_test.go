@@ -11,7 +11,8 @@ const reportTime = 4500 * time.Millisecond
 // canReport reports whether a relay had the descriptor in time, has lost nothing of the round, and was available before it expired.
 func (s *simulator) canReport(r *relayIdentity, round *observedRound) bool {
 	start, end, expiry := round.getTimes()
-	intervals, enrollAt := r.listIntervals(), start-s.schedule.EnrollWindow
+	intervals := r.listIntervals()
+	enrollAt := start - s.schedule.EnrollWindow
 	// A relay that was down has learned of an earlier clock error only since.
 	lossFrom := start - time.Second
 	for _, interval := range slices.Backward(intervals.filter(unavailable, -never, start)) {
@@ -111,7 +112,8 @@ func (s *simulator) computeClockSkew(relay *host) time.Duration {
 // After an outage of the collectors, it must have been available until the result.
 func (s *simulator) hasHadTimeToReport(r *relayIdentity, round *observedRound) bool {
 	start, end, _ := round.getTimes()
-	intervals, deadline := r.listIntervals(), end+s.schedule.ReportGrace
+	intervals := r.listIntervals()
+	deadline := end + s.schedule.ReportGrace
 	isAvailable := func(from, to time.Duration) bool {
 		// A report awaits each source's first heartbeat after the end.
 		isAwaited := intervals.filter(sourceAbsent|backlogDelayed, end-maxClockSkew, to).overlaps(anyEffect, from, to)

@@ -100,7 +100,8 @@ func (s *simulator) addNetworkInterval(effect effect, to time.Duration) {
 
 // addClockInterval includes, for a relay, the described rounds under which its sources can date heartbeats because of step.
 func (h *host) addClockInterval(step, duration time.Duration) {
-	s, reach := h.simulator, time.Duration(0)
+	s := h.simulator
+	reach := time.Duration(0)
 	if h.role == relayRole {
 		reach = min(max(step.Abs(), h.clockOffset.Abs()), 2*s.schedule.RoundDuration+s.schedule.EnrollWindow)
 	}
@@ -144,7 +145,8 @@ func groupIntervals(intervals intervalList) (groups []intervalList) {
 		if interval.from > end+rejoinTime {
 			groups = append(groups, nil)
 		}
-		groups[len(groups)-1], end = append(groups[len(groups)-1], interval), max(end, interval.to)
+		groups[len(groups)-1] = append(groups[len(groups)-1], interval)
+		end = max(end, interval.to)
 	}
 	return groups
 }
@@ -180,7 +182,8 @@ func (s *simulator) listOutages(start time.Duration) (outages intervalList) {
 			if second := group.findSecondSlot(); second != nil {
 				outage := &faultInterval{collector: c, from: second.from, to: second.to}
 				for _, interval := range group {
-					outage.effect, outage.to = outage.effect|interval.effect, max(outage.to, interval.to)
+					outage.effect = outage.effect | interval.effect
+					outage.to = max(outage.to, interval.to)
 				}
 				// If one node is away throughout, the others hold all that the collector needs, and their return ends the outage.
 				// At a keeper, that also holds for a node that left after them.
@@ -204,7 +207,8 @@ func (s *simulator) listOutages(start time.Duration) (outages intervalList) {
 func (s *simulator) hasKeptState(round *observedRound) bool {
 	const diskEffects = stateLost | stateReverted
 	start, _, _ := round.getTimes()
-	from, tally := start-s.schedule.EnrollWindow, s.findCollector(round.Network.Tally.PublicKey)
+	from := start - s.schedule.EnrollWindow
+	tally := s.findCollector(round.Network.Tally.PublicKey)
 	intervals := s.listNodeIntervals(tally)
 	if s.intervals.overlaps(tallyDuplicated, from, s.now) || round.TallyNodeCount == 1 && intervals.overlaps(diskEffects, from, s.now) {
 		return false

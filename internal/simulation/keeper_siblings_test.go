@@ -36,7 +36,8 @@ func (c *call) recordReplicatedParts(response *protocol.ReplicaResponse) {
 // checkHeldParts requires that a node with a share holds a part only together with a sibling. The chains that the tally
 // and the relay remember hide a breach of that rule from the check of totals.
 func (c *call) checkHeldParts(response *protocol.PartsResponse) {
-	request, keeper := c.request.(*protocol.PartsRequest), c.callee.collector
+	request := c.request.(*protocol.PartsRequest)
+	keeper := c.callee.collector
 	if files := c.callee.listKeyFiles(request.Round); len(keeper.nodes) == 1 || !slices.ContainsFunc(files, nodetest.IsShare) || nodetest.CanRebuildKey(files...) {
 		return
 	}
@@ -54,7 +55,8 @@ func (s *simulator) planAbsencesInTurn() bool {
 	if len(c.nodes) < 3 || s.listNodeIntervals(c).overlaps(anyEffect, s.now, never) {
 		return false
 	}
-	order, schedule := s.random.Perm(len(c.nodes)), s.schedule
+	order := s.random.Perm(len(c.nodes))
+	schedule := s.schedule
 	absence := 2*schedule.RoundDuration + schedule.EnrollWindow
 	first := c.nodes[order[0]]
 	drawElement(s, []func(time.Duration){first.pause, first.powerOff, first.isolate})(absence)

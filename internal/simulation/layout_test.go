@@ -232,7 +232,9 @@ func (s *simulator) addNode(c *collector, slot int, settings *node.Settings) *ho
 	if slot < len(c.nodes) {
 		h.name += fmt.Sprint("-", len(c.hosts))
 	}
-	h.collector, h.slot, h.address = c, slot, h.name+".invalid:7000"
+	h.collector = c
+	h.slot = slot
+	h.address = h.name + ".invalid:7000"
 	c.hosts = append(c.hosts, h)
 	return h
 }
@@ -268,7 +270,9 @@ func (s *simulator) addRelay(index int, settings *node.Settings) {
 
 func (s *simulator) addRelayHost(r *relayIdentity, name string, settings *node.Settings) *host {
 	h := s.addHost(name, relayRole, r.key, settings)
-	h.identity, h.daemons = r, make([]*daemon, r.daemonCount)
-	h.runFiles, h.frames = map[int]string{}, map[framePosition]*frame{}
+	h.identity = r
+	h.daemons = make([]*daemon, r.daemonCount)
+	h.runFiles = map[int]string{}
+	h.frames = map[framePosition]*frame{}
 	return h
 }

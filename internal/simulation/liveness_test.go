@@ -127,7 +127,10 @@ func (s *simulator) isTimeUndecided(start, until time.Duration) bool {
 // isRecoverable reports whether every collector was back with what it needs one grace period before expiry.
 func (s *simulator) isRecoverable(round *observedRound) bool {
 	start, end, expiry := round.getTimes()
-	outages, grace, enrollAt, closedAt := s.listOutages(start), s.schedule.ReportGrace, start-s.schedule.EnrollWindow, round.getCloseTime()
+	outages := s.listOutages(start)
+	grace := s.schedule.ReportGrace
+	enrollAt := start - s.schedule.EnrollWindow
+	closedAt := round.getCloseTime()
 	if round.result == nil {
 		closedAt = expiry
 	}

@@ -23,19 +23,24 @@ type amnesiaVariant struct {
 // proposal, and if the others are too few, the tally forgets a pending proposal that has only their consents.
 func (s *simulator) planAmnesia(variant amnesiaVariant) {
 	s.setHorizon(1)
-	end, grace, tally := s.schedule.RoundDuration, s.schedule.ReportGrace, s.collectors[0]
+	end := s.schedule.RoundDuration
+	grace := s.schedule.ReportGrace
+	tally := s.collectors[0]
 	s.faultHorizon = end + grace + s.schedule.PublishTimeout
-	images, effect := map[*host]diskImage{}, drawElement(s, []effect{stateLost, stateReverted})
+	images := map[*host]diskImage{}
+	effect := drawElement(s, []effect{stateLost, stateReverted})
 	s.runAt(end+s.drawDuration(-time.Second, grace/2), func() {
 		for _, h := range tally.nodes {
-			if images[h] = (diskImage{}); effect == stateReverted {
+			images[h] = (diskImage{})
+			if effect == stateReverted {
 				images[h] = h.disk.image
 			}
 		}
 	})
 	hasForgotten := false
 	forgetProposal := func(included []*relayIdentity) {
-		s.onProposal, hasForgotten = nil, true
+		s.onProposal = nil
+		hasForgotten = true
 		s.statistics["faults"]++
 		const downtime = 2 * maxLatency
 		s.addPartition(downtime, func(caller, callee *host, _ bool) bool { return caller.collector == tally && callee.role == keeperRole })

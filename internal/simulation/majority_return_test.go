@@ -14,7 +14,8 @@ func (s *simulator) planMajorityReturn() bool {
 	if len(s.focus) > 0 {
 		c = s.focus[0].collector
 	}
-	absent, crashesAll := drawElement(s, c.nodes), s.drawChance(0.7)
+	absent := drawElement(s, c.nodes)
+	crashesAll := s.drawChance(0.7)
 	if current := s.listNodeIntervals(c).filter(unavailable, s.now, s.now); len(current) > 0 {
 		absent = c.nodes[current[0].index]
 	} else {

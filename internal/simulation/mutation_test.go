@@ -58,7 +58,7 @@ var mutations = []mutation{
 
 	{"ballot on one node suffices", "equivocation", "", "erasure", "keeper/decide.go", "if r.hasSigned ||", "if a.signVote(r); r.hasSigned ||"},
 	{"ballot is not saved", "majority", "node (crash|power)", "liveness", "keeper/ballot.go", "k.env.SaveOrExit(formatRecordName(r.times.ID), &updated)", ""},
-	{"ballot keeps the share", "equivocation", "", "erasure", "keeper/ballot.go", "r.record, r.isMember = &updated, true\n\tk.eraseRoundKeys(r.times.ID)", "r.record, r.isMember = &updated, true"},
+	{"ballot keeps the share", "equivocation", "", "erasure", "keeper/ballot.go", "r.isMember = true\n\tk.eraseRoundKeys(r.times.ID)", "r.isMember = true"},
 	{"ballot has the whole sum key", "equivocation", "", "one sum", "keyshare/holder.go", "h.known.encodeShare(slot), proposal", "h.known.encode(), proposal"},
 	{"keeper releases without a certificate", "minority", "", "one set", "keeper/decide.go", "entry == nil || !entry.IsCertified() || !entry.Round.IsCurrentVersion()",
 		"entry != nil && r.hasBallot() && !entry.IsCertified() {\na.response.Release = entry.SignRelease(a.env.Key, r.record.Proposal, r.record.MaskSum)\n}\nif entry == nil || !entry.IsCertified()"},
@@ -93,7 +93,9 @@ func (m mutation) editSource(t *testing.T) (path string, edited []byte) {
 // buildTestBinary returns the path of this package's test binary with the bug.
 func (m mutation) buildTestBinary(t *testing.T) string {
 	directory := t.TempDir()
-	editedPath, overlayPath, binaryPath := filepath.Join(directory, "edited.go"), filepath.Join(directory, "overlay.json"), filepath.Join(directory, "test")
+	editedPath := filepath.Join(directory, "edited.go")
+	overlayPath := filepath.Join(directory, "overlay.json")
+	binaryPath := filepath.Join(directory, "test")
 	path, edited := m.editSource(t)
 	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{path: editedPath}})
 	assert.RequireNoError(t, err)

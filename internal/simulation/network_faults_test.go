@@ -74,10 +74,13 @@ func (s *simulator) duplicateTally() bool {
 	for _, h := range s.hosts {
 		h.prefersDuplicate = h.collector != tally && s.drawChance(0.5)
 	}
-	copiesDisks, duration := s.drawChance(0.5), s.drawDuration(time.Second, 2*s.schedule.RoundDuration)
+	copiesDisks := s.drawChance(0.5)
+	duration := s.drawDuration(time.Second, 2*s.schedule.RoundDuration)
 	for _, original := range tally.nodes {
 		h := s.addNode(tally, original.slot, original.settings)
-		h.address, h.isDuplicate, h.prefersDuplicate = original.address, true, true
+		h.address = original.address
+		h.isDuplicate = true
+		h.prefersDuplicate = true
 		if copiesDisks {
 			h.disk.image = original.disk.image
 		}

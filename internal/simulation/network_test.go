@@ -128,7 +128,8 @@ func (c *call) complete(delay time.Duration, response protocol.Message, err erro
 		c.isComplete = true
 		// No connection survives a revert to a memory snapshot.
 		if c.sentAt < p.revertedUntil {
-			response, err = nil, errConnectionLost
+			response = nil
+			err = errConnectionLost
 		}
 		c.observeOutcome(response, err)
 		if p.simulator.isLogged {

@@ -100,7 +100,8 @@ func (s *simulator) selectMinority(preferred *host) *host {
 
 func (h *host) scheduleDiskFault(countdown *int, maxWriteCount int) {
 	s := h.simulator
-	*countdown, h.disk.armedUntil = 1+s.random.IntN(maxWriteCount), s.now+writeFaultDuration
+	*countdown = 1 + s.random.IntN(maxWriteCount)
+	h.disk.armedUntil = s.now + writeFaultDuration
 	s.runFaultStep(writeFaultDuration, func() {})
 }
 

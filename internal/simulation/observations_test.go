@@ -127,7 +127,9 @@ func (o *observations) findReport(enrollment codec.Digest) *protocol.Report {
 
 // observeRequest runs when a request leaves its caller.
 func (c *call) observeRequest() {
-	p, o, encoded := c.caller, &c.caller.simulator.observations, c.encoded
+	p := c.caller
+	o := &c.caller.simulator.observations
+	encoded := c.encoded
 	c.runHooks(nil)
 	switch request := c.request.(type) {
 	case *protocol.EnrollRequest:
@@ -151,7 +153,8 @@ func (c *call) observeRequest() {
 
 // observeRoundRequest holds the checks that assume one descriptor chain per round, which commandsProfile does not have.
 func (c *call) observeRoundRequest() {
-	p, o := c.caller, &c.caller.simulator.observations
+	p := c.caller
+	o := &c.caller.simulator.observations
 	switch request := c.request.(type) {
 	case *protocol.ConflictNotice:
 		o.findRound(request.Round).hasConflictNotice[p.identity] = true
@@ -196,7 +199,8 @@ func (c *call) observeOutcome(message protocol.Message, err error) {
 	if c.caller.simulator.operators != nil {
 		return
 	}
-	s, o := c.caller.simulator, &c.caller.simulator.observations
+	s := c.caller.simulator
+	o := &c.caller.simulator.observations
 	if status, isStatus := message.(*protocol.Status); isStatus {
 		s.recordCommitments(c.caller.identity, status)
 		for _, signed := range status.Descriptors {

@@ -44,7 +44,8 @@ func runInParallel(t *testing.T, path string, first, end uint64, isFinal func(vi
 		}
 		seeds := fmt.Sprint(batchEnd-seedsPerProcess, ":", min(batchEnd, end))
 		command := exec.CommandContext(t.Context(), path, "-test.run=^TestSchedules$", "-test.v", "-test.timeout="+processTimeout.String(), "-seeds="+seeds)
-		command.Args, command.Env = append(command.Args, arguments...), append(os.Environ(), "GOMAXPROCS=1", "GOGC=800")
+		command.Args = append(command.Args, arguments...)
+		command.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=800")
 		output, err := command.CombinedOutput()
 		mutex.Lock()
 		defer mutex.Unlock()

@@ -18,7 +18,8 @@ type leftVector struct {
 
 // checkEnrolledMasks and checkVector check invariant 6. No event changes a vector's first word, so it identifies the masks.
 func (p *process) checkEnrolledMasks(header *protocol.EnrollmentHeader) {
-	o, firstWord := &p.simulator.observations, uint64(0)
+	o := &p.simulator.observations
+	firstWord := uint64(0)
 	for _, layer := range header.Layers {
 		firstWord += o.layers[layer].firstWord
 	}
@@ -29,7 +30,8 @@ func (p *process) checkEnrolledMasks(header *protocol.EnrollmentHeader) {
 }
 
 func (p *process) checkVector(masked []byte, isResumable bool) {
-	o, firstWord := &p.simulator.observations, binary.LittleEndian.Uint64(masked)
+	o := &p.simulator.observations
+	firstWord := binary.LittleEndian.Uint64(masked)
 	if isResumable && o.liveMasks[firstWord] {
 		p.simulator.reportViolation("fresh masks", "a checkpoint of %s has the masks of a live vector", p.name)
 	}
@@ -84,7 +86,8 @@ func (s *simulator) listReportsIn(data []byte) (found []sentReport, isSigned boo
 	const fingerprintSize = 8
 	for _, report := range s.observations.reports {
 		if len(data) >= len(report.Vector) && bytes.Contains(data, report.Vector[:fingerprintSize]) {
-			found, isSigned = append(found, report), isSigned || bytes.Contains(data, report.Signature)
+			found = append(found, report)
+			isSigned = isSigned || bytes.Contains(data, report.Signature)
 		}
 	}
 	return found, isSigned

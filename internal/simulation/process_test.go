@@ -90,7 +90,9 @@ func (p *process) runAfter(delay time.Duration, work func()) {
 // countActivity increments a counter of the current simulated second.
 func (p *process) countActivity(counter *int, limit int, subject string) {
 	if second := p.simulator.now.Truncate(time.Second); second != p.rateSecond {
-		p.rateSecond, p.stepCount, p.callCount = second, 0, 0
+		p.rateSecond = second
+		p.stepCount = 0
+		p.callCount = 0
 	}
 	*counter++
 	if *counter > limit {

@@ -188,7 +188,8 @@ func (s *simulator) planCrashesAtWrite() {
 	for _, c := range s.collectors {
 		if len(c.nodes) > 1 {
 			d := drawElement(s, c.nodes).disk
-			d.crashCountdown, d.armedUntil = 1+s.random.IntN(drawElement(s, []int{30, 60, 120})), s.faultHorizon
+			d.crashCountdown = 1 + s.random.IntN(drawElement(s, []int{30, 60, 120}))
+			d.armedUntil = s.faultHorizon
 			s.statistics["faults"]++
 		}
 	}

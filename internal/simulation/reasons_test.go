@@ -102,7 +102,8 @@ func (s *simulator) hasFailedPolls(round *observedRound, observer, subject *coll
 // checkReason requires that every clause of the reason is true, and that it names a collector which was away from the
 // round's end until after its expiry, if another collector was there to see it.
 func (p *process) checkReason(round *observedRound) {
-	s, entry := p.simulator, p.ledger.Get(round.ID)
+	s := p.simulator
+	entry := p.ledger.Get(round.ID)
 	if entry == nil {
 		return
 	}

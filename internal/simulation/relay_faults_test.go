@@ -198,7 +198,8 @@ func (h *host) revertToShutdown() {
 // revertAcrossStart restarts the relay after a round's start, with a disk and a clock from before the start.
 func (h *host) revertAcrossStart() {
 	s := h.simulator
-	snapshot, elapsed := h.disk.image, s.drawSeconds(1, 2, 3, 5)
+	snapshot := h.disk.image
+	elapsed := s.drawSeconds(1, 2, 3, 5)
 	delay := floorTime(s.now, s.schedule.RoundDuration) + s.schedule.RoundDuration + elapsed - s.now
 	h.addInterval(0, s.now, s.now+delay)
 	s.runFaultStep(delay, func() {
@@ -226,11 +227,14 @@ func (h *host) startCopy() *host {
 
 // moveDaemons moves the traffic to a copy. The old relay keeps running for a while, or for good.
 func (h *host) moveDaemons() {
-	s, r := h.simulator, h.identity
+	s := h.simulator
+	r := h.identity
 	copied := h.startCopy()
-	r.reservedUntil, h.areDaemonsRetired = never, true
+	r.reservedUntil = never
+	h.areDaemonsRetired = true
 	h.stopDaemons(func() {
-		r.host, r.reservedUntil = copied, s.now
+		r.host = copied
+		r.reservedUntil = s.now
 		copied.addInterval(stateLost, s.now-exitTimeout, s.now+2*time.Second)
 		copied.startDaemons()
 		if s.drawChance(0.5) {
@@ -255,7 +259,8 @@ func canRunCopy(h *host) bool {
 func (h *host) runCopy() {
 	s := h.simulator
 	h.identity.reservedUntil = never
-	copied, duration := h.startCopy(), noticeTime+s.drawDuration(0, s.schedule.RoundDuration)
+	copied := h.startCopy()
+	duration := noticeTime + s.drawDuration(0, s.schedule.RoundDuration)
 	copied.startDaemons()
 	h.addInterval(stateLost, s.now, s.now+duration+exitTimeout)
 	s.runFaultStep(duration, func() {

@@ -31,10 +31,14 @@ func (p *process) startRole() {
 		p.keys.OnEscrow = p.collector.recordEscrow
 		env.RawClock = p.getRawClock()
 		machine := keeper.New(env, p.keys)
-		p.machine, p.server, p.ledger = machine, machine, machine.GetLedger()
+		p.machine = machine
+		p.server = machine
+		p.ledger = machine.GetLedger()
 	case tallyRole:
 		machine := tally.New(env)
-		p.machine, p.server, p.ledger = machine, machine, machine.GetLedger()
+		p.machine = machine
+		p.server = machine
+		p.ledger = machine.GetLedger()
 	}
 }
 

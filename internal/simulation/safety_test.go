@@ -51,7 +51,8 @@ func (p *process) checkDescriptor(round *observedRound, entry *ledger.Entry) {
 	case wasCurrent && !isCurrent:
 		return
 	case isCurrent && !wasCurrent && round.result == nil:
-		round.Round, round.isReplicated = entry.Round, false
+		round.Round = entry.Round
+		round.isReplicated = false
 	}
 	round.isReplicated = round.isReplicated || p.role == keeperRole
 	if round.result == nil && (entry.Inventory.Votes != 0 || len(round.votes) == 0 && !round.Supersedes(entry.Round)) {
@@ -140,7 +141,8 @@ func (p *process) checkAdvance(response *protocol.AdvanceResponse) {
 	if response.Release == nil && len(response.Evidence.Votes) == 0 {
 		return
 	}
-	round, proposal := s.observations.findRound(response.Evidence.Round), response.Inventory.Proposal
+	round := s.observations.findRound(response.Evidence.Round)
+	proposal := response.Inventory.Proposal
 	index := round.Network.FindKeeper(p.key.Public())
 	// A former keeper passes on the votes of its successors' round.
 	if index < 0 {
@@ -179,7 +181,8 @@ func (p *process) checkOutcome(round *observedRound, entry *ledger.Entry) {
 		round.summary = entry.Inventory.Summary
 	}
 	if entry.IsAborted() && !round.isAborted {
-		round.isAborted, round.abortedAt = true, s.now
+		round.isAborted = true
+		round.abortedAt = s.now
 	}
 	if entry.IsAborted() && !entry.MayHaveLostResult() {
 		round.isListedAsAborted = true
@@ -204,7 +207,9 @@ func (p *process) checkPublishedResult(round *observedRound) {
 		if err != nil {
 			p.Exit(err)
 		}
-		round.encoded, round.publishedAt, round.roster = encoded, s.now, node.ApproveRoster(round.result.Roster).Content
+		round.encoded = encoded
+		round.publishedAt = s.now
+		round.roster = node.ApproveRoster(round.result.Roster).Content
 		s.checkTotals(round)
 		s.runAfter(0, func() { s.startReader(round) })
 		s.checkConfirmations(round)

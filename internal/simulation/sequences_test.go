@@ -77,7 +77,8 @@ func (h *host) crashAfterLateEnrollment() {
 
 // crashAfterEnrollment also wipes a node of each keeper, if possible the one that has answered for the enrollment.
 func (h *host) crashAfterEnrollment() {
-	s, until := h.simulator, h.simulator.now+time.Second
+	s := h.simulator
+	until := h.simulator.now + time.Second
 	answering := map[*collector]int{}
 	s.callHooks = append(s.callHooks, func(c *call, response protocol.Message) bool {
 		if _, isParts := response.(*protocol.PartsResponse); isParts {
@@ -120,7 +121,8 @@ func (s *simulator) hideTallyWrites() bool {
 	if len(tally.nodes) == 1 || s.now+delay > s.faultHorizon {
 		return false
 	}
-	order, duration := s.random.Perm(len(tally.nodes)), s.drawDuration(time.Second, reportTime)
+	order := s.random.Perm(len(tally.nodes))
+	duration := s.drawDuration(time.Second, reportTime)
 	s.runFaultStep(delay, func() { tally.nodes[order[0]].isolate(duration) })
 	s.runFaultStep(delay+duration, func() {
 		tally.nodes[order[1]].wipeDisk(0)
@@ -140,14 +142,17 @@ func (s *simulator) splitTallySlot(keepsAddress bool) bool {
 	if tally.replicatedAt > -never || tally.membershipVersion > 0 || delay < rejoinTime || s.now+delay > s.faultHorizon || keepsAddress && len(s.listNodeIntervals(tally)) > 0 {
 		return false
 	}
-	order, splitAt, duration := s.random.Perm(len(tally.nodes)), s.now+delay, delay+s.schedule.ReportGrace
+	order := s.random.Perm(len(tally.nodes))
+	splitAt := s.now + delay
+	duration := delay + s.schedule.ReportGrace
 	predecessor, itsPeer := tally.nodes[order[0]], tally.nodes[order[1]]
 	s.relays[len(s.relays)-1].host.stop(delay, false)
 	s.runFaultStep(delay-rejoinTime, func() {
 		if tally.membershipVersion > 0 || tally.nodes[predecessor.slot] != predecessor {
 			return
 		}
-		run, isFaultFree := predecessor.process, !s.listNodeIntervals(tally).overlaps(anyEffect, -never, s.now)
+		run := predecessor.process
+		isFaultFree := !s.listNodeIntervals(tally).overlaps(anyEffect, -never, s.now)
 		predecessor.isolate(rejoinTime)
 		if !keepsAddress {
 			predecessor.addSuccessor()

@@ -10,7 +10,9 @@ func (s *simulator) stepClockOfOneNodeEach() (isInjected bool) {
 	if slices.ContainsFunc(s.intervals.filter(clockWrong, s.now-rejoinTime, never), func(interval *faultInterval) bool { return interval.collector != nil }) {
 		return false
 	}
-	step, duration, restarts := s.drawClockStep(), s.drawDuration(0, 3*s.schedule.RoundDuration), s.drawChance(0.3)
+	step := s.drawClockStep()
+	duration := s.drawDuration(0, 3*s.schedule.RoundDuration)
+	restarts := s.drawChance(0.3)
 	// Without latencies of their own, all answers to a node's polls would arrive before its next Step.
 	s.encodesPolls = true
 	for _, c := range s.collectors {

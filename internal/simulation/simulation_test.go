@@ -30,7 +30,8 @@ func checkSeed(t *testing.T, seed uint64, defects fakeDefects) *simulator {
 	options := runOptions{seed: seed, isTraced: seed%tracedSeedInterval == 0, isLogged: *isLogged, defects: defects}
 	s := runSchedule(t, options)
 	if options.isTraced && s.violation == "" {
-		options.eventSeed, options.isLogged = 1, false
+		options.eventSeed = 1
+		options.isLogged = false
 		s.compareTraces(runSchedule(t, options))
 	}
 	return s

@@ -146,7 +146,8 @@ func (c *connection) close() {
 	if c.isClosed {
 		return
 	}
-	c.isClosed, c.sender.connection = true, nil
+	c.isClosed = true
+	c.sender.connection = nil
 	if c.session != nil {
 		c.process.Go(c.session.Close)
 	}

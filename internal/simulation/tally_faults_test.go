@@ -30,9 +30,11 @@ func (s *simulator) injectTallyFault(inject func(*host)) bool {
 
 // addSuccessorAtSameAddress returns a host with an empty disk or a copy of that of h. It takes the address after downtime.
 func (h *host) addSuccessorAtSameAddress(isCopy bool, downtime time.Duration) *host {
-	s, c := h.simulator, h.collector
+	s := h.simulator
+	c := h.collector
 	successor := s.addNode(c, h.slot, h.settings)
-	c.nodes[h.slot], successor.address = successor, h.address
+	c.nodes[h.slot] = successor
+	successor.address = h.address
 	s.writeLog(h.name, "is replaced by %s at the same address", successor.name)
 	if successor.stop(downtime, false); isCopy {
 		successor.replaceDisk(h.disk.image, stateReverted)
@@ -46,7 +48,8 @@ func (h *host) addSuccessorAtSameAddress(isCopy bool, downtime time.Duration) *h
 // holdAddress routes the calls to the address of h, which has been replaced, to it for the given duration. Of the hosts
 // with one address, the last in the collector's list gets the calls.
 func (h *host) holdAddress(duration time.Duration, effect effect) {
-	s, c := h.simulator, h.collector
+	s := h.simulator
+	c := h.collector
 	route := func(holder *host) {
 		s.writeLog(holder.name, "gets the calls to %s", holder.address)
 		c.hosts = append(slices.DeleteFunc(c.hosts, func(other *host) bool { return other == holder }), holder)
@@ -82,7 +85,8 @@ func (s *simulator) planCompetingProposers() bool {
 	const leadTime = 3 * time.Second
 	return s.planTallyFaultBeforeEnd(leadTime, func(h *host) {
 		diverted := slices.DeleteFunc(slices.Clone(s.relays), func(*relayIdentity) bool { return s.drawChance(0.5) })
-		duration, delayProbability := leadTime+s.drawDuration(0, 2*time.Second), drawElement(s, []float64{0, 0.3, 0.5})
+		duration := leadTime + s.drawDuration(0, 2*time.Second)
+		delayProbability := drawElement(s, []float64{0, 0.3, 0.5})
 		s.addPartition(duration, func(caller, callee *host, _ bool) bool {
 			isBetweenSiblings := caller.collector == callee.collector && (caller == h || callee == h)
 			return callee == h && slices.Contains(diverted, caller.identity) || isBetweenSiblings && s.drawChance(delayProbability)
@@ -97,9 +101,11 @@ func (s *simulator) planForgottenReports() bool {
 	return s.planTallyFaultBeforeEnd(2*maxClockSkew, func(first *host) {
 		first.stop(s.drawDuration(time.Second/2, time.Second), false)
 		second := drawElement(s, slices.DeleteFunc(slices.Clone(first.collector.nodes), func(h *host) bool { return h == first }))
-		image, effect := second.disk.image, stateReverted
+		image := second.disk.image
+		effect := stateReverted
 		if s.drawChance(0.5) {
-			image, effect = diskImage{}, stateLost
+			image = diskImage{}
+			effect = stateLost
 		}
 		if delay := first.downUntil + rejoinTime + 2*time.Millisecond - s.now; s.now+delay < s.faultHorizon {
 			s.runFaultStep(delay, func() {

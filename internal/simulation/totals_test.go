@@ -76,7 +76,8 @@ func (s *simulator) selectEvents(round *observedRound) (indexes []int) {
 
 // checkTotals checks invariants 1 and 2. It takes the counted events out of the total without noise, and nothing may remain.
 func (s *simulator) checkTotals(round *observedRound) {
-	total, layout := s.subtractNoise(round), round.ComputeSumLayout()
+	total := s.subtractNoise(round)
+	layout := round.ComputeSumLayout()
 	counters := total.GetCounters()
 	hasher := sketch.NewHasher(round.Sketches[0], round.Measurement.Distincts[0].GetSketchShape())
 	for _, index := range s.selectEvents(round) {

@@ -83,7 +83,8 @@ func (s *simulation) estimateWithNoise(relayCount int) Estimate {
 }
 
 func simulateRound(seed, clientCount, bitCount int, rate uint64, relayCount int) Estimate {
-	s, source := newSimulation(seed, bitCount, rate), rand.NewPCG(uint64(seed), 0)
+	s := newSimulation(seed, bitCount, rate)
+	source := rand.NewPCG(uint64(seed), 0)
 	s.observeClients(clientCount, func(touched []uint64) {
 		for index := range touched {
 			touched[index] &= source.Uint64()

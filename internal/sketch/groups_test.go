@@ -78,7 +78,8 @@ func (s *series) drawOneCounts(counts []float64, emptySignal float64) (oneCounts
 
 // drawBits uses the product's hasher and flips. With disjoint hashes, the identifiers of a group are also those of all larger ones.
 func (s *series) drawBits(counts []float64, emptySignal float64) []int {
-	hasher, words := NewHasher(s.parameters, s.shape), make([]uint64, s.shape.Bits/64)
+	hasher := NewHasher(s.parameters, s.shape)
+	words := make([]uint64, s.shape.Bits/64)
 	var identifier [8]byte
 	for groupIndex, count := range counts {
 		if !s.shape.HasDisjointHashes {
@@ -223,7 +224,8 @@ func TestIntervalSpansTheModeOfTheOrdinaryCount(t *testing.T) {
 }
 
 func TestAllocationFollowsASurge(t *testing.T) {
-	s, counts := newWarmSeries(0), scaleCountry(20, 200)
+	s := newWarmSeries(0)
+	counts := scaleCountry(20, 200)
 	for round := range 7 {
 		estimate := s.runRound(s.drawOneCounts, counts, computeSignal(0.15, 0.82))[19]
 		if round >= 3 && (estimate.Saturated || estimate.StandardError > 0.05*counts[19]) {
@@ -246,7 +248,8 @@ func TestGroupsThatShareIdentifiersHaveTheirDeclaredErrors(t *testing.T) {
 }
 
 func BenchmarkEstimateCountries(b *testing.B) {
-	s, emptySignal := newWarmSeries(0), computeSignal(0.15, 0.82)
+	s := newWarmSeries(0)
+	emptySignal := computeSignal(0.15, 0.82)
 	oneCounts := s.drawOneCounts(countries.Counts, emptySignal)
 	for b.Loop() {
 		s.parameters.EstimateGroups(s.shape, oneCounts, emptySignal)

@@ -53,11 +53,13 @@ func drawValidParameters(random *rand.Rand, shape Shape) Parameters {
 }
 
 func TestIdentifierInEveryGroupAffectsAtMostOneBit(t *testing.T) {
-	random, shape := rand.New(rand.NewPCG(1, 2)), Shape{Bits: 1024, GroupCount: 5, HasDisjointHashes: true}
+	random := rand.New(rand.NewPCG(1, 2))
+	shape := Shape{Bits: 1024, GroupCount: 5, HasDisjointHashes: true}
 	for range 200 {
 		const identifierCount = 2000
 		p := drawValidParameters(random, shape)
-		hasher, sampledCount := NewHasher(p, shape), 0.0
+		hasher := NewHasher(p, shape)
+		sampledCount := 0.0
 		for identifier := range identifierCount {
 			bitCount := 0.0
 			for groupIndex := range shape.GroupCount {
@@ -77,12 +79,15 @@ func TestIdentifierInEveryGroupAffectsAtMostOneBit(t *testing.T) {
 }
 
 func TestCountOnesAssignsEachLocatedBitToItsGroup(t *testing.T) {
-	random, shape := rand.New(rand.NewPCG(3, 4)), Shape{Bits: 640, GroupCount: 3}
+	random := rand.New(rand.NewPCG(3, 4))
+	shape := Shape{Bits: 640, GroupCount: 3}
 	for range 50 {
 		p := drawValidParameters(random, shape)
-		hasher, firstLevel := NewHasher(p, shape), 0
+		hasher := NewHasher(p, shape)
+		firstLevel := 0
 		for groupIndex, levels := range p.Groups {
-			words, located := make([]uint64, shape.Bits/64), map[uint32]bool{}
+			words := make([]uint64, shape.Bits/64)
+			located := map[uint32]bool{}
 			for identifier := range 500 {
 				if bitIndex, isSampled := hasher.Locate([]byte(strconv.Itoa(identifier)), groupIndex); isSampled {
 					words[bitIndex/64] |= 1 << (bitIndex % 64)

@@ -79,7 +79,8 @@ func TestRandomizeDrawsFreshFairBitsWhereTouched(t *testing.T) {
 }
 
 func BenchmarkLocate(b *testing.B) {
-	hasher, identifier := NewHasher(Parameters{SampleRate: FullSampleRate}, newUngroupedShape(1<<19)), make([]byte, 16)
+	hasher := NewHasher(Parameters{SampleRate: FullSampleRate}, newUngroupedShape(1<<19))
+	identifier := make([]byte, 16)
 	for b.Loop() {
 		hasher.Locate(identifier, 0)
 	}

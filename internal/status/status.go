@@ -52,7 +52,8 @@ type Report struct {
 // MarshalJSON encodes an empty list of problems or rounds as an array, not as null.
 func (r Report) MarshalJSON() ([]byte, error) {
 	type fields Report
-	r.Problems, r.Rounds = append([]node.Problem{}, r.Problems...), append([]node.RoundProgress{}, r.Rounds...)
+	r.Problems = append([]node.Problem{}, r.Problems...)
+	r.Rounds = append([]node.RoundProgress{}, r.Rounds...)
 	return json.Marshal(fields(r))
 }
 

@@ -36,7 +36,8 @@ func newTallyReport() *Report {
 }
 
 func requestPath(report *Report, path string) *httptest.ResponseRecorder {
-	mux, response := http.NewServeMux(), httptest.NewRecorder()
+	mux := http.NewServeMux()
+	response := httptest.NewRecorder()
 	RegisterHandlers(mux, func() *Report { return report })
 	mux.ServeHTTP(response, httptest.NewRequest(http.MethodGet, path, nil))
 	return response
@@ -133,7 +134,8 @@ func TestMetricsHaveEachKnownCountOnce(t *testing.T) {
 	rekeyed := report.Nodes[1]
 	rekeyed.PublicKey[0]++
 	report.Nodes = append(report.Nodes, rekeyed)
-	metrics, isWritten := requestPath(report, "/metrics").Body.String(), map[string]bool{}
+	metrics := requestPath(report, "/metrics").Body.String()
+	isWritten := map[string]bool{}
 	assert.ExpectText(t, metrics, `kalcount_open_round_role_relays{relay_role="exit",round="20270106T000000Z",set="enrolled",state="counting"} 6`)
 	for line := range strings.Lines(metrics) {
 		series := line[:strings.LastIndex(line, " ")]

@@ -15,7 +15,8 @@ func TestPollingClientsCauseFewReportsAndAllGetAnswers(t *testing.T) {
 	const clientCount, seconds = 400, 4
 	synctest.Test(t, func(t *testing.T) {
 		var buildCount, responseCount atomic.Int64
-		mux, end := http.NewServeMux(), time.Now().Add(seconds*time.Second)
+		mux := http.NewServeMux()
+		end := time.Now().Add(seconds * time.Second)
 		RegisterHandlers(mux, func() *Report { return &Report{CorruptLogCount: buildCount.Add(1)} })
 		var clients sync.WaitGroup
 		for range clientCount {

@@ -42,7 +42,8 @@ func (l *appendLog) removeInvalidTail(fileSize int64, cause error, visit func(po
 // replaceTail makes record the only one after the valid prefix. It overwrites before it truncates, so that no crash
 // leaves a log that looks intact and lacks record. A bad sector may refuse that write, and gets an append instead.
 func (l *appendLog) replaceTail(record []byte, visit func(position int64, record []byte)) error {
-	position, records := l.size.Load(), [][]byte{record}
+	position := l.size.Load()
+	records := [][]byte{record}
 	if l.writeBatch(records) != nil {
 		if err := l.writeBatch(records); err != nil {
 			return err

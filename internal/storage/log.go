@@ -140,9 +140,11 @@ func (l *appendLog) writeRecords(records [][]byte) (end int64, err error) {
 		*buffer = slices.Grow((*buffer)[:0], writeChunkSize)
 	}
 	for end = l.size.Load(); len(records) > 0 && err == nil; end += int64(len(*buffer)) {
-		*buffer, records = AppendRecord((*buffer)[:0], records[0]), records[1:]
+		*buffer = AppendRecord((*buffer)[:0], records[0])
+		records = records[1:]
 		for len(records) > 0 && len(*buffer)+RecordHeaderSize+len(records[0]) <= writeChunkSize {
-			*buffer, records = AppendRecord(*buffer, records[0]), records[1:]
+			*buffer = AppendRecord(*buffer, records[0])
+			records = records[1:]
 		}
 		_, err = l.file.WriteAt(*buffer, end)
 	}

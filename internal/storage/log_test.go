@@ -22,7 +22,8 @@ const logName = "enrollments.log"
 func openLog(t testing.TB, store *Store) (log node.Log, records []string) {
 	var positions []int64
 	log, err := store.OpenLog(logName, func(position int64, record []byte) {
-		positions, records = append(positions, position), append(records, string(record))
+		positions = append(positions, position)
+		records = append(records, string(record))
 	})
 	assert.RequireNoError(t, err)
 	t.Cleanup(func() { log.Close() })
@@ -88,7 +89,8 @@ func TestFailedSyncIsPermanentAndHidesItsRecords(t *testing.T) {
 	log, _ := openLog(t, store)
 	results := []error{nil, syscall.EIO, nil}
 	log.(*appendLog).sync = func(*os.File) (err error) {
-		err, results = results[0], results[1:]
+		err = results[0]
+		results = results[1:]
 		return err
 	}
 	for index, expected := range []error{nil, syscall.EIO, syscall.EIO} {

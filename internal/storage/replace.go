@@ -67,7 +67,8 @@ func stageFile(file File) (*renameio.PendingFile, error) {
 		return nil, errors.New("it exists and is not a regular file")
 	}
 	path := ResolveLinks(file.Path)
-	directory, permissions := filepath.Dir(path), renameio.WithPermissions(0o644)
+	directory := filepath.Dir(path)
+	permissions := renameio.WithPermissions(0o644)
 	if file.IsInstalled {
 		permissions = renameio.WithStaticPermissions(0o644)
 	}

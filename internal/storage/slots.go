@@ -79,7 +79,8 @@ func parseSlots(content []byte) (f slotFile, data []byte, _ error) {
 			}
 			slot = append(slot, sector[crc32.Size:]...)
 		}
-		sequence, record := binary.LittleEndian.Uint64(slot), slot[sequenceSize:]
+		sequence := binary.LittleEndian.Uint64(slot)
+		record := slot[sequenceSize:]
 		payload, err := ParseRecord(record[:min(getRecordSize(record), int64(len(record)))])
 		if errors.Is(err, ErrUnknownVersion) {
 			return f, nil, err

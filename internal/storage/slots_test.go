@@ -91,7 +91,8 @@ func TestInterruptedUpdateLeavesThePresentOrTheNewData(t *testing.T) {
 		states[index] = f.updateFile(data, 0)
 	}
 	for combination := range stateCount * stateCount * stateCount * stateCount {
-		content, isComplete := bytes.Clone(states[1]), true
+		content := bytes.Clone(states[1])
+		isComplete := true
 		for index, digits := 0, combination; index < sectorCount; index, digits = index+1, digits/stateCount {
 			copy(content[index*sectorSize:][:sectorSize], states[digits%stateCount][index*sectorSize:])
 			isComplete = isComplete && digits%stateCount == 2

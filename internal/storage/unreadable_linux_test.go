@@ -25,7 +25,8 @@ func TestUnreadableFileIsCorruptAndCanBeReplaced(t *testing.T) {
 
 func TestUnreadableRecordEndsItsLog(t *testing.T) {
 	for _, cause := range []error{syscall.EIO, syscall.EUCLEAN} {
-		store, corruptionCount := openStore(t, t.TempDir()), 0
+		store := openStore(t, t.TempDir())
+		corruptionCount := 0
 		store.OnCorruption = func(error) { corruptionCount++ }
 		opened, err := store.OpenLog("log", nil)
 		assert.RequireNoError(t, err)

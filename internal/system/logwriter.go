@@ -36,11 +36,13 @@ func (w *logWriter) Write(entry []byte) (int, error) {
 			return len(entry), nil
 		}
 	}
-	data, written := bytes.Clone(entry), make(chan struct{})
+	data := bytes.Clone(entry)
+	written := make(chan struct{})
 	if w.droppedCount > 0 {
 		data = fmt.Appendf(nil, "level=WARN msg=\"dropped log entries while standard error was blocked\" count=%d\n%s", w.droppedCount, entry)
 	}
-	w.blockedWrite, w.droppedCount = nil, 0
+	w.blockedWrite = nil
+	w.droppedCount = 0
 	go func() {
 		defer close(written)
 		_, _ = w.output.Write(data)

@@ -14,7 +14,8 @@ import (
 func TestBlockedLogReaderDelaysTheNodeOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pipeReader, pipeWriter := io.Pipe()
-		writer, startTime := &logWriter{output: pipeWriter}, time.Now()
+		writer := &logWriter{output: pipeWriter}
+		startTime := time.Now()
 		for index := range 100 {
 			fmt.Fprintln(writer, "entry", index)
 		}

@@ -43,7 +43,8 @@ func (c *closing) omitCachedEvidence(call *advanceCall) {
 
 // buildAdvanceRequest returns the request with the evidence that the keeper lacks.
 func (t *Tally) buildAdvanceRequest(call *advanceCall) *protocol.AdvanceRequest {
-	entry, assumed := call.entry, call.remote
+	entry := call.entry
+	assumed := call.remote
 	if call.releases != nil {
 		assumed.Summary = entry.Inventory.Summary
 	}
@@ -61,7 +62,8 @@ func (t *Tally) buildAdvanceRequest(call *advanceCall) *protocol.AdvanceRequest 
 }
 
 func (t *Tally) requestAdvance(r *round, call *advanceCall, timing ledger.Timing) {
-	entry, keeperIndex := call.entry, call.keeperIndex
+	entry := call.entry
+	keeperIndex := call.keeperIndex
 	keeper := entry.Network.Keepers[keeperIndex]
 	ledger.Request(t.ledger, keeper.PublicKey, t.buildAdvanceRequest(call), timing.RequestTimeout, func(response *protocol.AdvanceResponse, err error) {
 		var release *protocol.Release
@@ -92,7 +94,8 @@ func (t *Tally) requestAdvance(r *round, call *advanceCall, timing ledger.Timing
 
 // mergeAdvance adopts a keeper's answer.
 func (t *Tally) mergeAdvance(call *advanceCall, response *protocol.AdvanceResponse) (*protocol.Release, error) {
-	entry, keeperIndex := call.entry, call.keeperIndex
+	entry := call.entry
+	keeperIndex := call.keeperIndex
 	if response.Inventory.Times.ID != entry.ID || response.Evidence.Round != entry.ID {
 		return nil, fmt.Errorf("keeper answered for round %s, expected %s", response.Evidence.Round, entry.ID)
 	}

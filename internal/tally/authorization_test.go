@@ -13,7 +13,8 @@ func TestUnconfirmedRoundDoesNotAdmitItsRelaysForEver(t *testing.T) {
 	f := newEnrolledFixture(t)
 	f.settings = f.BuildSettings()
 	f.settings.Rosters = nil
-	relay, schedule := nodetest.GetRelayKey(0).Public(), f.Measurement.Schedule
+	relay := nodetest.GetRelayKey(0).Public()
+	schedule := f.Measurement.Schedule
 	if limit := f.tally.GetRequestLimit(relay); limit <= rosterLimit {
 		t.Fatalf("the request limit is %d in an open round, expected more than %d", limit, rosterLimit)
 	}

@@ -64,7 +64,8 @@ func TestEveryNodeConfirmsAReportThatPrecedesItsBlock(t *testing.T) {
 func TestBlockAtOneNodeHoldsAtEveryNodeAndIsReportedAsADifference(t *testing.T) {
 	for slot := range 3 {
 		c := newCluster(t, 3)
-		shared, own := c.settings, *c.settings
+		shared := c.settings
+		own := *c.settings
 		own.BlockedRelays = append(own.BlockedRelays, c.Roster.Relays[7].PublicKey)
 		c.settings = &own
 		c.startNode(2, nodetest.NewStore())

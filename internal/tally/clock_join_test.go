@@ -14,7 +14,8 @@ func TestNodesWhoseClocksAreAllAheadJoinNewRoundsWithOnePeer(t *testing.T) {
 		c.stopNode(2)
 		c.nodes[0].clockOffset, c.nodes[1].clockOffset = clockOffset, clockOffset
 		c.describeRound()
-		slot, contribution := c.listRunningSlots(0)[0], c.contributions[0]
+		slot := c.listRunningSlots(0)[0]
+		contribution := c.contributions[0]
 		c.sendToNode(slot, 0, &protocol.EnrollRequest{Round: roundID, Enrollment: contribution.Enrollment, WaitsForAll: true})
 		c.advanceTo(c.round.Times.GetEndTime())
 		answer := c.sendToNode(slot, 0, contribution.Report)

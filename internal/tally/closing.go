@@ -40,7 +40,9 @@ func (t *Tally) advanceKeepers(r *round, entry *ledger.Entry, alarm *node.Alarm,
 		state.retries = make([]node.Retry, len(entry.Network.Keepers))
 	}
 	if state.releases == nil || (entry.NeedsMasks() && state.proposal != entry.Inventory.Proposal) {
-		state.releases, state.proposal, state.isAssembled = make([]*protocol.Release, len(state.retries)), entry.Inventory.Proposal, false
+		state.releases = make([]*protocol.Release, len(state.retries))
+		state.proposal = entry.Inventory.Proposal
+		state.isAssembled = false
 		state.earlyRecipients, state.proposalHolders = 0, 0
 	}
 	var due []func()

@@ -62,7 +62,8 @@ func (c *cluster) startNode(slot int, store *nodetest.Store) {
 	disk := &stallingStore{Store: store}
 	env, runtime := nodetest.NewEnvironment(c.GetTallyKey(), disk, c.settings, c.runtime.Now())
 	n := &clusterNode{Runtime: runtime, cluster: c, store: store, disk: disk}
-	env.Runtime, env.NodeIndex = n, slot
+	env.Runtime = n
+	env.NodeIndex = slot
 	env.DrawNoiseSeed = func(protocol.RoundID) [32]byte {
 		c.noiseSeedCount++
 		return [32]byte{c.noiseSeedCount}
@@ -161,7 +162,8 @@ func (c *cluster) describeRound() {
 	if entry == nil {
 		c.t.Fatal("the round has no descriptor")
 	}
-	c.round, c.contributions = entry.Round, nodetest.BuildContributions(c.t, entry.Round)
+	c.round = entry.Round
+	c.contributions = nodetest.BuildContributions(c.t, entry.Round)
 }
 
 // sendToNode returns the answer that the node gives within a second, or nil.

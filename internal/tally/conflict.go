@@ -87,7 +87,8 @@ func (c *collection) deferConflict(relayIndex int) {
 	if c.relays[relayIndex].hasConflictNotice {
 		return
 	}
-	c.deferredConflicts[relayIndex], c.relays[relayIndex].hasConflictNotice = new(node.Retry), true
+	c.deferredConflicts[relayIndex] = new(node.Retry)
+	c.relays[relayIndex].hasConflictNotice = true
 	c.appendLater(unwrittenRecord{logRecord: logRecord{ConflictRelayIndex: &relayIndex}})
 }
 
@@ -139,7 +140,8 @@ func (t *Tally) submitDeferredConflicts(c *collection, alarm *node.Alarm, timing
 	}
 	for _, relayIndex := range slices.Sorted(maps.Keys(c.deferredConflicts)) {
 		t.storeConflict(c.round.ID, c.round.Digest, relayIndex, false)
-		retry, s := c.deferredConflicts[relayIndex], c.findShard(relayIndex)
+		retry := c.deferredConflicts[relayIndex]
+		s := c.findShard(relayIndex)
 		if s == nil || !t.ledger.IsCaughtUp(c.round.ID) || t.contradictsPendingSet(c, relayIndex, protocol.Conflicted) || !retry.Begin(alarm) {
 			continue
 		}

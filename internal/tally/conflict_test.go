@@ -78,7 +78,8 @@ func TestFirstOfConcurrentRequestsDecidesTheRecord(t *testing.T) {
 	for _, nodeCount := range []int{1, 3} {
 		for expected, order := range map[int64][]int{0xff: {0, 1, 0, 2}, 0x7f: {2, 0, 1}} {
 			c := newReportingCluster(t, nodeCount)
-			slot, other := c.listRunningSlots(7)[0], nodetest.BuildContribution(t, c.round, 7, 1)
+			slot := c.listRunningSlots(7)[0]
+			other := nodetest.BuildContribution(t, c.round, 7, 1)
 			c.sendToNode(slot, 7, &protocol.EnrollRequest{Round: roundID, Enrollment: other.Enrollment, WaitsForAll: true})
 			requests := []protocol.Message{c.contributions[7].Report, other.Report, &protocol.ConflictNotice{Round: roundID}}
 			for _, index := range order {

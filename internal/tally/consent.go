@@ -56,7 +56,8 @@ func (c *collection) newPendingProposal(encoding []byte) *pendingProposal {
 
 // stepConsent asks for the relays' consent to the pending proposal, and has it signed once that is safe.
 func (t *Tally) stepConsent(r *round, alarm *node.Alarm, timing ledger.Timing) {
-	c, state := r.collection, &r.coordinator
+	c := r.collection
+	state := &r.coordinator
 	if !state.pending.isApproved {
 		t.pollApproval(r, alarm, timing)
 	}
@@ -79,7 +80,8 @@ func (t *Tally) stepConsent(r *round, alarm *node.Alarm, timing ledger.Timing) {
 
 // pollApproval sets p.isApproved, or sends the requests that are due.
 func (t *Tally) pollApproval(r *round, alarm *node.Alarm, timing ledger.Timing) {
-	c, p := r.collection, r.coordinator.pending
+	c := r.collection
+	p := r.coordinator.pending
 	// A tally that loses its disks between the consent and keeper 0's copy of the proposal can only propose the same set.
 	// Once a sibling has shown the commitment here, waiting protects nothing, and only this node may reach all the others.
 	if p.firstPoll.IsZero() && r.consents.announced != p.commitment {
@@ -91,9 +93,11 @@ func (t *Tally) pollApproval(r *round, alarm *node.Alarm, timing ledger.Timing) 
 	if p.isChanged {
 		thresholds, err := c.round.GetThresholds(c.roster.Roster)
 		t.env.ExitOnError(err)
-		p.isChanged, p.missingCount = false, protocol.CountMissingConsents(thresholds[0], p.includedBits, p.consentBits)
+		p.isChanged = false
+		p.missingCount = protocol.CountMissingConsents(thresholds[0], p.includedBits, p.consentBits)
 	}
-	if p.isApproved = p.missingCount == 0; p.isApproved {
+	p.isApproved = p.missingCount == 0
+	if p.isApproved {
 		return
 	}
 	if p.firstPoll.IsZero() {

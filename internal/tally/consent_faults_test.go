@@ -31,7 +31,8 @@ func TestTallyWithAnOldDiskAndAnOldClockMakesNoSecondProposal(t *testing.T) {
 				return answer
 			}
 			c.startNode(0, reverted)
-			c.nodes[0].clockOffset, c.unresponsiveRelays = -lag, test.unresponsiveRelays
+			c.nodes[0].clockOffset = -lag
+			c.unresponsiveRelays = test.unresponsiveRelays
 			c.advanceBy(2 * time.Second)
 			c.sendReports(0x7f &^ test.savedRelays)
 			c.advanceTo(c.round.Times.GetExpiryTime().Add(lag))
@@ -118,7 +119,8 @@ func TestRestoredTallyWithoutReportsAdoptsItsProposalFromAKeeper(t *testing.T) {
 	f.sendReports(allRelays)
 	f.hideProposals()
 	f.closeRound()
-	f.store, f.unresponsiveRelays = reverted, allRelays
+	f.store = reverted
+	f.unresponsiveRelays = allRelays
 	f.tamper = func(_ int, answer protocol.Message) protocol.Message {
 		if response, isAdvance := answer.(*protocol.AdvanceResponse); isAdvance {
 			response.LatestProposal = f.proposalCache[0].GetProposal()

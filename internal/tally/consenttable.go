@@ -72,7 +72,8 @@ func (t *Tally) answerConsent(c *collection, request *protocol.ConsentRequest) p
 
 // updateConsentTable shows commitment to the relays, adds known, and returns the table's content. The caller holds the mutex.
 func (t *Tally) updateConsentTable(r *round, commitment protocol.Commitment, known *protocol.ConsentResponse) protocol.ConsentResponse {
-	c, table := r.collection, &r.consents
+	c := r.collection
+	table := &r.consents
 	if table.announced != commitment || table.conflicts == nil {
 		*table = consentTable{commitment, newConsentSet(len(c.relays))}
 		c.newsCount.Add(1)
@@ -111,7 +112,8 @@ func (t *Tally) addProposalProgress(c *collection, response *protocol.ProgressRe
 // The caller holds the mutex.
 func (t *Tally) isOutsideWorkingMajority(now time.Time) bool {
 	return slices.ContainsFunc(t.rounds, func(r *round) bool {
-		c, entry := r.collection, t.ledger.Get(r.id)
+		c := r.collection
+		entry := t.ledger.Get(r.id)
 		if c == nil || entry == nil || !entry.NeedsMasks() || entry.Proposal != nil || now.Before(c.round.GetReportDeadline()) || t.env.NodeIndex >= c.round.TallyNodeCount {
 			return false
 		}

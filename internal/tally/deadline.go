@@ -31,7 +31,8 @@ func (r *round) clampStoredTimes(now time.Time) {
 			*instant = findEarliest(*instant, now)
 		}
 	}
-	c, state := r.collection, &r.coordinator
+	c := r.collection
+	state := &r.coordinator
 	clampTimes(&state.lastJoinWait, &state.lastRecordLoss, &r.progress.lastKeeperOutage, &r.progress.lastShardOutage, &r.progress.keeperLossAt)
 	for slot := range r.progress.siblings {
 		sibling := &r.progress.siblings[slot]
@@ -120,7 +121,8 @@ func (t *Tally) findOutageEnd(r *round, timing ledger.Timing) (end time.Time, is
 		switch sibling := findSibling(siblings, slot); {
 		case slot != t.env.NodeIndex && !sibling.IsReachable:
 			// The node has failed by the poll that followed its last answer.
-			unreachable, failures = append(unreachable, slot), append(failures, sibling.LastContact.Add(timing.SyncInterval))
+			unreachable = append(unreachable, slot)
+			failures = append(failures, sibling.LastContact.Add(timing.SyncInterval))
 		case verdict.isUnresponsive:
 			failures = append(failures, verdict.changedAt)
 		case slot != t.env.NodeIndex || !verdict.changedAt.IsZero():
@@ -187,7 +189,8 @@ func (t *Tally) isShardUnavailable(r *round) bool {
 // twentieth, so that relays get a quarter, which bounds their delay before a retry.
 // See journal/reasons-of-lost-rounds.md.
 func computeDeadline(round *protocol.Round, outageEnd, extendedDeadline time.Time) time.Time {
-	expiry, grace := round.Times.GetExpiryTime(), round.Measurement.Schedule.ReportGrace
+	expiry := round.Times.GetExpiryTime()
+	grace := round.Measurement.Schedule.ReportGrace
 	votingTime := min(max(expiry.Sub(outageEnd)-grace/4, grace/20, minVotingTime), grace/2)
 	return findLatest(round.GetReportDeadline(), findEarliest(findLatest(outageEnd.Add(grace), extendedDeadline), expiry.Add(-votingTime)))
 }

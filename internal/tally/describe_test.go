@@ -27,8 +27,10 @@ func (r *failingRuntime) Call(peer network.Collector, request protocol.Message, 
 	r.Runtime.Call(peer, request, timeout, func(answer protocol.Message, err error) {
 		if _, isKeyRequest := request.(*protocol.RoundKeyRequest); isKeyRequest && r.cause != nil {
 			r.localPort++
-			local, remote := &net.TCPAddr{IP: net.IPv6loopback, Port: r.localPort}, &net.TCPAddr{IP: net.IPv6loopback, Port: 7000}
-			answer, err = nil, &net.OpError{Op: "read", Net: "tcp", Source: local, Addr: remote, Err: r.cause}
+			local := &net.TCPAddr{IP: net.IPv6loopback, Port: r.localPort}
+			remote := &net.TCPAddr{IP: net.IPv6loopback, Port: 7000}
+			answer = nil
+			err = &net.OpError{Op: "read", Net: "tcp", Source: local, Addr: remote, Err: r.cause}
 		}
 		done(answer, err)
 	})
@@ -38,7 +40,8 @@ func TestTallyLogsEachCauseOfMissingDescriptorOnce(t *testing.T) {
 	f := newFixture(t)
 	var output strings.Builder
 	runtime := &failingRuntime{Runtime: f.runtime, localPort: 40000}
-	f.env.Runtime, f.env.Logger = runtime, slog.New(slog.NewTextHandler(&output, nil))
+	f.env.Runtime = runtime
+	f.env.Logger = slog.New(slog.NewTextHandler(&output, nil))
 	f.tally = tally.New(f.env)
 	for index, step := range []struct {
 		cause         error

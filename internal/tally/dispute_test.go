@@ -78,7 +78,8 @@ func TestEnrollmentThatTheKeepersRefuseDoesNotDefineTheChain(t *testing.T) {
 
 func TestNoticeAfterTheFirstVoteIsListedAsALateDispute(t *testing.T) {
 	for _, isPublished := range []bool{false, true} {
-		f, notice := newEnrolledFixture(t), &protocol.ConflictNotice{Round: roundID}
+		f := newEnrolledFixture(t)
+		notice := &protocol.ConflictNotice{Round: roundID}
 		f.sendReports(0x7f)
 		if !isPublished {
 			f.refuseAdvances(func(response *protocol.AdvanceResponse) bool { return response.Inventory.Votes != 0 })
@@ -147,7 +148,8 @@ func TestConflictAfterTheForecastExtendsTheDeadlineOfAShortSet(t *testing.T) {
 func TestReportThatIsRepeatedBehindAConflictIsSubtractedOnce(t *testing.T) {
 	for _, nodeCount := range []int{1, 3} {
 		c := newReportingCluster(t, nodeCount)
-		slot, report := c.listRunningSlots(7)[0], c.contributions[7].Report
+		slot := c.listRunningSlots(7)[0]
+		report := c.contributions[7].Report
 		for _, request := range []protocol.Message{report, &protocol.ConflictNotice{Round: roundID}, report, report} {
 			c.nodes[slot].tally.Handle(nodetest.GetRelayKey(7).Public(), nodetest.CopyMessage(request), func(protocol.Message) {})
 		}

@@ -36,7 +36,8 @@ func (t *Tally) countUsableNodes() int { return network.CountUsableNodes(len(t.l
 
 // stepDrafts keeps open the register of the drafts, which a tally has one of for each number of replicas.
 func (t *Tally) stepDrafts(alarm *node.Alarm) *register.Register {
-	slots, drafts := listCoordinatorSlots(t.countUsableNodes()), t.drafts.Load()
+	slots := listCoordinatorSlots(t.countUsableNodes())
+	drafts := t.drafts.Load()
 	if !slices.Contains(slots, t.env.NodeIndex) {
 		return nil
 	}
@@ -81,7 +82,8 @@ func (t *Tally) registerDraft(drafts *register.Register, candidate *protocol.Des
 		chosen = *candidate
 		if index := slices.IndexFunc(known, func(draft protocol.Descriptor) bool { return draft.Round == candidate.Round }); index >= 0 {
 			earlier := known[index]
-			chosen.Revision, chosen.Sketches = max(candidate.Revision, earlier.Revision), earlier.Sketches
+			chosen.Revision = max(candidate.Revision, earlier.Revision)
+			chosen.Sketches = earlier.Sketches
 			chosen.TallyRuns = earlier.TallyRuns
 			chosen.Noise = earlier.Noise
 			chosen.NoiseRounds = earlier.NoiseRounds

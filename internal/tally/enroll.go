@@ -55,7 +55,8 @@ func (t *Tally) handleEnroll(peer identity.PublicKey, request *protocol.EnrollRe
 // enroll either returns a refusal or arranges for respond to be called. It also takes enrollments after the
 // proposal, because a keeper with an old disk may need their parts.
 func (c *collection) enroll(relayIndex int, request *protocol.EnrollRequest, respond func(protocol.Message)) *protocol.Refusal {
-	header, listed := &request.Enrollment.Header, &c.roster.Relays[relayIndex]
+	header := &request.Enrollment.Header
+	listed := &c.roster.Relays[relayIndex]
 	switch {
 	case header.Descriptor != c.round.Digest:
 		return protocol.Refuse(protocol.Unavailable, "round %s has descriptor %s, not %s", c.round.ID, c.round.Digest, header.Descriptor)
@@ -87,7 +88,8 @@ func (c *collection) enroll(relayIndex int, request *protocol.EnrollRequest, res
 		c.appendLater(unwrittenRecord{logRecord{Digest: digest, Enrollment: &request.Enrollment}, e})
 	}
 	e.answer(protocol.Refuse(protocol.Unavailable, "a later request carries the same enrollment"))
-	e.respond, e.waitsForAll = respond, request.WaitsForAll
+	e.respond = respond
+	e.waitsForAll = request.WaitsForAll
 	if c.answerIfDecided(e); e.respond != nil {
 		c.lastEnrollRequest = c.env.Now()
 	}
@@ -96,7 +98,8 @@ func (c *collection) enroll(relayIndex int, request *protocol.EnrollRequest, res
 
 func (c *collection) addEnrollment(digest codec.Digest, relayIndex int, header *protocol.EnrollmentHeader) *enrollment {
 	e := &enrollment{digest: digest, relayIndex: relayIndex, layerCount: len(header.Layers), chain: protocol.NewEnrollmentChain(header, digest)}
-	c.enrollments, c.byDigest[digest] = append(c.enrollments, e), e
+	c.enrollments = append(c.enrollments, e)
+	c.byDigest[digest] = e
 	c.relays[relayIndex].enrollmentCount++
 	c.relays[relayIndex].isEnrolling = true
 	c.relays[relayIndex].isPartMissing = false

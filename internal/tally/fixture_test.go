@@ -48,7 +48,8 @@ type fixture struct {
 // newFixture returns a tally that is about to describe roundID.
 func newFixture(t testing.TB) *fixture {
 	f := &fixture{Peers: nodetest.NewPeers(t), t: t, store: nodetest.NewStore(), proposals: map[codec.Digest]*protocol.Proposal{}}
-	f.settings, f.proposalCache = f.BuildSettings(), new([nodetest.KeeperCount]protocol.ProposalCache)
+	f.settings = f.BuildSettings()
+	f.proposalCache = new([nodetest.KeeperCount]protocol.ProposalCache)
 	f.startTally(roundID.Time().Add(-time.Minute))
 	return f
 }
@@ -154,7 +155,8 @@ func (f *fixture) answerAsKeeper(keeperIndex int, request protocol.Message) prot
 }
 
 func (f *fixture) answerAdvance(keeperIndex int, request *protocol.AdvanceRequest) *protocol.AdvanceResponse {
-	inventory, key := request.Inventory, f.GetKeeperKey(keeperIndex)
+	inventory := request.Inventory
+	key := f.GetKeeperKey(keeperIndex)
 	scope := protocol.NewScope(f.Generations, inventory.Times.ID)
 	response := &protocol.AdvanceResponse{Inventory: inventory, Evidence: protocol.Evidence{Round: scope.ID}}
 	if proposal := f.proposalCache[keeperIndex].CompleteRequest(*request).Evidence.Proposal; proposal != nil {
@@ -200,14 +202,16 @@ func (f *fixture) sendReports(relayBits uint8) {
 // offerEvidence makes the keepers announce evidence in an inventory and return it to the tally's fetch.
 func (f *fixture) offerEvidence(evidence protocol.Evidence, inventory protocol.Inventory) {
 	f.t.Helper()
-	previous, isFetched := f.tamper, false
+	previous := f.tamper
+	isFetched := false
 	inventory.Times.ID = evidence.Round
 	f.tamper = func(_ int, answer protocol.Message) protocol.Message {
 		switch answer := answer.(type) {
 		case *protocol.SyncResponse:
 			answer.Inventories = []protocol.Inventory{inventory}
 		case *protocol.Evidence:
-			*answer, isFetched = evidence, true
+			*answer = evidence
+			isFetched = true
 		case *protocol.AdvanceResponse:
 			return nil
 		}

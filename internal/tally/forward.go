@@ -85,7 +85,8 @@ func (c *collection) enqueue(e *enrollment) {
 func (c *collection) areKeepersBehind() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	current, oldestUptime := c.round.GetAllKeepers(), c.env.GetUptime()-maxPartDelay
+	current := c.round.GetAllKeepers()
+	oldestUptime := c.env.GetUptime() - maxPartDelay
 	for index := range c.queues {
 		queue := &c.queues[index]
 		hasBacklog := queue.failedSlot == nil && len(queue.waiting)+queue.sentCount >= minBacklogLength
@@ -146,7 +147,9 @@ func (t *Tally) forwardParts(c *collection, entry *ledger.Entry, alarm *node.Ala
 					layerCount += queue.waiting[length].layerCount
 				}
 				batch := queue.waiting[:length:length]
-				queue.waiting, queue.lastSent, queue.sentAt[index] = queue.waiting[length:], alarm.Now, uptime
+				queue.waiting = queue.waiting[length:]
+				queue.lastSent = alarm.Now
+				queue.sentAt[index] = uptime
 				queue.sentCount += length
 				t.env.Go(func() { t.sendParts(c, keeperIndex, batch, slot, timing) })
 			}
@@ -157,7 +160,8 @@ func (t *Tally) forwardParts(c *collection, entry *ledger.Entry, alarm *node.Ala
 // cacheEnrollment keeps whole, the content of e, in memory for the keepers' first requests if maxCachedSize allows.
 func (c *collection) cacheEnrollment(e *enrollment, whole *protocol.Enrollment) {
 	if size := len(whole.Encapsulations); c.cachedSize+size <= maxCachedSize {
-		e.cached, e.unsent = whole, c.round.GetAllKeepers()
+		e.cached = whole
+		e.unsent = c.round.GetAllKeepers()
 		c.cachedSize += size
 	}
 }
@@ -206,7 +210,8 @@ func (t *Tally) sendParts(c *collection, keeperIndex int, batch []*enrollment, s
 		queue := &c.queues[keeperIndex]
 		queue.sentCount -= len(batch)
 		if err != nil {
-			queue.waiting, queue.failedSlot = append(queue.waiting, batch...), slot
+			queue.waiting = append(queue.waiting, batch...)
+			queue.failedSlot = slot
 			c.recordKeeperOutage(c.env.Now())
 			return
 		}

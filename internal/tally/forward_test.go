@@ -36,7 +36,8 @@ func TestTallyReadsLogOnlyToRepeatParts(t *testing.T) {
 	env, runtime := nodetest.NewEnvironment(f.GetTallyKey(), f.store, f.settings, f.runtime.Now())
 	store := &readCountingStore{Store: f.store}
 	env.Store = store
-	f.tally, f.runtime = tally.New(env), runtime
+	f.tally = tally.New(env)
+	f.runtime = runtime
 	f.runUntilIdle()
 	f.round = f.tally.GetLedger().Get(roundID).Round
 

@@ -10,8 +10,12 @@ import (
 
 // cloneFixture returns a tally that has restarted from a copy of the store of f.
 func (f *fixture) cloneFixture(t *testing.T) *fixture {
-	clone, peers := *f, *f.Peers
-	clone.t, clone.Peers, clone.store, clone.proposals = t, &peers, f.store.Clone(), map[codec.Digest]*protocol.Proposal{}
+	clone := *f
+	peers := *f.Peers
+	clone.t = t
+	clone.Peers = &peers
+	clone.store = f.store.Clone()
+	clone.proposals = map[codec.Digest]*protocol.Proposal{}
 	clone.restartTally()
 	return &clone
 }
@@ -27,7 +31,8 @@ func FuzzHandle(f *testing.F) {
 		}
 	})
 	f.Fuzz(func(t *testing.T, selector byte, isSignedAgain bool, program []byte) {
-		honest, key := base.cloneFixture(t), nodetest.GetRelayKey(7)
+		honest := base.cloneFixture(t)
+		key := nodetest.GetRelayKey(7)
 		request := nodetest.CopyMessage([requestCount]protocol.Message{
 			&protocol.EnrollRequest{Round: roundID, Enrollment: base.contributions[7].Enrollment},
 			base.contributions[7].Report,
@@ -55,7 +60,8 @@ func FuzzKeeperAnswers(f *testing.F) {
 	base.sendReports(0x7f)
 	nodetest.AddMutationSeeds(f, func(program []byte) { f.Add(uint8(0), uint8(4*len(program)), program) })
 	f.Fuzz(func(t *testing.T, skipCount, mutationCount uint8, program []byte) {
-		honest, answerIndex := base.cloneFixture(t), 0
+		honest := base.cloneFixture(t)
+		answerIndex := 0
 		honest.tamper = func(_ int, answer protocol.Message) protocol.Message {
 			answerIndex++
 			if answerIndex > int(skipCount%64) && answerIndex <= int(skipCount%64+mutationCount%64) {

@@ -211,12 +211,15 @@ func (c *collection) checkParticipation(flags []relayFlags, isReportDue bool, pr
 	enrolled, _ := selectRelays(flags, hasSentEnrollment)
 	remaining, remainingCount := selectRelays(flags, canBeIncluded)
 	progress.Detail += fmt.Sprintf("; %d relays have reported or still can", remainingCount)
-	subject, shortfall := "have enrolled", c.checkThresholds(enrolled)
+	subject := "have enrolled"
+	shortfall := c.checkThresholds(enrolled)
 	if shortfall == nil && isReportDue {
 		reported, _ := selectRelays(flags, isIncluded)
-		subject, shortfall = "have reported", c.checkThresholds(reported)
+		subject = "have reported"
+		shortfall = c.checkThresholds(reported)
 	} else if shortfall == nil {
-		subject, shortfall = "can still report", c.checkThresholds(remaining)
+		subject = "can still report"
+		shortfall = c.checkThresholds(remaining)
 	}
 	if shortfall == nil {
 		progress.Detail += c.formatOutlook(remaining)

@@ -42,7 +42,8 @@ func TestHealthCountsRelaysThatCanStillReport(t *testing.T) {
 			// A stopped relay has left a request behind, and does not follow its answer with another.
 			var requestStatus func(relayIndex int, token uint64)
 			requestStatus = func(relayIndex int, token uint64) {
-				n, held := c.nodes[c.listRunningSlots(relayIndex)[0]], protocol.HeldRound{Round: roundID, HasAbandoned: test.abandonedBits>>relayIndex&1 != 0}
+				n := c.nodes[c.listRunningSlots(relayIndex)[0]]
+				held := protocol.HeldRound{Round: roundID, HasAbandoned: test.abandonedBits>>relayIndex&1 != 0}
 				n.tally.Handle(nodetest.GetRelayKey(relayIndex).Public(), &protocol.StatusRequest{Token: token, Rounds: []protocol.HeldRound{held}}, func(answer protocol.Message) {
 					if test.stoppedBits>>relayIndex&1 == 0 || c.runtime.Now().Before(roundID.Time().Add(15*time.Second)) {
 						n.Go(func() { requestStatus(relayIndex, answer.(*protocol.Status).Token) })
@@ -201,7 +202,8 @@ func TestHealthShowsNodeAtANewAddressBeforeItsFirstPoll(t *testing.T) {
 }
 
 func TestHealthNamesNoKeeperWhileTheResultIsStored(t *testing.T) {
-	c, detail := newReportingCluster(t, 1), ""
+	c := newReportingCluster(t, 1)
+	detail := ""
 	c.sendReports(allRelays)
 	c.nodes[0].disk.prefix = "results/"
 	c.nodes[0].disk.duringWrite = func() { detail = c.nodes[0].tally.GetHealth().Rounds[0].Detail }

@@ -29,7 +29,8 @@ func (t *Tally) readLaterClock() time.Time {
 // recordFirstUse dates a new disk once the time is confirmed, and again if a clock was ahead then.
 func (t *Tally) recordFirstUse() {
 	_, _, isConfirmed := t.ledger.ReadClock()
-	firstUse, now := t.firstUse.Load(), t.readLaterClock()
+	firstUse := t.firstUse.Load()
+	now := t.readLaterClock()
 	if isConfirmed && (firstUse == 0 || time.UnixMilli(firstUse).Sub(now) > time.Second) && t.isDatingDisk.CompareAndSwap(false, true) {
 		t.firstUse.Store(now.UnixMilli())
 		t.env.Go(func() {

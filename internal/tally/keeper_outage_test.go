@@ -32,7 +32,8 @@ func TestKeeperThatAnswersOnlyPollsMovesTheDeadline(t *testing.T) {
 	env, runtime := nodetest.NewEnvironment(f.GetTallyKey(), f.store, f.settings, f.runtime.Now())
 	holder := &partHoldingRuntime{Runtime: runtime}
 	env.Runtime = holder
-	f.tally, f.runtime = tally.New(env), runtime
+	f.tally = tally.New(env)
+	f.runtime = runtime
 	f.runUntilIdle()
 	f.round = f.tally.GetLedger().Get(roundID).Round
 	f.contributions = nodetest.BuildContributions(t, f.round)

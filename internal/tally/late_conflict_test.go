@@ -51,7 +51,8 @@ func TestApprovedProposalNeedsNoConsentAfterARestart(t *testing.T) {
 	f.sendReports(allRelays)
 	f.hideProposals()
 	f.closeRound()
-	f.tamper, f.unresponsiveRelays = nil, allRelays
+	f.tamper = nil
+	f.unresponsiveRelays = allRelays
 	f.restartTally()
 	f.requireTotal(allRelays)
 }

@@ -48,11 +48,14 @@ func (c *collection) replayRecord(position int64, data []byte) {
 	if record.Enrollment != nil {
 		header := &record.Enrollment.Header
 		e := c.addEnrollment(record.Digest, c.roster.Indexes[header.Relay], header)
-		e.position, e.isStored = position, true
+		e.position = position
+		e.isStored = true
 	} else if record.ConflictRelayIndex != nil {
-		c.deferredConflicts[*record.ConflictRelayIndex], c.relays[*record.ConflictRelayIndex].hasConflictNotice = new(node.Retry), true
+		c.deferredConflicts[*record.ConflictRelayIndex] = new(node.Retry)
+		c.relays[*record.ConflictRelayIndex].hasConflictNotice = true
 	} else if e := c.byDigest[record.Digest]; e != nil {
-		e.tagged, e.residue = c.round.GetAllKeepers(), *record.Residue
+		e.tagged = c.round.GetAllKeepers()
+		e.residue = *record.Residue
 		c.recordResidue(e)
 		c.recordHeldChain(e)
 	}
@@ -101,7 +104,8 @@ func (c *collection) appendUnwritten() {
 		defer c.mutex.Unlock()
 		for index, record := range batch {
 			if e := record.enrollment; e != nil {
-				e.position, e.isStored = positions[index], true
+				e.position = positions[index]
+				e.isStored = true
 				c.cacheEnrollment(e, record.Enrollment)
 				c.enqueue(e)
 			}
@@ -121,7 +125,8 @@ func (c *collection) appendBatch(batch []unwrittenRecord) []int64 {
 		}
 		buffer := recordBuffers.Get().(*bytes.Buffer)
 		record.encodeEnrollment(buffer)
-		records[index], buffers = buffer.Bytes(), append(buffers, buffer)
+		records[index] = buffer.Bytes()
+		buffers = append(buffers, buffer)
 	}
 	positions, err := c.log.Append(records)
 	c.env.ExitOnError(err)

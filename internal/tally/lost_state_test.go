@@ -65,7 +65,8 @@ func TestTallyThatLosesItsDiskMakesNoSecondProposal(t *testing.T) {
 			f.unresponsiveRelays = test.firstUnresponsiveRelays
 			f.advanceTo(f.round.GetReportDeadline().Add(5 * time.Second))
 			f.requireMaskedSumCount(test.firstCount)
-			f.store, f.unresponsiveRelays = reverted, test.secondUnresponsiveRelays
+			f.store = reverted
+			f.unresponsiveRelays = test.secondUnresponsiveRelays
 			f.restartTally()
 			f.repeatReports(0x7f)
 			for f.runtime.Now().Before(f.round.Times.GetExpiryTime()) {
@@ -98,7 +99,8 @@ func TestClusterThatLosesEveryDiskMakesNoSecondProposal(t *testing.T) {
 // A set of 7 relays needs top-up noise, of which a second sample would weaken the first.
 func TestRestoredTallyRepeatsTheMaskedSumOfTheSameReports(t *testing.T) {
 	f := newFixture(t)
-	f.Measurement.Privacy.NoiseFraction, f.Measurement.Statistics[0].UserBound = "1", 1<<30
+	f.Measurement.Privacy.NoiseFraction = "1"
+	f.Measurement.Statistics[0].UserBound = 1 << 30
 	f.settings = f.BuildSettings()
 	f.restartTallyWithOwnNoise()
 	f.enrollAllRelays()
@@ -106,7 +108,8 @@ func TestRestoredTallyRepeatsTheMaskedSumOfTheSameReports(t *testing.T) {
 	f.sendReports(0x7f)
 	f.hideProposals()
 	f.closeRound()
-	f.store, f.tamper = reverted, nil
+	f.store = reverted
+	f.tamper = nil
 	f.restartTallyWithOwnNoise()
 	f.sendReports(0x7f)
 	if f.closeRound(); f.readResult() == nil {
@@ -134,7 +137,8 @@ func TestRestoredTallyAdoptsOnlyItsOwnProposalFromAKeeper(t *testing.T) {
 	forged := f.BuildProposal(f.round, f.contributions)
 	f.round.SignProposal(f.GetKeeperKey(0), forged)
 	offer := forged
-	f.store, f.unresponsiveRelays = reverted, 0x80
+	f.store = reverted
+	f.unresponsiveRelays = 0x80
 	f.tamper = func(_ int, answer protocol.Message) protocol.Message {
 		if response, isAdvance := answer.(*protocol.AdvanceResponse); isAdvance {
 			response.LatestProposal = offer
@@ -164,7 +168,8 @@ func TestConsentToAnotherCommitmentNeitherCountsNorBlocksTheQuorum(t *testing.T)
 	for unresponsiveRelays, expectedCount := range map[uint8]int{0x02: 1, 0x06: 0} {
 		f := newEnrolledFixture(t)
 		f.sendReports(allRelays)
-		f.unresponsiveRelays, f.consents[0] = unresponsiveRelays, protocol.Commitment{1}
+		f.unresponsiveRelays = unresponsiveRelays
+		f.consents[0] = protocol.Commitment{1}
 		f.advanceTo(f.round.Times.GetExpiryTime())
 		f.requireMaskedSumCount(expectedCount)
 	}
@@ -212,7 +217,8 @@ func TestCopyOfTheTallyMakesNoSecondProposal(t *testing.T) {
 			copied.advanceTo(f.runtime.Now())
 			f.sendReports(allRelays)
 			copied.sendReports(0xef)
-			f.unresponsiveRelays, copied.unresponsiveRelays = test.unresponsiveRelays, test.unresponsiveRelaysOfCopy
+			f.unresponsiveRelays = test.unresponsiveRelays
+			copied.unresponsiveRelays = test.unresponsiveRelaysOfCopy
 			f.advanceTo(f.round.Times.GetExpiryTime())
 			copied.advanceTo(f.round.Times.GetExpiryTime())
 			f.requireMaskedSumCount(test.expectedCount)

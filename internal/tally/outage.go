@@ -34,7 +34,8 @@ func (d *outageDetector) findStorageStall() (_ time.Duration, isStalled bool) {
 }
 
 func (t *Tally) stepOutageDetector(timing ledger.Timing) {
-	d, uptime := &t.outages, t.env.GetUptime()
+	d := &t.outages
+	uptime := t.env.GetUptime()
 	d.store.SetTimeout(timing.SyncTimeout)
 	// Keepers poll once per SyncInterval, and a relay asks again when its status request has been held for SyncTimeout.
 	isUnreachable := uptime-time.Duration(d.lastRequest.Load()) > timing.SyncTimeout+timing.SyncInterval+heartbeatInterval

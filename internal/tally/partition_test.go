@@ -60,7 +60,8 @@ func (c *cluster) partitionNodes(minoritySlots []int, access keeperAccess) {
 		if response, isSync := answer.(*protocol.SyncResponse); isSync {
 			slots := uint32(1)<<len(c.nodes) - 1
 			if isCallerInMinority && access != allKeeperNodes {
-				slots, response.ReachesNoSibling = minorityBits, access == cutOffKeeperNodes
+				slots = minorityBits
+				response.ReachesNoSibling = access == cutOffKeeperNodes
 			}
 			response.Keeper.ReachableTallyNodes = []protocol.TallyNodeSet{{Tally: tally.PublicKey, Slots: slots}}
 		}
@@ -171,7 +172,8 @@ func TestUnstartedNodesDoNotIsolateTheFirst(t *testing.T) {
 		c.nodes[0].isPeerUnreachable = func(peer network.Collector) bool { return slices.Contains(addedAddresses, peer.Address) }
 		c.tamper = func(_ int, answer protocol.Message) protocol.Message {
 			if response, isSync := answer.(*protocol.SyncResponse); isSync {
-				response.ReachesNoSibling, response.Memberships = true, []protocol.CollectorMembership{{Collector: tally.PublicKey, Membership: membership}}
+				response.ReachesNoSibling = true
+				response.Memberships = []protocol.CollectorMembership{{Collector: tally.PublicKey, Membership: membership}}
 			}
 			return answer
 		}

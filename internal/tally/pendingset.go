@@ -30,7 +30,8 @@ func (t *Tally) stepPendingSet(r *round, alarm *node.Alarm, timing ledger.Timing
 	if !isOver {
 		outageEnd = findLatest(outageEnd, alarm.Now)
 	}
-	grace, waitStart := c.round.Measurement.Schedule.ReportGrace, findLatest(outageEnd, alarm.Now.Add(c.openedAt-t.env.GetUptime()))
+	grace := c.round.Measurement.Schedule.ReportGrace
+	waitStart := findLatest(outageEnd, alarm.Now.Add(c.openedAt-t.env.GetUptime()))
 	deadline := findLatest(getPartialJoinTime(c.round), findEarliest(waitStart.Add(grace/2), c.round.Times.GetExpiryTime().Add(-grace/2)))
 	r.coordinator.pendingSetDeadline = deadline
 	// The refused relays get a quarter of a grace period before the closing, which bounds their delay before a retry.

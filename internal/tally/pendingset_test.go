@@ -27,7 +27,8 @@ func newForgottenSetFixture(t *testing.T, unresponsiveRelays uint8, editSet func
 		f.advanceTo(f.runtime.Now().Add(time.Second))
 	}
 	editSet(set)
-	f.store, f.unresponsiveRelays = reverted, 0
+	f.store = reverted
+	f.unresponsiveRelays = 0
 	f.restartWithPendingSet(*set)
 	return f
 }
@@ -120,7 +121,8 @@ func TestKeeperOutageExtendsTheWaitForThePendingSet(t *testing.T) {
 func TestIncompletePendingSetYieldsBeforeTheExpiry(t *testing.T) {
 	for _, slowRelays := range []uint8{0, 0x40} {
 		f := newForgottenSetFixture(t, allRelays, keepSet)
-		grace, deadline := f.Measurement.Schedule.ReportGrace, f.round.Times.GetExpiryTime().Add(-12*time.Second)
+		grace := f.Measurement.Schedule.ReportGrace
+		deadline := f.round.Times.GetExpiryTime().Add(-12 * time.Second)
 		f.sendReports(0x3f)
 		f.advanceTo(deadline.Add(-grace / 4))
 		f.sendReports(0x80)
@@ -184,7 +186,8 @@ func (f *fixture) refusePendingSets(firstKeeperIndex int) {
 }
 
 func TestNoticeAndConsentAwaitHalfOfTheKeepers(t *testing.T) {
-	f, notice := newEnrolledFixture(t), &protocol.ConflictNotice{Round: roundID}
+	f := newEnrolledFixture(t)
+	notice := &protocol.ConflictNotice{Round: roundID}
 	f.refusePendingSets(1)
 	f.sendReports(allRelays)
 	f.requireRefusalCode(f.sendFromRelay(7, notice), protocol.Unavailable)

@@ -86,7 +86,8 @@ func (p *progress) mayBeJoining(described *protocol.Round, sibling ledger.PeerSt
 
 // stepProgress polls the round's other nodes from the opening of the enroll window.
 func (t *Tally) stepProgress(r *round, entry *ledger.Entry, alarm *node.Alarm, timing ledger.Timing) {
-	c, state := r.collection, &r.progress
+	c := r.collection
+	state := &r.progress
 	if !entry.NeedsMasks() || !alarm.PollDeadline(c.round.GetEnrollTime()) {
 		return
 	}
@@ -99,7 +100,8 @@ func (t *Tally) stepProgress(r *round, entry *ledger.Entry, alarm *node.Alarm, t
 	statuses := t.listSiblings()
 	ownOutageEnd, _ := t.findOwnOutageEnd(r)
 	for slot := range state.siblings {
-		sibling, status := &state.siblings[slot], findSibling(statuses, slot)
+		sibling := &state.siblings[slot]
+		status := findSibling(statuses, slot)
 		if !status.IsReachable && alarm.Now.Sub(status.LastContact) > failover.ComputeHeartbeatInterval(c.round)+minFailoverTime {
 			sibling.clearPollingFlags()
 		}
@@ -213,13 +215,16 @@ func (p *progress) getSiblingFlags(relayIndex int) (flags relayFlags) {
 func (t *Tally) getSharedFlags(c *collection) ([]relayFlags, codec.Digest) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	r, timing, uptime := t.findRound(c.round.ID), t.ledger.GetTiming(), t.env.GetUptime()
+	r := t.findRound(c.round.ID)
+	timing := t.ledger.GetTiming()
+	uptime := t.env.GetUptime()
 	if r == nil || r.collection != c {
 		return nil, codec.Digest{}
 	}
 	state := &r.progress
 	if state.shared == nil || uptime-state.sharedAt >= timing.SyncInterval/2 {
-		state.shared, state.sharedAt = t.listOwnFlags(c, timing), uptime
+		state.shared = t.listOwnFlags(c, timing)
+		state.sharedAt = uptime
 		// Passed on, an enrollment stays known after the loss of the node that took it.
 		for _, sibling := range state.siblings {
 			for index, flags := range sibling.flags {

@@ -59,7 +59,8 @@ type coordinator struct {
 }
 
 func (t *Tally) stepCoordinator(r *round, entry *ledger.Entry, alarm *node.Alarm, timing ledger.Timing) {
-	c, state := r.collection, &r.coordinator
+	c := r.collection
+	state := &r.coordinator
 	forecastTime := c.round.GetReportDeadline().Add(-c.round.Measurement.Schedule.ReportGrace / forecastLeadDivisor)
 	if c.proposal == nil || !entry.NeedsMasks() || entry.Proposal != nil {
 		return
@@ -77,7 +78,8 @@ func (t *Tally) stepCoordinator(r *round, entry *ledger.Entry, alarm *node.Alarm
 		return
 	}
 	outageEnd, isOutageOver := t.findOutageEnd(r, timing)
-	deadline, latest := computeDeadline(c.round, outageEnd, state.extendedDeadline), state.snapshot
+	deadline := computeDeadline(c.round, outageEnd, state.extendedDeadline)
+	latest := state.snapshot
 	if latest != nil && latest.isFinal {
 		deadline = c.round.GetReportDeadline()
 	}
@@ -142,7 +144,8 @@ func (c *collection) countCompletedSteps() (stepCount int) {
 // estimateWriteTimes returns by slot how long the writes of a proposal may take. It omits the nodes that lack a keeper while
 // this one reaches all, since they cannot complete the round.
 func (t *Tally) estimateWriteTimes(r *round) map[int]time.Duration {
-	writeTimes, reachesKeepers := map[int]time.Duration{}, t.reachesKeepers(r.collection.round)
+	writeTimes := map[int]time.Duration{}
+	reachesKeepers := t.reachesKeepers(r.collection.round)
 	for slot := range r.progress.siblings {
 		if !reachesKeepers || !r.progress.siblings[slot].reachedKeepersAt.IsZero() {
 			writeTimes[slot] = proposalWriteCount * t.outages.store.GetLatency()
@@ -154,8 +157,10 @@ func (t *Tally) estimateWriteTimes(r *round) map[int]time.Duration {
 // chooseScan begins the scan that is due, if any. A shard closes only with all records of the snapshot. A conflict can take
 // a report out of those, so the closing follows a scan from after the deadline, unless no further relay could report.
 func (t *Tally) chooseScan(r *round, deadline time.Time, isDeadlineDue bool, alarm *node.Alarm, timing ledger.Timing) {
-	c, state := r.collection, &r.coordinator
-	latest, recordCount := state.snapshot, c.recordCount.Load()
+	c := r.collection
+	state := &r.coordinator
+	latest := state.snapshot
+	recordCount := c.recordCount.Load()
 	closes := latest != nil && isDeadlineDue && latest.shortfall == nil && (latest.isFinal || !latest.start.Before(deadline))
 	switch {
 	case closes:
@@ -211,7 +216,8 @@ func (t *Tally) finishScan(c *collection, state *coordinator, s *scan, timing le
 		if latest.awaitsPendingSet && (state.snapshot == nil || !state.snapshot.awaitsPendingSet) {
 			t.env.Logger.Warn("waiting for the reports of an earlier draft, to which relays may have consented", "round", c.round.ID, "until", state.pendingSetDeadline)
 		}
-		state.scan, state.snapshot = nil, latest
+		state.scan = nil
+		state.snapshot = latest
 		if latest.hasLostRecords {
 			state.lastRecordLoss = t.env.Now()
 		}
@@ -224,11 +230,13 @@ func (t *Tally) finishScan(c *collection, state *coordinator, s *scan, timing le
 func (t *Tally) sendForecast(c *collection, latest *snapshot, timing ledger.Timing) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	r, entry := t.findRound(c.round.ID), t.ledger.Get(c.round.ID)
+	r := t.findRound(c.round.ID)
+	entry := t.ledger.Get(c.round.ID)
 	if r == nil || entry == nil {
 		return
 	}
-	r.closing.forecast, r.closing.forecastHolders = latest.enrollments, 0
+	r.closing.forecast = latest.enrollments
+	r.closing.forecastHolders = 0
 	request := &protocol.AdvanceRequest{Inventory: entry.Inventory, Evidence: protocol.Evidence{Round: entry.ID}, Forecast: latest.enrollments}
 	for keeperIndex, keeper := range entry.Network.Keepers {
 		ledger.Request(t.ledger, keeper.PublicKey, request, timing.RequestTimeout, func(_ *protocol.AdvanceResponse, err error) {
@@ -244,8 +252,10 @@ func (t *Tally) sendForecast(c *collection, latest *snapshot, timing ledger.Timi
 // updateProposal reads the proposal's register and, if isProposing is set, writes a pending proposal to it while it is empty. The
 // head is written once, and only its committed content is announced to the relays, so the nodes do not split their consent.
 func (t *Tally) updateProposal(r *round, isProposing bool, timing ledger.Timing) {
-	c, state := r.collection, &r.coordinator
-	latest, deadline := state.snapshot, state.deadline
+	c := r.collection
+	state := &r.coordinator
+	latest := state.snapshot
+	deadline := state.deadline
 	var enrolled []relayFlags
 	if isProposing {
 		enrolled = t.mergeProgress(r, timing)
@@ -266,8 +276,10 @@ func (t *Tally) updateProposal(r *round, isProposing bool, timing ledger.Timing)
 // commitProposal writes the final list of disputed relays to the log of the proposal's register, unless it has one. A
 // pending proposal with that list needs no further consent, and every node signs the same bytes.
 func (t *Tally) commitProposal(r *round, timing ledger.Timing) {
-	c, p := r.collection, r.coordinator.pending
-	isApproved, approval := p.isApproved, codec.Encode(c.listDisputed(p.proposal, p.conflicts))
+	c := r.collection
+	p := r.coordinator.pending
+	isApproved := p.isApproved
+	approval := codec.Encode(c.listDisputed(p.proposal, p.conflicts))
 	c.proposal.Update(func(current register.Value) (register.Value, bool) {
 		if !isApproved || len(current.ReadLog()) > 0 || len(current.Head) > 0 && !bytes.Equal(current.Head, p.encoding) {
 			return current, false

@@ -71,7 +71,8 @@ func appendRecord(data []byte, relayIndex int, record relayRecord) []byte {
 // readRecords calls visit for each relay's record in data, and reports whether data ends the log.
 func readRecords(data []byte, relayCount int, visit func(relayIndex int, record relayRecord)) (isClosed bool, _ error) {
 	for len(data) > 0 && data[0] != closingRecord {
-		record, size := relayRecord{inclusion: protocol.Inclusion(data[0])}, recordHeaderSize
+		record := relayRecord{inclusion: protocol.Inclusion(data[0])}
+		size := recordHeaderSize
 		if data[0] == includedRecord || data[0] == disputedRecord {
 			record = relayRecord{inclusion: protocol.Included, isDisputed: data[0] == disputedRecord}
 			size += len(record.vector)

@@ -25,7 +25,8 @@ func TestTallyChecksEnrollment(t *testing.T) {
 		"truncated":             {1, func(e *protocol.Enrollment) { e.Encapsulations = e.Encapsulations[1:] }, "bytes of encapsulations"},
 		"copied layer": {1, func(e *protocol.Enrollment) {
 			*e = f.contributions[0].Enrollment
-			e.Header.Relay, e.Header.Roles = key.Public(), nodetest.GetRelayRoles(7)
+			e.Header.Relay = key.Public()
+			e.Header.Roles = nodetest.GetRelayRoles(7)
 		}, "key confirmation"},
 		"other roles": {1, func(e *protocol.Enrollment) { e.Header.Roles = e.Header.Roles.Union("bridge") }, "the roster has"},
 	} {
@@ -44,7 +45,8 @@ func TestTallyLimitsEnrollmentsPerRelay(t *testing.T) {
 	enrollment := f.contributions[0].Enrollment
 	chain := []codec.Digest{enrollment.Header.ComputeDigest()}
 	for index, cause := range append(make([]string, protocol.MaxEnrollmentCount-1), "limit of 64", "limit of 64") {
-		if enrollment.Header.Ancestors = []codec.Digest{{byte(index)}}; cause == "" {
+		enrollment.Header.Ancestors = []codec.Digest{{byte(index)}}
+		if cause == "" {
 			enrollment.Header.Ancestors = slices.Clone(chain)
 		}
 		chain = append(chain, enrollment.Header.ComputeDigest())
@@ -119,7 +121,9 @@ func TestTallyCountsConcurrentResubmissionsOnce(t *testing.T) {
 
 func TestTallyAuthorizesRequests(t *testing.T) {
 	f := newEnrolledFixture(t)
-	relay, keeper, unlisted := nodetest.GetRelayKey(0).Public(), f.GetKeeperKey(0).Public(), nodetest.GetRelayKey(nodetest.RelayCount).Public()
+	relay := nodetest.GetRelayKey(0).Public()
+	keeper := f.GetKeeperKey(0).Public()
+	unlisted := nodetest.GetRelayKey(nodetest.RelayCount).Public()
 	for request, causes := range map[protocol.Message]struct{ relay, keeper string }{
 		&protocol.EnrollRequest{Round: roundID, Enrollment: f.contributions[0].Enrollment}: {"", "does not list"},
 		f.contributions[0].Report:    {"", "does not list"},

@@ -16,7 +16,8 @@ func (t *Tally) handleReport(peer identity.PublicKey, report *protocol.Report, r
 		respond(refusal)
 		return
 	}
-	c, record := s.c, relayRecord{inclusion: protocol.Included, enrollment: report.Enrollment}
+	c := s.c
+	record := relayRecord{inclusion: protocol.Included, enrollment: report.Enrollment}
 	if t.env.Now().Before(c.round.Times.GetEndTime().Add(-c.round.Measurement.Schedule.ReportGrace)) {
 		// The relay's clock is ahead. If it steps back, the relay withdraws the report.
 		respond(protocol.Refuse(protocol.Unavailable, "round %s has not ended by the tally's clock", report.Round))

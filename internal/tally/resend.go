@@ -20,7 +20,8 @@ func (t *Tally) requestParts(entry *ledger.Entry, keeperIndex int, missing []cod
 			continue
 		}
 		if isMissing[enrollments[0]] {
-			request.Enrollments, request.RelayIndexes = append(request.Enrollments, enrollments[0]), append(request.RelayIndexes, relayIndex)
+			request.Enrollments = append(request.Enrollments, enrollments[0])
+			request.RelayIndexes = append(request.RelayIndexes, relayIndex)
 		}
 		enrollments = enrollments[1:]
 	}

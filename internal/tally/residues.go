@@ -30,7 +30,8 @@ func (c *collection) recordResidue(e *enrollment) {
 func (c *collection) listResidues(cursor protocol.ResidueCursor) ([]protocol.EnrollmentResidue, protocol.ResidueCursor) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	own, start := c.residues.own, 0
+	own := c.residues.own
+	start := 0
 	if cursor.Incarnation == c.incarnation {
 		start = min(max(cursor.Count, 0), len(own))
 	}

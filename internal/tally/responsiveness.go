@@ -18,7 +18,8 @@ type responsiveness struct {
 
 // updateResponsiveness covers this node too. The caller holds the tally's mutex.
 func (t *Tally) updateResponsiveness(r *round, now time.Time) {
-	siblings, statuses := r.progress.siblings, t.listSiblings()
+	siblings := r.progress.siblings
+	statuses := t.listSiblings()
 	for slot := range siblings {
 		witnessCount := 0
 		for witness := range siblings {

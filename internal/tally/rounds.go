@@ -52,7 +52,8 @@ func (t *Tally) updateRounds() {
 		}
 		if r.collection == nil && isCollecting && !slices.Contains(t.discarding, formatCollectionName(entry.Round)) {
 			r.collection = t.openCollection(entry.Round, entry.Roster)
-			r.progress, r.coordinator = progress{siblings: make([]siblingProgress, entry.Round.TallyNodeCount)}, coordinator{}
+			r.progress = progress{siblings: make([]siblingProgress, entry.Round.TallyNodeCount)}
+			r.coordinator = coordinator{}
 			r.consents = consentTable{}
 		}
 		if r.collection != nil {
@@ -76,7 +77,8 @@ func (t *Tally) isCollecting(entry *ledger.Entry) bool {
 // discardCollection closes the files without the tally's mutex, which every request needs.
 func (t *Tally) discardCollection(r *round) {
 	c := r.collection
-	r.collection, t.discarding = nil, append(t.discarding, c.name)
+	r.collection = nil
+	t.discarding = append(t.discarding, c.name)
 	t.announcer.retiredNewsCount += c.newsCount.Load()
 	t.env.Go(func() {
 		c.discard()

@@ -21,7 +21,8 @@ type publishedRound struct {
 // chooseSketches draws a salt for each distinct count, and lays out its sketch by the two latest results.
 func (t *Tally) chooseSketches(descriptor *protocol.Descriptor) []sketch.Parameters {
 	var latest, earlier publishedRound
-	if latest.round, latest.summary = t.ledger.LoadLatestSummary(); latest.round != nil {
+	latest.round, latest.summary = t.ledger.LoadLatestSummary()
+	if latest.round != nil {
 		earlier.round, earlier.summary = t.ledger.LoadSummaryBefore(latest.round.ID)
 	}
 	preceding := latest.round
@@ -43,7 +44,8 @@ func (t *Tally) chooseSketches(descriptor *protocol.Descriptor) []sketch.Paramet
 // allocateSketch prepares each group for the greatest count in recent, so one quiet round raises no sample rate, however many
 // descriptors it serves. Those results are about three rounds old, so the rates of preceding, which may be nil, bound the growth.
 func allocateSketch(distinct *measurement.Distinct, preceding *protocol.Round, recent ...publishedRound) sketch.Parameters {
-	shape, bins := distinct.GetSketchShape(), distinct.ListBinNames()
+	shape := distinct.GetSketchShape()
+	bins := distinct.ListBinNames()
 	precedingIndex, precedingLevels := findSketch(preceding, distinct)
 	counts, precedingFractions := make([]float64, len(bins)), make([]float64, len(bins))
 	for _, published := range recent {

@@ -73,7 +73,8 @@ type snapshot struct {
 // stepScan sends the requests that are due, and reports whether every shard has answered.
 func (t *Tally) stepScan(c *collection, s *scan, alarm *node.Alarm, timing ledger.Timing) (isAnswered bool) {
 	isAnswered = true
-	siblings, transferTime := t.listSiblings(), t.findTransferTime(c, alarm.Now)
+	siblings := t.listSiblings()
+	transferTime := t.findTransferTime(c, alarm.Now)
 	for index := range s.shards {
 		query := &s.shards[index]
 		if query.response != nil {
@@ -147,15 +148,18 @@ func (t *Tally) computeHedgeDelay(query *shardQuery, slots []int, siblings []led
 func (c *collection) buildSnapshot(s *scan) (*snapshot, error) {
 	relayCount := len(c.roster.Relays)
 	result := &snapshot{scan: s, inclusions: make([]protocol.Inclusion, relayCount)}
-	records, sum := make([]relayRecord, relayCount), vector.New(c.round.Shape)
+	records := make([]relayRecord, relayCount)
+	sum := vector.New(c.round.Shape)
 	finalCount, closedCount := 0, 0
 	for index := range s.shards {
 		query := &s.shards[index]
 		response := query.response
 		result.hasLostRecords = result.hasLostRecords || !query.known.IsPrefixOf(response.Records)
-		query.response, query.known = nil, protocol.NewRecordPrefix(response.Records)
+		query.response = nil
+		query.known = protocol.NewRecordPrefix(response.Records)
 		isClosed, err := readRecords(response.Records, relayCount, func(relayIndex int, record relayRecord) {
-			result.inclusions[relayIndex], records[relayIndex] = record.inclusion, record
+			result.inclusions[relayIndex] = record.inclusion
+			records[relayIndex] = record
 		})
 		if len(response.Sum) > 0 {
 			shardSum, shapeErr := vector.FromBytes(c.round.Shape, response.Sum)

@@ -31,7 +31,8 @@ func (t *Tally) listCandidates(drafts *register.Register, approvals node.Setting
 	minimumLead := 2 * timing.SyncInterval
 	earliest := alarm.Now.Add(minimumLead)
 	unfinished := t.listUnfinishedDrafts(drafts, earliest)
-	revised, described := t.findRoundToRevise(unfinished, earliest), t.ledger.ListTimesFrom(earliest)
+	revised := t.findRoundToRevise(unfinished, earliest)
+	described := t.ledger.ListTimesFrom(earliest)
 	findNextRound := func(schedule measurement.Schedule) (from time.Time, id protocol.RoundID, found bool) {
 		from = earliest.Add(schedule.EnrollWindow)
 		if len(described) > 0 {

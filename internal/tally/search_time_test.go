@@ -10,7 +10,8 @@ import (
 // With a dial spread of a quarter of the grace period, a relay passes three unresponsive nodes in 1.6 s + 5 * (1 s + 3 s).
 func TestDeadlineAllowsForTheDialSpreadInAFailover(t *testing.T) {
 	c := newCluster(t, 7)
-	c.Measurement.Schedule.ReportGrace, c.admission = 12*time.Second, &protocol.Admission{Reconnection: time.Minute}
+	c.Measurement.Schedule.ReportGrace = 12 * time.Second
+	c.admission = &protocol.Admission{Reconnection: time.Minute}
 	c.Measurement.Schedule.PublishTimeout = 2 * time.Minute
 	*c.settings = *c.BuildSettings()
 	c.describeRound()

@@ -41,7 +41,8 @@ func (c *collection) raiseSequence(relayIndex int, number uint32) uint32 {
 		if !table.isChanged {
 			c.env.Wake()
 		}
-		table.numbers[relayIndex], table.isChanged = number, true
+		table.numbers[relayIndex] = number
+		table.isChanged = true
 	}
 	return table.numbers[relayIndex]
 }
@@ -92,7 +93,9 @@ func (c *collection) stepSequences(alarm *node.Alarm) {
 	if !table.isChanged || table.isSaving || !alarm.PollElapsed(table.savedAt, c.round.ComputeSequenceInterval()/savesPerSequenceInterval) {
 		return
 	}
-	table.isChanged, table.isSaving, table.savedAt = false, true, alarm.Now
+	table.isChanged = false
+	table.isSaving = true
+	table.savedAt = alarm.Now
 	c.env.Go(func() {
 		c.useFiles(func() { c.env.SaveOrExit(c.formatSequenceFileName(), c.listSequences()) })
 		table.mutex.Lock()

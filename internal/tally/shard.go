@@ -112,7 +112,8 @@ func (s *shard) submit(o *operation) bool {
 		summand, o.report = o.report, summand
 	}
 	if !o.isRead() {
-		if o.report, o.release = s.c.buffers.reserve(o.report); o.release == nil {
+		o.report, o.release = s.c.buffers.reserve(o.report)
+		if o.release == nil {
 			return false
 		}
 	}
@@ -149,7 +150,8 @@ func (s *shard) step(alarm *node.Alarm, lacksMajority bool) {
 	s.updateMajorityLoss(lacksMajority)
 	if !s.isLoaded && !s.isCommitting && s.register.IsVoter() {
 		// Only a commit tells which part of a replica's value relays may be told of.
-		if s.isLoaded = s.register.GetValue().IsEmpty(); !s.isLoaded {
+		s.isLoaded = s.register.GetValue().IsEmpty()
+		if !s.isLoaded {
 			s.addWaiting(&operation{done: func(error) {}})
 		}
 	}
@@ -168,7 +170,8 @@ func (s *shard) beginCommit(alarm *node.Alarm) bool {
 	if s.isCommitting || len(s.waiting) == 0 || !s.pollCommitTime(alarm) {
 		return false
 	}
-	s.isCommitting, s.lastCommit = true, alarm.Now
+	s.isCommitting = true
+	s.lastCommit = alarm.Now
 	s.register.Update(s.applyGroup, s.finishCommit)
 	return true
 }
@@ -187,7 +190,8 @@ func (s *shard) applyGroup(current register.Value) (register.Value, bool) {
 	added, isClosed := s.readAddedRecords(current)
 	var log []byte
 	var reports, revokedReports []vector.Vector
-	sum, closes := s.waitingSum, false
+	sum := s.waitingSum
+	closes := false
 	s.waitingSum = vector.Vector{}
 	for _, o := range s.group {
 		known, isAdded := added[o.relayIndex]
@@ -199,7 +203,8 @@ func (s *shard) applyGroup(current register.Value) (register.Value, bool) {
 		if isClosed || merged == known || known.isDisputed && !o.report.IsAllocated() {
 			continue
 		}
-		added[o.relayIndex], log = merged, appendRecord(log, o.relayIndex, merged)
+		added[o.relayIndex] = merged
+		log = appendRecord(log, o.relayIndex, merged)
 		if known.isDisputed {
 			revokedReports = append(revokedReports, o.report)
 		} else if o.report.IsAllocated() {
@@ -237,7 +242,10 @@ func (s *shard) readAddedRecords(value register.Value) (_ map[int]relayRecord, i
 	log, isExtension := value.ReadLogAfter(s.committed)
 	if !isExtension {
 		s.c.env.Logger.Error("a shard has lost confirmed reports, which relays will send again", "register", s.register.Name)
-		s.committed, s.records, s.isClosed, log = register.Value{}, map[int]relayRecord{}, false, value.ReadLog()
+		s.committed = register.Value{}
+		s.records = map[int]relayRecord{}
+		s.isClosed = false
+		log = value.ReadLog()
 		s.c.newsCount.Add(1)
 	}
 	added := map[int]relayRecord{}
@@ -249,11 +257,14 @@ func (s *shard) readAddedRecords(value register.Value) (_ map[int]relayRecord, i
 func (s *shard) adoptCommitted(value register.Value) {
 	added, isClosed := s.readAddedRecords(value)
 	for relayIndex, record := range added {
-		if s.records[relayIndex] = record; record.isDisputed {
+		s.records[relayIndex] = record
+		if record.isDisputed {
 			s.c.newsCount.Add(1)
 		}
 	}
-	s.committed, s.isClosed, s.isLoaded = value, isClosed, true
+	s.committed = value
+	s.isClosed = isClosed
+	s.isLoaded = true
 	s.c.recordCount.Add(uint64(len(added)))
 }
 

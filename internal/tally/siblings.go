@@ -211,7 +211,8 @@ type standby struct {
 
 func (s *standby) recordProgress(completedCount int, now time.Time) {
 	if completedCount > s.completedCount {
-		s.completedCount, s.lastProgress = completedCount, now
+		s.completedCount = completedCount
+		s.lastProgress = now
 	}
 }
 

@@ -39,9 +39,11 @@ func TestTallyChoosesNoOlderMeasurementOnAStaleStatus(t *testing.T) {
 // Every keeper approves a measurement that the tally's first nodes still approve, and that the others have withdrawn.
 func TestTallyNodeUsesNoFileThatItsSiblingsHaveWithdrawn(t *testing.T) {
 	for _, test := range []struct{ nodeCount, approvingCount int }{{3, 1}, {3, 2}, {4, 2}, {4, 3}} {
-		c, isWithdrawn := newCluster(t, test.nodeCount), 2*test.approvingCount <= test.nodeCount
+		c := newCluster(t, test.nodeCount)
+		isWithdrawn := 2*test.approvingCount <= test.nodeCount
 		c.describeRound()
-		newer, stale := *c.Measurement, *c.settings
+		newer := *c.Measurement
+		stale := *c.settings
 		newer.Schedule.PublishTimeout += time.Second
 		stale.Measurements = append(slices.Clone(stale.Measurements), node.ApproveMeasurement(&newer))
 		c.settings = &stale
@@ -66,10 +68,13 @@ func TestTallyNodeUsesNoSuccessorThatItsSiblingsHaveWithdrawn(t *testing.T) {
 		nodeCount, approvingCount int
 		stopsOthers               bool
 	}{{3, 1, false}, {3, 2, true}, {4, 2, false}, {4, 2, true}, {4, 3, true}, {5, 2, false}, {5, 2, true}, {5, 3, true}} {
-		c, isWithdrawn := newCluster(t, test.nodeCount), 2*test.approvingCount <= test.nodeCount
+		c := newCluster(t, test.nodeCount)
+		isWithdrawn := 2*test.approvingCount <= test.nodeCount
 		c.describeRound()
-		successor, stale := *c.Generations[0], *c.settings
-		successor.Start, successor.Previous = c.round.Times.End, c.Generations[0].ComputeDigest()
+		successor := *c.Generations[0]
+		stale := *c.settings
+		successor.Start = c.round.Times.End
+		successor.Previous = c.Generations[0].ComputeDigest()
 		c.Generations = append(slices.Clone(c.Generations), &successor)
 		stale.Generations, c.settings = c.Generations, &stale
 		isUsed := false

@@ -117,7 +117,8 @@ func TestTakeoverOfTheVotesAwaitsNoWrites(t *testing.T) {
 
 // All nodes restart, and no request of a join arrives.
 func TestJoiningNodesArePolledAtABoundedRate(t *testing.T) {
-	c, pollCount := newReportingCluster(t, 3), 0
+	c := newReportingCluster(t, 3)
+	pollCount := 0
 	for slot, n := range c.nodes {
 		c.startNode(slot, n.store)
 		c.nodes[slot].isCallLost = func(request protocol.Message) bool {

@@ -14,7 +14,8 @@ import (
 
 // newDraftingCluster returns nodes whose keepers leave every DescribeRequest unanswered, once node 0 has registered its draft.
 func newDraftingCluster(t *testing.T) *cluster {
-	c, isRequested := newCluster(t, 3), false
+	c := newCluster(t, 3)
+	isRequested := false
 	for _, n := range c.nodes {
 		n.isCallLost = func(request protocol.Message) bool {
 			_, isDescribe := request.(*protocol.DescribeRequest)
@@ -28,7 +29,8 @@ func newDraftingCluster(t *testing.T) *cluster {
 
 func (c *cluster) deliverAllCalls() {
 	for _, n := range c.nodes {
-		n.isCallLost, n.isPeerUnreachable = nil, nil
+		n.isCallLost = nil
+		n.isPeerUnreachable = nil
 	}
 }
 
@@ -58,7 +60,9 @@ func (c *cluster) requirePublication(expected *protocol.Round) {
 			c.t.Fatalf("node %d lacks revision %d at the round's start", slot+1, expected.Revision)
 		}
 	}
-	c.tamper, c.round, c.contributions = nil, expected, nodetest.BuildContributions(c.t, expected)
+	c.tamper = nil
+	c.round = expected
+	c.contributions = nodetest.BuildContributions(c.t, expected)
 	c.enrollRelays()
 	c.startNode(0, c.nodes[0].store)
 	c.advanceTo(expected.Times.GetEndTime())
@@ -113,7 +117,8 @@ func TestDraftThatAKeeperRefusesIsReplaced(t *testing.T) {
 
 // newRevisingCluster returns nodes that have revision 1. Node 0 has registered revision 2, for a key that keeper 0 has lost.
 func newRevisingCluster(t *testing.T) *cluster {
-	c, isRequested := newCluster(t, 3), false
+	c := newCluster(t, 3)
+	isRequested := false
 	c.runUntil(time.Minute, func() bool {
 		return c.nodes[1].tally.GetLedger().Get(roundID) != nil && c.nodes[2].tally.GetLedger().Get(roundID) != nil
 	})

@@ -79,7 +79,8 @@ func (c *keyCounter) addValue(value *unstable.Node) {
 // getKeyParts returns the parts of the dotted key of a header or a key-value pair, and the node of the first.
 func getKeyParts(expression *unstable.Node) (parts []string, first *unstable.Node) {
 	for keys := expression.Key(); keys.Next(); {
-		parts, first = append(parts, string(keys.Node().Data)), cmp.Or(first, keys.Node())
+		parts = append(parts, string(keys.Node().Data))
+		first = cmp.Or(first, keys.Node())
 	}
 	return parts, first
 }

@@ -75,7 +75,8 @@ func NewSerialClient(key identity.PrivateKey, dial DialFunc) *Client {
 // those between collectors, so that a tally cannot fill the memory of a relay's machine with one.
 func NewRelayClient(key identity.PrivateKey, dial DialFunc) *Client {
 	client := NewSerialClient(key, dial)
-	client.maxResponseSize, client.decodeResponse = maxRelayResponseSize, decodeRelayResponse
+	client.maxResponseSize = maxRelayResponseSize
+	client.decodeResponse = decodeRelayResponse
 	return client
 }
 

@@ -86,7 +86,8 @@ func (c *clientConnection) attachSocket(socket net.Conn) {
 	c.stream.Records.ReplaceSocket(socket)
 	c.client.mutex.Lock()
 	defer c.client.mutex.Unlock()
-	c.socket, c.isDialing = socket, false
+	c.socket = socket
+	c.isDialing = false
 	c.updateKeepalive()
 	if c.calls == nil {
 		socket.Close()

@@ -26,11 +26,13 @@ func (c *clientConnection) handleControl(header wire.FrameHeader) error {
 	c.client.mutex.Lock()
 	if message.Offer == nil {
 		c.sender.Send(c.deferred...)
-		c.deferred, c.isSuspended = nil, false
+		c.deferred = nil
+		c.isSuspended = false
 	}
 	isAccepted := message.Offer != nil && message.Offer.RequestCount == c.requestCount-uint64(len(c.deferred))
 	if isAccepted {
-		c.isSuspended, c.keepalivePeriod = true, 0
+		c.isSuspended = true
+		c.keepalivePeriod = 0
 		wire.CloseWithReset(c.socket)
 		c.socket = nil
 	}

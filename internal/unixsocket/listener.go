@@ -72,7 +72,8 @@ func (l *Listener) bindSocket(ctx context.Context) error {
 	if l.inner != nil {
 		l.inner.Close()
 	}
-	l.inner, l.file = inner, file
+	l.inner = inner
+	l.file = file
 	return nil
 }
 

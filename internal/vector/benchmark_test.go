@@ -17,7 +17,9 @@ func BenchmarkAddWithResidue(b *testing.B) {
 
 func BenchmarkAddMask(b *testing.B) {
 	shape := vector.Shape{CounterCount: 2000, SketchWordCount: 8192}
-	sum, term, stream := vector.New(shape), vector.New(shape), newKeyStream(b)
+	sum := vector.New(shape)
+	term := vector.New(shape)
+	stream := newKeyStream(b)
 	b.Run("expand_then_add", func(b *testing.B) {
 		for b.Loop() {
 			term.Clear()

@@ -26,11 +26,14 @@ func TestFindOverflowsAgreesWithIntegerArithmetic(t *testing.T) {
 	values := []int64{0, 0, 0, 1, -1, -1000, 1 << 62, 1<<62 - 1, math.MaxInt64}
 	firstCounterByCounter := map[int]int{0: 0, 1: 0, 2: 2, 4: 4}
 	for range 2000 {
-		sum, totals := vector.New(checkedShape), make([]big.Int, checkedShape.CounterCount)
+		sum := vector.New(checkedShape)
+		totals := make([]big.Int, checkedShape.CounterCount)
 		for range random.IntN(8) {
 			hasExit, hasGuard := random.IntN(2) == 0, random.IntN(2) == 0
 			shape := selectSegments(checkedShape, hasExit, hasGuard)
-			report, mask, widened := vector.New(shape), newRandomVector(shape, byte(random.Uint32())), vector.New(checkedShape)
+			report := vector.New(shape)
+			mask := newRandomVector(shape, byte(random.Uint32()))
+			widened := vector.New(checkedShape)
 			for index := range report.GetCounters() {
 				report.GetCounters()[index] = uint64(values[random.IntN(len(values))])
 			}

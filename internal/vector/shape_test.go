@@ -24,7 +24,8 @@ func TestSumTakesEverySelectionOfSegments(t *testing.T) {
 		counterIndexes []int
 		firstWord      int
 	}{{false, false, []int{5}, 71}, {true, false, []int{0, 1, 5}, 0}, {false, true, []int{2, 3, 4, 5}, 1}, {true, true, []int{0, 1, 2, 3, 4, 5}, 0}} {
-		report, sum := newRandomVector(selectSegments(segmentedShape, test.hasExit, test.hasGuard), 1), vector.New(segmentedShape)
+		report := newRandomVector(selectSegments(segmentedShape, test.hasExit, test.hasGuard), 1)
+		sum := vector.New(segmentedShape)
 		sum.Add(report)
 		expected := make([]uint64, segmentedShape.CounterCount)
 		for index, counterIndex := range test.counterIndexes {
@@ -58,7 +59,8 @@ func TestClearedSegmentLeavesNoTrace(t *testing.T) {
 		counts := newRandomVector(checkedShape.Select(func(other string) bool { return other == name }), 2)
 		counts.SetChecksums()
 		second.Add(counts)
-		residue, commonCounter := first.ComputeResidue(), first.GetCounters()[5]
+		residue := first.ComputeResidue()
+		commonCounter := first.GetCounters()[5]
 		first.ClearSegment(name)
 		second.ClearSegment(name)
 		if !bytes.Equal(first.Bytes(), second.Bytes()) {

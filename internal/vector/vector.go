@@ -118,7 +118,8 @@ func (v Vector) Add(other Vector) { v.combine(other, addWords, addOverflowWords)
 func (v Vector) Subtract(other Vector) { v.combine(other, subtractWords, subtractOverflowWords) }
 
 func (v Vector) combine(other Vector, combineCounters, combineOverflowWords func(target, source []uint64)) {
-	segments, remaining := other.shape.listSegments(), other.viewAllSegments()
+	segments := other.shape.listSegments()
+	remaining := other.viewAllSegments()
 	for target := range v.iterateSegments {
 		if len(segments) == 0 || segments[0] != target.Segment {
 			continue
@@ -156,7 +157,8 @@ func subtractWords(target, source []uint64) {
 // words in place. scratch, a vector with at least as many counters, is left with words of the stream.
 func (v Vector) AddKeyStream(stream cipher.Stream, scratch Vector) {
 	counters := scratch.words[:v.shape.CounterCount+1]
-	counterBytes, sketchBytes := viewBytes(counters), viewBytes(v.words[len(counters):v.shape.getOverflowOffset()])
+	counterBytes := viewBytes(counters)
+	sketchBytes := viewBytes(v.words[len(counters):v.shape.getOverflowOffset()])
 	clear(counterBytes)
 	stream.XORKeyStream(counterBytes, counterBytes)
 	stream.XORKeyStream(sketchBytes, sketchBytes)

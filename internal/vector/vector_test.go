@@ -21,7 +21,9 @@ func newRandomVector(shape vector.Shape, seed byte) vector.Vector {
 
 func TestAddAndSubtract(t *testing.T) {
 	for _, shape := range shapes {
-		first, second, sum := newRandomVector(shape, 1), newRandomVector(shape, 2), newRandomVector(shape, 1)
+		first := newRandomVector(shape, 1)
+		second := newRandomVector(shape, 2)
+		sum := newRandomVector(shape, 1)
 		sum.Add(second)
 		for index, word := range sum.GetCounters() {
 			if word != first.GetCounters()[index]+second.GetCounters()[index] {

@@ -129,11 +129,15 @@ func (h *handler) resolveRoundFile(id protocol.RoundID, file string) (resource, 
 			return codec.Encode(attested), err
 		}
 	case "totals.json":
-		target.contentType, target.cacheControl, target.isRendered = typeJSON, cacheOneHour, true
+		target.contentType = typeJSON
+		target.cacheControl = cacheOneHour
+		target.isRendered = true
 		target.build = func() ([]byte, error) { return h.renderTotals(id, results.FormatJSON) }
 	case "totals.csv":
 		target.fileName = id.String() + ".csv"
-		target.contentType, target.cacheControl, target.isRendered = typeCSV, cacheOneHour, true
+		target.contentType = typeCSV
+		target.cacheControl = cacheOneHour
+		target.isRendered = true
 		target.build = func() ([]byte, error) { return h.renderTotals(id, results.FormatCSV) }
 	default:
 		return resource{}, errUnknownPath

@@ -32,11 +32,12 @@ func newDailyCollector(t *testing.T, relayCount, dayCount int, change func(colle
 }
 
 func TestBrowserShowsEveryThresholdOfARound(t *testing.T) {
-	collector, today := newDailyCollector(t, 5, 1, func(collector *webtest.Collector, _ int) {
+	collector := newDailyCollector(t, 5, 1, func(collector *webtest.Collector, _ int) {
 		for index := range collector.Roster.Relays {
 			collector.Roster.Relays[index].Roles = roster.GuardAndExit
 		}
-	}), webtest.GetToday()
+	})
+	today := webtest.GetToday()
 	collector.SetRound(today, ledger.Counting, "")
 	collector.SetProgress(node.RoundProgress{
 		ID: today.String(), Detail: "collecting", ListedCount: 12, RequiredCount: 8, EnrolledCount: 12, ReportedCount: 10,
@@ -51,7 +52,8 @@ func TestBrowserShowsEveryThresholdOfARound(t *testing.T) {
 }
 
 func TestBrowserBlamesNoRelayForACollectorsOutage(t *testing.T) {
-	collector, id := newDailyCollector(t, 10, 3, nil), webtest.GetToday()-2*webtest.Day
+	collector := newDailyCollector(t, 10, 3, nil)
+	id := webtest.GetToday() - 2*webtest.Day
 	participation := &protocol.Participation{RequiredCount: 6}
 	participation.AddMissing(collector.Roster.Relays[1].PublicKey)
 	collector.SetRound(id, ledger.Aborted, "expired; keeper-1 did not answer tally")
@@ -61,7 +63,8 @@ func TestBrowserBlamesNoRelayForACollectorsOutage(t *testing.T) {
 }
 
 func TestBrowserShowsNoOutdatedOutcomeOrPromise(t *testing.T) {
-	collector, addresses := newDailyCollector(t, 10, 3, nil), []string{"a.invalid:1", "b.invalid:1", "c.invalid:1"}
+	collector := newDailyCollector(t, 10, 3, nil)
+	addresses := []string{"a.invalid:1", "b.invalid:1", "c.invalid:1"}
 	collector.SetRound(webtest.GetToday()-webtest.Day, ledger.Unconfirmed, "expired; no vote from keeper-1")
 	collector.SetFailure(ledger.ErrCatchingUp)
 	collector.SetNodes(
@@ -74,7 +77,8 @@ func TestBrowserShowsNoOutdatedOutcomeOrPromise(t *testing.T) {
 }
 
 func TestBrowserKeepsTheRequestedWindowLength(t *testing.T) {
-	baseURL, today := newDailyCollector(t, 10, 20, nil).StartServer(t), webtest.GetToday()
+	baseURL := newDailyCollector(t, 10, 20, nil).StartServer(t)
+	today := webtest.GetToday()
 	b := startBrowser(t, baseURL)
 	b.runSteps(chromedp.Navigate(fmt.Sprint(baseURL, "/statistic?name=exit_circuits&rounds=8&until=", today-18*webtest.Day)))
 	b.clickAndExpect(`//a[@rel="next"]`, "Last value in this period")

@@ -18,7 +18,8 @@ import (
 
 // newSampleCollector returns 40 days of synthetic rounds, of which one is aborted and two never started.
 func newSampleCollector(t *testing.T, relayCount int) *webtest.Collector {
-	collector, today := webtest.NewCollector(6, relayCount), webtest.GetToday()
+	collector := webtest.NewCollector(6, relayCount)
+	today := webtest.GetToday()
 	collector.SkewWeights()
 	for age := protocol.RoundID(1); age <= 40; age++ {
 		if id := today - age*webtest.Day; age == 9 {
@@ -40,7 +41,8 @@ func TestBrowserLayout(t *testing.T) {
 	if *screenshotDirectory != "" {
 		relayCount = 6500
 	}
-	baseURL, today := newSampleCollector(t, relayCount).StartServer(t), webtest.GetToday()
+	baseURL := newSampleCollector(t, relayCount).StartServer(t)
+	today := webtest.GetToday()
 	b := startBrowser(t, baseURL)
 	paths := map[string]string{
 		"overview": "/", "statistics": "/statistics", "rounds": "/rounds", "about": "/about",
@@ -85,7 +87,8 @@ func TestBrowserNavigation(t *testing.T) {
 
 func TestBrowserFollowsOpenRoundAndKeepsTheFocus(t *testing.T) {
 	collector := webtest.NewCollector(2, 10)
-	collector.Measurement.Schedule.RoundDuration, collector.Measurement.Schedule.EnrollWindow = time.Minute, time.Second
+	collector.Measurement.Schedule.RoundDuration = time.Minute
+	collector.Measurement.Schedule.EnrollWindow = time.Second
 	id := protocol.RoundID(time.Now().Truncate(time.Minute).Unix())
 	collector.SetRound(id, ledger.Counting, "")
 	baseURL := collector.StartServer(t)
@@ -107,7 +110,8 @@ func TestBrowserFollowsOpenRoundAndKeepsTheFocus(t *testing.T) {
 }
 
 func TestBrowserShowsExactValuesAndWarningsOnAPhone(t *testing.T) {
-	collector, today := webtest.NewCollector(2, 10), webtest.GetToday()
+	collector := webtest.NewCollector(2, 10)
+	today := webtest.GetToday()
 	outcome := protocoltest.Outcome{
 		Counts:         map[string][]int64{"exit_bytes": {196_612_345_678_901}, "exit_streams": {-1 << 62}},
 		DistinctCounts: map[string]float64{"guard_clients": 1e8}, Excluded: map[int]protocol.Inclusion{1: protocol.InvalidReport},
@@ -138,7 +142,8 @@ func TestBrowserShowsExactValuesAndWarningsOnAPhone(t *testing.T) {
 
 func TestBrowserPagesThroughTwoYears(t *testing.T) {
 	const dayCount = 730
-	collector, today := webtest.NewCollector(2, 10), webtest.GetToday()
+	collector := webtest.NewCollector(2, 10)
+	today := webtest.GetToday()
 	setMeasurement(t, collector, "[[statistic]]\nname = \"fetches\"\nevent = \"fetch\"\nuser_bound = 1\n")
 	for age := protocol.RoundID(1); age <= dayCount; age++ {
 		collector.Publish(t, today-age*webtest.Day, protocoltest.Outcome{Counts: map[string][]int64{"fetches": {1e6 + int64(age)}}})

@@ -110,7 +110,8 @@ func newChart(title string, t *trend) *chart {
 	var previous *point
 	runStart := 0
 	for index := range t.points {
-		p, x := &t.points[index], float64(index)*c.ColumnWidth
+		p := &t.points[index]
+		x := float64(index) * c.ColumnWidth
 		if p.Absence != "" {
 			column := chartColumn{x, formatPeriod(p.Entry) + ": " + p.Absence, "gap"}
 			if p.isUnmeasured {

@@ -24,18 +24,23 @@ const errUnknownPath = notFoundError("there is nothing at this path")
 
 // writeError answers with a page, or with one line of text if a program has called the API.
 func (h *handler) writeError(writer http.ResponseWriter, request *http.Request, err error) {
-	status, title := http.StatusInternalServerError, "Something went wrong"
+	status := http.StatusInternalServerError
+	title := "Something went wrong"
 	_, isInvalid := errors.AsType[invalidQueryError](err)
 	switch _, isNotFound := errors.AsType[notFoundError](err); {
 	case isInvalid:
-		status, title = http.StatusBadRequest, "Invalid request"
+		status = http.StatusBadRequest
+		title = "Invalid request"
 	case isNotFound, errors.Is(err, ledger.ErrNotPublished), errors.Is(err, ledger.ErrNoRecord):
-		status, title = http.StatusNotFound, "Not found"
+		status = http.StatusNotFound
+		title = "Not found"
 	case errors.Is(err, errMethod):
-		status, title = http.StatusMethodNotAllowed, "This site is read-only"
+		status = http.StatusMethodNotAllowed
+		title = "This site is read-only"
 		writer.Header().Set("Allow", "GET, HEAD")
 	case errors.Is(err, errOverloaded), errors.Is(err, ledger.ErrCatchingUp):
-		status, title = http.StatusServiceUnavailable, "Try again in a moment"
+		status = http.StatusServiceUnavailable
+		title = "Try again in a moment"
 		writer.Header().Set("Retry-After", "1")
 		if errors.Is(err, ledger.ErrCatchingUp) {
 			// Only the list's error names the collectors that have not answered.

@@ -30,7 +30,8 @@ func readHistory(t *testing.T, handler http.Handler, query string) [][]string {
 
 func TestHistoryOfAStatistic(t *testing.T) {
 	const name = "exit_streams_by_port_class"
-	collector, today := webtest.NewCollector(2, 10), webtest.GetToday()
+	collector := webtest.NewCollector(2, 10)
+	today := webtest.GetToday()
 	outcome := protocoltest.Outcome{Counts: map[string][]int64{name: {1, 2, 3, 4}}}
 	collector.Measurement.Statistics[3].Name = "=renamed"
 	collector.Publish(t, today-3*webtest.Day, outcome)
@@ -134,7 +135,8 @@ func TestQueryIsHonouredOrRefused(t *testing.T) {
 }
 
 func TestHistoryOfARelay(t *testing.T) {
-	collector, today := webtest.NewCollector(2, 20), webtest.GetToday()
+	collector := webtest.NewCollector(2, 20)
+	today := webtest.GetToday()
 	key := collector.Roster.Relays[1].PublicKey
 	publish := func(age protocol.RoundID, excluded map[int]protocol.Inclusion) {
 		collector.Publish(t, today-age*webtest.Day, protocoltest.Outcome{Excluded: excluded})
@@ -166,7 +168,8 @@ func TestHistoryOfARelay(t *testing.T) {
 }
 
 func BenchmarkHistoryOfARelayAmong6500(b *testing.B) {
-	collector, today := webtest.NewCollector(6, 6500), webtest.GetToday()
+	collector := webtest.NewCollector(6, 6500)
+	today := webtest.GetToday()
 	for age := range protocol.RoundID(30) {
 		collector.Publish(b, today-age*webtest.Day, protocoltest.Outcome{})
 	}

@@ -55,7 +55,8 @@ func TestStalledClientsHoldBoundedMemory(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				source := &uniformLedger{resultSize: resultSize}
-				handler, resume := NewHandler(Source{Ledger: source}), make(chan struct{})
+				handler := NewHandler(Source{Ledger: source})
+				resume := make(chan struct{})
 				var refusedCount atomic.Int64
 				for index := range clientCount {
 					go func() {
@@ -82,7 +83,9 @@ func TestSustainedLoadGetsItsShareOfOneCore(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const loadDuration = 10 * time.Minute
 		source := &uniformLedger{resultSize: 1 << 10, readDuration: 100 * time.Millisecond}
-		handler, resume, end := NewHandler(Source{Ledger: source}), make(chan struct{}), time.Now().Add(loadDuration)
+		handler := NewHandler(Source{Ledger: source})
+		resume := make(chan struct{})
+		end := time.Now().Add(loadDuration)
 		close(resume)
 		var group sync.WaitGroup
 		var nextID atomic.Int64
@@ -94,7 +97,8 @@ func TestSustainedLoadGetsItsShareOfOneCore(t *testing.T) {
 			})
 		}
 		time.Sleep(loadDuration)
-		work, expected := time.Duration(source.readCount.Load())*source.readDuration, loadDuration/cpuDivisor+cpuBurst
+		work := time.Duration(source.readCount.Load()) * source.readDuration
+		expected := loadDuration/cpuDivisor + cpuBurst
 		if (work - expected).Abs() > time.Second {
 			t.Errorf("handler worked for %s of %s, expected %s", work, loadDuration, expected)
 		}
@@ -116,7 +120,8 @@ func TestCacheEvictsLeastRecentlyUsed(t *testing.T) {
 
 func TestStalledDownloadsLockOutNoPage(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		handler, resume := NewHandler(Source{Ledger: &uniformLedger{resultSize: 1 << 20}, GetGenerations: func() network.Generations { return network.Generations{{}} }}), make(chan struct{})
+		handler := NewHandler(Source{Ledger: &uniformLedger{resultSize: 1 << 20}, GetGenerations: func() network.Generations { return network.Generations{{}} }})
+		resume := make(chan struct{})
 		defer close(resume)
 		for index := range 20 {
 			go requestResult(handler, index, resume)

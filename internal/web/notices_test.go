@@ -25,7 +25,8 @@ func forbidText(t *testing.T, text string, forbiddenParts ...string) {
 }
 
 func TestCollectorThatIsCatchingUpServesPublishedRounds(t *testing.T) {
-	collector, id := webtest.NewCollector(2, 10), webtest.GetToday()-3*webtest.Day
+	collector := webtest.NewCollector(2, 10)
+	id := webtest.GetToday() - 3*webtest.Day
 	collector.Publish(t, id, protocoltest.Outcome{Counts: map[string][]int64{"exit_circuits": {123_456_789}}})
 	collector.SetFailure(fmt.Errorf("%w, and is waiting for tally, keeper-1", ledger.ErrCatchingUp))
 	handler := web.NewHandler(collector.GetSource())
@@ -41,7 +42,8 @@ func TestCollectorThatIsCatchingUpServesPublishedRounds(t *testing.T) {
 }
 
 func TestOldFiguresHaveANotice(t *testing.T) {
-	collector, today := webtest.NewCollector(2, 10), webtest.GetToday()
+	collector := webtest.NewCollector(2, 10)
+	today := webtest.GetToday()
 	handler := web.NewHandler(collector.GetSource())
 	collector.Publish(t, today-4*webtest.Day, protocoltest.Outcome{})
 	collector.SetGapReason(today-4*webtest.Day, "keeper-1 did not answer")
@@ -60,7 +62,8 @@ func TestOldFiguresHaveANotice(t *testing.T) {
 }
 
 func TestSiteShowsNodesWithoutTheirAddresses(t *testing.T) {
-	collector, addresses := webtest.NewCollector(2, 10), []string{"a.invalid:1", "b.invalid:1", "c.invalid:1"}
+	collector := webtest.NewCollector(2, 10)
+	addresses := []string{"a.invalid:1", "b.invalid:1", "c.invalid:1"}
 	var nodes []node.CollectorNodes
 	for index, member := range collector.Generations.GetLatest().ListCollectors() {
 		nodes = append(nodes, node.CollectorNodes{Name: member.Name, PublicKey: member.PublicKey, Addresses: addresses, Unreachable: addresses[:index], IsDown: index == 2})
@@ -72,7 +75,8 @@ func TestSiteShowsNodesWithoutTheirAddresses(t *testing.T) {
 }
 
 func TestSiteShowsNoOutageOfAnIncomingCollector(t *testing.T) {
-	collector, addresses := webtest.NewCollector(2, 10), []string{"a.invalid:1", "b.invalid:1", "c.invalid:1"}
+	collector := webtest.NewCollector(2, 10)
+	addresses := []string{"a.invalid:1", "b.invalid:1", "c.invalid:1"}
 	collector.SetNodes(node.CollectorNodes{Name: "keeper-c", Addresses: addresses, Unreachable: addresses, IsDown: true, IsIncoming: true})
 	forbidText(t, getBody(t, web.NewHandler(collector.GetSource()), "/about"), "keeper-c")
 }
@@ -91,7 +95,8 @@ func TestErrorsArePagesForBrowsersAndTextForPrograms(t *testing.T) {
 		{http.MethodGet, "/v1/rounds/20250106T000000Z/result", "text/html", http.StatusNotFound, "<p>Round is not published.</p>"},
 		{http.MethodGet, "/v1/rounds/20250106T000000Z/result", "*/*", http.StatusNotFound, "round is not published\n"},
 	} {
-		request, response := httptest.NewRequest(test.method, test.path, nil), httptest.NewRecorder()
+		request := httptest.NewRequest(test.method, test.path, nil)
+		response := httptest.NewRecorder()
 		request.Header.Set("Accept", test.accept)
 		if handler.ServeHTTP(response, request); response.Code != test.status {
 			t.Errorf("%s %s has status %d, expected %d", test.method, test.path, response.Code, test.status)

@@ -31,7 +31,8 @@ func newCard(query url.Values, view *results.View, statistic *results.Statistic,
 	bin := statistic.ListBins()[binIndex]
 	c := &card{heading: newHeading(query, statistic), Latest: newFigure(view, statistic, binIndex), trend: &trend{name: statistic.Name, bin: bin}}
 	if bin != "" {
-		c.Title, c.Link = c.Title+": "+statistic.FormatBin(binIndex), buildStatisticLink(query, statistic.Name, bin)
+		c.Title = c.Title + ": " + statistic.FormatBin(binIndex)
+		c.Link = buildStatisticLink(query, statistic.Name, bin)
 	}
 	return c
 }
@@ -120,8 +121,10 @@ func (p *pageRequest) buildOverview() (any, error) {
 			cards = append(cards, newCard(p.query, view, statistic, 0))
 		}
 	}
-	cardCount, breakdownCount := min(len(cards), leadCardCount), min(len(breakdowns), leadBreakdownCount)
-	data.Lead, data.More = section{cards[:cardCount], breakdowns[:breakdownCount]}, section{cards[cardCount:], breakdowns[breakdownCount:]}
+	cardCount := min(len(cards), leadCardCount)
+	breakdownCount := min(len(breakdowns), leadBreakdownCount)
+	data.Lead = section{cards[:cardCount], breakdowns[:breakdownCount]}
+	data.More = section{cards[cardCount:], breakdowns[breakdownCount:]}
 	return data, p.addCharts(w, cards)
 }
 
@@ -164,7 +167,8 @@ func (p *pageRequest) buildStatisticList() (any, error) {
 	}{page: p.newPage("Statistics", "/statistics")}
 	view, err := p.loadLatestSummary(p.now)
 	if view != nil {
-		data.Latest, data.Table = newPublished(view), p.buildStatisticTable(view, nil)
+		data.Latest = newPublished(view)
+		data.Table = p.buildStatisticTable(view, nil)
 	}
 	return data, err
 }

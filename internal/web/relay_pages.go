@@ -136,7 +136,9 @@ func (p *pageRequest) addRelayRows(data *relayListPage, id protocol.RoundID) err
 		return err
 	}
 	rows, includedCount := listRelays(view, data.Form.Search)
-	data.Entry, data.IncludedCount, data.ExcludedCount = &newPublished(view).Entry, includedCount, len(rows)-includedCount
+	data.Entry = &newPublished(view).Entry
+	data.IncludedCount = includedCount
+	data.ExcludedCount = len(rows) - includedCount
 	data.Rows, data.Pager = selectPage(p, rows)
 	return nil
 }

@@ -122,8 +122,11 @@ func (p *pageRequest) buildRoundPage() (any, error) {
 	}
 	relays, includedCount := listRelays(view, "")
 	excluded, included := relays[:len(relays)-includedCount], relays[len(relays)-includedCount:]
-	data.Published, data.Table = newPublished(view), p.buildStatisticTable(view, url.Values{"until": {p.roundID}})
-	data.Included, data.Excluded = included[:min(len(included), maxRelayPreviewCount)], excluded[:min(len(excluded), maxRelayPreviewCount)]
-	data.ExcludedCount, data.Form = len(excluded), searchForm{Action: p.url.Path + "/relays"}
+	data.Published = newPublished(view)
+	data.Table = p.buildStatisticTable(view, url.Values{"until": {p.roundID}})
+	data.Included = included[:min(len(included), maxRelayPreviewCount)]
+	data.Excluded = excluded[:min(len(excluded), maxRelayPreviewCount)]
+	data.ExcludedCount = len(excluded)
+	data.Form = searchForm{Action: p.url.Path + "/relays"}
 	return data, nil
 }

@@ -115,7 +115,8 @@ func (h *handler) resolveWithRounds(request *http.Request, render func(*pageRequ
 		if err != nil {
 			return nil, err
 		}
-		p.entries, p.query = convertRounds(rounds), p.url.Query()
+		p.entries = convertRounds(rounds)
+		p.query = p.url.Query()
 		defer func() { p.entries = nil }() // A response in parts keeps p while its client reads.
 		return render(p)
 	}

@@ -26,7 +26,8 @@ var (
 func crawlSite(t *testing.T, handler http.Handler) string {
 	t.Helper()
 	var bodies strings.Builder
-	isVisited, queue := map[string]bool{"/": true}, []string{"/"}
+	isVisited := map[string]bool{"/": true}
+	queue := []string{"/"}
 	for ; len(queue) > 0; queue = queue[1:] {
 		response := getResponse(t, handler, queue[0], http.StatusOK)
 		requireText(t, response.Header().Get("Content-Security-Policy"), "default-src 'none'")
@@ -44,7 +45,8 @@ func crawlSite(t *testing.T, handler http.Handler) string {
 				t.Fatalf("%s refers to the outside resource %q", queue[0], link)
 			}
 			if !isVisited[link] {
-				isVisited[link], queue = true, append(queue, link)
+				isVisited[link] = true
+				queue = append(queue, link)
 			}
 		}
 	}
@@ -75,7 +77,8 @@ func TestSiteWithoutResults(t *testing.T) {
 }
 
 func TestOverview(t *testing.T) {
-	collector, today := webtest.NewCollector(2, 10), webtest.GetToday()
+	collector := webtest.NewCollector(2, 10)
+	today := webtest.GetToday()
 	outcome := protocoltest.Outcome{
 		Counts:         map[string][]int64{"exit_circuits": {412_000_000}, "exit_bytes": {198e12}, "exit_streams_by_port_class": {0, 1e9, 3e9, 0}},
 		DistinctCounts: map[string]float64{"guard_clients": 2e6},
@@ -111,7 +114,8 @@ func TestOverviewShowsRejectedEventsAboveTheirNoise(t *testing.T) {
 
 func TestSiteFollowsChangingMeasurement(t *testing.T) {
 	const definition = "[[statistic]]\nname = %q\nevent = \"fetch\"\nuser_bound = 1\n%s\n"
-	collector, today := webtest.NewCollector(2, 10), webtest.GetToday()
+	collector := webtest.NewCollector(2, 10)
+	today := webtest.GetToday()
 	outcome := protocoltest.Outcome{Counts: map[string][]int64{"fetches": {5000, 7000}, "retired": {9000}}}
 	setMeasurement(t, collector, fmt.Sprintf(definition, "fetches", "group_by = \"port\"\nvalues = [80]")+fmt.Sprintf(definition, "retired", ""))
 	collector.Publish(t, today-2*webtest.Day, outcome)
@@ -152,7 +156,8 @@ func TestSeriesAndRelayPagesMarkADisputedRound(t *testing.T) {
 }
 
 func TestEveryPageMarksALateDispute(t *testing.T) {
-	collector, id := webtest.NewCollector(2, 10), webtest.GetToday()-webtest.Day
+	collector := webtest.NewCollector(2, 10)
+	id := webtest.GetToday() - webtest.Day
 	collector.Publish(t, id, protocoltest.Outcome{Disputed: []int{1}})
 	collector.EditRound(id, func(round *ledger.RoundInfo) {
 		round.LateDisputedCount = 1
@@ -174,7 +179,8 @@ func TestEveryPageMarksALateDispute(t *testing.T) {
 
 func TestNamesStayText(t *testing.T) {
 	const injectedText = `=1+<img src=x>"/../&`
-	collector, id := webtest.NewCollector(2, 10), webtest.GetToday()-webtest.Day
+	collector := webtest.NewCollector(2, 10)
+	id := webtest.GetToday() - webtest.Day
 	setMeasurement(t, collector, fmt.Sprintf("[[statistic]]\nname = %q\nevent = %[1]q\nuser_bound = 1\ngroup_by = \"g\"\nvalues = [%[1]q]\n", injectedText))
 	collector.Roster.Relays[0].Name, collector.Roster.Relays[0].Operator = injectedText, injectedText
 	collector.Publish(t, id, protocoltest.Outcome{Excluded: map[int]protocol.Inclusion{0: protocol.NoReport}})
@@ -188,7 +194,8 @@ func TestNamesStayText(t *testing.T) {
 }
 
 func TestPagesReachEveryRoundAndRelay(t *testing.T) {
-	collector, today := webtest.NewCollector(2, 450), webtest.GetToday()
+	collector := webtest.NewCollector(2, 450)
+	today := webtest.GetToday()
 	setMeasurement(t, collector, "[[statistic]]\nname = \"fetches\"\nevent = \"fetch\"\nuser_bound = 1\n")
 	collector.Publish(t, today-70*webtest.Day, protocoltest.Outcome{})
 	bodies := crawlSite(t, web.NewHandler(collector.GetSource()))
@@ -206,7 +213,8 @@ func TestSiteFlagsImplausibleValuesWhereverItShowsThem(t *testing.T) {
 	collector.Publish(t, firstRound+webtest.Day, protocoltest.Outcome{
 		Counts: map[string][]int64{"exit_circuits": {-1 << 62}, "exit_bytes_by_port_class": {1 << 62}},
 	})
-	handler, lastRound := web.NewHandler(collector.GetSource()), (firstRound + webtest.Day).String()
+	handler := web.NewHandler(collector.GetSource())
+	lastRound := (firstRound + webtest.Day).String()
 	trendPath := "/statistic?name=exit_circuits&until=" + lastRound
 	// The counts are those of the flagged values or statistics on each page.
 	for path, expectedCount := range map[string]int{

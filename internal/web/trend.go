@@ -37,7 +37,8 @@ func (p *pageRequest) listTimeline(end time.Time, maxCount int) []results.RoundE
 		return nil
 	}
 	// An outage can be millions of short rounds long, so the walk starts no earlier than it has to.
-	longestSeconds, lastStart := int64(0), max(min(end.Unix(), p.now.Unix()), entries[len(entries)-1].Start.Unix())
+	longestSeconds := int64(0)
+	lastStart := max(min(end.Unix(), p.now.Unix()), entries[len(entries)-1].Start.Unix())
 	for _, entry := range entries {
 		longestSeconds = max(longestSeconds, entry.End.Unix()-entry.Start.Unix())
 	}
@@ -45,7 +46,8 @@ func (p *pageRequest) listTimeline(end time.Time, maxCount int) []results.RoundE
 	var timeline []results.RoundEntry
 	for entry := range results.FillTimeline(p.entries, from, end, p.now) {
 		if (entry.State == results.StateNotRun || entry.State == string(ledger.Unconfirmed)) && p.catchUpError != nil {
-			entry.State, entry.Reason = results.StateUnknown, "this collector has not yet fetched the round from the others"
+			entry.State = results.StateUnknown
+			entry.Reason = "this collector has not yet fetched the round from the others"
 		}
 		timeline = append(timeline[max(len(timeline)-maxCount+1, 0):], entry)
 	}

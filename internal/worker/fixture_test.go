@@ -58,7 +58,8 @@ func createFullRequest(t testing.TB, keeperCount int) (*mask.LayerRequest, []mas
 	for index := range keeperCount {
 		key, err := mask.NewRoundKey([32]byte{byte(index)})
 		assert.RequireNoError(t, err)
-		keys, request.RoundKeys = append(keys, key), append(request.RoundKeys, key.Public())
+		keys = append(keys, key)
+		request.RoundKeys = append(request.RoundKeys, key.Public())
 	}
 	return request, keys
 }

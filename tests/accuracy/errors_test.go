@@ -109,7 +109,8 @@ type sample struct {
 }
 
 func (s *sample) addError(deviation, declared float64) {
-	s.scores, s.deviationSum = append(s.scores, deviation/declared), s.deviationSum+declared
+	s.scores = append(s.scores, deviation/declared)
+	s.deviationSum = s.deviationSum + declared
 }
 
 // addRound adds the errors of a round to samples, which is indexed by statistic.
@@ -159,7 +160,8 @@ func (s *sample) checkStandardNormal(t *testing.T, name string) {
 }
 
 func TestDeclaredErrorsMatchObservedErrors(t *testing.T) {
-	n, sent := startNetwork(t, buildMeasurement(), assignRoles()), trafficLog{}
+	n := startNetwork(t, buildMeasurement(), assignRoles())
+	sent := trafficLog{}
 	for text := range strings.SplitSeq(*missingPercents, ",") {
 		percent, err := strconv.Atoi(text)
 		assert.RequireNoError(t, err)
@@ -172,7 +174,8 @@ func TestDeclaredErrorsMatchObservedErrors(t *testing.T) {
 			roundIDs = append(roundIDs, waitForNextRound())
 			sent.sendTraffic(t, running)
 		}
-		samples, includedCount := map[string]*sample{"clients": {}, "at_all": {}, "at_guards": {}, "at_exits": {}}, 0
+		samples := map[string]*sample{"clients": {}, "at_all": {}, "at_guards": {}, "at_exits": {}}
+		includedCount := 0
 		for _, roundID := range roundIDs {
 			totals := n.waitForTotals(t, roundID)
 			sent.addRound(t, samples, totals, running)

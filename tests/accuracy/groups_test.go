@@ -49,7 +49,8 @@ func TestGroupedCountsMatchTheirClients(t *testing.T) {
 		"by_country/": {12_000, 203}, "by_country/xa": {8000, 158}, "by_country/xb": {3000, 119}, "by_country/other": {1000, 46},
 		"by_transport/obfs4": {12_000, 550}, "by_transport/snowflake": {6000, 261}, "by_transport/other": {0, 43},
 	}
-	countrySum, published := 0.0, n.waitForTotals(t, roundID).Distinct
+	countrySum := 0.0
+	published := n.waitForTotals(t, roundID).Distinct
 	for _, distinct := range published {
 		key := distinct.Statistic + "/" + distinct.Bin
 		expected, isExpected := expectations[key]

@@ -21,7 +21,9 @@ rejected_events = {user_bound = 1}
 func TestExtremeValuesAndForeignEventsCostOnlyTheirStatistics(t *testing.T) {
 	const eventCount, hugeSize = 20_000, 1 << 48
 	n := startNetwork(t, implausibleMeasurement, []string{"guard exit", "guard exit", "guard exit", "guard", "exit"})
-	roundID, guard, exit := waitForNextRound(), n.relays[3], n.relays[4]
+	roundID := waitForNextRound()
+	guard := n.relays[3]
+	exit := n.relays[4]
 	guard.sendEvent(t, `{"type":"download","size":%d}`, hugeSize)
 	for _, r := range []*relay{guard, exit} {
 		for range eventCount {

@@ -54,7 +54,9 @@ func shortenPath(importPath string) (packageName string, isInModule bool) {
 func listLinkedPackages(t *testing.T, targetSystem string) map[string][]string {
 	t.Helper()
 	command := exec.CommandContext(t.Context(), "go", "list", "-deps", "-f", `{{.ImportPath}} {{join .Imports " "}}`, "./cmd/kalcount")
-	command.Dir, command.Env, command.Stderr = moduleRoot, append(os.Environ(), "CGO_ENABLED=0", "GOOS="+targetSystem), t.Output()
+	command.Dir = moduleRoot
+	command.Env = append(os.Environ(), "CGO_ENABLED=0", "GOOS="+targetSystem)
+	command.Stderr = t.Output()
 	output, err := command.Output()
 	if err != nil {
 		t.Fatalf("go list for %s: %v", targetSystem, err)

@@ -199,7 +199,8 @@ func (n *testNetwork) expectLiars(outcome auditOutcome, liars []string) {
 	subtractNames := func(names, others []string) []string {
 		return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(others, name) })
 	}
-	r, named := n.loadReference(outcome.statistic, outcome.exportPaths), slices.Sorted(slices.Values(outcome.names["named"]))
+	r := n.loadReference(outcome.statistic, outcome.exportPaths)
+	named := slices.Sorted(slices.Values(outcome.names["named"]))
 	isCorrect := len(subtractNames(liars, named)) == 0
 	var expected []string
 	if r.target.IsSketch {

@@ -129,7 +129,8 @@ func (r *reference) hasUniformParities(group referenceGroup) bool {
 	for _, relay := range group.members {
 		share += max(float64(relay.GetWeight(r.target.Role))/float64(listedWeight), 1/float64(len(r.listed)))
 	}
-	distinct, layout := r.round.Measurement.Distincts[r.target.Index], r.round.ComputeParityLayouts()[r.target.Name]
+	distinct := r.round.Measurement.Distincts[r.target.Index]
+	layout := r.round.ComputeParityLayouts()[r.target.Name]
 	load := min(distinct.ExpectedTotal.ToFloat()/min(float64(layout.Capacity), float64(distinct.Bits)), 1)
 	bitBias := math.Exp(-4*share*load) * math.Pow(1-math.Ldexp(float64(r.round.Noise.FlipThresholds[r.target.Index]), -63), relayCount)
 	minBias := math.Pow(31.0/32, relayCount) * layout.ComputeBias(bitBias)

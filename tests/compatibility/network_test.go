@@ -96,7 +96,8 @@ func openNetwork(t *testing.T, directory string, offset int64) *testNetwork {
 			keys, err := keystore.OpenRoundKeys(cfg.RoundKeyDirectory)
 			assert.RequireNoError(t, err)
 			assert.RequireNoError(t, migrate.ImportRoundKeys(env.Store, keys))
-			machine, n.closers = keeper.New(env, keys), append(n.closers, keys.Close)
+			machine = keeper.New(env, keys)
+			n.closers = append(n.closers, keys.Close)
 		default:
 			machine = n.openRelay(env)
 		}

@@ -33,7 +33,8 @@ func (f *fixture) waitForResult(t *testing.T) *protocol.Result {
 func (f *fixture) listTopUpSecrets(t *testing.T, result *protocol.Result, keeperIndex int, keySecret roundKeySecret, shares []share) []secret {
 	key, err := mask.NewRoundKey(keySecret)
 	assert.RequireNoError(t, err)
-	topUp, seed := f.round.ComputeTopUp(result.Roster, result.Proposal), key.DeriveNoiseSeed(result.Proposal.ComputeDigest())
+	topUp := f.round.ComputeTopUp(result.Roster, result.Proposal)
+	seed := key.DeriveNoiseSeed(result.Proposal.ComputeDigest())
 	if topUp == nil {
 		t.Fatal("the result has no top-up noise")
 	}
@@ -61,9 +62,12 @@ func TestSingleBallotAndTopUpAreUnreadable(t *testing.T) {
 		RelayCount: 8, KeeperCount: minKeeperCountWithPause, KeeperNodeCount: keeperNodeCount, PublishTimeout: 2 * time.Minute,
 		Measurement: strings.Replace(measurementText, "[privacy]", "[privacy]\nnoise_fraction = 1\nmin_included_fraction = 0.85", 1),
 	})
-	probes, keys, included := f.probeKeepers(t), f.readRoundKeys(t), f.relays[:len(f.relays)-1]
+	probes := f.probeKeepers(t)
+	keys := f.readRoundKeys(t)
+	included := f.relays[:len(f.relays)-1]
 	// A node of keeper 0 casts no ballot without a sibling.
-	voter, siblings := probes[keeperNodeCount], probes[keeperNodeCount+1:2*keeperNodeCount]
+	voter := probes[keeperNodeCount]
+	siblings := probes[keeperNodeCount+1 : 2*keeperNodeCount]
 	var shares []share
 	for index, r := range included {
 		if index == len(included)-1 {

@@ -98,7 +98,8 @@ func readProcess(processID int) (snapshot, error) {
 				result = append(result, region{name: fmt.Sprintf("process %d at %#x", processID, address)})
 			}
 			last := &result[len(result)-1]
-			last.data, previousEnd = append(last.data, page...), address+pageSize
+			last.data = append(last.data, page...)
+			previousEnd = address + pageSize
 		}
 	}
 	return result, nil

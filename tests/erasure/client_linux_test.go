@@ -65,7 +65,8 @@ func TestClientErasesReleasedBuffers(t *testing.T) {
 		RelayCount: 4, KeeperCount: 2, RoundDuration: time.Minute, ReportGrace: time.Second, PublishTimeout: time.Minute, HasDaemons: true,
 	}).Relays[0]
 	command := exec.CommandContext(t.Context(), os.Args[0])
-	command.Env, command.Stderr = append(os.Environ(), sourceSocketVariable+"="+relay.GetEventSocket()), os.Stderr
+	command.Env = append(os.Environ(), sourceSocketVariable+"="+relay.GetEventSocket())
+	command.Stderr = os.Stderr
 	_, err := command.StdinPipe()
 	assert.RequireNoError(t, err)
 	output, err := command.StdoutPipe()

@@ -40,7 +40,8 @@ func (f *fixture) probeKeepers(t *testing.T) (probes []*keeperProbe) {
 			if len(keeper.Siblings) > 1 {
 				pieces := f.listPieceSecrets(t, keeper)
 				slot := slices.Index(keeper.Siblings, node)
-				p.keyForms, p.stored = append(p.keyForms, pieces...), slices.Delete(slices.Clone(pieces), slot, slot+1)
+				p.keyForms = append(p.keyForms, pieces...)
+				p.stored = slices.Delete(slices.Clone(pieces), slot, slot+1)
 			}
 			f.openKeyFile(t, p)
 			p.expectConfined(t, "during the round", p.listSecrets())

@@ -119,7 +119,8 @@ func buildBitSecret(name string, words []uint64) secret {
 		var fragment []byte
 		bitCount := 0
 		for _, word := range run {
-			fragment, bitCount = binary.LittleEndian.AppendUint64(fragment, word), bitCount+bits.OnesCount64(word)
+			fragment = binary.LittleEndian.AppendUint64(fragment, word)
+			bitCount = bitCount + bits.OnesCount64(word)
 		}
 		if run[0] != 0 && bitCount >= minBitCount {
 			result.fragments = append(result.fragments, fragment)

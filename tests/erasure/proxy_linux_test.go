@@ -48,7 +48,8 @@ func insertRecorder(t *testing.T, network *harness.Network, relay *harness.Node)
 	t.Cleanup(func() { _ = listener.Close() })
 	generations, err := config.LoadNetwork(network.GetNetworkFile())
 	assert.RequireNoError(t, err)
-	tallyAddress, clientConfig := generations.GetLatest().Tally.Address, newTLSConfig(t, relay)
+	tallyAddress := generations.GetLatest().Tally.Address
+	clientConfig := newTLSConfig(t, relay)
 	generations.GetLatest().Tally.Address = listener.Addr().String()
 	path := relay.Directory + ".network.toml"
 	assert.RequireNoError(t, installed.WriteNetwork(path, generations))

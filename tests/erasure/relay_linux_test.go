@@ -34,7 +34,8 @@ type observation struct {
 func TestRelay(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, 2*time.Minute, 1)
-	keys, w := f.readRoundKeys(t), f.newWorkload(t)
+	keys := f.readRoundKeys(t)
+	w := f.newWorkload(t)
 	// The round stays open until the last relay has reported, so the others' report files stay on disk.
 	for _, testCase := range []struct {
 		name        string
@@ -59,7 +60,8 @@ func TestRelay(t *testing.T) {
 
 // runFrames sends the workload frameCount times, and ends the round. It observes the relay before, between and after.
 func (f *fixture) runFrames(t *testing.T, r *relay, w *workload, isRestarted bool) (observations []observation) {
-	s, layerCount := r.getSource(t), 1
+	s := r.getSource(t)
+	layerCount := 1
 	observe := func(description string) {
 		fullFrameCount := min(int(s.stream.Second-int64(f.round.ID)), frameCount)
 		observations = append(observations, f.observeRelay(t, r, description, fullFrameCount, layerCount))
@@ -127,7 +129,8 @@ func expectOpenFrame(t *testing.T, r *relay, w *workload) {
 }
 
 func (f *fixture) searchObservations(t *testing.T, r *relay, w *workload, keys []roundKeySecret, observations []observation) {
-	enrollments, report := f.listEnrollments(t, r), f.waitForReport(t, r)
+	enrollments := f.listEnrollments(t, r)
+	report := f.waitForReport(t, r)
 	shares := f.recoverShares(t, keys, enrollments[len(enrollments)-1])
 	states := f.locateLiveVectors(t, w, shares, report, observations)
 	noise := f.subtract(states[0], f.sumMasks(shares, 0, 1))

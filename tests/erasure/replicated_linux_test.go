@@ -51,7 +51,8 @@ func TestReplicatedKeeperAfterVoteWithOfflineNodes(t *testing.T) {
 	_, err := f.Tally.WaitForRoundState(waitTimeout, f.round.ID.String(), "published")
 	assert.RequireNoError(t, err)
 	for keeperProbes := range slices.Chunk(probes, keeperNodeCount) {
-		offline, disks := keeperProbes[0], captureDisk(t, keeperProbes[0].Node)
+		offline := keeperProbes[0]
+		disks := captureDisk(t, keeperProbes[0].Node)
 		expectPresent(t, "disk of "+offline.Name+", which is offline", disks, offline.stored...)
 		for _, p := range keeperProbes[1:] {
 			p.expectErased(t, "after the vote")

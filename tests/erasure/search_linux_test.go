@@ -43,11 +43,13 @@ func (s snapshot) findSecrets(secrets []secret) map[string]string {
 		fragment []byte
 	}
 	computeFilterIndex := func(word uint64) uint64 { return word * 0x9e3779b97f4a7c15 >> (64 - filterBits) }
-	filter, candidates := make([]bool, 1<<filterBits), map[uint64][]candidate{}
+	filter := make([]bool, 1<<filterBits)
+	candidates := map[uint64][]candidate{}
 	for _, value := range secrets {
 		for _, fragment := range value.fragments {
 			word := binary.LittleEndian.Uint64(fragment)
-			filter[computeFilterIndex(word)], candidates[word] = true, append(candidates[word], candidate{value.name, fragment})
+			filter[computeFilterIndex(word)] = true
+			candidates[word] = append(candidates[word], candidate{value.name, fragment})
 		}
 	}
 	locations := map[string]string{}

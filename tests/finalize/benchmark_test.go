@@ -70,7 +70,8 @@ func startCollectors(b *testing.B, relayCount int) *collectors {
 		m.Schedule = schedule
 	}
 	m.Schedule.RoundDuration = cmp.Or(*roundDuration, time.Duration(max(relayCount/relaysPerSecond, 6))*time.Second)
-	m.Schedule.EnrollWindow, m.Schedule.ReportGrace = m.Schedule.RoundDuration/4, m.Schedule.RoundDuration/4
+	m.Schedule.EnrollWindow = m.Schedule.RoundDuration / 4
+	m.Schedule.ReportGrace = m.Schedule.RoundDuration / 4
 	c := &collectors{Layout: layout.Layout{
 		Directory: b.TempDir(), BasePort: basePort, Topology: topology, Hosts: []string{*host},
 		Measurement: m, Relays: protocoltest.NewRoster(relayCount).Relays,
@@ -93,7 +94,8 @@ func startCollectors(b *testing.B, relayCount int) *collectors {
 	cfg, err := config.Load(c.GetPath(workload.Node{}.GetName(), config.FileName))
 	assert.RequireNoError(b, err)
 	system.TuneProcess(config.Tally)
-	started, startErr := make(chan node.Server), make(chan error, 1)
+	started := make(chan node.Server)
+	startErr := make(chan error, 1)
 	running.Go(func() {
 		startErr <- daemon.Run(b.Context(), cfg, daemon.Options{Logger: slog.New(slog.DiscardHandler), WrapRuntime: c.stages.wrapRuntime, WrapServer: func(server node.Server) node.Server {
 			started <- server
@@ -153,7 +155,8 @@ func (c *collectors) sendRequests(b *testing.B, relayCount int, deadline time.Ti
 
 // runRound returns the time from the deadline of the next round until its result is verified.
 func (c *collectors) runRound(b *testing.B) time.Duration {
-	round, reports := c.waitForRound(b), make([]*protocol.Report, len(c.Relays))
+	round := c.waitForRound(b)
+	reports := make([]*protocol.Report, len(c.Relays))
 	c.sendRequests(b, len(reports), round.Times.GetEndTime(), func(index int) protocol.Message {
 		contribution := nodetest.BuildContribution(b, round, index, 1)
 		reports[index] = contribution.Report

@@ -64,7 +64,8 @@ var BuildClockBinary = sync.OnceValues(func() (string, error) {
 		err = errors.Join(err, os.WriteFile(filepath.Join(binaryDirectory, name), content, 0o600))
 	}
 	overlay, encodingError := json.Marshal(map[string]any{"Replace": replacements})
-	overlayFile, binaryFile := filepath.Join(binaryDirectory, "overlay.json"), filepath.Join(binaryDirectory, "kalcount-clock")
+	overlayFile := filepath.Join(binaryDirectory, "overlay.json")
+	binaryFile := filepath.Join(binaryDirectory, "kalcount-clock")
 	return binaryFile, errors.Join(err, encodingError, os.WriteFile(overlayFile, overlay, 0o600),
 		runBuild("-overlay", overlayFile, "-o", binaryFile, "./cmd/kalcount"))
 })

@@ -24,7 +24,9 @@ func (n *Network) CloneNode(node *Node) (*Node, error) {
 	if node.Role == "relay" {
 		return clone, nil
 	}
-	clone.original, clone.URL, clone.ListenAddress = node, urlPrefix+n.AllocateAddress(), n.AllocateAddress()
+	clone.original = node
+	clone.URL = urlPrefix + n.AllocateAddress()
+	clone.ListenAddress = n.AllocateAddress()
 	return clone, errors.Join(clone.SetConfigValue("listen", clone.ListenAddress), clone.SetConfigValue("http_listen", clone.getHTTPAddress()))
 }
 

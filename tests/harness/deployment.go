@@ -56,7 +56,8 @@ func RunTool(t *testing.T, directory string, arguments ...string) string {
 	t.Helper()
 	var stderr strings.Builder
 	command := exec.Command(arguments[0], arguments[1:]...)
-	command.Dir, command.Stderr = directory, &stderr
+	command.Dir = directory
+	command.Stderr = &stderr
 	stdout, err := command.Output()
 	if err != nil {
 		t.Fatalf("%s: %v\n%s%s", strings.Join(arguments, " "), err, stdout, &stderr)

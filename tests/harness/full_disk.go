@@ -20,13 +20,15 @@ const restartInterval = time.Second
 func (n *Node) FillDisk() (freeDisk func() error, err error) {
 	n.mayExit.Store(true)
 	err = n.setFileSizeLimit("0")
-	freeRequested, finished := make(chan struct{}), make(chan error)
+	freeRequested := make(chan struct{})
+	finished := make(chan error)
 	go func() {
 		var err error
 		for isFull := true; isFull; {
 			select {
 			case <-freeRequested:
-				err, isFull = errors.Join(err, n.setFileSizeLimit("unlimited")), false
+				err = errors.Join(err, n.setFileSizeLimit("unlimited"))
+				isFull = false
 				// A write that has just failed can still end the process.
 				time.Sleep(restartInterval)
 			case <-time.After(restartInterval):

@@ -120,7 +120,8 @@ func (n *Network) loadCollector(t testing.TB, role, name string, nodeCount int) 
 		if err != nil {
 			t.Fatal(err)
 		}
-		node.URL, node.ListenAddress = fmt.Sprint(urlPrefix, config["http_listen"]), fmt.Sprint(config["listen"])
+		node.URL = fmt.Sprint(urlPrefix, config["http_listen"])
+		node.ListenAddress = fmt.Sprint(config["listen"])
 		node.Siblings, nodes[index] = nodes, node
 	}
 	return nodes[0]

@@ -68,7 +68,8 @@ func (n *Node) Add() error { return n.createBesideSibling("add", "--address", n.
 func (n *Node) Replace(address string) error {
 	arguments := []string{"replace", "--index", strconv.Itoa(slices.Index(n.Siblings, n))}
 	if address != "" {
-		n.ListenAddress, arguments = address, append(arguments, "--address", address)
+		n.ListenAddress = address
+		arguments = append(arguments, "--address", address)
 	}
 	return errors.Join(os.RemoveAll(n.Directory), n.createBesideSibling(arguments...))
 }

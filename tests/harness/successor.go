@@ -21,7 +21,9 @@ func (n *Network) DetachCollector(collector *Node) (detached []*Node, err error)
 	detached = make([]*Node, len(collector.Siblings))
 	for index, node := range collector.Siblings {
 		moved := n.newNode(node.Role, node.Name+"-leaving")
-		moved.URL, moved.ListenAddress, moved.Siblings = node.URL, node.ListenAddress, detached
+		moved.URL = node.URL
+		moved.ListenAddress = node.ListenAddress
+		moved.Siblings = detached
 		node.URL, node.ListenAddress = urlPrefix+n.AllocateAddress(), n.AllocateAddress()
 		detached[index] = moved
 		err = errors.Join(err, os.Rename(node.Directory, moved.Directory))

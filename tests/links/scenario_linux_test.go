@@ -192,9 +192,11 @@ func runScenario(t testing.TB, s scenario) (measured outcome) {
 }
 
 func (r *run) writeFiles() (id protocol.RoundID) {
-	minIncludedFraction, networkKeys := 0.85, usualNetworkKeys
+	minIncludedFraction := 0.85
+	networkKeys := usualNetworkKeys
 	if r.isLarge {
-		minIncludedFraction, networkKeys = 0.6, largeNetworkKeys
+		minIncludedFraction = 0.6
+		networkKeys = largeNetworkKeys
 	}
 	plan, err := workload.Parse("links", fmt.Appendf(nil, workloadFormat, minIncludedFraction, r.relayCount, r.tallyNodeCount, networkKeys))
 	assert.RequireNoError(r.t, err)
@@ -317,7 +319,8 @@ func (r *run) measureBurst(ctx context.Context, enrollStart time.Time) (measured
 		enrollmentSize, reportSize := r.traffic.sumUploads(addresses[slot])
 		measured.linkTime += computeTransferTime(reportSize/r.countRemainingNodes(), r.getByteRate())
 		if isDestroyed := r.destroysNode && slot == 0; !isDestroyed {
-			receivedSize, uploadSize := byteCount-bytesAtEnrollStart[slot], float64(enrollmentSize+reportSize)
+			receivedSize := byteCount - bytesAtEnrollStart[slot]
+			uploadSize := float64(enrollmentSize + reportSize)
 			idleSize := bytesAtBurstStart[slot] - bytesAtEnrollEnd[slot]
 			measured.byteRatio = max(measured.byteRatio, float64(receivedSize)/uploadSize)
 			measured.burstByteRatio = max(measured.burstByteRatio, float64(receivedSize-idleSize)/uploadSize)

@@ -78,7 +78,9 @@ func waitForNewEvents(t *testing.T, path string) {
 
 func TestExampleInCWritesOneChainAcrossRotationsAndRuns(t *testing.T) {
 	t.Parallel()
-	binaryPath, socketPath, path := compileDaemon(t), streamtest.NewRelay(t).SocketPath, t.TempDir()+"/log"
+	binaryPath := compileDaemon(t)
+	socketPath := streamtest.NewRelay(t).SocketPath
+	path := t.TempDir() + "/log"
 	var expected []string
 	for _, rotatedPath := range []string{path + ".2", path + ".1"} {
 		daemon := startDaemon(t, binaryPath, socketPath, path, 5000)

@@ -105,7 +105,8 @@ func (l *followedLog) expectOutcome(name string, first api.Round, expectsInclusi
 	lastStart := slices.Max(slices.Collect(maps.Keys(l.eventCounts)))
 	for start := first.Start; start.Unix() <= lastStart; start = start.Add(roundDuration) {
 		round := api.Round{ID: api.FormatRoundID(start)}
-		totals, expected := fetchTotals(l.T, l.network, round), l.eventCounts[start.Unix()]
+		totals := fetchTotals(l.T, l.network, round)
+		expected := l.eventCounts[start.Unix()]
 		if !slices.Contains(totals.Included, l.relay.Name) {
 			exclusions = append(exclusions, round.ID)
 			expected = 0

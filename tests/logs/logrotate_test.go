@@ -104,7 +104,8 @@ func TestRotationBySizeAtAMillionLinesASecond(t *testing.T) {
 	logs := startLogs(t, network)
 	round := startNetwork(t, network)
 	for index, directives := range setups {
-		l, start := logs[index], round.Start.Add(time.Second+time.Duration(index)*stepCount*stepDuration)
+		l := logs[index]
+		start := round.Start.Add(time.Second + time.Duration(index)*stepCount*stepDuration)
 		time.Sleep(time.Until(start))
 		var rotations sync.WaitGroup
 		rotations.Go(func() {

@@ -29,7 +29,8 @@ func findFirstUndescribedRound() time.Time {
 
 func TestStatisticAndRelayAreAddedWithStaggeredApprovalsAndNoLostRound(t *testing.T) {
 	d := startSmallDeployment(t)
-	first, oldRelays := d.waitForFirstRound(), d.Relays
+	first := d.waitForFirstRound()
+	oldRelays := d.Relays
 	d.WriteFile("old.csv", d.ReadFile("roster.csv"))
 	newRelay := d.CreateRelays("erin")[0]
 	d.startRelays(newRelay)

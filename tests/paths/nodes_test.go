@@ -118,7 +118,8 @@ func startReplicatedDeployment(t *testing.T) (d *deployment, collectors [][]*nod
 		for index := 1; index < 3; index++ {
 			sibling, ownFlags := d.NewCollectorNode(role, fmt.Sprint(name, "-", index))
 			flags = append(flags, "--address", sibling.ListenAddress)
-			siblings, siblingFlags = append(siblings, sibling), append(siblingFlags, append(ownFlags, "--config", n.GetConfigFile()))
+			siblings = append(siblings, sibling)
+			siblingFlags = append(siblingFlags, append(ownFlags, "--config", n.GetConfigFile()))
 		}
 		expectText(t, d.RunKalcount(append([]string{"init", role}, flags...)...), "addresses = [")
 		collectors = append(collectors, append([]*node{n}, siblings[len(siblings)-2:]...))
@@ -184,7 +185,8 @@ func TestApprovalAtOneNodeOutlivesThatNode(t *testing.T) {
 	for _, nodes := range collectors {
 		d.destroyNode(nodes[0])
 	}
-	firstNew, reader := findFirstUndescribedRound(), collectors[0][1]
+	firstNew := findFirstUndescribedRound()
+	reader := collectors[0][1]
 	d.checkRounds(reader, first, firstNew)
 	totals := d.fetchVerifiedTotals(reader, firstNew)
 	d.expectValue(totals, "exit_bytes_by_port", "443", d.sumSentBytes(firstNew, totals.Included), eventBytes)

@@ -68,7 +68,8 @@ func (d *deployment) expectNoRoundKey(keeper *node, archiveName string) {
 func TestKeeperWithADeadDiskIsRestoredAndTheLostRoundIsAMissingRow(t *testing.T) {
 	requireTools(t, "tar")
 	d := startSmallDeployment(t)
-	first, keeper := d.waitForFirstRound(), d.Keepers[1]
+	first := d.waitForFirstRound()
+	keeper := d.Keepers[1]
 	d.checkRound(keeper, first, d.Relays)
 	d.RunAt(keeper, "backup", "--output", "keeper.tar.gz")
 	d.expectNoRoundKey(keeper, "keeper.tar.gz")

@@ -59,7 +59,8 @@ func (d *deployment) expectProblem(collector *node, kind string) {
 		d.T.Errorf("/healthz of %s has status %d, expected 503", collector.Name, response.StatusCode)
 	}
 	expectText(d.T, string(body), kind)
-	metrics, series := d.fetchPage(collector, "/metrics"), fmt.Sprintf("kalcount_problems{kind=%q} ", kind)
+	metrics := d.fetchPage(collector, "/metrics")
+	series := fmt.Sprintf("kalcount_problems{kind=%q} ", kind)
 	if !strings.Contains(metrics, series) || strings.Contains(metrics, series+"0\n") {
 		d.T.Errorf("expected a positive %s in:\n%s", series, metrics)
 	}

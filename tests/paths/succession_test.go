@@ -78,7 +78,8 @@ func TestEndorsedSuccessorChangesTheTallyKey(t *testing.T) {
 
 func TestUnendorsedSuccessorReachesRelaysOnlyThroughTheirOperators(t *testing.T) {
 	d := startSmallDeployment(t)
-	first, joining := d.waitForFirstRound(), d.CreateCollector("keeper", "keeper-c")
+	first := d.waitForFirstRound()
+	joining := d.CreateCollector("keeper", "keeper-c")
 	change := d.proposeSuccessor("--remove", "keeper-b", "--add", joining.GetEntryFile())
 	d.RunAt(d.Keepers[0], "network", "endorse", "next.toml")
 	d.RunAt(d.Keepers[0], "network", "install", "next.toml")

@@ -21,7 +21,9 @@ var metricSample = regexp.MustCompile(`(?m)^(\w+)(?:\{(.*)\})? (\S+)$`)
 // listAlertScenarios returns scenarios with the alerts that must fire if their final state lasts for an hour.
 func listAlertScenarios() []scenario {
 	expectAlerts := func(s scenario, names ...string) scenario {
-		s.name, s.checksAlerts, s.expectedAlerts = "alerts_"+s.name, true, names
+		s.name = "alerts_" + s.name
+		s.checksAlerts = true
+		s.expectedAlerts = names
 		return s
 	}
 	oneRound, twoRounds := []expectation{published}, []expectation{published, noResult}

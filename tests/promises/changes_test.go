@@ -24,7 +24,10 @@ const (
 
 // addBreakdowns gives the scenario the statistics of record.FormatBreakdowns, five bridges, every form of batch, and the search for relays' counts.
 func (s scenario) addBreakdowns(minCounts map[string]int) scenario {
-	s.hasBreakdowns, s.firstVersion, s.relayCount, s.minCounts = true, withBridges, max(s.relayCount, breakdownRelayCount), minCounts
+	s.hasBreakdowns = true
+	s.firstVersion = withBridges
+	s.relayCount = max(s.relayCount, breakdownRelayCount)
+	s.minCounts = minCounts
 	return s
 }
 
@@ -67,8 +70,10 @@ func listChangeScenarios() (scenarios []scenario) {
 	slow.hasSlowLinks, slowReplicated.hasSlowLinks = true, true
 	// At both rates the reports of one round outlast the grace period.
 	throttled := slow
-	throttled.name, throttled.throttledRate = "breakdowns_throttled_links", 14_000
-	slow.throttledRate, slow.losesFirstRound = 5_000, true
+	throttled.name = "breakdowns_throttled_links"
+	throttled.throttledRate = 14_000
+	slow.throttledRate = 5_000
+	slow.losesFirstRound = true
 	scenarios = append(scenarios, withheld, slow, throttled, slowReplicated)
 
 	for _, nodeCount := range []int{1, replicaCount} {
@@ -79,7 +84,9 @@ func listChangeScenarios() (scenarios []scenario) {
 			newScenario("change_tally_key", repeatPublished(6)).addBreakdowns(nil).setChange(rekeying, "tally"),
 		} {
 			if nodeCount > 1 {
-				s.name, s.tallyNodeCount, s.keeperNodeCount = s.name+"_replicated", nodeCount, nodeCount
+				s.name = s.name + "_replicated"
+				s.tallyNodeCount = nodeCount
+				s.keeperNodeCount = nodeCount
 				s.faults = slices.Concat(failEachCollector(1, 0, record.Wipe, 4), failEachCollector(41, 1, record.Kill, 12), failEachCollector(83, 2, record.Wipe, 10))
 			}
 			scenarios = append(scenarios, s.removeSuccessorConflicts())
@@ -91,7 +98,8 @@ func listChangeScenarios() (scenarios []scenario) {
 		failEachCollector(8, 0, record.Wipe, 3), failEachCollector(49, 1, record.Kill, 3),
 		[]fault{{25, "relay-3", record.Kill, 1}, {47, record.FormatRelayName(liarIndex), record.Blocked, 30}},
 	)
-	audited.relayCount, audited.hasLiar = auditedRelayCount, true
+	audited.relayCount = auditedRelayCount
+	audited.hasLiar = true
 	return append(scenarios, audited.addBreakdowns(map[string]int{"complete_audits": 2, "blocked_relays": 1}))
 }
 
@@ -102,7 +110,8 @@ func generateChangeScenario(seed uint64, roundCount int, faultRate float64) scen
 	base := scenario{name: fmt.Sprint("seed_", seed, "_", mode)}.addBreakdowns(nil).setChange(mode, []string{"tally", "keeper-2"}[random.IntN(2)])
 	s := drawFaults(base, seed, max(roundCount, 6), faultRate).removeSuccessorConflicts()
 	if !s.changesAddresses() && random.IntN(2) == 0 {
-		s.name, s.hasSlowLinks = s.name+"_slow", true
+		s.name = s.name + "_slow"
+		s.hasSlowLinks = true
 	}
 	if random.IntN(2) == 0 && !s.hasAction(replace, replaceElsewhere) {
 		relay := record.FormatRelayName(random.IntN(4))

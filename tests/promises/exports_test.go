@@ -78,9 +78,12 @@ func (r *run) runAudit(audit *record.Audit, resultFile string) error {
 	var exportError error
 	for _, collector := range collectorNames {
 		nodes := r.network.FindNode(collector).Siblings
-		node, path := nodes[rand.IntN(len(nodes))], r.getPath(fmt.Sprint("export-", rand.Uint64(), ".audit"))
+		node := nodes[rand.IntN(len(nodes))]
+		path := r.getPath(fmt.Sprint("export-", rand.Uint64(), ".audit"))
 		_, err := node.RunCommand("audit", "export", "--yes", "--round", audit.Round, "--statistic", fmt.Sprint(record.PooledPrefix, r.scenario.firstVersion), "--output", path)
-		audit.Nodes, arguments, exportError = append(audit.Nodes, node.Name), append(arguments, path), errors.Join(exportError, err)
+		audit.Nodes = append(audit.Nodes, node.Name)
+		arguments = append(arguments, path)
+		exportError = errors.Join(exportError, err)
 	}
 	if exportError != nil {
 		return exportError

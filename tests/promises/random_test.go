@@ -33,11 +33,15 @@ func generateScenario(seed uint64, roundCount int, faultRate float64) scenario {
 }
 
 func drawFaults(base scenario, seed uint64, roundCount int, faultRate float64) scenario {
-	base.roundCount, base.isSuspended = roundCount, seed%4 == 2
+	base.roundCount = roundCount
+	base.isSuspended = seed%4 == 2
 	g := generator{scenario: base, random: rand.New(rand.NewPCG(seed, 0)), faultRate: faultRate}
 	setup := record.Setup{KeeperCount: keeperCount}
 	if seed%2 == 1 {
-		g.tallyNodeCount, g.keeperNodeCount, setup.TallyNodeCount, setup.KeeperNodeCount = replicaCount, replicaCount, replicaCount, replicaCount
+		g.tallyNodeCount = replicaCount
+		g.keeperNodeCount = replicaCount
+		setup.TallyNodeCount = replicaCount
+		setup.KeeperNodeCount = replicaCount
 	}
 	recoverable := []record.Action{record.Kill, record.Stop, record.Pause, record.Partition, record.DropInbound, record.DropOutbound}
 	diskLoss := []record.Action{record.Wipe, record.OldState}
@@ -47,7 +51,8 @@ func drawFaults(base scenario, seed uint64, roundCount int, faultRate float64) s
 	case 4:
 		recoverable = append(recoverable, linkCorruptions...)
 	}
-	if g.replacesNodes = seed%12 == 3 && g.change != rekeying; g.replacesNodes || g.change == rekeying {
+	g.replacesNodes = seed%12 == 3 && g.change != rekeying
+	if g.replacesNodes || g.change == rekeying {
 		recoverable = []record.Action{record.Kill, record.Stop, record.Pause}
 	}
 	if seed%11 > 7 {
@@ -104,9 +109,11 @@ func (g *generator) addCollectorFaults(setup record.Setup, areNodesIndependent b
 			g.addFaults(nodes, 8, 12, settleSeconds+1, slices.Concat(recoverable, diskLoss))
 			continue
 		}
-		meanGap, actions := 50.0, recoverable
+		meanGap := 50.0
+		actions := recoverable
 		if collector == "tally" {
-			meanGap, actions = 25, slices.Concat(recoverable, diskLoss)
+			meanGap = 25
+			actions = slices.Concat(recoverable, diskLoss)
 		} else if collectorIndex == diskLossKeeper {
 			actions = slices.Concat(recoverable, diskLoss, []record.Action{record.Rollback})
 		}

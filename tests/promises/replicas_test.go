@@ -100,7 +100,8 @@ func newConfirmedReportScenario(nodeIndex int) scenario {
 			s.faults = append(s.faults, fault{25, record.FormatRelayName(index), record.Partition, 24})
 		}
 	}
-	s.tallyLogCounts, s.consentLimitSeconds = map[string]int{extensionMessage: 0}, 25+24
+	s.tallyLogCounts = map[string]int{extensionMessage: 0}
+	s.consentLimitSeconds = 25 + 24
 	return s.setTallyNodeCount(replicaCount)
 }
 
@@ -126,7 +127,8 @@ func newReportBurstScenario(nodeIndex int, offset float64) scenario {
 		fault{offset, "relay-1", record.Wipe, permanent}, fault{offset, "relay-2", record.Wipe, permanent},
 		fault{offset, "relay-3", record.Partition, 28}, fault{offset, "relay-4", record.Partition, 28},
 	)
-	s.tallyLogCounts, s.consentLimitSeconds = map[string]int{extensionMessage: 0}, offset+28
+	s.tallyLogCounts = map[string]int{extensionMessage: 0}
+	s.consentLimitSeconds = offset + 28
 	return s.setTallyNodeCount(replicaCount)
 }
 
@@ -149,7 +151,8 @@ func listPhaseScenarios() (scenarios []scenario) {
 		for _, kind := range kinds {
 			s := newReplicatedScenario("nodes_"+kind.name+"_in_"+phase.name, threePublished)
 			for roundIndex := range 3 {
-				offset, nodeIndex := phase.offset+float64(roundIndex*roundSeconds), phaseIndex+roundIndex
+				offset := phase.offset + float64(roundIndex*roundSeconds)
+				nodeIndex := phaseIndex + roundIndex
 				if kind.action == record.OldState {
 					s.faults = append(s.faults, failEachCollector(offset-8, nodeIndex, saveSnapshot, 0)...)
 				}
@@ -166,7 +169,8 @@ func listPhaseScenarios() (scenarios []scenario) {
 // checkCollectorStatuses checks that `kalcount status` fails at each sibling of a destroyed node, and names that node.
 func (r *run) checkCollectorStatuses() {
 	for _, planned := range r.scenario.faults {
-		lost, kind := r.network.FindNode(planned.node), "redundancy_lost"
+		lost := r.network.FindNode(planned.node)
+		kind := "redundancy_lost"
 		if slices.ContainsFunc(lost.Siblings, func(other *harness.Node) bool { return other != lost && other.GetProcessID() == 0 }) {
 			kind = "collector_unreachable"
 		}

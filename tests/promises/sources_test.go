@@ -74,7 +74,8 @@ func (r *run) getWrongSocket(index int) string {
 }
 
 func (r *run) startDaemons(index int) {
-	plan, socket := r.scenario.getDaemonPlan(index), r.network.Relays[index].GetEventSocket()
+	plan := r.scenario.getDaemonPlan(index)
+	socket := r.network.Relays[index].GetEventSocket()
 	for number := 1; number < plan.count; number++ {
 		other := r.buildProbeRelay(index, socket)
 		other.SourceName = formatSourceName(number)
@@ -160,7 +161,8 @@ func (r *run) moveDirectory(index int) (undo func() error, err error) {
 		}
 		r.addCleanup(moved.Kill)
 		err = startNode(moved)
-		r.sources[index], stop.End = r.startSource(index, moved.GetEventSocket()), time.Now()
+		r.sources[index] = r.startSource(index, moved.GetEventSocket())
+		stop.End = time.Now()
 		r.writer.Append(record.Record{Faults: []record.Fault{stop}})
 		return err
 	}, relay.Stop()

@@ -13,12 +13,14 @@ import (
 const heldConnectionsKey = "max_held_connections"
 
 func (s scenario) suspendConnections() scenario {
-	s.name, s.isSuspended = s.name+"_suspended", true
+	s.name = s.name + "_suspended"
+	s.isSuspended = true
 	return s
 }
 
 func (s scenario) doubleTimes() scenario {
-	s.name, s.timeScale = s.name+"_doubled", 2
+	s.name = s.name + "_doubled"
+	s.timeScale = 2
 	return s
 }
 
@@ -40,7 +42,9 @@ func selectScenarios(scenarios []scenario, prefixes ...string) []scenario {
 // listReplicatedVariants returns scenarios of relays with three nodes per collector, of which one is destroyed in round 0.
 func listReplicatedVariants() (variants []scenario) {
 	for index, s := range selectScenarios(slices.Concat(relayScenarios, volunteerScenarios), "clean_restarts", "relay_crashes", "relay_copies", "relays_move", "sources_and_relays", "relay_enrolls") {
-		s.name, s.tallyNodeCount, s.keeperNodeCount = s.name+"_replicated", replicaCount, replicaCount
+		s.name = s.name + "_replicated"
+		s.tallyNodeCount = replicaCount
+		s.keeperNodeCount = replicaCount
 		s.faults = slices.Concat(s.faults, failEachCollector(5.5, index, record.Wipe, permanent))
 		variants = append(variants, s)
 	}
@@ -57,7 +61,8 @@ func listForwardedVariants() (variants []scenario) {
 	) {
 		for _, mode := range []forwardingMode{throughPipe, throughLog} {
 			if variant := s; mode == throughLog || !s.hasAction(missingFrame, revertMemory) {
-				variant.name, variant.forwarding = s.name+"_"+string(mode), mode
+				variant.name = s.name + "_" + string(mode)
+				variant.forwarding = mode
 				variants = append(variants, variant)
 			}
 		}

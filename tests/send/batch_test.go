@@ -89,7 +89,8 @@ func TestSignaledOrTornBatchCountsNothing(t *testing.T) {
 
 func TestBatchWaitsForTheRelayWithTheFileOfItsStart(t *testing.T) {
 	t.Parallel()
-	relay, path := streamtest.NewRelay(t), writeFile(t, firstEvent)
+	relay := streamtest.NewRelay(t)
+	path := writeFile(t, firstEvent)
 	startSend(t, relay, "--timeout", "1s", path).expectExit(1, "no such file", "--timeout 1s expired")
 	relay.Start(streamtest.Behavior{UncountedReason: "no daemon"})
 	startSend(t, relay, "--timeout", "1s", os.DevNull).expectExit(1, "no daemon")
@@ -117,7 +118,8 @@ func TestLargeFileIsReadAgainAfterTheOutcomeAbsent(t *testing.T) {
 
 func TestUndecidedBatchHasExitStatus3UntilItsOutcome(t *testing.T) {
 	t.Parallel()
-	relay, path := streamtest.StartRelay(t, streamtest.Behavior{WithholdsReplies: true}), writeFile(t, firstEvent)
+	relay := streamtest.StartRelay(t, streamtest.Behavior{WithholdsReplies: true})
+	path := writeFile(t, firstEvent)
 	output := startSend(t, relay, "--timeout", "2s", path).expectExit(3, "may have committed")
 	id := relay.GetRecord().BatchIDs[0]
 	assert.ExpectText(t, output, "--batch-id "+id)
@@ -135,7 +137,8 @@ func TestUndecidedBatchHasExitStatus3UntilItsOutcome(t *testing.T) {
 
 func TestKilledBatchIsRepeatedFromItsIDFile(t *testing.T) {
 	t.Parallel()
-	relay, path := streamtest.StartRelay(t, streamtest.Behavior{WithholdsReplies: true}), writeFile(t, firstEvent)
+	relay := streamtest.StartRelay(t, streamtest.Behavior{WithholdsReplies: true})
+	path := writeFile(t, firstEvent)
 	idPath := path + ".id"
 	startSend(t, relay, "--batch-id-file", "missing/id", path).expectExit(1, "no event was counted")
 	concurrent := startSend(t, relay, "--batch-id-file", idPath).writeInput(overflowingInput)

@@ -146,7 +146,8 @@ func TestOldBacklogMakesHeartbeat0Undated(t *testing.T) {
 
 func TestEndOfAFIFODatesOnlyALaterBacklog(t *testing.T) {
 	t.Parallel()
-	relay, path := startRelay(t), t.TempDir()+"/fifo"
+	relay := startRelay(t)
+	path := t.TempDir() + "/fifo"
 	assert.RequireNoError(t, errors.Join(syscall.Mkfifo(path, 0o600), os.Chtimes(path, time.Unix(1, 0), time.Unix(1, 0))))
 	reader, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
 	assert.RequireNoError(t, err)
@@ -156,7 +157,8 @@ func TestEndOfAFIFODatesOnlyALaterBacklog(t *testing.T) {
 	send.startProcess().expectExit(0)
 	var status unix.Stat_t
 	assert.RequireNoError(t, unix.Stat(path, &status))
-	heartbeats, emptyAt := relay.GetRecord().Heartbeats, time.Unix(status.Atim.Unix()).UnixMilli()
+	heartbeats := relay.GetRecord().Heartbeats
+	emptyAt := time.Unix(status.Atim.Unix()).UnixMilli()
 	if emptyAt < heartbeats[0].TimeMilliseconds || emptyAt > heartbeats[1].TimeMilliseconds {
 		t.Errorf("the FIFO's access time is %d ms, expected one within the run %+v", emptyAt, heartbeats)
 	}

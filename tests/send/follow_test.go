@@ -24,7 +24,8 @@ func encodeRun() (start, rest string) {
 
 func TestFollowerReportsReadinessAndCopiesTheRestAtASignal(t *testing.T) {
 	t.Parallel()
-	relay, path := startRelay(t), t.TempDir()+"/events.jsonl"
+	relay := startRelay(t)
+	path := t.TempDir() + "/events.jsonl"
 	manager, err := net.ListenPacket("unixgram", relay.SocketPath+".notify")
 	assert.RequireNoError(t, err)
 	defer manager.Close()

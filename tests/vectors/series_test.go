@@ -32,7 +32,8 @@ func TestRoundOfVersion1AppearsInSeries(t *testing.T) {
 		var output strings.Builder
 		options := results.SeriesOptions{From: entry.Start, To: entry.End, Format: results.FormatCSV, VerifyFully: verifiesFully}
 		assert.RequireNoError(t, client.WriteSeries(t.Context(), &output, options))
-		value, sigma := view.Totals.Counters[0], view.Round.Noise.ComputeSigma(0, 4)
+		value := view.Totals.Counters[0]
+		sigma := view.Round.Noise.ComputeSigma(0, 4)
 		assert.ExpectText(t, output.String(), fmt.Sprintf(",streams,,%d,%v,", value, sigma),
 			fmt.Sprintf(",counter,published,,false,,,,%.0f,%.0f,2027-01-16T00:00:00Z,d", float64(value)-1.96*sigma, float64(value)+1.96*sigma))
 	}

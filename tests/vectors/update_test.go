@@ -67,7 +67,8 @@ func writeVectors(t *testing.T) {
 	assert.RequireNoError(t, os.RemoveAll(directory))
 	assert.RequireNoError(t, os.MkdirAll(filepath.Join(directory, "invalid"), 0o755))
 	g := newGenerator(t)
-	contributions, maskSums := make([]*nodetest.Contribution, len(relayRoles)), []vector.Vector{vector.New(g.round.Shape), vector.New(g.round.Shape)}
+	contributions := make([]*nodetest.Contribution, len(relayRoles))
+	maskSums := []vector.Vector{vector.New(g.round.Shape), vector.New(g.round.Shape)}
 	for index := range includedCount {
 		contributions[index] = g.buildContribution(index, maskSums)
 	}
@@ -78,7 +79,8 @@ func writeVectors(t *testing.T) {
 	for index, maskSum := range maskSums {
 		seed := deriveNoiseSeed(t, g.vectors.RoundKeys[index], proposal)
 		maskSum.Subtract(g.round.ComputeTopUp(g.Roster, proposal).DrawNoise(g.round.Shape, [32]byte(seed)))
-		result.Releases, g.vectors.TopUpSeeds = append(result.Releases, &protocol.Release{MaskSum: maskSum.Bytes()}), append(g.vectors.TopUpSeeds, seed)
+		result.Releases = append(result.Releases, &protocol.Release{MaskSum: maskSum.Bytes()})
+		g.vectors.TopUpSeeds = append(g.vectors.TopUpSeeds, seed)
 	}
 	g.signResult(result)
 	result, err := g.round.AssembleResult(g.Roster, result.Proposal, result.Votes, result.Releases)
@@ -130,10 +132,12 @@ func newGenerator(t *testing.T) *generator {
 // buildContribution returns a report of three layers, as after one restart, with real noise. It adds each keeper's
 // shares to maskSums, and records those of relay 0.
 func (g *generator) buildContribution(relayIndex int, maskSums []vector.Vector) *nodetest.Contribution {
-	key, roles := nodetest.GetRelayKey(relayIndex), relayRoles[relayIndex]
+	key := nodetest.GetRelayKey(relayIndex)
+	roles := relayRoles[relayIndex]
 	shape := g.round.GetShape(roles)
 	enrollment := protocol.Enrollment{Header: protocol.EnrollmentHeader{Descriptor: g.round.Digest, Relay: key.Public(), Roles: roles}}
-	unmasked, masked := protocoltest.DrawSlice(g.round, roles, codec.HashValue(relayIndex)), vector.New(shape)
+	unmasked := protocoltest.DrawSlice(g.round, roles, codec.HashValue(relayIndex))
+	masked := vector.New(shape)
 	unmasked.GetCounters()[0] += 2500
 	unmasked.SetChecksums()
 	masked.Add(unmasked)
@@ -142,7 +146,8 @@ func (g *generator) buildContribution(relayIndex int, maskSums []vector.Vector) 
 		if layerIndex == 1 {
 			enrollment.Header.Ancestors = []codec.Digest{enrollment.Header.ComputeDigest()}
 		}
-		context, layer := enrollment.Header.ComputeContext(layerIndex), vector.New(shape)
+		context := enrollment.Header.ComputeContext(layerIndex)
+		layer := vector.New(shape)
 		encapsulations, err := mask.CreateLayer(g.round.NewLayerRequest(&enrollment.Header, false), [32]byte{}, layer)
 		assert.RequireNoError(g.t, err)
 		masked.Add(layer)
@@ -160,7 +165,10 @@ func (g *generator) buildContribution(relayIndex int, maskSums []vector.Vector) 
 	}
 	report := g.round.SignReport(key, g.round.SignEnrollment(key, &enrollment), masked.Bytes())
 	if v := &g.vectors; relayIndex == 0 {
-		v.Enrollment, v.Report, v.Unmasked, v.Masks = codec.Encode(enrollment), codec.Encode(report), unmasked.Bytes(), shares
+		v.Enrollment = codec.Encode(enrollment)
+		v.Report = codec.Encode(report)
+		v.Unmasked = unmasked.Bytes()
+		v.Masks = shares
 	}
 	return &nodetest.Contribution{Enrollment: enrollment, Report: report}
 }
@@ -204,7 +212,8 @@ func (g *generator) writeResults(valid *protocol.Result) {
 		"totals":     func(r *protocol.Result) { r.Totals.Counters[0]++ },
 		"checksum":   func(r *protocol.Result) { r.Releases[1].MaskSum[0]++; g.signResult(r) },
 		"threshold": func(r *protocol.Result) {
-			r.Proposal.Inclusions[0], r.Proposal.Enrollments = protocol.NoReport, r.Proposal.Enrollments[len(codec.Digest{}):]
+			r.Proposal.Inclusions[0] = protocol.NoReport
+			r.Proposal.Enrollments = r.Proposal.Enrollments[len(codec.Digest{}):]
 			g.signResult(r)
 		},
 		"segments": func(r *protocol.Result) {
@@ -224,7 +233,8 @@ func (g *generator) writeResults(valid *protocol.Result) {
 
 // writeAuditedResult writes a round of as few relays as the audit of a sketch needs.
 func (g *generator) writeAuditedResult() {
-	builder, audited := *g.Builder, *g.Measurement
+	builder := *g.Builder
+	audited := *g.Measurement
 	audited.Audit = &measurement.Audit{NoiseFactor: "2"}
 	// Otherwise only the guards' count of this event would be audited.
 	audited.Distincts = slices.Clone(audited.Distincts)
@@ -283,7 +293,8 @@ func (g *generator) writeDisputedResult(result *protocol.Result) {
 	g.writeFile("invalid/disputed-count.result", "totals", codec.Encode(result))
 	result.Proposal.Disputed = nil
 	g.writeFile("invalid/disputed-removed.result", "proposal", codec.Encode(result))
-	result.Proposal.Disputed, result.Totals.DisputedCount = []int{includedCount}, 1
+	result.Proposal.Disputed = []int{includedCount}
+	result.Totals.DisputedCount = 1
 	g.signResult(result)
 	g.writeFile("invalid/disputed-excluded.result", "disputed", codec.Encode(result))
 }
@@ -313,7 +324,10 @@ func (g *generator) addInvalidMasks() {
 	}
 	for _, comment := range slices.Sorted(maps.Keys(edits)) {
 		share := g.vectors.Masks[0]
-		share.Comment, share.Seed, share.Expansion, share.Residue = comment, nil, nil, nil
+		share.Comment = comment
+		share.Seed = nil
+		share.Expansion = nil
+		share.Residue = nil
 		edits[comment](&share)
 		g.vectors.InvalidMasks = append(g.vectors.InvalidMasks, share)
 	}

@@ -178,8 +178,10 @@ func completeMask(vectors *reference.Vectors, round *protocol.Round, share refer
 
 // listSigners returns, for each purpose, the function that signs its subject in the vectors.
 func listSigners(t *testing.T, vectors *reference.Vectors, generations network.Generations, round *protocol.Round, result *protocol.Result) map[string]func(identity.PrivateKey) []byte {
-	enrollment, report := decodeValue[protocol.Enrollment](t, vectors.Enrollment), decodeValue[protocol.Report](t, vectors.Report)
-	abort, proposal := decodeValue[protocol.Abort](t, vectors.Abort), *result.Proposal
+	enrollment := decodeValue[protocol.Enrollment](t, vectors.Enrollment)
+	report := decodeValue[protocol.Report](t, vectors.Report)
+	abort := decodeValue[protocol.Abort](t, vectors.Abort)
+	proposal := *result.Proposal
 	summary := codec.HashValue(result.Summarize(codec.Encode(result)))
 	return map[string]func(identity.PrivateKey) []byte{
 		"successor":  generations[1].Endorse,

@@ -71,7 +71,9 @@ func TestOneUnitChangesEachRowByAtMostOneAndAtMostOneParity(t *testing.T) {
 	m := parseMeasurement(t, `statistic = [{name = "s", event = "e", user_bound = 1, expected_total = 1e6, group_by = "f", value_ranges = ["1-999"]}]
 distinct = [{name = "d", event = "e", field = "f", epsilon = 1, expected_total = 1, bits = 4096}]`)
 	targets, shape, _ := selectTargets(t, m, newRoster(600, roster.Guard))
-	unit, rowCount, parityCount := vector.New(shape), 0, 0
+	unit := vector.New(shape)
+	rowCount := 0
+	parityCount := 0
 	rows, parities := New(Specification{Targets: targets[:1]}), New(Specification{Targets: targets[2:]})
 	for bin := range 1000 {
 		unit.Clear()
@@ -105,7 +107,8 @@ func countOnes(words []uint64) (count int) {
 
 func TestRelayNoiseHasTheDeclaredDistribution(t *testing.T) {
 	const drawCount = 200
-	p, output := newShippedProjection(t), drawVector(t, roster.GuardAndExit, 0)
+	p := newShippedProjection(t)
+	output := drawVector(t, roster.GuardAndExit, 0)
 	ratios := make([]float64, len(p.Targets))
 	for seed := range byte(drawCount) {
 		output.Clear()
@@ -132,7 +135,8 @@ func TestRelayNoiseHasTheDeclaredDistribution(t *testing.T) {
 }
 
 func TestTopUpHidesTheSumOfTheNoiseAndChangesNoTotal(t *testing.T) {
-	p, topUp := newShippedProjection(t), drawVector(t, measurement.AllRoles, 0)
+	p := newShippedProjection(t)
+	topUp := drawVector(t, measurement.AllRoles, 0)
 	topUp.Clear()
 	HideNoiseSum([32]byte{1}, p.Targets, topUp)
 	if topUp.ComputeResidue() != (vector.Residue{}) {

@@ -99,7 +99,8 @@ func (s *clockSample) intersect(previous *clockSample) {
 func (c *Clock) SetPeers(peers []Peer, reachesNoCollector bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.peers, c.reachesNoCollector = peers, reachesNoCollector
+	c.peers = peers
+	c.reachesNoCollector = reachesNoCollector
 	c.evaluateSamples()
 }
 
@@ -156,7 +157,8 @@ func (c *Clock) listVotes(reading *clockReading, minReceivedAt time.Duration) (v
 func (c *Clock) evaluateSamples() {
 	previous := c.reading.Load()
 	next := &clockReading{origin: previous.origin, localOrigin: c.readLocalOrigin(), version: previous.version}
-	votes, median := c.listVotes(next, 0), next.origin
+	votes := c.listVotes(next, 0)
+	median := next.origin
 	if len(votes) > 0 {
 		median = computeMedian(votes, next.origin)
 	}

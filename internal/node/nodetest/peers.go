@@ -138,7 +138,8 @@ type Contribution struct {
 
 // BuildContribution returns a noiseless contribution in which the first counter is 1<<relayIndex.
 func BuildContribution(t testing.TB, round *protocol.Round, relayIndex, layerCount int) *Contribution {
-	key, roles := GetRelayKey(relayIndex), GetRelayRoles(relayIndex)
+	key := GetRelayKey(relayIndex)
+	roles := GetRelayRoles(relayIndex)
 	enrollment := protocol.Enrollment{Header: protocol.EnrollmentHeader{Descriptor: round.Digest, Relay: key.Public(), Roles: roles}}
 	masked, layer := vector.New(round.GetShape(roles)), vector.New(round.GetShape(roles))
 	masked.GetCounters()[0] = 1 << relayIndex

@@ -196,7 +196,8 @@ func (r *RoundKeys) List() (infos []node.RoundKeyInfo, err error) {
 // Create implements node.RoundKeys.
 func (r *RoundKeys) Create(id node.KeyID, placement *protocol.Placement) (_ node.RoundKeyInfo, err error) {
 	defer r.lock()()
-	holder, file := new(keyshare.Holder), keyFile{Info: node.RoundKeyInfo{KeyID: id, Placement: placement}}
+	holder := new(keyshare.Holder)
+	file := keyFile{Info: node.RoundKeyInfo{KeyID: id, Placement: placement}}
 	if placement == nil {
 		file.Info.PublicKey, file.Secret, err = holder.Generate()
 	} else {

@@ -118,8 +118,10 @@ func (r *Runtime) RunUntilIdle(machine node.Machine, respond Responder) bool {
 	for range maxStepCount {
 		machine.Step()
 		r.mutex.Lock()
-		tasks, isStepRequested := r.tasks, r.isStepRequested
-		r.tasks, r.isStepRequested = nil, false
+		tasks := r.tasks
+		isStepRequested := r.isStepRequested
+		r.tasks = nil
+		r.isStepRequested = false
 		r.mutex.Unlock()
 		if len(tasks) == 0 && !isStepRequested {
 			return true

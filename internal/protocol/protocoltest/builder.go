@@ -219,9 +219,11 @@ func buildTotal(round *protocol.Round, outcome Outcome, sliceCounts privacy.Slic
 		}
 		return random.NormFloat64() * sigma
 	}
-	total, layout := vector.New(round.Shape), round.ComputeSumLayout()
+	total := vector.New(round.Shape)
+	layout := round.ComputeSumLayout()
 	for index, statistic := range round.Measurement.Statistics {
-		counts, sigma := make([]int64, statistic.GetBinCount()), round.Noise.ComputeSigma(index, sliceCounts[statistic.Role])
+		counts := make([]int64, statistic.GetBinCount())
+		sigma := round.Noise.ComputeSigma(index, sliceCounts[statistic.Role])
 		copy(counts, outcome.Counts[statistic.Name])
 		for binIndex, count := range counts {
 			total.GetCounters()[layout.FirstCounters[index]+binIndex] = uint64(count + int64(drawNoise(sigma)))

@@ -43,7 +43,9 @@ func TestEachRunNamesItsPredecessor(t *testing.T) {
 
 func TestUnnamedProducersSelectUnlockedFiles(t *testing.T) {
 	socketPath := createDirectory(t, "a", "b")
-	first, second, third := NewRecorder(socketPath, ""), NewRecorder(socketPath, ""), NewRecorder(socketPath, "")
+	first := NewRecorder(socketPath, "")
+	second := NewRecorder(socketPath, "")
+	third := NewRecorder(socketPath, "")
 	startRun(t, first, "a@"+testKey)
 	startRun(t, second, "b@"+testKey)
 	startRun(t, third, "a@"+testKey)

@@ -79,7 +79,8 @@ func (l *Log) enqueueEntry(level slog.Level, message string, attributes ...any) 
 		return
 	}
 	previous, written := l.written, make(chan struct{})
-	l.written, l.pendingCount = written, l.pendingCount+1
+	l.written = written
+	l.pendingCount = l.pendingCount + 1
 	go func() {
 		defer close(written)
 		if previous != nil {

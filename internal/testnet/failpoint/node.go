@@ -138,7 +138,8 @@ func (n *Node) observeConfirmedReport(round protocol.RoundID) {
 
 func (n *Node) sendConfirmation(confirmation record.Confirmation) {
 	if !n.injector.spec.IsCopy {
-		confirmation.Relay, confirmation.Time = n.relayIndex, truetime.Now()
+		confirmation.Relay = n.relayIndex
+		confirmation.Time = truetime.Now()
 		n.injector.events.SendObservations(record.Observations{Confirmations: []record.Confirmation{confirmation}})
 	}
 }

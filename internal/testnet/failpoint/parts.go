@@ -27,9 +27,11 @@ type holderSet struct {
 
 // observeTags reports the relays whose enrollment every keeper holds with this response.
 func (i *Injector) observeTags(keeper identity.PublicKey, request *protocol.PartsRequest, response *protocol.PartsResponse, sentAt time.Time) {
-	generation, relays := i.settings.Generations.GetLatest(), i.settings.Rosters[0].Content
+	generation := i.settings.Generations.GetLatest()
+	relays := i.settings.Rosters[0].Content
 	var held []record.Confirmation
-	keeperIndex, now := generation.FindKeeper(keeper), truetime.Now()
+	keeperIndex := generation.FindKeeper(keeper)
+	now := truetime.Now()
 	i.holders.mutex.Lock()
 	if i.holders.byRound[request.Round] == nil {
 		i.holders.byRound[request.Round] = make([]holderSet, len(relays.Relays))
@@ -57,7 +59,8 @@ func (i *Injector) observeTags(keeper identity.PublicKey, request *protocol.Part
 // observeDecisions reports the keeper's own vote and its release, if response has them.
 func (i *Injector) observeDecisions(keeper identity.PublicKey, response *protocol.AdvanceResponse) {
 	var decisions []record.Decision
-	inventory, keeperIndex := response.Inventory, i.settings.Generations.GetLatest().FindKeeper(keeper)
+	inventory := response.Inventory
+	keeperIndex := i.settings.Generations.GetLatest().FindKeeper(keeper)
 	if inventory.Votes.Has(keeperIndex) {
 		decisions = append(decisions, record.Decision{Keeper: keeperIndex, Round: inventory.Times.ID, Digest: inventory.Proposal})
 	}

@@ -63,7 +63,8 @@ func (l *Layout) GetPath(name, file string) string { return filepath.Join(l.Dire
 func (l *Layout) BuildGenerations() network.Generations {
 	collectors := make([]network.Collector, 1+l.KeeperCount)
 	for _, node := range l.ListNodes() {
-		collector, address := &collectors[node.Collector], l.formatAddress(node, l.findPortIndex(node), tlsPortOffset)
+		collector := &collectors[node.Collector]
+		address := l.formatAddress(node, l.findPortIndex(node), tlsPortOffset)
 		if node.Index == 0 {
 			*collector = network.Collector{Name: node.GetName(), Address: address, PublicKey: l.DeriveIdentity(node.GetName()).Public()}
 		} else {
@@ -139,7 +140,8 @@ func (l *Layout) writeCollector(directoryName string, node workload.Node, portIn
 		Listen: l.formatAddress(node, portIndex, tlsPortOffset), HTTPListen: l.formatAddress(node, portIndex, 0),
 	}
 	if node.GetRole() == workload.Tally {
-		cfg.Role, cfg.MaxHeldConnections = config.Tally, l.MaxHeldConnections
+		cfg.Role = config.Tally
+		cfg.MaxHeldConnections = l.MaxHeldConnections
 	}
 	return l.writeNode(directoryName, node.GetCollectorName(), cfg)
 }

@@ -74,7 +74,8 @@ func Run() error {
 }
 
 func runNodes(ctx context.Context, first *control.Command, commands <-chan *control.Command) error {
-	spec, events := first.Nodes, control.NewWriter(os.Stdout)
+	spec := first.Nodes
+	events := control.NewWriter(os.Stdout)
 	configs := make([]*config.Config, len(spec.ConfigPaths))
 	for position, path := range spec.ConfigPaths {
 		var err error

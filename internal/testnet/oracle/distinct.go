@@ -27,8 +27,10 @@ type DistinctAnswer struct {
 
 // checkDistinctCount checks the workload's only distinct count. clientCounts has the true count of each of its bins.
 func (o *oracle) checkDistinctCount(summary *RoundSummary, round *protocol.Round, totals *protocol.Totals, clientCounts []float64) {
-	name, published := round.Measurement.Distincts[0].Name, round.ComputeDistinctCount(totals, 0)
-	total, clientCount := published.Estimates[0], 0.0
+	name := round.Measurement.Distincts[0].Name
+	published := round.ComputeDistinctCount(totals, 0)
+	total := published.Estimates[0]
+	clientCount := 0.0
 	for _, count := range clientCounts {
 		clientCount += count
 	}
@@ -50,7 +52,8 @@ func (o *oracle) checkDistinctCount(summary *RoundSummary, round *protocol.Round
 
 // checkLevels compares the set bits of each level with the true counts. Unlike the estimates of small groups, they are about normal.
 func (o *oracle) checkLevels(summary *RoundSummary, round *protocol.Round, totals *protocol.Totals, clientCounts []float64) {
-	distinct, oneCounts := &round.Measurement.Distincts[0], totals.SketchOneCounts
+	distinct := &round.Measurement.Distincts[0]
+	oneCounts := totals.SketchOneCounts
 	emptySignal := sketch.ComputeEmptySignal(round.Noise.FlipThresholds[0], round.CountSlices(totals, distinct.Role))
 	for groupIndex, bin := range distinct.ListBinNames() {
 		for levelIndex, level := range round.Sketches[0].Groups[groupIndex] {
@@ -69,7 +72,8 @@ func (o *oracle) checkLevels(summary *RoundSummary, round *protocol.Round, total
 func (o *oracle) checkIntervals(summary *RoundSummary, published protocol.DistinctCount, trueCounts []float64) {
 	missCount := 0.0
 	for index, estimate := range published.Estimates {
-		bin, trueCount := published.Bins[index], trueCounts[index]
+		bin := published.Bins[index]
+		trueCount := trueCounts[index]
 		isCovered := estimate.Low <= trueCount && trueCount <= estimate.High
 		summary.Distinct = append(summary.Distinct, DistinctAnswer{bin, trueCount, math.Round(estimate.Value), math.Round(estimate.StandardError), isCovered})
 		if !isCovered {

@@ -57,8 +57,10 @@ func newFixture(t *testing.T) *fixture {
 	f := &fixture{oracle: newOracle(plan, observed), relays: &roster.Roster{Relays: plan.Relays}}
 	m := plan.Measurement
 	f.round = &protocol.Round{Scope: protocol.Scope{ID: fixtureRound}, Shape: m.ComputeLayout(measurement.AllRoles).Shape}
-	f.round.Version, f.round.RoundKeys = protocol.FormatVersion, make([][]byte, fixtureKeeperCount)
-	f.round.Measurement, f.round.Sketches = *m, []sketch.Parameters{{SampleRate: sketch.FullSampleRate}}
+	f.round.Version = protocol.FormatVersion
+	f.round.RoundKeys = make([][]byte, fixtureKeeperCount)
+	f.round.Measurement = *m
+	f.round.Sketches = []sketch.Parameters{{SampleRate: sketch.FullSampleRate}}
 	f.round.Noise, err = privacy.Calibrate(m, f.relays)
 	if err != nil {
 		t.Fatal(err)
@@ -74,7 +76,9 @@ func newFixture(t *testing.T) *fixture {
 		copy(counts.GetCounters(), f.oracle.countSegments([]record.Segment{segment}).counters)
 		noise := protocoltest.DrawSlice(f.round, roles, workload.DeriveNoiseSeed(plan.Seed, int64(fixtureRound), key))
 		(&mask.Seed{byte(index)}).Expand(masks)
-		f.counts, f.noise, f.masks = append(f.counts, counts), append(f.noise, noise), append(f.masks, masks)
+		f.counts = append(f.counts, counts)
+		f.noise = append(f.noise, noise)
+		f.masks = append(f.masks, masks)
 	}
 	return f
 }
@@ -94,7 +98,9 @@ func (f *fixture) buildResult(corrupt func(total vector.Vector)) *protocol.Resul
 		result.Proposal.Inclusions = append(result.Proposal.Inclusions, inclusion)
 	}
 	counts := privacy.CountIncluded(f.relays, func(index int) bool { return index != killedRelay })
-	result.Totals.IncludedCount, result.Totals.Guard.IncludedCount, result.Totals.Exit.IncludedCount = counts[roster.Common], counts[roster.Guard], counts[roster.Exit]
+	result.Totals.IncludedCount = counts[roster.Common]
+	result.Totals.Guard.IncludedCount = counts[roster.Guard]
+	result.Totals.Exit.IncludedCount = counts[roster.Exit]
 	result.Totals.All.IncludedCount = counts[roster.Common]
 	f.topUps = nil
 	for index := range fixtureKeeperCount + 1 {

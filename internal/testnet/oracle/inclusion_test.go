@@ -123,7 +123,9 @@ func TestMaxSourceGapIsTheOnlyTolerance(t *testing.T) {
 }
 
 func TestOracleCatchesUsableKeys(t *testing.T) {
-	first, second, other := workload.Node{Collector: 1}, workload.Node{Collector: 1, Index: 2}, workload.Node{Collector: 2, Index: 1}
+	first := workload.Node{Collector: 1}
+	second := workload.Node{Collector: 1, Index: 2}
+	other := workload.Node{Collector: 2, Index: 1}
 	for _, test := range []struct {
 		networkKeys, expected string
 		holders               []workload.Node

@@ -37,9 +37,11 @@ func (o *oracle) checkDecisions(summary *RoundSummary, id protocol.RoundID, unma
 	})
 	votes, sums := map[int]codec.Digest{}, map[int]codec.Digest{}
 	for _, decision := range o.record.Decisions {
-		digests, predicate := votes, "has voted for two proposals"
+		digests := votes
+		predicate := "has voted for two proposals"
 		if decision.IsRelease {
-			digests, predicate = sums, "has released two sums"
+			digests = sums
+			predicate = "has released two sums"
 		}
 		if decision.Round != id || hasRestoredKeys && !decision.IsRelease {
 			continue

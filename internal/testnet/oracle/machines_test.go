@@ -49,7 +49,8 @@ func TestOracleCatchesAKeyThatReturnsWithItsMachine(t *testing.T) {
 }
 
 func TestOracleCatchesSecondDecisions(t *testing.T) {
-	vote, release := record.Decision{Round: fixtureRound}, record.Decision{Round: fixtureRound, IsRelease: true, Digest: codec.Digest{1}}
+	vote := record.Decision{Round: fixtureRound}
+	release := record.Decision{Round: fixtureRound, IsRelease: true, Digest: codec.Digest{1}}
 	for expected, second := range map[string]record.Decision{
 		"":                                     {Keeper: 1, Round: fixtureRound, Digest: codec.Digest{2}},
 		"keeper-0 has voted for two proposals": {Round: fixtureRound, Digest: codec.Digest{2}},

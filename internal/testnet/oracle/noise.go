@@ -14,7 +14,8 @@ import (
 // drawNoise returns the noise of each counter of a result: the slices of the included relays and every collector's
 // top-up. It also checks that the result declares that many slices.
 func (o *oracle) drawNoise(summary *RoundSummary, round *protocol.Round, result *protocol.Result, included []roster.Relay) (noise []uint64) {
-	total, collectorCount := o.drawSlices(round, included), len(round.RoundKeys)+1
+	total := o.drawSlices(round, included)
+	collectorCount := len(round.RoundKeys) + 1
 	topUpCounts := privacy.SliceCounts{}
 	for _, role := range round.Measurement.ListSegmentRoles() {
 		includedCount := 0

@@ -104,7 +104,8 @@ func (o *oracle) checkRound(number int) RoundSummary {
 			violationCount := len(o.violations)
 			o.checkTotals(&summary, round, result)
 			// No promise covers the totals of a round with a lie, which shows in Exact.
-			if summary.Liars = o.listLiars(result.Proposal.Inclusions, times); len(summary.Liars) > 0 {
+			summary.Liars = o.listLiars(result.Proposal.Inclusions, times)
+			if len(summary.Liars) > 0 {
 				o.violations = o.violations[:violationCount]
 			}
 			// The totals have selected the cuts.
@@ -131,7 +132,8 @@ func (o *oracle) verifyResult(id protocol.RoundID, data []byte) (*protocol.Round
 
 // meetThresholds reports whether the relays that must be included suffice for a result.
 func (o *oracle) meetThresholds(verdicts []verdict) bool {
-	relays, isIncluded := &roster.Roster{Relays: o.plan.Relays}, make([]bool, len(verdicts))
+	relays := &roster.Roster{Relays: o.plan.Relays}
+	isIncluded := make([]bool, len(verdicts))
 	for index, expected := range verdicts {
 		isIncluded[index] = expected == mustBeIncluded
 	}

@@ -74,7 +74,8 @@ func TestOracleChecksOutcomes(t *testing.T) {
 		"not a result":     {State: record.StatePublished, Result: []byte("x")},
 	} {
 		f := newFixture(t)
-		f.oracle.record.Rounds, f.oracle.record.Faults[0] = []record.Round{round}, record.FaultSpan{}
+		f.oracle.record.Rounds = []record.Round{round}
+		f.oracle.record.Faults[0] = record.FaultSpan{}
 		summary, err := Check(f.oracle.plan, f.oracle.record)
 		if err != nil {
 			t.Fatal(err)

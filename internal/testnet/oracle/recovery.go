@@ -37,7 +37,8 @@ func summarizeAttempts(counts map[int]int, relayCount int) (attempts Attempts) {
 // findReportingOutage returns the span that covers the collector faults of a round's reporting phase.
 func (o *oracle) findReportingOutage(number int) (outage record.FaultSpan) {
 	for _, index := range o.collectorFaults {
-		fault, span := &o.plan.Faults[index], o.record.Faults[index]
+		fault := &o.plan.Faults[index]
+		span := o.record.Faults[index]
 		if fault.Round != number || fault.Phase != workload.Reporting || span.Began.IsZero() || fault.Action.IsInstant() {
 			continue
 		}

@@ -140,7 +140,9 @@ func (o *oracle) summarizeResources(rounds []RoundSummary, getKey func(record.Pr
 	for _, round := range rounds {
 		includedCount += round.IncludedCount
 	}
-	resources, relayCounts, reportCounts := map[string]*Resources{}, map[string]int{}, map[string]int{}
+	resources := map[string]*Resources{}
+	relayCounts := map[string]int{}
+	reportCounts := map[string]int{}
 	for _, process := range o.record.Processes {
 		key := getKey(process)
 		if key == "" {

@@ -60,7 +60,8 @@ func (o *oracle) checkCounters(summary *RoundSummary, round *protocol.Round, res
 		sigma := round.ComputeSigma(&result.Totals, statisticIndex)
 		isWithheld := result.Totals.IsWithheld(statistic.Role)
 		for _, bin := range statistic.ListBinNames() {
-			trueCount, published := counts.counters[counterIndex], result.Totals.Counters[counterIndex]
+			trueCount := counts.counters[counterIndex]
+			published := result.Totals.Counters[counterIndex]
 			if expected := expectedCounters[counterIndex]; published != expected {
 				mismatchCount++
 				if mismatchCount == 1 {

@@ -85,9 +85,11 @@ func (r *Round) add(other Round) bool {
 		}
 		return true
 	}
-	r.KeyHolders, r.Servers = append(r.KeyHolders, other.KeyHolders...), append(r.Servers, other.Servers...)
+	r.KeyHolders = append(r.KeyHolders, other.KeyHolders...)
+	r.Servers = append(r.Servers, other.Servers...)
 	if other.IsTimed && !r.IsTimed || other.IsTimed == r.IsTimed && other.ClosedAt.Before(r.ClosedAt) {
-		r.ClosedAt, r.IsTimed = other.ClosedAt, other.IsTimed
+		r.ClosedAt = other.ClosedAt
+		r.IsTimed = other.IsTimed
 	}
 	if r.Result == nil {
 		r.Result = other.Result

@@ -152,7 +152,8 @@ func (s *source) moveRecord(observations *record.Observations) {
 		s.segments = append(s.segments, record.Segment{Relay: s.relayIndex, Crossing: crossing})
 	}
 	observations.Add(&record.Observations{Segments: s.segments, Displacements: s.displacements})
-	s.segments, s.displacements = nil, nil
+	s.segments = nil
+	s.displacements = nil
 }
 
 func (s *source) beginFault(fault *workload.Fault) {
@@ -189,7 +190,8 @@ func (s *source) applyFaults() {
 	running := s.client
 	s.isPaused = isActive[workload.Pause]
 	if isDown && running != nil {
-		s.client, s.downSince = nil, truetime.Now()
+		s.client = nil
+		s.downSince = truetime.Now()
 	}
 	s.mutex.Unlock()
 	switch {

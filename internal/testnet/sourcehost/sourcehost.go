@@ -90,7 +90,8 @@ func (h *host) openSources(spec *control.SourceSpec) (err error) {
 	if err != nil {
 		return err
 	}
-	h.model, h.isEndless = traffic.NewModel(h.plan), spec.IsEndless
+	h.model = traffic.NewModel(h.plan)
+	h.isEndless = spec.IsEndless
 	if !spec.DownSince.IsZero() {
 		h.resumeTime = truetime.Now()
 	}
@@ -128,7 +129,8 @@ func (h *host) generateTraffic(firstRound protocol.RoundID) {
 			continue
 		}
 		time.Sleep(slotTime.Sub(truetime.Now()))
-		round, second := slot/slotCount/secondCount+1, uint64(slot/slotCount%secondCount)
+		round := slot/slotCount/secondCount + 1
+		second := uint64(slot / slotCount % secondCount)
 		for position := slot % slotCount; position < len(h.sources); position += slotCount {
 			s := h.sources[position]
 			eventCount := h.model.CountEvents(s.relayIndex) + h.model.CountSurgeEvents(s.relayIndex, round)

@@ -82,7 +82,8 @@ func (p *process) copyState(getDestination func(nodeName string) string) (err er
 // startCopy starts a second process with the keys of p and a copy of its state. A relay's copy competes with
 // it for the open rounds, and loses its source before the next enroll window.
 func (p *process) startCopy(faultIndex int) (end func() error, err error) {
-	r, suffix := p.run, fmt.Sprintf("-copy-%d", faultIndex+1)
+	r := p.run
+	suffix := fmt.Sprintf("-copy-%d", faultIndex+1)
 	spec := control.NodeSpec{RelayIndexes: p.startCommand.Nodes.RelayIndexes, WorkerCount: 1, IsCopy: p.role == workload.Relay}
 	schedule := r.plan.GetSchedule()
 	spec.CopySourceEnd = findRoundEnrollingAfter(schedule, truetime.Now()).Time().Add(-schedule.EnrollWindow - copySourceMargin)

@@ -44,7 +44,8 @@ func (r *run) auditRounds() {
 // findImpairedNodes returns the nodes with a fault that never ends and can keep them from catching up, and whether
 // these leave some collector without a majority.
 func (r *run) findImpairedNodes() (impaired map[workload.Node]bool, hasLostCollector bool) {
-	impaired, counts := map[workload.Node]bool{}, map[int]int{}
+	impaired = map[workload.Node]bool{}
+	counts := map[int]int{}
 	for _, fault := range r.plan.Faults {
 		if fault.Duration != nil || fault.Action.IsInstant() || fault.Action == workload.Skew || fault.Action == workload.Duplicate {
 			continue
@@ -112,7 +113,8 @@ func (r *run) acceptResult(outcome *record.Round, data []byte) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if outcome.State == record.StatePublished && outcome.Result == nil {
-		outcome.Result, outcome.ResultDigest = data, codec.HashBytes(data)
+		outcome.Result = data
+		outcome.ResultDigest = codec.HashBytes(data)
 	}
 	return outcome.Result != nil && bytes.Equal(data, outcome.Result)
 }

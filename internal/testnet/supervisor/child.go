@@ -42,7 +42,9 @@ func startChild(environment []string, logPath string, observe func(*control.Even
 	}
 	defer logFile.Close()
 	command := exec.Command(executable)
-	command.Env, command.Stderr, command.SysProcAttr = append(append(os.Environ(), environment...), truetime.FormatVariable()), logFile, newProcessAttributes()
+	command.Env = append(append(os.Environ(), environment...), truetime.FormatVariable())
+	command.Stderr = logFile
+	command.SysProcAttr = newProcessAttributes()
 	input, inputErr := command.StdinPipe()
 	output, outputErr := command.StdoutPipe()
 	if err := errors.Join(inputErr, outputErr); err != nil {
@@ -95,7 +97,8 @@ func (c *child) send(command control.Command) <-chan *control.Event {
 	answer := make(chan *control.Event, 1)
 	c.mutex.Lock()
 	c.lastID++
-	command.ID, c.pending[c.lastID] = c.lastID, answer
+	command.ID = c.lastID
+	c.pending[c.lastID] = answer
 	c.mutex.Unlock()
 	c.writer.Send(command)
 	return answer

@@ -53,7 +53,8 @@ func (r *run) createNetwork(basePort int) (err error) {
 	if err := checkThreadLimit(len(r.processes), len(relayIndexes)); err != nil {
 		return err
 	}
-	r.record.Generations, r.clients = r.layout.BuildGenerations(), map[workload.Node]*results.Client{}
+	r.record.Generations = r.layout.BuildGenerations()
+	r.clients = map[workload.Node]*results.Client{}
 	for _, node := range r.layout.ListNodes() {
 		client, err := results.NewClient("http://"+r.layout.GetHTTPAddress(node), r.record.Generations)
 		if err != nil {
@@ -75,7 +76,8 @@ func (r *run) computeRunDigest() codec.Digest {
 // writeFiles keeps the files, and the nodes' state, if an earlier process has written them for the same run on several
 // machines. The digest of the run is written last, so a directory with that digest is complete.
 func (r *run) writeFiles(nodes []workload.Node, relayIndexes []int) error {
-	placement, path := r.options.Placement, filepath.Join(r.layout.Directory, runDigestFile)
+	placement := r.options.Placement
+	path := filepath.Join(r.layout.Directory, runDigestFile)
 	digest := r.computeRunDigest()
 	if stored, _ := os.ReadFile(path); placement.FirstRound != 0 && bytes.Equal(stored, digest[:]) {
 		return nil

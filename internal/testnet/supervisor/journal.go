@@ -93,7 +93,8 @@ func (r *run) writeJournal(ctx context.Context) {
 			if clockError.Abs() >= minClockStep {
 				r.addMachineFault(workload.Skew, clockError, errorStart)
 			}
-			clockError, errorStart = latest, checkedAt
+			clockError = latest
+			errorStart = checkedAt
 		}
 		// The last fragment of a host with relays dates their crash, so it writes empty ones too.
 		if fragment := r.takeFragment(); r.hasRelays() || len(fragment.Rounds) > 0 || !reflect.ValueOf(fragment.Observations).IsZero() {
@@ -107,7 +108,9 @@ func (r *run) takeFragment() record.Fragment {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	fragment := r.fragment
-	fragment.Time, fragment.Faults, r.fragment = truetime.Now(), slices.Clone(r.record.Faults), record.Fragment{}
+	fragment.Time = truetime.Now()
+	fragment.Faults = slices.Clone(r.record.Faults)
+	r.fragment = record.Fragment{}
 	r.record.Add(&fragment.Observations)
 	return fragment
 }

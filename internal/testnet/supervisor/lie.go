@@ -14,7 +14,8 @@ func (p *process) drawLies() map[int][][]byte {
 			continue
 		}
 		for _, index := range p.indexes {
-			lie, keySeed := p.run.plan.DrawLie(fault, index), p.run.layout.DeriveKey(workload.FormatRelayName(index))
+			lie := p.run.plan.DrawLie(fault, index)
+			keySeed := p.run.layout.DeriveKey(workload.FormatRelayName(index))
 			lies[index] = append(lies[index], codec.Encode(control.Lie{Shape: lie.GetShape(), Vector: lie.Bytes(), KeySeed: keySeed}))
 		}
 	}

@@ -68,7 +68,8 @@ func (r *run) createProcesses() (nodes []workload.Node, relayIndexes []int) {
 }
 
 func (r *run) addNodeProcess(role workload.Target, indexes []int, nodeNames []string) *process {
-	name, spec := nodeNames[0], &control.NodeSpec{RelayIndexes: indexes}
+	name := nodeNames[0]
+	spec := &control.NodeSpec{RelayIndexes: indexes}
 	for _, nodeName := range nodeNames {
 		spec.ConfigPaths = append(spec.ConfigPaths, r.layout.GetPath(nodeName, config.FileName))
 	}

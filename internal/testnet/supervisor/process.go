@@ -150,7 +150,9 @@ func (p *process) start(conditions *control.Conditions) error {
 func (p *process) watchExit(started *child) {
 	<-started.exited
 	p.mutex.Lock()
-	isCurrent, isStorageFailing, isStorageRepaired := p.child == started, p.hasStorageFault(), truetime.Now().Sub(p.storageFaultTime) < storageExitDelay
+	isCurrent := p.child == started
+	isStorageFailing := p.hasStorageFault()
+	isStorageRepaired := truetime.Now().Sub(p.storageFaultTime) < storageExitDelay
 	if isCurrent {
 		p.child = nil
 	}
@@ -220,7 +222,8 @@ func (p *process) observeEvent(event *control.Event) {
 // sampleUsage stores the usage in target, unless the process is paused, down or has been restarted.
 func (p *process) sampleUsage(target *record.Usage) {
 	p.mutex.Lock()
-	running, isComparable := p.child, p.startCount == 1 && !p.hasAction(workload.Pause)
+	running := p.child
+	isComparable := p.startCount == 1 && !p.hasAction(workload.Pause)
 	p.mutex.Unlock()
 	if running != nil && isComparable {
 		if answer, err := running.call(p.run.ctx, control.Command{Sample: true}); err == nil {

@@ -14,7 +14,8 @@ import (
 // repeatRequests fires a replay or a resubmission. It has fired once it has reached a target, and every target without
 // another fault: a killed relay, for one, has no report to resubmit.
 func (r *run) repeatRequests(faultIndex int, targets []*process) {
-	fault, began := &r.plan.Faults[faultIndex], truetime.Now()
+	fault := &r.plan.Faults[faultIndex]
+	began := truetime.Now()
 	round := r.rounds[fault.Round-1]
 	ctx, cancel := context.WithCancel(r.ctx)
 	var timeout sync.WaitGroup

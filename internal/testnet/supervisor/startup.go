@@ -65,7 +65,8 @@ func (r *run) startNetwork() error {
 	}
 	r.startProcesses(workload.Keeper, workload.Relay)
 	r.startProcesses(workload.Source)
-	schedule, firstRound := r.plan.GetSchedule(), r.options.Placement.FirstRound
+	schedule := r.plan.GetSchedule()
+	firstRound := r.options.Placement.FirstRound
 	// The tally describes the first round whose enroll window is still ahead. It starts late enough that this is
 	// the workload's first round, so that no round without traffic precedes that.
 	expectedRound := firstRound

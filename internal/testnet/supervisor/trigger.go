@@ -24,7 +24,8 @@ func (r *run) scheduleFaults() {
 	getTrigger := func(round int, phase workload.Phase) *trigger {
 		index := slices.IndexFunc(triggers, func(t *trigger) bool { return t.round == round && t.phase == phase })
 		if index < 0 {
-			index, triggers = len(triggers), append(triggers, &trigger{round: round, phase: phase})
+			index = len(triggers)
+			triggers = append(triggers, &trigger{round: round, phase: phase})
 		}
 		return triggers[index]
 	}
@@ -42,12 +43,15 @@ func (r *run) scheduleFaults() {
 		}
 		if fault.Action == workload.Rollback {
 			// The phase before enrolling is the preceding round's counting.
-			round, phase := fault.Round-1, workload.Counting
+			round := fault.Round - 1
+			phase := workload.Counting
 			if fault.Phase != workload.Enrolling {
-				round, phase = fault.Round, workload.Phases[slices.Index(workload.Phases, fault.Phase)-1]
+				round = fault.Round
+				phase = workload.Phases[slices.Index(workload.Phases, fault.Phase)-1]
 			}
 			t := getTrigger(round, phase)
-			t.snapshots, r.snapshots[index] = append(t.snapshots, index), make(chan struct{})
+			t.snapshots = append(t.snapshots, index)
+			r.snapshots[index] = make(chan struct{})
 		}
 	}
 	forEach(triggers, r.installHolds)

@@ -106,7 +106,9 @@ func (m *Model) Generate(relayIndex, round int, index uint64) Event {
 	var random rand.PCG
 	random.Seed((m.seed+uint64(relayIndex)<<20+uint64(round))*oddMultiplier, index*oddMultiplier)
 	choice := random.Uint64()
-	share, isMapped, prefersExit := choice&0xffff, choice>>16&0xf == 0, choice>>20&1 == 0
+	share := choice & 0xffff
+	isMapped := choice>>16&0xf == 0
+	prefersExit := choice>>20&1 == 0
 
 	// Visits are spread evenly between the other events.
 	visit := multiplyDivide(index, relay.visitCount, relay.eventCount)

@@ -27,7 +27,9 @@ traffic = { events_per_round = 60_001, clients = 5000 }`))
 
 func TestTrafficMatchesWorkload(t *testing.T) {
 	plan, model := newTestModel(t)
-	eventCount, portCounts, guardsByClient := 0, map[uint16]int{}, map[netip.Addr]map[int]bool{}
+	eventCount := 0
+	portCounts := map[uint16]int{}
+	guardsByClient := map[netip.Addr]map[int]bool{}
 	for relayIndex, relay := range plan.Relays {
 		for index := range model.CountEvents(relayIndex) {
 			eventCount++
@@ -77,7 +79,9 @@ surge = { round = 2, country = 20, factor = 200 }`))
 	assert.RequireNoError(t, err)
 	model := NewModel(plan)
 	for round, factor := range map[int]float64{1: 1, 2: 200} {
-		isSeen, clientCounts, transports := map[netip.Addr]bool{}, map[int]float64{}, map[string]bool{}
+		isSeen := map[netip.Addr]bool{}
+		clientCounts := map[int]float64{}
+		transports := map[string]bool{}
 		for relayIndex, relay := range plan.Relays {
 			for index := range model.CountEvents(relayIndex) + model.CountSurgeEvents(relayIndex, round) {
 				event := model.Generate(relayIndex, round, index)

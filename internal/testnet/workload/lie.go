@@ -13,8 +13,10 @@ import (
 // With an amount, the first bin of each statistic gains that multiple of its expected_total, and each sketch about as many
 // identifiers. Without one, every word of the measurement is random.
 func (p *Plan) DrawLie(fault *Fault, relayIndex int) vector.Vector {
-	layout, seed := p.Measurement.ComputeLayout(p.Relays[relayIndex].Roles), DeriveSeed(p.Seed, "lie", relayIndex)
-	lie, multiple := vector.New(layout.Shape), fault.Amount.Multiple
+	layout := p.Measurement.ComputeLayout(p.Relays[relayIndex].Roles)
+	seed := DeriveSeed(p.Seed, "lie", relayIndex)
+	lie := vector.New(layout.Shape)
+	multiple := fault.Amount.Multiple
 	if multiple == 0 {
 		_, _ = rand.NewChaCha8(seed).Read(lie.Bytes()) // ChaCha8.Read cannot fail.
 		lie.ClearResidue()

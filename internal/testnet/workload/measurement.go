@@ -72,7 +72,8 @@ func (w *Workload) addOptionalParts(m *measurement.Measurement) error {
 // bounds that give the workload's traffic about the relative error of a real day.
 func (w *Workload) buildMeasurement() (*measurement.Measurement, error) {
 	m := measurement.NewDefault()
-	m.Schedule, m.Privacy.MinIncludedFraction = w.GetSchedule(), measurement.NewDecimal(w.Privacy.MinIncludedFraction)
+	m.Schedule = w.GetSchedule()
+	m.Privacy.MinIncludedFraction = measurement.NewDecimal(w.Privacy.MinIncludedFraction)
 	if err := w.addOptionalParts(m); err != nil {
 		return nil, err
 	}
@@ -104,14 +105,16 @@ func resizeStatistics(statistics []measurement.Statistic, counterCount int) []me
 		if len(statistic.Values.Ranges) > 0 {
 			perPort = append(perPort, statistic)
 		} else if rest := remainingCount - statistic.GetBinCount(); rest == 0 || rest >= minPortBinCount {
-			resized, remainingCount = append(resized, statistic), rest
+			resized = append(resized, statistic)
+			remainingCount = rest
 		}
 	}
 	perPort = perPort[:min(len(perPort), remainingCount/minPortBinCount)]
 	for index, statistic := range perPort {
 		binCount := remainingCount / (len(perPort) - index)
 		statistic.Values = measurement.ValueSet{Ranges: []measurement.Range{{Low: 1, High: int64(binCount - 1)}}}
-		resized, remainingCount = append(resized, statistic), remainingCount-binCount
+		resized = append(resized, statistic)
+		remainingCount = remainingCount - binCount
 	}
 	return append(resized, statistics[lastIndex])
 }

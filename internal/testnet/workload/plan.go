@@ -64,7 +64,9 @@ func newPlan(w Workload, text []byte) (*Plan, error) {
 // drawRelays sets p.Relays and returns each relay's operator index. A bridge has no other role.
 func (p *Plan) drawRelays(random *rand.Rand) []int {
 	relayCount := p.Network.RelayCount
-	operators, guardRanks, exitRanks := random.Perm(relayCount), random.Perm(relayCount), random.Perm(relayCount)
+	operators := random.Perm(relayCount)
+	guardRanks := random.Perm(relayCount)
+	exitRanks := random.Perm(relayCount)
 	p.Relays = make([]roster.Relay, relayCount)
 	exitOrder := make([]*roster.Relay, relayCount)
 	for index := range p.Relays {

@@ -30,7 +30,8 @@ func (e *keyError) Error() string { return e.key + " " + e.cause }
 
 func (e *keyError) setTable(table string, index int) *keyError {
 	if e != nil {
-		e.table, e.index = table, index
+		e.table = table
+		e.index = index
 	}
 	return e
 }
@@ -65,7 +66,8 @@ func checkNoiseFraction(value any) *keyError {
 }
 
 func (w *Workload) validate() *keyError {
-	n, t := &w.Network, &w.Traffic
+	n := &w.Network
+	t := &w.Traffic
 	err := cmp.Or(
 		checkRange("rounds", w.RoundCount, 1, maxRoundCount),
 		checkRange("min_included_fraction", w.Privacy.MinIncludedFraction, 0, 1).setTable("privacy", 0),

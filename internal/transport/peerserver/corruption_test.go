@@ -46,7 +46,8 @@ func (f *bitFlipper) apply(data []byte) []byte {
 		if f.bitIndex < candidateCount {
 			rest[f.bitIndex/8] ^= 1 << (f.bitIndex % 8)
 		}
-		f.bitIndex, rest = f.bitIndex-candidateCount, rest[recordSize:]
+		f.bitIndex = f.bitIndex - candidateCount
+		rest = rest[recordSize:]
 	}
 	return data
 }
@@ -111,10 +112,13 @@ func (l *flippingListener) exchangeMessages(t *testing.T, flipper *bitFlipper) e
 func TestFlippedBitStallsNoConnection(t *testing.T) {
 	const concurrency = 128
 	limits := computeLimits(testOptions)
-	limits.handshakeTimeout, limits.maxHandshakes, limits.addressTokenRate = time.Hour, 4*concurrency, rate.Inf
+	limits.handshakeTimeout = time.Hour
+	limits.maxHandshakes = 4 * concurrency
+	limits.addressTokenRate = rate.Inf
 	socket, err := net.Listen("tcp", "127.0.0.1:0")
 	assert.RequireNoError(t, err)
-	listener, handler := &flippingListener{Listener: socket}, transporttest.HandlerFunc(transporttest.EchoUnlessStatus)
+	listener := &flippingListener{Listener: socket}
+	handler := transporttest.HandlerFunc(transporttest.EchoUnlessStatus)
 	key := transporttest.CreateKey(transporttest.ServerIndex)
 	transporttest.ServeListener(t, newServerWithLimits(key, handler, slog.New(slog.DiscardHandler), limits, testOptions.GetPollSchedule), listener)
 

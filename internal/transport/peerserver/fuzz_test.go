@@ -36,7 +36,9 @@ func FuzzServerFrames(f *testing.F) {
 // FuzzDecodeRequest checks that the pooled decoder agrees with protocol.DecodeMessage on whatever it accepts.
 func FuzzDecodeRequest(f *testing.F) {
 	report := transporttest.CreateReport(100)
-	report.Round, report.Enrollment[3], report.Signature = 1, 2, protocol.Signature{3}
+	report.Round = 1
+	report.Enrollment[3] = 2
+	report.Signature = protocol.Signature{3}
 	f.Add(protocol.EncodeMessage(report))
 	f.Add(protocol.EncodeMessage(&protocol.StatusRequest{Token: 1}))
 	f.Fuzz(func(t *testing.T, payload []byte) {

@@ -73,7 +73,8 @@ func (c *serverConnection) identifyPeer(ctx context.Context, attempt *handshakeA
 
 // runHandshake authenticates the peer, and assigns the resources of its role.
 func (c *serverConnection) runHandshake(ctx context.Context, attempt *handshakeAttempt) (err error) {
-	server, source := c.server, c.stream.Records.RemoteAddr()
+	server := c.server
+	source := c.stream.Records.RemoteAddr()
 	if err := server.waitForAddress(ctx, source); err != nil {
 		return err
 	}
@@ -102,10 +103,13 @@ func (c *serverConnection) runHandshake(ctx context.Context, attempt *handshakeA
 	}
 	c.isRelay = !server.handler.IsCollector(c.peer)
 	if c.isRelay {
-		c.budget, c.startTask = server.relayBudget, server.relayWorkers.run
+		c.budget = server.relayBudget
+		c.startTask = server.relayWorkers.run
 		attempt.exceedsShare = c.chargeHandshake()
 	} else {
-		c.budget, c.startTask, c.handlerSlots = newBudget(collectorBudgetSize, 1), wire.StartTask, make(chan struct{}, maxCollectorHandlers)
+		c.budget = newBudget(collectorBudgetSize, 1)
+		c.startTask = wire.StartTask
+		c.handlerSlots = make(chan struct{}, maxCollectorHandlers)
 	}
 	return nil
 }

@@ -13,7 +13,9 @@ import (
 
 func TestRelayWithIncompletePayloadHoldsNoBudget(t *testing.T) {
 	server, peer := startServer(t, transporttest.EchoUnlessStatus, func(l *limits) {
-		l.relayBudgetSize, l.minRelayFrameCount, l.stallInterval = transporttest.RelayRequestLimit, 1, time.Hour
+		l.relayBudgetSize = transporttest.RelayRequestLimit
+		l.minRelayFrameCount = 1
+		l.stallInterval = time.Hour
 	})
 	stalled := dialStream(t, transporttest.FirstRelayIndex, peer)
 	checkEcho(t, stalled)
@@ -34,7 +36,9 @@ func TestGrantedUploadArrivesWholeBeforeItTakesTheBudget(t *testing.T) {
 		respond(&protocol.UploadResponse{IsGranted: true})
 	}
 	server, peer := startServer(t, grant, func(l *limits) {
-		l.relayBudgetSize, l.minRelayFrameCount, l.stallInterval = transporttest.RelayRequestLimit, 1, time.Hour
+		l.relayBudgetSize = transporttest.RelayRequestLimit
+		l.minRelayFrameCount = 1
+		l.stallInterval = time.Hour
 	})
 	stalled := dialStream(t, transporttest.FirstRelayIndex, peer)
 	assert.RequireNoError(t, stalled.WriteFrame(1, protocol.EncodeMessage(&protocol.UploadRequest{})))

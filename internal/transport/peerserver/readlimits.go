@@ -34,7 +34,8 @@ func (c *serverConnection) extendReadDeadline() {
 }
 
 func (c *serverConnection) checkReadProgress() error {
-	records, limit := &c.stream.Records, &c.readLimit
+	records := &c.stream.Records
+	limit := &c.readLimit
 	receivedSize := records.GetProgressCount() - limit.progressCount
 	limit.progressCount += receivedSize
 	limit.remainingCount = min(limit.remainingCount-1+checksPerStallInterval*receivedSize/bytesPerStallInterval, maxCheckCount)

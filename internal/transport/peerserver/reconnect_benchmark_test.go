@@ -23,14 +23,16 @@ func BenchmarkReconnection(b *testing.B) {
 			defer listener.Close()
 			serverConfig := wire.NewClientConfig(wire.CreateCertificate(transporttest.CreateKey(transporttest.ServerIndex)), transporttest.AcceptAnyPeer)
 			clientConfig := wire.NewClientConfig(wire.CreateCertificate(transporttest.CreateKey(transporttest.FirstRelayIndex)), transporttest.AcceptAnyPeer)
-			serverConfig.SessionTicketsDisabled, clientConfig.SessionTicketsDisabled = method != "ticket", method != "ticket"
+			serverConfig.SessionTicketsDisabled = method != "ticket"
+			clientConfig.SessionTicketsDisabled = method != "ticket"
 			clientConfig.ClientSessionCache = tls.NewLRUClientSessionCache(1)
 			var client, server *wire.Stream
 			initialCPU, _ := readUsage(b)
 			for b.Loop() {
 				if client == nil || method != "suspension" {
 					client, server = new(wire.Stream), new(wire.Stream)
-					client.TLS, server.TLS = tls.Client(&client.Records, clientConfig), tls.Server(&server.Records, serverConfig)
+					client.TLS = tls.Client(&client.Records, clientConfig)
+					server.TLS = tls.Server(&server.Records, serverConfig)
 				}
 				dialed, err := transport.Dial(b.Context(), "tcp", listener.Addr().String())
 				assert.RequireNoError(b, err)

@@ -88,7 +88,8 @@ func TestOldestConnectionOfKeyIsClosed(t *testing.T) {
 func TestRelayConnectionLimitExemptsCollectors(t *testing.T) {
 	for _, minTime := range []time.Duration{0, time.Hour} {
 		_, peer := startServer(t, transporttest.EchoUnlessStatus, func(l *limits) { l.maxRelayConnections, l.minRelayConnectionTime = 1, minTime })
-		collector, kept := dialStream(t, transporttest.CollectorIndex, peer), dialStream(t, transporttest.FirstRelayIndex, peer)
+		collector := dialStream(t, transporttest.CollectorIndex, peer)
+		kept := dialStream(t, transporttest.FirstRelayIndex, peer)
 		checkEcho(t, kept)
 		closed := dialStream(t, transporttest.FirstRelayIndex+1, peer)
 		if minTime == 0 {
@@ -117,7 +118,9 @@ func TestSilentSocketsDoNotBlockHandshakes(t *testing.T) {
 func TestExhaustedBudgetDelaysOnlyLargeRelayRequests(t *testing.T) {
 	for _, stallInterval := range []time.Duration{time.Hour, 250 * time.Millisecond} {
 		server, peer := startServer(t, transporttest.EchoUnlessStatus, func(l *limits) {
-			l.relayBudgetSize, l.minRelayFrameCount, l.stallInterval = transporttest.RelayRequestLimit, 1, stallInterval
+			l.relayBudgetSize = transporttest.RelayRequestLimit
+			l.minRelayFrameCount = 1
+			l.stallInterval = stallInterval
 		})
 		stalled := dialStream(t, transporttest.FirstRelayIndex, peer)
 		_, err := stalled.TLS.Write(transporttest.EncodeHeader(transporttest.RelayRequestLimit, 1))

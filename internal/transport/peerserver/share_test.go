@@ -83,7 +83,8 @@ func (n *pipeNetwork) beginFrame(keyIndex int, payloadSize uint32) *wire.Stream 
 
 // sendFrameSlowly sends a frame of the largest size at 1 KB/s, and closes the result once the server has disconnected.
 func (n *pipeNetwork) sendFrameSlowly(keyIndex int) <-chan struct{} {
-	stream, disconnected := n.beginFrame(keyIndex, transporttest.RelayRequestLimit), make(chan struct{})
+	stream := n.beginFrame(keyIndex, transporttest.RelayRequestLimit)
+	disconnected := make(chan struct{})
 	go func() {
 		defer close(disconnected)
 		for err := error(nil); err == nil; time.Sleep(100 * time.Millisecond) {

@@ -46,7 +46,8 @@ func TestStallTimeoutsScaleWithTheSchedule(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				var log strings.Builder
-				key, handler := transporttest.CreateKey(transporttest.ServerIndex), transporttest.HandlerFunc(transporttest.EchoUnlessStatus)
+				key := transporttest.CreateKey(transporttest.ServerIndex)
+				handler := transporttest.HandlerFunc(transporttest.EchoUnlessStatus)
 				options := testOptions
 				options.GetPollSchedule = func() node.PollSchedule { return node.PollSchedule{Interval: test.pollInterval} }
 				server := New(key, handler, slog.New(slog.NewTextHandler(&log, nil)), options)

@@ -161,8 +161,13 @@ func TestCallsEndAndResourcesAreReleasedUnderRandomFaults(t *testing.T) {
 	const relayCount = 12
 	for _, maxHeldCount := range []int{0, relayCount, 2 * relayCount, DefaultMaxHeldConnections} {
 		server, peer, listener := startTrackedServer(t, echoAfterDelay, func(l *limits) {
-			l.maxHeldConnections, l.maxQueuedConnections, l.maxWaitingConnections, l.maxRelayConnections = maxHeldCount, 6, 8, relayCount+2
-			l.stallInterval, l.minRelayConnectionTime, l.relayBudgetSize = 10*time.Millisecond, 20*time.Millisecond, transporttest.RelayRequestLimit
+			l.maxHeldConnections = maxHeldCount
+			l.maxQueuedConnections = 6
+			l.maxWaitingConnections = 8
+			l.maxRelayConnections = relayCount + 2
+			l.stallInterval = 10 * time.Millisecond
+			l.minRelayConnectionTime = 20 * time.Millisecond
+			l.relayBudgetSize = transporttest.RelayRequestLimit
 			l.minRelayFrameCount = 1
 		})
 		answers := make(chan struct{})

@@ -15,7 +15,9 @@ import (
 func TestResumptionsStayWithinTheSocketLimits(t *testing.T) {
 	const relayCount, maxRelayCount, maxHandshakeCount = 12, 3, 2
 	server, peer, listener := startTrackedServer(t, transporttest.EchoUnlessStatus, func(l *limits) {
-		l.maxRelayConnections, l.maxHandshakes, l.stallInterval = maxRelayCount, maxHandshakeCount, transporttest.Timeout
+		l.maxRelayConnections = maxRelayCount
+		l.maxHandshakes = maxHandshakeCount
+		l.stallInterval = transporttest.Timeout
 	})
 	tokens := make([]wire.ResumptionToken, relayCount)
 	for index := range tokens {
@@ -23,7 +25,8 @@ func TestResumptionsStayWithinTheSocketLimits(t *testing.T) {
 		waitUntil(t, "the connection is suspended", func() bool { return listener.countOpenSockets() == 0 })
 	}
 	// Each relay receives its next offer, and closes its socket only after mayClose.
-	mayClose, errs := make(chan struct{}), make(chan error, relayCount)
+	mayClose := make(chan struct{})
+	errs := make(chan error, relayCount)
 	for index, token := range tokens {
 		socket := resumeSocket(t, peer, token, false)
 		go func() {

@@ -37,7 +37,8 @@ func (p *workerPool) close() {
 	for _, wakeups := range p.idle {
 		close(wakeups)
 	}
-	p.idle, p.isClosed = nil, true
+	p.idle = nil
+	p.isClosed = true
 }
 
 // wakeWorker provides a worker for the first queued task. The caller holds the mutex.

@@ -148,7 +148,9 @@ func (c *RecordConn) Read(target []byte) (count int, err error) {
 	}
 	c.offset += count
 	if c.offset == recordSize {
-		c.headerCount, c.offset, c.stallTime = 0, 0, 0
+		c.headerCount = 0
+		c.offset = 0
+		c.stallTime = 0
 	}
 	return count, err
 }
@@ -166,7 +168,8 @@ func (c *RecordConn) readBuffered(target []byte) (count int, err error) {
 	c.unread = c.unread[count:]
 	if len(c.unread) == 0 {
 		ReleaseBuffer(c.input)
-		c.input, c.unread = nil, nil
+		c.input = nil
+		c.unread = nil
 	}
 	return count, err
 }
@@ -175,7 +178,8 @@ func (c *RecordConn) readSocket(target []byte) (int, error) {
 	for {
 		count, err := c.readWithStallTimeout(target)
 		if count > 0 {
-			c.readAhead, c.hasRead = max(c.readAhead-count, 0), true
+			c.readAhead = max(c.readAhead-count, 0)
+			c.hasRead = true
 			c.progressCount.Add(uint64(count))
 			return count, nil // The next read repeats any error.
 		}

@@ -55,7 +55,8 @@ func (s *Sender) Start(stream *Stream, startTask func(task func())) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if !s.isStopped {
-		s.stream, s.startTask = stream, startTask
+		s.stream = stream
+		s.startTask = startTask
 		s.wakeWriter()
 	}
 }
@@ -64,7 +65,10 @@ func (s *Sender) Start(stream *Stream, startTask func(task func())) {
 func (s *Sender) Stop() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.stream, s.queue, s.queuedSize, s.isStopped = nil, nil, 0, true
+	s.stream = nil
+	s.queue = nil
+	s.queuedSize = 0
+	s.isStopped = true
 }
 
 // Send queues frames, and returns the number of queued frames and the size of those that are encoded.

@@ -53,13 +53,15 @@ func (c *RecordConn) awaitsUnverifiedLength() bool {
 
 // SetReadDeadline remembers deadline, which readWithStallTimeout replaces for a while. Only the reader calls it.
 func (c *RecordConn) SetReadDeadline(deadline time.Time) error {
-	c.readDeadline, c.isDeadlineDeferred = deadline, false
+	c.readDeadline = deadline
+	c.isDeadlineDeferred = false
 	return c.Conn.SetReadDeadline(deadline)
 }
 
 // DeferReadDeadline is SetReadDeadline from the next read of the socket on, so a buffered frame needs no timer.
 func (c *RecordConn) DeferReadDeadline(deadline time.Time) {
-	c.readDeadline, c.isDeadlineDeferred = deadline, true
+	c.readDeadline = deadline
+	c.isDeadlineDeferred = true
 }
 
 // SetDeadline sets the read deadline and the write deadline.

@@ -58,7 +58,8 @@ func TestStallTimeoutAppliesOnlyInsideFirstRecordOfFrame(t *testing.T) {
 				go func() {
 					err := writer.Handshake(time.Minute)
 					time.Sleep(time.Hour) // An idle connection has no timeout.
-					pausing.pausedIndex, pausing.pause = test.recordIndex, test.pause
+					pausing.pausedIndex = test.recordIndex
+					pausing.pause = test.pause
 					written <- errors.Join(err, writer.WriteFrame(1, make([]byte, 4000)))
 				}()
 				assert.RequireNoError(t, reader.Handshake(time.Minute))

@@ -91,7 +91,8 @@ func (c *Collector) Publish(t testing.TB, id protocol.RoundID, outcome protocolt
 // Store publishes result and summary under id without any check.
 func (c *Collector) Store(id protocol.RoundID, result []byte, summary *protocol.AttestedSummary) {
 	c.mutex.Lock()
-	c.results[id], c.summaries[id] = result, summary
+	c.results[id] = result
+	c.summaries[id] = summary
 	c.mutex.Unlock()
 	c.SetRound(id, ledger.Published, "")
 }
@@ -201,7 +202,8 @@ func splitTotal(statistic *measurement.Statistic, total float64) []int64 {
 		if len(statistic.Edges) > 0 {
 			weight = math.Exp(-math.Pow(float64(index)-3.5, 2) / 7)
 		}
-		weights, weightSum = append(weights, weight), weightSum+weight
+		weights = append(weights, weight)
+		weightSum = weightSum + weight
 	}
 	counts := make([]int64, len(weights))
 	for index, weight := range weights {

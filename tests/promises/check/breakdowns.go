@@ -88,7 +88,8 @@ func (c *checker) checkWithheld(totals *api.Totals, b *breakdowns) {
 	otherCount := float64(len(totals.Included)) - includedCount
 	isSeparable := otherCount == 0 || otherCount >= math.Ceil(record.MaxColludingFraction*float64(c.Setup.CountListedRelays()))+3
 	var expected []string
-	if b.hasBridgeTotals = b.version > 0 && includedCount >= requiredCount && isSeparable; b.hasBridgeTotals {
+	b.hasBridgeTotals = b.version > 0 && includedCount >= requiredCount && isSeparable
+	if b.hasBridgeTotals {
 		c.report.Counts["role_totals"]++
 		if coverage := totals.Coverage[record.BridgeRole]; math.Abs(coverage-includedCount/listedCount) > 1e-9 {
 			c.addViolation("relays-named", "round %s has bridge coverage %v, expected %v", totals.Round, coverage, includedCount/listedCount)
@@ -175,7 +176,8 @@ func (c *checker) matchIntervals(r round, totals *api.Totals, relayIndex int, ti
 	var previousSum int64
 	for offset := time.Duration(0); offset < c.roundDuration; offset += record.Interval {
 		key := binKey{record.IntervalStatistic, fmt.Sprint(relayIndex, "|", time.Time{}.Add(offset).Format(time.TimeOnly))}
-		boundary, sum := r.start.Add(offset+record.Interval), sumBefore(never)
+		boundary := r.start.Add(offset + record.Interval)
+		sum := sumBefore(never)
 		index := slices.IndexFunc(totals.Counters, func(counter api.Counter) bool { return binKey{counter.Statistic, counter.Bin} == key })
 		if boundary.Before(r.end) && index >= 0 && sum > 0 {
 			published := previousSum + (totals.Counters[index].Value+record.Unit/2)/record.Unit*record.Unit

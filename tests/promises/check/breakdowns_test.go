@@ -99,8 +99,12 @@ func removeBridge(r *record.Record) { r.Setup.Rosters[1].Bridges = r.Setup.Roste
 
 func addAudit(liar string, audit record.Audit, faults ...record.Fault) func(*record.Record) {
 	return func(r *record.Record) {
-		audit.Round, audit.Time, audit.RelayCount = getRoundID(0), getTime(40), fixtureRelayCount
-		r.Setup.Liar, r.Audits, r.Faults = liar, []record.Audit{audit}, faults
+		audit.Round = getRoundID(0)
+		audit.Time = getTime(40)
+		audit.RelayCount = fixtureRelayCount
+		r.Setup.Liar = liar
+		r.Audits = []record.Audit{audit}
+		r.Faults = faults
 	}
 }
 

@@ -30,7 +30,8 @@ func excludeAfterStatus(status record.Status) func(*record.Record) {
 // excludeAfterLog kills relay-7 in round 0, adds faults, and records one statement of its log at 21 s.
 func excludeAfterLog(isCounted bool, faults ...record.Fault) func(*record.Record) {
 	return func(r *record.Record) {
-		r.Statuses, r.Faults = nil, faults
+		r.Statuses = nil
+		r.Faults = faults
 		r.Statements = []record.Statement{newStatement("relay-7", 21, isCounted)}
 		excludeAfterFault(newFault("relay-7", record.Kill, 3, 4))(r)
 	}
@@ -52,7 +53,8 @@ func excludeAfterOutage(collector string, hasRestarted bool, beginSeconds, endSe
 func excludeAfterTallyWipe(endSeconds int) func(*record.Record) {
 	return func(r *record.Record) {
 		excludeAfterOutage("tally", false, 26, endSeconds)(r)
-		r.Faults[0].Action, r.Results[0].Totals.Excluded[0].Reason = record.Wipe, "not_enrolled"
+		r.Faults[0].Action = record.Wipe
+		r.Results[0].Totals.Excluded[0].Reason = "not_enrolled"
 	}
 }
 
@@ -83,7 +85,8 @@ func addUnseenDaemon(seconds int) func(*record.Record) {
 	return func(r *record.Record) {
 		r.Faults = append(r.Faults, newFault("relay-1", record.WrongSocket, 0, seconds))
 		for _, tick := range r.Ticks[20 : 20+seconds] {
-			tick.Source, tick.Sum = "unseen", 8*record.Unit
+			tick.Source = "unseen"
+			tick.Sum = 8 * record.Unit
 			r.Ticks = append(r.Ticks, tick)
 		}
 	}
@@ -106,8 +109,12 @@ func restartOtherDaemon(gap time.Duration) func(*record.Record) {
 	return func(r *record.Record) {
 		replaceUnseenDaemon(gap)(r)
 		other := r.Ticks[len(r.Ticks)-1]
-		other.Source, other.Time, other.Interval, other.Sum = "other", other.Time.Add(10*time.Millisecond), 0, 0
-		r.Ticks, r.RecordedSources = append(r.Ticks, other), append(r.RecordedSources, "other")
+		other.Source = "other"
+		other.Time = other.Time.Add(10 * time.Millisecond)
+		other.Interval = 0
+		other.Sum = 0
+		r.Ticks = append(r.Ticks, other)
+		r.RecordedSources = append(r.RecordedSources, "other")
 	}
 }
 

@@ -15,7 +15,8 @@ const storageRetryInterval = 10 * time.Second
 // hasConsents reports whether the relays that canConsent accepts are a quorum, or all that mayBeIncluded accepts.
 func (c *checker) hasConsents(canConsent, mayBeIncluded func(relay string) bool) bool {
 	limit := c.Setup.CountListedRelays() + int(math.Ceil(record.MaxColludingFraction*float64(c.Setup.CountListedRelays())))
-	consentCount, lacksIncluded := 0, false
+	consentCount := 0
+	lacksIncluded := false
 	for index := range c.Setup.RelayCount {
 		if relay := record.FormatRelayName(index); canConsent(relay) {
 			consentCount++
@@ -41,7 +42,8 @@ func (c *checker) holdsRound(relay string, r round, until time.Time) bool {
 	fetchedTime, isFetched := c.findLastWindow(append(c.Setup.ListCollectors(), relay), r)
 	for _, start := range c.partyFaults.listWindowStarts(r.start, r.end.Add(-c.settle)) {
 		if c.partyFaults.isFaultFree(start, start.Add(c.settle), append(c.Setup.ListCollectors(), relay)...) {
-			fetchedTime, isFetched = start, true
+			fetchedTime = start
+			isFetched = true
 		}
 	}
 	hasUnsavedRestart := faults.hasFault(relay, r.start.Add(-c.roundDuration), until, record.DiskFull) && faults.hasFault(relay, fetchedTime, until, restartActions...)

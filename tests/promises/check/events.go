@@ -77,7 +77,8 @@ func (c *checker) computeExcessInterval(r round, tick record.Tick) time.Duration
 	if excess <= 0 || slices.Contains(c.RecordedSources, tick.Source) {
 		return 0
 	}
-	lastEventTime, remainder := tick.Time, time.Duration(0)
+	lastEventTime := tick.Time
+	remainder := time.Duration(0)
 	for _, other := range c.Ticks {
 		if other.Source == tick.Source && other.Time.After(lastEventTime) {
 			lastEventTime = other.Time

@@ -59,7 +59,8 @@ func (c *checker) findCommonApproval(kind record.FileKind, version int) (earlies
 		if index < 0 {
 			return never, never
 		}
-		earliest, latest = getLater(earliest, c.Approvals[index].Begin), getLater(latest, c.Approvals[index].End)
+		earliest = getLater(earliest, c.Approvals[index].Begin)
+		latest = getLater(latest, c.Approvals[index].End)
 	}
 	return earliest, latest
 }
@@ -72,7 +73,8 @@ func (c *checker) checkVersions() {
 	for _, kind := range []record.FileKind{record.MeasurementFile, record.RosterFile} {
 		previousVersion := -1
 		for _, roundID := range slices.Sorted(maps.Keys(c.totals)) {
-			r, version := c.parseRound(roundID), c.findVersion(c.totals[roundID], kind)
+			r := c.parseRound(roundID)
+			version := c.findVersion(c.totals[roundID], kind)
 			if earliest, _ := c.findCommonApproval(kind, version); !earliest.Before(r.start) {
 				c.addViolation("approved", "round %s has %s version %d, which not every collector had approved", r.id, kind, version)
 			}

@@ -66,7 +66,8 @@ func newValidRecord() *record.Record {
 			relay := record.FormatRelayName(relayIndex)
 			totals.Included = append(totals.Included, relay)
 			for second := range 20 {
-				moment, bin := getTime(20*roundIndex+second), second*fixtureRelayCount+relayIndex
+				moment := getTime(20*roundIndex + second)
+				bin := second*fixtureRelayCount + relayIndex
 				r.Ticks = append(r.Ticks, record.Tick{Relay: relay, Source: relay, Time: moment, Interval: time.Second, Tick: moment.Unix(), Bin: bin, Sum: record.Unit << roundIndex})
 				r.Acknowledgments = append(r.Acknowledgments, record.Acknowledgment{
 					Relay: relay, Source: relay, Time: moment.Add(time.Second), FirstTick: moment.Unix(), LastTick: moment.Unix(), Counted: true,
@@ -140,14 +141,16 @@ func getNoise(counter api.Counter) int64 {
 // replicateCollectors gives each collector three nodes, which serve the same.
 func replicateCollectors(r *record.Record) {
 	r.Setup.TallyNodeCount, r.Setup.KeeperNodeCount = 3, 3
-	listings, results := r.Listings, r.Results
+	listings := r.Listings
+	results := r.Results
 	for nodeIndex := 1; nodeIndex < 3; nodeIndex++ {
 		for _, listing := range listings {
 			listing.Node = record.FormatNodeName(listing.Node, nodeIndex)
 			r.Listings = append(r.Listings, listing)
 		}
 		for _, result := range results {
-			result.Node, result.Totals = record.FormatNodeName(result.Node, nodeIndex), nil
+			result.Node = record.FormatNodeName(result.Node, nodeIndex)
+			result.Totals = nil
 			r.Results = append(r.Results, result)
 		}
 	}

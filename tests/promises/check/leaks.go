@@ -20,7 +20,8 @@ func (c *checker) checkSightings() {
 	if len(c.Setup.Rosters) == 0 {
 		return
 	}
-	isCount, sums := map[int64]bool{}, map[[2]string]int64{}
+	isCount := map[int64]bool{}
+	sums := map[[2]string]int64{}
 	for _, tick := range slices.SortedStableFunc(slices.Values(c.Ticks), func(a, b record.Tick) int { return a.Time.Compare(b.Time) }) {
 		key := [2]string{tick.Relay, c.findRoundAt(tick.Time).id}
 		for _, event := range tick.Events {

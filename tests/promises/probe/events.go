@@ -30,7 +30,8 @@ func drawElement[T any](values []T) T { return values[rand.IntN(len(values))] }
 
 // generateEvents returns the lines of the events of one second, and adds them to entry.
 func generateEvents(relay Relay, binsPerRelay int, entry *record.Tick) (lines []byte) {
-	entry.Relay, entry.Bin = record.FormatRelayName(relay.Index), int(entry.Time.Unix())%binsPerRelay*relay.RelayCount+relay.Index
+	entry.Relay = record.FormatRelayName(relay.Index)
+	entry.Bin = int(entry.Time.Unix())%binsPerRelay*relay.RelayCount + relay.Index
 	for index := range eventsPerTick {
 		// DrawRandom values keep a lost event from cancelling a repeated one.
 		value := record.Unit * (1 + rand.Int64N(1<<20))

@@ -49,7 +49,8 @@ func StartForwarder(relay Relay, binsPerRelay int, startCommand CommandStarter, 
 
 func (f *Forwarder) runDaemon(ctx context.Context, binsPerRelay int) {
 	defer close(f.daemonFinished)
-	earliest, interval := time.Now(), time.Duration(0)
+	earliest := time.Now()
+	interval := time.Duration(0)
 	for {
 		writeTime := earliest.Add(-firstWriteOffset).Truncate(time.Second).Add(time.Second + firstWriteOffset)
 		entry := record.Tick{Source: f.id, Time: writeTime, Interval: interval, IsForwarded: true, IsUndated: true}
@@ -67,7 +68,8 @@ func (f *Forwarder) runDaemon(ctx context.Context, binsPerRelay int) {
 		// The write dates the events, so nothing that can block precedes it. The daemon goes on if `kalcount send` has exited.
 		_, _ = f.output.Write(lines)
 		entry.WriteDuration = time.Since(earliest)
-		entry.Time, entry.Tick = earliest, earliest.Add(f.relay.GetClockOffset()).Unix()
+		entry.Time = earliest
+		entry.Tick = earliest.Add(f.relay.GetClockOffset()).Unix()
 		f.writer.Append(record.Record{Ticks: []record.Tick{entry}})
 		interval = time.Second
 	}

@@ -42,7 +42,8 @@ type Reader struct {
 // Run polls the collector until ctx ends. It then makes the final read, which also runs `kalcount
 // verify` and `kalcount results` on every published round, and on their series.
 func (r *Reader) Run(ctx context.Context) {
-	r.startTime, r.recordedTotal = time.Now(), map[string]bool{}
+	r.startTime = time.Now()
+	r.recordedTotal = map[string]bool{}
 	for ctx.Err() == nil {
 		r.readCollector(false)
 		select {
@@ -123,7 +124,8 @@ func (r *Reader) downloadResult(roundID string, isFinal bool) {
 		Digest: fmt.Sprintf("%x", sha256.Sum256(resultBytes)), TotalsDigest: fmt.Sprintf("%x", sha256.Sum256(totalsBytes)),
 	}
 	if !r.recordedTotal[result.TotalsDigest] {
-		r.recordedTotal[result.TotalsDigest], result.Totals = true, &totals
+		r.recordedTotal[result.TotalsDigest] = true
+		result.Totals = &totals
 	}
 	line := record.Record{Results: []record.Result{result}}
 	if isFinal {

@@ -38,7 +38,8 @@ type Scanner struct {
 
 // Run records each file with a client's address, and each number that may be a pooled count, until ctx ends.
 func (s *Scanner) Run(ctx context.Context) {
-	s.modificationTimes, s.isRecorded = map[string]time.Time{}, map[int64]bool{}
+	s.modificationTimes = map[string]time.Time{}
+	s.isRecorded = map[int64]bool{}
 	for ctx.Err() == nil {
 		select {
 		case <-ctx.Done():

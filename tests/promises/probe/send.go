@@ -127,7 +127,9 @@ func (s *batchSender) findBatchID(idFile string) string {
 func (s *batchSender) runSend(ctx context.Context, killDelay time.Duration, arguments ...string) int {
 	command := exec.CommandContext(ctx, s.kalcount, append([]string{"send", "--socket", s.relay.Socket}, arguments...)...)
 	var output bytes.Buffer
-	command.Stdin, command.Stdout, command.Stderr = bytes.NewReader(s.lines), &output, &output
+	command.Stdin = bytes.NewReader(s.lines)
+	command.Stdout = &output
+	command.Stderr = &output
 	// After SIGTERM, the exit status still says whether the batch counts.
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
 	command.WaitDelay = 10 * time.Second

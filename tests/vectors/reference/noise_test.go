@@ -114,7 +114,8 @@ func (r *round) areSeparable(result object, roles []string) bool {
 	for _, remaining := range relaysByEvent {
 		for range roles {
 			for role, names := range remaining {
-				exclusive, hasEqual := slices.Clone(names), false
+				exclusive := slices.Clone(names)
+				hasEqual := false
 				for otherRole, otherNames := range remaining {
 					if otherRole != role {
 						exclusive = slices.DeleteFunc(exclusive, func(name string) bool { return slices.Contains(otherNames, name) })
@@ -181,7 +182,8 @@ func (r *round) getNoiseSegment(role string) object {
 
 func (r *round) hasSegmentsOfRoster(result object) bool {
 	return !slices.ContainsFunc(r.listSegmentRoles(), func(role string) bool {
-		g, targetCount := r.buildGroup(result, role), getField[int64](r.getNoiseSegment(role), "target_count")
+		g := r.buildGroup(result, role)
+		targetCount := getField[int64](r.getNoiseSegment(role), "target_count")
 		isAllowed := targetCount >= g.minIncludedCount && targetCount <= g.listedCount
 		if getField[string](r.descriptor, "measurement", "privacy", "noise_fraction") != "auto" {
 			isAllowed = targetCount == max(r.computeShare("noise_fraction", g.listedCount), g.colludingCount+3)

@@ -120,7 +120,9 @@ func deriveRoundKey(privateKey []byte) (*mlkem.DecapsulationKey768, *ecdh.Privat
 // an HPKE library.
 func (r *round) recoverSeed(privateKey []byte, share Mask) []byte {
 	latticeKey, curveKey := deriveRoundKey(privateKey)
-	latticePart, curvePart, confirmation := share.Encapsulation[:1088], share.Encapsulation[1088:1120], share.Encapsulation[1120:]
+	latticePart := share.Encapsulation[:1088]
+	curvePart := share.Encapsulation[1088:1120]
+	confirmation := share.Encapsulation[1120:]
 	sharedSecret := sha3.Sum256(slices.Concat(requireValue(latticeKey.Decapsulate(latticePart)),
 		requireValue(curveKey.ECDH(requireValue(ecdh.X25519().NewPublicKey(curvePart)))), []byte(curvePart), curveKey.PublicKey().Bytes(), []byte(`\.//^\`)))
 
@@ -146,7 +148,8 @@ func (r *round) recoverSeed(privateKey []byte, share Mask) []byte {
 }
 
 func expandSeed(seed []byte, length int) []byte {
-	block, stream := requireValue(aes.NewCipher(seed)), make([]byte, length+aes.BlockSize)
+	block := requireValue(aes.NewCipher(seed))
+	stream := make([]byte, length+aes.BlockSize)
 	for offset := 0; offset < length; offset += aes.BlockSize {
 		block.Encrypt(stream[offset:], binary.BigEndian.AppendUint64(make([]byte, 8), uint64(offset/aes.BlockSize)))
 	}

@@ -64,21 +64,27 @@ func checkBytes(t *testing.T, name string, actual, expected []byte) {
 }
 
 func (f *fixture) checkMasks(t *testing.T) {
-	vectors, r := f.vectors, f.round
+	vectors := f.vectors
+	r := f.round
 	for index, privateKey := range vectors.RoundKeys {
 		latticeKey, curveKey := deriveRoundKey(privateKey)
 		checkBytes(t, "round key", append(latticeKey.EncapsulationKey().Bytes(), curveKey.PublicKey().Bytes()...), getField[[]byte](r.descriptor, "round_keys", index))
 	}
-	enrollment, report := decodeObject(vectors.Enrollment), getField[[]byte](decodeObject(vectors.Report), "vector")
-	layersKey, isFirstVersion := "roots", getField[int64](r.descriptor, "version") < 2
+	enrollment := decodeObject(vectors.Enrollment)
+	report := getField[[]byte](decodeObject(vectors.Report), "vector")
+	layersKey := "roots"
+	isFirstVersion := getField[int64](r.descriptor, "version") < 2
 	if isFirstVersion {
 		layersKey = "layers"
 	}
-	layers, roles := getField[[]any](enrollment, "header", layersKey), getField[int64](enrollment, "header", "roles")
+	layers := getField[[]any](enrollment, "header", layersKey)
+	roles := getField[int64](enrollment, "header", "roles")
 	unmasked := r.parseVector(report, decodeRoles(roles))
 	encapsulations := slices.Collect(slices.Chunk(getField[[]byte](enrollment, "encapsulations"), 1120+16))
 	for index, encapsulation := range encapsulations {
-		layerIndex, keeperIndex, expected := index/len(vectors.RoundKeys), index%len(vectors.RoundKeys), vectors.Masks[index]
+		layerIndex := index / len(vectors.RoundKeys)
+		keeperIndex := index % len(vectors.RoundKeys)
+		expected := vectors.Masks[index]
 		if isFirstVersion {
 			checkBytes(t, "encapsulation digest", hashBytes(encapsulation), getField[[]byte](layers, layerIndex, keeperIndex))
 		} else {
@@ -108,8 +114,11 @@ func (f *fixture) checkMasks(t *testing.T) {
 }
 
 func (f *fixture) checkSignatures(t *testing.T) {
-	vectors, result, r := f.vectors, f.result, f.round
-	proposal, abort := computeProposalDigest(getField[object](result, "proposal")), decodeObject(vectors.Abort)
+	vectors := f.vectors
+	result := f.result
+	r := f.round
+	proposal := computeProposalDigest(getField[object](result, "proposal"))
+	abort := decodeObject(vectors.Abort)
 	enrollment := hashBytes(encodeValue(decodeObject(vectors.Enrollment)["header"]))
 	summary := object{"descriptor": getField[[]byte](result, "descriptor", "body"), "totals": result["totals"], "result": hashBytes(f.readFile("round.result"))}
 	checkBytes(t, "first enrollment digest of the proposal", getField[[]byte](result, "proposal", "enrollments")[:len(enrollment)], enrollment)

@@ -9,7 +9,8 @@ import (
 // findResultFailure returns the name of the first check that a result fails, or "".
 func findResultFailure(generations []Generation, data []byte) string {
 	result := decodeObject(data)
-	r, proposal := parseRound(generations, getField[[]byte](result, "descriptor", "body")), getField[object](result, "proposal")
+	r := parseRound(generations, getField[[]byte](result, "descriptor", "body"))
+	proposal := getField[object](result, "proposal")
 	if getField[int64](result, "version") != r.version || r.version > 4 {
 		return "version"
 	}
@@ -21,7 +22,8 @@ func findResultFailure(generations []Generation, data []byte) string {
 	if !bytes.Equal(hashBytes(encodeValue(result["roster"])), getField[[]byte](r.descriptor, "roster")) {
 		return "roster"
 	}
-	inclusions, previousIndex := getField[[]byte](proposal, "inclusions"), int64(-1)
+	inclusions := getField[[]byte](proposal, "inclusions")
+	previousIndex := int64(-1)
 	for position := range getField[[]any](proposal, "disputed") {
 		index := getField[int64](proposal, "disputed", position)
 		if r.version < 3 || index <= previousIndex || index >= int64(len(inclusions)) || inclusions[index] != includedState {
@@ -94,7 +96,9 @@ func (r *round) computeTotals(result object, total *vector, withheldRoles []stri
 			clear(total.overflowsByName[getField[string](entry, "name")])
 		}
 	}
-	counters, oneCounts, overflows := []int64{}, []int{}, []int{}
+	counters := []int64{}
+	oneCounts := []int{}
+	overflows := []int{}
 	for index, statistic := range getField[[]any](r.descriptor, "measurement", "statistics") {
 		if total.hasOverflow(getField[string](statistic, "name")) {
 			overflows = append(overflows, index)
@@ -135,9 +139,11 @@ func (r *round) computeTotals(result object, total *vector, withheldRoles []stri
 
 func (r *round) computeCoverage(result object, role string) object {
 	// weights is indexed by the name of a sum of squares, and then by relay or operator.
-	weights, sums := map[string]map[string]int64{}, map[string]int64{}
+	weights := map[string]map[string]int64{}
+	sums := map[string]int64{}
 	for relay, isIncluded := range listRelays(result, role) {
-		weight, state := getRelayWeight(relay, role), "excluded"
+		weight := getRelayWeight(relay, role)
+		state := "excluded"
 		if isIncluded {
 			state = "included"
 			sums["included_weight"] += weight
@@ -178,7 +184,8 @@ func (r *round) computeCoverage(result object, role string) object {
 func findSummaryFailure(generations []Generation, data []byte) string {
 	summary := decodeObject(data)
 	body := getField[[]byte](summary, "body")
-	r, receiptCount := parseRound(generations, getField[[]byte](decodeObject(body), "descriptor")), 0
+	r := parseRound(generations, getField[[]byte](decodeObject(body), "descriptor"))
+	receiptCount := 0
 	for index, receipt := range getField[[]any](summary, "receipts") {
 		if signature := receipt.([]byte); len(signature) > 0 {
 			receiptCount++

@@ -50,7 +50,8 @@ func (r *round) getSegmentRole(entry any) string {
 
 // parseVector reads the vector of a relay with the given roles.
 func (r *round) parseVector(data []byte, roles []string) *vector {
-	v, offset := &vector{words: readWords(data), byName: map[string][]uint64{}, overflowsByName: map[string][]uint64{}}, 0
+	v := &vector{words: readWords(data), byName: map[string][]uint64{}, overflowsByName: map[string][]uint64{}}
+	offset := 0
 	readSegments := func(key string, byName map[string][]uint64, countWords func(entry any) int) (segments [][]uint64) {
 		for _, role := range r.listSegmentRoles() {
 			start := offset
