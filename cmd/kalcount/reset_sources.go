@@ -27,8 +27,8 @@ func newResetSourcesCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "reset-sources --config FILE",
 		Short: "Apply a change of the daemons that feed a relay",
-		Long: `Make a running relay reload sources, source_count and source_mode from its configuration, and wait for that.
-A change costs the relay each round that has started and has no report.
+		Long: `Make a running relay reload sources, source_count, source_mode and event_types from its configuration, and wait for that.
+A change of the sources costs the relay each round that has started and has no report.
 The command also deletes the number of daemons that a release up to v0.3.0 has learned.`,
 		Example: "  kalcount reset-sources --config myrelay/config.toml",
 		Args:    cobra.NoArgs,
