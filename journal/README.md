@@ -3,7 +3,7 @@
 One entry per design decision: the problem, the options with their numbers, the failures, and the choice. Figures are those of the time; [Performance](../docs/performance.md) has the current ones.
 The *starting design* is the plan from which the first release was built. An entry whose mechanism has been replaced says so at the top.
 
-[bugs/](bugs) has one entry per bug found since v0.2.0: its finder, symptom, cause, fix, cost and test. The README lists the [open ones](../README.md#known-issues).
+[bugs/](bugs) has one entry per bug found since v0.2.0: its finder, symptom, cause, fix, cost and test, as of that fix. A test of a mechanism that was later replaced, such as event protocol 1 by [event streams](event-streams.md), went with it. The README lists the [open ones](../README.md#known-issues).
 [experiments/](experiments) has the code of rejected options, outside the build.
 
 ## Masks, noise and privacy

@@ -14,4 +14,4 @@ Found by an independent model, [measuring side channels](../load-side-channels.m
 
 **Cost of the remedy.** Sending requests only on a coarse grid of times would delay every failover and consent, and leave the transport's own replies as samples. Padding every tick to the largest relay's work would still leave the load of the daemon itself on the same machine.
 
-**Test.** `TestWorkPerTickAtTwoEventRates`, expected to fail. It compares the work, and times nothing.
+**Test.** `TestWorkPerBatchAtTwoEventRates`, expected to fail. It compares the work, and times nothing.
