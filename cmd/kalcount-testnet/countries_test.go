@@ -23,6 +23,10 @@ func TestAllocationFollowsACountrysSurge(t *testing.T) {
 	if surge.Estimate >= surge.True/2 && !isPrecise {
 		t.Errorf("country 3 is %+v in round 2 and %+v in round 5, expected a standard error within 10%%", surge, after)
 	}
+	// In a simulation, 6 in 10,000 estimates are below 30% of the true count. Only those, from about 20% down, can saturate the main level.
+	if surge.Estimate >= 0.3*surge.True && (after.StandardError == 0 || after.StandardError > 0.2*after.True) {
+		t.Errorf("country 3 is %+v in round 2 and %+v in round 5, expected a standard error within 20%%", surge, after)
+	}
 	// Round 6 is allocated for the greater estimate of rounds 2 and 3. In a simulation, both are too low for this with probability 2e-8.
 	if last := rounds[5].Distinct[3]; last.StandardError == 0 || last.StandardError > 0.2*last.True {
 		t.Errorf("country 3 is %+v in round 6, expected a standard error within 20%%", last)
