@@ -123,7 +123,7 @@ It repeated the first one's faults on both commits, after the [state files](rela
 | Four exclusions after corrupt sectors | The checker had ignored the downtime, and that a crash with corrupt `chains` is two faults. |
 | Six totals in the first upgrade | Five were pipes of v0.3.0, checked with the tolerance of a dated stream. One had a batch that the checker expected to fail. |
 
-One observation has no explanation. Once in each test, a relay under SIGSTOP logged a clean stop up to 0.6 s before the harness resumed it.
-That needs a SIGCONT and a SIGTERM or SIGHUP from another process, on a machine that was shared. No total was wrong.
+One observation has no proven explanation. Once in each test, a relay under SIGSTOP logged a clean stop up to 0.6 s before the harness resumed it.
+That needs a SIGCONT and a SIGTERM or SIGHUP. No total was wrong. [The likely sender](promise-check.md#a-clean-stop-under-sigstop) is the kernel, for an orphaned process group.
 
 Neither test stepped a clock, suspended a machine, reverted a process's memory, or sent a batch of over 192 MiB.

@@ -148,6 +148,66 @@ Two runs under lighter load, one with seed 42008, had 67 results and no wrong to
 
 Once a relay's files had a checksum in each sector, the scanner for unmasked counters could find no vector in them: a sector holds 63 words, and it needs a run of 64. For some file sizes it also took the checksums of blank sectors for counts. It now removes the checksums first.
 
+## A third reading
+
+Another model, which wrote neither the product nor this check, compared the check with the manual, and reviewed the changes that had made tests weaker.
+
+### A gap of 4.000848 s
+
+Seed 70006 once reported an included relay that lacked 4.000848 s, with a `max_source_gap` of 4 s. Its record was lost. The violation showed again in 7 of 12 runs of that seed, always at relay-4,
+whose clock is 3 h behind from 0.08 s before a boundary until 3.97 s after it. The daemon notices the correction at its next heartbeat, which is at 4 s plus the latency of its timer.
+So four seconds' events, the last at under 3.3 s, count in the previous round. The relay computed 4.000 or 4.001 s, and was included or excluded accordingly.
+
+**No total was wrong.** The checker added up the intervals between a daemon's events, which measures the jitter of the first and the last timer, and not the cut.
+
+**What the relay can exceed.** It requires `early + late + uncovered <= max_source_gap` in whole milliseconds. The missing time and the foreign time are each at most the true value of that sum, and delays of readings only raise the computed one.
+Truncation lowers `uncovered` by under 1 ms per run, `early` by under 1 ms and `late` by under 2 ms. So the limit can be exceeded by under 3 ms plus 1 ms per run. The manual allows 100 ms per run.
+
+The old measure had two more defects. It left out the time after a run's last events, up to a second. And it added up a relay's daemons, although each has its own allowance.
+
+| Option | Verdict |
+|---|---|
+| A margin for the timers' jitter | Jitter has no bound under load, and the missing second stays |
+| From the first to the last missing event | Sound, but up to two seconds looser |
+| The true start of each frame and the end of each run, per daemon, with the truncation above (chosen) | Depends on no timer |
+
+| Test | Old measure | New measure |
+|---|---|---|
+| Seed 70006 | False violations in 7 of 12 runs | In 0 of 3 |
+| That clock fault alone, 8 times per run | In 8 of 8 runs | In 0 of 3 |
+| A relay that is altered to allow 0.3 s more, and 20 gaps of 4.1 s | 5 found | 20 found |
+
+At exactly the limit, `status` can be wrong in both directions, because its prediction and the decision differ by that millisecond. The check of `status` reports this, and has no excuse for it.
+
+### A clean stop under SIGSTOP
+
+[Two testers](checking-event-streams.md#alarms-that-were-no-findings) each saw a paused relay log a clean stop before they resumed it. Their launchers and logs are lost, so the cause cannot be proven. Each candidate was tried on a paused relay:
+
+| Candidate | Outcome |
+|---|---|
+| SIGTERM alone, as to a reused process ID | The relay stays paused, and stops after SIGCONT |
+| The launching thread exits, with `Pdeathsig` SIGTERM | The same |
+| The launching thread exits without it, or another member of the process group exits | Nothing |
+| A wrapper exits that leads the relay's own session | Nothing |
+| **A wrapper exits that leads the relay's own process group** | The group is orphaned, the kernel sends SIGHUP and SIGCONT, and the relay stops cleanly at once |
+
+Only the last needs a paused process, which would explain why no running relay was reported to stop. Both testers used time namespaces, and the second `strace`; either can leave a wrapper. The product sends no SIGCONT.
+`tests/harness` has no such wrapper, since `prlimit` executes its command. It sends SIGTERM through a process handle, and fails `stays-up` on any exit that it has not caused.
+
+### Weaker tests
+
+| Change | Finding | Now |
+|---|---|---|
+| An extra grace period for a round that withholds a role | It also applied to an overlapping role, for which the tally does not wait, and to rosters that the round could not have used | Only for a role below its threshold, in a roster that the round can have |
+| 13 relays instead of 10, when overlapping roles came to be withheld | No scripted scenario reached that rule | `breakdowns_overlapping_roles*` is on both sides of its limit, and fails if the rule is removed |
+| A surge's fifth round was checked only if the surge's estimate was at least half of the truth, and a sixth round was added | The sixth round changes none of the others. But the fifth had no limit in up to 3.5% of the runs. The original limit of 20% failed by chance in 4 of 30,000 simulated runs, all with estimates under 20% | That limit applies again from 30% on, which leaves out 6 runs in 10,000 |
+| `breakdowns_slow_links` | Its rates and times are the original ones, with three more relays. Only the loss of its first round, with every report, is expected | Unchanged |
+
+### Added checks
+
+`send --continuous -- COMMAND`, which the manual recommends, had run under no fault of a relay: it is now the variant `_supervised`. A batch with an event of an interval must fail and cost the round. A disputed relay must have had a second run.
+Backups are searched for round keys, checkpoints and audit records. The scanner had read no relay's `/metrics`, and no number in the scientific form that metrics have.
+
 ## Findings with v0.1.0 that still shape the scenarios
 
 | Finding | Scenario |

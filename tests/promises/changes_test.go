@@ -62,8 +62,19 @@ func listChangeScenarios() (scenarios []scenario) {
 	withheld := newScenario("breakdowns_withheld_and_blocked", []expectation{expectExcluded(1), expectExcluded(2, 3), published},
 		fault{3, "relay-1", record.Kill, 1}, fault{7, "relay-4", record.Stop, 1}, fault{12, "relay-6", record.Replay, 0}, fault{23, "relay-2", record.Kill, 1},
 		fault{29, "relay-3", record.Blocked, 26},
-	).addBreakdowns(map[string]int{"role_totals": 2, "withheld_roles": 1, "blocked_relays": 1, "exact_intervals": 1})
+	).addBreakdowns(map[string]int{"role_totals": 2, "roles_below_threshold": 1, "blocked_relays": 1, "exact_intervals": 1})
 	withheld.expected[2] = expectUndecided(3)
+
+	// Beside the bridges' total, that of all relays needs five other relays. Round 0 has four, and round 1 the least of both kinds.
+	overlapping := newScenario("breakdowns_overlapping_roles", []expectation{expectExcluded(6, 9, 10), expectExcluded(1, 11, 12), published},
+		fault{3, "relay-6", record.Kill, 1}, fault{3, "relay-9", record.Wipe, 1}, fault{3, "relay-10", record.SourceCrash, 1},
+		fault{23, "relay-1", record.Kill, 1}, fault{23, "relay-11", record.Kill, 1}, fault{23, "relay-12", undatedBatch, 0},
+	).addBreakdowns(map[string]int{"role_totals": 2, "overlapping_roles": 1})
+	overlappingReplicated := overlapping
+	overlappingReplicated.name += "_replicated"
+	overlappingReplicated.tallyNodeCount = replicaCount
+	overlappingReplicated.keeperNodeCount = replicaCount
+	overlappingReplicated.faults = slices.Concat(overlapping.faults, failEachCollector(29.9, 0, record.Wipe, 3), failEachCollector(50, 1, record.Kill, 3))
 
 	slow := newScenario("breakdowns_slow_links", repeatPublished(3), fault{19, "tally", throttle, 22}, fault{48, "keeper-0", throttle, 30}).addBreakdowns(nil)
 	slowReplicated := newReplicatedScenario("breakdowns_slow_links_replicated", repeatPublished(4), failEachCollector(45, 0, record.Wipe, 3)).addBreakdowns(nil)
@@ -74,7 +85,7 @@ func listChangeScenarios() (scenarios []scenario) {
 	throttled.throttledRate = 14_000
 	slow.throttledRate = 5_000
 	slow.losesFirstRound = true
-	scenarios = append(scenarios, withheld, slow, throttled, slowReplicated)
+	scenarios = append(scenarios, withheld, overlapping, overlappingReplicated, slow, throttled, slowReplicated)
 
 	for _, nodeCount := range []int{1, replicaCount} {
 		for _, s := range []scenario{

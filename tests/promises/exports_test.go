@@ -1,10 +1,13 @@
 package promises
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os/exec"
 	"regexp"
 	"slices"
 	"time"
@@ -20,7 +23,10 @@ const resultSuffix = ".result"
 // auditsPerRound lets the checker compare the exports of different nodes.
 const auditsPerRound = 2
 
-var publicKeyPattern = regexp.MustCompile(`[0-9a-f]{64}`)
+var (
+	publicKeyPattern  = regexp.MustCompile(`[0-9a-f]{64}`)
+	erasedFilePattern = regexp.MustCompile(`round-keys/|checkpoint|audit/`)
+)
 
 // saveExports stores the backups, statuses and metrics of random nodes where the scanner reads them. A node with a fault may give none.
 func (r *run) saveExports() error {
@@ -32,14 +38,34 @@ func (r *run) saveExports() error {
 			continue
 		}
 		prefix := r.getPath(fmt.Sprint("export-", offset, "-", node.Name))
-		_, _ = node.RunCommand("backup", "--output", prefix+".tar.gz")
+		if _, err := node.RunCommand("backup", "--output", prefix+".tar.gz"); err == nil {
+			r.checkBackup(prefix + ".tar.gz")
+		}
 		status, _ := node.RunCommand("status", "--format", "json")
-		metrics, _ := api.FetchBytes(node.URL + record.MetricsPath)
+		metrics, _ := api.FetchBytes(cmp.Or(node.URL, r.relayMetricsURLs[node.Name]) + record.MetricsPath)
 		if err := harness.ReplaceFile(prefix+".txt", append(metrics, status...)); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// checkBackup checks that an archive has no file that must not outlive its erasure.
+func (r *run) checkBackup(path string) {
+	names, err := exec.Command("tar", "--list", "--file", path).Output()
+	if erasedFilePattern.Match(names) || err != nil || !bytes.Contains(names, []byte("config.toml")) {
+		r.writer.AppendFailure("erasure", "%s holds %q, expected config.toml and no round key, checkpoint or audit record (error: %v)", path, names, err)
+	}
+}
+
+// exportRelayMetrics gives each relay a metrics_listen.
+func (r *run) exportRelayMetrics() {
+	r.relayMetricsURLs = map[string]string{}
+	for _, relay := range r.network.Relays {
+		address := r.network.AllocateAddress()
+		requireNoError(r.t, relay.SetConfigValue("metrics_listen", address))
+		r.relayMetricsURLs[relay.Name] = "http://" + address
+	}
 }
 
 // auditRounds audits each round a settle time after its result.

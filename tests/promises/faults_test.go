@@ -47,6 +47,9 @@ const moveDirectory record.Action = "move_directory"
 // crashToWrongSocket kills the daemon, and restarts it with a wrong socket path.
 const crashToWrongSocket record.Action = "crash_to_wrong_socket"
 
+// undatedBatch sends a batch whose event a statistic with an interval reads. The checker assumes record.SourceCrash.
+const undatedBatch record.Action = "undated_batch"
+
 // These actions break the chain of a daemon's heartbeats, so the checker assumes record.SourceCrash. Only overlapRuns
 // applies to a daemon that writes to a pipe.
 const (
@@ -86,7 +89,7 @@ type fault struct {
 }
 
 var sourceActions = append([]record.Action{
-	record.SourceStop, record.SourceCrash, record.WrongSocket, record.Replay, crashToWrongSocket, move, moveWithTraffic, moveDirectory,
+	record.SourceStop, record.SourceCrash, record.WrongSocket, record.Replay, crashToWrongSocket, undatedBatch, move, moveWithTraffic, moveDirectory,
 }, chainActions...)
 
 // getTarget returns what f acts on. The faults of one target run one after another.

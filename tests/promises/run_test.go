@@ -51,6 +51,8 @@ type run struct {
 	leavingNodes []*harness.Node
 	// logDirectory holds the followed logs and the batches. It is outside the network's directory, because they hold raw events.
 	logDirectory string
+	// relayMetricsURLs is indexed by a relay's name, and empty without breakdowns.
+	relayMetricsURLs map[string]string
 }
 
 func runScenario(t *testing.T, s scenario) check.Report {
@@ -140,6 +142,7 @@ func (r *run) recordRun() {
 func (r *run) configureNodes() {
 	if r.scenario.hasBreakdowns {
 		r.writeVersions()
+		r.exportRelayMetrics()
 	}
 	if r.scenario.change == followedRosters {
 		r.configureFollowing()

@@ -71,7 +71,7 @@ type scenario struct {
 
 type forwardingMode string
 
-const throughPipe, throughLog forwardingMode = "piped", "logged"
+const throughPipe, throughChild, throughLog forwardingMode = "piped", "supervised", "logged"
 
 // daemonPlan describes a relay's sources at the start of a scenario. Source faults act on the first.
 type daemonPlan struct {

@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -45,8 +46,8 @@ func (r *run) startSource(index int, socket string) daemon {
 func (r *run) startDaemon(relay probe.Relay) (started daemon) {
 	var err error
 	switch binCount := r.scenario.getTickBinsPerRelay(); r.scenario.forwarding {
-	case throughPipe:
-		started, err = probe.StartForwarder(relay, binCount, r.newCommandStarter(relay.Index), r.writer)
+	case throughPipe, throughChild:
+		started, err = probe.StartForwarder(relay, binCount, r.scenario.forwarding == throughChild, r.newCommandStarter(relay.Index), r.writer)
 	case throughLog:
 		// The runs of one daemon on one machine share a log.
 		logName := strings.Join([]string{filepath.Base(filepath.Dir(relay.Socket)), filepath.Base(relay.Socket), relay.SourceName}, "-")
@@ -124,6 +125,9 @@ func (r *run) applySourceAction(index int, entry *record.Fault) (undo func() err
 		r.sources[index].(*probe.Source).CorruptFrame(probe.Corruption(entry.Action))
 		entry.Action = record.SourceCrash
 		return waitForIntactFrame, nil
+	case undatedBatch:
+		entry.Action = record.SourceCrash
+		return func() error { return nil }, r.sendUndatedBatch(index)
 	case revertMemory:
 		entry.Action = record.SourceCrash
 		revert := r.sources[index].(*probe.Source).SaveSnapshot()
@@ -142,6 +146,17 @@ func (r *run) applySourceAction(index int, entry *record.Fault) (undo func() err
 		return r.moveDirectory(index)
 	}
 	return restartSource, nil
+}
+
+// sendUndatedBatch returns an error unless the batch fails. Its event is not recorded, so a result that counts it is wrong.
+func (r *run) sendUndatedBatch(index int) error {
+	relay := r.network.Relays[index]
+	command := relay.NewCommand("send", "--socket", relay.GetEventSocket())
+	command.Stdin = bytes.NewReader(record.AppendEvent(nil, record.TickStatistic, index, record.Unit))
+	if output, _ := command.CombinedOutput(); command.ProcessState.ExitCode() != 1 {
+		return fmt.Errorf("kalcount send ended with %s, expected exit status 1: %s", command.ProcessState, output)
+	}
+	return nil
 }
 
 // waitForIntactFrame sleeps until a daemon has handled its next events, and has written two heartbeats after them.

@@ -59,7 +59,7 @@ func listForwardedVariants() (variants []scenario) {
 		streamScenarios,
 		slices.DeleteFunc(selectScenarios(scenarios, "clock_"), func(s scenario) bool { return strings.HasPrefix(s.name, "clock_of_") }),
 	) {
-		for _, mode := range []forwardingMode{throughPipe, throughLog} {
+		for _, mode := range []forwardingMode{throughPipe, throughChild, throughLog} {
 			if variant := s; mode == throughLog || !s.hasAction(missingFrame, revertMemory) {
 				variant.name = s.name + "_" + string(mode)
 				variant.forwarding = mode

@@ -36,6 +36,8 @@ type Totals struct {
 	Distinct []Distinct         `json:"distinct"`
 	// Withheld names the statistics and distinct counts that have no value.
 	Withheld []string `json:"withheld"`
+	// Disputed names the included relays of which the tally has learned of a copy.
+	Disputed []string `json:"disputed"`
 }
 
 // Distinct is one published distinct count.

@@ -64,20 +64,24 @@ func computeBridgeThreshold(roster record.Roster) float64 {
 	return max(math.Ceil(minRoleFraction*listedCount), math.Ceil(record.MaxColludingFraction*listedCount)+3)
 }
 
-// mayLackBridges reports whether the result of r withholds a role or, without a result, whether the faults up to closingTime
-// permit fewer reports than the threshold of the bridges, in any approved roster.
+// mayLackBridges reports whether the result of r has fewer bridges than their threshold or, without a result, whether the faults
+// up to closingTime permit that in a roster that r can have used. A role that only overlaps another does not extend the deadline.
 func (c *checker) mayLackBridges(r round, closingTime time.Time) bool {
 	if totals := c.totals[r.id]; totals != nil {
-		return len(totals.Withheld) > 0
+		roster := c.findRoster(totals)
+		return len(totals.Withheld) > 0 && float64(countIncluded(totals, roster.Bridges)) < computeBridgeThreshold(roster)
 	}
-	return slices.ContainsFunc(c.Approvals, func(approval record.Approval) bool {
-		if approval.Kind != record.RosterFile {
-			return false
+	for version := c.findDueVersion(record.RosterFile, r); version < len(c.Setup.Rosters); version++ {
+		roster := c.Setup.Rosters[version]
+		if approvedTime, _ := c.findCommonApproval(record.RosterFile, version); len(roster.Bridges) == 0 || !approvedTime.Before(r.start) {
+			continue
 		}
-		roster := c.Setup.Rosters[approval.Version]
 		required := slices.DeleteFunc(slices.Clone(roster.Bridges), func(relay string) bool { return !c.isRelayRequired(relay, r, closingTime) })
-		return len(roster.Bridges) > 0 && float64(len(required)) < computeBridgeThreshold(roster)
-	})
+		if float64(len(required)) < computeBridgeThreshold(roster) {
+			return true
+		}
+	}
+	return false
 }
 
 func (c *checker) checkWithheld(totals *api.Totals, b *breakdowns) {
@@ -95,14 +99,14 @@ func (c *checker) checkWithheld(totals *api.Totals, b *breakdowns) {
 			c.addViolation("relays-named", "round %s has bridge coverage %v, expected %v", totals.Round, coverage, includedCount/listedCount)
 		}
 	} else if b.version > 0 {
-		c.report.Counts["withheld_roles"]++
+		c.report.Counts[map[bool]string{true: "roles_below_threshold", false: "overlapping_roles"}[includedCount < requiredCount]]++
 		expected = []string{record.BridgeDistinct, record.BridgeStatistic}
 	}
 	hasValue := slices.ContainsFunc(totals.Counters, func(counter api.Counter) bool { return counter.Statistic == record.BridgeStatistic }) ||
 		slices.ContainsFunc(totals.Distinct, func(distinct api.Distinct) bool { return distinct.Statistic == record.BridgeDistinct })
 	if hasValue != b.hasBridgeTotals || !slices.Equal(slices.Sorted(slices.Values(totals.Withheld)), expected) {
-		c.addViolation("withheld", "round %s includes %v bridges, of which %v are required, but withholds %q, and has values of bridges: %t",
-			totals.Round, includedCount, requiredCount, totals.Withheld, hasValue)
+		c.addViolation("withheld", "round %s includes %v bridges, of which %v are required, and %v other relays, but withholds %q, and has values of bridges: %t",
+			totals.Round, includedCount, requiredCount, otherCount, totals.Withheld, hasValue)
 	}
 }
 

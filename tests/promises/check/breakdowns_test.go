@@ -197,3 +197,20 @@ func TestOnlyAMissingRoleExtendsARoundWithoutResult(t *testing.T) {
 		}
 	}
 }
+
+// The result of round 0 is served 30 s after its end, which only the extra grace period of a role below its threshold allows.
+func TestOnlyAMissingRoleExtendsARoundWithAResult(t *testing.T) {
+	withholdLate := func(r *record.Record) {
+		withholdBridges(r)
+		delayResult(r, 0, 50)
+	}
+	addBridge := func(r *record.Record) { r.Setup.Rosters[1].Bridges = append(r.Setup.Rosters[1].Bridges, "relay-3") }
+	checkEditedRecords(t, newBreakdownRecord, []editedRecord{
+		{"role below its threshold is late", "", combineEdits(removeBridge, withholdLate)},
+		{"overlapping role is withheld", "", combineEdits(addBridge, withholdBridges)},
+		{"overlapping role is late", "bounded-wait", combineEdits(addBridge, withholdLate)},
+		{"overlapping role has a value", "withheld", combineEdits(addBridge, withholdBridges, func(r *record.Record) {
+			r.Results[0].Totals.Distinct = append(r.Results[0].Totals.Distinct, api.Distinct{Statistic: record.BridgeDistinct})
+		})},
+	})
+}

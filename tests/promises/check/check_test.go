@@ -3,7 +3,6 @@ package check
 import (
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/kalvane/kalcount/tests/harness/api"
 	"github.com/kalvane/kalcount/tests/promises/record"
@@ -76,56 +75,6 @@ func restartDuringOutage(firstAcknowledgmentSeconds int, collectors ...string) f
 		}
 		for index := 4; index < 16; index++ {
 			r.Acknowledgments[index].Time = getLater(r.Acknowledgments[index].Time, getTime(firstAcknowledgmentSeconds))
-		}
-	}
-}
-
-// addUnseenDaemon adds seconds of events at relay-1 that no relay has heard of.
-func addUnseenDaemon(seconds int) func(*record.Record) {
-	return func(r *record.Record) {
-		r.Faults = append(r.Faults, newFault("relay-1", record.WrongSocket, 0, seconds))
-		for _, tick := range r.Ticks[20 : 20+seconds] {
-			tick.Source = "unseen"
-			tick.Sum = 8 * record.Unit
-			r.Ticks = append(r.Ticks, tick)
-		}
-	}
-}
-
-// replaceUnseenDaemon adds an unseen daemon whose four intervals in round 0 total 4.04 s, and a successor that starts at gap.
-func replaceUnseenDaemon(gap time.Duration) func(*record.Record) {
-	return func(r *record.Record) {
-		addUnseenDaemon(4)(r)
-		for index := len(r.Ticks) - 4; index < len(r.Ticks); index++ {
-			r.Ticks[index].Time = getTime(0).Add(time.Duration(index-len(r.Ticks)+4)*1010*time.Millisecond + 200*time.Millisecond)
-			r.Ticks[index].Interval = 1010 * time.Millisecond
-		}
-		r.Ticks[24].Time, r.Ticks[24].Interval = getTime(0).Add(gap), 0
-	}
-}
-
-// restartOtherDaemon is replaceUnseenDaemon, with another daemon that starts just after the unseen one's last event.
-func restartOtherDaemon(gap time.Duration) func(*record.Record) {
-	return func(r *record.Record) {
-		replaceUnseenDaemon(gap)(r)
-		other := r.Ticks[len(r.Ticks)-1]
-		other.Source = "other"
-		other.Time = other.Time.Add(10 * time.Millisecond)
-		other.Interval = 0
-		other.Sum = 0
-		r.Ticks = append(r.Ticks, other)
-		r.RecordedSources = append(r.RecordedSources, "other")
-	}
-}
-
-// moveEventsToNextRound moves the last seconds of relay-0's events of round 0 to round 1.
-func moveEventsToNextRound(seconds int) func(*record.Record) {
-	return func(r *record.Record) {
-		r.Faults = append(r.Faults, newFault("relay-0", record.WrongClock, 10, 21))
-		for index := 20 - seconds; index < 20; index++ {
-			r.Ticks[index].Tick += int64(seconds)
-			getCounter(r, 0, r.Ticks[index].Bin).Value -= record.Unit
-			getCounter(r, 1, r.Ticks[index].Bin).Value += record.Unit
 		}
 	}
 }
@@ -211,18 +160,6 @@ var editedRecords = []editedRecord{
 		getCounter(r, 0, 19*fixtureRelayCount).Value -= record.Unit
 		getCounter(r, 1, 19*fixtureRelayCount).Value += record.Unit
 	}},
-	{"unseen daemon within the allowance", "", addUnseenDaemon(4)},
-	{"gap of 4.2 s with a restart of another daemon", "exact", restartOtherDaemon(4200 * time.Millisecond)},
-	{"gap of 7.5 s with a restart of another daemon", "exact", restartOtherDaemon(7500 * time.Millisecond)},
-	{"unseen daemon beyond the allowance", "exact", addUnseenDaemon(5)},
-	{"unseen daemon from before the round that is replaced within the allowance", "", replaceUnseenDaemon(3990 * time.Millisecond)},
-	{"unseen daemon from before the round that is replaced beyond the allowance", "exact", replaceUnseenDaemon(4010 * time.Millisecond)},
-	{"events of a recorded daemon lost within the allowance", "exact", func(r *record.Record) {
-		addUnseenDaemon(1)(r)
-		r.RecordedSources = append(r.RecordedSources, "unseen")
-	}},
-	{"wrong clock within the allowance", "", moveEventsToNextRound(4)},
-	{"wrong clock beyond the allowance", "exact", moveEventsToNextRound(5)},
 	{"event lost in a clock's jump far from a boundary", "exact", func(r *record.Record) {
 		r.Faults = append(r.Faults, newFault("relay-0", record.WrongClock, 8, 10))
 		r.Ticks[9].Tick += 86400
@@ -231,6 +168,11 @@ var editedRecords = []editedRecord{
 	{"pipe's cut delayed by a wrong clock", "", delayUndatedCut(0, newFault("relay-0", record.WrongClock, -3, 1))},
 	{"pipe's cut delayed by a second", "exact", delayUndatedCut(1, newFault("relay-0", record.WrongClock, -3, 1))},
 	{"pipe's cut delayed without a fault", "exact", delayUndatedCut(0)},
+	{"dispute without a copy", "relays-named", func(r *record.Record) { r.Results[0].Totals.Disputed = []string{"relay-2"} }},
+	{"dispute after a copy", "", func(r *record.Record) {
+		r.Results[0].Totals.Disputed = []string{"relay-2"}
+		r.Faults = append(r.Faults, newFault("relay-2", record.Duplicate, 25, 26))
+	}},
 	{"implausible flag", "exact", func(r *record.Record) { getCounter(r, 0, 3).Implausible = true }},
 	{"mask left in the total", "exact", func(r *record.Record) { getCounter(r, 1, 100).Value = 1 << 62 }},
 	{"missing counter", "exact", func(r *record.Record) { r.Results[0].Totals.Counters = r.Results[0].Totals.Counters[1:] }},

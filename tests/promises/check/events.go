@@ -16,9 +16,6 @@ type eventMatcher struct {
 	truth map[int]int64
 	// deviations holds, by bin, the ways in which a counter can differ from truth at the cost of the allowance.
 	deviations map[int][]deviation
-	// missingTime and foreignTime hold, by relay, the time of the events that the result lacks, and of
-	// those of other rounds that it has.
-	missingTime, foreignTime map[string]time.Duration
 	// countedTicks holds the events of the truth, and after matchBin those that the result has.
 	countedTicks []record.Tick
 }
@@ -31,7 +28,7 @@ type deviation struct {
 // newEventMatcher lets events deviate only if their source wrote no run file, a copy of the relay was running, or a
 // wrong clock put them on the other side of a cut. All others must count exactly once.
 func (c *checker) newEventMatcher(r round, included []string) *eventMatcher {
-	matcher := &eventMatcher{map[int]int64{}, map[int][]deviation{}, map[string]time.Duration{}, map[string]time.Duration{}, nil}
+	matcher := &eventMatcher{truth: map[int]int64{}, deviations: map[int][]deviation{}}
 	for _, tick := range c.Ticks {
 		isTrue, isFiled := r.containsTick(tick.Time.Unix()), r.containsTick(c.findFiledSecond(tick))
 		if !slices.Contains(included, tick.Relay) || (!isTrue && !isFiled) {
@@ -40,7 +37,6 @@ func (c *checker) newEventMatcher(r round, included []string) *eventMatcher {
 		if isTrue {
 			matcher.truth[tick.Bin] += tick.Sum
 			matcher.countedTicks = append(matcher.countedTicks, tick)
-			tick.Interval -= c.computeExcessInterval(r, tick)
 		}
 		if isTrue != isFiled || !slices.Contains(c.RecordedSources, tick.Source) || c.nodeFaults.hasFault(tick.Relay, tick.Time, tick.Time, record.Duplicate) {
 			matcher.deviations[tick.Bin] = append(matcher.deviations[tick.Bin], deviation{tick, !isTrue})
@@ -69,32 +65,6 @@ func (c *checker) findFiledSecond(tick record.Tick) int64 {
 	return tick.Time.Unix()
 }
 
-// computeExcessInterval returns by how much the intervals of an unrecorded source exceed its time in the round, if tick's
-// interval crosses the round's start, and otherwise 0. That time lasts until its successor starts. The record does not name
-// the successor, so the relay's last source stands for it, which can only overstate the time.
-func (c *checker) computeExcessInterval(r round, tick record.Tick) time.Duration {
-	excess := tick.Interval - tick.Time.Sub(r.start)
-	if excess <= 0 || slices.Contains(c.RecordedSources, tick.Source) {
-		return 0
-	}
-	lastEventTime := tick.Time
-	remainder := time.Duration(0)
-	for _, other := range c.Ticks {
-		if other.Source == tick.Source && other.Time.After(lastEventTime) {
-			lastEventTime = other.Time
-		}
-	}
-	for _, other := range c.Ticks {
-		if delay := other.Time.Sub(lastEventTime); other.Relay == tick.Relay && other.Interval == 0 {
-			remainder = max(remainder, delay)
-		}
-	}
-	if remainder == 0 {
-		return 0
-	}
-	return max(excess-remainder, 0)
-}
-
 // matchBin returns the sum of the events that value shows, or the truth if no set of deviations explains it.
 func (m *eventMatcher) matchBin(bin int, value int64) int64 {
 	truth := m.truth[bin]
@@ -120,24 +90,8 @@ func (m *eventMatcher) matchBin(bin int, value int64) int64 {
 
 func (m *eventMatcher) applyDeviation(entry deviation) {
 	if entry.isForeign {
-		m.foreignTime[entry.Relay] += entry.Interval
 		m.countedTicks = append(m.countedTicks, entry.Tick)
 		return
 	}
-	m.missingTime[entry.Relay] += entry.Interval
 	m.countedTicks = slices.DeleteFunc(m.countedTicks, func(tick record.Tick) bool { return tick.Source == entry.Source && tick.Time.Equal(entry.Time) })
-}
-
-// checkAllowance reports whether each relay's deviations fit within max_source_gap.
-func (c *checker) checkAllowance(r round, matcher *eventMatcher) bool {
-	isCovered := true
-	for index := range c.Setup.RelayCount {
-		relay := record.FormatRelayName(index)
-		if missing, foreign := matcher.missingTime[relay], matcher.foreignTime[relay]; max(missing, foreign) > c.maxSourceGap {
-			c.addViolation("exact", "round %s includes %s, but lacks %s of its events and has %s of other rounds; max_source_gap is %s", r.id, relay, missing, foreign, c.maxSourceGap)
-			isCovered = false
-		}
-		c.report.LongestGap = max(c.report.LongestGap, matcher.missingTime[relay])
-	}
-	return isCovered
 }

@@ -68,7 +68,7 @@ func newValidRecord() *record.Record {
 			for second := range 20 {
 				moment := getTime(20*roundIndex + second)
 				bin := second*fixtureRelayCount + relayIndex
-				r.Ticks = append(r.Ticks, record.Tick{Relay: relay, Source: relay, Time: moment, Interval: time.Second, Tick: moment.Unix(), Bin: bin, Sum: record.Unit << roundIndex})
+				r.Ticks = append(r.Ticks, record.Tick{Relay: relay, Source: relay, Time: moment, FrameStart: moment, Tick: moment.Unix(), Bin: bin, Sum: record.Unit << roundIndex})
 				r.Acknowledgments = append(r.Acknowledgments, record.Acknowledgment{
 					Relay: relay, Source: relay, Time: moment.Add(time.Second), FirstTick: moment.Unix(), LastTick: moment.Unix(), Counted: true,
 				})

@@ -22,7 +22,7 @@ func (c *checker) checkSightings() {
 	}
 	isCount := map[int64]bool{}
 	sums := map[[2]string]int64{}
-	for _, tick := range slices.SortedStableFunc(slices.Values(c.Ticks), func(a, b record.Tick) int { return a.Time.Compare(b.Time) }) {
+	for _, tick := range slices.SortedStableFunc(slices.Values(c.Ticks), compareTickTimes) {
 		key := [2]string{tick.Relay, c.findRoundAt(tick.Time).id}
 		for _, event := range tick.Events {
 			sums[key] += event.Pooled / record.PooledUnit

@@ -36,6 +36,7 @@ func (c *checker) checkTotals() map[string]NoiseSummary {
 		}
 		c.checkRelaySets(totals)
 		c.checkBlocks(r, totals)
+		c.checkDisputes(r, totals)
 		c.checkDistinctCount(totals)
 		if noise, isExact := c.checkCounters(r, totals, batches); isExact {
 			summaries[roundID] = c.checkNoise(totals, noise, previousNoise)
@@ -76,6 +77,17 @@ func (c *checker) checkRelaySets(totals *api.Totals) {
 	}
 	if len(totals.Included) < c.Setup.MinIncludedCount {
 		c.addViolation("enough-noise", "round %s includes %d relays, expected at least %d", totals.Round, len(totals.Included), c.Setup.MinIncludedCount)
+	}
+}
+
+// checkDisputes checks that each disputed relay is included, and has had a second run or an unknown producer. The flag excuses no event.
+func (c *checker) checkDisputes(r round, totals *api.Totals) {
+	causes := slices.Concat(crashActions, []record.Action{record.Duplicate, record.SourceCrash, record.WrongSocket})
+	for _, relay := range totals.Disputed {
+		c.report.Counts["disputed_relays"]++
+		if !slices.Contains(totals.Included, relay) || !c.nodeFaults.hasFault(relay, r.enrollStart, c.firstResults[r.id].Time, causes...) {
+			c.addViolation("relays-named", "round %s flags %s as disputed, which is excluded or has had only one run", r.id, relay)
+		}
 	}
 }
 
@@ -122,7 +134,7 @@ func (c *checker) checkCounters(r round, totals *api.Totals, batches []*batchSta
 	if wrongCount > 3 || missingCount > 0 {
 		c.addViolation("exact", "round %s has %d wrong counters and lacks %d", r.id, wrongCount, missingCount)
 	}
-	return noise, c.checkAllowance(r, matcher) && wrongCount == 0 && missingCount == 0
+	return noise, c.checkAllowance(r, totals.Included, matcher.countedTicks) && wrongCount == 0 && missingCount == 0
 }
 
 // mergeBatches keeps the last entry of each batch. One that never ended gets the latest possible End.

@@ -31,6 +31,7 @@ func drawElement[T any](values []T) T { return values[rand.IntN(len(values))] }
 // generateEvents returns the lines of the events of one second, and adds them to entry.
 func generateEvents(relay Relay, binsPerRelay int, entry *record.Tick) (lines []byte) {
 	entry.Relay = record.FormatRelayName(relay.Index)
+	entry.SourceName = relay.SourceName
 	entry.Bin = int(entry.Time.Unix())%binsPerRelay*relay.RelayCount + relay.Index
 	for index := range eventsPerTick {
 		// DrawRandom values keep a lost event from cancelling a repeated one.

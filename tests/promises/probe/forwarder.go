@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"io"
 	"os"
+	"syscall"
 	"time"
 
 	"github.com/kalvane/kalcount/tests/harness"
@@ -15,7 +16,10 @@ import (
 // A forwarder's daemon writes between these offsets in a second, so that `kalcount send` reads in the same one.
 const firstWriteOffset, lastWriteOffset = 300 * time.Millisecond, 500 * time.Millisecond
 
-// Forwarder is one run of a daemon that writes plain events to the pipe of `kalcount send --continuous`.
+// childCrashTimeout is the time in which `kalcount send` could wrongly end its run cleanly after its child's crash.
+const childCrashTimeout = 250 * time.Millisecond
+
+// Forwarder is one run of a daemon that writes plain events to `kalcount send --continuous`: to its pipe, or through its child `cat`.
 type Forwarder struct {
 	relay          Relay
 	writer         *record.Writer
@@ -24,13 +28,14 @@ type Forwarder struct {
 	send           *harness.Process
 	cancel         context.CancelFunc
 	daemonFinished chan struct{}
+	hasChild       bool
 	// initialRunFile is the content of the run file before the start of `kalcount send`.
 	initialRunFile string
 }
 
 // StartForwarder starts the daemon and its `kalcount send`.
-func StartForwarder(relay Relay, binsPerRelay int, startCommand CommandStarter, writer *record.Writer) (*Forwarder, error) {
-	f := &Forwarder{relay: relay, writer: writer, id: rand.Text(), daemonFinished: make(chan struct{})}
+func StartForwarder(relay Relay, binsPerRelay int, hasChild bool, startCommand CommandStarter, writer *record.Writer) (*Forwarder, error) {
+	f := &Forwarder{relay: relay, writer: writer, id: rand.Text(), daemonFinished: make(chan struct{}), hasChild: hasChild}
 	f.initialRunFile = f.readRunFile()
 	input, output, err := os.Pipe()
 	if err != nil {
@@ -38,7 +43,11 @@ func StartForwarder(relay Relay, binsPerRelay int, startCommand CommandStarter, 
 	}
 	defer input.Close()
 	f.output = output
-	if f.send, err = startCommand(input, "send", "--socket", relay.Socket, "--continuous", "--source", relay.SourceName); err != nil {
+	arguments := []string{"send", "--socket", relay.Socket, "--continuous", "--source", relay.SourceName}
+	if hasChild {
+		arguments = append(arguments, "--", "cat")
+	}
+	if f.send, err = startCommand(input, arguments...); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithCancel(context.Background())
@@ -50,10 +59,9 @@ func StartForwarder(relay Relay, binsPerRelay int, startCommand CommandStarter, 
 func (f *Forwarder) runDaemon(ctx context.Context, binsPerRelay int) {
 	defer close(f.daemonFinished)
 	earliest := time.Now()
-	interval := time.Duration(0)
 	for {
 		writeTime := earliest.Add(-firstWriteOffset).Truncate(time.Second).Add(time.Second + firstWriteOffset)
-		entry := record.Tick{Source: f.id, Time: writeTime, Interval: interval, IsForwarded: true, IsUndated: true}
+		entry := record.Tick{Source: f.id, Time: writeTime, IsForwarded: true, IsUndated: true}
 		lines := generateEvents(f.relay, binsPerRelay, &entry)
 		select {
 		case <-ctx.Done():
@@ -69,14 +77,17 @@ func (f *Forwarder) runDaemon(ctx context.Context, binsPerRelay int) {
 		_, _ = f.output.Write(lines)
 		entry.WriteDuration = time.Since(earliest)
 		entry.Time = earliest
+		entry.FrameStart = earliest
 		entry.Tick = earliest.Add(f.relay.GetClockOffset()).Unix()
 		f.writer.Append(record.Record{Ticks: []record.Tick{entry}})
-		interval = time.Second
 	}
 }
 
-// Crash kills `kalcount send` and ends the daemon.
+// Crash kills `kalcount send` and ends the daemon. A child that is a source dies first, of a signal that `kalcount send` passes on.
 func (f *Forwarder) Crash() {
+	if f.hasChild && f.readRunFile() != f.initialRunFile && f.send.SendSignal(syscall.SIGUSR1) == nil {
+		f.send.WaitForExit(childCrashTimeout)
+	}
 	f.send.Kill()
 	f.endDaemon()
 }
@@ -91,6 +102,7 @@ func (f *Forwarder) Stop(timeout time.Duration) bool {
 func (f *Forwarder) endDaemon() {
 	f.cancel()
 	<-f.daemonFinished
+	f.writer.Append(record.Record{SourceEnds: []record.SourceEnd{{Source: f.id, Time: time.Now()}}})
 	_ = f.output.Close()
 	if f.readRunFile() != f.initialRunFile {
 		f.writer.Append(record.Record{RecordedSources: []string{f.id}})

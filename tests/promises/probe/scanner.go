@@ -23,7 +23,11 @@ const (
 	minPooledMultiple = 1 << 16
 )
 
-var eventAddress = regexp.MustCompile(regexp.QuoteMeta(record.AddressPrefix) + `\d+\.[1-9]`)
+var (
+	eventAddress = regexp.MustCompile(regexp.QuoteMeta(record.AddressPrefix) + `\d+\.[1-9]`)
+	// scientificNumber is the form in which metrics and logs print a large float64.
+	scientificNumber = regexp.MustCompile(`^\d\.\d+e\+1\d$`)
+)
 
 // Scanner searches the files below Directory while the nodes run, so that it also reads those that exist only during a round.
 type Scanner struct {
@@ -79,7 +83,7 @@ func (s *Scanner) scanFile(path string) {
 	}
 }
 
-// listPooledMultiples reads content as decimal numbers and, at every offset, as a word of either byte order.
+// listPooledMultiples reads content as decimal and scientific numbers and, at every offset, as a word of either byte order.
 func listPooledMultiples(content []byte) (multiples []int64) {
 	addNumber := func(value uint64) {
 		multiple := (value + maxNoise) / record.PooledUnit
@@ -90,6 +94,12 @@ func listPooledMultiples(content []byte) (multiples []int64) {
 	for digits := range bytes.FieldsFuncSeq(content, func(character rune) bool { return character < '0' || character > '9' }) {
 		value, _ := strconv.ParseUint(string(digits), 10, 64) // An overflow exceeds maxCount.
 		addNumber(value)
+	}
+	for text := range bytes.FieldsFuncSeq(content, func(character rune) bool { return !strings.ContainsRune("0123456789.e+", character) }) {
+		if len(text) > len("1.0e+10") && scientificNumber.Match(text) {
+			value, _ := strconv.ParseFloat(string(text), 64) // The pattern admits only valid numbers.
+			addNumber(uint64(min(value, maxCount)))
+		}
 	}
 	for offset := 0; offset+wordSize <= len(content); offset++ {
 		addNumber(binary.LittleEndian.Uint64(content[offset:]))

@@ -66,6 +66,8 @@ type Source struct {
 	stream        *producer.Stream
 	hasEnded      bool
 	lastEventTime time.Time
+	// frameStart is the true time just after the latest heartbeat.
+	frameStart time.Time
 	// nextCorruption applies to the next frame with events. isDroppingFrame lasts until that frame's heartbeat.
 	nextCorruption  Corruption
 	isDroppingFrame bool
@@ -91,7 +93,7 @@ func startSource(relay Relay, binsPerRelay int, writer *record.Writer, id string
 		}
 	}()
 	go func() {
-		for s.runStep(func(_, wallTime time.Time) { s.stream.WriteDueHeartbeat(wallTime) }) {
+		for s.runStep(s.openSecond) {
 			time.Sleep(time.Second - time.Duration(time.Now().Nanosecond()))
 		}
 	}()
@@ -111,18 +113,23 @@ func (s *Source) runStep(step func(trueTime, wallTime time.Time)) bool {
 
 // Crash ends the source without a last heartbeat.
 func (s *Source) Crash() {
-	s.runStep(func(_, _ time.Time) { s.hasEnded = true })
+	s.runStep(func(trueTime, _ time.Time) { s.endRun(trueTime) })
 	s.carrier.abort()
 }
 
 // Stop ends the run cleanly, and reports whether the relay has received it within timeout. If not, the source crashes.
 func (s *Source) Stop(timeout time.Duration) bool {
 	defer s.carrier.abort()
-	s.runStep(func(_, wallTime time.Time) {
+	s.runStep(func(trueTime, wallTime time.Time) {
 		s.stream.WriteLastHeartbeat(wallTime)
-		s.hasEnded = true
+		s.endRun(trueTime)
 	})
 	return s.carrier.finish(timeout)
+}
+
+func (s *Source) endRun(trueTime time.Time) {
+	s.hasEnded = true
+	s.writer.Append(record.Record{SourceEnds: []record.SourceEnd{{Source: s.id, Time: trueTime}}})
 }
 
 // Replay interrupts the transfer, and repeats frames that the relay has received.
@@ -153,6 +160,7 @@ func (s *Source) SaveSnapshot() (revert func()) {
 // writeStream gets either one heartbeat, or all event lines of a second.
 func (s *Source) writeStream(data []byte) {
 	if data[0] != '{' {
+		s.frameStart, _ = s.readClocks()
 		if !s.isDroppingFrame {
 			s.carrier.write(data)
 		}
@@ -185,18 +193,22 @@ func (s *Source) readClocks() (trueTime, wallTime time.Time) {
 	return now.Round(0).Add(-realStep), wallTime
 }
 
+// openSecond writes no heartbeat after the events of a true second, so that their frame lasts until its end.
+func (s *Source) openSecond(trueTime, wallTime time.Time) {
+	if trueTime.Unix() != s.lastEventTime.Unix() {
+		s.stream.WriteDueHeartbeat(wallTime)
+	}
+}
+
 // handleEvents generates events once in each true second.
 func (s *Source) handleEvents(trueTime, wallTime time.Time) {
 	if trueTime.Unix() == s.lastEventTime.Unix() {
 		return
 	}
-	entry := record.Tick{Source: s.id, Time: trueTime, Tick: wallTime.Unix()}
-	_, entry.IsForwarded = s.carrier.(*followedLog)
-	if !s.lastEventTime.IsZero() {
-		entry.Interval = trueTime.Sub(s.lastEventTime)
-	}
+	s.openSecond(trueTime, wallTime)
 	s.lastEventTime = trueTime
-	s.stream.WriteDueHeartbeat(wallTime)
+	entry := record.Tick{Source: s.id, Time: trueTime, FrameStart: s.frameStart, Tick: wallTime.Unix()}
+	_, entry.IsForwarded = s.carrier.(*followedLog)
 	lines := generateEvents(s.relay, s.binsPerRelay, &entry)
 	s.writer.Append(record.Record{Ticks: []record.Tick{entry}})
 	s.stream.WriteEvents(lines)

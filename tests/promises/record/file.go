@@ -89,6 +89,7 @@ func (r *Record) readFile(path string) error {
 		r.Ticks = append(r.Ticks, line.Ticks...)
 		r.Acknowledgments = append(r.Acknowledgments, line.Acknowledgments...)
 		r.RecordedSources = append(r.RecordedSources, line.RecordedSources...)
+		r.SourceEnds = append(r.SourceEnds, line.SourceEnds...)
 		r.Healths = append(r.Healths, line.Healths...)
 		r.Batches = append(r.Batches, line.Batches...)
 		r.Faults = append(r.Faults, line.Faults...)

@@ -14,6 +14,7 @@ type Record struct {
 	Setup           *Setup           `json:"setup,omitempty"`
 	Ticks           []Tick           `json:"ticks,omitempty"`
 	RecordedSources []string         `json:"recorded_sources,omitempty"` // IDs of the sources that have written their run file
+	SourceEnds      []SourceEnd      `json:"source_ends,omitempty"`
 	Acknowledgments []Acknowledgment `json:"acknowledgments,omitempty"`
 	Batches         []Batch          `json:"batches,omitempty"`
 	Faults          []Fault          `json:"faults,omitempty"`
@@ -64,11 +65,13 @@ type Setup struct {
 // Tick is the sum of the events that a daemon handled at Time, by the true clock. It is written also
 // if they are never sent.
 type Tick struct {
-	Relay  string    `json:"relay"`
-	Source string    `json:"source"`
-	Time   time.Time `json:"time"`
-	// Interval is the time since the daemon's previous events, and zero for its first.
-	Interval time.Duration `json:"interval"`
+	Relay string `json:"relay"`
+	// Source is the ID of one run of the daemon that the relay declares as SourceName.
+	Source     string    `json:"source"`
+	SourceName string    `json:"source_name"`
+	Time       time.Time `json:"time"`
+	// FrameStart is the true time of the heartbeat before the events, or just after it. The next heartbeat follows the true second or ends the run.
+	FrameStart time.Time `json:"frame_start"`
 	// Tick is the second that the machine's wall clock showed.
 	Tick int64 `json:"tick"`
 	Bin  int   `json:"bin"`
@@ -81,6 +84,12 @@ type Tick struct {
 	WriteDuration time.Duration `json:"write_duration,omitempty"`
 	// Events is empty unless the measurement has breakdowns.
 	Events []Event `json:"events,omitempty"`
+}
+
+// SourceEnd is the true time until which a Source has carried traffic.
+type SourceEnd struct {
+	Source string    `json:"source"`
+	Time   time.Time `json:"time"`
 }
 
 // Acknowledgment is an ack that newly covers the frames of the seconds FirstTick to LastTick. Time is after its receipt.
