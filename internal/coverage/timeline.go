@@ -15,6 +15,8 @@ const (
 	maxReadingError = 100
 	// A reading that has taken longer than maxPromptDuration may have been delayed on its way back, and then is a weak lower bound.
 	maxPromptDuration = 500
+	// An uptime gains at most the elapsed time divided by driftDivisor, which is twice what NTP corrects.
+	driftDivisor = 1000
 )
 
 // Instant is a moment by the machine's uptime, which can stop but which no clock setting changes.
@@ -125,23 +127,30 @@ func (t *Timeline) computeElapsed(from, to Instant) int64 {
 }
 
 // ComputeEarliest returns a lower bound of the collectors' time at instant, or -Unbounded. Oscillators drift, so it uses a reading
-// that is over maxAge older only if no later one was prompt, and then by at most maxAge older than the latest.
+// that is over maxAge older only if no later one was prompt. One that is also over maxAge older than the latest must agree with the
+// later ones, and loses the greatest drift of its excess age.
 func (t *Timeline) ComputeEarliest(instant Instant, maxAge int64) int64 {
-	earliest, ageLimit := int64(-Unbounded), int64(Unbounded)
+	earliest := int64(-Unbounded)
+	latest := int64(Unbounded)
+	ageLimit := int64(Unbounded)
+	hasPromptReading := false
 	for _, b := range slices.Backward(t.Boots) {
 		for _, reading := range slices.Backward(b.Readings) {
 			elapsed := t.computeElapsed(Instant{b.ID, reading.ReceivedAt}, instant)
-			if elapsed > ageLimit {
-				return earliest
-			}
 			if elapsed < 0 {
 				continue
 			}
-			earliest = max(earliest, reading.Time+elapsed)
-			ageLimit = min(ageLimit, elapsed+maxAge)
-			if reading.ReceivedAt-reading.SentAt <= maxPromptDuration {
-				ageLimit = maxAge
+			bound := reading.Time + elapsed
+			isSuperseded := hasPromptReading && elapsed > maxAge
+			isContradicted := elapsed > ageLimit && bound > latest+maxReadingError
+			if isSuperseded || isContradicted {
+				return earliest
 			}
+			duration := reading.ReceivedAt - reading.SentAt
+			earliest = max(earliest, bound-max(elapsed-ageLimit, 0)/driftDivisor)
+			latest = min(latest, bound+duration)
+			ageLimit = min(ageLimit, elapsed+maxAge)
+			hasPromptReading = hasPromptReading || duration <= maxPromptDuration
 		}
 	}
 	return earliest

@@ -86,3 +86,16 @@ func TestOnlyAPromptReadingSupersedesAnOldOne(t *testing.T) {
 		}
 	}
 }
+
+// A prompt reading at the uptime 0 is followed only by one whose answer has taken 4 s.
+func TestDelayedReadingLeavesAnOldOneThatAgreesWithIt(t *testing.T) {
+	const maxAge, start, driftDeduction = 10_000, 1_000_000, 90
+	var tracker Tracker
+	tracker.Timeline.Start(Instant{"boot", 0}, start)
+	tracker.AddReading(0, start)
+	tracker.Timeline.Advance(100_000, start+100_000)
+	tracker.AddReading(96_000, start+96_000)
+	if earliest := tracker.Timeline.ComputeEarliest(Instant{"boot", 105_000}, maxAge); earliest != start+105_000-driftDeduction {
+		t.Errorf("earliest is %d, expected %d", earliest, start+105_000-driftDeduction)
+	}
+}
