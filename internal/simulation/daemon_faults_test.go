@@ -120,6 +120,7 @@ func (d *daemon) replaceRunFile() {
 func (d *daemon) overlapSuccessor() {
 	s := d.host.simulator
 	duration := time.Second + startPhase + s.drawDuration(0, drawElement(s, []time.Duration{time.Second, s.schedule.RoundDuration}))
+	d.output.sharedUntil = s.now + duration
 	d.overlapSuccessorFor(duration, drawElement(s, []func(){d.stop, d.kill}))
 }
 

@@ -103,7 +103,9 @@ func (d *daemon) handleEvents() {
 	event := &handledEvent{daemon: d, at: s.now, client: fmt.Sprint("client-", s.eventRandom.IntN(clientCount)), isReverted: isReverted}
 	event.isClockWrong = h.clockStepSum != 0
 	var lines []byte
-	if s.eventSeed == 0 || s.eventRandom.IntN(2) == 0 {
+	// Whether a log with two writers has a foreign event is a proven limit, so that is equal for every eventSeed.
+	sharesLog := d.writesLog() && s.now <= d.output.sharedUntil
+	if s.eventSeed == 0 || sharesLog || s.eventRandom.IntN(2) == 0 {
 		bin, shift := locateEvent(len(s.events))
 		// Overlapping roles that count one type of event would be withheld.
 		for _, eventType := range []string{"stream", "exit_stream", "guard_stream"} {

@@ -36,7 +36,7 @@ func countDifferentTraces(t *testing.T, eventSeedCount uint64, end func(*daemon)
 
 // Only an event of a killed daemon shows that it has written to its successor's frame, which is a proven limit in
 // docs/threat-model.md. Every total must be exact in both cases.
-func TestOverlapInOneLogShowsAnEventOnlyIfTheOldDaemonIsKilled(t *testing.T) {
+func TestEventOfAKilledDaemonInItsSuccessorsLogChangesTheTrace(t *testing.T) {
 	const eventSeedCount = 6
 	if count := countDifferentTraces(t, eventSeedCount, (*daemon).kill); count == 0 || count == eventSeedCount {
 		t.Errorf("after a kill, %d of %d traces differ, expected only those without the event", count, eventSeedCount)

@@ -20,9 +20,11 @@ type sender struct {
 	connection   *connection
 	// The sender neither connects nor reads replies before stalledUntil. It is pointed at the relay's socket at reachableAt.
 	stalledUntil, reachableAt time.Duration
-	hasStopped                bool
-	buildHello                func() stream.Hello
-	handleReply               func(stream.Message)
+	// sharedUntil is the end of the latest overlap of two daemons in the log that the sender follows.
+	sharedUntil time.Duration
+	hasStopped  bool
+	buildHello  func() stream.Hello
+	handleReply func(stream.Message)
 }
 
 // connection is the socket between a sender and a relay's process.
@@ -38,7 +40,7 @@ type connection struct {
 // newSender returns the sender of a stream.
 func (h *host) newSender(name string) *sender {
 	return &sender{
-		host: h, name: name, stalledUntil: h.simulator.now, reachableAt: h.simulator.now,
+		host: h, name: name, stalledUntil: h.simulator.now, reachableAt: h.simulator.now, sharedUntil: -never,
 		buildHello: func() stream.Hello { return stream.Hello{Version: stream.Version} }, handleReply: func(stream.Message) {},
 	}
 }

@@ -17,4 +17,5 @@
 
 **What remains** is a [proven limit](../../docs/threat-model.md#proven-limits). If a fault adds or destroys only events, then without events the relay reads the bytes of a healthy stream, which must count. With one, the frame must not count.
 
-**Test.** `TestTornLineHasTheSameEffectWithAndWithoutEvents`, `TestForeignWriterCostsTheRoundOnlyIfItHasAnEvent`. They replace a test of the two seeds, which any change to the simulation would have moved. `TestOverlapInOneLogShowsAnEventOnlyIfTheOldDaemonIsKilled` compares the whole traces for the fault of seed 1056, which the profiles still generate.
+**Test.** `TestTornLineHasTheSameEffectWithAndWithoutEvents`, `TestForeignWriterCostsTheRoundOnlyIfItHasAnEvent`. They replace a test of the two seeds, which any change to the simulation would have moved. `TestEventOfAKilledDaemonInItsSuccessorsLogChangesTheTrace` compares the whole traces for the fault of seed 1056.
+The profiles still generate that fault, and seed 511648 showed the limit again, at the first heartbeat after the foreign event. Both daemons now have an event in each second of an overlap, in both runs that are compared.
