@@ -67,6 +67,8 @@ func Run(ctx context.Context, options Options) {
 	}, relay.Options{Masker: p, VerifyDescriptor: verifyDescriptorOnce})
 	connectSourceOnce(machine)
 	for timer := time.NewTimer(0); ctx.Err() == nil; {
+		// A loaded machine pauses all relays at once. Only their process has stopped, so that must not exclude them.
+		machine.RecordContinuation()
 		timer.Reset(time.Until(machine.Step()))
 		select {
 		case <-ctx.Done():

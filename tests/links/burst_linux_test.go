@@ -54,6 +54,15 @@ func BenchmarkLargeNetwork(b *testing.B) {
 	runRow(b, "destroy", s)
 }
 
+// BenchmarkFaults has the faults other than a destroyed node, in small networks. No target applies to its bytes and times.
+func BenchmarkFaults(b *testing.B) {
+	restarts := slowLinks
+	restarts.restartsNodes = true
+	restarts.reportGrace = 20 * time.Second
+	runRow(b, "restarts", restarts)
+	runRow(b, "degraded", scenario{relayCount: 90, tallyNodeCount: 3, megabitRate: 1.8, degradesNode: true})
+}
+
 func runRow(b *testing.B, name string, s scenario) {
 	b.Run(name, func(b *testing.B) {
 		printOutcome(b.Name(), s, runScenario(b, s))

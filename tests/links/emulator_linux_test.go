@@ -32,6 +32,9 @@ type topology struct {
 	Prefixes []netip.Prefix
 	// Rates holds the bytes per second, in each direction, of the addresses with a limited link.
 	Rates map[netip.Addr]float64
+	// The rate of Degraded, unless that is zero, falls to degradedFraction at DegradedAt.
+	Degraded   netip.Addr
+	DegradedAt time.Time
 	// Delay and LossProbability apply to each packet.
 	Delay           time.Duration
 	LossProbability float64
@@ -95,6 +98,13 @@ func (t *topology) startHostLinks(prefix netip.Prefix, delay time.Duration, deli
 		if prefix.Contains(address) {
 			links.limited[address] = startLink(rate, delay, deliver)
 		}
+	}
+	if degraded := links.limited[t.Degraded]; degraded != nil {
+		time.AfterFunc(time.Until(t.DegradedAt), func() {
+			degraded.mutex.Lock()
+			defer degraded.mutex.Unlock()
+			degraded.rate *= degradedFraction
+		})
 	}
 	return links
 }

@@ -75,9 +75,10 @@ type host struct {
 	device *os.File
 	// controlSocket belongs to the namespace.
 	controlSocket int
-	// process is nil for the host of the relays.
-	process *os.Process
-	exited  chan struct{}
+	// The other fields are zero for the host of the relays. The thread with threadID is in the namespace, and runs tasks.
+	threadID int
+	tasks    chan func()
+	command  *exec.Cmd
 }
 
 func configureInterface(descriptor int, name string, request uint, setValue func(*unix.Ifreq)) error {
@@ -138,41 +139,54 @@ func createRelayHost(t testing.TB) *host {
 
 // startHost runs command in a new namespace until the end of the test.
 func startHost(t testing.TB, address netip.Addr, command *exec.Cmd) *host {
-	h := &host{prefix: netip.PrefixFrom(address, address.BitLen()), exited: make(chan struct{})}
-	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: unix.SIGKILL}
-	startProcess := func() error {
+	h := &host{prefix: netip.PrefixFrom(address, address.BitLen()), tasks: make(chan func())}
+	go func() {
+		// The thread stays locked, and therefore ends with this goroutine.
+		runtime.LockOSThread()
+		for task := range h.tasks {
+			task()
+		}
+	}()
+	t.Cleanup(func() { close(h.tasks) })
+	assert.RequireNoError(t, h.runOnThread(func() error {
+		h.threadID = unix.Gettid()
 		if err := unix.Unshare(unix.CLONE_NEWNET); err != nil {
 			return err
 		}
-		if err := h.attachDevice(t, address); err != nil {
-			return err
-		}
-		return command.Start()
-	}
-	started := make(chan error)
-	go func() {
-		defer close(h.exited)
-		// The thread stays locked, and therefore ends with this goroutine.
-		runtime.LockOSThread()
-		started <- startProcess()
-		_ = command.Wait() // The process is killed, and its log has any earlier failure.
-	}()
-	assert.RequireNoError(t, <-started)
-	h.process = command.Process
+		return h.attachDevice(t, address)
+	}))
+	assert.RequireNoError(t, h.startProcess(command))
 	t.Cleanup(h.destroyHost)
 	return h
+}
+
+func (h *host) runOnThread(task func() error) error {
+	done := make(chan error)
+	h.tasks <- func() { done <- task() }
+	return <-done
+}
+
+// startProcess runs a copy of command.
+func (h *host) startProcess(command *exec.Cmd) error {
+	h.command = &exec.Cmd{Path: command.Path, Args: command.Args, Stderr: command.Stderr, SysProcAttr: &syscall.SysProcAttr{Pdeathsig: unix.SIGKILL}}
+	return h.runOnThread(h.command.Start)
+}
+
+// stopProcess may be repeated. The process's log has any earlier failure.
+func (h *host) stopProcess(signal os.Signal) {
+	_ = h.command.Process.Signal(signal)
+	_ = h.command.Wait()
 }
 
 // destroyHost cuts the link before it kills the process, so that no peer gets a reset. It may be repeated.
 func (h *host) destroyHost() {
 	_ = h.setFlags(deviceName, 0)
-	_ = h.process.Kill()
-	<-h.exited
+	h.stopProcess(os.Kill)
 }
 
-// countReceivedBytes returns the size of the IP packets that have reached the host's running process.
+// countReceivedBytes returns the size of the IP packets that have reached the host.
 func (h *host) countReceivedBytes() (byteCount int) {
-	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/net/dev", h.process.Pid))
+	text, _ := os.ReadFile(fmt.Sprintf("/proc/self/task/%d/net/dev", h.threadID))
 	if _, row, found := strings.Cut(string(text), deviceName+":"); found {
 		byteCount, _ = strconv.Atoi(strings.Fields(row)[0])
 	}
@@ -182,7 +196,7 @@ func (h *host) countReceivedBytes() (byteCount int) {
 // readPeakMemory returns the most bytes that have been resident in the host's running process.
 func (h *host) readPeakMemory() int {
 	var kibibyteCount int
-	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", h.process.Pid))
+	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", h.command.Process.Pid))
 	if _, row, found := strings.Cut(string(text), "VmHWM:"); found {
 		kibibyteCount, _ = strconv.Atoi(strings.Fields(row)[0])
 	}

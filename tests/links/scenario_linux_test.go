@@ -14,6 +14,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -39,12 +40,14 @@ const (
 	wideRoundTrip       = 150 * time.Millisecond
 	wideLossProbability = 0.01
 	// slowRelayRate is 8 kbit/s.
-	slowRelayRate = 1000
+	slowRelayRate    = 1000
+	degradedFraction = 0.03
 
 	pollInterval       = 10 * time.Millisecond
 	traceInterval      = 100 * time.Millisecond
 	collectionTime     = 8 * time.Second
 	resultPollInterval = 200 * time.Millisecond
+	restartDowntime    = time.Second
 
 	// workloadFormat has the shares of examples/workloads/full-size.toml. chooseSchedule replaces its schedule. Its
 	// noise_fraction keeps the collectors from adding noise.
@@ -76,6 +79,10 @@ type scenario struct {
 	lossProbability float64
 	// destroysNode has the first node of each replicated collector destroyed once the tally's has a quarter of its reports' bytes.
 	destroysNode bool
+	// restartsNodes has each of the tally's nodes stopped for restartDowntime, at equal distances in the time that the links need.
+	restartsNodes bool
+	// degradesNode has the link of the tally's last node fall to degradedFraction of its rate, a second before the round's end.
+	degradesNode bool
 	// startsAtOnce starts all relays at the same time, instead of one after another.
 	startsAtOnce bool
 	// reportGrace is 0 for a period that suffices for the links.
@@ -145,8 +152,6 @@ func (s scenario) chooseSchedule(meanReportSize int) (schedule measurement.Sched
 		isFirstRound := time.Until(start.Time().Add(-duration)) < schedule.EnrollWindow
 		if end := start.Time().Add(duration); isFirstRound && (id == 0 || end.Before(bestEnd)) {
 			schedule.RoundDuration = duration
-			// A loaded machine pauses all relays at once, which must not exclude them.
-			schedule.MaxSourceGap = duration
 			id = start
 			bestEnd = end
 		}
@@ -160,7 +165,7 @@ func runScenario(t testing.TB, s scenario) (measured outcome) {
 	binary := harness.GetBinaries(t).Kalcount
 	r := &run{scenario: s, t: t}
 	id := r.writeFiles()
-	r.startCollectors(binary)
+	r.startCollectors(binary, id)
 	r.startRelays(id)
 	schedule := r.files.Measurement.Schedule
 	times := protocol.ComputeTimes(id, schedule)
@@ -228,7 +233,7 @@ func (r *run) createLog(name string) *os.File {
 	return file
 }
 
-func (r *run) startCollectors(binary string) {
+func (r *run) startCollectors(binary string, id protocol.RoundID) {
 	links := topology{Rates: map[netip.Addr]float64{}, Delay: r.roundTrip / 2, LossProbability: r.lossProbability}
 	for index := range r.slowRelayCount {
 		links.Rates[getRelayAddress(index)] = slowRelayRate
@@ -239,6 +244,10 @@ func (r *run) startCollectors(binary string) {
 		address := netip.MustParseAddr(r.files.Hosts[index])
 		links.Rates[address] = r.getByteRate()
 		r.hosts = append(r.hosts, startHost(r.t, address, command))
+	}
+	if r.degradesNode {
+		links.Degraded = netip.MustParseAddr(r.files.Hosts[r.tallyNodeCount-1])
+		links.DegradedAt = id.Time().Add(r.files.Measurement.Schedule.RoundDuration - time.Second)
 	}
 	startEmulator(r.t, append(slices.Clip(r.hosts), createRelayHost(r.t)), links)
 }
@@ -314,6 +323,9 @@ func (r *run) measureBurst(ctx context.Context, enrollStart time.Time) (measured
 		}
 		r.traffic.logger.Info("the test has destroyed the first nodes")
 	}
+	if r.restartsNodes {
+		r.restartNodesInTurn()
+	}
 	waitUntil(ctx, func() bool { return r.traffic.countConfirmations() == r.countHealthyRelays() })
 	for slot, byteCount := range r.listReceivedBytes() {
 		enrollmentSize, reportSize := r.traffic.sumUploads(addresses[slot])
@@ -336,6 +348,17 @@ func (r *run) measureBurst(ctx context.Context, enrollStart time.Time) (measured
 	}
 	measured.reportAttempts = r.traffic.reportAttempts
 	return measured
+}
+
+func (r *run) restartNodesInTurn() {
+	linkTime := computeTransferTime(r.countHealthyRelays()*r.meanReportSize/r.tallyNodeCount, r.getByteRate())
+	for slot, h := range r.hosts[:r.tallyNodeCount] {
+		time.Sleep(linkTime / time.Duration(r.tallyNodeCount+1))
+		r.traffic.logger.Info("the test restarts a node", "slot", slot)
+		h.stopProcess(syscall.SIGTERM)
+		time.Sleep(restartDowntime)
+		assert.RequireNoError(r.t, h.startProcess(h.command))
+	}
 }
 
 // waitForResult returns nil if ctx ends first.
