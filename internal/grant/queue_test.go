@@ -89,30 +89,57 @@ func TestPausedClassLeavesTheLinkToOthers(t *testing.T) {
 }
 
 func TestUnconfirmedUploadsAreBounded(t *testing.T) {
-	l := newLink(1000 * megabit)
-	l.withholdsAnswers = true
-	l.addReports(4000)
-	l.runFor(10 * time.Second)
-	const expected = 256<<20/reportSize + 1
-	if l.receivedCount != expected {
-		t.Fatalf("%d reports have arrived without a confirmation, expected %d", l.receivedCount, expected)
+	for class, maxBacklog := range map[protocol.UploadClass]int{reports: 256 << 20, nextEnrollments: 32 << 20} {
+		l := newLink(1000 * megabit)
+		l.withholdsAnswers = true
+		for range 4000 {
+			l.addUpload(class, reportSize, 0, l.rate)
+		}
+		l.runFor(10 * time.Second)
+		expected := maxBacklog/reportSize + 1
+		if l.receivedCount != expected {
+			t.Fatalf("%+v: %d uploads have arrived without a confirmation, expected %d", class, l.receivedCount, expected)
+		}
+		if l.uploads[0].release(); !l.uploads[expected].isGranted() || l.uploads[expected+1].isGranted() {
+			t.Errorf("%+v: expected one grant after one confirmation", class)
+		}
 	}
-	if l.uploads[0].release(); !l.uploads[expected].isGranted() || l.uploads[expected+1].isGranted() {
-		t.Error("expected one grant after one confirmation")
+}
+
+// The link and the round trip would let the window grow far beyond the bound.
+func TestUploadsInFlightAreBounded(t *testing.T) {
+	l := newLink(10_000 * megabit)
+	for range 10_000 {
+		l.addUpload(reports, reportSize, 300*time.Millisecond, l.rate)
+	}
+	l.runUntil(func() bool { return l.receivedCount == len(l.uploads) })
+	if expected := 64<<20/reportSize + 1; l.maxRunningCount != expected {
+		t.Errorf("at most %d reports were in flight, expected %d", l.maxRunningCount, expected)
 	}
 }
 
 func TestRepeatedRequestKeepsItsPosition(t *testing.T) {
+	const index, pauseTime = 20, 3100 * time.Millisecond
+	control := newLink(megabit)
+	control.addReports(40)
+	expectedWait := control.runUntil(control.uploads[index].isGranted) - pauseTime
+
 	l := newLink(megabit)
 	l.addReports(40)
-	repeating := l.uploads[20]
+	repeating := l.uploads[index]
 	repeating.request.HoldTime = 3 * time.Second
 	l.requestGrant(repeating)
-	l.runFor(3100 * time.Millisecond)
+	l.runFor(pauseTime)
+	if response := repeating.response.(*protocol.UploadResponse); response.IsGranted || response.RetryAfter != 0 {
+		t.Fatalf("the answer after the hold time is %+v, expected a position in the queue", response)
+	}
 	repeating.request.HoldTime = time.Hour
 	l.requestGrant(repeating)
-	if l.runUntil(repeating.isGranted); l.uploads[30].isGranted() {
-		t.Error("the grant came after those of later relays")
+	if wait := l.runUntil(repeating.isGranted); wait != expectedWait {
+		t.Errorf("the grant came after %s, expected %s as without a repetition", wait, expectedWait)
+	}
+	if l.runUntil(l.uploads[index+1].isGranted); l.uploads[index+1].startsAt < repeating.startsAt {
+		t.Error("a later relay got its grant first")
 	}
 }
 
