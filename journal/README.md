@@ -78,6 +78,7 @@ The *starting design* is the plan from which the first release was built. An ent
 | [Transport memory](transport-memory.md) | Small TLS records and pooled buffers |
 | [Suspended connections](suspended-connections.md) | More relays than sockets |
 | [Upload grants](upload-grants.md) | The receiver grants uploads, and timeouts follow progress |
+| [Closing priority](closing-priority.md) | On a slow link, a closing round precedes fetches, descriptors and later rounds |
 | [Handshake slots](handshake-slots.md) | Which unauthenticated connection to close |
 | [Admission](admission.md) | Announced delays, and a fair share per peer |
 | [Call timeouts](call-timeouts.md) | When a timeout closes a connection |

@@ -19,3 +19,34 @@ A node that is still down keeps the whole grace period. Nothing says whether it 
 | A restart never moves the deadline | One a second before it would exclude the relays that were uploading there. |
 | Only the coordinator's own view, without the field | A restart of node 0 would still cost a grace period. |
 | Add up the lost time, instead of starting the grace period anew | A relay's backoff after a long outage does not depend on the service that preceded it. |
+
+## Restarts in a burst on slow links
+
+**Problem.** An independent model restarted each node during the reports. The nodes received 2.3 times the bytes, the closing took 26 s, and below half of the rate that `plan` states four rounds were lost.
+I had blamed the repeated uploads. The simulation's trace showed five causes, of which they were the smallest:
+
+| Cause | Rule |
+|---|---|
+| A relay looked for its preferred node only while it had no request. After three restarts, one link carried the whole burst, and the next rounds too. | A relay in the queue of another node probes its preferred one, every 1.2 s plus the spread and the extra timeout. It does not if that node has refused or stalled its request, or it would return there for ever. |
+| A node holds up to a group of reports per shard in memory, and a stop lost them. | A clean stop pauses the grants, and commits what is in flight or held, for up to 5 s. A crash still loses them. |
+| Below 6,000 relays, each of three nodes had one shard, so a failed node's relays all went to the same other node. `plan` assumes that they divide. | A node has two shards from 100 relays per shard on. |
+| A relay whose report awaited its commit also asked for the grant of its next enrollment. Those answers postponed its probes, so no status showed the report as pending, and it uploaded again elsewhere. | During an upload, only a status postpones a probe. |
+| Fetches and a second coordinator shared the link with the closing. | [Priority](closing-priority.md) |
+
+A relay also probed its node during a descriptor's download. It got a second copy, and left the node when that took over a second. It now sends no probe while a response arrives, and progress extends a probe's timeout.
+
+| Scenario | Before | After |
+|---|---|---|
+| Real TCP, 900 relays, 5 Mbit/s (`-bench Faults/restarts`, one run each): requests with a report | 1,317 | 1,025 |
+| Bytes at the busiest node, as a multiple of its uploads | 2.10 | 1.68 |
+| The last report; the result, after the round's end | 47.5 s; 82 s | 35.8 s; 56 s |
+| Simulation, half of the stated rate, three orders: the busiest node's share of the reports | 0.84 to 1.03 | 0.45 to 0.59 |
+| The reports' bytes, with clean stops; with crashes, which shows the gain of the second rule alone | 1.41 to 1.60 | 0.96 to 1.27; 1.38 to 1.60 |
+| The result, with clean stops; with crashes | 65 to 83 s | 47 to 53 s; 54 to 58 s |
+| Simulation, a fifth of the stated rate, crashes: the result | None in 15 minutes in one order; 246 and 287 s in the others | 126 to 128 s |
+
+The rest of the real run's bytes is mostly handshakes: each restart costs a third of the relays one at another node, and another on their return.
+
+**Not built.** A node that joins reads each sum from both siblings, and again if one of them refuses. That is six to twelve sums, which matters only if a shard has a few dozen reports.
+
+**Tests.** `TestRestartsInTurnRepeatFewReports`, `TestRestartsInTurnCostNoRoundOnVerySlowLinks`, `TestQueuedEnrollmentDoesNotRepeatAPendingReport`.

@@ -20,6 +20,7 @@ import (
 	"github.com/kalvane/kalcount/internal/service"
 	"github.com/kalvane/kalcount/internal/status"
 	"github.com/kalvane/kalcount/internal/system"
+	"github.com/kalvane/kalcount/internal/tally"
 )
 
 // Options lets the test network inject faults. The kalcount command passes the zero value.
@@ -112,7 +113,11 @@ func Run(ctx context.Context, cfg *config.Config, options Options) (err error) {
 	}
 	d.logger.Info("started", "role", cfg.Role, "public_key", d.environment.Key.Public(), "version", status.GetVersion())
 
-	defer context.AfterFunc(ctx, func() { services.Cancel(nil) })()
+	stop := func() { services.Cancel(nil) }
+	if tallyMachine, isTally := machine.(*tally.Tally); isTally {
+		stop = func() { tallyMachine.Drain(func() { services.Cancel(nil) }) }
+	}
+	defer context.AfterFunc(ctx, stop)()
 	d.services.Go(func() { d.settings.Run(nodeContext, d.environment.Wake) })
 	d.runtime.RunSteps(nodeContext, machine, d.environment.Now)
 	d.logger.Info("stopping")

@@ -27,6 +27,9 @@ const (
 
 var errUnresponsive = errors.New("the node does not answer")
 
+// ErrStalled is the cause for leaving a node after ComputeStallTimeout.
+var ErrStalled = errors.New("the node leaves a request unconfirmed")
+
 // Selector is the state of the selection. Its methods are not safe for concurrent use.
 type Selector struct {
 	Env *node.Environment
@@ -50,6 +53,8 @@ type Selector struct {
 	extraTimeout time.Duration
 	// isIdle is that of the latest Step.
 	isIdle bool
+	// avoidsPreferred is set until the relay is idle if its preferred node runs, but has failed a request.
+	avoidsPreferred bool
 	// probes holds the start of the running probes, by address.
 	probes map[string]time.Time
 	// answeredAt is the time of the latest answer of any kind from the node in use.
@@ -95,6 +100,7 @@ func (s *Selector) Step(alarm *node.Alarm, waitingSince time.Time, isIdle bool) 
 	addresses := s.addresses
 	probedAt, isProbing := s.probes[s.Address]
 	s.isIdle = isIdle
+	s.avoidsPreferred = s.avoidsPreferred && !isIdle
 	timeout := s.computeProbeTimeout()
 	progressAt := s.GetProgressTime(s.Address, alarm.Now)
 	if progressAt.After(s.answeredAt) {
@@ -104,9 +110,9 @@ func (s *Selector) Step(alarm *node.Alarm, waitingSince time.Time, isIdle bool) 
 		// The queue has been draining since the request that the probe follows.
 		timeout -= min(max(probedAt.Sub(waitingSince)-s.HoldTime, 0), s.queueTime)
 	}
-	if isProbing && !waitingSince.IsZero() && progressAt.After(waitingSince) {
+	if sentAt := cmp.Or(waitingSince, probedAt); isProbing && progressAt.After(sentAt) {
 		// The probe travels behind a transfer. The longer that takes, the slower is the path, and the longer are its gaps.
-		timeout += max(progressAt.Sub(probedAt), 0) + progressAt.Sub(waitingSince)/4
+		timeout += max(progressAt.Sub(probedAt), 0) + progressAt.Sub(sentAt)/4
 	}
 	if s.Address != "" && (!slices.Contains(addresses, s.Address) || len(addresses) > 1 && isProbing && alarm.PollElapsed(probedAt, timeout)) {
 		s.Leave(errUnresponsive)
@@ -132,10 +138,14 @@ func (s *Selector) Step(alarm *node.Alarm, waitingSince time.Time, isIdle bool) 
 				}
 			}
 		}
-	case isProbing:
+	// A probe would wait behind a status in transfer, and get another copy of its descriptors.
+	case isProbing, waitingSince.IsZero() && !alarm.PollElapsed(progressAt, probeDelay):
 	case s.UrgentHeartbeatInterval > 0 && waitingSince.IsZero() && alarm.PollElapsed(s.answeredAt, s.UrgentHeartbeatInterval):
 		return []string{s.Address}
 	case len(addresses) == 1:
+	case s.pollReturnTime(alarm):
+		s.heartbeatAt = alarm.Now
+		return addresses[:1]
 	case !waitingSince.IsZero():
 		delay := probeDelay + s.extraTimeout
 		if s.HoldTime > 0 {
@@ -154,6 +164,14 @@ func (s *Selector) Step(alarm *node.Alarm, waitingSince time.Time, isIdle bool) 
 		return []string{s.Address, addresses[0]}
 	}
 	return nil
+}
+
+// pollReturnTime reports whether a relay in the queue of another node probes its preferred one. After restarts in turn, all relays
+// would otherwise share one node's link. See journal/rolling-restarts.md.
+func (s *Selector) pollReturnTime(alarm *node.Alarm) bool {
+	preferred := s.addresses[0]
+	isQueuedElsewhere := s.HoldTime > 0 && s.Address != preferred
+	return isQueuedElsewhere && !s.avoidsPreferred && !s.isProbing(preferred) && alarm.PollElapsed(s.heartbeatAt, MaxDialInterval+s.spread+s.extraTimeout)
 }
 
 // ComputeSearchTime returns how much longer a relay takes to pass unresponsiveCount unresponsive nodes than to leave one.
@@ -238,6 +256,9 @@ func (s *Selector) RecordRoundTrip(address string, roundTrip time.Duration) {
 
 // Leave starts a search at the node after the one in use. Requests that are running there can still succeed.
 func (s *Selector) Leave(cause error) {
+	if s.Address == s.addresses[0] {
+		s.avoidsPreferred = errors.Is(cause, ErrStalled) || errors.As(cause, new(*protocol.Refusal))
+	}
 	s.searchStart, s.attemptCount = 0, 0
 	if index := slices.Index(s.addresses[:s.memberCount], s.Address); index >= 0 {
 		s.searchStart, s.attemptCount = index, 1

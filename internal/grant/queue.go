@@ -199,6 +199,17 @@ func (q *Queue) SetPaused(class protocol.UploadClass, isPaused bool) {
 	q.grantUploads(q.env.GetUptime())
 }
 
+// EndHolds ends the hold time of every request. The next Step answers those without a grant.
+func (q *Queue) EndHolds() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for _, l := range q.lanes {
+		for _, t := range l.waiting {
+			t.heldUntil = 0
+		}
+	}
+}
+
 // DropRound refuses the waiting relays of a round, and forgets its uploads.
 func (q *Queue) DropRound(id protocol.RoundID) {
 	q.mutex.Lock()
@@ -228,7 +239,7 @@ func (q *Queue) IsDelaying(id protocol.RoundID) bool {
 		slices.ContainsFunc(q.uploads, func(t *ticket) bool { return t.lane.class.Round == id && t.wasQueued && t.hasSlot })
 }
 
-// IsExpecting reports whether an upload of class is queued or holds a slot.
+// IsExpecting reports whether an upload of class holds a slot, or is queued and not paused.
 func (q *Queue) IsExpecting(class protocol.UploadClass) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -238,7 +249,20 @@ func (q *Queue) IsExpecting(class protocol.UploadClass) bool {
 		return false
 	}
 	l := q.lanes[index]
-	return l.hasQueue(now) || slices.ContainsFunc(q.uploads, func(t *ticket) bool { return t.lane == l && t.hasSlot })
+	return !l.isPaused && l.hasQueue(now) || slices.ContainsFunc(q.uploads, func(t *ticket) bool { return t.lane == l && t.hasSlot })
+}
+
+// CountPartialUploads returns the sum of the fractions that have arrived of the running uploads of class, rounded down.
+func (q *Queue) CountPartialUploads(class protocol.UploadClass) int {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	sum := 0.0
+	for _, t := range q.uploads {
+		if t.state == granted && t.lane.class == class {
+			sum += float64(t.receivedSize) / float64(t.size)
+		}
+	}
+	return int(sum)
 }
 
 // hasQueue reports whether a relay waits for a grant, or is about to ask again.

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"github.com/kalvane/kalcount/internal/codec"
@@ -133,6 +134,9 @@ func (l *Ledger) requestEvidence(p *peer, slot *fetch, id protocol.RoundID, timi
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
 		slot.End(l.env, err, timing.SyncInterval)
+		if refusal, isRefusal := errors.AsType[*protocol.Refusal](err); isRefusal && refusal.RetryAfter > 0 {
+			p.LinkBusyAt = l.env.Now()
+		}
 		// An answer that changes nothing will not improve until the peer's inventory does.
 		if err == nil && l.getInventory(id) == local && p.inventories[id] == remote {
 			p.removePending(id)

@@ -28,6 +28,8 @@ type PeerStatus struct {
 	// ReachesNoSibling is that of the latest answer. A node that cannot open connections still answers.
 	IsReachable, ReachesNoSibling bool
 	LastError                     error
+	// LinkBusyAt is when the node last put off a fetch, because it was transferring something more urgent.
+	LinkBusyAt time.Time
 }
 
 // ListNodes returns the status of each node of the collector with the given key in the order of slots, without this node.

@@ -85,7 +85,7 @@ type Environment struct {
 	// CountReceivedBytes, unless nil, returns how much of an incomplete request of peer has arrived.
 	CountReceivedBytes func(peer identity.PublicKey) int
 	// GetProgressAge, unless nil, returns the time since peer last showed that it is receiving a request of this node, or since
-	// a part of an incomplete response arrived from it. Transfers that take less than 400 ms may show nothing.
+	// a part of an incomplete response arrived from it. Collectors' polls show nothing, nor need transfers of less than 400 ms.
 	GetProgressAge func(peer network.Collector) (age time.Duration, isKnown bool)
 }
 

@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"errors"
 	"slices"
 	"time"
 
@@ -117,7 +116,7 @@ func (r *Relay) submit(l *link, round *roundState, alarm *node.Alarm) {
 	case target.kind == noRequest:
 	case round.TallyNodeCount > 1 && alarm.PollElapsed(s.progressAt, failover.ComputeStallTimeout(round.Round)):
 		s.progressAt = alarm.Now
-		r.avoidNode(l, round, errors.New("the node leaves a request unconfirmed"))
+		r.avoidNode(l, round, failover.ErrStalled)
 	case s.pollEarlierUpload(l, alarm):
 	case s.grant.isAnswered || (alarm.Now.Before(s.sentAt) || alarm.PollDeadline(s.notBefore)) && s.retry.Begin(alarm):
 		s.sentAt = alarm.Now
@@ -220,7 +219,7 @@ func callTally[Response any](r *Relay, l *link, round *roundState, request proto
 			s.runningUpload = requestTarget{}
 		}
 		if err == nil && !r.isStopped {
-			l.RecordAnswer(address)
+			l.recordResponse(address)
 			l.RecordRoundTrip(address, r.env.GetUptime()-sentAt)
 			accept(response)
 		}

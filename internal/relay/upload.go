@@ -35,7 +35,7 @@ func (r *Relay) acquireGrant(l *link, round *roundState, upload protocol.Message
 			return
 		}
 		if err == nil {
-			l.RecordAnswer(address)
+			l.recordResponse(address)
 			s.recordProgress(r.env.Now().Add(-max(response.IdleTime, 0)))
 			l.RecordExtraTimeout(response.ExtraTimeout)
 			err = failover.CheckUploadResponse(round.Round, response)
@@ -47,6 +47,14 @@ func (r *Relay) acquireGrant(l *link, round *roundState, upload protocol.Message
 		s.grant = grantWait{isAnswered: true, isGranted: response.IsGranted}
 	})
 	return false
+}
+
+// recordResponse takes an answer that is no status. That postpones no probe during an upload, because only a status shows that the
+// node holds the report.
+func (l *link) recordResponse(address string) {
+	if !l.isUploading() {
+		l.RecordAnswer(address)
+	}
 }
 
 // recordProgress restarts the stall timeout at instant, at which the node was receiving this relay's upload or one ahead of it.
@@ -61,4 +69,13 @@ func (s *submission) recordProgress(instant time.Time) {
 func (s *submission) pollEarlierUpload(l *link, alarm *node.Alarm) bool {
 	isUploadDue := s.target.kind == enrollRequest || s.target.kind == reportRequest
 	return isUploadDue && !alarm.PollElapsed(l.GetProgressTime(s.runningUpload.address, alarm.Now), failover.ProgressTimeout)
+}
+
+// abandonUploads follows a node's statement that it cannot serve the relay. Its progress then delays no upload to another node.
+func (l *link) abandonUploads(address string) {
+	for _, round := range l.rounds {
+		if s := &round.submission; s.runningUpload.address == address {
+			s.runningUpload = requestTarget{}
+		}
+	}
 }

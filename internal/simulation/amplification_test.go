@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
 // measureTraffic runs three rounds of twelve nodes whose links have the given bytes per second. It returns the bytes of all transfers.
@@ -58,4 +60,41 @@ func TestSlowLinksAddNoTrafficAfterATakeover(t *testing.T) {
 			s.runAt(deadline-time.Second, func() { s.collectors[0].nodes[0].pause(4 * time.Second) })
 		}
 	}))
+}
+
+// closeBesideASlowKeeper has the tally return just before the second deadline, so that it proposes two rounds in turn. The link
+// of keeper 0 then falls to the rate at which one proposal takes 70% of the time until the first expires.
+func closeBesideASlowKeeper(t *testing.T, sumSize int, chargesPolls bool) error {
+	size := newSmallLayout(1, 1, 1, 1)
+	size.sketchBitCount = 8 * sumSize
+	s := runSchedule(t, runOptions{isLogged: *isLogged, profile: &profile{name: "slow keeper", layout: size, plan: func(s *simulator) {
+		s.setHorizon(3)
+		s.encodesPolls = true
+		s.runFaultStep(11*time.Second-s.now, func() { s.collectors[0].nodes[0].stop(18*time.Second, true) })
+		keeper, expiry := s.collectors[1].nodes[0], s.schedule.RoundDuration+s.schedule.ReportGrace+s.schedule.PublishTimeout
+		s.limitRate(keeper, 100_000)
+		s.links.chargesSmallMessages = chargesPolls
+		s.links.onAdvance = func(t *transfer, _ float64) {
+			if _, isAdvance := t.request.(*protocol.AdvanceRequest); isAdvance && t.size > float64(sumSize) {
+				s.limitRate(keeper, t.size/(0.7*(expiry-s.now).Seconds()))
+				s.links.onAdvance = nil
+			}
+		}
+		s.runFaultStep(expiry+time.Second-s.now, func() { clear(s.links.rates) })
+	}}})
+	if round := s.observations.rounds[0]; round.result == nil && round.proposal != nil {
+		return fmt.Errorf("the first round has expired with a proposal: %s", s.violation)
+	} else if round.result == nil || s.violation != "" {
+		t.Fatalf("%s has the result %v: %s", round, round.result != nil, s.violation)
+	}
+	return nil
+}
+
+func TestEarlierRoundPrecedesLaterOnesAtASlowKeeper(t *testing.T) {
+	assert.RequireNoError(t, closeBesideASlowKeeper(t, 128<<10, false))
+}
+
+// The sum is small, so that polls and descriptors take over 30% of the link.
+func TestProposalPrecedesPollsAtASlowKeeper(t *testing.T) {
+	knownissue.ExpectFailure(t, "slow-links-delay-results", closeBesideASlowKeeper(t, 16<<10, true), "has expired with a proposal")
 }

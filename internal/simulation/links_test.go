@@ -24,6 +24,11 @@ type links struct {
 	transfers []*transfer
 	// receivedSizes counts the bytes of transfers by receiver.
 	receivedSizes map[*host]float64
+	// chargesSmallMessages has those of one packet take the time of their receiver's link. owedSizes holds their bytes until they have.
+	chargesSmallMessages bool
+	owedSizes            map[*host]float64
+	// onAdvance, unless nil, gets the bytes by which a transfer has advanced.
+	onAdvance func(t *transfer, size float64)
 	// progressTimes holds when a caller last saw a transfer to or from a callee advance.
 	progressTimes map[connectionKey]time.Duration
 }
@@ -48,6 +53,7 @@ type transfer struct {
 func (s *simulator) limitRate(h *host, rate float64) {
 	if s.links.rates == nil {
 		s.links = links{rates: map[*host]float64{}, receivedSizes: map[*host]float64{}, progressTimes: map[connectionKey]time.Duration{}}
+		s.links.owedSizes = map[*host]float64{}
 	}
 	s.writeLog(h.name, "has a link of %.0f bytes per second", rate)
 	s.links.rates[h] = rate
@@ -63,6 +69,9 @@ func (c *call) send(isRequest bool, size int, deliver func()) {
 	}
 	t.onEnd = func() { c.transmit(isRequest, deliver) }
 	if size <= packetSize || s.links.rates[t.sender]+s.links.rates[t.receiver] == 0 {
+		if s.links.chargesSmallMessages && slices.ContainsFunc(s.links.transfers, func(other *transfer) bool { return other.receiver == t.receiver }) {
+			s.links.owedSizes[t.receiver] += t.size
+		}
 		t.onEnd()
 		return
 	}
@@ -85,7 +94,10 @@ func (s *simulator) advanceTransfers() {
 		return math.Inf(1)
 	}
 	s.links.transfers = slices.DeleteFunc(s.links.transfers, func(t *transfer) bool {
-		return t.advance(min(computeShare(t.sender, outboundCounts), computeShare(t.receiver, inboundCounts)))
+		share := min(computeShare(t.sender, outboundCounts), computeShare(t.receiver, inboundCounts))
+		chargedSize := min(s.links.owedSizes[t.receiver], share)
+		s.links.owedSizes[t.receiver] -= chargedSize
+		return t.advance(share - chargedSize)
 	})
 	if len(s.links.transfers) > 0 {
 		s.runAfter(linkInterval, s.advanceTransfers)
@@ -108,6 +120,9 @@ func (t *transfer) advance(share float64) (hasEnded bool) {
 		return false
 	}
 	s.links.receivedSizes[t.receiver] += min(share, t.size-t.sentSize)
+	if s.links.onAdvance != nil {
+		s.links.onAdvance(t, min(share, t.size-t.sentSize))
+	}
 	s.links.progressTimes[connectionKey{t.caller, t.callee}] = s.now
 	t.progressAt = s.now
 	t.sentSize += share

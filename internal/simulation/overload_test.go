@@ -1,12 +1,14 @@
 package simulation
 
 import (
-	"fmt"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/measurement"
-	"github.com/kalvane/kalcount/tests/knownissue"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/tally"
 )
 
 const (
@@ -84,26 +86,27 @@ func TestSlowRelayDoesNotMoveTheDeadline(t *testing.T) {
 	}
 }
 
-// The link of one node falls to a fraction of its rate, and loses the other nodes' polls.
-func TestRelaysLeaveTheQueueOfADegradedNode(t *testing.T) {
-	_, round := runOverload(t, 0, newOverloadProfile(3, 4*time.Second, func(s *simulator) {
-		degraded := s.collectors[0].nodes[2]
-		s.runFaultStep(s.schedule.RoundDuration-time.Second-s.now, func() {
-			const duration = 2 * time.Minute
-			s.limitRate(degraded, s.links.rates[degraded]/25)
-			s.addPartition(duration, func(caller, callee *host, _ bool) bool { return callee == degraded && caller.role != relayRole })
-			degraded.addInterval(unavailable, s.now, s.now+duration)
-			// The oracle would otherwise report the exclusions as a violation of its own.
-			for _, relay := range s.relays {
-				relay.host.addInterval(unavailable, s.now, s.now+duration)
-			}
+// The link of one node falls to 4% of its rate. Small messages pass the simulation's links, so a partition stands for lost polls.
+func TestRelaysLeaveADegradedNode(t *testing.T) {
+	for name, test := range map[string]struct{ losesInboundPolls, losesOutboundPolls bool }{
+		"inbound polls fail": {true, false}, "all polls fail": {true, true}, "no poll fails": {false, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, round := runOverload(t, 0, newOverloadProfile(3, 4*time.Second, func(s *simulator) {
+				degraded := s.collectors[0].nodes[2]
+				s.runFaultStep(s.schedule.RoundDuration-time.Second-s.now, func() {
+					const duration = 2 * time.Minute
+					s.limitRate(degraded, s.links.rates[degraded]/25)
+					s.addPartition(duration, func(caller, callee *host, _ bool) bool {
+						isInboundPoll := callee == degraded && caller.role != relayRole
+						return test.losesInboundPolls && isInboundPoll || test.losesOutboundPolls && caller == degraded
+					})
+					degraded.addInterval(unavailable, s.now, s.now+duration)
+				})
+			}))
+			expectIncludedCount(t, s, round, overloadRelayCount)
 		})
-	}))
-	var violation error
-	if count := round.result.Totals.IncludedCount; count < overloadRelayCount {
-		violation = fmt.Errorf("the round excludes %d healthy relays", overloadRelayCount-count)
 	}
-	knownissue.ExpectFailure(t, "degraded-node-keeps-its-queue", violation, "healthy relays")
 }
 
 func TestOverloadedTallyIncludesEveryRelayDespiteAFaultyNode(t *testing.T) {
@@ -117,5 +120,108 @@ func TestOverloadedTallyIncludesEveryRelayDespiteAFaultyNode(t *testing.T) {
 			})
 		}))
 		expectIncludedCount(t, s, round, overloadRelayCount)
+	}
+}
+
+func (t *transfer) isFirstReport() bool {
+	report, isReport := t.request.(*protocol.Report)
+	return isReport && report.Round.Time().Equal(firstStart)
+}
+
+// recordReportSizes returns the bytes of the first round's reports that will reach each node, as a fraction of all reports.
+func (s *simulator) recordReportSizes() map[*host]float64 {
+	sizes := map[*host]float64{}
+	s.links.onAdvance = func(t *transfer, size float64) {
+		if t.isFirstReport() {
+			sizes[t.receiver] += size / (overloadRelayCount * overloadReportSize)
+		}
+	}
+	return sizes
+}
+
+func sumValues(sizes map[*host]float64) (sum float64) {
+	for _, size := range sizes {
+		sum += size
+	}
+	return sum
+}
+
+// restartNodesInTurn restarts each node of the tally, from firstSlot on, at intervals from the first round's end. A node drains
+// before a clean stop.
+func (s *simulator) restartNodesInTurn(firstSlot int, interval time.Duration, isClean bool) {
+	nodes := s.collectors[0].nodes
+	for index := range nodes {
+		h := nodes[(firstSlot+index)%len(nodes)]
+		stop := func() { h.stop(time.Second, isClean) }
+		s.runFaultStep(s.schedule.RoundDuration+time.Duration(index+1)*interval-s.now, func() {
+			if p := h.process; isClean {
+				p.execute(func() { p.machine.(*tally.Tally).Drain(func() { s.runAfter(maxLatency, stop) }) })
+			} else {
+				stop()
+			}
+		})
+	}
+}
+
+// The links have about half of the rate that plan states.
+func TestRestartsInTurnRepeatFewReports(t *testing.T) {
+	for _, test := range []struct {
+		isClean  bool
+		maxRatio float64
+	}{{true, 1.4}, {false, 1.7}} {
+		for firstSlot := range 3 {
+			var sizes map[*host]float64
+			s, round := runOverload(t, uint64(firstSlot), newOverloadProfile(3, 12*time.Second, func(s *simulator) {
+				sizes = s.recordReportSizes()
+				s.restartNodesInTurn(firstSlot, 4*time.Second, test.isClean)
+			}))
+			expectIncludedCount(t, s, round, overloadRelayCount)
+			const maxNodeRatio = 0.85
+			ratio, nodeRatio := sumValues(sizes), slices.Max(slices.Collect(maps.Values(sizes)))
+			if ratio > test.maxRatio || nodeRatio > maxNodeRatio {
+				t.Errorf("%+v, first slot %d: the nodes received %.2f times the reports, and one %.2f times, expected at most %g", test, firstSlot, ratio, nodeRatio, maxNodeRatio)
+			}
+		}
+	}
+}
+
+// The links have about a fifth of the rate that plan states, so the first round closes during the reports of the second.
+func TestRestartsInTurnCostNoRoundOnVerySlowLinks(t *testing.T) {
+	const burstTime = 30 * time.Second
+	for firstSlot := range 3 {
+		s, round := runOverload(t, uint64(firstSlot), newOverloadProfile(3, burstTime, func(s *simulator) { s.restartNodesInTurn(firstSlot, burstTime/4, false) }))
+		expectIncludedCount(t, s, round, overloadRelayCount)
+	}
+}
+
+// The failed node's relays wait for the commit of their reports, and meanwhile for the grants of their next enrollments.
+func TestQueuedEnrollmentDoesNotRepeatAPendingReport(t *testing.T) {
+	const burstTime = 30 * time.Second
+	arrivalCounts := map[string]int{}
+	runOverload(t, 0, newOverloadProfile(3, burstTime, func(s *simulator) {
+		failed := s.collectors[0].nodes[0]
+		s.runFaultStep(s.schedule.RoundDuration+burstTime/4-s.now, func() { failed.powerOff(2 * time.Minute) })
+		s.links.onAdvance = func(t *transfer, size float64) {
+			if t.isFirstReport() && t.receiver != failed && size == t.size-t.sentSize {
+				arrivalCounts[t.sender.name]++
+			}
+		}
+	}))
+	if maxCount := slices.Max(slices.Collect(maps.Values(arrivalCounts))); maxCount != 1 {
+		t.Errorf("the running nodes received these numbers of reports, expected one per relay: %v", arrivalCounts)
+	}
+}
+
+func TestSlowClosingSharesItsLinkWithNoFetch(t *testing.T) {
+	var fetchedSize float64
+	runOverload(t, 0, newOverloadProfile(3, 12*time.Second, func(s *simulator) {
+		s.links.onAdvance = func(t *transfer, size float64) {
+			if _, isFetch := t.request.(*protocol.FetchRequest); isFetch && s.now > s.schedule.RoundDuration && s.observations.rounds[0].result == nil {
+				fetchedSize += size
+			}
+		}
+	}))
+	if fetchedSize > overloadReportSize {
+		t.Errorf("collectors fetched %.0f bytes before the publication, expected less than one sum", fetchedSize)
 	}
 }

@@ -31,6 +31,10 @@ type closing struct {
 	standby     standby
 	// isActive is set once this node has signed the proposal or taken over the votes. It then waits for no other node.
 	isActive bool
+	// startedAt is when this node sent its first request with a proposal or a result, and transferTime when a request was last in transfer.
+	startedAt, transferTime time.Time
+	// sentAt has the time of the latest request, by keeper.
+	sentAt []time.Time
 }
 
 // advanceKeepers sends an AdvanceRequest to each keeper whose state it would change.
@@ -38,6 +42,7 @@ func (t *Tally) advanceKeepers(r *round, entry *ledger.Entry, alarm *node.Alarm,
 	state := &r.closing
 	if state.retries == nil {
 		state.retries = make([]node.Retry, len(entry.Network.Keepers))
+		state.sentAt = make([]time.Time, len(entry.Network.Keepers))
 	}
 	if state.releases == nil || (entry.NeedsMasks() && state.proposal != entry.Inventory.Proposal) {
 		state.releases = make([]*protocol.Release, len(state.retries))
@@ -46,6 +51,7 @@ func (t *Tally) advanceKeepers(r *round, entry *ledger.Entry, alarm *node.Alarm,
 		state.earlyRecipients, state.proposalHolders = 0, 0
 	}
 	var due []func()
+	isClosing := entry.Inventory.HasProposal() || entry.Inventory.HasResult()
 	hasStarted := alarm.PollDeadline(entry.ID.Time())
 	for keeperIndex, keeper := range entry.Network.Keepers {
 		remote := t.ledger.GetPeerInventory(keeper.PublicKey, r.id)
@@ -57,11 +63,15 @@ func (t *Tally) advanceKeepers(r *round, entry *ledger.Entry, alarm *node.Alarm,
 			continue
 		}
 		due = append(due, func() {
-			if !state.retries[keeperIndex].Begin(alarm) {
+			if isClosing && t.priority.isKeeperBusy(keeper.PublicKey) || !state.retries[keeperIndex].Begin(alarm) {
 				return
 			}
+			state.sentAt[keeperIndex] = alarm.Now
 			call := &advanceCall{entry: entry, keeperIndex: keeperIndex, remote: remote, isOffer: isOffer, needsRelease: needsRelease && !isOffer}
 			state.omitCachedEvidence(call)
+			if state.startedAt.IsZero() && isClosing {
+				state.startedAt = alarm.Now
+			}
 			t.env.Go(func() { t.requestAdvance(r, call, timing) })
 		})
 	}
@@ -72,6 +82,7 @@ func (t *Tally) advanceKeepers(r *round, entry *ledger.Entry, alarm *node.Alarm,
 			sendRequest()
 		}
 	}
+	t.addPriority(state, entry, alarm)
 	if entry.IsAssemblable() && !slices.Contains(state.releases, nil) && !state.isAssembled {
 		state.isAssembled = true
 		releases := state.releases

@@ -43,9 +43,10 @@ type collection struct {
 	acceptsAnySet atomic.Bool
 	// expectsReports is set while a relay waits for the grant of its report, or is using one.
 	expectsReports atomic.Bool
-	// advancedAt is when a Step found that recordCount had become advancedCount. The tally's mutex guards both.
-	advancedAt    time.Time
-	advancedCount uint64
+	// advancedAt is when a Step found that recordCount had become advancedCount, or maxPartialCount had grown. The tally's mutex guards all three.
+	advancedAt      time.Time
+	advancedCount   uint64
+	maxPartialCount int
 
 	// fileMutex is held for reading while the log is in use, and for writing to close it. It is taken
 	// before mutex. log is nil once it is closed.

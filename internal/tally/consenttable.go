@@ -107,18 +107,22 @@ func (t *Tally) addProposalProgress(c *collection, response *protocol.ProgressRe
 	}
 }
 
-// isOutsideWorkingMajority reports whether a round awaits its proposal, and a majority of its nodes may work without this one. They
-// cannot read the consents of the relays that poll here. Only all nodes of a keeper can tell that those nodes are down.
+// isOutsideWorkingMajority reports whether a round awaits reports here or its proposal, and a majority of its nodes may work without this
+// one. They can neither wait for the reports of the relays that poll here, nor read their consents. Only all nodes of a keeper can tell that those nodes are down.
 // The caller holds the mutex.
 func (t *Tally) isOutsideWorkingMajority(now time.Time) bool {
 	return slices.ContainsFunc(t.rounds, func(r *round) bool {
 		c := r.collection
 		entry := t.ledger.Get(r.id)
-		if c == nil || entry == nil || !entry.NeedsMasks() || entry.Proposal != nil || now.Before(c.round.GetReportDeadline()) || t.env.NodeIndex >= c.round.TallyNodeCount {
+		if c == nil || entry == nil || !entry.NeedsMasks() || entry.Proposal != nil || t.env.NodeIndex >= c.round.TallyNodeCount {
 			return false
 		}
 		slots := listCoordinatorSlots(c.round.TallyNodeCount)
-		if !t.lacksMajorityOf(slots) && !r.progress.siblings[t.env.NodeIndex].responsiveness.isUnresponsive {
+		isPastDeadline := !now.Before(c.round.GetReportDeadline())
+		// While reports arrive, polls can fail by chance.
+		isCutOff := t.lacksMajorityOf(slots) && (isPastDeadline || c.hasLostMajority())
+		isUnresponsive := r.progress.siblings[t.env.NodeIndex].responsiveness.isUnresponsive
+		if !isPastDeadline && !c.expectsReports.Load() || !isCutOff && !isUnresponsive {
 			return false
 		}
 		reachedSlots, isComplete := t.ledger.GetReachedTallySlots(c.round.Network)

@@ -22,7 +22,7 @@ func newDownloadQueue(runtime node.Runtime) *grant.Queue {
 }
 
 // paceStatus answers pending with status. If that has descriptors, a poll waits up to maxDownloadDelay for a grant. A probe cannot
-// wait. Without a grant the status has no descriptors, and an outdated token with which the relay's next poll asks for them again.
+// wait, nor can a consent. Without a grant the status has no descriptors, and an outdated token with which the relay's next poll asks for them again.
 func (a *announcer) paceStatus(peer identity.PublicKey, pending pendingRequest, status *protocol.Status) {
 	// Suspended relays are paced by their polls.
 	if isSuspending := a.admission.Report > 0; isSuspending || len(status.Descriptors) == 0 {
@@ -30,7 +30,7 @@ func (a *announcer) paceStatus(peer identity.PublicKey, pending pendingRequest, 
 		return
 	}
 	request := &protocol.UploadRequest{Size: protocol.EstimateMessageSize(status), RoundTrip: downloadRoundTrip}
-	if pending.request.Token != 0 {
+	if pending.request.Token != 0 && !awaitsConsent(pending.request, status) {
 		request.HoldTime = a.maxDownloadDelay
 	}
 	a.downloads.Request(peer, request, func(response protocol.Message) {
@@ -43,10 +43,20 @@ func (a *announcer) paceStatus(peer identity.PublicKey, pending pendingRequest, 
 	})
 }
 
+// awaitsConsent reports whether status has a commitment for a round in which request has no consent.
+func awaitsConsent(request *protocol.StatusRequest, status *protocol.Status) bool {
+	return slices.ContainsFunc(status.Rounds, func(round protocol.RoundStatus) bool {
+		hasConsent := func(held protocol.HeldRound) bool {
+			return held.Round == round.Round && held.Consent != protocol.Commitment{}
+		}
+		return round.Commitment != protocol.Commitment{} && !slices.ContainsFunc(request.Rounds, hasConsent)
+	})
+}
+
 // stepDownloads begins no download while the tally keeps reports waiting, because their grants, acknowledgments and commits need
-// the outgoing link. Another node's delay is known only from the latest poll. It also updates extraTimeout.
+// the outgoing link, or while a closing has priority. Another node's delay is known only from the latest poll. It also updates extraTimeout.
 func (t *Tally) stepDownloads(alarm *node.Alarm, timing ledger.Timing) {
-	isPaused := slices.ContainsFunc(*t.collections.Load(), func(c *collection) bool {
+	isPaused := t.priority.hasSlowClosing || slices.ContainsFunc(*t.collections.Load(), func(c *collection) bool {
 		// A round whose commits keep failing needs no link.
 		return c.isAdvancing(alarm.Now) && !alarm.PollElapsed(c.getLastDelay(), timing.SyncInterval+maxPromptWait)
 	})

@@ -14,10 +14,11 @@ import (
 )
 
 // A shard's replicas divide the load of its first node if that fails, so a node gets a shard per relaysPerShard relays,
-// each with different replicas. More than maxShardsPerNode would only make the group commits smaller.
+// each with different replicas, and a second one from minRelaysPerShard each. More than maxShardsPerNode would only make the group commits smaller.
 const (
-	relaysPerShard   = 1000
-	maxShardsPerNode = 4
+	relaysPerShard    = 1000
+	minRelaysPerShard = 100
+	maxShardsPerNode  = 4
 )
 
 // draftCache spares each Step the decoding of the drafts' register.
@@ -28,7 +29,8 @@ type draftCache struct {
 
 // chooseShardCount returns the ShardCount of a descriptor.
 func chooseShardCount(nodeCount, relayCount int) int {
-	return nodeCount * max(min(relayCount/nodeCount/relaysPerShard, nodeCount-1, maxShardsPerNode), 1)
+	shardsPerNode := max(relayCount/nodeCount/relaysPerShard, min(relayCount/nodeCount/minRelaysPerShard, 2))
+	return nodeCount * max(min(shardsPerNode, nodeCount-1, maxShardsPerNode), 1)
 }
 
 // countUsableNodes returns the TallyNodeCount of a new descriptor.

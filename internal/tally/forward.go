@@ -139,6 +139,9 @@ func (t *Tally) forwardParts(c *collection, entry *ledger.Entry, alarm *node.Ala
 		if !t.ledger.GetPeerStatus(keeper.PublicKey).IsReachable || queue.hasRequestBefore(uptime-timing.SyncTimeout) {
 			c.recordKeeperOutage(alarm.Now)
 		}
+		if t.priority.isKeeperBusy(keeper.PublicKey) {
+			continue
+		}
 		for index := range queue.slots {
 			slot := &queue.slots[index]
 			if queue.pollBatchTime(alarm) && cmp.Or(queue.failedSlot, slot) == slot && slot.Begin(alarm) {

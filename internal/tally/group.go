@@ -3,6 +3,7 @@ package tally
 import (
 	"errors"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/failover"
@@ -76,6 +77,10 @@ func (s *shard) refuseWithoutMajority() *protocol.Refusal {
 	return protocol.Refuse(protocol.Unavailable, "this node reaches no other node of the shard, or too few for a majority")
 }
 
+func (c *collection) hasLostMajority() bool {
+	return slices.ContainsFunc(c.shards, func(s *shard) bool { return s != nil && s.refuseWithoutMajority() != nil })
+}
+
 // isPending reports whether a relay's record waits for a commit that has not failed.
 func (s *shard) isPending(relayIndex int) bool {
 	s.mutex.Lock()
@@ -83,16 +88,26 @@ func (s *shard) isPending(relayIndex int) bool {
 	return s.claimed[relayIndex] && !s.isRetrying
 }
 
-// getLongestWait returns the time for which the oldest report has been waiting for its commit, or 0.
-func (s *shard) getLongestWait() time.Duration {
+func (s *shard) holdsReport() bool {
+	_, isHeld := s.findLongestWait()
+	return isHeld
+}
+
+func (s *shard) isCommitSlow() bool {
+	waitTime, _ := s.findLongestWait()
+	return waitTime > maxPromptWait
+}
+
+// findLongestWait returns the time for which the oldest report has been waiting for its commit.
+func (s *shard) findLongestWait() (_ time.Duration, isHeld bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, operations := range [][]*operation{s.group, s.waiting} {
 		for _, o := range operations {
 			if o.record.inclusion == protocol.Included {
-				return s.c.env.GetUptime() - o.submittedAt
+				return s.c.env.GetUptime() - o.submittedAt, true
 			}
 		}
 	}
-	return 0
+	return 0, false
 }

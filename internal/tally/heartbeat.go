@@ -34,7 +34,7 @@ func (t *Tally) renewPoll(peer identity.PublicKey, now time.Time) {
 	defer t.mutex.Unlock()
 	a := &t.announcer
 	p := a.pollers[peer]
-	if p == nil || len(p.pending) != 1 || a.lacksEveryQuorum || a.isOutsideWorkingMajority {
+	if p == nil || len(p.pending) != 1 || a.refusal != nil {
 		return
 	}
 	status := t.buildStatus(peer, p.pending[0].request, now)

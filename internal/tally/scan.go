@@ -117,16 +117,7 @@ func (t *Tally) stepScan(c *collection, s *scan, alarm *node.Alarm, timing ledge
 // findTransferTime returns when a value of one of the registers of c, or a large message between this node and a sibling, was
 // last in transfer. A further request would share the same links.
 func (t *Tally) findTransferTime(c *collection, now time.Time) time.Time {
-	latest := c.getTransferTime()
-	for _, sibling := range t.listSiblings() {
-		if t.env.GetProgressAge == nil {
-			break
-		}
-		if age, isKnown := t.env.GetProgressAge(sibling.Collector); isKnown {
-			latest = findLatest(latest, now.Add(-age))
-		}
-	}
-	return findEarliest(latest, now)
+	return findEarliest(findLatest(c.getTransferTime(), t.findProgressTime(t.listSiblings(), now)), now)
 }
 
 // computeHedgeDelay returns how long after a request or a transfer no further node of slots is asked. It is 0 unless a request is

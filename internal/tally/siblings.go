@@ -228,15 +228,17 @@ func (s *standby) pollTakeover(t *Tally, isDue bool, writeTimes map[int]time.Dur
 		return false
 	}
 	var delay, progressTimeout time.Duration
+	idleSince := findLatest(s.dueSince, s.transferTime)
 	for _, sibling := range t.listSiblings() {
 		// A sibling that this run has not polled yet may well be running.
 		if sibling.Slot < t.env.NodeIndex && (sibling.IsReachable && !sibling.ReachesNoSibling || sibling.LastContact.IsZero() && sibling.LastError == nil) {
 			delay += min(max(2*timing.SyncInterval, minTakeoverDelay)+writeTimes[sibling.Slot], maxTakeoverDelay)
+			idleSince = findLatest(idleSince, sibling.LinkBusyAt)
 			progressTimeout += min(writeTimes[sibling.Slot], maxTakeoverDelay)
 		}
 	}
 	if delay == 0 {
 		return true
 	}
-	return isDue && alarm.PollElapsed(findLatest(s.dueSince, s.transferTime), delay) && alarm.PollElapsed(s.lastProgress, progressTimeout)
+	return isDue && alarm.PollElapsed(idleSince, delay) && alarm.PollElapsed(s.lastProgress, progressTimeout)
 }

@@ -66,6 +66,8 @@ type Tally struct {
 	announcer                  announcer
 	tables                     tableServer
 	includedSets               []includedSet
+	priority                   priority
+	drain                      drain
 	// announcedReturns holds, by slot, the ReachableSince for which announceJoins has run.
 	announcedReturns [network.MaxTallyNodeCount]time.Time
 }
@@ -108,7 +110,11 @@ func (t *Tally) Step() time.Time {
 	timing := t.ledger.GetTiming()
 	t.stepOutageDetector(timing)
 	roundCount := len(t.rounds)
+	t.priority.busyKeepers = nil
+	t.priority.hasSlowClosing = false
 	t.rounds = slices.DeleteFunc(t.rounds, func(r *round) bool { return !t.stepRound(r, alarm, timing) })
+	t.priority.isLinkBusy.Store(t.priority.hasSlowClosing)
+	t.stepDrain(alarm)
 	t.stepPendingSetWriter(alarm, timing)
 	t.stepCleanup(len(t.rounds) < roundCount)
 	if !t.isSuperseded.Load() {
@@ -241,7 +247,7 @@ func (t *Tally) Handle(peer identity.PublicKey, request protocol.Message, respon
 		}
 	case *protocol.FetchRequest:
 		if t.ledger.IsCollector(peer) {
-			respond(t.ledger.HandleFetch(request))
+			respond(t.answerFetch(request))
 			return
 		}
 	}

@@ -72,21 +72,31 @@ func (s *shard) checkUploadRequest(relayIndex int, request *protocol.UploadReque
 }
 
 func (t *Tally) stepUploads(c *collection, now time.Time) {
-	c.expectsReports.Store(t.uploads.IsExpecting(protocol.UploadClass{Round: c.round.ID, IsReport: true}))
+	reports := protocol.UploadClass{Round: c.round.ID, IsReport: true}
+	t.uploads.SetPaused(reports, t.isDraining())
+	c.expectsReports.Store(t.uploads.IsExpecting(reports))
 	t.uploads.SetPaused(protocol.UploadClass{Round: c.round.ID}, c.areKeepersBehind())
-	isCommitSlow := slices.ContainsFunc(c.shards, func(s *shard) bool { return s != nil && s.getLongestWait() > maxPromptWait })
-	if isDraining := c.isAdvancing(now) && t.uploads.IsDelaying(c.round.ID); isDraining || isCommitSlow {
+	c.recordAdvance(t.uploads.CountPartialUploads(reports), now)
+	isCommitSlow := slices.ContainsFunc(c.shards, func(s *shard) bool { return s != nil && s.isCommitSlow() })
+	if hasQueue := c.isAdvancing(now) && t.uploads.IsDelaying(c.round.ID); hasQueue || isCommitSlow {
 		c.recordDelay(now)
 	}
 }
 
-// isAdvancing reports whether the round has ended, or a shard has gained a record, within the last grace period. Relays that
-// only keep a queue full cannot postpone the result until its expiry. The caller holds the tally's mutex.
-func (c *collection) isAdvancing(now time.Time) bool {
-	if recordCount := c.recordCount.Load(); recordCount != c.advancedCount {
-		c.advancedCount = recordCount
+// recordAdvance takes the number of whole reports to which those in flight add up. Only a new maximum counts, so repeated
+// uploads gain nothing. The caller holds the tally's mutex.
+func (c *collection) recordAdvance(partialCount int, now time.Time) {
+	recordCount := c.recordCount.Load()
+	if recordCount != c.advancedCount || partialCount > c.maxPartialCount {
 		c.advancedAt = now
 	}
+	c.advancedCount = recordCount
+	c.maxPartialCount = max(c.maxPartialCount, partialCount)
+}
+
+// isAdvancing reports whether the round has ended, or a report's worth of bytes has arrived, within the last grace period. Relays that
+// only keep a queue full cannot postpone the result until its expiry. The caller holds the tally's mutex.
+func (c *collection) isAdvancing(now time.Time) bool {
 	end := c.round.Times.GetEndTime()
 	return now.After(end) && now.Sub(findLatest(end, c.advancedAt)) < c.round.Measurement.Schedule.ReportGrace
 }

@@ -109,9 +109,13 @@ func (c *Client) Call(peer network.Collector, request protocol.Message, timeout 
 	connection.requestCount++
 	requestID := connection.lastRequestID
 	pending := &call{done: done, timeout: timeout, deadline: time.Now().Add(timeout), progressCount: connection.stream.Records.GetProgressCount()}
-	// A register's timeout is an estimate that a few losses exceed. The polls on the same connection detect a dead path.
-	_, isEstimated := request.(*protocol.RegisterRequest)
-	pending.failsAlone = isEstimated && !isBulk
+	switch request.(type) {
+	case *protocol.RegisterRequest:
+		// A register's timeout is an estimate that a few losses exceed. The polls on the same connection detect a dead path.
+		pending.failsAlone = !isBulk
+	case *protocol.SyncRequest, *protocol.ProgressRequest:
+		pending.isPoll = true
+	}
 	pending.timer = time.AfterFunc(timeout, func() { connection.expireCall(requestID) })
 	connection.calls[requestID] = pending
 	connection.updateKeepalive()

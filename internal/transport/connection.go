@@ -41,9 +41,11 @@ type clientConnection struct {
 	// isSuspended is set from an accepted offer until the server lets the client send. Requests then wait in deferred.
 	isSuspended bool
 	deferred    []wire.OutgoingFrame
-	// progressAt is the time of the latest progress frame or part of a response, and uploadProgress is from the former.
+	// progressAt is the time of the latest progress frame or part of a response other than a poll's, and uploadProgress is from the former.
 	progressAt     time.Time
 	uploadProgress wire.Progress
+	// arrivingID is the request ID of the response that is being read. Only the reader uses it.
+	arrivingID uint64
 }
 
 type call struct {
@@ -56,6 +58,8 @@ type call struct {
 	progressCount uint64
 	// failsAlone is set if the timeout says nothing about the connection.
 	failsAlone bool
+	// isPoll is set for the requests that collectors repeat at all times, whose responses show no progress of other work.
+	isPoll bool
 	// requestSize is 0 until the sender has encoded the request.
 	requestSize atomic.Int64
 }

@@ -48,6 +48,7 @@ func (c *clientConnection) readResponses(stream *wire.Stream) error {
 			}
 			continue
 		}
+		c.arrivingID = header.RequestID
 		response, err := stream.ReadResponse(header, c.client.decodeResponse)
 		if err != nil {
 			return fmt.Errorf("read response: %w", err)

@@ -24,6 +24,7 @@ func (c *clientConnection) recordUploadProgress(progress wire.Progress) {
 		size -= c.uploadProgress.ReceivedSize
 	}
 	c.uploadProgress = progress
+	c.progressAt = time.Now()
 	c.extendDeadlines(progress.RequestID, size)
 }
 
@@ -31,15 +32,18 @@ func (c *clientConnection) recordUploadProgress(progress wire.Progress) {
 func (c *clientConnection) recordDownloadProgress(size int) {
 	c.client.mutex.Lock()
 	defer c.client.mutex.Unlock()
+	if pending := c.calls[c.arrivingID]; pending == nil || !pending.isPoll {
+		c.progressAt = time.Now()
+	}
 	c.extendDeadlines(0, size)
 }
 
 // extendDeadlines applies size bytes of progress to the calls from firstRequestID on. The caller holds the mutex.
 func (c *clientConnection) extendDeadlines(firstRequestID uint64, size int) {
-	c.progressAt = time.Now()
+	now := time.Now()
 	for requestID, pending := range c.calls {
 		if requestID >= firstRequestID && size > 0 {
-			elapsed := pending.timeout - pending.deadline.Sub(c.progressAt)
+			elapsed := pending.timeout - pending.deadline.Sub(now)
 			pending.deadline = pending.deadline.Add(min(elapsed, time.Duration(size)*maxTimePerByte))
 			pending.progressCount = c.stream.Records.GetProgressCount()
 		}
