@@ -70,12 +70,10 @@ func (s *simulator) hasEnoughSources(r *relayIdentity, start, end time.Duration)
 // computeDowntime returns what docs/relay-operators.md charges to a source between start and end.
 func (r *relayIdentity) computeDowntime(index int, start, end time.Duration) (downtime time.Duration) {
 	const frameCoverage, dateResolution = 2 * time.Second, 100 * time.Millisecond
-	// Only a reading before the starting cut bounds it. A relay that is still down at the start has none after its reboot.
-	for _, outage := range r.listIntervals().filter(unavailable, start, start) {
-		for _, reboot := range r.listIntervals().filter(rebooting, outage.from, start) {
-			if reboot.to < start {
-				downtime += reboot.to - reboot.from
-			}
+	// Only a reading before the starting cut bounds it.
+	for _, reboot := range r.listIntervals().filter(rebooting, -never, start) {
+		if reboot.to < start && !r.couldReadTime(reboot.to, start) {
+			downtime += reboot.to - reboot.from
 		}
 	}
 	for _, interval := range r.listIntervals().filter(sourceAbsent|sourceStalled|rebooting, start, end) {
@@ -95,6 +93,21 @@ func (r *relayIdentity) computeDowntime(index int, start, end time.Duration) (do
 		}
 	}
 	return downtime
+}
+
+// couldReadTime reports whether the relay and the tally were both available at some instant from one time until a round's start.
+func (r *relayIdentity) couldReadTime(from, start time.Duration) bool {
+	s := r.host.simulator
+	outages := slices.DeleteFunc(s.listOutages(start), func(outage *faultInterval) bool { return outage.collector == nil || outage.collector.role != tallyRole })
+	outages = append(outages, r.listIntervals()...)
+	for instant := from; instant <= start; instant++ {
+		current := outages.filter(unavailable, instant, instant)
+		if len(current) == 0 {
+			return true
+		}
+		instant = current[0].to
+	}
+	return false
 }
 
 // computeClockSkew returns the most by which a relay's clock, without its steps, can be ahead of and behind the collectors' time.

@@ -1,6 +1,6 @@
 # One delayed answer made a relay distrust its correct clock
 
-Found by the simulation, in one of 9,000 schedules (seed 511098).
+Found by the simulation, in 2 of 11,000 mixed schedules (seeds 511098 and 516680).
 
 **How it showed.** The network delayed the tally's answers by up to 4 s, and the tally then stopped. A healthy relay gave up two rounds, because its "clock was ahead".
 
