@@ -14,10 +14,17 @@ import (
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/transport"
+	"github.com/kalvane/kalcount/internal/unixsocket"
 )
 
-// maxSleep bounds the time for which a step of the wall clock, or a suspended machine, goes unnoticed.
-const maxSleep = time.Second
+const (
+	// maxSleep bounds the time for which a step of the wall clock, or a suspended machine, goes unnoticed.
+	maxSleep = time.Second
+	// Each request of a burst calls Wake, and a Step costs as much as several requests. After stepBurstLength steps in quick
+	// succession, one therefore runs per stepInterval. See journal/tally-cpu.md.
+	stepInterval    = 2 * time.Millisecond
+	stepBurstLength = 32
+)
 
 // Runtime is the node.Runtime of a real process.
 type Runtime struct {
@@ -78,9 +85,13 @@ func (r *Runtime) Exit(err error) {
 func (r *Runtime) RunSteps(ctx context.Context, machine node.Machine, getTime func() time.Time) {
 	timer := time.NewTimer(maxSleep)
 	defer timer.Stop()
+	// earliestUptime is that of the next Step.
+	earliestUptime := -stepBurstLength * stepInterval
 	for ctx.Err() == nil {
+		earliestUptime = max(earliestUptime, r.GetUptime()-stepBurstLength*stepInterval) + stepInterval
 		next := machine.Step()
-		timer.Reset(min(next.Sub(getTime()), maxSleep))
+		time.Sleep(earliestUptime - r.GetUptime())
+		timer.Reset(min(next.Sub(getTime()), unixsocket.ComputeAlignedDelay(maxSleep)))
 		select {
 		case <-ctx.Done():
 		case <-r.wakeups:

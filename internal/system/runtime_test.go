@@ -16,7 +16,7 @@ func (step machineFunc) Step() time.Time { return step() }
 func TestRuntimeStepsWhenDueWhenWokenAndEverySecond(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		runtime, start := NewRuntime(nil, nil), time.Now()
-		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		ctx, cancel := context.WithTimeout(t.Context(), 1500*time.Millisecond)
 		defer cancel()
 		time.AfterFunc(500*time.Millisecond, runtime.Wake)
 		var offsets []int64
@@ -32,8 +32,27 @@ func TestRuntimeStepsWhenDueWhenWokenAndEverySecond(t *testing.T) {
 			}
 			return start.Add(time.Hour)
 		}), runtime.Now)
-		if expected := []int64{0, 0, 200, 500, 1500}; !slices.Equal(offsets, expected) {
+		if expected := []int64{0, 0, 200, 500, 1000}; !slices.Equal(offsets, expected) {
 			t.Errorf("steps ran at %v ms, expected %v", offsets, expected)
+		}
+	})
+}
+
+func TestRuntimePacesStepsAfterABurst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		runtime := NewRuntime(nil, nil)
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		var uptimes []time.Duration
+		runtime.RunSteps(ctx, machineFunc(func() time.Time {
+			if uptimes = append(uptimes, runtime.GetUptime()); len(uptimes) == stepBurstLength+3 {
+				cancel()
+			}
+			runtime.Wake()
+			return runtime.Now().Add(time.Hour)
+		}), runtime.Now)
+		if expected := []time.Duration{0, stepInterval, 2 * stepInterval}; !slices.Equal(uptimes[stepBurstLength:], expected) {
+			t.Errorf("the steps after the burst ran at %v, expected %v", uptimes[stepBurstLength:], expected)
 		}
 	})
 }
