@@ -25,6 +25,9 @@ const (
 	partialGroupRate = 1 << 20
 	commitInterval   = 20 * time.Millisecond
 	intervalDivisor  = 100
+	// Without peers a commit still writes the whole sum, and a fast disk would do so for every few reports. A group then waits
+	// up to commitInterval for one operation per localGroupDivisor records.
+	localGroupDivisor = 16
 	// On a full link a poll can fail by chance. A node sends its relays away only after majorityLossDelay without a majority.
 	majorityLossDelay = 5 * time.Second
 )
@@ -33,9 +36,12 @@ const (
 func (s *shard) pollCommitTime(alarm *node.Alarm) bool {
 	c, peerCount := s.c, len(s.register.Slots)-1
 	cost := peerCount * (c.round.Shape.GetByteCount() + commitOverhead)
-	isFull := s.waitingSize >= min(groupCostRatio*cost, maxGroupSize)
+	isFull := peerCount > 0 && s.waitingSize >= min(groupCostRatio*cost, maxGroupSize)
 	if isFull || s.hasWaitingRead || s.isDiscarded || c.buffers.pendingSize.Load() >= maxDeferredSize {
 		return true
+	}
+	if peerCount == 0 {
+		return len(s.waiting) >= len(s.records)/localGroupDivisor || alarm.PollElapsed(s.lastCommit, commitInterval)
 	}
 	waitTime := c.env.GetUptime() - s.waiting[0].submittedAt
 	if c.expectsReports.Load() && waitTime < failover.ComputeStallTimeout(c.round) {
