@@ -108,6 +108,15 @@ func HashValue(value any) Digest { return HashBytes(Encode(value)) }
 // String returns the digest in hexadecimal.
 func (d Digest) String() string { return hex.EncodeToString(d[:]) }
 
+// MarshalBinary gives the encoding of the array, for which the CBOR library would use reflection on each byte.
+func (d *Digest) MarshalBinary() ([]byte, error) { return d[:], nil }
+
+// UnmarshalBinary pads or truncates data, as the CBOR library does for an array.
+func (d *Digest) UnmarshalBinary(data []byte) error {
+	clear(d[copy(d[:], data):])
+	return nil
+}
+
 // JoinDigests returns the concatenation of digests.
 func JoinDigests(digests []Digest) []byte {
 	data := make([]byte, 0, len(digests)*sha256.Size)

@@ -1,7 +1,9 @@
 package codec_test
 
 import (
+	"bytes"
 	"encoding/hex"
+	"errors"
 	"testing"
 
 	"github.com/kalvane/kalcount/internal/codec"
@@ -50,6 +52,27 @@ func TestDecodeLimitsArrayLength(t *testing.T) {
 	for length, isAccepted := range map[int]bool{1 << 20: true, 1<<20 + 1: false} {
 		if err := codec.Decode(codec.Encode(make([]bool, length)), new([]bool)); (err == nil) != isAccepted {
 			t.Errorf("length %d: Decode returned %v", length, err)
+		}
+	}
+}
+
+func TestDigestIsEncodedLikeAnArray(t *testing.T) {
+	type record[Array any] struct {
+		Present Array   `cbor:"present,omitzero"`
+		Absent  Array   `cbor:"absent,omitzero"`
+		List    []Array `cbor:"list"`
+	}
+	digests := record[codec.Digest]{Present: codec.Digest{1}, List: []codec.Digest{{}, {31: 2}}}
+	arrays := record[[32]byte]{Present: [32]byte{1}, List: [][32]byte{{}, {31: 2}}}
+	if encoded, expected := codec.Encode(digests), codec.Encode(arrays); !bytes.Equal(encoded, expected) {
+		t.Errorf("the encoding is %x, expected %x", encoded, expected)
+	}
+	for _, size := range []int{0, 31, 32, 33} {
+		encoded := codec.Encode(bytes.Repeat([]byte{7}, size))
+		digest := codec.Digest{31: 1}
+		array := [32]byte{31: 1}
+		if err := errors.Join(codec.Decode(encoded, &digest), codec.Decode(encoded, &array)); err != nil || digest != array {
+			t.Errorf("%d bytes decode to %s with error %v, expected %x", size, digest, err, array)
 		}
 	}
 }

@@ -32,6 +32,15 @@ func (k *PublicKey) UnmarshalText(text []byte) (err error) {
 	return err
 }
 
+// MarshalBinary gives the CBOR encoding of the array without reflection on each byte.
+func (k *PublicKey) MarshalBinary() ([]byte, error) { return k[:], nil }
+
+// UnmarshalBinary pads or truncates data, as the CBOR library does for an array.
+func (k *PublicKey) UnmarshalBinary(data []byte) error {
+	clear(k[copy(k[:], data):])
+	return nil
+}
+
 // PrivateKey signs for one node. Formatting or logging it shows only the public key.
 type PrivateKey struct {
 	key ed25519.PrivateKey

@@ -45,7 +45,10 @@ func (c Generations) FindCollector(key identity.PublicKey, now int64) Collector 
 	if generation == nil {
 		return Collector{}
 	}
-	return generation.ListCollectors()[generation.FindCollector(key)]
+	if generation.Tally.PublicKey == key {
+		return generation.Tally
+	}
+	return generation.Keepers[generation.FindKeeper(key)]
 }
 
 // WithEndorsed returns the generation list with each generation that is not fully endorsed replaced by its counterpart in other, if
