@@ -6,6 +6,7 @@ import (
 	"github.com/kalvane/kalcount/internal/mask"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/vector"
 )
 
 // The methods in this file change no file, and run concurrently in the key's worker.
@@ -38,7 +39,7 @@ func (k *RoundKeys) DeriveSuccessorPieces(id node.KeyID, slot int, proposal code
 func (k *RoundKeys) Add(id node.KeyID, scope mask.Scope, parts []mask.Part) ([]mask.Tag, error) {
 	response, err := k.callWorker(id, keyRequest{Operation: operationAdd, Scope: scope, Parts: parts})
 	for index, share := range response.AuditShares {
-		parts[index].AuditShare = share
+		parts[index].AuditShare = vector.DecodeWords(share)
 	}
 	return response.Tags, err
 }

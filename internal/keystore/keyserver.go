@@ -13,6 +13,7 @@ import (
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/keyshare"
 	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/vector"
 	"github.com/kalvane/kalcount/internal/worker"
 )
 
@@ -128,7 +129,7 @@ func (s *keyServer) handleMasks(request *keyRequest, response *keyResponse) erro
 	default:
 		response.Tags = accumulator.Add(request.Scope, request.Parts)
 		for index := range request.Parts {
-			response.AuditShares = append(response.AuditShares, request.Parts[index].AuditShare)
+			response.AuditShares = append(response.AuditShares, vector.EncodeWords(request.Parts[index].AuditShare))
 		}
 	}
 	return err

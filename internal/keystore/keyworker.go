@@ -97,7 +97,7 @@ type keyResponse struct {
 	Failure     *failure
 	Bytes       []byte
 	Tags        []mask.Tag
-	AuditShares [][]uint64
+	AuditShares [][]byte
 	Sum         mask.Sum
 	SumKey      *keyshare.SumKey
 	Successors  *keyshare.SuccessorPieces

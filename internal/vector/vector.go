@@ -33,10 +33,18 @@ func FromBytes(shape Shape, data []byte) (Vector, error) {
 }
 
 // Bytes returns the encoding of v, which shares its memory. No copy is made, so that none has to be erased.
-func (v Vector) Bytes() []byte { return viewBytes(v.words) }
+func (v Vector) Bytes() []byte { return EncodeWords(v.words) }
 
-func viewBytes(words []uint64) []byte {
+// EncodeWords returns the bytes of words, which share their memory.
+func EncodeWords(words []uint64) []byte {
 	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(words))), len(words)*wordSize)
+}
+
+// DecodeWords returns a copy of the words that data encodes.
+func DecodeWords(data []byte) []uint64 {
+	words := make([]uint64, len(data)/wordSize)
+	copy(EncodeWords(words), data)
+	return words
 }
 
 // IsAllocated reports whether v differs from the zero value of Vector.
@@ -128,8 +136,8 @@ func (v Vector) combine(other Vector, combineCounters, combineOverflowWords func
 		segments = segments[1:]
 		combineCounters(target.counters, source.counters)
 		combineOverflowWords(target.overflowWords, source.overflowWords)
-		sketch := viewBytes(target.sketch)
-		subtle.XORBytes(sketch, sketch, viewBytes(source.sketch))
+		sketch := EncodeWords(target.sketch)
+		subtle.XORBytes(sketch, sketch, EncodeWords(source.sketch))
 	}
 	if len(segments) > 0 {
 		panic(fmt.Sprintf("vector of shape %+v is no part of the shape %+v", other.shape, v.shape))
@@ -157,14 +165,14 @@ func subtractWords(target, source []uint64) {
 // words in place. scratch, a vector with at least as many counters, is left with words of the stream.
 func (v Vector) AddKeyStream(stream cipher.Stream, scratch Vector) {
 	counters := scratch.words[:v.shape.CounterCount+1]
-	counterBytes := viewBytes(counters)
-	sketchBytes := viewBytes(v.words[len(counters):v.shape.getOverflowOffset()])
+	counterBytes := EncodeWords(counters)
+	sketchBytes := EncodeWords(v.words[len(counters):v.shape.getOverflowOffset()])
 	clear(counterBytes)
 	stream.XORKeyStream(counterBytes, counterBytes)
 	stream.XORKeyStream(sketchBytes, sketchBytes)
 	addWords(v.words, counters)
 	overflowWords := scratch.words[:v.shape.getOverflowSize()]
 	clear(overflowWords)
-	stream.XORKeyStream(viewBytes(overflowWords), viewBytes(overflowWords))
+	stream.XORKeyStream(EncodeWords(overflowWords), EncodeWords(overflowWords))
 	addOverflowWords(v.getOverflowSection(), overflowWords)
 }
