@@ -23,6 +23,7 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/storage"
 	"github.com/kalvane/kalcount/internal/transport"
+	"github.com/kalvane/kalcount/internal/unixsocket"
 	"golang.org/x/sync/singleflight"
 )
 
@@ -52,7 +53,7 @@ type Eraser struct {
 
 // EraseKeysPeriodically runs beside the steps of machine, which a stalled state directory blocks.
 func EraseKeysPeriodically(ctx context.Context, machine *keeper.Keeper) {
-	for node.WaitForDelay(ctx, erasureInterval) {
+	for node.WaitForDelay(ctx, unixsocket.ComputeAlignedDelay(erasureInterval)) {
 		machine.EraseExpiredKeys()
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/kalvane/kalcount/internal/keystore"
 	"github.com/kalvane/kalcount/internal/migrate"
 	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/unixsocket"
 )
 
 // pollInterval separates two checks of what is at round_key_directory.
@@ -62,7 +63,7 @@ func tryOpen(cfg *config.Config, env *node.Environment) (_ *keystore.RoundKeys, 
 
 // Watch calls stopNode once another directory is at round_key_directory. Closing keys then merges the two.
 func Watch(ctx context.Context, keys *keystore.RoundKeys, stopNode func(cause error)) {
-	for node.WaitForDelay(ctx, pollInterval) {
+	for node.WaitForDelay(ctx, unixsocket.ComputeAlignedDelay(pollInterval)) {
 		if err := keys.CheckPath(); err != nil {
 			stopNode(fmt.Errorf("%w: start the keeper again", err))
 		}

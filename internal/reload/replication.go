@@ -8,13 +8,14 @@ import (
 	"github.com/kalvane/kalcount/internal/control"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/storage"
+	"github.com/kalvane/kalcount/internal/unixsocket"
 )
 
 // StartReplication polls each sibling separately, so that one that hangs delays no other.
 func (w *Watcher) StartReplication(ctx context.Context, replicator *control.Replicator, startTask func(func())) {
 	repeatPoll := func(poll func()) {
 		startTask(func() {
-			for node.WaitForDelay(ctx, control.PollInterval) {
+			for node.WaitForDelay(ctx, unixsocket.ComputeAlignedDelay(control.PollInterval)) {
 				poll()
 			}
 		})
