@@ -2,6 +2,7 @@ package web
 
 import (
 	"sync"
+	"syscall"
 	"time"
 )
 
@@ -17,9 +18,26 @@ const (
 
 // cpuBudget is a token bucket of processing time that is charged after the work, when its duration is known.
 type cpuBudget struct {
+	// readCPUTime returns the CPU time that the process has used.
+	readCPUTime func() time.Duration
+
 	mutex sync.Mutex
 	// refillTime is the instant at which the bucket is full again.
 	refillTime time.Time
+}
+
+func readProcessCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// startWork returns the function that ends the work and charges it. The charge is its duration, but at most the CPU time of the whole
+// process meanwhile, so a pause of the process or a stalled disk blocks no later request.
+func (b *cpuBudget) startWork() (endWork func()) {
+	start := time.Now()
+	startCPUTime := b.readCPUTime()
+	return func() { b.charge(start, min(time.Since(start), b.readCPUTime()-startCPUTime)+requestCost) }
 }
 
 // charge records work that began at start.

@@ -85,7 +85,7 @@ type handler struct {
 func NewHandler(source Source) http.Handler {
 	source.estimates = new(results.EstimateCache)
 	h := &handler{
-		Source: source, mux: http.NewServeMux(), budget: new(cpuBudget),
+		Source: source, mux: http.NewServeMux(), budget: &cpuBudget{readCPUTime: readProcessCPUTime},
 		downloadCache: newBodyCache(maxCacheSize), pageCache: newBodyCache(maxPageCacheSize),
 		requests: make(chan struct{}, maxRequestCount), readWorker: make(chan struct{}, 1), renderWorker: make(chan struct{}, 1),
 	}
@@ -190,8 +190,8 @@ func (h *handler) runWorker(ctx context.Context, worker chan struct{}, work func
 	if delay := h.budget.getDelay(time.Now()); delay > 0 && !node.WaitForDelay(ctx, delay) {
 		return errOverloaded
 	}
-	start := time.Now()
-	defer func() { h.budget.charge(start, time.Since(start)+requestCost) }()
+	endWork := h.budget.startWork()
+	defer endWork()
 	return work()
 }
 

@@ -79,11 +79,42 @@ func TestStalledClientsHoldBoundedMemory(t *testing.T) {
 	}
 }
 
+func newHandlerWithCPUClock(source Ledger, readCPUTime func() time.Duration) http.Handler {
+	h := NewHandler(Source{Ledger: source}).(*handler)
+	h.budget.readCPUTime = readCPUTime
+	return h
+}
+
+func TestPauseWithinARequestDelaysNoLaterOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := &uniformLedger{resultSize: 1 << 10, readDuration: time.Hour}
+		handler := newHandlerWithCPUClock(source, func() time.Duration { return 0 })
+		resume := make(chan struct{})
+		close(resume)
+		requestResult(handler, 1, resume)
+		source.readDuration = 0
+		start := time.Now()
+		if status := requestResult(handler, 2, resume); status != http.StatusOK || time.Since(start) > 0 {
+			t.Errorf("status is %d after %s, expected 200 at once", status, time.Since(start))
+		}
+	})
+}
+
+func TestProcessCPUTimeAdvancesWithWork(t *testing.T) {
+	// The loop ends only if the clock advances.
+	for start := readProcessCPUTime(); readProcessCPUTime() < start+time.Millisecond; {
+		if current := readProcessCPUTime(); current < start || current <= 0 {
+			t.Fatalf("the CPU time is %s after %s, expected a positive value that does not decrease", current, start)
+		}
+	}
+}
+
 func TestSustainedLoadGetsItsShareOfOneCore(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const loadDuration = 10 * time.Minute
 		source := &uniformLedger{resultSize: 1 << 10, readDuration: 100 * time.Millisecond}
-		handler := NewHandler(Source{Ledger: source})
+		start := time.Now()
+		handler := newHandlerWithCPUClock(source, func() time.Duration { return time.Since(start) })
 		resume := make(chan struct{})
 		end := time.Now().Add(loadDuration)
 		close(resume)
