@@ -70,7 +70,9 @@ func (k *Keeper) restoreRecord(stored *record) {
 	id := stored.Evidence.Round
 	slot := k.env.NodeIndex
 	r := k.findReplica(id)
-	if !k.isOwnPlacement(stored.Placement) || r != nil && stored.Placement != nil && !r.hasWholeKey && r.placement.Incarnations[slot] > stored.Placement.Incarnations[slot] {
+	isComparable := r != nil && stored.Placement != nil && !r.hasWholeKey
+	isFromPredecessor := isComparable && r.placement.Incarnations[slot] > stored.Placement.Incarnations[slot]
+	if !k.isOwnPlacement(stored.Placement) || isFromPredecessor {
 		k.env.DeleteOrExit(formatRecordName(id))
 		return
 	}
@@ -100,7 +102,9 @@ func (r *record) discardUnchosenBallot() {
 
 // abstain discards the round's keys, and a ballot that is not chosen. The record keeps one of three nodes a member after a restart.
 func (k *Keeper) abstain(r *replica) {
-	if r.record == nil && r.isMember && r.descriptor != (codec.Digest{}) && !k.isSingle(r) || r.record != nil && !r.record.IsChosen() {
+	needsRecord := r.record == nil && r.isMember && r.descriptor != (codec.Digest{}) && !k.isSingle(r)
+	hasUnchosenRecord := r.record != nil && !r.record.IsChosen()
+	if needsRecord || hasUnchosenRecord {
 		k.updateRecord(r, (*record).discardUnchosenBallot)
 	}
 	k.eraseRoundKeys(r.times.ID)

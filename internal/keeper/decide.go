@@ -150,7 +150,8 @@ func (a *advance) castBallot(entry *ledger.Entry) *protocol.Refusal {
 	} else if !key.isStored() {
 		return protocol.Refuse(protocol.Unavailable, "node %d cannot cast a ballot in round %s", a.env.NodeIndex, round.ID)
 	}
-	if offered := cmp.Or(a.requiredProposal, a.request.Evidence.Proposal); (proposal == nil || r.isBoundToOtherProposal && entry.Inventory.Votes == 0) && a.keeperIndex == 0 && offered != nil {
+	needsProposal := proposal == nil || r.isBoundToOtherProposal && entry.Inventory.Votes == 0
+	if offered := cmp.Or(a.requiredProposal, a.request.Evidence.Proposal); needsProposal && a.keeperIndex == 0 && offered != nil {
 		var err error
 		if digest, err = round.VerifyProposal(offered); err != nil {
 			return protocol.Refuse(protocol.Rejected, "%v", err)

@@ -33,7 +33,8 @@ func (k *Keeper) checkRoundTimes(times protocol.Times) *protocol.Refusal {
 	}
 	entry := k.ledger.Get(times.ID)
 	r := k.findReplica(times.ID)
-	if entry != nil && (!entry.NeedsMasks() || entry.Inventory.HasProposal() || entry.Inventory.Aborts != 0) || r != nil && r.record != nil {
+	isBeingDecided := entry != nil && (!entry.NeedsMasks() || entry.Inventory.HasProposal() || entry.Inventory.Aborts != 0)
+	if isBeingDecided || r != nil && r.record != nil {
 		return protocol.Refuse(protocol.Rejected, "round %s already has a vote", times.ID)
 	}
 	if entry != nil && !entry.Round.IsCurrentVersion() {

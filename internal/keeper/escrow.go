@@ -107,12 +107,15 @@ func (k *Keeper) findEscrowKey(escrow *protocol.Escrow) *protocol.EscrowKey {
 	index := slices.IndexFunc(own.Keys, func(key protocol.EscrowKey) bool {
 		return escrow.Shares[slot] != nil && codec.HashBytes(key.PublicKey) == escrow.Shares[slot].EscrowKey
 	})
-	if index < 0 || k.hasUsedKey(id, digest) || k.hasPassed(escrow.Times.GetExpiryTime()) || entry != nil && (!k.isUndecided(entry) || k.hasOwnVote(entry)) {
+	hasDecided := entry != nil && (!k.isUndecided(entry) || k.hasOwnVote(entry))
+	if index < 0 || k.hasUsedKey(id, digest) || k.hasPassed(escrow.Times.GetExpiryTime()) || hasDecided {
 		return nil
 	}
 	r := k.getReplica(escrow.Times)
 	k.refreshReplica(r)
-	if r.placement.Incarnations[slot] != escrow.Placement.Incarnations[slot] || r.isSuperseded || r.record != nil || r.isUnused || k.isSingle(r) || k.isExpired(r) {
+	isReplaced := r.placement.Incarnations[slot] != escrow.Placement.Incarnations[slot] || r.isSuperseded
+	hasDiscardedKeys := r.record != nil || r.isUnused
+	if isReplaced || hasDiscardedKeys || k.isSingle(r) || k.isExpired(r) {
 		return nil
 	}
 	return &own.Keys[index]

@@ -100,7 +100,8 @@ func (k *Keeper) hasLostKey(r *replica) bool {
 // the round's members have lost the described key or, after the vote, hold nothing.
 func (k *Keeper) isKeyLost(r *replica, entry *ledger.Entry) bool {
 	isEmpty := func(state *protocol.ReplicaState) bool {
-		return state.IsMember && !state.HasKey(r.describedKey) && state.Ballot == codec.Digest{} && (state.HasLostKey || k.hasOwnVote(entry))
+		holdsNothing := !state.HasKey(r.describedKey) && state.Ballot == codec.Digest{}
+		return state.IsMember && holdsNothing && (state.HasLostKey || k.hasOwnVote(entry))
 	}
 	own := k.getState(r, r.times)
 	if r.hasChosenBallot() || r.countSiblings(func(state *protocol.ReplicaState) bool { return state.SumKey.IsComplete() }) > 0 {

@@ -14,7 +14,8 @@ import (
 // theirs: the node's predecessor may have stored a ballot with either. entry may be nil.
 func (k *Keeper) mayTakeShare(r *replica, entry *ledger.Entry, digest codec.Digest) bool {
 	holderCount := r.countSiblings(func(state *protocol.ReplicaState) bool { return state.HasKey(digest) })
-	return holderCount == keyshare.NodeCount-1 && r.record == nil && !k.findKey(r.times, digest).isStored() && !k.isExpired(r) && !k.hasOwnVote(entry)
+	holdsNothing := r.record == nil && !k.findKey(r.times, digest).isStored()
+	return holderCount == keyshare.NodeCount-1 && holdsNothing && !k.isExpired(r) && !k.hasOwnVote(entry)
 }
 
 // selectNeededKey returns the digest of the key for which the node asks its siblings' shares, or zero. It obtains its

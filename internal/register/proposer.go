@@ -89,7 +89,8 @@ func (r *Register) Step(alarm *node.Alarm) {
 }
 
 func (r *Register) beginAttempt(alarm *node.Alarm) bool {
-	if r.isDeleted || r.isAttempting || r.isVoter && r.change == nil || !r.pollBackoff(alarm) {
+	isIdle := r.isVoter && r.change == nil
+	if r.isDeleted || r.isAttempting || isIdle || !r.pollBackoff(alarm) {
 		return false
 	}
 	isBlocked := !r.isVoter && !r.canJoin()

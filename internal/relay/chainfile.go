@@ -88,7 +88,8 @@ func (r *Relay) lacksStoredChain(round *roundState) bool {
 // wall clock. It has ended because this run holds its lock.
 func (r *Relay) canInheritChain(round *roundState, now time.Time) bool {
 	lockID := r.chains.records[round.ID].LockID
-	return lockID != "" && lockID == r.options.LockID && len(round.Chain) == 0 && round.Phase == described && now.Before(round.ID.Time())
+	holdsSameLock := lockID != "" && lockID == r.options.LockID
+	return holdsSameLock && len(round.Chain) == 0 && round.Phase == described && now.Before(round.ID.Time())
 }
 
 // inheritChains continues each chain whose run has ended before the round's start, and so has acknowledged none of its events.

@@ -33,7 +33,9 @@ func (round *roundState) formatReason(reason string) string {
 }
 
 func (round *roundState) lacksConfirmedReport() bool {
-	return !round.isIncluded && (round.hasSource() && round.Phase.isCounting() || round.Phase == unverified || round.Phase == sealed && round.isUnconfirmed)
+	isCounting := round.hasSource() && round.Phase.isCounting()
+	awaitsConfirmation := round.Phase == unverified || round.Phase == sealed && round.isUnconfirmed
+	return !round.isIncluded && (isCounting || awaitsConfirmation)
 }
 
 func (round *roundState) hasDiscardedReport() bool {

@@ -59,7 +59,8 @@ func (r *Relay) computeDescriptorWait(h coverage.Heartbeat) time.Duration {
 // computePredecessorWait returns for how long h waits for the end of the previous run, which another connection may hold unread.
 func (r *Relay) computePredecessorWait(h coverage.Heartbeat) time.Duration {
 	latest := r.tracker.Latest[h.Source]
-	if h.Sequence > 0 || latest.Run == "" || latest.Run == h.Previous && latest.IsLast || r.tracker.FindCountingRound(h) != nil {
+	followsCleanExit := latest.Run == h.Previous && latest.IsLast
+	if h.Sequence > 0 || latest.Run == "" || followsCleanExit || r.tracker.FindCountingRound(h) != nil {
 		return 0
 	}
 	return r.clock.interruptedAt + backlogTimeout - r.env.GetUptime()

@@ -75,7 +75,8 @@ func (t *Tally) GetAbsence() *node.Absence {
 	defer t.mutex.Unlock()
 	now := t.env.Now()
 	for _, entry := range t.ledger.ListOpen() {
-		if r := t.findRound(entry.ID); r != nil && r.collection != nil && entry.NeedsMasks() && entry.Proposal == nil && !now.Before(entry.ID.Time()) {
+		awaitsProposal := entry.NeedsMasks() && entry.Proposal == nil && !now.Before(entry.ID.Time())
+		if r := t.findRound(entry.ID); r != nil && r.collection != nil && awaitsProposal {
 			if t.isShardUnavailable(r) || t.isViewPartial(r) || now.Before(computeReenrollmentEnd(entry.Round, findLatest(t.getReturnTime(), r.progress.lastShardOutage))) {
 				return nil
 			}

@@ -34,7 +34,8 @@ func (t *Tally) updateCommitmentPolls() {
 	for _, r := range t.rounds {
 		entry := t.ledger.Get(r.id)
 		isAnnounced := r.consents.isAnnounced() && t.announcer.dueCount == 0
-		if r.collection != nil && entry != nil && entry.NeedsMasks() && entry.Proposal == nil && !isAnnounced {
+		awaitsProposal := entry != nil && entry.NeedsMasks() && entry.Proposal == nil
+		if r.collection != nil && awaitsProposal && !isAnnounced {
 			polls.times = append(polls.times, t.listProposalTimes(r)...)
 		}
 	}

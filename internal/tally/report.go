@@ -73,7 +73,8 @@ func (t *Tally) findEarlyAnswer(s *shard, relayIndex int, requested relayRecord)
 	}
 	known, isClosed := s.getRecord(relayIndex)
 	isRepetitionNeeded := known.includes(requested) && (known.isDisputed || c.isDisputedAtSibling(relayIndex))
-	if known.isFinal() && known.merge(requested) == known && !isRepetitionNeeded || isClosed || !entry.NeedsMasks() {
+	isRedundant := known.isFinal() && known.merge(requested) == known && !isRepetitionNeeded
+	if isRedundant || isClosed || !entry.NeedsMasks() {
 		return c.answerWithRecord(requested, known)
 	}
 	if t.contradictsPendingSet(c, relayIndex, requested.inclusion) {

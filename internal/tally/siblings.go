@@ -230,8 +230,10 @@ func (s *standby) pollTakeover(t *Tally, isDue bool, writeTimes map[int]time.Dur
 	var delay, progressTimeout time.Duration
 	idleSince := findLatest(s.dueSince, s.transferTime)
 	for _, sibling := range t.listSiblings() {
+		isWorking := sibling.IsReachable && !sibling.ReachesNoSibling
+		isUnpolled := sibling.LastContact.IsZero() && sibling.LastError == nil
 		// A sibling that this run has not polled yet may well be running.
-		if sibling.Slot < t.env.NodeIndex && (sibling.IsReachable && !sibling.ReachesNoSibling || sibling.LastContact.IsZero() && sibling.LastError == nil) {
+		if sibling.Slot < t.env.NodeIndex && (isWorking || isUnpolled) {
 			delay += min(max(2*timing.SyncInterval, minTakeoverDelay)+writeTimes[sibling.Slot], maxTakeoverDelay)
 			idleSince = findLatest(idleSince, sibling.LinkBusyAt)
 			progressTimeout += min(writeTimes[sibling.Slot], maxTakeoverDelay)
