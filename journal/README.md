@@ -136,3 +136,4 @@ The *starting design* is the plan from which the first release was built. An ent
 | [Several machines](several-machines.md) | Faults and latency on separate machines |
 | [systemd and arm64](systemd-and-arm64.md) | The package and the arm64 build in emulation |
 | [Design review](design-review.md) | A second reading of the transport and the daemon |
+| [Names and size](names-and-size.md) | Words with one meaning, package splits, and the missed size goal |
