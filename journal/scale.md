@@ -123,6 +123,12 @@ A profile of a node with a roster of 250,000 and 6,000 running relays showed no 
 **Open, for separate machines.** Does a queue of grants drain when each node and relay has its own CPU? What delays the last report, which at d549214 came after 9.8 s, and 99% within 4.7? Should the announced time for enrollments include the keepers',
 which is three times a node's own with 12 nodes? `hundred-thousand-six-nodes.toml` and `quarter-million.toml` ask these.
 
+## With upload grants, on separate machines
+
+**Questions**, each written before its run. One machine cannot answer them, because its relays take the collectors' CPU time.
+
+1. Does the queue of grants drain with 100,000 relays on 6 nodes, and what delays the last report? 32 machines, with a trace of each call.
+
 ## Protocol 1
 
 With 27 such machines, v0.1.0 took 5.0 s at 6,500 relays and 39 s at 100,000, in 1.9 GiB. These findings still shape the transport.
