@@ -37,7 +37,10 @@ func (s *Server) admitConnection(connection *serverConnection) (isAdmitted bool)
 	}
 	s.moveToGroup(connection, group)
 	connection.cancelHandshake = nil
-	connection.handle = &connectionHandle{connection}
+	connection.handle = new(connectionHandle)
+	connection.handle.Store(connection)
+	s.keyMutex.Lock()
+	defer s.keyMutex.Unlock()
 	s.connectionsByKey[connection.peer] = append(s.connectionsByKey[connection.peer], connection)
 	return true
 }
@@ -55,7 +58,7 @@ func selectEvicted(connections []*serverConnection) *serverConnection {
 			protected = connection
 		}
 	}
-	if oldest := connections[0]; protected == nil && oldest.isRelay && (oldest.suspension.isServing || oldest.suspension.promptCount > 0) {
+	if oldest := connections[0]; protected == nil && oldest.isRelay && oldest.hasRequestInProgress() {
 		protected, oldest.protectedAt = oldest, time.Now()
 		oldest.isProtected.Store(true)
 	}
@@ -65,12 +68,26 @@ func selectEvicted(connections []*serverConnection) *serverConnection {
 	return connections[0]
 }
 
-// moveToGroup makes connection the newest of group. The caller holds the mutex.
+func (c *serverConnection) hasRequestInProgress() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.suspension.isServing || c.suspension.promptCount > 0
+}
+
+// moveToGroup makes connection the newest of group, or of none if that is nil. The caller holds the mutex.
 func (s *Server) moveToGroup(connection *serverConnection, group *list.List) {
 	if connection.group != nil {
 		connection.group.Remove(connection.element)
 	}
-	connection.group, connection.element, connection.joinedAt = group, group.PushBack(connection), time.Now()
+	if group != nil {
+		connection.element = group.PushBack(connection)
+		connection.joinedAt = time.Now()
+	}
+	s.socketCount.Store(int64(s.relays.Len()))
+	s.relayCount.Store(int64(s.relays.Len() + s.suspended.Len()))
+	connection.mutex.Lock()
+	defer connection.mutex.Unlock()
+	connection.group = group
 }
 
 // evictExpired evicts every connection of group that has reached minAge. The caller holds the mutex.
@@ -95,23 +112,26 @@ func (s *Server) evictConnection(connection *serverConnection) {
 	if connection.group == nil {
 		return
 	}
+	s.moveToGroup(connection, nil)
+	connection.sender.Stop()
 	if connection.cancelHandshake != nil {
 		connection.cancelHandshake()
 	} else {
-		connection.handle.connection = nil
+		connection.handle.Store(nil)
+		connection.mutex.Lock()
 		connection.closeSuspensionOffer()
 		connection.endTransfer()
-		if next := connection.suspension.next; next != nil {
+		connection.mutex.Unlock()
+		if next := connection.nextSocket; next != nil {
 			next.Socket.Close()
 		}
+		s.keyMutex.Lock()
+		defer s.keyMutex.Unlock()
 		others := slices.DeleteFunc(s.connectionsByKey[connection.peer], func(other *serverConnection) bool { return other == connection })
 		s.connectionsByKey[connection.peer] = others
 		if len(others) == 0 {
 			delete(s.connectionsByKey, connection.peer)
 		}
 	}
-	connection.group.Remove(connection.element)
-	connection.group = nil
-	connection.sender.Stop()
 	connection.stream.Records.Close()
 }

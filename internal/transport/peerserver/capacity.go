@@ -21,10 +21,8 @@ const (
 // AnnounceAdmission is node.Environment.AnnounceAdmission. Connections do not add to relayCount, because they include
 // those of relays that have turned to another node. Real handshakes are not timed, since anyone can make them slow.
 func (s *Server) AnnounceAdmission(relayCount int) *protocol.Admission {
-	s.mutex.Lock()
 	isSuspending := relayCount > s.limits.maxHeldConnections || s.exceedsHeldLimit()
 	excessCount := relayCount - min(maxDialBacklog, max(s.limits.maxQueuedConnections/2, 1))
-	s.mutex.Unlock()
 	if excessCount <= 0 {
 		return nil
 	}

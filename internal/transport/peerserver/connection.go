@@ -2,6 +2,7 @@ package peerserver
 
 import (
 	"container/list"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -34,19 +35,26 @@ type serverConnection struct {
 	isProtected atomic.Bool
 	protectedAt time.Time
 
-	// The server's mutex guards these fields. group is nil once the connection is closed.
+	// The server's mutex guards these fields.
+	element  *list.Element
+	joinedAt time.Time
+	// cancelHandshake is nil once the connection is authenticated, and handle until then.
+	cancelHandshake func()
+	handle          *connectionHandle
+	// nextSocket is that of a client that has resumed before the server saw it close the last one.
+	nextSocket *wire.Resumption
+
+	// mutex guards the fields below, and follows the server's. Requests and responses take only this one, because a handler
+	// responds while it holds its own locks. See journal/scale.md.
+	mutex sync.Mutex
+	// group is nil once the connection is closed. A change needs both mutexes.
 	group      *list.List
-	element    *list.Element
-	joinedAt   time.Time
-	handle     *connectionHandle
 	suspension suspension
 	transfer   *transfer
-	// cancelHandshake is nil once the connection is authenticated.
-	cancelHandshake func()
 }
 
 // connectionHandle lets a respond function that a handler keeps retain no closed connection.
-type connectionHandle struct{ connection *serverConnection }
+type connectionHandle = atomic.Pointer[serverConnection]
 
 func (c *serverConnection) close() {
 	c.setBusy(false)

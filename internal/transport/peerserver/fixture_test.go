@@ -81,3 +81,16 @@ func countConnections(server *Server) (handshakeCount, authenticatedCount int) {
 	defer server.mutex.Unlock()
 	return server.pending.silent.Len() + server.pending.answered.Len() + server.pending.known.Len(), server.relays.Len() + server.collectors.Len()
 }
+
+// changeLimits calls change with every mutex under which a running server reads its limits.
+func changeLimits(server *Server, change func(*limits)) {
+	server.mutex.Lock()
+	defer server.mutex.Unlock()
+	for _, connections := range server.connectionsByKey {
+		for _, connection := range connections {
+			connection.mutex.Lock()
+			defer connection.mutex.Unlock()
+		}
+	}
+	change(&server.limits)
+}

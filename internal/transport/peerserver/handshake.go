@@ -30,7 +30,7 @@ func (s *Server) beginHandshake(socket net.Conn) {
 		<-s.handshakeSlots
 		return
 	}
-	s.evictExpired(&s.suspended, 3*s.pollSchedule.Interval+suspensionMargin)
+	s.evictExpired(&s.suspended, 3*s.pollSchedule.Load().Interval+suspensionMargin)
 	attempt := &handshakeAttempt{source: getSourcePrefix(socket.RemoteAddr()), startedAt: time.Now()}
 	s.moveToGroup(connection, s.pending.selectList(attempt.source))
 	attempt.isKnown = connection.group == &s.pending.known

@@ -3,28 +3,30 @@ package peerserver
 import (
 	"math/rand/v2"
 	"time"
+
+	"github.com/kalvane/kalcount/internal/node"
 )
 
 // maxPollScheduleAge keeps thousands of resumptions per second from each taking the ledger's mutex.
 const maxPollScheduleAge = 50 * time.Millisecond
 
-// updatePollSchedule replaces a schedule that has reached maxPollScheduleAge.
-func (s *Server) updatePollSchedule() {
-	s.mutex.Lock()
-	isCurrent := time.Since(s.pollScheduleTime) < maxPollScheduleAge
-	s.mutex.Unlock()
-	if isCurrent {
-		return
-	}
-	schedule := s.getPollSchedule()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.pollSchedule, s.pollScheduleTime = schedule, time.Now()
+// datedPollSchedule is a result of getPollSchedule.
+type datedPollSchedule struct {
+	node.PollSchedule
+	computedAt time.Time
 }
 
-// drawPollDelay returns the time until a relay's next poll. The caller holds the mutex.
+// updatePollSchedule replaces a schedule that has reached maxPollScheduleAge.
+func (s *Server) updatePollSchedule() {
+	if time.Since(s.pollSchedule.Load().computedAt) >= maxPollScheduleAge {
+		s.pollSchedule.Store(&datedPollSchedule{s.getPollSchedule(), time.Now()})
+	}
+}
+
+// drawPollDelay returns the time until a relay's next poll.
 func (s *Server) drawPollDelay() time.Duration {
-	return s.pollSchedule.DrawDelay(time.Since(s.pollScheduleTime), s.relays.Len()+s.suspended.Len(), rand.Uint64)
+	schedule := s.pollSchedule.Load()
+	return schedule.DrawDelay(time.Since(schedule.computedAt), int(s.relayCount.Load()), rand.Uint64)
 }
 
 // addJitter shortens delay by up to a quarter.

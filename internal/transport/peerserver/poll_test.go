@@ -15,9 +15,10 @@ func TestPollScheduleIsComputedOncePerMaxAge(t *testing.T) {
 			interval += time.Second
 			return node.PollSchedule{Interval: interval}
 		}}
+		server.pollSchedule.Store(new(datedPollSchedule))
 		for _, expected := range []time.Duration{time.Second, time.Second, 2 * time.Second, 2 * time.Second} {
 			server.updatePollSchedule()
-			if actual := server.pollSchedule.Interval; actual != expected {
+			if actual := server.pollSchedule.Load().Interval; actual != expected {
 				t.Errorf("interval is %s, expected %s", actual, expected)
 			}
 			time.Sleep(maxPollScheduleAge / 2)

@@ -10,7 +10,7 @@ import (
 // progressInterval is below the time after which a relay probes an unresponsive node.
 const progressInterval = 400 * time.Millisecond
 
-// transfer is a request of several records that has not been read completely. The server's mutex guards it.
+// transfer is a request of several records that has not been read completely. The connection's mutex guards it.
 type transfer struct {
 	requestID uint64
 	// startCount is the connection's progress count at the end of the request's first record.
@@ -24,16 +24,16 @@ type transfer struct {
 func (c *serverConnection) beginTransfer(header wire.FrameHeader) {
 	records := &c.stream.Records
 	current := &transfer{requestID: header.RequestID, startCount: records.GetProgressCount() - uint64(records.CountBufferedBytes())}
-	c.server.mutex.Lock()
-	defer c.server.mutex.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	current.timer = time.AfterFunc(progressInterval, func() { c.reportProgress(current) })
 	c.transfer = current
 }
 
 // reportProgress continues for stallInterval after the latest byte, because a gap of that length is usual after a packet loss.
 func (c *serverConnection) reportProgress(current *transfer) {
-	c.server.mutex.Lock()
-	defer c.server.mutex.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	if c.transfer != current {
 		return
 	}
@@ -49,7 +49,7 @@ func (c *serverConnection) reportProgress(current *transfer) {
 	current.timer.Reset(progressInterval)
 }
 
-// endTransfer stops the progress frames. The caller holds the server's mutex.
+// endTransfer stops the progress frames. The caller holds the connection's mutex.
 func (c *serverConnection) endTransfer() {
 	if c.transfer != nil {
 		c.transfer.timer.Stop()
@@ -58,7 +58,7 @@ func (c *serverConnection) endTransfer() {
 	}
 }
 
-// countReceivedBytes includes the bytes of the transfer that the kernel holds. The caller holds the server's mutex.
+// countReceivedBytes includes the bytes of the transfer that the kernel holds. The caller holds the connection's mutex.
 func (c *serverConnection) countReceivedBytes() int {
 	if c.transfer == nil {
 		return 0
@@ -69,10 +69,12 @@ func (c *serverConnection) countReceivedBytes() int {
 
 // CountReceivedBytes is node.Environment.CountReceivedBytes.
 func (s *Server) CountReceivedBytes(peer identity.PublicKey) (size int) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	s.keyMutex.Lock()
+	defer s.keyMutex.Unlock()
 	for _, connection := range s.connectionsByKey[peer] {
+		connection.mutex.Lock()
 		size = max(size, connection.countReceivedBytes())
+		connection.mutex.Unlock()
 	}
 	return size
 }

@@ -156,11 +156,11 @@ func (c *serverConnection) refuseOversized(header wire.FrameHeader, requestLimit
 // A handler may keep it for hours or drop it.
 func (c *serverConnection) createResponder(requestID uint64, request protocol.Message) func(protocol.Message) {
 	kind := classifyRequest(request)
-	server, isCollector := c.server, !c.isRelay
-	server.mutex.Lock()
-	defer server.mutex.Unlock()
-	c.endTransfer()
+	isCollector := !c.isRelay
 	handle := c.handle
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.endTransfer()
 	c.suspension.countUnanswered(kind, 1)
 	if kind != heldRequest {
 		_, c.suspension.expectsRequest = request.(*protocol.TimeRequest)
@@ -171,15 +171,19 @@ func (c *serverConnection) createResponder(requestID uint64, request protocol.Me
 		if isCollector {
 			frame = wire.OutgoingFrame{RequestID: requestID, Payload: protocol.EncodeMessage(response)}
 		}
-		server.mutex.Lock()
-		defer server.mutex.Unlock()
-		if connection := handle.connection; connection != nil {
-			connection.suspension.countUnanswered(kind, -1)
-			if upload, isUpload := response.(*protocol.UploadResponse); isUpload {
-				connection.suspension.expectsRequest = upload.RetryAfter == 0
-				connection.hasGrant.CompareAndSwap(false, upload.IsGranted)
-			}
-			connection.sendFrames(frame)
+		if connection := handle.Load(); connection != nil {
+			connection.sendResponse(kind, frame)
 		}
 	}
+}
+
+func (c *serverConnection) sendResponse(kind requestKind, frame wire.OutgoingFrame) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.suspension.countUnanswered(kind, -1)
+	if upload, isUpload := frame.Message.(*protocol.UploadResponse); isUpload {
+		c.suspension.expectsRequest = upload.RetryAfter == 0
+		c.hasGrant.CompareAndSwap(false, upload.IsGranted)
+	}
+	c.sendFrames(frame)
 }

@@ -11,17 +11,18 @@ import (
 func (s *Server) transferSocket(accepted *serverConnection, resumed *wire.Resumption) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	c := s.offers[resumed.Token]
-	if c == nil || accepted.group == nil || c.suspension.next != nil {
+	offered, _ := s.offers.Load(resumed.Token)
+	c, isOffered := offered.(*serverConnection)
+	if !isOffered || accepted.group == nil || c.nextSocket != nil {
 		return false
 	}
-	delete(s.offers, resumed.Token)
+	s.offers.Delete(resumed.Token)
 	accepted.group.Remove(accepted.element)
 	if c.group == &s.suspended {
 		s.moveToGroup(c, &s.relays)
 		go c.resume(resumed)
 	} else {
-		c.suspension.next = resumed
+		c.nextSocket = resumed
 		c.stream.Records.Close()
 		s.running.Done()
 	}
@@ -40,16 +41,16 @@ func (s *Server) waitForRelayLimit() {
 		}
 		return time.Since(startTime) < s.limits.stallInterval || !s.evictOldest(&s.relays, s.limits.minRelayConnectionTime)
 	}
-	for enforceLimit() {
+	for int(s.socketCount.Load()) > s.limits.maxRelayConnections && enforceLimit() {
 		time.Sleep(acceptRetryDelay)
 	}
 }
 
 // lacksSockets reports whether a further request in progress would use up the sockets. Relays that only wait for an answer give
-// up theirs above maxWaitingConnections, and do not count as busy. The caller holds the mutex.
+// up theirs above maxWaitingConnections, and do not count as busy.
 func (s *Server) lacksSockets() bool {
 	return s.busyCount.Load() >= int64(s.limits.maxQueuedConnections) ||
-		2*s.relays.Len() > s.limits.maxWaitingConnections+s.limits.maxRelayConnections
+		2*int(s.socketCount.Load()) > s.limits.maxWaitingConnections+s.limits.maxRelayConnections
 }
 
 // resume continues on a new socket. It sends the deferred responses, and then either lets the client send or offers
@@ -65,7 +66,7 @@ func (c *serverConnection) resume(resumed *wire.Resumption) {
 	c.waitForTokens(1)
 	server.updatePollSchedule()
 
-	server.mutex.Lock()
+	c.mutex.Lock()
 	isDeferred := resumed.HasRequests && server.lacksSockets()
 	c.setBusy(resumed.HasRequests && !isDeferred)
 	frames := c.closeSuspensionOffer()
@@ -86,7 +87,7 @@ func (c *serverConnection) resume(resumed *wire.Resumption) {
 	}
 	c.sender.Send(frames...)
 	isAttached := state.offeredAt.IsZero()
-	server.mutex.Unlock()
+	c.mutex.Unlock()
 
 	if isAttached {
 		wire.SetKeepalive(resumed.Socket, keepalivePeriod)

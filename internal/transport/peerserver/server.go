@@ -59,14 +59,18 @@ type Server struct {
 	// running counts connections that have a socket, and running handlers.
 	running sync.WaitGroup
 
+	// socketCount is the length of relays, and relayCount adds that of suspended.
+	socketCount, relayCount atomic.Int64
+	// offers maps the wire.ResumptionToken of each open offer to its *serverConnection.
+	offers       sync.Map
+	pollSchedule atomic.Pointer[datedPollSchedule]
+
 	mutex sync.Mutex
 	// Every open *serverConnection is in pending or in one of the lists, which are ordered by age.
 	pending                       pendingPool
 	relays, suspended, collectors list.List
-	offers                        map[wire.ResumptionToken]*serverConnection
-	// pollSchedule is the latest result of getPollSchedule, from pollScheduleTime.
-	pollSchedule     node.PollSchedule
-	pollScheduleTime time.Time
+	// A change of connectionsByKey needs keyMutex too, which precedes a connection's mutex. Either suffices to read it.
+	keyMutex         sync.Mutex
 	connectionsByKey map[identity.PublicKey][]*serverConnection
 	// keyShares has an entry for each relay that has ever connected, and addressShares for each address that was charged.
 	keyShares     map[identity.PublicKey]*share
@@ -92,7 +96,6 @@ func newServerWithLimits(key identity.PrivateKey, handler node.Server, logger *s
 		getPollSchedule:  getPollSchedule,
 		getNetworkUpdate: func() *protocol.NetworkUpdate { return nil },
 		pending:          pendingPool{knownAddresses: map[netip.Prefix]int{}},
-		offers:           map[wire.ResumptionToken]*serverConnection{},
 		relayBudget:      newBudget(limits.relayBudgetSize, limits.minRelayFrameCount),
 		handshakeSlots:   make(chan struct{}, limits.maxHandshakes),
 		connectionsByKey: map[identity.PublicKey][]*serverConnection{},
@@ -100,6 +103,7 @@ func newServerWithLimits(key identity.PrivateKey, handler node.Server, logger *s
 		addressShares:    map[netip.Prefix]*share{},
 		warnings:         map[string]warningState{},
 	}
+	server.pollSchedule.Store(new(datedPollSchedule))
 	server.ctx, server.cancel = context.WithCancel(context.Background())
 	certificate := wire.CreateCertificate(key)
 	server.calibrate = sync.OnceValue(func() time.Duration { return measureHandshakeInterval(certificate) })

@@ -151,7 +151,11 @@ func checkResourcesReleased(t *testing.T, server *Server, listener *trackingList
 	}
 	server.mutex.Lock()
 	defer server.mutex.Unlock()
-	if count := len(server.offers) + len(server.connectionsByKey) + server.suspended.Len() + server.relays.Len(); count != 0 {
+	offerCount := 0
+	for range server.offers.Range {
+		offerCount++
+	}
+	if count := offerCount + len(server.connectionsByKey) + server.suspended.Len() + server.relays.Len(); count != 0 {
 		t.Errorf("the server holds %d offers and connections, expected 0", count)
 	}
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/kalvane/kalcount/internal/transport/wire"
 )
 
-// suspension is the server's state for suspending one connection. The server's mutex guards it.
+// suspension is the server's state for suspending one connection. The connection's mutex guards it.
 type suspension struct {
 	requestCount uint64
 	// heldCount is the number of unanswered status requests, which wait for hours. promptCount is that of the other
@@ -28,16 +28,15 @@ type suspension struct {
 	offeredAt time.Time
 	token     wire.ResumptionToken
 	deferred  []wire.OutgoingFrame
-	// next is the socket of a client that has resumed before the server saw it close the last one.
-	next *wire.Resumption
 }
 
 // exceedsHeldLimit reports whether relays' connections are to be suspended. It counts the suspended ones too, so that in a
-// large network all of them are. The caller holds the mutex, as for every method here that does not take it.
+// large network all of them are.
 func (s *Server) exceedsHeldLimit() bool {
-	return s.relays.Len()+s.suspended.Len() > s.limits.maxHeldConnections
+	return int(s.relayCount.Load()) > s.limits.maxHeldConnections
 }
 
+// canOfferSuspension needs the connection's mutex, as does every method here that does not take it.
 func (c *serverConnection) canOfferSuspension() bool {
 	return c.suspension.offeredAt.IsZero() && c.suspension.grantCount == 0 && c.group == &c.server.relays && c.server.exceedsHeldLimit()
 }
@@ -87,7 +86,7 @@ func (c *serverConnection) sendFrames(frames ...wire.OutgoingFrame) {
 		state.deferred = append(state.deferred, frames...)
 		return
 	}
-	isSocketNeeded := !state.isServing && state.requestCount > 0 && c.server.relays.Len() > c.server.limits.maxWaitingConnections
+	isSocketNeeded := !state.isServing && state.requestCount > 0 && int(c.server.socketCount.Load()) > c.server.limits.maxWaitingConnections
 	if (state.isIdle() || isSocketNeeded) && !state.expectsRequest && c.canOfferSuspension() {
 		frames = append(frames, c.createSuspensionOffer(0))
 	}
@@ -101,7 +100,7 @@ func (c *serverConnection) createSuspensionOffer(minDelay time.Duration) wire.Ou
 	server, state := c.server, &c.suspension
 	state.offeredAt, state.expectsRequest = time.Now(), false
 	_, _ = rand.Read(state.token[:])
-	server.offers[state.token] = c
+	server.offers.Store(state.token, c)
 	maxDelay := server.drawPollDelay()
 	if state.promptCount > 0 {
 		maxDelay = min(maxDelay, addJitter(max(time.Since(state.promptSince), server.limits.stallInterval)))
@@ -112,15 +111,15 @@ func (c *serverConnection) createSuspensionOffer(minDelay time.Duration) wire.Ou
 // closeSuspensionOffer returns the responses that the offer has deferred.
 func (c *serverConnection) closeSuspensionOffer() (deferred []wire.OutgoingFrame) {
 	state := &c.suspension
-	delete(c.server.offers, state.token)
+	c.server.offers.Delete(state.token)
 	deferred, state.deferred, state.offeredAt = state.deferred, nil, time.Time{}
 	return deferred
 }
 
 // beginServing voids an offer that has crossed the request.
 func (c *serverConnection) beginServing() {
-	c.server.mutex.Lock()
-	defer c.server.mutex.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	c.suspension.isServing = true
 	c.suspension.requestCount++
 	if !c.suspension.offeredAt.IsZero() {
@@ -131,8 +130,8 @@ func (c *serverConnection) beginServing() {
 // beginWaiting ends the current request, if any, and returns the deadline for the next one. It is zero unless the
 // socket may be needed for another relay.
 func (c *serverConnection) beginWaiting() time.Time {
-	c.server.mutex.Lock()
-	defer c.server.mutex.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	state := &c.suspension
 	state.isServing = false
 	c.sendFrames()
@@ -145,31 +144,41 @@ func (c *serverConnection) beginWaiting() time.Time {
 // handleIdleError handles the error of waiting for a request. After a timeout it takes the next step towards a
 // suspension, and after the client has accepted an offer it releases the goroutine and the socket.
 func (c *serverConnection) handleIdleError(err error) {
-	server, state := c.server, &c.suspension
+	mayWait, isOffered := c.advanceSuspension(errors.Is(err, os.ErrDeadlineExceeded))
+	if mayWait {
+		go c.waitForRequest()
+		return
+	}
+	// The system call must not run under the server's mutex.
+	c.stream.Records.Close()
+	server := c.server
 	server.mutex.Lock()
-	isOffered := !state.offeredAt.IsZero()
+	defer server.mutex.Unlock()
+	switch {
+	case !isOffered || c.group == nil || !c.stream.Records.IsBetweenRecords():
+		go c.close()
+	case c.nextSocket != nil:
+		go c.resume(c.nextSocket)
+		c.nextSocket = nil
+	default:
+		server.moveToGroup(c, &server.suspended)
+		server.running.Done()
+	}
+}
+
+// advanceSuspension reports whether the connection keeps its socket after a failed wait, and whether an offer was open.
+func (c *serverConnection) advanceSuspension(isTimeout bool) (mayWait, isOffered bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	state := &c.suspension
+	isOffered = !state.offeredAt.IsZero()
 	if isOffered && c.sender.HasUnwrittenFrames() {
 		// The client cannot accept before the responses that precede the offer are written. writeTimeout bounds that.
 		state.offeredAt = time.Now()
 	}
-	isBetweenRecords := c.group != nil && c.stream.Records.IsBetweenRecords()
-	mayWait := errors.Is(err, os.ErrDeadlineExceeded) && (!isOffered || time.Since(state.offeredAt) < server.limits.stallInterval)
-	switch {
-	case mayWait:
-		if c.canOfferSuspension() {
-			c.sender.Send(c.createSuspensionOffer(0))
-		}
-		go c.waitForRequest()
-	case !isOffered || !isBetweenRecords:
-		go c.close()
-	case state.next != nil:
-		c.stream.Records.Close()
-		go c.resume(state.next)
-		state.next = nil
-	default:
-		c.stream.Records.Close()
-		server.moveToGroup(c, &server.suspended)
-		server.running.Done()
+	mayWait = isTimeout && (!isOffered || time.Since(state.offeredAt) < c.server.limits.stallInterval)
+	if mayWait && c.canOfferSuspension() {
+		c.sender.Send(c.createSuspensionOffer(0))
 	}
-	server.mutex.Unlock()
+	return mayWait, isOffered
 }

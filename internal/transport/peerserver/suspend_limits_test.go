@@ -65,9 +65,7 @@ func TestOfferDoesNotCutOffAResponseThatIsBeingWritten(t *testing.T) {
 	stream := dialStream(t, transporttest.FirstRelayIndex, peer)
 	assert.RequireNoError(t, stream.WriteFrame(1, protocol.EncodeMessage(&protocol.StatusRequest{})))
 	(<-responders)(response)
-	server.mutex.Lock()
-	server.limits.maxHeldConnections = 0
-	server.mutex.Unlock()
+	changeLimits(server, func(l *limits) { l.maxHeldConnections = 0 })
 	assert.RequireNoError(t, stream.WriteFrame(2, protocol.EncodeMessage(&protocol.StatusRequest{})))
 	<-responders
 	time.Sleep(10 * stallInterval)

@@ -185,9 +185,7 @@ func TestFullQueueDefersRequestsAndStillDeliversResponses(t *testing.T) {
 		t.Fatalf("the request ended with %v while the queue was full", result)
 	default:
 	}
-	server.mutex.Lock()
-	server.limits.maxQueuedConnections = 1
-	server.mutex.Unlock()
+	changeLimits(server.Server, func(l *limits) { l.maxQueuedConnections = 1 })
 	assert.RequireNoError(t, (<-answer).Err)
 }
 
