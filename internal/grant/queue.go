@@ -29,7 +29,7 @@ const (
 	ticketTimeout = 20 * time.Second
 	// A burst ends after burstTimeout without a queue or a slot. The next one measures the link anew.
 	burstTimeout = 2 * time.Second
-	// A queue is long with minLongQueueLength relays at burstTimeout after the rate's latest growth, or later.
+	// A queue is long with minLongQueueLength active tickets at burstTimeout after the rate's latest growth, or later.
 	minLongQueueLength = 128
 	// Each relay gets the link's time for spreadSizePerRelay bytes, of which its first requests take a quarter. The node's
 	// buffers absorb a spread of minSpread.
@@ -84,6 +84,9 @@ type lane struct {
 type Queue struct {
 	env *node.Environment
 
+	// relayMutex precedes mutex in Request and Receive, so that other callers wait for one of those and not for thousands.
+	relayMutex sync.Mutex
+
 	mutex sync.Mutex
 	// lanes is in order of priority: earlier rounds first, and within a round the enrollments, which its reports need.
 	lanes []*lane
@@ -107,6 +110,8 @@ func NewQueue(env *node.Environment) *Queue { return &Queue{env: env, busyAt: -b
 // Request has respond called with a protocol.UploadResponse, at the latest in the first Step after request.HoldTime.
 // A request without one takes no position in the queue. The caller has checked request.Class and request.Size.
 func (q *Queue) Request(peer identity.PublicKey, request *protocol.UploadRequest, respond func(protocol.Message)) {
+	q.relayMutex.Lock()
+	defer q.relayMutex.Unlock()
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	now := q.update()
@@ -168,6 +173,8 @@ func (q *Queue) scheduleReturn(l *lane, size int, now time.Duration) time.Durati
 // Receive records that an upload of peer has arrived, which frees its slot. The upload stays in the backlog of its class until
 // the call of release. An upload without a ticket counts for nothing.
 func (q *Queue) Receive(peer identity.PublicKey, class protocol.UploadClass) (release func()) {
+	q.relayMutex.Lock()
+	defer q.relayMutex.Unlock()
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	index, hasLane := q.findLane(class)
@@ -267,9 +274,7 @@ func (q *Queue) CountPartialUploads(class protocol.UploadClass) int {
 
 // hasQueue reports whether a relay waits for a grant, or is about to ask again.
 func (l *lane) hasQueue(now time.Duration) bool {
-	return now < l.deferredUntil || slices.ContainsFunc(l.waiting, func(t *ticket) bool {
-		return t.state == held || t.state == absent && now-t.activeAt < stallTimeout
-	})
+	return now < l.deferredUntil || slices.ContainsFunc(l.waiting, func(t *ticket) bool { return t.isActive(now) })
 }
 
 // ComputeSpread returns the time over which relayCount relays must spread the small requests that precede a grant. On a slow link

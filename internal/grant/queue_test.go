@@ -222,3 +222,22 @@ func TestOnlyASlowLinkSpreadsTheNextBurst(t *testing.T) {
 		}
 	}
 }
+
+func TestAbandonedTicketsDoNotSpreadTheNextBurst(t *testing.T) {
+	l := newLink(1000 * megabit)
+	l.addReports(300)
+	l.runFor(time.Minute)
+	l.SetPaused(reports, true)
+	for range 200 {
+		abandoned := l.addUpload(reports, reportSize, 0, l.rate)
+		abandoned.request.HoldTime = time.Second
+		l.requestGrant(abandoned)
+	}
+	l.runFor(10 * time.Second)
+	l.SetPaused(reports, false)
+	l.addReports(1)
+	l.runFor(time.Minute)
+	if spread := l.ComputeSpread(2000); spread != 0 {
+		t.Errorf("one late report beside 200 abandoned tickets has caused a spread of %s, expected none", spread)
+	}
+}

@@ -46,14 +46,18 @@ func (q *Queue) update() time.Duration {
 			}
 			return t.state == granted || t.state == ended
 		})
+		activeCount := 0
 		for _, t := range l.waiting {
 			q.waitingSize += t.size
+			if t.isActive(now) {
+				activeCount++
+			}
 			if t.state == held && now >= t.heldUntil {
 				t.state = absent
 				t.answer(&protocol.UploadResponse{IdleTime: now - q.receivedAt}, now)
 			}
 		}
-		if len(l.waiting) >= minLongQueueLength && q.window.age-q.window.grewAt >= burstTimeout && l.hasRoom() {
+		if activeCount >= minLongQueueLength && q.window.age-q.window.grewAt >= burstTimeout && l.hasRoom() {
 			q.peakRate = q.window.peakRate
 			q.hasQueued = true
 		}
@@ -127,6 +131,11 @@ func (q *Queue) endTicket(t *ticket) {
 	q.setSlot(t, false)
 	t.state = ended
 	delete(t.lane.tickets, t.peer)
+}
+
+// isActive reports whether the relay waits for a grant, or is about to ask again. Any other may have turned to another node.
+func (t *ticket) isActive(now time.Duration) bool {
+	return t.state == held || t.state == absent && now-t.activeAt < stallTimeout
 }
 
 func (t *ticket) answer(response *protocol.UploadResponse, now time.Duration) {
