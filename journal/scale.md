@@ -128,6 +128,7 @@ which is three times a node's own with 12 nodes? `hundred-thousand-six-nodes.tom
 **Questions**, each written before its run. One machine cannot answer them, because its relays take the collectors' CPU time.
 
 1. Does the queue of grants drain with 100,000 relays on 6 nodes, and what delays the last report? 32 machines, with a trace of each call.
+2. Do the shorter critical sections remove the probes' wait, and what bounds each phase then? The same size.
 
 ## Protocol 1
 

@@ -54,7 +54,8 @@ func awaitsConsent(request *protocol.StatusRequest, status *protocol.Status) boo
 }
 
 // stepDownloads begins no download while the tally keeps reports waiting, because their grants, acknowledgments and commits need
-// the outgoing link, or while a closing has priority. Another node's delay is known only from the latest poll. It also updates extraTimeout.
+// the outgoing link, or while a closing has priority. Another node's delay is known only from the latest poll. It also updates
+// the spread and extraTimeout.
 func (t *Tally) stepDownloads(alarm *node.Alarm, timing ledger.Timing) {
 	isPaused := t.priority.hasSlowClosing || slices.ContainsFunc(*t.collections.Load(), func(c *collection) bool {
 		// A round whose commits keep failing needs no link.
@@ -63,6 +64,10 @@ func (t *Tally) stepDownloads(alarm *node.Alarm, timing ledger.Timing) {
 	downloads := t.announcer.downloads
 	downloads.SetPaused(protocol.UploadClass{}, isPaused)
 	downloads.Step(alarm)
+	if t.announcer.admission != (protocol.Admission{}) {
+		relayCount := t.countOwnRelays()
+		t.announcer.spread = max(t.uploads.ComputeSpread(relayCount), downloads.ComputeSpread(relayCount))
+	}
 	extraTimeout := max(t.uploads.ComputeExtraTimeout(), t.announcer.spread)
 	if !isPaused {
 		extraTimeout = max(extraTimeout, downloads.ComputeExtraTimeout())

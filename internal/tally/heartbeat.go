@@ -30,6 +30,8 @@ func (a *announcer) scheduleHeartbeats(alarm *node.Alarm, timing ledger.Timing) 
 
 // renewPoll lets another request of peer replace a heartbeat, if that would repeat the latest status and the node would hold the next request.
 func (t *Tally) renewPoll(peer identity.PublicKey, now time.Time) {
+	t.relayMutex.Lock()
+	defer t.relayMutex.Unlock()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	a := &t.announcer

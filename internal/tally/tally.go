@@ -53,6 +53,9 @@ type Tally struct {
 	collections atomic.Pointer[[]*collection]
 	drafts      atomic.Pointer[register.Register]
 
+	// relayMutex precedes mutex in the requests of relays, so that Step and the other nodes wait for one of those and not for
+	// thousands. See journal/scale.md.
+	relayMutex sync.Mutex
 	// mutex guards the fields below, and the rounds except for their collections, which have their own locks.
 	mutex  sync.Mutex
 	rounds []*round
