@@ -127,6 +127,8 @@ type relayIdentity struct {
 	reservedUntil time.Duration
 	// welcomeTimes holds the times at which a job was welcomed.
 	welcomeTimes []time.Duration
+	// learnedNetwork is the content of the networkBackup, or nil.
+	learnedNetwork []byte
 }
 
 func (s *simulator) drawLayout() layout {
