@@ -143,7 +143,7 @@ func (k *Keeper) formatAwaitedCollectors(entry *ledger.Entry) string {
 		if entry.Inventory.Votes.Has(index) {
 			continue
 		}
-		if awaited = append(awaited, keeper.Name); !k.ledger.GetPeerStatus(keeper.PublicKey).IsReachable {
+		if awaited = append(awaited, keeper.Name); !k.ledger.IsReachable(keeper.PublicKey) {
 			unreachable = append(unreachable, keeper.Name)
 		}
 	}

@@ -53,7 +53,7 @@ func (l *Ledger) appendNodes(nodes []PeerStatus, key identity.PublicKey) []PeerS
 // CollectorStatus is what this node has last heard from another collector as a whole. It has only those fields of
 // PeerStatus and protocol.KeeperStatus that GetPeerStatus combines over the nodes.
 type CollectorStatus struct {
-	LastContact, ReachableSince time.Time
+	LastContact time.Time
 	// IsReachable is set if any node is, and IsWorking if such a node is not cut off from siblings that it needs.
 	IsReachable, IsWorking bool
 	LastError              error
@@ -65,6 +65,35 @@ type CollectorStatus struct {
 	// RequestSequence is the least of the nodes in RoundKeys. One node can lack a key that the other two hold.
 	IsKeyListComplete bool
 	RequestSequence   uint64
+}
+
+// FindReachableSince returns the earliest PeerStatus.ReachableSince of the reachable nodes of another collector, and whether there is
+// one. The tally needs that for every keeper and round in each Step, so it allocates nothing.
+func (l *Ledger) FindReachableSince(key identity.PublicKey) (since time.Time, isReachable bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	now := l.env.Now()
+	timing := l.computeTiming()
+	for _, p := range l.peersByCollector[key] {
+		if p.isReachable(now, timing) && (!isReachable || p.ReachableSince.Before(since)) {
+			since = p.ReachableSince
+			isReachable = true
+		}
+	}
+	return since, isReachable
+}
+
+// IsReachable reports whether any node of another collector is.
+func (l *Ledger) IsReachable(key identity.PublicKey) bool {
+	_, isReachable := l.FindReachableSince(key)
+	return isReachable
+}
+
+// CountAnsweringSiblings returns the number of this collector's other nodes in slots whose latest poll has not failed.
+func (l *Ledger) CountAnsweringSiblings(slots []int) int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return countPeers(l.peersByCollector[l.key], func(p *peer) bool { return p.sync.LastError == nil && slices.Contains(slots, p.Slot) })
 }
 
 // GetPeerStatus returns the status of another collector.
@@ -87,11 +116,8 @@ func (l *Ledger) GetPeerStatus(key identity.PublicKey) CollectorStatus {
 			}
 			continue
 		}
-		if !whole.IsReachable || status.ReachableSince.Before(whole.ReachableSince) {
-			whole.IsReachable = true
-			whole.ReachableSince = status.ReachableSince
-			whole.LastError = nil
-		}
+		whole.IsReachable = true
+		whole.LastError = nil
 		whole.IsWorking = whole.IsWorking || !status.ReachesNoSibling || status.Slot == 0 && len(nodes) < network.ReplicaCount
 		if status.Keeper.IsKeyListComplete || !status.ReachesNoSibling {
 			whole.RoundKeys = append(whole.RoundKeys, status.Keeper.RoundKeys...)

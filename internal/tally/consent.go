@@ -86,7 +86,7 @@ func (t *Tally) pollApproval(r *round, alarm *node.Alarm, timing ledger.Timing) 
 	// Once a sibling has shown the commitment here, waiting protects nothing, and only this node may reach all the others.
 	if p.firstPoll.IsZero() && r.consents.announced != p.commitment {
 		set := protocol.PendingSet{Descriptor: c.round.Digest, Relays: p.includedBits, Conflicts: p.proposal.Disputed}
-		if !t.ledger.GetPeerStatus(c.round.Network.Keepers[0].PublicKey).IsReachable || !t.pendingSets.enqueue(r.id, set, true) {
+		if !t.ledger.IsReachable(c.round.Network.Keepers[0].PublicKey) || !t.pendingSets.enqueue(r.id, set, true) {
 			return
 		}
 	}

@@ -58,8 +58,8 @@ func (r *round) clampStoredTimes(now time.Time) {
 func (t *Tally) findConnectedSince(generation *network.Generation) (since time.Time, isConnected bool) {
 	var times []time.Time
 	for _, keeper := range generation.Keepers {
-		if status := t.ledger.GetPeerStatus(keeper.PublicKey); status.IsReachable {
-			times = append(times, status.ReachableSince)
+		if since, isReachable := t.ledger.FindReachableSince(keeper.PublicKey); isReachable {
+			times = append(times, since)
 		}
 	}
 	if len(times) < generation.GetMajority() {

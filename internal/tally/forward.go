@@ -136,7 +136,7 @@ func (t *Tally) forwardParts(c *collection, entry *ledger.Entry, alarm *node.Ala
 		}
 		// A node whose siblings are unresponsive answers its polls, and holds the request.
 		uptime := t.env.GetUptime()
-		if !t.ledger.GetPeerStatus(keeper.PublicKey).IsReachable || queue.hasRequestBefore(uptime-timing.SyncTimeout) {
+		if !t.ledger.IsReachable(keeper.PublicKey) || queue.hasRequestBefore(uptime-timing.SyncTimeout) {
 			c.recordKeeperOutage(alarm.Now)
 		}
 		if t.priority.isKeeperBusy(keeper.PublicKey) {

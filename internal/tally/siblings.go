@@ -43,10 +43,7 @@ func findSibling(siblings []ledger.PeerStatus, slot int) ledger.PeerStatus {
 
 // lacksMajorityOf reports whether the latest polls of so many of slots have failed that the rest are no majority.
 func (t *Tally) lacksMajorityOf(slots []int) bool {
-	answering := slices.DeleteFunc(t.listSiblings(), func(sibling ledger.PeerStatus) bool {
-		return sibling.LastError != nil || !slices.Contains(slots, sibling.Slot)
-	})
-	answeringCount := len(answering)
+	answeringCount := t.ledger.CountAnsweringSiblings(slots)
 	if slices.Contains(slots, t.env.NodeIndex) {
 		answeringCount++
 	}

@@ -12,7 +12,7 @@ import (
 // of a substitute, which reaches them all, refuses at once instead. See journal/bugs/nodes-without-a-keeper-hold-relays.md.
 
 func (t *Tally) reachesKeepers(described *protocol.Round) bool {
-	return !slices.ContainsFunc(described.Network.Keepers, func(keeper network.Collector) bool { return !t.ledger.GetPeerStatus(keeper.PublicKey).IsReachable })
+	return !slices.ContainsFunc(described.Network.Keepers, func(keeper network.Collector) bool { return !t.ledger.IsReachable(keeper.PublicKey) })
 }
 
 // updateSubstitutes counts only the answers to polls that followed this node's loss of a keeper. If that keeper is down, the
