@@ -55,6 +55,7 @@ var parts = []part{
 	{"producers", (*benchmark).measureProducers},
 	{"relay", (*benchmark).measureRelay},
 	{"network", (*benchmark).measureNetwork},
+	{"rosters", (*benchmark).measureRosters},
 	{"interfaces", (*benchmark).measureInterfaces},
 }
 
