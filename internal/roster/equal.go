@@ -3,34 +3,30 @@ package roster
 import (
 	"hash/maphash"
 	"math/bits"
-	"slices"
 )
 
-// indexEqualKeys returns, for each index below count, the least index that has an equal key. It sorts the keys' hashes, which
-// takes a fraction of a map's cache misses. See journal/roster-speed.md.
+// indexEqualKeys returns, for each index below count, the least index that has an equal key. Its table has 8 bytes per slot, and
+// so takes a fraction of a map's cache misses. See journal/roster-speed.md.
 func indexEqualKeys[Key comparable](count int, getKey func(index int) Key) (firstIndexes []int) {
-	indexMask := uint64(1)<<bits.Len(uint(count)) - 1
 	seed := maphash.MakeSeed()
-	// Each entry has an index in its lower bits, and a hash in the others.
-	entries := make([]uint64, count)
-	for index := range entries {
-		entries[index] = maphash.Comparable(seed, getKey(index))&^indexMask | uint64(index)
+	hashes := make([]uint64, count)
+	for index := range hashes {
+		hashes[index] = maphash.Comparable(seed, getKey(index))
 	}
-	slices.Sort(entries)
+	// A slot is zero, or has an index plus one in the bits of mask, and a hash in the others. Over half of them stay empty.
+	slots := make([]uint64, 2<<bits.Len(uint(count)))
+	mask := uint64(len(slots) - 1)
+	getIndex := func(position uint64) int { return int(slots[position]&mask) - 1 }
 	firstIndexes = make([]int, count)
-	runStart := 0
-	for position, entry := range entries {
-		if entry^entries[runStart] > indexMask {
-			runStart = position
+	for index, hash := range hashes {
+		position := hash & mask
+		for slots[position] != 0 && (slots[position]^hash > mask || getKey(getIndex(position)) != getKey(index)) {
+			position = (position + 1) & mask
 		}
-		index := int(entry & indexMask)
-		firstIndexes[index] = index
-		for _, earlier := range entries[runStart:position] {
-			if earlierIndex := int(earlier & indexMask); firstIndexes[earlierIndex] == earlierIndex && getKey(earlierIndex) == getKey(index) {
-				firstIndexes[index] = earlierIndex
-				break
-			}
+		if slots[position] == 0 {
+			slots[position] = hash&^mask | uint64(index+1)
 		}
+		firstIndexes[index] = getIndex(position)
 	}
 	return firstIndexes
 }
