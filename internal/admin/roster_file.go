@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
 	"syscall"
 	"time"
 
@@ -71,7 +72,13 @@ func editRoster(output io.Writer, paths RosterEdit, outputPath string, edit func
 	if file.Roster, err = edit(before); err != nil {
 		return err
 	}
+	var differences bytes.Buffer
+	var group sync.WaitGroup
+	group.Go(func() {
+		difference.CompareRosters(difference.Writer{Writer: &differences, IsComplete: true}, before, file.Roster)
+	})
 	text, err := encodeRosterFile(file)
+	group.Wait()
 	if err != nil {
 		return fmt.Errorf("%s is unchanged: %w", outputPath, err)
 	}
@@ -84,7 +91,7 @@ func editRoster(output io.Writer, paths RosterEdit, outputPath string, edit func
 	if err != nil {
 		return err
 	}
-	difference.CompareRosters(difference.Writer{Writer: output, IsComplete: true}, before, file.Roster)
+	fmt.Fprint(output, &differences)
 	return nil
 }
 

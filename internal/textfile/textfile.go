@@ -2,9 +2,11 @@
 package textfile
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"os"
+	"unicode/utf8"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -18,18 +20,24 @@ func Read(path string, maxBytes int64) ([]byte, error) {
 		return nil, err
 	}
 	defer file.Close()
-	data, err := io.ReadAll(io.LimitReader(file, maxBytes+1))
-	if err != nil {
+	var data bytes.Buffer
+	if info, err := file.Stat(); err == nil {
+		data.Grow(int(min(info.Size(), maxBytes)) + bytes.MinRead)
+	}
+	if _, err := data.ReadFrom(io.LimitReader(file, maxBytes+1)); err != nil {
 		return nil, err
 	}
-	if int64(len(data)) > maxBytes {
+	if int64(data.Len()) > maxBytes {
 		return nil, fmt.Errorf("%s: file is larger than the limit of %d bytes", path, maxBytes)
 	}
-	return DecodeText(path, data)
+	return DecodeText(path, data.Bytes())
 }
 
-// DecodeText removes a byte order mark, and converts from UTF-16 if the mark says so. Errors cite name.
+// DecodeText removes a byte order mark, and converts from UTF-16 if the mark says so. Errors cite name. The result can alias data.
 func DecodeText(name string, data []byte) ([]byte, error) {
+	if len(data) > 0 && data[0] < utf8.RuneSelf {
+		return data, nil
+	}
 	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), data)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", name, err)
