@@ -33,6 +33,7 @@ type benchmark struct {
 	// The fields of a part that has not run are nil.
 	network       *networkFigures
 	relay         *relayFigures
+	idle          *idleFigures
 	events        *eventFigures
 	prio3         []prio3Figures
 	primitives    *primitiveFigures
@@ -54,6 +55,7 @@ var parts = []part{
 	{"events", (*benchmark).measureEvents},
 	{"producers", (*benchmark).measureProducers},
 	{"relay", (*benchmark).measureRelay},
+	{"idle", (*benchmark).measureIdle},
 	{"network", (*benchmark).measureNetwork},
 	{"rosters", (*benchmark).measureRosters},
 	{"interfaces", (*benchmark).measureInterfaces},

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime/debug"
 	"syscall"
 	"time"
 
@@ -154,6 +155,8 @@ func (p *producerBenchmark) runProgram(program string, arguments ...string) (pro
 
 func (p *producerBenchmark) runClient(options client.Options) (producerRun, error) {
 	events, readErr := os.ReadFile(p.eventsPath)
+	// The garbage of the events' preparation is not the client's.
+	debug.FreeOSMemory()
 	cpuStart, startErr := procfs.ReadCPUTime(os.Getpid())
 	start := time.Now()
 	source, openErr := client.Open(p.socketPath, options)

@@ -42,6 +42,10 @@ counters = %d
 type relayFigures struct {
 	// roundSeconds is the CPU time of a round, with its worker process and without its idle time.
 	roundSeconds float64
+	idleFigures
+}
+
+type idleFigures struct {
 	// idleFraction, of one core, is the mean over the relays of the kalcount binary, and peakResidentBytes the maximum.
 	idleFraction      float64
 	peakResidentBytes int64
@@ -52,7 +56,10 @@ type relayFigures struct {
 func (b *benchmark) measureRelay(ctx context.Context) error {
 	b.relay = new(relayFigures)
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return b.measureIdleRelays(ctx) })
+	group.Go(func() (err error) {
+		b.relay.idleFigures, err = b.measureIdleRelays(ctx, "short-polls", newShortSchedule(b.roundDuration))
+		return err
+	})
 	roundCount := int(2 * b.roundDuration / shortRoundDuration)
 	var summary *oracle.Summary
 	group.Go(func() (err error) {
@@ -73,25 +80,35 @@ func newShortSchedule(roundDuration time.Duration) measurement.Schedule {
 	return measurement.Schedule{RoundDuration: roundDuration, EnrollWindow: shortEnrollWindow, ReportGrace: shortReportGrace, PublishTimeout: publishTimeout}
 }
 
+// measureIdle has few requests, like the default schedule. In the part relay, each relay makes one per second.
+func (b *benchmark) measureIdle(ctx context.Context) error {
+	duration := time.Duration(b.scaleCount(3, 1)) * b.roundDuration
+	figures, err := b.measureIdleRelays(ctx, "long-polls", measurement.Schedule{
+		RoundDuration: duration, EnrollWindow: duration / 2, ReportGrace: duration / 2, PublishTimeout: publishTimeout, MaxSourceGap: duration,
+	})
+	b.idle = &figures
+	return err
+}
+
 // measureIdleRelays samples CPU time between a round's start and the next enrollment, and memory after the result.
-func (b *benchmark) measureIdleRelays(ctx context.Context) error {
+func (b *benchmark) measureIdleRelays(ctx context.Context, name string, schedule measurement.Schedule) (figures idleFigures, err error) {
 	m := measurement.NewDefault()
-	m.Schedule = newShortSchedule(b.roundDuration)
-	n, err := b.createNetwork(ctx, "idle", m)
+	m.Schedule = schedule
+	n, err := b.createNetwork(ctx, name, m)
 	if err != nil {
-		return err
+		return figures, err
 	}
 	defer n.stopNodes()
 	relays, err := n.startNodes()
 	if err != nil {
-		return err
+		return figures, err
 	}
 	// The relays may have missed the enrollment of a round that starts sooner.
-	round, err := n.waitForRound(time.Now().Add(b.roundDuration+2*shortEnrollWindow), "counting")
+	round, err := n.waitForRound(time.Now().Add(schedule.RoundDuration+max(2*shortEnrollWindow, schedule.EnrollWindow/2)), "counting")
 	if err != nil {
-		return err
+		return figures, err
 	}
-	instants := [2]time.Time{round.Start.Add(1500 * time.Millisecond), round.End.Add(-shortEnrollWindow - 500*time.Millisecond)}
+	instants := [2]time.Time{round.Start.Add(1500 * time.Millisecond), round.End.Add(-schedule.EnrollWindow - 500*time.Millisecond)}
 	var totals [2]time.Duration
 	for index, instant := range instants {
 		err = errors.Join(err, sleepUntil(n.ctx, instant))
@@ -101,14 +118,14 @@ func (b *benchmark) measureIdleRelays(ctx context.Context) error {
 			err = errors.Join(err, readErr)
 		}
 	}
-	b.relay.idleFraction = (totals[1] - totals[0]).Seconds() / instants[1].Sub(instants[0]).Seconds() / float64(len(relays))
+	figures.idleFraction = (totals[1] - totals[0]).Seconds() / instants[1].Sub(instants[0]).Seconds() / float64(len(relays))
 	_, waitErr := n.waitForRound(round.Start, "published")
 	for _, relay := range relays {
 		residentBytes, readErr := procfs.ReadPeakResidentBytes(relay.id)
-		b.relay.peakResidentBytes = max(b.relay.peakResidentBytes, residentBytes)
+		figures.peakResidentBytes = max(figures.peakResidentBytes, residentBytes)
 		err = errors.Join(err, readErr)
 	}
-	return errors.Join(err, waitErr)
+	return figures, errors.Join(err, waitErr)
 }
 
 type eventFigures struct{ eventsPerSecond, allocationsPerEvent float64 }

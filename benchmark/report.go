@@ -174,8 +174,11 @@ func (b *benchmark) listTargetRows() (rows [][]string) {
 	if r := b.relay; r != nil {
 		addRow("relay CPU per round", formatSeconds, r.roundSeconds, 5e-3, roofline.relay, "PrivCount 254 ms"+prio3.relay)
 		addDetail(fmt.Sprint("plus idle for ", b.roundDuration), r.idleFraction*b.roundDuration.Seconds(), "")
-		addRow("relay idle CPU", formatPercent, r.idleFraction, 0.001, "", "")
+		addRow("relay idle CPU, a poll per second", formatPercent, r.idleFraction, 0.001, "", "")
 		addRow("relay memory", formatMemory, float64(r.peakResidentBytes), 20*mebibyte, "", "PrivCount 72 MiB")
+	}
+	if b.idle != nil {
+		addRow("relay idle CPU", formatPercent, b.idle.idleFraction, 0.0002, "", "")
 	}
 	if b.producerRows != nil {
 		addRow("idle follower CPU", formatPercent, b.idleFollowerFraction, 0.0003, "", "")
