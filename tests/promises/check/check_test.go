@@ -367,6 +367,10 @@ var editedRecords = []editedRecord{
 	{"included relay logs its exclusion", "statement", func(r *record.Record) {
 		r.Statements = []record.Statement{newStatement("relay-2", 23, false)}
 	}},
+	{"nodes differ just after a block", "", editReplicated(addHealth(record.HealthPath, 0, "nodes_differ"), newFault("relay-3", record.Blocked, 49, 99))},
+	{"nodes differ long after a block", "false-alarm", editReplicated(addHealth(record.HealthPath, 0, "nodes_differ"), newFault("relay-3", record.Blocked, 44, 99))},
+	{"nodes differ while one has missed a block", "", editReplicated(addHealth(record.HealthPath, 0, "nodes_differ"),
+		newFault("relay-3", record.Blocked, 44, 99), newFault("tally-node-1", record.Kill, 43, 47))},
 	{"key kept after the vote", "erasure", func(r *record.Record) { r.KeyScans[1].Files = r.KeyScans[0].Files }},
 	{"key kept after the expiry", "erasure", func(r *record.Record) { r.KeyScans[1].Files = []string{getKeyFileName(-4)} }},
 	{"keys never found", "erasure", func(r *record.Record) { r.KeyScans[0].Files = nil }},

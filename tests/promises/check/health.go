@@ -86,6 +86,24 @@ func (c *checker) lacksOnlyNode(collector string, from, to time.Time) bool {
 	})
 }
 
+// isBlockSpreading reports whether the tally's nodes can know different lists of blocked relays in a request that begins at moment.
+// Each reloads an edit by itself, and learns the others' by its polls, so a node that is down at the edit delays that until its return.
+func (c *checker) isBlockSpreading(moment time.Time) bool {
+	nodes := c.Setup.ListNodes("tally")
+	isSpreading := func(editTime time.Time) bool {
+		spreadTime := editTime.Add(c.settle)
+		for _, fault := range c.nodeFaults {
+			if slices.Contains(nodes, fault.Node) && isDisruptive(fault) && fault.Begin.Before(editTime.Add(c.settle)) {
+				spreadTime = getLater(spreadTime, fault.End.Add(c.settle))
+			}
+		}
+		return moment.After(editTime.Add(-time.Second)) && moment.Before(spreadTime)
+	}
+	return len(nodes) > 1 && slices.ContainsFunc(c.nodeFaults, func(block record.Fault) bool {
+		return block.Action == record.Blocked && (isSpreading(block.Begin) || isSpreading(block.End))
+	})
+}
+
 // checkFalseAlarms checks that a node reports no collector as unreachable while each has a majority, and every node
 // that an open round runs on alone. As long as no whole collector or collector's clock has ever failed, only relays
 // can cause a lasting problem but redundancy_lost.
@@ -101,6 +119,9 @@ func (c *checker) checkFalseAlarms(health record.Health, from, to time.Time) {
 	}
 	if c.countResults(to) > minAnomalyHistory {
 		possibleKinds = append(possibleKinds, "result_anomalous")
+	}
+	if record.GetCollectorName(health.Node) == "tally" && c.isBlockSpreading(health.Time) {
+		possibleKinds = append(possibleKinds, "nodes_differ")
 	}
 	// The tally truly reports a description that waits for a node that has just failed. Each of two calls can time out.
 	if slices.ContainsFunc(c.Setup.ListNodes(c.collectors...), func(node string) bool {
