@@ -67,7 +67,20 @@ What the simulation changed:
 
 On a test network with 100,000 clients in 2^21 bits, three relays that added ten times `expected_total` inverted 19% of the bits, and raised the grouped estimate 370-fold. The sketch's audit only suspected one of them, while that of `exit_bytes` named all three. That led to the [present parities](#parities-that-follow-the-levels).
 
-In a CPU profile of the [measured network](../docs/audit.md#cost), the audit's own functions take 1% of the tally's samples and 1.2% of a keeper's main process. The tally's measured 10% is within the runs' spread, but may also be the copying of shares, whose TLS and encoding that 1% omits.
+A relay draws its noise in under 30 µs, and each collector's node projects a report in about 10 µs (`go test ./internal/audit/projection -bench .`).
+
+These are the medians and ranges of three alternating runs of `kalcount-testnet run`, with 1,500 relays, 2 keepers and 3 nodes per collector, all on 3 cores of a shared AMD EPYC:
+
+| | Without the audit | With it |
+|---|---|---|
+| CPU of a tally node per relay and round | 1.37 ms (1.30 to 1.47) | 1.50 ms (1.40 to 1.55) |
+| Of a keeper's node, with its workers | 1.02 ms (0.93 to 1.02) | 1.04 ms (1.01 to 1.17) |
+| Bytes that a tally node sends per relay and round | 5.8 kB (5.6 to 6.2) | 6.9 kB (6.6 to 7.7) |
+| Peak memory of a tally node; of a keeper's | 108 MiB; 86 MiB | 107 MiB; 91 MiB |
+| From the deadline to the result | 1.5 s (1.0 to 2.4) | 1.6 s (1.1 to 2.3) |
+| Turnaround | 9.5 s (8.1 to 10.8) | 9.6 s (9.1 to 11.4) |
+
+In a CPU profile of that network, the audit's own functions take 1% of the tally's samples and 1.2% of a keeper's main process. The tally's measured 10% is within the runs' spread, but may also be the copying of shares, whose TLS and encoding that 1% omits.
 
 ## A reading of the finished code
 
@@ -112,6 +125,11 @@ Instead each poll between the tally's nodes carries the list, and a node blocks 
 
 Two identifiers per parity is the least that finds every spread lie. It puts 4,096 identifiers in parities, where a full sketch had 3,072. Six would triple that, and still miss a lie in any country but the largest.
 A relay's noise and report are unchanged, and so is the epsilon of an identifier in a parity: its bound gives the adversary every other bit.
+
+A parity's bits come from the groups' main [levels](../docs/privacy.md#distinct-counts), in proportion to B / r, so every identifier is equally likely to be in one. Half of the parities have an odd number of bits.
+Their mean number is at most one half above the lesser of `bits` / 4,096 and h / 320, for h honest slices, and at least 1.5.
+
+The manual's bounds on that epsilon are 2.6 at one relay and 3.9 at three. The exact values are 2.1 and 3.1.
 
 The tally chooses the levels, so it might have aimed the parities at one country. Drawing by capacity prevents that, because a level gains weight only by sampling fewer identifiers. The capacity and the width are also bounded by the approved `expected_total` and `bits`.
 

@@ -62,7 +62,7 @@ Its interval covered one mode, and at 27% missing once said "at least 926,503" f
 
 ## The chosen mechanism
 
-[Privacy](../docs/privacy.md#distinct-counts) specifies it. Each row changes one choice. A row is 200 series from a cold start, rounds 10 to 19, with
+[Privacy](../docs/privacy.md#distinct-counts) and [the final rules](#the-final-rules) specify it. Each row changes one choice. A row is 200 series from a cold start, rounds 10 to 19, with
 normally distributed set bits. The errors are declared ones, and countries are counted by standard error over estimate.
 
 | Variant | Countries within 10% | Rounds below 30 | Total |
@@ -106,6 +106,17 @@ The groups' intervals covered 94.7 to 95.3% in every row, so coverage alone woul
 - Testing against a load of 1 instead of 0.5 missed more surges: in a first round, errors were 2.3 times the declared ones instead of 1.2.
 - Twice the second penalty, which is Jeffreys' prior, made a first round's total 32% too low instead of 8%.
 - Skipping the second maximum where a bound shows that it cannot win took 250 estimates from 9.9 to 6.9 ms.
+
+## The final rules
+
+**Allocation.** A group's main level gets bits in proportion to its count to the power 2/3, at most 1.7 per sampled identifier, and at least 1,024 if `bits` has twice that per group.
+Two reserve levels measure a surge of up to about 1,000 times. Each has an eighth of that proportional share, at most 1,024 bits, and samples 16 times fewer identifiers per bit than the level before it.
+
+**Estimate.** The value maximizes the log-likelihood less half the main level's load, its sampled identifiers per bit. That penalty cancels a bias that would add up over the groups.
+If the bits reject every load up to 1/2 by 5 standard deviations, the penalty is instead -ln(Fisher information) / 4, which lets the reserve levels decide. If they are uniform too, the group and the total are saturated.
+
+**Interval.** The likelihood of a small group can have several modes. The interval spans all that are about as likely as the value, and every lower one that 5 standard deviations do not reject.
+It has no upper end if uniform bits are that likely. The total adds the groups' errors, and their distances to each end, in quadrature.
 
 ## Real processes
 
