@@ -21,7 +21,11 @@ func (l *Ledger) lacksRoundNodes(entry *Entry, collector network.Collector, sinc
 	if collector.PublicKey == entry.Network.Tally.PublicKey {
 		return lacksMajority(max(entry.Round.TallyNodeCount, 1), failing)
 	}
-	return l.mayRunOnFirstNode(entry, collector) && lacksMajority(1, failing)
+	// A keeper that the network file lists as replicated lacks its announcement after a loss of state, which shows nothing of the round.
+	first, _ := l.findFirstSplitRound(collector)
+	listed := entry.Network.Keepers[entry.Network.FindKeeper(collector.PublicKey)]
+	isUnknown := first == 0 && len(listed.ListAddresses()) >= network.ReplicaCount
+	return !isUnknown && l.mayRunOnFirstNode(entry, collector) && lacksMajority(1, failing)
 }
 
 // mayRunOnFirstNode reports whether a keeper has answered, and has not announced that it splits the key of the round of entry.

@@ -62,6 +62,18 @@ func TestReasonDoesNotAlsoCallAKeeperThatIsDownBlocked(t *testing.T) {
 	c.requireReason("expired; keeper-1 did not answer tally, keeper-0, keeper-2; no vote from keeper-0, keeper-1, keeper-2")
 }
 
+// The other two nodes have lost the announcement with their disks.
+func TestReasonDoesNotSayThatAReplicatedKeeperWithTwoNodesDidNotAnswer(t *testing.T) {
+	c, _ := newExpiringCluster(t, 3)
+	c.setKeeperStatus("keeper-1", protocol.KeeperStatus{})
+	c.runFor(time.Second)
+	for _, isDown := range []bool{true, false} {
+		c.findNode("keeper-1/0").isDown = isDown
+		c.runFor(3 * time.Second)
+	}
+	c.requireReason("expired; no vote from keeper-0, keeper-1, keeper-2")
+}
+
 func TestKeeperWhoseFirstNodeHasNeverRunIsUnreachable(t *testing.T) {
 	c := newCluster(t, 3)
 	c.setKeeperStatus("keeper-1", protocol.KeeperStatus{})
