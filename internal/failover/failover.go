@@ -49,8 +49,10 @@ type Selector struct {
 	// node, since only a request shows that a connection has not survived a reboot.
 	UrgentHeartbeatInterval time.Duration
 
-	// extraTimeout follows the latest announcement of any node.
+	// extraTimeout follows the latest announcement of any node, and is at least lateAnswerFactor times answerDelay.
 	extraTimeout time.Duration
+	// answerDelay is the longest time by which an answer has been late since the relay was last idle.
+	answerDelay time.Duration
 	// isIdle is that of the latest Step.
 	isIdle bool
 	// avoidsPreferred is set until the relay is idle if its preferred node runs, but has failed a request.
@@ -100,6 +102,9 @@ func (s *Selector) Step(alarm *node.Alarm, waitingSince time.Time, isIdle bool) 
 	addresses := s.addresses
 	probedAt, isProbing := s.probes[s.Address]
 	s.isIdle = isIdle
+	if isIdle {
+		s.answerDelay = 0
+	}
 	s.avoidsPreferred = s.avoidsPreferred && !isIdle
 	timeout := s.computeProbeTimeout()
 	progressAt := s.GetProgressTime(s.Address, alarm.Now)
@@ -221,6 +226,9 @@ func (s *Selector) EndProbe(address string, err error, isUploading bool) {
 	delete(s.probes, address)
 	isPreferred := slices.Contains(s.addresses[:max(slices.Index(s.addresses, s.Address), 0)], address)
 	isBetter := isPreferred && !isUploading && (!s.isIdle || roundTrip < s.computeProbeTimeout())
+	if err == nil && !s.isIdle && (s.Address == address || isBetter) {
+		s.RecordAnswerTime(roundTrip)
+	}
 	switch {
 	case err != nil && s.Address == "":
 		s.delaySearch(err)

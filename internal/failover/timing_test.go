@@ -8,6 +8,7 @@ import (
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
+	"github.com/kalvane/kalcount/internal/protocol"
 )
 
 func TestProbeBehindAnUploadWaitsForIt(t *testing.T) {
@@ -74,5 +75,36 @@ func TestDialIntervalKeepsItsLimitAfterTheLastRound(t *testing.T) {
 		} else {
 			runtime.SetTime(alarm.Next)
 		}
+	}
+}
+
+func TestLateAnswerLengthensTheWaitsUntilTheRelayIsIdle(t *testing.T) {
+	peers := nodetest.NewPeers(t)
+	round := peers.BuildRound(t, nodetest.RoundID)
+	env, runtime := nodetest.NewEnvironment(nodetest.GetRelayKey(0), nodetest.NewStore(), peers.BuildSettings(), round.ID.Time())
+	selector := failover.Selector{Env: env}
+	selector.UpdatePlan(peers.Generations[0].Tally, network.SignMembership(peers.GetTallyKey(), 1, []string{"a.example:1", "b.example:1", "c.example:1"}), round)
+	address := selector.ListAddresses()[0]
+	computeHoldTime := func(answerTime time.Duration) time.Duration {
+		selector.BeginProbe(address)
+		runtime.SetTime(runtime.Now().Add(answerTime))
+		selector.EndProbe(address, nil, false)
+		selector.RecordExtraTimeout(0)
+		return selector.BuildUploadRequest(round, new(protocol.Report)).HoldTime
+	}
+	usualTime := computeHoldTime(0)
+	for _, test := range []struct{ answerTime, expectedIncrease time.Duration }{
+		{100 * time.Millisecond, 200 * time.Millisecond},
+		{0, 200 * time.Millisecond},
+		{time.Hour, round.Measurement.Schedule.ReportGrace / 6},
+	} {
+		expected := min(usualTime+test.expectedIncrease, failover.ComputeStallTimeout(round)/2)
+		if actual := computeHoldTime(test.answerTime); actual != expected {
+			t.Errorf("after an answer time of %s the hold time is %s, expected %s", test.answerTime, actual, expected)
+		}
+	}
+	selector.Step(node.NewAlarm(runtime.Now(), time.Minute), time.Time{}, true)
+	if actual := computeHoldTime(0); actual != usualTime {
+		t.Errorf("after an idle step the hold time is %s, expected %s", actual, usualTime)
 	}
 }

@@ -11,6 +11,8 @@ const (
 	maxUngrantedSize = 2 << 10
 	// minHoldTime and holdMargin add up to probeDelay, so a relay leaves an unresponsive node as soon as after any other request.
 	minHoldTime, holdMargin = 400 * time.Millisecond, 200 * time.Millisecond
+	// lateAnswerFactor is the ratio of the least extra timeout to the delay of a late answer.
+	lateAnswerFactor = 2
 	// ProgressTimeout is the time after a node's latest sign of progress for which an upload counts as being served.
 	ProgressTimeout = probeDelay + minProbeTimeout
 )
@@ -22,7 +24,13 @@ func NeedsGrant(upload protocol.Message) bool {
 
 // RecordExtraTimeout takes the announcement of the node in use.
 func (s *Selector) RecordExtraTimeout(announced time.Duration) {
-	s.extraTimeout = min(max(announced, 0), s.maxExtraTimeout)
+	s.extraTimeout = min(max(announced, lateAnswerFactor*s.answerDelay), s.maxExtraTimeout)
+}
+
+// RecordAnswerTime takes the time from a request to its answer, less any hold time. It precedes RecordExtraTimeout. A node whose
+// CPU is saturated answers late, and further requests, probes and handshakes would keep it saturated. See journal/scale.md.
+func (s *Selector) RecordAnswerTime(elapsed time.Duration) {
+	s.answerDelay = max(s.answerDelay, elapsed-s.roundTrip)
 }
 
 // BuildUploadRequest returns the next request for the grant of upload. The node holds it until the grant or for its hold time,

@@ -28,6 +28,7 @@ func (r *Relay) acquireGrant(l *link, round *roundState, upload protocol.Message
 	address := s.target.address
 	request := l.BuildUploadRequest(round.Round, upload)
 	s.grant = grantWait{holdTime: request.HoldTime}
+	heldUntil := r.env.GetUptime() + request.HoldTime
 	node.Request(r.env, l.tally.WithAddress(address), request, round.computeRequestTimeout(), func(response *protocol.UploadResponse, err error) {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
@@ -37,6 +38,7 @@ func (r *Relay) acquireGrant(l *link, round *roundState, upload protocol.Message
 		if err == nil {
 			l.recordResponse(address)
 			s.recordProgress(r.env.Now().Add(-max(response.IdleTime, 0)))
+			l.RecordAnswerTime(r.env.GetUptime() - heldUntil)
 			l.RecordExtraTimeout(response.ExtraTimeout)
 			err = failover.CheckUploadResponse(round.Round, response)
 		}
