@@ -40,7 +40,8 @@ var errFollowedAlready = errors.New("the signed roster is the latest approval or
 
 // ApproveSigned approves the signed roster with the given text if it is newer than the latest approval, and within the
 // collector's limits of change from the last roster that a person approved. See journal/followed-rosters.md.
-func ApproveSigned(cfg *config.Config, text []byte, now time.Time, base approval.Version) (isApproved bool, err error) {
+// fetchBase asks every collector's node, so it is called only for an approval, and without the lock. If nil, the base is the zero value.
+func ApproveSigned(cfg *config.Config, text []byte, now time.Time, fetchBase func() approval.Version) (isApproved bool, err error) {
 	signedAt, err := roster.VerifySignature(text, cfg.FollowRoster.PublicKey)
 	if err != nil {
 		return false, err
@@ -60,19 +61,29 @@ func ApproveSigned(cfg *config.Config, text []byte, now time.Time, base approval
 	if err != nil {
 		return false, err
 	}
-	err = installed.Open(cfg).WithLock(func() error {
+	var base *approval.Version
+	if fetchBase == nil {
+		base = new(approval.Version)
+	}
+	install := func() error {
 		err := installSignedRoster(cfg, signed, text, signedAt, now, base)
 		if isApproved = err == nil; isApproved || errors.Is(err, errFollowedAlready) {
 			return removeWaitingRosters(cfg, "")
 		}
 		return err
-	})
+	}
+	if err = installed.Open(cfg).WithLock(install); errors.Is(err, errNeedsBase) {
+		base = new(fetchBase())
+		err = installed.Open(cfg).WithLock(install)
+	}
 	return isApproved, err
 }
 
+var errNeedsBase = errors.New("the approval needs the version in use")
+
 func formatTime(instant time.Time) string { return instant.UTC().Format(time.RFC3339) }
 
-func installSignedRoster(cfg *config.Config, signed *roster.Roster, text []byte, signedAt, now time.Time, base approval.Version) error {
+func installSignedRoster(cfg *config.Config, signed *roster.Roster, text []byte, signedAt, now time.Time, base *approval.Version) error {
 	directory := installed.Open(cfg)
 	rosters, err := directory.LoadApprovedFiles(approval.Roster)
 	if err := cmp.Or(err, rosters.EditErr); err != nil {
@@ -109,7 +120,10 @@ func installSignedRoster(cfg *config.Config, signed *roster.Roster, text []byte,
 			return err
 		}
 	}
-	rosters.Append(entry, base)
+	if base == nil {
+		return errNeedsBase
+	}
+	rosters.Append(entry, *base)
 	return rosters.Save(digest, text)
 }
 

@@ -36,7 +36,7 @@ func newPeriodFollower(t *testing.T, setting string) *periodFollower {
 func (f *periodFollower) offerRoster(signedAt time.Time) error {
 	text, err := f.roster.Sign(configtest.NewKey(configtest.MaintainersKeyNumber), signedAt, codec.Digest{})
 	assert.RequireNoError(f.t, err)
-	_, err = ApproveSigned(f.cfg, text, f.now, approval.Version{})
+	_, err = ApproveSigned(f.cfg, text, f.now, nil)
 	return err
 }
 
@@ -111,5 +111,24 @@ func TestHourlySignaturesStoreABoundedNumberOfRosters(t *testing.T) {
 	const maxCount = 18 + approval.MaxFileCount + 1
 	if paths, _ := filepath.Glob(f.cfg.ApprovedDirectory + "/[0-9a-f]*-roster.csv"); len(paths) > maxCount {
 		t.Errorf("%d rosters are stored, expected at most %d", len(paths), maxCount)
+	}
+}
+
+func TestOnlyAnApprovalFetchesItsBase(t *testing.T) {
+	f := newPeriodFollower(t, "")
+	renameRelay(f.roster, 0)
+	f.now = f.now.Add(day)
+	text, err := f.roster.Sign(configtest.NewKey(configtest.MaintainersKeyNumber), f.now, codec.Digest{})
+	assert.RequireNoError(t, err)
+	fetchCount := 0
+	fetchBase := func() approval.Version {
+		fetchCount++
+		return approval.Version{}
+	}
+	for index := range 3 {
+		isApproved, err := ApproveSigned(f.cfg, text, f.now, fetchBase)
+		if assert.RequireNoError(t, err); isApproved != (index == 0) || fetchCount != 1 {
+			t.Errorf("poll %d: isApproved is %t after %d fetches, expected one approval and one fetch", index, isApproved, fetchCount)
+		}
 	}
 }

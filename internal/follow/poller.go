@@ -56,7 +56,7 @@ func (f *Poller) poll(ctx context.Context) {
 		return
 	}
 	if err == nil {
-		isApproved, err = ApproveSigned(f.Config, text, time.Now(), f.FetchVersion(approval.Roster))
+		isApproved, err = ApproveSigned(f.Config, text, time.Now(), func() approval.Version { return f.FetchVersion(approval.Roster) })
 	}
 	if isApproved {
 		f.Logger.Info("approved a signed roster")
