@@ -42,3 +42,8 @@ func NewProxyDial(proxyURL *url.URL) DialFunc {
 type connectedDialer struct{ socket net.Conn }
 
 func (d connectedDialer) Dial(_, _ string) (net.Conn, error) { return d.socket, nil }
+
+// DialContext keeps the library from calling Dial on a goroutine that races with the end of the context.
+func (d connectedDialer) DialContext(context.Context, string, string) (net.Conn, error) {
+	return d.socket, nil
+}
