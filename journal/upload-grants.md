@@ -35,11 +35,14 @@ grows until the link is full. Each connection then keeps several segments in fli
 | **Start at half of the previous peak** | It decays in 3 s like any other estimate, so a slower link costs one large window. The burst at 50 Mbit/s and 150 ms filled the links 0.5 to 1 s sooner, together with the fix of abandoned tickets below. |
 | A constant floor of 512 KiB/s, and one more grant after a long wait | It kept three or more uploads on a link of 136 kbit/s whose queue holds four packets. Connections of waiting relays and of keepers timed out, and 37 of 40 reports were confirmed in 421 s. |
 | **A floor that only trials raise** | The rate cannot tell slow relays from a slow link. A trial doubles the window, which stays if the rate grows by 30%. The 40 reports took 243 s. |
+| A window of 1.0 times the rate | At 10 Mbit/s, 150 ms and 1% loss, an upload is hardly faster than nominal, so every burst of small requests shrank the window for seconds. The links ran at 97%. |
+| One round trip per 9 KiB instead of 12 | That filled them: 87.7 s for 91.7. But in the model, relays of 1 Mbit/s then fell just short of a trial, and their last grant came after 13 minutes. |
+| **A window of 1.25 times the rate** | The same number of uploads, and the thresholds of the trials stay. |
 | Trials that double the load, not the window | An upload outlasts its trial, so failed trials added up to 37 uploads on that link. |
 
 An independent tester found that relays of 8 kbit/s at the head of the queue excluded healthy ones: they filled the initial window, which was larger than any trial. The first trial now doubles such a load, which took the model from over 130 s to at most 18 s.
 Failed trials are repeated ever more rarely, unless the rate doubles by itself: after a throttled link had recovered, the model otherwise kept one upload in flight for up to 56 s.
-The price of trials is a slow start if most relays are slow. With 4,000 relays of 64 to 1,000 kbit/s on a link that needs 53 s, the model's last grant comes after up to 154 s.
+The price of trials is a slow start if most relays are slow. With 4,000 relays of 64 to 1,000 kbit/s on a link that needs 53 s, the model's last grant comes after up to 120 s.
 
 ## Descriptors need grants too
 
@@ -95,4 +98,3 @@ The timeout of a register's small request does not close the connection, which h
 | Heartbeats from the node in place of probes | Not built. One per 400 ms to 2,000 relays costs 2 Mbit/s of acknowledgments. |
 | A window from the queueing delay of each grant | Not built. A link with a short queue gives no such signal. |
 | One commit over several connections | Not built. It would give a large sum four times its share of a full link, and needs reassembly in the transport. |
-| Priority for a closing round's traffic | Not built. With the smaller window, its share of the link sufficed. |

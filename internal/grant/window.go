@@ -21,7 +21,8 @@ const (
 	capacityHalfLife                                = 3 * time.Second
 	minInitialLimit                                 = 512 << 10
 	// The window is growthGain times the capacity for usualSampleTime after the burst's peak has grown by minGrowth.
-	minGrowth, growthGain = 1.25, 2
+	// Otherwise it is steadyGain times the capacity, because on a lossy path an upload is hardly faster than nominal.
+	minGrowth, growthGain, steadyGain = 1.25, 2, 1.25
 )
 
 // computeDemand returns the rate in bytes per second at which an upload of size bytes takes its nominal duration.
@@ -52,9 +53,9 @@ type window struct {
 
 // hasRoom reports whether another upload may begin. It is true without load.
 func (w *window) hasRoom() bool {
-	limit := w.capacity
+	limit := steadyGain * w.capacity
 	if w.age-w.grewAt < usualSampleTime {
-		limit *= growthGain
+		limit = growthGain * w.capacity
 	}
 	// The sum of the demands has rounding errors.
 	return w.load < max(limit, applyDecay(w.initialLimit, w.age-w.emptyAt), w.floor.limit, w.floor.trialLimit, 1)
