@@ -14,6 +14,8 @@ A trace of every transfer showed three other uses of the coordinator's link:
 | While a closing request is in transfer to a keeper, that keeper gets no closing request or part of a later round. | A request counts for 1 s, and then for 3 s after its latest progress. One that follows a failure does not count, because it could repeat for ever. |
 | Once a closing has taken 1 s and is in transfer, the node refuses fetches and begins no descriptor's download. | It ends with the publication. A closing on fast links never gets there. |
 | A node does not take over from a sibling that refuses its fetches in that way. | The usual delay counts from the latest refusal. |
+| It gives a sibling that has announced a proposal one poll's timeout more. Nobody fetches a proposal without a vote, so no refusal covers that time. | At most 30 s in all, as before |
+| A node that lacks a result asks no keeper that has it for a step. Each answer had the whole result. | It fetches one copy. |
 | A status that asks for a consent does not wait for the grant of a descriptor. | The descriptor follows in the next status. |
 
 A poll's response no longer counts as a transfer in progress. With thousands of relays it spans several packets, and would keep a request to a hung keeper in front.
@@ -30,9 +32,21 @@ The last rule came from a run of 6,500 relays at 10 Mbit/s, in which the next de
 | Simulation, twelve nodes at 1 Mbit/s: all bytes of three rounds, against 6.3 MB on fast links | 6.8 MB | 7.6 to 7.7 MB without the third rule, and 7.0 MB with it |
 | The same: the latest result after its round's end | 13.1 s | 12.5 s |
 
+## The largest cause was no closing
+
+Random faults on twelve real nodes at 1 Mbit/s still made results up to 35 s late. I summed every call of one run by kind, which I should have done first. Half of all bytes, or 34 KB/s per node, answered `NetworkRequest`.
+A node that follows signed rosters asked every collector's node for its latest descriptor at each poll of the source, in case it had a roster to approve. It now asks only when it has one.
+
+| Seeds 80003, 80011 and 80013 of `-change-seeds`, with 350 faults; one run each | Rounds published of 24 | Lost with enough reports | Longest delay of a result that no fault excuses |
+|---|---|---|---|
+| With the first three rules | 17 | 3 | 34.9 s |
+| With all, and without those requests | 22 | 0 | 15.5 s |
+
+An independent model's run with only the first three rules also published 17, against 19 before them.
+
 ## What failed
 
-- **The refusal alone made the takeover more likely.** The second node now lacked the proposal, signed it after its delay, and repeated a closing that was just ending. A longer delay once a sibling has announced the proposal changed nothing, since no delay suits every link.
+- **The refusal alone made the takeover more likely.** The second node now lacked the proposal, signed it after its delay, and repeated a closing that was just ending. A longer delay alone changed nothing, since no delay suits every link.
 - **One priority for the whole node, from 1 s after the proposal on.** Two rounds were proposed 0.3 s apart, so both were in transfer by then.
 
 | Option not built | Why |
@@ -42,3 +56,5 @@ The last rule came from a run of 6,500 relays at 10 Mbit/s, in which the next de
 | Pause the next round's uploads too | They use the other direction of the link. |
 
 Polls and descriptors to a keeper still do not yield, which is [an open bug](bugs/slow-links-delay-results.md).
+
+**Tests.** `TestEarlierRoundPrecedesLaterOnesAtASlowKeeper`, `TestSlowClosingSharesItsLinkWithNoFetch`, `TestSlowFirstVoteCausesNoTakeover`, `TestOnlyAnApprovalFetchesItsBase`. The rules for a known result and for a consent have none of their own.

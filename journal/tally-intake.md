@@ -71,4 +71,4 @@ The smallest reports arrive before any request for a grant, and each began a com
 | A proposer asks the previous one for its ballot | A failover would wait for the dead node's timeout. |
 | Send a sum only to a majority | It halves a cost of 3%, and the third node would have to fetch the sum in a failover. |
 
-**Not solved.** A relay that leaves a healthy node costs a second upload and two changes of ballot. The [extra timeout](upload-grants.md#waiting-cheaply) makes that rare, not cheap. Nothing gives a round's closing priority over the next round's reports, which matters only if a burst outlasts a whole round.
+**Not solved.** A relay that leaves a healthy node costs a second upload and two changes of ballot. The [extra timeout](upload-grants.md#waiting-cheaply) makes that rare, not cheap. A round's closing [has priority](closing-priority.md) on the outgoing link, but not over the next round's reports.

@@ -237,6 +237,13 @@ func (l *Ledger) GetPeerInventory(key identity.PublicKey, id protocol.RoundID) p
 	return inventory
 }
 
+// HasSiblingWithProposal reports whether a sibling has announced a proposal of round id. Nobody fetches one that has no vote.
+func (l *Ledger) HasSiblingWithProposal(id protocol.RoundID) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.ContainsFunc(l.listSiblings(), func(p *peer) bool { return p.inventories[id].HasProposal() })
+}
+
 // SetPeerInventory records an inventory that the collector with the given key has sent in the answer to a Request.
 func (l *Ledger) SetPeerInventory(key identity.PublicKey, inventory protocol.Inventory) {
 	l.mutex.Lock()

@@ -98,3 +98,23 @@ func TestEarlierRoundPrecedesLaterOnesAtASlowKeeper(t *testing.T) {
 func TestProposalPrecedesPollsAtASlowKeeper(t *testing.T) {
 	knownissue.ExpectFailure(t, "slow-links-delay-results", closeBesideASlowKeeper(t, 16<<10, true), "has expired with a proposal")
 }
+
+// The proposal takes 3 s to reach keeper 0, which exceeds the usual delay of a takeover.
+func TestSlowFirstVoteCausesNoTakeover(t *testing.T) {
+	size := newSmallLayout(3, 1, 1, 1)
+	size.sketchBitCount = 1 << 19
+	senders := map[string]bool{}
+	s := runSchedule(t, runOptions{isLogged: *isLogged, profile: &profile{name: "slow vote", layout: size, plan: func(s *simulator) {
+		s.setHorizon(1)
+		s.limitRate(s.collectors[1].nodes[0], 22_000)
+		s.liftLimitsAfterResult()
+		s.links.onAdvance = func(t *transfer, _ float64) {
+			if _, isAdvance := t.request.(*protocol.AdvanceRequest); isAdvance && t.isRequest && t.size > float64(size.sketchBitCount/8) {
+				senders[t.sender.name] = true
+			}
+		}
+	}}})
+	if s.violation != "" || len(senders) != 1 {
+		t.Errorf("these nodes have closed the round, expected one: %v; violation: %q", senders, s.violation)
+	}
+}

@@ -129,7 +129,8 @@ func (t *Tally) canAdvance(entry *ledger.Entry, keeperIndex int, remote protocol
 		return !local.Receipts.Has(keeperIndex)
 	case entry.IsAborted():
 		return !entry.IsMajority(remote.Aborts)
-	case local.Aborts.Has(keeperIndex):
+	// Every keeper's answer would have the result, of which a fetch gets one copy.
+	case local.Aborts.Has(keeperIndex), remote.HasResult():
 		return false
 	case entry.IsCertified():
 		return needsRelease
@@ -139,7 +140,7 @@ func (t *Tally) canAdvance(entry *ledger.Entry, keeperIndex int, remote protocol
 		return false
 	case local.Votes != 0 || (local.HasProposal() && keeperIndex == 0):
 		return true
-	case !remote.HasResult() && (remote.LacksDescriptor(local) || remote.LacksRoster(local)):
+	case remote.LacksDescriptor(local) || remote.LacksRoster(local):
 		return true
 	}
 	return !entry.Round.IsCurrentVersion() || hasStarted && t.hasLostKey(entry, keeperIndex)

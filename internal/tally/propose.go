@@ -89,7 +89,7 @@ func (t *Tally) stepCoordinator(r *round, entry *ledger.Entry, alarm *node.Alarm
 	if !state.isActive {
 		state.standby.recordProgress(c.countCompletedSteps(), alarm.Now)
 		state.standby.transferTime = c.getTransferTime()
-		state.isActive = state.standby.pollTakeover(t, hasProposal || alarm.PollDeadline(findEarliest(deadline, lastWait)), t.estimateWriteTimes(r), alarm, timing)
+		state.isActive = state.standby.pollTakeover(t, hasProposal || alarm.PollDeadline(findEarliest(deadline, lastWait)), t.estimateWriteTimes(r, timing), alarm, timing)
 	}
 	// The attempts of a node that is cut off would only preempt the one that has taken over.
 	if !state.isActive || t.lacksMajorityOf(c.proposal.Slots) {
@@ -143,12 +143,17 @@ func (c *collection) countCompletedSteps() (stepCount int) {
 
 // estimateWriteTimes returns by slot how long the writes of a proposal may take. It omits the nodes that lack a keeper while
 // this one reaches all, since they cannot complete the round.
-func (t *Tally) estimateWriteTimes(r *round) map[int]time.Duration {
+func (t *Tally) estimateWriteTimes(r *round, timing ledger.Timing) map[int]time.Duration {
 	writeTimes := map[int]time.Duration{}
 	reachesKeepers := t.reachesKeepers(r.collection.round)
+	writeTime := proposalWriteCount * t.outages.store.GetLatency()
+	if t.ledger.HasSiblingWithProposal(r.id) {
+		// The first vote is a step of the closing, and has the time of estimateStepTimes.
+		writeTime += timing.SyncTimeout
+	}
 	for slot := range r.progress.siblings {
 		if !reachesKeepers || !r.progress.siblings[slot].reachedKeepersAt.IsZero() {
-			writeTimes[slot] = proposalWriteCount * t.outages.store.GetLatency()
+			writeTimes[slot] = writeTime
 		}
 	}
 	return writeTimes
