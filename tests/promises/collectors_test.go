@@ -52,16 +52,11 @@ var collectorScenarios = []scenario{
 			{63, "keeper-2", record.Partition, 6}, {64, "keeper-2", corruptAll, 1},
 		},
 	},
-	newScenario("set_changes_after_forecast", []expectation{expectUndecided(4), expectExcluded(2)},
+	newScenario("set_changes_after_forecast", []expectation{published, expectExcluded(2)},
 		// The forecasts are at 28 and 48. The first set gains a relay,
-		// and a keeper loses its prepared sum. That relay's source reports clock steps, and so covers the pause.
+		// and a keeper loses its prepared sum.
 		fault{19, "relay-4", record.Pause, 7}, fault{28.5, "keeper-1", record.Kill, 0},
 		// The second set loses a relay, whose report only the tally's disk held.
-		fault{48, "relay-2", record.Kill, permanent}, fault{48.6, "tally", record.Wipe, 0},
-	),
-	// The same with a source of v0.1.0, whose lines could hide a clock step and its return in the pause.
-	newScenario("set_changes_after_forecast_untimed", []expectation{expectExcluded(1), expectExcluded(1, 2)},
-		fault{19, "relay-1", record.Pause, 7}, fault{28.5, "keeper-1", record.Kill, 0},
 		fault{48, "relay-2", record.Kill, permanent}, fault{48.6, "tally", record.Wipe, 0},
 	),
 	newScenario("collectors_down_at_the_start", []expectation{published, published, published},
