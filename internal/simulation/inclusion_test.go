@@ -95,15 +95,22 @@ func (r *relayIdentity) computeDowntime(index int, start, end time.Duration) (do
 	return downtime
 }
 
-// couldReadTime reports whether the relay and the tally were both available at some instant from one time until a round's start.
+// couldReadTime reports whether the relay and the tally were both available at some instant from one time until a round's start,
+// with time left for the relay to dial each of the tally's unavailable nodes in vain.
 func (r *relayIdentity) couldReadTime(from, start time.Duration) bool {
+	const dialTimeout = time.Second
 	s := r.host.simulator
 	outages := slices.DeleteFunc(s.listOutages(start), func(outage *faultInterval) bool { return outage.collector == nil || outage.collector.role != tallyRole })
 	outages = append(outages, r.listIntervals()...)
 	for instant := from; instant <= start; instant++ {
 		current := outages.filter(unavailable, instant, instant)
 		if len(current) == 0 {
-			return true
+			unavailableSlots := map[int]bool{}
+			tally := s.findCollector(s.generations.FindByRoundStart(firstStart.Add(instant).Unix()).Tally.PublicKey)
+			for _, interval := range s.listNodeIntervals(tally).filter(unavailable, instant, instant) {
+				unavailableSlots[interval.index] = true
+			}
+			return instant+time.Duration(len(unavailableSlots))*dialTimeout <= start
 		}
 		instant = current[0].to
 	}
