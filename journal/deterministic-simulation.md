@@ -54,7 +54,7 @@ ran on an old disk. Faults of two nodes count as simultaneous unless 5 s lie bet
 
 ## Planted bugs
 
-`mutation_test.go` plants 27: seven in coverage, four in fencing and checkpoints, eight in the register, and eight in a keeper's ballots, joins and chains. Each must show as a violation of a named rule,
+`mutation_test.go` plants 37: nine in coverage, four in fencing and checkpoints, eight in the register, ten in a keeper's ballots, joins and chains, three in the answers to readers, and three in commands. Each must show as a violation of a named rule,
 in schedules of one profile. The rarest of the first 20, a register that prepares with its own value, showed in 1 of 400. Two fakes that break their contracts run in the default set.
 
 Five were not caught at first, and each showed a gap in the schedules. Independent faults almost never form "enroll late, acknowledge, crash with the daemon", "hide a write from one node, wipe the second,
@@ -144,6 +144,33 @@ Each cause was then asked for others of its kind, with a fault of its own where 
 | Do more faults, or more changes of the network file, show more? | No: 5,000 schedules with twice the faults and 8,700 with a successor in most had no violation. |
 
 Ending every outage with the majority's return was a wrong guess: 1 of 600 schedules failed, rightly. A key that was made while one node was away had two shares, and a restarted holder needed the other. Since [the escrow](bugs/key-with-two-shares.md), the check expects such a round.
+
+## Fresh seeds with protocol 4
+
+Seeds 500,000 to 548,999 ran on each newest commit from 4cacacfe to e22e36f8: 37,000 with all default profiles, 6,000 of `restores` and 6,000 of `commands`. They had 186,166 rounds, 192,461 faults, no wrong total and 11 violations.
+Ten of those were in the default profiles, which is one in 3,700 schedules, and none was in `restores`.
+
+| Seeds | Violation | Verdict |
+|---|---|---|
+| 502,861 | A node denies a result | [The product's](bugs/added-nodes-deny-result.md) |
+| 511,098, 516,680 | A healthy relay is excluded | [The product's](bugs/delayed-reading-excludes-relay.md) |
+| 534,986 | A false "did not answer" | [The product's](bugs/wiped-keeper-is-called-silent.md) |
+| 516,122, 516,661, 545,889 | A relay is excluded after a reboot | The check's. By the manual, a reboot lasts until the relay has reached the tally. The check had missed a second outage of the relay, an outage of the tally, and a dial of a dead node. |
+| 511,648, 519,328 | A relay's log depends on its events | [A proven limit](bugs/broken-stream-shows-load.md), which the comparison no longer reaches |
+| 522,429 | A wiped relay finds no node of a grown tally | The fake's. It lacked the copy of the addresses that a real relay keeps outside its state. |
+| 506,075 of `commands` | No round is ever published | The check's. Before the first round, the operators had withdrawn their only common roster. They now approve it again. |
+
+All 37 planted bugs showed at e387e9a9, the rarest in 1 of 460 schedules.
+
+### The cost of a schedule
+
+On a loaded machine, a default schedule or one of `restores` takes about 0.7 s of a core, and one of `commands` 1.3 s. The profile is flat: cryptography has a fifth, and allocation a sixth.
+
+| Change | Gain | Kept |
+|---|---|---|
+| Caches for `ed25519.Verify` and `Generation.ComputeDigest`, with profile-guided optimization | 15%, in one pair of runs of 20 schedules. The statistics of 120 were equal. | [As a patch](experiments/simulation-caches.patch), since it edits the product. The long runs above used it. |
+| A collector's reachability without a copy of its nodes' statuses | 7% and 10%, in two pairs of runs of 40 schedules, with equal statistics | Yes |
+| `GOGC` of 150, 300 and 2000 instead of 800 | 21% and 8% slower, and none | No |
 
 ## What it cannot show
 
