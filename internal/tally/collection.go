@@ -145,9 +145,10 @@ func (t *Tally) stepRegisters(c *collection, alarm *node.Alarm) {
 	if c.proposal != nil {
 		c.proposal.Step(alarm)
 	}
+	siblings := t.listSiblings()
 	for _, s := range c.shards {
 		if s != nil {
-			s.step(alarm, t.lacksMajorityOf(s.register.Slots))
+			s.step(alarm, t.lacksMajorityAmong(siblings, s.register.Slots))
 		}
 	}
 }

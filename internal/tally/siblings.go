@@ -43,7 +43,16 @@ func findSibling(siblings []ledger.PeerStatus, slot int) ledger.PeerStatus {
 
 // lacksMajorityOf reports whether the latest polls of so many of slots have failed that the rest are no majority.
 func (t *Tally) lacksMajorityOf(slots []int) bool {
-	answeringCount := t.ledger.CountAnsweringSiblings(slots)
+	return t.lacksMajorityAmong(t.listSiblings(), slots)
+}
+
+func (t *Tally) lacksMajorityAmong(siblings []ledger.PeerStatus, slots []int) bool {
+	answeringCount := 0
+	for index := range siblings {
+		if siblings[index].LastError == nil && slices.Contains(slots, siblings[index].Slot) {
+			answeringCount++
+		}
+	}
 	if slices.Contains(slots, t.env.NodeIndex) {
 		answeringCount++
 	}
