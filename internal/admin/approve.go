@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/codec"
@@ -56,14 +57,23 @@ func Approve(ctx context.Context, output io.Writer, cfg *config.Config, path str
 		return err
 	}
 	kind := getApprovalKind(path)
+	directory := installed.Open(cfg)
+	// The previous file takes as long to parse as the new one. reviewFile loads it again if that fails or is outdated.
+	var preloaded approval.Content
+	var group sync.WaitGroup
+	group.Go(func() {
+		if latest, err := directory.LoadLatest(kind); err == nil {
+			preloaded = latest
+		}
+	})
 	content, err := kind.Parse(path, text)
+	group.Wait()
 	if err != nil {
 		return err
 	}
-	directory := installed.Open(cfg)
 	var isChanged bool
 	review := func() (err error) {
-		if isChanged, err = reviewFile(difference.Writer{Writer: output, IsComplete: options.ListsAll}, directory, kind, content); err != nil {
+		if isChanged, err = reviewFile(difference.Writer{Writer: output, IsComplete: options.ListsAll}, directory, kind, content, preloaded); err != nil {
 			return fmt.Errorf("%s is not approved: %w", path, err)
 		}
 		return nil
@@ -105,14 +115,19 @@ func updateConfiguredFile(directory installed.Directory, kind approval.Kind, tex
 	return directory.ImportEdit(kind, func(*installed.ApprovedFiles) bool { return true })
 }
 
-// reviewFile checks content, and writes how it differs from the latest approval.
-func reviewFile(output difference.Writer, directory installed.Directory, kind approval.Kind, content approval.Content) (isChanged bool, _ error) {
+// reviewFile checks content, and writes how it differs from the latest approval. preloaded is nil, or has been that approval.
+func reviewFile(output difference.Writer, directory installed.Directory, kind approval.Kind, content, preloaded approval.Content) (isChanged bool, _ error) {
 	files, err := directory.LoadApprovedFiles(kind)
 	if err != nil {
 		return false, err
 	}
 	var before filePair
+	isPreloadedLatest := preloaded != nil && files.IsValid() && preloaded.ComputeDigest() == files.Log.FindLatest().Digest
 	for _, latestKind := range approval.Kinds {
+		if latestKind == kind && isPreloadedLatest {
+			before = before.withFile(kind, preloaded)
+			continue
+		}
 		// Only an earlier release may have accepted the file, and the operator must be able to correct both kinds.
 		latest, err := directory.LoadLatest(latestKind)
 		if err != nil {

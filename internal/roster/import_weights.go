@@ -147,10 +147,10 @@ func (w *ImportedWeights) applyRows(rows []row) {
 	if len(w.WithoutRoles) == 0 {
 		r.UnlistedWeights = network.subtractListedWeights(&weighted)
 	}
-	getMedianWeight := computeMedianWeights(weighted.Relays)
+	getMedianWeights := sync.OnceValue(func() func(Role) uint64 { return computeMedianWeights(weighted.Relays) })
 	for index, relay := range r.Relays {
 		if !hasRow[index] {
-			r.Relays[index].SetWeights(getMedianWeight)
+			r.Relays[index].SetWeights(getMedianWeights())
 			w.Unweighted = append(w.Unweighted, relay.Name)
 		}
 	}
