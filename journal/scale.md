@@ -132,6 +132,7 @@ which is three times a node's own with 12 nodes? `hundred-thousand-six-nodes.tom
 3. Do 6,500 relays and replicated collectors survive power losses and partitions in the bursts, with today's intake and state files? 25 machines.
 4. What do 100,000 relays take once their own machines are not saturated? 40 machines for relays in place of 20, and 6 to spare.
 5. Do 250,000 relays on 12 nodes take 25 s and under 2 GiB per node? 80 machines for relays, and 6 to spare.
+6. How much of the miss at 100,000 is due to a report deadline that coincides with the next enrollments? The fourth run's size, without the trace. Then, on some of those machines: what do 6,500 relays take without a fault?
 
 ## Protocol 1
 
