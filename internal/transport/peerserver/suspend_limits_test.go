@@ -74,3 +74,16 @@ func TestOfferDoesNotCutOffAResponseThatIsBeingWritten(t *testing.T) {
 	_, err = stream.ReadResponse(header, protocol.DecodeMessage)
 	assert.RequireNoError(t, err)
 }
+
+// The tally responds while it holds its own mutex, so each wait for the server's would delay every other request.
+func TestRequestIsAnsweredWhileTheServerMutexIsHeld(t *testing.T) {
+	server, peer := startServer(t, transporttest.EchoUnlessStatus)
+	client := startClient(t, transporttest.FirstRelayIndex, nil)
+	sendReport := func() error {
+		return (<-transporttest.BeginCall(client, peer, transporttest.CreateReport(transporttest.ReportVectorSize), transporttest.Timeout)).Err
+	}
+	assert.RequireNoError(t, sendReport())
+	server.mutex.Lock()
+	defer server.mutex.Unlock()
+	assert.RequireNoError(t, sendReport())
+}
