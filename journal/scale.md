@@ -115,13 +115,10 @@ A queued relay repeats its request after 0.4 s plus the extra timeout, which is 
 | That extra timeout, with a nominal round trip of 300 ms | 10 | 10,500 |
 | And no window at all | 12 | 15,500 |
 
-**A wrong guess.** The first seconds had only 100 enrollments each, so I blamed the window. Without it nothing improved, though other tests shared the cores in the last two rows. No trial is in the product: the bottleneck here is the load generator's, and the first would delay a failover.
+**A wrong guess.** The first seconds had only 100 enrollments each, so I blamed the window. Without it nothing improved, though other tests shared the cores in the last two rows. No trial is in the product, and the first would delay every failover. I also took the load generator for the only bottleneck, which [separate machines](#with-upload-grants-on-separate-machines) disproved.
 
 **What grows with the roster.** Consents are now [bitmaps](suspended-connections.md#polls-for-the-commitment), and sequence numbers [varints](idle-relays.md). Progress flags stay a byte per relay and pair of nodes: 46 KB/s per node at 250,000 relays and the default schedule (derived).
 A profile of a node with a roster of 250,000 and 6,000 running relays showed no work per request that follows the roster.
-
-**Open, for separate machines.** Does a queue of grants drain when each node and relay has its own CPU? What delays the last report, which at d549214 came after 9.8 s, and 99% within 4.7? Should the announced time for enrollments include the keepers',
-which is three times a node's own with 12 nodes? `hundred-thousand-six-nodes.toml` and `quarter-million.toml` ask these.
 
 ## With upload grants, on separate machines
 
@@ -133,6 +130,93 @@ which is three times a node's own with 12 nodes? `hundred-thousand-six-nodes.tom
 4. What do 100,000 relays take once their own machines are not saturated? 40 machines for relays in place of 20, and 6 to spare.
 5. Do 250,000 relays on 12 nodes take 25 s and under 2 GiB per node? 80 machines for relays, and 6 to spare.
 6. How much of the miss at 100,000 is due to a report deadline that coincides with the next enrollments? The fourth run's size, without the trace. Then, on some of those machines: what do 6,500 relays take without a fault?
+
+### Runs with grants
+
+Every round passed `kalcount-testnet check`. Runs 1, 2, 4 and 5 had the profiler, and a trace of each call and of the grant queue. From run 4 on, a loop of 4 s on all cores first scored each machine: the fastest ran the collectors, and the six slowest nothing.
+That helped little, because the stolen CPU time moves between machines within minutes. The runs took 467 core-hours in all, of which 28 passed before the first run's results were fetched.
+
+| Run | Code | Relay machines; typical score | Enrollment | Last report | Finalize | Turnaround | MiB, tally / keeper |
+|---|---|---|---|---|---|---|---|
+| 1 | 4cacacfe | 20 | 8.1, 8.3 | 5.9, 23.3 | 8.0, 11.0 | 22.0, 42.7 | 1,520 / 863 |
+| 2 | With the fixes of d481bc18 | 20 | 18.0, 15.5 | 15.5, 13.6 | 8.6, 7.5 | 42.0, 36.6 | 1,677 / 904 |
+| 4 | And of 93e8af72 | 40; 68 | 9.3, 3.8 | 4.6, 4.3 | 6.5, 2.7 | 20.5, 10.7 | 1,263 / 923 |
+| 6, with an enroll window of 30 s | 9fd471c2 | 40; 54 | 9.5, 7.7 | 6.6, 5.3 | 3.5, 3.4 | 19.6, 16.4 | 1,232 / 604 |
+| Roofline, 100,000 | | | 4, keepers | 2.5 to 3.8 | 2.4 | 8.9 to 10.2 | |
+| 5, 250,000 | With the fixes of e27b78e4 | 80; 52 | 12.6, 24.5 | 10.1, 15.1 | 15.8, 15.5 | 38.5, 55.2 | 2,647 / 2,133 |
+| Roofline, 250,000 | | | 10, keepers | 3.1 to 4.8 | 4.5 | 17.6 to 19.3 | |
+| 6, 6,500 | 9fd471c2 | 13 | 1.3, 1.1, 2.1, 1.3 | 0.8, 0.7, 0.6, 0.6 | 0.4, 0.4, 0.3, 0.4 | 2.5, 2.2, 3.0, 2.3 | 210 / 134 |
+
+The reports' roofline is the links' at 320 to 195 MB/s, plus the hundredth of the grace period by which a relay rounds up its seal. That of finalize is derived: 0.3 s to close the shards, 1.2 s for the [consent](suspended-connections.md#polls-for-the-commitment) and 0.9 s for the result.
+The first and the last grow with the roster. v0.2.0 had no consent, so its 10.1 s at 100,000 would now be about 12.
+
+| Round 3, in which a tally node goes silent | Run 1 | 2 | 4 | 6 |
+|---|---|---|---|---|
+| Last report; 99th percentile | 6.4; 5.6 | 11.2; 6.7 | 9.3; 5.7 | 9.7; 6.5 |
+| Finalize, with the moved deadline | 14.2 | 9.9 | 10.0 | 8.2 |
+| Enrollment | 12.5 | 23.7 | 6.4 | 4.5 |
+
+**The queue drains, and the grants were not the bottleneck.** Run 1 sent 1.6 grant requests and 0.7 probes per enrollment. Its trace showed these causes:
+
+| Symptom | Cause | Change | Gain |
+|---|---|---|---|
+| Probes waited 1 to 2 s with two or three cores idle, and `Step` ran once per second | [Three global mutexes](bugs/requests-starve-the-tally.md), one taken under the other | A mutex per connection; an outer mutex for relays; no grant queue or sibling list in a status; `close` outside the server's mutex | One node's time spent waiting for mutexes: 222,000 s in run 1, and 7,200 s in run 4. They were made together, and run 4 had other machines. |
+| The last report came after 23 s | [Abandoned tickets](bugs/abandoned-tickets-spread-reports.md) made a node announce a spread of 260 s | Only active tickets count | No later trace had such a spread. |
+| Lists of the siblings were a quarter of all allocations | One per status, and one per shard and step | One per step | 5.6 to 3.0 GB without the first; the second was not measured. |
+| A keeper peaked at 923 MiB | Audit shares have doubled its live heap | It may grow by 50% instead of 100% | 604 MiB in run 6, whose schedule differs too |
+
+**Run 2 was slower than run 1, although its mutexes no longer stalled.** One tally node and one relay machine lost 3 to 4 of their 8 cores, and most of the last relays were theirs. The other relay machines were nearly saturated too, and returned an enrollment about 200 ms after its grant, where the window assumes 91.
+Real relays have their own CPU, so later runs have half as many per machine. No run compares old and new code on the same machines.
+
+**The reports' tail.** The traced stragglers had one of three causes: that spread; a machine with stolen CPU time; or a relay that had left a slow node, whose report then waited up to 4 s at a shard's second proposer. Without them, in run 4, the last report came 0.2 and 0.3 s after the 99th percentile.
+I did not trace d549214, whose 9.8 s preceded the grants.
+
+### A saturated CPU
+
+The announced extra timeout follows the link, and is 0 while the rate grows. A node that lacks CPU time therefore still got a request per waiting relay every 0.4 s. Relays then dialed the other nodes, and a handshake costs as much as an enrollment.
+A relay now takes **twice the lateness of its node's slowest answer** as its least extra timeout, until it is idle. A node that fails without having been slow is left as soon as before.
+
+These runs of `swarm` have 3 tally nodes, 2 keepers, 400 counters and a grace period of 12 s. All processes share the cores, on a machine with other load.
+
+| Relays; cores | Variant | Enrollment | Reports | Turnaround | Grant requests, thousands |
+|---|---|---|---|---|---|
+| 9,000; 2 | 4cacacfe | | | No result | |
+| | The mutex changes | 43.9 | 11.2 | 57.4 | 22 |
+| 9,000; 3, in turn | The mutex changes | 5.4, 16.8, 10.4 | 7.5, 5.6, 5.9 | 14.4, 23.4, 17.3 | 48, 28, 25 |
+| | **Twice the lateness** | 8.4, 5.7, 4.7 | 6.3, 6.7, 6.4 | 15.8, 13.3, 12.1 | 22, 26, 25 |
+| 4,000; 1 | The mutex changes | 11.8 | 21.2 | 52.5 | 48 |
+| | **Twice the lateness** | 33.9 | 8.7 | 44.2 | 13 |
+| | Four times | 35.0 | 6.8 | 43.1 | 9 |
+| | Four times, up to a third of the grace period | 23.2 | 8.7 | 34.1 | 13 |
+
+The runs vary more than the last three variants differ, so I took the factor that delays a failover least. **Overload still lowers the throughput.** On one core, an enrollment burst that needs 8 s of CPU time took up to 35 s:
+a first probe that takes over a second still starts handshakes, which took up to 18 s there. Priority for established connections over handshakes was not built. 100,000 relays did not run on one machine again.
+
+### Faults with grants
+
+Run 3 had the fixes of d481bc18 and the first seven rounds of `machine-faults.toml`, with the [earlier method](several-machines.md#method). It ran once. All seven rounds were published and exact, with every relay whose machine had no fault.
+
+| Round | Fault | Last report | Finalize |
+|---|---|---|---|
+| 1 | Node 0 of every collector loses power in the reports | 3.0 | 0.9 |
+| 2 | Node 1 of each is partitioned over the reports, the deadline and the enrollments | 2.4 | 1.2 |
+| 3 | None | 2.3 | 0.9 |
+| 4 | Everything that node 0 of each sends is lost, over the same phases | 2.5 | 0.8 |
+| 5 | Node 2 of each loses power in the enrollments, and all 21 nodes 0.15 s after the deadline | 1.6 | 18.4 |
+| 6 | A quarter of the relays lose power in the reports | 7.7 | 0.8 |
+| 7 | All 21 nodes lose power in the reports | 19.5 | 10.2 |
+
+### What is missed with grants
+
+| Row | Profile | Options, none built |
+|---|---|---|
+| 100,000 in 10 s | The best round took 10.7 s. In the other one of run 4, a keeper lost half of its cores and needed 9.3 s for what the others did in about 4. In run 6, several machines lost over 2 cores in each burst. | An enrollment counts until every keeper holds it, so only dedicated machines help. |
+| Finalize | Where the next enrollments begin at the deadline, the shards closed in 0.3 s if they came first, and otherwise in 4 s, or in 10 s at 250,000. | Pausing the enrollments would lengthen those by as much. The shipped schedule has no such overlap. |
+| 250,000 in 25 s | That overlap, and a keeper and the coordinator that lost half of their cores. It did not run without the overlap. | |
+| 2 GiB at 250,000 | The profiled tally node stayed at 1,751 MiB, and keeper 0 at about 1,000, until a closing met the enrollments. At its peak the former held six results of 24 MB in transfer, and about 20 buffers of a proposal's size. A keeper's audit shares take over 500 MB for three rounds. | Accept one copy of a result at a time. Keep the shares in the part log. |
+| 6,500 in 1.5 s | Enrollment takes 1.1 to 2.1 s, against 0.35 to 0.55 at 13e7f56. This run had no trace. | |
+
+Not run with grants: 100,000 relays on one or three nodes, their recovery from an outage, and wide-area links on separate machines.
 
 ## Protocol 1
 

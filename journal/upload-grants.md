@@ -63,7 +63,7 @@ A probe costs the node about 370 bytes, and a relay sent five to seventeen per r
 One run at 10 Mbit/s collapsed that way: no commit for 110 s, 25,363 requests with a report, and the last report after 215 s.
 
 I first took fast failover for a fixed requirement. It is worthless in a long burst: the relays of a dead node would only queue at the others. So **the node announces an extra timeout** of half the time that its queue still needs, and relays add it to every wait.
-It is 0 while the measured rate still grows, and at most four times the queue's age, because early estimates at 1 Gbit/s are ten times too long. It replaced two rules at the relay, which had to guess the same from its own wait.
+It is 0 while the measured rate still grows, and at most four times the queue's age, because early estimates at 1 Gbit/s are ten times too long. It replaced two rules at the relay, which had to guess the same from its own wait. A saturated CPU needs [one more rule](scale.md#a-saturated-cpu).
 
 Each row adds its changes to the row above it with the same link. They are single runs of the [benchmark](links-benchmark.md), without a fault unless stated.
 
