@@ -139,7 +139,7 @@ func (b *benchmark) listRatioRows() [][]string {
 	if len(b.prio3) == 0 {
 		return nil
 	}
-	const minRatio = 80
+	const minRatio = 100
 	seconds := (b.network.tally.RoundCPU + float64(b.plan.Network.KeeperCount)*b.network.keeper.RoundCPU) / 1000
 	idleRatio := b.prio3[prio3OneCore].sumCollectorSeconds() / seconds
 	busyRatio := b.prio3[prio3AllCores].sumCollectorSeconds() / seconds
@@ -160,12 +160,12 @@ func (b *benchmark) listTargetRows() (rows [][]string) {
 	}
 	formatMemory := func(byteCount float64) string { return formatMebibytes(int64(byteCount)) }
 	if n := b.network; n != nil {
-		addRow("turnaround", formatSeconds, *n.slowestRound.TurnaroundSeconds, 1.2, roofline.turnaround, "PrivCount cannot start 6,500")
+		addRow("turnaround", formatSeconds, *n.slowestRound.TurnaroundSeconds, 0.98, roofline.turnaround, "PrivCount cannot start 6,500")
 		addDetail("enroll", *n.slowestRound.EnrollSeconds, roofline.enroll)
 		addDetail("report", *n.slowestRound.ReportSeconds, roofline.report)
 		addRow("– finalize", formatSeconds, n.maxFinalizeSeconds, 0.15, roofline.finalize, "PrivCount 115 s, extrapolated")
-		addRow("tally CPU per relay", formatSeconds, n.tally.RoundCPU/1000, 0.6e-3, roofline.tally, "PrivCount 30-49 ms"+prio3.tally)
-		addRow("keeper CPU per relay", formatSeconds, n.keeper.RoundCPU/1000, 0.25e-3, roofline.keeper, "PrivCount 12-18 ms"+prio3.keeper)
+		addRow("tally CPU per relay", formatSeconds, n.tally.RoundCPU/1000, 0.47e-3, roofline.tally, "PrivCount 30-49 ms"+prio3.tally)
+		addRow("keeper CPU per relay", formatSeconds, n.keeper.RoundCPU/1000, 0.23e-3, roofline.keeper, "PrivCount 12-18 ms"+prio3.keeper)
 		rows = append(rows, b.listRatioRows()...)
 		addRow("tally memory", formatMemory, float64(n.tally.PeakResidentBytes), 256*mebibyte, "", "PrivCount 4.9 GiB at 1,700")
 		addRow("keeper memory", formatMemory, float64(n.keeper.PeakResidentBytes), 256*mebibyte, "", "PrivCount 549 MiB at 500")

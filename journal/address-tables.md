@@ -53,3 +53,7 @@ Huge pages gained too little for code that is specific to Linux. The miss in the
 ## Parsing
 
 The real file takes 1 s and 200 MB to parse, a third of it for sorting. Sizing the lists of entries beforehand took the allocations from 355 to 213 MB. A collector parsed it twice at its start and again at each change of any file, and `approve` took 5.4 s. `approval` now keeps the latest large measurements by the hash of their text.
+
+## Memory on real processes
+
+With the table of tor-geoipdb, in a test network of six relays, a relay had 31 MiB resident, or 42 MiB during a change of the table, and restarted in 0.04 s. Reading the file took a collector about 1 s and 200 MiB. These figures precede the last changes of protocol 4.

@@ -48,3 +48,14 @@ Each series ran two commits in turn on a fresh virtual machine with 32 Zen 3 cor
 - **Prio3's** six aggregators took 156, 181 and 157 ms per report on an idle core, and 240, 256 and 229 ms with all cores busy. The collectors' 2.35 ms are 67 and 102 times less, and v0.1.0's 47 and 72 times.
   The benchmark now gives Prio3 a ballast, so that its cores do not wait for each other's collections. Without one it took 166 ms on this machine and 178 on an earlier one, which would give 71 and 76.
 - **A relay** took 5.45, 5.87 and 5.19 ms per round, and v0.1.0's 6.95 in one run.
+
+## Protocol 4
+
+The baseline and a late commit of protocol 4 ran in turn on an idle machine with 32 cores, on its disk.
+
+| Commit | Turnaround, s | Report, s | Finalize, ms | Tally CPU, ms | Keeper CPU, ms | Healthy relays lost |
+|---|---|---|---|---|---|---|
+| Baseline | 8.93, 7.09; 8.26, 7.03; 8.45, 7.32 | 4.5, 2.9; 4.9, 3.6; 4.9, 3.8 | 250, 238; 244, 230; 262, 221 | 1.57; 1.45; 1.58 | 0.57; 0.51; 0.53 | 6; 25; 121 |
+| Protocol 4 | 3.52, 3.03; 3.72, 3.21; 3.16, 3.14 | 1.0, 0.9; 1.1, 1.1; 1.1, 1.1 | 694, 644; 819, 744; 781, 745 | 1.08; 1.12; 1.15 | 0.28; 0.29; 0.28 | 0 |
+
+The turnaround is 0.41 times the baseline's. Protocol 2 had about a sixth, but its relays synced neither their reports nor a consent. Finalizing takes three times as long, for the consent.

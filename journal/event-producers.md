@@ -90,3 +90,9 @@ An idle follower took 0.44 to 0.74% of a core under protocol 1. One poll a secon
 | A follower that was paused over two rotations skipped the files that had been compressed meanwhile, as an independent test showed. | Every scan takes a recent `.gz` file, unless it is older than an open file, or has the size and the first bytes of a recent one. | The modification time alone, which a compressor may renew: an old file would then land within a frame. The size alone, which a steady source repeats |
 | Under load, 59 of 5,600 runs of 12 quick rotations lost or misordered a file. | A scan ends with two equal listings, and orders by the files' state after it: 2 of 5,600. A former log ranks as a rotated file: 0 of 16,000. | |
 | A stalled `fsync` blocked `Open`, and `Send` after a broken chain. | `Open` waits at most `ConnectTimeout`, and a later failure starts a new run. A power loss before the `fsync` ends leaves [a run without a trace](bugs/run-with-wrong-socket-path.md). | Failing the start at the timeout, by which a slow disk would cost a round at each restart |
+
+## Speed on an idle machine
+
+With all processes on one core, every form meets its goal, and the Go client has the least margin: 3.15, 3.31 and 3.28 million events per second. On eight cores it gives 2.59 to 2.78, probably because each event then moves between the cores' caches.
+No code of the senders changed for this. The benchmark now frees its own garbage before it times the client; an earlier run without that gave 2.92 on 32 cores, so that gained nothing.
+Of the client's 145 ns on a Xeon, `gettimeofday` takes 42. Go offers no coarser clock without a system call.

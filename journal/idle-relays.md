@@ -41,3 +41,16 @@ So at the default intervals, 6,500 held relays cost about 74 ms each, and 25,000
 | One slot for all relays | The kernel drops the dials beyond 4,096, and on a slow link the wait would make relays leave their node. |
 | A node that sleeps between its reads in a slot | The runtime's own poller still wakes for each packet. With slots of 1,024, latency no longer raised the cost. |
 | Fewer polls of the siblings' approvals and network files | They are most of a replicated node's idle time, and grow with the square of the nodes. But `approve` and `node add` wait for them. |
+
+## Aligned timers
+
+A profile of a tally without requests showed 3 ms per second, of which 1.8 were in the scheduler and the monitor thread. Its step loop, the polls of 16 siblings' slots and the check of its files each woke it at their own times.
+They now share the whole second. A keeper's two checks of its round keys share every 200 ms. These are the same runs of `swarm --idle 6`, three of each at once, each on 3 cores of an otherwise idle machine. The second row also has later changes to other code.
+
+| Tally CPU per relay and day, ms | Held | Suspended |
+|---|---|---|
+| Before | 117, 122, 113 | |
+| Aligned | 93, 92, 94 | 125, 130, 132 |
+
+**Both goals are still missed.** The runtime's collection every two minutes adds about 5 ms per relay at 6,500.
+Three runs of `--idle 1` with 6,500 relays shared their 3 cores with another network, during a stall of the machine. They gave 201, 203 and, suspended, 392 ms, with three statuses per relay. Slow answers make relays probe, which probably explains those.

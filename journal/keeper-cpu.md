@@ -98,3 +98,23 @@ which the last two rows do not touch.
 
 `crypto/hkdf` allocates two hash states and two pads per call, and a new worker faults in every page of that garbage. The 12 lines of HMAC that replace it are compared with `crypto/hpke` by the existing test.
 What remains is the KEM, 76 us, the signature, 44, and the key stream, 15. An own batch verifier could keep each relay's decompressed key, for an estimated 8 us. That does not justify writing signature verification.
+
+## Protocol 4
+
+The target was 0.9 times v0.3.0, and a keeper took 1.13 times. `perf` on six keepers and their workers under `swarm` with 6,500 relays gave these shares.
+
+| Work | Share |
+|---|---|
+| Decapsulation with the key schedule | 38% |
+| The parts' signatures and hashes | 17% |
+| CBOR, of which half is on the worker's pipe | 10% |
+| Masks and residues | 6% |
+| The audit's shares and their encryption, which v0.3.0 lacks | 6% |
+| Scheduler and monitor thread | 6% |
+
+The shares crossed the pipe as one CBOR item per word, and each digest by reflection on its bytes. With the shares as bytes and [digests that encode themselves](tally-cpu.md#steps-commits-and-digests), CBOR fell from 41 to 31 us with 2,000 relays, and its part on the pipe from 24 to 17.
+The two were not measured apart. At full size on 32 idle cores, in turn, a keeper took 0.358, 0.290 and 0.282 ms before, and 0.280, 0.274 and 0.262 after.
+
+**Outcome: 1.08 times v0.3.0, and the target is missed.** It equals 0.23 ms, of which the roofline takes 0.16 and the audit 0.02. Only [faster primitives](rejected-speedups.md) would reach it.
+
+**Against Prio3**, 100 times less would leave 1.62 ms for the tally and six keepers. Their rooflines add up to 1.22, and they take 2.66.

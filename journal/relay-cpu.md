@@ -91,3 +91,19 @@ wake-ups, and assumes the sparse flips of a large roster, which the benchmark's 
 | Verify the seven signatures as a batch | Less than 0.26 ms | Another acceptance rule, and another module in the relay's trusted code. |
 | Fixed-base multiplication for the ephemeral X25519 keys | Less than 0.39 ms | `crypto/hpke` offers no way; it needs an own HPKE. |
 | Parse the keys or create the layer before the window opens | None | Moves the cost out of a measured phase. |
+
+## An idle relay
+
+The goal is 0.02% of a core. The benchmark's 0.085% includes a status per second, because its rounds are short. Its part `idle` has one per 15 s, and gives 0.033 to 0.039%. **The goal is missed.**
+
+Ten relays with such a schedule took 285 us per second on a Xeon, with 5.5 context switches. A source's heartbeat comes each second, and finds the caches cold.
+
+| Cost | Share | Why it stays |
+|---|---|---|
+| Scheduler, monitor thread, and the socket's read and write | 30% | One wake-up per heartbeat |
+| Adding the empty frame to the masked vector | 15% | An idle relay must do the work of a busy one, or its timing would show its load. |
+| `Step` | 16% | It notices steps of the clock and stalls. |
+| Parsing the heartbeat with `encoding/json` | 10% | A second parser for the line that decides coverage, for 0.003% of a core |
+| Checking that the socket's path exists | 5% | A removed socket must return before its source's gap costs the round. |
+
+The first three rows alone are 0.017% there, and 0.022% on the benchmark's machine.

@@ -36,3 +36,18 @@ These are seconds on 3 cores of a machine with a load average of 45 to 100. The 
 
 One parse takes about 0.7 s, for 40% in the CSV reader and the cells, and the rest in validation. `weights` and `approve` need two. A quarter of the CPU time is in the kernel, mostly for new pages, so `GOGC=400` was slower: 2.7 s against 2.5 s.
 Reading 32 MB and hashing it would take about 0.1 s. To come near that, the rows would have to be parsed in parallel, which quoted line breaks complicate, and an edit would have to validate only what it changes.
+
+## On an idle machine
+
+The benchmark's part `rosters` now times these commands. The gains are from profiles of `weights` on 3 cores of a busy machine.
+
+| Change | Gain by itself |
+|---|---|
+| `indexEqualKeys` uses open addressing with 8 bytes per slot, in place of the sort | 394 to 197 ms of CPU time |
+| A file is read into a buffer of its size, and not copied unless it may have a byte order mark | 213 to 66 ms |
+| An edit's comparison runs beside its encoding | Up to the 240 ms of the encoding; the main goroutine fell from 2.22 to 1.76 s with all three |
+| The median weights are computed only if a relay needs them | 93 ms |
+| `approve` parses the previous file beside the new one | Expected 0.7 s. On 32 idle cores, 1.67 to 2.20 s became 1.53 to 1.75, in separate series. |
+
+Six of the eight commands now meet the goal in the median. **`weights` misses it with 1.57 s, and `approve` of all weights with 1.70.** Each handles two files, whose rows are still parsed on one goroutine.
+With 4 cores, beside nine other networks and on a host that withheld CPU time, those two took 2.0 to 2.4 s, and `import` 1.4 to 2.2.

@@ -109,6 +109,9 @@ The second and third step were made together, so their gains on the turnaround a
 | The only node restarts | 20 | 5.5 | 3.8 | 0.3 |
 | Too few reports | 72 | 4.0 | 4.5 | 0.4 |
 
+On real processes, `swarm` with 6,500 relays, `--max-held 1`, 100 counters and 64 bits had its schedule replaced: the shipped grace period of 30 minutes and poll interval of 5, with rounds of 12 minutes 47 s.
+The latest burst began 99 s before the deadline. The result had every relay, and was verified 1.63 s after the deadline, in one run on 3 cores. [The patch](experiments/swarm-shipped-grace.patch) reads `SWARM_GRACE=30m`.
+
 Two cases stay slower. A draft that waits for keeper 0 is seen up to a quarter of that wait later. And if the last of all listed relays reports before a moved deadline, the result can take a poll interval, though never beyond that deadline.
 
 Consents now travel as bitmaps: 31 KB instead of 254 per request at 250,000 relays. That let the coordinator poll four times as often. A node announces news to 256 relays per 2 ms instead of 10, which at the design stage halved the consent of 6,500 held relays, from 0.21 to 0.10 s.

@@ -169,3 +169,27 @@ on a machine where v0.3.0 took 1.57. The target of 0.45 times would leave 0.29 m
 | 3 | 1.26, 1.54 | 0.29, 0.41 | 2.53 and 2.52, 4.31 and 4.59 |
 
 The changes have paid for the grants and the audit, and no more. Nothing but the host's load is known to explain the third run. `swarm` gave 1.22 and 1.00 ms just after it, so these runs do not confirm a gain from eight threads.
+
+## Steps, commits and digests
+
+**Problem.** The digest had saved 111 us, and the total had not moved. I looked for what had been added since v0.3.0.
+
+**Method.** `perf` on `swarm`, on 3 Xeon cores of a busy machine. With 6,500 relays the tally took 457 us: sockets and epoll 96, collection with allocation about 75, `Step` 38, CBOR 36, SHA-256 26.
+Nothing else reaches 25. The grants' queue takes 15 itself, and the audit's projection 3. So no added function explains the figure, but the exchanges do: 7.8 per relay, where v0.3.0 had about six, each with its system calls, garbage and wake-ups.
+
+| Change | Gain by itself, us per relay and round |
+|---|---|
+| After 32 steps in quick succession, one `Step` per 2 ms | 119 to 113 with 2,000 relays, which is within the noise. It bounds a cost that was 368 of 1,838 in a run whose tally had priority over slow relays. That run was not repeated. |
+| A tally's only node waits up to 20 ms for a group of a sixteenth of its records | Writing the sum from 16 to 5 |
+| `MarshalBinary` on digests and keys | 191 to 49 ns to encode one, and 237 to 74 to decode it; about 8 us |
+| The three together, `full-size.toml` with rounds of 10 s on 32 idle cores, in turn | 1,122, 1,069 and 984 before; 1,051, 1,025 and 968 after. The ranges overlap. |
+
+**Wrong guesses.** I expected the step loop and the commits to run without pause on 32 cores, and to explain why the tally takes twice as long there. They did not. The relays saturate that machine too.
+The likely cause is that its cores share their caches with 650 processes, but it was not profiled. A fixed interval of 10 ms between commits was my first version. It delayed every second report of a small network, and failed the tests whose clock stands still.
+
+| Not built | Bound on the gain |
+|---|---|
+| The reader writes an immediate answer itself, instead of waking a worker | About 15 us: only two of the exchanges have one |
+| Half of the 62 KB of garbage per relay. No site has over 12%. | About 35 us |
+
+**Outcome: 0.97 times v0.3.0, and the target of 0.45 is missed.** It equals 0.47 ms. Cryptography and the vector take 0.28 of that with all cores busy, and the kernel's part of the exchanges 0.29.

@@ -31,3 +31,8 @@ So grants are about half of the increase: 1.7 exchanges, which both ends pay. Th
 | The grant of a report also carries the time | About 0.2 ms | See [tally-cpu.md](tally-cpu.md#protocol-4). |
 
 This figure describes a test machine. A deployment's turnaround is bound by its links, and `swarm` measures its collectors.
+
+## On an idle machine
+
+Three runs of two rounds on 32 cores, in turn with v0.3.0, gave 1.90 s against 1.78 in memory, which is 1.07 times. An earlier series, before [the last changes](tally-cpu.md#steps-commits-and-digests), gave 2.05 against 1.86.
+A further profile by phase found nothing new. Of 4.9 ms per relay in the enrollment, the keepers took 1.5, the relay's encapsulations 1.1, and its erasing collection 0.6. No other item of the relay had over 0.11 ms in any phase.
