@@ -1,0 +1,61 @@
+package failover_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/failover"
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/node/nodetest"
+	"github.com/kalvane/kalcount/tests/knownissue"
+)
+
+// countDialedNodes returns the number of other nodes that a relay dials within 10 s of a request, if every node answers each
+// probe after answerTime.
+func countDialedNodes(t *testing.T, answerTime time.Duration) int {
+	peers := nodetest.NewPeers(t)
+	round := peers.BuildRound(t, nodetest.RoundID)
+	start := round.ID.Time()
+	env, runtime := nodetest.NewEnvironment(nodetest.GetRelayKey(0), nodetest.NewStore(), peers.BuildSettings(), start)
+	selector := failover.Selector{Env: env}
+	membership := network.SignMembership(peers.GetTallyKey(), 1, []string{"a.example:1", "b.example:1", "c.example:1"})
+	selector.UpdatePlan(peers.Generations[0].Tally, membership, round)
+	addresses := selector.ListAddresses()
+	selector.BeginProbe(addresses[0])
+	selector.EndProbe(addresses[0], nil, false)
+
+	answerDeadlines := map[string]time.Time{}
+	isConnected := map[string]bool{addresses[0]: true}
+	for runtime.Now().Sub(start) < 10*time.Second {
+		runtime.SetTime(runtime.Now().Add(100 * time.Millisecond))
+		for _, address := range addresses {
+			if deadline, isProbing := answerDeadlines[address]; isProbing && !runtime.Now().Before(deadline) {
+				delete(answerDeadlines, address)
+				selector.EndProbe(address, nil, false)
+			}
+		}
+		for _, address := range selector.Step(node.NewAlarm(runtime.Now(), time.Minute), start, false) {
+			if selector.BeginProbe(address) {
+				answerDeadlines[address] = runtime.Now().Add(answerTime)
+				isConnected[address] = true
+			}
+		}
+	}
+	return len(isConnected) - 1
+}
+
+func TestRelayDialsNoOtherNodeWhileItsOwnAnswersWithinASecond(t *testing.T) {
+	if dialedCount := countDialedNodes(t, 900*time.Millisecond); dialedCount != 0 {
+		t.Errorf("the relay has dialed %d other nodes, expected 0", dialedCount)
+	}
+}
+
+func TestSaturatedTallyGetsNoFurtherHandshakes(t *testing.T) {
+	var violation error
+	if dialedCount := countDialedNodes(t, 5*time.Second); dialedCount > 0 {
+		violation = fmt.Errorf("the relay has dialed %d other nodes, although all are equally saturated", dialedCount)
+	}
+	knownissue.ExpectFailure(t, "saturated-tally-gets-handshakes", violation, "has dialed 2 other nodes")
+}
