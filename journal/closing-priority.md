@@ -1,9 +1,9 @@
 # Priority for a round's closing
 
-**Problem.** With 900 relays on 5 Mbit/s, a result was published 33 s after the last report, of which 19 s followed the proposal. The keepers' requests have 4 MB, which need 6.4 s.
+**Problem.** With 900 relays on 5 Mbit/s, a result was published 33 s after the last report, of which 19 s followed the proposal. The keepers' requests have about 3.6 MB, which need 6 s.
 A trace of every transfer showed three other uses of the coordinator's link:
 
-- Each keeper and sibling saw the result in a poll and fetched it, while the keepers were being sent the releases. That was 2.5 times the bytes.
+- Each keeper and sibling saw the result in a poll and fetched it, while the keepers were being sent the releases. That is about 2.5 times the bytes.
 - The second node found no progress, signed the proposal too, and repeated every step.
 - After an outage, two rounds close together. Their proposals shared a slow keeper's link with the next round's parts, and the first expired.
 

@@ -37,15 +37,15 @@ A relay also probed its node during a descriptor's download. It got a second cop
 
 | Scenario | Before | After |
 |---|---|---|
-| Real TCP, 900 relays, 5 Mbit/s (`-bench Faults/restarts`, one run each): requests with a report | 1,317 | 1,025 |
-| Bytes at the busiest node, as a multiple of its uploads | 2.10 | 1.68 |
-| The last report; the result, after the round's end | 47.5 s; 82 s | 35.8 s; 56 s |
+| Real TCP, 900 relays, 5 Mbit/s (`-bench Faults/restarts`, one run before, and two after): requests with a report | 1,317 | 1,025 and 1,059 |
+| Bytes at the busiest node, as a multiple of its uploads | 2.10 | 1.68 and 1.78 |
+| The last report; the result, after the round's end | 47.5 s; 82 s | 36 and 39 s; 56 and 65 s |
 | Simulation, half of the stated rate, three orders: the busiest node's share of the reports | 0.84 to 1.03 | 0.45 to 0.59 |
 | The reports' bytes, with clean stops; with crashes, which shows the gain of the second rule alone | 1.41 to 1.60 | 0.96 to 1.27; 1.38 to 1.60 |
 | The result, with clean stops; with crashes | 65 to 83 s | 47 to 53 s; 54 to 58 s |
 | Simulation, a fifth of the stated rate, crashes: the result | None in 15 minutes in one order; 246 and 287 s in the others | 126 to 128 s |
 
-The rest of the real run's bytes is mostly handshakes: each restart costs a third of the relays one at another node, and another on their return.
+The rest of the real runs' bytes is probably handshakes: each restart costs a third of the relays one at another node, and another on their return.
 
 **Not built.** A node that joins reads each sum from both siblings, and again if one of them refuses. That is six to twelve sums, which matters only if a shard has a few dozen reports.
 

@@ -18,7 +18,7 @@ I found the second cause only when I ran the first one's test without its partit
 | Simulation, the node falls to 4%; all polls fail | Relays excluded | All 36, 33 s after the round's end |
 | Only the polls to it fail | Relays excluded | All, after 80 s: the node counts as failed, which moves the deadline |
 | No poll fails | Relays excluded | All, after 107 s, since they stay |
-| Real TCP, 90 relays, 3% of 1.8 Mbit/s (`-bench Faults/degraded`, one run) | Not run | All confirmed after 18.5 s, in 98 requests |
+| Real TCP, 90 relays, 3% of 1.8 Mbit/s (`-bench Faults/degraded`, two runs) | Not run | All confirmed after 18.5 and 23.4 s, in 98 and 107 requests |
 
 **Not built.** A slow node whose polls succeed could hand its queue to idle siblings, which would save the 70 s of the third row. No answer says whether a sibling is idle, and each handover loses the uploads in flight.
 
