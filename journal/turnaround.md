@@ -36,3 +36,7 @@ This figure describes a test machine. A deployment's turnaround is bound by its 
 
 Three runs of two rounds on 32 cores, in turn with v0.3.0, gave 1.90 s against 1.78 in memory, which is 1.07 times. An earlier series, before [the last changes](tally-cpu.md#steps-commits-and-digests), gave 2.05 against 1.86.
 A further profile by phase found nothing new. Of 4.9 ms per relay in the enrollment, the keepers took 1.5, the relay's encapsulations 1.1, and its erasing collection 0.6. No other item of the relay had over 0.11 ms in any phase.
+
+On the machine's disk, the same comparison gave 3.34 s against 6.79, which is 0.49 times. The runs took 2.99 and 3.32, 3.36 and 2.94, and 4.41 and 5.93 s; the host withheld 199 s of CPU time in the last.
+**The target of 0.35 times, or 2.4 s, is missed.** The disk takes 0.3 to 0.4 s for one sync by each of the 6,500 relays, and three are on the path, so the 1.9 s in memory become at least 2.8.
+Dropping one would weaken [what a relay promises](relay-state-files.md). In a deployment each relay has its own disk.
