@@ -54,3 +54,4 @@ They now share the whole second. A keeper's two checks of its round keys share e
 
 **Both goals are still missed.** The runtime's collection every two minutes adds about 5 ms per relay at 6,500.
 Three runs of `--idle 1` with 6,500 relays shared their 3 cores with another network, during a stall of the machine. They gave 201, 203 and, suspended, 392 ms, with three statuses per relay. Slow answers make relays probe, which probably explains those.
+A later run of the final code, alone on those Xeon cores, gave 48 ms with held connections, and no status beside the sequence numbers.
