@@ -31,7 +31,7 @@ A later descriptor, the probe before the next start and the relays' sequence num
 ## Results
 
 These are the seconds to the last report in all valid runs, in the order of the code's versions, with the bytes in parentheses. Every relay was included, and every total exact.
-The last column of runs is the whole matrix on commit 166c016e, as in [the manual](../docs/performance.md#slow-links). v0.3.0 has no valid run. Two early runs whose cores also ran tests are left out; one of them took 40 s at 50 Mbit/s. Later ones with that flaw have an asterisk.
+The last column of runs is the whole matrix on commit 166c016e, as in [the manual](../docs/performance.md#slow-links), and the large network on 33de3879. v0.3.0 has no valid run. Two early runs whose cores also ran tests are left out; one of them took 40 s at 50 Mbit/s. Later ones with that flaw have an asterisk.
 
 | Mbit/s | Path | Fault | Before the [extra timeout](upload-grants.md#waiting-cheaply) | With it | With a window of 1.25 times the rate | Final | Target |
 |---|---|---|---|---|---|---|---|
@@ -48,8 +48,8 @@ The last column of runs is the whole matrix on commit 166c016e, as in [the manua
 | 10 | Local | Destroyed node | 136.6 | 129.0 | | 121.9 | 132.3 |
 | 10 | 150 ms, 1% | None | 94.3 (1.30) | 89.1 (1.28), 93.3 (1.25), 91.5 (1.25), 91.7* (1.247) | 85.7* (1.240) | 86.2 (1.248) | 89.8 |
 | 10 | 150 ms, 1% | Destroyed node | | 129.6 | | 125.5 | 132.3 |
-| 100 | 150 ms; 16,000 relays | None | | 93.8 (1.15), 78.5 (1.11) | | | 82.6 |
-| 100 | The same, 27% missing | A node of each collector | | 105.1, 90.4 | | | 90.0 |
+| 100 | 150 ms; 16,000 relays | None | | 93.8 (1.15), 78.5 (1.11) | | 78.2* (1.117) | 82.6 |
+| 100 | The same, 27% missing | A node of each collector | | 105.1, 90.4 | | 97.9* | 90.0 |
 
 The runs in the column of the larger window also had the [later extra timeout](experiments/later-extra-timeout.patch), which the final code lacks.
 In the final run at 1,000 Mbit/s on the lossy path without a fault, the last enrollment was confirmed after 41 s, where its neighbour took 9 s. The relay was included, and I did not examine it.
@@ -97,7 +97,11 @@ The target needs 5% less, and no single cut gives over 2.5%. None was built:
 **With 900 relays at 5 Mbit/s,** 150 ms, 1% loss and a destroyed node, the last report took 53 to 54 s where the links need 28 s. I had suspected the groups' short wait.
 The cause was one shard per node, so that one link took all relays of the destroyed node. With [two](rolling-restarts.md#restarts-in-a-burst-on-slow-links) it takes 39 to 41 s.
 
-**The closing of the large network** takes about twice its roofline. [Its entry](finalize.md#a-large-vector-between-replicated-collectors) has the steps and the options, none of which was built.
+**The large network with destroyed nodes: 97.9 s against 90.0,** or 1.36 times what the links need. The run before it had 1.256. The roofline is 80 s for the bytes that a node receives, and then one commit of a sum, which takes up to 14 s on a full link.
+That leaves no room for the failover. The run shared its cores and has no trace, so I cannot tell whether it is noise or a regression: the larger window leaves a commit a smaller share of the link. Without a fault, the time is unchanged.
+Nothing was tried for this row. A commit over several connections is the likeliest gain.
+
+**The closing of the large network** took about twice its roofline, and was not traced again. [Its entry](finalize.md#a-large-vector-between-replicated-collectors) has the steps and the options, none of which was built.
 
 ## The simulation
 
