@@ -150,6 +150,7 @@ func TestKeeperWhoseFilesPrecedeTheGrowthSignsOnlyTheSiblingsThatItsOperatorName
 	assert.ExpectError(t, moveNode(cfg, "b:1"), "expected 2 addresses")
 	assert.ExpectError(t, moveNode(cfg, "b:1", "b:1"), "listed twice")
 	assert.ExpectError(t, moveNode(cfg, "b:1", "0.0.0.0:1"), "address")
+	assert.ExpectError(t, moveNode(cfg, "c:1", "b:1"), "makes b:1 node 2, but other collectors list it as node 1")
 	assert.ExpectError(t, moveNode(tally, "b:1", "c:1"), "backup of a keeper")
 
 	assert.RequireNoError(t, moveNode(cfg, "b:1", "c:1"))

@@ -58,6 +58,9 @@ func (n *Node) newNodePlanner(newAddress string, siblingAddresses ...string) (*n
 	if err := p.learnMemberships(); err != nil {
 		return nil, err
 	}
+	if err := p.checkSiblingOrder(siblingAddresses); err != nil {
+		return nil, err
+	}
 	if own := p.getCollector(); !slices.Contains(own.ListAddresses(), newAddress) {
 		if err := succession.CheckAddressesAreUnused(own.WithAddress(newAddress), others); err != nil {
 			return nil, err
@@ -128,6 +131,20 @@ func (p *nodePlanner) learnMemberships() error {
 			}
 		}
 		p.signAddresses(instant, own)
+	}
+	return nil
+}
+
+// checkSiblingOrder refuses an address that other collectors report with another index. The new record would evict that node.
+func (p *nodePlanner) checkSiblingOrder(siblingAddresses []string) error {
+	own := p.getCollector().ListAddresses()
+	reported := p.generations.ResolveCollector(p.Key.Public(), p.now, p.reported).ListAddresses()
+	for _, address := range siblingAddresses {
+		ownIndex := slices.Index(own, address)
+		if reportedIndex := slices.Index(reported, address); reportedIndex >= 0 && reportedIndex != ownIndex {
+			return fmt.Errorf("--sibling makes %s node %d, but other collectors list it as node %d: name the siblings in index order",
+				address, ownIndex, reportedIndex)
+		}
 	}
 	return nil
 }
