@@ -208,6 +208,24 @@ Only the last needs a paused process, which would explain why no running relay w
 `send --continuous -- COMMAND`, which the manual recommends, had run under no fault of a relay: it is now the variant `_supervised`. A batch with an event of an interval must fail and cost the round. A disputed relay must have had a second run.
 Backups are searched for round keys, checkpoints and audit records. The scanner had read no relay's `/metrics`, and no number in the scientific form that metrics have.
 
+### Runs
+
+Each scenario ran once per row, with the nodes on a tmpfs, on up to 6 cores of a shared machine. The longest stall of the test process was 0.6 s.
+
+| Commit | Scenarios | Rounds | Published | Faults | Wrong totals | Violations |
+|---|---|---|---|---|---|---|
+| 4cacacfe | All 484 scripted ones, and 32 seeds from 80000 | 1,516 | 1,252 | 6,286 | 0 | 79, in 7 scenarios |
+| 7dfeb209 | 28 even seeds from 80100 | 224 | 195 | 2,148 | 0 | 1 |
+| b266a820 | 7 replicated seeds with slow links | 56 | 44 | 873 | 0 | 66, in 5 scenarios |
+| e22e36f8 | 142 scripted ones | 367 | 312 | 855 | 0 | 0 |
+
+| Scenario | Violation | Cause |
+|---|---|---|
+| `nodes_paused_in_vote` | A node served no result for 40 s after a pause of 13 s | The product's. [Fixed](bugs/pause-exhausts-http-budget.md). |
+| Seeds with slow links: all but 9 violations of the first row, and all of the next two | Late results, lost rounds, an excluded relay, `redundancy_lost` | The product's. Partly [fixed](closing-priority.md) since, and partly [open](bugs/slow-links-delay-results.md). |
+| `audit_names_a_liar` | `nodes_differ` within 1.3 s of an edit of `blocked_relays` | The checker's: the manual specifies it. It is now allowed for the settle time. |
+| `set_changes_after_forecast_untimed`, in two variants | A paused relay was included, and exact | The scenario's: it still assumed a source of v0.1.0. It is deleted, and its twin now requires that inclusion. |
+
 ## Findings with v0.1.0 that still shape the scenarios
 
 | Finding | Scenario |
