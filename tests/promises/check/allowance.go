@@ -8,8 +8,11 @@ import (
 	"github.com/kalvane/kalcount/tests/promises/record"
 )
 
-// Heartbeats and readings state whole milliseconds. A relay's sum of its time errors can therefore be too low by under 1 ms for
-// each run of a source, and by under 3 ms for the round's two cuts. The manual allows 100 ms for each run.
+// heartbeatResolution is the manual's rounding of heartbeats. A relay may take a run's end for that much earlier.
+const heartbeatResolution = 100 * time.Millisecond
+
+// Uptimes and readings are whole milliseconds. A relay's sum of its time errors can therefore be too low by under 1 ms for
+// each run of a source, and by under 3 ms for the round's two cuts.
 const roundingPerRun, roundingOfCuts = time.Millisecond, 3 * time.Millisecond
 
 // daemonKey identifies a declared source, which has an allowance of its own.
@@ -67,6 +70,7 @@ func (c *checker) addTimeErrors(sum *timeErrors, r round, ticks []record.Tick, c
 	if index := slices.IndexFunc(c.SourceEnds, func(end record.SourceEnd) bool { return end.Source == ticks[0].Source }); index >= 0 {
 		runEnd = c.SourceEnds[index].Time
 	}
+	runEnd = runEnd.Truncate(heartbeatResolution)
 	if len(countedSeconds) == 0 && !slices.ContainsFunc(ticks, func(tick record.Tick) bool { return r.containsTick(tick.Time.Unix()) }) {
 		return
 	}

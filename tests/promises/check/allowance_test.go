@@ -83,11 +83,12 @@ func TestEachDaemonMustFitTheAllowance(t *testing.T) {
 	checkEditedRecords(t, newValidRecord, []editedRecord{
 		{"unseen run of 4 s", "", addUnseenRun(0, 4000)},
 		{"unseen run of 5 s", "exact", addUnseenRun(0, 5000)},
-		{"unseen run of 4.01 s with four events", "exact", addUnseenRun(2000, 6010)},
+		{"unseen run of 4.01 s with four events", "exact", addUnseenRun(1990, 6000)},
+		{"unseen run of 4.04 s that ends within a rounded heartbeat", "", addUnseenRun(348, 4392)},
 		{"unseen runs of 3.99 s together", "", combineEdits(addUnseenRun(2500, 4490), addUnseenRun(9000, 11_000))},
-		{"unseen runs of 4.01 s together", "exact", combineEdits(addUnseenRun(2500, 4510), addUnseenRun(9000, 11_000))},
+		{"unseen runs of 4.01 s together", "exact", combineEdits(addUnseenRun(2490, 4500), addUnseenRun(9000, 11_000))},
 		{"unseen run from before the round until 3.99 s", "", addUnseenRun(-3000, 3990)},
-		{"unseen run from before the round until 4.01 s", "exact", addUnseenRun(-3000, 4010)},
+		{"unseen run from before the round until 4.1 s", "exact", addUnseenRun(-3000, 4100)},
 		{"unseen run until 4.2 s with a restart of another daemon", "exact", combineEdits(addUnseenRun(-3000, 4200), restartOtherDaemon)},
 		{"unseen run until 7.5 s with a restart of another daemon", "exact", combineEdits(addUnseenRun(-3000, 7500), restartOtherDaemon)},
 		{"unseen run of 3.5 s in each round", "", addUnseenRun(16_500, 23_500)},
@@ -100,8 +101,8 @@ func TestEachDaemonMustFitTheAllowance(t *testing.T) {
 		{"cut 5 s late", "exact", moveCut(5)},
 		{"cuts of two daemons 3 s early", "", combineEdits(addSecondDaemon, moveCut(-3))},
 		{"cut 3 s early after an unseen run of 0.99 s", "", combineEdits(addUnseenRun(2000, 2990), moveCut(-3))},
-		{"cut 3 s early after an unseen run of 1.01 s", "exact", combineEdits(addUnseenRun(2000, 3010), moveCut(-3))},
+		{"cut 3 s early after an unseen run of 1.01 s", "exact", combineEdits(addUnseenRun(1990, 3000), moveCut(-3))},
 		{"cut 3 s late before an unseen run of 0.99 s", "", combineEdits(addUnseenRun(32_000, 32_990), moveCut(3))},
-		{"cut 3 s late before an unseen run of 1.01 s", "exact", combineEdits(addUnseenRun(32_000, 33_010), moveCut(3))},
+		{"cut 3 s late before an unseen run of 1.01 s", "exact", combineEdits(addUnseenRun(31_990, 33_000), moveCut(3))},
 	})
 }
