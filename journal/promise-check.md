@@ -160,8 +160,11 @@ So four seconds' events, the last at under 3.3 s, count in the previous round. T
 
 **No total was wrong.** The checker added up the intervals between a daemon's events, which measures the jitter of the first and the last timer, and not the cut.
 
-**What the relay can exceed.** It requires `early + late + uncovered <= max_source_gap` in whole milliseconds. The missing time and the foreign time are each at most the true value of that sum, and delays of readings only raise the computed one.
-Truncation lowers `uncovered` by under 1 ms per run, `early` by under 1 ms and `late` by under 2 ms. So the limit can be exceeded by under 3 ms plus 1 ms per run. The manual allows 100 ms per run.
+**What the relay can exceed.** It requires `early + late + uncovered <= max_source_gap`. The missing time and the foreign time are each at most the true value of that sum, and delays of readings only raise the computed one.
+It truncates each heartbeat to 0.1 s, which hides whether an event has triggered it. So a gap can look up to 0.1 s shorter per run, as the manual states. Whole milliseconds add under 3 ms, and under 1 ms per run.
+
+The first version of this argument had only the milliseconds, and a review accepted it. Seed 90031 then included a relay whose daemon was away from 0.318 to 4.395 s, which the relay took for 4.000 s.
+The checker now rounds each run's end down likewise, but not its start. It thus allows half of the manual's 0.1 s on average.
 
 The old measure had two more defects. It left out the time after a run's last events, up to a second. And it added up a relay's daemons, although each has its own allowance.
 
@@ -169,7 +172,7 @@ The old measure had two more defects. It left out the time after a run's last ev
 |---|---|
 | A margin for the timers' jitter | Jitter has no bound under load, and the missing second stays |
 | From the first to the last missing event | Sound, but up to two seconds looser |
-| The true start of each frame and the end of each run, per daemon, with the truncation above (chosen) | Depends on no timer |
+| The true start of each frame and the end of each run, per daemon, with the rounding above (chosen) | Depends on no timer |
 
 | Test | Old measure | New measure |
 |---|---|---|

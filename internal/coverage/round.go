@@ -161,8 +161,15 @@ func (r *Round) recordRun(h Heartbeat, isEntered bool) {
 }
 
 // recordBreak notes a heartbeat that the cursor has not reached. It only informs the operator: missing frames may still arrive.
+// A repeated heartbeat from before the first cut is none, although a clock that was ahead can have dated it in the round.
 func (r *Round) recordBreak(h Heartbeat) {
-	if source := r.Sources[h.Source]; r.AwaitsSource(h.Source) && source.Break == nil && !source.hasPassed(h) {
+	if !r.AwaitsSource(h.Source) {
+		return
+	}
+	source := r.Sources[h.Source]
+	firstCut := source.StartCut.Heartbeat
+	precedesRound := firstCut.exists() && h.Instant.Boot == firstCut.Instant.Boot && h.Instant.Uptime < firstCut.Instant.Uptime
+	if source.Break == nil && !source.hasPassed(h) && !precedesRound {
 		source.Break = newBreakProblem(source.Cursor, h)
 	}
 }

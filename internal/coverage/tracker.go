@@ -225,7 +225,7 @@ func (t *Tracker) DateHeartbeat(c *Connection) {
 }
 
 // recordCut makes h the cut of boundary in both of its rounds, unless one of them has one or rejects it. A clock that steps back
-// over the boundary will pass it again, so its rejection no longer says anything.
+// over the boundary will pass it again, so its rejection, and a break without a first cut, no longer say anything.
 func (t *Tracker) recordCut(boundary int64, predecessor, h Heartbeat) {
 	isBefore := h.Date < boundary
 	if !predecessor.exists() || (predecessor.Date < boundary) == isBefore {
@@ -243,6 +243,9 @@ func (t *Tracker) recordCut(boundary int64, predecessor, h Heartbeat) {
 		}
 		if isBefore {
 			target.Rejection = nil
+			if boundary == round.Start {
+				round.Sources[h.Source].Break = nil
+			}
 			continue
 		}
 		targets = append(targets, target)
