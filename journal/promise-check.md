@@ -74,7 +74,7 @@ All are fixed, and none gave a wrong total. A daemon built with the Go client of
 Two violations were the checker's. It required every relay of a tally that returned without its disk 5 s before the expiry (seed 1006), which the manual does not promise. And the new check of false alarms
 refused `no_descriptor` while a description really waited, for up to two timeouts, on a node that had just gone silent.
 
-## On the final code
+## Wide runs with protocol 2
 
 All 448 scenarios ran once per commit, with `tests/promises/run-wide.sh` on 32 cores. Each run had 1,276 rounds, 4,610 faults and no wrong total.
 
@@ -213,7 +213,7 @@ Backups are searched for round keys, checkpoints and audit records. The scanner 
 
 ### Runs
 
-Each scenario ran once per row, with the nodes on a tmpfs, on up to 6 cores of a shared machine. The longest stall of the test process was 0.6 s.
+Each scenario ran once per row, with the nodes on a tmpfs, on up to 6 cores of a shared machine. The longest stall of the test process was 0.9 s. For 7 minutes of the last row, a simulation shared its cores.
 
 | Commit | Scenarios | Rounds | Published | Faults | Wrong totals | Violations |
 |---|---|---|---|---|---|---|
@@ -221,11 +221,14 @@ Each scenario ran once per row, with the nodes on a tmpfs, on up to 6 cores of a
 | 7dfeb209 | 28 even seeds from 80100 | 224 | 195 | 2,148 | 0 | 1 |
 | b266a820 | 7 replicated seeds with slow links | 56 | 44 | 873 | 0 | 66, in 5 scenarios |
 | e22e36f8 | 142 scripted ones | 367 | 312 | 855 | 0 | 0 |
+| 9fd471c2, after the last change of behavior but for fixes | 142 scripted ones, and 39 seeds from 90000, of which 7 have slow links | 680 | 573 | 5,122 | 1 reported, 0 by the manual | 18, in 6 scenarios |
 
 | Scenario | Violation | Cause |
 |---|---|---|
 | `nodes_paused_in_vote` | A node served no result for 40 s after a pause of 13 s | The product's. [Fixed](bugs/pause-exhausts-http-budget.md). |
-| Seeds with slow links: all but 9 violations of the first row, and all of the next two | Late results, lost rounds, an excluded relay, `redundancy_lost` | The product's. Partly [fixed](closing-priority.md) since, and partly [open](bugs/slow-links-delay-results.md). |
+| Seeds with slow links: all but 9 violations of the first row, all of the next two, and 15 of the last | Late results, lost rounds, two excluded relays, `redundancy_lost` | The product's. Partly [fixed](closing-priority.md) since, and partly [open](bugs/slow-links-delay-results.md). |
+| Seed 90019, with and without changes | `status` gave up a round that counted | The product's. [Fixed](bugs/repeated-heartbeat-reported-as-break.md) since, and tested only by unit tests. |
+| Seed 90031 | The reported wrong total: a gap of 4.077 s | The checker's: it lacked [the manual's rounding](#a-gap-of-4000848-s). The corrected one accepts the same record. |
 | `audit_names_a_liar` | `nodes_differ` within 1.3 s of an edit of `blocked_relays` | The checker's: the manual specifies it. It is now allowed for the settle time. |
 | `set_changes_after_forecast_untimed`, in two variants | A paused relay was included, and exact | The scenario's: it still assumed a source of v0.1.0. It is deleted, and its twin now requires that inclusion. |
 
