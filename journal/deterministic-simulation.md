@@ -160,6 +160,10 @@ Ten of those were in the default profiles, which is one in 3,700 schedules, and 
 | 522,429 | A wiped relay finds no node of a grown tally | The fake's. It lacked the copy of the addresses that a real relay keeps outside its state. |
 | 506,075 of `commands` | No round is ever published | The check's. Before the first round, the operators had withdrawn their only common roster. They now approve it again. |
 
+Seeds 550,000 to 589,359 then ran on the product code of 3a20b55f: 22,200 with the default profiles, 15,000 of `restores` and 2,160 of `commands`. They had 163,424 rounds, 138,585 faults, no wrong total and one violation.
+In seed 552,908 a node died while its siblings fetched a result from it, and they answered 503 for 4.4 s. That is [the cost of fetching a result once](bugs/result-fetched-from-every-peer.md). The check had allowed 3 s, and now adds a poll's timeout after such a failure.
+Two small fixes followed that commit, to `restore --sibling` and to a relay's status.
+
 All 37 planted bugs showed at e387e9a9, the rarest in 1 of 460 schedules.
 
 ### The cost of a schedule

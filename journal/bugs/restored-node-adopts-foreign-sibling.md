@@ -1,6 +1,6 @@
 # Fixed: a node from a backup before its keeper's growth took a thief for a sibling
 
-Found by an independent model, reviewing the fixes of [a limit](one-disk-obtains-share.md). Another has read the fix, and found no defect.
+Found by an independent model, reviewing the fixes of [a limit](one-disk-obtains-share.md). Another has read the fix, and missed a defect that a third found on real processes.
 
 **How it showed.** Whoever has one node's disk signs a list of the keeper's addresses in which one is their own, and sends it to another collector. The keeper's nodes ignore it. Then node 0 is restored from a backup in which it is the only node. It adopted the list, and its siblings adopted it from node 0. All would then have answered the thief's polls with their shares of the open rounds.
 
