@@ -106,3 +106,8 @@ All six had schedule logs of one size. With `GOMAXPROCS` 4, the saturated relay'
 - A bare 4-byte IPv4 address matches memory by chance, so the search uses the text and the IPv4-mapped form, which the relay hashes.
 - The JSON status is one line, which normally names another round first, so the comparison with an idle relay omits it. The text status has the same fields.
 - Kernel memory, such as socket buffers and the freed pages of ended workers, is not searched.
+
+## A failure on 2 cores
+
+`TestSingleBallotAndTopUpAreUnreadable` timed out once, in a run of all tests on 2 cores of a machine with a load average above 100. For about 40 s, calls between its running nodes timed out, so the vote came too late for the test's 60 s.
+Two unrelated test networks on other cores stalled in the same minute, so the probable cause is the machine. That is not proven, and the test is unchanged.

@@ -23,6 +23,6 @@ Found by an independent model, reviewing the fixes of [a limit](one-disk-obtains
 
 **Cost.** Restoring such a backup needs `--sibling`. Node 0 learns of a growth only from its own files, which `node add` writes. The simulation's growth had withheld the list from a keeper's node 0 for good in half of its runs, which that node cannot tell from the attack; it now installs it there 1 s late.
 
-**A later finding**, by an independent model on real processes. With both siblings paused, `--sibling` in the wrong order evicted them, and two rounds expired. An address that other collectors list with another index is now refused. A mistyped address still evicts an unreachable sibling: the command gets the same inputs as when the operator overrides a forged list. Nobody has checked that argument.
+**A later finding**, by an independent model on real processes. With both siblings paused, `--sibling` in the wrong order evicted them, and two rounds expired. A second restore kept the wrong list, and `node replace` of both siblings recovered. An address that other collectors list with another index is now refused. A mistyped address still evicts an unreachable sibling: the command gets the same inputs as when the operator overrides a forged list. Nobody has checked that argument.
 
 **Test.** `TestNodeWhoseFilesPrecedeTheGrowthAdoptsNoForeignAddress`, `TestKeeperWhoseFilesPrecedeTheGrowthSignsOnlyTheSiblingsThatItsOperatorNames`, `TestRestoredNodeNeitherFetchesSiblingsNorForwardsAMove`, and on real processes `TestKeeperIsRestoredFromABackupThatPrecedesItsGrowth`.
