@@ -88,6 +88,15 @@ type SyncResponse struct {
 	// of its slot.
 	Run          NodeRun `cbor:"run,omitzero"`
 	IsSuperseded bool    `cbor:"superseded,omitempty"`
+	// Audits is set in an answer to a sibling.
+	Audits AuditInventory `cbor:"audits,omitzero"`
+}
+
+// AuditInventory lists a node's audit records.
+type AuditInventory struct {
+	// RetainedRounds is the node's audit_retained_rounds.
+	RetainedRounds int       `cbor:"retained_rounds,omitempty"`
+	Rounds         []RoundID `cbor:"rounds,omitempty"`
 }
 
 // KeeperStatus lists the digests of the files that a keeper approves and of the public round keys that it holds.
@@ -111,6 +120,8 @@ type KeeperStatus struct {
 	FirstSplitRound RoundID `cbor:"first_split_round,omitempty"`
 	// BlockedRelays is the blocked_relays of a node of the tally. It is set only for the tally's other nodes.
 	BlockedRelays []identity.PublicKey `cbor:"blocked_relays,omitempty"`
+	// BlockEditTime is when that node saw the latest edit of blocked_relays, in Unix milliseconds, or 0 if it has seen none.
+	BlockEditTime int64 `cbor:"block_edit_time,omitempty"`
 	// EscrowKeys is set only for the keeper's other nodes, and only if their request has another digest.
 	EscrowKeys *EscrowKeySet `cbor:"escrow_keys,omitempty"`
 }
