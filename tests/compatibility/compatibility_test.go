@@ -57,14 +57,17 @@ func TestMain(m *testing.M) {
 var (
 	commonPatterns = []string{
 		"keeper-0/state/ballots/" + votingRound.String(), "keeper-1/round-keys/*.key",
-		"relay-0/state/checkpoint", "relay-0/state/reports/" + votingRound.String(), "relay-0/state/schedule",
+		"relay-0/state/checkpoint", "relay-0/state/schedule",
 	}
+	reportPattern   = "relay-0/state/reports/" + votingRound.String()
+	partsPattern    = fmt.Sprintf("keeper-1/round-keys/*%d-*-*.parts", int64(votingRound))
 	fixturePatterns = map[string][]string{
-		version1Fixture: {"tally/state/enrollments/*", "tally/state/sums/*", "keeper-1/state/parts/" + votingRound.String()},
-		"testdata/v2":   {"tally/state/registers/*", "tally/membership.toml", "keeper-1/state/memberships", "keeper-0-node-1/round-keys/*", "keeper-1/state/parts/" + votingRound.String()},
+		version1Fixture: {reportPattern, "tally/state/enrollments/*", "tally/state/sums/*", "keeper-1/state/parts/" + votingRound.String()},
+		"testdata/v2":   {reportPattern, "tally/state/registers/*", "tally/membership.toml", "keeper-1/state/memberships", "keeper-0-node-1/round-keys/*", "keeper-1/state/parts/" + votingRound.String()},
 		// v0.2.0 wrote this one with a statistic with sum, whose vectors differ between formats 2 and 3.
-		"testdata/v2-sum": {"tally/state/registers/*", "keeper-1/state/parts/" + votingRound.String()},
-		"testdata/v3":     {"tally/state/registers/*", "tally/membership.toml", "keeper-1/state/memberships", "keeper-0-node-1/round-keys/*", fmt.Sprintf("keeper-1/round-keys/*%d-*-*.parts", int64(votingRound))},
+		"testdata/v2-sum": {reportPattern, "tally/state/registers/*", "keeper-1/state/parts/" + votingRound.String()},
+		"testdata/v3":     {reportPattern, "tally/state/registers/*", "tally/membership.toml", "keeper-1/state/memberships", "keeper-0-node-1/round-keys/*", partsPattern},
+		"testdata/v4":     {"relay-0/state/sealed-reports", "tally/state/registers/*", "tally/membership.toml", "keeper-0-node-1/round-keys/*", "keeper-1/state/key-deadlines", partsPattern},
 	}
 )
 
@@ -117,7 +120,7 @@ func checkState(t *testing.T, directory string) {
 		for id := firstRound; id <= laterRound; id += roundSeconds {
 			expected := ledger.Aborted
 			// A relay gives up the started rounds of a checkpoint from event protocol 1.
-			isContinued := isCurrentProtocol && id != abortedRound && id != countingRound
+			isContinued := isCurrentProtocol && id != abortedRound && (id != countingRound || directory == "testdata/v4")
 			if id == firstRound || id == laterRound || isContinued {
 				expected = ledger.Published
 			}
