@@ -152,7 +152,7 @@ wait_until_healthy() {
 	for directory in /var/lib/kalcount-*/*; do wait_until check_status "$directory"; done
 }
 
-send_event() { sudo -u kalvane kalcount send --socket "/var/lib/kalcount-relay/$1/events.sock" <<<"$event"; }
+send_event() { sudo -u kalvane kalcount send --socket "/var/lib/kalcount-relay/$1/events.sock" -- echo "$event"; }
 
 # Sends one event to each relay, as the relay daemon's user.
 send_events() {

@@ -23,7 +23,8 @@ A daemon's events are a stream, which lasts for as long as the daemon runs:
 
   --continuous -- COMMAND  runs the daemon, passes on signals, and sends its standard output. The daemon must
                            flush each event. Any exit status but 0 is a crash, which costs the current round.
-  --continuous             reads a pipe from the daemon instead. It cannot tell a crash from an exit.
+  --continuous             reads a pipe from the daemon instead. It cannot tell a crash from an exit, so the
+                           end of the pipe costs the current round.
   --follow LOG             copies a log, or "-" for a pipe, in which the daemon itself writes the heartbeats of
                            event protocol 2. The log may be rotated with logrotate's "create".
 
@@ -31,7 +32,7 @@ Any other input is a batch, which counts once or not at all. The relay needs a r
 source_mode = "batch" in its config.toml. To have such a relay report zeros, send /dev/null.
 
   -- COMMAND               runs a job, and commits its standard output only if it exits with status 0.
-  FILE                     commits a file, or standard input if FILE is absent or "-".
+  FILE                     commits a file, or the file on standard input if FILE is absent or "-". A pipe is refused.
 
   Exit status 0: the batch counts.  1: it does not; send it again.  3: it may; repeat it with the printed --batch-id.
 

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,9 +11,14 @@ import (
 
 	"github.com/kalvane/kalcount/client"
 	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/stream/runfile"
 )
 
-var errWriterRunning = errors.New("this command was stopped while the daemon is still running")
+var (
+	errWriterRunning = errors.New("this command was stopped while the daemon is still running")
+	errPipeEnded     = errors.New("the end of a pipe does not show whether the daemon has crashed; to keep the round in a restart, " +
+		"run the daemon with `kalcount send --socket PATH --continuous -- COMMAND`")
+)
 
 // openSource starts the run of pipe. It does not wait for the relay, because the daemon's events would age meanwhile.
 func (s *eventSender) openSource(pipe *daemonPipe) (err error) {
@@ -26,7 +32,7 @@ func (s *eventSender) openSource(pipe *daemonPipe) (err error) {
 	return err
 }
 
-// forwardPipe is the producer for the daemon that writes to standard input.
+// forwardPipe is the producer for the daemon that writes to standard input. It never writes a last heartbeat.
 func (s *eventSender) forwardPipe(ctx context.Context) error {
 	input, isFile := s.stdin.(*os.File)
 	info, err := input.Stat()
@@ -41,26 +47,26 @@ func (s *eventSender) forwardPipe(ctx context.Context) error {
 		return err
 	}
 	reading, stopReading := context.WithCancelCause(interrupted)
-	// A service manager signals the whole pipeline, and the daemon may still write its last events.
+	// A service manager signals the whole pipeline, and the daemon must be able to write until its exit.
 	defer context.AfterFunc(stopping, func() {
 		if s.isTimeoutSet {
 			time.AfterFunc(s.timeout, func() { stopReading(errWriterRunning) })
 		}
 		if node.WaitForDelay(reading, sendShutdownTimeout) {
-			fmt.Fprintf(s.stderr, "%s: waiting for the daemon to stop; Ctrl-C gives up the current round\n", s.inputName)
+			fmt.Fprintf(s.stderr, "%s: waiting for the daemon to stop; Ctrl-C ends the wait\n", s.inputName)
 		}
 	})()
-	err = pipe.sendEvents(reading)
-	stopReading(nil)
-	if err != nil {
-		return s.abortRun(pipe.source, err)
-	}
-	return s.finishRun(stopping, interrupted, pipe.source)
+	defer stopReading(nil)
+	return s.abortRun(pipe.source, cmp.Or(pipe.sendEvents(reading), errPipeEnded))
 }
 
 // runDaemon is the producer for a daemon that it runs. The run begins before the daemon does, and has a last heartbeat
 // only after the exit status 0.
 func (s *eventSender) runDaemon(ctx context.Context) error {
+	// The daemon's traffic would reach no relay, and could pass for the downtime of a restart.
+	if _, err := os.Stat(runfile.GetDirectory(s.socketPath)); err != nil {
+		return fmt.Errorf("%s was not started: --socket %s has no accessible run directory, which `kalcount init relay` creates: %w", s.inputName, s.socketPath, err)
+	}
 	stopping, _, release := watchSignals(ctx)
 	defer release()
 	child, err := s.prepareChild(ctx)

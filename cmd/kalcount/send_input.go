@@ -15,21 +15,20 @@ import (
 	"golang.org/x/text/transform"
 
 	"github.com/kalvane/kalcount/client"
-	"github.com/kalvane/kalcount/internal/node"
 )
 
-const (
-	// maxSignalDelay is the time by which a signal to a pipeline may reach this process after the end of its pipe.
-	maxSignalDelay = 200 * time.Millisecond
-	batchReadBytes = 256 << 10
-)
+const batchReadBytes = 256 << 10
 
-var errChangedInput = errors.New("the file has changed since this command started; send a complete file, or use --follow for a log")
+var (
+	errChangedInput = errors.New("the file has changed since this command started; send a complete file, or use --follow for a log")
+	errPipedBatch   = errors.New("a batch cannot come from a pipe, socket or terminal, whose end does not show that its writer has succeeded: " +
+		"run the job with `kalcount send --socket PATH -- COMMAND`, or send a complete FILE; for a daemon, add --continuous")
+)
 
 // batchInput is the input of a batch.
 type batchInput struct {
-	// readEvents returns nil if it has passed the complete input to splitter. It may block beyond the end of ctx.
-	readEvents func(ctx context.Context, splitter *lineSplitter) error
+	// readEvents returns nil if it has passed the complete input to splitter.
+	readEvents func(splitter *lineSplitter) error
 	close      func()
 	// timeout bounds readEvents.
 	timeout time.Duration
@@ -42,7 +41,7 @@ func (input batchInput) sendEvents(ctx context.Context, source *client.Client) (
 	defer cancel()
 	splitter := &lineSplitter{handleLines: source.SendLines}
 	result := make(chan error, 1)
-	go func() { result <- input.readEvents(ctx, splitter) }()
+	go func() { result <- input.readEvents(splitter) }()
 	select {
 	case err = <-result:
 	case <-ctx.Done():
@@ -60,28 +59,44 @@ func (s *eventSender) openBatchInput(ctx context.Context) (batchInput, error) {
 	}
 	file, _ := s.stdin.(*os.File)
 	if s.inputPath != "" {
-		info, err := os.Stat(s.inputPath)
-		if err != nil {
+		// The file is opened at once, because the next job may reuse its path during a wait. A FIFO must not be opened.
+		if err := checkBatchFile(os.Stat(s.inputPath)); err != nil {
 			return input, err
 		}
-		file = nil
-		// A regular file is opened at once, because the next job may reuse its path during a wait.
-		if info.Mode().IsRegular() {
-			if file, err = os.Open(s.inputPath); err != nil {
-				return input, err
-			}
-			input.close = func() { file.Close() }
+		var err error
+		if file, err = os.Open(s.inputPath); err != nil {
+			return input, err
 		}
+		input.close = func() { file.Close() }
 	}
 	info, err := file.Stat()
-	s.isRegularFile = err == nil && info.Mode().IsRegular()
-	if !s.isRegularFile {
-		input.readEvents = s.readPipe
+	if err := checkBatchFile(info, err); err != nil {
+		return input, err
+	}
+	if s.isRegularFile = info.Mode().IsRegular(); !s.isRegularFile {
+		input.readEvents = func(*lineSplitter) error { return nil }
 		return input, nil
 	}
 	offset, err := file.Seek(0, io.SeekCurrent)
-	input.readEvents = func(_ context.Context, splitter *lineSplitter) error { return readFile(file, offset, info, splitter) }
+	input.readEvents = func(splitter *lineSplitter) error { return readFile(file, offset, info, splitter) }
 	return input, err
+}
+
+// checkBatchFile accepts only an input whose end proves that the batch is complete: a regular file, or the null device.
+func checkBatchFile(info os.FileInfo, statErr error) error {
+	switch {
+	case statErr != nil || info.Mode().IsRegular() || isNullDevice(info):
+		return statErr
+	case info.IsDir():
+		return syscall.EISDIR
+	}
+	return errPipedBatch
+}
+
+// isNullDevice compares device numbers, because a container's standard input can be its host's /dev/null.
+func isNullDevice(info os.FileInfo) bool {
+	null, err := os.Stat(os.DevNull)
+	return err == nil && info.Mode().Type() == null.Mode().Type() && info.Sys().(*syscall.Stat_t).Rdev == null.Sys().(*syscall.Stat_t).Rdev
 }
 
 // readFile fails unless the file still has the expected size and modification time at its end.
@@ -100,24 +115,6 @@ func readFile(file *os.File, offset int64, expected os.FileInfo, splitter *lineS
 	return splitter.flushPartialLine()
 }
 
-func (s *eventSender) readPipe(ctx context.Context, splitter *lineSplitter) error {
-	pipe := s.stdin
-	if s.inputPath != "" {
-		file, err := os.Open(s.inputPath) // This blocks until a FIFO has a writer.
-		if err != nil {
-			return err
-		}
-		defer file.Close()
-		pipe = file
-	}
-	if err := readLines(pipe, splitter); err != nil {
-		return err
-	}
-	// A signal to a whole pipeline ends its writer too, so the end of a pipe then proves nothing.
-	node.WaitForDelay(ctx, maxSignalDelay)
-	return splitter.endPipe()
-}
-
 func (s *eventSender) startJob(ctx context.Context, input batchInput) (batchInput, error) {
 	job, err := s.prepareChild(ctx)
 	if err != nil {
@@ -127,7 +124,7 @@ func (s *eventSender) startJob(ctx context.Context, input batchInput) (batchInpu
 		job.release()
 		return input, err
 	}
-	input.readEvents = func(_ context.Context, splitter *lineSplitter) error {
+	input.readEvents = func(splitter *lineSplitter) error {
 		go func() {
 			// The job's own children can keep the pipe open.
 			if <-job.exited; job.failure != nil {

@@ -71,7 +71,6 @@ func (p *daemonPipe) sendEvents(ctx context.Context) error {
 		size, err := p.readPending(buffer)
 		p.readAt = time.Now()
 		if errors.Is(err, io.EOF) {
-			p.markEmpty(polledAt)
 			return splitter.endPipe()
 		}
 		if err := errors.Join(err, splitter.splitLines(buffer[:size])); err != nil {
@@ -108,12 +107,6 @@ func (p *daemonPipe) pollEvents(timeout time.Duration) int16 {
 		return unix.POLLIN // The read will tell.
 	}
 	return descriptors[0].Revents
-}
-
-// markEmpty sets a FIFO's access time, which dates the next run's backlog, because only a read with data does.
-func (p *daemonPipe) markEmpty(emptyAt time.Time) {
-	accessTime := unix.NsecToTimeval(emptyAt.UnixNano())
-	_ = unix.Futimes(p.descriptor, []unix.Timeval{accessTime, accessTime}) // An older time can only cost a round.
 }
 
 // sendLines ignores the client's errors, which Close reports too, because the daemon must be able to go on writing.

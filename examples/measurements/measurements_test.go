@@ -211,7 +211,7 @@ func TestBatchOfHourlyEventsFailsAtOnce(t *testing.T) {
 	t.Parallel()
 	network := startNetwork(t, "hourly-connections.toml", false)
 	time.Sleep(time.Until(waitForNextRound(t, network).Start))
-	command := network.Relays[0].NewCommand("send", "--socket", network.Relays[0].GetEventSocket())
+	command := network.Relays[0].NewCommand("send", "--socket", network.Relays[0].GetEventSocket(), "--", "cat")
 	command.Stdin = bytes.NewReader(formatEvents(examples["hourly-connections.toml"].events[1]))
 	output, err := command.CombinedOutput()
 	assert.RequireError(t, err, "exit status 1")

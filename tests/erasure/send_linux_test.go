@@ -103,7 +103,7 @@ func (p *sendProcess) startProducer() (writeFrame func(lines []byte)) {
 
 func TestSendErasesABatchWhoseOutcomeIsWithheld(t *testing.T) {
 	t.Parallel()
-	for _, arguments := range []string{"-", "-- cat"} {
+	for _, arguments := range []string{"-- cat"} {
 		t.Run(arguments, func(t *testing.T) {
 			send := startSend(t, arguments, false)
 			send.writeInput(formatAddressEvents())

@@ -19,11 +19,11 @@ func TestPausedBatchRelayCountsUnlessADaemonHasRunMeanwhile(t *testing.T) {
 	round := startNetwork(t, network)
 	time.Sleep(time.Until(round.Start))
 	for index, relay := range network.Relays {
-		send := relay.NewCommand("send", "--socket", relay.GetEventSocket())
+		send := relay.NewCommand("send", "--socket", relay.GetEventSocket(), "--", "cat")
 		send.Stdin = strings.NewReader(formatEvent(index) + "\n" + `{"type":"kalvane.cell"}`)
 		expected := "neither measured nor among the event_types"
 		if relay == withOtherTypes {
-			send.Args = append(send.Args, "--timeout", "1s")
+			send.Args = slices.Insert(send.Args, len(send.Args)-2, "--timeout", "1s")
 			expected = `the event_types of config.toml lack "line"`
 		}
 		output, _ := send.CombinedOutput() // The totals show whether it has committed.

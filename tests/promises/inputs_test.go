@@ -83,7 +83,7 @@ func TestInputsThatAreMisspelledShowOrCountOnce(t *testing.T) {
 	requireNoError(t, err)
 	time.Sleep(time.Until(round.Start))
 	for index, relay := range network.Relays {
-		command := exec.Command(network.Binaries.Kalcount, "send", "--socket", relay.GetEventSocket())
+		command := exec.Command(network.Binaries.Kalcount, "send", "--socket", relay.GetEventSocket(), "--", "cat")
 		if index == 0 {
 			command.Stdin = bytes.NewReader(events)
 		}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -47,7 +48,9 @@ func (r *run) startDaemon(relay probe.Relay) (started daemon) {
 	var err error
 	switch binCount := r.scenario.getTickBinsPerRelay(); r.scenario.forwarding {
 	case throughPipe, throughChild:
-		started, err = probe.StartForwarder(relay, binCount, r.scenario.forwarding == throughChild, r.newCommandStarter(relay.Index), r.writer)
+		// The end of a plain pipe is a crash.
+		hasChild := r.scenario.forwarding == throughChild || r.scenario.hasCleanSourceStop(relay.Index)
+		started, err = probe.StartForwarder(relay, binCount, hasChild, r.newCommandStarter(relay.Index), r.writer)
 	case throughLog:
 		// The runs of one daemon on one machine share a log.
 		logName := strings.Join([]string{filepath.Base(filepath.Dir(relay.Socket)), filepath.Base(relay.Socket), relay.SourceName}, "-")
@@ -58,6 +61,13 @@ func (r *run) startDaemon(relay probe.Relay) (started daemon) {
 	requireNoError(r.t, err)
 	r.addCleanup(started.Crash)
 	return started
+}
+
+func (s scenario) hasCleanSourceStop(relayIndex int) bool {
+	stopActions := []record.Action{record.SourceStop, record.WrongSocket, move, moveDirectory}
+	return slices.ContainsFunc(s.faults, func(f fault) bool {
+		return f.node == record.FormatRelayName(relayIndex) && slices.Contains(stopActions, f.action)
+	})
 }
 
 // newCommandStarter starts commands that run on the clock of a relay, and log beside it.
@@ -151,7 +161,7 @@ func (r *run) applySourceAction(index int, entry *record.Fault) (undo func() err
 // sendUndatedBatch returns an error unless the batch fails. Its event is not recorded, so a result that counts it is wrong.
 func (r *run) sendUndatedBatch(index int) error {
 	relay := r.network.Relays[index]
-	command := relay.NewCommand("send", "--socket", relay.GetEventSocket())
+	command := relay.NewCommand("send", "--socket", relay.GetEventSocket(), "--", "cat")
 	command.Stdin = bytes.NewReader(record.AppendEvent(nil, record.TickStatistic, index, record.Unit))
 	if output, _ := command.CombinedOutput(); command.ProcessState.ExitCode() != 1 {
 		return fmt.Errorf("kalcount send ended with %s, expected exit status 1: %s", command.ProcessState, output)

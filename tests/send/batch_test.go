@@ -1,6 +1,7 @@
 package send_test
 
 import (
+	"io"
 	"os"
 	"slices"
 	"strings"
@@ -36,7 +37,7 @@ func TestBatchReadsOrdinarySpellingsAlike(t *testing.T) {
 		utf16Text, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(text)
 		assert.RequireNoError(t, err)
 		relay := startRelay(t)
-		output := startSend(t, relay).writeInput(text).endInput().expectExit(0)
+		output := startSend(t, relay, "--", "cat").writeInput(text).endInput().expectExit(0)
 		output += startSend(t, relay, writeFile(t, text)).expectExit(0)
 		output += startSend(t, relay, writeFile(t, utf16Text)).expectExit(0)
 		expectEvents(t, relay, slices.Repeat([]string{firstEvent, largest}, 3)...)
@@ -54,8 +55,8 @@ func TestRejectedLinesAreNumberedOnlyInAFileAndDoNotFailTheBatch(t *testing.T) {
 	if strings.Count(output, streamtest.WarningCause) != 1 {
 		t.Errorf("the output is %s, expected one warning", output)
 	}
-	output = startSend(t, relay).writeInput(text).endInput().expectExit(0, "at least one line")
-	if strings.Count(output, streamtest.RejectionCause) != 1 || strings.Contains(output, "stdin:3") {
+	output = startSend(t, relay, "--", "cat").writeInput(text).endInput().expectExit(0, "at least one line")
+	if strings.Count(output, streamtest.RejectionCause) != 1 || strings.Contains(output, "cat:3") {
 		t.Errorf("the output is %s, expected one rejection without a line number", output)
 	}
 }
@@ -75,13 +76,36 @@ func TestJobCommitsOnlyWithExitStatus0(t *testing.T) {
 	}
 }
 
+func TestBatchFromAPipeIsRefusedUnread(t *testing.T) {
+	t.Parallel()
+	relay := startRelay(t)
+	fifoPath := t.TempDir() + "/fifo"
+	assert.RequireNoError(t, syscall.Mkfifo(fifoPath, 0o600))
+	for _, arguments := range [][]string{nil, {"-"}, {"/dev/stdin"}, {fifoPath}} {
+		send := prepareSend(t, relay, arguments...).writeInput(firstEvent + "\n").endInput()
+		send.startProcess().expectExit(1, "no event was counted", "-- COMMAND", "FILE")
+		if unread, err := io.ReadAll(send.command.Stdin); string(unread) != firstEvent+"\n" {
+			t.Errorf("with %q, the pipe still has %q (error %v), expected the whole input", arguments, unread, err)
+		}
+	}
+	expectEvents(t, relay)
+	for _, path := range []string{writeFile(t, firstEvent), os.DevNull} {
+		file, err := os.Open(path)
+		assert.RequireNoError(t, err)
+		send := prepareSend(t, relay)
+		send.command.Stdin = file
+		send.startProcess().expectExit(0)
+		file.Close()
+	}
+	expectEvents(t, relay, firstEvent)
+}
+
 func TestSignaledOrTornBatchCountsNothing(t *testing.T) {
 	t.Parallel()
 	relay := startRelay(t)
-	startSend(t, relay).writeInput(overflowingInput).sendSignal(syscall.SIGTERM).expectExit(1, "terminated signal received")
-	startSend(t, relay).writeInput(overflowingInput).sendSignal(syscall.SIGINT).endInput().expectExit(1, "interrupt signal received")
-	startSend(t, relay).writeInput(overflowingInput).endInput().sendSignal(syscall.SIGTERM).expectExit(1, "signal received")
-	startSend(t, relay).writeInput(firstEvent+"\n{").endInput().expectExit(1, "within an event")
+	startSend(t, relay, "--", "cat").writeInput(overflowingInput).sendSignal(syscall.SIGTERM).expectExit(1, "terminated signal received")
+	startSend(t, relay, "--", "cat").writeInput(overflowingInput).sendSignal(syscall.SIGINT).endInput().expectExit(1, "interrupt signal received")
+	startSend(t, relay, "--", "cat").writeInput(firstEvent+"\n{").endInput().expectExit(1, "within an event")
 	const gracefulJob = `trap 'echo {}; echo stopped >&2; exit 0' TERM; echo ready >&2; while :; do sleep 0.05; done`
 	startSend(t, relay, "--", "sh", "-c", gracefulJob).waitForOutput("ready").sendSignal(syscall.SIGTERM).expectExit(1, "stopped")
 	expectEvents(t, relay)
@@ -141,7 +165,7 @@ func TestKilledBatchIsRepeatedFromItsIDFile(t *testing.T) {
 	path := writeFile(t, firstEvent)
 	idPath := path + ".id"
 	startSend(t, relay, "--batch-id-file", "missing/id", path).expectExit(1, "no event was counted")
-	concurrent := startSend(t, relay, "--batch-id-file", idPath).writeInput(overflowingInput)
+	concurrent := startSend(t, relay, "--batch-id-file", idPath, "--", "cat").writeInput(overflowingInput)
 	killed := startSend(t, relay, "--batch-id-file", idPath, path)
 	relay.WaitUntil(hasEvent)
 	killed.sendSignal(syscall.SIGKILL).expectExit(-1)

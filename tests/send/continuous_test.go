@@ -9,8 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/stream"
 	"github.com/kalvane/kalcount/internal/stream/streamtest"
@@ -28,7 +26,7 @@ func TestDaemonGetsSignalsAndItsCleanRestartKeepsTheChain(t *testing.T) {
 	send.sendSignal(syscall.SIGHUP).waitForOutput("reloaded").sendSignal(syscall.SIGUSR1).waitForOutput("dumped")
 	relay.Start(streamtest.Behavior{})
 	send.sendSignal(syscall.SIGTERM).writeInput(secondEvent).endInput().expectExit(0)
-	startSend(t, relay, "--continuous").writeInput(firstEvent + "\n").endInput().expectExit(0)
+	startSend(t, relay, "--continuous", "--", "cat").writeInput(firstEvent + "\n").endInput().expectExit(0)
 	record := relay.GetRecord()
 	record.ExpectComplete(t, firstEvent, secondEvent, firstEvent)
 	first := record.Heartbeats[0]
@@ -87,7 +85,7 @@ func TestPipeRefusesHeartbeatsThatItWouldNotCheck(t *testing.T) {
 			t.Errorf("after %s, the run has a last heartbeat", text)
 		}
 	}
-	startSend(t, startRelay(t), "--continuous").writeInput(`{"type":"heartbeat"}`).endInput().expectExit(0)
+	startSend(t, startRelay(t), "--continuous", "--", "cat").writeInput(`{"type":"heartbeat"}`).endInput().expectExit(0)
 }
 
 func TestSignaledPipeWaitsForItsDaemonWithAnyStandardError(t *testing.T) {
@@ -109,11 +107,11 @@ func TestSignaledPipeWaitsForItsDaemonWithAnyStandardError(t *testing.T) {
 		relay.WaitUntil(hasEvent)
 		send.sendSignal(syscall.SIGHUP).sendSignal(syscall.SIGTERM)
 		time.Sleep(1500 * time.Millisecond)
-		send.writeInput("\n" + secondEvent).endInput()
-		relay.WaitUntil(streamtest.Record.HasEnded)
+		send.writeInput("\n" + secondEvent)
+		relay.WaitUntil(func(record streamtest.Record) bool { return len(record.Events) == 2 })
 		reader.Close()
-		send.expectExit(0)
-		relay.GetRecord().ExpectComplete(t, `{"misspelled":1}`, secondEvent)
+		send.endInput().expectExit(1)
+		expectEvents(t, relay, `{"misspelled":1}`, secondEvent)
 	}
 }
 
@@ -135,32 +133,35 @@ func TestOldBacklogMakesHeartbeat0Undated(t *testing.T) {
 	t.Parallel()
 	for _, backlog := range []string{"", firstEvent} {
 		relay := startRelay(t)
-		send := prepareSend(t, relay, "--continuous").writeInput(backlog).endInput()
+		send := prepareSend(t, relay, "--continuous").writeInput(backlog)
 		time.Sleep(600 * time.Millisecond)
-		send.startProcess().expectExit(0)
+		send.startProcess()
+		relay.WaitUntil(hasHeartbeat)
 		if first := relay.GetRecord().Heartbeats[0]; first.IsUndated != (backlog != "") {
 			t.Errorf("with the backlog %q, heartbeat 0 is %+v", backlog, first)
 		}
 	}
 }
 
-func TestEndOfAFIFODatesOnlyALaterBacklog(t *testing.T) {
+func TestEndOfAPlainPipeWritesNoLastHeartbeat(t *testing.T) {
 	t.Parallel()
 	relay := startRelay(t)
-	path := t.TempDir() + "/fifo"
-	assert.RequireNoError(t, errors.Join(syscall.Mkfifo(path, 0o600), os.Chtimes(path, time.Unix(1, 0), time.Unix(1, 0))))
-	reader, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
-	assert.RequireNoError(t, err)
-	defer reader.Close()
-	send := prepareSend(t, relay, "--continuous")
-	send.command.Stdin = reader
-	send.startProcess().expectExit(0)
-	var status unix.Stat_t
-	assert.RequireNoError(t, unix.Stat(path, &status))
-	heartbeats := relay.GetRecord().Heartbeats
-	emptyAt := time.Unix(status.Atim.Unix()).UnixMilli()
-	if emptyAt < heartbeats[0].TimeMilliseconds || emptyAt > heartbeats[1].TimeMilliseconds {
-		t.Errorf("the FIFO's access time is %d ms, expected one within the run %+v", emptyAt, heartbeats)
+	send := startSend(t, relay, "--continuous").writeInput(firstEvent + "\n")
+	relay.WaitUntil(hasEvent)
+	send.endInput().expectExit(1, "the current round will not count", "--continuous -- COMMAND")
+	startSend(t, relay, "--continuous", "--", "true").expectExit(0)
+	if record := relay.GetRecord(); record.BreakCount != 1 {
+		t.Errorf("the chain has %d breaks, expected 1: %+v", record.BreakCount, record.Heartbeats)
+	}
+}
+
+func TestDaemonIsNotStartedWithAWrongSocketPath(t *testing.T) {
+	t.Parallel()
+	relay := &streamtest.Relay{SocketPath: startRelay(t).SocketPath + ".misspelled"}
+	send := startSend(t, relay, "--continuous", "--timeout", "1s", "--", "touch", "started")
+	send.expectExit(1, "was not started", relay.SocketPath)
+	if _, err := os.Stat(send.command.Dir + "/started"); !errors.Is(err, os.ErrNotExist) {
+		t.Errorf("the daemon's marker has the error %v, expected that it does not exist", err)
 	}
 }
 
@@ -183,9 +184,9 @@ func TestHeartbeatOfAStalledPipeSeparatesEarlierSecondsFromLaterEvents(t *testin
 		writeEnds = append(writeEnds, time.Now())
 		time.Sleep(10 * time.Millisecond)
 	}
-	send.endInput().expectExit(0)
+	relay.WaitUntil(func(record streamtest.Record) bool { return len(record.Events) >= 500 })
+	expectEvents(t, relay, slices.Repeat([]string{firstEvent}, 500)...)
 	record := relay.GetRecord()
-	record.ExpectComplete(t, slices.Repeat([]string{firstEvent}, 500)...)
 	for index, second := range record.EventSeconds {
 		cutIndex := slices.IndexFunc(record.Heartbeats, func(h stream.Heartbeat) bool { return h.TimeMilliseconds/1000 > second })
 		isAfterItsCut := cutIndex >= 0 && writeStarts[index].UnixMilli() > record.Heartbeats[cutIndex].TimeMilliseconds
@@ -198,7 +199,7 @@ func TestHeartbeatOfAStalledPipeSeparatesEarlierSecondsFromLaterEvents(t *testin
 func TestPipePrintsEachOutageAndReasonOnceAndFailsIfUncounted(t *testing.T) {
 	t.Parallel()
 	relay := streamtest.NewRelay(t)
-	send := startSend(t, relay, "--continuous").writeInput("invalid\ninvalid\n").waitForOutput("reconnecting")
+	send := startSend(t, relay, "--continuous", "--", "cat").writeInput("invalid\ninvalid\n").waitForOutput("reconnecting")
 	time.Sleep(time.Second)
 	relay.Start(streamtest.Behavior{UncountedReason: "no round"})
 	output := send.endInput().expectExit(1, "not counted in a round: no round", "at least one line")

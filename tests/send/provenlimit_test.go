@@ -1,13 +1,11 @@
 package send_test
 
 import (
-	"os/exec"
 	"slices"
 	"syscall"
 	"testing"
 	"time"
 
-	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/stream"
 	"github.com/kalvane/kalcount/internal/stream/streamtest"
 )
@@ -22,9 +20,9 @@ func TestStallOfAPipeFilesAnEventBeforeTheBoundary(t *testing.T) {
 	boundary := time.Now().Truncate(time.Second).Add(time.Second)
 	send.sendSignal(syscall.SIGSTOP)
 	time.Sleep(time.Until(boundary))
-	send.writeInput(firstEvent).endInput().sendSignal(syscall.SIGCONT).expectExit(0)
+	send.writeInput(firstEvent).sendSignal(syscall.SIGCONT)
+	relay.WaitUntil(hasEvent)
 	record := relay.GetRecord()
-	record.ExpectComplete(t, firstEvent)
 	if expected := []int64{boundary.Unix() - 1}; !slices.Equal(record.EventSeconds, expected) {
 		t.Errorf("the event is in the frame of second %d, expected %d", record.EventSeconds, expected)
 	}
@@ -34,7 +32,7 @@ func TestStallOfAPipeFilesAnEventBeforeTheBoundary(t *testing.T) {
 func TestPauseOfAPipeEndsInAHeartbeatThatIsNoCut(t *testing.T) {
 	t.Parallel()
 	relay := startRelay(t)
-	send := startSend(t, relay, "--continuous")
+	send := startSend(t, relay, "--continuous", "--", "cat")
 	relay.WaitUntil(hasHeartbeat)
 	send.sendSignal(syscall.SIGSTOP)
 	boundary := time.Now().Truncate(time.Second).Add(2 * time.Second)
@@ -44,24 +42,5 @@ func TestPauseOfAPipeEndsInAHeartbeatThatIsNoCut(t *testing.T) {
 	cut := heartbeats[slices.IndexFunc(heartbeats, func(h stream.Heartbeat) bool { return h.TimeMilliseconds >= boundary.UnixMilli() })]
 	if delay := cut.TimeMilliseconds - boundary.UnixMilli(); !cut.IsUndated || delay <= 500 {
 		t.Errorf("the first heartbeat after the boundary has IsUndated %t and is %d ms late, expected true and over 500", cut.IsUndated, delay)
-	}
-}
-
-func TestCrashBehindAPlainPipeCountsAsAnExit(t *testing.T) {
-	t.Parallel()
-	runKilledWriter := func(arguments ...string) *streamtest.Relay {
-		relay := startRelay(t)
-		send := startSend(t, relay, arguments...)
-		writer := exec.Command("sh", "-c", echoFirstEvent+"kill -9 $$")
-		writer.Stdout = send.input
-		assert.RequireError(t, writer.Run(), "killed")
-		send.endInput().expectExit(0)
-		return relay
-	}
-	expectEvents(t, runKilledWriter(), firstEvent)
-	record := runKilledWriter("--continuous").GetRecord()
-	record.ExpectComplete(t, firstEvent)
-	if !record.HasEnded() {
-		t.Errorf("the heartbeats are %+v, expected a last one", record.Heartbeats)
 	}
 }

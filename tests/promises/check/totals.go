@@ -190,7 +190,7 @@ func (c *checker) checkBatchesComplete(batches []*batchState) {
 func (c *checker) checkBatchStatuses(batches []*batchState) {
 	for _, batch := range batches {
 		allowed := []int{-1, 0, 1, 3}
-		if batch.Form == record.FailingCommandForm || batch.Form == record.TornPipeForm {
+		if batch.Form == record.PipeForm || batch.Form == record.FailingCommandForm || batch.Form == record.TornPipeForm {
 			allowed = []int{-1, 1}
 		}
 		for _, status := range batch.Statuses {

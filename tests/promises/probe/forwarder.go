@@ -35,7 +35,7 @@ type Forwarder struct {
 
 // StartForwarder starts the daemon and its `kalcount send`.
 func StartForwarder(relay Relay, binsPerRelay int, hasChild bool, startCommand CommandStarter, writer *record.Writer) (*Forwarder, error) {
-	f := &Forwarder{relay: relay, writer: writer, id: rand.Text(), daemonFinished: make(chan struct{}), hasChild: hasChild}
+	f := &Forwarder{relay: relay, writer: writer, id: rand.Text(), daemonFinished: make(chan struct{})}
 	f.initialRunFile = f.readRunFile()
 	input, output, err := os.Pipe()
 	if err != nil {
@@ -44,7 +44,8 @@ func StartForwarder(relay Relay, binsPerRelay int, hasChild bool, startCommand C
 	defer input.Close()
 	f.output = output
 	arguments := []string{"send", "--socket", relay.Socket, "--continuous", "--source", relay.SourceName}
-	if hasChild {
+	// Without a run file, `kalcount send` would not start its child.
+	if f.hasChild = hasChild && f.initialRunFile != ""; f.hasChild {
 		arguments = append(arguments, "--", "cat")
 	}
 	if f.send, err = startCommand(input, arguments...); err != nil {
@@ -83,20 +84,23 @@ func (f *Forwarder) runDaemon(ctx context.Context, binsPerRelay int) {
 	}
 }
 
-// Crash kills `kalcount send` and ends the daemon. A child that is a source dies first, of a signal that `kalcount send` passes on.
+// Crash kills `kalcount send` and ends the daemon. A daemon that is a source dies first: a child, of a signal that `kalcount send`
+// passes on, and another by closing its pipe.
 func (f *Forwarder) Crash() {
-	if f.hasChild && f.readRunFile() != f.initialRunFile && f.send.SendSignal(syscall.SIGUSR1) == nil {
+	if isSource := f.readRunFile() != f.initialRunFile; isSource && f.hasChild && f.send.SendSignal(syscall.SIGUSR1) == nil {
+		f.send.WaitForExit(childCrashTimeout)
+	} else if isSource && !f.hasChild && f.output.Close() == nil {
 		f.send.WaitForExit(childCrashTimeout)
 	}
 	f.send.Kill()
 	f.endDaemon()
 }
 
-// Stop ends the daemon, and reports whether `kalcount send` has then ended within timeout. If not, it crashes.
+// Stop ends the daemon, and reports whether `kalcount send` has then ended its run within timeout. If not, it crashes.
 func (f *Forwarder) Stop(timeout time.Duration) bool {
 	defer f.send.Kill()
 	f.endDaemon()
-	return f.send.WaitForExit(timeout)
+	return f.send.WaitForExit(timeout) && f.hasChild
 }
 
 func (f *Forwarder) endDaemon() {

@@ -73,7 +73,7 @@ func (s *batchSender) sendBatch(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, record.BatchTimeout)
 	defer cancel()
 	if s.batch.Form == "" {
-		s.runSend(ctx, 0)
+		s.runSend(ctx, 0, "--", "cat")
 		return nil
 	}
 	directory, err := os.MkdirTemp(s.relay.BatchDirectory, "batch-")
@@ -88,6 +88,7 @@ func (s *batchSender) sendBatch(ctx context.Context) error {
 	arguments := append([]string{"--timeout", "2s"}, map[record.BatchForm][]string{
 		record.FileForm:           {eventFile},
 		record.KilledForm:         {"--batch-id-file", idFile, eventFile},
+		record.TornPipeForm:       {"--", "cat"},
 		record.CommandForm:        {"--", "cat", eventFile},
 		record.FailingCommandForm: {"--", "sh", "-c", `cat "$0"; exit 3`, eventFile},
 	}[s.batch.Form]...)

@@ -103,17 +103,17 @@ type Acknowledgment struct {
 	Reason    string    `json:"reason,omitempty"`
 }
 
-// BatchForm is a way to run `kalcount send`. The empty one is a pipe without a repeat.
+// BatchForm is a way to run `kalcount send`. The empty one is a command without a repeat.
 type BatchForm string
 
 // The values of BatchForm. Each is repeated with --batch-id while its outcome is undecided.
 const (
-	PipeForm    BatchForm = "pipe"
 	FileForm    BatchForm = "file"
 	CommandForm BatchForm = "command"
 	// KilledForm has --batch-id-file, and gets SIGKILL at a random time.
 	KilledForm BatchForm = "killed"
-	// FailingCommandForm and TornPipeForm, which ends within an event, must fail.
+	// PipeForm, FailingCommandForm and TornPipeForm, a command whose output ends within an event, must fail.
+	PipeForm           BatchForm = "pipe"
 	FailingCommandForm BatchForm = "failing_command"
 	TornPipeForm       BatchForm = "torn_pipe"
 )
