@@ -52,6 +52,8 @@ type Ack struct {
 	// Counted is false if a newly acknowledged frame is not in a round that the relay can report. Reason then says why.
 	Counted bool   `json:"counted"`
 	Reason  string `json:"reason"`
+	// FirstSequence is, if Counted, that of the run's first heartbeat in the round. Counted says nothing about earlier frames.
+	FirstSequence int64 `json:"first_sequence,omitempty"`
 	// Revoked is set if an earlier round was lost after its last Ack.
 	Revoked bool `json:"revoked,omitempty"`
 	// RoundEndMilliseconds is the Unix time by which the relay needs the next frames, or 0 if it needs them at once.
@@ -135,7 +137,8 @@ func IsControl(line []byte) bool {
 	return len(line) > 0 && line[0] == '['
 }
 
-// Append appends the line that encodes m, with its newline, to buffer.
+// Append appends the line that encodes m, with its newline, to buffer. It leaves copies in the heap, so the messages that
+// depend on events have functions of their own, such as AppendReceived.
 func Append(buffer []byte, m Message) []byte {
 	if m == (Commit{}) {
 		return append(appendArray(buffer, m.getName()), '\n')
@@ -198,7 +201,7 @@ func hasValidNumbers(m Message) bool {
 	case Received:
 		return isInRange(int64(m))
 	case Ack:
-		return isInRange(m.Sequence)
+		return isInRange(m.Sequence) && isInRange(m.FirstSequence)
 	case EventError:
 		return isInRange(m.Sequence) && isInRange(m.Line)
 	case Warning:

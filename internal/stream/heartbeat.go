@@ -7,7 +7,9 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"hash/crc32"
+	"math"
 	"regexp"
+	"slices"
 	"strconv"
 )
 
@@ -87,10 +89,12 @@ func UpdateChecksum(checksum uint32, data []byte) uint32 {
 }
 
 // AppendHeartbeat appends the line of h, with its newline, to buffer. checksum is that of the frame that h closes.
+// Only the result has the CRC, so the caller can erase that.
 func AppendHeartbeat(buffer []byte, h Heartbeat, checksum uint32) []byte {
 	start := len(buffer)
 	buffer = appendArray(buffer, heartbeatName, h)
 	buffer[len(buffer)-1] = ','
+	buffer = slices.Grow(buffer, maxNumberBytes+len("]\n"))
 	buffer = strconv.AppendUint(buffer, uint64(h.finishChecksum(checksum, buffer[start:])), 10)
 	return append(buffer, "]\n"...)
 }
@@ -106,18 +110,21 @@ func (h Heartbeat) finishChecksum(checksum uint32, prefix []byte) uint32 {
 
 // ParseHeartbeat decodes line, with or without its newline. checksum is that of the bytes since the previous well-formed
 // heartbeat. isParsed reports whether line is a well-formed heartbeat, and isValid whether its CRC also matches.
+// It copies only the heartbeat's fields to the heap: the CRC depends on events, and a line of another form may hold one.
 func ParseHeartbeat(line []byte, checksum uint32) (h Heartbeat, isParsed, isValid bool) {
-	// A required number starts at -1, so that its absence fails the range check.
-	h = Heartbeat{Sequence: -1, Stamp: Stamp{TimeMilliseconds: -1, UptimeMilliseconds: -1}}
-	var name string
-	var declaredChecksum *uint32
-	elements := []any{&name, &h, &declaredChecksum}
-	isArray := IsControl(line) && json.Unmarshal(line, &elements) == nil && len(elements) == 3
-	if !isArray || name != heartbeatName || declaredChecksum == nil || !h.isWellFormed() {
+	prefix := line[:bytes.LastIndexByte(line, ',')+1]
+	name, fields, hasName := bytes.Cut(prefix, []byte(","))
+	number, hasBracket := bytes.CutSuffix(trimSpace(line[len(prefix):]), []byte("]"))
+	declaredChecksum, isNumber := parseNumber(trimSpace(number), math.MaxUint32)
+	if !IsControl(line) || !hasName || !hasBracket || !isNumber || string(trimSpace(name[1:])) != `"`+heartbeatName+`"` {
 		return Heartbeat{}, false, false
 	}
-	prefix := line[:bytes.LastIndexByte(line, ',')+1]
-	return h, true, h.finishChecksum(checksum, prefix) == *declaredChecksum
+	// A required number starts at -1, so that its absence fails the range check.
+	h = Heartbeat{Sequence: -1, Stamp: Stamp{TimeMilliseconds: -1, UptimeMilliseconds: -1}}
+	if json.Unmarshal(bytes.TrimSuffix(fields, []byte(",")), &h) != nil || !h.isWellFormed() {
+		return Heartbeat{}, false, false
+	}
+	return h, true, int64(h.finishChecksum(checksum, prefix)) == declaredChecksum
 }
 
 func (h Heartbeat) isWellFormed() bool {

@@ -1,6 +1,6 @@
 # A followed daemon that buffers its events loses them in a crash, as a gap
 
-**Verdict: a [proven limit](../../docs/threat-model.md#proven-limits)**, checked by a model that did not write the proof. `send` is not the writer's parent, and a clean restart must keep the round. The same holds for a batch on a plain pipe. The bound is the writer's buffer and not `max_source_gap`, because `send` writes heartbeats while events wait there. The outcome is asserted by `TestCrashBehindAPlainPipeCountsAsAnExit`.
+**[Fixed](end-of-pipe-passes-for-success.md).** It had been accepted as a proven limit, by this argument. `send` is not the writer's parent, and a clean restart must keep the round. The same holds for a batch on a plain pipe. The bound is the writer's buffer and not `max_source_gap`, because `send` writes heartbeats while events wait there.
 
 **Narrowed** by [event streams](../event-streams.md). It now affects only `daemon | kalcount send --continuous`, where a crash and an exit give the same bytes and the same end of the pipe. A log has no `last` after a crash, and `send --continuous -- COMMAND` sees the exit status (`TestDaemonsCrashWritesNoLastHeartbeat`). The rest of this entry describes event protocol 1 and its tests.
 
