@@ -134,3 +134,26 @@ func TestParseTOMLLimitsKeyCounts(t *testing.T) {
 		}
 	}
 }
+
+func TestOversizedStructureIsRefusedBeforeItIsDecoded(t *testing.T) {
+	for name, text := range map[string]string{
+		"tables":        strings.Repeat("[[t]]\n", maxTableCount+1),
+		"inline tables": "t = [" + strings.Repeat("{},", maxTableCount+1) + "]",
+		"items":         "t = [" + strings.Repeat("1,", maxItemCount+1) + "]",
+		"key parts":     "[" + strings.Repeat("a.", maxDepth) + "a]",
+		"nested arrays": "t = " + strings.Repeat("[", maxDepth+1) + strings.Repeat("]", maxDepth+1),
+	} {
+		if err := ParseTOML("a.toml", []byte(text), new(map[string]any)); err == nil || !strings.Contains(err.Error(), "than the limit of") {
+			t.Errorf("too many %s: error %v, expected one that names the limit", name, err)
+		}
+	}
+}
+
+func TestStringsAndCommentsDoNotCountAsStructure(t *testing.T) {
+	filler := strings.Repeat("[a.", 2*maxDepth)
+	for _, format := range []string{`a = 1 # %s`, `a = "\"%s"`, `a = ['\', '%s']`, "a = \"\"\"\"\n%s\"\"\"\"\nb = '%[1]s'", "a = '''\n'%s'''"} {
+		if err := ParseTOML("a.toml", fmt.Appendf(nil, format, filler), new(map[string]any)); err != nil {
+			t.Errorf("%q: %v", format, err)
+		}
+	}
+}

@@ -33,6 +33,9 @@ func ParseTOML(name string, data []byte, target any) error {
 	if err != nil {
 		return err
 	}
+	if err := checkStructure(name, text); err != nil {
+		return err
+	}
 	if err := checkKeyCounts(name, text); err != nil {
 		return err
 	}
