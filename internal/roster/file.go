@@ -39,7 +39,7 @@ func LoadFile(path string) (*File, error) {
 		return nil, err
 	}
 	for line := range bytes.Lines(t.comments) {
-		if !bytes.HasPrefix(line, []byte(signaturePrefix)) && !bytes.HasPrefix(line, []byte(FollowPrefix)) {
+		if !bytes.HasPrefix(line, []byte(signaturePrefix)) && !bytes.HasPrefix(line, []byte(FollowPrefix)) && !isDelimiterHint(line) {
 			file.comments = append(append(file.comments, bytes.TrimRight(line, "\r\n")...), '\n')
 		}
 	}

@@ -114,9 +114,7 @@ func (l layout) parseHeader(record []string) (columns []int, err error) {
 		}
 		switch {
 		case !isKnown && strings.Contains(cell, "\r"):
-			return nil, errors.New("lines end in CR: save the file with LF or CRLF line ends")
-		case heading == "sep=":
-			return nil, errors.New(`delete the "sep=" line: the delimiter is that of the header`)
+			return nil, errors.New("lines end in both CR and LF: save the file with one kind of line end")
 		case !isKnown:
 			column = ignoredColumn
 		case slices.Contains(columns, column):

@@ -129,17 +129,27 @@ func (t *table) readFile(name string, data []byte) (isComplete bool) {
 
 // cutComments splits text after its leading comment lines, and the blank lines among them. Their number must not
 // matter, because commands add and remove annotations. A "#" without a space after it can be a column's heading.
+// It converts the line ends of a file that has only CR, which follows any annotations.
 func cutComments(text []byte) (comments, rest []byte) {
+	if start := bytes.LastIndexByte(text, '\n') + 1; bytes.IndexByte(text[start:], '\r') >= 0 {
+		text = slices.Concat(text[:start], bytes.ReplaceAll(text[start:], []byte("\r"), []byte("\n")))
+	}
 	length, offset := 0, 0
 	for line := range bytes.Lines(text) {
 		offset += len(line)
-		if line = bytes.TrimSpace(line); string(line) == "#" || bytes.HasPrefix(line, []byte("# ")) {
+		if line = bytes.TrimSpace(line); string(line) == "#" || bytes.HasPrefix(line, []byte("# ")) || isDelimiterHint(line) {
 			length = offset
 		} else if len(line) > 0 || offset-length > maxRowBytes {
 			break
 		}
 	}
 	return text[:length], text[length:]
+}
+
+// isDelimiterHint reports whether line is one such as "sep=;", which tells a spreadsheet the delimiter. The header shows that too.
+func isDelimiterHint(line []byte) bool {
+	line = bytes.Trim(line, "\", ;\t\r\n")
+	return bytes.EqualFold(line, []byte("sep="))
 }
 
 // findDelimiter returns the first delimiter in text, which is the header's.
