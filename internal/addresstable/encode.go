@@ -25,6 +25,16 @@ type Entry struct {
 	Bin int
 }
 
+// OverlapError names two ranges that are equal, or that overlap without one containing the other.
+type OverlapError struct{ Range, Other Range }
+
+func (e *OverlapError) Error() string {
+	if e.Range == e.Other {
+		return fmt.Sprintf("%s is listed twice", e.Range)
+	}
+	return fmt.Sprintf("%s overlaps %s, and neither contains the other", e.Range, e.Other)
+}
+
 // Encode returns the canonical encoding of a table: entries that give every address the same bin give the same bytes.
 // Of nested ranges the narrowest wins, and any other overlap is an error. Unlisted addresses get the last bin. It sorts entries.
 func Encode(entries []Entry, binCount int) ([]byte, error) {
@@ -67,11 +77,8 @@ func (e *familyEncoder) addEntries(entries []Entry, otherBin int) error {
 			enclosing = enclosing[:len(enclosing)-1]
 		}
 		parent := enclosing[len(enclosing)-1]
-		switch {
-		case index > 0 && entry.Range == parent.Range:
-			return fmt.Errorf("%s is listed twice", entry.Range)
-		case parent.High.Less(entry.High):
-			return fmt.Errorf("%s overlaps %s, and neither contains the other", entry.Range, parent.Range)
+		if index > 0 && entry.Range == parent.Range || parent.High.Less(entry.High) {
+			return &OverlapError{entry.Range, parent.Range}
 		}
 		e.assignThrough(entry.Low.Prev(), parent.Bin)
 		enclosing = append(enclosing, entry)

@@ -1,20 +1,15 @@
 package measurement
 
 import (
-	"cmp"
 	_ "embed" // for countriesTOML
-	"encoding/binary"
+	"errors"
 	"fmt"
 	"maps"
-	"net/netip"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
-	"unicode"
 
 	"github.com/kalvane/kalcount/internal/addresstable"
-	"github.com/kalvane/kalcount/internal/textfile"
 )
 
 // countriesTOML continues DefaultTOML, which ends within guard_clients.
@@ -22,88 +17,57 @@ import (
 //go:embed countries.toml
 var countriesTOML string
 
-var countryPattern = regexp.MustCompile(`^[a-z][a-z0-9]$`)
-
 // FormatWithCountries returns DefaultTOML with guard_clients and a counter of connections grouped by the countries of GeoIP files.
 func FormatWithCountries(geoIPPaths []string) ([]byte, error) {
-	countries := map[string][]addresstable.Range{}
+	rows := geoIPRows{}
 	for _, path := range geoIPPaths {
-		if err := readGeoIP(path, countries); err != nil {
+		if err := rows.readFile(path); err != nil {
 			return nil, err
 		}
 	}
+	countries, err := rows.resolveNesting()
+	if overlap, isOverlap := errors.AsType[*addresstable.OverlapError](err); isOverlap {
+		return nil, fmt.Errorf("%s: %w (see %s)", rows[overlap.Range].formatPosition(), err, rows[overlap.Other].formatPosition())
+	} else if err != nil {
+		return nil, fmt.Errorf("%s: %w", strings.Join(geoIPPaths, " and "), err)
+	}
 	text := []byte(regexp.MustCompile(`(?m)^bits = .*\n`).ReplaceAllString(DefaultTOML, "") + countriesTOML)
-	var entries []addresstable.Entry
-	for bin, country := range slices.Sorted(maps.Keys(countries)) {
+	for _, country := range slices.Sorted(maps.Keys(countries)) {
 		text = fmt.Appendf(text, "%s = [\n", country)
 		for _, addresses := range countries[country] {
 			text = fmt.Appendf(text, "\"%s\",\n", addresses)
-			entries = append(entries, addresstable.Entry{Range: addresses, Bin: bin})
 		}
 		text = append(text, "]\n"...)
-	}
-	if _, err := addresstable.Encode(entries, len(countries)+1); err != nil {
-		return nil, fmt.Errorf("%s: %w", strings.Join(geoIPPaths, " and "), err)
 	}
 	return text, nil
 }
 
-// readGeoIP adds the ranges of a file to countries. It omits those of the unknown country, "??".
-func readGeoIP(path string, countries map[string][]addresstable.Range) error {
-	text, err := textfile.Read(path, MaxFileBytes)
+// resolveNesting returns each country's addresses as disjoint ranges. The unknown country takes part in the nesting, and is then omitted.
+func (rows geoIPRows) resolveNesting() (map[string][]addresstable.Range, error) {
+	bins := map[string]int{}
+	var names []string
+	entries := make([]addresstable.Entry, 0, len(rows))
+	for addresses, row := range rows {
+		if _, hasBin := bins[row.country]; !hasBin {
+			bins[row.country] = len(names)
+			names = append(names, row.country)
+		}
+		entries = append(entries, addresstable.Entry{Range: addresses, Bin: bins[row.country]})
+	}
+	names = append(names, unknownCountry) // The bin of the unlisted addresses.
+	data, err := addresstable.Encode(entries, len(names))
 	if err != nil {
-		return err
+		return nil, err
 	}
-	lineNumber, rangeCount := 0, 0
-	for line := range strings.Lines(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(text))) {
-		lineNumber++
-		line, _, _ = strings.Cut(line, "#")
-		cells := strings.FieldsFunc(line, func(character rune) bool { return strings.ContainsRune(`,;"`, character) || unicode.IsSpace(character) })
-		if len(cells) == 0 {
-			continue
-		}
-		addresses, country, err := parseGeoIPCells(cells)
-		if err != nil {
-			return fmt.Errorf("%s:%d: %w", path, lineNumber, err)
-		}
-		if country != "??" {
-			countries[country] = append(countries[country], addresses)
-			rangeCount++
-		}
-		if rangeCount > addresstable.MaxRangeCount {
-			return fmt.Errorf("%s: more address ranges than the limit of %d", path, addresstable.MaxRangeCount)
+	table, err := addresstable.Decode(data)
+	if err != nil {
+		return nil, err
+	}
+	countries := map[string][]addresstable.Range{}
+	for entry := range table.ListEntries() {
+		if country := names[entry.Bin]; country != unknownCountry {
+			countries[country] = append(countries[country], entry.Range)
 		}
 	}
-	if rangeCount == 0 {
-		return fmt.Errorf("%s: no line LOW,HIGH,CC gives addresses a country", path)
-	}
-	return nil
-}
-
-func parseGeoIPCells(cells []string) (addresses addresstable.Range, country string, err error) {
-	if len(cells) != 3 {
-		return addresses, "", fmt.Errorf("the line has %d cells, expected LOW,HIGH,CC", len(cells))
-	}
-	low, lowErr := parseGeoIPAddress(cells[0])
-	high, highErr := parseGeoIPAddress(cells[1])
-	if err := cmp.Or(lowErr, highErr); err != nil {
-		return addresses, "", err
-	}
-	country = strings.ToLower(cells[2])
-	if country != "??" && !countryPattern.MatchString(country) {
-		return addresses, "", fmt.Errorf(`%.40q is not a country code of two characters, or "??"`, cells[2])
-	}
-	addresses, err = addresstable.NewRange(low, high)
-	return addresses, country, err
-}
-
-func parseGeoIPAddress(text string) (netip.Addr, error) {
-	if strings.ContainsAny(text, ".:") {
-		if address, err := netip.ParseAddr(text); err == nil {
-			return address, nil
-		}
-	} else if integer, err := strconv.ParseUint(text, 10, 32); err == nil {
-		return netip.AddrFrom4([4]byte(binary.BigEndian.AppendUint32(nil, uint32(integer)))), nil
-	}
-	return netip.Addr{}, fmt.Errorf(`%.60q is neither an IP address nor an integer below 2^32; a heading needs a leading "#"`, text)
+	return countries, nil
 }
