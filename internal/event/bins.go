@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"unicode/utf8"
 
 	"github.com/kalvane/kalcount/internal/addresstable"
 	"github.com/kalvane/kalcount/internal/confine"
@@ -15,19 +14,18 @@ import (
 // noBin is the bin of an event that a statistic skips.
 const noBin = -1
 
-// maxHostBytes admits the longest DNS name with a final dot and a port.
-const maxHostBytes = 253 + len(".:65535")
-
 // matcher maps the value of a field to a bin, for a statistic's dimension, a filter or a distinct count. Its size follows the
 // number of ranges, not of values.
 type matcher struct {
 	field int
 	match measurement.Match
 	// segments partition the integers, in ascending order. The first starts at math.MinInt64 / 2.
-	segments  []segment
-	strings   stringTable
-	addresses *addresstable.Table
-	otherBin  int
+	segments []segment
+	strings  stringTable
+	// suffixBins maps each spelling of a listed suffix to its bin.
+	suffixBins map[string]int
+	addresses  *addresstable.Table
+	otherBin   int
 	// absentBin is the bin of an absent value: otherBin, or noBin for a histogram.
 	absentBin int
 }
@@ -52,7 +50,11 @@ func newMatcher(grouping *measurement.Grouping, field int) *matcher {
 		return m
 	}
 	for bin, text := range grouping.ListStrings {
-		m.strings.addString(text, bin)
+		if m.match == measurement.MatchSuffix {
+			m.addSuffix(text, bin)
+		} else {
+			m.strings.addString(text, bin)
+		}
 	}
 
 	type span struct {
@@ -92,8 +94,13 @@ func (m *matcher) findBin(line []byte, values []fieldValue) int {
 	return m.findText(line[value.start:value.end], value.kind)
 }
 
-// findInteger is a binary search for the last segment that starts at or below integer.
 func (m *matcher) findInteger(integer int64) int {
+	found := m.findSegment(integer)
+	return int(found.bin) + int((integer-found.low)*int64(found.stride))
+}
+
+// findSegment is a binary search for the last segment that starts at or below integer.
+func (m *matcher) findSegment(integer int64) *segment {
 	segments := m.segments
 	first := 0
 	for end := len(segments); end-first > 1; {
@@ -103,8 +110,7 @@ func (m *matcher) findInteger(integer int64) int {
 			end = middle
 		}
 	}
-	found := &segments[first]
-	return int(found.bin) + int((integer-found.low)*int64(found.stride))
+	return &segments[first]
 }
 
 // findText returns the bin of a boolean, or of a scanned string's contents that spell no integer.
@@ -118,6 +124,24 @@ func (m *matcher) findText(text []byte, kind valueKind) int {
 	if bin, isListed := m.strings.findBin(text, kind); isListed {
 		return bin
 	}
+	return m.findRangeText(text, kind)
+}
+
+// findRangeText returns the bin of a string such as "18-24", if all of its integers have that bin. A class that lists this text
+// holds it as a range.
+func (m *matcher) findRangeText(text []byte, kind valueKind) int {
+	if kind == kindEscapedString {
+		var scratch nameScratch
+		text = unescapeText(scratch[:], trimText(text, kind))
+		defer confine.Erase(text)
+	}
+	integers, isRange := measurement.ParseRange(text)
+	if !isRange || integers.Low >= integers.High {
+		return m.otherBin
+	}
+	if found := m.findSegment(integers.Low); found == m.findSegment(integers.High) && found.stride == 0 {
+		return int(found.bin)
+	}
 	return m.otherBin
 }
 
@@ -127,32 +151,6 @@ func (m *matcher) findIdentifier(text []byte) int {
 		return m.findInteger(integer)
 	}
 	return m.findText(text, kindString)
-}
-
-// hostScratch is long enough that text which is cut short in it is longer than maxHostBytes.
-type hostScratch [maxHostBytes + 2*utf8.UTFMax]byte
-
-// findSuffix ignores letter case, surrounding spaces, a port and a final dot.
-func (m *matcher) findSuffix(text []byte, kind valueKind) int {
-	var scratch hostScratch
-	host := foldText(scratch[:], trimText(text, kind), kind)
-	defer confine.Erase(host)
-	if len(host) > maxHostBytes {
-		return m.otherBin
-	}
-	if colonOffset := bytes.IndexByte(host, ':'); colonOffset >= 0 && scanDigits(host, colonOffset+1) == len(host) {
-		host = host[:colonOffset]
-	}
-	for suffix := trimSuffix(host, '.'); ; {
-		if bin, isListed := m.strings.foldedBins[string(suffix)]; isListed {
-			return bin
-		}
-		dotOffset := bytes.IndexByte(suffix, '.')
-		if dotOffset < 0 {
-			return m.otherBin
-		}
-		suffix = suffix[dotOffset+1:]
-	}
 }
 
 func (m *matcher) findAddressText(text []byte, kind valueKind) int {

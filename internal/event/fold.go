@@ -34,7 +34,7 @@ func (t *stringTable) addString(text string, bin int) {
 		t.foldedBins = map[string]int{}
 	}
 	for _, form := range []string{text, norm.NFD.String(text)} {
-		folded := string(foldText(new(foldScratch)[:], []byte(form), kindString))
+		folded := string(foldText(new(foldScratch)[:], []byte(form), kindString, foldCharacter))
 		if _, isListed := t.foldedBins[folded]; !isListed && len(form) <= measurement.MaxNameBytes {
 			t.foldedBins[folded] = bin
 		}
@@ -48,7 +48,7 @@ func (t *stringTable) findBin(text []byte, kind valueKind) (bin int, isListed bo
 		return t.bins[index], true
 	}
 	var scratch foldScratch
-	folded := foldText(scratch[:], text, kind)
+	folded := foldText(scratch[:], text, kind, foldCharacter)
 	bin, isListed = t.foldedBins[string(folded)]
 	confine.Erase(folded)
 	return bin, isListed
@@ -80,8 +80,11 @@ func trimText(text []byte, kind valueKind) []byte {
 	return text[start:end]
 }
 
+// foldCharacter joins the letters that have two lower cases, such as sigma. Host names keep those apart.
+func foldCharacter(character rune) rune { return unicode.ToLower(unicode.ToUpper(character)) }
+
 // foldText decodes a scanned string's contents into scratch in lower case. It stops when fewer than utf8.UTFMax bytes are free.
-func foldText(scratch, text []byte, kind valueKind) []byte {
+func foldText(scratch, text []byte, kind valueKind, toLower func(rune) rune) []byte {
 	length := 0
 	for len(text) > 0 && length+utf8.UTFMax <= len(scratch) {
 		if character := text[0]; character < utf8.RuneSelf && character != '\\' {
@@ -94,8 +97,7 @@ func foldText(scratch, text []byte, kind valueKind) []byte {
 			continue
 		}
 		character, size := decodeCharacter(text, kind)
-		// The conversion to upper case joins the letters that have two lower cases, such as sigma.
-		length += utf8.EncodeRune(scratch[length:], unicode.ToLower(unicode.ToUpper(character)))
+		length += utf8.EncodeRune(scratch[length:], toLower(character))
 		text = text[size:]
 	}
 	return scratch[:length]

@@ -1,6 +1,7 @@
 package measurement
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -58,20 +59,19 @@ func ParseInteger[Text string | []byte](text Text) (value int64, ok bool) {
 	return sign * value, true
 }
 
-// parseRange parses "80" or "6881-6999", with optional spaces around each integer.
-func parseRange(text string) (Range, bool) {
-	text = strings.TrimSpace(text)
+// ParseRange parses "80" or "6881-6999", with optional spaces around each integer. It does not allocate.
+func ParseRange(text []byte) (Range, bool) {
+	text = bytes.TrimSpace(text)
 	lowText, highText := text, text
-	if index := strings.IndexByte(strings.TrimPrefix(text, "-"), '-'); index >= 0 {
-		if text[0] == '-' {
-			index++
-		}
+	if index := bytes.IndexByte(text[min(len(text), 1):], '-') + 1; index > 0 {
 		lowText, highText = text[:index], text[index+1:]
 	}
-	low, isLowValid := ParseInteger(strings.TrimSpace(lowText))
-	high, isHighValid := ParseInteger(strings.TrimSpace(highText))
+	low, isLowValid := ParseInteger(bytes.TrimSpace(lowText))
+	high, isHighValid := ParseInteger(bytes.TrimSpace(highText))
 	return Range{Low: low, High: high}, isLowValid && isHighValid
 }
+
+func parseRange(text string) (Range, bool) { return ParseRange([]byte(text)) }
 
 func (v *ValueSet) isEmpty() bool { return len(v.Ranges) == 0 && len(v.Strings) == 0 }
 
