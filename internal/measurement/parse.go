@@ -92,6 +92,9 @@ func Parse(name string, data []byte, edits ...func(*Measurement)) (*Measurement,
 		err = measurement.Validate()
 	}
 	if err == nil {
+		err = measurement.checkEncodedSize()
+	}
+	if err == nil {
 		return measurement, nil
 	}
 	if keyErr, ok := errors.AsType[*keyError](err); ok {

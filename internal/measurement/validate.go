@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/roster"
 	"github.com/kalvane/kalcount/internal/textfile"
 )
@@ -20,6 +21,8 @@ const (
 	MaxDistinctBinCount = 4096
 	// MaxFileBytes admits a million ranges of IPv6 addresses.
 	MaxFileBytes = roster.MaxFileBytes
+	// MaxEncodedBytes bounds the encoding that every descriptor, result and summary repeats. The limits of messages follow from it.
+	MaxEncodedBytes = 24 << 20
 	// MaxSketchBits applies to all distinct counts together.
 	MaxSketchBits = 1 << 24
 	// MaxFieldCount bounds the different event fields that a measurement reads, besides "type".
@@ -107,6 +110,14 @@ func (m *Measurement) validateSize() error {
 	}
 	if len(fields) > MaxFieldCount {
 		return fmt.Errorf("measurement reads %d event fields, more than the limit of %d", len(fields), MaxFieldCount)
+	}
+	return nil
+}
+
+// checkEncodedSize is not part of Validate, because stored descriptors must stay valid.
+func (m *Measurement) checkEncodedSize() error {
+	if size := len(codec.Encode(m)); size > MaxEncodedBytes {
+		return fmt.Errorf("measurement takes %d bytes in every descriptor, more than the limit of %d: shorten its descriptions or lists", size, MaxEncodedBytes)
 	}
 	return nil
 }

@@ -10,9 +10,7 @@ import (
 	"github.com/kalvane/kalcount/internal/transport/wire"
 )
 
-// maxRelayResponseSize holds the descriptors of the current round and of protocol.MaxRoundsAhead more, each at three
-// times the size of the largest measurement file.
-const maxRelayResponseSize = 64 << 20
+const maxRelayResponseSize = protocol.MaxRelayResponseSize
 
 // relayResponseKinds holds the kind bytes of the answers to a relay's requests.
 var relayResponseKinds = []byte{
