@@ -71,14 +71,14 @@ func TestWatcherReloadsBlockedRelays(t *testing.T) {
 		expectedProblem string
 	}{
 		{[]string{keys[0], strings.ToUpper(keys[1]), keys[0]}, 2, ""},
-		{keys[:9], 2, "blocked_relays makes the thresholds unreachable"},
-		{[]string{`"relay-3"`}, 2, `public key "relay-3" is not 64 hexadecimal digits`},
+		{keys[:9], 9, ""},
+		{[]string{`"relay-3"`}, 9, `public key "relay-3" is not 64 hexadecimal digits`},
 		{nil, 0, ""},
 	} {
 		configtest.WriteFile(t, cfg.Path, string(original)+"\nblocked_relays = ["+strings.Join(test.keys, ", ")+"]\n")
 		watcher.poll(time.Now())
 		watcher.poll(time.Now())
-		if count := len(watcher.current.Load().BlockedRelays); count != test.expectedCount {
+		if count := len(watcher.current.Load().BlockedRelays); count != test.expectedCount || watcher.current.Load().BlockedRelays == nil {
 			t.Errorf("%d relays are blocked after the list %v, expected %d", count, test.keys, test.expectedCount)
 		}
 		if problem := watcher.problem.Load(); (problem != nil) != (test.expectedProblem != "") {

@@ -5,28 +5,64 @@ import (
 	"slices"
 
 	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/vector"
 )
 
-// listBlockedRelays joins this node's blocked_relays with the latest known list of each sibling, reachable or not, because a
-// relay chooses the node that gets its report.
-func (t *Tally) listBlockedRelays() []identity.PublicKey {
-	keys := slices.Clone(t.env.GetSettings().BlockedRelays)
-	for _, sibling := range t.listSiblings() {
-		keys = append(keys, sibling.Keeper.BlockedRelays...)
+func (t *Tally) listBlockedRelays() []identity.PublicKey { return t.computeBlockedSet().listRelays() }
+
+// checkUnblocked returns why the round could have no result even if every relay but the blocked ones reported.
+func (c *collection) checkUnblocked(blocked []identity.PublicKey) error {
+	if len(blocked) == 0 {
+		return nil
 	}
-	return keys
+	inclusions := slices.Repeat([]protocol.Inclusion{protocol.Included}, len(c.roster.Relays))
+	for _, key := range blocked {
+		if index, isListed := c.roster.Indexes[key]; isListed {
+			inclusions[index] = protocol.Blocked
+		}
+	}
+	return c.round.CheckInclusions(c.roster.Roster, inclusions)
 }
 
-// checkBlockedRelays reports the siblings with another list. No node stores a sibling's list, so it could be lost with that sibling.
+// assessUnblockedRelays is assessRelays for a forecast of the result, to which a blocked relay without a report adds nothing.
+func (t *Tally) assessUnblockedRelays(r *round, entry *ledger.Entry) (flags []relayFlags, isReportDue bool) {
+	flags, isReportDue = t.assessRelays(r, entry)
+	for _, key := range t.listBlockedRelays() {
+		if index, isListed := r.collection.roster.Indexes[key]; isListed && !isIncluded(flags[index]) {
+			flags[index] = 0
+		}
+	}
+	return flags, isReportDue
+}
+
+// checkBlockedRelays reports blocks that cost a round, and those that this node's file lacks, which a later edit could undo.
 func (t *Tally) checkBlockedRelays() (problems []node.Problem) {
+	set := t.computeBlockedSet()
+	for _, c := range *t.collections.Load() {
+		if err := c.checkUnblocked(set.listRelays()); err != nil {
+			problems = append(problems, node.Problem{
+				Kind:        node.SettingsInvalid,
+				Description: fmt.Sprintf("blocked_relays makes the thresholds of round %s unreachable: %v.", c.round.ID, err),
+				Action:      "Shorten blocked_relays at every node before the round expires. The blocked relays keep their reports until then.",
+			})
+			break
+		}
+	}
+	if len(set.inherited) > 0 {
+		problems = append(problems, node.Problem{
+			Kind:        node.SettingsInvalid,
+			Description: fmt.Sprintf("This node blocks %q as the result of round %s does, although blocked_relays lacks them.", set.inherited, set.resultID),
+			Action:      "Add them to blocked_relays in config.toml. Any edit of that list replaces these blocks, so blocked_relays = [] unblocks them.",
+		})
+	}
 	for _, sibling := range t.listSiblings() {
 		if !sibling.LastContact.IsZero() && !slices.Equal(sibling.Keeper.BlockedRelays, t.env.GetSettings().BlockedRelays) {
 			problems = append(problems, node.Problem{
 				Kind:        node.NodesDiffer,
-				Description: fmt.Sprintf("The latest known blocked_relays of node %d at %s differs from this node's. This node blocks the relays of both lists.", sibling.Slot, sibling.Address),
+				Description: fmt.Sprintf("The latest known blocked_relays of node %d at %s differs from this node's. This node blocks the relays of both lists, unless that node is unreachable and its list is older.", sibling.Slot, sibling.Address),
 				Action:      "Put the same blocked_relays in the config.toml of every node. If that node is gone, replace it.",
 			})
 		}
@@ -37,13 +73,23 @@ func (t *Tally) checkBlockedRelays() (problems []node.Problem) {
 // refuseIfBlocked answers the report of a relay in blocked_relays, and reports whether it does. A block comes too late for
 // a report that is in the sum, or in a pending set: the relays may have consented to that set, and then to no other.
 func (t *Tally) refuseIfBlocked(s *shard, relayIndex int, requested relayRecord, respond func(protocol.Message)) bool {
-	if !slices.Contains(t.listBlockedRelays(), s.c.roster.Relays[relayIndex].PublicKey) {
+	blocked := t.computeBlockedSet()
+	if !blocked.isKnown {
+		respond(protocol.Refuse(protocol.Unavailable, "the tally is catching up"))
+		return true
+	}
+	if !slices.Contains(blocked.listRelays(), s.c.roster.Relays[relayIndex].PublicKey) {
 		return false
 	}
 	known, _ := s.getRecord(relayIndex)
 	set := t.findPendingSet(s.c.round)
 	if known.isFinal() || set != nil && set.HasRelay(relayIndex) {
 		return false
+	}
+	if s.c.checkUnblocked(blocked.listRelays()) != nil {
+		// A record would be final, and the relay would delete the report that the round needs once the list is shorter.
+		respond(protocol.Refuse(protocol.Unavailable, "this relay is in the tally's blocked_relays, which leaves too few relays for a result"))
+		return true
 	}
 	// Only a commit shows whether another node has included the report.
 	s.submitRecord(relayIndex, relayRecord{inclusion: protocol.Blocked}, vector.Vector{}, func(answer protocol.Message) {

@@ -54,8 +54,15 @@ func TestEveryNodeConfirmsAReportThatPrecedesItsBlock(t *testing.T) {
 	if slot := c.listRunningSlots(0)[0]; c.getRoundStatus(slot, 0).IsBlocked || !c.getRoundStatus(slot, 7).IsBlocked {
 		t.Error("expected IsBlocked in the status of the relay without a report only")
 	}
+	// A result needs 7 of the 8 relays, so each list has one.
 	for slot := range 3 {
+		c.settings.BlockedRelays = nil
+		c.blockRelays(0)
+		c.advanceBy(time.Second)
 		nodetest.RequireAnswer[protocol.Confirmation](t, c.sendToNode(slot, 0, c.contributions[0].Report))
+		c.settings.BlockedRelays = nil
+		c.blockRelays(7)
+		c.advanceBy(time.Second)
 		c.requireRefusalCode(c.sendToNode(slot, 7, c.contributions[7].Report), protocol.Rejected)
 	}
 	c.requireTotal(0x7f)

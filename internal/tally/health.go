@@ -41,7 +41,7 @@ func (t *Tally) GetHealth() node.Health {
 		progress.Detail = formatClosing(entry, &r.closing)
 		if r.collection != nil && entry.NeedsMasks() {
 			problems = append(problems, t.listLostKeys(entry)...)
-			flags, isReportDue := t.assessRelays(r, entry)
+			flags, isReportDue := t.assessUnblockedRelays(r, entry)
 			r.collection.countParticipants(flags, progress)
 			if r.collection.isParticipationDue(entry) {
 				problems = append(problems, t.listShortfalls(r, flags, isReportDue, progress)...)
@@ -230,7 +230,7 @@ func (c *collection) checkParticipation(flags []relayFlags, isReportDue bool, pr
 	return []node.Problem{{
 		Kind:        node.TooFewRelays,
 		Description: fmt.Sprintf("Too few relays %s for round %s: %v.", subject, c.round.ID, shortfall),
-		Action: "Check that relays can reach the tally and have an event source; kalcount status on a relay says why it does not report. " +
+		Action: "Check that relays can reach the tally, have an event source and are not in blocked_relays; kalcount status on a relay says why it does not report. " +
 			"If relays have left for good, run kalcount roster prune --tally-config with this configuration, and have the roster approved.",
 	}}
 }

@@ -35,7 +35,7 @@ func (t *Tally) stepShortfalls(timing ledger.Timing) {
 			continue
 		}
 		var progress node.RoundProgress
-		flags, isReportDue := t.assessRelays(r, entry)
+		flags, isReportDue := t.assessUnblockedRelays(r, entry)
 		if len(t.listShortfalls(r, flags, isReportDue, &progress)) > 0 {
 			shortfalls[entry.ID.String()] = progress.Shortfall
 		}

@@ -41,6 +41,7 @@ type Tally struct {
 	outages     outageDetector
 	pendingSets pendingSetWriter
 	uploads     *grant.Queue
+	blocks      blocklist
 	// extraTimeout bounds protocol.Status.ExtraTimeout, as of the latest Step.
 	extraTimeout atomic.Int64
 	// firstUse is the content of the file firstUseName, or 0 until it is known.
@@ -88,6 +89,7 @@ func New(env *node.Environment) *Tally {
 	var firstUse int64
 	t.env.LoadOrExit(firstUseName, &firstUse)
 	t.firstUse.Store(firstUse)
+	t.openBlocklist()
 	t.updateRounds()
 	t.deleteObsoleteFiles()
 	return t
@@ -104,6 +106,7 @@ func (t *Tally) Step() time.Time {
 	t.audits.Step(alarm)
 	t.uploads.Step(alarm)
 	t.recordFirstUse()
+	t.stepBlocklist()
 	if isSuperseded := t.ledger.IsSuperseded(); t.isSuperseded.Swap(isSuperseded) != isSuperseded && isSuperseded {
 		t.env.Logger.Error("another process answers at the address of this node's slot, so this one takes no part in rounds", "slot", t.env.NodeIndex)
 	}
@@ -238,6 +241,7 @@ func (t *Tally) Handle(peer identity.PublicKey, request protocol.Message, respon
 			response.Keeper = t.ledger.BuildApprovalStatus()
 			if peer == t.key {
 				response.Keeper.BlockedRelays = t.env.GetSettings().BlockedRelays
+				response.Keeper.BlockEditTime = t.blocks.getEditTime()
 			}
 			response.Shortfalls = t.shortfalls.getShortfalls()
 			respond(response)

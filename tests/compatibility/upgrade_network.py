@@ -105,8 +105,8 @@ class Network:
     def list_address_flags(self, node: str) -> list[str]:
         return ["--dir", node, "--address", self.get_address(node), "--http-listen", self.get_address(node, 1)]
 
-    def try_command(self, *arguments: str, input_text: str = "") -> subprocess.CompletedProcess[str]:
-        return subprocess.run([self.binary, *arguments], cwd=self.directory, input=input_text, text=True,
+    def try_command(self, *arguments: str) -> subprocess.CompletedProcess[str]:
+        return subprocess.run([self.binary, *arguments], cwd=self.directory, input="", text=True,
                               capture_output=True, timeout=TIMEOUT_SECONDS)
 
     def run_command(self, *arguments: str) -> None:
@@ -154,7 +154,9 @@ class Network:
     def send_events(self, relay: str, start: int) -> None:
         line = json.dumps({"type": "transfer", "relay": relay, "size": compute_event_size(start)}) + "\n"
         if DAEMON_COUNTS[relay] == 0:
-            self.try_command("send", "--socket", f"{relay}/events.sock", "--timeout", "5s", input_text=line)
+            path = self.directory / f"{relay}-{start}.jsonl"
+            path.write_text(line)
+            self.try_command("send", "--socket", f"{relay}/events.sock", "--timeout", "5s", path.name)
         for daemon in self.daemons.get(relay, []):
             if daemon.stdin and daemon.poll() is None:
                 daemon.stdin.write(line.encode())
@@ -331,7 +333,7 @@ def check_upgrade(network: Network, binary: str) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("minor_version", type=int, choices=[1, 2, 3], help="N of the earlier release v0.N.0")
+    parser.add_argument("minor_version", type=int, choices=[1, 2, 3, 4], help="N of the earlier release v0.N.0")
     parser.add_argument("released_binary", type=Path, help="kalcount of that release")
     parser.add_argument("binary", type=Path, help="kalcount of this checkout")
     parser.add_argument("--base-port", type=int, default=18000, help="first of 18 ports")

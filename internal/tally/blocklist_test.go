@@ -1,0 +1,111 @@
+package tally_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/node/nodetest"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/protocol/protocoltest"
+	"github.com/kalvane/kalcount/internal/tally"
+)
+
+// newFixtureAfterABlock returns a tally with a new disk and no blocked_relays, whose latest result has blocked relay 7.
+func newFixtureAfterABlock(t *testing.T) *fixture {
+	const earlierID = roundID - 600
+	f := newFixture(t)
+	publication := f.BuildPublication(t, earlierID, protocoltest.Outcome{Excluded: map[int]protocol.Inclusion{7: protocol.Blocked}})
+	assert.RequireNoError(t, f.tally.GetLedger().Merge(&protocol.Evidence{Round: earlierID, Result: publication.Encoded}))
+	f.enrollAllRelays()
+	return f
+}
+
+func hasBlockProblem(machine *tally.Tally, text string) bool {
+	return slices.ContainsFunc(machine.GetHealth().Problems, func(problem node.Problem) bool {
+		return problem.Kind == node.SettingsInvalid && strings.Contains(problem.Description, text)
+	})
+}
+
+func TestNewTallyInheritsTheBlocksOfTheLatestResult(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		f := newFixtureAfterABlock(t)
+		if isRestarted {
+			f.restartTally()
+		}
+		f.requireRefusalCode(f.sendFromRelay(7, f.contributions[7].Report), protocol.Rejected)
+		if !hasBlockProblem(f.tally, f.Roster.Relays[7].PublicKey.String()) {
+			t.Error("no problem names the inherited block")
+		}
+	}
+}
+
+func TestEditOfBlockedRelaysReplacesInheritedBlocks(t *testing.T) {
+	for _, edited := range [][]identity.PublicKey{{}, {nodetest.GetRelayKey(nodetest.RelayCount).Public()}} {
+		f := newFixtureAfterABlock(t)
+		f.settings.BlockedRelays = edited
+		f.runUntilIdle()
+		f.restartTally()
+		nodetest.RequireAnswer[protocol.Confirmation](t, f.sendEnrollment(7, f.contributions[7].Enrollment))
+		nodetest.RequireAnswer[protocol.Confirmation](t, f.sendFromRelay(7, f.contributions[7].Report))
+		if hasBlockProblem(f.tally, "blocked_relays") {
+			t.Errorf("a problem remains after the edit to %v", edited)
+		}
+	}
+}
+
+func TestBlocksThatLeaveNoResultRefuseNoReportForGood(t *testing.T) {
+	f := newEnrolledFixture(t)
+	f.blockRelays(6, 7)
+	f.sendReports(0x3f)
+	f.requireRefusalCode(f.sendFromRelay(6, f.contributions[6].Report), protocol.Unavailable)
+	f.advanceTo(f.round.GetReportDeadline().Add(time.Second))
+	if !hasBlockProblem(f.tally, "thresholds of round") {
+		t.Error("no problem says that blocked_relays costs the round")
+	}
+	f.settings.BlockedRelays = f.settings.BlockedRelays[1:]
+	f.sendReports(0x40)
+	f.requireTotal(0x7f)
+}
+
+func TestBlockMayWithholdARole(t *testing.T) {
+	f := newEnrolledFixture(t)
+	f.blockRelays(0)
+	f.requireRefusalCode(f.sendFromRelay(0, f.contributions[0].Report), protocol.Rejected)
+	f.sendReports(0xfe)
+	f.advanceTo(f.round.GetReportDeadline().Add(f.Measurement.Schedule.ReportGrace))
+	f.requireTotal(0xfe)
+}
+
+func TestEditReplacesTheListOfAnUnreachableNode(t *testing.T) {
+	c := newCluster(t, 3)
+	c.describeRound()
+	c.blockRelays(6)
+	c.enrollRelays()
+	c.advanceBy(10 * time.Second)
+	c.stopNode(2)
+	c.settings.BlockedRelays = nil
+	c.blockRelays(7)
+	c.advanceTo(c.round.Times.GetEndTime())
+	c.requireRefusalCode(c.sendToNode(0, 7, c.contributions[7].Report), protocol.Rejected)
+	c.sendReports(0x7f)
+	c.requireTotal(0x7f)
+}
+
+func TestBlockedRelayDoesNotCountAsAbleToReport(t *testing.T) {
+	f := newDescribedFixture(t)
+	for index, contribution := range f.contributions[:7] {
+		nodetest.RequireAnswer[protocol.Confirmation](t, f.sendEnrollment(index, contribution.Enrollment))
+	}
+	f.advanceTo(roundID.Time())
+	f.blockRelays(6)
+	health := f.tally.GetHealth()
+	isShortfall := func(problem node.Problem) bool { return strings.Contains(problem.Description, "6 of 8 relays") }
+	if count := health.Rounds[0].EnrolledCount; count != 6 || !slices.ContainsFunc(health.Problems, isShortfall) {
+		t.Errorf("%d relays count as enrolled, with the problems %v, expected 6 and too_few_relays", count, health.Problems)
+	}
+}
