@@ -49,6 +49,7 @@ func (b *operationBuffers) reserve(report vector.Vector) (_ vector.Vector, relea
 	}
 	copy(buffer.Bytes(), report.Bytes())
 	return *buffer, func() {
+		clear(buffer.Bytes())
 		pool.Put(buffer)
 		b.pendingSize.Add(-size)
 	}

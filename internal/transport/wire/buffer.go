@@ -26,8 +26,9 @@ func AcquireBuffer(size int) *[]byte {
 	return new(make([]byte, size, 1<<class))
 }
 
-// ReleaseBuffer takes back a buffer that AcquireBuffer returned.
+// ReleaseBuffer takes back a buffer that AcquireBuffer returned, and clears it: a pool can keep it, and a relay's report, for ever.
 func ReleaseBuffer(buffer *[]byte) {
+	clear(*buffer)
 	if class := getSizeClass(cap(*buffer)); class <= MaxPooledClass {
 		bufferPools[class].Put(buffer)
 	}

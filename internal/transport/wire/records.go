@@ -136,6 +136,10 @@ func (c *RecordConn) Read(target []byte) (count int, err error) {
 	if c.maxBodySize > 0 && recordSize > recordHeaderSize+c.maxBodySize {
 		return 0, errLongRecord
 	}
+	if c.offset == 0 {
+		// target is the input buffer of crypto/tls, which has decrypted the previous record in place.
+		clear(target)
+	}
 	if c.offset < recordHeaderSize {
 		count = copy(target, c.header[c.offset:])
 		// Each call costs crypto/tls an allocation, so a buffered body is returned with its header.
