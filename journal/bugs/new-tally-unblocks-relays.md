@@ -1,0 +1,19 @@
+# A re-keyed or restored tally unblocks every blocked relay
+
+**Found by** an independent model, testing the operator's tools.
+
+**Symptom.** After the runbook's re-keying, or a restore from a backup that preceded the block, a blocked liar was in 3 of 3 results, and every `status` was clean.
+
+**Cause.** The list existed only in the tally's `config.toml`.
+
+**Fix.** A node also blocks the relays that the latest result lists as `blocked`, unless some node has seen an edit of `blocked_relays` since that round began. It stores the last list that it saw with the time of the change, in a file that backups omit, and tells its siblings that time. It takes no report before it knows the latest result. While it blocks a relay that its file lacks, it reports `settings_invalid` with the keys, since the next edit would drop them.
+
+**Not chosen.**
+
+- Inheriting only while the key is absent from the file. A backup can hold an older list, and deleting the line is the documented way to unblock.
+- A flag instead of the edit's time. A disk image from after an earlier edit would never inherit again.
+- Ending an inherited block only once that relay has been listed and removed. It is safer against an edit that adds another relay, but `blocked_relays = []` would then do nothing.
+
+**Cost.** Each node decodes each result once more. A relay that was unblocked after the latest result is blocked again by a restore, until the next edit. A blocked relay that the latest result lists as `conflict` is not inherited.
+
+**Tests.** `TestNewTallyInheritsTheBlocksOfTheLatestResult`, `TestEditOfBlockedRelaysReplacesInheritedBlocks`.
