@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/kalvane/kalcount/internal/confine"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/register"
 )
@@ -18,6 +19,8 @@ func (t *Tally) stepCleanup(hasDroppedRound bool) {
 	}
 	t.needsCleanup, t.isCleaningUp = false, true
 	t.env.Go(func() {
+		// Two successive sums of a shard differ by single reports, which the keepers could unmask.
+		confine.EraseGarbage()
 		t.deleteObsoleteFiles()
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
