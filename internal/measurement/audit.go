@@ -5,7 +5,7 @@ import "cmp"
 // AuditSegmentSuffix follows a role in the name of the segment that carries the noise of its audit.
 const AuditSegmentSuffix = "/audit"
 
-const maxAuditNoiseFactor = 1000
+const defaultAuditNoiseFactor, maxAuditNoiseFactor = "2", 1000
 
 // Audit holds the settings of a measurement whose audit is enabled.
 type Audit struct {
@@ -14,8 +14,8 @@ type Audit struct {
 
 // auditTable mirrors the table [audit].
 type auditTable struct {
-	// Enabled lets the collectors' operators name a relay that spoils a total. It is off by default so that a file without
-	// the table keeps its digest and its guarantee; the shipped file sets it. See journal/group-audit.md.
+	// Enabled lets the collectors' operators name a relay that spoils a total. It is off by default, because collectors then
+	// store sums of small groups for several rounds. Set it once a total is suspect. See journal/group-audit.md.
 	Enabled     bool     `toml:"enabled"`
 	NoiseFactor *float64 `toml:"noise_factor"`
 }
@@ -24,7 +24,7 @@ func (t *auditTable) buildAudit() (*Audit, error) {
 	if t == nil {
 		return nil, nil
 	}
-	audit := &Audit{NoiseFactor: cmp.Or(toDecimal(t.NoiseFactor), "2")}
+	audit := &Audit{NoiseFactor: cmp.Or(toDecimal(t.NoiseFactor), defaultAuditNoiseFactor)}
 	if !t.Enabled {
 		return nil, audit.validate()
 	}
@@ -44,7 +44,13 @@ func (a *Audit) validate() error {
 	}
 	factor := a.NoiseFactor.ToFloat()
 	if isInRange := factor >= 1 && factor <= maxAuditNoiseFactor; !isInRange || NewDecimal(factor) != a.NoiseFactor {
-		return failKey("noise_factor", "is %.40s, expected 1 to %d", a.NoiseFactor, maxAuditNoiseFactor).setTable("audit", 0, "")
+		return failKey("noise_factor", "is %.40q, expected 1 to %d", a.NoiseFactor, maxAuditNoiseFactor).setTable("audit", 0, "")
 	}
 	return nil
+}
+
+// EnableAudit makes m the measurement of a file with `enabled = true` and the default noise_factor.
+func (m *Measurement) EnableAudit() *Measurement {
+	m.Audit = &Audit{NoiseFactor: defaultAuditNoiseFactor}
+	return m
 }

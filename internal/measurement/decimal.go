@@ -33,7 +33,7 @@ func (d Decimal) checkRange(key string, low, high float64) *keyError {
 	}
 	value := d.ToFloat()
 	if isInRange := value >= low && value <= high; !isInRange {
-		return failKey(key, "must be a positive number from %g to %g, not %.40s", low, high, d)
+		return failKey(key, "must be a positive number from %g to %g, not %.40q", low, high, d)
 	}
 	if NewDecimal(value) != d {
 		return failKey(key, "%.40q must be encoded as %q", d, NewDecimal(value))

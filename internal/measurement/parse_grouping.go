@@ -61,7 +61,7 @@ func (b *groupingBuilder) resolveBins(field string, keys binKeys) (Grouping, *ke
 	}
 	switch {
 	case b.tables[keys.Table] == nil:
-		return Grouping{}, failKey("table", "the file has no [table.%.128s] with classes", keys.Table)
+		return Grouping{}, failKey("table", "the file has no [table.%.128q] with classes", keys.Table)
 	case len(keys.Classes)+len(keys.Values)+len(keys.ValueRanges)+len(keys.Edges) > 0:
 		return Grouping{}, failKey("table", "excludes classes, values and edges")
 	}
@@ -71,7 +71,7 @@ func (b *groupingBuilder) resolveBins(field string, keys binKeys) (Grouping, *ke
 		var err *keyError
 		grouping, err = binKeys{Classes: b.tables[keys.Table]}.buildBins(field, match)
 		if err != nil {
-			return grouping, failKey("table", "[table.%.128s]: %w", keys.Table, err.cause)
+			return grouping, failKey("table", "[table.%.128q]: %w", keys.Table, err.cause)
 		}
 		b.built[cacheKey] = grouping
 	}
@@ -132,7 +132,7 @@ func parseEntries(items []any, bin int) ([]addresstable.Entry, error) {
 	for index, item := range items {
 		text, isString := item.(string)
 		if !isString {
-			return nil, fmt.Errorf(`item %.40s is not a string such as "192.0.2.0/24"`, fmt.Sprint(item))
+			return nil, fmt.Errorf(`item %.40q is not a string such as "192.0.2.0/24"`, fmt.Sprint(item))
 		}
 		addresses, err := addresstable.ParseRange(text)
 		if err != nil {

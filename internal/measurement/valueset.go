@@ -92,7 +92,7 @@ func (v *ValueSet) addItems(items []any, match Match, hasRanges bool) error {
 				return err
 			}
 		default:
-			return fmt.Errorf("item %.40s is neither a string nor an integer", fmt.Sprint(item))
+			return fmt.Errorf("item %.40q is neither a string nor an integer", fmt.Sprint(item))
 		}
 	}
 	v.normalize()

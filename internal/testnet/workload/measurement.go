@@ -68,10 +68,10 @@ func (w *Workload) addOptionalParts(m *measurement.Measurement) error {
 	return nil
 }
 
-// buildMeasurement returns the default measurement with the workload's schedule and number of counters, and with
+// buildMeasurement returns the default measurement with audits, the workload's schedule and number of counters, and with
 // bounds that give the workload's traffic about the relative error of a real day.
 func (w *Workload) buildMeasurement() (*measurement.Measurement, error) {
-	m := measurement.NewDefault()
+	m := measurement.NewDefault().EnableAudit()
 	m.Schedule = w.GetSchedule()
 	m.Privacy.MinIncludedFraction = measurement.NewDecimal(w.Privacy.MinIncludedFraction)
 	if err := w.addOptionalParts(m); err != nil {
