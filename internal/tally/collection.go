@@ -19,6 +19,8 @@ const enrollmentDirectory = "enrollments"
 // collection is this node's part in one descriptor: the enrollments that it has received, and its replicas of the
 // round's registers. A node outside the round's slots has neither, and only follows the progress.
 type collection struct {
+	retained retainedReports
+
 	env         *node.Environment
 	round       *protocol.Round
 	roster      *node.Roster

@@ -92,6 +92,19 @@ func (c *collection) deferConflict(relayIndex int) {
 	c.appendLater(unwrittenRecord{logRecord: logRecord{ConflictRelayIndex: &relayIndex}})
 }
 
+// adoptStoredConflicts takes over the notices that the keepers hold, which this node may have lost with its disk. After a
+// pending proposal they can only be flags.
+func (c *collection) adoptStoredConflicts(entry *ledger.Entry) {
+	if entry.Inventory.Descriptor != c.round.Digest || len(entry.PendingSet.Relays) > 0 {
+		return
+	}
+	for _, relayIndex := range entry.PendingSet.Conflicts {
+		if relayIndex < len(c.relays) && c.findShard(relayIndex) != nil {
+			c.deferConflict(relayIndex)
+		}
+	}
+}
+
 func (c *collection) listConflictNotices() (relayIndexes []int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -18,6 +18,7 @@ func TestConflictAfterTheReportTakesItOutOfTheSum(t *testing.T) {
 		c := newReportingCluster(t, nodeCount)
 		c.sendReports(0xff)
 		slots := c.listRunningSlots(7)
+		c.dropRetainedReports(slots[0])
 		c.sendToNode(slots[len(slots)-1], 7, &protocol.ConflictNotice{Round: roundID})
 		if nodeCount == 1 {
 			c.startNode(0, c.nodes[0].store)
@@ -118,6 +119,7 @@ func TestNoticeBeforeTheFirstVoteFlagsTheRelay(t *testing.T) {
 func TestOnlyTheIncludedVectorIsSubtracted(t *testing.T) {
 	f := newEnrolledFixture(t)
 	f.sendReports(0xff)
+	f.restartTally()
 	f.sendFromRelay(7, &protocol.ConflictNotice{Round: roundID})
 	included := f.contributions[7].Report
 	other, err := vector.FromBytes(f.round.GetShape(nodetest.GetRelayRoles(7)), bytes.Clone(included.Vector))
@@ -144,7 +146,7 @@ func TestConflictAfterTheForecastExtendsTheDeadlineOfAShortSet(t *testing.T) {
 	}
 }
 
-// The requests arrive together. A node without replicas has not kept the repeated report, and asks for it once more.
+// The requests arrive together.
 func TestReportThatIsRepeatedBehindAConflictIsSubtractedOnce(t *testing.T) {
 	for _, nodeCount := range []int{1, 3} {
 		c := newReportingCluster(t, nodeCount)
@@ -154,11 +156,10 @@ func TestReportThatIsRepeatedBehindAConflictIsSubtractedOnce(t *testing.T) {
 			c.nodes[slot].tally.Handle(nodetest.GetRelayKey(7).Public(), nodetest.CopyMessage(request), func(protocol.Message) {})
 		}
 		c.sendReports(0x7f)
-		if status := c.getRoundStatus(slot, 7); status.Reported || status.NeedsReport != (nodeCount == 1) {
+		if status := c.getRoundStatus(slot, 7); status.Reported || status.NeedsReport {
 			t.Errorf("%d nodes: the status is %+v", nodeCount, status)
-		} else if status.NeedsReport {
-			c.requireRefusalCode(c.sendToNode(slot, 7, report), protocol.Conflict)
 		}
+		c.requireRefusalCode(c.sendToNode(slot, 7, report), protocol.Conflict)
 		c.requireTotal(0x7f)
 	}
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-// The reporting run of relay 7 has stopped, so its report cannot be subtracted. The notice reaches the last node.
+// The reporting run of relay 7 has stopped, and the node with its report has restarted, so that report cannot be subtracted. The notice reaches the last node.
 func TestConflictThatCannotBeSubtractedIsFlaggedInTheResult(t *testing.T) {
 	for name, test := range map[string]struct {
 		nodeCount int
@@ -24,6 +24,7 @@ func TestConflictThatCannotBeSubtractedIsFlaggedInTheResult(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := newReportingCluster(t, test.nodeCount)
 			c.sendReports(allRelays)
+			c.dropRetainedReports(c.listRunningSlots(7)[0])
 			c.unresponsiveRelays = allRelays
 			c.advanceTo(c.round.GetReportDeadline().Add(test.noticeDelay))
 			c.sendToNode(test.nodeCount-1, 7, &protocol.ConflictNotice{Round: roundID})

@@ -190,6 +190,7 @@ func TestNoticeAndConsentAwaitHalfOfTheKeepers(t *testing.T) {
 	notice := &protocol.ConflictNotice{Round: roundID}
 	f.refusePendingSets(1)
 	f.sendReports(allRelays)
+	f.restartTally()
 	f.requireRefusalCode(f.sendFromRelay(7, notice), protocol.Unavailable)
 	f.requireTotal(-1)
 	f.requireRefusalCode(f.sendFromRelay(7, notice), protocol.Unavailable)
@@ -225,5 +226,5 @@ func TestConflictNoticeOutlivesItsSenderAndTheTally(t *testing.T) {
 	f.store = reverted
 	f.restartWithPendingSet(*set)
 	f.repeatReports(allRelays)
-	f.requireDisputedTotal(allRelays, 7)
+	f.requireTotal(0x7f)
 }

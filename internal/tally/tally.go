@@ -148,7 +148,9 @@ func (t *Tally) stepRound(r *round, alarm *node.Alarm, timing ledger.Timing) boo
 		if r.collection != nil {
 			t.forwardParts(r.collection, entry, alarm, timing)
 			t.stepPendingSet(r, alarm, timing)
+			r.collection.adoptStoredConflicts(entry)
 			t.submitDeferredConflicts(r.collection, alarm, timing)
+			t.repeatDisputedReports(r.collection, entry, alarm, timing)
 			t.stepCoordinator(r, entry, alarm, timing)
 			t.amendProposal(r.collection, entry)
 			t.stepUploads(r.collection, alarm.Now)
