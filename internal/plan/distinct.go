@@ -50,10 +50,11 @@ func predictDistincts(m *measurement.Measurement, parameters privacy.Parameters,
 func predictDistinct(source *measurement.Distinct, emptySignal float64) Distinct {
 	distinct := Distinct{Name: source.Name, Bits: source.Bits, Epsilon: source.Epsilon.ToFloat()}
 	shape := source.GetSketchShape()
+	shape.EmptySignal = emptySignal
 	counts := source.ListExpectedCounts()
 	layout := sketch.Allocate(shape, counts, nil)
 	levels := layout.ListGroups(shape)
-	estimates := layout.PredictGroups(shape, counts, emptySignal)
+	estimates, sum := layout.PredictGroups(shape, counts, emptySignal)
 	var total, sampledTotal float64
 	for index, bin := range source.ListBinNames() {
 		group := Group{bin, counts[index], newExpectedError(estimates[index], counts[index], sketch.ComputeSampleFraction(levels[index]))}
@@ -69,7 +70,7 @@ func predictDistinct(source *measurement.Distinct, emptySignal float64) Distinct
 		sampledTotal += group.ExpectedTotal * group.SampleFraction
 	}
 	if source.IsGroupedByIdentifier() {
-		distinct.ExpectedError = newExpectedError(sketch.SumEstimates(estimates), total, sampledTotal/max(total, 1))
+		distinct.ExpectedError = newExpectedError(sum, total, sampledTotal/max(total, 1))
 	}
 	return distinct
 }

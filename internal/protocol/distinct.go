@@ -23,18 +23,26 @@ func (r *Round) countSketchLevels(sketchCount int) (levelCount int) {
 	return levelCount
 }
 
+// ComputeEmptySignal returns the signal that a sketch without identifiers has in a result with totals.
+func (r *Round) ComputeEmptySignal(totals *Totals, distinctIndex int) float64 {
+	return sketch.ComputeEmptySignal(r.Noise.FlipThresholds[distinctIndex], r.CountSlices(totals, r.Measurement.Distincts[distinctIndex].Role))
+}
+
 // ComputeDistinctCount returns the estimates of a distinct count. totals must have the shape of the round.
 func (r *Round) ComputeDistinctCount(totals *Totals, distinctIndex int) DistinctCount {
 	distinct := &r.Measurement.Distincts[distinctIndex]
-	emptySignal := sketch.ComputeEmptySignal(r.Noise.FlipThresholds[distinctIndex], r.CountSlices(totals, distinct.Role))
-	groups := r.Sketches[distinctIndex].EstimateGroups(distinct.GetSketchShape(), totals.SketchOneCounts[r.countSketchLevels(distinctIndex):], emptySignal)
-	count := DistinctCount{Bins: distinct.ListBinNames(), Estimates: groups}
-	if distinct.IsGroupedByIdentifier() {
-		count.Bins = slices.Insert(count.Bins, 0, "")
-		count.Estimates = slices.Insert(groups, 0, sketch.SumEstimates(groups))
+	oneCounts := totals.SketchOneCounts[r.countSketchLevels(distinctIndex):]
+	groups := r.Sketches[distinctIndex].EstimateGroups(distinct.GetSketchShape(), oneCounts, r.ComputeEmptySignal(totals, distinctIndex))
+	isImplausible := func(estimates ...sketch.Estimate) bool {
+		getBin := func(index int) (float64, float64) { return estimates[index].Value, estimates[index].StandardError }
+		return hasImplausibleBins(len(estimates), getBin, distinct.ExpectedTotal.ToFloat())
 	}
-	count.IsImplausible = slices.ContainsFunc(count.Estimates, func(estimate sketch.Estimate) bool {
-		return IsImplausible([]float64{estimate.Value}, estimate.StandardError, distinct.ExpectedTotal.ToFloat())
-	})
+	count := DistinctCount{Bins: distinct.ListBinNames(), Estimates: groups, IsImplausible: isImplausible(groups...)}
+	if distinct.IsGroupedByIdentifier() {
+		total := sketch.SumEstimates(groups)
+		count.Bins = slices.Insert(count.Bins, 0, "")
+		count.Estimates = slices.Insert(groups, 0, total)
+		count.IsImplausible = count.IsImplausible || isImplausible(total)
+	}
 	return count
 }

@@ -46,16 +46,25 @@ func (r *Round) ComputeSigma(totals *Totals, statisticIndex int) float64 {
 	return r.Noise.ComputeSigma(statisticIndex, r.CountSlices(totals, r.Measurement.Statistics[statisticIndex].Role))
 }
 
-// IsImplausible reports whether noise of standard deviation sigma cannot explain the bins of a statistic, or a distinct
-// count: one is far below zero, or together they are far above expectedTotal. An expectedTotal of 0 sets no upper limit.
-func IsImplausible[Value int64 | float64](values []Value, sigma, expectedTotal float64) bool {
-	leastTotal := 0.0
-	for _, value := range values {
-		leastTotal += max(float64(value)-implausibleSigmas*sigma, 0)
-	}
-	return hasDeficit(values, sigma) || expectedTotal > 0 && leastTotal > ImplausibleFactor*expectedTotal
+// IsImplausible reports whether noise of standard deviation sigma cannot explain the bins of a statistic: one is far below
+// zero, or together they are far above expectedTotal. An expectedTotal of 0 sets no upper limit.
+func IsImplausible(values []int64, sigma, expectedTotal float64) bool {
+	return hasImplausibleBins(len(values), func(index int) (float64, float64) { return float64(values[index]), sigma }, expectedTotal)
 }
 
-func hasDeficit[Value int64 | float64](values []Value, sigma float64) bool {
+// hasImplausibleBins is IsImplausible for bins that each have their own sigma.
+func hasImplausibleBins(binCount int, getBin func(index int) (value, sigma float64), expectedTotal float64) bool {
+	leastTotal := 0.0
+	for index := range binCount {
+		value, sigma := getBin(index)
+		if value < -implausibleSigmas*sigma {
+			return true
+		}
+		leastTotal += max(value-implausibleSigmas*sigma, 0)
+	}
+	return expectedTotal > 0 && leastTotal > ImplausibleFactor*expectedTotal
+}
+
+func hasDeficit(values []int64, sigma float64) bool {
 	return float64(slices.Min(values)) < -implausibleSigmas*sigma
 }

@@ -1,6 +1,9 @@
 package sketch
 
-import "math"
+import (
+	"cmp"
+	"math"
+)
 
 // journal/grouped-distinct-counts.md compares other values of these constants.
 const (
@@ -10,8 +13,8 @@ const (
 	maxLogScale = 500
 	// maxBitsPerIdentifier comes within 1% of the least error for a given number of sampled identifiers, which takes 2 bits each.
 	maxBitsPerIdentifier = 1.7
-	// minMainBits lets the main level of an empty group differ from uniform bits by 8 standard deviations at epsilon 0.5.
-	minMainBits = 1024
+	// A main level has at least minMainBits, and enough to differ from uniform bits by minMainDeviations standard deviations.
+	minMainDeviations, minMainBits = 8, 1024
 	// A reserve level samples levelRatio times fewer identifiers per bit than the level before it. It has reserveShare of the
 	// bits that the main level could have without maxBitsPerIdentifier, but at most maxReserveBits.
 	levelRatio     = 16
@@ -27,6 +30,8 @@ const (
 func ForecastCount(levels []Level, estimate Estimate) float64 {
 	capacity := 1 / levels[0].GetDensity()
 	switch {
+	case estimate.Saturated && len(levels) > 1:
+		return max(estimate.likelyCount, estimate.Value)
 	case estimate.Saturated && estimate.Value > 0:
 		return max(saturatedGrowth*capacity, estimate.Value)
 	case estimate.Saturated:
@@ -50,10 +55,10 @@ func Allocate(shape Shape, counts, precedingFractions []float64) (p Parameters) 
 		return Parameters{SampleRate: buildLevels(counts[0], getMaxFraction(0), shape.Bits)[0].SampleRate}
 	}
 	p.Groups = make([][]Level, len(counts))
-	minBits := float64(min(minMainBits, shape.Bits/shape.GroupCount/2))
 	// tryAllocation sets p, and reports whether it is valid for shape.
 	tryAllocation := func(shape Shape, logScale, maxFraction float64) bool {
 		for index, count := range counts {
+			minBits := shape.computeMinBits(count * maxFraction)
 			share := min(max(math.Exp(logScale+bitsExponent*math.Log(max(count, 1))), minBits), float64(shape.Bits))
 			mainBits := min(share, max(maxBitsPerIdentifier*count*maxFraction, minBits))
 			reserveBits := min(reserveShare*share, maxReserveBits)
@@ -61,12 +66,21 @@ func Allocate(shape Shape, counts, precedingFractions []float64) (p Parameters) 
 		}
 		return p.Validate(shape) == nil
 	}
-	sharedHashShape := Shape{Bits: shape.Bits, GroupCount: shape.GroupCount}
+	sharedHashShape := shape
+	sharedHashShape.HasDisjointHashes = false
 	logScale := findBoundary(-maxLogScale, maxLogScale, func(logScale float64) bool { return tryAllocation(sharedHashShape, logScale, 1) })
 	if !tryAllocation(shape, logScale, 1) {
 		tryAllocation(shape, logScale, findBoundary(0, 1, func(maxFraction float64) bool { return tryAllocation(shape, logScale, maxFraction) }))
 	}
 	return p
+}
+
+// computeMinBits returns the least bits of a main level that can sample count identifiers. Such levels take at most half of the bits.
+func (s Shape) computeMinBits(count float64) float64 {
+	emptyBits := math.Pow(minMainDeviations/cmp.Or(s.EmptySignal, math.Inf(1)), 2)
+	// This approximates the solution of bits * exp(-2 * load) = emptyBits, where the load is at most 1.
+	bitCount := min(emptyBits+count, emptyBits*math.E*math.E)
+	return min(max(bitCount, minMainBits), float64(s.Bits/s.GroupCount/2))
 }
 
 // buildLevels returns a main level and reserve levels with bitCounts, which together sample at most maxFraction of count identifiers.

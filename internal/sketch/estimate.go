@@ -9,7 +9,11 @@ const (
 	rejectionMargin = 5 * 5 / 2.0
 	// ordinaryLoad is a load of the main level that the bits must reject before an estimate may come from a reserve level.
 	ordinaryLoad = 0.5
-	// saturationDeviations is the least signal of a single level, in standard deviations, that yields an estimate.
+	// uniformMargin is the difference of log-likelihoods by which an estimate of several levels must exclude uniform bits.
+	uniformMargin = 3 * 3 / 2.0
+	// maxErrorMultiple bounds the distance from an estimate to its interval's high end, in standard errors.
+	maxErrorMultiple = 3
+	// saturationDeviations is the least signal, in standard deviations, of a group without identifiers and of a single level.
 	saturationDeviations = 5
 	// lowerBoundDeviations is the margin of a saturated single level's lower bound, in standard deviations.
 	lowerBoundDeviations = 4
@@ -25,8 +29,12 @@ type Estimate struct {
 	StandardError float64
 	// Low and High are the ends of a 95% interval, which contains Value. Only High can be infinite.
 	Low, High float64
-	// Saturated reports that the bits are too close to uniform. Value is then a lower bound.
+	// Saturated reports that the bits are too close to uniform to exclude a far larger count. Value is then a lower bound.
 	Saturated bool
+	// Significance is the number of standard deviations by which the bits exclude a count of 0. It is 0 if Saturated.
+	Significance float64
+	// likelyCount is the best guess for a saturated group of several levels. Only the allocation may use it.
+	likelyCount float64
 }
 
 // ComputeEmptySignal returns the expected mean of (-1)^bit of a sketch without identifiers, in which each of sliceCount slices
@@ -49,22 +57,6 @@ func (p Parameters) EstimateGroups(shape Shape, oneCounts []int, emptySignal flo
 	return estimates
 }
 
-// PredictGroups returns the estimates of a round in which each group has its element of counts, and the mean number of set bits.
-func (p Parameters) PredictGroups(shape Shape, counts []float64, emptySignal float64) (estimates []Estimate) {
-	for index, levels := range p.ListGroups(shape) {
-		o := observation{levels: levels, emptySignal: emptySignal}
-		for _, level := range levels {
-			o.oneCounts = append(o.oneCounts, float64(level.Bits)*(1-emptySignal*math.Exp(-counts[index]*level.GetDensity()))/2)
-		}
-		estimate := o.estimateCount()
-		if !estimate.Saturated {
-			estimate = o.buildEstimate(o.scanLikelihood(), o.computePoint(math.Asinh(counts[index]*levels[0].GetDensity())))
-		}
-		estimates = append(estimates, estimate)
-	}
-	return estimates
-}
-
 func newLowerBound(count float64) Estimate {
 	return Estimate{Value: max(count, 0), Low: max(count, 0), High: math.Inf(1), Saturated: true}
 }
@@ -79,19 +71,33 @@ func (o *observation) estimateCount() Estimate {
 	}
 	ordinary := o.findMaximum(grid, func(position float64) float64 { return math.Sinh(position) / 2 })
 	rejectingLikelihood := o.computeLikelihood(min(ordinary.position, math.Asinh(ordinaryLoad))) + rejectionMargin
-	best := ordinary
+	center := ordinary
 	if o.boundLikelihood() >= rejectingLikelihood {
-		best = o.findMaximum(grid, func(position float64) float64 { return -math.Log(o.computeInformation(o.convertToCount(position))) / 4 })
+		best := o.findMaximum(grid, func(position float64) float64 { return -math.Log(o.computeInformation(o.convertToCount(position))) / 4 })
+		if best.likelihood >= rejectingLikelihood {
+			center = best
+		}
 	}
-	if best.likelihood < rejectingLikelihood {
-		return o.buildEstimate(grid, ordinary)
+	if _, high := o.findInterval(grid, center, uniformMargin); math.IsInf(high, 1) || !o.hasSignal() {
+		bound := newLowerBound(o.findLeastCount(grid))
+		bound.likelyCount = o.guessCount()
+		return bound
 	}
-	estimate := o.buildEstimate(grid, best)
-	if math.IsInf(estimate.High, 1) {
-		return newLowerBound(estimate.Low)
+	estimate := o.buildEstimate(grid, center)
+	estimate.StandardError = max(estimate.StandardError, (estimate.High-estimate.Value)/maxErrorMultiple)
+	if center != ordinary {
+		estimate.StandardError = max(estimate.StandardError, (estimate.High-estimate.Low)/(2*intervalDeviations))
 	}
-	estimate.StandardError = max(estimate.StandardError, (estimate.High-estimate.Low)/(2*intervalDeviations))
 	return estimate
+}
+
+// hasSignal reports whether the levels can tell an empty group from uniform bits. It ignores the set bits, so noise cannot pass it.
+func (o *observation) hasSignal() bool {
+	bitCount := 0
+	for _, level := range o.levels {
+		bitCount += level.Bits
+	}
+	return o.emptySignal*math.Sqrt(float64(bitCount)) >= saturationDeviations
 }
 
 // estimateSingleLevel returns the only mode of the likelihood, which has a closed form.
@@ -99,7 +105,7 @@ func (o *observation) estimateSingleLevel(grid []point) Estimate {
 	bitCount := float64(o.levels[0].Bits)
 	signal := min(1-2*o.oneCounts[0]/bitCount, maxSignal*maxSignal)
 	deviation := 1 / math.Sqrt(bitCount)
-	if min(signal, o.emptySignal) < saturationDeviations*deviation {
+	if signal < saturationDeviations*deviation || !o.hasSignal() {
 		return newLowerBound(math.Log(o.emptySignal/(max(signal, 0)+lowerBoundDeviations*deviation)) / o.levels[0].GetDensity())
 	}
 	return o.buildEstimate(grid, o.computePoint(math.Asinh(math.Log(o.emptySignal/signal))))
@@ -112,7 +118,13 @@ func (o *observation) buildEstimate(grid []point, center point) Estimate {
 	// Bits would be independent for a Poisson number of identifiers, whose own variance is count.
 	varianceRatio := 1 - max(count, 0)*information
 	low, high := o.findInterval(grid, center, varianceRatio*intervalDeviations*intervalDeviations/2)
-	return Estimate{Value: count, StandardError: math.Sqrt(varianceRatio / information), Low: low, High: high}
+	// Without flips or set bits the information is unlimited, but the error is not below the identifiers that set one bit.
+	resolution := 2 / ComputeSampleFraction(o.levels)
+	estimate := Estimate{Value: count, StandardError: max(math.Sqrt(varianceRatio/information), resolution), Low: low, High: max(high, 0)}
+	if count > 0 {
+		estimate.Significance = math.Sqrt(2 * max(center.likelihood-o.computeLikelihood(0), 0))
+	}
+	return estimate
 }
 
 // SumEstimates returns the total of groups that share no identifier. Their errors are independent, so the distances to each
@@ -123,6 +135,9 @@ func SumEstimates(groups []Estimate) (total Estimate) {
 		total.Value += group.Value
 		total.StandardError = math.Hypot(total.StandardError, group.StandardError)
 		total.Saturated = total.Saturated || group.Saturated
+		if group.Significance > saturationDeviations {
+			total.Significance = max(total.Significance, group.Significance)
+		}
 		lowDistance = math.Hypot(lowDistance, group.Value-group.Low)
 		highDistance = math.Hypot(highDistance, group.High-group.Value)
 	}
@@ -130,6 +145,9 @@ func SumEstimates(groups []Estimate) (total Estimate) {
 	total.High = total.Value + highDistance
 	if total.Saturated {
 		return newLowerBound(total.Low)
+	}
+	if total.Value > 0 {
+		total.Significance = max(total.Significance, intervalDeviations*total.Value/lowDistance)
 	}
 	return total
 }

@@ -27,7 +27,8 @@ func estimateUngrouped(oneCount, bitCount int, rate, flipThreshold uint64, slice
 }
 
 func predictUngrouped(count float64, bitCount int, rate, flipThreshold uint64, sliceCount int) Estimate {
-	return Parameters{SampleRate: rate}.PredictGroups(newUngroupedShape(bitCount), []float64{count}, ComputeEmptySignal(flipThreshold, sliceCount))[0]
+	groups, _ := Parameters{SampleRate: rate}.PredictGroups(newUngroupedShape(bitCount), []float64{count}, ComputeEmptySignal(flipThreshold, sliceCount))
+	return groups[0]
 }
 
 func chooseSampleRate(bitCount int, count float64) uint64 {

@@ -28,6 +28,7 @@ type series struct {
 	random     *rand.Rand
 	forecasts  [][]float64
 	fractions  []float64
+	signals    []float64
 	parameters Parameters
 }
 
@@ -51,11 +52,16 @@ func (s *series) runRound(draw func(counts []float64, emptySignal float64) []int
 	for index := range expected {
 		expected[index] = max(s.forecasts[0][index], s.forecasts[1][index])
 	}
+	if len(s.signals) == 0 {
+		s.signals = slices.Repeat([]float64{emptySignal}, len(s.forecasts))
+	}
+	s.shape.EmptySignal = max(s.signals[0], s.signals[1])
+	s.signals = append(slices.Clone(s.signals[1:]), emptySignal)
 	s.parameters = Allocate(s.shape, expected, s.fractions)
 	binary.LittleEndian.PutUint64(s.parameters.Salt[:], s.random.Uint64())
 	estimates := s.parameters.EstimateGroups(s.shape, draw(counts, emptySignal), emptySignal)
 	s.fractions = nil
-	for index, levels := range s.parameters.Groups {
+	for index, levels := range s.parameters.ListGroups(s.shape) {
 		expected[index] = ForecastCount(levels, estimates[index])
 		s.fractions = append(s.fractions, ComputeSampleFraction(levels))
 	}
@@ -65,7 +71,7 @@ func (s *series) runRound(draw func(counts []float64, emptySignal float64) []int
 
 // drawOneCounts draws each level's set bits from their normal approximation.
 func (s *series) drawOneCounts(counts []float64, emptySignal float64) (oneCounts []int) {
-	for index, levels := range s.parameters.Groups {
+	for index, levels := range s.parameters.ListGroups(s.shape) {
 		for _, level := range levels {
 			bitCount, load := float64(level.Bits), counts[index]*level.GetDensity()
 			signal := emptySignal * math.Exp(-load)
@@ -214,12 +220,12 @@ func TestIntervalsContainTheTruthAfterASuddenChange(t *testing.T) {
 }
 
 // The bits of 1,075 clients with 27% missing: noise has erased the signal of the first two levels.
-func TestIntervalSpansTheModeOfTheOrdinaryCount(t *testing.T) {
+func TestBoundStaysBelowTheModeOfTheOrdinaryCount(t *testing.T) {
 	levels := buildLevels(1075, 1, 2048, 256, 256)
 	o := observation{levels, []float64{1024, 128, 124}, computeSignal(0.27, 0.82)}
 	mostLikely := o.convertToCount(o.findMaximum(o.scanLikelihood(), func(float64) float64 { return 0 }).position)
-	if estimate := o.estimateCount(); mostLikely < 500_000 || estimate.Saturated || estimate.Value > 10_000 || estimate.Low > 4000 || estimate.High < mostLikely {
-		t.Errorf("the estimate is %+v, expected an interval from below 4,000 to above the most likely count %.0f", estimate, mostLikely)
+	if estimate := o.estimateCount(); mostLikely < 500_000 || !estimate.Saturated || estimate.Value > 1075 {
+		t.Errorf("the estimate is %+v, expected a lower bound below 1,075 although the most likely count is %.0f", estimate, mostLikely)
 	}
 }
 

@@ -1,6 +1,10 @@
 package sketch
 
-import "math"
+import (
+	"cmp"
+	"math"
+	"slices"
+)
 
 const (
 	// A position is the asinh of the main level's load, its sampled identifiers per bit. It is linear in a small count and
@@ -13,6 +17,8 @@ const (
 	maxOverstatement = 1
 	// At saturatedLoad, no level differs from uniform bits by a tenth of a standard deviation.
 	saturatedLoad = 12
+	// The prior of guessCount is a Laplace distribution with logLoadScale. maxLogLoad saturates the reserve levels.
+	logLoadScale, maxLogLoad = 1.0, 8.0
 	// maxSignal keeps the logarithms finite for negative counts.
 	maxSignal = 1 - 1e-9
 )
@@ -119,6 +125,31 @@ func (o *observation) findInterval(grid []point, center point, margin float64) (
 		return low, math.Inf(1)
 	}
 	return low, o.convertToCount(findBoundary(highPosition, highPosition+gridStep, isInside))
+}
+
+// findLeastCount returns the least count that the bits do not reject.
+func (o *observation) findLeastCount(grid []point) float64 {
+	threshold := slices.MaxFunc(grid, func(a, b point) int { return cmp.Compare(a.likelihood, b.likelihood) }).likelihood - rejectionMargin
+	first := grid[slices.IndexFunc(grid, func(candidate point) bool { return candidate.likelihood >= threshold })].position
+	return o.convertToCount(findBoundary(first, first-gridStep, func(position float64) bool { return o.computeLikelihood(position) >= threshold }))
+}
+
+// guessCount returns the count at the posterior mean of the logarithm of the main level's load. The prior is symmetric around the
+// load 1, for which the level was allocated, so bits without information leave the allocation as it is.
+func (o *observation) guessCount() float64 {
+	var logLoads, scores []float64
+	for logLoad := -maxLogLoad; logLoad <= maxLogLoad; logLoad += gridStep {
+		logLoads = append(logLoads, logLoad)
+		scores = append(scores, o.computeLikelihood(math.Asinh(math.Exp(logLoad)))-math.Abs(logLoad)/logLoadScale)
+	}
+	maxScore := slices.Max(scores)
+	var weightSum, logLoadSum float64
+	for index, score := range scores {
+		weight := math.Exp(score - maxScore)
+		weightSum += weight
+		logLoadSum += weight * logLoads[index]
+	}
+	return math.Exp(logLoadSum/weightSum) / o.levels[0].GetDensity()
 }
 
 // computeInformation returns the Fisher information about count, which is the inverse of its variance with independent bits.

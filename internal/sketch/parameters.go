@@ -13,13 +13,15 @@ const (
 	maxLevelCount = 8
 )
 
-// Shape is the part of a sketch's layout that the approved measurement fixes.
+// Shape is what the approved measurement and the noise fix of a sketch's layout.
 type Shape struct {
 	// Bits is at least 64 per group. GroupCount is 1 for an ungrouped count.
 	Bits, GroupCount int
 	// HasDisjointHashes is set if one identifier can occur in several groups. Each value of the hash is then sampled in at
 	// most one group, so that the identifier still affects at most one bit.
 	HasDisjointHashes bool
+	// EmptySignal is the expected result of ComputeEmptySignal, or 0 if that is unknown. Only Allocate reads it.
+	EmptySignal float64
 }
 
 // Level is a range of bits of one group.

@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"encoding/binary"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/roster"
 	"github.com/kalvane/kalcount/internal/sketch"
 )
 
@@ -18,14 +20,45 @@ type publishedRound struct {
 	summary *protocol.Summary
 }
 
-// chooseSketches draws a salt for each distinct count, and lays out its sketch by the two latest results.
-func (t *Tally) chooseSketches(descriptor *protocol.Descriptor) []sketch.Parameters {
-	var latest, earlier publishedRound
-	latest.round, latest.summary = t.ledger.LoadLatestSummary()
-	if latest.round != nil {
-		earlier.round, earlier.summary = t.ledger.LoadSummaryBefore(latest.round.ID)
+// maxSearchedResultCount bounds the search for results that do not withhold a role.
+const maxSearchedResultCount = 16
+
+// resultHistory loads the results on demand, latest first.
+type resultHistory struct {
+	loadBefore func(end protocol.RoundID) (*protocol.Round, *protocol.Summary)
+	loaded     []publishedRound
+}
+
+func (h *resultHistory) getResult(index int) publishedRound {
+	for len(h.loaded) <= index {
+		end := protocol.RoundID(math.MaxInt64)
+		if len(h.loaded) > 0 {
+			last := h.loaded[len(h.loaded)-1]
+			if last.round == nil {
+				return last
+			}
+			end = last.round.ID
+		}
+		round, summary := h.loadBefore(end)
+		h.loaded = append(h.loaded, publishedRound{round, summary})
 	}
-	preceding := latest.round
+	return h.loaded[index]
+}
+
+// listRecent returns the two latest results that do not withhold role, or fewer if the search ends first.
+func (h *resultHistory) listRecent(role roster.Role) (recent []publishedRound) {
+	for index := 0; index < maxSearchedResultCount && len(recent) < 2; index++ {
+		if published := h.getResult(index); published.round == nil || !published.summary.Totals.IsWithheld(role) {
+			recent = append(recent, published)
+		}
+	}
+	return recent
+}
+
+// chooseSketches draws a salt for each distinct count, and lays out its sketch by its two latest results.
+func (t *Tally) chooseSketches(descriptor *protocol.Descriptor) []sketch.Parameters {
+	history := &resultHistory{loadBefore: t.ledger.LoadSummaryBefore}
+	preceding := history.getResult(0).round
 	described := t.ledger.ListTimesFrom(descriptor.Round.Time().Add(-time.Second))
 	if len(described) > 0 && described[0].ID < descriptor.Round {
 		if entry := t.ledger.Get(described[0].ID); entry != nil && entry.Round != nil {
@@ -34,7 +67,9 @@ func (t *Tally) chooseSketches(descriptor *protocol.Descriptor) []sketch.Paramet
 	}
 	sketches := make([]sketch.Parameters, len(descriptor.Measurement.Distincts))
 	for index := range sketches {
-		sketches[index] = allocateSketch(&descriptor.Measurement.Distincts[index], preceding, latest, earlier)
+		distinct := &descriptor.Measurement.Distincts[index]
+		targetSignal := sketch.ComputeEmptySignal(descriptor.Noise.FlipThresholds[index], descriptor.Noise.GetSegment(distinct.Role).TargetCount)
+		sketches[index] = allocateSketch(distinct, targetSignal, preceding, history.listRecent(distinct.Role)...)
 		binary.LittleEndian.PutUint64(sketches[index].Salt[:8], t.env.DrawRandom())
 		binary.LittleEndian.PutUint64(sketches[index].Salt[8:], t.env.DrawRandom())
 	}
@@ -43,16 +78,24 @@ func (t *Tally) chooseSketches(descriptor *protocol.Descriptor) []sketch.Paramet
 
 // allocateSketch prepares each group for the greatest count in recent, so one quiet round raises no sample rate, however many
 // descriptors it serves. Those results are about three rounds old, so the rates of preceding, which may be nil, bound the growth.
-func allocateSketch(distinct *measurement.Distinct, preceding *protocol.Round, recent ...publishedRound) sketch.Parameters {
+// targetSignal is the empty signal without top-up noise. A lower one counts only if every element of recent has it.
+func allocateSketch(distinct *measurement.Distinct, targetSignal float64, preceding *protocol.Round, recent ...publishedRound) sketch.Parameters {
 	shape := distinct.GetSketchShape()
 	bins := distinct.ListBinNames()
 	precedingIndex, precedingLevels := findSketch(preceding, distinct)
 	counts, precedingFractions := make([]float64, len(bins)), make([]float64, len(bins))
+	mayKeepLayout := precedingIndex >= 0 && slices.Equal(preceding.Measurement.Distincts[precedingIndex].ListBinNames(), bins)
+	if len(recent) == 0 && mayKeepLayout {
+		return preceding.Sketches[precedingIndex]
+	} else if len(recent) == 0 {
+		recent = []publishedRound{{}}
+	}
 	for _, published := range recent {
-		forecasts, isUsable := published.forecastCounts(distinct)
-		if !isUsable && precedingIndex >= 0 && slices.Equal(preceding.Measurement.Distincts[precedingIndex].ListBinNames(), bins) {
+		forecasts, emptySignal, isUsable := published.forecastCounts(distinct)
+		if !isUsable && mayKeepLayout {
 			return preceding.Sketches[precedingIndex]
 		}
+		shape.EmptySignal = max(shape.EmptySignal, min(emptySignal, targetSignal))
 		for index, forecast := range forecasts {
 			counts[index] = max(counts[index], forecast)
 		}
@@ -86,22 +129,22 @@ func findSketch(round *protocol.Round, distinct *measurement.Distinct) (distinct
 	return -1, nil
 }
 
-// forecastCounts returns the count that p suggests for each bin, or the measurement's where p has none. An implausible
-// result is not usable, or one relay could lower the sample rates until nothing is sampled.
-func (p publishedRound) forecastCounts(distinct *measurement.Distinct) (counts []float64, isUsable bool) {
+// forecastCounts returns the count that p suggests for each bin, or the measurement's where p has none, and its empty
+// signal or 1. An implausible result is not usable, or one relay could lower the sample rates until nothing is sampled.
+func (p publishedRound) forecastCounts(distinct *measurement.Distinct) (counts []float64, emptySignal float64, isUsable bool) {
 	counts = distinct.ListExpectedCounts()
 	distinctIndex, levels := findSketch(p.round, distinct)
 	if distinctIndex < 0 {
-		return counts, true
+		return counts, 1, true
 	}
 	published := p.round.ComputeDistinctCount(&p.summary.Totals, distinctIndex)
-	if published.IsImplausible || p.summary.Totals.IsWithheld(distinct.Role) {
-		return counts, false
+	if published.IsImplausible {
+		return counts, 1, false
 	}
 	for index, bin := range distinct.ListBinNames() {
 		if levels[bin] != nil {
 			counts[index] = sketch.ForecastCount(levels[bin], published.Estimates[slices.Index(published.Bins, bin)])
 		}
 	}
-	return counts, true
+	return counts, p.round.ComputeEmptySignal(&p.summary.Totals, distinctIndex), true
 }

@@ -6,7 +6,9 @@ import (
 
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/measurement"
+	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/protocol/protocoltest"
+	"github.com/kalvane/kalcount/internal/roster"
 	"github.com/kalvane/kalcount/internal/sketch"
 )
 
@@ -22,7 +24,7 @@ func TestImplausibleDistinctCountDoesNotChangeTheSampleRate(t *testing.T) {
 	round := published.round
 	firstRate := round.Sketches[0].SampleRate
 	for range 20 {
-		round.Sketches[0] = allocateSketch(&round.Measurement.Distincts[0], round, published)
+		round.Sketches[0] = allocateSketch(&round.Measurement.Distincts[0], 1, round, published)
 	}
 	isImplausible := round.ComputeDistinctCount(&published.summary.Totals, 0).IsImplausible
 	if rate := round.Sketches[0].SampleRate; !isImplausible || rate < firstRate/65 || rate >= firstRate {
@@ -61,12 +63,34 @@ func TestGroupsGetBitsByTheirLatestPlausibleCounts(t *testing.T) {
 	} {
 		published := buildPublishedRound(t, builder, protocoltest.Outcome{GroupCounts: map[string][]float64{"clients": test.publishedCounts}})
 		distinct := &parseGroupedMeasurement(t, test.keys).Distincts[0]
-		parameters := allocateSketch(distinct, published.round, published)
+		parameters := allocateSketch(distinct, 1, published.round, published)
 		assert.RequireNoError(t, parameters.Validate(distinct.GetSketchShape()))
 		for index, count := range test.expectedCounts {
 			if bitCount := float64(parameters.Groups[index][0].Bits); math.Abs(bitCount/count-1.7) > 0.05 {
 				t.Errorf("%s: group %d has %.0f bits, expected 1.7 for each of %.0f identifiers", name, index, bitCount, count)
 			}
+		}
+	}
+}
+
+func TestRoleThatIsWithheldInEverySecondRoundDoesNotFreezeTheLayout(t *testing.T) {
+	builder := protocoltest.NewBuilder("test", 2, 10)
+	surge := buildPublishedRound(t, builder, protocoltest.Outcome{DistinctCounts: map[string]float64{"guard_clients": 1e8}})
+	withheld := buildPublishedRound(t, builder, protocoltest.Outcome{})
+	withheld.summary.Totals.Withheld = roster.NewRoleSet(roster.Guard)
+	distinct := &surge.round.Measurement.Distincts[0]
+	for period, isLowered := range map[int]bool{2: true, maxSearchedResultCount + 1: false} {
+		loadCount := 0
+		history := &resultHistory{loadBefore: func(protocol.RoundID) (*protocol.Round, *protocol.Summary) {
+			if loadCount++; loadCount%period == 0 {
+				return surge.round, surge.summary
+			}
+			return withheld.round, withheld.summary
+		}}
+		previous := withheld.round.Sketches[0].SampleRate
+		rate := allocateSketch(distinct, 1, withheld.round, history.listRecent(distinct.Role)...).SampleRate
+		if isLowered && rate > previous/3 || !isLowered && rate != previous {
+			t.Errorf("with a value in 1 of %d rounds, the sample rate goes from %d to %d, expected a decrease: %t", period, previous, rate, isLowered)
 		}
 	}
 }
