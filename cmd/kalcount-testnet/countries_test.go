@@ -3,6 +3,7 @@ package main
 import (
 	"flag"
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/kalvane/kalcount/internal/testnet/oracle"
@@ -17,18 +18,28 @@ func TestAllocationFollowsACountrysSurge(t *testing.T) {
 	if after.True < 29*before.True {
 		t.Errorf("country 3 is %+v in round 1 and %+v in round 5, expected 30 times the clients", before, after)
 	}
-	// Round 5 is allocated for the estimate of round 2, whose standard error is about 40%. From half the true count on, which 97% of the
+	// A round is described 1.5 s after the report deadline of the third round before it. A later result serves the next round.
+	const describeDelaySeconds, roundSeconds = 1.5, 6
+	isAllocatedBy := func(number, resultNumber int) bool {
+		return *rounds[resultNumber-1].FinalizeSeconds < describeDelaySeconds+roundSeconds*float64(number-3-resultNumber)
+	}
+	first := slices.IndexFunc([]int{5, 6}, func(number int) bool { return isAllocatedBy(number, 2) })
+	if first < 0 {
+		t.Skipf("round 2 was published %.1f s after its deadline, too late for the allocation of any round", *rounds[1].FinalizeSeconds)
+	}
+	after = rounds[4+first].Distinct[3]
+	// That round is allocated for the estimate of round 2, whose standard error is about 40%. From half the true count on, which 97% of the
 	// estimates reach, a standard error of 10% is about 15 standard deviations away.
 	isPrecise := after.StandardError > 0 && after.StandardError <= 0.1*after.True
 	if surge.Estimate >= surge.True/2 && !isPrecise {
-		t.Errorf("country 3 is %+v in round 2 and %+v in round 5, expected a standard error within 10%%", surge, after)
+		t.Errorf("country 3 is %+v in round 2 and %+v in round %d, expected a standard error within 10%%", surge, after, 5+first)
 	}
 	// In a simulation, 6 in 10,000 estimates are below 30% of the true count. Only those, from about 20% down, can saturate the main level.
 	if surge.Estimate >= 0.3*surge.True && (after.StandardError == 0 || after.StandardError > 0.2*after.True) {
-		t.Errorf("country 3 is %+v in round 2 and %+v in round 5, expected a standard error within 20%%", surge, after)
+		t.Errorf("country 3 is %+v in round 2 and %+v in round %d, expected a standard error within 20%%", surge, after, 5+first)
 	}
 	// Round 6 is allocated for the greater estimate of rounds 2 and 3. In a simulation, both are too low for this with probability 2e-8.
-	if last := rounds[5].Distinct[3]; last.StandardError == 0 || last.StandardError > 0.2*last.True {
+	if last := rounds[5].Distinct[3]; isAllocatedBy(6, 3) && (last.StandardError == 0 || last.StandardError > 0.2*last.True) {
 		t.Errorf("country 3 is %+v in round 6, expected a standard error within 20%%", last)
 	}
 }
