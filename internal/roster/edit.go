@@ -30,7 +30,8 @@ func (f relayFinder) findRelay(relay *Relay) (index int, isFound bool) {
 }
 
 // AddRelays returns r with the additions that it does not list already. Each gets the weights that it had outside the
-// roster, or else the median ones. A conflicting name or key is left for Validate to refuse.
+// roster, or else the median ones. A conflicting name or key is left for Validate to refuse. A new role voids the record of
+// the relays outside the roster, because their listing was not read for that role.
 func (r *Roster) AddRelays(additions []Relay) *Roster {
 	listCells := func(relay Relay) [4]string {
 		return [...]string{relay.Name, string(relay.PublicKey[:]), relay.Operator, relay.Roles.String()}
@@ -40,6 +41,8 @@ func (r *Roster) AddRelays(additions []Relay) *Roster {
 	getMedianWeight := computeMedianWeights(r.Relays)
 	finder := newRelayFinder(r.UnlistedRelays)
 	isMoved := map[int]bool{}
+	knownRoles := r.listWeightedRoles()
+	isNewRole := func(role Role) bool { return !slices.Contains(knownRoles, role) }
 	for _, relay := range additions {
 		if index, isListed := r.FindName(relay.Name); isAdded[listCells(relay)] || isListed && listCells(r.Relays[index]) == listCells(relay) {
 			continue
@@ -49,6 +52,8 @@ func (r *Roster) AddRelays(additions []Relay) *Roster {
 		relay.SetWeights(func(role Role) uint64 {
 			if isFound && !isMoved[index] && r.UnlistedRelays[index].HasRole(role) {
 				return r.UnlistedRelays[index].GetWeight(role)
+			} else if isFound && !isMoved[index] && isNewRole(role) {
+				return r.UnlistedRelays[index].Weight
 			}
 			return getMedianWeight(role)
 		})
@@ -61,7 +66,11 @@ func (r *Roster) AddRelays(additions []Relay) *Roster {
 		}
 	}
 	extended.Sort()
-	extended.keepNetworkWeights(r)
+	if slices.ContainsFunc(extended.CollectRoles().List(), isNewRole) {
+		extended.UnlistedRelays = nil
+	} else {
+		extended.keepNetworkWeights(r)
+	}
 	extended.fitWeights()
 	return extended
 }

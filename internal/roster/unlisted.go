@@ -95,6 +95,15 @@ func (t *table) parseUnlisted(r *Roster) {
 	if weightsByPrefix[listedPrefix] != nil && slices.Equal(weightsByPrefix[listedPrefix], r.sumListedWeights()) {
 		r.UnlistedWeights = weightsByPrefix[unlistedPrefix]
 	}
+	// The roles of the unlisted relays were not read for a role that an editor has introduced.
+	recorded := slices.Concat(weightsByPrefix[listedPrefix], weightsByPrefix[unlistedPrefix])
+	isNewRole := func(role Role) bool {
+		_, isRecorded := recorded.FindWeight(role)
+		return !isRecorded
+	}
+	if len(recorded) > 0 && slices.ContainsFunc(r.CollectRoles().List(), isNewRole) {
+		r.UnlistedRelays = nil
+	}
 }
 
 // parseEntryFields returns the weights that text states, and the relay that has them and its other fields.
