@@ -17,7 +17,7 @@ import (
 func main() {
 	worker.RunAndExitIfRequested(worker.DrawNoiseSeed, keystore.ServeRoundKey)
 	if err := executeCommand(newRootCommand()); err != nil {
-		fmt.Fprintln(os.Stderr, "kalcount:", err)
+		commandline.PrintError(os.Stderr, "kalcount", err)
 		os.Exit(getExitStatus(err))
 	}
 }

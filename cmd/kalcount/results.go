@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kalvane/kalcount/internal/commandline"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/results"
@@ -89,7 +90,7 @@ func (f *resultsFlags) printResults(ctx context.Context, output, stderr io.Write
 	}
 	if f.round != "" {
 		if err := client.AddLateDisputes(ctx, view); err != nil {
-			fmt.Fprintln(stderr, "warning: cannot check for disputes after the signature:", err)
+			commandline.PrintError(stderr, "warning: cannot check for disputes after the signature", err)
 		}
 	}
 	if view.Staleness != "" {

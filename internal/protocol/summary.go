@@ -61,23 +61,33 @@ func ParseSummary(generations network.Generations, body []byte) (*Round, *Summar
 	return round, summary, nil
 }
 
-// VerifySummary is ParseSummary, and also requires the receipts of a majority of the keepers.
+// VerifySummary is ParseSummary, and also requires the receipts of a majority of the keepers. It checks those first, as
+// VerifyDescriptor does.
 func VerifySummary(generations network.Generations, attested *AttestedSummary) (*Round, *Summary, error) {
-	round, summary, err := ParseSummary(generations, attested.Body)
-	if err != nil {
-		return nil, nil, err
+	var body struct {
+		Descriptor []byte `cbor:"descriptor"`
 	}
+	var header struct {
+		Round RoundID `cbor:"round"`
+	}
+	if err := codec.Decode(attested.Body, &body); err != nil {
+		return nil, nil, fmt.Errorf("not a summary: %w", err)
+	}
+	if err := codec.Decode(body.Descriptor, &header); err != nil {
+		return nil, nil, fmt.Errorf("descriptor: %w", err)
+	}
+	scope := NewScope(generations, header.Round)
 	digest := codec.HashBytes(attested.Body)
 	for index, receipt := range attested.Receipts {
 		if len(receipt) == 0 {
 			continue
 		}
-		if err := round.VerifyReceipt(index, digest, receipt); err != nil {
+		if err := scope.VerifyReceipt(index, digest, receipt); err != nil {
 			return nil, nil, err
 		}
 	}
-	if !round.IsMajority(CollectSigners(attested.Receipts)) {
-		return nil, nil, fmt.Errorf("round %s: the summary has receipts of fewer than %d keepers", round.ID, round.Network.GetMajority())
+	if !scope.IsMajority(CollectSigners(attested.Receipts)) {
+		return nil, nil, fmt.Errorf("round %s: the summary has receipts of fewer than %d keepers", header.Round, scope.Network.GetMajority())
 	}
-	return round, summary, nil
+	return ParseSummary(generations, attested.Body)
 }

@@ -3,17 +3,14 @@ package results
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/url"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
-	"unicode"
 
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/network"
@@ -24,13 +21,11 @@ import (
 const (
 	// fetchConcurrency is the number of rounds of a series that are in progress at once.
 	fetchConcurrency = 16
-	// A request fails once it has been repeated minRetryCount times, and for maxRetryDuration, without a success of any
-	// request. No single delay may exceed maxRetryDelay.
-	minRetryCount    = 2
-	maxRetryDuration = 30 * time.Second
-	maxRetryDelay    = 5 * time.Minute
-	maxListSize      = 128 << 20
-	maxSummarySize   = 32 << 20
+	// A rate limit may delay a request minRetryCount times beyond progressTimeout, by up to maxRetryDelay each.
+	minRetryCount  = 2
+	maxRetryDelay  = 5 * time.Minute
+	maxListSize    = 128 << 20
+	maxSummarySize = 32 << 20
 	// maxPreallocation limits the memory that a Content-Length header alone can claim.
 	maxPreallocation = 4 << 20
 )
@@ -65,63 +60,67 @@ func NewClient(baseURL string, generations network.Generations) (*Client, error)
 // Close closes the idle connections.
 func (c *Client) Close() { c.httpClient.CloseIdleConnections() }
 
-// fetch returns the body at path. It retries after status 429 or 503, and returns ErrNotPublished for status 404.
+// fetch returns the body at path, or ErrNotPublished for status 404. After status 429 or 503 it retries until no request of c
+// has succeeded for progressTimeout. Status 429 states when the server will answer, so that delay may be longer.
 func (c *Client) fetch(ctx context.Context, path string, maxSize int64) ([]byte, error) {
 	address := c.baseURL.JoinPath(path)
 	successCount := c.successCount.Load()
-	var waited time.Duration
+	lastProgress := time.Now()
 	for retryCount := 0; ; retryCount++ {
-		body, retryAfter, err := c.fetchOnce(ctx, address, maxSize)
+		body, advice, err := c.fetchOnce(ctx, address, maxSize)
 		if err == nil {
 			c.successCount.Add(1)
 		}
-		if count := c.successCount.Load(); count != successCount {
-			successCount = count
-			waited = 0
-			retryCount = 0
-		}
-		isExhausted := retryCount >= minRetryCount && waited >= maxRetryDuration
-		if retryAfter == 0 || retryAfter > maxRetryDelay || isExhausted {
+		if advice.delay == 0 {
 			return body, err
 		}
-		waited += retryAfter
-		if !node.WaitForDelay(ctx, retryAfter) {
+		if count := c.successCount.Load(); count != successCount {
+			successCount = count
+			lastProgress = time.Now()
+			retryCount = 0
+		}
+		mayExceedTimeout := advice.isRateLimit && retryCount < minRetryCount && advice.delay <= maxRetryDelay
+		if time.Since(lastProgress)+advice.delay > progressTimeout && !mayExceedTimeout {
+			return nil, fmt.Errorf("%w; the server asks for a retry after %s", err, advice.delay.Round(time.Second))
+		}
+		if !node.WaitForDelay(ctx, advice.delay) {
 			return nil, errors.Join(err, ctx.Err())
 		}
 	}
 }
 
-func (c *Client) fetchOnce(ctx context.Context, address *url.URL, maxSize int64) (body []byte, retryAfter time.Duration, err error) {
+func (c *Client) fetchOnce(ctx context.Context, address *url.URL, maxSize int64) (body []byte, advice retryAdvice, err error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address.String(), nil)
 	if err != nil {
-		return nil, 0, err
+		return nil, advice, err
 	}
 	response, err := c.httpClient.Do(request)
 	if err != nil {
-		return nil, 0, err
+		return nil, advice, err
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
 		explanation, _ := io.ReadAll(io.LimitReader(response.Body, 1000))
 		if response.StatusCode == http.StatusNotFound {
-			return nil, 0, ErrNotPublished
+			return nil, advice, ErrNotPublished
 		}
 		if location := response.Header.Get("Location"); location != "" {
 			explanation = []byte("redirect to " + location)
 		}
-		return nil, parseRetryDelay(response), fmt.Errorf("GET %s: status %d: %q",
+		advice = retryAdvice{parseRetryDelay(response), response.StatusCode == http.StatusTooManyRequests}
+		return nil, advice, fmt.Errorf("GET %s: status %d: %q",
 			address.Redacted(), response.StatusCode, bytes.TrimSpace(explanation))
 	}
 	buffer := bytes.NewBuffer(make([]byte, 0, min(response.ContentLength, maxPreallocation)+bytes.MinRead))
 	if response.ContentLength <= maxSize {
 		if _, err := buffer.ReadFrom(io.LimitReader(response.Body, maxSize+1)); err != nil {
-			return nil, 0, fmt.Errorf("GET %s: %w", address.Redacted(), err)
+			return nil, advice, fmt.Errorf("GET %s: %w", address.Redacted(), err)
 		}
 	}
 	if max(response.ContentLength, int64(buffer.Len())) > maxSize {
-		return nil, 0, fmt.Errorf("GET %s: response is larger than the limit of %d bytes", address.Redacted(), maxSize)
+		return nil, advice, fmt.Errorf("GET %s: response is larger than the limit of %d bytes", address.Redacted(), maxSize)
 	}
-	return buffer.Bytes(), 0, nil
+	return buffer.Bytes(), advice, nil
 }
 
 // ListRounds returns the collector's rounds, oldest first. States and reasons contain only printable characters.
@@ -132,35 +131,11 @@ func (c *Client) ListRounds(ctx context.Context) ([]RoundEntry, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	var entries []RoundEntry
-	if err := json.Unmarshal(body, &entries); err != nil {
+	entries, err := decodeRoundList(body)
+	if err != nil {
 		return nil, fmt.Errorf("list of rounds: %w", err)
 	}
-	for index, entry := range entries {
-		id := entry.RoundID()
-		isOutOfOrder := index > 0 && id <= entries[index-1].RoundID()
-		if entry.ID != id.String() || entry.End.Unix() <= int64(id) || isOutOfOrder {
-			return nil, fmt.Errorf("list of rounds: element %d (%.40q) is out of order or has inconsistent times", index, entry.ID)
-		}
-		entries[index].Start = id.Time()
-		entries[index].End = entry.End.Truncate(time.Second).UTC()
-		entries[index].State = replaceUnprintable(entry.State)
-		entries[index].Reason = replaceUnprintable(entry.Reason)
-		entries[index].GapReason = replaceUnprintable(entry.GapReason)
-		for outageIndex, outage := range entry.GapOutages {
-			entry.GapOutages[outageIndex].Reason = replaceUnprintable(outage.Reason)
-		}
-	}
 	return entries, nil
-}
-
-func replaceUnprintable(text string) string {
-	return strings.Map(func(character rune) rune {
-		if !unicode.IsPrint(character) {
-			return ' '
-		}
-		return character
-	}, text)
 }
 
 // FetchResultBytes returns the encoded result of a round without verifying it, or ErrNotPublished.

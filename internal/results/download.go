@@ -11,8 +11,8 @@ import (
 
 // A download of any size goes on for as long as it receives minProgressBytes in every progressTimeout.
 const (
-	progressTimeout  = time.Minute
-	minProgressBytes = 64 << 10
+	progressTimeout  = 30 * time.Second
+	minProgressBytes = 32 << 10
 )
 
 var errStalled = fmt.Errorf("the server sent less than %d bytes in %s", minProgressBytes, progressTimeout)
@@ -69,6 +69,12 @@ func (b *progressBody) Close() error {
 func (b *progressBody) endRequest() {
 	b.timer.Stop()
 	b.cancel(nil)
+}
+
+// retryAdvice says when to repeat a request. The zero value stands for a final response.
+type retryAdvice struct {
+	delay       time.Duration
+	isRateLimit bool
 }
 
 // parseRetryDelay returns how long to wait before repeating a request, or 0 if the response's status is final.

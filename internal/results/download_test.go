@@ -138,3 +138,20 @@ func TestPermanentRefusalEndsARequest(t *testing.T) {
 		})
 	}
 }
+
+func TestSilentOrBusyServerEndsARequestWithin30Seconds(t *testing.T) {
+	for _, delay := range []string{"", "1", "20", "40", "300"} {
+		synctest.Test(t, func(t *testing.T) {
+			start := time.Now()
+			_, err := newPipeClient(t, func(connection io.Writer) {
+				if delay == "" {
+					time.Sleep(time.Hour)
+				}
+				fmt.Fprintf(connection, "HTTP/1.0 503 X\r\nRetry-After: %s\r\n\r\n", delay)
+			}).ListRounds(t.Context())
+			if elapsed := time.Since(start); err == nil || elapsed > 30*time.Second {
+				t.Errorf("Retry-After %q gives the error %v after %s of simulated time, expected one within 30s", delay, err, elapsed)
+			}
+		})
+	}
+}
