@@ -1,10 +1,15 @@
 package web
 
 import (
+	"cmp"
+	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/results"
 )
@@ -21,56 +26,94 @@ type ResultChecker struct {
 	Source
 	mutex  sync.Mutex
 	latest *resultCheck
+	// problems holds the latest verdict of each kind, which is an earlier result's until the latest check has reached it.
+	problems map[node.ProblemKind]node.Problem
 }
 
-// resultCheck is the check of the rounds that key names. problems and err are set before done is closed.
+// resultCheck is the check of the rounds that key names. A failed check has no key.
 type resultCheck struct {
 	key      string
 	deadline time.Time
 	done     chan struct{}
-	problems []node.Problem
-	err      error
 }
 
-// ListProblems checks each result once. It omits the problems while that takes longer than maxCheckWait, or fails.
+// Run checks each result soon after its publication, so that ListProblems need not wait. It returns when ctx ends.
+func (c *ResultChecker) Run(ctx context.Context) {
+	for {
+		rounds, _ := c.Ledger.ListRounds() // A collector that is catching up lists what it knows.
+		c.startCheck(rounds)
+		if !node.WaitForDelay(ctx, time.Duration(chooseRefreshSeconds(rounds))*time.Second/2) {
+			return
+		}
+	}
+}
+
+// ListProblems waits for the check of the latest result, until that has taken maxCheckWait.
 func (c *ResultChecker) ListProblems() []node.Problem {
 	rounds, _ := c.Ledger.ListRounds() // A collector that is catching up lists what it knows.
-	history := roundHistory{c.Source, convertRounds(rounds)}
-	end := time.Now().AddDate(10, 0, 0)
-	key := fmt.Sprint(history.listPublished(end, results.RecentRoundCount+1))
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	check := c.latest
-	if check == nil || check.key != key {
-		check = &resultCheck{key: key, deadline: time.Now().Add(maxCheckWait), done: make(chan struct{})}
-		c.latest = check
-		go func() {
-			defer close(check.done)
-			check.problems, check.err = history.findProblems(end)
-		}()
-	}
+	check := c.startCheck(rounds)
 	select {
 	case <-check.done:
-		if check.err != nil {
-			c.latest = nil
-		}
-		return check.problems
 	case <-time.After(max(time.Until(check.deadline), time.Millisecond)):
-		return nil
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.SortedFunc(maps.Values(c.problems), func(a, b node.Problem) int { return cmp.Compare(b.Kind, a.Kind) })
+}
+
+// startCheck returns the check of the latest of rounds. It starts one unless that is running or has succeeded.
+func (c *ResultChecker) startCheck(rounds []ledger.RoundInfo) *resultCheck {
+	entries := roundHistory{entries: convertRounds(rounds)}.listPublished(time.Now().AddDate(10, 0, 0), results.RecentRoundCount+1)
+	key := fmt.Sprint(entries)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.problems == nil {
+		c.problems = map[node.ProblemKind]node.Problem{}
+		c.estimates = new(results.EstimateCache)
+	}
+	if previous := c.latest; previous == nil || previous.key != key {
+		c.latest = &resultCheck{key: key, deadline: time.Now().Add(maxCheckWait), done: make(chan struct{})}
+		go c.runCheck(c.latest, previous, roundHistory{c.Source, entries})
+	}
+	return c.latest
+}
+
+// runCheck waits for previous, which may be nil, so that no earlier verdict replaces a later one.
+func (c *ResultChecker) runCheck(check, previous *resultCheck, history roundHistory) {
+	defer close(check.done)
+	if previous != nil {
+		<-previous.done
+	}
+	if err := c.findProblems(history); err != nil {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		check.key = ""
 	}
 }
 
-func (h roundHistory) findProblems(end time.Time) (problems []node.Problem, err error) {
-	view, err := h.loadLatestSummary(end)
-	if view == nil || err != nil {
-		return nil, err
+// findProblems judges the plausibility first, because that needs no earlier result.
+func (c *ResultChecker) findProblems(history roundHistory) error {
+	if len(history.entries) == 0 {
+		return nil
 	}
-	addProblem := func(kind node.ProblemKind, text string) {
-		if text != "" {
-			problems = append(problems, node.Problem{Kind: kind, Description: fmt.Sprintf("round %s: %s", view.Round.ID, text), Action: resultAction})
-		}
+	latest := history.entries[len(history.entries)-1]
+	view, err := history.loadSummaryIfPublished(latest)
+	if err != nil {
+		return err
 	}
-	addProblem(node.ResultImplausible, view.FormatImplausible())
-	addProblem(node.ResultAnomalous, view.FormatAnomalies())
-	return problems, nil
+	c.setProblem(node.ResultImplausible, latest, view.FormatImplausible())
+	if view.Recent, err = history.loadRecent(latest.Start); err == nil {
+		c.setProblem(node.ResultAnomalous, latest, view.FormatAnomalies())
+	}
+	return err
+}
+
+// setProblem removes the problem of kind if text is empty.
+func (c *ResultChecker) setProblem(kind node.ProblemKind, entry results.RoundEntry, text string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	delete(c.problems, kind)
+	if text != "" {
+		c.problems[kind] = node.Problem{Kind: kind, Description: fmt.Sprintf("round %s: %s", entry.ID, text), Action: resultAction}
+	}
 }

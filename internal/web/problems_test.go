@@ -99,3 +99,43 @@ func TestStalledDiskDoesNotBlockTheListOfProblems(t *testing.T) {
 		requireText(t, fmt.Sprint(checker.ListProblems()), "result_implausible")
 	})
 }
+
+func TestUnfinishedCheckKeepsTheEarlierProblem(t *testing.T) {
+	collector := webtest.NewCollector(2, 10)
+	setMeasurement(t, collector, fetchStatistic)
+	synctest.Test(t, func(t *testing.T) {
+		publishFetches(t, collector, 2, 1e12)
+		source := collector.GetSource()
+		reads := make(chan struct{}, 1)
+		source.Ledger = stalledLedger{collector, reads}
+		checker := web.ResultChecker{Source: source}
+		reads <- struct{}{}
+		requireText(t, fmt.Sprint(checker.ListProblems()), "result_implausible")
+		publishFetches(t, collector, 1, 1e6)
+		requireText(t, fmt.Sprint(checker.ListProblems()), "result_implausible")
+		close(reads)
+		if problems := checker.ListProblems(); len(problems) > 0 {
+			t.Errorf("problems after an ordinary result are %v", problems)
+		}
+	})
+}
+
+func TestResultIsCheckedBeforeAnyRequestAndWithoutItsHistory(t *testing.T) {
+	collector := webtest.NewCollector(2, 10)
+	setMeasurement(t, collector, fetchStatistic)
+	synctest.Test(t, func(t *testing.T) {
+		publishFetches(t, collector, 2, 1e6)
+		publishFetches(t, collector, 1, 1e12)
+		source := collector.GetSource()
+		reads := make(chan struct{}, 1)
+		defer close(reads)
+		source.Ledger = stalledLedger{collector, reads}
+		checker := web.ResultChecker{Source: source}
+		reads <- struct{}{}
+		go checker.Run(t.Context())
+		if synctest.Wait(); len(reads) > 0 {
+			t.Error("the checker has read no summary, expected one")
+		}
+		requireText(t, fmt.Sprint(checker.ListProblems()), "result_implausible")
+	})
+}

@@ -125,12 +125,17 @@ func (h *handler) resolveWithRounds(request *http.Request, render func(*pageRequ
 
 // chooseCacheControl lets a cache keep a response that changes with the rounds until an open round's frame would reload.
 func chooseCacheControl(rounds []ledger.RoundInfo) string {
+	return fmt.Sprint("public, max-age=", chooseRefreshSeconds(rounds))
+}
+
+// chooseRefreshSeconds is computeRefreshSeconds for the last of rounds.
+func chooseRefreshSeconds(rounds []ledger.RoundInfo) int {
 	var duration int64
 	if len(rounds) > 0 {
 		times := rounds[len(rounds)-1].Times
 		duration = times.End - int64(times.ID)
 	}
-	return fmt.Sprint("public, max-age=", computeRefreshSeconds(duration))
+	return computeRefreshSeconds(duration)
 }
 
 func (p *pageRequest) listRounds() ([]ledger.RoundInfo, error) {
