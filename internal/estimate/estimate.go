@@ -25,8 +25,8 @@ const (
 	minTrafficLogVariance = 1.5
 	// uniformShare is the part of the traffic that the upper end divides equally, so that a relay of weight 0 counts.
 	uniformShare = 0.1
-	// maxMagnitude leaves room in an int64 to round an interval outward.
-	maxMagnitude = 8e18
+	// MaxMagnitude leaves room in an int64 to round an interval outward.
+	MaxMagnitude = 8e18
 )
 
 // The reasons for which a total has no estimate.
@@ -129,7 +129,7 @@ func (e Extrapolation) Apply(value int64, sigma float64) (interval Interval, ok 
 	middle := total * e.Ratio
 	low := -noise + min(total-noise, 0)*e.Ratio
 	high := middle + math.Hypot(noise*(1+e.Ratio), math.Hypot(max(total, 0), sigma)*(e.HighRatio-e.Ratio))
-	if math.Abs(total)+max(high, -low) >= maxMagnitude {
+	if math.Abs(total)+max(high, -low) >= MaxMagnitude {
 		return Interval{}, false
 	}
 	return Interval{value + int64(math.Round(middle)), value + int64(math.Floor(low)), value + int64(math.Ceil(high))}, true

@@ -1,6 +1,7 @@
 package results
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -108,10 +109,16 @@ func (s *Statistic) FindAnomaly() (name string) {
 	if total.IsAnomalous {
 		return s.Name
 	}
-	leastChange := minReportedShare * total.Median
-	for index := range s.CountBins() {
+	comparisons := make([]Comparison, s.CountBins())
+	medianSum := 0.0
+	for index := range comparisons {
+		comparisons[index] = s.CompareBin(index)
+		medianSum += comparisons[index].Median
+	}
+	// A total that is absent, or was a lower bound, has no median.
+	leastChange := minReportedShare * cmp.Or(total.Median, medianSum)
+	for index, comparison := range comparisons {
 		value := s.GetValue(index)
-		comparison := s.CompareBin(index)
 		if change := math.Abs(value.GetBestInterval().Estimate - comparison.Median); comparison.IsAnomalous && change >= leastChange {
 			leastChange = change
 			name = strings.TrimSpace(s.Name + " " + s.ListBins()[index])

@@ -100,10 +100,11 @@ func (e *columnEncoder) appendValues(text []byte, s *Statistic, binIndexes []int
 		for offset, cell := range [...]int64{value.Network.Value, value.Network.Low, value.Network.High} {
 			text = e.appendInteger(text, columnNetwork+offset, cell, value.HasNetwork)
 		}
-		if s.IsImplausible {
-			value.Interval = unknownInterval
+		if exact, ok := value.getExactInterval(); ok {
+			text = e.appendInteger(e.appendInteger(text, columnLow, exact.Low, true), columnLow+1, exact.High, true)
+		} else {
+			text = e.appendReal(e.appendReal(text, columnLow, value.Low), columnLow+1, value.High)
 		}
-		text = e.appendReal(e.appendReal(text, columnLow, value.Low), columnLow+1, value.High)
 		text = append(e.appendQuoted(append(text, beforeDefinition...), s.GetDefinition(index)), e.labels[columnCount]...)
 	}
 	return text
@@ -133,7 +134,7 @@ func (e *columnEncoder) appendInteger(text []byte, column int, value int64, isPr
 // appendReal appends null for a value that is unknown or infinite.
 func (e *columnEncoder) appendReal(text []byte, column int, value float64) []byte {
 	// Integers are formatted several times as fast.
-	if integer := int64(value); float64(integer) == value || !isFinite(value) {
+	if integer := int64(value); float64(integer) == value && value < 1<<63 || !isFinite(value) {
 		return e.appendInteger(text, column, integer, isFinite(value))
 	}
 	return strconv.AppendFloat(append(text, e.labels[column]...), value, 'f', -1, 64)

@@ -47,6 +47,12 @@ func (v *View) ComputeCoverage(role roster.Role) float64 {
 	return float64(coverage.IncludedWeight) / float64(weight)
 }
 
+// lacksRelays reports whether the round's scope has a relay of role that is not included. One of weight 0 can carry traffic too.
+func (v *View) lacksRelays(role roster.Role) bool {
+	coverage := v.Totals.GetCoverage(role)
+	return v.ComputeCoverage(role) < 1 || coverage.IncludedCount < coverage.ListedCount
+}
+
 // FormatCoverage returns the included share of role, and whether that is a share of its weight or only of its relays.
 func (v *View) FormatCoverage(role roster.Role) string {
 	coverage := v.Totals.GetCoverage(role)

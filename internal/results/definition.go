@@ -3,7 +3,10 @@ package results
 import (
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
+
+	"golang.org/x/text/unicode/norm"
 
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/measurement"
@@ -87,7 +90,13 @@ func defineBins(common string, groupings []*measurement.Grouping) func(binIndex 
 // listMemberDigests returns for each bin of g what decides its members, besides its name and the address table.
 func listMemberDigests(g *measurement.Grouping) []string {
 	members := make([]string, g.GetBinCount())
-	if len(g.Edges) > 0 || g.Table != nil {
+	if len(g.Edges) > 0 {
+		return members
+	} else if g.Table != nil {
+		// A table maps addresses to indexes, so its digest does not say which name has which addresses.
+		for index := range members {
+			members[index] = strconv.Itoa(index)
+		}
 		return members
 	}
 	for index, class := range g.Classes {
@@ -95,6 +104,7 @@ func listMemberDigests(g *measurement.Grouping) []string {
 	}
 	members[len(members)-1] = formatDigest(members[:len(g.Classes)], g.Values)
 	if g.Match != measurement.MatchSuffix {
+		addOtherSpellings(members, g)
 		return members
 	}
 	binIndexes := map[string]int{}
@@ -110,4 +120,25 @@ func listMemberDigests(g *measurement.Grouping) []string {
 		}
 	}
 	return members
+}
+
+// addOtherSpellings extends the digests of bins whose strings differ only in letter case. An event goes to the bin of its exact
+// spelling, and else to the first of them.
+func addOtherSpellings(members []string, g *measurement.Grouping) {
+	foldText := func(text string) string { return strings.ToLower(strings.ToUpper(norm.NFD.String(text))) }
+	spellings := map[string][]string{}
+	for _, text := range g.ListStrings {
+		spellings[foldText(text)] = append(spellings[foldText(text)], text)
+	}
+	digests := map[string]string{}
+	for folded, texts := range spellings {
+		if len(texts) > 1 {
+			digests[folded] = formatDigest(texts)
+		}
+	}
+	for index, text := range g.ListStrings {
+		if digest := digests[foldText(text)]; digest != "" {
+			members[index] = formatDigest(members[index], digest)
+		}
+	}
 }

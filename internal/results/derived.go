@@ -28,7 +28,7 @@ func (v *View) newRatio(ratio *measurement.Ratio) *Statistic {
 	s.Scale *= numerator.Scale / denominator.Scale
 	s.IsImplausible = !s.IsWithheld && (numerator.IsImplausible || denominator.IsImplausible)
 	// The extrapolations of two counters of one role cancel. Any other operands lack different shares of the network.
-	hasSameRelays := numerator.Role == denominator.Role && numerator.Kind == denominator.Kind
+	hasSameRelays := numerator.Role == denominator.Role
 	for index, bin := range numerator.ListBins() {
 		divisorIndex := denominator.findDivisorBin(bin, index)
 		if divisorIndex < 0 {
@@ -36,12 +36,13 @@ func (v *View) newRatio(ratio *measurement.Ratio) *Statistic {
 		}
 		dividend := numerator.GetValue(index)
 		divisor := denominator.GetValue(divisorIndex)
-		if hasSameRelays {
+		value := Value{Kind: KindRatio, Interval: unknownInterval}
+		// Both operands have one scope, so neither is extrapolated unless the other covers the missing relays too.
+		if hasSameRelays || dividend.IsPartial || divisor.IsPartial {
 			dividend.HasNetwork = false
 			divisor.HasNetwork = false
+			value.IsPartial = v.lacksRelays(numerator.Role) || v.lacksRelays(denominator.Role)
 		}
-		value := Value{Kind: KindRatio, Interval: unknownInterval}
-		value.IsPartial = dividend.IsPartial || divisor.IsPartial || hasSameRelays && s.Coverage < 1
 		isSaturated := dividend.Kind == KindLowerBound || divisor.Kind == KindLowerBound
 		if !s.IsImplausible && !isSaturated && !divisor.IsLost {
 			value.Interval = divideIntervals(dividend.GetBestInterval(), divisor.GetBestInterval())
@@ -99,7 +100,7 @@ func (v *View) newQuantiles(histogram *Statistic) *Statistic {
 	s.Counter = counter
 	s.IsImplausible = histogram.IsImplausible
 	for _, fraction := range counter.Quantiles {
-		value := Value{Kind: KindQuantile, Interval: unknownInterval, IsPartial: s.Coverage < 1}
+		value := Value{Kind: KindQuantile, Interval: unknownInterval, IsPartial: v.lacksRelays(s.Role)}
 		if !s.IsImplausible {
 			value.Interval = estimateQuantile(counter.Edges, histogram.Values, histogram.Sigma, fraction.ToFloat())
 		}

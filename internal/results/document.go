@@ -72,6 +72,8 @@ type DocumentDerived struct {
 	Value     *float64 `json:"value"`
 	Low       *float64 `json:"low"`
 	High      *float64 `json:"high"`
+	// WeightedBy has the fields that a quantile's statistic sums. Without them, each event has the weight 1.
+	WeightedBy []string `json:"weighted_by,omitempty"`
 }
 
 // DocumentStatistic says what the values of a statistic mean. Scale converts them to Unit.
@@ -135,7 +137,10 @@ func (d *Document) addValue(s *Statistic, bin string, value Value) {
 			Low: convertFinite(value.Low), High: convertFinite(value.High), Saturated: value.Kind == KindLowerBound,
 		})
 	default:
-		d.Derived = append(d.Derived,
-			DocumentDerived{s.Name, bin, s.Kind, convertFinite(value.Estimate), convertFinite(value.Low), convertFinite(value.High)})
+		derived := DocumentDerived{s.Name, bin, s.Kind, convertFinite(value.Estimate), convertFinite(value.Low), convertFinite(value.High), nil}
+		if s.Kind == KindQuantile {
+			derived.WeightedBy = s.Counter.Sum
+		}
+		d.Derived = append(d.Derived, derived)
 	}
 }

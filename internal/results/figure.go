@@ -35,7 +35,12 @@ func (s *Statistic) BuildFigure(binIndex int) Figure {
 	}
 	hasLow := isFinite(f.Scaled.Low)
 	hasHigh := isFinite(f.Scaled.High)
+	exact, isExact := f.getExactInterval()
 	switch {
+	case f.IsImplausible && f.IsSaturated:
+		f.Quantity = "at least " + FormatQuantity(roundBound(f.Scaled.Estimate, math.Floor), isBytes)
+	case f.IsImplausible && isFinite(f.Scaled.Estimate):
+		f.Quantity = FormatQuantity(f.Scaled.Estimate, isBytes)
 	case !hasLow && !hasHigh:
 		f.Quantity = "unknown"
 		f.Unit = ""
@@ -43,11 +48,11 @@ func (s *Statistic) BuildFigure(binIndex int) Figure {
 		f.Quantity = "at least " + FormatQuantity(roundBound(f.Scaled.Low, math.Floor), isBytes)
 	case !hasLow:
 		f.Quantity = "at most " + FormatQuantity(roundBound(f.Scaled.High, math.Ceil), isBytes)
-	case f.IsImplausible:
-		f.Quantity = FormatQuantity(f.Scaled.Estimate, isBytes)
 	case f.HasNetwork && s.Scale == 1:
 		// The integers keep the digits of a value above 2^53.
 		f.Quantity, f.Ends = FormatInterval(f.Network, isBytes)
+	case isExact && s.Scale == 1:
+		f.Quantity, f.Ends = FormatInterval(exact, isBytes)
 	default:
 		f.Quantity, f.Ends = formatRealInterval(f.Scaled, isBytes)
 	}
@@ -90,7 +95,9 @@ func (f Figure) ListNotes() (notes []Note) {
 
 // FormatBin returns the label of a bin for people.
 func (s *Statistic) FormatBin(binIndex int) string {
-	if s.Kind == KindQuantile {
+	if s.Kind == KindQuantile && len(s.Counter.Sum) > 0 {
+		return "quantile " + s.bins[binIndex] + ", weighted by " + strings.Join(s.Counter.Sum, " and ")
+	} else if s.Kind == KindQuantile {
 		return "quantile " + s.bins[binIndex]
 	}
 	return s.ListBins()[binIndex]

@@ -3,8 +3,8 @@ package results
 import (
 	"cmp"
 	"math"
+	"regexp"
 	"slices"
-	"strings"
 
 	"github.com/kalvane/kalcount/internal/estimate"
 	"github.com/kalvane/kalcount/internal/measurement"
@@ -42,7 +42,7 @@ type Interval struct{ Estimate, Low, High float64 }
 // Value is one bin of one statistic in one round, before its scale. Every output is built from it.
 type Value struct {
 	Kind Kind
-	// Interval covers the noise. Only a ratio's can cover missing relays too.
+	// Interval covers the noise. Only a ratio's can cover missing relays too. An implausible value's has no ends.
 	Interval
 	// Total is a counter's published value with all its digits, or a rounded distinct count.
 	Total int64
@@ -110,9 +110,12 @@ func (v *View) newStatistic(name string, kind Kind, role roster.Role, presentati
 	}
 }
 
-// inferUnit returns unitBytes if the name of each field indicates it, and else "".
+// bytesWordPattern matches "bytes_read" and "bytesRead", but not "kilobytes".
+var bytesWordPattern = regexp.MustCompile(`(^|[^A-Za-z])bytes($|[^a-z])`)
+
+// inferUnit returns unitBytes if the name of each field has that word, and else "".
 func inferUnit(fields ...string) string {
-	if len(fields) == 0 || slices.ContainsFunc(fields, func(field string) bool { return !strings.Contains(field, unitBytes) }) {
+	if len(fields) == 0 || slices.ContainsFunc(fields, func(field string) bool { return !bytesWordPattern.MatchString(field) }) {
 		return ""
 	}
 	return unitBytes
@@ -154,15 +157,24 @@ func (v *View) newDistinct(index int) *Statistic {
 	for _, group := range count.Estimates {
 		value := Value{
 			Kind: KindDistinct, Interval: Interval{math.Round(group.Value), math.Floor(group.Low), math.Ceil(group.High)},
-			Total: int64(math.Round(group.Value)), Sigma: group.StandardError, IsPartial: s.Coverage < 1,
-			IsLost: !s.IsImplausible && (group.Value < NoiseSigmas*group.StandardError || group.Low <= 0),
+			Total: int64(math.Round(group.Value)), Sigma: group.StandardError, IsPartial: v.lacksRelays(s.Role),
+			IsLost: group.Low <= 0 || !group.Saturated && group.Significance < NoiseSigmas,
 		}
 		if group.Saturated {
 			value.Kind = KindLowerBound
 		}
-		s.estimates = append(s.estimates, value)
+		s.estimates = append(s.estimates, s.clearIfImplausible(value))
 	}
 	return s
+}
+
+// clearIfImplausible removes what the noise says about value, if the noise does not explain the statistic.
+func (s *Statistic) clearIfImplausible(value Value) Value {
+	if s.IsImplausible {
+		value.Interval = Interval{value.Estimate, unknownInterval.Low, unknownInterval.High}
+		value.IsLost = false
+	}
+	return value
 }
 
 // CountBins returns the number of values.
@@ -203,13 +215,22 @@ func (s *Statistic) newCounterValue(total int64, sigma float64) Value {
 	margin := math.Ceil(estimate.ConfidenceSigmas * sigma)
 	value := Value{
 		Kind: KindCounter, Interval: Interval{float64(total), float64(total) - margin, float64(total) + margin},
-		Total: total, Sigma: sigma, IsLost: !s.IsImplausible && float64(total) < NoiseSigmas*sigma,
+		Total: total, Sigma: sigma, IsLost: float64(total) < NoiseSigmas*sigma,
 	}
 	if s.extrapolation != nil {
 		value.Network, value.HasNetwork = s.extrapolation.Apply(total, sigma)
 	}
 	value.IsPartial = !value.HasNetwork && !s.IsImplausible
-	return value
+	return s.clearIfImplausible(value)
+}
+
+// getExactInterval returns the Interval of a plausible counter with the digits that a float64 lacks above 2^53.
+func (v *Value) getExactInterval() (interval estimate.Interval, ok bool) {
+	if v.Kind != KindCounter || max(-v.Low, v.High) >= estimate.MaxMagnitude {
+		return interval, false
+	}
+	margin := int64(math.Ceil(estimate.ConfidenceSigmas * v.Sigma))
+	return estimate.Interval{Value: v.Total, Low: v.Total - margin, High: v.Total + margin}, true
 }
 
 // HasTotalBin reports whether the first bin is the empty one, which is the total over any others.
