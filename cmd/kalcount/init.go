@@ -48,6 +48,9 @@ func newInitRelayCommand() *cobra.Command {
   kalcount init relay --dir relays/alice --unique-name --network network.toml --operator alice --roles "guard exit" --count 20`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if command.Flags().Changed("proxy") && options.Proxy == "" {
+				return fmt.Errorf("--proxy %w", config.ErrEmptyProxy)
+			}
 			options.Roles, err = roster.ParseRoleSet(roles)
 			if err != nil {
 				return fmt.Errorf("--roles: %w", err)

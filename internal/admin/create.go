@@ -27,6 +27,8 @@ const (
 const (
 	maxRelaysPerMachine = 1000
 	defaultHTTPPort     = "7380"
+	// bridgeRole is the role of a relay whose address is secret.
+	bridgeRole = "bridge"
 )
 
 // RelayOptions describes the relays that CreateRelays sets up.
@@ -82,7 +84,10 @@ func createRelayDirectories(options RelayOptions, directory string, generations 
 			}
 			return encodeRosterLine(roster.Relay{Name: name, PublicKey: key, Operator: options.Operator, Roles: options.Roles, Weight: 1})
 		}
-		template := nodeTemplate{config.Config{Role: config.Relay, EventSocketGroup: options.EventSocketGroup, Proxy: options.Proxy}, generations, RosterLineFileName, announce}
+		template := nodeTemplate{
+			cfg:         config.Config{Role: config.Relay, EventSocketGroup: options.EventSocketGroup, Proxy: options.Proxy},
+			generations: generations, announcementName: RosterLineFileName, announce: announce, creationErr: checkBridgeProxy(options, generations),
+		}
 		undo := storage.PrepareUndo(directory + suffix)
 		line, isNew, err := template.ensureNode(directory + suffix)
 		if err != nil {
@@ -97,6 +102,21 @@ func createRelayDirectories(options RelayOptions, directory string, generations 
 		lines = append(lines, line...)
 	}
 	return lines, nil
+}
+
+// checkBridgeProxy refuses a bridge that would reveal its address. A connection to a loopback address reveals none.
+func checkBridgeProxy(options RelayOptions, generations network.Generations) error {
+	if options.Proxy != "" || !options.Roles.Has(bridgeRole) {
+		return nil
+	}
+	for _, generation := range generations {
+		for _, address := range generation.Tally.ListAddresses() {
+			if host, _, _ := net.SplitHostPort(address); !net.ParseIP(host).IsLoopback() {
+				return fmt.Errorf("the role %s needs --proxy: without it, the first connection reveals this host's address to the tally at %s", bridgeRole, address)
+			}
+		}
+	}
+	return nil
 }
 
 func encodeRosterLine(relay roster.Relay) ([]byte, error) {
@@ -152,6 +172,6 @@ func CreateCollector(options CollectorOptions) (entry []byte, err error) {
 		collector.PublicKey = key
 		return config.Entry{Role: options.Role, Collector: collector}.Encode()
 	}
-	entry, _, err = nodeTemplate{cfg, nil, EntryFileName, announce}.ensureNode(directory)
+	entry, _, err = nodeTemplate{cfg: cfg, announcementName: EntryFileName, announce: announce}.ensureNode(directory)
 	return entry, err
 }

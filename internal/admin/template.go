@@ -24,6 +24,8 @@ type nodeTemplate struct {
 	// announcementName is the file that stores the result of announce, which tells others the node's public key.
 	announcementName string
 	announce         func(identity.PublicKey) ([]byte, error)
+	// creationErr, unless it is nil, is why the template may only match a node that exists.
+	creationErr error
 }
 
 // ensureNode creates the node in directory, unless that holds one that matches the template.
@@ -41,6 +43,9 @@ func (t nodeTemplate) ensureNode(directory string) (announcement []byte, isNew b
 
 func (t nodeTemplate) createNode(directory string) (announcement []byte, err error) {
 	err = storage.CreateDirectory(directory, func(directory string) error {
+		if t.creationErr != nil {
+			return t.creationErr
+		}
 		path := filepath.Join(directory, config.FileName)
 		if err := installed.WriteConfig(path, &t.cfg); err != nil {
 			return err
@@ -72,38 +77,38 @@ func (t nodeTemplate) createNode(directory string) (announcement []byte, err err
 	return announcement, err
 }
 
-// matchNode returns the stored announcement of the node in directory, or how that node differs from the template.
+// matchNode returns the announcement of the node in directory, or how that node differs from the template.
 func (t nodeTemplate) matchNode(directory string) ([]byte, error) {
 	cfg, err := config.Load(filepath.Join(directory, config.FileName))
 	if err != nil {
 		return nil, err
 	}
-	key, keyErr := config.LoadKey(cfg.IdentityKey)
-	stored, storedErr := os.ReadFile(filepath.Join(directory, t.announcementName))
-	if err := cmp.Or(cfg.RequireRole(t.cfg.Role), keyErr, storedErr); err != nil {
+	key, err := config.LoadKey(cfg.IdentityKey)
+	if err := cmp.Or(cfg.RequireRole(t.cfg.Role), err); err != nil {
 		return nil, err
 	}
 	expected, err := t.announce(key.Public())
-	if err != nil {
+	if err := cmp.Or(err, cfg.RequireSettings(&t.cfg), t.matchNetwork(cfg)); err != nil {
 		return nil, err
 	}
-	for _, setting := range []struct{ name, actual, expected string }{
-		{t.announcementName, string(bytes.TrimSpace(stored)), string(bytes.TrimSpace(expected))},
-		{"event_socket_group", cfg.EventSocketGroup, t.cfg.EventSocketGroup},
-		{"listen", cfg.Listen, t.cfg.Listen},
-		{"http_listen", cfg.HTTPListen, t.cfg.HTTPListen},
-		{"metrics_listen", cfg.MetricsListen, t.cfg.MetricsListen},
-	} {
-		if setting.expected != "" && setting.actual != setting.expected {
-			return nil, fmt.Errorf("%s is %q, expected %q", setting.name, setting.actual, setting.expected)
-		}
+	path := filepath.Join(directory, t.announcementName)
+	stored, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		// Only init writes this file, so a directory from restore or node add lacks it.
+		return expected, storage.ReplaceFiles(storage.File{Path: path, Data: expected, IsInstalled: true})
+	} else if err == nil && !bytes.Equal(bytes.TrimSpace(stored), bytes.TrimSpace(expected)) {
+		err = fmt.Errorf("%s is %q, expected %q", t.announcementName, bytes.TrimSpace(stored), bytes.TrimSpace(expected))
 	}
+	return stored, err
+}
+
+func (t nodeTemplate) matchNetwork(cfg *config.Config) error {
 	if t.generations == nil {
-		return stored, nil
+		return nil
 	}
 	generations, err := config.LoadNetwork(cfg.Network)
 	if err == nil && generations[0].ComputeDigest() != t.generations[0].ComputeDigest() {
 		err = fmt.Errorf("%s describes another network", cfg.Network)
 	}
-	return stored, err
+	return err
 }

@@ -71,7 +71,7 @@ type Config struct {
 	// MaxHeldConnections is peerserver.Options.MaxHeldConnections, or 0 for the default.
 	MaxHeldConnections int `toml:"max_held_connections,omitempty"`
 	// BlockedRelays lists the relays whose reports this node of the tally refuses. A running node reloads it.
-	BlockedRelays []identity.PublicKey `toml:"blocked_relays,omitempty"`
+	BlockedRelays []identity.PublicKey `toml:"blocked_relays,omitzero"`
 	// AuditRetainedRounds is nil for the default. Read it through GetAuditRetainedRounds.
 	AuditRetainedRounds *int `toml:"audit_retained_rounds,omitempty"`
 
@@ -82,7 +82,7 @@ type Config struct {
 	// it. It is off by default because other relays are public. See journal/relay-proxy.md.
 	Proxy string `toml:"proxy,omitempty"`
 	// These keys declare the daemons that feed a relay: see ListSources.
-	Sources     []string `toml:"sources,omitempty"`
+	Sources     []string `toml:"sources,omitzero"`
 	SourceMode  string   `toml:"source_mode,omitempty"`
 	SourceCount int      `toml:"source_count,omitempty"`
 	// EventTypes lists the types of event that the relay's daemons and jobs report.
@@ -146,7 +146,11 @@ func Parse(path string, text []byte) (*Config, error) {
 	if err := textfile.ParseTOML(path, text, c); err != nil {
 		return nil, err
 	}
-	if key, err := c.resolve(); err != nil {
+	key, err := "proxy", checkEmptyProxy(text)
+	if err == nil {
+		key, err = c.resolve()
+	}
+	if err != nil {
 		// The header lets FindTOMLLine locate top-level keys; it shifts every line by one.
 		if line := textfile.FindTOMLLine(append([]byte("[root]\n"), text...), "root", 0, key) - 1; line > 0 {
 			path += ":" + strconv.Itoa(line)

@@ -5,10 +5,15 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+
+	"github.com/pelletier/go-toml/v2"
 )
 
 // errInvalidProxy omits the value, which may hold a password.
 var errInvalidProxy = errors.New("is invalid, expected socks5://HOST:PORT or socks5://USER:PASSWORD@HOST:PORT")
+
+// ErrEmptyProxy is for a proxy that is given without a value, as by an unset variable.
+var ErrEmptyProxy = errors.New("is empty, expected socks5://HOST:PORT: omit it only if the relay's address is public")
 
 // parseProxy also accepts socks5h, by which other programs ask the proxy to look up names.
 func parseProxy(text string) (string, error) {
@@ -23,4 +28,15 @@ func parseProxy(text string) (string, error) {
 		return "", errInvalidProxy
 	}
 	return parsed.String(), nil
+}
+
+// checkEmptyProxy returns ErrEmptyProxy if the valid configuration text has the key proxy without a value.
+func checkEmptyProxy(text []byte) error {
+	var file struct {
+		Proxy *string `toml:"proxy"`
+	}
+	if toml.Unmarshal(text, &file) == nil && file.Proxy != nil && *file.Proxy == "" {
+		return ErrEmptyProxy
+	}
+	return nil
 }
