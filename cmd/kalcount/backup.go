@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"strings"
 
 	"filippo.io/age"
 	"github.com/spf13/cobra"
@@ -13,7 +12,6 @@ import (
 	"github.com/kalvane/kalcount/internal/backup"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/installed"
-	"github.com/kalvane/kalcount/internal/storage"
 	"github.com/kalvane/kalcount/internal/textfile"
 )
 
@@ -33,13 +31,15 @@ says so, and fails.`,
 	addRequiredFlag(command, &path, "output", "backup `FILE` to create")
 	publicKeys := command.Flags().StringArray("recipient", nil, "encrypt to this age public `KEY`; with several, any one can decrypt")
 	return runWithConfig(command, config.AllRoles, func(cfg *config.Config, _ []string) error {
+		if path == "-" {
+			return errors.New(`--output is "-", expected a file: the command does not write a backup to standard output`)
+		}
 		var recipients []age.Recipient
 		advice := "keep it secret"
 		for _, publicKey := range *publicKeys {
-			//nolint:staticcheck // Distributions' age-keygen creates X25519 keys, and the identity key is not post-quantum either.
-			parsed, err := age.ParseRecipients(strings.NewReader(strings.TrimSpace(publicKey)))
+			parsed, err := backup.ParseRecipients(publicKey)
 			if err != nil {
-				return fmt.Errorf("--recipient is not an age public key: %w", err)
+				return fmt.Errorf("--recipient %w", err)
 			}
 			recipients = append(recipients, parsed...)
 			advice = "keep it from whoever has the age key"
@@ -59,7 +59,8 @@ func newRestoreCommand() *cobra.Command {
 		Use:   "restore --dir DIR BACKUP_FILE",
 		Short: "Create a node's directory from a backup",
 		Long: `Create a node's directory from a backup. A restored collector fetches newer rounds from the others by itself,
-and drops the approvals that those have retired. Repeat any approval or withdrawal that followed the backup.`,
+and signs the files that rounds use. It loses every pending approval and endorsement, since you may have withdrawn
+it after the backup: repeat those that kalcount status reports as missing, if you still agree.`,
 		Example: `  kalcount restore --dir mykeeper mykeeper.tar.gz
   kalcount restore --dir mykeeper --identity age-key.txt --address new.example.org:7300 mykeeper.tar.gz.age`,
 		Args: cobra.ExactArgs(1),
@@ -70,9 +71,6 @@ and drops the approvals that those have retired. Repeat any approval or withdraw
 			}
 			if _, err := installed.LoadSettings(cfg); err != nil {
 				fmt.Fprintf(command.OutOrStdout(), "The node starts only after kalcount approve of a corrected file: %v\n", err)
-			}
-			if cfg.Role != config.Relay {
-				admin.ListPendingApprovals(command.OutOrStdout(), cfg)
 			}
 			if cfg.Role == config.Keeper {
 				fmt.Fprintf(command.OutOrStdout(), "Its round keys belong in %s: if that is another volume, mount it first.\n", cfg.RoundKeyDirectory)
@@ -86,7 +84,8 @@ and drops the approvals that those have retired. Repeat any approval or withdraw
 	flags.StringVar(&identityPath, "identity", "", "`FILE` with the age key of an encrypted backup")
 	flags.StringVar(&options.Address, "address", "", "new `HOST:PORT` at which other nodes reach a collector (default: that of the backup)")
 	flags.StringArrayVar(&options.SiblingAddresses, "sibling", nil,
-		"`HOST:PORT` of another node of a keeper that has grown since the backup (give both, in index order)")
+		"`HOST:PORT` of another node of a keeper that has grown since the backup (give each, in index order)")
+	flags.BoolVar(&options.IsForced, "force", false, "accept --sibling addresses that differ from those that the other collectors report")
 	addListenerFlags(command, &options.Listeners)
 	return command
 }
@@ -105,14 +104,12 @@ func restoreNode(command *cobra.Command, archivePath, identityPath string, optio
 			return nil, fmt.Errorf("%s is not an age key file: %w", identityPath, err)
 		}
 	}
-	undo := storage.PrepareUndo(options.Directory)
-	cfg, err := backup.Restore(archivePath, options.Directory, identities...)
-	keepsAddresses := options.Address == "" && len(options.SiblingAddresses) == 0
-	if err != nil || keepsAddresses {
-		return cfg, err
-	}
-	if err := admin.MoveNode(command.Context(), command.OutOrStdout(), cfg, options); err != nil {
-		return nil, errors.Join(err, undo())
-	}
-	return cfg, nil
+	output := command.OutOrStdout()
+	return backup.Restore(archivePath, options.Directory, backup.WithIdentities(identities...), backup.WithOutput(output),
+		backup.WithPreparation(func(staged *config.Config) error {
+			if options.Address == "" && len(options.SiblingAddresses) == 0 {
+				return nil
+			}
+			return admin.MoveNode(command.Context(), output, staged, options)
+		}))
 }

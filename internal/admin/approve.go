@@ -17,7 +17,6 @@ import (
 	"github.com/kalvane/kalcount/internal/installed"
 	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/privacy"
-	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/roster"
 	"github.com/kalvane/kalcount/internal/storage"
 	"github.com/kalvane/kalcount/internal/textfile"
@@ -97,7 +96,7 @@ func Approve(ctx context.Context, output io.Writer, cfg *config.Config, path str
 	case options.IsDryRun:
 		fmt.Fprintln(output, "Nothing was approved (dry run).")
 	default:
-		listPendingFiles(output, directory, kind, content.ComputeDigest(), "Still approved, unless rounds have retired it: %s, digest %.12s.\n")
+		listPendingFiles(output, directory, kind, content.ComputeDigest())
 		fmt.Fprintf(output, "Approved as %s. Rounds use it once every collector has approved it; no restart is needed.\n",
 			directory.GetTextPath(kind, content.ComputeDigest()))
 	}
@@ -129,15 +128,26 @@ func reviewFile(output difference.Writer, directory installed.Directory, kind ap
 			continue
 		}
 		// Only an earlier release may have accepted the file, and the operator must be able to correct both kinds.
-		latest, err := directory.LoadLatest(latestKind)
+		load := directory.LoadNewestSignable
+		if latestKind == kind {
+			load = directory.LoadLatest
+		}
+		latest, err := load(latestKind)
 		if err != nil {
 			fmt.Fprintf(output, "The previous approval cannot be compared: %v\n", err)
 		}
 		before = before.withFile(latestKind, latest)
 	}
+	if err := files.CheckNewEventTypes(content); err != nil {
+		return false, err
+	}
 	after := before.withFile(kind, content)
 	if err := after.check(output, kind); err != nil {
-		return false, err
+		// Repeating an approval that stands permits nothing new, and is how an operator withdraws the later ones.
+		if !slices.Contains(files.ListSignable(), content.ComputeDigest()) {
+			return false, err
+		}
+		fmt.Fprintf(output, "Warning: this file is approved already, but cannot run as it is with your latest file of the other kind: %v.\n", err)
 	}
 	latest := files.Log.FindLatest()
 	if latest.IsFollowed() {
@@ -145,7 +155,7 @@ func reviewFile(output difference.Writer, directory installed.Directory, kind ap
 		before.roster = loadBaseline(output, files)
 	}
 	isChanged, err = compareApprovals(output, kind, before, after)
-	if err != nil || len(files.Log) == 0 || slices.Contains(files.ListSignable(), latest.Digest) {
+	if err != nil || len(files.ListSignable()) == 0 || slices.Contains(files.ListSignable(), latest.Digest) {
 		return isChanged || latest.IsFollowed(), err
 	}
 	return true, compareWithFileInUse(output, files, kind, after)
@@ -164,11 +174,7 @@ func loadBaseline(output io.Writer, files *installed.ApprovedFiles) *roster.Rost
 
 // compareWithFileInUse completes the listing at a node whose latest approval rounds have retired, as after a restore.
 func compareWithFileInUse(output difference.Writer, files *installed.ApprovedFiles, kind approval.Kind, after filePair) error {
-	_, content, _ := files.LoadFile(files.InUse.Digest) // Without it there is nothing to list.
-	var witness protocol.Descriptor
-	if kind == approval.Measurement && files.Witness != nil && codec.Decode(files.Witness.Body, &witness) == nil {
-		content = &witness.Measurement
-	}
+	content, _ := files.LoadSignable(files.InUse.Digest) // Without it there is nothing to list.
 	if content == nil {
 		return nil
 	}
@@ -180,21 +186,13 @@ func compareWithFileInUse(output difference.Writer, files *installed.ApprovedFil
 	return err
 }
 
-// listPendingFiles applies format to the path and the digest of each pending file but that with the digest omitted.
-func listPendingFiles(output io.Writer, directory installed.Directory, kind approval.Kind, omitted codec.Digest, format string) {
+// listPendingFiles names each pending file but that with the digest omitted.
+func listPendingFiles(output io.Writer, directory installed.Directory, kind approval.Kind, omitted codec.Digest) {
 	approvals, _ := directory.LoadApprovals(kind) // The caller has just loaded them.
 	for _, entry := range approvals.Log.ListPending(approvals.InUse) {
 		if entry.Digest != omitted {
-			fmt.Fprintf(output, format, directory.GetTextPath(kind, entry.Digest), entry.Digest)
+			fmt.Fprintf(output, "Still approved, unless rounds have retired it: %s, digest %.12s.\n", directory.GetTextPath(kind, entry.Digest), entry.Digest)
 		}
-	}
-}
-
-// ListPendingApprovals names the files that a restored collector may approve besides those in use.
-func ListPendingApprovals(output io.Writer, cfg *config.Config) {
-	for _, kind := range approval.Kinds {
-		listPendingFiles(output, installed.Open(cfg), kind, codec.Digest{}, "Approved in the backup, unless rounds have retired it: "+
-			"%s, digest %.12s. If you have withdrawn it since, do that again before the start.\n")
 	}
 }
 

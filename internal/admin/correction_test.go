@@ -51,13 +51,17 @@ func TestApprovalTakesEffectWithoutTheFirstFile(t *testing.T) {
 	assert.ExpectError(t, f.offer("", 30), "does not start with")
 }
 
-func TestRestoredCollectorFollowsARosterThatWasSignedAfterTheApproval(t *testing.T) {
+func TestRestoredCollectorFollowsAnEarlierRosterOnlyOnceRoundsUseIt(t *testing.T) {
 	for _, isFirstFile := range []bool{true, false} {
 		f := newFollower(t, 1)
 		directory := t.TempDir()
+		relayCount := configtest.RelayCount
 		if !isFirstFile {
-			assert.RequireNoError(t, approveText(t, f.cfg, approval.Roster, configtest.FormatRoster(13)))
+			relayCount++
+			assert.RequireNoError(t, approveText(t, f.cfg, approval.Roster, configtest.FormatRoster(relayCount)))
 		}
+		baseline := parseTestRoster(t, relayCount).ComputeDigest()
+		installedtest.RecordUsage(t, f.cfg, approval.Roster, approval.Version{Number: 1, Digest: baseline}, nil)
 		assert.RequireNoError(t, backup.Create(f.cfg, directory+"/backup.tar.gz"))
 		signed := configtest.SignRoster(t, 14, time.Now())
 		// File times advance only with the kernel's tick.
@@ -66,11 +70,13 @@ func TestRestoredCollectorFollowsARosterThatWasSignedAfterTheApproval(t *testing
 		f.cfg, err = backup.Restore(directory+"/backup.tar.gz", directory+"/restored")
 		assert.RequireNoError(t, err)
 		f.now = time.Now()
-		approved := installedtest.LoadApprovals(t, f.cfg, approval.Roster).Log.FindLatest()
+		assert.ExpectError(t, f.offer(signed, relayCount), "waits for a person, because it was signed before this node's restore")
+		digest := parseTestRoster(t, 14).ComputeDigest()
+		installedtest.RecordUsage(t, f.cfg, approval.Roster, approval.Version{Number: 2, Digest: digest}, []byte(signed))
 		assert.RequireNoError(t, f.offer(signed, 14))
-		latest := installedtest.LoadApprovals(t, f.cfg, approval.Roster).Log.FindLatest()
-		if latest.Digest != parseTestRoster(t, 14).ComputeDigest() || latest.Baseline != approved.Digest {
-			t.Errorf("the latest approval is %+v, expected the signed roster with the baseline %.8s", latest, approved.Digest)
+		if latest := installedtest.LoadApprovals(t, f.cfg, approval.Roster).Log.FindLatest(); latest.Digest != digest || latest.Baseline != baseline {
+			t.Errorf("the latest approval is %+v, expected the signed roster with the baseline %.8s", latest, baseline)
 		}
+		assert.RequireNoError(t, f.offer(f.sign(15), 15))
 	}
 }

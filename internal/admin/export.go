@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/installed"
+	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/status"
@@ -32,26 +34,31 @@ func ExportNetwork(ctx context.Context, output io.Writer, cfg *config.Config, pa
 	changed := slices.DeleteFunc(report.Nodes, func(nodes node.CollectorNodes) bool {
 		return slices.Equal(nodes.Addresses, generations.FindCollector(nodes.PublicKey, now).ListAddresses())
 	})
+	state := installed.Open(cfg).GetState()
 	for _, generation := range generations[slices.Index(generations, generations.FindByRoundStart(now)):] {
-		updateAddresses(generation, changed)
+		instant := max(now, generation.Start)
+		collectors := []*network.Collector{&generation.Tally}
+		for index := range generation.Keepers {
+			collectors = append(collectors, &generation.Keepers[index])
+		}
+		for _, collector := range collectors {
+			key := collector.PublicKey
+			// A move ends the present addresses, and only a record for that successor changes its own.
+			if generations.FindAmendedGeneration(key, instant) != generations.FindAmendedGeneration(key, now) {
+				records, err := ledger.ReadMemberships(state, key)
+				if err != nil {
+					return err
+				}
+				*collector = generations.ResolveCollector(key, instant, records)
+			} else if index := slices.IndexFunc(changed, func(nodes node.CollectorNodes) bool { return nodes.PublicKey == key }); index >= 0 {
+				collector.Address = changed[index].Addresses[0]
+				collector.OtherAddresses = changed[index].Addresses[1:]
+			}
+		}
 	}
 	if err := createNetworkFile(path, generations); err != nil {
 		return err
 	}
 	PrintGenerations(output, generations)
 	return nil
-}
-
-// updateAddresses gives each collector of generation the addresses that known has for its key.
-func updateAddresses(generation *network.Generation, known []node.CollectorNodes) {
-	update := func(collector *network.Collector) {
-		if index := slices.IndexFunc(known, func(nodes node.CollectorNodes) bool { return nodes.PublicKey == collector.PublicKey }); index >= 0 {
-			collector.Address = known[index].Addresses[0]
-			collector.OtherAddresses = known[index].Addresses[1:]
-		}
-	}
-	update(&generation.Tally)
-	for index := range generation.Keepers {
-		update(&generation.Keepers[index])
-	}
 }

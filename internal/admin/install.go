@@ -79,6 +79,9 @@ func findLongestRoundSeconds(cfg *config.Config) (seconds int64, _ error) {
 	for _, approved := range settings.Measurements {
 		seconds = max(seconds, int64(approved.Content.Schedule.RoundDuration/time.Second))
 	}
+	if seconds == 0 {
+		return 0, fmt.Errorf("the approved measurement: %w (kalcount approve creates it)", fs.ErrNotExist)
+	}
 	return seconds, nil
 }
 

@@ -139,15 +139,19 @@ func TestKeeperWhoseFilesPrecedeTheGrowthSignsOnlyTheSiblingsThatItsOperatorName
 	startNode(t, tally, configtest.NewGenerations()[0].Tally.Address)
 	reported := network.SignMembership(key, reportedVersion, []string{ownAddress, "b:1", "foreign:1"})
 	writeStateFile(t, tally, ledger.MembershipsName, []protocol.CollectorMembership{{Collector: key.Public(), Membership: reported}})
+	isForced := false
 	moveNode := func(cfg *config.Config, siblingAddresses ...string) error {
-		return MoveNode(t.Context(), io.Discard, cfg, NodeOptions{Address: "new:1", SiblingAddresses: siblingAddresses})
+		return MoveNode(t.Context(), io.Discard, cfg, NodeOptions{Address: "new:1", SiblingAddresses: siblingAddresses, IsForced: isForced})
 	}
 
 	options := NodeOptions{Directory: t.TempDir() + "/new", Address: "new:1"}
 	assert.ExpectError(t, AddNode(t.Context(), io.Discard, cfg, options), "restore it with --sibling")
 	assert.ExpectError(t, ReplaceNode(t.Context(), io.Discard, cfg, 1, options), "restore it with --sibling")
 	assert.ExpectError(t, moveNode(cfg), "restore it with --sibling")
-	assert.ExpectError(t, moveNode(cfg, "b:1"), "expected 2 addresses")
+	assert.ExpectError(t, moveNode(cfg, "b:1"), "restore it with --sibling")
+	assert.ExpectError(t, moveNode(cfg, "b:1", "c:1", "d:1"), "at most 2")
+	assert.ExpectError(t, moveNode(cfg, "b:1", "c:1"), "other collectors list foreign:1")
+	isForced = true
 	assert.ExpectError(t, moveNode(cfg, "b:1", "b:1"), "listed twice")
 	assert.ExpectError(t, moveNode(cfg, "b:1", "0.0.0.0:1"), "address")
 	assert.ExpectError(t, moveNode(cfg, "c:1", "b:1"), "makes b:1 node 2, but other collectors list it as node 1")

@@ -148,6 +148,9 @@ func printTransition(output io.Writer, previous, successor *network.Generation) 
 			fmt.Fprintf(output, "  Moves %s to %s.\n", collector.Name, difference.FormatAddresses(collector))
 		}
 	}
+	if len(successor.Moved) > 0 {
+		fmt.Fprintf(output, "  With these moves, it has the digest %s\n", successor.ComputeDigestWithMoves())
+	}
 	if succession.CheckOverlap(previous, successor) != nil {
 		fmt.Fprintln(output, "  Replaces at least half of the collectors, which could run a successor of their own.")
 	}

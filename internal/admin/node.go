@@ -24,6 +24,8 @@ type NodeOptions struct {
 	Listeners
 	// SiblingAddresses is for MoveNode: the other nodes, in slot order, of a keeper whose files precede its growth.
 	SiblingAddresses []string
+	// IsForced is control.Siblings.IsForced.
+	IsForced bool
 }
 
 // AddNode creates the directory of a further node of the collector of cfg. An address that the collector lists
@@ -32,7 +34,7 @@ func AddNode(ctx context.Context, output io.Writer, cfg *config.Config, options 
 	if options.Address == "" {
 		return errors.New("address is empty")
 	}
-	return changeNodes(ctx, output, cfg, options, createSibling, func(n *control.Node) (control.NodeChange, error) {
+	return createSibling(ctx, output, cfg, options, func(n *control.Node) (control.NodeChange, error) {
 		return n.PlanAddition(options.Address, string(cfg.Role), cfg.Role.GetMaxNodeCount())
 	})
 }
@@ -40,7 +42,7 @@ func AddNode(ctx context.Context, output io.Writer, cfg *config.Config, options 
 // ReplaceNode creates the directory of a node that takes over a slot of the collector of cfg. options.Address defaults
 // to that of the slot.
 func ReplaceNode(ctx context.Context, output io.Writer, cfg *config.Config, slot int, options NodeOptions) error {
-	return changeNodes(ctx, output, cfg, options, createSibling, func(n *control.Node) (control.NodeChange, error) {
+	return createSibling(ctx, output, cfg, options, func(n *control.Node) (control.NodeChange, error) {
 		return n.PlanReplacement(slot, options.Address)
 	})
 }
@@ -53,17 +55,19 @@ func MoveNode(ctx context.Context, output io.Writer, cfg *config.Config, options
 	if err := config.ValidateNewAddresses(options.SiblingAddresses...); err != nil {
 		return err
 	}
-	return changeNodes(ctx, output, cfg, options, saveMove, func(n *control.Node) (control.NodeChange, error) {
-		return n.PlanMove(options.Address, options.SiblingAddresses)
+	return runNodeCommand(ctx, output, cfg, options, func(n *control.Node) error {
+		return n.WithLatestGenerations(func() error {
+			change, err := n.PlanMove(options.Address, control.Siblings{Addresses: options.SiblingAddresses, IsForced: options.IsForced})
+			if err != nil {
+				return err
+			}
+			return saveMove(output, cfg, change, options)
+		})
 	})
 }
 
-type (
-	nodePlanner func(*control.Node) (control.NodeChange, error)
-	nodeWriter  func(io.Writer, *config.Config, control.NodeChange, NodeOptions) error
-)
-
-func changeNodes(ctx context.Context, output io.Writer, cfg *config.Config, options NodeOptions, write nodeWriter, plan nodePlanner) error {
+// runNodeCommand is runCommand for a command that changes the addresses of a node that could start.
+func runNodeCommand(ctx context.Context, output io.Writer, cfg *config.Config, options NodeOptions, command func(*control.Node) error) error {
 	if options.Address != "" {
 		if err := config.ValidateNewAddresses(options.Address); err != nil {
 			return err
@@ -77,13 +81,28 @@ func changeNodes(ctx context.Context, output io.Writer, cfg *config.Config, opti
 		if err := installed.CheckGenerations(cfg, settings.Generations, n.Key.Public()); err != nil {
 			return err
 		}
-		return n.WithLatestGenerations(func() error {
-			change, err := plan(n)
-			if err != nil {
+		return command(n)
+	})
+}
+
+// createSibling leaves the directory of the new node only if the change that plan returns stays in force.
+func createSibling(ctx context.Context, output io.Writer, cfg *config.Config, options NodeOptions, plan func(*control.Node) (control.NodeChange, error)) error {
+	return runNodeCommand(ctx, output, cfg, options, func(n *control.Node) error {
+		var change control.NodeChange
+		undo := storage.PrepareUndo(options.Directory)
+		err := n.WithLatestGenerations(func() (err error) {
+			if change, err = plan(n); err != nil {
 				return err
 			}
-			return write(output, cfg, change, options)
+			return writeSibling(cfg, change, options)
 		})
+		if err != nil {
+			return err
+		}
+		if err := n.ConfirmNodeChange(change); err != nil {
+			return errors.Join(err, undo())
+		}
+		return printSibling(output, change, options)
 	})
 }
 
@@ -107,8 +126,8 @@ func saveMove(output io.Writer, cfg *config.Config, change control.NodeChange, o
 	return nil
 }
 
-// createSibling writes the directory of the new node, and puts the change in force. An error says if it has done the latter.
-func createSibling(output io.Writer, cfg *config.Config, change control.NodeChange, options NodeOptions) error {
+// writeSibling writes the directory of the new node, and puts the change in force. An error says if it has done the latter.
+func writeSibling(cfg *config.Config, change control.NodeChange, options NodeOptions) error {
 	directory := installed.Open(cfg)
 	addresses := change.Collector.ListAddresses()
 	previous, err := directory.LoadMemberships()
@@ -134,12 +153,16 @@ func createSibling(output io.Writer, cfg *config.Config, change control.NodeChan
 			return fmt.Errorf("the nodes of %s are now %q, but %s was not created, so repeat the command: %w",
 				change.Collector.Name, addresses, options.Directory, err)
 		}
-		return err
 	}
+	return err
+}
+
+func printSibling(output io.Writer, change control.NodeChange, options NodeOptions) error {
 	created, err := config.Load(filepath.Join(options.Directory, config.FileName))
 	if err != nil {
 		return err
 	}
+	addresses := change.Collector.ListAddresses()
 	fmt.Fprintf(output, "Created node %d of %s. Its nodes are, from index 0, %q.\n", change.Slot, change.Collector.Name, addresses)
 	fmt.Fprintf(output, "The directory holds the identity key: move it to the host of %s over a secure channel, and start the node:\n  kalcount %s --config %s\n",
 		addresses[change.Slot], created.Role, created.Path)
@@ -151,5 +174,5 @@ func createSibling(output io.Writer, cfg *config.Config, change control.NodeChan
 	} else {
 		fmt.Fprintln(output, "Then take a new backup, so that a restored node knows these addresses.")
 	}
-	return nil
+	return backup.WriteRelocations(output, created)
 }

@@ -36,6 +36,8 @@ var (
 	commandTime = proposalTime
 	// onCall, unless it is nil, runs before each request.
 	onCall func()
+	// onSleep, unless it is nil, replaces the running nodes' polls.
+	onSleep func()
 )
 
 func TestMain(m *testing.M) {
@@ -58,6 +60,10 @@ func (fakeRuntime) Now() time.Time { return commandTime }
 
 // Sleep lets every running node poll its siblings.
 func (fakeRuntime) Sleep(time.Duration) {
+	if onSleep != nil {
+		onSleep()
+		return
+	}
 	for _, cfg := range runningNodes {
 		_ = openNode(cfg).CopyFromSiblings() // The waiting command reports a missing copy.
 	}

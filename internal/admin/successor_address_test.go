@@ -197,9 +197,9 @@ func TestRestoredNodeNeitherFetchesSiblingsNorForwardsAMove(t *testing.T) {
 		sibling := configtest.NewNode(t, config.Keeper, 1)
 		sibling.NodeIndex = 1
 		configtest.WriteMembership(t, sibling, network.SignMembership(configtest.NewKey(1), 1, []string{"restored:1", "b:1", "c:1"}))
-		isComplete, err := openNode(sibling).FetchSuccessors([]network.Collector{entry.WithAddress("restored:1")}, 0)
-		if count := len(s.loadGenerations(sibling.Network)); err != nil || !isComplete || count != 1 {
-			t.Errorf("node 1 has %d generations, expected 1 (isComplete %t, error %v)", count, isComplete, err)
+		files, err := openNode(sibling).FetchSuccessors([]network.Collector{entry.WithAddress("restored:1")}, 0)
+		if count := len(s.loadGenerations(sibling.Network)); err != nil || len(files) != 1 || count != 1 {
+			t.Errorf("node 1 has %d generations, expected 1 (%d answers, error %v)", count, len(files), err)
 		}
 	}
 }

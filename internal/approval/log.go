@@ -20,7 +20,7 @@ const (
 	maxSequenceCount = 256
 )
 
-// Entry is one approval. Its first four fields identify it, and nodes merge the others by maximum.
+// Entry is one approval. Its first four fields identify it, and nodes merge the others by maximum, but for IsUnconfirmed.
 type Entry struct {
 	// Sequence exceeds that of every entry that the approving node had.
 	Sequence uint64       `cbor:"sequence"`
@@ -43,7 +43,12 @@ type Entry struct {
 	// IsConcurrent is set if another node has approved another file without knowing this one, so that their order is arbitrary.
 	IsConcurrent bool `cbor:"concurrent"`
 	IsWithdrawn  bool `cbor:"withdrawn"`
+	// IsUnconfirmed is set if the entry stems from a backup in which it was pending, so that a withdrawal may be lost. It then approves
+	// nothing. Unlike a withdrawal it does not spread: a copy without it prevails.
+	IsUnconfirmed bool `cbor:"unconfirmed,omitzero"`
 }
+
+func (e Entry) stands() bool { return !e.IsWithdrawn && !e.IsUnconfirmed }
 
 // IsFollowed reports whether a node has approved the entry by itself.
 func (e Entry) IsFollowed() bool { return e.Baseline != codec.Digest{} }
@@ -97,10 +102,13 @@ func (l Log) Append(entry Entry, inUse Version) Log {
 
 // Replace is Append for an edit of a file whose content had the digest previous. It withdraws that content.
 func (l Log) Replace(previous codec.Digest, entry Entry, inUse Version) Log {
-	if entry.Digest == previous || entry.Digest == l.FindLatest().Digest {
+	if entry.Digest == previous {
 		return l
 	}
-	l = l.Append(entry, inUse)
+	l = slices.Clone(l)
+	if entry.Digest != l.FindLatest().Digest {
+		l = l.Append(entry, inUse)
+	}
 	if index := l.findLastIndex(func(other Entry) bool { return other.Digest == previous }); index >= 0 {
 		l[index].IsWithdrawn = true
 	}
@@ -143,6 +151,7 @@ func (l Log) Merge(other Log) Log {
 		last.IsRepetition = last.IsRepetition || entry.IsRepetition
 		last.IsConcurrent = last.IsConcurrent || entry.IsConcurrent
 		last.IsWithdrawn = last.IsWithdrawn || entry.IsWithdrawn
+		last.IsUnconfirmed = last.IsUnconfirmed && entry.IsUnconfirmed
 	}
 	return merged
 }
@@ -177,6 +186,9 @@ func (l Log) applyConcurrent(concurrent Log) (marked Log) {
 func (l Log) Advance(previous, current Version) Log {
 	l = slices.Clone(l)
 	adoptedIndex := l.findLastIndex(func(entry Entry) bool { return entry.Digest == current.Digest && entry.Base+1 >= current.Number })
+	if adoptedIndex >= 0 {
+		l[adoptedIndex].IsUnconfirmed = false
+	}
 	// Two files have one number in the descriptors of earlier releases, and in two that were signed concurrently.
 	hasSameNumber := current != previous && current.Number == previous.Number
 	for index, entry := range l {
@@ -205,14 +217,25 @@ func (l Log) ListRecent() (recent Log) {
 
 // ListPending returns the approvals whose files may replace inUse, oldest first.
 func (l Log) ListPending(inUse Version) Log {
-	return slices.DeleteFunc(l.ListRecent(), func(entry Entry) bool {
-		return entry.IsWithdrawn || entry.Base < inUse.Number || entry.Digest == inUse.Digest
-	})
+	return slices.DeleteFunc(l.ListRecent(), func(entry Entry) bool { return !entry.mayReplace(inUse) })
 }
 
-// FindLatest returns the last entry that is not withdrawn, or the zero value.
+func (e Entry) mayReplace(inUse Version) bool {
+	return e.stands() && e.Base >= inUse.Number && e.Digest != inUse.Digest
+}
+
+// DropPending returns the log with IsUnconfirmed in each approval that may replace inUse.
+func (l Log) DropPending(inUse Version) Log {
+	l = slices.Clone(l)
+	for index, entry := range l {
+		l[index].IsUnconfirmed = entry.IsUnconfirmed || entry.mayReplace(inUse)
+	}
+	return l
+}
+
+// FindLatest returns the last entry that is neither withdrawn nor unconfirmed, or the zero value.
 func (l Log) FindLatest() Entry {
-	if index := l.findLastIndex(func(entry Entry) bool { return !entry.IsWithdrawn }); index >= 0 {
+	if index := l.findLastIndex(Entry.stands); index >= 0 {
 		return l[index]
 	}
 	return Entry{}
@@ -223,9 +246,17 @@ func (l Log) FindLatest() Entry {
 func (l Log) ComputeFollowCutoff() int64 {
 	cutoff := l.FindLatest().Time
 	for _, entry := range l {
-		if entry.IsFollowed() {
+		if entry.IsFollowed() && !entry.IsUnconfirmed {
 			cutoff = max(cutoff, entry.Time)
 		}
 	}
 	return cutoff
+}
+
+// MayFollow reports whether a roster with the date signedAt, in Unix nanoseconds, is later than the latest approval. A node that
+// has missed earlier rosters gives one a low Sequence, so a merge can put it before them. It is then followed again.
+func (l Log) MayFollow(signedAt int64) bool {
+	cutoff := l.ComputeFollowCutoff()
+	latest := l.FindLatest()
+	return signedAt > cutoff || signedAt == cutoff && latest.IsFollowed() && latest.Time < signedAt
 }

@@ -44,6 +44,8 @@ func TestKeeperBackupRestoresSettingsAndResultsButNoSecret(t *testing.T) {
 	for size := range approval.MaxFileCount + 1 {
 		installedtest.Approve(t, cfg, approval.Roster, configtest.FormatRoster(13+size), time.Now())
 	}
+	inUse := installedtest.LoadApprovals(t, cfg, approval.Roster).Log.FindLatest().Digest
+	installedtest.RecordUsage(t, cfg, approval.Roster, approval.Version{Number: 1, Digest: inUse}, nil)
 	writePublishedRound(t, cfg)
 	roundKey := configtest.WriteFile(t, cfg.RoundKeyDirectory+"/"+roundName, secretText)
 	configtest.WriteFile(t, cfg.StateDirectory+"/sums/"+roundName, secretText)

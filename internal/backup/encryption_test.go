@@ -35,10 +35,10 @@ func TestEncryptedBackupNeedsItsKeyAndAllItsBytes(t *testing.T) {
 		{"truncated", []age.Identity{holder}, "failed to decrypt"},
 		{"plaintext", []age.Identity{holder}, "omit --identity"},
 	} {
-		_, err := Restore(refusal.path, directory, refusal.identities...)
+		_, err := Restore(refusal.path, directory, WithIdentities(refusal.identities...))
 		assert.ExpectError(t, err, refusal.expected)
 	}
-	restored, err := Restore("encrypted", directory, holder)
+	restored, err := Restore("encrypted", directory, WithIdentities(holder))
 	assert.RequireNoError(t, err)
 	if configtest.ReadFile(t, restored.IdentityKey) != configtest.ReadFile(t, cfg.IdentityKey) {
 		t.Error("the restored identity key differs")

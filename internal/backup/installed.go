@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"errors"
 	"io/fs"
 	"os"
@@ -30,7 +31,7 @@ var relayFileNames = []string{migrate.SourceCountName, installed.LearnedNetworkF
 // CopyInstalledFiles writes cfg, its identity key and its installed files to an empty directory, without any state, and
 // returns the configuration there. The caller holds the lock.
 func CopyInstalledFiles(cfg *config.Config, directory string) (*config.Config, error) {
-	if err := visitInstalledFiles(cfg, func(m member) error { return writeMember(directory, m) }); err != nil {
+	if err := visitInstalledFiles(cfg, func(m member) error { return writeMember(directory, m.name, bytes.NewReader(m.data), m.modifiedAt) }); err != nil {
 		return nil, err
 	}
 	created, err := loadNode(directory)
@@ -53,7 +54,7 @@ func loadNode(directory string) (*config.Config, error) {
 }
 
 func visitInstalledFiles(cfg *config.Config, visit visitor) error {
-	text, err := RelocateConfig(*cfg).Encode()
+	text, err := encodeRelocated(cfg)
 	if err != nil {
 		return err
 	}
@@ -121,22 +122,4 @@ func visitFile(name, source string, visit visitor) error {
 		return err
 	}
 	return visit(member{name, data, info.ModTime()})
-}
-
-// RelocateConfig returns cfg for the default layout. It keeps the round key directory and the event socket, which move
-// with the node's directory if their paths are inside it.
-func RelocateConfig(cfg config.Config) *config.Config {
-	cfg.IdentityKey = ""
-	cfg.Network = ""
-	cfg.StateDirectory = ""
-	cfg.Measurement = ""
-	cfg.Roster = ""
-	cfg.ApprovedDirectory = ""
-	cfg.Membership = ""
-	for _, path := range []*string{&cfg.RoundKeyDirectory, &cfg.EventSocket} {
-		if relativePath, err := filepath.Rel(filepath.Dir(cfg.Path), *path); err == nil && filepath.IsLocal(relativePath) {
-			*path = relativePath
-		}
-	}
-	return &cfg
 }

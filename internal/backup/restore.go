@@ -2,6 +2,7 @@ package backup
 
 import (
 	"archive/tar"
+	"cmp"
 	"compress/gzip"
 	"errors"
 	"fmt"
@@ -12,62 +13,93 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"filippo.io/age"
 
 	"github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/installed"
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/migrate"
+	"github.com/kalvane/kalcount/internal/roster"
 	"github.com/kalvane/kalcount/internal/storage"
 )
 
-// maxMemberBytes bounds one file of an archive. It is several times the result of the largest network.
-const maxMemberBytes = 512 << 20
+// maxResultBytes bounds a result in an archive. It is several times that of the largest network. A restore reads the other files
+// whole, and roster.MaxFileBytes bounds those.
+const maxResultBytes = 512 << 20
 
-// Restore unpacks a backup into directory, which must be missing or empty, and returns the node's configuration.
-// Its files appear only once all are complete. An encrypted backup needs the identity of one of its recipients.
-func Restore(archivePath, directory string, identities ...age.Identity) (*config.Config, error) {
+type restorer struct {
+	identities []age.Identity
+	output     io.Writer
+	prepare    func(*config.Config) error
+	// notes is what output receives after a success.
+	notes strings.Builder
+}
+
+// RestoreOption is an optional argument of Restore.
+type RestoreOption func(*restorer)
+
+// WithIdentities decrypts the backup.
+func WithIdentities(identities ...age.Identity) RestoreOption {
+	return func(r *restorer) { r.identities = identities }
+}
+
+// WithOutput names on output each setting, approval and endorsement of the backup that the node lacks.
+func WithOutput(output io.Writer) RestoreOption { return func(r *restorer) { r.output = output } }
+
+// WithPreparation calls prepare for the complete node in its staging directory. An error of prepare restores nothing.
+func WithPreparation(prepare func(*config.Config) error) RestoreOption {
+	return func(r *restorer) { r.prepare = prepare }
+}
+
+// Restore unpacks a backup into directory, and returns the node's configuration. The directory must be missing or empty, but for
+// a keeper's round_key_directory. Its files appear only once all are complete. A collector loses its pending approvals and
+// its pending endorsement.
+func Restore(archivePath, directory string, options ...RestoreOption) (*config.Config, error) {
+	r := restorer{output: io.Discard, prepare: func(*config.Config) error { return nil }}
+	for _, option := range options {
+		option(&r)
+	}
 	file, err := os.Open(archivePath)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	archive, err := newDecryptor(file, identities)
+	archive, err := newDecryptor(file, r.identities)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", archivePath, err)
 	}
-	undo := storage.PrepareUndo(directory)
-	err = storage.CreateDirectory(directory, func(partial string) error {
-		if err := extractArchive(archive, partial); err != nil {
+	var staged *config.Config
+	holdsRoundKeys := func(name string) bool {
+		return staged.Role == config.Keeper && config.IsInside(staged.RoundKeyDirectory, filepath.Join(filepath.Dir(staged.Path), name))
+	}
+	var renamer *strings.Replacer
+	err = storage.CreateDirectoryAround(directory, holdsRoundKeys, func(stagingPath string) (err error) {
+		absolutePath, _ := filepath.Abs(stagingPath) // loadNode reports the error.
+		renamer = strings.NewReplacer(absolutePath, filepath.Clean(directory), stagingPath, filepath.Clean(directory))
+		if err := extractArchive(archive, stagingPath); err != nil {
 			return fmt.Errorf("%s: %w", archivePath, err)
 		}
-		// loadNode reports an invalid configuration, under its final name.
-		if cfg, err := config.Load(filepath.Join(partial, config.FileName)); err == nil {
-			return prepareNode(cfg)
+		if staged, err = loadNode(stagingPath); err == nil {
+			err = r.prepareNode(staged)
+		}
+		if err != nil {
+			return errors.New(renamer.Replace(err.Error()))
 		}
 		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	cfg, err := loadNode(directory)
-	if err != nil {
-		return nil, errors.Join(err, undo())
-	}
-	return cfg, nil
+	fmt.Fprint(r.output, renamer.Replace(r.notes.String()))
+	return config.Load(filepath.Join(directory, config.FileName))
 }
 
 // prepareNode completes and migrates the extracted files.
-func prepareNode(cfg *config.Config) (err error) {
-	directory := filepath.Dir(cfg.Path)
-	if cfg.Role == config.Relay && config.IsInside(cfg.EventSocket, directory) && !config.IsInside(cfg.EventSocket, cfg.StateDirectory) {
-		err = os.MkdirAll(filepath.Dir(cfg.EventSocket), 0o755)
-	}
-	if err != nil {
-		return err
-	}
-	store, err := storage.Open(filepath.Join(directory, stateDirectory))
+func (r *restorer) prepareNode(cfg *config.Config) error {
+	store, err := storage.Open(filepath.Join(filepath.Dir(cfg.Path), stateDirectory))
 	if err != nil {
 		return err
 	}
@@ -75,7 +107,30 @@ func prepareNode(cfg *config.Config) (err error) {
 	if err == nil && cfg.Role != config.Relay {
 		err = ledger.MarkRestored(store)
 	}
-	return errors.Join(err, store.Close())
+	if err := errors.Join(err, store.Close(), WriteRelocations(&r.notes, cfg)); err != nil {
+		return err
+	}
+	if cfg.Role == config.Relay {
+		err = createRunDirectory(cfg)
+	} else {
+		err = installed.Open(cfg).DropPendingDecisions(&r.notes, time.Now())
+	}
+	if err != nil {
+		return err
+	}
+	return r.prepare(cfg)
+}
+
+// createRunDirectory writes what init writes for the sources of a relay, if its socket is in the restored directory.
+func createRunDirectory(cfg *config.Config) error {
+	if !config.IsInside(cfg.EventSocket, filepath.Dir(cfg.Path)) || config.IsInside(cfg.EventSocket, cfg.StateDirectory) {
+		return nil
+	}
+	key, err := config.LoadKey(cfg.IdentityKey)
+	if err := cmp.Or(err, os.MkdirAll(filepath.Dir(cfg.EventSocket), 0o755)); err != nil {
+		return err
+	}
+	return installed.Open(cfg).SyncRunFiles(key.Public(), -1)
 }
 
 func extractArchive(input io.Reader, directory string) error {
@@ -91,7 +146,7 @@ func extractArchive(input io.Reader, directory string) error {
 		header, err := reader.Next()
 		if errors.Is(err, io.EOF) {
 			// The checksum of the archive follows the last member.
-			_, err := io.Copy(io.Discard, io.LimitReader(decompressor, maxMemberBytes))
+			_, err := io.Copy(io.Discard, io.LimitReader(decompressor, maxResultBytes))
 			return err
 		}
 		if err != nil {
@@ -113,19 +168,21 @@ func extractMember(header *tar.Header, content io.Reader, directory string) erro
 		slices.Contains(relayFileNames, name)
 	isStateFile := path.Dir(name) == stateDirectory && slices.Contains(stateFileNames, path.Base(name))
 	isAllowedName := fs.ValidPath(name) && (isLedgerFile || isStateFile || isInstalledFile)
-	if !isAllowedName || header.Typeflag != tar.TypeReg || header.Size > maxMemberBytes {
+	if !isAllowedName || header.Typeflag != tar.TypeReg {
 		return fmt.Errorf("member %.80q does not belong in a backup", name)
 	}
-	data, err := io.ReadAll(content)
-	if err != nil {
-		return err
+	maxBytes := int64(roster.MaxFileBytes)
+	if path.Dir(name) == path.Join(stateDirectory, ledger.ResultDirectory) {
+		maxBytes = maxResultBytes
 	}
-	return writeMember(directory, member{name, data, header.ModTime})
+	if header.Size > maxBytes {
+		return fmt.Errorf("member %.80q has %d bytes, expected at most %d", name, header.Size, maxBytes)
+	}
+	return writeMember(directory, name, content, header.ModTime)
 }
 
 // writeMember creates a file below directory.
-func writeMember(directory string, m member) error {
-	name := m.name
+func writeMember(directory, name string, content io.Reader, modifiedAt time.Time) error {
 	fileMode, directoryMode := fs.FileMode(0o644), fs.FileMode(0o755)
 	if strings.HasPrefix(name, stateDirectory+"/") || name == keyName {
 		fileMode, directoryMode = 0o600, 0o700
@@ -134,9 +191,13 @@ func writeMember(directory string, m member) error {
 	if err := os.MkdirAll(filepath.Dir(target), directoryMode); err != nil {
 		return err
 	}
+	err := storage.CreateFileWith(target, fileMode, func(file io.Writer) error {
+		_, err := io.Copy(file, content)
+		return err
+	})
 	// Releases up to v0.2.0 gave every member the time 0.
-	if err := storage.CreateFile(target, m.data, fileMode); err != nil || m.modifiedAt.Unix() <= 0 {
+	if err != nil || modifiedAt.Unix() <= 0 {
 		return err
 	}
-	return os.Chtimes(target, m.modifiedAt, m.modifiedAt)
+	return os.Chtimes(target, modifiedAt, modifiedAt)
 }

@@ -32,6 +32,10 @@ type Approvals struct {
 	// its last import into Log.
 	ConfiguredHash   codec.Digest `cbor:"configured_hash"`
 	ConfiguredDigest codec.Digest `cbor:"configured_digest"`
+	// OpenRoundDigests names the measurements of ledger.Ledger.ListRoundsWithTables, whose texts supply the address tables.
+	OpenRoundDigests []codec.Digest `cbor:"open_round_digests,omitempty"`
+	// RestoredAt is the Unix nanosecond of a restore that no person's approval has followed, or 0.
+	RestoredAt int64 `cbor:"restored_at,omitempty"`
 }
 
 // ListSignable returns the digests of the file in use, if there is one, and of the pending files.
@@ -52,7 +56,7 @@ func (a Approvals) ListNeededTexts() (digests []codec.Digest) {
 	for _, entry := range slices.Concat(a.Log.ListRecent(), a.Log.ListReferences()) {
 		candidates = append(candidates, entry.Digest)
 	}
-	for _, digest := range candidates {
+	for _, digest := range slices.Concat(candidates, a.OpenRoundDigests) {
 		if digest != (codec.Digest{}) && !slices.Contains(digests, digest) {
 			digests = append(digests, digest)
 		}
@@ -60,7 +64,16 @@ func (a Approvals) ListNeededTexts() (digests []codec.Digest) {
 	return digests
 }
 
-// AddToSettings adds the signable files for which findContent does not return nil.
+// DecodeMeasurementInUse returns the measurement in use as Witness has it, which is without its detached tables, or else nil.
+func (a Approvals) DecodeMeasurementInUse() approval.Content {
+	var descriptor protocol.Descriptor
+	if a.Witness == nil || codec.Decode(a.Witness.Body, &descriptor) != nil || descriptor.Measurement.ComputeDigest() != a.InUse.Digest {
+		return nil
+	}
+	return &descriptor.Measurement
+}
+
+// AddToSettings adds the signable files for which findContent does not return nil, and the measurement in use in any case.
 func (a Approvals) AddToSettings(settings *node.Settings, kind approval.Kind, findContent func(codec.Digest) approval.Content) {
 	if settings.Bases == nil {
 		settings.Bases = map[approval.Kind]approval.Version{}
@@ -70,11 +83,20 @@ func (a Approvals) AddToSettings(settings *node.Settings, kind approval.Kind, fi
 		settings.Witnesses = append(settings.Witnesses, *a.Witness)
 	}
 	for _, digest := range a.ListSignable() {
-		switch content := findContent(digest).(type) {
+		content := findContent(digest)
+		if content == nil && digest == a.InUse.Digest {
+			content = a.DecodeMeasurementInUse()
+		}
+		switch content := content.(type) {
 		case *measurement.Measurement:
 			settings.Measurements = append(settings.Measurements, node.ApproveMeasurement(content))
 		case *roster.Roster:
 			settings.Rosters = append(settings.Rosters, node.ApproveRoster(content))
+		}
+	}
+	for _, digest := range a.OpenRoundDigests {
+		if content, isFound := findContent(digest).(*measurement.Measurement); isFound {
+			settings.OpenRoundMeasurements = append(settings.OpenRoundMeasurements, content)
 		}
 	}
 }
@@ -121,6 +143,7 @@ func (n *Node) Approve(kind approval.Kind, digest codec.Digest, text []byte, che
 	now := n.Now().UnixNano()
 	err := n.updateApprovals(kind, map[codec.Digest][]byte{digest: text}, func(approvals *Approvals) {
 		approvals.Append(approval.Entry{Digest: digest, CommandID: now + int64(n.Slot), Time: now}, base)
+		approvals.RestoredAt = 0
 		stored = *approvals
 	})
 	if err != nil {
@@ -138,7 +161,7 @@ func (n *Node) Approve(kind approval.Kind, digest codec.Digest, text []byte, che
 	})
 }
 
-// AnswerApprovalRequest answers a sibling's request from the files on disk.
+// AnswerApprovalRequest answers a collector's request from the files on disk.
 func (n *Node) AnswerApprovalRequest(request *protocol.ApprovalRequest) protocol.Message {
 	if !slices.Contains(approval.Kinds, request.Kind) {
 		return protocol.Refuse(protocol.Rejected, "%.40q is no kind of approval", request.Kind)
@@ -175,8 +198,8 @@ func (n *Node) copyApprovals(kind approval.Kind, sibling answer[protocol.Approva
 	return err
 }
 
-func (n *Node) fetchText(kind approval.Kind, digest codec.Digest, sibling network.Collector) error {
-	a := askNode[protocol.ApprovalResponse](n, sibling, &protocol.ApprovalRequest{Kind: kind, Digest: digest}, transferTimeout)
+func (n *Node) fetchText(kind approval.Kind, digest codec.Digest, source network.Collector) error {
+	a := askNode[protocol.ApprovalResponse](n, source, &protocol.ApprovalRequest{Kind: kind, Digest: digest}, transferTimeout)
 	if a.err != nil {
 		return a.err
 	}
@@ -240,7 +263,14 @@ func (r *Replicator) recordUsage(kind approval.Kind) error {
 		}
 		texts[usage.Digest] = text.Bytes()
 	}
+	var openRoundDigests []codec.Digest
+	if kind == approval.Measurement {
+		for _, round := range r.Ledger.ListRoundsWithTables() {
+			openRoundDigests = append(openRoundDigests, round.MeasurementDigest)
+		}
+	}
 	return r.updateApprovals(kind, texts, func(approvals *Approvals) {
+		approvals.OpenRoundDigests = openRoundDigests
 		approvals.Log = approvals.Log.Advance(approvals.InUse, usage.Version)
 		if approvals.InUse != usage.Version || approvals.Witness == nil {
 			approvals.InUse = usage.Version

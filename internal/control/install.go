@@ -36,6 +36,9 @@ func (n *Node) Install(generations network.Generations) error {
 	if err := n.storeDecision(&view, decision); err != nil {
 		return err
 	}
+	if err := n.keepLaterAddress(); err != nil {
+		return err
+	}
 	if err := n.waitForDecision(view, isWithdrawal); err != nil || !keepsGenerations {
 		return err
 	}
@@ -54,7 +57,7 @@ func (n *Node) checkInstallation(view networkView, generations network.Generatio
 		return nil
 	}
 	progress, err := n.readProgress(view, generations[:commonCount])
-	return cmp.Or(err, succession.CheckStart(generations[commonCount], progress.Descriptor))
+	return cmp.Or(err, succession.CheckStart(generations[commonCount], progress.Descriptor), n.checkMissedGenerations(view, generations))
 }
 
 // withdrawEndorsement stores the withdrawal at a majority, and then reads a majority of the tally's nodes. commitSuccessor

@@ -29,8 +29,15 @@ type nodePlanner struct {
 	now      int64
 }
 
-// newNodePlanner passes siblingAddresses, if any, to addSiblings.
-func (n *Node) newNodePlanner(newAddress string, siblingAddresses ...string) (*nodePlanner, error) {
+// Siblings is what an operator says of the other nodes of a keeper whose files precede its growth.
+type Siblings struct {
+	// Addresses is in slot order, and may be empty.
+	Addresses []string
+	// IsForced accepts addresses that differ from those that the other collectors report.
+	IsForced bool
+}
+
+func (n *Node) newNodePlanner(newAddress string, siblings Siblings) (*nodePlanner, error) {
 	key := n.Key.Public()
 	files, networkErr := n.LoadNetwork()
 	installed, installedErr := n.LoadMemberships()
@@ -52,19 +59,24 @@ func (n *Node) newNodePlanner(newAddress string, siblingAddresses ...string) (*n
 			others = append(others, p.plannedGenerations.ResolveCollector(entry.PublicKey, max(p.now, generation.Start), records))
 		}
 	}
-	if err := p.addSiblings(siblingAddresses); err != nil {
+	if err := p.addSiblings(siblings.Addresses); err != nil {
 		return nil, err
 	}
 	if err := p.learnMemberships(); err != nil {
 		return nil, err
 	}
-	if err := p.checkSiblingOrder(siblingAddresses); err != nil {
-		return nil, err
+	own := p.getCollector()
+	newAddresses := slices.Clone(siblings.Addresses)
+	if !slices.Contains(own.ListAddresses(), newAddress) {
+		newAddresses = append(newAddresses, newAddress)
 	}
-	if own := p.getCollector(); !slices.Contains(own.ListAddresses(), newAddress) {
-		if err := succession.CheckAddressesAreUnused(own.WithAddress(newAddress), others); err != nil {
+	for _, address := range newAddresses {
+		if err := succession.CheckAddressesAreUnused(own.WithAddress(address), others); err != nil {
 			return nil, err
 		}
+	}
+	if err := p.checkSiblings(siblings); err != nil {
+		return nil, err
 	}
 	return p, p.reclaimSlot(p.generations.ResolveCollector(key, p.now, installed).ListAddresses()[n.Slot])
 }
@@ -80,8 +92,8 @@ func (p *nodePlanner) addSiblings(siblingAddresses []string) error {
 	if !p.generations.HasKeeper(key) || len(known) >= network.ReplicaCount || p.Slot >= len(known) {
 		return fmt.Errorf("--sibling is for the backup of a keeper with fewer than %d nodes, but this one lists %q", network.ReplicaCount, known)
 	}
-	if len(siblingAddresses) != network.ReplicaCount-1 {
-		return fmt.Errorf("--sibling has the values %q, expected %d addresses", siblingAddresses, network.ReplicaCount-1)
+	if count := len(siblingAddresses); count < len(known) || count >= network.ReplicaCount {
+		return fmt.Errorf("--sibling has the values %q, expected one for each other node: at least %d and at most %d", siblingAddresses, len(known), network.ReplicaCount-1)
 	}
 	addresses := slices.Insert(slices.Clone(siblingAddresses), p.Slot, known[p.Slot])
 	version := uint64(1)
@@ -130,23 +142,28 @@ func (p *nodePlanner) learnMemberships() error {
 					"otherwise the identity key is stolen, so re-key the collector", slot, address, own)
 			}
 		}
+		fmt.Fprintf(p.Output, "No other node of this keeper answers. Other collectors list its nodes as %q, and this node as %q.\n", reported, own)
 		p.signAddresses(instant, own)
 	}
 	return nil
 }
 
-// checkSiblingOrder refuses an address that other collectors report with another index. The new record would evict that node.
-func (p *nodePlanner) checkSiblingOrder(siblingAddresses []string) error {
+// checkSiblings refuses the addresses with which the new record would evict a node that the other collectors report.
+func (p *nodePlanner) checkSiblings(siblings Siblings) error {
 	own := p.getCollector().ListAddresses()
 	reported := p.generations.ResolveCollector(p.Key.Public(), p.now, p.reported).ListAddresses()
-	for _, address := range siblingAddresses {
+	var differenceErr error
+	for _, address := range siblings.Addresses {
 		ownIndex := slices.Index(own, address)
 		if reportedIndex := slices.Index(reported, address); reportedIndex >= 0 && reportedIndex != ownIndex {
 			return fmt.Errorf("--sibling makes %s node %d, but other collectors list it as node %d: name the siblings in index order",
 				address, ownIndex, reportedIndex)
+		} else if reportedIndex < 0 && ownIndex >= 0 && ownIndex < len(reported) && len(p.reported) > 0 && !siblings.IsForced {
+			differenceErr = fmt.Errorf("--sibling makes %s node %d, but other collectors list %s: correct the address; "+
+				"if theirs is not yours, add --force, and re-key the collector", address, ownIndex, reported[ownIndex])
 		}
 	}
-	return nil
+	return differenceErr
 }
 
 // listInstants returns a Unix time for the entry in force, and one for that of the latest successor.
@@ -181,10 +198,8 @@ func (p *nodePlanner) reclaimSlot(ownAddress string) error {
 	return err
 }
 
-// isRunning reports whether a node of this collector answers at address with the index slot.
 func (p *nodePlanner) isRunning(slot int, address string) bool {
-	a := askNode[protocol.NetworkResponse](p.Node, p.getCollector().WithAddress(address), new(protocol.NetworkRequest), probeTimeout)
-	return a.err == nil && a.response.Slot == slot
+	return p.isRunningAt(p.getCollector().WithAddress(address), slot)
 }
 
 // assignSlot signs a membership for the entry in force, and one for that of a successor that moves the collector but leaves
@@ -209,7 +224,7 @@ func (p *nodePlanner) assignSlot(slot int, address string) (NodeChange, error) {
 
 // PlanAddition gives address the next slot, or keeps the slot at which the collector lists it. The caller holds the lock.
 func (n *Node) PlanAddition(address, role string, maxNodeCount int) (NodeChange, error) {
-	p, err := n.newNodePlanner(address)
+	p, err := n.newNodePlanner(address, Siblings{})
 	if err != nil {
 		return NodeChange{}, err
 	}
@@ -238,17 +253,16 @@ func (n *Node) PlanAddition(address, role string, maxNodeCount int) (NodeChange,
 
 // PlanReplacement gives slot to a new node at address, which defaults to that of the slot. The caller holds the lock.
 func (n *Node) PlanReplacement(slot int, address string) (NodeChange, error) {
-	p, err := n.newNodePlanner(address)
+	p, err := n.newNodePlanner(address, Siblings{})
 	if err != nil {
 		return NodeChange{}, err
 	}
 	return p.replaceNode(slot, address)
 }
 
-// PlanMove gives this node's own slot address, which defaults to the present one, unless the node runs there. siblingAddresses
-// is empty, or has the other slots of a keeper whose files precede its growth. The caller holds the lock.
-func (n *Node) PlanMove(address string, siblingAddresses []string) (NodeChange, error) {
-	p, err := n.newNodePlanner(address, siblingAddresses...)
+// PlanMove gives this node's own slot address, which defaults to the present one, unless the node runs there. The caller holds the lock.
+func (n *Node) PlanMove(address string, siblings Siblings) (NodeChange, error) {
+	p, err := n.newNodePlanner(address, siblings)
 	if err != nil {
 		return NodeChange{}, err
 	}

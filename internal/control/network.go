@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -175,6 +176,26 @@ func (n *Node) checkCertificates(view networkView, generations network.Generatio
 		}
 	}
 	return cmp.Or(err, succession.CheckCertificates(view.Generations, generations, progress))
+}
+
+// checkMissedGenerations refuses a generation list that contradicts a generation which this node lacks, as after a restore, and in
+// which this collector has signed a result. No other collector can forge that result.
+func (n *Node) checkMissedGenerations(view networkView, generations network.Generations) error {
+	for _, a := range n.askEndpointsForNetwork(n.listPresentEndpoints(view.Generations), probeTimeout) {
+		if a.err != nil || view.Generations.CountCommonGenerations(a.response.Generations) < len(view.Generations) {
+			continue
+		}
+		remote := a.response.Generations
+		isContradicted := func(result int64) bool {
+			published := remote.FindByRoundStart(result)
+			return slices.Index(remote, published) >= len(view.Generations) && published.HasCollector(n.Key.Public()) &&
+				succession.CheckCertificates(remote, generations, succession.Progress{Certificate: result}) != nil
+		}
+		if isContradicted(a.response.Progress.Result) && isContradicted(n.fetchLatestResult(remote, a.node)) {
+			return fmt.Errorf("%s has results of a generation that this node's network file lacks: run kalcount network install on the current file first", a.node.Name)
+		}
+	}
+	return nil
 }
 
 // fetchLatestResult returns the start of the collector's latest round with a result, if that verifies with generations, or else 0.

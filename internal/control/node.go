@@ -207,22 +207,32 @@ type change[Response any] struct {
 	isWithdrawal bool
 }
 
-// waitForCopies returns once each sibling that answers has the change. It fails after copyTimeout, or if the siblings that
-// do not answer suffice to sign a round.
-func waitForCopies[Response any](n *Node, own network.Collector, c change[Response]) error {
+// pollUntilCopied returns each sibling's last answer once those that answer have the change. It fails after copyTimeout.
+func pollUntilCopied[Response any](n *Node, own network.Collector, c change[Response]) ([]answer[Response], error) {
 	isLacking := func(a answer[Response]) bool { return a.err == nil && !c.isCopied(a.response) }
 	answers := askNodes[Response](n, own, c.request)
 	for index := range answers {
 		a := &answers[index]
 		for waited := time.Duration(0); isLacking(*a); waited += retryInterval {
 			if waited >= copyTimeout {
-				return fmt.Errorf("the %s is stored at this node, but is missing at %s after %s, so rounds may go by the earlier ones. "+
+				return nil, fmt.Errorf("the %s is stored at this node, but is missing at %s after %s, so rounds may go by the earlier ones. "+
 					"Nodes copy only from a node that runs and is not replaced: repeat the command at one of those",
 					c.subject, a.node.Address, copyTimeout)
 			}
 			n.Sleep(retryInterval)
 			a.response, a.err = decodeReply[Response](n.CallAll([]network.Collector{a.node}, c.request, probeTimeout)[0])
 		}
+	}
+	return answers, nil
+}
+
+// waitForCopies is pollUntilCopied, and also fails if the siblings that do not answer suffice to sign a round.
+func waitForCopies[Response any](n *Node, own network.Collector, c change[Response]) error {
+	answers, err := pollUntilCopied(n, own, c)
+	if err != nil {
+		return err
+	}
+	for _, a := range answers {
 		if a.err != nil {
 			fmt.Fprintf(n.Output, "Node %d (%s) does not answer, and keeps its earlier %ss until it reaches a node that has this one.\n",
 				a.slot, a.node.Address, c.subject)

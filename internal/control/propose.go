@@ -49,6 +49,9 @@ func (n *Node) Propose(proposal Proposal) (network.Generations, error) {
 	if err := cmp.Or(err, n.checkMoves(base, successor), succession.CheckTransition(base.GetLatest(), successor)); err != nil {
 		return nil, err
 	}
+	if err := n.checkMissedGenerations(view, generations); err != nil {
+		return nil, err
+	}
 	if err := succession.CheckOverlap(base.GetLatest(), successor); err != nil && !proposal.IsForced {
 		return nil, fmt.Errorf("%w; if most are gone for good, use --force", err)
 	} else if err != nil {

@@ -36,6 +36,8 @@ type Replicator struct {
 
 	mutex       sync.Mutex
 	differences [network.MaxTallyNodeCount]difference
+	// otherFiles holds the other collectors' answers to the latest PollSuccessors.
+	otherFiles []RemoteNetworkFile
 }
 
 // difference is what the latest pollCount polls of a sibling have found.
@@ -62,8 +64,12 @@ func (s server) Handle(peer identity.PublicKey, request protocol.Message, respon
 
 // answerRequest returns the response to a request of the control plane, or nil for any other request or a sender without access.
 func (r *Replicator) answerRequest(peer identity.PublicKey, request protocol.Message) protocol.Message {
-	if approvalRequest, isApprovalRequest := request.(*protocol.ApprovalRequest); isApprovalRequest && peer == r.Key.Public() {
-		return r.AnswerApprovalRequest(approvalRequest)
+	if approvalRequest, isApprovalRequest := request.(*protocol.ApprovalRequest); isApprovalRequest && (peer == r.Key.Public() || r.Ledger.IsCollector(peer)) {
+		response := r.AnswerApprovalRequest(approvalRequest)
+		if answer, isAnswer := response.(*protocol.ApprovalResponse); isAnswer && peer != r.Key.Public() {
+			answer.Log = nil
+		}
+		return response
 	}
 	networkRequest, isNetworkRequest := request.(*protocol.NetworkRequest)
 	if !isNetworkRequest || !r.Ledger.IsCollector(peer) {
@@ -87,6 +93,9 @@ func (n *Node) AnswerNetworkRequest(peer identity.PublicKey, request *protocol.N
 		Slot: n.Slot, Generations: files.GetEndorsedGenerations(), Decision: files.Decision, Progress: progress, Memberships: memberships,
 		CommittedDigests: files.CommittedDigests,
 	}
+	if peer == n.Key.Public() {
+		response.InstalledMemberships, _ = n.LoadMemberships() // listMemberships has loaded them.
+	}
 	if slices.Contains(approval.Kinds, request.WitnessKind) {
 		approvals, _ := n.LoadApprovals(request.WitnessKind) // The node's status reports a corrupt record.
 		response.Witness = approvals.Witness
@@ -98,24 +107,51 @@ func (n *Node) AnswerNetworkRequest(peer identity.PublicKey, request *protocol.N
 func (r *Replicator) PollSuccessors() error {
 	nodes, digest := r.Ledger.ListNodesWithOtherGenerations()
 	digest = codec.HashValue([]any{digest, r.Ledger.GetGenerations().GetLatest().ComputeDigest()})
-	if len(nodes) == 0 || digest == r.fetchedGenerations {
-		r.fetchedGenerations = digest
+	if digest == r.fetchedGenerations {
 		return nil
 	}
-	isComplete, err := r.FetchSuccessors(nodes, r.Ledger.GetTiming().SyncTimeout)
-	if isComplete {
+	files, err := r.FetchSuccessors(nodes, r.Ledger.GetTiming().SyncTimeout)
+	if err == nil && len(files) == len(nodes) {
 		r.fetchedGenerations = digest
 	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.otherFiles = slices.DeleteFunc(files, func(file RemoteNetworkFile) bool { return file.Node.PublicKey == r.Key.Public() })
 	return err
 }
 
-// FetchSuccessors installs the committed successors that nodes have. isComplete is set if it has those of all.
-func (n *Node) FetchSuccessors(nodes []network.Collector, timeout time.Duration) (isComplete bool, err error) {
-	answers := n.askEndpointsForNetwork(nodes, timeout)
-	for _, a := range answers {
-		err = cmp.Or(err, n.copyNetwork(a))
+// RemoteNetworkFile is the generation list with which a node has answered.
+type RemoteNetworkFile struct {
+	Node        network.Collector
+	Generations network.Generations
+}
+
+// FetchSuccessors installs the committed successors that nodes have, and returns the file of each that has answered.
+func (n *Node) FetchSuccessors(nodes []network.Collector, timeout time.Duration) (files []RemoteNetworkFile, err error) {
+	for _, a := range n.askEndpointsForNetwork(nodes, timeout) {
+		if a.err == nil {
+			files = append(files, RemoteNetworkFile{a.node, a.response.Generations})
+			err = cmp.Or(err, n.copyNetwork(a))
+		}
 	}
-	return err == nil && len(listResponses(answers)) == len(answers), err
+	return files, cmp.Or(err, n.keepLaterAddress())
+}
+
+// listDifferentMoves names a collector that has installed another proposal with the digest of this node's latest generation, until
+// that generation has a result. The caller holds mutex.
+func (r *Replicator) listDifferentMoves() []node.Problem {
+	own := r.Ledger.GetEndorsedGenerations().GetLatest()
+	for _, file := range r.otherFiles {
+		other := file.Generations.GetLatest()
+		if other.ComputeDigest() == own.ComputeDigest() && other.ComputeDigestWithMoves() != own.ComputeDigestWithMoves() && r.Ledger.GetProgress().Result < own.Start {
+			return []node.Problem{{
+				Kind:        node.ApprovalMissing,
+				Description: fmt.Sprintf("The network file of %s has other moves than this node's for the successor at %s.", file.Node.Name, own.FormatStart()),
+				Action:      "Compare the files with kalcount network show, and run kalcount network install with the right one wherever it is missing.",
+			}}
+		}
+	}
+	return nil
 }
 
 // WithLatestGenerations installs the committed successors that the other nodes of the generation in force have, and then calls change
@@ -160,9 +196,9 @@ func (r *Replicator) pollNetwork(sibling network.Collector, slot int) *node.Prob
 	if err != nil {
 		return newDifference(command, "This node cannot store the network file or the membership of node %d (%s): %v.", slot, sibling.Address, err)
 	}
-	if own := generations.GetLatest().ComputeDigest(); a.err == nil && a.response.Generations.GetLatest().ComputeDigest() != own {
+	if own := r.Ledger.GetEndorsedGenerations().GetLatest().ComputeDigestWithMoves(); a.err == nil && a.response.Generations.GetLatest().ComputeDigestWithMoves() != own {
 		return newDifference(command, "The latest network.toml has the digest %.12s at node %d (%s), and %.12s at this node.",
-			a.response.Generations.GetLatest().ComputeDigest(), slot, sibling.Address, own)
+			a.response.Generations.GetLatest().ComputeDigestWithMoves(), slot, sibling.Address, own)
 	}
 	return nil
 }
@@ -186,8 +222,9 @@ func newDifference(command, format string, arguments ...any) *node.Problem {
 	}
 }
 
-// ListProblems returns the differences from siblings that copying has not removed.
+// ListProblems returns the differences from other nodes that copying has not removed, and the missing address tables.
 func (r *Replicator) ListProblems() (problems []node.Problem) {
+	problems = r.listMissingTables()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, found := range r.differences {
@@ -195,7 +232,7 @@ func (r *Replicator) ListProblems() (problems []node.Problem) {
 			problems = append(problems, *found.problem)
 		}
 	}
-	return problems
+	return append(problems, r.listDifferentMoves()...)
 }
 
 // CopyFromSiblings copies once what the collector's other nodes have and this one lacks.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io"
 	"net"
 	"net/http"
 	"slices"
@@ -93,7 +94,7 @@ func (d *daemon) startCollector(ctx context.Context) (node.Machine, error) {
 func (d *daemon) newReplicator(ctx context.Context, machine collector) *control.Replicator {
 	replicator := &control.Replicator{Ledger: machine.GetLedger(), Node: &control.Node{
 		Files: installed.OpenNonblocking(d.config), Runtime: control.SystemRuntime{Context: ctx, Call: d.environment.Call},
-		Key: d.environment.Key, Slot: d.config.NodeIndex,
+		Key: d.environment.Key, Slot: d.config.NodeIndex, Output: io.Discard,
 	}}
 	if tallyMachine, isTally := machine.(*tally.Tally); isTally {
 		replicator.GetLatestDraft = tallyMachine.GetLatestDraft

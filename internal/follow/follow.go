@@ -2,9 +2,11 @@
 package follow
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -41,8 +43,9 @@ var errFollowedAlready = errors.New("the signed roster is the latest approval or
 // ApproveSigned approves the signed roster with the given text if it is newer than the latest approval, and within the
 // collector's limits of change from the last roster that a person approved. See journal/followed-rosters.md.
 // fetchBase asks every collector's node, so it is called only for an approval, and without the lock. If nil, the base is the zero value.
+// While a command holds the lock, the error wraps storage.ErrLocked.
 func ApproveSigned(cfg *config.Config, text []byte, now time.Time, fetchBase func() approval.Version) (isApproved bool, err error) {
-	signedAt, err := roster.VerifySignature(text, cfg.FollowRoster.PublicKey)
+	signedAt, err := roster.VerifySignature(bytes.NewReader(text), cfg.FollowRoster.PublicKey)
 	if err != nil {
 		return false, err
 	}
@@ -55,7 +58,7 @@ func ApproveSigned(cfg *config.Config, text []byte, now time.Time, fetchBase fun
 	// Following it would block every roster that is signed before that time.
 	if signedAt.After(now) {
 		err := fmt.Errorf("the roster is dated %s, which is ahead of this node's clock", formatTime(signedAt))
-		return false, errors.Join(err, installed.Open(cfg).WithLock(func() error { return recordEarlyRoster(cfg, signedAt) }))
+		return false, errors.Join(err, installed.OpenNonblocking(cfg).WithLock(func() error { return recordEarlyRoster(cfg, signedAt) }))
 	}
 	signed, err := roster.Parse("signed roster", text)
 	if err != nil {
@@ -72,9 +75,9 @@ func ApproveSigned(cfg *config.Config, text []byte, now time.Time, fetchBase fun
 		}
 		return err
 	}
-	if err = installed.Open(cfg).WithLock(install); errors.Is(err, errNeedsBase) {
+	if err = installed.OpenNonblocking(cfg).WithLock(install); errors.Is(err, errNeedsBase) {
 		base = new(fetchBase())
-		err = installed.Open(cfg).WithLock(install)
+		err = installed.OpenNonblocking(cfg).WithLock(install)
 	}
 	return isApproved, err
 }
@@ -95,7 +98,7 @@ func installSignedRoster(cfg *config.Config, signed *roster.Roster, text []byte,
 	if roster.FindNetwork(text) == "" && roster.FindNetwork(latestText) != "" {
 		return errors.New("the roster names no network, unlike the latest approval: sign it with --network")
 	}
-	if cutoff := time.Unix(0, rosters.Log.ComputeFollowCutoff()); !signedAt.After(cutoff) {
+	if cutoff := time.Unix(0, rosters.Log.ComputeFollowCutoff()); !rosters.Log.MayFollow(signedAt.UnixNano()) {
 		if slices.Contains(rosters.ListSignable(), digest) && !directory.HasText(approval.Roster, digest) {
 			err = rosters.Save(digest, text)
 		}
@@ -112,12 +115,20 @@ func installSignedRoster(cfg *config.Config, signed *roster.Roster, text []byte,
 		Digest: digest, Baseline: cmp.Or(latest.Baseline, latest.Digest), Time: signedAt.UnixNano(),
 		FollowedAt: now.UnixNano(), LimitPeriod: cfg.FollowRoster.LimitPeriod.Duration,
 	}
-	if err := checkLimits(cfg.FollowRoster.GetLimits(), rosters, entry, signed); err != nil {
+	baseline, err := checkLimits(cfg.FollowRoster.GetLimits(), rosters, entry, signed)
+	if err != nil {
 		return storeWaitingRoster(cfg, signed, text, err.Error())
 	}
-	if content, _ := directory.LoadLatest(approval.Measurement); content != nil {
-		if _, err := privacy.Calibrate(content.(*measurement.Measurement), signed); err != nil {
+	if rosters.MayBeWithdrawn(digest, entry.Time) {
+		return storeWaitingRoster(cfg, signed, text, "it was signed before this node's restore, which may have lost its withdrawal")
+	}
+	if content, _ := directory.LoadNewestSignable(approval.Measurement); content != nil {
+		m := content.(*measurement.Measurement)
+		if _, err := privacy.Calibrate(m, signed); err != nil {
 			return err
+		}
+		if err := checkAddedRelays(m, baseline, signed); err != nil {
+			return storeWaitingRoster(cfg, signed, text, err.Error())
 		}
 	}
 	if base == nil {
@@ -127,23 +138,37 @@ func installSignedRoster(cfg *config.Config, signed *roster.Roster, text []byte,
 	return rosters.Save(digest, text)
 }
 
-// checkLimits returns why signed, which entry would approve, needs a person.
-func checkLimits(limits roster.ChangeLimits, rosters *installed.ApprovedFiles, entry approval.Entry, signed *roster.Roster) error {
+// checkLimits returns the last roster that a person approved, or why signed, which entry would approve, needs a person.
+func checkLimits(limits roster.ChangeLimits, rosters *installed.ApprovedFiles, entry approval.Entry, signed *roster.Roster) (*roster.Roster, error) {
 	_, baseline, err := rosters.LoadFile(entry.Baseline)
 	if err != nil {
-		return fmt.Errorf("the last roster that a person approved is unknown: %w", err)
+		return nil, fmt.Errorf("the last roster that a person approved is unknown: %w", err)
 	}
 	reference := baseline
 	origin := "the last roster that a person approved"
 	periodStart := time.Unix(0, entry.FollowedAt).Add(-entry.LimitPeriod)
 	if followed, isFound := rosters.Log.FindReference(periodStart); isFound && entry.LimitPeriod > 0 {
 		if _, reference, err = rosters.LoadFile(followed.Digest); err != nil {
-			return fmt.Errorf("the roster at the start of limit_period is unknown: %w", err)
+			return nil, fmt.Errorf("the roster at the start of limit_period is unknown: %w", err)
 		}
 		origin += fmt.Sprintf(", or from the roster %.12s at the start of limit_period", followed.Digest)
 	}
 	if excesses := limits.ListExcesses(baseline.(*roster.Roster), reference.(*roster.Roster), signed); len(excesses) > 0 {
-		return fmt.Errorf("it differs too much from %s (%s)", origin, strings.Join(excesses, "; "))
+		return nil, fmt.Errorf("it differs too much from %s (%s)", origin, strings.Join(excesses, "; "))
+	}
+	return baseline.(*roster.Roster), nil
+}
+
+// checkAddedRelays fails if the noise of m would not suffice without the relays that no person has approved, whatever the
+// configured limits allow. All of those may belong to a thief of the signing key.
+func checkAddedRelays(m *measurement.Measurement, baseline, signed *roster.Roster) error {
+	for _, role := range roster.ListComparedRoles(baseline, signed) {
+		change := roster.ComputeChange(baseline, signed, role)
+		listedCount := change.OldCount + change.AddedCount - change.RemovedCount
+		if allowed := int(math.Ceil(m.Privacy.MaxColludingFraction.ToFloat() * float64(listedCount))); change.AddedCount > allowed {
+			return fmt.Errorf("no person has approved %d of its %d %ss, and the measurement's max_colluding_fraction allows %d",
+				change.AddedCount, listedCount, role.FormatNoun(), allowed)
+		}
 	}
 	return nil
 }

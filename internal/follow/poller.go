@@ -4,19 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
-	"net/http"
-	"net/url"
 	"sync/atomic"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/node"
-	"github.com/kalvane/kalcount/internal/results"
-	"github.com/kalvane/kalcount/internal/roster"
-	"github.com/kalvane/kalcount/internal/textfile"
+	"github.com/kalvane/kalcount/internal/storage"
 )
 
 // reloadCheckInterval is the time between two checks for a reload of the settings.
@@ -55,8 +50,11 @@ func (f *Poller) poll(ctx context.Context) {
 	if ctx.Err() != nil {
 		return
 	}
-	if err == nil {
+	for isDue := err == nil; isDue; {
 		isApproved, err = ApproveSigned(f.Config, text, time.Now(), func() approval.Version { return f.FetchVersion(approval.Roster) })
+		if isDue = errors.Is(err, storage.ErrLocked); isDue && !node.WaitForDelay(ctx, reloadCheckInterval) {
+			return
+		}
 	}
 	if isApproved {
 		f.Logger.Info("approved a signed roster")
@@ -81,31 +79,6 @@ func newFollowProblem(cfg *config.Config, err error) *node.Problem {
 		Kind: node.RosterSourceFailing, Description: fmt.Sprintf("Rounds keep an earlier roster, because follow_roster.source gave none to approve: %v.", err),
 		Action: "Check [follow_roster] in the configuration, or ask the maintainers to sign and publish their current roster again.",
 	}
-}
-
-// fetchSignedRoster follows no redirect, so a node contacts only the server that its operator has named.
-func fetchSignedRoster(ctx context.Context, cfg *config.Config) ([]byte, error) {
-	if !cfg.FollowRoster.HasURL() {
-		return textfile.Read(cfg.GetRosterSourcePath(), roster.MaxFileBytes)
-	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, cfg.FollowRoster.Source, nil)
-	if err != nil {
-		return nil, err
-	}
-	request.Close = true
-	response, err := results.NewHTTPClient().Do(request)
-	if urlErr, hasURL := errors.AsType[*url.Error](err); hasURL {
-		// The URL may hold a token, which does not belong in the log.
-		err = urlErr.Err
-	}
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("HTTP status is %d (%s), expected 200", response.StatusCode, http.StatusText(response.StatusCode))
-	}
-	return io.ReadAll(http.MaxBytesReader(nil, response.Body, roster.MaxFileBytes))
 }
 
 // ListProblems returns why the latest poll has approved no roster, unless there was none to approve.

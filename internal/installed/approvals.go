@@ -15,6 +15,7 @@ import (
 	"github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/control"
+	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/roster"
 	"github.com/kalvane/kalcount/internal/storage"
 	"github.com/kalvane/kalcount/internal/textfile"
@@ -136,6 +137,11 @@ func (d Directory) LoadApprovedFiles(kind approval.Kind) (*ApprovedFiles, error)
 	}
 	files.ConfiguredHash = codec.HashBytes(text)
 	content, err := kind.Parse(path, text)
+	if err == nil {
+		if err = files.CheckNewEventTypes(content); err != nil {
+			err = fmt.Errorf("%s: %w", path, err)
+		}
+	}
 	if err != nil {
 		files.EditErr = err
 		return files, nil
@@ -145,6 +151,26 @@ func (d Directory) LoadApprovedFiles(kind approval.Kind) (*ApprovedFiles, error)
 	entry := approval.Entry{Digest: files.ConfiguredDigest, Time: writeTime.UnixNano()}
 	files.Log = files.Log.Replace(approvals.ConfiguredDigest, entry, files.InUse)
 	return files, nil
+}
+
+// CheckNewEventTypes applies measurement.Measurement.CheckNewEventTypes to a measurement that the collector has never approved,
+// once rounds use another. It accepts any other content.
+func (f *ApprovedFiles) CheckNewEventTypes(content approval.Content) error {
+	next, isMeasurement := content.(*measurement.Measurement)
+	if !isMeasurement || f.InUse.Digest == (codec.Digest{}) {
+		return nil
+	}
+	digest := next.ComputeDigest()
+	if slices.ContainsFunc(f.Log, func(entry approval.Entry) bool { return entry.Digest == digest }) {
+		return nil
+	}
+	// The operator must be able to correct a file that is invalid or missing.
+	inUse, inUseErr := f.LoadSignable(f.InUse.Digest)
+	relays, _ := f.directory.LoadNewestSignable(approval.Roster)
+	if inUseErr == nil && relays != nil {
+		return next.CheckNewEventTypes(inUse.(*measurement.Measurement), relays.(*roster.Roster))
+	}
+	return nil
 }
 
 // LoadFile returns the text and the content of the approved file with the given digest.
@@ -162,11 +188,38 @@ func (f *ApprovedFiles) LoadFile(digest codec.Digest) (text []byte, content appr
 // LoadLatest returns the content of the latest approval of kind, or nil.
 func (d Directory) LoadLatest(kind approval.Kind) (approval.Content, error) {
 	files, err := d.LoadApprovedFiles(kind)
-	if err := cmp.Or(err, files.EditErr); err != nil || len(files.Log) == 0 {
+	if err := cmp.Or(err, files.EditErr); err != nil || files.Log.FindLatest().Digest == (codec.Digest{}) {
 		return nil, err
 	}
 	_, content, err := files.LoadFile(files.Log.FindLatest().Digest)
 	return content, err
+}
+
+// LoadNewestSignable returns the content of the last pending file of kind or else of the file in use, or nil.
+func (d Directory) LoadNewestSignable(kind approval.Kind) (approval.Content, error) {
+	files, err := d.LoadApprovedFiles(kind)
+	signable := files.ListSignable()
+	if err := cmp.Or(err, files.EditErr); err != nil || len(signable) == 0 {
+		return nil, err
+	}
+	return files.LoadSignable(signable[len(signable)-1])
+}
+
+// LoadSignable is LoadFile for the content alone. It takes the measurement in use from the witness if its text is missing.
+func (f *ApprovedFiles) LoadSignable(digest codec.Digest) (approval.Content, error) {
+	_, content, err := f.LoadFile(digest)
+	if err != nil && digest == f.InUse.Digest {
+		if inUse := f.DecodeMeasurementInUse(); inUse != nil {
+			return inUse, nil
+		}
+	}
+	return content, err
+}
+
+// IsStillApproved is node.Settings.IsStillApproved. An unreadable record approves nothing.
+func (d Directory) IsStillApproved(kind approval.Kind, digest codec.Digest) bool {
+	approvals, err := d.LoadApprovals(kind)
+	return err == nil && slices.Contains(approvals.ListSignable(), digest)
 }
 
 // Save stores the record with the edit, and text, which may be nil, under digest. An invalid edit is ignored from then on.

@@ -1,6 +1,7 @@
 package installed_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -35,7 +36,8 @@ func TestUpgradeKeepsPendingApprovalsOfAFileInUseThatIsNotImported(t *testing.T)
 			restored, err := backup.Restore(directory+"/backup.tar.gz", directory+"/restored")
 			assert.RequireNoError(t, err)
 			expectRosters(t, cfg, test.expected...)
-			expectRosters(t, restored, test.expected...)
+			// A restore drops the pending files, and the text of a missed file in use is fetched later.
+			expectRosters(t, restored, slices.DeleteFunc(test.expected, func(size int) bool { return size != test.inUse })...)
 		})
 	}
 }

@@ -19,7 +19,9 @@ func (l *Ledger) BuildApprovalStatus() protocol.KeeperStatus {
 	for _, generation := range approvals.Generations {
 		status.Generations = append(status.Generations, generation.ComputeDigest())
 	}
-	if pending := approvals.PendingSuccessor; pending != nil && pending.Start > l.env.Now().Unix() {
+	// The tally's endorsement commits the successor, so a pending one is unfinished.
+	isTally := approvals.Generations.GetLatest().Tally.PublicKey == l.key
+	if pending := approvals.PendingSuccessor; pending != nil && pending.Start > l.env.Now().Unix() && !isTally {
 		status.Generations = append(status.Generations, pending.ComputeDigest())
 	}
 	status.Endorsements = hashEndorsements(l.GetEndorsedGenerations())
@@ -66,8 +68,22 @@ func (l *Ledger) listMissingApprovals(now time.Time) []node.Problem {
 	if !slices.Contains(keys, l.key) {
 		return nil
 	}
-	return slices.Concat(compareApprovals("generation", collectors), compareApprovals("measurement", collectors),
+	return slices.Concat(l.listUnfinishedEndorsement(), compareApprovals("generation", collectors), compareApprovals("measurement", collectors),
 		compareApprovals("roster", collectors), listIncomingProblems("measurement", collectors), listIncomingProblems("roster", collectors))
+}
+
+// listUnfinishedEndorsement reports the tally's network endorse from its first write until it commits the successor.
+func (l *Ledger) listUnfinishedEndorsement() []node.Problem {
+	approvals := l.GetApprovals()
+	if approvals.PendingSuccessor == nil || approvals.Generations.GetLatest().Tally.PublicKey != l.key {
+		return nil
+	}
+	return []node.Problem{{
+		Kind: node.ApprovalMissing,
+		Description: fmt.Sprintf("The tally's endorsement of the successor at %s is unfinished, so no round is described from then on.",
+			approvals.PendingSuccessor.FormatStart()),
+		Action: "Unless kalcount network endorse is still running, repeat it, or run kalcount network install on the previous file.",
+	}}
 }
 
 // formatMissingApprovers names the collectors that approve files of a kind, but not the one with the given digest.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/roster"
@@ -81,10 +82,35 @@ func listSignable[Content any](files []node.Approved[*Content], base approval.Ve
 	return signable
 }
 
-// MaySignFiles reports whether the node can tell that two files of approvals are not withdrawn.
+// MaySignFiles reports whether the node can tell that two files of approvals are not withdrawn. It reads the disk for a file
+// that is not in use.
 func (l *Ledger) MaySignFiles(approvals node.Settings, measurementDigest, rosterDigest codec.Digest) bool {
-	areInUse := l.GetUsage(approval.Measurement).Digest == measurementDigest && l.GetUsage(approval.Roster).Digest == rosterDigest
-	return areInUse || !approvals.AwaitsSiblings
+	maySign := func(kind approval.Kind, digest codec.Digest) bool {
+		usage := l.GetUsage(kind)
+		if usage.Digest == digest && usage.IsSigned {
+			return true
+		}
+		isCurrent := usage.Digest == digest || !approvals.AwaitsSiblings
+		return isCurrent && (approvals.IsStillApproved == nil || approvals.IsStillApproved(kind, digest))
+	}
+	return maySign(approval.Measurement, measurementDigest) && maySign(approval.Roster, rosterDigest)
+}
+
+// ListRoundsWithTables returns one round for each measurement that has detached address tables, and is in use or belongs to an
+// open round of this collector.
+func (l *Ledger) ListRoundsWithTables() (rounds []*protocol.Round) {
+	candidates := []*protocol.Round{l.GetUsage(approval.Measurement).Witness}
+	for _, entry := range l.ListOpen() {
+		candidates = append(candidates, entry.Round)
+	}
+	for _, round := range candidates {
+		isListed := func(other *protocol.Round) bool { return other.MeasurementDigest == round.MeasurementDigest }
+		if round != nil && round.Network.HasCollector(l.key) && !slices.ContainsFunc(rounds, isListed) &&
+			len(round.Measurement.ListDetachedTables(measurement.AllRoles)) > 0 {
+			rounds = append(rounds, round)
+		}
+	}
+	return rounds
 }
 
 // restoreUsage derives the usages from the rounds of the generation list in force.

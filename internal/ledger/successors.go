@@ -58,7 +58,7 @@ func (l *Ledger) ListNodesWithOtherGenerations() (nodes []network.Collector, dig
 	return nodes, digest
 }
 
-// hashEndorsements returns protocol.KeeperStatus.Endorsements.
+// hashEndorsements returns protocol.KeeperStatus.Endorsements. It covers each successor whole, because another address voids its endorsements.
 func hashEndorsements(generations network.Generations) codec.Digest {
-	return codec.HashValue([]any{generations.GetLatest().ComputeDigest(), generations.GetLatest().Endorsements})
+	return codec.HashValue([]any{generations[0].ComputeDigest(), generations[1:]})
 }

@@ -230,3 +230,42 @@ func TestSuccessorsAddressesAreSignedOnceItHasARound(t *testing.T) {
 		t.Errorf("the tally has the membership %v, expected the addresses %q", actual, keeper.ListAddresses())
 	}
 }
+
+func TestUnfinishedEndorsementOfTheTallyIsAProblemAtEveryCollector(t *testing.T) {
+	c := newCluster(t, 1)
+	first := c.peers.Generations[0]
+	pending := c.appendSuccessor(func(g *network.Generation) { g.Keepers = g.Keepers[:2] })
+	c.peers.Generations = network.Generations{first}
+	for _, collector := range first.ListCollectors() {
+		settings := c.peers.BuildSettings()
+		settings.PendingSuccessor = pending
+		c.startNode(collector, 0, settings, nodetest.NewStore())
+	}
+	c.reportApprovals()
+	c.runFor(10 * time.Second)
+	for _, n := range c.nodes {
+		problems := strings.Join(n.listProblems(node.ApprovalMissing), "\n")
+		assert.ExpectText(t, problems, "lacks the approval of "+first.Tally.Name)
+		if isReported := strings.Contains(problems, "is unfinished"); isReported != (n.address == first.Tally.Address) {
+			t.Errorf("%s has the problems %q, expected an unfinished endorsement only at the tally", n.address, problems)
+		}
+	}
+}
+
+// An exported file has another address in generation 2, which voids its endorsements.
+func TestNodeNoticesAnotherFormOfAnEarlierGeneration(t *testing.T) {
+	peers := nodetest.NewPeers(t)
+	var digests []codec.Digest
+	for _, address := range []string{"endorsed", "exported"} {
+		second, third := *peers.Generations[0], *peers.Generations[0]
+		second.Start, second.Previous, second.Tally.Address = second.Start+1, second.ComputeDigest(), address
+		third.Start, third.Previous = second.Start+1, second.ComputeDigest()
+		settings := peers.BuildSettings()
+		settings.Generations = network.Generations{peers.Generations[0], &second, &third}
+		env, _ := nodetest.NewEnvironment(peers.GetTallyKey(), nodetest.NewStore(), settings, roundID.Time())
+		digests = append(digests, ledger.Open(env).BuildApprovalStatus().Endorsements)
+	}
+	if digests[0] == digests[1] {
+		t.Error("both nodes report the same endorsements, so neither fetches the other's")
+	}
+}

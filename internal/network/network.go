@@ -101,6 +101,18 @@ func (g *Generation) ComputeDigest() codec.Digest {
 	return codec.HashValue([]any{g.Name, g.Start, g.Previous, keys})
 }
 
+// ComputeDigestWithMoves also tells apart two proposals that differ only in whom they move, or where to. It equals ComputeDigest
+// for a generation without moves.
+func (g *Generation) ComputeDigestWithMoves() codec.Digest {
+	digest := g.ComputeDigest()
+	for _, collector := range g.ListCollectors() {
+		if slices.Contains(g.Moved, collector.PublicKey) {
+			digest = codec.HashValue([]any{digest, collector.PublicKey, collector.ListAddresses()})
+		}
+	}
+	return digest
+}
+
 // Validate checks the number of keepers, and that collectors have distinct names and keys.
 func (g *Generation) Validate() error {
 	if g.Name == "" {

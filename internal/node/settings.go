@@ -24,6 +24,11 @@ type Settings struct {
 	// Measurements and Rosters are the files that a collector approves, oldest approval first.
 	Measurements []Approved[*measurement.Measurement]
 	Rosters      []Approved[*Roster]
+	// OpenRoundMeasurements holds the measurements of open rounds that have detached tables, whether they are approved or retired.
+	OpenRoundMeasurements []*measurement.Measurement
+	// IsStillApproved, unless it is nil, reads from the disk whether one of the approved files is not withdrawn. A withdrawal's
+	// command can exit before the node has reloaded its settings.
+	IsStillApproved func(approval.Kind, codec.Digest) bool
 	// Bases has the versions on which those files are approved.
 	Bases map[approval.Kind]approval.Version
 	// Witnesses holds descriptors with those versions.
@@ -32,6 +37,22 @@ type Settings struct {
 	AwaitsSiblings bool
 	// BlockedRelays is the blocked_relays of a node of the tally, sorted and without repetitions.
 	BlockedRelays []identity.PublicKey
+}
+
+// FindTable returns the encoding of the detached address table with the given digest, or nil.
+func (s *Settings) FindTable(digest codec.Digest) []byte {
+	measurements := slices.Clone(s.OpenRoundMeasurements)
+	for _, approved := range s.Measurements {
+		measurements = append(measurements, approved.Content)
+	}
+	for _, m := range measurements {
+		for _, table := range m.ListDetachedTables(measurement.AllRoles) {
+			if table.Digest == digest && table.GetData() != nil {
+				return table.GetData()
+			}
+		}
+	}
+	return nil
 }
 
 // Approved is the content of a file with its canonical digest.

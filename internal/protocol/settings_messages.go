@@ -17,7 +17,8 @@ var settingsMessageTypes = []reflect.Type{
 	reflect.TypeFor[*NetworkResponse](),
 }
 
-// ApprovalRequest asks a sibling for its approvals of one kind or, if Digest is set, for the text of that file.
+// ApprovalRequest asks a collector's node for its approvals of one kind or, if Digest is set, for the text of that file. Only a
+// sibling gets the log.
 type ApprovalRequest struct {
 	Kind   approval.Kind `cbor:"kind"`
 	Digest codec.Digest  `cbor:"digest,omitzero"`
@@ -51,4 +52,6 @@ type NetworkResponse struct {
 	CommittedDigests []codec.Digest `cbor:"committed_digests,omitempty"`
 	// Memberships holds the records of the requesting collector that the node knows.
 	Memberships network.Memberships `cbor:"memberships"`
+	// InstalledMemberships is the node's membership file. Only a sibling gets it.
+	InstalledMemberships network.Memberships `cbor:"installed_memberships,omitempty"`
 }

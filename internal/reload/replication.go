@@ -33,6 +33,7 @@ func (w *Watcher) StartReplication(ctx context.Context, replicator *control.Repl
 	for slot := range w.config.Role.GetMaxNodeCount() {
 		repeatPoll(func() { replicator.PollSibling(slot) })
 	}
+	repeatPoll(replicator.PollTables)
 	repeatPoll(func() {
 		if err := replicator.PollSuccessors(); err != nil && !errors.Is(err, storage.ErrLocked) {
 			w.logger.Error("cannot install a committed successor: let the node write to its network file", "error", err)

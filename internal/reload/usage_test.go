@@ -128,8 +128,12 @@ func TestNodeRetiresWhatTheRoundsThatItHasMissedHaveRetired(t *testing.T) {
 				for _, approved := range started.GetApprovals().Rosters {
 					sizes = append(sizes, len(approved.Content.Relays))
 				}
-				if !slices.Equal(sizes, test.expected) {
-					t.Errorf("approved rosters are %v, expected %v", sizes, test.expected)
+				expected := test.expected
+				if isRestored {
+					expected = expected[:1]
+				}
+				if !slices.Equal(sizes, expected) {
+					t.Errorf("approved rosters are %v, expected %v", sizes, expected)
 				}
 			})
 		}

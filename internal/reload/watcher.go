@@ -67,9 +67,14 @@ func NewWatcher(cfg *config.Config, key identity.PublicKey, logger *slog.Logger,
 	if err := addBlockedRelays(settings, cfg); err != nil {
 		return nil, err
 	}
-	if err := w.importEdits(installed.Open(cfg), func() bool { return true }); err != nil {
+	if err := w.importEdits(func() bool { return true }); errors.Is(err, storage.ErrLocked) {
+		w.loadedFingerprint = ""
+	} else if err != nil {
 		return nil, err
 	}
+	// Several nodes can share preloaded.
+	settings = new(*settings)
+	settings.IsStillApproved = w.directory.IsStillApproved
 	w.current.Store(settings)
 	return w, installed.CheckGenerations(cfg, settings.Generations, key)
 }
@@ -97,10 +102,10 @@ func (w *Watcher) AttachLedger(l *ledger.Ledger) {
 }
 
 // importEdits stores the valid edits of a collector's configured files if isComplete holds once they are read.
-func (w *Watcher) importEdits(directory installed.Directory, isComplete func() bool) (err error) {
+func (w *Watcher) importEdits(isComplete func() bool) (err error) {
 	for _, kind := range approval.Kinds {
 		if err == nil && w.config.Role != config.Relay {
-			err = directory.ImportEdit(kind, func(files *installed.ApprovedFiles) bool { return files.IsValid() && isComplete() })
+			err = w.directory.ImportEdit(kind, func(files *installed.ApprovedFiles) bool { return files.IsValid() && isComplete() })
 		}
 	}
 	return err
@@ -153,7 +158,7 @@ func (w *Watcher) poll(now time.Time) bool {
 		return false
 	}
 	if err == nil {
-		err = w.importEdits(w.directory, isStable)
+		err = w.importEdits(isStable)
 	}
 	if errors.Is(err, storage.ErrLocked) {
 		return false
@@ -194,6 +199,7 @@ func (w *Watcher) loadChecked() (*node.Settings, error) {
 	}
 	previous := w.current.Load()
 	settings.AwaitsSiblings = awaitsSiblings
+	settings.IsStillApproved = w.directory.IsStillApproved
 	// Rounds still refer to the previous copy of a roster.
 	for index, approved := range settings.Rosters {
 		settings.Rosters[index].Content = cmp.Or(node.FindApproved(previous.Rosters, approved.Digest), approved.Content)

@@ -7,15 +7,15 @@ import (
 	"github.com/kalvane/kalcount/internal/identity"
 )
 
-// ChangeLimits bounds how a roster differs from a baseline. Each is a fraction from 0 to 1, and all but
-// NewOperators apply separately to all relays and to those of each role.
+// ChangeLimits bounds how a roster differs from a baseline. Each is a fraction from 0 to 1, and
+// applies separately to all relays and to those of each role.
 type ChangeLimits struct {
 	// Added and Removed are fractions of the baseline's relays. A relay is its public key, so a new key is both, and a
 	// relay that gains or loses a role is added to or removed from that role.
 	Added, Removed float64
 	// Changed is for the relays that have another name, operator or set of roles.
 	Changed float64
-	// NewOperators is a fraction of the baseline's operators.
+	// NewOperators is for the operators that the baseline lacks, as a fraction of those that have such relays in it.
 	NewOperators float64
 	// MovedWeight is the share of the listed weight that has moved between relays, or into or out of the roster.
 	// Without unlisted weight, it is the total variation distance.
@@ -33,6 +33,7 @@ func (l ChangeLimits) ListExcesses(baseline, reference, proposed *Roster) (exces
 			excesses = append(excesses, fmt.Sprintf("%s: %d, but %s allows %d", subject, count, key, allowed))
 		}
 	}
+	knownOperators := baseline.collectOperators()
 	for _, role := range ListComparedRoles(baseline, proposed) {
 		group := role.FormatNoun() + "s"
 		cumulative := ComputeChange(baseline, proposed, role)
@@ -45,12 +46,12 @@ func (l ChangeLimits) ListExcesses(baseline, reference, proposed *Roster) (exces
 		if recent.MovedWeight > l.MovedWeight+roundingTolerance {
 			excesses = append(excesses, fmt.Sprintf("moved weight of %s: %.4g, but max_moved_weight_fraction is %g", group, recent.MovedWeight, l.MovedWeight))
 		}
+		oldOperators, newOperators := baseline.collectRoleOperators(role), proposed.collectRoleOperators(role)
+		for operator := range knownOperators {
+			delete(newOperators, operator)
+		}
+		checkCount(len(newOperators), len(oldOperators), "new operators of "+group, "max_new_operator_fraction", l.NewOperators)
 	}
-	oldOperators, newOperators := baseline.collectOperators(), proposed.collectOperators()
-	for operator := range oldOperators {
-		delete(newOperators, operator)
-	}
-	checkCount(len(newOperators), len(oldOperators), "new operators", "max_new_operator_fraction", l.NewOperators)
 	return excesses
 }
 
@@ -68,10 +69,14 @@ func (r *Roster) countRole(role Role) (relayCount int) {
 	return relayCount
 }
 
-func (r *Roster) collectOperators() map[string]bool {
+func (r *Roster) collectOperators() map[string]bool { return r.collectRoleOperators(Common) }
+
+func (r *Roster) collectRoleOperators(role Role) map[string]bool {
 	operators := map[string]bool{}
 	for _, relay := range r.Relays {
-		operators[relay.Operator] = true
+		if relay.HasRole(role) {
+			operators[relay.Operator] = true
+		}
 	}
 	return operators
 }

@@ -34,7 +34,8 @@ func TestChangeLimitsBoundEachKindOfChangeInEachRole(t *testing.T) {
 		{"added exits: 6,", editEveryFourth(2, 6, func(relay *Relay) { relay.PublicKey[0]++ })},
 		{"changed exits: 6,", editEveryFourth(2, 6, func(relay *Relay) { relay.Operator = "operator-0" })},
 		{"changed relays: 11,", editEveryFourth(0, 11, func(relay *Relay) { relay.Name += "x" })},
-		{"new operators: 6,", editEveryFourth(0, 6, func(relay *Relay) { relay.Operator += "x" })},
+		{"new operators of relays: 6,", editEveryFourth(0, 6, func(relay *Relay) { relay.Operator += "x" })},
+		{"new operators of exits: 4,", editEveryFourth(2, 4, func(relay *Relay) { relay.Operator += "x" })},
 		{"moved weight of guards: 0.2", editEveryFourth(1, 1, func(relay *Relay) { relay.Weight = 16 })},
 	} {
 		proposed := generateRoster(100)

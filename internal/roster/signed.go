@@ -1,10 +1,13 @@
 package roster
 
 import (
+	"bufio"
 	"bytes"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/codec"
@@ -37,8 +40,8 @@ func ScanAnnotation(text []byte, format string, fields ...any) (instant time.Tim
 
 func formatTime(instant time.Time) string { return instant.UTC().Format(time.RFC3339Nano) }
 
-func encodeSignedMessage(signedAt time.Time, csvText []byte) []byte {
-	return fmt.Appendf(nil, "kalcount/v2/roster\x00%s\x00%s", formatTime(signedAt), codec.HashBytes(csvText))
+func encodeSignedMessage(signedAt time.Time, csvDigest codec.Digest) []byte {
+	return fmt.Appendf(nil, "kalcount/v2/roster\x00%s\x00%s", formatTime(signedAt), csvDigest)
 }
 
 // Sign returns the file of a valid roster with a signature line. signedAt orders the files of one key. network is the digest of
@@ -51,22 +54,31 @@ func (r *Roster) Sign(key identity.PrivateKey, signedAt time.Time, network codec
 	if err := r.WriteCSV(&csvText); err != nil {
 		return nil, err
 	}
-	signature := ed25519.Sign(key.Ed25519(), encodeSignedMessage(signedAt, csvText.Bytes()))
+	signature := ed25519.Sign(key.Ed25519(), encodeSignedMessage(signedAt, codec.HashBytes(csvText.Bytes())))
 	publicKey := key.Public()
 	return append(fmt.Appendf(nil, signatureFormat, formatTime(signedAt), publicKey[:], signature), csvText.Bytes()...), nil
 }
 
-// VerifySignature returns the time at which key signed the file that has the given text. It does not parse the roster.
-func VerifySignature(text []byte, key identity.PublicKey) (signedAt time.Time, err error) {
+// VerifySignature returns the time at which key signed the file that text reads. It does not parse the roster, takes constant
+// memory, and reads past the first line only if that names key.
+func VerifySignature(text io.Reader, key identity.PublicKey) (signedAt time.Time, err error) {
+	reader := bufio.NewReaderSize(text, maxAnnotationBytes)
+	line, err := reader.ReadSlice('\n')
+	if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, bufio.ErrBufferFull) {
+		return time.Time{}, err
+	}
 	var signer, signature []byte
-	signedAt, isValid := ScanAnnotation(text, signatureFormat, &signer, &signature)
-	_, csvText, _ := bytes.Cut(text, []byte("\n"))
-	switch {
-	case !isValid:
+	signedAt, isValid := ScanAnnotation(line, signatureFormat, &signer, &signature)
+	if !isValid {
 		return time.Time{}, errors.New("the file does not start with the line that kalcount roster sign writes")
-	case !bytes.Equal(signer, key[:]):
+	} else if !bytes.Equal(signer, key[:]) {
 		return time.Time{}, fmt.Errorf("the file is signed by the public key %.32x, expected %s", signer, key)
-	case !ed25519.Verify(key[:], encodeSignedMessage(signedAt, csvText), signature):
+	}
+	hash := sha256.New()
+	if _, err := io.Copy(hash, reader); err != nil {
+		return time.Time{}, err
+	}
+	if !ed25519.Verify(key[:], encodeSignedMessage(signedAt, codec.Digest(hash.Sum(nil))), signature) {
 		return time.Time{}, errors.New("the signature is invalid: the file was truncated or changed, if only in its line ends, after it was signed")
 	}
 	return signedAt, nil

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"maps"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/approval"
@@ -88,6 +89,9 @@ func (h *host) reloadSettings(awaitsSiblings bool) {
 		*settings = *files.BuildSettings()
 		settings.Memberships = h.files.memberships
 		settings.AwaitsSiblings = awaitsSiblings
+		settings.IsStillApproved = func(kind approval.Kind, digest codec.Digest) bool {
+			return slices.Contains(h.files.approvals[kind].ListSignable(), digest)
+		}
 		for _, kind := range approval.Kinds {
 			h.files.approvals[kind].AddToSettings(settings, kind, func(digest codec.Digest) approval.Content {
 				if h.files.texts[digest] == nil {
@@ -179,6 +183,10 @@ func (p *process) startReplication() {
 		repeatPoll(p.simulator.operators.followRoster)
 	})
 	repeatPoll((*control.Replicator).PollSuccessors)
+	repeatPoll(func(replicator *control.Replicator) error {
+		replicator.PollTables()
+		return nil
+	})
 	for slot := range p.collector.nodes {
 		repeatPoll(func(replicator *control.Replicator) error {
 			replicator.PollSibling(slot)

@@ -89,7 +89,7 @@ func (o *operators) beginApproval(c *collector, file *approvedFile) func(error) 
 	}
 }
 
-// recordDiskLoss forgets the withdrawals, which the operator must repeat. Retired files must stay retired.
+// recordDiskLoss forgets the withdrawals, which the operator of an old disk must repeat. Retired files must stay retired.
 func (o *operators) recordDiskLoss(c *collector) {
 	o.hasLostDisk[c] = true
 	for key, record := range o.approvals {
@@ -144,7 +144,7 @@ func (o *operators) checkSignature(c *collector, round *protocol.Round, decidedA
 		case record == nil:
 			o.reportViolation("approval", "%s signs %.6s, which it has never approved", c.name, signed.Digest)
 		case slices.ContainsFunc(o.versions[kind], isDescribed):
-		case record.withdrawnAt+reloadDelay < decidedAt:
+		case record.withdrawnAt < decidedAt:
 			o.reportViolation("approval", "%s signs %.6s, which it has withdrawn at %s", c.name, signed.Digest, record.withdrawnAt)
 		case record.isConfirmed && slices.ContainsFunc(o.versions[kind], hasUsedApproval):
 			o.reportViolation("approval", "%s signs the retired %.6s as version %d", c.name, signed.Digest, signed.Number)

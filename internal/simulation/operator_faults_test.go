@@ -8,6 +8,7 @@ import (
 
 	"github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/control"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
@@ -55,7 +56,7 @@ func (o *operators) planFault() {
 		case "restore":
 			// node replace recreates the other nodes at their addresses.
 			files.memberships = h.files.memberships.Merge(c.key.Public(), c.hosts[len(c.hosts)-1].files.memberships...)
-			o.revertNodes(backup, files, downtime, c.nodes...)
+			o.restoreNodes(backup, files, downtime, c.nodes...)
 		case "replacement":
 			o.replaceNode(h)
 		}
@@ -77,6 +78,28 @@ func (o *operators) revertNodes(image diskImage, files installedFiles, downtime 
 		h.files = files
 	}
 	o.recordDiskLoss(nodes[0].collector)
+}
+
+// restoreNodes is revertNodes with the effect of kalcount restore, after which every withdrawal still holds.
+func (o *operators) restoreNodes(backup diskImage, files installedFiles, downtime time.Duration, nodes ...*host) {
+	files.approvals = maps.Clone(files.approvals)
+	for kind, approvals := range files.approvals {
+		approvals.DropPending(nodes[0].readClock(), func(codec.Digest) bool { return true })
+		files.approvals[kind] = approvals
+	}
+	files.network.DropPendingEndorsement()
+	withdrawalTimes := map[*approvalRecord]time.Duration{}
+	for key, record := range o.approvals {
+		// A backup from before the first descriptor keeps its first file.
+		approvals := files.approvals[o.findFile(key.digest).kind]
+		if approvals.InUse != (approval.Version{}) || !slices.Contains(approvals.ListSignable(), key.digest) {
+			withdrawalTimes[record] = record.withdrawnAt
+		}
+	}
+	o.revertNodes(backup, files, downtime, nodes...)
+	for record, withdrawnAt := range withdrawalTimes {
+		record.withdrawnAt = withdrawnAt
+	}
 }
 
 // replaceNode stops h, and runs node replace beside another node. If that fails, h starts again.
@@ -154,8 +177,8 @@ func (o *operator) waitForPublication() bool {
 	return false
 }
 
-// followStatus approves the files in use at an incoming collector, and ends an unfinished endorsement of a tally. Before the first
-// descriptor no file is in use, so operators who have withdrawn their only common one approve it again.
+// followStatus approves the files in use at an incoming collector, installs the unendorsed successor that a restore has lost, and ends
+// an unfinished endorsement of a tally. Before the first descriptor no file is in use, so operators who have withdrawn their only common one approve it again.
 func (o *operator) followStatus(c *collector) {
 	p := c.nodes[0].process
 	if p == nil {
@@ -164,6 +187,11 @@ func (o *operator) followStatus(c *collector) {
 	generations := p.ledger.GetGenerations()
 	if c.role == tallyRole && p.settings.PendingSuccessor != nil {
 		_ = o.installGenerations(c, generations) // The next call repeats it.
+	}
+	current := o.certifiedGenerations
+	isBehind := len(generations) < len(current) && current.CountCommonGenerations(generations) == len(generations)
+	if isBehind && o.hasLostDisk[c] && current.GetLatest().HasCollector(c.key.Public()) && !current.IsCommitted(len(generations)) {
+		_ = o.installGenerations(c, current) // The next call repeats it.
 	}
 	status := p.ledger.BuildApprovalStatus()
 	for index, kind := range approval.Kinds {

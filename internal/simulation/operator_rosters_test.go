@@ -29,17 +29,21 @@ func (o *operator) publishRosters() {
 func (o *operators) followRoster(n *control.Replicator) error {
 	file := o.files[len(o.files)-1]
 	rosters, _ := n.LoadApprovals(approval.Roster) // hostFiles returns no error.
-	if file.signedAt <= rosters.Log.ComputeFollowCutoff() {
+	if !mayFollow(rosters, file) {
 		return nil
 	}
 	base := n.FetchVersion(approval.Roster)
-	if rosters, _ = n.LoadApprovals(approval.Roster); file.signedAt <= rosters.Log.ComputeFollowCutoff() {
+	if rosters, _ = n.LoadApprovals(approval.Roster); !mayFollow(rosters, file) {
 		return nil
 	}
 	latest := rosters.Log.FindLatest()
 	rosters.Append(approval.Entry{Digest: file.digest, Baseline: cmp.Or(latest.Baseline, latest.Digest), Time: file.signedAt}, base)
 	o.statistics["rosters followed"]++
 	return n.SaveApprovals(approval.Roster, rosters, map[codec.Digest][]byte{file.digest: file.text})
+}
+
+func mayFollow(rosters control.Approvals, file *approvedFile) bool {
+	return file.signedAt > 0 && rosters.Log.MayFollow(file.signedAt) && !rosters.MayBeWithdrawn(file.digest, file.signedAt)
 }
 
 // checkSignedRosterIsUsed requires that rounds use the latest signed roster, unless a person has approved one since its date.

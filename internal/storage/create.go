@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -63,25 +64,47 @@ func CreateFileWith(path string, mode fs.FileMode, write func(io.Writer) error) 
 // CreateDirectory creates a node's directory, which must be missing or empty, from the one that populate fills. It makes every
 // entry durable, with the owner that inheritOwner gives. An error of populate leaves path as it was.
 func CreateDirectory(path string, populate func(stagingPath string) error) error {
+	return CreateDirectoryAround(path, nil, populate)
+}
+
+// CreateDirectoryAround is CreateDirectory for a path that may hold the subdirectories, such as mount points, for whose names isKept
+// holds after populate. isKept may be nil.
+func CreateDirectoryAround(path string, isKept func(name string) bool, populate func(stagingPath string) error) error {
 	path = filepath.Clean(path)
 	if info, err := os.Stat(path); err == nil && info.IsDir() {
-		return WithDirectoryLock(path, func() error { return fillDirectory(path, populate) })
+		return WithDirectoryLock(path, func() error { return fillDirectory(path, isKept, populate) })
 	}
 	return createStagedDirectory(path, populate)
 }
 
 // fillDirectory keeps path itself, which may be a mount point, and moves the entries of a complete subdirectory into it. If
 // an interrupted command has left that subdirectory, it finishes the move, and fails as for any directory that is not empty.
-func fillDirectory(path string, populate func(stagingPath string) error) error {
+func fillDirectory(path string, isKept func(name string) bool, populate func(stagingPath string) error) error {
 	entries, err := os.ReadDir(path)
 	if err != nil {
 		return err
 	}
+	entries = slices.DeleteFunc(entries, func(entry fs.DirEntry) bool { return !isContent(entry) })
+	refuseEntry := func(isRefused func(fs.DirEntry) bool) error {
+		if index := slices.IndexFunc(entries, isRefused); index >= 0 {
+			return fmt.Errorf("%w (it holds %s)", &fs.PathError{Op: "mkdir", Path: path, Err: syscall.EEXIST}, entries[index].Name())
+		}
+		return nil
+	}
 	completePath := filepath.Join(path, completeName)
-	if slices.ContainsFunc(entries, isContent) {
-		err = &fs.PathError{Op: "mkdir", Path: path, Err: syscall.EEXIST}
-	} else {
-		err = createStagedDirectory(completePath, populate)
+	err = refuseEntry(func(entry fs.DirEntry) bool {
+		return isKept == nil || entry.Type().IsRegular() || entry.Name() == completeName
+	})
+	if err == nil {
+		err = createStagedDirectory(completePath, func(stagingPath string) error {
+			if err := populate(stagingPath); err != nil {
+				return err
+			}
+			return refuseEntry(func(entry fs.DirEntry) bool {
+				_, err := os.Lstat(filepath.Join(stagingPath, entry.Name()))
+				return err == nil || !isKept(entry.Name())
+			})
+		})
 	}
 	return cmp.Or(moveEntries(completePath, path), err)
 }

@@ -30,7 +30,7 @@ func (t *Tally) stepTables() {
 	encodings := map[codec.Digest][]byte{}
 	addTables := func(m *measurement.Measurement) {
 		for _, table := range m.ListDetachedTables(measurement.AllRoles) {
-			encodings[table.Digest] = table.GetData()
+			encodings[table.Digest] = settings.FindTable(table.Digest)
 		}
 	}
 	for _, entry := range t.ledger.ListOpen() {
@@ -40,6 +40,9 @@ func (t *Tally) stepTables() {
 	}
 	for _, approved := range settings.Measurements {
 		addTables(approved.Content)
+	}
+	for _, m := range settings.OpenRoundMeasurements {
+		addTables(m)
 	}
 	if len(encodings) == 0 {
 		return

@@ -42,11 +42,11 @@ var pendingApprovals = map[string]struct {
 
 func TestPendingChangesSurviveAnUpgrade(t *testing.T) {
 	for _, directory := range listFiles(t, "testdata", "*-pending") {
-		t.Run(filepath.Base(directory), func(t *testing.T) { checkPendingChanges(t, copyFixture(t, directory)) })
+		t.Run(filepath.Base(directory), func(t *testing.T) { checkPendingChanges(t, copyFixture(t, directory), "") })
 	}
 }
 
-func TestPendingChangesSurviveARestore(t *testing.T) {
+func TestRestoreKeepsTheFilesInUseAndDropsThePendingOnes(t *testing.T) {
 	for _, directory := range listFiles(t, "testdata", "*-pending") {
 		for name := range pendingApprovals {
 			t.Run(filepath.Base(directory)+"/"+name, func(t *testing.T) {
@@ -54,7 +54,7 @@ func TestPendingChangesSurviveARestore(t *testing.T) {
 				assert.RequireNoError(t, os.RemoveAll(filepath.Join(copied, name)))
 				_, err := backup.Restore(filepath.Join(copied, name+"-backup.tar.gz"), filepath.Join(copied, name))
 				assert.RequireNoError(t, err)
-				checkPendingChanges(t, copied)
+				checkPendingChanges(t, copied, name)
 			})
 		}
 	}
@@ -69,12 +69,16 @@ func readStopOffset(t *testing.T, directory string) int64 {
 	return stopTime - int64(firstRound)
 }
 
-func checkPendingChanges(t *testing.T, directory string) {
+// checkPendingChanges expects only the files in use at the collector restoredName.
+func checkPendingChanges(t *testing.T, directory, restoredName string) {
 	offset := readStopOffset(t, directory)
 	n := openNetwork(t, directory, offset)
 	stopTime := n.now
 	n.advanceTo(offset + 6*pendingRoundSeconds)
 	for name, expected := range pendingApprovals {
+		if name == restoredName {
+			expected.epsilons, expected.relayCounts = []float64{0.9}, []int{4}
+		}
 		evidence := n.collectors[name].GetLedger()
 		for _, path := range listFiles(t, directory, "*.result") {
 			id, err := protocol.ParseRoundID(strings.TrimSuffix(filepath.Base(path), ".result"))
@@ -105,7 +109,7 @@ func summarizeApprovals(evidence *ledger.Ledger) (epsilons []float64, relayCount
 	return epsilons, relayCounts
 }
 
-func TestEndorsementAndMembershipSurviveAnUpgradeAndARestore(t *testing.T) {
+func TestEndorsementSurvivesAnUpgradeAndMembershipARestoreToo(t *testing.T) {
 	for _, directory := range listFiles(t, "testdata", "*-pending") {
 		copied := copyFixture(t, directory)
 		proposed, proposalErr := config.LoadNetwork(filepath.Join(copied, "next.toml"))
@@ -117,8 +121,8 @@ func TestEndorsementAndMembershipSurviveAnUpgradeAndARestore(t *testing.T) {
 			key, keyErr := config.LoadKey(cfg.IdentityKey)
 			settings, err := installed.LoadSettings(cfg)
 			assert.RequireNoError(t, errors.Join(keyErr, err))
-			if len(settings.Generations) != 1 || !settings.PendingSuccessor.IsSameProposal(proposed.GetLatest()) {
-				t.Errorf("%s of %s has %d generations, expected 1 and a pending successor", cfg.Path, directory, len(settings.Generations))
+			if len(settings.Generations) != 1 || settings.PendingSuccessor.IsSameProposal(proposed.GetLatest()) != (cfg == upgraded) {
+				t.Errorf("%s of %s has %d generations, expected 1, and a pending successor unless it is restored", cfg.Path, directory, len(settings.Generations))
 			}
 			addresses := settings.Generations.ResolveCollector(key.Public(), 0, settings.Memberships).ListAddresses()
 			if expected := 1 + len(listFiles(t, copied, "keeper-a-[0-9]")); len(addresses) != expected {

@@ -1,0 +1,84 @@
+package control
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+// ConfirmNodeChange waits until each sibling that answers has installed the saved change, and fails if a concurrent one has superseded
+// it. A sibling installs nothing while its own command holds the lock, so of two commands at least one sees the other.
+// The caller must not hold the lock.
+func (n *Node) ConfirmNodeChange(planned NodeChange) error {
+	files, err := n.LoadNetwork()
+	if err != nil {
+		return err
+	}
+	key := n.Key.Public()
+	addresses := planned.Collector.ListAddresses()
+	hasNewNode := func(records network.Memberships) bool {
+		resolved := files.Generations.ResolveCollector(key, n.Now().Unix(), records)
+		return slices.Index(resolved.ListAddresses(), addresses[planned.Slot]) == planned.Slot
+	}
+	// Siblings copy only from a running node. Without one, the new node announces the change at its start.
+	isRunning := n.isRunningAt(planned.Collector.WithAddress(addresses[n.Slot]), n.Slot)
+	latest := planned.Memberships
+	_, copyErr := pollUntilCopied(n, planned.Collector, change[protocol.NetworkResponse]{
+		subject: "list of nodes", request: new(protocol.NetworkRequest),
+		isCopied: func(response *protocol.NetworkResponse) bool {
+			latest = latest.Merge(key, response.Memberships...)
+			isSibling := response.Slot != n.Slot && response.Slot != planned.Slot
+			return !isRunning || !isSibling || !hasNewNode(latest) || hasNewNode(response.InstalledMemberships)
+		},
+	})
+	known, err := n.listMemberships(key)
+	if !hasNewNode(latest.Merge(key, known...)) {
+		return fmt.Errorf("a concurrent command beside another node has changed the nodes of %s: repeat this one", planned.Collector.Name)
+	}
+	return cmp.Or(copyErr, err)
+}
+
+// isRunningAt reports whether a node of this collector answers at endpoint with the index slot.
+func (n *Node) isRunningAt(endpoint network.Collector, slot int) bool {
+	a := askNode[protocol.NetworkResponse](n, endpoint, new(protocol.NetworkRequest), probeTimeout)
+	return a.err == nil && a.response.Slot == slot
+}
+
+// keepLaterAddress signs this node's address again if a successor that the node lacked has ended its record, although the record is
+// later than that successor's start. That follows a restore with --address from a backup that precedes the collector's move.
+func (n *Node) keepLaterAddress() error {
+	files, networkErr := n.LoadNetwork()
+	installed, err := n.LoadMemberships()
+	key, now := n.Key.Public(), n.Now().Unix()
+	moved := files.Generations.FindAmendedGeneration(key, now)
+	if err := cmp.Or(networkErr, err); err != nil || moved == nil {
+		return err
+	}
+	var ended *network.Membership
+	for _, generation := range files.Generations[:slices.Index(files.Generations, moved)] {
+		if record := files.Generations.SelectMembership(key, generation.Start, installed...); record.Supersedes(ended) {
+			ended = record
+		}
+	}
+	// signAddresses takes the version from the clock.
+	isLater := ended.Supersedes(files.Generations.SelectMembership(key, now, installed...)) && ended.Version >= uint64(time.Unix(moved.Start, 0).UnixMilli())
+	if !isLater || n.Slot >= len(ended.Addresses) {
+		return nil
+	}
+	address := ended.Addresses[n.Slot]
+	if slices.Contains(files.Generations.ResolveCollector(key, now, installed).ListAddresses(), address) {
+		return nil
+	}
+	return n.WithLock(func() error {
+		planned, err := n.PlanMove(address, Siblings{})
+		if err != nil {
+			return fmt.Errorf("the network file moves this node away from %s, and it cannot keep that address: %w", address, err)
+		}
+		fmt.Fprintf(n.Output, "Node %d keeps its later address. The nodes of %s are, from index 0, %q.\n", n.Slot, planned.Collector.Name, planned.Collector.ListAddresses())
+		return n.SaveMemberships(planned.Memberships)
+	})
+}
