@@ -107,9 +107,6 @@ func restoreNode(command *cobra.Command, archivePath, identityPath string, optio
 	output := command.OutOrStdout()
 	return backup.Restore(archivePath, options.Directory, backup.WithIdentities(identities...), backup.WithOutput(output),
 		backup.WithPreparation(func(staged *config.Config) error {
-			if options.Address == "" && len(options.SiblingAddresses) == 0 {
-				return nil
-			}
-			return admin.MoveNode(command.Context(), output, staged, options)
+			return admin.PrepareRestoredNode(command.Context(), output, staged, options)
 		}))
 }

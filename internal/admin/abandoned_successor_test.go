@@ -18,18 +18,15 @@ import (
 	"github.com/kalvane/kalcount/internal/succession"
 )
 
-func TestRelayDropsAStartedSuccessorUnlessItHasARoundOfIt(t *testing.T) {
-	for roundName, expectedError := range map[string]string{"20270109T000000Z": "", "20270110T000000Z": "has started and runs round"} {
+func TestRelayDropsAStartedSuccessorWithoutAResult(t *testing.T) {
+	for _, roundName := range []string{"20270109T000000Z", "20270110T000000Z"} {
 		s := newSuccession(t)
 		relay := configtest.NewNode(t, config.Relay, 100)
 		assert.RequireNoError(t, s.install(relay, s.path))
 		commandTime = proposalTime.AddDate(0, 0, 5)
 		serveReport(t, relay, &status.Report{Health: node.Health{Rounds: []node.RoundProgress{{ID: roundName}}}})
-		if err := s.install(relay, s.originalPath); expectedError == "" {
-			assert.RequireNoError(t, err)
-		} else {
-			assert.ExpectError(t, err, expectedError)
-		}
+		assert.RequireNoError(t, s.install(relay, s.originalPath))
+		s.expectGenerations(s.originalPath, relay)
 	}
 }
 

@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,8 +12,6 @@ import (
 	"github.com/kalvane/kalcount/internal/control"
 	"github.com/kalvane/kalcount/internal/installed"
 	"github.com/kalvane/kalcount/internal/network"
-	"github.com/kalvane/kalcount/internal/protocol"
-	"github.com/kalvane/kalcount/internal/status"
 	"github.com/kalvane/kalcount/internal/storage"
 	"github.com/kalvane/kalcount/internal/succession"
 	"github.com/kalvane/kalcount/internal/textfile"
@@ -92,7 +89,7 @@ func InstallNetwork(ctx context.Context, output io.Writer, cfg *config.Config, p
 		return err
 	}
 	if cfg.Role == config.Relay {
-		err = installed.Open(cfg).WithLock(func() error { return installAtRelay(ctx, cfg, generations) })
+		err = installed.Open(cfg).WithLock(func() error { return installAtRelay(cfg, generations) })
 	} else {
 		err = runCommand(ctx, output, cfg, func(n *control.Node) error { return installAtCollector(n, cfg, generations) })
 	}
@@ -115,8 +112,8 @@ func installAtCollector(n *control.Node, cfg *config.Config, generations network
 	return n.Install(generations)
 }
 
-// installAtRelay refuses to drop a generation that has had a result, or of which the running relay has a round.
-func installAtRelay(ctx context.Context, cfg *config.Config, generations network.Generations) error {
+// installAtRelay refuses to drop a generation that has had a result. The collectors can drop one that has only descriptors.
+func installAtRelay(cfg *config.Config, generations network.Generations) error {
 	directory := installed.Open(cfg)
 	files, err := directory.LoadNetwork()
 	if err != nil {
@@ -138,15 +135,9 @@ func installAtRelay(ctx context.Context, cfg *config.Config, generations network
 			return fmt.Errorf("%w: ask the collectors for a file that continues that generation", err)
 		}
 	}
-	if commonCount := files.Generations.CountCommonGenerations(generations); commonCount < len(files.Generations) {
-		report, err := status.Fetch(ctx, cfg)
-		if err := cmp.Or(succession.CheckReplacement(files.Generations, generations), err); err != nil {
+	if files.Generations != nil {
+		if err := succession.CheckReplacement(files.Generations, generations); err != nil {
 			return err
-		}
-		for _, round := range report.Rounds {
-			if id, err := protocol.ParseRoundID(round.ID); err == nil && int64(id) >= files.Generations[commonCount].Start {
-				return fmt.Errorf("the file changes or omits generation %d, which has started and runs round %s", commonCount+1, id)
-			}
 		}
 	}
 	return directory.SaveGenerations(generations)

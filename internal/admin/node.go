@@ -66,6 +66,16 @@ func MoveNode(ctx context.Context, output io.Writer, cfg *config.Config, options
 	})
 }
 
+// PrepareRestoredNode applies the addresses of options to the node of cfg, or else lets a collector return to that of its backup.
+func PrepareRestoredNode(ctx context.Context, output io.Writer, cfg *config.Config, options NodeOptions) error {
+	if options.Address != "" || len(options.SiblingAddresses) > 0 {
+		return MoveNode(ctx, output, cfg, options)
+	} else if cfg.Role == config.Relay {
+		return nil
+	}
+	return runCommand(ctx, output, cfg, (*control.Node).ReclaimAddress)
+}
+
 // runNodeCommand is runCommand for a command that changes the addresses of a node that could start.
 func runNodeCommand(ctx context.Context, output io.Writer, cfg *config.Config, options NodeOptions, command func(*control.Node) error) error {
 	if options.Address != "" {

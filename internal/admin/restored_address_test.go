@@ -158,3 +158,24 @@ func TestFilesWithDifferentMovesPrintDifferentLastDigests(t *testing.T) {
 		t.Errorf("both files print the %s", digests[0])
 	}
 }
+
+func TestRestoreReturnsToTheAddressOfItsBackupUnlessTheMovedNodeRuns(t *testing.T) {
+	first := configtest.NewGenerations()[0]
+	for keyNumber, role := range []config.Role{config.Tally, config.Keeper} {
+		for _, isRunning := range []bool{false, true} {
+			other := configtest.NewNode(t, config.Keeper, 2)
+			startNode(t, other, first.Keepers[1].Address)
+			storeMembership(t, other, configtest.NewKey(keyNumber), "moved:1")
+			if isRunning {
+				startNode(t, configtest.NewNode(t, role, keyNumber), "moved:1")
+			}
+			cfg := configtest.NewNode(t, role, keyNumber)
+			assert.RequireNoError(t, PrepareRestoredNode(t.Context(), io.Discard, cfg, NodeOptions{}))
+			if version := readMembershipVersion(t, cfg); (version > 1) == isRunning {
+				t.Errorf("the %s has signed version %d while the moved node's running is %t", role, version, isRunning)
+			}
+			expectNodes(t, filepath.Dir(cfg.Path), 0, readMembershipVersion(t, cfg), first.ListCollectors()[keyNumber].Address)
+			delete(runningNodes, "moved:1")
+		}
+	}
+}

@@ -82,3 +82,36 @@ func (n *Node) keepLaterAddress() error {
 		return n.SaveMemberships(planned.Memberships)
 	})
 }
+
+// ReclaimAddress gives a restored collector of one node its address back, if the others report a later one at which nothing runs.
+// A collector of several nodes gets it back with its next node replace.
+func (n *Node) ReclaimAddress() error {
+	files, networkErr := n.LoadNetwork()
+	key, now := n.Key.Public(), n.Now().Unix()
+	known, err := n.listMemberships(key)
+	if err := cmp.Or(networkErr, err); err != nil {
+		return err
+	}
+	own := files.Generations.ResolveCollector(key, now, known)
+	if len(own.OtherAddresses) > 0 {
+		return nil
+	}
+	others := slices.DeleteFunc(n.listPresentEndpoints(files.Generations), func(other network.Collector) bool { return other.PublicKey == key })
+	for _, response := range listResponses(n.askEndpointsForNetwork(others, probeTimeout)) {
+		known = known.Merge(key, response.Memberships...)
+	}
+	reported := files.Generations.ResolveCollector(key, now, known)
+	if len(reported.OtherAddresses) > 0 || reported.Address == own.Address {
+		return nil
+	}
+	return n.WithLock(func() error {
+		planned, err := n.PlanMove(own.Address, Siblings{})
+		if err != nil {
+			// A restore that only tests the backup must succeed beside the running node.
+			fmt.Fprintf(n.Output, "The other collectors keep using %s, and not this node at %s: %v.\n", reported.Address, own.Address, err)
+			return nil
+		}
+		fmt.Fprintf(n.Output, "Once it starts, this node at %s replaces the one at %s.\n", own.Address, reported.Address)
+		return n.SaveMemberships(planned.Memberships)
+	})
+}

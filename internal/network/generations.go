@@ -21,11 +21,12 @@ func (c Generations) FindByRoundStart(roundStart int64) *Generation {
 	return c[index]
 }
 
-// IsIncoming reports whether rounds do not need the collector with key yet: the first generation that lists it starts over two
-// rounds after now, and so cannot be described.
+// IsIncoming reports whether rounds do not need the collector with key yet: the first generation that lists it, from that of the
+// previous round on, starts over two rounds after now, and so cannot be described.
 func (c Generations) IsIncoming(key identity.PublicKey, now time.Time, roundDuration time.Duration) bool {
-	index := slices.IndexFunc(c, func(generation *Generation) bool { return generation.HasCollector(key) })
-	return index > 0 && c[index].Start > now.Add(2*roundDuration).Unix()
+	recent := c[slices.Index(c, c.FindByRoundStart(now.Add(-roundDuration).Unix())):]
+	index := slices.IndexFunc(recent, func(generation *Generation) bool { return generation.HasCollector(key) })
+	return index > 0 && recent[index].Start > now.Add(2*roundDuration).Unix()
 }
 
 // FindEntryGeneration returns the generation whose entry of key applies at a Unix time: the latest started one that lists

@@ -10,4 +10,4 @@ Found by an independent model, following the runbooks.
 
 **Cost.** A stopped relay cannot tell, and follows its operator.
 
-**Test.** `TestRelayDropsAStartedSuccessorUnlessItHasARoundOfIt`.
+**Test.** `TestRelayDropsAStartedSuccessorWithoutAResult`.

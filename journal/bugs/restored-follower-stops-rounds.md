@@ -10,4 +10,4 @@ Found by an independent model, testing the operator's tools.
 
 **Cost.** A backup of an earlier release has no times: if no round is open, its operator approves the roster.
 
-**Test.** `TestRestoredCollectorFollowsARosterThatWasSignedAfterTheApproval`, `TestRosterFollowedFromAnOutdatedBaselineIsVoid`.
+**Test.** `TestRestoredCollectorFollowsAnEarlierRosterOnlyOnceRoundsUseIt`, `TestRosterFollowedFromAnOutdatedBaselineIsVoid`.
