@@ -82,6 +82,7 @@ func (d *daemon) startCollector(ctx context.Context) (node.Machine, error) {
 
 	source := web.Source{Ledger: machine.GetLedger(), GetHealth: machine.GetHealth, GetGenerations: machine.GetLedger().GetGenerations}
 	checker := &web.ResultChecker{Source: source}
+	d.services.Go(func() { checker.Run(ctx) })
 	getReport := func() *status.Report { return d.buildCollectorReport(machine, rosters, checker) }
 	d.services.ServeStatus(listeners, d.descriptors.Metrics, getReport)
 	mux := http.NewServeMux()

@@ -70,7 +70,10 @@ func (t *Tally) handleTableRequest(peer identity.PublicKey, request *protocol.Ta
 		if grant, isResponse := answer.(*protocol.UploadResponse); isResponse && grant.IsGranted {
 			respond(response)
 		} else {
-			respond(protocol.Refuse(protocol.Unavailable, "the node's link is busy with other downloads"))
+			// A relay leaves a node that refuses without RetryAfter.
+			refusal := protocol.Refuse(protocol.Unavailable, "the node's link is busy with other downloads")
+			refusal.RetryAfter = busyDelay
+			respond(refusal)
 		}
 	})
 }
