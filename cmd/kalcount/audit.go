@@ -93,12 +93,22 @@ func (e *auditExport) writeExport(command *cobra.Command, cfg *config.Config) er
 	}
 	// The log comes first, so that no export is missing from it.
 	return storage.CreateFileWith(e.outputPath, 0o600, func(output io.Writer) error {
-		log = fmt.Appendf(log, "%s round %s %s\n", time.Now().UTC().Format(time.RFC3339), id, sums.Name)
-		if err := storage.ReplaceFile(logPath, log); err != nil {
+		if err := appendExportLine(logPath, fmt.Sprintf("%s round %s %s\n", time.Now().UTC().Format(time.RFC3339), id, sums.Name)); err != nil {
 			return err
 		}
 		_, err := output.Write(codec.Encode(record.SignExport(protocol.NewScope(generations, id), key, sums)))
 		return err
+	})
+}
+
+// appendExportLine reads the log again under the lock, because other exports may have ended during the prompt.
+func appendExportLine(logPath, line string) error {
+	return storage.WithDirectoryLock(filepath.Dir(logPath), func() error {
+		log, err := os.ReadFile(logPath)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		return storage.ReplaceFile(logPath, append(log, line...))
 	})
 }
 

@@ -145,3 +145,25 @@ func TestAuditCommandsRefuseBadInput(t *testing.T) {
 		assert.ExpectError(t, err, expected)
 	}
 }
+
+// callbackReader calls beforeRead, as at a prompt that waits, and then reads an answer.
+type callbackReader func()
+
+func (beforeRead callbackReader) Read(buffer []byte) (int, error) {
+	beforeRead()
+	return copy(buffer, "y\n"), nil
+}
+
+func TestAuditExportLogsAnExportThatEndsDuringItsPrompt(t *testing.T) {
+	writeAuditedNetwork(t)
+	root := newRootCommand()
+	root.SetArgs(strings.Fields(formatExportLine("tally", "exit_bytes")))
+	root.SetOut(new(strings.Builder))
+	root.SetErr(new(strings.Builder))
+	root.SetIn(callbackReader(func() {
+		_, err := runCommandLine(t, formatExportLine("tally", "exit_streams"), "y\n")
+		assert.RequireNoError(t, err)
+	}))
+	assert.RequireNoError(t, root.ExecuteContext(t.Context()))
+	assert.ExpectText(t, configtest.ReadFile(t, filepath.Join("tally", exportLogName)), "exit_bytes\n", "exit_streams\n")
+}

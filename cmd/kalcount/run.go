@@ -1,7 +1,10 @@
 package main
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
+	"log/slog"
 	"os/signal"
 
 	"github.com/spf13/cobra"
@@ -9,6 +12,8 @@ import (
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/confine"
 	"github.com/kalvane/kalcount/internal/daemon"
+	"github.com/kalvane/kalcount/internal/keyexpiry"
+	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/system"
 	"github.com/kalvane/kalcount/internal/worker"
 )
@@ -26,8 +31,8 @@ func newRunCommand(role config.Role) *cobra.Command {
 		Example: fmt.Sprintf("  kalcount %s --config my%[1]s/config.toml", role),
 		Args:    cobra.NoArgs,
 	}
-	return runWithConfig(command, []config.Role{role}, func(cfg *config.Config, _ []string) error {
-		if role == config.Relay {
+	runWithConfig(command, []config.Role{role}, func(cfg *config.Config, _ []string) error {
+		if role != config.Keeper {
 			if err := confine.RestartForHeap(); err != nil {
 				return err
 			}
@@ -38,6 +43,35 @@ func newRunCommand(role config.Role) *cobra.Command {
 		}
 		ctx, stop := signal.NotifyContext(command.Context(), listStopSignals()...)
 		defer stop()
-		return daemon.Run(ctx, cfg, daemon.Options{})
+		var options daemon.Options
+		if role == config.Keeper {
+			options.Logger = system.NewLogger(cfg.LogLevel)
+			options.WrapRuntime = func(runtime node.Runtime) node.Runtime { return keyexpiry.WrapRuntime(runtime, options.Logger) }
+		}
+		return daemon.Run(ctx, cfg, options)
 	})
+	if role == config.Keeper {
+		eraseKeysUnlessRunnable(command)
+	}
+	return command
+}
+
+// eraseKeysUnlessRunnable makes a keeper's command erase the expired round keys and fail, if the configuration is refused
+// or the process replaces a keeper that has had a fatal error.
+func eraseKeysUnlessRunnable(command *cobra.Command) {
+	run := command.RunE
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		path := command.Flag("config").Value.String()
+		_, loadErr := config.Load(path)
+		cause := cmp.Or(keyexpiry.FindFatalError(), loadErr)
+		if cause == nil {
+			return run(command, arguments)
+		}
+		ctx, stop := signal.NotifyContext(command.Context(), listStopSignals()...)
+		defer stop()
+		logger := system.NewLogger(slog.LevelInfo)
+		eraser := keyexpiry.Eraser{Config: config.LoadKeeperPaths(path), Logger: logger, RawClock: system.OpenRawClock(logger)}
+		eraser.WatchStart(ctx)()
+		return errors.Join(cause, eraser.EraseKeysAfterFailedStart(ctx, cause))
+	}
 }

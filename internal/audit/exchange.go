@@ -82,8 +82,7 @@ func (r *Recorder) storeOrPollSibling(state *recording, err error) {
 		for _, share := range shares {
 			confine.Erase(share)
 		}
-		r.storeRecord(state.published.ID, codec.Encode(record))
-		r.endAttempt(state, false, nil)
+		r.endAttempt(state, false, r.storeRecord(state.published.Times, codec.Encode(record)))
 		return
 	}
 	siblings = slices.DeleteFunc(siblings, func(sibling ledger.PeerStatus) bool { return !sibling.IsReachable })
@@ -167,11 +166,7 @@ func (r *Recorder) buildSiblingRequest(state *recording) *protocol.AuditRequest 
 
 // mergeResponse reports whether the sibling may have further shares.
 func (r *Recorder) mergeResponse(state *recording, response *protocol.AuditResponse) (isFull bool) {
-	var record Record
-	hasRecord := state.published != nil && codec.Decode(response.Record, &record) == nil && record.Proposal == state.published.Proposal.ComputeDigest()
-	if hasRecord {
-		r.storeRecord(state.published.ID, response.Record)
-	}
+	hasRecord := state.published != nil && r.storeCopy(state.published, response.Record) == nil
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if hasRecord {

@@ -26,8 +26,9 @@ type Recorder struct {
 	// mutex guards the fields below, and the recordings.
 	mutex      sync.Mutex
 	recordings []*recording
-	// stored lists the rounds that may have a file.
-	stored []protocol.RoundID
+	stored     []storedRecord
+	// copying is the request for a sibling's record of a round without a recording.
+	copying node.Retry
 }
 
 // recording is the volatile state of one round. Shares of single relays never reach a disk.
@@ -55,7 +56,8 @@ type recording struct {
 // NewRecorder returns the recorder of the node that owns evidence.
 func NewRecorder(evidence *ledger.Ledger) *Recorder {
 	r := &Recorder{env: evidence.GetEnvironment(), ledger: evidence}
-	r.stored = r.listStoredRounds()
+	r.stored = r.listStoredRecords()
+	r.publishInventory()
 	return r
 }
 
@@ -166,7 +168,9 @@ func (r *Recorder) Step(alarm *node.Alarm) {
 		state.eraseShares()
 		return true
 	})
-	r.eraseExpiredRecords(alarm)
+	now := r.ledger.ReadConfirmedTime()
+	r.eraseExpiredRecords(now, alarm)
+	r.copyMissingRecord(now, alarm)
 }
 
 // stepRecording reports whether the recording continues.
@@ -175,8 +179,11 @@ func (r *Recorder) stepRecording(state *recording, alarm *node.Alarm) bool {
 	uptime := r.env.GetUptime()
 	pollUptime := func(deadline time.Duration) bool { return alarm.PollDeadline(alarm.Now.Add(deadline - uptime)) }
 	switch {
-	case entry == nil || entry.IsAborted() || state.isClosed:
+	case state.isClosed || entry != nil && entry.IsAborted():
 		return false
+	case entry == nil:
+		// The ledger drops the entry of a corrupt result while it fetches that again.
+		return state.deadline > 0 && !pollUptime(state.deadline) || state.deadline == 0 && !alarm.PollDeadline(state.round.Times.GetExpiryTime())
 	case entry.IsPublished():
 		state.startDeadline(uptime)
 	case alarm.PollDeadline(entry.Times.GetExpiryTime()):

@@ -30,6 +30,8 @@ type keeperFixture struct {
 	padKey []byte
 	// unresponsiveCollector names a collector that does not answer.
 	unresponsiveCollector string
+	// clockError is how far this node's wall clock is ahead of the other collectors'.
+	clockError time.Duration
 }
 
 func newKeeperFixture(t *testing.T) *keeperFixture {
@@ -53,16 +55,19 @@ func (f *keeperFixture) restartNode(retainedRounds int) {
 }
 
 func (f *keeperFixture) Step() time.Time {
-	alarm := node.NewAlarm(f.runtime.Now(), time.Minute)
+	alarm := node.NewAlarm(f.recorder.env.Now(), time.Minute)
+	f.recorder.ledger.Step(alarm)
 	f.recorder.Step(alarm)
 	return alarm.Next
 }
 
 func (f *keeperFixture) advanceTo(now time.Time) {
 	f.runtime.SetTime(now)
-	f.runtime.RunUntilIdle(f, func(peer network.Collector, _ protocol.Message) protocol.Message {
+	f.runtime.RunUntilIdle(f, func(peer network.Collector, request protocol.Message) protocol.Message {
 		if peer.Name == f.unresponsiveCollector {
 			return nil
+		} else if _, isPoll := request.(*protocol.SyncRequest); isPoll {
+			return &protocol.SyncResponse{Time: now.Add(-f.clockError).UnixMilli()}
 		}
 		return &protocol.AuditResponse{Nonce: f.Round.DeriveAuditNonce(f.builder.Keys[peer.PublicKey])}
 	})
@@ -99,6 +104,50 @@ func TestRecordReplacesTheSharesAndExpires(t *testing.T) {
 	f.expectState(false, true)
 	f.advanceTo(expiry)
 	f.expectState(false, false)
+}
+
+func TestStartWithTheClockAheadErasesNoRecord(t *testing.T) {
+	f := newKeeperFixture(t)
+	f.publishResult()
+	f.clockError = 30 * 24 * time.Hour
+	f.runtime.StepWallClock(f.clockError)
+	f.restartNode(2)
+	f.advanceTo(f.runtime.Now())
+	f.expectState(false, true)
+}
+
+func TestRecordExpiresAlthoughNoCollectorConfirmsTheTime(t *testing.T) {
+	f := newKeeperFixture(t)
+	f.publishResult()
+	f.restartNode(2)
+	f.runtime.SetTime(f.runtime.Now().Add(49 * time.Hour))
+	f.runtime.RunUntilIdle(f, func(network.Collector, protocol.Message) protocol.Message { return nil })
+	f.expectState(false, false)
+}
+
+func TestLostResultErasesNeitherSharesNorRecord(t *testing.T) {
+	f := newKeeperFixture(t)
+	loseResult := func() {
+		assert.RequireNoError(t, f.env.Store.Remove(ledger.ResultDirectory+"/"+roundID.String()))
+		_, err := f.recorder.ledger.ReadResult(roundID)
+		assert.ExpectError(t, err, "catching up")
+		f.advanceTo(f.runtime.Now().Add(2 * time.Second))
+	}
+	f.unresponsiveCollector = "keeper-1"
+	f.publishResult()
+	loseResult()
+	f.expectState(true, false)
+	f.unresponsiveCollector = ""
+	f.publishResult()
+	loseResult()
+	f.expectState(false, true)
+}
+
+func TestLongRetentionDoesNotOverflow(t *testing.T) {
+	times := protocol.Times{ID: roundID, End: int64(roundID) + 200*86_400}
+	if expiry := computeRecordExpiry(times, 1000); expiry.Year() < 2500 {
+		t.Errorf("the record expires at %s, expected over 500 years later", expiry)
+	}
 }
 
 func TestRetentionOfZeroErasesRecordsAndWithholdsTheNonce(t *testing.T) {

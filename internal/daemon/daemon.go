@@ -23,7 +23,7 @@ import (
 	"github.com/kalvane/kalcount/internal/tally"
 )
 
-// Options lets the test network inject faults. The kalcount command passes the zero value.
+// Options lets the test network inject faults. The kalcount command sets only a keeper's Logger and WrapRuntime.
 type Options struct {
 	// Logger replaces the default, which writes text to standard error at the configured level.
 	Logger *slog.Logger

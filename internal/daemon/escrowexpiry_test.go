@@ -35,15 +35,17 @@ func (m mockPeer) Handle(_ identity.PublicKey, _ protocol.Message, respond func(
 
 // startMockPeer returns options with which a keeper reaches peer, as its sibling or as the tally, and no other node.
 func startMockPeer(t *testing.T, peer mockPeer, isSibling bool) Options {
-	key := configtest.NewKey(0)
-	peerAddress := configtest.NewGenerations()[0].Tally.Address
 	if isSibling {
-		key = configtest.NewKey(1)
-		peerAddress = siblingAddress
+		return addMockServer(t, isolatedOptions, peer, configtest.NewKey(1), siblingAddress)
 	}
+	return addMockServer(t, isolatedOptions, peer, configtest.NewKey(0), configtest.NewGenerations()[0].Tally.Address)
+}
+
+// addMockServer returns options with which a keeper also reaches peer.
+func addMockServer(t *testing.T, options Options, peer node.Server, key identity.PrivateKey, peerAddress string) Options {
 	listener, err := peerserver.Listen(t.Context(), "tcp", "127.0.0.1:0")
 	assert.RequireNoError(t, err)
-	options := isolatedOptions
+	dial := options.Dial
 	server := peerserver.New(key, peer, options.Logger, peerserver.Options{
 		MaxHandshakes: 16, MaxRelaySockets: 16, MaxHeldConnections: peerserver.DefaultMaxHeldConnections,
 		GetPollSchedule: func() node.PollSchedule { return node.PollSchedule{} },
@@ -52,7 +54,7 @@ func startMockPeer(t *testing.T, peer mockPeer, isSibling bool) Options {
 	t.Cleanup(func() { _ = server.Close() })
 	options.Dial = func(ctx context.Context, protocolName, address string) (net.Conn, error) {
 		if address != peerAddress {
-			return isolatedOptions.Dial(ctx, protocolName, address)
+			return dial(ctx, protocolName, address)
 		}
 		return new(net.Dialer).DialContext(ctx, protocolName, listener.Addr().String())
 	}

@@ -18,7 +18,7 @@ const waitingHeadline = "The keeper is waiting for its round keys, and takes par
 // openRoundKeys serves the status socket while it waits for the keys. It returns nil without an error if ctx ends first.
 func (d *daemon) openRoundKeys(ctx context.Context) (*keystore.RoundKeys, error) {
 	var listener net.Listener
-	keys, err := keyvolume.Open(ctx, d.config, d.environment, func(problem node.Problem) (err error) {
+	keys, err := keyvolume.Open(ctx, d.config, d.environment, d.keyEraser.NewExpiryCheck(), func(problem node.Problem) (err error) {
 		if listener, err = service.ListenOnStatusSocket(ctx, d.config); err != nil {
 			return err
 		}

@@ -45,7 +45,7 @@ func TestFailedStartErasesOnlyExpiredKeys(t *testing.T) {
 		"new key directory cannot be created": func(t *testing.T, cfg *config.Config) {
 			store, err := storage.Open(cfg.StateDirectory)
 			assert.RequireNoError(t, err)
-			keys, err := keystore.OpenRecordedRoundKeys(cfg.RoundKeyDirectory, filepath.Dir(cfg.Path), store, time.Now())
+			keys, err := keystore.OpenRecordedRoundKeys(cfg.RoundKeyDirectory, filepath.Dir(cfg.Path), store, func(protocol.Times) bool { return false })
 			assert.RequireNoError(t, err)
 			cfg.RoundKeyDirectory = filepath.Join(t.TempDir(), "link")
 			assert.RequireNoError(t, errors.Join(keys.Close(), store.Close(), os.Symlink("unmounted/keys", cfg.RoundKeyDirectory)))
@@ -122,7 +122,7 @@ func TestFailedStartErasesNoKeyThatTheOtherCollectorsFindValid(t *testing.T) {
 		t.Errorf("Run returns %v and leaves the keys %q, expected an error and one key", err, paths)
 	}
 
-	// The raw clock now confirms the wall clock.
+	// The key's deadline has passed by the raw clock.
 	keys, err := keystore.ListKeyTimes(cfg.RoundKeyDirectory)
 	assert.RequireNoError(t, err)
 	store, err := storage.Open(cfg.StateDirectory)

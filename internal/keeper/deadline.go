@@ -11,29 +11,32 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-// The other collectors can hold back the agreed time, so the time that this machine has run also bounds a key's life.
+// The other collectors can hold back the agreed time, so the raw clock, which is neither stepped nor slewed, also bounds a key's life.
 
 const (
 	// deadlineSaveInterval bounds the running time that a reboot keeps from counting.
 	deadlineSaveInterval = 10 * time.Minute
-	// oscillatorErrorDivisor allows the uptime an error of 1,000 ppm, twice what NTP corrects.
+	// oscillatorErrorDivisor allows the raw clock an error of 1,000 ppm, twice the frequency error that NTP tolerates.
 	oscillatorErrorDivisor = 1000
 	// maxClockDifference bounds the difference between two readings of the agreed time, at any nodes.
 	maxClockDifference = 2 * clock.Tolerance
 )
 
-// applyKeyDeadline erases a round's keys at its expiry or deadline. The deadline is the expiry as the first trusted reading
+// applyKeyDeadline erases a round's keys at its expiry or deadline. The deadline is the expiry as the first key time
 // predicts it, plus the errors of both clocks. No later run extends it.
 func (k *Keeper) applyKeyDeadline(r *replica, alarm *node.Alarm) {
-	if now, isTrusted := k.readTrustedClock(); isTrusted && r.times.Expiry > r.deadlineExpiry {
+	if now, isKnown := k.readKeyTime().GetTime(); isKnown && r.times.Expiry > r.deadlineExpiry {
 		start := r.times.ID.Time()
 		lead := min(start.Sub(now), k.computeMaxKeyLead(r.times))
 		lifetime := max(lead+r.times.GetExpiryTime().Sub(start), 0)
-		r.deadline = k.env.GetUptime() + lifetime + lifetime/oscillatorErrorDivisor + maxClockDifference
+		r.deadline = k.readRawClock() + lifetime + lifetime/oscillatorErrorDivisor + maxClockDifference
 		r.deadlineExpiry = r.times.Expiry
 	}
 	alarm.ScheduleStep(r.times.GetExpiryTime())
-	if r.deadline != 0 && k.pollUptimeDeadline(alarm, r.deadline) || k.isExpired(r) {
+	if r.deadline != 0 {
+		alarm.ScheduleStep(alarm.Now.Add(r.deadline - k.readRawClock()))
+	}
+	if k.isExpired(r) {
 		k.abstain(r)
 	}
 }
@@ -57,7 +60,7 @@ func (k *Keeper) computeMaxKeyLead(times protocol.Times) (lead time.Duration) {
 
 func (k *Keeper) readRawClock() time.Duration {
 	if k.env.RawClock.Read == nil {
-		return 0
+		return k.env.GetUptime()
 	}
 	return k.env.RawClock.Read()
 }
@@ -81,7 +84,7 @@ func (k *Keeper) saveDeadlines() {
 	}
 	stored := node.KeyDeadlines{BootID: k.env.RawClock.BootID, RawTime: k.readRawClock()}
 	for _, r := range replicas {
-		stored.Deadlines = append(stored.Deadlines, node.KeyDeadline{Round: r.times.ID, Expiry: r.deadlineExpiry, Remaining: r.deadline - uptime})
+		stored.Deadlines = append(stored.Deadlines, node.KeyDeadline{Round: r.times.ID, Expiry: r.deadlineExpiry, Remaining: r.deadline - stored.RawTime})
 		r.savedDeadline = r.deadline
 	}
 	k.saveBounds(node.KeyDeadlinesName, &stored)
@@ -101,13 +104,11 @@ func (k *Keeper) saveBounds(name string, value any) {
 // restoreDeadlines deducts the time since the save if the machine has not rebooted. That time is otherwise unknown.
 func (k *Keeper) restoreDeadlines() {
 	var stored node.KeyDeadlines
-	var elapsed time.Duration
-	if k.env.LoadOrExit(node.KeyDeadlinesName, &stored) && stored.BootID != "" && stored.BootID == k.env.RawClock.BootID {
-		elapsed = max(k.readRawClock()-stored.RawTime, 0)
-	}
+	k.env.LoadOrExit(node.KeyDeadlinesName, &stored)
+	stored = stored.ConvertToBoot(k.env.RawClock.BootID, k.readRawClock())
 	for _, deadline := range stored.Deadlines {
 		if r := k.findReplica(deadline.Round); r != nil && deadline.Expiry >= r.times.Expiry {
-			r.deadline = max(k.env.GetUptime()+deadline.Remaining-elapsed, time.Nanosecond)
+			r.deadline = max(stored.RawTime+deadline.Remaining, time.Nanosecond)
 			r.deadlineExpiry = deadline.Expiry
 		}
 	}

@@ -80,3 +80,19 @@ func TestEarlyRequestGainsAKeyNoLifetime(t *testing.T) {
 	f.runWithStoppedPeerClocks(deadlineMargin + time.Second)
 	f.requireKeyCount(0)
 }
+
+// A slew speeds up the wall clock and the monotonic clock, here by a twelfth, and leaves the raw clock.
+func TestSlewShortensNoKeysLife(t *testing.T) {
+	f := newFixture(t, 1)
+	var rawTime time.Duration
+	f.rawClock = node.RawClock{BootID: "first", Read: func() time.Duration { return rawTime }}
+	f.restartKeeper()
+	f.round = f.describeRound(roundID)
+	for f.runtime.Now().Add(f.peerClockOffset + 2*time.Second).Before(f.round.Times.GetExpiryTime()) {
+		rawTime += time.Second
+		f.peerClockOffset -= time.Second / 12
+		f.runtime.SetTime(f.runtime.Now().Add(time.Second + time.Second/12))
+		f.synchronize()
+	}
+	f.requireKeyCount(1)
+}

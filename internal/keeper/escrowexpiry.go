@@ -1,9 +1,9 @@
 package keeper
 
 import (
-	"math"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/ledger/clock"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
@@ -43,8 +43,8 @@ func (k *Keeper) findExpiredEscrow(alarm *node.Alarm) (_ protocol.Times, found b
 	if len(keys) == 0 {
 		return protocol.Times{}, false
 	}
-	nextExpiry := int64(math.MaxInt64)
-	defer func() { k.escrow.nextExpiry.Store(nextExpiry) }()
+	forecast := &escrowForecast{schedule: k.getEscrowSchedule()}
+	defer k.escrow.forecast.Store(forecast)
 	hasExpired := func(times protocol.Times) bool {
 		return alarm.PollDeadline(times.GetExpiryTime()) && k.hasPassed(times.GetExpiryTime())
 	}
@@ -56,9 +56,9 @@ func (k *Keeper) findExpiredEscrow(alarm *node.Alarm) (_ protocol.Times, found b
 		case times.ID < first:
 		case !hasExpired(times):
 			isPrefixSigned = false
-			nextExpiry = min(nextExpiry, times.Expiry)
+			forecast.rounds = append(forecast.rounds, times)
 		case !k.hasSignedOutcome(times.ID):
-			nextExpiry = times.Expiry
+			forecast.rounds = append(forecast.rounds, times)
 			return times, true
 		case isPrefixSigned && k.ledger.IsCaughtUp(first):
 			k.escrow.firstUnsignedRound = times.ID + 1
@@ -70,18 +70,40 @@ func (k *Keeper) findExpiredEscrow(alarm *node.Alarm) (_ protocol.Times, found b
 	}
 	for _, approved := range k.ledger.GetApprovals().Measurements {
 		times := predictNextRound(max(next, k.escrow.readableUntil), approved.Content.Schedule)
-		if nextExpiry = min(nextExpiry, times.Expiry); hasExpired(times) {
+		if forecast.rounds = append(forecast.rounds, times); hasExpired(times) {
 			return times, true
 		}
 	}
 	return protocol.Times{}, false
 }
 
-// expireEscrowKeysIfStalled erases all keys of a node whose disk stalls past an expiry, since it learns of no vote or round.
-func (k *Keeper) expireEscrowKeysIfStalled(now time.Time) {
-	if _, isStalled := k.disk.FindStall(); isStalled && now.Unix() >= k.escrow.nextExpiry.Load() {
-		k.eraseEscrowKeys(math.MaxInt64)
+// escrowForecast is what the latest Step has found of the rounds that the node's escrow keys may serve. It is immutable.
+type escrowForecast struct {
+	rounds   []protocol.Times
+	schedule EscrowSchedule
+}
+
+// expireEscrowKeysIfStalled assumes that every round expires without a vote, since a node whose disk stalls learns of none.
+func (k *Keeper) expireEscrowKeysIfStalled(now clock.KeyTime) {
+	forecast := k.escrow.forecast.Load()
+	if _, isStalled := k.disk.FindStall(); !isStalled || forecast == nil {
+		return
 	}
+	var lastExpired protocol.RoundID
+	for _, times := range forecast.rounds {
+		if now.HasPassed(times.GetExpiryTime()) {
+			lastExpired = max(lastExpired, times.ID)
+		}
+	}
+	if lastExpired == 0 {
+		return
+	}
+	for _, key := range k.escrow.ownKeys.Load().Keys {
+		if now.HasPassed(forecast.schedule.PredictExpiry(key.FirstRound)) {
+			lastExpired = max(lastExpired, key.FirstRound)
+		}
+	}
+	k.eraseEscrowKeys(lastExpired)
 }
 
 // hasSignedOutcome reports whether this keeper has voted or aborted in a round, or has no part in it.

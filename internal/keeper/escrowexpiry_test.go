@@ -153,3 +153,18 @@ func TestUnopenedShareExpiresAlthoughTheStateDirectoryStalls(t *testing.T) {
 		t.Fatal("node 2 has written nothing")
 	}
 }
+
+// Node 2 assumes that each round of its partition has expired, and erases that round's escrow key.
+func TestLongPartitionCostsANodeNoLaterShare(t *testing.T) {
+	c := newEnrolledCluster(t, 1)
+	c.setIsolated(2, true)
+	c.isCutFromCollectors[2] = true
+	c.runFor(5 * time.Minute)
+	request := &protocol.RoundKeyRequest{Round: roundID + 7*60, Measurement: c.Measurement.ComputeDigest()}
+	laterKey := nodetest.RequireAnswer[protocol.RoundKeyResponse](t, c.sendRequest(0, request)).PublicKey
+	c.nodes[1].isStopped = true
+	c.setIsolated(2, false)
+	if c.runFor(recoveryTime); !c.holdsShare(2, laterKey) {
+		t.Error("node 2 lacks its share of the later key")
+	}
+}

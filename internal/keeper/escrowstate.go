@@ -3,7 +3,6 @@ package keeper
 import (
 	"cmp"
 	"errors"
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -16,9 +15,15 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-// maxEscrowKeyCount bounds the escrow keys of a node that discards no share. It exceeds the number of keys that
-// listNeededEscrowKeys returns for MaxRoundsAhead rounds.
-const maxEscrowKeyCount = 2 * (protocol.MaxRoundsAhead + 2)
+const (
+	// advanceEscrowKeyCount is the number of rounds after the next one that have an escrow key of their own. A node that is
+	// cut off erases one key per expiry, so its siblings can seal its shares for that many rounds.
+	advanceEscrowKeyCount = 8
+	// maxNeededEscrowKeyCount exceeds the number of keys that listNeededEscrowKeys returns for MaxRoundsAhead rounds.
+	maxNeededEscrowKeyCount = 2 * (protocol.MaxRoundsAhead + 2)
+	// maxEscrowKeyCount bounds the escrow keys of a node that discards no share.
+	maxEscrowKeyCount = maxNeededEscrowKeyCount + 2*advanceEscrowKeyCount
+)
 
 // escrowState is what a node stores beside its escrow keys.
 type escrowState struct {
@@ -52,8 +57,7 @@ type escrowStore struct {
 	readableUntil int64
 	// isChecked is the result of HasCheckedEscrowKeys.
 	isChecked atomic.Bool
-	// nextExpiry is the earliest expiry that the latest Step has found for a share in escrow, in Unix seconds.
-	nextExpiry atomic.Int64
+	forecast  atomic.Pointer[escrowForecast]
 	// keyMutex serializes the creation and erasure of keys. ownKeys points to an immutable set of those on disk.
 	keyMutex sync.Mutex
 	ownKeys  atomic.Pointer[protocol.EscrowKeySet]
@@ -82,7 +86,6 @@ func (k *Keeper) restoreEscrowState() {
 		}
 	}
 	k.escrow.ownKeys.Store(own)
-	k.escrow.nextExpiry.Store(math.MaxInt64)
 }
 
 // flushEscrowState stores the changes of the state in one write. A crash before it is like one before the messages that
@@ -146,13 +149,38 @@ func (k *Keeper) ensureEscrowKeys() *protocol.EscrowKeySet {
 		if own := k.escrow.ownKeys.Load(); len(own.Keys) >= maxEscrowKeyCount {
 			k.eraseEscrowKeys(own.Keys[0].FirstRound)
 		}
-		if err := k.createEscrowKey(firstRound); err != nil {
-			k.recordKeyError(node.KeyID{Times: protocol.Times{ID: firstRound}}, err)
-			k.escrow.nextAttempt = k.env.GetUptime() + k.ledger.GetTiming().SyncInterval
+		if !k.tryCreateEscrowKey(firstRound) {
 			break
 		}
 	}
 	return k.escrow.ownKeys.Load()
+}
+
+// createAdvanceEscrowKey creates at most one key, so that no request waits for all. The caller holds decisionMutex.
+func (k *Keeper) createAdvanceEscrowKey() {
+	own := k.escrow.ownKeys.Load()
+	if len(k.replicas) == 0 || len(own.Keys) >= maxEscrowKeyCount-maxNeededEscrowKeyCount || k.env.GetUptime() < k.escrow.nextAttempt {
+		return
+	}
+	last := k.replicas[len(k.replicas)-1].times
+	for index := range protocol.RoundID(advanceEscrowKeyCount) {
+		firstRound := last.ID + (index+1)*(protocol.RoundID(last.End)-last.ID) + 1
+		if firstRound >= k.escrow.firstUnexpiredRound && !hasEscrowKey(own, firstRound) {
+			k.tryCreateEscrowKey(firstRound)
+			k.env.Wake()
+			return
+		}
+	}
+}
+
+// tryCreateEscrowKey delays the next attempt after a failure.
+func (k *Keeper) tryCreateEscrowKey(firstRound protocol.RoundID) (isCreated bool) {
+	err := k.createEscrowKey(firstRound)
+	if err != nil {
+		k.recordKeyError(node.KeyID{Times: protocol.Times{ID: firstRound}}, err)
+		k.escrow.nextAttempt = k.env.GetUptime() + k.ledger.GetTiming().SyncInterval
+	}
+	return err == nil
 }
 
 // createEscrowKey stores the state before any message can show the key.
@@ -196,8 +224,12 @@ func (k *Keeper) updateEscrowState(alarm *node.Alarm) {
 		return
 	}
 	// Keys that no sibling hears of would displace the one that they use.
-	if len(k.escrow.ownKeys.Load().Keys) == 0 || slices.ContainsFunc(k.listSiblings(), func(status ledger.PeerStatus) bool { return status.IsReachable }) {
+	reachesSibling := slices.ContainsFunc(k.listSiblings(), func(status ledger.PeerStatus) bool { return status.IsReachable })
+	if len(k.escrow.ownKeys.Load().Keys) == 0 || reachesSibling {
 		k.ensureEscrowKeys()
+	}
+	if reachesSibling {
+		k.createAdvanceEscrowKey()
 	}
 	// Without a round, the node may send no message for a long time.
 	if len(k.replicas) == 0 {

@@ -3,6 +3,7 @@ package keeper
 import (
 	"time"
 
+	"github.com/kalvane/kalcount/internal/ledger/clock"
 	"github.com/kalvane/kalcount/internal/node"
 )
 
@@ -10,34 +11,13 @@ import (
 // It leaves time for one failed poll and one that succeeds.
 func (k *Keeper) getClockTimeout() time.Duration { return 2 * k.ledger.GetTiming().SyncTimeout }
 
-// readTrustedClock returns the agreed time. That starts as this node's wall clock, which may be wrong at boot, so no
-// key is erased and no round aborted by it before isTrusted is set. Until its first confirmation, the result is the
-// earliest of that time and those of the nodes that answer. applyKeyDeadline bounds the delay that they can cause.
-func (k *Keeper) readTrustedClock() (now time.Time, isTrusted bool) {
-	now, _, isConfirmed := k.ledger.ReadClock()
-	if isConfirmed {
-		k.wasClockConfirmed.Store(true)
-	}
-	if k.wasClockConfirmed.Load() {
-		return now, true
-	}
-	wallTime := k.ledger.ConvertToWallClock(now)
-	for _, generation := range k.ledger.GetGenerations() {
-		for _, collector := range generation.ListCollectors() {
-			for _, status := range k.ledger.ListNodes(collector.PublicKey) {
-				if peerTime := wallTime.Add(status.ClockOffset); status.IsReachable && peerTime.Before(now) {
-					now = peerTime
-				}
-			}
-		}
-	}
-	return now, k.env.GetUptime() >= k.getClockTimeout()
+// readKeyTime returns the time by which keys are erased and rounds aborted. applyKeyDeadline bounds the delay that other
+// nodes can cause with it. It takes no lock that a write holds.
+func (k *Keeper) readKeyTime() clock.KeyTime {
+	return k.ledger.ReadKeyTime(time.Duration(k.clockTimeout.Load()))
 }
 
-func (k *Keeper) hasPassed(instant time.Time) bool {
-	now, isTrusted := k.readTrustedClock()
-	return isTrusted && !now.Before(instant)
-}
+func (k *Keeper) hasPassed(instant time.Time) bool { return k.readKeyTime().HasPassed(instant) }
 
 // pollUptimeDeadline is node.Alarm.PollDeadline for an uptime.
 func (k *Keeper) pollUptimeDeadline(alarm *node.Alarm, uptime time.Duration) bool {
@@ -52,30 +32,7 @@ func (k *Keeper) scheduleExpiries(alarm *node.Alarm) {
 	}
 }
 
-// isExpired reports whether a round has expired, by the agreed time or by the uptime.
+// isExpired reports whether a round has expired, by the key time or by the raw clock.
 func (k *Keeper) isExpired(r *replica) bool {
-	return k.hasPassed(r.times.GetExpiryTime()) || r.deadline != 0 && k.env.GetUptime() >= r.deadline
-}
-
-// erasingRuntime erases the keys that seem expired before it stops the node. A node whose state directory fails at
-// every start would otherwise never run for long enough to trust its clock.
-type erasingRuntime struct {
-	node.Runtime
-	keeper *Keeper
-}
-
-// Exit implements node.Runtime. It takes no lock of the keeper, since the caller may hold any.
-func (r erasingRuntime) Exit(err error) {
-	for _, key := range r.keeper.listKeys() {
-		if !r.keeper.env.Now().Before(key.Times.GetExpiryTime()) {
-			// The next start repeats what fails.
-			for _, escrowKey := range r.keeper.escrow.ownKeys.Load().Keys {
-				if escrowKey.FirstRound <= key.Times.ID {
-					_ = r.keeper.keys.EraseEscrowKey(escrowKey.FirstRound)
-				}
-			}
-			_ = r.keeper.keys.Erase(key.KeyID)
-		}
-	}
-	r.Runtime.Exit(err)
+	return k.hasPassed(r.times.GetExpiryTime()) || r.deadline != 0 && k.readRawClock() >= r.deadline
 }

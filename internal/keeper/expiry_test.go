@@ -103,16 +103,15 @@ type unreadableStore struct{ node.Store }
 
 func (unreadableStore) List(string) ([]string, error) { return nil, errors.New("input/output error") }
 
-func TestExpiredKeyIsErasedAlthoughStateIsUnreadable(t *testing.T) {
-	for offset, expected := range map[time.Duration]int{-time.Second: 1, 0: 0} {
-		f := newEnrolledFixture(t, 1)
-		f.runtime.SetTime(f.round.Times.GetExpiryTime().Add(offset))
-		f.env.Store = unreadableStore{f.store}
-		func() {
-			defer func() { _ = recover() }()
-			keeper.New(f.env, f.RoundKeys[f.index])
-			t.Error("the keeper starts without its state directory")
-		}()
-		f.requireKeyCount(expected)
-	}
+// Package keyexpiry erases the expired keys after the exit, once it has asked the other collectors for the time.
+func TestFatalErrorErasesNoKeyByTheWallClock(t *testing.T) {
+	f := newEnrolledFixture(t, 1)
+	f.stepOwnClock(clockError)
+	f.env.Store = unreadableStore{f.store}
+	func() {
+		defer func() { _ = recover() }()
+		keeper.New(f.env, f.RoundKeys[f.index])
+		t.Error("the keeper starts without its state directory")
+	}()
+	f.requireKeyCount(1)
 }

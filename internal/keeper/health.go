@@ -39,7 +39,7 @@ func (k *Keeper) GetHealth() node.Health {
 			problems[index].Action = approvalProblems[0].Action
 		}
 	}
-	health.Problems = slices.Concat(approvalProblems, health.Problems, k.listKeyProblems(), k.listUnconfirmedSiblings(), problems)
+	health.Problems = slices.Concat(approvalProblems, health.Problems, k.listKeyProblems(), k.listUnconfirmedSiblings(), k.audits.ListProblems(), problems)
 	return health
 }
 

@@ -40,7 +40,7 @@ type Keeper struct {
 	savedPartCounts                                       []partCount
 	// isSavingBounds is set while the deadlines or the part counts are being written.
 	isSavingBounds atomic.Bool
-	// summaries and deadlines are immutable extracts of replicas as of the latest Step. deadlines holds uptimes.
+	// summaries and deadlines are immutable extracts of replicas as of the latest Step. deadlines holds readings of the raw clock.
 	deadlines atomic.Pointer[map[protocol.Times]time.Duration]
 	summaries atomic.Pointer[map[protocol.RoundID]summary]
 
@@ -54,7 +54,8 @@ type Keeper struct {
 	partLogMutex sync.Mutex
 	partLogs     []*partLog
 
-	wasClockConfirmed atomic.Bool
+	// clockTimeout is the result of getClockTimeout as of the latest Step.
+	clockTimeout atomic.Int64
 	// pollCount is the number of SyncRequests and ReplicaRequests that have reached this process.
 	pollCount        atomic.Uint64
 	firstSplitRound  atomic.Int64
@@ -68,10 +69,10 @@ func New(env *node.Environment, keys node.RoundKeys) *Keeper {
 	k.restoreKeys()
 	k.restoreEscrowState()
 	guarded := *env
-	guarded.Runtime = erasingRuntime{env.Runtime, k}
 	guarded.Store = disk
 	k.ledger = ledger.Open(&guarded)
 	k.env = k.ledger.GetEnvironment()
+	k.clockTimeout.Store(int64(k.getClockTimeout()))
 	k.audits = audit.NewRecorder(k.ledger)
 	k.eraseSharesOfUnknownSiblings()
 	k.restoreFirstSplitRound()
@@ -95,6 +96,7 @@ func (k *Keeper) Step() time.Time {
 	now, _, _ := k.ledger.ReadClock()
 	alarm := node.NewAlarm(now, time.Minute)
 	k.disk.SetTimeout(k.ledger.GetTiming().SyncTimeout)
+	k.clockTimeout.Store(int64(k.getClockTimeout()))
 	k.ledger.Step(alarm)
 	k.audits.Step(alarm)
 	k.scheduleExpiries(alarm)

@@ -62,7 +62,7 @@ type replica struct {
 	hasMergedChains bool
 
 	abort node.Retry
-	// deadline is the uptime at which the round expires at the latest, as computed for deadlineExpiry, or zero.
+	// deadline is the reading of the raw clock at which the round expires at the latest, as computed for deadlineExpiry, or zero.
 	deadline       time.Duration
 	deadlineExpiry int64
 	// savedDeadline is the latest value of deadline that this run has stored.

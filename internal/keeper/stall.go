@@ -31,11 +31,11 @@ func (k *Keeper) findStalledHealth() (_ node.Health, isStalled bool) {
 // EraseExpiredKeys does so without the state directory and the locks of its writes, which can block Step for ever. The
 // runtime calls it periodically, concurrently with Step.
 func (k *Keeper) EraseExpiredKeys() {
-	now, _, _ := k.ledger.ReadClock()
+	now := k.readKeyTime()
 	deadlines := *k.deadlines.Load()
 	k.eraseKeys(func(times protocol.Times) bool {
 		deadline, found := deadlines[times]
-		return k.wasClockConfirmed.Load() && !now.Before(times.GetExpiryTime()) || found && k.env.GetUptime() >= deadline
+		return now.HasPassed(times.GetExpiryTime()) || found && k.readRawClock() >= deadline
 	})
 	k.expireEscrowKeysIfStalled(now)
 }

@@ -36,13 +36,14 @@ func (e *Eraser) expireEscrowKeys(directory string) (timeout time.Duration) {
 			continue
 		}
 		if isMarked && answers == nil {
-			answers = e.pollCollectors()
+			answers = e.pollCollectors(clockRuntime{startedAt: now})
 		}
-		isExpired := isMarked && !now.Before(expiry)
-		if isMarked && !answers.latestTime.IsZero() {
+		isExpired := isMarked
+		if isMarked && answers.hasAnswer {
 			expiry, isExpired = keeper.FindUnsignedExpiry(answers.generations, answers.ownKey, answers.inventories, file.FirstRound)
-			isExpired = isExpired && !answers.limitTime(now).Before(expiry)
 		}
+		// The marks provide the wait for the other collectors.
+		isExpired = isExpired && answers.clock.ReadKeyTime(0).HasPassed(expiry)
 		if !isExpired || file.MarkTime.Before(expiry) {
 			err = errors.Join(err, keystore.MarkEscrowKey(directory, file.FirstRound, now))
 		} else if isMarkOld {

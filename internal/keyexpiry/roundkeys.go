@@ -13,26 +13,16 @@ import (
 
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/config"
-	"github.com/kalvane/kalcount/internal/control"
-	"github.com/kalvane/kalcount/internal/identity"
-	"github.com/kalvane/kalcount/internal/installed"
 	"github.com/kalvane/kalcount/internal/keeper"
 	"github.com/kalvane/kalcount/internal/keystore"
-	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/storage"
-	"github.com/kalvane/kalcount/internal/transport"
 	"github.com/kalvane/kalcount/internal/unixsocket"
 	"golang.org/x/sync/singleflight"
 )
 
 const (
-	// timeRequestTimeout bounds one request for the other collectors' time, and timeRequestInterval separates two.
-	timeRequestTimeout  = 5 * time.Second
-	timeRequestInterval = 200 * time.Millisecond
-	// clockWaitsPerRound gives the wait for a first answer: 10 minutes with daily rounds, as at a running keeper.
-	clockWaitsPerRound = 144
 	// startTimeout is how long a keeper's start may take before WatchStart acts.
 	startTimeout = 5 * time.Second
 	// erasureInterval separates two checks of a running keeper's keys.
@@ -66,16 +56,23 @@ func (e *Eraser) EraseKeysAfterFailedStart(ctx context.Context, cause error) (er
 		listed, listErr := keystore.ListKeyTimes(directory)
 		keys, err = append(keys, listed...), errors.Join(err, listErr)
 	}
-	now, isDue := e.confirmExpiry(ctx, keys, func(timeout time.Duration) {
-		e.Logger.Error("cannot start, and exits once it has checked the time and erased its expired round keys", "error", cause, "timeout", timeout)
-	})
-	if !isDue {
+	if len(keys) == 0 {
 		return err
 	}
-	for _, directory := range directories {
-		err = errors.Join(err, keystore.EraseExpiredKeys(directory, now))
+	if index := slices.IndexFunc(keys, isDueByWallClock); index >= 0 {
+		e.Logger.Error("cannot start, and exits once it has checked the time and erased its expired round keys", "error", cause, "timeout", computeClockTimeout(keys[index]))
 	}
-	if err == nil && !slices.ContainsFunc(keys, func(times protocol.Times) bool { return now.Before(times.GetExpiryTime()) }) {
+	check := e.NewExpiryCheck()
+	if !check.waitUntilDecided(ctx, keys) {
+		return err
+	}
+	hasValidKey := slices.ContainsFunc(keys, func(times protocol.Times) bool { return !check.HasExpired(times) })
+	for _, directory := range directories {
+		err = errors.Join(err, keystore.EraseExpiredKeys(directory, check.HasExpired))
+	}
+	if hasValidKey {
+		e.convertStoredDeadlines(check)
+	} else if err == nil {
 		e.removeKeyLocation()
 	}
 	return err
@@ -110,67 +107,22 @@ func (e *Eraser) WatchStart(ctx context.Context) (stop func()) {
 
 // watchExpiredKeys erases the expired round keys in directory, from startTimeout on and until ctx ends.
 func (e *Eraser) watchExpiredKeys(ctx context.Context, directory string) {
+	check := e.NewExpiryCheck()
 	for delay := startTimeout; node.WaitForDelay(ctx, delay); delay = time.Second {
-		keys, _ := keystore.ListKeyTimes(directory)
-		if now, isDue := e.confirmExpiry(ctx, keys, func(time.Duration) {}); isDue && ctx.Err() == nil {
-			_ = keystore.EraseExpiredKeyFiles(directory, now) // The next iteration tries again.
+		isExpired := func(times protocol.Times) bool { return check.HasExpired(times) && ctx.Err() == nil }
+		if keys, _ := keystore.ListKeyTimes(directory); slices.ContainsFunc(keys, isExpired) {
+			_ = keystore.EraseExpiredKeyFiles(directory, isExpired) // The next iteration tries again.
 		}
 	}
 }
 
-// confirmExpiry returns the time by which to erase keys, unless none has expired by the wall clock or ctx ends. That clock
-// may be wrong at boot, so it decides alone only if no other collector answers for the timeout that it passes to onWait.
-func (e *Eraser) confirmExpiry(ctx context.Context, keys []protocol.Times, onWait func(timeout time.Duration)) (_ time.Time, isDue bool) {
-	for startedAt, isFirst := time.Now(), true; ; isFirst = false {
-		now := time.Now()
-		index := slices.IndexFunc(keys, func(times protocol.Times) bool { return !now.Before(times.GetExpiryTime()) })
-		if index < 0 {
-			return now, false
-		}
-		timeout := keys[index].GetEndTime().Sub(keys[index].ID.Time()) / clockWaitsPerRound
-		if isFirst {
-			onWait(timeout)
-		}
-		if answers := e.pollCollectors(); !answers.latestTime.IsZero() || time.Since(startedAt) >= timeout {
-			return e.applyDeadlines(answers.limitTime(now), now), true
-		}
-		if !node.WaitForDelay(ctx, timeRequestInterval) {
-			return now, false
-		}
+// convertStoredDeadlines lets the time count in which the starts of a new boot keep failing.
+func (e *Eraser) convertStoredDeadlines(check *ExpiryCheck) {
+	if len(check.deadlines.Deadlines) == 0 || e.loadDeadlines().BootID == check.deadlines.BootID {
+		return
 	}
-}
-
-// applyDeadlines advances peerTime to each expiry that both the wall clock and the raw clock show to have passed.
-func (e *Eraser) applyDeadlines(peerTime, wallTime time.Time) time.Time {
-	if e.RawClock.Read == nil || !peerTime.Before(wallTime) {
-		return peerTime
-	}
-	stored := e.loadDeadlines()
-	elapsed := e.RawClock.Read()
-	if stored.BootID == e.RawClock.BootID {
-		elapsed -= stored.RawTime
-	}
-	for _, deadline := range stored.Deadlines {
-		if elapsed >= deadline.Remaining && peerTime.Unix() < deadline.Expiry && deadline.Expiry <= wallTime.Unix() {
-			peerTime = time.Unix(deadline.Expiry, 0)
-		}
-	}
-	return peerTime
-}
-
-// loadDeadlines returns none if the state directory fails or hangs.
-func (e *Eraser) loadDeadlines() node.KeyDeadlines {
-	result := e.deadlineReads.DoChan(node.KeyDeadlinesName, func() (any, error) {
-		var stored node.KeyDeadlines
-		content, err := installed.Open(e.Config).GetState().Read(node.KeyDeadlinesName)
-		err = errors.Join(err, codec.Decode(content, &stored))
-		return stored, err
-	})
-	select {
-	case read := <-result:
-		return read.Val.(node.KeyDeadlines)
-	case <-time.After(startTimeout):
-		return node.KeyDeadlines{}
+	if store, err := storage.Open(e.Config.StateDirectory); err == nil {
+		_ = errors.Join(store.Write(node.KeyDeadlinesName, codec.Encode(check.deadlines)), store.Close())
 	}
 }
 
@@ -183,61 +135,4 @@ func (e *Eraser) removeKeyLocation() {
 	if store, err := storage.Open(e.Config.StateDirectory); err == nil {
 		_ = errors.Join(store.Remove(keystore.LocationFileName), store.Close())
 	}
-}
-
-// collectorAnswers is the result of one poll of every collector's nodes.
-type collectorAnswers struct {
-	generations network.Generations
-	ownKey      identity.PublicKey
-	// latestTime is the latest wall clock among the answers, so that no minority can delay an erasure, or the zero value.
-	latestTime time.Time
-	// inventories holds those of all answers, so any node that knows of a round counts.
-	inventories []protocol.Inventory
-}
-
-// limitTime returns the earlier of now and a.latestTime, if any node has answered.
-func (a *collectorAnswers) limitTime(now time.Time) time.Time {
-	if !a.latestTime.IsZero() && a.latestTime.Before(now) {
-		return a.latestTime
-	}
-	return now
-}
-
-// pollCollectors gets no answer if the identity key or the network file cannot be loaded.
-func (e *Eraser) pollCollectors() *collectorAnswers {
-	key, keyErr := config.LoadKey(e.Config.IdentityKey)
-	generations, generationsErr := config.LoadNetwork(e.Config.Network)
-	if keyErr != nil || generationsErr != nil {
-		return new(collectorAnswers)
-	}
-	result := &collectorAnswers{generations: generations, ownKey: key.Public()}
-	memberships, _ := config.LoadMemberships(e.Config.Membership) // The network file's addresses are then the only ones.
-	membership := generations.SelectMembership(key.Public(), time.Now().Unix(), memberships...)
-	client := transport.NewClient(key, e.Dial)
-	defer client.Close()
-	var endpoints []network.Collector
-	for _, generation := range generations {
-		for _, collector := range generation.ListCollectors() {
-			addresses := collector.ListAddresses()
-			isSibling := collector.PublicKey == result.ownKey
-			if isSibling && membership != nil {
-				addresses = membership.Addresses
-			}
-			for slot, address := range addresses {
-				if !isSibling || slot != e.Config.NodeIndex {
-					endpoints = append(endpoints, collector.WithAddress(address))
-				}
-			}
-		}
-	}
-	runtime := control.SystemRuntime{Context: context.Background(), Call: client.Call}
-	for _, reply := range runtime.CallAll(endpoints, new(protocol.SyncRequest), timeRequestTimeout) {
-		if response, _ := reply.Message.(*protocol.SyncResponse); response != nil {
-			if remoteTime := time.UnixMilli(response.Time); remoteTime.After(result.latestTime) {
-				result.latestTime = remoteTime
-			}
-			result.inventories = append(result.inventories, response.Inventories...)
-		}
-	}
-	return result
 }

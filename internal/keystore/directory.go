@@ -7,7 +7,6 @@ import (
 	"os"
 	"slices"
 	"syscall"
-	"time"
 
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
@@ -88,9 +87,9 @@ func ListKeyTimes(directory string) ([]protocol.Times, error) {
 	})
 }
 
-// EraseExpiredKeys erases the keys in directory that have expired at now, and the part logs of rounds that are then
+// EraseExpiredKeys erases the keys in directory for which isExpired holds, and the part logs of rounds that are then
 // without a key. It does nothing if directory is missing or another process has locked it.
-func EraseExpiredKeys(directory string, now time.Time) (err error) {
+func EraseExpiredKeys(directory string, isExpired func(protocol.Times) bool) (err error) {
 	keys, err := openExistingRoundKeys(directory)
 	if keys == nil {
 		return err
@@ -101,8 +100,7 @@ func EraseExpiredKeys(directory string, now time.Time) (err error) {
 	if err := errors.Join(keysErr, logsErr); err != nil {
 		return err
 	}
-	isExpired := func(times protocol.Times) bool { return !now.Before(times.GetExpiryTime()) }
-	err = EraseExpiredKeyFiles(directory, now)
+	err = EraseExpiredKeyFiles(directory, isExpired)
 	for _, times := range logs {
 		if isExpired(times) && !slices.ContainsFunc(ids, func(id node.KeyID) bool { return id.Times.ID == times.ID && !isExpired(id.Times) }) {
 			err = errors.Join(err, keys.RemovePartLog(times))
@@ -113,14 +111,14 @@ func EraseExpiredKeys(directory string, now time.Time) (err error) {
 
 // EraseExpiredKeyFiles is EraseExpiredKeys without the lock and the part logs, for a process whose start hangs and may hold
 // that lock.
-func EraseExpiredKeyFiles(directory string, now time.Time) error {
+func EraseExpiredKeyFiles(directory string, isExpired func(protocol.Times) bool) error {
 	root, err := os.OpenRoot(directory)
 	if err != nil {
 		return err
 	}
 	ids, err := listKeyFiles(root.FS())
 	for _, id := range ids {
-		if !now.Before(id.Times.GetExpiryTime()) {
+		if isExpired(id.Times) {
 			err = errors.Join(err, eraseEscrowKeys(root, id.Times.ID), eraseKeyFile(root, formatKeyFileName(id)))
 		}
 	}

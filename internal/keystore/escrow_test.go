@@ -59,7 +59,7 @@ func TestFailedStartErasesTheEscrowKeysOfExpiredRounds(t *testing.T) {
 	_, usedErr := keys.CreateEscrowKey(testKeyID.Times.ID)
 	_, laterErr := keys.CreateEscrowKey(testKeyID.Times.ID + 1)
 	assert.RequireNoError(t, errors.Join(err, usedErr, laterErr, keys.Close()))
-	assert.RequireNoError(t, EraseExpiredKeys(keys.path, testKeyID.Times.GetExpiryTime()))
+	assert.RequireNoError(t, EraseExpiredKeys(keys.path, expireAt(testKeyID.Times.GetExpiryTime())))
 	if firstRounds, err := keys.ListEscrowKeys(); err != nil || len(firstRounds) != 1 || firstRounds[0] != testKeyID.Times.ID+1 {
 		t.Errorf("the escrow keys are %v with the error %v, expected only the later one", firstRounds, err)
 	}

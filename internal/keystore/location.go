@@ -141,8 +141,8 @@ func (l *location) saveRecord(record locationRecord, timeout <-chan time.Time) e
 
 // OpenRecordedRoundKeys is OpenRoundKeys for the keeper with the given state directory, whose configuration is in
 // nodeDirectory. It moves the keys from the directory of the previous run if that is another. While neither directory
-// has the recorded keys and those have not expired at now, it changes nothing and returns ErrKeysAbsent.
-func OpenRecordedRoundKeys(directory, nodeDirectory string, state node.Store, now time.Time) (*RoundKeys, error) {
+// has the recorded keys and isExpired does not hold for times that span them, it changes nothing and returns ErrKeysAbsent.
+func OpenRecordedRoundKeys(directory, nodeDirectory string, state node.Store, isExpired func(protocol.Times) bool) (*RoundKeys, error) {
 	directory, directoryErr := filepath.Abs(directory)
 	nodeDirectory, nodeErr := filepath.Abs(nodeDirectory)
 	record, recordErr := loadLocationRecord(state)
@@ -159,7 +159,8 @@ func OpenRecordedRoundKeys(directory, nodeDirectory string, state node.Store, no
 	if len(record.MovePath) > 0 {
 		movedIDs, _ = listKeyFiles(os.DirFS(string(record.MovePath)))
 	}
-	if !record.isSatisfiedBy(slices.Concat(ids, previousIDs, movedIDs)) && !isDeleted && now.Unix() < record.Expiry {
+	span := protocol.Times{ID: record.FirstRound, End: record.Expiry, Expiry: record.Expiry}
+	if !record.isSatisfiedBy(slices.Concat(ids, previousIDs, movedIDs)) && !isDeleted && !isExpired(span) {
 		absence := fmt.Errorf("%w: the previous run left keys in %s that are valid until %s", ErrKeysAbsent, previous, time.Unix(record.Expiry, 0).UTC().Format(time.RFC3339))
 		return nil, errors.Join(absence, err, previousErr)
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
+	"github.com/kalvane/kalcount/internal/protocol"
 )
 
 // recordedNode is a stopped keeper with one bound key and one part log in directory.
@@ -21,6 +22,10 @@ type recordedNode struct {
 	state                    *nodetest.Store
 	now                      time.Time
 	key                      node.RoundKeyInfo
+}
+
+func expireAt(now time.Time) func(protocol.Times) bool {
+	return func(times protocol.Times) bool { return !now.Before(times.GetExpiryTime()) }
 }
 
 func newRecordedNode(t *testing.T) *recordedNode {
@@ -44,7 +49,7 @@ func storeBoundKeyAndPart(t *testing.T, keys *RoundKeys) node.RoundKeyInfo {
 
 func (n *recordedNode) requireOpen() *RoundKeys {
 	n.t.Helper()
-	keys, err := OpenRecordedRoundKeys(n.directory, n.nodeDirectory, n.state, n.now)
+	keys, err := OpenRecordedRoundKeys(n.directory, n.nodeDirectory, n.state, expireAt(n.now))
 	assert.RequireNoError(n.t, err)
 	n.t.Cleanup(func() { assert.RequireNoError(n.t, keys.Close()) })
 	return keys
@@ -52,7 +57,7 @@ func (n *recordedNode) requireOpen() *RoundKeys {
 
 func (n *recordedNode) requireAbsence() {
 	n.t.Helper()
-	if _, err := OpenRecordedRoundKeys(n.directory, n.nodeDirectory, n.state, n.now); !errors.Is(err, ErrKeysAbsent) {
+	if _, err := OpenRecordedRoundKeys(n.directory, n.nodeDirectory, n.state, expireAt(n.now)); !errors.Is(err, ErrKeysAbsent) {
 		n.t.Fatalf("opening returns %v, expected %v", err, ErrKeysAbsent)
 	}
 }
@@ -170,10 +175,10 @@ func TestMountOverOpenDirectoryLeavesNoKeyBelowIt(t *testing.T) {
 func TestEraseExpiredKeysSparesValidAndLockedKeys(t *testing.T) {
 	n := newRecordedNode(t)
 	expiry := testKeyID.Times.GetExpiryTime()
-	assert.RequireNoError(t, EraseExpiredKeys(n.directory, expiry.Add(-time.Second)))
+	assert.RequireNoError(t, EraseExpiredKeys(n.directory, expireAt(expiry.Add(-time.Second))))
 	keys := n.requireOpen()
-	assert.RequireNoError(t, EraseExpiredKeys(n.directory, expiry))
+	assert.RequireNoError(t, EraseExpiredKeys(n.directory, expireAt(expiry)))
 	requireBoundKeys(t, keys, n.key)
-	assert.RequireNoError(t, errors.Join(keys.Close(), EraseExpiredKeys(n.directory, expiry)))
+	assert.RequireNoError(t, errors.Join(keys.Close(), EraseExpiredKeys(n.directory, expireAt(expiry))))
 	requireEmptyDirectory(t, n.directory)
 }

@@ -30,7 +30,7 @@ func TestFailedMoveChangesNeitherDirectory(t *testing.T) {
 	laterID.Times.ID++
 	conflictingPath := filepath.Join(n.directory, formatKeyFileName(laterID))
 	assert.RequireNoError(t, os.Mkdir(conflictingPath, 0o700))
-	if _, err := OpenRecordedRoundKeys(volume, n.nodeDirectory, n.state, n.now); err == nil {
+	if _, err := OpenRecordedRoundKeys(volume, n.nodeDirectory, n.state, expireAt(n.now)); err == nil {
 		t.Fatal("the move has not failed")
 	}
 	if entries, _ := os.ReadDir(volume); len(entries) > 0 {
@@ -56,7 +56,7 @@ func (s *failingStore) Write(name string, data []byte) error {
 func TestKeysReturnFromTheDestinationOfAnInterruptedMove(t *testing.T) {
 	n := newRecordedNode(t)
 	volume := t.TempDir()
-	if _, err := OpenRecordedRoundKeys(volume, n.nodeDirectory, &failingStore{n.state, 1}, n.now); err == nil {
+	if _, err := OpenRecordedRoundKeys(volume, n.nodeDirectory, &failingStore{n.state, 1}, expireAt(n.now)); err == nil {
 		t.Fatal("the move has recorded its end")
 	}
 	requireBoundKeys(t, n.requireOpen(), n.key)

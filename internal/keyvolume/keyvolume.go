@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/keyexpiry"
 	"github.com/kalvane/kalcount/internal/keystore"
 	"github.com/kalvane/kalcount/internal/migrate"
 	"github.com/kalvane/kalcount/internal/node"
@@ -20,8 +21,8 @@ const pollInterval = 200 * time.Millisecond
 
 // Open waits for the keys of the previous run, because a start without them would abort their rounds. It calls onWait once if it
 // has to wait. It returns nil without an error if ctx ends first.
-func Open(ctx context.Context, cfg *config.Config, env *node.Environment, onWait func(node.Problem) error) (*keystore.RoundKeys, error) {
-	keys, action, err := tryOpen(cfg, env)
+func Open(ctx context.Context, cfg *config.Config, env *node.Environment, check *keyexpiry.ExpiryCheck, onWait func(node.Problem) error) (*keystore.RoundKeys, error) {
+	keys, action, err := tryOpen(cfg, env, check)
 	if !errors.Is(err, keystore.ErrKeysAbsent) {
 		return keys, err
 	}
@@ -33,13 +34,13 @@ func Open(ctx context.Context, cfg *config.Config, env *node.Environment, onWait
 		if !node.WaitForDelay(ctx, pollInterval) {
 			return nil, nil
 		}
-		keys, _, err = tryOpen(cfg, env)
+		keys, _, err = tryOpen(cfg, env, check)
 	}
 	return keys, err
 }
 
 // tryOpen also returns the operator's action for an error that is keystore.ErrKeysAbsent.
-func tryOpen(cfg *config.Config, env *node.Environment) (_ *keystore.RoundKeys, action string, _ error) {
+func tryOpen(cfg *config.Config, env *node.Environment, check *keyexpiry.ExpiryCheck) (_ *keystore.RoundKeys, action string, _ error) {
 	formatAction := func(advice, recordName string) string {
 		recordPath := filepath.Join(cfg.StateDirectory, recordName)
 		return fmt.Sprintf("%s. If they are lost for good, delete %s: the keeper then starts without them.", advice, recordPath)
@@ -51,7 +52,7 @@ func tryOpen(cfg *config.Config, env *node.Environment) (_ *keystore.RoundKeys, 
 		return nil, formatAction(advice, migrate.LegacyPartDirectory), err
 	}
 	action = formatAction("Mount their volume", keystore.LocationFileName)
-	keys, err := keystore.OpenRecordedRoundKeys(cfg.RoundKeyDirectory, nodeDirectory, env.Store, env.Now())
+	keys, err := keystore.OpenRecordedRoundKeys(cfg.RoundKeyDirectory, nodeDirectory, env.Store, check.HasExpired)
 	if err != nil {
 		return nil, action, err
 	}

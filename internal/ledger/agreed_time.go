@@ -30,6 +30,14 @@ func (l *Ledger) GetEnvironment() *node.Environment { return l.env }
 // ReadClock is clock.Clock.Read.
 func (l *Ledger) ReadClock() (now time.Time, version uint64, isConfirmed bool) { return l.clock.Read() }
 
+// ReadConfirmedTime is clock.Clock.ReadConfirmed.
+func (l *Ledger) ReadConfirmedTime() clock.Confirmed { return l.clock.ReadConfirmed() }
+
+// ReadKeyTime is clock.Clock.ReadKeyTime. It takes no lock that a write holds.
+func (l *Ledger) ReadKeyTime(timeout time.Duration) clock.KeyTime {
+	return l.clock.ReadKeyTime(timeout)
+}
+
 // ReadClockForRelays is clock.Clock.ReadForRelays.
 func (l *Ledger) ReadClockForRelays() (now time.Time, version uint64, isConfirmed bool) {
 	return l.clock.ReadForRelays()

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/ledger/clock"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
@@ -88,8 +89,9 @@ func (g *gap) addOutage(added Outage, roundSeconds int64) (hasChanged bool) {
 
 // updateGaps records, for each round that is missing after the last known one, the collectors that are down in it. That
 // includes this collector in the rounds before the start of its only node.
-func (l *Ledger) updateGaps(now time.Time) {
-	if len(l.entries) == 0 || now.Before(l.entries[len(l.entries)-1].Times.GetEndTime()) {
+func (l *Ledger) updateGaps(confirmed clock.Confirmed) {
+	now, isKnown := confirmed.GetTime()
+	if !isKnown || len(l.entries) == 0 || now.Before(l.entries[len(l.entries)-1].Times.GetEndTime()) {
 		return
 	}
 	last := l.entries[len(l.entries)-1].Times

@@ -70,3 +70,17 @@ func TestEachRoundOfAGapNamesOnlyTheCollectorsThatWereDownInIt(t *testing.T) {
 		t.Errorf("outages are %q, expected %q", outages, expected)
 	}
 }
+
+func TestStartWithTheClockAheadRecordsNoOutage(t *testing.T) {
+	c, _ := newExpiringCluster(t, 1)
+	c.runFor(time.Second)
+	stopped := c.findNode("tally/0")
+	c.now = c.now.Add(time.Hour)
+	restarted := c.startNode(c.peers.Generations[0].Tally, 0, stopped.settings, stopped.store)
+	c.now = c.now.Add(-time.Hour)
+	c.runFor(2 * time.Second)
+	rounds, _ := restarted.ListRounds()
+	if outages := *rounds[0].GapOutages; outages[len(outages)-1].Start > c.now.Unix() || outages[len(outages)-1].End > c.now.Unix()+60 {
+		t.Errorf("the outages are %+v, expected none after the present round, at %d", outages, c.now.Unix())
+	}
+}

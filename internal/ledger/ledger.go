@@ -104,6 +104,7 @@ type Ledger struct {
 	hedgedCalls          []*hedgedCall
 	unsignedObservations map[protocol.RoundID]*protocol.Observation
 	gaps                 []gap
+	auditInventory       protocol.AuditInventory
 }
 
 // Open loads the ledger from the store of env.
@@ -187,7 +188,8 @@ func (l *Ledger) removeEntries(isSelected func(*Entry) bool) {
 }
 
 // dropAbandonedEntries removes the abandoned entries from the open ones. putEntry returns one that gains a result.
-func (l *Ledger) dropAbandonedEntries(now time.Time) {
+func (l *Ledger) dropAbandonedEntries(confirmed clock.Confirmed) {
+	now, _ := confirmed.GetTime()
 	isAbandoned := func(entry *Entry) bool { return entry.IsAbandoned(now) }
 	if slices.ContainsFunc(l.open, isAbandoned) {
 		// Callers of ListOpen keep the old slice.

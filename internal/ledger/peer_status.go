@@ -19,6 +19,8 @@ type PeerStatus struct {
 	Keeper protocol.KeeperStatus
 	// Shortfalls is that of the latest protocol.SyncResponse.
 	Shortfalls map[string]string
+	// Audits is that of a sibling's latest protocol.SyncResponse.
+	Audits protocol.AuditInventory
 	// RequestSequence is the ledger's latest change when it asked for Keeper.
 	RequestSequence uint64
 	// LastContact is when the latest answer arrived, and ReachableSince when the current run of answers began.

@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"bytes"
 	"errors"
 	"testing"
 	"time"
@@ -92,5 +93,23 @@ func TestMajorityWithoutTheFirstNodeDeniesNoPublishedRound(t *testing.T) {
 	c.runFor(2 * c.findNode("keeper-0/1").GetTiming().SyncTimeout)
 	if _, err := c.findNode("keeper-0/1").ReadResult(roundID - 60); !errors.Is(err, ledger.ErrCatchingUp) {
 		t.Errorf("error is %v, expected ErrCatchingUp", err)
+	}
+}
+
+func TestCorruptSummaryIsRebuiltFromTheResult(t *testing.T) {
+	c := newCluster(t, 1)
+	c.runRound(roundID)
+	only := c.findNode("keeper-0/0")
+	only.cannotDial = true
+	expected, err := only.ReadSummary(roundID)
+	name := ledger.SummaryDirectory + "/" + roundID.String()
+	assert.RequireNoError(t, errors.Join(err, only.store.Remove(name)))
+	rebuilt, summaryErr := only.ReadSummary(roundID)
+	_, resultErr := only.ReadResult(roundID)
+	c.runFor(0)
+	stored, storeErr := only.store.Read(name)
+	assert.RequireNoError(t, errors.Join(summaryErr, resultErr, storeErr))
+	if !bytes.Equal(rebuilt.Body, expected.Body) || !bytes.Equal(stored, expected.Body) {
+		t.Error("the rebuilt summary differs from the published one")
 	}
 }

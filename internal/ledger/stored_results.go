@@ -10,10 +10,13 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-// loadOutcomeFile reads the result or summary of a round whose entry has a result. If the file is corrupt or
-// missing, or hasCacheMismatch holds, it drops the entry, which the next Step fetches again from the other collectors.
+// loadOutcomeFile reads the result or summary of a round whose entry has a result. It rebuilds a summary from the result.
+// If the result is corrupt or missing, or hasCacheMismatch holds, it drops the entry, which the next Step fetches again from the other collectors.
 func (l *Ledger) loadOutcomeFile(directory string, id protocol.RoundID) ([]byte, bool) {
 	data, found := l.env.LoadBytesOrExit(formatName(directory, id))
+	if !found && directory == SummaryDirectory {
+		data, found = l.rebuildSummary(id)
+	}
 	if found && !l.hasCacheMismatch(id) {
 		return data, true
 	}
@@ -28,6 +31,36 @@ func (l *Ledger) loadOutcomeFile(directory string, id protocol.RoundID) ([]byte,
 	}
 	l.env.Wake()
 	return nil, false
+}
+
+// rebuildSummary returns the summary that the round's entry names, if the stored result gives it.
+func (l *Ledger) rebuildSummary(id protocol.RoundID) (summary []byte, isRebuilt bool) {
+	var result protocol.Result
+	encoded, found := l.env.LoadBytesOrExit(formatName(ResultDirectory, id))
+	if !found || codec.Decode(encoded, &result) != nil {
+		return nil, false
+	}
+	summary = codec.Encode(result.Summarize(encoded))
+	isCurrent := func() bool {
+		entry := l.Get(id)
+		return entry != nil && entry.Summary == codec.HashBytes(summary)
+	}
+	if !isCurrent() {
+		return nil, false
+	}
+	// The caller may hold the round's mutex.
+	l.env.Go(func() {
+		roundMutex := l.getRoundMutex(id)
+		roundMutex.Lock()
+		defer roundMutex.Unlock()
+		if !isCurrent() {
+			return
+		}
+		if err := l.env.Store.Write(formatName(SummaryDirectory, id), summary); err != nil {
+			l.env.Logger.Warn("cannot replace a corrupt summary", "round", id, "error", err)
+		}
+	})
+	return summary, true
 }
 
 // LoadLatestSummary returns the summary of the latest round with a result, or nils.

@@ -49,8 +49,8 @@ func (l *Ledger) stepPeers(alarm *node.Alarm) []*protocol.Evidence {
 	l.fetchRosterInUse(alarm, timing)
 	l.resolveVerifications(alarm)
 	l.hedgeCalls(alarm)
-	l.updateGaps(alarm.Now)
-	l.dropAbandonedEntries(alarm.Now)
+	l.updateGaps(l.clock.ReadConfirmed())
+	l.dropAbandonedEntries(l.clock.ReadConfirmed())
 	return l.updateObservations(alarm)
 }
 
@@ -122,6 +122,7 @@ func (l *Ledger) requestInventories(p *peer, timing Timing) {
 			p.ReachableSince = now
 		}
 		p.Shortfalls = response.Shortfalls
+		p.Audits = response.Audits
 		p.Keeper = response.Keeper
 		if p.Keeper.EscrowKeys == nil && knownEscrowKeys != nil {
 			// The keeper recognizes a new announcement by its pointer.
@@ -199,6 +200,13 @@ func (l *Ledger) recordInventories(p *peer, response *protocol.SyncResponse, was
 	maps.DeleteFunc(p.pendingSince, func(id protocol.RoundID, _ time.Time) bool { return isFetched(id) })
 }
 
+// SetAuditInventory sets what the answers to siblings say of this node's audit records.
+func (l *Ledger) SetAuditInventory(inventory protocol.AuditInventory) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.auditInventory = inventory
+}
+
 // HandleSync answers a SyncRequest. The caller adds its approvals, and a keeper its round keys.
 func (l *Ledger) HandleSync(request *protocol.SyncRequest) *protocol.SyncResponse {
 	l.mutex.Lock()
@@ -217,6 +225,7 @@ func (l *Ledger) HandleSync(request *protocol.SyncRequest) *protocol.SyncRespons
 	if sibling := request.Sibling; sibling != nil {
 		refusal := l.checkSibling(*sibling, true)
 		response.Run = l.GetRun().ConcealSecret()
+		response.Audits = l.auditInventory
 		response.IsSuperseded = refusal != nil && refusal.Code == protocol.Conflict
 		for _, p := range siblings {
 			if request.HasChange && p.Slot == sibling.Slot {

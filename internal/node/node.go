@@ -55,7 +55,7 @@ type Server interface {
 
 // RawClock is a clock of the machine that is neither stepped nor slewed, and that all processes of one boot share.
 type RawClock struct {
-	// BootID differs between boots. If it is empty, every restart counts as a reboot.
+	// BootID differs between boots, and between time namespaces with different offsets. If it is empty, every restart counts as a reboot.
 	BootID string
 	// Read returns the time since the boot. If it is nil, slews go unnoticed too.
 	Read func() time.Duration

@@ -31,3 +31,33 @@ func TestCollectorThatStartsWithAWrongClockDelaysNoRound(t *testing.T) {
 		}
 	}
 }
+
+// startWithWrongClock restarts nodes of one collector with a wrong clock. A write of each may fail soon afterwards.
+func (s *simulator) startWithWrongClock() (isInjected bool) {
+	if !s.stepCollectorClock() {
+		return false
+	}
+	for _, c := range s.collectors {
+		for _, h := range c.nodes {
+			if h.clockStepSum == 0 {
+				continue
+			}
+			h.stop(s.drawDuration(0, time.Second), false)
+			if s.drawChance(0.5) {
+				h.scheduleDiskFault(&h.disk.errorCountdown, 3)
+			}
+		}
+	}
+	return true
+}
+
+func TestSchedulesWithStartsWithAWrongClock(t *testing.T) {
+	kinds := []fault{{"collector start with a wrong clock", (*simulator).startWithWrongClock}}
+	chosen := &profile{name: "wrong clocks", replicationProbability: 0.3, plan: func(s *simulator) { s.planFaults(kinds) }}
+	first, end := parseSeedRange(t, *seedRange)
+	for seed := first; seed < first+max((end-first)/3, 1); seed++ {
+		if s := runSchedule(t, runOptions{seed: seed, isLogged: *isLogged, profile: chosen}); s.violation != "" {
+			t.Errorf("seed %d: %s", seed, s.violation)
+		}
+	}
+}

@@ -105,6 +105,16 @@ func StartChild(argument string, environment []string) (*Child, error) {
 	return &Child{command, input, output}, nil
 }
 
+// ReplaceProcess ends all threads of this process, and runs the same command in it with a further environment variable.
+// It returns only an error.
+func ReplaceProcess(variable string) error {
+	path, err := findExecutable()
+	if err == nil {
+		err = syscall.Exec(path, os.Args, append(os.Environ(), variable))
+	}
+	return fmt.Errorf("replace the process: %w", err)
+}
+
 // GetPID returns the process ID.
 func (c *Child) GetPID() int { return c.command.Process.Pid }
 

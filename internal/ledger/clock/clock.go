@@ -34,6 +34,8 @@ type Clock struct {
 // clockReading is the immutable outcome of one evaluation of the samples.
 type clockReading struct {
 	origin, localOrigin time.Time
+	// confirmedOrigin is the latest origin that was confirmed, or zero. earliestOrigin is the result of findEarliestOrigin.
+	confirmedOrigin, earliestOrigin time.Time
 	// version changes when origin or isConfirmed does.
 	version     uint64
 	isConfirmed bool
@@ -61,7 +63,7 @@ type clockSample struct {
 func New(runtime node.Runtime, ownKey identity.PublicKey) *Clock {
 	c := &Clock{Runtime: runtime, ownKey: ownKey}
 	origin := c.readLocalOrigin()
-	c.reading.Store(&clockReading{origin: origin, localOrigin: origin})
+	c.reading.Store(&clockReading{origin: origin, localOrigin: origin, earliestOrigin: origin})
 	return c
 }
 
@@ -156,7 +158,7 @@ func (c *Clock) listVotes(reading *clockReading, minReceivedAt time.Duration) (v
 // evaluateSamples takes the median of the collectors' votes. The time is confirmed by three votes, or two that agree.
 func (c *Clock) evaluateSamples() {
 	previous := c.reading.Load()
-	next := &clockReading{origin: previous.origin, localOrigin: c.readLocalOrigin(), version: previous.version}
+	next := &clockReading{origin: previous.origin, localOrigin: c.readLocalOrigin(), confirmedOrigin: previous.confirmedOrigin, version: previous.version}
 	votes := c.listVotes(next, 0)
 	median := next.origin
 	if len(votes) > 0 {
@@ -166,6 +168,10 @@ func (c *Clock) evaluateSamples() {
 	if (next.isConfirmed || c.reachesNoCollector && len(votes) == 1) && median.Sub(next.origin).Abs() > Tolerance {
 		next.origin = median
 	}
+	if next.isConfirmed {
+		next.confirmedOrigin = next.origin
+	}
+	next.earliestOrigin = c.findEarliestOrigin(next)
 	next.mayBeStale = c.mayHavePaused(next)
 	if !next.origin.Equal(previous.origin) || next.isConfirmed != previous.isConfirmed {
 		next.version++
