@@ -119,3 +119,31 @@ func TestFirstNodesToAnswerCannotMoveTheAgreedTime(t *testing.T) {
 		c.requireAgreedOffset(0)
 	}
 }
+
+// A site has a minority of each collector's nodes, and a wrong time source. The observer's polls of all others fail.
+func TestMinorityOfEachCollectorCannotConfirmATime(t *testing.T) {
+	for _, nodeCount := range []int{3, 5} {
+		for _, reachesRightNodes := range []bool{false, true} {
+			c := newCluster(t, nodeCount)
+			for _, n := range c.nodes {
+				slot := int(n.address[len(n.address)-1] - '0')
+				if slot < nodeCount/2 {
+					n.runtime.StepWallClock(clockError)
+				}
+				n.isDown = slot > nodeCount/2 || slot == nodeCount/2 && !reachesRightNodes
+			}
+			c.now = c.now.Add(clockError)
+			observer := c.startNode(c.peers.Generations[0].Tally.WithAddress("tally/0"), 0, c.peers.BuildSettings(), nodetest.NewStore())
+			c.now = c.now.Add(-clockError)
+			c.runFor(2 * time.Second)
+			if _, isKnown := observer.ReadConfirmedTime().GetTime(); isKnown {
+				t.Errorf("with %d nodes and reachesRightNodes %t, the time is confirmed", nodeCount, reachesRightNodes)
+			}
+			for _, n := range c.nodes {
+				n.isDown = false
+			}
+			c.runFor(2 * time.Second)
+			c.requireAgreedOffset(0)
+		}
+	}
+}

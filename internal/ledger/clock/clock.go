@@ -122,20 +122,26 @@ type collectorClocks struct {
 	pendingCount, nodeCount int
 }
 
-// computeVote returns the median of the nodes. One node of each replicated collector may be wrong, and may be the first
-// to answer, so such a collector has no vote until two nodes agree, three have answered, or the others have failed.
+// maxNodeSpread is the difference up to which a bare majority of a collector's nodes casts its vote once the others have failed.
+const maxNodeSpread = 4 * Tolerance
+
+// computeVote returns the median of the nodes. Any minority of a replicated collector may be wrong, and may be all that
+// answers. So such a collector votes only if the nodes without a sample could not move its median far.
 func (c collectorClocks) computeVote(preferred time.Time) (vote time.Time, hasVote bool) {
 	if len(c.origins) == 0 {
 		return time.Time{}, false
 	}
 	vote = computeMedian(c.origins, preferred)
-	hasMajority := len(c.origins) > 2 || len(c.origins) == 2 && c.origins[1].Sub(c.origins[0]) <= Tolerance
-	return vote, hasMajority || c.pendingCount == 0 || c.nodeCount < network.ReplicaCount
+	majority := node.ComputeMajority(c.nodeCount)
+	if c.nodeCount < network.ReplicaCount || len(c.origins) < majority {
+		return vote, c.nodeCount < network.ReplicaCount
+	}
+	spread := c.origins[majority-1].Sub(c.origins[len(c.origins)-majority])
+	return vote, spread <= Tolerance || spread <= maxNodeSpread && c.pendingCount == 0
 }
 
-// listVotes returns one vote per collector that has one, in any order. It omits the samples from before the
-// uptime minReceivedAt.
-func (c *Clock) listVotes(reading *clockReading, minReceivedAt time.Duration) (votes []time.Time) {
+// groupSamples omits the samples from before the uptime minReceivedAt.
+func (c *Clock) groupSamples(reading *clockReading, minReceivedAt time.Duration) map[identity.PublicKey]collectorClocks {
 	clocksByCollector := map[identity.PublicKey]collectorClocks{c.ownKey: {origins: []time.Time{reading.localOrigin}, nodeCount: 1}}
 	for _, p := range c.peers {
 		clocks := clocksByCollector[p.Collector]
@@ -147,7 +153,12 @@ func (c *Clock) listVotes(reading *clockReading, minReceivedAt time.Duration) (v
 		}
 		clocksByCollector[p.Collector] = clocks
 	}
-	for _, clocks := range clocksByCollector {
+	return clocksByCollector
+}
+
+// listVotes returns one vote per collector that has one, in any order.
+func (c *Clock) listVotes(reading *clockReading, minReceivedAt time.Duration) (votes []time.Time) {
+	for _, clocks := range c.groupSamples(reading, minReceivedAt) {
 		if vote, hasVote := clocks.computeVote(reading.origin); hasVote {
 			votes = append(votes, vote)
 		}
@@ -165,7 +176,11 @@ func (c *Clock) evaluateSamples() {
 		median = computeMedian(votes, next.origin)
 	}
 	next.isConfirmed = hasClockQuorum(votes)
-	if (next.isConfirmed || c.reachesNoCollector && len(votes) == 1) && median.Sub(next.origin).Abs() > Tolerance {
+	isIsolated := false
+	if !next.isConfirmed && c.reachesNoCollector {
+		median, isIsolated = c.computeIsolatedOrigin(next)
+	}
+	if (next.isConfirmed || isIsolated) && median.Sub(next.origin).Abs() > Tolerance {
 		next.origin = median
 	}
 	if next.isConfirmed {
@@ -178,6 +193,19 @@ func (c *Clock) evaluateSamples() {
 		c.Wake()
 	}
 	c.reading.Store(next)
+}
+
+// computeIsolatedOrigin returns the median of this node and the siblings that answer, if no other collector has a sample.
+func (c *Clock) computeIsolatedOrigin(reading *clockReading) (origin time.Time, isIsolated bool) {
+	clocksByCollector := c.groupSamples(reading, 0)
+	for key, clocks := range clocksByCollector {
+		if key != c.ownKey && len(clocks.origins) > 0 {
+			return time.Time{}, false
+		}
+	}
+	own := clocksByCollector[c.ownKey]
+	origin, hasVote := own.computeVote(reading.origin)
+	return origin, hasVote || own.pendingCount == 0
 }
 
 func hasClockQuorum(sortedVotes []time.Time) bool {
