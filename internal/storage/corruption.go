@@ -30,13 +30,41 @@ func (l *appendLog) removeInvalidTail(fileSize int64, cause error, visit func(po
 	if err != nil && !errors.Is(MarkCorruption(err), node.ErrCorrupt) {
 		return err
 	}
-	if err != nil || tailSize > maxTornTailSize || !isTornTail(tail) {
+	if err != nil || tailSize > maxTornTailSize || !isTornTail(tail) && !l.isUncommittedBatch(tail) {
 		l.store.reportCorruption(fmt.Errorf("%w; removed the %d bytes from there on, which held acknowledged records unless power was lost during their write", cause, tailSize))
 		if l.store.CorruptionRecord != nil {
 			return l.replaceTail(l.store.CorruptionRecord, visit)
 		}
 	}
 	return l.truncate()
+}
+
+// commitRecord has no payload. In the logs of a store with a CorruptionRecord, it follows each batch whose sync has returned.
+var commitRecord = AppendRecord(nil, nil)
+
+// writeCommit needs no sync: a lost commitRecord hides only a later corruption of its batch. So it ignores an error too.
+func (l *appendLog) writeCommit() {
+	if l.store.CorruptionRecord == nil {
+		return
+	}
+	if _, err := l.file.WriteAt(commitRecord, l.size.Load()); err == nil {
+		l.size.Add(int64(len(commitRecord)))
+	}
+}
+
+// isUncommittedBatch reports whether tail is an append of which the disk has written a later sector, and not an earlier one.
+// The logs of earlier releases have no commitRecord, so its absence shows nothing there.
+func (l *appendLog) isUncommittedBatch(tail []byte) bool {
+	if !l.hasCommit || bytes.Contains(tail, commitRecord) {
+		return false
+	}
+	for length := sectorSize - int(l.size.Load()%sectorSize); length <= len(tail); length = sectorSize {
+		if bytes.Count(tail[:length], []byte{0}) == length {
+			return true
+		}
+		tail = tail[length:]
+	}
+	return false
 }
 
 // replaceTail makes record the only one after the valid prefix. It overwrites before it truncates, so that no crash

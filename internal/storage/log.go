@@ -32,6 +32,8 @@ type appendLog struct {
 	mutex sync.Mutex
 	// failure is the error of the first failed Append.
 	failure error
+	// hasCommit is set once replay has passed a commitRecord.
+	hasCommit bool
 }
 
 // OpenLog implements node.Store. A record of an unknown version is an error, and truncates nothing.
@@ -62,14 +64,25 @@ func (l *appendLog) replay(visit func(position int64, record []byte)) error {
 		return err
 	}
 	var buffer []byte
+	isCommitted := true
 	for position := int64(0); position < fileSize; position = l.size.Add(int64(len(buffer))) {
 		payload, err := l.readRecord(position, fileSize, &buffer)
 		if errors.Is(err, node.ErrCorrupt) {
-			return l.removeInvalidTail(fileSize, err, visit)
+			if err := l.removeInvalidTail(fileSize, err, visit); err != nil {
+				return err
+			}
+			break
 		} else if err != nil {
 			return err
 		}
-		visit(position, payload)
+		if isCommitted = l.store.CorruptionRecord != nil && len(payload) == 0; isCommitted {
+			l.hasCommit = true
+		} else {
+			visit(position, payload)
+		}
+	}
+	if !isCommitted {
+		l.writeCommit()
 	}
 	return nil
 }
@@ -162,6 +175,7 @@ func (l *appendLog) writeBatch(records [][]byte) error {
 		return errors.Join(fmt.Errorf("append to %s: %w", l.file.Name(), err), l.truncate())
 	}
 	l.size.Store(end)
+	l.writeCommit()
 	return nil
 }
 

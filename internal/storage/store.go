@@ -21,6 +21,7 @@ type Store struct {
 	// OnCorruption, if set before the first use, is called when OpenLog removes more than an interrupted append.
 	OnCorruption func(error)
 	// CorruptionRecord, if set before the first use, is the record that then replaces what OpenLog removes.
+	// Logs may then have no empty record.
 	CorruptionRecord []byte
 
 	path string
