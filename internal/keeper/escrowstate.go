@@ -140,8 +140,16 @@ func (k *Keeper) listNeededEscrowKeys() (firstRounds []protocol.RoundID) {
 	return firstRounds
 }
 
-// ensureEscrowKeys returns the node's keys, after it has created those that it needs. The caller holds decisionMutex.
+// ensureEscrowKeys is ensureNeededEscrowKeys for a node that reaches a sibling, and also creates one key in advance.
 func (k *Keeper) ensureEscrowKeys() *protocol.EscrowKeySet {
+	if previous := k.escrow.ownKeys.Load(); k.splitsKeys() && k.ensureNeededEscrowKeys() == previous {
+		k.createAdvanceEscrowKey()
+	}
+	return k.escrow.ownKeys.Load()
+}
+
+// ensureNeededEscrowKeys returns the node's keys, after it has created those that it needs. The caller holds decisionMutex.
+func (k *Keeper) ensureNeededEscrowKeys() *protocol.EscrowKeySet {
 	if !k.splitsKeys() || k.env.GetUptime() < k.escrow.nextAttempt {
 		return k.escrow.ownKeys.Load()
 	}
@@ -224,12 +232,10 @@ func (k *Keeper) updateEscrowState(alarm *node.Alarm) {
 		return
 	}
 	// Keys that no sibling hears of would displace the one that they use.
-	reachesSibling := slices.ContainsFunc(k.listSiblings(), func(status ledger.PeerStatus) bool { return status.IsReachable })
-	if len(k.escrow.ownKeys.Load().Keys) == 0 || reachesSibling {
+	if slices.ContainsFunc(k.listSiblings(), func(status ledger.PeerStatus) bool { return status.IsReachable }) {
 		k.ensureEscrowKeys()
-	}
-	if reachesSibling {
-		k.createAdvanceEscrowKey()
+	} else if len(k.escrow.ownKeys.Load().Keys) == 0 {
+		k.ensureNeededEscrowKeys()
 	}
 	// Without a round, the node may send no message for a long time.
 	if len(k.replicas) == 0 {
