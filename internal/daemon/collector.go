@@ -84,6 +84,7 @@ func (d *daemon) startCollector(ctx context.Context) (node.Machine, error) {
 	checker := &web.ResultChecker{Source: source}
 	d.services.Go(func() { checker.Run(ctx) })
 	getReport := func() *status.Report { return d.buildCollectorReport(machine, rosters, checker) }
+	listeners.RefreshStatus = func() []node.Problem { return pollSiblings(machine.GetLedger()) }
 	d.services.ServeStatus(listeners, d.descriptors.Metrics, getReport)
 	mux := http.NewServeMux()
 	status.RegisterHandlers(mux, getReport)

@@ -9,28 +9,30 @@ import (
 // findAbortCause applies the abort rule to entry, which may be nil. A keeper that has voted aborts only after another
 // keeper has: its vote may be part of a certificate that it has not seen. With a certificate it may have released, so
 // it aborts only if it cannot release and the tally still needs that.
-func (k *Keeper) findAbortCause(r *replica, entry *ledger.Entry, proposal *protocol.AbortProposal) (cause protocol.AbortCause, isDue bool) {
+func (k *Keeper) findAbortCause(r *replica, entry *ledger.Entry, proposal *protocol.AbortProposal) (vote protocol.Abort, isDue bool) {
 	if entry == nil || !k.isUndecided(entry) || entry.IsCertified() && !proposal.NeedsRelease {
-		return "", false
+		return vote, false
 	}
 	switch {
 	case !entry.Round.IsCurrentVersion():
-		cause = protocol.AbortUpgraded
+		vote.Cause = protocol.AbortUpgraded
 	case !entry.IsCertified() && k.isExpired(r) && !k.mayBeCertified(r, entry):
-		cause = protocol.AbortExpired
+		vote.Cause = protocol.AbortExpired
 	case !entry.IsCertified() && entry.Inventory.Aborts != 0:
-		cause = protocol.AbortFollowed
+		vote.Cause = protocol.AbortFollowed
 	case proposal.NeedsRelease && k.hasPassed(entry.ID.Time()) && k.isKeyLost(r, entry):
 		// Before the start a revision can still replace the key.
-		cause = protocol.AbortKeyLost
+		vote.Cause = protocol.AbortKeyLost
 	default:
-		return "", false
+		return vote, false
 	}
-	isSearched, isComplete := k.ledger.GetHistoryOf(entry)
-	if !isComplete {
-		cause = protocol.AbortStateLost
+	history := k.ledger.GetHistoryOf(entry)
+	if !history.IsWitnessed && history.HasNewState {
+		vote.Cause = protocol.AbortStateLost
+	} else if !history.IsWitnessed {
+		vote.IsUnwitnessed = entry.Round.IsCurrentVersion()
 	}
-	return cause, k.checkReady(r) == nil && isSearched
+	return vote, k.checkReady(r) == nil && history.IsSearched
 }
 
 // mayBeCertified reports whether the keeper may have voted, and could still release.
@@ -58,8 +60,8 @@ func (k *Keeper) requestAbort(r *replica, entry *ledger.Entry, proposal *protoco
 	k.requestMajority(r, k.isSingle(r), request, func(_ *protocol.ReplicaResponse, refusal *protocol.Refusal) {
 		if refusal == nil {
 			entry := k.refreshReplica(r)
-			if cause, isDue := k.findAbortCause(r, entry, proposal); isDue {
-				k.signAbort(r, entry, cause)
+			if vote, isDue := k.findAbortCause(r, entry, proposal); isDue {
+				k.signAbort(r, entry, vote)
 			}
 		}
 		done(refusal)
@@ -80,12 +82,11 @@ func (k *Keeper) acceptAbort(r *replica, proposal *protocol.AbortProposal) *prot
 }
 
 // signAbort erases the round key before it signs, so that no abort vote exists beside the key.
-func (k *Keeper) signAbort(r *replica, entry *ledger.Entry, cause protocol.AbortCause) {
+func (k *Keeper) signAbort(r *replica, entry *ledger.Entry, vote protocol.Abort) {
 	k.abstain(r)
 	aborts := make([]protocol.Abort, len(entry.Network.Keepers))
-	vote := &aborts[k.findOwnIndex(entry)]
-	vote.Cause = cause
-	entry.SignAbort(k.env.Key, vote)
+	entry.SignAbort(k.env.Key, &vote)
+	aborts[k.findOwnIndex(entry)] = vote
 	if err := k.ledger.Merge(&protocol.Evidence{Round: entry.ID, Aborts: aborts}); err != nil {
 		// The network file may have moved the round since entry was read.
 		if !entry.BelongsTo(k.ledger.GetGenerations()) {
@@ -93,5 +94,5 @@ func (k *Keeper) signAbort(r *replica, entry *ledger.Entry, cause protocol.Abort
 		}
 		k.env.Exit(err)
 	}
-	k.env.Logger.Warn("voted to abort", "round", entry.ID, "cause", cause)
+	k.env.Logger.Warn("voted to abort", "round", entry.ID, "cause", vote.Cause)
 }

@@ -70,7 +70,7 @@ func TestRestoredKeeperDeniesAResultThatIntactCollectorsLack(t *testing.T) {
 	for range 60 {
 		f.runtime.SetTime(f.runtime.Now().Add(time.Second))
 		f.runtime.RunUntilIdle(f.keeper, func(network.Collector, protocol.Message) protocol.Message {
-			return &protocol.SyncResponse{Time: f.runtime.Now().UnixMilli(), History: protocol.History{CreatedAt: int64(roundID)}}
+			return &protocol.SyncResponse{Time: f.runtime.Now().UnixMilli(), History: protocol.History{CreatedAt: int64(roundID), StartedAt: int64(roundID)}}
 		})
 	}
 	f.requireAbortVote(protocol.AbortExpired)
@@ -108,5 +108,34 @@ func TestKeeperAbortsRoundOfProtocolOne(t *testing.T) {
 			f.sendRequest(&protocol.AdvanceRequest{Inventory: f.keeper.GetLedger().Get(roundID).Inventory, Evidence: evidence, NeedsRelease: true})
 		}
 		f.requireAbortVote(protocol.AbortUpgraded)
+	}
+}
+
+// A disk from before the vote has the same files as a keeper that was stopped until the expiry.
+func TestAbortAfterARestartDeniesAResultOnlyWithAWitness(t *testing.T) {
+	for _, hasWitness := range []bool{false, true} {
+		f := newEnrolledFixture(t, 1)
+		f.synchronize()
+		expiry := f.round.Times.GetExpiryTime()
+		f.startKeeper(expiry)
+		for range 30 {
+			f.runtime.SetTime(f.runtime.Now().Add(time.Second))
+			f.runtime.RunUntilIdle(f.keeper, func(peer network.Collector, _ protocol.Message) protocol.Message {
+				history := protocol.History{CreatedAt: int64(roundID) - 600, StartedAt: expiry.Unix()}
+				if hasWitness && peer.PublicKey == f.Generations[0].Tally.PublicKey {
+					history.StartedAt = int64(roundID)
+				}
+				return &protocol.SyncResponse{Time: f.runtime.Now().UnixMilli(), History: history}
+			})
+		}
+		f.requireAbortVote(protocol.AbortExpired)
+		aborts := []protocol.Abort{{Cause: protocol.AbortStateLost}, {}, {Cause: protocol.AbortStateLost}}
+		f.round.SignAbort(f.GetKeeperKey(0), &aborts[0])
+		f.round.SignAbort(f.GetKeeperKey(2), &aborts[2])
+		f.sendEvidence(protocol.Evidence{Round: roundID, Aborts: aborts})
+		expected := map[bool]ledger.State{false: ledger.Unknown, true: ledger.Aborted}[hasWitness]
+		if state := f.keeper.GetLedger().BuildRoundInfo(f.keeper.GetLedger().Get(roundID)).State; state != expected {
+			t.Errorf("hasWitness is %t, and the state is %s, expected %s", hasWitness, state, expected)
+		}
 	}
 }

@@ -72,6 +72,9 @@ func (k *Keeper) handleDescribe(peer identity.PublicKey, request *protocol.Descr
 	k.requestMajority(k.getReplica(round.Times), k.findRoundKey(round, round.Network.FindKeeper(k.env.Key.Public())).isWhole(), replicaRequest, func(_ *protocol.ReplicaResponse, refusal *protocol.Refusal) {
 		if refusal != nil {
 			respond(refusal)
+		} else if !k.ledger.MaySignFiles(k.ledger.GetApprovals(), round.MeasurementDigest, round.Roster) {
+			// A withdrawal can end during the wait for a sibling.
+			respond(protocol.Refuse(protocol.Unavailable, "a file of the draft is withdrawn"))
 		} else {
 			respond(&protocol.DescribeResponse{Signature: round.SignDescriptor(k.env.Key)})
 		}

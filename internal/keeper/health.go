@@ -112,7 +112,14 @@ func (k *Keeper) fillRoundProgress(entry *ledger.Entry, progress *node.RoundProg
 	}
 	// The ledger reports the nodes that are down.
 	siblings := k.listSiblings()
-	joiningSlots := slices.DeleteFunc(slices.Clone(known.joiningSlots), func(slot int) bool {
+	joiningSlots := slices.Clone(known.joiningSlots)
+	for _, status := range siblings {
+		// The answer of an earlier process says nothing of one that may have an empty disk.
+		if runID := known.runIDs[status.Slot]; runID != 0 && runID != status.RunID {
+			joiningSlots = append(joiningSlots, status.Slot)
+		}
+	}
+	joiningSlots = slices.DeleteFunc(joiningSlots, func(slot int) bool {
 		return slices.ContainsFunc(siblings, func(status ledger.PeerStatus) bool { return status.Slot == slot && status.LastError != nil })
 	})
 	if known.isSingle || len(joiningSlots) == 0 || !k.isJoinDue(entry.Round, known.describedAt, siblings) {

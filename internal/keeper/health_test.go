@@ -185,3 +185,22 @@ func TestNodeThatDoesNotJoinANewRoundIsReportedAfterTheTimeout(t *testing.T) {
 		t.Errorf("problems are %v, expected that node 2 has not joined", problems)
 	}
 }
+
+// Node 2 answers the ledger's polls, and has yet to get its share.
+func TestHealthDoesNotCreditAWipedSiblingWithItsPredecessorsShare(t *testing.T) {
+	hasLostRedundancy := func(problem node.Problem) bool { return problem.Kind == node.RedundancyLost }
+	for seed := range uint64(10) {
+		c := newEnrolledCluster(t, seed)
+		c.restartNode(2, newDisk())
+		hasPolled := false
+		c.nodes[0].GetLedger().PollSiblings(func(err error) { hasPolled = err == nil })
+		for isIdle := false; !isIdle; isIdle = c.runTasks(1) {
+			if hasPolled && len(c.listKeyFiles(2)) == 0 && !slices.ContainsFunc(c.nodes[0].GetHealth().Problems, hasLostRedundancy) {
+				t.Fatalf("seed %d: node 0 reports no lost redundancy while node 2 has no share", seed)
+			}
+		}
+		if c.runFor(recoveryTime); !hasPolled || slices.ContainsFunc(c.nodes[0].GetHealth().Problems, hasLostRedundancy) {
+			t.Errorf("seed %d: hasPolled is %t, and the problems are %v, expected none after the join", seed, hasPolled, c.nodes[0].GetHealth().Problems)
+		}
+	}
+}

@@ -23,6 +23,8 @@ type sibling struct {
 	offer  expectedKeyOffer
 	// address is the one that has answered with state.
 	address string
+	// polledRunID is ledger.PeerStatus.RunID as of the latest poll, and runID as of the latest that has had an answer.
+	polledRunID, runID uint64
 	// hasMissedDraft is set if the latest answer, requested after the draft deadline, shows no draft.
 	hasMissedDraft bool
 }
@@ -55,6 +57,9 @@ func (k *Keeper) pollSiblings(r *replica, entry *ledger.Entry, alarm *node.Alarm
 	}
 	for _, status := range k.listSiblings() {
 		s := &r.siblings[status.Slot]
+		if s.polledRunID != status.RunID {
+			s.polledRunID, s.nextPoll = status.RunID, 0
+		}
 		if k.pollUptimeDeadline(alarm, s.nextPoll) && s.poll.Begin(alarm) {
 			k.sendPoll(r, entry, status)
 		}
@@ -121,7 +126,7 @@ func (k *Keeper) sendPoll(r *replica, entry *ledger.Entry, status ledger.PeerSta
 		// An answer about an earlier descriptor may precede the present key.
 		if entry := k.refreshReplica(r); err == nil && r.descriptor == descriptor && (entry == nil || k.isUndecided(entry)) {
 			k.recordPollResponse(r, entry, s, poll, response)
-			s.address = status.Address
+			s.address, s.runID = status.Address, status.RunID
 			s.hasMissedDraft = isAfterDraftDeadline && response.DraftEnd == 0
 			if entry == nil {
 				// The node's predecessor may have accepted that draft.

@@ -23,7 +23,9 @@ type summary struct {
 	isKeyLost, isBlocked bool
 	// joiningSlots lists the nodes, this one too, that are not known to have a ballot, or a share and the parts.
 	joiningSlots []int
-	describedAt  time.Time
+	// runIDs holds by slot the sibling's process whose answer joiningSlots reflects, or 0.
+	runIDs      [keyshare.NodeCount]uint64
+	describedAt time.Time
 }
 
 func (k *Keeper) summarizeReplicas() {
@@ -47,6 +49,7 @@ func (k *Keeper) summarizeReplica(r *replica, entry *ledger.Entry) summary {
 	for _, status := range k.listSiblings() {
 		slot := status.Slot
 		s := &r.siblings[status.Slot]
+		result.runIDs[slot] = s.runID
 		// An answer from the slot's previous address says nothing of the node that has replaced it.
 		if r.isAnswering(s) && s.address == status.Address {
 			states = append(states, *s.state)

@@ -65,10 +65,11 @@ func (e *Entry) IsPublished() bool { return e.IsMajority(e.Inventory.Receipts) }
 // IsAborted reports whether a majority of keepers have promised never to release.
 func (e *Entry) IsAborted() bool { return e.IsMajority(e.Inventory.Aborts) }
 
-// MayHaveLostResult reports whether the round is aborted only by keepers that may have released before they lost their state.
+// MayHaveLostResult reports whether the round is aborted only by keepers that may have released before they lost their state, or
+// started from an old disk.
 // Such an entry still adopts a result.
 func (e *Entry) MayHaveLostResult() bool {
-	return e.IsAborted() && selectAbortsByCause(e, protocol.AbortStateLost) == e.Inventory.Aborts
+	return e.IsAborted() && !slices.ContainsFunc(e.Aborts, func(abort protocol.Abort) bool { return isSigned(abort.Signature) && !abort.MayFollowResult() })
 }
 
 // IsClosed reports whether the round has its outcome.

@@ -25,8 +25,9 @@ type peer struct {
 	// backlog is the part of pending that stems from the peer's first answer. It is valid once isSynced is set.
 	backlog  []protocol.RoundID
 	isSynced bool
-	// pollNumber is that of the latest request. fetchedAnswer is the latest answer after which nothing was pending.
-	pollNumber                  uint64
+	// pollNumber is that of the latest request, and endedPollNumber that of the latest with an outcome. fetchedAnswer is
+	// the latest answer after which nothing was pending.
+	pollNumber, endedPollNumber uint64
 	latestAnswer, fetchedAnswer pollAnswer
 	// unfetched has the periods of the announced rounds for which the peer has sent no valid evidence.
 	unfetched protocol.Ranges

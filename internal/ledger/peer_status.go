@@ -15,7 +15,9 @@ import (
 type PeerStatus struct {
 	// Collector has the node's address as its only one.
 	network.Collector
-	Slot   int
+	Slot int
+	// RunID identifies the process of a sibling that has last answered, or is 0.
+	RunID  uint64
 	Keeper protocol.KeeperStatus
 	// Shortfalls is that of the latest protocol.SyncResponse.
 	Shortfalls map[string]string
@@ -47,6 +49,7 @@ func (l *Ledger) appendNodes(nodes []PeerStatus, key identity.PublicKey) []PeerS
 		status := p.PeerStatus
 		status.IsReachable = p.isReachable(now, timing)
 		status.LastError = p.sync.LastError
+		status.RunID = p.holder.run.ID
 		nodes = append(nodes, status)
 	}
 	return nodes

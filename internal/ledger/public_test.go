@@ -3,11 +3,14 @@ package ledger_test
 import (
 	"bytes"
 	"errors"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/ledger"
+	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/protocol/protocoltest"
 )
@@ -111,5 +114,58 @@ func TestCorruptSummaryIsRebuiltFromTheResult(t *testing.T) {
 	assert.RequireNoError(t, errors.Join(summaryErr, resultErr, storeErr))
 	if !bytes.Equal(rebuilt.Body, expected.Body) || !bytes.Equal(stored, expected.Body) {
 		t.Error("the rebuilt summary differs from the published one")
+	}
+}
+
+// The reader's site has one node of its own keeper, and two of five of each other collector.
+func TestNodeInAMinoritySiteDeniesNoPublishedRound(t *testing.T) {
+	c := newCluster(t, 5)
+	c.runFor(time.Minute)
+	assert.RequireNoError(t, c.nodes[0].Merge(&protocol.Evidence{Round: roundID, Descriptor: &c.peers.BuildRound(t, roundID).Signed}))
+	c.runFor(2 * time.Second)
+	reader := c.findNode("keeper-0/4")
+	for _, n := range c.nodes {
+		name, slot, _ := strings.Cut(n.address, "/")
+		n.isDown = n != reader && (slot < "3" || name == "keeper-0")
+	}
+	c.runFor(4 * time.Minute)
+	_, listErr := reader.ListRounds()
+	if _, err := reader.ReadResult(roundID); !errors.Is(err, ledger.ErrCatchingUp) || !errors.Is(listErr, ledger.ErrCatchingUp) {
+		t.Errorf("errors are %v for the result and %v for the list, expected ErrCatchingUp", err, listErr)
+	}
+}
+
+// Both clocks of the reader stand still while two rounds are published, of which it knows the first.
+func TestNodeDeniesNoRoundAfterAPauseOfItsMachine(t *testing.T) {
+	for _, id := range []protocol.RoundID{roundID, roundID + 60} {
+		c := newCluster(t, 3)
+		assert.RequireNoError(t, c.nodes[0].Merge(&protocol.Evidence{Round: roundID, Descriptor: &c.peers.BuildRound(t, roundID).Signed}))
+		c.runFor(10 * time.Second)
+		reader := c.findNode("keeper-0/2")
+		c.nodes = slices.DeleteFunc(c.nodes, func(n *clusterNode) bool { return n == reader })
+		c.runRound(roundID)
+		c.runRound(roundID + 60)
+		c.nodes = append(c.nodes, reader)
+		outcome := errors.New("the read is pending")
+		reader.ConfirmRead(id, func(err error) { outcome = err })
+		if outcome != nil {
+			c.runFor(time.Second)
+		}
+		_, err := reader.ReadResult(id)
+		assert.RequireNoError(t, errors.Join(outcome, err))
+	}
+}
+
+func TestPollOfSiblingsFollowsTheCall(t *testing.T) {
+	c := newCluster(t, 3)
+	c.runFor(time.Second)
+	asked := c.findNode("keeper-0/0")
+	previousRunID := asked.ListNodes(c.peers.GetKeeperKey(0).Public())[1].RunID
+	c.startNode(c.peers.Generations[0].Keepers[0].WithAddress("keeper-0/2"), 2, asked.settings, nodetest.NewStore()).cannotDial = true
+	outcome := errors.New("the poll is pending")
+	asked.PollSiblings(func(err error) { outcome = err })
+	c.runFor(0)
+	if runID := asked.ListNodes(c.peers.GetKeeperKey(0).Public())[1].RunID; outcome != nil || runID == previousRunID {
+		t.Errorf("the poll ends with %v and the run %d, expected no error and a new run", outcome, runID)
 	}
 }

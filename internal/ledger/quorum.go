@@ -44,12 +44,12 @@ func countPeers(peers []*peer, isMatch func(*peer) bool) (matchCount int) {
 	return matchCount
 }
 
-// listUsableNodes returns the usable nodes of another collector, and how many speak for it: two, so that the loss of one
-// node's disk hides nothing, or the only one.
+// listUsableNodes returns the usable nodes of another collector, and how many speak for it: a majority, since any
+// minority can miss what the others do.
 func (l *Ledger) listUsableNodes(key identity.PublicKey) (nodes []*peer, minCount int) {
 	nodes = l.peersByCollector[key]
 	nodes = nodes[:min(len(nodes), network.CountUsableNodes(len(nodes)))]
-	return nodes, max(min(len(nodes), 2), 1)
+	return nodes, node.ComputeMajority(len(nodes))
 }
 
 // hasReadQuorum reports whether isMatch holds for enough nodes of a read quorum of the other collectors of generation.
@@ -123,11 +123,11 @@ func (l *Ledger) listReplicaSiblings() []*peer {
 func (p *peer) hasFetchedBacklog() bool { return p.isCaughtUp(0) }
 
 // hasCaughtUpWithGeneration reports whether the ledger has caught up, since it was opened, with every collector of
-// generation. If this collector is replicated, that includes one of its other nodes.
+// generation. If this collector is replicated, that includes enough of its other nodes for a majority.
 func (l *Ledger) hasCaughtUpWithGeneration(generation *network.Generation) bool {
 	totalCount, matchCount := l.countNodeQuorums(generation.ListCollectors(), (*peer).hasFetchedBacklog)
 	siblings := l.listReplicaSiblings()
-	return matchCount == totalCount && (len(siblings) == 0 || slices.ContainsFunc(siblings, (*peer).hasFetchedBacklog))
+	return matchCount == totalCount && 1+countPeers(siblings, (*peer).hasFetchedBacklog) >= node.ComputeMajority(1+len(siblings))
 }
 
 // hasFetchedHistory reports whether the ledger has caught up, since it was opened, with a read quorum. While a period of the

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/succession"
 )
@@ -32,10 +33,6 @@ type witnessRule func(*protocol.History) protocol.Ranges
 // listWitnessedByProcess omits the time in which the node was stopped, because an old disk has the same files.
 func listWitnessedByProcess(history *protocol.History) protocol.Ranges {
 	return history.Complete.Union(listTimeSince(history.StartedAt))
-}
-
-func listWitnessedByDisk(history *protocol.History) protocol.Ranges {
-	return history.Complete.Union(listTimeSince(history.CreatedAt))
 }
 
 func listSearchedByDisk(history *protocol.History) protocol.Ranges {
@@ -126,11 +123,8 @@ func (l *Ledger) updateRanges() {
 		if !missing.Overlaps(0, now.Unix()) {
 			continue
 		}
-		polledAtAll := l.listTimePolledAtEveryCollector(generation)
-		// A period in which the witnesses were stopped is complete only once no collector can have a round of it.
-		complete := l.listQuorumRanges(generation, listWitnessedByDisk).Intersect(polledAtAll)
-		complete = complete.Union(l.listQuorumRanges(generation, listWitnessedByProcess))
-		searched := l.listQuorumRanges(generation, listSearchedByDisk).Union(polledAtAll)
+		complete := l.listQuorumRanges(generation, listWitnessedByProcess)
+		searched := l.listQuorumRanges(generation, listSearchedByDisk).Union(l.listTimePolledAtEveryCollector(generation))
 		l.addRanges(complete.Intersect(missing), searched.Intersect(missing))
 	}
 	if unknown := l.listUnknownPeriods(); len(unknown) > 0 {
@@ -147,12 +141,7 @@ func (l *Ledger) updateRanges() {
 // listQuorumRanges returns the periods for which the ledger has fetched from a read quorum of generation that has lost nothing,
 // and in which no other generation has run. A successor keeps more than half of the collectors, so half of them exclude one.
 func (l *Ledger) listQuorumRanges(generation *network.Generation, listWitnessed witnessRule) protocol.Ranges {
-	listWitnessedByPeer := func(p *peer) protocol.Ranges {
-		if p.fetchedAnswer.hasUnknownGeneration {
-			return nil
-		}
-		return listWitnessed(&p.fetchedAnswer.History).Intersect(l.listPolledTime(p))
-	}
+	listWitnessedByPeer := l.bindWitnessRule(listWitnessed)
 	ownNodeSets := []protocol.Ranges{listWitnessed(&l.history.History)}
 	for _, p := range l.listReplicaSiblings() {
 		ownNodeSets = append(ownNodeSets, listWitnessedByPeer(p))
@@ -161,11 +150,21 @@ func (l *Ledger) listQuorumRanges(generation *network.Generation, listWitnessed 
 	for _, extensible := range succession.ListExtensibleGenerations(l.GetGenerations(), generation, computeProgress(l.entries)) {
 		sets := l.listCollectorRanges(extensible, listWitnessedByPeer)
 		if extensible.HasCollector(l.key) {
-			sets = append(sets, protocol.FindCommonRanges(ownNodeSets, min(len(ownNodeSets), 2)))
+			sets = append(sets, protocol.FindCommonRanges(ownNodeSets, node.ComputeMajority(len(ownNodeSets))))
 		}
 		ranges = ranges.Intersect(protocol.FindCommonRanges(sets, extensible.GetMajority()))
 	}
 	return ranges
+}
+
+// bindWitnessRule returns the function that applies listWitnessed to a peer's latest answer whose evidence the ledger has fetched.
+func (l *Ledger) bindWitnessRule(listWitnessed witnessRule) func(*peer) protocol.Ranges {
+	return func(p *peer) protocol.Ranges {
+		if p.fetchedAnswer.hasUnknownGeneration {
+			return nil
+		}
+		return listWitnessed(&p.fetchedAnswer.History).Intersect(l.listPolledTime(p))
+	}
 }
 
 // listCollectorRanges returns, for each other collector of generation, the seconds that listRanges returns for enough nodes.
@@ -185,15 +184,15 @@ func (l *Ledger) listCollectorRanges(generation *network.Generation, listRanges 
 }
 
 // listTimePolledAtEveryCollector returns the time for which the ledger has fetched from every collector of generation. If this
-// collector is replicated, that includes one of its other nodes.
+// collector is replicated, that includes enough of its other nodes for a majority.
 func (l *Ledger) listTimePolledAtEveryCollector(generation *network.Generation) protocol.Ranges {
 	sets := l.listCollectorRanges(generation, l.listPolledTime)
 	if siblings := l.listReplicaSiblings(); len(siblings) > 0 {
-		var ownSet protocol.Ranges
+		var siblingSets []protocol.Ranges
 		for _, p := range siblings {
-			ownSet = ownSet.Union(l.listPolledTime(p))
+			siblingSets = append(siblingSets, l.listPolledTime(p))
 		}
-		sets = append(sets, ownSet)
+		sets = append(sets, protocol.FindCommonRanges(siblingSets, node.ComputeMajority(1+len(siblings))-1))
 	}
 	return protocol.FindCommonRanges(sets, len(sets))
 }
@@ -253,18 +252,4 @@ func (l *Ledger) listPeriodsForReaders() (unknown, unsearched protocol.Ranges) {
 // listUnsearchedPeriods returns the unknown periods for which a collector has yet to answer.
 func (l *Ledger) listUnsearchedPeriods() protocol.Ranges {
 	return l.listUnknownPeriods().Subtract(l.history.Searched)
-}
-
-// GetHistoryOf returns what it shows that the ledger lacks the result of a round. isSearched is false while this node may have
-// lost that result with its state directory, and another collector may still have it. isComplete is false if all may have lost it.
-func (l *Ledger) GetHistoryOf(entry *Entry) (isSearched, isComplete bool) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	createdAt := cmp.Or(l.history.CreatedAt, protocol.EndOfTime)
-	if lastSecond := entry.Times.End - 1; createdAt > lastSecond {
-		return l.history.Searched.Contains(lastSecond), l.history.Complete.Contains(lastSecond)
-	}
-	// No result precedes the round's end.
-	isOlder := createdAt < int64(entry.ID)
-	return isOlder || l.history.Searched.Contains(int64(entry.ID)) || l.hasCaughtUpWithGeneration(entry.Network), true
 }

@@ -68,7 +68,7 @@ func TestNetworkThatIsRestoredFromOldBackupsDeniesNoRound(t *testing.T) {
 	c.runFor(5 * time.Second)
 	wiped := c.startNode(c.peers.Generations[0].Keepers[0], 0, c.peers.BuildSettings(), nodetest.NewStore())
 	c.runFor(5 * time.Second)
-	c.expectOnlyLostRoundUnknown(wiped)
+	c.expectOnlyLostRoundUnknown(wiped, false)
 }
 
 // The tally restarts at the instant at which one keeper stops and another loses its disk.
@@ -94,11 +94,12 @@ func TestSimultaneousFaultsAfterARestoreDenyNoRound(t *testing.T) {
 	c.expectReadError(laterID, nil)
 	c.startNode(c.peers.Generations[0].Keepers[2], 0, c.peers.BuildSettings(), stopped.store)
 	c.runFor(5 * time.Second)
-	c.expectOnlyLostRoundUnknown(wiped)
+	// Only one collector has witnessed the time of the faults.
+	c.expectOnlyLostRoundUnknown(wiped, true)
 }
 
 // expectOnlyLostRoundUnknown checks every node's answer for lostID, and the list of rounds of n.
-func (c *cluster) expectOnlyLostRoundUnknown(n *clusterNode) {
+func (c *cluster) expectOnlyLostRoundUnknown(n *clusterNode, isEndUnknown bool) {
 	t := c.t
 	t.Helper()
 	c.expectReadError(lostID, ledger.ErrNoRecord)
@@ -107,7 +108,7 @@ func (c *cluster) expectOnlyLostRoundUnknown(n *clusterNode) {
 		t.Fatalf("the list is %v with the error %v, expected 3 rounds", rounds, err)
 	}
 	for _, round := range rounds {
-		if round.FollowsUnknownPeriod != (round.Times.ID == laterID) || round.PrecedesUnknownPeriod {
+		if round.FollowsUnknownPeriod != (round.Times.ID == laterID) || round.PrecedesUnknownPeriod != (isEndUnknown && round.Times.ID == laterID) {
 			t.Errorf("the list has %+v, expected an unknown period only before round %s", round, laterID)
 		}
 	}
@@ -155,7 +156,7 @@ func TestOldDisksDenyNoRoundThatAStoppedCollectorHas(t *testing.T) {
 }
 
 // These are also the disks after an outage of all collectors, in which the round has not run.
-func TestRoundIsDeniedOnceEveryCollectorHasAnsweredFromADiskThatPrecedesIt(t *testing.T) {
+func TestRoundIsUnknownIfEveryCollectorHasADiskThatPrecedesIt(t *testing.T) {
 	const lostID = roundID + 180
 	c := newCluster(t, 1)
 	oldDisks := c.revertAfterRound(lostID, false)
@@ -163,7 +164,8 @@ func TestRoundIsDeniedOnceEveryCollectorHasAnsweredFromADiskThatPrecedesIt(t *te
 		c.startNode(collector, 0, c.peers.BuildSettings(), oldDisks[index])
 	}
 	c.runFor(10 * time.Second)
-	c.expectReadError(lostID, ledger.ErrNotPublished)
+	c.expectReadError(lostID, ledger.ErrNoRecord)
+	assert.RequireNoError(t, checkList(c.nodes[0].Ledger, true))
 }
 
 func TestOnlyAKeeperWithItsStateCanDenyAResult(t *testing.T) {
@@ -224,11 +226,16 @@ func TestCollectorWithARefusedKeyDeniesNoRound(t *testing.T) {
 	}
 }
 
-func TestOutageOfEveryCollectorIsNoUnknownPeriod(t *testing.T) {
+func TestOutageOfEachCollectorInTurnIsNoUnknownPeriod(t *testing.T) {
 	c := newCluster(t, 1)
 	c.runRound(roundID + 60)
-	c.now = c.now.Add(time.Hour)
-	c.restartLatestGeneration()
+	for _, collector := range c.peers.Generations[0].ListCollectors() {
+		stopped := c.findNode(collector.Address)
+		stopped.isDown = true
+		c.runFor(2 * time.Minute)
+		c.startNode(collector, 0, stopped.settings, stopped.store)
+		c.runFor(5 * time.Second)
+	}
 	c.expectReadError(roundID+600, ledger.ErrNotPublished)
 	assert.RequireNoError(t, checkList(c.nodes[0].Ledger, false))
 }

@@ -19,9 +19,12 @@ const (
 	maxPendingReadCount = 1024
 )
 
-// pendingRead is a call of ConfirmRead.
+// pendingRead is a call of ConfirmRead or PollSiblings.
 type pendingRead struct {
-	id protocol.RoundID
+	// isConfirmed takes a test for the peers whose latest fetched answer is to a poll that began after the call.
+	isConfirmed func(isPolled func(*peer) bool) bool
+	// pollsOnlySiblings is set for PollSiblings.
+	pollsOnlySiblings bool
 	// pollCount is the number of polls that had begun at the call.
 	pollCount uint64
 	// deadline is an uptime.
@@ -30,35 +33,73 @@ type pendingRead struct {
 }
 
 // ConfirmRead calls done with nil once ReadResult would not deny round id if any node served it before this call, and
-// otherwise with ErrCatchingUp. For a round that has ended without an outcome, it waits for a poll that begins after the
+// otherwise with ErrCatchingUp. Unless the round is known to have no result, it waits for a poll that begins after the
 // call. Concurrent calls share that poll. done must not block or use the ledger.
 func (l *Ledger) ConfirmRead(id protocol.RoundID, done func(error)) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	entry := l.findEntry(id)
+	read := pendingRead{isConfirmed: func(isPolled func(*peer) bool) bool { return l.isReadConfirmed(id, isPolled) }, done: done}
 	switch {
-	case entry == nil || entry.IsClosed() || !l.mayHaveEnded(entry):
+	case read.isConfirmed(func(*peer) bool { return false }):
 		done(nil)
-	case !l.isReadable() || len(l.reads) >= maxPendingReadCount:
+	case !l.isReadable():
 		done(ErrCatchingUp)
 	default:
-		l.reads = append(l.reads, pendingRead{id, l.pollCount, l.env.GetUptime() + readTimeout, done})
-		l.env.Wake()
+		l.addRead(read)
 	}
 }
 
-// mayHaveEnded reports whether the round of entry has ended by the clock of any node.
+// isReadConfirmed trusts this node's time only after a poll, because a pause of its machine can stop both of its clocks.
+func (l *Ledger) isReadConfirmed(id protocol.RoundID, isPolled func(*peer) bool) bool {
+	entry := l.findEntry(id)
+	switch {
+	case entry == nil && l.history.Searched.Contains(int64(id)), entry != nil && entry.IsClosed():
+		return true
+	case entry != nil && l.mayHaveEnded(entry):
+		return l.isUnpublished(entry, isPolled)
+	}
+	return l.isInEveryQuorum(isPolled) || l.hasReadQuorum(l.getGeneration(), isPolled)
+}
+
+// PollSiblings calls done with nil once each other node of this collector has answered or failed a poll that begins after
+// the call, and otherwise with ErrCatchingUp. done must not block or use the ledger.
+func (l *Ledger) PollSiblings(done func(error)) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	pollCount := l.pollCount
+	read := pendingRead{pollsOnlySiblings: true, done: done, isConfirmed: func(func(*peer) bool) bool {
+		return !slices.ContainsFunc(l.listSiblings(), func(p *peer) bool { return p.endedPollNumber <= pollCount && p.sync.LastError == nil })
+	}}
+	if read.isConfirmed(nil) {
+		done(nil)
+	} else {
+		l.addRead(read)
+	}
+}
+
+func (l *Ledger) addRead(read pendingRead) {
+	if len(l.reads) >= maxPendingReadCount {
+		read.done(ErrCatchingUp)
+		return
+	}
+	read.pollCount = l.pollCount
+	read.deadline = l.env.GetUptime() + readTimeout
+	l.reads = append(l.reads, read)
+	l.env.Wake()
+}
+
+// mayHaveEnded reports whether the round of entry has ended by the clock of any node, or by its evidence.
 func (l *Ledger) mayHaveEnded(entry *Entry) bool {
-	now, _, isConfirmed := l.ReadClock()
-	return !isConfirmed || !now.Add(2*clock.Tolerance).Before(entry.Times.GetEndTime())
+	now, _, isConfirmed := l.ReadClockForRelays()
+	isClosing := entry.Inventory.HasProposal() || entry.Inventory.HasResult()
+	return isClosing || !isConfirmed || !now.Add(2*clock.Tolerance).Before(entry.Times.GetEndTime())
 }
 
 // stepReads ends the reads that are due, and requests a poll for the others.
 func (l *Ledger) stepReads(alarm *node.Alarm) {
 	uptime := l.env.GetUptime()
 	l.reads = slices.DeleteFunc(l.reads, func(read pendingRead) bool {
-		isPolled := func(p *peer) bool { return p.fetchedAnswer.number > read.pollCount }
-		if entry := l.findEntry(read.id); entry == nil || entry.IsClosed() || l.isUnpublished(entry, isPolled) {
+		if read.isConfirmed(func(p *peer) bool { return p.fetchedAnswer.number > read.pollCount }) {
 			read.done(nil)
 			return true
 		}
@@ -72,7 +113,10 @@ func (l *Ledger) stepReads(alarm *node.Alarm) {
 		return
 	}
 	for _, p := range l.peers {
-		if p.pollNumber <= l.reads[len(l.reads)-1].pollCount && !p.isSyncRequested {
+		needsPoll := func(read pendingRead) bool {
+			return p.pollNumber <= read.pollCount && (p.PublicKey == l.key || !read.pollsOnlySiblings)
+		}
+		if !p.isSyncRequested && slices.ContainsFunc(l.reads, needsPoll) {
 			p.isSyncRequested = true
 			l.nextReadPoll = uptime + minReadPollInterval
 		}

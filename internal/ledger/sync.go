@@ -93,6 +93,7 @@ func (l *Ledger) requestInventories(p *peer, timing Timing) {
 		} else if err == nil && p.sync.LastError != nil {
 			l.env.Logger.Info("collector is reachable", "collector", p.Name, "address", p.Address)
 		}
+		p.endedPollNumber = answer.number
 		p.sync.End(l.env, err, l.chooseMaxRetryDelay(p, timing))
 		if err != nil {
 			// After a pause of this node, the outcome of a poll arrives later than its timeout.

@@ -161,10 +161,21 @@ type Abort struct {
 	Cause AbortCause `cbor:"cause"`
 	// Unreachable is empty except in votes of protocol 1, which had no Observation.
 	Unreachable KeeperSet `cbor:"unreachable"`
-	Signature   Signature `cbor:"signature"`
+	// IsUnwitnessed is set if no collector is known to have run since the round's end, so that all disks may be old ones.
+	IsUnwitnessed bool      `cbor:"unwitnessed,omitempty"`
+	Signature     Signature `cbor:"signature"`
 }
 
-func (a *Abort) computeDigest() codec.Digest { return codec.HashValue([]any{a.Cause, a.Unreachable}) }
+// MayFollowResult reports whether the signer cannot exclude that the round was published before its vote.
+func (a *Abort) MayFollowResult() bool { return a.Cause == AbortStateLost || a.IsUnwitnessed }
+
+func (a *Abort) computeDigest() codec.Digest {
+	fields := []any{a.Cause, a.Unreachable}
+	if a.IsUnwitnessed {
+		fields = append(fields, true)
+	}
+	return codec.HashValue(fields)
+}
 
 // SignAbort sets a keeper's signature on abort.
 func (s Scope) SignAbort(key identity.PrivateKey, abort *Abort) {

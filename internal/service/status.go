@@ -7,12 +7,17 @@ import (
 	"net/http"
 
 	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/status"
 	"github.com/kalvane/kalcount/internal/unixsocket"
 )
 
 // StatusListeners are opened before a role's state machine is created, and served afterwards.
-type StatusListeners struct{ socket, metrics net.Listener }
+type StatusListeners struct {
+	socket, metrics net.Listener
+	// RefreshStatus, unless nil, precedes each report on the socket, and returns further problems for it.
+	RefreshStatus func() []node.Problem
+}
 
 // ListenOnStatusSocket opens the socket that kalcount status reads. The caller closes it.
 func ListenOnStatusSocket(ctx context.Context, cfg *config.Config) (net.Listener, error) {
@@ -38,7 +43,15 @@ func (g *Group) ListenForStatus(ctx context.Context, cfg *config.Config) (listen
 
 // ServeStatus answers on listeners with the result of getReport. maxConnections applies to metrics_listen.
 func (g *Group) ServeStatus(listeners StatusListeners, maxConnections int, getReport func() *status.Report) {
-	g.ServeConnections(listeners.socket, func(connection net.Conn) { status.Send(connection, getReport()) })
+	g.ServeConnections(listeners.socket, func(connection net.Conn) {
+		var problems []node.Problem
+		if listeners.RefreshStatus != nil {
+			problems = listeners.RefreshStatus()
+		}
+		report := getReport()
+		report.Problems = append(report.Problems, problems...)
+		status.Send(connection, report)
+	})
 	if listeners.metrics != nil {
 		mux := http.NewServeMux()
 		status.RegisterHandlers(mux, getReport)
