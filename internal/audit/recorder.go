@@ -166,6 +166,8 @@ func (r *Recorder) Step(alarm *node.Alarm) {
 			r.env.Logger.Warn("this node stores no audit record: it was not complete within report_grace", "round", state.round.ID, "error", state.lastError)
 		}
 		state.eraseShares()
+		// The messages between the tally's nodes have held copies.
+		r.env.Go(confine.EraseGarbage)
 		return true
 	})
 	now := r.ledger.ReadConfirmedTime()

@@ -43,7 +43,7 @@ func selectNoiseSeed(*mask.LayerRequest) [32]byte {
 
 // createFullRequest returns the request of a first layer of the default measurement in a network of 6,500 relays.
 func createFullRequest(t testing.TB, keeperCount int) (*mask.LayerRequest, []mask.RoundKey) {
-	m := measurement.NewDefault()
+	m := measurement.NewDefault().EnableAudit()
 	relays := make([]roster.Relay, 6500)
 	for index := range relays {
 		relays[index] = roster.Relay{Name: strconv.Itoa(index), Operator: strconv.Itoa(index), Roles: roster.GuardAndExit}

@@ -36,12 +36,12 @@ func selectTargets(t testing.TB, m *measurement.Measurement, relays *roster.Rost
 }
 
 func newShippedProjection(t testing.TB) *Projection {
-	targets, _, _ := selectTargets(t, measurement.NewDefault(), newRoster(600, roster.GuardAndExit))
+	targets, _, _ := selectTargets(t, measurement.NewDefault().EnableAudit(), newRoster(600, roster.GuardAndExit))
 	return New(Specification{Key: codec.Digest{1}, Targets: targets})
 }
 
 func drawVector(t testing.TB, roles roster.RoleSet, seed byte) vector.Vector {
-	_, shape, _ := selectTargets(t, measurement.NewDefault(), newRoster(600, roster.GuardAndExit))
+	_, shape, _ := selectTargets(t, measurement.NewDefault().EnableAudit(), newRoster(600, roster.GuardAndExit))
 	drawn := vector.New(measurement.SelectSegments(shape, roles))
 	_, _ = rand.NewChaCha8([32]byte{seed}).Read(drawn.Bytes())
 	return drawn

@@ -50,7 +50,7 @@ func NewRoster(relayCount int) *roster.Roster {
 
 // NewBuilder returns a builder with one generation, NewRoster(relayCount) and the default measurement.
 func NewBuilder(networkName string, keeperCount, relayCount int) *Builder {
-	b := &Builder{Keys: map[identity.PublicKey]identity.PrivateKey{}, Measurement: measurement.NewDefault(), Roster: NewRoster(relayCount)}
+	b := &Builder{Keys: map[identity.PublicKey]identity.PrivateKey{}, Measurement: measurement.NewDefault().EnableAudit(), Roster: NewRoster(relayCount)}
 	b.AddGeneration(networkName, 0, keeperCount)
 	return b
 }
