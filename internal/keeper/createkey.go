@@ -104,7 +104,7 @@ func (k *Keeper) probeSiblings(r *replica, times protocol.Times, respond func(pr
 	r.probe = probe
 	probe.startTime = k.env.Now().UnixMicro()
 	probe.offerDeadline = k.computeOfferDeadline(times)
-	request := &protocol.ReplicaRequest{Times: times, EscrowKeys: k.ensureEscrowKeys(), IsProbe: true, ProbeTime: probe.startTime}
+	request := &protocol.ReplicaRequest{Times: times, EscrowKeys: k.ensureEscrowKeys().SelectForRound(times.ID), IsProbe: true, ProbeTime: probe.startTime}
 	k.setSender(r, request)
 	for _, status := range siblings {
 		node.Request(k.env, status.Collector, request, timing.SyncTimeout, func(response *protocol.ReplicaResponse, err error) {
@@ -264,6 +264,9 @@ func (k *Keeper) answerProbe(r *replica, request *protocol.ReplicaRequest, respo
 	keySets := k.escrow.state.KeySets
 	sharesKey := false
 	keySets[k.env.NodeIndex], response.EscrowKeys = k.ensureEscrowKeys(), &keySets
+	for slot, set := range keySets {
+		keySets[slot] = set.SelectForRound(request.Times.ID)
+	}
 	for _, key := range k.listStoredKeys(request.Times) {
 		response.PublicKeys = append(response.PublicKeys, key.PublicKey)
 		sharesKey = sharesKey || request.Sender.HasKey(key.digest)

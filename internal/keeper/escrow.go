@@ -125,7 +125,7 @@ func (k *Keeper) findEscrowKey(escrow *protocol.Escrow) *protocol.EscrowKey {
 // It first has the poll repeated if it needs a key for the rounds after those: it erases the present one with their shares.
 func (k *Keeper) openEscrows(escrows []protocol.Escrow, announced *protocol.EscrowKeySet) (needsRepetition bool) {
 	escrows = slices.DeleteFunc(slices.Clone(escrows), func(escrow protocol.Escrow) bool { return k.findEscrowKey(&escrow) == nil })
-	if len(escrows) > 0 && announced != nil && k.ensureNeededEscrowKeys().IsLaterThan(announced) {
+	if len(escrows) > 0 && announced != nil && k.ensureEscrowKeys().IsLaterThan(announced) {
 		return true
 	}
 	// After a crash in between, the first ballot is then unlikely to precede the opening of the rest.

@@ -140,16 +140,8 @@ func (k *Keeper) listNeededEscrowKeys() (firstRounds []protocol.RoundID) {
 	return firstRounds
 }
 
-// ensureEscrowKeys is ensureNeededEscrowKeys for a node that reaches a sibling, and also creates one key in advance.
+// ensureEscrowKeys returns the node's keys, after it has created those that it needs. The caller holds decisionMutex.
 func (k *Keeper) ensureEscrowKeys() *protocol.EscrowKeySet {
-	if previous := k.escrow.ownKeys.Load(); k.splitsKeys() && k.ensureNeededEscrowKeys() == previous {
-		k.createAdvanceEscrowKey()
-	}
-	return k.escrow.ownKeys.Load()
-}
-
-// ensureNeededEscrowKeys returns the node's keys, after it has created those that it needs. The caller holds decisionMutex.
-func (k *Keeper) ensureNeededEscrowKeys() *protocol.EscrowKeySet {
 	if !k.splitsKeys() || k.env.GetUptime() < k.escrow.nextAttempt {
 		return k.escrow.ownKeys.Load()
 	}
@@ -212,8 +204,16 @@ func (k *Keeper) createEscrowKey(firstRound protocol.RoundID) error {
 // recordEscrowKeys adopts the keys that the node in slot has announced, which may be nil. The caller holds decisionMutex.
 func (k *Keeper) recordEscrowKeys(slot int, set *protocol.EscrowKeySet) {
 	known := &k.escrow.state.KeySets[slot]
-	if set != nil && len(set.Keys) > 0 && (set.IsLaterThan(*known) || set.Incarnation != (*known).Incarnation) {
-		*known = set
+	previous := *known
+	if *known = previous.Merge(set); *known == previous {
+		return
+	}
+	// Keys in advance wait for the next write, which precedes their use.
+	lastRound := protocol.RoundID(protocol.EndOfTime - 1)
+	if len(k.replicas) > 0 {
+		lastRound = k.replicas[len(k.replicas)-1].times.ID
+	}
+	if previous.Merge((*known).SelectForRound(lastRound)) != previous {
 		k.escrow.isModified = true
 	}
 }
@@ -234,8 +234,9 @@ func (k *Keeper) updateEscrowState(alarm *node.Alarm) {
 	// Keys that no sibling hears of would displace the one that they use.
 	if slices.ContainsFunc(k.listSiblings(), func(status ledger.PeerStatus) bool { return status.IsReachable }) {
 		k.ensureEscrowKeys()
+		k.createAdvanceEscrowKey()
 	} else if len(k.escrow.ownKeys.Load().Keys) == 0 {
-		k.ensureNeededEscrowKeys()
+		k.ensureEscrowKeys()
 	}
 	// Without a round, the node may send no message for a long time.
 	if len(k.replicas) == 0 {

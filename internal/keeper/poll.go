@@ -94,7 +94,7 @@ func (k *Keeper) sendPoll(r *replica, entry *ledger.Entry, status ledger.PeerSta
 	request := &protocol.ReplicaRequest{Times: r.times, Poll: poll}
 	k.setSender(r, request)
 	if r.record == nil && !k.holdsKey(r.times.ID, heldKey.isShare) {
-		request.EscrowKeys = k.escrow.ownKeys.Load()
+		request.EscrowKeys = k.escrow.ownKeys.Load().SelectForRound(r.times.ID)
 	}
 	s.nextPoll = k.env.GetUptime() + k.limitLease(r.times, timing.SyncInterval, closingLeaseDuration/6)
 	isAfterDraftDeadline := k.hasPassed(k.getDraftDeadline(r.times.ID))

@@ -1,7 +1,9 @@
 package protocol
 
 import (
+	"bytes"
 	"cmp"
+	"slices"
 
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/keyshare"
@@ -38,6 +40,36 @@ func (s *EscrowKeySet) FindKey(id RoundID) (found *EscrowKey) {
 		}
 	}
 	return found
+}
+
+// SelectForRound returns s, which may be nil, without the keys that only rounds after id and its successor can use.
+func (s *EscrowKeySet) SelectForRound(id RoundID) *EscrowKeySet {
+	if s == nil {
+		return nil
+	}
+	selected := *s
+	selected.Keys = slices.DeleteFunc(slices.Clone(s.Keys), func(key EscrowKey) bool { return key.FirstRound > id+1 })
+	return &selected
+}
+
+// Merge returns what a node knows of a slot's keys after the announcement of received, which may be a result of SelectForRound.
+// It returns s, which may be nil, if received has no new key. A node erases its keys in order, so later ones remain valid.
+func (s *EscrowKeySet) Merge(received *EscrowKeySet) *EscrowKeySet {
+	if received == nil || len(received.Keys) == 0 {
+		return s
+	} else if s == nil || s.Incarnation != received.Incarnation {
+		return received
+	}
+	isNew := func(key EscrowKey) bool {
+		return !slices.ContainsFunc(s.Keys, func(known EscrowKey) bool { return bytes.Equal(known.PublicKey, key.PublicKey) })
+	}
+	if received.Version < s.Version || !slices.ContainsFunc(received.Keys, isNew) {
+		return s
+	}
+	merged := *received
+	last := received.Keys[len(received.Keys)-1].FirstRound
+	merged.Keys = slices.Concat(received.Keys, slices.DeleteFunc(slices.Clone(s.Keys), func(key EscrowKey) bool { return key.FirstRound <= last }))
+	return &merged
 }
 
 // IsLaterThan reports whether s, which may be nil, is a later set of its slot than other, which may be nil too.

@@ -135,7 +135,7 @@ func TestNoticeBeforeTheFirstVoteChangesOnlyTheDisputesOfTheProposal(t *testing.
 
 // The keepers' old disks have the published round open, like those of keepers that never voted, and the tally is stopped.
 // See journal/bugs/old-disks-deny-round.md.
-func TestOnlyKeepersWithOldDisksAbortAPublishedRound(t *testing.T) {
+func TestKeepersWithOldDisksListNoPublishedRoundAsAborted(t *testing.T) {
 	for _, isBackup := range []bool{false, true} {
 		plan := func(s *simulator) {
 			s.setHorizon(2)
@@ -152,7 +152,7 @@ func TestOnlyKeepersWithOldDisksAbortAPublishedRound(t *testing.T) {
 		}
 		s := runSchedule(t, runOptions{isLogged: *isLogged, profile: &profile{name: "old disks", layout: newSmallLayout(1, 1, 1), plan: plan}})
 		round := s.observations.rounds[0]
-		if round.result == nil || round.isAborted == isBackup || isBackup && s.violation != "" {
+		if round.result == nil || round.isAborted == isBackup || round.isListedAsAborted || s.violation != "" {
 			t.Errorf("from backups: %t, %s is published: %t and aborted: %t, with the violation %q",
 				isBackup, round, round.result != nil, round.isAborted, s.violation)
 		}

@@ -187,7 +187,14 @@ func (p *process) checkOutcome(round *observedRound, entry *ledger.Entry) {
 	if entry.IsAborted() && !entry.MayHaveLostResult() {
 		round.isListedAsAborted = true
 	}
-	isUnknownWithoutCause := round.isAborted && !round.isLost
+	// Keepers with old disks cannot tell that they have voted. Their aborts leave the round unknown, and it adopts its result.
+	isKeeperFault := func(interval *faultInterval) bool {
+		return interval.collector != nil && interval.collector.role == keeperRole
+	}
+	hasOldDisk := func() bool {
+		return slices.ContainsFunc(s.intervals.filter(stateLost|stateReverted, convertTick(round.Times.End), round.abortedAt), isKeeperFault)
+	}
+	isUnknownWithoutCause := round.isAborted && !round.isLost && !hasOldDisk()
 	if (round.isListedAsAborted || isUnknownWithoutCause) && round.summary != (codec.Digest{}) {
 		s.reportViolation("one outcome", "%s is aborted and has a result", round)
 	}
