@@ -23,7 +23,7 @@ const (
 
 // sourceHints says, for each value of --source-mode, what a relay needs in order to report.
 var sourceHints = map[string]string{
-	batchMode:    "A relay reports no round until kalcount send has sent a batch to its events.sock.",
+	batchMode:    "A relay reports only the rounds in which kalcount send has sent a batch to its events.sock.",
 	"continuous": "A relay reports the rounds that its daemon, such as kalcount send --continuous, covers at its events.sock.",
 }
 

@@ -10,8 +10,10 @@ import (
 type timeError struct {
 	// uncovered is the time in no frame. misplaced is the time outside the round whose events it may have counted.
 	uncovered, misplaced int64
-	// slack is the part of misplaced that faster readings might have ruled out.
-	slack int64
+	// slack is the part of misplaced that faster readings might have ruled out. A further reading can still rule out endSlack of it.
+	slack, endSlack int64
+	// stalled is the part of misplaced for which the source has stalled across the round's end.
+	stalled int64
 	// isBounded is set once a reading follows the round's last frame.
 	isBounded bool
 }
@@ -21,17 +23,32 @@ func (e *timeError) addMisplaced(misplaced, slack int64) {
 	e.slack += min(max(misplaced, 0), slack)
 }
 
+// addLate is addMisplaced for a bound that a later reading gives.
+func (e *timeError) addLate(late, slack int64) {
+	e.addMisplaced(late, slack)
+	e.endSlack = min(max(late, 0), slack)
+}
+
+// exceeds is the opposite of fits, except for an error that the next reading may remove.
+func (e *timeError) exceeds(round *Round) bool {
+	settled := *e
+	if !round.SlowReadingsAreFinal {
+		settled.misplaced -= e.endSlack
+	}
+	return !settled.fits(round)
+}
+
 func (e *timeError) fits(round *Round) bool {
 	return max(e.uncovered-round.Margin, 0)+e.misplaced <= round.Allowance
 }
 
 // computeSourceError returns the error of a source that has a cursor. Until the source is complete, that is the error so far.
 func (t *Tracker) computeSourceError(round *Round, source *sourceProgress) (e timeError) {
-	e.addMisplaced(round.Start-source.StartCut.Anchor.Earliest, source.StartCut.Anchor.getSlack())
+	e.addMisplaced(round.Start-t.Timeline.reviseEarliest(source.StartCut.Anchor, round.End), source.StartCut.Anchor.getSlack())
 	if !source.isComplete() {
 		// The wall clock limits the effect of one reading that is ahead.
-		wallTime := t.Timeline.WallTime - t.Timeline.computeElapsed(source.Cursor.Instant, t.Timeline.GetNow())
-		reached := min(wallTime, t.Timeline.ComputeEarliest(source.Cursor.Instant, round.getDuration()), round.End)
+		date := t.GetNow().date - t.Timeline.computeElapsed(source.Cursor.Instant, t.Timeline.GetNow())
+		reached := min(date, t.Timeline.ComputeEarliest(source.Cursor.Instant, round.getDuration()), round.End)
 		e.uncovered = max(reached-round.Start-source.Covered, 0)
 		return e
 	}
@@ -40,24 +57,40 @@ func (t *Tracker) computeSourceError(round *Round, source *sourceProgress) (e ti
 		e.isBounded = true
 	} else if latest, slack := t.Timeline.computeLatest(*source.LastFrameEnd, 0); latest < Unbounded {
 		e.isBounded = true
-		e.addMisplaced(latest-round.End, slack)
+		e.addLate(latest-round.End, slack)
+		e.stalled = max(min(latest-round.End, source.LastFrameDuration-heartbeatInterval), 0)
 	}
 	return e
 }
 
-// computeUptimeError returns the stalls of a round without sources, which has no frames that would show a revert, and what the
-// collectors' time has gained on the uptime. Before the round's end, that is only what the readings prove.
+// getUptimeReference returns the reading from which on a stopped uptime counts against the round, or nil. Without sources, no frame
+// would show a revert. With sources and a batch, the uptime that is missing at the end bounds how late that has committed.
+func (r *Round) getUptimeReference() *anchor {
+	switch {
+	case len(r.Sources) == 0:
+		return r.Reference
+	case r.HasBatch:
+		return r.EndReference
+	}
+	return nil
+}
+
+// computeUptimeError returns the relay's stalls, and what the collectors' time has gained on the uptime since getUptimeReference.
+// Before the round's end, that is only what the readings prove.
 func (t *Tracker) computeUptimeError(round *Round) (e timeError) {
 	e.uncovered = round.Stalled
-	if round.Reference == nil {
+	reference := round.getUptimeReference()
+	if reference == nil {
+		e.isBounded = len(round.Sources) > 0
 		return e
 	}
-	latest, slack := t.Timeline.computeLatest(round.Reference.Instant, min(round.LatestReading, round.End))
+	latest, slack := t.Timeline.computeLatest(reference.Instant, min(round.LatestReading, round.End))
 	if latest == Unbounded {
 		return e
 	}
 	e.isBounded = round.LatestReading >= round.End
-	e.addMisplaced(latest-round.Reference.Earliest, slack+round.Reference.getSlack())
+	e.addMisplaced(latest-reference.Earliest, slack+reference.getSlack())
+	e.endSlack = min(e.misplaced, slack)
 	if !e.isBounded {
 		return timeError{uncovered: e.uncovered, misplaced: e.misplaced - e.slack}
 	}
@@ -70,10 +103,7 @@ func (t *Tracker) FindProblem(round *Round) *Problem {
 		return round.Failure
 	}
 	if len(round.Sources) == 0 {
-		if e := t.computeUptimeError(round); !e.fits(round) {
-			return cmp.Or(explainSlowReadings(round, e), newStoppedUptimeProblem(round))
-		}
-		return t.FindClockProblem(round)
+		return t.findUptimeProblem(round)
 	}
 	if round.Origin != nil && round.HasStarted {
 		return lateStartProblem
@@ -83,13 +113,26 @@ func (t *Tracker) FindProblem(round *Round) *Problem {
 			return problem
 		}
 	}
-	return round.FindUnknownProducer()
+	return cmp.Or(round.FindUnknownProducer(), t.findUptimeProblem(round))
+}
+
+func (t *Tracker) findUptimeProblem(round *Round) *Problem {
+	if round.HasBatch && round.Opening != nil && round.Start-t.Timeline.reviseEarliest(*round.Opening, round.End) > round.Allowance {
+		return newEarlyCutProblem(round)
+	}
+	if reference := round.getUptimeReference(); reference != nil && t.Timeline.findBoot(reference.Instant.Boot) < 0 {
+		return bootLimitProblem
+	}
+	if e := t.computeUptimeError(round); e.exceeds(round) {
+		return cmp.Or(explainSlowReadings(round, e), newStoppedUptimeProblem(round))
+	}
+	return nil
 }
 
 func (t *Tracker) findSourceProblem(round *Round, name string) *Problem {
 	source := round.Sources[name]
 	switch {
-	case !source.Cursor.exists() && t.Timeline.WallTime < round.Start:
+	case !source.Cursor.exists() && t.GetNow().date < round.Start:
 		return nil
 	case !source.Cursor.exists():
 		return cmp.Or(source.StartCut.Rejection, source.Break)
@@ -98,7 +141,7 @@ func (t *Tracker) findSourceProblem(round *Round, name string) *Problem {
 	case source.Break != nil:
 		return source.Break
 	}
-	if e := t.computeSourceError(round, source); !e.fits(round) {
+	if e := t.computeSourceError(round, source); e.exceeds(round) {
 		return cmp.Or(explainSlowReadings(round, e), newExcessProblem(round, name, e))
 	}
 	return nil
@@ -120,27 +163,51 @@ func (t *Tracker) FindClockProblem(round *Round) *Problem {
 	return nil
 }
 
+// ExplainRefusedCommit returns nil if the present time lets a batch commit to the round that Moment.GetFurthest is in. That needs
+// readings which show the round's start, and a wall clock that agrees with them. The uptime that is missing at the round's end
+// bounds how late a commit was. The first call that returns nil must not depend on a batch, because the round keeps its time.
+func (t *Tracker) ExplainRefusedCommit(round *Round) *Problem {
+	if !t.Timeline.HasReading() {
+		return missingBootReadingProblem
+	}
+	if problem := t.FindClockProblem(round); problem != nil {
+		return problem
+	}
+	if !t.GetNow().HasCertainlyReached(round.Start) {
+		return unconfirmedStartProblem
+	}
+	if round.Opening == nil {
+		round.Opening = new(t.Timeline.computeAnchor(t.Timeline.GetNow(), round.getDuration()))
+	}
+	return nil
+}
+
 // IsReportable reports whether the round is complete, has no problem, and has a reading after its end and its last frames.
 func (t *Tracker) IsReportable(round *Round) bool {
 	for _, source := range round.Sources {
-		if !source.isComplete() || !t.computeSourceError(round, source).isBounded {
+		if !source.isComplete() {
+			return false
+		}
+		if e := t.computeSourceError(round, source); !e.isBounded || !e.fits(round) {
 			return false
 		}
 	}
-	if len(round.Sources) == 0 && !t.computeUptimeError(round).isBounded {
+	if e := t.computeUptimeError(round); !e.isBounded || !e.fits(round) {
 		return false
 	}
 	return round.LatestReading >= round.End && t.FindProblem(round) == nil
 }
 
 // explainRejectedCut says why h, which has crossed boundary, cannot be its cut, or returns nil.
-func (t *Tracker) explainRejectedCut(round *Round, boundary int64, h Heartbeat, bound anchor) *Problem {
+func (t *Tracker) explainRejectedCut(round *Round, boundary int64, predecessor, h Heartbeat, bound anchor) *Problem {
 	var e timeError
 	e.addMisplaced(boundary-bound.Earliest, bound.getSlack())
+	isPunctual := h.GetCorrectedDate() <= boundary+maxUndatedDelay ||
+		predecessor.Date%1000+h.computeFrameDuration(predecessor) <= heartbeatInterval+maxUndatedDelay
 	switch {
-	case t.Timeline.findBoot(h.Instant.Boot) < 0 || t.Timeline.computeElapsed(t.Timeline.GetNow(), h.Instant) > maxFrameCoverage:
+	case t.isForeign(h.Instant):
 		return newForeignUptimeProblem(h)
-	case h.IsUndated && (h.Sequence == 0 || h.Date > boundary+maxUndatedDelay):
+	case h.IsUndated && (h.Sequence == 0 || !isPunctual):
 		return newUndatedBoundaryProblem(h, "the round's start or end")
 	case bound.Earliest == -Unbounded:
 		return missingReadingProblem
@@ -153,7 +220,7 @@ func (t *Tracker) explainRejectedCut(round *Round, boundary int64, h Heartbeat, 
 // explainSlowReadings returns nil unless the error might fit if the collectors' answers had been faster.
 func explainSlowReadings(round *Round, e timeError) *Problem {
 	e.misplaced -= e.slack
-	if !e.fits(round) {
+	if e.slack <= maxReadingError || !e.fits(round) {
 		return nil
 	}
 	return newSlowReadingsProblem(round)

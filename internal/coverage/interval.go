@@ -7,13 +7,15 @@ package coverage
 // wall clock and the collectors' show it.
 func (t *Tracker) DateFrame(round *Round, opening Heartbeat) (second int) {
 	source := round.Sources[opening.Source]
-	byUptime := max(t.Timeline.computeElapsed(source.StartCut.Heartbeat.Instant, opening.Instant), source.Covered)
+	lowest, highest := t.Timeline.estimateTime(opening.Instant)
+	elapsed := t.Timeline.computeElapsed(source.StartCut.Heartbeat.Instant, opening.Instant)
+	byUptime := max(min(elapsed, highest-round.Start+round.Allowance), source.Covered)
 	collectorTime := t.Timeline.ComputeEarliest(opening.Instant, round.getDuration())
 	// Before a boot's first reading, that lacks the time for which the machine was off, at most the allowance.
-	if lowest, _ := t.Timeline.estimateTime(opening.Instant); lowest == -Unbounded {
+	if lowest == -Unbounded {
 		collectorTime += round.Allowance
 	}
-	byClocks := min(opening.Date, collectorTime) - round.Start
+	byClocks := min(opening.GetCorrectedDate(), collectorTime) - round.Start
 	// A frame's events are within one second of the wall clock. Dating its middle tolerates rounding and slow readings.
 	return int(max(max(byUptime, byClocks)-opening.Date%1000+500, 0) / 1000)
 }
@@ -25,9 +27,11 @@ func (t *Tracker) checkIntervals(round *Round, cursor, h Heartbeat) {
 		return
 	}
 	from := int64(t.DateFrame(round, cursor)) * 1000
-	until := from + cursor.Date%1000 + t.Timeline.computeElapsed(cursor.Instant, h.Instant)
+	until := from + cursor.Date%1000
 	if h.Sequence > 0 {
-		until -= maxUndatedDelay + 1
+		until += h.computeFrameDuration(cursor) - maxUndatedDelay - 1
+	} else {
+		until += t.Timeline.computeElapsed(cursor.Instant, h.Instant)
 	}
 	for _, interval := range round.Intervals {
 		if min(until, round.getDuration()-1)/interval > from/interval {

@@ -35,7 +35,11 @@ const (
 var (
 	lateStartProblem = NewProblem("keep the relay running, and stop it only cleanly",
 		"the relay has started without a recent checkpoint, and no reading of the collectors' time shows that to precede the round")
-	missingReadingProblem = NewProblem("check that the tally is reachable",
+	missingBootReadingProblem = NewProblem("check that the tally is reachable",
+		"the relay has had no reading of the collectors' time since this machine's boot")
+	unconfirmedStartProblem = NewProblem("try again", "the readings of the collectors' time do not yet show the round's start")
+	bootLimitProblem        = NewProblem("reboot less often", "the machine has had %d boots or more in the round", maxBootCount)
+	missingReadingProblem   = NewProblem("check that the tally is reachable",
 		"the relay had no reading of the collectors' time before the round")
 )
 
@@ -108,6 +112,7 @@ func newEarlyCutProblem(round *Round) *Problem {
 }
 
 func newExcessProblem(round *Round, source string, e timeError) *Problem {
+	e.uncovered, e.misplaced = e.uncovered+e.stalled, e.misplaced-e.stalled
 	if e.misplaced <= maxReadingError || e.uncovered-e.misplaced > round.Allowance {
 		return NewProblem("keep its daemon running, the machine awake and its clock right",
 			"%s has not covered %s of the round, which exceeds %s",

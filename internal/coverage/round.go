@@ -30,6 +30,15 @@ type Round struct {
 	// Reference is the last reading before the round, or else the first. LatestReading is the time of the latest.
 	Reference     *anchor `cbor:"reference"`
 	LatestReading int64   `cbor:"latest_reading"`
+	// EndReference is the last reading before the round's end, and EndedBy the arrival of the next.
+	EndReference *anchor  `cbor:"end_reference,omitempty"`
+	EndedBy      *Instant `cbor:"ended_by,omitempty"`
+	// Opening is the first instant at which a batch could have committed.
+	Opening *anchor `cbor:"opening,omitempty"`
+	// HasBatch is set once a batch has committed. The relay restores it from its batch IDs.
+	HasBatch bool `cbor:"-"`
+	// SlowReadingsAreFinal is set once the relay has repeatedly asked for the time after the end. Until then, a faster answer is expected.
+	SlowReadingsAreFinal bool `cbor:"-"`
 	// Stalled is the time of a round without sources in which the relay's machine may have been reverted.
 	Stalled int64 `cbor:"stalled,omitempty"`
 	// HasStarted is set once a reading has shown the round's start.
@@ -58,6 +67,8 @@ type sourceProgress struct {
 	// Covered is the uptime within the added frames, the last of which ends at LastFrameEnd.
 	Covered      int64    `cbor:"covered"`
 	LastFrameEnd *Instant `cbor:"last_frame_end"`
+	// LastFrameDuration is the uptime of that frame.
+	LastFrameDuration int64 `cbor:"last_frame_duration"`
 	// Break describes the first heartbeat beyond Cursor that has not followed it.
 	Break *Problem `cbor:"break"`
 }
@@ -88,6 +99,9 @@ func (r *Round) HasRun(source, run string) (isEntered bool) {
 	}
 	return isEntered
 }
+
+// GetFirstSequence returns the first heartbeat of run that the source's cursor has passed. The round must have that source.
+func (r *Round) GetFirstSequence(source, run string) int64 { return r.Sources[source].Runs[run].First }
 
 // ListCursors returns the cursor of each source that has passed the round's start, in no particular order.
 func (r *Round) ListCursors() (cursors []Heartbeat) {
@@ -134,16 +148,6 @@ func (r *Round) shareCuts(other *Round) {
 			}
 		}
 	}
-}
-
-// mayHaveEventsOf reports whether h is dated in the round. An undated heartbeat 0 precedes a backlog, which could otherwise pass for
-// the downtime at the end of an earlier round.
-func (r *Round) mayHaveEventsOf(h Heartbeat) bool {
-	end := r.End
-	if h.IsUndated && h.Sequence == 0 {
-		end += r.Allowance
-	}
-	return r.Start <= h.Date && h.Date < end
 }
 
 // recordRun takes h for evidence of a producer in the round.

@@ -2,15 +2,19 @@ package coverage
 
 import (
 	"encoding/binary"
+	"fmt"
 	"math"
 	"slices"
+	"strings"
 )
 
 const (
 	// Unbounded stands for a bound that no reading gives. Sums of a few such values do not overflow.
 	Unbounded = 1 << 60
-	// These limits bound the size of a Timeline. Forgetting a boot or a reading only widens bounds.
-	maxBootCount, maxReadingsPerBoot = 8, 64
+	// These limits bound the size of a Timeline. Only the last maxBootsWithReadings keep their readings, which only widens bounds.
+	maxBootCount, maxBootsWithReadings, maxReadingsPerBoot = 64, 8, 64
+	// bootSeparator precedes the part of a boot's ID that tells apart several uptimes with one boot ID of the kernel.
+	bootSeparator = "#"
 	// maxReadingError is the most by which two readings differ and still agree, given rounding and the tally's several nodes.
 	maxReadingError = 100
 	// A reading that has taken longer than maxPromptDuration may have been delayed on its way back, and then is a weak lower bound.
@@ -25,14 +29,17 @@ type Instant struct {
 	Uptime int64  `cbor:"uptime"`
 }
 
-// reading says that the collectors' clock showed Time between two uptimes of one boot.
-type reading struct{ SentAt, ReceivedAt, Time int64 }
+// reading says that the collectors' clock showed Time between two uptimes of one boot. The wall clock showed WallTime at the second.
+type reading struct{ SentAt, ReceivedAt, Time, WallTime int64 }
 
-// readingList is stored with a constant size, because the load of the machine can change the number of readings.
+// readingList is stored empty or with a constant size, because the load of the machine can change the number of readings.
 type readingList []reading
 
 // MarshalBinary implements encoding.BinaryMarshaler.
 func (l readingList) MarshalBinary() ([]byte, error) {
+	if len(l) == 0 {
+		return []byte{}, nil
+	}
 	var padded [maxReadingsPerBoot]reading
 	copy(padded[:], l)
 	return binary.Append(nil, binary.BigEndian, &padded)
@@ -40,18 +47,34 @@ func (l readingList) MarshalBinary() ([]byte, error) {
 
 // UnmarshalBinary implements encoding.BinaryUnmarshaler.
 func (l *readingList) UnmarshalBinary(data []byte) error {
-	var padded [maxReadingsPerBoot]reading
-	_, err := binary.Decode(data, binary.BigEndian, &padded)
-	*l = slices.DeleteFunc(padded[:], func(entry reading) bool { return entry.Time == 0 })
-	return err
+	*l = nil
+	if len(data)%maxReadingsPerBoot != 0 {
+		return fmt.Errorf("readings have %d bytes, expected a multiple of %d", len(data), maxReadingsPerBoot)
+	}
+	// The entries of releases up to v0.4.0 end before WallTime, which stays 0 and so confirms no offset.
+	for stored := range slices.Chunk(data, max(len(data)/maxReadingsPerBoot, 1)) {
+		var entry reading
+		padded := make([]byte, binary.Size(entry))
+		copy(padded, stored)
+		if _, err := binary.Decode(padded, binary.BigEndian, &entry); err != nil {
+			return err
+		}
+		if entry.Time != 0 {
+			*l = append(*l, entry)
+		}
+	}
+	return nil
 }
 
-// boot is a stretch of one boot's uptime that is known to follow the previous element of Timeline.Boots.
+// boot is a stretch of one boot's uptime that is known to follow the previous element of Timeline.Boots. From is the relay's
+// first start in it, until a reading or a source's run confirms an earlier uptime: after a move, that can precede the previous boot's end.
 type boot struct {
 	ID       string      `cbor:"id"`
 	From     int64       `cbor:"from"`
 	Until    int64       `cbor:"until"`
 	Readings readingList `cbor:"readings"`
+	// Suffix is the end of ID that Start has added to make it unique.
+	Suffix string `cbor:"suffix,omitempty"`
 }
 
 // Timeline bounds the collectors' time of an Instant. Its contents stay true when they are restored from an old disk.
@@ -64,17 +87,41 @@ type Timeline struct {
 
 // Start begins a run of the relay at now, when the wall clock shows wallTime. It precedes every other method.
 func (t *Timeline) Start(now Instant, wallTime int64) {
-	isSameBoot := len(t.Boots) > 0 && t.getBoot().ID == now.Boot && t.getBoot().Until <= now.Uptime
-	if !isSameBoot {
-		next := boot{ID: now.Boot}
-		// After a move to another machine or container, the uptime began before the previous run ended.
-		if now.Uptime > wallTime-t.WallTime {
-			next.From = now.Uptime
+	continuesBoot := false
+	if len(t.Boots) > 0 {
+		last := t.getBoot()
+		continuesBoot = strings.TrimSuffix(last.ID, last.Suffix) == now.Boot && last.Until <= now.Uptime
+	}
+	if !continuesBoot {
+		next := boot{ID: now.Boot, From: now.Uptime}
+		// Stored instants keep their meaning when a boot ID returns, or its uptime starts anew.
+		for count := wallTime; t.findBoot(next.ID) >= 0; count++ {
+			next.Suffix = fmt.Sprint(bootSeparator, count)
+			next.ID = now.Boot + next.Suffix
 		}
-		t.Boots = slices.DeleteFunc(t.Boots, func(other boot) bool { return other.ID == now.Boot })
 		t.Boots = append(t.Boots[max(len(t.Boots)+1-maxBootCount, 0):], next)
+		for index := range len(t.Boots) - maxBootsWithReadings {
+			t.Boots[index].Readings = nil
+		}
 	}
 	t.Advance(now.Uptime, wallTime)
+}
+
+// resolveBootID returns the ID of the latest boot with the kernel's boot ID kernelID, or else kernelID.
+func (t *Timeline) resolveBootID(kernelID string) string {
+	for index := len(t.Boots) - 1; index >= 0; index-- {
+		if prefix, _, _ := strings.Cut(t.Boots[index].ID, bootSeparator); prefix == kernelID {
+			return t.Boots[index].ID
+		}
+	}
+	return kernelID
+}
+
+// confirmOrder records that the uptime of later's boot follows the earlier boots from later on, if earlier is in one of those.
+func (t *Timeline) confirmOrder(earlier, later Instant) {
+	if first, last := t.findBoot(earlier.Boot), t.findBoot(later.Boot); first >= 0 && first == last-1 {
+		t.Boots[last].From = min(t.Boots[last].From, later.Uptime)
+	}
 }
 
 func (t *Timeline) getBoot() *boot { return &t.Boots[len(t.Boots)-1] }
@@ -90,6 +137,13 @@ func (t *Timeline) GetNow() Instant { return Instant{t.getBoot().ID, t.getBoot()
 
 // addReading makes room by thinning, so that the distance between two readings stays in proportion to their age.
 func (t *Timeline) addReading(added reading) {
+	if !t.HasReading() && len(t.Boots) > 1 {
+		previous := t.Boots[len(t.Boots)-2]
+		previousEnd := t.ComputeEarliest(Instant{previous.ID, previous.Until}, 0)
+		if previousEnd > -Unbounded && added.Time-added.ReceivedAt+maxReadingError >= previousEnd {
+			t.getBoot().From = 0
+		}
+	}
 	readings := append(t.getBoot().Readings, added)
 	if len(readings) > maxReadingsPerBoot {
 		removedIndex := 0
@@ -127,8 +181,8 @@ func (t *Timeline) computeElapsed(from, to Instant) int64 {
 }
 
 // ComputeEarliest returns a lower bound of the collectors' time at instant, or -Unbounded. Oscillators drift, so it uses a reading
-// that is over maxAge older only if no later one was prompt. One that is also over maxAge older than the latest must agree with the
-// later ones, and loses the greatest drift of its excess age.
+// that is over maxAge older only if no later one was prompt. A later prompt reading overrules one that it contradicts. One that is
+// over maxAge older than the latest must agree with all later ones, and loses the greatest drift of its excess age.
 func (t *Timeline) ComputeEarliest(instant Instant, maxAge int64) int64 {
 	earliest := int64(-Unbounded)
 	latest := int64(Unbounded)
@@ -142,7 +196,7 @@ func (t *Timeline) ComputeEarliest(instant Instant, maxAge int64) int64 {
 			}
 			bound := reading.Time + elapsed
 			isSuperseded := hasPromptReading && elapsed > maxAge
-			isContradicted := elapsed > ageLimit && bound > latest+maxReadingError
+			isContradicted := (hasPromptReading || elapsed > ageLimit) && bound > latest+maxReadingError
 			if isSuperseded || isContradicted {
 				return earliest
 			}
@@ -172,6 +226,22 @@ func (t *Timeline) computeLatest(instant Instant, minTime int64) (latest, slack 
 	return latest, slack
 }
 
+// reviseEarliest returns a.Earliest, or less if the last reading shows minTime or later, and contradicts it by more than the uptime's
+// drift explains. Only the last one does, so that a stale answer costs nothing once a right one follows.
+func (t *Timeline) reviseEarliest(a anchor, minTime int64) int64 {
+	for _, b := range slices.Backward(t.Boots) {
+		if len(b.Readings) == 0 {
+			continue
+		}
+		last := b.Readings[len(b.Readings)-1]
+		if elapsed := t.computeElapsed(a.Instant, Instant{b.ID, last.SentAt}); elapsed >= 0 && last.Time >= minTime {
+			return min(a.Earliest, last.Time-elapsed+elapsed/driftDivisor+maxReadingError)
+		}
+		break
+	}
+	return a.Earliest
+}
+
 // estimateTime returns the range of the collectors' time at instant if the uptime has not stopped since the boot's last reading
 // before it. Preceding readings narrow the range for as long as they agree. Without a reading it is unbounded.
 func (t *Timeline) estimateTime(instant Instant) (lowest, highest int64) {
@@ -193,6 +263,19 @@ func (t *Timeline) estimateTime(instant Instant) (lowest, highest int64) {
 		highest = max(low, high)
 	}
 	return lowest, highest
+}
+
+// computeWallGain returns what a wall clock that has shown date at instant has gained on the uptime since the preceding reading.
+// That may be a suspension, after which the wall clock is right.
+func (t *Timeline) computeWallGain(instant Instant, date int64) int64 {
+	if index := t.findBoot(instant.Boot); index >= 0 {
+		for _, reading := range slices.Backward(t.Boots[index].Readings) {
+			if elapsed := instant.Uptime - reading.ReceivedAt; elapsed >= 0 {
+				return max(date-reading.WallTime-elapsed, 0)
+			}
+		}
+	}
+	return 0
 }
 
 // ComputeClockOffset returns the range of the wall clock minus the collectors' time, as of the latest Advance.

@@ -64,7 +64,7 @@ func TestReadingsFromALaterUptimeOfTheSameBootAreForgotten(t *testing.T) {
 	tracker.Timeline.Start(Instant{"boot", 50_000}, 1_000_000)
 	tracker.AddReading(50_000, 1_000_000)
 	tracker.Timeline.Start(Instant{"boot", 20_000}, 1_010_000)
-	if latest, _ := tracker.Timeline.computeLatest(Instant{"boot", 20_000}, 0); latest != Unbounded {
+	if latest, _ := tracker.Timeline.computeLatest(tracker.Timeline.GetNow(), 0); latest != Unbounded {
 		t.Errorf("after a revert of the uptime the upper bound is %d, expected none", latest)
 	}
 }

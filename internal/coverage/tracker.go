@@ -1,7 +1,8 @@
 // Package coverage decides which frames of a relay's sources belong to a round, and whether they cover it. It has no I/O and never
 // sees an event. docs/event-protocol.md states the rules, and journal/event-streams.md their reasons.
 //
-// All times and durations are milliseconds. A date is a Unix time by the machine's wall clock, which may be wrong.
+// All times and durations are milliseconds. A date is a Unix time by the machine's wall clock, which may be wrong. A Moment
+// is a date with what the readings of the collectors' time say about it.
 package coverage
 
 import (
@@ -12,6 +13,8 @@ import (
 const (
 	// maxFrameCoverage makes a stall count as downtime, because a revert to a memory snapshot looks the same.
 	maxFrameCoverage = 2000
+	// heartbeatInterval is the most by which a frame precedes a stall in it.
+	heartbeatInterval = 1000
 	// maxUndatedDelay is the most by which an undated heartbeat may follow the boundary whose cut it is.
 	maxUndatedDelay = 500
 	// maxRunCount limits the runs that a round remembers of one source, and those that no cursor has entered.
@@ -29,6 +32,21 @@ type Heartbeat struct {
 	Instant   Instant `cbor:"instant"`
 	IsLast    bool    `cbor:"is_last,omitempty"`
 	IsUndated bool    `cbor:"is_undated,omitempty"`
+	// Offset is the error of Date that the readings have confirmed.
+	Offset int64 `cbor:"offset,omitempty"`
+}
+
+// GetCorrectedDate returns the date that selects the cuts.
+func (h Heartbeat) GetCorrectedDate() int64 { return h.Date - h.Offset }
+
+// computeFrameDuration returns the time from previous to h by the clock that shows less. A stall of their producer shows in both,
+// whereas a step of the wall clock or a suspension shows in one.
+func (h Heartbeat) computeFrameDuration(previous Heartbeat) int64 {
+	byUptime := h.Instant.Uptime - previous.Instant.Uptime
+	if byDate := h.Date - previous.Date; byDate > 0 {
+		return min(byDate, byUptime)
+	}
+	return byUptime
 }
 
 func (h Heartbeat) exists() bool { return h.Run != "" }
@@ -44,6 +62,8 @@ type Connection struct {
 	Opening, Latest Heartbeat
 	// predecessor is the heartbeat that Latest follows, if one is known.
 	predecessor Heartbeat
+	// beforeGap is the connection's previous valid heartbeat, if that is of Latest's run and numbers are missing between them.
+	beforeGap Heartbeat
 	// staged is the round for which the events after Opening are staged, or nil.
 	staged *Round
 }
@@ -67,6 +87,9 @@ type Tracker struct {
 	Timeline Timeline `cbor:"timeline"`
 	// Latest has the valid heartbeat of each declared source that has arrived last.
 	Latest map[string]Heartbeat `cbor:"latest"`
+
+	// RunningSince is the uptime since which the relay has not been stopped or paused.
+	RunningSince int64 `cbor:"-"`
 
 	// rounds is ordered by start, and no two overlap. removed is the latest that has left it.
 	rounds  []*Round
@@ -104,13 +127,22 @@ func (t *Tracker) SetOrigin(round *Round, origin Instant) {
 
 // AddReading takes the collectors' time from an answer that has just arrived, to a request that was sent at the uptime sentAt.
 func (t *Tracker) AddReading(sentAt, collectorTime int64) {
-	t.Timeline.addReading(reading{SentAt: sentAt, ReceivedAt: t.Timeline.GetNow().Uptime, Time: collectorTime})
+	now := t.Timeline.GetNow()
+	t.Timeline.addReading(reading{SentAt: sentAt, ReceivedAt: now.Uptime, Time: collectorTime, WallTime: t.Timeline.WallTime})
 	for _, round := range t.rounds {
+		if collectorTime < round.End {
+			round.EndedBy = nil
+		}
+		// Every heartbeat so far precedes the round, whatever its date.
+		if collectorTime+now.Uptime-sentAt < round.Start && !round.HasStarted && len(round.ListCursors()) == 0 {
+			round.HasHeartbeat = false
+			clear(round.UnenteredRuns)
+		}
 		t.applyReadings(round)
 	}
 }
 
-// AddStall charges the time between two dates, less maxFrameCoverage, to each round without sources.
+// AddStall charges the time between two collectors' times, less maxFrameCoverage, to each round without sources.
 func (t *Tracker) AddStall(from, until int64) {
 	for _, round := range t.rounds {
 		if len(round.Sources) == 0 {
@@ -127,8 +159,16 @@ func (t *Tracker) applyReadings(round *Round) {
 	b := t.Timeline.getBoot()
 	reading := b.Readings[len(b.Readings)-1]
 	round.LatestReading = reading.Time
+	received := t.Timeline.computeAnchor(Instant{b.ID, reading.ReceivedAt}, round.getDuration())
 	if round.Reference == nil || reading.Time < round.Start && !round.HasStarted {
-		round.Reference = new(t.Timeline.computeAnchor(Instant{b.ID, reading.ReceivedAt}, round.getDuration()))
+		round.Reference = &received
+	}
+	switch {
+	case round.EndedBy != nil:
+	case reading.Time < round.End:
+		round.EndReference = &received
+	default:
+		round.EndedBy = &received.Instant
 	}
 	round.HasStarted = round.HasStarted || reading.Time >= round.Start
 	if round.Origin != nil {
@@ -164,6 +204,14 @@ func (t *Tracker) AcceptHeartbeat(c *Connection, h Heartbeat) (isAdded bool) {
 			c.predecessor = candidate
 		}
 	}
+	c.beforeGap = Heartbeat{}
+	if h.Run == c.Latest.Run && h.Sequence > c.Latest.Sequence+1 {
+		c.beforeGap = c.Latest
+	}
+	// The run has read the run file, which moves with the relay's directory.
+	if h.Sequence == 0 && c.predecessor.exists() {
+		t.Timeline.confirmOrder(c.predecessor.Instant, h.Instant)
+	}
 	for _, round := range t.rounds {
 		source := round.Sources[h.Source]
 		isOpen := source != nil && !source.isComplete()
@@ -175,7 +223,8 @@ func (t *Tracker) AcceptHeartbeat(c *Connection, h Heartbeat) (isAdded bool) {
 		}
 		t.checkIntervals(round, source.Cursor, h)
 		if h.Sequence > 0 {
-			source.Covered += min(max(h.Instant.Uptime-source.Cursor.Instant.Uptime, 0), maxFrameCoverage)
+			source.LastFrameDuration = max(h.Instant.Uptime-source.Cursor.Instant.Uptime, 0)
+			source.Covered += min(source.LastFrameDuration, t.getCoverageLimit(source.Cursor))
 			source.LastFrameEnd = &h.Instant
 			isAdded = true
 		}
@@ -188,6 +237,15 @@ func (t *Tracker) AcceptHeartbeat(c *Connection, h Heartbeat) (isAdded bool) {
 	}
 	t.DateHeartbeat(c)
 	return isAdded
+}
+
+// getCoverageLimit returns the most that the frame after opening covers. If the relay has run throughout, its machine was not
+// reverted, and a stall of maxFrameCoverage is free whenever it begins.
+func (t *Tracker) getCoverageLimit(opening Heartbeat) int64 {
+	if opening.Instant.Boot == t.Timeline.GetNow().Boot && opening.Instant.Uptime >= t.RunningSince {
+		return maxFrameCoverage + heartbeatInterval
+	}
+	return maxFrameCoverage
 }
 
 // DeclareSources sets the sources of which Latest keeps a heartbeat.
@@ -207,28 +265,56 @@ func (t *Tracker) DateHeartbeat(c *Connection) {
 		return
 	}
 	for _, round := range t.rounds {
-		t.recordCut(round.Start, c.predecessor, h)
-		t.recordCut(round.End, c.predecessor, h)
+		t.recordCut(round.Start, c)
+		t.recordCut(round.End, c)
 		if source := round.Sources[h.Source]; source != nil && !source.Cursor.exists() && h.isSameAs(source.StartCut.Heartbeat) {
 			t.advanceCursor(round, h)
 		}
 	}
+	moment := t.ComputeMoment(h)
+	isCounted := t.FindCountingRound(h) != nil
 	for index, round := range t.rounds {
-		if h.Date >= round.Start {
+		if moment.date >= round.Start {
 			round.recordBreak(h)
 		}
-		if round.mayHaveEventsOf(h) {
-			isEntered := slices.ContainsFunc(t.rounds[index:], func(later *Round) bool { return later.HasRun(h.Source, h.Run) })
+		if t.mayHaveEventsOf(round, h, moment) {
+			isEntered := isCounted || slices.ContainsFunc(t.rounds[index:], func(later *Round) bool { return later.HasRun(h.Source, h.Run) })
 			round.recordRun(h, isEntered)
 		}
 	}
 }
 
-// recordCut makes h the cut of boundary in both of its rounds, unless one of them has one or rejects it. A clock that steps back
-// over the boundary will pass it again, so its rejection, and a break without a first cut, no longer say anything.
-func (t *Tracker) recordCut(boundary int64, predecessor, h Heartbeat) {
-	isBefore := h.Date < boundary
-	if !predecessor.exists() || (predecessor.Date < boundary) == isBefore {
+// mayHaveEventsOf reports whether the wall clock or the readings put h, which is at moment, in the round, and nothing proves it later.
+// An undated heartbeat 0 precedes a backlog, which could otherwise pass for the downtime at the end of an earlier round.
+func (t *Tracker) mayHaveEventsOf(round *Round, h Heartbeat, moment Moment) bool {
+	end := round.End
+	if h.IsUndated && h.Sequence == 0 {
+		end += round.Allowance
+	}
+	// After a crash, the timeline can lack the reading of EndedBy and its boot. The current boot follows any other.
+	if ended := round.EndedBy; ended != nil && !t.isForeign(h.Instant) {
+		elapsed := t.Timeline.computeElapsed(*ended, h.Instant)
+		if elapsed >= 0 || ended.Boot != h.Instant.Boot && h.Instant.Boot == t.Timeline.GetNow().Boot {
+			moment.earliest = max(moment.earliest, round.End+max(elapsed, 0))
+		}
+	}
+	isInRound := func(collectorTime int64) bool { return round.Start <= collectorTime && collectorTime < end }
+	// A run that begins just after the end must not cost the round for a clock that is ahead by less than can be corrected.
+	isDateRefuted := moment.date-moment.highest >= heartbeatInterval
+	return isInRound(moment.GetFurthest()) || isDateRefuted && isInRound(moment.GetEstimate())
+}
+
+// recordCut makes the connection's latest heartbeat the cut of boundary in both of its rounds, unless one of them has one or
+// rejects it. A clock that steps back over the boundary will pass it again, so its rejection, and a break without a first cut, no
+// longer say anything.
+func (t *Tracker) recordCut(boundary int64, c *Connection) {
+	predecessor, h := c.predecessor, c.Latest
+	// What is missing before a punctual heartbeat belongs to the round that ends there.
+	if !predecessor.exists() && h.GetCorrectedDate() <= boundary+maxUndatedDelay {
+		predecessor = c.beforeGap
+	}
+	isBefore := h.GetCorrectedDate() < boundary
+	if !predecessor.exists() || (predecessor.GetCorrectedDate() < boundary) == isBefore {
 		return
 	}
 	var targets []*cut
@@ -250,7 +336,7 @@ func (t *Tracker) recordCut(boundary int64, predecessor, h Heartbeat) {
 		}
 		targets = append(targets, target)
 		recorded.Anchor = t.Timeline.computeAnchor(h.Instant, round.getDuration())
-		recorded.Rejection = cmp.Or(recorded.Rejection, t.explainRejectedCut(round, boundary, h, recorded.Anchor))
+		recorded.Rejection = cmp.Or(recorded.Rejection, t.explainRejectedCut(round, boundary, predecessor, h, recorded.Anchor))
 	}
 	if recorded.Rejection == nil {
 		recorded.Heartbeat = h

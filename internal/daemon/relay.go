@@ -2,9 +2,6 @@ package daemon
 
 import (
 	"context"
-	"os"
-	"os/signal"
-	"syscall"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/installed"
@@ -51,7 +48,6 @@ func (d *daemon) startRelay(ctx context.Context) (node.Machine, error) {
 	d.services.Go(func() { socket.KeepRunFiles(ctx) })
 	// Closers run in reverse order: stopping sources finish, the relay reads the rest of its input, the listeners close, the relay
 	// writes its checkpoint, and then its tasks end.
-	d.watchContinuations(machine)
 	d.services.AddCloser(d.runtime.StopTasks)
 	d.services.AddCloser(func() error {
 		prepared := make(chan struct{})
@@ -69,20 +65,4 @@ func (d *daemon) startRelay(ctx context.Context) (node.Machine, error) {
 		return nil
 	})
 	return machine, nil
-}
-
-// watchContinuations passes each SIGCONT to machine, until the node stops.
-func (d *daemon) watchContinuations(machine *relay.Relay) {
-	signals := make(chan os.Signal, 1)
-	signal.Notify(signals, syscall.SIGCONT)
-	go func() {
-		for range signals {
-			machine.RecordContinuation()
-		}
-	}()
-	d.services.AddCloser(func() error {
-		signal.Stop(signals)
-		close(signals)
-		return nil
-	})
 }

@@ -85,7 +85,10 @@ func TestBatchCountsOnceAndOnlyIfItCommits(t *testing.T) {
 			f.advanceTo(65)
 			f.publishFirstRound(true)
 			f.advanceTo(66)
-			f.repeatBatch(first.id, 3).requireOutcome(stream.Unknown)
+			f.repeatBatch(first.id, 3).requireOutcome(stream.Committed)
+			f.restartCleanly()
+			f.repeatBatch(first.id, 3).requireOutcome(stream.Committed)
+			f.repeatBatch(first.id[:len(first.id)-16]+strings.Repeat("0", 16), 3).requireOutcome(stream.Absent)
 		}, []int64{3, 0}},
 		"repeated after a crash": {func(f *fixture, first *job) {
 			f.startRelay()
@@ -112,8 +115,8 @@ func TestBatchCountsOnceAndOnlyIfItCommits(t *testing.T) {
 		}, []int64{3, 0}},
 		"clock that returns to a sealed round": {func(f *fixture, _ *job) {
 			f.stepClockAt(60.5, -time.Second)
-			f.sendBatch(5).requireRefusal("not the current round")
-		}, []int64{3, 0}},
+			f.sendBatch(5).requireOutcome(stream.Committed)
+		}, []int64{3, 5}},
 		"clock that is wrong at the hello or at the commit": {func(f *fixture, _ *job) {
 			open := f.beginBatch()
 			f.stepClockAt(30, -10*time.Second)
@@ -155,7 +158,7 @@ func TestRelayWithoutSourcesComparesItsUptimeWithTheCollectorsTime(t *testing.T)
 			f.sendBatch(1).requireOutcome(stream.Committed)
 			f.isCutOff = false
 		}, []int64{4, 0}},
-		"clock that stays wrong": {func(f *fixture, _ *job) { f.stepClock(-5 * time.Second) }, []int64{noReport, noReport}},
+		"clock that stays wrong": {func(f *fixture, _ *job) { f.stepClock(-5 * time.Second) }, []int64{3, noReport}},
 	})
 }
 
@@ -274,14 +277,6 @@ func TestStallsOfARelayWithoutSourcesCountAgainstTheAllowance(t *testing.T) {
 			f.pauseMachine(30, 33.5)
 		}, []int64{noReport, 0}},
 		"across the end": {func(f *fixture, _ *job) { f.pauseMachine(50, 61) }, []int64{noReport, 0}},
-		"stopped process": {func(f *fixture, _ *job) {
-			f.pauseMachine(20, 50)
-			f.relay.RecordContinuation()
-		}, []int64{3, 0}},
-		"after an earlier SIGCONT": {func(f *fixture, _ *job) {
-			f.relay.RecordContinuation()
-			f.pauseMachine(20, 50)
-		}, []int64{noReport, 0}},
 	})
 }
 

@@ -3,7 +3,6 @@ package relay
 import (
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/kalvane/kalcount/internal/protocol"
 )
@@ -20,7 +19,8 @@ const (
 type chainRecord struct {
 	// Held is the latest chain that a majority of the keepers have held. No later run forks it.
 	Held protocol.EnrollmentChain `cbor:"chain"`
-	// Signed extends Held to the latest enrollment, which some keepers may hold. LockID is Options.LockID of its run.
+	// Signed extends Held to the latest enrollment, which some keepers may hold. LockID is Options.LockID of its run,
+	// or empty if no run may inherit it.
 	Signed protocol.EnrollmentChain `cbor:"signed"`
 	LockID string                   `cbor:"lock_id"`
 	// IsLost is set once a run has abandoned the round before the keepers held any enrollment.
@@ -39,19 +39,24 @@ func (r *Relay) recordHeldEnrollment(round *roundState) {
 		return
 	}
 	round.IsHeld, round.isChainUnsaved = true, true
+	round.heldAt = r.env.GetUptime()
 	r.saveChain(round, round.Chain)
 }
 
 // recordSignedEnrollment lets the next run inherit the chain, which is possible only before the round's start.
 func (r *Relay) recordSignedEnrollment(round *roundState) {
-	if r.env.Now().Before(round.ID.Time()) {
+	if !r.clock.now.HasCertainlyReached(round.Coverage.Start) {
 		r.saveChain(round, r.chains.records[round.ID].Held)
 	}
 }
 
 func (r *Relay) saveChain(round *roundState, held protocol.EnrollmentChain) {
 	records := r.chains.records
-	records[round.ID] = chainRecord{Held: held, Signed: round.Chain, LockID: r.options.LockID, IsLost: round.Phase == fencing && len(held) == 0}
+	record := chainRecord{Held: held, Signed: round.Chain, IsLost: round.Phase == fencing && len(held) == 0}
+	if !round.Coverage.HasBatch && !r.clock.now.HasCertainlyReached(round.Coverage.Start) {
+		record.LockID = r.options.LockID
+	}
+	records[round.ID] = record
 	if len(records) > maxStoredChainCount {
 		delete(records, slices.Min(slices.Collect(maps.Keys(records))))
 	}
@@ -84,20 +89,28 @@ func (r *Relay) lacksStoredChain(round *roundState) bool {
 	return len(round.Chain) < len(stored) || !slices.Equal(round.Chain[:len(stored)], stored)
 }
 
-// canInheritChain reports whether the run that signed the round's stored chain has ended, before the round's start by the
-// wall clock. It has ended because this run holds its lock.
-func (r *Relay) canInheritChain(round *roundState, now time.Time) bool {
+// canInheritChain reports whether the run that signed the round's stored chain has ended, and no reading shows the round's start.
+// It has ended because this run holds its lock.
+func (r *Relay) canInheritChain(round *roundState) bool {
 	lockID := r.chains.records[round.ID].LockID
 	holdsSameLock := lockID != "" && lockID == r.options.LockID
-	return holdsSameLock && len(round.Chain) == 0 && round.Phase == described && now.Before(round.ID.Time())
+	return holdsSameLock && len(round.Chain) == 0 && round.Phase == described && !r.clock.now.HasCertainlyReached(round.Coverage.Start)
 }
 
-// inheritChains continues each chain whose run has ended before the round's start, and so has acknowledged none of its events.
+// inheritChains continues each chain whose run has ended before the round's start, and so has had none of its events.
 // collectorTime, in Unix milliseconds, is from an answer to this run, so neither an old disk nor a wrong clock can forge that.
 func (r *Relay) inheritChains(collectorTime int64) {
 	for _, round := range r.rounds {
-		if r.canInheritChain(round, r.env.Now()) && collectorTime < round.ID.Time().UnixMilli() {
+		if r.canInheritChain(round) && collectorTime < round.Coverage.Start {
 			round.Chain = r.chains.records[round.ID].Signed
 		}
+	}
+}
+
+// forbidInheritance precedes the outcome of a round's first batch, which the next run must not lose if the collectors' time steps back.
+func (r *Relay) forbidInheritance(round *roundState) {
+	if record := r.chains.records[round.ID]; record.LockID != "" {
+		round.isChainUnsaved = true
+		r.saveChain(round, record.Held)
 	}
 }

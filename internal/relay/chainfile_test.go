@@ -34,6 +34,7 @@ func TestCrashedRelayBeginsNoSecondChainAtCollectorsThatHaveForgottenTheFirst(t 
 			prepareCrash(f)
 			clear(f.tally.chains)
 			f.startRelay()
+			f.advanceBy(timeStep)
 			f.sendBatch(1)
 			f.requireHealth("another run", node.RoundIncomplete)
 			f.requireCounts(conflict, 0)

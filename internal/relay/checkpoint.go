@@ -27,6 +27,10 @@ type checkpointRecord struct {
 type sourceHistory struct {
 	// HasHadBatch lets a relay without declared sources enroll on schedule.
 	HasHadBatch bool `cbor:"has_had_source"`
+	// HasMissedBatch is set from the end of a round without a batch until the next commit.
+	HasMissedBatch bool `cbor:"has_missed_batch,omitempty"`
+	// ClosedBatches is ordered by age.
+	ClosedBatches []closedBatches `cbor:"closed_batches,omitempty"`
 	// ReportedUntil is the end of the latest dropped round that has had a report.
 	ReportedUntil int64 `cbor:"reported_until"`
 	// Revocations is indexed by source.
@@ -60,7 +64,6 @@ type roundRecord struct {
 // writeCheckpoint saves a sealed round as its report, never as a vector that a later run could go on counting into.
 func (r *Relay) writeCheckpoint() error {
 	r.observeClock()
-	r.chargeStall()
 	record := checkpointRecord{Relay: r.env.Key.Public(), Tracker: r.tracker, History: r.history}
 	for _, round := range r.rounds {
 		if round.report != nil {
@@ -97,24 +100,48 @@ func (r *Relay) restore() {
 	r.tracker.Timeline = schedule.Timeline
 	if hasCheckpoint {
 		r.tracker = checkpoint.Tracker
-		r.resumed.savedAt = r.tracker.Timeline.WallTime / 1000
+		// A checkpoint of v0.1.0 to v0.3.0 has no boot.
+		if len(r.tracker.Timeline.Boots) > 0 {
+			r.resumed.savedAt = r.tracker.GetNow().GetEstimate() / 1000
+		}
 	}
-	r.clock.start = coverage.Instant{Boot: r.env.RawClock.BootID, Uptime: r.readMachineUptime()}
-	r.tracker.Timeline.Start(r.clock.start, r.env.Now().UnixMilli())
+	r.tracker.Timeline.Start(coverage.Instant{Boot: r.env.RawClock.BootID, Uptime: r.readMachineUptime()}, r.env.Now().UnixMilli())
+	r.clock.start = r.tracker.Timeline.GetNow()
 	r.history.Revocations = map[string]revocation{}
 	r.expectDescriptors()
 	r.updateGenerations()
 	isDeclarationChanged := r.loadDeclaration()
 	r.loadChains()
+	r.loadLossMarkers()
 	r.loadReports()
 	if hasCheckpoint {
 		r.resume(&checkpoint)
 	}
+	r.clock.now = r.tracker.GetNow()
 	r.adoptDescriptors(schedule.Descriptors, schedule.Roles)
+	if !hasCheckpoint {
+		r.logUnreportedRounds(schedule.Descriptors)
+	}
+	for _, round := range r.rounds {
+		round.isScheduled = true
+	}
 	r.descriptorError = nil
-	r.applyDeclaration(isDeclarationChanged, r.env.Now())
+	r.applyDeclaration(isDeclarationChanged)
 	r.loadConsents()
 	r.reserveSpace()
+}
+
+// logUnreportedRounds names the rounds that the previous run has counted, and that have ended since without a report or a checkpoint.
+func (r *Relay) logUnreportedRounds(scheduled []protocol.SignedDescriptor) {
+	for _, signed := range scheduled {
+		round, err := r.options.VerifyDescriptor(r.generations, signed)
+		if err != nil || r.findRound(int64(round.ID)) != nil {
+			continue
+		}
+		if len(r.chains.records[round.ID].Held) > 0 && r.clock.now.HasCertainlyReached(round.ID.Time().UnixMilli()) {
+			r.env.Logger.Warn("giving up a round", "round", round.ID, "reason", "the relay has crashed before it stored a report")
+		}
+	}
 }
 
 // restoreRound returns nil for a round that the relay holds already or can no longer use.
@@ -137,6 +164,8 @@ func (r *Relay) restoreRound(record *roundRecord) *roundState {
 // resume continues from a checkpoint, and removes it before any event arrives.
 func (r *Relay) resume(record *checkpointRecord) {
 	r.history.HasHadBatch = record.History.HasHadBatch
+	r.history.HasMissedBatch = record.History.HasMissedBatch
+	r.history.ClosedBatches = record.History.ClosedBatches
 	r.history.ReportedUntil = record.History.ReportedUntil
 	maps.Copy(r.history.Revocations, record.History.Revocations)
 	for index := range record.Rounds {

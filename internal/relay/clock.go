@@ -23,9 +23,8 @@ type clockState struct {
 	start coverage.Instant
 	// interruptedAt is the end of the relay's latest downtime or pause.
 	observedAt, interruptedAt time.Duration
-	// stall is the latest pause until it is charged, and continuedAt the time of the latest SIGCONT.
-	stall       stall
-	continuedAt time.Duration
+	// now is the present as of the latest observeClock or reading. Every decision about a round's time takes it, never the wall clock.
+	now coverage.Moment
 	// probedOffset is the clock offset that has last caused a reading. The next is due at probeAt, probeInterval later.
 	probedOffset, probeAt, probeInterval time.Duration
 }
@@ -53,17 +52,22 @@ func (r *Relay) observeClock() time.Time {
 		now = r.env.Now()
 	}
 	r.tracker.Timeline.Advance(after, now.UnixMilli())
+	r.clock.now = r.tracker.GetNow()
 	uptime := r.env.GetUptime()
-	if uptime-r.clock.observedAt > stepInterval+pauseThreshold {
-		r.chargeStall()
-		r.clock.stall = stall{since: r.clock.observedAt, from: now.Add(r.clock.observedAt - uptime), until: now}
+	if pause := uptime - r.clock.observedAt; pause > stepInterval+pauseThreshold {
+		// A revert to a memory snapshot with which all clocks advance looks like a pause, also one that SIGCONT ends.
+		until := r.clock.now.GetEstimate()
+		r.tracker.AddStall(until-pause.Milliseconds(), until)
 		r.clock.interruptedAt = uptime
 		r.expectDescriptors()
-	} else if uptime-r.clock.interruptedAt >= maxContinuationDelay {
-		r.chargeStall()
 	}
 	r.clock.observedAt = uptime
 	return now
+}
+
+// convertToWallTime returns what the wall clock shows at collectorTime, if it shows the present for presentTime.
+func (r *Relay) convertToWallTime(collectorTime time.Time, presentTime int64) time.Time {
+	return collectorTime.Add(convertMilliseconds(r.tracker.Timeline.WallTime - presentTime))
 }
 
 // recordReading takes the collectors' Unix milliseconds from the answer to a request of the machine's uptime sentAt.
@@ -72,6 +76,7 @@ func (r *Relay) recordReading(collectorTime, sentAt int64) {
 	r.observeClock()
 	if collectorTime > 0 && collectorTime < coverage.Unbounded {
 		r.tracker.AddReading(sentAt, collectorTime)
+		r.clock.now = r.tracker.GetNow()
 	}
 }
 
@@ -87,6 +92,12 @@ func (r *Relay) computeRecentClockLead() time.Duration {
 	timeline := &r.tracker.Timeline
 	maxAge := r.rounds[len(r.rounds)-1].Measurement.Schedule.RoundDuration / 2
 	return convertMilliseconds(timeline.WallTime - timeline.ComputeEarliest(timeline.GetNow(), maxAge.Milliseconds()))
+}
+
+// isStartInDoubt reports whether the current round would refuse a batch for over a second, only for lack of a reading.
+func (r *Relay) isStartInDoubt() bool {
+	round := r.findCurrentRound()
+	return round != nil && !r.clock.now.HasCertainlyReached(round.Coverage.Start-time.Second.Milliseconds())
 }
 
 // repeatUnconfirmedReading requests statuses, at doubling intervals, while the readings do not confirm the wall clock. After a
@@ -105,10 +116,10 @@ func (r *Relay) repeatUnconfirmedReading() {
 	_, highest := r.tracker.Timeline.ComputeClockOffset()
 	offset := convertMilliseconds(highest)
 	switch {
-	case (offset - c.probedOffset).Abs() > tolerance:
-		// After a correction, the status also repeats the descriptors that seemed to have ended.
+	case (offset - c.probedOffset).Abs() > min(tolerance, time.Second):
+		// The next cut needs a reading that confirms a new offset. The status also repeats the descriptors that seemed to have ended.
 		c.probeInterval = stepInterval
-	case len(r.rounds) > 0 && max(offset.Abs(), r.computeRecentClockLead()) > tolerance && uptime >= c.probeAt:
+	case len(r.rounds) > 0 && uptime >= c.probeAt && (max(offset.Abs(), r.computeRecentClockLead()) > tolerance || r.isStartInDoubt()):
 		c.probeInterval = min(2*c.probeInterval, max(allowance, minProbeIntervalLimit))
 	default:
 		return

@@ -18,19 +18,19 @@ func TestClockMattersOnlyAtTheBoundaries(t *testing.T) {
 		return func(f *fixture, _ *daemon) { f.stepClockAt(second, step) }
 	}
 	steps := map[string]scenario{
-		"step ahead within the allowance":  {stepAt(20, 1500*time.Millisecond), []int64{58, 60}},
-		"step behind within the allowance": {stepAt(20, -1900*time.Millisecond), []int64{62, 60}},
-		"step ahead that stays":            {stepAt(20, 3*time.Second), []int64{noReport, noReport}},
-		"step behind that stays":           {stepAt(20, -3*time.Second), []int64{noReport, noReport}},
-		"ahead inside the round":           {offsetBetween(20, 30, 7*time.Second), []int64{60, 60}},
-		"behind inside the round":          {offsetBetween(20, 30, -3*time.Hour), []int64{60, 60}},
-		"jump into the next round":         {offsetBetween(53.5, 55.5, 7*time.Second), []int64{60, 60}},
-		"jump past every round":            {offsetBetween(20, 25, day), []int64{60, 60, 60}},
-		"end that is crossed twice":        {offsetBetween(61, 63, -5*time.Second), []int64{60, 60}},
-		"ahead across the end":             {offsetBetween(50, 62, 7*time.Second), []int64{noReport, noReport, 60}},
-		"behind across the end":            {offsetBetween(50, 63, -7*time.Second), []int64{noReport, noReport, 60}},
+		"step behind within the allowance":  {stepAt(20, -1100*time.Millisecond), []int64{60, 60}},
+		"step behind by less than a second": {stepAt(20, -900*time.Millisecond), []int64{61, 60}},
+		"step ahead that stays":             {stepAt(20, 3*time.Second), []int64{noReport, noReport}},
+		"step behind that stays":            {stepAt(20, -3*time.Second), []int64{noReport, noReport}},
+		"ahead inside the round":            {offsetBetween(20, 30, 7*time.Second), []int64{60, 60}},
+		"behind inside the round":           {offsetBetween(20, 30, -3*time.Hour), []int64{60, 60}},
+		"jump into the next round":          {offsetBetween(53.5, 55.5, 7*time.Second), []int64{60, 60}},
+		"jump past every round":             {offsetBetween(20, 25, day), []int64{60, 60, 60}},
+		"end that is crossed twice":         {offsetBetween(61, 63, -5*time.Second), []int64{60, 60}},
+		"ahead across the end":              {offsetBetween(50, 62, 7*time.Second), []int64{noReport, noReport, 60}},
+		"behind across the end":             {offsetBetween(50, 63, -7*time.Second), []int64{noReport, noReport, 60}},
 		"step and gap that add up": {func(f *fixture, d *daemon) {
-			f.stepClockAt(20, time.Second)
+			f.stepClockAt(20, 900*time.Millisecond)
 			f.replaceDaemon(d, 30, 31.5)
 		}, []int64{noReport, 60}},
 		"step that a slew reverts": {func(f *fixture, _ *daemon) {
@@ -62,7 +62,14 @@ func TestClockMattersOnlyAtTheBoundaries(t *testing.T) {
 	scenarios["ahead at the start, and behind at the end"] = scenario{func(f *fixture, _ *daemon) {
 		f.offsetClockBetween(-9, 20, 1200*time.Millisecond)
 		f.stepClockAt(30, -1500*time.Millisecond)
-	}, []int64{noReport, 60}}
+	}, []int64{60, 60}}
+	scenarios["step ahead within the allowance"] = scenario{stepAt(20, 1400*time.Millisecond), []int64{60, 60}}
+	scenarios["step ahead that no reading confirms before the end"] = scenario{func(f *fixture, _ *daemon) {
+		f.stopRelayBetween(10, 64, func() { f.stepClockAt(20, 1400*time.Millisecond) })
+	}, []int64{59, 61}}
+	scenarios["unconfirmed step ahead and gap that add up"] = scenario{func(f *fixture, d *daemon) {
+		f.stopRelayBetween(10, 64, func() { f.stepClockAt(20, time.Second); f.replaceDaemon(d, 30, 31.5) })
+	}, []int64{noReport, 61}}
 	runScenarios(t, scenarios)
 }
 

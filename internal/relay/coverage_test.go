@@ -141,6 +141,14 @@ func TestBrokenChainCostsOnlyItsRound(t *testing.T) {
 		"declared loss": {func(f *fixture, d *daemon) {
 			f.advanceTo(59.5)
 			d.writer.SkipSequence()
+		}, []int64{noReport, 60, 60}},
+		"lost heartbeat at the boundary": {func(f *fixture, d *daemon) {
+			f.advanceTo(59.95)
+			d.disconnect()
+			from := len(d.log)
+			f.advanceTo(60.6)
+			d.log = d.log[:from]
+			d.isDisconnected = false
 		}, []int64{noReport, noReport, 60}},
 		"declared loss while the keepers are down": {func(f *fixture, d *daemon) {
 			f.tally.areKeepersDown = true

@@ -11,7 +11,7 @@ import (
 	"github.com/kalvane/kalcount/internal/coverage"
 )
 
-// SourcesName is the state file with the declared sources. Deleting it makes a running relay reload the declaration, at
+// SourcesName is the state file with the declared sources. Deleting it makes a running relay reload the declaration, after
 // the next GetHealth or within declarationPollInterval, and its return confirms that.
 const SourcesName = "sources"
 
@@ -24,7 +24,7 @@ var changedDeclarationProblem = coverage.NewProblem("keep the relay and its sour
 type Declaration struct {
 	// Sources has the NAME@KEY of each. It is empty for a relay that counts only batches.
 	Sources []string
-	// EventTypes lists the types that the sources and batches report. Nil claims standardEventTypes and every measured type.
+	// EventTypes lists the types that the sources and batches report. Nil claims the standard ones and every measured type.
 	EventTypes []string
 	// LearnedCount is the most daemons that a release up to v0.3.0 has seen at once, until the operator resets it.
 	LearnedCount int
@@ -34,6 +34,8 @@ type declarationState struct {
 	Declaration
 	// isSaved tells a file SourcesName that the operator has deleted from one that could not be written.
 	isSaved bool
+	// isBusy is set while the file is being read or written.
+	isBusy bool
 	// hasReloadFailed is set while a reload waits for a readable configuration.
 	hasReloadFailed bool
 	// pollAt is the uptime of the next poll.
@@ -55,14 +57,14 @@ func (r *Relay) setDeclaration(declaration Declaration) {
 }
 
 // applyDeclaration makes the rounds without a report need the declared sources. A change costs those that have started.
-func (r *Relay) applyDeclaration(isChanged bool, now time.Time) {
+func (r *Relay) applyDeclaration(isChanged bool) {
 	sources := r.declaration.Sources
 	r.tracker.DeclareSources(sources)
 	for _, round := range r.rounds {
 		hasSameSources := slices.Equal(slices.Sorted(maps.Keys(round.Coverage.Sources)), sources)
 		switch {
 		case !round.Phase.isCounting() || hasSameSources && !isChanged:
-		case round.hasStarted(now):
+		case round.hasStarted(r.clock.now):
 			round.Coverage.Fail(changedDeclarationProblem)
 		default:
 			round.Coverage.Sources = coverage.NewRound(sources).Sources
@@ -72,27 +74,50 @@ func (r *Relay) applyDeclaration(isChanged bool, now time.Time) {
 }
 
 func (r *Relay) saveDeclaration() {
-	if !r.declaration.isSaved {
-		r.declaration.isSaved = r.recordStorageOutcome(r.env.Store.Write(SourcesName, codec.Encode(r.declaration.Sources)))
+	d := &r.declaration
+	if d.isSaved || d.isBusy {
+		return
 	}
+	d.isBusy = true
+	data := codec.Encode(d.Sources)
+	var err error
+	r.runFileOperation(func() { err = r.env.Store.Write(SourcesName, data) }, func() {
+		d.isBusy = false
+		d.isSaved = r.recordStorageOutcome(err)
+	})
 }
 
-func (r *Relay) pollDeclaration(now time.Time) {
+func (r *Relay) pollDeclaration() {
 	if uptime := r.env.GetUptime(); uptime >= r.declaration.pollAt {
 		r.declaration.pollAt = uptime + declarationPollInterval
-		r.reloadDeclaration(now)
+		r.reloadDeclaration()
 	}
 }
 
 // reloadDeclaration notices the deletion of the file SourcesName.
-func (r *Relay) reloadDeclaration(now time.Time) {
-	if r.isStopped || !r.declaration.isSaved || r.options.ReloadDeclaration == nil {
+func (r *Relay) reloadDeclaration() {
+	if r.isStopped || !r.declaration.isSaved || r.declaration.isBusy || r.options.ReloadDeclaration == nil {
 		return
 	}
-	if _, err := r.env.Store.Read(SourcesName); !errors.Is(err, fs.ErrNotExist) {
-		return
-	}
-	declaration, err := r.options.ReloadDeclaration()
+	r.declaration.isBusy = true
+	var declaration Declaration
+	var isDeleted bool
+	var err error
+	r.runFileOperation(func() {
+		_, readError := r.env.Store.Read(SourcesName)
+		if isDeleted = errors.Is(readError, fs.ErrNotExist); isDeleted {
+			declaration, err = r.options.ReloadDeclaration()
+		}
+	}, func() {
+		r.declaration.isBusy = false
+		if isDeleted && !r.isStopped {
+			r.observeClock()
+			r.applyReload(declaration, err)
+		}
+	})
+}
+
+func (r *Relay) applyReload(declaration Declaration, err error) {
 	if err != nil {
 		if !r.declaration.hasReloadFailed {
 			r.env.Logger.Error("cannot reload the declared sources", "error", err)
@@ -102,9 +127,8 @@ func (r *Relay) reloadDeclaration(now time.Time) {
 	}
 	previous := r.declaration.Sources
 	r.setDeclaration(declaration)
-	r.applyDeclaration(!slices.Equal(previous, r.declaration.Sources), now)
+	r.applyDeclaration(!slices.Equal(previous, r.declaration.Sources))
 	r.env.Logger.Info("reloaded the declared sources", "sources", r.declaration.Sources)
-	r.env.Wake()
 }
 
 // findProblem returns nil unless an earlier release has known more daemons than are declared.

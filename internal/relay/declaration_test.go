@@ -33,9 +33,11 @@ func TestReloadAppliesTheDeclaredSources(t *testing.T) {
 			}
 			assert.RequireNoError(t, f.store.Remove(relay.SourcesName))
 			f.relay.GetHealth()
+			f.advanceBy(timeStep)
 			if _, err := f.store.Read(relay.SourcesName); (err == nil) != (test.err == nil) {
 				t.Errorf("reading %s returned %v, expected the file only after a reload", relay.SourcesName, err)
 			}
+			f.options.Declaration = declareSources(test.sourceCount)
 			f.sendBatch(0)
 			f.requireCounts(test.expected...)
 		})

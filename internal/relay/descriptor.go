@@ -49,6 +49,7 @@ func (r *Relay) adoptOutdatedStatus(status *protocol.Status) {
 	if status == nil {
 		return
 	}
+	r.observeClock()
 	isChanged := r.adoptSuccessors(status.Successors)
 	for index, signed := range status.Descriptors[:min(len(status.Descriptors), len(status.Roles))] {
 		offered, err := r.options.VerifyDescriptor(r.generations, signed)
@@ -70,7 +71,7 @@ func (r *Relay) adoptDescriptors(descriptors []protocol.SignedDescriptor, roles 
 		verified, err := r.options.VerifyDescriptor(r.generations, signed)
 		if r.descriptorError = err; err != nil {
 			r.env.Logger.Error("refusing a descriptor", "error", err)
-		} else if verified.IsCurrentVersion() && r.env.Now().Before(verified.Times.GetEndTime()) && r.adoptDescriptor(verified, roles[index]) {
+		} else if verified.IsCurrentVersion() && r.clock.now.GetFurthest() < verified.Times.End*1000 && r.adoptDescriptor(verified, roles[index]) {
 			isChanged = true
 		}
 	}
@@ -120,17 +121,19 @@ func (r *Relay) adoptDescriptor(verified *protocol.Round, roles roster.RoleSet) 
 // would blame the source.
 func (r *Relay) hasMissedStart(round *roundState) bool {
 	return round.Coverage.HasStarted && slices.ContainsFunc(r.declaration.Sources, func(source string) bool {
-		return r.tracker.Latest[source].Date/1000 > int64(round.ID)
+		return r.tracker.Latest[source].GetCorrectedDate()/1000 > int64(round.ID)
 	})
 }
 
 // mayHaveCounts reports whether a frame or a batch can have been added to the round.
-func (round *roundState) mayHaveCounts() bool { return round.hasCursor() || len(round.Batches) > 0 }
+func (round *roundState) mayHaveCounts() bool {
+	return round.hasCursor() || len(round.Batches.decisions) > 0
+}
 
 // mayBeCurrent reports whether a held round takes precedence over a descriptor that overlaps it. Keepers sign no overlap
 // with a round that they know, so one that has started without their holding its enrollment has been replaced.
 func (r *Relay) mayBeCurrent(round *roundState) bool {
-	return round.Phase == counting || round.Phase.isSealed() || r.env.Now().Before(round.ID.Time())
+	return round.Phase == counting || round.Phase.isSealed() || !r.clock.now.HasProbablyReached(round.Coverage.Start)
 }
 
 // insertRound begins to track the round's sources, from progress.Coverage if that is set.
@@ -138,11 +141,16 @@ func (r *Relay) insertRound(verified *protocol.Round, progress roundProgress) *r
 	round := &roundState{Round: verified, roundProgress: progress, delayFraction: float64(r.env.DrawRandom()) / (1 << 64)}
 	if round.Coverage == nil {
 		round.Coverage = coverage.NewRound(r.declaration.Sources)
-		round.Batches = batchSet{}
 		if !r.resumed.hasKnownPredecessor(round.Times) {
 			round.Coverage.Origin = &r.clock.start
 		}
 	}
+	if round.Batches == nil {
+		round.Batches = newBatchSet(r.env.DrawRandom)
+	} else {
+		round.Batches.drawPaddingSeed(r.env.DrawRandom)
+	}
+	round.Coverage.HasBatch = round.Batches.hasCommit()
 	round.Coverage.Schedule = coverage.Schedule{
 		Start: int64(round.ID) * 1000, End: round.Times.End * 1000, Allowance: round.getAllowance().Milliseconds(),
 		Intervals: round.listIntervals(),
@@ -170,19 +178,21 @@ func (r *Relay) dropRound(round *roundState) {
 		r.revokeAcknowledgments(round, unconfirmedReason)
 	}
 	r.revokeDiscardedReport(round)
+	r.retainBatches(round)
 	if round.report != nil {
 		round.report = nil
 		r.startWrite(&r.reportFile)
 		// No other descriptor may get the reported events again, with independent noise.
 		r.history.ReportedUntil = max(r.history.ReportedUntil, round.Times.End)
 	}
-	// A revision continues the round, and a failing disk may still have its report.
-	if round.isLossMarked && r.storage.err == nil && round.Coverage.LatestReading >= round.Coverage.End {
-		r.options.LossMarkers.RemoveRound(round.ID)
-	}
+	r.removeLossMarker(round)
 	r.tracker.RemoveRound(round.Coverage)
 	// A session or a request may still refer to the round.
 	round.Phase = excluded
 	round.Exclusion = cmp.Or(round.Exclusion, "the relay no longer holds it")
 	r.rounds = slices.DeleteFunc(r.rounds, func(other *roundState) bool { return other == round })
+	// A run that starts with a stale clock would adopt the round again, without its report.
+	if round.isScheduled {
+		r.saveSchedule()
+	}
 }

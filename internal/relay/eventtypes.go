@@ -7,14 +7,11 @@ import (
 	"github.com/kalvane/kalcount/internal/measurement"
 )
 
-// standardEventTypes are those of the shipped measurement, which a daemon sends whatever a round measures.
-var standardEventTypes = []string{"exit_stream", "exit_circuit", "guard_circuit", "guard_connection"}
-
 // compileClassifier makes the round's classifier warn of the types that are neither measured nor declared.
 func (r *Relay) compileClassifier(round *roundState) {
 	declared := r.declaration.EventTypes
 	if declared == nil {
-		declared = standardEventTypes
+		declared = measurement.StandardEventTypes
 	}
 	round.classifier = round.NewClassifier(round.Roles)
 	round.classifier.DeclareTypes(declared)

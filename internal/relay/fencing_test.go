@@ -183,7 +183,9 @@ func TestRestoredDiskCannotHideAcknowledgedBatch(t *testing.T) {
 func TestRefusedCopyWithoutSourceInTheRoundCostsNothing(t *testing.T) {
 	f := newDescribedFixture(t, batchOnly)
 	f.sendBatch(0)
-	f.addCopy().sendBatch(0)
+	copied := f.addCopy()
+	copied.sendBatch(0)
+	copied.hasEmptyJob = false
 	f.advanceTo(10)
 	f.sendBatch(3)
 	f.requireCounts(3)

@@ -65,6 +65,8 @@ type machine struct {
 	relay   *relay.Relay
 	daemons []*daemon
 	jobs    []*job
+	// hasEmptyJob makes a relay without sources that has had a batch get an empty one in second 30 of each round without one.
+	hasEmptyJob bool
 	// runFiles has the latest run of each source.
 	runFiles map[string]string
 }
@@ -93,9 +95,10 @@ func (f *fixture) announceRounds() {
 }
 
 func (f *fixture) addMachine(sourceCount int, store *nodetest.Store) *machine {
-	options := relay.Options{Masker: nodetest.Masker{OmitNoise: true}, Declaration: declareSources(sourceCount), LossMarkers: lossMarkers{}}
+	options := relay.Options{Masker: nodetest.Masker{OmitNoise: true}, Declaration: declareSources(sourceCount)}
 	m := &machine{fixture: f, options: options, settings: &node.Settings{Generations: f.Generations}, store: store, runFiles: map[string]string{}}
 	m.capacities = map[string]int{}
+	m.options.LossMarkers = lossMarkers{m, map[protocol.RoundID]bool{}}
 	f.machines = append(f.machines, m)
 	m.startRelay()
 	return m
@@ -107,7 +110,15 @@ type faultyStore struct {
 	machine *machine
 }
 
+// requireUnlockedRelay precedes each file operation. A stalled one would stop a running relay that holds its mutex.
+func (m *machine) requireUnlockedRelay() {
+	if m.relay != nil && m.relay.IsMutexHeldByCaller() {
+		m.fixture.t.Fatal("the running relay touches a file while it holds its mutex")
+	}
+}
+
 func (s faultyStore) Write(name string, data []byte) error {
+	s.machine.requireUnlockedRelay()
 	if s.machine.isDiskFull {
 		return syscall.ENOSPC
 	} else if s.machine.isDiskReadOnly {
@@ -119,6 +130,7 @@ func (s faultyStore) Write(name string, data []byte) error {
 // Update assumes that a full disk has blocks only for the consents, and only if a run has reserved them.
 func (s faultyStore) Update(name string, data []byte, capacity int) error {
 	m := s.machine
+	m.requireUnlockedRelay()
 	isReserved := name == "consents" && len(data) <= m.capacities[name] && !m.isDiskCopyOnWrite
 	if m.isDiskReadOnly {
 		return syscall.EROFS
@@ -130,6 +142,7 @@ func (s faultyStore) Update(name string, data []byte, capacity int) error {
 }
 
 func (s faultyStore) Remove(name string) error {
+	s.machine.requireUnlockedRelay()
 	if s.machine.isDiskReadOnly {
 		return syscall.EROFS
 	}
@@ -137,6 +150,7 @@ func (s faultyStore) Remove(name string) error {
 }
 
 func (s faultyStore) Read(name string) ([]byte, error) {
+	s.machine.requireUnlockedRelay()
 	if name == s.machine.corruptFile {
 		return nil, node.ErrCorrupt
 	}
@@ -166,6 +180,7 @@ func (m *machine) startRelay() {
 	env.GetSettings = func() *node.Settings { return m.settings }
 	env.RawClock = m.getRawClock()
 	m.options.LockID = m.getBootID()
+	m.relay = nil
 	m.relay = relay.New(env, m.options)
 }
 
@@ -178,8 +193,13 @@ func (m *machine) getBootID() string {
 }
 
 func (m *machine) stopRelay() {
-	assert.RequireNoError(m.fixture.t, m.relay.Shutdown())
+	assert.RequireNoError(m.fixture.t, m.shutDown())
+}
+
+func (m *machine) shutDown() error {
+	stopping := m.relay
 	m.relay = nil
+	return stopping.Shutdown()
 }
 
 func (m *machine) restartCleanly() {
@@ -202,6 +222,7 @@ func (m *machine) advance(duration time.Duration) {
 	}
 	m.uptime += duration
 	m.runtime.SetTime(m.readClock())
+	m.startEmptyJob()
 	for _, j := range m.jobs {
 		j.advance()
 	}

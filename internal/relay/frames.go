@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/kalvane/kalcount/internal/coverage"
 	"github.com/kalvane/kalcount/internal/stream"
@@ -28,12 +27,12 @@ type pendingAck struct {
 	isDropped bool
 }
 
-func convertHeartbeat(h stream.Heartbeat) coverage.Heartbeat {
+func (r *Relay) convertHeartbeat(h stream.Heartbeat) coverage.Heartbeat {
 	excess := h.TimeMilliseconds % dateResolution
-	return coverage.Heartbeat{
+	return r.tracker.LocateHeartbeat(coverage.Heartbeat{
 		Source: h.Source, Run: h.Run, Previous: h.Previous, Sequence: h.Sequence, IsLast: h.IsLast, IsUndated: h.IsUndated,
 		Date: h.TimeMilliseconds - excess, Instant: coverage.Instant{Boot: h.Boot, Uptime: h.UptimeMilliseconds - excess},
-	}
+	})
 }
 
 // consumeHeartbeat closes the open frame at a control line, and opens the next. It reports whether it has consumed the line.
@@ -46,12 +45,12 @@ func (s *Session) consumeHeartbeat(line []byte) bool {
 		s.addFrameBytes(line)
 		return true
 	}
-	h, opening := convertHeartbeat(parsed), s.position.Opening
+	h, opening := r.convertHeartbeat(parsed), s.position.Opening
 	// After a gap, or at the start of a resend, the CRC matches only if the missing frame was empty. Nothing may depend on that,
-	// and such a heartbeat is neither a cut nor the end of an added frame.
+	// and such a heartbeat does not end an added frame.
 	isCheckable := h.Sequence == 0 || h.Run == opening.Run && h.Sequence == opening.Sequence+1
 	isValid = isValid || !isCheckable
-	if isValid && s.beginWait(func() time.Duration { return r.computePredecessorWait(h) }) {
+	if isValid && s.beginWait(h, r.computePredecessorWait) {
 		return false
 	}
 	if isValid {
@@ -70,7 +69,7 @@ func (s *Session) consumeHeartbeat(line []byte) bool {
 	s.unreceivedSize = int64(len(line))
 	s.queueAck(opening, h)
 	s.isBetweenFrames = true
-	if !s.beginWait(func() time.Duration { return r.computeDescriptorWait(h) }) {
+	if !s.beginWait(h, r.computeDescriptorWait) {
 		s.openFrame()
 	}
 	return true
@@ -127,18 +126,19 @@ func (s *Session) isLive() bool {
 }
 
 // checkHeartbeatTimeout takes a connection without heartbeats for a daemon whose events no round counts.
-func (s *Session) checkHeartbeatTimeout(now time.Time) {
+func (s *Session) checkHeartbeatTimeout() {
 	r := s.relay
 	if s.isIdentified() || s.batch != nil || s.IsWaiting() {
 		return
 	}
 	// The lines that were sent during a pause of the relay may be unread.
-	from := now.Add(max(s.openedAt, r.clock.interruptedAt) - r.env.GetUptime()).UnixMilli()
+	now := r.clock.now.GetEstimate()
+	from := now + (max(s.openedAt, r.clock.interruptedAt) - r.env.GetUptime()).Milliseconds()
 	for _, round := range r.rounds {
 		c := round.Coverage
-		if min(now.UnixMilli(), c.End)-max(from, c.Start) > c.Allowance+c.Margin && !round.Phase.isSealed() {
+		if min(now, c.End)-max(from, c.Start) > c.Allowance+c.Margin && !round.Phase.isSealed() {
 			c.Fail(missingHeartbeatProblem)
-			r.recordSource(round)
+			r.recordSourceIn(round)
 		}
 	}
 }
@@ -146,12 +146,15 @@ func (s *Session) checkHeartbeatTimeout(now time.Time) {
 // queueAck acknowledges h, which has arrived after the heartbeat line opening.
 func (s *Session) queueAck(opening, h coverage.Heartbeat) {
 	r := s.relay
-	date := h.Date
+	var date int64
 	counting := r.tracker.FindCountingRound(h)
-	if counting != nil {
+	switch {
+	case counting != nil:
 		date = counting.Start
-	} else if opening.Run == h.Run {
-		date = opening.Date
+	case opening.Run == h.Run:
+		date = r.dateDroppedFrame(opening)
+	default:
+		date = r.dateDroppedFrame(h)
 	}
 	added := pendingAck{heartbeat: h, date: date, round: r.findRound(date / 1000), isDropped: counting == nil}
 	last := len(s.pendingAcks) - 1
@@ -161,10 +164,16 @@ func (s *Session) queueAck(opening, h coverage.Heartbeat) {
 	s.pendingAcks = append(s.pendingAcks, added)
 }
 
+// dateDroppedFrame returns the corrected date of opening, unless the readings refute that by a second or more.
+func (r *Relay) dateDroppedFrame(opening coverage.Heartbeat) int64 {
+	date := opening.GetCorrectedDate()
+	return date + (r.tracker.ComputeMoment(opening).GetEstimate()-date)/1000*1000
+}
+
 // sendAcks sends the acknowledgments that are due, and reports whether there were any.
 func (s *Session) sendAcks() (hasReplied bool) {
 	r := s.relay
-	for len(s.pendingAcks) > 0 && !r.withholdsReplies(s.pendingAcks[0].round) {
+	for len(s.pendingAcks) > 0 && (!r.withholdsReplies(s.pendingAcks[0].round) || s.isBlockedByOverdueRound()) {
 		pending := s.pendingAcks[0]
 		s.pendingAcks = slices.Delete(s.pendingAcks, 0, 1)
 		var reason string
@@ -172,6 +181,9 @@ func (s *Session) sendAcks() (hasReplied bool) {
 			reason = cmp.Or(r.explainUncountedDate(pending.date), "the frame does not continue its source's stream in any round")
 		} else {
 			reason = r.explainLoss(pending.round)
+		}
+		if reason == "" && r.withholdsReplies(pending.round) {
+			reason = pending.round.formatReason("the keepers have not stored this relay's enrollment by the report deadline")
 		}
 		// The durations in a reason vary with each reading, and a sender logs each new text.
 		if reason != "" && pending.round != nil && pending.round == s.ackedRound {
@@ -185,12 +197,23 @@ func (s *Session) sendAcks() (hasReplied bool) {
 			Counted: reason == "", Reason: cmp.Or(reason, revocation), Revoked: revocation != "",
 		}
 		if ack.Counted {
-			ack.RoundEndMilliseconds = pending.round.Coverage.End
+			ack.FirstSequence = pending.round.Coverage.GetFirstSequence(pending.heartbeat.Source, pending.heartbeat.Run)
+			ack.RoundEndMilliseconds = pending.round.Coverage.End + pending.heartbeat.Offset
 		}
 		s.reply(ack)
 		hasReplied = true
 	}
 	return hasReplied
+}
+
+// isBlockedByOverdueRound reports whether a producer that is exiting waits only for a round past its deadline, although the keepers
+// have answered for a later one. They have then voted, and answer no enrollment until that round's outcome, which can take hours.
+func (s *Session) isBlockedByOverdueRound() bool {
+	r := s.relay
+	first, last := s.pendingAcks[0].round, s.pendingAcks[len(s.pendingAcks)-1].round
+	isExiting := s.position.Opening.IsLast || s.hasInputEnded
+	return isExiting && first.Phase.awaitsKeepers() && r.clock.now.HasCertainlyReached(first.GetReportDeadline().UnixMilli()) &&
+		last != nil && last.IsHeld && !r.withholdsReplies(last) && r.env.GetUptime() >= last.heldAt+last.computeReconnectDelay()
 }
 
 // withholdsReplies reports whether acknowledgments and outcomes of round, which may be nil, must wait.

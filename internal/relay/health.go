@@ -20,8 +20,9 @@ const unlistedReason = "the tally's roster does not list this relay"
 func (r *Relay) GetHealth() node.Health {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	now := r.observeClock()
-	r.reloadDeclaration(now)
+	r.observeClock()
+	now := time.UnixMilli(r.clock.now.GetEstimate())
+	r.reloadDeclaration()
 	var health node.Health
 	addProblem := func(kind node.ProblemKind, action, format string, arguments ...any) {
 		health.Problems = append(health.Problems, node.Problem{Kind: kind, Description: fmt.Sprintf(format, arguments...), Action: action})
@@ -104,6 +105,8 @@ func (r *Relay) assessRound(index int, now time.Time) (kind node.ProblemKind, de
 		return node.NoSource, prefix + " while " + sourceProblem.Cause, sourceProblem.Action
 	case now.Before(round.ID.Time()):
 		return "", fmt.Sprintf("No round is counting now; this relay will count in round %s", round.ID), ""
+	case round.lacksBatch():
+		return "", fmt.Sprintf("Round %s will count once a batch commits in it", round.ID), ""
 	}
 	return "", fmt.Sprintf("Round %s will count", round.ID), ""
 }

@@ -1,8 +1,11 @@
 package relay_test
 
 import (
+	"slices"
 	"strings"
+	"time"
 
+	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/stream"
 )
 
@@ -23,11 +26,23 @@ func (m *machine) sendBatch(eventCount int) *job { return m.repeatBatch("", even
 
 func (m *machine) repeatBatch(id string, eventCount int) *job {
 	j := &job{client: client{machine: m}, id: id, eventCount: eventCount}
+	m.hasEmptyJob = m.hasEmptyJob || len(m.jobs) == 0 && len(m.options.Declaration.Sources) == 0
 	m.jobs = append(m.jobs, j)
 	j.advance()
 	m.fixture.advanceBy(timeStep)
 	m.fixture.advanceBy(timeStep)
 	return j
+}
+
+func (m *machine) startEmptyJob() {
+	elapsed := m.fixture.now.Sub(roundID.Time())
+	if !m.hasEmptyJob || elapsed%time.Minute != 30*time.Second {
+		return
+	}
+	current := roundID + protocol.RoundID(60*(elapsed/time.Minute))
+	if !slices.ContainsFunc(m.jobs, func(j *job) bool { return strings.Contains(j.id, current.String()) }) {
+		m.jobs = append(m.jobs, &job{client: client{machine: m}})
+	}
 }
 
 func (j *job) advance() {

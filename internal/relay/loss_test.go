@@ -1,22 +1,31 @@
 package relay_test
 
 import (
+	"maps"
+	"slices"
 	"testing"
 
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
 // lossMarkers is a volume other than that of the state directory.
-type lossMarkers map[protocol.RoundID]bool
+type lossMarkers struct {
+	machine *machine
+	rounds  map[protocol.RoundID]bool
+}
 
 func (m lossMarkers) AddRound(id protocol.RoundID) error {
-	m[id] = true
+	m.machine.requireUnlockedRelay()
+	m.rounds[id] = true
 	return nil
 }
 
-func (m lossMarkers) HasRound(id protocol.RoundID) bool { return m[id] }
+func (m lossMarkers) ListRounds() []protocol.RoundID { return slices.Collect(maps.Keys(m.rounds)) }
 
-func (m lossMarkers) RemoveRound(id protocol.RoundID) { delete(m, id) }
+func (m lossMarkers) RemoveRound(id protocol.RoundID) {
+	m.machine.requireUnlockedRelay()
+	delete(m.rounds, id)
+}
 
 // The last case is a proven limit.
 func TestAnyRecordOfAnUndeclaredDaemonOutlivesACrashWithoutTheKeepers(t *testing.T) {
@@ -55,7 +64,7 @@ func TestLateSourceThatDiesWhileTheDiskIsReadOnly(t *testing.T) {
 		f.requireCounts(expected)
 		f.tally.closeRound(roundID)
 		f.advanceTo(70)
-		if f.options.LossMarkers.HasRound(roundID) {
+		if slices.Contains(f.options.LossMarkers.ListRounds(), roundID) {
 			t.Error("the closed round still has its marker")
 		}
 	}

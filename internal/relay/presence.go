@@ -12,6 +12,9 @@ import (
 // maxStallTimeout is the longest time for which a connected source that sends no heartbeat is not reported as a problem.
 const maxStallTimeout = time.Minute
 
+// batchWarningDivisor gives the last part of a round, in which the lack of a batch is reported as a problem.
+const batchWarningDivisor = 10
+
 // computeHeartbeatAge returns for how long the running relay has had no valid heartbeat of source.
 func (r *Relay) computeHeartbeatAge(source string) time.Duration {
 	return r.env.GetUptime() - max(r.lastHeartbeatAt[source], r.clock.interruptedAt)
@@ -30,10 +33,15 @@ func (r *Relay) findAbsentSource(round *roundState) *coverage.Problem {
 	return nil
 }
 
-// findStalledSource is findAbsentSource that also describes a stalled source, and a relay that has never had any.
+// findStalledSource is findAbsentSource that also describes a stalled source, and a missing batch.
 func (r *Relay) findStalledSource(round *roundState) *coverage.Problem {
 	if r.isBatchOnly() && !r.history.HasHadBatch {
 		return coverage.NewProblem("send events, or /dev/null, with kalcount send", "no source has connected to the event socket")
+	}
+	// The job may be due later in the round.
+	warningTime := round.Coverage.End - (round.Coverage.End-round.Coverage.Start)/batchWarningDivisor
+	if round.lacksBatch() && (r.history.HasMissedBatch || r.clock.now.HasProbablyReached(warningTime)) {
+		return missingBatchProblem
 	}
 	if problem := r.findAbsentSource(round); problem != nil {
 		return problem
@@ -52,7 +60,7 @@ func (r *Relay) isReportUnlikely(round *roundState) bool {
 	isOverdue := func(source string) bool {
 		return round.Coverage.AwaitsSource(source) && r.computeHeartbeatAge(source) > max(round.getAllowance(), idleTimeout)
 	}
-	return r.explainLoss(round) != "" || round.hasStarted(r.env.Now()) && slices.ContainsFunc(r.declaration.Sources, isOverdue)
+	return r.explainLoss(round) != "" || round.hasStarted(r.clock.now) && slices.ContainsFunc(r.declaration.Sources, isOverdue)
 }
 
 // explainLoss says why the events that the round has counted are not expected to be in a total, or returns "".

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/stream"
 )
 
 func TestStaleTimeOfTheTallyCostsNoRound(t *testing.T) {
@@ -34,13 +35,34 @@ func TestStaleTimeOfTheTallyCostsNoRound(t *testing.T) {
 			f.advanceTo(32)
 			f.tally.timeOffset = 0
 		}, []int64{60, 60}},
-		"time that stays behind": {func(f *fixture, _ *daemon) {
+		"time that is behind until after the deadline": {func(f *fixture, _ *daemon) {
 			f.advanceTo(30)
 			f.tally.timeOffset = -35 * time.Second
 			f.requireCounts(noReport)
+			f.advanceTo(94)
+			f.tally.timeOffset = 0
 			f.advanceTo(97)
 		}, []int64{60}},
 	})
+}
+
+// The relay's clock and its first readings are 8 s ahead, as at a site with one wrong source of time.
+func TestLaterReadingsRefuteAnEarlyStart(t *testing.T) {
+	for _, sourceCount := range []int{batchOnly, oneSource} {
+		f := newFixture(t, sourceCount)
+		f.tally.timeOffset = 8 * time.Second
+		f.stepClock(8 * time.Second)
+		f.startRelay()
+		f.announceRounds()
+		if sourceCount == oneSource {
+			f.startDaemon()
+		}
+		f.advanceTo(-7)
+		f.sendBatch(100).requireOutcome(stream.Committed)
+		f.advanceTo(45)
+		f.tally.timeOffset = 0
+		f.requireCounts(noReport)
+	}
 }
 
 func TestClockReasonLeavesOpenWhoseClockIsWrong(t *testing.T) {

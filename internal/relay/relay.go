@@ -49,8 +49,9 @@ type Relay struct {
 	// fileMutex orders the updates of each stateFile. Its holder does not take mutex.
 	fileMutex sync.Mutex
 
-	mutex     sync.Mutex
-	isStopped bool
+	// Between New and Shutdown, the holder of mutex touches no file, because a disk can stall for any time. See runFileOperation.
+	mutex                sync.Mutex
+	isRunning, isStopped bool
 	// publishedRound is protocol.NetworkUpdate.PublishedRound.
 	publishedRound protocol.RoundID
 	// chain is the installed chain of settings, extended by the successors that tallies have sent.
@@ -65,6 +66,10 @@ type Relay struct {
 	chains     chainStore
 	consents   consentStore
 	reportFile stateFile
+	// isReportDeletionPending is set while reportFile may have a report that the relay has abandoned.
+	isReportDeletionPending bool
+	// lossMarkers has the state of each round that Options.LossMarkers has or is getting.
+	lossMarkers map[protocol.RoundID]markerState
 
 	declaration declarationState
 	tracker     coverage.Tracker
@@ -92,8 +97,10 @@ func New(env *node.Environment, options Options) *Relay {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.restore()
+	r.isRunning = true
 	// A slow start is no stall.
-	r.clock.continuedAt = env.GetUptime()
+	r.clock.observedAt = env.GetUptime()
+	r.clock.interruptedAt = r.clock.observedAt
 	return r
 }
 
@@ -114,15 +121,15 @@ func (r *Relay) Step() time.Time {
 			r.dropRound(round)
 		}
 	}
-	r.pollDeclaration(alarm.Now)
-	r.failStartedRounds(r.declaration.findProblem(), alarm.Now)
+	r.pollDeclaration()
+	r.failStartedRounds(r.declaration.findProblem())
 	r.extendConsentHistory(alarm.Now)
 	r.retryWrites()
 	r.repeatUnconfirmedReading()
 	r.updateLinks(alarm.Now)
 	// A session's evidence must precede a seal.
 	for _, session := range r.sessions {
-		session.checkHeartbeatTimeout(alarm.Now)
+		session.checkHeartbeatTimeout()
 	}
 	for _, round := range r.rounds {
 		r.stepRound(round, alarm)
@@ -165,7 +172,7 @@ func (r *Relay) Shutdown() error {
 	if r.isStopped {
 		return nil
 	}
-	r.isStopped = true
+	r.isRunning, r.isStopped = false, true
 	for _, round := range r.rounds {
 		r.applyFailure(round)
 	}

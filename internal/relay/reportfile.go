@@ -26,6 +26,7 @@ func (r *Relay) loadReports() {
 	r.reportFile.name = reportsName
 	r.reportFile.snapshot = r.snapshotReports
 	r.reportFile.finishWrite = func() {
+		r.isReportDeletionPending = r.isReportDeletionPending && r.reportFile.isStale
 		for _, round := range r.rounds {
 			round.saved.startedAt = time.Time{}
 		}
@@ -65,6 +66,7 @@ func (r *Relay) saveReport(round *roundState) {
 	// The next run withdraws a refuted report again, by the evidence in Coverage.
 	progress := roundProgress{
 		Roles: round.Roles, Phase: sealed, Chain: round.Chain, IsHeld: round.IsHeld, Coverage: round.Coverage, Batches: round.Batches,
+		HasOtherSource: round.HasOtherSource,
 	}
 	if round.Phase == unverified {
 		progress.Phase = unverified
@@ -75,16 +77,15 @@ func (r *Relay) saveReport(round *roundState) {
 	r.startWrite(&r.reportFile)
 }
 
-// deleteReport returns once the disk no longer has the round's report.
+// deleteReport removes the round's report from the disk, if need be with the whole file.
 func (r *Relay) deleteReport(round *roundState) {
 	round.report = nil
-	if r.writeFile(&r.reportFile) != nil {
-		r.env.DeleteOrExit(reportsName)
-	}
+	r.isReportDeletionPending = true
+	r.startWrite(&r.reportFile)
 }
 
-// snapshotReports removes a file that cannot be written, which works on any full disk, if that lacks evidence against a report
-// or has none that is needed.
+// snapshotReports removes a file that cannot be written, which works on any full disk, if that lacks evidence against a report,
+// has a deleted one, or has none that is needed.
 func (r *Relay) snapshotReports() (content any, afterWrite func(error)) {
 	var records []*roundRecord
 	for _, round := range r.rounds {
@@ -92,7 +93,8 @@ func (r *Relay) snapshotReports() (content any, afterWrite func(error)) {
 			records = append(records, round.saved.record)
 		}
 	}
-	isObsolete := len(records) == 0 || slices.ContainsFunc(r.rounds, func(round *roundState) bool { return round.Phase == withdrawing })
+	isObsolete := len(records) == 0 || r.isReportDeletionPending ||
+		slices.ContainsFunc(r.rounds, func(round *roundState) bool { return round.Phase == withdrawing })
 	return records, func(err error) {
 		if err != nil && isObsolete {
 			_ = r.env.Store.Remove(reportsName) // err has the cause, and the write is repeated.

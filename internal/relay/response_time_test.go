@@ -32,8 +32,8 @@ func TestWorkPerBatchAtTwoEventRates(t *testing.T) {
 	var readCounts [2]int
 	for index, eventCount := range []int{0, 700} {
 		f := newDescribedFixture(t, batchOnly)
-		f.sendBatch(0)
 		f.advanceTo(1)
+		f.sendBatch(0)
 		connection := &recordedConnection{input: strings.NewReader(batchHello + strings.Repeat(streamEvent, eventCount) + commitLine)}
 		f.relay.ServeConnection(connection)
 		f.requireCounts(int64(eventCount))

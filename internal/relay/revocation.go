@@ -54,7 +54,7 @@ func (r *Relay) findRevocation(h coverage.Heartbeat) string {
 	for _, round := range r.rounds {
 		hasExpired := r.env.Now().Sub(round.Times.GetExpiryTime()) >= r.computeClockLead()
 		switch {
-		case !round.Coverage.HasRun(h.Source, h.Run) || h.Date < round.Coverage.End:
+		case !round.Coverage.HasRun(h.Source, h.Run) || h.GetCorrectedDate() < round.Coverage.End:
 		case round.hasDiscardedReport():
 			return round.formatReason(round.Exclusion)
 		case round.Phase.isSealed() && round.lacksConfirmedReport() && hasExpired:
@@ -63,7 +63,7 @@ func (r *Relay) findRevocation(h coverage.Heartbeat) string {
 			return r.explainLoss(round)
 		}
 	}
-	if revoked := r.history.Revocations[h.Source]; revoked.Run == h.Run && h.Date >= revoked.From {
+	if revoked := r.history.Revocations[h.Source]; revoked.Run == h.Run && h.GetCorrectedDate() >= revoked.From {
 		return revoked.Reason
 	}
 	return ""
@@ -81,6 +81,7 @@ func (round *roundState) getSealedEnrollment() codec.Digest {
 // may have been taken before a refusal, or before a crash that has left its file unverified.
 func (r *Relay) applyResult(round *roundState, includedEnrollment codec.Digest) {
 	r.recordPublication(round)
+	round.isOmitted = includedEnrollment == codec.Digest{}
 	if includedEnrollment != (codec.Digest{}) && includedEnrollment != round.getSealedEnrollment() {
 		r.invalidateCheckpoint(round)
 		r.abandonRound(round, chainRefused, conflictReason)

@@ -29,8 +29,8 @@ type roundProgress struct {
 	// Coverage may be nil in a migrated record. No heartbeat can refute such a report.
 	Coverage *coverage.Round `cbor:"coverage"`
 	// HasOtherSource is set once a batch or a daemon without heartbeats has connected in the round, with or without events.
-	HasOtherSource bool     `cbor:"has_other_source"`
-	Batches        batchSet `cbor:"batches"`
+	HasOtherSource bool      `cbor:"has_other_source"`
+	Batches        *batchSet `cbor:"batches"`
 }
 
 // roundState is the relay's state for one round ID.
@@ -55,8 +55,8 @@ type roundState struct {
 	enrollment *protocol.Enrollment
 	// isChainUnsaved is set from the keepers' confirmation until the write of its chain has ended.
 	isChainUnsaved bool
-	// isLossMarked is set once Options.LossMarkers has the round.
-	isLossMarked bool
+	// isScheduled is set while the file scheduleName may have the round.
+	isScheduled bool
 	// isUnlisted and isBlocked are from the latest status. They only inform the operator, because either can change.
 	isUnlisted, isBlocked bool
 	submission            submission
@@ -67,7 +67,7 @@ type roundState struct {
 
 	report *protocol.Report
 	saved  savedReport
-	// Each of these warnings is logged once.
+	// isProblemLogged is set from the warning of a problem until its end. The warning of a delay is logged once.
 	isProblemLogged, isDelayLogged bool
 	// isUnconfirmed is set from the seal until the report's first confirmation or the round's result. After a crash that is unknown, and it is not set.
 	isUnconfirmed bool
@@ -75,6 +75,10 @@ type roundState struct {
 	discardedEnrollment codec.Digest
 	// isIncluded is set once the result is known to have this run's report.
 	isIncluded bool
+	// isOmitted is set once the result is known to have no report of this relay.
+	isOmitted bool
+	// heldAt is the uptime at which the keepers have confirmed this run's enrollment.
+	heldAt time.Duration
 }
 
 // overlaps reports whether the round has one of the Unix seconds from first to last.
@@ -98,6 +102,9 @@ func (r *Relay) findRound(second int64) *roundState {
 	return nil
 }
 
+// findCurrentRound returns the round to which a batch would belong, or nil.
+func (r *Relay) findCurrentRound() *roundState { return r.findRound(r.clock.now.GetFurthest() / 1000) }
+
 // hasSource reports whether a daemon or a batch has run in the round. The collectors must then learn of this run.
 func (round *roundState) hasSource() bool {
 	return round.HasOtherSource || round.Coverage.HasHeartbeat || round.hasCursor()
@@ -105,47 +112,47 @@ func (round *roundState) hasSource() bool {
 
 func (round *roundState) hasCursor() bool { return len(round.Coverage.ListCursors()) > 0 }
 
-// hasStarted reports whether the round has started by the wall clock, by the collectors' time or by its inputs.
-func (round *roundState) hasStarted(now time.Time) bool {
-	return !now.Before(round.ID.Time()) || round.Coverage.HasStarted || round.HasOtherSource || round.hasCursor()
+// hasStarted reports whether the round has started by now, by a reading or by its inputs.
+func (round *roundState) hasStarted(now coverage.Moment) bool {
+	return now.HasProbablyReached(round.Coverage.Start) || round.Coverage.HasStarted || round.HasOtherSource || round.hasCursor()
 }
 
 // failStartedRounds makes problem, unless it is nil, cost every round that has started and has no report.
-func (r *Relay) failStartedRounds(problem *coverage.Problem, now time.Time) {
+func (r *Relay) failStartedRounds(problem *coverage.Problem) {
 	for _, round := range r.rounds {
-		if round.hasStarted(now) && !round.Phase.isSealed() {
+		if round.hasStarted(r.clock.now) && !round.Phase.isSealed() {
 			round.Coverage.Fail(problem)
 		}
 	}
 }
 
 func (r *Relay) stepRound(round *roundState, alarm *node.Alarm) {
-	if round.Phase.isCounting() && round.hasStarted(alarm.Now) {
+	if round.Phase.isCounting() && round.hasStarted(r.clock.now) {
 		round.requireEventTypes(r.declaration.EventTypes, "config.toml")
-		// By the declaration alone, so that the exclusion does not show whether a batch has had such an event.
-		if r.isBatchOnly() && r.declaration.EventTypes != nil && len(round.Coverage.Intervals) > 0 {
+		// By the measurement alone, so that the exclusion does not show whether a batch has had such an event.
+		if r.isBatchOnly() && len(round.Coverage.Intervals) > 0 {
 			round.Coverage.Fail(undatedBatchProblem)
 		}
 	}
-	r.enforceTableTimeout(round, alarm.Now)
+	if round.Coverage.Opening == nil && round == r.findCurrentRound() {
+		r.tracker.ExplainRefusedCommit(round.Coverage) // It records the time from which batches can commit.
+	}
+	r.enforceTableTimeout(round)
 	r.applyFailure(round)
 	r.markLoss(round)
 	// The proposal of a set below the quorum needs the consent of every included relay. A sealed report may be in the sum already.
 	if round.ID <= r.consents.LostThrough {
 		r.abandonRound(round, reportUnusable, lostConsentReason)
 	}
-	if round.needsVector() && !r.canInheritChain(round, alarm.Now) && r.pollEnrollmentTime(round, alarm) && round.maskRetry.Begin(alarm) {
+	if round.needsVector() && !r.canInheritChain(round) && r.pollEnrollmentTime(round, alarm) && round.maskRetry.Begin(alarm) {
 		r.createVectorAhead(round)
 	}
 	r.stepSeal(round, alarm)
 	if !round.hasSource() || !round.Phase.isCounting() && round.Phase != unverified {
 		return
 	}
-	if problem := r.tracker.FindProblem(round.Coverage); problem != nil && !round.isProblemLogged {
-		r.env.Logger.Warn("a round is not expected to count", "round", round.ID, "reason", problem.String())
-		round.isProblemLogged = true
-	}
-	if !round.isDelayLogged && !alarm.Now.Before(round.GetReportDeadline()) {
+	r.logProblem(round)
+	if !round.isDelayLogged && r.clock.now.HasProbablyReached(round.GetReportDeadline().UnixMilli()) {
 		// The delay of a connected source can depend on its events, so it is not logged.
 		if problem := cmp.Or(r.tracker.FindProblem(round.Coverage), r.findAbsentSource(round)); problem != nil {
 			r.env.Logger.Warn("a round has no report at its deadline", "round", round.ID, "reason", problem.String())
@@ -154,11 +161,31 @@ func (r *Relay) stepRound(round *roundState, alarm *node.Alarm) {
 	}
 }
 
+// logProblem logs when a problem of the round begins, and when it ends.
+func (r *Relay) logProblem(round *roundState) {
+	problem := r.tracker.FindProblem(round.Coverage)
+	if problem != nil && !round.isProblemLogged {
+		r.env.Logger.Warn("a round is not expected to count", "round", round.ID, "reason", problem.String())
+	} else if problem == nil && round.isProblemLogged {
+		r.env.Logger.Info("a round is expected to count again", "round", round.ID)
+	}
+	round.isProblemLogged = problem != nil
+}
+
 // pollEnrollmentTime requires a source, because a forgotten copy of the relay would otherwise win every round.
 func (r *Relay) pollEnrollmentTime(round *roundState, alarm *node.Alarm) bool {
 	expectsSource := slices.ContainsFunc(r.sessions, (*Session).isLive) || r.isBatchOnly() && r.history.HasHadBatch
-	// A checkpoint omits the vector of a round without a source. Without declared ones that round is still reported, as zero.
+	// A checkpoint omits the vector of a round without a source. Without declared ones its enrollment goes on.
 	continuesChain := r.isBatchOnly() && len(round.Chain) > 0
-	return round.hasSource() || continuesChain ||
-		alarm.PollDeadline(round.GetEnrollTime().Add(round.enrollDelay)) && expectsSource && alarm.Now.Unix() < round.Times.End
+	if continuesChain || round.hasCursor() {
+		return true
+	}
+	// From an enrollment on, a power loss costs the round. So a clock that is ahead must not cause one.
+	now := r.clock.now
+	enrollTime := round.GetEnrollTime()
+	if !round.hasSource() {
+		enrollTime = enrollTime.Add(round.enrollDelay)
+	}
+	isDue := r.tracker.Timeline.HasReading() && alarm.PollDeadline(r.convertToWallTime(enrollTime, now.GetEstimate()))
+	return isDue && (round.hasSource() || expectsSource && !now.HasProbablyReached(round.Coverage.End))
 }

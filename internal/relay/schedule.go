@@ -56,7 +56,8 @@ func (r *Relay) snapshotSchedule() (content any, afterWrite func(error)) {
 	record := scheduleRecord{Successors: r.successors, Memberships: r.memberships, Timeline: r.tracker.Timeline}
 	for _, round := range r.rounds {
 		r.schedule.retryLimit = failover.ComputeRetryLimit(round.Round)
-		if r.env.Now().Before(round.Times.GetEndTime()) {
+		round.isScheduled = !r.clock.now.HasCertainlyReached(round.Coverage.End)
+		if round.isScheduled {
 			record.Descriptors = append(record.Descriptors, round.Signed)
 			record.Roles = append(record.Roles, round.Roles)
 		}

@@ -11,6 +11,8 @@ const (
 	firstReadingDelay = 5 * time.Millisecond
 	// minReadingInterval is the first delay between two readings for a seal. It doubles with each.
 	minReadingInterval = 125 * time.Millisecond
+	// finalReadingInterval follows the third reading. If that was slow too, the relay no longer expects the round to count.
+	finalReadingInterval = 4 * minReadingInterval
 )
 
 // sealTiming is the progress of a complete round toward its seal in this run.
@@ -27,6 +29,13 @@ type sealTiming struct {
 func (r *Relay) stepSeal(round *roundState, alarm *node.Alarm) {
 	isDue := round.Phase == counting && r.pollSealTime(round, alarm)
 	switch {
+	case isDue && round.lacksBatch():
+		if r.isVerified(round) {
+			r.abandonRound(round, countsIncomplete, "%s", missingBatchProblem)
+			next := r.findRound(round.Times.End)
+			r.history.HasMissedBatch = next == nil || next.lacksBatch()
+		}
+		return
 	case (isDue || round.Phase == unverified) && r.isVerified(round):
 		round.applyTransition(vectorSealed)
 	case isDue && r.pollUnverifiedSealTime(round, alarm):
@@ -36,6 +45,7 @@ func (r *Relay) stepSeal(round *roundState, alarm *node.Alarm) {
 	default:
 		return
 	}
+	r.logProblem(round)
 	if isDue {
 		round.report = round.SignReport(r.env.Key, round.Chain[len(round.Chain)-1], round.masked.Bytes())
 		round.classifier = nil
@@ -49,16 +59,22 @@ func (r *Relay) isVerified(round *roundState) bool {
 	return round.readingInterval > 0 && r.tracker.IsReportable(round.Coverage)
 }
 
+// computeWallEndTime returns the wall clock at which either the corrected date or the readings reach the round's end.
+func (r *Relay) computeWallEndTime(round *roundState) time.Time {
+	return r.convertToWallTime(round.Times.GetEndTime(), r.clock.now.GetFurthest())
+}
+
 // pollSealTime reports whether the round has ended and is complete.
 //
 // The time that a source needs for its last frame depends on its events, so the relay seals only on a grid of a
 // hundredth of the grace period, which hides that time from the tally.
 func (r *Relay) pollSealTime(round *roundState, alarm *node.Alarm) bool {
-	end := round.Times.GetEndTime()
+	end := r.computeWallEndTime(round)
 	// After an interruption of the relay, an undeclared daemon may still be connecting.
 	connectedAt := alarm.Now.Add(r.clock.interruptedAt + round.computeReconnectDelay() - r.env.GetUptime())
 	if !alarm.PollDeadline(end) {
 		round.sealTiming = sealTiming{}
+		round.Coverage.SlowReadingsAreFinal = false
 		return false
 	}
 	if !round.Coverage.IsComplete() || !alarm.PollDeadline(connectedAt) {
@@ -75,9 +91,7 @@ func (r *Relay) pollSealTime(round *roundState, alarm *node.Alarm) bool {
 
 // pollUnverifiedSealTime requires that earlier readings vouch for the round's end, or a clock that is ahead would end it.
 func (r *Relay) pollUnverifiedSealTime(round *roundState, alarm *node.Alarm) bool {
-	timeline := &r.tracker.Timeline
-	earliest := timeline.ComputeEarliest(timeline.GetNow(), round.Measurement.Schedule.RoundDuration.Milliseconds())
-	hasEnded := earliest >= round.Coverage.End-round.Coverage.Allowance
+	hasEnded := r.clock.now.HasCertainlyReached(round.Coverage.End - round.Coverage.Allowance)
 	return alarm.PollDeadline(round.sealAt.Add(round.computeReconnectDelay())) && hasEnded && r.tracker.FindProblem(round.Coverage) == nil
 }
 
@@ -86,7 +100,7 @@ func (r *Relay) pollUnverifiedSealTime(round *roundState, alarm *node.Alarm) boo
 func (r *Relay) pollReadingTime(round *roundState, alarm *node.Alarm) bool {
 	dueAt := round.sealAt
 	if round.readingInterval == 0 && round.reportDelay == 0 {
-		dueAt = round.Times.GetEndTime().Add(firstReadingDelay)
+		dueAt = r.computeWallEndTime(round).Add(firstReadingDelay)
 	}
 	isDue := round.Phase == unverified || round.Phase == counting && !dueAt.IsZero() && alarm.PollDeadline(dueAt)
 	return isDue && !r.isVerified(round) && alarm.PollDeadline(alarm.Now.Add(round.readingDueAt-r.env.GetUptime()))
@@ -96,8 +110,9 @@ func (r *Relay) pollReadingTime(round *roundState, alarm *node.Alarm) bool {
 func (r *Relay) applyTimeReading(round *roundState, collectorTime, sentAt int64) {
 	r.recordReading(collectorTime, sentAt)
 	round.readingInterval = max(2*round.readingInterval, minReadingInterval)
+	round.Coverage.SlowReadingsAreFinal = round.readingInterval >= finalReadingInterval
 	delay := round.readingInterval
-	if r.env.Now().Before(round.GetReportDeadline()) {
+	if !r.clock.now.HasProbablyReached(round.GetReportDeadline().UnixMilli()) {
 		delay = min(delay, max(round.Measurement.Schedule.ReportGrace/10, minReadingInterval))
 	}
 	if timeToEnd := convertMilliseconds(round.Coverage.End - collectorTime); timeToEnd > 0 {

@@ -50,6 +50,9 @@ type Session struct {
 	batch *batchState
 	// computeWait, unless it is nil, returns for how long Consume must not go on.
 	computeWait func() time.Duration
+	// waitingRun is the run at whose heartbeat the latest wait has begun, and resumedAt the uptime at which one has last ended.
+	waitingRun string
+	resumedAt  time.Duration
 	// isBetweenFrames is set from a heartbeat line until openFrame.
 	isBetweenFrames bool
 
@@ -74,7 +77,7 @@ func (r *Relay) OpenSession(notify func()) *Session {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	s := &Session{relay: r, notify: notify, openedAt: r.env.GetUptime(), idleAt: r.env.GetUptime()}
-	s.stage.reply = s.reply
+	s.stage.session = s
 	r.sessions = append(r.sessions, s)
 	if r.isStopped {
 		s.refuse(true, "the relay is shutting down")
@@ -123,7 +126,7 @@ func (s *Session) Consume(data []byte) int {
 	}
 	s.addFrameBytes(data[frameStart:offset])
 	if s.receiptSize > 0 {
-		s.reply(stream.Received(s.receiptSize))
+		s.appendOutput(func(output []byte) []byte { return stream.AppendReceived(output, s.receiptSize) })
 		s.receiptSize = 0
 	}
 	if frameStart > 0 {
@@ -155,23 +158,23 @@ func (s *Session) consumeControl(line []byte) bool {
 	r := s.relay
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	now := r.observeClock()
+	r.observeClock()
 	s.idleAt = r.env.GetUptime() + idleTimeout
 	switch {
 	case s.hasEnded:
 	case isHello && !s.hasReadLine:
-		s.handleHello(hello, now)
+		s.handleHello(hello)
 	case s.batch == nil:
 		return s.consumeHeartbeat(line)
 	case message == stream.Commit{}:
-		s.commitBatch(now)
+		s.commitBatch()
 	default:
 		s.stage.countLine(line)
 	}
 	return true
 }
 
-func (s *Session) handleHello(hello stream.Hello, now time.Time) {
+func (s *Session) handleHello(hello stream.Hello) {
 	const versionFormat = "event protocol version %d is not supported, expected %d: rebuild or update the source"
 	r := s.relay
 	s.hello = hello
@@ -181,17 +184,17 @@ func (s *Session) handleHello(hello stream.Hello, now time.Time) {
 	switch {
 	case hello.Version == 1:
 		// The source retries, and so costs each round in which it runs.
-		r.failStartedRounds(oldProtocolProblem, now)
-		r.recordSource(r.findRound(now.Unix()))
+		r.failStartedRounds(oldProtocolProblem)
+		r.recordSource()
 		s.refuse(true, versionFormat, hello.Version, stream.Version)
 	case hello.Version != stream.Version:
 		s.refuse(false, versionFormat, hello.Version, stream.Version)
 	case hello.Batch && s.isOverLimit:
 		s.refuse(true, sessionLimitFormat, maxSessionCount)
 	case hello.Batch:
-		s.beginBatch(hello.BatchID, now)
+		s.beginBatch(hello.BatchID)
 	default:
-		reason := r.explainUncountedDate(now.UnixMilli())
+		reason := r.explainUncountedDate(r.clock.now.GetFurthest())
 		s.reply(stream.Welcome{Counting: reason == "", Reason: reason})
 	}
 }
@@ -231,11 +234,21 @@ func (s *Session) TakeOutput(buffer []byte) (lines []byte, isClosing bool) {
 	return lines, s.isClosing
 }
 
+// reply is for a message that depends on no event, because its encoder leaves copies in the heap.
 func (s *Session) reply(message stream.Message) {
+	s.appendOutput(func(output []byte) []byte { return stream.Append(output, message) })
+}
+
+// appendOutput erases a buffer that appendLine has outgrown, which may hold the sizes and line indexes of frames.
+func (s *Session) appendOutput(appendLine func(output []byte) []byte) {
 	s.outputMutex.Lock()
 	defer s.outputMutex.Unlock()
-	if !s.isClosing {
-		s.output = stream.Append(s.output, message)
+	if s.isClosing {
+		return
+	}
+	previous := s.output
+	if s.output = appendLine(previous); cap(s.output) != cap(previous) {
+		clear(previous)
 	}
 }
 

@@ -45,8 +45,8 @@ func (f *fixture) exchangeOverSocket(send func(io.Writer)) string {
 
 func TestServeConnectionCountsAcrossBufferGrowth(t *testing.T) {
 	f := newDescribedFixture(t, batchOnly)
-	f.sendBatch(0)
 	f.advanceTo(1)
+	f.sendBatch(0)
 	replies := f.exchangeOverSocket(func(socket io.Writer) {
 		_, err := io.WriteString(socket, batchHello+strings.Repeat(streamEvent, 20_000)+
 			padEvent(event.MaxLineBytes)+padEvent(10*event.MaxLineBytes)+streamEvent+commitLine)
@@ -138,8 +138,8 @@ func (exitedSource) Close() error { return nil }
 func TestLinesOfAnExitedSourceCountAtAnyVolume(t *testing.T) {
 	for _, eventCount := range []int{1, 5000} {
 		f := newDescribedFixture(t, batchOnly)
-		f.sendBatch(0)
 		f.advanceTo(1)
+		f.sendBatch(0)
 		f.relay.ServeConnection(exitedSource{lines: strings.NewReader(batchHello + strings.Repeat(streamEvent, eventCount) + commitLine)})
 		f.requireCounts(int64(eventCount))
 	}

@@ -11,7 +11,7 @@ import (
 
 // stage holds the unmasked counts of one frame or batch, until they are added to a round's masked vector or dropped.
 type stage struct {
-	reply func(stream.Message)
+	session *Session
 	// round and classifier are nil while the events are dropped.
 	round      *roundState
 	classifier *event.Classifier
@@ -58,7 +58,9 @@ func (s *stage) countLine(line []byte) {
 	}
 	if err := s.classifier.CountEventAt(line, s.second, s.counters, s.touched, s.warn); err != nil {
 		s.lacksDate = s.lacksDate || errors.Is(err, event.ErrUndated)
-		s.reply(stream.EventError{Sequence: s.sequence, Line: s.lineIndex, Cause: err.Error()})
+		s.session.appendOutput(func(output []byte) []byte {
+			return stream.AppendEventError(output, stream.EventError{Sequence: s.sequence, Line: s.lineIndex, Cause: err.Error()})
+		})
 	}
 	s.lineIndex++
 }
@@ -68,7 +70,9 @@ func (s *stage) enableWarnings() {
 	s.warn = func(cause string) {
 		if !s.warned[cause] {
 			s.warned[cause] = true
-			s.reply(stream.Warning{Sequence: s.sequence, Line: s.lineIndex, Cause: cause})
+			s.session.appendOutput(func(output []byte) []byte {
+				return stream.AppendWarning(output, stream.Warning{Sequence: s.sequence, Line: s.lineIndex, Cause: cause})
+			})
 		}
 	}
 }

@@ -57,7 +57,7 @@ func (r *Relay) startWrite(file *stateFile) {
 	})
 }
 
-// writeFile is startWrite for a caller that must wait, and keeps the mutex meanwhile.
+// writeFile is startWrite for Shutdown, which must wait.
 func (r *Relay) writeFile(file *stateFile) error {
 	err := r.runWrite(file, file.version.Add(1), r.prepareWrite(file))
 	r.endWrite(file, err)

@@ -12,7 +12,7 @@ const (
 	// scheduleSizeFactor gives the schedule's capacity from a descriptor's size. It usually has up to three, and some smaller fields.
 	scheduleSizeFactor = 4
 	// These exceed the usual size of a stored report's progress, and of a keeper's part of its enrollment and signatures.
-	progressSize, overheadPerKeeper = 14 << 10, 1536
+	progressSize, overheadPerKeeper = 20 << 10, 1536
 )
 
 // storageState describes the writes that only serve a later restart. Counting goes on without them.
@@ -22,6 +22,22 @@ type storageState struct {
 	retryAt time.Duration
 	// isRetrying is set from the start of an attempt until its first error or its end.
 	isRetrying bool
+}
+
+// runFileOperation calls operation without the mutex, and then finish with it. In New and Shutdown it calls both at once.
+func (r *Relay) runFileOperation(operation, finish func()) {
+	if !r.isRunning {
+		operation()
+		finish()
+		return
+	}
+	r.env.Go(func() {
+		operation()
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		finish()
+		r.env.Wake()
+	})
 }
 
 // recordStorageOutcome reports whether an operation has succeeded. Its success says nothing about an earlier failure.
@@ -63,7 +79,7 @@ func (r *Relay) findStorageError() error {
 
 // retryWrites writes every file that a restart needs. Only the success of all those writes clears a storage error.
 func (r *Relay) retryWrites() {
-	if r.storage.isRetrying && !slices.ContainsFunc(r.listStateFiles(), func(file *stateFile) bool { return file.isStale }) {
+	if r.storage.isRetrying && !r.declaration.isBusy && !slices.ContainsFunc(r.listStateFiles(), func(file *stateFile) bool { return file.isStale }) {
 		r.storage = storageState{}
 	}
 	if r.storage.err == nil || r.storage.isRetrying || r.env.GetUptime() < r.storage.retryAt {

@@ -75,7 +75,7 @@ func (round *roundState) pollRepetitionTime(alarm *node.Alarm) bool {
 func (r *Relay) selectRequest(round *roundState, alarm *node.Alarm) requestKind {
 	switch phase := round.Phase; {
 	// A daemon that runs before the start will have frames in the round, when the tally may be unreachable.
-	case phase == refused && (round.hasSource() || alarm.Now.Before(round.ID.Time()) && slices.ContainsFunc(r.sessions, (*Session).isLive)):
+	case phase == refused && (round.hasSource() || !r.clock.now.HasProbablyReached(round.Coverage.Start) && slices.ContainsFunc(r.sessions, (*Session).isLive)):
 		return conflictRequest
 	case phase == withdrawing && !round.submission.needsReport:
 		return conflictRequest

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -37,9 +38,12 @@ func (r *Relay) requireTables(round *roundState) {
 			continue
 		}
 		// All relays learn of a table at once, so each waits for a random time. Half of the time is left for retries.
-		window := min(round.ID.Time().Sub(r.env.Now()), round.Measurement.Schedule.RoundDuration) / 2
+		window := min(convertMilliseconds(round.Coverage.Start-r.clock.now.GetEstimate()), round.Measurement.Schedule.RoundDuration) / 2
 		added := &tableState{Table: table, fetchAt: r.env.GetUptime() + time.Duration(round.delayFraction*float64(window))}
-		added.decoded, _ = table.Decode(r.env.ReadCachedTable(table.Digest))
+		var cached *addresstable.Table
+		r.runFileOperation(func() { cached, _ = table.Decode(r.env.ReadCachedTable(table.Digest)) }, func() {
+			added.decoded = cmp.Or(added.decoded, cached)
+		})
 		round.tables = append(round.tables, added)
 	}
 }
@@ -57,14 +61,15 @@ func (round *roundState) awaitsTable() bool {
 }
 
 // enforceTableTimeout precedes a seal, so that a round whose batches have all been refused is not reported as zero.
-func (r *Relay) enforceTableTimeout(round *roundState, now time.Time) {
-	if !round.awaitsTable() || !round.hasStarted(now) {
+func (r *Relay) enforceTableTimeout(round *roundState) {
+	if !round.awaitsTable() || !round.hasStarted(r.clock.now) {
+		round.tableDeadline = 0
 		return
 	}
 	if round.tableDeadline == 0 {
 		round.tableDeadline = r.env.GetUptime() + tableTimeout
 	}
-	if r.env.GetUptime() >= round.tableDeadline || max(now.UnixMilli(), round.Coverage.LatestReading) >= round.Coverage.End {
+	if r.env.GetUptime() >= round.tableDeadline || r.clock.now.HasCertainlyReached(round.Coverage.End) {
 		r.abandonRound(round, countsIncomplete, "the tally has not supplied its address table in time")
 	}
 }
@@ -75,7 +80,7 @@ func (r *Relay) fetchTables(l *link, round *roundState, alarm *node.Alarm) {
 		return
 	}
 	for _, table := range round.tables {
-		isDue := round.hasStarted(alarm.Now) || alarm.PollDeadline(alarm.Now.Add(table.fetchAt-r.env.GetUptime()))
+		isDue := round.hasStarted(r.clock.now) || alarm.PollDeadline(alarm.Now.Add(table.fetchAt-r.env.GetUptime()))
 		if table.decoded != nil || !isDue || !table.retry.Begin(alarm) {
 			continue
 		}
@@ -96,7 +101,7 @@ func (r *Relay) fetchTables(l *link, round *roundState, alarm *node.Alarm) {
 }
 
 // addChunk continues a download. One whose end has the wrong digest begins again.
-func (r *Relay) addChunk(table *tableState, chunk []byte) (err error) {
+func (r *Relay) addChunk(table *tableState, chunk []byte) error {
 	if expectedSize := min(table.Size-len(table.received), protocol.TableChunkSize); len(chunk) != expectedSize {
 		return fmt.Errorf("chunk has %d bytes, expected %d", len(chunk), expectedSize)
 	}
@@ -106,10 +111,11 @@ func (r *Relay) addChunk(table *tableState, chunk []byte) (err error) {
 		return nil
 	}
 	table.received = nil
-	table.decoded, err = table.Decode(data)
+	decoded, err := table.Decode(data)
 	if err != nil {
 		return err
 	}
+	table.decoded = decoded
 	// The tally takes the next request for the arrival of the last chunk.
 	r.refreshStatuses()
 	var inUse []codec.Digest

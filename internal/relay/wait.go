@@ -13,7 +13,7 @@ const (
 	maxDescriptorDelay = 2 * time.Second
 	// statusTimeout is the longest wait for the first status after an interruption of the relay.
 	statusTimeout = 10 * time.Second
-	// backlogTimeout is the time after an interruption in which the relay reads the connections of a source's runs in order.
+	// backlogTimeout is the time after an interruption or a wait in which the relay reads the connections of a source's runs in order.
 	backlogTimeout = time.Second
 )
 
@@ -25,7 +25,8 @@ type descriptorWait struct {
 
 // expectDescriptors follows an interruption, during which the tally may have described a round.
 func (r *Relay) expectDescriptors() {
-	r.descriptorWait = descriptorWait{since: r.tracker.Timeline.GetNow().Uptime, until: r.env.GetUptime() + statusTimeout}
+	r.tracker.RunningSince = r.tracker.Timeline.GetNow().Uptime
+	r.descriptorWait = descriptorWait{since: r.tracker.RunningSince, until: r.env.GetUptime() + statusTimeout}
 	r.refreshStatuses()
 }
 
@@ -43,10 +44,10 @@ func (r *Relay) computeAge(h coverage.Heartbeat) (age time.Duration, isSameBoot 
 
 // computeDescriptorWait returns for how long the events after h wait for a round that follows the held ones, or for its address table.
 func (r *Relay) computeDescriptorWait(h coverage.Heartbeat) time.Duration {
-	if r.findRound(h.Date / 1000).awaitsTable() {
+	if r.findRound(h.GetCorrectedDate() / 1000).awaitsTable() {
 		return tablePollInterval
 	}
-	if len(r.rounds) > 0 && h.Date < r.rounds[len(r.rounds)-1].Coverage.End {
+	if len(r.rounds) > 0 && h.GetCorrectedDate() < r.rounds[len(r.rounds)-1].Coverage.End {
 		return 0
 	}
 	wait := r.descriptorWait.until - r.env.GetUptime()
@@ -63,15 +64,27 @@ func (r *Relay) computePredecessorWait(h coverage.Heartbeat) time.Duration {
 	if h.Sequence > 0 || latest.Run == "" || followsCleanExit || r.tracker.FindCountingRound(h) != nil {
 		return 0
 	}
-	return r.clock.interruptedAt + backlogTimeout - r.env.GetUptime()
+	uptime := r.env.GetUptime()
+	resumedAt := r.clock.interruptedAt
+	for _, s := range r.sessions {
+		switch {
+		case s.waitingRun != h.Previous || h.Previous == "" || h.Previous == h.Run || s.hasInputEnded:
+		case s.IsWaiting():
+			return tablePollInterval
+		default:
+			resumedAt = max(resumedAt, s.resumedAt)
+		}
+	}
+	return min(resumedAt+backlogTimeout-uptime, tablePollInterval)
 }
 
-// beginWait makes the session wait for as long as computeWait returns a positive time, and reports whether it does.
-func (s *Session) beginWait(computeWait func() time.Duration) bool {
-	if computeWait() <= 0 {
+// beginWait makes the session wait at h for as long as computeWait returns a positive time, and reports whether it does.
+func (s *Session) beginWait(h coverage.Heartbeat, computeWait func(coverage.Heartbeat) time.Duration) bool {
+	if computeWait(h) <= 0 {
 		return false
 	}
-	s.computeWait = computeWait
+	s.computeWait = func() time.Duration { return computeWait(h) }
+	s.waitingRun = h.Run
 	s.relay.env.Wake()
 	return true
 }
@@ -86,6 +99,7 @@ func (s *Session) endWait() bool {
 		return false
 	}
 	s.computeWait = nil
+	s.resumedAt = r.env.GetUptime()
 	if s.isBetweenFrames {
 		r.tracker.DateHeartbeat(&s.position)
 		s.openFrame()

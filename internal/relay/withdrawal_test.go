@@ -43,7 +43,7 @@ func (f *fixture) requireStoredReport() {
 // restartAfterDiskFault stops the relay while its disk fails, and starts it with a working disk and the tally.
 func (f *fixture) restartAfterDiskFault() {
 	f.advanceTo(66)
-	assert.ExpectError(f.t, f.relay.Shutdown(), "")
+	assert.ExpectError(f.t, f.shutDown(), "")
 	f.isDiskFull, f.isDiskReadOnly, f.isCutOff = false, false, false
 	f.startRelay()
 }

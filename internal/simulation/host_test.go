@@ -156,10 +156,4 @@ func (h *host) pause(duration time.Duration) {
 	s.writeLog(h.name, "is paused")
 	h.pausedUntil = max(h.pausedUntil, s.now+duration)
 	h.addInterval(unavailable, s.now, h.pausedUntil)
-	s.runAt(h.pausedUntil, func() {
-		// A revert of the machine ends without SIGCONT.
-		if p := h.process; p != nil && p.relay != nil && s.now > h.revertedUntil {
-			p.relay.RecordContinuation()
-		}
-	})
 }

@@ -7,12 +7,12 @@ import (
 	"time"
 )
 
-// countDifferentTraces starts a daemon's successor at 10.25 s in the same log, and applies end to the old daemon at 10.75 s. That has
+// countDifferentTraces starts a daemon's successor at 11.25 s in the same log, and applies end to the old daemon at 11.75 s. That has
 // written no heartbeat meanwhile, but may have had an event. The next round starts at 12 s.
 func countDifferentTraces(t *testing.T, eventSeedCount uint64, end func(*daemon)) (differenceCount uint64) {
 	overlap := &profile{name: "overlap", layout: newSmallLayout(1, 1, 1), plan: func(s *simulator) {
 		s.setHorizon(2)
-		s.runAt(9*time.Second, func() {
+		s.runAt(10*time.Second, func() {
 			index := slices.IndexFunc(s.relays, func(r *relayIdentity) bool { return r.host.daemons[0].writesLog() })
 			old := s.relays[index].host.daemons[0]
 			old.overlapSuccessorFor(1750*time.Millisecond, func() { end(old) })

@@ -21,6 +21,9 @@ import (
 	"github.com/kalvane/kalcount/internal/transport"
 )
 
+// maxUptimeStep exceeds the interval of a relay's steps, and is less than what it takes for a pause.
+const maxUptimeStep = 1200 * time.Millisecond
+
 // CallFunc is node.Runtime.Call.
 type CallFunc = func(peer network.Collector, request protocol.Message, timeout time.Duration, done func(protocol.Message, error))
 
@@ -52,6 +55,13 @@ type process struct {
 	wakeups   chan struct{}
 	// prepared maps a mask.Context to a func() (layer, error) that computes only once.
 	prepared sync.Map
+	// batchRounds has the rounds whose batch is scheduled.
+	batchRounds sync.Map
+	machine     *relay.Relay
+
+	uptimeMutex sync.Mutex
+	// stepUptime is the relay's uptime when the time since startedAt was readAt.
+	stepUptime, readAt time.Duration
 }
 
 // Run runs a relay until ctx ends.
@@ -61,14 +71,13 @@ func Run(ctx context.Context, options Options) {
 	p := &process{Options: options, ctx: ctx, call: options.WrapCall(client.Call), startedAt: time.Now(), wakeups: make(chan struct{}, 1)}
 	machine := relay.New(&node.Environment{
 		Runtime: p, Key: p.Key, Store: discardingStore{nodetest.NewStore()}, GetSettings: func() *node.Settings { return p.Settings },
-		RawClock:       node.RawClock{BootID: "boot", Read: p.GetUptime},
+		RawClock:       node.RawClock{BootID: "boot", Read: func() time.Duration { return time.Since(p.startedAt) }},
 		GetProgressAge: client.GetProgressAge,
 		Logger:         slog.New(confirmationHandler{p.LogHandler, p.OnReportConfirmed}),
 	}, relay.Options{Masker: p, VerifyDescriptor: verifyDescriptorOnce})
+	p.machine = machine
 	connectSourceOnce(machine)
 	for timer := time.NewTimer(0); ctx.Err() == nil; {
-		// A loaded machine pauses all relays at once. Only their process has stopped, so that must not exclude them.
-		machine.RecordContinuation()
 		timer.Reset(time.Until(machine.Step()))
 		select {
 		case <-ctx.Done():
@@ -90,11 +99,20 @@ func connectSourceOnce(machine *relay.Relay) {
 	}()
 }
 
-func (p *process) Now() time.Time           { return time.Now().Round(0) }
-func (p *process) GetUptime() time.Duration { return time.Since(p.startedAt) }
-func (p *process) DrawRandom() uint64       { return rand.Uint64() }
-func (p *process) Go(task func())           { go task() }
-func (p *process) Exit(err error)           { log.Panicf("relay %d: %v", p.Index, err) }
+func (p *process) Now() time.Time     { return time.Now().Round(0) }
+func (p *process) DrawRandom() uint64 { return rand.Uint64() }
+func (p *process) Go(task func())     { go task() }
+func (p *process) Exit(err error)     { log.Panicf("relay %d: %v", p.Index, err) }
+
+// GetUptime hides pauses. A loaded machine pauses all relays of the process at once, which separate machines do not.
+func (p *process) GetUptime() time.Duration {
+	p.uptimeMutex.Lock()
+	defer p.uptimeMutex.Unlock()
+	elapsed := time.Since(p.startedAt)
+	p.stepUptime += min(elapsed-p.readAt, maxUptimeStep)
+	p.readAt = elapsed
+	return p.stepUptime
+}
 
 func (p *process) Wake() {
 	select {
@@ -105,8 +123,11 @@ func (p *process) Wake() {
 
 func (p *process) Call(peer network.Collector, request protocol.Message, timeout time.Duration, done func(protocol.Message, error)) {
 	p.call(peer, request, timeout, func(response protocol.Message, err error) {
-		if status, isStatus := response.(*protocol.Status); isStatus && p.PreparationLead > 0 {
-			p.schedulePreparations(status)
+		if status, isStatus := response.(*protocol.Status); isStatus {
+			p.scheduleBatches(status)
+			if p.PreparationLead > 0 {
+				p.schedulePreparations(status)
+			}
 		}
 		done(response, err)
 	})

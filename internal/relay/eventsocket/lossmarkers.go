@@ -5,16 +5,19 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/storage"
 )
 
+const markerInfix = ".lost-"
+
 // LossMarkers implements relay.LossMarkers with an empty file per round beside the event socket, whose path it is.
 type LossMarkers string
 
 func (m LossMarkers) formatPath(id protocol.RoundID) string {
-	return string(m) + ".lost-" + id.String()
+	return string(m) + markerInfix + id.String()
 }
 
 // AddRound durably records the round.
@@ -30,10 +33,16 @@ func (m LossMarkers) AddRound(id protocol.RoundID) error {
 	return storage.SyncDirectory(filepath.Dir(string(m)))
 }
 
-// HasRound reports whether the round has a marker.
-func (m LossMarkers) HasRound(id protocol.RoundID) bool {
-	_, err := os.Lstat(m.formatPath(id))
-	return err == nil
+// ListRounds returns the rounds that have a marker.
+func (m LossMarkers) ListRounds() (ids []protocol.RoundID) {
+	entries, _ := os.ReadDir(filepath.Dir(string(m))) // The relay has just created its socket there.
+	for _, entry := range entries {
+		text, isMarker := strings.CutPrefix(entry.Name(), filepath.Base(string(m))+markerInfix)
+		if id, err := protocol.ParseRoundID(text); isMarker && err == nil {
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }
 
 // RemoveRound deletes the round's marker.

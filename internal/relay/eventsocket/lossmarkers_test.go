@@ -25,7 +25,7 @@ func TestLossMarkerIsAddedOnlyOnceItsDirectoryIsDurable(t *testing.T) {
 	}
 	storage.SyncDirectory = original
 	assert.RequireNoError(t, markers.AddRound(60))
-	if !markers.HasRound(60) || markers.HasRound(120) {
+	if ids := markers.ListRounds(); len(ids) != 1 || ids[0] != 60 {
 		t.Error("expected a marker of round 60 alone")
 	}
 }
