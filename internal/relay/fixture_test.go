@@ -2,6 +2,7 @@ package relay_test
 
 import (
 	"fmt"
+	"log/slog"
 	"slices"
 	"strings"
 	"syscall"
@@ -67,6 +68,7 @@ type machine struct {
 	jobs    []*job
 	// hasEmptyJob makes a relay without sources that has had a batch get an empty one in second 30 of each round without one.
 	hasEmptyJob bool
+	log         strings.Builder
 	// runFiles has the latest run of each source.
 	runFiles map[string]string
 }
@@ -177,6 +179,7 @@ func (m *machine) startRelay() {
 	m.runtime = &heldRuntime{Runtime: runtime, fixture: m.fixture}
 	env.GetProgressAge = m.runtime.getProgressAge
 	env.Runtime = m.runtime
+	env.Logger = slog.New(slog.NewTextHandler(&m.log, nil))
 	env.GetSettings = func() *node.Settings { return m.settings }
 	env.RawClock = m.getRawClock()
 	m.options.LockID = m.getBootID()

@@ -56,7 +56,8 @@ type markerState struct {
 // markLoss writes the marker of a loss that is neither confirmed nor known to be stored. A write that stalls has no error.
 func (r *Relay) markLoss(round *roundState) {
 	isLossUnconfirmed := round.Phase == fencing || round.needsNotice()
-	mayBeUnstored := r.storage.err != nil || round.Phase == fencing && r.chains.file.isStale || round.Phase == withdrawing && r.reportFile.isStale
+	mayBeUnstored := r.storage.err != nil || r.chains.records[round.ID].IsLost && r.chains.file.isStale ||
+		round.Phase == withdrawing && r.reportFile.isStale
 	marker := r.lossMarkers[round.ID]
 	isDue := !marker.isStored && (r.isStopped || r.env.GetUptime() >= marker.retryAt)
 	if !isLossUnconfirmed || !mayBeUnstored || !isDue || r.options.LossMarkers == nil {

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
 )
 
 // A write outside a task holds the relay's mutex, so a stalled disk would stop the relay in it.
@@ -33,4 +34,30 @@ func TestRelayCountsAndReportsWhileItsDiskIsStalled(t *testing.T) {
 	f.releaseTasks()
 	f.advanceTo(71)
 	f.requireHealth("will count")
+}
+
+// The fixture's files fail the test if the relay touches them with its mutex.
+func TestRejectedReportIsDeletedInATask(t *testing.T) {
+	f := newDescribedFixture(t, oneSource)
+	f.startDaemon()
+	f.advanceTo(55)
+	f.tally.nodes[0].reportRefusal = protocol.Refuse(protocol.Rejected, "blocked")
+	f.advanceTo(69)
+	f.tally.nodes[0].reportRefusal = nil
+	f.requireCounts(noReport, 60)
+}
+
+// The write of the loss never returns, and so is lost in the crash.
+func TestLossOutlivesAStalledWrite(t *testing.T) {
+	f := newDescribedFixture(t, batchOnly)
+	f.advanceTo(1)
+	earlierStore := f.store.Clone()
+	f.isCutOff = true
+	d := f.startDaemon(omitRunFile)
+	f.advanceTo(1.3)
+	d.kill()
+	f.isCutOff, f.store = false, earlierStore
+	f.startRelay()
+	f.sendBatch(5)
+	f.requireCounts(conflict)
 }

@@ -24,6 +24,8 @@ type mockTally struct {
 	commitments map[protocol.RoundID]protocol.Commitment
 	// areKeepersDown makes enrollments wait.
 	areKeepersDown bool
+	// unansweredRound makes the enrollments of one round wait.
+	unansweredRound protocol.RoundID
 	// isUnlisted marks the relay as missing from the roster of every held round, and isBlocked as in blocked_relays.
 	isUnlisted, isBlocked bool
 	// timeOffset is the error of the time in every answer.
@@ -127,7 +129,7 @@ func (m *mockTally) answer(node *mockNode, request protocol.Message, now time.Ti
 	case *protocol.UploadRequest:
 		return node.answerUploadRequest(now)
 	case *protocol.EnrollRequest:
-		if m.areKeepersDown {
+		if m.areKeepersDown || request.Round == m.unansweredRound {
 			return nil
 		}
 		header := &request.Enrollment.Header
