@@ -2,6 +2,7 @@ package relay_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -100,7 +101,9 @@ func TestBatchCommitsByTheCollectorsTime(t *testing.T) {
 		"clock ahead before a crash": {func(f *fixture) {
 			f.stepClockAt(50, 6*time.Second)
 			f.advanceTo(55)
-			f.sendBatch(100).requireOutcome(stream.Committed)
+			if id := f.sendBatch(100).id; !strings.Contains(id, roundID.String()) {
+				f.t.Errorf("the batch has the ID %q, expected one of the first round", id)
+			}
 			f.stepClock(-6 * time.Second)
 			f.startRelay()
 			f.advanceTo(70)

@@ -28,11 +28,11 @@ func TestStallAcrossTheEndIsBlamedOnTheDaemon(t *testing.T) {
 func TestOneSlowReadingIsNoVerdict(t *testing.T) {
 	f := newDescribedFixture(t, oneSource)
 	d := f.startDaemon()
-	f.advanceTo(59)
 	node := f.tally.nodes[0]
-	node.isUnresponsive = true
-	f.advanceTo(66.95)
-	node.isUnresponsive = false
+	f.advanceTo(59)
+	node.latency = 2200 * time.Millisecond
+	f.advanceTo(64)
+	node.latency = 0
 	f.requireCounts(60, 60)
 	for _, reply := range d.replies {
 		if ack, isAck := reply.(stream.Ack); isAck && ack.Sequence > 10 && (ack.Revoked || !ack.Counted) {

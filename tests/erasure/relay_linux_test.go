@@ -149,6 +149,11 @@ func (f *fixture) searchObservations(t *testing.T, r *relay, w *workload, keys [
 	expectPresent(t, "process that was given the secrets", captureProcessHolding(t, derived), derived...)
 	secrets := slices.Concat(derived, listTextSecrets(), []secret{w.buildCountSecret(frameCount), buildBitSecret("the touched sketch bits", w.increments.GetSketch())})
 
+	if len(r.source.frameValues) < 2*frameCount {
+		t.Errorf("positive control: the frames have the values %q, expected at least a receipt and a line index each", r.source.frameValues)
+	}
+	secrets = append(secrets, secret{"a frame's size, line index or checksum", r.source.frameValues})
+
 	final := states[len(states)-1]
 	for index, o := range observations {
 		// The layers of earlier checkpoints stay secret too.

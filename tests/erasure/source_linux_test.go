@@ -2,13 +2,20 @@ package erasure
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/json"
 	"net"
+	"regexp"
 	"testing"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/tests/harness/producer"
+)
+
+var (
+	checksumPattern   = regexp.MustCompile(`},\d{7,}]`)
+	frameReplyPattern = regexp.MustCompile(`"received",\d+|"line":\d+`)
 )
 
 // source sends a relay one frame for each second, when the test says so. To the relay, a late frame is a backlog.
@@ -19,6 +26,8 @@ type source struct {
 	replies    *bufio.Scanner
 	// latestWrite is a heartbeat between frames. A new connection starts with it.
 	latestWrite []byte
+	// frameValues has the receipts, the indexes of rejected lines and the checksums of the closed frames, which depend on their events.
+	frameValues [][]byte
 }
 
 // getSource returns the relay's source for use in t, which may be a subtest.
@@ -70,7 +79,9 @@ func (s *source) advanceTo(second int64) {
 // closeFrame returns once the relay has counted the current frame.
 func (s *source) closeFrame() {
 	s.advanceTo(s.stream.Second + 1)
+	s.frameValues = append(s.frameValues, checksumPattern.FindAll(s.latestWrite, -1)...)
 	for s.replies.Scan() {
+		s.frameValues = append(s.frameValues, frameReplyPattern.FindAll(bytes.Clone(s.replies.Bytes()), -1)...)
 		var kind string
 		var ack struct {
 			Sequence int64
