@@ -1,11 +1,14 @@
 package plan
 
 import (
+	"fmt"
 	"math"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/measurement"
 )
 
@@ -20,7 +23,7 @@ func TestLinksFollowTheBusiestPhase(t *testing.T) {
 		"9 MB of enrollments in 10 s": {20 * time.Second, time.Hour, groups, 10.8, 5.4, 3.6, 0.189},
 		"results of 7 MB in 10 s":     {time.Hour, 20 * time.Second, []Threshold{{ListedCount: 10, SegmentBytes: 1e6}}, 50.4, 67.2, 25.2, 0.189},
 	} {
-		links := predictLinks(measurement.Schedule{EnrollWindow: test.enrollWindow, ReportGrace: test.reportGrace}, test.groups, 6)
+		links := predictLinks(measurement.Schedule{RoundDuration: 24 * time.Hour, EnrollWindow: test.enrollWindow, ReportGrace: test.reportGrace}, test.groups, 6, documentSizes{})
 		isNear := func(rate, expected float64) bool { return math.Abs(rate-test.polls-expected) <= 1e-9 }
 		if !isNear(links.SingleTally, test.single) || !isNear(links.ReplicatedTally, test.replicated) || !isNear(links.Keeper, test.keeper) {
 			t.Errorf("%s: links are %+v, expected %g, %g and %g Mbit/s, plus %g for polls", name, links, test.single, test.replicated, test.keeper, test.polls)
@@ -31,4 +34,29 @@ func TestLinksFollowTheBusiestPhase(t *testing.T) {
 func TestTableStatesTheLinks(t *testing.T) {
 	p, table := computePlan(t, measurement.NewDefault(), 6500)
 	assert.ExpectText(t, table, "Links for 58.5 MB of enrollments", "each of three tally nodes "+formatNumber(&p.Links.ReplicatedTally))
+}
+
+func TestLinksCarryEveryRelaysDescriptorAndTables(t *testing.T) {
+	const relayCount, itemCount = 6500, 40_000
+	var hosts, ranges []string
+	for index := range itemCount {
+		hosts = append(hosts, fmt.Sprintf("'site-%07d.example.org'", index))
+		ranges = append(ranges, fmt.Sprintf("'10.%d.%d.0/30'", index>>8, index&255))
+	}
+	for _, keys := range []string{
+		"where.host = { match = 'suffix', values = [" + strings.Join(hosts, ",") + "] }",
+		"group_by = 'client'\nmatch = 'cidr'\nclasses.listed = [" + strings.Join(ranges, ",") + "]",
+	} {
+		m, err := measurement.Parse("m.toml", []byte("schedule.round_duration = '1h'\nprivacy = {epsilon = 1, delta = 1e-9}\n"+
+			"[[statistic]]\nname = 'a'\nevent = 'a'\nuser_bound = 1\n"+keys))
+		assert.RequireNoError(t, err)
+		size := len(codec.Encode(m))
+		for _, table := range m.ListDetachedTables(measurement.AllRoles) {
+			size += table.Size
+		}
+		p, _ := computePlan(t, m, relayCount)
+		if minRate := 8e-6 * relayCount * float64(size) / 1800; p.Links.SingleTally < minRate || p.Links.ReplicatedTally < minRate/2 {
+			t.Errorf("%.20s: links are %+v, expected at least %.1f Mbit/s for %d bytes per relay", keys, p.Links, minRate, size)
+		}
+	}
 }

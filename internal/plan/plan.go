@@ -107,7 +107,7 @@ func Compute(m *measurement.Measurement, r *roster.Roster, keeperCount int) (*Pl
 		p.Thresholds = append(p.Thresholds, Threshold{t.FormatGroup(), t.ListedCount, t.ColludingCount, t.MinIncludedCount, t.TargetCount, computeSegmentBytes(m, t.Role)})
 	}
 	p.addAudit(m, r, parameters, thresholds)
-	p.Links = predictLinks(m.Schedule, p.Thresholds, keeperCount)
+	p.Links = predictLinks(m.Schedule, p.Thresholds, keeperCount, measureDocuments(m, r, parameters, keeperCount))
 	for _, dayCount := range []int{30, 365} {
 		roundCount := privacy.CountRounds(m, dayCount)
 		p.PrivacyLoss = append(p.PrivacyLoss, PrivacyLoss{dayCount, roundCount, privacy.ComposeEpsilon(m, roundCount)})
