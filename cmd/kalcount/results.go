@@ -37,6 +37,12 @@ from summaries that a majority of the keepers have signed, unless --verify-full 
       --from 2027-01-01 --to 2027-01-31 --statistic exit_bytes,guard_clients --format csv`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			// An unset variable of a script would otherwise select the latest round.
+			for _, name := range []string{"round", "from", "to"} {
+				if flag := command.Flags().Lookup(name); flag.Changed && flag.Value.String() == "" {
+					return fmt.Errorf("--%s is empty: give it a value, or omit it", name)
+				}
+			}
 			return options.printResults(command.Context(), command.OutOrStdout(), command.ErrOrStderr())
 		},
 	}
