@@ -78,7 +78,7 @@ func (s *Statistic) listRecent(yield func(*Statistic) bool) {
 func (s *Statistic) CompareBin(binIndex int) Comparison {
 	earlier := make([]Value, 0, RecentRoundCount)
 	for other := range s.listRecent {
-		if index := other.FindBin(s.ListBins()[binIndex], binIndex); index >= 0 && other.GetDefinition(index) == s.GetDefinition(binIndex) {
+		if index := other.FindBin(s.GetBin(binIndex), binIndex); index >= 0 && other.GetDefinition(index) == s.GetDefinition(binIndex) {
 			earlier = append(earlier, other.GetValue(index))
 		}
 	}
@@ -121,7 +121,7 @@ func (s *Statistic) FindAnomaly() (name string) {
 		value := s.GetValue(index)
 		if change := math.Abs(value.GetBestInterval().Estimate - comparison.Median); comparison.IsAnomalous && change >= leastChange {
 			leastChange = change
-			name = strings.TrimSpace(s.Name + " " + s.ListBins()[index])
+			name = strings.TrimSpace(s.Name + " " + s.GetBin(index))
 		}
 	}
 	return name

@@ -84,7 +84,7 @@ func (e *columnEncoder) appendValues(text []byte, s *Statistic, binIndexes []int
 	var afterValue []byte
 	for _, index := range binIndexes {
 		value := s.GetValue(index)
-		text = e.appendQuoted(append(text, beforeBin...), s.ListBins()[index])
+		text = e.appendQuoted(append(text, beforeBin...), s.GetBin(index))
 		if s.Kind.IsDerived() {
 			text = e.appendReal(text, columnValue, value.Estimate)
 			value.Sigma = math.NaN()

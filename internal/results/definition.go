@@ -43,11 +43,9 @@ func (s *Statistic) defineTotal() string {
 func (s *Statistic) buildDefinitions() func(binIndex int) string {
 	switch s.Kind {
 	case KindRatio:
-		numerator := s.view.FindStatistic(s.Ratio.Numerator)
-		denominator := s.view.FindStatistic(s.Ratio.Denominator)
+		o := s.operands
 		return func(index int) string {
-			return formatDigest(numerator.GetDefinition(numerator.FindBin(s.bins[index], index)),
-				denominator.GetDefinition(denominator.findDivisorBin(s.bins[index], index)))
+			return formatDigest(o.numerator.GetDefinition(o.findIndex(o.numerator, index)), o.denominator.GetDefinition(o.findIndex(o.denominator, index)))
 		}
 	case KindQuantile:
 		return func(int) string { return formatDigest(s.defineTotal(), s.Counter.Edges) }
@@ -56,7 +54,7 @@ func (s *Statistic) buildDefinitions() func(binIndex int) string {
 		defineGroup := defineBins(total, []*measurement.Grouping{&s.Distinct.Grouping})
 		firstGroupIndex := s.CountBins() - s.Distinct.GetBinCount()
 		return func(index int) string {
-			if s.bins[index] == "" {
+			if s.GetBin(index) == "" {
 				return total
 			}
 			return defineGroup(index - firstGroupIndex)

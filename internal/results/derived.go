@@ -27,38 +27,40 @@ func (v *View) newRatio(ratio *measurement.Ratio) *Statistic {
 	}
 	s.Scale *= numerator.Scale / denominator.Scale
 	s.IsImplausible = !s.IsWithheld && (numerator.IsImplausible || denominator.IsImplausible)
-	// The extrapolations of two counters of one role cancel. Any other operands lack different shares of the network.
-	hasSameRelays := numerator.Role == denominator.Role
-	for index, bin := range numerator.ListBins() {
-		divisorIndex := denominator.findDivisorBin(bin, index)
-		if divisorIndex < 0 {
-			continue
-		}
-		dividend := numerator.GetValue(index)
-		divisor := denominator.GetValue(divisorIndex)
-		value := Value{Kind: KindRatio, Interval: unknownInterval}
-		// Both operands have one scope, so neither is extrapolated unless the other covers the missing relays too.
-		if hasSameRelays || dividend.IsPartial || divisor.IsPartial {
-			dividend.HasNetwork = false
-			divisor.HasNetwork = false
-			value.IsPartial = v.lacksRelays(numerator.Role) || v.lacksRelays(denominator.Role)
-		}
-		isSaturated := dividend.Kind == KindLowerBound || divisor.Kind == KindLowerBound
-		if !s.IsImplausible && !isSaturated && !divisor.IsLost {
-			value.Interval = divideIntervals(dividend.GetBestInterval(), divisor.GetBestInterval())
-		}
-		s.bins = append(s.bins, bin)
-		s.estimates = append(s.estimates, value)
+	s.operands = &ratioOperands{numerator, denominator, numerator.CountBins()}
+	if denominator.CountBins() != 1 {
+		s.operands.binCount = min(numerator.CountBins(), denominator.CountBins())
 	}
 	return s
 }
 
-// findDivisorBin is FindBin for a denominator, whose total divides every bin if it has no others.
-func (s *Statistic) findDivisorBin(bin string, expectedIndex int) int {
-	if s.CountBins() == 1 {
-		return 0
+// ratioOperands have the same bins, but a distinct count may have a total before them, and the denominator may have only a total.
+type ratioOperands struct {
+	numerator, denominator *Statistic
+	binCount               int
+}
+
+// findIndex returns the bin of operand that enters the ratio's bin binIndex.
+func (o *ratioOperands) findIndex(operand *Statistic, binIndex int) int {
+	return max(binIndex+operand.CountBins()-o.binCount, 0)
+}
+
+func (s *Statistic) computeRatio(binIndex int) Value {
+	numerator, denominator := s.operands.numerator, s.operands.denominator
+	dividend := numerator.GetValue(s.operands.findIndex(numerator, binIndex))
+	divisor := denominator.GetValue(s.operands.findIndex(denominator, binIndex))
+	value := Value{Kind: KindRatio, Interval: unknownInterval}
+	// The extrapolations of one role cancel. Both operands have one scope, so neither is extrapolated if the other is partial.
+	if numerator.Role == denominator.Role || dividend.IsPartial || divisor.IsPartial {
+		dividend.HasNetwork = false
+		divisor.HasNetwork = false
+		value.IsPartial = s.view.lacksRelays(numerator.Role) || s.view.lacksRelays(denominator.Role)
 	}
-	return s.FindBin(bin, expectedIndex)
+	isSaturated := dividend.Kind == KindLowerBound || divisor.Kind == KindLowerBound
+	if !s.IsImplausible && !isSaturated && !divisor.IsLost {
+		value.Interval = divideIntervals(dividend.GetBestInterval(), divisor.GetBestInterval())
+	}
+	return value
 }
 
 // divideIntervals returns the ratio of two independent estimates. Its interval holds each r for which that of
@@ -99,14 +101,16 @@ func (v *View) newQuantiles(histogram *Statistic) *Statistic {
 	s := v.newStatistic(counter.Name, KindQuantile, counter.Role, measurement.Presentation{Unit: inferUnit(counter.GroupBy)})
 	s.Counter = counter
 	s.IsImplausible = histogram.IsImplausible
+	var bins []string
 	for _, fraction := range counter.Quantiles {
 		value := Value{Kind: KindQuantile, Interval: unknownInterval, IsPartial: v.lacksRelays(s.Role)}
 		if !s.IsImplausible {
 			value.Interval = estimateQuantile(counter.Edges, histogram.Values, histogram.Sigma, fraction.ToFloat())
 		}
-		s.bins = append(s.bins, strconv.FormatFloat(fraction.ToFloat(), 'f', -1, 64))
+		bins = append(bins, strconv.FormatFloat(fraction.ToFloat(), 'f', -1, 64))
 		s.estimates = append(s.estimates, value)
 	}
+	s.bins = newBinNames(bins)
 	return s
 }
 

@@ -93,15 +93,28 @@ func convertFinite(value float64) *float64 {
 
 // BuildDocument returns the content of totals.json. It requires v.Result.
 func (v *View) BuildDocument() *Document {
+	document := v.buildOutline()
+	for _, s := range v.ListStatistics() {
+		for index, bin := range s.ListBins {
+			document.addValue(s, bin, s.GetValue(index))
+		}
+	}
+	return document
+}
+
+// buildOutline returns the document without values. Without v.Result it names no relay.
+func (v *View) buildOutline() *Document {
 	budget := v.Round.Measurement.Privacy
 	document := &Document{
 		Round: v.Round.ID.String(), Start: v.Round.ID.Time(), End: v.Round.Times.GetEndTime(),
 		Epsilon: budget.Epsilon.ToFloat(), Delta: budget.Delta.ToFloat(), TotalEpsilon: v.ComputeTotalEpsilon(),
 		Coverage: DocumentCoverage{}, Scope: v.GetScope(),
-		Counters: make([]DocumentCounter, 0, len(v.Totals.Counters)), Distinct: []DocumentDistinct{}, Disputed: v.listDisputed(),
+		Counters: []DocumentCounter{}, Distinct: []DocumentDistinct{}, Disputed: v.listDisputed(),
 		Derived: []DocumentDerived{}, LateDisputedCount: v.LateDisputedCount,
 	}
-	document.Included, document.Excluded = v.ListRelays()
+	if v.Result != nil {
+		document.Included, document.Excluded = v.ListRelays()
+	}
 	for _, role := range v.Totals.ListCoveredRoles() {
 		document.Coverage[role] = v.ComputeCoverage(role)
 	}
@@ -111,9 +124,6 @@ func (v *View) BuildDocument() *Document {
 		}
 		if s.Kind != KindQuantile && (s.Description+s.Unit != "" || s.Scale != 1) {
 			document.Statistics = append(document.Statistics, DocumentStatistic{s.Name, s.Description, s.Unit, s.Scale})
-		}
-		for index, bin := range s.ListBins() {
-			document.addValue(s, bin, s.GetValue(index))
 		}
 	}
 	return document

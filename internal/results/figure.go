@@ -96,9 +96,9 @@ func (f Figure) ListNotes() (notes []Note) {
 // FormatBin returns the label of a bin for people.
 func (s *Statistic) FormatBin(binIndex int) string {
 	if s.Kind == KindQuantile && len(s.Counter.Sum) > 0 {
-		return "quantile " + s.bins[binIndex] + ", weighted by " + strings.Join(s.Counter.Sum, " and ")
+		return "quantile " + s.GetBin(binIndex) + ", weighted by " + strings.Join(s.Counter.Sum, " and ")
 	} else if s.Kind == KindQuantile {
-		return "quantile " + s.bins[binIndex]
+		return "quantile " + s.GetBin(binIndex)
 	}
-	return s.ListBins()[binIndex]
+	return s.GetBin(binIndex)
 }

@@ -3,7 +3,6 @@ package results_test
 import (
 	"fmt"
 	"math"
-	"slices"
 	"strings"
 	"testing"
 
@@ -31,7 +30,7 @@ func TestDefinitionChangesWithTheMembersOfABin(t *testing.T) {
 	const first, second = `["192.0.2.0/25"]`, `["192.0.2.128/25"]`
 	defineBin := func(keys string) string {
 		statistic := buildMeasuredView(t, "[[statistic]]\nname = 'a'\nevent = 'a'\nuser_bound = 1\ngroup_by = 'b'\n"+keys, protocoltest.Outcome{}, nil).FindStatistic("a")
-		return statistic.GetDefinition(slices.Index(statistic.ListBins(), "de"))
+		return statistic.GetDefinition(statistic.FindBin("de", 0))
 	}
 	for _, test := range []struct {
 		before, after string

@@ -108,7 +108,7 @@ func TestDefinitionsFollowFiltersAndLongerSuffixes(t *testing.T) {
 		after := buildRatioView(t, strings.Replace(ratioMeasurement, edit[0], edit[1], 1), 1e6)
 		var changed []string
 		for _, statistic := range before.ListStatistics() {
-			for index, bin := range statistic.ListBins() {
+			for index, bin := range statistic.ListBins {
 				if other, otherIndex := after.FindValue(statistic.Name, bin); other.GetDefinition(otherIndex) != statistic.GetDefinition(index) {
 					changed = append(changed, statistic.Name+"/"+bin)
 				}

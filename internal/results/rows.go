@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 
@@ -95,28 +96,46 @@ func NewSeriesEncoder(format Format, selection Selection) SeriesEncoder {
 // AppendRound appends a row for each selected value of a round, and one for each part of the selection that it lacks.
 // view is nil unless the round is published, and is left with only the selected statistics.
 func (e SeriesEncoder) AppendRound(text []byte, entry RoundEntry, view *View) []byte {
+	text, _ = e.AppendPart(text, entry, view, Cursor{}, math.MaxInt)
+	return text
+}
+
+// AppendPart is AppendRound for the rows from start on. It stops soon after text has reached maxSize, and then returns the
+// cursor of the next row, or else nil.
+func (e SeriesEncoder) AppendPart(text []byte, entry RoundEntry, view *View, start Cursor, maxSize int) ([]byte, *Cursor) {
 	if view == nil {
-		return e.rows.appendMissing(text, entry, "")
+		return e.rows.appendMissing(text, entry, ""), nil
 	}
 	view.KeepStatistics(e.names)
-	absentBins := maps.Clone(e.isSelectedBin)
-	for _, statistic := range view.ListStatistics() {
-		if statistic.IsWithheld {
+	// A table selects the largest bins of a statistic, so an unlimited part passes them all at once.
+	batchSize := rowBatchSize
+	if maxSize == math.MaxInt {
+		batchSize = math.MaxInt32
+	}
+	for cursor, batch := range view.listBatches(start, batchSize) {
+		statistic := batch.statistic
+		if len(text) >= maxSize {
+			return text, &cursor
+		} else if statistic.IsWithheld {
 			text = e.rows.appendMissing(text, NewRoundEntry(view.Round.Times, stateWithheld, statistic.ExplainWithholding()), statistic.Name)
-			clear(absentBins)
 			continue
 		}
 		var binIndexes []int
-		for index, bin := range statistic.ListBins() {
-			if len(e.isSelectedBin) == 0 || e.isSelectedBin[bin] {
+		for index := cursor.binIndex; index < batch.endIndex; index++ {
+			if len(e.isSelectedBin) == 0 || e.isSelectedBin[statistic.GetBin(index)] {
 				binIndexes = append(binIndexes, index)
-				delete(absentBins, bin)
 			}
 		}
 		text = e.rows.appendValues(text, statistic, binIndexes)
 	}
+	return e.appendAbsent(text, entry, view), nil
+}
+
+// appendAbsent appends a row for each part of the selection that view lacks.
+func (e SeriesEncoder) appendAbsent(text []byte, entry RoundEntry, view *View) []byte {
+	absentBins := Selection{Bins: slices.Sorted(maps.Keys(e.isSelectedBin))}.Subtract(view).Bins
 	var absent []string
-	for _, bin := range slices.Sorted(maps.Keys(absentBins)) {
+	for _, bin := range absentBins {
 		absent = append(absent, strings.TrimSpace(strings.Join(e.names, " or ")+" "+bin))
 	}
 	for _, name := range e.names {
@@ -145,6 +164,9 @@ func (s *Statistic) ExplainWithholding() string {
 func (s Selection) Subtract(view *View) Selection {
 	s = Selection{slices.Clone(s.Statistics), slices.Clone(s.Bins)}
 	s.Statistics = slices.DeleteFunc(s.Statistics, func(name string) bool { return slices.Contains(view.names, name) })
+	if len(s.Bins) == 0 {
+		return s
+	}
 	for _, statistic := range view.ListStatistics() {
 		s.Bins = slices.DeleteFunc(s.Bins, func(bin string) bool { return statistic.IsWithheld || statistic.FindBin(bin, 0) >= 0 })
 	}

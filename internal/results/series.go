@@ -46,7 +46,7 @@ type definitionTracker map[[2]string]string
 func (t definitionTracker) formatChanges(view *View) (text string) {
 	for _, statistic := range view.ListStatistics() {
 		hasChanged := false
-		for binIndex, bin := range statistic.ListBins() {
+		for binIndex, bin := range statistic.ListBins {
 			key := [2]string{statistic.Name, bin}
 			if definition := statistic.GetDefinition(binIndex); t[key] != definition {
 				hasChanged = hasChanged || t[key] != ""

@@ -94,10 +94,10 @@ type Statistic struct {
 	// Quantiles is nil unless the measurement lists some.
 	Quantiles *Statistic
 
-	// estimates has the values of every other kind.
-	estimates  []Value
-	bins       []string
-	binIndexes map[string]int
+	// A ratio has operands, and every other kind has its values in estimates.
+	operands  *ratioOperands
+	estimates []Value
+	bins      *binNames
 	// defineBin is set by the first call of GetDefinition.
 	defineBin func(binIndex int) string
 	view      *View
@@ -152,7 +152,7 @@ func (v *View) newDistinct(index int) *Statistic {
 		return s
 	}
 	count := v.Estimates.loadCount(v, index)
-	s.bins = count.Bins
+	s.bins = newBinNames(count.Bins)
 	s.IsImplausible = count.IsImplausible
 	for _, group := range count.Estimates {
 		value := Value{
@@ -177,35 +177,11 @@ func (s *Statistic) clearIfImplausible(value Value) Value {
 	return value
 }
 
-// CountBins returns the number of values.
-func (s *Statistic) CountBins() int { return len(s.Values) + len(s.estimates) }
-
-// ListBins returns the name of each value.
-func (s *Statistic) ListBins() []string {
-	if s.bins == nil && s.Values != nil {
-		s.bins = s.Counter.ListBinNames()
-	}
-	return s.bins
-}
-
-// FindBin returns the index of a bin, or -1. It takes constant time after the first call with a wrong expectedIndex.
-func (s *Statistic) FindBin(bin string, expectedIndex int) int {
-	bins := s.ListBins()
-	if expectedIndex < len(bins) && bins[expectedIndex] == bin {
-		return expectedIndex
-	}
-	if s.binIndexes == nil {
-		s.binIndexes = make(map[string]int, len(bins))
-		for index, name := range bins {
-			s.binIndexes[name] = index + 1
-		}
-	}
-	return s.binIndexes[bin] - 1
-}
-
 // GetValue returns the value of one bin.
 func (s *Statistic) GetValue(binIndex int) Value {
-	if s.Kind != KindCounter {
+	if s.Kind == KindRatio {
+		return s.computeRatio(binIndex)
+	} else if s.Kind != KindCounter {
 		return s.estimates[binIndex]
 	}
 	return s.newCounterValue(s.Values[binIndex], s.Sigma)
@@ -234,12 +210,12 @@ func (v *Value) getExactInterval() (interval estimate.Interval, ok bool) {
 }
 
 // HasTotalBin reports whether the first bin is the empty one, which is the total over any others.
-func (s *Statistic) HasTotalBin() bool { return s.CountBins() > 0 && s.ListBins()[0] == "" }
+func (s *Statistic) HasTotalBin() bool { return s.CountBins() > 0 && s.GetBin(0) == "" }
 
 // computeTotal returns the value of all bins together. ok is false if they do not add up, or overflow.
 func (s *Statistic) computeTotal() (total Value, ok bool) {
 	if s.Kind != KindCounter && s.HasTotalBin() {
-		return s.estimates[0], true
+		return s.GetValue(0), true
 	}
 	sum := 0.0
 	for _, value := range s.Values {
@@ -286,5 +262,5 @@ func (s *Statistic) compareBins(a, b int) int {
 	if s.Kind == KindCounter {
 		return cmp.Compare(s.Values[a], s.Values[b])
 	}
-	return cmp.Compare(s.estimates[a].Estimate, s.estimates[b].Estimate)
+	return cmp.Compare(s.GetValue(a).Estimate, s.GetValue(b).Estimate)
 }

@@ -73,7 +73,7 @@ func (v *View) FindStatistic(name string) *Statistic {
 // FindValue returns the statistic name, or its quantiles, with the index of bin. It returns nil if neither has that bin.
 func (v *View) FindValue(name, bin string) (statistic *Statistic, binIndex int) {
 	for s := v.FindStatistic(name); s != nil; s = s.Quantiles {
-		if index := slices.Index(s.ListBins(), bin); index >= 0 {
+		if index := s.FindBin(bin, 0); index >= 0 {
 			return s, index
 		}
 	}

@@ -1,7 +1,6 @@
 package web
 
 import (
-	"bytes"
 	"encoding/json"
 	"fmt"
 	"hash/maphash"
@@ -81,7 +80,7 @@ func (h *handler) resolveRoundList(*http.Request) (resource, error) {
 	rounds, err := h.Ledger.ListRounds()
 	return resource{
 		key: "/v1/rounds " + hashRounds(rounds), contentType: typeJSON, cacheControl: cacheNever, isDownload: len(rounds) > maxHistoryRoundCount,
-		build: func() ([]byte, error) { return json.Marshal(convertRounds(rounds)) },
+		build: buildWhole(func() ([]byte, error) { return json.Marshal(convertRounds(rounds)) }),
 	}, err
 }
 
@@ -108,7 +107,7 @@ func (h *handler) resolveLatest(request *http.Request) (target resource, err err
 		} else {
 			latest := rounds[index : index+1]
 			target = resource{key: "latest " + hashRounds(latest), contentType: typeJSON}
-			target.build = func() ([]byte, error) { return json.Marshal(convertRounds(latest)[0]) }
+			target.build = buildWhole(func() ([]byte, error) { return json.Marshal(convertRounds(latest)[0]) })
 		}
 		target.cacheControl = chooseCacheControl(rounds)
 		return target, err
@@ -121,36 +120,60 @@ func (h *handler) resolveRoundFile(id protocol.RoundID, file string) (resource, 
 	switch file {
 	case "result":
 		target.fileName = id.String() + ".result"
-		target.build = func() ([]byte, error) { return h.Ledger.ReadResult(id) }
+		target.build = buildWhole(func() ([]byte, error) { return h.Ledger.ReadResult(id) })
 	case "summary":
 		target.fileName = id.String() + ".summary"
-		target.build = func() ([]byte, error) {
+		target.build = buildWhole(func() ([]byte, error) {
 			attested, err := h.Ledger.ReadSummary(id)
 			return codec.Encode(attested), err
-		}
+		})
 	case "totals.json":
 		target.contentType = typeJSON
 		target.cacheControl = cacheOneHour
 		target.isRendered = true
-		target.build = func() ([]byte, error) { return h.renderTotals(id, results.FormatJSON) }
+		target.build = h.newDocumentBuilder(id, h.loadResult, results.DocumentCursor{})
 	case "totals.csv":
 		target.fileName = id.String() + ".csv"
 		target.contentType = typeCSV
 		target.cacheControl = cacheOneHour
 		target.isRendered = true
-		target.build = func() ([]byte, error) { return h.renderTotals(id, results.FormatCSV) }
+		target.build = h.newCSVBuilder(id, h.loadResult, results.CSVHeader, results.Cursor{})
 	default:
 		return resource{}, errUnknownPath
 	}
 	return target, nil
 }
 
-func (h *handler) renderTotals(id protocol.RoundID, format results.Format) ([]byte, error) {
-	view, err := h.loadResult(id)
-	if err != nil {
-		return nil, err
+// viewLoader is loadResult or loadSummary.
+type viewLoader func(protocol.RoundID) (*results.View, error)
+
+// newDocumentBuilder returns the builder of totals.json from cursor on. Later parts need only the summary.
+func (s Source) newDocumentBuilder(id protocol.RoundID, loadView viewLoader, cursor results.DocumentCursor) partBuilder {
+	return func() (part bodyPart, err error) {
+		view, err := loadView(id)
+		if err != nil {
+			return part, err
+		}
+		var next *results.DocumentCursor
+		if part.data, next = view.AppendDocumentPart(nil, cursor, maxPartSize); next != nil {
+			part.buildNext = s.newDocumentBuilder(id, s.loadSummary, *next)
+		}
+		return part, nil
 	}
-	var buffer bytes.Buffer
-	err = view.Write(&buffer, format, true)
-	return buffer.Bytes(), err
+}
+
+// newCSVBuilder is newDocumentBuilder for totals.csv.
+func (s Source) newCSVBuilder(id protocol.RoundID, loadView viewLoader, header string, cursor results.Cursor) partBuilder {
+	return func() (part bodyPart, err error) {
+		view, err := loadView(id)
+		if err != nil {
+			return part, err
+		}
+		var next *results.Cursor
+		encoder := results.NewSeriesEncoder(results.FormatCSV, results.Selection{})
+		if part.data, next = encoder.AppendPart([]byte(header), view.GetEntry(), view, cursor, maxPartSize); next != nil {
+			part.buildNext = s.newCSVBuilder(id, s.loadSummary, "", *next)
+		}
+		return part, nil
+	}
 }

@@ -109,17 +109,26 @@ func TestHistoryFollowsTheRelayThatHadTheName(t *testing.T) {
 	requireText(t, getBody(t, web.NewHandler(collector.GetSource()), "/relays?search=relay-1"), "<h1>Relay relay-1</h1>", "included in 4 of the 4")
 }
 
-func TestHistoryFollowsANameOnlyWithinOneOperator(t *testing.T) {
-	for expected, isNewOperator := range map[string]bool{"included in 4 of the 4": false, "included in 2 of the 2": true} {
+func TestBrowserCreditsNoKeyWithTheRoundsOfItsNamesake(t *testing.T) {
+	for linkCount, isNewOperator := range map[string]bool{"2": false, "0": true} {
+		var removedKey identity.PublicKey
 		collector := newDailyCollector(t, 5, 4, func(collector *webtest.Collector, age int) {
 			if relay := &collector.Roster.Relays[1]; age == 2 {
+				removedKey = relay.PublicKey
 				relay.PublicKey = identity.NewPrivateKey([32]byte{1, 2, 3}).Public()
 				if isNewOperator {
 					relay.Operator = "other"
 				}
 			}
 		})
-		requireText(t, getBody(t, web.NewHandler(collector.GetSource()), "/relays?search=relay-1"), expected)
+		collector.SetRound(webtest.GetToday(), ledger.Counting, "")
+		baseURL := collector.StartServer(t)
+		b := startBrowser(t, baseURL)
+		for search, expected := range map[string]string{"relay-1": "true,true,false,false", removedKey.String(): "false,false,true,true"} {
+			requireText(t, b.readPage(baseURL+"/relays?search="+search), "included in 2 of the 2")
+			b.expectValue(`[...document.querySelectorAll(".history tbody td")].map(cell => cell.innerText.includes("included"))`, expected)
+			b.expectValue(`document.querySelectorAll(".history td a").length`, linkCount)
+		}
 	}
 }
 

@@ -51,7 +51,8 @@ func TestBrowserFindsTheBlockedCountryAndItsHour(t *testing.T) {
 		checkPage("trend")
 
 		requireText(t, b.readPage(baseURL+"/statistic?name=hourly_requests"), "the 40 largest of 251 rows")
-		b.expectValue(`new Set([...document.querySelectorAll(".heat tbody td")].map(cell => getComputedStyle(cell).backgroundColor)).size`, "9")
+		// The faintest shade is unused, because all values that small are lost in the noise.
+		b.expectValue(`new Set([...document.querySelectorAll(".heat tbody td")].map(cell => getComputedStyle(cell).backgroundColor)).size`, "8")
 		checkPage("heat-map")
 		b.clickAndExpect(`.heat a[title^="ae|04:00:00"]`, "Heat map by round")
 		b.expectValue(emptyHours, "20,0")

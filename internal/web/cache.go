@@ -10,14 +10,14 @@ const (
 	maxCacheSize, maxPageCacheSize = 14 << 20, 2 << 20
 	// entryOverhead approximates the memory of an entry besides its key and data.
 	entryOverhead = 256
+	// unsharedKey is the key of a body that no other request can ask for. It counts towards the size only until its release.
+	unsharedKey = ""
 )
 
 // cachedBody is a response body. All requests for it share one copy.
 type cachedBody struct {
-	key  string
-	data []byte
-	// nextLink is the URL of the next page, or "".
-	nextLink string
+	key string
+	bodyPart
 	// readerCount is the number of responses in progress. idleElement is set if and only if it is 0.
 	readerCount int
 	idleElement *list.Element
@@ -57,11 +57,13 @@ func (c *bodyCache) acquire(key string) *cachedBody {
 }
 
 // insert adds and pins a body. The cache must not hold key.
-func (c *bodyCache) insert(key string, data []byte, nextLink string) *cachedBody {
+func (c *bodyCache) insert(key string, part bodyPart) *cachedBody {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	body := &cachedBody{key: key, data: data, nextLink: nextLink, readerCount: 1}
-	c.bodies[key] = body
+	body := &cachedBody{key: key, bodyPart: part, readerCount: 1}
+	if key != unsharedKey {
+		c.bodies[key] = body
+	}
 	c.size += body.getSize()
 	c.evictIdle()
 	return body
@@ -72,7 +74,9 @@ func (c *bodyCache) release(body *cachedBody) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	body.readerCount--
-	if body.readerCount == 0 {
+	if body.key == unsharedKey {
+		c.size -= body.getSize()
+	} else if body.readerCount == 0 {
 		body.idleElement = c.idle.PushBack(body)
 		c.evictIdle()
 	}

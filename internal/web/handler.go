@@ -5,13 +5,13 @@
 package web
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"mime"
 	"net/http"
+	"net/url"
 	"strconv"
-	"sync/atomic"
+	"strings"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/ledger"
@@ -63,11 +63,7 @@ type resource struct {
 	isRendered bool
 	// isDownload marks the bodies that can be large.
 	isDownload bool
-	build      func() ([]byte, error)
-	// nextLink, unless it is nil, has the URL of the next page, if any, once build has returned.
-	nextLink *string
-	// hasNextPart is set for a body of unbounded size, of which each call of build returns the next part.
-	hasNextPart func() bool
+	build      partBuilder
 }
 
 type handler struct {
@@ -77,8 +73,6 @@ type handler struct {
 	budget                   *cpuBudget
 	// Each channel is a semaphore.
 	requests, readWorker, renderWorker chan struct{}
-	// partCount gives each part a cache key of its own.
-	partCount atomic.Int64
 }
 
 // NewHandler returns the handler of the API under /v1/ and of the site.
@@ -100,12 +94,23 @@ func (h *handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	header.Set("X-Content-Type-Options", "nosniff")
 	header.Set("Referrer-Policy", "no-referrer")
 	header.Set("Cache-Control", cacheNever)
+	if isAPIPath(request.URL.Path) {
+		header.Set("Access-Control-Allow-Origin", "*")
+		header.Set("Access-Control-Expose-Headers", "Link, Retry-After")
+	}
 	h.mux.ServeHTTP(writer, request)
 }
+
+func isAPIPath(path string) bool { return strings.HasPrefix(path, "/v1/") || path == historyPath }
 
 // addRoute serves GET requests that match pattern, and have only accepted parameters, with the resource that resolve returns.
 func (h *handler) addRoute(pattern string, accepted parameters, resolve func(*http.Request) (resource, error)) {
 	h.mux.HandleFunc("GET "+pattern, func(writer http.ResponseWriter, request *http.Request) {
+		// Social networks and newsletters add their own parameters to each link.
+		if query := accepted.removeUnknown(request.URL.RawQuery); query != request.URL.RawQuery && !isAPIPath(request.URL.Path) {
+			http.Redirect(writer, request, (&url.URL{Path: request.URL.Path, RawQuery: query}).String(), http.StatusFound)
+			return
+		}
 		err := accepted.checkQuery(request.URL.RawQuery)
 		if err == nil {
 			err = h.serveResource(writer, request, resolve)
@@ -151,14 +156,11 @@ func (h *handler) serveResource(writer http.ResponseWriter, request *http.Reques
 	var body *cachedBody
 	err := h.runWorker(ctx, h.readWorker, func() (err error) {
 		target, err = resolve(request)
-		if err == nil && target.hasNextPart == nil {
+		if err == nil {
 			body, err = h.acquireBody(target, !target.isRendered)
 		}
 		return err
 	})
-	if err == nil && target.hasNextPart != nil {
-		return h.serveParts(writer, request, target)
-	}
 	if err == nil && body == nil {
 		err = h.runWorker(ctx, h.renderWorker, func() (err error) {
 			body, err = h.acquireBody(target, true)
@@ -168,14 +170,15 @@ func (h *handler) serveResource(writer http.ResponseWriter, request *http.Reques
 	if err != nil {
 		return err
 	}
-	defer h.selectCache(target).release(body)
 	target.build = nil // Its closure can hold a list of all rounds, which a slow client must not keep alive.
 	setHeaders(writer, target)
-	writer.Header().Set("Content-Length", strconv.Itoa(len(body.data)))
+	if body.buildNext == nil {
+		writer.Header().Set("Content-Length", strconv.Itoa(len(body.data)))
+	}
 	if body.nextLink != "" {
 		writer.Header().Set("Link", "<"+body.nextLink+`>; rel="next"`)
 	}
-	writeData(writer, body.data)
+	h.writeParts(writer, request, target, body)
 	return nil
 }
 
@@ -213,11 +216,11 @@ func (h *handler) acquireBody(target resource, mayBuild bool) (*cachedBody, erro
 		if cache.isFull() {
 			return nil, errOverloaded
 		}
-		data, err := target.build()
+		part, err := target.build()
 		if err != nil {
 			return nil, err
 		}
-		body = cache.insert(target.key, data, *cmp.Or(target.nextLink, new(string)))
+		body = cache.insert(target.key, part)
 	}
 	h.budget.charge(time.Now(), time.Duration(len(body.data))*byteCost)
 	return body, nil
@@ -227,10 +230,6 @@ func setHeaders(writer http.ResponseWriter, target resource) {
 	header := writer.Header()
 	header.Set("Content-Type", target.contentType)
 	header.Set("Cache-Control", target.cacheControl)
-	if target.contentType != typeHTML {
-		header.Set("Access-Control-Allow-Origin", "*")
-		header.Set("Access-Control-Expose-Headers", "Link")
-	}
 	if target.fileName != "" {
 		header.Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": target.fileName}))
 	}

@@ -23,8 +23,9 @@ const (
 
 // heatMap shows the bins of a statistic with several dimensions or with intervals. It has RowCount rows, of which Rows are some.
 type heatMap struct {
-	// Columns has an empty label for the columns that have no space for one.
+	// Columns has an empty label for the intervals that have no space for one. IsWide is set if all labels need more than a phone's width.
 	Columns  []string
+	IsWide   bool
 	Rows     []heatRow
 	RowCount int
 	// IsByRound is set if the rows are rounds, which share their shades. Otherwise each row has its own.
@@ -86,7 +87,13 @@ func (g *binGrid) joinBin(row, column string) string {
 
 func (g *binGrid) newHeatMap(rowCount int) *heatMap {
 	m := &heatMap{Columns: make([]string, len(g.columns)), RowCount: rowCount}
-	for index := 0; index < len(g.columns); index += (len(g.columns) + maxColumnLabelCount - 1) / maxColumnLabelCount {
+	// Only an interval's label follows from its neighbours.
+	step := 1
+	if g.hasIntervals {
+		step = (len(g.columns) + maxColumnLabelCount - 1) / maxColumnLabelCount
+	}
+	m.IsWide = len(g.columns) > step*maxColumnLabelCount
+	for index := 0; index < len(g.columns); index += step {
 		m.Columns[index] = g.columns[index]
 	}
 	return m
@@ -98,14 +105,17 @@ func (g *binGrid) buildCells(query url.Values, statistic *results.Statistic, row
 	if statistic == nil {
 		return cells
 	}
-	firstIndex := max(slices.Index(statistic.ListBins(), g.joinBin(row, g.columns[0])), 0)
+	firstIndex := max(statistic.FindBin(g.joinBin(row, g.columns[0]), 0), 0)
 	for column, label := range g.columns {
 		bin := g.joinBin(row, label)
 		if index := statistic.FindBin(bin, firstIndex+column); index >= 0 && !statistic.IsImplausible {
 			f := figure{Figure: statistic.BuildFigure(index)}
 			cells[column] = heatCell{
 				Link: buildStatisticLink(query, statistic.Name, bin), Tooltip: bin + ": " + f.formatTooltip(),
-				IsAnomalous: f.IsAnomalous, IsLost: f.IsLost || f.Ends == "", magnitude: max(closeInterval(f.Scaled).Estimate, 0),
+				IsAnomalous: f.IsAnomalous, IsLost: f.IsLost || f.Ends == "",
+			}
+			if !cells[column].IsLost {
+				cells[column].magnitude = max(f.Scaled.Estimate, 0)
 			}
 		}
 	}
@@ -130,7 +140,7 @@ func shadeRows(rows ...heatRow) {
 // buildHeatMap returns the largest rows of one round. Recent medians count too, so that a country stays when it is blocked.
 func (g *binGrid) buildHeatMap(query url.Values, statistic *results.Statistic) *heatMap {
 	sums := map[string]float64{}
-	for index, bin := range statistic.ListBins() {
+	for index, bin := range statistic.ListBins {
 		sums[g.findRow(bin)] += max(closeInterval(statistic.GetValue(index).Interval).Estimate, statistic.CompareBin(index).Median)
 	}
 	names := slices.SortedFunc(maps.Keys(sums), func(a, b string) int { return cmp.Or(cmp.Compare(sums[b], sums[a]), cmp.Compare(a, b)) })

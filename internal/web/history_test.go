@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"unicode/utf8"
 
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/ledger"
@@ -112,6 +113,10 @@ func TestHistoryThatFailsMidwayDoesNotLookComplete(t *testing.T) {
 	assert.ExpectError(t, err, "unexpected EOF")
 	_, err = csv.NewReader(strings.NewReader(string(text))).ReadAll()
 	assert.ExpectError(t, err, "quoted-field")
+	// A parser that accepts an unclosed quote still has to decode the text.
+	if utf8.Valid(text) {
+		t.Error("the incomplete download is valid UTF-8, expected an invalid end")
+	}
 }
 
 func TestQueryIsHonouredOrRefused(t *testing.T) {

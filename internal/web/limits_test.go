@@ -140,10 +140,10 @@ func TestSustainedLoadGetsItsShareOfOneCore(t *testing.T) {
 func TestCacheEvictsLeastRecentlyUsed(t *testing.T) {
 	cache := newBodyCache(2 * (1 + 100 + entryOverhead))
 	for _, key := range []string{"a", "b"} {
-		cache.release(cache.insert(key, make([]byte, 100), ""))
+		cache.release(cache.insert(key, bodyPart{data: make([]byte, 100)}))
 	}
 	cache.release(cache.acquire("a"))
-	cache.release(cache.insert("c", make([]byte, 100), ""))
+	cache.release(cache.insert("c", bodyPart{data: make([]byte, 100)}))
 	if cache.acquire("b") != nil || cache.acquire("a") == nil || cache.acquire("c") == nil {
 		t.Errorf("cache holds %v, expected a and c", cache.bodies)
 	}

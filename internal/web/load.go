@@ -58,7 +58,11 @@ func (s Source) loadResult(id protocol.RoundID) (*results.View, error) {
 	if err != nil {
 		return nil, err
 	}
-	return results.ParseStoredResult(s.GetGenerations(), data)
+	view, err := results.ParseStoredResult(s.GetGenerations(), data)
+	if err == nil {
+		view.Estimates = s.estimates
+	}
+	return view, err
 }
 
 // roundHistory is a list of rounds with the source of their results.

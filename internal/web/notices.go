@@ -41,13 +41,23 @@ func (p *pageRequest) listNotices() (notices []notice) {
 	for _, round := range p.health.Rounds {
 		if round.Shortfall != "" {
 			notices = append(notices, notice{"An open round is at risk. " + round.Shortfall, "/rounds/" + round.ID, "Round " + round.ID})
-			break
 		}
 	}
 	if text := results.FormatStaleness(p.entries, p.now); text != "" {
 		notices = append(notices, notice{text, "/rounds", "Later rounds"})
 	}
 	return notices
+}
+
+// clearShortfallsDuringOutage omits the lack of relays while a collector is down, because no relay can enroll then.
+func clearShortfallsDuringOutage(health node.Health) node.Health {
+	if slices.ContainsFunc(health.Nodes, func(nodes node.CollectorNodes) bool { return nodes.IsDown && !nodes.IsIncoming }) {
+		health.Rounds = slices.Clone(health.Rounds)
+		for index := range health.Rounds {
+			health.Rounds[index].Shortfall = ""
+		}
+	}
+	return health
 }
 
 func hasLostRedundancy(nodes node.CollectorNodes) bool {

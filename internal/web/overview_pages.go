@@ -28,7 +28,7 @@ type card struct {
 }
 
 func newCard(query url.Values, view *results.View, statistic *results.Statistic, binIndex int) *card {
-	bin := statistic.ListBins()[binIndex]
+	bin := statistic.GetBin(binIndex)
 	c := &card{heading: newHeading(query, statistic), Latest: newFigure(view, statistic, binIndex), trend: &trend{name: statistic.Name, bin: bin}}
 	if bin != "" {
 		c.Title = c.Title + ": " + statistic.FormatBin(binIndex)

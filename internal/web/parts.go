@@ -2,42 +2,74 @@ package web
 
 import (
 	"context"
-	"fmt"
+	"errors"
 	"net/http"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/node"
 )
 
-// incompleteMark ends a body whose next part has failed. Its unclosed quote makes a parser fail, in case a proxy hides
-// the aborted connection.
-const incompleteMark = `"error: this download is incomplete; repeat it`
+const (
+	// maxPartSize is the size from which a rendered download continues in another part.
+	maxPartSize = 1 << 20
+	// A later part waits up to maxPartWait for a worker, and for room in the cache.
+	maxPartWait, cacheRetryDelay = maxQueueTime, 50 * time.Millisecond
+)
 
-// serveParts writes a resource that has hasNextPart. It holds one part at a time, and other requests take turns with it.
-func (h *handler) serveParts(writer http.ResponseWriter, request *http.Request, target resource) error {
-	for partIndex := 0; ; partIndex++ {
-		body, err := h.buildPart(request.Context(), target)
-		if err != nil && partIndex == 0 {
-			return err
-		} else if err != nil {
+// incompleteMark ends a body whose next part has failed, in case a proxy hides the aborted connection. Strict parsers fail at its
+// unclosed quote, and lenient ones at its last byte, which is invalid in UTF-8 and in Windows-1252.
+const incompleteMark = `"error: this download is incomplete; repeat it` + "\x81"
+
+// bodyPart is a response's body, or a piece of it.
+type bodyPart struct {
+	data []byte
+	// nextLink is the URL of the next page, or "". Only that of the first part counts.
+	nextLink string
+	// buildNext is nil in the last part. Requests share it, and it is not charged to the cache, so it holds only a position.
+	buildNext partBuilder
+}
+
+type partBuilder func() (bodyPart, error)
+
+// buildWhole returns the builder of a body in one part.
+func buildWhole(build func() ([]byte, error)) partBuilder {
+	return func() (bodyPart, error) {
+		data, err := build()
+		return bodyPart{data: data}, err
+	}
+}
+
+// writeParts writes and releases body, and then each later part. It holds one at a time, and other requests take turns with it.
+func (h *handler) writeParts(writer http.ResponseWriter, request *http.Request, target resource, body *cachedBody) {
+	target.key = unsharedKey
+	for {
+		isConnected := writeData(writer, body.data)
+		target.build = body.buildNext
+		h.selectCache(target).release(body)
+		if !isConnected || target.build == nil || request.Method == http.MethodHead {
+			return
+		}
+		var err error
+		if body, err = h.buildPart(request.Context(), target); err != nil {
 			writeData(writer, []byte(incompleteMark))
 			_ = http.NewResponseController(writer).Flush() // The connection is aborted in any case.
 			panic(http.ErrAbortHandler)
-		}
-		setHeaders(writer, target)
-		isConnected := writeData(writer, body.data)
-		h.selectCache(target).release(body)
-		if !isConnected || !target.hasNextPart() || request.Method == http.MethodHead {
-			return nil
 		}
 	}
 }
 
 // buildPart returns the pinned next part of target. No other request shares it, but the cache bounds the memory of all.
+// A download that has begun waits for room in the cache, because it cannot be answered with status 503.
 func (h *handler) buildPart(ctx context.Context, target resource) (body *cachedBody, err error) {
-	ctx, cancel := context.WithTimeout(ctx, maxQueueTime)
+	ctx, cancel := context.WithTimeout(ctx, maxPartWait)
 	defer cancel()
-	target.key = fmt.Sprint("part ", h.partCount.Add(1))
-	err = h.runWorker(ctx, h.renderWorker, func() (err error) {
-		body, err = h.acquireBody(target, true)
-		return err
-	})
-	return body, err
+	for {
+		err = h.runWorker(ctx, h.renderWorker, func() (err error) {
+			body, err = h.acquireBody(target, true)
+			return err
+		})
+		if !errors.Is(err, errOverloaded) || !node.WaitForDelay(ctx, cacheRetryDelay) {
+			return body, err
+		}
+	}
 }

@@ -103,7 +103,7 @@ func newBreakdown(query url.Values, view *results.View, statistic *results.Stati
 		interval := closeInterval(f.Scaled)
 		b.Bars = append(b.Bars, bar{
 			figure: f, Bin: statistic.FormatBin(index), Definition: formatBinDefinition(statistic, index, maxBarMemberCount),
-			Link: buildStatisticLink(query, statistic.Name, statistic.ListBins()[index]), Share: shareBase.FormatShare(f.Value),
+			Link: buildStatisticLink(query, statistic.Name, statistic.GetBin(index)), Share: shareBase.FormatShare(f.Value),
 			Length: computeLength(interval.Estimate), Start: computeLength(interval.Low), End: computeLength(interval.High),
 		})
 	}
@@ -139,7 +139,7 @@ func (p *pageRequest) buildRanking(view *results.View, statistic *results.Statis
 		case "value":
 			sortKeys[index] = float64(-rank)
 		case "change":
-			sortKeys[index] = computeChangeKey(statistic, index)
+			sortKeys[index] = computeChangeKey(statistic, index, isDescending)
 		default:
 			return nil, invalidQueryError(fmt.Sprintf(`query parameter "sort" is %.40q, expected bin, value or change, after an optional "-"`, order))
 		}
@@ -168,14 +168,19 @@ func (p *pageRequest) buildRanking(view *results.View, statistic *results.Statis
 	return r, nil
 }
 
-// computeChangeKey returns the least change from the recent median that a bin's interval allows, as a factor. The plain
-// factor would put the bins with the most noise at both ends of a ranking.
-func computeChangeKey(statistic *results.Statistic, binIndex int) float64 {
-	value := statistic.GetValue(binIndex)
-	comparison := statistic.CompareBin(binIndex)
-	if comparison.Factor == 0 && !comparison.IsAnomalous {
-		return 1
+// computeChangeKey returns the factor that the column Change shows. A bin without one is last in both orders, unless it is anomalous.
+func computeChangeKey(statistic *results.Statistic, binIndex int, isDescending bool) float64 {
+	switch comparison := statistic.CompareBin(binIndex); {
+	case comparison.Factor > 0:
+		return comparison.Factor
+	case comparison.IsAnomalous:
+		// The value or the median is lost in the noise.
+		if value := statistic.GetValue(binIndex); value.GetBestInterval().Estimate > comparison.Median {
+			return math.MaxFloat64
+		}
+		return 0
+	case isDescending:
+		return math.Inf(-1)
 	}
-	interval := value.GetBestInterval()
-	return min(max(comparison.Median, interval.Low), interval.High) / comparison.Median
+	return math.Inf(1)
 }

@@ -33,9 +33,11 @@ type relayRound struct {
 	Outcome    relayOutcome
 	IsIncluded bool
 	IsDisputed bool
+	// Namesake is set instead of Outcome if the roster has the relay's name and operator with another key.
+	Namesake *relayRow
 	// IsParticipationKnown is set for a round without a result whose missing relays the tally has recorded.
 	// HasNoReport is set if the tally had confirmed no report at all.
-	IsParticipationKnown, IsMissing, HasNoReport bool
+	IsParticipationKnown, IsMissing, IsNamesakeMissing, HasNoReport bool
 }
 
 // addRelayHistory sets the window of data, and the history of the relay that its search names, or else of fallback, which may be nil.
@@ -57,6 +59,10 @@ func (p *pageRequest) addRelayHistory(data *relayListPage, fallback *relayRow, r
 	if data.Window, err = p.selectWindow(length, false); err != nil {
 		return err
 	}
+	// Without "until", the link to the latest rounds would lead to those around match.round again.
+	if data.Window.Later == p.buildLink("until", "") {
+		data.Window.Later += "&until="
+	}
 	data.Title = "Relay " + match.Name
 	data.History, err = p.loadRelayHistory(match.Relay, data.Window)
 	return err
@@ -66,7 +72,7 @@ func (p *pageRequest) addRelayHistory(data *relayListPage, fallback *relayRow, r
 // round up to the end of w that has one. It reads at most maxResultCount results, one per roster.
 func (p *pageRequest) findExactMatch(search string, w *window, maxResultCount int) (match *relayRow, err error) {
 	last := protocol.RoundID(w.end.Unix() - 1)
-	if p.query.Has("round") {
+	if p.query.Get("round") != "" {
 		if last, err = parseRoundID(p.query.Get("round")); err != nil {
 			return nil, err
 		}
@@ -97,6 +103,8 @@ func (p *pageRequest) loadRelayHistory(relay *roster.Relay, w *window) (*relayHi
 		round := relayRound{RoundEntry: entry}
 		if row, err := p.loadRelayRow(history, entry); err != nil {
 			return nil, err
+		} else if row != nil && row.PublicKey != relay.PublicKey {
+			round.Namesake = row
 		} else if row != nil {
 			round = relayRound{RoundEntry: entry, Outcome: row.GetOutcome(), IsIncluded: row.IsIncluded(), IsDisputed: row.IsDisputed}
 			history.PublishedCount++
@@ -138,7 +146,8 @@ func (p *pageRequest) addParticipation(history *relayHistory) error {
 		if index := slices.IndexFunc(history.Rounds, func(round relayRound) bool { return round.RoundID() == info.Times.ID }); index >= 0 {
 			round := &history.Rounds[index]
 			round.IsParticipationKnown = true
-			round.IsMissing = slices.ContainsFunc(history.keys, info.Participation.IsMissing)
+			round.IsMissing = info.Participation.IsMissing(history.Relay.PublicKey)
+			round.IsNamesakeMissing = slices.ContainsFunc(history.keys, info.Participation.IsMissing)
 			round.HasNoReport = info.Participation.Role == roster.Common && info.Participation.ReportedCount == 0
 		}
 	}

@@ -13,52 +13,62 @@ const (
 	historyPath = "/statistic.csv"
 	// maxHistoryRoundCount bounds the search for a round that has the requested statistic and bins.
 	maxHistoryRoundCount = 3660
-	// A part of a series ends after the round with which it reaches one of these limits. They bound its work and its memory.
-	maxPartRoundCount, maxPartSize = 400, 1 << 20
+	// maxPartRoundCount bounds the work of one part of a series.
+	maxPartRoundCount = 400
 )
 
-// seriesCursor builds a series in parts, oldest first. A part is a page of /v1/series, or a piece of the body of historyPath.
+// seriesCursor is a position in a series, which is built in parts, oldest round first.
 type seriesCursor struct {
 	selection results.Selection
 	encoder   results.SeriesEncoder
-	// The remaining rounds start in [next, end). Both are zero before the first part.
+	// The remaining rounds start in [next, end). row is the next row of the first of them.
 	next, end time.Time
+	row       results.Cursor
 }
 
 func newSeriesCursor(format results.Format, selection results.Selection) *seriesCursor {
 	return &seriesCursor{selection: selection, encoder: results.NewSeriesEncoder(format, selection)}
 }
 
-func (c *seriesCursor) hasNextPart() bool { return c.next.Before(c.end) }
-
 func (h *handler) resolveHistory(request *http.Request) (resource, error) {
 	query := request.URL.Query()
+	if query.Get("name") == "" {
+		return resource{}, invalidQueryError(`query parameter "name" is missing, expected the name of a statistic`)
+	}
 	selection := results.Selection{Statistics: []string{query.Get("name")}}
 	// The empty bin stands for all.
 	if !slices.Contains(query["bin"], "") {
 		selection.Bins = query["bin"]
 	}
-	cursor := newSeriesCursor(results.FormatCSV, selection)
-	target, err := h.resolveWithRounds(request, cursor.encodePart)
+	target, err := h.resolveWithRounds(request, func(p *pageRequest) (bodyPart, error) {
+		cursor := newSeriesCursor(results.FormatCSV, selection)
+		text, err := cursor.encodeFirstPart(p)
+		return cursor.finishPart(p, text), err
+	})
 	target.contentType = typeCSV
 	target.fileName = query.Get("name") + ".csv"
 	target.isDownload = true
-	target.hasNextPart = cursor.hasNextPart
 	return target, err
 }
 
+// resolveSeries returns one page, which ends with the round in which its first part ends.
 func (h *handler) resolveSeries(request *http.Request) (resource, error) {
-	target, err := h.resolveWithRounds(request, func(p *pageRequest) ([]byte, error) {
+	target, err := h.resolveWithRounds(request, func(p *pageRequest) (bodyPart, error) {
 		names := slices.DeleteFunc(slices.Clone(p.query["statistic"]), func(name string) bool { return name == "" })
 		cursor := newSeriesCursor(results.FormatJSON, results.Selection{Statistics: names, Bins: p.query["bin"]})
-		text, err := cursor.encodePart(p)
-		if cursor.hasNextPart() {
-			p.nextLink = p.buildLink("from", results.RoundEntry{Start: cursor.next}.RoundID().String())
+		text, err := cursor.encodeFirstPart(p)
+		pageEnd, nextLink := cursor.next, ""
+		if cursor.row != (results.Cursor{}) {
+			pageEnd = pageEnd.Add(time.Second)
 		}
-		if start := len(cursor.encoder.Header); len(text) > start {
-			text = slices.Delete(text, start, start+len(cursor.encoder.Separator))
+		for entry := range results.FillTimeline(p.entries, pageEnd, cursor.end, p.now) {
+			nextLink = p.buildLink("from", entry.ID)
+			break
 		}
-		return append(text, cursor.encoder.Footer...), err
+		cursor.end = pageEnd
+		part := cursor.finishPart(p, text)
+		part.nextLink = nextLink
+		return part, err
 	})
 	target.contentType = typeJSON
 	target.isDownload = true
@@ -103,28 +113,53 @@ func (c *seriesCursor) checkSelection(p *pageRequest) error {
 	return notFoundError("no published round has " + absent.FormatFirst())
 }
 
-func (c *seriesCursor) encodePart(p *pageRequest) (text []byte, err error) {
-	if c.end.IsZero() {
-		text = []byte(c.encoder.Header)
-		err = cmp.Or(c.selectPeriod(p), c.checkSelection(p))
-	}
-	// A series has no notice that could mark it as incomplete.
-	if err := cmp.Or(p.catchUpError, err); err != nil {
+func (c *seriesCursor) encodeFirstPart(p *pageRequest) ([]byte, error) {
+	periodErr := c.selectPeriod(p)
+	if err := cmp.Or(p.catchUpError, periodErr, c.checkSelection(p)); err != nil {
 		return nil, err
+	}
+	text, err := c.appendPart(p, []byte(c.encoder.Header))
+	if start := len(c.encoder.Header); len(text) > start {
+		text = slices.Delete(text, start, start+len(c.encoder.Separator))
+	}
+	return text, err
+}
+
+// appendPart appends the next rows to text, and advances c.
+func (c *seriesCursor) appendPart(p *pageRequest, text []byte) ([]byte, error) {
+	// A series has no notice that could mark it as incomplete.
+	if p.catchUpError != nil {
+		return nil, p.catchUpError
 	}
 	roundCount := 0
 	for entry := range results.FillTimeline(p.entries, c.next, c.end, p.now) {
-		if roundCount == maxPartRoundCount || len(text) >= maxPartSize {
-			c.next = entry.Start
+		if c.next = entry.Start; roundCount == maxPartRoundCount || len(text) >= maxPartSize {
 			return text, nil
 		}
 		view, err := p.loadSummaryIfPublished(entry)
 		if err != nil {
 			return nil, err
 		}
-		text = c.encoder.AppendRound(text, entry, view)
+		var nextRow *results.Cursor
+		if text, nextRow = c.encoder.AppendPart(text, entry, view, c.row, maxPartSize); nextRow != nil {
+			c.row = *nextRow
+			return text, nil
+		}
+		c.row = results.Cursor{}
 		roundCount++
 	}
 	c.next = c.end
 	return text, nil
+}
+
+// finishPart returns text with the footer, or else with the builder of the part at c, which must not change afterwards.
+func (c *seriesCursor) finishPart(p *pageRequest, text []byte) bodyPart {
+	if !c.next.Before(c.end) {
+		return bodyPart{data: append(text, c.encoder.Footer...)}
+	}
+	return bodyPart{data: text, buildNext: p.newBuilder(func(p *pageRequest) (bodyPart, error) {
+		cursor := *c
+		text, err := cursor.appendPart(p, nil)
+		return cursor.finishPart(p, text), err
+	})}
 }

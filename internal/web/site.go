@@ -51,76 +51,80 @@ type pageRequest struct {
 	catchUpError error
 	health       node.Health
 	now          time.Time
-	// nextLink is set by a response that has a next page.
-	nextLink string
 }
 
 func (h *handler) addSiteRoutes() {
-	h.addPage("/{$}", parameters{"rounds": singleInteger, "until": singleText}, "overview.html", (*pageRequest).buildOverview)
+	h.addPage("/{$}", parameters{"rounds": singleInteger, "until": singleRoundID}, "overview.html", (*pageRequest).buildOverview)
 	h.addPage("/statistics", parameters{"page": singleInteger}, "statistics.html", (*pageRequest).buildStatisticList)
 	// A name can be any text, such as "..", so it is a query parameter and not a path segment.
 	h.addPage("/statistic", parameters{
-		"name": singleText, "bin": singleText, "rounds": singleInteger, "until": singleText, "page": singleInteger, "sort": singleText,
+		"name": singleText, "bin": singleText, "rounds": singleInteger, "until": singleRoundID, "page": singleInteger, "sort": singleText,
 	}, "statistic.html", (*pageRequest).buildStatisticPage)
-	h.addPage("/rounds", parameters{"until": singleText}, "rounds.html", (*pageRequest).buildRoundList)
+	h.addPage("/rounds", parameters{"until": singleRoundID}, "rounds.html", (*pageRequest).buildRoundList)
 	h.addPage("/rounds/{id}", parameters{"page": singleInteger}, "round.html", (*pageRequest).buildRoundPage)
 	h.addPage("/rounds/{id}/progress", nil, "progress.html", (*pageRequest).buildProgressFrame)
 	h.addPage("/rounds/{id}/relays", parameters{"search": singleText, "page": singleInteger},
 		"relays.html", (*pageRequest).buildRelayListOfRound)
 	h.addPage("/relays", parameters{
-		"search": singleText, "round": singleText, "until": singleText, "page": singleInteger,
+		"search": singleText, "round": singleRoundID, "until": singleRoundID, "page": singleInteger,
 	}, "relays.html", (*pageRequest).buildRelaySearch)
 	h.addPage("/api", nil, "api.html", func(p *pageRequest) (any, error) { return p.newPage("API", "/api"), nil })
 	h.addPage("/about", nil, "about.html", (*pageRequest).buildAboutPage)
 	for name, contentType := range map[string]string{"style.css": "text/css; charset=utf-8", "icon.svg": "image/svg+xml"} {
 		h.addRoute("/"+name, nil, func(*http.Request) (resource, error) {
 			readFile := func() ([]byte, error) { return siteFiles.ReadFile("static/" + name) }
-			return resource{key: name, contentType: contentType, cacheControl: cacheOneHour, build: readFile}, nil
+			return resource{key: name, contentType: contentType, cacheControl: cacheOneHour, build: buildWhole(readFile)}, nil
 		})
 	}
-	h.addRoute(historyPath, parameters{"name": singleText, "bin": repeatedText, "until": singleText, "from": singleText, "to": singleText}, h.resolveHistory)
+	h.addRoute(historyPath, parameters{"name": singleText, "bin": repeatedText, "until": singleRoundID, "from": singleText, "to": singleText}, h.resolveHistory)
 	h.mux.HandleFunc("GET /", func(writer http.ResponseWriter, request *http.Request) { h.writeError(writer, request, errUnknownPath) })
 	h.mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) { h.writeError(writer, request, errMethod) })
 }
 
 func (h *handler) addPage(pattern string, accepted parameters, templateName string, buildData func(*pageRequest) (any, error)) {
 	h.addRoute(pattern, accepted, func(request *http.Request) (resource, error) {
-		return h.resolveWithRounds(request, func(p *pageRequest) ([]byte, error) {
-			p.health = h.GetHealth()
+		return h.resolveWithRounds(request, func(p *pageRequest) (bodyPart, error) {
+			p.health = clearShortfallsDuringOutage(h.GetHealth())
 			data, err := buildData(p)
 			if err != nil {
-				return nil, err
+				return bodyPart{}, err
 			}
 			var buffer bytes.Buffer
 			err = getTemplates().ExecuteTemplate(&buffer, templateName, data)
-			return buffer.Bytes(), err
+			return bodyPart{data: buffer.Bytes()}, err
 		})
 	})
 }
 
 // resolveWithRounds returns an HTML resource that depends on the list of rounds, which may be incomplete.
-func (h *handler) resolveWithRounds(request *http.Request, render func(*pageRequest) ([]byte, error)) (resource, error) {
+func (h *handler) resolveWithRounds(request *http.Request, render func(*pageRequest) (bodyPart, error)) (resource, error) {
 	p := &pageRequest{roundHistory: roundHistory{Source: h.Source}, url: request.URL, roundID: request.PathValue("id"), now: time.Now()}
 	rounds, err := p.listRounds()
 	// The time is in the key because health changes, and a round that never started becomes missing, without a new list.
 	key := fmt.Sprintln(request.URL.RequestURI(), hashRounds(rounds), p.catchUpError, p.now.Unix()/minRefreshSeconds)
-	target := resource{key: key, contentType: typeHTML, cacheControl: cacheNever, isRendered: true, nextLink: &p.nextLink}
+	target := resource{key: key, contentType: typeHTML, cacheControl: cacheNever, isRendered: true}
 	if p.catchUpError == nil {
 		target.cacheControl = chooseCacheControl(rounds)
 	}
-	target.build = func() ([]byte, error) {
-		// The list is read again so that a queued request does not hold a copy, which is 290 KB for ten years.
-		// A page can therefore be newer than its key, but never older.
+	target.build = p.newBuilder(render)
+	return target, err
+}
+
+// newBuilder returns a builder that calls render with a copy of p. That has a new list of rounds, so that a queued request or a
+// slow client holds none, which is 290 KB for ten years. A page can therefore be newer than its key, but never older.
+func (p *pageRequest) newBuilder(render func(*pageRequest) (bodyPart, error)) partBuilder {
+	original := *p
+	original.entries = nil
+	return func() (bodyPart, error) {
+		p := original
 		rounds, err := p.listRounds()
 		if err != nil {
-			return nil, err
+			return bodyPart{}, err
 		}
 		p.entries = convertRounds(rounds)
 		p.query = p.url.Query()
-		defer func() { p.entries = nil }() // A response in parts keeps p while its client reads.
-		return render(p)
+		return render(&p)
 	}
-	return target, err
 }
 
 // chooseCacheControl lets a cache keep a response that changes with the rounds until an open round's frame would reload.

@@ -71,9 +71,10 @@ func TestSiteWithoutResults(t *testing.T) {
 	collector.SetRound(webtest.GetToday(), ledger.Counting, "")
 	collector.SetRound(webtest.GetToday()+webtest.Day, ledger.Scheduled, "")
 	requireText(t, crawlSite(t, handler), "no answer from keeper-1", "state scheduled", `http-equiv="refresh" content="30"`)
-	for _, path := range []string{"/rounds/20200101T000000Z", "/rounds/x", "/statistic?name=x", "/?until=x", fmt.Sprint("/rounds/", webtest.GetToday(), "/relays")} {
+	for _, path := range []string{"/rounds/20200101T000000Z", "/rounds/x", "/statistic?name=x", fmt.Sprint("/rounds/", webtest.GetToday(), "/relays")} {
 		getResponse(t, handler, path, http.StatusNotFound)
 	}
+	getResponse(t, handler, "/?until=x", http.StatusBadRequest)
 }
 
 func TestOverview(t *testing.T) {

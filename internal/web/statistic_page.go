@@ -80,7 +80,7 @@ func (p *pageRequest) buildStatisticPage() (any, error) {
 	data.HistoryLink = historyPath + "?" + encodeStatisticQuery(url.Values{"until": p.query["until"]}, name, bin)
 	visitors := p.addHeatMap(data, bin)
 	if bin != "" || statistic.CountBins() == 1 {
-		binIndex := max(slices.Index(statistic.ListBins(), bin), 0)
+		binIndex := max(statistic.FindBin(bin, 0), 0)
 		data.Cards = []*card{newCard(p.query, view, statistic, binIndex)}
 		data.Title = data.Cards[0].Title
 		data.BinDefinition = formatBinDefinition(statistic, binIndex, math.MaxInt)
@@ -130,7 +130,9 @@ func (p *pageRequest) addHeatMap(data *statisticPage, bin string) (visitors []fu
 			if view != nil {
 				statistic = view.FindStatistic(data.Statistic.Name)
 			}
-			row := heatRow{formatPeriod(entry), "/rounds/" + entry.ID, grid.buildCells(p.query, statistic, grid.findRow(bin))}
+			// A cell's page is headed by the last value of its period, which therefore ends with the cell's round.
+			query := url.Values{"rounds": p.query["rounds"], "until": {entry.ID}}
+			row := heatRow{formatPeriod(entry), "/rounds/" + entry.ID, grid.buildCells(query, statistic, grid.findRow(bin))}
 			m.Rows = slices.Insert(m.Rows, 0, row)
 			shadeRows(m.Rows...)
 		})

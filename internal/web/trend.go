@@ -74,7 +74,7 @@ func (p *pageRequest) selectWindow(length int, keepsOpenRounds bool) (*window, e
 	}
 	w.Entries = p.listTimeline(w.end, length)
 	if len(w.Entries) == 0 {
-		if p.query.Has("until") {
+		if p.query.Get("until") != "" {
 			w.Later = p.buildLink("until", "")
 		}
 		return w, nil
@@ -83,9 +83,9 @@ func (p *pageRequest) selectWindow(length int, keepsOpenRounds bool) (*window, e
 	if p.entries[0].Start.Before(first.Start) {
 		w.Earlier = p.buildLink("until", (first.RoundID() - 1).String())
 	}
-	if later := time.Unix(last.Start.Unix()+int64(length)*(last.End.Unix()-last.Start.Unix()), 0); p.query.Has("until") && later.Before(p.now) {
+	if later := time.Unix(last.Start.Unix()+int64(length)*(last.End.Unix()-last.Start.Unix()), 0); p.query.Get("until") != "" && later.Before(p.now) {
 		w.Later = p.buildLink("until", results.RoundEntry{Start: later}.RoundID().String())
-	} else if p.query.Has("until") {
+	} else if p.query.Get("until") != "" {
 		w.Later = p.buildLink("until", "")
 	}
 	return w, nil
