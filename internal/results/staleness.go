@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// minClosingTime is the least time after its end for which a round may close without being overdue.
+// minClosingTime is the least time after its last deadline for which a round may close without being overdue.
 const minClosingTime = time.Minute
 
 // FormatStaleness returns a warning if the round after the latest published one has failed or is overdue, and else "".
@@ -24,8 +24,10 @@ func FormatStaleness(entries []RoundEntry, now time.Time) string {
 	return ""
 }
 
+// isOnTime allows a second report_grace, for which the tally waits before it withholds a role.
 func (e RoundEntry) isOnTime(now time.Time) bool {
-	return e.IsInProgress() && now.Sub(e.End) <= max(e.End.Sub(e.Start)/4, minClosingTime)
+	grace := max(e.ReportDeadline.Sub(e.End), 0)
+	return e.IsInProgress() && now.Sub(e.End) <= max(e.End.Sub(e.Start)/4, 2*grace+minClosingTime)
 }
 
 // formatAge returns a duration in its largest unit that gives at least 2, rounded down.

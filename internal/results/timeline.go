@@ -38,6 +38,8 @@ type RoundEntry struct {
 	End    time.Time `json:"end"`
 	State  string    `json:"state"`
 	Reason string    `json:"reason"`
+	// ReportDeadline is set while the round is closing.
+	ReportDeadline time.Time `json:"report_deadline,omitzero"`
 	// GapReason is what the collector knows about the rounds after this one that got no descriptor.
 	GapReason string `json:"gap_reason,omitempty"`
 	// GapOutages divides GapReason among those rounds. v0.3.0 and earlier releases recorded none.
@@ -57,17 +59,21 @@ type Outage struct {
 	Reason string    `json:"reason"`
 }
 
-// explainGap returns why the round at start, in the gap after e, never started.
-func (e RoundEntry) explainGap(start time.Time) string {
+// formatGapCause returns a clause on the collectors that were down for the round at start, in the gap after e, or "". e may be nil.
+func (e *RoundEntry) formatGapCause(start time.Time) (clause string) {
+	if e == nil {
+		return ""
+	} else if e.GapReason != "" && len(e.GapOutages) == 0 {
+		return "; " + e.GapReason
+	}
 	for _, outage := range e.GapOutages {
 		if !start.Before(outage.Start) && start.Before(outage.End) {
-			return reasonNoDescriptor + "; " + outage.Reason + " in that period"
+			return "; " + outage.Reason + " in that period"
+		} else if start.Equal(outage.End) {
+			clause = "; " + outage.Reason + " in the period before, in which the descriptor was due"
 		}
 	}
-	if e.GapReason != "" && len(e.GapOutages) == 0 {
-		return reasonNoDescriptor + "; " + e.GapReason
-	}
-	return reasonNoDescriptor
+	return clause
 }
 
 // NewRoundEntry returns the entry of the round with the given times.
@@ -102,11 +108,12 @@ func (e RoundEntry) ExplainAbsence() string {
 // entry there is one per whole day. entries must be sorted by start, and each must end after it starts.
 func FillTimeline(entries []RoundEntry, from, to, now time.Time) iter.Seq[RoundEntry] {
 	return func(yield func(RoundEntry) bool) {
-		fillGap := func(start, end time.Time, step time.Duration, getReason func(time.Time) string, isUnknown bool) bool {
-			state := StateNotRun
+		fillGap := func(start, end time.Time, step time.Duration, previous *RoundEntry, isUnknown bool) bool {
+			state, reason := StateNotRun, reasonNoDescriptor
 			if isUnknown {
-				state = StateUnknown
-				getReason = func(time.Time) string { return reasonUnknown }
+				state, reason = StateUnknown, reasonUnknown
+			} else if previous == nil {
+				reason = reasonBeforeFirst
 			}
 			if stepSeconds := int64(step / time.Second); start.Before(from) {
 				skippedCount := (from.Unix() - start.Unix() + stepSeconds - 1) / stepSeconds
@@ -114,19 +121,18 @@ func FillTimeline(entries []RoundEntry, from, to, now time.Time) iter.Seq[RoundE
 			}
 			for ; start.Before(end) && start.Before(to) && !start.After(now); start = start.Add(step) {
 				times := protocol.Times{ID: protocol.RoundID(start.Unix()), End: min(start.Add(step).Unix(), end.Unix())}
-				if !yield(NewRoundEntry(times, state, getReason(start))) {
+				if !yield(NewRoundEntry(times, state, reason+previous.formatGapCause(start))) {
 					return false
 				}
 			}
 			return true
 		}
-		explainBeforeFirst := func(time.Time) string { return reasonBeforeFirst }
 		endless := now.AddDate(2, 0, 0)
 		if len(entries) == 0 {
-			fillGap(from.Truncate(day), endless, day, explainBeforeFirst, false)
+			fillGap(from.Truncate(day), endless, day, nil, false)
 			return
 		}
-		if !fillGap(from.Truncate(day), entries[0].Start.Truncate(day), day, explainBeforeFirst, entries[0].FollowsUnknownPeriod) {
+		if !fillGap(from.Truncate(day), entries[0].Start.Truncate(day), day, nil, entries[0].FollowsUnknownPeriod) {
 			return
 		}
 		coveredUntil := entries[0].Start
@@ -143,7 +149,7 @@ func FillTimeline(entries []RoundEntry, from, to, now time.Time) iter.Seq[RoundE
 				nextStart = entries[index+1].Start
 				isUnknown = entries[index+1].FollowsUnknownPeriod
 			}
-			if !fillGap(coveredUntil, nextStart, entry.End.Sub(entry.Start), entry.explainGap, isUnknown) {
+			if !fillGap(coveredUntil, nextStart, entry.End.Sub(entry.Start), &entry, isUnknown) {
 				return
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"hash/maphash"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/ledger"
@@ -54,6 +55,9 @@ func convertRounds(rounds []ledger.RoundInfo) []results.RoundEntry {
 	entries := make([]results.RoundEntry, len(rounds))
 	for index, round := range rounds {
 		entries[index] = results.NewRoundEntry(round.Times, string(round.State), round.Reason)
+		if round.ReportDeadline != 0 {
+			entries[index].ReportDeadline = time.Unix(round.ReportDeadline, 0).UTC()
+		}
 		entries[index].GapReason = round.GapReason
 		if round.GapOutages != nil {
 			entries[index].GapOutages = convertOutages(*round.GapOutages)

@@ -7,10 +7,12 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/protocol/protocoltest"
+	"github.com/kalvane/kalcount/internal/results"
 	"github.com/kalvane/kalcount/internal/web"
 	"github.com/kalvane/kalcount/internal/web/webtest"
 )
@@ -114,9 +116,11 @@ func TestRoundOfAGapShowsOnlyItsOwnOutage(t *testing.T) {
 	collector.SetGapReason(first, outage.FormatReason())
 	collector.EditRound(first, func(round *ledger.RoundInfo) { round.GapOutages = &[]ledger.Outage{outage} })
 	handler := web.NewHandler(collector.GetSource())
-	for index, ending := range []string{".", "; keeper-1 was not running in that period.", "."} {
+	for index, ending := range []string{".", "; keeper-1 was not running in that period.", "; keeper-1 was not running in the period before, in which the descriptor was due."} {
 		requireText(t, getBody(t, handler, fmt.Sprint("/rounds/", first+protocol.RoundID(index+1)*webtest.Day)), "never started"+ending)
 	}
+	collector.EditRound(first, func(round *ledger.RoundInfo) { round.PrecedesUnknownPeriod = true })
+	requireText(t, getBody(t, handler, fmt.Sprint("/rounds/", first+2*webtest.Day)), "may have been published; keeper-1 was not running")
 }
 
 func TestEveryPageShowsTheShortfallOfAnOpenRound(t *testing.T) {
@@ -125,5 +129,25 @@ func TestEveryPageShowsTheShortfallOfAnOpenRound(t *testing.T) {
 	for _, path := range []string{"/", "/rounds", "/statistics"} {
 		body := getBody(t, web.NewHandler(collector.GetSource()), path)
 		requireText(t, body, `at risk. Too few relays have reported: 4 of 10. <a href="/rounds/20270106T000000Z">`)
+	}
+}
+
+func TestRoundIsOverdueOnlyAfterItsOwnDeadlines(t *testing.T) {
+	collector := webtest.NewCollector(2, 10)
+	closing := webtest.GetToday() - 2*webtest.Day
+	collector.Publish(t, closing-webtest.Day, protocoltest.Outcome{})
+	collector.SetRound(closing, ledger.Closing, "")
+	client, err := results.NewClient(collector.StartServer(t), collector.Generations)
+	assert.RequireNoError(t, err)
+	defer client.Close()
+	// The round ended one to two days ago.
+	for grace, isOverdue := range map[protocol.RoundID]bool{webtest.Day / 3: true, webtest.Day: false} {
+		collector.EditRound(closing, func(round *ledger.RoundInfo) { round.ReportDeadline = round.Times.End + int64(grace) })
+		view, err := client.FetchLatestResult(t.Context())
+		assert.RequireNoError(t, err)
+		hasNotice := strings.Contains(getBody(t, web.NewHandler(collector.GetSource()), "/"), "figures are old")
+		if hasNotice != isOverdue || (view.Staleness != "") != isOverdue {
+			t.Errorf("with a grace of %d s the site warns: %t, and the client says %q; expected a warning: %t", grace, hasNotice, view.Staleness, isOverdue)
+		}
 	}
 }
