@@ -22,6 +22,8 @@ const (
 	maxRowBytes = 1 << 20
 	// maxBlankRowCount admits a whole sheet of a spreadsheet.
 	maxBlankRowCount = 1 << 20
+	// maxUnlistedEntryCount admits a listing of MaxRelayCount relays, and years of removals.
+	maxUnlistedEntryCount = 1 << 20
 )
 
 var errRowTooLong = fmt.Errorf("row is longer than the limit of %d bytes", maxRowBytes)
@@ -328,6 +330,9 @@ func (t *table) parseCell(column int, cell string, target *row) (kind errorKind,
 		target.relay.Roles, err = t.parseRoles(cell)
 	case unlistedColumn:
 		for text := range strings.SplitSeq(cell, entrySeparator) {
+			if len(t.unlistedEntries) > maxUnlistedEntryCount {
+				return malformedRows, fmt.Errorf("the column %s has more than the limit of %d entries", columnNames[unlistedColumn], maxUnlistedEntryCount)
+			}
 			if hasText(text) {
 				t.unlistedEntries = append(t.unlistedEntries, unlistedEntry{strings.TrimSpace(text), target.line})
 			}

@@ -10,6 +10,8 @@
 
 **Not chosen.** Counting commas and dots without skipping strings: an address table has millions of dots.
 
+The entries of a roster's column `kalcount_unlisted` have a limit too, since 40 MB of them took 2 GiB.
+
 **Cost.** One more pass over the file.
 
 **Tests.** `TestOversizedStructureIsRefusedBeforeItIsDecoded`, `TestStringsAndCommentsDoNotCountAsStructure`.
