@@ -1,6 +1,6 @@
 #!/bin/sh
 set -e
-[ "$1" = configure ] || exit 0
+[ "$1" = configure ] || [ "$1" = abort-remove ] || exit 0
 
 for role in relay keeper tally; do
 	user="kalcount-$role"
@@ -13,4 +13,11 @@ done
 if [ -d /run/systemd/system ]; then
 	systemctl daemon-reload
 	systemctl try-restart 'kalcount-relay@*' 'kalcount-keeper@*' 'kalcount-tally@*'
+	if [ -f /run/kalcount-removed-units ]; then
+		# A node that fails to start must not fail the installation, or keep the others down.
+		while read -r unit; do
+			systemctl start "$unit" || true
+		done </run/kalcount-removed-units
+		rm /run/kalcount-removed-units
+	fi
 fi

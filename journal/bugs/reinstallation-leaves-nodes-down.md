@@ -1,0 +1,15 @@
+# After a removal and a new installation, the nodes stay down until a reboot
+
+**Found by** an independent model, reading Debian's documents beside the package.
+
+**Symptom.** `apt remove` stops every node. A new installation, or a failed removal, started none, although their units were still enabled.
+
+**Cause.** The installation only ran `try-restart`, and ignored `abort-remove`.
+
+**Fix.** The removal lists the running units under /run, and the next installation starts those.
+
+**Not chosen.** Starting every enabled unit: an upgrade would then start a relay that its operator has stopped for a move, and so run two copies.
+
+**Cost.** None. The scripts still call `systemctl` directly, so they ignore `policy-rc.d`. They were tested with a stub of it, not with systemd.
+
+**Test.** `TestReinstallationStartsTheNodesThatTheRemovalStopped`.
