@@ -44,6 +44,9 @@ var defaultScenarioNames = []string{
 	"frames_are_damaged", "frames_are_repeated_logged", "sources_and_relays_fail_together_suspended",
 }
 
+// longScenarioNames adds to those with KALCOUNT_LONG_TESTS=1.
+var longScenarioNames = []string{"breakdowns_withheld_and_blocked"}
+
 func TestMain(m *testing.M) { os.Exit(harness.RunMain(m)) }
 
 // TestPromises starts its subtests from goroutines instead of with t.Parallel: they mostly wait, so
@@ -132,7 +135,11 @@ func listScenarios() []scenario {
 		[]scenario{newOpenFileLimitScenario(64), newOpenFileLimitScenario(160)},
 	)
 	if !*isExtended {
-		scenarios = slices.DeleteFunc(scenarios, func(s scenario) bool { return !slices.Contains(defaultScenarioNames, s.name) })
+		names := defaultScenarioNames
+		if os.Getenv("KALCOUNT_LONG_TESTS") != "" {
+			names = slices.Concat(names, longScenarioNames)
+		}
+		scenarios = slices.DeleteFunc(scenarios, func(s scenario) bool { return !slices.Contains(names, s.name) })
 	}
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		scenarios = append(scenarios, generateScenario(seed, *randomRoundCount, *faultRate))
