@@ -127,4 +127,5 @@ func TestAuditSharesReachNoDiskAndLeaveTheKeepersMemory(t *testing.T) {
 	for _, p := range probes {
 		expectAbsent(t, "memory of "+p.Name+" with its record", captureMemory(t, p.Node), p.padKey, p.shares)
 	}
+	f.expectTallyErasure(t, secrets[len(secrets)-1])
 }
