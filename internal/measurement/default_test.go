@@ -13,3 +13,10 @@ func TestOmittedReportGraceDoesNotFollowTheShippedFile(t *testing.T) {
 		t.Errorf("measurement is %v with error %v, expected a report_grace of 10m", parsed, err)
 	}
 }
+
+// With audits, a collector that is seized after its vote still has the group sums of several rounds.
+func TestShippedMeasurementKeepsNoAuditRecords(t *testing.T) {
+	if audit := NewDefault().Audit; audit != nil {
+		t.Errorf("the shipped measurement has the audit %v, expected none", audit)
+	}
+}
