@@ -4,8 +4,9 @@ set -e
 
 for role in relay keeper tally; do
 	user="kalcount-$role"
+	getent group "$user" >/dev/null || groupadd --system "$user"
 	getent passwd "$user" >/dev/null ||
-		useradd --system --user-group --home-dir "/var/lib/$user" --no-create-home --shell /usr/sbin/nologin "$user"
+		useradd --system --gid "$user" --home-dir "/var/lib/$user" --no-create-home --shell /usr/sbin/nologin "$user"
 	[ -d "/var/lib/$user" ] || install -d -o "$user" -g "$user" -m 0750 "/var/lib/$user"
 done
 

@@ -43,3 +43,18 @@ func TestReinstallationStartsTheNodesThatTheRemovalStopped(t *testing.T) {
 		}
 	}
 }
+
+// A group outlives its user if a daemon's user is a member.
+func TestInstallationUsesAnExistingGroup(t *testing.T) {
+	directory := t.TempDir()
+	for name, script := range map[string]string{
+		"getent": `[ "$1" = group ]`, "groupadd": "exit 9", "useradd": `case "$*" in *--user-group*) exit 9 ;; esac`, "install": "", "systemctl": "", "rm": "",
+	} {
+		assert.RequireNoError(t, os.WriteFile(filepath.Join(directory, name), []byte("#!/bin/sh\n"+script+"\n"), 0o700))
+	}
+	command := exec.Command("/bin/sh", "../../packaging/debian/postinstall.sh", "configure")
+	command.Env = []string{"PATH=" + directory}
+	if output, err := command.CombinedOutput(); err != nil {
+		t.Errorf("the installation failed with %v: %s", err, output)
+	}
+}
