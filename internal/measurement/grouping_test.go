@@ -118,7 +118,7 @@ func TestGroupingErrorsNameLineAndKey(t *testing.T) {
 		{"192.0.2.64/26", "192.0.2.0/24", `36: distinct "clients": classes: 192.0.2.0/24 is listed twice`},
 		{"192.0.2.64/26", "192.0.2.65/26", `36: distinct "clients": classes: class "xb": "192.0.2.65/26" has bits beyond`},
 		{"match = \"cidr\"\nclasses = { xa = [\"192.0.2.0/24", "classes = { xa = [\"192.0.2.1", `34: distinct "clients": group_by: the identifier "192.0.2.1" is an IP address`},
-		{"classes = {", "table = 'a'\n# ", `36: distinct "clients": table: the file has no [table.\"a\"]`},
+		{"classes = {", "table = 'a'\n# ", `36: distinct "clients": table: the file has no [table."a"]`},
 		{`"share"`, `"sizes"`, `38: ratio "sizes": name: is used twice`},
 		{`numerator = "sizes"`, `numerator = "size"`, `39: ratio "share": numerator: "size" is no statistic`},
 		{`"rejected_events"`, `"clients"`, `40: ratio "share": denominator: "clients" must have the same bins`},
