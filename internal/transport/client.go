@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
+	"os"
 	"sync"
 	"time"
 
@@ -21,7 +22,8 @@ const (
 	dialPeriodCount = 3
 	maxDialTimeout  = 10 * time.Second
 	// clientHandshakeTimeout includes the wait in the accept queue of a server that all relays dial at once.
-	clientHandshakeTimeout = 30 * time.Second
+	// It grows to handshakePeriodCount keepalive periods, because a handshake that a full link has delayed would only be repeated.
+	clientHandshakeTimeout, handshakePeriodCount = 30 * time.Second, 5
 
 	minKeepalivePeriod = time.Second
 	maxKeepalivePeriod = time.Minute
@@ -142,6 +144,17 @@ func (c *Client) GetProgressAge(peer network.Collector) (age time.Duration, isKn
 		}
 	}
 	return time.Since(latest), !latest.IsZero()
+}
+
+// CloseIfSilent is node.Environment.CloseIfSilent. A dial and a handshake have timeouts of their own.
+func (c *Client) CloseIfSilent(peer network.Collector, timeout time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, connection := range c.listConnections(peer) {
+		if connection != nil && !connection.receivedAt.IsZero() && time.Since(connection.receivedAt) >= timeout {
+			connection.failLocked(fmt.Errorf("nothing has arrived for %s: %w", timeout, os.ErrDeadlineExceeded))
+		}
+	}
 }
 
 // Close closes all connections. Pending and later calls fail with an error that wraps net.ErrClosed.

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -44,6 +45,8 @@ type clientConnection struct {
 	// progressAt is the time of the latest progress frame or part of a response other than a poll's, and uploadProgress is from the former.
 	progressAt     time.Time
 	uploadProgress wire.Progress
+	// receivedAt is the time of the latest part of any frame, or of the handshake's end. It is zero before that.
+	receivedAt time.Time
 	// arrivingID is the request ID of the response that is being read. Only the reader uses it.
 	arrivingID uint64
 }
@@ -109,6 +112,7 @@ func (c *clientConnection) checkPeer(key identity.PublicKey) error {
 func (c *clientConnection) completeCall(requestID uint64, response protocol.Message) (wasRequested bool) {
 	c.client.mutex.Lock()
 	defer c.client.mutex.Unlock()
+	c.receivedAt = time.Now()
 	c.lastAnsweredID = max(c.lastAnsweredID, requestID)
 	c.endCall(requestID, response, nil)
 	return requestID <= c.lastRequestID
@@ -134,18 +138,21 @@ func computeKeepalivePeriod(timeout time.Duration) time.Duration {
 	return min(max((timeout/20).Truncate(time.Second), minKeepalivePeriod), maxKeepalivePeriod)
 }
 
-// updateKeepalive adopts the period of the pending call with the shortest timeout. The caller holds the mutex.
+// updateKeepalive adopts the period of the pending call with the shortest timeout. A call that fails alone sets only the first
+// period, or its timeout would close the connection after all. The caller holds the mutex.
 func (c *clientConnection) updateKeepalive() {
-	if c.socket == nil || len(c.calls) == 0 {
+	if c.socket == nil {
 		return
 	}
-	period := maxKeepalivePeriod
+	var period time.Duration
 	for _, call := range c.calls {
-		period = min(period, computeKeepalivePeriod(call.timeout))
+		if !call.failsAlone || c.keepalivePeriod == 0 {
+			period = min(cmp.Or(period, maxKeepalivePeriod), computeKeepalivePeriod(call.timeout))
+		}
 	}
-	if period != c.keepalivePeriod {
+	if period != 0 && period != c.keepalivePeriod {
 		c.keepalivePeriod = period
-		wire.SetKeepalive(c.socket, period)
+		wire.SetKeepalive(c.socket, period, period)
 	}
 }
 

@@ -50,13 +50,14 @@ func (c *clientConnection) beginHandshake() time.Duration {
 	if state := c.client.fallbacks[c.getFallbackKey()]; len(c.otherAddresses) > 0 && (state == nil || !state.isFailing) {
 		return fallbackHandshakeTimeout
 	}
-	return clientHandshakeTimeout
+	return max(clientHandshakeTimeout, handshakePeriodCount*c.keepalivePeriod)
 }
 
 func (c *clientConnection) endHandshake() {
 	c.client.mutex.Lock()
 	defer c.client.mutex.Unlock()
 	c.isHandshaking = false
+	c.receivedAt = time.Now()
 	if state := c.client.fallbacks[c.getFallbackKey()]; state != nil {
 		state.isFailing = false
 	}

@@ -29,6 +29,10 @@ func TestKeepaliveFollowsShortestPendingTimeout(t *testing.T) {
 		assert.RequireNoError(t, raw.Control(func(descriptor uintptr) {
 			idle, _ := unix.GetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_KEEPIDLE)
 			userTimeout, _ := unix.GetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT)
+			// Kernels before 6.15 lack the option.
+			if limit, err := unix.GetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS); err == nil && limit != 1000*max(expectedSeconds, 2) {
+				t.Errorf("the retransmission timeout is at most %d ms, expected the period of %d s, but at least 2 s", limit, expectedSeconds)
+			}
 			if idle != expectedSeconds || userTimeout != 8000*expectedSeconds {
 				t.Errorf("period %d s and user timeout %d ms, expected a period of %d s", idle, userTimeout, expectedSeconds)
 			}
@@ -36,6 +40,9 @@ func TestKeepaliveFollowsShortestPendingTimeout(t *testing.T) {
 	}
 	checkPeriod(60)
 	transporttest.BeginCall(client, peer, &protocol.StatusRequest{}, 100*time.Second)
+	checkPeriod(5)
+	// The timeout of a register's request is only an estimate.
+	transporttest.BeginCall(client, peer, &protocol.RegisterRequest{}, time.Second)
 	checkPeriod(5)
 	transporttest.BeginCall(client, peer, &protocol.StatusRequest{}, 19*time.Second)
 	checkPeriod(1)

@@ -24,6 +24,7 @@ func (c *clientConnection) handleControl(header wire.FrameHeader) error {
 		return nil
 	}
 	c.client.mutex.Lock()
+	c.receivedAt = time.Now()
 	if message.Offer == nil {
 		c.sender.Send(c.deferred...)
 		c.deferred = nil

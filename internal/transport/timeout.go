@@ -25,6 +25,7 @@ func (c *clientConnection) recordUploadProgress(progress wire.Progress) {
 	}
 	c.uploadProgress = progress
 	c.progressAt = time.Now()
+	c.receivedAt = c.progressAt
 	c.extendDeadlines(progress.RequestID, size)
 }
 
@@ -32,6 +33,7 @@ func (c *clientConnection) recordUploadProgress(progress wire.Progress) {
 func (c *clientConnection) recordDownloadProgress(size int) {
 	c.client.mutex.Lock()
 	defer c.client.mutex.Unlock()
+	c.receivedAt = time.Now()
 	if pending := c.calls[c.arrivingID]; pending == nil || !pending.isPoll {
 		c.progressAt = time.Now()
 	}

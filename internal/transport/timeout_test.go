@@ -150,3 +150,38 @@ func TestSlowNameLookupOutlastsDialAndCallTimeouts(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyASilentEstablishedConnectionIsClosed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const timeout = 2 * time.Second
+		peer := network.Collector{PublicKey: transporttest.CreateKey(transporttest.ServerIndex).Public()}
+		path := startSlowPath(t, transporttest.FirstRelayIndex, 2*timeout, 1<<21)
+		// The lookup and then the response each outlast timeout.
+		held := path.beginCall(&protocol.StatusRequest{}, time.Hour)
+		transfer := path.beginCall(transporttest.CreateReport(1), time.Hour)
+		for len(transfer) == 0 {
+			path.client.CloseIfSilent(peer, timeout)
+			time.Sleep(timeout / 10)
+		}
+		assert.RequireNoError(t, (<-transfer).Err)
+		time.Sleep(timeout)
+		path.client.CloseIfSilent(peer, timeout)
+		startTime := time.Now()
+		if err := (<-held).Err; !errors.Is(err, os.ErrDeadlineExceeded) || time.Since(startTime) != 0 {
+			t.Errorf("the held call returned %v after %s, expected a timeout at once", err, time.Since(startTime))
+		}
+	})
+}
+
+func TestHandshakeTimeoutGrowsWithTheCallTimeout(t *testing.T) {
+	for callTimeout, expected := range map[time.Duration]time.Duration{time.Minute: 30 * time.Second, 30 * time.Minute: 5 * time.Minute} {
+		synctest.Test(t, func(t *testing.T) {
+			path := startSlowPath(t, transporttest.FirstRelayIndex, 0, 1)
+			path.isDead.Store(true)
+			startTime := time.Now()
+			if err := (<-path.beginCall(&protocol.StatusRequest{}, callTimeout)).Err; err == nil || time.Since(startTime).Truncate(time.Second) != expected {
+				t.Errorf("a call with the timeout %s returned %v after %s, expected an error after %s", callTimeout, err, time.Since(startTime), expected)
+			}
+		})
+	}
+}

@@ -45,7 +45,8 @@ func (s *Server) beginHandshake(socket net.Conn) {
 
 // identifyPeer finds out whether the socket resumes a connection or begins one. An eviction ends ctx.
 func (c *serverConnection) identifyPeer(ctx context.Context, attempt *handshakeAttempt) (isListed bool) {
-	resumed, err := wire.ReadPreface(&c.stream.Records, c.server.limits.handshakeTimeout)
+	c.server.updatePollSchedule()
+	resumed, err := wire.ReadPreface(&c.stream.Records, c.server.getHandshakeTimeout())
 	if err == nil && resumed == nil {
 		err = c.runHandshake(ctx, attempt)
 	}
@@ -83,10 +84,10 @@ func (c *serverConnection) runHandshake(ctx context.Context, attempt *handshakeA
 			server.chargeAddress(source)
 		}
 	}()
-	wire.SetKeepalive(c.stream.Records.Conn, keepalivePeriod)
+	server.setKeepalive(c.stream.Records.Conn)
 	c.stream.Records.GetStallTimeout = server.getStallTimeout
 	c.stream.TLS = tls.Server(&c.stream.Records, server.tlsConfig)
-	if err := c.stream.Handshake(server.limits.handshakeTimeout); err != nil {
+	if err := c.stream.Handshake(server.getHandshakeTimeout()); err != nil {
 		return err
 	}
 	state := c.stream.TLS.ConnectionState()

@@ -54,7 +54,7 @@ type limits struct {
 	// a handshake ends, or until each slot has wasted handshakeStallTime. See pendingPool.
 	maxHandshakes      int
 	handshakeStallTime time.Duration
-	// handshakeTimeout bounds the wait for the first bytes of a connection, and then the handshake.
+	// handshakeTimeout is the least bound of the wait for the first bytes of a connection, and then of the handshake.
 	handshakeTimeout time.Duration
 	// maxRelayConnections bounds the sockets of authenticated relays. At the limit, a new
 	// connection replaces the oldest if that has lasted minRelayConnectionTime, so that relays take turns.

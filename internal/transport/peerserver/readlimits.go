@@ -2,13 +2,26 @@ package peerserver
 
 import (
 	"errors"
+	"net"
 	"time"
+
+	"github.com/kalvane/kalcount/internal/transport/wire"
 )
 
 var errSlowSender = errors.New("peer sends its request too slowly")
 
 // getStallTimeout returns half a sync timeout, which is at most a quarter of the grace period.
 func (s *Server) getStallTimeout() time.Duration { return s.getPollSchedule().Interval / 2 }
+
+// getHandshakeTimeout grows with the schedule, because a handshake that a full link has delayed would only be repeated.
+func (s *Server) getHandshakeTimeout() time.Duration {
+	return max(s.limits.handshakeTimeout, s.pollSchedule.Load().Interval/2)
+}
+
+// setKeepalive limits TCP's backoff to a sync interval, which is at most a tenth of the grace period.
+func (s *Server) setKeepalive(socket net.Conn) {
+	wire.SetKeepalive(socket, keepalivePeriod, s.pollSchedule.Load().Interval/5)
+}
 
 const maxCheckCount = checksPerStallInterval * baseStallCount
 

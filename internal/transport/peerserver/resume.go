@@ -90,7 +90,7 @@ func (c *serverConnection) resume(resumed *wire.Resumption) {
 	c.mutex.Unlock()
 
 	if isAttached {
-		wire.SetKeepalive(resumed.Socket, keepalivePeriod)
+		server.setKeepalive(resumed.Socket)
 	}
 	go c.readRequest(time.Now().Add(server.limits.stallInterval))
 }

@@ -77,3 +77,22 @@ func TestStallTimeoutsScaleWithTheSchedule(t *testing.T) {
 		})
 	}
 }
+
+func TestHandshakeTimeoutScalesWithTheSchedule(t *testing.T) {
+	for pollInterval, expected := range map[time.Duration]time.Duration{time.Second: 10 * time.Second, 5 * time.Minute: 150 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			options := testOptions
+			options.GetPollSchedule = func() node.PollSchedule { return node.PollSchedule{Interval: pollInterval} }
+			handler := transporttest.HandlerFunc(transporttest.EchoUnlessStatus)
+			server := New(transporttest.CreateKey(transporttest.ServerIndex), handler, slog.New(slog.DiscardHandler), options)
+			server.poller.close()
+			clientSocket, serverSocket := net.Pipe()
+			server.beginHandshake(serverSocket)
+			startTime := time.Now()
+			if _, err := clientSocket.Read(make([]byte, 1)); err == nil || time.Since(startTime) != expected {
+				t.Errorf("with the poll interval %s, a read returned %v after %s, expected an error after %s", pollInterval, err, time.Since(startTime), expected)
+			}
+			assert.RequireNoError(t, server.Close())
+		})
+	}
+}

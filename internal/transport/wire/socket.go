@@ -6,18 +6,28 @@ import (
 	"time"
 )
 
-const keepaliveProbeCount = 7
+const (
+	keepaliveProbeCount = 7
+	// The bound of TCP's backoff is between these. The second is the kernel's own.
+	minBackoffLimit, maxBackoffLimit = 2 * time.Second, 2 * time.Minute
+)
 
-// SetKeepalive makes a TCP connection fail once its peer has been silent for keepaliveProbeCount+1 periods.
+// SetKeepalive makes a TCP connection fail once its peer has been silent for keepaliveProbeCount+1 periods. It bounds the
+// interval between retransmissions by backoffLimit, so that a relay does not miss a deadline long after a burst has ended.
+// That limit must grow with the schedule, because only the backoff relieves a full link.
 // Errors are ignored: the connection is then closed already, or the timeouts of its calls still apply.
-func SetKeepalive(connection net.Conn, period time.Duration) {
+func SetKeepalive(connection net.Conn, period, backoffLimit time.Duration) {
 	socket, isTCP := connection.(interface {
 		syscall.Conn
 		SetKeepAliveConfig(net.KeepAliveConfig) error
 	})
-	if isTCP {
-		_ = socket.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: period, Interval: period, Count: keepaliveProbeCount})
-		setUserTimeout(socket, (keepaliveProbeCount+1)*period)
+	if !isTCP {
+		return
+	}
+	_ = socket.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: period, Interval: period, Count: keepaliveProbeCount})
+	if raw, err := socket.SyscallConn(); err == nil {
+		setUserTimeout(raw, (keepaliveProbeCount+1)*period)
+		setMaxRetransmissionTimeout(raw, min(max(backoffLimit, minBackoffLimit), maxBackoffLimit))
 	}
 }
 

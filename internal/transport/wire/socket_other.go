@@ -12,7 +12,9 @@ import (
 func TuneSocket(syscall.RawConn) {}
 
 // setUserTimeout does nothing: only Linux has TCP_USER_TIMEOUT.
-func setUserTimeout(syscall.Conn, time.Duration) {}
+func setUserTimeout(syscall.RawConn, time.Duration) {}
+
+func setMaxRetransmissionTimeout(syscall.RawConn, time.Duration) {}
 
 // restartCongestionControl does nothing: only Linux has the options.
 func restartCongestionControl(syscall.Conn, int) {}
