@@ -25,19 +25,32 @@ type retainedReports struct {
 	newsCount   uint64
 }
 
-// add copies report, whose vector is valid only during its request.
-func (r *retainedReports) add(relayIndex int, report *protocol.Report) {
+// retain copies report, whose vector is valid only during its request, and returns respond for its commit. A commit can
+// succeed without a confirmation, so a relay's first report stays until another one is confirmed.
+func (r *retainedReports) retain(relayIndex int, report *protocol.Report, respond func(protocol.Message)) func(protocol.Message) {
 	retained := *report
 	retained.Vector = bytes.Clone(report.Vector)
+	r.add(relayIndex, &retained, false)
+	return func(answer protocol.Message) {
+		if _, isConfirmed := answer.(*protocol.Confirmation); isConfirmed {
+			r.add(relayIndex, &retained, true)
+		}
+		respond(answer)
+	}
+}
+
+func (r *retainedReports) add(relayIndex int, report *protocol.Report, isReplacing bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.reports == nil {
 		r.reports, r.repetitions = map[int]*protocol.Report{}, map[int]*node.Retry{}
 	}
-	r.remove(relayIndex)
-	if r.size+len(retained.Vector) <= maxRetainedSize {
-		r.reports[relayIndex] = &retained
-		r.size += len(retained.Vector)
+	if isReplacing {
+		r.remove(relayIndex)
+	}
+	if r.reports[relayIndex] == nil && r.size+len(report.Vector) <= maxRetainedSize {
+		r.reports[relayIndex] = report
+		r.size += len(report.Vector)
 	}
 }
 

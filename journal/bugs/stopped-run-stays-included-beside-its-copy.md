@@ -10,6 +10,8 @@
 
 **Not chosen.** Storing single reports would put them on a disk. Rebuilding the shard would lose the confirmed reports of dead relays.
 
+**Failed attempt.** Keeping the latest report of a relay. If two runs report at once, that is the one which the shard refuses.
+
 **What remains.** The flag, if that node has restarted since the report, or has received over 512 MiB of reports in the round.
 
 **Cost.** About 250 MB more at the tally for 6,500 relays, from the round's end to the proposal, and one copy of each report. An image of a node's memory in that time has all of its masked reports, where it had those in freed memory. Reading one still takes every keeper's round key.
