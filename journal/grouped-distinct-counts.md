@@ -109,14 +109,42 @@ The groups' intervals covered 94.7 to 95.3% in every row, so coverage alone woul
 
 ## The final rules
 
-**Allocation.** A group's main level gets bits in proportion to its count to the power 2/3, at most 1.7 per sampled identifier, and at least 1,024 if `bits` has twice that per group.
+**Allocation.** A group's main level gets bits in proportion to its count to the power 2/3, at most 1.7 per sampled identifier, and at least the minimum of [the test of the signal](#the-test-of-the-signal).
 Two reserve levels measure a surge of up to about 1,000 times. Each has an eighth of that proportional share, at most 1,024 bits, and samples 16 times fewer identifiers per bit than the level before it.
 
 **Estimate.** The value maximizes the log-likelihood less half the main level's load, its sampled identifiers per bit. That penalty cancels a bias that would add up over the groups.
-If the bits reject every load up to 1/2 by 5 standard deviations, the penalty is instead -ln(Fisher information) / 4, which lets the reserve levels decide. If they are uniform too, the group and the total are saturated.
+If the bits reject every load up to 1/2 by 5 standard deviations, the penalty is instead -ln(Fisher information) / 4, which lets the reserve levels decide.
 
 **Interval.** The likelihood of a small group can have several modes. The interval spans all that are about as likely as the value, and every lower one that 5 standard deviations do not reject.
-It has no upper end if uniform bits are that likely. The total adds the groups' errors, and their distances to each end, in quadrature.
+The total adds the groups' errors, and their distances to each end, in quadrature.
+
+## The test of the signal
+
+The first release of this mechanism had none, and [published 3% of the truth](bugs/weak-group-is-far-too-low.md). With b the empty signal:
+
+- A group is a lower bound unless b * sqrt(its bits) is at least 5, and its estimate excludes uniform bits by 3 standard deviations. The first condition ignores the data, because noise alone passes the second in some of 4,000 groups.
+- The bound is the least count that 5 standard deviations do not reject, so that thousands of bounds can be added.
+- The standard error is at least a third of the distance to the interval's high end, and at least the identifiers that set one bit. The high end is not negative.
+- The allocation prepares such a group for the posterior mean of its logarithmic load, under a Laplace prior around its capacity. Bits without information then change nothing, whereas a rule that only grows would drift for ever.
+- A main level has at least (8 / b)^2 bits plus its expected count, capped at e^2 times the first term, and at least 1,024. These minimums take at most half of `bits`. b is the better one of the two latest results.
+- `plan` calls a figure saturated if over 10% of the rounds would give a bound.
+
+Each row is 100 rounds of 250 countries at 15% missing, for one to three seeds.
+
+| Attempt | Outcome |
+|---|---|
+| The ungrouped test, 5 standard deviations | Not run: a country of 600 has 4.4 in its main level, so most totals would be bounds |
+| An error that spans all counts within 3 standard deviations | 8 totals above 1%, up to 3.8%, and declared errors 3.4 times the observed ones |
+| One that spans the 95% interval, with 1,024 bits at least | 1 to 3 totals above 1%, up to 7.8% |
+| And reserve levels of 384 bits | 1 to 3 totals above 1% |
+| A flat minimum of (10 / b)^2 or (11 / b)^2 bits | Rounds with a mean of 30.4 to 30.8 countries within 10%; with 11, 2 to 5 totals above 1% |
+| **(8 / b)^2 plus the count** | **No total above 1%, 31.3 to 32.8 countries, observed / declared error 0.98** |
+
+The weakest groups are not the empty ones, but those that fill the minimum, which is why the count is added.
+
+**The sweep.** Epsilon, the keepers and the missing relays act only through b. `go test ./internal/sketch -run EveryFigure -wide` takes b from 1e-6 to 1, 1 to 4,000 groups, 64 bits per group to 2^24 in all, and five kinds of traffic.
+It found the floor of the error and of the high end: with few flips, 0.6% of the sparsely sampled groups were beyond 5.5 standard errors, and 8% of the intervals missed counts near 0.
+It also showed a limit. Where an equal share of the bits has no signal, small groups cannot show that they are small, and keep their bits. The largest group then has over twice the error that `expected_totals` would give it, and states that error.
 
 ## Real processes
 
@@ -137,6 +165,6 @@ The simulation also showed that a multiple of the declared error is a poor limit
 ## Weak points
 
 - A group of under about 1,000 has reserve levels of a few hundred bits. After a sudden 200-fold surge its interval holds the truth, but for three rounds its value is
-  a lower bound or far too low, and its standard error does not show that.
-- A jump to 27% missing leaves 5 countries within 10%, and about 12 small ones and the total without an upper end, until `noise_fraction` follows.
+  a lower bound, or low with a wide error.
+- A jump to 27% missing leaves 5 countries within 10%, and makes the small ones and the total lower bounds, until `noise_fraction` follows.
 - A country that has grown to 3 million takes bits from the others: 27 remain within 10%.

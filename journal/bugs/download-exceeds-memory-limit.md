@@ -1,0 +1,16 @@
+# One download takes many times the stated 16 MiB
+
+**Found by** two independent models, testing the figures and large measurements.
+
+**Symptom.** With 125,000 bins and a ratio, one page of `/v1/series` raised a keeper's peak by 191 MiB. `totals.json` and `totals.csv` did the like.
+
+**Cause.** A body held at least a whole round. A view also built the name of every bin, and every value of a ratio.
+
+**Fix.** Every rendered download comes in parts of 1 MiB, also within a round. A part ends with a cursor, and the next one loads the summary again, so a slow client holds no view. Names and ratios are computed per bin.
+The same page now raises the peak by 14 MiB, and has the same bytes.
+
+**Not chosen.** Streaming from one view would hold it for as long as each of 512 clients reads.
+
+**Cost.** A download of over 1 MiB has no `Content-Length`, only its first part is cached, and each part parses the summary. A stored result or summary is still read whole, one at a time; the manual says so.
+
+**Test.** `TestLargeRoundIsServedInBoundedPartsWithTheSameBytes`.

@@ -1,0 +1,13 @@
+# A ratio of the included relays has an extrapolated numerator
+
+**Found by** an independent model, testing the published figures.
+
+**Symptom.** 4 connections per client were shown as 10, labelled "included relays only", with 60% of the guards' weight outside the roster.
+
+**Cause.** Operands of different kinds each took their best value, and a distinct count has no network estimate.
+
+**Fix.** If either operand lacks relays and cannot be extrapolated, both are raw.
+
+**Cost.** Such ratios change for earlier rounds too.
+
+**Test.** `TestRatioOfTheIncludedRelaysExtrapolatesNoOperand`.
