@@ -8,8 +8,7 @@ import (
 )
 
 func TestPlanGivesTheAuditsLossAndItsOmissions(t *testing.T) {
-	m := measurement.NewDefault()
-	m.Audit = &measurement.Audit{NoiseFactor: "2"}
+	m := measurement.NewDefault().EnableAudit()
 	_, table := computePlan(t, m, 6500)
 	assert.ExpectText(t, table, "audit all 11 statistics that allow it, the counters have epsilon 0.300", "An audit of guard_clients raises its epsilon to 2.60", "plus 0.64 for each relay")
 	_, table = computePlan(t, m, 200)

@@ -60,7 +60,7 @@ func TestTwentyUnitStatisticsNeedSigma94(t *testing.T) {
 }
 
 func TestDefaultMeasurementPlan(t *testing.T) {
-	m := measurement.NewDefault()
+	m := measurement.NewDefault().EnableAudit()
 	p, table := computePlan(t, m, 6500)
 	s := p.Statistics[1]
 	if factor := s.SigmaExpected / s.SigmaRequired; math.Abs(factor-math.Sqrt(6500.0/4420)) > 1e-6 ||

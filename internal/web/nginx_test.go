@@ -28,6 +28,9 @@ import (
 // startNginx runs the shipped file before upstreamURL, with its own directory and socket, and returns a client of it.
 func startNginx(t *testing.T, upstreamURL string) *http.Client {
 	executable, err := exec.LookPath("nginx")
+	if err != nil {
+		executable, err = exec.LookPath("/usr/sbin/nginx")
+	}
 	if err != nil && os.Getenv("CI") == "true" {
 		t.Fatalf("CI is true, so the test of nginx is required: %v", err)
 	} else if err != nil {
