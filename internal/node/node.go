@@ -87,6 +87,8 @@ type Environment struct {
 	// GetProgressAge, unless nil, returns the time since peer last showed that it is receiving a request of this node, or since
 	// a part of an incomplete response arrived from it. Collectors' polls show nothing, nor need transfers of less than 400 ms.
 	GetProgressAge func(peer network.Collector) (age time.Duration, isKnown bool)
+	// CloseIfSilent, unless nil, fails the calls of each established connection to peer on which nothing has arrived for timeout.
+	CloseIfSilent func(peer network.Collector, timeout time.Duration)
 }
 
 // Request is Runtime.Call for an answer of type *Response. A refusal or an answer of another type is an error.
