@@ -87,9 +87,22 @@ func (g *gap) addOutage(added Outage, roundSeconds int64) (hasChanged bool) {
 	return true
 }
 
+// activity holds the uptimes of this node's latest step, and of the first one after its latest pause.
+type activity struct{ lastStep, resumedAt time.Duration }
+
+// recordStep returns for how long the node has run without a pause. A running node steps at least once per poll.
+func (a *activity) recordStep(uptime time.Duration, timing Timing) time.Duration {
+	if a.lastStep > 0 && uptime-a.lastStep > 2*(timing.SyncInterval+timing.SyncTimeout) {
+		a.resumedAt = uptime
+	}
+	a.lastStep = uptime
+	return uptime - a.resumedAt
+}
+
 // updateGaps records, for each round that is missing after the last known one, the collectors that are down in it. That
-// includes this collector in the rounds before the start of its only node.
+// includes this collector in the rounds before the start of its only node, or before the end of that node's pause.
 func (l *Ledger) updateGaps(confirmed clock.Confirmed) {
+	runningTime := l.activity.recordStep(l.env.GetUptime(), l.computeTiming())
 	now, isKnown := confirmed.GetTime()
 	if !isKnown || len(l.entries) == 0 || now.Before(l.entries[len(l.entries)-1].Times.GetEndTime()) {
 		return
@@ -106,7 +119,7 @@ func (l *Ledger) updateGaps(confirmed clock.Confirmed) {
 	if len(current.Outages) > 0 {
 		recordedStart = current.Outages[len(current.Outages)-1].End - roundSeconds
 	}
-	startTime := now.Add(-l.env.GetUptime())
+	startTime := now.Add(-runningTime)
 	present := Outage{Start: findRoundStart(now), End: findRoundStart(now) + roundSeconds}
 	hasChanged := false
 	for _, collector := range l.GetGenerations().FindByRoundStart(now.Unix()).ListCollectors() {

@@ -84,3 +84,15 @@ func TestStartWithTheClockAheadRecordsNoOutage(t *testing.T) {
 		t.Errorf("the outages are %+v, expected none after the present round, at %d", outages, c.now.Unix())
 	}
 }
+
+func TestGapNamesThisCollectorAfterItsPause(t *testing.T) {
+	c, round := newExpiringCluster(t, 1)
+	c.runFor(time.Second)
+	paused := c.findNode("keeper-0/0")
+	paused.isDown = true
+	c.runFor(2 * round.Measurement.Schedule.RoundDuration)
+	paused.isDown = false
+	c.runFor(3 * time.Second)
+	rounds, _ := paused.ListRounds()
+	assert.ExpectText(t, rounds[0].GapReason, "keeper-0 was not running")
+}

@@ -104,6 +104,7 @@ type Ledger struct {
 	hedgedCalls          []*hedgedCall
 	unsignedObservations map[protocol.RoundID]*protocol.Observation
 	gaps                 []gap
+	activity             activity
 	auditInventory       protocol.AuditInventory
 }
 
