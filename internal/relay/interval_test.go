@@ -65,33 +65,25 @@ func TestEventsStayInTheirTrueInterval(t *testing.T) {
 }
 
 func TestBatchWithAnEventOfAnIntervalStatisticCostsTheRound(t *testing.T) {
-	f := newFixtureWithStatistic(t, oneSource, "interval = '10s'")
+	f := newFixtureWithStatistic(t, batchOnly, "interval = '10s'")
 	f.announceRounds()
-	f.startDaemon()
+	f.sendBatch(0)
 	f.advanceTo(1)
 	f.sendBatch(1).requireOutcome(stream.Absent)
 	f.sendBatch(1).requireRefusal("a statistic with an interval")
 	f.advanceTo(61)
 	f.sendBatch(0).requireOutcome(stream.Committed)
-	f.advanceTo(129)
-	if f.readReport(0).IsAllocated() || !f.readReport(1).IsAllocated() {
-		t.Error("expected a report of the second round only")
-	}
+	f.requireCounts(noReport, 0)
 }
 
-// Inclusion would otherwise show that no batch had such an event.
-func TestIntervalExcludesABatchRelayWithoutAnEvent(t *testing.T) {
-	for _, declaresTypes := range []bool{false, true} {
-		f := newFixtureWithStatistic(t, batchOnly, "interval = '10s'")
-		if declaresTypes {
-			f.declareEventTypes("exit_stream", "exit_circuit", "guard_circuit", "guard_connection")
-		}
-		f.announceRounds()
-		f.sendBatch(0)
-		f.advanceTo(1)
-		f.requireCause(2, "a statistic with an interval")
-		f.requireCounts(noReport)
-	}
+func TestDeclaredEventTypesExcludeABatchRelayFromIntervalsWithoutAnEvent(t *testing.T) {
+	f := newFixtureWithStatistic(t, batchOnly, "interval = '10s'")
+	f.declareEventTypes("exit_stream", "exit_circuit", "guard_circuit", "guard_connection")
+	f.announceRounds()
+	f.sendBatch(0)
+	f.advanceTo(1)
+	f.requireCause(2, "a statistic with an interval")
+	f.requireCounts(noReport)
 }
 
 func TestPlainPipeMustBeReadAtAnIntervalsEnd(t *testing.T) {

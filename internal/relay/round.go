@@ -129,8 +129,8 @@ func (r *Relay) failStartedRounds(problem *coverage.Problem) {
 func (r *Relay) stepRound(round *roundState, alarm *node.Alarm) {
 	if round.Phase.isCounting() && round.hasStarted(r.clock.now) {
 		round.requireEventTypes(r.declaration.EventTypes, "config.toml")
-		// By the measurement alone, so that the exclusion does not show whether a batch has had such an event.
-		if r.isBatchOnly() && len(round.Coverage.Intervals) > 0 {
+		// By the declaration alone, so that the exclusion does not show whether a batch has had such an event.
+		if r.isBatchOnly() && r.declaration.EventTypes != nil && len(round.Coverage.Intervals) > 0 {
 			round.Coverage.Fail(undatedBatchProblem)
 		}
 	}

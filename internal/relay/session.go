@@ -224,13 +224,12 @@ func (s *Session) sendDueReplies() bool {
 	return hasReplied
 }
 
-// TakeOutput appends the pending reply lines to buffer, and reports whether the connection must close after them.
-func (s *Session) TakeOutput(buffer []byte) (lines []byte, isClosing bool) {
+// TakeOutput returns the pending reply lines, which the caller erases, and whether the connection must close after them. It takes
+// spare, which may be nil, for the next lines, because a copy would leave a frame's size in the registers.
+func (s *Session) TakeOutput(spare []byte) (lines []byte, isClosing bool) {
 	s.outputMutex.Lock()
 	defer s.outputMutex.Unlock()
-	lines = append(buffer, s.output...)
-	clear(s.output)
-	s.output = s.output[:0]
+	lines, s.output = s.output, spare[:0]
 	return lines, s.isClosing
 }
 

@@ -81,7 +81,7 @@ func (w *replyWriter) flush() bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	var isClosing bool
-	w.buffer, isClosing = w.session.TakeOutput(w.buffer[:0])
+	w.buffer, isClosing = w.session.TakeOutput(w.buffer)
 	if len(w.buffer) > 0 {
 		// A source that has exited has still delivered what it wrote. Dropping the part beyond one read would make the
 		// round depend on the volume of events, so only the end of the input ends the session.

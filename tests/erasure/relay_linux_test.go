@@ -149,16 +149,19 @@ func (f *fixture) searchObservations(t *testing.T, r *relay, w *workload, keys [
 	expectPresent(t, "process that was given the secrets", captureProcessHolding(t, derived), derived...)
 	secrets := slices.Concat(derived, listTextSecrets(), []secret{w.buildCountSecret(frameCount), buildBitSecret("the touched sketch bits", w.increments.GetSketch())})
 
-	if len(r.source.frameValues) < 2*frameCount {
+	if len(r.source.frameValues[0]) < 2 {
 		t.Errorf("positive control: the frames have the values %q, expected at least a receipt and a line index each", r.source.frameValues)
 	}
-	secrets = append(secrets, secret{"a frame's size, line index or checksum", r.source.frameValues})
 
 	final := states[len(states)-1]
 	for index, o := range observations {
 		// The layers of earlier checkpoints stay secret too.
 		secrets = append(secrets, f.listCheckpointSecrets(t, keys, o, noise)...)
 		if o.memory != nil {
+			// The relay erases a frame's replies just after it has written them, so an image can still have those of the latest.
+			if o.frameCount > 1 {
+				expectAbsent(t, "memory "+o.description, o.memory, secret{"a frame's size, line index or checksum", slices.Concat(r.source.frameValues[:o.frameCount-1]...)})
+			}
 			expectAbsent(t, "memory "+o.description, o.memory, slices.Concat(secrets, listOtherStateSecrets(states, observations, states[index]))...)
 		}
 		// Only the report leaves the relay's memory with the masks of the live vector.

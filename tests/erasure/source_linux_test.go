@@ -26,8 +26,8 @@ type source struct {
 	replies    *bufio.Scanner
 	// latestWrite is a heartbeat between frames. A new connection starts with it.
 	latestWrite []byte
-	// frameValues has the receipts, the indexes of rejected lines and the checksums of the closed frames, which depend on their events.
-	frameValues [][]byte
+	// frameValues has the receipts, the indexes of rejected lines and the checksums of each closed frame, which depend on its events.
+	frameValues [][][]byte
 }
 
 // getSource returns the relay's source for use in t, which may be a subtest.
@@ -79,9 +79,9 @@ func (s *source) advanceTo(second int64) {
 // closeFrame returns once the relay has counted the current frame.
 func (s *source) closeFrame() {
 	s.advanceTo(s.stream.Second + 1)
-	s.frameValues = append(s.frameValues, checksumPattern.FindAll(s.latestWrite, -1)...)
+	values := checksumPattern.FindAll(s.latestWrite, -1)
 	for s.replies.Scan() {
-		s.frameValues = append(s.frameValues, frameReplyPattern.FindAll(bytes.Clone(s.replies.Bytes()), -1)...)
+		values = append(values, frameReplyPattern.FindAll(bytes.Clone(s.replies.Bytes()), -1)...)
 		var kind string
 		var ack struct {
 			Sequence int64
@@ -93,6 +93,7 @@ func (s *source) closeFrame() {
 		if !ack.Counted {
 			s.t.Fatalf("reply is %s, expected that the frame is counted", s.replies.Bytes())
 		}
+		s.frameValues = append(s.frameValues, values)
 		return
 	}
 	s.t.Fatalf("the connection ended before the ack of heartbeat %d: %v", s.stream.Sequence, s.replies.Err())
