@@ -164,6 +164,12 @@ func (a *advance) castBallot(entry *ledger.Entry) *protocol.Refusal {
 	if err := round.CheckInclusions(entry.Roster.Roster, proposal.Inclusions); err != nil {
 		return protocol.Refuse(protocol.Rejected, "%v", err)
 	}
+	if r.consentedProposal != digest {
+		if err := round.VerifyConsents(entry.Roster.Roster, proposal); err != nil {
+			return protocol.Refuse(protocol.Rejected, "%v", err)
+		}
+		r.consentedProposal = digest
+	}
 	if refusal := a.checkNoOverlappingVote(round.Times); refusal != nil {
 		return refusal
 	}

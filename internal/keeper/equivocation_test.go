@@ -96,7 +96,7 @@ func TestNodesNeverContradictEachOther(t *testing.T) {
 		for deadline := range int64(2) {
 			proposal := s.buildProposal(nodetest.RelayCount - 1)
 			proposal.Deadline = deadline
-			s.round.SignProposal(s.GetTallyKey(), proposal)
+			s.SignWithConsents(s.round, proposal, allRelays)
 			s.proposals = append(s.proposals, proposal)
 			s.chains = append(s.chains, s.buildPartsRequest(nodetest.BuildContribution(t, s.round, nodetest.RelayCount-1, 1)))
 		}

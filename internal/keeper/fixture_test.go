@@ -18,6 +18,7 @@ const (
 	// With 4 keepers, following one abort vote does not yet make a majority.
 	keeperCount                    = 4
 	allKeepers  protocol.KeeperSet = 1<<keeperCount - 1
+	allRelays                      = 1<<nodetest.RelayCount - 1
 )
 
 // fixture is one honest keeper. The test plays all other collectors.

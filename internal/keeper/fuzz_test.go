@@ -20,7 +20,7 @@ func (f *fixture) signAgain(request protocol.Message) {
 		}
 	case *protocol.AdvanceRequest:
 		if proposal := request.Evidence.Proposal; proposal != nil {
-			f.round.SignProposal(f.GetTallyKey(), proposal)
+			f.SignWithConsents(f.round, proposal, allRelays)
 			request.Evidence.Votes = f.buildEvidence(proposal, allKeepers).Votes
 		}
 	}

@@ -41,6 +41,8 @@ type replica struct {
 	// record is nil while the node may hold or obtain a key for the round.
 	record    *record
 	hasSigned bool
+	// consentedProposal is the digest of the latest proposal whose consents the node has verified.
+	consentedProposal codec.Digest
 	// isBoundToOtherProposal is set once the key has refused the proposal in the ledger, as after an old state directory.
 	isBoundToOtherProposal bool
 

@@ -36,10 +36,10 @@ func TestKeeperStoresAndReleasesOnlyOneSumWithTopUp(t *testing.T) {
 			f := newTopUpFixture(t, keeperIndex)
 			proposal := f.buildProposal(7)
 			proposal.Inclusions[7] = inclusion
-			f.round.SignProposal(f.GetTallyKey(), proposal)
+			f.SignWithConsents(f.round, proposal, allRelays)
 			plain := f.SumMasks(t, f.round, f.index, proposal.ListEnrollments())
-			topUp := &mask.TopUp{Proposal: proposal.ComputeDigest(), Slice: mask.NoiseSlice{Measurement: f.Measurement, Parameters: f.round.Noise}, SliceCounts: privacy.SliceCounts{roster.Common: 1}}
-			expected, err := f.RoundKeys[f.index].Sum(node.KeyID{Times: f.round.Times}, mask.Scope{Descriptor: f.round.Digest, KeeperIndex: f.index, Shape: f.round.Shape}, topUp.Proposal, proposal.ListEnrollments(), topUp)
+			topUp := &mask.TopUp{Set: proposal.ComputeSetDigest(), Slice: mask.NoiseSlice{Measurement: f.Measurement, Parameters: f.round.Noise}, SliceCounts: privacy.SliceCounts{roster.Common: 1}}
+			expected, err := f.RoundKeys[f.index].Sum(node.KeyID{Times: f.round.Times}, mask.Scope{Descriptor: f.round.Digest, KeeperIndex: f.index, Shape: f.round.Shape}, proposal.ComputeDigest(), proposal.ListEnrollments(), topUp)
 			assert.RequireNoError(t, err)
 
 			// The forecast of all relays needs no top-up.
@@ -70,7 +70,7 @@ func TestKeeperRefusesProposalThatOverstatesItsRelays(t *testing.T) {
 			f := newTopUpFixture(t, keeperIndex)
 			proposal := f.buildProposal(7)
 			proposal.Inclusions[7], proposal.Enrollments = protocol.Included, padEnrollments(proposal.Enrollments)
-			f.round.SignProposal(f.GetTallyKey(), proposal)
+			f.SignWithConsents(f.round, proposal, allRelays)
 			for range 2 {
 				if response, isResponse := f.sendEvidence(f.buildEvidence(proposal, allKeepers)).(*protocol.AdvanceResponse); isResponse && response.Release != nil || f.hasVoted() {
 					t.Errorf("%s: keeper %d has voted or released", name, keeperIndex)
@@ -85,7 +85,7 @@ func TestKeeperNeitherStoresNorReleasesTheSumOfARoleBelowItsThreshold(t *testing
 	runForKeepers(t, func(t *testing.T, f *fixture) {
 		proposal := f.buildProposal(0)
 		proposal.MaskedSum = bytes.Repeat([]byte{1}, len(proposal.MaskedSum))
-		f.round.SignProposal(f.GetTallyKey(), proposal)
+		f.SignWithConsents(f.round, proposal, allRelays)
 		plain, _ := vector.FromBytes(f.round.Shape, f.SumMasks(t, f.round, f.index, proposal.ListEnrollments()))
 		release, err := vector.FromBytes(f.round.Shape, f.sendProposal(proposal, allKeepers).Release.MaskSum)
 		assert.RequireNoError(t, err)

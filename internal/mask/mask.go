@@ -78,10 +78,10 @@ func (k RoundKey) Public() []byte {
 	return encoded
 }
 
-// DeriveNoiseSeed returns the seed of the keeper's top-up noise for a proposal. The keeper's nodes and retries thus agree
-// on one sum, two proposals never share noise, and the seed is erased with the key.
-func (k RoundKey) DeriveNoiseSeed(proposal codec.Digest) [32]byte {
-	return k.deriveSecret(topUpLabel, proposal)
+// DeriveNoiseSeed returns the seed of the keeper's top-up noise for an included set. The keeper's nodes and retries thus
+// agree, and no second proposal of that set obtains a second sample.
+func (k RoundKey) DeriveNoiseSeed(set codec.Digest) [32]byte {
+	return k.deriveSecret(topUpLabel, set)
 }
 
 func (k RoundKey) deriveSecret(label string, subject codec.Digest) [32]byte {

@@ -14,7 +14,8 @@ import (
 
 // TopUp describes the noise that a keeper adds to a total, and the segments that it withholds. It crosses the pipe to a worker.
 type TopUp struct {
-	Proposal    codec.Digest
+	// Set is the digest of the included set.
+	Set         codec.Digest
 	Slice       NoiseSlice
 	SliceCounts privacy.SliceCounts
 	Withheld    roster.RoleSet
@@ -41,7 +42,7 @@ func (a *Accumulator) Sum(scope Scope, enrollments []codec.Digest, topUp *TopUp)
 	sum := vector.New(scope.Shape)
 	sum.Add(a.total)
 	if topUp != nil {
-		sum.Subtract(topUp.DrawNoise(scope.Shape, *cmp.Or(topUp.Seed, new(a.key.DeriveNoiseSeed(topUp.Proposal)))))
+		sum.Subtract(topUp.DrawNoise(scope.Shape, *cmp.Or(topUp.Seed, new(a.key.DeriveNoiseSeed(topUp.Set)))))
 		measurement.WithholdSegments(sum, topUp.Withheld)
 	}
 	return Sum{Vector: sum.Bytes()}

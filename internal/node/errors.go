@@ -7,7 +7,7 @@ var (
 	// ErrKeyNotListed is the normal state of a relay until its collectors approve a roster that lists it.
 	ErrKeyNotListed = errors.New("peer refused this node's key, which its roster or network file does not list")
 	// ErrOtherProtocol reports a peer of another release.
-	ErrOtherProtocol = errors.New("peer does not speak protocol 4: upgrade kalcount on the node with the older release")
+	ErrOtherProtocol = errors.New("peer does not speak protocol 5: upgrade kalcount on the node with the older release")
 	// ErrKeyExchangeDisabled reports an environment that turns off the only key exchange of the protocol.
 	ErrKeyExchangeDisabled = errors.New("GODEBUG=tlsmlkem=0 disables the post-quantum key exchange, which kalcount requires")
 )

@@ -46,8 +46,27 @@ func (r *Round) DeriveTallyNoiseSeed(key identity.PrivateKey, reports codec.Dige
 	return r.deriveSecret(key, "tally top-up", reports[:])
 }
 
+// computeContentDigest returns the digest of what a relay's consent fixes.
+func (p *Proposal) computeContentDigest() codec.Digest {
+	return codec.HashValue([]codec.Digest{p.Descriptor, codec.HashBytes(p.Enrollments), codec.HashBytes(p.MaskedSum)})
+}
+
+// ComputeSetDigest returns the digest of the descriptor and the included enrollments, which determine a keeper's sum.
+func (p *Proposal) ComputeSetDigest() codec.Digest {
+	return codec.HashValue([]codec.Digest{p.Descriptor, codec.HashBytes(p.Enrollments)})
+}
+
+// deriveCommitmentSalt returns the secret that hides the content of a proposal until the tally signs it.
+func (r *Round) deriveCommitmentSalt(key identity.PrivateKey, proposal *Proposal) codec.Digest {
+	content := proposal.computeContentDigest()
+	return r.deriveSecret(key, "commitment", content[:])
+}
+
+func computeCommitment(salt codec.Digest, proposal *Proposal) Commitment {
+	return codec.HashValue([]codec.Digest{salt, proposal.computeContentDigest()})
+}
+
 // ComputeCommitment returns the commitment of proposal under the tally's key.
 func (r *Round) ComputeCommitment(key identity.PrivateKey, proposal *Proposal) Commitment {
-	content := codec.HashValue([]codec.Digest{codec.HashBytes(proposal.Enrollments), codec.HashBytes(proposal.MaskedSum)})
-	return r.deriveSecret(key, "commitment", content[:])
+	return computeCommitment(r.deriveCommitmentSalt(key, proposal), proposal)
 }

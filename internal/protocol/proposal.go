@@ -45,9 +45,11 @@ type Proposal struct {
 	// MaskedSum is the sum of the included relays' reports and the tally's top-up noise.
 	MaskedSum []byte    `cbor:"masked_sum"`
 	Signature Signature `cbor:"signature"`
+	// Proof accompanies a proposal until the result, which omits it.
+	Proof *ConsentProof `cbor:"proof,omitempty"`
 }
 
-// ComputeDigest returns the digest of every field but the signature.
+// ComputeDigest returns the digest of every field but the signature and the proof.
 func (p *Proposal) ComputeDigest() codec.Digest {
 	fields := []any{p.Descriptor, p.Deadline, p.Inclusions, codec.HashBytes(p.Enrollments), codec.HashBytes(p.MaskedSum)}
 	if len(p.Disputed) > 0 {
@@ -108,6 +110,11 @@ func (r *Round) VerifyProposal(proposal *Proposal) (codec.Digest, error) {
 		return codec.Digest{}, fmt.Errorf("proposal has %d bytes of enrollment digests for %d included relays", len(proposal.Enrollments), includedCount)
 	case len(proposal.MaskedSum) != r.Shape.GetByteCount():
 		return codec.Digest{}, fmt.Errorf("masked sum has %d bytes, expected %d", len(proposal.MaskedSum), r.Shape.GetByteCount())
+	}
+	if proof := proposal.Proof; proof != nil {
+		if err := r.verify(r.Network.Tally.Name, r.Network.Tally.PublicKey, purposeConsentProof, proof.computeDigest(), proof.Signature); err != nil {
+			return codec.Digest{}, err
+		}
 	}
 	digest := proposal.ComputeDigest()
 	return digest, r.verify(r.Network.Tally.Name, r.Network.Tally.PublicKey, purposeProposal, digest, proposal.Signature)

@@ -58,6 +58,13 @@ type StatusRequest struct {
 // MaxHeldRoundCount limits the rounds that a relay holds, which are those that have neither closed nor expired.
 const MaxHeldRoundCount = 256
 
+// MaxListedRoundCount limits the rounds of a StatusRequest and of a Status. Beside the held rounds, it leaves room for the
+// consents in rounds that a relay has missed or dropped.
+const MaxListedRoundCount = MaxHeldRoundCount + 32
+
+// MaxHeldRoundSize bounds the encoding of a HeldRound.
+const MaxHeldRoundSize = 160
+
 // HeldRound names a round and the descriptor that a relay holds for it. Descriptor is zero if the relay only consents.
 type HeldRound struct {
 	Round      RoundID      `cbor:"1,keyasint"`
@@ -65,7 +72,9 @@ type HeldRound struct {
 	// HasAbandoned is set while the relay does not expect to report the round. A late source can clear it again.
 	HasAbandoned bool `cbor:"3,keyasint,omitempty"`
 	// Consent is the only commitment of the round that the relay accepts.
-	Consent Commitment `cbor:"consent,omitzero"`
+	Consent Commitment `cbor:"4,keyasint,omitzero"`
+	// ConsentSignature is set whenever Consent is.
+	ConsentSignature ConsentSignature `cbor:"5,keyasint,omitzero"`
 }
 
 // Status answers StatusRequest with what the relay lacks, and with one RoundStatus for each round in the request, and then for each

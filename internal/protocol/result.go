@@ -56,7 +56,9 @@ func (r *Round) AssembleResult(relays *roster.Roster, proposal *Proposal, votes 
 	if err := r.checkVersionRules(relays, &totals); err != nil {
 		return nil, fmt.Errorf("round %s: %w", r.ID, err)
 	}
-	return &Result{r.GetFormatVersion(), r.Signed, relays, proposal, votes, releases, totals}, nil
+	published := *proposal
+	published.Proof = nil
+	return &Result{r.GetFormatVersion(), r.Signed, relays, &published, votes, releases, totals}, nil
 }
 
 // checkVersionRules makes the checks that depend on the format. Since format 2 the declared noise rests on the segments'

@@ -59,7 +59,7 @@ func (r *Round) AddTallyNoise(relays *roster.Roster, inclusions []Inclusion, sum
 func (r *Round) ComputeTopUp(relays *roster.Roster, proposal *Proposal) *mask.TopUp {
 	topUp := r.newTopUp(relays, proposal.Inclusions)
 	if topUp != nil {
-		topUp.Proposal = proposal.ComputeDigest()
+		topUp.Set = proposal.ComputeSetDigest()
 	}
 	return topUp
 }

@@ -36,7 +36,7 @@ func TestTopUpFollowsEachSegmentsShortfall(t *testing.T) {
 	proposal := buildProposal(0, 1, 2)
 	tallyNoise := vector.New(round.Shape)
 	topUp := round.ComputeTopUp(builder.Roster, proposal)
-	if !maps.Equal(topUp.SliceCounts, privacy.SliceCounts{roster.Exit: 2}) || topUp.Proposal != proposal.ComputeDigest() {
+	if !maps.Equal(topUp.SliceCounts, privacy.SliceCounts{roster.Exit: 2}) || topUp.Set != proposal.ComputeSetDigest() {
 		t.Fatalf("97 relays with 17 exits get the top-up %v, expected 2 slices for the exits", topUp.SliceCounts)
 	}
 	round.AddTallyNoise(builder.Roster, proposal.Inclusions, tallyNoise, func(protocol.RoundID) [32]byte { return [32]byte{1} })
@@ -47,7 +47,7 @@ func TestTopUpFollowsEachSegmentsShortfall(t *testing.T) {
 	computeRelease := func(secret byte, proposal codec.Digest) string {
 		key, err := mask.NewRoundKey([32]byte{secret})
 		assert.RequireNoError(t, err)
-		topUp.Proposal = proposal
+		topUp.Set = proposal
 		release, err := vector.FromBytes(round.Shape, mask.NewAccumulator(key).Sum(mask.Scope{Shape: round.Shape}, nil, topUp).Vector)
 		assert.RequireNoError(t, err)
 		encoded := string(release.Bytes())

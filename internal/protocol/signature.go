@@ -20,16 +20,18 @@ type Signature = []byte
 type purpose string
 
 const (
-	purposeDescriptor  purpose = "descriptor"
-	purposeEnrollment  purpose = "enrollment"
-	purposeReport      purpose = "report"
-	purposePendingSet  purpose = "draft-set"
-	purposeProposal    purpose = "proposal"
-	purposeVote        purpose = "vote"
-	purposeRelease     purpose = "release"
-	purposeReceipt     purpose = "receipt"
-	purposeAbort       purpose = "abort"
-	purposeObservation purpose = "observation"
+	purposeDescriptor   purpose = "descriptor"
+	purposeEnrollment   purpose = "enrollment"
+	purposeReport       purpose = "report"
+	purposePendingSet   purpose = "draft-set"
+	purposeConsent      purpose = "consent"
+	purposeConsentProof purpose = "consent-proof"
+	purposeProposal     purpose = "proposal"
+	purposeVote         purpose = "vote"
+	purposeRelease      purpose = "release"
+	purposeReceipt      purpose = "receipt"
+	purposeAbort        purpose = "abort"
+	purposeObservation  purpose = "observation"
 )
 
 // Scope binds signatures to one round of one generation of a network.

@@ -210,8 +210,10 @@ type ConsentRequest struct {
 
 // ConsentResponse answers ConsentRequest.
 type ConsentResponse struct {
-	// Relays has the bit of each relay that has consented, in the order of ListIncludedBits.
+	// Relays has the bit of each relay whose consent the sender has, in the order of ListIncludedBits.
 	Relays []byte `cbor:"relays"`
+	// Consents has those that the receiver lacked in its latest message.
+	Consents ConsentList `cbor:"consents,omitzero"`
 	// Conflicts has the indexes of the relays of which any node is known to have had a ConflictNotice.
 	Conflicts []int `cbor:"conflicts,omitempty"`
 }

@@ -47,6 +47,22 @@ type consentStore struct {
 	// stored is Given at the latest write that has succeeded.
 	stored []consentRecord
 	file   stateFile
+	// signatures caches those of stored.
+	signatures map[consentRecord]protocol.ConsentSignature
+}
+
+// addConsent returns held with the stored consent of its round, if there is one.
+func (r *Relay) addConsent(held protocol.HeldRound) protocol.HeldRound {
+	c := &r.consents
+	if held.Consent = findConsent(c.stored, held.Round); held.Consent == (protocol.Commitment{}) {
+		return held
+	}
+	record := consentRecord{held.Round, held.Consent}
+	if _, isCached := c.signatures[record]; !isCached {
+		c.signatures[record] = protocol.SignConsent(r.env.Key, held.Round, held.Consent)
+	}
+	held.ConsentSignature = c.signatures[record]
+	return held
 }
 
 // findConsent returns the zero value if records has none for the round.
@@ -66,6 +82,7 @@ func (r *Relay) loadConsents() {
 	_, err := r.env.Store.Read(consentsName)
 	isLoaded := r.env.LoadOrExit(consentsName, &c.consentHistory)
 	c.stored = c.Given
+	c.signatures = map[consentRecord]protocol.ConsentSignature{}
 	c.file.name = consentsName
 	c.file.capacity = consentsCapacity
 	c.file.snapshot = func() (any, func(error)) { return c.consentHistory, nil }
@@ -147,6 +164,7 @@ func (r *Relay) applyCommitment(id protocol.RoundID, commitment protocol.Commitm
 	c.Given = slices.Concat(c.Given[:index], []consentRecord{{id, commitment}}, c.Given[index:])
 	if len(c.Given) > protocol.MaxHeldRoundCount {
 		c.LostThrough = c.Given[0].Round
+		delete(c.signatures, c.Given[0])
 		c.Given = c.Given[1:]
 	}
 	r.startWrite(&c.file)

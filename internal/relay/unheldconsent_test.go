@@ -23,11 +23,14 @@ func (f *fixture) announceCommitments(commitment protocol.Commitment, ids ...pro
 	f.tally.commitments = nil
 	consents := map[protocol.RoundID]protocol.Commitment{}
 	for index, held := range f.tally.latestPoll.Rounds {
-		if index >= protocol.MaxHeldRoundCount || index > 0 && held.Round <= f.tally.latestPoll.Rounds[index-1].Round {
+		if index >= protocol.MaxListedRoundCount || index > 0 && held.Round <= f.tally.latestPoll.Rounds[index-1].Round {
 			f.t.Fatalf("the tally would refuse the rounds %+v", f.tally.latestPoll.Rounds)
 		}
 		if held.Consent != (protocol.Commitment{}) {
 			consents[held.Round] = held.Consent
+			if held.ConsentSignature != protocol.SignConsent(nodetest.GetRelayKey(0), held.Round, held.Consent) {
+				f.t.Errorf("the consent of round %s lacks the relay's signature", held.Round)
+			}
 		}
 	}
 	return consents

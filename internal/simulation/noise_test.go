@@ -80,7 +80,7 @@ func (s *simulator) subtractNoise(round *observedRound) vector.Vector {
 	if topUp := round.ComputeTopUp(round.roster.Roster, proposal); topUp != nil {
 		s.statistics["results with top-up noise"]++
 		for _, publicKey := range round.RoundKeys {
-			total.Subtract(topUp.DrawNoise(round.Shape, s.rebuildKey(publicKey).DeriveNoiseSeed(proposal.ComputeDigest())))
+			total.Subtract(topUp.DrawNoise(round.Shape, s.rebuildKey(publicKey).DeriveNoiseSeed(proposal.ComputeSetDigest())))
 		}
 	}
 	measurement.WithholdSegments(total, withheld)

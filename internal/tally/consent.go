@@ -54,6 +54,29 @@ func (c *collection) newPendingProposal(encoding []byte) *pendingProposal {
 	return p
 }
 
+// proposalApproval is the log of the proposal's register.
+type proposalApproval struct {
+	Disputed []int                `cbor:"disputed"`
+	Consents protocol.ConsentList `cbor:"consents"`
+}
+
+// encodeApproval has no more consents than a keeper needs.
+func (c *collection) encodeApproval(p *pendingProposal) []byte {
+	thresholds, err := c.round.GetThresholds(c.roster.Roster)
+	c.env.ExitOnError(err)
+	consents := p.consents.Encode(nil, protocol.ComputeConsentQuorum(thresholds[0]))
+	return codec.Encode(proposalApproval{c.listDisputed(p.proposal, p.conflicts), consents})
+}
+
+// decodeApproval also accepts that of protocol 4, which has only the disputed relays.
+func decodeApproval(encoded []byte) (approval proposalApproval, _ error) {
+	if codec.Decode(encoded, &approval.Disputed) == nil {
+		return approval, nil
+	}
+	err := codec.Decode(encoded, &approval)
+	return approval, err
+}
+
 // stepConsent asks for the relays' consent to the pending proposal, and has it signed once that is safe.
 func (t *Tally) stepConsent(r *round, alarm *node.Alarm, timing ledger.Timing) {
 	c := r.collection
@@ -94,7 +117,7 @@ func (t *Tally) pollApproval(r *round, alarm *node.Alarm, timing ledger.Timing) 
 		thresholds, err := c.round.GetThresholds(c.roster.Roster)
 		t.env.ExitOnError(err)
 		p.isChanged = false
-		p.missingCount = protocol.CountMissingConsents(thresholds[0], p.includedBits, p.consentBits)
+		p.missingCount = protocol.CountMissingConsents(thresholds[0], p.includedBits, p.consents.ListBits(p.relayCount))
 	}
 	p.isApproved = p.missingCount == 0
 	if p.isApproved {
@@ -130,7 +153,6 @@ func (t *Tally) countConsentRequests() (requestCount int) {
 }
 
 func (t *Tally) pollConsents(c *collection, p *pendingProposal, alarm *node.Alarm, timing ledger.Timing) {
-	request := &protocol.ConsentRequest{Round: c.round.ID, Descriptor: c.round.Digest, Commitment: p.commitment, Known: p.buildResponse()}
 	siblings := t.listSiblings()
 	for slot := range max(len(siblings), t.env.NodeIndex) + 1 {
 		if slot == len(p.polls) {
@@ -139,11 +161,17 @@ func (t *Tally) pollConsents(c *collection, p *pendingProposal, alarm *node.Alar
 		if slot != t.env.NodeIndex && !findSibling(siblings, slot).IsReachable || !p.polls[slot].Begin(alarm) {
 			continue
 		}
+		request := &protocol.ConsentRequest{Round: c.round.ID, Descriptor: c.round.Digest, Commitment: p.commitment, Known: p.buildResponse(p.remoteBits[slot])}
 		requestNode(t, slot, request, timing.SyncTimeout, func(response *protocol.ConsentResponse, err error) {
+			var consents protocol.Consents
+			if err == nil {
+				consents = c.round.SelectValidConsents(c.roster.Roster, p.commitment, response.Consents)
+			}
 			t.mutex.Lock()
 			defer t.mutex.Unlock()
 			if err == nil {
-				p.merge(response)
+				p.merge(consents, response.Conflicts)
+				p.remoteBits[slot] = response.Relays
 				p.isChanged = true
 			}
 			p.polls[slot].End(t.env, err, timing.SyncInterval)

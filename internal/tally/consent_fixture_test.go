@@ -36,6 +36,7 @@ func (f *fixture) consentAt(asked *tally.Tally, relayIndex int) (isAnswered bool
 	consent := &f.consents[relayIndex]
 	var status *protocol.Status
 	request := &protocol.StatusRequest{Rounds: []protocol.HeldRound{{Round: roundID, Descriptor: f.round.Digest, Consent: *consent}}}
+	request.Rounds[0].ConsentSignature = protocol.SignConsent(nodetest.GetRelayKey(relayIndex), roundID, *consent)
 	asked.Handle(nodetest.GetRelayKey(relayIndex).Public(), request, func(answer protocol.Message) { status, _ = answer.(*protocol.Status) })
 	if status == nil {
 		return false

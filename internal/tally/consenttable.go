@@ -13,31 +13,36 @@ import (
 // consentSet is what a node knows of the relays' answers to one commitment. Conflicts travel with the consents, so that a proposal
 // flags those of every node whose consents it counts.
 type consentSet struct {
-	// consentBits is protocol.ConsentResponse.Relays.
-	consentBits []byte
+	relayCount int
+	// consents is verified only in a pendingProposal.
+	consents protocol.Consents
+	// remoteBits holds by slot the protocol.ConsentResponse.Relays of that node's latest response.
+	remoteBits map[int][]byte
 	// conflicts holds the indexes of the relays that have a conflict notice at any node.
 	conflicts map[int]bool
 }
 
 func newConsentSet(relayCount int) consentSet {
-	return consentSet{make([]byte, (relayCount+7)/8), map[int]bool{}}
+	return consentSet{relayCount, protocol.Consents{}, map[int][]byte{}, map[int]bool{}}
 }
 
 // merge adds what another node knows.
-func (s *consentSet) merge(known *protocol.ConsentResponse) {
-	if len(known.Relays) != len(s.consentBits) {
-		return
+func (s *consentSet) merge(consents protocol.Consents, conflicts []int) {
+	for relayIndex, signature := range consents {
+		if _, isKnown := s.consents[relayIndex]; !isKnown {
+			s.consents[relayIndex] = signature
+		}
 	}
-	for index, consents := range known.Relays {
-		s.consentBits[index] |= consents
-	}
-	for _, relayIndex := range known.Conflicts {
+	for _, relayIndex := range conflicts {
 		s.conflicts[relayIndex] = true
 	}
 }
 
-func (s *consentSet) buildResponse() protocol.ConsentResponse {
-	return protocol.ConsentResponse{Relays: slices.Clone(s.consentBits), Conflicts: slices.Sorted(maps.Keys(s.conflicts))}
+// buildResponse omits the signatures of receiverBits, which the receiver has.
+func (s *consentSet) buildResponse(receiverBits []byte) protocol.ConsentResponse {
+	return protocol.ConsentResponse{
+		Relays: s.consents.ListBits(s.relayCount), Consents: s.consents.Encode(receiverBits, s.relayCount), Conflicts: slices.Sorted(maps.Keys(s.conflicts)),
+	}
 }
 
 // consentTable is what this node has heard from the relays of one collection, and from coordinators. The tally's mutex guards it.
@@ -56,7 +61,7 @@ func (t *Tally) recordConsent(peer identity.PublicKey, held protocol.HeldRound) 
 		return
 	}
 	if relayIndex, isListed := r.collection.roster.Indexes[peer]; isListed {
-		r.consents.consentBits[relayIndex/8] |= 1 << (relayIndex % 8)
+		r.consents.consents[relayIndex] = held.ConsentSignature
 	}
 }
 
@@ -67,11 +72,12 @@ func (t *Tally) answerConsent(c *collection, request *protocol.ConsentRequest) p
 	if r == nil || r.collection != c {
 		return protocol.Refuse(protocol.Unavailable, "node %d has stopped collecting for descriptor %s", t.env.NodeIndex, c.round.Digest)
 	}
-	return new(t.updateConsentTable(r, request.Commitment, &request.Known))
+	t.updateConsentTable(r, request.Commitment, &request.Known)
+	return new(r.consents.buildResponse(request.Known.Relays))
 }
 
-// updateConsentTable shows commitment to the relays, adds known, and returns the table's content. The caller holds the mutex.
-func (t *Tally) updateConsentTable(r *round, commitment protocol.Commitment, known *protocol.ConsentResponse) protocol.ConsentResponse {
+// updateConsentTable shows commitment to the relays, and adds known. The caller holds the mutex.
+func (t *Tally) updateConsentTable(r *round, commitment protocol.Commitment, known *protocol.ConsentResponse) {
 	c := r.collection
 	table := &r.consents
 	if table.announced != commitment || table.conflicts == nil {
@@ -79,11 +85,10 @@ func (t *Tally) updateConsentTable(r *round, commitment protocol.Commitment, kno
 		c.newsCount.Add(1)
 		t.env.Wake()
 	}
-	table.merge(known)
+	table.merge(known.Consents.Decode(table.relayCount), known.Conflicts)
 	for _, relayIndex := range c.listConflictNotices() {
 		table.conflicts[relayIndex] = true
 	}
-	return table.buildResponse()
 }
 
 // pushConsents takes the commitment of a sibling that cannot dial this node, and sends it the consents that it cannot read.
@@ -93,9 +98,16 @@ func (t *Tally) pushConsents(r *round, slot int, sibling *protocol.ProgressRespo
 	if commitment == (protocol.Commitment{}) || sibling.ReachableSlots>>t.env.NodeIndex&1 != 0 || announced != commitment && announced != (protocol.Commitment{}) {
 		return
 	}
-	known := t.updateConsentTable(r, commitment, new(protocol.ConsentResponse))
-	request := &protocol.ConsentRequest{Round: r.id, Descriptor: r.collection.round.Digest, Commitment: commitment, Known: known}
-	requestNode(t, slot, request, timeout, func(*protocol.ConsentResponse, error) {})
+	t.updateConsentTable(r, commitment, new(protocol.ConsentResponse))
+	remoteBits := r.consents.remoteBits
+	request := &protocol.ConsentRequest{Round: r.id, Descriptor: r.collection.round.Digest, Commitment: commitment, Known: r.consents.buildResponse(remoteBits[slot])}
+	requestNode(t, slot, request, timeout, func(response *protocol.ConsentResponse, err error) {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		if err == nil {
+			remoteBits[slot] = response.Relays
+		}
+	})
 }
 
 func (t *Tally) addProposalProgress(c *collection, response *protocol.ProgressResponse) {

@@ -278,13 +278,13 @@ func (t *Tally) updateProposal(r *round, isProposing bool, timing ledger.Timing)
 	}, func(committed register.Value, err error) { t.adoptProposalRegister(r, c, committed, err, timing) })
 }
 
-// commitProposal writes the final list of disputed relays to the log of the proposal's register, unless it has one. A
+// commitProposal writes the consents and the final list of disputed relays to the log of the proposal's register, unless it has one. A
 // pending proposal with that list needs no further consent, and every node signs the same bytes.
 func (t *Tally) commitProposal(r *round, timing ledger.Timing) {
 	c := r.collection
 	p := r.coordinator.pending
 	isApproved := p.isApproved
-	approval := codec.Encode(c.listDisputed(p.proposal, p.conflicts))
+	approval := c.encodeApproval(p)
 	c.proposal.Update(func(current register.Value) (register.Value, bool) {
 		if !isApproved || len(current.ReadLog()) > 0 || len(current.Head) > 0 && !bytes.Equal(current.Head, p.encoding) {
 			return current, false
@@ -302,8 +302,10 @@ func (t *Tally) adoptProposalRegister(r *round, c *collection, committed registe
 	}
 	if len(approval) > 0 {
 		proposal := *pending.proposal
-		proposal.Disputed = nil
-		t.env.ExitOnError(codec.Decode(approval, &proposal.Disputed))
+		decoded, decodeErr := decodeApproval(approval)
+		t.env.ExitOnError(decodeErr)
+		proposal.Disputed = decoded.Disputed
+		c.round.AttachConsents(t.env.Key, &proposal, decoded.Consents)
 		c.round.SignProposal(t.env.Key, &proposal)
 		t.env.Logger.Info("proposing the included set", "round", c.round.ID, "included", len(proposal.Enrollments)/len(codec.Digest{}), "listed", len(c.relays))
 		if withheld := c.round.SelectWithheldRoles(c.roster.Roster, proposal.Inclusions); withheld != "" {

@@ -39,12 +39,12 @@ func TestStatusNamesTheIncludedEnrollmentUntilTheCutoff(t *testing.T) {
 func TestTallyLimitsRoundsInStatusRequest(t *testing.T) {
 	f := newEnrolledFixture(t)
 	request := new(protocol.StatusRequest)
-	for index := range protocol.RoundID(protocol.MaxHeldRoundCount) {
+	for index := range protocol.RoundID(protocol.MaxListedRoundCount) {
 		request.Rounds = append(request.Rounds, protocol.HeldRound{Round: roundID + 60*index})
 	}
 	nodetest.RequireRefusal(t, f.sendFromRelay(0, request), "")
-	request.Rounds = append(request.Rounds, protocol.HeldRound{Round: roundID + 60*protocol.MaxHeldRoundCount})
-	nodetest.RequireRefusal(t, f.sendFromRelay(0, request), "at most 256 rounds")
+	request.Rounds = append(request.Rounds, protocol.HeldRound{Round: roundID + 60*protocol.MaxListedRoundCount})
+	nodetest.RequireRefusal(t, f.sendFromRelay(0, request), "at most 288 rounds")
 	request.Rounds = []protocol.HeldRound{{Round: roundID}, {Round: roundID}}
 	nodetest.RequireRefusal(t, f.sendFromRelay(0, request), "ascending order")
 }

@@ -24,7 +24,7 @@ import (
 
 const (
 	// messageOverhead bounds the bytes of a relay's request besides its vector or its layers.
-	messageOverhead = 16 << 10
+	messageOverhead = 4<<10 + protocol.MaxListedRoundCount*protocol.MaxHeldRoundSize
 	// layerSizePerKeeper bounds the bytes of one encapsulation with its digest.
 	layerSizePerKeeper = mask.EncapsulationSize + 64
 )

@@ -25,7 +25,7 @@ import (
 const (
 	argumentPrefix   = "--kalcount-worker="
 	layerArgument    = argumentPrefix + "layer/2"
-	RoundKeyArgument = argumentPrefix + "round-key/8"
+	RoundKeyArgument = argumentPrefix + "round-key/9"
 )
 
 const maxMessageSize = 1 << 30

@@ -34,7 +34,7 @@ func (f *fixture) listTopUpSecrets(t *testing.T, result *protocol.Result, keeper
 	key, err := mask.NewRoundKey(keySecret)
 	assert.RequireNoError(t, err)
 	topUp := f.round.ComputeTopUp(result.Roster, result.Proposal)
-	seed := key.DeriveNoiseSeed(result.Proposal.ComputeDigest())
+	seed := key.DeriveNoiseSeed(result.Proposal.ComputeSetDigest())
 	if topUp == nil {
 		t.Fatal("the result has no top-up noise")
 	}

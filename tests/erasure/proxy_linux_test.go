@@ -37,7 +37,7 @@ func newTLSConfig(t *testing.T, node *harness.Node) *tls.Config {
 	assert.RequireNoError(t, err)
 	return &tls.Config{
 		Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: key.Ed25519()}},
-		NextProtos:   []string{"kalcount/4"}, ClientAuth: tls.RequireAnyClientCert, InsecureSkipVerify: true, SessionTicketsDisabled: true,
+		NextProtos:   []string{"kalcount/5"}, ClientAuth: tls.RequireAnyClientCert, InsecureSkipVerify: true, SessionTicketsDisabled: true,
 	}
 }
 

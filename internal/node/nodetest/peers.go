@@ -175,8 +175,21 @@ func (p *Peers) BuildProposal(round *protocol.Round, contributions []*Contributi
 			sum.Add(report)
 		}
 	}
-	round.SignProposal(p.GetTallyKey(), proposal)
+	p.SignWithConsents(round, proposal, 1<<RelayCount-1)
 	return proposal
+}
+
+// SignWithConsents signs proposal, and attaches the consent of each relay that has a bit in relayBits.
+func (p *Peers) SignWithConsents(round *protocol.Round, proposal *protocol.Proposal, relayBits uint64) {
+	commitment := round.ComputeCommitment(p.GetTallyKey(), proposal)
+	consents := protocol.Consents{}
+	for index := range RelayCount {
+		if relayBits>>index&1 != 0 {
+			consents[index] = protocol.SignConsent(GetRelayKey(index), round.ID, commitment)
+		}
+	}
+	round.AttachConsents(p.GetTallyKey(), proposal, consents.Encode(nil, RelayCount))
+	round.SignProposal(p.GetTallyKey(), proposal)
 }
 
 // SignForKeepers returns a list, indexed by keeper, with the result of sign for each member of signers.

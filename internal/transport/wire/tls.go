@@ -18,11 +18,11 @@ import (
 // The ALPN identifiers.
 const (
 	// ProtocolName changes with any incompatible change of frames or messages.
-	ProtocolName = "kalcount/4"
+	ProtocolName = "kalcount/5"
 	// A server negotiates the identifiers of v0.3.0, v0.2.0 and v0.1.0 only to tell the client to upgrade.
 	protocol3Name, protocol2Name, protocol1Name = "kalcount/3", "kalcount/2", "kalcount/1"
 	// No server negotiates upgradeNotice. One of an earlier protocol logs the identifiers of a client that it refuses.
-	upgradeNotice = "upgrade kalcount on this node: the peer speaks protocol 4"
+	upgradeNotice = "upgrade kalcount on this node: the peer speaks protocol 5"
 )
 
 // CreateCertificate wraps key in a self-signed certificate. Peers use nothing from it but the public key.
