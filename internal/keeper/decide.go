@@ -164,18 +164,18 @@ func (a *advance) castBallot(entry *ledger.Entry) *protocol.Refusal {
 	if err := round.CheckInclusions(entry.Roster.Roster, proposal.Inclusions); err != nil {
 		return protocol.Refuse(protocol.Rejected, "%v", err)
 	}
-	if r.consentedProposal != digest {
-		if err := round.VerifyConsents(entry.Roster.Roster, proposal); err != nil {
-			return protocol.Refuse(protocol.Rejected, "%v", err)
-		}
-		r.consentedProposal = digest
-	}
 	if refusal := a.checkNoOverlappingVote(round.Times); refusal != nil {
 		return refusal
 	}
 	log := a.openPartLog(round.ID)
 	if log == nil {
 		return protocol.Refuse(protocol.Unavailable, "the key for round %s has just expired", round.ID)
+	}
+	if proposal.Proof != nil && r.consentedProposal != digest || proposal.Proof == nil && log.requiresConsents.Load() {
+		if err := round.VerifyConsents(entry.Roster.Roster, proposal); err != nil {
+			return protocol.Refuse(protocol.Rejected, "%v", err)
+		}
+		r.consentedProposal = digest
 	}
 	var err error
 	if a.response.Missing, err = log.requireParts(proposal, entry.Roster); err != nil {

@@ -16,6 +16,10 @@ import (
 // completeMarker is the record that shows that a log has every chain that its slot had held when it was written.
 var completeMarker = codec.Encode(true)
 
+// consentMarker begins each log since protocol 5. A round whose log lacks it may have a proposal from before the upgrade, which
+// has no signed consents.
+var consentMarker = codec.Encode("v5")
+
 // maxDraftRecordSize is that of an integer. Such a record holds the round's end in a draft that the node has
 // accepted, or noDraftEnd.
 const maxDraftRecordSize = 9
@@ -32,6 +36,8 @@ type partLog struct {
 	durableCount atomic.Int64
 	// incarnation identifies order, which may differ after a restart.
 	incarnation uint64
+	// requiresConsents is set unless the log is an intact one of an earlier release.
+	requiresConsents atomic.Bool
 	// proposalCache is not part of the log, but is of use for the same time.
 	proposalCache protocol.ProposalCache
 
@@ -79,8 +85,15 @@ type checkedPart struct {
 func newPartLog(env *node.Environment, keys node.RoundKeys, times protocol.Times) *partLog {
 	p := &partLog{env: env, times: times, incarnation: env.DrawRandom() | 1, parts: map[codec.Digest]storedPart{}, relays: map[identity.PublicKey]*relayChain{}}
 	var err error
-	p.log, err = keys.OpenPartLog(times, p.replayRecord)
+	isEmpty := true
+	p.log, err = keys.OpenPartLog(times, func(position int64, record []byte) {
+		isEmpty = false
+		p.replayRecord(position, record)
+	})
 	env.ExitOnError(err)
+	if isEmpty {
+		p.appendMarker(consentMarker)
+	}
 	p.durableCount.Store(int64(len(p.order)))
 	p.requeueParts()
 	return p
@@ -90,7 +103,10 @@ func (p *partLog) replayRecord(position int64, record []byte) {
 	switch {
 	case bytes.Equal(record, completeMarker):
 		p.isComplete = true
+	case bytes.Equal(record, consentMarker):
+		p.requiresConsents.Store(true)
 	case bytes.Equal(record, node.PartLogCorruptionRecord):
+		p.requiresConsents.Store(true)
 		if !p.isCorrupt.Swap(true) {
 			p.intactCount = len(p.order)
 		}

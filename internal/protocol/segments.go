@@ -60,6 +60,10 @@ func (r *Round) ComputeTopUp(relays *roster.Roster, proposal *Proposal) *mask.To
 	topUp := r.newTopUp(relays, proposal.Inclusions)
 	if topUp != nil {
 		topUp.Set = proposal.ComputeSetDigest()
+		if proposal.Proof == nil {
+			// A keeper's other nodes may have computed this sum under protocol 4.
+			topUp.Set = proposal.ComputeDigest()
+		}
 	}
 	return topUp
 }

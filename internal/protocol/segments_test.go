@@ -34,6 +34,7 @@ func TestTopUpFollowsEachSegmentsShortfall(t *testing.T) {
 		t.Errorf("93 relays with 19 exits get the top-up %v, expected none", topUp.SliceCounts)
 	}
 	proposal := buildProposal(0, 1, 2)
+	proposal.Proof = new(protocol.ConsentProof)
 	tallyNoise := vector.New(round.Shape)
 	topUp := round.ComputeTopUp(builder.Roster, proposal)
 	if !maps.Equal(topUp.SliceCounts, privacy.SliceCounts{roster.Exit: 2}) || topUp.Set != proposal.ComputeSetDigest() {

@@ -305,7 +305,9 @@ func (t *Tally) adoptProposalRegister(r *round, c *collection, committed registe
 		decoded, decodeErr := decodeApproval(approval)
 		t.env.ExitOnError(decodeErr)
 		proposal.Disputed = decoded.Disputed
-		c.round.AttachConsents(t.env.Key, &proposal, decoded.Consents)
+		if len(decoded.Consents.Signatures) > 0 {
+			c.round.AttachConsents(t.env.Key, &proposal, decoded.Consents)
+		}
 		c.round.SignProposal(t.env.Key, &proposal)
 		t.env.Logger.Info("proposing the included set", "round", c.round.ID, "included", len(proposal.Enrollments)/len(codec.Digest{}), "listed", len(c.relays))
 		if withheld := c.round.SelectWithheldRoles(c.roster.Roster, proposal.Inclusions); withheld != "" {
