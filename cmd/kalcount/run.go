@@ -56,14 +56,14 @@ func newRunCommand(role config.Role) *cobra.Command {
 	return command
 }
 
-// eraseKeysUnlessRunnable makes a keeper's command erase the expired round keys and fail, if the configuration is refused
-// or the process replaces a keeper that has had a fatal error.
+// eraseKeysUnlessRunnable makes a keeper's command erase the expired round keys and fail, if the configuration is refused,
+// the keys could reach swap, or the process replaces a keeper that has had a fatal error.
 func eraseKeysUnlessRunnable(command *cobra.Command) {
 	run := command.RunE
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		path := command.Flag("config").Value.String()
 		_, loadErr := config.Load(path)
-		cause := cmp.Or(keyexpiry.FindFatalError(), loadErr)
+		cause := cmp.Or(keyexpiry.FindFatalError(), loadErr, worker.ForbidSwap())
 		if cause == nil {
 			return run(command, arguments)
 		}

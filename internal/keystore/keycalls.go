@@ -39,7 +39,9 @@ func (k *RoundKeys) DeriveSuccessorPieces(id node.KeyID, slot int, proposal code
 func (k *RoundKeys) Add(id node.KeyID, scope mask.Scope, parts []mask.Part) ([]mask.Tag, error) {
 	response, err := k.callWorker(id, keyRequest{Operation: operationAdd, Scope: scope, Parts: parts})
 	for index, share := range response.AuditShares {
-		parts[index].AuditShare = vector.DecodeWords(share)
+		if len(share) > 0 {
+			parts[index].AuditShare = vector.DecodeWords(share)
+		}
 	}
 	return response.Tags, err
 }

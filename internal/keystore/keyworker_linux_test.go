@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/worker"
 )
 
 // startParent runs runParent in the given executable.
@@ -63,5 +64,18 @@ func TestWorkerCannotDumpCore(t *testing.T) {
 	assert.RequireNoError(t, err)
 	if !regexp.MustCompile(`Max core file size +0 +0 `).Match(limits) {
 		t.Errorf("the worker's core file size is not limited to 0:\n%s", limits)
+	}
+}
+
+func TestWorkerLocksItsMemory(t *testing.T) {
+	if err := worker.LockMemory(); err != nil {
+		t.Skipf("this process may not lock its memory: %v", err)
+	}
+	assert.RequireNoError(t, syscall.Munlockall())
+	keys, _ := createKey(t)
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", getWorkerPID(keys)))
+	assert.RequireNoError(t, err)
+	if !regexp.MustCompile(`VmLck:\s+[1-9]`).Match(status) {
+		t.Errorf("the worker has no locked memory:\n%s", status)
 	}
 }

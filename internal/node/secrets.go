@@ -96,7 +96,7 @@ type RoundKeys interface {
 	// DeriveSuccessorPieces is keyshare.Holder.DeriveSuccessorPieces.
 	DeriveSuccessorPieces(id KeyID, slot int, proposal codec.Digest) (*keyshare.SuccessorPieces, error)
 
-	// Add is mask.Accumulator.Add. The accumulator is volatile: it may be empty again at any later call.
+	// Add is mask.Accumulator.Add, and so writes to parts if scope has an audit. The accumulator is volatile: it may be empty again at any later call.
 	Add(id KeyID, scope mask.Scope, parts []mask.Part) ([]mask.Tag, error)
 	// DeriveAuditPadKey is mask.Accumulator.DeriveAuditPadKey.
 	DeriveAuditPadKey(id KeyID) ([]byte, error)

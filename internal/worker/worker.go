@@ -45,6 +45,7 @@ func RunAndExitIfRequested(noiseSeed func(*mask.LayerRequest) [32]byte, serveRou
 	case os.Args[1] == layerArgument:
 		err = serveLayer(noiseSeed)
 	case os.Args[1] == RoundKeyArgument:
+		_ = LockMemory() // The parent has checked with ForbidSwap whether a failure matters.
 		err = serveRoundKey()
 	default:
 		err = errors.New("the parent process is from another release: restart it")
