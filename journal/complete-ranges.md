@@ -58,5 +58,5 @@ One small write per round and start, which nothing waits for. A 404 for a closin
 
 ## Limits
 
-An old disk cannot tell that it lacks rounds. It first counted as a witness, and [now counts only once every collector has answered](bugs/old-disks-deny-round.md).
+An old disk cannot tell that it lacks rounds. It first counted as a witness, then [only once every collector had answered](bugs/old-disks-deny-round.md), and [now never](bugs/outage-is-no-witness.md).
 Two later rules cover a [dropped generation](bugs/dropped-generation-denies-rounds.md) and a [removed collector](bugs/removed-collector-denies-rounds.md).

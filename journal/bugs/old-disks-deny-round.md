@@ -1,6 +1,6 @@
 # Old disks deny a published round
 
-**Verdict: a [proven limit](../../docs/threat-model.md#proven-limits) once every collector has answered**, checked by a model that did not write the proof. No running party then has a trace of the round. The argument rests on the manual's promise to name the rounds that an outage has cost: `unknown` would be true in both executions, but would break that promise in the one without a lost disk.
+**The limit below is [removed](outage-is-no-witness.md).** Its proof rested on the manual, and not on the brief.
 
 Found by a check of the argument that this was a limit.
 
