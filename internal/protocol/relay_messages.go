@@ -63,7 +63,7 @@ const MaxHeldRoundCount = 256
 const MaxListedRoundCount = MaxHeldRoundCount + 32
 
 // MaxHeldRoundSize bounds the encoding of a HeldRound.
-const MaxHeldRoundSize = 160
+const MaxHeldRoundSize = 176
 
 // HeldRound names a round and the descriptor that a relay holds for it. Descriptor is zero if the relay only consents.
 type HeldRound struct {
@@ -72,9 +72,9 @@ type HeldRound struct {
 	// HasAbandoned is set while the relay does not expect to report the round. A late source can clear it again.
 	HasAbandoned bool `cbor:"3,keyasint,omitempty"`
 	// Consent is the only commitment of the round that the relay accepts.
-	Consent Commitment `cbor:"4,keyasint,omitzero"`
+	Consent Commitment `cbor:"consent,omitzero"`
 	// ConsentSignature is set whenever Consent is.
-	ConsentSignature ConsentSignature `cbor:"5,keyasint,omitzero"`
+	ConsentSignature ConsentSignature `cbor:"consent_signature,omitzero"`
 }
 
 // Status answers StatusRequest with what the relay lacks, and with one RoundStatus for each round in the request, and then for each

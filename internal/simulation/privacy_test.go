@@ -62,9 +62,11 @@ func (p *process) visitVectors(data []byte, visit func(masked, signature []byte)
 				sealDigest, _ := value["seal_digest"].([]byte)
 				clear(sealDigest)
 			}
-			// A commitment is a function of the masked vectors.
+			// A commitment is a function of the masked vectors, and the signature beside it one of the commitment.
 			if commitment, _ := value["consent"].([]byte); len(commitment) > 0 {
 				clear(commitment)
+				signature, _ := value["consent_signature"].([]byte)
+				clear(signature)
 			}
 			for _, element := range value {
 				walk(element)

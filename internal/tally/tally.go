@@ -24,7 +24,9 @@ import (
 
 const (
 	// messageOverhead bounds the bytes of a relay's request besides its vector or its layers.
-	messageOverhead = 4<<10 + protocol.MaxListedRoundCount*protocol.MaxHeldRoundSize
+	messageOverhead = 16 << 10
+	// maxStatusRequestSize holds a signed consent for every listed round.
+	maxStatusRequestSize = 1<<10 + protocol.MaxListedRoundCount*protocol.MaxHeldRoundSize
 	// layerSizePerKeeper bounds the bytes of one encapsulation with its digest.
 	layerSizePerKeeper = mask.EncapsulationSize + 64
 )
@@ -178,7 +180,7 @@ func (t *Tally) GetRequestLimit(peer identity.PublicKey) int {
 	for _, entry := range t.ledger.ListOpen() {
 		// An unconfirmed round stays open for ever.
 		if entry.Roster != nil && entry.Roster.HasRelay(peer) && (!isConfirmed || now.Before(entry.Times.GetExpiryTime().Add(entry.Round.Measurement.Schedule.ReportGrace))) {
-			limit = max(limit, computeRelayRequestLimit(entry.Round))
+			limit = max(limit, computeRelayRequestLimit(entry.Round), maxStatusRequestSize)
 		}
 	}
 	if t.ledger.IsCollector(peer) {

@@ -10,6 +10,6 @@
 
 **Not chosen.** Refusing such schedules. With `publish_timeout`, the shipped values would be refused for rounds of a minute, which work.
 
-**Cost.** A relay's request may have 50 KB instead of 16 KB beside its vector.
+**Cost.** A relay's request may have 52 KB in an open round, however small its vector is.
 
 **Tests.** `TestStatusHasRoomForACommitmentBesideAllHeldRounds`.
