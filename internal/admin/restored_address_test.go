@@ -179,3 +179,13 @@ func TestRestoreReturnsToTheAddressOfItsBackupUnlessTheMovedNodeRuns(t *testing.
 		}
 	}
 }
+
+func TestInstallationRefusesAMoveToFewerNodes(t *testing.T) {
+	s := newSuccession(t)
+	configtest.WriteMembership(t, s.keeperA, network.SignMembership(configtest.NewKey(1), 1, []string{"a:1", "b:1"}))
+	entry := newKeeperEntry("keeper-a", 1)
+	entry.Address = "new:1"
+	path, err := s.propose(s.keeperB, Proposal{Entries: []config.Entry{entry}})
+	assert.RequireNoError(t, err)
+	assert.ExpectError(t, s.install(s.keeperA, path), "to fewer addresses")
+}

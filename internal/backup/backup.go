@@ -7,6 +7,7 @@ package backup
 
 import (
 	"archive/tar"
+	"cmp"
 	"compress/gzip"
 	"encoding/hex"
 	"errors"
@@ -40,7 +41,7 @@ const (
 )
 
 // stateFileNames lists the files of a collector's state directory that an archive holds besides the ledger's directories.
-var stateFileNames = []string{migrate.VersionName, ledger.RangesName}
+var stateFileNames = []string{migrate.VersionName, ledger.RangesName, ledger.MembershipsName}
 
 // Create writes the node's backup to archivePath, which must not exist. The node may be running. If a published result
 // is missing or corrupt, or the running node may lack one, it writes the rest and returns an error that says so.
@@ -53,13 +54,14 @@ func Create(cfg *config.Config, archivePath string, recipients ...age.Recipient)
 	if err := migrate.ImportInstalledFiles(cfg); err != nil {
 		return err
 	}
-	if _, err := installed.LoadSettings(cfg); err != nil {
+	settings, err := installed.LoadSettings(cfg)
+	if err != nil {
 		return err
 	}
 	// The node stores a result before it counts it, so the archive must have at least as many.
 	publishedCount, statusErr := fetchPublishedCount(cfg)
 	var saved savedRecord
-	err := storage.CreateFileWith(archivePath, 0o600, func(file io.Writer) (err error) {
+	err = storage.CreateFileWith(archivePath, 0o600, func(file io.Writer) (err error) {
 		encryptor, err := newEncryptor(file, recipients)
 		if err != nil {
 			return err
@@ -72,6 +74,7 @@ func Create(cfg *config.Config, archivePath string, recipients ...age.Recipient)
 	if err != nil {
 		return err
 	}
+	saved.hasPredecessors = len(settings.Generations) > 1
 	if err := saved.checkCompleteness(cfg, publishedCount, statusErr); err != nil {
 		return fmt.Errorf("wrote %s, which holds the identity key but %w", archivePath, err)
 	}
@@ -176,7 +179,7 @@ func (w archiveWriter) addData(name string, data []byte) error {
 }
 
 func (w archiveWriter) addMember(m member) error {
-	if err := w.WriteHeader(&tar.Header{Name: m.name, Mode: 0o600, Size: int64(len(m.data)), ModTime: m.modifiedAt, Format: tar.FormatPAX}); err != nil {
+	if err := w.WriteHeader(&tar.Header{Name: m.name, Mode: int64(cmp.Or(m.mode, 0o600)), Size: int64(len(m.data)), ModTime: m.modifiedAt, Format: tar.FormatPAX}); err != nil {
 		return err
 	}
 	_, err := w.Write(m.data)

@@ -33,12 +33,15 @@ func fetchPublishedCount(cfg *config.Config) (int, error) {
 	}
 	for deadline := time.Now().Add(catchUpTimeout); ; time.Sleep(catchUpPollInterval) {
 		report, err := status.Fetch(context.Background(), cfg)
+		hasProblem := func(kind node.ProblemKind) bool {
+			return slices.ContainsFunc(report.Problems, func(problem node.Problem) bool { return problem.Kind == kind })
+		}
 		switch {
 		case err != nil:
 			return 0, fmt.Errorf("cannot ask the node whether it has every round: %w", err)
-		case slices.ContainsFunc(report.Problems, func(problem node.Problem) bool { return problem.Kind == status.NotRunning }):
+		case hasProblem(status.NotRunning):
 			return 0, nil
-		case report.History != nil:
+		case report.History != nil && !hasProblem(node.CatchingUp):
 			return report.History.RoundCounts[string(ledger.Published)], nil
 		case !time.Now().Before(deadline):
 			return 0, errors.New("the node is catching up with the other collectors, cannot reach them, or does not respond. " +
@@ -55,6 +58,8 @@ type savedRecord struct {
 	recordCount, resultCount int
 	// usageRound is 0 if the collector has had no round.
 	usageRound protocol.RoundID
+	// hasPredecessors is set if earlier generations may have had rounds.
+	hasPredecessors bool
 }
 
 // addFile notes a saved file of the ledger. A record with a result, that result and its summary need each other.
@@ -82,7 +87,7 @@ func (s *savedRecord) addFile(name string, payload []byte) error {
 
 // checkCompleteness returns an error that continues a sentence about the archive. It takes the results of fetchPublishedCount.
 func (s *savedRecord) checkCompleteness(cfg *config.Config, publishedCount int, statusErr error) error {
-	if statusErr != nil && (s.recordCount > 0 || s.usageRound > 0) {
+	if statusErr != nil && (s.recordCount > 0 || s.usageRound > 0 || s.hasPredecessors) {
 		return fmt.Errorf("may be incomplete: %w", statusErr)
 	}
 	var omissions []string

@@ -21,6 +21,8 @@ type member struct {
 	data []byte
 	// modifiedAt dates an approval of v0.1.0. It is zero if unknown.
 	modifiedAt time.Time
+	// mode is set only for the configuration, which can hold a password.
+	mode fs.FileMode
 }
 
 type visitor func(member) error
@@ -31,7 +33,7 @@ var relayFileNames = []string{migrate.SourceCountName, installed.LearnedNetworkF
 // CopyInstalledFiles writes cfg, its identity key and its installed files to an empty directory, without any state, and
 // returns the configuration there. The caller holds the lock.
 func CopyInstalledFiles(cfg *config.Config, directory string) (*config.Config, error) {
-	if err := visitInstalledFiles(cfg, func(m member) error { return writeMember(directory, m.name, bytes.NewReader(m.data), m.modifiedAt) }); err != nil {
+	if err := visitInstalledFiles(cfg, func(m member) error { return writeMember(directory, m, bytes.NewReader(m.data)) }); err != nil {
 		return nil, err
 	}
 	created, err := loadNode(directory)
@@ -58,7 +60,11 @@ func visitInstalledFiles(cfg *config.Config, visit visitor) error {
 	if err != nil {
 		return err
 	}
-	err = errors.Join(visit(member{name: config.FileName, data: text}), visitFile(keyName, cfg.IdentityKey, visit), visitFile(networkName, cfg.Network, visit))
+	info, err := os.Stat(cfg.Path)
+	if err != nil {
+		return err
+	}
+	err = errors.Join(visit(member{name: config.FileName, data: text, mode: info.Mode().Perm()}), visitFile(keyName, cfg.IdentityKey, visit), visitFile(networkName, cfg.Network, visit))
 	visitOptional := func(name, source string) {
 		if visitErr := visitFile(name, source, visit); !errors.Is(visitErr, fs.ErrNotExist) {
 			err = errors.Join(err, visitErr)
@@ -121,5 +127,5 @@ func visitFile(name, source string, visit visitor) error {
 	if err != nil {
 		return err
 	}
-	return visit(member{name, data, info.ModTime()})
+	return visit(member{name: name, data: data, modifiedAt: info.ModTime()})
 }

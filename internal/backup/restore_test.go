@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
+	"os"
 	"path/filepath"
 	"runtime"
 	"strings"
@@ -16,9 +18,14 @@ import (
 	"filippo.io/age/armor"
 
 	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
 	"github.com/kalvane/kalcount/internal/installed"
+	"github.com/kalvane/kalcount/internal/ledger"
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/storage"
 )
 
 func TestRestoredDirectoryAppearsOnlyAfterItsPreparation(t *testing.T) {
@@ -102,4 +109,40 @@ func TestDepositAcceptsWhatAgePrints(t *testing.T) {
 	assert.ExpectError(t, err, "name the file of its age key")
 	_, err = Restore(path, filepath.Join(t.TempDir(), "restored"), WithIdentities(holder))
 	assert.RequireNoError(t, err)
+}
+
+func TestCopiesKeepAPrivateConfigurationWithAPasswordPrivate(t *testing.T) {
+	for _, test := range []struct {
+		proxy          string
+		mode, expected fs.FileMode
+	}{{"socks5://user:secret@127.0.0.1:1", 0o600, 0o600}, {"socks5://user:secret@127.0.0.1:1", 0o644, 0o644}, {"", 0o600, 0o644}} {
+		cfg := configtest.NewNode(t, config.Relay, 100)
+		cfg.Proxy = test.proxy
+		assert.RequireNoError(t, os.Chmod(cfg.Path, test.mode))
+		path, _ := createArchive(t, cfg)
+		restored, restoreErr := Restore(path, filepath.Join(t.TempDir(), "restored"))
+		copied, err := CopyInstalledFiles(cfg, t.TempDir())
+		assert.RequireNoError(t, errors.Join(restoreErr, err))
+		for path, expected := range map[string]fs.FileMode{restored.Path: test.expected, copied.Path: test.mode} {
+			info, err := os.Stat(path)
+			assert.RequireNoError(t, err)
+			// The umask can remove further permissions.
+			if info.Mode().Perm()&^expected != 0 {
+				t.Errorf("%s has mode %04o, expected %04o", path, info.Mode().Perm(), expected)
+			}
+		}
+	}
+}
+
+func TestBackupKeepsTheAddressesOfTheOtherCollectors(t *testing.T) {
+	cfg := configtest.NewNode(t, config.Keeper, 1)
+	tallyKey := configtest.NewKey(0)
+	records := []protocol.CollectorMembership{{Collector: tallyKey.Public(), Membership: network.SignMembership(tallyKey, 1, []string{"moved:1"})}}
+	configtest.WriteFile(t, filepath.Join(cfg.StateDirectory, ledger.MembershipsName), string(storage.AppendRecord(nil, codec.Encode(records))))
+	path, _ := createArchive(t, cfg)
+	restored, err := Restore(path, filepath.Join(t.TempDir(), "restored"))
+	assert.RequireNoError(t, err)
+	if memberships, err := ledger.ReadMemberships(installed.Open(restored).GetState(), tallyKey.Public()); err != nil || len(memberships) != 1 {
+		t.Errorf("the restored node has %d records of the tally, expected 1; error %v", len(memberships), err)
+	}
 }

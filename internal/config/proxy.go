@@ -40,3 +40,8 @@ func checkEmptyProxy(text []byte) error {
 	}
 	return nil
 }
+
+// MayHoldPassword reports whether the configuration has a proxy with a user, or a roster's URL, which can hold a token.
+func (c *Config) MayHoldPassword() bool {
+	return strings.Contains(c.Proxy, "@") || c.FollowRoster != nil && c.FollowRoster.HasURL()
+}

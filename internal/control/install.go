@@ -51,6 +51,14 @@ func (n *Node) checkInstallation(view networkView, generations network.Generatio
 	if err := cmp.Or(succession.CheckReplacement(view.GetEndorsedGenerations(), generations), n.checkCertificates(view, generations)); err != nil {
 		return err
 	}
+	endorsed := generations.WithEndorsed(view.GetEndorsedGenerations())
+	for index := 1; index < len(generations); index++ {
+		if generations[index].Start > n.Now().Unix() && !endorsed.IsCommitted(index) {
+			if err := n.checkMoves(generations[:index], generations[index]); err != nil {
+				return err
+			}
+		}
+	}
 	commonCount := view.Generations.CountCommonGenerations(generations)
 	// The tally has checked the start of a committed successor.
 	if commonCount == len(generations) || generations.IsCommitted(commonCount) {

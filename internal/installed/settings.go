@@ -21,23 +21,32 @@ import (
 // LoadSettings reads the network file of cfg and, for a collector, the memberships and the approved measurements and rosters.
 func LoadSettings(cfg *config.Config) (*node.Settings, error) {
 	d := Open(cfg)
-	files, err := d.LoadNetwork()
-	if err != nil {
-		return nil, err
-	} else if files.Generations == nil {
-		return nil, fmt.Errorf("%s: %w (kalcount network install creates it)", cfg.Network, fs.ErrNotExist)
-	}
-	if cfg.Role == config.Relay {
-		return &node.Settings{Generations: files.Generations}, nil
-	}
-	settings := files.BuildSettings()
-	if settings.Memberships, err = d.LoadMemberships(); err != nil {
-		return nil, err
+	settings, err := d.LoadNetworkSettings()
+	if err != nil || cfg.Role == config.Relay {
+		return settings, err
 	}
 	for _, kind := range approval.Kinds {
 		if err := cmp.Or(d.checkNames(), d.addApprovals(settings, kind)); err != nil {
 			return nil, err
 		}
+	}
+	return settings, nil
+}
+
+// LoadNetworkSettings is LoadSettings without the measurements and the rosters.
+func (d Directory) LoadNetworkSettings() (*node.Settings, error) {
+	files, err := d.LoadNetwork()
+	if err != nil {
+		return nil, err
+	} else if files.Generations == nil {
+		return nil, fmt.Errorf("%s: %w (kalcount network install creates it)", d.config.Network, fs.ErrNotExist)
+	}
+	if d.config.Role == config.Relay {
+		return &node.Settings{Generations: files.Generations}, nil
+	}
+	settings := files.BuildSettings()
+	if settings.Memberships, err = d.LoadMemberships(); err != nil {
+		return nil, err
 	}
 	return settings, nil
 }

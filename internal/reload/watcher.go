@@ -11,10 +11,12 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/approval"
+	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/installed"
 	"github.com/kalvane/kalcount/internal/ledger"
+	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/storage"
@@ -169,16 +171,7 @@ func (w *Watcher) poll(now time.Time) bool {
 			Kind: node.SettingsInvalid, Description: "the node keeps its previous settings: " + err.Error(),
 			Action: "correct or restore the file before the next restart; the node reloads it by itself",
 		})
-		previous := w.current.Load()
-		if w.config.Role == config.Relay {
-			return false
-		}
-		reduced := w.directory.ApplyWithdrawals(previous)
-		isReduced := len(reduced.Measurements)+len(reduced.Rosters) < len(previous.Measurements)+len(previous.Rosters)
-		if isReduced {
-			w.current.Store(reduced)
-		}
-		return isReduced
+		return w.config.Role != config.Relay && w.applyCommands(isStable)
 	}
 	w.loadedFingerprint = fingerprint
 	w.current.Store(settings)
@@ -204,12 +197,36 @@ func (w *Watcher) loadChecked() (*node.Settings, error) {
 	for index, approved := range settings.Rosters {
 		settings.Rosters[index].Content = cmp.Or(node.FindApproved(previous.Rosters, approved.Digest), approved.Content)
 	}
-	generations := previous.Generations
+	return settings, w.checkGenerations(settings.Generations)
+}
+
+func (w *Watcher) checkGenerations(loaded network.Generations) error {
+	generations := w.current.Load().Generations
 	if w.ledger != nil {
 		generations = w.ledger.GetGenerations()
 	}
-	if err := succession.CheckReplacement(generations, settings.Generations); err != nil {
-		return nil, fmt.Errorf("%s: %w", w.config.Network, err)
+	if err := succession.CheckReplacement(generations, loaded); err != nil {
+		return fmt.Errorf("%s: %w", w.config.Network, err)
 	}
-	return settings, installed.CheckGenerations(w.config, settings.Generations, w.key)
+	return installed.CheckGenerations(w.config, loaded, w.key)
+}
+
+// applyCommands is for a collector that cannot load all of its settings. It applies what a command has confirmed, whatever another
+// file holds: the withdrawals, and the network files if those are valid. It reports whether the settings have changed.
+func (w *Watcher) applyCommands(isStable func() bool) bool {
+	previous := w.current.Load()
+	next := w.directory.ApplyWithdrawals(previous)
+	isChanged := len(next.Measurements)+len(next.Rosters) < len(previous.Measurements)+len(previous.Rosters)
+	if loaded, err := w.directory.LoadNetworkSettings(); err == nil && w.checkGenerations(loaded.Generations) == nil && isStable() {
+		hashNetwork := func(s *node.Settings) codec.Digest {
+			return codec.HashValue([]any{s.Generations, s.EndorsedGenerations, s.PendingSuccessor, s.Memberships})
+		}
+		isChanged = isChanged || hashNetwork(loaded) != hashNetwork(previous)
+		next.Generations, next.EndorsedGenerations = loaded.Generations, loaded.EndorsedGenerations
+		next.PendingSuccessor, next.Memberships = loaded.PendingSuccessor, loaded.Memberships
+	}
+	if isChanged {
+		w.current.Store(next)
+	}
+	return isChanged
 }
