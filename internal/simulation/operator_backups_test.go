@@ -28,8 +28,10 @@ var oldBackupScenarios = []oldBackupScenario{
 	{"roster", func(o *operator, _ *collector) { o.approveEverywhere(o.files[3]) }},
 	{"table", func(o *operator, _ *collector) { o.approveEverywhere(o.addMeasurementWithTable()) }},
 	{"withdrawal", (*operator).withdrawAlone},
-	{"growth", (*operator).growByCommands},
-	{"move", (*operator).moveBySuccessor},
+	{"second node", func(o *operator, lost *collector) { o.growByCommands(lost, 2) }},
+	{"third node", func(o *operator, lost *collector) { o.growByCommands(lost, network.ReplicaCount) }},
+	{"endorsed move", (*operator).moveBySuccessor},
+	{"installed move", func(o *operator, lost *collector) { o.installEverywhere(o.proposeMove(lost), 1) }},
 }
 
 func (o *operator) requireSuccess(err error) {
@@ -85,24 +87,28 @@ func (o *operator) createNode(c *collector, slot int, plan func(n *control.Node,
 	o.Sleep(3 * control.PollInterval)
 }
 
-// growByCommands gives a collector of one node a second one, and mostly a third.
-func (o *operator) growByCommands(c *collector) {
-	for slot := range 1 + min(o.random.IntN(3), 1) {
-		o.createNode(c, 1+slot, func(n *control.Node, address string) (control.NodeChange, error) {
+// growByCommands gives a collector of one node further ones.
+func (o *operator) growByCommands(c *collector, nodeCount int) {
+	for slot := 1; slot < nodeCount; slot++ {
+		o.createNode(c, slot, func(n *control.Node, address string) (control.NodeChange, error) {
 			return n.PlanAddition(address, "collector", network.ReplicaCount)
 		})
 	}
 	c.replicatedAt = o.now
 }
 
-func (o *operator) moveBySuccessor(c *collector) {
-	generations := o.proposeSuccessor(c, false, func(successor *network.Generation) {
+func (o *operator) proposeMove(c *collector) network.Generations {
+	return o.proposeSuccessor(c, false, func(successor *network.Generation) {
 		entry := &successor.Tally
 		if index := successor.FindKeeper(c.key.Public()); index >= 0 {
 			entry = &successor.Keepers[index]
 		}
 		o.planMove(successor, entry)
 	})
+}
+
+func (o *operator) moveBySuccessor(c *collector) {
+	generations := o.proposeMove(c)
 	for _, endorser := range slices.Backward(o.collectors) {
 		var err error
 		generations, err = o.endorseSuccessor(endorser, generations)
@@ -141,7 +147,7 @@ func (o *operator) restoreByRunbook(c *collector, backup diskImage, files instal
 	}
 }
 
-// run requires a result with every relay, and a clean control plane, after the restore.
+// run requires a result with every relay after the restore.
 func (scenario oldBackupScenario) run(o *operator, lost *collector) {
 	o.Sleep(o.drawDuration(0, 2*o.schedule.RoundDuration))
 	if scenario.name == "withdrawal" {

@@ -10,4 +10,4 @@
 
 **Cost.** One request to each collector's node per command.
 
-**Tests.** `TestRestoredCollectorProposesNothingUntilItHasTheGenerationOfTheLatestResult`, and that seed.
+**Tests.** `TestRestoredCollectorProposesNothingUntilItHasTheGenerationOfTheLatestResult`, and the scenario `installed move` of `TestRunbooksWorkWithABackupThatPrecedesAChange`. Later changes have given the seed another schedule; on the code that showed it, it passes once the operator installs the file.
