@@ -46,8 +46,10 @@ func (t *Tally) openBlocklist() {
 func (t *Tally) stepBlocklist() {
 	relays, now := t.env.GetSettings().BlockedRelays, t.env.Now()
 	latestID := protocol.RoundID(t.ledger.GetProgress().Result)
-	generation := t.ledger.GetGenerations().FindByRoundStart(now.Unix())
-	isLatest := t.ledger.IsCaughtUp(max(latestID, protocol.RoundID(generation.Start)))
+	// A round's reports wait only for the keepers of its own generation, which it needs anyway.
+	isLatest := slices.ContainsFunc(*t.collections.Load(), func(c *collection) bool {
+		return t.ledger.IsCaughtUp(min(max(latestID, protocol.RoundID(c.round.Network.Start)), c.round.ID))
+	})
 	b := &t.blocks
 	b.mutex.Lock()
 	defer b.mutex.Unlock()

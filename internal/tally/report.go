@@ -40,7 +40,7 @@ func (t *Tally) handleReport(peer identity.PublicKey, report *protocol.Report, r
 		})
 	} else {
 		record.vector = fingerprint
-		respond = c.retained.retain(relayIndex, report, respond)
+		respond = s.retainReport(relayIndex, record, report, respond)
 		s.submitRecord(relayIndex, record, masked, t.recordShareOnCommit(s, relayIndex, record, masked, respond))
 	}
 }

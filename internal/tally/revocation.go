@@ -25,14 +25,15 @@ type retainedReports struct {
 	newsCount   uint64
 }
 
-// retain copies report, whose vector is valid only during its request, and returns respond for its commit. A commit can
-// succeed without a confirmation, so a relay's first report stays until another one is confirmed.
-func (r *retainedReports) retain(relayIndex int, report *protocol.Report, respond func(protocol.Message)) func(protocol.Message) {
+// retainReport copies report, whose vector is valid only during its request, and returns respond for the submitRecord of
+// record. A commit can succeed unnoticed, so a relay's first report stays until another one is known to be in the sum.
+func (s *shard) retainReport(relayIndex int, record relayRecord, report *protocol.Report, respond func(protocol.Message)) func(protocol.Message) {
+	r := &s.c.retained
 	retained := *report
 	retained.Vector = bytes.Clone(report.Vector)
 	r.add(relayIndex, &retained, false)
 	return func(answer protocol.Message) {
-		if _, isConfirmed := answer.(*protocol.Confirmation); isConfirmed {
+		if _, isConfirmed := answer.(*protocol.Confirmation); isConfirmed && s.records[relayIndex].vector == record.vector {
 			r.add(relayIndex, &retained, true)
 		}
 		respond(answer)

@@ -14,6 +14,8 @@
 - A flag instead of the edit's time. A disk image from after an earlier edit would never inherit again.
 - Ending an inherited block only once that relay has been listed and removed. It is safer against an edit that adds another relay, but `blocked_relays = []` would then do nothing.
 
+**Failed attempt.** The node first waited for the keepers of the generation that runs now. An independent model, testing this fix, restarted the tally just after a successor's start, with that successor's keepers down, and the previous generation's last round was lost. It now waits for the keepers of an open round's own generation: `TestLastRoundOfAGenerationNeedsNoKeeperOfItsSuccessor`.
+
 **Cost.** Each node decodes each result once more. A relay that was unblocked after the latest result is blocked again by a restore, until the next edit. A blocked relay that the latest result lists as `conflict` is not inherited.
 
 **Tests.** `TestNewTallyInheritsTheBlocksOfTheLatestResult`, `TestEditOfBlockedRelaysReplacesInheritedBlocks`.

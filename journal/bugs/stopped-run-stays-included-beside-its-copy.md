@@ -10,7 +10,7 @@
 
 **Not chosen.** Storing single reports would put them on a disk. Rebuilding the shard would lose the confirmed reports of dead relays.
 
-**Failed attempt.** Keeping the latest report of a relay. If two runs report at once, that is the one which the shard refuses.
+**Failed attempt.** Keeping a relay's latest report, and then its latest confirmed one. If two vectors of one enrollment arrive at once, both are confirmed, and only the first is in the sum. The node now compares the vector's digest.
 
 **What remains.** The flag, if that node has restarted since the report, or has received over 512 MiB of reports in the round.
 
