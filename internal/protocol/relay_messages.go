@@ -95,7 +95,7 @@ type Status struct {
 	Rounds      []RoundStatus         `cbor:"rounds"`
 	// AwaitsApproval is set if the tally has open rounds, and the roster of none lists the relay.
 	AwaitsApproval bool `cbor:"awaits_approval,omitempty"`
-	// Admission is omitted while the node can accept a socket from all of its relays at once.
+	// Admission is omitted while the node can accept a socket and a request from all of its relays at once.
 	Admission *Admission `cbor:"admission,omitempty"`
 	// ExtraTimeout is how much longer than usual a relay's request may go unanswered, because the node's link is full.
 	ExtraTimeout time.Duration `cbor:"extra_timeout,omitempty"`
@@ -110,6 +110,8 @@ type Admission struct {
 	Report     time.Duration `cbor:"report"`
 	// Reconnection applies to a handshake, as after an outage.
 	Reconnection time.Duration `cbor:"reconnection"`
+	// BurstDelay is how long a burst can delay an answer of the node. A relay waits that much longer before it leaves the node.
+	BurstDelay time.Duration `cbor:"burst_delay,omitempty"`
 }
 
 // RoundStatus is what the tally knows of one relay in one round.
