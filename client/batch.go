@@ -21,7 +21,10 @@ type batch struct {
 	welcomeBatchID  string
 	isLinkRequested bool
 	// isCommitted can be set before Close, if an earlier attempt has committed Options.BatchID. Further events are then dropped.
-	isCommitted bool
+	isCommitted      bool
+	hasWrittenCommit bool
+	// nextRejectedIndex is that of the first line whose rejection has not been reported.
+	nextRejectedIndex int64
 }
 
 func startBatch(c *Client) *batch {
@@ -36,6 +39,17 @@ func startBatch(c *Client) *batch {
 	return &batch{Client: c}
 }
 
+// CancelBatch makes Close fail with cause, unless the batch may have committed. It reports whether the client has stopped.
+// Unlike the end of Close's context, it never leaves a batch undecided.
+func (c *Client) CancelBatch(cause error) bool {
+	c.runLocked(func() {
+		if c.options.Batch && c.status.BatchID == "" {
+			c.finish(c.buildUnconfirmedError(cause))
+		}
+	})
+	return c.isFinished()
+}
+
 // requestConnection is called as late as possible, because a hello makes a relay without sources enroll, and report
 // zeros if the job then fails.
 func (b *batch) requestConnection() {
@@ -48,7 +62,7 @@ func (b *batch) requestConnection() {
 	})
 }
 
-func (b *batch) reserveSpace(_ int64, byteCount int) (tick int64, err error) {
+func (b *batch) reserveSpace(byteCount int) (tick int64, err error) {
 	if b.isCommitted {
 		b.applyCommit()
 	}
@@ -110,7 +124,7 @@ func (b *batch) endAttempt(cause error) {
 
 // requireAllEvents fails a batch of which a part has been streamed to an earlier connection, or received by an earlier run of the relay.
 func (b *batch) requireAllEvents() {
-	if b.buffer.GetStart() > 0 {
+	if b.buffer.HasDroppedBytes() {
 		b.finish(fmt.Errorf("a batch that has over %d bytes, or that the relay has lost in a crash, cannot be resent, and was %w: %s",
 			b.options.BufferBytes, ErrDiscarded, b.status.Reason))
 	}
@@ -138,9 +152,10 @@ func (b *batch) writeBatch(ctx context.Context, connection io.Writer) {
 func (b *batch) recordCommit(id string) {
 	b.status.BatchID = id
 	b.status.IsDelivered = true
+	b.hasWrittenCommit = true
 }
 
-func (b *batch) handleReply(reply stream.Message) {
+func (b *batch) handleReply(reply stream.Message, number int64) {
 	switch reply := reply.(type) {
 	case stream.Welcome:
 		b.runLocked(func() {
@@ -149,13 +164,14 @@ func (b *batch) handleReply(reply stream.Message) {
 			b.recordCounting(reply.BatchID != "", reply.Reason)
 		})
 	case stream.Received:
-		b.runLocked(func() { b.buffer.DropReceived(int64(reply)) })
+		b.runLocked(func() {
+			b.buffer.DropReceived(number)
+			b.nextRejectedIndex = 0
+		})
 	case stream.Outcome:
 		b.runLocked(func() { b.applyOutcome(reply) })
 	default:
-		b.reportLine(reply, func(line stream.EventError) (Rejection, bool) {
-			return Rejection{EventIndex: line.Line, Cause: line.Cause}, true
-		})
+		b.reportLine(reply, number, func(int64) (int64, *int64) { return 0, &b.nextRejectedIndex })
 	}
 }
 
@@ -172,16 +188,16 @@ func (b *batch) applyOutcome(outcome stream.Outcome) {
 			b.finish(fmt.Errorf("the batch was %w, and the ID %s can no longer commit: send it again without that ID", ErrUncounted, b.options.BatchID))
 		}
 	default:
-		b.finish(fmt.Errorf("the relay cannot tell: %s", cmp.Or(outcome.Reason, "it does not have that round's batch IDs")))
+		b.finish(fmt.Errorf("%w: %s", ErrUnknownOutcome, cmp.Or(outcome.Reason, "it does not have that round's batch IDs")))
 	}
 }
 
 // applyCommit drops the events of a batch that has committed, and finishes once Close has been called.
 func (b *batch) applyCommit() {
 	b.recordCounting(true, "")
-	b.buffer.DiscardUntil(b.buffer.GetEnd())
+	b.buffer.DiscardUntil(b.buffer.GetSize())
+	b.nextRejectedIndex = 0
 	if b.sendErr != nil {
-		b.status.CountedCount = b.status.SentCount
 		b.finish(nil)
 	}
 }

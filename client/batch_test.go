@@ -150,3 +150,18 @@ func TestBatchThatStaysOpenForTheRetentionFails(t *testing.T) {
 		assert.ExpectError(t, c.Close(t.Context()), "has been open for 15m0s")
 	})
 }
+
+func TestCommittedBatchOutlastsTheRetentionWithoutItsEvents(t *testing.T) {
+	t.Parallel()
+	relay := streamtest.StartRelay(t, streamtest.Behavior{WithholdsReplies: true})
+	c := openClient(t, relay, Options{Batch: true, Retention: 5 * time.Second})
+	sendEvents(t, c, firstEvent)
+	result := startClose(t.Context(), c)
+	c.runLocked(func() { c.buffer.WaitUntil(t.Context(), c.buffer.HasDroppedBytes) })
+	if c.CancelBatch(context.DeadlineExceeded) {
+		t.Errorf("the client has stopped with the status %+v, expected that it waits for the outcome", c.GetStatus())
+	}
+	relay.Start(streamtest.Behavior{})
+	assert.RequireNoError(t, <-result)
+	expectCommitted(t, relay, firstEvent)
+}

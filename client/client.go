@@ -16,6 +16,7 @@ import (
 	"path/filepath"
 	"sync"
 
+	"github.com/kalvane/kalcount/internal/confine"
 	"github.com/kalvane/kalcount/internal/stream/sender"
 )
 
@@ -34,13 +35,14 @@ var (
 	ErrNoBye = errors.New("the relay has not confirmed the end of the events")
 	// ErrUndecided reports that a batch may have committed. Repeat it with Options.BatchID.
 	ErrUndecided = errors.New("the batch may have committed")
+	// ErrUnknownOutcome comes with ErrUndecided if the relay has no record of the batch's round, so that a repeat cannot decide it.
+	ErrUnknownOutcome = errors.New("the relay cannot tell")
 
 	errAborted = fmt.Errorf("%w: the client was aborted", ErrNoBye)
 	errLoss    = fmt.Errorf("events were %w", ErrDiscarded)
 )
 
-// Status is a snapshot of a Client. Its counts are exact and not noised: do not log or export
-// them from a production daemon.
+// Status is a snapshot of a Client. It has no counts of events, which no memory of a relay's machine may keep.
 type Status struct {
 	// Connected reports whether the relay has welcomed the current connection. A batch connects only in
 	// WaitUntilCounting, in Close, or once its buffer is full.
@@ -51,28 +53,18 @@ type Status struct {
 	IsDelivered bool
 	// Reason says why Connected or Counting is false.
 	Reason string
+	// Source is the name of the run file that the stream uses. It is empty if the client could not write one.
+	Source string
 	// BatchID is the ID under which the batch has or may have committed. It is empty while it cannot have.
 	BatchID string
-
-	// SentCount is the number of events passed to Send. It is the sum of the next four counts.
-	SentCount int64
-	// PendingCount is the number of events that await an acknowledgment.
-	PendingCount int64
-	// CountedCount is the number of events that were acknowledged as counted.
-	CountedCount int64
-	// UncountedCount is the number of events in frames that were acknowledged as not counted. One
-	// acknowledgment covers many events, so this is an upper bound.
-	UncountedCount int64
-	// DiscardedCount is the number of events that left the buffer before the relay had received them.
-	DiscardedCount int64
-	// RejectedCount is the number of lines that the relay rejected. The other counts include them.
-	RejectedCount int64
+	// HasLoss reports whether an event was lost, or has left the buffer before the relay had received it.
+	HasLoss bool
 }
 
 // delivery is what differs between a stream and a batch. Its methods need the buffer's mutex.
 type delivery interface {
 	// reserveSpace makes room for events of byteCount bytes in all, and returns the results of Send.
-	reserveSpace(eventCount int64, byteCount int) (tick int64, err error)
+	reserveSpace(byteCount int) (tick int64, err error)
 	// flushEvents is called whenever the buffer has enough new events for a write.
 	flushEvents()
 	recordLoss()
@@ -104,12 +96,13 @@ type Client struct {
 	// failure is the argument of the first call of finish.
 	failure error
 	// uncountedErr has the relay's last reason why a frame since the first event does not count.
-	uncountedErr          error
-	hasLoss, hasAttempted bool
+	uncountedErr error
+	hasAttempted bool
+	// rejectionToken gets a new random value at each rejection. A counter would be a count of events.
+	rejectionToken uint64
 
-	// These fields belong to the goroutine that reads replies.
-	nextRejectedIndex int64
-	warnedCauses      map[string]bool
+	// warnedCauses belongs to the goroutine that reads replies.
+	warnedCauses map[string]bool
 }
 
 // Open starts a run of a source of the relay that listens on socketPath. It waits for the run file's fsync and
@@ -151,13 +144,11 @@ func resolvePath(path string) string {
 	return directory + "/" + path
 }
 
-// GetStatus returns the connection's state and the event counts.
+// GetStatus returns the connection's state and whether an event was lost.
 func (c *Client) GetStatus() Status {
 	c.buffer.Lock()
 	defer c.buffer.Unlock()
-	status := c.status
-	status.PendingCount = status.SentCount - status.CountedCount - status.UncountedCount - status.DiscardedCount
-	return status
+	return c.status
 }
 
 // WaitUntilCounting returns once the relay is connected and says that events would count in a
@@ -189,34 +180,38 @@ func (c *Client) ReportLoss() {
 // relay cannot tell that no event was lost, and does not report the round.
 //
 // For a batch, nil means that it has committed, and an error that wraps ErrUndecided that it may have. After any other
-// error, none of its events counts.
+// error, none of its events counts. While the outcome of its commit is open, only ctx ends the wait.
 //
 // Rejected lines are reported only to Options.OnRejected.
 func (c *Client) Close(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, c.options.Retention)
-	defer cancel()
 	c.buffer.Lock()
 	isCanceledBatch := c.options.Batch && ctx.Err() != nil
 	if c.sendErr == nil && !isCanceledBatch {
 		c.sendErr = ErrClosed
-		c.delivery.endInput()
+		confine.Run(c.delivery.endInput)
 	}
-	if !c.buffer.WaitUntil(ctx, c.isFinished) {
-		reason := cmp.Or(c.status.Reason, "the relay is connected but has not answered")
-		c.finish(fmt.Errorf("%w: %s: %w", ErrNoBye, reason, context.Cause(ctx)))
+	retained, cancel := context.WithTimeout(ctx, c.options.Retention)
+	defer cancel()
+	if b, isBatch := c.delivery.(*batch); !c.buffer.WaitUntil(retained, c.isFinished) && isBatch && b.hasWrittenCommit {
+		c.buffer.DiscardUntil(c.buffer.GetSize())
+		c.buffer.WaitUntil(ctx, func() bool { return c.isFinished() || c.status.BatchID == "" })
 	}
+	c.finish(c.buildUnconfirmedError(cmp.Or(context.Cause(ctx), retained.Err())))
 	err := c.buildResult()
 	c.buffer.Unlock()
 	c.waitForGoroutines()
 	return err
 }
 
-// buildResult omits the counts from its messages, because a daemon is likely to log them.
+func (c *Client) buildUnconfirmedError(cause error) error {
+	return fmt.Errorf("%w: %s: %w", ErrNoBye, cmp.Or(c.status.Reason, "the relay is connected but has not answered"), cause)
+}
+
 func (c *Client) buildResult() error {
 	switch {
 	case c.failure != nil && c.status.BatchID != "":
 		return fmt.Errorf("%w under the ID %s: %w", ErrUndecided, c.status.BatchID, c.failure)
-	case c.hasLoss:
+	case c.status.HasLoss:
 		return errors.Join(c.failure, c.uncountedErr, errLoss)
 	}
 	return errors.Join(c.failure, c.uncountedErr)
@@ -242,12 +237,10 @@ func (c *Client) finish(failure error) {
 	if c.sendErr == nil {
 		c.sendErr = fmt.Errorf("%w: %w", ErrClosed, failure)
 	}
-	if failure != nil {
-		c.status.DiscardedCount = c.status.SentCount - c.status.CountedCount - c.status.UncountedCount
-	}
 	c.stop()
 	c.recordDisconnection(c.sendErr)
-	c.buffer.DiscardUntil(c.buffer.GetEnd())
+	c.buffer.DiscardUntil(c.buffer.GetSize())
+	c.buffer.Rewind()
 }
 
 func (c *Client) waitForGoroutines() {

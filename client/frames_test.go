@@ -31,7 +31,7 @@ func TestRetentionDoesNotDependOnEventsOrTheWallClock(t *testing.T) {
 			getTime := func() time.Time { return time.Now().Add(time.Duration(step.Load())) }
 			c := openClient(t, streamtest.NewRelay(t), Options{Retention: 5 * time.Second, Dial: failDial, Now: getTime})
 			hasDiscarded := func() (hasDiscarded bool) {
-				c.runLocked(func() { hasDiscarded = c.buffer.GetStart() > 0 })
+				c.runLocked(func() { hasDiscarded = c.buffer.HasDroppedBytes() })
 				return hasDiscarded
 			}
 			time.Sleep(900 * time.Millisecond)
@@ -40,7 +40,7 @@ func TestRetentionDoesNotDependOnEventsOrTheWallClock(t *testing.T) {
 			if time.Sleep(4 * time.Second); hasDiscarded() {
 				t.Errorf("with %d events, the first frame is discarded after 4.9 s", len(events))
 			}
-			if time.Sleep(200 * time.Millisecond); !hasDiscarded() || c.GetStatus().DiscardedCount != int64(len(events)) {
+			if time.Sleep(200 * time.Millisecond); !hasDiscarded() || c.GetStatus().HasLoss != (events != nil) {
 				t.Errorf("with %d events, the first frame is kept after 5.1 s: %+v", len(events), c.GetStatus())
 			}
 		})
@@ -86,9 +86,9 @@ func TestOverflowDiscardsTheOldestFrameAndKeepsLaterOnes(t *testing.T) {
 	relay.Start(streamtest.Behavior{})
 	expectWrapped(t, c.Close(t.Context()), ErrDiscarded)
 	record := relay.GetRecord()
-	status := c.GetStatus()
-	if record.BreakCount != 1 || !record.HasEnded() || status.DiscardedCount != 2 || status.CountedCount != 4 {
-		t.Errorf("the chain has %d breaks, and the status is %+v, expected 1 break and 2 discarded events", record.BreakCount, status)
+	// Two frames are discarded. This relay also omits the third, whose heartbeat has the CRC of a discarded one.
+	if sequence := record.Heartbeats[1].Sequence; record.BreakCount != 1 || !record.HasEnded() || sequence != 3 || len(record.Events) != 3 {
+		t.Errorf("the chain has %d breaks and %d events from heartbeat %d, expected 1 and 3 from 3", record.BreakCount, len(record.Events), sequence)
 	}
 }
 
@@ -169,8 +169,8 @@ func TestFullBufferWaitsOnlyWhileTheRelayIsReading(t *testing.T) {
 		for index := range 40 {
 			clock.stepBy(time.Second)
 			sendEvents(t, c, largeEvent)
-			if count := c.GetStatus().DiscardedCount; index == 20 && count > 0 || index == 39 && count == 0 {
-				t.Errorf("%d of %d events are discarded, and the relay reads 19", count, index+1)
+			if hasLoss := c.GetStatus().HasLoss; index == 20 && hasLoss || index == 39 && !hasLoss {
+				t.Errorf("HasLoss is %t after %d events, and the relay reads 19", hasLoss, index+1)
 			}
 		}
 	})
@@ -191,7 +191,7 @@ func TestBlockTimeoutRestartsWithEachRejection(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := openClient(t, streamtest.NewRelay(t), Options{BufferBytes: MinBufferBytes, BlockTimeout: 2 * time.Second, Dial: failDial})
 		sendEvents(t, c, largeEvent, largeEvent, largeEvent, largeEvent)
-		time.AfterFunc(time.Second, func() { c.runLocked(func() { c.status.RejectedCount++ }) })
+		time.AfterFunc(time.Second, func() { c.runLocked(func() { c.rejectionToken++ }) })
 		blockedAt := time.Now()
 		_, err := c.Send([]byte(largeEvent))
 		expectWrapped(t, err, ErrBlockTimeout)
@@ -204,18 +204,18 @@ func TestBlockTimeoutRestartsWithEachRejection(t *testing.T) {
 // A discarded frame excludes the relay, and the result names it.
 func TestLossInAnOutageAtTwoEventRates(t *testing.T) {
 	t.Parallel()
-	var discardedCounts [2]int64
+	var hasLoss [2]bool
 	for index, eventCount := range []int{1, 10} {
 		c := openClient(t, streamtest.NewRelay(t), Options{BufferBytes: MinBufferBytes})
 		for range eventCount {
 			// An overflow shows in the status.
 			_, _ = c.Send([]byte(largeEvent))
 		}
-		discardedCounts[index] = c.GetStatus().DiscardedCount
+		hasLoss[index] = c.GetStatus().HasLoss
 	}
 	var violation error
-	if (discardedCounts[0] > 0) != (discardedCounts[1] > 0) {
-		violation = fmt.Errorf("without a relay, a quiet and a busy source discard %v events, expected one outcome", discardedCounts)
+	if hasLoss[0] != hasLoss[1] {
+		violation = fmt.Errorf("without a relay, a quiet and a busy source have HasLoss %v, expected one outcome", hasLoss)
 	}
-	knownissue.ExpectFailure(t, "overflow-exclusion-shows-load", violation, "a quiet and a busy source discard [0 ")
+	knownissue.ExpectFailure(t, "overflow-exclusion-shows-load", violation, "a quiet and a busy source have HasLoss [false true]")
 }

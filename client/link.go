@@ -1,6 +1,8 @@
 package client
 
 import (
+	"math/rand/v2"
+
 	"github.com/kalvane/kalcount/internal/stream"
 	"github.com/kalvane/kalcount/internal/stream/sender"
 )
@@ -39,24 +41,29 @@ func (c *Client) recordDisconnection(cause error) {
 	c.buffer.NotifyWaiters()
 }
 
-// reportLine calls the callback for a reply that is an error or a warning, unless a resend has repeated it. locateLine
-// runs with the buffer's mutex, and fails for a line that has been discarded.
-func (c *Client) reportLine(reply stream.Message, locateLine func(stream.EventError) (Rejection, bool)) {
-	var line Rejection
-	var isNew bool
+// reportLine calls the callback for a reply that is an error or a warning, unless a resend has repeated it. findFrame runs with
+// the buffer's mutex. It returns the tick of the frame after a heartbeat and its nextRejectedIndex, or nil for a discarded frame.
+func (c *Client) reportLine(reply stream.Message, index int64, findFrame func(sequence int64) (tick int64, nextRejectedIndex *int64)) {
+	var tick int64
+	var nextRejectedIndex *int64
 	switch reply := reply.(type) {
 	case stream.EventError:
-		c.runLocked(func() { line, isNew = locateLine(reply) })
-		if isNew && line.EventIndex >= c.nextRejectedIndex {
-			c.nextRejectedIndex = line.EventIndex + 1
-			c.runLocked(func() { c.status.RejectedCount++ })
-			c.options.OnRejected(line)
+		isNew := false
+		c.runLocked(func() {
+			tick, nextRejectedIndex = findFrame(reply.Sequence)
+			if isNew = nextRejectedIndex != nil && index >= *nextRejectedIndex; isNew {
+				*nextRejectedIndex = index + 1
+				c.rejectionToken = rand.Uint64()
+			}
+		})
+		if isNew {
+			c.options.OnRejected(Rejection{Tick: tick, EventIndex: index, Cause: reply.Cause})
 		}
 	case stream.Warning:
-		c.runLocked(func() { line, isNew = locateLine(stream.EventError(reply)) })
-		if isNew && !c.warnedCauses[line.Cause] {
-			c.warnedCauses[line.Cause] = true
-			c.options.OnWarning(Warning(line))
+		c.runLocked(func() { tick, nextRejectedIndex = findFrame(reply.Sequence) })
+		if nextRejectedIndex != nil && !c.warnedCauses[reply.Cause] {
+			c.warnedCauses[reply.Cause] = true
+			c.options.OnWarning(Warning{Tick: tick, EventIndex: index, Cause: reply.Cause})
 		}
 	}
 }

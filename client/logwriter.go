@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -48,10 +49,14 @@ func (w *logWriter) Write(data []byte) (int, error) {
 	p := w.producer
 	err := w.appendToFile(data)
 	p.runLocked(func() {
-		p.frames = p.frames[max(p.findSecondBufferedFrame()-1, 0):]
+		written := p.frames[:p.findFirstBufferedFrame()]
+		for _, f := range written {
+			f.eraseEvents()
+		}
+		p.frames = slices.Delete(p.frames, 0, len(written))
 		if err != nil {
 			p.log.LogOnce("kalcount: the current round will not count", err.Error())
-			p.hasLoss = true
+			p.status.HasLoss = true
 		}
 	})
 	return len(data), nil
@@ -101,13 +106,21 @@ func (w *logWriter) openFile() error {
 	if err != nil {
 		return err
 	}
+	// The same file may have been truncated since the last write.
+	isSame := w.file != nil && isSameFile(w.file, file)
 	if w.file != nil {
 		w.file.Close()
 	}
 	w.file = file
 	w.isRegular = isRegular
-	if isRegular {
+	if isRegular && !isSame {
 		w.expectedSize, err = file.Seek(0, io.SeekEnd)
 	}
 	return err
+}
+
+func isSameFile(first, second *os.File) bool {
+	firstInfo, firstErr := first.Stat()
+	secondInfo, secondErr := second.Stat()
+	return firstErr == nil && secondErr == nil && os.SameFile(firstInfo, secondInfo)
 }

@@ -51,7 +51,7 @@ type Options struct {
 	// BatchID repeats a batch after ErrUndecided, with the same events. It is that attempt's Status.BatchID.
 	BatchID string
 	// SaveBatchID is called before each commit, for a job that must be able to repeat the batch after a crash. An error
-	// fails the batch.
+	// fails the batch. If attempts can overlap, it must replace a saved ID atomically, and only the one that this attempt knows.
 	SaveBatchID func(id string) error
 
 	// StopTimeout is the time that the caller needs from a signal to Close. A relay that is stopped at the same time waits that long.
@@ -97,7 +97,7 @@ type Options struct {
 type Rejection struct {
 	// Tick is the Unix second that Send returned for the line.
 	Tick int64
-	// EventIndex is the value of Status.SentCount before the line was sent.
+	// EventIndex counts from 0 in the line's batch, or among the events of its frame.
 	EventIndex int64
 	// Cause is the relay's explanation.
 	Cause string

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"errors"
 	"runtime"
+	"strings"
 	"syscall"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/confine"
 	"github.com/kalvane/kalcount/internal/stream"
 	"github.com/kalvane/kalcount/internal/stream/bootclock"
 	"github.com/kalvane/kalcount/internal/stream/runfile"
@@ -22,7 +24,8 @@ type producer struct {
 	recorder *runfile.Recorder
 	bootID   string
 	// frames are those that the relay has not acknowledged, oldest first. The last one is open.
-	frames []frame
+	frames      []*frame
+	hasHadEvent bool
 	// blockedCount is the number of calls of Send that wait for space.
 	blockedCount int
 	// logWriter is nil without Options.LogPath.
@@ -46,7 +49,7 @@ func startProducer(c *Client) *producer {
 func (c *Client) WriteHeartbeat() {
 	c.runLocked(func() {
 		if c.options.Undated && c.sendErr == nil {
-			c.delivery.(*producer).writeHeartbeat(c.options.Now(), false)
+			confine.Run(func() { c.delivery.(*producer).writeHeartbeat(c.options.Now(), false) })
 		}
 	})
 }
@@ -69,7 +72,7 @@ func (p *producer) handleTimer() time.Duration {
 		return time.Second
 	}
 	now := p.options.Now()
-	p.writeDueHeartbeat(now)
+	confine.Run(func() { p.writeDueHeartbeat(now) })
 	return time.Second - time.Duration(now.Nanosecond())
 }
 
@@ -84,6 +87,7 @@ func (p *producer) startRun(isAfterLoss bool, syncTimeout time.Duration) {
 	if isAfterLoss {
 		run.Previous = ""
 	}
+	p.status.Source, _, _ = strings.Cut(run.Source, "@")
 	run.EventTypes = p.options.EventTypes
 	p.bootID = bootID
 	stamp := p.readStamp(p.options.Now())
@@ -109,7 +113,7 @@ func (p *producer) writeHeartbeat(now time.Time, isLast bool) {
 		if hasSource {
 			p.log.LogOnce("kalcount: the current round will not count", "another daemon uses this source's run file, or it was removed")
 		}
-		p.discardEvents(&p.frames[len(p.frames)-1])
+		p.discardEvents(p.frames[len(p.frames)-1])
 		// The chain is broken already, so Send need not wait for the disk.
 		p.startRun(true, 0)
 		if !isLast {
@@ -134,7 +138,7 @@ func (p *producer) flushEvents() {
 	p.buffer.Flush()
 }
 
-func (p *producer) reserveSpace(eventCount int64, byteCount int) (tick int64, err error) {
+func (p *producer) reserveSpace(byteCount int) (tick int64, err error) {
 	if !p.hasSpace(byteCount) {
 		err = p.freeBufferSpace(byteCount)
 	}
@@ -144,14 +148,12 @@ func (p *producer) reserveSpace(eventCount int64, byteCount int) (tick int64, er
 	if !p.options.Undated && !p.isInOpenSecond() {
 		p.writeDueHeartbeat(p.options.Now())
 	}
-	open := &p.frames[len(p.frames)-1]
+	open := p.frames[len(p.frames)-1]
 	tick = open.position.TimeMilliseconds / 1000
+	open.hasEvents = true
+	p.hasHadEvent = true
 	if err != nil {
-		p.status.SentCount += eventCount
-		p.status.DiscardedCount += eventCount
 		p.recordLoss()
-	} else {
-		open.pendingCount += eventCount
 	}
 	return tick, err
 }
@@ -169,7 +171,7 @@ func (p *producer) freeBufferSpace(byteCount int) error {
 	p.blockedCount++
 	defer func() { p.blockedCount-- }()
 	// An open frame gets no receipt. Closing it early would show load in the sequence numbers, which the relay stores.
-	if openSize := int(p.buffer.GetEnd() - p.frames[len(p.frames)-1].offset); openSize+byteCount >= p.options.BufferBytes {
+	if offset := p.frames[len(p.frames)-1].start.GetOffset(); offset < 0 || int(p.buffer.GetSize()-offset)+byteCount >= p.options.BufferBytes {
 		p.flushEvents()
 		p.buffer.ReleaseFlushed()
 	}
@@ -194,7 +196,7 @@ func (p *producer) recordLoss() {
 	if !p.options.Undated && p.sendErr == nil {
 		p.writeDueHeartbeat(p.options.Now())
 	}
-	p.hasLoss = true
+	p.status.HasLoss = true
 	p.writer.SkipSequence()
 }
 
@@ -206,7 +208,7 @@ func (p *producer) endInput() {
 	p.recorder.Close()
 	p.buffer.EndInput()
 	// A run without a run file or an event has nothing to tell a relay, which may not even be installed.
-	if p.writer.GetLatestHeartbeat().Source == "" && p.status.SentCount == 0 && !p.hasLoss {
+	if p.writer.GetLatestHeartbeat().Source == "" && !p.hasHadEvent && !p.status.HasLoss {
 		p.finish(nil)
 	}
 }

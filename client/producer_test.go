@@ -186,15 +186,20 @@ func TestLogIsOneChainAcrossRotationsAndRuns(t *testing.T) {
 // Otherwise only idle relays would survive copytruncate.
 func TestTruncationOfTheLogBreaksTheChainWithoutEvents(t *testing.T) {
 	t.Parallel()
-	relay := streamtest.NewRelay(t)
-	path := t.TempDir() + "/events.jsonl"
-	c := openClient(t, relay, Options{LogPath: path, Now: new(testClock).getTime})
-	relay.WaitUntil(func(streamtest.Record) bool { return len(readLog(path)) > 0 })
-	copied := readLog(path)
-	assert.RequireNoError(t, os.Truncate(path, 0))
-	expectWrapped(t, c.Close(t.Context()), ErrDiscarded)
-	if record := streamtest.VerifyStream(slices.Concat(copied, readLog(path))); record.BreakCount == 0 && record.HasEnded() {
-		t.Errorf("the chain is complete: %+v", record)
+	for _, isReopened := range []bool{false, true} {
+		relay := streamtest.NewRelay(t)
+		path := t.TempDir() + "/events.jsonl"
+		c := openClient(t, relay, Options{LogPath: path, Now: new(testClock).getTime})
+		relay.WaitUntil(func(streamtest.Record) bool { return len(readLog(path)) > 0 })
+		copied := readLog(path)
+		assert.RequireNoError(t, os.Truncate(path, 0))
+		if isReopened {
+			c.ReopenLog()
+		}
+		expectWrapped(t, c.Close(t.Context()), ErrDiscarded)
+		if record := streamtest.VerifyStream(slices.Concat(copied, readLog(path))); record.BreakCount == 0 && record.HasEnded() {
+			t.Errorf("with isReopened = %t, the chain is complete: %+v", isReopened, record)
+		}
 	}
 }
 

@@ -24,7 +24,7 @@ func (c *Client) Send(line []byte) (int64, error) {
 	byteCount := min(len(line)+2, stream.MaxEventBytes)
 	c.buffer.Lock()
 	defer c.buffer.Unlock()
-	tick, err := c.reserveEvents(1, byteCount)
+	tick, err := c.reserveEvents(byteCount)
 	if err == nil {
 		c.line = stream.AppendEventLine(slices.Grow(c.line[:0], byteCount), line)
 		c.appendLines(c.line)
@@ -37,10 +37,9 @@ func (c *Client) Send(line []byte) (int64, error) {
 // returns the first error.
 func (c *Client) SendLines(text []byte) (firstErr error) {
 	for len(text) > 0 {
-		size, lineCount := measureBlock(text)
 		var err error
-		if lineCount > 0 {
-			err = c.sendBlock(text[:size], lineCount)
+		if size := measureBlock(text); size > 0 {
+			err = c.sendBlock(text[:size])
 			text = text[size:]
 		} else {
 			var line []byte
@@ -53,40 +52,37 @@ func (c *Client) SendLines(text []byte) (firstErr error) {
 }
 
 // measureBlock finds the first lines of text that need no encoding, up to the size of the largest line.
-func measureBlock(text []byte) (size int, lineCount int64) {
+func measureBlock(text []byte) (size int) {
 	text = text[:min(len(text), stream.MaxLineBytes)]
 	// Most events have no array, and a search of the whole block is faster than one of each line.
 	if bytes.IndexByte(text, '[') < 0 {
-		return bytes.LastIndexByte(text, '\n') + 1, int64(bytes.Count(text, []byte("\n")))
+		return bytes.LastIndexByte(text, '\n') + 1
 	}
-	for ; !stream.IsControl(text[size:]); lineCount++ {
+	for !stream.IsControl(text[size:]) {
 		length := bytes.IndexByte(text[size:], '\n')
 		if length < 0 {
 			break
 		}
 		size += length + 1
 	}
-	return size, lineCount
+	return size
 }
 
-func (c *Client) sendBlock(lines []byte, lineCount int64) error {
+func (c *Client) sendBlock(lines []byte) error {
 	c.buffer.Lock()
 	defer c.buffer.Unlock()
-	_, err := c.reserveEvents(lineCount, len(lines))
+	_, err := c.reserveEvents(len(lines))
 	if err == nil {
 		c.appendLines(lines)
 	}
 	return err
 }
 
-func (c *Client) reserveEvents(eventCount int64, byteCount int) (tick int64, err error) {
+func (c *Client) reserveEvents(byteCount int) (tick int64, err error) {
 	if c.sendErr != nil {
 		return 0, c.sendErr
 	}
-	if tick, err = c.delivery.reserveSpace(eventCount, byteCount); err == nil {
-		c.status.SentCount += eventCount
-	}
-	return tick, err
+	return c.delivery.reserveSpace(byteCount)
 }
 
 func (c *Client) appendLines(lines []byte) {
@@ -99,20 +95,20 @@ func (c *Client) appendLines(lines []byte) {
 }
 
 func (c *Client) hasSpace(byteCount int) bool {
-	return int(c.buffer.GetEnd()-c.buffer.GetStart())+byteCount <= c.options.BufferBytes
+	return int(c.buffer.GetSize())+byteCount <= c.options.BufferBytes
 }
 
 // waitForSpace returns ErrBlockTimeout if timeout passes without space or a rejection. A relay that answers each line of
 // a large frame needs long for it.
 func (c *Client) waitForSpace(byteCount int, timeout time.Duration) error {
 	for {
-		rejectedCount := c.status.RejectedCount
+		rejectionToken := c.rejectionToken
 		ctx, cancel := context.WithTimeout(context.Background(), timeout)
 		isDone := c.buffer.WaitUntil(ctx, func() bool { return c.hasSpace(byteCount) || c.sendErr != nil })
 		cancel()
 		if isDone {
 			return c.sendErr
-		} else if rejectedCount == c.status.RejectedCount {
+		} else if rejectionToken == c.rejectionToken {
 			return ErrBlockTimeout
 		}
 	}

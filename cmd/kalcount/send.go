@@ -10,19 +10,22 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/kalvane/kalcount/client"
+	"github.com/kalvane/kalcount/internal/stream/sender"
+	"github.com/kalvane/kalcount/internal/worker"
 )
 
 const sendHelp = `Send JSON Lines events to a relay.
 
 A daemon's events are a stream, which lasts for as long as the daemon runs:
 
-  --continuous -- COMMAND  runs the daemon, passes on signals, and sends its standard output. The daemon must
-                           flush each event. Any exit status but 0 is a crash, which costs the current round.
+  --continuous -- COMMAND  runs the daemon, passes on signals, and sends its standard output, which is a
+                           pseudo-terminal. Any exit status but 0 is a crash, which costs the current round.
   --continuous             reads a pipe from the daemon instead. It cannot tell a crash from an exit, so the
                            end of the pipe costs the current round.
   --follow LOG             copies a log, or "-" for a pipe, in which the daemon itself writes the heartbeats of
@@ -34,11 +37,12 @@ source_mode = "batch" in its config.toml. To have such a relay report zeros, sen
   -- COMMAND               runs a job, and commits its standard output only if it exits with status 0.
   FILE                     commits a file, or the file on standard input if FILE is absent or "-". A pipe is refused.
 
-  Exit status 0: the batch counts.  1: it does not; send it again.  3: it may; repeat it with the printed --batch-id.
+  Exit status 0: the batch counts.  1: it does not; send it again.  3: it may; follow the printed advice.
+  The same command with an unchanged FILE is safe to repeat after status 3.
 
 A rejected line is reported on standard error and affects no other line.
 A missing field that a statistic reads, or a type that looks misspelled, gets one warning.
-Line numbers would put a relay's live counts in a log, so those of a pipe are shown only on a terminal.`
+Line numbers would put a relay's counts in a log, so they are shown only for a batch, and on a terminal.`
 
 // eventSender is one run of the send command.
 type eventSender struct {
@@ -57,8 +61,12 @@ type eventSender struct {
 	inputName   string
 	stdin       io.Reader
 	stderr      *queuedWriter
-	// isRegularFile allows event counts in the output. Those of a pipe can be a relay's live counts, which no log may hold.
-	isRegularFile bool
+	log         sender.Log
+
+	// isIDSaved is set if the batch's ID is kept for a repeat of the unchanged command.
+	isIDSaved, waitsForOutcome bool
+	// rejectionToken is 0 until the first rejection, and gets a new random value at each. A counter would be a count of events.
+	rejectionToken atomic.Uint64
 }
 
 func newSendCommand() *cobra.Command {
@@ -84,14 +92,21 @@ func newSendCommand() *cobra.Command {
 			s.stdin = command.InOrStdin()
 			s.stderr = &queuedWriter{output: command.ErrOrStderr()}
 			defer s.stderr.flush()
+			defer s.log.FlushEntries()
 			if s.stderr.output == os.Stderr {
-				log.SetOutput(s.stderr) // The client's default callbacks log there.
+				log.SetOutput(s.stderr) // A sender.Log writes there.
 			}
 			if err := s.checkIDFile(); err != nil {
 				return err
 			}
 			if err := s.parseArguments(command, arguments); err != nil {
 				return s.explainUnsentBatch(err)
+			}
+			// A COMMAND must start first, or it would inherit the limit.
+			if s.commandLine == nil {
+				if err := worker.ForbidCoreDumps(); err != nil {
+					return s.explainUnsentBatch(err)
+				}
 			}
 			switch {
 			case s.isFollowing:
@@ -162,16 +177,15 @@ func (s *eventSender) parseArguments(command *cobra.Command, paths []string) err
 		return errors.New("--source and --event-types need --continuous: a log names its own source, and a batch has none")
 	case flags.Changed("batch-id") && s.batchID == "":
 		return errEmptyBatchID
+	case flags.Changed("batch-id-file") && s.batchIDPath == "":
+		return errors.New("--batch-id-file is empty, expected a path")
 	}
 	return nil
 }
 
 func (s *eventSender) buildOptions() client.Options {
 	options := client.Options{Retention: max(s.timeout, client.DefaultRetention), OnOutage: s.printOutage, OnUncounted: s.printUncounted}
-	// Otherwise the client logs each cause once, without a line number.
-	if s.isRegularFile || isTerminal(s.stderr.output) {
-		options.OnRejected = s.printRejection
-		options.OnWarning = s.printWarning
-	}
+	options.OnRejected = s.printRejection
+	options.OnWarning = s.printWarning
 	return options
 }

@@ -6,12 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"net"
-	"os"
-	"path/filepath"
-	"strings"
 	"time"
-
-	"github.com/google/renameio/v2"
 
 	"github.com/kalvane/kalcount/client"
 	"github.com/kalvane/kalcount/internal/stream/sender"
@@ -40,11 +35,24 @@ var errSocketAccess = errors.New("this user needs access to the socket's directo
 func (s *eventSender) sendBatch(ctx context.Context) error {
 	stopping, interrupted, release := watchSignals(ctx)
 	defer release()
-	input, err := s.openBatchInput(ctx)
+	input, err := s.openBatchInput()
 	if err != nil {
 		return s.explainUnsentBatch(err)
 	}
 	defer input.close()
+	saveID, finishAttempt, err := s.resumeAttempt(input)
+	if err != nil {
+		return err
+	}
+	// A caller repeats a command that has failed, and may write its file again first. An empty batch can count any number of times.
+	isRepeatSafe := s.batchID != "" || s.batchIDPath != "" || s.isIDSaved && s.isTimeoutSet || input.isEmpty
+	s.waitsForOutcome = !isRepeatSafe
+	err = s.sendInput(stopping, interrupted, input, saveID)
+	finishAttempt(err)
+	return s.explainUnsentBatch(err)
+}
+
+func (s *eventSender) sendInput(stopping, interrupted context.Context, input batchInput, saveID func(id string) error) error {
 	stopping, abort := context.WithCancelCause(stopping)
 	defer abort(nil)
 	options := s.buildOptions()
@@ -52,25 +60,23 @@ func (s *eventSender) sendBatch(ctx context.Context) error {
 	options.BlockTimeout = s.timeout
 	options.Dial = detectDeniedAccess(unixsocket.Dial, abort)
 	options.OnOutage = func(string) {} // commitBatch prints the reason.
-	if s.isRegularFile {
+	if input.file != nil {
 		options.BufferBytes = fileBufferBytes
 	}
-	if s.batchIDPath != "" {
-		options.SaveBatchID = s.newIDSaver()
-	}
+	options.SaveBatchID = saveID
 	for attemptCount := 1; ; attemptCount++ {
 		options.BatchID = s.batchID
 		source, err := client.Open(s.socketPath, options)
 		if err != nil {
-			return s.explainUnsentBatch(err)
+			return err
 		}
 		if err = input.sendEvents(stopping, source); err == nil {
 			err = s.commitBatch(stopping, interrupted, source)
 		}
 		s.batchID = source.GetStatus().BatchID
 		// A file that exceeds the client's buffer is read again after a round's end or the relay's restart.
-		if !s.isRegularFile || !errors.Is(err, client.ErrDiscarded) || attemptCount == maxFileAttemptCount {
-			return s.explainUnsentBatch(err)
+		if input.file == nil || !errors.Is(err, client.ErrDiscarded) || attemptCount == maxFileAttemptCount {
+			return err
 		}
 	}
 }
@@ -91,9 +97,7 @@ func (s *eventSender) commitBatch(stopping, interrupted context.Context, source 
 	defer notice.Stop()
 	err := s.closeSource(stopping, aborted, source)
 	// Rejected lines are no failure, because the exit status 1 asks for the batch again.
-	if status := source.GetStatus(); err == nil && status.RejectedCount > 0 && s.isRegularFile {
-		fmt.Fprintf(s.stderr, "%s: committed, but the relay rejected %d of %d lines\n", s.inputName, status.RejectedCount, status.SentCount)
-	} else if err == nil && status.RejectedCount > 0 {
+	if err == nil && s.rejectionToken.Load() != 0 {
 		fmt.Fprintf(s.stderr, "%s: committed, but the relay rejected at least one line\n", s.inputName)
 	}
 	return err
@@ -104,57 +108,21 @@ func (s *eventSender) explainUnsentBatch(err error) error {
 	switch {
 	case err == nil || s.isContinuous || s.isFollowing:
 		return err
+	case errors.Is(err, client.ErrUnknownOutcome):
+		const advice = "a repeat cannot decide this batch; do not send it as a new one, unless it may count twice"
+		return exitError{fmt.Errorf("%s: %w\n%s", s.inputName, err, advice), undecidedExitStatus}
+	case errors.Is(err, errIDFileChanged):
+		const format = "--batch-id-file %s: %w; if it exists, repeat the batch with the ID in it as --batch-id"
+		return exitError{fmt.Errorf(format, s.batchIDPath, errIDFileChanged), undecidedExitStatus}
+	case s.batchID != "" && s.isIDSaved:
+		const format = "%s: %w\nrepeat this command as it is, or after a change of the file with --batch-id %s"
+		return exitError{fmt.Errorf(format, s.inputName, err, s.batchID), undecidedExitStatus}
 	case s.batchID != "":
 		return exitError{fmt.Errorf("%s: %w\nrepeat this command with --batch-id %s", s.inputName, err, s.batchID), undecidedExitStatus}
 	case errors.Is(err, errEmptyBatchID):
 		return exitError{err, undecidedExitStatus}
-	case errors.Is(err, fs.ErrExist):
-		return s.buildExistingIDError()
 	}
 	return exitError{fmt.Errorf("%s: no event was counted: %w", s.inputName, err), 1}
-}
-
-// checkIDFile refuses an existing --batch-id-file unless --batch-id has its ID. A repeat replaces an ID whose outcome is
-// absent, so an earlier one says nothing about the batch.
-func (s *eventSender) checkIDFile() error {
-	if _, err := os.Lstat(s.batchIDPath); err == nil {
-		savedID, _ := os.ReadFile(s.batchIDPath) // An unreadable file matches no ID.
-		if s.batchID == "" || strings.TrimSpace(string(savedID)) != s.batchID {
-			return s.buildExistingIDError()
-		}
-	}
-	return nil
-}
-
-func (s *eventSender) buildExistingIDError() error {
-	const format = "--batch-id-file %s exists: to repeat its batch, pass the ID in it as --batch-id; for a new batch, remove it"
-	return exitError{fmt.Errorf(format, s.batchIDPath), undecidedExitStatus}
-}
-
-// newIDSaver returns a function that syncs an ID to --batch-id-file. It replaces only an earlier ID of the same batch.
-func (s *eventSender) newIDSaver() func(id string) error {
-	mayReplace := s.batchID != ""
-	return func(id string) error {
-		directory, err := os.Open(filepath.Dir(s.batchIDPath))
-		if err != nil {
-			return err
-		}
-		defer directory.Close()
-		file, err := renameio.NewPendingFile(s.batchIDPath, renameio.WithTempDir(directory.Name()))
-		if err != nil {
-			return err
-		}
-		defer file.Cleanup() //nolint:errcheck // A temporary file that remains is harmless.
-		_, err = fmt.Fprintln(file, id)
-		if err := errors.Join(err, file.Sync()); err != nil {
-			return err
-		}
-		if mayReplace {
-			return errors.Join(file.CloseAtomicallyReplace(), directory.Sync())
-		}
-		mayReplace = true
-		return errors.Join(os.Link(file.Name(), s.batchIDPath), directory.Sync())
-	}
 }
 
 // detectDeniedAccess wraps dial, and calls abort after maxDeniedDialCount consecutive permission errors.

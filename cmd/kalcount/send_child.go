@@ -1,93 +1,188 @@
 package main
 
 import (
-	"context"
+	"cmp"
+	"encoding/json"
 	"errors"
 	"os"
 	"os/exec"
 	"os/signal"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/kalvane/kalcount/internal/worker"
 )
+
+// minInheritedDescriptor is above the descriptors that a shell script redirects.
+const minInheritedDescriptor = 32
 
 var forwardedSignals = []os.Signal{syscall.SIGHUP, syscall.SIGINT, syscall.SIGQUIT, syscall.SIGTERM, syscall.SIGUSR1, syscall.SIGUSR2}
 
-// childProcess is the COMMAND whose standard output is the input of send.
+var errSupervisorEnded = errors.New("the process that supervises it has ended")
+
+// childProcess is the COMMAND whose standard output is the input of send. A supervisor is its parent.
 type childProcess struct {
-	command *exec.Cmd
-	signals chan os.Signal
-	output  *os.File
+	commandLine []string
+	signals     chan os.Signal
+	// output is the reading end of outputWriter.
+	output, outputWriter *os.File
+	// reportLoss is nil for a job. It gets the failure of an orphan while the daemon runs.
+	reportLoss func(cause error)
+	// daemonLock may be nil.
+	daemonLock *os.File
+
+	// start sets the following fields.
+	processID        int
+	control          *os.File
+	reports          chan childReport
+	supervisorExited chan struct{}
 	// exited is closed once failure is set. That is nil for the exit status 0.
 	exited  chan struct{}
 	failure error
 }
 
 // prepareChild returns a process that has not started. From now until release, signals are for that process.
-func (s *eventSender) prepareChild(ctx context.Context) (*childProcess, error) {
+func (s *eventSender) prepareChild(openOutput func() (reader, writer *os.File, err error)) (child *childProcess, err error) {
 	if _, err := exec.LookPath(s.commandLine[0]); err != nil {
 		return nil, err
 	}
-	command := exec.CommandContext(ctx, s.commandLine[0], s.commandLine[1:]...)
-	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
-	command.Stdin = s.stdin
-	command.Stderr = os.Stderr
-	// An orphaned daemon would carry traffic that nothing counts, beside the one that a supervisor starts next.
-	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
-	child := &childProcess{command: command, signals: make(chan os.Signal, 16), exited: make(chan struct{})}
-	// Unlike an ignored signal, a handled one has its default action in the child.
-	signal.Notify(child.signals, syscall.SIGPIPE)
-	for _, forwarded := range forwardedSignals {
-		if !signal.Ignored(forwarded) {
-			signal.Notify(child.signals, forwarded)
-		}
+	child = &childProcess{commandLine: s.commandLine, signals: make(chan os.Signal, 16), exited: make(chan struct{})}
+	if child.output, child.outputWriter, err = openOutput(); err != nil {
+		return nil, err
 	}
+	notifyOfUnignoredSignals(child.signals)
 	return child, nil
 }
 
+// notifyOfUnignoredSignals lets a child inherit the ignored ones of forwardedSignals, as nohup needs.
+func notifyOfUnignoredSignals(signals chan<- os.Signal) {
+	for _, forwarded := range forwardedSignals {
+		if !signal.Ignored(forwarded) {
+			signal.Notify(signals, forwarded)
+		}
+	}
+}
+
 func (c *childProcess) start() error {
-	reader, writer, err := os.Pipe()
-	if err != nil {
+	supervisorID, err := c.startSupervisor()
+	// The command must not inherit the limit on core files.
+	if err := cmp.Or(err, worker.ForbidCoreDumps()); err != nil {
 		return err
 	}
-	defer writer.Close()
-	configureChild(writer)
-	c.output = reader
-	c.command.Stdout = writer
-	if err := c.command.Start(); err != nil {
-		return err
+	c.reports, c.supervisorExited = make(chan childReport, 1), make(chan struct{})
+	go c.readReports()
+	go c.reapChildren(supervisorID)
+	if report, isOpen := <-c.reports; !isOpen {
+		return errSupervisorEnded
+	} else if c.processID = report.ProcessID; report.Kind != commandStarted {
+		return errors.New(report.StartError)
 	}
-	// The child has now inherited the ignored signals, as nohup needs, and may handle them itself.
+	// The command may handle the signals that it has inherited as ignored.
 	signal.Notify(c.signals, forwardedSignals...)
 	go c.forwardSignals()
 	go c.waitForExit()
 	return nil
 }
 
-func (c *childProcess) forwardSignals() {
-	for received := range c.signals {
-		// A terminal signals the child too, and many daemons take a second Ctrl-C for an order to quit at once.
-		isFromTerminal := (received == syscall.SIGINT || received == syscall.SIGQUIT) && c.isInForeground()
-		if received != syscall.SIGPIPE && !isFromTerminal {
-			_ = c.command.Process.Signal(received) // It fails only after the child's exit.
+func (c *childProcess) startSupervisor() (processID int, err error) {
+	defer c.outputWriter.Close()
+	sockets, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return 0, err
+	}
+	defer unix.Close(sockets[1])
+	c.control = os.NewFile(uintptr(sockets[0]), "control")
+	config := supervisorConfig{Control: sockets[1], ProcessIDVariables: listProcessIDVariables()}
+	if c.reportLoss != nil {
+		config.DaemonOutput = int(c.output.Fd())
+	}
+	if c.daemonLock != nil {
+		config.DaemonLock = int(c.daemonLock.Fd())
+	}
+	// ExtraFiles would replace the descriptors from 3 on, in which a service manager passes its sockets.
+	for _, descriptor := range []*int{&config.Control, &config.DaemonOutput, &config.DaemonLock} {
+		if *descriptor != 0 {
+			if *descriptor, err = unix.FcntlInt(uintptr(*descriptor), unix.F_DUPFD, minInheritedDescriptor); err != nil {
+				return 0, err
+			}
+			defer unix.Close(*descriptor)
+		}
+	}
+	// In this process's group, the command would get a signal to that group twice. But only there can it use the terminal.
+	if isInForeground(os.Getpid()) {
+		config.GroupID = syscall.Getpgrp()
+	}
+	supervisor, err := config.buildCommand(c.commandLine)
+	supervisor.Stdin, supervisor.Stdout, supervisor.Stderr = os.Stdin, c.outputWriter, os.Stderr
+	supervisor.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	if err == nil {
+		err = supervisor.Start()
+	}
+	if err != nil {
+		return 0, err
+	}
+	return supervisor.Process.Pid, nil
+}
+
+func (c *childProcess) readReports() {
+	defer close(c.reports)
+	for decoder := json.NewDecoder(c.control); ; {
+		var report childReport
+		if decoder.Decode(&report) != nil {
+			return
+		}
+		c.reports <- report
+	}
+}
+
+// reapChildren also reaps the children that this process has inherited, as process 1 of a container or from a shell's exec.
+func (c *childProcess) reapChildren(supervisorID int) {
+	defer close(c.supervisorExited)
+	for {
+		if processID, err := syscall.Wait4(-1, nil, 0, nil); processID == supervisorID || err != nil && !errors.Is(err, syscall.EINTR) {
+			return
 		}
 	}
 }
 
-// isInForeground reports whether the controlling terminal signals the child's process group.
-func (c *childProcess) isInForeground() bool {
+func (c *childProcess) forwardSignals() {
+	for received := range c.signals {
+		// A terminal signals the child too, and many daemons take a second Ctrl-C for an order to quit at once.
+		if isFromTerminal := (received == syscall.SIGINT || received == syscall.SIGQUIT) && isInForeground(c.processID); !isFromTerminal {
+			c.sendSignal(received.(syscall.Signal))
+		}
+	}
+}
+
+func (c *childProcess) sendSignal(number syscall.Signal) {
+	_, _ = c.control.Write([]byte{byte(number)}) // It fails only after the supervisor's exit.
+}
+
+// isInForeground reports whether the controlling terminal signals the group of the process.
+func isInForeground(processID int) bool {
 	terminal, err := os.Open("/dev/tty")
 	if err != nil {
 		return false
 	}
 	defer terminal.Close()
 	foregroundID, foregroundErr := unix.IoctlGetInt(int(terminal.Fd()), unix.TIOCGPGRP)
-	groupID, groupErr := syscall.Getpgid(c.command.Process.Pid)
+	groupID, groupErr := syscall.Getpgid(processID)
 	return errors.Join(foregroundErr, groupErr) == nil && groupID == foregroundID
 }
 
+// stopSupervisor follows the daemon's exit. The supervisor stops any process that still has the output, and frees the source for its
+// next daemon.
+func (c *childProcess) stopSupervisor() {
+	_ = unix.Shutdown(int(c.control.Fd()), unix.SHUT_WR) // The supervisor may have exited.
+	select {
+	case <-c.supervisorExited:
+	case <-time.After(sendShutdownTimeout):
+	}
+}
+
 func (c *childProcess) release() {
-	signal.Ignore(syscall.SIGPIPE)
 	signal.Stop(c.signals)
 	close(c.signals)
 	c.output.Close()

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"time"
 
@@ -28,6 +27,7 @@ func (s *eventSender) openSource(pipe *daemonPipe) (err error) {
 	options.Undated = true
 	options.HasBacklog = pipe.hasOldBacklog
 	options.Now = pipe.getTime
+	pipe.log = &s.log
 	pipe.source, err = client.Open(s.socketPath, options)
 	return err
 }
@@ -69,7 +69,7 @@ func (s *eventSender) runDaemon(ctx context.Context) error {
 	}
 	stopping, _, release := watchSignals(ctx)
 	defer release()
-	child, err := s.prepareChild(ctx)
+	child, err := s.prepareChild(openTerminal)
 	if err != nil {
 		return err
 	}
@@ -78,12 +78,18 @@ func (s *eventSender) runDaemon(ctx context.Context) error {
 	if err := s.openSource(pipe); err != nil {
 		return err
 	}
+	child.reportLoss = func(cause error) {
+		pipe.source.ReportLoss()
+		fmt.Fprintf(s.stderr, "%s: the current round will not count: %v\n", s.inputName, cause)
+	}
+	child.daemonLock = s.lockDaemon(pipe)
 	startErr := context.Cause(stopping)
 	if startErr == nil {
 		startErr = child.start()
 	}
 	if startErr == nil {
-		if err := s.superviseDaemon(child, pipe); err != nil {
+		err := s.superviseDaemon(child, pipe)
+		if child.stopSupervisor(); err != nil {
 			return err
 		}
 	}
@@ -93,9 +99,26 @@ func (s *eventSender) runDaemon(ctx context.Context) error {
 	return errors.Join(startErr, s.finishRun(stopping, interrupted, pipe.source))
 }
 
+// lockDaemon returns the file whose lock the daemon must inherit, or nil. While an earlier daemon still holds its own, that carries
+// traffic which nothing counts.
+func (s *eventSender) lockDaemon(pipe *daemonPipe) *os.File {
+	name := pipe.source.GetStatus().Source
+	lock, err := runfile.LockDaemon(s.socketPath, name)
+	if name == "" || err != nil {
+		return nil // The client has logged that it cannot use the run file.
+	}
+	if lock.HasOtherDaemon() {
+		pipe.hasOtherDaemon = lock.HasOtherDaemon
+		const format = "%s: no round will count until the source's previous daemon has ended; its processes have %s open\n"
+		fmt.Fprintf(s.stderr, format, s.inputName, lock.File.Name())
+	}
+	return lock.File
+}
+
 // superviseDaemon returns after the daemon's exit. If it fails, it has aborted the run.
 func (s *eventSender) superviseDaemon(child *childProcess, pipe *daemonPipe) error {
 	pipe.descriptor = int(child.output.Fd())
+	pipe.escapes = &escapeFilter{}
 	// The daemon's own children can keep the pipe open after its crash.
 	reading, stopReading := context.WithCancelCause(context.Background())
 	defer stopReading(nil)
@@ -107,7 +130,7 @@ func (s *eventSender) superviseDaemon(child *childProcess, pipe *daemonPipe) err
 	if err := pipe.sendEvents(reading); err != nil && reading.Err() == nil {
 		// The daemon carries traffic regardless.
 		err = s.abortRun(pipe.source, err)
-		go io.Copy(io.Discard, child.output) //nolint:errcheck // It ends with the pipe.
+		go discardOutput(pipe.descriptor)
 		notice := time.AfterFunc(time.Second, func() { fmt.Fprintln(s.stderr, err) })
 		defer notice.Stop()
 		<-child.exited
@@ -128,7 +151,7 @@ func (s *eventSender) abortRun(source *client.Client, cause error) error {
 // finishRun writes the last heartbeat, and says why any event was not counted.
 func (s *eventSender) finishRun(stopping, interrupted context.Context, source *client.Client) error {
 	err := s.closeSource(stopping, interrupted, source)
-	if source.GetStatus().RejectedCount > 0 {
+	if s.rejectionToken.Load() != 0 {
 		return errors.Join(err, fmt.Errorf("%s: the relay rejected at least one line", s.inputName))
 	}
 	return err

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"syscall"
@@ -14,14 +15,24 @@ const maxExitDelay = 200 * time.Millisecond
 
 var errBackgroundWriter = errors.New("it has exited, but a background process still has its standard output: run that in the foreground")
 
-// waitForExit also requires the exit status 0 of each process that the command has left behind, because any of them may have
-// written to its output.
+// waitForExit also requires the exit status 0 of each process that the command has left behind, and that may have written to
+// its output. While a daemon runs, such a failure is a loss at that time instead.
 func (c *childProcess) waitForExit() {
 	defer close(c.exited)
-	commandResult := make(chan error, 1)
-	orphansResult := make(chan error, 1)
-	go reapChildren(c.command.Process.Pid, commandResult, orphansResult)
-	c.failure = <-commandResult
+	var orphanFailure error
+	for report := (childReport{}); report.Kind != commandExited; {
+		switch report = <-c.reports; {
+		case report.Kind == commandExited:
+			c.failure = cmp.Or(checkExitStatus("it", report.Status), orphanFailure)
+		case report.Kind == orphanFailed && c.reportLoss != nil:
+			c.reportLoss(explainOrphanFailure(report))
+		case report.Kind == orphanFailed:
+			orphanFailure = cmp.Or(orphanFailure, explainOrphanFailure(report))
+		default:
+			c.failure = errSupervisorEnded
+			return
+		}
+	}
 	if c.failure != nil {
 		return
 	}
@@ -30,27 +41,15 @@ func (c *childProcess) waitForExit() {
 		return
 	}
 	select {
-	case c.failure = <-orphansResult:
+	case report := <-c.reports:
+		c.failure = explainOrphanFailure(report)
 	case <-time.After(maxExitDelay):
 	}
 }
 
-// reapChildren waits for every child of this process. orphansResult gets the first failure of one other than commandID, and is
-// closed when no child is left.
-func reapChildren(commandID int, commandResult, orphansResult chan<- error) {
-	defer close(orphansResult)
-	for {
-		var status syscall.WaitStatus
-		switch processID, err := syscall.Wait4(-1, &status, 0, nil); {
-		case errors.Is(err, syscall.EINTR):
-		case err != nil:
-			return
-		case processID == commandID:
-			commandResult <- checkExitStatus("it", status)
-		case status != 0 && len(orphansResult) == 0:
-			orphansResult <- checkExitStatus("a process that it has not waited for", status)
-		}
-	}
+// explainOrphanFailure returns nil for a report without a Status.
+func explainOrphanFailure(report childReport) error {
+	return checkExitStatus(fmt.Sprintf("process %d, which it has not waited for,", report.ProcessID), report.Status)
 }
 
 func checkExitStatus(subject string, status syscall.WaitStatus) error {
@@ -66,16 +65,16 @@ func checkExitStatus(subject string, status syscall.WaitStatus) error {
 // waitForOutputEnd reports whether every writer closes the output within sendShutdownTimeout. The child's exit status
 // says nothing about a process that outlives it.
 func (c *childProcess) waitForOutputEnd() (hasEnded bool) {
-	pollHangup := func(descriptor uintptr) {
-		descriptors := []unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLHUP}}
-		for deadline := time.Now().Add(sendShutdownTimeout); ; {
-			readyCount, err := unix.Poll(descriptors, int(max(time.Until(deadline), 0).Milliseconds()))
-			if !errors.Is(err, unix.EINTR) {
-				hasEnded = readyCount > 0
-				return
-			}
+	output, err := c.output.SyscallConn()
+	pollHangup := func(descriptor uintptr) { hasEnded = waitForHangup(int(descriptor), sendShutdownTimeout) }
+	return err == nil && output.Control(pollHangup) == nil && hasEnded
+}
+
+func waitForHangup(descriptor int, timeout time.Duration) bool {
+	descriptors := []unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLHUP}}
+	for deadline := time.Now().Add(timeout); ; {
+		if readyCount, err := unix.Poll(descriptors, int(max(time.Until(deadline), 0).Milliseconds())); !errors.Is(err, unix.EINTR) {
+			return readyCount > 0
 		}
 	}
-	output, err := c.output.SyscallConn()
-	return err == nil && output.Control(pollHangup) == nil && hasEnded
 }

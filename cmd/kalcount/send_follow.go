@@ -9,16 +9,21 @@ import (
 	"io"
 	"net"
 	"os"
+	"runtime"
 	"sync/atomic"
 	"time"
 
 	"github.com/kalvane/kalcount/client"
+	"github.com/kalvane/kalcount/internal/confine"
 	"github.com/kalvane/kalcount/internal/logfile"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/stream"
 	"github.com/kalvane/kalcount/internal/stream/sender"
 	"github.com/kalvane/kalcount/internal/unixsocket"
 )
+
+// heapErasureInterval bounds the time for which the follower keeps an unreachable object.
+const heapErasureInterval = 3 * time.Second
 
 var errCopyComplete = errors.New("the relay has the whole input")
 
@@ -31,11 +36,18 @@ type followedInput interface {
 
 // followLog copies a stream to the relay until a signal, or until the end of a pipe.
 func (s *eventSender) followLog(ctx context.Context) error {
+	// The heap gets copies of a log's sizes, and of the events in a compressed one.
+	if err := confine.RestartForHeap(); err != nil {
+		return err
+	}
 	stopping, interrupted, release := watchSignals(ctx)
 	defer release()
-	var log sender.Log
-	defer log.FlushEntries()
-	reportError := func(err error) { log.LogOnce("kalcount: cannot read the log", err.Error()) }
+	go func() {
+		for node.WaitForDelay(interrupted, heapErasureInterval) {
+			runtime.GC()
+		}
+	}()
+	reportError := func(err error) { s.log.LogOnce("kalcount: cannot read the log", err.Error()) }
 	if s.inputPath == "" {
 		// The daemon may still write its last heartbeat after a signal.
 		ended, endInput := context.WithCancel(interrupted)
@@ -50,7 +62,7 @@ func (s *eventSender) followLog(ctx context.Context) error {
 				reportError(err)
 			}
 		}()
-		return s.copyStream(ended, interrupted, pipe, &log)
+		return s.copyStream(ended, interrupted, pipe)
 	}
 	follower, err := logfile.Open(s.inputPath, client.DefaultRetention, reportError)
 	if err != nil {
@@ -58,11 +70,11 @@ func (s *eventSender) followLog(ctx context.Context) error {
 	}
 	defer follower.Close()
 	defer context.AfterFunc(stopping, follower.Stop)()
-	return s.copyStream(stopping, interrupted, follower, &log)
+	return s.copyStream(stopping, interrupted, follower)
 }
 
 // copyStream returns once the relay has all of input, --timeout after the end of ended, or at the end of interrupted.
-func (s *eventSender) copyStream(ended, interrupted context.Context, input followedInput, log *sender.Log) error {
+func (s *eventSender) copyStream(ended, interrupted context.Context, input followedInput) error {
 	fmt.Fprintf(s.stderr, "%s: following\n", s.inputName)
 	if err := notifyServiceManager(); err != nil {
 		fmt.Fprintf(s.stderr, "cannot report readiness to NOTIFY_SOCKET: %v\n", err)
@@ -76,7 +88,7 @@ func (s *eventSender) copyStream(ended, interrupted context.Context, input follo
 	})()
 	var uncountedReason string
 	var attemptErr error
-	var hasReceipt bool
+	var hasReceipt, hasAck bool
 	// isCopied is set once the current connection has taken the whole input.
 	var isCopied atomic.Bool
 	link := sender.Link{SocketPath: s.socketPath, Dial: unixsocket.Dial, ReportOutage: s.printOutage, ReportUncounted: s.printUncounted}
@@ -96,31 +108,32 @@ func (s *eventSender) copyStream(ended, interrupted context.Context, input follo
 			}
 		}()
 	}
-	link.HandleReply = func(reply stream.Message) {
+	link.HandleReply = func(reply stream.Message, number int64) {
 		attemptErr = nil
 		switch reply := reply.(type) {
 		case stream.Received:
-			if reply != stream.EndOfInput {
+			if stream.Received(number) != stream.EndOfInput {
 				hasReceipt = true
-				input.DropReceived(int64(reply))
+				input.DropReceived(number)
 			} else if isCopied.Load() {
 				cancel(errCopyComplete)
 			}
 		case stream.EventError:
-			log.LogRejection(reply.Cause)
+			s.log.LogRejection(reply.Cause)
 		case stream.Warning:
-			log.LogWarning(reply.Cause)
+			s.log.LogWarning(reply.Cause)
 		case stream.Ack:
 			if follower, isLog := input.(*logfile.Follower); isLog {
 				follower.SetRoundEnd(reply.RoundEndMilliseconds)
 			}
+			hasAck = true
 			uncountedReason = reply.GetUncountedReason()
 		}
 	}
 	link.EndAttempt = func(cause error) {
 		attemptErr = cause
 		// At a shutdown, the relay may exit as soon as it has the last heartbeat.
-		if ended.Err() != nil && hasReceipt && isOneLineLeft(ctx, input) {
+		if ended.Err() != nil && hasReceipt && hasOnlyLines(input, 1) {
 			cancel(errCopyComplete)
 		}
 	}
@@ -129,24 +142,35 @@ func (s *eventSender) copyStream(ended, interrupted context.Context, input follo
 	} else if uncountedReason != "" {
 		return fmt.Errorf("%s: the last events were %w: %s", s.inputName, client.ErrUncounted, uncountedReason)
 	}
+	// A log's open frame is copied again at the next start, but a pipe's is lost.
+	_, isPipe := input.(*logfile.Pipe)
+	if !hasAck && (hasReceipt || !hasOnlyLines(input, 0)) {
+		return fmt.Errorf("%s: the events were %w: the relay has acknowledged no heartbeat; "+
+			"send events without heartbeats as a batch, or with --continuous", s.inputName, client.ErrUncounted)
+	} else if isPipe && !hasOnlyLines(input, 1) {
+		return fmt.Errorf("%s: the last events were %w: no heartbeat follows them", s.inputName, client.ErrUncounted)
+	}
 	return nil
 }
 
-// isOneLineLeft reports whether an input that has ended has nothing after the heartbeat line of the latest receipt.
-func isOneLineLeft(ctx context.Context, input followedInput) bool {
+// hasOnlyLines reports whether an input that has ended has at most lineCount lines without a receipt. After a receipt, the first
+// of those is a heartbeat.
+func hasOnlyLines(input followedInput, lineCount int) bool {
 	input.Rewind()
-	return input.CopyTo(ctx, &singleLineWriter{}) == nil
+	return input.CopyTo(context.Background(), &lineLimitWriter{remainingCount: lineCount}) == nil
 }
 
-// singleLineWriter discards one line, and fails at any further byte.
-type singleLineWriter struct{ hasLine bool }
+// lineLimitWriter discards remainingCount lines, and fails at any further byte.
+type lineLimitWriter struct{ remainingCount int }
 
-func (w *singleLineWriter) Write(data []byte) (int, error) {
-	_, rest, hasNewline := bytes.Cut(data, []byte("\n"))
-	if w.hasLine || len(rest) > 0 {
-		return 0, io.ErrShortWrite
+func (w *lineLimitWriter) Write(data []byte) (int, error) {
+	for line := range bytes.Lines(data) {
+		if w.remainingCount == 0 {
+			return 0, io.ErrShortWrite
+		} else if line[len(line)-1] == '\n' {
+			w.remainingCount--
+		}
 	}
-	w.hasLine = hasNewline
 	return len(data), nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"syscall"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"github.com/kalvane/kalcount/client"
+	"github.com/kalvane/kalcount/internal/confine"
 )
 
 const batchReadBytes = 256 << 10
@@ -32,6 +34,10 @@ type batchInput struct {
 	close      func()
 	// timeout bounds readEvents.
 	timeout time.Duration
+	// file is nil unless the input is a regular file, whose events start at offset.
+	file    *os.File
+	offset  int64
+	isEmpty bool
 }
 
 // sendEvents aborts source unless it has got the complete input before the end of ctx.
@@ -52,10 +58,10 @@ func (input batchInput) sendEvents(ctx context.Context, source *client.Client) (
 	return err
 }
 
-func (s *eventSender) openBatchInput(ctx context.Context) (batchInput, error) {
+func (s *eventSender) openBatchInput() (batchInput, error) {
 	input := batchInput{close: func() {}, timeout: s.buildOptions().Retention}
 	if s.commandLine != nil {
-		return s.startJob(ctx, input)
+		return s.startJob(input)
 	}
 	file, _ := s.stdin.(*os.File)
 	if s.inputPath != "" {
@@ -73,11 +79,12 @@ func (s *eventSender) openBatchInput(ctx context.Context) (batchInput, error) {
 	if err := checkBatchFile(info, err); err != nil {
 		return input, err
 	}
-	if s.isRegularFile = info.Mode().IsRegular(); !s.isRegularFile {
+	if input.isEmpty = !info.Mode().IsRegular(); input.isEmpty {
 		input.readEvents = func(*lineSplitter) error { return nil }
 		return input, nil
 	}
 	offset, err := file.Seek(0, io.SeekCurrent)
+	input.file, input.offset = file, offset
 	input.readEvents = func(splitter *lineSplitter) error { return readFile(file, offset, info, splitter) }
 	return input, err
 }
@@ -101,11 +108,10 @@ func isNullDevice(info os.FileInfo) bool {
 
 // readFile fails unless the file still has the expected size and modification time at its end.
 func readFile(file *os.File, offset int64, expected os.FileInfo, splitter *lineSplitter) error {
-	if _, err := file.Seek(offset, io.SeekStart); err != nil {
-		return err
-	}
+	// The position of standard input stays, for a repeat that shares it.
+	events := io.NewSectionReader(file, offset, math.MaxInt64-offset)
 	// The decoder's buffers are not erased, so it serves only events that are on a disk anyway.
-	text := transform.NewReader(bufio.NewReaderSize(file, batchReadBytes), unicode.BOMOverride(transform.Nop))
+	text := transform.NewReader(bufio.NewReaderSize(events, batchReadBytes), unicode.BOMOverride(transform.Nop))
 	if err := readLines(text, splitter); err != nil {
 		return err
 	}
@@ -115,8 +121,8 @@ func readFile(file *os.File, offset int64, expected os.FileInfo, splitter *lineS
 	return splitter.flushPartialLine()
 }
 
-func (s *eventSender) startJob(ctx context.Context, input batchInput) (batchInput, error) {
-	job, err := s.prepareChild(ctx)
+func (s *eventSender) startJob(input batchInput) (batchInput, error) {
+	job, err := s.prepareChild(os.Pipe)
 	if err != nil {
 		return input, err
 	}
@@ -135,14 +141,16 @@ func (s *eventSender) startJob(ctx context.Context, input batchInput) (batchInpu
 			return err
 		}
 		<-job.exited
-		return cmp.Or(job.failure, splitter.endPipe())
+		var err error
+		confine.Run(func() { err = splitter.endPipe() })
+		return cmp.Or(job.failure, err)
 	}
 	input.close = func() {
 		defer job.release()
 		// A job that has got a signal needs time for its own shutdown.
 		timer := time.AfterFunc(sendShutdownTimeout, func() {
 			job.output.Close()
-			_ = job.command.Process.Signal(syscall.SIGTERM) // It fails only after the job's exit.
+			job.sendSignal(syscall.SIGTERM)
 		})
 		defer timer.Stop()
 		<-job.exited
@@ -153,7 +161,8 @@ func (s *eventSender) startJob(ctx context.Context, input batchInput) (batchInpu
 func readLines(input io.Reader, splitter *lineSplitter) error {
 	for buffer := make([]byte, batchReadBytes); ; {
 		size, readErr := input.Read(buffer)
-		if err := splitter.splitLines(buffer[:size]); err != nil || errors.Is(readErr, io.EOF) {
+		var err error
+		if confine.Run(func() { err = splitter.splitLines(buffer[:size]) }); err != nil || errors.Is(readErr, io.EOF) {
 			return err
 		} else if readErr != nil {
 			return readErr

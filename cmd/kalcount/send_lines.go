@@ -23,11 +23,14 @@ type lineSplitter struct {
 	handleLines func(lines []byte) error
 	// partial has a fixed capacity, because a growing slice would leave copies of an event in freed memory.
 	partial []byte
+	// followsReturn is set if the latest byte was a carriage return.
+	followsReturn bool
 }
 
 // splitLines handles the lines that data completes, and zeroes data.
 func (s *lineSplitter) splitLines(data []byte) error {
 	defer clear(data)
+	data = s.convertReturns(data)
 	if first, rest, hasNewline := bytes.Cut(data, []byte("\n")); hasNewline && len(s.partial) > 0 {
 		s.extendPartialLine(first)
 		if err := s.flushPartialLine(); err != nil {
@@ -46,6 +49,28 @@ func (s *lineSplitter) splitLines(data []byte) error {
 		}
 	}
 	return nil
+}
+
+// convertReturns makes a newline of each carriage return that ends a line by itself.
+func (s *lineSplitter) convertReturns(data []byte) []byte {
+	if len(data) == 0 {
+		return data
+	}
+	isSplitPair := s.followsReturn && data[0] == '\n'
+	s.followsReturn = data[len(data)-1] == '\r'
+	for rest := data; ; {
+		index := bytes.IndexByte(rest, '\r')
+		if index < 0 {
+			break
+		} else if index+1 == len(rest) || rest[index+1] != '\n' {
+			rest[index] = '\n'
+		}
+		rest = rest[index+1:]
+	}
+	if isSplitPair {
+		return data[1:]
+	}
+	return data
 }
 
 // mayNeedTrimming reports whether lines have a carriage return or a byte order mark, or a line may be over the relay's limit only
@@ -73,6 +98,15 @@ func (s *lineSplitter) extendPartialLine(data []byte) {
 	s.partial = append(s.partial, data[:min(len(data), maxInputLineBytes-len(s.partial))]...)
 }
 
+// hasPartialLine ignores white space.
+func (s *lineSplitter) hasPartialLine() bool { return len(trimLine(s.partial)) > 0 }
+
+// erasePartialLine leaves the incomplete line invalid.
+func (s *lineSplitter) erasePartialLine() {
+	clear(s.partial)
+	s.partial = s.partial[:1]
+}
+
 // flushPartialLine handles an incomplete line as if it had ended.
 func (s *lineSplitter) flushPartialLine() error {
 	line := s.partial
@@ -95,7 +129,7 @@ func (s *lineSplitter) flushObject() error {
 // endPipe returns errTornInput unless a pipe has ended between two events.
 func (s *lineSplitter) endPipe() error {
 	defer clear(s.partial)
-	if err := s.flushObject(); err != nil || len(trimLine(s.partial)) == 0 {
+	if err := s.flushObject(); err != nil || !s.hasPartialLine() {
 		return err
 	}
 	return errTornInput

@@ -4,9 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"os"
 
-	"golang.org/x/sys/unix"
+	"golang.org/x/term"
 
 	"github.com/kalvane/kalcount/client"
 )
@@ -28,11 +29,7 @@ func getExitStatus(err error) int {
 
 func isTerminal(output io.Writer) bool {
 	file, isFile := output.(*os.File)
-	if !isFile {
-		return false
-	}
-	_, err := unix.IoctlGetWinsize(int(file.Fd()), unix.TIOCGWINSZ)
-	return err == nil
+	return isFile && term.IsTerminal(int(file.Fd()))
 }
 
 func (s *eventSender) printOutage(reason string) {
@@ -49,11 +46,22 @@ func (s *eventSender) printUncounted(reason string) {
 	}
 }
 
+// showsLineNumbers is false for a log, which would keep them as counts, and for a stream, whose lines are not numbered.
+func (s *eventSender) showsLineNumbers() bool { return !s.isContinuous && isTerminal(s.stderr.output) }
+
 func (s *eventSender) printRejection(rejection client.Rejection) {
-	fmt.Fprintf(s.stderr, "%s:%d: %s\n", s.inputName, rejection.EventIndex+1, rejection.Cause)
+	s.rejectionToken.Store(rand.Uint64() | 1)
+	if s.showsLineNumbers() {
+		fmt.Fprintf(s.stderr, "%s:%d: %s\n", s.inputName, rejection.EventIndex+1, rejection.Cause)
+	} else {
+		s.log.LogRejection(rejection.Cause)
+	}
 }
 
 func (s *eventSender) printWarning(warning client.Warning) {
-	warning.Cause = "warning: " + warning.Cause
-	s.printRejection(client.Rejection(warning))
+	if s.showsLineNumbers() {
+		fmt.Fprintf(s.stderr, "%s:%d: warning: %s\n", s.inputName, warning.EventIndex+1, warning.Cause)
+	} else {
+		s.log.LogWarning(warning.Cause)
+	}
 }

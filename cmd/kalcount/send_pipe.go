@@ -2,8 +2,8 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"io"
 	"time"
@@ -11,7 +11,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kalvane/kalcount/client"
+	"github.com/kalvane/kalcount/internal/confine"
 	"github.com/kalvane/kalcount/internal/stream"
+	"github.com/kalvane/kalcount/internal/stream/sender"
 )
 
 const (
@@ -21,17 +23,20 @@ const (
 	maxBacklogAge = 500 * time.Millisecond
 )
 
-var (
-	errOldHeartbeat = errors.New("it writes the numbered heartbeats of event protocol 1, which are no longer checked: remove them")
-	errOwnHeartbeat = errors.New("it writes the heartbeats of event protocol 2: use --follow - in place of --continuous")
-)
+var errOwnHeartbeat = errors.New("it writes the heartbeats of event protocol 2, so no round counts: use --follow - in place of --continuous")
 
 // daemonPipe produces the stream of a daemon that writes only events.
 type daemonPipe struct {
 	descriptor int
 	source     *client.Client
-	// readAt is the time after the latest read, or zero before the first.
-	readAt time.Time
+	log        *sender.Log
+	// escapes is nil unless descriptor is the pseudo-terminal of openTerminal.
+	escapes *escapeFilter
+	// hasOtherDaemon is nil unless it was true at its latest call.
+	hasOtherDaemon func() bool
+	splitter       lineSplitter
+	// readAt is the time after the latest read, or zero before the first. partialReadAt is that of an incomplete line's start.
+	readAt, partialReadAt time.Time
 }
 
 // getTime dates a heartbeat by the read before it, so that a stall between the two cannot make it a round's cut.
@@ -45,7 +50,7 @@ func (p *daemonPipe) getTime() time.Time {
 // hasOldBacklog reports whether the pipe has data, and was created or last read over maxBacklogAge ago.
 func (p *daemonPipe) hasOldBacklog() bool {
 	var status unix.Stat_t
-	if p.pollEvents(0)&unix.POLLIN == 0 {
+	if pollInput(p.descriptor, 0)&unix.POLLIN == 0 {
 		return false
 	}
 	return unix.Fstat(p.descriptor, &status) != nil || time.Since(time.Unix(status.Atim.Unix())).Abs() > maxBacklogAge
@@ -53,89 +58,124 @@ func (p *daemonPipe) hasOldBacklog() bool {
 
 // sendEvents returns nil if the pipe ends between two events.
 func (p *daemonPipe) sendEvents(ctx context.Context) error {
-	flags, err := unix.FcntlInt(uintptr(p.descriptor), unix.F_GETFL, 0)
-	if err := errors.Join(err, unix.SetNonblock(p.descriptor, true)); err != nil {
-		return err
-	}
-	// Other processes may share the descriptor's flags. The same call has just succeeded.
-	defer func() { _ = unix.SetNonblock(p.descriptor, flags&unix.O_NONBLOCK != 0) }()
-
-	splitter := lineSplitter{handleLines: p.sendLines}
+	p.splitter.handleLines = p.sendLines
 	buffer := make([]byte, maxPipeBytes)
 	for heartbeatSecond := int64(0); ctx.Err() == nil; {
 		polledAt := time.Now()
 		isHeartbeatDue := polledAt.Unix() != heartbeatSecond
-		if !isHeartbeatDue && p.pollEvents(time.Second-time.Duration(polledAt.Nanosecond())) == 0 {
+		if !isHeartbeatDue && pollInput(p.descriptor, time.Second-time.Duration(polledAt.Nanosecond())) == 0 {
 			continue
 		}
-		size, err := p.readPending(buffer)
-		p.readAt = time.Now()
+		var isComplete bool
+		var err error
+		confine.Run(func() { isComplete, err = p.forwardLines(buffer, isHeartbeatDue) })
 		if errors.Is(err, io.EOF) {
-			return splitter.endPipe()
-		}
-		if err := errors.Join(err, splitter.splitLines(buffer[:size])); err != nil {
+			p.reportOtherDaemon()
+			return nil
+		} else if err != nil {
 			return err
 		}
 		// The heartbeat must follow every line of the earlier seconds, so the read must lie within its own.
-		if isHeartbeatDue && p.readAt.Unix() == polledAt.Unix() && size < len(buffer) {
-			if err := splitter.flushObject(); err != nil {
-				return err
-			}
+		if isComplete && p.readAt.Unix() == polledAt.Unix() {
+			p.reportOtherDaemon()
 			p.source.WriteHeartbeat()
 			heartbeatSecond = polledAt.Unix()
+		} else if isHeartbeatDue && p.hasStalePartialLine() {
+			pollInput(p.descriptor, maxBacklogAge)
 		}
 	}
 	return context.Cause(ctx)
 }
 
-// readPending needs a descriptor that does not block.
-func (p *daemonPipe) readPending(buffer []byte) (int, error) {
-	size, err := unix.Read(p.descriptor, buffer)
-	switch {
-	case errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EINTR):
-		return 0, nil
-	case size == 0:
-		return 0, io.EOF
+// forwardLines sends the pending lines. If isHeartbeatDue, it reports whether those are all the events that the daemon has written
+// before the call. It returns io.EOF at an end between two events.
+func (p *daemonPipe) forwardLines(buffer []byte, isHeartbeatDue bool) (isComplete bool, err error) {
+	size, readErr := readPending(p.descriptor, buffer)
+	p.readAt = time.Now()
+	data := buffer[:size]
+	if p.escapes != nil {
+		data = p.escapes.removeEscapes(data)
 	}
-	return max(size, 0), err
+	if !p.splitter.hasPartialLine() || bytes.ContainsAny(data, "\n\r") {
+		p.partialReadAt = p.readAt
+	}
+	if err := p.splitter.splitLines(data); err != nil {
+		return false, err
+	} else if errors.Is(readErr, io.EOF) {
+		return false, cmp.Or(p.splitter.endPipe(), readErr)
+	} else if readErr != nil || !isHeartbeatDue {
+		return false, readErr
+	}
+	if err := p.splitter.flushObject(); err != nil {
+		return false, err
+	}
+	// The start of an event shows that the daemon holds back its end, and perhaps further events.
+	if p.hasStalePartialLine() {
+		p.log.LogOnce("kalcount: a round counts only if the daemon ends each event with a newline and flushes it", "its output has stopped within a line")
+		if p.readAt.Sub(p.partialReadAt) > client.DefaultRetention {
+			p.splitter.erasePartialLine()
+			p.source.ReportLoss()
+		}
+		return false, nil
+	}
+	// A privileged writer can enlarge a pipe, whereas a terminal holds far less than buffer.
+	return size < len(buffer) || p.escapes != nil, nil
 }
 
-// pollEvents waits up to timeout for data or the end of the pipe, and returns 0 if neither has come.
-func (p *daemonPipe) pollEvents(timeout time.Duration) int16 {
-	descriptors := []unix.PollFd{{Fd: int32(p.descriptor), Events: unix.POLLIN}}
-	if _, err := unix.Poll(descriptors, int((timeout + time.Millisecond - 1).Milliseconds())); err != nil {
-		return unix.POLLIN // The read will tell.
+func (p *daemonPipe) hasStalePartialLine() bool {
+	return p.splitter.hasPartialLine() && p.readAt.Sub(p.partialReadAt) > maxBacklogAge
+}
+
+// reportOtherDaemon precedes each heartbeat, so that no frame counts in which an earlier daemon has run.
+func (p *daemonPipe) reportOtherDaemon() {
+	if p.hasOtherDaemon != nil {
+		p.source.ReportLoss()
+		if !p.hasOtherDaemon() {
+			p.hasOtherDaemon = nil
+		}
 	}
-	return descriptors[0].Revents
+}
+
+// readPending fills buffer with the data that needs no wait, and may return io.EOF with it. It does not set O_NONBLOCK, because the
+// daemon may share the descriptor's flags, and would then lose events at a full pipe.
+func readPending(descriptor int, buffer []byte) (size int, err error) {
+	for size < len(buffer) && pollInput(descriptor, 0) != 0 {
+		switch readSize, err := unix.Read(descriptor, buffer[size:]); {
+		case readSize > 0:
+			size += readSize
+		case err == nil || errors.Is(err, unix.EIO): // A pseudo-terminal ends with EIO.
+			return size, io.EOF
+		case errors.Is(err, unix.EAGAIN):
+			return size, nil
+		case !errors.Is(err, unix.EINTR):
+			return size, err
+		}
+	}
+	return size, nil
+}
+
+// pollInput waits up to timeout for data or the end of the input, and returns 0 if neither has come.
+func pollInput(descriptor int, timeout time.Duration) int16 {
+	descriptors := []unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN}}
+	for deadline := time.Now().Add(timeout); ; timeout = max(time.Until(deadline), 0) {
+		if _, err := unix.Poll(descriptors, int((timeout + time.Millisecond - 1).Milliseconds())); err == nil {
+			return descriptors[0].Revents
+		} else if !errors.Is(err, unix.EINTR) {
+			return unix.POLLERR // The read will tell.
+		}
+	}
 }
 
 // sendLines ignores the client's errors, which Close reports too, because the daemon must be able to go on writing.
 func (p *daemonPipe) sendLines(lines []byte) error {
 	// Every heartbeat has a sequence, and a search that starts with a rare letter is several times faster.
-	if bytes.Contains(lines, []byte("quence")) {
+	if bytes.Contains(lines, []byte(`quence"`)) && bytes.Contains(lines, []byte(`"heartbeat"`)) {
 		for line := range bytes.Lines(lines) {
-			if err := refuseHeartbeat(line); err != nil {
-				return err
+			if _, isHeartbeat, _ := stream.ParseHeartbeat(line, 0); isHeartbeat {
+				return errOwnHeartbeat
 			}
 		}
 	}
 	_ = p.source.SendLines(lines)
-	return nil
-}
-
-// refuseHeartbeat fails for a heartbeat whose writer expects checks that this command does not make.
-func refuseHeartbeat(line []byte) error {
-	if !bytes.Contains(line, []byte("heartbeat")) {
-		return nil
-	}
-	var fields struct {
-		Type     string `json:"type"`
-		Sequence *int64 `json:"sequence"`
-	}
-	if json.Unmarshal(line, &fields) == nil && fields.Type == "heartbeat" && fields.Sequence != nil {
-		return errOldHeartbeat
-	} else if _, isParsed, _ := stream.ParseHeartbeat(line, 0); isParsed {
-		return errOwnHeartbeat
-	}
 	return nil
 }

@@ -49,23 +49,28 @@ func watchSignals(parent context.Context) (stopping, interrupted context.Context
 }
 
 // closeSource closes source, and waits until --timeout passes without a rejection, or aborted ends. Once stopping has
-// ended, it does not wait long for an answer that the relay withholds.
+// ended, it does not wait long for an answer that the relay withholds. With waitsForOutcome, the timeout leaves no batch undecided.
 func (s *eventSender) closeSource(stopping, aborted context.Context, source *client.Client) error {
 	ctx, cancel := context.WithCancelCause(aborted)
 	defer cancel(nil)
 	// waitWhileRejecting reports whether ctx has outlasted the first interval without a rejection.
 	waitWhileRejecting := func(interval time.Duration) bool {
-		for rejectedCount := int64(-1); rejectedCount != source.GetStatus().RejectedCount; {
-			rejectedCount = source.GetStatus().RejectedCount
+		for hasRejected := true; hasRejected; {
+			token := s.rejectionToken.Load()
 			if !node.WaitForDelay(ctx, interval) {
 				return false
 			}
+			hasRejected = token != s.rejectionToken.Load()
 		}
 		return true
 	}
 	go func() {
-		if waitWhileRejecting(s.timeout) {
-			cancel(s.buildTimeoutError())
+		for isFirst := true; waitWhileRejecting(s.timeout); isFirst = false {
+			if !s.waitsForOutcome {
+				cancel(s.buildTimeoutError())
+			} else if !source.CancelBatch(s.buildTimeoutError()) && isFirst {
+				fmt.Fprintf(s.stderr, "%s: the batch may have committed, so this command waits for its outcome\n", s.inputName)
+			}
 		}
 	}()
 	defer context.AfterFunc(stopping, func() {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"io"
 	"net"
 	"testing"
 	"time"
@@ -24,7 +25,12 @@ func (c slowConnection) Read(buffer []byte) (int, error) {
 func TestSendWaitsWhileTheRelayRejectsLines(t *testing.T) {
 	t.Parallel()
 	const lineCount = 120
-	options := client.Options{Batch: true, OnRejected: func(client.Rejection) {}}
+	sender := &eventSender{timeout: 5 * time.Second, stderr: &queuedWriter{output: io.Discard}}
+	rejectedCount := 0
+	options := client.Options{Batch: true, OnRejected: func(rejection client.Rejection) {
+		rejectedCount++
+		sender.printRejection(rejection)
+	}}
 	options.Dial = func(ctx context.Context, socketPath string) (net.Conn, error) {
 		connection, err := unixsocket.Dial(ctx, socketPath)
 		return slowConnection{connection}, err
@@ -35,9 +41,8 @@ func TestSendWaitsWhileTheRelayRejectsLines(t *testing.T) {
 		_, err := source.Send([]byte("invalid"))
 		assert.RequireNoError(t, err)
 	}
-	sender := &eventSender{timeout: 5 * time.Second}
 	assert.RequireNoError(t, sender.closeSource(t.Context(), t.Context(), source))
-	if count := source.GetStatus().RejectedCount; count != lineCount {
-		t.Errorf("RejectedCount is %d, expected %d", count, lineCount)
+	if rejectedCount != lineCount {
+		t.Errorf("%d lines are rejected, expected %d", rejectedCount, lineCount)
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"net"
 	"os"
-	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -16,7 +15,7 @@ import (
 )
 
 func TestSplitterGivesTheSameLinesForEveryReadSizeAndZeroesThem(t *testing.T) {
-	const text = "\ufeff{\"a\":1}\r\n\n \t\ninvalid \n{}\n{}\n{\"b\":2}"
+	const text = "\ufeff{\"a\":1}\r\n\n \t\ninvalid \n{}\r{}\r{\"b\":2}"
 	expected := []string{`{"a":1}`, "", "", "invalid", "{}", "{}", `{"b":2}`}
 	for size := 1; size <= len(text); size++ {
 		var lines []string
@@ -80,16 +79,16 @@ func TestBatchFailsEarlyOnlyIfAccessStaysDenied(t *testing.T) {
 	}
 }
 
-func TestSendShowsLineNumbersOfPipeOnlyOnTerminal(t *testing.T) {
-	if runtime.GOOS != "linux" {
-		t.Skip("it needs /dev/ptmx")
-	}
-	for path, expected := range map[string]bool{"/dev/ptmx": true, os.DevNull: false} {
-		stderr, err := os.OpenFile(path, os.O_WRONLY, 0)
-		assert.RequireNoError(t, err)
-		if actual := (&eventSender{stderr: &queuedWriter{output: stderr}}).buildOptions().OnRejected != nil; actual != expected {
-			t.Errorf("line numbers are shown on %s: %t, expected %t", path, actual, expected)
+func TestEscapeSequencesAreRemovedForEveryReadSize(t *testing.T) {
+	const text = "\x1b[1;39m{\x1b[34;1m\"a\"\x1b[m\x1b[K:[1]}\x1b(B\x1b[0m\n\x1b[\n{}"
+	for size := 1; size <= len(text); size++ {
+		var filter escapeFilter
+		var actual []byte
+		for block := range slices.Chunk([]byte(text), size) {
+			actual = append(actual, filter.removeEscapes(block)...)
 		}
-		assert.RequireNoError(t, stderr.Close())
+		if expected := "{\"a\":[1]}\n\n{}"; string(actual) != expected {
+			t.Errorf("reads of %d bytes give %q, expected %q", size, actual, expected)
+		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/confine"
 	"github.com/kalvane/kalcount/internal/stream/sender"
 )
 
@@ -25,7 +26,7 @@ func (p *Pipe) ReadInput(input io.Reader) error {
 	defer p.runLocked(p.buffer.EndInput)
 	for block := make([]byte, readBytes); ; {
 		size, err := input.Read(block)
-		p.runLocked(func() { p.appendBlock(block[:size]) })
+		p.runLocked(func() { confine.Run(func() { p.appendBlock(block[:size]) }) })
 		clear(block[:size])
 		if errors.Is(err, io.EOF) {
 			return nil
@@ -37,7 +38,7 @@ func (p *Pipe) ReadInput(input io.Reader) error {
 
 func (p *Pipe) appendBlock(block []byte) {
 	p.buffer.Append(block)
-	if excess := p.buffer.GetEnd() - p.MaxBytes; excess > p.buffer.GetStart() {
+	if excess := p.buffer.GetSize() - p.MaxBytes; excess > 0 {
 		p.buffer.DiscardUntil(excess)
 	}
 	// A small frame is written once a second, because each write affects the relay's timing.
@@ -54,8 +55,8 @@ func (p *Pipe) appendBlock(block []byte) {
 func (p *Pipe) flushSecond() {
 	p.isFlushScheduled = false
 	p.buffer.Flush()
-	end := p.buffer.GetEnd()
-	time.AfterFunc(p.Retention, func() { p.runLocked(func() { p.buffer.DiscardUntil(end) }) })
+	end := p.buffer.MarkEnd()
+	time.AfterFunc(p.Retention, func() { p.runLocked(func() { p.buffer.DiscardUntil(end.GetOffset()) }) })
 }
 
 // Rewind starts a new connection at the first byte that the relay has not received.

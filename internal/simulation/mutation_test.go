@@ -29,13 +29,13 @@ type mutation struct {
 var mutations = []mutation{
 	{"coverage ignores downtime", "relays", "", "exact", "coverage/assess.go", "max(e.uncovered-round.Margin, 0)+", ""},
 	{"coverage ignores misplaced cuts", "relays", "clock", "exact", "coverage/assess.go", "e.misplaced += max(misplaced, 0)", ""},
-	{"coverage ignores a late end", "relays", "clock|snapshot", "exact", "coverage/assess.go", "e.addMisplaced(latest-round.End, slack)", "_ = slack"},
+	{"coverage ignores a late end", "relays", "clock|snapshot", "exact", "coverage/assess.go", "e.addLate(latest-round.End, slack)", "_ = slack"},
 	{"coverage covers stalls", "relays", "snapshot", "exact", "coverage/tracker.go", "maxFrameCoverage = 2000", "maxFrameCoverage = 2000000"},
 	{"relay adds a repeated frame", "relays", "repeated", "exact", "relay/frames.go", "if isAdded && round != nil", "if isAdded = true; isAdded && round != nil"},
 	{"coverage ignores crashes", "relays", "daemon", "exact", "coverage/tracker.go", "previous.IsLast &&", "previous.exists() &&"},
 	{"coverage ignores missing runs", "relays", "wrong socket", "exact", "coverage/tracker.go", " && next.Previous == previous.Run", ""},
-	{"relay ignores checksums", "relays", "damaged", "exact", "stream/heartbeat.go", "== *declaredChecksum", "!= 0"},
-	{"relay forgets batch IDs", "relays", "clean restart|replay", "exact", "relay/batch.go", "round.Batches[s.batch.id] = decision", ""},
+	{"relay ignores checksums", "relays", "damaged", "exact", "stream/heartbeat.go", "== declaredChecksum", "!= 0"},
+	{"relay forgets batch IDs", "relays", "clean restart|replay", "exact", "relay/batch.go", "round.Batches.decisions[s.batch.id] = decision", ""},
 
 	{"fencing lets the last chain win", "relays", "", "exact", "protocol/enrollment_chain.go", "return c, false", "return offered, true"},
 	{"fencing acknowledges before keepers hold", "relays", "late enrollment", "exact", "relay/batch.go",

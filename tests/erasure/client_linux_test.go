@@ -38,7 +38,7 @@ func listSourceAddresses() (addresses []secret) {
 	return addresses
 }
 
-// runClientSource prints a line once it has sent the events, and another once they are acknowledged.
+// runClientSource prints a line once it has sent the events.
 func runClientSource(socketPath string) error {
 	source, err := client.Open(socketPath, client.Options{})
 	if err != nil {
@@ -50,10 +50,6 @@ func runClientSource(socketPath string) error {
 		}
 	}
 	fmt.Println("sent")
-	if err := harness.WaitUntil(waitTimeout, "no event is pending", func() bool { return source.GetStatus().PendingCount == 0 }); err != nil {
-		return err
-	}
-	fmt.Println("acknowledged")
 	_, err = io.Copy(io.Discard, os.Stdin)
 	return err
 }
@@ -76,20 +72,14 @@ func TestClientErasesReleasedBuffers(t *testing.T) {
 
 	addresses := listSourceAddresses()
 	progress := bufio.NewScanner(output)
-	countAddressesAfter := func(expectedLine string) int {
-		if !progress.Scan() || progress.Text() != expectedLine {
-			t.Fatalf("the source printed %q, expected %q", progress.Text(), expectedLine)
-		}
-		return len(captureProcess(t, command.Process.Pid).findSecrets(addresses))
+	if !progress.Scan() {
+		t.Fatalf("the source has ended before it had sent its events: %v", progress.Err())
 	}
+	countAddresses := func() int { return len(captureProcess(t, command.Process.Pid).findSecrets(addresses)) }
 	// An address that spans two of the client's buffers is not found.
-	if count := countAddressesAfter("sent"); count < sourceAddressCount*9/10 {
+	if count := countAddresses(); count < sourceAddressCount*9/10 {
 		t.Errorf("positive control: found %d of %d addresses while the relay is down", count, sourceAddressCount)
 	}
 	assert.RequireNoError(t, relay.Start())
-	count := countAddressesAfter("acknowledged")
-	t.Logf("%d of %d addresses remain", count, sourceAddressCount)
-	if count > maxSourceResidueCount {
-		t.Errorf("found %d addresses after the acknowledgment, expected at most %d", count, maxSourceResidueCount)
-	}
+	assert.RequireNoError(t, harness.WaitUntil(waitTimeout, "the received addresses are erased", func() bool { return countAddresses() <= maxSourceResidueCount }))
 }

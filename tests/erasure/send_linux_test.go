@@ -68,7 +68,7 @@ func (p *sendProcess) waitUntilBuffered() {
 }
 
 func (p *sendProcess) waitUntilErased() {
-	p.waitForAddressCount("the received addresses are erased", 0, maxSourceResidueCount)
+	p.waitForAddressCount("the received addresses are erased", 0, 0)
 }
 
 func TestSendErasesReceivedLines(t *testing.T) {
@@ -102,20 +102,15 @@ func (p *sendProcess) startProducer() (writeFrame func(lines []byte)) {
 }
 
 func TestSendErasesABatchWhoseOutcomeIsWithheld(t *testing.T) {
-	t.Parallel()
-	for _, arguments := range []string{"-- cat"} {
-		t.Run(arguments, func(t *testing.T) {
-			send := startSend(t, arguments, false)
-			send.writeInput(formatAddressEvents())
-			send.waitUntilBuffered()
-			// Another relay's batch commits once a round has started.
-			emptyBatch := exec.CommandContext(t.Context(), send.command.Path, "send", "--socket", send.network.Relays[1].GetEventSocket())
-			assert.RequireNoError(t, emptyBatch.Run())
-			assert.RequireNoError(t, send.network.Tally.Pause())
-			assert.RequireNoError(t, send.input.Close())
-			send.waitUntilErased()
-			assert.RequireNoError(t, send.network.Tally.Resume())
-			assert.RequireNoError(t, send.command.Wait())
-		})
-	}
+	send := startSend(t, "-- cat", false)
+	send.writeInput(formatAddressEvents())
+	send.waitUntilBuffered()
+	// Another relay's batch commits once a round has started.
+	emptyBatch := exec.CommandContext(t.Context(), send.command.Path, "send", "--socket", send.network.Relays[1].GetEventSocket())
+	assert.RequireNoError(t, emptyBatch.Run())
+	assert.RequireNoError(t, send.network.Tally.Pause())
+	assert.RequireNoError(t, send.input.Close())
+	send.waitUntilErased()
+	assert.RequireNoError(t, send.network.Tally.Resume())
+	assert.RequireNoError(t, send.command.Wait())
 }

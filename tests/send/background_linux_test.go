@@ -1,19 +1,50 @@
 package send_test
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/kalvane/kalcount/internal/stream/streamtest"
+)
+
+const crashingWriter = "(sleep 0.3; " + echoFirstEvent + "exec sh -c 'kill -KILL $$') &"
 
 func TestCrashOfABackgroundWriterIsNoCleanExit(t *testing.T) {
 	t.Parallel()
-	const writer = "(sleep 0.3; " + echoFirstEvent + "exec sh -c 'kill -KILL $$') &"
-	for name, script := range map[string]string{"after the command's exit": writer, "before it": "(" + writer + "); sleep 1"} {
-		t.Run(name, func(t *testing.T) {
+	relay := startRelay(t)
+	for _, script := range []string{crashingWriter, "(" + crashingWriter + "); sleep 1"} {
+		startSend(t, relay, "--", "sh", "-c", script).expectExit(1, "has not waited for")
+	}
+	expectEvents(t, relay)
+	startSend(t, relay, "--continuous", "--", "sh", "-c", crashingWriter).expectExit(137, "has not waited for")
+	if relay.GetRecord().HasEnded() {
+		t.Error("send wrote a last heartbeat, although the writer of the events was killed")
+	}
+}
+
+func TestCrashOfADaemonsWriterBreaksTheChainAtOnceAndNotAtTheExit(t *testing.T) {
+	t.Parallel()
+	relay := startRelay(t)
+	send := startSend(t, relay, "--continuous", "--", "sh", "-c", "("+crashingWriter+"); exec cat")
+	relay.WaitUntil(func(record streamtest.Record) bool { return record.BreakCount > 0 })
+	send.endInput().expectExit(1, "has not waited for")
+	startSend(t, relay, "--continuous", "--", "true").expectExit(0)
+	if record := relay.GetRecord(); record.BreakCount != 1 {
+		t.Errorf("the chain has %d breaks, expected 1: %+v", record.BreakCount, record.Heartbeats)
+	}
+}
+
+func TestFailureOfAProcessWithoutTheOutputCostsNothing(t *testing.T) {
+	t.Parallel()
+	const failingProcess = `sh -c '(sleep 3; touch failed; exit 1) &' >/dev/null; `
+	const waitForFailure = `until [ -e failed ]; do sleep 0.1; done; sleep 0.5; ` + echoFirstEvent
+	for _, flag := range []string{"--continuous", "--continuous=false"} {
+		t.Run(flag, func(t *testing.T) {
+			t.Parallel()
 			relay := startRelay(t)
-			startSend(t, relay, "--", "sh", "-c", script).expectExit(1, "has not waited for")
-			expectEvents(t, relay)
-			startSend(t, relay, "--continuous", "--", "sh", "-c", script).expectExit(137, "has not waited for")
-			if relay.GetRecord().HasEnded() {
-				t.Error("send wrote a last heartbeat, although the writer of the events was killed")
-			}
+			startSend(t, relay, flag, "--", "sh", "-c", failingProcess+waitForFailure).expectExit(0)
+			prepareSend(t, relay, flag, "--", "sh", "-c", waitForFailure).
+				prependShell(`(sleep 1; touch failed; exit 1) &`).startProcess().expectExit(0)
+			expectEvents(t, relay, firstEvent, firstEvent)
 		})
 	}
 }

@@ -31,6 +31,7 @@ func TestBatchReadsOrdinarySpellingsAlike(t *testing.T) {
 	for _, text := range []string{
 		firstEvent + "\n" + largest + "\n",
 		firstEvent + "\n" + largest,
+		firstEvent + "\r" + largest + "\r",
 		"\ufeff" + firstEvent + "\r\n\ufeff" + largest + "\r\n",
 		"\ufeff\n" + firstEvent + "\n \t\r\n\n" + largest + " \n\n ",
 	} {
@@ -47,17 +48,17 @@ func TestBatchReadsOrdinarySpellingsAlike(t *testing.T) {
 	}
 }
 
-func TestRejectedLinesAreNumberedOnlyInAFileAndDoNotFailTheBatch(t *testing.T) {
+const textWithRejections = firstEvent + "\n\ninvalid\n" + `{"misspelled":1}` + "\n" + `["commit"]` + "\n" + `{"misspelled":2}` + "\n"
+
+func TestRejectedLinesAreNotCountedInALogAndDoNotFailTheBatch(t *testing.T) {
 	t.Parallel()
-	const text = firstEvent + "\n\ninvalid\n" + `{"misspelled":1}` + "\n" + `["commit"]` + "\n" + `{"misspelled":2}` + "\n"
 	relay := startRelay(t)
-	output := startSend(t, relay, writeFile(t, text)).expectExit(0, "jsonl:3: not a JSON", "jsonl:4: warning", "jsonl:5: ", "2 of 6 lines")
-	if strings.Count(output, streamtest.WarningCause) != 1 {
-		t.Errorf("the output is %s, expected one warning", output)
-	}
-	output = startSend(t, relay, "--", "cat").writeInput(text).endInput().expectExit(0, "at least one line")
-	if strings.Count(output, streamtest.RejectionCause) != 1 || strings.Contains(output, "cat:3") {
-		t.Errorf("the output is %s, expected one rejection without a line number", output)
+	for _, arguments := range [][]string{{writeFile(t, textWithRejections)}, {"--", "cat"}} {
+		output := startSend(t, relay, arguments...).writeInput(textWithRejections).endInput().expectExit(0, "at least one line")
+		isEachOnce := strings.Count(output, streamtest.RejectionCause) == 1 && strings.Count(output, streamtest.WarningCause) == 1
+		if !isEachOnce || strings.Contains(output, ":3: ") || strings.Contains(output, " of 6") {
+			t.Errorf("the output is %s, expected one rejection and one warning without numbers", output)
+		}
 	}
 }
 
@@ -171,7 +172,7 @@ func TestKilledBatchIsRepeatedFromItsIDFile(t *testing.T) {
 	killed.sendSignal(syscall.SIGKILL).expectExit(-1)
 
 	relay.Start(streamtest.Behavior{})
-	concurrent.endInput().expectExit(3, "exists")
+	concurrent.endInput().expectExit(3, "another attempt")
 	startSend(t, relay, "--batch-id-file", idPath, path).expectExit(3, "exists")
 	startSend(t, relay, "--batch-id-file", idPath, path, path).expectExit(3, "exists")
 	startSend(t, relay, "--batch-id-file", idPath, "--batch-id", "replaced-id", path).expectExit(3, "exists")

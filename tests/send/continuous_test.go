@@ -16,6 +16,8 @@ import (
 
 const echoFirstEvent = "echo '" + firstEvent + "'; "
 
+var ownHeartbeat = string(stream.AppendHeartbeat(nil, stream.Heartbeat{Run: "0123456789abcdef"}, 0))
+
 func TestDaemonGetsSignalsAndItsCleanRestartKeepsTheChain(t *testing.T) {
 	t.Parallel()
 	const daemon = `trap 'echo reloaded >&2' HUP; trap 'echo dumped >&2' USR1; trap 'sleep 0.2; cat; exit 0' TERM; ` +
@@ -62,30 +64,29 @@ func TestKilledCommandLeavesNoUncountedDaemon(t *testing.T) {
 
 func TestDaemonRunsOnWhateverBecomesOfItsEvents(t *testing.T) {
 	t.Parallel()
-	const laterOutput = `yes {} | head -n 200000; sleep 1.5; echo {}; echo survived >&2`
+	const laterOutput = `yes {} | head -n 200000 && sleep 1.5 && echo {} && echo survived >&2`
 	relay := startRelay(t)
-	startSend(t, relay, "--continuous", "--", "sh", "-c", `echo '{"type":"heartbeat","sequence":0}'; `+laterOutput).
-		expectExit(1, "survived", "event protocol 1")
+	startSend(t, relay, "--continuous", "--", "sh", "-c", `cat; `+laterOutput).writeInput(ownHeartbeat).endInput().expectExit(1, "survived", "--follow -")
 	relay.Start(streamtest.Behavior{Refusal: stream.Refused{Cause: "unsupported version"}})
 	output := startSend(t, relay, "--continuous", "--", "sh", "-c", laterOutput).expectExit(1, "survived", "unsupported version")
-	if strings.Contains(output, "Broken pipe") || relay.GetRecord().HasEnded() {
-		t.Errorf("the daemon ignores SIGPIPE, or its run has ended cleanly: %s", output)
+	if relay.GetRecord().HasEnded() {
+		t.Errorf("the run has ended cleanly: %s", output)
 	}
 }
 
 func TestPipeRefusesHeartbeatsThatItWouldNotCheck(t *testing.T) {
 	t.Parallel()
-	ownHeartbeat := stream.AppendHeartbeat(nil, stream.Heartbeat{Run: "0123456789abcdef"}, 0)
-	for text, expected := range map[string]string{
-		`{"sequence": 3, "type": "heartbeat"}` + "\n": "event protocol 1", string(ownHeartbeat): "--follow -", `{"n":`: "within an event",
-	} {
+	for text, expected := range map[string]string{ownHeartbeat: "--follow -", `{"n":`: "within an event"} {
 		relay := startRelay(t)
 		startSend(t, relay, "--continuous").writeInput(text).endInput().expectExit(1, expected)
 		if relay.GetRecord().HasEnded() {
 			t.Errorf("after %s, the run has a last heartbeat", text)
 		}
 	}
-	startSend(t, startRelay(t), "--continuous", "--", "cat").writeInput(`{"type":"heartbeat"}`).endInput().expectExit(0)
+	const event = `{"type":"heartbeat","sequence":1}`
+	relay := startRelay(t)
+	startSend(t, relay, "--continuous", "--", "cat").writeInput(event).endInput().expectExit(0)
+	relay.GetRecord().ExpectComplete(t, event)
 }
 
 func TestSignaledPipeWaitsForItsDaemonWithAnyStandardError(t *testing.T) {

@@ -101,3 +101,16 @@ func TestFollowerReportsALostEarlierRoundAndSucceeds(t *testing.T) {
 	relay := streamtest.StartRelay(t, streamtest.Behavior{Revocation: "round 1 is lost"})
 	startSend(t, relay, "--follow", "-").writeInput(start+rest).endInput().expectExit(0, "round 1 is lost\nthe relay counts events")
 }
+
+func TestFollowerFailsForEventsThatNoHeartbeatCloses(t *testing.T) {
+	t.Parallel()
+	const events = firstEvent + "\n"
+	relay := startRelay(t)
+	start, rest := encodeRun()
+	startSend(t, relay, "--follow", "-").writeInput(events).endInput().expectExit(1, "no heartbeat", "--continuous")
+	startSend(t, relay, "--follow", "-").writeInput(start+rest+events).endInput().expectExit(1, "no heartbeat follows")
+	startSend(t, relay, "--follow", "-").endInput().expectExit(0)
+	for log, expectedStatus := range map[string]int{events: 1, "": 0, start: 0} {
+		startSend(t, relay, "--follow", writeFile(t, log)).waitForOutput("following").sendSignal(syscall.SIGTERM).expectExit(expectedStatus)
+	}
+}

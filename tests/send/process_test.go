@@ -47,6 +47,13 @@ func prepareSend(t *testing.T, relay *streamtest.Relay, arguments ...string) *pr
 	return &process{T: t, command: command, input: writer, outputPath: output.Name()}
 }
 
+// prependShell makes a shell run script, and then execute the command.
+func (p *process) prependShell(script string) *process {
+	p.command.Path = "/bin/sh"
+	p.command.Args = append([]string{"sh", "-c", script + "\nexec \"$@\"", "sh"}, p.command.Args...)
+	return p
+}
+
 func startSend(t *testing.T, relay *streamtest.Relay, arguments ...string) *process {
 	return prepareSend(t, relay, arguments...).startProcess()
 }
@@ -123,7 +130,7 @@ func TestUsageErrorIsExplainedAndCostsNoRound(t *testing.T) {
 		"a b": "expected one FILE", "a -- true": "expected one FILE", "--": "expected a COMMAND", "missing": "no such file",
 		".": "is a directory", "--timeout 0s": "positive duration", "--folow log": "unknown flag", "--follow": "needs the path",
 		"--follow .": "not a regular file", "--follow --continuous log": "none of the others", "--continuous log": "takes no FILE",
-		"--source exit": "need --continuous", "--continuous --source Exit": "source name", "--continuous -- ./missing": "no such file",
+		"--batch-id-file= a": "is empty", "--source exit": "need --continuous", "--continuous --source Exit": "source name", "--continuous -- ./missing": "no such file",
 	} {
 		startSend(t, relay, strings.Fields(arguments)...).expectExit(1, expected)
 	}

@@ -1,5 +1,6 @@
 // Package runfile maintains the run files, SOCKET.sources/NAME. Each holds the line "RUN NAME@KEY", in which RUN is the
-// ID of the source's latest run. The relay creates and removes the files, and producers overwrite RUN.
+// ID of the source's latest run. The relay creates and removes the files, and producers overwrite RUN. The directory also has
+// the IDs of undecided batches.
 package runfile
 
 import (
@@ -63,7 +64,7 @@ func SyncDirectory(socketPath, key string, names []string, groupID int) error {
 	existingNames, err := handle.Readdirnames(0)
 	errs := []error{err, setAccess(handle, directoryMode, groupID)}
 	for _, name := range existingNames {
-		if !slices.Contains(names, name) {
+		if !slices.Contains(names, name) && !strings.HasPrefix(name, attemptPrefix) {
 			errs = append(errs, os.Remove(joinPath(directory, name)))
 		}
 	}

@@ -4,8 +4,12 @@ import (
 	"context"
 	"io"
 	"iter"
+	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
+
+	"github.com/kalvane/kalcount/internal/confine"
 )
 
 const (
@@ -27,18 +31,23 @@ var (
 )
 
 // Buffer holds the bytes that the relay has not received, and zeroes them afterwards. An offset counts from the first
-// byte that was ever appended. Every method but WriteFlushed needs the mutex, which may guard its owner's state too.
+// buffered byte, so that none shows the size of earlier frames. Every method but WriteFlushed needs the mutex, which may
+// guard its owner's state too.
 type Buffer struct {
 	sync.Mutex
-	// chunks[0] holds the offset start.
 	chunks []*[chunkBytes]byte
-	// start <= written <= flushed <= end. The current connection has got the bytes before written, and may get those before flushed.
-	start, written, flushed, end int64
+	// startIndex is the index in chunks[0] of the first buffered byte. It begins at a random value, or it would show the
+	// total size modulo chunkBytes.
+	startIndex int64
+	// 0 <= written <= flushed <= end. The current connection has got the bytes before written, and may get those before flushed.
+	written, flushed, end int64
 	// discardedBytes were written to the current connection and then discarded. The next receipts cover those first.
 	discardedBytes int64
 	// The bytes before releasedEnd are discarded as soon as they are written.
 	releasedEnd int64
-	isEnded     bool
+	// marks are those that have not been dropped, in the order of their offsets.
+	marks               []*Mark
+	isEnded, hasDropped bool
 	// progressAt is the latest time at which a write began, or a flush found every earlier one written.
 	progressAt time.Time
 	// DropsWrittenBytes is for an output without receipts. Those bytes cannot be sent again.
@@ -47,11 +56,24 @@ type Buffer struct {
 	changed chan struct{}
 }
 
-// GetStart returns the offset of the first buffered byte.
-func (b *Buffer) GetStart() int64 { return b.start }
+// Mark follows one byte of a Buffer, whose mutex guards it.
+type Mark struct{ offset int64 }
 
-// GetEnd returns the offset after the last buffered byte.
-func (b *Buffer) GetEnd() int64 { return b.end }
+// GetOffset returns the byte's current offset, or -1 once the buffer has dropped it.
+func (m *Mark) GetOffset() int64 { return m.offset }
+
+// MarkEnd returns a Mark of the next byte that will be appended.
+func (b *Buffer) MarkEnd() *Mark {
+	mark := &Mark{offset: b.end}
+	b.marks = append(b.marks, mark)
+	return mark
+}
+
+// HasDroppedBytes reports whether any appended byte has left the buffer.
+func (b *Buffer) HasDroppedBytes() bool { return b.hasDropped }
+
+// GetSize returns the number of buffered bytes.
+func (b *Buffer) GetSize() int64 { return b.end }
 
 // CountUnflushedBytes returns the number of bytes since the last Flush.
 func (b *Buffer) CountUnflushedBytes() int64 { return b.end - b.flushed }
@@ -61,12 +83,15 @@ func (b *Buffer) IsWritten() bool { return b.isEnded && b.written == b.end }
 
 // Append copies data to the end of the buffer.
 func (b *Buffer) Append(data []byte) {
+	if len(b.chunks) == 0 {
+		b.startIndex = rand.Int64N(chunkBytes)
+	}
 	for len(data) > 0 {
-		index := b.end % chunkBytes
-		if index == 0 {
+		index := b.startIndex + b.end
+		if index/chunkBytes == int64(len(b.chunks)) {
 			b.chunks = append(b.chunks, chunkPool.Get().(*[chunkBytes]byte))
 		}
-		size := copy(b.chunks[len(b.chunks)-1][index:], data)
+		size := copy(b.chunks[len(b.chunks)-1][index%chunkBytes:], data)
 		data = data[size:]
 		b.end += int64(size)
 	}
@@ -78,7 +103,8 @@ func (b *Buffer) ListUnflushedBytes() iter.Seq[[]byte] { return b.listSegments(b
 func (b *Buffer) listSegments(from, until int64) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		for offset := from; offset < until; {
-			segment := b.chunks[offset/chunkBytes-b.start/chunkBytes][offset%chunkBytes:]
+			index := b.startIndex + offset
+			segment := b.chunks[index/chunkBytes][index%chunkBytes:]
 			segment = segment[:min(int64(len(segment)), until-offset)]
 			if !yield(segment) {
 				return
@@ -108,7 +134,7 @@ func (b *Buffer) EndInput() {
 
 // Rewind starts a new connection at the first buffered byte.
 func (b *Buffer) Rewind() {
-	b.written = b.start
+	b.written = 0
 	b.discardedBytes = 0
 }
 
@@ -116,15 +142,13 @@ func (b *Buffer) Rewind() {
 func (b *Buffer) DropReceived(byteCount int64) {
 	discardedBytes := min(byteCount, b.discardedBytes)
 	b.discardedBytes -= discardedBytes
-	b.eraseUntil(min(b.start+byteCount-discardedBytes, b.written))
+	b.eraseUntil(min(byteCount-discardedBytes, b.written))
 }
 
 // DiscardUntil drops the bytes before offset, whether or not the relay has them.
 func (b *Buffer) DiscardUntil(offset int64) {
-	offset = max(offset, b.start)
-	b.discardedBytes += min(b.written, offset) - b.start
-	b.written = max(b.written, offset)
-	b.flushed = max(b.flushed, offset)
+	offset = max(offset, 0)
+	b.discardedBytes += min(b.written, offset)
 	b.eraseUntil(offset)
 }
 
@@ -134,17 +158,26 @@ func (b *Buffer) ReleaseFlushed() {
 	b.DiscardUntil(b.written)
 }
 
+// eraseUntil drops the bytes before offset, and subtracts it from every other offset.
 func (b *Buffer) eraseUntil(offset int64) {
-	for segment := range b.listSegments(b.start, offset) {
+	for segment := range b.listSegments(0, offset) {
 		clear(segment)
 	}
-	freed := b.chunks[:offset/chunkBytes-b.start/chunkBytes]
+	freed := b.chunks[:(b.startIndex+offset)/chunkBytes]
 	for _, chunk := range freed {
 		chunkPool.Put(chunk)
 	}
 	clear(freed)
 	b.chunks = b.chunks[len(freed):]
-	b.start = offset
+	b.startIndex = (b.startIndex + offset) % chunkBytes
+	for _, other := range [...]*int64{&b.written, &b.flushed, &b.end, &b.releasedEnd} {
+		*other = max(*other-offset, 0)
+	}
+	b.marks = slices.DeleteFunc(b.marks, func(mark *Mark) bool {
+		mark.offset = max(mark.offset-offset, -1)
+		return mark.offset < 0
+	})
+	b.hasDropped = b.hasDropped || offset > 0
 	b.NotifyWaiters()
 }
 
@@ -168,17 +201,19 @@ func (b *Buffer) writeBlock(output io.Writer) error {
 	memory := writePool.Get().(*[WriteBytes]byte)
 	defer writePool.Put(memory)
 	block := memory[:0]
-	for segment := range b.listSegments(b.written, min(b.flushed, b.written+WriteBytes)) {
-		block = append(block, segment...)
-	}
+	confine.Run(func() {
+		for segment := range b.listSegments(b.written, min(b.flushed, b.written+WriteBytes)) {
+			block = append(block, segment...)
+		}
+		b.written += int64(len(block))
+		if b.DropsWrittenBytes {
+			b.eraseUntil(b.written)
+		} else if b.releasedEnd > 0 {
+			b.DiscardUntil(min(b.written, b.releasedEnd))
+		}
+	})
 	defer clear(block)
-	b.written += int64(len(block))
 	b.progressAt = time.Now()
-	if b.DropsWrittenBytes {
-		b.eraseUntil(b.written)
-	} else if b.releasedEnd > b.start {
-		b.DiscardUntil(min(b.written, b.releasedEnd))
-	}
 	b.Unlock()
 	defer b.Lock()
 	_, err := output.Write(block)

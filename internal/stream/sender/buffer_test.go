@@ -16,6 +16,7 @@ func TestBufferMatchesItsModelAndZeroesWhatItDrops(t *testing.T) {
 	var all []byte
 	var unreceivedOffsets []int
 	var start, written int
+	marks := map[int]*Mark{}
 	buffer.Lock()
 	defer buffer.Unlock()
 	for range 2000 {
@@ -26,6 +27,7 @@ func TestBufferMatchesItsModelAndZeroesWhatItDrops(t *testing.T) {
 			for range size {
 				all = append(all, byte(1+random.IntN(255)))
 			}
+			marks[len(all)-size] = buffer.MarkEnd()
 			buffer.Append(all[len(all)-size:])
 			chunks = buffer.chunks
 		case 2, 3:
@@ -46,9 +48,10 @@ func TestBufferMatchesItsModelAndZeroesWhatItDrops(t *testing.T) {
 			unreceivedOffsets = unreceivedOffsets[size:]
 			buffer.DropReceived(int64(size))
 		case 5:
-			start = min(start+size, len(all))
+			size = min(size, len(all)-start)
+			start += size
 			written = max(written, start)
-			buffer.DiscardUntil(int64(start))
+			buffer.DiscardUntil(int64(size))
 		case 6:
 			written = start
 			unreceivedOffsets = nil
@@ -58,8 +61,13 @@ func TestBufferMatchesItsModelAndZeroesWhatItDrops(t *testing.T) {
 		for _, chunk := range chunks {
 			nonzeroCount += chunkBytes - bytes.Count(chunk[:], []byte{0})
 		}
-		if buffer.GetStart() != int64(start) || nonzeroCount != len(all)-start {
-			t.Fatalf("the buffer starts at %d with %d nonzero bytes, expected %d with %d", buffer.GetStart(), nonzeroCount, start, len(all)-start)
+		if buffer.GetSize() != int64(len(all)-start) || nonzeroCount != len(all)-start {
+			t.Fatalf("the buffer has %d bytes, of which %d are nonzero, expected %d", buffer.GetSize(), nonzeroCount, len(all)-start)
+		}
+		for offset, mark := range marks {
+			if expected := int64(max(offset-start, -1)); mark.GetOffset() != expected {
+				t.Fatalf("the mark of byte %d has the offset %d, expected %d", offset, mark.GetOffset(), expected)
+			}
 		}
 	}
 }

@@ -2,9 +2,7 @@
 package sender
 
 import (
-	"bufio"
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,10 +12,12 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/confine"
 	"github.com/kalvane/kalcount/internal/stream"
 )
 
 const (
+	maxReplyBytes     = 64 << 10
 	reconnectInterval = 250 * time.Millisecond
 	// answerTimeout is the time after which a relay that has not answered a hello is reported. The attempt goes on.
 	answerTimeout = 2 * time.Second
@@ -37,8 +37,8 @@ type Link struct {
 	BeginAttempt func() stream.Hello
 	// WriteInput writes to the connection until ctx or the input ends, or a write fails.
 	WriteInput func(ctx context.Context, connection io.Writer)
-	// HandleReply gets each of the relay's lines other than a refusal.
-	HandleReply func(reply stream.Message)
+	// HandleReply gets each of the relay's lines other than a refusal, as stream.ParseReply returns it.
+	HandleReply func(reply stream.Message, number int64)
 	// EndAttempt gets the cause of an attempt's end.
 	EndAttempt func(cause error)
 	// ReportOutage gets the cause of the first attempt without an answer, and "" at the next answer.
@@ -113,35 +113,57 @@ func (l *Link) runAttempt(ctx context.Context) error {
 
 // readReplies returns the cause of the connection's end.
 func (l *Link) readReplies(connection net.Conn) error {
-	var first [1]byte
-	_ = connection.SetReadDeadline(time.Now().Add(answerTimeout)) // The scanner notices a broken connection.
-	size, err := connection.Read(first[:])
-	if errors.Is(err, os.ErrDeadlineExceeded) {
-		l.beginOutage("the relay has not answered")
+	// Unlike a bufio.Scanner's, this buffer keeps no copy of a line that it has moved or parsed.
+	buffer := make([]byte, maxReplyBytes)
+	defer clear(buffer)
+	_ = connection.SetReadDeadline(time.Now().Add(answerTimeout)) // The read notices a broken connection.
+	for size := 0; size < len(buffer); {
+		// The stack keeps the numbers of earlier replies. The caller's callbacks must not run within confine.Run.
+		confine.Run(func() {})
+		readSize, err := connection.Read(buffer[size:])
+		if errors.Is(err, os.ErrDeadlineExceeded) {
+			l.beginOutage("the relay has not answered")
+		} else if err != nil {
+			return fmt.Errorf("the connection to the relay ended: %w", err)
+		}
+		if !l.isAnswered {
+			_ = connection.SetReadDeadline(time.Time{})
+		}
+		size += readSize
+		lines := buffer[:bytes.LastIndexByte(buffer[:size], '\n')+1]
+		for line := range bytes.Lines(lines) {
+			if err := l.handleLine(line); err != nil {
+				return err
+			}
+		}
+		restSize := copy(buffer, buffer[len(lines):size])
+		clear(buffer[restSize:size])
+		size = restSize
 	}
-	_ = connection.SetReadDeadline(time.Time{})
-	scanner := bufio.NewScanner(io.MultiReader(bytes.NewReader(first[:size]), connection))
-	for scanner.Scan() {
-		reply, err := stream.Parse(scanner.Bytes())
-		if err != nil {
-			return fmt.Errorf("invalid reply from the relay: %w", err)
-		}
-		if refusal, isRefused := reply.(stream.Refused); isRefused && refusal.Retry {
-			return fmt.Errorf("the relay refused the connection: %s", refusal.Cause)
-		} else if isRefused {
-			return fmt.Errorf("%w: %s", ErrRefused, refusal.Cause)
-		}
-		l.isAnswered = true
-		if l.isInOutage {
-			l.isInOutage = false
-			l.ReportOutage("")
-		}
-		l.HandleReply(reply)
-		if ack, isAck := reply.(stream.Ack); isAck {
-			l.reportAck(ack)
-		}
+	return fmt.Errorf("a reply of the relay has over %d bytes", maxReplyBytes)
+}
+
+// handleLine returns an error if the connection must end.
+func (l *Link) handleLine(line []byte) error {
+	reply, number, err := stream.ParseReply(line)
+	if err != nil {
+		return fmt.Errorf("invalid reply from the relay: %w", err)
 	}
-	return fmt.Errorf("the connection to the relay ended: %w", cmp.Or(scanner.Err(), io.EOF))
+	if refusal, isRefused := reply.(stream.Refused); isRefused && refusal.Retry {
+		return fmt.Errorf("the relay refused the connection: %s", refusal.Cause)
+	} else if isRefused {
+		return fmt.Errorf("%w: %s", ErrRefused, refusal.Cause)
+	}
+	l.isAnswered = true
+	if l.isInOutage {
+		l.isInOutage = false
+		l.ReportOutage("")
+	}
+	l.HandleReply(reply, number)
+	if ack, isAck := reply.(stream.Ack); isAck {
+		l.reportAck(ack)
+	}
+	return nil
 }
 
 // reportAck reports a change from the previous acknowledgment. Empty frames have reasons too, so no report shows an event.

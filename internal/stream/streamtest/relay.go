@@ -37,6 +37,8 @@ type Behavior struct {
 	UncountedReason string
 	// Revocation, unless it is empty, is the reason why an earlier round was lost.
 	Revocation string
+	// FirstSequence is that of each acknowledgment.
+	FirstSequence int64
 	// Refusal, unless it is zero, answers each hello.
 	Refusal stream.Refused
 	// WithholdsReplies suppresses acknowledgments and outcomes.
@@ -195,7 +197,10 @@ func (s *session) acknowledgeHeartbeat(h stream.Heartbeat) {
 	}
 	s.unreceivedBytes = 0
 	if reason, revocation := s.behavior.UncountedReason, s.behavior.Revocation; !s.behavior.WithholdsReplies {
-		s.addReply(stream.Ack{Run: h.Run, Sequence: h.Sequence, Counted: reason == "", Reason: cmp.Or(reason, revocation), Revoked: revocation != ""})
+		s.addReply(stream.Ack{
+			Run: h.Run, Sequence: h.Sequence, FirstSequence: s.behavior.FirstSequence,
+			Counted: reason == "", Reason: cmp.Or(reason, revocation), Revoked: revocation != "",
+		})
 	}
 }
 

@@ -1,0 +1,225 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"os/signal"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/stream/runfile"
+)
+
+// The supervisor is a second process of this executable, between send and its COMMAND. Its children are exactly the command and
+// that command's orphans, and it outlives a killed send. See journal/send-supervisor.md.
+
+const (
+	// supervisorPrefix and a supervisorConfig in JSON are the first argument. The command line follows.
+	supervisorPrefix = "--kalcount-supervisor="
+	// orphanScanInterval bounds the lifetime of an orphan that cannot be shown to lack the command's output.
+	orphanScanInterval = 200 * time.Millisecond
+)
+
+// processIDVariables name the process for which a service manager has meant its sockets and its watchdog.
+var processIDVariables = []string{"LISTEN_PID", "WATCHDOG_PID"}
+
+// supervisorConfig has inherited descriptors, of which 0 stands for none. Standard output is the command's.
+type supervisorConfig struct {
+	// Control is a socket. send writes a byte for each signal to the command, and reads a childReport in JSON per line.
+	Control int
+	// DaemonOutput is the reading end of a daemon's output, and DaemonLock is its runfile.DaemonLock.
+	DaemonOutput, DaemonLock int
+	// GroupID is the command's process group, or 0 for that of the supervisor.
+	GroupID int
+	// ProcessIDVariables must have the command's process ID. IsLauncher is set in the process that stores it and executes the command.
+	ProcessIDVariables []string
+	IsLauncher         bool
+}
+
+type childReportKind int
+
+const (
+	commandStarted childReportKind = iota + 1
+	commandExited
+	// orphanFailed is for a process that the command has left behind, and that may have written to its output.
+	orphanFailed
+	allChildrenExited
+)
+
+// childReport has either a Kind or a StartError.
+type childReport struct {
+	Kind       childReportKind
+	StartError string
+	ProcessID  int
+	Status     syscall.WaitStatus
+}
+
+// Only an init function is certain to run on the main thread, whose end triggers Pdeathsig, and whose exec keeps it.
+func init() {
+	if len(os.Args) < 3 || !strings.HasPrefix(os.Args[1], supervisorPrefix) {
+		return
+	}
+	var config supervisorConfig
+	err := json.Unmarshal([]byte(os.Args[1][len(supervisorPrefix):]), &config)
+	// systemd ignores SIGPIPE in its services. Go's runtime has replaced the inherited action, and does not disclose it.
+	if config.DaemonOutput != 0 {
+		signal.Ignore(syscall.SIGPIPE)
+	}
+	if err == nil && config.IsLauncher {
+		err = launchCommand(config.ProcessIDVariables, os.Args[2:])
+	} else if err == nil {
+		err = superviseCommand(config, os.Args[2:])
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "kalcount:", err)
+		os.Exit(1)
+	}
+	os.Exit(0)
+}
+
+// buildCommand returns the command of a supervisor or launcher.
+func (config supervisorConfig) buildCommand(commandLine []string) (*exec.Cmd, error) {
+	path, pathErr := os.Executable()
+	text, err := json.Marshal(config)
+	return exec.Command(path, append([]string{supervisorPrefix + string(text)}, commandLine...)...), errors.Join(pathErr, err)
+}
+
+// listProcessIDVariables returns those of processIDVariables that name this process.
+func listProcessIDVariables() []string {
+	return slices.DeleteFunc(slices.Clone(processIDVariables), func(name string) bool { return os.Getenv(name) != strconv.Itoa(os.Getpid()) })
+}
+
+// launchCommand returns only after a failure.
+func launchCommand(variables, commandLine []string) error {
+	path, err := exec.LookPath(commandLine[0])
+	// This optional variable identifies the process of LISTEN_PID in a second way.
+	err = errors.Join(err, os.Unsetenv("LISTEN_PIDFDID"))
+	for _, name := range variables {
+		err = errors.Join(err, os.Setenv(name, strconv.Itoa(os.Getpid())))
+	}
+	if err == nil {
+		err = syscall.Exec(path, commandLine, os.Environ())
+	}
+	return fmt.Errorf("%s: %w", commandLine[0], err)
+}
+
+func startCommand(config supervisorConfig, commandLine []string) (processID int, err error) {
+	command := exec.Command(commandLine[0], commandLine[1:]...)
+	if config.IsLauncher = len(config.ProcessIDVariables) > 0; config.IsLauncher {
+		if command, err = config.buildCommand(commandLine); err != nil {
+			return 0, err
+		}
+	}
+	command.Stdin, command.Stdout, command.Stderr = os.Stdin, os.Stdout, os.Stderr
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM, Setpgid: config.GroupID != 0, Pgid: config.GroupID}
+	if err := command.Start(); err != nil {
+		return 0, err
+	}
+	return command.Process.Pid, nil
+}
+
+// supervisor belongs to one goroutine, so a process that it signals has not been reaped.
+type supervisor struct {
+	reports *json.Encoder
+	orphans orphanScanner
+	// commandID is 0 after the command's exit.
+	commandID int
+}
+
+// superviseCommand returns once send has closed the control socket, the command has exited, and a daemon's output has ended.
+func superviseCommand(config supervisorConfig, commandLine []string) (err error) {
+	syscall.CloseOnExec(config.Control)
+	if config.DaemonOutput != 0 {
+		syscall.CloseOnExec(config.DaemonOutput)
+	}
+	control := os.NewFile(uintptr(config.Control), "control")
+	s := &supervisor{reports: json.NewEncoder(control), orphans: adoptOrphans()}
+	// The command gets signals only through send. Unlike an ignored signal, a handled one has its default action there.
+	notifyOfUnignoredSignals(make(chan os.Signal, 1))
+	exits := make(chan os.Signal, 1)
+	signal.Notify(exits, syscall.SIGCHLD)
+	if s.commandID, err = startCommand(config, commandLine); err != nil {
+		return s.reports.Encode(childReport{StartError: err.Error()})
+	}
+	os.Stdout.Close()
+	s.sendReport(childReport{Kind: commandStarted, ProcessID: s.commandID})
+
+	for requests, scans := readSignals(control), time.Tick(orphanScanInterval); requests != nil || s.commandID != 0; {
+		select {
+		case <-exits:
+			s.reapChildren()
+		case <-scans:
+			s.orphans.scanChildren()
+		case requested, isOpen := <-requests:
+			if !isOpen {
+				requests, requested = nil, syscall.SIGTERM
+				go discardOutput(config.DaemonOutput)
+			}
+			if s.commandID != 0 {
+				_ = syscall.Kill(s.commandID, requested) // A command that has gained privileges keeps its lock instead.
+			}
+		}
+	}
+	if config.DaemonOutput != 0 && !waitForHangup(config.DaemonOutput, 0) {
+		_ = syscall.Kill(0, syscall.SIGTERM) // This process group has only the command's descendants.
+		for !waitForHangup(config.DaemonOutput, time.Hour) {
+			s.reapChildren()
+		}
+	}
+	if config.DaemonLock != 0 {
+		return runfile.DaemonLock{File: os.NewFile(uintptr(config.DaemonLock), "run file")}.Release()
+	}
+	return nil
+}
+
+func readSignals(control *os.File) <-chan syscall.Signal {
+	requests := make(chan syscall.Signal)
+	go func() {
+		defer close(requests)
+		for number := make([]byte, 1); ; requests <- syscall.Signal(number[0]) {
+			if _, err := control.Read(number); err != nil {
+				return
+			}
+		}
+	}()
+	return requests
+}
+
+func (s *supervisor) sendReport(report childReport) {
+	_ = s.reports.Encode(report) // The reader of the socket notices the end of send.
+}
+
+func (s *supervisor) reapChildren() {
+	for {
+		var status syscall.WaitStatus
+		switch processID, err := syscall.Wait4(-1, &status, syscall.WNOHANG, nil); {
+		case err != nil:
+			s.sendReport(childReport{Kind: allChildrenExited})
+			return
+		case processID == 0:
+			return
+		case processID == s.commandID:
+			s.commandID = 0
+			s.sendReport(childReport{Kind: commandExited, Status: status})
+		case s.orphans.removeChild(processID) && status != 0:
+			s.sendReport(childReport{Kind: orphanFailed, ProcessID: processID, Status: status})
+		}
+	}
+}
+
+// discardOutput lets a daemon write until its exit. It does nothing for the descriptor 0.
+func discardOutput(descriptor int) {
+	for buffer := make([]byte, 4<<10); descriptor != 0; clear(buffer) {
+		pollInput(descriptor, time.Hour)
+		if _, err := readPending(descriptor, buffer); err != nil {
+			clear(buffer)
+			return
+		}
+	}
+}

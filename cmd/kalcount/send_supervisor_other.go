@@ -1,0 +1,12 @@
+//go:build !linux
+
+package main
+
+// orphanScanner has nothing to do, because the command's orphans go to process 1.
+type orphanScanner struct{}
+
+func adoptOrphans() orphanScanner { return orphanScanner{} }
+
+func (orphanScanner) scanChildren() {}
+
+func (orphanScanner) removeChild(int) bool { return true }

@@ -1,0 +1,18 @@
+# `send --continuous` vouches for events that its daemon holds back
+
+**Found by** three independent models, reviewing the caveats, reproducing users' reports and testing the clients.
+
+**Symptom.** A Python daemon that used plain `print` was included with 0 of 80 events in two rounds. One with stdio's buffer gave 0, 57 and 0 in place of 24 each.
+One that flushed its events without newlines was included with zero for ever, from the first second with two events on.
+
+**Cause.** `send` chose the pipe that makes runtimes buffer, and then wrote heartbeats for events that it had not seen, even while it held the start of one.
+
+**Fix.** A command's output is a raw pseudo-terminal, on which those runtimes flush each line. `send` reads it until it is empty before each heartbeat, and removes escape sequences, which valid JSON cannot have.
+In both forms, no heartbeat is written while an incomplete line is over 0.5 s old. The relay then sees a stall: it counts exactly, or excludes. After 15 minutes the line is erased as a loss.
+
+**Not chosen.** `NO_COLOR` changes the daemon's environment, and not every program obeys it. Declaring a loss at a stale line would cost the round of a daemon that is merely paused within a write.
+
+**Cost.** A terminal is slower than a pipe, and holds less, so the daemon blocks sooner while `send` is paused. `send` needs `/dev/ptmx`, and two small modules.
+A daemon that chooses another format for a terminal must be configured. A buffer of whole lines in the daemon itself, or behind a plain pipe, looks like an idle daemon, and remains undetected.
+
+**Tests.** `TestDaemonWithDefaultBufferingIsCountedWhileItRuns`, `TestNoHeartbeatPassesAnEventWhoseEndIsHeldBack`, `TestEscapeSequencesAreRemovedForEveryReadSize`.

@@ -1,0 +1,25 @@
+# The plain repeat of an undecided batch counts twice
+
+**Found by** independent models, reviewing the caveats and testing the clients.
+
+**Symptom.** While the tally was down, `kalcount send FILE` gave up with status 3. A supervisor repeated it, and the total had 200 of 100 events.
+Two overlapping repeats with one `--batch-id-file` each replaced an absent ID, and both committed. After `unknown`, `send` advised a repeat that could never succeed.
+
+**Cause.** Safety needed a flag, and a timeout ended the wait although the relay had committed. The ID file was compared only at the start.
+
+**Fix.**
+
+- A regular file's ID is saved in the run directory before the commit, under a hash of its inode, change time and offset. The next attempt reuses it and says so. Status 0 or 1 removes it.
+- After a commit, the timeout applies only if it is explicit and the ID is saved. The default waits for a file too, because `job > FILE && send FILE` writes a new file at each repeat.
+  `Close` of the Go client waits beyond `Retention` for the same reason, without the events.
+- A second command for a file that is being sent exits with 3. Waiting for the first would count twice when cron starts `send FILE && rm FILE` during an outage.
+- `--batch-id-file` is replaced under a lock, and only if it still has the ID that this process knows.
+- `unknown` has its own advice, and `client.ErrUnknownOutcome`.
+
+**Not chosen.** The device number can change at a reboot, and the size shows the count. An exit status of its own for `unknown` would make a caller that takes every status but 0 and 3 for a failure send the batch again.
+Keeping the file's key at the relay needs a confirmation of the outcome, whose loss would drop a deliberate second send.
+
+**Cost.** Two fsyncs per file, and a command that lasts as long as the outage. A signal to a job's `send` still gives status 3, and needs the ID. A kill between the removal and the exit is repeated without the ID;
+`--batch-id-file` covers that, because its caller removes the file.
+
+**Tests.** `tests/send/repeat_test.go`, `TestCommittedBatchOutlastsTheRetentionWithoutItsEvents`.

@@ -1,0 +1,23 @@
+# `send` and the Go client keep counts and addresses
+
+**Found by** an independent model, testing the privacy promises.
+
+**Symptom.** After a round's result, one image of `send --continuous` had the relay's exact count 24 times, and several clients' addresses. One bad line made `send FILE` log "rejected 1 of 90247 lines".
+
+**Cause.** We had erased the events' buffers, and nothing that follows from them. `Status` had totals, each frame a copy of one, and the buffer's offsets were totals of bytes. Receipts, line indexes and CRCs went through
+`encoding/json`. Lines were copied outside `confine.Run`, so they stayed in saved registers. The erasure test allowed `send` the 16 addresses that were meant for a daemon's own registers.
+
+**Fix.**
+
+- The client counts no events. A buffer's offsets start at its first byte, whose index in its chunk begins at a random value. A rejection's index is relative to its frame, and is zeroed with it.
+- The numbers of replies and the CRC are formatted and parsed in place, and the reader erases its stack before each read. That also keeps the CRC of a single event, which confirms a guess of it, out of the relay's heap.
+- Every copy of lines runs within `confine.Run`, except in a daemon's own call of `Send`.
+- The follower runs with the relay's heap setting, and collects garbage every 3 s, because `os.Stat` and gzip allocate sizes and events.
+- Line numbers go only to a terminal, and only for a batch. Every form of `send` forbids core dumps, after it has started its command.
+
+**Failed attempt.** With the heap clean, the new test still found a rejected line's index, in the unused part of the reader's stack.
+
+**Cost.** `Status` has lost its six counts, and `Rejection.EventIndex` of a stream has another origin. A stream's rejections have no line numbers on a terminal.
+
+**Tests.** `TestSendKeepsNothingDerivedFromReceivedFrames`, `TestSendErasesReceivedLines`, which now allows no address, `TestRejectedLinesAreNotCountedInALogAndDoNotFailTheBatch`, `TestEveryFormForbidsCoreDumps`,
+`TestLineThatIsNoHeartbeatIsNotCopied`.

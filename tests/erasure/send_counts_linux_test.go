@@ -1,0 +1,160 @@
+package erasure
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"os/exec"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/stream"
+	"github.com/kalvane/kalcount/internal/stream/streamtest"
+	"github.com/kalvane/kalcount/tests/harness"
+	"github.com/kalvane/kalcount/tests/harness/producer"
+)
+
+// minDerivedValue leaves out the numbers that memory has by chance.
+const minDerivedValue = 100_000
+
+// countingRelay gives receipts but no acknowledgments, as a relay does in an outage of the collectors. It records each value that
+// shows the events which it has received.
+type countingRelay struct {
+	mutex sync.Mutex
+	// idleFrameCount is the number of frames since the last one with events.
+	eventCount, idleFrameCount int
+	secrets                    []secret
+}
+
+func (r *countingRelay) addSecret(name string, value int) {
+	if value >= minDerivedValue {
+		word, text := binary.LittleEndian.AppendUint64(nil, uint64(value)), strconv.Itoa(value)
+		r.secrets = append(r.secrets, secret{name + " " + text, [][]byte{word, []byte("," + text + "]"), []byte(":" + text + ",")}})
+	}
+}
+
+func (r *countingRelay) serveConnection(connection net.Conn) {
+	defer connection.Close()
+	reader := bufio.NewReader(connection)
+	_, _ = reader.ReadBytes('\n') // The next read fails too.
+	var frameSize, totalSize, lineCount int
+	for {
+		line, err := reader.ReadBytes('\n')
+		if err != nil {
+			return
+		}
+		r.mutex.Lock()
+		if h, isHeartbeat, _ := stream.ParseHeartbeat(line, 0); isHeartbeat && h.Sequence > 0 {
+			if r.idleFrameCount++; lineCount > 1 {
+				r.idleFrameCount = 0
+				checksum, _ := strconv.Atoi(string(line[bytes.LastIndexByte(line, ',')+1 : len(line)-2]))
+				r.addSecret("a frame's CRC", checksum)
+				r.addSecret("a frame's size", frameSize)
+				r.addSecret("a frame's event count", lineCount)
+				r.addSecret("a rejected line's index", lineCount-1)
+				r.addSecret("the total size", totalSize)
+				r.addSecret("the total event count", r.eventCount)
+				_, _ = connection.Write(stream.Append(nil, stream.EventError{Sequence: h.Sequence - 1, Line: int64(lineCount - 1), Cause: "invalid"}))
+			}
+			_, _ = connection.Write(stream.Append(nil, stream.Received(frameSize)))
+			frameSize, lineCount = 0, 0
+		} else if line[0] == '{' {
+			lineCount++
+			r.eventCount++
+		}
+		frameSize += len(line)
+		totalSize += len(line)
+		r.mutex.Unlock()
+	}
+}
+
+func TestSendKeepsNothingDerivedFromReceivedFrames(t *testing.T) {
+	t.Parallel()
+	requirePtraceCapability(t)
+	const eventCount = 590_247
+	events := bytes.Repeat([]byte(`{"type":"exit_circuit"}`+"\n"), eventCount)
+	for _, arguments := range []string{"--continuous", "--continuous -- cat", "--follow -", "--follow log"} {
+		t.Run(arguments, func(t *testing.T) {
+			socketPath := streamtest.NewRelay(t).SocketPath
+			listener, err := net.Listen("unix", socketPath)
+			assert.RequireNoError(t, err)
+			defer listener.Close()
+			command := exec.CommandContext(t.Context(), harness.GetBinaries(t).Kalcount, strings.Fields("send --socket "+socketPath+" "+arguments)...)
+			command.Dir = t.TempDir()
+			input, err := command.StdinPipe()
+			assert.RequireNoError(t, err)
+			assert.RequireNoError(t, command.Start())
+			t.Cleanup(func() { _ = command.Wait() })
+			connection, err := listener.Accept()
+			assert.RequireNoError(t, err)
+			relay := &countingRelay{}
+			go relay.serveConnection(connection)
+
+			writeHeartbeat := writeEvents(t, command, input, socketPath, events)
+			var locations map[string]string
+			err = harness.WaitUntil(waitTimeout, "the derived values are erased", func() bool {
+				time.Sleep(time.Second)
+				writeHeartbeat()
+				relay.mutex.Lock()
+				secrets, isIdle := relay.secrets, relay.eventCount == eventCount && relay.idleFrameCount > 1
+				relay.mutex.Unlock()
+				if isIdle {
+					locations = captureProcess(t, command.Process.Pid).findSecrets(secrets)
+				}
+				return isIdle && len(locations) == 0
+			})
+			if err != nil {
+				t.Errorf("%v: found %q", err, locations)
+			}
+		})
+	}
+}
+
+// writeEvents gives events to the form of send that command is, and returns what its daemon does each second. A log is rotated
+// and deleted.
+func writeEvents(t *testing.T, command *exec.Cmd, input io.Writer, socketPath string, events []byte) (writeHeartbeat func()) {
+	write := func(data []byte) {
+		_, err := input.Write(data)
+		assert.RequireNoError(t, err)
+	}
+	form := strings.Join(command.Args[4:], " ")
+	if !strings.HasPrefix(form, "--follow") {
+		write(events)
+		return func() {}
+	}
+	replaceLog := func() {}
+	if form == "--follow log" {
+		replaceLog = func() {
+			path := command.Dir + "/log"
+			assert.RequireNoError(t, os.RemoveAll(path))
+			log, err := os.Create(path)
+			assert.RequireNoError(t, err)
+			input = log
+			t.Cleanup(func() { log.Close() })
+			assert.RequireNoError(t, harness.WaitUntil(waitTimeout, "the follower has the log", func() bool { return hasOpenFile(command.Process.Pid, path) }))
+		}
+	}
+	replaceLog()
+	run := producer.Start(producer.GetRunFile(socketPath, streamtest.SourceName), time.Now(), write)
+	run.WriteEvents(events)
+	replaceLog()
+	return func() { run.WriteHeartbeat(time.Now()) }
+}
+
+func hasOpenFile(processID int, path string) bool {
+	entries, _ := os.ReadDir(fmt.Sprintf("/proc/%d/fd", processID))
+	for _, entry := range entries {
+		if target, _ := os.Readlink(fmt.Sprintf("/proc/%d/fd/%s", processID, entry.Name())); target == path {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,100 @@
+package send_test
+
+import (
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/stream"
+	"github.com/kalvane/kalcount/internal/stream/runfile"
+	"github.com/kalvane/kalcount/internal/stream/streamtest"
+)
+
+const waitNotice = "waits for its outcome"
+
+func startWithholdingRelay(t *testing.T) *streamtest.Relay {
+	return streamtest.StartRelay(t, streamtest.Behavior{WithholdsReplies: true})
+}
+
+func TestUnchangedCommandRepeatsAnUndecidedFileAndThenSendsItAgain(t *testing.T) {
+	t.Parallel()
+	for signal, expectedStatus := range map[syscall.Signal]int{syscall.SIGKILL: -1, syscall.SIGTERM: 3} {
+		relay := startWithholdingRelay(t)
+		path := writeFile(t, firstEvent)
+		first := startSend(t, relay, path)
+		relay.WaitUntil(hasEvent)
+		startSend(t, relay, path).expectExit(3, "another process is sending")
+		first.sendSignal(signal).expectExit(expectedStatus)
+		startSend(t, relay, "--timeout", "1s", path).expectExit(3, "repeating the undecided batch", "as it is")
+
+		// A relay does this at its start.
+		assert.RequireNoError(t, runfile.SyncDirectory(relay.SocketPath, streamtest.Key, []string{streamtest.SourceName}, -1))
+		relay.Start(streamtest.Behavior{})
+		startSend(t, relay, path).expectExit(0, "repeating the undecided batch")
+		expectEvents(t, relay, firstEvent)
+		startSend(t, relay, path).expectExit(0)
+		expectEvents(t, relay, firstEvent, firstEvent)
+		if names, err := filepath.Glob(runfile.GetDirectory(relay.SocketPath) + "/*"); len(names) != 1 {
+			t.Errorf("the run directory has %q (error %v), expected only the run file", names, err)
+		}
+	}
+}
+
+func TestSavedIDServesOnlyItsFileUntilTheOutcome(t *testing.T) {
+	t.Parallel()
+	relay := startWithholdingRelay(t)
+	path, rewrittenPath := writeFile(t, firstEvent), writeFile(t, firstEvent)
+	for index, undecidedPath := range []string{path, rewrittenPath} {
+		send := startSend(t, relay, undecidedPath)
+		relay.WaitUntil(func(record streamtest.Record) bool { return len(record.BatchIDs) > index })
+		send.sendSignal(syscall.SIGKILL).expectExit(-1)
+	}
+	relay.Start(streamtest.Behavior{})
+	startSend(t, relay, "--batch-id", relay.GetRecord().BatchIDs[0], path).expectExit(0)
+	startSend(t, relay, path).expectExit(0)
+	assert.RequireNoError(t, os.WriteFile(rewrittenPath, []byte(secondEvent), 0o600))
+	startSend(t, relay, rewrittenPath).expectExit(0)
+	expectEvents(t, relay, firstEvent, firstEvent, firstEvent, secondEvent)
+}
+
+func TestBatchWithoutASavedIDWaitsForItsOutcomeBeyondTheTimeout(t *testing.T) {
+	t.Parallel()
+	path := writeFile(t, firstEvent)
+	for _, input := range [][]string{{"--", "cat", path}, {path}} {
+		relay := startWithholdingRelay(t)
+		assert.RequireNoError(t, os.RemoveAll(runfile.GetDirectory(relay.SocketPath)))
+		send := startSend(t, relay, append([]string{"--timeout", "3s"}, input...)...).waitForOutput(waitNotice)
+		relay.Start(streamtest.Behavior{})
+		send.expectExit(0)
+		expectEvents(t, relay, firstEvent)
+	}
+}
+
+func TestUnknownOutcomeAdvisesNoRepeat(t *testing.T) {
+	t.Parallel()
+	relay := streamtest.StartRelay(t, streamtest.Behavior{Outcome: stream.Unknown})
+	startSend(t, relay, "--batch-id", "old", writeFile(t, firstEvent)).expectExit(3, "a repeat cannot decide")
+}
+
+func TestOverlappingRepeatsReplaceAnAbsentIDOnce(t *testing.T) {
+	t.Parallel()
+	for _, isRemoved := range []bool{false, true} {
+		relay := streamtest.StartRelay(t, streamtest.Behavior{Outcome: stream.Absent})
+		idPath := writeFile(t, "old\n")
+		arguments := []string{"--batch-id", "old", "--batch-id-file", idPath, "--", "cat"}
+		// This attempt has read the file, and connects only at the end of its input.
+		later := startSend(t, relay, arguments...).writeInput(overflowingInput)
+		earlier := startSend(t, relay, arguments...).writeInput(firstEvent).endInput()
+		relay.WaitUntil(func(record streamtest.Record) bool { return len(record.Hellos) > 1 })
+		relay.Start(streamtest.Behavior{})
+		earlier.expectExit(0)
+		if isRemoved {
+			assert.RequireNoError(t, os.Remove(idPath))
+		}
+		relay.Start(streamtest.Behavior{Outcome: stream.Absent})
+		later.endInput().expectExit(3, "another attempt")
+		expectEvents(t, relay, firstEvent)
+	}
+}

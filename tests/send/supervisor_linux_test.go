@@ -1,0 +1,112 @@
+package send_test
+
+import (
+	"bufio"
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/stream"
+	"github.com/kalvane/kalcount/internal/stream/streamtest"
+)
+
+func TestDaemonThatHasChangedItsUserIsStoppedWithItsKilledSend(t *testing.T) {
+	t.Parallel()
+	// A change of the user clears the signal in the same way, and needs root.
+	const daemon = `trap 'echo stopped >&2; exit 0' TERM; echo ready >&2; read line`
+	send := startSend(t, startRelay(t), "--continuous", "--", "setpriv", "--pdeathsig", "clear", "sh", "-c", daemon).waitForOutput("ready")
+	assert.RequireNoError(t, syscall.Kill(-send.command.Process.Pid, syscall.SIGKILL))
+	send.waitForOutput("stopped").expectExit(-1)
+}
+
+func TestNoFrameCountsWhileTheDaemonOfAKilledSendRuns(t *testing.T) {
+	t.Parallel()
+	const announce = `trap '' TERM; echo $PPID ready >&2; `
+	for name, daemon := range map[string]string{
+		"with the supervisor":        announce + `exec cat`,
+		"without its descriptors":    announce + `for number in $(seq 3 64); do eval "exec $number<&-"; done; exec cat`,
+		"as the daemon's subprocess": announce + `trap 'exit 0' TERM; exec 3<&0; (trap '' TERM; exec cat <&3) & wait`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			relay := startRelay(t)
+			killed := startSend(t, relay, "--continuous", "--", "bash", "-c", daemon).waitForOutput("ready").writeInput(firstEvent + "\n")
+			relay.WaitUntil(hasEvent)
+			killed.sendSignal(syscall.SIGKILL).expectExit(-1)
+			if name == "with the supervisor" {
+				fields := strings.Fields(strings.Split(killed.readOutput(), " ready")[0])
+				supervisorID, err := strconv.Atoi(fields[len(fields)-1])
+				assert.RequireNoError(t, err)
+				assert.RequireNoError(t, syscall.Kill(supervisorID, syscall.SIGKILL))
+			}
+			next := startSend(t, relay, "--continuous", "--", "cat").waitForOutput("previous daemon")
+			relay.WaitUntil(func(record streamtest.Record) bool { return record.BreakCount > 3 })
+			killed.endInput()
+			relay.WaitUntil(func(record streamtest.Record) bool {
+				return continuesChain(record.Heartbeats[len(record.Heartbeats)-2:])
+			})
+			next.writeInput(secondEvent).endInput().expectExit(1)
+			expectEvents(t, relay, firstEvent, secondEvent)
+		})
+	}
+}
+
+func continuesChain(pair []stream.Heartbeat) bool { return pair[1].Sequence == pair[0].Sequence+1 }
+
+func TestSignalToTheProcessGroupReachesTheDaemonOnce(t *testing.T) {
+	t.Parallel()
+	const daemon = `trap 'echo reloaded >&2' USR1; trap 'exit 0' TERM; echo ready >&2; while :; do sleep 0.05; done`
+	relay := startRelay(t)
+	send := startSend(t, relay, "--continuous", "--", "sh", "-c", daemon).waitForOutput("ready").sendSignal(syscall.SIGSTOP)
+	assert.RequireNoError(t, syscall.Kill(-send.command.Process.Pid, syscall.SIGUSR1))
+	// The pause keeps two signals from merging.
+	time.Sleep(500 * time.Millisecond)
+	send.sendSignal(syscall.SIGCONT).waitForOutput("reloaded")
+	time.Sleep(500 * time.Millisecond)
+	if count := strings.Count(send.sendSignal(syscall.SIGTERM).expectExit(0), "reloaded"); count != 1 {
+		t.Errorf("the daemon got SIGUSR1 %d times, expected once", count)
+	}
+}
+
+func TestDaemonStartsAsItsServiceManagerWouldStartIt(t *testing.T) {
+	t.Parallel()
+	const manager = `export LISTEN_PID=$$ WATCHDOG_PID=$$; ulimit -Sc 7; exec 3<&0`
+	const daemon = `read line <&3; kill -PIPE $$; echo "$line $((LISTEN_PID - $$)) $((WATCHDOG_PID - $$)) $(ulimit -c)" >&2`
+	send := prepareSend(t, startRelay(t), "--continuous", "--", "sh", "-c", daemon).prependShell(manager)
+	send.startProcess().writeInput("socket\n").expectExit(0, "socket 0 0 7\n")
+	startSend(t, startRelay(t), "--", "sh", "-c", "kill -PIPE $$").expectExit(1, "broken pipe")
+}
+
+func TestEveryFormForbidsCoreDumps(t *testing.T) {
+	t.Parallel()
+	for _, arguments := range []string{"--continuous", "--continuous -- cat", "--follow -", "-- echo", writeFile(t, firstEvent)} {
+		relay := startWithholdingRelay(t)
+		send := startSend(t, relay, strings.Fields(arguments)...)
+		relay.WaitUntil(func(record streamtest.Record) bool {
+			return len(record.Hellos) > 0 && (arguments != "--continuous -- cat" || len(record.Heartbeats) > 1)
+		})
+		limits, err := os.ReadFile(fmt.Sprintf("/proc/%d/limits", send.command.Process.Pid))
+		assert.RequireNoError(t, err)
+		assert.ExpectText(t, strings.Join(strings.Fields(string(limits)), " "), "Max core file size 0 0")
+	}
+}
+
+func TestLinesOfABatchAreNumberedOnATerminal(t *testing.T) {
+	t.Parallel()
+	send := prepareSend(t, startRelay(t), writeFile(t, textWithRejections))
+	master := send.attachTerminal()
+	send.command.Stderr = send.command.Stdout
+	send.startProcess().expectExit(0)
+	var output string
+	for reader := bufio.NewReader(master); !strings.Contains(output, "at least one line"); {
+		line, err := reader.ReadString('\n')
+		assert.RequireNoError(t, err)
+		output += line
+	}
+	assert.ExpectText(t, output, "jsonl:3: not a JSON", "jsonl:4: warning", "jsonl:5: ")
+}
