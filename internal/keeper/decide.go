@@ -28,7 +28,7 @@ func (k *Keeper) handleAdvance(peer identity.PublicKey, request *protocol.Advanc
 	}
 	var releasesErr error
 	if len(request.Releases) > 0 {
-		releasesErr = k.ledger.MergeReleases(request.Inventory, request.Releases)
+		releasesErr = k.ledger.MergeReleases(request.Inventory, request.Releases, request.Evidence.Attestation)
 	}
 	if err := errors.Join(releasesErr, k.ledger.Merge(&request.Evidence)); err != nil {
 		// The tally may be a second one, with another proposal. The answer shows it the proposal that has votes.

@@ -146,7 +146,7 @@ func TestLateReceiptsCauseNoCacheWrite(t *testing.T) {
 	for range cacheBatchSize - 1 {
 		published := f.peers.BuildPublication(t, f.allocateRoundID(), protocoltest.Outcome{})
 		for _, receipts := range [][]protocol.Signature{published.Summary.Receipts[:2], published.Summary.Receipts} {
-			f.mergeEvidence(&protocol.Evidence{Round: published.Round.ID, Result: published.Encoded, Receipts: receipts}, running)
+			f.mergeEvidence(&protocol.Evidence{Round: published.Round.ID, Result: published.Encoded, Attestation: published.Attestation, Receipts: receipts}, running)
 		}
 	}
 	f.catchUp(running)
@@ -180,7 +180,7 @@ func TestStaleRecordCacheHidesNoChange(t *testing.T) {
 	aborted := f.peers.BuildRound(t, f.allocateRoundID())
 	unconfirmed := f.peers.BuildPublication(t, f.allocateRoundID(), protocoltest.Outcome{})
 	f.mergeEvidence(&protocol.Evidence{Round: aborted.ID, Descriptor: &aborted.Signed, Aborts: f.peers.SignAborts(aborted.Scope, 0b011)})
-	f.mergeEvidence(&protocol.Evidence{Round: unconfirmed.Round.ID, Result: unconfirmed.Encoded})
+	f.mergeEvidence(&protocol.Evidence{Round: unconfirmed.Round.ID, Result: unconfirmed.Encoded, Attestation: unconfirmed.Attestation})
 	f.publishRounds(cacheBatchSize)
 	f.catchUp(running)
 
@@ -213,7 +213,7 @@ func TestCachedRoundIsFetchedAgainIfItsRecordDiffers(t *testing.T) {
 		"unpublished result": func(f *cacheFixture) {
 			other := f.peers.BuildPublication(f.t, roundID, protocoltest.Outcome{Excluded: map[int]protocol.Inclusion{7: protocol.NoReport}})
 			assert.RequireNoError(f.t, f.store.Remove("rounds/"+roundID.String()))
-			assert.RequireNoError(f.t, f.reopenLedger().Merge(&protocol.Evidence{Round: roundID, Result: other.Encoded}))
+			assert.RequireNoError(f.t, f.reopenLedger().Merge(&protocol.Evidence{Round: roundID, Result: other.Encoded, Attestation: other.Attestation}))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

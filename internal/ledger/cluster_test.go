@@ -115,6 +115,8 @@ func (c *cluster) respond(peer network.Collector, request protocol.Message) prot
 		return response
 	case *protocol.FetchRequest:
 		return target.HandleFetch(request)
+	case *protocol.ResultReservation:
+		return target.HandleResultReservation(request)
 	case *protocol.PendingSetRequest:
 		return target.HandlePendingSet(request)
 	}

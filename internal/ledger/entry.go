@@ -20,6 +20,8 @@ type record struct {
 	Aborts     []protocol.Abort           `cbor:"aborts,omitempty"`
 	Summary    codec.Digest               `cbor:"summary"`
 	Receipts   []protocol.Signature       `cbor:"receipts,omitempty"`
+	// Attestation has arrived with the result, and may be empty.
+	Attestation protocol.Signature `cbor:"attestation,omitempty"`
 	// Observations is empty, or has one element per collector. Clones share it.
 	Observations []protocol.Observation `cbor:"observations,omitempty"`
 	// No element of PendingSets covers another. LateDisputes has ascending relay indexes. Clones share both.

@@ -115,7 +115,7 @@ func TestHistoryLeavesOneFetchSlotPerPeerWhileALaterRoundCloses(t *testing.T) {
 			published := peers.BuildPublication(t, roundID+test.step*(index+1), protocoltest.Outcome{})
 			evidence := &protocol.Evidence{Round: published.Round.ID, Descriptor: &published.Round.Signed}
 			if test.hasResult {
-				evidence.Result = published.Encoded
+				evidence.Result, evidence.Attestation = published.Encoded, published.Attestation
 			}
 			assert.RequireNoError(t, source.Merge(evidence))
 		}

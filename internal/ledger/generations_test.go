@@ -148,7 +148,7 @@ func TestProposalSurvivesDescriptorOfWithdrawnSuccessor(t *testing.T) {
 // A tally stores a result before any keeper has signed a receipt.
 func TestSuccessorOverResultWithoutReceiptIsRefusedAtStart(t *testing.T) {
 	r := newReassignment(t)
-	assert.RequireNoError(t, r.openCollector().Merge(&protocol.Evidence{Round: roundID, Result: r.evidence["result"].Result}))
+	assert.RequireNoError(t, r.openCollector().Merge(&protocol.Evidence{Round: roundID, Result: r.evidence["result"].Result, Attestation: r.evidence["result"].Attestation}))
 	r.installed = r.successor
 	r.requireRefusalAtStart(t)
 	r.installed = r.previous

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/approval"
+	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/ledger/clock"
 	"github.com/kalvane/kalcount/internal/network"
@@ -103,9 +104,11 @@ type Ledger struct {
 	readQuotas           map[identity.PublicKey]readQuota
 	hedgedCalls          []*hedgedCall
 	unsignedObservations map[protocol.RoundID]*protocol.Observation
-	gaps                 []gap
-	activity             activity
-	auditInventory       protocol.AuditInventory
+	// reservedResults holds the summary that this node of the tally has accepted for each round without a result.
+	reservedResults map[protocol.RoundID]codec.Digest
+	gaps            []gap
+	activity        activity
+	auditInventory  protocol.AuditInventory
 }
 
 // Open loads the ledger from the store of env.
@@ -117,6 +120,7 @@ func Open(env *node.Environment) *Ledger {
 	l := &Ledger{
 		env: &agreedEnv, clock: agreedClock, key: env.Key.Public(), runID: runID, runSecret: rand.Text(), incarnation: runID,
 		unsignedObservations: map[protocol.RoundID]*protocol.Observation{}, readQuotas: map[identity.PublicKey]readQuota{},
+		reservedResults: map[protocol.RoundID]codec.Digest{},
 	}
 	settings := env.GetSettings()
 	l.generationState.Store(&generationState{checked: settings, generations: settings.Generations})
@@ -252,6 +256,7 @@ func (l *Ledger) ListOverlapping(times protocol.Times) (overlapping []*Entry) {
 // SelectEvidence returns the evidence of entry that the holder of remote lacks.
 func (l *Ledger) SelectEvidence(entry *Entry, remote protocol.Inventory) protocol.Evidence {
 	evidence := entry.selectEvidence(remote)
+	evidence.Attestation = l.findAttestation(entry)
 	if entry.Inventory.HasResult() && !remote.HasResult() {
 		evidence.Result, _ = l.loadOutcomeFile(ResultDirectory, entry.ID)
 	}

@@ -79,7 +79,7 @@ func buildEvidence(t testing.TB, peers *nodetest.Peers) map[string]protocol.Evid
 		"second certified":   vote(second, 0b111),
 		"abort by 0":         {Aborts: peers.SignAborts(round.Scope, 0b001)},
 		"abort by 1":         {Aborts: peers.SignAborts(round.Scope, 0b010)},
-		"result":             {Result: published.Encoded, Receipts: published.Summary.Receipts[:1]},
+		"result":             {Result: published.Encoded, Attestation: published.Attestation, Receipts: published.Summary.Receipts[:1]},
 		"receipts":           {Receipts: published.Summary.Receipts},
 		"other round":        {Descriptor: &peers.BuildRound(t, roundID+60).Signed},
 		"forged certificate": {Proposal: second, Votes: slices.Repeat(vote(second, 1).Votes[:1], 3)},

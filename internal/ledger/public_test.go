@@ -76,7 +76,7 @@ func TestCutOffNodeDeniesNoResultThatLacksReceipts(t *testing.T) {
 	c.runFor(time.Second)
 	only := c.findNode("keeper-0/0")
 	published := c.peers.BuildPublication(t, roundID-60, protocoltest.Outcome{})
-	assert.RequireNoError(t, only.Merge(&protocol.Evidence{Round: published.Round.ID, Result: published.Encoded}))
+	assert.RequireNoError(t, only.Merge(&protocol.Evidence{Round: published.Round.ID, Result: published.Encoded, Attestation: published.Attestation}))
 	for _, n := range c.nodes {
 		n.cannotDial = true
 	}

@@ -189,7 +189,7 @@ func TestOnlyAKeeperWithItsStateCanDenyAResult(t *testing.T) {
 		if rounds, err := c.nodes[1].ListRounds(); err != nil || rounds[0].State != expected.state {
 			t.Errorf("with the cause %s, the list is %+v with the error %v, expected the state %s", cause, rounds, err, expected.state)
 		}
-		_ = c.nodes[0].Merge(&protocol.Evidence{Round: id, Result: published.Encoded}) // expectReadError checks the effect.
+		_ = c.nodes[0].Merge(&protocol.Evidence{Round: id, Result: published.Encoded, Attestation: published.Attestation}) // expectReadError checks the effect.
 		c.runFor(time.Minute)
 		c.expectReadError(id, expected.errorAfterResult)
 	}

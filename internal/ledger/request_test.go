@@ -210,7 +210,7 @@ func TestNewResultIsAwaitedFromASiblingForOneTimeout(t *testing.T) {
 	}
 	c.runFor(2 * time.Second)
 	for _, address := range []string{"tally/0", "keeper-0/0"} {
-		assert.RequireNoError(t, c.findNode(address).Merge(&protocol.Evidence{Round: roundID, Result: published.Encoded}))
+		assert.RequireNoError(t, c.findNode(address).Merge(&protocol.Evidence{Round: roundID, Result: published.Encoded, Attestation: published.Attestation}))
 	}
 	timeout := c.nodes[0].GetTiming().SyncTimeout
 	hasResult := func(address string) bool { return c.findNode(address).Get(roundID).Inventory.HasResult() }

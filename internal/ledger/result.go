@@ -28,19 +28,25 @@ func assembleResult(entry *Entry, releases []*protocol.Release) (*encodedResult,
 	return newEncodedResult(entry.Round, result, result.Encode()), nil
 }
 
-// AddResult assembles and durably records the result of an entry for which IsAssemblable holds.
-// The caller has verified releases.
-func (l *Ledger) AddResult(entry *Entry, releases []*protocol.Release) error {
+// AddResult assembles and durably records the result of an entry for which IsAssemblable holds, at the tally. The caller has
+// verified releases. The error of done wraps ErrNotReserved if a later call may succeed.
+func (l *Ledger) AddResult(entry *Entry, releases []*protocol.Release, done func(error)) {
 	assembled, err := assembleResult(entry, releases)
 	if err != nil {
-		return err
+		done(err)
+		return
 	}
-	return l.storeResult(assembled, &protocol.Evidence{})
+	l.reserveResult(entry.Round, codec.HashBytes(assembled.summary), func(err error) {
+		if err == nil {
+			err = l.storeResult(assembled, &protocol.Evidence{})
+		}
+		done(err)
+	})
 }
 
-// MergeReleases is Merge for the result that remote describes, given only the releases. It does nothing if the ledger
+// MergeReleases is Merge for the result that remote describes, given only the releases and the attestation. It does nothing if the ledger
 // lacks another part of the result, or has the result.
-func (l *Ledger) MergeReleases(remote protocol.Inventory, releases []*protocol.Release) error {
+func (l *Ledger) MergeReleases(remote protocol.Inventory, releases []*protocol.Release, attestation protocol.Signature) error {
 	entry := l.Get(remote.Times.ID)
 	if entry == nil || !entry.IsAssemblable() {
 		return nil
@@ -56,7 +62,7 @@ func (l *Ledger) MergeReleases(remote protocol.Inventory, releases []*protocol.R
 	if digest := codec.HashBytes(assembled.summary); digest != remote.Summary {
 		return fmt.Errorf("round %s: the releases give summary %s, expected %s", entry.ID, digest, remote.Summary)
 	}
-	return l.storeResult(assembled, &protocol.Evidence{})
+	return l.storeReceivedResult(assembled, &protocol.Evidence{Attestation: attestation})
 }
 
 // storeResult writes the result and its summary before the record that refers to them. After a crash in between,
@@ -80,7 +86,8 @@ func (l *Ledger) storeResult(encoded *encodedResult, evidence *protocol.Evidence
 		sets := slices.Concat(entry.PendingSets, evidence.PendingSets)
 		if !entry.Inventory.HasResult() {
 			entry.setPendingSets(nil)
-			entry.record = record{Times: round.Times, Summary: codec.HashBytes(encoded.summary), Receipts: entry.Receipts}
+			entry.record = record{Times: round.Times, Summary: codec.HashBytes(encoded.summary), Receipts: entry.Receipts, Attestation: evidence.Attestation}
+			delete(l.reservedResults, round.ID)
 			entry.Round = nil
 			entry.Roster = nil
 			if index := entry.Network.FindKeeper(l.key); index >= 0 {

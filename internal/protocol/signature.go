@@ -30,6 +30,7 @@ const (
 	purposeVote         purpose = "vote"
 	purposeRelease      purpose = "release"
 	purposeReceipt      purpose = "receipt"
+	purposeAttestation  purpose = "attestation"
 	purposeAbort        purpose = "abort"
 	purposeObservation  purpose = "observation"
 )

@@ -17,7 +17,7 @@ type Message any
 
 // messageTypes assigns each message its kind byte, the index.
 var messageTypes = slices.Concat([]reflect.Type{reflect.TypeFor[*Refusal]()}, relayMessageTypes, ledgerMessageTypes, keeperMessageTypes, tallyMessageTypes, settingsMessageTypes,
-	uploadMessageTypes, tableMessageTypes, auditMessageTypes)
+	uploadMessageTypes, tableMessageTypes, auditMessageTypes, attestationMessageTypes)
 
 // MaxCollectorMessageSize bounds a message between collectors. The largest carries a result.
 const MaxCollectorMessageSize = MaxResultSize + 1<<20

@@ -20,7 +20,7 @@ func newFixtureAfterABlock(t *testing.T) *fixture {
 	const earlierID = roundID - 600
 	f := newFixture(t)
 	publication := f.BuildPublication(t, earlierID, protocoltest.Outcome{Excluded: map[int]protocol.Inclusion{7: protocol.Blocked}})
-	assert.RequireNoError(t, f.tally.GetLedger().Merge(&protocol.Evidence{Round: earlierID, Result: publication.Encoded}))
+	assert.RequireNoError(t, f.tally.GetLedger().Merge(&protocol.Evidence{Round: earlierID, Result: publication.Encoded, Attestation: publication.Attestation}))
 	f.enrollAllRelays()
 	return f
 }

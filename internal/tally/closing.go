@@ -1,6 +1,7 @@
 package tally
 
 import (
+	"errors"
 	"math/bits"
 	"slices"
 	"time"
@@ -25,8 +26,9 @@ type closing struct {
 	earlyRecipients, proposalHolders protocol.KeeperSet
 	// assemblers holds the keepers that get the releases instead of the result. Each gets them once.
 	assemblers protocol.KeeperSet
-	// isAssembled is set once the result has been attempted, and failure holds why there is none.
+	// isAssembled is set once the result has been attempted, and failure holds why there is none for good.
 	isAssembled bool
+	assembly    node.Retry
 	failure     error
 	standby     standby
 	// isActive is set once this node has signed the proposal or taken over the votes. It then waits for no other node.
@@ -47,7 +49,7 @@ func (t *Tally) advanceKeepers(r *round, entry *ledger.Entry, alarm *node.Alarm,
 	if state.releases == nil || (entry.NeedsMasks() && state.proposal != entry.Inventory.Proposal) {
 		state.releases = make([]*protocol.Release, len(state.retries))
 		state.proposal = entry.Inventory.Proposal
-		state.isAssembled = false
+		state.isAssembled, state.failure = false, nil
 		state.earlyRecipients, state.proposalHolders = 0, 0
 	}
 	var due []func()
@@ -83,7 +85,7 @@ func (t *Tally) advanceKeepers(r *round, entry *ledger.Entry, alarm *node.Alarm,
 		}
 	}
 	t.addPriority(state, entry, alarm)
-	if entry.IsAssemblable() && !slices.Contains(state.releases, nil) && !state.isAssembled {
+	if entry.IsAssemblable() && !slices.Contains(state.releases, nil) && state.failure == nil && state.assembly.Begin(alarm) {
 		state.isAssembled = true
 		releases := state.releases
 		t.env.Go(func() { t.assembleResult(r, entry, releases) })
@@ -153,10 +155,14 @@ func (t *Tally) hasLostKey(entry *ledger.Entry, keeperIndex int) bool {
 }
 
 func (t *Tally) assembleResult(r *round, entry *ledger.Entry, releases []*protocol.Release) {
-	if err := t.ledger.AddResult(entry, releases); err != nil {
-		t.env.Logger.Error("the round has no valid result", "round", r.id, "error", err)
+	t.ledger.AddResult(entry, releases, func(err error) {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
-		r.closing.failure = err
-	}
+		r.closing.assembly.End(t.env, err, t.ledger.GetTiming().SyncInterval)
+		if err != nil && !errors.Is(err, ledger.ErrNotReserved) {
+			t.env.Logger.Error("the round has no valid result", "round", r.id, "error", err)
+			r.closing.failure = err
+		}
+		t.env.Wake()
+	})
 }

@@ -42,7 +42,7 @@ func TestOnlyASecondQuietRoundRaisesTheSampleRate(t *testing.T) {
 		for index, count := range test.counts {
 			id := roundID - 600 + 60*protocol.RoundID(index)
 			publication := f.BuildPublication(t, id, protocoltest.Outcome{DistinctCounts: map[string]float64{"clients": count}})
-			assert.RequireNoError(t, f.tally.GetLedger().Merge(&protocol.Evidence{Round: id, Result: publication.Encoded}))
+			assert.RequireNoError(t, f.tally.GetLedger().Merge(&protocol.Evidence{Round: id, Result: publication.Encoded, Attestation: publication.Attestation}))
 		}
 		f.advanceTo((roundID + 240).Time())
 		rate := f.tally.GetLedger().Get(roundID + 300).Round.Sketches[0].SampleRate

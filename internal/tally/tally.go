@@ -200,6 +200,9 @@ func (t *Tally) IsCollector(peer identity.PublicKey) bool { return t.ledger.IsCo
 func (t *Tally) Handle(peer identity.PublicKey, request protocol.Message, respond func(protocol.Message)) {
 	if peer != t.key {
 		t.outages.lastRequest.Store(int64(t.env.GetUptime()))
+	} else if reservation, isReservation := request.(*protocol.ResultReservation); isReservation {
+		respond(t.ledger.HandleResultReservation(reservation))
+		return
 	} else if t.handleSibling(request, respond) {
 		return
 	}

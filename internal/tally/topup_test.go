@@ -86,7 +86,7 @@ func TestAdaptiveTargetsFollowTheLatestResults(t *testing.T) {
 	const latestID = roundID - 600
 	for id := latestID - 8*60; id <= latestID; id += 60 {
 		publication := f.BuildPublication(t, id, protocoltest.Outcome{Excluded: map[int]protocol.Inclusion{7: protocol.NoReport}})
-		assert.RequireNoError(t, f.tally.GetLedger().Merge(&protocol.Evidence{Round: id, Result: publication.Encoded}))
+		assert.RequireNoError(t, f.tally.GetLedger().Merge(&protocol.Evidence{Round: id, Result: publication.Encoded, Attestation: publication.Attestation}))
 	}
 	f.advanceTo((roundID + 240).Time())
 	round := f.tally.GetLedger().Get(roundID + 300).Round

@@ -151,6 +151,8 @@ type Publication struct {
 	Encoded []byte
 	// Summary has the receipt of every keeper.
 	Summary *protocol.AttestedSummary
+	// Attestation lets a collector store the result without receipts.
+	Attestation protocol.Signature
 }
 
 // BuildPublication returns the signed result and summary of a round. Equal arguments give equal bytes.
@@ -163,7 +165,8 @@ func (b *Builder) BuildPublication(t testing.TB, id protocol.RoundID, outcome Ou
 		t.Fatal(err)
 	}
 	encoded := codec.Encode(result)
-	return &Publication{round, result, encoded, b.AttestSummary(round.Scope, result.Summarize(encoded))}
+	summary := b.AttestSummary(round.Scope, result.Summarize(encoded))
+	return &Publication{round, result, encoded, summary, round.SignAttestation(b.Keys[round.Network.Tally.PublicKey], codec.HashBytes(summary.Body))}
 }
 
 // SignResult returns a result with all signed parts but no totals, and does not check that it may be published.

@@ -1,0 +1,86 @@
+package ledger_test
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/ledger"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/protocol/protocoltest"
+	"github.com/kalvane/kalcount/internal/vector"
+)
+
+// newCertifiedCluster returns a cluster with a certified round, and two valid results that differ in the release of keeper 2.
+func newCertifiedCluster(t *testing.T, nodeCount int) (c *cluster, round *protocol.Round, results [2]*protocol.Result) {
+	c = newCluster(t, nodeCount)
+	c.runFor(time.Minute)
+	descriptor := c.peers.BuildRound(t, roundID).Descriptor
+	descriptor.TallyNodeCount, descriptor.ShardCount = nodeCount, nodeCount
+	round = c.peers.SignRound(t, descriptor)
+	signed := c.peers.SignResult(round, protocoltest.Outcome{})
+	shift := vector.New(round.Shape)
+	shift.GetCounters()[0] = 1
+	shift.SetChecksums()
+	maskSum, err := vector.FromBytes(round.Shape, bytes.Clone(signed.Releases[2].MaskSum))
+	assert.RequireNoError(t, err)
+	maskSum.Subtract(shift)
+	otherReleases := append(slices.Clone(signed.Releases[:2]), round.SignRelease(c.peers.GetKeeperKey(2), signed.Proposal.ComputeDigest(), maskSum.Bytes()))
+	for index, releases := range [][]*protocol.Release{signed.Releases, otherReleases} {
+		results[index], err = round.AssembleResult(c.peers.Roster, signed.Proposal, signed.Votes, releases)
+		assert.RequireNoError(t, err)
+	}
+	assert.RequireNoError(t, c.nodes[0].Merge(&protocol.Evidence{Round: roundID, Descriptor: &round.Signed, Proposal: signed.Proposal, Votes: signed.Votes}))
+	c.runFor(2 * time.Second)
+	return c, round, results
+}
+
+// expectOneResult runs the cluster, and requires that all nodes then serve the same bytes.
+func (c *cluster) expectOneResult() {
+	c.t.Helper()
+	c.runFor(10 * time.Second)
+	expected, _ := c.nodes[0].ReadResult(roundID)
+	for _, n := range c.nodes {
+		if actual, err := n.ReadResult(roundID); err != nil || !bytes.Equal(actual, expected) {
+			c.t.Errorf("%s serves other bytes than %s, or has the error %v", n.address, c.nodes[0].address, err)
+		}
+	}
+}
+
+// Keeper 2 gives keeper 1 a second result with its receipt, before the tally's arrives.
+func TestKeeperThatSignsTwiceCannotSplitTheResult(t *testing.T) {
+	c, round, results := newCertifiedCluster(t, 1)
+	tally := c.findNode("tally/0")
+	tally.AddResult(tally.Get(roundID), results[0].Releases, func(err error) { assert.RequireNoError(t, err) })
+	encoded := results[1].Encode()
+	evidence := tally.SelectEvidence(tally.Get(roundID), protocol.Inventory{})
+	evidence.Result = encoded
+	evidence.Receipts = []protocol.Signature{2: round.SignReceipt(c.peers.GetKeeperKey(2), codec.HashValue(results[1].Summarize(encoded)))}
+	assert.ExpectError(t, c.findNode("keeper-1/0").Merge(&evidence), "attestation")
+	c.expectOneResult()
+}
+
+func TestAttestedResultIsPublishedWithoutTheTally(t *testing.T) {
+	c, _, results := newCertifiedCluster(t, 1)
+	tally := c.findNode("tally/0")
+	tally.AddResult(tally.Get(roundID), results[0].Releases, func(err error) { assert.RequireNoError(t, err) })
+	assert.RequireNoError(t, c.findNode("keeper-0/0").Merge(new(tally.SelectEvidence(tally.Get(roundID), protocol.Inventory{}))))
+	c.nodes = c.nodes[1:]
+	c.expectOneResult()
+}
+
+// Keeper 2 gives two nodes of the tally different releases.
+func TestNodesOfTheTallyAssembleOnlyOneOfTwoResults(t *testing.T) {
+	c, _, results := newCertifiedCluster(t, 3)
+	var errs [2]error
+	for slot, result := range results {
+		c.nodes[slot].AddResult(c.nodes[slot].Get(roundID), result.Releases, func(err error) { errs[slot] = err })
+	}
+	if c.expectOneResult(); errs[0] != nil || !errors.Is(errs[1], ledger.ErrNotReserved) {
+		t.Errorf("the nodes have the errors %v, expected none and %v", errs, ledger.ErrNotReserved)
+	}
+}

@@ -1,0 +1,17 @@
+# A keeper that signed in two ways gave one round two results
+
+**Found by** an independent model, reviewing the documented limits, by reading.
+
+**Symptom.** In a test with three keepers, one gave another a second valid result, with its own release changed and its receipt. Two majorities of receipts then shared only the liar, and honest collectors served different bytes. With a changed mask sum, the totals differed too.
+
+**Cause.** A collector stored the first valid result from any source, and Ed25519 signatures are not unique.
+
+**Fix.** With an odd number of keepers, a collector stores another node's result only with the tally's attestation, or with a majority of receipts. The attestation travels with the result, so the keepers still publish without the tally. A node of the tally assembles a result only once a majority of its nodes has accepted that digest, since a liar can delay its release until two nodes are closing the round.
+
+**Not chosen.** A receipt of the tally in the summary would change the format for readers, and would not stop two nodes of the tally from signing different results. The proposal's register would store the digest durably, but a node that has just started may not vote in it until shortly before the expiry.
+
+The tally now also assembles a result again if a read error has dropped the only copy, which was a lead by reading.
+
+**Cost.** One signature, and one round trip between the tally's nodes before the result. Public files are unchanged. The nodes accept the digest in memory, so a liar still succeeds if one restarts at that moment, or if the tally loses its disks.
+
+**Tests.** `TestKeeperThatSignsTwiceCannotSplitTheResult`, `TestNodesOfTheTallyAssembleOnlyOneOfTwoResults`, `TestAttestedResultIsPublishedWithoutTheTally`.
