@@ -7,6 +7,7 @@
 #include <stdio.h>
 #include <string.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -49,10 +50,31 @@ static bool read_file_start(const char *path, char *data, size_t size) {
     return is_read;
 }
 
-/* A failed write needs no report, because its bytes are in the frame's checksum. */
+static bool is_same_file(const char *path, int descriptor) {
+    struct stat path_status, open_status;
+    return stat(path, &path_status) == 0 && fstat(descriptor, &open_status) == 0
+        && path_status.st_dev == open_status.st_dev && path_status.st_ino == open_status.st_ino;
+}
+
+/* It opens no file, so it also works in a daemon that has reached its limit of descriptors. */
+static bool is_run_recorded(const struct kalcount_log *log) {
+    char recorded_run[RUN_LENGTH];
+    return is_same_file(log->run_path, log->run_descriptor)
+        && pread(log->run_descriptor, recorded_run, RUN_LENGTH, 0) == RUN_LENGTH
+        && memcmp(recorded_run, log->run, RUN_LENGTH) == 0;
+}
+
+/* A signal can interrupt a write to a pipe. A failed write needs no report, because its bytes are in the frame's checksum. */
 static void flush_buffer(struct kalcount_log *log) {
-    ssize_t size = write(log->log_descriptor, log->buffer, log->buffered_size);
-    log->expected_size += size > 0 ? size : 0;
+    for (size_t offset = 0; offset < log->buffered_size;) {
+        ssize_t size = write(log->log_descriptor, log->buffer + offset, log->buffered_size - offset);
+        if (size > 0) {
+            offset += (size_t)size;
+            log->expected_size += size;
+        } else if (size == 0 || errno != EINTR) {
+            break;
+        }
+    }
     explicit_bzero(log->buffer, log->buffered_size);
     log->buffered_size = 0;
 }
@@ -111,6 +133,7 @@ static void start_run(struct kalcount_log *log, bool is_after_loss) {
     log->process_id = getpid();
     log->buffered_size = 0;
     kalcount_reopen_log(log);
+    log->expected_size = lseek(log->log_descriptor, 0, SEEK_END);
     append_bytes(log, "\n", 1);
     log->checksum = 0;
     log->sequence = 0;
@@ -121,9 +144,7 @@ static void start_run(struct kalcount_log *log, bool is_after_loss) {
 /* Returns false if it has started a new run instead. */
 static bool write_heartbeat(struct kalcount_log *log, bool is_last) {
     read_clocks(log);
-    char recorded_run[RUN_LENGTH];
-    bool is_recorded = read_file_start(log->run_path, recorded_run, RUN_LENGTH) && memcmp(recorded_run, log->run, RUN_LENGTH) == 0;
-    if (!is_recorded || log->source[0] == '\0' || getpid() != log->process_id) {
+    if (!is_run_recorded(log) || log->source[0] == '\0' || getpid() != log->process_id) {
         start_run(log, true);
         return false;
     }
@@ -131,7 +152,7 @@ static bool write_heartbeat(struct kalcount_log *log, bool is_last) {
     bool is_pipe = size < 0 && errno == ESPIPE;
     log->sequence += log->is_frame_lost || (size != log->expected_size && !is_pipe) ? 2 : 1;
     log->expected_size = size;
-    if (log->log_descriptor < 0) {
+    if (log->must_reopen) {
         kalcount_reopen_log(log);
     }
     append_heartbeat(log, is_last);
@@ -169,10 +190,14 @@ void kalcount_report_loss(struct kalcount_log *log) {
 void kalcount_reopen_log(struct kalcount_log *log) {
     int descriptor = open(log->log_path, O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, 0640);
     /* After a failure it goes on in the rotated file, which the follower reads until the new one has data. */
+    log->must_reopen = descriptor < 0;
     if (descriptor >= 0) {
+        /* The same file may have been truncated, which the next heartbeat must notice. */
+        if (!is_same_file(log->log_path, log->log_descriptor)) {
+            log->expected_size = lseek(descriptor, 0, SEEK_END);
+        }
         close(log->log_descriptor);
         log->log_descriptor = descriptor;
-        log->expected_size = lseek(descriptor, 0, SEEK_END);
     }
 }
 

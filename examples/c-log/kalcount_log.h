@@ -23,6 +23,7 @@ struct kalcount_log {
     long long time_ms;
     long long uptime_ms;
     bool is_frame_lost;
+    bool must_reopen;
     uint32_t checksum;
     uint32_t checksum_table[256];
     off_t expected_size;

@@ -134,6 +134,9 @@ class LogOutput:
 
     def is_intact(self) -> bool:
         """Returns False once after a failed write, a truncation, or a write by another program."""
+        # A rotated file may be shredded by now.
+        if self.must_reopen:
+            self._reopen_file()
         status = None if self._descriptor is None else os.fstat(self._descriptor)
         if status and not stat.S_ISREG(status.st_mode):
             return True
@@ -148,8 +151,10 @@ class LogOutput:
         try:
             if self._descriptor is None:
                 raise OSError("it is not open")
-            if os.write(self._descriptor, block) < len(block):
-                raise OSError("the write is incomplete")
+            # A signal can interrupt a write to a pipe.
+            unwritten = memoryview(block)
+            while unwritten:
+                unwritten = unwritten[os.write(self._descriptor, unwritten):]
         except OSError as error:
             self._has_failed = True
             log_once(f"cannot write the log: {error}")
@@ -173,9 +178,11 @@ class LogOutput:
             self.must_reopen = True
             log_once(f"cannot open the log: {error}")
             return
+        # The same file may have been truncated, which is_intact must notice.
+        if self._descriptor is None or not os.path.sameopenfile(self._descriptor, descriptor):
+            self._expected_size = os.fstat(descriptor).st_size
         self.close_descriptor()
         self._descriptor = descriptor
-        self._expected_size = os.fstat(descriptor).st_size
 
 
 class SocketOutput:
@@ -341,6 +348,7 @@ class Source:
         self._heartbeat: dict[str, Any] = {}
         self._lines: list[bytes] = []
         self._is_frame_lost = False
+        self._is_writing = False
         self._has_loss = False
         self._revoked_second: int | None = None
         # The Unix second of the open frame. It is None if there is none, as after close or in a forked child.
@@ -429,6 +437,7 @@ class Source:
     def _leave_parent_run(self) -> None:
         """Runs in a forked child, whose frames would otherwise pass for repeats of its parent's."""
         self._lock = threading.RLock()
+        self._is_writing = False
         self._closed = threading.Event()
         if output := self._stop_run():
             output.close_descriptor()
@@ -457,8 +466,13 @@ class Source:
                 with contextlib.suppress(OSError, ValueError), contextlib.closing(self._run_file):
                     self._run_file.record_run(secrets.token_hex(8))
             raise RuntimeError("the source is closed, or belongs to the parent process: fork within hand_over")
-        if second != self._second:
-            self._write_heartbeat(is_last=False)
+        # A signal handler or a finalizer can send an event during a heartbeat.
+        if second != self._second and not self._is_writing:
+            try:
+                self._is_writing = True
+                self._write_heartbeat(is_last=False)
+            finally:
+                self._is_writing = False
 
     def _start_run(self, is_after_loss: bool) -> None:
         run = secrets.token_hex(8)
@@ -473,6 +487,7 @@ class Source:
         if self._event_types is not None:
             self._heartbeat["event_types"] = list(self._event_types)
         self._lines = []
+        self._is_frame_lost = False
         self._read_clocks()
         self._write_frame(separator=b"\n")
 
@@ -487,6 +502,7 @@ class Source:
         is_frame_lost = not self._output.is_intact() or self._is_frame_lost
         self._has_loss = self._has_loss or is_frame_lost
         self._heartbeat["sequence"] += 2 if is_frame_lost else 1
+        self._is_frame_lost = False
         self._heartbeat["last"] = is_last
         self._write_frame(separator=b"")
         return True
@@ -497,11 +513,10 @@ class Source:
 
     def _write_frame(self, separator: bytes) -> None:
         assert self._output
-        frame = b"\n".join([*self._lines, b'["heartbeat",%s,' % encode_event(self._heartbeat)])
         # In this order, a KeyboardInterrupt can lose the frame, which the relay notices, but cannot repeat its events.
-        self._lines = []
+        lines, self._lines = self._lines, []
+        frame = b"\n".join([*lines, b'["heartbeat",%s,' % encode_event(self._heartbeat)])
         self._output.write_block(b"%s%s%d]\n" % (separator, frame, zlib.crc32(frame)))
-        self._is_frame_lost = False
         self._second = self._heartbeat["time_ms"] // 1000
 
 

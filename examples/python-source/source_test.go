@@ -178,14 +178,15 @@ assert source.close()`).ExpectComplete(t, firstEvent, secondEvent)
 func TestEachLossBreaksTheChain(t *testing.T) {
 	t.Parallel()
 	for name, script := range map[string]string{
-		"report_loss":       "source.report_loss()\nassert not source.close()",
-		"unencodable event": "with contextlib.suppress(TypeError): source.send_event({'n': object()})",
-		"exception":         "with contextlib.suppress(KeyError), source: raise KeyError",
-		"copytruncate":      "__import__('shutil').copy(log_path, log_path + '.1')\nos.truncate(log_path, 0)",
-		"unwritable log":    "source.close()\nassert not Source(socket_path, log_path=log_path + '/log').close()",
-		"second daemon":     "Source(socket_path, log_path=log_path + '.other').close()",
-		"event of a child":  "if os.fork() == 0:\n    with contextlib.suppress(RuntimeError): os._exit(source.send_event({'n': 1}) or 1)\n    os._exit(0)\nassert os.wait()[1] == 0",
-		"event after close": "source.close()\nwith contextlib.suppress(RuntimeError): sys.exit(str(source.send_event({'n': 1})))",
+		"report_loss":               "source.report_loss()\nassert not source.close()",
+		"unencodable event":         "with contextlib.suppress(TypeError): source.send_event({'n': object()})",
+		"exception":                 "with contextlib.suppress(KeyError), source: raise KeyError",
+		"copytruncate":              "__import__('shutil').copy(log_path, log_path + '.1')\nos.truncate(log_path, 0)",
+		"the same with a reopening": "__import__('shutil').copy(log_path, log_path + '.1')\nos.truncate(log_path, 0)\nsource.reopen_log()",
+		"unwritable log":            "source.close()\nassert not Source(socket_path, log_path=log_path + '/log').close()",
+		"second daemon":             "Source(socket_path, log_path=log_path + '.other').close()",
+		"event of a child":          "if os.fork() == 0:\n    with contextlib.suppress(RuntimeError): os._exit(source.send_event({'n': 1}) or 1)\n    os._exit(0)\nassert os.wait()[1] == 0",
+		"event after close":         "source.close()\nwith contextlib.suppress(RuntimeError): sys.exit(str(source.send_event({'n': 1})))",
 	} {
 		t.Run(name, func(t *testing.T) {
 			record := runLogScript(t, script+"\nsource.close()\nwith Source(socket_path, log_path=log_path) as last: last.send_event({'n': 2})")
@@ -255,4 +256,40 @@ now += 1
 source.send_event({"n": 2})
 assert source.close()
 with open(log_path, "ab") as log: log.write(os.read(reader, 65536))`).ExpectComplete(t, firstEvent, secondEvent)
+}
+
+func TestShreddingOfTheRotatedLogIsNoLoss(t *testing.T) {
+	t.Parallel()
+	runLogScript(t, `
+source.send_event({"n": 1})
+__import__('shutil').copy(log_path, log_path + '.1')
+os.rename(log_path, log_path + '.shredded')
+source.reopen_log()
+os.truncate(log_path + '.shredded', 0)
+assert source.close()`).ExpectComplete(t, firstEvent)
+}
+
+func TestShortWritesAreContinued(t *testing.T) {
+	t.Parallel()
+	runLogScript(t, `
+write = os.write
+os.write = lambda descriptor, data: write(descriptor, data[:5])
+source.send_event({"n": 1})
+assert source.close()`).ExpectComplete(t, firstEvent)
+}
+
+// The signal arrives while a heartbeat is encoded.
+func TestEventOfASignalHandlerDuringAHeartbeatCounts(t *testing.T) {
+	t.Parallel()
+	runLogScript(t, `
+import zlib
+crc32 = zlib.crc32
+def interrupt(frame):
+    zlib.crc32 = crc32
+    source.send_event({"n": 1})
+    return crc32(frame)
+zlib.crc32 = interrupt
+now += 1
+source.send_event({"n": 2})
+assert source.close()`).ExpectComplete(t, firstEvent, secondEvent)
 }

@@ -1,5 +1,5 @@
-// Package logfile copies a log and its rotated files to the relay. It stores and parses nothing: the stream's own
-// checksums show the relay what is missing or repeated.
+// Package logfile copies a log and its rotated files to the relay. It stores and verifies nothing: the stream's own
+// checksums show the relay what is missing or repeated. It leaves events in unreachable memory, which its process must erase.
 package logfile
 
 import (
@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/kalvane/kalcount/internal/confine"
 )
 
 const (
@@ -29,6 +31,9 @@ type logFile struct {
 	content io.ReaderAt
 	// info is from the end of the scan that opened the file.
 	info os.FileInfo
+	// start has the first bytes of a plain file. shredded is that file once File is its compressed copy, and keeps its inode in use.
+	start    []byte
+	shredded *os.File
 	// The bytes from received to written have been written to the current connection, and the relay may lack them.
 	received, written int64
 }
@@ -43,6 +48,8 @@ type Follower struct {
 	reportError func(error)
 	// stopped is closed by Stop.
 	stopped chan struct{}
+	// rotated gets a value when the directory has changed.
+	rotated chan struct{}
 	// roundEnd is the argument of SetRoundEnd on the current connection.
 	roundEnd atomic.Int64
 
@@ -61,10 +68,11 @@ type Follower struct {
 // Open starts at the oldest rotated file of the log at path. Neither the log nor its directory need exist. While the relay
 // is unreachable, deleted files are given up at the age retention, since they hold raw events.
 func Open(path string, retention time.Duration, reportError func(error)) (*Follower, error) {
-	f := &Follower{path: path, retention: retention, reportError: reportError, stopped: make(chan struct{})}
+	f := &Follower{path: path, retention: retention, reportError: reportError, stopped: make(chan struct{}), rotated: make(chan struct{}, 1)}
 	f.mutex.Lock()
-	f.watcher = startWatcher(f.scanDirectory)
-	err := f.openNewFiles()
+	f.watcher = startWatcher(f.handleDirectoryChange)
+	var err error
+	confine.Run(func() { err = f.openNewFiles() })
 	f.mutex.Unlock()
 	if err != nil {
 		f.Close()
@@ -85,10 +93,21 @@ func (f *Follower) Close() {
 	f.closeFiles(len(f.files))
 }
 
+// handleDirectoryChange makes CopyTo read a rotated file at once, because the rotation may go on to destroy it.
+func (f *Follower) handleDirectoryChange() {
+	f.scanDirectory()
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if len(f.files) > f.current+1 && len(f.rotated) == 0 {
+		f.rotated <- struct{}{}
+	}
+}
+
 func (f *Follower) scanDirectory() {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if err := f.openNewFiles(); err != nil {
+	var err error
+	if confine.Run(func() { err = f.openNewFiles() }); err != nil {
 		f.reportError(err)
 	}
 }
@@ -100,7 +119,7 @@ func (f *Follower) Rewind() {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for len(f.files) > 1 && f.files[0].isExpired(f.retention) {
-		f.closeFiles(1)
+		confine.Run(func() { f.closeFiles(1) })
 	}
 	for _, file := range f.files {
 		file.written = file.received
@@ -122,7 +141,7 @@ func (f *Follower) DropReceived(byteCount int64) {
 		byteCount -= size
 	}
 	for f.current > 0 && f.files[0].received == f.files[0].written {
-		f.closeFiles(1)
+		confine.Run(func() { f.closeFiles(1) })
 	}
 }
 
@@ -135,6 +154,7 @@ func (f *Follower) closeFiles(fileCount int) {
 		copy(f.closedFingerprints[1:], f.closedFingerprints[:])
 		f.closedFingerprints[0] = file.readFingerprint()
 		file.Close()
+		file.shredded.Close()
 	}
 	f.files = slices.Delete(f.files, 0, fileCount)
 	f.current -= fileCount
@@ -150,6 +170,7 @@ func (f *Follower) CopyTo(ctx context.Context, connection io.Writer) error {
 			return ctx.Err()
 		case <-f.stopped:
 			isStopped = true
+		case <-f.rotated:
 		case <-timer.C:
 			delay := computePollDelay()
 			// The round's last second has a poll of its own, so that no backlog delays the report.
@@ -171,9 +192,9 @@ func computePollDelay() time.Duration {
 
 func (f *Follower) copyNewBytes(connection io.Writer, buffer []byte) error {
 	for hasMore := true; hasMore; {
-		f.scanDirectory()
 		var size int
-		if size, hasMore = f.readBlock(buffer); size > 0 {
+		f.scanDirectory()
+		if confine.Run(func() { size, hasMore = f.readBlock(buffer) }); size > 0 {
 			_, err := connection.Write(buffer[:size])
 			clear(buffer[:size])
 			if err != nil {
@@ -195,6 +216,10 @@ func (f *Follower) readBlock(buffer []byte) (size int, hasMore bool) {
 	hasWriterLeft := slices.ContainsFunc(f.files[f.current+1:], (*logFile).hasData)
 	file := f.files[f.current]
 	size, err := file.content.ReadAt(buffer, file.written)
+	if f.replaceShreddedFile(file) {
+		clear(buffer)
+		return 0, true
+	}
 	file.written += int64(size)
 	if err != nil && !errors.Is(err, io.EOF) {
 		f.reportError(err)
@@ -216,6 +241,7 @@ func (f *Follower) restartCurrentFile() {
 		f.truncatedBytes += file.written - file.received
 		file.written = 0
 		file.received = 0
+		file.start = nil
 	}
 	f.closeFiles(f.current)
 }

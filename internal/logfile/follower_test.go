@@ -119,6 +119,21 @@ func (s *scenario) shredLog() {
 	s.requireNoError(os.WriteFile(s.path+".1", make([]byte, 4096), 0o600), os.Remove(s.path+".1"))
 }
 
+// compressAndOverwriteLog stops where logrotate's shred has begun.
+func (s *scenario) compressAndOverwriteLog() {
+	s.requireNoError(exec.Command("gzip", "--keep", s.path+".1").Run(), exec.Command("shred", "--iterations=1", s.path+".1").Run())
+}
+
+func (s *scenario) compressAndShredLog() {
+	s.compressAndOverwriteLog()
+	s.requireNoError(exec.Command("shred", "--iterations=0", "--remove", s.path+".1").Run())
+}
+
+// writeDatedFrame is writeFrame with an uptime.
+func (s *scenario) writeDatedFrame() {
+	s.writeBytes(s.writer.AppendHeartbeat(s.encodeEvent(), stream.Stamp{UptimeMilliseconds: s.writeCount}))
+}
+
 func (s *scenario) truncateLog() { s.requireNoError(os.Truncate(s.path, 0)) }
 
 func (s *scenario) readLog() []byte {
@@ -208,6 +223,16 @@ func TestHealthyLogCountsExactly(t *testing.T) {
 		"compressions in a pause":        {runPaused(slices.Repeat([]step{writeEvent, rotateLog, reopenLog, compressLog}, 3)...)},
 		"the same with equal sizes": {
 			rotateLog, reopenLog, writeEvent, pollLog, runPaused(slices.Repeat([]step{rotateLog, reopenLog, compressLog, writeEvent}, 3)...),
+		},
+		"shredding of compressed unread lines": {writeFrame, writeEvent, rotateLog, reopenLog, (*scenario).compressAndShredLog},
+		"the same in a pause":                  {runPaused(writeFrame, writeEvent, rotateLog, reopenLog, (*scenario).compressAndShredLog)},
+		"shredding in progress":                {runPaused(writeFrame, writeEvent, rotateLog, reopenLog, (*scenario).compressAndOverwriteLog)},
+		"shredding at each rotation": slices.Repeat([]step{
+			writeFrame, writeEvent, rotateLog, reopenLog, (*scenario).compressAndShredLog, writeFrame, pollLog, restartRelay,
+		}, 3),
+		"plain file that is older than a compressed one": {
+			rotateLog, reopenLog, (*scenario).writeDatedFrame, pollLog,
+			runPaused(writeEvent, rotateLog, reopenLog, compressLog, (*scenario).writeDatedFrame), restartFollower,
 		},
 		"compressions between polls": slices.Repeat([]step{writeEvent, rotateLog, reopenLog, compressLog, pollLog}, 3),
 		"delayed compression with a new modification time": {

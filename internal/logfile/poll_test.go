@@ -28,6 +28,7 @@ func TestPollsAreDeferredOnlyUntilTheRoundsLastSecond(t *testing.T) {
 	defer follower.Close()
 	synctest.Test(t, func(t *testing.T) {
 		follower.stopped = make(chan struct{})
+		follower.rotated = nil
 		follower.SetRoundEnd(time.Now().Add(9 * time.Second).UnixMilli())
 		ctx, cancel := context.WithCancel(t.Context())
 		go func() {

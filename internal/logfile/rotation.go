@@ -2,15 +2,14 @@ package logfile
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"io/fs"
 	"maps"
 	"os"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -26,15 +25,17 @@ var rotationSuffixPattern = regexp.MustCompile(`^[.-][0-9_-]+$`)
 
 // openNewFiles appends the files that have been the log since the last call. While the log is the same, it costs one stat.
 func (f *Follower) openNewFiles() error {
+	defer f.recordStarts()
 	if info, err := os.Stat(f.path); err == nil && f.isOpen(info) {
 		return nil
 	}
-	// The rotated files are beside the target of a symbolic link.
-	resolvedPath, _ := filepath.EvalSymlinks(f.path)
-	directory, name := filepath.Split(cmp.Or(resolvedPath, f.path))
-	directory = cmp.Or(directory, "./")
+	directory, name := f.resolvePath()
 	f.watcher.watchDirectory(directory)
 
+	// The compressed copy of a shredded file must not pass for a new one.
+	for _, file := range f.files {
+		f.replaceShreddedFile(file)
+	}
 	knownCount := len(f.files)
 	var log *logFile
 	var logErr error
@@ -71,6 +72,9 @@ func (f *Follower) openNewFiles() error {
 	slices.SortStableFunc(f.files[knownCount:], func(a, b *logFile) int {
 		return cmp.Or(computeRank(a)-computeRank(b), a.info.ModTime().Compare(b.info.ModTime()))
 	})
+	if added := f.files[knownCount:]; slices.ContainsFunc(added, (*logFile).isCompressed) {
+		orderByHeartbeats(added)
+	}
 	return logErr
 }
 
@@ -85,7 +89,7 @@ func (f *Follower) openRotatedFiles(directory, logName string, knownCount int) m
 	// Among equal modification times, LOG.2 is older than LOG.1.
 	for _, entry := range slices.Backward(entries) {
 		plainName, isCompressed := strings.CutSuffix(entry.Name(), ".gz")
-		if suffix, hasPrefix := strings.CutPrefix(plainName, logName); !hasPrefix || !rotationSuffixPattern.MatchString(suffix) {
+		if !isRotatedName(plainName, logName) {
 			continue
 		}
 		info, err := os.Stat(directory + entry.Name())
@@ -116,22 +120,38 @@ func (f *Follower) openRotatedFiles(directory, logName string, knownCount int) m
 	return listing
 }
 
-// openFile appends the file at path to f.files and returns it, unless it is absent or known.
-func (f *Follower) openFile(path string) (*logFile, error) {
+func isRotatedName(name, logName string) bool {
+	suffix, hasPrefix := strings.CutPrefix(name, logName)
+	return hasPrefix && rotationSuffixPattern.MatchString(suffix)
+}
+
+func openRegularFile(path string) (*os.File, os.FileInfo, error) {
 	// O_NONBLOCK keeps a FIFO from blocking.
 	handle, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
+	if err != nil {
+		return nil, nil, err
 	}
 	info, err := handle.Stat()
 	if err == nil && !info.Mode().IsRegular() {
 		err = fmt.Errorf("%s is not a regular file; to follow a pipe, redirect it to --follow -", path)
 	}
-	if err != nil || f.isOpen(info) || containsFile(f.closedFiles, info) {
+	if err != nil {
 		handle.Close()
+		return nil, nil, err
+	}
+	return handle, info, nil
+}
+
+// openFile appends the file at path to f.files and returns it, unless it is absent or known.
+func (f *Follower) openFile(path string) (*logFile, error) {
+	handle, info, err := openRegularFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
 		return nil, err
+	} else if f.isOpen(info) || containsFile(f.closedFiles, info) {
+		handle.Close()
+		return nil, nil
 	}
 	file := &logFile{File: handle, content: handle, info: info}
 	f.files = append(f.files, file)
@@ -147,14 +167,12 @@ func (f *Follower) isRepeat(compressed *logFile, known []*logFile) bool {
 	})
 }
 
-// fingerprint has the size of a file's content modulo 2^32, and the CRC of its start. Files of a steady source often have equal sizes.
-type fingerprint struct{ size, startChecksum uint32 }
+// fingerprint is the hash of the start and the size of a file's content. Files of a steady source often have equal sizes.
+// It outlives the file, so it must not show the size by itself.
+type fingerprint [sha256.Size]byte
 
 func (file *logFile) readFingerprint() fingerprint {
-	start := make([]byte, fingerprintBytes)
-	defer clear(start)
-	_, _ = file.content.ReadAt(start, 0) // An unreadable file counts as empty.
-	return fingerprint{file.readContentSize(), crc32.ChecksumIEEE(start)}
+	return sha256.Sum256(binary.BigEndian.AppendUint32(readStart(file, fingerprintBytes), file.readContentSize()))
 }
 
 // readContentSize returns the decompressed size modulo 2^32, which is a gzip file's last field.

@@ -100,15 +100,16 @@ func TestExampleInCBreaksItsChainAfterEachLossAndGoesOn(t *testing.T) {
 	binaryPath := compileDaemon(t)
 	// The daemon is paused during each script, so that no event is lost.
 	for name, script := range map[string]string{
-		"copytruncate":  `cp "$1" "$1.1" && : > "$1"`,
-		"second daemon": `printf 0123456789abcdef 1<> "$2"`,
+		"copytruncate":              `cp "$1" "$1.1" && : > "$1"`,
+		"the same with a reopening": `cp "$1" "$1.1" && : > "$1" && kill -HUP "$3"`,
+		"second daemon":             `printf 0123456789abcdef 1<> "$2"`,
 	} {
 		t.Run(name, func(t *testing.T) {
 			socketPath, path := streamtest.NewRelay(t).SocketPath, t.TempDir()+"/log"
 			daemon := startDaemon(t, binaryPath, socketPath, path, 100)
 			waitForNewEvents(t, path)
 			assert.RequireNoError(t, daemon.Process.Signal(syscall.SIGSTOP))
-			assert.RequireNoError(t, exec.Command("sh", "-c", script, "sh", path, socketPath+".sources/daemon-1").Run())
+			assert.RequireNoError(t, exec.Command("sh", "-c", script, "sh", path, socketPath+".sources/daemon-1", strconv.Itoa(daemon.Process.Pid)).Run())
 			before := verifyLogs(path+".1", path)
 			assert.RequireNoError(t, daemon.Process.Signal(syscall.SIGCONT))
 			waitForNewEvents(t, path)

@@ -76,6 +76,7 @@ func TestLogrotateAndKilledFollowersKeepRelaysInTheirRound(t *testing.T) {
 		{"rotate 3\ncompress", true, true},
 		{"rotate 0", false, true},
 		{"rotate 1\nshred", false, true},
+		{"rotate 3\ncompress\nshred", false, true},
 		{"rotate 3\ncopytruncate", false, false},
 	}
 	network := newNetwork(t, len(setups), true)

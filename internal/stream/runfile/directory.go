@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 
 	"github.com/google/renameio/v2"
@@ -52,7 +53,7 @@ func joinPath(directory, name string) string { return directory + "/" + name }
 // unless that is -1. It writes nothing if everything is in order.
 func SyncDirectory(socketPath, key string, names []string, groupID int) error {
 	directory := GetDirectory(socketPath)
-	if err := os.Mkdir(directory, directoryMode); err != nil && !errors.Is(err, fs.ErrExist) {
+	if err := createGroupDirectory(directory); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
 	// The socket's directory may be shared, and a link there must not lead the relay to another directory.
@@ -75,6 +76,20 @@ func SyncDirectory(socketPath, key string, names []string, groupID int) error {
 		}
 	}
 	return errors.Join(errs...)
+}
+
+// umaskMutex keeps two changes of the process's umask from overlapping.
+var umaskMutex sync.Mutex
+
+// createGroupDirectory needs no chmod, which would clear an inherited S_ISGID, or fail under systemd's RestrictSUIDSGID. Files that
+// another goroutine creates meanwhile get at most the mode that it has asked for.
+func createGroupDirectory(path string) error {
+	umaskMutex.Lock()
+	defer umaskMutex.Unlock()
+	previous := syscall.Umask(0o077)
+	defer syscall.Umask(previous)
+	syscall.Umask(previous &^ directoryMode)
+	return os.Mkdir(path, directoryMode)
 }
 
 // keepFile reports whether path is the run file of source, and has or could be given the expected mode and group.
@@ -117,7 +132,7 @@ func setAccess(file *os.File, mode fs.FileMode, groupID int) error {
 		}
 	}
 	if info.Mode()&mode != mode {
-		return file.Chmod(info.Mode() | mode)
+		return file.Chmod(info.Mode().Perm() | mode)
 	}
 	return nil
 }
