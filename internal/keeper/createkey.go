@@ -36,6 +36,8 @@ func (k *Keeper) handleRoundKey(peer identity.PublicKey, request *protocol.Round
 		return refusal
 	}
 	r := k.getReplica(times)
+	k.refreshReplica(r)
+	k.eraseShortLivedKeys(r)
 	key := k.selectKey(func(key heldKey) bool { return key.Times == times && key.isWhole() })
 	var refusal *protocol.Refusal
 	switch {
@@ -261,6 +263,7 @@ func respondUnlessRefused(respond func(protocol.Message), refusal *protocol.Refu
 
 // answerProbe does not wait for the node's catch-up, and nor does acceptKeyOffer: a share commits it to nothing.
 func (k *Keeper) answerProbe(r *replica, request *protocol.ReplicaRequest, response *protocol.ReplicaResponse) {
+	k.eraseShortLivedKeys(r)
 	keySets := k.escrow.state.KeySets
 	sharesKey := false
 	keySets[k.env.NodeIndex], response.EscrowKeys = k.ensureEscrowKeys(), &keySets

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/ledger/clock"
 	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/node"
@@ -23,9 +24,11 @@ const (
 )
 
 // applyKeyDeadline erases a round's keys at its expiry or deadline. The deadline is the expiry as the first key time
-// predicts it, plus the errors of both clocks. No later run extends it.
+// predicts it, plus the errors of both clocks. No later run extends it. A round has none without a key or a descriptor.
 func (k *Keeper) applyKeyDeadline(r *replica, alarm *node.Alarm) {
-	if now, isKnown := k.readKeyTime().GetTime(); isKnown && r.times.Expiry > r.deadlineExpiry {
+	if !r.isDescribed() && !k.holdsKey(r.times.ID, heldKey.isStored) {
+		r.deadline, r.deadlineExpiry = 0, 0
+	} else if now, isKnown := k.readKeyTime().GetTime(); isKnown && r.times.Expiry > r.deadlineExpiry {
 		start := r.times.ID.Time()
 		lead := min(start.Sub(now), k.computeMaxKeyLead(r.times))
 		lifetime := max(lead+r.times.GetExpiryTime().Sub(start), 0)
@@ -38,6 +41,22 @@ func (k *Keeper) applyKeyDeadline(r *replica, alarm *node.Alarm) {
 	}
 	if k.isExpired(r) {
 		k.abstain(r)
+	}
+}
+
+func (r *replica) isDescribed() bool { return r.descriptor != codec.Digest{} || r.record != nil }
+
+// eraseShortLivedKeys precedes the choice of a key for a draft. It erases those whose deadline precedes the expiry, because they
+// were requested early or while the time was ahead. No relay has used them, so the next key has a deadline of its own.
+func (k *Keeper) eraseShortLivedKeys(r *replica) {
+	now, isKnown := k.readKeyTime().GetTime()
+	if !isKnown || r.deadline == 0 || r.isDescribed() || r.times.ID.Time().Sub(now) > k.computeMaxKeyLead(r.times)+maxClockDifference {
+		return
+	}
+	if r.deadline-k.readRawClock()+maxClockDifference < time.Unix(r.deadlineExpiry, 0).Sub(now) {
+		k.eraseRoundKeys(r.times.ID)
+		r.deadline, r.deadlineExpiry = 0, 0
+		k.publishDeadlines()
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
@@ -79,6 +80,56 @@ func TestEarlyRequestGainsAKeyNoLifetime(t *testing.T) {
 	f.requireKeyCount(1)
 	f.runWithStoppedPeerClocks(deadlineMargin + time.Second)
 	f.requireKeyCount(0)
+}
+
+// Most collectors' clocks are two minutes ahead at the first request for the key.
+func TestKeyFromATimeThatWasAheadIsNotDescribed(t *testing.T) {
+	const id = roundID + 120
+	f := newFixture(t, 1)
+	f.peerClockOffset = 2 * time.Minute
+	f.runFor(2 * time.Second)
+	nodetest.RequireRefusal(t, f.requestRoundKey(id), "")
+	f.runFor(time.Second)
+	f.peerClockOffset = 0
+	f.runFor(2 * time.Minute)
+	round := f.describeRound(id)
+	f.runFor(round.Times.GetExpiryTime().Sub(f.runtime.Now()) - time.Second)
+	f.requireKeyCount(1)
+}
+
+// Node 2 is three rounds ahead when it asks its siblings about the round.
+func TestEarlyProbeOfASiblingStartsNoDeadline(t *testing.T) {
+	c := newCluster(t, 1, nodeCount)
+	earlyRound := c.buildKeyRequest()
+	earlyRound.Round += 180
+	c.isCutFromCollectors[2] = true
+	c.setIsolated(2, true)
+	c.clockOffsets[2] = 4 * time.Minute
+	c.runFor(recoveryTime)
+	c.setIsolated(2, false)
+	c.sendRequest(2, earlyRound)
+	c.isCutFromCollectors[2], c.clockOffsets[2] = false, 0
+	c.runFor(earlyRound.Round.Time().Add(-time.Minute).Sub(c.now))
+	publicKey := nodetest.RequireAnswer[protocol.RoundKeyResponse](t, c.sendRequest(0, earlyRound)).PublicKey
+	if c.runFor(time.Minute); !c.holdsShare(0, publicKey) || !c.holdsShare(1, publicKey) {
+		t.Error("the siblings lack their shares at the round's start")
+	}
+}
+
+// A tally whose clock is ahead asks for the key three rounds early, and again at the usual time.
+func TestEarlyKeyIsReplacedAtTheUsualTime(t *testing.T) {
+	c := newCluster(t, 1, nodeCount)
+	request := c.buildKeyRequest()
+	request.Round += 60
+	earlyKey := nodetest.RequireAnswer[protocol.RoundKeyResponse](t, c.sendRequest(0, request)).PublicKey
+	c.runFor(request.Round.Time().Add(-time.Minute).Sub(c.now))
+	publicKey := nodetest.RequireAnswer[protocol.RoundKeyResponse](t, c.sendRequest(1, request)).PublicKey
+	c.runFor(recoveryTime)
+	for slot := range nodeCount {
+		if c.holdsShare(slot, earlyKey) || !c.holdsShare(slot, publicKey) {
+			t.Errorf("node %d has a share of the early key, or none of the later one", slot)
+		}
+	}
 }
 
 // A slew speeds up the wall clock and the monotonic clock, here by a twelfth, and leaves the raw clock.

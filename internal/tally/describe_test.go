@@ -111,3 +111,22 @@ func TestSuccessorTallyDescribesItsFirstRoundWithTheUsualLead(t *testing.T) {
 		}
 	}
 }
+
+// The tally's polls fail, so it follows its own wall clock, which steps three rounds ahead.
+func TestTallyAsksForNoKeyByAnUnconfirmedTime(t *testing.T) {
+	f := newEnrolledFixture(t)
+	f.tamper = func(_ int, answer protocol.Message) protocol.Message {
+		if _, isPoll := answer.(*protocol.SyncResponse); isPoll {
+			return nil
+		}
+		return answer
+	}
+	f.onRequest = func(_ int, request protocol.Message) protocol.Message {
+		if keyRequest, isKeyRequest := request.(*protocol.RoundKeyRequest); isKeyRequest && keyRequest.Round > roundID+120 {
+			t.Errorf("the tally asks for the key of round %s", keyRequest.Round)
+		}
+		return nil
+	}
+	f.runtime.StepWallClock(3 * time.Minute)
+	f.advanceTo(f.runtime.Now().Add(10 * time.Second))
+}
