@@ -44,6 +44,7 @@ func TestRefusedCopyWithADaemonSendsItsNoticeBeforeTheStart(t *testing.T) {
 
 func TestRoundThatWasReplacedDoesNotBlockItsSuccessors(t *testing.T) {
 	f := newFixture(t, batchOnly)
+	f.tally.unansweredRound = roundID
 	long := f.DraftDescriptor(t, roundID)
 	long.Measurement.Schedule.RoundDuration = 300 * time.Second
 	if !f.announceDescriptor(f.SignDescriptor(long)) {

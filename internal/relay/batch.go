@@ -112,10 +112,7 @@ func (r *Relay) explainRefusedBatch(round *roundState) string {
 // beginBatch assigns an ID, or takes up the batch with the ID text.
 func (s *Session) beginBatch(text string) {
 	r := s.relay
-	if !r.history.HasHadBatch {
-		r.history.HasHadBatch = true
-		r.env.Wake()
-	}
+	r.history.HasHadBatch = true
 	s.batch = &batchState{round: r.findCurrentRound(), id: r.env.DrawRandom()}
 	if text != "" {
 		found := r.findBatch(text)

@@ -46,13 +46,10 @@ func (j *job) commit() *job {
 	return j
 }
 
-func TestRelayWithoutSourcesTakesTimeWithoutABatchForEmpty(t *testing.T) {
+func TestNewRelayWithoutSourcesCountsFromItsFirstBatch(t *testing.T) {
 	f := newDescribedFixture(t, batchOnly)
 	f.advanceTo(20)
 	f.requireHealth("/dev/null", node.NoSource)
-	if len(f.tally.enrollments) > 0 {
-		t.Fatal("the relay enrolled before it had a source")
-	}
 	f.sendBatch(5).requireOutcome(stream.Committed)
 	f.restartCleanly()
 	f.requireHealth("will count")
@@ -170,8 +167,7 @@ func TestBatchWithoutAnOutcomeCountsAfterARelayCrashOnlyIfItIsRepeated(t *testin
 	} {
 		for isKilled, expected := range map[bool]int64{false: 35, true: 5} {
 			t.Run(name, func(t *testing.T) {
-				f := newDescribedFixture(t, batchOnly)
-				f.tally.areKeepersDown = true
+				f := newUnenrolledFixture(t, batchOnly)
 				prepare(f)
 				f.advanceTo(1)
 				undecided := f.sendBatch(30)
@@ -188,8 +184,8 @@ func TestBatchWithoutAnOutcomeCountsAfterARelayCrashOnlyIfItIsRepeated(t *testin
 }
 
 func TestBatchWithoutAnOutcomeOutlivesACleanRestart(t *testing.T) {
-	f := newDescribedFixture(t, batchOnly)
-	f.tally.areKeepersDown, f.isDiskFull = true, true
+	f := newUnenrolledFixture(t, batchOnly)
+	f.isDiskFull = true
 	f.advanceTo(1)
 	undecided := f.sendBatch(30)
 	f.tally.areKeepersDown, f.isDiskFull = false, false
@@ -281,8 +277,7 @@ func TestStallsOfARelayWithoutSourcesCountAgainstTheAllowance(t *testing.T) {
 }
 
 func TestBatchGetsAReceiptWhileTheCollectorsWithholdItsOutcome(t *testing.T) {
-	f := newDescribedFixture(t, batchOnly)
-	f.tally.areKeepersDown = true
+	f := newUnenrolledFixture(t, batchOnly)
 	f.advanceTo(1)
 	session := f.connectSource(formatLine(stream.Hello{Version: stream.Version, Batch: true, BatchReceipt: true}) + streamEvent)
 	if output := readOutput(session); strings.Contains(output, "received") {

@@ -25,7 +25,7 @@ type checkpointRecord struct {
 
 // sourceHistory is what the relay remembers of its sources beyond the held rounds.
 type sourceHistory struct {
-	// HasHadBatch lets a relay without declared sources enroll on schedule.
+	// HasHadBatch only selects the advice to the operator of a relay without declared sources.
 	HasHadBatch bool `cbor:"has_had_source"`
 	// HasMissedBatch is set from the end of a round without a batch until the next commit.
 	HasMissedBatch bool `cbor:"has_missed_batch,omitempty"`

@@ -55,10 +55,9 @@ func TestRelaySavesUnconfirmedReport(t *testing.T) {
 	f.sendBatch(1)
 	f.tally.nodes[0].reportRefusal = protocol.Refuse(protocol.Unavailable, "catching up")
 	f.advanceTo(69)
-	f.hasEmptyJob = false
 	f.startRelay()
 	f.tally.nodes[0].reportRefusal = nil
-	f.requireCounts(1, noReport)
+	f.requireCounts(1, conflict)
 }
 
 func TestRejectedReportIsDeleted(t *testing.T) {

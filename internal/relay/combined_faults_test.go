@@ -73,14 +73,14 @@ func TestJumpBeforeACrashMovesNoEventToTheNextRound(t *testing.T) {
 }
 
 func TestBatchOutlivesARunWithoutTheTallyAndARestoredDisk(t *testing.T) {
-	f := newDescribedFixture(t, batchOnly)
+	f := newUnenrolledFixture(t, batchOnly)
 	snapshot := f.store.Clone()
 	f.isCutOff = true
 	f.advanceTo(5)
 	undecided := f.sendBatch(3)
 	undecided.requireOutcome("")
 	f.store = snapshot
-	f.isCutOff = false
+	f.isCutOff, f.tally.areKeepersDown = false, false
 	f.startRelay()
 	f.advanceTo(10)
 	f.sendBatch(4)

@@ -180,15 +180,18 @@ func TestRestoredDiskCannotHideAcknowledgedBatch(t *testing.T) {
 	}
 }
 
-func TestRefusedCopyWithoutSourceInTheRoundCostsNothing(t *testing.T) {
+func TestIdleCopyCostsTheRoundOnlyWithoutDeclaredSources(t *testing.T) {
+	withDaemon := newDescribedFixture(t, oneSource)
+	withDaemon.startDaemon()
+	withDaemon.addCopy()
+	withDaemon.requireCounts(60)
+
+	// A notice that waited for the copy's first batch would show its time.
 	f := newDescribedFixture(t, batchOnly)
-	f.sendBatch(0)
-	copied := f.addCopy()
-	copied.sendBatch(0)
-	copied.hasEmptyJob = false
+	f.addCopy()
 	f.advanceTo(10)
 	f.sendBatch(3)
-	f.requireCounts(3)
+	f.requireCounts(conflict)
 }
 
 func TestFramesAreAcknowledgedOnlyOnceKeepersHoldTheEnrollment(t *testing.T) {
@@ -246,8 +249,7 @@ func TestReplayedEventsAreNotReportedForARevision(t *testing.T) {
 // A relay with sources keeps other runs out by its enrollment, and one without by a conflict notice.
 func TestUncountedFramesWaitForTheCollectorsToo(t *testing.T) {
 	for _, sourceCount := range []int{batchOnly, oneSource} {
-		f := newDescribedFixture(t, sourceCount)
-		f.tally.areKeepersDown = true
+		f := newUnenrolledFixture(t, sourceCount)
 		f.advanceTo(10)
 		f.isCutOff = sourceCount == batchOnly
 		d := f.startDaemon(omitRunFile)

@@ -91,6 +91,14 @@ func newDescribedFixture(t testing.TB, sourceCount int) *fixture {
 	return f
 }
 
+// newUnenrolledFixture is newDescribedFixture with keepers that have been down from the start.
+func newUnenrolledFixture(t testing.TB, sourceCount int) *fixture {
+	f := newFixture(t, sourceCount)
+	f.tally.areKeepersDown = true
+	f.announceRounds()
+	return f
+}
+
 func (f *fixture) announceRounds() {
 	f.tally.announce(f.rounds[0].Signed, f.rounds[1].Signed, f.rounds[2].Signed)
 	f.advanceBy(2 * timeStep)

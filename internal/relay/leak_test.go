@@ -1,12 +1,14 @@
 package relay_test
 
 import (
-	"errors"
 	"fmt"
+	"slices"
 	"testing"
+	"testing/cryptotest"
 
 	"github.com/kalvane/kalcount/internal/mask"
 	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/vector"
 	"github.com/kalvane/kalcount/tests/knownissue"
 )
@@ -38,14 +40,30 @@ func TestTwoImagesOfARelaysMemory(t *testing.T) {
 	knownissue.ExpectFailure(t, "memory-images-reveal-counts", violation, "two images differ by 20,")
 }
 
-func TestFirstEnrollmentOfABatchRelay(t *testing.T) {
-	f := newDescribedFixture(t, batchOnly)
-	f.advanceTo(20)
-	earlierCount := len(f.tally.enrollments)
-	f.sendBatch(1)
-	var violation error
-	if earlierCount == 0 && len(f.tally.enrollments) > 0 {
-		violation = errors.New("the relay enrolled at second 20, when its first batch came")
+func TestRequestsOfABatchRelayDoNotShowWhenABatchCame(t *testing.T) {
+	for name, prepare := range map[string]func(*fixture){
+		"new":        func(*fixture) {},
+		"crashed":    func(f *fixture) { f.advanceTo(5); f.startRelay() },
+		"power loss": func(f *fixture) { f.advanceTo(-2); f.powerOn(); f.startRelay() },
+		"wiped":      func(f *fixture) { f.advanceTo(5); f.store = nodetest.NewStore(); f.startRelay() },
+	} {
+		var traces [2][]string
+		for index, batchSecond := range []float64{10, 40} {
+			cryptotest.SetGlobalRandom(t, 1)
+			f := newDescribedFixture(t, batchOnly)
+			prepare(f)
+			for tally := f.tally.nodes[0]; f.now.Unix() < startSecond+65; tally.requests = nil {
+				if f.now.Sub(roundID.Time()).Seconds() == batchSecond {
+					f.jobs = append(f.jobs, &job{client: client{machine: f.machine}, eventCount: 1})
+				}
+				f.advanceBy(timeStep)
+				for _, request := range tally.requests {
+					traces[index] = append(traces[index], fmt.Sprintf("%s %T", f.now.Format("04:05.00"), request))
+				}
+			}
+		}
+		if len(traces[0]) == 0 || !slices.Equal(traces[0], traces[1]) {
+			t.Errorf("%s relay: the requests are %v and %v, expected equal ones", name, traces[0], traces[1])
+		}
 	}
-	knownissue.ExpectFailure(t, "batch-enrollment-shows-activity", violation, "when its first batch came")
 }

@@ -31,13 +31,12 @@ func (m lossMarkers) RemoveRound(id protocol.RoundID) {
 func TestAnyRecordOfAnUndeclaredDaemonOutlivesACrashWithoutTheKeepers(t *testing.T) {
 	for record, expected := range map[string]int64{"tally": conflict, "state directory": conflict, "marker": conflict, "none": 5} {
 		t.Run(record, func(t *testing.T) {
-			f := newDescribedFixture(t, batchOnly)
+			f := newUnenrolledFixture(t, batchOnly)
 			if record != "marker" {
 				f.options.LossMarkers = nil
 				f.restartCleanly()
 			}
 			f.advanceTo(1)
-			f.tally.areKeepersDown = true
 			f.isDiskReadOnly = record != "state directory"
 			f.isCutOff = record != "tally"
 			d := f.startDaemon(omitRunFile)

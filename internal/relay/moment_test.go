@@ -108,7 +108,7 @@ func TestBatchCommitsByTheCollectorsTime(t *testing.T) {
 			f.startRelay()
 			f.advanceTo(70)
 			f.sendBatch(7).requireOutcome(stream.Committed)
-		}, []int64{noReport, 7}},
+		}, []int64{conflict, 7}},
 		"unconfirmed step ahead": {func(f *fixture) {
 			f.isCutOff = true
 			f.stepClockAt(55, 6*time.Second)

@@ -123,6 +123,10 @@ func (r *Relay) Step() time.Time {
 	}
 	r.pollDeclaration()
 	r.failStartedRounds(r.declaration.findProblem())
+	// No request may show when the first batch comes.
+	if r.isBatchOnly() && r.tracker.Timeline.HasReading() {
+		r.recordSource()
+	}
 	r.extendConsentHistory(alarm.Now)
 	r.retryWrites()
 	r.repeatUnconfirmedReading()

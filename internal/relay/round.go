@@ -29,6 +29,7 @@ type roundProgress struct {
 	// Coverage may be nil in a migrated record. No heartbeat can refute such a report.
 	Coverage *coverage.Round `cbor:"coverage"`
 	// HasOtherSource is set once a batch or a daemon without heartbeats has connected in the round, with or without events.
+	// A relay without sources sets it in every round in which it runs.
 	HasOtherSource bool      `cbor:"has_other_source"`
 	Batches        *batchSet `cbor:"batches"`
 }
@@ -172,9 +173,10 @@ func (r *Relay) logProblem(round *roundState) {
 	round.isProblemLogged = problem != nil
 }
 
-// pollEnrollmentTime requires a source, because a forgotten copy of the relay would otherwise win every round.
+// pollEnrollmentTime requires a running daemon, because a forgotten copy of the relay would otherwise win every round. A relay without
+// sources enrolls on schedule, or the time of its enrollment would show that of a batch.
 func (r *Relay) pollEnrollmentTime(round *roundState, alarm *node.Alarm) bool {
-	expectsSource := slices.ContainsFunc(r.sessions, (*Session).isLive) || r.isBatchOnly() && r.history.HasHadBatch
+	expectsSource := slices.ContainsFunc(r.sessions, (*Session).isLive) || r.isBatchOnly()
 	// A checkpoint omits the vector of a round without a source. Without declared ones its enrollment goes on.
 	continuesChain := r.isBatchOnly() && len(round.Chain) > 0
 	if continuesChain || round.hasCursor() {

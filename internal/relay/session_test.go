@@ -125,7 +125,8 @@ func TestUndeclaredDaemonWithoutAFreeConnectionCostsItsRound(t *testing.T) {
 	if d.receivedSize > 0 {
 		t.Errorf("replies are %+v, expected no receipt", d.replies)
 	}
-	f.requireCounts(conflict)
+	f.requireCause(21, "without a run file")
+	f.requireCounts(noReport)
 }
 
 // FuzzSessionConsume inserts text into a stream. The round must have its exact count or no report, however reads split the input.

@@ -49,14 +49,14 @@ func TestRejectedReportIsDeletedInATask(t *testing.T) {
 
 // The write of the loss never returns, and so is lost in the crash.
 func TestLossOutlivesAStalledWrite(t *testing.T) {
-	f := newDescribedFixture(t, batchOnly)
+	f := newUnenrolledFixture(t, batchOnly)
 	f.advanceTo(1)
 	earlierStore := f.store.Clone()
 	f.isCutOff = true
 	d := f.startDaemon(omitRunFile)
 	f.advanceTo(1.3)
 	d.kill()
-	f.isCutOff, f.store = false, earlierStore
+	f.isCutOff, f.tally.areKeepersDown, f.store = false, false, earlierStore
 	f.startRelay()
 	f.sendBatch(5)
 	f.requireCounts(conflict)

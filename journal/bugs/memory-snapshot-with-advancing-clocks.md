@@ -1,8 +1,8 @@
 # A revert to a memory snapshot lost events if the clocks advanced with it
 
-**Verdict: a [proven limit](../../docs/threat-model.md#proven-limits)**, checked by a model that did not write the proof. A machine that is cut off and reverted ends in the state of one that was paused, and so do its sources, which share it. That includes a snapshot under SIGSTOP. Charging such a stop would bound the loss, but would discard the confirmed batches of every relay that was only stopped, for which the manual promises the round.
+**Verdict: a [proven limit](../../docs/threat-model.md#proven-limits)**, checked by a model that did not write the proof. A machine that is cut off and reverted ends in the state of one that was paused, and so do its sources, which share it.
 
-**Fixed** for a relay without sources, which could lose the confirmed batches of any period. Its own stalls, beyond 2 s each, now count against `max_source_gap`. A stall that ends with SIGCONT is free, because the process was stopped on a running machine, which costs a relay with sources nothing either. Test: `TestStallsOfARelayWithoutSourcesCountAgainstTheAllowance`.
+**Fixed** for a relay without sources, which could lose the confirmed batches of any period. Its own stalls, beyond 2 s each, now count against `max_source_gap`. A stall that ends with SIGCONT was free at first, and [no longer is](stopped-snapshot-loses-batches.md). Test: `TestStallsOfARelayWithoutSourcesCountAgainstTheAllowance`.
 
 **What remains** is a [proven limit](../../docs/threat-model.md#proven-limits). A revert within the allowance cannot be told from a stall of that length (`TestRevertWithAdvancingClocksCountsAsAStall`). Nor can a revert to a snapshot of a stopped process be told from a longer stop. Both must keep the round.
 

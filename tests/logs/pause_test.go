@@ -11,9 +11,10 @@ import (
 	"github.com/kalvane/kalcount/internal/assert"
 )
 
-// Both paused relays stay stopped for longer than max_source_gap plus 2 s. One has a daemon's crash in its listen backlog when it stops.
-func TestPausedBatchRelayCountsUnlessADaemonHasRunMeanwhile(t *testing.T) {
-	network := newNetwork(t, 8, false)
+// One relay stays stopped for longer than max_source_gap plus 2 s, which could hide a revert. Another is stopped only briefly, and has
+// a daemon's crash in its listen backlog when it exits.
+func TestPausedBatchRelayIsExcludedAfterALongPauseOrADaemon(t *testing.T) {
+	network := newNetwork(t, 12, false)
 	paused, withDaemon, withOtherTypes := network.Relays[0], network.Relays[1], network.Relays[2]
 	assert.RequireNoError(t, withOtherTypes.SetConfigValue("event_types", []string{"kalvane.line"}))
 	round := startNetwork(t, network)
@@ -28,21 +29,22 @@ func TestPausedBatchRelayCountsUnlessADaemonHasRunMeanwhile(t *testing.T) {
 		}
 		output, _ := send.CombinedOutput() // The totals show whether it has committed.
 		assert.ExpectText(t, string(output), expected)
-		if relay == paused || relay == withDaemon {
+		if relay == paused {
 			assert.RequireNoError(t, relay.Pause())
 		}
 	}
+	assert.RequireNoError(t, withDaemon.Pause())
 	daemon, err := client.Open(withDaemon.GetEventSocket(), client.Options{})
 	assert.RequireNoError(t, err)
 	daemon.Abort()
-	time.Sleep(time.Until(round.End.Add(-3 * time.Second)))
-	assert.RequireNoError(t, paused.Resume())
 	time.AfterFunc(100*time.Millisecond, func() { _ = withDaemon.Resume() }) // After a failure, Stop times out.
 	assert.RequireNoError(t, errors.Join(withDaemon.Stop(), withDaemon.Start()))
+	time.Sleep(time.Until(round.End.Add(-3 * time.Second)))
+	assert.RequireNoError(t, paused.Resume())
 
 	totals := fetchTotals(t, network, round)
 	for index, relay := range network.Relays {
-		isExpected := relay != withDaemon && relay != withOtherTypes
+		isExpected := relay != paused && relay != withDaemon && relay != withOtherTypes
 		if count := countEvents(totals, index); (count == 1) != isExpected || slices.Contains(totals.Included, relay.Name) != isExpected {
 			t.Errorf("the round has %d events of %s, whose expected inclusion is %t; excluded: %+v", count, relay.Name, isExpected, totals.Excluded)
 		}

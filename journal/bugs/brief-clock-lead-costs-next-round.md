@@ -1,0 +1,15 @@
+# A clock that was briefly ahead cost the next round
+
+**Found by** an independent model, testing relays under clock faults and reboots.
+
+**Symptom.** The next round was lost if the daemon later restarted, the machine lost power, or the relay crashed during the lead.
+
+**Cause.** Heartbeats that were dated in the next round stayed as evidence of an unknown run. The wall clock opened the enroll window, and ended the inheritance of a chain.
+
+**Fix.** A heartbeat that a cursor has passed is no such evidence, and a reading before a round clears what it has. Enrollment and inheritance go by the readings.
+
+**Failed attempts and wrong guesses.** Adopting descriptors by the readings alone made a corrupt record of consents cost two rounds under a clock that was a day ahead. Either clock can still end a round for its adoption.
+
+**Cost.** A relay enrolls ahead of a round only after its boot's first reading.
+
+**Tests.** `TestClockThatTheReadingsRefuteCostsNoRound`.

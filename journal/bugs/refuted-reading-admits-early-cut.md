@@ -1,0 +1,15 @@
+# Wrong readings admitted an early cut, and later right ones did not undo it
+
+**Found by** an independent model, testing the collectors.
+
+**Symptom.** Relays and one tally node shared a clock that was 8 s ahead. The relays were included with the events of a period 8 s early.
+
+**Cause.** The lower bound was the maximum over a round of readings, and a cut's bound was never checked again.
+
+**Fix.** A later prompt reading overrules an earlier one. The last reading, once it shows the round's end, also revises the bounds of the first cut and of the first possible commit.
+
+**Failed attempts and wrong guesses.** Letting any later reading revise them excluded the relay for one stale answer, which `TestStaleTimeOfTheTallyCostsNoRound` showed. So readings that are wrong at both boundaries and right only in between are still believed.
+
+**Cost.** If the tally's time falls behind by over the limit and stays there, the running round excludes its relays too. A relay cannot tell that from this bug.
+
+**Tests.** `TestLaterReadingsRefuteAnEarlyStart`.

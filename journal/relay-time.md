@@ -1,0 +1,22 @@
+# A relay's time
+
+**Problem.** A relay checked its sources' cuts against readings of the collectors' time, but took about twenty other decisions by its wall clock. Independent models found 8 ways to a wrong total or a lost batch, and 11 to a needless exclusion. Under random clock faults and reboots, 11 of 3,540 relay-rounds were wrong.
+
+**Decision.** `coverage.Moment` has an instant's corrected date, its lower bound, and its upper bound if the uptime has not stopped. Its fields are private and only the tracker creates one. The relay's rounds take `clock.now`, and the wall clock is left to timers and messages.
+
+| Decision | Goes by | Why |
+|---|---|---|
+| A cut | The corrected date | It must work in an outage, and a lying tally may move it only by `max_source_gap`. |
+| A commit, and the end of an inheritance | The lower bound | They cannot be undone. |
+| A round's end, for batches, the seal and its adoption | The later of those two | Nothing may reopen a round. The report waits for a reading anyway. |
+| Enrollment, and whether a round has started | The date, clamped to the bounds | An error costs no count. |
+| Evidence of an unknown daemon | Both the date and the clamped date, unless the lower bound is past the round | After a suspension the date is right, and after a step the readings are. |
+
+**Not chosen.**
+
+- *Cutting by the readings alone* moves events after a suspension in an outage, and gives the tally control of the cuts.
+- *Correcting fractions of a second* gains nothing, because producers write heartbeats at their own whole seconds.
+- *Committing to the earlier round while the start is in doubt* needs no retry, but puts a job that runs at midnight in the previous day, and leaves the new one without its batch.
+- *Excluding every batch relay from a round with an `interval`* was built, so that [an exclusion shows no event](../docs/threat-model.md). It also took idle and test relays out of all other statistics, and left networks of batch relays without a result. The leak is one bit, at a relay whose jobs send events that can never count. Declared `event_types` still avoid it.
+
+**The checks.** The simulation excused every round that a clock step could reach. It now excuses only a clock that is wrong at a boundary. It also reboots batch relays, moves a relay with its directory to a machine with an uptime and a wrong clock, boots with a wrong clock after a power loss, compares a batch's round with the true time of its commit, and requires a cause for each dispute. It still has no undated source and no `interval`; the relay's own tests have those. The promise check likewise requires a relay whose only fault is a clock that is wrong inside the round. It still has one boot ID for all machines.
