@@ -80,7 +80,8 @@ func (t *Tracker) computeOffset(instant Instant, date int64) int64 {
 		}
 	}
 	lowest, highest := t.Timeline.estimateTime(instant)
-	offset := max(date-highest-t.Timeline.computeWallGain(instant, date), 0) + min(date-lowest, 0)
+	gain := t.Timeline.computeWallGain(instant, date)
+	offset := max(date-highest-max(gain, 0), 0) + min(date-lowest-min(gain, 0), 0)
 	if max(offset, -offset) > allowance {
 		return 0
 	}

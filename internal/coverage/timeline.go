@@ -266,12 +266,12 @@ func (t *Timeline) estimateTime(instant Instant) (lowest, highest int64) {
 }
 
 // computeWallGain returns what a wall clock that has shown date at instant has gained on the uptime since the preceding reading.
-// That may be a suspension, after which the wall clock is right.
+// A gain may be a suspension, after which the wall clock is right. A loss counts only as far as the uptime's drift explains it.
 func (t *Timeline) computeWallGain(instant Instant, date int64) int64 {
 	if index := t.findBoot(instant.Boot); index >= 0 {
 		for _, reading := range slices.Backward(t.Boots[index].Readings) {
 			if elapsed := instant.Uptime - reading.ReceivedAt; elapsed >= 0 {
-				return max(date-reading.WallTime-elapsed, 0)
+				return max(date-reading.WallTime-elapsed, -elapsed/driftDivisor)
 			}
 		}
 	}
