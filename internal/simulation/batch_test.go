@@ -13,11 +13,20 @@ type batch struct {
 	// hasSentCommit is set once a commit for id may have reached a relay.
 	hasSentCommit bool
 	outcome       stream.BatchState
+	// sentAt is the true time of the first commit for id, and decidedAt that of its outcome or never.
+	sentAt, decidedAt time.Duration
 }
 
 // mayCountIn reports whether the batch's sender must expect it in the round.
 func (b *batch) mayCountIn(round *observedRound) bool {
 	return b.hasSentCommit && strings.Contains(b.id, round.ID.String())
+}
+
+// mayHaveCommittedIn reports whether the true time of the commit can be within max_source_gap of the round.
+func (b *batch) mayHaveCommittedIn(round *observedRound) bool {
+	start, end, _ := round.getTimes()
+	gap := round.Measurement.Schedule.GetMaxSourceGap()
+	return b.sentAt < end+gap && b.decidedAt >= start-gap
 }
 
 // startBatch makes the job poll until it has an ID, and then handle events for a few seconds.
@@ -38,7 +47,6 @@ func (d *daemon) handleBatchReply(message stream.Message) {
 	r := d.host.identity
 	switch message := message.(type) {
 	case stream.Welcome:
-		r.welcomeTimes = append(r.welcomeTimes, s.now)
 		d.batch.id = message.BatchID
 		switch {
 		case message.BatchID == "" && d.host.areDaemonsRetired:
@@ -53,6 +61,10 @@ func (d *daemon) handleBatchReply(message stream.Message) {
 	case stream.Outcome:
 		d.output.writeLog("has the outcome %+v for %s", message, d.batch.id)
 		d.batch.outcome = message.State
+		if message.State == stream.Committed {
+			d.batch.decidedAt = s.now
+			r.commits = append(r.commits, d.batch)
+		}
 		if message.State == stream.Absent {
 			d.batch.hasSentCommit = false
 		} else {
@@ -64,6 +76,9 @@ func (d *daemon) handleBatchReply(message stream.Message) {
 // commitBatch sends the commit if the job has an ID on its connection. A job that is retired without one gives up.
 func (d *daemon) commitBatch() {
 	if c := d.output.connection; c != nil && c.isWelcomed {
+		if !d.batch.hasSentCommit {
+			d.batch.sentAt, d.batch.decidedAt = d.host.simulator.now, never
+		}
 		d.batch.hasSentCommit = true
 		c.write(stream.Append(nil, stream.Commit{}))
 	} else if d.host.areDaemonsRetired {

@@ -14,6 +14,41 @@ var relayClockFaults = []fault{
 	newRelayFault("relay clock steps around a partition", nil, func(h *host) { h.stepAroundOutage(h.isolate) }),
 	newRelayFault("relay clock that is wrong only between two reboots", isContinuous, (*host).stepBetweenReboots),
 	newRelayFault("relay clock that is ahead only in a downtime across a round's end", isContinuous, (*host).stepInDowntime),
+	newInnerClockFault("relay clock that is wrong inside a round, and a daemon's restart", isContinuous, func(h *host, step, duration time.Duration) {
+		h.stepClock(step, duration)
+		h.simulator.runFaultStep(duration+time.Second, func() {
+			if d := h.daemons[0]; d != nil && !d.isStopping && h.simulator.now >= h.identity.reservedUntil {
+				d.restart(d.stop, nil)
+			}
+		})
+	}),
+	newInnerClockFault("relay clock that is wrong inside a round, after a reboot or a move", nil, func(h *host, step, duration time.Duration) {
+		s := h.simulator
+		h.reboot(func(downtime time.Duration) {
+			if s.drawChance(0.5) {
+				h.rawOffset += s.drawDuration(0, step.Abs()).Truncate(time.Second)
+			}
+			if s.drawChance(0.5) {
+				h.isolate(downtime + duration)
+			}
+			h.stepClock(step, downtime+duration)
+		})
+	}),
+}
+
+// newInnerClockFault injects early in the next round, with a brief step into an adjacent one. Random times rarely miss both boundaries.
+func newInnerClockFault(name string, isEligible func(*host) bool, inject func(h *host, step, duration time.Duration)) fault {
+	return newRelayFault(name, isEligible, func(h *host) {
+		s := h.simulator
+		roundDuration := s.schedule.RoundDuration
+		delay := floorTime(s.now, roundDuration) + roundDuration + s.drawDuration(1100*time.Millisecond, 2*time.Second) - s.now
+		h.addInterval(0, s.now, s.now+delay)
+		s.runFaultStep(delay, func() {
+			if s.now >= h.identity.reservedUntil && h.identity.host == h {
+				inject(h, drawElement(s, []time.Duration{roundDuration, -roundDuration}), s.drawDuration(2*time.Second, 4*time.Second))
+			}
+		})
+	})
 }
 
 // scheduleClockSteps makes the clock wrong one to three times within period. The errors add up while they overlap.
@@ -56,7 +91,7 @@ func (h *host) stepBetweenReboots() {
 	}
 	h.reboot(func(time.Duration) {
 		h.applyClockStep(step)
-		h.addClockInterval(step, uptime+exitTimeout+stopTimeout)
+		h.addClockInterval(uptime + exitTimeout + stopTimeout)
 		correct := sync.OnceFunc(func() { h.correctClock(step) })
 		s.runFaultStep(uptime, func() {
 			if s.now >= h.identity.reservedUntil {
@@ -70,14 +105,14 @@ func (h *host) stepBetweenReboots() {
 // stepClock adds step to the host's wall clock, and takes it back after duration.
 func (h *host) stepClock(step, duration time.Duration) {
 	h.applyClockStep(step)
-	h.addClockInterval(step, duration)
+	h.addClockInterval(duration)
 	h.simulator.runAfter(duration, func() { h.correctClock(step) })
 }
 
 func (h *host) correctClock(step time.Duration) {
 	// Other errors may remain, and be larger without this one.
 	if h.applyClockStep(-step); h.role == relayRole && h.clockOffset.Abs() > maxClockSkew {
-		h.addClockInterval(0, 0)
+		h.addClockInterval(0)
 	}
 }
 
@@ -86,4 +121,8 @@ func (h *host) applyClockStep(step time.Duration) {
 	h.clockOffset += step
 	h.clockStepSum += step
 	h.clockStepTimes = append(h.clockStepTimes, h.simulator.now)
+}
+
+func (h *host) addClockInterval(duration time.Duration) {
+	h.addInterval(clockWrong, h.simulator.now, h.simulator.now+duration)
 }

@@ -156,4 +156,7 @@ func (h *host) pause(duration time.Duration) {
 	s.writeLog(h.name, "is paused")
 	h.pausedUntil = max(h.pausedUntil, s.now+duration)
 	h.addInterval(unavailable, s.now, h.pausedUntil)
+	if h.role == relayRole {
+		h.addInterval(paused, s.now, h.pausedUntil)
+	}
 }

@@ -13,12 +13,9 @@ func (s *simulator) canReport(r *relayIdentity, round *observedRound) bool {
 	start, end, expiry := round.getTimes()
 	intervals := r.listIntervals()
 	enrollAt := start - s.schedule.EnrollWindow
-	// A relay that was down has learned of an earlier clock error only since.
-	lossFrom := start - time.Second
-	for _, interval := range slices.Backward(intervals.filter(unavailable, -never, start)) {
-		if interval.to >= lossFrom-time.Second {
-			lossFrom = min(lossFrom, interval.from-time.Second)
-		}
+	// A clock that is ahead within the limit reaches a boundary early. One that is wrong only inside the round costs nothing.
+	isClockWrongAt := func(boundary time.Duration) bool {
+		return intervals.overlaps(clockWrong, boundary-s.schedule.GetMaxSourceGap()-2*maxClockSkew, boundary+time.Second)
 	}
 	sealedBy := min(round.getCloseTime(), expiry)
 	// A report awaits each source's first heartbeat after the end.
@@ -26,7 +23,7 @@ func (s *simulator) canReport(r *relayIdentity, round *observedRound) bool {
 	lastReportFrom := expiry - 2*s.schedule.ReportGrace
 	isLate := intervals.overlaps(unavailable, lastReportFrom, expiry) || awaitedSources.overlaps(anyEffect, lastReportFrom, expiry)
 	if !round.roster.HasRelay(r.key.Public()) || intervals.overlaps(stateLost|stateReverted, enrollAt-time.Second, sealedBy) ||
-		intervals.overlaps(clockWrong, lossFrom, sealedBy) || r.hasBrokenChain(start, end) || !s.hasEnoughSources(r, start, end) ||
+		isClockWrongAt(start) || isClockWrongAt(end) || r.hasBrokenChain(start, end) || !s.hasEnoughSources(r, start, end) ||
 		round.result == nil && isLate {
 		return false
 	}
@@ -53,11 +50,20 @@ func (r *relayIdentity) hasBrokenChain(start, end time.Duration) bool {
 }
 
 // hasEnoughSources reports whether each source's downtime and the clock skew add up to at most max_source_gap or, in batch mode,
-// whether a job has run.
+// whether a batch has committed and the pauses and reboots add up to at most that.
 func (s *simulator) hasEnoughSources(r *relayIdentity, start, end time.Duration) bool {
 	spare := s.schedule.GetMaxSourceGap() - s.computeClockSkew(r.host)
 	if r.isBatch {
-		return spare >= 0 && slices.ContainsFunc(r.welcomeTimes, func(at time.Duration) bool { return start <= at && at < end-time.Second })
+		for _, interval := range r.listIntervals().filter(paused, start, end) {
+			spare -= min(interval.to, end) - max(interval.from, start)
+		}
+		// Without a reading after it, a reboot before the round counts too, and so does one between its end and the next reading.
+		for _, reboot := range r.listIntervals().filter(rebooting, -never, end+s.schedule.ReportGrace) {
+			if reboot.to >= start || !r.couldReadTime(reboot.to, start) {
+				spare -= r.listIntervals().filter(unavailable, reboot.from, reboot.from).findEnd(reboot.to) - reboot.from
+			}
+		}
+		return spare >= 0 && slices.ContainsFunc(r.commits, func(b *batch) bool { return start <= b.sentAt && b.decidedAt < end })
 	}
 	for index := range r.daemonCount {
 		if r.computeDowntime(index, start-maxClockSkew, end+maxClockSkew) > spare {

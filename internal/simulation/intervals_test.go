@@ -34,13 +34,15 @@ const (
 	backlogDelayed
 	// rebooting: the machine is off.
 	rebooting
+	// paused: the relay's process does not run, which is also unavailable.
+	paused
 
 	anyEffect = ^effect(0)
 )
 
 func (e effect) String() string {
 	var names []string
-	for index, name := range []string{"unavailable", "degraded", "tallyDuplicated", "clockWrong", "stateLost", "stateReverted", "keysLost", "eventsLost", "sourceAbsent", "sourceStalled", "backlogDelayed", "rebooting"} {
+	for index, name := range []string{"unavailable", "degraded", "tallyDuplicated", "clockWrong", "stateLost", "stateReverted", "keysLost", "eventsLost", "sourceAbsent", "sourceStalled", "backlogDelayed", "rebooting", "paused"} {
 		if e>>index&1 != 0 {
 			names = append(names, name)
 		}
@@ -96,16 +98,6 @@ func (h *host) addInterval(effect effect, from, to time.Duration) {
 func (s *simulator) addNetworkInterval(effect effect, to time.Duration) {
 	s.writeLog("simulator", "effect %s until %.3f", effect, to.Seconds())
 	s.intervals = append(s.intervals, &faultInterval{effect: effect, from: s.now, to: to})
-}
-
-// addClockInterval includes, for a relay, the described rounds under which its sources can date heartbeats because of step.
-func (h *host) addClockInterval(step, duration time.Duration) {
-	s := h.simulator
-	reach := time.Duration(0)
-	if h.role == relayRole {
-		reach = min(max(step.Abs(), h.clockOffset.Abs()), 2*s.schedule.RoundDuration+s.schedule.EnrollWindow)
-	}
-	h.addInterval(clockWrong, s.now-reach, s.now+duration+reach)
 }
 
 // addInterval records an effect on the daemon's source. One that never ends lasts until endSourceIntervals.

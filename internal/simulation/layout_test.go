@@ -125,8 +125,8 @@ type relayIdentity struct {
 	hiddenReverts intervalList
 	// reservedUntil keeps further faults from the relay.
 	reservedUntil time.Duration
-	// welcomeTimes holds the times at which a job was welcomed.
-	welcomeTimes []time.Duration
+	// commits holds the batches whose outcome is committed.
+	commits []*batch
 	// learnedNetwork is the content of the networkBackup, or nil.
 	learnedNetwork []byte
 }

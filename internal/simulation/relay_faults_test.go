@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 )
@@ -13,8 +14,10 @@ var relayFaults = append([]fault{
 	newRelayFault("relay storage error", nil, func(h *host) { h.scheduleDiskFault(&h.disk.errorCountdown, 3) }),
 	newRelayFault("relay pause", nil, func(h *host) { h.pause(h.simulator.drawOutage()) }),
 	newRelayFault("relay partition", nil, func(h *host) { h.isolate(h.simulator.drawOutage()) }),
-	newRelayFault("relay reboot", isContinuous, func(h *host) { h.reboot(func(time.Duration) {}) }),
-	newRelayFault("relay reboot with a clock step", isContinuous, (*host).rebootWithStep),
+	newRelayFault("relay reboot", nil, func(h *host) { h.reboot(func(time.Duration) {}) }),
+	newRelayFault("relay reboot with a clock step", nil, (*host).rebootWithStep),
+	newRelayFault("relay move with its directory and a clock step", nil, (*host).moveWithStep),
+	newRelayFault("relay power loss with a clock step", isContinuous, (*host).losePowerWithStep),
 	newRelayFault("relay crash with its daemons", isContinuous, (*host).crashMachine),
 	newRelayFault("relay crash after a late enrollment", nil, (*host).crashAfterLateEnrollment),
 	newRelayFault("relay memory snapshot", func(h *host) bool { return h.process != nil }, (*host).revertMemory),
@@ -95,6 +98,36 @@ func (h *host) rebootWithStep() {
 	h.reboot(func(downtime time.Duration) { h.stepClock(step, downtime+h.simulator.drawClockFaultDuration()) })
 }
 
+// moveWithStep is a reboot into a machine that has been running for some time.
+func (h *host) moveWithStep() {
+	s := h.simulator
+	step := s.drawClockStep()
+	h.reboot(func(downtime time.Duration) {
+		h.rawOffset += s.drawDuration(0, min(step.Abs(), 2*s.schedule.RoundDuration)).Truncate(time.Second)
+		h.stepClock(step, downtime+s.drawClockFaultDuration())
+	})
+}
+
+// losePowerWithStep crashes the machine, which boots at once with a wrong clock.
+func (h *host) losePowerWithStep() {
+	s := h.simulator
+	if slices.ContainsFunc(h.daemons, func(d *daemon) bool { return d == nil || d.isStopping }) {
+		return
+	}
+	h.crashMachine()
+	h.beginBoot(0)
+	h.stepClock(s.drawClockStep(), s.drawClockFaultDuration())
+}
+
+func (h *host) beginBoot(downtime time.Duration) {
+	h.bootCount++
+	h.rawOffset -= h.readRawClock() + downtime
+	h.addInterval(rebooting, h.simulator.now, h.simulator.now+downtime)
+	for _, follower := range h.followers {
+		follower.resend()
+	}
+}
+
 // reboot stops the daemons and then the relay, and calls onPowerOff.
 func (h *host) reboot(onPowerOff func(downtime time.Duration)) {
 	s := h.simulator
@@ -104,25 +137,24 @@ func (h *host) reboot(onPowerOff func(downtime time.Duration)) {
 			stopped = append(stopped, index)
 		}
 	}
-	if len(stopped) < len(h.daemons) {
+	if len(stopped) < len(h.daemons) && !h.identity.isBatch {
 		return
 	}
 	h.identity.reservedUntil = never
 	powerOff := sync.OnceFunc(func() {
 		downtime := s.drawDuration(0, drawElement(s, []time.Duration{time.Second, time.Second, 6 * time.Second}))
 		h.stop(downtime+s.drawDuration(0, 2*time.Second), true)
-		h.bootCount++
-		h.rawOffset -= h.readRawClock() + downtime
-		h.addInterval(rebooting, s.now, s.now+downtime)
-		for _, follower := range h.followers {
-			follower.resend()
-		}
+		h.beginBoot(downtime)
 		onPowerOff(downtime)
 		for _, index := range stopped {
 			h.startDaemon(index, downtime, nil)
 		}
 		h.identity.reservedUntil = s.now
 	})
+	// A job would wait for its outcome without a timeout.
+	if h.identity.isBatch && len(stopped) > 0 {
+		s.runAfter(exitTimeout, h.daemons[0].kill)
+	}
 	h.stopDaemons(func() {
 		if p := h.process; p != nil && s.now >= h.pausedUntil {
 			p.execute(func() { p.relay.PrepareShutdown(func() { s.runAfter(0, powerOff) }) })
@@ -157,13 +189,20 @@ func (r *relayIdentity) recordHiddenRevert(from, to time.Duration) {
 func (h *host) revertMemory() {
 	s, duration := h.simulator, h.loseExecution()
 	h.revertedTime += duration
+	// Time that the uptime has missed counts in full, like that of a reboot.
+	h.addInterval(rebooting, s.now, s.now+duration)
+	for _, d := range h.daemons {
+		if d != nil && d.producer != nil {
+			d.addInterval(sourceAbsent, s.now, s.now+duration)
+		}
+	}
 	delay := duration + drawElement(s, []time.Duration{0, s.drawClockFaultDuration()})
 	if s.drawChance(0.6) {
 		h.stepClock(-duration, delay)
 		return
 	}
 	h.applyClockStep(-duration)
-	h.addClockInterval(-duration, delay+duration)
+	h.addClockInterval(delay + duration)
 	if s.drawChance(0.5) {
 		h.isolate(delay + duration)
 	}

@@ -129,12 +129,16 @@ func (s *simulator) checkRelayTotal(round *observedRound, reporter *process) {
 			s.reportWrongTotal("%s lacks the event of %s at %s, which max_source_gap does not cover", round, event.daemon.host.name, event.at)
 		case event.daemon.batch != nil && !event.isReverted:
 			// A batch belongs to the round of its commit, whenever its events occurred.
+			if b := event.daemon.batch; isCounted && !b.mayHaveCommittedIn(round) {
+				s.reportWrongTotal("%s has a batch of %s that has committed between %s and %s", round, event.daemon.host.name, b.sentAt, b.decidedAt)
+			}
 		case !isCounted && round.containsTime(event.at):
 			missing[floorTime(event.at, time.Second)] = true
 		case isCounted && !round.containsTime(event.at):
 			foreign[floorTime(event.at, time.Second)] = true
 		}
 	}
+	s.checkDisputeCause(round, reporter.identity)
 	s.statistics["included relays"]++
 	worstCount := max(len(missing), len(foreign))
 	s.statistics["included relays within max_source_gap"] += min(worstCount, 1)
@@ -146,6 +150,19 @@ func (s *simulator) checkRelayTotal(round *observedRound, reporter *process) {
 		s.reportWrongTotal("%s lacks the events of %s at %v and has those at %v, but the limit is %s", round, reporter.identity.name,
 			slices.SortedFunc(maps.Keys(missing), cmp.Compare), slices.SortedFunc(maps.Keys(foreign), cmp.Compare), allowance)
 	}
+}
+
+// checkDisputeCause requires that an included relay with a conflict notice has had a second machine, or has lost state that the round needed.
+func (s *simulator) checkDisputeCause(round *observedRound, r *relayIdentity) {
+	s.runAt(s.now+2*s.schedule.RoundDuration, func() {
+		start, end, _ := round.getTimes()
+		hasCopy := slices.ContainsFunc(s.hosts, func(h *host) bool { return h.identity == r && h != r.host })
+		intervals := r.listIntervals()
+		hasCause := hasCopy || intervals.overlaps(stateReverted, -never, never) || intervals.overlaps(stateLost|eventsLost, start-s.schedule.EnrollWindow, round.publishedAt)
+		if round.hasConflictNotice[r] && !hasCause && intervals.overlaps(clockWrong, end, s.now) {
+			s.reportViolation("no false dispute", "%s disputes %s because of its clock", r.name, round)
+		}
+	})
 }
 
 // isRequired reports whether a round that includes the report of reporter must have the event, whatever max_source_gap is.

@@ -22,15 +22,20 @@ func (c *checker) isRelayRequired(relay string, r round, closingTime time.Time) 
 	if !isPrepared || c.hasKeeperDiskFault(preparedTime, r.start) || c.computeGap(relay, r) > c.maxSourceGap {
 		return false
 	}
+	if c.isBatchOnly(relay) && !slices.ContainsFunc(c.Batches, func(batch record.Batch) bool {
+		return batch.Relay == relay && batch.Succeeded && batch.Begin.After(r.start) && batch.End.Before(r.end)
+	}) {
+		return false
+	}
 	// If no collector failed, the deadline was not extended and later faults are irrelevant.
 	if c.nodeFaults.isFaultFree(r.end, closingTime, c.Setup.ListNodes(c.collectors...)...) {
 		closingTime = r.deadline
 	}
-	// A crash costs each round in which the relay has enrolled, and a clock step each round that is described.
+	// A crash costs each round in which the relay has enrolled.
 	return !faults.hasFaultStart(relay, getEarlier(preparedTime, r.enrollStart.Add(-time.Second)), closingTime, crashActions...) &&
 		!faults.hasFault(relay, r.enrollStart, closingTime, record.Duplicate) &&
 		!faults.hasFault(relay, preparedTime, closingTime, record.SourceCrash) &&
-		!faults.hasFault(relay, r.start.Add(-2*c.roundDuration), closingTime, record.WrongClock) &&
+		!c.mayClockCostRound(relay, r, closingTime) &&
 		// A report needs the ending cut, which only the next run of a stopped source provides.
 		!slices.ContainsFunc(faults, func(fault record.Fault) bool {
 			isGap := fault.Node == relay && slices.Contains(gapActions, fault.Action)
@@ -41,10 +46,27 @@ func (c *checker) isRelayRequired(relay string, r round, closingTime time.Time) 
 		faults.isFaultFree(r.deadline.Add(-c.settle), closingTime, relay)
 }
 
-// computeGap returns an upper bound on the time of r in which relay lacked a source.
+// isBatchOnly reports whether relay has had batches and no daemon.
+func (c *checker) isBatchOnly(relay string) bool {
+	return slices.ContainsFunc(c.Batches, func(batch record.Batch) bool { return batch.Relay == relay }) &&
+		!slices.ContainsFunc(c.Ticks, func(tick record.Tick) bool { return tick.Relay == relay })
+}
+
+// mayClockCostRound reports whether the clock of relay was wrong at a boundary of r, or so that the relay can have missed its
+// descriptor: a clock that is ahead makes a round seem to have ended, until the tally describes it again.
+func (c *checker) mayClockCostRound(relay string, r round, closingTime time.Time) bool {
+	faults := c.partyFaults
+	margin := c.maxSourceGap + c.settle
+	from := r.start.Add(-2 * c.roundDuration)
+	return faults.hasFault(relay, r.start.Add(-margin), r.start.Add(time.Second), record.WrongClock) ||
+		faults.hasFault(relay, r.end.Add(-margin), r.end.Add(time.Second), record.WrongClock) ||
+		faults.hasFault(relay, from, closingTime, record.WrongClock) && !c.nodeFaults.isFaultFree(from, closingTime, append(c.Setup.ListNodes(c.collectors...), relay)...)
+}
+
+// computeGap returns an upper bound on the time of r in which relay lacked a source or, without sources, was paused.
 func (c *checker) computeGap(relay string, r round) (gap time.Duration) {
 	for _, fault := range c.nodeFaults {
-		if fault.Node == relay && slices.Contains(gapActions, fault.Action) {
+		if fault.Node == relay && (slices.Contains(gapActions, fault.Action) || fault.Action == record.Pause && c.isBatchOnly(relay)) {
 			gap += max(0, getEarlier(fault.End.Add(firstHeartbeatDelay), r.end).Sub(getLater(fault.Begin, r.start)))
 		}
 	}
