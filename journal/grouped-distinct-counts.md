@@ -124,7 +124,7 @@ The first release of this mechanism had none, and [published 3% of the truth](bu
 
 - A group is a lower bound unless b * sqrt(its bits) is at least 5, and its estimate excludes uniform bits by 3 standard deviations. The first condition ignores the data, because noise alone passes the second in some of 4,000 groups.
 - The bound is the least count that 5 standard deviations do not reject, so that thousands of bounds can be added.
-- The standard error is at least a third of the distance to the interval's high end, and at least the identifiers that set one bit. The high end is not negative.
+- The standard error is at least a third of the distance to the interval's high end, and at least the identifiers that set one bit. The high end is not negative, and a group's interval has a continuity correction of half a set bit.
 - The allocation prepares such a group for the posterior mean of its logarithmic load, under a Laplace prior around its capacity. Bits without information then change nothing, whereas a rule that only grows would drift for ever.
 - A main level has at least (8 / b)^2 bits plus its expected count, capped at e^2 times the first term, and at least 1,024. These minimums take at most half of `bits`. b is the better one of the two latest results.
 - `plan` calls a figure saturated if over 10% of the rounds would give a bound.
@@ -143,7 +143,7 @@ Each row is 100 rounds of 250 countries at 15% missing, for one to three seeds.
 The weakest groups are not the empty ones, but those that fill the minimum, which is why the count is added.
 
 **The sweep.** Epsilon, the keepers and the missing relays act only through b. `go test ./internal/sketch -run EveryFigure -wide` takes b from 1e-6 to 1, 1 to 4,000 groups, 64 bits per group to 2^24 in all, and five kinds of traffic.
-It found the floor of the error and of the high end: with few flips, 0.6% of the sparsely sampled groups were beyond 5.5 standard errors, and 8% of the intervals missed counts near 0.
+It found the need for the two floors and the continuity correction: with few flips, 0.6% of the sparsely sampled groups were beyond 5.5 standard errors, and 7 to 8% of the intervals missed counts below 10.
 It also showed a limit. Where an equal share of the bits has no signal, small groups cannot show that they are small, and keep their bits. The largest group then has over twice the error that `expected_totals` would give it, and states that error.
 
 ## Real processes

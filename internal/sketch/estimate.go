@@ -84,12 +84,18 @@ func (o *observation) estimateCount() Estimate {
 		return bound
 	}
 	estimate := o.buildEstimate(grid, center)
+	// A continuity correction by half a set bit, which matters to a group with few of them.
+	estimate.Low -= o.computeResolution() / 2
+	estimate.High += o.computeResolution() / 2
 	estimate.StandardError = max(estimate.StandardError, (estimate.High-estimate.Value)/maxErrorMultiple)
 	if center != ordinary {
 		estimate.StandardError = max(estimate.StandardError, (estimate.High-estimate.Low)/(2*intervalDeviations))
 	}
 	return estimate
 }
+
+// computeResolution returns the mean number of identifiers that set one bit of an empty group.
+func (o *observation) computeResolution() float64 { return 2 / ComputeSampleFraction(o.levels) }
 
 // hasSignal reports whether the levels can tell an empty group from uniform bits. It ignores the set bits, so noise cannot pass it.
 func (o *observation) hasSignal() bool {
@@ -118,9 +124,8 @@ func (o *observation) buildEstimate(grid []point, center point) Estimate {
 	// Bits would be independent for a Poisson number of identifiers, whose own variance is count.
 	varianceRatio := 1 - max(count, 0)*information
 	low, high := o.findInterval(grid, center, varianceRatio*intervalDeviations*intervalDeviations/2)
-	// Without flips or set bits the information is unlimited, but the error is not below the identifiers that set one bit.
-	resolution := 2 / ComputeSampleFraction(o.levels)
-	estimate := Estimate{Value: count, StandardError: max(math.Sqrt(varianceRatio/information), resolution), Low: low, High: max(high, 0)}
+	// Without flips or set bits the information is unlimited.
+	estimate := Estimate{Value: count, StandardError: max(math.Sqrt(varianceRatio/information), o.computeResolution()), Low: low, High: max(high, 0)}
 	if count > 0 {
 		estimate.Significance = math.Sqrt(2 * max(center.likelihood-o.computeLikelihood(0), 0))
 	}
