@@ -136,7 +136,7 @@ func (m *matcher) findRangeText(text []byte, kind valueKind) int {
 		defer confine.Erase(text)
 	}
 	integers, isRange := measurement.ParseRange(text)
-	if !isRange || integers.Low >= integers.High {
+	if !isRange || integers.Low > integers.High {
 		return m.otherBin
 	}
 	if found := m.findSegment(integers.Low); found == m.findSegment(integers.High) && found.stride == 0 {

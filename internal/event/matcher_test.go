@@ -49,6 +49,7 @@ var matchedLines = map[string]totals{
 	`{"type":"age","a":" 18 \u002d 24"}`:                                 {"age/young": 1, "students": 1, "years/other": 1},
 	`{"type":"age","a":"25-34"}`:                                         {"age/young": 1, "years/other": 1},
 	`{"type":"age","a":"35-64"}`:                                         {"age/old": 1, "years/other": 1},
+	`{"type":"age","a":"20-20"}`:                                         {"age/young": 1, "students": 1, "years/other": 1},
 	`{"type":"age","a":"24-18"}`:                                         {"age/other": 1, "years/other": 1},
 	`{"type":"age","a":"30-40"}`:                                         {"age/other": 1, "years/other": 1},
 	`{"type":"age","a":20}`:                                              {"age/young": 1, "students": 1, "years/20": 1},

@@ -21,8 +21,10 @@ const (
 
 var (
 	// unknownCodes are the spellings of unknownCountry in common databases.
-	unknownCodes   = []string{unknownCountry, "zz", "-", ""}
-	countryPattern = regexp.MustCompile(`^[a-z][a-z0-9]$`)
+	unknownCodes       = []string{unknownCountry, "zz", "-", ""}
+	countryPattern     = regexp.MustCompile(`^[a-z][a-z0-9]$`)
+	continentCodes     = []string{"af", "an", "as", "eu", "na", "oc", "sa"}
+	addressCellPattern = regexp.MustCompile(`^[\d#]|:`)
 	// errorCellPattern matches a row whose first cell is a spreadsheet's error, such as #DIV/0!, and which is thus no comment.
 	errorCellPattern = regexp.MustCompile(`^#[\pL¡¿#][\pL/0#]*[!?]?[,;\t]"?([#\d]|[[:xdigit:]]*:)`)
 )
@@ -37,7 +39,7 @@ type geoIPRow struct {
 
 func (r geoIPRow) formatPosition() string { return fmt.Sprintf("%s:%d", r.path, r.lineNumber) }
 
-// readFile adds the lines of a file. Leading lines without digits are headings.
+// readFile adds the lines of a file. Leading lines without anything like an address are headings.
 func (rows geoIPRows) readFile(path string) error {
 	text, err := textfile.Read(path, MaxFileBytes)
 	if err != nil {
@@ -49,12 +51,16 @@ func (rows geoIPRows) readFile(path string) error {
 		row.lineNumber++
 		line = strings.TrimSpace(line)
 		isComment := strings.HasPrefix(line, "#") && !errorCellPattern.MatchString(line)
-		isHeading := !hasRow && !strings.ContainsAny(line, "0123456789:")
+		cells := splitGeoIPLine(line)
+		isHeading := !hasRow && !slices.ContainsFunc(cells, addressCellPattern.MatchString)
 		if isComment || isHeading || strings.Trim(line, "\",; \t") == "" {
 			continue
 		}
+		if strings.Contains(line, "\t\t") {
+			return fmt.Errorf("%s: adjacent tabs may align two cells or enclose an empty one: separate the cells by commas", row.formatPosition())
+		}
 		var addresses addresstable.Range
-		if addresses, row.country, err = parseGeoIPCells(splitGeoIPLine(line)); err != nil {
+		if addresses, row.country, err = parseGeoIPCells(cells); err != nil {
 			return fmt.Errorf("%s: %w", row.formatPosition(), err)
 		}
 		if other, isListed := rows[addresses]; isListed && other.country != row.country {
@@ -106,7 +112,7 @@ func parseGeoIPCells(cells []string) (addresses addresstable.Range, country stri
 		country = unknownCountry
 	case !countryPattern.MatchString(country):
 		return addresses, "", fmt.Errorf(`%.40q is not a country code of two characters, or "??"`, cells[2])
-	case len(cells) > 3 && cells[3] != cells[2] && cells[3] == strings.ToUpper(cells[3]) && countryPattern.MatchString(strings.ToLower(cells[3])):
+	case slices.Contains(continentCodes, country) && len(cells) > 3 && cells[3] != cells[2] && countryPattern.MatchString(strings.ToLower(cells[3])):
 		return addresses, "", fmt.Errorf("cells 3 and 4 both look like a country code, and %q may be a continent: remove one of those columns", cells[2])
 	}
 	addresses, err = addresstable.NewRange(low, high)

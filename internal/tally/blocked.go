@@ -55,7 +55,7 @@ func (t *Tally) checkBlockedRelays() (problems []node.Problem) {
 		problems = append(problems, node.Problem{
 			Kind:        node.SettingsInvalid,
 			Description: fmt.Sprintf("This node blocks %q as the result of round %s does, although blocked_relays lacks them.", set.inherited, set.resultID),
-			Action:      "Add them to blocked_relays in config.toml. Any edit of that list replaces these blocks, so blocked_relays = [] unblocks them.",
+			Action:      "Add them to blocked_relays in config.toml, since any change of that list replaces these blocks. To unblock them, remove them again once this problem is gone.",
 		})
 	}
 	for _, sibling := range t.listSiblings() {

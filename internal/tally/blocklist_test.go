@@ -109,3 +109,15 @@ func TestBlockedRelayDoesNotCountAsAbleToReport(t *testing.T) {
 		t.Errorf("%d relays count as enrolled, with the problems %v, expected 6 and too_few_relays", count, health.Problems)
 	}
 }
+
+// The next tally inherits only the reason "blocked".
+func TestBlockedRelayWithAConflictIsListedAsBlocked(t *testing.T) {
+	f := newEnrolledFixture(t)
+	f.blockRelays(7)
+	f.sendFromRelay(7, &protocol.ConflictNotice{Round: roundID})
+	f.sendReports(0x7f)
+	f.requireTotal(0x7f)
+	if inclusion := f.readResult().Proposal.Inclusions[7]; inclusion != protocol.Blocked {
+		t.Errorf("the relay is listed as %s, expected blocked", inclusion)
+	}
+}

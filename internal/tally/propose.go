@@ -335,7 +335,7 @@ func (c *collection) buildProposal(closed *snapshot, flags []relayFlags, blocked
 	}
 	inclusions := make([]protocol.Inclusion, len(closed.inclusions))
 	for index, inclusion := range closed.inclusions {
-		if inclusion == protocol.NotEnrolled && slices.Contains(blocked, c.roster.Relays[index].PublicKey) {
+		if inclusion != protocol.Included && slices.Contains(blocked, c.roster.Relays[index].PublicKey) {
 			inclusion = protocol.Blocked
 		} else if inclusion == protocol.NotEnrolled && flags[index]&flagEnrolled != 0 {
 			inclusion = protocol.NoReport

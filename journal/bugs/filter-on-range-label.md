@@ -8,6 +8,8 @@
 
 **Fix.** A string that spells a range matches a class that holds all of its integers. Adjoining ranges are merged in the digest, so the listed text itself is no longer known.
 
+The first version missed a range of one integer, such as "1-1"; an independent model found that.
+
 **Not chosen.** Refusing a measurement that reads one text in both ways would invalidate approved files, and leave no way to filter on the label.
 
 **Cost.** One more scan of an unlisted string.

@@ -6,7 +6,7 @@
 
 **Cause.** Unknown ranges were dropped before the nesting was resolved, and the line splitter dropped empty cells.
 
-**Fix.** The nesting is resolved over all rows, and the output lists the resulting disjoint ranges. The reader takes the first three cells, and four spellings of unknown. It refuses a fourth cell that also looks like a code, because one common database has the continent third.
+**Fix.** The nesting is resolved over all rows, and the output lists the resulting disjoint ranges. The reader takes the first three cells, and four spellings of unknown. It refuses a continent's code that another code follows, because one common database has the continent third. A tester of the first version found that this refused `EL SALVADOR` after any code, and that an empty cell between tabs was skipped; adjacent tabs are now an error.
 
 **Not chosen.** encoding/csv: it needs one delimiter, and files with spaces or trailing comments were accepted before.
 

@@ -16,6 +16,8 @@
 
 **Failed attempt.** The node first waited for the keepers of the generation that runs now. An independent model, testing this fix, restarted the tally just after a successor's start, with that successor's keepers down, and the previous generation's last round was lost. It now waits for the keepers of an open round's own generation: `TestLastRoundOfAGenerationNeedsNoKeeperOfItsSuccessor`.
 
-**Cost.** Each node decodes each result once more. A relay that was unblocked after the latest result is blocked again by a restore, until the next edit. A blocked relay that the latest result lists as `conflict` is not inherited.
+**Wrong guess.** It seemed harmless that `conflict` took precedence over `blocked` in a result. The same tester ended an inherited block with one crash of the relay. A blocked relay that is not included is now always listed as `blocked`: `TestBlockedRelayWithAConflictIsListedAsBlocked`.
+
+**Cost.** Each node decodes each result once more. A relay stays blocked until the next edit, with a problem that says so, if it was unblocked after the latest result and the tally is then restored, or if a node that still listed it is replaced. Remembering the removed keys would end that, but an old disk would then readmit a relay that was blocked a second time.
 
 **Tests.** `TestNewTallyInheritsTheBlocksOfTheLatestResult`, `TestEditOfBlockedRelaysReplacesInheritedBlocks`.
