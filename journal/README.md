@@ -41,6 +41,8 @@ The *starting design* is the plan from which the first release was built. An ent
 | [Filters and intervals](filters-and-intervals.md) | One matcher, the date of a frame, and planning by the smallest bin |
 | [Address tables](address-tables.md) | The encoding, distribution and lookup of a million ranges |
 | [Coverage](coverage.md) | A round needs evidence that its sources ran |
+| [A relay's time](relay-time.md) | Rounds take a type that only the readings create, and the wall clock is corrected by them |
+| [A supervisor for `send`](send-supervisor.md) | A second process outlives `send`, and adopts only the command's orphans |
 | [Clock error](clock-error.md) | The present offset plus every correction since the round's start |
 | [Fencing](fencing.md) | One chain of enrollments per relay and round |
 | [Log files](log-files.md) | A log is followed by heartbeats, without a stored position |
@@ -64,6 +66,7 @@ The *starting design* is the plan from which the first release was built. An ent
 | [Tally failover](tally-failover.md) | A relay tells a busy node from a dead one by a probe |
 | [Rolling restarts](rolling-restarts.md) | A restart that leaves a majority serving delays no result |
 | [Agreed clock](agreed-clock.md) | Collectors follow the median of their clocks |
+| [Confirmed time](confirmed-time.md) | Irrevocable steps take a type that only the agreed clock creates |
 | [Reasons of lost rounds](reasons-of-lost-rounds.md) | Signed observations instead of inference, and the deadline after an outage |
 | [Catch-up priority](catch-up-priority.md) | A closing round comes before the history |
 | [Storage](storage-files-and-log.md) | Checksummed files and logs, not a database |
