@@ -12,7 +12,7 @@ In both forms, no heartbeat is written while an incomplete line is over 0.5 s ol
 
 **Not chosen.** `NO_COLOR` changes the daemon's environment, and not every program obeys it. Declaring a loss at a stale line would cost the round of a daemon that is merely paused within a write.
 
-**Cost.** A terminal is slower than a pipe, and holds less, so the daemon blocks sooner while `send` is paused. `send` needs `/dev/ptmx`, and two small modules.
+**Cost.** A terminal is slower than a pipe: with the relay on one core, 1.3 million events a second in place of 3.5, below the target of 3. It also holds less, so the daemon blocks sooner while `send` is paused. `send` needs `/dev/ptmx`, and two small modules.
 A daemon that chooses another format for a terminal must be configured. A buffer of whole lines in the daemon itself, or behind a plain pipe, looks like an idle daemon, and remains undetected.
 
 **Tests.** `TestDaemonWithDefaultBufferingIsCountedWhileItRuns`, `TestNoHeartbeatPassesAnEventWhoseEndIsHeldBack`, `TestEscapeSequencesAreRemovedForEveryReadSize`.

@@ -17,7 +17,11 @@
 
 **Failed attempt.** With the heap clean, the new test still found a rejected line's index, in the unused part of the reader's stack.
 
+**Not chosen: refusing a `LogPath` on a disk.** No default writes a log. Its writer is the daemon's own code in any language, so a check in the Go client covers one of them, and one in the follower comes after the write.
+A file system's type also says little: an encrypted disk is safer than a tmpfs with plain swap.
+
 **Cost.** `Status` has lost its six counts, and `Rejection.EventIndex` of a stream has another origin. A stream's rejections have no line numbers on a terminal.
+An idle follower takes 0.065% of a core in place of 0.015%.
 
 **Tests.** `TestSendKeepsNothingDerivedFromReceivedFrames`, `TestSendErasesReceivedLines`, which now allows no address, `TestRejectedLinesAreNotCountedInALogAndDoNotFailTheBatch`, `TestEveryFormForbidsCoreDumps`,
 `TestLineThatIsNoHeartbeatIsNotCopied`.

@@ -118,8 +118,8 @@ func TestSendKeepsNothingDerivedFromReceivedFrames(t *testing.T) {
 	}
 }
 
-// writeEvents gives events to the form of send that command is, and returns what its daemon does each second. A log is rotated
-// and deleted.
+// writeEvents gives events to the form of send that command is, and returns what its daemon does each second. A log is deleted
+// after the frame's heartbeat, which has its CRC.
 func writeEvents(t *testing.T, command *exec.Cmd, input io.Writer, socketPath string, events []byte) (writeHeartbeat func()) {
 	write := func(data []byte) {
 		_, err := input.Write(data)
@@ -145,6 +145,7 @@ func writeEvents(t *testing.T, command *exec.Cmd, input io.Writer, socketPath st
 	replaceLog()
 	run := producer.Start(producer.GetRunFile(socketPath, streamtest.SourceName), time.Now(), write)
 	run.WriteEvents(events)
+	run.WriteHeartbeat(time.Now())
 	replaceLog()
 	return func() { run.WriteHeartbeat(time.Now()) }
 }
