@@ -7,7 +7,7 @@ import (
 
 // The parser builds a node for each token of an expression before it returns any, so these limits precede it.
 const (
-	// maxItemCount bounds the commas that separate the items of a file. It admits several address tables of 2^20 ranges.
+	// maxItemCount bounds the items of a file's lists, with the lists themselves and the parts of dotted keys. It admits several address tables of 2^20 ranges.
 	maxItemCount = 1 << 22
 	// maxTableCount bounds the table headers and the inline tables of a file.
 	maxTableCount = MaxFileKeyCount
@@ -24,7 +24,7 @@ func checkStructure(name string, text []byte) error {
 		case '#', '"', '\'':
 			offset += measureLiteral(text[offset:]) - 1
 		case '.':
-			dotCount++
+			itemCount, dotCount = itemCount+1, dotCount+1
 		case '=':
 			isInValue, dotCount = true, 0
 		case '\n':
@@ -35,7 +35,7 @@ func checkStructure(name string, text []byte) error {
 			if isHeader := depth == 0 && !isInValue; isHeader || text[offset] == '{' {
 				tableCount++
 			}
-			depth++
+			itemCount, depth = itemCount+1, depth+1
 		case ']', '}':
 			depth = max(depth-1, 0)
 		default:

@@ -140,6 +140,7 @@ func TestOversizedStructureIsRefusedBeforeItIsDecoded(t *testing.T) {
 		"tables":        strings.Repeat("[[t]]\n", maxTableCount+1),
 		"inline tables": "t = [" + strings.Repeat("{},", maxTableCount+1) + "]",
 		"items":         "t = [" + strings.Repeat("1,", maxItemCount+1) + "]",
+		"nested items":  "t = [" + strings.Repeat("[[[[]]]],", maxItemCount/4) + "]",
 		"key parts":     "[" + strings.Repeat("a.", maxDepth) + "a]",
 		"nested arrays": "t = " + strings.Repeat("[", maxDepth+1) + strings.Repeat("]", maxDepth+1),
 	} {

@@ -8,6 +8,8 @@
 
 **Fix.** `checkStructure` counts items, tables and depth in one pass with constant memory, before any parser runs, for every TOML file.
 
+**Failed attempt.** Counting only commas as items. An independent model nested 15 empty lists in each, and 10 MB took 2 GiB.
+
 **Not chosen.** Counting commas and dots without skipping strings: an address table has millions of dots.
 
 The entries of a roster's column `kalcount_unlisted` have a limit too, since 40 MB of them took 2 GiB.
