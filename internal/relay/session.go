@@ -235,10 +235,12 @@ func (s *Session) TakeOutput(spare []byte) (lines []byte, isClosing bool) {
 
 // reply is for a message that depends on no event, because its encoder leaves copies in the heap.
 func (s *Session) reply(message stream.Message) {
-	s.appendOutput(func(output []byte) []byte { return stream.Append(output, message) })
+	line := stream.Append(nil, message)
+	s.appendOutput(func(output []byte) []byte { return append(output, line...) })
 }
 
-// appendOutput erases a buffer that appendLine has outgrown, which may hold the sizes and line indexes of frames.
+// appendOutput erases a buffer that appendLine has outgrown, which may hold the sizes and line indexes of frames. appendLine must
+// grow it at most once.
 func (s *Session) appendOutput(appendLine func(output []byte) []byte) {
 	s.outputMutex.Lock()
 	defer s.outputMutex.Unlock()
