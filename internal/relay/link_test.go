@@ -27,6 +27,15 @@ func newClusterFixture(t *testing.T, nodeCount int) (f *fixture, shard []*mockNo
 // newClusterFixtureWithGap is newClusterFixture with maxSourceGap, of which 0 selects the default.
 func newClusterFixtureWithGap(t *testing.T, nodeCount int, maxSourceGap time.Duration) (f *fixture, shard []*mockNode) {
 	f = newFixture(t, oneSource)
+	shard = f.replaceTallyWithCluster(nodeCount, maxSourceGap)
+	f.tally.announce(f.rounds[0].Signed)
+	f.advanceBy(timeStep)
+	f.startDaemon()
+	return f, shard
+}
+
+// replaceTallyWithCluster precedes the announcement of any round, and returns the nodes of the relay's shard in order of preference.
+func (f *fixture) replaceTallyWithCluster(nodeCount int, maxSourceGap time.Duration) (shard []*mockNode) {
 	addresses := []string{f.Generations[0].Tally.Address}
 	for slot := 1; slot < nodeCount; slot++ {
 		addresses = append(addresses, fmt.Sprintf("tally-%d.example:1", slot))
@@ -37,15 +46,12 @@ func newClusterFixtureWithGap(t *testing.T, nodeCount int, maxSourceGap time.Dur
 		descriptor := round.Descriptor
 		descriptor.TallyNodeCount, descriptor.ShardCount = nodeCount, nodeCount
 		descriptor.Measurement.Schedule.MaxSourceGap = maxSourceGap
-		f.rounds[index] = f.SignRound(t, descriptor)
+		f.rounds[index] = f.SignRound(f.t, descriptor)
 	}
-	f.tally.announce(f.rounds[0].Signed)
-	f.advanceBy(timeStep)
-	f.startDaemon()
 	for _, slot := range f.rounds[0].ListShardNodes(f.rounds[0].FindShard(nodetest.GetRelayKey(0).Public())) {
 		shard = append(shard, f.tally.nodes[slot])
 	}
-	return f, shard
+	return shard
 }
 
 // requireConfirmation checks the time of the first round's report, and how often it was sent to each of nodes.

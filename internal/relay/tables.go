@@ -27,6 +27,9 @@ type tableState struct {
 	// fetchAt is the uptime at which the download begins.
 	fetchAt time.Duration
 	retry   node.Retry
+	// request is the latest, and address that of its node.
+	request *protocol.TableRequest
+	address string
 }
 
 // requireTables gives a new round its address tables: those of other rounds, cached ones, or ones to fetch.
@@ -74,28 +77,39 @@ func (r *Relay) enforceTableTimeout(round *roundState) {
 	}
 }
 
-// fetchTables requests the next chunk of each table that round awaits, from the node in use.
+// fetchTables requests the next chunk of each table that round awaits, from the node in use. A request to another node is
+// superseded, and the relay leaves a node that fails one unless that is only busy.
 func (r *Relay) fetchTables(l *link, round *roundState, alarm *node.Alarm) {
 	if l.Address == "" || !round.awaitsTable() {
 		return
 	}
 	for _, table := range round.tables {
 		isDue := round.hasStarted(r.clock.now) || alarm.PollDeadline(alarm.Now.Add(table.fetchAt-r.env.GetUptime()))
+		if table.retry.IsRunning() && table.address != l.Address {
+			table.retry = node.Retry{}
+		}
 		if table.decoded != nil || !isDue || !table.retry.Begin(alarm) {
 			continue
 		}
 		request := &protocol.TableRequest{Digest: table.Digest, Offset: uint32(len(table.received)), HoldTime: round.computeRequestTimeout() / 2}
+		table.request = request
+		table.address = l.Address
 		node.Request(r.env, l.tally.WithAddress(l.Address), request, round.computeRequestTimeout(), func(response *protocol.TableResponse, err error) {
 			r.mutex.Lock()
 			defer r.mutex.Unlock()
-			if err == nil && !r.isStopped {
+			if table.request != request || r.isStopped {
+				return
+			}
+			if err == nil {
 				err = r.addChunk(table, response.Data)
 			}
 			if err != nil && table.retry.LastError == nil {
 				r.env.Logger.Warn("cannot fetch an address table", "round", round.ID, "error", err)
 			}
 			table.retry.End(r.env, err, failover.ComputeRetryLimit(round.Round))
-			r.env.Wake()
+			if err != nil && failover.GetRetryAfter(err) == 0 && table.address == l.Address && len(l.ListAddresses()) > 1 {
+				l.Leave(err)
+			}
 		})
 	}
 }
@@ -118,11 +132,17 @@ func (r *Relay) addChunk(table *tableState, chunk []byte) error {
 	table.decoded = decoded
 	// The tally takes the next request for the arrival of the last chunk.
 	r.refreshStatuses()
-	var inUse []codec.Digest
-	for _, held := range r.listTables() {
-		inUse = append(inUse, held.Digest)
-	}
 	r.env.Logger.Info("fetched an address table", "digest", table.Digest, "bytes", table.Size)
-	r.env.Go(func() { r.env.CacheTable(data, inUse) })
+	r.env.Go(func() { r.env.CacheTable(data, r.listTableDigests) })
 	return nil
+}
+
+// listTableDigests takes the mutex.
+func (r *Relay) listTableDigests() (digests []codec.Digest) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, held := range r.listTables() {
+		digests = append(digests, held.Digest)
+	}
+	return digests
 }

@@ -11,17 +11,25 @@ import (
 
 // newTableFixture returns a relay whose rounds need an address table of two chunks, which the tally does not serve yet.
 func newTableFixture(t *testing.T, sourceCount int) (f *fixture, table []byte) {
-	var items strings.Builder
-	for index := range 15_000 {
-		fmt.Fprintf(&items, `"10.%d.%d.0/25", `, index/256, index%256)
-	}
-	f = newFixtureWithStatistic(t, sourceCount, "group_by = 'address'\nmatch = 'cidr'\nclasses.listed = ["+items.String()+"]")
+	f = newFixtureWithStatistic(t, sourceCount, formatTableStatistic())
 	f.announceRounds()
 	return f, f.Measurement.Statistics[0].Table.GetData()
 }
 
-func (m *mockTally) answerTableRequest(request *protocol.TableRequest) protocol.Message {
-	if m.table == nil {
+func formatTableStatistic() string {
+	var items strings.Builder
+	for index := range 15_000 {
+		fmt.Fprintf(&items, `"10.%d.%d.0/25", `, index/256, index%256)
+	}
+	return "group_by = 'address'\nmatch = 'cidr'\nclasses.listed = [" + items.String() + "]"
+}
+
+func (m *mockTally) answerTableRequest(node *mockNode, request *protocol.TableRequest) protocol.Message {
+	if node.hangsAtTableRequest {
+		node.isUnresponsive = true
+		return nil
+	}
+	if m.table == nil || node.lacksTable {
 		return protocol.Refuse(protocol.Unavailable, "no table")
 	}
 	return &protocol.TableResponse{Data: m.table[request.Offset:min(len(m.table), int(request.Offset)+protocol.TableChunkSize)]}
@@ -74,5 +82,26 @@ func TestFramesWaitForALateTable(t *testing.T) {
 				t.Errorf("table at second %v: round %d has a report: %t, expected %t and 60 events", arrival, index, report.IsAllocated(), isExpected)
 			}
 		}
+	}
+}
+
+func TestTableComesFromAnotherNodeIfTheFirstHangsOrLacksIt(t *testing.T) {
+	for name, injectFault := range map[string]func(*mockNode){
+		"hangs":    func(n *mockNode) { n.hangsAtTableRequest = true },
+		"lacks it": func(n *mockNode) { n.lacksTable = true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixtureWithStatistic(t, batchOnly, formatTableStatistic())
+			nodes := f.replaceTallyWithCluster(3, 0)
+			f.tally.table = f.Measurement.Statistics[0].Table.GetData()
+			injectFault(nodes[0])
+			f.announceRounds()
+			f.advanceTo(10)
+			f.sendListedAndUnlistedAddress()
+			f.requireCounts(1)
+			if count := countRequests[protocol.TableRequest](nodes[0]); count == 0 {
+				t.Error("the faulty node got no request for the table, expected 1 or more")
+			}
+		})
 	}
 }

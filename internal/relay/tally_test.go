@@ -56,6 +56,8 @@ type mockNode struct {
 	// isReceiving makes the node show the progress of an upload, even if it is unresponsive.
 	isReceiving        bool
 	showsPendingReport bool
+	// hangsAtTableRequest makes the node unresponsive from its first request for a table on.
+	hangsAtTableRequest, lacksTable bool
 	// reportRefusal, if set, answers reports.
 	reportRefusal *protocol.Refusal
 	tags          []codec.Digest
@@ -125,7 +127,7 @@ func (m *mockTally) answer(node *mockNode, request protocol.Message, now time.Ti
 		}
 		return &protocol.TimeResponse{Time: now.Add(m.timeOffset - node.answerDelay).UnixMilli()}
 	case *protocol.TableRequest:
-		return m.answerTableRequest(request)
+		return m.answerTableRequest(node, request)
 	case *protocol.UploadRequest:
 		return node.answerUploadRequest(now)
 	case *protocol.EnrollRequest:
