@@ -90,3 +90,31 @@ func TestRelaysOfAnIsolatedNodeAreNotTooFew(t *testing.T) {
 	}
 	requireProblem(t, c.nodes[0].tally.GetHealth(), node.TooFewRelays, "")
 }
+
+// The reports are late for a reason that has moved the deadline.
+func TestRelaysAreNotAbsentWhileTheDeadlineWaitsForThem(t *testing.T) {
+	for name, delayReports := range map[string]func(c *cluster, slot int){
+		"slow commit": func(c *cluster, slot int) {
+			c.nodes[slot].isCallPending = isRegisterCall
+			c.beginReport(slot, 0)
+		},
+		"failed node": func(c *cluster, slot int) { c.stopNode((slot + 1) % len(c.nodes)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newReportingCluster(t, 3)
+			slot := c.listRunningSlots(0)[0]
+			c.advanceTo(c.round.GetReportDeadline().Add(-3 * time.Second))
+			for index := range c.contributions {
+				c.getRoundStatus(slot, index)
+			}
+			delayReports(c, slot)
+			c.advanceBy(4 * time.Second)
+			if absence := c.nodes[slot].tally.GetAbsence(); absence != nil && len(absence.Relays) > 0 {
+				t.Errorf("the absence is %+v, expected no relay", absence)
+			}
+			if shortfall := c.nodes[slot].tally.GetHealth().Rounds[0].Shortfall; shortfall != "" {
+				t.Errorf("the shortfall is %q, expected none", shortfall)
+			}
+		})
+	}
+}

@@ -21,7 +21,7 @@ func (t *Tally) GetHealth() node.Health {
 	if duration, isStalled := t.outages.findStorageStall(); isStalled {
 		return node.Health{Headline: "This node takes no part in rounds.", Problems: []node.Problem{{
 			Kind:        node.StorageFailing,
-			Description: fmt.Sprintf("A write to the state directory has not returned for %s.", duration),
+			Description: fmt.Sprintf("A read or write in the state directory has not returned for %s.", duration),
 			Action:      "Repair the disk, or replace this node.",
 		}}}
 	}
@@ -54,7 +54,7 @@ func (t *Tally) GetHealth() node.Health {
 			problems = append(problems, t.checkReplicas(r, entry.Round, timing)...)
 		}
 	})
-	health.Problems = slices.Concat(health.Problems, problems, t.checkBlockedRelays())
+	health.Problems = slices.Concat(health.Problems, problems, t.audits.ListProblems(), t.checkBlockedRelays())
 	if err := t.describer.retry.LastError; err != nil && !t.ledger.LacksSuccessor() {
 		health.Problems = append(health.Problems, node.Problem{
 			Kind:        node.NoDescriptor,
@@ -66,7 +66,7 @@ func (t *Tally) GetHealth() node.Health {
 }
 
 // GetAbsence returns the relays that are missing in the oldest round that has started and has no proposal, or nil
-// if there is no such round, an unreachable node may hide relays, or running relays may still be reconnecting after an outage of this node or of a shard.
+// if there is no such round, an unreachable node or a queue may hide relays, or running relays may still be reconnecting after an outage of this node or of a shard.
 func (t *Tally) GetAbsence() *node.Absence {
 	if _, isStalled := t.outages.findStorageStall(); isStalled {
 		return nil
@@ -77,7 +77,7 @@ func (t *Tally) GetAbsence() *node.Absence {
 	for _, entry := range t.ledger.ListOpen() {
 		awaitsProposal := entry.NeedsMasks() && entry.Proposal == nil && !now.Before(entry.ID.Time())
 		if r := t.findRound(entry.ID); r != nil && r.collection != nil && awaitsProposal {
-			if t.isShardUnavailable(r) || t.isViewPartial(r) || now.Before(computeReenrollmentEnd(entry.Round, findLatest(t.getReturnTime(), r.progress.lastShardOutage))) {
+			if t.isShardUnavailable(r) || t.mayMissRunningRelays(r) || now.Before(computeReenrollmentEnd(entry.Round, findLatest(t.getReturnTime(), r.progress.lastShardOutage))) {
 				return nil
 			}
 			flags, isReportDue := t.assessRelays(r, entry)
@@ -170,19 +170,18 @@ func (t *Tally) listLostKeys(entry *ledger.Entry) (problems []node.Problem) {
 	return problems
 }
 
-// assessRelays returns the relays' flags, and whether their reports are due. While a keeper is down, no enrollment is
+// assessRelays returns the relays' flags, and whether the coordinator's first deadline has passed. While a keeper is down, no enrollment is
 // held by all and no report is confirmed. That is no fault of the relays, and no reason to prune them.
 func (t *Tally) assessRelays(r *round, entry *ledger.Entry) (flags []relayFlags, isReportDue bool) {
-	flags = t.mergeProgress(r, t.ledger.GetTiming())
-	isViewPartial := t.isViewPartial(r)
-	for index := 0; index < len(flags) && isViewPartial; index++ {
+	timing := t.ledger.GetTiming()
+	flags = t.mergeProgress(r, timing)
+	mayMissRelays := t.mayMissRunningRelays(r)
+	for index := 0; index < len(flags) && mayMissRelays; index++ {
 		flags[index] |= flagPolling
 	}
 	if len(t.ledger.ListDownCollectors(entry.Network)) == 0 {
-		// A keeper that answers its polls can still lack the majority to take an enrollment, which moves the deadline.
-		c := r.collection
-		keeperDeadline := findLatest(c.getLastKeeperOutage(), r.progress.lastKeeperOutage).Add(c.round.Measurement.Schedule.ReportGrace)
-		return flags, !isViewPartial && t.env.Now().After(findLatest(c.round.GetReportDeadline(), keeperDeadline))
+		outageEnd, isOutageOver := t.findOutageEnd(r, timing)
+		return flags, !mayMissRelays && isOutageOver && t.env.Now().After(computeDeadline(r.collection.round, outageEnd, time.Time{}))
 	}
 	for index := range flags {
 		if flags[index]&flagEnrolling != 0 {
@@ -190,6 +189,12 @@ func (t *Tally) assessRelays(r *round, entry *ledger.Entry) (flags []relayFlags,
 		}
 	}
 	return flags, false
+}
+
+// mayMissRunningRelays reports whether this node may lack the requests of running relays: because it cannot reach their node, or
+// because the requests wait behind uploads that the tally has queued.
+func (t *Tally) mayMissRunningRelays(r *round) bool {
+	return t.isViewPartial(r) || t.uploads.IsDelaying(r.id) || t.env.Now().Before(r.collection.computeDelayEnd())
 }
 
 func isEnrolled(flags relayFlags) bool { return flags&flagEnrolled != 0 }
@@ -212,15 +217,18 @@ func (c *collection) checkParticipation(flags []relayFlags, isReportDue bool, pr
 	enrolled, _ := selectRelays(flags, hasSentEnrollment)
 	remaining, remainingCount := selectRelays(flags, canBeIncluded)
 	progress.Detail += fmt.Sprintf("; %d relays have reported or still can", remainingCount)
-	subject := "have enrolled"
-	shortfall := c.checkThresholds(enrolled)
-	if shortfall == nil && isReportDue {
-		reported, _ := selectRelays(flags, isIncluded)
-		subject = "have reported"
-		shortfall = c.checkThresholds(reported)
-	} else if shortfall == nil {
-		subject = "can still report"
-		shortfall = c.checkThresholds(remaining)
+	laterSubject, later := "can still report", remaining
+	if isReportDue {
+		laterSubject = "have reported"
+		later, _ = selectRelays(flags, isIncluded)
+	}
+	subject, shortfall := "have enrolled", c.checkThresholds(enrolled)
+	// A shortfall that costs the round takes precedence over one that costs only a role's statistics.
+	hasResult := func(inclusions []protocol.Inclusion) bool {
+		return c.round.CheckInclusions(c.roster.Roster, inclusions) == nil
+	}
+	if shortfall == nil || hasResult(enrolled) && !hasResult(later) {
+		subject, shortfall = laterSubject, c.checkThresholds(later)
 	}
 	if shortfall == nil {
 		progress.Detail += c.formatOutlook(remaining)

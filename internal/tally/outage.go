@@ -63,5 +63,5 @@ func (t *Tally) refuseIfStalled(request protocol.Message) *protocol.Refusal {
 	if _, isPoll := request.(*protocol.SyncRequest); !isStalled || !isPoll && len(t.listSiblings()) == 0 {
 		return nil
 	}
-	return protocol.Refuse(protocol.Unavailable, "a write to this node's disk has not returned for %s", duration)
+	return protocol.Refuse(protocol.Unavailable, "a read or write of this node's disk has not returned for %s", duration)
 }
