@@ -20,9 +20,11 @@ func (e *Environment) ReadCachedTable(digest codec.Digest) []byte {
 }
 
 // CacheTable removes the stored address tables that are not in use, and stores data. It only logs a failure, because the
-// caller has the table in memory and can obtain it again.
-func (e *Environment) CacheTable(data []byte, inUse []codec.Digest) {
+// caller has the table in memory and can obtain it again. It calls listInUse after it has listed the stored tables, so it removes
+// none that a later call has stored meanwhile.
+func (e *Environment) CacheTable(data []byte, listInUse func() []codec.Digest) {
 	names, err := e.Store.List(tableDirectory)
+	inUse := listInUse()
 	for _, name := range names {
 		if !slices.ContainsFunc(inUse, func(digest codec.Digest) bool { return digest.String() == name }) {
 			err = errors.Join(err, e.Store.Remove(path.Join(tableDirectory, name)))
