@@ -8,6 +8,9 @@ const (
 	// A relay that awaits a commitment polls at intervals of minCommitmentInterval or more, and of the time by which the
 	// commitment is overdue, divided by overdueDivisor.
 	minCommitmentInterval, overdueDivisor = 200 * time.Millisecond, 4
+	// A deadline that has moved can move back at any time. From the scheduled one on, a relay therefore polls lateRateFactor times
+	// as often as usual, unless that would take over 1 / lateWindowCount of the node's capacity.
+	lateRateFactor, lateWindowCount = 20, 4
 )
 
 // PollSchedule says when relays whose connections are suspended collect their responses. Times count from its computation.
@@ -21,6 +24,11 @@ type PollSchedule struct {
 	TimesToCommitment []time.Duration
 	// CommitmentWindow is the time in which the node can answer a poll of each of its relays.
 	CommitmentWindow time.Duration
+	// TimeToDeadline, unless nil, is the earliest scheduled deadline of a round whose commitment the relays lack.
+	TimeToDeadline *time.Duration
+	// TimeToDescription, unless nil, is when the next descriptor is due. The node can send it to each relay in DescriptionWindow.
+	TimeToDescription *time.Duration
+	DescriptionWindow time.Duration
 }
 
 // DrawDelay returns the time until the next poll of one of relayCount relays, from a schedule of the given age.
@@ -36,13 +44,23 @@ func (s *PollSchedule) DrawDelay(age time.Duration, relayCount int, random func(
 	if wait > 0 && delay > wait+window && float64(relayCount) < maxLastPollRate*window.Seconds() {
 		delay = wait + drawUpTo(window)
 	}
-	interval := min(max(s.CommitmentWindow, minCommitmentInterval), s.Interval)
-	for _, timeToCommitment := range s.TimesToCommitment {
-		if wait := timeToCommitment - age; wait > 0 {
-			delay = min(delay, wait+drawUpTo(interval))
-		} else {
-			delay = min(delay, addJitter(max(interval, -wait/overdueDivisor)))
+	// drawExpectedDelay returns the delay for news that is due after timeToNews, and that the node can deliver in window.
+	drawExpectedDelay := func(timeToNews, window time.Duration) time.Duration {
+		interval := min(max(window, minCommitmentInterval), s.Interval)
+		if timeToNews > age {
+			return timeToNews - age + drawUpTo(interval)
 		}
+		return addJitter(max(interval, (age-timeToNews)/overdueDivisor))
+	}
+	for _, timeToCommitment := range s.TimesToCommitment {
+		delay = min(delay, drawExpectedDelay(timeToCommitment, s.CommitmentWindow))
+	}
+	if s.TimeToDescription != nil {
+		delay = min(delay, drawExpectedDelay(*s.TimeToDescription, s.DescriptionWindow))
+	}
+	if s.TimeToDeadline != nil {
+		// The deadline never counts as overdue, so the interval does not grow.
+		delay = min(delay, drawExpectedDelay(max(*s.TimeToDeadline, age), max(s.Interval/lateRateFactor, lateWindowCount*s.CommitmentWindow)))
 	}
 	return delay
 }

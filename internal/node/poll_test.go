@@ -47,3 +47,17 @@ func TestPollsFollowEachExpectedCommitmentAndBackOff(t *testing.T) {
 		}
 	}
 }
+
+func TestPollsStayFrequentWhileADeadlineCanMoveBack(t *testing.T) {
+	schedule := node.PollSchedule{
+		Interval: 300 * time.Second, CommitmentWindow: time.Second,
+		TimeToDeadline: new(1000 * time.Second), TimesToCommitment: []time.Duration{2800 * time.Second},
+	}
+	for ageSeconds, expected := range map[int][2]float64{0: {225, 300}, 990: {10, 25}, 1001: {11, 15}, 2500: {11, 15}} {
+		for range 100 {
+			if delay := schedule.DrawDelay(time.Duration(ageSeconds)*time.Second, 20_000, rand.Uint64).Seconds(); delay < expected[0] || delay > expected[1] {
+				t.Fatalf("at the age %d s the delay is %.1f s, expected it in %v", ageSeconds, delay, expected)
+			}
+		}
+	}
+}
