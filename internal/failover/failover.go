@@ -8,6 +8,7 @@ package failover
 import (
 	"cmp"
 	"errors"
+	"os"
 	"slices"
 	"time"
 
@@ -82,9 +83,10 @@ func (s *Selector) getExtraTimeout() time.Duration {
 }
 
 // computeProbeTimeout grows with the round trip, so that a tally whose nodes are all slow is not searched.
-// It includes queueTime, because on a suspended connection a probe waits for a socket.
+// It includes queueTime, because on a suspended connection a probe waits for a socket, and burstDelay, because the relays
+// of a node that is only busy would add their handshakes to the load.
 func (s *Selector) computeProbeTimeout() time.Duration {
-	return minProbeTimeout + 4*min(s.roundTrip, time.Second) + s.queueTime + s.getExtraTimeout()/2
+	return minProbeTimeout + 4*min(s.roundTrip, time.Second) + s.queueTime + s.burstDelay + s.getExtraTimeout()/2
 }
 
 // computeDialTime outlasts a handshake with one lost SYN. Its relay would otherwise give its shard a second proposer.
@@ -106,6 +108,7 @@ func (s *Selector) Step(alarm *node.Alarm, waitingSince time.Time, isIdle bool) 
 		s.answerDelay = 0
 	}
 	s.avoidsPreferred = s.avoidsPreferred && !isIdle
+	s.closeSilentConnections(alarm)
 	timeout := s.computeProbeTimeout()
 	progressAt := s.GetProgressTime(s.Address, alarm.Now)
 	if progressAt.After(s.answeredAt) {
@@ -121,10 +124,6 @@ func (s *Selector) Step(alarm *node.Alarm, waitingSince time.Time, isIdle bool) 
 	}
 	if s.Address != "" && (!slices.Contains(addresses, s.Address) || len(addresses) > 1 && isProbing && alarm.PollElapsed(probedAt, timeout)) {
 		s.Leave(errUnresponsive)
-		// The relays' timeouts are already spread, as their requests were.
-		if s.LastError == nil {
-			s.searchDelay = 0
-		}
 	}
 	switch {
 	case s.Address == "":
@@ -133,7 +132,8 @@ func (s *Selector) Step(alarm *node.Alarm, waitingSince time.Time, isIdle bool) 
 			// Handshakes bound the recovery from an outage, so the relays that have a request go first.
 			delay += s.spread
 		}
-		if alarm.PollElapsed(s.searchedAt, delay) {
+		// The delay can exceed the lead of a revision.
+		if alarm.PollElapsed(s.searchedAt, delay) || s.pollRevisionProbeTime(alarm, s.searchedAt) {
 			// Each unanswered probe slows the search, in case the nodes are only busy.
 			s.searchedAt, s.searchDelay = alarm.Now, s.computeDialTime()*time.Duration(len(s.probes)+1)
 			// An address whose probe is still running takes no turn, or unresponsive nodes would delay the dial of one that is back.
@@ -147,7 +147,7 @@ func (s *Selector) Step(alarm *node.Alarm, waitingSince time.Time, isIdle bool) 
 	case isProbing, waitingSince.IsZero() && !alarm.PollElapsed(progressAt, probeDelay):
 	case s.UrgentHeartbeatInterval > 0 && waitingSince.IsZero() && alarm.PollElapsed(s.answeredAt, s.UrgentHeartbeatInterval):
 		return []string{s.Address}
-	case len(addresses) == 1:
+	case len(addresses) == 1 && waitingSince.IsZero():
 	case s.pollReturnTime(alarm):
 		s.heartbeatAt = alarm.Now
 		return addresses[:1]
@@ -158,17 +158,40 @@ func (s *Selector) Step(alarm *node.Alarm, waitingSince time.Time, isIdle bool) 
 		}
 		waitTime := s.answeredAt.Sub(waitingSince)
 		interval := max(probeDelay+s.extraTimeout, min(waitTime, s.stallTimeout/4), min(waitTime/3, s.stallTimeout/2))
+		if len(addresses) == 1 {
+			// The relay can only replace its connection, which follows an unanswered probe.
+			delay = max(delay, s.stallTimeout/2)
+			interval = max(interval, s.stallTimeout/2)
+		}
+		// Probes would add to a burst, so they wait for half of its delay.
+		delay += s.burstDelay / 2
 		if alarm.PollElapsed(waitingSince, delay) && alarm.PollElapsed(s.answeredAt, interval) {
 			return []string{s.Address}
 		}
 	// An unresponsive node would hold a long poll for ever. The heartbeat also finds the preferred node once it is back.
 	case alarm.PollElapsed(s.answeredAt, s.heartbeatInterval),
 		s.Address != addresses[0] && alarm.PollElapsed(s.heartbeatAt, s.heartbeatInterval),
-		s.answeredAt.Before(s.revisionProbeTime) && alarm.PollDeadline(s.revisionProbeTime):
+		s.pollRevisionProbeTime(alarm, s.answeredAt):
 		s.heartbeatAt = alarm.Now
 		return []string{s.Address, addresses[0]}
 	}
 	return nil
+}
+
+// closeSilentConnections ends the connections that deliver nothing after a probe, so that the next probe dials. A proxy keeps such a
+// connection open, and the timeouts of its calls would outlast the grace period.
+func (s *Selector) closeSilentConnections(alarm *node.Alarm) {
+	timeout := max(s.stallTimeout, minSilenceTimeout)
+	for _, address := range s.addresses {
+		if probedAt, isProbing := s.probes[address]; isProbing && s.stallTimeout > 0 && s.Env.CloseIfSilent != nil && alarm.PollElapsed(probedAt, timeout) {
+			s.Env.CloseIfSilent(s.tally.WithAddress(address), timeout)
+		}
+	}
+}
+
+// pollRevisionProbeTime reports whether revisionProbeTime has come after since.
+func (s *Selector) pollRevisionProbeTime(alarm *node.Alarm, since time.Time) bool {
+	return since.Before(s.revisionProbeTime) && alarm.PollDeadline(s.revisionProbeTime)
 }
 
 // pollReturnTime reports whether a relay in the queue of another node probes its preferred one. After restarts in turn, all relays
@@ -177,6 +200,16 @@ func (s *Selector) pollReturnTime(alarm *node.Alarm) bool {
 	preferred := s.addresses[0]
 	isQueuedElsewhere := s.HoldTime > 0 && s.Address != preferred
 	return isQueuedElsewhere && !s.avoidsPreferred && !s.isProbing(preferred) && alarm.PollElapsed(s.heartbeatAt, MaxDialInterval+s.spread+s.extraTimeout)
+}
+
+// ComputeLeaveTime bounds the time that the burst's delay, with the extra timeout that accompanies it, adds to a relay's turn to another node.
+func ComputeLeaveTime(admission protocol.Admission, round *protocol.Round) time.Duration {
+	return 3 * computeBurstDelay(admission, round)
+}
+
+// computeBurstDelay leaves a relay time to report at another node after any timeout.
+func computeBurstDelay(admission protocol.Admission, round *protocol.Round) time.Duration {
+	return min(max(admission.BurstDelay, 0), round.Measurement.Schedule.ReportGrace/4)
 }
 
 // ComputeSearchTime returns how much longer a relay takes to pass unresponsiveCount unresponsive nodes than to leave one.
@@ -279,7 +312,11 @@ func (s *Selector) Leave(cause error) {
 // delaySearch schedules the next probe after a failure: without a backoff only while an address is untried.
 func (s *Selector) delaySearch(cause error) {
 	s.searchedAt = s.Env.Now()
-	s.searchDelay = drawDelay(s.Env, s.spread)
+	// The relays' timeouts are already spread, as their requests were.
+	s.searchDelay = 0
+	if !errors.Is(cause, errUnresponsive) && !errors.Is(cause, ErrStalled) && !errors.Is(cause, os.ErrDeadlineExceeded) {
+		s.searchDelay = drawDelay(s.Env, s.spread)
+	}
 	if s.attemptCount < len(s.addresses) {
 		return
 	}

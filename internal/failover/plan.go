@@ -14,6 +14,8 @@ const (
 	idleInterval         = time.Minute
 	maxHeartbeatInterval = 10 * time.Minute
 	minStallTimeout      = 3 * time.Second
+	// minSilenceTimeout outlasts several retransmissions.
+	minSilenceTimeout = 5 * time.Second
 )
 
 // plan holds the order of the addresses and the intervals, which follow from the membership and a round.
@@ -35,6 +37,8 @@ type plan struct {
 	spread time.Duration
 	// queueTime bounds the wait of a small request for a socket or for the link of the node in use.
 	queueTime time.Duration
+	// burstDelay is the bounded protocol.Admission.BurstDelay.
+	burstDelay time.Duration
 }
 
 // UpdatePlan precedes the first Step. It takes the tally of the network file, its verified membership, and the round whose
@@ -53,6 +57,7 @@ func (s *Selector) UpdatePlan(tally network.Collector, membership *network.Membe
 		s.revisionProbeTime = s.computeRevisionProbeTime(round)
 		s.RetryLimit = ComputeRetryLimit(round)
 		s.spread, preferred = computeSpread(s.Admission, round), s.listShardMembers(round)
+		s.burstDelay = computeBurstDelay(s.Admission, round)
 		s.queueTime = min(max(s.Admission.Enrollment, s.Admission.Report, 0), round.Measurement.Schedule.ReportGrace/4)
 	}
 	// The addresses of the network file stay in the list in case the stored membership is outdated.
@@ -117,6 +122,11 @@ func ComputeHeartbeatInterval(round *protocol.Round) time.Duration {
 // request nor receives any upload.
 func ComputeStallTimeout(round *protocol.Round) time.Duration {
 	return max(round.Measurement.Schedule.ReportGrace/3, minStallTimeout)
+}
+
+// ComputeLeaveTimeout is ComputeStallTimeout for this relay, whose answers a full link can delay as it does its probes.
+func (s *Selector) ComputeLeaveTimeout(round *protocol.Round) time.Duration {
+	return ComputeStallTimeout(round) + s.burstDelay
 }
 
 // drawDelay returns a uniformly random duration below limit, or zero if there is none.

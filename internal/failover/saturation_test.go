@@ -1,7 +1,6 @@
 package failover_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -9,17 +8,17 @@ import (
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
-	"github.com/kalvane/kalcount/tests/knownissue"
+	"github.com/kalvane/kalcount/internal/protocol"
 )
 
 // countDialedNodes returns the number of other nodes that a relay dials within 10 s of a request, if every node answers each
 // probe after answerTime.
-func countDialedNodes(t *testing.T, answerTime time.Duration) int {
+func countDialedNodes(t *testing.T, answerTime time.Duration, admission protocol.Admission) int {
 	peers := nodetest.NewPeers(t)
 	round := peers.BuildRound(t, nodetest.RoundID)
 	start := round.ID.Time()
 	env, runtime := nodetest.NewEnvironment(nodetest.GetRelayKey(0), nodetest.NewStore(), peers.BuildSettings(), start)
-	selector := failover.Selector{Env: env}
+	selector := failover.Selector{Env: env, Admission: admission}
 	membership := network.SignMembership(peers.GetTallyKey(), 1, []string{"a.example:1", "b.example:1", "c.example:1"})
 	selector.UpdatePlan(peers.Generations[0].Tally, membership, round)
 	addresses := selector.ListAddresses()
@@ -47,15 +46,17 @@ func countDialedNodes(t *testing.T, answerTime time.Duration) int {
 }
 
 func TestRelayDialsNoOtherNodeWhileItsOwnAnswersWithinASecond(t *testing.T) {
-	if dialedCount := countDialedNodes(t, 900*time.Millisecond); dialedCount != 0 {
+	if dialedCount := countDialedNodes(t, 900*time.Millisecond, protocol.Admission{}); dialedCount != 0 {
 		t.Errorf("the relay has dialed %d other nodes, expected 0", dialedCount)
 	}
 }
 
 func TestSaturatedTallyGetsNoFurtherHandshakes(t *testing.T) {
-	var violation error
-	if dialedCount := countDialedNodes(t, 5*time.Second); dialedCount > 0 {
-		violation = fmt.Errorf("the relay has dialed %d other nodes, although all are equally saturated", dialedCount)
+	// The delay is at most a quarter of the grace period of 10 s.
+	admission := protocol.Admission{BurstDelay: 2500 * time.Millisecond}
+	for answerTime, expected := range map[time.Duration]int{3400 * time.Millisecond: 0, time.Hour: 1} {
+		if dialedCount := countDialedNodes(t, answerTime, admission); min(dialedCount, 1) != expected {
+			t.Errorf("with answers after %s, the relay has dialed %d other nodes, expected %d", answerTime, dialedCount, expected)
+		}
 	}
-	knownissue.ExpectFailure(t, "saturated-tally-gets-handshakes", violation, "has dialed 2 other nodes")
 }

@@ -3,8 +3,6 @@ package grant
 import "time"
 
 const (
-	// A sample of the floor ends with minSampleSize bytes and maxSampleTime, or after maxFloorSampleTime.
-	maxFloorSampleTime = 2 * time.Second
 	// A sample is slow if the uploads have arrived at less than slowEfficiency times their nominal rate.
 	slowEfficiency, verySlowEfficiency = 0.75, 0.125
 	// minSlowCount slow samples outlast the small requests with which a burst begins, which share the link.
@@ -43,11 +41,12 @@ type floor struct {
 	slowCount, failureCount int
 }
 
-// advance adds elapsed to the sample, and applies the sample if that completes it.
-func (f *floor) advance(elapsed time.Duration, load float64) {
+// advance adds elapsed to the sample, and applies the sample if that completes it. It ends with minSampleSize bytes and maxSampleTime,
+// or after maxDuration.
+func (f *floor) advance(elapsed, maxDuration time.Duration, load float64) {
 	f.sample.addTime(elapsed, load)
 	isSignificant := f.sample.size >= minSampleSize && f.sample.duration >= maxSampleTime
-	if !isSignificant && f.sample.duration < maxFloorSampleTime {
+	if !isSignificant && f.sample.duration < maxDuration {
 		return
 	}
 	rate, meanLoad := f.sample.computeRate(), f.sample.demand/f.sample.duration.Seconds()

@@ -189,3 +189,18 @@ func TestWindowGrowsIfMostRelaysAreSlow(t *testing.T) {
 		}
 	}
 }
+
+// The link's buffers delay every grant and its first byte by 20 s, as the node expects that they can.
+func TestFullBuffersDoNotAddGrants(t *testing.T) {
+	const rate, size, delay = 2600, 5000, 20 * time.Second
+	l := newLink(rate)
+	l.SetExpectedLink(4*rate, 30*time.Second)
+	for range 100 {
+		u := l.addUpload(reports, size, 0, rate)
+		u.request.RoundTrip = delay
+	}
+	elapsed := l.runUntil(func() bool { return l.receivedCount == len(l.uploads) })
+	if t.Logf("%s, with at most %d uploads at once", elapsed, l.maxRunningCount); elapsed == time.Hour || l.maxRunningCount > 10 {
+		t.Error("expected every upload within an hour, and at most 10 at once")
+	}
+}

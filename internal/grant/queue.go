@@ -21,12 +21,14 @@ const (
 	maxSlotSize = 64 << 20
 	// updateInterval is that of the measurements while a relay waits.
 	updateInterval = 50 * time.Millisecond
-	// An upload has no slot while none of its bytes has arrived for stallTimeout. It also has none if the relay's own link is
+	// An upload has no slot while none of its bytes has arrived for the stall timeout. It also has none if the relay's own link is
 	// the slow one: if its fair share would have carried it maxShareRatio times, or maxLagRatio times what has arrived plus maxLagSize.
-	stallTimeout                           = 3 * time.Second
+	minStallTimeout                        = 3 * time.Second
 	maxShareRatio, maxLagRatio, maxLagSize = 2, 8, 32 << 10
-	// ticketTimeout ends the ticket of a relay that neither repeats its request nor uploads.
-	ticketTimeout = 20 * time.Second
+	// The ticket of a relay that neither repeats its request nor uploads ends after minTicketTimeout, or ticketStallCount stall timeouts.
+	minTicketTimeout, ticketStallCount = 20 * time.Second, 3
+	// The first window is at most initialRateFactor times the rate that the link is expected to have.
+	initialRateFactor = 16
 	// A burst ends after burstTimeout without a queue or a slot. The next one measures the link anew.
 	burstTimeout = 2 * time.Second
 	// A queue is long with minLongQueueLength active tickets at burstTimeout after the rate's latest growth, or later.
@@ -57,8 +59,8 @@ type ticket struct {
 	respond   func(protocol.Message)
 	heldUntil time.Duration
 	// activeAt is the time of the latest answer, or of the latest byte that has arrived.
-	activeAt           time.Duration
-	wasQueued, hasSlot bool
+	activeAt, grantedAt time.Duration
+	wasQueued, hasSlot  bool
 	// receivedSize and fairShare are in bytes since the grant.
 	receivedSize int
 	fairShare    float64
@@ -102,10 +104,31 @@ type Queue struct {
 	startedAt, busyAt, receivedAt, updatedAt time.Duration
 	// isStepDue is set while the runtime will call Step within updateInterval.
 	isStepDue bool
+	// These follow from SetExpectedLink.
+	stallTimeout time.Duration
+	initialLimit float64
 }
 
 // NewQueue returns an empty queue.
-func NewQueue(env *node.Environment) *Queue { return &Queue{env: env, busyAt: -burstTimeout} }
+func NewQueue(env *node.Environment) *Queue {
+	return &Queue{env: env, busyAt: -burstTimeout, stallTimeout: minStallTimeout, initialLimit: minInitialLimit}
+}
+
+// SetExpectedLink takes the bytes per second that the link should have, and the time for which its buffers can delay a packet. If the
+// slots timed out within that time, a full link would get further grants until no upload could finish.
+func (q *Queue) SetExpectedLink(rate float64, maxDelay time.Duration) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.stallTimeout = max(maxDelay, minStallTimeout)
+	q.initialLimit = minInitialLimit
+	if maxDelay > minStallTimeout {
+		q.initialLimit = min(initialRateFactor*rate, minInitialLimit)
+	}
+}
+
+func (q *Queue) getTicketTimeout() time.Duration {
+	return max(ticketStallCount*q.stallTimeout, minTicketTimeout)
+}
 
 // Request has respond called with a protocol.UploadResponse, at the latest in the first Step after request.HoldTime.
 // A request without one takes no position in the queue. The caller has checked request.Class and request.Size.
@@ -116,7 +139,7 @@ func (q *Queue) Request(peer identity.PublicKey, request *protocol.UploadRequest
 	defer q.mutex.Unlock()
 	now := q.update()
 	if now-q.busyAt >= burstTimeout {
-		q.window = window{load: q.window.load, initialLimit: max(q.peakRate/2, minInitialLimit)}
+		q.window = window{load: q.window.load, initialLimit: max(q.peakRate/2, q.initialLimit)}
 		q.startedAt = now
 		q.receivedAt = now
 	}
@@ -242,7 +265,7 @@ func (q *Queue) IsDelaying(id protocol.RoundID) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	now := q.update()
-	return slices.ContainsFunc(q.lanes, func(l *lane) bool { return l.class.Round == id && l.hasQueue(now) }) ||
+	return slices.ContainsFunc(q.lanes, func(l *lane) bool { return l.class.Round == id && q.hasQueue(l, now) }) ||
 		slices.ContainsFunc(q.uploads, func(t *ticket) bool { return t.lane.class.Round == id && t.wasQueued && t.hasSlot })
 }
 
@@ -256,7 +279,7 @@ func (q *Queue) IsExpecting(class protocol.UploadClass) bool {
 		return false
 	}
 	l := q.lanes[index]
-	return !l.isPaused && l.hasQueue(now) || slices.ContainsFunc(q.uploads, func(t *ticket) bool { return t.lane == l && t.hasSlot })
+	return !l.isPaused && q.hasQueue(l, now) || slices.ContainsFunc(q.uploads, func(t *ticket) bool { return t.lane == l && t.hasSlot })
 }
 
 // CountPartialUploads returns the sum of the fractions that have arrived of the running uploads of class, rounded down.
@@ -273,8 +296,8 @@ func (q *Queue) CountPartialUploads(class protocol.UploadClass) int {
 }
 
 // hasQueue reports whether a relay waits for a grant, or is about to ask again.
-func (l *lane) hasQueue(now time.Duration) bool {
-	return now < l.deferredUntil || slices.ContainsFunc(l.waiting, func(t *ticket) bool { return t.isActive(now) })
+func (q *Queue) hasQueue(l *lane, now time.Duration) bool {
+	return now < l.deferredUntil || slices.ContainsFunc(l.waiting, func(t *ticket) bool { return q.isActive(t, now) })
 }
 
 // ComputeSpread returns the time over which relayCount relays must spread the small requests that precede a grant. On a slow link
@@ -285,7 +308,7 @@ func (q *Queue) ComputeSpread(relayCount int) time.Duration {
 	if !q.hasQueued {
 		return 0
 	}
-	seconds := float64(relayCount*spreadSizePerRelay) / max(q.peakRate, minInitialLimit/4)
+	seconds := float64(relayCount*spreadSizePerRelay) / max(q.peakRate, q.initialLimit/4)
 	return max(time.Duration(seconds*float64(time.Second))-minSpread, 0)
 }
 

@@ -23,16 +23,16 @@ func (q *Queue) update() time.Duration {
 		}
 		return t.state == ended
 	})
-	q.window.advance(elapsed)
+	q.window.advance(elapsed, q.stallTimeout)
 	// A ticket that its relay has abandoned must not carry the end of one burst into the next.
-	hasQueue := slices.ContainsFunc(q.lanes, func(l *lane) bool { return l.hasQueue(now) })
+	hasQueue := slices.ContainsFunc(q.lanes, func(l *lane) bool { return q.hasQueue(l, now) })
 	if hasQueue || q.window.load >= 1 {
 		q.busyAt = now
 	}
 	if !hasQueue {
 		q.window.idleAt = q.window.age
 	}
-	if !slices.ContainsFunc(q.lanes, func(l *lane) bool { return l.hasRoom() && l.hasQueue(now) }) {
+	if !slices.ContainsFunc(q.lanes, func(l *lane) bool { return l.hasRoom() && q.hasQueue(l, now) }) {
 		q.window.emptyAt = q.window.age
 	}
 	q.peakRate = max(q.peakRate, q.window.peakRate)
@@ -41,7 +41,7 @@ func (q *Queue) update() time.Duration {
 	for _, l := range q.lanes {
 		l.nextIndex = 0
 		l.waiting = slices.DeleteFunc(l.waiting, func(t *ticket) bool {
-			if t.state == absent && now-t.activeAt >= ticketTimeout {
+			if t.state == absent && now-t.activeAt >= q.getTicketTimeout() {
 				q.endTicket(t)
 			}
 			return t.state == granted || t.state == ended
@@ -49,7 +49,7 @@ func (q *Queue) update() time.Duration {
 		activeCount := 0
 		for _, t := range l.waiting {
 			q.waitingSize += t.size
-			if t.isActive(now) {
+			if q.isActive(t, now) {
 				activeCount++
 			}
 			if t.state == held && now >= t.heldUntil {
@@ -72,8 +72,10 @@ func (q *Queue) updateUpload(t *ticket, now, elapsed time.Duration) {
 	}
 	t.fairShare += q.window.computeFairShare(t.demand, elapsed)
 	isSlow := t.fairShare >= float64(min(maxShareRatio*t.size, maxLagRatio*t.receivedSize+maxLagSize))
-	q.setSlot(t, now-t.activeAt < stallTimeout && !isSlow)
-	if now-t.activeAt >= ticketTimeout {
+	// Until then the node's own buffers can explain the lag.
+	isLagSignificant := now-t.grantedAt >= q.stallTimeout-minStallTimeout
+	q.setSlot(t, now-t.activeAt < q.stallTimeout && (!isSlow || !isLagSignificant))
+	if now-t.activeAt >= q.getTicketTimeout() {
 		q.endTicket(t)
 	}
 }
@@ -94,6 +96,7 @@ func (q *Queue) grantUploads(now time.Duration) {
 		for ; l.nextIndex < len(l.waiting) && l.hasRoom() && q.window.hasRoom(); l.nextIndex++ {
 			if t := l.waiting[l.nextIndex]; t.state == held {
 				t.state = granted
+				t.grantedAt = now
 				q.uploads = append(q.uploads, t)
 				q.setSlot(t, true)
 				t.answer(&protocol.UploadResponse{IsGranted: true}, now)
@@ -134,8 +137,8 @@ func (q *Queue) endTicket(t *ticket) {
 }
 
 // isActive reports whether the relay waits for a grant, or is about to ask again. Any other may have turned to another node.
-func (t *ticket) isActive(now time.Duration) bool {
-	return t.state == held || t.state == absent && now-t.activeAt < stallTimeout
+func (q *Queue) isActive(t *ticket, now time.Duration) bool {
+	return t.state == held || t.state == absent && now-t.activeAt < q.stallTimeout
 }
 
 func (t *ticket) answer(response *protocol.UploadResponse, now time.Duration) {

@@ -66,9 +66,10 @@ func applyDecay(rate float64, elapsed time.Duration) float64 {
 }
 
 // advance adds elapsed to the sample, and applies the sample if that completes it.
-func (w *window) advance(elapsed time.Duration) {
+// A trial's effect can take most of stallTimeout to show.
+func (w *window) advance(elapsed, stallTimeout time.Duration) {
 	w.age += elapsed
-	w.floor.advance(elapsed, w.load)
+	w.floor.advance(elapsed, stallTimeout*2/3, w.load)
 	w.sample.addTime(elapsed, w.load)
 	exceedsCapacity := float64(w.sample.size) >= w.capacity*(w.sample.duration+sampleErrorTime).Seconds()
 	isSignificant := w.sample.size >= minSampleSize && (w.sample.duration >= usualSampleTime || exceedsCapacity)

@@ -114,10 +114,10 @@ func (r *Relay) submit(l *link, round *roundState, alarm *node.Alarm) {
 	s.recordProgress(l.GetProgressTime(target.address, alarm.Now))
 	switch {
 	case target.kind == noRequest:
-	case round.TallyNodeCount > 1 && alarm.PollElapsed(s.progressAt, failover.ComputeStallTimeout(round.Round)):
+	case round.TallyNodeCount > 1 && alarm.PollElapsed(s.progressAt, l.ComputeLeaveTimeout(round.Round)):
 		s.progressAt = alarm.Now
 		r.avoidNode(l, round, failover.ErrStalled)
-	case s.pollEarlierUpload(l, alarm):
+	case s.pollEarlierUpload(l, alarm), l.pollEarlierRound(round, alarm):
 	case s.grant.isAnswered || (alarm.Now.Before(s.sentAt) || alarm.PollDeadline(s.notBefore)) && s.retry.Begin(alarm):
 		s.sentAt = alarm.Now
 		// After a return to the node, the upload that it has not answered is the attempt.

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/failover"
@@ -71,6 +72,19 @@ func (s *submission) recordProgress(instant time.Time) {
 func (s *submission) pollEarlierUpload(l *link, alarm *node.Alarm) bool {
 	isUploadDue := s.target.kind == enrollRequest || s.target.kind == reportRequest
 	return isUploadDue && !alarm.PollElapsed(l.GetProgressTime(s.runningUpload.address, alarm.Now), failover.ProgressTimeout)
+}
+
+// pollEarlierRound reports whether the report of round yields to an earlier round, whose deadline comes first and whose requests
+// would wait behind the upload. It does so for half a stall timeout without progress, since the earlier round may be lost.
+func (l *link) pollEarlierRound(round *roundState, alarm *node.Alarm) bool {
+	s := &round.submission
+	needsLink := func(earlier *roundState) bool {
+		other := &earlier.submission
+		isReportSent := other.runningUpload.kind == reportRequest
+		return earlier.ID < round.ID && earlier.Phase == sealed && other.target.kind != noRequest && !isReportSent
+	}
+	return s.target.kind == reportRequest && !s.retry.IsRunning() && slices.ContainsFunc(l.rounds, needsLink) &&
+		!alarm.PollElapsed(s.progressAt, failover.ComputeStallTimeout(round.Round)/2)
 }
 
 // abandonUploads follows a node's statement that it cannot serve the relay. Its progress then delays no upload to another node.

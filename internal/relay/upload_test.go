@@ -92,3 +92,21 @@ func TestSlowUploadIsNotRepeated(t *testing.T) {
 		})
 	}
 }
+
+// The first round needs its enrollment again, which waits for the keepers until a second after the end of the next round.
+func TestEarlierRoundsReportPrecedesALaterOne(t *testing.T) {
+	f, shard := newClusterFixture(t, 1)
+	f.announceRounds()
+	f.advanceTo(59)
+	shard[0].reportRefusal = protocol.Refuse(protocol.Unavailable, "no reports")
+	f.advanceTo(118)
+	shard[0].tags = shard[0].tags[1:]
+	shard[0].reportRefusal = nil
+	f.tally.areKeepersDown = true
+	f.advanceTo(121)
+	f.tally.areKeepersDown = false
+	f.requireCounts(60, 60)
+	if first, second := f.tally.confirmedAt[roundID], f.tally.confirmedAt[roundID+60]; second.Before(first) {
+		t.Errorf("the reports arrived at %s and %s, expected the first round's first", first, second)
+	}
+}

@@ -29,6 +29,8 @@ type collection struct {
 	buffers     *operationBuffers
 	// openedAt is an uptime.
 	openedAt time.Duration
+	// requiredRate is the result of computeRequiredRate.
+	requiredRate float64
 
 	// shards is indexed by shard, and nil where this node holds no replica. So is proposal.
 	shards   []*shard
@@ -112,6 +114,7 @@ func (t *Tally) openCollection(round *protocol.Round, roster *node.Roster) *coll
 		residues:          residueTable{byEnrollment: map[codec.Digest]protocol.EnrollmentResidue{}},
 		deferredConflicts: map[int]*node.Retry{},
 	}
+	c.requiredRate = computeRequiredRate(round, roster.Relays)
 	var err error
 	c.log, err = t.env.Store.OpenLog(enrollmentDirectory+"/"+c.name, c.replayRecord)
 	t.env.ExitOnError(err)

@@ -129,7 +129,8 @@ func (t *Tally) findOutageEnd(r *round, timing ledger.Timing) (end time.Time, is
 			returns = append(returns, findLatest(sibling.ReachableSince, verdict.changedAt))
 		}
 	}
-	failoverTime := minFailoverTime + failover.ComputeSearchTime(len(failures), t.announcer.admission, c.round)
+	failoverTime := minFailoverTime + failover.ComputeLeaveTime(t.announcer.admission, c.round) +
+		failover.ComputeSearchTime(len(failures), t.announcer.admission, c.round)
 	returnOffset := min(failoverTime-grace, 0)
 	end = findLatest(end, ownOutageEnd.Add(returnOffset))
 	if len(failures) > 0 {

@@ -25,7 +25,7 @@ func newDownloadQueue(runtime node.Runtime) *grant.Queue {
 // wait, nor can a consent. Without a grant the status has no descriptors, and an outdated token with which the relay's next poll asks for them again.
 func (a *announcer) paceStatus(peer identity.PublicKey, pending pendingRequest, status *protocol.Status) {
 	// Suspended relays are paced by their polls.
-	if isSuspending := a.admission.Report > 0; isSuspending || len(status.Descriptors) == 0 {
+	if a.isSuspending || len(status.Descriptors) == 0 {
 		pending.respond(status)
 		return
 	}
@@ -55,20 +55,17 @@ func awaitsConsent(request *protocol.StatusRequest, status *protocol.Status) boo
 
 // stepDownloads begins no download while the tally keeps reports waiting, because their grants, acknowledgments and commits need
 // the outgoing link, or while a closing has priority. Another node's delay is known only from the latest poll. It also updates
-// the spread and extraTimeout.
+// extraTimeout.
 func (t *Tally) stepDownloads(alarm *node.Alarm, timing ledger.Timing) {
 	isPaused := t.priority.hasSlowClosing || slices.ContainsFunc(*t.collections.Load(), func(c *collection) bool {
 		// A round whose commits keep failing needs no link.
 		return c.isAdvancing(alarm.Now) && !alarm.PollElapsed(c.getLastDelay(), timing.SyncInterval+maxPromptWait)
 	})
+	t.announcer.areDownloadsPaused = isPaused
 	downloads := t.announcer.downloads
 	downloads.SetPaused(protocol.UploadClass{}, isPaused)
 	downloads.Step(alarm)
-	if t.announcer.admission != (protocol.Admission{}) {
-		relayCount := t.countOwnRelays()
-		t.announcer.spread = max(t.uploads.ComputeSpread(relayCount), downloads.ComputeSpread(relayCount))
-	}
-	extraTimeout := max(t.uploads.ComputeExtraTimeout(), t.announcer.spread)
+	extraTimeout := max(t.uploads.ComputeExtraTimeout(), t.announcer.admission.BurstDelay)
 	if !isPaused {
 		extraTimeout = max(extraTimeout, downloads.ComputeExtraTimeout())
 	}

@@ -16,9 +16,9 @@ import (
 // heartbeatInterval is the mean time between two heartbeats at least, which keeps their cost independent of the roster.
 const heartbeatInterval = 50 * time.Millisecond
 
-// scheduleHeartbeats makes the requests due that would otherwise be held for over SyncTimeout.
+// scheduleHeartbeats makes the requests due that would otherwise be held for over SyncTimeout. Like downloads, they yield to reports.
 func (a *announcer) scheduleHeartbeats(alarm *node.Alarm, timing ledger.Timing) {
-	if a.dueCount > 0 || len(a.waiting) == 0 || !alarm.PollElapsed(a.lastHeartbeat, timing.SyncInterval) {
+	if a.areDownloadsPaused || a.dueCount > 0 || len(a.waiting) == 0 || !alarm.PollElapsed(a.lastHeartbeat, timing.SyncInterval) {
 		return
 	}
 	// The polls of the other collectors are due in the same Step.

@@ -54,7 +54,7 @@ func (t *Tally) stepTables() {
 			if cached := t.env.ReadCachedTable(digest); data == nil {
 				encodings[digest] = cached
 			} else if cached == nil {
-				defer t.env.CacheTable(data, slices.Collect(maps.Keys(encodings)))
+				defer t.env.CacheTable(data, func() []codec.Digest { return slices.Collect(maps.Keys(encodings)) })
 			}
 		}
 		t.tables.encodings.Store(&encodings)

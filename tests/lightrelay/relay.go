@@ -72,8 +72,8 @@ func Run(ctx context.Context, options Options) {
 	machine := relay.New(&node.Environment{
 		Runtime: p, Key: p.Key, Store: discardingStore{nodetest.NewStore()}, GetSettings: func() *node.Settings { return p.Settings },
 		RawClock:       node.RawClock{BootID: "boot", Read: func() time.Duration { return time.Since(p.startedAt) }},
-		GetProgressAge: client.GetProgressAge,
-		Logger:         slog.New(confirmationHandler{p.LogHandler, p.OnReportConfirmed}),
+		GetProgressAge: client.GetProgressAge, CloseIfSilent: client.CloseIfSilent,
+		Logger: slog.New(confirmationHandler{p.LogHandler, p.OnReportConfirmed}),
 	}, relay.Options{Masker: p, VerifyDescriptor: verifyDescriptorOnce})
 	p.machine = machine
 	connectSourceOnce(machine)

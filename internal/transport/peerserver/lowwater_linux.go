@@ -9,11 +9,16 @@ import (
 )
 
 // countUnreadBytes returns the number of bytes that the kernel holds for socket, or 0 after an error.
-func countUnreadBytes(socket net.Conn) int {
+func countUnreadBytes(socket net.Conn) int { return readQueueSize(socket, unix.SIOCINQ) }
+
+// countUnacknowledgedBytes returns the number of bytes written to socket that its peer has not acknowledged, or 0 after an error.
+func countUnacknowledgedBytes(socket net.Conn) int { return readQueueSize(socket, unix.SIOCOUTQ) }
+
+func readQueueSize(socket net.Conn, request uintptr) int {
 	var count uint32
 	if raw := getRawConnection(socket); raw != nil {
 		_ = raw.Control(func(descriptor uintptr) {
-			_, _, _ = unix.RawSyscall(unix.SYS_IOCTL, descriptor, unix.SIOCINQ, uintptr(unsafe.Pointer(&count)))
+			_, _, _ = unix.RawSyscall(unix.SYS_IOCTL, descriptor, request, uintptr(unsafe.Pointer(&count)))
 		})
 	}
 	return int(count)

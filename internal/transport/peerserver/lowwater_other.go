@@ -9,3 +9,6 @@ func waitForBytes(net.Conn, int) {}
 
 // countUnreadBytes returns 0, which stands for an unknown count.
 func countUnreadBytes(net.Conn) int { return 0 }
+
+// countUnacknowledgedBytes returns 0, which stands for an unknown count.
+func countUnacknowledgedBytes(net.Conn) int { return 0 }

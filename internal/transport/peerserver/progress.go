@@ -10,6 +10,9 @@ import (
 // progressInterval is below the time after which a relay probes an unresponsive node.
 const progressInterval = 400 * time.Millisecond
 
+// maxUnacknowledgedSize is about that of five progress frames. Further ones would only lengthen the queue of a full link.
+const maxUnacknowledgedSize = 350
+
 // transfer is a request of several records that has not been read completely. The connection's mutex guards it.
 type transfer struct {
 	requestID uint64
@@ -43,7 +46,7 @@ func (c *serverConnection) reportProgress(current *transfer) {
 		current.idleCount = 0
 	}
 	isMoving := time.Duration(current.idleCount)*progressInterval < c.server.limits.stallInterval
-	if isMoving && !c.sender.HasUnwrittenFrames() {
+	if isMoving && !c.sender.HasUnwrittenFrames() && countUnacknowledgedBytes(c.stream.Records.Conn) < maxUnacknowledgedSize {
 		c.sender.Send(wire.CreateProgressFrame(wire.Progress{RequestID: current.requestID, ReceivedSize: current.reportedSize}))
 	}
 	current.timer.Reset(progressInterval)

@@ -1,0 +1,71 @@
+package failover_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/failover"
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/node/nodetest"
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+// Every connection stays open and delivers nothing, as through a proxy whose circuit has died.
+func TestSilentConnectionIsReplacedWithinTheGracePeriod(t *testing.T) {
+	for _, addresses := range [][]string{nil, {"a.example:1", "b.example:1"}} {
+		peers := nodetest.NewPeers(t)
+		round := peers.BuildRound(t, nodetest.RoundID)
+		start := round.Times.GetEndTime()
+		env, runtime := nodetest.NewEnvironment(nodetest.GetRelayKey(0), nodetest.NewStore(), peers.BuildSettings(), start)
+		closedAddresses := map[string]bool{}
+		env.CloseIfSilent = func(peer network.Collector, _ time.Duration) { closedAddresses[peer.Address] = true }
+		selector := failover.Selector{Env: env}
+		tally := peers.Generations[0].Tally
+		tally.OtherAddresses = addresses
+		selector.UpdatePlan(tally, nil, round)
+		preferred := selector.ListAddresses()[0]
+		selector.BeginProbe(preferred)
+		selector.EndProbe(preferred, nil, false)
+		runFor := func(duration time.Duration) {
+			for end := runtime.Now().Add(duration); runtime.Now().Before(end); {
+				runtime.SetTime(runtime.Now().Add(100 * time.Millisecond))
+				for _, address := range selector.Step(node.NewAlarm(runtime.Now(), time.Minute), start, false) {
+					selector.BeginProbe(address)
+				}
+			}
+		}
+		grace := round.Measurement.Schedule.ReportGrace
+		if runFor(grace / 3); len(closedAddresses) > 0 {
+			t.Errorf("%v are closed after a third of the grace period, expected none", closedAddresses)
+		}
+		if runFor(grace / 2); !closedAddresses[preferred] {
+			t.Errorf("with %d nodes, %v are closed near the deadline, expected %s", 1+len(addresses), closedAddresses, preferred)
+		}
+	}
+}
+
+// The dial interval of an idle relay is half of the grace period here, which exceeds the shortest lead of a revision.
+func TestRelayInAnOutageDialsAfterTheLastTimeForARevision(t *testing.T) {
+	peers := nodetest.NewPeers(t)
+	round := peers.BuildRound(t, nodetest.RoundID)
+	start := round.ID.Time()
+	lastRevisionTime := start.Add(-2 * protocol.ComputeSyncInterval(round.Measurement.Schedule))
+	for lead := 20 * time.Second; lead < 25*time.Second; lead += time.Second {
+		env, runtime := nodetest.NewEnvironment(nodetest.GetRelayKey(0), nodetest.NewStore(), peers.BuildSettings(), start.Add(-lead))
+		selector := failover.Selector{Env: env, Admission: protocol.Admission{Reconnection: time.Hour}}
+		var dialTimes []time.Time
+		for ; runtime.Now().Before(start); runtime.SetTime(runtime.Now().Add(100 * time.Millisecond)) {
+			selector.UpdatePlan(peers.Generations[0].Tally, nil, round)
+			for _, address := range selector.Step(node.NewAlarm(runtime.Now(), time.Minute), time.Time{}, true) {
+				selector.BeginProbe(address)
+				selector.EndProbe(address, nodetest.ErrUnreachable, false)
+				dialTimes = append(dialTimes, runtime.Now())
+			}
+		}
+		if !slices.ContainsFunc(dialTimes, lastRevisionTime.Before) {
+			t.Errorf("the relay has dialed at %v, expected also between %s and the start", dialTimes, lastRevisionTime)
+		}
+	}
+}
