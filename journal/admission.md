@@ -79,3 +79,20 @@ Having the tally check the digests alone would let it replace an honest keeper's
 | Releases, sent to every keeper, MB (derived) | 0.7 | 2.9 | 12 | 47 |
 
 The parts were the smaller of the two quadratic terms. The other belongs to [finalize](finalize.md).
+
+## Times from the required rate
+
+**Problem.** What no grant precedes [collapsed a link at the planned rate](bugs/planned-rate-carries-no-report.md). The spread for it came from a measurement, which does not exist in the first burst or after a restart.
+
+| Option | Finding |
+|---|---|
+| Store the measured rate | The first burst has none, and a burst of enrollments on a link that was faster then misleads. The case that showed the bug has both. Not built. |
+| The operator states the link's rate | Its default would be the rule below. Not built. |
+| Scale every timeout with the grace period | A network of ten relays would wait minutes for a failover, and gain nothing. Not built. |
+| Relays back off after each timeout | The first wave of handshakes alone took a minute of the link. Not built. |
+| **Assume the rate that the round needs** | Chosen. It follows from the descriptor and the roster, as in `plan`, without that command's allowances for polls and the closing. Every link that the manual accepts is at least as fast. |
+
+A node gives each of its relays beyond 16 the time of a fixed number of bytes at that rate. The times are thus a fraction of the schedule that depends on the size of a report, and hardly on the roster. A link that proves slower still lengthens them, now for any roster.
+They are bounded so that the longest sequence of waits leaves a fifth of the grace period: the spread, the hold of a request for a grant, and a probe.
+
+The announced `BurstDelay` is also at least the node's measured CPU time for a handshake from each relay, which is about that of an enrollment. See [the saturated tally](bugs/saturated-tally-gets-handshakes.md).
