@@ -36,7 +36,7 @@ func (e *Eraser) expireEscrowKeys(directory string) (timeout time.Duration) {
 			continue
 		}
 		if isMarked && answers == nil {
-			answers = e.pollCollectors(clockRuntime{startedAt: now})
+			answers = e.pollCollectors(clockRuntime{startedAt: now}, file.FirstRound)
 		}
 		isExpired := isMarked
 		if isMarked && answers.hasAnswer {

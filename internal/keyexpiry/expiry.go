@@ -52,28 +52,17 @@ func (c *ExpiryCheck) HasExpired(times protocol.Times) bool {
 		interval = duePollInterval
 	}
 	if c.answers == nil || c.runtime.GetUptime()-c.polledAt >= interval {
-		c.answers = c.eraser.pollCollectors(c.runtime)
+		c.answers = c.eraser.pollCollectors(c.runtime, times.ID)
 		c.deadlines = c.eraser.loadDeadlines().ConvertToBoot(c.eraser.RawClock.BootID, c.startRawTime)
 		c.polledAt = c.runtime.GetUptime()
 	}
-	return c.readKeyTime(times).HasPassed(times.GetExpiryTime()) || c.deadlines.HasPassed(times, c.eraser.RawClock.Read())
+	keyTime := c.answers.clock.ReadKeyTime(computeClockTimeout(times))
+	return keyTime.HasPassed(times.GetExpiryTime()) || c.deadlines.HasPassed(times, c.eraser.RawClock.Read())
 }
 
-// readKeyTime requires a poll. Every node has answered or failed in it, so only the lack of any answer needs a wait.
-func (c *ExpiryCheck) readKeyTime(times protocol.Times) clock.KeyTime {
-	if c.answers.hasOtherCollector {
-		return c.answers.clock.ReadKeyTime(0)
-	}
-	return c.answers.clock.ReadKeyTime(computeClockTimeout(times))
-}
-
-// isUndecided reports whether times has expired by the wall clock, and the check still waits for an answer.
+// isUndecided reports whether times has expired by every clock that answers, and the check still waits for a confirmation.
 func (c *ExpiryCheck) isUndecided(times protocol.Times) bool {
-	if c.HasExpired(times) || !isDueByWallClock(times) {
-		return false
-	}
-	_, isKnown := c.readKeyTime(times).GetTime()
-	return !isKnown
+	return !c.HasExpired(times) && c.answers.clock.ReadKeyTime(0).HasPassed(times.GetExpiryTime())
 }
 
 // waitUntilDecided returns false if ctx ends first.
@@ -129,14 +118,15 @@ type collectorAnswers struct {
 	generations network.Generations
 	ownKey      identity.PublicKey
 	clock       *clock.Clock
-	// hasAnswer is set if any node has answered, and hasOtherCollector if that is no sibling.
-	hasAnswer, hasOtherCollector bool
+	// hasAnswer is set if any node has answered.
+	hasAnswer bool
 	// inventories holds those of all answers, so any node that knows of a round counts.
 	inventories []protocol.Inventory
 }
 
-// pollCollectors gets no answer if the identity key or the network file cannot be loaded.
-func (e *Eraser) pollCollectors(runtime clockRuntime) *collectorAnswers {
+// pollCollectors gets no answer if the identity key or the network file cannot be loaded. The generations from that of
+// firstRound on vote.
+func (e *Eraser) pollCollectors(runtime clockRuntime, firstRound protocol.RoundID) *collectorAnswers {
 	key, keyErr := config.LoadKey(e.Config.IdentityKey)
 	generations, generationsErr := config.LoadNetwork(e.Config.Network)
 	if keyErr != nil || generationsErr != nil {
@@ -163,14 +153,15 @@ func (e *Eraser) pollCollectors(runtime clockRuntime) *collectorAnswers {
 		})
 	}
 	calls.Wait()
+	reachesNoCollector := true
 	for index, response := range responses {
 		if response != nil {
 			result.hasAnswer = true
-			result.hasOtherCollector = result.hasOtherCollector || endpoints[index].PublicKey != result.ownKey
+			reachesNoCollector = reachesNoCollector && endpoints[index].PublicKey == result.ownKey
 			result.inventories = append(result.inventories, response.Inventories...)
 		}
 	}
-	result.clock.SetPeers(peers, !result.hasOtherCollector)
+	result.clock.SetPeers(peers, generations[slices.Index(generations, generations.FindByRoundStart(int64(firstRound))):], reachesNoCollector)
 	return result
 }
 

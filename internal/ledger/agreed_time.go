@@ -21,7 +21,7 @@ func (l *Ledger) updateClock() {
 		peers = append(peers, p.samples)
 		reachesNoCollector = reachesNoCollector && (isSibling || p.sync.LastError != nil && l.clock.HasFailedSinceStep(&p.samples))
 	}
-	l.clock.SetPeers(peers, reachesNoCollector)
+	l.clock.SetPeers(peers, voters, reachesNoCollector)
 }
 
 // GetEnvironment returns the environment of Open with the collectors' agreed time as its clock. A role uses no other.

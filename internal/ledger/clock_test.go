@@ -5,8 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
+	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/protocol/protocoltest"
 )
 
 const clockError = 34 * 24 * time.Hour
@@ -144,6 +148,33 @@ func TestMinorityOfEachCollectorCannotConfirmATime(t *testing.T) {
 			}
 			c.runFor(2 * time.Second)
 			c.requireAgreedOffset(0)
+		}
+	}
+}
+
+// Keeper 0 is being re-keyed, and both of its processes run on a host whose clock is wrong. The other collectors are slow.
+func TestOldAndNewKeyOfACollectorConfirmNoTime(t *testing.T) {
+	c := newCluster(t, 1)
+	old := c.peers.Generations[0].Keepers[0]
+	key := protocoltest.NewKey("re-keyed")
+	c.peers.Keys[key.Public()] = key
+	rekeyed := network.Collector{Name: old.Name, PublicKey: key.Public(), Address: "re-keyed/0"}
+	c.appendSuccessor(func(g *network.Generation) { g.Keepers = append([]network.Collector{rekeyed}, g.Keepers[1:]...) })
+	for _, n := range c.nodes {
+		n.hasHung = true
+	}
+	c.now = c.now.Add(clockError)
+	twins := []*clusterNode{c.startNode(old, 0, c.peers.BuildSettings(), nodetest.NewStore()), c.startNode(rekeyed, 0, c.peers.BuildSettings(), nodetest.NewStore())}
+	c.now = c.now.Add(-clockError)
+	// A published round keeps the first generation among the voters, whatever the clock shows.
+	published := c.peers.BuildPublication(t, roundID-60, protocoltest.Outcome{})
+	for _, n := range twins {
+		assert.RequireNoError(t, n.Merge(&protocol.Evidence{Round: published.Round.ID, Result: published.Encoded, Receipts: published.Summary.Receipts}))
+	}
+	c.runFor(time.Second)
+	for _, n := range twins {
+		if _, isKnown := n.ReadConfirmedTime().GetTime(); isKnown {
+			t.Errorf("%s has confirmed its time", n.address)
 		}
 	}
 }

@@ -27,6 +27,8 @@ type Clock struct {
 
 	mutex sync.Mutex
 	peers []Peer
+	// generations holds those whose collectors vote.
+	generations network.Generations
 	// reachesNoCollector is set while no node of another collector answers. The local wall clock is then the only evidence.
 	reachesNoCollector bool
 }
@@ -97,11 +99,12 @@ func (s *clockSample) intersect(previous *clockSample) {
 	}
 }
 
-// SetPeers replaces the nodes that vote. reachesNoCollector says that no node of another collector answers.
-func (c *Clock) SetPeers(peers []Peer, reachesNoCollector bool) {
+// SetPeers replaces the nodes that vote, and their generations. reachesNoCollector says that no node of another collector answers.
+func (c *Clock) SetPeers(peers []Peer, generations network.Generations, reachesNoCollector bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.peers = peers
+	c.generations = generations
 	c.reachesNoCollector = reachesNoCollector
 	c.evaluateSamples()
 }
@@ -156,14 +159,23 @@ func (c *Clock) groupSamples(reading *clockReading, minReceivedAt time.Duration)
 	return clocksByCollector
 }
 
-// listVotes returns one vote per collector that has one, in any order.
-func (c *Clock) listVotes(reading *clockReading, minReceivedAt time.Duration) (votes []time.Time) {
-	for _, clocks := range c.groupSamples(reading, minReceivedAt) {
-		if vote, hasVote := clocks.computeVote(reading.origin); hasVote {
-			votes = append(votes, vote)
+// listVotes returns the sorted votes of one generation: the one with the most, among those that confirm a time if any does.
+// The old and the new key of a collector may share a clock, and are in no generation together.
+func (c *Clock) listVotes(reading *clockReading, minReceivedAt time.Duration) (selected []time.Time) {
+	clocksByCollector := c.groupSamples(reading, minReceivedAt)
+	for _, generation := range c.generations {
+		var votes []time.Time
+		for _, collector := range generation.ListCollectors() {
+			if vote, hasVote := clocksByCollector[collector.PublicKey].computeVote(reading.origin); hasVote {
+				votes = append(votes, vote)
+			}
+		}
+		slices.SortFunc(votes, time.Time.Compare)
+		if len(votes) > len(selected) || hasClockQuorum(votes) && !hasClockQuorum(selected) {
+			selected = votes
 		}
 	}
-	return votes
+	return selected
 }
 
 // evaluateSamples takes the median of the collectors' votes. The time is confirmed by three votes, or two that agree.
