@@ -259,7 +259,7 @@ func TestUncountedFramesWaitForTheCollectorsToo(t *testing.T) {
 		}
 		f.tally.areKeepersDown = sourceCount == batchOnly
 		f.isCutOff = false
-		f.advanceTo(21)
+		f.advanceTo(21.5)
 		if ack := findReply[stream.Ack](d.replies); ack.Counted || ack.Reason == "" {
 			t.Errorf("replies are %+v, expected an uncounted frame", d.replies)
 		}
