@@ -11,7 +11,7 @@ import (
 // stack, because the garbage collector shrinks, and thereby copies, only a stack of which less is in use. A stack
 // that has grown beyond that needs heapSetting.
 type (
-	smallPadding [9 << 10]byte
+	smallPadding [17 << 10]byte
 	smallFrame   [20 << 10]byte
 	largePadding [34 << 10]byte
 	largeFrame   [80 << 10]byte
@@ -19,6 +19,10 @@ type (
 
 // Run calls process and erases registers and stack. process must erase its own heap memory, and use at most 20 KiB
 // of stack. Signal frames are prevented only on Linux and FreeBSD, and registers are erased only on amd64 and arm64.
+//
+// It is not inlined, because the compiler would then move the variables that process captures to the heap.
+//
+//go:noinline
 func Run(process func()) { runOnStack[smallPadding, smallFrame](process) }
 
 // runOnStack reports whether the stack stayed in place. If not, its old copy has not been erased.

@@ -128,7 +128,7 @@ func (f *Follower) Rewind() {
 	f.truncatedBytes = 0
 }
 
-// DropReceived applies a stream.Received of the current connection.
+// DropReceived applies a stream.Received of the current connection. The caller runs it within confine.Run.
 func (f *Follower) DropReceived(byteCount int64) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -141,7 +141,7 @@ func (f *Follower) DropReceived(byteCount int64) {
 		byteCount -= size
 	}
 	for f.current > 0 && f.files[0].received == f.files[0].written {
-		confine.Run(func() { f.closeFiles(1) })
+		f.closeFiles(1)
 	}
 }
 

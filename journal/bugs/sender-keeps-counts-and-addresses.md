@@ -16,6 +16,9 @@
 - Line numbers go only to a terminal, and only for a batch. Every form of `send` forbids core dumps, after it has started its command.
 
 **Failed attempt.** With the heap clean, the new test still found a rejected line's index, in the unused part of the reader's stack.
+Erasing that stack afterwards left a frame's size in some runs: the garbage collector had shrunk it, so the erasure first grew it, and freed the old one. A receipt is now handled within `confine.Run`.
+That put the index in the heap: inlined into another package, `Run` had always made its closure's variables escape. It is no longer inlined. The size then remained in 1 of 80 runs, because
+the reader's own frames took its stack to 64 KiB, which the padding of 9 KiB did not keep from shrinking. The padding now has 17 KiB.
 
 **Not chosen: refusing a `LogPath` on a disk.** No default writes a log. Its writer is the daemon's own code in any language, so a check in the Go client covers one of them, and one in the follower comes after the write.
 A file system's type also says little: an encrypted disk is safer than a tmpfs with plain swap.

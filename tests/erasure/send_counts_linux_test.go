@@ -22,8 +22,8 @@ import (
 	"github.com/kalvane/kalcount/tests/harness/producer"
 )
 
-// minDerivedValue leaves out the numbers that memory has by chance.
-const minDerivedValue = 100_000
+// eventCount and its size are numbers that memory does not have by chance, unlike small ones, round ones and addresses of code.
+const eventCount = 150_247
 
 // countingRelay gives receipts but no acknowledgments, as a relay does in an outage of the collectors. It records each value that
 // shows the events which it has received.
@@ -35,8 +35,8 @@ type countingRelay struct {
 }
 
 func (r *countingRelay) addSecret(name string, value int) {
-	if value >= minDerivedValue {
-		word, text := binary.LittleEndian.AppendUint64(nil, uint64(value)), strconv.Itoa(value)
+	word, text := binary.LittleEndian.AppendUint64(nil, uint64(value)), strconv.Itoa(value)
+	if len(text) >= wordSize-len(",]") {
 		r.secrets = append(r.secrets, secret{name + " " + text, [][]byte{word, []byte("," + text + "]"), []byte(":" + text + ",")}})
 	}
 }
@@ -53,16 +53,19 @@ func (r *countingRelay) serveConnection(connection net.Conn) {
 		}
 		r.mutex.Lock()
 		if h, isHeartbeat, _ := stream.ParseHeartbeat(line, 0); isHeartbeat && h.Sequence > 0 {
-			if r.idleFrameCount++; lineCount > 1 {
+			if r.idleFrameCount++; lineCount > 0 {
 				r.idleFrameCount = 0
-				checksum, _ := strconv.Atoi(string(line[bytes.LastIndexByte(line, ',')+1 : len(line)-2]))
-				r.addSecret("a frame's CRC", checksum)
-				r.addSecret("a frame's size", frameSize)
-				r.addSecret("a frame's event count", lineCount)
-				r.addSecret("a rejected line's index", lineCount-1)
+				_, _ = connection.Write(stream.Append(nil, stream.EventError{Sequence: h.Sequence - 1, Line: int64(lineCount - 1), Cause: "invalid"}))
+			}
+			if lineCount > 0 && r.eventCount == eventCount {
 				r.addSecret("the total size", totalSize)
 				r.addSecret("the total event count", r.eventCount)
-				_, _ = connection.Write(stream.Append(nil, stream.EventError{Sequence: h.Sequence - 1, Line: int64(lineCount - 1), Cause: "invalid"}))
+			}
+			if lineCount == eventCount {
+				checksum, _ := strconv.Atoi(string(line[bytes.LastIndexByte(line, ',')+1 : len(line)-2]))
+				r.addSecret("the frame's CRC", checksum)
+				r.addSecret("the frame's size", frameSize)
+				r.addSecret("a rejected line's index", lineCount-1)
 			}
 			_, _ = connection.Write(stream.Append(nil, stream.Received(frameSize)))
 			frameSize, lineCount = 0, 0
@@ -79,7 +82,6 @@ func (r *countingRelay) serveConnection(connection net.Conn) {
 func TestSendKeepsNothingDerivedFromReceivedFrames(t *testing.T) {
 	t.Parallel()
 	requirePtraceCapability(t)
-	const eventCount = 590_247
 	events := bytes.Repeat([]byte(`{"type":"exit_circuit"}`+"\n"), eventCount)
 	for _, arguments := range []string{"--continuous", "--continuous -- cat", "--follow -", "--follow log"} {
 		t.Run(arguments, func(t *testing.T) {
@@ -127,6 +129,8 @@ func writeEvents(t *testing.T, command *exec.Cmd, input io.Writer, socketPath st
 	}
 	form := strings.Join(command.Args[4:], " ")
 	if !strings.HasPrefix(form, "--follow") {
+		// The events then fit in one frame, unless the machine is busy.
+		time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(1100 * time.Millisecond)))
 		write(events)
 		return func() {}
 	}

@@ -1,6 +1,7 @@
 package erasure
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os/exec"
@@ -109,6 +110,8 @@ func TestSendErasesABatchWhoseOutcomeIsWithheld(t *testing.T) {
 	emptyBatch := exec.CommandContext(t.Context(), send.command.Path, "send", "--socket", send.network.Relays[1].GetEventSocket())
 	assert.RequireNoError(t, emptyBatch.Run())
 	assert.RequireNoError(t, send.network.Tally.Pause())
+	// A restarted relay withholds outcomes until it has enrolled again.
+	assert.RequireNoError(t, errors.Join(send.network.Relays[0].Stop(), send.network.Relays[0].Start()))
 	assert.RequireNoError(t, send.input.Close())
 	send.waitUntilErased()
 	assert.RequireNoError(t, send.network.Tally.Resume())

@@ -189,7 +189,9 @@ func (b *Buffer) WriteFlushed(ctx context.Context, output io.Writer) error {
 		if b.IsWritten() {
 			return nil
 		}
-		if err := b.writeBlock(output); err != nil {
+		err := b.writeBlock(output)
+		// The stack keeps the block's size, and the garbage collector may move it without erasing it.
+		if confine.Run(func() {}); err != nil {
 			return err
 		}
 	}

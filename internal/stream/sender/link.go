@@ -37,7 +37,8 @@ type Link struct {
 	BeginAttempt func() stream.Hello
 	// WriteInput writes to the connection until ctx or the input ends, or a write fails.
 	WriteInput func(ctx context.Context, connection io.Writer)
-	// HandleReply gets each of the relay's lines other than a refusal, as stream.ParseReply returns it.
+	// HandleReply gets each of the relay's lines other than a refusal, as stream.ParseReply returns it. It gets a
+	// stream.Received within confine.Run.
 	HandleReply func(reply stream.Message, number int64)
 	// EndAttempt gets the cause of an attempt's end.
 	EndAttempt func(cause error)
@@ -118,7 +119,7 @@ func (l *Link) readReplies(connection net.Conn) error {
 	defer clear(buffer)
 	_ = connection.SetReadDeadline(time.Now().Add(answerTimeout)) // The read notices a broken connection.
 	for size := 0; size < len(buffer); {
-		// The stack keeps the numbers of earlier replies. The caller's callbacks must not run within confine.Run.
+		// The stack keeps the indexes of rejected lines, whose callbacks must not run within confine.Run.
 		confine.Run(func() {})
 		readSize, err := connection.Read(buffer[size:])
 		if errors.Is(err, os.ErrDeadlineExceeded) {
@@ -144,8 +145,17 @@ func (l *Link) readReplies(connection net.Conn) error {
 }
 
 // handleLine returns an error if the connection must end.
-func (l *Link) handleLine(line []byte) error {
-	reply, number, err := stream.ParseReply(line)
+func (l *Link) handleLine(line []byte) (err error) {
+	var reply stream.Message
+	var number int64
+	var isReceipt bool
+	confine.Run(func() {
+		reply, number, err = stream.ParseReply(line)
+		if _, isReceipt = reply.(stream.Received); isReceipt {
+			l.HandleReply(reply, number)
+			number = 0
+		}
+	})
 	if err != nil {
 		return fmt.Errorf("invalid reply from the relay: %w", err)
 	}
@@ -159,7 +169,9 @@ func (l *Link) handleLine(line []byte) error {
 		l.isInOutage = false
 		l.ReportOutage("")
 	}
-	l.HandleReply(reply, number)
+	if !isReceipt {
+		l.HandleReply(reply, number)
+	}
 	if ack, isAck := reply.(stream.Ack); isAck {
 		l.reportAck(ack)
 	}
