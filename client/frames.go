@@ -90,7 +90,7 @@ func (p *producer) sendFrames() {
 	p.runLink(sender.Link{
 		BeginAttempt: func() stream.Hello {
 			p.runLocked(p.rewindFrames)
-			return stream.Hello{StopTimeoutMilliseconds: p.options.StopTimeout.Milliseconds()}
+			return stream.Hello{StopTimeoutMilliseconds: p.options.StopTimeout.Milliseconds(), RetentionMilliseconds: p.options.Retention.Milliseconds()}
 		},
 		WriteInput: func(ctx context.Context, connection io.Writer) {
 			err := p.buffer.WriteFlushed(ctx, connection)

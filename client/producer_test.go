@@ -52,7 +52,7 @@ func TestIdleSourceWritesHeartbeatsWithTheKernelsClocks(t *testing.T) {
 			t.Errorf("a heartbeat is %+v", h)
 		}
 	}
-	if expected := (stream.Hello{Version: 2, Warnings: true, StopTimeoutMilliseconds: 1000}); record.Hellos[0] != expected {
+	if expected := (stream.Hello{Version: 2, Warnings: true, StopTimeoutMilliseconds: 1000, RetentionMilliseconds: 900_000}); record.Hellos[0] != expected {
 		t.Errorf("the hello is %+v, expected %+v", record.Hellos[0], expected)
 	}
 }

@@ -19,6 +19,9 @@ type Hello struct {
 	// StopTimeoutMilliseconds is the time that the source needs from a signal to its last heartbeat. A relay that is
 	// stopped with it waits that long.
 	StopTimeoutMilliseconds int64 `json:"stop_timeout_ms,omitempty"`
+	// RetentionMilliseconds is the age at which the sender discards a frame that it could not send, or 0. The relay drops a frame
+	// that it reads at that age, because a socket holds more frames of an idle source than of a busy one.
+	RetentionMilliseconds int64 `json:"retention_ms,omitempty"`
 	// EndReceipt asks for EndOfInput, by which a sender that parses no heartbeat tells the end of a session from a crash.
 	EndReceipt bool `json:"end_receipt,omitempty"`
 	// Batch announces undated events and a Commit, in place of a stream.
@@ -197,7 +200,7 @@ func decodeArgument[M Message](arguments []json.RawMessage) (Message, error) {
 func hasValidNumbers(m Message) bool {
 	switch m := m.(type) {
 	case Hello:
-		return isInRange(m.StopTimeoutMilliseconds)
+		return isInRange(m.StopTimeoutMilliseconds) && isInRange(m.RetentionMilliseconds)
 	case Received:
 		return isInRange(int64(m))
 	case Ack:
