@@ -19,6 +19,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
+CURRENT_MINOR_VERSION = 5
 ROUND_SECONDS = 10
 TIMEOUT_SECONDS = 90
 EVENT_UNIT = 10**9
@@ -141,6 +142,8 @@ class Network:
 
     def start_daemon(self, relay: str) -> subprocess.Popen[bytes]:
         flags = ["--continuous"] if self.minor_version > 1 else []
+        if self.minor_version == CURRENT_MINOR_VERSION:
+            flags += ["--", "cat"]
         return self.start_process(f"{relay}-send", "send", "--socket", f"{relay}/events.sock", *flags)
 
     def start_daemons(self, relay: str) -> None:
@@ -241,6 +244,8 @@ def set_up_network(network: Network) -> None:
         network.run_command("roster", "add", "--roster", "roster.csv", f"{relay}/roster-line.csv")
         if daemon_count == 0 and network.minor_version > 1:
             network.append_config(relay, 'source_mode = "batch"')
+        if daemon_count > 1 and network.minor_version > 3:
+            network.append_config(relay, f"source_count = {daemon_count}")
     (network.directory / "measurement.toml").write_text(MEASUREMENT)
     for collector in COLLECTORS:
         network.run_at_node(collector, "network install", "network.toml")
@@ -250,8 +255,9 @@ def set_up_network(network: Network) -> None:
     for relay in DAEMON_COUNTS:
         network.start_node(relay)
         network.start_daemons(relay)
-    # relay-2 learns of a second daemon, which gets no events and is retired at the upgrade.
-    network.daemons["retired"] = [network.start_daemon("relay-2")]
+    if network.minor_version <= 3:
+        # relay-2 learns of a second daemon, which gets no events and is retired at the upgrade.
+        network.daemons["retired"] = [network.start_daemon("relay-2")]
     wait_until(network.find_described_start, "a described round")
     threading.Thread(target=network.feed_relays, args=(network.find_described_start(),), daemon=True).start()
     network.run_at_node("keeper-b", "backup", "--output", "keeper-b-one-node.tar.gz")
@@ -266,21 +272,22 @@ def upgrade_network(network: Network, binary: str) -> None:
     for node in *COLLECTORS, "relay-0":
         network.run_at_node(node, "backup", "--output", f"{node}.tar.gz")
     is_first_release = network.minor_version == 1
+    learns_sources = network.minor_version <= 3
     last_described_start = max(network.list_round_starts())
     network.binary = binary
-    network.minor_version = 4
+    network.minor_version = CURRENT_MINOR_VERSION
     network.run_command("plan", "--measurement", "measurement.toml", "--roster", "roster.csv")
     for node in network.collector_nodes:
         network.stop_node(node)
         network.start_node(node)
     for relay, daemon_count in DAEMON_COUNTS.items():
-        if daemon_count > 1:
+        if daemon_count > 1 and learns_sources:
             network.append_config(relay, f"source_count = {daemon_count}")
         if daemon_count == 0 and is_first_release:
             network.append_config(relay, 'source_mode = "batch"')
         network.stop_node(relay)
         network.start_node(relay)
-        if relay == "relay-2":
+        if relay == "relay-2" and learns_sources:
             network.stop_daemons("retired")
             network.run_at_node(relay, "reset-sources")
         network.stop_daemons(relay)
