@@ -3,6 +3,7 @@ package admin
 import (
 	"errors"
 	"io"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -81,26 +82,47 @@ func TestEditWithdrawsThePreviousContentIfTheNewOneIsTheLatestApproval(t *testin
 	}
 }
 
-func TestRestoreDropsAPendingApprovalAndWithdrawsNoneAtASibling(t *testing.T) {
-	cfg := configtest.NewNode(t, config.Keeper, 1)
-	assert.RequireNoError(t, approveText(t, cfg, approval.Roster, configtest.FormatRoster(13)))
+// The sibling may have missed the withdrawal of a roster that the backup has, and of one that followed the backup.
+func TestRestoreDropsThePendingApprovalsOfASiblingToo(t *testing.T) {
+	sibling := configtest.NewNode(t, config.Keeper, 1)
+	assert.RequireNoError(t, approveText(t, sibling, approval.Roster, configtest.FormatRoster(13)))
+	directory := t.TempDir()
+	assert.RequireNoError(t, backup.Create(sibling, directory+"/backup.tar.gz"))
+	installedtest.Approve(t, sibling, approval.Roster, configtest.FormatRoster(14), time.Now())
 	var output strings.Builder
-	restored := restoreCopy(t, cfg, &output)
+	restored, err := backup.Restore(directory+"/backup.tar.gz", directory+"/restored", backup.WithOutput(&output))
+	assert.RequireNoError(t, err)
 	assert.ExpectText(t, output.String(), "Dropped the pending approval of "+restored.ApprovedDirectory)
-	older := configtest.NewNode(t, config.Keeper, 1)
-	installedtest.CopyFromSibling(t, older, restored)
-	installedtest.CopyFromSibling(t, cfg, restored)
-	if counts := []int{countRosters(t, restored), countRosters(t, older), countRosters(t, cfg)}; !slices.Equal(counts, []int{1, 1, 2}) {
-		t.Errorf("the restored node, one that copies it, and the original approve %d rosters, expected 1, 1 and 2", counts)
-	}
-	installedtest.CopyFromSibling(t, restored, cfg)
-	assert.RequireNoError(t, approveText(t, older, approval.Roster, configtest.FormatRoster(13)))
-	if counts := []int{countRosters(t, restored), countRosters(t, older)}; !slices.Equal(counts, []int{2, 2}) {
-		t.Errorf("after a copy and a repeated command, the nodes approve %d rosters, expected 2 each", counts)
+	for _, expectedCount := range []int{1, 2} {
+		installedtest.CopyFromSibling(t, restored, sibling)
+		installedtest.CopyFromSibling(t, sibling, restored)
+		if counts := []int{countRosters(t, restored), countRosters(t, sibling)}; !slices.Equal(counts, []int{expectedCount, expectedCount}) {
+			t.Errorf("the restored node and its sibling approve %d rosters, expected %d each", counts, expectedCount)
+		}
+		installedtest.Approve(t, sibling, approval.Roster, configtest.FormatRoster(13), time.Now())
 	}
 }
 
-func TestRestoreDropsAPendingEndorsementAndWithdrawsNoneAtASibling(t *testing.T) {
+func TestRestoredIncomingCollectorKeepsOnlyTheFileThatWasInUse(t *testing.T) {
+	inUse := approval.Version{Digest: parseTestRoster(t, 14).ComputeDigest()}
+	for _, base := range []approval.Version{inUse, {}} {
+		cfg := configtest.NewNode(t, config.Keeper, 1)
+		first := configtest.NewGenerations()[0]
+		installSuccessor(t, cfg, first, proposalTime.Unix(), first.Keepers...)
+		assert.RequireNoError(t, os.Remove(cfg.Roster))
+		installedtest.ApproveOnBase(t, cfg, configtest.FormatRoster(13), base)
+		var expected []codec.Digest
+		for range 2 {
+			if actual := installedtest.LoadApprovals(t, restoreCopy(t, cfg, io.Discard), approval.Roster).ListSignable(); !slices.Equal(actual, expected) {
+				t.Errorf("the restored collector approves %.8s, expected %.8s", actual, expected)
+			}
+			installedtest.ApproveOnBase(t, cfg, configtest.FormatRoster(14), inUse)
+			expected = []codec.Digest{inUse.Digest}
+		}
+	}
+}
+
+func TestRestoreDropsThePendingEndorsementOfASiblingToo(t *testing.T) {
 	s := newSuccession(t)
 	assert.RequireNoError(t, s.endorse(s.keeperA, s.keeperB))
 	restored := restoreCopy(t, s.keeperA, io.Discard)
@@ -108,8 +130,8 @@ func TestRestoreDropsAPendingEndorsementAndWithdrawsNoneAtASibling(t *testing.T)
 	original, originalErr := installed.Open(s.keeperA).LoadNetwork()
 	files, err := installed.Open(restored).LoadNetwork()
 	assert.RequireNoError(t, errors.Join(originalErr, err))
-	if files.Decision.Merge(original.Decision).FindPending(files.Generations) == nil {
-		t.Error("the restored decision withdraws a sibling's endorsement")
+	if files.Decision.Merge(original.Decision).FindPending(files.Generations) != nil {
+		t.Error("a sibling that may have missed a withdrawal revives the endorsement")
 	}
 	startNode(t, restored, configtest.NewGenerations()[0].Keepers[0].Address)
 	assert.ExpectError(t, s.endorse(s.tally), "keeper-a has withdrawn")
@@ -137,6 +159,17 @@ func TestNewEventTypeNeedsANewRole(t *testing.T) {
 	assert.ExpectError(t, err, "give the statistic a new role")
 	assert.RequireNoError(t, approveText(t, cfg, approval.Roster, formatRosterWithBridges()))
 	assert.RequireNoError(t, approveText(t, cfg, approval.Measurement, measurement.DefaultTOML+bridgeStatistic))
+}
+
+// Only the pending roster gives every exit the role whose relays count the type.
+func TestNewEventTypeIsCheckedAgainstEverySignableRoster(t *testing.T) {
+	cfg := configtest.NewNode(t, config.Keeper, 1)
+	inUse, err := measurement.Parse("measurement.toml", []byte(measurement.DefaultTOML+bridgeStatistic))
+	assert.RequireNoError(t, err)
+	useMeasurement(t, cfg, inUse)
+	assert.RequireNoError(t, approveText(t, cfg, approval.Roster, formatRosterWithBridges()))
+	next := measurement.DefaultTOML + strings.Replace(bridgeStatistic, "'bridge'", "'exit'", 1)
+	assert.ExpectError(t, approveText(t, cfg, approval.Measurement, next), "give the statistic a new role")
 }
 
 func TestFollowedRelaysStayWithinTheColludingFraction(t *testing.T) {

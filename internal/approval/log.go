@@ -20,7 +20,7 @@ const (
 	maxSequenceCount = 256
 )
 
-// Entry is one approval. Its first four fields identify it, and nodes merge the others by maximum, but for IsUnconfirmed.
+// Entry is one approval. Its first four fields identify it, and nodes merge the others by maximum.
 type Entry struct {
 	// Sequence exceeds that of every entry that the approving node had.
 	Sequence uint64       `cbor:"sequence"`
@@ -43,12 +43,15 @@ type Entry struct {
 	// IsConcurrent is set if another node has approved another file without knowing this one, so that their order is arbitrary.
 	IsConcurrent bool `cbor:"concurrent"`
 	IsWithdrawn  bool `cbor:"withdrawn"`
-	// IsUnconfirmed is set if the entry stems from a backup in which it was pending, so that a withdrawal may be lost. It then approves
-	// nothing. Unlike a withdrawal it does not spread: a copy without it prevails.
+	// IsUnconfirmed is set if the entry was pending at a restore, which may have lost its withdrawal. It then approves nothing,
+	// until IsAdopted says that rounds have used its file.
 	IsUnconfirmed bool `cbor:"unconfirmed,omitzero"`
+	IsAdopted     bool `cbor:"adopted,omitzero"`
 }
 
-func (e Entry) stands() bool { return !e.IsWithdrawn && !e.IsUnconfirmed }
+func (e Entry) isDropped() bool { return e.IsUnconfirmed && !e.IsAdopted }
+
+func (e Entry) stands() bool { return !e.IsWithdrawn && !e.isDropped() }
 
 // IsFollowed reports whether a node has approved the entry by itself.
 func (e Entry) IsFollowed() bool { return e.Baseline != codec.Digest{} }
@@ -151,7 +154,8 @@ func (l Log) Merge(other Log) Log {
 		last.IsRepetition = last.IsRepetition || entry.IsRepetition
 		last.IsConcurrent = last.IsConcurrent || entry.IsConcurrent
 		last.IsWithdrawn = last.IsWithdrawn || entry.IsWithdrawn
-		last.IsUnconfirmed = last.IsUnconfirmed && entry.IsUnconfirmed
+		last.IsUnconfirmed = last.IsUnconfirmed || entry.IsUnconfirmed
+		last.IsAdopted = last.IsAdopted || entry.IsAdopted
 	}
 	return merged
 }
@@ -187,7 +191,7 @@ func (l Log) Advance(previous, current Version) Log {
 	l = slices.Clone(l)
 	adoptedIndex := l.findLastIndex(func(entry Entry) bool { return entry.Digest == current.Digest && entry.Base+1 >= current.Number })
 	if adoptedIndex >= 0 {
-		l[adoptedIndex].IsUnconfirmed = false
+		l[adoptedIndex].IsAdopted = l[adoptedIndex].IsUnconfirmed
 	}
 	// Two files have one number in the descriptors of earlier releases, and in two that were signed concurrently.
 	hasSameNumber := current != previous && current.Number == previous.Number
@@ -224,16 +228,18 @@ func (e Entry) mayReplace(inUse Version) bool {
 	return e.stands() && e.Base >= inUse.Number && e.Digest != inUse.Digest
 }
 
-// DropPending returns the log with IsUnconfirmed in each approval that may replace inUse.
-func (l Log) DropPending(inUse Version) Log {
+// DropPending returns the log with IsUnconfirmed in each approval that may replace inUse, and for which isDropped holds.
+func (l Log) DropPending(inUse Version, isDropped func(Entry) bool) Log {
 	l = slices.Clone(l)
 	for index, entry := range l {
-		l[index].IsUnconfirmed = entry.IsUnconfirmed || entry.mayReplace(inUse)
+		if entry.mayReplace(inUse) && isDropped(entry) {
+			l[index].IsUnconfirmed = true
+		}
 	}
 	return l
 }
 
-// FindLatest returns the last entry that is neither withdrawn nor unconfirmed, or the zero value.
+// FindLatest returns the last entry that is neither withdrawn nor dropped, or the zero value.
 func (l Log) FindLatest() Entry {
 	if index := l.findLastIndex(Entry.stands); index >= 0 {
 		return l[index]
@@ -246,7 +252,7 @@ func (l Log) FindLatest() Entry {
 func (l Log) ComputeFollowCutoff() int64 {
 	cutoff := l.FindLatest().Time
 	for _, entry := range l {
-		if entry.IsFollowed() && !entry.IsUnconfirmed {
+		if entry.IsFollowed() && !entry.isDropped() {
 			cutoff = max(cutoff, entry.Time)
 		}
 	}

@@ -36,6 +36,8 @@ type Approvals struct {
 	OpenRoundDigests []codec.Digest `cbor:"open_round_digests,omitempty"`
 	// RestoredAt is the Unix nanosecond of a restore that no person's approval has followed, or 0.
 	RestoredAt int64 `cbor:"restored_at,omitempty"`
+	// UncopiedSlots has a bit for each slot from which the node has not copied since a restore.
+	UncopiedSlots uint32 `cbor:"uncopied_slots,omitempty"`
 }
 
 // ListSignable returns the digests of the file in use, if there is one, and of the pending files.
@@ -187,7 +189,7 @@ func (n *Node) copyApprovals(kind approval.Kind, sibling answer[protocol.Approva
 	}
 	var needed []codec.Digest
 	err := n.updateApprovals(kind, nil, func(approvals *Approvals) {
-		approvals.Log = approvals.Log.Merge(sibling.response.Log)
+		approvals.MergeLog(sibling.response.Log, sibling.slot)
 		needed = approvals.ListNeededTexts()
 	})
 	for _, digest := range needed {

@@ -207,7 +207,9 @@ func (r *Replicator) pollApprovals(kind approval.Kind, sibling network.Collector
 	approvals, err := r.LoadApprovals(kind)
 	if err == nil {
 		request := &protocol.ApprovalRequest{Kind: kind, KnownLog: codec.HashValue(approvals.Log)}
-		err = r.copyApprovals(kind, askNode[protocol.ApprovalResponse](r.Node, sibling, request, r.Ledger.GetTiming().SyncTimeout))
+		a := askNode[protocol.ApprovalResponse](r.Node, sibling, request, r.Ledger.GetTiming().SyncTimeout)
+		a.slot = slot
+		err = r.copyApprovals(kind, a)
 	}
 	if err != nil {
 		return newDifference("kalcount approve", "This node lacks the %s that was approved at node %d (%s): %v.", kind, slot, sibling.Address, err)
@@ -242,7 +244,9 @@ func (n *Node) CopyFromSiblings() error {
 		for _, kind := range approval.Kinds {
 			if sibling.err == nil {
 				request := &protocol.ApprovalRequest{Kind: kind}
-				err = cmp.Or(err, n.copyApprovals(kind, askNode[protocol.ApprovalResponse](n, sibling.node, request, probeTimeout)))
+				a := askNode[protocol.ApprovalResponse](n, sibling.node, request, probeTimeout)
+				a.slot = sibling.slot
+				err = cmp.Or(err, n.copyApprovals(kind, a))
 			}
 		}
 	}

@@ -4,24 +4,44 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/succession"
 )
 
-// A backup cannot show whether a withdrawal has followed it, so a restore drops whatever the collector could still withdraw. It
-// records no withdrawal, which would spread to the siblings that have the present state.
+// A backup cannot show whether a withdrawal has followed it, so a restore drops whatever the collector could still withdraw. That
+// spreads to the siblings, because a surviving one may be the minority that a withdrawal was allowed to miss.
 
-// DropPending is the effect of a restore at the time now, and returns the digests of the dropped files. Before the first round, the
-// first file for which isValid holds counts as the one in use.
-func (a *Approvals) DropPending(now time.Time, isValid func(codec.Digest) bool) (dropped []codec.Digest) {
-	kept := a.InUse
-	signable := a.ListSignable()
-	if kept.Digest == (codec.Digest{}) && len(signable) > 0 {
-		kept.Digest = signable[max(slices.IndexFunc(signable, isValid), 0)]
+// DropPending is the effect of a restore of the node in slot at the time now, and returns the digests of the dropped files.
+// A collector that has signed no round keeps the file that was in use at its approval or, in a new network, its first valid one.
+func (a *Approvals) DropPending(slot int, now time.Time, isNewNetwork bool, isValid func(codec.Digest) bool) (dropped []codec.Digest) {
+	var kept codec.Digest
+	pending := a.Log.ListPending(a.InUse)
+	for _, entry := range slices.Backward(pending) {
+		wasInUse := entry.KnownDigest == entry.Digest || entry.KnownDigest == codec.Digest{} && isNewNetwork
+		if a.InUse == (approval.Version{}) && wasInUse && (kept == codec.Digest{} || isValid(entry.Digest)) {
+			kept = entry.Digest
+		}
 	}
-	a.Log = a.Log.DropPending(kept)
+	for _, entry := range pending {
+		if entry.Digest != kept {
+			dropped = append(dropped, entry.Digest)
+		}
+	}
+	a.Log = a.Log.DropPending(a.InUse, func(entry approval.Entry) bool { return entry.Digest != kept })
 	a.RestoredAt = now.UnixNano()
-	return slices.DeleteFunc(signable, func(digest codec.Digest) bool { return digest == kept.Digest })
+	a.UncopiedSlots = ^uint32(1 << slot)
+	return dropped
+}
+
+// MergeLog adds the log of the sibling in slot. What this node learns from its first copy after a restore may be withdrawn too.
+func (a *Approvals) MergeLog(received approval.Log, slot int) {
+	known := a.Log
+	a.Log = known.Merge(received)
+	if a.UncopiedSlots>>slot&1 != 0 {
+		a.UncopiedSlots &^= 1 << slot
+		a.Log = a.Log.DropPending(a.InUse, func(entry approval.Entry) bool { return !known.Contains(entry) })
+	}
 }
 
 // MayBeWithdrawn reports whether a restore may have lost a person's withdrawal of the roster with the given digest and date, in
@@ -30,12 +50,12 @@ func (a Approvals) MayBeWithdrawn(digest codec.Digest, signedAt int64) bool {
 	return signedAt <= a.RestoredAt && !slices.Contains(a.ListSignable(), digest)
 }
 
-// DropPendingEndorsement is the effect of a restore. It reports whether the collector had an endorsement that is not committed.
-func (f *NetworkFiles) DropPendingEndorsement() (isDropped bool) {
+// DropPendingEndorsement is the effect of a restore of the node in slot. It reports whether the collector had an endorsement that
+// is not committed.
+func (f *NetworkFiles) DropPendingEndorsement(slot int) (isDropped bool) {
 	if f.Generations == nil || f.Decision.FindPending(f.Generations) == nil {
 		return false
 	}
-	// The zero value precedes each sibling's decision. With an equal version, the two would merge to a withdrawal.
-	f.Decision = succession.Decision{}
+	f.Decision = succession.Decision{Version: f.Decision.Version, Generations: f.Decision.Generations}.Advance(slot)
 	return true
 }

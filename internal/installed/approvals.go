@@ -165,10 +165,15 @@ func (f *ApprovedFiles) CheckNewEventTypes(content approval.Content) error {
 		return nil
 	}
 	// The operator must be able to correct a file that is invalid or missing.
-	inUse, inUseErr := f.LoadSignable(f.InUse.Digest)
-	relays, _ := f.directory.LoadNewestSignable(approval.Roster)
-	if inUseErr == nil && relays != nil {
-		return next.CheckNewEventTypes(inUse.(*measurement.Measurement), relays.(*roster.Roster))
+	inUse, _ := f.LoadSignable(f.InUse.Digest)
+	rosters, _ := f.directory.LoadApprovedFiles(approval.Roster)
+	// Rounds can combine the measurement with any roster that the collector may sign.
+	for _, rosterDigest := range rosters.ListSignable() {
+		if relays, err := rosters.LoadSignable(rosterDigest); err == nil && inUse != nil {
+			if err := next.CheckNewEventTypes(inUse.(*measurement.Measurement), relays.(*roster.Roster)); err != nil {
+				return fmt.Errorf("with the roster %.12s, %w", rosterDigest, err)
+			}
+		}
 	}
 	return nil
 }

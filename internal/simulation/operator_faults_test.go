@@ -84,10 +84,10 @@ func (o *operators) revertNodes(image diskImage, files installedFiles, downtime 
 func (o *operators) restoreNodes(backup diskImage, files installedFiles, downtime time.Duration, nodes ...*host) {
 	files.approvals = maps.Clone(files.approvals)
 	for kind, approvals := range files.approvals {
-		approvals.DropPending(nodes[0].readClock(), func(codec.Digest) bool { return true })
+		approvals.DropPending(nodes[0].slot, nodes[0].readClock(), len(files.network.Generations) == 1, func(codec.Digest) bool { return true })
 		files.approvals[kind] = approvals
 	}
-	files.network.DropPendingEndorsement()
+	files.network.DropPendingEndorsement(nodes[0].slot)
 	withdrawalTimes := map[*approvalRecord]time.Duration{}
 	for key, record := range o.approvals {
 		// A backup from before the first descriptor keeps its first file.
