@@ -48,10 +48,13 @@ Line numbers would put a relay's counts in a log, so they are shown only for a b
 type eventSender struct {
 	socketPath                string
 	isFollowing, isContinuous bool
-	sourceName                string
-	eventTypes                []string
-	batchID, batchIDPath      string
-	timeout                   time.Duration
+	// usesPipe triples a daemon's throughput, and lets its processes share the output. It is off by default, because runtimes buffer
+	// for a pipe, unnoticed. See journal/bugs/buffered-daemon-is-miscounted.md.
+	usesPipe             bool
+	sourceName           string
+	eventTypes           []string
+	batchID, batchIDPath string
+	timeout              time.Duration
 	// isTimeoutSet makes timeout bound the wait for a daemon's exit after a signal. Otherwise the service manager does.
 	isTimeoutSet bool
 
@@ -63,8 +66,11 @@ type eventSender struct {
 	stderr      *queuedWriter
 	log         sender.Log
 
-	// isIDSaved is set if the batch's ID is kept for a repeat of the unchanged command.
-	isIDSaved, waitsForOutcome bool
+	// isIDSaved is set while the batch's ID is kept for a repeat of the unchanged command, and isIDVolatile if a reboot loses it.
+	isIDSaved    atomic.Bool
+	isIDVolatile bool
+	// waitsForOutcome is nil for a stream.
+	waitsForOutcome func() bool
 	// rejectionToken is 0 until the first rejection, and gets a new random value at each. A counter would be a count of events.
 	rejectionToken atomic.Uint64
 }
@@ -131,6 +137,7 @@ func newSendCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.BoolVar(&s.isContinuous, "continuous", false, "the events come straight from a daemon, which writes each at once")
 	flags.BoolVar(&s.isFollowing, "follow", false, "copy the stream in the log FILE until stopped")
+	flags.BoolVar(&s.usesPipe, "pipe", false, "with --continuous -- COMMAND: give a daemon that flushes each event a pipe, which several processes can share")
 	flags.StringVar(&s.sourceName, "source", "", "with --continuous: the daemon's `NAME` among the relay's sources (default: an unused one)")
 	flags.StringSliceVar(&s.eventTypes, "event-types", nil, "with --continuous: the `TYPES` that the daemon reports (default: all)")
 	flags.StringVar(&s.batchID, "batch-id", "", "repeat the batch that may have committed under this `ID`")
@@ -175,6 +182,8 @@ func (s *eventSender) parseArguments(command *cobra.Command, paths []string) err
 		return errors.New("--continuous takes no FILE: put a daemon's command after --, redirect a FIFO with <, or use --follow for a log")
 	case !s.isContinuous && (flags.Changed("source") || flags.Changed("event-types")):
 		return errors.New("--source and --event-types need --continuous: a log names its own source, and a batch has none")
+	case s.usesPipe && (!s.isContinuous || s.commandLine == nil):
+		return errors.New("--pipe needs --continuous -- COMMAND")
 	case flags.Changed("batch-id") && s.batchID == "":
 		return errEmptyBatchID
 	case flags.Changed("batch-id-file") && s.batchIDPath == "":

@@ -45,8 +45,11 @@ func (s *eventSender) sendBatch(ctx context.Context) error {
 		return err
 	}
 	// A caller repeats a command that has failed, and may write its file again first. An empty batch can count any number of times.
-	isRepeatSafe := s.batchID != "" || s.batchIDPath != "" || s.isIDSaved && s.isTimeoutSet || input.isEmpty
-	s.waitsForOutcome = !isRepeatSafe
+	isRepeat := s.batchID != ""
+	hasOwnID := s.batchIDPath != "" || isRepeat && !s.isIDSaved.Load()
+	s.waitsForOutcome = func() bool {
+		return !hasOwnID && !input.isEmpty && (!s.isIDSaved.Load() || !isRepeat && !s.isTimeoutSet)
+	}
 	err = s.sendInput(stopping, interrupted, input, saveID)
 	finishAttempt(err)
 	return s.explainUnsentBatch(err)
@@ -114,7 +117,7 @@ func (s *eventSender) explainUnsentBatch(err error) error {
 	case errors.Is(err, errIDFileChanged):
 		const format = "--batch-id-file %s: %w; if it exists, repeat the batch with the ID in it as --batch-id"
 		return exitError{fmt.Errorf(format, s.batchIDPath, errIDFileChanged), undecidedExitStatus}
-	case s.batchID != "" && s.isIDSaved:
+	case s.batchID != "" && s.isIDSaved.Load() && !s.isIDVolatile:
 		const format = "%s: %w\nrepeat this command as it is, or after a change of the file with --batch-id %s"
 		return exitError{fmt.Errorf(format, s.inputName, err, s.batchID), undecidedExitStatus}
 	case s.batchID != "":

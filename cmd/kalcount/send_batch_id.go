@@ -27,7 +27,7 @@ func (s *eventSender) resumeAttempt(input batchInput) (saveID func(id string) er
 	}
 	attempt, err := runfile.OpenAttempt(s.socketPath, input.file, input.offset)
 	if errors.Is(err, runfile.ErrAttemptRunning) || errors.Is(err, runfile.ErrAttemptUnreadable) {
-		return nil, finish, exitError{fmt.Errorf("%s: %w", s.inputName, err), undecidedExitStatus}
+		return nil, finish, exitError{fmt.Errorf("%s: %w; repeat this command", s.inputName, err), undecidedExitStatus}
 	} else if err != nil {
 		return nil, finish, nil // Like a job, the command then waits for its outcome.
 	}
@@ -37,8 +37,13 @@ func (s *eventSender) resumeAttempt(input batchInput) (saveID func(id string) er
 		if s.batchID = attempt.BatchID; s.batchID != "" {
 			fmt.Fprintf(s.stderr, "%s: repeating the undecided batch %s, which counts at most once\n", s.inputName, s.batchID)
 		}
-		s.isIDSaved = true
-		saveID = attempt.SaveBatchID
+		s.isIDSaved.Store(s.batchID != "")
+		// The relay counts on a full disk too, so a failure only makes the command wait for its outcome.
+		saveID = func(id string) error {
+			s.isIDSaved.Store(attempt.SaveBatchID(id) == nil)
+			return nil
+		}
+		s.isIDVolatile = !attempt.IsDurable()
 	}
 	return saveID, func(result error) {
 		defer attempt.Close()
@@ -46,8 +51,8 @@ func (s *eventSender) resumeAttempt(input batchInput) (saveID func(id string) er
 		s.log.FlushEntries()
 		s.stderr.flush()
 		if isDecided := result == nil || s.batchID == ""; isDecided && !hasOtherID {
-			if err := attempt.Remove(); err != nil {
-				fmt.Fprintf(s.stderr, "%s: another send of this file will pass for a repeat: %v\n", s.inputName, err)
+			if err := attempt.Finish(s.batchID); err != nil {
+				fmt.Fprintf(s.stderr, "%s: cannot record the outcome for another send of this file: %v\n", s.inputName, err)
 			}
 		}
 	}, nil

@@ -69,12 +69,16 @@ func (s *eventSender) runDaemon(ctx context.Context) error {
 	}
 	stopping, _, release := watchSignals(ctx)
 	defer release()
-	child, err := s.prepareChild(openTerminal)
+	pipe := &daemonPipe{descriptor: -1}
+	openOutput := os.Pipe
+	if !s.usesPipe {
+		openOutput, pipe.terminal = openTerminal, &terminalFilter{}
+	}
+	child, err := s.prepareChild(openOutput)
 	if err != nil {
 		return err
 	}
 	defer child.release()
-	pipe := &daemonPipe{descriptor: -1}
 	if err := s.openSource(pipe); err != nil {
 		return err
 	}
@@ -118,7 +122,6 @@ func (s *eventSender) lockDaemon(pipe *daemonPipe) *os.File {
 // superviseDaemon returns after the daemon's exit. If it fails, it has aborted the run.
 func (s *eventSender) superviseDaemon(child *childProcess, pipe *daemonPipe) error {
 	pipe.descriptor = int(child.output.Fd())
-	pipe.escapes = &escapeFilter{}
 	// The daemon's own children can keep the pipe open after its crash.
 	reading, stopReading := context.WithCancelCause(context.Background())
 	defer stopReading(nil)

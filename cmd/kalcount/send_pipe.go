@@ -30,8 +30,8 @@ type daemonPipe struct {
 	descriptor int
 	source     *client.Client
 	log        *sender.Log
-	// escapes is nil unless descriptor is the pseudo-terminal of openTerminal.
-	escapes *escapeFilter
+	// terminal is nil unless descriptor is the pseudo-terminal of openTerminal.
+	terminal *terminalFilter
 	// hasOtherDaemon is nil unless it was true at its latest call.
 	hasOtherDaemon func() bool
 	splitter       lineSplitter
@@ -93,8 +93,9 @@ func (p *daemonPipe) forwardLines(buffer []byte, isHeartbeatDue bool) (isComplet
 	size, readErr := readPending(p.descriptor, buffer)
 	p.readAt = time.Now()
 	data := buffer[:size]
-	if p.escapes != nil {
-		data = p.escapes.removeEscapes(data)
+	if p.terminal != nil {
+		p.terminal.recordRead(size, len(buffer), p.splitter.hasPartialLine())
+		data = p.terminal.removeEscapes(data)
 	}
 	if !p.splitter.hasPartialLine() || bytes.ContainsAny(data, "\n\r") {
 		p.partialReadAt = p.readAt
@@ -119,7 +120,7 @@ func (p *daemonPipe) forwardLines(buffer []byte, isHeartbeatDue bool) (isComplet
 		return false, nil
 	}
 	// A privileged writer can enlarge a pipe, whereas a terminal holds far less than buffer.
-	return size < len(buffer) || p.escapes != nil, nil
+	return size < len(buffer) || p.terminal != nil, nil
 }
 
 func (p *daemonPipe) hasStalePartialLine() bool {
@@ -175,6 +176,11 @@ func (p *daemonPipe) sendLines(lines []byte) error {
 				return errOwnHeartbeat
 			}
 		}
+	}
+	if p.terminal != nil && p.terminal.hasTornLine(lines) {
+		p.log.LogOnce("kalcount: the current round will not count",
+			"a line may have been torn in the full pseudo-terminal; if the daemon flushes each event, pass --pipe")
+		p.source.ReportLoss()
 	}
 	_ = p.source.SendLines(lines)
 	return nil

@@ -66,7 +66,7 @@ func (s *eventSender) closeSource(stopping, aborted context.Context, source *cli
 	}
 	go func() {
 		for isFirst := true; waitWhileRejecting(s.timeout); isFirst = false {
-			if !s.waitsForOutcome {
+			if s.waitsForOutcome == nil || !s.waitsForOutcome() {
 				cancel(s.buildTimeoutError())
 			} else if !source.CancelBatch(s.buildTimeoutError()) && isFirst {
 				fmt.Fprintf(s.stderr, "%s: the batch may have committed, so this command waits for its outcome\n", s.inputName)

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"encoding/json"
 	"fmt"
 	"os"
 
@@ -9,7 +10,11 @@ import (
 	"golang.org/x/term"
 )
 
-const escapeByte = 0x1b
+const (
+	escapeByte = 0x1b
+	// minTornWriteBytes is the size of the parts into which Linux divides a write to a terminal. A full terminal holds more.
+	minTornWriteBytes = 2048
+)
 
 // openTerminal returns a daemon's output: a raw pseudo-terminal that controls no process. The runtimes of C, Python and Perl
 // flush each line to a terminal, but hold kilobytes of events back from a pipe, for any length of time.
@@ -23,14 +28,41 @@ func openTerminal() (reader, writer *os.File, err error) {
 	return reader, writer, nil
 }
 
-// escapeFilter removes the escape sequences of ECMA-48, with which programs colour their output to a terminal. Valid JSON has none.
-type escapeFilter struct {
-	// minFinalByte is the smallest byte that ends the current sequence, or 0 outside of one.
+// terminalFilter undoes, or detects, what distinguishes a terminal from a pipe.
+type terminalFilter struct {
+	// minFinalByte is the smallest byte that ends the current escape sequence, or 0 outside of one.
 	minFinalByte byte
+	// mayTear is set if a write to the terminal may have been short, and isReadCut if the latest read has left data in it.
+	mayTear, isReadCut bool
 }
 
-// removeEscapes returns the start of data, and zeroes its rest.
-func (f *escapeFilter) removeEscapes(data []byte) []byte {
+// recordRead takes the size of the data that was read without finding the terminal empty. Unlike a write of a line to a pipe, one to a
+// terminal is cut short by a signal if it must wait for room, or is large. Another process can then write before its rest.
+func (f *terminalFilter) recordRead(size, maxSize int, continuesLine bool) {
+	f.mayTear = size >= minTornWriteBytes || f.isReadCut || f.mayTear && continuesLine
+	f.isReadCut = size == maxSize
+}
+
+// hasTornLine reports whether one of the latest read's lines may have parts of two writes.
+func (f *terminalFilter) hasTornLine(lines []byte) bool {
+	if !f.mayTear {
+		return false
+	}
+	for line := range bytes.Lines(lines) {
+		line = bytes.TrimSpace(line)
+		// A flat event that is malformed, and text without an event, are the daemon's own, and only rejected.
+		index := bytes.IndexByte(line, '{')
+		isFlat := index == 0 && line[len(line)-1] == '}' && bytes.IndexByte(line[1:], '{') < 0
+		if index >= 0 && !isFlat && !json.Valid(line) {
+			return true
+		}
+	}
+	return false
+}
+
+// removeEscapes removes the escape sequences of ECMA-48, with which programs colour their output. Valid JSON has none.
+// It returns the start of data, and zeroes its rest.
+func (f *terminalFilter) removeEscapes(data []byte) []byte {
 	const minEscapeFinalByte, minControlFinalByte = '0', '@'
 	if f.minFinalByte == 0 && bytes.IndexByte(data, escapeByte) < 0 {
 		return data

@@ -82,7 +82,7 @@ func TestBatchFailsEarlyOnlyIfAccessStaysDenied(t *testing.T) {
 func TestEscapeSequencesAreRemovedForEveryReadSize(t *testing.T) {
 	const text = "\x1b[1;39m{\x1b[34;1m\"a\"\x1b[m\x1b[K:[1]}\x1b(B\x1b[0m\n\x1b[\n{}"
 	for size := 1; size <= len(text); size++ {
-		var filter escapeFilter
+		var filter terminalFilter
 		var actual []byte
 		for block := range slices.Chunk([]byte(text), size) {
 			actual = append(actual, filter.removeEscapes(block)...)
@@ -90,5 +90,25 @@ func TestEscapeSequencesAreRemovedForEveryReadSize(t *testing.T) {
 		if expected := "{\"a\":[1]}\n\n{}"; string(actual) != expected {
 			t.Errorf("reads of %d bytes give %q, expected %q", size, actual, expected)
 		}
+	}
+}
+
+func TestEveryInterleavingInAFullTerminalIsTorn(t *testing.T) {
+	const event = `{"type":"a","inner":{"b":1}}`
+	var filter terminalFilter
+	filter.recordRead(minTornWriteBytes, maxPipeBytes, false)
+	filter.recordRead(1, maxPipeBytes, true)
+	for size := 1; size <= len(event); size++ {
+		for _, other := range []string{event, `{"c":2}`, "text"} {
+			if line := event[:size] + other + "\n"; !filter.hasTornLine([]byte(line)) {
+				t.Errorf("%q passes, expected a torn line", line)
+			}
+		}
+	}
+	if filter.hasTornLine([]byte(event + "\ntext\n\n" + `{"a":NaN}` + "\n")) {
+		t.Error("a line that has one write's content is torn")
+	}
+	if filter.recordRead(1, maxPipeBytes, false); filter.hasTornLine([]byte("{")) {
+		t.Error("a line is torn although the terminal has had room")
 	}
 }

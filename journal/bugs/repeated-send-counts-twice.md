@@ -9,12 +9,20 @@ Two overlapping repeats with one `--batch-id-file` each replaced an absent ID, a
 
 **Fix.**
 
-- A regular file's ID is saved in the run directory before the commit, under a hash of its inode, change time and offset. The next attempt reuses it and says so. Status 0 or 1 removes it.
+- A regular file's ID is saved in the run directory before the commit, under a hash of its inode, birth time, modification time and offset. The next attempt reuses it and says so. Status 0 or 1 removes it.
 - After a commit, the timeout applies only if it is explicit and the ID is saved. The default waits for a file too, because `job > FILE && send FILE` writes a new file at each repeat.
   `Close` of the Go client waits beyond `Retention` for the same reason, without the events.
 - A second command for a file that is being sent exits with 3. Waiting for the first would count twice when cron starts `send FILE && rm FILE` during an outage.
 - `--batch-id-file` is replaced under a lock, and only if it still has the ID that this process knows.
 - `unknown` has its own advice, and `client.ErrUnknownOutcome`.
+
+**Failed attempts**, each found by an independent model that tested the first fix.
+
+- The key had the change time, which a `chmod`, a rename or a hard link moves.
+- The refused second command got status 3, and its repeat counted again after the first had succeeded. It now leaves a mark, for which the first keeps its ID for one more command.
+- A full disk failed every file, and so cost the round. The command now goes on without a saved ID.
+- A run directory on a tmpfs loses the ID in a reboot. `send` then advises `--batch-id`, and an unchanged repeat after the reboot still counts twice. An extended attribute of the file would last,
+  but needs write access to it, and an fsync of its raw events.
 
 **Not chosen.** The device number can change at a reboot, and the size shows the count. An exit status of its own for `unknown` would make a caller that takes every status but 0 and 3 for a failure send the batch again.
 Keeping the file's key at the relay needs a confirmation of the outcome, whose loss would drop a deliberate second send.

@@ -3,6 +3,7 @@ package send_test
 import (
 	"os"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -64,4 +65,16 @@ func TestFIFOThatTheDaemonSharesKeepsItsFlags(t *testing.T) {
 	expected := slices.Repeat([]string{firstEvent}, len(overflowingInput)/len(firstEvent+"\n"))
 	relay.WaitUntil(func(record streamtest.Record) bool { return len(record.Events) >= len(expected) })
 	expectEvents(t, relay, expected...)
+}
+
+func TestLineThatAFullTerminalMayHaveTornBreaksTheChainUnlikeInAPipe(t *testing.T) {
+	t.Parallel()
+	path := writeFile(t, strings.Repeat(strings.Repeat(firstEvent+"\n", 100)+`{"n`+secondEvent+"\n", 100))
+	for flag, expectedBreakCount := range map[string]int{"--pipe=false": 1, "--pipe": 0} {
+		relay := startRelay(t)
+		startSend(t, relay, "--continuous", flag, "--", "cat", path).expectExit(1, "at least one line")
+		if record := relay.GetRecord(); min(record.BreakCount, 1) != expectedBreakCount {
+			t.Errorf("with %s, the chain has %d breaks, expected %d", flag, record.BreakCount, expectedBreakCount)
+		}
+	}
 }

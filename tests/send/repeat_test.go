@@ -1,8 +1,11 @@
 package send_test
 
 import (
+	"bufio"
+	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -25,9 +28,9 @@ func TestUnchangedCommandRepeatsAnUndecidedFileAndThenSendsItAgain(t *testing.T)
 		path := writeFile(t, firstEvent)
 		first := startSend(t, relay, path)
 		relay.WaitUntil(hasEvent)
-		startSend(t, relay, path).expectExit(3, "another process is sending")
 		first.sendSignal(signal).expectExit(expectedStatus)
-		startSend(t, relay, "--timeout", "1s", path).expectExit(3, "repeating the undecided batch", "as it is")
+		assert.RequireNoError(t, errors.Join(os.Chmod(path, 0o400), os.Link(path, path+".backup")))
+		startSend(t, relay, "--timeout", "1s", path).expectExit(3, "repeating the undecided batch")
 
 		// A relay does this at its start.
 		assert.RequireNoError(t, runfile.SyncDirectory(relay.SocketPath, streamtest.Key, []string{streamtest.SourceName}, -1))
@@ -97,4 +100,42 @@ func TestOverlappingRepeatsReplaceAnAbsentIDOnce(t *testing.T) {
 		later.endInput().expectExit(3, "another attempt")
 		expectEvents(t, relay, firstEvent)
 	}
+}
+
+func TestRepeatOfACommandThatWasRefusedBesideTheFirstCountsNothing(t *testing.T) {
+	t.Parallel()
+	relay := startWithholdingRelay(t)
+	path := writeFile(t, firstEvent)
+	first := startSend(t, relay, path)
+	relay.WaitUntil(hasEvent)
+	for range 2 {
+		startSend(t, relay, path).expectExit(3, "another process is sending")
+	}
+	relay.Start(streamtest.Behavior{})
+	first.expectExit(0)
+	startSend(t, relay, path).expectExit(0, "repeating")
+	expectEvents(t, relay, firstEvent)
+	startSend(t, relay, path).expectExit(0)
+	expectEvents(t, relay, firstEvent, firstEvent)
+}
+
+func TestFileWhoseIDCannotBeWrittenWaitsForItsOutcome(t *testing.T) {
+	t.Parallel()
+	relay := startWithholdingRelay(t)
+	// The limit makes each write to a file fail, as on a full disk.
+	send := prepareSend(t, relay, "--timeout", "3s", writeFile(t, firstEvent)).prependShell("ulimit -f 0")
+	reader, writer, err := os.Pipe()
+	assert.RequireNoError(t, err)
+	defer reader.Close()
+	send.command.Stderr = writer
+	send.startProcess()
+	writer.Close()
+	for lines := bufio.NewScanner(reader); lines.Scan(); {
+		if strings.Contains(lines.Text(), waitNotice) {
+			break
+		}
+	}
+	relay.Start(streamtest.Behavior{})
+	send.expectExit(0)
+	expectEvents(t, relay, firstEvent)
 }

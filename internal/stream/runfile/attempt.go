@@ -9,8 +9,6 @@ import (
 	"os"
 	"strings"
 	"syscall"
-
-	"golang.org/x/sys/unix"
 )
 
 const (
@@ -38,15 +36,14 @@ type Attempt struct {
 
 // OpenAttempt locks the Attempt of the events in batch from offset on. Another error than those above means that there is none.
 func OpenAttempt(socketPath string, batch *os.File, offset int64) (*Attempt, error) {
-	var status unix.Stat_t
-	if err := unix.Fstat(int(batch.Fd()), &status); err != nil {
+	info, err := batch.Stat()
+	if err != nil {
 		return nil, err
 	}
-	// A size would show the number of events, and a device number can change at a reboot.
-	key := sha256.Sum256(fmt.Append(nil, status.Ino, status.Ctim.Nano(), offset))
+	// A size would show the number of events. A device number can change at a reboot, and the change time at a chmod or a rename.
+	key := sha256.Sum256(fmt.Append(nil, info.Sys().(*syscall.Stat_t).Ino, readBirthTime(batch), info.ModTime().UnixNano(), offset))
 	a := &Attempt{directory: GetDirectory(socketPath)}
 	path := joinPath(a.directory, fmt.Sprintf("%s%x", attemptPrefix, key[:16]))
-	var err error
 	if a.file, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL, attemptMode); err == nil {
 		_ = a.file.Chmod(attemptMode) // Otherwise another user's repeat gets ErrAttemptUnreadable.
 	} else if !errors.Is(err, fs.ErrExist) {
@@ -65,15 +62,34 @@ func (a *Attempt) lockAndRead() error {
 	lockErr := syscall.Flock(int(a.file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
 	info, statErr := a.file.Stat()
 	if errors.Is(lockErr, syscall.EWOULDBLOCK) || statErr == nil && info.Sys().(*syscall.Stat_t).Nlink == 0 {
+		_, _ = a.file.WriteAt([]byte{1}, maxFileBytes) // Without the mark, the repeat is as if it had been the first.
 		return ErrAttemptRunning
 	}
 	content, readErr := io.ReadAll(io.NewSectionReader(a.file, 0, maxFileBytes))
-	if err := errors.Join(lockErr, statErr, readErr); err != nil {
+	if err := errors.Join(lockErr, statErr, readErr, a.clearMark()); err != nil {
 		return fmt.Errorf("%w: %w", ErrAttemptUnreadable, err)
 	}
-	a.BatchID, _, _ = strings.Cut(string(content), "\n")
+	if id, _, isComplete := strings.Cut(string(content), "\n"); isComplete {
+		a.BatchID = id
+	}
 	return nil
 }
+
+// hasMark reports whether a command has got ErrAttemptRunning since the lock was taken. Its caller will repeat it.
+func (a *Attempt) hasMark() bool {
+	info, err := a.file.Stat()
+	return err == nil && info.Size() > maxFileBytes
+}
+
+func (a *Attempt) clearMark() error {
+	if a.hasMark() {
+		return a.file.Truncate(maxFileBytes)
+	}
+	return nil
+}
+
+// IsDurable reports whether a saved ID outlasts a reboot.
+func (a *Attempt) IsDurable() bool { return !isInMemory(a.file) }
 
 // SaveBatchID replaces the saved ID durably.
 func (a *Attempt) SaveBatchID(id string) error {
@@ -86,9 +102,15 @@ func (a *Attempt) SaveBatchID(id string) error {
 	return errors.Join(err, a.file.Sync(), directory.Sync())
 }
 
-// Remove ends the Attempt, so that the file counts again if it is sent again. It does not wait for the disk, because a process that is
-// killed between the removal and its exit is repeated without the ID.
-func (a *Attempt) Remove() error { return os.Remove(a.file.Name()) }
+// Finish ends the Attempt, so that the file counts again if it is sent again. committedID is empty after a failure. If a command was
+// refused meanwhile, it keeps that ID for one more. A removal does not wait for the disk, because a process that is killed between
+// it and the exit is repeated without the ID.
+func (a *Attempt) Finish(committedID string) error {
+	if committedID != "" && a.hasMark() {
+		return a.SaveBatchID(committedID)
+	}
+	return os.Remove(a.file.Name())
+}
 
 // Close releases the lock.
 func (a *Attempt) Close() { a.file.Close() }

@@ -1,0 +1,23 @@
+//go:build !linux
+
+package runfile
+
+import (
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// readBirthTime returns Unix nanoseconds, or 0 after an error. They tell a file from an earlier one with its inode.
+func readBirthTime(file *os.File) int64 {
+	var status unix.Stat_t
+	if unix.Fstat(int(file.Fd()), &status) != nil {
+		return 0
+	}
+	return status.Btim.Nano()
+}
+
+func isInMemory(file *os.File) bool {
+	var status unix.Statfs_t
+	return unix.Fstatfs(int(file.Fd()), &status) == nil && unix.ByteSliceToString(status.Fstypename[:]) == "tmpfs"
+}
