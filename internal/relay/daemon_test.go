@@ -95,8 +95,8 @@ type daemon struct {
 	log                    []byte
 	receivedSize, sentSize int
 	// editStamp, unless it is nil, changes what the daemon observes.
-	editStamp   func(*stream.Stamp)
-	stopTimeout time.Duration
+	editStamp              func(*stream.Stamp)
+	stopTimeout, retention time.Duration
 	// isDisconnected is set for a daemon that cannot reach the socket, and lacksRunFile for one that cannot reach its run file.
 	isDisconnected, lacksRunFile bool
 	isStalled, isStopping        bool
@@ -189,7 +189,10 @@ func (d *daemon) advance() {
 		return
 	}
 	if d.connect() {
-		d.session.Consume(stream.Append(nil, stream.Hello{Version: stream.Version, StopTimeoutMilliseconds: d.stopTimeout.Milliseconds()}))
+		d.session.Consume(stream.Append(nil, stream.Hello{
+			Version: stream.Version, StopTimeoutMilliseconds: d.stopTimeout.Milliseconds(),
+			RetentionMilliseconds: d.retention.Milliseconds(),
+		}))
 		d.sentSize = d.receivedSize
 	}
 	d.sentSize += d.session.Consume(d.log[d.sentSize:])

@@ -53,10 +53,11 @@ func (s *Session) consumeHeartbeat(line []byte) bool {
 	if isValid && s.beginWait(h, r.computePredecessorWait) {
 		return false
 	}
-	if isValid {
-		s.closeFrame(h, parsed.EventTypes)
-	} else {
+	switch {
+	case !isValid:
 		s.reply(stream.EventError{Sequence: opening.Sequence, Cause: checksumCause})
+	case !s.hasExpired(h):
+		s.closeFrame(h, parsed.EventTypes)
 	}
 	s.stage.erase()
 	s.checksum = 0
@@ -73,6 +74,14 @@ func (s *Session) consumeHeartbeat(line []byte) bool {
 		s.openFrame()
 	}
 	return true
+}
+
+// hasExpired reports whether the sender would have discarded the frame that h closes, had its socket been full. That depends on
+// the volume of events, so the relay drops the frame in either case.
+func (s *Session) hasExpired(h coverage.Heartbeat) bool {
+	age, isSameBoot := s.relay.computeAge(h)
+	retention := convertMilliseconds(s.hello.RetentionMilliseconds)
+	return retention > 0 && isSameBoot && h.Sequence > 0 && age >= retention
 }
 
 // closeFrame takes a valid heartbeat, and adds the staged events if they are their round's next frame.

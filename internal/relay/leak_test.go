@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 	"testing/cryptotest"
+	"time"
 
 	"github.com/kalvane/kalcount/internal/mask"
 	"github.com/kalvane/kalcount/internal/node"
@@ -65,5 +66,16 @@ func TestRequestsOfABatchRelayDoNotShowWhenABatchCame(t *testing.T) {
 		if len(traces[0]) == 0 || !slices.Equal(traces[0], traces[1]) {
 			t.Errorf("%s relay: the requests are %v and %v, expected equal ones", name, traces[0], traces[1])
 		}
+	}
+}
+
+// The fixture's socket holds any number of frames, as a real one does of an idle source. A busy one discards them at its retention.
+func TestPauseBeyondTheRetentionExcludesAnIdleSourceToo(t *testing.T) {
+	for until, expected := range map[float64]int64{29: 0, 32: noReport} {
+		f := newDescribedFixture(t, oneSource)
+		f.startDaemon(func(d *daemon) { d.eventCount, d.retention = 0, 20*time.Second })
+		f.advanceTo(10)
+		f.pauseRelay(func() { f.advanceTo(until) })
+		f.requireCounts(expected, 0)
 	}
 }

@@ -28,4 +28,6 @@ Inheriting without the lock was built. It keeps the round after a power loss, an
 
 **Cost.** A second write of that file per enrollment.
 
+**A cheaper design** (not built, and not tried). Each keeper stores one mark per round at its start, and lets another chain take over a relay's only before that mark. A takeover needs every keeper. A run acknowledges only once a majority has said, after the mark, that its chain was not taken over. One list per keeper, normally empty, answers all relays, so no relay needs a durable claim. An outage at a round's start would delay acknowledgments and outcomes, but not receipts. It changes the keepers' replicated chains, the tally's memory of them and the status.
+
 **Test.** `TestUnconfirmedChainIsInherited`, `TestCrashInTheEnrollWindowKeepsTheNextRound`, `TestChainIsNotInheritedFromARunThatCanHaveAcknowledgedEvents`, `relay_crashes_in_the_enroll_window`; expected to fail: `TestPowerLossInTheEnrollWindow`.

@@ -16,4 +16,12 @@ Found by an independent model, reviewing the cryptography.
 
 **Cost.** None, since nothing was changed.
 
+**Attempt for one image and the report.** [A fresh layer at the seal](../experiments/seal-layer.patch) was built, in 15 lines. The relay enrolls again, and then reports. 60 simulated schedules and those of overload and outages had no violation. It is not adopted, for these costs:
+
+- Each keeper opens three layers per relay and round instead of one, two of them in the closing, and every relay makes two uploads there. The link rates of `plan` and the pacing assume one.
+- A report then needs every keeper at the round's end, where it needs only the tally today.
+- Eleven tests of the relay failed, most of them on failover and pacing, which assume one upload. They were not diagnosed.
+
+Two images would still differ by a count.
+
 **Test.** `TestTwoImagesOfARelaysMemory`, expected to fail.

@@ -18,4 +18,8 @@ Found by an independent model, measuring side channels.
 
 A source could instead keep counters in the outage, whose size does not depend on the rate. Unmasked, those are per-relay counts, and masking them would make every source a relay. Spilling to disk stores raw events.
 
+**Fixed for a pause beyond `Retention`**, which leaked at 7 events a second: a paused relay's socket holds 278 frames of an idle source, and 5 of a busy one. The Go client and `send --continuous` now state their retention in `hello`, and the relay drops a frame that it reads at that age. Idle relays then lose the rounds that busy ones lose. Test: `TestPauseBeyondTheRetentionExcludesAnIdleSourceToo`.
+
+**Still open** are the overflow, and a source that exits during a pause. For the second, writing `last` only after a receipt would make every exit in a pause a crash, and cost the round of an ordinary reboot with a slow relay. That was not built.
+
 **Test.** `TestLossInAnOutageAtTwoEventRates` in `client`, expected to fail.

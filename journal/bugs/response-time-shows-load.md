@@ -14,4 +14,6 @@ Found by an independent model, [measuring side channels](../load-side-channels.m
 
 **Cost of the remedy.** Sending requests only on a coarse grid of times would delay every failover and consent, and leave the transport's own replies as samples. Padding every tick to the largest relay's work would still leave the load of the daemon itself on the same machine.
 
+**Polls in the middle of a second** were proposed, with reports and consents exempt, and rejected without being built. The adversary is the tally, which decides when the exemption holds: it keeps one round open, or answers that it lacks an enrollment, and gets its prompt samples back. Without the exemption, each step of a closing and of a failover takes up to 1.5 s longer, and the TLS and TCP replies remain.
+
 **Test.** `TestWorkPerBatchAtTwoEventRates`, expected to fail. It compares the work, and times nothing.
