@@ -58,7 +58,7 @@ func (d *daemon) openEnvironment() error {
 		Runtime: wrap[node.Runtime](d.options.WrapRuntime, d.runtime), Store: wrap[node.Store](d.options.WrapStore, store),
 		Key: key, Logger: d.logger, GetSettings: d.settings.GetSettings,
 		NodeIndex: d.config.NodeIndex, DrawNoiseSeed: d.options.DrawNoiseSeed, GetProgressAge: client.GetProgressAge,
-		CloseIfSilent: client.CloseIfSilent,
+		CloseIfSilent:       client.CloseIfSilent,
 		AuditRetainedRounds: d.config.GetAuditRetainedRounds(),
 	}
 	return nil
