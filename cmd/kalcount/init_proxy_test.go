@@ -3,10 +3,12 @@ package main
 import (
 	"errors"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
 	"github.com/kalvane/kalcount/internal/installed"
 )
@@ -64,7 +66,35 @@ func TestInitAcceptsARestoredNode(t *testing.T) {
 	assert.RequireNoError(t, errors.Join(err, os.RemoveAll("node")))
 	_, err = runCommandLine(t, "restore --dir node node.tar.gz", "")
 	assert.RequireNoError(t, err)
+	_, err = runCommandLine(t, initRelayLine+"exit", "")
+	assert.ExpectError(t, err, "roster-line.csv is")
+	// A backup of v0.4.0 lacks the file.
+	assert.RequireNoError(t, os.Remove("node/roster-line.csv"))
 	if repeated, err := runCommandLine(t, initRelayLine+"guard", ""); err != nil || repeated != first {
 		t.Errorf("init printed %q, and after the restore %q; error %v", first, repeated, err)
 	}
+}
+
+func TestInitMakesAConfigurationWithAPasswordPrivate(t *testing.T) {
+	enterDirectoryWithNetwork(t, "127.0.0.1:7300")
+	_, err := runCommandLine(t, initRelayLine+"bridge --proxy socks5://user:secret@127.0.0.1:1", "")
+	info, statErr := os.Stat("node/config.toml")
+	assert.RequireNoError(t, errors.Join(err, statErr))
+	if info.Mode().Perm() != 0o600 {
+		t.Errorf("config.toml has mode %04o, expected 0600", info.Mode().Perm())
+	}
+}
+
+func TestInitWritesOnlyTheEntryOfARestoredCollector(t *testing.T) {
+	cfg := configtest.NewNode(t, config.Keeper, 1)
+	generations := configtest.NewGenerations()
+	generations[0].Keepers[0].Address = "a.invalid:7300"
+	assert.RequireNoError(t, installed.WriteNetwork(cfg.Network, generations))
+	line := "init keeper --listen 127.0.0.1:0 --http-listen 127.0.0.1:0 --dir " + filepath.Dir(cfg.Path)
+	for _, flags := range []string{" --name other --address a.invalid:7300", " --name keeper-a --address other.invalid:7300"} {
+		_, err := runCommandLine(t, line+flags, "")
+		assert.ExpectError(t, err, `it is "keeper-a" at ["a.invalid:7300"]`)
+	}
+	_, err := runCommandLine(t, line+" --name keeper-a --address a.invalid:7300", "")
+	assert.RequireNoError(t, err)
 }

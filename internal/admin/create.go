@@ -12,6 +12,7 @@ import (
 
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/installed"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/roster"
 	"github.com/kalvane/kalcount/internal/storage"
@@ -21,7 +22,7 @@ import (
 // EntryFileName and RosterLineFileName hold a copy of what CreateCollector and CreateRelays return.
 const (
 	EntryFileName      = "entry.toml"
-	RosterLineFileName = "roster-line.csv"
+	RosterLineFileName = installed.RosterLineFileName
 )
 
 const (
@@ -172,6 +173,6 @@ func CreateCollector(options CollectorOptions) (entry []byte, err error) {
 		collector.PublicKey = key
 		return config.Entry{Role: options.Role, Collector: collector}.Encode()
 	}
-	entry, _, err = nodeTemplate{cfg: cfg, announcementName: EntryFileName, announce: announce}.ensureNode(directory)
+	entry, _, err = nodeTemplate{cfg: cfg, announcementName: EntryFileName, announce: announce, entry: collector}.ensureNode(directory)
 	return entry, err
 }

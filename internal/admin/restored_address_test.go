@@ -189,3 +189,17 @@ func TestInstallationRefusesAMoveToFewerNodes(t *testing.T) {
 	assert.RequireNoError(t, err)
 	assert.ExpectError(t, s.install(s.keeperA, path), "to fewer addresses")
 }
+
+func TestRestoreDoesNotReturnToAnAddressThatPrecedesASuccessorsMove(t *testing.T) {
+	first := configtest.NewGenerations()[0]
+	other := configtest.NewNode(t, config.Keeper, 2)
+	startNode(t, other, first.Keepers[1].Address)
+	storeMembership(t, other, configtest.NewKey(1), "resumed:1")
+	installSuccessor(t, other, first, commandTime.Unix()-1, first.Keepers[0].WithAddress("moved:1"), first.Keepers[1])
+	cfg := configtest.NewNode(t, config.Keeper, 1)
+	assert.RequireNoError(t, PrepareRestoredNode(t.Context(), io.Discard, cfg, NodeOptions{}))
+	assert.RequireNoError(t, InstallNetwork(t.Context(), io.Discard, cfg, other.Network))
+	settings, err := installed.LoadSettings(cfg)
+	assert.RequireNoError(t, err)
+	expectAddresses(t, settings.Generations, 1, settings.Memberships, "moved:1")
+}

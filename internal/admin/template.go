@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/identity"
@@ -24,6 +25,8 @@ type nodeTemplate struct {
 	// announcementName is the file that stores the result of announce, which tells others the node's public key.
 	announcementName string
 	announce         func(identity.PublicKey) ([]byte, error)
+	// entry is the zero value for a relay, and lacks the key.
+	entry network.Collector
 	// creationErr, unless it is nil, is why the template may only match a node that exists.
 	creationErr error
 }
@@ -55,7 +58,7 @@ func (t nodeTemplate) createNode(directory string) (announcement []byte, err err
 			return err
 		}
 		key, err := installed.GenerateKey(loaded.IdentityKey)
-		if err != nil {
+		if err := cmp.Or(err, installed.ProtectConfig(loaded)); err != nil {
 			return err
 		}
 		announcement, err = t.announce(key.Public())
@@ -94,12 +97,37 @@ func (t nodeTemplate) matchNode(directory string) ([]byte, error) {
 	path := filepath.Join(directory, t.announcementName)
 	stored, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		// Only init writes this file, so a directory from restore or node add lacks it.
+		// A collector's directory from restore or node add lacks this file, and so does a relay's from a backup of v0.4.0.
+		if err := t.matchEntry(cfg, key.Public()); err != nil {
+			return nil, err
+		}
 		return expected, storage.ReplaceFiles(storage.File{Path: path, Data: expected, IsInstalled: true})
 	} else if err == nil && !bytes.Equal(bytes.TrimSpace(stored), bytes.TrimSpace(expected)) {
 		err = fmt.Errorf("%s is %q, expected %q", t.announcementName, bytes.TrimSpace(stored), bytes.TrimSpace(expected))
 	}
 	return stored, err
+}
+
+// matchEntry requires that a collector's installed files give it the template's name and addresses, now or in the past.
+func (t nodeTemplate) matchEntry(cfg *config.Config, key identity.PublicKey) error {
+	if cfg.Role == config.Relay {
+		return nil
+	}
+	settings, err := installed.Open(cfg).LoadNetworkSettings()
+	if err != nil {
+		return err
+	}
+	var own network.Collector
+	for _, generation := range settings.Generations {
+		for _, records := range []network.Memberships{nil, settings.Memberships} {
+			own = settings.Generations.ResolveCollector(key, generation.Start, records)
+			isUnlisted := func(address string) bool { return !slices.Contains(own.ListAddresses(), address) }
+			if own.Name == t.entry.Name && !slices.ContainsFunc(t.entry.ListAddresses(), isUnlisted) {
+				return nil
+			}
+		}
+	}
+	return fmt.Errorf("it is %q at %q, expected %q at %q", own.Name, own.ListAddresses(), t.entry.Name, t.entry.ListAddresses())
 }
 
 func (t nodeTemplate) matchNetwork(cfg *config.Config) error {

@@ -7,7 +7,6 @@ package backup
 
 import (
 	"archive/tar"
-	"cmp"
 	"compress/gzip"
 	"encoding/hex"
 	"errors"
@@ -179,7 +178,7 @@ func (w archiveWriter) addData(name string, data []byte) error {
 }
 
 func (w archiveWriter) addMember(m member) error {
-	if err := w.WriteHeader(&tar.Header{Name: m.name, Mode: int64(cmp.Or(m.mode, 0o600)), Size: int64(len(m.data)), ModTime: m.modifiedAt, Format: tar.FormatPAX}); err != nil {
+	if err := w.WriteHeader(&tar.Header{Name: m.name, Mode: 0o600, Size: int64(len(m.data)), ModTime: m.modifiedAt, Format: tar.FormatPAX}); err != nil {
 		return err
 	}
 	_, err := w.Write(m.data)

@@ -21,14 +21,12 @@ type member struct {
 	data []byte
 	// modifiedAt dates an approval of v0.1.0. It is zero if unknown.
 	modifiedAt time.Time
-	// mode is set only for the configuration, which can hold a password.
-	mode fs.FileMode
 }
 
 type visitor func(member) error
 
-// relayFileNames lists the optional files that a relay writes beside its configuration.
-var relayFileNames = []string{migrate.SourceCountName, installed.LearnedNetworkFileName}
+// relayFileNames lists the optional files beside a relay's configuration.
+var relayFileNames = []string{migrate.SourceCountName, installed.LearnedNetworkFileName, installed.RosterLineFileName}
 
 // CopyInstalledFiles writes cfg, its identity key and its installed files to an empty directory, without any state, and
 // returns the configuration there. The caller holds the lock.
@@ -43,11 +41,14 @@ func CopyInstalledFiles(cfg *config.Config, directory string) (*config.Config, e
 	return created, err
 }
 
-// loadNode returns the configuration in directory, once it has checked the key and the network file. Approvals can be
-// corrected in place.
+// loadNode returns the configuration in a staging directory, once it has set its mode and checked the key and the network file.
+// Approvals can be corrected in place.
 func loadNode(directory string) (*config.Config, error) {
 	cfg, err := config.Load(filepath.Join(directory, config.FileName))
 	if err != nil {
+		return nil, err
+	}
+	if err := installed.ProtectConfig(cfg); err != nil {
 		return nil, err
 	}
 	_, keyErr := config.LoadKey(cfg.IdentityKey)
@@ -60,11 +61,7 @@ func visitInstalledFiles(cfg *config.Config, visit visitor) error {
 	if err != nil {
 		return err
 	}
-	info, err := os.Stat(cfg.Path)
-	if err != nil {
-		return err
-	}
-	err = errors.Join(visit(member{name: config.FileName, data: text, mode: info.Mode().Perm()}), visitFile(keyName, cfg.IdentityKey, visit), visitFile(networkName, cfg.Network, visit))
+	err = errors.Join(visit(member{name: config.FileName, data: text}), visitFile(keyName, cfg.IdentityKey, visit), visitFile(networkName, cfg.Network, visit))
 	visitOptional := func(name, source string) {
 		if visitErr := visitFile(name, source, visit); !errors.Is(visitErr, fs.ErrNotExist) {
 			err = errors.Join(err, visitErr)

@@ -99,12 +99,6 @@ func Restore(archivePath, directory string, options ...RestoreOption) (*config.C
 
 // prepareNode completes and migrates the extracted files.
 func (r *restorer) prepareNode(cfg *config.Config) error {
-	// Releases up to v0.4.0 gave every member mode 0600, and a source's user may need to read the configuration.
-	if !cfg.MayHoldPassword() {
-		if err := os.Chmod(cfg.Path, 0o644); err != nil {
-			return err
-		}
-	}
 	store, err := storage.Open(filepath.Join(filepath.Dir(cfg.Path), stateDirectory))
 	if err != nil {
 		return err
@@ -184,7 +178,7 @@ func extractMember(header *tar.Header, content io.Reader, directory string) erro
 	if header.Size > maxBytes {
 		return fmt.Errorf("member %.80q has %d bytes, expected at most %d", name, header.Size, maxBytes)
 	}
-	return writeMember(directory, member{name: name, modifiedAt: header.ModTime, mode: header.FileInfo().Mode().Perm()}, content)
+	return writeMember(directory, member{name: name, modifiedAt: header.ModTime}, content)
 }
 
 // writeMember creates a file below directory, with content in place of m.data.
@@ -193,8 +187,6 @@ func writeMember(directory string, m member, content io.Reader) error {
 	fileMode, directoryMode := fs.FileMode(0o644), fs.FileMode(0o755)
 	if strings.HasPrefix(name, stateDirectory+"/") || name == keyName {
 		fileMode, directoryMode = 0o600, 0o700
-	} else if name == config.FileName {
-		fileMode = fileMode&m.mode | 0o600
 	}
 	target := filepath.Join(directory, name)
 	if err := os.MkdirAll(filepath.Dir(target), directoryMode); err != nil {

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -111,25 +110,18 @@ func TestDepositAcceptsWhatAgePrints(t *testing.T) {
 	assert.RequireNoError(t, err)
 }
 
-func TestCopiesKeepAPrivateConfigurationWithAPasswordPrivate(t *testing.T) {
-	for _, test := range []struct {
-		proxy          string
-		mode, expected fs.FileMode
-	}{{"socks5://user:secret@127.0.0.1:1", 0o600, 0o600}, {"socks5://user:secret@127.0.0.1:1", 0o644, 0o644}, {"", 0o600, 0o644}} {
-		cfg := configtest.NewNode(t, config.Relay, 100)
-		cfg.Proxy = test.proxy
-		assert.RequireNoError(t, os.Chmod(cfg.Path, test.mode))
-		path, _ := createArchive(t, cfg)
-		restored, restoreErr := Restore(path, filepath.Join(t.TempDir(), "restored"))
-		copied, err := CopyInstalledFiles(cfg, t.TempDir())
-		assert.RequireNoError(t, errors.Join(restoreErr, err))
-		for path, expected := range map[string]fs.FileMode{restored.Path: test.expected, copied.Path: test.mode} {
-			info, err := os.Stat(path)
-			assert.RequireNoError(t, err)
-			// The umask can remove further permissions.
-			if info.Mode().Perm()&^expected != 0 {
-				t.Errorf("%s has mode %04o, expected %04o", path, info.Mode().Perm(), expected)
-			}
+func TestCopiesOfAConfigurationWithAPasswordArePrivate(t *testing.T) {
+	cfg := configtest.NewNode(t, config.Relay, 100)
+	cfg.Proxy = "socks5://user:secret@127.0.0.1:1"
+	path, _ := createArchive(t, cfg)
+	restored, restoreErr := Restore(path, filepath.Join(t.TempDir(), "restored"))
+	copied, err := CopyInstalledFiles(cfg, t.TempDir())
+	assert.RequireNoError(t, errors.Join(restoreErr, err))
+	for _, path := range []string{restored.Path, copied.Path} {
+		info, err := os.Stat(path)
+		assert.RequireNoError(t, err)
+		if info.Mode().Perm() != 0o600 {
+			t.Errorf("%s has mode %04o, expected 0600", path, info.Mode().Perm())
 		}
 	}
 }

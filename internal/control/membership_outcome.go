@@ -98,6 +98,10 @@ func (n *Node) ReclaimAddress() error {
 	}
 	others := slices.DeleteFunc(n.listPresentEndpoints(files.Generations), func(other network.Collector) bool { return other.PublicKey == key })
 	for _, response := range listResponses(n.askEndpointsForNetwork(others, probeTimeout)) {
+		// A record that is signed now would override a move that this node has yet to fetch.
+		if moved := response.Generations.FindAmendedGeneration(key, now); slices.Index(response.Generations, moved) >= len(files.Generations) {
+			return nil
+		}
 		known = known.Merge(key, response.Memberships...)
 	}
 	reported := files.Generations.ResolveCollector(key, now, known)

@@ -3,6 +3,7 @@ package installed
 import (
 	"crypto/ed25519"
 	"crypto/rand"
+	"os"
 
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/identity"
@@ -46,4 +47,15 @@ func WriteKey(path string, key identity.PrivateKey) error {
 		return err
 	}
 	return storage.CreateFile(path, text, 0o600)
+}
+
+// RosterLineFileName is the file beside a relay's configuration that holds the line which init has printed.
+const RosterLineFileName = "roster-line.csv"
+
+// ProtectConfig makes a configuration that a command has created private, if it may hold a password.
+func ProtectConfig(cfg *config.Config) error {
+	if !cfg.MayHoldPassword() {
+		return nil
+	}
+	return os.Chmod(cfg.Path, 0o600)
 }

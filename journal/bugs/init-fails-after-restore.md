@@ -4,10 +4,12 @@
 
 **Symptom.** A container that repeats `init relay` no longer started.
 
-**Cause.** `init` required the roster line or entry that it had written, which no backup holds.
+**Cause.** `init` required the roster line or entry that it had written, which no backup held.
 
-**Fix.** It writes a missing one from the key, which also covers existing backups and the directories of `node add`. A restore creates a relay's run files, as `init` does.
+**Fix.** A relay's backup holds its line. `init` writes a missing line or entry from the key, which covers earlier backups and the directories of `node add`. A collector's name and addresses must be those of its installed files. A restore creates a relay's run files, as `init` does.
 
-**Cost.** The first `init` after a restore cannot notice another `--operator` or `--roles`.
+**Failed attempts and rejected options.** The first fix wrote any missing file, and an independent model showed that it stored a wrong name or address.
 
-**Tests.** `TestInitAcceptsARestoredNode`.
+**Cost.** After a restore from a backup of v0.4.0, the first `init relay` cannot notice another `--operator` or `--roles`.
+
+**Tests.** `TestInitAcceptsARestoredNode`, `TestInitWritesOnlyTheEntryOfARestoredCollector`.
