@@ -62,6 +62,36 @@ func TestTallyNodeUsesNoFileThatItsSiblingsHaveWithdrawn(t *testing.T) {
 	}
 }
 
+// Node 0 misses the withdrawal, which its siblings store while it waits for the round keys.
+func TestTallyNodeSignsNoFileThatItsSiblingsWithdrawDuringItsDraft(t *testing.T) {
+	c := newCluster(t, 3)
+	c.describeRound()
+	newer := *c.Measurement
+	newer.Schedule.PublishTimeout += time.Second
+	previous := c.settings.Measurements
+	stale := *c.settings
+	stale.Measurements = append(slices.Clone(previous), node.ApproveMeasurement(&newer))
+	current := stale
+	for slot, settings := range []*node.Settings{&stale, &current, &current} {
+		c.settings = settings
+		c.startNode(slot, c.nodes[slot].store)
+	}
+	c.settings = &stale
+	c.onRequest = func(_ int, request protocol.Message) protocol.Message {
+		if keyRequest, isKeyRequest := request.(*protocol.RoundKeyRequest); isKeyRequest && keyRequest.Measurement == newer.ComputeDigest() {
+			current.Measurements = previous
+		}
+		return nil
+	}
+	c.advanceTo(roundID.Time().Add(10 * time.Second))
+	if len(current.Measurements) != len(previous) {
+		t.Fatal("no node has drafted a round with the newer measurement")
+	}
+	if entry := c.findRunningNode().GetLedger().Get(protocol.RoundID(c.round.Times.End)); entry != nil && entry.Round.MeasurementDigest == newer.ComputeDigest() {
+		t.Error("the next round has the withdrawn measurement")
+	}
+}
+
 // The tally's first nodes still have a successor that the others have withdrawn. The others answer, or are down.
 func TestTallyNodeUsesNoSuccessorThatItsSiblingsHaveWithdrawn(t *testing.T) {
 	for _, test := range []struct {
