@@ -45,6 +45,8 @@ type Client struct {
 	connections map[endpoint]*clientConnection
 	// fallbacks has an entry for each host name of which one address has failed a handshake.
 	fallbacks map[endpoint]*fallback
+	// pollTimeout is that of the latest protocol.SyncRequest, which follows the schedule.
+	pollTimeout time.Duration
 }
 
 type endpoint struct {
@@ -93,6 +95,9 @@ func (c *Client) Call(peer network.Collector, request protocol.Message, timeout 
 		go done(nil, fmt.Errorf("call %s: %w", peer.Name, net.ErrClosed))
 		return
 	}
+	if _, isSync := request.(*protocol.SyncRequest); isSync {
+		c.pollTimeout = timeout
+	}
 	target := endpoint{key: peer.PublicKey, address: peer.Address}
 	if isBulk {
 		target.connectionIndex = c.selectBulkIndex(peer)
@@ -105,7 +110,7 @@ func (c *Client) Call(peer network.Collector, request protocol.Message, timeout 
 			requestDeferred: make(chan struct{}, 1), calls: map[uint64]*call{}, isDialing: true,
 		}
 		c.connections[target] = connection
-		go connection.connect(min(dialPeriodCount*computeKeepalivePeriod(timeout), maxDialTimeout))
+		go connection.connect(min(dialPeriodCount*c.computeKeepalivePeriod(timeout), maxDialTimeout))
 	}
 	connection.lastRequestID++
 	connection.requestCount++

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -133,24 +132,22 @@ func (c *clientConnection) explainError(cause error) error {
 }
 
 // computeKeepalivePeriod returns the probe period that suits a call with the given timeout. A peer that was
-// replaced answers the first probe with a reset, so it is noticed after one period.
-func computeKeepalivePeriod(timeout time.Duration) time.Duration {
-	return min(max((timeout/20).Truncate(time.Second), minKeepalivePeriod), maxKeepalivePeriod)
+// replaced answers the first probe with a reset, so it is noticed after one period. A timeout below that of the polls is only an
+// estimate, and must not close a connection that a full link delays. The caller holds the mutex.
+func (c *Client) computeKeepalivePeriod(timeout time.Duration) time.Duration {
+	return min(max((max(timeout, c.pollTimeout)/20).Truncate(time.Second), minKeepalivePeriod), maxKeepalivePeriod)
 }
 
-// updateKeepalive adopts the period of the pending call with the shortest timeout. A call that fails alone sets only the first
-// period, or its timeout would close the connection after all. The caller holds the mutex.
+// updateKeepalive adopts the period of the pending call with the shortest timeout. The caller holds the mutex.
 func (c *clientConnection) updateKeepalive() {
-	if c.socket == nil {
+	if c.socket == nil || len(c.calls) == 0 {
 		return
 	}
-	var period time.Duration
+	period := maxKeepalivePeriod
 	for _, call := range c.calls {
-		if !call.failsAlone || c.keepalivePeriod == 0 {
-			period = min(cmp.Or(period, maxKeepalivePeriod), computeKeepalivePeriod(call.timeout))
-		}
+		period = min(period, c.client.computeKeepalivePeriod(call.timeout))
 	}
-	if period != 0 && period != c.keepalivePeriod {
+	if period != c.keepalivePeriod {
 		c.keepalivePeriod = period
 		wire.SetKeepalive(c.socket, period, period)
 	}

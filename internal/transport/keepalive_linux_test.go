@@ -41,9 +41,9 @@ func TestKeepaliveFollowsShortestPendingTimeout(t *testing.T) {
 	checkPeriod(60)
 	transporttest.BeginCall(client, peer, &protocol.StatusRequest{}, 100*time.Second)
 	checkPeriod(5)
-	// The timeout of a register's request is only an estimate.
-	transporttest.BeginCall(client, peer, &protocol.RegisterRequest{}, time.Second)
-	checkPeriod(5)
 	transporttest.BeginCall(client, peer, &protocol.StatusRequest{}, 19*time.Second)
 	checkPeriod(1)
+	// Between collectors, the timeout of the polls bounds the period.
+	transporttest.BeginCall(client, peer, &protocol.SyncRequest{}, time.Minute)
+	checkPeriod(3)
 }
