@@ -1,8 +1,11 @@
 package audit
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
+	"time"
 
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/ledger"
@@ -17,9 +20,47 @@ import (
 func (r *Recorder) publishInventory() {
 	inventory := protocol.AuditInventory{RetainedRounds: r.env.AuditRetainedRounds}
 	for _, stored := range r.stored {
-		inventory.Rounds = append(inventory.Rounds, stored.times.ID)
+		if !stored.isCorrupt {
+			inventory.Rounds = append(inventory.Rounds, stored.times.ID)
+		}
 	}
 	r.ledger.SetAuditInventory(inventory)
+}
+
+// hasIntactRecord requires mutex.
+func (r *Recorder) hasIntactRecord(id protocol.RoundID) bool {
+	index := r.findRecordIndex(id)
+	return index >= 0 && !r.stored[index].isCorrupt
+}
+
+// verifyRecords reads each record once at first, and then one record per SyncTimeout on average. It requires mutex.
+func (r *Recorder) verifyRecords() {
+	uptime := r.env.GetUptime()
+	for index := range r.stored {
+		if stored := &r.stored[index]; uptime >= stored.nextVerification {
+			stored.nextVerification = uptime + time.Duration(len(r.stored))*r.ledger.GetTiming().SyncTimeout
+			id := stored.times.ID
+			r.env.Go(func() { r.verifyRecord(id) })
+		}
+	}
+}
+
+// verifyRecord removes a corrupt or missing record from the inventory, so that a sibling's copy replaces it.
+func (r *Recorder) verifyRecord(id protocol.RoundID) {
+	_, err := r.env.Store.Read(FormatRecordName(id))
+	isCorrupt := errors.Is(err, node.ErrCorrupt) || errors.Is(err, fs.ErrNotExist)
+	if err != nil && !isCorrupt {
+		return
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if index := r.findRecordIndex(id); index >= 0 && r.stored[index].isCorrupt != isCorrupt {
+		r.stored[index].isCorrupt = isCorrupt
+		r.publishInventory()
+		if isCorrupt {
+			r.env.Logger.Warn("an audit record is corrupt or missing; this node copies it if a sibling has it", "round", id, "error", err)
+		}
+	}
 }
 
 // isRetained reports whether a node with the given setting keeps the record of a round for longer than polls can lag.
@@ -31,7 +72,7 @@ func (r *Recorder) isRetained(times protocol.Times, retainedRounds int, now cloc
 // listMissingRecords returns the rounds of which sibling has a record that this node should have too. It requires mutex.
 func (r *Recorder) listMissingRecords(sibling *ledger.PeerStatus, now clock.Confirmed) (missing []protocol.Times) {
 	for _, id := range sibling.Audits.Rounds {
-		if !sibling.IsReachable || r.findRecordIndex(id) >= 0 || r.findRecording(id) != nil {
+		if !sibling.IsReachable || r.hasIntactRecord(id) || r.findRecording(id) != nil {
 			continue
 		}
 		if entry := r.ledger.Get(id); entry != nil && entry.IsPublished() && r.isRetained(entry.Times, r.env.AuditRetainedRounds, now) {
@@ -43,6 +84,7 @@ func (r *Recorder) listMissingRecords(sibling *ledger.PeerStatus, now clock.Conf
 
 // copyMissingRecord keeps one request going. It draws the sibling and the round, so that no corrupt file blocks the others.
 func (r *Recorder) copyMissingRecord(now clock.Confirmed, alarm *node.Alarm) {
+	r.verifyRecords()
 	siblings := slices.DeleteFunc(r.ledger.ListNodes(r.env.Key.Public()), func(sibling ledger.PeerStatus) bool {
 		return len(r.listMissingRecords(&sibling, now)) == 0
 	})
@@ -92,7 +134,7 @@ func (r *Recorder) ListProblems() []node.Problem {
 		for _, stored := range r.stored {
 			// The sibling may still be computing a new record itself.
 			isNew := stored.storedAt > 0 && r.env.GetUptime()-stored.storedAt < 2*r.ledger.GetTiming().SyncTimeout
-			isNeeded := sibling.IsReachable && !isNew && stored.times.End != 0 && r.isRetained(stored.times, sibling.Audits.RetainedRounds, now)
+			isNeeded := sibling.IsReachable && !isNew && !stored.isCorrupt && stored.times.End != 0 && r.isRetained(stored.times, sibling.Audits.RetainedRounds, now)
 			if isNeeded && !slices.Contains(sibling.Audits.Rounds, stored.times.ID) {
 				return listRecordProblems(sibling.Slot, stored.times.ID)
 			}

@@ -21,6 +21,10 @@ type storedRecord struct {
 	times protocol.Times
 	// storedAt is an uptime, and 0 for the file of an earlier run.
 	storedAt time.Duration
+	// nextVerification is the uptime at which verifyRecords reads the file.
+	nextVerification time.Duration
+	// isCorrupt marks a file that is corrupt or missing. It still expires.
+	isCorrupt bool
 }
 
 func (r *Recorder) listStoredRecords() (records []storedRecord) {
@@ -51,8 +55,10 @@ func (r *Recorder) storeRecord(times protocol.Times, record []byte) error {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.findRecordIndex(times.ID) < 0 {
-		r.stored = append(r.stored, storedRecord{times, r.env.GetUptime()})
+	if index := r.findRecordIndex(times.ID); index >= 0 {
+		r.stored[index].isCorrupt = false
+	} else {
+		r.stored = append(r.stored, storedRecord{times: times, storedAt: r.env.GetUptime()})
 	}
 	r.publishInventory()
 	return nil

@@ -20,7 +20,7 @@ func runRetentionSchedule(t *testing.T, nodeCounts []int, inject func(*simulator
 	for _, c := range s.collectors {
 		s.checkAuditRecords(t, round, c)
 		for _, h := range c.nodes {
-			if h.disk.image[audit.FormatRecordName(round.ID)] == nil {
+			if content := h.disk.image[audit.FormatRecordName(round.ID)]; content == nil || content[0] == nil {
 				t.Errorf("%s lacks the audit record of %s", h.name, round)
 			}
 		}
@@ -41,6 +41,15 @@ func TestWipedNodesCopyTheAuditRecordFromTheirSiblings(t *testing.T) {
 	runRetentionSchedule(t, []int{3, 3, 3}, func(s *simulator) {
 		for _, c := range s.collectors {
 			c.nodes[1].wipeDisk(time.Second)
+		}
+	})
+}
+
+func TestCorruptAuditRecordIsCopiedAgain(t *testing.T) {
+	runRetentionSchedule(t, []int{3, 3, 3}, func(s *simulator) {
+		name := audit.FormatRecordName(s.observations.rounds[0].ID)
+		for _, c := range s.collectors {
+			c.nodes[1].disk.setFile(name, file{nil})
 		}
 	})
 }
