@@ -284,7 +284,7 @@ func (t *Tracker) DateHeartbeat(c *Connection) {
 	}
 }
 
-// mayHaveEventsOf reports whether the wall clock or the readings put h, which is at moment, in the round, and nothing proves it later.
+// mayHaveEventsOf reports whether the wall clock or the readings put h, which is at moment, in the round, and no reading proves otherwise.
 // An undated heartbeat 0 precedes a backlog, which could otherwise pass for the downtime at the end of an earlier round.
 func (t *Tracker) mayHaveEventsOf(round *Round, h Heartbeat, moment Moment) bool {
 	end := round.End
@@ -297,6 +297,10 @@ func (t *Tracker) mayHaveEventsOf(round *Round, h Heartbeat, moment Moment) bool
 		if elapsed >= 0 || ended.Boot != h.Instant.Boot && h.Instant.Boot == t.Timeline.GetNow().Boot {
 			moment.earliest = max(moment.earliest, round.End+max(elapsed, 0))
 		}
+	}
+	// A follower sends old heartbeats again, after the round that has counted them has left.
+	if latest, _ := t.Timeline.computeLatest(h.Instant, 0); latest+heartbeatInterval < round.Start && !t.isForeign(h.Instant) {
+		return false
 	}
 	isInRound := func(collectorTime int64) bool { return round.Start <= collectorTime && collectorTime < end }
 	// A run that begins just after the end must not cost the round for a clock that is ahead by less than can be corrected.

@@ -124,6 +124,10 @@ func (r *Relay) restore() {
 	}
 	for _, round := range r.rounds {
 		round.isScheduled = true
+		// After a reboot or a move, the stored chain names another lock than that of this run, which has resumed it.
+		if round.Phase == described && len(round.Chain) > 0 && r.chains.records[round.ID].LockID != r.options.LockID {
+			r.recordSignedEnrollment(round)
+		}
 	}
 	r.descriptorError = nil
 	r.applyDeclaration(isDeclarationChanged)

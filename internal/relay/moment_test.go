@@ -210,6 +210,24 @@ func TestClockThatTheReadingsRefuteCostsNoRound(t *testing.T) {
 			f.advanceTo(62)
 			f.isCutOff = false
 		}, []int64{60, 60}},
+		"ahead in a round whose log is sent again after its result": {func(f *fixture, d *daemon) {
+			f.offsetClockBetween(4, 6, time.Minute)
+			f.replaceDaemon(d, 12, 12)
+			f.advanceTo(65)
+			f.publishFirstRound(true)
+			f.advanceTo(70)
+			d.resendLog()
+		}, []int64{60, 60}},
+		"crash just after a reboot in the enroll window": {func(f *fixture, d *daemon) {
+			f.advanceTo(-4)
+			f.powerOff(d)
+			f.isCutOff = true
+			f.moveMachine(0, 0)
+			f.advanceBy(timeStep)
+			f.isCutOff = false
+			f.startRelay()
+			f.startDaemon()
+		}, []int64{60, 60}},
 		"ahead before a crash of the daemon": {func(f *fixture, d *daemon) {
 			d = f.crashDaemon(d, 2)
 			f.offsetClockBetween(4, 6, time.Minute)
