@@ -302,6 +302,10 @@ func (t *Tracker) mayHaveEventsOf(round *Round, h Heartbeat, moment Moment) bool
 	if latest, _ := t.Timeline.computeLatest(h.Instant, 0); latest+heartbeatInterval < round.Start && !t.isForeign(h.Instant) {
 		return false
 	}
+	// A declared source passes the start by its date, which lags by what is too little to be corrected.
+	if round.Sources[h.Source] != nil && moment.date < round.Start && moment.earliest-moment.date < heartbeatInterval+maxPromptDuration {
+		return false
+	}
 	isInRound := func(collectorTime int64) bool { return round.Start <= collectorTime && collectorTime < end }
 	// A run that begins just after the end must not cost the round for a clock that is ahead by less than can be corrected.
 	isDateRefuted := moment.date-moment.highest >= heartbeatInterval

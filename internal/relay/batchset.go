@@ -48,7 +48,7 @@ func (b *batchSet) drawPaddingSeed(drawRandom func() uint64) {
 	}
 }
 
-// addDecoys precedes the first commit.
+// addDecoys precedes a run's first commit.
 func (b *batchSet) addDecoys(drawRandom func() uint64) {
 	for range drawRandom() % maxDecoyCount {
 		b.decisions[drawRandom()] = batchCommitted

@@ -43,3 +43,23 @@ func TestStoredBatchIDsHideTheirNumber(t *testing.T) {
 		t.Errorf("the checkpoint and the report have %v committed IDs after 1 and 43 batches, expected equal numbers", counts)
 	}
 }
+
+// Equal numbers of random IDs in all runs would have a chance of 2^-63.
+func TestBatchIDsInMemoryHideTheirNumber(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		idCounts := map[int]bool{}
+		for range 8 {
+			f := newDescribedFixture(t, batchOnly)
+			f.advanceTo(1)
+			f.sendBatch(0)
+			if isRestarted {
+				f.restartCleanly()
+			}
+			f.sendBatch(1)
+			idCounts[f.relay.CountBatchIDs()] = true
+		}
+		if len(idCounts) == 1 {
+			t.Errorf("with isRestarted %t, two batches always leave %v IDs, expected a random number", isRestarted, idCounts)
+		}
+	}
+}

@@ -199,6 +199,10 @@ func (r *Relay) resumeRound(record *roundRecord) {
 		return
 	}
 	round.IsHeld = false
+	// The stored set has a known size, to which the later batches would add.
+	if round.Coverage.HasBatch {
+		round.Batches.addDecoys(r.env.DrawRandom)
+	}
 	if len(record.Vector) == 0 {
 		return
 	}

@@ -218,6 +218,16 @@ func TestClockThatTheReadingsRefuteCostsNoRound(t *testing.T) {
 			f.advanceTo(70)
 			d.resendLog()
 		}, []int64{60, 60}},
+		"behind by less than a second, and a restart between the start and the cut": {func(f *fixture, d *daemon) {
+			f.stepClockAt(-8, -800*time.Millisecond)
+			f.replaceDaemon(d, 0.4, 0.4)
+			f.advanceTo(60.4)
+			f.replaceDaemon(f.daemons[1], 60.4, 60.4)
+			f.advanceTo(65)
+			f.publishFirstRound(true)
+			f.advanceTo(70)
+			f.daemons[1].resendLog()
+		}, []int64{60, 60}},
 		"crash just after a reboot in the enroll window": {func(f *fixture, d *daemon) {
 			f.advanceTo(-4)
 			f.powerOff(d)

@@ -20,6 +20,6 @@ A source could instead keep counters in the outage, whose size does not depend o
 
 **Fixed for a pause beyond `Retention`**, which leaked at 7 events a second: a paused relay's socket holds 278 frames of an idle source, and 5 of a busy one. The Go client and `send --continuous` now state their retention in `hello`, and the relay drops a frame that it reads at that age. Idle relays then lose the rounds that busy ones lose. Test: `TestPauseBeyondTheRetentionExcludesAnIdleSourceToo`.
 
-**Still open** are the overflow, and a source that exits during a pause. For the second, writing `last` only after a receipt would make every exit in a pause a crash, and cost the round of an ordinary reboot with a slow relay. That was not built.
+**Still open** are the overflow, and a source that exits during a pause. For the second, writing `last` only after a receipt was [built](../experiments/last-heartbeat-after-receipt.patch). A daemon that restarted cleanly while its relay waited for an address table then lost the round at 3 of 3 relays, against 0 without it. It would also leave the leak for the earlier round of a pause across a boundary.
 
 **Test.** `TestLossInAnOutageAtTwoEventRates` in `client`, expected to fail.
