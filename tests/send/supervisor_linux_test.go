@@ -1,8 +1,8 @@
 package send_test
 
 import (
-	"bufio"
 	"fmt"
+	"io"
 	"os"
 	"strconv"
 	"strings"
@@ -102,11 +102,7 @@ func TestLinesOfABatchAreNumberedOnATerminal(t *testing.T) {
 	master := send.attachTerminal()
 	send.command.Stderr = send.command.Stdout
 	send.startProcess().expectExit(0)
-	var output string
-	for reader := bufio.NewReader(master); !strings.Contains(output, "at least one line"); {
-		line, err := reader.ReadString('\n')
-		assert.RequireNoError(t, err)
-		output += line
-	}
-	assert.ExpectText(t, output, "jsonl:3: not a JSON", "jsonl:4: warning", "jsonl:5: ")
+	assert.RequireNoError(t, send.command.Stdout.(*os.File).Close())
+	output, _ := io.ReadAll(master) // It ends with EIO.
+	assert.ExpectText(t, string(output), "jsonl:3: not a JSON", "jsonl:4: warning", "jsonl:5: ")
 }
