@@ -10,4 +10,4 @@
 
 **Cost.** A refused configuration is reported after one poll of the collectors if the keeper has keys.
 
-**Tests.** `TestKeeperThatCannotRunErasesOnlyItsExpiredKeys`, `TestExitReplacesTheProcessAndPassesOnTheError`.
+**Tests.** `TestKeeperThatCannotRunErasesOnlyItsExpiredKeys`, `TestKeeperProcessErasesItsExpiredKeyAfterAFatalError`, `TestExitReplacesTheProcessAndPassesOnTheError`.
