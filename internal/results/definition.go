@@ -45,7 +45,12 @@ func (s *Statistic) buildDefinitions() func(binIndex int) string {
 	case KindRatio:
 		o := s.operands
 		return func(index int) string {
-			return formatDigest(o.numerator.GetDefinition(o.findIndex(o.numerator, index)), o.denominator.GetDefinition(o.findIndex(o.denominator, index)))
+			operands := formatDigest(o.numerator.GetDefinition(o.findIndex(o.numerator, index)), o.denominator.GetDefinition(o.findIndex(o.denominator, index)))
+			// The coverages of two roles do not cancel, so the included relays' ratio is another quantity than the network's.
+			if o.numerator.Role != o.denominator.Role && s.GetValue(index).IsPartial {
+				return formatDigest(operands, "included")
+			}
+			return operands
 		}
 	case KindQuantile:
 		return func(int) string { return formatDigest(s.defineTotal(), s.Counter.Edges) }

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/protocol/protocoltest"
 	"github.com/kalvane/kalcount/internal/results"
 	"github.com/kalvane/kalcount/internal/roster"
@@ -62,5 +63,24 @@ func TestQuantileStatesItsUnitAndItsWeights(t *testing.T) {
 		if weights := view.BuildDocument().Derived[0].WeightedBy; (len(weights) > 0) != strings.Contains(keys, "sum") {
 			t.Errorf("with %q, weighted_by is %q", keys, weights)
 		}
+	}
+}
+
+func TestDefinitionOfARatioChangesWithItsScope(t *testing.T) {
+	defineRatio := func(excluded map[int]protocol.Inclusion) (definition string, isPartial bool) {
+		ratio := buildMeasuredView(t, `statistic = [{ name = "streams", event = "a", role = "exit", user_bound = 1 }]
+distinct = [{ name = "clients", event = "b", role = "guard", field = "client", epsilon = 4, expected_total = 50_000 }]
+ratio = [{ name = "ratio", numerator = "streams", denominator = "clients" }]`,
+			protocoltest.Outcome{Counts: map[string][]int64{"streams": {200_000}}, DistinctCounts: map[string]float64{"clients": 50_000}, Excluded: excluded},
+			func(r *roster.Roster) {
+				r.Relays[0].Weight++
+				r.UnlistedWeights = roster.RoleWeights{{Weight: 900}, {Role: roster.Exit, Weight: 900}, {Role: roster.Guard}}
+			}).FindStatistic("ratio")
+		return ratio.GetDefinition(0), ratio.GetValue(0).IsPartial
+	}
+	whole, isWholePartial := defineRatio(nil)
+	partial, isPartial := defineRatio(map[int]protocol.Inclusion{1: protocol.NoReport})
+	if whole == partial || isWholePartial || !isPartial {
+		t.Errorf("the definitions are %s and %s, with IsPartial %t and %t, expected only the second to be partial", whole, partial, isWholePartial, isPartial)
 	}
 }

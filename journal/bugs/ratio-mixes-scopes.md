@@ -8,6 +8,8 @@
 
 **Fix.** If either operand lacks relays and cannot be extrapolated, both are raw.
 
+**Follow-up.** With that rule alone, one missing guard turned a ratio of two roles from 10.0 into 3.9 under one `definition`, as an independent model found. The definition now has the scope: `TestDefinitionOfARatioChangesWithItsScope`.
+
 **Cost.** Such ratios change for earlier rounds too.
 
 **Test.** `TestRatioOfTheIncludedRelaysExtrapolatesNoOperand`.
