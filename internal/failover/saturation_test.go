@@ -1,6 +1,7 @@
 package failover_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
 // countDialedNodes returns the number of other nodes that a relay dials within 10 s of a request, if every node answers each
@@ -51,7 +53,7 @@ func TestRelayDialsNoOtherNodeWhileItsOwnAnswersWithinASecond(t *testing.T) {
 	}
 }
 
-func TestSaturatedTallyGetsNoFurtherHandshakes(t *testing.T) {
+func TestTallyThatAnnouncesItsDelayGetsNoFurtherHandshakes(t *testing.T) {
 	// The delay is at most a quarter of the grace period of 10 s.
 	admission := protocol.Admission{BurstDelay: 2500 * time.Millisecond}
 	for answerTime, expected := range map[time.Duration]int{3400 * time.Millisecond: 0, time.Hour: 1} {
@@ -59,4 +61,13 @@ func TestSaturatedTallyGetsNoFurtherHandshakes(t *testing.T) {
 			t.Errorf("with answers after %s, the relay has dialed %d other nodes, expected %d", answerTime, dialedCount, expected)
 		}
 	}
+}
+
+// Other processes take the nodes' CPU time, which no announcement has foreseen.
+func TestSaturatedTallyGetsNoFurtherHandshakes(t *testing.T) {
+	var violation error
+	if dialedCount := countDialedNodes(t, 5*time.Second, protocol.Admission{}); dialedCount > 0 {
+		violation = fmt.Errorf("the relay has dialed %d other nodes, although all are equally saturated", dialedCount)
+	}
+	knownissue.ExpectFailure(t, "saturated-tally-gets-handshakes", violation, "has dialed 2 other nodes")
 }

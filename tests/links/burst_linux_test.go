@@ -60,7 +60,7 @@ func BenchmarkFaults(b *testing.B) {
 	restarts.restartsNodes = true
 	restarts.reportGrace = 20 * time.Second
 	runRow(b, "restarts", restarts)
-	runRow(b, "degraded", scenario{relayCount: 90, tallyNodeCount: 3, megabitRate: 1.8, degradesNode: true})
+	runRow(b, "degraded", scenario{relayCount: 90, tallyNodeCount: 3, megabitRate: 1.8, degradedNodeCount: 1})
 }
 
 func runRow(b *testing.B, name string, s scenario) {

@@ -32,8 +32,8 @@ type topology struct {
 	Prefixes []netip.Prefix
 	// Rates holds the bytes per second, in each direction, of the addresses with a limited link.
 	Rates map[netip.Addr]float64
-	// The rate of Degraded, unless that is zero, falls to degradedFraction at DegradedAt.
-	Degraded   netip.Addr
+	// The rates of Degraded fall to degradedFraction at DegradedAt.
+	Degraded   []netip.Addr
 	DegradedAt time.Time
 	// Delay and LossProbability apply to each packet.
 	Delay           time.Duration
@@ -99,12 +99,14 @@ func (t *topology) startHostLinks(prefix netip.Prefix, delay time.Duration, deli
 			links.limited[address] = startLink(rate, delay, deliver)
 		}
 	}
-	if degraded := links.limited[t.Degraded]; degraded != nil {
-		time.AfterFunc(time.Until(t.DegradedAt), func() {
-			degraded.mutex.Lock()
-			defer degraded.mutex.Unlock()
-			degraded.rate *= degradedFraction
-		})
+	for _, address := range t.Degraded {
+		if degraded := links.limited[address]; degraded != nil {
+			time.AfterFunc(time.Until(t.DegradedAt), func() {
+				degraded.mutex.Lock()
+				defer degraded.mutex.Unlock()
+				degraded.rate *= degradedFraction
+			})
+		}
 	}
 	return links
 }

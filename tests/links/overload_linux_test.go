@@ -30,3 +30,16 @@ func TestLossyLinksIncludeEveryRelayDespiteADestroyedNode(t *testing.T) {
 	s.reportGrace = 20 * time.Second
 	printOutcome(t.Name(), s, runScenario(t, s))
 }
+
+// The rate is what plan states for the uploads. The first small requests alone take seconds of these links, and a handshake from each relay half a minute.
+func TestPlannedRateCarriesEveryReport(t *testing.T) {
+	harness.RequireLongTests(t)
+	const plannedMegabitRate = 0.21
+	s := scenario{
+		relayCount: 300, tallyNodeCount: 3, isSmall: true, megabitRate: plannedMegabitRate / degradedFraction, degradedNodeCount: 3,
+		reportGrace: 2 * time.Minute, enrollWindow: time.Minute, endsAfterReports: true,
+	}
+	if confirmedCount := len(runScenario(t, s).confirmationTimes); confirmedCount != s.relayCount {
+		t.Errorf("%d reports are confirmed by the round's expiry, expected %d", confirmedCount, s.relayCount)
+	}
+}

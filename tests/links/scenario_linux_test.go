@@ -57,10 +57,11 @@ report_grace = "10s"
 publish_timeout = "10s"
 traffic = {events_per_round = 20_000_000, clients = 2_000_000}
 privacy = {min_included_fraction = %[1]g, noise_fraction = %[1]g}
-network = {relays = %d, keepers = 6, tally_nodes = %d, guard_fraction = 0.53, exit_fraction = 0.24, %s}
+network = {relays = %d, tally_nodes = %d, guard_fraction = 0.53, exit_fraction = 0.24, %s}
 `
-	usualNetworkKeys = "counters = 2000"
-	largeNetworkKeys = "counters = 8000, countries = 250, bridge_fraction = 0.13, keeper_nodes = 3"
+	usualNetworkKeys = "keepers = 6, counters = 2000"
+	smallNetworkKeys = "keepers = 2, counters = 2000"
+	largeNetworkKeys = "keepers = 6, counters = 8000, countries = 250, bridge_fraction = 0.13, keeper_nodes = 3"
 )
 
 // scenario describes the first round of a new network.
@@ -70,8 +71,8 @@ type scenario struct {
 	slowRelayCount int
 	// The last missingRelayCount of the relays never start.
 	missingRelayCount int
-	// isLarge selects largeNetworkKeys.
-	isLarge bool
+	// isLarge selects largeNetworkKeys, and isSmall smallNetworkKeys without a sketch.
+	isLarge, isSmall bool
 	// megabitRate applies to each direction of the link of each collector's node.
 	megabitRate float64
 	// roundTrip applies between any two hosts, and lossProbability to each packet.
@@ -81,12 +82,14 @@ type scenario struct {
 	destroysNode bool
 	// restartsNodes has each of the tally's nodes stopped for restartDowntime, at equal distances in the time that the links need.
 	restartsNodes bool
-	// degradesNode has the link of the tally's last node fall to degradedFraction of its rate, a second before the round's end.
-	degradesNode bool
+	// The links of the tally's last degradedNodeCount nodes fall to degradedFraction of their rate, a second before the round's end.
+	degradedNodeCount int
 	// startsAtOnce starts all relays at the same time, instead of one after another.
 	startsAtOnce bool
-	// reportGrace is 0 for a period that suffices for the links.
-	reportGrace time.Duration
+	// reportGrace and enrollWindow are 0 for periods that suffice for the links.
+	reportGrace, enrollWindow time.Duration
+	// endsAfterReports omits the closing.
+	endsAfterReports bool
 }
 
 // outcome holds the measurements of a scenario.
@@ -141,7 +144,7 @@ func (s scenario) chooseSchedule(meanReportSize int) (schedule measurement.Sched
 		return (fixedTime + time.Duration(s.relayCount)*timePerRelay + transferTime).Round(time.Second)
 	}
 	connectTime := estimateTime(10*time.Second, 2*time.Millisecond, 18_000, s.tallyNodeCount)
-	schedule.EnrollWindow = estimateTime(10*time.Second, 4*time.Millisecond, 22_000, s.tallyNodeCount)
+	schedule.EnrollWindow = cmp.Or(s.enrollWindow, estimateTime(10*time.Second, 4*time.Millisecond, 22_000, s.tallyNodeCount))
 	schedule.ReportGrace = cmp.Or(s.reportGrace, estimateTime(20*time.Second, 0, meanReportSize*4/3, s.countRemainingNodes()))
 	schedule.PublishTimeout = estimateTime(time.Minute, 0, meanReportSize*2, s.countRemainingNodes())
 	earliestStart := time.Now().Add(connectTime + schedule.EnrollWindow).Unix()
@@ -159,7 +162,7 @@ func (s scenario) chooseSchedule(meanReportSize int) (schedule measurement.Sched
 	return schedule, id
 }
 
-// runScenario fails t unless the round is published with an exact total and every relay that is not slow.
+// runScenario fails t unless the round is published with an exact total and every relay that is not slow, or s.endsAfterReports is set.
 func runScenario(t testing.TB, s scenario) (measured outcome) {
 	requireNamespaces(t)
 	binary := harness.GetBinaries(t).Kalcount
@@ -181,6 +184,9 @@ func runScenario(t testing.TB, s scenario) (measured outcome) {
 		published <- waitForResult(ctx, client, id, deadline)
 	}()
 	measured = r.measureBurst(ctx, id.Time().Add(-schedule.EnrollWindow))
+	if s.endsAfterReports {
+		return measured
+	}
 	if view := <-published; view == nil {
 		t.Errorf("round %s has no result by its expiry or by -run-timeout", id)
 	} else {
@@ -202,9 +208,14 @@ func (r *run) writeFiles() (id protocol.RoundID) {
 	if r.isLarge {
 		minIncludedFraction = 0.6
 		networkKeys = largeNetworkKeys
+	} else if r.isSmall {
+		networkKeys = smallNetworkKeys
 	}
 	plan, err := workload.Parse("links", fmt.Appendf(nil, workloadFormat, minIncludedFraction, r.relayCount, r.tallyNodeCount, networkKeys))
 	assert.RequireNoError(r.t, err)
+	if r.isSmall {
+		plan.Measurement.Distincts = nil
+	}
 	sumShape := plan.Measurement.ComputeLayout(measurement.AllRoles).Shape
 	for _, listed := range plan.Relays {
 		r.meanReportSize += measurement.SelectSegments(sumShape, listed.Roles).GetByteCount()
@@ -245,10 +256,10 @@ func (r *run) startCollectors(binary string, id protocol.RoundID) {
 		links.Rates[address] = r.getByteRate()
 		r.hosts = append(r.hosts, startHost(r.t, address, command))
 	}
-	if r.degradesNode {
-		links.Degraded = netip.MustParseAddr(r.files.Hosts[r.tallyNodeCount-1])
-		links.DegradedAt = id.Time().Add(r.files.Measurement.Schedule.RoundDuration - time.Second)
+	for _, address := range r.files.Hosts[r.tallyNodeCount-r.degradedNodeCount : r.tallyNodeCount] {
+		links.Degraded = append(links.Degraded, netip.MustParseAddr(address))
 	}
+	links.DegradedAt = id.Time().Add(r.files.Measurement.Schedule.RoundDuration - time.Second)
 	startEmulator(r.t, append(slices.Clip(r.hosts), createRelayHost(r.t)), links)
 }
 
