@@ -82,11 +82,15 @@ func (s *Selector) getExtraTimeout() time.Duration {
 	return s.extraTimeout
 }
 
-// computeProbeTimeout grows with the round trip, so that a tally whose nodes are all slow is not searched.
-// It includes queueTime, because on a suspended connection a probe waits for a socket, and burstDelay, because the relays
+// computeBaseProbeTimeout grows with the round trip, so that a tally whose nodes are all slow is not searched.
+func (s *Selector) computeBaseProbeTimeout() time.Duration {
+	return minProbeTimeout + 4*min(s.roundTrip, time.Second)
+}
+
+// computeProbeTimeout includes queueTime, because on a suspended connection a probe waits for a socket, and burstDelay, because the relays
 // of a node that is only busy would add their handshakes to the load.
 func (s *Selector) computeProbeTimeout() time.Duration {
-	return minProbeTimeout + 4*min(s.roundTrip, time.Second) + s.queueTime + s.burstDelay + s.getExtraTimeout()/2
+	return s.computeBaseProbeTimeout() + s.queueTime + s.burstDelay + s.getExtraTimeout()/2
 }
 
 // computeDialTime outlasts a handshake with one lost SYN. Its relay would otherwise give its shard a second proposer.
@@ -121,6 +125,11 @@ func (s *Selector) Step(alarm *node.Alarm, waitingSince time.Time, isIdle bool) 
 	if sentAt := cmp.Or(waitingSince, probedAt); isProbing && progressAt.After(sentAt) {
 		// The probe travels behind a transfer. The longer that takes, the slower is the path, and the longer are its gaps.
 		timeout += max(progressAt.Sub(probedAt), 0) + progressAt.Sub(sentAt)/4
+	}
+	if s.pollRevisionProbeTime(alarm, s.answeredAt) {
+		// The node may be withholding a revision, which the relay must have before the start.
+		since := slices.MaxFunc([]time.Time{probedAt, s.revisionProbeTime}, time.Time.Compare)
+		timeout = min(timeout, max(s.computeBaseProbeTimeout(), since.Sub(probedAt)+s.nextStart.Sub(since)/2))
 	}
 	if s.Address != "" && (!slices.Contains(addresses, s.Address) || len(addresses) > 1 && isProbing && alarm.PollElapsed(probedAt, timeout)) {
 		s.Leave(errUnresponsive)
@@ -165,7 +174,7 @@ func (s *Selector) Step(alarm *node.Alarm, waitingSince time.Time, isIdle bool) 
 		}
 		// Probes would add to a burst, so they wait for half of its delay.
 		delay += s.burstDelay / 2
-		if alarm.PollElapsed(waitingSince, delay) && alarm.PollElapsed(s.answeredAt, interval) {
+		if alarm.PollElapsed(waitingSince, delay) && alarm.PollElapsed(s.answeredAt, interval) || len(addresses) > 1 && s.pollRevisionProbeTime(alarm, s.answeredAt) {
 			return []string{s.Address}
 		}
 	// An unresponsive node would hold a long poll for ever. The heartbeat also finds the preferred node once it is back.

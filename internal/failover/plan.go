@@ -14,6 +14,7 @@ const (
 	idleInterval         = time.Minute
 	maxHeartbeatInterval = 10 * time.Minute
 	minStallTimeout      = 3 * time.Second
+	remainingTimeDivisor = 12
 	// minSilenceTimeout outlasts several retransmissions.
 	minSilenceTimeout = 5 * time.Second
 )
@@ -31,8 +32,8 @@ type plan struct {
 	stallTimeout time.Duration
 	// maxExtraTimeout leaves a relay most of the grace period that follows the failure of a node.
 	maxExtraTimeout time.Duration
-	// revisionProbeTime is when the node in use must show that it runs before the next start, or zero without a round.
-	revisionProbeTime time.Time
+	// revisionProbeTime is when the node in use must show that it runs before nextStart, or zero without a round.
+	revisionProbeTime, nextStart time.Time
 	// spread bounds the random delay before a dial, which keeps the relays of a large network from dialing at once.
 	spread time.Duration
 	// queueTime bounds the wait of a small request for a socket or for the link of the node in use.
@@ -54,7 +55,7 @@ func (s *Selector) UpdatePlan(tally network.Collector, membership *network.Membe
 		s.heartbeatInterval = ComputeHeartbeatInterval(round)
 		s.stallTimeout = ComputeStallTimeout(round)
 		s.maxExtraTimeout = round.Measurement.Schedule.ReportGrace / 6
-		s.revisionProbeTime = s.computeRevisionProbeTime(round)
+		s.revisionProbeTime, s.nextStart = s.computeRevisionProbeTime(round)
 		s.RetryLimit = ComputeRetryLimit(round)
 		s.spread, preferred = computeSpread(s.Admission, round), s.listShardMembers(round)
 		s.burstDelay = computeBurstDelay(s.Admission, round)
@@ -71,16 +72,26 @@ func (s *Selector) UpdatePlan(tally network.Collector, membership *network.Membe
 	}
 }
 
+// LimitWaits follows UpdatePlan. It shortens each wait that a node's announcement has added, so that together they leave the relay time
+// to report and consent at another node before expiry.
+func (s *Selector) LimitWaits(expiry time.Time) {
+	if limit := expiry.Sub(s.Env.Now()) / remainingTimeDivisor; limit > 0 {
+		s.burstDelay = min(s.burstDelay, limit)
+		s.queueTime = min(s.queueTime, limit)
+		s.extraTimeout = min(s.extraTimeout, limit)
+	}
+}
+
 // computeRevisionProbeTime spreads the relays over one interval after the last time for a revision of the next descriptor. It
 // leaves time to turn to another node.
-func (s *Selector) computeRevisionProbeTime(round *protocol.Round) time.Time {
+func (s *Selector) computeRevisionProbeTime(round *protocol.Round) (probeTime, nextStart time.Time) {
 	const slotCount = 1024
 	schedule := round.Measurement.Schedule
 	seconds := int64(schedule.RoundDuration / time.Second)
-	nextStart := time.Unix((s.Env.Now().Unix()/seconds+1)*seconds, 0)
+	nextStart = time.Unix((s.Env.Now().Unix()/seconds+1)*seconds, 0)
 	interval := protocol.ComputeSyncInterval(schedule)
 	offset := interval * time.Duration(protocol.HashRelay(s.Env.Key.Public())%slotCount) / slotCount
-	return nextStart.Add(-max(interval/2+offset, 3*minProbeTimeout/2))
+	return nextStart.Add(-max(interval/2+offset, 3*minProbeTimeout/2)), nextStart
 }
 
 // ListAddresses returns every address of the tally, in order of preference.

@@ -69,3 +69,50 @@ func TestRelayInAnOutageDialsAfterTheLastTimeForARevision(t *testing.T) {
 		}
 	}
 }
+
+// newBusyTallySelector prepares a relay whose node has announced the longest waits, and hangs after an answer at getStart.
+func newBusyTallySelector(t *testing.T, getStart func(*protocol.Round) time.Time) (findLeaveTime func(waitingSince time.Time) time.Time, round *protocol.Round) {
+	peers := nodetest.NewPeers(t)
+	round = peers.BuildRound(t, nodetest.RoundID)
+	env, runtime := nodetest.NewEnvironment(nodetest.GetRelayKey(0), nodetest.NewStore(), peers.BuildSettings(), getStart(round))
+	selector := failover.Selector{Env: env, Admission: protocol.Admission{Report: time.Hour, BurstDelay: time.Hour}}
+	tally := peers.Generations[0].Tally
+	tally.OtherAddresses = []string{"a.example:1", "b.example:1"}
+	selector.UpdatePlan(tally, nil, round)
+	selector.BeginProbe(selector.ListAddresses()[0])
+	selector.EndProbe(selector.ListAddresses()[0], nil, false)
+	selector.RecordExtraTimeout(time.Hour)
+	return func(waitingSince time.Time) time.Time {
+		for selector.Address != "" {
+			runtime.SetTime(runtime.Now().Add(50 * time.Millisecond))
+			selector.UpdatePlan(tally, nil, round)
+			selector.LimitWaits(round.Times.GetExpiryTime())
+			for _, address := range selector.Step(node.NewAlarm(runtime.Now(), time.Minute), waitingSince, waitingSince.IsZero()) {
+				selector.BeginProbe(address)
+			}
+		}
+		return runtime.Now()
+	}, round
+}
+
+func TestAnnouncedWaitsEndBeforeAStart(t *testing.T) {
+	for _, isWaiting := range []bool{false, true} {
+		getStart := func(round *protocol.Round) time.Time { return round.ID.Time().Add(-4 * time.Second) }
+		findLeaveTime, round := newBusyTallySelector(t, getStart)
+		var waitingSince time.Time
+		if isWaiting {
+			waitingSince = getStart(round)
+		}
+		if leaveTime := findLeaveTime(waitingSince); !leaveTime.Before(round.ID.Time()) {
+			t.Errorf("with isWaiting %t the relay leaves a hung node at %s, expected before the start %s", isWaiting, leaveTime, round.ID)
+		}
+	}
+}
+
+func TestAnnouncedWaitsEndBeforeAnExpiry(t *testing.T) {
+	getStart := func(round *protocol.Round) time.Time { return round.Times.GetExpiryTime().Add(-5 * time.Second) }
+	findLeaveTime, round := newBusyTallySelector(t, getStart)
+	if remaining := round.Times.GetExpiryTime().Sub(findLeaveTime(getStart(round))); remaining < 2*time.Second {
+		t.Errorf("the relay leaves a hung node %s before the expiry, expected at least 2 s", remaining)
+	}
+}
