@@ -167,6 +167,9 @@ func (t *Tracker) FindClockProblem(round *Round) *Problem {
 // readings which show the round's start, and a wall clock that agrees with them. The uptime that is missing at the round's end
 // bounds how late a commit was. The first call that returns nil must not depend on a batch, because the round keeps its time.
 func (t *Tracker) ExplainRefusedCommit(round *Round) *Problem {
+	if round.HasEnded {
+		return endedRoundProblem
+	}
 	if !t.Timeline.HasReading() {
 		return missingBootReadingProblem
 	}

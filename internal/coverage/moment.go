@@ -47,8 +47,12 @@ func (t *Tracker) computeMoment(instant Instant, date int64) Moment {
 	if len(t.rounds) > 0 {
 		maxAge = t.rounds[len(t.rounds)-1].getDuration()
 	}
-	moment.earliest = t.Timeline.ComputeEarliest(instant, maxAge)
-	_, moment.highest = t.Timeline.estimateTime(instant)
+	lowest, highest := t.Timeline.estimateTime(instant)
+	moment.earliest, moment.highest = t.Timeline.ComputeEarliest(instant, maxAge), highest
+	// The last reading overrules the earlier ones. An anchor, which is kept, is instead revised once its round has ended.
+	if moment.earliest > highest+maxReadingError {
+		moment.earliest = lowest
+	}
 	return moment
 }
 

@@ -37,6 +37,7 @@ var (
 		"the relay has started without a recent checkpoint, and no reading of the collectors' time shows that to precede the round")
 	missingBootReadingProblem = NewProblem("check that the tally is reachable",
 		"the relay has had no reading of the collectors' time since this machine's boot")
+	endedRoundProblem       = NewProblem("try again", "it has ended by an earlier reading of the collectors' time")
 	unconfirmedStartProblem = NewProblem("try again", "the readings of the collectors' time do not yet show the round's start")
 	bootLimitProblem        = NewProblem("reboot less often", "the machine has had %d boots or more in the round", maxBootCount)
 	missingReadingProblem   = NewProblem("check that the tally is reachable",

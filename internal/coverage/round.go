@@ -33,6 +33,8 @@ type Round struct {
 	// EndReference is the last reading before the round's end, and EndedBy the arrival of the next.
 	EndReference *anchor  `cbor:"end_reference,omitempty"`
 	EndedBy      *Instant `cbor:"ended_by,omitempty"`
+	// HasEnded is set once a reading and the wall clock have both shown the end.
+	HasEnded bool `cbor:"has_ended"`
 	// Opening is the first instant at which a batch could have committed.
 	Opening *anchor `cbor:"opening,omitempty"`
 	// HasBatch is set once a batch has committed. The relay restores it from its batch IDs.

@@ -181,8 +181,8 @@ func (t *Timeline) computeElapsed(from, to Instant) int64 {
 }
 
 // ComputeEarliest returns a lower bound of the collectors' time at instant, or -Unbounded. Oscillators drift, so it uses a reading
-// that is over maxAge older only if no later one was prompt. A later prompt reading overrules one that it contradicts. One that is
-// over maxAge older than the latest must agree with all later ones, and loses the greatest drift of its excess age.
+// that is over maxAge older only if no later one was prompt. One that is also over maxAge older than the latest must agree with the
+// later ones, and loses the greatest drift of its excess age.
 func (t *Timeline) ComputeEarliest(instant Instant, maxAge int64) int64 {
 	earliest := int64(-Unbounded)
 	latest := int64(Unbounded)
@@ -196,7 +196,7 @@ func (t *Timeline) ComputeEarliest(instant Instant, maxAge int64) int64 {
 			}
 			bound := reading.Time + elapsed
 			isSuperseded := hasPromptReading && elapsed > maxAge
-			isContradicted := (hasPromptReading || elapsed > ageLimit) && bound > latest+maxReadingError
+			isContradicted := elapsed > ageLimit && bound > latest+maxReadingError
 			if isSuperseded || isContradicted {
 				return earliest
 			}

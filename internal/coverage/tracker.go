@@ -130,6 +130,7 @@ func (t *Tracker) AddReading(sentAt, collectorTime int64) {
 	now := t.Timeline.GetNow()
 	t.Timeline.addReading(reading{SentAt: sentAt, ReceivedAt: now.Uptime, Time: collectorTime, WallTime: t.Timeline.WallTime})
 	for _, round := range t.rounds {
+		round.HasEnded = round.HasEnded || min(collectorTime, t.Timeline.WallTime) >= round.End
 		if collectorTime < round.End {
 			round.EndedBy = nil
 		}

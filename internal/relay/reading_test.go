@@ -46,6 +46,40 @@ func TestStaleTimeOfTheTallyCostsNoRound(t *testing.T) {
 	})
 }
 
+// A tally that resumes from a pause of its machine can answer once with a time before the boundary.
+func TestStaleTimeAroundTheStartCostsNoRound(t *testing.T) {
+	answerStale := func(f *fixture, second float64, offset time.Duration) {
+		f.advanceTo(second)
+		f.tally.timeOffset = offset
+		f.tally.nodes[0].restart()
+		f.advanceTo(second + 1.5)
+		f.isCutOff = true
+		f.advanceTo(max(second+2, 1))
+		f.isCutOff, f.tally.timeOffset = false, 0
+		f.advanceTo(max(second+4, 3))
+	}
+	f := newDescribedFixture(t, oneSource)
+	f.startDaemon()
+	answerStale(f, -3, -35*time.Second)
+	f.requireCounts(60)
+
+	f = newDescribedFixture(t, batchOnly)
+	answerStale(f, 20, -35*time.Second)
+	f.sendBatch(3).requireOutcome(stream.Committed)
+	f.requireCounts(3)
+}
+
+func TestStaleTimeReopensNoRoundForBatches(t *testing.T) {
+	f := newFixture(t, batchOnly).setAllowance(14 * time.Second)
+	f.tally.areKeepersDown = true
+	f.stopRelayBetween(50, 61)
+	f.advanceTo(61.2)
+	f.tally.timeOffset = -10 * time.Second
+	f.tally.nodes[0].restart()
+	f.advanceTo(63)
+	f.sendBatch(3).requireRefusal("has ended")
+}
+
 // The relay's clock and its first readings are 8 s ahead, as at a site with one wrong source of time.
 func TestLaterReadingsRefuteAnEarlyStart(t *testing.T) {
 	for _, sourceCount := range []int{batchOnly, oneSource} {

@@ -6,10 +6,10 @@
 
 **Cause.** The lower bound was the maximum over a round of readings, and a cut's bound was never checked again.
 
-**Fix.** A later prompt reading overrules an earlier one. The last reading, once it shows the round's end, also revises the bounds of the first cut and of the first possible commit.
+**Fix.** For the present time, the last reading overrules the earlier ones. Once it shows a round's end, it also revises the bounds of the first cut and of the first possible commit.
 
-**Failed attempts and wrong guesses.** Letting any later reading revise them excluded the relay for one stale answer, which `TestStaleTimeOfTheTallyCostsNoRound` showed. So readings that are wrong at both boundaries and right only in between are still believed.
+**Failed attempts and wrong guesses.** Letting any later reading revise them excluded the relay for one stale answer, which `TestStaleTimeOfTheTallyCostsNoRound` showed. Overruling the bound of a cut or a reference at once did the same: after a pause of the tally's machine, one stale answer excluded every batch relay from the next round, which an earlier bug's script showed. So readings that are wrong at both boundaries and right only in between are still believed.
 
 **Cost.** If the tally's time falls behind by over the limit and stays there, the running round excludes its relays too. A relay cannot tell that from this bug.
 
-**Tests.** `TestLaterReadingsRefuteAnEarlyStart`.
+**Tests.** `TestLaterReadingsRefuteAnEarlyStart`, `TestStaleTimeAroundTheStartCostsNoRound`, `TestStaleTimeReopensNoRoundForBatches`.
