@@ -13,11 +13,11 @@ exit statuses the other way, and its end shows that `send` has gone. The supervi
 | `Pdeathsig` alone | Linux clears it at each change of credentials. It stays, for the kill of both processes. |
 | The daemon's process ID in the run directory, for the next `send` to signal | The socket's group can write there, and could have a privileged `send` signal any process. |
 | The daemon inherits the run file's `flock` | A producer goes on without that lock by design, and it needs a writable descriptor. An open file description lock is independent of it, and can be shared, so two orphans are noticed too. |
-| A lock that only the daemon holds | Daemons close unknown descriptors, and Python's subprocesses never get them. So the supervisor holds it too, until the output ends. |
+| A lock that only the daemon holds | Daemons close unknown descriptors, and Python's subprocesses never get them. So the supervisor holds it too, until the daemon and each orphan that may have its output have ended. |
+| The supervisor drains the output after the end of `send`, and waits for its end | We built this first. A daemon that ignores SIGTERM, and used to end at its next failed write, then ran for ever, and no round counted. |
 | `send` as the subreaper, with a list of the children that it had at its start | That misses their orphans, and those of a container's health checks. |
 | The command as its own group's leader | `setsid` would fail in it, and `setsid(1)` would fork. It shares the supervisor's group instead. |
 | Giving the terminal to the command's group | Ctrl-Z would leave `send` in the way of the shell, and a script's background job would take the terminal from it. In the foreground, the command stays in the group of `send`. |
 | Dropping a signal that the supervisor gets too, to make `KillMode=mixed` needless | `killall kalcount` would then never reach the daemon. |
 
-**Cost.** A further process per command, which wakes five times a second. What remains: a daemon that has changed its user and closed the inherited lock, and whose `send` and supervisor are both killed,
-while it is not. FreeBSD has the signal, but no lock and no subreaper.
+**Cost.** A further process per command, which wakes five times a second. FreeBSD has the signal, but no lock and no subreaper. An old daemon [can still escape its lock](bugs/old-daemon-escapes-lock.md).

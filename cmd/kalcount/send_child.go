@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"os/signal"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -38,6 +39,8 @@ type childProcess struct {
 	control          *os.File
 	reports          chan childReport
 	supervisorExited chan struct{}
+	// isUnsupervised is set from the supervisor's end until that of the output, after which processID may be another's.
+	isUnsupervised atomic.Bool
 	// exited is closed once failure is set. That is nil for the exit status 0.
 	exited  chan struct{}
 	failure error
@@ -94,15 +97,12 @@ func (c *childProcess) startSupervisor() (processID int, err error) {
 	}
 	defer unix.Close(sockets[1])
 	c.control = os.NewFile(uintptr(sockets[0]), "control")
-	config := supervisorConfig{Control: sockets[1], ProcessIDVariables: listProcessIDVariables()}
-	if c.reportLoss != nil {
-		config.DaemonOutput = int(c.output.Fd())
-	}
+	config := supervisorConfig{Control: sockets[1], IsDaemon: c.reportLoss != nil, ProcessIDVariables: listProcessIDVariables()}
 	if c.daemonLock != nil {
 		config.DaemonLock = int(c.daemonLock.Fd())
 	}
 	// ExtraFiles would replace the descriptors from 3 on, in which a service manager passes its sockets.
-	for _, descriptor := range []*int{&config.Control, &config.DaemonOutput, &config.DaemonLock} {
+	for _, descriptor := range []*int{&config.Control, &config.DaemonLock} {
 		if *descriptor != 0 {
 			if *descriptor, err = unix.FcntlInt(uintptr(*descriptor), unix.F_DUPFD, minInheritedDescriptor); err != nil {
 				return 0, err
@@ -157,7 +157,10 @@ func (c *childProcess) forwardSignals() {
 }
 
 func (c *childProcess) sendSignal(number syscall.Signal) {
-	_, _ = c.control.Write([]byte{byte(number)}) // It fails only after the supervisor's exit.
+	// The write fails only after the supervisor's end.
+	if _, err := c.control.Write([]byte{byte(number)}); err != nil && c.isUnsupervised.Load() {
+		_ = syscall.Kill(c.processID, number) // It may just have exited.
+	}
 }
 
 // isInForeground reports whether the controlling terminal signals the group of the process.
@@ -172,9 +175,18 @@ func isInForeground(processID int) bool {
 	return errors.Join(foregroundErr, groupErr) == nil && groupID == foregroundID
 }
 
+// outlastDaemon takes the place of a supervisor that has ended: it keeps this process, and so the daemon's lock, until the output ends.
+func (c *childProcess) outlastDaemon() {
+	defer c.isUnsupervised.Store(false)
+	discardOutput(int(c.output.Fd()))
+}
+
 // stopSupervisor follows the daemon's exit. The supervisor stops any process that still has the output, and frees the source for its
 // next daemon.
 func (c *childProcess) stopSupervisor() {
+	if waitForHangup(int(c.output.Fd()), 0) {
+		c.sendSignal(outputEnded)
+	}
 	_ = unix.Shutdown(int(c.control.Fd()), unix.SHUT_WR) // The supervisor may have exited.
 	select {
 	case <-c.supervisorExited:

@@ -46,6 +46,7 @@ func (s *eventSender) forwardPipe(ctx context.Context) error {
 	if err := s.openSource(pipe); err != nil {
 		return err
 	}
+	defer s.lockDaemon(pipe).Close()
 	reading, stopReading := context.WithCancelCause(interrupted)
 	// A service manager signals the whole pipeline, and the daemon must be able to write until its exit.
 	defer context.AfterFunc(stopping, func() {
@@ -93,6 +94,9 @@ func (s *eventSender) runDaemon(ctx context.Context) error {
 	}
 	if startErr == nil {
 		err := s.superviseDaemon(child, pipe)
+		if errors.Is(err, errSupervisorEnded) {
+			child.outlastDaemon()
+		}
 		if child.stopSupervisor(); err != nil {
 			return err
 		}
@@ -103,7 +107,7 @@ func (s *eventSender) runDaemon(ctx context.Context) error {
 	return errors.Join(startErr, s.finishRun(stopping, interrupted, pipe.source))
 }
 
-// lockDaemon returns the file whose lock the daemon must inherit, or nil. While an earlier daemon still holds its own, that carries
+// lockDaemon returns the file whose lock a COMMAND must inherit, or nil. While an earlier daemon still holds its own, that carries
 // traffic which nothing counts.
 func (s *eventSender) lockDaemon(pipe *daemonPipe) *os.File {
 	name := pipe.source.GetStatus().Source

@@ -30,6 +30,7 @@ func (c *childProcess) waitForExit() {
 			orphanFailure = cmp.Or(orphanFailure, explainOrphanFailure(report))
 		default:
 			c.failure = errSupervisorEnded
+			c.isUnsupervised.Store(true)
 			return
 		}
 	}

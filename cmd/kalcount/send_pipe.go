@@ -155,6 +155,15 @@ func readPending(descriptor int, buffer []byte) (size int, err error) {
 	return size, nil
 }
 
+// discardOutput lets a daemon write until its output ends.
+func discardOutput(descriptor int) {
+	buffer := make([]byte, 4<<10)
+	for err := error(nil); err == nil; clear(buffer) {
+		pollInput(descriptor, time.Hour)
+		_, err = readPending(descriptor, buffer)
+	}
+}
+
 // pollInput waits up to timeout for data or the end of the input, and returns 0 if neither has come.
 func pollInput(descriptor int, timeout time.Duration) int16 {
 	descriptors := []unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN}}

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -22,6 +23,8 @@ import (
 const (
 	// supervisorPrefix and a supervisorConfig in JSON are the first argument. The command line follows.
 	supervisorPrefix = "--kalcount-supervisor="
+	// outputEnded says that no process has the command's output any more.
+	outputEnded syscall.Signal = 0
 	// orphanScanInterval bounds the lifetime of an orphan that cannot be shown to lack the command's output.
 	orphanScanInterval = 200 * time.Millisecond
 )
@@ -31,10 +34,11 @@ var processIDVariables = []string{"LISTEN_PID", "WATCHDOG_PID"}
 
 // supervisorConfig has inherited descriptors, of which 0 stands for none. Standard output is the command's.
 type supervisorConfig struct {
-	// Control is a socket. send writes a byte for each signal to the command, and reads a childReport in JSON per line.
+	// Control is a socket. send writes a byte for each signal to the command or outputEnded, and reads a childReport in JSON per line.
 	Control int
-	// DaemonOutput is the reading end of a daemon's output, and DaemonLock is its runfile.DaemonLock.
-	DaemonOutput, DaemonLock int
+	// DaemonLock is a runfile.DaemonLock.
+	DaemonLock int
+	IsDaemon   bool
 	// GroupID is the command's process group, or 0 for that of the supervisor.
 	GroupID int
 	// ProcessIDVariables must have the command's process ID. IsLauncher is set in the process that stores it and executes the command.
@@ -68,7 +72,7 @@ func init() {
 	var config supervisorConfig
 	err := json.Unmarshal([]byte(os.Args[1][len(supervisorPrefix):]), &config)
 	// systemd ignores SIGPIPE in its services. Go's runtime has replaced the inherited action, and does not disclose it.
-	if config.DaemonOutput != 0 {
+	if config.IsDaemon {
 		signal.Ignore(syscall.SIGPIPE)
 	}
 	if err == nil && config.IsLauncher {
@@ -132,12 +136,10 @@ type supervisor struct {
 	commandID int
 }
 
-// superviseCommand returns once send has closed the control socket, the command has exited, and a daemon's output has ended.
+// superviseCommand returns once send has closed the control socket, the command has exited, and so has each of a daemon's orphans
+// that may have its output.
 func superviseCommand(config supervisorConfig, commandLine []string) (err error) {
 	syscall.CloseOnExec(config.Control)
-	if config.DaemonOutput != 0 {
-		syscall.CloseOnExec(config.DaemonOutput)
-	}
 	control := os.NewFile(uintptr(config.Control), "control")
 	s := &supervisor{reports: json.NewEncoder(control), orphans: adoptOrphans()}
 	// The command gets signals only through send. Unlike an ignored signal, a handled one has its default action there.
@@ -150,7 +152,16 @@ func superviseCommand(config supervisorConfig, commandLine []string) (err error)
 	os.Stdout.Close()
 	s.sendReport(childReport{Kind: commandStarted, ProcessID: s.commandID})
 
-	for requests, scans := readSignals(control), time.Tick(orphanScanInterval); requests != nil || s.commandID != 0; {
+	mayHaveWriter, stopOrphans := config.IsDaemon, sync.OnceFunc(func() {
+		_ = syscall.Kill(0, syscall.SIGTERM) // This process group has only the command's descendants.
+	})
+	for requests, scans := readSignals(control), time.Tick(orphanScanInterval); ; {
+		if requests == nil && s.commandID == 0 {
+			if s.orphans.scanChildren(); !mayHaveWriter || !s.orphans.hasWriter() {
+				break
+			}
+			stopOrphans()
+		}
 		select {
 		case <-exits:
 			s.reapChildren()
@@ -159,17 +170,12 @@ func superviseCommand(config supervisorConfig, commandLine []string) (err error)
 		case requested, isOpen := <-requests:
 			if !isOpen {
 				requests, requested = nil, syscall.SIGTERM
-				go discardOutput(config.DaemonOutput)
 			}
-			if s.commandID != 0 {
+			if requested == outputEnded {
+				mayHaveWriter = false
+			} else if s.commandID != 0 {
 				_ = syscall.Kill(s.commandID, requested) // A command that has gained privileges keeps its lock instead.
 			}
-		}
-	}
-	if config.DaemonOutput != 0 && !waitForHangup(config.DaemonOutput, 0) {
-		_ = syscall.Kill(0, syscall.SIGTERM) // This process group has only the command's descendants.
-		for !waitForHangup(config.DaemonOutput, time.Hour) {
-			s.reapChildren()
 		}
 	}
 	if config.DaemonLock != 0 {
@@ -206,20 +212,10 @@ func (s *supervisor) reapChildren() {
 			return
 		case processID == s.commandID:
 			s.commandID = 0
+			s.orphans.removeChild(processID)
 			s.sendReport(childReport{Kind: commandExited, Status: status})
 		case s.orphans.removeChild(processID) && status != 0:
 			s.sendReport(childReport{Kind: orphanFailed, ProcessID: processID, Status: status})
-		}
-	}
-}
-
-// discardOutput lets a daemon write until its exit. It does nothing for the descriptor 0.
-func discardOutput(descriptor int) {
-	for buffer := make([]byte, 4<<10); descriptor != 0; clear(buffer) {
-		pollInput(descriptor, time.Hour)
-		if _, err := readPending(descriptor, buffer); err != nil {
-			clear(buffer)
-			return
 		}
 	}
 }

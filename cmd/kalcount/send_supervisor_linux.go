@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 	"strconv"
@@ -41,7 +42,8 @@ func (s orphanScanner) hasOutput(processID int) bool {
 	entries, listErr := os.ReadDir(directory + "fd")
 	isFound := slices.ContainsFunc(entries, func(entry os.DirEntry) bool {
 		target, _ := os.Readlink(directory + "fd/" + entry.Name()) // The descriptor may be closed by now.
-		return target == s.outputName || entry.Name() == "1" && strings.HasPrefix(target, "pipe:")
+		// A terminal is deleted with its reading end.
+		return strings.TrimSuffix(target, " (deleted)") == s.outputName || entry.Name() == "1" && strings.HasPrefix(target, "pipe:")
 	})
 	// A process that exits loses this link before its descriptors.
 	_, exitErr := os.Readlink(directory + "exe")
@@ -53,4 +55,9 @@ func (s orphanScanner) removeChild(processID int) bool {
 	mayWrite, isKnown := s.mayWrite[processID]
 	delete(s.mayWrite, processID)
 	return mayWrite || !isKnown
+}
+
+// hasWriter reports whether a child that may have the output has not been reaped.
+func (s orphanScanner) hasWriter() bool {
+	return slices.Contains(slices.Collect(maps.Values(s.mayWrite)), true)
 }

@@ -10,3 +10,5 @@ func adoptOrphans() orphanScanner { return orphanScanner{} }
 func (orphanScanner) scanChildren() {}
 
 func (orphanScanner) removeChild(int) bool { return true }
+
+func (orphanScanner) hasWriter() bool { return false }

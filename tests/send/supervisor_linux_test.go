@@ -1,6 +1,7 @@
 package send_test
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/stream"
+	"github.com/kalvane/kalcount/internal/stream/runfile"
 	"github.com/kalvane/kalcount/internal/stream/streamtest"
 )
 
@@ -24,13 +26,46 @@ func TestDaemonThatHasChangedItsUserIsStoppedWithItsKilledSend(t *testing.T) {
 	send.waitForOutput("stopped").expectExit(-1)
 }
 
+const (
+	// announceDaemon prints the process ID of the supervisor.
+	announceDaemon   = `trap '' TERM; echo $PPID ready >&2; `
+	closeDescriptors = `for number in $(seq 3 64); do eval "exec $number<&-"; done; `
+)
+
+func (p *process) killSupervisor() {
+	fields := strings.Fields(strings.Split(p.readOutput(), " ready")[0])
+	supervisorID, err := strconv.Atoi(fields[len(fields)-1])
+	assert.RequireNoError(p.T, err)
+	assert.RequireNoError(p.T, syscall.Kill(supervisorID, syscall.SIGKILL))
+}
+
+func TestDaemonThatIgnoresItsSignalCannotWriteAfterTheKillOfSend(t *testing.T) {
+	t.Parallel()
+	const daemon = announceDaemon + `while echo {}; do sleep 0.1; done; echo stopped >&2`
+	send := startSend(t, startRelay(t), "--continuous", "--", "sh", "-c", daemon).waitForOutput("ready")
+	send.sendSignal(syscall.SIGKILL).waitForOutput("stopped").expectExit(-1)
+}
+
+func TestSendOutlastsTheDaemonOfAKilledSupervisorAndAPlainPipeNoticesIt(t *testing.T) {
+	t.Parallel()
+	relay := startRelay(t)
+	const daemon = closeDescriptors + announceDaemon + `trap 'echo signaled >&2; exit 0' USR1; until read -t 0; do sleep 0.05; done`
+	send := startSend(t, relay, "--continuous", "--", "bash", "-c", daemon).waitForOutput("ready")
+	send.killSupervisor()
+	// The run file is free once the run has been aborted.
+	runFile, err := os.Open(runfile.GetDirectory(relay.SocketPath) + "/" + streamtest.SourceName)
+	assert.RequireNoError(t, err)
+	assert.RequireNoError(t, errors.Join(syscall.Flock(int(runFile.Fd()), syscall.LOCK_EX), runFile.Close()))
+	startSend(t, relay, "--continuous").waitForOutput("previous daemon")
+	send.sendSignal(syscall.SIGUSR1).expectExit(1, "signaled", "supervises")
+}
+
 func TestNoFrameCountsWhileTheDaemonOfAKilledSendRuns(t *testing.T) {
 	t.Parallel()
-	const announce = `trap '' TERM; echo $PPID ready >&2; `
 	for name, daemon := range map[string]string{
-		"with the supervisor":        announce + `exec cat`,
-		"without its descriptors":    announce + `for number in $(seq 3 64); do eval "exec $number<&-"; done; exec cat`,
-		"as the daemon's subprocess": announce + `trap 'exit 0' TERM; exec 3<&0; (trap '' TERM; exec cat <&3) & wait`,
+		"with the supervisor":        announceDaemon + `exec cat`,
+		"without its descriptors":    closeDescriptors + announceDaemon + `exec cat`,
+		"as the daemon's subprocess": announceDaemon + `trap 'exit 0' TERM; exec 3<&0; (trap '' TERM; exec cat <&3) & wait`,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -39,10 +74,7 @@ func TestNoFrameCountsWhileTheDaemonOfAKilledSendRuns(t *testing.T) {
 			relay.WaitUntil(hasEvent)
 			killed.sendSignal(syscall.SIGKILL).expectExit(-1)
 			if name == "with the supervisor" {
-				fields := strings.Fields(strings.Split(killed.readOutput(), " ready")[0])
-				supervisorID, err := strconv.Atoi(fields[len(fields)-1])
-				assert.RequireNoError(t, err)
-				assert.RequireNoError(t, syscall.Kill(supervisorID, syscall.SIGKILL))
+				killed.killSupervisor()
 			}
 			next := startSend(t, relay, "--continuous", "--", "cat").waitForOutput("previous daemon")
 			relay.WaitUntil(func(record streamtest.Record) bool { return record.BreakCount > 3 })
