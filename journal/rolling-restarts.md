@@ -50,3 +50,13 @@ The rest of the real runs' bytes is probably handshakes: each restart costs a th
 **Not built.** A node that joins reads each sum from both siblings, and again if one of them refuses. That is six to twelve sums, which matters only if a shard has a few dozen reports.
 
 **Tests.** `TestRestartsInTurnRepeatFewReports`, `TestRestartsInTurnCostNoRoundOnVerySlowLinks`, `TestQueuedEnrollmentDoesNotRepeatAPendingReport`.
+
+**A stop that ended during its commit.** After other changes, one order of `TestRestartsInTurnRepeatFewReports` had 1.41 times the bytes with clean stops. The uploads in flight had taken most of the 5 s, and the node exited while it was committing all that it held.
+Over twelve seeds, v0.4.0 had the same spread, so the fault was old.
+
+| Variant, twelve seeds | Mean | Highest |
+|---|---|---|
+| v0.4.0; the code that failed | 1.10; 1.07 | 1.28; 1.41 |
+| A stopping node commits at once. The test's three seeds passed with it. | 1.22 | 1.44 |
+| A first window of twice the required rate | 1.20 | 1.35 |
+| **5 s for the uploads, and 9 s in all** | 1.01 | 1.27 |

@@ -74,7 +74,7 @@ func (s *shard) checkUploadRequest(relayIndex int, request *protocol.UploadReque
 func (t *Tally) stepUploads(c *collection, now time.Time) {
 	reports := protocol.UploadClass{Round: c.round.ID, IsReport: true}
 	t.uploads.SetPaused(reports, t.isDraining())
-	c.expectsReports.Store(t.uploads.IsExpecting(reports))
+	c.expectsReports.Store(t.isAwaitingUploads(c, now))
 	t.uploads.SetPaused(protocol.UploadClass{Round: c.round.ID}, c.areKeepersBehind())
 	c.recordAdvance(t.uploads.CountPartialUploads(reports), now)
 	isCommitSlow := slices.ContainsFunc(c.shards, func(s *shard) bool { return s != nil && s.isCommitSlow() })
