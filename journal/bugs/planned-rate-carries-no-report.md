@@ -25,7 +25,7 @@ A node announced a spread only above 1,024 relays and after a measured burst, wh
 | Slots time out by the required rate; a register's timeout no longer sets the keepalive period | 78 reports and 576 dials after 218 s |
 | `BurstDelay` in the probe's timeout | 9 reports and 477 dials after 219 s |
 | Slow uploads and the window's trials are judged as late | 335 dials after 149 s with the first; no visible gain from the second |
-| No probe for half of `BurstDelay`, no heartbeat while reports wait, at most five unacknowledged progress frames | QUARTER_RESULT |
+| No probe for half of `BurstDelay`, no heartbeat while reports wait, at most five unacknowledged progress frames | 300 reports after 532 s, without a dial |
 
 **Wrong guesses.** I took the dials for relays whose probes had timed out, and lengthened those timeouts twice. A count of packets by size showed that probes, heartbeats and progress frames had filled the *outgoing* link, and a log of the relays' reasons showed resets by the node's kernel.
 I should have counted packets first. The first packet of every idle connection is also sent four to six times, because its retransmission timeout is still 0.2 s. Linux lets no socket raise that minimum.

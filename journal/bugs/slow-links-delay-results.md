@@ -10,10 +10,10 @@ The shipped schedule has a sixtieth of those polls.
 
 **With random faults,** twelve nodes at 1 Mbit/s, where `plan` states 1.4, still fail checks of the seeds whose names end in `_slow`. A node that has lost its disk fetches several results at once, beside the open rounds' traffic, and `plan` allows nothing for that.
 In three such runs, one result was 15.5 s late, one node served a result over 10 s after another, `redundancy_lost` outlasted 10 s, and a relay that had just started got its descriptor too late.
-An independent model also saw a restored tally confirm no report for 10 s, and then take a relay's later report before its earlier one, which was excluded. [Earlier code](../closing-priority.md#the-largest-cause-was-no-closing) lost up to half of the rounds of such a run.
+[Earlier code](../closing-priority.md#the-largest-cause-was-no-closing) lost up to half of the rounds of such a run.
 
 **Rules that would fix it** (not built). A node that receives a closing request spaces its polls, and asks its peers to do so. Reachability, the agreed time and the readers' freshness all count in poll intervals, and would have to follow.
-A node fetches old results only while its link is idle, and a relay uploads one round at a time.
+A node fetches old results only while its link is idle. A relay [now reports the earlier round first](later-report-precedes-earlier.md), and its heartbeats [yield to reports](planned-rate-carries-no-report.md).
 
 **Remedy.** Faster links, or a longer `report_grace` and `publish_timeout`. With the throttle at 112 kbit/s, the scenario passes.
 
