@@ -16,4 +16,6 @@
 
 **Cost.** About 250 MB more at the tally for 6,500 relays, from the round's end to the proposal, and one copy of each report. An image of a node's memory in that time has all of its masked reports, where it had those in freed memory. Reading one still takes every keeper's round key.
 
+A relay whose disk is reverted to a checkpoint of the round, between its report and the deadline, is now excluded too, although that report was exact. The reverted run cannot omit its notice. It sees a checkpoint, and a source whose later runs it lacks. A copy sees the same if it was started from that checkpoint with a daemon of its own, whose frames expired while the relay was down. The report then lacks those events.
+
 **Tests.** `TestConflictExcludesTheReportOfARunThatHasStopped`, `TestConflictNoticeOutlivesItsSenderAndTheTally`.

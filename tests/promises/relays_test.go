@@ -54,7 +54,10 @@ var relayScenarios = []scenario{
 		// The snapshot holds the report of round 0 and returns after its result.
 		fault{23, "relay-4", record.Stop, 1}, fault{34, "relay-4", record.Rollback, 1},
 	),
-	newScenario("relay_old_disks_after_clean_exit", []expectation{expectExcluded(1), expectExcluded(2, 3, 4), published},
+	newScenario("relay_old_disks_after_clean_exit", []expectation{
+		// A run from an old checkpoint cannot tell whether the report of round 0 has the runs that its source has had since.
+		{outcome: check.MustPublish, excluded: []int{1}, includedOrConflicted: []int{2, 3}}, expectExcluded(2, 3, 4), published,
+	},
 		// Each checkpoint follows a daemon's clean exit, and a whole source runs before it is restored. The first
 		// meets a wiped tally; the others return a round later, with and without that round's vector.
 		fault{1, "relay-1", record.SourceStop, 2}, fault{2, "relay-1", record.Stop, 0.5}, fault{5, "relay-1", record.SourceStop, 3},

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kalvane/kalcount/tests/harness/api"
 	"github.com/kalvane/kalcount/tests/promises/record"
 )
 
@@ -31,6 +32,11 @@ func (c *checker) isStatementBinding(statement record.Statement, servedTime time
 	}
 	if !statement.IsCounted {
 		return !c.nodeFaults.hasFault(statement.Relay, statement.Time, servedTime, record.OldState, record.Rollback)
+	}
+	// A run from an old disk sends a conflict notice, as a copy does.
+	isConflicted := slices.Contains(c.totals[statement.Round].Excluded, api.Exclusion{Relay: statement.Relay, Reason: "conflict"})
+	if isConflicted && c.nodeFaults.hasFault(statement.Relay, statement.Time, servedTime, record.OldState, record.Rollback) {
+		return false
 	}
 	// Until the vote, only the tally's disks hold a confirmed report; one node's loss is no fault of a replicated tally.
 	// A relay that is connected learns of a loss within the settle time.
