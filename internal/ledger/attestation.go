@@ -10,6 +10,10 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
+// reservationDirectory holds by round the digest of the summary that this node of the tally has accepted. A file outlives the
+// arrival of the result, since a read error can drop that.
+const reservationDirectory = "reserved-results"
+
 // ErrNotReserved reports that no majority of the tally's nodes has accepted a result.
 var ErrNotReserved = errors.New("no majority of the tally's nodes has accepted the result")
 
@@ -67,14 +71,14 @@ func (l *Ledger) reserveResult(round *protocol.Round, summary codec.Digest, done
 
 // HandleResultReservation answers a sibling. An honest keeper's signatures are deterministic, so only a dishonest one causes a refusal.
 func (l *Ledger) HandleResultReservation(request *protocol.ResultReservation) protocol.Message {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	accepted, isReserved := l.reservedResults[request.Round]
-	if entry := l.findEntry(request.Round); entry != nil && entry.Inventory.HasResult() {
+	roundMutex := l.getRoundMutex(request.Round)
+	roundMutex.Lock()
+	defer roundMutex.Unlock()
+	accepted, name := request.Summary, formatName(reservationDirectory, request.Round)
+	if entry := l.Get(request.Round); entry != nil && entry.Inventory.HasResult() {
 		accepted = entry.Summary
-	} else if !isReserved {
-		accepted = request.Summary
-		l.reservedResults[request.Round] = accepted
+	} else if !l.env.LoadOrExit(name, &accepted) {
+		l.env.SaveOrExit(name, accepted)
 	}
 	if accepted != request.Summary {
 		return protocol.Refuse(protocol.Conflict, "node %d has accepted another result of round %s: a keeper has signed in two ways", l.env.NodeIndex, request.Round)

@@ -10,6 +10,7 @@ import (
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/ledger"
+	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/protocol/protocoltest"
 	"github.com/kalvane/kalcount/internal/vector"
@@ -83,4 +84,31 @@ func TestNodesOfTheTallyAssembleOnlyOneOfTwoResults(t *testing.T) {
 	if c.expectOneResult(); errs[0] != nil || !errors.Is(errs[1], ledger.ErrNotReserved) {
 		t.Errorf("the nodes have the errors %v, expected none and %v", errs, ledger.ErrNotReserved)
 	}
+}
+
+// Node 0 stores its result with the reservation of node 1, and is then cut off. Node 1 restarts.
+func TestReservationOfAResultSurvivesARestart(t *testing.T) {
+	err := assembleSecondResult(t, func(store node.Store) node.Store { return store })
+	if !errors.Is(err, ledger.ErrNotReserved) {
+		t.Errorf("the second result has the error %v, expected %v", err, ledger.ErrNotReserved)
+	}
+}
+
+// assembleSecondResult returns the error of AddResult at node 2, after node 1 has restarted with the result of selectStore.
+func assembleSecondResult(t *testing.T, selectStore func(node.Store) node.Store) error {
+	c, _, results := newCertifiedCluster(t, 3)
+	first, restarted, second := c.nodes[0], c.nodes[1], c.nodes[2]
+	for _, n := range c.nodes {
+		n.cannotFetch = true
+	}
+	errs := [2]error{errors.ErrUnsupported, errors.ErrUnsupported}
+	second.isDown = true
+	first.AddResult(first.Get(roundID), results[0].Releases, func(err error) { errs[0] = err })
+	c.runFor(0)
+	assert.RequireNoError(t, errs[0])
+	first.isDown, second.isDown = true, false
+	c.startNode(c.peers.Generations[0].Tally.WithAddress(restarted.address), 1, restarted.settings, selectStore(restarted.store))
+	second.AddResult(second.Get(roundID), results[1].Releases, func(err error) { errs[1] = err })
+	c.runFor(time.Second)
+	return errs[1]
 }

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/approval"
-	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/ledger/clock"
 	"github.com/kalvane/kalcount/internal/network"
@@ -104,11 +103,9 @@ type Ledger struct {
 	readQuotas           map[identity.PublicKey]readQuota
 	hedgedCalls          []*hedgedCall
 	unsignedObservations map[protocol.RoundID]*protocol.Observation
-	// reservedResults holds the summary that this node of the tally has accepted for each round without a result.
-	reservedResults map[protocol.RoundID]codec.Digest
-	gaps            []gap
-	activity        activity
-	auditInventory  protocol.AuditInventory
+	gaps                 []gap
+	activity             activity
+	auditInventory       protocol.AuditInventory
 }
 
 // Open loads the ledger from the store of env.
@@ -120,7 +117,6 @@ func Open(env *node.Environment) *Ledger {
 	l := &Ledger{
 		env: &agreedEnv, clock: agreedClock, key: env.Key.Public(), runID: runID, runSecret: rand.Text(), incarnation: runID,
 		unsignedObservations: map[protocol.RoundID]*protocol.Observation{}, readQuotas: map[identity.PublicKey]readQuota{},
-		reservedResults: map[protocol.RoundID]codec.Digest{},
 	}
 	settings := env.GetSettings()
 	l.generationState.Store(&generationState{checked: settings, generations: settings.Generations})

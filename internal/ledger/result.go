@@ -87,7 +87,6 @@ func (l *Ledger) storeResult(encoded *encodedResult, evidence *protocol.Evidence
 		if !entry.Inventory.HasResult() {
 			entry.setPendingSets(nil)
 			entry.record = record{Times: round.Times, Summary: codec.HashBytes(encoded.summary), Receipts: entry.Receipts, Attestation: evidence.Attestation}
-			delete(l.reservedResults, round.ID)
 			entry.Round = nil
 			entry.Roster = nil
 			if index := entry.Network.FindKeeper(l.key); index >= 0 {

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
@@ -100,4 +102,30 @@ func TestKeeperGetsTheProposalOnceUnlessItLosesIt(t *testing.T) {
 			t.Errorf("keeper %d received %q, expected %q", keeperIndex, received[keeperIndex], expected)
 		}
 	}
+}
+
+// No keeper gets the first copy of the result, which the tally then fails to read.
+func TestTallyAssemblesADroppedResultAgain(t *testing.T) {
+	f := newEnrolledFixture(t)
+	f.sendReports(0xff)
+	var certified *ledger.Entry
+	f.onRequest = func(_ int, message protocol.Message) protocol.Message {
+		if entry := f.tally.GetLedger().Get(roundID); entry != nil && entry.IsAssemblable() {
+			certified = entry
+		}
+		if request, isAdvance := message.(*protocol.AdvanceRequest); isAdvance && request.Inventory.HasResult() {
+			return protocol.Refuse(protocol.Unavailable, "the keeper is catching up")
+		}
+		return nil
+	}
+	if f.closeRound(); !f.tally.GetLedger().Get(roundID).Inventory.HasResult() {
+		t.Fatal("the tally has assembled no result")
+	}
+	assert.RequireNoError(t, f.store.Remove(ledger.ResultDirectory+"/"+roundID.String()))
+	if f.advanceTo(f.runtime.Now().Add(2 * time.Second)); f.tally.GetLedger().Get(roundID) != nil {
+		t.Fatal("the tally has not dropped the round's entry")
+	}
+	f.onRequest = nil
+	f.offerEvidence(protocol.Evidence{Round: roundID, Descriptor: certified.Descriptor, Proposal: certified.Proposal, Votes: certified.Votes}, certified.Inventory)
+	f.requireTotal(0xff)
 }

@@ -12,6 +12,8 @@
 
 The tally now also assembles a result again if a read error has dropped the only copy, which was a lead by reading.
 
-**Cost.** One signature, and one round trip between the tally's nodes before the result. Public files are unchanged. The nodes accept the digest in memory, so a liar still succeeds if one restarts at that moment, or if the tally loses its disks.
+**Cost.** One signature, and one round trip and two writes in sequence at the tally's nodes before the result. Each node keeps one small file per round. Public files are unchanged.
 
-**Tests.** `TestKeeperThatSignsTwiceCannotSplitTheResult`, `TestNodesOfTheTallyAssembleOnlyOneOfTwoResults`, `TestAttestedResultIsPublishedWithoutTheTally`.
+**Failed attempt.** At first the nodes accepted the digest in memory, so the restart of one let a second majority accept another. The loss of its disk still does.
+
+**Tests.** `TestKeeperThatSignsTwiceCannotSplitTheResult`, `TestNodesOfTheTallyAssembleOnlyOneOfTwoResults`, `TestAttestedResultIsPublishedWithoutTheTally`, `TestReservationOfAResultSurvivesARestart`, `TestTallyAssemblesADroppedResultAgain`.
