@@ -72,7 +72,19 @@ func New(runtime node.Runtime, ownKey identity.PublicKey) *Clock {
 // Now implements node.Runtime.
 func (c *Clock) Now() time.Time { return c.reading.Load().origin.Add(c.GetUptime()) }
 
-func (c *Clock) readLocalOrigin() time.Time { return c.Runtime.Now().Add(-c.GetUptime()) }
+// maxReadDuration bounds the error of readLocalOrigin.
+const maxReadDuration = Tolerance / 10
+
+// readLocalOrigin reads again after a pause of this process between the two clocks, which would look like a step.
+func (c *Clock) readLocalOrigin() time.Time {
+	for {
+		start := c.GetUptime()
+		now := c.Runtime.Now()
+		if end := c.GetUptime(); end-start <= maxReadDuration {
+			return now.Add(-end)
+		}
+	}
+}
 
 // isOutdated reports whether the wall clock has gained on the monotonic clock since the sample was taken. That is a
 // forward step, or a suspension of the machine during which the monotonic clock stopped. A nil sample is outdated.
