@@ -65,6 +65,7 @@ type Keeper struct {
 // New restores a node from its store. It erases every round key that has been used.
 func New(env *node.Environment, keys node.RoundKeys) *Keeper {
 	disk := node.NewMonitoredStore(env.Store, env.Runtime)
+	keys.SetLoadMonitor(disk.BeginWrite)
 	k := &Keeper{env: env, keys: monitoredKeys{keys, disk}, disk: disk}
 	k.restoreKeys()
 	k.restoreEscrowState()

@@ -74,3 +74,12 @@ func TestPeriodicErasureDoesNotTrustTheClockAtBoot(t *testing.T) {
 	f.keeper.EraseExpiredKeys()
 	f.requireKeyCount(1)
 }
+
+func TestKeeperWithStalledKeyLoadFailsItsPolls(t *testing.T) {
+	f := newStallFixture(t)
+	endLoad := f.RoundKeys[f.index].BeginLoad()
+	f.runtime.SetTime(f.runtime.Now().Add(10 * time.Second))
+	nodetest.RequireRefusal(t, f.sendRequest(new(protocol.SyncRequest)), "has not returned")
+	endLoad()
+	nodetest.RequireRefusal(t, f.sendRequest(new(protocol.SyncRequest)), "")
+}

@@ -33,6 +33,8 @@ type RoundKeys struct {
 	location *location
 	// leaseDuration is that of new workers.
 	leaseDuration time.Duration
+	// beginLoad is nil until SetLoadMonitor.
+	beginLoad func() (endLoad func())
 
 	// logMutex guards openLogs, the part logs with an open file in the order of their opening. It is taken before theirs.
 	logMutex sync.Mutex
@@ -233,6 +235,13 @@ func (k *RoundKeys) stopWorker(id node.KeyID) {
 	}
 }
 
+// SetLoadMonitor implements node.RoundKeys.
+func (k *RoundKeys) SetLoadMonitor(beginLoad func() (endLoad func())) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	k.beginLoad = beginLoad
+}
+
 func (k *RoundKeys) ensureWorker(id node.KeyID, allowsEmpty bool) (*keyWorker, error) {
 	missedPingLimit := initialMissedPingLimit
 	if previous := k.workers[id]; previous != nil && previous.isRunning() {
@@ -240,6 +249,9 @@ func (k *RoundKeys) ensureWorker(id node.KeyID, allowsEmpty bool) (*keyWorker, e
 	} else if previous != nil && previous.isUnresponsive.Load() {
 		// The machine may be too slow for the previous limit.
 		missedPingLimit = 2 * previous.missedPingLimit
+	}
+	if k.beginLoad != nil {
+		defer k.beginLoad()()
 	}
 	if err := k.checkPath(); err != nil {
 		return nil, err

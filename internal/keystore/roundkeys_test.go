@@ -224,3 +224,20 @@ func FuzzLoadKey(f *testing.F) {
 		}
 	})
 }
+
+func TestMonitorMeasuresTheStartOfAWorker(t *testing.T) {
+	keys, _ := createKey(t)
+	keys.Unload(testKeyID)
+	var workerCounts []int
+	recordWorkerCount := func() { workerCounts = append(workerCounts, len(keys.workers)) }
+	keys.SetLoadMonitor(func() func() {
+		recordWorkerCount()
+		return recordWorkerCount
+	})
+	for range 2 {
+		assert.RequireNoError(t, keys.PrepareSum(testKeyID, smallScope, nil))
+	}
+	if expected := []int{0, 1}; !slices.Equal(workerCounts, expected) {
+		t.Errorf("the monitor has seen the worker counts %v, expected %v", workerCounts, expected)
+	}
+}

@@ -57,6 +57,9 @@ const MaxActiveRoundCount = 4 * protocol.MaxRoundsAhead
 type RoundKeys interface {
 	EscrowKeys
 
+	// SetLoadMonitor makes beginLoad precede each load of a key into memory, and its result follow. A load syncs the key's file, and any
+	// method that uses a key can cause one.
+	SetLoadMonitor(beginLoad func() (endLoad func()))
 	// List returns the keys on disk, ordered by round. It erases those that are corrupt.
 	List() ([]RoundKeyInfo, error)
 	// Create durably stores a fresh key, or with a placement its share of one. It replaces any with that id.

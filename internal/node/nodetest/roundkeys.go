@@ -33,6 +33,8 @@ const (
 type RoundKeys struct {
 	// OnEscrow, if set, observes each share that is sealed to an escrow key.
 	OnEscrow func(SealedEscrow)
+	// BeginLoad is the argument of SetLoadMonitor. No load calls it, since none syncs.
+	BeginLoad func() (endLoad func())
 
 	mutex   sync.Mutex
 	store   node.Store
@@ -59,6 +61,9 @@ func (r *RoundKeys) lock() func() {
 	}
 	return r.mutex.Unlock
 }
+
+// SetLoadMonitor implements node.RoundKeys.
+func (r *RoundKeys) SetLoadMonitor(beginLoad func() (endLoad func())) { r.BeginLoad = beginLoad }
 
 // Clone returns a copy of the files, as after a restart. The store must be a *Store.
 func (r *RoundKeys) Clone() *RoundKeys {
