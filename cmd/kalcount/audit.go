@@ -23,8 +23,6 @@ import (
 )
 
 const (
-	// exportLogName is the file beside config.toml that lists the node's exports.
-	exportLogName = "audit-exports.log"
 	// recordDelay exceeds the usual time from a node's result to its audit record.
 	recordDelay        = 5 * time.Second
 	recordPollInterval = 100 * time.Millisecond
@@ -83,7 +81,7 @@ func (e *auditExport) writeExport(command *cobra.Command, cfg *config.Config) er
 	if err != nil {
 		return fmt.Errorf("round %s: %w", id, err)
 	}
-	logPath := filepath.Join(filepath.Dir(cfg.Path), exportLogName)
+	logPath := filepath.Join(filepath.Dir(cfg.Path), config.AuditExportLogName)
 	log, err := os.ReadFile(logPath)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err

@@ -165,5 +165,5 @@ func TestAuditExportLogsAnExportThatEndsDuringItsPrompt(t *testing.T) {
 		assert.RequireNoError(t, err)
 	}))
 	assert.RequireNoError(t, root.ExecuteContext(t.Context()))
-	assert.ExpectText(t, configtest.ReadFile(t, filepath.Join("tally", exportLogName)), "exit_bytes\n", "exit_streams\n")
+	assert.ExpectText(t, configtest.ReadFile(t, filepath.Join("tally", "audit-exports.log")), "exit_bytes\n", "exit_streams\n")
 }

@@ -97,7 +97,7 @@ func (w archiveWriter) addNode(cfg *config.Config) (saved savedRecord, err error
 		return saved, err
 	}
 	saved.usageRound = approvals.Round
-	if err := w.addStateFiles(cfg); err != nil {
+	if err := w.addOptionalFiles(cfg); err != nil {
 		return saved, err
 	}
 	saved.names = map[string]bool{}
@@ -116,16 +116,18 @@ func (w archiveWriter) addNode(cfg *config.Config) (saved savedRecord, err error
 	return saved, nil
 }
 
-// addStateFiles omits a file that is missing or a link.
-func (w archiveWriter) addStateFiles(cfg *config.Config) error {
+func (w archiveWriter) addOptionalFiles(cfg *config.Config) error {
+	err := w.addOptionalFile(config.AuditExportLogName, filepath.Join(filepath.Dir(cfg.Path), config.AuditExportLogName))
 	for _, name := range stateFileNames {
-		source := filepath.Join(cfg.StateDirectory, name)
-		if info, err := os.Lstat(source); err != nil || !info.Mode().IsRegular() {
-			continue
-		}
-		if err := visitFile(path.Join(stateDirectory, name), source, w.addMember); err != nil {
-			return err
-		}
+		err = errors.Join(err, w.addOptionalFile(path.Join(stateDirectory, name), filepath.Join(cfg.StateDirectory, name)))
+	}
+	return err
+}
+
+// addOptionalFile omits a source that is missing or a link.
+func (w archiveWriter) addOptionalFile(name, source string) error {
+	if info, err := os.Lstat(source); err == nil && info.Mode().IsRegular() {
+		return visitFile(name, source, w.addMember)
 	}
 	return nil
 }

@@ -141,3 +141,14 @@ func TestBackupKeepsTheSlotAndTheMembership(t *testing.T) {
 		t.Errorf("restored node %d with the settings %+v (error %v)", restored.NodeIndex, settings, err)
 	}
 }
+
+func TestRestoredCollectorListsItsEarlierAuditExports(t *testing.T) {
+	const name, line = "audit-exports.log", "2027-01-07T00:00:00Z round 20270106T000000Z exit_bytes\n"
+	cfg := configtest.NewNode(t, config.Keeper, 1)
+	configtest.WriteFile(t, filepath.Join(filepath.Dir(cfg.Path), name), line)
+	path, _ := createArchive(t, cfg)
+	directory := filepath.Join(t.TempDir(), "restored")
+	_, err := Restore(path, directory)
+	assert.RequireNoError(t, err)
+	assert.ExpectText(t, configtest.ReadFile(t, filepath.Join(directory, name)), line)
+}

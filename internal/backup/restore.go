@@ -165,7 +165,7 @@ func extractMember(header *tar.Header, content io.Reader, directory string) erro
 	})
 	isInstalledFile := path.Dir(name) == approvedDirectory ||
 		slices.Contains([]string{config.FileName, keyName, networkName, config.MembershipFileName, string(approval.Measurement), string(approval.Roster)}, name) ||
-		slices.Contains(relayFileNames, name)
+		slices.Contains(relayFileNames, name) || name == config.AuditExportLogName
 	isStateFile := path.Dir(name) == stateDirectory && slices.Contains(stateFileNames, path.Base(name))
 	isAllowedName := fs.ValidPath(name) && (isLedgerFile || isStateFile || isInstalledFile)
 	if !isAllowedName || header.Typeflag != tar.TypeReg {

@@ -19,6 +19,9 @@ import (
 // MembershipFileName is the default of Config.Membership.
 const MembershipFileName = "membership.toml"
 
+// AuditExportLogName is the file beside FileName that lists a collector's audit exports.
+const AuditExportLogName = "audit-exports.log"
+
 // membershipFile has one record at its top level.
 type membershipFile struct {
 	membershipTable
