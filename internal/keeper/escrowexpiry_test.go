@@ -1,13 +1,16 @@
 package keeper_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
 // Node 1 is offline with its share, and node 2 never opens its own.
@@ -156,15 +159,25 @@ func TestUnopenedShareExpiresAlthoughTheStateDirectoryStalls(t *testing.T) {
 
 // Node 2 assumes that each round of its partition has expired, and erases that round's escrow key.
 func TestLongPartitionCostsANodeNoLaterShare(t *testing.T) {
+	assert.RequireNoError(t, checkShareAfterPartition(t, 5))
+}
+
+func TestPartitionBeyondTheEscrowKeysCostsANodeNoLaterShare(t *testing.T) {
+	knownissue.ExpectFailure(t, "long-partition-erases-escrow-key", checkShareAfterPartition(t, 15), "lacks its share")
+}
+
+// checkShareAfterPartition isolates node 2 for roundCount rounds, and then stops node 1.
+func checkShareAfterPartition(t *testing.T, roundCount int) error {
 	c := newEnrolledCluster(t, 1)
 	c.setIsolated(2, true)
 	c.isCutFromCollectors[2] = true
-	c.runFor(5 * time.Minute)
-	request := &protocol.RoundKeyRequest{Round: roundID + 7*60, Measurement: c.Measurement.ComputeDigest()}
+	c.runFor(time.Duration(roundCount) * time.Minute)
+	request := &protocol.RoundKeyRequest{Round: roundID + protocol.RoundID(roundCount+2)*60, Measurement: c.Measurement.ComputeDigest()}
 	laterKey := nodetest.RequireAnswer[protocol.RoundKeyResponse](t, c.sendRequest(0, request)).PublicKey
 	c.nodes[1].isStopped = true
 	c.setIsolated(2, false)
 	if c.runFor(recoveryTime); !c.holdsShare(2, laterKey) {
-		t.Error("node 2 lacks its share of the later key")
+		return errors.New("node 2 lacks its share of the later key")
 	}
+	return nil
 }

@@ -11,9 +11,11 @@ import (
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/protocol/protocoltest"
 	"github.com/kalvane/kalcount/internal/vector"
+	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
 // newCertifiedCluster returns a cluster with a certified round, and two valid results that differ in the release of keeper 2.
@@ -92,6 +94,14 @@ func TestReservationOfAResultSurvivesARestart(t *testing.T) {
 	if !errors.Is(err, ledger.ErrNotReserved) {
 		t.Errorf("the second result has the error %v, expected %v", err, ledger.ErrNotReserved)
 	}
+}
+
+func TestReservationOfAResultSurvivesALostDisk(t *testing.T) {
+	var violation error
+	if assembleSecondResult(t, func(node.Store) node.Store { return nodetest.NewStore() }) == nil {
+		violation = errors.New("two nodes have stored different results")
+	}
+	knownissue.ExpectFailure(t, "lost-disk-forgets-reserved-result", violation, "different results")
 }
 
 // assembleSecondResult returns the error of AddResult at node 2, after node 1 has restarted with the result of selectStore.
