@@ -21,6 +21,8 @@ const (
 	partSize = 1500
 	// pollSize is what a node sends per other node and sync interval, in bytes.
 	pollSize = 1500
+	// settingsPollSize is what a node sends per sibling and second in every schedule, in bytes: its polls of the files, and its answers.
+	settingsPollSize = 1500
 	// ballotSumCount counts the sums that a keeper's node sends for its vote: to both siblings the proposal, and then a ballot
 	// with the proposal and the mask sum, and to the tally the release.
 	ballotSumCount = 2*(1+2) + 1
@@ -94,6 +96,9 @@ func predictLinks(schedule measurement.Schedule, groups []Threshold, keeperCount
 	links.ReplicatedTally = computeRate(links.DownloadBytes/2+(keeperCount+2)*describeSize, links.EnrollmentBytes/2,
 		max(links.ReportBytes/2, (keeperCount+2)*resultSize))
 	links.Keeper = computeRate(2*describeSize, 2*partsSize, ballotSumCount*sumSize+ballotProposalCount*sizes.includedSet+2*resultSize)
+	settingsRate := convertToMbit((network.ReplicaCount-1)*settingsPollSize, time.Second)
+	links.ReplicatedTally += settingsRate
+	links.Keeper += settingsRate
 	return links
 }
 

@@ -25,8 +25,9 @@ func TestLinksFollowTheBusiestPhase(t *testing.T) {
 	} {
 		links := predictLinks(measurement.Schedule{RoundDuration: 24 * time.Hour, EnrollWindow: test.enrollWindow, ReportGrace: test.reportGrace}, test.groups, 6, documentSizes{})
 		isNear := func(rate, expected float64) bool { return math.Abs(rate-test.polls-expected) <= 1e-9 }
-		if !isNear(links.SingleTally, test.single) || !isNear(links.ReplicatedTally, test.replicated) || !isNear(links.Keeper, test.keeper) {
-			t.Errorf("%s: links are %+v, expected %g, %g and %g Mbit/s, plus %g for polls", name, links, test.single, test.replicated, test.keeper, test.polls)
+		const settingsRate = 0.036
+		if !isNear(links.SingleTally, test.single) || !isNear(links.ReplicatedTally-settingsRate, test.replicated) || !isNear(links.Keeper-settingsRate, test.keeper) {
+			t.Errorf("%s: links are %+v, expected %g, %g and %g Mbit/s, plus %g for polls and %g for those of siblings", name, links, test.single, test.replicated, test.keeper, test.polls, settingsRate)
 		}
 	}
 }
