@@ -128,6 +128,7 @@ The *starting design* is the plan from which the first release was built. An ent
 | [Relay CPU](relay-cpu.md) | A relay's profile and runtime settings |
 | [Finalize](finalize.md) | From the report deadline to a verified result |
 | [Scale](scale.md) | Rooflines and bottlenecks up to 250,000 relays |
+| [Cost of the fixes](cost-of-fixes.md) | What the fixes after v0.4.0 cost in turnaround and memory |
 
 ## Checks
 

@@ -136,7 +136,8 @@ func (m *matcher) findRangeText(text []byte, kind valueKind) int {
 		defer confine.Erase(text)
 	}
 	integers, isRange := measurement.ParseRange(text)
-	if !isRange || integers.Low > integers.High {
+	// unescapeText may have cut a longer text short.
+	if !isRange || integers.Low > integers.High || len(text) > measurement.MaxNameBytes {
 		return m.otherBin
 	}
 	if found := m.findSegment(integers.Low); found == m.findSegment(integers.High) && found.stride == 0 {

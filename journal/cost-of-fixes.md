@@ -1,0 +1,17 @@
+# What the fixes after v0.4.0 cost
+
+`full-size.toml` (6,500 relays, 6 keepers, audits on) ran with its output in memory, on an otherwise idle machine of 32 AMD EPYC cores. aa21d6e5 and 5aa0d349 ran in turn, three times each.
+Every round was exact, and both versions included the same 6,305 and 6,110 relays: all that the workload does not kill.
+
+| Figure | aa21d6e5 | 5aa0d349 |
+|---|---|---|
+| Turnaround of the slower round, in seconds | 2.65, 2.15, 2.32 | 2.60, 2.89, 4.52 |
+| Finalizing, over all six rounds, in seconds | 0.31 to 0.46 | 0.51 to 1.42 |
+| CPU time of the whole run, in seconds | 567, 496, 514 | 571, 570, 655 |
+| Peak memory of a process of sources, in MB | 68 to 69 | 180 to 193 |
+| A relay's upload per round, in bytes | 48,220 | 48,320 |
+
+The median turnaround grew by a quarter. In the run of 4.52 s, the machine's processors waited 293 s for their host, against at most 50 s in the others.
+The fixes were measured together. By reading, finalizing pays for the signed consents, which every keeper verifies. The sources' memory was not traced.
+
+`send --continuous -- COMMAND` fell from 3.5 to 1.3 million events per second with [its terminal](bugs/buffered-daemon-is-miscounted.md), in one run on a busy machine. Slow links and the large networks were not measured again.
