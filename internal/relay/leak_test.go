@@ -79,3 +79,21 @@ func TestPauseBeyondTheRetentionExcludesAnIdleSourceToo(t *testing.T) {
 		f.requireCounts(expected, 0)
 	}
 }
+
+func TestInclusionOfABatchRelayShowsNoEventOfAnInterval(t *testing.T) {
+	var isReported [2]bool
+	for eventCount := range isReported {
+		f := newFixtureWithStatistic(t, batchOnly, "interval = '10s'")
+		f.announceRounds()
+		f.advanceTo(1)
+		f.sendBatch(0)
+		f.sendBatch(eventCount)
+		f.advanceTo(75)
+		isReported[eventCount] = f.checkReported() == nil
+	}
+	var violation error
+	if isReported[0] != isReported[1] {
+		violation = fmt.Errorf("without and with an event, the relay reports %t", isReported)
+	}
+	knownissue.ExpectFailure(t, "interval-event-shows-in-exclusion", violation, "reports [true false]")
+}
