@@ -27,6 +27,19 @@ A node announced a spread only above 1,024 relays and after a measured burst, wh
 | Slow uploads and the window's trials are judged as late | 335 dials after 149 s with the first; no visible gain from the second |
 | No probe for half of `BurstDelay`, no heartbeat while reports wait, at most five unacknowledged progress frames | 300 reports after 532 s, without a dial |
 
+**The sweep,** one run each. The planned rates are those before [the siblings' polls](plan-omits-sibling-polls.md) were added. No run had over 300 relays.
+
+| Relays; nodes | Reports; grace period | Rate | Last report, s | Result |
+|---|---|---|---|---|
+| 300; 3 | 5 KB; 4 minutes | Planned | 97 | Every relay |
+| 300; 1, which is killed and restarted | The same | Planned | 158 | Every relay |
+| 300; 3 | The same | A quarter | 532 | None by 814 s, when I ended the run |
+| 300; 3 | 38 KB; 30 minutes | Planned | At most 584 | Not awaited |
+| 48; 3 | The same | 100 and 64 kbit/s | At most 131; 138 | Not awaited |
+| 20; 3 | The same | 45 kbit/s | 117 | Not awaited |
+
+At a quarter of the rate, the polls between siblings alone nearly fill the link, and rounds of 16 minutes then keep it full. The nodes lost their connections to each other during the closing, which is part of [an open bug](slow-links-delay-results.md).
+
 **Wrong guesses.** I took the dials for relays whose probes had timed out, and lengthened those timeouts twice. A count of packets by size showed that probes, heartbeats and progress frames had filled the *outgoing* link, and a log of the relays' reasons showed resets by the node's kernel.
 I should have counted packets first. The first packet of every idle connection is also sent four to six times, because its retransmission timeout is still 0.2 s. Linux lets no socket raise that minimum.
 

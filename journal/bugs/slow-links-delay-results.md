@@ -12,6 +12,9 @@ The shipped schedule has a sixtieth of those polls.
 In three such runs, one result was 15.5 s late, one node served a result over 10 s after another, `redundancy_lost` outlasted 10 s, and a relay that had just started got its descriptor too late.
 [Earlier code](../closing-priority.md#the-largest-cause-was-no-closing) lost up to half of the rounds of such a run.
 
+**On a path with round trips of 2 s** and 2% loss, a grace period of 10 s lost 3 of 3 rounds, one with every report: polls time out after 5 s, and a register's requests after 2 s. With a grace period of 40 s, 2 of 2 rounds were exact with every relay.
+[A register timeout that follows the polls' round trip](../experiments/register-timeout-from-polls.patch) did not save the short schedule.
+
 **Rules that would fix it** (not built). A node that receives a closing request spaces its polls, and asks its peers to do so. Reachability, the agreed time and the readers' freshness all count in poll intervals, and would have to follow.
 A node fetches old results only while its link is idle. A relay [now reports the earlier round first](later-report-precedes-earlier.md), and its heartbeats [yield to reports](planned-rate-carries-no-report.md).
 
