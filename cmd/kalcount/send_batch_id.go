@@ -28,17 +28,23 @@ func (s *eventSender) resumeAttempt(input batchInput) (saveID func(id string) er
 	attempt, err := runfile.OpenAttempt(s.socketPath, input.file, input.offset)
 	if errors.Is(err, runfile.ErrAttemptRunning) || errors.Is(err, runfile.ErrAttemptUnreadable) {
 		return nil, finish, exitError{fmt.Errorf("%s: %w; repeat this command", s.inputName, err), undecidedExitStatus}
+	} else if errors.Is(err, runfile.ErrOverlapUnrecorded) {
+		const format = "%s: %w\nuse that process's exit status; do not repeat this command, unless the file may count twice"
+		return nil, finish, exitError{fmt.Errorf(format, s.inputName, err), undecidedExitStatus}
 	} else if err != nil {
 		return nil, finish, nil // Like a job, the command then waits for its outcome.
 	}
 	// The ID of --batch-id says nothing about another one.
 	hasOtherID := attempt.BatchID != "" && s.batchID != "" && s.batchID != attempt.BatchID
 	if s.batchID == "" {
-		if s.batchID = attempt.BatchID; s.batchID != "" {
+		if s.batchID = attempt.BatchID; s.batchID != "" && attempt.HasOverlap() {
+			const format = "%s: repeating the batch %s of overlapping commands, which counts at most once; to count the file again, touch it\n"
+			fmt.Fprintf(s.stderr, format, s.inputName, s.batchID)
+		} else if s.batchID != "" {
 			fmt.Fprintf(s.stderr, "%s: repeating the undecided batch %s, which counts at most once\n", s.inputName, s.batchID)
 		}
 		s.isIDSaved.Store(s.batchID != "")
-		// The relay counts on a full disk too, so a failure only makes the command wait for its outcome.
+		// The relay counts without a writable disk too, so a failure only makes the command wait for its outcome.
 		saveID = func(id string) error {
 			s.isIDSaved.Store(attempt.SaveBatchID(id) == nil)
 			return nil

@@ -13,14 +13,18 @@ Two overlapping repeats with one `--batch-id-file` each replaced an absent ID, a
 - After a commit, the timeout applies only if it is explicit and the ID is saved. The default waits for a file too, because `job > FILE && send FILE` writes a new file at each repeat.
   `Close` of the Go client waits beyond `Retention` for the same reason, without the events.
 - A second command for a file that is being sent exits with 3. Waiting for the first would count twice when cron starts `send FILE && rm FILE` during an outage.
+  It records the overlap, after which the ID stays for as long as the file is unchanged. An empty file is exempt. The ID and that record are symbolic links, which need no free block.
 - `--batch-id-file` is replaced under a lock, and only if it still has the ID that this process knows.
 - `unknown` has its own advice, and `client.ErrUnknownOutcome`.
 
 **Failed attempts**, each found by an independent model that tested the first fix.
 
 - The key had the change time, which a `chmod`, a rename or a hard link moves.
-- The refused second command got status 3, and its repeat counted again after the first had succeeded. It now leaves a mark, for which the first keeps its ID for one more command.
-- A full disk failed every file, and so cost the round. The command now goes on without a saved ID.
+- The refused second command got status 3, and its repeat counted again after the first had succeeded.
+- It then left a mark, for which the first kept its ID for one more command. With two callers that were owed a repeat, the second counted again. A counter cannot work, because one caller's loop is refused many times.
+  Waiting for the other process does not help either: after a signal to one of them, its repeat follows the other's success.
+- The mark and the ID were a file's content, so a full disk lost both, and the advised repeat counted again.
+- A full disk failed every file, and so cost the round. The command now goes on if it cannot save the ID.
 - A run directory on a tmpfs loses the ID in a reboot. `send` then advises `--batch-id`, and an unchanged repeat after the reboot still counts twice. An extended attribute of the file would last,
   but needs write access to it, and an fsync of its raw events.
 
@@ -29,5 +33,6 @@ Keeping the file's key at the relay needs a confirmation of the outcome, whose l
 
 **Cost.** Two fsyncs per file, and a command that lasts as long as the outage. A signal to a job's `send` still gives status 3, and needs the ID. A kill between the removal and the exit is repeated without the ID;
 `--batch-id-file` covers that, because its caller removes the file.
+After an overlap, a deliberate second send of the unchanged file looks like a repeat. It counts nothing and advises `touch`, with status 0 while the relay knows the ID, and then 3. Three entries per such file stay in the run directory.
 
 **Tests.** `tests/send/repeat_test.go`, `TestCommittedBatchOutlastsTheRetentionWithoutItsEvents`.

@@ -1,13 +1,13 @@
 package send_test
 
 import (
-	"bufio"
 	"errors"
 	"os"
 	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/stream"
@@ -102,39 +102,79 @@ func TestOverlappingRepeatsReplaceAnAbsentIDOnce(t *testing.T) {
 	}
 }
 
-func TestRepeatOfACommandThatWasRefusedBesideTheFirstCountsNothing(t *testing.T) {
+func TestEveryRepeatAfterAnOverlapCountsNothingUntilTheFileChanges(t *testing.T) {
+	t.Parallel()
+	for _, isSignaled := range []bool{false, true} {
+		relay := startWithholdingRelay(t)
+		path := writeFile(t, firstEvent)
+		first := startSend(t, relay, path)
+		relay.WaitUntil(hasEvent)
+		for range 2 {
+			startSend(t, relay, path).expectExit(3, "another process is sending", "; repeat this command")
+		}
+		if isSignaled {
+			first.sendSignal(syscall.SIGTERM).expectExit(3)
+		}
+		relay.Start(streamtest.Behavior{})
+		if !isSignaled {
+			first.expectExit(0)
+		}
+		for range 3 {
+			startSend(t, relay, path).expectExit(0, "repeating", "touch")
+		}
+		expectEvents(t, relay, firstEvent)
+		assert.RequireNoError(t, os.Chtimes(path, time.Time{}, time.Unix(1, 0)))
+		for range 2 {
+			startSend(t, relay, path).expectExit(0)
+		}
+		expectEvents(t, relay, firstEvent, firstEvent, firstEvent)
+	}
+}
+
+func TestEmptyFileIsANewBatchAfterAnOverlap(t *testing.T) {
+	t.Parallel()
+	relay := startWithholdingRelay(t)
+	path := writeFile(t, "")
+	first := startSend(t, relay, path)
+	relay.WaitUntil(func(record streamtest.Record) bool { return len(record.BatchIDs) > 0 })
+	startSend(t, relay, path).expectExit(3, "another process is sending")
+	relay.Start(streamtest.Behavior{})
+	first.expectExit(0)
+	if output := startSend(t, relay, path).expectExit(0); strings.Contains(output, "repeating") {
+		t.Errorf("send printed %q, expected a new batch", output)
+	}
+}
+
+func TestRepeatAfterAnOverlapCountsNothingOnAFullDisk(t *testing.T) {
 	t.Parallel()
 	relay := startWithholdingRelay(t)
 	path := writeFile(t, firstEvent)
-	first := startSend(t, relay, path)
+	// The limit makes each write to a file fail, as on a full disk.
+	startLimitedSend := func() *process { return prepareSend(t, relay, path).prependShell("ulimit -f 0").startProcess() }
+	first := startLimitedSend()
 	relay.WaitUntil(hasEvent)
-	for range 2 {
-		startSend(t, relay, path).expectExit(3, "another process is sending")
-	}
+	startLimitedSend().expectExit(3)
 	relay.Start(streamtest.Behavior{})
 	first.expectExit(0)
-	startSend(t, relay, path).expectExit(0, "repeating")
+	startLimitedSend().expectExit(0)
 	expectEvents(t, relay, firstEvent)
-	startSend(t, relay, path).expectExit(0)
-	expectEvents(t, relay, firstEvent, firstEvent)
 }
 
 func TestFileWhoseIDCannotBeWrittenWaitsForItsOutcome(t *testing.T) {
 	t.Parallel()
 	relay := startWithholdingRelay(t)
-	// The limit makes each write to a file fail, as on a full disk.
-	send := prepareSend(t, relay, "--timeout", "3s", writeFile(t, firstEvent)).prependShell("ulimit -f 0")
-	reader, writer, err := os.Pipe()
+	path := writeFile(t, firstEvent)
+	file, err := os.Open(path)
 	assert.RequireNoError(t, err)
-	defer reader.Close()
-	send.command.Stderr = writer
-	send.startProcess()
-	writer.Close()
-	for lines := bufio.NewScanner(reader); lines.Scan(); {
-		if strings.Contains(lines.Text(), waitNotice) {
-			break
-		}
-	}
+	defer file.Close()
+	attempt, err := runfile.OpenAttempt(relay.SocketPath, file, 0)
+	assert.RequireNoError(t, err)
+	attempt.Close()
+	lockPaths, err := filepath.Glob(runfile.GetDirectory(relay.SocketPath) + "/batch.*")
+	assert.RequireNoError(t, err)
+	// A directory with an entry blocks the creation of the ID's link.
+	assert.RequireNoError(t, os.MkdirAll(lockPaths[0]+".pending/entry", 0o700))
+	send := startSend(t, relay, "--timeout", "3s", path).waitForOutput(waitNotice)
 	relay.Start(streamtest.Behavior{})
 	send.expectExit(0)
 	expectEvents(t, relay, firstEvent)

@@ -4,10 +4,8 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
-	"strings"
 	"syscall"
 )
 
@@ -16,11 +14,15 @@ const (
 	attemptPrefix = "batch."
 	// attemptMode leaves the access to the directory, because another member of its group may repeat the batch.
 	attemptMode = 0o666
+	// The file of an Attempt is only its lock. Its state is in symbolic links with these suffixes, because a short one needs no free block.
+	idSuffix, pendingSuffix, overlapSuffix = ".id", ".pending", ".overlap"
 )
 
 var (
 	// ErrAttemptRunning reports that another process has the Attempt of the same file.
 	ErrAttemptRunning = errors.New("another process is sending this file to the relay")
+	// ErrOverlapUnrecorded replaces ErrAttemptRunning if the other process cannot be told to keep its ID.
+	ErrOverlapUnrecorded = errors.New("another process is sending this file to the relay, and this command cannot record the overlap")
 	// ErrAttemptUnreadable reports an Attempt that exists, and whose ID is unknown.
 	ErrAttemptUnreadable = errors.New("cannot read the batch ID of an earlier attempt")
 )
@@ -51,41 +53,44 @@ func OpenAttempt(socketPath string, batch *os.File, offset int64) (*Attempt, err
 	} else if a.file, err = os.OpenFile(path, os.O_RDWR|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrAttemptUnreadable, err)
 	}
-	if err := a.lockAndRead(); err != nil {
+	if err := a.lockAndRead(info.Size() <= offset); err != nil {
 		a.Close()
 		return nil, err
 	}
 	return a, nil
 }
 
-func (a *Attempt) lockAndRead() error {
+func (a *Attempt) lockAndRead(isEmpty bool) error {
 	lockErr := syscall.Flock(int(a.file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
 	info, statErr := a.file.Stat()
 	if errors.Is(lockErr, syscall.EWOULDBLOCK) || statErr == nil && info.Sys().(*syscall.Stat_t).Nlink == 0 {
-		_, _ = a.file.WriteAt([]byte{1}, maxFileBytes) // Without the mark, the repeat is as if it had been the first.
+		// An empty batch can count any number of times.
+		if !isEmpty {
+			if err := syscall.Symlink("1", a.file.Name()+overlapSuffix); err != nil && !errors.Is(err, fs.ErrExist) {
+				return fmt.Errorf("%w: %w", ErrOverlapUnrecorded, err)
+			}
+		}
 		return ErrAttemptRunning
 	}
-	content, readErr := io.ReadAll(io.NewSectionReader(a.file, 0, maxFileBytes))
-	if err := errors.Join(lockErr, statErr, readErr, a.clearMark()); err != nil {
+	id, readErr := os.Readlink(a.file.Name() + idSuffix)
+	if err := errors.Join(lockErr, statErr, ignoreAbsence(readErr)); err != nil {
 		return fmt.Errorf("%w: %w", ErrAttemptUnreadable, err)
 	}
-	if id, _, isComplete := strings.Cut(string(content), "\n"); isComplete {
-		a.BatchID = id
-	}
+	a.BatchID = id
 	return nil
 }
 
-// hasMark reports whether a command has got ErrAttemptRunning since the lock was taken. Its caller will repeat it.
-func (a *Attempt) hasMark() bool {
-	info, err := a.file.Stat()
-	return err == nil && info.Size() > maxFileBytes
+func ignoreAbsence(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
 }
 
-func (a *Attempt) clearMark() error {
-	if a.hasMark() {
-		return a.file.Truncate(maxFileBytes)
-	}
-	return nil
+// HasOverlap reports whether any command has got ErrAttemptRunning for this file. The number of repeats that follow is unknown.
+func (a *Attempt) HasOverlap() bool {
+	_, err := os.Lstat(a.file.Name() + overlapSuffix)
+	return err == nil
 }
 
 // IsDurable reports whether a saved ID outlasts a reboot.
@@ -98,16 +103,24 @@ func (a *Attempt) SaveBatchID(id string) error {
 		return err
 	}
 	defer directory.Close()
-	_, err = a.file.WriteAt([]byte(id+"\n"), 0)
-	return errors.Join(err, a.file.Sync(), directory.Sync())
+	pendingPath := a.file.Name() + pendingSuffix
+	_ = os.Remove(pendingPath) // A killed process may have left it. Symlink reports a failure.
+	if err := os.Symlink(id, pendingPath); err != nil {
+		return err
+	}
+	return errors.Join(os.Rename(pendingPath, a.file.Name()+idSuffix), directory.Sync())
 }
 
-// Finish ends the Attempt, so that the file counts again if it is sent again. committedID is empty after a failure. If a command was
-// refused meanwhile, it keeps that ID for one more. A removal does not wait for the disk, because a process that is killed between
+// Finish ends the Attempt, so that the file counts again if it is sent again. committedID is empty after a failure. After an overlap,
+// it keeps committedID for all later commands instead. A removal does not wait for the disk, because a process that is killed between
 // it and the exit is repeated without the ID.
 func (a *Attempt) Finish(committedID string) error {
-	if committedID != "" && a.hasMark() {
+	hasOverlap := a.HasOverlap()
+	if hasOverlap && committedID != "" {
 		return a.SaveBatchID(committedID)
+	}
+	if err := ignoreAbsence(os.Remove(a.file.Name() + idSuffix)); err != nil || hasOverlap {
+		return err
 	}
 	return os.Remove(a.file.Name())
 }
