@@ -70,7 +70,7 @@ func TestRestoredCollectorFollowsAnEarlierRosterOnlyOnceRoundsUseIt(t *testing.T
 		f.cfg, err = backup.Restore(directory+"/backup.tar.gz", directory+"/restored")
 		assert.RequireNoError(t, err)
 		f.now = time.Now()
-		assert.ExpectError(t, f.offer(signed, relayCount), "waits for a person, because it was signed before this node's restore")
+		assert.ExpectError(t, f.offer(signed, relayCount), "waits for a person, because it was signed before this collector's restore")
 		digest := parseTestRoster(t, 14).ComputeDigest()
 		installedtest.RecordUsage(t, f.cfg, approval.Roster, approval.Version{Number: 2, Digest: digest}, []byte(signed))
 		assert.RequireNoError(t, f.offer(signed, 14))

@@ -112,7 +112,15 @@ func createSibling(ctx context.Context, output io.Writer, cfg *config.Config, op
 		if err := n.ConfirmNodeChange(change); err != nil {
 			return errors.Join(err, undo())
 		}
-		return printSibling(output, change, options)
+		created, err := config.Load(filepath.Join(options.Directory, config.FileName))
+		if err != nil {
+			return err
+		}
+		sibling := &control.Node{Files: installed.Open(created)}
+		if err := errors.Join(n.ClearUncopiedSlots(n.Slot, change), sibling.ClearUncopiedSlots(n.Slot, change)); err != nil {
+			return fmt.Errorf("the change is in force, but remove %s and repeat the command: %w", options.Directory, err)
+		}
+		return printSibling(output, change, created)
 	})
 }
 
@@ -167,11 +175,7 @@ func writeSibling(cfg *config.Config, change control.NodeChange, options NodeOpt
 	return err
 }
 
-func printSibling(output io.Writer, change control.NodeChange, options NodeOptions) error {
-	created, err := config.Load(filepath.Join(options.Directory, config.FileName))
-	if err != nil {
-		return err
-	}
+func printSibling(output io.Writer, change control.NodeChange, created *config.Config) error {
 	addresses := change.Collector.ListAddresses()
 	fmt.Fprintf(output, "Created node %d of %s. Its nodes are, from index 0, %q.\n", change.Slot, change.Collector.Name, addresses)
 	fmt.Fprintf(output, "The directory holds the identity key: move it to the host of %s over a secure channel, and start the node:\n  kalcount %s --config %s\n",

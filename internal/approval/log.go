@@ -259,6 +259,17 @@ func (l Log) ComputeFollowCutoff() int64 {
 	return cutoff
 }
 
+// HasDroppedSince reports whether ComputeFollowCutoff would be at least signedAt if a restore had not dropped an entry.
+func (l Log) HasDroppedSince(signedAt int64) bool {
+	latestIndex := l.findLastIndex(Entry.stands)
+	for index, entry := range l {
+		if entry.isDropped() && entry.Time >= signedAt && (entry.IsFollowed() || index > latestIndex) {
+			return true
+		}
+	}
+	return false
+}
+
 // MayFollow reports whether a roster with the date signedAt, in Unix nanoseconds, is later than the latest approval. A node that
 // has missed earlier rosters gives one a low Sequence, so a merge can put it before them. It is then followed again.
 func (l Log) MayFollow(signedAt int64) bool {

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -44,18 +45,28 @@ func (a *Approvals) MergeLog(received approval.Log, slot int) {
 	}
 }
 
+// ClearUncopiedSlots is for the node in sourceSlot and for the one that change has created from its files. Neither is stale for the
+// other, and no slot beyond those of change has a node from before the restore.
+func (n *Node) ClearUncopiedSlots(sourceSlot int, change NodeChange) (err error) {
+	otherSlots := uint32(1<<len(change.Collector.ListAddresses())-1) &^ (1<<sourceSlot | 1<<change.Slot)
+	for _, kind := range approval.Kinds {
+		err = cmp.Or(err, n.updateApprovals(kind, nil, func(approvals *Approvals) { approvals.UncopiedSlots &= otherSlots }))
+	}
+	return err
+}
+
 // MayBeWithdrawn reports whether a restore may have lost a person's withdrawal of the roster with the given digest and date, in
 // Unix nanoseconds.
 func (a Approvals) MayBeWithdrawn(digest codec.Digest, signedAt int64) bool {
-	return signedAt <= a.RestoredAt && !slices.Contains(a.ListSignable(), digest)
+	return (signedAt <= a.RestoredAt || a.Log.HasDroppedSince(signedAt)) && !slices.Contains(a.ListSignable(), digest)
 }
 
-// DropPendingEndorsement is the effect of a restore of the node in slot. It reports whether the collector had an endorsement that
-// is not committed.
-func (f *NetworkFiles) DropPendingEndorsement(slot int) (isDropped bool) {
+// DropPendingEndorsement is the effect of a restore. It reports whether the collector had an endorsement that is not committed.
+func (f *NetworkFiles) DropPendingEndorsement() (isDropped bool) {
 	if f.Generations == nil || f.Decision.FindPending(f.Generations) == nil {
 		return false
 	}
-	f.Decision = succession.Decision{Version: f.Decision.Version, Generations: f.Decision.Generations}.Advance(slot)
+	// With the backup's version, a sibling's equal decision merges to a withdrawal, and its later one prevails.
+	f.Decision = succession.Decision{Version: f.Decision.Version, Generations: f.Decision.Generations}
 	return true
 }

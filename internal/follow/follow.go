@@ -120,7 +120,7 @@ func installSignedRoster(cfg *config.Config, signed *roster.Roster, text []byte,
 		return storeWaitingRoster(cfg, signed, text, err.Error())
 	}
 	if rosters.MayBeWithdrawn(digest, entry.Time) {
-		return storeWaitingRoster(cfg, signed, text, "it was signed before this node's restore, which may have lost its withdrawal")
+		return storeWaitingRoster(cfg, signed, text, "it was signed before this collector's restore, which may have lost its withdrawal")
 	}
 	if content, _ := directory.LoadNewestSignable(approval.Measurement); content != nil {
 		m := content.(*measurement.Measurement)

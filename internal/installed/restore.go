@@ -35,7 +35,7 @@ func (d Directory) DropPendingDecisions(output io.Writer, now time.Time) error {
 			return err
 		}
 	}
-	if !networkFiles.DropPendingEndorsement(d.config.NodeIndex) {
+	if !networkFiles.DropPendingEndorsement() {
 		return nil
 	}
 	fmt.Fprintf(output, "Dropped the pending endorsement of a successor. %s\n", advice)

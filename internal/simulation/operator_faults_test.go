@@ -87,7 +87,7 @@ func (o *operators) restoreNodes(backup diskImage, files installedFiles, downtim
 		approvals.DropPending(nodes[0].slot, nodes[0].readClock(), len(files.network.Generations) == 1, func(codec.Digest) bool { return true })
 		files.approvals[kind] = approvals
 	}
-	files.network.DropPendingEndorsement(nodes[0].slot)
+	files.network.DropPendingEndorsement()
 	withdrawalTimes := map[*approvalRecord]time.Duration{}
 	for key, record := range o.approvals {
 		// A backup from before the first descriptor keeps its first file.
@@ -123,6 +123,7 @@ func (o *operator) replaceNode(h *host) {
 		assert.RequireNoError(o.t, n.SaveMemberships(change.Memberships))
 		h.stop(0, false)
 		h.downUntil = never
+		assert.RequireNoError(o.t, n.ClearUncopiedSlots(n.Slot, change))
 		added.files = n.Files.(hostFiles).files
 		c.nodes[h.slot] = added
 		o.recordDiskLoss(c)

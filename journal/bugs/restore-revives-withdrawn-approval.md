@@ -6,7 +6,7 @@
 
 **Cause.** A restore kept pending approvals, because a backup [cannot show a later withdrawal](restore-revives-retired-approval.md). But the node knows that it is restored, and nothing obliges it to sign.
 
-**Fix.** A restore marks each pending entry as unconfirmed, and such an entry approves nothing unless rounds use its file. The restored node also marks what it learns from its first copy of each sibling, and the mark spreads to the siblings. A pending endorsement is dropped as by a further command. `[follow_roster]` would approve a withdrawn roster again, so one that was signed before the restore and is not in use waits for a person.
+**Fix.** A restore marks each pending entry as unconfirmed, and such an entry approves nothing unless rounds use its file. The restored node also marks what it learns from its first copy of each sibling, and the mark spreads to the siblings. A pending endorsement is dropped under the backup's version, which [merges to a withdrawal](restore-uninstalls-successor.md). `[follow_roster]` would approve a withdrawn roster again, so one that was signed before the restore and is not in use waits for a person.
 
 **Failed attempts and rejected options.**
 
