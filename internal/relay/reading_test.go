@@ -92,7 +92,10 @@ func TestLaterReadingsRefuteAnEarlyStart(t *testing.T) {
 			f.startDaemon()
 		}
 		f.advanceTo(-7)
-		f.sendBatch(100).requireOutcome(stream.Committed)
+		// A batch would exclude the relay by itself.
+		if sourceCount == batchOnly {
+			f.sendBatch(100).requireOutcome(stream.Committed)
+		}
 		f.advanceTo(45)
 		f.tally.timeOffset = 0
 		f.requireCounts(noReport)
