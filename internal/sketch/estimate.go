@@ -15,7 +15,7 @@ const (
 	maxErrorMultiple = 3
 	// saturationDeviations is the least signal, in standard deviations, of a group without identifiers and of a single level.
 	saturationDeviations = 5
-	// lowerBoundDeviations is the margin of a saturated single level's lower bound, in standard deviations.
+	// lowerBoundDeviations is the margin of the lower bound of a saturated single level or total, in standard deviations.
 	lowerBoundDeviations = 4
 	// minEmptySignal keeps the variance finite if the flips leave no signal.
 	minEmptySignal = 1e-6
@@ -149,7 +149,7 @@ func SumEstimates(groups []Estimate) (total Estimate) {
 	total.Low = total.Value - lowDistance
 	total.High = total.Value + highDistance
 	if total.Saturated {
-		return newLowerBound(total.Low)
+		return newLowerBound(total.Value - lowDistance*lowerBoundDeviations/intervalDeviations)
 	}
 	if total.Value > 0 {
 		total.Significance = max(total.Significance, intervalDeviations*total.Value/lowDistance)

@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 )
@@ -146,5 +147,24 @@ func TestEveryFigureKeepsItsClaimAndTheAllocationRecovers(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestBoundOfATotalHoldsBesideASmallSaturatedGroup(t *testing.T) {
+	const trialCount, count, standardError = 100_000, 1e6, 1e4
+	random := rand.New(rand.NewPCG(1, 2))
+	falseBoundCount := 0.0
+	for range trialCount {
+		value := count + random.NormFloat64()*standardError
+		distance := intervalDeviations * standardError
+		large := Estimate{Value: value, StandardError: standardError, Low: value - distance, High: value + distance}
+		if total := SumEstimates([]Estimate{large, newLowerBound(0)}); !total.Saturated || total.Value < 0.9*count {
+			t.Fatalf("total %+v, expected a lower bound near %.0f", total, count)
+		} else if total.Value > count {
+			falseBoundCount++
+		}
+	}
+	if exceedsRate(falseBoundCount, trialCount, 1e-4) {
+		t.Errorf("%.0f of %d lower bounds exceed the count, expected at most 0.01%%", falseBoundCount, trialCount)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -26,7 +27,8 @@ import (
 )
 
 // startNginx runs the shipped file before upstreamURL, with its own directory and socket, and returns a client of it.
-func startNginx(t *testing.T, upstreamURL string) *http.Client {
+// replacements holds further pairs of old and new text.
+func startNginx(t *testing.T, upstreamURL string, replacements ...string) *http.Client {
 	executable, err := exec.LookPath("nginx")
 	if err != nil {
 		executable, err = exec.LookPath("/usr/sbin/nginx")
@@ -47,7 +49,7 @@ func startNginx(t *testing.T, upstreamURL string) *http.Client {
 	assert.RequireNoError(t, err)
 	t.Cleanup(func() { _ = os.RemoveAll(directory) })
 	socketPath := filepath.Join(directory, "socket")
-	site := strings.NewReplacer("/var/cache", directory, "listen 80", "listen unix:"+socketPath).Replace(string(shipped))
+	site := strings.NewReplacer(append(replacements, "/var/cache", directory, "listen 80", "listen unix:"+socketPath)...).Replace(string(shipped))
 	site = regexp.MustCompile(`proxy_pass \S+;`).ReplaceAllString(site, "proxy_pass "+upstreamURL+";")
 	for _, kind := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
 		site += fmt.Sprintf("%s_temp_path %s/%[1]s;\n", kind, directory)
@@ -108,4 +110,33 @@ func TestShippedNginxFileServesNoExpiredLatestRound(t *testing.T) {
 		readers.Go(func() { expectLatest(first + 60) })
 	}
 	readers.Wait()
+}
+
+func TestShippedNginxFileLetsOtherOriginsReadItsOwnErrors(t *testing.T) {
+	upstream := httptest.NewServer(web.NewHandler(webtest.NewCollector(2, 10).GetSource()))
+	defer upstream.Close()
+	client := startNginx(t, upstream.URL, "rate=50r/s", "rate=1r/m", "burst=200", "burst=5")
+	fetchStatus := func() int {
+		response, err := client.Get("http://proxy.invalid/v1/rounds")
+		assert.RequireNoError(t, err)
+		defer response.Body.Close()
+		// Browsers refuse a repeated header too.
+		if origins := response.Header.Values("Access-Control-Allow-Origin"); !slices.Equal(origins, []string{"*"}) {
+			t.Fatalf("status %d allows the origins %q, expected one *", response.StatusCode, origins)
+		}
+		return response.StatusCode
+	}
+	if status := fetchStatus(); status != http.StatusOK {
+		t.Fatalf("status %d, expected 200", status)
+	}
+	upstream.Close()
+	if status := fetchStatus(); status != http.StatusBadGateway {
+		t.Fatalf("status %d without the collector, expected 502", status)
+	}
+	for range 100 {
+		if fetchStatus() == http.StatusTooManyRequests {
+			return
+		}
+	}
+	t.Error("no status 429 beyond the burst")
 }
