@@ -23,6 +23,8 @@ type batch struct {
 	// isCommitted can be set before Close, if an earlier attempt has committed Options.BatchID. Further events are then dropped.
 	isCommitted      bool
 	hasWrittenCommit bool
+	// needsConfirmation is set from an outcome that asks for a stream.Confirm until the next attempt.
+	needsConfirmation bool
 	// nextRejectedIndex is that of the first line whose rejection has not been reported.
 	nextRejectedIndex int64
 }
@@ -97,9 +99,13 @@ func (b *batch) endInput() {
 
 func (b *batch) beginAttempt() stream.Hello {
 	hello := stream.Hello{Batch: true, BatchReceipt: true}
+	hello.BatchConfirmation = b.options.SaveBatchID == nil || b.options.BeforeConfirmation != nil
 	b.runLocked(func() {
 		b.buffer.Rewind()
 		b.welcomeBatchID = ""
+		if b.needsConfirmation {
+			b.isCommitted, b.needsConfirmation = false, false
+		}
 		hello.BatchID = b.status.BatchID
 	})
 	return hello
@@ -110,7 +116,7 @@ func (b *batch) endAttempt(cause error) {
 		if b.status.Connected && !b.status.Counting {
 			cause = nil // The relay has said why it closes the connection.
 		}
-		if b.isCommitted {
+		if b.isCommitted && !b.needsConfirmation {
 			b.buffer.WaitUntil(b.background, b.isFinished)
 			return
 		}
@@ -132,21 +138,47 @@ func (b *batch) requireAllEvents() {
 
 func (b *batch) writeBatch(ctx context.Context, connection io.Writer) {
 	b.buffer.Lock()
-	isWelcomed := b.buffer.WaitUntil(ctx, func() bool { return b.welcomeBatchID != "" })
+	b.buffer.WaitUntil(ctx, func() bool { return b.welcomeBatchID != "" || b.needsConfirmation })
 	id := b.welcomeBatchID
 	b.buffer.Unlock()
-	if !isWelcomed || b.buffer.WriteFlushed(ctx, connection) != nil {
-		return
+	if id == "" || b.buffer.WriteFlushed(ctx, connection) == nil && b.writeCommit(id, connection) {
+		b.writeConfirmation(ctx, connection)
 	}
+}
+
+// writeCommit reports whether it has succeeded. Otherwise the next hello asks for the outcome.
+func (b *batch) writeCommit(id string, connection io.Writer) bool {
 	if b.options.SaveBatchID != nil {
 		if err := b.options.SaveBatchID(id); err != nil {
 			b.runLocked(func() { b.finish(err) })
 		}
 	}
 	// A client that has finished has erased its events, and has told its caller that they do not count.
-	if b.runLocked(func() { b.recordCommit(id) }) {
-		_, _ = connection.Write(stream.Append(nil, stream.Commit{})) // The next hello asks for the outcome.
+	if !b.runLocked(func() { b.recordCommit(id) }) {
+		return false
 	}
+	_, err := connection.Write(stream.Append(nil, stream.Commit{}))
+	return err == nil
+}
+
+// writeConfirmation waits for an outcome that needs one, and for Close. It waits for no answer, because a caller that is killed after
+// the confirmation repeats a batch that counts. A relay that stops reads all that has been written.
+func (b *batch) writeConfirmation(ctx context.Context, connection io.Writer) {
+	b.buffer.Lock()
+	isDue := b.buffer.WaitUntil(ctx, func() bool { return b.needsConfirmation && b.sendErr != nil }) && !b.isFinished()
+	b.buffer.Unlock()
+	if !isDue {
+		return
+	}
+	if b.options.BeforeConfirmation != nil {
+		b.options.BeforeConfirmation()
+	}
+	// With the mutex, Close succeeds exactly if the line is written. The relay has read all earlier ones, so the write does not block.
+	b.runLocked(func() {
+		if _, err := connection.Write(stream.Append(nil, stream.Confirm{})); err == nil {
+			b.finish(nil)
+		}
+	})
 }
 
 func (b *batch) recordCommit(id string) {
@@ -178,7 +210,7 @@ func (b *batch) handleReply(reply stream.Message, number int64) {
 func (b *batch) applyOutcome(outcome stream.Outcome) {
 	switch outcome.State {
 	case stream.Committed:
-		b.isCommitted = true
+		b.isCommitted, b.needsConfirmation = true, outcome.NeedsConfirmation
 		b.applyCommit()
 	case stream.Absent:
 		b.status.BatchID = ""
@@ -192,12 +224,12 @@ func (b *batch) applyOutcome(outcome stream.Outcome) {
 	}
 }
 
-// applyCommit drops the events of a batch that has committed, and finishes once Close has been called.
+// applyCommit drops the events of a batch that has committed, and finishes once Close has been called, unless writeConfirmation must.
 func (b *batch) applyCommit() {
 	b.recordCounting(true, "")
 	b.buffer.DiscardUntil(b.buffer.GetSize())
 	b.nextRejectedIndex = 0
-	if b.sendErr != nil {
+	if b.sendErr != nil && !b.needsConfirmation {
 		b.finish(nil)
 	}
 }

@@ -48,11 +48,16 @@ type Options struct {
 	// Batch sends the events as one transaction, which Close commits. They count in the round of the commit, or not at
 	// all. The relay needs a running daemon too, or source_mode = "batch".
 	Batch bool
-	// BatchID repeats a batch after ErrUndecided, with the same events. It is that attempt's Status.BatchID.
+	// BatchID repeats a batch after ErrUndecided, with the same events. It is that attempt's Status.BatchID. Without that
+	// repeat, a batch that has committed costs its round, so that it can also be sent again as a new one.
 	BatchID string
 	// SaveBatchID is called before each commit, for a job that must be able to repeat the batch after a crash. An error
 	// fails the batch. If attempts can overlap, it must replace a saved ID atomically, and only the one that this attempt knows.
+	// The batch then costs no round if it is left undecided, and so must not be sent again without the ID.
 	SaveBatchID func(id string) error
+	// BeforeConfirmation is called in Close just before the relay is told that the batch will not be sent again. With it, a
+	// batch that is left undecided costs its round in spite of SaveBatchID, whose ID may therefore get lost.
+	BeforeConfirmation func()
 
 	// StopTimeout is the time that the caller needs from a signal to Close. A relay that is stopped at the same time waits that long.
 	// Default: DefaultStopTimeout.
@@ -149,8 +154,8 @@ func (o *Options) validate() error {
 		return errors.New("options BlockTimeout and Undated exclude each other: an adapter that waits closes no frame")
 	case o.Batch && hasStreamOption:
 		return errors.New("option Batch excludes Source, EventTypes, LogPath, Undated and AfterLoss")
-	case !o.Batch && (o.BatchID != "" || o.SaveBatchID != nil):
-		return errors.New("options BatchID and SaveBatchID need Batch")
+	case !o.Batch && (o.BatchID != "" || o.SaveBatchID != nil || o.BeforeConfirmation != nil):
+		return errors.New("options BatchID, SaveBatchID and BeforeConfirmation need Batch")
 	}
 	return nil
 }

@@ -38,7 +38,8 @@ source_mode = "batch" in its config.toml. To have such a relay report zeros, sen
   FILE                     commits a file, or the file on standard input if FILE is absent or "-". A pipe is refused.
 
   Exit status 0: the batch counts.  1: it does not; send it again.  3: it may; follow the printed advice.
-  The same command with an unchanged FILE is safe to repeat after status 3.
+  After status 3 or a kill, the same command is safe to repeat. Only a repeat with the batch's ID, or of an
+  unchanged FILE, is sure to keep the round.
 
 A rejected line is reported on standard error and affects no other line.
 A missing field that a statistic reads, or a type that looks misspelled, gets one warning.
@@ -66,9 +67,8 @@ type eventSender struct {
 	stderr      *queuedWriter
 	log         sender.Log
 
-	// isIDSaved is set while the batch's ID is kept for a repeat of the unchanged command, and isIDVolatile if a reboot loses it.
-	isIDSaved    atomic.Bool
-	isIDVolatile bool
+	// isIDSaved is set while the batch's ID is kept for a repeat of the unchanged command.
+	isIDSaved atomic.Bool
 	// waitsForOutcome is nil for a stream.
 	waitsForOutcome func() bool
 	// rejectionToken is 0 until the first rejection, and gets a new random value at each. A counter would be a count of events.

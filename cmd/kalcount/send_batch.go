@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"io/fs"
 	"net"
+	"sync"
 	"time"
 
 	"github.com/kalvane/kalcount/client"
+	"github.com/kalvane/kalcount/internal/stream/runfile"
 	"github.com/kalvane/kalcount/internal/stream/sender"
 	"github.com/kalvane/kalcount/internal/unixsocket"
 )
@@ -29,6 +31,8 @@ const (
 
 var errEmptyBatchID = errors.New("--batch-id is empty, expected the ID of the earlier attempt")
 
+var errForgottenBatch = errors.New("the relay has lost or dropped the round of the undecided batch without reporting it; send the batch again")
+
 var errSocketAccess = errors.New("this user needs access to the socket's directory and membership in its group (event_socket_group)")
 
 // sendBatch commits the input, or none of it.
@@ -40,25 +44,74 @@ func (s *eventSender) sendBatch(ctx context.Context) error {
 		return s.explainUnsentBatch(err)
 	}
 	defer input.close()
-	saveID, finishAttempt, err := s.resumeAttempt(input)
-	if err != nil {
+	hasOwnID, givenID := s.batchIDPath != "" || s.batchID != "", s.batchID
+	attempt, err := s.openAttempt(input)
+	if errors.Is(err, runfile.ErrCommitted) {
+		fmt.Fprintf(s.stderr, "%s: repeating nothing, because %v; to count it again, touch it\n", s.inputName, err)
+		return nil
+	} else if err != nil {
 		return err
+	} else if attempt != nil {
+		defer attempt.Close()
 	}
-	// A caller repeats a command that has failed, and may write its file again first. An empty batch can count any number of times.
+	// The ID of --batch-id says nothing about another one.
+	isAttemptUsed := attempt != nil && (givenID == "" || attempt.BatchID == "" || attempt.BatchID == givenID)
+	recordOutcome := func(isCommitted bool) {
+		if isAttemptUsed {
+			if err := attempt.Finish(isCommitted); err != nil {
+				fmt.Fprintf(s.stderr, "%s: cannot record the outcome for another send of this file: %v\n", s.inputName, err)
+			}
+		}
+	}
+	// Nothing may delay the exit after the confirmation, because a command that is killed in between is repeated.
+	prepareExit := sync.OnceFunc(func() {
+		// Rejected lines are no failure, because the exit status 1 asks for the batch again.
+		if s.rejectionToken.Load() != 0 {
+			fmt.Fprintf(s.stderr, "%s: committed, but the relay rejected at least one line\n", s.inputName)
+		}
+		s.log.FlushEntries()
+		s.stderr.flush()
+		recordOutcome(true)
+	})
+	options := s.buildOptions()
+	switch {
+	case s.batchIDPath != "":
+		options.SaveBatchID = s.newIDSaver()
+	case input.isEmpty:
+		// The null device can count any number of times, so it needs no confirmation.
+		options.SaveBatchID = func(string) error { return nil }
+	default:
+		options.BeforeConfirmation = prepareExit
+	}
+	if attempt != nil && !hasOwnID {
+		// The relay counts without a writable disk too, so a failure only makes the command wait for its outcome.
+		options.SaveBatchID = func(id string) error {
+			s.isIDSaved.Store(attempt.SaveBatchID(id) == nil)
+			return nil
+		}
+	}
+	// An undecided batch can cost its round, and a caller may write its file again before the repeat.
 	isRepeat := s.batchID != ""
-	hasOwnID := s.batchIDPath != "" || isRepeat && !s.isIDSaved.Load()
 	s.waitsForOutcome = func() bool {
 		return !hasOwnID && !input.isEmpty && (!s.isIDSaved.Load() || !isRepeat && !s.isTimeoutSet)
 	}
-	err = s.sendInput(stopping, interrupted, input, saveID)
-	finishAttempt(err)
+	if err = s.sendInput(stopping, interrupted, input, options); err == nil {
+		prepareExit()
+		return nil
+	}
+	// No command has confirmed this ID, and none can any more, so no report has the batch.
+	if errors.Is(err, client.ErrUnknownOutcome) && !hasOwnID {
+		s.batchID, err = "", errForgottenBatch
+	}
+	if s.batchID == "" {
+		recordOutcome(false)
+	}
 	return s.explainUnsentBatch(err)
 }
 
-func (s *eventSender) sendInput(stopping, interrupted context.Context, input batchInput, saveID func(id string) error) error {
+func (s *eventSender) sendInput(stopping, interrupted context.Context, input batchInput, options client.Options) error {
 	stopping, abort := context.WithCancelCause(stopping)
 	defer abort(nil)
-	options := s.buildOptions()
 	options.Batch = true
 	options.BlockTimeout = s.timeout
 	options.Dial = detectDeniedAccess(unixsocket.Dial, abort)
@@ -66,7 +119,6 @@ func (s *eventSender) sendInput(stopping, interrupted context.Context, input bat
 	if input.file != nil {
 		options.BufferBytes = fileBufferBytes
 	}
-	options.SaveBatchID = saveID
 	for attemptCount := 1; ; attemptCount++ {
 		options.BatchID = s.batchID
 		source, err := client.Open(s.socketPath, options)
@@ -98,12 +150,7 @@ func (s *eventSender) commitBatch(stopping, interrupted context.Context, source 
 		}
 	})
 	defer notice.Stop()
-	err := s.closeSource(stopping, aborted, source)
-	// Rejected lines are no failure, because the exit status 1 asks for the batch again.
-	if err == nil && s.rejectionToken.Load() != 0 {
-		fmt.Fprintf(s.stderr, "%s: committed, but the relay rejected at least one line\n", s.inputName)
-	}
-	return err
+	return s.closeSource(stopping, aborted, source)
 }
 
 // explainUnsentBatch gives a batch's failure its exit status, and says what to do.
@@ -117,8 +164,11 @@ func (s *eventSender) explainUnsentBatch(err error) error {
 	case errors.Is(err, errIDFileChanged):
 		const format = "--batch-id-file %s: %w; if it exists, repeat the batch with the ID in it as --batch-id"
 		return exitError{fmt.Errorf(format, s.batchIDPath, errIDFileChanged), undecidedExitStatus}
-	case s.batchID != "" && s.isIDSaved.Load() && !s.isIDVolatile:
+	case s.batchID != "" && s.isIDSaved.Load():
 		const format = "%s: %w\nrepeat this command as it is, or after a change of the file with --batch-id %s"
+		return exitError{fmt.Errorf(format, s.inputName, err, s.batchID), undecidedExitStatus}
+	case s.batchID != "" && s.batchIDPath == "":
+		const format = "%s: %w\nrepeat this command with --batch-id %s before the round's end, or the round may not count"
 		return exitError{fmt.Errorf(format, s.inputName, err, s.batchID), undecidedExitStatus}
 	case s.batchID != "":
 		return exitError{fmt.Errorf("%s: %w\nrepeat this command with --batch-id %s", s.inputName, err, s.batchID), undecidedExitStatus}

@@ -16,52 +16,35 @@ import (
 
 var errIDFileChanged = errors.New("another attempt has created, changed or removed it")
 
-// resumeAttempt makes the unchanged command safe to repeat for a regular file, unless the caller manages the ID. It returns the
-// function that saves the ID, which may be nil, and one for the end of the command.
-func (s *eventSender) resumeAttempt(input batchInput) (saveID func(id string) error, finish func(result error), err error) {
-	finish = func(error) {}
-	if s.batchIDPath != "" {
-		return s.newIDSaver(), finish, nil
-	} else if input.file == nil {
-		return nil, finish, nil
+// openAttempt takes up the ID of an undecided command for the same regular file. It returns nil if the input is no such file, if the
+// caller saves the ID, or if the run directory is not writable.
+func (s *eventSender) openAttempt(input batchInput) (*runfile.Attempt, error) {
+	if s.batchIDPath != "" || input.file == nil {
+		return nil, nil
 	}
 	attempt, err := runfile.OpenAttempt(s.socketPath, input.file, input.offset)
-	if errors.Is(err, runfile.ErrAttemptRunning) || errors.Is(err, runfile.ErrAttemptUnreadable) {
-		return nil, finish, exitError{fmt.Errorf("%s: %w; repeat this command", s.inputName, err), undecidedExitStatus}
-	} else if errors.Is(err, runfile.ErrOverlapUnrecorded) {
-		const format = "%s: %w\nuse that process's exit status; do not repeat this command, unless the file may count twice"
-		return nil, finish, exitError{fmt.Errorf(format, s.inputName, err), undecidedExitStatus}
-	} else if err != nil {
-		return nil, finish, nil // Like a job, the command then waits for its outcome.
+	var advice string
+	switch {
+	case errors.Is(err, runfile.ErrCommitted):
+		return nil, err
+	case errors.Is(err, runfile.ErrMayHaveChanged):
+		advice = "; if it has new events, touch it and repeat this command"
+	case errors.Is(err, runfile.ErrAttemptRunning) || errors.Is(err, runfile.ErrAttemptUnreadable):
+		advice = "; repeat this command"
+	case errors.Is(err, runfile.ErrOverlapUnrecorded):
+		advice = "\nuse that process's exit status; do not repeat this command, unless the file may count twice"
+	case err != nil:
+		return nil, nil
 	}
-	// The ID of --batch-id says nothing about another one.
-	hasOtherID := attempt.BatchID != "" && s.batchID != "" && s.batchID != attempt.BatchID
-	if s.batchID == "" {
-		if s.batchID = attempt.BatchID; s.batchID != "" && attempt.HasOverlap() {
-			const format = "%s: repeating the batch %s of overlapping commands, which counts at most once; to count the file again, touch it\n"
-			fmt.Fprintf(s.stderr, format, s.inputName, s.batchID)
-		} else if s.batchID != "" {
-			fmt.Fprintf(s.stderr, "%s: repeating the undecided batch %s, which counts at most once\n", s.inputName, s.batchID)
-		}
-		s.isIDSaved.Store(s.batchID != "")
-		// The relay counts without a writable disk too, so a failure only makes the command wait for its outcome.
-		saveID = func(id string) error {
-			s.isIDSaved.Store(attempt.SaveBatchID(id) == nil)
-			return nil
-		}
-		s.isIDVolatile = !attempt.IsDurable()
+	if err != nil {
+		return nil, exitError{fmt.Errorf("%s: %w%s", s.inputName, err, advice), undecidedExitStatus}
 	}
-	return saveID, func(result error) {
-		defer attempt.Close()
-		// A blocked standard error must not delay the exit after the removal.
-		s.log.FlushEntries()
-		s.stderr.flush()
-		if isDecided := result == nil || s.batchID == ""; isDecided && !hasOtherID {
-			if err := attempt.Finish(s.batchID); err != nil {
-				fmt.Fprintf(s.stderr, "%s: cannot record the outcome for another send of this file: %v\n", s.inputName, err)
-			}
-		}
-	}, nil
+	if s.batchID == "" && attempt.BatchID != "" {
+		s.batchID = attempt.BatchID
+		s.isIDSaved.Store(true)
+		fmt.Fprintf(s.stderr, "%s: repeating the undecided batch %s, which counts at most once\n", s.inputName, s.batchID)
+	}
+	return attempt, nil
 }
 
 // checkIDFile refuses an existing --batch-id-file unless --batch-id has its ID. A repeat replaces an ID whose outcome is

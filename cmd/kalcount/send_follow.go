@@ -95,7 +95,11 @@ func (s *eventSender) copyStream(ended, interrupted context.Context, input follo
 	link.BeginAttempt = func() stream.Hello {
 		input.Rewind()
 		isCopied.Store(false)
-		return stream.Hello{EndReceipt: true, StopTimeoutMilliseconds: client.DefaultStopTimeout.Milliseconds()}
+		hello := stream.Hello{EndReceipt: true, StopTimeoutMilliseconds: client.DefaultStopTimeout.Milliseconds()}
+		if pipe, isPipe := input.(*logfile.Pipe); isPipe {
+			hello.RetentionMilliseconds = pipe.Retention.Milliseconds()
+		}
+		return hello
 	}
 	link.WriteInput = func(attempt context.Context, connection io.Writer) {
 		if input.CopyTo(attempt, connection) != nil {

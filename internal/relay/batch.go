@@ -28,6 +28,8 @@ type batchState struct {
 	id    uint64
 	// isDecided is set once the session only waits to send the outcome.
 	isDecided bool
+	// awaitsConfirmation is set once it has sent an outcome that the sender must confirm.
+	awaitsConfirmation bool
 	// reason says why the batch has not committed.
 	reason string
 }
@@ -176,6 +178,9 @@ func (s *Session) decideBatch(decision batchDecision, reason string) {
 	case decision == batchCommitted:
 		s.stage.addToRound()
 		s.relay.recordCommit(round)
+		if s.hello.BatchConfirmation {
+			round.Batches.unconfirmed.ids = append(round.Batches.unconfirmed.ids, s.batch.id)
+		}
 		fallthrough
 	default:
 		round.Batches.decisions[s.batch.id] = decision
@@ -195,7 +200,7 @@ func (r *Relay) recordCommit(round *roundState) {
 	}
 }
 
-// sendOutcome ends a decided batch's session, and reports whether it has. Until the keepers hold this run's enrollment, another run
+// sendOutcome answers a decided batch, and reports whether it has. Until the keepers hold this run's enrollment, another run
 // could report the round with another decision.
 func (s *Session) sendOutcome() bool {
 	r := s.relay
@@ -206,17 +211,30 @@ func (s *Session) sendOutcome() bool {
 	}
 	outcome := stream.Outcome{State: stream.Absent, Reason: s.batch.reason}
 	switch {
+	case s.batch.awaitsConfirmation:
+		if s.hasInputEnded {
+			s.end()
+		}
+		return s.hasInputEnded
 	case r.withholdsReplies(round):
 		return false
 	case !round.IsHeld || round.Phase == conflicted:
 		outcome = stream.Outcome{State: stream.Unknown, Reason: r.explainLoss(round)}
 	case round.Batches.decisions[s.batch.id] == batchCommitted:
-		outcome = stream.Outcome{State: stream.Committed}
+		// A sender that confirms nothing has saved the ID.
+		if !s.hello.BatchConfirmation {
+			round.Batches.unconfirmed.removeID(s.batch.id)
+		}
+		s.batch.awaitsConfirmation = s.hello.BatchConfirmation && round.Batches.unconfirmed.mayContain(s.batch.id)
+		outcome = stream.Outcome{State: stream.Committed, NeedsConfirmation: s.batch.awaitsConfirmation}
 	case round.Phase.isCounting():
 		round.Batches.decisions[s.batch.id] = batchAborted
 	}
 	s.reply(outcome)
-	s.end()
+	// A new connection must not take the place of a session whose confirmation is on its way.
+	if s.idleAt = r.env.GetUptime() + idleTimeout; !s.batch.awaitsConfirmation || s.hasInputEnded {
+		s.end()
+	}
 	return true
 }
 

@@ -26,12 +26,15 @@ const (
 	batchCommitted batchDecision = iota + 1
 	// batchAborted keeps an ID whose outcome is absent from committing, also after a backward step of the clock.
 	batchAborted
+	// unconfirmedSumEntry is no decision. It marks the stored entry with unconfirmedBatches.inheritedSum.
+	unconfirmedSumEntry
 )
 
 // batchSet has a round's decisions, by the RANDOM part of each batch ID. With a job per event their number is a count, so from the
 // first commit on it also has random IDs that look committed: a random number of them in memory, and further ones when it is stored.
 type batchSet struct {
-	decisions map[uint64]batchDecision
+	decisions   map[uint64]batchDecision
+	unconfirmed unconfirmedBatches
 	// paddingSeed is never stored. It keeps the padding equal in two files of one run, whose intersection would otherwise lack it.
 	paddingSeed [32]byte
 }
@@ -66,14 +69,19 @@ func (b *batchSet) hasCommit() bool {
 
 // MarshalBinary implements encoding.BinaryMarshaler.
 func (b *batchSet) MarshalBinary() ([]byte, error) {
-	entryCount := max((len(b.decisions)+batchPadding-1)/batchPadding, 1) * batchPadding
 	padded := maps.Clone(b.decisions)
+	var data []byte
+	if sum := b.unconfirmed.computeSum(); sum != 0 {
+		data = append(binary.BigEndian.AppendUint64(data, sum), byte(unconfirmedSumEntry))
+	}
+	sumCount := len(data) / batchEntrySize
+	entryCount := max((sumCount+len(padded)+batchPadding-1)/batchPadding, 1) * batchPadding
 	if b.hasCommit() {
-		for random := rand.NewChaCha8(b.paddingSeed); len(padded) < entryCount; {
+		for random := rand.NewChaCha8(b.paddingSeed); sumCount+len(padded) < entryCount; {
 			padded[random.Uint64()] = batchCommitted
 		}
 	}
-	data := make([]byte, 0, entryCount*batchEntrySize)
+	data = append(make([]byte, 0, entryCount*batchEntrySize), data...)
 	for _, id := range slices.Sorted(maps.Keys(padded)) {
 		data = append(binary.BigEndian.AppendUint64(data, id), byte(padded[id]))
 	}
@@ -87,7 +95,9 @@ func (b *batchSet) UnmarshalBinary(data []byte) error {
 	}
 	b.decisions = map[uint64]batchDecision{}
 	for entry := range slices.Chunk(data, batchEntrySize) {
-		if decision := batchDecision(entry[batchEntrySize-1]); decision != 0 {
+		if decision := batchDecision(entry[batchEntrySize-1]); decision == unconfirmedSumEntry {
+			b.unconfirmed.inheritedSum = binary.BigEndian.Uint64(entry)
+		} else if decision != 0 {
 			b.decisions[binary.BigEndian.Uint64(entry)] = decision
 		}
 	}

@@ -33,7 +33,7 @@ func (r *Relay) findAbsentSource(round *roundState) *coverage.Problem {
 	return nil
 }
 
-// findStalledSource is findAbsentSource that also describes a stalled source, and a missing batch.
+// findStalledSource is findAbsentSource that also describes a stalled source, and a missing or unconfirmed batch.
 func (r *Relay) findStalledSource(round *roundState) *coverage.Problem {
 	if r.isBatchOnly() && !r.history.HasHadBatch {
 		return coverage.NewProblem("send events, or /dev/null, with kalcount send", "no source has connected to the event socket")
@@ -52,7 +52,7 @@ func (r *Relay) findStalledSource(round *roundState) *coverage.Problem {
 				"%s is connected, but sends no valid heartbeat", coverage.FormatSource(source))
 		}
 	}
-	return nil
+	return r.findUnconfirmedBatch(round)
 }
 
 // isReportUnlikely reports whether the round is lost, or has started and awaits a source that has been silent beyond the allowance.

@@ -155,7 +155,7 @@ func (r *Relay) stepRound(round *roundState, alarm *node.Alarm) {
 	r.logProblem(round)
 	if !round.isDelayLogged && r.clock.now.HasProbablyReached(round.GetReportDeadline().UnixMilli()) {
 		// The delay of a connected source can depend on its events, so it is not logged.
-		if problem := cmp.Or(r.tracker.FindProblem(round.Coverage), r.findAbsentSource(round)); problem != nil {
+		if problem := cmp.Or(r.tracker.FindProblem(round.Coverage), r.findAbsentSource(round), r.findUnconfirmedBatch(round)); problem != nil {
 			r.env.Logger.Warn("a round has no report at its deadline", "round", round.ID, "reason", problem.String())
 			round.isDelayLogged = true
 		}

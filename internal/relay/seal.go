@@ -77,7 +77,7 @@ func (r *Relay) pollSealTime(round *roundState, alarm *node.Alarm) bool {
 		round.Coverage.SlowReadingsAreFinal = false
 		return false
 	}
-	if !round.Coverage.IsComplete() || !alarm.PollDeadline(connectedAt) {
+	if !round.Coverage.IsComplete() || !round.Batches.unconfirmed.isEmpty() || !alarm.PollDeadline(connectedAt) {
 		round.sealAt = time.Time{}
 		return false
 	}

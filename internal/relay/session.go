@@ -166,6 +166,8 @@ func (s *Session) consumeControl(line []byte) bool {
 		s.handleHello(hello)
 	case s.batch == nil:
 		return s.consumeHeartbeat(line)
+	case message == stream.Confirm{} && s.batch.awaitsConfirmation:
+		s.confirmBatch()
 	case message == stream.Commit{}:
 		s.commitBatch()
 	default:

@@ -28,6 +28,8 @@ type Hello struct {
 	Batch bool `json:"batch,omitempty"`
 	// BatchReceipt asks for a Received line once the relay has added the batch, if its Outcome must wait for the collectors.
 	BatchReceipt bool `json:"batch_receipt,omitempty"`
+	// BatchConfirmation keeps the batch's round from being reported until a connection with its ID has sent Confirm.
+	BatchConfirmation bool `json:"batch_confirmation,omitempty"`
 	// BatchID repeats the batch to which an earlier Welcome assigned it.
 	BatchID string `json:"batch_id,omitempty"`
 }
@@ -93,6 +95,9 @@ type Refused struct {
 // Commit ends a batch.
 type Commit struct{}
 
+// Confirm answers an Outcome with NeedsConfirmation. The batch will then not be sent again.
+type Confirm struct{}
+
 // BatchState is what a relay knows of a batch ID.
 type BatchState string
 
@@ -111,6 +116,8 @@ type Outcome struct {
 	State BatchState `json:"state"`
 	// Reason may explain a state other than Committed.
 	Reason string `json:"reason,omitempty"`
+	// NeedsConfirmation can be set for Committed, after a Hello with BatchConfirmation.
+	NeedsConfirmation bool `json:"needs_confirmation,omitempty"`
 }
 
 func (Hello) getName() string      { return "hello" }
@@ -121,6 +128,7 @@ func (EventError) getName() string { return "error" }
 func (Warning) getName() string    { return "warning" }
 func (Refused) getName() string    { return "refused" }
 func (Commit) getName() string     { return "commit" }
+func (Confirm) getName() string    { return "confirm" }
 func (Outcome) getName() string    { return "outcome" }
 
 var decoders = map[string]func(arguments []json.RawMessage) (Message, error){
@@ -131,7 +139,8 @@ var decoders = map[string]func(arguments []json.RawMessage) (Message, error){
 	"error":    decodeArgument[EventError],
 	"warning":  decodeArgument[Warning],
 	"refused":  decodeArgument[Refused],
-	"commit":   decodeCommit,
+	"commit":   decodeEmpty[Commit],
+	"confirm":  decodeEmpty[Confirm],
 	"outcome":  decodeArgument[Outcome],
 }
 
@@ -143,7 +152,7 @@ func IsControl(line []byte) bool {
 // Append appends the line that encodes m, with its newline, to buffer. It leaves copies in the heap, so the messages that
 // depend on events have functions of their own, such as AppendReceived.
 func Append(buffer []byte, m Message) []byte {
-	if m == (Commit{}) {
+	if m == (Commit{}) || m == (Confirm{}) {
 		return append(appendArray(buffer, m.getName()), '\n')
 	}
 	return append(appendArray(buffer, m.getName(), m), '\n')
@@ -176,11 +185,11 @@ func Parse(line []byte) (Message, error) {
 	return m, nil
 }
 
-func decodeCommit(arguments []json.RawMessage) (Message, error) {
+func decodeEmpty[M Commit | Confirm](arguments []json.RawMessage) (Message, error) {
 	if len(arguments) != 0 {
 		return nil, fmt.Errorf("argument count is %d, expected 0", len(arguments))
 	}
-	return Commit{}, nil
+	return any(M{}).(Message), nil
 }
 
 func decodeArgument[M Message](arguments []json.RawMessage) (Message, error) {

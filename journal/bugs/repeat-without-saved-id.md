@@ -1,17 +1,17 @@
-# Open: a plain repeat counts twice if no ID was saved
+# A plain repeat counted twice if no ID was saved
 
 **Found by** an independent model, testing [the fix for repeats](repeated-send-counts-twice.md).
 
-**Symptom.** While the collectors withhold a batch's outcome, `send` gets a signal, and exits with 3. The same command, without the `--batch-id` that it has advised, counts the batch again.
-That happens for `-- COMMAND`, and for a file after a reboot if the socket is on a tmpfs.
+**Symptom.** While the collectors withheld a batch's outcome, `send` got a signal, and exited with 3. The same command, without the `--batch-id` that it had advised, counted the batch again.
+That happened for `-- COMMAND`, and for a file after a reboot if the socket was on a tmpfs. Two leads were true too: a file that was rewritten with its old modification time passed for a repeat, and
+a saved ID whose outcome had become `unknown` kept the status 3 for ever.
 
-**Cause.** A job's output has no identity that shows no count, so its repeat looks like its next run. A file's ID is in the run directory, which that reboot empties.
+**Cause.** Safety rested on recognizing the repeat. A job's output has no identity that shows no count, and a file's was a guess.
 
-**Tried.** `send` now waits for the outcome, so only a signal leaves a batch undecided. A file's ID is saved, which is safe with the default socket.
+**Fix.** The relay [reports a round only if each batch's sender has confirmed its outcome](../batch-confirmation.md). The saved ID now only keeps the round, so it serves a file only with the same change time, and `unknown` ends it with status 1.
 
-**Not built.** Refusing a job while an earlier run of its command line is undecided would stop every later batch until an operator acts. A hash of the output would confirm a guess of the count.
-An extended attribute of the file needs write access to it, and an fsync of its raw events.
+**Failed attempts.** Four patches of the saved ID, which [that entry](repeated-send-counts-twice.md) lists.
 
-**What to do.** Pass `--batch-id-file`, on a disk.
+**Cost.** A command that ends between its commit and its outcome costs the round, unless it has `--batch-id-file`, or is repeated with its ID before the deadline.
 
-**Test.** `TestPlainRepeatAfterASignalWithoutASavedID`, expected to fail.
+**Tests.** `TestRoundIsReportedOnlyIfEachBatchIsConfirmed`, `TestRepeatWithoutTheIDLeavesTheFirstBatchUnconfirmed`, `TestSavedIDWhoseOutcomeIsUnknownIsReplaced`.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -21,6 +22,77 @@ func startWithholdingRelay(t *testing.T) *streamtest.Relay {
 	return streamtest.StartRelay(t, streamtest.Behavior{WithholdsReplies: true})
 }
 
+func isConfirmed(record streamtest.Record) bool { return len(record.UnconfirmedIDs) == 0 }
+
+// The real relay reports no round with an unconfirmed batch.
+func TestRepeatWithoutTheIDLeavesTheFirstBatchUnconfirmed(t *testing.T) {
+	t.Parallel()
+	for name, change := range map[string]func(relay *streamtest.Relay, path string) error{
+		"job": func(*streamtest.Relay, string) error { return nil },
+		// A reboot does this to a tmpfs.
+		"lost run directory": func(relay *streamtest.Relay, _ string) error {
+			return os.RemoveAll(runfile.GetDirectory(relay.SocketPath))
+		},
+		"chmod":                                func(_ *streamtest.Relay, path string) error { return os.Chmod(path, 0o400) },
+		"rewritten with its modification time": func(_ *streamtest.Relay, path string) error { return rewriteFile(path, firstEvent) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			relay, path := startWithholdingRelay(t), writeFile(t, firstEvent)
+			arguments := []string{path}
+			if name == "job" {
+				arguments = []string{"--", "cat", path}
+			}
+			first := startSend(t, relay, arguments...)
+			relay.WaitUntil(hasEvent)
+			first.sendSignal(syscall.SIGTERM).expectExit(3, "--batch-id")
+			assert.RequireNoError(t, change(relay, path))
+			relay.Start(streamtest.Behavior{})
+			startSend(t, relay, arguments...).expectExit(0)
+			relay.WaitUntil(func(record streamtest.Record) bool {
+				return len(record.BatchIDs) == 2 && slices.Equal(record.UnconfirmedIDs, record.BatchIDs[:1])
+			})
+		})
+	}
+}
+
+// rewriteFile keeps the inode and the modification time.
+func rewriteFile(path, content string) error {
+	info, err := os.Stat(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(os.WriteFile(path, []byte(content), 0o600), os.Chtimes(path, time.Time{}, info.ModTime()))
+}
+
+func TestNullDeviceAndCallersIDFileNeedNoConfirmation(t *testing.T) {
+	t.Parallel()
+	for _, arguments := range [][]string{{os.DevNull}, {"--batch-id-file", "id", "--", "echo", firstEvent}} {
+		relay := startWithholdingRelay(t)
+		send := startSend(t, relay, arguments...)
+		relay.WaitUntil(func(record streamtest.Record) bool { return len(record.BatchIDs) > 0 })
+		if send.sendSignal(syscall.SIGKILL).expectExit(-1); !isConfirmed(relay.GetRecord()) {
+			t.Errorf("%q has left an unconfirmed batch", arguments)
+		}
+	}
+}
+
+func TestSavedIDWhoseOutcomeIsUnknownIsReplaced(t *testing.T) {
+	t.Parallel()
+	undecided, path := startWithholdingRelay(t), writeFile(t, firstEvent)
+	first := startSend(t, undecided, path)
+	undecided.WaitUntil(hasEvent)
+	first.sendSignal(syscall.SIGKILL).expectExit(-1)
+	undecided.Stop()
+	relay := streamtest.NewRelay(t)
+	relay.SocketPath = undecided.SocketPath
+	relay.Start(streamtest.Behavior{Outcome: stream.Unknown})
+	startSend(t, relay, path).expectExit(1, "send the batch again")
+	relay.Start(streamtest.Behavior{})
+	startSend(t, relay, path).expectExit(0)
+	expectEvents(t, relay, firstEvent)
+}
+
 func TestUnchangedCommandRepeatsAnUndecidedFileAndThenSendsItAgain(t *testing.T) {
 	t.Parallel()
 	for signal, expectedStatus := range map[syscall.Signal]int{syscall.SIGKILL: -1, syscall.SIGTERM: 3} {
@@ -29,7 +101,6 @@ func TestUnchangedCommandRepeatsAnUndecidedFileAndThenSendsItAgain(t *testing.T)
 		first := startSend(t, relay, path)
 		relay.WaitUntil(hasEvent)
 		first.sendSignal(signal).expectExit(expectedStatus)
-		assert.RequireNoError(t, errors.Join(os.Chmod(path, 0o400), os.Link(path, path+".backup")))
 		startSend(t, relay, "--timeout", "1s", path).expectExit(3, "repeating the undecided batch")
 
 		// A relay does this at its start.
@@ -39,6 +110,7 @@ func TestUnchangedCommandRepeatsAnUndecidedFileAndThenSendsItAgain(t *testing.T)
 		expectEvents(t, relay, firstEvent)
 		startSend(t, relay, path).expectExit(0)
 		expectEvents(t, relay, firstEvent, firstEvent)
+		relay.WaitUntil(isConfirmed)
 		if names, err := filepath.Glob(runfile.GetDirectory(relay.SocketPath) + "/*"); len(names) != 1 {
 			t.Errorf("the run directory has %q (error %v), expected only the run file", names, err)
 		}
@@ -119,9 +191,14 @@ func TestEveryRepeatAfterAnOverlapCountsNothingUntilTheFileChanges(t *testing.T)
 		if !isSignaled {
 			first.expectExit(0)
 		}
-		for range 3 {
+		startSend(t, relay, path).expectExit(0, "repeating")
+		for range 2 {
 			startSend(t, relay, path).expectExit(0, "repeating", "touch")
 		}
+		assert.RequireNoError(t, rewriteFile(path, secondEvent))
+		startSend(t, relay, path).expectExit(3, "touch")
+		assert.RequireNoError(t, rewriteFile(path, firstEvent))
+		relay.WaitUntil(isConfirmed)
 		expectEvents(t, relay, firstEvent)
 		assert.RequireNoError(t, os.Chtimes(path, time.Time{}, time.Unix(1, 0)))
 		for range 2 {

@@ -6,7 +6,10 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"strings"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -16,6 +19,8 @@ const (
 	attemptMode = 0o666
 	// The file of an Attempt is only its lock. Its state is in symbolic links with these suffixes, because a short one needs no free block.
 	idSuffix, pendingSuffix, overlapSuffix = ".id", ".pending", ".overlap"
+	// committedState takes the place of the ID of a batch that has committed after an overlap.
+	committedState = "committed"
 )
 
 var (
@@ -25,26 +30,35 @@ var (
 	ErrOverlapUnrecorded = errors.New("another process is sending this file to the relay, and this command cannot record the overlap")
 	// ErrAttemptUnreadable reports an Attempt that exists, and whose ID is unknown.
 	ErrAttemptUnreadable = errors.New("cannot read the batch ID of an earlier attempt")
+	// ErrCommitted reports a file that one of several overlapping commands has committed.
+	ErrCommitted = errors.New("one of several overlapping commands has committed this file")
+	// ErrMayHaveChanged replaces ErrCommitted if the file has its modification time of then, and another change time.
+	ErrMayHaveChanged = fmt.Errorf("%s, or an earlier content with its modification time", ErrCommitted.Error())
 )
 
-// Attempt keeps the batch ID of a regular file until its outcome is known, so that a repeat of the unchanged file counts at most once.
+// Attempt keeps the batch ID of a regular file until its outcome is known, so that a repeat of the unchanged file keeps the batch's round.
+// An ID may get lost, because the relay does not report a round with an unconfirmed batch.
 type Attempt struct {
 	// BatchID is that of an earlier attempt, or empty.
 	BatchID string
 
 	directory string
 	file      *os.File
+	// version is the batch's change time, which precedes the saved state. A program can restore a modification time.
+	version   string
+	isRemoved bool
 }
 
 // OpenAttempt locks the Attempt of the events in batch from offset on. Another error than those above means that there is none.
 func OpenAttempt(socketPath string, batch *os.File, offset int64) (*Attempt, error) {
-	info, err := batch.Stat()
+	var status unix.Stat_t
+	err := unix.Fstat(int(batch.Fd()), &status)
 	if err != nil {
 		return nil, err
 	}
 	// A size would show the number of events. A device number can change at a reboot, and the change time at a chmod or a rename.
-	key := sha256.Sum256(fmt.Append(nil, info.Sys().(*syscall.Stat_t).Ino, readBirthTime(batch), info.ModTime().UnixNano(), offset))
-	a := &Attempt{directory: GetDirectory(socketPath)}
+	key := sha256.Sum256(fmt.Append(nil, status.Ino, readBirthTime(batch), status.Mtim.Nano(), offset))
+	a := &Attempt{directory: GetDirectory(socketPath), version: fmt.Sprintf("%x ", status.Ctim.Nano())}
 	path := joinPath(a.directory, fmt.Sprintf("%s%x", attemptPrefix, key[:16]))
 	if a.file, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL, attemptMode); err == nil {
 		_ = a.file.Chmod(attemptMode) // Otherwise another user's repeat gets ErrAttemptUnreadable.
@@ -53,7 +67,7 @@ func OpenAttempt(socketPath string, batch *os.File, offset int64) (*Attempt, err
 	} else if a.file, err = os.OpenFile(path, os.O_RDWR|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrAttemptUnreadable, err)
 	}
-	if err := a.lockAndRead(info.Size() <= offset); err != nil {
+	if err := a.lockAndRead(status.Size <= offset); err != nil {
 		a.Close()
 		return nil, err
 	}
@@ -72,11 +86,18 @@ func (a *Attempt) lockAndRead(isEmpty bool) error {
 		}
 		return ErrAttemptRunning
 	}
-	id, readErr := os.Readlink(a.file.Name() + idSuffix)
+	state, readErr := os.Readlink(a.file.Name() + idSuffix)
 	if err := errors.Join(lockErr, statErr, ignoreAbsence(readErr)); err != nil {
 		return fmt.Errorf("%w: %w", ErrAttemptUnreadable, err)
 	}
-	a.BatchID = id
+	switch id, isCurrent := strings.CutPrefix(state, a.version); {
+	case isCurrent && id == committedState:
+		return ErrCommitted
+	case strings.HasSuffix(state, " "+committedState):
+		return ErrMayHaveChanged
+	case isCurrent:
+		a.BatchID = id
+	}
 	return nil
 }
 
@@ -87,15 +108,6 @@ func ignoreAbsence(err error) error {
 	return err
 }
 
-// HasOverlap reports whether any command has got ErrAttemptRunning for this file. The number of repeats that follow is unknown.
-func (a *Attempt) HasOverlap() bool {
-	_, err := os.Lstat(a.file.Name() + overlapSuffix)
-	return err == nil
-}
-
-// IsDurable reports whether a saved ID outlasts a reboot.
-func (a *Attempt) IsDurable() bool { return !isInMemory(a.file) }
-
 // SaveBatchID replaces the saved ID durably.
 func (a *Attempt) SaveBatchID(id string) error {
 	directory, err := os.Open(a.directory)
@@ -105,23 +117,26 @@ func (a *Attempt) SaveBatchID(id string) error {
 	defer directory.Close()
 	pendingPath := a.file.Name() + pendingSuffix
 	_ = os.Remove(pendingPath) // A killed process may have left it. Symlink reports a failure.
-	if err := os.Symlink(id, pendingPath); err != nil {
+	if err := os.Symlink(a.version+id, pendingPath); err != nil {
 		return err
 	}
 	return errors.Join(os.Rename(pendingPath, a.file.Name()+idSuffix), directory.Sync())
 }
 
-// Finish ends the Attempt, so that the file counts again if it is sent again. committedID is empty after a failure. After an overlap,
-// it keeps committedID for all later commands instead. A removal does not wait for the disk, because a process that is killed between
-// it and the exit is repeated without the ID.
-func (a *Attempt) Finish(committedID string) error {
-	hasOverlap := a.HasOverlap()
-	if hasOverlap && committedID != "" {
-		return a.SaveBatchID(committedID)
+// Finish records the outcome, so that the file counts again if it is sent again. Once any command has got ErrAttemptRunning, the number
+// of repeats that follow is unknown, so a commit gives them all ErrCommitted instead.
+func (a *Attempt) Finish(isCommitted bool) error {
+	if a.isRemoved {
+		return nil
 	}
-	if err := ignoreAbsence(os.Remove(a.file.Name() + idSuffix)); err != nil || hasOverlap {
+	_, overlapErr := os.Lstat(a.file.Name() + overlapSuffix)
+	if overlapErr == nil && isCommitted {
+		return a.SaveBatchID(committedState)
+	}
+	if err := ignoreAbsence(os.Remove(a.file.Name() + idSuffix)); err != nil || overlapErr == nil {
 		return err
 	}
+	a.isRemoved = true
 	return os.Remove(a.file.Name())
 }
 

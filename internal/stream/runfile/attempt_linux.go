@@ -14,8 +14,3 @@ func readBirthTime(file *os.File) int64 {
 	}
 	return status.Btime.Sec*1e9 + int64(status.Btime.Nsec)
 }
-
-func isInMemory(file *os.File) bool {
-	var status unix.Statfs_t
-	return unix.Fstatfs(int(file.Fd()), &status) == nil && status.Type == unix.TMPFS_MAGIC
-}

@@ -16,8 +16,3 @@ func readBirthTime(file *os.File) int64 {
 	}
 	return status.Btim.Nano()
 }
-
-func isInMemory(file *os.File) bool {
-	var status unix.Statfs_t
-	return unix.Fstatfs(int(file.Fd()), &status) == nil && unix.ByteSliceToString(status.Fstypename[:]) == "tmpfs"
-}

@@ -23,6 +23,8 @@ type Record struct {
 	Hellos     []stream.Hello
 	// BatchIDs are those of the committed batches.
 	BatchIDs []string
+	// UnconfirmedIDs are those of BatchIDs that await a stream.Confirm. Each would cost its round.
+	UnconfirmedIDs []string
 	// HasAnsweredEnd is HasEnded once the replies to that heartbeat are written.
 	HasAnsweredEnd bool
 }

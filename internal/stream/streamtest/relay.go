@@ -135,6 +135,7 @@ type session struct {
 	unreceivedBytes            int
 	replies                    []byte
 	isClosing, needsEndReceipt bool
+	hasConfirmation            bool
 }
 
 func (r *Relay) serveConnection(connection net.Conn) {
@@ -183,6 +184,9 @@ func (s *session) consumeLine(line []byte) {
 		s.handleHello(message)
 	case stream.Commit:
 		s.decideBatch()
+	case stream.Confirm:
+		s.record.UnconfirmedIDs = slices.DeleteFunc(slices.Clone(s.record.UnconfirmedIDs), func(id string) bool { return id == s.batchID })
+		s.isClosing = true
 	default:
 		if s.frames.consumeLine(&s.record, line) {
 			s.acknowledgeHeartbeat(s.frames.opening)
@@ -206,7 +210,7 @@ func (s *session) acknowledgeHeartbeat(h stream.Heartbeat) {
 
 func (s *session) handleHello(hello stream.Hello) {
 	s.record.Hellos = append(s.record.Hellos, hello)
-	s.needsEndReceipt = hello.EndReceipt
+	s.needsEndReceipt, s.hasConfirmation = hello.EndReceipt, hello.BatchConfirmation
 	s.batchID = cmp.Or(hello.BatchID, rand.Text())
 	switch reason := s.behavior.UncountedReason; {
 	case s.behavior.Refusal != stream.Refused{}:
@@ -229,11 +233,15 @@ func (s *session) decideBatch() {
 	} else if state == stream.Committed {
 		s.record.BatchIDs = append(s.record.BatchIDs, s.batchID)
 		s.record.Events = append(s.record.Events, s.frames.staged...)
+		if s.hasConfirmation {
+			s.record.UnconfirmedIDs = append(s.record.UnconfirmedIDs, s.batchID)
+		}
 	}
+	needsConfirmation := s.hasConfirmation && slices.Contains(s.record.UnconfirmedIDs, s.batchID)
 	if !s.behavior.WithholdsReplies {
-		s.addReply(stream.Outcome{State: state})
+		s.addReply(stream.Outcome{State: state, NeedsConfirmation: needsConfirmation})
 	}
-	s.isClosing = true
+	s.isClosing = s.behavior.WithholdsReplies || !needsConfirmation
 }
 
 func (s *session) addReply(message stream.Message) { s.replies = stream.Append(s.replies, message) }

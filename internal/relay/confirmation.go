@@ -1,0 +1,76 @@
+package relay
+
+import (
+	"slices"
+
+	"github.com/kalvane/kalcount/internal/coverage"
+)
+
+// A sender that ends before it learns of its batch's commit is repeated, and nothing tells that repeat from a new batch. So a round is
+// sealed only once each sender has confirmed the outcome. See journal/batch-confirmation.md.
+
+var unconfirmedBatchProblem = coverage.NewProblem("repeat that batch with its ID, as `kalcount send` has advised, before the round's deadline",
+	"a batch's sender has not confirmed its commit, and may send it again")
+
+// unconfirmedBatches has the committed batches of a round whose senders owe a stream.Confirm.
+type unconfirmedBatches struct {
+	// ids are those that this run has committed.
+	ids []uint64
+	// inheritedSum is the XOR of those of earlier runs. A stored list would show their number, which can be a count of events.
+	// An ID that is not among them makes it random, which excludes the relay.
+	inheritedSum uint64
+}
+
+func (u *unconfirmedBatches) isEmpty() bool { return len(u.ids) == 0 && u.inheritedSum == 0 }
+
+func (u *unconfirmedBatches) mayContain(id uint64) bool {
+	return u.inheritedSum != 0 || slices.Contains(u.ids, id)
+}
+
+// computeSum returns the inheritedSum of the next run.
+func (u *unconfirmedBatches) computeSum() uint64 {
+	sum := u.inheritedSum
+	for _, id := range u.ids {
+		sum ^= id
+	}
+	return sum
+}
+
+// removeID reports whether id was in ids.
+func (u *unconfirmedBatches) removeID(id uint64) bool {
+	index := slices.Index(u.ids, id)
+	if index >= 0 {
+		u.ids = slices.Delete(u.ids, index, index+1)
+	}
+	return index >= 0
+}
+
+func (u *unconfirmedBatches) confirmID(id uint64) {
+	if !u.removeID(id) && u.inheritedSum != 0 {
+		u.inheritedSum ^= id
+	}
+}
+
+// confirmBatch applies the line that answers a stream.Outcome with NeedsConfirmation.
+func (s *Session) confirmBatch() {
+	s.batch.round.Batches.unconfirmed.confirmID(s.batch.id)
+	s.end()
+	if s.relay.clock.now.HasProbablyReached(s.batch.round.Coverage.End) {
+		s.relay.env.Wake()
+	}
+}
+
+// findUnconfirmedBatch describes a batch that keeps the round from its seal, and whose sender is not connected, or returns nil.
+func (r *Relay) findUnconfirmedBatch(round *roundState) *coverage.Problem {
+	sum := round.Batches.unconfirmed.computeSum()
+	for _, s := range r.sessions {
+		if s.batch != nil && s.batch.isDecided && !s.hasInputEnded && s.batch.round.Batches == round.Batches &&
+			round.Batches.unconfirmed.mayContain(s.batch.id) {
+			sum ^= s.batch.id
+		}
+	}
+	if sum == 0 || !round.Phase.isCounting() {
+		return nil
+	}
+	return unconfirmedBatchProblem
+}

@@ -1,0 +1,23 @@
+# A round waits for the confirmation of its batches
+
+**Problem.** A caller repeats a command that has failed. If the batch had committed, [the repeat counted twice](bugs/repeat-without-saved-id.md) unless it had the ID.
+Testers broke the saved ID four times: by a `chmod`, a tmpfs, a full disk and overlaps. A job had none at all.
+
+**Design.** No rule can recognize every repeat, so the first attempt must not count. The sender answers the outcome with `["confirm"]` as its last act, and the relay seals a round only when no commit lacks one.
+An unconfirmed batch is then like a source that has not passed the round's end: a repeat with the ID saves the round, and otherwise the relay is excluded. A sender that saves the ID itself opts out, as do those of earlier releases.
+
+**Options.**
+
+| Option | Why not |
+|---|---|
+| The relay commits only when it can answer | It would hold unmasked counts throughout an outage, and a sender can still be killed before it reads the answer. |
+| The relay refuses or excludes the next batch instead | It cannot tell which one is the repeat. A command line can differ, and another job can come first. |
+| The round fails when a connection ends without the confirmation | A clean restart of the relay ends it too, and the repeat with the ID could not save the round. |
+| Marks in the run directory, which the relay reads | A reboot empties a tmpfs, and a sender may lack write access. |
+| A list of the unconfirmed IDs in the checkpoint | With a job per event, its length is the count of an outage. The checkpoint has their XOR, which shows at most whether there were fewer than about six. |
+| The relay answers the confirmation | A sender that is killed while it waits for that answer is repeated, although its batch counts. A successful write suffices, because a stopping relay reads all input, and a crash loses the round. |
+
+**What remains.** A kill between the write of the confirmation and the exit, or of the caller before it has recorded the status. The relay and `send` then see exactly what they see when a caller sends a second batch on purpose.
+`--batch-id-file` covers that. Overlapping commands for one file both learn an outcome, so they keep their own rule.
+
+**Cost.** One more line per batch, and the round of an unconfirmed one. After a restart, the repeat of an ID that was confirmed before spoils the XOR while another is unconfirmed, which excludes the relay.
