@@ -120,6 +120,9 @@ func (t *Tracker) findUptimeProblem(round *Round) *Problem {
 	if round.HasBatch && round.Opening != nil && round.Start-t.Timeline.reviseEarliest(*round.Opening, round.End) > round.Allowance {
 		return newEarlyCutProblem(round)
 	}
+	if problem := t.findReversalProblem(round); problem != nil {
+		return problem
+	}
 	if reference := round.getUptimeReference(); reference != nil && t.Timeline.findBoot(reference.Instant.Boot) < 0 {
 		return bootLimitProblem
 	}

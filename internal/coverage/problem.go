@@ -133,6 +133,10 @@ func newStoppedUptimeProblem(round *Round) *Problem {
 	return NewProblem("keep the machine running", "this machine was stalled, off, suspended or reverted for more than %s", round.formatAllowance())
 }
 
+func newTimeReversalProblem(round *Round) *Problem {
+	return NewProblem("tell the collectors' operators", "the collectors' time has gone back in the round by more than %s", round.formatAllowance())
+}
+
 func newClockOffsetProblem(round *Round) *Problem {
 	return NewProblem(clockAction, "this machine's clock differs from the collectors' time by more than %s", round.formatAllowance())
 }

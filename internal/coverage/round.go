@@ -7,6 +7,8 @@ type Schedule struct {
 	Start, End int64
 	// Allowance is max_source_gap. Margin is further downtime that is tolerated.
 	Allowance, Margin int64
+	// MaxStaleTime is the longest time for which a node of the tally can state a time that precedes a pause of its machine.
+	MaxStaleTime int64
 	// Intervals has the lengths of those into which the relay's statistics divide the round.
 	Intervals []int64
 }
@@ -37,6 +39,8 @@ type Round struct {
 	HasEnded bool `cbor:"has_ended"`
 	// Opening is the first instant at which a batch could have committed.
 	Opening *anchor `cbor:"opening,omitempty"`
+	// SustainedPeak is the highest lower bound that readings in the round have agreed on for MaxStaleTime.
+	SustainedPeak *anchor `cbor:"sustained_peak,omitempty"`
 	// HasBatch is set once a batch has committed. The relay restores it from its batch IDs.
 	HasBatch bool `cbor:"-"`
 	// SlowReadingsAreFinal is set once the relay has repeatedly asked for the time after the end. Until then, a faster answer is expected.

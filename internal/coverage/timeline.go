@@ -233,11 +233,18 @@ func (t *Timeline) reviseEarliest(a anchor, minTime int64) int64 {
 		if len(b.Readings) == 0 {
 			continue
 		}
-		last := b.Readings[len(b.Readings)-1]
-		if elapsed := t.computeElapsed(a.Instant, Instant{b.ID, last.SentAt}); elapsed >= 0 && last.Time >= minTime {
-			return min(a.Earliest, last.Time-elapsed+elapsed/driftDivisor+maxReadingError)
+		if last := b.Readings[len(b.Readings)-1]; last.Time >= minTime {
+			return t.limitEarliest(a, Instant{b.ID, last.SentAt}, last.Time)
 		}
 		break
+	}
+	return a.Earliest
+}
+
+// limitEarliest returns a.Earliest, or less if the collectors' time was at most latest at a later instant.
+func (t *Timeline) limitEarliest(a anchor, instant Instant, latest int64) int64 {
+	if elapsed := t.computeElapsed(a.Instant, instant); elapsed >= 0 {
+		return min(a.Earliest, latest-elapsed+elapsed/driftDivisor+maxReadingError)
 	}
 	return a.Earliest
 }

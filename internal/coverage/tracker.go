@@ -139,6 +139,7 @@ func (t *Tracker) AddReading(sentAt, collectorTime int64) {
 			round.HasHeartbeat = false
 			clear(round.UnenteredRuns)
 		}
+		t.applySustainedReadings(round)
 		t.applyReadings(round)
 	}
 }

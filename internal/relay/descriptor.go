@@ -153,7 +153,7 @@ func (r *Relay) insertRound(verified *protocol.Round, progress roundProgress) *r
 	round.Coverage.HasBatch = round.Batches.hasCommit()
 	round.Coverage.Schedule = coverage.Schedule{
 		Start: int64(round.ID) * 1000, End: round.Times.End * 1000, Allowance: round.getAllowance().Milliseconds(),
-		Intervals: round.listIntervals(),
+		MaxStaleTime: round.computeMaxStaleTime().Milliseconds(), Intervals: round.listIntervals(),
 	}
 	if round.Measurement.Schedule.MaxSourceGap == 0 {
 		round.Coverage.Margin = max(minDefaultGapLimit-round.getAllowance(), 0).Milliseconds()

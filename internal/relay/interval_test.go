@@ -48,7 +48,7 @@ func TestEventsStayInTheirTrueInterval(t *testing.T) {
 			f.advanceTo(5)
 			f.tally.timeOffset = 20 * time.Second
 			f.announceRounds()
-			f.advanceTo(25)
+			f.advanceTo(14)
 			f.tally.timeOffset = 0
 		}, 10},
 	} {

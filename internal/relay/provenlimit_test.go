@@ -1,6 +1,9 @@
 package relay_test
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 // These tests assert the outcomes under "Proven limits" in docs/threat-model.md. A daemon has one event per second.
 
@@ -48,4 +51,9 @@ func TestForeignWriterCostsTheRoundOnlyIfItHasAnEvent(t *testing.T) {
 		d.log = append(d.log, foreignEvents...)
 		f.requireCounts(expected)
 	}
+}
+
+// The relay's inputs are those of a right clock beside a tally that is stale for 2 s. It counts from second -8 to 52.
+func TestBrieflyRightReadingsPassForStaleOnes(t *testing.T) {
+	runWithRightReadingsBetween(t, oneSource, 8*time.Second, 20, 22).requireCounts(60)
 }

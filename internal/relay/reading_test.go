@@ -35,13 +35,15 @@ func TestStaleTimeOfTheTallyCostsNoRound(t *testing.T) {
 			f.advanceTo(32)
 			f.tally.timeOffset = 0
 		}, []int64{60, 60}},
-		"time that is behind until after the deadline": {func(f *fixture, _ *daemon) {
-			f.advanceTo(30)
-			f.tally.timeOffset = -35 * time.Second
+		"time that is behind from an outage until after the deadline": {func(f *fixture, _ *daemon) {
+			f.advanceTo(59)
+			f.isCutOff = true
+			f.advanceTo(62)
+			f.isCutOff, f.tally.timeOffset = false, -35*time.Second
 			f.requireCounts(noReport)
-			f.advanceTo(94)
+			f.advanceTo(71)
 			f.tally.timeOffset = 0
-			f.advanceTo(97)
+			f.advanceTo(74)
 		}, []int64{60}},
 	})
 }
@@ -99,6 +101,40 @@ func TestLaterReadingsRefuteAnEarlyStart(t *testing.T) {
 		f.advanceTo(45)
 		f.tally.timeOffset = 0
 		f.requireCounts(noReport)
+	}
+}
+
+// runWithRightReadingsBetween returns a relay whose clock is wrong by offset, as is the tally's time outside the given seconds.
+func runWithRightReadingsBetween(t *testing.T, sourceCount int, offset time.Duration, from, until float64) *fixture {
+	f := newFixture(t, sourceCount)
+	f.tally.timeOffset = offset
+	f.stepClock(offset)
+	f.startRelay()
+	f.announceRounds()
+	if sourceCount == oneSource {
+		f.startDaemon()
+	}
+	if f.advanceTo(1 - offset.Seconds()); sourceCount == batchOnly {
+		f.sendBatch(100).requireOutcome(stream.Committed)
+	}
+	f.advanceTo(from)
+	f.tally.timeOffset = 0
+	f.tally.nodes[0].restart()
+	f.advanceTo(until)
+	f.tally.timeOffset = offset
+	f.tally.nodes[0].restart()
+	f.advanceTo(75)
+	return f
+}
+
+func TestSustainedReadingsRefuteThoseAtBothBoundaries(t *testing.T) {
+	for _, sourceCount := range []int{batchOnly, oneSource} {
+		for _, offset := range []time.Duration{8 * time.Second, -8 * time.Second} {
+			t.Run(fmt.Sprintf("%d sources, offset %s", sourceCount, offset), func(t *testing.T) {
+				t.Parallel()
+				runWithRightReadingsBetween(t, sourceCount, offset, 15, 40).requireCounts(noReport)
+			})
+		}
 	}
 }
 

@@ -91,6 +91,11 @@ func (round *roundState) getAllowance() time.Duration {
 	return round.Measurement.Schedule.GetMaxSourceGap()
 }
 
+// computeMaxStaleTime returns two sync timeouts. A node of the tally notices a pause of its machine with the outcome of its next poll.
+func (round *roundState) computeMaxStaleTime() time.Duration {
+	return max(10*protocol.ComputeSyncInterval(round.Measurement.Schedule), 2*time.Second)
+}
+
 // computeReconnectDelay returns the time that a running source may need to connect.
 func (round *roundState) computeReconnectDelay() time.Duration {
 	return min(max(round.Measurement.Schedule.ReportGrace/4, 500*time.Millisecond), 5*time.Second)

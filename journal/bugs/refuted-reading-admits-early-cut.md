@@ -8,7 +8,7 @@
 
 **Fix.** For the present time, the last reading overrules the earlier ones. Once it shows a round's end, it also revises the bounds of the first cut and of the first possible commit.
 
-**Failed attempts and wrong guesses.** Letting any later reading revise them excluded the relay for one stale answer, which `TestStaleTimeOfTheTallyCostsNoRound` showed. Overruling the bound of a cut or a reference at once did the same: after a pause of the tally's machine, one stale answer excluded every batch relay from the next round, which an earlier bug's script showed. So readings that are wrong at both boundaries and right only in between are still believed.
+**Failed attempts and wrong guesses.** Letting any later reading revise them excluded the relay for one stale answer, which `TestStaleTimeOfTheTallyCostsNoRound` showed. Overruling the bound of a cut or a reference at once did the same: after a pause of the tally's machine, one stale answer excluded every batch relay from the next round, which an earlier bug's script showed. Readings that are right only between the boundaries [needed another rule](readings-wrong-at-both-boundaries.md).
 
 **Cost.** If the tally's time falls behind by over the limit and stays there, the running round excludes its relays too. A relay cannot tell that from this bug.
 
