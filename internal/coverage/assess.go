@@ -231,3 +231,15 @@ func explainSlowReadings(round *Round, e timeError) *Problem {
 	}
 	return newSlowReadingsProblem(round)
 }
+
+// IsAtLimit reports whether the error of the round's end, which is not known before, decides whether the round fits its allowance.
+func (t *Tracker) IsAtLimit(round *Round) bool {
+	tolerance := int64(maxReadingError)
+	if round.EndReference != nil {
+		tolerance += min(round.EndReference.getSlack(), maxPromptDuration)
+	}
+	lower, higher := *round, *round
+	lower.Allowance -= tolerance
+	higher.Allowance += tolerance
+	return t.FindProblem(&lower) != nil && t.FindProblem(&higher) == nil
+}

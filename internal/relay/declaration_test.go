@@ -6,6 +6,7 @@ import (
 
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/relay"
+	"github.com/kalvane/kalcount/internal/stream"
 )
 
 func TestReloadAppliesTheDeclaredSources(t *testing.T) {
@@ -80,4 +81,14 @@ func TestLearnedCountOfAnEarlierReleaseMustBeDeclared(t *testing.T) {
 			f.restartCleanly()
 		}, []int64{60, 60}},
 	})
+}
+
+func TestProblemOfABatchRelayCostsNoRoundThatStartsAfterIt(t *testing.T) {
+	f := newDescribedFixture(t, batchOnly)
+	f.advanceTo(1)
+	f.sendBatch(3)
+	f.connectSource(formatLine(stream.Hello{Version: 1}))
+	f.advanceTo(61)
+	f.sendBatch(5).requireOutcome(stream.Committed)
+	f.requireCounts(noReport, 5)
 }

@@ -98,6 +98,9 @@ func (r *Relay) assessRound(index int, now time.Time) (kind node.ProblemKind, de
 		return node.RoundIncomplete, prefix + " while this relay is in the tally's blocked_relays", "ask the tally's operator why"
 	case clockProblem != nil:
 		return node.ClockSkew, prefix + " while " + clockProblem.Cause, clockProblem.Action
+	case round.Phase.isCounting() && sourceProblem == nil && r.declaration.findProblem() == nil && r.tracker.IsAtLimit(round.Coverage):
+		return node.RoundIncomplete, fmt.Sprintf("Round %s may not count, because its gaps and clock errors have reached max_source_gap (%s)",
+			round.ID, round.getAllowance()), "keep the relay and its source running"
 	case reason != "":
 		return node.RoundIncomplete, prefix + ", because " + reason,
 			cmp.Or(advice, "keep the relay and its source running") + "; the next round starts at " + round.Times.GetEndTime().Format(time.RFC3339)

@@ -3,6 +3,7 @@ package relay
 import (
 	"net"
 	"sync"
+	"sync/atomic"
 
 	"github.com/kalvane/kalcount/internal/confine"
 )
@@ -20,7 +21,7 @@ func (r *Relay) ServeConnection(connection net.Conn) {
 	writer.mutex.Lock()
 	notifications := make(chan struct{}, 1)
 	session := r.OpenSession(func() {
-		go writer.flush()
+		writer.startFlush()
 		select {
 		case notifications <- struct{}{}:
 		default:
@@ -74,12 +75,22 @@ type replyWriter struct {
 	connection net.Conn
 	session    *Session
 	buffer     []byte
+	// isFlushQueued is set from startFlush until any flush has the mutex.
+	isFlushQueued atomic.Bool
+}
+
+// startFlush does not block. At most one of its goroutines waits for a write that the source blocks.
+func (w *replyWriter) startFlush() {
+	if !w.isFlushQueued.Swap(true) {
+		go w.flush()
+	}
 }
 
 // flush returns false once it has closed the connection.
 func (w *replyWriter) flush() bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	w.isFlushQueued.Store(false)
 	var isClosing bool
 	w.buffer, isClosing = w.session.TakeOutput(w.buffer)
 	if len(w.buffer) > 0 {

@@ -7,7 +7,9 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -143,4 +145,38 @@ func TestLinesOfAnExitedSourceCountAtAnyVolume(t *testing.T) {
 		f.relay.ServeConnection(exitedSource{lines: strings.NewReader(batchHello + strings.Repeat(streamEvent, eventCount) + commitLine)})
 		f.requireCounts(int64(eventCount))
 	}
+}
+
+// blockedSource is the connection of a source that reads no reply until isReleased is closed.
+type blockedSource struct {
+	exitedSource
+	isBlocked  func()
+	isReleased chan struct{}
+}
+
+func (c blockedSource) Write(data []byte) (int, error) {
+	c.isBlocked()
+	<-c.isReleased
+	return len(data), nil
+}
+
+// The session waits for a descriptor, and each Step notifies it once that wait has ended.
+func TestSourceThatReadsNoReplyAddsNoGoroutines(t *testing.T) {
+	f := newFixture(t, oneSource)
+	lines := formatLine(stream.Hello{Version: stream.Version}) + string(f.startDaemon((*daemon).disconnect).log)
+	isBlocked, hasReturned := make(chan struct{}), make(chan struct{})
+	source := blockedSource{exitedSource{lines: strings.NewReader(lines)}, sync.OnceFunc(func() { close(isBlocked) }), make(chan struct{})}
+	go func() {
+		defer close(hasReturned)
+		f.relay.ServeConnection(source)
+	}()
+	<-isBlocked
+	initialCount := runtime.NumGoroutine()
+	f.advanceTo(60)
+	if addedCount := runtime.NumGoroutine() - initialCount; addedCount > 10 {
+		t.Errorf("70 s have added %d goroutines, expected at most 10", addedCount)
+	}
+	f.stopRelay()
+	close(source.isReleased)
+	<-hasReturned
 }

@@ -137,3 +137,22 @@ func TestDaemonRestartsWhileTheRelayAwaitsATable(t *testing.T) {
 		t.Errorf("the round has no report: %+v", f.relay.GetHealth())
 	}
 }
+
+// The readings at the end add their round trip, which excludes a relay whose gap equals the limit.
+func TestStatusPredictsNothingAtTheGapLimit(t *testing.T) {
+	for until, test := range map[float64]struct {
+		headline string
+		expected int64
+	}{
+		23.6: {"will count", 56}, 24: {"may not count", noReport}, 24.1: {"may not count", noReport}, 24.4: {"will not count", noReport},
+	} {
+		f := newFixture(t, oneSource).setAllowance(4 * time.Second)
+		f.replaceDaemon(f.startDaemon(), 20, until)
+		f.advanceTo(58)
+		if headline := f.relay.GetHealth().Headline; !strings.Contains(headline, test.headline) {
+			t.Errorf("after a gap from second 20 to %v, the headline is %q, expected %q", until, headline, test.headline)
+		}
+		f.tally.nodes[0].latency = timeStep
+		f.requireCounts(test.expected)
+	}
+}

@@ -8,6 +8,8 @@
 
 **Fix.** The last frame's length separates the stall from the clock. The end of a problem is logged, and so is a scheduled round that has ended in a crash. Answers are blamed only for a slack above 0.1 s.
 
-**Cost.** Within milliseconds of the limit, `status` can still predict the other outcome, because the last cut lies in the future.
+Within milliseconds of the limit, `status` also predicted the wrong outcome in both directions, because the last cut lies in the future. Within 0.1 s and a round trip of the limit it now says that the round may not count.
 
-**Tests.** `TestStallAcrossTheEndIsBlamedOnTheDaemon`, `TestWarningOfARoundThatCountsIsRetracted`, `TestCrashAcrossTheEndIsLogged`.
+**Cost.** A relay in that range has a problem in `status`, even if the round then counts.
+
+**Tests.** `TestStallAcrossTheEndIsBlamedOnTheDaemon`, `TestWarningOfARoundThatCountsIsRetracted`, `TestCrashAcrossTheEndIsLogged`, `TestStatusPredictsNothingAtTheGapLimit`.
