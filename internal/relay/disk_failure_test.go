@@ -6,7 +6,6 @@ import (
 
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
-	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
 // checkReported returns an error if the first round has no report at its deadline.
@@ -16,14 +15,6 @@ func (f *fixture) checkReported() error {
 		return fmt.Errorf("the round has no report: %+v", f.relay.GetHealth().Rounds[0])
 	}
 	return nil
-}
-
-func TestPowerLossInTheEnrollWindow(t *testing.T) {
-	f := newDescribedFixture(t, oneSource)
-	d := f.startDaemon()
-	f.advanceTo(-3)
-	f.losePower(d)
-	knownissue.ExpectFailure(t, "crash-in-enroll-window", f.checkReported(), "another run has enrolled")
 }
 
 func TestRelayWithAReadOnlyDiskReportsAndShowsNoConsent(t *testing.T) {

@@ -1,8 +1,13 @@
 package relay_test
 
 import (
+	"maps"
+	"reflect"
 	"testing"
+	"testing/cryptotest"
 	"time"
+
+	"github.com/kalvane/kalcount/internal/protocol"
 )
 
 // These tests assert the outcomes under "Proven limits" in docs/threat-model.md. A daemon has one event per second.
@@ -56,4 +61,36 @@ func TestForeignWriterCostsTheRoundOnlyIfItHasAnEvent(t *testing.T) {
 // The relay's inputs are those of a right clock beside a tally that is stale for 2 s. It counts from second -8 to 52.
 func TestBrieflyRightReadingsPassForStaleOnes(t *testing.T) {
 	runWithRightReadingsBetween(t, oneSource, 8*time.Second, 20, 22).requireCounts(60)
+}
+
+// The relay's disk of second -3 starts in another boot. In the second execution, the original is cut off and has traffic.
+func TestPowerLossInTheEnrollWindowEqualsACopyOfACutOffRelay(t *testing.T) {
+	var traces [2][]protocol.Message
+	for index, isCopied := range []bool{false, true} {
+		cryptotest.SetGlobalRandom(t, 1)
+		f := newDescribedFixture(t, oneSource)
+		f.startDaemon()
+		f.advanceTo(-3)
+		f.isCutOff = true
+		original := f.machine
+		f.machine = f.addMachine(oneSource, f.store.Clone())
+		f.runFiles = maps.Clone(original.runFiles)
+		f.startDaemon()
+		if !isCopied {
+			original.relay, original.daemons = nil, nil
+		}
+		for f.now.Unix() < startSecond+69 {
+			f.advanceBy(timeStep)
+			for _, call := range f.runtime.calls {
+				traces[index] = append(traces[index], call.request)
+			}
+		}
+		f.requireCounts(conflict)
+		if isCopied {
+			original.daemons[0].requireAck(60, true)
+		}
+	}
+	if len(traces[0]) == 0 || !reflect.DeepEqual(traces[0], traces[1]) {
+		t.Errorf("the new run has %d and %d open requests, expected equal ones", len(traces[0]), len(traces[1]))
+	}
 }
