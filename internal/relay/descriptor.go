@@ -151,6 +151,7 @@ func (r *Relay) insertRound(verified *protocol.Round, progress roundProgress) *r
 		round.Batches.drawPaddingSeed(r.env.DrawRandom)
 	}
 	round.Coverage.HasBatch = round.Batches.hasCommit()
+	round.intervalStatistics = round.listIntervalStatistics()
 	round.Coverage.Schedule = coverage.Schedule{
 		Start: int64(round.ID) * 1000, End: round.Times.End * 1000, Allowance: round.getAllowance().Milliseconds(),
 		MaxStaleTime: round.computeMaxStaleTime().Milliseconds(), Intervals: round.listIntervals(),

@@ -7,14 +7,18 @@ import (
 	"github.com/kalvane/kalcount/internal/measurement"
 )
 
+// listDeclaredTypes returns event_types, or the types that every daemon and job reports without that key.
+func (r *Relay) listDeclaredTypes() []string {
+	if r.declaration.EventTypes == nil {
+		return measurement.StandardEventTypes
+	}
+	return r.declaration.EventTypes
+}
+
 // compileClassifier makes the round's classifier warn of the types that are neither measured nor declared.
 func (r *Relay) compileClassifier(round *roundState) {
-	declared := r.declaration.EventTypes
-	if declared == nil {
-		declared = measurement.StandardEventTypes
-	}
 	round.classifier = round.NewClassifier(round.Roles)
-	round.classifier.DeclareTypes(declared)
+	round.classifier.DeclareTypes(r.listDeclaredTypes())
 	for _, table := range round.tables {
 		round.classifier.AttachTable(table.Digest, table.decoded)
 	}
@@ -55,13 +59,28 @@ func (round *roundState) listEventTypes() (eventTypes []string) {
 	return slices.Compact(slices.Sorted(slices.Values(eventTypes)))
 }
 
-// listIntervals returns the milliseconds of each interval of a statistic that the relay's vector counts.
-func (round *roundState) listIntervals() (intervals []int64) {
+// listIntervalStatistics returns the statistics with an interval that the relay's vector counts.
+func (round *roundState) listIntervalStatistics() (statistics []*measurement.Statistic) {
 	layout := round.Measurement.ComputeLayout(round.Roles)
-	for index, statistic := range round.Measurement.Statistics {
-		if statistic.Interval > 0 && layout.FirstCounters[index] != measurement.Absent {
-			intervals = append(intervals, statistic.Interval.Milliseconds())
+	for index := range round.Measurement.Statistics {
+		if statistic := &round.Measurement.Statistics[index]; statistic.Interval > 0 && layout.FirstCounters[index] != measurement.Absent {
+			statistics = append(statistics, statistic)
 		}
+	}
+	return statistics
+}
+
+// hasIntervalOf reports whether a statistic with an interval reads one of eventTypes at this relay.
+func (round *roundState) hasIntervalOf(eventTypes []string) bool {
+	return slices.ContainsFunc(round.intervalStatistics, func(statistic *measurement.Statistic) bool {
+		return slices.Contains(eventTypes, statistic.Event)
+	})
+}
+
+// listIntervals returns the milliseconds of each interval.
+func (round *roundState) listIntervals() (intervals []int64) {
+	for _, statistic := range round.intervalStatistics {
+		intervals = append(intervals, statistic.Interval.Milliseconds())
 	}
 	return intervals
 }

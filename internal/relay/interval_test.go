@@ -65,15 +65,24 @@ func TestEventsStayInTheirTrueInterval(t *testing.T) {
 }
 
 func TestBatchWithAnEventOfAnIntervalStatisticCostsTheRound(t *testing.T) {
-	f := newFixtureWithStatistic(t, batchOnly, "interval = '10s'")
+	f := newFixtureWithStatistic(t, oneSource, "interval = '10s'")
 	f.announceRounds()
-	f.sendBatch(0)
+	f.startDaemon()
 	f.advanceTo(1)
 	f.sendBatch(1).requireOutcome(stream.Absent)
 	f.sendBatch(1).requireRefusal("a statistic with an interval")
 	f.advanceTo(61)
 	f.sendBatch(0).requireOutcome(stream.Committed)
-	f.requireCounts(noReport, 0)
+	f.requireCounts(noReport, 10)
+}
+
+func TestIntervalOfAnUndeclaredTypeExcludesNoBatchRelay(t *testing.T) {
+	f := newFixtureWithStatistic(t, batchOnly, "interval = '10s'")
+	f.Measurement.Statistics[0].Event = "kalvane.cell"
+	f.setAllowance(0)
+	f.advanceTo(1)
+	f.sendBatch(0).requireOutcome(stream.Committed)
+	f.requireCounts(0)
 }
 
 func TestDeclaredEventTypesExcludeABatchRelayFromIntervalsWithoutAnEvent(t *testing.T) {

@@ -81,19 +81,12 @@ func TestPauseBeyondTheRetentionExcludesAnIdleSourceToo(t *testing.T) {
 }
 
 func TestInclusionOfABatchRelayShowsNoEventOfAnInterval(t *testing.T) {
-	var isReported [2]bool
-	for eventCount := range isReported {
+	for eventCount := range 2 {
 		f := newFixtureWithStatistic(t, batchOnly, "interval = '10s'")
 		f.announceRounds()
 		f.advanceTo(1)
-		f.sendBatch(0)
-		f.sendBatch(eventCount)
-		f.advanceTo(75)
-		isReported[eventCount] = f.checkReported() == nil
+		f.sendBatch(0).requireRefusal("a statistic with an interval")
+		f.sendBatch(eventCount).requireRefusal("a statistic with an interval")
+		f.requireCounts(noReport)
 	}
-	var violation error
-	if isReported[0] != isReported[1] {
-		violation = fmt.Errorf("without and with an event, the relay reports %t", isReported)
-	}
-	knownissue.ExpectFailure(t, "interval-event-shows-in-exclusion", violation, "reports [true false]")
 }

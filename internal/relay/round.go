@@ -8,6 +8,7 @@ import (
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/coverage"
 	"github.com/kalvane/kalcount/internal/event"
+	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/roster"
@@ -49,6 +50,8 @@ type roundState struct {
 	tableDeadline time.Duration
 	// eventTypes caches listEventTypes.
 	eventTypes []string
+	// intervalStatistics is the result of listIntervalStatistics.
+	intervalStatistics []*measurement.Statistic
 	// masked is the live vector. Once report is set, it is that report's vector and does not change.
 	masked    vector.Vector
 	maskRetry node.Retry
@@ -136,7 +139,7 @@ func (r *Relay) stepRound(round *roundState, alarm *node.Alarm) {
 	if round.Phase.isCounting() && round.hasStarted(r.clock.now) {
 		round.requireEventTypes(r.declaration.EventTypes, "config.toml")
 		// By the declaration alone, so that the exclusion does not show whether a batch has had such an event.
-		if r.isBatchOnly() && r.declaration.EventTypes != nil && len(round.Coverage.Intervals) > 0 {
+		if r.isBatchOnly() && round.hasIntervalOf(r.listDeclaredTypes()) {
 			round.Coverage.Fail(undatedBatchProblem)
 		}
 	}
