@@ -44,6 +44,8 @@ It would have cost these properties:
 The schedule's log, its sequence numbers, the consents' padding and their non-atomic fallback are gone. A round has 6 syncs, none of a directory.
 The signed chain needs no sync, because only a run in the same boot uses it. An unsynced version would need a third slot, and no message waits for this one.
 
+That design [did not survive a torn sector](bugs/torn-sector-corrupts-state-file.md). Each version now goes to both slots, with two syncs. The results below are from before that.
+
 ## Results
 
 `full-size.toml` on 32 cores, in seconds per round: the median of 6 rounds, or of 4 for v0.3.0 in memory. The rows on the disk are from two series, and the later

@@ -19,7 +19,7 @@ type Store interface {
 	// Write replaces a file atomically and durably.
 	Write(name string, data []byte) error
 	// Update is Write for a file that is replaced often. It reserves space for at least capacity bytes of data. A later
-	// Update that fits reuses the file's blocks, so it takes one sync and needs no free space.
+	// Update that fits reuses the file's blocks, so it needs no free space.
 	Update(name string, data []byte, capacity int) error
 	// Overwrite durably replaces a file of Write whose data has the same length, in its own blocks, to erase that data.
 	// It is not atomic: a power loss can leave the file corrupt.

@@ -12,6 +12,9 @@ import (
 // maxTornTailSize bounds the bytes that are searched for an intact record. A longer rest of a log counts as corruption.
 const maxTornTailSize = 16 << 20
 
+// minUnwrittenSize is the number of zeros at a sector's start or end that pass for a torn write.
+const minUnwrittenSize = 4
+
 // MarkCorruption adds node.ErrCorrupt to the error of a read if it reports a bad sector or corruption that the file system
 // has found. Those last, so a restart would fail on them again.
 func MarkCorruption(err error) error {
@@ -52,14 +55,16 @@ func (l *appendLog) writeCommit() {
 	}
 }
 
-// isUncommittedBatch reports whether tail is an append of which the disk has written a later sector, and not an earlier one.
+// isUncommittedBatch reports whether tail is an append of which the disk has not written a sector, or the start or end of one.
 // The logs of earlier releases have no commitRecord, so its absence shows nothing there.
 func (l *appendLog) isUncommittedBatch(tail []byte) bool {
 	if !l.hasCommit || bytes.Contains(tail, commitRecord) {
 		return false
 	}
-	for length := sectorSize - int(l.size.Load()%sectorSize); length <= len(tail); length = sectorSize {
-		if bytes.Count(tail[:length], []byte{0}) == length {
+	for length := sectorSize - int(l.size.Load()%sectorSize); len(tail) > 0; length = sectorSize {
+		length = min(length, len(tail))
+		zeros := make([]byte, min(length, minUnwrittenSize))
+		if bytes.HasPrefix(tail[:length], zeros) || bytes.HasSuffix(tail[:length], zeros) {
 			return true
 		}
 		tail = tail[length:]

@@ -16,6 +16,9 @@ import (
 // writeChunkSize bounds the bytes of one write system call, unless a single record is larger.
 const writeChunkSize = 128 << 10
 
+// syncData is a variable for tests.
+var syncData = syncFileData
+
 var writeBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // appendLog is a file of consecutive records. A position is the offset of a record.
@@ -60,12 +63,16 @@ func (s *Store) OpenLog(name string, visit func(position int64, record []byte)) 
 // have written records without syncing them, and the caller acknowledges whatever it is shown.
 func (l *appendLog) replay(visit func(position int64, record []byte)) error {
 	fileSize, err := l.file.Seek(0, io.SeekEnd)
+	// Only a durable commitRecord before it shows that the first batch is followed by one, unless it is interrupted.
+	if fileSize == 0 {
+		l.writeCommit()
+	}
 	if err = errors.Join(err, l.file.Sync(), SyncDirectory(filepath.Dir(l.file.Name()))); err != nil {
 		return err
 	}
 	var buffer []byte
 	isCommitted := true
-	for position := int64(0); position < fileSize; position = l.size.Add(int64(len(buffer))) {
+	for position := l.size.Load(); position < fileSize; position = l.size.Add(int64(len(buffer))) {
 		payload, err := l.readRecord(position, fileSize, &buffer)
 		if errors.Is(err, node.ErrCorrupt) {
 			if err := l.removeInvalidTail(fileSize, err, visit); err != nil {

@@ -15,24 +15,26 @@ import (
 )
 
 // A file of Update has two slots of equal size. A slot is a sequence number (8 bytes) and a record, extended by zeros and cut into
-// sectors. Each sector begins with a CRC-32C of its rest, which starts from the slot's size. A disk writes a sector completely or
-// not at all, so an interrupted write leaves valid sectors and an invalid record, whereas corruption leaves an invalid sector.
+// sectors. Each sector begins with a CRC-32C of its rest, which starts from the slot's size. Each version goes to both slots in turn,
+// so whatever a power loss or corruption does to one slot, the other has the latest confirmed version or a later one.
 // See journal/relay-state-files.md.
 const (
 	sectorSize, sectorDataSize = 512, 512 - crc32.Size
 	// blockSize is the unit of slots and of writes, so that the write of one slot touches no block of the other.
 	blockSize    = 4096
 	sequenceSize = 8
+	// mirroredFlag is set in each sequence number, except in those of v0.4.0, which stored a version in one slot only.
+	mirroredFlag uint64 = 1 << 63
 )
 
 // slotFile is the state of a file of Update.
 type slotFile struct {
 	slotSize int
-	// index is the slot with the latest version, which has the number sequence.
+	// index is the slot that the next version overwrites last. sequence is the highest number in the file.
 	index    int
 	sequence uint64
-	// usedSizes has the length of each slot's prefix that may not be blank.
-	usedSizes [2]int
+	// usedSize is the length of each slot's prefix that may not be blank.
+	usedSize int
 	// info is from after the latest write.
 	info fs.FileInfo
 }
@@ -66,35 +68,54 @@ func hasSlotLayout(content []byte) bool {
 	return len(content) > 0 && len(content)%(2*blockSize) == 0
 }
 
-// parseSlots returns the latest complete version. Any invalid sector is an error, because it may have held a later one.
-// The file's state is valid after an error too.
-func parseSlots(content []byte) (f slotFile, data []byte, _ error) {
-	f.slotSize = len(content) / 2
-	f.usedSizes = [2]int{f.slotSize, f.slotSize}
-	for index := range 2 {
-		slot := make([]byte, 0, f.slotSize)
-		for sector := range slices.Chunk(content[index*f.slotSize:][:f.slotSize], sectorSize) {
-			if binary.LittleEndian.Uint32(sector) != f.computeChecksum(sector) {
-				return f, nil, fmt.Errorf("%w: checksum mismatch in a sector of slot %d", node.ErrCorrupt, index)
-			}
-			slot = append(slot, sector[crc32.Size:]...)
+// slotVersion is the content of a slot. Its sequence is 0 unless its sectors and its record are valid.
+type slotVersion struct {
+	sequence         uint64
+	data             []byte
+	hasInvalidSector bool
+}
+
+func (f *slotFile) parseSlot(sectors []byte) (slotVersion, error) {
+	slot := make([]byte, 0, f.slotSize)
+	for sector := range slices.Chunk(sectors, sectorSize) {
+		if binary.LittleEndian.Uint32(sector) != f.computeChecksum(sector) {
+			return slotVersion{hasInvalidSector: true}, nil
 		}
-		sequence := binary.LittleEndian.Uint64(slot)
-		record := slot[sequenceSize:]
-		payload, err := ParseRecord(record[:min(getRecordSize(record), int64(len(record)))])
-		if errors.Is(err, ErrUnknownVersion) {
+		slot = append(slot, sector[crc32.Size:]...)
+	}
+	record := slot[sequenceSize:]
+	data, err := ParseRecord(record[:min(getRecordSize(record), int64(len(record)))])
+	if errors.Is(err, node.ErrCorrupt) {
+		return slotVersion{}, nil
+	}
+	return slotVersion{sequence: binary.LittleEndian.Uint64(slot), data: data}, err
+}
+
+// parseSlots returns the version of the latest Update that has succeeded, or a later one. The file's state is valid after an error too.
+func parseSlots(content []byte) (f slotFile, data []byte, err error) {
+	f.slotSize = len(content) / 2
+	f.usedSize = f.slotSize
+	var versions [2]slotVersion
+	for index := range versions {
+		if versions[index], err = f.parseSlot(content[index*f.slotSize:][:f.slotSize]); err != nil {
 			return f, nil, err
 		}
-		if err == nil && sequence > f.sequence {
-			f.index = index
-			f.sequence = sequence
-			data = payload
+		if versions[index].sequence > f.sequence {
+			f.index, f.sequence = index, versions[index].sequence
 		}
 	}
-	if f.sequence == 0 {
+	switch other := versions[1-f.index]; {
+	case f.sequence == 0:
 		return f, nil, fmt.Errorf("%w: neither slot has a complete record", node.ErrCorrupt)
+	case f.sequence < mirroredFlag && other.hasInvalidSector:
+		// That slot may have held a later version, so it must stay invalid until the next one is durable.
+		f.index = 1 - f.index
+		return f, nil, fmt.Errorf("%w: checksum mismatch in a sector of slot %d", node.ErrCorrupt, f.index)
+	case f.sequence >= mirroredFlag && other.sequence > 0:
+		// If the slots differ, an Update was interrupted. Corruption could undo its version, so no caller may act on that.
+		f.index = 1 - f.index
 	}
-	return f, data, nil
+	return f, versions[f.index].data, nil
 }
 
 // Update implements node.Store. It replaces a file that is too small, or that it has not written itself since Open.
@@ -128,12 +149,10 @@ func (f *slotFile) isUnchanged(path string) bool {
 
 // replaceSlotFile leaves room for a quarter more than data.
 func (s *Store) replaceSlotFile(path string, data []byte, capacity int) (slotFile, error) {
-	f := slotFile{slotSize: computeUsedSize(max(len(data)+len(data)/4, capacity)), sequence: 1}
-	f.usedSizes[0] = computeUsedSize(len(data))
-	slots := [2][]byte{make([]byte, f.slotSize), make([]byte, f.slotSize)}
-	f.encodeSlot(slots[0], f.sequence, data)
-	f.encodeSlot(slots[1], 0, nil)
-	return f, s.replaceFile(path, slots[0], slots[1])
+	f := slotFile{slotSize: computeUsedSize(max(len(data)+len(data)/4, capacity)), sequence: mirroredFlag, usedSize: computeUsedSize(len(data))}
+	slot := make([]byte, f.slotSize)
+	f.encodeSlot(slot, f.sequence, data)
+	return f, s.replaceFile(path, slot, slot)
 }
 
 // reuseSlotFile stores data on a full disk, in a file that may be corrupt. It returns fullErr if the file is too small.
@@ -146,11 +165,11 @@ func reuseSlotFile(path string, data []byte, fullErr error) (slotFile, error) {
 	if err := f.writeVersion(path, data); err != nil {
 		return f, err
 	}
-	// In a corrupt file the new version is valid only with the blank slot. An earlier rename may not be durable either.
-	return f, errors.Join(syncFile(path), SyncDirectory(filepath.Dir(path)))
+	// An earlier rename may not be durable.
+	return f, SyncDirectory(filepath.Dir(path))
 }
 
-// writeVersion stores data in the unused slot, and then blanks the other without a sync.
+// writeVersion stores data in both slots, and makes each durable before it touches the next.
 func (f *slotFile) writeVersion(path string, data []byte) error {
 	file, err := os.OpenFile(path, os.O_WRONLY, 0)
 	if err != nil {
@@ -159,25 +178,21 @@ func (f *slotFile) writeVersion(path string, data []byte) error {
 	defer file.Close()
 	buffer := writeBuffers.Get().(*[]byte)
 	defer writeBuffers.Put(buffer)
-	writeSlot := func(index int, sequence uint64, data []byte) error {
-		*buffer = slices.Grow((*buffer)[:0], f.usedSizes[index])[:f.usedSizes[index]]
-		f.encodeSlot(*buffer, sequence, data)
-		_, err := file.WriteAt(*buffer, int64(index*f.slotSize))
-		return err
+	size := max(f.usedSize, computeUsedSize(len(data)))
+	*buffer = slices.Grow((*buffer)[:0], size)[:size]
+	f.sequence = (f.sequence + 1) | mirroredFlag
+	f.usedSize = computeUsedSize(len(data))
+	f.encodeSlot(*buffer, f.sequence, data)
+	for _, index := range []int{1 - f.index, f.index} {
+		if _, err = file.WriteAt(*buffer, int64(index*f.slotSize)); err == nil {
+			err = syncData(file)
+		}
+		if err != nil {
+			// After a failed sync, the page cache has a version that the disk lacks, and that no Read may rely on.
+			f.encodeSlot(*buffer, 0, nil)
+			_, _ = file.WriteAt(*buffer, int64(index*f.slotSize))
+			return err
+		}
 	}
-	previous, next := f.index, 1-f.index
-	f.usedSizes[next] = max(f.usedSizes[next], computeUsedSize(len(data)))
-	if err = writeSlot(next, f.sequence+1, data); err == nil {
-		err = syncData(file)
-	}
-	if err != nil {
-		// After a failed sync, the page cache has a version that the disk lacks, and that no Read may return.
-		_ = writeSlot(next, 0, nil)
-		return err
-	}
-	f.index = next
-	f.sequence++
-	err = writeSlot(previous, 0, nil)
-	f.usedSizes[previous] = 0
-	return err
+	return nil
 }

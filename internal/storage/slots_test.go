@@ -5,7 +5,6 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"slices"
 	"syscall"
 	"testing"
 
@@ -72,48 +71,34 @@ func TestUpdateErasesThePreviousData(t *testing.T) {
 		if bytes.Contains(f.updateFile(nil, 0), []byte("secret")) {
 			t.Fatal("the file still has the previous data")
 		}
-		// The next iteration uses the other slot.
-		f.updateFile(nil, 0)
 	}
 }
 
-// A power loss keeps any subset of the sectors that differ from the latest sync: those of the new version, and those that
-// blank the version before the present one, in the same slot.
-func TestInterruptedUpdateLeavesThePresentOrTheNewData(t *testing.T) {
-	const sectorCount, stateCount = 4, 3
-	var versions [3][]byte
-	for index := range versions {
-		versions[index] = bytes.Repeat([]byte{byte('a' + index)}, (sectorCount-1)*sectorDataSize)
-	}
+func TestChangedByteOfAnUpdatedFileLeavesTheLatestVersion(t *testing.T) {
 	f := newSlotFixture(t)
-	var states [stateCount][]byte
-	for index, data := range versions {
-		states[index] = f.updateFile(data, 0)
-	}
-	for combination := range stateCount * stateCount * stateCount * stateCount {
-		content := bytes.Clone(states[1])
-		isComplete := true
-		for index, digits := 0, combination; index < sectorCount; index, digits = index+1, digits/stateCount {
-			copy(content[index*sectorSize:][:sectorSize], states[digits%stateCount][index*sectorSize:])
-			isComplete = isComplete && digits%stateCount == 2
+	f.updateFile([]byte("earlier"), 0)
+	content := f.updateFile([]byte("later"), 0)
+	for offset := range content {
+		flipped := bytes.Clone(content)
+		flipped[offset] ^= 1 << (offset % 8)
+		if data, err := parseFile(flipped); string(data) != "later" {
+			t.Fatalf("corruption at offset %d gives the data %q and the error %v, expected the later version", offset, data, err)
 		}
-		expected := versions[1]
-		if isComplete {
-			expected = versions[2]
+		flipped[(offset+blockSize)%len(content)]++
+		for _, corrupt := range [][]byte{flipped, content[:offset]} {
+			if data, err := parseFile(corrupt); !errors.Is(err, node.ErrCorrupt) {
+				t.Fatalf("corruption of both slots at offset %d gives the data %q and the error %v, expected node.ErrCorrupt", offset, data, err)
+			}
 		}
-		f = f.reopenWithContent(content)
-		if data, err := f.store.Read("file"); err != nil || !bytes.Equal(data, expected) {
-			t.Fatalf("combination %d reads as %.1q with the error %v, expected %.1q", combination, data, err, expected)
-		}
-		f.updateFile([]byte("later"), 0)
 	}
 }
 
-// The earlier version is still in its slot, as after a power loss, and must not take the place of a corrupt later one.
-func TestChangedByteOfAnUpdatedFileIsCorruption(t *testing.T) {
+// In a file of v0.4.0, the earlier version can still be in its slot, and must not take the place of a corrupt later one.
+func TestChangedByteOfAnUnmirroredFileIsCorruption(t *testing.T) {
 	f := newSlotFixture(t)
-	earlier, later := f.updateFile([]byte("earlier"), 0), f.updateFile([]byte("later"), 0)
-	content := slices.Concat(earlier[:blockSize], later[blockSize:])
+	content, layout := make([]byte, 2*blockSize), slotFile{slotSize: blockSize}
+	layout.encodeSlot(content[:blockSize], 1, []byte("earlier"))
+	layout.encodeSlot(content[blockSize:], 2, []byte("later"))
 	if data, err := parseFile(content); string(data) != "later" {
 		t.Fatalf("the intact file has the data %q and the error %v, expected the later version", data, err)
 	}

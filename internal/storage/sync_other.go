@@ -4,5 +4,5 @@ package storage
 
 import "os"
 
-// syncData makes the contents and size of file durable.
-func syncData(file *os.File) error { return file.Sync() }
+// syncFileData makes the contents and size of file durable.
+func syncFileData(file *os.File) error { return file.Sync() }
