@@ -49,15 +49,35 @@ func (f *terminalFilter) hasTornLine(lines []byte) bool {
 		return false
 	}
 	for line := range bytes.Lines(lines) {
-		line = bytes.TrimSpace(line)
-		// A flat event that is malformed, and text without an event, are the daemon's own, and only rejected.
-		index := bytes.IndexByte(line, '{')
-		isFlat := index == 0 && line[len(line)-1] == '}' && bytes.IndexByte(line[1:], '{') < 0
-		if index >= 0 && !isFlat && !json.Valid(line) {
+		if line = bytes.TrimSpace(line); bytes.ContainsAny(line, "{}") && !json.Valid(line) && mayHaveTornEvent(line) {
 			return true
 		}
 	}
 	return false
+}
+
+// mayHaveTornEvent takes a line that is not JSON. A tear either cuts an event, which leaves a brace unmatched, or joins a whole event to
+// other text. Any other line is the daemon's own, and only rejected.
+func mayHaveTornEvent(line []byte) bool {
+	// Such a line must be one object. Quotation marks in other text need not be paired.
+	isEventLike := bytes.HasPrefix(line, []byte(`{"`)) || bytes.Contains(line, []byte(`"type"`))
+	depth, isInString := 0, false
+	for index := 0; index < len(line); index++ {
+		switch value := line[index]; {
+		case value == '"':
+			isInString = isEventLike && !isInString
+		case isInString && value == '\\':
+			index++
+		case !isInString && value == '{':
+			depth++
+		case !isInString && value == '}':
+			depth--
+		}
+		if depth < 0 || depth == 0 && isEventLike && index < len(line)-1 {
+			return true
+		}
+	}
+	return depth != 0
 }
 
 // removeEscapes removes the escape sequences of ECMA-48, with which programs colour their output. Valid JSON has none.

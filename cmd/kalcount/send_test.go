@@ -93,20 +93,36 @@ func TestEscapeSequencesAreRemovedForEveryReadSize(t *testing.T) {
 	}
 }
 
+var wholeLines = []string{
+	"", "text", "INFO reloaded the options {Port:9001 Exit:true}", "{Port:1} and {Port:2} differ", `INFO the field "type" is missing`, `5" {a}`,
+	`{"a":NaN}`, `{"type":"a","inner":{"b":NaN}}`, `{"c":2}`, `{"type":"a","inner":{"b":1}}`,
+}
+
+func TestWholeLogLineWithABraceInABurstIsNotTorn(t *testing.T) {
+	var filter terminalFilter
+	filter.recordRead(minTornWriteBytes, maxPipeBytes, false)
+	for _, line := range wholeLines {
+		if filter.hasTornLine([]byte(line + "\n")) {
+			t.Errorf("%q is classified as torn, expected a whole line", line)
+		}
+	}
+}
+
 func TestEveryInterleavingInAFullTerminalIsTorn(t *testing.T) {
-	const event = `{"type":"a","inner":{"b":1}}`
 	var filter terminalFilter
 	filter.recordRead(minTornWriteBytes, maxPipeBytes, false)
 	filter.recordRead(1, maxPipeBytes, true)
-	for size := 1; size <= len(event); size++ {
-		for _, other := range []string{event, `{"c":2}`, "text"} {
-			if line := event[:size] + other + "\n"; !filter.hasTornLine([]byte(line)) {
-				t.Errorf("%q passes, expected a torn line", line)
+	for _, event := range []string{`{"type":"a","inner":{"b":1}}`, `{"s":"}{","type":"a"}`, `{"s":"{","type":"a"}`} {
+		for _, other := range append([]string{event, "smile :}"}, wholeLines...) {
+			for _, pair := range [][2]string{{event, other}, {other, event}} {
+				for size := 1; size <= len(pair[0]); size++ {
+					text := pair[0][:size] + pair[1] + "\n" + pair[0][size:] + "\n"
+					if isIntact := size == len(pair[0]) && other == ""; !isIntact && !filter.hasTornLine([]byte(text)) {
+						t.Errorf("%q passes, expected a torn line", text)
+					}
+				}
 			}
 		}
-	}
-	if filter.hasTornLine([]byte(event + "\ntext\n\n" + `{"a":NaN}` + "\n")) {
-		t.Error("a line that has one write's content is torn")
 	}
 	if filter.recordRead(1, maxPipeBytes, false); filter.hasTornLine([]byte("{")) {
 		t.Error("a line is torn although the terminal has had room")
