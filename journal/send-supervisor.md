@@ -20,4 +20,4 @@ exit statuses the other way, and its end shows that `send` has gone. The supervi
 | Giving the terminal to the command's group | Ctrl-Z would leave `send` in the way of the shell, and a script's background job would take the terminal from it. In the foreground, the command stays in the group of `send`. |
 | Dropping a signal that the supervisor gets too, to make `KillMode=mixed` needless | `killall kalcount` would then never reach the daemon. |
 
-**Cost.** A further process per command, which wakes five times a second. FreeBSD has the signal, but no lock and no subreaper. An old daemon [can still escape its lock](bugs/old-daemon-escapes-lock.md).
+**Cost.** A further process per command, which wakes five times a second. FreeBSD has the signal, but no lock and no subreaper. The lock alone [did not suffice](bugs/old-daemon-escapes-lock.md).

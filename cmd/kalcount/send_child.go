@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/kalvane/kalcount/internal/stream/runfile"
 	"github.com/kalvane/kalcount/internal/worker"
 )
 
@@ -31,8 +32,8 @@ type childProcess struct {
 	output, outputWriter *os.File
 	// reportLoss is nil for a job. It gets the failure of an orphan while the daemon runs.
 	reportLoss func(cause error)
-	// daemonLock may be nil.
-	daemonLock *os.File
+	// daemonLock may have no File.
+	daemonLock runfile.DaemonLock
 
 	// start sets the following fields.
 	processID        int
@@ -82,6 +83,9 @@ func (c *childProcess) start() error {
 	} else if c.processID = report.ProcessID; report.Kind != commandStarted {
 		return errors.New(report.StartError)
 	}
+	if c.daemonLock.File != nil {
+		_ = c.daemonLock.RecordProcesses(supervisorID, c.processID) // It matters only if the supervisor is killed.
+	}
 	// The command may handle the signals that it has inherited as ignored.
 	signal.Notify(c.signals, forwardedSignals...)
 	go c.forwardSignals()
@@ -98,8 +102,8 @@ func (c *childProcess) startSupervisor() (processID int, err error) {
 	defer unix.Close(sockets[1])
 	c.control = os.NewFile(uintptr(sockets[0]), "control")
 	config := supervisorConfig{Control: sockets[1], IsDaemon: c.reportLoss != nil, ProcessIDVariables: listProcessIDVariables()}
-	if c.daemonLock != nil {
-		config.DaemonLock = int(c.daemonLock.Fd())
+	if file := c.daemonLock.File; file != nil {
+		config.DaemonLock, config.RunFilePath, config.RunID = int(file.Fd()), []byte(file.Name()), c.daemonLock.RunID
 	}
 	// ExtraFiles would replace the descriptors from 3 on, in which a service manager passes its sockets.
 	for _, descriptor := range []*int{&config.Control, &config.DaemonLock} {

@@ -46,7 +46,7 @@ func (s *eventSender) forwardPipe(ctx context.Context) error {
 	if err := s.openSource(pipe); err != nil {
 		return err
 	}
-	defer s.lockDaemon(pipe).Close()
+	defer s.lockDaemon(pipe).File.Close()
 	reading, stopReading := context.WithCancelCause(interrupted)
 	// A service manager signals the whole pipeline, and the daemon must be able to write until its exit.
 	defer context.AfterFunc(stopping, func() {
@@ -107,20 +107,21 @@ func (s *eventSender) runDaemon(ctx context.Context) error {
 	return errors.Join(startErr, s.finishRun(stopping, interrupted, pipe.source))
 }
 
-// lockDaemon returns the file whose lock a COMMAND must inherit, or nil. While an earlier daemon still holds its own, that carries
+// lockDaemon returns the lock that a COMMAND must inherit, whose File may be nil. While an earlier daemon still holds its own, that carries
 // traffic which nothing counts.
-func (s *eventSender) lockDaemon(pipe *daemonPipe) *os.File {
+func (s *eventSender) lockDaemon(pipe *daemonPipe) runfile.DaemonLock {
 	name := pipe.source.GetStatus().Source
 	lock, err := runfile.LockDaemon(s.socketPath, name)
 	if name == "" || err != nil {
-		return nil // The client has logged that it cannot use the run file.
+		return runfile.DaemonLock{} // The client has logged that it cannot use the run file.
 	}
 	if lock.HasOtherDaemon() {
 		pipe.hasOtherDaemon = lock.HasOtherDaemon
-		const format = "%s: no round will count until the source's previous daemon has ended; its processes have %s open\n"
+		const format = "%s: no round will count until the source's previous daemon has ended; its processes have %s open, " +
+			"or their IDs in the name of a file daemon.* beside it\n"
 		fmt.Fprintf(s.stderr, format, s.inputName, lock.File.Name())
 	}
-	return lock.File
+	return lock
 }
 
 // superviseDaemon returns after the daemon's exit. If it fails, it has aborted the run.

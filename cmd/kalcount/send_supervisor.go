@@ -36,9 +36,11 @@ var processIDVariables = []string{"LISTEN_PID", "WATCHDOG_PID"}
 type supervisorConfig struct {
 	// Control is a socket. send writes a byte for each signal to the command or outputEnded, and reads a childReport in JSON per line.
 	Control int
-	// DaemonLock is a runfile.DaemonLock.
-	DaemonLock int
-	IsDaemon   bool
+	// DaemonLock, RunFilePath and RunID are a runfile.DaemonLock. JSON would change a string that is not UTF-8.
+	DaemonLock  int
+	RunFilePath []byte
+	RunID       string
+	IsDaemon    bool
 	// GroupID is the command's process group, or 0 for that of the supervisor.
 	GroupID int
 	// ProcessIDVariables must have the command's process ID. IsLauncher is set in the process that stores it and executes the command.
@@ -136,8 +138,8 @@ type supervisor struct {
 	commandID int
 }
 
-// superviseCommand returns once send has closed the control socket, the command has exited, and so has each of a daemon's orphans
-// that may have its output.
+// superviseCommand returns once send has closed the control socket, the command has exited, and so has each of a daemon's descendants
+// that may write to its output. Until then, it keeps every later producer of the source from counting.
 func superviseCommand(config supervisorConfig, commandLine []string) (err error) {
 	syscall.CloseOnExec(config.Control)
 	control := os.NewFile(uintptr(config.Control), "control")
@@ -152,12 +154,16 @@ func superviseCommand(config supervisorConfig, commandLine []string) (err error)
 	os.Stdout.Close()
 	s.sendReport(childReport{Kind: commandStarted, ProcessID: s.commandID})
 
+	var lock runfile.DaemonLock
+	if config.DaemonLock != 0 {
+		lock = runfile.DaemonLock{File: os.NewFile(uintptr(config.DaemonLock), string(config.RunFilePath)), RunID: config.RunID}
+	}
 	mayHaveWriter, stopOrphans := config.IsDaemon, sync.OnceFunc(func() {
 		_ = syscall.Kill(0, syscall.SIGTERM) // This process group has only the command's descendants.
 	})
 	for requests, scans := readSignals(control), time.Tick(orphanScanInterval); ; {
 		if requests == nil && s.commandID == 0 {
-			if s.orphans.scanChildren(); !mayHaveWriter || !s.orphans.hasWriter() {
+			if !mayHaveWriter || !s.orphans.hasWriter() {
 				break
 			}
 			stopOrphans()
@@ -166,7 +172,9 @@ func superviseCommand(config supervisorConfig, commandLine []string) (err error)
 		case <-exits:
 			s.reapChildren()
 		case <-scans:
-			s.orphans.scanChildren()
+			if s.orphans.scanChildren(); requests == nil && lock.File != nil {
+				lock.RestoreRun()
+			}
 		case requested, isOpen := <-requests:
 			if !isOpen {
 				requests, requested = nil, syscall.SIGTERM
@@ -178,8 +186,8 @@ func superviseCommand(config supervisorConfig, commandLine []string) (err error)
 			}
 		}
 	}
-	if config.DaemonLock != 0 {
-		return runfile.DaemonLock{File: os.NewFile(uintptr(config.DaemonLock), "run file")}.Release()
+	if lock.File != nil {
+		return lock.Release()
 	}
 	return nil
 }

@@ -1,9 +1,11 @@
 package main
 
 import (
+	"errors"
 	"fmt"
-	"maps"
+	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -57,7 +59,46 @@ func (s orphanScanner) removeChild(processID int) bool {
 	return mayWrite || !isKnown
 }
 
-// hasWriter reports whether a child that may have the output has not been reaped.
-func (s orphanScanner) hasWriter() bool {
-	return slices.Contains(slices.Collect(maps.Values(s.mayWrite)), true)
+// hasWriter reports whether a descendant may still write to the output. It scans twice, because a process can fork and exit during one scan.
+func (s orphanScanner) hasWriter() bool { return s.scanForWriter() || s.scanForWriter() }
+
+// scanForWriter looks for a descendant that has the output, or whose standard output is a pipe that no descendant reads. That pipe may
+// have led to the output, through a filter that has ended at a failed write. It is true in any doubt.
+func (s orphanScanner) scanForWriter() bool {
+	errorName, _ := os.Readlink("/proc/self/fd/2")
+	isRead := map[string]bool{errorName: true}
+	var outputPipes []string
+	for processIDs := listChildren("self"); len(processIDs) > 0; {
+		processID := processIDs[0]
+		processIDs = append(processIDs[1:], listChildren(processID)...)
+		directory := "/proc/" + processID + "/fd/"
+		entries, err := os.ReadDir(directory)
+		// The descriptors of a process that has exited belong to root, like those of one that has changed its user.
+		if _, exitErr := os.Readlink("/proc/" + processID + "/exe"); err != nil && !errors.Is(exitErr, fs.ErrNotExist) {
+			return true
+		}
+		for _, entry := range entries {
+			target, err := os.Readlink(directory + entry.Name())
+			if errors.Is(err, fs.ErrPermission) || strings.TrimSuffix(target, " (deleted)") == s.outputName && err == nil {
+				return true
+			}
+			if info, err := entry.Info(); err != nil || !strings.HasPrefix(target, "pipe:") {
+				continue
+			} else if info.Mode()&0o400 != 0 {
+				isRead[target] = true
+			} else if entry.Name() == "1" {
+				outputPipes = append(outputPipes, target)
+			}
+		}
+	}
+	return slices.ContainsFunc(outputPipes, func(name string) bool { return !isRead[name] })
+}
+
+func listChildren(processID string) (childIDs []string) {
+	paths, _ := filepath.Glob("/proc/" + processID + "/task/*/children") // The pattern is valid.
+	for _, path := range paths {
+		text, _ := os.ReadFile(path) // The thread may have exited.
+		childIDs = append(childIDs, strings.Fields(string(text))...)
+	}
+	return childIDs
 }

@@ -1,20 +1,22 @@
-# Open: the daemon of a killed `send` can escape its lock
+# The daemon of a killed `send` could escape its lock
 
 **Found by** an independent model, testing [the supervisor](../send-supervisor.md).
 
-**Symptom.** `send` is killed, its daemon carries traffic into the next round in spite of SIGTERM, and that round includes the relay with 12 of 24 events. It takes one further condition:
+**Symptom.** `send` was killed, its daemon carried traffic into the next round in spite of SIGTERM, and that round included the relay with 12 of 24 events. It took one further condition:
 
-- the supervisor is killed too, and the daemon has closed its unknown descriptors;
+- the supervisor was killed too, and the daemon had closed its unknown descriptors;
 - the run file was replaced during that run; or
-- the next daemon produces its own stream.
+- the next daemon produced its own stream.
 
-**Cause.** Nothing holds the lock, it is on the old inode, or nothing looks at it.
+**Cause.** Nothing held the lock, it was on the old inode, or nothing looked at it.
 
-**Fixed** are two other cases: the kill of the supervisor alone, and a plain pipe as the successor.
+**Fix.** While the old daemon runs, the run file names its run. Every producer already checks that file before each heartbeat, and takes another run in it for a second daemon, so none needs a new rule.
+The supervisor writes the run back five times a second, by path. In case it is killed too, `send` records the process IDs and start times in the name of an empty file.
+The next `send` reads that record before each heartbeat, and the relay writes the run back whenever it checks its run files.
 
-**Not built.** A lock on the output's own description would last exactly as long as a writer, but only `/proc/locks` would show it, where any local user could forge one.
-The replaced file needs the supervisor to follow the client's new run, and the last case a further rule for every producer.
+**Not chosen.** A lock on the output's own description would last exactly as long as a writer, and `/proc/locks` would show it. But a daemon whose workers lock their standard output would then hang.
+SIGKILL as the parent's death signal is cleared by a change of the user, like any other.
 
-**What to do.** Let the service manager end all of a unit's processes before a restart, as systemd does.
+**Cost.** One empty file per running daemon. If both processes are killed, a producer other than `send` notices the old daemon up to 5 s late. After both kills, a process needs the lock, the command's ID or one of the two groups to be noticed.
 
-**Test.** `TestDaemonWithoutItsLockOutlivesBothKilledProcesses`, expected to fail.
+**Tests.** `TestDaemonWithoutItsLockOutlivesBothKilledProcesses`, `TestOldDaemonBreaksTheChainOfAnyProducer`.

@@ -1,18 +1,89 @@
 package runfile
 
-import "golang.org/x/sys/unix"
+import (
+	"os"
+	"path/filepath"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/kalvane/kalcount/internal/stream"
+)
 
 func (l DaemonLock) acquire() error {
 	return unix.FcntlFlock(l.File.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_RDLCK})
 }
 
-// Release also ends the lock of each process that has inherited it.
+// Release also ends the lock of each process that has inherited it, and removes their record.
 func (l DaemonLock) Release() error {
+	directory, name := filepath.Split(l.File.Name())
+	for _, record := range listDaemonRecords(directory, name) {
+		if record.runID == l.RunID {
+			_ = os.Remove(record.path) // findOrphanedRun removes it after the processes' end.
+		}
+	}
 	return unix.FcntlFlock(l.File.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_UNLCK})
 }
 
-// HasOtherDaemon reports whether another DaemonLock of the source is held.
-func (l DaemonLock) HasOtherDaemon() bool {
+func (l DaemonLock) hasOtherLock() bool {
 	other := unix.Flock_t{Type: unix.F_WRLCK}
 	return unix.FcntlFlock(l.File.Fd(), unix.F_OFD_GETLK, &other) == nil && other.Type == unix.F_RDLCK
+}
+
+// daemonRecord is an empty file in the run directory, so it needs no free block. Its name is daemonPrefix, the source's name and these
+// fields, with dots between them. The directory's group can forge one, so no process is signaled by it.
+type daemonRecord struct {
+	path                          string
+	runID, bootID, namespaceID    string
+	producer, supervisor, command processIdentity
+}
+
+// RecordProcesses records the daemon that this process has started through a supervisor, which leads its own process group.
+func (l DaemonLock) RecordProcesses(supervisorID, commandID int) error {
+	bootID, namespaceID, err := readProcessScope()
+	directory, name := filepath.Split(l.File.Name())
+	fields := []string{name, l.RunID, bootID, namespaceID}
+	for _, processID := range []int{os.Getpid(), supervisorID, commandID} {
+		fields = append(fields, string(identifyProcess(processID)))
+	}
+	if err != nil {
+		return err
+	}
+	file, err := os.OpenFile(directory+daemonPrefix+strings.Join(fields, "."), os.O_CREATE|os.O_EXCL, fileMode)
+	if err != nil {
+		return err
+	}
+	return file.Close()
+}
+
+func listDaemonRecords(directory, name string) (records []daemonRecord) {
+	entries, _ := os.ReadDir(directory) // A producer that cannot read the directory counts nothing.
+	for _, entry := range entries {
+		rest, hasPrefix := strings.CutPrefix(entry.Name(), daemonPrefix+name+".")
+		if fields := strings.Split(rest, "."); hasPrefix && len(fields) == 6 && stream.IsRunID(fields[0]) {
+			records = append(records, daemonRecord{
+				joinPath(directory, entry.Name()), fields[0], fields[1], fields[2],
+				processIdentity(fields[3]), processIdentity(fields[4]), processIdentity(fields[5]),
+			})
+		}
+	}
+	return records
+}
+
+// findOrphanedRun returns the run of a daemon of the source name that has lost its producer or supervisor and still runs, or "".
+// It removes the records of daemons that have ended.
+func findOrphanedRun(directory, name string) (runID string) {
+	for _, record := range listDaemonRecords(directory, name) {
+		switch bootID, namespaceID, err := readProcessScope(); {
+		case err != nil || record.bootID == bootID && record.namespaceID != namespaceID:
+		case record.bootID != bootID:
+			_ = os.Remove(record.path) // The next call tries again.
+		case record.producer.isRunning() && record.supervisor.isRunning():
+		case record.supervisor.hasRunningGroup() || record.command.isRunning() || record.command.hasRunningGroup():
+			runID = record.runID
+		default:
+			_ = os.Remove(record.path)
+		}
+	}
+	return runID
 }

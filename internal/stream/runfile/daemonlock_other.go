@@ -7,5 +7,9 @@ func (DaemonLock) acquire() error { return nil }
 // Release does nothing on this system.
 func (DaemonLock) Release() error { return nil }
 
-// HasOtherDaemon is always false on this system.
-func (DaemonLock) HasOtherDaemon() bool { return false }
+func (DaemonLock) hasOtherLock() bool { return false }
+
+// RecordProcesses does nothing on this system.
+func (DaemonLock) RecordProcesses(int, int) error { return nil }
+
+func findOrphanedRun(string, string) string { return "" }

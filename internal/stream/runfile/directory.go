@@ -1,6 +1,6 @@
 // Package runfile maintains the run files, SOCKET.sources/NAME. Each holds the line "RUN NAME@KEY", in which RUN is the
 // ID of the source's latest run. The relay creates and removes the files, and producers overwrite RUN. The directory also has
-// the IDs of undecided batches.
+// the IDs of undecided batches, and of daemons' processes.
 package runfile
 
 import (
@@ -27,6 +27,8 @@ const (
 	fileMode      = 0o660
 	maxFileBytes  = 128
 	maxLinkCount  = 40
+	// daemonPrefix starts the name of the record of a DaemonLock.
+	daemonPrefix = "daemon."
 )
 
 // GetDirectory returns the directory of the run files of the relay that listens on socketPath.
@@ -50,7 +52,8 @@ func joinPath(directory, name string) string { return directory + "/" + name }
 
 // SyncDirectory gives the relay of socketPath and key exactly the run files of names. It replaces a file that is
 // malformed or another relay's, and leaves the runs of the others. The directory and the files get the group groupID,
-// unless that is -1. It writes nothing if everything is in order.
+// unless that is -1. It does DaemonLock.RestoreRun for a daemon that has outlived its supervisor. It writes nothing if
+// everything is in order.
 func SyncDirectory(socketPath, key string, names []string, groupID int) error {
 	directory := GetDirectory(socketPath)
 	if err := createGroupDirectory(directory); err != nil && !errors.Is(err, fs.ErrExist) {
@@ -65,7 +68,7 @@ func SyncDirectory(socketPath, key string, names []string, groupID int) error {
 	existingNames, err := handle.Readdirnames(0)
 	errs := []error{err, setAccess(handle, directoryMode, groupID)}
 	for _, name := range existingNames {
-		if !slices.Contains(names, name) && !strings.HasPrefix(name, attemptPrefix) {
+		if !slices.Contains(names, name) && !strings.HasPrefix(name, attemptPrefix) && !strings.HasPrefix(name, daemonPrefix) {
 			errs = append(errs, os.Remove(joinPath(directory, name)))
 		}
 	}
@@ -73,6 +76,9 @@ func SyncDirectory(socketPath, key string, names []string, groupID int) error {
 		path := joinPath(directory, name)
 		if source := stream.FormatSource(name, key); !keepFile(path, source, groupID) {
 			errs = append(errs, createFile(directory, path, source, groupID), handle.Sync())
+		}
+		if runID := findOrphanedRun(directory, name); runID != "" {
+			restoreRun(path, runID)
 		}
 	}
 	return errors.Join(errs...)
