@@ -238,12 +238,13 @@ func (c *Client) ExplainError(ctx context.Context, id protocol.RoundID, err erro
 		return fmt.Errorf("round %s is %s: %s", id, StateUnknown, reasonUnknown)
 	}
 	for entry := range FillTimeline(entries, id.Time(), id.Time().Add(time.Second), time.Now()) {
+		if entry.Reason == reasonBeforeFirst {
+			break
+		}
 		if entry.State == StateUnknown {
 			return fmt.Errorf("round %s is %s: %s", id, StateUnknown, entry.ExplainAbsence())
 		}
-		if entry.Reason != reasonBeforeFirst {
-			return fmt.Errorf("%w (%s): %s", err, entry.State, entry.ExplainAbsence())
-		}
+		return fmt.Errorf("%w (%s): %s", err, entry.State, entry.ExplainAbsence())
 	}
 	return fmt.Errorf("%w: the collector lists no such round", err)
 }

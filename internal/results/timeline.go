@@ -113,7 +113,8 @@ func FillTimeline(entries []RoundEntry, from, to, now time.Time) iter.Seq[RoundE
 			if isUnknown {
 				state, reason = StateUnknown, reasonUnknown
 			} else if previous == nil {
-				reason = reasonBeforeFirst
+				// A network that has lost every disk looks new.
+				state, reason = StateUnknown, reasonBeforeFirst
 			}
 			if stepSeconds := int64(step / time.Second); start.Before(from) {
 				skippedCount := (from.Unix() - start.Unix() + stepSeconds - 1) / stepSeconds
