@@ -211,6 +211,8 @@ func (k *Keeper) Handle(peer identity.PublicKey, request protocol.Message, respo
 		refusal = k.handleParts(peer, request, respond)
 	case *protocol.AdvanceRequest:
 		refusal = k.handleAdvance(peer, request, respond)
+	case *protocol.ResultReservation:
+		refusal = k.handleResultReservation(peer, request, respond)
 	case *protocol.ReplicaRequest:
 		refusal = k.handleSibling(peer, request, respond)
 	default:

@@ -27,7 +27,8 @@ func (f *fixture) buildResultRequest() *protocol.AdvanceRequest {
 	result, err := f.round.AssembleResult(f.Roster, proposal, f.SignVotes(f.round.Scope, proposal.ComputeDigest(), allKeepers), releases)
 	assert.RequireNoError(f.t, err)
 	inventory := protocol.Inventory{Times: f.round.Times, Summary: codec.HashValue(result.Summarize(codec.Encode(result)))}
-	return &protocol.AdvanceRequest{Inventory: inventory, Evidence: protocol.Evidence{Round: roundID}, Releases: releases}
+	evidence := protocol.Evidence{Round: roundID, Attestation: f.round.SignAttestation(f.GetTallyKey(), inventory.Summary)}
+	return &protocol.AdvanceRequest{Inventory: inventory, Evidence: evidence, Releases: releases}
 }
 
 func TestKeeperAssemblesOnlyTheTallysResult(t *testing.T) {
@@ -35,6 +36,7 @@ func TestKeeperAssemblesOnlyTheTallysResult(t *testing.T) {
 	valid := f.buildResultRequest()
 	for name, change := range map[string]func(*protocol.AdvanceRequest){
 		"other summary":   func(request *protocol.AdvanceRequest) { request.Inventory.Summary[0]++ },
+		"no attestation":  func(request *protocol.AdvanceRequest) { request.Evidence.Attestation = nil },
 		"null release":    func(request *protocol.AdvanceRequest) { request.Releases[2] = nil },
 		"too few":         func(request *protocol.AdvanceRequest) { request.Releases = request.Releases[:keeperCount-1] },
 		"too many":        func(request *protocol.AdvanceRequest) { request.Releases = slices.Repeat(request.Releases, 2) },
@@ -46,6 +48,7 @@ func TestKeeperAssemblesOnlyTheTallysResult(t *testing.T) {
 			result, err := f.round.AssembleResult(f.Roster, entry.Proposal, entry.Votes, request.Releases)
 			assert.RequireNoError(t, err)
 			request.Inventory.Summary = codec.HashValue(result.Summarize(result.Encode()))
+			request.Evidence.Attestation = f.round.SignAttestation(f.GetTallyKey(), request.Inventory.Summary)
 		},
 	} {
 		request := nodetest.CopyMessage(valid).(*protocol.AdvanceRequest)

@@ -111,7 +111,7 @@ func TestKeeperChecksAdaptiveTargetsAgainstTheResultsThatItHas(t *testing.T) {
 		const earlierID = roundID - 600
 		if test.hasResult {
 			publication := f.BuildPublication(t, earlierID, protocoltest.Outcome{Excluded: map[int]protocol.Inclusion{7: protocol.NoReport}})
-			assert.RequireNoError(t, f.keeper.GetLedger().Merge(&protocol.Evidence{Round: earlierID, Result: publication.Encoded}))
+			assert.RequireNoError(t, f.keeper.GetLedger().Merge(&protocol.Evidence{Round: earlierID, Result: publication.Encoded, Attestation: publication.Attestation}))
 		}
 		nodetest.RequireRefusal(t, f.requestRoundKey(roundID), "")
 		descriptor := f.DraftDescriptor(t, roundID)

@@ -3,6 +3,7 @@ package ledger
 import (
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/network"
@@ -10,12 +11,12 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-// reservationDirectory holds by round the digest of the summary that this node of the tally has accepted. A file outlives the
+// reservationDirectory holds by round the digest of the summary that this node has accepted. A file outlives the
 // arrival of the result, since a read error can drop that.
 const reservationDirectory = "reserved-results"
 
-// ErrNotReserved reports that no majority of the tally's nodes has accepted a result.
-var ErrNotReserved = errors.New("no majority of the tally's nodes has accepted the result")
+// ErrNotReserved reports that some collector has not accepted a result.
+var ErrNotReserved = errors.New("a collector has not accepted the result")
 
 // storeReceivedResult is storeResult for the result of another node. That must be attested or published.
 func (l *Ledger) storeReceivedResult(encoded *encodedResult, evidence *protocol.Evidence) error {
@@ -26,7 +27,7 @@ func (l *Ledger) storeReceivedResult(encoded *encodedResult, evidence *protocol.
 	}
 	receipts := make([]protocol.Signature, len(round.Network.Keepers))
 	_ = addSignatures(receipts, evidence.Receipts, summary, round.VerifyReceipt) // storeResult reports an invalid one.
-	if round.NeedsAttestation() && !round.IsMajority(protocol.CollectSigners(receipts)) {
+	if !round.IsMajority(protocol.CollectSigners(receipts)) {
 		return err
 	}
 	unattested := *evidence
@@ -37,7 +38,7 @@ func (l *Ledger) storeReceivedResult(encoded *encodedResult, evidence *protocol.
 // findAttestation returns nil unless another collector may need it. The tally signs every result that it has stored.
 func (l *Ledger) findAttestation(entry *Entry) protocol.Signature {
 	switch {
-	case !entry.NeedsAttestation() || !entry.Inventory.HasResult():
+	case !entry.Inventory.HasResult():
 		return nil
 	case entry.Network.Tally.PublicKey == l.key:
 		return entry.SignAttestation(l.env.Key, entry.Summary)
@@ -45,28 +46,49 @@ func (l *Ledger) findAttestation(entry *Entry) protocol.Signature {
 	return entry.Attestation
 }
 
-// reserveResult calls done with nil once a majority of the round's nodes of the tally accept no other result. Two nodes can
-// assemble at once, from a keeper's different releases.
+// reserveResult calls done with nil once no collector accepts another result. The tally can assemble twice from a keeper's
+// different releases: at two nodes, or after the loss of a disk. Any one honest collector that has kept its disks refuses the second.
 func (l *Ledger) reserveResult(round *protocol.Round, summary codec.Digest, done func(error)) {
-	if !round.NeedsAttestation() || round.TallyNodeCount < network.ReplicaCount {
-		done(nil)
-		return
-	}
 	request := &protocol.ResultReservation{Round: round.ID, Summary: summary}
-	var siblings []network.Collector
-	for _, status := range l.ListNodes(l.key) {
-		siblings = append(siblings, status.Collector)
-	}
-	neededCount := node.ComputeMajority(len(siblings) + 1)
-	if _, isAccepted := l.HandleResultReservation(request).(*protocol.Confirmation); isAccepted {
-		neededCount--
-	}
-	node.RequestQuorum(l.env, siblings, request, l.GetTiming().SyncTimeout, neededCount, nil, func(_ []*protocol.Confirmation, err error) {
-		if err != nil {
+	var mutex sync.Mutex
+	var errs []error
+	recordOutcome := func(err error) {
+		mutex.Lock()
+		errs = append(errs, err)
+		isComplete := len(errs) == len(round.Network.Keepers)+1
+		mutex.Unlock()
+		if !isComplete {
+			return
+		}
+		if err = errors.Join(errs...); err != nil {
 			err = fmt.Errorf("%w: %w", ErrNotReserved, err)
 		}
 		done(err)
-	})
+	}
+	for _, keeper := range round.Network.Keepers {
+		Request(l, keeper.PublicKey, request, l.GetTiming().RequestTimeout, func(_ *protocol.Confirmation, err error) { recordOutcome(err) })
+	}
+	var siblings []PeerStatus
+	if round.TallyNodeCount >= network.ReplicaCount {
+		siblings = l.ListNodes(l.key)
+	}
+	l.ReserveAtMajority(request, siblings, recordOutcome)
+}
+
+// ReserveAtMajority calls done with nil once a majority of this node and siblings have accepted request.
+func (l *Ledger) ReserveAtMajority(request *protocol.ResultReservation, siblings []PeerStatus, done func(error)) {
+	endpoints := make([]network.Collector, len(siblings))
+	for index, status := range siblings {
+		endpoints[index] = status.Collector
+	}
+	neededCount := node.ComputeMajority(len(siblings) + 1)
+	if refusal, isRefused := l.HandleResultReservation(request).(*protocol.Refusal); !isRefused {
+		neededCount--
+	} else if len(siblings) == 0 {
+		done(refusal)
+		return
+	}
+	node.RequestQuorum(l.env, endpoints, request, l.GetTiming().RequestTimeout, neededCount, nil, func(_ []*protocol.Confirmation, err error) { done(err) })
 }
 
 // HandleResultReservation answers a sibling. An honest keeper's signatures are deterministic, so only a dishonest one causes a refusal.

@@ -10,12 +10,12 @@ import (
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/ledger"
+	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/protocol/protocoltest"
 	"github.com/kalvane/kalcount/internal/vector"
-	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
 // newCertifiedCluster returns a cluster with a certified round, and two valid results that differ in the release of keeper 2.
@@ -71,6 +71,13 @@ func TestAttestedResultIsPublishedWithoutTheTally(t *testing.T) {
 	c, _, results := newCertifiedCluster(t, 1)
 	tally := c.findNode("tally/0")
 	tally.AddResult(tally.Get(roundID), results[0].Releases, func(err error) { assert.RequireNoError(t, err) })
+	for _, n := range c.nodes {
+		n.cannotFetch = true
+	}
+	c.runFor(time.Second)
+	for _, n := range c.nodes {
+		n.cannotFetch = false
+	}
 	assert.RequireNoError(t, c.findNode("keeper-0/0").Merge(new(tally.SelectEvidence(tally.Get(roundID), protocol.Inventory{}))))
 	c.nodes = c.nodes[1:]
 	c.expectOneResult()
@@ -97,11 +104,32 @@ func TestReservationOfAResultSurvivesARestart(t *testing.T) {
 }
 
 func TestReservationOfAResultSurvivesALostDisk(t *testing.T) {
-	var violation error
-	if assembleSecondResult(t, func(node.Store) node.Store { return nodetest.NewStore() }) == nil {
-		violation = errors.New("two nodes have stored different results")
+	err := assembleSecondResult(t, func(node.Store) node.Store { return nodetest.NewStore() })
+	if !errors.Is(err, ledger.ErrNotReserved) {
+		t.Errorf("the second result has the error %v, expected %v", err, ledger.ErrNotReserved)
 	}
-	knownissue.ExpectFailure(t, "lost-disk-forgets-reserved-result", violation, "different results")
+}
+
+// The tally has one node. It and keeper 0 lose their disks after the first result, so only keeper 1 is honest and remembers.
+func TestOneCollectorWithItsDiskRefusesASecondResult(t *testing.T) {
+	c, round, results := newCertifiedCluster(t, 1)
+	for _, n := range c.nodes {
+		n.cannotFetch = true
+	}
+	errs := [2]error{errors.ErrUnsupported, errors.ErrUnsupported}
+	for index, result := range results {
+		tally := c.findNode("tally/0")
+		assert.RequireNoError(t, tally.Merge(&protocol.Evidence{Round: roundID, Descriptor: &round.Signed, Proposal: result.Proposal, Votes: result.Votes}))
+		tally.AddResult(tally.Get(roundID), result.Releases, func(err error) { errs[index] = err })
+		c.runFor(time.Second)
+		generation := c.peers.Generations[0]
+		for _, wiped := range []network.Collector{generation.Tally, generation.Keepers[0], generation.Keepers[2]} {
+			c.startNode(wiped, 0, c.peers.BuildSettings(), nodetest.NewStore()).cannotFetch = true
+		}
+	}
+	if errs[0] != nil || !errors.Is(errs[1], ledger.ErrNotReserved) {
+		t.Errorf("the results have the errors %v, expected none and %v", errs, ledger.ErrNotReserved)
+	}
 }
 
 // assembleSecondResult returns the error of AddResult at node 2, after node 1 has restarted with the result of selectStore.
@@ -114,7 +142,7 @@ func assembleSecondResult(t *testing.T, selectStore func(node.Store) node.Store)
 	errs := [2]error{errors.ErrUnsupported, errors.ErrUnsupported}
 	second.isDown = true
 	first.AddResult(first.Get(roundID), results[0].Releases, func(err error) { errs[0] = err })
-	c.runFor(0)
+	c.runFor(time.Second)
 	assert.RequireNoError(t, errs[0])
 	first.isDown, second.isDown = true, false
 	c.startNode(c.peers.Generations[0].Tally.WithAddress(restarted.address), 1, restarted.settings, selectStore(restarted.store))

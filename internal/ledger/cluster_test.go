@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
@@ -51,6 +52,7 @@ type clusterNode struct {
 type unresponsiveRuntime struct {
 	node.Runtime
 	cluster *cluster
+	caller  identity.PublicKey
 }
 
 func (r unresponsiveRuntime) Call(peer network.Collector, request protocol.Message, timeout time.Duration, done func(protocol.Message, error)) {
@@ -59,7 +61,12 @@ func (r unresponsiveRuntime) Call(peer network.Collector, request protocol.Messa
 	_, isPoll := request.(*protocol.SyncRequest)
 	_, isPendingSet := request.(*protocol.PendingSetRequest)
 	target.hasHung = target.hasHung || isFetch && target.hangsAtFetch
+	reservation, isReservation := request.(*protocol.ResultReservation)
 	switch {
+	case isReservation && peer.PublicKey != r.caller && !target.isDown:
+		target.ReserveAtMajority(reservation, target.ListNodes(peer.PublicKey), func(err error) {
+			r.Go(func() { done(new(protocol.Confirmation), err) })
+		})
 	case target.refusesKeys:
 		r.Go(func() { done(nil, node.ErrKeyNotListed) })
 	case target.hasHung:
@@ -89,7 +96,7 @@ func newCluster(t *testing.T, nodeCount int) *cluster {
 // startNode replaces any node at the endpoint's address.
 func (c *cluster) startNode(endpoint network.Collector, slot int, settings *node.Settings, store node.Store) *clusterNode {
 	env, runtime := nodetest.NewEnvironment(c.peers.Keys[endpoint.PublicKey], store, settings, c.now)
-	env.Runtime = unresponsiveRuntime{runtime, c}
+	env.Runtime = unresponsiveRuntime{runtime, c, endpoint.PublicKey}
 	env.NodeIndex = slot
 	started := &clusterNode{collector: collector{ledger.Open(env), runtime}, address: endpoint.Address, store: store, settings: settings}
 	c.nodes = append(slices.DeleteFunc(c.nodes, func(other *clusterNode) bool { return other.address == endpoint.Address }), started)

@@ -16,7 +16,7 @@ type Evidence struct {
 	Aborts   []Abort     `cbor:"aborts,omitempty"`
 	Result   []byte      `cbor:"result,omitempty"`
 	Receipts []Signature `cbor:"receipts,omitempty"`
-	// Attestation is the tally's signature on the summary of the result, if Scope.NeedsAttestation holds.
+	// Attestation is the tally's signature on the summary of the result.
 	Attestation Signature `cbor:"attestation,omitempty"`
 	// Observations is indexed by collector, the tally first.
 	Observations []Observation `cbor:"observations,omitempty"`

@@ -150,6 +150,8 @@ func (f *fixture) answerAsKeeper(keeperIndex int, request protocol.Message) prot
 		return &protocol.PartsResponse{Tags: f.AddParts(f.t, f.round, keeperIndex, request.Parts...)}
 	case *protocol.AdvanceRequest:
 		return f.answerAdvance(keeperIndex, request)
+	case *protocol.ResultReservation:
+		return new(protocol.Confirmation)
 	}
 	return new(protocol.Evidence)
 }

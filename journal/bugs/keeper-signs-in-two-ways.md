@@ -14,6 +14,6 @@ The tally now also assembles a result again if a read error has dropped the only
 
 **Cost.** One signature, and one round trip and two writes in sequence at the tally's nodes before the result. Each node keeps one small file per round. Public files are unchanged.
 
-**Failed attempt.** At first the nodes accepted the digest in memory, so the restart of one let a second majority accept another. The [loss of its disk](lost-disk-forgets-reserved-result.md) still does.
+**Failed attempt.** At first the nodes accepted the digest in memory, so the restart of one let a second majority accept another. So did the [loss of its disk](lost-disk-forgets-reserved-result.md), until every collector accepted the digest, with any number of keepers.
 
 **Tests.** `TestKeeperThatSignsTwiceCannotSplitTheResult`, `TestNodesOfTheTallyAssembleOnlyOneOfTwoResults`, `TestAttestedResultIsPublishedWithoutTheTally`, `TestReservationOfAResultSurvivesARestart`, `TestTallyAssemblesADroppedResultAgain`.

@@ -1,11 +1,19 @@
-# Open: a node of the tally that loses its disk forgets the result that it has accepted
+# A node of the tally that lost its disk forgot the result that it had accepted
 
 **Found by** a model, reviewing the fix for [a keeper that signs in two ways](keeper-signs-in-two-ways.md).
 
-**Symptom.** In a test with three keepers, a dishonest one gives two nodes of the tally different releases. Node 0 stores its result with the acceptance of node 1, and is cut off. Node 1 returns with an empty disk, and accepts the other result of node 2. The tally then attests both. Their totals can differ, by what that keeper could also add to a single result.
+**Symptom.** In a test with three keepers, a dishonest one gave two nodes of the tally different releases. Node 0 stored its result with the acceptance of node 1, and was cut off. Node 1 returned with an empty disk, and accepted the other result of node 2. The tally then attested both. A tally of one node did the same after the loss of its disk.
 
-**Cause.** A node accepts a digest without knowing that its disk is current.
+**Cause.** Only the tally remembered which result it had chosen.
 
-**Not attempted.** A node could accept none for a round that was closing at its start, until both siblings have answered. An old disk looks like a restart, so one restart beside a failed node would then cost a round of honest keepers. A tally of one node has no sibling to ask.
+**Wrong guess.** We took an even number of keepers to need no attestation, since two majorities share an honest keeper. But each node of a keeper signs its receipt alone, so a liar could give two nodes of that keeper different results. The keeper can also lose its disk.
 
-**Test.** `TestReservationOfAResultSurvivesALostDisk` is expected to fail.
+**Fix.** The tally stores a result only once every collector has accepted its digest, each at a majority of the round's nodes. Every unpublished result needs the attestation, whatever the number of keepers. Any one honest collector that has kept its disks thus refuses a second result.
+
+**Not chosen.** A node could accept nothing after a start until both siblings have answered. One restart beside a failed node would then cost a round, and a tally of one node has no sibling. A majority of the keepers could suffice while the tally's nodes have run since the round's end. That is a second kind of quorum, and two lost disks would break it.
+
+**Limit.** Every honest collector loses its record, at an old or empty disk, while no running node has the first result. Reverted memory snapshots of those nodes then equal a round's first closing, in which they must accept.
+
+**Cost.** One request per keeper before the result, and one more per sibling of a keeper, at the same time as those to the tally's nodes. Each node of a keeper keeps one small file per round. A keeper is needed until the result, which follows the last release by two round trips and two writes, and not only until its own release.
+
+**Tests.** `TestReservationOfAResultSurvivesALostDisk`, `TestOneCollectorWithItsDiskRefusesASecondResult`, `TestNodesOfAKeeperAcceptOneResult`, `TestKeeperAcceptsAResultWithAnyTwoNodes`, `TestOnlyFirstNodeAcceptsTheResultOfAWholeKey`, and the case "no attestation" of `TestKeeperAssemblesOnlyTheTallysResult`.
