@@ -105,7 +105,7 @@ func (k *Keeper) findEscrowKey(escrow *protocol.Escrow) *protocol.EscrowKey {
 	own := k.escrow.ownKeys.Load()
 	entry := k.ledger.Get(id)
 	index := slices.IndexFunc(own.Keys, func(key protocol.EscrowKey) bool {
-		return escrow.Shares[slot] != nil && codec.HashBytes(key.PublicKey) == escrow.Shares[slot].EscrowKey
+		return escrow.Shares[slot] != nil && key.FirstRound <= id && codec.HashBytes(key.PublicKey) == escrow.Shares[slot].EscrowKey
 	})
 	hasDecided := entry != nil && (!k.isUndecided(entry) || k.hasOwnVote(entry))
 	if index < 0 || k.hasUsedKey(id, digest) || k.hasPassed(escrow.Times.GetExpiryTime()) || hasDecided {

@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/ledger/clock"
@@ -27,10 +28,44 @@ func (k *Keeper) expireEscrowKeys(alarm *node.Alarm) {
 		}
 	}
 	if k.pollUptimeDeadline(alarm, k.escrow.expiryDeadline) {
+		k.advanceLatestEscrowKeys(expired.ID)
 		k.eraseEscrowKeys(expired.ID)
 		k.escrow.firstUnexpiredRound = max(k.escrow.firstUnexpiredRound, expired.ID+1)
-		k.escrow.expiryDeadline = 0
+		// The deadline holds for the other rounds that have expired meanwhile.
+		k.env.Wake()
 	}
+}
+
+// advanceLatestEscrowKeys replaces each of the latest keys that may open a share of expiredRound by one that opens no round that can
+// have expired. The siblings of a node that is cut off go on sealing to the latest key that they know.
+func (k *Keeper) advanceLatestEscrowKeys(expiredRound protocol.RoundID) {
+	k.escrow.keyMutex.Lock()
+	defer k.escrow.keyMutex.Unlock()
+	own := *k.escrow.ownKeys.Load()
+	own.Keys = slices.Clone(own.Keys)
+	firstRound := max(expiredRound, k.getEscrowSchedule().findLatestExpiredStart(k.env.Now())) + 1
+	var obsoleteKeys []protocol.RoundID
+	for index := max(len(own.Keys)-advancingEscrowKeyCount, 0); index < len(own.Keys) && own.Keys[index].FirstRound <= expiredRound; index++ {
+		for slices.ContainsFunc(own.Keys, func(key protocol.EscrowKey) bool { return key.FirstRound == firstRound }) {
+			firstRound++
+		}
+		key := &own.Keys[index]
+		if err := k.keys.AdvanceEscrowKey(key.FirstRound, firstRound); err != nil {
+			k.env.Logger.Warn("cannot advance an escrow key, which is erased instead", "first_round", key.FirstRound, "error", err)
+			k.env.ExitOnError(k.keys.EraseEscrowKey(firstRound))
+			continue
+		}
+		obsoleteKeys = append(obsoleteKeys, key.FirstRound)
+		key.FirstRound = firstRound
+	}
+	if len(obsoleteKeys) == 0 {
+		return
+	}
+	// The erasure must not depend on a write that a full disk refuses. After a crash in between, the next start erases the new keys.
+	for _, obsolete := range obsoleteKeys {
+		k.env.ExitOnError(k.keys.EraseEscrowKey(obsolete))
+	}
+	k.storeOwnEscrowKeys(own)
 }
 
 // HasCheckedEscrowKeys reports whether the latest Step could rely on its clock, and has found no escrow key to erase.

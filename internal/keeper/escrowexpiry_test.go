@@ -10,7 +10,6 @@ import (
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
-	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
 // Node 1 is offline with its share, and node 2 never opens its own.
@@ -163,7 +162,55 @@ func TestLongPartitionCostsANodeNoLaterShare(t *testing.T) {
 }
 
 func TestPartitionBeyondTheEscrowKeysCostsANodeNoLaterShare(t *testing.T) {
-	knownissue.ExpectFailure(t, "long-partition-erases-escrow-key", checkShareAfterPartition(t, 15), "lacks its share")
+	for _, roundCount := range []int{10, 15} {
+		if err := checkShareAfterPartition(t, roundCount); err != nil {
+			t.Errorf("after %d rounds: %v", roundCount, err)
+		}
+	}
+}
+
+// Node 1 dies with its shares of two rounds, 15 rounds into the partition of node 2. That runs on, or is down until the second has expired.
+func TestAdvancedEscrowKeyOpensNoExpiredShare(t *testing.T) {
+	for _, isStopped := range []bool{false, true} {
+		c := newEnrolledCluster(t, 1)
+		c.setIsolated(2, true)
+		c.isCutFromCollectors[2] = true
+		c.runFor(15 * time.Minute)
+		c.escrows = nil
+		const laterID = roundID + 18*60
+		for _, id := range []protocol.RoundID{laterID - 60, laterID} {
+			nodetest.RequireAnswer[protocol.RoundKeyResponse](t, c.sendRequest(0, &protocol.RoundKeyRequest{Round: id, Measurement: c.Measurement.ComputeDigest()}))
+		}
+		c.nodes[1].isStopped, c.nodes[2].isStopped = true, isStopped
+		if shareCount := len(c.listReadableShares(2)); shareCount != 2 {
+			t.Fatalf("the disk of node 2 opens %d shares, expected 2", shareCount)
+		}
+		if c.runFor(protocol.ComputeTimes(laterID, c.Measurement.Schedule).GetExpiryTime().Sub(c.now)); isStopped {
+			c.startNode(2, c.nodes[2].disk)
+			c.runFor(2 * recoveryTime)
+		}
+		if firstRounds, err := c.nodes[2].roundKeys.ListEscrowKeys(); err != nil || len(c.listReadableShares(2)) > 0 || len(firstRounds) != 2 {
+			t.Errorf("isStopped %t: node 2 opens %d expired shares with the keys %v and the error %v, expected none with two keys",
+				isStopped, len(c.listReadableShares(2)), firstRounds, err)
+		}
+	}
+}
+
+// Node 2 waits once for the shares of its later rounds, and not once per expired round.
+func TestReturningNodeErasesAllExpiredEscrowKeysAtOnce(t *testing.T) {
+	c := newEnrolledCluster(t, 1)
+	c.nodes[2].isStopped = true
+	c.setIsolated(2, true)
+	c.isCutFromCollectors[2] = true
+	const laterID = roundID + 6*60
+	c.runFor(4 * time.Minute)
+	c.escrows = nil
+	nodetest.RequireAnswer[protocol.RoundKeyResponse](t, c.sendRequest(0, &protocol.RoundKeyRequest{Round: laterID, Measurement: c.Measurement.ComputeDigest()}))
+	c.runFor(protocol.ComputeTimes(laterID, c.Measurement.Schedule).GetExpiryTime().Sub(c.now))
+	c.startNode(2, c.nodes[2].disk)
+	if c.runFor(2 * recoveryTime); len(c.listReadableShares(2)) > 0 {
+		t.Error("node 2 opens its share of an expired round")
+	}
 }
 
 // checkShareAfterPartition isolates node 2 for roundCount rounds, and then stops node 1.

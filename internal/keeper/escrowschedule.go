@@ -46,6 +46,15 @@ func (s EscrowSchedule) PredictExpiry(first protocol.RoundID) time.Time {
 	return earliest
 }
 
+// findLatestExpiredStart returns the latest start of a round that has expired at now, or 0 without a schedule.
+func (s EscrowSchedule) findLatestExpiredStart(now time.Time) (latest protocol.RoundID) {
+	for _, schedule := range s.Schedules {
+		seconds := int64(schedule.RoundDuration / time.Second)
+		latest = max(latest, protocol.RoundID((now.Unix()-protocol.ComputeTimes(0, schedule).Expiry)/seconds*seconds))
+	}
+	return latest
+}
+
 // predictNextRound returns the first round of schedule that starts at earliestStart, in Unix seconds, or later.
 func predictNextRound(earliestStart int64, schedule measurement.Schedule) protocol.Times {
 	seconds := int64(schedule.RoundDuration / time.Second)

@@ -17,8 +17,10 @@ import (
 
 const (
 	// advanceEscrowKeyCount is the number of rounds after the next one that have an escrow key of their own. A node that is
-	// cut off erases one key per expiry, so its siblings can seal its shares for that many rounds.
+	// cut off erases one key per expiry, which holds against a quantum computer too, and only advances the last ones.
 	advanceEscrowKeyCount = 8
+	// advancingEscrowKeyCount is the number of those. The siblings may not have heard of the very last.
+	advancingEscrowKeyCount = 2
 	// maxNeededEscrowKeyCount exceeds the number of keys that listNeededEscrowKeys returns for MaxRoundsAhead rounds.
 	maxNeededEscrowKeyCount = 2 * (protocol.MaxRoundsAhead + 2)
 	// maxEscrowKeyCount bounds the escrow keys of a node that discards no share.
@@ -192,13 +194,18 @@ func (k *Keeper) createEscrowKey(firstRound protocol.RoundID) error {
 		return err
 	}
 	own := *k.escrow.ownKeys.Load()
-	own.Version = own.Version + 1
 	own.Keys = append(slices.Clone(own.Keys), protocol.EscrowKey{FirstRound: firstRound, PublicKey: publicKey})
+	k.storeOwnEscrowKeys(own)
+	return nil
+}
+
+// storeOwnEscrowKeys sorts the keys of own, and makes it the next version. The caller holds keyMutex and decisionMutex.
+func (k *Keeper) storeOwnEscrowKeys(own protocol.EscrowKeySet) {
+	own.Version++
 	slices.SortFunc(own.Keys, func(a, b protocol.EscrowKey) int { return cmp.Compare(a.FirstRound, b.FirstRound) })
 	k.escrow.state.Schedule = k.getEscrowSchedule()
 	k.writeEscrowState(&own)
 	k.escrow.ownKeys.Store(&own)
-	return nil
 }
 
 // recordEscrowKeys adopts the keys that the node in slot has announced, which may be nil. The caller holds decisionMutex.

@@ -99,6 +99,12 @@ func (m monitoredKeys) CreateEscrowKey(firstRound protocol.RoundID) ([]byte, err
 	return m.RoundKeys.CreateEscrowKey(firstRound)
 }
 
+// AdvanceEscrowKey implements node.RoundKeys.
+func (m monitoredKeys) AdvanceEscrowKey(firstRound, newFirstRound protocol.RoundID) error {
+	defer m.disk.BeginWrite()()
+	return m.RoundKeys.AdvanceEscrowKey(firstRound, newFirstRound)
+}
+
 // EraseEscrowKey implements node.RoundKeys.
 func (m monitoredKeys) EraseEscrowKey(firstRound protocol.RoundID) error {
 	defer m.disk.BeginWrite()()

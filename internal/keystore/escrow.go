@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/kalvane/kalcount/internal/keyshare"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/storage"
@@ -125,6 +124,12 @@ func (k *RoundKeys) CreateEscrowKey(firstRound protocol.RoundID) ([]byte, error)
 	return getBytes(k.callOnce(node.KeyID{}, keyRequest{Operation: operationCreateEscrowKey, EscrowKey: firstRound}))
 }
 
+// AdvanceEscrowKey implements node.RoundKeys.
+func (k *RoundKeys) AdvanceEscrowKey(firstRound, newFirstRound protocol.RoundID) error {
+	_, err := k.callOnce(node.KeyID{}, keyRequest{Operation: operationAdvanceEscrowKey, EscrowKey: firstRound, NewEscrowKey: newFirstRound})
+	return err
+}
+
 // ListEscrowKeys implements node.RoundKeys.
 func (k *RoundKeys) ListEscrowKeys() ([]protocol.RoundID, error) {
 	return listEscrowKeys(os.DirFS(k.path))
@@ -167,30 +172,4 @@ func (k *RoundKeys) WriteEscrowState(data []byte) error {
 		return nil
 	}
 	return wrapStorageError(err)
-}
-
-func (s *keyServer) getEscrowKeyPath(firstRound protocol.RoundID) string {
-	return filepath.Join(filepath.Dir(string(s.Path)), formatEscrowKeyName(firstRound))
-}
-
-func (s *keyServer) createEscrowKey(firstRound protocol.RoundID) (publicKey []byte, err error) {
-	publicKey, secret, err := keyshare.GenerateEscrowKey()
-	if err != nil {
-		return nil, err
-	}
-	return publicKey, wrapStorageError(useKeyFile(os.OpenFile, s.getEscrowKeyPath(firstRound), os.O_WRONLY|os.O_CREATE, func(file *os.File, _ int64) error {
-		_, err := file.WriteAt(storage.AppendRecord(nil, secret), 0)
-		return errors.Join(err, file.Sync())
-	}))
-}
-
-func (s *keyServer) openEscrow(request *keyRequest) (share []byte, err error) {
-	err = useKeyFile(os.OpenFile, s.getEscrowKeyPath(request.EscrowKey), os.O_RDONLY, func(file *os.File, _ int64) error {
-		secret, err := readKeyRecord(file, 0, secretRecordSize)
-		if err == nil {
-			share, err = keyshare.OpenEscrow(secret, request.PublicKey, request.Placement.Slot, request.Sealed[0])
-		}
-		return err
-	})
-	return share, err
 }

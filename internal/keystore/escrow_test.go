@@ -8,8 +8,10 @@ import (
 	"testing"
 
 	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/keyshare"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/storage"
 )
 
 func openTemporaryRoundKeys(t *testing.T) *RoundKeys {
@@ -51,6 +53,34 @@ func TestEscrowGivesOneShareUntilItsKeyIsErased(t *testing.T) {
 	if content, err := os.ReadFile(link); err != nil || len(bytes.Trim(content, "\x00")) > 0 || absent.OpenEscrow(info, 7, sealed) == nil {
 		t.Errorf("the escrow key is not overwritten, or still opens the share; read error: %v", err)
 	}
+}
+
+func TestAdvancedEscrowKeyOpensOnlyLaterRounds(t *testing.T) {
+	creator, absent := openTemporaryRoundKeys(t), openTemporaryRoundKeys(t)
+	escrowKey, err := absent.CreateEscrowKey(7)
+	assert.RequireNoError(t, err)
+	info, err := creator.Create(testKeyID, &protocol.Placement{Slot: 0})
+	assert.RequireNoError(t, err)
+	sealed, err := creator.SealEscrow(testKeyID, 2, escrowKey)
+	assert.RequireNoError(t, err)
+	info.Placement = &protocol.Placement{Slot: 2}
+	id := testKeyID.Times.ID
+	assert.RequireNoError(t, errors.Join(absent.AdvanceEscrowKey(7, id), absent.AdvanceEscrowKey(id, id+1)))
+	assert.ExpectError(t, absent.OpenEscrow(info, id+1, sealed), "does not cover")
+	assert.RequireNoError(t, absent.OpenEscrow(info, id, sealed))
+}
+
+func TestEscrowKeyOfAnEarlierReleaseOpensAndDoesNotAdvance(t *testing.T) {
+	creator, absent := openTemporaryRoundKeys(t), openTemporaryRoundKeys(t)
+	escrowKey, secret, err := keyshare.GenerateEscrowKey()
+	assert.RequireNoError(t, errors.Join(err, os.WriteFile(filepath.Join(absent.path, formatEscrowKeyName(7)), storage.AppendRecord(nil, secret), 0o600)))
+	info, err := creator.Create(testKeyID, &protocol.Placement{Slot: 0})
+	assert.RequireNoError(t, err)
+	sealed, err := creator.SealEscrow(testKeyID, 2, escrowKey)
+	assert.RequireNoError(t, err)
+	info.Placement = &protocol.Placement{Slot: 2}
+	assert.ExpectError(t, absent.AdvanceEscrowKey(7, 8), "earlier release")
+	assert.RequireNoError(t, absent.OpenEscrow(info, 7, sealed))
 }
 
 func TestFailedStartErasesTheEscrowKeysOfExpiredRounds(t *testing.T) {

@@ -99,8 +99,10 @@ func (s *keyServer) handle(request *keyRequest, response *keyResponse) (err erro
 		response.Bytes, err = s.holder.Seal(request.PublicKey)
 	case operationCreateEscrowKey:
 		response.Bytes, err = s.createEscrowKey(request.EscrowKey)
+	case operationAdvanceEscrowKey:
+		err = s.advanceEscrowKey(request.EscrowKey, request.NewEscrowKey)
 	case operationSealEscrow:
-		response.Bytes, err = s.holder.SealEscrow(info.Placement.Slot, request.PublicKey)
+		response.Bytes, err = s.sealEscrow(info.Placement.Slot, request.PublicKey)
 	case operationOpenEscrow:
 		secret, err = s.openEscrow(request)
 	case operationDeriveSumKey:

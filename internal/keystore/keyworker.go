@@ -58,6 +58,7 @@ const (
 	operationRefresh
 	operationPing
 	operationCreateEscrowKey
+	operationAdvanceEscrowKey
 	operationSealEscrow
 	operationOpenEscrow
 	operationDeriveAuditPadKey
@@ -71,16 +72,16 @@ type keyRequest struct {
 	LeaseDuration time.Duration
 	// PublicKey is the recipient of an operation that seals, and the round key of one that stores a share.
 	PublicKey []byte
-	// EscrowKey is the first round of an escrow key.
-	EscrowKey protocol.RoundID
-	Placement *protocol.Placement
-	Grants    protocol.Grants `cbor:",omitzero"`
-	Epoch     keyshare.Epoch
-	Sealed    [][]byte
-	Scope     mask.Scope
-	Parts     []mask.Part
-	Proposal  codec.Digest
-	TopUp     *mask.TopUp
+	// EscrowKey is the first round of an escrow key, and NewEscrowKey that to which it advances.
+	EscrowKey, NewEscrowKey protocol.RoundID
+	Placement               *protocol.Placement
+	Grants                  protocol.Grants `cbor:",omitzero"`
+	Epoch                   keyshare.Epoch
+	Sealed                  [][]byte
+	Scope                   mask.Scope
+	Parts                   []mask.Part
+	Proposal                codec.Digest
+	TopUp                   *mask.TopUp
 	// enrollments crosses the pipe as JoinedEnrollments, unless it equals that of the previous Sum or PrepareSum.
 	enrollments        []codec.Digest
 	JoinedEnrollments  []byte

@@ -114,6 +114,9 @@ type EscrowKeys interface {
 	// CreateEscrowKey stores a fresh secret under the name firstRound, and returns its public key. The secret is durable
 	// after the next WriteEscrowState.
 	CreateEscrowKey(firstRound protocol.RoundID) ([]byte, error)
+	// AdvanceEscrowKey durably stores, under the name newFirstRound, a secret with the public key of the secret firstRound that
+	// opens no share of a round before newFirstRound. The caller erases the other. It fails for a key of v0.4.0 or earlier.
+	AdvanceEscrowKey(firstRound, newFirstRound protocol.RoundID) error
 	// ListEscrowKeys returns the names of the secrets on disk.
 	ListEscrowKeys() ([]protocol.RoundID, error)
 	// EraseEscrowKey durably removes a secret. A missing one is no error.

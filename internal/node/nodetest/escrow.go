@@ -19,7 +19,11 @@ const (
 	EscrowStateName = "round-key-escrow-state"
 )
 
-type escrowKeyFile struct{ PublicKey, Secret []byte }
+// escrowKeyFile opens no round before MinRound. Package keystore enforces that by encryption, which is too slow for a simulation.
+type escrowKeyFile struct {
+	PublicKey, Secret []byte
+	MinRound          protocol.RoundID
+}
 
 // SealedEscrow is a result of RoundKeys.SealEscrow with its arguments.
 type SealedEscrow struct {
@@ -32,7 +36,7 @@ func OpenEscrows(escrows []SealedEscrow, escrowKeyFiles ...[]byte) (contents [][
 	for _, escrow := range escrows {
 		for _, content := range escrowKeyFiles {
 			var file escrowKeyFile
-			if !bytes.Contains(content, escrow.EscrowKey) || codec.Decode(content, &file) != nil {
+			if !bytes.Contains(content, escrow.EscrowKey) || codec.Decode(content, &file) != nil || escrow.Info.Times.ID < file.MinRound {
 				continue
 			}
 			if share, err := keyshare.OpenEscrow(file.Secret, escrow.Info.PublicKey, escrow.Info.Placement.Slot, escrow.Sealed); err == nil {
@@ -54,7 +58,24 @@ func (r *RoundKeys) CreateEscrowKey(firstRound protocol.RoundID) ([]byte, error)
 	if err != nil {
 		return nil, err
 	}
-	return publicKey, r.store.Write(formatEscrowKeyName(firstRound), codec.Encode(escrowKeyFile{publicKey, secret}))
+	return publicKey, r.store.Write(formatEscrowKeyName(firstRound), codec.Encode(escrowKeyFile{PublicKey: publicKey, Secret: secret}))
+}
+
+func (r *RoundKeys) readEscrowKey(firstRound protocol.RoundID) (file escrowKeyFile, _ error) {
+	content, err := r.store.Read(formatEscrowKeyName(firstRound))
+	err = errors.Join(err, codec.Decode(content, &file))
+	return file, err
+}
+
+// AdvanceEscrowKey implements node.RoundKeys.
+func (r *RoundKeys) AdvanceEscrowKey(firstRound, newFirstRound protocol.RoundID) error {
+	defer r.lock()()
+	file, err := r.readEscrowKey(firstRound)
+	if err != nil {
+		return err
+	}
+	file.MinRound = max(file.MinRound, newFirstRound)
+	return r.store.Write(formatEscrowKeyName(newFirstRound), codec.Encode(file))
 }
 
 // ListEscrowKeys implements node.RoundKeys.
@@ -94,10 +115,11 @@ func (r *RoundKeys) SealEscrow(id node.KeyID, slot int, escrowKey []byte) ([]byt
 func (r *RoundKeys) OpenEscrow(info node.RoundKeyInfo, firstRound protocol.RoundID, sealed []byte) error {
 	defer r.lock()()
 	delete(r.holders, info.KeyID)
-	var file escrowKeyFile
-	content, err := r.store.Read(formatEscrowKeyName(firstRound))
-	if err := errors.Join(err, codec.Decode(content, &file)); err != nil {
+	file, err := r.readEscrowKey(firstRound)
+	if err != nil {
 		return err
+	} else if info.Times.ID < file.MinRound {
+		return fmt.Errorf("the escrow key does not cover round %s", info.Times.ID)
 	}
 	share, err := keyshare.OpenEscrow(file.Secret, info.PublicKey, info.Placement.Slot, sealed)
 	if err != nil {
