@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
@@ -198,7 +199,8 @@ func (l *Ledger) listTimePolledAtEveryCollector(generation *network.Generation) 
 }
 
 // listTimeBeforeFirstRound returns the time before the first round that any collector has, if this node is as old as the
-// network: its state directory precedes that round, was created in the first generation, and was not restored.
+// network: its state directory precedes that round, was created in the first generation, and was not restored. It omits
+// the time since that creation if a round fits before this run's start, because the disk may precede that round.
 func (l *Ledger) listTimeBeforeFirstRound() protocol.Ranges {
 	generations := l.GetGenerations()
 	firstStart := int64(protocol.EndOfTime)
@@ -208,6 +210,12 @@ func (l *Ledger) listTimeBeforeFirstRound() protocol.Ranges {
 	isOfFirstGeneration := generations.FindByRoundStart(l.history.CreatedAt) == generations[0] && generations[0].HasCollector(l.key)
 	if l.history.IsRestored || !isOfFirstGeneration || firstStart < l.history.CreatedAt {
 		return nil
+	}
+	fitsRound := func(approved node.Approved[*measurement.Measurement]) bool {
+		return l.history.StartedAt-l.history.CreatedAt >= int64(approved.Content.Schedule.RoundDuration/time.Second)
+	}
+	if slices.ContainsFunc(l.env.GetSettings().Measurements, fitsRound) {
+		firstStart = l.history.CreatedAt
 	}
 	return l.listTimePolledAtEveryCollector(generations.FindByRoundStart(l.env.Now().Unix())).Intersect(protocol.NewRange(0, firstStart))
 }

@@ -10,7 +10,7 @@
 
 **Not chosen.** Letting one running collector witness a gap would keep `not_run` more often, but the others could have run a successor without it. Using the cause `state_lost` would tell readers that a keeper which was only stopped had lost its state.
 
-**What remains.** If every disk precedes the network's first round, or is empty, the network looks new, and the time before its first known round counts as complete.
+Disks that precede the network's first round were [a further case](network-looks-new.md).
 
 **Cost.** Rounds that an outage of half of the collectors has cost are `unknown` instead of `not_run`, and a round that an outage of all has cost is `unknown` instead of `aborted`. Both keep their reasons.
 
