@@ -97,7 +97,7 @@ func (d *daemon) handleEvents() {
 	s.runAfter(time.Second, d.handleEvents)
 	isReverted := s.now < h.revertedUntil
 	interval := max(s.schedule.RoundDuration/maxEventsPerRound, time.Second)
-	if !d.isHandling || s.now < d.stalledUntil && !isReverted || s.now-floorTime(s.now, interval) >= time.Second {
+	if !d.isHandling || s.now < d.stalledUntil && !isReverted && !h.identity.usesAdapter || s.now-floorTime(s.now, interval) >= time.Second {
 		return
 	}
 	event := &handledEvent{daemon: d, at: s.now, client: fmt.Sprint("client-", s.eventRandom.IntN(clientCount)), isReverted: isReverted}

@@ -22,7 +22,7 @@ func (s *simulator) canReport(r *relayIdentity, round *observedRound) bool {
 	awaitedSources := intervals.filter(sourceAbsent, end-maxClockSkew, end+maxClockSkew)
 	lastReportFrom := expiry - 2*s.schedule.ReportGrace
 	isLate := intervals.overlaps(unavailable, lastReportFrom, expiry) || awaitedSources.overlaps(anyEffect, lastReportFrom, expiry)
-	if !round.roster.HasRelay(r.key.Public()) || intervals.overlaps(stateLost|stateReverted, enrollAt-time.Second, sealedBy) ||
+	if r.isBlocked || !round.roster.HasRelay(r.key.Public()) || intervals.overlaps(stateLost|stateReverted, enrollAt-time.Second, sealedBy) ||
 		isClockWrongAt(start) || isClockWrongAt(end) || r.hasBrokenChain(start, end) || !s.hasEnoughSources(r, start, end) ||
 		round.result == nil && isLate {
 		return false

@@ -119,6 +119,8 @@ type relayIdentity struct {
 	// host is the machine that the operator uses. Copies run on others.
 	host    *host
 	isBatch bool
+	// isBlocked is set if the tally's operator blocks the relay, and usesAdapter if its daemons write undated heartbeats.
+	isBlocked, usesAdapter bool
 	// daemonCount is the number of daemons on a host.
 	daemonCount int
 	// hiddenReverts lists the time lost in each revert to a memory image with which the clocks have advanced.
@@ -151,7 +153,11 @@ func (s *simulator) drawLayout() layout {
 }
 
 func (s *simulator) formatMeasurement(schedule measurement.Schedule, epsilon int) []byte {
-	return fmt.Appendf(nil, measurementTemplate, schedule.RoundDuration, schedule.EnrollWindow, schedule.ReportGrace, schedule.PublishTimeout,
+	template := measurementTemplate
+	if s.profile.hasInterval {
+		template += fmt.Sprintf(intervalStatisticTemplate, eventBinCount, statisticInterval)
+	}
+	return fmt.Appendf(nil, template, schedule.RoundDuration, schedule.EnrollWindow, schedule.ReportGrace, schedule.PublishTimeout,
 		schedule.GetMaxSourceGap(), epsilon, []string{"0.93", `"auto"`}[s.seed%2], eventBinCount, s.sketchBitCount, s.profile.hasAudit)
 }
 

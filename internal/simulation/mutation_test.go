@@ -34,7 +34,7 @@ var mutations = []mutation{
 	{"relay adds a repeated frame", "relays", "repeated", "exact", "relay/frames.go", "if isAdded && round != nil", "if isAdded = true; isAdded && round != nil"},
 	{"coverage ignores crashes", "relays", "daemon", "exact", "coverage/tracker.go", "previous.IsLast &&", "previous.exists() &&"},
 	{"coverage ignores missing runs", "relays", "wrong socket", "exact", "coverage/tracker.go", " && next.Previous == previous.Run", ""},
-	{"relay ignores checksums", "relays", "damaged", "exact", "stream/heartbeat.go", "== declaredChecksum", "!= 0"},
+	{"relay ignores checksums", "relays", "damaged", "exact", "stream/heartbeat.go", "== declaredChecksum", "|declaredChecksum != 0"},
 	{"relay forgets batch IDs", "relays", "clean restart|replay", "exact", "relay/batch.go", "round.Batches.decisions[s.batch.id] = decision", ""},
 
 	{"fencing lets the last chain win", "relays", "", "exact", "protocol/enrollment_chain.go", "return c, false", "return offered, true"},
@@ -72,6 +72,14 @@ var mutations = []mutation{
 	{"denial needs no new poll", "minority", "", "no denial", "ledger/read_barrier.go", "p.fetchedAnswer.number > read.pollCount", "p.isSynced"},
 	{"late notice is not stored", "restores", "", "no forgotten dispute", "tally/conflict.go", "isIncluded && !t.storeConflict(entry.ID,",
 		"!isIncluded && !t.storeConflict(entry.ID,"},
+	{"restored tally inherits no block", "blocks", "", "block", "tally/blocklist.go", "if editTime < b.resultID.Time().UnixMilli() {", "if false {"},
+	{"restored tally accepts reports before it knows the blocks", "blocks", "", "block", "tally/blocked.go", "if !blocked.isKnown {", "if false {"},
+
+	{"late adapter crosses an interval", "adapters", "", "exact", "coverage/interval.go", "if !h.IsUndated ||", "if true ||"},
+	{"late adapter crosses a round", "adapters", "", "exact", "coverage/assess.go", "case h.IsUndated && (h.Sequence == 0 || !isPunctual):", "case false && !isPunctual:"},
+
+	{"keeper verifies no consents", "collusion", "", "one sum", "keeper/decide.go", "round.VerifyConsents(entry.Roster.Roster, proposal)", "error(nil)"},
+	{"half of the relays are a quorum", "collusion", "", "one sum", "protocol/consent.go", "max(limit/2, limit-all.MinIncludedCount) + 1", "limit / 2"},
 
 	{"command is acknowledged before its copies", "commands", "", "approval", "control/node.go",
 		"return a.err == nil && !c.isCopied(a.response) }", "return false }"},

@@ -73,7 +73,7 @@ func (d *daemon) beginRun(previous string) {
 	}
 	d.output.writeLog("begins the run %s after %q", run.ID, previous)
 	stamp := d.readStamp()
-	stamp.IsLast = false
+	stamp.IsLast, stamp.IsUndated = false, false
 	d.openFrame(d.producer.writer.AppendStart(nil, run, stamp))
 }
 
@@ -81,6 +81,7 @@ func (d *daemon) readStamp() stream.Stamp {
 	h := d.host
 	return stream.Stamp{
 		TimeMilliseconds: h.readClock().UnixMilli(), Boot: h.getBootID(), UptimeMilliseconds: h.readRawClock().Milliseconds(), IsLast: d.isStopping,
+		IsUndated: h.identity.usesAdapter,
 	}
 }
 
@@ -128,7 +129,10 @@ func (d *daemon) scheduleHeartbeat() {
 }
 
 func (d *daemon) writeEvents(lines []byte) *frame {
-	d.writeDueHeartbeat()
+	// The program of a stalled adapter goes on, and its events precede the late heartbeat.
+	if d.host.simulator.now >= d.stalledUntil {
+		d.writeDueHeartbeat()
+	}
 	d.producer.writer.AddEvents(lines)
 	d.output.send(lines)
 	return d.producer.getOpenFrame()

@@ -20,6 +20,8 @@ type profile struct {
 	hasChanges bool
 	// hasAudit enables the measurement's audit.
 	hasAudit bool
+	// hasInterval adds a statistic with an interval.
+	hasInterval bool
 	// keepsMajorities limits node faults to one node of each replicated collector at a time.
 	keepsMajorities bool
 	plan            func(*simulator)
@@ -40,6 +42,9 @@ var profiles = []*profile{
 	{name: "expiry", weight: 1, replicationProbability: 0.3, plan: (*simulator).planOutagesAtExpiry},
 	{name: "restores", weight: 2, replicationProbability: 0.3, plan: (*simulator).planRestores},
 	commandsProfile,
+	blocksProfile,
+	adaptersProfile,
+	collusionProfile,
 }
 
 // fault is a kind of fault. inject applies one now, to hosts and for a duration that it draws, or reports that it found none.

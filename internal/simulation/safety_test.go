@@ -218,6 +218,7 @@ func (p *process) checkPublishedResult(round *observedRound) {
 		round.publishedAt = s.now
 		round.roster = node.ApproveRoster(round.result.Roster).Content
 		s.checkTotals(round)
+		s.checkBlocks(round)
 		s.runAfter(0, func() { s.startReader(round) })
 		s.checkConfirmations(round)
 	case !bytes.Equal(encoded, round.encoded):

@@ -19,7 +19,7 @@ var (
 	isLogged   = flag.Bool("log", false, "print the faults, calls and node logs of each schedule")
 
 	// These flags change each seed's schedule.
-	profileName     = flag.String("profile", "", "`name` of the only profile: relays, minority, majority, writes, equivocation, expiry, restores or commands")
+	profileName     = flag.String("profile", "", "`name` of the only profile: relays, minority, majority, writes, equivocation, expiry, restores, commands, blocks, adapters or collusion")
 	faultNames      = flag.String("faults", "", "`regexp` that limits the kinds of fault, by name")
 	tallyNodeCount  = flag.Int("tally-nodes", 0, "number of the tally's nodes, or 0 to draw it")
 	keeperNodeCount = flag.Int("keeper-nodes", 0, "number of each keeper's nodes, or 0 to draw them")

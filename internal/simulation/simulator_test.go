@@ -90,6 +90,8 @@ type simulator struct {
 	encodesPolls bool
 	// dropsNeedlessReports keeps relays from repairing the loss of a confirmed report, as if each had died after its confirmation.
 	dropsNeedlessReports bool
+	// isFinished ends the schedule without the checks of liveness.
+	isFinished bool
 	faultPlan
 	// operators is nil except in commandsProfile, whose checks replace those of observations.
 	operators    *operators
@@ -120,7 +122,7 @@ func runSchedule(t *testing.T, options runOptions) *simulator {
 		next := heap.Pop(&s.queue).(*task)
 		s.now = next.dueAt
 		next.run()
-		if s.operators != nil && s.operators.procedureCount == 0 {
+		if s.isFinished || s.operators != nil && s.operators.procedureCount == 0 {
 			break
 		}
 		if s.operators == nil && s.now >= nextCheck {

@@ -94,6 +94,9 @@ func (s *simulator) checkTotals(round *observedRound) {
 		}
 		event.countedIn = round
 		counters[layout.FirstCounters[0]+bin] -= 1 << shift
+		if s.profile.hasInterval {
+			s.subtractTimedEvent(round, counters[layout.FirstCounters[timedStatisticIndex]:], index)
+		}
 		roles := round.roster.Relays[round.roster.Indexes[relay.key.Public()]].Roles
 		for statisticIndex, statistic := range round.Measurement.Statistics {
 			if statistic.Role != roster.Common && roles.Has(statistic.Role) && !round.result.Totals.IsWithheld(statistic.Role) {
@@ -139,6 +142,9 @@ func (s *simulator) checkRelayTotal(round *observedRound, reporter *process) {
 		}
 	}
 	s.checkDisputeCause(round, reporter.identity)
+	if reporter.identity.usesAdapter && len(foreign) > 0 {
+		s.reportWrongTotal("%s has the events of the adapter of %s at %v", round, reporter.identity.name, slices.SortedFunc(maps.Keys(foreign), cmp.Compare))
+	}
 	s.statistics["included relays"]++
 	worstCount := max(len(missing), len(foreign))
 	s.statistics["included relays within max_source_gap"] += min(worstCount, 1)
