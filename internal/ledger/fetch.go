@@ -15,7 +15,7 @@ import (
 func (l *Ledger) startFetches(p *peer, alarm *node.Alarm, timing Timing) {
 	for index := range p.fetches {
 		id, found := l.choosePending(p)
-		if !found || index > 0 && !p.isResponsive() || index == len(p.fetches)-1 && l.isLowPriorityFetch(p, id) {
+		if !found || index > 0 && (!p.isResponsive() || p.fetches[0].LastError != nil) || index == len(p.fetches)-1 && l.isLowPriorityFetch(p, id) {
 			return
 		}
 		if slot := &p.fetches[index]; slot.Begin(alarm) {
@@ -73,7 +73,19 @@ func (l *Ledger) isExpectedFromSibling(p *peer, id protocol.RoundID) bool {
 	remote := p.inventories[id]
 	hasVector := remote.HasResult() || remote.Aborts == 0 && entry.Inventory.LacksProposal(remote, entry.GetAllKeepers())
 	isNew := l.env.Now().Sub(p.pendingSince[id]).Abs() < l.computeTiming().SyncTimeout
-	return hasVector && isNew && len(l.listReachableNodes(l.key)) > 0
+	hasSilentSource := slices.ContainsFunc(l.listSiblings(), func(sibling *peer) bool {
+		return sibling.isFetching(id) && sibling.inventories[id].HasResult() && l.isSilent(sibling)
+	})
+	return hasVector && isNew && !hasSilentSource && len(l.listReachableNodes(l.key)) > 0
+}
+
+// isSilent reports whether the poll of p is overdue, and no transfer with p has advanced for as long.
+func (l *Ledger) isSilent(p *peer) bool {
+	if l.env.GetProgressAge == nil || !p.isPollOverdue(l.env.Now()) {
+		return false
+	}
+	age, isKnown := l.env.GetProgressAge(p.Collector)
+	return !isKnown || age >= hedgeDelay
 }
 
 // dropFetchedRounds shortens p.pending from its end while the ledger has the evidence, and reports whether it is then empty.
@@ -92,7 +104,7 @@ const maxResultFetchCount = 2
 
 // isBlockedByRunningFetch reports whether a fetch of round id from p must wait for one that is running. A peer that has
 // stopped answering must not delay a round that others can supply. But a result is so large that its own transfer delays
-// the peer's polls, and each further copy slows the others.
+// the peer's polls, and each further copy slows the others, so it counts while it advances.
 func (l *Ledger) isBlockedByRunningFetch(p *peer, id protocol.RoundID) bool {
 	now := l.env.Now()
 	lacksResult := !l.getInventory(id).HasResult()
@@ -101,14 +113,13 @@ func (l *Ledger) isBlockedByRunningFetch(p *peer, id protocol.RoundID) bool {
 		if !other.isFetching(id) {
 			continue
 		}
-		isUnresponsive := !other.isResponsive()
+		isLate := other.isPollOverdue(now)
 		if lacksResult && other.inventories[id].HasResult() {
 			resultFetchCount++
-		} else {
-			// If the poll of p is overdue too, this node's link may be full.
-			isUnresponsive = isUnresponsive || other.isPollOverdue(now) && !p.isPollOverdue(now)
+			isLate = l.isSilent(other)
 		}
-		if other == p || !isUnresponsive {
+		// If the poll of p is overdue too, this node's link may be full.
+		if other == p || other.isResponsive() && (!isLate || p.isPollOverdue(now)) {
 			return true
 		}
 	}

@@ -64,8 +64,9 @@ func (p *peer) isFetching(id protocol.RoundID) bool {
 	return slices.ContainsFunc(p.fetches[:], func(f fetch) bool { return f.IsRunning() && !f.isAbandoned && f.round == id })
 }
 
+// isResponsive holds after a refused fetch, as of a peer whose link was busy.
 func (p *peer) isResponsive() bool {
-	return p.sync.LastError == nil && p.fetches[0].LastError == nil
+	return p.sync.LastError == nil && (p.fetches[0].LastError == nil || isRefusal(p.fetches[0].LastError))
 }
 
 func (p *peer) isPollOverdue(now time.Time) bool {

@@ -94,13 +94,6 @@ func (l *Ledger) IsReachable(key identity.PublicKey) bool {
 	return isReachable
 }
 
-// CountAnsweringSiblings returns the number of this collector's other nodes in slots whose latest poll has not failed.
-func (l *Ledger) CountAnsweringSiblings(slots []int) int {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return countPeers(l.peersByCollector[l.key], func(p *peer) bool { return p.sync.LastError == nil && slices.Contains(slots, p.Slot) })
-}
-
 // GetPeerStatus returns the status of another collector.
 func (l *Ledger) GetPeerStatus(key identity.PublicKey) CollectorStatus {
 	// The tally calls this for every keeper and round in each Step, so the usual number of nodes stays on the stack.

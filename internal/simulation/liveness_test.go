@@ -52,17 +52,7 @@ func (r *observedRound) getCloseTime() time.Duration {
 
 // isPropagated reports whether every collector has had time to learn of a round's outcome or expiry.
 func (s *simulator) isPropagated(round *observedRound) bool {
-	closedAt := round.getCloseTime()
-	deadline := closedAt + propagationDelay
-	// A fetch of the result from a node that fails in the transfer lasts until a poll's timeout. See journal/bugs/result-fetched-from-every-peer.md.
-	pollTimeout := 5 * protocol.ComputeSyncInterval(round.Measurement.Schedule)
-	for _, outage := range s.intervals.filter(unavailable, closedAt, deadline) {
-		mayInterruptFetch := round.result != nil && outage.collector != nil && outage.from > closedAt-4*maxLatency
-		if mayInterruptFetch {
-			deadline = max(deadline, outage.from+pollTimeout+propagationDelay)
-		}
-	}
-	return s.now >= deadline
+	return s.now >= round.getCloseTime()+propagationDelay
 }
 
 // checkLiveness checks, after the last fault, that no round or relay is missing without a cause.
