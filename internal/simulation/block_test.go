@@ -13,7 +13,7 @@ import (
 var blocksProfile = &profile{name: "blocks", replicationProbability: 0.5, plan: (*simulator).planRestoreAfterBlock}
 
 // planRestoreAfterBlock restores the tally, after the first result, with files that precede its operator's block of a relay.
-// The relay may evade the block by missing a round, and the keepers may be slow to show the restored tally that result.
+// The relay may try to evade the block by missing a round.
 func (s *simulator) planRestoreAfterBlock() {
 	s.setHorizon(3)
 	s.verifiesRecovery = true

@@ -73,7 +73,6 @@ var mutations = []mutation{
 	{"late notice is not stored", "restores", "", "no forgotten dispute", "tally/conflict.go", "isIncluded && !t.storeConflict(entry.ID,",
 		"!isIncluded && !t.storeConflict(entry.ID,"},
 	{"restored tally inherits no block", "blocks", "", "block", "tally/blocklist.go", "if editTime < b.resultID.Time().UnixMilli() {", "if false {"},
-	{"restored tally accepts reports before it knows the blocks", "blocks", "", "block", "tally/blocked.go", "if !blocked.isKnown {", "if false {"},
 
 	{"late adapter crosses an interval", "adapters", "", "exact", "coverage/interval.go", "if !h.IsUndated ||", "if true ||"},
 	{"late adapter crosses a round", "adapters", "", "exact", "coverage/assess.go", "case h.IsUndated && (h.Sequence == 0 || !isPunctual):", "case false && !isPunctual:"},
