@@ -187,7 +187,7 @@ func (b *batch) recordCommit(id string) {
 	b.hasWrittenCommit = true
 }
 
-func (b *batch) handleReply(reply stream.Message, number int64) {
+func (b *batch) handleReply(reply stream.Message, numbers stream.ReplyNumbers) {
 	switch reply := reply.(type) {
 	case stream.Welcome:
 		b.runLocked(func() {
@@ -197,13 +197,13 @@ func (b *batch) handleReply(reply stream.Message, number int64) {
 		})
 	case stream.Received:
 		b.runLocked(func() {
-			b.buffer.DropReceived(number)
+			b.buffer.DropReceived(numbers.Value)
 			b.nextRejectedIndex = 0
 		})
 	case stream.Outcome:
 		b.runLocked(func() { b.applyOutcome(reply) })
 	default:
-		b.reportLine(reply, number, func(int64) (int64, *int64) { return 0, &b.nextRejectedIndex })
+		b.reportLine(reply, numbers, func(int64) (int64, *int64) { return 0, &b.nextRejectedIndex })
 	}
 }
 

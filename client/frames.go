@@ -116,16 +116,16 @@ func (p *producer) dropReceived(byteCount int64) {
 	}
 }
 
-func (p *producer) handleReply(reply stream.Message, number int64) {
+func (p *producer) handleReply(reply stream.Message, numbers stream.ReplyNumbers) {
 	switch reply := reply.(type) {
 	case stream.Welcome:
 		p.runLocked(func() { p.recordCounting(reply.Counting, reply.Reason) })
 	case stream.Received:
-		p.runLocked(func() { p.dropReceived(number) })
+		p.runLocked(func() { p.dropReceived(numbers.Value) })
 	case stream.Ack:
 		p.runLocked(func() { p.applyAck(reply) })
 	default:
-		p.reportLine(reply, number, p.findFrame)
+		p.reportLine(reply, numbers, p.findFrame)
 	}
 }
 

@@ -43,14 +43,15 @@ func (c *Client) recordDisconnection(cause error) {
 
 // reportLine calls the callback for a reply that is an error or a warning, unless a resend has repeated it. findFrame runs with
 // the buffer's mutex. It returns the tick of the frame after a heartbeat and its nextRejectedIndex, or nil for a discarded frame.
-func (c *Client) reportLine(reply stream.Message, index int64, findFrame func(sequence int64) (tick int64, nextRejectedIndex *int64)) {
+func (c *Client) reportLine(reply stream.Message, numbers stream.ReplyNumbers, findFrame func(sequence int64) (tick int64, nextRejectedIndex *int64)) {
+	index := numbers.Value
 	var tick int64
 	var nextRejectedIndex *int64
 	switch reply := reply.(type) {
 	case stream.EventError:
 		isNew := false
 		c.runLocked(func() {
-			tick, nextRejectedIndex = findFrame(reply.Sequence)
+			tick, nextRejectedIndex = findFrame(numbers.Sequence)
 			if isNew = nextRejectedIndex != nil && index >= *nextRejectedIndex; isNew {
 				*nextRejectedIndex = index + 1
 				c.rejectionToken = rand.Uint64()
@@ -60,7 +61,7 @@ func (c *Client) reportLine(reply stream.Message, index int64, findFrame func(se
 			c.options.OnRejected(Rejection{Tick: tick, EventIndex: index, Cause: reply.Cause})
 		}
 	case stream.Warning:
-		c.runLocked(func() { tick, nextRejectedIndex = findFrame(reply.Sequence) })
+		c.runLocked(func() { tick, nextRejectedIndex = findFrame(numbers.Sequence) })
 		if nextRejectedIndex != nil && !c.warnedCauses[reply.Cause] {
 			c.warnedCauses[reply.Cause] = true
 			c.options.OnWarning(Warning{Tick: tick, EventIndex: index, Cause: reply.Cause})

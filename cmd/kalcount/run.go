@@ -43,6 +43,9 @@ func newRunCommand(role config.Role) *cobra.Command {
 		}
 		ctx, stop := signal.NotifyContext(command.Context(), listStopSignals()...)
 		defer stop()
+		if role == config.Relay {
+			go confine.EraseGarbageRegularly(ctx)
+		}
 		var options daemon.Options
 		if role == config.Keeper {
 			options.Logger = system.NewLogger(cfg.LogLevel)

@@ -16,6 +16,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kalvane/kalcount/client"
+	"github.com/kalvane/kalcount/internal/confine"
 	"github.com/kalvane/kalcount/internal/stream/sender"
 	"github.com/kalvane/kalcount/internal/worker"
 )
@@ -93,6 +94,10 @@ func newSendCommand() *cobra.Command {
 			return nil
 		},
 		RunE: func(command *cobra.Command, arguments []string) error {
+			if err := confine.RestartForHeap(); err != nil {
+				return s.explainUnsentBatch(err)
+			}
+			go confine.EraseGarbageRegularly(command.Context())
 			// One thread sends faster than a relay counts, and further ones only add wake-ups.
 			runtime.GOMAXPROCS(1)
 			s.stdin = command.InOrStdin()

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/kalvane/kalcount/internal/confine"
 	"github.com/kalvane/kalcount/internal/stream/runfile"
 	"github.com/kalvane/kalcount/internal/worker"
 )
@@ -120,6 +121,7 @@ func (c *childProcess) startSupervisor() (processID int, err error) {
 	}
 	supervisor, err := config.buildCommand(c.commandLine)
 	supervisor.Stdin, supervisor.Stdout, supervisor.Stderr = os.Stdin, c.outputWriter, os.Stderr
+	supervisor.Env = confine.ListOriginalEnvironment()
 	supervisor.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	if err == nil {
 		err = supervisor.Start()

@@ -9,21 +9,16 @@ import (
 	"io"
 	"net"
 	"os"
-	"runtime"
 	"sync/atomic"
 	"time"
 
 	"github.com/kalvane/kalcount/client"
-	"github.com/kalvane/kalcount/internal/confine"
 	"github.com/kalvane/kalcount/internal/logfile"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/stream"
 	"github.com/kalvane/kalcount/internal/stream/sender"
 	"github.com/kalvane/kalcount/internal/unixsocket"
 )
-
-// heapErasureInterval bounds the time for which the follower keeps an unreachable object.
-const heapErasureInterval = 3 * time.Second
 
 var errCopyComplete = errors.New("the relay has the whole input")
 
@@ -36,17 +31,8 @@ type followedInput interface {
 
 // followLog copies a stream to the relay until a signal, or until the end of a pipe.
 func (s *eventSender) followLog(ctx context.Context) error {
-	// The heap gets copies of a log's sizes, and of the events in a compressed one.
-	if err := confine.RestartForHeap(); err != nil {
-		return err
-	}
 	stopping, interrupted, release := watchSignals(ctx)
 	defer release()
-	go func() {
-		for node.WaitForDelay(interrupted, heapErasureInterval) {
-			runtime.GC()
-		}
-	}()
 	reportError := func(err error) { s.log.LogOnce("kalcount: cannot read the log", err.Error()) }
 	if s.inputPath == "" {
 		// The daemon may still write its last heartbeat after a signal.
@@ -112,13 +98,13 @@ func (s *eventSender) copyStream(ended, interrupted context.Context, input follo
 			}
 		}()
 	}
-	link.HandleReply = func(reply stream.Message, number int64) {
+	link.HandleReply = func(reply stream.Message, numbers stream.ReplyNumbers) {
 		attemptErr = nil
 		switch reply := reply.(type) {
 		case stream.Received:
-			if stream.Received(number) != stream.EndOfInput {
+			if stream.Received(numbers.Value) != stream.EndOfInput {
 				hasReceipt = true
-				input.DropReceived(number)
+				input.DropReceived(numbers.Value)
 			} else if isCopied.Load() {
 				cancel(errCopyComplete)
 			}

@@ -1,6 +1,27 @@
 package confine
 
-import "runtime"
+import (
+	"context"
+	"runtime"
+	"time"
+)
+
+// maxGarbageAge bounds the time for which a process that handles events keeps an unreachable object.
+const maxGarbageAge = 3 * time.Second
+
+// EraseGarbageRegularly overwrites unreachable objects until ctx ends, in a process that has called RestartForHeap. Their contents,
+// and their number too, can depend on events.
+func EraseGarbageRegularly(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		// The middle of a second is far from a heartbeat and from a round's end.
+		case <-time.After(maxGarbageAge - time.Duration(time.Now().Add(time.Second/2).Nanosecond())):
+			collectGarbage()
+		}
+	}
+}
 
 // EraseGarbage overwrites every unreachable object of the heap, if CanEraseHeap holds.
 func EraseGarbage() {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -32,6 +33,17 @@ func RestartForHeap() error {
 		err = syscall.Exec(path, os.Args, os.Environ())
 	}
 	return fmt.Errorf("restart with %s=%s: %w", name, value, err)
+}
+
+// ListOriginalEnvironment returns the environment without the change of RestartForHeap, for another program.
+func ListOriginalEnvironment() []string {
+	environment := slices.DeleteFunc(os.Environ(), func(entry string) bool { return entry == "GODEBUG="+heapSetting })
+	for index, entry := range environment {
+		if strings.HasPrefix(entry, "GODEBUG=") {
+			environment[index] = strings.TrimSuffix(entry, ","+heapSetting)
+		}
+	}
+	return environment
 }
 
 // heapTask is one call of RunWithHeap.

@@ -58,7 +58,7 @@ type Follower struct {
 	files   []*logFile
 	current int
 	// closedFiles describes the files that are still in the directory, and must not be copied again.
-	closedFiles []os.FileInfo
+	closedFiles []fileIdentity
 	// closedFingerprints are those of the latest closed files, newest first.
 	closedFingerprints [4]fingerprint
 	// truncatedBytes were written to the current connection before their file shrank. The next receipts cover those first.
@@ -149,7 +149,7 @@ func (f *Follower) DropReceived(byteCount int64) {
 func (f *Follower) closeFiles(fileCount int) {
 	for _, file := range f.files[:fileCount] {
 		if info, err := file.Stat(); err == nil && !isDeleted(info) {
-			f.closedFiles = append(f.closedFiles, info)
+			f.closedFiles = append(f.closedFiles, identifyFile(file.File, info))
 		}
 		copy(f.closedFingerprints[1:], f.closedFingerprints[:])
 		f.closedFingerprints[0] = file.readFingerprint()

@@ -15,6 +15,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/kalvane/kalcount/internal/stream/runfile"
 )
 
 // fingerprintBytes holds a heartbeat of all but the busiest sources.
@@ -51,7 +53,7 @@ func (f *Follower) openNewFiles() error {
 		isStable = previousListing != nil && previousCount == len(f.files) && maps.Equal(previousListing, listing)
 	}
 	inodes := slices.Collect(maps.Values(listing))
-	f.closedFiles = slices.DeleteFunc(f.closedFiles, func(closed os.FileInfo) bool { return !slices.Contains(inodes, getInode(closed)) })
+	f.closedFiles = slices.DeleteFunc(f.closedFiles, func(closed fileIdentity) bool { return !slices.Contains(inodes, closed.inode) })
 	// A file may have been written and rotated since its opening.
 	for _, file := range f.files[knownCount:] {
 		if info, err := file.Stat(); err == nil {
@@ -149,7 +151,7 @@ func (f *Follower) openFile(path string) (*logFile, error) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err
-	} else if f.isOpen(info) || containsFile(f.closedFiles, info) {
+	} else if f.isOpen(info) || f.isClosed(identifyFile(handle, info), path == f.path) {
 		handle.Close()
 		return nil, nil
 	}
@@ -196,9 +198,25 @@ func (f *Follower) isOpen(info os.FileInfo) bool {
 	return slices.ContainsFunc(f.files, func(file *logFile) bool { return os.SameFile(file.info, info) })
 }
 
-// containsFile compares sizes too, because a new file can get the inode of a closed one.
-func containsFile(infos []os.FileInfo, info os.FileInfo) bool {
-	return slices.ContainsFunc(infos, func(other os.FileInfo) bool { return os.SameFile(other, info) && other.Size() == info.Size() })
+// fileIdentity tells a closed file from a new one that has got its inode. It outlives the file, so it has no size.
+type fileIdentity struct {
+	inode uint64
+	// birthTime is 0 if the file system has none.
+	birthTime, modificationTime int64
+}
+
+func identifyFile(file *os.File, info os.FileInfo) fileIdentity {
+	return fileIdentity{getInode(info), runfile.ReadBirthTime(file), info.ModTime().UnixNano()}
+}
+
+// isClosed ignores a later change of a rotated file, such as its shredding. A file that has become the log again is written anew.
+func (f *Follower) isClosed(file fileIdentity, isLog bool) bool {
+	return slices.ContainsFunc(f.closedFiles, func(closed fileIdentity) bool {
+		if !isLog && file.birthTime != 0 {
+			closed.modificationTime = file.modificationTime
+		}
+		return closed == file
+	})
 }
 
 func getInode(info os.FileInfo) uint64 { return info.Sys().(*syscall.Stat_t).Ino }

@@ -14,6 +14,8 @@ const (
 	maxNumberBytes = len("-9223372036854775808")
 	receivedPrefix = `["received",`
 	lineKey        = `,"line":`
+	// maxKnownCauseCount bounds the memory of a ReplyParser, since a cause can name an offset.
+	maxKnownCauseCount = 1024
 )
 
 // AppendReceived is Append for Received(byteCount).
@@ -52,32 +54,60 @@ func growErasing(buffer []byte, byteCount int) []byte {
 	return grown
 }
 
-// ParseReply is Parse for a line of the relay, and zeroes line. It returns the value of a Received and the Line of an
-// EventError or Warning as number, and leaves them 0 in the message.
-func ParseReply(line []byte) (m Message, number int64, err error) {
+// ReplyNumbers has the value of a Received or the Line of an EventError or Warning as Value, and the Sequence of the last two.
+type ReplyNumbers struct{ Value, Sequence int64 }
+
+// ReplyParser allocates nothing for a rejection or warning whose cause it knows, because the number of copies in the heap would be a
+// count, and a daemon's heap is never erased. The zero value is ready for use.
+type ReplyParser struct {
+	// messages has those replies by their lines without numbers.
+	messages map[string]Message
+}
+
+// ParseReply is Parse for a line of the relay, and zeroes line. It leaves the numbers 0 in the message.
+func (p *ReplyParser) ParseReply(line []byte) (m Message, numbers ReplyNumbers, err error) {
 	defer clear(line)
-	rest, hasNumber := bytes.CutPrefix(line, []byte(receivedPrefix))
-	if !hasNumber {
-		// A quotation mark within a string is escaped, so this is a key.
-		_, rest, hasNumber = bytes.Cut(line, []byte(lineKey))
+	if bytes.HasPrefix(line, []byte(receivedPrefix)) {
+		line, numbers.Value = cutNumber(line, receivedPrefix)
+	} else if bytes.HasPrefix(line, []byte(`["error"`)) || bytes.HasPrefix(line, []byte(`["warning"`)) {
+		// A quotation mark within a string is escaped, so these are keys.
+		line, numbers.Value = cutNumber(line, lineKey)
+		line, numbers.Sequence = cutNumber(line, `{"sequence":`)
 	}
-	if digits := rest[:len(rest)-len(bytes.TrimLeft(rest, "0123456789"))]; hasNumber {
-		if number, hasNumber = parseNumber(digits, MaxNumber); hasNumber {
-			// The text keeps neither the number nor its length.
-			rest[0] = '0'
-			line = line[:len(line)-len(rest)+1+copy(rest[1:], rest[len(digits):])]
-		}
+	if m, isKnown := p.messages[string(line)]; isKnown {
+		return m, numbers, nil
 	}
 	m, err = Parse(line)
-	switch m := m.(type) {
+	var reply EventError
+	switch parsed := m.(type) {
 	case Received:
-		return Received(0), number + int64(m), err
+		return Received(0), ReplyNumbers{Value: numbers.Value + int64(parsed)}, err
 	case EventError:
-		return EventError{Sequence: m.Sequence, Cause: m.Cause}, number + m.Line, err
+		reply, m = parsed, EventError{Cause: parsed.Cause}
 	case Warning:
-		return Warning{Sequence: m.Sequence, Cause: m.Cause}, number + m.Line, err
+		reply, m = EventError(parsed), Warning{Cause: parsed.Cause}
+	default:
+		return m, ReplyNumbers{}, err
 	}
-	return m, 0, err
+	if p.messages == nil || len(p.messages) == maxKnownCauseCount {
+		p.messages = map[string]Message{}
+	}
+	if reply.Line == 0 && reply.Sequence == 0 {
+		p.messages[string(line)] = m
+	}
+	return m, ReplyNumbers{numbers.Value + reply.Line, numbers.Sequence + reply.Sequence}, nil
+}
+
+// cutNumber replaces the number after the first prefix in line by 0, so that the text keeps neither it nor its length.
+func cutNumber(line []byte, prefix string) (shortened []byte, number int64) {
+	_, rest, _ := bytes.Cut(line, []byte(prefix))
+	digits := rest[:len(rest)-len(bytes.TrimLeft(rest, "0123456789"))]
+	number, isValid := parseNumber(digits, MaxNumber)
+	if !isValid {
+		return line, 0
+	}
+	rest[0] = '0'
+	return line[:len(line)-len(rest)+1+copy(rest[1:], rest[len(digits):])], number
 }
 
 // parseNumber accepts a JSON integer from 0 to limit, which is at most MaxNumber. Unlike strconv, it never copies digits.

@@ -21,21 +21,22 @@ func TestErasableEncodingsEqualTheOthersAndZeroAGrownBuffer(t *testing.T) {
 }
 
 func TestParseReplySeparatesTheNumberAndZeroesTheLine(t *testing.T) {
+	var parser ReplyParser
 	for text, expected := range map[string]struct {
 		message Message
-		number  int64
+		numbers ReplyNumbers
 	}{
-		`["received",90246]`: {Received(0), 90246},
-		`["received",0]`:     {Received(0), 0},
-		`["error",{"sequence":1,"line":90246,"cause":",\"line\":5"}]`: {EventError{Sequence: 1, Cause: `,"line":5`}, 90246},
-		`["warning",{"sequence":1,"line":2,"cause":"c"}]`:             {Warning{Sequence: 1, Cause: "c"}, 2},
-		`["ack",{"run":"a","sequence":5,"line":3}]`:                   {Ack{Run: "a", Sequence: 5}, 0},
+		`["received",90246]`: {Received(0), ReplyNumbers{90246, 0}},
+		`["received",0]`:     {Received(0), ReplyNumbers{}},
+		`["error",{"sequence":1,"line":90246,"cause":",\"line\":5"}]`: {EventError{Cause: `,"line":5`}, ReplyNumbers{90246, 1}},
+		`["warning",{"sequence":1,"line":2,"cause":"c"}]`:             {Warning{Cause: "c"}, ReplyNumbers{2, 1}},
+		`["ack",{"run":"a","sequence":5,"line":3}]`:                   {Ack{Run: "a", Sequence: 5}, ReplyNumbers{}},
 		`["received",1.5]`: {}, `["received",01]`: {}, `["received",99999999999999999999]`: {},
 	} {
-		for _, line := range [][]byte{[]byte(text + "\n"), []byte(strings.Replace(text, ",", " , ", 2))} {
-			message, number, err := ParseReply(line)
-			if message != expected.message || number != expected.number || (err == nil) != (message != nil) || len(bytes.Trim(line, "\x00")) > 0 {
-				t.Errorf("%s gives %+v, %d and the error %v, and leaves %q, expected %+v and zeros", text, message, number, err, line, expected)
+		for _, line := range [][]byte{[]byte(text + "\n"), []byte(strings.Replace(text, ",", " , ", 2)), []byte(text + "\n")} {
+			message, numbers, err := parser.ParseReply(line)
+			if message != expected.message || numbers != expected.numbers || (err == nil) != (message != nil) || len(bytes.Trim(line, "\x00")) > 0 {
+				t.Errorf("%s gives %+v, %d and the error %v, and leaves %q, expected %+v and zeros", text, message, numbers, err, line, expected)
 			}
 		}
 	}

@@ -3,6 +3,7 @@ package unixsocket
 import (
 	"context"
 	"errors"
+	"io"
 	"net"
 	"sync"
 	"time"
@@ -37,7 +38,7 @@ func hasBacklog(listener *net.UnixListener) (isReadable bool) {
 
 // trackedConnection counts in Listener.unreadInputs until it calls endInput.
 type trackedConnection struct {
-	net.Conn
+	*net.UnixConn
 	endInput func()
 }
 
@@ -50,15 +51,19 @@ func (l *Listener) trackConnection(connection *net.UnixConn) net.Conn {
 	})}
 }
 
+// Read uses recvmsg, because Linux keeps a process's total of the bytes from read, which would be the volume of a relay's events.
 func (c *trackedConnection) Read(buffer []byte) (int, error) {
-	size, err := c.Conn.Read(buffer)
+	size, _, _, _, err := c.ReadMsgUnix(buffer, nil)
 	if err != nil {
 		c.endInput()
 	}
-	return size, err
+	if errors.Is(err, io.EOF) {
+		return 0, io.EOF
+	}
+	return max(size, 0), err
 }
 
 func (c *trackedConnection) Close() error {
 	c.endInput()
-	return c.Conn.Close()
+	return c.UnixConn.Close()
 }

@@ -59,6 +59,7 @@ func (r *countingRelay) serveConnection(connection net.Conn) {
 			}
 			if lineCount > 0 && r.eventCount == eventCount {
 				r.addSecret("the total size", totalSize)
+				r.addSecret("the log's size", totalSize+len(line))
 				r.addSecret("the total event count", r.eventCount)
 			}
 			if lineCount == eventCount {
@@ -83,7 +84,7 @@ func TestSendKeepsNothingDerivedFromReceivedFrames(t *testing.T) {
 	t.Parallel()
 	requirePtraceCapability(t)
 	events := bytes.Repeat([]byte(`{"type":"exit_circuit"}`+"\n"), eventCount)
-	for _, arguments := range []string{"--continuous", "--continuous -- cat", "--follow -", "--follow log"} {
+	for _, arguments := range []string{"--continuous", "--continuous -- cat", "--follow -", "--follow log", "--follow rotated"} {
 		t.Run(arguments, func(t *testing.T) {
 			socketPath := streamtest.NewRelay(t).SocketPath
 			listener, err := net.Listen("unix", socketPath)
@@ -121,7 +122,7 @@ func TestSendKeepsNothingDerivedFromReceivedFrames(t *testing.T) {
 }
 
 // writeEvents gives events to the form of send that command is, and returns what its daemon does each second. A log is deleted
-// after the frame's heartbeat, which has its CRC.
+// after the frame's heartbeat, which has its CRC, and a rotated one once the follower has closed it.
 func writeEvents(t *testing.T, command *exec.Cmd, input io.Writer, socketPath string, events []byte) (writeHeartbeat func()) {
 	write := func(data []byte) {
 		_, err := input.Write(data)
@@ -135,9 +136,12 @@ func writeEvents(t *testing.T, command *exec.Cmd, input io.Writer, socketPath st
 		return func() {}
 	}
 	replaceLog := func() {}
-	if form == "--follow log" {
+	path := command.Dir + "/" + command.Args[5]
+	if form != "--follow -" {
 		replaceLog = func() {
-			path := command.Dir + "/log"
+			if form == "--follow rotated" {
+				_ = os.Rename(path, path+".1") // There is no log at the start.
+			}
 			assert.RequireNoError(t, os.RemoveAll(path))
 			log, err := os.Create(path)
 			assert.RequireNoError(t, err)
@@ -151,7 +155,12 @@ func writeEvents(t *testing.T, command *exec.Cmd, input io.Writer, socketPath st
 	run.WriteEvents(events)
 	run.WriteHeartbeat(time.Now())
 	replaceLog()
-	return func() { run.WriteHeartbeat(time.Now()) }
+	return func() {
+		run.WriteHeartbeat(time.Now())
+		if !hasOpenFile(command.Process.Pid, path+".1") {
+			assert.RequireNoError(t, os.RemoveAll(path+".1"))
+		}
+	}
 }
 
 func hasOpenFile(processID int, path string) bool {

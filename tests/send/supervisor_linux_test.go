@@ -114,6 +114,14 @@ func TestDaemonStartsAsItsServiceManagerWouldStartIt(t *testing.T) {
 	startSend(t, startRelay(t), "--", "sh", "-c", "kill -PIPE $$").expectExit(1, "broken pipe")
 }
 
+func TestCommandGetsTheOriginalGODEBUG(t *testing.T) {
+	t.Parallel()
+	for setting, expected := range map[string]string{"unset GODEBUG": "<unset>", "export GODEBUG=panicnil=0": "<panicnil=0>"} {
+		send := prepareSend(t, startRelay(t), "--", "sh", "-c", `echo "<${GODEBUG-unset}>" >&2`)
+		send.prependShell(setting).startProcess().expectExit(0, expected)
+	}
+}
+
 func TestEveryFormForbidsCoreDumps(t *testing.T) {
 	t.Parallel()
 	for _, arguments := range []string{"--continuous", "--continuous -- cat", "--follow -", "-- echo", writeFile(t, firstEvent)} {

@@ -57,7 +57,7 @@ func OpenAttempt(socketPath string, batch *os.File, offset int64) (*Attempt, err
 		return nil, err
 	}
 	// A size would show the number of events. A device number can change at a reboot, and the change time at a chmod or a rename.
-	key := sha256.Sum256(fmt.Append(nil, status.Ino, readBirthTime(batch), status.Mtim.Nano(), offset))
+	key := sha256.Sum256(fmt.Append(nil, status.Ino, ReadBirthTime(batch), status.Mtim.Nano(), offset))
 	a := &Attempt{directory: GetDirectory(socketPath), version: fmt.Sprintf("%x ", status.Ctim.Nano())}
 	path := joinPath(a.directory, fmt.Sprintf("%s%x", attemptPrefix, key[:16]))
 	if a.file, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL, attemptMode); err == nil {

@@ -6,8 +6,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// readBirthTime returns Unix nanoseconds, or 0 if the file system has none. They tell a file from an earlier one with its inode.
-func readBirthTime(file *os.File) int64 {
+// ReadBirthTime returns Unix nanoseconds, or 0 if the file system has none. They tell a file from an earlier one with its inode.
+func ReadBirthTime(file *os.File) int64 {
 	var status unix.Statx_t
 	if unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_BTIME, &status) != nil || status.Mask&unix.STATX_BTIME == 0 {
 		return 0

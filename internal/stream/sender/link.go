@@ -37,9 +37,9 @@ type Link struct {
 	BeginAttempt func() stream.Hello
 	// WriteInput writes to the connection until ctx or the input ends, or a write fails.
 	WriteInput func(ctx context.Context, connection io.Writer)
-	// HandleReply gets each of the relay's lines other than a refusal, as stream.ParseReply returns it. It gets a
+	// HandleReply gets each of the relay's lines other than a refusal, as a stream.ReplyParser returns it. It gets a
 	// stream.Received within confine.Run.
-	HandleReply func(reply stream.Message, number int64)
+	HandleReply func(reply stream.Message, numbers stream.ReplyNumbers)
 	// EndAttempt gets the cause of an attempt's end.
 	EndAttempt func(cause error)
 	// ReportOutage gets the cause of the first attempt without an answer, and "" at the next answer.
@@ -49,6 +49,7 @@ type Link struct {
 
 	isAnswered, isInOutage bool
 	latestAck              stream.Ack
+	parser                 stream.ReplyParser
 }
 
 // Run connects again and again. It returns the cause of ctx, or an error that wraps ErrRefused.
@@ -147,13 +148,13 @@ func (l *Link) readReplies(connection net.Conn) error {
 // handleLine returns an error if the connection must end.
 func (l *Link) handleLine(line []byte) (err error) {
 	var reply stream.Message
-	var number int64
+	var numbers stream.ReplyNumbers
 	var isReceipt bool
 	confine.Run(func() {
-		reply, number, err = stream.ParseReply(line)
+		reply, numbers, err = l.parser.ParseReply(line)
 		if _, isReceipt = reply.(stream.Received); isReceipt {
-			l.HandleReply(reply, number)
-			number = 0
+			l.HandleReply(reply, numbers)
+			numbers.Value = 0
 		}
 	})
 	if err != nil {
@@ -170,7 +171,7 @@ func (l *Link) handleLine(line []byte) (err error) {
 		l.ReportOutage("")
 	}
 	if !isReceipt {
-		l.HandleReply(reply, number)
+		l.HandleReply(reply, numbers)
 	}
 	if ack, isAck := reply.(stream.Ack); isAck {
 		l.reportAck(ack)
