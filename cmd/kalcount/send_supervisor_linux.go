@@ -60,7 +60,12 @@ func (s orphanScanner) removeChild(processID int) bool {
 }
 
 // hasWriter reports whether a descendant may still write to the output. It scans twice, because a process can fork and exit during one scan.
-func (s orphanScanner) hasWriter() bool { return s.scanForWriter() || s.scanForWriter() }
+func (s orphanScanner) hasWriter() bool {
+	if s.scanForWriter() {
+		return true
+	}
+	return s.scanForWriter()
+}
 
 // scanForWriter looks for a descendant that has the output, or whose standard output is a pipe that no descendant reads. That pipe may
 // have led to the output, through a filter that has ended at a failed write. It is true in any doubt.
