@@ -219,8 +219,22 @@ func (t *Tracker) explainRejectedCut(round *Round, boundary int64, predecessor, 
 		return missingReadingProblem
 	case !e.fits(round):
 		return cmp.Or(explainSlowReadings(round, e), newEarlyCutProblem(round))
+	case t.isDelayedByClock(round, boundary, predecessor, h):
+		return newLateCutProblem(round)
 	}
 	return nil
+}
+
+// isDelayedByClock reports whether the readings show that a clock which was too far behind to be corrected has kept over a second
+// of frames from passing boundary. h is then only the end of that error.
+func (t *Tracker) isDelayedByClock(round *Round, boundary int64, predecessor, h Heartbeat) bool {
+	before := t.ComputeMoment(predecessor)
+	frameEnd := before
+	if h.Sequence > 0 {
+		frameEnd = t.ComputeMoment(h)
+	}
+	return before.HasCertainlyReached(max(boundary, before.date+round.Allowance+1)) &&
+		frameEnd.HasCertainlyReached(boundary+heartbeatInterval+maxReadingError)
 }
 
 // explainSlowReadings returns nil unless the error might fit if the collectors' answers had been faster.

@@ -112,6 +112,10 @@ func newEarlyCutProblem(round *Round) *Problem {
 		"by more than %s", round.formatAllowance())
 }
 
+func newLateCutProblem(round *Round) *Problem {
+	return NewProblem(clockAction, "at the round's start or end this machine's clock was behind by more than %s", round.formatAllowance())
+}
+
 func newExcessProblem(round *Round, source string, e timeError) *Problem {
 	e.uncovered, e.misplaced = e.uncovered+e.stalled, e.misplaced-e.stalled
 	if e.misplaced <= maxReadingError || e.uncovered-e.misplaced > round.Allowance {

@@ -160,7 +160,7 @@ func TestSourceWithOtherClocksThanItsRelayIsExcluded(t *testing.T) {
 		}, []int64{noReport, noReport}}
 	}
 	runScenarios(t, map[string]scenario{
-		"wall clock behind": editStamps("has not covered", func(stamp *stream.Stamp) { stamp.TimeMilliseconds -= 4000 }),
+		"wall clock behind": editStamps("clock was behind", func(stamp *stream.Stamp) { stamp.TimeMilliseconds -= 4000 }),
 		"wall clock ahead":  editStamps("clock was ahead", func(stamp *stream.Stamp) { stamp.TimeMilliseconds += 4000 }),
 		"other boot ID":     editStamps("boot ID", func(stamp *stream.Stamp) { stamp.Boot = "container" }),
 		"uptime ahead":      editStamps("boot ID or an uptime", func(stamp *stream.Stamp) { stamp.UptimeMilliseconds += 3_600_000 }),

@@ -40,13 +40,15 @@ func TestConfirmedClockOffsetMovesNoEvent(t *testing.T) {
 		run      func(*fixture)
 		expected []int64
 	}{
-		"ahead":                       {func(f *fixture) { f.stepClockAt(20, 10*time.Second) }, []int64{60, 60}},
-		"corrected before the end":    {func(f *fixture) { f.offsetClockBetween(20, 55, 10*time.Second) }, []int64{60, 60}},
-		"corrected after the end":     {func(f *fixture) { f.offsetClockBetween(20, 65, -10*time.Second) }, []int64{60, 60}},
-		"beyond the allowance":        {func(f *fixture) { f.stepClockAt(20, 20*time.Second) }, []int64{noReport, noReport}},
-		"ahead before an outage":      {func(f *fixture) { f.stepClockAt(20, 10*time.Second); inOutage(f, func() {}) }, []int64{60, 60}},
-		"suspension":                  {suspend, []int64{55, 60}},
-		"suspension within an outage": {func(f *fixture) { inOutage(f, func() { suspend(f) }) }, []int64{55, 60}},
+		"ahead":                         {func(f *fixture) { f.stepClockAt(20, 10*time.Second) }, []int64{60, 60}},
+		"corrected before the end":      {func(f *fixture) { f.offsetClockBetween(20, 55, 10*time.Second) }, []int64{60, 60}},
+		"corrected after the end":       {func(f *fixture) { f.offsetClockBetween(20, 65, -10*time.Second) }, []int64{60, 60}},
+		"beyond the allowance":          {func(f *fixture) { f.stepClockAt(20, 20*time.Second) }, []int64{noReport, noReport}},
+		"beyond it until after the end": {func(f *fixture) { f.offsetClockBetween(40, 66.5, -time.Minute) }, []int64{noReport, noReport, 60}},
+		"beyond it until the end":       {func(f *fixture) { f.offsetClockBetween(40, 60.3, -time.Minute) }, []int64{60, 60}},
+		"ahead before an outage":        {func(f *fixture) { f.stepClockAt(20, 10*time.Second); inOutage(f, func() {}) }, []int64{60, 60}},
+		"suspension":                    {suspend, []int64{55, 60}},
+		"suspension within an outage":   {func(f *fixture) { inOutage(f, func() { suspend(f) }) }, []int64{55, 60}},
 		"ahead, and that suspension": {func(f *fixture) {
 			f.stepClockAt(20, 6*time.Second)
 			inOutage(f, func() { suspend(f) })
