@@ -59,8 +59,9 @@ func newRestoreCommand() *cobra.Command {
 		Use:   "restore --dir DIR BACKUP_FILE",
 		Short: "Create a node's directory from a backup",
 		Long: `Create a node's directory from a backup. A restored collector fetches newer rounds from the others by itself,
-and signs the files that rounds use. It loses every pending approval and endorsement, since you may have withdrawn
-it after the backup: repeat those that kalcount status reports as missing, if you still agree.`,
+and signs the files that rounds use. Unless most of its nodes still run, it loses every approval, endorsement and
+installed successor that is pending, since you may have withdrawn it after the backup: repeat those that
+kalcount status reports as missing, if you still agree.`,
 		Example: `  kalcount restore --dir mykeeper mykeeper.tar.gz
   kalcount restore --dir mykeeper --identity age-key.txt --address new.example.org:7300 mykeeper.tar.gz.age`,
 		Args: cobra.ExactArgs(1),
@@ -104,9 +105,5 @@ func restoreNode(command *cobra.Command, archivePath, identityPath string, optio
 			return nil, fmt.Errorf("%s is not an age key file: %w", identityPath, err)
 		}
 	}
-	output := command.OutOrStdout()
-	return backup.Restore(archivePath, options.Directory, backup.WithIdentities(identities...), backup.WithOutput(output),
-		backup.WithPreparation(func(staged *config.Config) error {
-			return admin.PrepareRestoredNode(command.Context(), output, staged, options)
-		}))
+	return admin.RestoreNode(command.Context(), command.OutOrStdout(), archivePath, options, identities...)
 }

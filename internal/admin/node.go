@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"slices"
 
+	"filippo.io/age"
+
 	"github.com/kalvane/kalcount/internal/backup"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/control"
@@ -34,7 +36,7 @@ func AddNode(ctx context.Context, output io.Writer, cfg *config.Config, options 
 	if options.Address == "" {
 		return errors.New("address is empty")
 	}
-	return createSibling(ctx, output, cfg, options, func(n *control.Node) (control.NodeChange, error) {
+	return createSibling(ctx, output, cfg, options, (*control.Node).ReadSiblingsForAddition, func(n *control.Node) (control.NodeChange, error) {
 		return n.PlanAddition(options.Address, string(cfg.Role), cfg.Role.GetMaxNodeCount())
 	})
 }
@@ -42,7 +44,7 @@ func AddNode(ctx context.Context, output io.Writer, cfg *config.Config, options 
 // ReplaceNode creates the directory of a node that takes over a slot of the collector of cfg. options.Address defaults
 // to that of the slot.
 func ReplaceNode(ctx context.Context, output io.Writer, cfg *config.Config, slot int, options NodeOptions) error {
-	return createSibling(ctx, output, cfg, options, func(n *control.Node) (control.NodeChange, error) {
+	return createSibling(ctx, output, cfg, options, (*control.Node).ReadSiblingsForReplacement, func(n *control.Node) (control.NodeChange, error) {
 		return n.PlanReplacement(slot, options.Address)
 	})
 }
@@ -64,6 +66,15 @@ func MoveNode(ctx context.Context, output io.Writer, cfg *config.Config, options
 			return saveMove(output, cfg, change, options)
 		})
 	})
+}
+
+// RestoreNode creates options.Directory from the backup at archivePath, which identities decrypt.
+func RestoreNode(ctx context.Context, output io.Writer, archivePath string, options NodeOptions, identities ...age.Identity) (*config.Config, error) {
+	return backup.Restore(archivePath, options.Directory, backup.WithIdentities(identities...), backup.WithOutput(output),
+		backup.WithCommandRunner(func(staged *config.Config, command func(*control.Node) error) error {
+			return runCommand(ctx, output, staged, command)
+		}),
+		backup.WithPreparation(func(staged *config.Config) error { return PrepareRestoredNode(ctx, output, staged, options) }))
 }
 
 // PrepareRestoredNode applies the addresses of options to the node of cfg, or else lets a collector return to that of its backup.
@@ -96,15 +107,25 @@ func runNodeCommand(ctx context.Context, output io.Writer, cfg *config.Config, o
 }
 
 // createSibling leaves the directory of the new node only if the change that plan returns stays in force.
-func createSibling(ctx context.Context, output io.Writer, cfg *config.Config, options NodeOptions, plan func(*control.Node) (control.NodeChange, error)) error {
+func createSibling(ctx context.Context, output io.Writer, cfg *config.Config, options NodeOptions,
+	readSiblings func(*control.Node) (*control.Reset, error), plan func(*control.Node) (control.NodeChange, error),
+) error {
 	return runNodeCommand(ctx, output, cfg, options, func(n *control.Node) error {
+		directory := installed.Open(cfg)
+		if err := directory.ImportEdits((*installed.ApprovedFiles).IsValid); err != nil {
+			return err
+		}
+		reset, err := readSiblings(n)
+		if err != nil {
+			return err
+		}
 		var change control.NodeChange
 		undo := storage.PrepareUndo(options.Directory)
-		err := n.WithLatestGenerations(func() (err error) {
+		err = n.WithLatestGenerations(func() (err error) {
 			if change, err = plan(n); err != nil {
 				return err
 			}
-			return writeSibling(cfg, change, options)
+			return writeSibling(cfg, change, options, func() error { return directory.ApplyReset(reset, output) })
 		})
 		if err != nil {
 			return err
@@ -115,10 +136,6 @@ func createSibling(ctx context.Context, output io.Writer, cfg *config.Config, op
 		created, err := config.Load(filepath.Join(options.Directory, config.FileName))
 		if err != nil {
 			return err
-		}
-		sibling := &control.Node{Files: installed.Open(created)}
-		if err := errors.Join(n.ClearUncopiedSlots(n.Slot, change), sibling.ClearUncopiedSlots(n.Slot, change)); err != nil {
-			return fmt.Errorf("the change is in force, but remove %s and repeat the command: %w", options.Directory, err)
 		}
 		return printSibling(output, change, created)
 	})
@@ -144,8 +161,9 @@ func saveMove(output io.Writer, cfg *config.Config, change control.NodeChange, o
 	return nil
 }
 
-// writeSibling writes the directory of the new node, and puts the change in force. An error says if it has done the latter.
-func writeSibling(cfg *config.Config, change control.NodeChange, options NodeOptions) error {
+// writeSibling writes the directory of the new node, and puts the change in force. An error says if it has done the latter. It calls
+// prepareSource once it can create the directory.
+func writeSibling(cfg *config.Config, change control.NodeChange, options NodeOptions, prepareSource func() error) error {
 	directory := installed.Open(cfg)
 	addresses := change.Collector.ListAddresses()
 	previous, err := directory.LoadMemberships()
@@ -154,6 +172,9 @@ func writeSibling(cfg *config.Config, change control.NodeChange, options NodeOpt
 	}
 	// A command that is interrupted after the membership is in force can be repeated, and then keeps the slot.
 	err = storage.CreateDirectory(options.Directory, func(stagingPath string) error {
+		if err := prepareSource(); err != nil {
+			return err
+		}
 		template := *cfg
 		template.NodeIndex = change.Slot
 		options.apply(&template, addresses[change.Slot])

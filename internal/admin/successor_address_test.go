@@ -131,6 +131,9 @@ func TestAddedNodeDoesNotOverrideAPendingAddress(t *testing.T) {
 
 func TestReplacedNodeDoesNotOverrideAPendingAddress(t *testing.T) {
 	cfg := newMovingKeeper(t, []string{"a:1", "b:1", "c:1"}, []string{"new:1", "b:1", "c:1"})
+	sibling := *cfg
+	sibling.NodeIndex = 1
+	startNode(t, &sibling, "b:1")
 	assert.RequireNoError(t, ReplaceNode(t.Context(), io.Discard, cfg, 2, NodeOptions{Directory: t.TempDir() + "/new", Address: "d:1"}))
 	settings, err := installed.LoadSettings(cfg)
 	assert.RequireNoError(t, err)

@@ -43,8 +43,8 @@ type Entry struct {
 	// IsConcurrent is set if another node has approved another file without knowing this one, so that their order is arbitrary.
 	IsConcurrent bool `cbor:"concurrent"`
 	IsWithdrawn  bool `cbor:"withdrawn"`
-	// IsUnconfirmed is set if the entry was pending at a restore, which may have lost its withdrawal. It then approves nothing,
-	// until IsAdopted says that rounds have used its file.
+	// IsUnconfirmed is set if the entry precedes a reset, so that its withdrawal may be lost. It then replaces no file in use, and
+	// stands only if IsAdopted says that it was not pending then, or that rounds have used its file since.
 	IsUnconfirmed bool `cbor:"unconfirmed,omitzero"`
 	IsAdopted     bool `cbor:"adopted,omitzero"`
 }
@@ -55,6 +55,11 @@ func (e Entry) stands() bool { return !e.IsWithdrawn && !e.isDropped() }
 
 // IsFollowed reports whether a node has approved the entry by itself.
 func (e Entry) IsFollowed() bool { return e.Baseline != codec.Digest{} }
+
+// IsConfirmedBaseline reports whether e is a person's approval that stands, and that follows every reset of its log.
+func (e Entry) IsConfirmedBaseline() bool {
+	return !e.IsFollowed() && !e.IsWithdrawn && !e.IsUnconfirmed
+}
 
 // withdraws reports whether e withdraws other, which it has not preceded. Only a person withdraws a person's approval.
 func (e Entry) withdraws(other Entry) bool {
@@ -225,15 +230,17 @@ func (l Log) ListPending(inUse Version) Log {
 }
 
 func (e Entry) mayReplace(inUse Version) bool {
-	return e.stands() && e.Base >= inUse.Number && e.Digest != inUse.Digest
+	return e.stands() && e.Base >= inUse.Number && e.Digest != inUse.Digest && (!e.IsUnconfirmed || inUse == Version{})
 }
 
-// DropPending returns the log with IsUnconfirmed in each approval that may replace inUse, and for which isDropped holds.
-func (l Log) DropPending(inUse Version, isDropped func(Entry) bool) Log {
+// MarkUnconfirmed returns the log with IsUnconfirmed in each approval that confirmed lacks, since Advance can make any of them pending.
+// Those that may replace inUse are dropped.
+func (l Log) MarkUnconfirmed(inUse Version, confirmed Log) Log {
 	l = slices.Clone(l)
 	for index, entry := range l {
-		if entry.mayReplace(inUse) && isDropped(entry) {
+		if entry.stands() && !confirmed.Contains(entry) {
 			l[index].IsUnconfirmed = true
+			l[index].IsAdopted = entry.IsAdopted || !entry.mayReplace(inUse)
 		}
 	}
 	return l
@@ -259,7 +266,7 @@ func (l Log) ComputeFollowCutoff() int64 {
 	return cutoff
 }
 
-// HasDroppedSince reports whether ComputeFollowCutoff would be at least signedAt if a restore had not dropped an entry.
+// HasDroppedSince reports whether ComputeFollowCutoff would be at least signedAt if a reset had not dropped an entry.
 func (l Log) HasDroppedSince(signedAt int64) bool {
 	latestIndex := l.findLastIndex(Entry.stands)
 	for index, entry := range l {

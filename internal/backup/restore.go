@@ -13,12 +13,12 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"time"
 
 	"filippo.io/age"
 
 	"github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/control"
 	"github.com/kalvane/kalcount/internal/installed"
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/migrate"
@@ -34,6 +34,7 @@ type restorer struct {
 	identities []age.Identity
 	output     io.Writer
 	prepare    func(*config.Config) error
+	runCommand CommandRunner
 	// notes is what output receives after a success.
 	notes strings.Builder
 }
@@ -54,11 +55,27 @@ func WithPreparation(prepare func(*config.Config) error) RestoreOption {
 	return func(r *restorer) { r.prepare = prepare }
 }
 
+// CommandRunner calls command for the collector's node of cfg.
+type CommandRunner func(cfg *config.Config, command func(*control.Node) error) error
+
+// WithCommandRunner lets the restore read the collector's other nodes. Without it, none answers.
+func WithCommandRunner(runCommand CommandRunner) RestoreOption {
+	return func(r *restorer) { r.runCommand = runCommand }
+}
+
+func runOffline(cfg *config.Config, command func(*control.Node) error) error {
+	key, err := config.LoadKey(cfg.IdentityKey)
+	if err != nil {
+		return err
+	}
+	return command(&control.Node{Files: installed.Open(cfg), Runtime: control.NewOfflineRuntime(), Key: key, Slot: cfg.NodeIndex, Output: io.Discard})
+}
+
 // Restore unpacks a backup into directory, and returns the node's configuration. The directory must be missing or empty, but for
-// a keeper's round_key_directory. Its files appear only once all are complete. A collector loses its pending approvals and
-// its pending endorsement.
+// a keeper's round_key_directory. Its files appear only once all are complete. A collector loses its pending decisions,
+// unless its other nodes confirm them.
 func Restore(archivePath, directory string, options ...RestoreOption) (*config.Config, error) {
-	r := restorer{output: io.Discard, prepare: func(*config.Config) error { return nil }}
+	r := restorer{output: io.Discard, prepare: func(*config.Config) error { return nil }, runCommand: runOffline}
 	for _, option := range options {
 		option(&r)
 	}
@@ -113,7 +130,7 @@ func (r *restorer) prepareNode(cfg *config.Config) error {
 	if cfg.Role == config.Relay {
 		err = createRunDirectory(cfg)
 	} else {
-		err = installed.Open(cfg).DropPendingDecisions(&r.notes, time.Now())
+		err = r.runCommand(cfg, func(n *control.Node) error { return installed.Open(cfg).RecoverDecisions(n, &r.notes) })
 	}
 	if err != nil {
 		return err

@@ -34,10 +34,10 @@ type Approvals struct {
 	ConfiguredDigest codec.Digest `cbor:"configured_digest"`
 	// OpenRoundDigests names the measurements of ledger.Ledger.ListRoundsWithTables, whose texts supply the address tables.
 	OpenRoundDigests []codec.Digest `cbor:"open_round_digests,omitempty"`
-	// RestoredAt is the Unix nanosecond of a restore that no person's approval has followed, or 0.
-	RestoredAt int64 `cbor:"restored_at,omitempty"`
-	// UncopiedSlots has a bit for each slot from which the node has not copied since a restore.
-	UncopiedSlots uint32 `cbor:"uncopied_slots,omitempty"`
+	// ResetIDs holds the Unix nanosecond of each reset that Log includes, in ascending order. See reset.go.
+	ResetIDs []int64 `cbor:"reset_ids,omitempty"`
+	// ResetAt is the latest element of ResetIDs until a person's approval follows it, and then 0.
+	ResetAt int64 `cbor:"reset_at,omitempty"`
 }
 
 // ListSignable returns the digests of the file in use, if there is one, and of the pending files.
@@ -103,6 +103,8 @@ func (a Approvals) AddToSettings(settings *node.Settings, kind approval.Kind, fi
 	}
 }
 
+func (a Approvals) hashLog() codec.Digest { return codec.HashValue([]any{a.Log, a.ResetIDs}) }
+
 // updateApprovals applies update to the record of kind, and stores the outcome with texts. It takes the lock only for a change.
 func (n *Node) updateApprovals(kind approval.Kind, texts map[codec.Digest][]byte, update func(*Approvals)) error {
 	previous, err := n.LoadApprovals(kind)
@@ -145,7 +147,7 @@ func (n *Node) Approve(kind approval.Kind, digest codec.Digest, text []byte, che
 	now := n.Now().UnixNano()
 	err := n.updateApprovals(kind, map[codec.Digest][]byte{digest: text}, func(approvals *Approvals) {
 		approvals.Append(approval.Entry{Digest: digest, CommandID: now + int64(n.Slot), Time: now}, base)
-		approvals.RestoredAt = 0
+		approvals.ResetAt = 0
 		stored = *approvals
 	})
 	if err != nil {
@@ -173,8 +175,8 @@ func (n *Node) AnswerApprovalRequest(request *protocol.ApprovalRequest) protocol
 	response := &protocol.ApprovalResponse{Stored: slices.DeleteFunc(approvals.ListNeededTexts(), isMissing)}
 	if request.Digest != (codec.Digest{}) {
 		response.Text, err = n.ReadText(request.Kind, request.Digest)
-	} else if codec.HashValue(approvals.Log) != request.KnownLog {
-		response.Log = approvals.Log
+	} else if approvals.hashLog() != request.KnownLog {
+		response.Log, response.ResetIDs = approvals.Log, approvals.ResetIDs
 	}
 	if err != nil {
 		return protocol.Refuse(protocol.Unavailable, "%v", err)
@@ -189,7 +191,7 @@ func (n *Node) copyApprovals(kind approval.Kind, sibling answer[protocol.Approva
 	}
 	var needed []codec.Digest
 	err := n.updateApprovals(kind, nil, func(approvals *Approvals) {
-		approvals.MergeLog(sibling.response.Log, sibling.slot)
+		approvals.mergeLog(sibling.response)
 		needed = approvals.ListNeededTexts()
 	})
 	for _, digest := range needed {
@@ -231,12 +233,17 @@ func (n *Node) FetchVersion(kind approval.Kind) approval.Version {
 	return usage.Version
 }
 
-// Append adds entry on the base of fetched, a result of FetchVersion, unless the record has a higher version.
-func (a *Approvals) Append(entry approval.Entry, fetched approval.Version) {
+// ChooseBase returns fetched, a result of FetchVersion, unless the record has a higher version.
+func (a Approvals) ChooseBase(fetched approval.Version) approval.Version {
 	if fetched == (approval.Version{}) || fetched.Number < a.InUse.Number {
-		fetched = a.InUse
+		return a.InUse
 	}
-	a.Log = a.Log.Append(entry, fetched)
+	return fetched
+}
+
+// Append adds entry on the base that ChooseBase returns.
+func (a *Approvals) Append(entry approval.Entry, fetched approval.Version) {
+	a.Log = a.Log.Append(entry, a.ChooseBase(fetched))
 }
 
 // RecordUsage advances the approvals to the versions in the ledger, once that has caught up. The node must have tried to

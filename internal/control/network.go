@@ -3,7 +3,6 @@ package control
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -52,25 +51,27 @@ func (n *Node) readNetwork() (view networkView, err error) {
 // updateNetwork applies update to the node's files under the lock. The generation list is written before the record, so a reader that
 // finds the tally's endorsement finished also finds the successor.
 func (n *Node) updateNetwork(update func(*NetworkFiles) error) error {
-	return n.WithLock(func() error {
-		previous, err := n.LoadNetwork()
-		if err != nil {
+	return n.WithLock(func() error { return n.updateLockedNetwork(update) })
+}
+
+func (n *Node) updateLockedNetwork(update func(*NetworkFiles) error) error {
+	previous, err := n.LoadNetwork()
+	if err != nil {
+		return err
+	}
+	next := previous
+	if err := update(&next); err != nil {
+		return err
+	}
+	next.Committed = next.GetEndorsedGenerations().WithEndorsed(previous.GetEndorsedGenerations())
+	next.AddCommits(previous.GetEndorsedGenerations())
+	next.AddCommits(next.Committed)
+	if !hasEqualEncoding(next.Generations, previous.Generations) {
+		if err := n.SaveGenerations(next.Generations); err != nil {
 			return err
 		}
-		next := previous
-		if err := update(&next); err != nil {
-			return err
-		}
-		next.Committed = next.GetEndorsedGenerations().WithEndorsed(previous.GetEndorsedGenerations())
-		next.AddCommits(previous.GetEndorsedGenerations())
-		next.AddCommits(next.Committed)
-		if !hasEqualEncoding(next.Generations, previous.Generations) {
-			if err := n.SaveGenerations(next.Generations); err != nil {
-				return err
-			}
-		}
-		return n.SaveNetworkRecord(next.Record)
-	})
+	}
+	return n.SaveNetworkRecord(next.Record)
 }
 
 // copyNetwork adopts the committed successors of any node that has answered, and the decision of a sibling.
@@ -119,20 +120,30 @@ func (n *Node) mergeDecision(files *NetworkFiles, remote succession.Decision) er
 	if hasEqualEncoding(merged, files.Decision) {
 		return nil
 	}
-	files.Decision = merged
-	isAdopted, err := n.adoptGenerations(files, succession.AppendCommitted(merged.Generations, files.GetEndorsedGenerations()))
-	if !isAdopted {
-		// The sibling has missed a certificate. A later version makes it copy this node's generation list.
-		files.Decision = merged.Advance(n.Slot)
-		files.Decision.Generations = files.Generations
+	endorsed := files.GetEndorsedGenerations()
+	generations := succession.AppendCommitted(merged.Generations, endorsed)
+	if files.Decision.Version.IncludesCommands(merged.Version) && !files.Decision.Version.Includes(merged.Version) {
+		// Only a command changes an address, which the operator may have edited in this node's file.
+		commonCount := files.Generations.CountCommonGenerations(generations)
+		generations = slices.Concat(files.Generations[:commonCount], generations[commonCount:])
 	}
-	return err
+	progress, err := ledger.ReadProgress(n.GetState(), files.Generations)
+	if err != nil {
+		return err
+	}
+	if succession.CheckCertificates(files.Generations, generations, progress) != nil {
+		// The sibling has missed a certificate. A later version makes it copy the generations that this node must keep.
+		certified := succession.FindExtensiblePrefix(files.Generations, succession.Progress{Result: progress.Certificate})
+		generations = files.Generations[:len(succession.AppendCommitted(certified, endorsed))]
+		merged = merged.Advance(n.Slot)
+		merged.Generations = generations
+	}
+	files.Decision, files.Generations = merged, generations
+	return nil
 }
 
-func (n *Node) mergeCommitted(files *NetworkFiles, remote network.Generations) (err error) {
-	if extended := succession.AppendCommitted(files.Generations, remote); len(extended) > len(files.Generations) {
-		_, err = n.adoptGenerations(files, extended)
-	}
+func (n *Node) mergeCommitted(files *NetworkFiles, remote network.Generations) error {
+	err := n.extendGenerations(files, succession.AppendCommitted(files.Generations, remote))
 	known := files.GetEndorsedGenerations()
 	if completed := known.WithEndorsed(remote); !slices.Equal(completed, known) {
 		files.Committed = completed
@@ -140,14 +151,17 @@ func (n *Node) mergeCommitted(files *NetworkFiles, remote network.Generations) (
 	return err
 }
 
-// adoptGenerations sets files.Generations, unless generations contradict a stored certificate.
-func (n *Node) adoptGenerations(files *NetworkFiles, generations network.Generations) (isAdopted bool, _ error) {
-	progress, err := ledger.ReadProgress(n.GetState(), files.Generations)
-	if err != nil || succession.CheckCertificates(files.Generations, generations, progress) != nil {
-		return false, err
+// extendGenerations appends the successors that continue files.Generations in extended, unless they contradict a stored certificate.
+func (n *Node) extendGenerations(files *NetworkFiles, extended network.Generations) error {
+	knownCount := len(files.Generations)
+	if len(extended) <= knownCount || files.Generations.CountCommonGenerations(extended) < knownCount {
+		return nil
 	}
-	files.Generations = generations
-	return true, nil
+	progress, err := ledger.ReadProgress(n.GetState(), files.Generations)
+	if err == nil && succession.CheckCertificates(files.Generations, extended, progress) == nil {
+		files.Generations = slices.Concat(files.Generations, extended[knownCount:])
+	}
+	return err
 }
 
 // readProgress returns the progress of the rounds of generations, by this node and the siblings that have the same generation list.
@@ -176,26 +190,6 @@ func (n *Node) checkCertificates(view networkView, generations network.Generatio
 		}
 	}
 	return cmp.Or(err, succession.CheckCertificates(view.Generations, generations, progress))
-}
-
-// checkMissedGenerations refuses a generation list that contradicts a generation which this node lacks, as after a restore, and in
-// which this collector has signed a result. No other collector can forge that result.
-func (n *Node) checkMissedGenerations(view networkView, generations network.Generations) error {
-	for _, a := range n.askEndpointsForNetwork(n.listPresentEndpoints(view.Generations), probeTimeout) {
-		if a.err != nil || view.Generations.CountCommonGenerations(a.response.Generations) < len(view.Generations) {
-			continue
-		}
-		remote := a.response.Generations
-		isContradicted := func(result int64) bool {
-			published := remote.FindByRoundStart(result)
-			return slices.Index(remote, published) >= len(view.Generations) && published.HasCollector(n.Key.Public()) &&
-				succession.CheckCertificates(remote, generations, succession.Progress{Certificate: result}) != nil
-		}
-		if isContradicted(a.response.Progress.Result) && isContradicted(n.fetchLatestResult(remote, a.node)) {
-			return fmt.Errorf("%s has results of a generation that this node's network file lacks: run kalcount network install on the current file first", a.node.Name)
-		}
-	}
-	return nil
 }
 
 // fetchLatestResult returns the start of the collector's latest round with a result, if that verifies with generations, or else 0.

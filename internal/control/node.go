@@ -8,6 +8,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/approval"
@@ -160,16 +161,23 @@ func listResponses[Response any](answers []answer[Response]) (responses []*Respo
 
 // findUnresponsiveMajority returns the addresses of the nodes without an answer if those suffice to sign a round, and otherwise nil.
 func findUnresponsiveMajority[Response any](collector network.Collector, answers []answer[Response]) (addresses []string) {
-	usableCount := network.CountUsableNodes(len(collector.ListAddresses()))
+	var slots []int
 	for _, a := range answers {
-		if a.err != nil && a.slot < usableCount {
-			addresses = append(addresses, a.node.Address)
+		if a.err != nil {
+			addresses, slots = append(addresses, a.node.Address), append(slots, a.slot)
 		}
 	}
-	if len(addresses) < node.ComputeMajority(usableCount) {
+	if !canSignRound(collector, slots) {
 		return nil
 	}
 	return addresses
+}
+
+// canSignRound reports whether the nodes of collector in slots suffice to sign a round. Every confirmed change is stored at one of them.
+func canSignRound(collector network.Collector, slots []int) bool {
+	usableCount := network.CountUsableNodes(len(collector.ListAddresses()))
+	usableSlots := slices.DeleteFunc(slices.Clone(slots), func(slot int) bool { return slot >= usableCount })
+	return len(usableSlots) >= node.ComputeMajority(usableCount)
 }
 
 // listMemberships returns the records of the collector with the given key that this node has installed or learned.

@@ -67,7 +67,7 @@ func (r *Replicator) answerRequest(peer identity.PublicKey, request protocol.Mes
 	if approvalRequest, isApprovalRequest := request.(*protocol.ApprovalRequest); isApprovalRequest && (peer == r.Key.Public() || r.Ledger.IsCollector(peer)) {
 		response := r.AnswerApprovalRequest(approvalRequest)
 		if answer, isAnswer := response.(*protocol.ApprovalResponse); isAnswer && peer != r.Key.Public() {
-			answer.Log = nil
+			answer.Log, answer.ResetIDs = nil, nil
 		}
 		return response
 	}
@@ -103,7 +103,7 @@ func (n *Node) AnswerNetworkRequest(peer identity.PublicKey, request *protocol.N
 	return response
 }
 
-// PollSuccessors fetches the committed successors that the ledger's polls have revealed at other nodes.
+// PollSuccessors fetches the successors that the ledger's polls have revealed at other nodes.
 func (r *Replicator) PollSuccessors() error {
 	nodes, digest := r.Ledger.ListNodesWithOtherGenerations()
 	digest = codec.HashValue([]any{digest, r.Ledger.GetGenerations().GetLatest().ComputeDigest()})
@@ -111,7 +111,7 @@ func (r *Replicator) PollSuccessors() error {
 		return nil
 	}
 	files, err := r.FetchSuccessors(nodes, r.Ledger.GetTiming().SyncTimeout)
-	if err == nil && len(files) == len(nodes) {
+	if err == nil && len(files) == len(nodes) && !slices.ContainsFunc(files, func(file RemoteNetworkFile) bool { return file.hasUnprovenResult }) {
 		r.fetchedGenerations = digest
 	}
 	r.mutex.Lock()
@@ -124,14 +124,19 @@ func (r *Replicator) PollSuccessors() error {
 type RemoteNetworkFile struct {
 	Node        network.Collector
 	Generations network.Generations
+	// hasUnprovenResult is set if the node has not supplied the result that it claims for a generation which this one lacks.
+	hasUnprovenResult bool
 }
 
-// FetchSuccessors installs the committed successors that nodes have, and returns the file of each that has answered.
+// FetchSuccessors installs the successors of nodes that are committed, or in which this collector has signed a result. It returns the
+// file of each node that has answered.
 func (n *Node) FetchSuccessors(nodes []network.Collector, timeout time.Duration) (files []RemoteNetworkFile, err error) {
 	for _, a := range n.askEndpointsForNetwork(nodes, timeout) {
 		if a.err == nil {
-			files = append(files, RemoteNetworkFile{a.node, a.response.Generations})
-			err = cmp.Or(err, n.copyNetwork(a))
+			copyErr := n.copyNetwork(a)
+			hasUnprovenResult, fetchErr := n.copySignedGenerations(a)
+			files = append(files, RemoteNetworkFile{a.node, a.response.Generations, hasUnprovenResult})
+			err = cmp.Or(err, copyErr, fetchErr)
 		}
 	}
 	return files, cmp.Or(err, n.keepLaterAddress())
@@ -154,7 +159,7 @@ func (r *Replicator) listDifferentMoves() []node.Problem {
 	return nil
 }
 
-// WithLatestGenerations installs the committed successors that the other nodes of the generation in force have, and then calls change
+// WithLatestGenerations fetches the successors that the other nodes of the generation in force have, and then calls change
 // with the lock. A successor that a restore has lost would end a membership that change signs.
 func (n *Node) WithLatestGenerations(change func() error) error {
 	files, err := n.LoadNetwork()
@@ -206,9 +211,8 @@ func (r *Replicator) pollNetwork(sibling network.Collector, slot int) *node.Prob
 func (r *Replicator) pollApprovals(kind approval.Kind, sibling network.Collector, slot int) *node.Problem {
 	approvals, err := r.LoadApprovals(kind)
 	if err == nil {
-		request := &protocol.ApprovalRequest{Kind: kind, KnownLog: codec.HashValue(approvals.Log)}
+		request := &protocol.ApprovalRequest{Kind: kind, KnownLog: approvals.hashLog()}
 		a := askNode[protocol.ApprovalResponse](r.Node, sibling, request, r.Ledger.GetTiming().SyncTimeout)
-		a.slot = slot
 		err = r.copyApprovals(kind, a)
 	}
 	if err != nil {
@@ -241,14 +245,21 @@ func (r *Replicator) ListProblems() (problems []node.Problem) {
 func (n *Node) CopyFromSiblings() error {
 	view, err := n.readNetwork()
 	for _, sibling := range view.siblings {
-		for _, kind := range approval.Kinds {
-			if sibling.err == nil {
-				request := &protocol.ApprovalRequest{Kind: kind}
-				a := askNode[protocol.ApprovalResponse](n, sibling.node, request, probeTimeout)
-				a.slot = sibling.slot
-				err = cmp.Or(err, n.copyApprovals(kind, a))
-			}
+		if sibling.err == nil {
+			_, copyErr := n.copyAllApprovals(sibling.node)
+			err = cmp.Or(err, copyErr)
 		}
 	}
 	return err
+}
+
+// copyAllApprovals copies the approvals of each kind from sibling. isCopied is false if it has not answered, or after an error.
+func (n *Node) copyAllApprovals(sibling network.Collector) (isCopied bool, err error) {
+	isCopied = true
+	for _, kind := range approval.Kinds {
+		a := askNode[protocol.ApprovalResponse](n, sibling, &protocol.ApprovalRequest{Kind: kind}, probeTimeout)
+		err = cmp.Or(err, n.copyApprovals(kind, a))
+		isCopied = isCopied && a.err == nil && err == nil
+	}
+	return isCopied, err
 }

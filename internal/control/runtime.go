@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/network"
@@ -15,6 +16,13 @@ type SystemRuntime struct {
 	Context context.Context
 	// Call is node.Runtime.Call.
 	Call func(endpoint network.Collector, request protocol.Message, timeout time.Duration, done func(protocol.Message, error))
+}
+
+// NewOfflineRuntime returns a runtime in which no node answers.
+func NewOfflineRuntime() SystemRuntime {
+	return SystemRuntime{Context: context.Background(), Call: func(_ network.Collector, _ protocol.Message, _ time.Duration, done func(protocol.Message, error)) {
+		done(nil, errors.New("the command is offline"))
+	}}
 }
 
 // Now implements Runtime.

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/approval"
+	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/installed"
 	"github.com/kalvane/kalcount/internal/measurement"
@@ -120,7 +121,7 @@ func installSignedRoster(cfg *config.Config, signed *roster.Roster, text []byte,
 		return storeWaitingRoster(cfg, signed, text, err.Error())
 	}
 	if rosters.MayBeWithdrawn(digest, entry.Time) {
-		return storeWaitingRoster(cfg, signed, text, "it was signed before this collector's restore, which may have lost its withdrawal")
+		return storeWaitingRoster(cfg, signed, text, "it was signed before this collector's restore or loss of nodes, which may have lost its withdrawal")
 	}
 	if content, _ := directory.LoadNewestSignable(approval.Measurement); content != nil {
 		m := content.(*measurement.Measurement)
@@ -133,6 +134,11 @@ func installSignedRoster(cfg *config.Config, signed *roster.Roster, text []byte,
 	}
 	if base == nil {
 		return errNeedsBase
+	}
+	if rosters.ResetAt != 0 {
+		if err := checkRosterInUse(cfg.FollowRoster.GetLimits(), rosters, *base, baseline, signed); err != nil {
+			return storeWaitingRoster(cfg, signed, text, "this collector's restore or loss of nodes may have lost a person's approval, and "+err.Error())
+		}
 	}
 	rosters.Append(entry, *base)
 	return rosters.Save(digest, text)
@@ -157,6 +163,26 @@ func checkLimits(limits roster.ChangeLimits, rosters *installed.ApprovedFiles, e
 		return nil, fmt.Errorf("it differs too much from %s (%s)", origin, strings.Join(excesses, "; "))
 	}
 	return baseline.(*roster.Roster), nil
+}
+
+// checkRosterInUse is for a baseline that a person may have replaced. It returns why signed could undo that person's changes, of which
+// the roster in use is the only trace. base is as for control.Approvals.Append.
+func checkRosterInUse(limits roster.ChangeLimits, rosters *installed.ApprovedFiles, base approval.Version, baseline, signed *roster.Roster) error {
+	digest := rosters.ChooseBase(base).Digest
+	if digest == (codec.Digest{}) {
+		return nil
+	}
+	_, content, err := rosters.LoadFile(digest)
+	if err != nil {
+		return fmt.Errorf("the roster in use is unknown: %w", err)
+	}
+	inUse := content.(*roster.Roster)
+	if names := roster.ListRevertedRelays(baseline, inUse, signed); len(names) > 0 {
+		return fmt.Errorf("it undoes the removal or the change of %d relays, such as %q", len(names), names[0])
+	} else if excesses := limits.ListExcesses(inUse, inUse, signed); len(excesses) > 0 {
+		return fmt.Errorf("it differs too much from the roster in use (%s)", strings.Join(excesses, "; "))
+	}
+	return nil
 }
 
 // checkAddedRelays fails if the noise of m would not suffice without the relays that no person has approved, whatever the

@@ -249,6 +249,16 @@ func (d Directory) ImportEdit(kind approval.Kind, isAccepted func(*ApprovedFiles
 	})
 }
 
+// ImportEdits is ImportEdit for each kind.
+func (d Directory) ImportEdits(isAccepted func(*ApprovedFiles) bool) error {
+	for _, kind := range approval.Kinds {
+		if err := d.ImportEdit(kind, isAccepted); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // IsValid reports whether the configured file has no invalid edit.
 func (f *ApprovedFiles) IsValid() bool { return f.EditErr == nil }
 

@@ -22,13 +22,15 @@ var settingsMessageTypes = []reflect.Type{
 type ApprovalRequest struct {
 	Kind   approval.Kind `cbor:"kind"`
 	Digest codec.Digest  `cbor:"digest,omitzero"`
-	// KnownLog is the hash of a log that the response need not repeat.
+	// KnownLog is the hash of a Log and its ResetIDs, which the response need not repeat.
 	KnownLog codec.Digest `cbor:"known_log,omitzero"`
 }
 
 // ApprovalResponse answers ApprovalRequest.
 type ApprovalResponse struct {
 	Log approval.Log `cbor:"log"`
+	// ResetIDs is that of control.Approvals.
+	ResetIDs []int64 `cbor:"reset_ids,omitempty"`
 	// Stored lists the files whose text the node can supply.
 	Stored []codec.Digest `cbor:"stored"`
 	Text   []byte         `cbor:"text"`

@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/identity"
@@ -104,13 +103,11 @@ func (w *Watcher) AttachLedger(l *ledger.Ledger) {
 }
 
 // importEdits stores the valid edits of a collector's configured files if isComplete holds once they are read.
-func (w *Watcher) importEdits(isComplete func() bool) (err error) {
-	for _, kind := range approval.Kinds {
-		if err == nil && w.config.Role != config.Relay {
-			err = w.directory.ImportEdit(kind, func(files *installed.ApprovedFiles) bool { return files.IsValid() && isComplete() })
-		}
+func (w *Watcher) importEdits(isComplete func() bool) error {
+	if w.config.Role == config.Relay {
+		return nil
 	}
-	return err
+	return w.directory.ImportEdits(func(files *installed.ApprovedFiles) bool { return files.IsValid() && isComplete() })
 }
 
 // Run polls until ctx ends, and calls onChange after each reload.

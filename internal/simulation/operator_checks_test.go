@@ -43,7 +43,7 @@ type describedVersion struct {
 type commandOracle struct {
 	approvals                   map[decisionKey]*approvalRecord
 	endorsements, installations map[decisionKey]bool
-	hasLostDisk                 map[*collector]bool
+	hasLostDisk, hasOldDisk     map[*collector]bool
 	committed                   []network.Generations
 	versions                    map[approval.Kind][]describedVersion
 	results                     map[protocol.RoundID]*ledger.Entry
@@ -62,7 +62,8 @@ type commandOracle struct {
 func newCommandOracle(generations network.Generations) commandOracle {
 	return commandOracle{
 		approvals: map[decisionKey]*approvalRecord{}, endorsements: map[decisionKey]bool{}, installations: map[decisionKey]bool{},
-		hasLostDisk: map[*collector]bool{}, versions: map[approval.Kind][]describedVersion{}, results: map[protocol.RoundID]*ledger.Entry{},
+		hasLostDisk: map[*collector]bool{}, hasOldDisk: map[*collector]bool{},
+		versions: map[approval.Kind][]describedVersion{}, results: map[protocol.RoundID]*ledger.Entry{},
 		published: map[codec.Digest]*observedRound{}, certifiedGenerations: generations,
 	}
 }
@@ -89,12 +90,21 @@ func (o *operators) beginApproval(c *collector, file *approvedFile) func(error) 
 	}
 }
 
-// recordDiskLoss forgets the withdrawals, which the operator of an old disk must repeat. Retired files must stay retired.
+// recordOldDisk forgets the withdrawals, which the operator of an old disk must repeat. Retired files must stay retired.
+func (o *operators) recordOldDisk(c *collector) {
+	o.hasOldDisk[c] = true
+	for key, record := range o.approvals {
+		if key.collector == c {
+			record.withdrawnAt = never
+		}
+	}
+}
+
+// recordDiskLoss forgets that approvals are stored. Every withdrawal still holds.
 func (o *operators) recordDiskLoss(c *collector) {
 	o.hasLostDisk[c] = true
 	for key, record := range o.approvals {
 		if key.collector == c {
-			record.withdrawnAt = never
 			record.isStored = false
 			// A node that has lost the later approvals follows its source again.
 			record.isConfirmed = record.isConfirmed && o.findFile(key.digest).signedAt == 0
@@ -164,7 +174,7 @@ func (o *operators) checkCommit(generations network.Generations) {
 	o.committed = append(o.committed, generations)
 	o.statistics["successors committed"]++
 	for _, c := range o.listCollectors(generations[len(generations)-2]) {
-		if !o.endorsements[decisionKey{c, generations.GetLatest().ComputeDigest()}] && !o.hasLostDisk[c] {
+		if !o.endorsements[decisionKey{c, generations.GetLatest().ComputeDigest()}] && !o.hasOldDisk[c] {
 			o.reportViolation("endorsement", "the tally commits generation %d, from which %s has withdrawn", len(generations), c.name)
 		}
 	}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/assert"
-	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/control"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
@@ -53,6 +52,7 @@ func (o *operators) planFault() {
 		case "old disk":
 			o.oldDisks = append(o.oldDisks, &faultInterval{effect: stateReverted, from: copiedAt, to: o.now})
 			o.revertNodes(image, files, downtime, h)
+			o.recordOldDisk(c)
 		case "restore":
 			// node replace recreates the other nodes at their addresses.
 			files.memberships = h.files.memberships.Merge(c.key.Public(), c.hosts[len(c.hosts)-1].files.memberships...)
@@ -82,24 +82,36 @@ func (o *operators) revertNodes(image diskImage, files installedFiles, downtime 
 
 // restoreNodes is revertNodes with the effect of kalcount restore, after which every withdrawal still holds.
 func (o *operators) restoreNodes(backup diskImage, files installedFiles, downtime time.Duration, nodes ...*host) {
-	files.approvals = maps.Clone(files.approvals)
-	for kind, approvals := range files.approvals {
-		approvals.DropPending(nodes[0].slot, nodes[0].readClock(), len(files.network.Generations) == 1, func(codec.Digest) bool { return true })
-		files.approvals[kind] = approvals
+	o.revertNodes(backup, files, downtime, nodes...)
+	runtime := offlineRuntime{control.NewOfflineRuntime(), nodes[0]}
+	reset, err := nodes[0].openControlNode(runtime).ReadSiblingsForRestore()
+	assert.RequireNoError(o.t, errors.Join(err, applyReset(reset)))
+	for _, h := range nodes {
+		h.files = nodes[0].files
 	}
-	files.network.DropPendingEndorsement()
-	withdrawalTimes := map[*approvalRecord]time.Duration{}
-	for key, record := range o.approvals {
-		// A backup from before the first descriptor keeps its first file.
-		approvals := files.approvals[o.findFile(key.digest).kind]
-		if approvals.InUse != (approval.Version{}) || !slices.Contains(approvals.ListSignable(), key.digest) {
-			withdrawalTimes[record] = record.withdrawnAt
+	// A backup from before the first descriptor keeps its first file.
+	for _, approvals := range nodes[0].files.approvals {
+		for _, digest := range approvals.ListSignable() {
+			if record := o.approvals[decisionKey{nodes[0].collector, digest}]; record != nil && approvals.InUse == (approval.Version{}) {
+				record.withdrawnAt = never
+			}
 		}
 	}
-	o.revertNodes(backup, files, downtime, nodes...)
-	for record, withdrawnAt := range withdrawalTimes {
-		record.withdrawnAt = withdrawnAt
+}
+
+// offlineRuntime has the clock of a host.
+type offlineRuntime struct {
+	control.SystemRuntime
+	host *host
+}
+
+func (r offlineRuntime) Now() time.Time { return r.host.readClock() }
+
+func applyReset(reset *control.Reset) (err error) {
+	if reset != nil {
+		_, err = reset.Apply()
 	}
+	return err
 }
 
 // replaceNode stops h, and runs node replace beside another node. If that fails, h starts again.
@@ -112,10 +124,13 @@ func (o *operator) replaceNode(h *host) {
 		h.stop(o.schedule.RoundDuration, false)
 		added := o.addNode(c, h.slot, new(node.Settings))
 		var change control.NodeChange
-		err := n.WithLatestGenerations(func() (err error) {
-			change, err = n.PlanReplacement(h.slot, added.address)
-			return err
-		})
+		reset, err := n.ReadSiblingsForReplacement()
+		if err == nil {
+			err = n.WithLatestGenerations(func() (err error) {
+				change, err = n.PlanReplacement(h.slot, added.address)
+				return err
+			})
+		}
 		if err != nil {
 			c.hosts = c.hosts[:len(c.hosts)-1]
 			return err
@@ -123,7 +138,7 @@ func (o *operator) replaceNode(h *host) {
 		assert.RequireNoError(o.t, n.SaveMemberships(change.Memberships))
 		h.stop(0, false)
 		h.downUntil = never
-		assert.RequireNoError(o.t, n.ClearUncopiedSlots(n.Slot, change))
+		assert.RequireNoError(o.t, applyReset(reset))
 		added.files = n.Files.(hostFiles).files
 		c.nodes[h.slot] = added
 		o.recordDiskLoss(c)

@@ -10,8 +10,19 @@ import (
 	"github.com/kalvane/kalcount/internal/network"
 )
 
-// VersionVector counts the commands that a Decision includes, by the slot of the node at which each has run.
+// VersionVector counts the commands that a Decision includes, by the slot of the node at which each has run. Each reset has a
+// writer of its own, so that no decision includes it by accident.
 type VersionVector map[int64]int64
+
+// maxResetWriter is below the slots, and below the writers of earlier releases.
+const maxResetWriter = -2
+
+// IncludesCommands is Includes without the resets of other.
+func (v VersionVector) IncludesCommands(other VersionVector) bool {
+	commands := maps.Clone(other)
+	maps.DeleteFunc(commands, func(writer, _ int64) bool { return writer <= maxResetWriter })
+	return v.Includes(commands)
+}
 
 // Includes reports whether v has every command of other.
 func (v VersionVector) Includes(other VersionVector) bool {
@@ -39,7 +50,7 @@ type Decision struct {
 	Generations network.Generations `cbor:"chain"`
 	// Endorsed is the successor that the collector has endorsed last, or nil.
 	Endorsed *network.Generation `cbor:"endorsed"`
-	// IsWithdrawn is set from a withdrawal of Endorsed until the tally has confirmed that it came in time.
+	// IsWithdrawn is set from a withdrawal of Endorsed until the tally has confirmed that it came in time, and by a reset.
 	IsWithdrawn bool `cbor:"withdrawn"`
 }
 
@@ -47,6 +58,16 @@ type Decision struct {
 func (d Decision) Advance(slot int) Decision {
 	d.Version = d.Version.join(nil)
 	d.Version[int64(slot)]++
+	return d
+}
+
+// Reset returns the decision that withdraws the endorsement, and every generation beyond generations. It is concurrent with each
+// decision that d does not include, so Merge withdraws those too. resetID is a Unix nanosecond.
+func (d Decision) Reset(resetID int64, generations network.Generations) Decision {
+	d.Version = d.Version.join(nil)
+	d.Version[min(-resetID, maxResetWriter)]++
+	d.Generations = generations
+	d.IsWithdrawn = d.Endorsed != nil
 	return d
 }
 
@@ -79,8 +100,9 @@ func (d Decision) Merge(other Decision) Decision {
 	case len(d.Generations) == 0, isIncluded && !includesOther:
 		return other
 	}
-	// Both nodes must choose the same addresses.
-	if bytes.Compare(codec.Encode(d), codec.Encode(other)) < 0 {
+	// Both nodes must choose the same addresses: those of the later command, if one is.
+	isLater, isEarlier := d.Version.IncludesCommands(other.Version), other.Version.IncludesCommands(d.Version)
+	if isEarlier && !isLater || isEarlier == isLater && bytes.Compare(codec.Encode(d), codec.Encode(other)) < 0 {
 		return other.Merge(d)
 	}
 	merged := Decision{

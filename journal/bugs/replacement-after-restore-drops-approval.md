@@ -11,3 +11,5 @@
 **Cost.** A third node keeps its bit of the replaced slot until its first copy from there. An approval that it learns from that copy alone is still dropped, and `status` reports it as missing.
 
 **Test.** `TestReplacementClearsTheUncopiedSlotsOfBothNodes`.
+
+[One rule](../reset-after-lost-nodes.md) has since replaced this fix. The test is now `TestApprovalBeforeTheStartOfAReplacementSurvivesAnEarlierReset`.

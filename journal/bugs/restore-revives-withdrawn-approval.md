@@ -18,3 +18,5 @@
 **Cost.** One command per file or successor that is still pending, also if healthy siblings had it. Before a network's first round, the first valid file counts as the one in use, and is kept. An image of a disk is no restore, and still has its approvals. So has a stale node from which the lost majority is replaced without a backup, and its endorsement if that followed the backup.
 
 **Tests.** `TestRestoreDropsThePendingApprovalsOfASiblingToo`, `TestRestoreDropsThePendingEndorsementOfASiblingToo`, `TestRestoredIncomingCollectorKeepsOnlyTheFileThatWasInUse`, `TestRestoredCollectorFollowsAnEarlierRosterOnlyOnceRoundsUseIt`, `TestRestoreKeepsTheFilesInUseAndDropsThePendingOnes`. The simulation's oracle now keeps withdrawals across a restore.
+
+[One rule](../reset-after-lost-nodes.md) has since replaced this fix. It also covers replacements, and endorsements that follow the backup.

@@ -13,3 +13,5 @@
 **Cost.** An endorsement that was repeated after the backup now survives at a sibling, as does [any other that followed the backup](replaced-majority-forgets-withdrawal.md). That matters only if the sibling has then missed its withdrawal, and every node that stored the withdrawal is lost.
 
 **Tests.** `TestRestoreKeepsTheSuccessorThatASiblingHasInstalled`, `TestRestoreDropsThePendingEndorsementOfASiblingToo`.
+
+[One rule](../reset-after-lost-nodes.md) has since replaced this fix. A restore now keeps the successor because it reads the healthy siblings: `TestLossOfOneNodeKeepsTheLatestDecision`.

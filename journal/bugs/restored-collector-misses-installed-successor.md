@@ -11,3 +11,15 @@
 **Cost.** One request to each collector's node per command.
 
 **Tests.** `TestRestoredCollectorProposesNothingUntilItHasTheGenerationOfTheLatestResult`, and the scenario `installed move` of `TestRunbooksWorkWithABackupThatPrecedesAChange`. Later changes have given the seed another schedule; on the code that showed it, it passes once the operator installs the file.
+
+## The node now fetches it
+
+A changed runbook was no fix. A result with the collector's own signature proves that its operator has installed the successor, and makes that final. So a node installs the generations up to that of such a result, from any collector. It verifies the result first, and still takes no move of a keeper from or to several nodes.
+
+**Not chosen.** Fetching a successor that the collector has endorsed and that the others have installed. Its operator may have withdrawn the endorsement, and an endorsement holds only on the condition that all others give theirs. Before the first result, the operator repeats `network install`, as `status` asks.
+
+**Wrong guess.** A tester's probe seemed to lose the first round of a committed successor after a restore. The lost round was the one that ran at the restore. It had been described before the keeper grew to three nodes, so only the destroyed node had its key. With three rounds between the growth and the fault, no round is lost.
+
+**Cost.** One download of a result. The addresses of that generation are those of the answering collector, which no signature covers. A wrong one costs rounds until `network install`, as the missing generation did.
+
+**Test.** `TestNodeFetchesAnInstalledSuccessorOnlyWithAResultThatItHasSigned`.
