@@ -40,7 +40,7 @@ const (
 )
 
 // stateFileNames lists the files of a collector's state directory that an archive holds besides the ledger's directories.
-var stateFileNames = []string{migrate.VersionName, ledger.RangesName, ledger.MembershipsName}
+var stateFileNames = []string{migrate.VersionName, ledger.RangesName, ledger.MembershipsName, ledger.BlockListsName}
 
 // Create writes the node's backup to archivePath, which must not exist. The node may be running. If a published result
 // is missing or corrupt, or the running node may lack one, it writes the rest and returns an error that says so.

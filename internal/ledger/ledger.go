@@ -87,6 +87,7 @@ type Ledger struct {
 	memberships []protocol.CollectorMembership
 	// reportedMemberships holds this keeper's records as other parties report them. The node neither uses nor forwards them.
 	reportedMemberships network.Memberships
+	blockLists          blockLists
 	// peers is derived from peerSettings, peerGenerations and, if arePeersCurrent is set, memberships.
 	peers []*peer
 	// peerKeys lists the keys of the collectors in peers, after this collector's.
@@ -127,6 +128,7 @@ func Open(env *node.Environment) *Ledger {
 	l.restoreRanges()
 	l.restoreUsage()
 	env.LoadOrExit(MembershipsName, &l.memberships)
+	env.LoadOrExit(BlockListsName, &l.blockLists.lists)
 	env.LoadOrExit(gapsName, &l.gaps)
 	l.updatePeers(agreedClock.Now())
 	return l

@@ -107,6 +107,7 @@ func (l *Ledger) requestInventories(p *peer, timing Timing) {
 		p.ClockOffset = l.clock.RecordAnswer(&p.samples, poll, response.Time)
 		// The peer must not vote for its collector alone if the same answer shows that there are other nodes.
 		l.adoptMemberships(p.PublicKey == l.key, response.Memberships...)
+		l.adoptBlockLists(response.BlockLists...)
 		if !l.arePeersCurrent {
 			l.updatePeers(l.env.Now())
 		}
@@ -240,6 +241,7 @@ func (l *Ledger) HandleSync(request *protocol.SyncRequest) *protocol.SyncRespons
 		return response
 	}
 	response.Memberships = l.memberships
+	response.BlockLists = l.blockLists.listChangedSince(request.Cursor, l.incarnation)
 	for _, entry := range l.entries {
 		if request.Cursor.Incarnation != l.incarnation || entry.sequence > request.Cursor.Sequence {
 			response.Inventories = append(response.Inventories, entry.Inventory)

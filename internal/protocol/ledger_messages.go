@@ -71,6 +71,8 @@ type SyncResponse struct {
 	Shortfalls map[string]string `cbor:"shortfalls,omitempty"`
 	// Memberships holds every record that the sender knows. It is omitted if nothing has changed since the cursor.
 	Memberships []CollectorMembership `cbor:"memberships,omitempty"`
+	// BlockLists holds the latest of each tally. It is omitted if none has changed since the cursor.
+	BlockLists []BlockList `cbor:"block_lists,omitempty"`
 	// Witnesses has a descriptor for each file version that may supersede the request's. A revision can have removed it from
 	// the inventories.
 	Witnesses []SignedDescriptor `cbor:"witnesses,omitempty"`
@@ -120,8 +122,6 @@ type KeeperStatus struct {
 	FirstSplitRound RoundID `cbor:"first_split_round,omitempty"`
 	// BlockedRelays is the blocked_relays of a node of the tally. It is set only for the tally's other nodes.
 	BlockedRelays []identity.PublicKey `cbor:"blocked_relays,omitempty"`
-	// BlockEditTime is when that node saw the latest edit of blocked_relays, in Unix milliseconds, or 0 if it has seen none.
-	BlockEditTime int64 `cbor:"block_edit_time,omitempty"`
 	// EscrowKeys is set only for the keeper's other nodes, and only if their request has another digest.
 	EscrowKeys *EscrowKeySet `cbor:"escrow_keys,omitempty"`
 }

@@ -54,7 +54,7 @@ func (t *Tally) checkBlockedRelays() (problems []node.Problem) {
 	if len(set.inherited) > 0 {
 		problems = append(problems, node.Problem{
 			Kind:        node.SettingsInvalid,
-			Description: fmt.Sprintf("This node blocks %q as the result of round %s does, although blocked_relays lacks them.", set.inherited, set.resultID),
+			Description: fmt.Sprintf("This node blocks %q, although its blocked_relays lacks them: the latest edit at any node of the tally has them.", set.inherited),
 			Action:      "Add them to blocked_relays in config.toml, since any change of that list replaces these blocks. To unblock them, remove them again once this problem is gone.",
 		})
 	}
@@ -62,7 +62,7 @@ func (t *Tally) checkBlockedRelays() (problems []node.Problem) {
 		if !sibling.LastContact.IsZero() && !slices.Equal(sibling.Keeper.BlockedRelays, t.env.GetSettings().BlockedRelays) {
 			problems = append(problems, node.Problem{
 				Kind:        node.NodesDiffer,
-				Description: fmt.Sprintf("The latest known blocked_relays of node %d at %s differs from this node's. This node blocks the relays of both lists, unless that node is unreachable and its list is older.", sibling.Slot, sibling.Address),
+				Description: fmt.Sprintf("The latest known blocked_relays of node %d at %s differs from this node's. This node blocks the relays of both lists, unless that node is unreachable and its list is not the latest edit.", sibling.Slot, sibling.Address),
 				Action:      "Put the same blocked_relays in the config.toml of every node. If that node is gone, replace it.",
 			})
 		}

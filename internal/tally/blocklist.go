@@ -16,107 +16,95 @@ type blockEdit struct {
 	Relays []identity.PublicKey `cbor:"relays,omitempty"`
 	// IsSet tells an empty list from an absent key, so that an operator can replace inherited blocks by none.
 	IsSet bool `cbor:"is_set,omitempty"`
-	// Time is when the list changed, in Unix milliseconds. It is 0 for the list with which the node's state began.
-	Time int64 `cbor:"time,omitempty"`
 }
 
-// blocklist holds what decides, beside the nodes' present lists, which relays are blocked. Its mutex follows every other one.
+func newBlockEdit(relays []identity.PublicKey) blockEdit { return blockEdit{relays, relays != nil} }
+
+func (e blockEdit) isEqual(other blockEdit) bool {
+	return e.IsSet == other.IsSet && slices.Equal(e.Relays, other.Relays)
+}
+
+// blocklist publishes this node's blocked_relays through the ledger. Its mutex follows every other one.
 type blocklist struct {
 	mutex sync.Mutex
 	edit  blockEdit
-	// resultRelays are the blocked relays of round resultID, the latest with a result that this node has read.
-	resultID     protocol.RoundID
-	resultRelays []identity.PublicKey
-	// isKnown is set once this run has read the latest result that the keepers hold, or has learned that there is none.
+	// isKnown is set once this run has the latest list that the keepers hold.
 	isKnown bool
-	// isStored is set while the file has edit, and isBusy while a task writes that file or reads a result.
-	isStored, isBusy bool
+	// isPublished is set once the ledger has edit, and isBusy while a task publishes it.
+	isPublished, isBusy bool
 }
 
 // openBlocklist precedes the first Step.
 func (t *Tally) openBlocklist() {
 	b := &t.blocks
-	if b.isStored = t.env.LoadOrExit(blockEditName, &b.edit); !b.isStored {
-		relays := t.env.GetSettings().BlockedRelays
-		b.edit = blockEdit{Relays: relays, IsSet: relays != nil}
+	if b.isPublished = t.env.LoadOrExit(blockEditName, &b.edit); !b.isPublished {
+		b.edit = newBlockEdit(t.env.GetSettings().BlockedRelays)
 	}
 }
 
-// stepBlocklist records an edit of blocked_relays, and reads the blocks of a new result.
+// stepBlocklist publishes an edit of blocked_relays. The list with which the node's state began may be an old one, so it only adds
+// to the published list.
 func (t *Tally) stepBlocklist() {
-	relays, now := t.env.GetSettings().BlockedRelays, t.env.Now()
+	edit := newBlockEdit(t.env.GetSettings().BlockedRelays)
 	latestID := protocol.RoundID(t.ledger.GetProgress().Result)
 	// A round's reports wait only for the keepers of its own generation, which it needs anyway.
-	isLatest := slices.ContainsFunc(*t.collections.Load(), func(c *collection) bool {
+	isCaughtUp := slices.ContainsFunc(*t.collections.Load(), func(c *collection) bool {
 		return t.ledger.IsCaughtUp(min(max(latestID, protocol.RoundID(c.round.Network.Start)), c.round.ID))
 	})
 	b := &t.blocks
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if !slices.Equal(relays, b.edit.Relays) || (relays != nil) != b.edit.IsSet {
-		b.edit = blockEdit{Relays: relays, IsSet: relays != nil, Time: max(now.UnixMilli(), b.edit.Time+1)}
-		b.isStored = false
-	}
-	b.isKnown = b.isKnown || isLatest && latestID == b.resultID
-	edit, needsSave, needsResult := b.edit, !b.isStored, latestID != b.resultID
-	if b.isBusy || !needsSave && !needsResult {
+	b.isKnown = b.isKnown || isCaughtUp
+	isEdited := !edit.isEqual(b.edit)
+	if b.isBusy || !isEdited && (b.isPublished || !b.isKnown) {
 		return
 	}
-	b.isBusy, b.isStored = true, true
+	b.isBusy = true
 	t.env.Go(func() {
-		if needsSave {
-			t.env.SaveOrExit(blockEditName, edit)
+		published := t.ledger.ListBlockedRelays()
+		if isEdited {
+			t.ledger.PublishBlockedRelays(edit.Relays)
+		} else if added := listMissingKeys(edit.Relays, published); len(added) > 0 {
+			t.ledger.PublishBlockedRelays(slices.Concat(published, added))
 		}
-		resultRelays, isRead := []identity.PublicKey(nil), latestID == 0
-		if needsResult && !isRead {
-			resultRelays, isRead = t.ledger.LoadBlockedRelays(latestID)
-		}
+		t.env.SaveOrExit(blockEditName, edit)
 		b.mutex.Lock()
 		defer b.mutex.Unlock()
-		if b.isBusy = false; needsResult && isRead {
-			b.resultID, b.resultRelays = latestID, resultRelays
-			t.env.Wake()
-		}
+		b.edit, b.isPublished, b.isBusy = edit, true, false
+		t.env.Wake()
 	})
 }
 
-func (b *blocklist) getEditTime() int64 {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	return b.edit.Time
+// listMissingKeys returns the elements of keys that known lacks.
+func listMissingKeys(keys, known []identity.PublicKey) []identity.PublicKey {
+	return slices.DeleteFunc(slices.Clone(keys), func(key identity.PublicKey) bool { return slices.Contains(known, key) })
 }
 
 // blockedSet is the relays that a node blocks at one moment.
 type blockedSet struct {
-	// listed are in some node's blocked_relays, and inherited only in the result of round resultID.
+	// listed are in the blocked_relays of this node or of a sibling that answers, and inherited only in the published list.
 	listed, inherited []identity.PublicKey
-	resultID          protocol.RoundID
 	isKnown           bool
 }
 
 func (s blockedSet) listRelays() []identity.PublicKey { return slices.Concat(s.listed, s.inherited) }
 
-// computeBlockedSet joins the lists of all nodes, because a relay chooses the node that gets its report, and the blocks of the
-// latest result, because a new or restored tally has lost its list. The latest edit at any node replaces the older sources that
-// its operator cannot edit: the lists of unreachable nodes, and the result of a round that had started.
+// computeBlockedSet joins the lists of the nodes that answer, because a relay chooses the node that gets its report, and the latest
+// edit at any node, because that node may be lost.
 func (t *Tally) computeBlockedSet() blockedSet {
-	siblings := t.listSiblings()
-	listed := slices.Clone(t.env.GetSettings().BlockedRelays)
-	b := &t.blocks
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	editTime := b.edit.Time
-	for _, sibling := range siblings {
-		editTime = max(editTime, sibling.Keeper.BlockEditTime)
-	}
-	for _, sibling := range siblings {
-		if sibling.LastError == nil || sibling.Keeper.BlockEditTime == editTime {
-			listed = append(listed, sibling.Keeper.BlockedRelays...)
+	edit := newBlockEdit(t.env.GetSettings().BlockedRelays)
+	t.blocks.mutex.Lock()
+	set := blockedSet{listed: slices.Clone(edit.Relays), isKnown: t.blocks.isKnown}
+	isEdited := !edit.isEqual(t.blocks.edit)
+	t.blocks.mutex.Unlock()
+	for _, sibling := range t.listSiblings() {
+		if sibling.LastError == nil {
+			set.listed = append(set.listed, sibling.Keeper.BlockedRelays...)
 		}
 	}
-	set := blockedSet{listed: listed, resultID: b.resultID, isKnown: b.isKnown}
-	if editTime < b.resultID.Time().UnixMilli() {
-		set.inherited = slices.DeleteFunc(slices.Clone(b.resultRelays), func(key identity.PublicKey) bool { return slices.Contains(listed, key) })
+	// An edit that this node has yet to publish is the latest.
+	if !isEdited {
+		set.inherited = listMissingKeys(t.ledger.ListBlockedRelays(), set.listed)
 	}
 	return set
 }

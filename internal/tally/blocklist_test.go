@@ -15,15 +15,38 @@ import (
 	"github.com/kalvane/kalcount/internal/tally"
 )
 
-// newFixtureAfterABlock returns a tally with a new disk and no blocked_relays, whose latest result has blocked relay 7.
-func newFixtureAfterABlock(t *testing.T) *fixture {
-	const earlierID = roundID - 600
+// offerBlockLists makes the keepers answer each poll with lists.
+func (f *fixture) offerBlockLists(lists ...protocol.BlockList) {
+	f.tamper = func(_ int, answer protocol.Message) protocol.Message {
+		if response, isPoll := answer.(*protocol.SyncResponse); isPoll {
+			response.BlockLists = lists
+		}
+		return answer
+	}
+}
+
+// fetchBlockLists returns what a keeper gets from its first poll of the tally.
+func (f *fixture) fetchBlockLists() []protocol.BlockList {
+	return nodetest.RequireAnswer[protocol.SyncResponse](f.t, f.sendFrom(f.GetKeeperKey(0).Public(), new(protocol.SyncRequest))).BlockLists
+}
+
+// newFixtureAfterEdits returns a tally with a new disk and the given blocked_relays. Its lost node had no result, and has seen edits.
+func newFixtureAfterEdits(t *testing.T, restoredIndexes []int, edits ...[]int) *fixture {
+	lost := newFixture(t)
+	for _, relayIndexes := range edits {
+		lost.settings.BlockedRelays = nil
+		lost.blockRelays(relayIndexes...)
+		lost.runUntilIdle()
+	}
 	f := newFixture(t)
-	publication := f.BuildPublication(t, earlierID, protocoltest.Outcome{Excluded: map[int]protocol.Inclusion{7: protocol.Blocked}})
-	assert.RequireNoError(t, f.tally.GetLedger().Merge(&protocol.Evidence{Round: earlierID, Result: publication.Encoded, Attestation: publication.Attestation}))
+	f.blockRelays(restoredIndexes...)
+	f.startTally(f.runtime.Now())
+	f.offerBlockLists(lost.fetchBlockLists()...)
 	f.enrollAllRelays()
 	return f
 }
+
+func newFixtureAfterABlock(t *testing.T) *fixture { return newFixtureAfterEdits(t, nil, []int{7}) }
 
 func hasBlockProblem(machine *tally.Tally, text string) bool {
 	return slices.ContainsFunc(machine.GetHealth().Problems, func(problem node.Problem) bool {
@@ -31,7 +54,7 @@ func hasBlockProblem(machine *tally.Tally, text string) bool {
 	})
 }
 
-func TestNewTallyInheritsTheBlocksOfTheLatestResult(t *testing.T) {
+func TestNewTallyInheritsABlockThatHasNoResult(t *testing.T) {
 	for _, isRestarted := range []bool{false, true} {
 		f := newFixtureAfterABlock(t)
 		if isRestarted {
@@ -42,6 +65,36 @@ func TestNewTallyInheritsTheBlocksOfTheLatestResult(t *testing.T) {
 			t.Error("no problem names the inherited block")
 		}
 	}
+}
+
+func TestNewTallyInheritsAnUnblock(t *testing.T) {
+	f := newFixtureAfterEdits(t, nil, []int{7}, nil)
+	const earlierID = roundID - 600
+	publication := f.BuildPublication(t, earlierID, protocoltest.Outcome{Excluded: map[int]protocol.Inclusion{7: protocol.Blocked}})
+	assert.RequireNoError(t, f.tally.GetLedger().Merge(&protocol.Evidence{Round: earlierID, Result: publication.Encoded, Attestation: publication.Attestation}))
+	f.runUntilIdle()
+	f.sendReports(0xff)
+	if hasBlockProblem(f.tally, "blocked_relays") {
+		t.Error("a problem remains after the unblock")
+	}
+}
+
+func TestListOfABackupOnlyAddsToTheLatestEdit(t *testing.T) {
+	f := newFixtureAfterEdits(t, []int{6}, []int{7})
+	expected := []identity.PublicKey{f.Roster.Relays[7].PublicKey, f.Roster.Relays[6].PublicKey}
+	if lists := f.fetchBlockLists(); len(lists) != 1 || !slices.Equal(lists[0].Relays, expected) {
+		t.Errorf("the tally publishes %v, expected one list with %v", lists, expected)
+	}
+}
+
+func TestKeeperCannotForgeABlockList(t *testing.T) {
+	f := newFixture(t)
+	relays := []identity.PublicKey{f.Roster.Relays[7].PublicKey}
+	altered := protocol.SignBlockList(f.GetTallyKey(), 1, nil)
+	altered.Relays = relays
+	f.offerBlockLists(altered, protocol.SignBlockList(f.GetKeeperKey(0), 1, relays))
+	f.enrollAllRelays()
+	f.sendReports(0xff)
 }
 
 func TestEditOfBlockedRelaysReplacesInheritedBlocks(t *testing.T) {
@@ -110,7 +163,6 @@ func TestBlockedRelayDoesNotCountAsAbleToReport(t *testing.T) {
 	}
 }
 
-// The next tally inherits only the reason "blocked".
 func TestBlockedRelayWithAConflictIsListedAsBlocked(t *testing.T) {
 	f := newEnrolledFixture(t)
 	f.blockRelays(7)

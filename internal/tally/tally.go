@@ -248,7 +248,6 @@ func (t *Tally) Handle(peer identity.PublicKey, request protocol.Message, respon
 			response.Keeper = t.ledger.BuildApprovalStatus()
 			if peer == t.key {
 				response.Keeper.BlockedRelays = t.env.GetSettings().BlockedRelays
-				response.Keeper.BlockEditTime = t.blocks.getEditTime()
 			}
 			response.Shortfalls = t.shortfalls.getShortfalls()
 			respond(response)

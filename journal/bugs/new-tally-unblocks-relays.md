@@ -21,3 +21,5 @@
 **Cost.** Each node decodes each result once more. A relay stays blocked until the next edit, with a problem that says so, if it was unblocked after the latest result and the tally is then restored, or if a node that still listed it is replaced. Remembering the removed keys would end that, but an old disk would then readmit a relay that was blocked a second time.
 
 **Tests.** `TestNewTallyInheritsTheBlocksOfTheLatestResult`, `TestEditOfBlockedRelaysReplacesInheritedBlocks`.
+
+[Signed lists](restore-loses-unpublished-block.md) have since replaced the reading of results, and the first test.
