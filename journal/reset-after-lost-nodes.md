@@ -19,8 +19,10 @@ By induction, each slot that has stored a withdrawal has it or a later reset. No
 - *The reset as an entry of the log.* An old backup gives it a low sequence number, and the merge discards entries that are 256 behind.
 - *Reset only the new directory.* An approval between the command and the node's start would be dropped. So the source is reset, and then copied.
 
+**Failed attempt.** Each replacement after a restore first performed another reset, since most nodes were still silent. That dropped an approval which the operator had just repeated. A node now remembers the slots that have not answered since its reset. They know no later decision, so a replacement that reads all the others needs no reset.
+
 **Wrong guess.** It seemed enough to mark the pending entries. `Log.Advance` can make others pending: [an approval of the file in use](bugs/restore-revives-file-of-a-withdrawal.md), and a stale sibling's entry on the previous base. All are marked now.
 
 **Cost.** With a second node down, `node replace` drops the pending decisions, and names them. A restore beside two running nodes no longer drops any. A reset drops an installed successor without endorsements and results, which a restore used to keep. Each reset adds about 30 bytes to the records for good.
 
-**What remains.** A disk image, or a directory from either command that is started only after its slot has run elsewhere again, is an old disk: no node can tell that it has lost anything. Before a collector's first round, `node add` performs no reset, because the nodes that its entry lists are yet to be created.
+**What remains.** A disk image, or a directory from either command that is started only after its slot has run elsewhere again, is an old disk: no node can tell that it has lost anything. Before a collector's first round, `node add` performs no reset, because the nodes that its entry lists are yet to be created. An operator who approves at a restored node, and withdraws at a majority that this node has never reached, loses the withdrawal with that majority.

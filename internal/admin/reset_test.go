@@ -237,6 +237,46 @@ func TestApprovalBeforeTheStartOfAReplacementSurvivesAnEarlierReset(t *testing.T
 	pendingDecisions[0].expectInForce(k, true, 0, 1, 2)
 }
 
+func TestReplacementsAfterARestoreKeepARepeatedDecision(t *testing.T) {
+	for _, decision := range pendingDecisions {
+		t.Run(decision.name, func(t *testing.T) {
+			k := newReplicatedKeeper(t)
+			backupPath := k.createBackup()
+			k.stopNodes(0, 1, 2)
+			k.restoreNode(backupPath)
+			assert.RequireNoError(t, decision.decide(k))
+			k.replaceNode(1, 0)
+			k.replaceNode(2, 0)
+			decision.expectInForce(k, true, 0, 1, 2)
+		})
+	}
+}
+
+// The restored node takes the other two for lost, until they answer or are replaced.
+func TestEarlierResetCoversNoWithdrawalOfNodesThatHaveReturned(t *testing.T) {
+	for _, isReplaced := range []bool{false, true} {
+		t.Run(fmt.Sprint(isReplaced), func(t *testing.T) {
+			k := newReplicatedKeeper(t)
+			backupPath := k.createBackup()
+			k.stopNodes(0, 1, 2)
+			k.restoreNode(backupPath)
+			assert.RequireNoError(t, pendingDecisions[0].decide(k))
+			if isReplaced {
+				k.replaceNode(1, 0)
+			} else {
+				k.startNodes(1)
+				k.pollSiblings()
+			}
+			k.stopNodes(0)
+			k.startNodes(2)
+			assert.RequireNoError(t, approveText(t, k.nodes[1], approval.Roster, configtest.FormatRoster(configtest.RelayCount)))
+			k.stopNodes(1, 2)
+			k.replaceNode(2, 0)
+			pendingDecisions[0].expectInForce(k, false, 0, 2)
+		})
+	}
+}
+
 func TestResetKeepsAnAddressThatWasEditedAfterTheBackup(t *testing.T) {
 	for _, address := range []string{"127.0.0.0:1", "127.9.9.9:9"} {
 		for _, isInstalled := range []bool{false, true} {

@@ -82,6 +82,7 @@ func (n *Node) copyNetwork(source networkAnswer) error {
 	}
 	merge := func(files *NetworkFiles) error {
 		if source.node.PublicKey == n.Key.Public() {
+			files.SilentSlots &^= 1 << uint(source.response.Slot)
 			if err := n.mergeDecision(files, source.response.Decision); err != nil {
 				return err
 			}

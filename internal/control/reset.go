@@ -23,6 +23,7 @@ type Reset struct {
 	// generations is the installed list, of which the collector can no longer withdraw the first finalCount.
 	generations network.Generations
 	finalCount  int
+	readSlots   []int
 }
 
 // DroppedDecisions is what a reset has withdrawn at its own node.
@@ -41,9 +42,12 @@ func (n *Node) ReadSiblingsForRestore() (*Reset, error) {
 	// A node that still runs in this slot can store a withdrawal until its copy starts.
 	isRunning := n.Slot < len(view.own.ListEndpoints()) && n.isRunningAt(view.own.ListEndpoints()[n.Slot], n.Slot)
 	if !isRunning && canSignRound(view.own, readSlots) {
-		return nil, nil
+		return nil, n.updateNetwork(func(files *NetworkFiles) error {
+			files.SilentSlots = 0
+			return nil
+		})
 	}
-	return n.planReset(view)
+	return n.planReset(view, readSlots)
 }
 
 // ReadSiblingsForReplacement copies the siblings' decisions to the source of a new node. It returns nil if that has every withdrawal.
@@ -58,10 +62,15 @@ func (n *Node) ReadSiblingsForReplacement() (*Reset, error) {
 	if n.Slot < len(installed) && slices.Index(view.own.ListAddresses(), installed[n.Slot]) == n.Slot {
 		readSlots = append(readSlots, n.Slot)
 	}
-	if canSignRound(view.own, readSlots) {
+	// Nodes that have been silent since a reset know no decision that has followed it, so the reset need not be repeated.
+	isCovered := true
+	for slot := range view.own.ListAddresses() {
+		isCovered = isCovered && (slices.Contains(readSlots, slot) || view.SilentSlots>>slot&1 != 0)
+	}
+	if isCovered || canSignRound(view.own, readSlots) {
 		return nil, nil
 	}
-	return n.planReset(view)
+	return n.planReset(view, readSlots)
 }
 
 // ReadSiblingsForAddition is ReadSiblingsForReplacement, but until the collector's first round the nodes that its entry lists
@@ -73,6 +82,17 @@ func (n *Node) ReadSiblingsForAddition() (*Reset, error) {
 		return nil, err
 	}
 	return reset, nil
+}
+
+// ClearSilentSlot precedes the copy of this node's files for a new node in slot. The caller holds the lock.
+func (n *Node) ClearSilentSlot(slot int) error {
+	if files, err := n.LoadNetwork(); err != nil || files.SilentSlots>>slot&1 == 0 {
+		return err
+	}
+	return n.updateLockedNetwork(func(files *NetworkFiles) error {
+		files.SilentSlots &^= 1 << slot
+		return nil
+	})
 }
 
 // readDecisions copies from the siblings, and returns the slots of those that have supplied everything. view.own has the latest
@@ -109,7 +129,7 @@ func (n *Node) readDecisions() (view networkView, readSlots []int, err error) {
 }
 
 // planReset finds the generations of which network install would refuse the withdrawal.
-func (n *Node) planReset(view networkView) (*Reset, error) {
+func (n *Node) planReset(view networkView, readSlots []int) (*Reset, error) {
 	if _, err := ledger.ReadProgress(n.GetState(), view.Generations); err != nil {
 		return nil, err
 	}
@@ -122,7 +142,7 @@ func (n *Node) planReset(view networkView) (*Reset, error) {
 			break
 		}
 	}
-	return &Reset{n, view.Generations, count}, nil
+	return &Reset{n, view.Generations, count, readSlots}, nil
 }
 
 // Apply stores the reset. The caller holds the lock.
@@ -161,7 +181,14 @@ func (r *Reset) Apply() (dropped DroppedDecisions, _ error) {
 			return dropped, err
 		}
 	}
-	return dropped, nil
+	// This comes last, so that a command which is interrupted earlier repeats the reset.
+	return dropped, n.updateLockedNetwork(func(files *NetworkFiles) error {
+		files.SilentSlots = ^uint32(1 << n.Slot)
+		for _, slot := range r.readSlots {
+			files.SilentSlots &^= 1 << slot
+		}
+		return nil
+	})
 }
 
 // findFileInUse returns InUse. For a collector that has signed no round, it has the digest of the file that was in use at its

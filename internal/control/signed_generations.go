@@ -30,7 +30,9 @@ func (n *Node) copySignedGenerations(source networkAnswer) (hasUnprovenResult bo
 	if signed == nil {
 		return true, nil
 	}
-	return false, n.updateNetwork(func(files *NetworkFiles) error { return n.extendGenerations(files, n.removeForeignMoves(files, signed)) })
+	return false, n.updateNetwork(func(files *NetworkFiles) error {
+		return n.extendGenerations(files, n.removeForeignMoves(files, signed))
+	})
 }
 
 // checkMissedGenerations refuses a generation list that contradicts a generation which this node lacks, and in which this collector

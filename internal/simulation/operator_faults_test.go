@@ -88,6 +88,7 @@ func (o *operators) restoreNodes(backup diskImage, files installedFiles, downtim
 	assert.RequireNoError(o.t, errors.Join(err, applyReset(reset)))
 	for _, h := range nodes {
 		h.files = nodes[0].files
+		h.files.network.SilentSlots = 0
 	}
 	// A backup from before the first descriptor keeps its first file.
 	for _, approvals := range nodes[0].files.approvals {
@@ -138,7 +139,7 @@ func (o *operator) replaceNode(h *host) {
 		assert.RequireNoError(o.t, n.SaveMemberships(change.Memberships))
 		h.stop(0, false)
 		h.downUntil = never
-		assert.RequireNoError(o.t, applyReset(reset))
+		assert.RequireNoError(o.t, errors.Join(applyReset(reset), n.ClearSilentSlot(h.slot)))
 		added.files = n.Files.(hostFiles).files
 		c.nodes[h.slot] = added
 		o.recordDiskLoss(c)

@@ -123,6 +123,8 @@ type Record struct {
 	Committed network.Generations `cbor:"committed"`
 	// CommittedDigests names every committed successor that the node has installed, also if another file has replaced it since.
 	CommittedDigests []codec.Digest `cbor:"committed_digests,omitempty"`
+	// SilentSlots has a bit for each slot whose node has not answered this one at a reset, or at any time since.
+	SilentSlots uint32 `cbor:"silent_slots,omitempty"`
 }
 
 // AddCommits extends CommittedDigests by the committed successors of generations.
