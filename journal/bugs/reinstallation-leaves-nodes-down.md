@@ -10,6 +10,6 @@
 
 **Not chosen.** Starting every enabled unit: an upgrade would then start a relay that its operator has stopped for a move, and so run two copies.
 
-**Cost.** None. The scripts still call `systemctl` directly, so they ignore `policy-rc.d`. They were tested with a stub of it, not with systemd.
+**Cost.** None. The installation asks `policy-rc.d` before a start or a restart. The removal stops the nodes in any case, since their binary goes. The scripts were tested with a stub of `systemctl`, not with systemd.
 
-**Test.** `TestReinstallationStartsTheNodesThatTheRemovalStopped`.
+**Tests.** `TestReinstallationStartsTheNodesThatTheRemovalStopped`, `TestInstallationStartsNoNodeThatThePolicyForbids`.

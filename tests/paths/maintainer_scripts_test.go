@@ -17,18 +17,31 @@ case "$1" in
 list-units) sed 's/$/ loaded active running A node/' "$units" ;;
 stop) : >"$units" ;;
 start) echo "$2" >>"$units" ;;
+try-restart) [ ! -f "$units-must-not-restart" ] ;;
 esac
 `
 
 // The scripts run in a mount namespace with an empty /run, and with stubs for every command that changes the machine.
 func TestReinstallationStartsTheNodesThatTheRemovalStopped(t *testing.T) {
+	checkReinstallation(t, "exit 0", runningUnits)
+}
+
+func TestInstallationStartsNoNodeThatThePolicyForbids(t *testing.T) {
+	checkReinstallation(t, `touch "$(dirname "$0")/units-must-not-restart"; exit 101`, "")
+}
+
+const runningUnits = "kalcount-keeper@a.service\nkalcount-relay@b.service\n"
+
+// checkReinstallation takes the body of the script policy-rc.d.
+func checkReinstallation(t *testing.T, policyScript, expectedUnits string) {
 	if exec.Command("unshare", "--mount", "mount", "-t", "tmpfs", "none", "/run").Run() != nil {
 		t.Skip("needs a mount namespace")
 	}
-	const runningUnits = "kalcount-keeper@a.service\nkalcount-relay@b.service\n"
 	for _, action := range []string{"configure", "abort-remove"} {
 		directory := t.TempDir()
-		for name, text := range map[string]string{"systemctl": fakeSystemctl, "getent": "#!/bin/sh\n", "install": "#!/bin/sh\n", "units": runningUnits} {
+		for name, text := range map[string]string{
+			"systemctl": fakeSystemctl, "getent": "#!/bin/sh\n", "install": "#!/bin/sh\n", "units": runningUnits, "policy-rc.d": "#!/bin/sh\n" + policyScript,
+		} {
 			assert.RequireNoError(t, os.WriteFile(filepath.Join(directory, name), []byte(text), 0o700))
 		}
 		// The second installation must start nothing, since its operator may have stopped a node on purpose.
@@ -38,8 +51,8 @@ func TestReinstallationStartsTheNodesThatTheRemovalStopped(t *testing.T) {
 		command.Dir = "../../packaging/debian"
 		command.Env = append(os.Environ(), "PATH="+directory+":"+os.Getenv("PATH"))
 		output, err := command.CombinedOutput()
-		if units, _ := os.ReadFile(filepath.Join(directory, "units")); err != nil || string(units) != runningUnits {
-			t.Errorf("after %s the running units are %q, expected %q; error %v: %s", action, units, runningUnits, err, output)
+		if units, _ := os.ReadFile(filepath.Join(directory, "units")); err != nil || string(units) != expectedUnits {
+			t.Errorf("after %s the running units are %q, expected %q; error %v: %s", action, units, expectedUnits, err, output)
 		}
 	}
 }
