@@ -2,7 +2,7 @@ package keeper
 
 import (
 	"github.com/kalvane/kalcount/internal/identity"
-	"github.com/kalvane/kalcount/internal/ledger"
+	"github.com/kalvane/kalcount/internal/keyshare"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
@@ -15,11 +15,11 @@ func (k *Keeper) handleResultReservation(peer identity.PublicKey, request *proto
 	if _, refusal := k.authorizeTally(peer, request.Round); refusal != nil {
 		return refusal
 	}
-	siblings, refusal := k.listReservingSiblings(request.Round)
+	nodeCount, refusal := k.countReservingNodes(request.Round)
 	if refusal != nil {
 		return refusal
 	}
-	k.ledger.ReserveAtMajority(request, siblings, func(err error) {
+	k.ledger.ReserveAtMajority(request, nodeCount, func(err error) {
 		if err != nil {
 			respond(protocol.Refuse(protocol.Unavailable, "round %s: no majority of the nodes accepts the result: %v", request.Round, err))
 			return
@@ -29,21 +29,21 @@ func (k *Keeper) handleResultReservation(peer identity.PublicKey, request *proto
 	return nil
 }
 
-// listReservingSiblings returns the other nodes that run round id, or none if this node has stored its result.
-func (k *Keeper) listReservingSiblings(id protocol.RoundID) ([]ledger.PeerStatus, *protocol.Refusal) {
+// countReservingNodes returns the number of nodes that run round id, or 1 if this node has stored its result.
+func (k *Keeper) countReservingNodes(id protocol.RoundID) (int, *protocol.Refusal) {
 	k.decisionMutex.Lock()
 	defer k.decisionMutex.Unlock()
 	entry := k.ledger.Get(id)
 	if entry == nil {
-		return nil, protocol.Refuse(protocol.Unavailable, "node %d lacks the descriptor of round %s", k.env.NodeIndex, id)
+		return 0, protocol.Refuse(protocol.Unavailable, "node %d lacks the descriptor of round %s", k.env.NodeIndex, id)
 	}
 	if entry.Inventory.HasResult() {
-		return nil, nil
+		return 1, nil
 	}
 	r := k.getReplica(entry.Times)
 	k.refreshReplica(r)
 	if refusal := k.checkMember(r); refusal != nil || k.isSingle(r) {
-		return nil, refusal
+		return 1, refusal
 	}
-	return k.listSiblings(), nil
+	return keyshare.NodeCount, nil
 }

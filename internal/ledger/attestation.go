@@ -68,27 +68,28 @@ func (l *Ledger) reserveResult(round *protocol.Round, summary codec.Digest, done
 	for _, keeper := range round.Network.Keepers {
 		Request(l, keeper.PublicKey, request, l.GetTiming().RequestTimeout, func(_ *protocol.Confirmation, err error) { recordOutcome(err) })
 	}
-	var siblings []PeerStatus
-	if round.TallyNodeCount >= network.ReplicaCount {
-		siblings = l.ListNodes(l.key)
-	}
-	l.ReserveAtMajority(request, siblings, recordOutcome)
+	l.ReserveAtMajority(request, round.TallyNodeCount, recordOutcome)
 }
 
-// ReserveAtMajority calls done with nil once a majority of this node and siblings have accepted request.
-func (l *Ledger) ReserveAtMajority(request *protocol.ResultReservation, siblings []PeerStatus, done func(error)) {
-	endpoints := make([]network.Collector, len(siblings))
-	for index, status := range siblings {
-		endpoints[index] = status.Collector
-	}
-	neededCount := node.ComputeMajority(len(siblings) + 1)
-	if refusal, isRefused := l.HandleResultReservation(request).(*protocol.Refusal); !isRefused {
-		neededCount--
-	} else if len(siblings) == 0 {
+// ReserveAtMajority calls done with nil once a majority of the round's nodes, which are this collector's first nodeCount, have
+// accepted request. This node answers alone for a round of one node.
+func (l *Ledger) ReserveAtMajority(request *protocol.ResultReservation, nodeCount int, done func(error)) {
+	refusal, isRefused := l.HandleResultReservation(request).(*protocol.Refusal)
+	if nodeCount <= 1 && isRefused {
 		done(refusal)
 		return
 	}
-	node.RequestQuorum(l.env, endpoints, request, l.GetTiming().RequestTimeout, neededCount, nil, func(_ []*protocol.Confirmation, err error) { done(err) })
+	var siblings []network.Collector
+	for _, status := range l.ListNodes(l.key) {
+		if status.Slot < nodeCount {
+			siblings = append(siblings, status.Collector)
+		}
+	}
+	neededCount := node.ComputeMajority(nodeCount)
+	if !isRefused && (l.env.NodeIndex < nodeCount || nodeCount <= 1) {
+		neededCount--
+	}
+	node.RequestQuorum(l.env, siblings, request, l.GetTiming().RequestTimeout, neededCount, nil, func(_ []*protocol.Confirmation, err error) { done(err) })
 }
 
 // HandleResultReservation answers a sibling. An honest keeper's signatures are deterministic, so only a dishonest one causes a refusal.

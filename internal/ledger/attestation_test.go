@@ -20,7 +20,12 @@ import (
 
 // newCertifiedCluster returns a cluster with a certified round, and two valid results that differ in the release of keeper 2.
 func newCertifiedCluster(t *testing.T, nodeCount int) (c *cluster, round *protocol.Round, results [2]*protocol.Result) {
-	c = newCluster(t, nodeCount)
+	return newGrownCertifiedCluster(t, nodeCount, nodeCount)
+}
+
+// newGrownCertifiedCluster is newCertifiedCluster for a round that was described when the tally had nodeCount of its presentCount nodes.
+func newGrownCertifiedCluster(t *testing.T, nodeCount, presentCount int) (c *cluster, round *protocol.Round, results [2]*protocol.Result) {
+	c = newCluster(t, presentCount)
 	c.runFor(time.Minute)
 	descriptor := c.peers.BuildRound(t, roundID).Descriptor
 	descriptor.TallyNodeCount, descriptor.ShardCount = nodeCount, nodeCount
@@ -92,6 +97,21 @@ func TestNodesOfTheTallyAssembleOnlyOneOfTwoResults(t *testing.T) {
 	}
 	if c.expectOneResult(); errs[0] != nil || !errors.Is(errs[1], ledger.ErrNotReserved) {
 		t.Errorf("the nodes have the errors %v, expected none and %v", errs, ledger.ErrNotReserved)
+	}
+}
+
+// The tally has grown from three nodes to five.
+func TestReservationNeedsAMajorityOfTheRoundsNodes(t *testing.T) {
+	for downSlots, expected := range map[[3]int]error{{2, 3, 4}: nil, {1, 2, 2}: ledger.ErrNotReserved} {
+		c, _, results := newGrownCertifiedCluster(t, 3, 5)
+		for _, slot := range downSlots {
+			c.nodes[slot].isDown = true
+		}
+		actual := errors.ErrUnsupported
+		c.nodes[0].AddResult(c.nodes[0].Get(roundID), results[0].Releases, func(err error) { actual = err })
+		if c.runFor(time.Second); !errors.Is(actual, expected) {
+			t.Errorf("without the nodes %v the error is %v, expected %v", downSlots, actual, expected)
+		}
 	}
 }
 

@@ -64,7 +64,7 @@ func (r unresponsiveRuntime) Call(peer network.Collector, request protocol.Messa
 	reservation, isReservation := request.(*protocol.ResultReservation)
 	switch {
 	case isReservation && peer.PublicKey != r.caller && !target.isDown:
-		target.ReserveAtMajority(reservation, target.ListNodes(peer.PublicKey), func(err error) {
+		target.ReserveAtMajority(reservation, len(target.ListOwnNodes()), func(err error) {
 			r.Go(func() { done(new(protocol.Confirmation), err) })
 		})
 	case target.refusesKeys:
