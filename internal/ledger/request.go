@@ -15,6 +15,10 @@ import (
 // intercontinental round trip with a write at a majority, and is far below a poll's timeout.
 const hedgeDelay = 700 * time.Millisecond
 
+// failedRequestCost is the time by which each node's failure of one call delays the failure of another. Callers retry soon after a
+// failure, so without it their rate would grow with the product of rounds, keepers and nodes.
+const failedRequestCost = 10 * time.Millisecond
+
 // hedgedCall is a request to a collector that has no outcome yet. The ledger's mutex guards it.
 type hedgedCall struct {
 	collector identity.PublicKey
@@ -35,6 +39,8 @@ type hedgedCall struct {
 	isLongRunning bool
 	polledAt      time.Time
 	isDone        bool
+	// failsAt is the uptime at which a call that every node has failed returns its error, or 0.
+	failsAt time.Duration
 }
 
 // choosePeer returns the best node of a collector that is not in targets, or nil. Nodes of this collector start at
@@ -173,7 +179,23 @@ func (l *Ledger) recordAnswer(call *hedgedCall, p *peer, err error) (isOutcome b
 	call.failed = append(call.failed, p)
 	call.failedAt = l.env.Now()
 	call.isDone = !l.sendToNextNode(call) && len(call.errs) >= len(call.targets)
-	return call.isDone, call.selectError()
+	return call.isDone && !l.delayFailure(call), call.selectError()
+}
+
+// delayFailure reports whether hedgeCalls returns the error of call, because other calls are failing too.
+func (l *Ledger) delayFailure(call *hedgedCall) bool {
+	var delay time.Duration
+	for _, other := range l.hedgedCalls {
+		if other != call && (!other.isDone || other.failsAt > 0) {
+			delay += time.Duration(len(other.errs)) * failedRequestCost
+		}
+	}
+	if delay == 0 || !slices.Contains(l.hedgedCalls, call) {
+		return false
+	}
+	call.failsAt = l.env.GetUptime() + min(delay, hedgeDelay)
+	l.env.Wake()
+	return true
 }
 
 func isRefusal(err error) bool { return errors.As(err, new(*protocol.Refusal)) }
@@ -227,6 +249,13 @@ func (l *Ledger) measureIdleTime(call *hedgedCall) time.Duration {
 func (l *Ledger) hedgeCalls(alarm *node.Alarm) {
 	uptime := l.env.GetUptime()
 	l.hedgedCalls = slices.DeleteFunc(l.hedgedCalls, func(call *hedgedCall) bool {
+		if call.failsAt > 0 {
+			isDue := alarm.PollDeadline(alarm.Now.Add(call.failsAt - uptime))
+			if isDue {
+				call.fail(call.selectError())
+			}
+			return isDue
+		}
 		if call.isDone || !alarm.PollDeadline(alarm.Now.Add(hedgeDelay-l.measureIdleTime(call))) || l.awaitWorkingNode(call, alarm) {
 			return call.isDone
 		}

@@ -222,3 +222,30 @@ func TestNewResultIsAwaitedFromASiblingForOneTimeout(t *testing.T) {
 		t.Error("keeper-1/1 lacks the result after the timeout")
 	}
 }
+
+// Each caller repeats its request 100 ms after a failure at the latest, like the tally for four rounds and six kinds of request.
+func TestRetriesOfManyCallersShareOneRate(t *testing.T) {
+	const callerCount, secondCount, maxRate = 24, 5, 150
+	c := newCluster(t, 3)
+	c.runFor(0)
+	for _, n := range c.nodes {
+		n.answer = protocol.Refuse(protocol.Unavailable, "keeper is catching up")
+	}
+	idleCount := callerCount
+	for range 10 * secondCount {
+		for ; idleCount > 0; idleCount-- {
+			ledger.Request(c.nodes[0].Ledger, c.peers.Generations[0].Keepers[0].PublicKey, &protocol.TimeRequest{}, time.Minute, func(_ *protocol.TimeResponse, err error) {
+				assert.ExpectError(t, err, "catching up")
+				idleCount++
+			})
+		}
+		c.runFor(100 * time.Millisecond)
+	}
+	requestCount := 0
+	for _, n := range c.nodes {
+		requestCount += n.requestCount
+	}
+	if rate := requestCount / secondCount; rate > maxRate || rate < maxRate/2 {
+		t.Errorf("the keeper gets %d requests per second, expected %d to %d", rate, maxRate/2, maxRate)
+	}
+}

@@ -17,6 +17,9 @@ Those polls are now 0.5 s apart. On the commit on which the seed fails, that lea
 **A fifth case.** After a restore (seed 438580 of `restores`), two rounds awaited consents at once. Each polled four siblings on a schedule of its own, which made 226 requests in a second.
 The rounds of a node now share 100 requests per second. A token bucket like the pacer was not used, because a stuck round could drain it before a new one.
 
+**The rest of the kind.** After a restore of every collector (seeds 648807, and 698187 of `restores`), the tally repeated each round's request to each keeper every 25 to 50 ms, and each refusal went on to two more nodes. Both seeds later passed by chance, because other changes had moved their schedules, and the second then failed again with 408 calls.
+The failure of a call to a replicated collector now returns 10 ms later for each node that has failed another running call, and at most 700 ms later. A single failure returns at once. The two seeds have 168 and 307 calls in place of 287 and 408, and `TestRetriesOfManyCallersShareOneRate` had 720 per second before.
+
 **Cost.** After a start, a node of five or more joins its registers up to 0.5 s later, and a sibling's join shows up to 0.5 s later. Three nodes poll for consents every 20 ms at first, instead of 5.
 
 **Test.** `TestRoundsThatAwaitConsentsShareOneRequestRate` (270 requests per second before), `TestRequestsOfManyFormerRunsCauseOnePoll`, `TestJoiningNodesArePolledAtABoundedRate`, and the simulation's limit on calls.
