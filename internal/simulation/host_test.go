@@ -58,6 +58,9 @@ type host struct {
 	frames    map[framePosition]*frame
 	// bootCount is the number of the machine's reboots. rawOffset is the raw clock minus the unslewed monotonic clock.
 	bootCount int
+	// hasStartedInBoot is set once a process has run in the present boot, which began at bootedAt.
+	hasStartedInBoot bool
+	bootedAt         time.Duration
 	rawOffset time.Duration
 	// clockStepSum is the part of clockOffset that steps have caused.
 	clockStepSum   time.Duration
@@ -94,7 +97,7 @@ func (h *host) start() {
 	s.writeLog(h.name, "starts")
 	p := newProcess(h)
 	h.process = p
-	h.pausedUntil = s.now
+	h.pausedUntil, h.hasStartedInBoot = s.now, true
 	p.execute(func() {
 		hasControlPlane := s.operators != nil && h.role != relayRole
 		if hasControlPlane {

@@ -120,6 +120,11 @@ func (h *host) losePowerWithStep() {
 }
 
 func (h *host) beginBoot(downtime time.Duration) {
+	// A relay cannot place the frames of a boot in which it has not run.
+	if now := h.simulator.now; !h.hasStartedInBoot && h.role == relayRole && !h.identity.isBatch {
+		h.addInterval(eventsLost, min(h.bootedAt, now), now+downtime)
+	}
+	h.hasStartedInBoot, h.bootedAt = false, h.simulator.now+downtime
 	h.bootCount++
 	h.rawOffset -= h.readRawClock() + downtime
 	h.addInterval(rebooting, h.simulator.now, h.simulator.now+downtime)
