@@ -121,5 +121,6 @@ func (l *Ledger) hasRecentUnsearchedPeriod() bool {
 	if index := len(l.entries) - len(l.open) - unknownPeriodAlertRounds; index >= 0 {
 		since = int64(l.entries[index].ID)
 	}
-	return l.listUnsearchedPeriods().Overlaps(since, l.getGeneration().Start)
+	// A round that has waited for a lost keeper stays open for good, and the node lists it.
+	return l.listUnsearchedPeriods().Subtract(listPeriods(l.entries, false)).Overlaps(since, l.getGeneration().Start)
 }
