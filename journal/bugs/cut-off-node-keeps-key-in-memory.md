@@ -20,6 +20,8 @@ No vote precedes the round's end, so both leases now end at most 30 s after it o
 
 **Still open.** The key stays for up to 30 s, and for as long as the workers are paused too. A copy of its memory or of two key directories also outlives the vote. Take one execution in which the third machine is paused and one in which it is destroyed. The other two get the same messages in both, and must vote in the second, while in the first no instruction runs that could change its memory. Rebuilding the key only for each request would shorten the exposure, but the recovered seeds reveal as much. Threshold decapsulation would avoid the whole key, but Go has none for ML-KEM.
 
+**What it gives an attacker.** The key is of use only with the masked reports, so the attacker has had the tally during the round. That tally could withhold its proposal until it seizes the node, whose memory is then the same, and which must then have its key. So before the expiry the open part adds nothing, and after it a paused machine is a snapshot of memory. A node that can reach any collector erases the key when it sees the vote (`TestIsolatedNodeErasesTheKeyWhenItLearnsOfTheVote`).
+
 **Cost.** After such a cut, stall or stop, the node recovers its seeds again, as after a restart. One message per worker and quarter of a lease.
 
 **Test.** `TestIsolatedNodeKeepsOnlyItsShareAndVotesAfterItsReturn`, `TestWorkerEndsWithItsLease`, `TestRunningKeeperHoldsAShortLeaseAtAllTimes`; expected to fail: `TestPausedNodeHasNoKeyInMemoryAfterTheVote`.

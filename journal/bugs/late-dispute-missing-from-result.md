@@ -13,4 +13,13 @@ Found by an independent model, checking the proof of [a limit](copy-reaches-tall
 Without a new format, all keepers but the last could sign the same set again with more flags. The last keeper's only vote would keep the result unique while its disk lasts. After its loss, two certificates
 would give one round two files, which is worse than the missing flag. A ballot is also bound to the proposal's digest on three disks.
 
+**What no design fixes.** A notice that reaches the tally just before the deciding vote, and one just after it, give every party the same messages in the same order. That voter has the history of a round without a copy, and must vote. So only a notice that reaches a majority before their votes could be flagged.
+
+**Further attempts,** on paper:
+
+- The tally adds the flags when it assembles the result, which [every collector now reserves](lost-disk-forgets-reserved-result.md). That is wrong: reservations are in `state/`, which may be old everywhere, and a published round would get a second file.
+- The minority signs again once a majority has voted with more flags. That is safe, but an even number of keepers, or two notices, can split the votes without a majority, so one relay could cost rounds.
+- The tally withholds the result. Any relay could then cost every round.
+- Keeper 0 gets the proposal only while a majority answers. That keeps the running keepers' keys alive in the others' outage.
+
 **Test.** `TestNoticeBeforeMostKeepersHaveVoted`, expected to fail.
