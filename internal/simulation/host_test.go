@@ -61,7 +61,7 @@ type host struct {
 	// hasStartedInBoot is set once a process has run in the present boot, which began at bootedAt.
 	hasStartedInBoot bool
 	bootedAt         time.Duration
-	rawOffset time.Duration
+	rawOffset        time.Duration
 	// clockStepSum is the part of clockOffset that steps have caused.
 	clockStepSum   time.Duration
 	clockStepTimes []time.Duration
