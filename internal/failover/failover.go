@@ -124,14 +124,10 @@ func (s *Selector) Step(alarm *node.Alarm, waitingSince time.Time, isIdle bool) 
 	}
 	if sentAt := cmp.Or(waitingSince, probedAt); isProbing && progressAt.After(sentAt) {
 		// The probe travels behind a transfer. The longer that takes, the slower is the path, and the longer are its gaps.
-		timeout += max(progressAt.Sub(probedAt), 0) + progressAt.Sub(sentAt)/4
+		timeout += progressAt.Sub(sentAt) / 4
+		probedAt = slices.MaxFunc([]time.Time{probedAt, progressAt}, time.Time.Compare)
 	}
-	if s.pollRevisionProbeTime(alarm, s.answeredAt) {
-		// The node may be withholding a revision, which the relay must have before the start.
-		since := slices.MaxFunc([]time.Time{probedAt, s.revisionProbeTime}, time.Time.Compare)
-		timeout = min(timeout, max(s.computeBaseProbeTimeout(), since.Sub(probedAt)+s.nextStart.Sub(since)/2))
-	}
-	if s.Address != "" && (!slices.Contains(addresses, s.Address) || len(addresses) > 1 && isProbing && alarm.PollElapsed(probedAt, timeout)) {
+	if s.Address != "" && (!slices.Contains(addresses, s.Address) || len(addresses) > 1 && isProbing && s.pollNodeWait(alarm, probedAt, timeout)) {
 		s.Leave(errUnresponsive)
 	}
 	switch {
@@ -142,7 +138,7 @@ func (s *Selector) Step(alarm *node.Alarm, waitingSince time.Time, isIdle bool) 
 			delay += s.spread
 		}
 		// The delay can exceed the lead of a revision.
-		if alarm.PollElapsed(s.searchedAt, delay) || s.pollRevisionProbeTime(alarm, s.searchedAt) {
+		if s.pollSearchWait(alarm, delay) || s.pollRevisionProbeTime(alarm, s.searchedAt) {
 			// Each unanswered probe slows the search, in case the nodes are only busy.
 			s.searchedAt, s.searchDelay = alarm.Now, s.computeDialTime()*time.Duration(len(s.probes)+1)
 			// An address whose probe is still running takes no turn, or unresponsive nodes would delay the dial of one that is back.
@@ -154,7 +150,7 @@ func (s *Selector) Step(alarm *node.Alarm, waitingSince time.Time, isIdle bool) 
 		}
 	// A probe would wait behind a status in transfer, and get another copy of its descriptors.
 	case isProbing, waitingSince.IsZero() && !alarm.PollElapsed(progressAt, probeDelay):
-	case s.UrgentHeartbeatInterval > 0 && waitingSince.IsZero() && alarm.PollElapsed(s.answeredAt, s.UrgentHeartbeatInterval):
+	case s.UrgentHeartbeatInterval > 0 && waitingSince.IsZero() && s.pollNodeWait(alarm, s.answeredAt, s.UrgentHeartbeatInterval):
 		return []string{s.Address}
 	case len(addresses) == 1 && waitingSince.IsZero():
 	case s.pollReturnTime(alarm):
@@ -174,7 +170,7 @@ func (s *Selector) Step(alarm *node.Alarm, waitingSince time.Time, isIdle bool) 
 		}
 		// Probes would add to a burst, so they wait for half of its delay.
 		delay += s.burstDelay / 2
-		if alarm.PollElapsed(waitingSince, delay) && alarm.PollElapsed(s.answeredAt, interval) || len(addresses) > 1 && s.pollRevisionProbeTime(alarm, s.answeredAt) {
+		if s.pollNodeWait(alarm, waitingSince, delay) && s.pollNodeWait(alarm, s.answeredAt, interval) || len(addresses) > 1 && s.pollRevisionProbeTime(alarm, s.answeredAt) {
 			return []string{s.Address}
 		}
 	// An unresponsive node would hold a long poll for ever. The heartbeat also finds the preferred node once it is back.
@@ -196,11 +192,6 @@ func (s *Selector) closeSilentConnections(alarm *node.Alarm) {
 			s.Env.CloseIfSilent(s.tally.WithAddress(address), timeout)
 		}
 	}
-}
-
-// pollRevisionProbeTime reports whether revisionProbeTime has come after since.
-func (s *Selector) pollRevisionProbeTime(alarm *node.Alarm, since time.Time) bool {
-	return since.Before(s.revisionProbeTime) && alarm.PollDeadline(s.revisionProbeTime)
 }
 
 // pollReturnTime reports whether a relay in the queue of another node probes its preferred one. After restarts in turn, all relays

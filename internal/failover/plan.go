@@ -14,7 +14,6 @@ const (
 	idleInterval         = time.Minute
 	maxHeartbeatInterval = 10 * time.Minute
 	minStallTimeout      = 3 * time.Second
-	remainingTimeDivisor = 12
 	// minSilenceTimeout outlasts several retransmissions.
 	minSilenceTimeout = 5 * time.Second
 )
@@ -34,6 +33,8 @@ type plan struct {
 	maxExtraTimeout time.Duration
 	// revisionProbeTime is when the node in use must show that it runs before nextStart, or zero without a round.
 	revisionProbeTime, nextStart time.Time
+	// expiry is the earliest that LimitWaits has added, or zero.
+	expiry time.Time
 	// spread bounds the random delay before a dial, which keeps the relays of a large network from dialing at once.
 	spread time.Duration
 	// queueTime bounds the wait of a small request for a socket or for the link of the node in use.
@@ -70,28 +71,6 @@ func (s *Selector) UpdatePlan(tally network.Collector, membership *network.Membe
 			}
 		}
 	}
-}
-
-// LimitWaits follows UpdatePlan. It shortens each wait that a node's announcement has added, so that together they leave the relay time
-// to report and consent at another node before expiry.
-func (s *Selector) LimitWaits(expiry time.Time) {
-	if limit := expiry.Sub(s.Env.Now()) / remainingTimeDivisor; limit > 0 {
-		s.burstDelay = min(s.burstDelay, limit)
-		s.queueTime = min(s.queueTime, limit)
-		s.extraTimeout = min(s.extraTimeout, limit)
-	}
-}
-
-// computeRevisionProbeTime spreads the relays over one interval after the last time for a revision of the next descriptor. It
-// leaves time to turn to another node.
-func (s *Selector) computeRevisionProbeTime(round *protocol.Round) (probeTime, nextStart time.Time) {
-	const slotCount = 1024
-	schedule := round.Measurement.Schedule
-	seconds := int64(schedule.RoundDuration / time.Second)
-	nextStart = time.Unix((s.Env.Now().Unix()/seconds+1)*seconds, 0)
-	interval := protocol.ComputeSyncInterval(schedule)
-	offset := interval * time.Duration(protocol.HashRelay(s.Env.Key.Public())%slotCount) / slotCount
-	return nextStart.Add(-max(interval/2+offset, 3*minProbeTimeout/2)), nextStart
 }
 
 // ListAddresses returns every address of the tally, in order of preference.
@@ -137,7 +116,8 @@ func ComputeStallTimeout(round *protocol.Round) time.Duration {
 
 // ComputeLeaveTimeout is ComputeStallTimeout for this relay, whose answers a full link can delay as it does its probes.
 func (s *Selector) ComputeLeaveTimeout(round *protocol.Round) time.Duration {
-	return ComputeStallTimeout(round) + s.burstDelay
+	timeout := ComputeStallTimeout(round)
+	return s.limitWait(s.Env.Now(), timeout+s.burstDelay, timeout, 1)
 }
 
 // drawDelay returns a uniformly random duration below limit, or zero if there is none.

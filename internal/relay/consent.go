@@ -180,7 +180,7 @@ func (l *link) pollConsentHeartbeat(alarm *node.Alarm) time.Duration {
 		if l.closingRound != 0 && l.closingRound < round.ID {
 			deadline = deadline.Add(l.closingRound.Time().Sub(round.ID.Time()))
 		}
-		if alarm.PollDeadline(deadline.Add(time.Duration((1 + round.delayFraction) * float64(grace/8)))) {
+		if alarm.PollDeadline(deadline.Add(time.Duration((1 + round.delayFraction) * float64(min(grace, round.Measurement.Schedule.PublishTimeout)/8)))) {
 			return max(grace/4, time.Second)
 		}
 	}
