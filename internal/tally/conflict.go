@@ -65,10 +65,8 @@ func (t *Tally) storeConflict(id protocol.RoundID, descriptor codec.Digest, rela
 
 // answerLateNotice records a late dispute, if the result of entry includes the relay peer.
 func (t *Tally) answerLateNotice(peer identity.PublicKey, entry *ledger.Entry) *protocol.Refusal {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if now := t.env.Now(); now.Before(entry.Times.GetInclusionCutoff()) && entry.Network.Tally.PublicKey == t.key {
-		included := t.loadIncludedSet(entry, now)
+	if showsInclusion(entry, t.env.Now()) && entry.Network.Tally.PublicKey == t.key {
+		included := t.loadIncludedSet(entry)
 		if included == nil {
 			return refuseUnstoredNotice(entry.ID)
 		}

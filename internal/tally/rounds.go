@@ -22,6 +22,8 @@ type round struct {
 	closing     closing
 	// closedAt is when this run of the node saw the round's outcome.
 	closedAt time.Time
+	// isLoadingIncludedSet delays the announcement of the outcome.
+	isLoadingIncludedSet bool
 	// clampedAt is the argument of the latest clampStoredTimes.
 	clampedAt time.Time
 }

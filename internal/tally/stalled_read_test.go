@@ -25,8 +25,8 @@ func (s *stalledReadStore) Read(name string) ([]byte, error) {
 	return s.Store.Read(name)
 }
 
-// The read holds the tally's mutex, so the node does nothing else, and its siblings must take over.
-func TestNodeFailsItsPollsWhileTheReadOfAResultStalls(t *testing.T) {
+// restartWithStalledReads returns a cluster with a result that its node has not read.
+func restartWithStalledReads(t *testing.T) (*cluster, *stalledReadStore) {
 	c := newReportingCluster(t, 1)
 	c.sendReports(0xff)
 	c.requireTotal(0xff)
@@ -36,6 +36,29 @@ func TestNodeFailsItsPollsWhileTheReadOfAResultStalls(t *testing.T) {
 	c.nodes[0].RunUntilIdle(c.nodes[0].tally, c.answerCall)
 	store := &stalledReadStore{Store: c.nodes[0].disk.Store}
 	c.nodes[0].disk.Store = store
+	return c, store
+}
+
+func TestReadOfAResultHoldsNoMutexOfTheTally(t *testing.T) {
+	for _, request := range []protocol.Message{
+		&protocol.StatusRequest{Rounds: []protocol.HeldRound{{Round: nodetest.RoundID}}}, &protocol.ConflictNotice{Round: nodetest.RoundID},
+	} {
+		c, store := restartWithStalledReads(t)
+		hasStepped := false
+		store.duringRead = func() {
+			// This does not return if the reader holds the mutex.
+			c.nodes[0].tally.Step()
+			hasStepped = true
+		}
+		if c.nodes[0].tally.Handle(nodetest.GetRelayKey(0).Public(), request, func(protocol.Message) {}); !hasStepped {
+			t.Errorf("%T has read no result", request)
+		}
+	}
+}
+
+// The node cannot answer the relays, so its siblings must take over.
+func TestNodeFailsItsPollsWhileTheReadOfAResultStalls(t *testing.T) {
+	c, store := restartWithStalledReads(t)
 	var answer protocol.Message
 	store.duringRead = func() {
 		c.nodes[0].SetTime(c.nodes[0].Runtime.Now().Add(time.Minute))

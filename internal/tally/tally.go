@@ -33,17 +33,18 @@ const (
 
 // Tally implements node.Machine and node.Server.
 type Tally struct {
-	env         *node.Environment
-	key         identity.PublicKey
-	ledger      *ledger.Ledger
-	audits      *audit.Recorder
-	incarnation uint64
-	buffers     operationBuffers
-	pacer       register.Pacer
-	outages     outageDetector
-	pendingSets pendingSetWriter
-	uploads     *grant.Queue
-	blocks      blocklist
+	env          *node.Environment
+	key          identity.PublicKey
+	ledger       *ledger.Ledger
+	audits       *audit.Recorder
+	incarnation  uint64
+	buffers      operationBuffers
+	pacer        register.Pacer
+	outages      outageDetector
+	pendingSets  pendingSetWriter
+	uploads      *grant.Queue
+	blocks       blocklist
+	includedSets includedSetCache
 	// extraTimeout bounds protocol.Status.ExtraTimeout, as of the latest Step.
 	extraTimeout atomic.Int64
 	// firstUse is the content of the file firstUseName, or 0 until it is known.
@@ -71,7 +72,6 @@ type Tally struct {
 	draftCache                 draftCache
 	announcer                  announcer
 	tables                     tableServer
-	includedSets               []includedSet
 	priority                   priority
 	drain                      drain
 	// announcedReturns holds, by slot, the ReachableSince for which announceJoins has run.
@@ -163,11 +163,14 @@ func (t *Tally) stepRound(r *round, alarm *node.Alarm, timing ledger.Timing) boo
 	if !entry.IsClosed() {
 		return true
 	}
+	if r.closedAt.IsZero() {
+		t.prefetchIncludedSet(r, entry)
+	}
 	if r.closedAt.IsZero() || r.closedAt.After(alarm.Now) {
 		r.closedAt = alarm.Now
 	}
 	// Relays learn the outcome one SyncInterval later, so that the answers to them do not delay readers' requests.
-	return !alarm.PollDeadline(r.closedAt.Add(timing.SyncInterval)) || r.collection != nil
+	return !alarm.PollDeadline(r.closedAt.Add(timing.SyncInterval)) || r.collection != nil || r.isLoadingIncludedSet
 }
 
 // GetRequestLimit implements node.Server. A relay is admitted if an open round that has not long expired or an approved roster lists it.
