@@ -187,6 +187,8 @@ type ProgressResponse struct {
 	Commitment Commitment `cbor:"commitment,omitzero"`
 	// ProposalTime is when the node, as an active coordinator, expects to have a pending proposal, in Unix milliseconds.
 	ProposalTime int64 `cbor:"draft_time,omitempty"`
+	// IsClosing is set once the node has sent a keeper the round's proposal or result.
+	IsClosing bool `cbor:"is_closing,omitempty"`
 }
 
 // ResendRequest lists the included enrollments whose parts a keeper lacks. The answer is a Confirmation.

@@ -31,7 +31,7 @@ type closing struct {
 	assembly    node.Retry
 	failure     error
 	standby     standby
-	// isActive is set once this node has signed the proposal or taken over the votes. It then waits for no other node.
+	// isActive is set once this node has signed the proposal or taken over the votes. It then waits for no earlier slot.
 	isActive bool
 	// startedAt is when this node sent its first request with a proposal or a result, and transferTime when a request was last in transfer.
 	startedAt, transferTime time.Time
@@ -78,7 +78,14 @@ func (t *Tally) advanceKeepers(r *round, entry *ledger.Entry, alarm *node.Alarm,
 		})
 	}
 	state.standby.recordProgress(countClosingSteps(entry.Inventory), alarm.Now)
-	if state.isActive || state.standby.pollTakeover(t, len(due) > 0, t.estimateStepTimes(r, entry, alarm.Now, timing), alarm, timing) {
+	precedes := func(slot int) bool {
+		if t.isEarlierSlot(slot) {
+			return !state.isActive
+		}
+		// A node that returns would repeat every transfer of the one that has taken over.
+		return state.startedAt.IsZero() && slot < len(r.progress.siblings) && r.progress.siblings[slot].isClosing
+	}
+	if state.standby.pollTakeover(t, len(due) > 0, precedes, t.estimateStepTimes(r, entry, alarm.Now, timing), alarm, timing) {
 		state.isActive = state.isActive || len(due) > 0 && entry.Inventory.Votes != 0
 		for _, sendRequest := range due {
 			sendRequest()

@@ -116,6 +116,7 @@ func (t *Tally) addProposalProgress(c *collection, response *protocol.ProgressRe
 	if r := t.findRound(c.round.ID); r != nil && r.collection == c {
 		response.Commitment = r.consents.announced
 		response.ProposalTime = max(r.coordinator.proposalTime.UnixMilli(), 0)
+		response.IsClosing = !r.closing.startedAt.IsZero()
 	}
 }
 

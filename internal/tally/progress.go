@@ -62,6 +62,8 @@ type siblingProgress struct {
 	residueCursor  protocol.ResidueCursor
 	reachableSlots uint32
 	responsiveness responsiveness
+	// isClosing is that of the latest answer.
+	isClosing bool
 	// serviceStart is that of the latest answer that had one, and serviceConfirmedAt when its request was sent.
 	serviceStart, serviceConfirmedAt time.Time
 	// proposalTime is the latest that the node has announced, or zero.
@@ -126,6 +128,7 @@ func (t *Tally) stepProgress(r *round, entry *ledger.Entry, alarm *node.Alarm, t
 			if err == nil && r.collection == c {
 				state.lastKeeperOutage = findLatest(state.lastKeeperOutage, time.UnixMilli(response.LastKeeperOutage))
 				sibling.reachableSlots = response.ReachableSlots
+				sibling.isClosing = response.IsClosing
 				if response.ServiceStart != 0 {
 					sibling.serviceStart = time.UnixMilli(response.ServiceStart)
 					sibling.serviceConfirmedAt = sentAt

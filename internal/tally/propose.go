@@ -89,7 +89,7 @@ func (t *Tally) stepCoordinator(r *round, entry *ledger.Entry, alarm *node.Alarm
 	if !state.isActive {
 		state.standby.recordProgress(c.countCompletedSteps(), alarm.Now)
 		state.standby.transferTime = c.getTransferTime()
-		state.isActive = state.standby.pollTakeover(t, hasProposal || alarm.PollDeadline(findEarliest(deadline, lastWait)), t.estimateWriteTimes(r, timing), alarm, timing)
+		state.isActive = state.standby.pollTakeover(t, hasProposal || alarm.PollDeadline(findEarliest(deadline, lastWait)), t.isEarlierSlot, t.estimateWriteTimes(r, timing), alarm, timing)
 	}
 	// The attempts of a node that is cut off would only preempt the one that has taken over.
 	if !state.isActive || t.lacksMajorityOf(c.proposal.Slots) {

@@ -222,9 +222,12 @@ func (s *standby) recordProgress(completedCount int, now time.Time) {
 	}
 }
 
-// pollTakeover reports whether every earlier coordinator is unreachable or cut off, or has had its time since the task became due.
+// isEarlierSlot reports whether the node in slot takes a task before this one.
+func (t *Tally) isEarlierSlot(slot int) bool { return slot < t.env.NodeIndex }
+
+// pollTakeover reports whether every node that precedes accepts is unreachable or cut off, or has had its time since the task became due.
 // writeTimes extends that time by slot, and also counts from lastProgress. It may be nil.
-func (s *standby) pollTakeover(t *Tally, isDue bool, writeTimes map[int]time.Duration, alarm *node.Alarm, timing ledger.Timing) bool {
+func (s *standby) pollTakeover(t *Tally, isDue bool, precedes func(slot int) bool, writeTimes map[int]time.Duration, alarm *node.Alarm, timing ledger.Timing) bool {
 	if !isDue {
 		s.dueSince = time.Time{}
 	} else if s.dueSince.IsZero() {
@@ -239,7 +242,7 @@ func (s *standby) pollTakeover(t *Tally, isDue bool, writeTimes map[int]time.Dur
 		isWorking := sibling.IsReachable && !sibling.ReachesNoSibling
 		isUnpolled := sibling.LastContact.IsZero() && sibling.LastError == nil
 		// A sibling that this run has not polled yet may well be running.
-		if sibling.Slot < t.env.NodeIndex && (isWorking || isUnpolled) {
+		if precedes(sibling.Slot) && (isWorking || isUnpolled) {
 			delay += min(max(2*timing.SyncInterval, minTakeoverDelay)+writeTimes[sibling.Slot], maxTakeoverDelay)
 			idleSince = findLatest(idleSince, sibling.LinkBusyAt)
 			progressTimeout += min(writeTimes[sibling.Slot], maxTakeoverDelay)
