@@ -79,7 +79,7 @@ func formatVerdict(isMet bool) string {
 
 func printOutcome(name string, s scenario, measured outcome) {
 	healthyCount := s.countHealthyRelays()
-	fmt.Printf("\n%s\n", name)
+	fmt.Printf("\n%s, at %.3g Mbit/s\n", name, measured.megabitRate)
 	fmt.Printf("  included:    %d, expected %d: %s\n", measured.includedCount, healthyCount, formatVerdict(measured.includedCount >= healthyCount))
 	fmt.Printf("  bytes:       %.3f times the uploads (%.3f without the time between the bursts)", measured.byteRatio, measured.burstByteRatio)
 	if !s.destroysNode {

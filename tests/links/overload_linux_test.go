@@ -37,7 +37,7 @@ func TestPlannedRateCarriesEveryReport(t *testing.T) {
 	const plannedMegabitRate = 0.21
 	s := scenario{
 		relayCount: 300, tallyNodeCount: 3, isSmall: true, megabitRate: plannedMegabitRate / degradedFraction, degradedNodeCount: 3,
-		reportGrace: 2 * time.Minute, enrollWindow: time.Minute, endsAfterReports: true,
+		reportGrace: 2 * time.Minute, enrollWindow: time.Minute,
 	}
 	if confirmedCount := len(runScenario(t, s).confirmationTimes); confirmedCount != s.relayCount {
 		t.Errorf("%d reports are confirmed by the round's expiry, expected %d", confirmedCount, s.relayCount)

@@ -75,6 +75,9 @@ type scenario struct {
 	isLarge, isSmall bool
 	// megabitRate applies to each direction of the link of each collector's node.
 	megabitRate float64
+	// rateFactor, unless it is 0, replaces megabitRate by that multiple of what plan states for each node, from the opening of the first
+	// enroll window. It needs reportGrace and enrollWindow.
+	rateFactor float64
 	// roundTrip applies between any two hosts, and lossProbability to each packet.
 	roundTrip       time.Duration
 	lossProbability float64
@@ -88,13 +91,13 @@ type scenario struct {
 	startsAtOnce bool
 	// reportGrace and enrollWindow are 0 for periods that suffice for the links.
 	reportGrace, enrollWindow time.Duration
-	// endsAfterReports omits the closing.
-	endsAfterReports bool
 }
 
 // outcome holds the measurements of a scenario.
 type outcome struct {
 	includedCount int
+	// megabitRate is that of the tally's links.
+	megabitRate float64
 	// enrollTime is from the opening of the enroll window to the last confirmed enrollment.
 	enrollTime time.Duration
 	// confirmationTimes counts from the first report's request, and is in ascending order.
@@ -121,7 +124,9 @@ type run struct {
 	hosts []*host
 	// meanReportSize is in bytes.
 	meanReportSize int
-	relays         sync.WaitGroup
+	// keeperMegabitRate replaces megabitRate at the keepers, unless it is 0.
+	keeperMegabitRate float64
+	relays            sync.WaitGroup
 }
 
 func (s scenario) getByteRate() float64 { return s.megabitRate * bytesPerMegabit }
@@ -147,9 +152,17 @@ func (s scenario) chooseSchedule(meanReportSize int) (schedule measurement.Sched
 	schedule.EnrollWindow = cmp.Or(s.enrollWindow, estimateTime(10*time.Second, 4*time.Millisecond, 22_000, s.tallyNodeCount))
 	schedule.ReportGrace = cmp.Or(s.reportGrace, estimateTime(20*time.Second, 0, meanReportSize*4/3, s.countRemainingNodes()))
 	schedule.PublishTimeout = estimateTime(time.Minute, 0, meanReportSize*2, s.countRemainingNodes())
+	if s.rateFactor > 0 {
+		connectTime = estimateTime(15*time.Second, 3*time.Millisecond, 0, 1)
+	}
 	earliestStart := time.Now().Add(connectTime + schedule.EnrollWindow).Unix()
 	var bestEnd time.Time
-	for duration := schedule.EnrollWindow; duration < 3*schedule.EnrollWindow; duration += time.Second {
+	minDuration := schedule.EnrollWindow
+	if s.rateFactor > 0 {
+		minDuration = plannedWindowCount * schedule.EnrollWindow
+		schedule.PublishTimeout = plannedGraceCount * schedule.ReportGrace
+	}
+	for duration := minDuration; duration < 3*minDuration; duration += time.Second {
 		seconds := int64(duration.Seconds())
 		start := protocol.RoundID((earliestStart + seconds - 1) / seconds * seconds)
 		isFirstRound := time.Until(start.Time().Add(-duration)) < schedule.EnrollWindow
@@ -162,7 +175,7 @@ func (s scenario) chooseSchedule(meanReportSize int) (schedule measurement.Sched
 	return schedule, id
 }
 
-// runScenario fails t unless the round is published with an exact total and every relay that is not slow, or s.endsAfterReports is set.
+// runScenario fails t unless the round is published with an exact total and every relay that is not slow.
 func runScenario(t testing.TB, s scenario) (measured outcome) {
 	requireNamespaces(t)
 	binary := harness.GetBinaries(t).Kalcount
@@ -184,9 +197,7 @@ func runScenario(t testing.TB, s scenario) (measured outcome) {
 		published <- waitForResult(ctx, client, id, deadline)
 	}()
 	measured = r.measureBurst(ctx, id.Time().Add(-schedule.EnrollWindow))
-	if s.endsAfterReports {
-		return measured
-	}
+	measured.megabitRate = r.megabitRate
 	if view := <-published; view == nil {
 		t.Errorf("round %s has no result by its expiry or by -run-timeout", id)
 	} else {
@@ -223,6 +234,9 @@ func (r *run) writeFiles() (id protocol.RoundID) {
 	r.meanReportSize /= r.relayCount
 	directory, err := os.MkdirTemp(cmp.Or(*outputDirectory, r.t.TempDir()), "")
 	assert.RequireNoError(r.t, err)
+	if r.rateFactor > 0 {
+		r.applyPlannedRates(plan)
+	}
 	plan.Measurement.Schedule, id = r.chooseSchedule(r.meanReportSize)
 	r.files = &layout.Layout{
 		Topology: plan.Network.Topology, Directory: directory, BasePort: 3000, Measurement: plan.Measurement, Relays: plan.Relays,
@@ -254,12 +268,22 @@ func (r *run) startCollectors(binary string, id protocol.RoundID) {
 		command.Stderr = r.createLog(collectorNode.GetName())
 		address := netip.MustParseAddr(r.files.Hosts[index])
 		links.Rates[address] = r.getByteRate()
+		if collectorNode.GetRole() == workload.Keeper {
+			links.Rates[address] = cmp.Or(r.keeperMegabitRate, r.megabitRate) * bytesPerMegabit
+		}
 		r.hosts = append(r.hosts, startHost(r.t, address, command))
 	}
 	for _, address := range r.files.Hosts[r.tallyNodeCount-r.degradedNodeCount : r.tallyNodeCount] {
 		links.Degraded = append(links.Degraded, netip.MustParseAddr(address))
 	}
 	links.DegradedAt = id.Time().Add(r.files.Measurement.Schedule.RoundDuration - time.Second)
+	if r.rateFactor > 0 {
+		for address := range links.Rates {
+			links.Rates[address] /= degradedFraction
+			links.Degraded = append(links.Degraded, address)
+		}
+		links.DegradedAt = id.Time().Add(-r.files.Measurement.Schedule.EnrollWindow)
+	}
 	startEmulator(r.t, append(slices.Clip(r.hosts), createRelayHost(r.t)), links)
 }
 
