@@ -27,7 +27,7 @@ const (
 
 	minKeepalivePeriod = time.Second
 	maxKeepalivePeriod = time.Minute
-	// The stall timeout is stallPeriodCount keepalive periods.
+	// The stall timeout is stallPeriodCount keepalive periods. Between collectors it is at least half of pollTimeout, as at the server.
 	stallPeriodCount = 2
 )
 
@@ -95,8 +95,11 @@ func (c *Client) Call(peer network.Collector, request protocol.Message, timeout 
 		go done(nil, fmt.Errorf("call %s: %w", peer.Name, net.ErrClosed))
 		return
 	}
-	if _, isSync := request.(*protocol.SyncRequest); isSync {
+	switch request.(type) {
+	case *protocol.SyncRequest:
 		c.pollTimeout = timeout
+	case *protocol.RegisterRequest:
+		timeout = max(timeout, c.computeMinTimeout(peer))
 	}
 	target := endpoint{key: peer.PublicKey, address: peer.Address}
 	if isBulk {
@@ -115,7 +118,8 @@ func (c *Client) Call(peer network.Collector, request protocol.Message, timeout 
 	connection.lastRequestID++
 	connection.requestCount++
 	requestID := connection.lastRequestID
-	pending := &call{done: done, timeout: timeout, deadline: time.Now().Add(timeout), progressCount: connection.stream.Records.GetProgressCount()}
+	now := time.Now()
+	pending := &call{done: done, sentAt: now, timeout: timeout, deadline: now.Add(timeout), progressCount: connection.stream.Records.GetProgressCount()}
 	switch request.(type) {
 	case *protocol.RegisterRequest:
 		// A register's timeout is an estimate that a few losses exceed. The polls on the same connection detect a dead path.

@@ -46,12 +46,15 @@ type clientConnection struct {
 	uploadProgress wire.Progress
 	// receivedAt is the time of the latest part of any frame, or of the handshake's end. It is zero before that.
 	receivedAt time.Time
+	// pollRoundTrip is the longest time in which a recent poll was answered.
+	pollRoundTrip time.Duration
 	// arrivingID is the request ID of the response that is being read. Only the reader uses it.
 	arrivingID uint64
 }
 
 type call struct {
 	done    func(protocol.Message, error)
+	sentAt  time.Time
 	timeout time.Duration
 	// timer fires at or before deadline, which progress moves.
 	timer    *time.Timer
@@ -112,6 +115,9 @@ func (c *clientConnection) completeCall(requestID uint64, response protocol.Mess
 	c.client.mutex.Lock()
 	defer c.client.mutex.Unlock()
 	c.receivedAt = time.Now()
+	if pending := c.calls[requestID]; pending != nil && pending.isPoll {
+		c.pollRoundTrip = max(c.receivedAt.Sub(pending.sentAt), c.pollRoundTrip*3/4)
+	}
 	c.lastAnsweredID = max(c.lastAnsweredID, requestID)
 	c.endCall(requestID, response, nil)
 	return requestID <= c.lastRequestID
@@ -149,14 +155,14 @@ func (c *clientConnection) updateKeepalive() {
 	}
 	if period != c.keepalivePeriod {
 		c.keepalivePeriod = period
-		wire.SetKeepalive(c.socket, period, period)
+		wire.SetKeepalive(c.socket, period, period, c.client.pollTimeout)
 	}
 }
 
 func (c *clientConnection) getStallTimeout() time.Duration {
 	c.client.mutex.Lock()
 	defer c.client.mutex.Unlock()
-	return stallPeriodCount * c.keepalivePeriod
+	return max(stallPeriodCount*c.keepalivePeriod, c.client.pollTimeout/2)
 }
 
 func (c *clientConnection) fail(cause error) {

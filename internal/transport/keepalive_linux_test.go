@@ -25,6 +25,7 @@ func TestKeepaliveFollowsShortestPendingTimeout(t *testing.T) {
 	assert.RequireNoError(t, (<-transporttest.BeginCall(client, peer, transporttest.CreateReport(1), transporttest.Timeout)).Err)
 	raw, err := (<-sockets).(*net.TCPConn).SyscallConn()
 	assert.RequireNoError(t, err)
+	minTimeoutSeconds := 0
 	checkPeriod := func(expectedSeconds int) {
 		assert.RequireNoError(t, raw.Control(func(descriptor uintptr) {
 			idle, _ := unix.GetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_KEEPIDLE)
@@ -33,7 +34,7 @@ func TestKeepaliveFollowsShortestPendingTimeout(t *testing.T) {
 			if limit, err := unix.GetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS); err == nil && limit != 1000*max(expectedSeconds, 2) {
 				t.Errorf("the retransmission timeout is at most %d ms, expected the period of %d s, but at least 2 s", limit, expectedSeconds)
 			}
-			if idle != expectedSeconds || userTimeout != 8000*expectedSeconds {
+			if idle != expectedSeconds || userTimeout != 1000*max(8*expectedSeconds, minTimeoutSeconds) {
 				t.Errorf("period %d s and user timeout %d ms, expected a period of %d s", idle, userTimeout, expectedSeconds)
 			}
 		}))
@@ -43,7 +44,8 @@ func TestKeepaliveFollowsShortestPendingTimeout(t *testing.T) {
 	checkPeriod(5)
 	transporttest.BeginCall(client, peer, &protocol.StatusRequest{}, 19*time.Second)
 	checkPeriod(1)
-	// Between collectors, the timeout of the polls bounds the period.
+	// Between collectors, the timeout of the polls bounds the period. The kernel gives up no sooner than a poll.
+	minTimeoutSeconds = 60
 	transporttest.BeginCall(client, peer, &protocol.SyncRequest{}, time.Minute)
 	checkPeriod(3)
 }

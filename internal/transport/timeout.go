@@ -5,6 +5,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/transport/wire"
 )
 
@@ -13,7 +14,18 @@ const (
 	minUploadSize = wire.SocketBufferSize
 	// maxTimePerByte is the time that one byte of progress adds to a deadline. It corresponds to 2 kbit/s.
 	maxTimePerByte = 4 * time.Millisecond
+	// minRoundTripCount allows for a dial, a handshake and the request.
+	minRoundTripCount = 4
 )
+
+// computeMinTimeout returns the least timeout of a register's request to peer. The register's own estimate begins at seconds and
+// falls back there, so on a full link or a long path each attempt would repeat a transfer. The caller holds the mutex.
+func (c *Client) computeMinTimeout(peer network.Collector) time.Duration {
+	if connection := c.listConnections(peer)[0]; connection != nil {
+		return min(minRoundTripCount*connection.pollRoundTrip, c.pollTimeout)
+	}
+	return 0
+}
 
 // recordUploadProgress restarts the timeouts of the request that the server is receiving, and of those behind it.
 func (c *clientConnection) recordUploadProgress(progress wire.Progress) {

@@ -51,7 +51,7 @@ func serveEchoes(socket net.Conn, responseSize int) {
 		switch request, _ := stream.ReadResponse(header, protocol.DecodeMessage); request.(type) {
 		case *protocol.Report:
 			sender.Send(wire.OutgoingFrame{RequestID: header.RequestID, Message: transporttest.CreateReport(responseSize)})
-		case *protocol.Confirmation:
+		case *protocol.Confirmation, *protocol.SyncRequest:
 			sender.Send(wire.OutgoingFrame{RequestID: header.RequestID, Message: request})
 		}
 	}
@@ -181,6 +181,29 @@ func TestHandshakeTimeoutGrowsWithTheCallTimeout(t *testing.T) {
 			startTime := time.Now()
 			if err := (<-path.beginCall(&protocol.StatusRequest{}, callTimeout)).Err; err == nil || time.Since(startTime).Truncate(time.Second) != expected {
 				t.Errorf("a call with the timeout %s returned %v after %s, expected an error after %s", callTimeout, err, time.Since(startTime), expected)
+			}
+		})
+	}
+}
+
+func TestStallTimeoutBetweenCollectorsFollowsThePolls(t *testing.T) {
+	for timeout, expected := range map[time.Duration]time.Duration{0: 2 * time.Second, 20 * time.Second: 10 * time.Second} {
+		connection := &clientConnection{client: &Client{pollTimeout: timeout}, keepalivePeriod: minKeepalivePeriod}
+		if actual := connection.getStallTimeout(); actual != expected {
+			t.Errorf("with a pollTimeout of %s the stall timeout is %s, expected %s", timeout, actual, expected)
+		}
+	}
+}
+
+// The poll takes as long as the name lookup, and the register's request gets no answer.
+func TestRegisterTimeoutFollowsTheRoundTripOfPolls(t *testing.T) {
+	for roundTrip, expected := range map[time.Duration]time.Duration{0: 2 * time.Second, 3 * time.Second: 12 * time.Second, 20 * time.Second: time.Minute} {
+		synctest.Test(t, func(t *testing.T) {
+			path := startSlowPath(t, transporttest.CollectorIndex, roundTrip, 1)
+			assert.RequireNoError(t, (<-path.beginCall(&protocol.SyncRequest{}, time.Minute)).Err)
+			startTime := time.Now()
+			if err := (<-path.beginCall(&protocol.RegisterRequest{}, 2*time.Second)).Err; err == nil || time.Since(startTime).Truncate(time.Second) != expected {
+				t.Errorf("after a poll of %s the request returned %v after %s, expected a timeout after %s", roundTrip, err, time.Since(startTime), expected)
 			}
 		})
 	}

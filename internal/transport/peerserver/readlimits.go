@@ -20,7 +20,7 @@ func (s *Server) getHandshakeTimeout() time.Duration {
 
 // setKeepalive limits TCP's backoff to a sync interval, which is at most a tenth of the grace period.
 func (s *Server) setKeepalive(socket net.Conn) {
-	wire.SetKeepalive(socket, keepalivePeriod, s.pollSchedule.Load().Interval/5)
+	wire.SetKeepalive(socket, keepalivePeriod, s.pollSchedule.Load().Interval/5, 0)
 }
 
 const maxCheckCount = checksPerStallInterval * baseStallCount

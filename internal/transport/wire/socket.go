@@ -12,11 +12,11 @@ const (
 	minBackoffLimit, maxBackoffLimit = 2 * time.Second, 2 * time.Minute
 )
 
-// SetKeepalive makes a TCP connection fail once its peer has been silent for keepaliveProbeCount+1 periods. It bounds the
-// interval between retransmissions by backoffLimit, so that a relay does not miss a deadline long after a burst has ended.
+// SetKeepalive makes a TCP connection fail once its peer has been silent for keepaliveProbeCount+1 periods, and for minTimeout.
+// It bounds the interval between retransmissions by backoffLimit, so that a relay does not miss a deadline long after a burst has ended.
 // That limit must grow with the schedule, because only the backoff relieves a full link.
 // Errors are ignored: the connection is then closed already, or the timeouts of its calls still apply.
-func SetKeepalive(connection net.Conn, period, backoffLimit time.Duration) {
+func SetKeepalive(connection net.Conn, period, backoffLimit, minTimeout time.Duration) {
 	socket, isTCP := connection.(interface {
 		syscall.Conn
 		SetKeepAliveConfig(net.KeepAliveConfig) error
@@ -26,7 +26,7 @@ func SetKeepalive(connection net.Conn, period, backoffLimit time.Duration) {
 	}
 	_ = socket.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: period, Interval: period, Count: keepaliveProbeCount})
 	if raw, err := socket.SyscallConn(); err == nil {
-		setUserTimeout(raw, (keepaliveProbeCount+1)*period)
+		setUserTimeout(raw, max((keepaliveProbeCount+1)*period, minTimeout))
 		setMaxRetransmissionTimeout(raw, min(max(backoffLimit, minBackoffLimit), maxBackoffLimit))
 	}
 }
