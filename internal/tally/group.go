@@ -83,6 +83,19 @@ func (s *shard) refuseWithoutMajority() *protocol.Refusal {
 	return protocol.Refuse(protocol.Unavailable, "this node reaches no other node of the shard, or too few for a majority")
 }
 
+// refuseAfterFailedCommit keeps relays from uploading reports that the node would discard. On a full link those uploads would make
+// the next commit or the join fail too. A voter accepts reports again after a sync interval, since only a commit shows that it can.
+func (s *shard) refuseAfterFailedCommit() *protocol.Refusal {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	isRecent := s.c.env.GetUptime()-s.answeredAt < protocol.ComputeSyncInterval(s.c.round.Measurement.Schedule)
+	if s.commitError == nil || !isRecent && s.register.IsVoter() {
+		return nil
+	}
+	s.c.recordDelay(s.c.env.Now())
+	return refuseAfterCommitError(s.commitError)
+}
+
 func (c *collection) hasLostMajority() bool {
 	return slices.ContainsFunc(c.shards, func(s *shard) bool { return s != nil && s.refuseWithoutMajority() != nil })
 }

@@ -43,6 +43,9 @@ type shard struct {
 	// isRetrying is set while the running commit follows a failed one. failingSince is the uptime of the first of those failures.
 	isRetrying   bool
 	failingSince time.Duration
+	// commitError is that of the latest commit that has answered its operations, at the uptime answeredAt.
+	commitError error
+	answeredAt  time.Duration
 	// connectedAt is the uptime of the latest step in which the node was not cut off. lacksMajority is set once that is long ago.
 	connectedAt   time.Duration
 	lacksMajority bool
@@ -282,6 +285,10 @@ func (s *shard) finishCommit(committed register.Value, err error) {
 		s.failingSince = s.c.env.GetUptime()
 	}
 	keepsReports := s.isRetryable(err)
+	if !keepsReports {
+		s.commitError = err
+		s.answeredAt = s.c.env.GetUptime()
+	}
 	var retried []*operation
 	for _, o := range s.group {
 		if keepsReports && o.report.IsAllocated() {

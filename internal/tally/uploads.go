@@ -1,6 +1,7 @@
 package tally
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -68,7 +69,7 @@ func (s *shard) checkUploadRequest(relayIndex int, request *protocol.UploadReque
 	case !s.c.hasResidue(relayIndex):
 		return protocol.Refuse(protocol.EnrollFirst, "no enrollment of this relay is confirmed")
 	}
-	return s.refuseWithoutMajority()
+	return cmp.Or(s.refuseWithoutMajority(), s.refuseAfterFailedCommit())
 }
 
 func (t *Tally) stepUploads(c *collection, now time.Time) {
