@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/failover"
+	"github.com/kalvane/kalcount/internal/grant"
 	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/roster"
@@ -78,7 +79,9 @@ func (t *Tally) updateAdmission() {
 		// After a late outage, the relays have only a quarter of the grace period.
 		requiredDialSpread = min(t.computeLinkTime(handshakeSpreadSize), failover.ComputeRetryLimit(largest.round))
 		bufferDelay := time.Duration(slowLinkDivisor * bufferSize / max(largest.requiredRate, 1) * float64(time.Second))
-		t.uploads.SetExpectedLink(largest.requiredRate, min(bufferDelay, grace/maxDelayDivisor))
+		for _, queue := range []*grant.Queue{t.uploads, a.downloads} {
+			queue.SetExpectedLink(largest.requiredRate, min(bufferDelay, grace/maxDelayDivisor))
+		}
 	}
 	var dials protocol.Admission
 	if t.env.AnnounceAdmission != nil {

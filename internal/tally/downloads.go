@@ -22,25 +22,72 @@ func newDownloadQueue(runtime node.Runtime) *grant.Queue {
 }
 
 // paceStatus answers pending with status. If that has descriptors, a poll waits up to maxDownloadDelay for a grant. A probe cannot
-// wait, nor can a consent. Without a grant the status has no descriptors, and an outdated token with which the relay's next poll asks for them again.
+// wait, nor can a consent.
 func (a *announcer) paceStatus(peer identity.PublicKey, pending pendingRequest, status *protocol.Status) {
-	// Suspended relays are paced by their polls.
-	if a.isSuspending || len(status.Descriptors) == 0 {
+	if len(status.Descriptors) == 0 {
 		pending.respond(status)
 		return
 	}
-	request := &protocol.UploadRequest{Size: protocol.EstimateMessageSize(status), RoundTrip: downloadRoundTrip}
-	if pending.request.Token != 0 && !awaitsConsent(pending.request, status) {
+	request := buildDownloadRequest(status)
+	if mayWait(pending.request, status) {
 		request.HoldTime = a.maxDownloadDelay
 	}
 	a.downloads.Request(peer, request, func(response protocol.Message) {
 		if !response.(*protocol.UploadResponse).IsGranted {
-			status.Descriptors = nil
-			status.Roles = nil
-			status.Token--
+			omitDescriptors(status)
 		}
 		pending.respond(status)
 	})
+}
+
+// paceSuspendedStatus replaces paceStatus while connections are suspended. The answer to a held request then leaves at the relay's next
+// poll, which no grant can await. So descriptors go only to a request that has just arrived, and only with a grant at once. Without
+// one, the caller holds the request, and isAnswered is false.
+func (a *announcer) paceSuspendedStatus(peer identity.PublicKey, pending pendingRequest, status *protocol.Status) (isAnswered bool) {
+	isGranted := len(status.Descriptors) == 0
+	if !isGranted && !pending.isHeld {
+		// A request without a hold time is answered before Request returns.
+		a.downloads.Request(peer, buildDownloadRequest(status), func(response protocol.Message) { isGranted = response.(*protocol.UploadResponse).IsGranted })
+		if !isGranted && mayWait(pending.request, status) {
+			return false
+		}
+	}
+	if !isGranted {
+		omitDescriptors(status)
+	}
+	pending.respond(status)
+	return true
+}
+
+// needsDescriptorsAtOnce reports whether a suspended relay may have no further poll before the start of a round that request lacks.
+func (t *Tally) needsDescriptorsAtOnce(request *protocol.StatusRequest, now time.Time) bool {
+	return slices.ContainsFunc(*t.collections.Load(), func(c *collection) bool {
+		lead := c.round.ID.Time().Sub(now)
+		return lead > 0 && lead <= 2*t.announcer.maxDownloadDelay && !holdsDescriptor(request, c.round)
+	})
+}
+
+// scheduleDownloadRetries makes the requests due that paceSuspendedStatus has left unanswered. Each relay then asks again.
+func (a *announcer) scheduleDownloadRetries(alarm *node.Alarm, timing ledger.Timing) {
+	if !a.postponedAt.IsZero() && alarm.PollElapsed(a.postponedAt, timing.SyncInterval) {
+		a.postponedAt = time.Time{}
+		a.markDue(len(a.waiting), func(p *poller) bool { return p.isPostponed })
+	}
+}
+
+func buildDownloadRequest(status *protocol.Status) *protocol.UploadRequest {
+	return &protocol.UploadRequest{Size: protocol.EstimateMessageSize(status), RoundTrip: downloadRoundTrip}
+}
+
+func mayWait(request *protocol.StatusRequest, status *protocol.Status) bool {
+	return request.Token != 0 && !awaitsConsent(request, status)
+}
+
+// omitDescriptors also outdates the token, with which the relay's next poll asks for them again.
+func omitDescriptors(status *protocol.Status) {
+	status.Descriptors = nil
+	status.Roles = nil
+	status.Token--
 }
 
 // awaitsConsent reports whether status has a commitment for a round in which request has no consent.

@@ -65,7 +65,7 @@ func (t *Tally) updateCommitmentPolls() {
 	}
 	if latest != nil {
 		polls.descriptionTime = latest.round.Times.GetEndTime().Add(-protocol.ComputeDescriptionLead(latest.round.Measurement.Schedule))
-		// No grant paces the descriptors of suspended relays. The next one has about the size of the latest.
+		// A relay that finds no grant loses a poll interval. The next descriptor has about the size of the latest.
 		polls.descriptionWindow = a.pollWindow
 		if size := pollSpreadSize + len(latest.round.Signed.Body); size*t.countOwnRelays(latest) > maxUnpacedSize {
 			polls.descriptionWindow = max(a.pollWindow, t.computeLinkTime(size))
