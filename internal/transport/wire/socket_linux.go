@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"sync"
 	"syscall"
 	"time"
 
@@ -30,6 +31,18 @@ func setOption(raw syscall.RawConn, option, value int) {
 // minRestartRoundTrip excludes the paths on which BBR corrects its estimate within a fraction of a second.
 const minRestartRoundTrip = 10 * time.Millisecond
 
+var maySelectBBR = sync.OnceValue(func() bool { return maySelectCongestionControl("bbr") })
+
+// maySelectCongestionControl tries the algorithm name on a new socket.
+func maySelectCongestionControl(name string) bool {
+	descriptor, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return false
+	}
+	defer unix.Close(descriptor)
+	return unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, name) == nil
+}
+
 // restartCongestionControl makes BBR probe the path as for a new connection, if the socket has no backlog and would pace
 // size bytes over more than a round trip. On a mostly idle connection, one retransmission can replace BBR's estimate of
 // the bandwidth by a few segments per round trip, which it then raises by a quarter in eight. See journal/finalize.md.
@@ -47,8 +60,9 @@ func restartCongestionControl(socket syscall.Conn, size int) {
 		if info.Notsent_bytes > 0 || roundTrip < minRestartRoundTrip || float64(info.Pacing_rate)*roundTrip.Seconds() > float64(size) {
 			return
 		}
-		// Only a change of the algorithm resets its state. Every process may select Reno and the system's default.
-		if name, _ := unix.GetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION); name == "bbr" {
+		// Only a change of the algorithm resets its state. Every process may select Reno, but a route can
+		// give a socket an algorithm to which the process could not return.
+		if name, _ := unix.GetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION); name == "bbr" && maySelectBBR() {
 			_ = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
 			_ = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, name)
 		}
