@@ -3,6 +3,7 @@ package transport
 import (
 	"reflect"
 	"slices"
+	"time"
 
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/network"
@@ -12,6 +13,21 @@ import (
 // maxBulkConnectionCount lets bulk requests to one node run in parallel. With a loss-based congestion control, one connection
 // carries only about 120 KB/s at a round trip of 150 ms and 1% loss.
 const maxBulkConnectionCount = 4
+
+// bulkIdleTimeout closes a bulk connection without a call. Its TLS keys would decrypt a recording of all that it has carried, such as
+// an audit record that has since been erased.
+const bulkIdleTimeout = 10 * time.Minute
+
+// scheduleIdleClose follows the end of a call. The caller holds the mutex.
+func (c *clientConnection) scheduleIdleClose() {
+	switch {
+	case c.endpoint.connectionIndex == 0 || len(c.calls) > 0:
+	case c.idleTimer == nil:
+		c.idleTimer = time.AfterFunc(bulkIdleTimeout, func() { c.closeIfUnused() })
+	default:
+		c.idleTimer.Reset(bulkIdleTimeout)
+	}
+}
 
 // listConnections returns the connections to peer by connectionIndex, with nil for those that are not open. The caller holds the mutex.
 func (c *Client) listConnections(peer network.Collector) (connections [1 + maxBulkConnectionCount]*clientConnection) {

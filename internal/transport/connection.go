@@ -48,6 +48,8 @@ type clientConnection struct {
 	receivedAt time.Time
 	// pollRoundTrip is the longest time in which a recent poll was answered.
 	pollRoundTrip time.Duration
+	// idleTimer is nil until a bulk connection has been without a call.
+	idleTimer *time.Timer
 	// arrivingID is the request ID of the response that is being read. Only the reader uses it.
 	arrivingID uint64
 }
@@ -129,6 +131,7 @@ func (c *clientConnection) endCall(requestID uint64, response protocol.Message, 
 		delete(c.calls, requestID)
 		call.timer.Stop()
 		c.updateKeepalive()
+		c.scheduleIdleClose()
 		go call.done(response, err)
 	}
 }
@@ -185,6 +188,9 @@ func (c *clientConnection) failLocked(cause error) {
 	}
 	if c.isHandshaking {
 		c.recordHandshakeFailure()
+	}
+	if c.idleTimer != nil {
+		c.idleTimer.Stop()
 	}
 	c.sender.Stop()
 	c.cancel()

@@ -51,7 +51,7 @@ func serveEchoes(socket net.Conn, responseSize int) {
 		switch request, _ := stream.ReadResponse(header, protocol.DecodeMessage); request.(type) {
 		case *protocol.Report:
 			sender.Send(wire.OutgoingFrame{RequestID: header.RequestID, Message: transporttest.CreateReport(responseSize)})
-		case *protocol.Confirmation, *protocol.SyncRequest:
+		case *protocol.Confirmation, *protocol.SyncRequest, *protocol.FetchRequest:
 			sender.Send(wire.OutgoingFrame{RequestID: header.RequestID, Message: request})
 		}
 	}
@@ -204,6 +204,21 @@ func TestRegisterTimeoutFollowsTheRoundTripOfPolls(t *testing.T) {
 			startTime := time.Now()
 			if err := (<-path.beginCall(&protocol.RegisterRequest{}, 2*time.Second)).Err; err == nil || time.Since(startTime).Truncate(time.Second) != expected {
 				t.Errorf("after a poll of %s the request returned %v after %s, expected a timeout after %s", roundTrip, err, time.Since(startTime), expected)
+			}
+		})
+	}
+}
+
+func TestIdleBulkConnectionIsClosed(t *testing.T) {
+	for idleTime, expected := range map[time.Duration]int32{bulkIdleTimeout - time.Second: 1, bulkIdleTimeout + time.Second: 3} {
+		synctest.Test(t, func(t *testing.T) {
+			path := startSlowPath(t, transporttest.CollectorIndex, 0, 1)
+			for range 3 {
+				assert.RequireNoError(t, (<-path.beginCall(&protocol.FetchRequest{}, time.Minute)).Err)
+				time.Sleep(idleTime)
+			}
+			if dialCount := path.dialCount.Load(); dialCount != expected {
+				t.Errorf("calls at intervals of %s have taken %d dials, expected %d", idleTime, dialCount, expected)
 			}
 		})
 	}
