@@ -28,12 +28,18 @@ const (
 	ballotSumCount = 2*(1+2) + 1
 	// ballotProposalCount is the number of proposals among them.
 	ballotProposalCount = 2 * 2
+	// dialSize is what a node needs per relay within the time over which they spread their dials, in bytes. It is four times a
+	// handshake, because below about one the relays' retries keep the link full. See journal/link-sweep.md.
+	dialSize = 12_000
+	// That time is the shorter of report_grace and enroll_window, divided by dialTimeDivisor.
+	dialTimeDivisor = 8
 	// linkOverhead bounds the measured ratio of a long burst's duration to that of its bare vectors. See docs/performance.md.
 	linkOverhead = 1.5
 )
 
 // Links holds the rate, in Mbit/s in each direction, that a node needs to finish the downloads in half of a round, the
 // enrollments in half of enroll_window, and the reports and the result in half of report_grace each, beside the collectors' polls.
+// A node of the tally also needs the rate at which its relays dial it after a restart.
 type Links struct {
 	ReportBytes     int `json:"report_bytes"`
 	EnrollmentBytes int `json:"enrollment_bytes"`
@@ -97,7 +103,9 @@ func predictLinks(schedule measurement.Schedule, groups []Threshold, keeperCount
 		max(links.ReportBytes/2, (keeperCount+2)*resultSize))
 	links.Keeper = computeRate(2*describeSize, 2*partsSize, ballotSumCount*sumSize+ballotProposalCount*sizes.includedSet+2*resultSize)
 	settingsRate := convertToMbit((network.ReplicaCount-1)*settingsPollSize, time.Second)
-	links.ReplicatedTally += settingsRate
+	dialRate := convertToMbit(groups[0].ListedCount*dialSize, min(schedule.ReportGrace, schedule.EnrollWindow)/dialTimeDivisor) / linkOverhead
+	links.SingleTally = max(links.SingleTally, pollRate+dialRate)
+	links.ReplicatedTally = max(links.ReplicatedTally, pollRate+dialRate/network.ReplicaCount) + settingsRate
 	links.Keeper += settingsRate
 	return links
 }

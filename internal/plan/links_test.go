@@ -17,18 +17,28 @@ func TestLinksFollowTheBusiestPhase(t *testing.T) {
 	for name, test := range map[string]struct {
 		enrollWindow, reportGrace         time.Duration
 		groups                            []Threshold
+		keeperCount                       int
 		single, replicated, keeper, polls float64
 	}{
-		"40 MB of reports in 50 s":    {time.Hour, 100 * time.Second, groups, 9.6, 4.8, 0.39312, 0.0378},
-		"9 MB of enrollments in 10 s": {20 * time.Second, time.Hour, groups, 10.8, 5.4, 3.6, 0.189},
-		"results of 7 MB in 10 s":     {time.Hour, 20 * time.Second, []Threshold{{ListedCount: 10, SegmentBytes: 1e6}}, 50.4, 67.2, 25.2, 0.189},
+		"40 MB of reports in 50 s":     {time.Hour, 100 * time.Second, groups, 6, 9.6, 4.8, 0.39312, 0.0378},
+		"36 MB of enrollments in 10 s": {20 * time.Second, time.Hour, groups, 24, 43.2, 21.6, 3.6, 0.675},
+		"results of 7 MB in 10 s":      {time.Hour, 20 * time.Second, []Threshold{{ListedCount: 10, SegmentBytes: 1e6}}, 6, 50.4, 67.2, 25.2, 0.189},
 	} {
-		links := predictLinks(measurement.Schedule{RoundDuration: 24 * time.Hour, EnrollWindow: test.enrollWindow, ReportGrace: test.reportGrace}, test.groups, 6, documentSizes{})
+		links := predictLinks(measurement.Schedule{RoundDuration: 24 * time.Hour, EnrollWindow: test.enrollWindow, ReportGrace: test.reportGrace}, test.groups, test.keeperCount, documentSizes{})
 		isNear := func(rate, expected float64) bool { return math.Abs(rate-test.polls-expected) <= 1e-9 }
 		const settingsRate = 0.036
 		if !isNear(links.SingleTally, test.single) || !isNear(links.ReplicatedTally-settingsRate, test.replicated) || !isNear(links.Keeper-settingsRate, test.keeper) {
 			t.Errorf("%s: links are %+v, expected %g, %g and %g Mbit/s, plus %g for polls and %g for those of siblings", name, links, test.single, test.replicated, test.keeper, test.polls, settingsRate)
 		}
+	}
+}
+
+func TestLinksCarryAHandshakeFromEachRelay(t *testing.T) {
+	schedule := measurement.Schedule{RoundDuration: 24 * time.Hour, EnrollWindow: time.Hour, ReportGrace: 80 * time.Second}
+	links := predictLinks(schedule, []Threshold{{ListedCount: 3000, SegmentBytes: 100}}, 2, documentSizes{})
+	// A quarter of the rate carries 3 KB per relay in 10 s.
+	if minRate := 4 * 8e-6 * 3000 * 3000 / 10; links.SingleTally < minRate || links.ReplicatedTally < minRate/3 {
+		t.Errorf("links are %+v, expected at least %.1f Mbit/s for one node, and a third of that for three", links, minRate)
 	}
 }
 
