@@ -4,12 +4,39 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"time"
 
 	"github.com/kalvane/kalcount/internal/control"
+	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/storage"
 	"github.com/kalvane/kalcount/internal/unixsocket"
 )
+
+// The polls of a sibling take at most 1 / pollTimeDivisor of the time, unless that adds over maxPollDelay to their interval. Commands
+// wait twice as long for a copy.
+const pollTimeDivisor, maxPollDelay = 6, 10 * time.Second
+
+// pollPacer makes the polls of one sibling yield to the rounds on a slow link.
+type pollPacer struct{ previousDuration time.Duration }
+
+// computeDelay returns what follows a poll of the given duration, besides control.PollInterval. One long poll may have been a pause,
+// and those of an unreachable sibling use no link.
+func (p *pollPacer) computeDelay(duration time.Duration, isReachable bool) time.Duration {
+	if !isReachable {
+		duration = 0
+	}
+	usualDuration := min(duration, p.previousDuration)
+	p.previousDuration = duration
+	return min(max((pollTimeDivisor-1)*usualDuration-control.PollInterval, 0), maxPollDelay)
+}
+
+func isSiblingReachable(replicator *control.Replicator, slot int) bool {
+	return slices.ContainsFunc(replicator.Ledger.ListNodes(replicator.Key.Public()), func(sibling ledger.PeerStatus) bool {
+		return sibling.Slot == slot && sibling.IsReachable
+	})
+}
 
 // StartReplication polls each sibling separately, so that one that hangs delays no other.
 func (w *Watcher) StartReplication(ctx context.Context, replicator *control.Replicator, startTask func(func())) {
@@ -31,7 +58,12 @@ func (w *Watcher) StartReplication(ctx context.Context, replicator *control.Repl
 		repeatPoll(func() { w.recordUsage(replicator) })
 	})
 	for slot := range w.config.Role.GetMaxNodeCount() {
-		repeatPoll(func() { replicator.PollSibling(slot) })
+		var pacer pollPacer
+		repeatPoll(func() {
+			startedAt := time.Now()
+			replicator.PollSibling(slot)
+			node.WaitForDelay(ctx, pacer.computeDelay(time.Since(startedAt), isSiblingReachable(replicator, slot)))
+		})
 	}
 	repeatPoll(replicator.PollTables)
 	repeatPoll(func() {
