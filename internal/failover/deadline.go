@@ -40,6 +40,11 @@ func (s *Selector) limitWait(since time.Time, wait, minWait time.Duration, waitC
 	return wait
 }
 
+// LimitBurstDelay returns how long a node that has announced burstDelay may keep a relay from turning to another one, at now.
+func LimitBurstDelay(burstDelay time.Duration, round *protocol.Round, now time.Time) time.Duration {
+	return min(computeBurstDelay(protocol.Admission{BurstDelay: burstDelay}, round), round.Times.GetExpiryTime().Sub(now)/expiryDivisor)
+}
+
 // pollNodeWait reports whether a wait for the node in use has ended. It lasts at least as long as an answer can take on the relay's path.
 func (s *Selector) pollNodeWait(alarm *node.Alarm, since time.Time, wait time.Duration) bool {
 	return alarm.PollElapsed(since, s.limitWait(since, wait, s.computeBaseProbeTimeout(), 1))

@@ -28,7 +28,7 @@ const (
 	// The ticket of a relay that neither repeats its request nor uploads ends after minTicketTimeout, or ticketStallCount stall timeouts.
 	minTicketTimeout, ticketStallCount = 20 * time.Second, 3
 	// The first window is at most initialRateFactor times the rate that the link is expected to have.
-	initialRateFactor = 16
+	initialRateFactor = 4
 	// A burst ends after burstTimeout without a queue or a slot. The next one measures the link anew.
 	burstTimeout = 2 * time.Second
 	// A queue is long with minLongQueueLength active tickets at burstTimeout after the rate's latest growth, or later.

@@ -94,6 +94,9 @@ func (t *Tally) updateAdmission() {
 	spread := max(requiredSpread, measuredSpread)
 	// An enrollment costs about as much CPU time as a handshake.
 	burstDelay := max(t.computeLinkTime(handshakeSpreadSize), measuredSpread, dials.Reconnection)
+	for _, c := range *t.collections.Load() {
+		c.burstDelay.Store(int64(burstDelay))
+	}
 	a.pollWindow = max(dials.Report, t.computeLinkTime(pollSpreadSize), measuredSpread)
 	a.admission = protocol.Admission{
 		Enrollment: max(dials.Enrollment, spread), Report: max(dials.Report, spread),

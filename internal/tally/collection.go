@@ -31,6 +31,8 @@ type collection struct {
 	openedAt time.Duration
 	// requiredRate is the result of computeRequiredRate.
 	requiredRate float64
+	// burstDelay is the announced protocol.Admission.BurstDelay.
+	burstDelay atomic.Int64
 
 	// shards is indexed by shard, and nil where this node holds no replica. So is proposal.
 	shards   []*shard

@@ -38,3 +38,26 @@ func TestNodeGrantsNoReportAfterAFailedCommit(t *testing.T) {
 		}
 	}
 }
+
+func TestNodeKeepsReportsWhileItsRelaysWouldTakeLongerToLeave(t *testing.T) {
+	const burstDelay = 2 * time.Second
+	for _, faultTime := range []time.Duration{burstDelay / 2, 2 * burstDelay} {
+		c := newReportingCluster(t, 3)
+		c.admission = &protocol.Admission{Reconnection: burstDelay}
+		n := c.nodes[c.listRunningSlots(0)[0]]
+		n.isCallLost = func(request protocol.Message) bool {
+			_, isRegisterRequest := request.(*protocol.RegisterRequest)
+			return isRegisterRequest
+		}
+		c.runUntilIdle()
+		var answer protocol.Message
+		n.tally.Handle(nodetest.GetRelayKey(0).Public(), nodetest.CopyMessage(c.contributions[0].Report), func(message protocol.Message) { answer = message })
+		c.advanceBy(faultTime)
+		n.isCallLost = nil
+		if c.advanceBy(burstDelay); faultTime < burstDelay {
+			nodetest.RequireAnswer[protocol.Confirmation](t, answer)
+		} else {
+			nodetest.RequireRefusal(t, answer, "cannot commit")
+		}
+	}
+}

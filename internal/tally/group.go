@@ -58,11 +58,13 @@ func (s *shard) pollCommitTime(alarm *node.Alarm) bool {
 
 // isRetryable reports whether the reports of a commit that has failed with err stay for another. A second upload would only add
 // to the load that has caused a timeout, so they stay for as long as their relays wait. After any other failure the relays
-// are better served by another node. The caller holds the shard's mutex.
+// are better served by another node, unless their turn takes longer than the failure lasts. The caller holds the shard's mutex.
 func (s *shard) isRetryable(err error) bool {
-	isTimeout := errors.Is(err, os.ErrDeadlineExceeded) && !errors.As(err, new(*protocol.Refusal))
-	isAwaited := s.c.env.GetUptime()-s.failingSince < failover.ComputeStallTimeout(s.c.round)
-	return isTimeout && isAwaited && !s.lacksMajority
+	retryTime := failover.ComputeStallTimeout(s.c.round)
+	if isTimeout := errors.Is(err, os.ErrDeadlineExceeded) && !errors.As(err, new(*protocol.Refusal)); !isTimeout {
+		retryTime = failover.LimitBurstDelay(time.Duration(s.c.burstDelay.Load()), s.c.round, s.c.env.Now())
+	}
+	return err != nil && s.c.env.GetUptime()-s.failingSince < retryTime && !s.lacksMajority && !s.isDiscarded
 }
 
 // updateMajorityLoss needs the shard's mutex.
