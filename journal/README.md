@@ -35,6 +35,7 @@ The *starting design* is the plan from which the first release was built. An ent
 |---|---|
 | [Event streams](event-streams.md) | A source's stream proves its own completeness |
 | [Checking event streams](checking-event-streams.md) | The faults and oracles that test event protocol 2 |
+| [Batch confirmation](batch-confirmation.md) | A round waits until each batch's sender knows of its commit |
 | [Event producers](event-producers.md) | `send` sees its command's exit status, and a follower only copies bytes |
 | [Event ticks](event-ticks.md) | Sources group events by the second |
 | [Event scanner](event-scanner.md) | An own JSON scanner, and what a missing field means |
@@ -94,6 +95,7 @@ The *starting design* is the plan from which the first release was built. An ent
 | [Canonical files](canonical-measurement-and-roster.md) | One digest for equivalent measurements and rosters |
 | [Approving files](approving-files.md) | Numbered approvals, reloaded by polling |
 | [Approvals](approval-compare-and-swap.md) | An approval is a compare-and-swap on the descriptor's file version |
+| [Lost nodes](reset-after-lost-nodes.md) | A new node reads a majority, or withdraws all that is pending |
 | [Followed rosters](followed-rosters.md) | Signed rosters within limits, and rosters from a directory |
 | [Adding nodes](adding-nodes.md) | One command, and files that follow between nodes |
 | [Changing collectors](changing-collectors.md) | Endorsed successors |
