@@ -5,12 +5,31 @@ import (
 	"context"
 	"io"
 	"net"
+	"strings"
 	"testing"
 
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/stream"
 	"github.com/kalvane/kalcount/internal/stream/streamtest"
 )
+
+func TestRejectionWithALongCauseIsReported(t *testing.T) {
+	t.Parallel()
+	relaySide, clientSide := net.Pipe()
+	causes, expected := make(chan string, 1), strings.Repeat("x", 20_000)
+	c, err := Open(streamtest.NewRelay(t).SocketPath, Options{
+		Undated: true, HasBacklog: func() bool { return false },
+		Dial:       func(context.Context, string) (net.Conn, error) { return clientSide, nil },
+		OnRejected: func(rejection Rejection) { causes <- rejection.Cause },
+	})
+	assert.RequireNoError(t, err)
+	defer c.Abort()
+	_, err = relaySide.Write(stream.Append(nil, stream.EventError{Cause: expected}))
+	assert.RequireNoError(t, err)
+	if cause := <-causes; cause != expected {
+		t.Errorf("the cause has %d bytes, expected %d", len(cause), len(expected))
+	}
+}
 
 // A daemon's heap is never erased, so an object per rejection would keep their number.
 func TestRejectionsWithAKnownCauseAllocateNothing(t *testing.T) {

@@ -12,6 +12,6 @@ Every round was exact, and both versions included the same 6,305 and 6,110 relay
 | A relay's upload per round, in bytes | 48,220 | 48,320 |
 
 The median turnaround grew by a quarter. In the run of 4.52 s, the machine's processors waited 293 s for their host, against at most 50 s in the others.
-The fixes were measured together. By reading, finalizing pays for the signed consents, which every keeper verifies. The sources' memory was not traced.
+The fixes were measured together. By reading, finalizing pays for the signed consents, which every keeper verifies. The sources' memory was traced later: with 200 clients in one process, each took 47 KB at aa21d6e5, and then 187 KB. A fixed buffer for replies had 64 KB of that, and now starts at 4 KB, which leaves 109 KB. The rest is the two stacks that erasure needs.
 
 `send --continuous -- COMMAND` fell from 3.5 to 1.3 million events per second with [its terminal](bugs/buffered-daemon-is-miscounted.md), in one run on a busy machine. Slow links and the large networks were not measured again.

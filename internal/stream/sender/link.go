@@ -17,8 +17,9 @@ import (
 )
 
 const (
-	maxReplyBytes     = 64 << 10
-	reconnectInterval = 250 * time.Millisecond
+	// The buffer for replies grows only for a long line, because a process can have thousands of links.
+	minReplyBytes, maxReplyBytes = 4 << 10, 64 << 10
+	reconnectInterval            = 250 * time.Millisecond
 	// answerTimeout is the time after which a relay that has not answered a hello is reported. The attempt goes on.
 	answerTimeout = 2 * time.Second
 )
@@ -116,8 +117,8 @@ func (l *Link) runAttempt(ctx context.Context) error {
 // readReplies returns the cause of the connection's end.
 func (l *Link) readReplies(connection net.Conn) error {
 	// Unlike a bufio.Scanner's, this buffer keeps no copy of a line that it has moved or parsed.
-	buffer := make([]byte, maxReplyBytes)
-	defer clear(buffer)
+	buffer := make([]byte, minReplyBytes)
+	defer func() { clear(buffer) }()
 	_ = connection.SetReadDeadline(time.Now().Add(answerTimeout)) // The read notices a broken connection.
 	for size := 0; size < len(buffer); {
 		// The stack keeps the indexes of rejected lines, whose callbacks must not run within confine.Run.
@@ -140,7 +141,12 @@ func (l *Link) readReplies(connection net.Conn) error {
 		}
 		restSize := copy(buffer, buffer[len(lines):size])
 		clear(buffer[restSize:size])
-		size = restSize
+		if size = restSize; size == minReplyBytes && len(buffer) == size {
+			full := buffer
+			buffer = make([]byte, maxReplyBytes)
+			confine.Run(func() { copy(buffer, full) })
+			clear(full)
+		}
 	}
 	return fmt.Errorf("a reply of the relay has over %d bytes", maxReplyBytes)
 }
