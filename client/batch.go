@@ -98,8 +98,9 @@ func (b *batch) endInput() {
 }
 
 func (b *batch) beginAttempt() stream.Hello {
-	hello := stream.Hello{Batch: true, BatchReceipt: true}
-	hello.BatchConfirmation = b.options.SaveBatchID == nil || b.options.BeforeConfirmation != nil
+	// A relay that is stopped meanwhile must still take the confirmation.
+	hello := stream.Hello{Batch: true, BatchReceipt: true, StopTimeoutMilliseconds: b.options.StopTimeout.Milliseconds()}
+	hello.BatchConfirmation = b.options.SaveBatchID == nil || b.options.WrapConfirmation != nil
 	b.runLocked(func() {
 		b.buffer.Rewind()
 		b.welcomeBatchID = ""
@@ -170,15 +171,22 @@ func (b *batch) writeConfirmation(ctx context.Context, connection io.Writer) {
 	if !isDue {
 		return
 	}
-	if b.options.BeforeConfirmation != nil {
-		b.options.BeforeConfirmation()
-	}
+	line := stream.Append(nil, stream.Confirm{})
 	// With the mutex, Close succeeds exactly if the line is written. The relay has read all earlier ones, so the write does not block.
-	b.runLocked(func() {
-		if _, err := connection.Write(stream.Append(nil, stream.Confirm{})); err == nil {
-			b.finish(nil)
-		}
-	})
+	confirm := func() (hasSucceeded bool) {
+		b.runLocked(func() {
+			_, err := connection.Write(line)
+			if hasSucceeded = err == nil; hasSucceeded {
+				b.finish(nil)
+			}
+		})
+		return hasSucceeded
+	}
+	if b.options.WrapConfirmation != nil {
+		b.options.WrapConfirmation(confirm)
+	} else {
+		confirm()
+	}
 }
 
 func (b *batch) recordCommit(id string) {

@@ -55,9 +55,10 @@ type Options struct {
 	// fails the batch. If attempts can overlap, it must replace a saved ID atomically, and only the one that this attempt knows.
 	// The batch then costs no round if it is left undecided, and so must not be sent again without the ID.
 	SaveBatchID func(id string) error
-	// BeforeConfirmation is called in Close just before the relay is told that the batch will not be sent again. With it, a
-	// batch that is left undecided costs its round in spite of SaveBatchID, whose ID may therefore get lost.
-	BeforeConfirmation func()
+	// WrapConfirmation is called during Close, and must call confirm, which tells the relay that the batch will not be sent
+	// again. If that succeeds, Close returns nil. A job can so exit without a delay in which it could be killed and repeated.
+	// With it, a batch that is left undecided costs its round in spite of SaveBatchID, whose ID may therefore get lost.
+	WrapConfirmation func(confirm func() (hasSucceeded bool))
 
 	// StopTimeout is the time that the caller needs from a signal to Close. A relay that is stopped at the same time waits that long.
 	// Default: DefaultStopTimeout.
@@ -154,8 +155,8 @@ func (o *Options) validate() error {
 		return errors.New("options BlockTimeout and Undated exclude each other: an adapter that waits closes no frame")
 	case o.Batch && hasStreamOption:
 		return errors.New("option Batch excludes Source, EventTypes, LogPath, Undated and AfterLoss")
-	case !o.Batch && (o.BatchID != "" || o.SaveBatchID != nil || o.BeforeConfirmation != nil):
-		return errors.New("options BatchID, SaveBatchID and BeforeConfirmation need Batch")
+	case !o.Batch && (o.BatchID != "" || o.SaveBatchID != nil || o.WrapConfirmation != nil):
+		return errors.New("options BatchID, SaveBatchID and WrapConfirmation need Batch")
 	}
 	return nil
 }

@@ -6,7 +6,10 @@ import (
 	"fmt"
 	"io/fs"
 	"net"
+	"os"
+	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/kalvane/kalcount/client"
@@ -35,9 +38,11 @@ var errForgottenBatch = errors.New("the relay has lost or dropped the round of t
 
 var errSocketAccess = errors.New("this user needs access to the socket's directory and membership in its group (event_socket_group)")
 
-// sendBatch commits the input, or none of it.
+// sendBatch commits the input, or none of it. After a commit it exits, while it still handles signals.
 func (s *eventSender) sendBatch(ctx context.Context) error {
-	stopping, interrupted, release := watchSignals(ctx)
+	// A job may stop early with status 0 at any signal that it gets. SIGHUP is a stop signal already, except under nohup.
+	otherSignals := slices.DeleteFunc(slices.Clone(forwardedSignals), func(number os.Signal) bool { return number == syscall.SIGHUP })
+	stopping, interrupted, release := watchSignals(ctx, otherSignals...)
 	defer release()
 	input, err := s.openBatchInput()
 	if err != nil {
@@ -81,7 +86,11 @@ func (s *eventSender) sendBatch(ctx context.Context) error {
 		// The null device can count any number of times, so it needs no confirmation.
 		options.SaveBatchID = func(string) error { return nil }
 	default:
-		options.BeforeConfirmation = prepareExit
+		options.WrapConfirmation = func(confirm func() bool) {
+			if prepareExit(); confirm() {
+				os.Exit(0)
+			}
+		}
 	}
 	if attempt != nil && !hasOwnID {
 		// The relay counts without a writable disk too, so a failure only makes the command wait for its outcome.
@@ -97,7 +106,7 @@ func (s *eventSender) sendBatch(ctx context.Context) error {
 	}
 	if err = s.sendInput(stopping, interrupted, input, options); err == nil {
 		prepareExit()
-		return nil
+		os.Exit(0)
 	}
 	// No command has confirmed this ID, and none can any more, so no report has the batch.
 	if errors.Is(err, client.ErrUnknownOutcome) && !hasOwnID {

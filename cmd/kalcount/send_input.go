@@ -110,7 +110,7 @@ func isNullDevice(info os.FileInfo) bool {
 func readFile(file *os.File, offset int64, expected os.FileInfo, splitter *lineSplitter) error {
 	// The position of standard input stays, for a repeat that shares it.
 	events := io.NewSectionReader(file, offset, math.MaxInt64-offset)
-	// The decoder's buffers are not erased, so it serves only events that are on a disk anyway.
+	// The garbage collector erases the decoder's buffers.
 	text := transform.NewReader(bufio.NewReaderSize(events, batchReadBytes), unicode.BOMOverride(transform.Nop))
 	if err := readLines(text, splitter); err != nil {
 		return err

@@ -31,10 +31,10 @@ func listStopSignals() []os.Signal {
 }
 
 // watchSignals returns a context that ends at the first signal, and one that ends at a later SIGINT. Other signals can
-// come in pairs, from a service manager or a closing terminal.
-func watchSignals(parent context.Context) (stopping, interrupted context.Context, release func()) {
+// come in pairs, from a service manager or a closing terminal. extraSignals stop it too.
+func watchSignals(parent context.Context, extraSignals ...os.Signal) (stopping, interrupted context.Context, release func()) {
 	signals := make(chan os.Signal, 2)
-	signal.Notify(signals, listStopSignals()...)
+	signal.Notify(signals, append(listStopSignals(), extraSignals...)...)
 	stopping, stop := context.WithCancelCause(parent)
 	interrupted, interrupt := context.WithCancelCause(context.WithoutCancel(parent))
 	go func() {

@@ -3,6 +3,7 @@
 package logfile
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -14,6 +15,7 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/confine"
+	"github.com/kalvane/kalcount/internal/stream"
 )
 
 const (
@@ -61,7 +63,7 @@ type Follower struct {
 	closedFiles []fileIdentity
 	// closedFingerprints are those of the latest closed files, newest first.
 	closedFingerprints [4]fingerprint
-	// truncatedBytes were written to the current connection before their file shrank. The next receipts cover those first.
+	// truncatedBytes were written to the current connection before their file shrank or was abandoned. The next receipts cover those first.
 	truncatedBytes int64
 }
 
@@ -118,7 +120,7 @@ func (f *Follower) Rewind() {
 	f.scanDirectory()
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	for len(f.files) > 1 && f.files[0].isExpired(f.retention) {
+	for len(f.files) > 0 && f.files[0].isExpired(f.retention) {
 		confine.Run(func() { f.closeFiles(1) })
 	}
 	for _, file := range f.files {
@@ -230,6 +232,10 @@ func (f *Follower) readBlock(buffer []byte) (size int, hasMore bool) {
 		f.restartCurrentFile()
 	case hasWriterLeft:
 		f.current++
+	case f.current == 0 && size == 0 && file.isAbandoned(f.retention):
+		f.truncatedBytes += file.written - file.received
+		f.closeFiles(1)
+		f.current = 0
 	default:
 		return size, false
 	}
@@ -261,6 +267,18 @@ func (file *logFile) hasShrunk() bool {
 func (file *logFile) isExpired(retention time.Duration) bool {
 	info, err := file.Stat()
 	return err == nil && isDeleted(info) && time.Since(info.ModTime()) > retention
+}
+
+// isAbandoned reports whether a file that has been written to its end is deleted, and will get no further line. The relay
+// leaves a last heartbeat without a receipt.
+func (file *logFile) isAbandoned(retention time.Duration) bool {
+	if info, err := file.Stat(); err != nil || !isDeleted(info) || file.written-file.received > stream.MaxLineBytes {
+		return file.isExpired(retention)
+	}
+	rest := make([]byte, file.written-file.received)
+	_, _ = file.content.ReadAt(rest, file.received) // Zeros are no heartbeat.
+	h, isHeartbeat, _ := stream.ParseHeartbeat(rest, 0)
+	return isHeartbeat && h.IsLast && bytes.IndexByte(rest, '\n') == len(rest)-1 || file.isExpired(retention)
 }
 
 func isDeleted(info os.FileInfo) bool { return info.Sys().(*syscall.Stat_t).Nlink == 0 }

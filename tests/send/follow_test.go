@@ -1,8 +1,12 @@
 package send_test
 
 import (
+	"fmt"
 	"net"
 	"os"
+	"path/filepath"
+	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -10,6 +14,7 @@ import (
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/stream"
 	"github.com/kalvane/kalcount/internal/stream/streamtest"
+	"github.com/kalvane/kalcount/tests/harness"
 )
 
 // encodeRun returns a run in two parts. The first has a frame with firstEvent, and ends within that of secondEvent.
@@ -113,4 +118,38 @@ func TestFollowerFailsForEventsThatNoHeartbeatCloses(t *testing.T) {
 	for log, expectedStatus := range map[string]int{events: 1, "": 0, start: 0} {
 		startSend(t, relay, "--follow", writeFile(t, log)).waitForOutput("following").sendSignal(syscall.SIGTERM).expectExit(expectedStatus)
 	}
+}
+
+func TestFollowerClosesTheDeletedLogOfAStoppedDaemon(t *testing.T) {
+	t.Parallel()
+	relay := startRelay(t)
+	start, rest := encodeRun()
+	path := writeFile(t, start)
+	log, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+	assert.RequireNoError(t, err)
+	send := startSend(t, relay, "--follow", path)
+	relay.WaitUntil(hasEvent)
+	hasLog := func() bool {
+		links, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", send.command.Process.Pid))
+		return slices.ContainsFunc(links, func(link string) bool {
+			target, _ := os.Readlink(link)
+			return strings.HasPrefix(target, path)
+		})
+	}
+	if !hasLog() {
+		t.Skip("it needs access to the follower's descriptors in /proc")
+	}
+	// The daemon writes to the deleted log until its exit.
+	assert.RequireNoError(t, os.Remove(path))
+	time.Sleep(1500 * time.Millisecond)
+	send.input = log
+	send.writeInput(rest).endInput()
+	assert.RequireNoError(t, harness.WaitUntil(waitTimeout, "the closing of the log", func() bool { return !hasLog() }))
+
+	var writer stream.Writer
+	next := writer.AppendStart(nil, stream.Run{Source: "exit@key", ID: "fedcba9876543210", Previous: "0123456789abcdef"}, stream.Stamp{})
+	next = writer.AppendHeartbeat(writer.AppendEvent(next, []byte(firstEvent)), stream.Stamp{IsLast: true})
+	assert.RequireNoError(t, os.WriteFile(path, next, 0o600))
+	send.sendSignal(syscall.SIGTERM).expectExit(0)
+	relay.GetRecord().ExpectComplete(t, firstEvent, secondEvent, firstEvent)
 }

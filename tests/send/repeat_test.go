@@ -256,3 +256,33 @@ func TestFileWhoseIDCannotBeWrittenWaitsForItsOutcome(t *testing.T) {
 	send.expectExit(0)
 	expectEvents(t, relay, firstEvent)
 }
+
+func TestSignalAfterTheCommitLeavesTheStatus0(t *testing.T) {
+	t.Parallel()
+	relay := startRelay(t)
+	for index := range 20 {
+		send := startSend(t, relay, writeFile(t, firstEvent))
+		isReaped := make(chan struct{})
+		go func() {
+			for len(relay.GetRecord().BatchIDs) <= index && t.Context().Err() == nil {
+				time.Sleep(50 * time.Microsecond)
+			}
+			for send.command.Process.Signal(syscall.SIGTERM) == nil {
+				time.Sleep(time.Microsecond)
+			}
+			close(isReaped)
+		}()
+		send.expectExit(0)
+		<-isReaped
+	}
+}
+
+func TestJobThatExitsCleanlyAtAnyForwardedSignalCommitsNothing(t *testing.T) {
+	t.Parallel()
+	const job = `trap 'exit 0' QUIT USR1 USR2; ` + echoFirstEvent + `echo ready >&2; while :; do sleep 0.05; done`
+	relay := startRelay(t)
+	for _, signal := range []syscall.Signal{syscall.SIGQUIT, syscall.SIGUSR1, syscall.SIGUSR2} {
+		startSend(t, relay, "--", "sh", "-c", job).waitForOutput("ready").sendSignal(signal).expectExit(1, "no event was counted")
+	}
+	expectEvents(t, relay)
+}

@@ -107,7 +107,12 @@ func (s *batchSender) sendBatch(ctx context.Context) error {
 			s.batch.Failed = s.batch.Form == record.KilledForm
 			break
 		}
+		outputSize := len(s.batch.Output)
 		status = s.runSend(ctx, 0, append([]string{"--batch-id", batchID}, arguments...)...)
+		// Without --batch-id-file, only a repeat that learns the outcome keeps the round.
+		if s.batch.Form != record.KilledForm && strings.Contains(s.batch.Output[outputSize:], "--timeout 2s expired") {
+			repeatCount--
+		}
 	}
 	return nil
 }
