@@ -11,6 +11,6 @@ The Go client runs in a daemon's heap, which we cannot erase, so it parses a rep
 
 **Cost.** An idle relay takes 0.12% of a core in place of 0.09%, and an idle `send` 0.09% in place of 0.06%, in one run of 30 s each. Each `send` executes itself once more at its start.
 
-**Tests.** `TestRelayKeepsNoCopyOfACausePerRejectedLine`, `TestRejectionsWithAKnownCauseAllocateNothing`, `TestCommandGetsTheOriginalGODEBUG`.
+**Tests.** `TestRelayKeepsNoCopyOfACausePerRejectedLine`, `TestRejectionsWithAKnownCauseAllocateNothing`, `TestCommandGetsTheOriginalGODEBUG`, `TestSendErasesAFilesEventsWhileItWaitsForTheOutcome`.
 
 **The same elsewhere.** `send FILE` kept a committed batch's events in its decoder's buffers while it waited for the outcome. The same collections erase those. It keeps the file open and knows its size until then, to send it again after a crash of the relay.
