@@ -138,8 +138,23 @@ func (l *Ledger) updateGaps(confirmed clock.Confirmed) {
 	slices.Sort(present.Unanswered)
 	// A clock that was set back records nothing until it has caught up.
 	if present.Start >= recordedStart && current.addOutage(present, roundSeconds) || hasChanged {
-		l.env.SaveOrExit(gapsName, l.gaps)
+		l.hasUnsavedGaps = true
 	}
+}
+
+// saveGapsIfDue writes the file without mutex, which the caller holds, so that a slow disk delays no poll and no reader.
+func (l *Ledger) saveGapsIfDue() {
+	if !l.hasUnsavedGaps || l.isSavingGaps {
+		return
+	}
+	l.hasUnsavedGaps, l.isSavingGaps = false, true
+	gaps := slices.Clone(l.gaps)
+	l.env.Go(func() {
+		l.env.SaveOrExit(gapsName, gaps)
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		l.isSavingGaps = false
+	})
 }
 
 // isGapFilled reports whether catch-up has supplied the round that directly follows the one with the given ID.

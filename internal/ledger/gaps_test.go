@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
@@ -95,4 +96,30 @@ func TestGapNamesThisCollectorAfterItsPause(t *testing.T) {
 	c.runFor(3 * time.Second)
 	rounds, _ := paused.ListRounds()
 	assert.ExpectText(t, rounds[0].GapReason, "keeper-0 was not running")
+}
+
+// observedStore calls onWrite before each write.
+type observedStore struct {
+	node.Store
+	onWrite func(name string)
+}
+
+func (s observedStore) Write(name string, data []byte) error {
+	s.onWrite(name)
+	return s.Store.Write(name, data)
+}
+
+// A reader that waited for the write would deadlock here, and the test would time out.
+func TestStalledWriteOfAGapBlocksNoReader(t *testing.T) {
+	c, _ := newExpiringCluster(t, 1)
+	var tally *clusterNode
+	readCount := 0
+	tally = c.startNode(c.peers.Generations[0].Tally, 0, c.peers.BuildSettings(), observedStore{c.findNode("tally/0").store, func(name string) {
+		if name == "gaps" && tally.Get(roundID) != nil {
+			readCount++
+		}
+	}})
+	if c.runFor(3 * time.Second); readCount == 0 {
+		t.Error("the tally has written no gap")
+	}
 }

@@ -105,6 +105,8 @@ type Ledger struct {
 	hedgedCalls          []*hedgedCall
 	unsignedObservations map[protocol.RoundID]*protocol.Observation
 	gaps                 []gap
+	hasUnsavedGaps       bool
+	isSavingGaps         bool
 	activity             activity
 	auditInventory       protocol.AuditInventory
 }

@@ -50,6 +50,7 @@ func (l *Ledger) stepPeers(alarm *node.Alarm) []*protocol.Evidence {
 	l.resolveVerifications(alarm)
 	l.hedgeCalls(alarm)
 	l.updateGaps(l.clock.ReadConfirmed())
+	l.saveGapsIfDue()
 	l.dropAbandonedEntries(l.clock.ReadConfirmed())
 	return l.updateObservations(alarm)
 }
