@@ -72,7 +72,7 @@ var mutations = []mutation{
 	{"denial needs no new poll", "minority", "", "no denial", "ledger/read_barrier.go", "p.fetchedAnswer.number > read.pollCount", "p.isSynced"},
 	{"late notice is not stored", "restores", "", "no forgotten dispute", "tally/conflict.go", "isIncluded && !t.storeConflict(entry.ID,",
 		"!isIncluded && !t.storeConflict(entry.ID,"},
-	{"restored tally inherits no block", "blocks", "", "block", "tally/blocklist.go", "if editTime < b.resultID.Time().UnixMilli() {", "if false {"},
+	{"restored tally inherits no block", "blocks", "", "block", "tally/blocklist.go", "if !isEdited {", "if false && !isEdited {"},
 
 	{"late adapter crosses an interval", "adapters", "", "exact", "coverage/interval.go", "if !h.IsUndated ||", "if true ||"},
 	{"late adapter crosses a round", "adapters", "", "exact", "coverage/assess.go", "case h.IsUndated && (h.Sequence == 0 || !isPunctual):", "case false && !isPunctual:"},
