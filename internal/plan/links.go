@@ -41,6 +41,7 @@ const (
 // enrollments in half of enroll_window, and the reports and the result in half of report_grace each, beside the collectors' polls.
 // A node of the tally also needs the rate at which its relays dial it after a restart.
 type Links struct {
+	// ReportBytes includes the enrollments of the seals.
 	ReportBytes     int `json:"report_bytes"`
 	EnrollmentBytes int `json:"enrollment_bytes"`
 	// DownloadBytes is the descriptors and the address tables of all relays, in a round whose tables are new.
@@ -87,6 +88,7 @@ func predictLinks(schedule measurement.Schedule, groups []Threshold, keeperCount
 	}
 	partsSize := groups[0].ListedCount * partSize
 	links.EnrollmentBytes = keeperCount * partsSize
+	links.ReportBytes += protocol.SealLayerCount * links.EnrollmentBytes
 	links.DownloadBytes = groups[0].ListedCount*sizes.descriptor + sizes.tables
 	// A result has the masked sum and each keeper's release.
 	resultSize := (keeperCount+1)*sumSize + sizes.descriptor + sizes.roster + sizes.includedSet
@@ -101,7 +103,8 @@ func predictLinks(schedule measurement.Schedule, groups []Threshold, keeperCount
 	links.SingleTally = computeRate(links.DownloadBytes+keeperCount*describeSize, links.EnrollmentBytes, max(links.ReportBytes, keeperCount*resultSize))
 	links.ReplicatedTally = computeRate(links.DownloadBytes/2+(keeperCount+2)*describeSize, links.EnrollmentBytes/2,
 		max(links.ReportBytes/2, (keeperCount+2)*resultSize))
-	links.Keeper = computeRate(2*describeSize, 2*partsSize, ballotSumCount*sumSize+ballotProposalCount*sizes.includedSet+2*resultSize)
+	links.Keeper = computeRate(2*describeSize, 2*partsSize,
+		max(protocol.SealLayerCount*2*partsSize, ballotSumCount*sumSize+ballotProposalCount*sizes.includedSet+2*resultSize))
 	settingsRate := convertToMbit((network.ReplicaCount-1)*settingsPollSize, time.Second)
 	dialRate := convertToMbit(groups[0].ListedCount*dialSize, min(schedule.ReportGrace, schedule.EnrollWindow)/dialTimeDivisor) / linkOverhead
 	links.SingleTally = max(links.SingleTally, pollRate+dialRate)

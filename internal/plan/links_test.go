@@ -20,7 +20,7 @@ func TestLinksFollowTheBusiestPhase(t *testing.T) {
 		keeperCount                       int
 		single, replicated, keeper, polls float64
 	}{
-		"40 MB of reports in 50 s":     {time.Hour, 100 * time.Second, groups, 6, 9.6, 4.8, 0.39312, 0.0378},
+		"58 MB of reports in 50 s":     {time.Hour, 100 * time.Second, groups, 6, 13.92, 6.96, 1.44, 0.0378},
 		"36 MB of enrollments in 10 s": {20 * time.Second, time.Hour, groups, 24, 43.2, 21.6, 3.6, 0.675},
 		"results of 7 MB in 10 s":      {time.Hour, 20 * time.Second, []Threshold{{ListedCount: 10, SegmentBytes: 1e6}}, 6, 50.4, 67.2, 25.2, 0.189},
 	} {

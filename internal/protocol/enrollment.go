@@ -12,8 +12,10 @@ import (
 )
 
 const (
-	// MaxLayerCount limits the layers of one enrollment. Each restart from a checkpoint adds two.
+	// MaxLayerCount limits the layers of one enrollment. Each restart from a checkpoint adds two, and the seal one.
 	MaxLayerCount = 32
+	// SealLayerCount is the number of layers in the enrollment that precedes the report of a relay that has not restarted.
+	SealLayerCount = 2
 	// MaxEnrollmentCount limits the enrollments that a collector stores for one relay and round.
 	MaxEnrollmentCount = 64
 )
@@ -28,6 +30,8 @@ type EnrollmentHeader struct {
 	Roles roster.RoleSet `cbor:"roles,omitzero"`
 	// Ancestors holds the digests of the relay's earlier enrollments in the chain of this round, oldest first.
 	Ancestors []codec.Digest `cbor:"ancestors,omitempty"`
+	// IsSeal is set if the run of the last ancestor has only added the layer of its report.
+	IsSeal bool `cbor:"is_seal,omitempty"`
 }
 
 // ComputeDigest returns the identifier of the enrollment.

@@ -2,6 +2,8 @@ package protocol
 
 import "github.com/kalvane/kalcount/internal/codec"
 
+var encodedTrue = codec.Encode(true)
+
 // appendTo appends the bytes of codec.Encode(r) without reflection, which the tally would pay once per relay and
 // keeper. TestPartsRequestEncodingEqualsCodec fails if a field is missing here. See journal/tally-cpu.md.
 func (r *PartsRequest) appendTo(data []byte) []byte {
@@ -19,12 +21,19 @@ func (r *PartsRequest) appendTo(data []byte) []byte {
 }
 
 func (h *EnrollmentHeader) appendTo(data []byte) []byte {
-	data = codec.AppendMapHead(data, 3+min(len(h.Roles), 1)+min(len(h.Ancestors), 1))
+	fieldCount := 3 + min(len(h.Roles), 1) + min(len(h.Ancestors), 1)
+	if h.IsSeal {
+		fieldCount++
+	}
+	data = codec.AppendMapHead(data, fieldCount)
 	data = codec.AppendBytes(codec.AppendText(data, "relay"), h.Relay[:])
 	if h.Roles != "" {
 		data = h.Roles.AppendCBOR(codec.AppendText(data, "roles"))
 	}
 	data = appendDigests(codec.AppendText(data, "roots"), h.Layers)
+	if h.IsSeal {
+		data = append(codec.AppendText(data, "is_seal"), encodedTrue...)
+	}
 	if len(h.Ancestors) > 0 {
 		data = appendDigests(codec.AppendText(data, "ancestors"), h.Ancestors)
 	}

@@ -153,6 +153,7 @@ type EnrollmentResidue struct {
 	RelayIndex int
 	Enrollment codec.Digest
 	Residue    vector.Residue
+	IsSeal     bool
 }
 
 // ResidueCursor counts the residues that one run of a node has listed.

@@ -129,7 +129,7 @@ func TestUnconfirmedChainIsInherited(t *testing.T) {
 	f.tally.areKeepersDown = false
 	f.advanceTo(10)
 	f.sendBatch(5)
-	if f.requireCounts(5); len(f.tally.chains[roundID]) != 2 {
-		t.Errorf("the chain is %v, expected two enrollments", f.tally.chains[roundID])
+	if f.requireCounts(5); len(f.tally.chains[roundID]) != 3 {
+		t.Errorf("the chain is %v, expected two enrollments and the seal", f.tally.chains[roundID])
 	}
 }

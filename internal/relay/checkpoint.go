@@ -75,8 +75,8 @@ func (r *Relay) writeCheckpoint() error {
 		r.revokeDiscardedReport(round)
 		saved := roundRecord{Descriptor: round.Signed}
 		if round.masked.IsAllocated() && round.mayHaveCounts() {
-			// Resuming adds a layer too.
-			if len(round.enrollment.Header.Layers)+2 > protocol.MaxLayerCount {
+			// Resuming and sealing add a layer each.
+			if len(round.enrollment.Header.Layers)+3 > protocol.MaxLayerCount {
 				r.abandonRound(round, countsIncomplete, "the relay has restarted too often to resume it")
 			} else if layered, err := r.addLayer(round, maskedVector{round.masked, *round.enrollment}); err != nil {
 				r.abandonRound(round, countsIncomplete, "its checkpoint failed: %v", err)

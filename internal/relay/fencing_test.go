@@ -90,10 +90,10 @@ func TestOneChainCountsPerRound(t *testing.T) {
 			f.advanceTo(15)
 			snapshot := f.takeSnapshot()
 			f.advanceTo(20)
-			f.tally.areKeepersDown = true
+			f.tally.unansweredRound = roundID + 60
 			f.advanceTo(61.1)
 			f.store = snapshot
-			f.tally.areKeepersDown = false
+			f.tally.unansweredRound = 0
 			f.publishFirstRound(true)
 			f.startRelay()
 			f.offsetClockBetween(61.2, 61.3, -2*time.Second)
@@ -220,8 +220,8 @@ func TestRevisionCountsOnlyBeforeTheFirstFrame(t *testing.T) {
 		f.rounds[0] = f.SignRound(t, revised)
 		f.announceRounds()
 		f.requireCounts(expected, 60)
-		if chain := f.tally.chains[roundID]; len(chain) != 2 {
-			t.Errorf("revision at second %v: the chain has %d enrollments, expected 2", second, len(chain))
+		if chain := f.tally.chains[roundID]; len(chain) != 1+len(f.tally.reports) {
+			t.Errorf("revision at second %v: the chain has %d enrollments, expected 2 and any report's seal", second, len(chain))
 		}
 	}
 }

@@ -3,10 +3,12 @@ package relay_test
 import (
 	"fmt"
 	"slices"
+	"syscall"
 	"testing"
 	"testing/cryptotest"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/mask"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
@@ -39,6 +41,61 @@ func TestTwoImagesOfARelaysMemory(t *testing.T) {
 		violation = fmt.Errorf("two images differ by %d, the exact count between them", difference)
 	}
 	knownissue.ExpectFailure(t, "memory-images-reveal-counts", violation, "two images differ by 20,")
+}
+
+// The daemon has 55 events after the image.
+func TestImageOfARelaysMemoryDoesNotUnmaskItsReport(t *testing.T) {
+	f := newDescribedFixture(t, oneSource)
+	masker := &retainingMasker{Masker: f.options.Masker}
+	f.options.Masker = masker
+	f.startRelay()
+	f.startDaemon()
+	f.advanceTo(5)
+	live := masker.vectors[0]
+	imaged := live.GetCounters()[0]
+	f.advanceTo(59.95)
+	earlyLayerCount := len(masker.vectors)
+	f.requireCounts(60)
+	report, err := vector.FromBytes(live.GetShape(), f.tally.reports[roundID].Vector)
+	assert.RequireNoError(t, err)
+	// The other early layer is the next round's.
+	if difference := report.GetCounters()[0] - imaged; difference == 55 || earlyLayerCount != 2 {
+		t.Errorf("the report and the image differ by %d, and %d layers precede the end, expected no count and 2", difference, earlyLayerCount)
+	}
+}
+
+// failingMasker fails while err is set.
+type failingMasker struct {
+	node.Masker
+	err error
+}
+
+func (m *failingMasker) CreateLayer(request *mask.LayerRequest, output vector.Vector) ([]byte, error) {
+	if m.err != nil {
+		return nil, m.err
+	}
+	return m.Masker.CreateLayer(request, output)
+}
+
+func TestSealOutlastsAFailureOfItsLayerAndAnOutageOfTheKeepers(t *testing.T) {
+	for name, restart := range map[string]func(*machine){"none": func(*machine) {}, "clean": (*machine).restartCleanly, "crash": (*machine).startRelay} {
+		t.Run(name, func(t *testing.T) {
+			f := newDescribedFixture(t, oneSource)
+			masker := &failingMasker{Masker: f.options.Masker}
+			f.options.Masker = masker
+			f.startRelay()
+			f.startDaemon()
+			f.advanceTo(59)
+			masker.err, f.tally.areKeepersDown = syscall.EAGAIN, true
+			f.advanceTo(62)
+			masker.err = nil
+			f.advanceTo(65)
+			restart(f.machine)
+			f.advanceTo(67)
+			f.tally.areKeepersDown = false
+			f.requireCounts(60)
+		})
+	}
 }
 
 func TestRequestsOfABatchRelayDoNotShowWhenABatchCame(t *testing.T) {

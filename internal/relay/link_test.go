@@ -81,7 +81,8 @@ func TestReportFailsOver(t *testing.T) {
 	}{
 		"no fault":                    {0, func([]*mockNode) {}, 60.1, []int{1, 0, 0}},
 		"silent before the time":      {59.9, func(shard []*mockNode) { shard[0].isUnresponsive = true }, 62, []int{0, 1, 0}},
-		"silent before the report":    {60.05, func(shard []*mockNode) { shard[0].isUnresponsive = true }, 62, []int{1, 1, 0}},
+		"silent before the seal":      {60.05, func(shard []*mockNode) { shard[0].isUnresponsive = true }, 62, []int{0, 1, 0}},
+		"silent before the report":    {60.05, func(shard []*mockNode) { shard[0].atReport = func() { shard[0].isUnresponsive = true } }, 62, []int{1, 1, 0}},
 		"two silent nodes":            {59.9, func(shard []*mockNode) { shard[0].isUnresponsive, shard[1].isUnresponsive = true, true }, 64, []int{0, 0, 1}},
 		"refused connections":         {60, func(shard []*mockNode) { shard[0].err = nodetest.ErrUnreachable }, 60.2, []int{0, 1, 0}},
 		"unavailable":                 {0, func(shard []*mockNode) { shard[0].reportRefusal = protocol.Refuse(protocol.Unavailable, "alone") }, 60.2, []int{1, 1, 0}},
@@ -95,7 +96,7 @@ func TestReportFailsOver(t *testing.T) {
 			for _, node := range shard {
 				node.latency = 2500 * time.Millisecond
 			}
-		}, 68.5, []int{1, 0, 0}},
+		}, 73.5, []int{1, 0, 0}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f, shard := newClusterFixtureWithGap(t, 6, maxSourceGaps[name])
@@ -154,9 +155,9 @@ func TestRelayIgnoresMembershipOfAnotherKey(t *testing.T) {
 func TestSingleNodeGetsOneRequestOfEachKind(t *testing.T) {
 	f, shard := newClusterFixture(t, 1)
 	f.requireConfirmation(60.1, shard, 1)
-	// The first status and its poll, the enrollment and its grant, the time and the report.
-	if count := len(shard[0].requests); count != 6 {
-		t.Errorf("the relay sent %d requests, expected 6", count)
+	// The first status and its poll, the enrollment and its grant, the time, the seal's enrollment and its grant, and the report.
+	if count := len(shard[0].requests); count != 8 {
+		t.Errorf("the relay sent %d requests, expected 8", count)
 	}
 }
 

@@ -19,6 +19,8 @@ const (
 type sealTiming struct {
 	// sealAt is zero until the round has ended and is complete.
 	sealAt time.Time
+	// sealLayer is drawn at sealAt, when no frame or batch can follow.
+	sealLayer *maskedVector
 	// readingInterval is zero until the tally has answered a TimeRequest, which also checks the sequence number.
 	// The next is due at the uptime readingDueAt.
 	readingInterval, readingDueAt time.Duration
@@ -36,6 +38,8 @@ func (r *Relay) stepSeal(round *roundState, alarm *node.Alarm) {
 			r.history.HasMissedBatch = next == nil || next.lacksBatch()
 		}
 		return
+	case isDue && !r.pollSealLayer(round, alarm):
+		return
 	case (isDue || round.Phase == unverified) && r.isVerified(round):
 		round.applyTransition(vectorSealed)
 	case isDue && r.pollUnverifiedSealTime(round, alarm):
@@ -47,6 +51,7 @@ func (r *Relay) stepSeal(round *roundState, alarm *node.Alarm) {
 	}
 	r.logProblem(round)
 	if isDue {
+		r.applySealLayer(round)
 		round.report = round.SignReport(r.env.Key, round.Chain[len(round.Chain)-1], round.masked.Bytes())
 		round.classifier = nil
 	}

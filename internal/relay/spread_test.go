@@ -94,7 +94,7 @@ func TestRelayStaysWithANodeWhoseQueueIsAsLongAsAnnounced(t *testing.T) {
 	f.tally.announce()
 	f.advanceTo(59)
 	shard[0].latency = 2 * time.Second
-	f.requireConfirmation(64.1, shard, 1, 0, 0)
+	f.requireConfirmation(68.1, shard, 1, 0, 0)
 }
 
 func TestRepeatedEnrollmentYieldsToThePreviousRoundsReport(t *testing.T) {

@@ -51,6 +51,8 @@ type submission struct {
 	runningUpload   requestTarget
 	retry           node.Retry
 	needsEnrollment bool
+	// isSealHeld is set once every keeper has held the enrollment of the report.
+	isSealHeld bool
 	// needsReport is set while the tally waits for the report that it must subtract.
 	needsReport bool
 	// confirmedBy is the incarnation that confirmed the report or the conflict.
@@ -84,7 +86,8 @@ func (r *Relay) selectRequest(round *roundState, alarm *node.Alarm) requestKind 
 		return outcomeRequest
 	case r.pollReadingTime(round, alarm):
 		return timeRequest
-	case phase.awaitsKeepers() || round.submission.needsEnrollment && (phase.isSealed() || phase == counting && round.pollRepetitionTime(alarm)):
+	case phase.awaitsKeepers(), phase == sealed && !round.submission.isSealHeld,
+		round.submission.needsEnrollment && (phase.isSealed() || phase == counting && round.pollRepetitionTime(alarm)):
 		return enrollRequest
 	case phase == withdrawing || phase == sealed && round.pollReportSaved(alarm):
 		return reportRequest
@@ -151,12 +154,13 @@ func (r *Relay) sendRequest(l *link, round *roundState, now time.Time) {
 		callTally(r, l, round, &protocol.TimeRequest{Sequence: sequence}, timeout, func(response *protocol.TimeResponse) { r.applyTimeReading(round, response.Time, sentAt) })
 	case enrollRequest:
 		// The answer waits for the keepers.
-		request := &protocol.EnrollRequest{Round: round.ID, Enrollment: *round.enrollment, WaitsForAll: round.Phase == sealed}
+		request := &protocol.EnrollRequest{Round: round.ID, Enrollment: *round.enrollment, WaitsForAll: round.Phase == sealed || round.Phase == withdrawing}
 		if !r.acquireGrant(l, round, request) {
 			return
 		}
 		callTally(r, l, round, request, max(round.Times.GetEndTime().Sub(now), 0)+timeout, func(*protocol.Confirmation) {
 			s.needsEnrollment = false
+			s.isSealHeld = s.isSealHeld || request.WaitsForAll
 			r.recordHeldEnrollment(round)
 		})
 	case reportRequest, conflictRequest:
@@ -193,6 +197,7 @@ func (r *Relay) sendRequest(l *link, round *roundState, now time.Time) {
 func (r *Relay) confirmReport(round *roundState) {
 	round.submission.needsReport = false
 	if round.applyTransition(reportConfirmed) {
+		round.submission.isSealHeld = true
 		round.isUnconfirmed = false
 		round.submission.rejection = nil
 		r.env.Logger.Info("report confirmed", "round", round.ID)

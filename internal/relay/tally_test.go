@@ -3,7 +3,10 @@ package relay_test
 import (
 	"fmt"
 	"os"
+	"reflect"
+	"runtime"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/codec"
@@ -58,6 +61,8 @@ type mockNode struct {
 	showsPendingReport bool
 	// hangsAtTableRequest makes the node unresponsive from its first request for a table on.
 	hangsAtTableRequest, lacksTable bool
+	// atReport, unless it is nil, is called when a report is sent to the node.
+	atReport func()
 	// reportRefusal, if set, answers reports.
 	reportRefusal *protocol.Refusal
 	tags          []codec.Digest
@@ -129,7 +134,9 @@ func (m *mockTally) answer(node *mockNode, request protocol.Message, now time.Ti
 	case *protocol.TableRequest:
 		return m.answerTableRequest(node, request)
 	case *protocol.UploadRequest:
-		return node.answerUploadRequest(now)
+		response := node.answerUploadRequest(now)
+		response.ExtraTimeout = max(response.ExtraTimeout, m.news.ExtraTimeout)
+		return response
 	case *protocol.EnrollRequest:
 		if m.areKeepersDown || request.Round == m.unansweredRound {
 			return nil
@@ -201,7 +208,7 @@ type heldRuntime struct {
 	*nodetest.Runtime
 	fixture *fixture
 	calls   []*openCall
-	// heldTasks collects the tasks while areTasksHeld is set.
+	// heldTasks collects the tasks while areTasksHeld is set, as a stalled disk does. The seal's layer needs no disk.
 	areTasksHeld bool
 	heldTasks    []func()
 	// Each reading of the wall clock adds clockIncrement to clockLead.
@@ -217,7 +224,8 @@ func (r *heldRuntime) Now() time.Time {
 }
 
 func (r *heldRuntime) Go(task func()) {
-	if r.areTasksHeld {
+	isSealLayer := strings.Contains(runtime.FuncForPC(reflect.ValueOf(task).Pointer()).Name(), "pollSealLayer")
+	if r.areTasksHeld && !isSealLayer {
 		r.heldTasks = append(r.heldTasks, task)
 	} else {
 		r.Runtime.Go(task)
@@ -243,6 +251,9 @@ func (r *heldRuntime) Call(peer network.Collector, request protocol.Message, tim
 	request = nodetest.CopyMessage(request)
 	if poll, isPoll := request.(*protocol.StatusRequest); isPoll {
 		tally.latestPoll = poll
+	}
+	if _, isReport := request.(*protocol.Report); isReport && node.atReport != nil {
+		node.atReport()
 	}
 	node.requests = append(node.requests, request)
 	r.calls = append(r.calls, &openCall{node, node.incarnation, request, r.fixture.now, false, timeout, done})

@@ -17,12 +17,11 @@ func (n *mockNode) answerUploadRequest(now time.Time) *protocol.UploadResponse {
 	return response
 }
 
-// newQueueFixture returns a relay whose node needs its enrollment again, and grants that 8 s after the round's end. That is more
+// newQueueFixture returns a relay whose node grants the enrollment of its seal 8 s after the round's end. That is more
 // than twice the stall timeout.
 func newQueueFixture(t *testing.T) (f *fixture, shard []*mockNode) {
 	f, shard = newClusterFixture(t, 3)
 	f.advanceTo(59.9)
-	shard[0].tags = nil
 	shard[0].grantAt = roundID.Time().Add(68 * time.Second)
 	return f, shard
 }
@@ -30,7 +29,7 @@ func newQueueFixture(t *testing.T) (f *fixture, shard []*mockNode) {
 func TestQueuedRelayStaysAndSendsFewRequests(t *testing.T) {
 	f, shard := newQueueFixture(t)
 	shard[0].requests = nil
-	f.requireConfirmation(68, shard, 2, 0, 0)
+	f.requireConfirmation(68, shard, 1, 0, 0)
 	grantCount := countRequests[protocol.UploadRequest](shard[0])
 	probeCount := countRequests[protocol.StatusRequest](shard[0])
 	if grantCount > 7 || probeCount > 0 {
@@ -42,13 +41,13 @@ func TestQueuedRelayLeavesAnUnresponsiveNode(t *testing.T) {
 	f, shard := newQueueFixture(t)
 	f.advanceTo(62)
 	shard[0].isUnresponsive = true
-	f.requireConfirmation(65, shard, 1, 1, 0)
+	f.requireConfirmation(65, shard, 0, 1, 0)
 }
 
 func TestRelayLeavesAQueueThatDoesNotMove(t *testing.T) {
 	f, shard := newQueueFixture(t)
 	shard[0].blockedAt = f.now
-	f.requireConfirmation(63.6, shard, 1, 1, 0)
+	f.requireConfirmation(63.6, shard, 0, 1, 0)
 }
 
 func TestRelayOutwaitsLossesForTheExtraTimeout(t *testing.T) {
@@ -84,7 +83,7 @@ func TestSlowUploadIsNotRepeated(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f, shard := newClusterFixture(t, 3)
 			f.advanceTo(60.05)
-			shard[0].latency = 8 * time.Second
+			shard[0].atReport = func() { shard[0].latency = 8 * time.Second }
 			shard[1].latency = 900 * time.Millisecond
 			f.advanceTo(firstProgressSecond)
 			shard[0].isReceiving = true

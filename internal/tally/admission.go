@@ -42,7 +42,7 @@ func computeRequiredRate(round *protocol.Round, relays []roster.Relay) float64 {
 	}
 	enrollmentSize := len(relays) * len(round.Network.Keepers) * layerSizePerKeeper
 	schedule := round.Measurement.Schedule
-	rate := max(float64(reportSize)/schedule.ReportGrace.Seconds(), float64(enrollmentSize)/schedule.EnrollWindow.Seconds())
+	rate := max(float64(reportSize+protocol.SealLayerCount*enrollmentSize)/schedule.ReportGrace.Seconds(), float64(enrollmentSize)/schedule.EnrollWindow.Seconds())
 	return requiredRateFactor * rate / float64(max(round.TallyNodeCount-1, 1))
 }
 

@@ -42,6 +42,8 @@ type collection struct {
 	// recordCount counts the shard records that this node has learned of.
 	// newsCount counts the changes after which relays need a new status.
 	recordCount, newsCount atomic.Uint64
+	// sealCount counts the relays with hasReportResidue.
+	sealCount atomic.Uint64
 	// substituteSlots has one bit per node that reaches every keeper while this one does not.
 	substituteSlots atomic.Uint32
 	sequences       sequenceTable
@@ -49,7 +51,7 @@ type collection struct {
 	acceptsAnySet atomic.Bool
 	// expectsReports is set while a relay waits for the grant of its report, or is using one.
 	expectsReports atomic.Bool
-	// advancedAt is when a Step found that recordCount had become advancedCount, or maxPartialCount had grown. The tally's mutex guards all three.
+	// advancedAt is when a Step found that recordCount plus sealCount had become advancedCount, or maxPartialCount had grown. The tally's mutex guards all three.
 	advancedAt      time.Time
 	advancedCount   uint64
 	maxPartialCount int
@@ -87,6 +89,8 @@ type relayState struct {
 	enrollmentCount uint8
 	// isEnrolled is set once every keeper holds one of the relay's enrollments at this node, and hasResidue at any node.
 	isEnrolled, hasResidue bool
+	// hasReportResidue is hasResidue for an enrollment that a report names.
+	hasReportResidue bool
 	// isEnrolling is set from the arrival of an enrollment, unless a keeper refuses it.
 	isEnrolling bool
 	// isPartMissing is set while a keeper needs a part of an enrollment that this node lacks.

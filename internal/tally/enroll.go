@@ -16,6 +16,7 @@ type enrollment struct {
 	digest     codec.Digest
 	relayIndex int
 	layerCount int
+	isSeal     bool
 	chain      protocol.EnrollmentChain
 	// position is valid once isStored is set.
 	position int64
@@ -97,7 +98,7 @@ func (c *collection) enroll(relayIndex int, request *protocol.EnrollRequest, res
 }
 
 func (c *collection) addEnrollment(digest codec.Digest, relayIndex int, header *protocol.EnrollmentHeader) *enrollment {
-	e := &enrollment{digest: digest, relayIndex: relayIndex, layerCount: len(header.Layers), chain: protocol.NewEnrollmentChain(header, digest)}
+	e := &enrollment{digest: digest, relayIndex: relayIndex, layerCount: len(header.Layers), isSeal: header.IsSeal, chain: protocol.NewEnrollmentChain(header, digest)}
 	c.enrollments = append(c.enrollments, e)
 	c.byDigest[digest] = e
 	c.relays[relayIndex].enrollmentCount++
@@ -116,7 +117,7 @@ func (c *collection) addTag(e *enrollment, keeperIndex int, tag mask.Tag) {
 	switch name := c.round.Network.Keepers[keeperIndex].Name; {
 	case tag.IsConflict:
 		e.refusal = protocol.Refuse(protocol.Conflict, "%s holds an enrollment of another run of this relay", name)
-	case tag.MayConflict && c.round.IsMajority(e.mayConflict):
+	case tag.MayConflict && c.round.IsMajority(e.mayConflict) && !c.sealsHeldEnrollment(e):
 		// That majority suffices for another run to have acknowledged events.
 		e.refusal = protocol.Refuse(protocol.Conflict, "a majority of the keepers have lost enrollments, and may have held one of another run of this relay")
 	case tag.Refusal == "":
@@ -160,6 +161,10 @@ func (c *collection) answerIfDecided(e *enrollment) {
 	case e.refusal != nil && !isHeldByAll:
 		e.answer(e.refusal)
 	case isHeldByAll || !e.waitsForAll && c.round.IsMajority(e.tagged):
+		// A report that v0.4.0 has stored has no seal.
+		if e.waitsForAll {
+			c.recordReportResidue(e.relayIndex)
+		}
 		e.answer(&protocol.Confirmation{Incarnation: c.incarnation})
 	}
 }

@@ -19,11 +19,35 @@ type residueTable struct {
 
 // recordResidue follows the last tag of e. The caller holds the collection's mutex.
 func (c *collection) recordResidue(e *enrollment) {
-	entry := protocol.EnrollmentResidue{RelayIndex: e.relayIndex, Enrollment: e.digest, Residue: e.residue}
+	entry := protocol.EnrollmentResidue{RelayIndex: e.relayIndex, Enrollment: e.digest, Residue: e.residue, IsSeal: e.isSeal}
 	c.residues.own = append(c.residues.own, entry)
-	c.residues.byEnrollment[e.digest] = entry
+	c.addResidue(entry)
 	c.relays[e.relayIndex].isEnrolled = true
-	c.relays[e.relayIndex].hasResidue = true
+}
+
+func (c *collection) addResidue(entry protocol.EnrollmentResidue) {
+	c.residues.byEnrollment[entry.Enrollment] = entry
+	c.relays[entry.RelayIndex].hasResidue = true
+	if entry.IsSeal {
+		c.recordReportResidue(entry.RelayIndex)
+	}
+}
+
+func (c *collection) recordReportResidue(relayIndex int) {
+	if relay := &c.relays[relayIndex]; !relay.hasReportResidue {
+		relay.hasReportResidue = true
+		c.sealCount.Add(1)
+	}
+}
+
+// sealsHeldEnrollment reports whether e only adds a report's layer to an enrollment that every keeper has held. Keepers that have
+// lost records since then mark e, but no other run can have begun a chain before they held this one.
+func (c *collection) sealsHeldEnrollment(e *enrollment) bool {
+	if !e.isSeal || len(e.chain) < 2 {
+		return false
+	}
+	parent, isKnown := c.residues.byEnrollment[e.chain[len(e.chain)-2]]
+	return isKnown && parent.RelayIndex == e.relayIndex
 }
 
 // listResidues returns this node's entries after cursor, and the cursor that follows them.
@@ -45,8 +69,7 @@ func (c *collection) mergeResidues(entries []protocol.EnrollmentResidue) {
 	defer c.mutex.Unlock()
 	for _, entry := range entries {
 		if entry.RelayIndex >= 0 && entry.RelayIndex < len(c.relays) {
-			c.residues.byEnrollment[entry.Enrollment] = entry
-			c.relays[entry.RelayIndex].hasResidue = true
+			c.addResidue(entry)
 		}
 	}
 }
@@ -59,11 +82,11 @@ func (c *collection) findResidue(relayIndex int, digest codec.Digest) (_ vector.
 	return entry.Residue, isKnown && entry.RelayIndex == relayIndex
 }
 
-// hasResidue reports whether every keeper is known to hold some enrollment of a relay.
-func (c *collection) hasResidue(relayIndex int) bool {
+// hasReportResidue reports whether every keeper is known to hold the enrollment of a relay's report.
+func (c *collection) hasReportResidue(relayIndex int) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.relays[relayIndex].hasResidue
+	return c.relays[relayIndex].hasReportResidue
 }
 
 // lacksEnrollment reports whether to ask a relay for its enrollment. Until the round's end this node wants the parts too, which a

@@ -66,8 +66,8 @@ func (s *shard) checkUploadRequest(relayIndex int, request *protocol.UploadReque
 		return protocol.Refuse(protocol.Unavailable, "upload has %d bytes, expected 1 to %d", request.Size, limit)
 	case !request.Class.IsReport:
 		return s.refuseIfSubstituted()
-	case !s.c.hasResidue(relayIndex):
-		return protocol.Refuse(protocol.EnrollFirst, "no enrollment of this relay is confirmed")
+	case !s.c.hasReportResidue(relayIndex):
+		return protocol.Refuse(protocol.EnrollFirst, "no enrollment for a report of this relay is confirmed")
 	}
 	return cmp.Or(s.refuseWithoutMajority(), s.refuseAfterFailedCommit())
 }
@@ -87,15 +87,15 @@ func (t *Tally) stepUploads(c *collection, now time.Time) {
 // recordAdvance takes the number of whole reports to which those in flight add up. Only a new maximum counts, so repeated
 // uploads gain nothing. The caller holds the tally's mutex.
 func (c *collection) recordAdvance(partialCount int, now time.Time) {
-	recordCount := c.recordCount.Load()
-	if recordCount != c.advancedCount || partialCount > c.maxPartialCount {
+	stepCount := c.recordCount.Load() + c.sealCount.Load()
+	if stepCount != c.advancedCount || partialCount > c.maxPartialCount {
 		c.advancedAt = now
 	}
-	c.advancedCount = recordCount
+	c.advancedCount = stepCount
 	c.maxPartialCount = max(c.maxPartialCount, partialCount)
 }
 
-// isAdvancing reports whether the round has ended, or a report's worth of bytes has arrived, within the last grace period. Relays that
+// isAdvancing reports whether the round has ended, or a relay's seal or a report's worth of bytes has arrived, within the last grace period. Relays that
 // only keep a queue full cannot postpone the result until its expiry. The caller holds the tally's mutex.
 func (c *collection) isAdvancing(now time.Time) bool {
 	end := c.round.Times.GetEndTime()

@@ -6,7 +6,7 @@
 
 Found by an independent model, reviewing the cryptography.
 
-**How it showed.** Two snapshots, or one and the report, reveal the counts between them without any key.
+**How it showed.** Two snapshots reveal the counts between them without any key. The same for [one and the report](memory-image-unmasks-report.md) is fixed.
 
 **Cause.** The live vector keeps its masks for a whole run, so they cancel in a difference.
 
@@ -15,13 +15,5 @@ Found by an independent model, reviewing the cryptography.
 **Next step.** A layer per hour would limit the leak to images within one hour, for 24 times the keepers' work. Nothing was built.
 
 **Cost.** None, since nothing was changed.
-
-**Attempt for one image and the report.** [A fresh layer at the seal](../experiments/seal-layer.patch) was built, in 15 lines. The relay enrolls again, and then reports. 60 simulated schedules and those of overload and outages had no violation. It is not adopted, for these costs:
-
-- Each keeper opens three layers per relay and round instead of one, two of them in the closing, and every relay makes two uploads there. The link rates of `plan` and the pacing assume one.
-- A report then needs every keeper at the round's end, where it needs only the tally today.
-- Eleven tests of the relay failed, most of them on failover and pacing, which assume one upload. They were not diagnosed.
-
-Two images would still differ by a count.
 
 **Test.** `TestTwoImagesOfARelaysMemory`, expected to fail.

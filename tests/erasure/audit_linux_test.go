@@ -103,7 +103,7 @@ func TestAuditSharesReachNoDiskAndLeaveTheKeepersMemory(t *testing.T) {
 	for index, r := range f.relays {
 		if index == len(f.relays)-1 {
 			// Keeper 0 votes first. Without keeper 1 the round stays in that phase.
-			assert.RequireNoError(t, f.Keepers[1].Pause())
+			f.reportBeforePause(t, r, f.Keepers[1])
 		}
 		report, err := vector.FromBytes(f.round.Shape, f.reportRound(t, r).Vector)
 		assert.RequireNoError(t, err)

@@ -71,12 +71,11 @@ func TestSingleBallotAndTopUpAreUnreadable(t *testing.T) {
 	var shares []share
 	for index, r := range included {
 		if index == len(included)-1 {
-			for _, p := range siblings {
-				assert.RequireNoError(t, p.Pause())
-			}
+			f.reportBeforePause(t, r, f.Keepers[1].Siblings[1:]...)
 		}
 		f.reportRound(t, r)
-		shares = append(shares, f.recoverShares(t, keys, f.listEnrollments(t, r)[0])...)
+		enrollments := f.listEnrollments(t, r)
+		shares = append(shares, f.recoverShares(t, keys, enrollments[len(enrollments)-1])...)
 	}
 	voter.waitUntilKeyUnlinked(t)
 	withSingleBallot := slices.Concat(captureDisk(t, voter.Node), captureMemory(t, voter.Node))

@@ -122,7 +122,7 @@ func TestKeeperAfterVoteAndTallyDisk(t *testing.T) {
 	for index, r := range f.relays {
 		if index == len(f.relays)-1 {
 			// Keeper 0 votes first. Without keeper 1 the round stays in that phase.
-			assert.RequireNoError(t, f.Keepers[1].Pause())
+			f.reportBeforePause(t, r, f.Keepers[1])
 		}
 		reports = append(reports, newRandomSecret("the report of "+r.Name, f.reportRound(t, r).Vector))
 		if disk := captureDisk(t, f.Tally); index == 0 {

@@ -150,6 +150,23 @@ func (f *fixture) reportRound(t *testing.T, r *relay) *protocol.Report {
 	return f.waitForReport(t, r)
 }
 
+// reportBeforePause is reportRound for the last relay of the round's set, after which it pauses keepers. A report needs every keeper, so the
+// other relays are paused meanwhile: without their consent no vote begins.
+func (f *fixture) reportBeforePause(t *testing.T, r *relay, keepers ...*harness.Node) *protocol.Report {
+	others := slices.DeleteFunc(slices.Clone(f.Relays), func(other *harness.Node) bool { return other == r.Node })
+	for _, other := range others {
+		assert.RequireNoError(t, other.Pause())
+	}
+	report := f.reportRound(t, r)
+	for _, keeper := range keepers {
+		assert.RequireNoError(t, keeper.Pause())
+	}
+	for _, other := range others {
+		assert.RequireNoError(t, other.Resume())
+	}
+	return report
+}
+
 func (f *fixture) isReportConfirmed(t *testing.T, r *relay) bool {
 	return slices.ContainsFunc(f.listLogLines(captureDisk(t, r.Node)), confirmationLine.MatchString)
 }

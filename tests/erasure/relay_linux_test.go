@@ -87,6 +87,7 @@ func (f *fixture) runFrames(t *testing.T, r *relay, w *workload, isRestarted boo
 		}
 	}
 	f.reportRound(t, r)
+	layerCount++
 	observe("after the report")
 	return observations
 }
@@ -164,7 +165,7 @@ func (f *fixture) searchObservations(t *testing.T, r *relay, w *workload, keys [
 			}
 			expectAbsent(t, "memory "+o.description, o.memory, slices.Concat(secrets, listOtherStateSecrets(states, observations, states[index]))...)
 		}
-		// Only the report leaves the relay's memory with the masks of the live vector.
+		// Only the report leaves the relay's memory, and it has a further layer.
 		expectAbsent(t, "output "+o.description, o.output, slices.Concat(secrets, listOtherStateSecrets(states, observations, final))...)
 	}
 	reportVector := newRandomSecret("the report", final.Bytes())

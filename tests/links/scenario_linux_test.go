@@ -20,6 +20,7 @@ import (
 
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
+	"github.com/kalvane/kalcount/internal/mask"
 	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
@@ -349,7 +350,9 @@ func (r *run) measureBurst(ctx context.Context, enrollStart time.Time) (measured
 		r.t.Fatal("no relay has sent a report")
 	}
 	if r.destroysNode {
-		threshold := bytesAtBurstStart[0] + r.countHealthyRelays()*r.meanReportSize/r.tallyNodeCount/4
+		// The enrollments of the seals precede the reports.
+		sealSize := protocol.SealLayerCount * len(r.files.BuildGenerations()[0].Keepers) * mask.EncapsulationSize
+		threshold := bytesAtBurstStart[0] + r.countHealthyRelays()*(sealSize+r.meanReportSize/4)/r.tallyNodeCount
 		waitUntil(ctx, func() bool { return r.hosts[0].countReceivedBytes() >= threshold })
 		for index, collectorNode := range r.files.ListNodes() {
 			if collectorNode.Index == 0 && r.files.CountNodes(collectorNode.GetRole()) > 1 {

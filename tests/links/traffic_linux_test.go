@@ -10,10 +10,12 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-// uploadKey identifies a report, or an enrollment for the next round, however often it is sent.
+// uploadKey identifies a report, the enrollment of its seal, or an enrollment for the next round, however often it is sent.
 type uploadKey struct {
 	relayIndex int
 	isReport   bool
+	// isSeal is set together with isReport.
+	isSeal bool
 }
 
 // upload has the size of the encoded enrollment or of the report's vector, and the address of the latest request.
@@ -28,7 +30,7 @@ type trafficRecord struct {
 	logger *slog.Logger
 	// The relays below slowRelayCount are left out of the confirmations.
 	slowRelayCount int
-	// burstStarted is closed at burstStart, the time of the first request with a report.
+	// burstStarted is closed at burstStart, the time of the first request with the enrollment of a seal.
 	burstStarted chan struct{}
 
 	mutex          sync.Mutex
@@ -47,19 +49,20 @@ func (r *trafficRecord) recordRequest(relayIndex int, address string, request pr
 	defer r.mutex.Unlock()
 	switch request := request.(type) {
 	case *protocol.EnrollRequest:
-		if request.Round != r.round {
-			r.uploads[uploadKey{relayIndex, false}] = upload{len(protocol.EncodeMessage(request)), address}
+		isSeal := request.Enrollment.Header.IsSeal
+		if isSeal == (request.Round == r.round) {
+			r.uploads[uploadKey{relayIndex, isSeal, isSeal}] = upload{len(protocol.EncodeMessage(request)), address}
+		}
+		if isSeal && request.Round == r.round && r.burstStart.IsZero() {
+			r.burstStart = time.Now()
+			close(r.burstStarted)
 		}
 	case *protocol.Report:
 		if request.Round != r.round {
 			return
 		}
-		r.uploads[uploadKey{relayIndex, true}] = upload{len(request.Vector), address}
+		r.uploads[uploadKey{relayIndex, true, false}] = upload{len(request.Vector), address}
 		r.reportAttempts++
-		if r.reportAttempts == 1 {
-			r.burstStart = time.Now()
-			close(r.burstStarted)
-		}
 	}
 }
 
@@ -118,7 +121,7 @@ func (r *trafficRecord) countConfirmations() int {
 	return len(r.confirmations)
 }
 
-// sumUploads returns the size of the enrollments and of the reports that were last sent to address.
+// sumUploads returns the size of the enrollments and of the reports, with their seals, that were last sent to address.
 func (r *trafficRecord) sumUploads(address string) (enrollmentSize, reportSize int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

@@ -254,7 +254,8 @@ var editedRecords = []editedRecord{
 		excludeAfterOutage("tally", false, 17, 55)(r)
 		r.Results[0].Time = getTime(31)
 	}},
-	{"other relay excluded after a late keeper", "included", excludeAfterOutage("keeper-1", false, 17, 55)},
+	{"other relay excluded after a late keeper", "", excludeAfterOutage("keeper-1", false, 17, 55)},
+	{"other relay excluded after a keeper in time", "included", excludeAfterOutage("keeper-1", false, 17, 50)},
 	{"counted event refused", "acknowledged", func(r *record.Record) {
 		r.Acknowledgments[20*1].Counted = false
 	}},

@@ -74,20 +74,15 @@ func (c *checker) computeGap(relay string, r round) (gap time.Duration) {
 }
 
 // isExcludedByLateCollector reports whether the result of r lacks the report of relay, and one outage of a collector
-// that the report needs lasted from its time or took the tally's disk, and ended in the last grace period, before the result was served,
+// lasted from the report's time or took the tally's disk, and ended in the last grace period, before the result was served,
 // and less than the settle time before the tally stops waiting.
 func (c *checker) isExcludedByLateCollector(relay string, r round) bool {
-	// A report needs the keepers too, unless all of them have confirmed the relay's enrollment to this run of the tally.
-	neededCollectors := []string{"tally"}
-	if !c.partyFaults.isFaultFree(r.enrollStart, r.start, c.collectors...) || !c.nodeFaults.isFaultFree(r.enrollStart, r.expiry, append(c.Setup.ListNodes("tally"), relay)...) {
-		neededCollectors = c.collectors
-	}
 	reportTime := getEarlier(r.end.Add(c.settle), r.deadline)
 	hasReason := func(reason string) bool {
 		return slices.Contains(c.totals[r.id].Excluded, api.Exclusion{Relay: relay, Reason: reason})
 	}
 	return slices.ContainsFunc(c.partyFaults, func(fault record.Fault) bool {
-		isCause := slices.Contains(neededCollectors, fault.Node) && fault.Begin.Before(reportTime) && hasReason("no_report")
+		isCause := slices.Contains(c.collectors, fault.Node) && fault.Begin.Before(reportTime) && hasReason("no_report")
 		// The relay must then enroll and report again.
 		if fault.Node == "tally" && slices.Contains(diskActions, fault.Action) {
 			isCause = hasReason("no_report") || hasReason("not_enrolled")
