@@ -23,6 +23,8 @@ type clockState struct {
 	start coverage.Instant
 	// interruptedAt is the end of the relay's latest downtime or pause.
 	observedAt, interruptedAt time.Duration
+	// resumedAt is the machine's uptime in milliseconds at the end of the latest pause, or 0.
+	resumedAt int64
 	// now is the present as of the latest observeClock or reading. Every decision about a round's time takes it, never the wall clock.
 	now coverage.Moment
 	// probedOffset is the clock offset that has last caused a reading. The next is due at probeAt, probeInterval later.
@@ -58,7 +60,7 @@ func (r *Relay) observeClock() time.Time {
 		// A revert to a memory snapshot with which all clocks advance looks like a pause, also one that SIGCONT ends.
 		until := r.clock.now.GetEstimate()
 		r.tracker.AddStall(until-pause.Milliseconds(), until)
-		r.clock.interruptedAt = uptime
+		r.clock.interruptedAt, r.clock.resumedAt = uptime, after
 		r.expectDescriptors()
 	}
 	r.clock.observedAt = uptime

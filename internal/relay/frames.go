@@ -56,7 +56,7 @@ func (s *Session) consumeHeartbeat(line []byte) bool {
 	switch {
 	case !isValid:
 		s.reply(stream.EventError{Sequence: opening.Sequence, Cause: checksumCause})
-	case !s.hasExpired(h):
+	case !s.dependsOnVolume(h):
 		s.closeFrame(h, parsed.EventTypes)
 	}
 	s.stage.erase()
@@ -76,12 +76,15 @@ func (s *Session) consumeHeartbeat(line []byte) bool {
 	return true
 }
 
-// hasExpired reports whether the sender would have discarded the frame that h closes, had its socket been full. That depends on
-// the volume of events, so the relay drops the frame in either case.
-func (s *Session) hasExpired(h coverage.Heartbeat) bool {
+// dependsOnVolume reports whether the frame that h closes would be lost, had the socket been full in a pause of the relay: its sender
+// would have discarded it, or has exited. That depends on the volume of events, so the relay drops the frame in either case.
+// A heartbeat of an undeclared daemon stays evidence against its round.
+func (s *Session) dependsOnVolume(h coverage.Heartbeat) bool {
 	age, isSameBoot := s.relay.computeAge(h)
 	retention := convertMilliseconds(s.hello.RetentionMilliseconds)
-	return retention > 0 && isSameBoot && h.Sequence > 0 && age >= retention
+	hasExpired := retention > 0 && age >= retention
+	isOrphaned := s.hasSenderClosed && h.Instant.Uptime < s.probedPause
+	return (hasExpired || isOrphaned) && isSameBoot && h.Sequence > 0 && slices.Contains(s.relay.declaration.Sources, h.Source)
 }
 
 // closeFrame takes a valid heartbeat, and adds the staged events if they are their round's next frame.

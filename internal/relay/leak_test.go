@@ -12,6 +12,7 @@ import (
 	"github.com/kalvane/kalcount/internal/mask"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
+	"github.com/kalvane/kalcount/internal/stream"
 	"github.com/kalvane/kalcount/internal/vector"
 	"github.com/kalvane/kalcount/tests/knownissue"
 )
@@ -133,6 +134,34 @@ func TestPauseBeyondTheRetentionExcludesAnIdleSourceToo(t *testing.T) {
 		f.startDaemon(func(d *daemon) { d.eventCount, d.retention = 0, 20*time.Second })
 		f.advanceTo(10)
 		f.pauseRelay(func() { f.advanceTo(until) })
+		f.requireCounts(expected, 0)
+	}
+}
+
+// The daemon restarts in second 20, while the relay is paused. A busy one's socket would have held only its first frames.
+func TestExitDuringAPauseExcludesAnIdleSourceToo(t *testing.T) {
+	for awaitsRelay, expected := range map[bool]int64{true: 0, false: noReport} {
+		f := newDescribedFixture(t, oneSource)
+		beIdle := func(d *daemon) { d.eventCount = 0 }
+		d := f.startDaemon(beIdle)
+		f.advanceTo(10)
+		d.disconnect()
+		f.pauseRelay(func() {
+			f.advanceTo(20)
+			d.stop()
+			d.kill()
+		})
+		client, server := f.connectSockets()
+		_, err := client.Write(append(stream.Append(nil, stream.Hello{Version: stream.Version}), d.log[d.receivedSize:]...))
+		assert.RequireNoError(t, err)
+		if awaitsRelay {
+			assert.RequireNoError(t, client.CloseWrite())
+		} else {
+			assert.RequireNoError(t, client.Close())
+		}
+		f.relay.ServeConnection(server)
+		client.Close()
+		f.startDaemon(beIdle)
 		f.requireCounts(expected, 0)
 	}
 }

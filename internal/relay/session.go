@@ -42,6 +42,9 @@ type Session struct {
 	receiptSize int64
 	// isSkipping is set while the rest of an over-long line is arriving.
 	isSkipping, hasReadLine bool
+	// probedPause is the clockState.resumedAt for which ServeConnection has found out whether the sender has closed its socket.
+	probedPause     int64
+	hasSenderClosed bool
 
 	// That goroutine changes these fields only with the relay's mutex.
 	hello    stream.Hello

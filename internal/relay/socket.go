@@ -45,6 +45,7 @@ func (r *Relay) ServeConnection(connection net.Conn) {
 		} else {
 			break
 		}
+		session.probeSender(connection)
 		confine.Run(func() { buffer, length = consumeBuffer(session, buffer, length+readCount) })
 	}
 	// A source closes its sending side first, and still reads the replies.
@@ -52,6 +53,19 @@ func (r *Relay) ServeConnection(connection net.Conn) {
 	session.EndInput()
 	for writer.flush() {
 		<-notifications
+	}
+}
+
+// probeSender sets hasSenderClosed once after each pause of the relay. An empty write fails only if the peer can no longer read.
+func (s *Session) probeSender(connection net.Conn) {
+	r := s.relay
+	r.mutex.Lock()
+	r.observeClock()
+	resumedAt := r.clock.resumedAt
+	r.mutex.Unlock()
+	if resumedAt != s.probedPause {
+		_, err := connection.Write(nil)
+		s.probedPause, s.hasSenderClosed = resumedAt, err != nil
 	}
 }
 

@@ -20,8 +20,8 @@ import (
 	"github.com/kalvane/kalcount/internal/stream"
 )
 
-// exchangeOverSocket runs send on a Unix socket that the relay serves, and returns the relay's replies.
-func (f *fixture) exchangeOverSocket(send func(io.Writer)) string {
+// connectSockets returns both ends of a Unix socket's connection.
+func (f *fixture) connectSockets() (client *net.UnixConn, server net.Conn) {
 	// The path of t.TempDir can exceed the length limit of a socket address.
 	directory, err := os.MkdirTemp("", "relay")
 	assert.RequireNoError(f.t, err)
@@ -29,11 +29,17 @@ func (f *fixture) exchangeOverSocket(send func(io.Writer)) string {
 	listener, err := net.Listen("unix", filepath.Join(directory, "events.sock"))
 	assert.RequireNoError(f.t, err)
 	defer listener.Close()
-	client, err := net.DialUnix("unix", nil, listener.Addr().(*net.UnixAddr))
+	client, err = net.DialUnix("unix", nil, listener.Addr().(*net.UnixAddr))
 	assert.RequireNoError(f.t, err)
+	server, err = listener.Accept()
+	assert.RequireNoError(f.t, err)
+	return client, server
+}
+
+// exchangeOverSocket runs send on a Unix socket that the relay serves, and returns the relay's replies.
+func (f *fixture) exchangeOverSocket(send func(io.Writer)) string {
+	client, server := f.connectSockets()
 	defer client.Close()
-	server, err := listener.Accept()
-	assert.RequireNoError(f.t, err)
 	go f.relay.ServeConnection(server)
 	replies := make(chan string, 1)
 	go func() {
