@@ -55,13 +55,15 @@ var BuildClockBinary = sync.OnceValues(func() (string, error) {
 	if !bytes.Contains(source, []byte(clockReading)) {
 		return "", fmt.Errorf("time.go in %s lacks %q", packageDirectory, clockReading)
 	}
+	contents := map[string][]byte{
+		filepath.Join(packageDirectory, "time.go"):   bytes.Replace(source, []byte(clockReading), []byte(clockReading+"\tsec += *clockOffset\n"), 1),
+		filepath.Join(packageDirectory, "offset.go"): []byte(clockOffsetSource),
+	}
+	err = addBootOverlay(contents)
 	replacements := map[string]string{}
-	for name, content := range map[string][]byte{
-		"time.go":   bytes.Replace(source, []byte(clockReading), []byte(clockReading+"\tsec += *clockOffset\n"), 1),
-		"offset.go": []byte(clockOffsetSource),
-	} {
-		replacements[filepath.Join(packageDirectory, name)] = filepath.Join(binaryDirectory, name)
-		err = errors.Join(err, os.WriteFile(filepath.Join(binaryDirectory, name), content, 0o600))
+	for path, content := range contents {
+		replacements[path] = filepath.Join(binaryDirectory, filepath.Base(path))
+		err = errors.Join(err, os.WriteFile(replacements[path], content, 0o600))
 	}
 	overlay, encodingError := json.Marshal(map[string]any{"Replace": replacements})
 	overlayFile := filepath.Join(binaryDirectory, "overlay.json")

@@ -12,6 +12,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+
+	"github.com/kalvane/kalcount/tests/harness/producer"
 )
 
 const urlPrefix = "http://"
@@ -39,6 +41,7 @@ type Node struct {
 	resumptionCount  atomic.Int64
 	flippedBitCount  atomic.Int64
 	clockOffset      atomic.Int64
+	boot             atomic.Pointer[producer.Boot]
 	restoreCount     atomic.Int64
 	mayExit          atomic.Bool
 
@@ -69,7 +72,8 @@ func (n *Node) NewCommand(arguments ...string) *exec.Cmd {
 
 func (n *Node) newProcessCommand(commandLine []string) *exec.Cmd {
 	command := exec.Command(commandLine[0], commandLine[1:]...)
-	command.Env = append(os.Environ(), clockFileVariable+"="+n.getClockFile())
+	boot := n.GetBoot()
+	command.Env = append(os.Environ(), clockFileVariable+"="+n.getClockFile(), fmt.Sprintf("%s=%d %s", bootVariable, boot.Origin, boot.ID))
 	return command
 }
 

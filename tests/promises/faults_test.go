@@ -90,6 +90,7 @@ type fault struct {
 
 var sourceActions = append([]record.Action{
 	record.SourceStop, record.SourceCrash, record.WrongSocket, record.Replay, crashToWrongSocket, undatedBatch, move, moveWithTraffic, moveDirectory,
+	reboot, powerLoss,
 }, chainActions...)
 
 // getTarget returns what f acts on. The faults of one target run one after another.

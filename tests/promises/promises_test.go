@@ -45,7 +45,7 @@ var defaultScenarioNames = []string{
 }
 
 // longScenarioNames adds to those with KALCOUNT_LONG_TESTS=1.
-var longScenarioNames = []string{"breakdowns_withheld_and_blocked"}
+var longScenarioNames = []string{"breakdowns_withheld_and_blocked", "machines_reboot"}
 
 func TestMain(m *testing.M) { os.Exit(harness.RunMain(m)) }
 
@@ -130,7 +130,7 @@ func measureStalls() (stop func() time.Duration) {
 func listScenarios() []scenario {
 	scenarios := slices.Concat(
 		addSuspendedVariants(slices.Concat(relayScenarios, volunteerScenarios, collectorScenarios, listLinkScenarios(), listHistoryScenarios())),
-		streamScenarios, replicaScenarios, consentScenarios, listPhaseScenarios(), listClockScenarios(), listDiagnosticScenarios(), listLateReturnScenarios(), listOutageScenarios(),
+		streamScenarios, rebootScenarios, replicaScenarios, consentScenarios, listPhaseScenarios(), listClockScenarios(), listDiagnosticScenarios(), listLateReturnScenarios(), listOutageScenarios(),
 		runbookScenarios, listRejoinScenarios(), diskScenarios, listAlertScenarios(), listReplicatedVariants(), listForwardedVariants(), listChangeScenarios(),
 		[]scenario{newOpenFileLimitScenario(64), newOpenFileLimitScenario(160)},
 	)

@@ -164,7 +164,7 @@ func (r *run) configureNodes() {
 		}
 	}
 	for _, planned := range r.scenario.faults {
-		if _, isClockFault := clockOffsets[planned.action]; isClockFault {
+		if planned.needsClockBinary() {
 			requireNoError(r.t, r.network.FindNode(planned.node).EnableClockOffset())
 		}
 	}

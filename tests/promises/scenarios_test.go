@@ -160,7 +160,7 @@ func newScenario(name string, expected []expectation, faults ...fault) scenario 
 }
 
 func (s scenario) hasClockFault() bool {
-	return slices.ContainsFunc(s.faults, func(planned fault) bool { return clockOffsets[planned.action] != 0 })
+	return slices.ContainsFunc(s.faults, fault.needsClockBinary)
 }
 
 // changesAddresses reports whether a collector signs a list of its addresses, which would bypass the links' proxies.

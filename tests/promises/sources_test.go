@@ -29,6 +29,7 @@ type daemon interface {
 func (r *run) buildProbeRelay(index int, socket string) probe.Relay {
 	relay := probe.Relay{
 		Index: index, RelayCount: len(r.sources), Socket: socket, GetClockOffset: r.network.Relays[index].GetClockOffset,
+		Boot:          r.network.Relays[index].GetBoot(),
 		SourceName:    formatSourceName(r.scenario.getDaemonPlan(index).getDeclaredCount()),
 		HasBreakdowns: r.scenario.hasBreakdowns, IsLying: r.scenario.hasLiar && index == liarIndex,
 	}
@@ -64,7 +65,7 @@ func (r *run) startDaemon(relay probe.Relay) (started daemon) {
 }
 
 func (s scenario) hasCleanSourceStop(relayIndex int) bool {
-	stopActions := []record.Action{record.SourceStop, record.WrongSocket, move, moveDirectory}
+	stopActions := []record.Action{record.SourceStop, record.WrongSocket, move, moveDirectory, reboot}
 	return slices.ContainsFunc(s.faults, func(f fault) bool {
 		return f.node == record.FormatRelayName(relayIndex) && slices.Contains(stopActions, f.action)
 	})
@@ -154,6 +155,14 @@ func (r *run) applySourceAction(index int, entry *record.Fault) (undo func() err
 		entry.Action = record.SourceStop
 		stopSource()
 		return r.moveDirectory(index)
+	case reboot:
+		entry.Action = record.SourceStop
+		stopSource()
+		return r.powerOff(index, record.Stop)
+	case powerLoss:
+		entry.Action = record.SourceCrash
+		r.sources[index].Crash()
+		return r.powerOff(index, record.Kill)
 	}
 	return restartSource, nil
 }

@@ -3,6 +3,7 @@
 package producer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -15,6 +16,21 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// Boot replaces the host's boot ID, and the uptime of the host at which a machine has booted. The zero value is the host's boot.
+type Boot struct {
+	ID     string
+	Origin time.Duration
+}
+
+// ReadUptime returns the host's uptime.
+func ReadUptime() time.Duration {
+	var uptime unix.Timespec
+	if err := unix.ClockGettime(unix.CLOCK_MONOTONIC_RAW, &uptime); err != nil {
+		panic(err)
+	}
+	return time.Duration(uptime.Nano())
+}
+
 // Stream is the state of a producer. A copy of the value is a memory snapshot of it.
 type Stream struct {
 	// Run is the current run's ID. Source is empty if that run could not write its run file.
@@ -24,6 +40,7 @@ type Stream struct {
 	// IsBackdating gives each heartbeat the uptime at which a right clock showed its wall time, instead of the present one.
 	IsBackdating bool
 
+	boot     Boot
 	runFile  string
 	write    func(data []byte)
 	checksum uint32
@@ -36,7 +53,12 @@ func GetRunFile(socket, sourceName string) string {
 
 // Start begins a run at the wall time now, and passes all bytes of the stream to write.
 func Start(runFile string, now time.Time, write func(data []byte)) *Stream {
-	s := &Stream{runFile: runFile, write: write}
+	return StartInBoot(Boot{}, runFile, now, write)
+}
+
+// StartInBoot is Start on a machine with its own boot.
+func StartInBoot(boot Boot, runFile string, now time.Time, write func(data []byte)) *Stream {
+	s := &Stream{boot: boot, runFile: runFile, write: write}
 	s.writeFirstHeartbeat(now, s.recordRun())
 	return s
 }
@@ -66,17 +88,16 @@ func (s *Stream) writeFirstHeartbeat(now time.Time, previous string) {
 }
 
 func (s *Stream) writeHeartbeatLine(now time.Time, otherFields string) {
-	var uptime unix.Timespec
-	clockError := unix.ClockGettime(unix.CLOCK_MONOTONIC_RAW, &uptime)
-	boot, bootError := os.ReadFile("/proc/sys/kernel/random/boot_id")
-	if err := errors.Join(clockError, bootError); err != nil {
+	uptime := ReadUptime() - s.boot.Origin
+	hostBoot, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	if err != nil {
 		panic(err)
 	}
 	if s.IsBackdating {
-		uptime = unix.NsecToTimespec(uptime.Nano() - int64(time.Since(now)))
+		uptime -= time.Since(now)
 	}
 	line := fmt.Appendf(nil, `["heartbeat",{"source":%q,"run":%q,"sequence":%d,"time_ms":%d,"boot":%q,"uptime_ms":%d%s},`,
-		s.Source, s.Run, s.Sequence, now.UnixMilli(), strings.TrimSpace(string(boot)), uptime.Nano()/1e6, otherFields)
+		s.Source, s.Run, s.Sequence, now.UnixMilli(), cmp.Or(s.boot.ID, strings.TrimSpace(string(hostBoot))), uptime.Milliseconds(), otherFields)
 	s.write(fmt.Appendf(line, "%d]\n", crc32.Update(s.checksum, crc32.IEEETable, line)))
 	s.checksum = 0
 	s.Second = now.Unix()

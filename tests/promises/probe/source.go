@@ -25,6 +25,8 @@ type Relay struct {
 	SourceName string
 	// GetClockOffset returns the error of the machine's wall clock in addition to any real step, unless it is nil.
 	GetClockOffset func() time.Duration
+	// Boot is that of the relay's machine.
+	Boot producer.Boot
 	// HasBreakdowns adds the fields of record.Event to the events, and IsLying inflates their pooled values.
 	HasBreakdowns, IsLying bool
 	// BatchDirectory holds the files of batches, which then take every record.BatchForm in turn, unless it is empty.
@@ -82,7 +84,7 @@ func StartSource(relay Relay, binsPerRelay int, writer *record.Writer) *Source {
 func startSource(relay Relay, binsPerRelay int, writer *record.Writer, id string, output carrier) *Source {
 	s := &Source{relay: relay, binsPerRelay: binsPerRelay, writer: writer, id: id, carrier: output, startTime: time.Now()}
 	_, wallTime := s.readClocks()
-	s.stream = producer.Start(producer.GetRunFile(relay.Socket, relay.SourceName), wallTime, s.writeStream)
+	s.stream = producer.StartInBoot(relay.Boot, producer.GetRunFile(relay.Socket, relay.SourceName), wallTime, s.writeStream)
 	if s.stream.Source != "" {
 		writer.Append(record.Record{RecordedSources: []string{id}})
 	}
