@@ -252,6 +252,57 @@ func TestReplacementsAfterARestoreKeepARepeatedDecision(t *testing.T) {
 	}
 }
 
+// Node 2 has commands that the backup lacks, so the restored node repeats their versions.
+func TestCommandAfterARestorePrevailsOverAReturningNode(t *testing.T) {
+	for _, decision := range pendingDecisions {
+		for _, isWithdrawn := range []bool{false, true} {
+			for _, missedCount := range []int{1, 4} {
+				t.Run(fmt.Sprint(decision.name, "/", isWithdrawn, "/", missedCount), func(t *testing.T) {
+					k := newReplicatedKeeper(t)
+					backupPath := k.createBackup()
+					for range missedCount {
+						assert.RequireNoError(t, k.endorse(k.nodes[0]))
+					}
+					k.stopNodes(0, 1, 2)
+					k.restoreNode(backupPath)
+					k.replaceNode(1, 0)
+					assert.RequireNoError(t, decision.decide(k))
+					if isWithdrawn {
+						assert.RequireNoError(t, decision.withdraw(k))
+					}
+					k.startNodes(2)
+					k.pollSiblings()
+					decision.expectInForce(k, !isWithdrawn, 0, 1, 2)
+				})
+			}
+		}
+	}
+}
+
+// The restored node repeats the decision while it reaches no sibling, and the other two withdraw it before it starts.
+func TestWithdrawalPrevailsOverAConcurrentCommandAtARestoredNode(t *testing.T) {
+	for _, decision := range pendingDecisions {
+		t.Run(decision.name, func(t *testing.T) {
+			k := newReplicatedKeeper(t)
+			assert.RequireNoError(t, decision.decide(k))
+			backupPath := k.createBackup()
+			k.stopNodes(0, 1, 2)
+			k.restoreNode(backupPath)
+			// A repeated approval fails without a majority, but is stored.
+			_ = decision.decide(k)
+			decision.expectInForce(k, true, 0)
+			k.stopNodes(0)
+			k.startNodes(1, 2)
+			surviving := *k
+			surviving.nodes = k.nodes[1:]
+			assert.RequireNoError(t, decision.withdraw(&surviving))
+			k.startNodes(0)
+			k.pollSiblings()
+			decision.expectInForce(k, false, 0, 1, 2)
+		})
+	}
+}
+
 // The restored node takes the other two for lost, until they answer or are replaced.
 func TestEarlierResetCoversNoWithdrawalOfNodesThatHaveReturned(t *testing.T) {
 	for _, isReplaced := range []bool{false, true} {

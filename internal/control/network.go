@@ -221,8 +221,7 @@ func (n *Node) storeDecision(view *networkView, decision succession.Decision) er
 		if !view.Decision.Version.Includes(files.Decision.Version) || len(files.Generations) != len(view.Generations) {
 			return errors.New("the network file has changed during the command: repeat it")
 		}
-		decision.Version = files.Decision.Version
-		files.Decision = decision.Advance(n.Slot)
+		files.Decision = decision.Follow(files.Decision, n.Slot)
 		files.Generations = decision.Generations
 		view.NetworkFiles = *files
 		return nil

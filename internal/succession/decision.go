@@ -11,16 +11,19 @@ import (
 )
 
 // VersionVector counts the commands that a Decision includes, by the slot of the node at which each has run. Each reset has a
-// writer of its own, so that no decision includes it by accident.
+// writer of its own, so that no decision includes it by accident. Its count is 1, and followedResetCount once a command has followed it.
 type VersionVector map[int64]int64
 
-// maxResetWriter is below the slots, and below the writers of earlier releases.
-const maxResetWriter = -2
+const (
+	// maxResetWriter is below the slots, and below the writers of earlier releases.
+	maxResetWriter     = -2
+	followedResetCount = 2
+)
 
 // IncludesCommands is Includes without the resets of other.
 func (v VersionVector) IncludesCommands(other VersionVector) bool {
 	commands := maps.Clone(other)
-	maps.DeleteFunc(commands, func(writer, _ int64) bool { return writer <= maxResetWriter })
+	maps.DeleteFunc(commands, func(writer, count int64) bool { return writer <= maxResetWriter && count < followedResetCount })
 	return v.Includes(commands)
 }
 
@@ -32,6 +35,20 @@ func (v VersionVector) Includes(other VersionVector) bool {
 		}
 	}
 	return true
+}
+
+// followsResetOf reports whether v has every reset of other, and a command after a reset that no command of other has followed.
+// The counts of the slots then say nothing, since a restored node repeats those that its backup lacks.
+func (v VersionVector) followsResetOf(other VersionVector) (hasLaterCommand bool) {
+	for writer, count := range v.join(other) {
+		if writer > maxResetWriter {
+			continue
+		} else if v[writer] < count {
+			return false
+		}
+		hasLaterCommand = hasLaterCommand || count >= followedResetCount && other[writer] < count
+	}
+	return hasLaterCommand
 }
 
 func (v VersionVector) join(other VersionVector) VersionVector {
@@ -52,12 +69,47 @@ type Decision struct {
 	Endorsed *network.Generation `cbor:"endorsed"`
 	// IsWithdrawn is set from a withdrawal of Endorsed until the tally has confirmed that it came in time, and by a reset.
 	IsWithdrawn bool `cbor:"withdrawn"`
+	// WithdrawnDigests names the successors that a command has withdrawn, and that no later one has endorsed or installed.
+	WithdrawnDigests []codec.Digest `cbor:"withdrawn_digests,omitempty"`
+}
+
+// listDigests names the installed generations, and the successor whose endorsement stands.
+func (d Decision) listDigests() (digests []codec.Digest) {
+	for _, generation := range d.Generations {
+		digests = append(digests, generation.ComputeDigest())
+	}
+	if d.Endorsed != nil && !d.IsWithdrawn {
+		digests = append(digests, d.Endorsed.ComputeDigest())
+	}
+	return digests
+}
+
+// joinDigests returns the distinct elements of lists in ascending order.
+func joinDigests(lists ...[]codec.Digest) []codec.Digest {
+	joined := slices.Concat(lists...)
+	slices.SortFunc(joined, func(a, b codec.Digest) int { return bytes.Compare(a[:], b[:]) })
+	return slices.Compact(joined)
+}
+
+// Follow returns d as the outcome of a command that the node in slot has run on previous.
+func (d Decision) Follow(previous Decision, slot int) Decision {
+	kept := d.listDigests()
+	d.WithdrawnDigests = slices.DeleteFunc(joinDigests(previous.WithdrawnDigests, previous.listDigests()), func(digest codec.Digest) bool {
+		return slices.Contains(kept, digest)
+	})
+	d.Version = previous.Version
+	return d.Advance(slot)
 }
 
 // Advance returns d with the version of a further command at the node in slot.
 func (d Decision) Advance(slot int) Decision {
 	d.Version = d.Version.join(nil)
 	d.Version[int64(slot)]++
+	for writer := range d.Version {
+		if writer <= maxResetWriter {
+			d.Version[writer] = followedResetCount
+		}
+	}
 	return d
 }
 
@@ -65,7 +117,11 @@ func (d Decision) Advance(slot int) Decision {
 // decision that d does not include, so Merge withdraws those too. resetID is a Unix nanosecond.
 func (d Decision) Reset(resetID int64, generations network.Generations) Decision {
 	d.Version = d.Version.join(nil)
-	d.Version[min(-resetID, maxResetWriter)]++
+	writer := min(-resetID, maxResetWriter)
+	for d.Version[writer] > 0 {
+		writer--
+	}
+	d.Version[writer] = 1
 	d.Generations = generations
 	d.IsWithdrawn = d.Endorsed != nil
 	return d
@@ -90,7 +146,7 @@ func (d Decision) FindPending(generations network.Generations) *network.Generati
 }
 
 // Merge returns the later of two decisions. If neither includes the other, each may be a withdrawal, so the result has only
-// what both have.
+// what both have. But a command after a reset prevails over the decisions from before it, unless those withdraw its successor.
 func (d Decision) Merge(other Decision) Decision {
 	includesOther := d.Version.Includes(other.Version)
 	isIncluded := other.Version.Includes(d.Version)
@@ -99,6 +155,11 @@ func (d Decision) Merge(other Decision) Decision {
 		return d
 	case len(d.Generations) == 0, isIncluded && !includesOther:
 		return other
+	case other.Version.followsResetOf(d.Version) && !other.isWithdrawnBy(d):
+		return other.Merge(d)
+	case d.Version.followsResetOf(other.Version) && !d.isWithdrawnBy(other):
+		d.Version, d.WithdrawnDigests = d.Version.join(other.Version), joinDigests(d.WithdrawnDigests, other.WithdrawnDigests)
+		return d
 	}
 	// Both nodes must choose the same addresses: those of the later command, if one is.
 	isLater, isEarlier := d.Version.IncludesCommands(other.Version), other.Version.IncludesCommands(d.Version)
@@ -106,13 +167,18 @@ func (d Decision) Merge(other Decision) Decision {
 		return other.Merge(d)
 	}
 	merged := Decision{
-		Version:     d.Version.join(other.Version),
-		Generations: d.Generations[:d.Generations.CountCommonGenerations(other.Generations)],
-		Endorsed:    cmp.Or(d.Endorsed, other.Endorsed),
+		Version:          d.Version.join(other.Version),
+		Generations:      d.Generations[:d.Generations.CountCommonGenerations(other.Generations)],
+		Endorsed:         cmp.Or(d.Endorsed, other.Endorsed),
+		WithdrawnDigests: joinDigests(d.WithdrawnDigests, other.WithdrawnDigests),
 	}
 	isEndorsedByBoth := d.Endorses(merged.Endorsed) && other.Endorses(merged.Endorsed)
 	merged.IsWithdrawn = merged.Endorsed != nil && !isEndorsedByBoth
 	return merged
+}
+
+func (d Decision) isWithdrawnBy(other Decision) bool {
+	return slices.ContainsFunc(d.listDigests(), func(digest codec.Digest) bool { return slices.Contains(other.WithdrawnDigests, digest) })
 }
 
 // Record is what a collector's node stores beside its network file.

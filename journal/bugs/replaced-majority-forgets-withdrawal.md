@@ -17,3 +17,17 @@
 **Wrong guess.** This file used to demand that a replacement drop nothing while another node is merely stopped. That node may hold the only copy of a withdrawal, so one lost disk suffices for the bug.
 
 **Tests.** `TestLossOfTheNodesWithAWithdrawalRevivesNoDecision`, `TestLossOfOneNodeKeepsTheLatestDecision`, `TestApprovalBeforeTheStartOfAReplacementSurvivesAnEarlierReset`, `TestResetKeepsAnAddressThatWasEditedAfterTheBackup`, `TestResetKeepsASuccessorWithAResult`, `TestRestoreKeepsAnInstalledSuccessorOnlyOnceItHasAResult`, `TestSiblingDoesNotFollowARosterThatPrecedesARestore`. The simulation's oracle now keeps withdrawals of files and endorsements across every fault but an old disk.
+
+## A returning node removed a later installation
+
+**Found by** the same model.
+
+**Symptom.** After a restore and a replacement, `network install` exited with 0. The third node returned with a command that the backup lacked, and all three dropped the successor.
+
+**Cause.** The restored node repeated that command's version, so the two decisions looked concurrent.
+
+**Fix.** A command raises the count of each reset's writer to 2. Such a decision prevails over one that has no command after that reset. A decision also lists the successors that its commands have withdrawn, and those prevail in turn: the restored node may have been the one that was cut off. Approvals have the same two rules.
+
+**Not chosen.** Letting the later command prevail only if it has read a majority. The runbook installs the network file before the first start.
+
+**Tests.** `TestCommandAfterARestorePrevailsOverAReturningNode`, `TestWithdrawalPrevailsOverAConcurrentCommandAtARestoredNode`, `TestDecisionsConvergeAfterRandomCommandsAndResets`.
