@@ -14,6 +14,7 @@ import (
 	"github.com/kalvane/kalcount/internal/audit"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/results"
 )
 
 func newAuditCombineCommand() *cobra.Command {
@@ -58,7 +59,7 @@ func combineExports(networkPath, resultPath string, exportPaths []string, option
 	if err != nil {
 		return nil, err
 	}
-	described, result, err := protocol.VerifyResult(generations, data)
+	described, result, err := protocol.VerifyResult(results.FollowResultSuccessors(generations, data), data)
 	if err != nil {
 		return nil, fmt.Errorf("%s does not verify against %s: %w", resultPath, networkPath, err)
 	}

@@ -15,13 +15,18 @@ func newResultView(round *protocol.Round, result *protocol.Result) *View {
 	return view
 }
 
-// VerifyResult verifies an encoded result against generations and its fully endorsed successors, and returns its view.
-func VerifyResult(generations network.Generations, data []byte) (*View, error) {
+// FollowResultSuccessors returns generations with the fully endorsed successors that an encoded result lists.
+func FollowResultSuccessors(generations network.Generations, data []byte) network.Generations {
 	var header struct {
 		Descriptor protocol.SignedDescriptor `cbor:"descriptor"`
 	}
 	_ = codec.Decode(data, &header) // protocol.VerifyResult reports malformed data.
-	round, result, err := protocol.VerifyResult(protocol.FollowSuccessors(generations, header.Descriptor.Body), data)
+	return protocol.FollowSuccessors(generations, header.Descriptor.Body)
+}
+
+// VerifyResult verifies an encoded result against generations and its fully endorsed successors, and returns its view.
+func VerifyResult(generations network.Generations, data []byte) (*View, error) {
+	round, result, err := protocol.VerifyResult(FollowResultSuccessors(generations, data), data)
 	if err != nil {
 		return nil, err
 	}
