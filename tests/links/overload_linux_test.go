@@ -31,6 +31,12 @@ func TestLossyLinksIncludeEveryRelayDespiteADestroyedNode(t *testing.T) {
 	printOutcome(t.Name(), s, runScenario(t, s))
 }
 
+// The enroll window of the round after the next opens with the burst, and the links need about a round for both.
+func TestBurstThatOverlapsLaterRoundsIncludesEveryRelay(t *testing.T) {
+	harness.RequireLongTests(t)
+	runScenario(t, scenario{relayCount: 300, tallyNodeCount: 3, megabitRate: 3, enrollWindow: 20 * time.Second, overlapsLaterRounds: true})
+}
+
 // The rate is what plan states for the uploads. The first small requests alone take seconds of these links, and a handshake from each relay half a minute.
 func TestPlannedRateCarriesEveryReport(t *testing.T) {
 	harness.RequireLongTests(t)

@@ -22,8 +22,8 @@ func getRelayAddress(relayIndex int) netip.Addr {
 	return netip.AddrFrom4(address)
 }
 
-// startRelay runs a relay until the end of the test. It enrolls for no round after the next, whose enroll window only a
-// compressed schedule opens during the burst.
+// startRelay runs a relay until the end of the test. Without overlapsLaterRounds it enrolls for no round after the next,
+// whose enroll window only a compressed schedule opens during the burst.
 func (r *run) startRelay(index int, settings *node.Settings) {
 	dialer := net.Dialer{
 		LocalAddr: &net.TCPAddr{IP: getRelayAddress(index).AsSlice()},
@@ -36,17 +36,22 @@ func (r *run) startRelay(index int, settings *node.Settings) {
 	recordConfirmation := sync.OnceFunc(func() { r.traffic.recordConfirmation(index) })
 	options := lightrelay.Options{
 		Index: index, Key: r.files.DeriveIdentity(r.files.Relays[index].Name), Settings: settings, Dial: dialer.DialContext,
-		LogHandler:        r.traffic.logger.With("relay", index).Handler(),
-		LastRound:         r.traffic.round + protocol.RoundID(r.files.Measurement.Schedule.RoundDuration/time.Second),
-		WrapCall:          func(call lightrelay.CallFunc) lightrelay.CallFunc { return r.traffic.wrapCall(index, call) },
+		LogHandler: r.traffic.logger.With("relay", index).Handler(),
+		LastRound:  r.traffic.round + protocol.RoundID(r.files.Measurement.Schedule.RoundDuration/time.Second),
+		WrapCall: func(call lightrelay.CallFunc) lightrelay.CallFunc {
+			return r.traffic.wrapCall(index, r.overlapsLaterRounds, call)
+		},
 		OnReportConfirmed: func(protocol.RoundID) { recordConfirmation() },
+	}
+	if r.overlapsLaterRounds {
+		options.LastRound = 0
 	}
 	r.relays.Go(func() { lightrelay.Run(r.t.Context(), options) })
 }
 
-func (r *trafficRecord) wrapCall(relayIndex int, call lightrelay.CallFunc) lightrelay.CallFunc {
+func (r *trafficRecord) wrapCall(relayIndex int, endsLaterRounds bool, call lightrelay.CallFunc) lightrelay.CallFunc {
 	return func(peer network.Collector, request protocol.Message, timeout time.Duration, done func(protocol.Message, error)) {
-		if reading, precedesSeal := request.(*protocol.TimeRequest); precedesSeal && reading.Sequence.Round > r.round {
+		if reading, precedesSeal := request.(*protocol.TimeRequest); precedesSeal && !endsLaterRounds && reading.Sequence.Round > r.round {
 			go done(protocol.Refuse(protocol.Rejected, "only a compressed schedule ends the next round this soon"), nil)
 			return
 		}

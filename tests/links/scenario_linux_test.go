@@ -90,6 +90,8 @@ type scenario struct {
 	degradedNodeCount int
 	// startsAtOnce starts all relays at the same time, instead of one after another.
 	startsAtOnce bool
+	// overlapsLaterRounds makes a round as short as its enroll window, and lets the relays enroll for and end every later one.
+	overlapsLaterRounds bool
 	// reportGrace and enrollWindow are 0 for periods that suffice for the links.
 	reportGrace, enrollWindow time.Duration
 }
@@ -155,6 +157,14 @@ func (s scenario) chooseSchedule(meanReportSize int) (schedule measurement.Sched
 	schedule.PublishTimeout = estimateTime(time.Minute, 0, meanReportSize*2, s.countRemainingNodes())
 	if s.rateFactor > 0 {
 		connectTime = estimateTime(15*time.Second, 3*time.Millisecond, 0, 1)
+	}
+	if s.overlapsLaterRounds {
+		// The network starts just too late for the previous round.
+		schedule.RoundDuration = schedule.EnrollWindow
+		seconds := int64(schedule.RoundDuration.Seconds())
+		id = protocol.RoundID((time.Now().Unix()/seconds + 3) * seconds)
+		time.Sleep(time.Until(id.Time().Add(time.Second - 2*schedule.RoundDuration)))
+		return schedule, id
 	}
 	earliestStart := time.Now().Add(connectTime + schedule.EnrollWindow).Unix()
 	var bestEnd time.Time
