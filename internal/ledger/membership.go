@@ -80,6 +80,18 @@ func (l *Ledger) findUnconfirmedAddresses() []string {
 	return latest
 }
 
+// findReportedReplacement returns the addresses that other collectors list for this replicated keeper, if their record is later than
+// the adopted one and omits this node. The node goes on with its rounds, because a thief of one disk can sign that record.
+func (l *Ledger) findReportedReplacement() []string {
+	reported := l.GetGenerations().SelectMembership(l.key, l.env.Now().Unix(), l.reportedMemberships...)
+	own := l.resolveCollector(l.key).ListAddresses()
+	if len(l.listReplicaSiblings()) == 0 || !reported.Supersedes(l.findMembership(l.key)) || reported.Version == 0 ||
+		l.env.NodeIndex >= len(own) || slices.Contains(reported.Addresses, own[l.env.NodeIndex]) {
+		return nil
+	}
+	return reported.Addresses
+}
+
 // putMembership replaces the slice, which responses share.
 func (l *Ledger) putMembership(record protocol.CollectorMembership) {
 	isReplaced := func(known protocol.CollectorMembership) bool {

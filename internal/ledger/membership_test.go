@@ -166,6 +166,20 @@ func TestNodeWhoseFilesPrecedeTheGrowthAdoptsNoForeignAddress(t *testing.T) {
 	}
 }
 
+func TestFormerNodesOfAResumedKeeperSayThatTheyAreReplaced(t *testing.T) {
+	c := newCluster(t, 3)
+	keeper := c.peers.Generations[0].Keepers[1]
+	resumed := network.SignMembership(c.peers.GetKeeperKey(1), 1, []string{"new/0", "new/1", "new/2"})
+	c.nodes[0].HandleSync(&protocol.SyncRequest{Membership: &protocol.CollectorMembership{Collector: keeper.PublicKey, Membership: resumed}})
+	c.runFor(3 * time.Second)
+	for _, address := range keeper.ListAddresses() {
+		former := c.findNode(address)
+		if problems := former.listProblems(node.SettingsInvalid); len(problems) != 1 || !strings.Contains(problems[0], "replaced") || former.IsReplaced() {
+			t.Errorf("%s has the problems %q, expected one on its replacement, which it does not adopt", address, problems)
+		}
+	}
+}
+
 func TestSingleKeeperNodeDetectsItsReplacementWithoutAdoptingTheRecord(t *testing.T) {
 	c := newCluster(t, 1)
 	keeper := c.peers.Generations[0].Keepers[1]
