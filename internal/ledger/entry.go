@@ -71,7 +71,7 @@ func (e *Entry) IsAborted() bool { return e.IsMajority(e.Inventory.Aborts) }
 // started from an old disk.
 // Such an entry still adopts a result.
 func (e *Entry) MayHaveLostResult() bool {
-	return e.IsAborted() && !slices.ContainsFunc(e.Aborts, func(abort protocol.Abort) bool { return isSigned(abort.Signature) && !abort.MayFollowResult() })
+	return e.IsAborted() && e.Inventory.WitnessedAborts == 0
 }
 
 // IsClosed reports whether the round has its outcome.
@@ -142,6 +142,9 @@ func (e *Entry) updateInventory() {
 	for index, abort := range e.Aborts {
 		if isSigned(abort.Signature) {
 			inventory.Aborts.Add(index)
+		}
+		if isSigned(abort.Signature) && !abort.MayFollowResult() {
+			inventory.WitnessedAborts.Add(index)
 		}
 	}
 	e.Inventory = inventory

@@ -228,9 +228,11 @@ func mergeRoster(entry *Entry, evidence *protocol.Evidence) error {
 	return nil
 }
 
+// mergeAborts lets a witnessed vote replace another of its keeper, whose nodes can each sign one.
 func mergeAborts(entry *Entry, evidence *protocol.Evidence) error {
 	for index, abort := range evidence.Aborts {
-		if !isSigned(abort.Signature) || entry.Inventory.Aborts.Has(index) {
+		isKnown := entry.Inventory.WitnessedAborts.Has(index) || entry.Inventory.Aborts.Has(index) && abort.MayFollowResult()
+		if !isSigned(abort.Signature) || isKnown {
 			continue
 		}
 		if err := entry.VerifyAbort(index, &abort); err != nil {

@@ -40,6 +40,8 @@ type Inventory struct {
 	Observations uint64
 	// PendingSets is a hash of what the pending sets say or, with a result, of its late disputes. It is zero without any.
 	PendingSets uint64
+	// WitnessedAborts is the part of Aborts for which Abort.MayFollowResult is false.
+	WitnessedAborts KeeperSet
 }
 
 // HasDescriptor reports whether the holder knows the round at all.
@@ -79,7 +81,7 @@ func (o Inventory) Lacks(other Inventory, scope Scope) bool {
 	case o.HasResult():
 		lacksReceipts := other.Receipts&^o.Receipts != 0 && !scope.IsMajority(o.Receipts)
 		return other.Summary == o.Summary && lacksReceipts || lacksPendingSets
-	case other.HasResult() || other.Aborts&^o.Aborts != 0 || lacksObservations:
+	case other.HasResult() || other.Aborts&^o.Aborts != 0 || other.WitnessedAborts&^o.WitnessedAborts != 0 || lacksObservations:
 		return true
 	case scope.IsMajority(o.Aborts) || scope.IsMajority(other.Aborts):
 		return false
