@@ -30,6 +30,7 @@ const (
 	maxFileAttemptCount = 3
 	// waitNoticeDelay is the wait for the relay after which the command prints its reason.
 	waitNoticeDelay = 200 * time.Millisecond
+	deadlineAdvice  = "(before the round's end, or the round may not count)"
 )
 
 var errEmptyBatchID = errors.New("--batch-id is empty, expected the ID of the earlier attempt")
@@ -76,8 +77,13 @@ func (s *eventSender) sendBatch(ctx context.Context) error {
 		}
 		s.log.FlushEntries()
 		s.stderr.flush()
-		recordOutcome(true)
 	})
+	// The ID outlasts the confirmation, whose write wakes the relay and so can suspend this process.
+	exitCommitted := func() {
+		recordOutcome(true)
+		s.stderr.flush()
+		os.Exit(0)
+	}
 	options := s.buildOptions()
 	switch {
 	case s.batchIDPath != "":
@@ -88,7 +94,7 @@ func (s *eventSender) sendBatch(ctx context.Context) error {
 	default:
 		options.WrapConfirmation = func(confirm func() bool) {
 			if prepareExit(); confirm() {
-				os.Exit(0)
+				exitCommitted()
 			}
 		}
 	}
@@ -106,7 +112,7 @@ func (s *eventSender) sendBatch(ctx context.Context) error {
 	}
 	if err = s.sendInput(stopping, interrupted, input, options); err == nil {
 		prepareExit()
-		os.Exit(0)
+		exitCommitted()
 	}
 	// No command has confirmed this ID, and none can any more, so no report has the batch.
 	if errors.Is(err, client.ErrUnknownOutcome) && !hasOwnID {
@@ -174,10 +180,10 @@ func (s *eventSender) explainUnsentBatch(err error) error {
 		const format = "--batch-id-file %s: %w; if it exists, repeat the batch with the ID in it as --batch-id"
 		return exitError{fmt.Errorf(format, s.batchIDPath, errIDFileChanged), undecidedExitStatus}
 	case s.batchID != "" && s.isIDSaved.Load():
-		const format = "%s: %w\nrepeat this command as it is, or after a change of the file with --batch-id %s"
+		const format = "%s: %w\nrepeat this command as it is, or after a change of the file with --batch-id %s " + deadlineAdvice
 		return exitError{fmt.Errorf(format, s.inputName, err, s.batchID), undecidedExitStatus}
 	case s.batchID != "" && s.batchIDPath == "":
-		const format = "%s: %w\nrepeat this command with --batch-id %s before the round's end, or the round may not count"
+		const format = "%s: %w\nrepeat this command with --batch-id %s " + deadlineAdvice
 		return exitError{fmt.Errorf(format, s.inputName, err, s.batchID), undecidedExitStatus}
 	case s.batchID != "":
 		return exitError{fmt.Errorf("%s: %w\nrepeat this command with --batch-id %s", s.inputName, err, s.batchID), undecidedExitStatus}

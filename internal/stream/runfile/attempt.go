@@ -45,8 +45,7 @@ type Attempt struct {
 	directory string
 	file      *os.File
 	// version is the batch's change time, which precedes the saved state. A program can restore a modification time.
-	version   string
-	isRemoved bool
+	version string
 }
 
 // OpenAttempt locks the Attempt of the events in batch from offset on. Another error than those above means that there is none.
@@ -126,18 +125,16 @@ func (a *Attempt) SaveBatchID(id string) error {
 // Finish records the outcome, so that the file counts again if it is sent again. Once any command has got ErrAttemptRunning, the number
 // of repeats that follow is unknown, so a commit gives them all ErrCommitted instead.
 func (a *Attempt) Finish(isCommitted bool) error {
-	if a.isRemoved {
-		return nil
-	}
 	_, overlapErr := os.Lstat(a.file.Name() + overlapSuffix)
 	if overlapErr == nil && isCommitted {
 		return a.SaveBatchID(committedState)
 	}
-	if err := ignoreAbsence(os.Remove(a.file.Name() + idSuffix)); err != nil || overlapErr == nil {
-		return err
+	var err error
+	if overlapErr != nil {
+		err = os.Remove(a.file.Name())
 	}
-	a.isRemoved = true
-	return os.Remove(a.file.Name())
+	// This comes last, because a process that is killed between it and the exit is repeated without the ID.
+	return errors.Join(err, ignoreAbsence(os.Remove(a.file.Name()+idSuffix)))
 }
 
 // Close releases the lock.
