@@ -61,6 +61,9 @@ func (l *appendLog) isUncommittedBatch(tail []byte) bool {
 	if !l.hasCommit || bytes.Contains(tail, commitRecord) {
 		return false
 	}
+	if isUnfinishedCommit(tail) {
+		return true
+	}
 	for length := sectorSize - int(l.size.Load()%sectorSize); len(tail) > 0; length = sectorSize {
 		length = min(length, len(tail))
 		zeros := make([]byte, min(length, minUnwrittenSize))
@@ -70,6 +73,17 @@ func (l *appendLog) isUncommittedBatch(tail []byte) bool {
 		tail = tail[length:]
 	}
 	return false
+}
+
+// isUnfinishedCommit reports whether tail starts with a commitRecord of which some bytes are still zero. The sync of the next batch
+// would have completed it.
+func isUnfinishedCommit(tail []byte) bool {
+	for index, value := range tail[:min(len(tail), len(commitRecord))] {
+		if value != 0 && value != commitRecord[index] {
+			return false
+		}
+	}
+	return true
 }
 
 // replaceTail makes record the only one after the valid prefix. It overwrites before it truncates, so that no crash

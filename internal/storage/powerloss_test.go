@@ -186,3 +186,22 @@ func TestPowerLossInAnAppendKeepsEachEarlierRecordAndIsNoCorruption(t *testing.T
 		}
 	}
 }
+
+func TestTornCommitRecordIsNoCorruption(t *testing.T) {
+	store := openStore(t, t.TempDir())
+	store.CorruptionRecord = []byte("corrupt")
+	for _, nextBatch := range [][]byte{nil, AppendRecord(nil, generateRecord(0, sectorSize))} {
+		for offset := 1; offset < len(commitRecord); offset++ {
+			start, end := bytes.Clone(commitRecord), bytes.Clone(commitRecord)
+			clear(start[offset:])
+			clear(end[:offset])
+			for _, torn := range [][]byte{start, end} {
+				content := slices.Concat(commitRecord, AppendRecord(nil, []byte("first")), torn, nextBatch)
+				assert.RequireNoError(t, os.WriteFile(filepath.Join(store.path, logName), content, 0o600))
+				if _, records := openLog(t, store); !slices.Equal(records, []string{"first"}) {
+					t.Errorf("the commit record %x gives the records %.7q, expected only the first", torn, records)
+				}
+			}
+		}
+	}
+}

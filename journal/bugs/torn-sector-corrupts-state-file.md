@@ -11,6 +11,7 @@ If both are valid and differ, the earlier version applies: the later one is unco
 
 **The same elsewhere.** A test that tries every subset of written sectors, with a tear at either end of one, found two more in a keeper's part log. Both marked it as corrupt, although nothing confirmed was lost:
 a torn sector in an append, and an unwritten one in a log's first append. Four zeros at a sector's edge now pass for an unfinished write if no commit record follows, and a new log starts with that record.
+Another independent model showed that a torn commit record, which no sync follows, lost a round when it marked the logs of both keepers. Any mixture of that record and zeros is now an unfinished write.
 Every other file of `storage` is synced before it gets its name, except that `Overwrite` only erases.
 
 **Not chosen.** Repairing the older slot in `Read` would write to a disk that may be read-only. Padding each append to a block would protect a log from a disk that destroys bytes which a write does not change. That stays corruption, which replication repairs.
