@@ -10,7 +10,7 @@
 | Endorsement, and an installed successor that `network install` would still drop | A decision with a writer of its own in the version vector. It is concurrent with all that it does not include, and the merge keeps only what both have. It changes no address. |
 | Followed rosters | One that was signed before the reset waits for a person. Until a person approves a roster, [the roster in use limits them too](bugs/restore-returns-to-old-baseline.md). |
 
-By induction, each slot that has stored a withdrawal has it or a later reset. No clock orders anything but the date of a signed roster.
+By induction, each slot that has stored a withdrawal has it or a later reset. No clock orders anything but the date of a signed roster. For that, a reset takes the latest clock of the nodes that answer, since a new machine's may be behind: `TestRestoreWithAClockThatIsBehindFollowsNoEarlierRoster`.
 
 **Options** (all by reading; only the chosen one was built).
 

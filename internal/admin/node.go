@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"path/filepath"
 	"slices"
 
@@ -143,9 +144,20 @@ func createSibling(ctx context.Context, output io.Writer, cfg *config.Config, op
 	})
 }
 
+// isOnEveryMachine reports whether any machine can listen on host.
+func isOnEveryMachine(host string) bool {
+	address := net.ParseIP(host)
+	return host == "" || host == "localhost" || address.IsLoopback() || address.IsUnspecified()
+}
+
 func saveMove(output io.Writer, cfg *config.Config, change control.NodeChange, options NodeOptions) error {
 	moved := backup.RelocateConfig(*cfg)
 	if options.Address != "" {
+		if host, _, _ := net.SplitHostPort(cfg.MetricsListen); isOnEveryMachine(host) {
+			options.MetricsListen = cmp.Or(options.MetricsListen, cfg.MetricsListen)
+		} else if options.MetricsListen == "" {
+			fmt.Fprintf(output, "Dropped metrics_listen = %q, which names the former host. Set it again in %s.\n", cfg.MetricsListen, config.FileName)
+		}
 		options.apply(moved, options.Address)
 	}
 	text, err := moved.Encode()

@@ -3,12 +3,14 @@ package admin
 import (
 	"io"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/backup"
+	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
 	"github.com/kalvane/kalcount/internal/installed/installedtest"
 )
@@ -55,5 +57,33 @@ func TestRestoredCollectorFollowsNoReturnToItsOldBaseline(t *testing.T) {
 		assert.ExpectError(t, f.offer(f.sign(configtest.RelayCount), inUseCount), expectedText)
 		installedtest.Approve(t, f.cfg, approval.Roster, configtest.FormatRoster(11), f.now)
 		assert.RequireNoError(t, f.offer(f.sign(configtest.RelayCount), configtest.RelayCount))
+	}
+}
+
+func TestRestoreWithAClockThatIsBehindFollowsNoEarlierRoster(t *testing.T) {
+	f := newFollower(t, 1)
+	backupPath := filepath.Join(t.TempDir(), "backup.tar.gz")
+	assert.RequireNoError(t, backup.Create(f.cfg, backupPath))
+	signed := f.sign(13)
+	setForTest(t, &commandClockLag, 90*time.Minute)
+	startNode(t, configtest.NewNode(t, config.Tally, 0), configtest.NewGenerations()[0].Tally.Address)
+	var err error
+	f.cfg, err = RestoreNode(t.Context(), io.Discard, backupPath, NodeOptions{Directory: filepath.Join(t.TempDir(), "restored")})
+	assert.RequireNoError(t, err)
+	assert.ExpectError(t, f.offer(signed, configtest.RelayCount), "waits for a person")
+	assert.RequireNoError(t, f.offer(f.sign(14), 14))
+}
+
+func TestMoveKeepsOrNamesTheMetricsListener(t *testing.T) {
+	for listener, expected := range map[string]string{":9100": ":9100", "127.0.0.1:9100": "127.0.0.1:9100", "192.0.2.1:9100": ""} {
+		cfg := configtest.NewNode(t, config.Keeper, 1)
+		cfg.MetricsListen = listener
+		var output strings.Builder
+		assert.RequireNoError(t, MoveNode(t.Context(), &output, cfg, NodeOptions{Address: "new:1"}))
+		moved, err := config.Load(cfg.Path)
+		assert.RequireNoError(t, err)
+		if isNamed := strings.Contains(output.String(), listener); moved.MetricsListen != expected || isNamed != (expected == "") {
+			t.Errorf("metrics_listen is %q, expected %q or its name in the output %q", moved.MetricsListen, expected, output.String())
+		}
 	}
 }

@@ -34,6 +34,8 @@ var (
 	knownResult *protocol.Evidence
 	// commandTime is the wall clock of the commands.
 	commandTime = proposalTime
+	// commandClockLag is how far that is behind the clock of the running nodes.
+	commandClockLag time.Duration
 	// onCall, unless it is nil, runs before each request.
 	onCall func()
 	// onSleep, unless it is nil, replaces the running nodes' polls.
@@ -89,7 +91,7 @@ func (r fakeRuntime) answerRequest(callee *control.Node, request protocol.Messag
 	case *protocol.ApprovalRequest:
 		return callee.AnswerApprovalRequest(request)
 	case *protocol.SyncRequest:
-		return &protocol.SyncResponse{Inventories: []protocol.Inventory{{Times: protocol.Times{ID: result.Round}, Summary: codec.Digest{1}}}}
+		return &protocol.SyncResponse{Time: commandTime.Add(commandClockLag).UnixMilli(), Inventories: []protocol.Inventory{{Times: protocol.Times{ID: result.Round}, Summary: codec.Digest{1}}}}
 	case *protocol.FetchRequest:
 		return result
 	}

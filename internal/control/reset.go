@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/codec"
@@ -24,6 +25,8 @@ type Reset struct {
 	generations network.Generations
 	finalCount  int
 	readSlots   []int
+	// clockLag is how far this machine's clock is behind the latest of the other nodes' clocks.
+	clockLag time.Duration
 }
 
 // DroppedDecisions is what a reset has withdrawn at its own node.
@@ -142,12 +145,22 @@ func (n *Node) planReset(view networkView, readSlots []int) (*Reset, error) {
 			break
 		}
 	}
-	return &Reset{n, view.Generations, count, readSlots}, nil
+	return &Reset{n, view.Generations, count, readSlots, n.measureClockLag(view.Generations)}, nil
+}
+
+// measureClockLag serves the date of a reset, which must not precede a signed roster that it covers. A false answer can only make
+// rosters wait for a person. The lag is in whole seconds, so that no answer gives two resets one ID.
+func (n *Node) measureClockLag(generations network.Generations) (lag time.Duration) {
+	const maxLag = 100 * 365 * 24 * time.Hour
+	for _, response := range listResponses(askEndpoints[protocol.SyncResponse](n, n.listPresentEndpoints(generations), new(protocol.SyncRequest), probeTimeout)) {
+		lag = max(lag, time.UnixMilli(response.Time).Sub(n.Now()))
+	}
+	return min(lag, maxLag).Round(time.Second)
 }
 
 // Apply stores the reset. The caller holds the lock.
 func (r *Reset) Apply() (dropped DroppedDecisions, _ error) {
-	n, resetID := r.node, r.node.Now().UnixNano()
+	n, resetID := r.node, r.node.Now().Add(r.clockLag).UnixNano()
 	var isNewNetwork bool
 	err := n.updateLockedNetwork(func(files *NetworkFiles) error {
 		// A generation that the node has received since is final, or stems from a later command.
