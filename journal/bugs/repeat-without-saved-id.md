@@ -10,6 +10,8 @@ a saved ID whose outcome had become `unknown` kept the status 3 for ever.
 
 **Fix.** The relay [reports a round only if each batch's sender has confirmed its outcome](../batch-confirmation.md). The saved ID now only keeps the round, so it serves a file only with the same change time, and `unknown` ends it with status 1.
 
+The mark of an overlap was omitted for an empty file, which showed whether the file had an event. It is now written for every file, and ignored for an empty one.
+
 **Failed attempts.** Four patches of the saved ID, which [that entry](repeated-send-counts-twice.md) lists.
 
 **Cost.** A command that ends between its commit and its outcome costs the round, unless it has `--batch-id-file`, or is repeated with its ID before the deadline.

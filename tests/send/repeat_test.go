@@ -220,6 +220,9 @@ func TestEmptyFileIsANewBatchAfterAnOverlap(t *testing.T) {
 	if output := startSend(t, relay, path).expectExit(0); strings.Contains(output, "repeating") {
 		t.Errorf("send printed %q, expected a new batch", output)
 	}
+	if marks, err := filepath.Glob(runfile.GetDirectory(relay.SocketPath) + "/*.overlap"); len(marks) != 1 {
+		t.Errorf("the marks are %q with the error %v, expected one, as for a file with events", marks, err)
+	}
 }
 
 func TestRepeatAfterAnOverlapCountsNothingOnAFullDisk(t *testing.T) {

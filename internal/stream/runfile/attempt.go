@@ -77,11 +77,8 @@ func (a *Attempt) lockAndRead(isEmpty bool) error {
 	lockErr := syscall.Flock(int(a.file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
 	info, statErr := a.file.Stat()
 	if errors.Is(lockErr, syscall.EWOULDBLOCK) || statErr == nil && info.Sys().(*syscall.Stat_t).Nlink == 0 {
-		// An empty batch can count any number of times.
-		if !isEmpty {
-			if err := syscall.Symlink("1", a.file.Name()+overlapSuffix); err != nil && !errors.Is(err, fs.ErrExist) {
-				return fmt.Errorf("%w: %w", ErrOverlapUnrecorded, err)
-			}
+		if err := syscall.Symlink("1", a.file.Name()+overlapSuffix); err != nil && !errors.Is(err, fs.ErrExist) {
+			return fmt.Errorf("%w: %w", ErrOverlapUnrecorded, err)
 		}
 		return ErrAttemptRunning
 	}
@@ -90,6 +87,8 @@ func (a *Attempt) lockAndRead(isEmpty bool) error {
 		return fmt.Errorf("%w: %w", ErrAttemptUnreadable, err)
 	}
 	switch id, isCurrent := strings.CutPrefix(state, a.version); {
+	case isEmpty && strings.HasSuffix(state, " "+committedState):
+		// An empty batch can count any number of times. It has the entries of any other, which would otherwise show an event.
 	case isCurrent && id == committedState:
 		return ErrCommitted
 	case strings.HasSuffix(state, " "+committedState):
