@@ -10,11 +10,11 @@ So the exclusion also showed that a burst had 2 KiB.
 **Fix.** A tear damages an event in one of two ways. It cuts the event, which leaves a brace unmatched in the first torn line. Or it joins the whole event, with its `"type"`, to other text. Only such a line is now a loss.
 
 **What remains** is a line that a tear can produce byte for byte: one with an unmatched brace, or with text around an event, such as `INFO got {"type":"a"}`. One writer's `INFO got `, cut short, and another's event give the same bytes
-in the same backlog, and the total would then be wrong. In a smaller backlog that is impossible, so the line only counts as rejected, and the exclusion still shows the burst.
-Excluding idle relays too would hide it, but one truncated line would then cost any round. Standard error, or `--pipe`, avoids both.
+in the same backlog, and the total would then be wrong. In a smaller backlog that is impossible, so the line only counts as rejected, and the exclusion still shows the burst. That leak is open.
+Excluding idle relays too would hide it, but one truncated line would then cost any round, against the promise that it is only rejected, and inclusion would show whether there was one. Standard error, or `--pipe`, avoids both.
 
 **Failed attempt.** Counting braces without regard to strings passed the first part of `{"s":"}{","type":"a"}`, and ignoring a lone `}` passed an event that a line ending in `:}` had cut.
 
 **Cost.** A lone `}` in a burst now looks torn too.
 
-**Tests.** `TestWholeLogLineWithABraceInABurstIsNotTorn`, `TestEveryInterleavingInAFullTerminalIsTorn`.
+**Tests.** `TestWholeLogLineWithABraceInABurstIsNotTorn`, `TestEveryInterleavingInAFullTerminalIsTorn`, and `TestLineThatLooksTornHasOneEffectAtAnyBacklog`, which is expected to fail.
