@@ -27,7 +27,7 @@
 **Cost.**
 
 - A keeper opens three layers per relay instead of one, two of them in the closing.
-- A relay uploads 15 KB more with six keepers, and needs two more round trips. `plan` counts it: for 6,500 relays the closing has 367 MB instead of 250. With 900 relays on links of 5 Mbit/s, the last report came after 33 s, where the reports alone need 19 s of those links.
+- A relay uploads 15 KB more with six keepers, and needs two more round trips. `plan` counts it: for 6,500 relays the closing has 367 MB instead of 250. With 900 relays on links of 5 Mbit/s, the last report came after 33 s, where the uploads need 26 s of those links, and the reports alone 19 s.
 - The tally confirms a report only once every keeper has answered after the round's end. While one is down, the relays keep their reports on disk and the deadline moves. A relay that dies for good in that time is excluded.
 
 [Two images](memory-images-reveal-counts.md) still differ by a count.

@@ -140,7 +140,7 @@ type Contribution struct {
 func BuildContribution(t testing.TB, round *protocol.Round, relayIndex, layerCount int) *Contribution {
 	key := GetRelayKey(relayIndex)
 	roles := GetRelayRoles(relayIndex)
-	enrollment := protocol.Enrollment{Header: protocol.EnrollmentHeader{Descriptor: round.Digest, Relay: key.Public(), Roles: roles}}
+	enrollment := protocol.Enrollment{Header: protocol.EnrollmentHeader{Descriptor: round.Digest, Relay: key.Public(), Roles: roles, IsSeal: true}}
 	masked, layer := vector.New(round.GetShape(roles)), vector.New(round.GetShape(roles))
 	masked.GetCounters()[0] = 1 << relayIndex
 	masked.SetChecksums()
