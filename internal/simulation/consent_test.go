@@ -135,7 +135,7 @@ func TestRelaysThatFailAfterTheirReportsConsentOnTheirReturn(t *testing.T) {
 	}
 }
 
-// Keeper 0 returns after the deadlines of two rounds, which then both await the consent of paused relays.
+// Keeper 0 returns after the deadlines of two rounds, which then both await the consent of relays that pause after their reports.
 func TestRoundsThatAwaitConsentsShareOneRequestRate(t *testing.T) {
 	// One poll of four siblings in each of the two rounds can fall on both ends of a second.
 	const maxRequestCount = 100 + 2*4
@@ -144,12 +144,10 @@ func TestRoundsThatAwaitConsentsShareOneRequestRate(t *testing.T) {
 		plan := func(s *simulator) {
 			s.setHorizon(3)
 			s.runAt(13*time.Second, func() { s.collectors[1].nodes[0].stop(20*time.Second, false) })
-			s.runAt(32500*time.Millisecond, func() {
-				for _, r := range s.relays {
-					r.host.pause(3 * time.Second)
-				}
-			})
 			s.callHooks = append(s.callHooks, func(c *call, response protocol.Message) bool {
+				if report, isReport := c.request.(*protocol.Report); isReport && response == nil && convertTick(report.Round) == s.schedule.RoundDuration {
+					s.runAfter(0, func() { c.caller.host.pause(3 * time.Second) })
+				}
 				if _, isConsent := c.request.(*protocol.ConsentRequest); isConsent && response == nil && c.caller.host == s.collectors[0].nodes[0] {
 					requestTimes = append(requestTimes, s.now)
 				}
