@@ -66,6 +66,7 @@ func (s *eventSender) sendBatch(ctx context.Context) error {
 		if isAttemptUsed {
 			if err := attempt.Finish(isCommitted); err != nil {
 				fmt.Fprintf(s.stderr, "%s: cannot record the outcome for another send of this file: %v\n", s.inputName, err)
+				s.stderr.flushBriefly()
 			}
 		}
 	}
@@ -76,12 +77,11 @@ func (s *eventSender) sendBatch(ctx context.Context) error {
 			fmt.Fprintf(s.stderr, "%s: committed, but the relay rejected at least one line\n", s.inputName)
 		}
 		s.log.FlushEntries()
-		s.stderr.flush()
+		s.stderr.flushBriefly()
 	})
 	// The ID outlasts the confirmation, whose write wakes the relay and so can suspend this process.
 	exitCommitted := func() {
 		recordOutcome(true)
-		s.stderr.flush()
 		os.Exit(0)
 	}
 	options := s.buildOptions()

@@ -3,10 +3,13 @@ package main
 import (
 	"io"
 	"sync"
+	"time"
 )
 
 // maxQueuedBytes holds the rejections of about 100,000 lines.
 const maxQueuedBytes = 16 << 20
+
+const maxFlushDelay = time.Second
 
 // queuedWriter never blocks or fails, so that the reader of standard error cannot stall a source.
 type queuedWriter struct {
@@ -51,11 +54,25 @@ func (w *queuedWriter) drainQueue() {
 }
 
 // flush waits until the queue has been written.
-func (w *queuedWriter) flush() {
+func (w *queuedWriter) flush() { w.flushUntil(nil) }
+
+// flushBriefly is flush, except that it gives up a log that is blocked for maxFlushDelay. A terminal can have a line per event.
+func (w *queuedWriter) flushBriefly() {
+	if isTerminal(w.output) {
+		w.flush()
+	} else {
+		w.flushUntil(time.After(maxFlushDelay))
+	}
+}
+
+func (w *queuedWriter) flushUntil(timeout <-chan time.Time) {
 	w.mutex.Lock()
 	drained := w.drained
 	w.mutex.Unlock()
 	if drained != nil {
-		<-drained
+		select {
+		case <-drained:
+		case <-timeout:
+		}
 	}
 }

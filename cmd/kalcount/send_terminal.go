@@ -59,6 +59,9 @@ func (f *terminalFilter) hasTornLine(lines []byte) bool {
 // mayHaveTornEvent takes a line that is not JSON. A tear either cuts an event, which leaves a brace unmatched, or joins a whole event to
 // other text. Any other line is the daemon's own, and only rejected.
 func mayHaveTornEvent(line []byte) bool {
+	if isFlatObject(line) {
+		return false
+	}
 	// Such a line must be one object. Quotation marks in other text need not be paired.
 	isEventLike := bytes.HasPrefix(line, []byte(`{"`)) || bytes.Contains(line, []byte(`"type"`))
 	depth, isInString := 0, false
@@ -78,6 +81,13 @@ func mayHaveTornEvent(line []byte) bool {
 		}
 	}
 	return depth != 0
+}
+
+// isFlatObject reports whether line starts with a key, and has braces only at its ends. Its values may have unescaped quotation marks.
+func isFlatObject(line []byte) bool {
+	rest, hasStart := bytes.CutPrefix(line, []byte(`{"`))
+	_, rest, _ = bytes.Cut(rest, []byte(`"`))
+	return hasStart && bytes.HasPrefix(rest, []byte(":")) && bytes.IndexAny(line[1:], "{}") == len(line)-2
 }
 
 // removeEscapes removes the escape sequences of ECMA-48, with which programs colour their output. Valid JSON has none.

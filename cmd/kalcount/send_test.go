@@ -95,7 +95,7 @@ func TestEscapeSequencesAreRemovedForEveryReadSize(t *testing.T) {
 
 var wholeLines = []string{
 	"", "text", "INFO reloaded the options {Port:9001 Exit:true}", "{Port:1} and {Port:2} differ", `INFO the field "type" is missing`, `5" {a}`,
-	`{"a":NaN}`, `{"type":"a","inner":{"b":NaN}}`, `{"c":2}`, `{"type":"a","inner":{"b":1}}`,
+	`{"a":NaN}`, `{"type":"a","size":"5""}`, `{"type":"a","inner":{"b":NaN}}`, `{"c":2}`, `{"type":"a","inner":{"b":1}}`,
 }
 
 func TestWholeLogLineWithABraceInABurstIsNotTorn(t *testing.T) {
@@ -112,7 +112,7 @@ func TestEveryInterleavingInAFullTerminalIsTorn(t *testing.T) {
 	var filter terminalFilter
 	filter.recordRead(minTornWriteBytes, maxPipeBytes, false)
 	filter.recordRead(1, maxPipeBytes, true)
-	for _, event := range []string{`{"type":"a","inner":{"b":1}}`, `{"s":"}{","type":"a"}`, `{"s":"{","type":"a"}`} {
+	for _, event := range []string{`{"type":"a","inner":{"b":1}}`, `{"s":"}{","type":"a"}`, `{"s":"{","type":"a"}`, `{"type":"a","s":"}{"}`} {
 		for _, other := range append([]string{event, "smile :}"}, wholeLines...) {
 			for _, pair := range [][2]string{{event, other}, {other, event}} {
 				for size := 1; size <= len(pair[0]); size++ {

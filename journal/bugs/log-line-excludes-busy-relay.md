@@ -14,6 +14,7 @@ in the same backlog, and the total would then be wrong. In a smaller backlog tha
 Excluding idle relays too would hide it, but one truncated line would then cost any round, against the promise that it is only rejected, and inclusion would show whether there was one. Standard error, or `--pipe`, avoids both.
 
 **Failed attempt.** Counting braces without regard to strings passed the first part of `{"s":"}{","type":"a"}`, and ignoring a lone `}` passed an event that a line ending in `:}` had cut.
+Counting them only outside of strings excluded a relay for one event with an unescaped quotation mark, as an independent model showed.
 
 **Cost.** A lone `}` in a burst now looks torn too.
 

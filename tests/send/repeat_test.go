@@ -289,3 +289,19 @@ func TestJobThatExitsCleanlyAtAnyForwardedSignalCommitsNothing(t *testing.T) {
 	}
 	expectEvents(t, relay)
 }
+
+func TestBlockedStandardErrorDoesNotWithholdTheConfirmation(t *testing.T) {
+	t.Parallel()
+	relay := startRelay(t)
+	reader, writer, err := os.Pipe()
+	assert.RequireNoError(t, err)
+	defer reader.Close()
+	defer writer.Close()
+	// This write ends once the pipe is full.
+	assert.RequireNoError(t, writer.SetWriteDeadline(time.Now().Add(time.Second)))
+	_, _ = writer.Write(make([]byte, 4<<20))
+	send := prepareSend(t, relay, writeFile(t, firstEvent+"\ninvalid\n"))
+	send.command.Stderr = writer
+	send.startProcess().expectExit(0)
+	relay.WaitUntil(func(record streamtest.Record) bool { return hasEvent(record) && isConfirmed(record) })
+}
