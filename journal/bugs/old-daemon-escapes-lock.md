@@ -17,6 +17,8 @@ The next `send` reads that record before each heartbeat, and the relay writes th
 **Not chosen.** A lock on the output's own description would last exactly as long as a writer, and `/proc/locks` would show it. But a daemon whose workers lock their standard output would then hang.
 SIGKILL as the parent's death signal is cleared by a change of the user, like any other.
 
+**Regression**, found by an independent model. The relay's unit hides a `send` of its own user, which is not dumpable, and we took only EPERM from `kill` for a hidden process. A healthy daemon then looked orphaned. Only ESRCH now shows an end.
+
 **Cost.** One empty file per running daemon. If both processes are killed, a producer other than `send` notices the old daemon up to 5 s late. After both kills, a process needs the lock, the command's ID or one of the two groups to be noticed.
 
-**Tests.** `TestDaemonWithoutItsLockOutlivesBothKilledProcesses`, `TestOldDaemonBreaksTheChainOfAnyProducer`.
+**Tests.** `TestDaemonWithoutItsLockOutlivesBothKilledProcesses`, `TestOldDaemonBreaksTheChainOfAnyProducer`, `TestHiddenProducerIsNotTakenForAKilledOne`.

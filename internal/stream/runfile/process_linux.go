@@ -13,6 +13,9 @@ import (
 	"github.com/kalvane/kalcount/internal/stream/bootclock"
 )
 
+// processDirectory is a variable for tests.
+var processDirectory = "/proc"
+
 // processIdentity is ID-START. The start time tells a process from a later one with its ID, and is empty if it could not be read.
 type processIdentity string
 
@@ -33,7 +36,7 @@ func readProcessScope() (bootID, namespaceID string, err error) {
 func readProcessStatus(processID string) (processStatus, error) {
 	// These indexes count from the field after the command's name, which can have any characters.
 	const stateIndex, groupIndex, threadCountIndex, startTimeIndex = 0, 2, 17, 19
-	text, err := os.ReadFile("/proc/" + processID + "/stat")
+	text, err := os.ReadFile(processDirectory + "/" + processID + "/stat")
 	fields := strings.Fields(string(text[bytes.LastIndexByte(text, ')')+1:]))
 	if err != nil || len(fields) <= startTimeIndex {
 		return processStatus{}, errors.Join(err, fmt.Errorf("process %s has no status", processID))
@@ -56,11 +59,13 @@ func (p processIdentity) readStatus() (processID int, status processStatus, isRe
 	return processID, status, err == nil && startTime != "" && status.startTime != startTime, err
 }
 
+// hasProcess takes an ID as kill does, and sends no signal. It also finds a process that /proc hides, such as one that is not dumpable.
+func hasProcess(processID int) bool { return !errors.Is(syscall.Kill(processID, 0), syscall.ESRCH) }
+
 func (p processIdentity) isRunning() bool {
 	processID, status, isReused, err := p.readStatus()
 	if err != nil {
-		// /proc can hide another user's processes.
-		return errors.Is(syscall.Kill(processID, 0), syscall.EPERM)
+		return hasProcess(processID)
 	}
 	return !isReused && !status.hasExited
 }
@@ -68,11 +73,11 @@ func (p processIdentity) isRunning() bool {
 // hasRunningGroup reports whether a process runs in the group that has the ID of p. That may have no leader any more.
 func (p processIdentity) hasRunningGroup() bool {
 	groupID, _, isReused, _ := p.readStatus()
-	// Signal 0 only checks. The ID -1 would name every process.
-	if isReused || groupID == 1 || errors.Is(syscall.Kill(-groupID, 0), syscall.ESRCH) {
+	// The ID -1 would name every process.
+	if isReused || groupID == 1 || !hasProcess(-groupID) {
 		return false
 	}
-	entries, _ := os.ReadDir("/proc")
+	entries, _ := os.ReadDir(processDirectory)
 	var members []processStatus
 	for _, entry := range entries {
 		if status, err := readProcessStatus(entry.Name()); err == nil && status.groupID == strconv.Itoa(groupID) {
@@ -80,7 +85,7 @@ func (p processIdentity) hasRunningGroup() bool {
 		}
 	}
 	if len(members) == 0 {
-		return errors.Is(syscall.Kill(-groupID, 0), syscall.EPERM)
+		return hasProcess(-groupID)
 	}
 	return slices.ContainsFunc(members, func(member processStatus) bool { return !member.hasExited })
 }
