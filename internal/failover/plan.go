@@ -16,6 +16,8 @@ const (
 	minStallTimeout      = 3 * time.Second
 	// minSilenceTimeout outlasts several retransmissions.
 	minSilenceTimeout = 5 * time.Second
+	// silenceFactor is the least ratio of that timeout to the duration of a recent probe.
+	silenceFactor = 4
 )
 
 // plan holds the order of the addresses and the intervals, which follow from the membership and a round.

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -121,6 +122,9 @@ func (s *Server) Serve(listener net.Listener) error {
 		switch {
 		case err == nil:
 			s.beginHandshake(socket)
+			// While the CPU is saturated, further connections wait in the kernel, where they have no timeout and take no slot. A backlog of
+			// handshakes would delay the answers to probes, and so cause more dials. See journal/bugs/saturated-tally-gets-handshakes.md.
+			runtime.Gosched()
 		case s.ctx.Err() != nil:
 			return nil
 		case errors.Is(err, net.ErrClosed):
