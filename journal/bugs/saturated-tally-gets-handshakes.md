@@ -1,4 +1,4 @@
-# Open: a tally whose CPU time other processes take gets further handshakes
+# A saturated tally got handshakes until it served nobody
 
 Found by a model, [saturating the CPU](../scale.md#a-saturated-cpu) with the load generator.
 
