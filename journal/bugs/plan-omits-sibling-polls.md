@@ -8,7 +8,7 @@
 
 **Fix.** The rates of a replicated tally and of a keeper include them, with the usual margin: 0.036 Mbit/s. At the resulting 45 kbit/s, the 20 reports were confirmed after 117 s.
 
-**Wrong guesses.** I blamed the register's notices, which a count of packets refuted, and then its timeout of 2 s. [A timeout of four of the polls' round trips](../experiments/register-timeout-from-polls.patch) confirmed 13 of the 20 reports in 784 s.
+**Wrong guesses.** I blamed the register's notices, which a count of packets refuted, and then its timeout of 2 s. [A timeout of four of the polls' round trips](lossy-link-closes-connections.md) confirmed 13 of the 20 reports in 784 s.
 But it was slower with 300 relays at a quarter of their rate, and did not help on a path of 2 s, so it was not adopted. Each is one run.
 
 **Not chosen.** Rarer polls would delay the copy of each approval to the siblings.
