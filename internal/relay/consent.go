@@ -182,7 +182,7 @@ func (l *link) pollConsentHeartbeat(alarm *node.Alarm) time.Duration {
 		}
 		if alarm.PollDeadline(deadline.Add(time.Duration((1 + round.delayFraction) * float64(min(grace, round.Measurement.Schedule.PublishTimeout)/8)))) {
 			// The probes must not prolong a delay that a full link has caused. The selector shortens the interval before the expiry.
-			return max(grace/4, time.Second, min(alarm.Now.Sub(deadline)/2, grace))
+			return max(grace/4, time.Second, min(alarm.Now.Sub(deadline)/4, grace))
 		}
 	}
 	return 0
