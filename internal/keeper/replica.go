@@ -223,6 +223,11 @@ func (k *Keeper) restoreReplicas() {
 // without a descriptor.
 func (k *Keeper) deleteUnusedReplicas() {
 	k.replicas = slices.DeleteFunc(k.replicas, func(r *replica) bool {
+		// The ledger also drops the entry of a corrupt result, whose other copies may be lost.
+		if r.hasBallot() && k.ledger.Get(r.times.ID) == nil {
+			_ = k.ledger.Merge(&r.record.Evidence) // It fails for a reassigned round.
+			r.hasSigned = false
+		}
 		entry := k.ledger.Get(r.times.ID)
 		isReassigned := r.record != nil || r.descriptor != codec.Digest{}
 		isUnused := entry == nil && (isReassigned || k.isExpired(r)) || entry != nil && entry.IsClosed()
