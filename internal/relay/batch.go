@@ -26,6 +26,8 @@ var missingBatchProblem = coverage.NewProblem("run the job in every round, or se
 type batchState struct {
 	round *roundState
 	id    uint64
+	// isConfirmable is set for an ID with confirmableMark. Its commit needs a confirmation.
+	isConfirmable bool
 	// isDecided is set once the session only waits to send the outcome.
 	isDecided bool
 	// awaitsConfirmation is set once it has sent an outcome that the sender must confirm.
@@ -40,19 +42,28 @@ func (r *Relay) formatBatchPrefix(id protocol.RoundID) string {
 	return fmt.Sprintf("%s-%s-", stream.FormatKey(key[:]), id)
 }
 
+func (r *Relay) formatBatchID(batch *batchState) string {
+	prefix := r.formatBatchPrefix(batch.round.ID)
+	if batch.isConfirmable {
+		prefix += confirmableMark
+	}
+	return fmt.Sprintf("%s%016x", prefix, batch.id)
+}
+
 // parseBatchID returns the RANDOM part of text, if that is an ID of this relay and round.
-func (r *Relay) parseBatchID(text string, round protocol.RoundID) (id uint64, isValid bool) {
+func (r *Relay) parseBatchID(text string, round protocol.RoundID) (id uint64, isConfirmable, isValid bool) {
 	digits, hasPrefix := strings.CutPrefix(text, r.formatBatchPrefix(round))
+	digits, isConfirmable = strings.CutPrefix(digits, confirmableMark)
 	id, err := strconv.ParseUint(digits, 16, 64)
 	// A truncated ID must not pass for a new one.
-	return id, hasPrefix && err == nil && len(digits) == 16
+	return id, isConfirmable, hasPrefix && err == nil && len(digits) == 16
 }
 
 // findBatch returns nil unless text is an ID of this relay and of a round that it holds.
 func (r *Relay) findBatch(text string) *batchState {
 	for _, round := range r.rounds {
-		if id, isValid := r.parseBatchID(text, round.ID); isValid {
-			return &batchState{round: round, id: id}
+		if id, isConfirmable, isValid := r.parseBatchID(text, round.ID); isValid {
+			return &batchState{round: round, id: id, isConfirmable: isConfirmable}
 		}
 	}
 	return nil
@@ -61,7 +72,7 @@ func (r *Relay) findBatch(text string) *batchState {
 // findClosedOutcome returns the outcome of an ID whose round the relay does not hold.
 func (r *Relay) findClosedOutcome(text string) stream.Outcome {
 	for _, closed := range r.history.ClosedBatches {
-		switch id, isValid := r.parseBatchID(text, closed.Round); {
+		switch id, _, isValid := r.parseBatchID(text, closed.Round); {
 		case !isValid:
 		case closed.Batches != nil && closed.Batches.decisions[id] == batchCommitted:
 			return stream.Outcome{State: stream.Committed}
@@ -115,7 +126,7 @@ func (r *Relay) explainRefusedBatch(round *roundState) string {
 func (s *Session) beginBatch(text string) {
 	r := s.relay
 	r.history.HasHadBatch = true
-	s.batch = &batchState{round: r.findCurrentRound(), id: r.env.DrawRandom()}
+	s.batch = &batchState{round: r.findCurrentRound(), id: r.env.DrawRandom(), isConfirmable: s.hello.BatchConfirmation}
 	if text != "" {
 		found := r.findBatch(text)
 		if found == nil {
@@ -136,7 +147,7 @@ func (s *Session) beginBatch(text string) {
 	switch {
 	case reason == "" && round.Batches.decisions[s.batch.id] == 0:
 		s.stage.open(round, event.Undated)
-		s.reply(stream.Welcome{Counting: true, BatchID: fmt.Sprintf("%s%016x", r.formatBatchPrefix(round.ID), s.batch.id)})
+		s.reply(stream.Welcome{Counting: true, BatchID: r.formatBatchID(s.batch)})
 	case text == "":
 		s.reply(stream.Welcome{Reason: reason})
 		s.end()
@@ -178,7 +189,7 @@ func (s *Session) decideBatch(decision batchDecision, reason string) {
 	case decision == batchCommitted:
 		s.stage.addToRound()
 		s.relay.recordCommit(round)
-		if s.hello.BatchConfirmation {
+		if s.batch.isConfirmable {
 			round.Batches.unconfirmed.ids = append(round.Batches.unconfirmed.ids, s.batch.id)
 		}
 		fallthrough
@@ -222,10 +233,10 @@ func (s *Session) sendOutcome() bool {
 		outcome = stream.Outcome{State: stream.Unknown, Reason: r.explainLoss(round)}
 	case round.Batches.decisions[s.batch.id] == batchCommitted:
 		// A sender that confirms nothing has saved the ID.
-		if !s.hello.BatchConfirmation {
-			round.Batches.unconfirmed.removeID(s.batch.id)
+		if s.batch.isConfirmable && !s.hello.BatchConfirmation {
+			round.Batches.unconfirmed.confirmID(s.batch.id)
 		}
-		s.batch.awaitsConfirmation = s.hello.BatchConfirmation && round.Batches.unconfirmed.mayContain(s.batch.id)
+		s.batch.awaitsConfirmation = s.hello.BatchConfirmation && s.batch.mayBeUnconfirmed()
 		outcome = stream.Outcome{State: stream.Committed, NeedsConfirmation: s.batch.awaitsConfirmation}
 	case round.Phase.isCounting():
 		round.Batches.decisions[s.batch.id] = batchAborted

@@ -12,6 +12,10 @@ import (
 var unconfirmedBatchProblem = coverage.NewProblem("repeat that batch with its ID, as `kalcount send` has advised, before the round's deadline",
 	"a batch's sender has not confirmed its commit, and may send it again")
 
+// confirmableMark precedes the RANDOM part of an ID whose first hello has asked for a confirmation. The relay does not store it, because
+// it would tell real IDs from the padding.
+const confirmableMark = "u"
+
 // unconfirmedBatches has the committed batches of a round whose senders owe a stream.Confirm.
 type unconfirmedBatches struct {
 	// ids are those that this run has committed.
@@ -23,8 +27,9 @@ type unconfirmedBatches struct {
 
 func (u *unconfirmedBatches) isEmpty() bool { return len(u.ids) == 0 && u.inheritedSum == 0 }
 
-func (u *unconfirmedBatches) mayContain(id uint64) bool {
-	return u.inheritedSum != 0 || slices.Contains(u.ids, id)
+func (b *batchState) mayBeUnconfirmed() bool {
+	unconfirmed := &b.round.Batches.unconfirmed
+	return b.isConfirmable && (unconfirmed.inheritedSum != 0 || slices.Contains(unconfirmed.ids, b.id))
 }
 
 // computeSum returns the inheritedSum of the next run.
@@ -36,17 +41,10 @@ func (u *unconfirmedBatches) computeSum() uint64 {
 	return sum
 }
 
-// removeID reports whether id was in ids.
-func (u *unconfirmedBatches) removeID(id uint64) bool {
-	index := slices.Index(u.ids, id)
-	if index >= 0 {
-		u.ids = slices.Delete(u.ids, index, index+1)
-	}
-	return index >= 0
-}
-
 func (u *unconfirmedBatches) confirmID(id uint64) {
-	if !u.removeID(id) && u.inheritedSum != 0 {
+	if index := slices.Index(u.ids, id); index >= 0 {
+		u.ids = slices.Delete(u.ids, index, index+1)
+	} else if u.inheritedSum != 0 {
 		u.inheritedSum ^= id
 	}
 }
@@ -64,8 +62,7 @@ func (s *Session) confirmBatch() {
 func (r *Relay) findUnconfirmedBatch(round *roundState) *coverage.Problem {
 	sum := round.Batches.unconfirmed.computeSum()
 	for _, s := range r.sessions {
-		if s.batch != nil && s.batch.isDecided && !s.hasInputEnded && s.batch.round.Batches == round.Batches &&
-			round.Batches.unconfirmed.mayContain(s.batch.id) {
+		if s.batch != nil && s.batch.isDecided && !s.hasInputEnded && s.batch.round.Batches == round.Batches && s.batch.mayBeUnconfirmed() {
 			sum ^= s.batch.id
 		}
 	}

@@ -87,6 +87,13 @@ func TestRoundIsReportedOnlyIfEachBatchIsConfirmed(t *testing.T) {
 				f.commitUnconfirmed(ids[index]).confirmOutcome()
 			}
 		}, []int64{18, 0}},
+		"repeated after a restart, among senders that save their IDs": {func(f *fixture, first *job) {
+			id := f.killBeforeConfirmation()
+			f.restartCleanly()
+			f.advanceTo(10)
+			f.commitUnconfirmed(first.id).confirmOutcome()
+			f.repeatBatch(id, 5).requireOutcome(stream.Committed)
+		}, []int64{8, 0}},
 		"one of two repeated after a restart": {func(f *fixture, _ *job) {
 			id := f.killBeforeConfirmation()
 			f.killBeforeConfirmation()
