@@ -13,12 +13,13 @@
 **Fix.** While the old daemon runs, the run file names its run. Every producer already checks that file before each heartbeat, and takes another run in it for a second daemon, so none needs a new rule.
 The supervisor writes the run back five times a second, by path. In case it is killed too, `send` records the process IDs and start times in the name of an empty file.
 The next `send` reads that record before each heartbeat, and the relay writes the run back whenever it checks its run files.
+It does so once more after the daemon's end, because an independent model showed a wrong total from a daemon that ended between a round's start and the next check.
 
 **Not chosen.** A lock on the output's own description would last exactly as long as a writer, and `/proc/locks` would show it. But a daemon whose workers lock their standard output would then hang.
 SIGKILL as the parent's death signal is cleared by a change of the user, like any other.
 
 **Regression**, found by an independent model. The relay's unit hides a `send` of its own user, which is not dumpable, and we took only EPERM from `kill` for a hidden process. A healthy daemon then looked orphaned. Only ESRCH now shows an end.
 
-**Cost.** One empty file per running daemon. If both processes are killed, a producer other than `send` notices the old daemon up to 5 s late. After both kills, a process needs the lock, the command's ID or one of the two groups to be noticed.
+**Cost.** One empty file per running daemon. If both processes are killed, the chain of a producer other than `send` breaks up to 5 s after the old daemon's end. After both kills, a process needs the lock, the command's ID or one of the two groups to be noticed.
 
-**Tests.** `TestDaemonWithoutItsLockOutlivesBothKilledProcesses`, `TestOldDaemonBreaksTheChainOfAnyProducer`, `TestHiddenProducerIsNotTakenForAKilledOne`.
+**Tests.** `TestDaemonWithoutItsLockOutlivesBothKilledProcesses`, `TestOldDaemonBreaksTheChainOfAnyProducer`, `TestDaemonThatEndsBetweenTwoChecksBreaksTheNextRunOnce`, `TestHiddenProducerIsNotTakenForAKilledOne`.

@@ -29,7 +29,8 @@ func LockDaemon(socketPath, name string) (DaemonLock, error) {
 
 // HasOtherDaemon reports whether another DaemonLock of the source is held.
 func (l DaemonLock) HasOtherDaemon() bool {
-	return l.hasOtherLock() || findOrphanedRun(filepath.Split(l.File.Name())) != ""
+	_, isRunning := findOrphanedRun(filepath.Split(l.File.Name()))
+	return isRunning || l.hasOtherLock()
 }
 
 // RestoreRun makes the run file name the daemon's run again. Any later producer of the source then sees a second daemon, and breaks

@@ -70,9 +70,9 @@ func listDaemonRecords(directory, name string) (records []daemonRecord) {
 	return records
 }
 
-// findOrphanedRun returns the run of a daemon of the source name that has lost its producer or supervisor and still runs, or "".
-// It removes the records of daemons that have ended.
-func findOrphanedRun(directory, name string) (runID string) {
+// findOrphanedRun returns the run of a daemon of the source name that has lost its producer or supervisor, or "". It removes the
+// record of one that has ended since, so it returns that run only once.
+func findOrphanedRun(directory, name string) (runID string, isRunning bool) {
 	for _, record := range listDaemonRecords(directory, name) {
 		switch bootID, namespaceID, err := readProcessScope(); {
 		case err != nil || record.bootID == bootID && record.namespaceID != namespaceID:
@@ -80,10 +80,10 @@ func findOrphanedRun(directory, name string) (runID string) {
 			_ = os.Remove(record.path) // The next call tries again.
 		case record.producer.isRunning() && record.supervisor.isRunning():
 		case record.supervisor.hasRunningGroup() || record.command.isRunning() || record.command.hasRunningGroup():
+			runID, isRunning = record.runID, true
+		case os.Remove(record.path) == nil:
 			runID = record.runID
-		default:
-			_ = os.Remove(record.path)
 		}
 	}
-	return runID
+	return runID, isRunning
 }

@@ -12,4 +12,4 @@ func (DaemonLock) hasOtherLock() bool { return false }
 // RecordProcesses does nothing on this system.
 func (DaemonLock) RecordProcesses(int, int) error { return nil }
 
-func findOrphanedRun(string, string) string { return "" }
+func findOrphanedRun(string, string) (runID string, isRunning bool) { return "", false }

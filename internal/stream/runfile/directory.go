@@ -77,7 +77,8 @@ func SyncDirectory(socketPath, key string, names []string, groupID int) error {
 		if source := stream.FormatSource(name, key); !keepFile(path, source, groupID) {
 			errs = append(errs, createFile(directory, path, source, groupID), handle.Sync())
 		}
-		if runID := findOrphanedRun(directory, name); runID != "" {
+		// A daemon that has ended since the previous call may have run until now.
+		if runID, _ := findOrphanedRun(directory, name); runID != "" {
 			restoreRun(path, runID)
 		}
 	}

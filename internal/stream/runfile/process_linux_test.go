@@ -1,12 +1,14 @@
 package runfile
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strconv"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/kalvane/kalcount/internal/assert"
 )
@@ -38,5 +40,25 @@ func TestHiddenProducerIsNotTakenForAKilledOne(t *testing.T) {
 	}
 	if stopProcess(supervisor); !lock.HasOtherDaemon() {
 		t.Error("the daemon is not orphaned after the end of its supervisor")
+	}
+}
+
+func TestDaemonThatEndsBetweenTwoChecksBreaksTheNextRunOnce(t *testing.T) {
+	socketPath := t.TempDir() + "/events.sock"
+	assert.RequireNoError(t, SyncDirectory(socketPath, "key", []string{"exit"}, -1))
+	lock, err := LockDaemon(socketPath, "exit")
+	assert.RequireNoError(t, err)
+	defer lock.File.Close()
+	ended := exec.Command("true")
+	assert.RequireNoError(t, ended.Run())
+	assert.RequireNoError(t, lock.RecordProcesses(ended.Process.Pid, ended.Process.Pid))
+	next := NewRecorder(socketPath, "exit")
+	defer next.Close()
+	for _, expected := range []bool{false, true} {
+		_, err := next.StartRun(time.Minute)
+		assert.RequireNoError(t, errors.Join(err, SyncDirectory(socketPath, "key", []string{"exit"}, -1)))
+		if next.IsRunCurrent() != expected {
+			t.Errorf("IsRunCurrent is %t, expected %t", !expected, expected)
+		}
 	}
 }
