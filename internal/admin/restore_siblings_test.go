@@ -10,8 +10,10 @@ import (
 	"github.com/kalvane/kalcount/internal/approval"
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/backup"
+	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
+	"github.com/kalvane/kalcount/internal/installed"
 	"github.com/kalvane/kalcount/internal/installed/installedtest"
 )
 
@@ -86,4 +88,42 @@ func TestMoveKeepsOrNamesTheMetricsListener(t *testing.T) {
 			t.Errorf("metrics_listen is %q, expected %q or its name in the output %q", moved.MetricsListen, expected, output.String())
 		}
 	}
+}
+
+// The sibling has approvals that the backup lacks. With 300, it is further ahead than the length of a log.
+func TestApprovalAfterARestoreFollowsThoseOfAReturningSibling(t *testing.T) {
+	for _, missedCount := range []int{2, 9, 300} {
+		sibling := newFollower(t, 1)
+		installedtest.RecordUsage(t, sibling.cfg, approval.Roster, approval.Version{Digest: parseTestRoster(t, 12).ComputeDigest()}, nil)
+		restored := restoreCopy(t, sibling.cfg, io.Discard)
+		assert.RequireNoError(t, installed.Open(sibling.cfg).ImportEdits((*installed.ApprovedFiles).IsValid))
+		approvals := installedtest.LoadApprovals(t, sibling.cfg, approval.Roster)
+		for index := range missedCount {
+			approvals.Append(approval.Entry{Digest: codec.HashValue(index), CommandID: 1}, approval.Version{})
+		}
+		assert.RequireNoError(t, installed.Open(sibling.cfg).SaveApprovals(approval.Roster, approvals, nil))
+		installedtest.ApproveRosters(t, sibling.cfg, 13)
+		installedtest.ApproveRosters(t, restored, 13)
+		installedtest.CopyFromSibling(t, sibling.cfg, restored)
+		installedtest.CopyFromSibling(t, restored, sibling.cfg)
+		for _, cfg := range []*config.Config{sibling.cfg, restored} {
+			if count := countRosters(t, cfg); count != 2 {
+				t.Errorf("after %d missed approvals, %s approves %d rosters, expected 2", missedCount, cfg.Path, count)
+			}
+		}
+	}
+}
+
+// The lost nodes have followed and withdrawn the signed roster. A person's approval ends the wait for one, so its time must count.
+func TestReturningSiblingDoesNotMoveTheCutoffOfSignedRostersBack(t *testing.T) {
+	sibling := newFollower(t, 1)
+	restored := restoreCopy(t, sibling.cfg, io.Discard)
+	installedtest.ApproveRosters(t, sibling.cfg, 13, 14)
+	inUse := approval.Version{Number: 1, Digest: parseTestRoster(t, 14).ComputeDigest()}
+	installedtest.RecordUsage(t, sibling.cfg, approval.Roster, inUse, nil)
+	signed := sibling.sign(15)
+	installedtest.RecordUsage(t, restored, approval.Roster, inUse, []byte(configtest.FormatRoster(14)))
+	installedtest.Approve(t, restored, approval.Roster, configtest.FormatRoster(14), sibling.now.Add(time.Minute))
+	installedtest.CopyFromSibling(t, sibling.cfg, restored)
+	assert.ExpectError(t, sibling.offer(signed, 14), "not after the latest approval")
 }

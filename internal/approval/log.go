@@ -20,9 +20,12 @@ const (
 	maxSequenceCount = 256
 )
 
-// Entry is one approval. Its first four fields identify it, and nodes merge the others by maximum.
+// Entry is one approval. Its first five fields identify it, and nodes merge the others by maximum.
 type Entry struct {
-	// Sequence exceeds that of every entry that the approving node had.
+	// Epoch is the ID of the latest reset that the approving node knew, or 0. It orders entries before Sequence does, because a
+	// restored node repeats the values of Sequence that its backup lacks.
+	Epoch int64 `cbor:"epoch,omitzero"`
+	// Sequence exceeds that of the last entry that the approving node had.
 	Sequence uint64       `cbor:"sequence"`
 	Digest   codec.Digest `cbor:"digest"`
 	// Baseline is zero in a person's approval. In a followed roster it is the last roster that a person had approved.
@@ -68,7 +71,7 @@ func (e Entry) withdraws(other Entry) bool {
 }
 
 func compareEntries(a, b Entry) int {
-	return cmp.Or(cmp.Compare(a.Sequence, b.Sequence), bytes.Compare(b.Baseline[:], a.Baseline[:]),
+	return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Sequence, b.Sequence), bytes.Compare(b.Baseline[:], a.Baseline[:]),
 		cmp.Compare(a.CommandID, b.CommandID), bytes.Compare(a.Digest[:], b.Digest[:]))
 }
 
@@ -99,13 +102,14 @@ func (l Log) Append(entry Entry, inUse Version) Log {
 	entry.KnownDigest = inUse.Digest
 	l = slices.Clone(l)
 	for index, other := range l {
-		entry.Sequence = other.Sequence + 1
+		entry.Epoch, entry.Sequence = max(entry.Epoch, other.Epoch), other.Sequence+1
 		mayBeLater := index > firstIndex || other.IsConcurrent && !entry.IsFollowed()
 		if mayBeLater && entry.withdraws(other) {
 			l[index].IsWithdrawn = true
 		}
 	}
-	return append(l, entry).dropOldEntries(entry.Sequence)
+	l = append(l, entry)
+	return l.dropOldEntries(l)
 }
 
 // Replace is Append for an edit of a file whose content had the digest previous. It withdraws that content.
@@ -123,20 +127,21 @@ func (l Log) Replace(previous codec.Digest, entry Entry, inUse Version) Log {
 	return l
 }
 
-func (l Log) dropOldEntries(latestSequence uint64) Log {
-	return slices.DeleteFunc(slices.Clone(l), func(entry Entry) bool { return entry.Sequence+maxSequenceCount <= latestSequence })
+// dropOldEntries omits the entries that are maxSequenceCount behind one of known with the same or a later epoch.
+func (l Log) dropOldEntries(known Log) Log {
+	return slices.DeleteFunc(slices.Clone(l), func(entry Entry) bool {
+		return slices.ContainsFunc(known, func(other Entry) bool {
+			return other.Epoch >= entry.Epoch && entry.Sequence+maxSequenceCount <= other.Sequence
+		})
+	})
 }
 
 // Merge returns the union of two nodes' logs. Entries that only one has are concurrent with those that only the other has.
 // A withdrawal prevails over a concurrent entry, and any person's approval over a concurrently followed roster.
 func (l Log) Merge(other Log) Log {
 	// An entry that one log has dropped is not concurrent with its later ones.
-	var latestSequence uint64
-	for _, entry := range slices.Concat(l, other) {
-		latestSequence = max(latestSequence, entry.Sequence)
-	}
-	l = l.dropOldEntries(latestSequence)
-	other = other.dropOldEntries(latestSequence)
+	known := slices.Concat(l, other)
+	l, other = l.dropOldEntries(known), other.dropOldEntries(known)
 	ownOnly := slices.DeleteFunc(slices.Clone(l), other.Contains)
 	otherOnly := slices.DeleteFunc(slices.Clone(other), l.Contains)
 	markRepetitions(ownOnly, otherOnly)

@@ -243,8 +243,12 @@ func (a Approvals) ChooseBase(fetched approval.Version) approval.Version {
 
 // Append adds entry on the base that ChooseBase returns.
 func (a *Approvals) Append(entry approval.Entry, fetched approval.Version) {
+	entry.Epoch = a.GetEpoch()
 	a.Log = a.Log.Append(entry, a.ChooseBase(fetched))
 }
+
+// GetEpoch returns the approval.Entry.Epoch of a new entry.
+func (a Approvals) GetEpoch() int64 { return slices.Max(append([]int64{0}, a.ResetIDs...)) }
 
 // RecordUsage advances the approvals to the versions in the ledger, once that has caught up. The node must have tried to
 // copy from its siblings.

@@ -221,10 +221,7 @@ func (a Approvals) findFileInUse(isNewNetwork bool, isValid func(codec.Digest) b
 func (a *Approvals) resetLog(resetID int64, inUse approval.Version) (dropped []codec.Digest) {
 	dropped = a.ListSignable()
 	a.Log = a.Log.MarkUnconfirmed(inUse, nil)
-	for slices.Contains(a.ResetIDs, resetID) {
-		resetID++
-	}
-	a.addResets([]int64{resetID})
+	a.addResets([]int64{max(resetID, a.GetEpoch()+1)})
 	return slices.DeleteFunc(dropped, func(digest codec.Digest) bool { return slices.Contains(a.ListSignable(), digest) })
 }
 
