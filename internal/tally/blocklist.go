@@ -75,9 +75,16 @@ func (t *Tally) stepBlocklist() {
 	})
 }
 
-// listMissingKeys returns the elements of keys that known lacks.
+// listMissingKeys returns the elements of keys that known lacks. It runs for each report, usually with known beginning with keys.
 func listMissingKeys(keys, known []identity.PublicKey) []identity.PublicKey {
-	return slices.DeleteFunc(slices.Clone(keys), func(key identity.PublicKey) bool { return slices.Contains(known, key) })
+	if slices.Equal(keys, known[:min(len(keys), len(known))]) {
+		return nil
+	}
+	isKnown := make(map[identity.PublicKey]bool, len(known))
+	for _, key := range known {
+		isKnown[key] = true
+	}
+	return slices.DeleteFunc(slices.Clone(keys), func(key identity.PublicKey) bool { return isKnown[key] })
 }
 
 // blockedSet is the relays that a node blocks at one moment.

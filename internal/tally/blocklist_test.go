@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
@@ -85,6 +86,18 @@ func TestListOfABackupOnlyAddsToTheLatestEdit(t *testing.T) {
 	if lists := f.fetchBlockLists(); len(lists) != 1 || !slices.Equal(lists[0].Relays, expected) {
 		t.Errorf("the tally publishes %v, expected one list with %v", lists, expected)
 	}
+}
+
+// With a comparison of each pair of keys, this test takes over 100 times as long.
+func TestLongBlockListCostsNoRound(t *testing.T) {
+	f := newEnrolledFixture(t)
+	for index := range 60_000 {
+		f.settings.BlockedRelays = append(f.settings.BlockedRelays, identity.PublicKey(codec.HashValue(index)))
+	}
+	f.blockRelays(7)
+	f.requireRefusalCode(f.sendFromRelay(7, f.contributions[7].Report), protocol.Rejected)
+	f.sendReports(0x7f)
+	f.requireTotal(0x7f)
 }
 
 func TestKeeperCannotForgeABlockList(t *testing.T) {

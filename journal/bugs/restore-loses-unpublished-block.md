@@ -13,6 +13,8 @@
 
 **Not chosen.** Unsigned copies, with which one keeper could block honest relays or unblock a liar. A command that waits for the keepers, since the interface is a file.
 
+**Failed attempt.** The first version compared each key of the published list with each of the file, at every report. An independent model lost every round with 20,000 keys: `TestLongBlockListCostsNoRound`.
+
 **Cost.** About 130 bytes, and 34 per relay, in one poll per edit and per restart. An edit is safe only after a keeper's next poll, which takes up to a minute. A backup's own `blocked_relays` still blocks, since the operator may have edited it before the start. A thief of a former key, with a keeper's help, can change what a successor inherits until that one's first edit; `status` names each inherited block.
 
 **Tests.** `TestNewTallyInheritsABlockThatHasNoResult`, `TestNewTallyInheritsAnUnblock`, `TestListOfABackupOnlyAddsToTheLatestEdit`, `TestKeeperCannotForgeABlockList`, `TestRestartedKeepersReturnTheLatestBlockListToATallyWithoutState`, `TestSuccessorInheritsTheBlockListUntilItsOwnEdit`.
