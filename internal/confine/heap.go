@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"runtime"
 	"slices"
 	"strings"
@@ -28,6 +29,10 @@ func RestartForHeap() error {
 	}
 	name, value, _ := strings.Cut(GetHeapVariable(), "=")
 	path, err := os.Executable()
+	if err != nil {
+		// A job in a chroot may have no /proc.
+		path, err = exec.LookPath(os.Args[0])
+	}
 	err = errors.Join(err, os.Setenv(name, value))
 	if err == nil {
 		err = syscall.Exec(path, os.Args, os.Environ())

@@ -9,7 +9,7 @@
 **Fix.** The relay and every form of `send` run with a garbage collector that overwrites what it frees, and collect every 3 s. A command gets its original `GODEBUG`.
 The Go client runs in a daemon's heap, which we cannot erase, so it parses a reply with a known cause without allocating.
 
-**Cost.** An idle relay takes 0.12% of a core in place of 0.09%, and an idle `send` 0.09% in place of 0.06%, in one run of 30 s each. Each `send` executes itself once more at its start.
+**Cost.** An idle relay takes 0.12% of a core in place of 0.09%, and an idle `send` 0.09% in place of 0.06%, in one run of 30 s each. Each `send` executes itself once more at its start. That first failed for a file in a chroot without `/proc`, as an independent model showed (`TestFileIsSentWithoutProc`).
 
 **Tests.** `TestRelayKeepsNoCopyOfACausePerRejectedLine`, `TestRejectionsWithAKnownCauseAllocateNothing`, `TestCommandGetsTheOriginalGODEBUG`, `TestSendErasesAFilesEventsWhileItWaitsForTheOutcome`.
 

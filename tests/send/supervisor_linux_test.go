@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/exec"
 	"strconv"
 	"strings"
 	"syscall"
@@ -120,6 +121,18 @@ func TestCommandGetsTheOriginalGODEBUG(t *testing.T) {
 		send := prepareSend(t, startRelay(t), "--", "sh", "-c", `echo "<${GODEBUG-unset}>" >&2`)
 		send.prependShell(setting).startProcess().expectExit(0, expected)
 	}
+}
+
+func TestFileIsSentWithoutProc(t *testing.T) {
+	t.Parallel()
+	const hideProc = "mount -t tmpfs none /proc"
+	if exec.Command("unshare", "--mount", "sh", "-c", hideProc).Run() != nil {
+		t.Skip("it needs a mount namespace")
+	}
+	relay := startRelay(t)
+	send := prepareSend(t, relay, writeFile(t, firstEvent))
+	send.prependShell(`set -- unshare --mount sh -c '` + hideProc + ` && exec "$@"' sh "$@"`).startProcess().expectExit(0)
+	expectEvents(t, relay, firstEvent)
 }
 
 func TestEveryFormForbidsCoreDumps(t *testing.T) {
