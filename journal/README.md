@@ -28,6 +28,7 @@ The *starting design* is the plan from which the first release was built. An ent
 | [Erasure](erasure.md) | Tests search the real processes for secrets |
 | [Load side channels](load-side-channels.md) | What inclusion and timing show of a relay's load |
 | [Cryptography review](cryptography-review.md) | A second reading of the masks and the noise |
+| [Review of the proofs](proof-review.md) | Which limits no protocol can remove, and which are choices |
 
 ## Relays and sources
 
