@@ -135,10 +135,15 @@ func (t *Tracker) findUptimeProblem(round *Round) *Problem {
 func (t *Tracker) findSourceProblem(round *Round, name string) *Problem {
 	source := round.Sources[name]
 	switch {
-	case !source.Cursor.exists() && t.GetNow().date < round.Start:
-		return nil
 	case !source.Cursor.exists():
-		return cmp.Or(source.StartCut.Rejection, source.Break)
+		if problem := cmp.Or(source.StartCut.Rejection, source.Break); problem != nil && t.GetNow().date >= round.Start {
+			return problem
+		}
+		// No run can be entered before the first cut, so such a run is no sign of a second daemon.
+		if slices.Contains(slices.Collect(maps.Values(round.UnenteredRuns)), name) {
+			return newMissingCutProblem(name)
+		}
+		return nil
 	case source.EndCut.Rejection != nil && t.Timeline.ComputeEarliest(source.Cursor.Instant, round.getDuration()) >= round.End:
 		return source.EndCut.Rejection
 	case source.Break != nil:

@@ -112,6 +112,10 @@ func newEarlyCutProblem(round *Round) *Problem {
 		"by more than %s", round.formatAllowance())
 }
 
+func newMissingCutProblem(source string) *Problem {
+	return NewProblem(clockAction, "%s has run in the round, and its clock has not passed the round's start", FormatSource(source))
+}
+
 func newLateCutProblem(round *Round) *Problem {
 	return NewProblem(clockAction, "at the round's start or end this machine's clock was behind by more than %s", round.formatAllowance())
 }

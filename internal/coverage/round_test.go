@@ -35,7 +35,7 @@ func TestClockThatStepsBackBeforeTheStartLeavesNoBreak(t *testing.T) {
 		sequence := int64(12 + index)
 		tracker.AcceptHeartbeat(&connection, Heartbeat{Source: source, Run: "run", Sequence: sequence, Date: date, Instant: Instant{Boot: "boot", Uptime: 1000 * sequence}})
 	}
-	if problem := tracker.findSourceProblem(round, source); problem != nil {
-		t.Errorf("the source has the problem %+v before its cut has arrived, expected none", problem)
+	if progress := round.Sources[source]; progress.Break != nil || progress.StartCut.Rejection != nil {
+		t.Errorf("the source has the progress %+v before its cut has arrived, expected no break or rejection", progress)
 	}
 }

@@ -1,6 +1,7 @@
 package relay_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -154,5 +155,17 @@ func TestStatusPredictsNothingAtTheGapLimit(t *testing.T) {
 		}
 		f.tally.nodes[0].latency = timeStep
 		f.requireCounts(test.expected)
+	}
+}
+
+func TestClockThatIsBehindAtTheStartIsNotTakenForASecondDaemon(t *testing.T) {
+	f := newDescribedFixture(t, oneSource)
+	f.crashDaemon(f.startDaemon(), 10)
+	f.stepClockAt(40, -30*time.Second)
+	f.advanceTo(66.5)
+	f.stepClock(30 * time.Second)
+	health := fmt.Sprint(f.relay.GetHealth())
+	if f.advanceTo(70); strings.Contains(health+f.log.String(), "second daemon") {
+		t.Errorf("the health is %s and the log has\n%s\nexpected only the clock as a cause", health, f.log.String())
 	}
 }

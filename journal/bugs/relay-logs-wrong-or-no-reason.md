@@ -10,6 +10,8 @@
 
 Within milliseconds of the limit, `status` also predicted the wrong outcome in both directions, because the last cut lies in the future. Within 0.1 s and a round trip of the limit it now says that the round may not count.
 
+A source whose clock had not passed a round's start was also taken for a second daemon, since no cursor had entered its run. That case now names the clock.
+
 **Cost.** A relay in that range has a problem in `status`, even if the round then counts.
 
-**Tests.** `TestStallAcrossTheEndIsBlamedOnTheDaemon`, `TestWarningOfARoundThatCountsIsRetracted`, `TestCrashAcrossTheEndIsLogged`, `TestStatusPredictsNothingAtTheGapLimit`.
+**Tests.** `TestStallAcrossTheEndIsBlamedOnTheDaemon`, `TestWarningOfARoundThatCountsIsRetracted`, `TestCrashAcrossTheEndIsLogged`, `TestStatusPredictsNothingAtTheGapLimit`, `TestClockThatIsBehindAtTheStartIsNotTakenForASecondDaemon`.
