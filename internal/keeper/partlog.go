@@ -150,6 +150,16 @@ func (p *partLog) acceptsChain(part *checkedPart) bool {
 	return isHeld && !relay.isForked
 }
 
+// precedesLoss reports whether a stored part, or the enrollment that it only seals, is in the intact prefix of a corrupt log.
+func (p *partLog) precedesLoss(part *checkedPart) bool {
+	if ancestors := part.Header.Ancestors; part.Header.IsSeal && len(ancestors) > 0 {
+		if parent, isStored := p.parts[ancestors[len(ancestors)-1]]; isStored && parent.relay == part.Header.Relay && parent.orderIndex < p.intactCount {
+			return true
+		}
+	}
+	return p.parts[part.digest].orderIndex < p.intactCount
+}
+
 // partOrigin says who has supplied parts.
 type partOrigin int
 
@@ -183,7 +193,7 @@ func (p *partLog) store(parts []checkedPart, origin partOrigin) bool {
 			p.indexPart(&part.Header, part.digest, 0)
 			records = append(records, codec.Encode(part.Enrollment))
 		}
-		part.mayConflict = p.isCorrupt.Load() && p.parts[part.digest].orderIndex >= p.intactCount
+		part.mayConflict = p.isCorrupt.Load() && !p.precedesLoss(part)
 	}
 	if len(records) == 0 {
 		return true

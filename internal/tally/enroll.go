@@ -111,13 +111,14 @@ func (c *collection) addTag(e *enrollment, keeperIndex int, tag mask.Tag) {
 	if e.tagged.Has(keeperIndex) {
 		return
 	}
+	tag.MayConflict = tag.MayConflict && !c.hasHeldSealedEnrollment(e, keeperIndex)
 	if tag.MayConflict {
 		e.mayConflict.Add(keeperIndex)
 	}
 	switch name := c.round.Network.Keepers[keeperIndex].Name; {
 	case tag.IsConflict:
 		e.refusal = protocol.Refuse(protocol.Conflict, "%s holds an enrollment of another run of this relay", name)
-	case tag.MayConflict && c.round.IsMajority(e.mayConflict) && !c.sealsHeldEnrollment(e):
+	case tag.MayConflict && c.round.IsMajority(e.mayConflict):
 		// That majority suffices for another run to have acknowledged events.
 		e.refusal = protocol.Refuse(protocol.Conflict, "a majority of the keepers have lost enrollments, and may have held one of another run of this relay")
 	case tag.Refusal == "":

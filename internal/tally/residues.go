@@ -40,14 +40,18 @@ func (c *collection) recordReportResidue(relayIndex int) {
 	}
 }
 
-// sealsHeldEnrollment reports whether e only adds a report's layer to an enrollment that every keeper has held. Keepers that have
-// lost records since then mark e, but no other run can have begun a chain before they held this one.
-func (c *collection) sealsHeldEnrollment(e *enrollment) bool {
+// hasHeldSealedEnrollment reports whether e only adds a report's layer to an enrollment that a keeper has held without a mark, or that
+// all have held. If that keeper marks e, it has lost only records that cannot have been of an earlier chain.
+func (c *collection) hasHeldSealedEnrollment(e *enrollment, keeperIndex int) bool {
 	if !e.isSeal || len(e.chain) < 2 {
 		return false
 	}
-	parent, isKnown := c.residues.byEnrollment[e.chain[len(e.chain)-2]]
-	return isKnown && parent.RelayIndex == e.relayIndex
+	digest := e.chain[len(e.chain)-2]
+	if entry, isHeldByAll := c.residues.byEnrollment[digest]; isHeldByAll {
+		return entry.RelayIndex == e.relayIndex
+	}
+	parent := c.byDigest[digest]
+	return parent != nil && parent.relayIndex == e.relayIndex && parent.tagged.Has(keeperIndex) && !parent.mayConflict.Has(keeperIndex)
 }
 
 // listResidues returns this node's entries after cursor, and the cursor that follows them.

@@ -12,7 +12,7 @@
 
 | Fault | Shown by | Remedy |
 |---|---|---|
-| A keeper that has lost records marks all later parts, so after such a loss at most keepers the tally refused every seal. The round was lost. | `TestCopyIsFencedAlthoughMostKeepersHaveLostFiles` | The header says that an enrollment is a seal. The tally ignores the marks if every keeper has held its parent. |
+| A keeper that has lost records marks all later parts, so after such a loss at most keepers the tally refused every seal. The round was lost. | `TestCopyIsFencedAlthoughMostKeepersHaveLostFiles` | The header says that an enrollment is a seal. It [has only the marks of its parent](keepers-marks-refuse-seals.md). |
 | After a failover, a node granted a report by the residue of the first enrollment, and then refused the upload. | `TestQueuedEnrollmentDoesNotRepeatAPendingReport` | The grant needs the seal's residue. |
 | All seals precede the first report, and only reports counted as a queue's progress, so the deadline stopped waiting on a slow link. | Reading | A relay's seal counts too. |
 | Any status made the relay forget to enroll the seal, which wasted an upload. | Reading | The relay remembers whether the keepers have held it. |

@@ -154,6 +154,14 @@ func BuildContribution(t testing.TB, round *protocol.Round, relayIndex, layerCou
 	return &Contribution{enrollment, report}
 }
 
+// BuildSeal returns the enrollment of the seal that follows parent.
+func BuildSeal(t testing.TB, round *protocol.Round, relayIndex int, parent protocol.Enrollment) protocol.Enrollment {
+	seal := BuildContribution(t, round, relayIndex, protocol.SealLayerCount).Enrollment
+	seal.Header.Ancestors = protocol.NewEnrollmentChain(&parent.Header, parent.Header.ComputeDigest())
+	round.SignEnrollment(GetRelayKey(relayIndex), &seal)
+	return seal
+}
+
 // BuildContributions returns one contribution per listed relay.
 func BuildContributions(t testing.TB, round *protocol.Round) (contributions []*Contribution) {
 	for index := range RelayCount {
