@@ -1,10 +1,12 @@
 # A revert to a memory snapshot lost events if the clocks advanced with it
 
-**Verdict: a [proven limit](../../docs/threat-model.md#proven-limits)**, checked by a model that did not write the proof. A machine that is cut off and reverted ends in the state of one that was paused, and so do its sources, which share it.
+**Verdict: open** beyond about 2 s, by a model that checked the argument for a limit. A machine that is cut off and reverted ends in the state of one that was paused, and so do its sources, which share it. Every healthy relay has stalls of 2 s, but a longer one could be excluded.
+
+**Rule that would fix it** (not built). A stall of both the relay and its sources beyond 2 s, in which the uptime advances, costs the round. It would also exclude each relay whose machine is frozen or overloaded for seconds, which the manual promises to include. A confirmed batch that such a revert loses is the worst case.
 
 **Fixed** for a relay without sources, which could lose the confirmed batches of any period. Its own stalls, beyond 2 s each, now count against `max_source_gap`. A stall that ends with SIGCONT was free at first, and [no longer is](stopped-snapshot-loses-batches.md). Test: `TestStallsOfARelayWithoutSourcesCountAgainstTheAllowance`.
 
-**What remains** is a [proven limit](../../docs/threat-model.md#proven-limits). A revert within the allowance cannot be told from a stall of that length (`TestRevertWithAdvancingClocksCountsAsAStall`). Nor can a revert to a snapshot of a stopped process be told from a longer stop. Both must keep the round.
+**What remains.** A revert within the allowance cannot be told from a stall of that length (`TestRevertWithAdvancingClocksCountsAsAStall`). Nor can a revert to a snapshot of a stopped process be told from a longer stop. Both keep the round.
 
 **Cost.** In batch mode, a frozen container or an overloaded machine now uses up the allowance, as a stalled daemon does.
 
@@ -24,7 +26,7 @@ At first a node kept the numbers in memory, so its restart or a failover hid the
 
 The times follow from the relay's key and the schedule, and the content from the answers, so neither shows its load. The first version stopped when the relay gave up, which an independent model showed to reveal the time of a failed batch. The requests now go on.
 
-**What the numbers miss.** A revert is missed if it goes back less than 90 s or three quarters of `max_source_gap`, or if the lost execution did not reach the tally. A node that fails loses what it has not yet saved or shared, which as shipped is at most a relay's latest number. For a relay that was cut off there is no fix without the hypervisor. In one execution the machine is cut off, counts, and is reverted. In the other it is paused for as long. Every party ends in the same state, and a pause must keep the round.
+**What the numbers miss.** A revert is missed if it goes back less than 90 s or three quarters of `max_source_gap`, or if the lost execution did not reach the tally. A node that fails loses what it has not yet saved or shared, which as shipped is at most a relay's latest number. For a relay that was cut off there is no fix without the hypervisor. In one execution the machine is cut off, counts, and is reverted. In the other it is paused for as long. Every party ends in the same state.
 
 **Not chosen.**
 
@@ -34,4 +36,4 @@ The times follow from the relay's key and the schedule, and the content from the
 
 **Cost.** A new message of protocol 3. With the shipped schedule a relay sends one every 216 s, which is 30 a second from 6,500 relays. Rounds of up to 60 s have none. A tally node writes up to 3 bytes per relay every 36 s, and adds about as many to each answer to another node's poll. [Idle relays](../idle-relays.md) has the CPU time.
 
-**Test.** `TestTallyWitnessesARevertBeyondTheAllowance`, `TestSequenceRequestsDoNotDependOnEvents`, `TestSequenceRequestsGoOnAfterTheRoundIsGivenUp`, `TestTallyRefusesASequenceNumberBelowAnEarlierOne`, `TestSequenceNumbersOutliveTheNodeThatHeardThem`.
+**Test.** `TestTallyWitnessesARevertBeyondTheAllowance`, `TestSequenceRequestsDoNotDependOnEvents`, `TestSequenceRequestsGoOnAfterTheRoundIsGivenUp`, `TestTallyRefusesASequenceNumberBelowAnEarlierOne`, `TestSequenceNumbersOutliveTheNodeThatHeardThem`; expected to fail: `TestRevertOfTenSecondsWithAdvancingClocks`.
