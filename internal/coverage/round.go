@@ -7,7 +7,8 @@ type Schedule struct {
 	Start, End int64
 	// Allowance is max_source_gap. Margin is further downtime that is tolerated.
 	Allowance, Margin int64
-	// MaxStaleTime is the longest time for which a node of the tally can state a time that precedes a pause of its machine.
+	// MaxStaleTime is the longest time for which a node of the tally can state a time that precedes a pause of its machine, without
+	// saying that it may be stale.
 	MaxStaleTime int64
 	// Intervals has the lengths of those into which the relay's statistics divide the round.
 	Intervals []int64

@@ -29,12 +29,17 @@ func (t *Timeline) computeSustainedRange(minAge int64) (lowest, highest int64) {
 	return lowest, highest
 }
 
-// applySustainedReadings follows a reading at the present instant. It lowers the bounds of the round's start for good, and keeps
-// the highest lower bound for findReversalProblem.
-func (t *Tracker) applySustainedReadings(round *Round) {
-	if round.HasEnded {
-		return
+// ApplySustainedReadings follows AddReading, unless the tally has said that its time may be stale.
+func (t *Tracker) ApplySustainedReadings() {
+	for _, round := range t.rounds {
+		if !round.HasEnded {
+			t.applySustainedRange(round)
+		}
 	}
+}
+
+// applySustainedRange lowers the bounds of the round's start for good, and keeps the highest lower bound for findReversalProblem.
+func (t *Tracker) applySustainedRange(round *Round) {
 	now := t.Timeline.GetNow()
 	lowest, highest := t.Timeline.computeSustainedRange(round.MaxStaleTime)
 	starts := []*anchor{round.Opening}

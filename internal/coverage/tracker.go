@@ -139,7 +139,6 @@ func (t *Tracker) AddReading(sentAt, collectorTime int64) {
 			round.HasHeartbeat = false
 			clear(round.UnenteredRuns)
 		}
-		t.applySustainedReadings(round)
 		t.applyReadings(round)
 	}
 }

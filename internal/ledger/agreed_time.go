@@ -22,7 +22,12 @@ func (l *Ledger) updateClock() {
 		reachesNoCollector = reachesNoCollector && (isSibling || p.sync.LastError != nil && l.clock.HasFailedSinceStep(&p.samples))
 	}
 	l.clock.SetPeers(peers, voters, reachesNoCollector)
+	// Twice this age is less than the two sync timeouts after which a relay takes readings that agree for right.
+	l.clock.CheckRecentVotes(l.computeTiming().SyncTimeout * 3 / 4)
 }
+
+// HasRecentClockVotes is clock.Clock.HasRecentVotes.
+func (l *Ledger) HasRecentClockVotes() bool { return l.clock.HasRecentVotes() }
 
 // GetEnvironment returns the environment of Open with the collectors' agreed time as its clock. A role uses no other.
 func (l *Ledger) GetEnvironment() *node.Environment { return l.env }

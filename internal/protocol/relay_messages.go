@@ -84,7 +84,9 @@ type Status struct {
 	// Incarnation is random for each run of the tally. Only a tally with another one can have forgotten a relay.
 	Incarnation uint64 `cbor:"incarnation"`
 	// Time is in Unix milliseconds. It follows the median of the collectors' clocks.
-	Time        int64                 `cbor:"time"`
+	Time int64 `cbor:"time"`
+	// MayBeStale is TimeResponse.MayBeStale.
+	MayBeStale  bool                  `cbor:"may_be_stale,omitempty"`
 	Successors  []*network.Generation `cbor:"successors,omitempty"`
 	Descriptors []SignedDescriptor    `cbor:"descriptors,omitempty"`
 	// Roles has the relay's roles in the roster of each of Descriptors.
@@ -176,4 +178,6 @@ type TimeRequest struct {
 type TimeResponse struct {
 	// Time is in Unix milliseconds. A node that doubts it refuses a TimeRequest, and answers a SequenceRequest with 0.
 	Time int64 `cbor:"time"`
+	// MayBeStale is set if no recent votes confirm Time, so that a pause of the node's machine can have gone unnoticed for any time.
+	MayBeStale bool `cbor:"may_be_stale,omitempty"`
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/coverage"
+	"github.com/kalvane/kalcount/internal/protocol"
 )
 
 const (
@@ -72,12 +73,15 @@ func (r *Relay) convertToWallTime(collectorTime time.Time, presentTime int64) ti
 	return collectorTime.Add(convertMilliseconds(r.tracker.Timeline.WallTime - presentTime))
 }
 
-// recordReading takes the collectors' Unix milliseconds from the answer to a request of the machine's uptime sentAt.
+// recordReading takes the collectors' time from the answer to a request of the machine's uptime sentAt.
 // A tally that doubts its time answers 0.
-func (r *Relay) recordReading(collectorTime, sentAt int64) {
+func (r *Relay) recordReading(response *protocol.TimeResponse, sentAt int64) {
 	r.observeClock()
-	if collectorTime > 0 && collectorTime < coverage.Unbounded {
-		r.tracker.AddReading(sentAt, collectorTime)
+	if response.Time > 0 && response.Time < coverage.Unbounded {
+		r.tracker.AddReading(sentAt, response.Time)
+		if !response.MayBeStale {
+			r.tracker.ApplySustainedReadings()
+		}
 		r.clock.now = r.tracker.GetNow()
 	}
 }

@@ -35,6 +35,14 @@ func TestStaleTimeOfTheTallyCostsNoRound(t *testing.T) {
 			f.advanceTo(32)
 			f.tally.timeOffset = 0
 		}, []int64{60, 60}},
+		"time that is behind until after the deadline, and may be stale": {func(f *fixture, _ *daemon) {
+			f.advanceTo(30)
+			f.tally.timeOffset, f.tally.news.MayBeStale = -35*time.Second, true
+			f.requireCounts(noReport)
+			f.advanceTo(94)
+			f.tally.timeOffset, f.tally.news.MayBeStale = 0, false
+			f.advanceTo(97)
+		}, []int64{60}},
 		"time that is behind from an outage until after the deadline": {func(f *fixture, _ *daemon) {
 			f.advanceTo(59)
 			f.isCutOff = true

@@ -164,7 +164,7 @@ func (r *Relay) PrepareShutdown(done func()) {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		if err == nil && !r.isStopped {
-			r.recordReading(response.Time, sentAt)
+			r.recordReading(response, sentAt)
 		}
 	})
 }

@@ -94,7 +94,7 @@ func (round *roundState) getAllowance() time.Duration {
 	return round.Measurement.Schedule.GetMaxSourceGap()
 }
 
-// computeMaxStaleTime returns two sync timeouts. A node of the tally notices a pause of its machine with the outcome of its next poll.
+// computeMaxStaleTime returns two sync timeouts. By then a node of the tally has noticed a pause of its machine, or lacks recent votes.
 func (round *roundState) computeMaxStaleTime() time.Duration {
 	return max(10*protocol.ComputeSyncInterval(round.Measurement.Schedule), 2*time.Second)
 }

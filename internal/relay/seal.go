@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
 )
 
 const (
@@ -112,15 +113,15 @@ func (r *Relay) pollReadingTime(round *roundState, alarm *node.Alarm) bool {
 }
 
 // applyTimeReading takes the answer to a round's TimeRequest, and schedules the next in case that does not verify the round.
-func (r *Relay) applyTimeReading(round *roundState, collectorTime, sentAt int64) {
-	r.recordReading(collectorTime, sentAt)
+func (r *Relay) applyTimeReading(round *roundState, response *protocol.TimeResponse, sentAt int64) {
+	r.recordReading(response, sentAt)
 	round.readingInterval = max(2*round.readingInterval, minReadingInterval)
 	round.Coverage.SlowReadingsAreFinal = round.readingInterval >= finalReadingInterval
 	delay := round.readingInterval
 	if !r.clock.now.HasProbablyReached(round.GetReportDeadline().UnixMilli()) {
 		delay = min(delay, max(round.Measurement.Schedule.ReportGrace/10, minReadingInterval))
 	}
-	if timeToEnd := convertMilliseconds(round.Coverage.End - collectorTime); timeToEnd > 0 {
+	if timeToEnd := convertMilliseconds(round.Coverage.End - response.Time); timeToEnd > 0 {
 		delay = min(delay, timeToEnd)
 	}
 	round.readingDueAt = r.env.GetUptime() + delay

@@ -147,11 +147,11 @@ func (r *Relay) sendRequest(l *link, round *roundState, now time.Time) {
 	switch s.target.kind {
 	case sequenceRequest:
 		callTally(r, l, round, &sequence, timeout, func(response *protocol.TimeResponse) {
-			r.recordReading(response.Time, sentAt)
+			r.recordReading(response, sentAt)
 			round.advanceSequence(r.env.Now())
 		})
 	case timeRequest:
-		callTally(r, l, round, &protocol.TimeRequest{Sequence: sequence}, timeout, func(response *protocol.TimeResponse) { r.applyTimeReading(round, response.Time, sentAt) })
+		callTally(r, l, round, &protocol.TimeRequest{Sequence: sequence}, timeout, func(response *protocol.TimeResponse) { r.applyTimeReading(round, response, sentAt) })
 	case enrollRequest:
 		// The answer waits for the keepers.
 		request := &protocol.EnrollRequest{Round: round.ID, Enrollment: *round.enrollment, WaitsForAll: round.Phase == sealed || round.Phase == withdrawing}

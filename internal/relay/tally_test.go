@@ -130,7 +130,7 @@ func (m *mockTally) answer(node *mockNode, request protocol.Message, now time.Ti
 		if !node.recordSequence(request.Sequence) {
 			return protocol.Refuse(protocol.Conflict, "a higher sequence number")
 		}
-		return &protocol.TimeResponse{Time: now.Add(m.timeOffset - node.answerDelay).UnixMilli()}
+		return &protocol.TimeResponse{Time: now.Add(m.timeOffset - node.answerDelay).UnixMilli(), MayBeStale: m.news.MayBeStale}
 	case *protocol.TableRequest:
 		return m.answerTableRequest(node, request)
 	case *protocol.UploadRequest:

@@ -6,7 +6,7 @@
 
 **Cause.** Only the last reading revised a bound, so that one stale answer would cost nothing.
 
-**Fix.** A stale time ends with the tally's next poll, so readings that agree for two sync timeouts are not stale. The round keeps what those show. They lower the bounds of its first cuts and of its first possible commit for good. The reading after the end must not be over `max_source_gap` behind them.
+**Fix.** Within two sync timeouts, a stale time ends or [the tally says that it may be stale](stale-time-passes-for-sustained.md). So other readings that agree for that long are not stale. The round keeps what those show. They lower the bounds of its first cuts and of its first possible commit for good. The reading after the end must not be over `max_source_gap` behind them.
 
 **Wrong guess.** Revising the first cut seemed enough. If the readings at the boundaries are behind, the first cut looks early by none of them, and only the step back before the end shows the error.
 

@@ -24,6 +24,8 @@ type Clock struct {
 	node.Runtime
 	ownKey  identity.PublicKey
 	reading atomic.Pointer[clockReading]
+	// recentUntil is the uptime until which HasRecentVotes holds.
+	recentUntil atomic.Int64
 
 	mutex sync.Mutex
 	peers []Peer
@@ -287,6 +289,20 @@ func (c *Clock) ReadForRelays() (now time.Time, version uint64, isConfirmed bool
 	reading := c.read()
 	return reading.origin.Add(c.GetUptime()), reading.version, reading.isConfirmed && !reading.mayBeStale
 }
+
+// CheckRecentVotes makes HasRecentVotes hold for maxAge, if the samples of the last maxAge alone confirm the time.
+func (c *Clock) CheckRecentVotes(maxAge time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	reading, uptime := c.reading.Load(), c.GetUptime()
+	votes := c.listVotes(reading, uptime-maxAge)
+	if hasClockQuorum(votes) && computeMedian(votes, reading.origin).Sub(reading.origin).Abs() <= Tolerance {
+		c.recentUntil.Store(int64(uptime + maxAge))
+	}
+}
+
+// HasRecentVotes is false if the confirmation rests on samples that can precede an unnoticed pause of this machine by any time.
+func (c *Clock) HasRecentVotes() bool { return c.GetUptime() < time.Duration(c.recentUntil.Load()) }
 
 // WasConfirmed returns the outcome of the latest evaluation of the samples.
 func (c *Clock) WasConfirmed() bool { return c.reading.Load().isConfirmed }
