@@ -57,6 +57,11 @@ func (q *partQueue) hasRequestBefore(uptime time.Duration) bool {
 	return false
 }
 
+// hasPartBefore reports whether a part that is waiting, or a running request, is from before the given uptime.
+func (q *partQueue) hasPartBefore(uptime time.Duration) bool {
+	return q.hasRequestBefore(uptime) || len(q.waiting) > 0 && q.waiting[0].queuedAt < uptime
+}
+
 func (q *partQueue) isBusy() bool { return len(q.waiting) > 0 || q.isSending() }
 
 func (q *partQueue) pollBatchTime(alarm *node.Alarm) bool {
@@ -90,23 +95,25 @@ func (c *collection) areKeepersBehind() bool {
 	for index := range c.queues {
 		queue := &c.queues[index]
 		hasBacklog := queue.failedSlot == nil && len(queue.waiting)+queue.sentCount >= minBacklogLength
-		hasOldPart := queue.hasRequestBefore(oldestUptime) || len(queue.waiting) > 0 && queue.waiting[0].queuedAt < oldestUptime
-		if hasBacklog && hasOldPart {
+		if hasBacklog && queue.hasPartBefore(oldestUptime) {
 			current.Remove(index)
 		}
 	}
 	return !c.round.IsMajority(current)
 }
 
-// recordKeeperOutage notes that enrollments are waiting for a keeper. A relay of a replicated tally turns to another node
-// after its stall timeout, and asks here again only if that fails too. So the enrollments that relays have left behind at a
-// node that cannot reach the keeper keep no report out.
-func (c *collection) recordKeeperOutage(now time.Time) {
+// limitToRelaysWait returns the latest time up to now at which a relay can have waited here for its enrollment. A relay of a
+// replicated tally turns to another node after its stall timeout, and asks here again only if that fails too. So the enrollments
+// that relays have left behind at a node that cannot reach a keeper keep no report out.
+func (c *collection) limitToRelaysWait(now time.Time) time.Time {
 	if c.round.TallyNodeCount > 1 {
-		now = findEarliest(now, c.lastEnrollRequest.Add(failover.ComputeStallTimeout(c.round)))
+		return findEarliest(now, c.lastEnrollRequest.Add(failover.ComputeStallTimeout(c.round)))
 	}
-	c.lastKeeperOutage = now
+	return now
 }
+
+// recordKeeperOutage notes that enrollments are waiting for a keeper that has failed.
+func (c *collection) recordKeeperOutage(now time.Time) { c.lastKeeperOutage = c.limitToRelaysWait(now) }
 
 // isWaitingForKeeper reports whether the latest request with a keeper's parts has failed.
 func (c *collection) isWaitingForKeeper() bool {
@@ -138,6 +145,10 @@ func (t *Tally) forwardParts(c *collection, entry *ledger.Entry, alarm *node.Ala
 		uptime := t.env.GetUptime()
 		if !t.ledger.IsReachable(keeper.PublicKey) || queue.hasRequestBefore(uptime-timing.SyncTimeout) {
 			c.recordKeeperOutage(alarm.Now)
+		}
+		// A seal that a slow keeper holds up keeps its report out, and a silent failure is no outage before the sync timeout.
+		if alarm.Now.After(c.round.Times.GetEndTime()) && queue.hasPartBefore(uptime-maxPartDelay) {
+			c.lastDelay = findLatest(c.lastDelay, c.limitToRelaysWait(alarm.Now))
 		}
 		if t.priority.isKeeperBusy(keeper.PublicKey) {
 			continue

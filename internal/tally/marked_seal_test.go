@@ -2,9 +2,11 @@ package tally_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/internal/tally"
 )
 
 // The last keeper answers no part before the seal. All others mark the seal.
@@ -35,4 +37,31 @@ func TestMarkOfASealCountsUnlessItsKeeperHasHeldTheParentWithoutOne(t *testing.T
 			nodetest.RequireRefusal(t, answer, "have lost enrollments")
 		}
 	}
+}
+
+// The keeper leaves the part unanswered from less than a sync timeout before the deadline.
+func TestSealThatWaitsForASilentKeeperMovesTheDeadline(t *testing.T) {
+	f := newFixture(t)
+	env, runtime := nodetest.NewEnvironment(f.GetTallyKey(), f.store, f.settings, f.runtime.Now())
+	holder := &partHoldingRuntime{Runtime: runtime}
+	env.Runtime = holder
+	f.tally, f.runtime = tally.New(env), runtime
+	f.runUntilIdle()
+	f.round = f.tally.GetLedger().Get(roundID).Round
+	f.contributions = nodetest.BuildContributions(t, f.round)
+	for index, contribution := range f.contributions[:7] {
+		f.sendEnrollment(index, contribution.Enrollment)
+	}
+	f.advanceTo(f.round.Times.GetEndTime())
+	f.sendReports(0x7f)
+	f.advanceTo(f.round.GetReportDeadline().Add(-2 * time.Second))
+	holder.isHolding = true
+	f.sendEnrollment(7, f.contributions[7].Enrollment)
+	f.advanceTo(f.round.GetReportDeadline().Add(time.Second))
+	for _, send := range holder.heldCalls {
+		send()
+	}
+	f.runUntilIdle()
+	f.sendReports(0x80)
+	f.requireTotal(0xff)
 }
