@@ -64,3 +64,17 @@ func TestRestoreKeepsAnInstalledSuccessorOnlyOnceItHasAResult(t *testing.T) {
 		setForTest(t, &knownResult, result)
 	}
 }
+
+// Node 2 has been stopped since before the successor's first round, so only the other collectors have its result.
+func TestReturningNodeKeepsASuccessorWhoseResultItLacks(t *testing.T) {
+	k := newReplicatedKeeper(t)
+	backupPath := k.createBackup()
+	assert.RequireNoError(t, errors.Join(k.install(k.nodes[0], k.path), k.install(k.tally, k.path)))
+	k.stopNodes(0, 1, 2)
+	commandTime = time.Unix(k.loadGenerations(k.path).GetLatest().Start+1, 0)
+	setForTest(t, &knownResult, k.claimResult())
+	k.restoreNode(backupPath)
+	k.startNodes(2)
+	k.pollSiblings()
+	k.expectGenerations(k.path, k.nodes[0], k.nodes[2])
+}

@@ -1,7 +1,6 @@
 package control
 
 import (
-	"cmp"
 	"errors"
 	"math"
 	"slices"
@@ -80,10 +79,11 @@ func (n *Node) copyNetwork(source networkAnswer) error {
 	if err != nil || source.err != nil || files.Generations.CountCommonGenerations(source.response.Generations) == 0 {
 		return err
 	}
+	var latestResult int64
 	merge := func(files *NetworkFiles) error {
 		if source.node.PublicKey == n.Key.Public() {
 			files.SilentSlots &^= 1 << uint(source.response.Slot)
-			if err := n.mergeDecision(files, source.response.Decision); err != nil {
+			if err := n.mergeDecision(files, source.response.Decision, latestResult); err != nil {
 				return err
 			}
 		}
@@ -94,6 +94,8 @@ func (n *Node) copyNetwork(source networkAnswer) error {
 	if err := merge(&merged); err != nil || hasEqualEncoding(merged, files) {
 		return err
 	}
+	// This node may have yet to fetch the results of a generation that the sibling drops.
+	latestResult = n.fetchResultOfDropped(files.Generations, merged.Generations, 0)
 	return n.updateNetwork(merge)
 }
 
@@ -116,7 +118,8 @@ func (n *Node) removeForeignMoves(files *NetworkFiles, remote network.Generation
 	return remote
 }
 
-func (n *Node) mergeDecision(files *NetworkFiles, remote succession.Decision) error {
+// mergeDecision keeps the generations with a certificate, or with the result of the round at the Unix time latestResult.
+func (n *Node) mergeDecision(files *NetworkFiles, remote succession.Decision, latestResult int64) error {
 	merged := files.Decision.Merge(remote)
 	if hasEqualEncoding(merged, files.Decision) {
 		return nil
@@ -132,6 +135,7 @@ func (n *Node) mergeDecision(files *NetworkFiles, remote succession.Decision) er
 	if err != nil {
 		return err
 	}
+	progress.Certificate = max(progress.Certificate, latestResult)
 	if succession.CheckCertificates(files.Generations, generations, progress) != nil {
 		// The sibling has missed a certificate. A later version makes it copy the generations that this node must keep.
 		certified := succession.FindExtensiblePrefix(files.Generations, succession.Progress{Result: progress.Certificate})
@@ -182,15 +186,25 @@ func (n *Node) readProgress(view networkView, generations network.Generations) (
 // of a dropped generation supplies. A collector that has left and stopped holds none of its successor's.
 func (n *Node) checkCertificates(view networkView, generations network.Generations) error {
 	progress, err := n.readProgress(view, view.Generations)
-	for _, dropped := range view.Generations[view.Generations.CountCommonGenerations(generations):] {
+	if err != nil {
+		return err
+	}
+	progress.Certificate = n.fetchResultOfDropped(view.Generations, generations, progress.Certificate)
+	return succession.CheckCertificates(view.Generations, generations, progress)
+}
+
+// fetchResultOfDropped asks the collectors of each started element of installed that replacement lacks, until one supplies a result of
+// it. It returns the start of the latest such round, and at least the Unix time certified.
+func (n *Node) fetchResultOfDropped(installed, replacement network.Generations, certified int64) int64 {
+	for _, dropped := range installed[installed.CountCommonGenerations(replacement):] {
 		for _, entry := range dropped.ListCollectors() {
-			if err == nil && progress.Certificate < dropped.Start && dropped.Start <= n.Now().Unix() {
-				entry, err = n.resolveCollector(view.Generations, entry.PublicKey)
-				progress.Certificate = max(progress.Certificate, n.fetchLatestResult(view.Generations, entry))
+			if certified < dropped.Start && dropped.Start <= n.Now().Unix() {
+				entry, _ = n.resolveCollector(installed, entry.PublicKey) // The network file's addresses are then the only ones.
+				certified = max(certified, n.fetchLatestResult(installed, entry))
 			}
 		}
 	}
-	return cmp.Or(err, succession.CheckCertificates(view.Generations, generations, progress))
+	return certified
 }
 
 // fetchLatestResult returns the start of the collector's latest round with a result, if that verifies with generations, or else 0.

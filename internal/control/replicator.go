@@ -105,6 +105,9 @@ func (n *Node) AnswerNetworkRequest(peer identity.PublicKey, request *protocol.N
 
 // PollSuccessors fetches the successors that the ledger's polls have revealed at other nodes.
 func (r *Replicator) PollSuccessors() error {
+	if err := r.restoreCertifiedGenerations(); err != nil {
+		return err
+	}
 	nodes, digest := r.Ledger.ListNodesWithOtherGenerations()
 	digest = codec.HashValue([]any{digest, r.Ledger.GetGenerations().GetLatest().ComputeDigest()})
 	if digest == r.fetchedGenerations {

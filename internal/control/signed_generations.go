@@ -49,3 +49,17 @@ func (n *Node) checkMissedGenerations(view networkView, generations network.Gene
 	}
 	return nil
 }
+
+// restoreCertifiedGenerations appends the generations with a certificate that the network file has lost. The ledger can receive one
+// between a withdrawal and its reload. It then keeps that generation, and the node would not start with the file.
+func (r *Replicator) restoreCertifiedGenerations() error {
+	loaded, inForce := r.Ledger.GetEnvironment().GetSettings().Generations, r.Ledger.GetGenerations()
+	if len(loaded) >= len(inForce) {
+		return nil
+	}
+	certified := succession.FindExtensiblePrefix(inForce, succession.Progress{Result: r.Ledger.GetProgress().Certificate})
+	if len(loaded) >= len(certified) || loaded.CountCommonGenerations(certified) < len(loaded) {
+		return nil
+	}
+	return r.updateNetwork(func(files *NetworkFiles) error { return r.extendGenerations(files, certified) })
+}

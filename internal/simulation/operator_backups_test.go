@@ -228,3 +228,28 @@ func TestCollectorsNameAFileWithOtherMoves(t *testing.T) {
 		t.Error(s.violation)
 	}
 }
+
+// A withdrawal that a node copies can precede a certificate which its ledger receives before the reload.
+func TestNodeRestoresACertifiedGenerationToItsNetworkFile(t *testing.T) {
+	truncateFile := func(o *operator) {
+		generations := o.proposeSuccessor(o.collectors[0], false, func(successor *network.Generation) {
+			successor.Keepers = append(successor.Keepers, o.createEntry(keeperRole))
+		})
+		o.installEverywhere(generations, 1)
+		if !o.waitForPublication() {
+			t.Error("the successor has no result")
+		}
+		files := hostFiles{o.collectors[1].nodes[0]}
+		o.requireSuccess(files.SaveGenerations(generations[:1]))
+		o.Sleep(3 * control.PollInterval)
+		if count := len(files.files.network.Generations); count != len(generations) {
+			t.Errorf("the network file has %d generations, expected %d", count, len(generations))
+		}
+	}
+	s := runSchedule(t, runOptions{isLogged: *isLogged, profile: &profile{name: "truncated file", layout: newSmallLayout(1, 1, 1), plan: func(s *simulator) {
+		s.createOperators().startProcedure(time.Second, truncateFile)
+	}}})
+	if s.violation != "" {
+		t.Error(s.violation)
+	}
+}
