@@ -71,11 +71,21 @@ func MoveNode(ctx context.Context, output io.Writer, cfg *config.Config, options
 
 // RestoreNode creates options.Directory from the backup at archivePath, which identities decrypt.
 func RestoreNode(ctx context.Context, output io.Writer, archivePath string, options NodeOptions, identities ...age.Identity) (*config.Config, error) {
-	return backup.Restore(archivePath, options.Directory, backup.WithIdentities(identities...), backup.WithOutput(output),
-		backup.WithCommandRunner(func(staged *config.Config, command func(*control.Node) error) error {
-			return runCommand(ctx, output, staged, command)
-		}),
-		backup.WithPreparation(func(staged *config.Config) error { return PrepareRestoredNode(ctx, output, staged, options) }))
+	prepare := func(staged *config.Config) error { return PrepareRestoredNode(ctx, output, staged, options) }
+	runRecovery := func(staged *config.Config, command func(*control.Node) error) error {
+		return runCommand(ctx, output, staged, command)
+	}
+	restoreOptions := []backup.RestoreOption{backup.WithCommandRunner(runRecovery), backup.WithPreparation(prepare)}
+	if len(options.SiblingAddresses) > 0 {
+		// The node can read its siblings only once it has their addresses.
+		restoreOptions = []backup.RestoreOption{backup.WithCommandRunner(func(staged *config.Config, command func(*control.Node) error) error {
+			if err := prepare(staged); err != nil {
+				return err
+			}
+			return runRecovery(staged, command)
+		})}
+	}
+	return backup.Restore(archivePath, options.Directory, append(restoreOptions, backup.WithIdentities(identities...), backup.WithOutput(output))...)
 }
 
 // PrepareRestoredNode applies the addresses of options to the node of cfg, or else lets a collector return to that of its backup.

@@ -328,6 +328,20 @@ func TestEarlierResetCoversNoWithdrawalOfNodesThatHaveReturned(t *testing.T) {
 	}
 }
 
+func TestRestoreReadsTheSiblingsThatItsBackupPrecedes(t *testing.T) {
+	backupPath := filepath.Join(t.TempDir(), "backup.tar.gz")
+	assert.RequireNoError(t, backup.Create(configtest.NewNode(t, config.Keeper, 1), backupPath))
+	k := newReplicatedKeeper(t)
+	assert.RequireNoError(t, pendingDecisions[0].decide(k))
+	k.stopNodes(0)
+	directory := filepath.Join(t.TempDir(), "restored")
+	_, err := RestoreNode(t.Context(), io.Discard, backupPath, NodeOptions{Directory: directory, SiblingAddresses: k.addresses[1:]})
+	assert.RequireNoError(t, err)
+	k.startDirectory(0, directory)
+	k.pollSiblings()
+	pendingDecisions[0].expectInForce(k, true, 0, 1, 2)
+}
+
 func TestResetKeepsAnAddressThatWasEditedAfterTheBackup(t *testing.T) {
 	for _, address := range []string{"127.0.0.0:1", "127.9.9.9:9"} {
 		for _, isInstalled := range []bool{false, true} {

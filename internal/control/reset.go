@@ -25,6 +25,7 @@ type Reset struct {
 	generations network.Generations
 	finalCount  int
 	readSlots   []int
+	hasSiblings bool
 	// clockLag is how far this machine's clock is behind the latest of the other nodes' clocks.
 	clockLag time.Duration
 }
@@ -33,7 +34,9 @@ type Reset struct {
 type DroppedDecisions struct {
 	Digests        map[approval.Kind][]codec.Digest
 	HasEndorsement bool
-	Generations    network.Generations
+	// HasSiblings is set if the collector has other nodes, at which the reset may withdraw more.
+	HasSiblings bool
+	Generations network.Generations
 }
 
 // ReadSiblingsForRestore copies the siblings' decisions to a restored node. It returns nil if that has every withdrawal.
@@ -145,7 +148,7 @@ func (n *Node) planReset(view networkView, readSlots []int) (*Reset, error) {
 			break
 		}
 	}
-	return &Reset{n, view.Generations, count, readSlots, n.measureClockLag(view.Generations)}, nil
+	return &Reset{n, view.Generations, count, readSlots, len(view.own.OtherAddresses) > 0, n.measureClockLag(view.Generations)}, nil
 }
 
 // measureClockLag serves the date of a reset, which must not precede a signed roster that it covers. A false answer can only make
@@ -161,6 +164,7 @@ func (n *Node) measureClockLag(generations network.Generations) (lag time.Durati
 // Apply stores the reset. The caller holds the lock.
 func (r *Reset) Apply() (dropped DroppedDecisions, _ error) {
 	n, resetID := r.node, r.node.Now().Add(r.clockLag).UnixNano()
+	dropped.HasSiblings = r.hasSiblings
 	var isNewNetwork bool
 	err := n.updateLockedNetwork(func(files *NetworkFiles) error {
 		// A generation that the node has received since is final, or stems from a later command.

@@ -28,6 +28,9 @@ func (d Directory) ApplyReset(reset *control.Reset, output io.Writer) error {
 	}
 	const advice = "If status reports it as missing, and you have not withdrawn it, repeat it."
 	dropped, err := reset.Apply()
+	if dropped.HasSiblings {
+		fmt.Fprintln(output, "Too few of the collector's nodes answer to rule out a lost withdrawal, so whatever is pending at any of them ends.")
+	}
 	for _, kind := range approval.Kinds {
 		for _, digest := range dropped.Digests[kind] {
 			fmt.Fprintf(output, "Dropped the pending approval of %s, digest %.12s. %s\n", d.GetTextPath(kind, digest), digest, advice)

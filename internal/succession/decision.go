@@ -3,6 +3,7 @@ package succession
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"maps"
 	"slices"
 
@@ -10,7 +11,7 @@ import (
 	"github.com/kalvane/kalcount/internal/network"
 )
 
-// VersionVector counts the commands that a Decision includes, by the slot of the node at which each has run. Each reset has a
+// VersionVector counts the commands that a Decision includes, by the writer of the node at which each has run. Each reset has a
 // writer of its own, so that no decision includes it by accident. Its count is 1, and followedResetCount once a command has followed it.
 type VersionVector map[int64]int64
 
@@ -38,7 +39,6 @@ func (v VersionVector) Includes(other VersionVector) bool {
 }
 
 // followsResetOf reports whether v has every reset of other, and a command after a reset that no command of other has followed.
-// The counts of the slots then say nothing, since a restored node repeats those that its backup lacks.
 func (v VersionVector) followsResetOf(other VersionVector) (hasLaterCommand bool) {
 	for writer, count := range v.join(other) {
 		if writer > maxResetWriter {
@@ -49,6 +49,17 @@ func (v VersionVector) followsResetOf(other VersionVector) (hasLaterCommand bool
 		hasLaterCommand = hasLaterCommand || count >= followedResetCount && other[writer] < count
 	}
 	return hasLaterCommand
+}
+
+// computeWriter returns the writer of the node in slot. Each reset changes it, because a restored node would repeat the counts that
+// its backup lacks.
+func (v VersionVector) computeWriter(slot int) int64 {
+	resetWriters := slices.DeleteFunc(slices.Sorted(maps.Keys(v)), func(writer int64) bool { return writer > maxResetWriter })
+	if len(resetWriters) == 0 {
+		return int64(slot)
+	}
+	digest := codec.HashValue([]any{slot, resetWriters})
+	return int64(binary.BigEndian.Uint64(digest[:]) >> 1)
 }
 
 func (v VersionVector) join(other VersionVector) VersionVector {
@@ -104,7 +115,7 @@ func (d Decision) Follow(previous Decision, slot int) Decision {
 // Advance returns d with the version of a further command at the node in slot.
 func (d Decision) Advance(slot int) Decision {
 	d.Version = d.Version.join(nil)
-	d.Version[int64(slot)]++
+	d.Version[d.Version.computeWriter(slot)]++
 	for writer := range d.Version {
 		if writer <= maxResetWriter {
 			d.Version[writer] = followedResetCount
@@ -156,9 +167,8 @@ func (d Decision) Merge(other Decision) Decision {
 	case len(d.Generations) == 0, isIncluded && !includesOther:
 		return other
 	case other.Version.followsResetOf(d.Version) && !other.isWithdrawnBy(d):
-		return other.Merge(d)
+		return other
 	case d.Version.followsResetOf(other.Version) && !d.isWithdrawnBy(other):
-		d.Version, d.WithdrawnDigests = d.Version.join(other.Version), joinDigests(d.WithdrawnDigests, other.WithdrawnDigests)
 		return d
 	}
 	// Both nodes must choose the same addresses: those of the later command, if one is.

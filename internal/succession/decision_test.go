@@ -49,3 +49,21 @@ func TestDecisionsConvergeAfterRandomCommandsAndResets(t *testing.T) {
 		}
 	}
 }
+
+// The stale node merges once with the restored one, which does not learn of that. Its counts exceed those of the backup.
+func TestStaleNodeIncludesNoLaterCommandOfARestoredOne(t *testing.T) {
+	first := &network.Generation{Name: "test"}
+	base := network.Generations{first}
+	withdrawal := Decision{Generations: base}
+	endorsement := Decision{Generations: base, Endorsed: &network.Generation{Name: "test", Start: 1, Previous: first.ComputeDigest()}}
+	backup := withdrawal.Advance(0)
+	for _, staleCommand := range []Decision{endorsement, withdrawal} {
+		stale := staleCommand.Follow(endorsement.Follow(backup, 0), 0).Advance(0).Advance(0)
+		restored := endorsement.Follow(backup.Reset(100, base), 0)
+		stale = stale.Merge(restored)
+		restored = withdrawal.Follow(restored, 0)
+		if stale.Version.Includes(restored.Version) || stale.Merge(restored).Endorses(endorsement.Endorsed) {
+			t.Errorf("the stale version %v overrides the withdrawal %v", stale.Version, restored.Version)
+		}
+	}
+}

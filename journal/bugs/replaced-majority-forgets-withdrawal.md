@@ -31,3 +31,15 @@
 **Not chosen.** Letting the later command prevail only if it has read a majority. The runbook installs the network file before the first start.
 
 **Tests.** `TestCommandAfterARestorePrevailsOverAReturningNode`, `TestWithdrawalPrevailsOverAConcurrentCommandAtARestoredNode`, `TestDecisionsConvergeAfterRandomCommandsAndResets`.
+
+## Two faults of these fixes
+
+**Found by** an independent model, testing them.
+
+**Symptoms.** A returning node merged once without being polled. It then overrode a withdrawal that had exited with 0, and the tally committed the successor. And `restore --sibling` beside two running nodes dropped their decisions.
+
+**Causes.** The merge gave the later decision the stale node's count of slot 0, which the restored node had yet to reach. The restore read its siblings before it had their addresses.
+
+**Fix.** Each reset gives the slots new writers, so no count is used twice, and a decision that has lost leaves no count behind. `--sibling` applies first. A reset says that it also ends what is pending at other nodes.
+
+**Tests.** `TestStaleNodeIncludesNoLaterCommandOfARestoredOne`, `TestRestoreReadsTheSiblingsThatItsBackupPrecedes`.
