@@ -146,7 +146,7 @@ func TestRoundsThatAwaitConsentsShareOneRequestRate(t *testing.T) {
 			s.runAt(13*time.Second, func() { s.collectors[1].nodes[0].stop(20*time.Second, false) })
 			s.callHooks = append(s.callHooks, func(c *call, response protocol.Message) bool {
 				if report, isReport := c.request.(*protocol.Report); isReport && response == nil && convertTick(report.Round) == s.schedule.RoundDuration {
-					s.runAfter(0, func() { c.caller.host.pause(3 * time.Second) })
+					s.runAfter(0, func() { c.caller.pause(3 * time.Second) })
 				}
 				if _, isConsent := c.request.(*protocol.ConsentRequest); isConsent && response == nil && c.caller.host == s.collectors[0].nodes[0] {
 					requestTimes = append(requestTimes, s.now)
