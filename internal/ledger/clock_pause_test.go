@@ -43,3 +43,21 @@ func TestUnresponsiveKeepersDoNotConfirmTheTimeAfterTheirPollsTimeOut(t *testing
 	}
 	assert.RequireNoError(t, c.checkTimeForRelays())
 }
+
+// The siblings' clocks are 7 s ahead of node 0, as after its pause, and it reaches no keeper.
+func TestSiblingsShowAPauseWithoutAnyKeeper(t *testing.T) {
+	for jumpedCount, expected := range map[int]bool{1: true, 2: false} {
+		c := newCluster(t, 3)
+		c.runFor(5 * time.Second)
+		for _, n := range c.nodes[3:] {
+			n.isDown = true
+		}
+		for _, n := range c.nodes[1:][:jumpedCount] {
+			n.runtime.StepWallClock(7 * time.Second)
+		}
+		c.runFor(2 * c.nodes[0].GetTiming().SyncInterval)
+		if _, _, isConfirmed := c.nodes[0].ReadClockForRelays(); isConfirmed != expected {
+			t.Errorf("after the jump of %d siblings, isConfirmed is %t, expected %t", jumpedCount, isConfirmed, expected)
+		}
+	}
+}

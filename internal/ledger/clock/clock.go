@@ -252,7 +252,10 @@ func (c *Clock) mayHavePaused(reading *clockReading) bool {
 	}
 	votes := c.listVotes(reading, jumpedAt)
 	if len(votes) < 2 {
-		return false
+		// A majority of the siblings shows the pause too.
+		own := c.groupSamples(reading, jumpedAt)[c.ownKey]
+		vote, hasVote := own.computeVote(reading.origin)
+		return own.nodeCount >= network.ReplicaCount && hasVote && vote.Sub(reading.origin) > Tolerance
 	}
 	origin := computeMedian(votes, reading.origin)
 	if !hasClockQuorum(votes) {
