@@ -79,7 +79,7 @@ type collection struct {
 	cachedSize int
 	// lastKeeperOutage is the latest time at which an enrollment was waiting for a keeper that did not answer.
 	lastKeeperOutage time.Time
-	// lastEnrollRequest is when a relay last sent an enrollment that had to wait.
+	// lastEnrollRequest is when a relay last sent an enrollment that had to wait, or asked for the grant of one.
 	lastEnrollRequest time.Time
 	// lastDelay is the latest time at which a node is known to have kept a relay waiting.
 	lastDelay time.Time

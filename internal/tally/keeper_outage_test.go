@@ -54,3 +54,30 @@ func TestKeeperThatAnswersOnlyPollsMovesTheDeadline(t *testing.T) {
 	f.sendReports(0x80)
 	f.requireTotal(0xff)
 }
+
+// The relay sends no further enrollment, as if the backlog left it no grant.
+func TestRelayThatAwaitsAGrantKeepsAKeepersOutageGoing(t *testing.T) {
+	c := newCluster(t, 3)
+	c.describeRound()
+	sendEnrollment := func(index int) protocol.Message {
+		return c.sendToNode(c.listRunningSlots(index)[0], index, &protocol.EnrollRequest{Round: roundID, Enrollment: c.contributions[index].Enrollment, WaitsForAll: true})
+	}
+	for index := range 7 {
+		nodetest.RequireAnswer[protocol.Confirmation](t, sendEnrollment(index))
+	}
+	c.advanceTo(c.round.Times.GetEndTime())
+	c.sendReports(0x7f)
+	for _, n := range c.nodes {
+		n.isPeerUnreachable = func(peer network.Collector) bool { return peer.Name == "keeper-1" }
+	}
+	sendEnrollment(7)
+	for end := c.round.GetReportDeadline().Add(c.Measurement.Schedule.ReportGrace); c.runtime.Now().Before(end); c.advanceBy(time.Second) {
+		c.sendToNode(c.listRunningSlots(7)[0], 7, &protocol.UploadRequest{Class: protocol.UploadClass{Round: roundID}, Size: 4000})
+	}
+	for _, n := range c.nodes {
+		n.isPeerUnreachable = nil
+	}
+	c.advanceBy(2 * time.Second)
+	c.sendReports(0x80)
+	c.requireTotal(0xff)
+}

@@ -26,6 +26,10 @@ func (t *Tally) handleUploadRequest(peer identity.PublicKey, request *protocol.U
 		respond(refusal)
 		return
 	}
+	if !request.Class.IsReport {
+		// While a keeper is down the backlog fills, and the relays then wait for it without sending their enrollments.
+		s.c.recordEnrollRequest()
+	}
 	t.uploads.Request(peer, request, func(response protocol.Message) {
 		if answer, isAnswer := response.(*protocol.UploadResponse); isAnswer {
 			answer.ExtraTimeout = t.drawExtraTimeout()
@@ -100,6 +104,12 @@ func (c *collection) recordAdvance(partialCount int, now time.Time) {
 func (c *collection) isAdvancing(now time.Time) bool {
 	end := c.round.Times.GetEndTime()
 	return now.After(end) && now.Sub(findLatest(end, c.advancedAt)) < c.round.Measurement.Schedule.ReportGrace
+}
+
+func (c *collection) recordEnrollRequest() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.lastEnrollRequest = c.env.Now()
 }
 
 func (c *collection) recordDelay(instant time.Time) {
