@@ -22,7 +22,7 @@ After a restart, the XOR could not tell which IDs needed a confirmation, so a re
 
 **What remains.** A kill between the write of the confirmation and the exit, or of the caller before it has recorded the status. The relay and `send` then see exactly what they see when a caller sends a second batch on purpose.
 `send` exits right after that write, with its signal handlers in place: 1 of 1,417 SIGKILLs at random times met the window, against 41 of 1,065 with the saved ID alone.
-On busy cores it was 1 of 186, because the write wakes the relay. So a file's ID is removed only after it, as the last system call.
+On busy cores it was 1 of 186, because the write wakes the relay. So a file's ID is removed only after it, as the last system call. Two later runs on busy cores had 0 of 158 and 1 of 261.
 `--batch-id-file` covers that. Overlapping commands for one file both learn an outcome, so they keep their own rule.
 
 **Cost.** One more line per batch, and the round of an unconfirmed one. In a run with timeouts of 20 and 300 ms, relay restarts and at most three attempts, 3 of 1,390 batches were left undecided, and each cost its round. After a restart, the repeat of an ID that was confirmed before spoils the XOR while another is unconfirmed, which excludes the relay.
