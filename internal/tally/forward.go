@@ -145,9 +145,8 @@ func (t *Tally) forwardParts(c *collection, entry *ledger.Entry, alarm *node.Ala
 		uptime := t.env.GetUptime()
 		if !t.ledger.IsReachable(keeper.PublicKey) || queue.hasRequestBefore(uptime-timing.SyncTimeout) {
 			c.recordKeeperOutage(alarm.Now)
-		}
-		// A seal that a slow keeper holds up keeps its report out, and a silent failure is no outage before the sync timeout.
-		if alarm.Now.After(c.round.Times.GetEndTime()) && queue.hasPartBefore(uptime-maxPartDelay) {
+		} else if queue.failedSlot == nil && alarm.Now.After(c.round.Times.GetEndTime()) && queue.hasPartBefore(uptime-maxPartDelay) {
+			// A seal that a slow keeper holds up keeps its report out, and a silent failure is no outage before the sync timeout.
 			c.lastDelay = findLatest(c.lastDelay, c.limitToRelaysWait(alarm.Now))
 		}
 		if t.priority.isKeeperBusy(keeper.PublicKey) {
