@@ -25,4 +25,4 @@ By induction, each slot that has stored a withdrawal has it or a later reset. No
 
 **Cost.** With a second node down, `node replace` drops the pending decisions, and names them. A restore beside two running nodes no longer drops any. A reset drops an installed successor without endorsements and results, which a restore used to keep. Each reset adds about 30 bytes to the records for good.
 
-**What remains.** A disk image, or a directory from either command that is started only after its slot has run elsewhere again, is an old disk: no node can tell that it has lost anything. Before a collector's first round, `node add` performs no reset, because the nodes that its entry lists are yet to be created. An operator who approves at a restored node, and withdraws at a majority that this node has never reached, loses the withdrawal with that majority.
+**What remains.** A disk image, or a directory from either command that is started only after its slot has run elsewhere again, is [an old disk](bugs/disk-image-undoes-withdrawal.md): no node can tell that it has lost anything. Before a collector's first round, `node add` performs no reset, because the nodes that its entry lists are yet to be created. An operator who approves at a restored node, and withdraws at a majority that this node has never reached, loses the withdrawal with that majority.
