@@ -265,3 +265,22 @@ func TestUncountedFramesWaitForTheCollectorsToo(t *testing.T) {
 		}
 	}
 }
+
+// The lost run has reported the first round up to second 60. The run from the old disk sees the clock cross that boundary after a further event.
+func TestOldCheckpointBeginsNoRoundAtAnotherCut(t *testing.T) {
+	f := newFixture(t, oneSource).setAllowance(14 * time.Second)
+	f.startDaemon()
+	f.advanceTo(15)
+	snapshot := f.takeSnapshot()
+	f.tally.unansweredRound = roundID + 60
+	f.advanceTo(60.55)
+	f.store, f.isCutOff, f.tally.unansweredRound = snapshot, true, 0
+	f.startRelay()
+	f.offsetClockBetween(60.6, 60.9, -20*time.Second)
+	f.isCutOff = false
+	f.publishFirstRound(true)
+	f.requireCause(70, "without a recent checkpoint")
+	if f.advanceTo(129); f.readReport(1).IsAllocated() {
+		t.Errorf("the second round has a report of %d events, expected none", f.readReport(1).GetCounters()[0])
+	}
+}
