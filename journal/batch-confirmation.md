@@ -19,6 +19,7 @@ An unconfirmed batch is then like a source that has not passed the round's end: 
 
 **Regressions** that an independent model found in the first version: a blocked standard error withheld the confirmation, and a timeout just before it gave status 3 with the ID already removed. `send` now drops its last messages after 1 s.
 After a restart, the XOR could not tell which IDs needed a confirmation, so a repeat with `--batch-id-file` cost the round. The ID's text now says so.
+Once the ID outlasted the confirmation, its `unknown` no longer showed that the batch had not counted, and the status 1 led to a double count. The ID's link is now renamed before the confirmation, and `unknown` then gives status 0.
 
 **What remains.** A kill between the write of the confirmation and the exit, or of the caller before it has recorded the status. The relay and `send` then see exactly what they see when a caller sends a second batch on purpose.
 `send` exits right after that write, with its signal handlers in place: 1 of 1,417 SIGKILLs at random times met the window, against 41 of 1,065 with the saved ID alone.

@@ -78,9 +78,16 @@ func (s *eventSender) sendBatch(ctx context.Context) error {
 		}
 		s.log.FlushEntries()
 		s.stderr.flushBriefly()
+		if isAttemptUsed {
+			attempt.MarkAnswered()
+		}
 	})
 	// The ID outlasts the confirmation, whose write wakes the relay and so can suspend this process.
 	exitCommitted := func() {
+		// A terminal can have a line per event.
+		if isTerminal(s.stderr.output) {
+			s.stderr.flush()
+		}
 		recordOutcome(true)
 		os.Exit(0)
 	}
@@ -110,7 +117,10 @@ func (s *eventSender) sendBatch(ctx context.Context) error {
 	s.waitsForOutcome = func() bool {
 		return !hasOwnID && !input.isEmpty && (!s.isIDSaved.Load() || !isRepeat && !s.isTimeoutSet)
 	}
-	if err = s.sendInput(stopping, interrupted, input, options); err == nil {
+	err = s.sendInput(stopping, interrupted, input, options)
+	// If the earlier command has not confirmed that commit, its round has excluded the relay.
+	wasCommitted := errors.Is(err, client.ErrUnknownOutcome) && attempt != nil && attempt.IsAnswered && attempt.BatchID == s.batchID
+	if err == nil || wasCommitted {
 		prepareExit()
 		exitCommitted()
 	}

@@ -56,14 +56,8 @@ func (w *queuedWriter) drainQueue() {
 // flush waits until the queue has been written.
 func (w *queuedWriter) flush() { w.flushUntil(nil) }
 
-// flushBriefly is flush, except that it gives up a log that is blocked for maxFlushDelay. A terminal can have a line per event.
-func (w *queuedWriter) flushBriefly() {
-	if isTerminal(w.output) {
-		w.flush()
-	} else {
-		w.flushUntil(time.After(maxFlushDelay))
-	}
-}
+// flushBriefly is flush, except that it waits at most maxFlushDelay.
+func (w *queuedWriter) flushBriefly() { w.flushUntil(time.After(maxFlushDelay)) }
 
 func (w *queuedWriter) flushUntil(timeout <-chan time.Time) {
 	w.mutex.Lock()

@@ -1,7 +1,9 @@
 package send_test
 
 import (
+	"bufio"
 	"errors"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,6 +16,7 @@ import (
 	"github.com/kalvane/kalcount/internal/stream"
 	"github.com/kalvane/kalcount/internal/stream/runfile"
 	"github.com/kalvane/kalcount/internal/stream/streamtest"
+	"github.com/kalvane/kalcount/tests/harness"
 )
 
 const waitNotice = "waits for its outcome"
@@ -75,6 +78,34 @@ func TestNullDeviceAndCallersIDFileNeedNoConfirmation(t *testing.T) {
 			t.Errorf("%q has left an unconfirmed batch", arguments)
 		}
 	}
+}
+
+func TestSavedIDThatMayBeConfirmedIsNotSentAgain(t *testing.T) {
+	t.Parallel()
+	relay, path := streamtest.NewRelay(t), writeFile(t, firstEvent)
+	listener, err := net.Listen("unix", relay.SocketPath)
+	assert.RequireNoError(t, err)
+	first := startSend(t, relay, path)
+	connection, err := listener.Accept()
+	assert.RequireNoError(t, errors.Join(err, listener.Close()))
+	defer connection.Close()
+	_, err = connection.Write(stream.Append(nil, stream.Welcome{Counting: true, BatchID: "id"}))
+	for lines := bufio.NewScanner(connection); lines.Scan() && lines.Text() != `["commit"]`; {
+		continue
+	}
+	// The confirmation fails, which leaves the run directory as a kill just after it does.
+	assert.RequireNoError(t, errors.Join(err, connection.(*net.UnixConn).CloseRead()))
+	_, err = connection.Write(stream.Append(nil, stream.Outcome{State: stream.Committed, NeedsConfirmation: true}))
+	assert.RequireNoError(t, errors.Join(err, harness.WaitUntil(waitTimeout, "the mark of the answer", func() bool {
+		marks, _ := filepath.Glob(runfile.GetDirectory(relay.SocketPath) + "/*.answered")
+		return len(marks) > 0
+	})))
+	first.sendSignal(syscall.SIGKILL).expectExit(-1)
+	relay.Start(streamtest.Behavior{Outcome: stream.Unknown})
+	startSend(t, relay, path).expectExit(0, "repeating")
+	relay.Start(streamtest.Behavior{})
+	startSend(t, relay, path).expectExit(0)
+	expectEvents(t, relay, firstEvent)
 }
 
 func TestSavedIDWhoseOutcomeIsUnknownIsReplaced(t *testing.T) {

@@ -19,6 +19,8 @@ const (
 	attemptMode = 0o666
 	// The file of an Attempt is only its lock. Its state is in symbolic links with these suffixes, because a short one needs no free block.
 	idSuffix, pendingSuffix, overlapSuffix = ".id", ".pending", ".overlap"
+	// answeredSuffix replaces idSuffix once the relay has answered that the batch has committed.
+	answeredSuffix = ".answered"
 	// committedState takes the place of the ID of a batch that has committed after an overlap.
 	committedState = "committed"
 )
@@ -41,6 +43,8 @@ var (
 type Attempt struct {
 	// BatchID is that of an earlier attempt, or empty.
 	BatchID string
+	// IsAnswered is set if that attempt has learned of the commit, and so may have confirmed it.
+	IsAnswered bool
 
 	directory string
 	file      *os.File
@@ -83,6 +87,10 @@ func (a *Attempt) lockAndRead(isEmpty bool) error {
 		return ErrAttemptRunning
 	}
 	state, readErr := os.Readlink(a.file.Name() + idSuffix)
+	if errors.Is(readErr, fs.ErrNotExist) {
+		state, readErr = os.Readlink(a.file.Name() + answeredSuffix)
+		a.IsAnswered = readErr == nil
+	}
 	if err := errors.Join(lockErr, statErr, ignoreAbsence(readErr)); err != nil {
 		return fmt.Errorf("%w: %w", ErrAttemptUnreadable, err)
 	}
@@ -121,19 +129,27 @@ func (a *Attempt) SaveBatchID(id string) error {
 	return errors.Join(os.Rename(pendingPath, a.file.Name()+idSuffix), directory.Sync())
 }
 
+// MarkAnswered precedes the confirmation of the saved ID.
+func (a *Attempt) MarkAnswered() {
+	_ = os.Rename(a.file.Name()+idSuffix, a.file.Name()+answeredSuffix) // There may be no ID. Finish reports a failing disk.
+}
+
 // Finish records the outcome, so that the file counts again if it is sent again. Once any command has got ErrAttemptRunning, the number
 // of repeats that follow is unknown, so a commit gives them all ErrCommitted instead.
 func (a *Attempt) Finish(isCommitted bool) error {
 	_, overlapErr := os.Lstat(a.file.Name() + overlapSuffix)
 	if overlapErr == nil && isCommitted {
-		return a.SaveBatchID(committedState)
+		if err := a.SaveBatchID(committedState); err != nil {
+			return err
+		}
+		return ignoreAbsence(os.Remove(a.file.Name() + answeredSuffix))
 	}
 	var err error
 	if overlapErr != nil {
 		err = os.Remove(a.file.Name())
 	}
 	// This comes last, because a process that is killed between it and the exit is repeated without the ID.
-	return errors.Join(err, ignoreAbsence(os.Remove(a.file.Name()+idSuffix)))
+	return errors.Join(err, ignoreAbsence(os.Remove(a.file.Name()+idSuffix)), ignoreAbsence(os.Remove(a.file.Name()+answeredSuffix)))
 }
 
 // Close releases the lock.
