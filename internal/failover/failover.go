@@ -54,8 +54,8 @@ type Selector struct {
 	extraTimeout time.Duration
 	// answerDelay is the longest time by which an answer has been late since the relay was last idle.
 	answerDelay time.Duration
-	// probeDuration is the longest of the recent probes, however they have ended. Each further probe halves it.
-	probeDuration time.Duration
+	// probeDurations has the latest two probes, however they have ended, since the relay last awaited nothing.
+	probeDurations [2]time.Duration
 	// isIdle is that of the latest Step.
 	isIdle bool
 	// avoidsPreferred is set until the relay is idle if its preferred node runs, but has failed a request.
@@ -112,6 +112,9 @@ func (s *Selector) Step(alarm *node.Alarm, waitingSince time.Time, isIdle bool) 
 	s.isIdle = isIdle
 	if isIdle {
 		s.answerDelay = 0
+	}
+	if isIdle && s.Address != "" && !isProbing && s.UrgentHeartbeatInterval == 0 {
+		clear(s.probeDurations[:])
 	}
 	s.avoidsPreferred = s.avoidsPreferred && !isIdle
 	s.closeSilentConnections(alarm)
@@ -186,10 +189,10 @@ func (s *Selector) Step(alarm *node.Alarm, waitingSince time.Time, isIdle bool) 
 }
 
 // closeSilentConnections ends the connections that deliver nothing after a probe, so that the next probe dials. A proxy keeps such a
-// connection open, and the timeouts of its calls would outlast the grace period. The timeout backs off, because a node that is only
-// saturated would get a handshake for each one.
+// connection open, and the timeouts of its calls would outlast the grace period. The timeout backs off after two slow probes in a row,
+// because a node that is only saturated would get a handshake for each one.
 func (s *Selector) closeSilentConnections(alarm *node.Alarm) {
-	timeout := max(s.stallTimeout, minSilenceTimeout, silenceFactor*s.probeDuration)
+	timeout := max(s.stallTimeout, minSilenceTimeout, silenceFactor*slices.Min(s.probeDurations[:]))
 	for _, address := range s.addresses {
 		if probedAt, isProbing := s.probes[address]; isProbing && s.stallTimeout > 0 && s.Env.CloseIfSilent != nil && alarm.PollElapsed(probedAt, timeout) {
 			s.Env.CloseIfSilent(s.tally.WithAddress(address), timeout)
@@ -260,7 +263,7 @@ func (s *Selector) EndProbe(address string, err error, isUploading bool) {
 	now := s.Env.Now()
 	roundTrip := max(now.Sub(s.probes[address]), 0)
 	delete(s.probes, address)
-	s.probeDuration = max(roundTrip, s.probeDuration/2)
+	s.probeDurations = [2]time.Duration{roundTrip, s.probeDurations[0]}
 	isPreferred := slices.Contains(s.addresses[:max(slices.Index(s.addresses, s.Address), 0)], address)
 	isBetter := isPreferred && !isUploading && (!s.isIdle || roundTrip < s.computeProbeTimeout())
 	if err == nil && !s.isIdle && (s.Address == address || isBetter) {

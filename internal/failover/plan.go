@@ -16,7 +16,7 @@ const (
 	minStallTimeout      = 3 * time.Second
 	// minSilenceTimeout outlasts several retransmissions.
 	minSilenceTimeout = 5 * time.Second
-	// silenceFactor is the least ratio of that timeout to the duration of a recent probe.
+	// silenceFactor is the least ratio of that timeout to the shorter of Selector.probeDurations.
 	silenceFactor = 4
 )
 

@@ -98,8 +98,8 @@ func TestSaturatedTallyGetsNoRepeatedHandshakes(t *testing.T) {
 				}
 			}
 		}
-		if closedCount > 1 || answerCount == 0 {
-			t.Errorf("with answers after %s the relay has closed %d connections and got %d answers, expected at most 1 and some", answerTime, closedCount, answerCount)
+		if closedCount > 2 || answerCount == 0 {
+			t.Errorf("with answers after %s the relay has closed %d connections and got %d answers, expected at most 2 and some", answerTime, closedCount, answerCount)
 		}
 	}
 }

@@ -116,3 +116,27 @@ func TestAnnouncedWaitsEndBeforeAnExpiry(t *testing.T) {
 		t.Errorf("the relay leaves a hung node %s before the expiry, expected at least 2 s", remaining)
 	}
 }
+
+func TestEarlierSlowProbesDoNotDelayTheReplacementOfAConnection(t *testing.T) {
+	for slowCount, becomesIdle := range map[int]bool{1: false, 3: true} {
+		peers := nodetest.NewPeers(t)
+		round := peers.BuildRound(t, nodetest.RoundID)
+		env, runtime := nodetest.NewEnvironment(nodetest.GetRelayKey(0), nodetest.NewStore(), peers.BuildSettings(), round.ID.Time())
+		var timeout time.Duration
+		env.CloseIfSilent = func(_ network.Collector, silence time.Duration) { timeout = silence }
+		selector := failover.Selector{Env: env}
+		selector.UpdatePlan(peers.Generations[0].Tally, nil, round)
+		address, grace := selector.ListAddresses()[0], round.Measurement.Schedule.ReportGrace
+		for range slowCount {
+			selector.BeginProbe(address)
+			runtime.SetTime(runtime.Now().Add(grace))
+			selector.EndProbe(address, nil, false)
+		}
+		selector.Step(node.NewAlarm(runtime.Now(), time.Minute), time.Time{}, becomesIdle)
+		selector.BeginProbe(address)
+		runtime.SetTime(runtime.Now().Add(grace / 2))
+		if selector.Step(node.NewAlarm(runtime.Now(), time.Minute), time.Time{}, false); timeout == 0 {
+			t.Errorf("after %d slow probes, with becomesIdle %t, a silent connection stays open for %s", slowCount, becomesIdle, grace/2)
+		}
+	}
+}
