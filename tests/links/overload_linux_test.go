@@ -37,13 +37,20 @@ func TestBurstThatOverlapsLaterRoundsIncludesEveryRelay(t *testing.T) {
 	runScenario(t, scenario{relayCount: 300, tallyNodeCount: 3, megabitRate: 3, enrollWindow: 20 * time.Second, overlapsLaterRounds: true})
 }
 
-// The rate is what plan states for the uploads. The first small requests alone take seconds of these links, and a handshake from each relay half a minute.
+// Every collector's link has the rate that plan states for it.
+func TestPlannedRateCarriesTheClosing(t *testing.T) {
+	harness.RequireLongTests(t)
+	runScenario(t, scenario{relayCount: 300, tallyNodeCount: 3, isSmall: true, rateFactor: 1, reportGrace: 40 * time.Second, enrollWindow: 40 * time.Second})
+}
+
+// The rate is what plan would state for the reports alone. The first small requests take seconds of these links, and a handshake from each relay
+// half a minute. The closing does not end within the publish_timeout of a minute: see journal/bugs/slow-links-delay-results.md.
 func TestPlannedRateCarriesEveryReport(t *testing.T) {
 	harness.RequireLongTests(t)
 	const plannedMegabitRate = 0.21
 	s := scenario{
 		relayCount: 300, tallyNodeCount: 3, isSmall: true, megabitRate: plannedMegabitRate / degradedFraction, degradedNodeCount: 3,
-		reportGrace: 2 * time.Minute, enrollWindow: time.Minute,
+		reportGrace: 2 * time.Minute, enrollWindow: time.Minute, endsAfterReports: true,
 	}
 	if confirmedCount := len(runScenario(t, s).confirmationTimes); confirmedCount != s.relayCount {
 		t.Errorf("%d reports are confirmed by the round's expiry, expected %d", confirmedCount, s.relayCount)

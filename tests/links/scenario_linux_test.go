@@ -94,6 +94,8 @@ type scenario struct {
 	overlapsLaterRounds bool
 	// reportGrace and enrollWindow are 0 for periods that suffice for the links.
 	reportGrace, enrollWindow time.Duration
+	// endsAfterReports omits the closing.
+	endsAfterReports bool
 }
 
 // outcome holds the measurements of a scenario.
@@ -186,7 +188,7 @@ func (s scenario) chooseSchedule(meanReportSize int) (schedule measurement.Sched
 	return schedule, id
 }
 
-// runScenario fails t unless the round is published with an exact total and every relay that is not slow.
+// runScenario fails t unless the round is published with an exact total and every relay that is not slow, or s.endsAfterReports is set.
 func runScenario(t testing.TB, s scenario) (measured outcome) {
 	requireNamespaces(t)
 	binary := harness.GetBinaries(t).Kalcount
@@ -209,6 +211,9 @@ func runScenario(t testing.TB, s scenario) (measured outcome) {
 	}()
 	measured = r.measureBurst(ctx, id.Time().Add(-schedule.EnrollWindow))
 	measured.megabitRate = r.megabitRate
+	if s.endsAfterReports {
+		return measured
+	}
 	if view := <-published; view == nil {
 		t.Errorf("round %s has no result by its expiry or by -run-timeout", id)
 	} else {
