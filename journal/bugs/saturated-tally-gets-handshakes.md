@@ -1,19 +1,35 @@
 # A saturated tally got handshakes until it served nobody
 
-Found by a model, [saturating the CPU](../scale.md#a-saturated-cpu) with the load generator.
+**Found by** a model, [saturating the CPU](../scale.md#a-saturated-cpu) with the load generator.
 
-**How it shows.** With all processes on one core, enrollments that need 8 s of CPU time took up to 35 s. A burst that outlasts its window excludes healthy relays, and can cost the round. No total is wrong.
+**Symptom.** With all processes on one core, enrollments that need 8 s of CPU time took up to 35 s. With 3,000 light relays, a grace period of 20 s and three nodes that ran for 7% of the time on a core each, the throughput fell to nearly zero, and the round expired.
 
-**Cause.** A relay whose first probe is unanswered for a second leaves its node and dials the others. They are as busy, and each handshake costs about as much as an enrollment. Only after a late answer does the relay wait longer.
+**Cause.** A relay whose probe is late dials the other nodes, which are as busy. A node ran up to 1,024 handshakes at once, so its answers to probes came later still.
+After a third of the grace period the relay closed each silent connection, and dialed again: 28,000 times in that run.
 
-**What is fixed.** A node now [announces](../admission.md#times-from-the-required-rate) the CPU time that it has measured for a handshake from each relay, or the time of the slowest sufficient link if that is longer. Relays wait that much longer.
-With 6,500 relays and the shipped schedule that is 85 s, which exceeds the 35 s above (derived). A delayed handshake is also no longer repeated after 10 s, unless the schedule is short.
+**Fix.**
 
-**What remains.** The node measures its CPU once, at its start. In a short schedule, the link's time is below a second, so a relay still leaves if other processes slow the node down later. The announcement therefore fails in the very case above. That case was not measured again, for lack of quiet cores.
+- A node yields the processor after each accepted connection. Handshakes then begin only as fast as it gets to run them, and the others wait in the kernel, without a timeout or a slot. Established connections keep their turn. An idle node loses no time.
+- A relay closes a silent connection no sooner than four times the duration of a recent probe. So the timeout backs off, and a dead proxy is still replaced as early.
+
+| Code | Share of a core | Confirmed reports | Result |
+|---|---|---|---|
+| Before | 7% | 1,749 | None |
+| The backoff alone | 7% | 3,000, after 5,779 uploads | None |
+| Both | 7% | 3,000, after 3,118 uploads | Every relay, 15 s after the deadline |
+| Before | 4% | 1,135 | None |
+| The yield alone | 4% | 997 | None |
+STARVE
+
+These are single runs on shared cores, which paused the nodes with signals.
+
+**What remains.** A relay still dials each other node once. It cannot tell a saturated node from a paused one, which it must leave within seconds. Waiting relays also repeat their requests six times per grace period, and in the runs at 4% those outnumbered the uploads by nine to one.
 
 | Option | Why it is not built |
 |---|---|
 | A longer first timeout in every schedule | Most of a short grace period would pass before a failover. |
-| A node delays handshakes while established connections have requests queued | Not tried. The handshakes would keep their slots, which the node takes for a flood after a second, and evicts. |
+| Defer handshakes while requests are queued, with a reserved share | They would hold their slots, which the node takes for a flood. The scheduler's own order needs no threshold. |
 
-**Tests.** `TestTallyThatAnnouncesItsDelayGetsNoFurtherHandshakes`, and `TestSaturatedTallyGetsNoFurtherHandshakes`, which is expected to fail. Both count a relay's dials, and do not measure the throughput.
+**Cost.** While a node is saturated, new connections wait longer, also those of collectors. After a slow probe, a relay keeps a dead connection for longer, at most for the call's timeout.
+
+**Tests.** `TestSaturatedTallyGetsNoRepeatedHandshakes`, `TestServerAcceptsNoConnectionThatItHasNoCPUTimeFor` and `TestTallyThatAnnouncesItsDelayGetsNoFurtherHandshakes`. The former expected failure demanded no dial at all, which contradicts `TestReportFailsOver`.

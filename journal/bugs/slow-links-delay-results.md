@@ -1,23 +1,29 @@
-# Open: below the stated rate, polls and catch-up delay a round's closing
+# Open: far below the stated rate, polls and descriptors can cost a round
 
-Found by an independent model, testing slow links. This is what remains after [the fix of the amplification](hedging-slows-transfer.md) and [the priority of a closing](../closing-priority.md). No total is wrong.
+Found by an independent model, testing slow links. This is what remains after [the fix of the amplification](hedging-slows-transfer.md), [the priority of a closing](../closing-priority.md) and [the fix of four loops](lossy-link-closes-connections.md). No total is wrong.
+[The sweep](../link-sweep.md) publishes every round down to a quarter of the rate that `plan` states, except the first case below.
 
-**How it shows.** In `breakdowns_slow_links` of `tests/promises`, the tally has 40 kbit/s for the 22 s from a round's end, and keeper 0 for the last 12 s before its expiry. That is 3% of the rate that `plan` states.
-The round expires with every report. Its proposal has 27 KB, which the link alone would carry in 5.5 s. It took 17 s.
+| Case | Outcome | Cause |
+|---|---|---|
+| 20 relays with reports of 3 KB, at a quarter of the rate: 52 kbit/s | No result in seven runs. At half of the rate the round is published. | The polls between collectors take 40% of the link, and later rounds' descriptors much of the rest. |
+| 300 such relays at 210 kbit/s, a sixth of the rate, with rounds and a `publish_timeout` of a minute | Every report, and no result in four runs | Later rounds' descriptors fill the outgoing link when the closing is due. A download shows no progress, so its slot times out, and dozens run at once. |
+| `breakdowns_slow_links`: keeper 0 has 3% of the rate for the last 12 s before the expiry | The round expires with every report. | Its proposal of 27 KB needs 5.5 s of the link, and took 17 s beside the polls. |
+| Round trips of 2 s and 2% loss, with a grace period of 10 s | No result in three rounds. With 40 s, 2 of 2 rounds were exact. | A poll times out after one loss, and a commit outlasts the relays' wait. |
+| A node that has lost its disk, at 1 Mbit/s where `plan` states 1.4 | Results up to 15.5 s late, and one late descriptor, in the seeds whose names end in `_slow` | It fetches several results at once, and `plan` allows nothing for that. This was not run again. |
 
-**Cause,** from a trace of every request. Collectors poll each other every second with that schedule, which takes over half of the link, and descriptors some more. Neither yields to the proposal, and nor does a transfer that began before it.
-The shipped schedule has a sixtieth of those polls.
+The shipped schedule has a sixtieth of the polls of the shortest here, and a grace period of 900 such round trips.
 
-**With random faults,** twelve nodes at 1 Mbit/s, where `plan` states 1.4, still fail checks of the seeds whose names end in `_slow`. A node that has lost its disk fetches several results at once, beside the open rounds' traffic, and `plan` allows nothing for that.
-In three such runs, one result was 15.5 s late, one node served a result over 10 s after another, `redundancy_lost` outlasted 10 s, and a relay that had just started got its descriptor too late.
-[Earlier code](../closing-priority.md#the-largest-cause-was-no-closing) lost up to half of the rounds of such a run.
+**Failed attempts.**
 
-**On a path with round trips of 2 s** and 2% loss, a grace period of 10 s lost 3 of 3 rounds, one with every report: polls time out after 5 s, and a register's requests after 2 s. With a grace period of 40 s, 2 of 2 rounds were exact with every relay.
-[A register timeout that follows the polls' round trip](../experiments/register-timeout-from-polls.patch) did not save the short schedule.
+| Attempt | Outcome |
+|---|---|
+| [A sync timeout of at least six round trips](../experiments/sync-timeout-from-round-trip.patch) | With round trips of 2 s the collectors stayed reachable, but the reports took a minute, and both rounds that ended expired. It did not save the first case. |
+| [Downloads yield from the first scan on, and the window's trials are smaller](../experiments/downloads-yield-to-closing.patch) | In the second case the first rule published 1 of 2 runs, the second 0 of 2, and both 1 of 4. The second also fails `TestFullBuffersDoNotAddGrants`. |
+| The polls of a sibling's files yield to other traffic (kept) | It did not save the first case. |
 
 **Rules that would fix it** (not built). A node that receives a closing request spaces its polls, and asks its peers to do so. Reachability, the agreed time and the readers' freshness all count in poll intervals, and would have to follow.
-A node fetches old results only while its link is idle. A relay [now reports the earlier round first](later-report-precedes-earlier.md), and its heartbeats [yield to reports](planned-rate-carries-no-report.md).
+The download queue would need the bytes that a relay has acknowledged, as the upload queue has those that arrived. Fetching old results one at a time [was tried](../catch-up-priority.md), and lets one slow peer hold up all.
 
-**Remedy.** Faster links, or a longer `report_grace` and `publish_timeout`. With the throttle at 112 kbit/s, the scenario passes.
+**Remedy.** Faster links, or a longer `report_grace` and `publish_timeout`. With the throttle at 112 kbit/s, `breakdowns_slow_links` passes.
 
-**Tests.** `TestProposalPrecedesPollsAtASlowKeeper` in the simulation, and the first round of `breakdowns_slow_links` with `-extended`. Both are expected to fail. The catch-up has no deterministic test.
+**Tests.** `TestProposalPrecedesPollsAtASlowKeeper` in the simulation, and the first round of `breakdowns_slow_links` with `-extended`. Both are expected to fail. The other cases have no deterministic test.

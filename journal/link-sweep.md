@@ -1,0 +1,55 @@
+# Rounds on links below and above the planned rate
+
+**Goal.** A round is published whenever its bytes, at the link's rate, need less time than remains until one grace period before its expiry.
+
+**Method.** `BenchmarkSweep` in `tests/links` runs real collectors and light relays on real TCP, in real time. Each node's link has a multiple of what `plan` states for it, from the first enroll window on, and a queue of 150 ms or four packets.
+The enroll window and the grace period are 40 s, a round lasts about 85 s, and `publish_timeout` is 320 s. A row passes with an exact total that includes every relay.
+The simulation has virtual time, but no handshakes and no losses, and those were the cause of every failure below.
+
+```sh
+go test ./tests/links -run '^$' -bench 'Sweep/300/0.25' -timeout 1h [-sweep-small]
+```
+
+*Large* is six keepers and reports of 38 KB, and *small* two keepers and 3 KB. The tally has three nodes. *Restarts* stops each in turn during the reports, and *destroy* removes one for good.
+
+## Results
+
+Each row is one run, on four cores that also ran other rows and tests. These are not all 75 rows of the benchmark. All have the fresh layer at the seal.
+
+TABLE
+
+## What failed at first
+
+Large reports passed at a quarter of the rate before any change. Small ones did not:
+
+| Relays | Factor | Mbit/s | Fault | Before | Cause |
+|---|---|---|---|---|---|
+| 300 | 1 | 0.44 | Restarts | 147 s late, 1,514 uploads | [Loops of repeated uploads](bugs/lossy-link-closes-connections.md) |
+| 300 | 0.5 | 0.22 | None | No result | The same, and the probes for a commitment |
+| 300 | 0.25 | 0.11 | None | No report | Repeated handshakes |
+| 20 | 0.25 | 0.05 | None | No result | Polls between collectors |
+
+## What `plan` omitted
+
+A relay must be back at the tally within a fraction of the grace period, so it dials and asks at least several times per grace period, however slow the link is. That load does not shrink with the reports.
+At 0.11 Mbit/s a node's link carries 5.5 KB per relay and grace period, and a handshake alone has over 3 KB. `plan` counted none of it.
+
+It now states at least four times the rate at which a handshake from each relay fits in the time over which they spread their dials. That does not change the figure for large reports, and multiplies that of the 300 small ones by 4.5.
+So the small rows above ran on faster links than those that first failed. **At the former rates, 0.11 and 0.22 Mbit/s, no variant published a round:**
+
+| Attempt | At 0.11 Mbit/s | At 0.22 Mbit/s |
+|---|---|---|
+| Longer timeouts between collectors, and no grants after a failed commit | No report | Every report, and no result. With restarts, no report. |
+| Also a timeout of 80 s on every connection and handshake | Some reports were sent, and the collectors' polls still failed | With restarts, the nodes never all joined |
+| Instead, reports that stay through a failed commit, a smaller window, and twice the spread of dials | As the first row | The same |
+
+What would remove that bound is a wait that grows with the queue, without a limit by the grace period, and a deadline that follows it. That was not built. It is part of [an open bug](bugs/slow-links-delay-results.md).
+
+## A tally of 16 nodes that returns late
+
+One run had lost its round when all 16 nodes returned a grace period of 8 s before the expiry. The nodes need about 27 s of CPU time in all to join their registers, or 1.7 s each, and then fall idle. On four shared cores that takes 7 s.
+Two runs there published with 1.7 and 0.5 s left, on saturated cores. With 9 nodes, or a grace period of 24 s, the result followed the deadline by 1 s, with idle cores. So the cause was the shared machine.
+
+## Earlier sightings
+
+`tally_open_file_limit_64`, `tally_open_file_limit_160` and `breakdowns_slow_links_replicated` of the promise check had failed on overloaded cores. Each passed once more, beside other runs. That neither shows nor rules out a fault.
