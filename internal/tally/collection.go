@@ -33,6 +33,8 @@ type collection struct {
 	requiredRate float64
 	// burstDelay is the announced protocol.Admission.BurstDelay.
 	burstDelay atomic.Int64
+	// lastDeniedGrant is the uptime at which an enrollment last got no grant, or 0.
+	lastDeniedGrant atomic.Int64
 
 	// shards is indexed by shard, and nil where this node holds no replica. So is proposal.
 	shards   []*shard
@@ -79,7 +81,7 @@ type collection struct {
 	cachedSize int
 	// lastKeeperOutage is the latest time at which an enrollment was waiting for a keeper that did not answer.
 	lastKeeperOutage time.Time
-	// lastEnrollRequest is when a relay last sent an enrollment that had to wait, or asked for the grant of one.
+	// lastEnrollRequest is when a relay last sent an enrollment that had to wait.
 	lastEnrollRequest time.Time
 	// lastDelay is the latest time at which a node is known to have kept a relay waiting.
 	lastDelay time.Time

@@ -107,7 +107,11 @@ func (c *collection) areKeepersBehind() bool {
 // that relays have left behind at a node that cannot reach a keeper keep no report out.
 func (c *collection) limitToRelaysWait(now time.Time) time.Time {
 	if c.round.TallyNodeCount > 1 {
-		return findEarliest(now, c.lastEnrollRequest.Add(failover.ComputeStallTimeout(c.round)))
+		lastWait := c.lastEnrollRequest
+		if deniedAt := time.Duration(c.lastDeniedGrant.Load()); deniedAt > 0 {
+			lastWait = findLatest(lastWait, now.Add(deniedAt-c.env.GetUptime()))
+		}
+		return findEarliest(now, lastWait.Add(failover.ComputeStallTimeout(c.round)))
 	}
 	return now
 }

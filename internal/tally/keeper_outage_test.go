@@ -55,8 +55,9 @@ func TestKeeperThatAnswersOnlyPollsMovesTheDeadline(t *testing.T) {
 	f.requireTotal(0xff)
 }
 
-// The relay sends no further enrollment, as if the backlog left it no grant.
-func TestRelayThatAwaitsAGrantKeepsAKeepersOutageGoing(t *testing.T) {
+// askForGrantsDuringAKeepersOutage leaves an enrollment of relay 7 waiting for keeper-1 until a grace period after the deadline. Meanwhile
+// the relays with the given indexes ask for grants, and upload nothing. The queue has room only for the first.
+func askForGrantsDuringAKeepersOutage(t *testing.T, relayIndexes ...int) *cluster {
 	c := newCluster(t, 3)
 	c.describeRound()
 	sendEnrollment := func(index int) protocol.Message {
@@ -71,13 +72,28 @@ func TestRelayThatAwaitsAGrantKeepsAKeepersOutageGoing(t *testing.T) {
 		n.isPeerUnreachable = func(peer network.Collector) bool { return peer.Name == "keeper-1" }
 	}
 	sendEnrollment(7)
+	slot := c.listRunningSlots(7)[0]
+	c.nodes[slot].tally.GetLedger().GetEnvironment().MaxQueuedUploads = 1
 	for end := c.round.GetReportDeadline().Add(c.Measurement.Schedule.ReportGrace); c.runtime.Now().Before(end); c.advanceBy(time.Second) {
-		c.sendToNode(c.listRunningSlots(7)[0], 7, &protocol.UploadRequest{Class: protocol.UploadClass{Round: roundID}, Size: 4000})
+		for _, index := range relayIndexes {
+			c.sendToNode(slot, index, &protocol.UploadRequest{Class: protocol.UploadClass{Round: roundID}, Size: 4000})
+		}
 	}
 	for _, n := range c.nodes {
 		n.isPeerUnreachable = nil
 	}
 	c.advanceBy(2 * time.Second)
+	return c
+}
+
+func TestRelayThatAwaitsAGrantKeepsAKeepersOutageGoing(t *testing.T) {
+	c := askForGrantsDuringAKeepersOutage(t, 0, 7)
 	c.sendReports(0x80)
 	c.requireTotal(0xff)
+}
+
+func TestRelayThatUsesNoGrantDoesNotKeepAKeepersOutageGoing(t *testing.T) {
+	if c := askForGrantsDuringAKeepersOutage(t, 7); len(c.proposals) == 0 {
+		t.Error("the tally has not proposed a grace period after the deadline")
+	}
 }

@@ -26,13 +26,13 @@ func (t *Tally) handleUploadRequest(peer identity.PublicKey, request *protocol.U
 		respond(refusal)
 		return
 	}
-	if !request.Class.IsReport {
-		// While a keeper is down the backlog fills, and the relays then wait for it without sending their enrollments.
-		s.c.recordEnrollRequest()
-	}
 	t.uploads.Request(peer, request, func(response protocol.Message) {
 		if answer, isAnswer := response.(*protocol.UploadResponse); isAnswer {
 			answer.ExtraTimeout = t.drawExtraTimeout()
+			if !answer.IsGranted && !request.Class.IsReport {
+				// While a keeper is down the backlog fills, and the relays then wait for it without sending their enrollments.
+				s.c.lastDeniedGrant.Store(int64(t.env.GetUptime()))
+			}
 		}
 		respond(response)
 	})
@@ -104,12 +104,6 @@ func (c *collection) recordAdvance(partialCount int, now time.Time) {
 func (c *collection) isAdvancing(now time.Time) bool {
 	end := c.round.Times.GetEndTime()
 	return now.After(end) && now.Sub(findLatest(end, c.advancedAt)) < c.round.Measurement.Schedule.ReportGrace
-}
-
-func (c *collection) recordEnrollRequest() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.lastEnrollRequest = c.env.Now()
 }
 
 func (c *collection) recordDelay(instant time.Time) {
