@@ -49,6 +49,8 @@ const (
 	collectionTime     = 8 * time.Second
 	resultPollInterval = 200 * time.Millisecond
 	restartDowntime    = time.Second
+	// minStartTime is what the collectors have to start and to reach each other.
+	minStartTime = 8 * time.Second
 
 	// workloadFormat has the shares of examples/workloads/full-size.toml. chooseSchedule replaces its schedule. Its
 	// noise_fraction keeps the collectors from adding noise.
@@ -168,6 +170,8 @@ func (s scenario) chooseSchedule(meanReportSize int) (schedule measurement.Sched
 		time.Sleep(time.Until(id.Time().Add(time.Second - 2*schedule.RoundDuration)))
 		return schedule, id
 	}
+	// The tally describes its first round only two sync intervals before the enroll window, or earlier.
+	connectTime = max(connectTime, 2*protocol.ComputeSyncInterval(schedule)+minStartTime)
 	earliestStart := time.Now().Add(connectTime + schedule.EnrollWindow).Unix()
 	var bestEnd time.Time
 	minDuration := schedule.EnrollWindow
