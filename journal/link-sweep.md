@@ -14,9 +14,29 @@ go test ./tests/links -run '^$' -bench 'Sweep/300/0.25' -timeout 1h [-sweep-smal
 
 ## Results
 
-Each row is one run, on four cores that also ran other rows and tests. These are not all 75 rows of the benchmark. All have the fresh layer at the seal.
+Each row is one run, on four cores that also ran other rows and tests. These are only some of the benchmark's 75 rows per size. All have the fresh layer at the seal.
 
-TABLE
+| Relays | Reports | Factor | Mbit/s | Fault | Uploads of reports | Result after the scheduled deadline, s |
+|---|---|---|---|---|---|---|
+| 20 | Large | 0.25 | 0.73 | None | 20 | 173 |
+| 20 | Large | 0.25 | 0.73 | Destroy | 22 | 75 |
+| 20 | Large | 1 | 2.9 | Restarts | 68 | 17 |
+| 20 | Large | 8 | 23 | Destroy | 21 | 3 |
+| 100 | Large | 0.25 | 0.74 | Restarts | 243 | 132 |
+| 100 | Large | 0.5 | 1.5 | Destroy | 114 | 44 |
+| 100 | Large | 2 | 5.9 | None | 100 | 9 |
+| 300 | Large | 0.25 | 1.3 | None | 373 | 125 |
+| 300 | Large | 0.25 | 1.3 | Restarts | 421 | 150 |
+| 300, one node | Large | 0.25 | 2.6 | None | 300 | 61 |
+| 300 | Large | 1 | 5.2 | Restarts | 483 | 13 |
+| 300 | Large | 8 | 42 | Restarts | 398 | 3 |
+| 1,500 | Large | 0.25 | 6.5 | None | 1,650 | 52 |
+| 6,500 | Large | 0.25 | 28 | None | 6,500 | 22 |
+| 6,500 | Large | 0.25 | 28 | Restarts | 7,192 | 62 |
+| 20 | Small | 0.25 | 0.05 | None | 26 | [**None**](bugs/slow-links-delay-results.md) |
+| 20 | Small | 0.5 | 0.10 | Restarts | 52 | 115 |
+| 100 | Small | 0.25 | 0.18 | Restarts | 294 | 167 |
+| 300 | Small | 0.25 | 0.50 | Restarts | 547 | 84 |
 
 ## What failed at first
 

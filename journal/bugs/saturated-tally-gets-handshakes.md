@@ -10,7 +10,7 @@ After a third of the grace period the relay closed each silent connection, and d
 **Fix.**
 
 - A node yields the processor after each accepted connection. Handshakes then begin only as fast as it gets to run them, and the others wait in the kernel, without a timeout or a slot. Established connections keep their turn. An idle node loses no time.
-- A relay closes a silent connection no sooner than four times the duration of a recent probe. So the timeout backs off, and a dead proxy is still replaced as early.
+- A relay closes a silent connection no sooner than four times the shorter of its latest two probes, until it awaits nothing. So the timeout backs off, and two dead streams of a proxy are still replaced as early.
 
 | Code | Share of a core | Confirmed reports | Result |
 |---|---|---|---|
@@ -19,11 +19,13 @@ After a third of the grace period the relay closed each silent connection, and d
 | Both | 7% | 3,000, after 3,118 uploads | Every relay, 15 s after the deadline |
 | Before | 4% | 1,135 | None |
 | The yield alone | 4% | 997 | None |
-STARVE
+| The final code, which also uploads seals, on cores that other tests saturated | At most 10% | 2,971, after 3,841 uploads | None |
 
-These are single runs on shared cores, which paused the nodes with signals.
+These are single runs on shared cores, which paused the nodes with signals. All but the last had an earlier backoff, which one slow probe set and only further probes lowered.
+An independent model showed that one pause of the tally then kept a relay on a stalled stream, and excluded it.
 
 **What remains.** A relay still dials each other node once. It cannot tell a saturated node from a paused one, which it must leave within seconds. Waiting relays also repeat their requests six times per grace period, and in the runs at 4% those outnumbered the uploads by nine to one.
+So the throughput no longer falls to zero, but a round can still be lost that the bare work would fit. That is part of [an open bug](slow-links-delay-results.md).
 
 | Option | Why it is not built |
 |---|---|
@@ -32,4 +34,4 @@ These are single runs on shared cores, which paused the nodes with signals.
 
 **Cost.** While a node is saturated, new connections wait longer, also those of collectors. After a slow probe, a relay keeps a dead connection for longer, at most for the call's timeout.
 
-**Tests.** `TestSaturatedTallyGetsNoRepeatedHandshakes`, `TestServerAcceptsNoConnectionThatItHasNoCPUTimeFor` and `TestTallyThatAnnouncesItsDelayGetsNoFurtherHandshakes`. The former expected failure demanded no dial at all, which contradicts `TestReportFailsOver`.
+**Tests.** `TestSaturatedTallyGetsNoRepeatedHandshakes`, `TestEarlierSlowProbesDoNotDelayTheReplacementOfAConnection`, `TestServerAcceptsNoConnectionThatItHasNoCPUTimeFor` and `TestTallyThatAnnouncesItsDelayGetsNoFurtherHandshakes`. The former expected failure demanded no dial at all, which contradicts `TestReportFailsOver`.

@@ -1,7 +1,7 @@
-# Open: far below the stated rate, polls and descriptors can cost a round
+# Open: far below the stated rate, polls and other repeated requests can cost a round
 
 Found by an independent model, testing slow links. This is what remains after [the fix of the amplification](hedging-slows-transfer.md), [the priority of a closing](../closing-priority.md) and [the fix of four loops](lossy-link-closes-connections.md). No total is wrong.
-[The sweep](../link-sweep.md) publishes every round down to a quarter of the rate that `plan` states, except the first case below.
+[The sweep](../link-sweep.md) published every round that it ran, down to a quarter of the rate that `plan` states, except the first case below.
 
 | Case | Outcome | Cause |
 |---|---|---|
@@ -9,6 +9,7 @@ Found by an independent model, testing slow links. This is what remains after [t
 | 300 such relays at 210 kbit/s, a sixth of the rate, with rounds and a `publish_timeout` of a minute | Every report, and no result in four runs | Later rounds' descriptors fill the outgoing link when the closing is due. A download shows no progress, so its slot times out, and dozens run at once. |
 | `breakdowns_slow_links`: keeper 0 has 3% of the rate for the last 12 s before the expiry | The round expires with every report. | Its proposal of 27 KB needs 5.5 s of the link, and took 17 s beside the polls. |
 | Round trips of 2 s and 2% loss, with a grace period of 10 s | No result in three rounds. With 40 s, 2 of 2 rounds were exact. | A poll times out after one loss, and a commit outlasts the relays' wait. |
+| 3,000 relays, a grace period of 20 s, and nodes with under a tenth of a core | [Nearly every report, and no result](saturated-tally-gets-handshakes.md) | The waiting relays' requests take most of the CPU time. |
 | A node that has lost its disk, at 1 Mbit/s where `plan` states 1.4 | Results up to 15.5 s late, and one late descriptor, in the seeds whose names end in `_slow` | It fetches several results at once, and `plan` allows nothing for that. This was not run again. |
 
 The shipped schedule has a sixtieth of the polls of the shortest here, and a grace period of 900 such round trips.
