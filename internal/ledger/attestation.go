@@ -3,6 +3,7 @@ package ledger
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/kalvane/kalcount/internal/codec"
@@ -33,6 +34,33 @@ func (l *Ledger) storeReceivedResult(encoded *encodedResult, evidence *protocol.
 	unattested := *evidence
 	unattested.Attestation = nil
 	return l.storeResult(encoded, &unattested)
+}
+
+// adoptResultParts lets the tally assemble, and so reserve, a valid result that it may not store as it is. A keeper can have stored
+// one under a release without attestations, and then gives no release.
+func (l *Ledger) adoptResultParts(round *protocol.Round, result *protocol.Result) {
+	if round.Network.Tally.PublicKey != l.key {
+		return
+	}
+	// FindReleases checks the effect.
+	_ = l.Merge(&protocol.Evidence{Round: round.ID, Descriptor: &round.Signed, Roster: result.Roster, Proposal: result.Proposal, Votes: result.Votes})
+	l.unattestedResults.Store(round.ID, unattestedResult{result.Proposal.ComputeDigest(), result.Releases})
+	l.env.Wake()
+}
+
+// unattestedResult holds the parts of a result that an entry lacks.
+type unattestedResult struct {
+	proposal codec.Digest
+	releases []*protocol.Release
+}
+
+// FindReleases returns the verified releases for the proposal of entry from an unattested result, or nil.
+func (l *Ledger) FindReleases(entry *Entry) []*protocol.Release {
+	stored, _ := l.unattestedResults.Load(entry.ID)
+	if result, isFound := stored.(unattestedResult); isFound && result.proposal == entry.Inventory.Proposal {
+		return slices.Clone(result.releases)
+	}
+	return nil
 }
 
 // findAttestation returns nil unless another collector may need it. The tally signs every result that it has stored.

@@ -54,6 +54,8 @@ type Ledger struct {
 	roundMutexes [61]sync.Mutex
 	// historyMutex serializes the merges for which isLowPriorityFetch holds. It is taken before roundMutexes.
 	historyMutex sync.Mutex
+	// unattestedResults maps a round to an unattestedResult, until its result is stored.
+	unattestedResults sync.Map
 
 	mutex       sync.Mutex
 	incarnation uint64

@@ -26,7 +26,10 @@ func (l *Ledger) Merge(evidence *protocol.Evidence) error {
 		round, result, err = protocol.VerifyResult(generations, evidence.Result)
 		if err == nil && round.ID == evidence.Round {
 			l.recordResultUsage(round, result.Roster)
-			return l.storeReceivedResult(newEncodedResult(round, result, evidence.Result), evidence)
+			if err = l.storeReceivedResult(newEncodedResult(round, result, evidence.Result), evidence); err != nil {
+				l.adoptResultParts(round, result)
+			}
+			return err
 		}
 	case evidence.Descriptor != nil && (current == nil || codec.HashBytes(evidence.Descriptor.Body) != current.Inventory.Descriptor):
 		round, err = protocol.VerifyDescriptor(generations, *evidence.Descriptor)

@@ -75,6 +75,7 @@ func (l *Ledger) storeResult(encoded *encodedResult, evidence *protocol.Evidence
 	if !round.BelongsTo(l.GetGenerations()) {
 		return fmt.Errorf("the network file has moved round %s to other collectors", round.ID)
 	}
+	l.unattestedResults.Delete(round.ID)
 	if current := l.Get(round.ID); current == nil || current.NeedsMasks() || current.MayHaveLostResult() {
 		l.env.ExitOnError(l.env.Store.Write(formatName(ResultDirectory, round.ID), encoded.result))
 		l.env.ExitOnError(l.env.Store.Write(formatName(SummaryDirectory, round.ID), encoded.summary))

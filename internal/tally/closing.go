@@ -52,6 +52,11 @@ func (t *Tally) advanceKeepers(r *round, entry *ledger.Entry, alarm *node.Alarm,
 		state.isAssembled, state.failure = false, nil
 		state.earlyRecipients, state.proposalHolders = 0, 0
 	}
+	if entry.IsAssemblable() && slices.Contains(state.releases, nil) {
+		if releases := t.ledger.FindReleases(entry); releases != nil {
+			state.releases = releases
+		}
+	}
 	var due []func()
 	isClosing := entry.Inventory.HasProposal() || entry.Inventory.HasResult()
 	hasStarted := alarm.PollDeadline(entry.ID.Time())

@@ -12,6 +12,8 @@
 
 **A related bug,** found by an independent model, testing the collectors: the tally counted a majority of its present nodes. After `node add`, one failed node then kept the described rounds from their results, and the majorities of two memberships need not meet. It now counts the round's nodes (`TestReservationNeedsAMajorityOfTheRoundsNodes`).
 
+**A regression,** found by an independent model, reading the fix: v0.4.0 stored results without an attestation where the number of keepers was even. If only a keeper held such a result, and the tally had lost its disks, the tally refused that result and the keeper refused any other. The tally now takes the releases from a valid unattested result, assembles the same result, and has it attested (`TestTallyAssemblesAnUnattestedResultOfAKeeper`).
+
 **Not chosen.** A node could accept nothing after a start until both siblings have answered. One restart beside a failed node would then cost a round, and a tally of one node has no sibling. A majority of the keepers could suffice while the tally's nodes have run since the round's end. That is a second kind of quorum, and two lost disks would break it.
 
 **Limit.** Every honest collector loses its record, at an old or empty disk, while no running node has the first result. Reverted memory snapshots of those nodes then equal a round's first closing, in which they must accept.
