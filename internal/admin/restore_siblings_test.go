@@ -127,3 +127,23 @@ func TestReturningSiblingDoesNotMoveTheCutoffOfSignedRostersBack(t *testing.T) {
 	installedtest.CopyFromSibling(t, sibling.cfg, restored)
 	assert.ExpectError(t, sibling.offer(signed, 14), "not after the latest approval")
 }
+
+// The sibling's entries have a later epoch than those of the second restore, whose backup precedes the first.
+func TestResetThatIsDatedAheadLetsNoEarlierRosterBeFollowed(t *testing.T) {
+	sibling := newFollower(t, 1)
+	restored := restoreCopy(t, sibling.cfg, io.Discard)
+	backupPath := filepath.Join(t.TempDir(), "backup.tar.gz")
+	assert.RequireNoError(t, backup.Create(sibling.cfg, backupPath))
+	commandTime = commandTime.AddDate(1, 0, 0)
+	var err error
+	sibling.cfg, err = RestoreNode(t.Context(), io.Discard, backupPath, NodeOptions{Directory: filepath.Join(t.TempDir(), "restored")})
+	assert.RequireNoError(t, err)
+	installedtest.ApproveRosters(t, sibling.cfg, 14)
+	inUse := approval.Version{Number: 1, Digest: parseTestRoster(t, 14).ComputeDigest()}
+	installedtest.RecordUsage(t, sibling.cfg, approval.Roster, inUse, nil)
+	signed := sibling.sign(15)
+	installedtest.RecordUsage(t, restored, approval.Roster, inUse, []byte(configtest.FormatRoster(14)))
+	installedtest.Approve(t, restored, approval.Roster, configtest.FormatRoster(14), sibling.now.Add(time.Minute))
+	installedtest.CopyFromSibling(t, sibling.cfg, restored)
+	assert.ExpectError(t, sibling.offer(signed, 14), "waits for a person")
+}

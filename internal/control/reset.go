@@ -251,7 +251,10 @@ func (a *Approvals) mergeLog(sibling *protocol.ApprovalResponse) {
 		own = own.MarkUnconfirmed(a.InUse, sibling.Log)
 	}
 	a.Log = own.Merge(received)
-	if slices.ContainsFunc(a.Log, approval.Entry.IsConfirmedBaseline) {
+	// A reset with a wrong date can put unconfirmed entries after a person's approval.
+	if a.Log.FindLatest().IsUnconfirmed {
+		a.ResetAt = a.GetEpoch()
+	} else if slices.ContainsFunc(a.Log, approval.Entry.IsConfirmedBaseline) {
 		a.ResetAt = 0
 	}
 }

@@ -109,7 +109,7 @@ func installSignedRoster(cfg *config.Config, signed *roster.Roster, text []byte,
 		}
 		return fmt.Errorf("the roster %.12s was signed at %s, not after the latest approval of %s", digest, formatTime(signedAt), formatTime(cutoff))
 	}
-	if firstSeenAt, sequence := loadEarlyRoster(cfg); firstSeenAt == signedAt.UnixNano() && sequence != latest.Sequence && !latest.IsFollowed() {
+	if firstSeenAt, sequence := loadEarlyRoster(cfg); firstSeenAt == signedAt.UnixNano() && sequence != identifyEntry(latest) && !latest.IsFollowed() {
 		return fmt.Errorf("the roster %.12s is dated %s, but was published before the latest approval", digest, formatTime(signedAt))
 	}
 	entry := approval.Entry{
@@ -206,11 +206,14 @@ func recordEarlyRoster(cfg *config.Config, signedAt time.Time) error {
 	if firstSeenAt, _ := loadEarlyRoster(cfg); err != nil || firstSeenAt == signedAt.UnixNano() {
 		return err
 	}
-	text := fmt.Appendln(nil, signedAt.UnixNano(), rosters.Log.FindLatest().Sequence)
+	text := fmt.Appendln(nil, signedAt.UnixNano(), identifyEntry(rosters.Log.FindLatest()))
 	return storage.ReplaceFiles(storage.File{Path: filepath.Join(cfg.ApprovedDirectory, earlyRosterName), Data: text, IsInstalled: true})
 }
 
-// loadEarlyRoster returns the date of that roster in Unix nanoseconds and the sequence of that approval, or zeros.
+// identifyEntry tells apart the latest entries of a log at two times. A reset can repeat a sequence number.
+func identifyEntry(entry approval.Entry) uint64 { return uint64(entry.Epoch) + entry.Sequence }
+
+// loadEarlyRoster returns the date of that roster in Unix nanoseconds and identifyEntry of that approval, or zeros.
 func loadEarlyRoster(cfg *config.Config) (signedAt int64, sequence uint64) {
 	text, _ := os.ReadFile(filepath.Join(cfg.ApprovedDirectory, earlyRosterName))
 	_, _ = fmt.Sscan(string(text), &signedAt, &sequence)

@@ -86,3 +86,23 @@ func (l *Ledger) PublishBlockedRelays(relays []identity.PublicKey) {
 	defer l.mutex.Unlock()
 	l.adoptBlockLists(protocol.SignBlockList(l.env.Key, max(l.env.Now().UnixMilli(), l.findBlockList().Time+1), relays))
 }
+
+// LoadUnpublishedBlocks returns the relays that the latest result lists as blocked, if this node is restored and no tally has published
+// a list. The result is then the only trace of an edit that has followed the backup, as under v0.4.0.
+func (l *Ledger) LoadUnpublishedBlocks() (keys []identity.PublicKey) {
+	l.mutex.Lock()
+	isNeeded := l.history.IsRestored && len(l.blockLists.lists) == 0
+	l.mutex.Unlock()
+	latestID := protocol.RoundID(l.GetProgress().Result)
+	if !isNeeded || latestID == 0 {
+		return nil
+	}
+	if result := l.loadResult(latestID); result != nil {
+		for index, inclusion := range result.Proposal.Inclusions {
+			if inclusion == protocol.Blocked {
+				keys = append(keys, result.Roster.Relays[index].PublicKey)
+			}
+		}
+	}
+	return keys
+}

@@ -64,8 +64,8 @@ func (t *Tally) stepBlocklist() {
 		published := t.ledger.ListBlockedRelays()
 		if isEdited {
 			t.ledger.PublishBlockedRelays(edit.Relays)
-		} else if added := listMissingKeys(edit.Relays, published); len(added) > 0 {
-			t.ledger.PublishBlockedRelays(slices.Concat(published, added))
+		} else if joined := joinKeys(published, joinKeys(edit.Relays, t.ledger.LoadUnpublishedBlocks())); len(joined) > len(published) {
+			t.ledger.PublishBlockedRelays(joined)
 		}
 		t.env.SaveOrExit(blockEditName, edit)
 		b.mutex.Lock()
@@ -73,6 +73,10 @@ func (t *Tally) stepBlocklist() {
 		b.edit, b.isPublished, b.isBusy = edit, true, false
 		t.env.Wake()
 	})
+}
+
+func joinKeys(keys, others []identity.PublicKey) []identity.PublicKey {
+	return slices.Concat(keys, listMissingKeys(others, keys))
 }
 
 // listMissingKeys returns the elements of keys that known lacks. It runs for each report, usually with known beginning with keys.
@@ -101,7 +105,7 @@ func (s blockedSet) listRelays() []identity.PublicKey { return slices.Concat(s.l
 func (t *Tally) computeBlockedSet() blockedSet {
 	edit := newBlockEdit(t.env.GetSettings().BlockedRelays)
 	t.blocks.mutex.Lock()
-	set := blockedSet{listed: slices.Clone(edit.Relays), isKnown: t.blocks.isKnown}
+	set := blockedSet{listed: slices.Clone(edit.Relays), isKnown: t.blocks.isKnown && t.blocks.isPublished}
 	isEdited := !edit.isEqual(t.blocks.edit)
 	t.blocks.mutex.Unlock()
 	for _, sibling := range t.listSiblings() {

@@ -9,6 +9,7 @@ import (
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
@@ -77,6 +78,24 @@ func TestNewTallyInheritsAnUnblock(t *testing.T) {
 	f.sendReports(0xff)
 	if hasBlockProblem(f.tally, "blocked_relays") {
 		t.Error("a problem remains after the unblock")
+	}
+}
+
+// A tally that is merely upgraded has its present list, which may have ended the block.
+func TestOnlyARestoredTallyWithoutAListInheritsTheBlocksOfTheLatestResult(t *testing.T) {
+	for _, isRestored := range []bool{false, true} {
+		f := newFixture(t)
+		if isRestored {
+			assert.RequireNoError(t, ledger.MarkRestored(f.store))
+			f.startTally(f.runtime.Now())
+		}
+		const earlierID = roundID - 600
+		publication := f.BuildPublication(t, earlierID, protocoltest.Outcome{Excluded: map[int]protocol.Inclusion{7: protocol.Blocked}})
+		assert.RequireNoError(t, f.tally.GetLedger().Merge(&protocol.Evidence{Round: earlierID, Result: publication.Encoded, Attestation: publication.Attestation}))
+		f.enrollAllRelays()
+		if answer, isRefused := f.sendFromRelay(7, f.contributions[7].Report).(*protocol.Refusal); isRefused != isRestored {
+			t.Errorf("with isRestored %t, the refusal is %v", isRestored, answer)
+		}
 	}
 }
 

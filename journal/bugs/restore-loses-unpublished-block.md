@@ -17,6 +17,6 @@
 
 **Cost.** About 130 bytes, and 34 per relay, in one poll per edit and per restart. An edit is safe only after a keeper's next poll, which takes up to a minute. A backup's own `blocked_relays` still blocks, since the operator may have edited it before the start. A thief of a former key, with a keeper's help, can change what a successor inherits until that one's first edit; `status` names each inherited block.
 
-A tally whose disk dies under v0.4.0 has published no list, so its restore has only the backup's blocks, as it has with that release. An independent model showed that. Reading the latest result as a fallback was not built: it would block a relay again that was unblocked since.
+A tally whose disk dies under v0.4.0 has published no list, and an independent model showed that its restore lost the block. So a restored tally that finds no list starts from the latest result: `TestOnlyARestoredTallyWithoutAListInheritsTheBlocksOfTheLatestResult`. An unblock since that result is then lost, and `status` names the relay.
 
 **Tests.** `TestNewTallyInheritsABlockThatHasNoResult`, `TestNewTallyInheritsAnUnblock`, `TestListOfABackupOnlyAddsToTheLatestEdit`, `TestKeeperCannotForgeABlockList`, `TestRestartedKeepersReturnTheLatestBlockListToATallyWithoutState`, `TestSuccessorInheritsTheBlockListUntilItsOwnEdit`.

@@ -10,6 +10,6 @@
 
 **Not chosen.** Sorting marked entries first needs no clock, but the mark changes after the fact, so two nodes would discard different entries. A jump of the sequence number would discard the approval of a new collector's only file.
 
-**Cost.** 15 bytes per entry after a reset. Two resets that do not know each other are ordered by their dates, which are wrong only if the later one had a clock that was behind and reached no other node.
+**Cost.** 15 bytes per entry after a reset. Two resets that do not know each other are ordered by their dates, which a wrong clock can invert. A repeated approval can then be lost again, but signed rosters wait for a person: `TestResetThatIsDatedAheadLetsNoEarlierRosterBeFollowed`.
 
 **Tests.** `TestApprovalAfterARestoreFollowsThoseOfAReturningSibling`, `TestReturningSiblingDoesNotMoveTheCutoffOfSignedRostersBack`.
