@@ -12,6 +12,8 @@ a saved ID whose outcome had become `unknown` kept the status 3 for ever.
 
 The mark of an overlap was omitted for an empty file, which showed whether the file had an event. It is now written for every file, and ignored for an empty one.
 
+A command that overlapped another's last moments was told to repeat, although that one had already looked for the mark: 9 of 129 such files counted twice, as an independent model showed. The holder now looks again after it has removed its lock, and a command that finds the lock removed starts anew (`TestOverlapJustBeforeTheLocksRemovalIsRecorded`).
+
 **Failed attempts.** Four patches of the saved ID, which [that entry](repeated-send-counts-twice.md) lists.
 
 **Cost.** A command that ends between its commit and its outcome costs the round, unless it has `--batch-id-file`, or is repeated with its ID before the deadline.

@@ -36,7 +36,12 @@ var (
 	ErrCommitted = errors.New("one of several overlapping commands has committed this file")
 	// ErrMayHaveChanged replaces ErrCommitted if the file has its modification time of then, and another change time.
 	ErrMayHaveChanged = fmt.Errorf("%s, or an earlier content with its modification time", ErrCommitted.Error())
+
+	errAttemptFinished = errors.New("the lock has been removed")
 )
+
+// removeLock is a variable for tests.
+var removeLock = os.Remove
 
 // Attempt keeps the batch ID of a regular file until its outcome is known, so that a repeat of the unchanged file keeps the batch's round.
 // An ID may get lost, because the relay does not report a round with an unconfirmed batch.
@@ -67,11 +72,15 @@ func OpenAttempt(socketPath string, batch *os.File, offset int64) (*Attempt, err
 		_ = a.file.Chmod(attemptMode) // Otherwise another user's repeat gets ErrAttemptUnreadable.
 	} else if !errors.Is(err, fs.ErrExist) {
 		return nil, err
-	} else if a.file, err = os.OpenFile(path, os.O_RDWR|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0); err != nil {
+	} else if a.file, err = os.OpenFile(path, os.O_RDWR|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0); errors.Is(err, fs.ErrNotExist) {
+		return OpenAttempt(socketPath, batch, offset)
+	} else if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrAttemptUnreadable, err)
 	}
 	if err := a.lockAndRead(status.Size <= offset); err != nil {
-		a.Close()
+		if a.Close(); errors.Is(err, errAttemptFinished) {
+			return OpenAttempt(socketPath, batch, offset)
+		}
 		return nil, err
 	}
 	return a, nil
@@ -79,11 +88,17 @@ func OpenAttempt(socketPath string, batch *os.File, offset int64) (*Attempt, err
 
 func (a *Attempt) lockAndRead(isEmpty bool) error {
 	lockErr := syscall.Flock(int(a.file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
-	info, statErr := a.file.Stat()
-	if errors.Is(lockErr, syscall.EWOULDBLOCK) || statErr == nil && info.Sys().(*syscall.Stat_t).Nlink == 0 {
+	isLocked := errors.Is(lockErr, syscall.EWOULDBLOCK)
+	if isLocked {
 		if err := syscall.Symlink("1", a.file.Name()+overlapSuffix); err != nil && !errors.Is(err, fs.ErrExist) {
 			return fmt.Errorf("%w: %w", ErrOverlapUnrecorded, err)
 		}
+	}
+	// Finish looks for the mark after it has removed the lock, so a command that finds the lock after its mark may repeat.
+	info, statErr := a.file.Stat()
+	if statErr == nil && info.Sys().(*syscall.Stat_t).Nlink == 0 {
+		return errAttemptFinished
+	} else if isLocked {
 		return ErrAttemptRunning
 	}
 	state, readErr := os.Readlink(a.file.Name() + idSuffix)
@@ -137,19 +152,23 @@ func (a *Attempt) MarkAnswered() {
 // Finish records the outcome, so that the file counts again if it is sent again. Once any command has got ErrAttemptRunning, the number
 // of repeats that follow is unknown, so a commit gives them all ErrCommitted instead.
 func (a *Attempt) Finish(isCommitted bool) error {
-	_, overlapErr := os.Lstat(a.file.Name() + overlapSuffix)
-	if overlapErr == nil && isCommitted {
+	var err error
+	if !a.hasOverlap() {
+		err = removeLock(a.file.Name())
+	}
+	if isCommitted && a.hasOverlap() {
 		if err := a.SaveBatchID(committedState); err != nil {
 			return err
 		}
 		return ignoreAbsence(os.Remove(a.file.Name() + answeredSuffix))
 	}
-	var err error
-	if overlapErr != nil {
-		err = os.Remove(a.file.Name())
-	}
 	// This comes last, because a process that is killed between it and the exit is repeated without the ID.
 	return errors.Join(err, ignoreAbsence(os.Remove(a.file.Name()+idSuffix)), ignoreAbsence(os.Remove(a.file.Name()+answeredSuffix)))
+}
+
+func (a *Attempt) hasOverlap() bool {
+	_, err := os.Lstat(a.file.Name() + overlapSuffix)
+	return err == nil
 }
 
 // Close releases the lock.
