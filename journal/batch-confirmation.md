@@ -17,7 +17,8 @@ An unconfirmed batch is then like a source that has not passed the round's end: 
 | A list of the unconfirmed IDs in the checkpoint | With a job per event, its length is the count of an outage. The checkpoint has their XOR, which shows at most whether there were fewer than about six. |
 | The relay answers the confirmation | A sender that is killed while it waits for that answer is repeated, although its batch counts. A successful write suffices, because a stopping relay reads all input, and a crash loses the round. |
 
-**Regressions** that an independent model found in the first version: a blocked standard error withheld the confirmation, and a timeout just before it gave status 3 with the ID already removed. `send` now drops its last messages after 1 s.
+**Regressions** that an independent model found in the first version: a blocked standard error withheld the confirmation, and a timeout just before it gave status 3 with the ID already removed. `send` now drops its last messages after 1 s without progress.
+Waiting for a stopped terminal after the confirmation was worse: a job that was killed then counted twice.
 After a restart, the XOR could not tell which IDs needed a confirmation, so a repeat with `--batch-id-file` cost the round. The ID's text now says so.
 Once the ID outlasted the confirmation, its `unknown` no longer showed that the batch had not counted, and the status 1 led to a double count. The ID's link is now renamed before the confirmation, and `unknown` then gives status 0.
 

@@ -84,10 +84,6 @@ func (s *eventSender) sendBatch(ctx context.Context) error {
 	})
 	// The ID outlasts the confirmation, whose write wakes the relay and so can suspend this process.
 	exitCommitted := func() {
-		// A terminal can have a line per event.
-		if isTerminal(s.stderr.output) {
-			s.stderr.flush()
-		}
 		recordOutcome(true)
 		os.Exit(0)
 	}

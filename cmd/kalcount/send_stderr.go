@@ -2,14 +2,17 @@ package main
 
 import (
 	"io"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
 // maxQueuedBytes holds the rejections of about 100,000 lines.
 const maxQueuedBytes = 16 << 20
 
-const maxFlushDelay = time.Second
+// A reader that takes fewer than stderrWriteBytes in maxFlushDelay is blocked.
+const stderrWriteBytes, maxFlushDelay = 1 << 10, time.Second
 
 // queuedWriter never blocks or fails, so that the reader of standard error cannot stall a source.
 type queuedWriter struct {
@@ -20,6 +23,8 @@ type queuedWriter struct {
 	hasOmitted bool
 	// drained is closed when the queue has been written. It is nil while nothing is being written.
 	drained chan struct{}
+	// hasProgressed is set after each write.
+	hasProgressed atomic.Bool
 }
 
 func (w *queuedWriter) Write(message []byte) (int, error) {
@@ -46,7 +51,10 @@ func (w *queuedWriter) drainQueue() {
 		w.queue = nil
 		w.hasOmitted = false
 		w.mutex.Unlock()
-		_, _ = w.output.Write(data) // There is nowhere to report an error.
+		for block := range slices.Chunk(data, stderrWriteBytes) {
+			_, _ = w.output.Write(block) // There is nowhere to report an error.
+			w.hasProgressed.Store(true)
+		}
 		w.mutex.Lock()
 	}
 	close(w.drained)
@@ -56,8 +64,12 @@ func (w *queuedWriter) drainQueue() {
 // flush waits until the queue has been written.
 func (w *queuedWriter) flush() { w.flushUntil(nil) }
 
-// flushBriefly is flush, except that it waits at most maxFlushDelay.
-func (w *queuedWriter) flushBriefly() { w.flushUntil(time.After(maxFlushDelay)) }
+// flushBriefly is flush, except that it gives up a blocked reader.
+func (w *queuedWriter) flushBriefly() {
+	for hasProgressed := true; hasProgressed; hasProgressed = w.hasProgressed.Swap(false) {
+		w.flushUntil(time.After(maxFlushDelay))
+	}
+}
 
 func (w *queuedWriter) flushUntil(timeout <-chan time.Time) {
 	w.mutex.Lock()

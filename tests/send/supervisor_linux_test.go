@@ -149,6 +149,17 @@ func TestEveryFormForbidsCoreDumps(t *testing.T) {
 	}
 }
 
+func TestStoppedTerminalDoesNotDelayTheExitAfterTheConfirmation(t *testing.T) {
+	t.Parallel()
+	relay := startRelay(t)
+	// Nothing reads the terminal, which holds fewer messages than these lines cause.
+	send := prepareSend(t, relay, "--", "cat", writeFile(t, firstEvent+strings.Repeat("\ninvalid", 20_000)+"\n"))
+	send.attachTerminal()
+	send.command.Stderr = send.command.Stdout
+	send.startProcess().expectExit(0)
+	relay.WaitUntil(func(record streamtest.Record) bool { return hasEvent(record) && isConfirmed(record) })
+}
+
 func TestLinesOfABatchAreNumberedOnATerminal(t *testing.T) {
 	t.Parallel()
 	send := prepareSend(t, startRelay(t), writeFile(t, textWithRejections))
