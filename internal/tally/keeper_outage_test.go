@@ -97,3 +97,34 @@ func TestRelayThatUsesNoGrantDoesNotKeepAKeepersOutageGoing(t *testing.T) {
 		t.Error("the tally has not proposed a grace period after the deadline")
 	}
 }
+
+// The enrollment arrives at a node other than the coordinator, after its last regular poll before the deadline.
+func TestCoordinatorLearnsOfASiblingsWaitAtTheDeadline(t *testing.T) {
+	c := newCluster(t, 3)
+	c.describeRound()
+	enroll := func(slot, index int, respond func(protocol.Message)) {
+		request := &protocol.EnrollRequest{Round: roundID, Enrollment: c.contributions[index].Enrollment, WaitsForAll: true}
+		c.nodes[slot].tally.Handle(nodetest.GetRelayKey(index).Public(), nodetest.CopyMessage(request), respond)
+		c.runUntilIdle()
+	}
+	for index := range 7 {
+		enroll(c.listRunningSlots(index)[0], index, func(protocol.Message) {})
+	}
+	c.advanceTo(c.round.Times.GetEndTime())
+	c.sendReports(0x7f)
+	// The restart moves the deadline off the multiples of the sync interval, at which the polls are due.
+	c.advanceBy(3500 * time.Millisecond)
+	for slot, n := range c.nodes {
+		c.startNode(slot, n.store)
+	}
+	c.advanceBy(c.Measurement.Schedule.ReportGrace - time.Second)
+	deadline := c.runtime.Now().Add(c.nodes[0].tally.GetPollSchedule().TimesToCommitment[0])
+	c.advanceTo(deadline.Add(-10 * time.Millisecond))
+	c.nodes[1].isPeerUnreachable = func(peer network.Collector) bool { return peer.Name == "keeper-1" }
+	enroll(1, 7, func(protocol.Message) {})
+	c.advanceBy(2 * time.Second)
+	c.nodes[1].isPeerUnreachable = nil
+	c.advanceBy(2 * time.Second)
+	c.sendReports(0x80)
+	c.requireTotal(0xff)
+}
