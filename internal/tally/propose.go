@@ -197,6 +197,9 @@ func (t *Tally) chooseScan(r *round, deadline time.Time, isDeadlineDue bool, ala
 	if latest != nil {
 		for index := range latest.shards {
 			state.scan.shards[index].known = latest.shards[index].known
+			if isDeadlineDue {
+				state.scan.shards[index].previousResponder = new(latest.shards[index].responder)
+			}
 		}
 	}
 }

@@ -46,6 +46,9 @@ type shardQuery struct {
 	response *protocol.ShardResponse
 	// known is what the previous scan has read, and after buildSnapshot what this one has.
 	known protocol.RecordPrefix
+	// responder is the slot that has given response. previousResponder, unless it is nil, is asked first.
+	responder         int
+	previousResponder *int
 }
 
 // snapshot is the outcome of a scan.
@@ -84,6 +87,10 @@ func (t *Tally) stepScan(c *collection, s *scan, alarm *node.Alarm, timing ledge
 		slots := c.round.ListShardNodes(index)
 		if own := slices.Index(slots, t.env.NodeIndex); own > 0 && own < network.ReplicaCount && s.prefersOwnReplica {
 			slots[0], slots[own] = slots[own], slots[0]
+		} else if previous := query.previousResponder; previous != nil && len(slots) > network.ReplicaCount {
+			// Each scan would otherwise wait for every hung node again.
+			rank := slices.Index(slots, *previous)
+			slots[0], slots[rank] = slots[rank], slots[0]
 		}
 		delay := t.computeHedgeDelay(query, slots, siblings)
 		if delay > 0 && !alarm.PollElapsed(findLatest(query.lastSent, transferTime), delay) {
@@ -101,6 +108,7 @@ func (t *Tally) stepScan(c *collection, s *scan, alarm *node.Alarm, timing ledge
 				retry.End(t.env, err, timing.SyncInterval)
 				if query.response == nil && !s.isComplete {
 					query.response = response
+					query.responder = slot
 				}
 			})
 			// A node that has failed before does not keep the next from being asked.
