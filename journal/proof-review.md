@@ -43,6 +43,7 @@ A limit is proven by two executions that no party can tell apart. In one of them
 |---|---|---|
 | [Pause across a boundary](bugs/pause-excludes-follower.md) | Holds | A witness process can be stalled with `send`. Including only an empty backlog would show the load. |
 | [A line that a tear can produce](bugs/log-line-excludes-busy-relay.md) | Holds for a terminal | A pipe avoids it, but lets a daemon's buffering give wrong totals. |
+| [A late write that `shred` overwrites](bugs/shred-overwrites-late-write.md) | Holds | A faster follower narrows the race, but can be paused. The cause is by reading. |
 | [Power loss in the enroll window](bugs/crash-in-enroll-window.md) | Holds | A clone can keep every identifier of the machine. A flag would not make the total exact. |
 | [Second failure after a late return](bugs/second-failure-after-late-return.md) | Not proven, and no bug | The brief allows either action in both executions, and a shorter wait excludes only some relays. The lost round is outside every promise, so it is a trade-off. |
 | [Too few consents](bugs/vanished-relays-cost-round.md) | Holds | None |

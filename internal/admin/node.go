@@ -64,6 +64,9 @@ func MoveNode(ctx context.Context, output io.Writer, cfg *config.Config, options
 			if err != nil {
 				return err
 			}
+			if err := n.CheckSiblingsKnowAddress(change); err != nil {
+				return err
+			}
 			return saveMove(output, cfg, change, options)
 		})
 	})
@@ -71,21 +74,25 @@ func MoveNode(ctx context.Context, output io.Writer, cfg *config.Config, options
 
 // RestoreNode creates options.Directory from the backup at archivePath, which identities decrypt.
 func RestoreNode(ctx context.Context, output io.Writer, archivePath string, options NodeOptions, identities ...age.Identity) (*config.Config, error) {
-	prepare := func(staged *config.Config) error { return PrepareRestoredNode(ctx, output, staged, options) }
-	runRecovery := func(staged *config.Config, command func(*control.Node) error) error {
-		return runCommand(ctx, output, staged, command)
+	isPrepared := false
+	prepareOnce := func(staged *config.Config) error {
+		if isPrepared {
+			return nil
+		}
+		isPrepared = true
+		return PrepareRestoredNode(ctx, output, staged, options)
 	}
-	restoreOptions := []backup.RestoreOption{backup.WithCommandRunner(runRecovery), backup.WithPreparation(prepare)}
-	if len(options.SiblingAddresses) > 0 {
+	runRecovery := func(staged *config.Config, command func(*control.Node) error) error {
 		// The node can read its siblings only once it has their addresses.
-		restoreOptions = []backup.RestoreOption{backup.WithCommandRunner(func(staged *config.Config, command func(*control.Node) error) error {
-			if err := prepare(staged); err != nil {
+		if len(options.SiblingAddresses) > 0 {
+			if err := prepareOnce(staged); err != nil {
 				return err
 			}
-			return runRecovery(staged, command)
-		})}
+		}
+		return runCommand(ctx, output, staged, command)
 	}
-	return backup.Restore(archivePath, options.Directory, append(restoreOptions, backup.WithIdentities(identities...), backup.WithOutput(output))...)
+	return backup.Restore(archivePath, options.Directory, backup.WithIdentities(identities...), backup.WithOutput(output),
+		backup.WithCommandRunner(runRecovery), backup.WithPreparation(prepareOnce))
 }
 
 // PrepareRestoredNode applies the addresses of options to the node of cfg, or else lets a collector return to that of its backup.

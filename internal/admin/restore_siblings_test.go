@@ -73,7 +73,31 @@ func TestRestoreWithAClockThatIsBehindFollowsNoEarlierRoster(t *testing.T) {
 	f.cfg, err = RestoreNode(t.Context(), io.Discard, backupPath, NodeOptions{Directory: filepath.Join(t.TempDir(), "restored")})
 	assert.RequireNoError(t, err)
 	assert.ExpectError(t, f.offer(signed, configtest.RelayCount), "waits for a person")
+	for range 2 {
+		assert.RequireNoError(t, approveText(t, f.cfg, approval.Roster, configtest.FormatRoster(configtest.RelayCount)))
+		assert.ExpectError(t, f.offer(signed, configtest.RelayCount), "not after the latest approval")
+	}
 	assert.RequireNoError(t, f.offer(f.sign(14), 14))
+}
+
+func TestRestoreRefusesAnAddressThatRunningSiblingsWouldNotLearn(t *testing.T) {
+	k := newReplicatedKeeper(t)
+	backupPath := k.createBackup()
+	restoreNode := func() error {
+		_, err := RestoreNode(t.Context(), io.Discard, backupPath, NodeOptions{Directory: filepath.Join(t.TempDir(), "restored"), Address: "new:1"})
+		return err
+	}
+	k.stopNodes(0)
+	assert.ExpectError(t, restoreNode(), "kalcount node replace --index 0 --address new:1")
+	k.stopNodes(1)
+	assert.RequireNoError(t, restoreNode())
+}
+
+func TestRestoreOfARelayRefusesSiblings(t *testing.T) {
+	backupPath := filepath.Join(t.TempDir(), "backup.tar.gz")
+	assert.RequireNoError(t, backup.Create(configtest.NewNode(t, config.Relay, 100), backupPath))
+	_, err := RestoreNode(t.Context(), io.Discard, backupPath, NodeOptions{Directory: filepath.Join(t.TempDir(), "restored"), SiblingAddresses: []string{"a:1"}})
+	assert.ExpectError(t, err, "relay")
 }
 
 func TestMoveKeepsOrNamesTheMetricsListener(t *testing.T) {
@@ -138,7 +162,8 @@ func TestResetThatIsDatedAheadLetsNoEarlierRosterBeFollowed(t *testing.T) {
 	var err error
 	sibling.cfg, err = RestoreNode(t.Context(), io.Discard, backupPath, NodeOptions{Directory: filepath.Join(t.TempDir(), "restored")})
 	assert.RequireNoError(t, err)
-	installedtest.ApproveRosters(t, sibling.cfg, 14)
+	// The first approval takes the reset's date.
+	installedtest.ApproveRosters(t, sibling.cfg, 14, 14)
 	inUse := approval.Version{Number: 1, Digest: parseTestRoster(t, 14).ComputeDigest()}
 	installedtest.RecordUsage(t, sibling.cfg, approval.Roster, inUse, nil)
 	signed := sibling.sign(15)

@@ -144,9 +144,15 @@ func (n *Node) Approve(kind approval.Kind, digest codec.Digest, text []byte, che
 	}
 	var stored Approvals
 	base := n.FetchVersion(kind)
+	var clockLag time.Duration
+	if known, _ := n.LoadApprovals(kind); known.GetEpoch() > n.Now().UnixNano() && files.Generations != nil {
+		clockLag = n.measureClockLag(files.Generations)
+	}
 	now := n.Now().UnixNano()
 	err := n.updateApprovals(kind, map[codec.Digest][]byte{digest: text}, func(approvals *Approvals) {
-		approvals.Append(approval.Entry{Digest: digest, CommandID: now + int64(n.Slot), Time: now}, base)
+		// The entry's time replaces ResetAt as the cutoff of signed rosters, and this machine's clock may be behind.
+		entryTime := max(now, approvals.ResetAt, min(approvals.GetEpoch(), now+int64(clockLag)))
+		approvals.Append(approval.Entry{Digest: digest, CommandID: now + int64(n.Slot), Time: entryTime}, base)
 		approvals.ResetAt = 0
 		stored = *approvals
 	})

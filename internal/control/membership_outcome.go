@@ -42,6 +42,28 @@ func (n *Node) ConfirmNodeChange(planned NodeChange) error {
 	return cmp.Or(copyErr, err)
 }
 
+// CheckSiblingsKnowAddress refuses to move a keeper's node away from the address that a running majority has for it. Those nodes take
+// an address only from a sibling that they call, so they would never learn it.
+func (n *Node) CheckSiblingsKnowAddress(planned NodeChange) error {
+	files, err := n.LoadNetwork()
+	key := n.Key.Public()
+	if err != nil || !files.Generations.HasKeeper(key) {
+		return err
+	}
+	address := planned.Collector.ListAddresses()[n.Slot]
+	var slots []int
+	for _, a := range n.askForNetwork(planned.Collector) {
+		if a.err == nil && !slices.Contains(a.response.Generations.ResolveCollector(key, n.Now().Unix(), a.response.Memberships).ListAddresses(), address) {
+			slots = append(slots, a.slot)
+		}
+	}
+	if canSignRound(planned.Collector, slots) {
+		return fmt.Errorf("the nodes %d run, and would not learn the address %s: beside one of them, run kalcount node replace --index %d --address %[2]s",
+			slots, address, n.Slot)
+	}
+	return nil
+}
+
 // isRunningAt reports whether a node of this collector answers at endpoint with the index slot.
 func (n *Node) isRunningAt(endpoint network.Collector, slot int) bool {
 	a := askNode[protocol.NetworkResponse](n, endpoint, new(protocol.NetworkRequest), probeTimeout)

@@ -148,7 +148,7 @@ func (d Directory) LoadApprovedFiles(kind approval.Kind) (*ApprovedFiles, error)
 	}
 	files.editedText = text
 	files.ConfiguredDigest = content.ComputeDigest()
-	entry := approval.Entry{Epoch: files.GetEpoch(), Digest: files.ConfiguredDigest, Time: writeTime.UnixNano()}
+	entry := approval.Entry{Epoch: files.GetEpoch(), Digest: files.ConfiguredDigest, Time: max(writeTime.UnixNano(), files.ResetAt)}
 	files.Log = files.Log.Replace(approvals.ConfiguredDigest, entry, files.InUse)
 	return files, nil
 }
