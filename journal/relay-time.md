@@ -20,3 +20,5 @@
 - *Excluding every batch relay from a round with an `interval`* was built, so that [an exclusion shows no event](../docs/threat-model.md). It also took idle and test relays out of all other statistics, and left networks of batch relays without a result. The rule now holds for [the types that a relay declares](bugs/interval-event-shows-in-exclusion.md).
 
 **The checks.** The simulation excused every round that a clock step could reach. It now excuses only a clock that is wrong at a boundary. It also reboots batch relays, moves a relay with its directory to a machine with an uptime and a wrong clock, boots with a wrong clock after a power loss, compares a batch's round with the true time of its commit, and requires a cause for each dispute. That alone found nothing in 400 schedules of the old code, because a random fault nearly always touches a boundary of a short round. With two faults that stay inside a round, 200 schedules had 13 wrong totals and 9 other violations before the fix, and none after it. The simulation still has no undated source and no `interval`; the relay's own tests have those. The promise check likewise requires a relay whose only fault is a clock that is wrong inside the round. Its scenario `machines_reboot` gives each machine a new boot ID and uptime.
+
+**Under random faults**, with the seal's layer and the rules for sustained readings and late cuts, two new seeds had no wrong total and no false dispute in 5,022 relay-rounds on real processes, half of them with an `interval`. The checker flagged one exclusion. That relay had booted just after the boundary with a clock that was 400 days behind for longer than `max_source_gap`, so the exclusion was right.
