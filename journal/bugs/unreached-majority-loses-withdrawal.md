@@ -1,0 +1,13 @@
+# Open: a withdrawal is lost with a majority that a restored node never reached
+
+**Found by** reading, while [the reset](../reset-after-lost-nodes.md) was designed.
+
+**Symptom.** An operator restores node 0 while nodes 1 and 2 are down, and approves a roster there. Node 0 stops, the other two return, and a withdrawal at them exits with 0. Both are lost before node 0 reaches them. After `node replace`, node 0 and the new node approve the withdrawn roster.
+
+**Cause.** Node 0 assumes that slots which have been silent since its reset know no later decision, so `ReadSiblingsForReplacement` performs no second reset. But those slots can be a majority that accepts commands.
+
+**Rule that would fix it** (not built). A reset at each replacement that reads no majority. That drops an approval which the operator has just repeated after a restore.
+
+**Workaround.** Repeat the withdrawals after `node replace`.
+
+**Test.** `TestLossOfAnUnreachedMajorityUndoesNoWithdrawal`, expected to fail.
