@@ -35,6 +35,15 @@ const (
 // rosters is indexed by version. A total of five or six bridges needs four, and five other relays, because those count the same events.
 var rosters = []record.Roster{newRoster(9), newRoster(8, 1, 2, 3, 4, 5), newRoster(5, 1, 2, 3, 4, 8, 9), newRoster(4, 0, 1, 2, 3, 6, 7, 8, 9)}
 
+// listRosters returns the scenario's rosters by version. max_colluding_fraction lets a followed roster add only one bridge.
+func (s scenario) listRosters() []record.Roster {
+	versions := slices.Clone(rosters)
+	if s.change == followedRosters {
+		versions[withOtherBridges] = newRoster(5, 1, 2, 3, 4, 8)
+	}
+	return versions
+}
+
 func newRoster(unlistedIndex int, bridgeIndexes ...int) record.Roster {
 	roster := record.Roster{Unlisted: record.FormatRelayName(unlistedIndex)}
 	for _, index := range bridgeIndexes {
@@ -54,7 +63,7 @@ func (r *run) writeVersions() {
 	measurement, measurementError := os.ReadFile(r.getPath("measurement.toml"))
 	listing, rosterError := os.ReadFile(r.getPath("roster.csv"))
 	requireNoError(r.t, errors.Join(measurementError, rosterError))
-	for version, roster := range rosters {
+	for version, roster := range r.scenario.listRosters() {
 		texts := map[record.FileKind]string{
 			record.MeasurementFile: string(measurement) + record.FormatBreakdowns(len(r.sources), version, r.scenario.scaleSeconds(roundSeconds)),
 		}
