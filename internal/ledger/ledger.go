@@ -89,7 +89,9 @@ type Ledger struct {
 	memberships []protocol.CollectorMembership
 	// reportedMemberships holds this keeper's records as other parties report them. The node neither uses nor forwards them.
 	reportedMemberships network.Memberships
-	blockLists          blockLists
+	// unconfirmedSince is the arrival of the reported record that has made findUnconfirmedAddresses non-nil.
+	unconfirmedSince time.Time
+	blockLists       blockLists
 	// peers is derived from peerSettings, peerGenerations and, if arePeersCurrent is set, memberships.
 	peers []*peer
 	// peerKeys lists the keys of the collectors in peers, after this collector's.

@@ -43,6 +43,9 @@ func (l *Ledger) adoptMemberships(isFromOwnNode bool, received ...protocol.Colle
 	for _, record := range received {
 		if record.Collector == l.key && !isFromOwnNode && l.GetGenerations().HasKeeper(l.key) {
 			if record.Membership != nil && l.amendsGenerations(record.Membership) {
+				if l.findUnconfirmedAddresses() == nil {
+					l.unconfirmedSince = l.env.Now()
+				}
 				l.reportedMemberships = l.reportedMemberships.Merge(l.key, record.Membership)
 			}
 			continue

@@ -191,3 +191,27 @@ func TestSingleKeeperNodeDetectsItsReplacementWithoutAdoptingTheRecord(t *testin
 		t.Errorf("IsReplaced is %t and the node forwards %d records, expected true and 0", former.IsReplaced(), len(records))
 	}
 }
+
+// The second of two nodes can learn of a third from other collectors before its sibling answers.
+func TestUnconfirmedAddressesAreAProblemOnlyAfterTheSyncTimeout(t *testing.T) {
+	c := newCluster(t, 3)
+	keeper := c.peers.Generations[0].Keepers[1]
+	generation := *c.peers.Generations[0]
+	generation.Keepers = slices.Clone(generation.Keepers)
+	generation.Keepers[1].OtherAddresses = keeper.OtherAddresses[:1]
+	settings := c.peers.BuildSettings()
+	settings.Generations = network.Generations{&generation}
+	c.startNode(keeper.WithAddress("keeper-1/0"), 0, settings, nodetest.NewStore())
+	second := c.startNode(keeper.WithAddress("keeper-1/1"), 1, settings, nodetest.NewStore())
+
+	grown := network.SignMembership(c.peers.GetKeeperKey(1), 1, keeper.ListAddresses())
+	c.nodes[0].HandleSync(&protocol.SyncRequest{Membership: &protocol.CollectorMembership{Collector: keeper.PublicKey, Membership: grown}})
+	c.runFor(second.GetTiming().SyncTimeout / 2)
+	if problems := second.listProblems(node.SettingsInvalid); second.IsCaughtUp(roundID) || len(problems) != 0 {
+		t.Errorf("IsCaughtUp is %t and the problems are %q, expected false and none", second.IsCaughtUp(roundID), problems)
+	}
+	c.runFor(second.GetTiming().SyncTimeout)
+	if problems := second.listProblems(node.SettingsInvalid); len(problems) != 1 {
+		t.Errorf("the problems are %q, expected the reported addresses", problems)
+	}
+}
