@@ -123,7 +123,7 @@ func (r *run) recordRun() {
 		FirstRound: first.Start, RoundCount: r.scenario.roundCount,
 	}
 	if r.scenario.hasBreakdowns {
-		r.setup.Rosters = rosters
+		r.setup.Rosters = r.scenario.listRosters()
 	}
 	if r.scenario.hasLiar {
 		r.setup.Liar = record.FormatRelayName(liarIndex)
