@@ -43,7 +43,7 @@ func (d *daemon) startRelay(ctx context.Context) (node.Machine, error) {
 	machine := relay.New(d.environment, relay.Options{
 		Masker: masker, NetworkBackup: installed.Open(d.config), LossMarkers: eventsocket.LossMarkers(d.config.EventSocket),
 		LockID:      system.IdentifyLock(d.config.StateDirectory, d.environment.RawClock.BootID),
-		Declaration: declaration, ReloadDeclaration: socket.ReloadSources,
+		Declaration: declaration, ReloadDeclaration: socket.ReloadSources, CheckOrphanedDaemons: socket.CheckOrphanedDaemons,
 	})
 	d.services.Go(func() { socket.KeepRunFiles(ctx) })
 	// Closers run in reverse order: stopping sources finish, the relay reads the rest of its input, the listeners close, the relay

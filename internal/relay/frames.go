@@ -56,7 +56,7 @@ func (s *Session) consumeHeartbeat(line []byte) bool {
 	switch {
 	case !isValid:
 		s.reply(stream.EventError{Sequence: opening.Sequence, Cause: checksumCause})
-	case !s.dependsOnVolume(h):
+	case !s.dependsOnVolume(h) && !s.overlapsOrphanedDaemon(parsed):
 		s.closeFrame(h, parsed.EventTypes)
 	}
 	s.stage.erase()

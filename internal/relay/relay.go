@@ -31,6 +31,9 @@ type Options struct {
 	Declaration Declaration
 	// ReloadDeclaration returns the present value of Declaration. It may be nil.
 	ReloadDeclaration func() (Declaration, error)
+	// CheckOrphanedDaemons returns, by boot ID, the uptime in milliseconds until which a daemon of source may have run without its
+	// producer. If one still runs, it ends the source's current run. It may be nil, and is called without the mutex.
+	CheckOrphanedDaemons func(source string) map[string]int64
 	// NetworkBackup and LossMarkers may be nil.
 	NetworkBackup NetworkBackup
 	LossMarkers   LossMarkers

@@ -45,6 +45,7 @@ type Session struct {
 	// probedPause is the clockState.resumedAt for which ServeConnection has found out whether the sender has closed its socket.
 	probedPause     int64
 	hasSenderClosed bool
+	orphanCheck     orphanCheck
 
 	// That goroutine changes these fields only with the relay's mutex.
 	hello    stream.Hello
@@ -158,6 +159,9 @@ func (s *Session) consumeControl(line []byte) bool {
 		message, _ = stream.Parse(line)
 	}
 	hello, isHello := message.(stream.Hello)
+	if s.batch == nil {
+		s.checkOrphanedDaemons(line)
+	}
 	r := s.relay
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

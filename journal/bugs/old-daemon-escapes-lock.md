@@ -21,6 +21,6 @@ SIGKILL as the parent's death signal is cleared by a change of the user, like an
 **Regression**, found by an independent model. The relay's unit hides a `send` of its own user, which is not dumpable, and we took only EPERM from `kill` for a hidden process. A healthy daemon then looked orphaned. Only ESRCH now shows an end.
 
 **Cost.** One empty file per running daemon. If both processes are killed, the chain of a producer other than `send` breaks up to 5 s after the old daemon's end. After both kills, a process needs the lock, the command's ID or one of the two groups to be noticed.
-By reading, a producer other than `send` also misses it in a round during all of which the relay is stopped too, which needs rounds shorter than a source's retention.
+A relay that is stopped or paused [needed a further rule](stopped-relay-misses-old-daemon.md).
 
 **Tests.** `TestDaemonWithoutItsLockOutlivesBothKilledProcesses`, `TestOldDaemonBreaksTheChainOfAnyProducer`, `TestDaemonThatEndsBetweenTwoChecksBreaksTheNextRunOnce`, `TestHiddenProducerIsNotTakenForAKilledOne`.

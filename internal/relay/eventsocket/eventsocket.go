@@ -8,6 +8,7 @@ import (
 	"os/user"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/relay"
 	"github.com/kalvane/kalcount/internal/stream"
+	"github.com/kalvane/kalcount/internal/stream/runfile"
 	"github.com/kalvane/kalcount/internal/unixsocket"
 )
 
@@ -115,6 +117,15 @@ func (s *Socket) syncRunFiles() {
 		s.logger.Error("cannot update the run files beside the event socket", "error", err)
 	}
 	s.runFileErr = err
+}
+
+// CheckOrphanedDaemons implements relay.Options.CheckOrphanedDaemons.
+func (s *Socket) CheckOrphanedDaemons(source string) map[string]int64 {
+	name, _, _ := strings.Cut(source, "@")
+	if !stream.IsSourceName(name) {
+		return nil
+	}
+	return runfile.CheckOrphanedDaemons(s.startConfig.EventSocket, name)
 }
 
 // KeepRunFiles creates removed run files again, until ctx ends.

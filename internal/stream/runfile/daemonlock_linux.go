@@ -1,6 +1,7 @@
 package runfile
 
 import (
+	"math"
 	"os"
 	"path/filepath"
 	"strings"
@@ -8,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kalvane/kalcount/internal/stream"
+	"github.com/kalvane/kalcount/internal/stream/bootclock"
 )
 
 func (l DaemonLock) acquire() error {
@@ -19,7 +21,7 @@ func (l DaemonLock) Release() error {
 	directory, name := filepath.Split(l.File.Name())
 	for _, record := range listDaemonRecords(directory, name) {
 		if record.runID == l.RunID {
-			_ = os.Remove(record.path) // findOrphanedRun removes it after the processes' end.
+			_ = os.Remove(record.path) // findOrphanedRun replaces it after the processes' end.
 		}
 	}
 	return unix.FcntlFlock(l.File.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_UNLCK})
@@ -70,20 +72,35 @@ func listDaemonRecords(directory, name string) (records []daemonRecord) {
 	return records
 }
 
-// findOrphanedRun returns the run of a daemon of the source name that has lost its producer or supervisor, or "". It removes the
-// record of one that has ended since, so it returns that run only once.
+// findOrphanedRun returns the run of a daemon of the source name that has lost its producer or supervisor, or "". It replaces the
+// record of one that has ended since by a record of its end, so it returns that run only once.
 func findOrphanedRun(directory, name string) (runID string, isRunning bool) {
 	for _, record := range listDaemonRecords(directory, name) {
 		switch bootID, namespaceID, err := readProcessScope(); {
 		case err != nil || record.bootID == bootID && record.namespaceID != namespaceID:
 		case record.bootID != bootID:
-			_ = os.Remove(record.path) // The next call tries again.
+			_ = recordDaemonEnd(directory, name, record.path, record.bootID, math.MaxInt64) // The next call tries again.
 		case record.producer.isRunning() && record.supervisor.isRunning():
 		case record.supervisor.hasRunningGroup() || record.command.isRunning() || record.command.hasRunningGroup():
 			runID, isRunning = record.runID, true
-		case os.Remove(record.path) == nil:
+		case recordDaemonEnd(directory, name, record.path, bootID, bootclock.ReadUptime().Milliseconds()) == nil:
 			runID = record.runID
 		}
 	}
 	return runID, isRunning
+}
+
+// recordDaemonEnd renames the record at recordPath, and removes the source's earlier records of ends.
+func recordDaemonEnd(directory, name, recordPath, bootID string, uptimeMilliseconds int64) error {
+	earlierEnds := listDaemonEnds(directory, name)
+	path := formatDaemonEndPath(directory, name, bootID, uptimeMilliseconds)
+	if err := os.Rename(recordPath, path); err != nil {
+		return err
+	}
+	for _, end := range earlierEnds {
+		if earlierPath := formatDaemonEndPath(directory, name, end.bootID, end.uptimeMilliseconds); earlierPath != path {
+			_ = os.Remove(earlierPath) // One that remains is still true.
+		}
+	}
+	return nil
 }

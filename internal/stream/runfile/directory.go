@@ -29,6 +29,8 @@ const (
 	maxLinkCount  = 40
 	// daemonPrefix starts the name of the record of a DaemonLock.
 	daemonPrefix = "daemon."
+	// daemonEndPrefix starts the name of the record of an orphaned daemon's end.
+	daemonEndPrefix = "daemon-end."
 )
 
 // GetDirectory returns the directory of the run files of the relay that listens on socketPath.
@@ -68,7 +70,8 @@ func SyncDirectory(socketPath, key string, names []string, groupID int) error {
 	existingNames, err := handle.Readdirnames(0)
 	errs := []error{err, setAccess(handle, directoryMode, groupID)}
 	for _, name := range existingNames {
-		if !slices.Contains(names, name) && !strings.HasPrefix(name, attemptPrefix) && !strings.HasPrefix(name, daemonPrefix) {
+		hasPrefix := func(prefix string) bool { return strings.HasPrefix(name, prefix) }
+		if !slices.Contains(names, name) && !slices.ContainsFunc([]string{attemptPrefix, daemonPrefix, daemonEndPrefix}, hasPrefix) {
 			errs = append(errs, os.Remove(joinPath(directory, name)))
 		}
 	}
