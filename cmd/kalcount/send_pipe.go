@@ -94,7 +94,6 @@ func (p *daemonPipe) forwardLines(buffer []byte, isHeartbeatDue bool) (isComplet
 	p.readAt = time.Now()
 	data := buffer[:size]
 	if p.terminal != nil {
-		p.terminal.recordRead(size, len(buffer), p.splitter.hasPartialLine())
 		data = p.terminal.removeEscapes(data)
 	}
 	if !p.splitter.hasPartialLine() || bytes.ContainsAny(data, "\n\r") {
@@ -186,9 +185,10 @@ func (p *daemonPipe) sendLines(lines []byte) error {
 			}
 		}
 	}
-	if p.terminal != nil && p.terminal.hasTornLine(lines) {
+	if p.terminal != nil && hasTornLine(lines) {
 		p.log.LogOnce("kalcount: the current round will not count",
-			"a line may have been torn in the full pseudo-terminal; if the daemon flushes each event, pass --pipe")
+			"a line has an unmatched brace or text around an event, like one that a pseudo-terminal has torn; "+
+				"print such text to standard error, or pass --pipe if the daemon flushes each event")
 		p.source.ReportLoss()
 	}
 	_ = p.source.SendLines(lines)

@@ -10,11 +10,7 @@ import (
 	"golang.org/x/term"
 )
 
-const (
-	escapeByte = 0x1b
-	// minTornWriteBytes is the size of the parts into which Linux divides a write to a terminal. A full terminal holds more.
-	minTornWriteBytes = 2048
-)
+const escapeByte = 0x1b
 
 // openTerminal returns a daemon's output: a raw pseudo-terminal that controls no process. The runtimes of C, Python and Perl
 // flush each line to a terminal, but hold kilobytes of events back from a pipe, for any length of time.
@@ -28,26 +24,16 @@ func openTerminal() (reader, writer *os.File, err error) {
 	return reader, writer, nil
 }
 
-// terminalFilter undoes, or detects, what distinguishes a terminal from a pipe.
+// terminalFilter removes what a program writes only to a terminal.
 type terminalFilter struct {
 	// minFinalByte is the smallest byte that ends the current escape sequence, or 0 outside of one.
 	minFinalByte byte
-	// mayTear is set if a write to the terminal may have been short, and isReadCut if the latest read has left data in it.
-	mayTear, isReadCut bool
 }
 
-// recordRead takes the size of the data that was read without finding the terminal empty. Unlike a write of a line to a pipe, one to a
-// terminal is cut short by a signal if it must wait for room, or is large. Another process can then write before its rest.
-func (f *terminalFilter) recordRead(size, maxSize int, continuesLine bool) {
-	f.mayTear = size >= minTornWriteBytes || f.isReadCut || f.mayTear && continuesLine
-	f.isReadCut = size == maxSize
-}
-
-// hasTornLine reports whether one of the latest read's lines may have parts of two writes.
-func (f *terminalFilter) hasTornLine(lines []byte) bool {
-	if !f.mayTear {
-		return false
-	}
+// hasTornLine reports whether one of lines may have parts of two writes. Unlike a write of a line to a pipe, one to a terminal is cut
+// short by a signal if it must wait for room, or is large. Another process can then write before its rest. The result must not
+// depend on whether the terminal was full, because the relay's exclusion would then show its load.
+func hasTornLine(lines []byte) bool {
 	for line := range bytes.Lines(lines) {
 		if line = bytes.TrimSpace(line); bytes.ContainsAny(line, "{}") && !json.Valid(line) && mayHaveTornEvent(line) {
 			return true

@@ -99,32 +99,24 @@ var wholeLines = []string{
 }
 
 func TestWholeLogLineWithABraceInABurstIsNotTorn(t *testing.T) {
-	var filter terminalFilter
-	filter.recordRead(minTornWriteBytes, maxPipeBytes, false)
 	for _, line := range wholeLines {
-		if filter.hasTornLine([]byte(line + "\n")) {
+		if hasTornLine([]byte(line + "\n")) {
 			t.Errorf("%q is classified as torn, expected a whole line", line)
 		}
 	}
 }
 
 func TestEveryInterleavingInAFullTerminalIsTorn(t *testing.T) {
-	var filter terminalFilter
-	filter.recordRead(minTornWriteBytes, maxPipeBytes, false)
-	filter.recordRead(1, maxPipeBytes, true)
 	for _, event := range []string{`{"type":"a","inner":{"b":1}}`, `{"s":"}{","type":"a"}`, `{"s":"{","type":"a"}`, `{"type":"a","s":"}{"}`} {
 		for _, other := range append([]string{event, "smile :}"}, wholeLines...) {
 			for _, pair := range [][2]string{{event, other}, {other, event}} {
 				for size := 1; size <= len(pair[0]); size++ {
 					text := pair[0][:size] + pair[1] + "\n" + pair[0][size:] + "\n"
-					if isIntact := size == len(pair[0]) && other == ""; !isIntact && !filter.hasTornLine([]byte(text)) {
+					if isIntact := size == len(pair[0]) && other == ""; !isIntact && !hasTornLine([]byte(text)) {
 						t.Errorf("%q passes, expected a torn line", text)
 					}
 				}
 			}
 		}
-	}
-	if filter.recordRead(1, maxPipeBytes, false); filter.hasTornLine([]byte("{")) {
-		t.Error("a line is torn although the terminal has had room")
 	}
 }

@@ -19,4 +19,4 @@ process then writes before the rest. Nothing makes it atomic, and joining the pa
 **Cost.** A terminal is slower than a pipe: with the relay on one core, 1.3 million events a second in place of 3.5, below the target of 3. It also holds less, so the daemon blocks sooner while `send` is paused. `send` needs `/dev/ptmx`, and two small modules.
 A daemon that chooses another format for a terminal must be configured. A buffer of whole lines in the daemon itself, or behind a plain pipe, looks like an idle daemon, and remains undetected.
 
-**Tests.** `TestDaemonWithDefaultBufferingIsCountedWhileItRuns`, `TestNoHeartbeatPassesAnEventWhoseEndIsHeldBack`, `TestLineThatAFullTerminalMayHaveTornBreaksTheChainUnlikeInAPipe`, `TestEveryInterleavingInAFullTerminalIsTorn`, `TestEscapeSequencesAreRemovedForEveryReadSize`.
+**Tests.** `TestDaemonWithDefaultBufferingIsCountedWhileItRuns`, `TestNoHeartbeatPassesAnEventWhoseEndIsHeldBack`, `TestLineThatLooksTornHasOneEffectAtAnyBacklog`, `TestEveryInterleavingInAFullTerminalIsTorn`, `TestEscapeSequencesAreRemovedForEveryReadSize`.

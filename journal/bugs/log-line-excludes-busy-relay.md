@@ -9,13 +9,15 @@ So the exclusion also showed that a burst had 2 KiB.
 
 **Fix.** A tear damages an event in one of two ways. It cuts the event, which leaves a brace unmatched in the first torn line. Or it joins the whole event, with its `"type"`, to other text. Only such a line is now a loss.
 
-**What remains** is a line that a tear can produce byte for byte: one with an unmatched brace, or with text around an event, such as `INFO got {"type":"a"}`. One writer's `INFO got `, cut short, and another's event give the same bytes
-in the same backlog, and the total would then be wrong. In a smaller backlog that is impossible, so the line only counts as rejected, and the exclusion still shows the burst. That leak is open.
-Excluding idle relays too would hide it, but one truncated line would then cost any round, against the promise that it is only rejected, and inclusion would show whether there was one. Standard error, or `--pipe`, avoids both.
+**Second fix.** A tear can produce a line with an unmatched brace, or with text around an event, byte for byte: one writer's `INFO got `, cut short, and another's event give `INFO got {"type":"a"}`.
+In a full terminal, an inclusion would then be a wrong total. We first spared such a line in a smaller backlog, so the exclusion still showed the burst. It is now a loss at any backlog, and `send` no longer looks at the size of a read.
+
+**Not chosen.** A transport with atomic writes, such as a pipe or a packet socket, makes C, Python and Perl buffer, which gives wrong totals unnoticed. They flush lines only to a terminal, and Linux can end any write to one early at a signal.
+Waiting for the torn write's rest as evidence misses a writer that drops it.
 
 **Failed attempt.** Counting braces without regard to strings passed the first part of `{"s":"}{","type":"a"}`, and ignoring a lone `}` passed an event that a line ending in `:}` had cut.
 Counting them only outside of strings excluded a relay for one event with an unescaped quotation mark, as an independent model showed.
 
-**Cost.** A lone `}` in a burst now looks torn too.
+**Cost.** A daemon that prints such a line to its standard output, even a lone `}` or one truncated event, loses the round, also if it is idle. The exclusion shows that it has printed one. `send` names the cause at the first such line, and standard error or `--pipe` avoids it.
 
-**Tests.** `TestWholeLogLineWithABraceInABurstIsNotTorn`, `TestEveryInterleavingInAFullTerminalIsTorn`, and `TestLineThatLooksTornHasOneEffectAtAnyBacklog`, which is expected to fail.
+**Tests.** `TestLineThatLooksTornHasOneEffectAtAnyBacklog`, `TestWholeLogLineWithABraceInABurstIsNotTorn`, `TestEveryInterleavingInAFullTerminalIsTorn`.

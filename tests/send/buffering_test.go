@@ -67,14 +67,23 @@ func TestFIFOThatTheDaemonSharesKeepsItsFlags(t *testing.T) {
 	expectEvents(t, relay, expected...)
 }
 
-func TestLineThatAFullTerminalMayHaveTornBreaksTheChainUnlikeInAPipe(t *testing.T) {
+func TestLineThatLooksTornHasOneEffectAtAnyBacklog(t *testing.T) {
 	t.Parallel()
-	path := writeFile(t, strings.Repeat(strings.Repeat(firstEvent+"\n", 100)+`{"n`+secondEvent+"\n", 100))
-	for flag, expectedBreakCount := range map[string]int{"--pipe=false": 1, "--pipe": 0} {
-		relay := startRelay(t)
-		startSend(t, relay, "--continuous", flag, "--", "cat", path).expectExit(1, "at least one line")
-		if record := relay.GetRecord(); min(record.BreakCount, 1) != expectedBreakCount {
-			t.Errorf("with %s, the chain has %d breaks, expected %d", flag, record.BreakCount, expectedBreakCount)
+	for _, test := range []struct {
+		flag, line         string
+		expectedBreakCount int
+	}{
+		{"--pipe=false", `{"n` + secondEvent, 1},
+		{"--pipe=false", "INFO options {Port:1}", 0},
+		{"--pipe", `{"n` + secondEvent, 0},
+	} {
+		for _, eventCount := range []int{0, 10_000} {
+			relay := startRelay(t)
+			events := strings.Repeat(firstEvent+"\n", eventCount)
+			startSend(t, relay, "--continuous", test.flag, "--", "cat", writeFile(t, events+test.line+"\n"+events)).expectExit(1, "at least one line")
+			if actual := relay.GetRecord().BreakCount; actual != test.expectedBreakCount {
+				t.Errorf("with %s and %d events around %s, the chain has %d breaks, expected %d", test.flag, eventCount, test.line, actual, test.expectedBreakCount)
+			}
 		}
 	}
 }
