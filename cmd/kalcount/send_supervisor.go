@@ -172,7 +172,7 @@ func superviseCommand(config supervisorConfig, commandLine []string) (err error)
 		case <-exits:
 			s.reapChildren()
 		case <-scans:
-			if s.orphans.scanChildren(); requests == nil && lock.File != nil {
+			if s.orphans.scanDescendants(s.commandID); requests == nil && lock.File != nil {
 				lock.RestoreRun()
 			}
 		case requested, isOpen := <-requests:

@@ -2,8 +2,8 @@ package main
 
 import (
 	"errors"
-	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,50 +13,67 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// orphanScanner finds out which children can write to the command's output, which only a running process shows.
+// exemptingScanCount is the number of consecutive scans that must find a former writer without the output. One would not do, because
+// a program that fails can close its output just before it exits.
+const exemptingScanCount = 2
+
+// orphanScanner finds out which descendants can write to the command's output, which only a running process shows.
 type orphanScanner struct {
 	// outputName is the target of the output's links in /proc.
 	outputName string
-	// mayWrite has each child that a scan has seen, by its process ID.
-	mayWrite map[int]bool
+	// remainingScans has each descendant that a scan has seen running, by its process ID. It is 0 for one that lacks the output.
+	remainingScans map[int]int
 }
 
 // adoptOrphans makes the command's orphans children of this process, which so learns their exit statuses.
 func adoptOrphans() orphanScanner {
 	_ = unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0) // It needs Linux 3.4, and no privilege.
 	outputName, _ := os.Readlink("/proc/self/fd/1")         // Without /proc, every child may write.
-	return orphanScanner{outputName: outputName, mayWrite: map[int]bool{}}
+	return orphanScanner{outputName: outputName, remainingScans: map[int]int{}}
 }
 
-func (s orphanScanner) scanChildren() {
-	text, _ := os.ReadFile("/proc/thread-self/children") // An orphan goes to the main thread, on which this runs.
-	for field := range strings.FieldsSeq(string(text)) {
-		processID, err := strconv.Atoi(field)
-		if _, isKnown := s.mayWrite[processID]; err == nil && !isKnown {
-			s.mayWrite[processID] = s.hasOutput(processID)
+// scanDescendants also looks at those that still have their parent, because one may be dead when it is adopted.
+func (s orphanScanner) scanDescendants(commandID int) {
+	maps.DeleteFunc(s.remainingScans, func(processID, _ int) bool { return errors.Is(unix.Kill(processID, 0), unix.ESRCH) })
+	for name := range listDescendants {
+		processID, _ := strconv.Atoi(name) // The kernel has written it.
+		remaining, isKnown := s.remainingScans[processID]
+		if processID == commandID || isKnown && remaining == 0 {
+			continue
+		}
+		if hasOutput, isVisible := s.checkOutput(name); isVisible && hasOutput {
+			s.remainingScans[processID] = exemptingScanCount
+		} else if isVisible {
+			s.remainingScans[processID] = max(remaining-1, 0)
 		}
 	}
 }
 
-// hasOutput is true in any doubt, and for a process whose standard output is a pipe, which can lead to a writer.
-func (s orphanScanner) hasOutput(processID int) bool {
-	directory := fmt.Sprintf("/proc/%d/", processID)
-	entries, listErr := os.ReadDir(directory + "fd")
-	isFound := slices.ContainsFunc(entries, func(entry os.DirEntry) bool {
-		target, _ := os.Readlink(directory + "fd/" + entry.Name()) // The descriptor may be closed by now.
+// checkOutput also takes a pipe as standard output for the output, to which it can lead. isVisible is false for a process that is
+// exiting, or that hides its descriptors.
+func (s orphanScanner) checkOutput(processID string) (hasOutput, isVisible bool) {
+	directory := "/proc/" + processID + "/"
+	isOutput := func(descriptor string) bool {
+		target, _ := os.Readlink(directory + "fd/" + descriptor) // The descriptor may be closed by now.
 		// A terminal is deleted with its reading end.
-		return strings.TrimSuffix(target, " (deleted)") == s.outputName || entry.Name() == "1" && strings.HasPrefix(target, "pipe:")
-	})
+		return strings.TrimSuffix(target, " (deleted)") == s.outputName || descriptor == "1" && strings.HasPrefix(target, "pipe:")
+	}
+	// A worker can have thousands of descriptors.
+	if isOutput("1") {
+		return true, true
+	}
+	entries, listErr := os.ReadDir(directory + "fd")
+	hasOutput = slices.ContainsFunc(entries, func(entry os.DirEntry) bool { return isOutput(entry.Name()) })
 	// A process that exits loses this link before its descriptors.
 	_, exitErr := os.Readlink(directory + "exe")
-	return isFound || listErr != nil || exitErr != nil
+	return hasOutput, listErr == nil && exitErr == nil
 }
 
-// removeChild forgets a child that has been reaped, and reports whether it may have written to the output.
+// removeChild forgets a child that has been reaped, and reports whether it may have had the output until its end.
 func (s orphanScanner) removeChild(processID int) bool {
-	mayWrite, isKnown := s.mayWrite[processID]
-	delete(s.mayWrite, processID)
-	return mayWrite || !isKnown
+	remaining, isKnown := s.remainingScans[processID]
+	delete(s.remainingScans, processID)
+	return remaining > 0 || !isKnown
 }
 
 // hasWriter reports whether a descendant may still write to the output. It scans twice, because a process can fork and exit during one scan.
@@ -73,9 +90,7 @@ func (s orphanScanner) scanForWriter() bool {
 	errorName, _ := os.Readlink("/proc/self/fd/2")
 	isRead := map[string]bool{errorName: true}
 	var outputPipes []string
-	for processIDs := listChildren("self"); len(processIDs) > 0; {
-		processID := processIDs[0]
-		processIDs = append(processIDs[1:], listChildren(processID)...)
+	for processID := range listDescendants {
 		directory := "/proc/" + processID + "/fd/"
 		entries, err := os.ReadDir(directory)
 		// The descriptors of a process that has exited belong to root, like those of one that has changed its user.
@@ -97,6 +112,16 @@ func (s orphanScanner) scanForWriter() bool {
 		}
 	}
 	return slices.ContainsFunc(outputPipes, func(name string) bool { return !isRead[name] })
+}
+
+// listDescendants yields the process IDs of this process's descendants.
+func listDescendants(yield func(processID string) bool) {
+	for processIDs := listChildren("self"); len(processIDs) > 0; {
+		processID := processIDs[0]
+		if processIDs = append(processIDs[1:], listChildren(processID)...); !yield(processID) {
+			return
+		}
+	}
 }
 
 func listChildren(processID string) (childIDs []string) {

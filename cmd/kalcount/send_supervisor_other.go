@@ -7,7 +7,7 @@ type orphanScanner struct{}
 
 func adoptOrphans() orphanScanner { return orphanScanner{} }
 
-func (orphanScanner) scanChildren() {}
+func (orphanScanner) scanDescendants(int) {}
 
 func (orphanScanner) removeChild(int) bool { return true }
 

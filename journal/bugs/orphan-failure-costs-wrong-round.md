@@ -10,6 +10,12 @@ A process that had never had the daemon's output did the same, even a child that
 **Fix.** [The supervisor](../send-supervisor.md) has only the command's descendants. It reports each failure at once, with the process ID, and `send` declares a loss then. A failure after the daemon's exit still prevents
 the last heartbeat. A dead process no longer shows its descriptors, so the supervisor looks at each new child while it runs. It exempts one that has neither the output nor a pipe as its standard output.
 
-**Cost.** An orphan that lives for under 0.2 s, or whose descriptors are hidden from the supervisor, is taken for a writer.
+**Remainder**, found by an independent model. The supervisor looked only at its own children, and only once. So a helper without the output was taken for a writer if it died before its adoption, or redirected its output later.
+It now scans every descendant, until it has seen that one without the output. A former writer needs two such scans, because a program that fails can close its output just before it exits.
 
-**Tests.** `TestCrashOfADaemonsWriterBreaksTheChainAtOnceAndNotAtTheExit`, `TestFailureOfAProcessWithoutTheOutputCostsNothing`.
+**Limit.** A process that no scan has seen running, as one that lives for under 0.2 s or hides its descriptors, is taken for a writer. `producer &` and `hook >/dev/null &` that each fail at once leave the same exit status and no descriptors,
+and in the first the total would lack the producer's events. Only tracing the command would tell them apart, which disables its set-user-ID programs and its debuggers. Faster scans only move the bound. A command that waits for its subprocess avoids it.
+
+**Cost.** Each scan lists the children of every descendant's threads.
+
+**Tests.** `TestCrashOfADaemonsWriterBreaksTheChainAtOnceAndNotAtTheExit`, `TestFailureOfAProcessWithoutTheOutputCostsNothing`, `TestSubprocessIsJudgedByItsLastDescriptors`, `TestSubprocessThatFailsAtOnceOrWithTheOutputFailsAJob`.

@@ -55,3 +55,30 @@ func TestRunningBackgroundProcessWithoutTheOutputDoesNotFailABatch(t *testing.T)
 	startSend(t, relay, "--", "sh", "-c", "sleep 3 >/dev/null & "+echoFirstEvent).expectExit(0)
 	expectEvents(t, relay, firstEvent)
 }
+
+// In each script, a subprocess fails after it has run without the output for several scans of the supervisor.
+func TestSubprocessIsJudgedByItsLastDescriptors(t *testing.T) {
+	t.Parallel()
+	for name, script := range map[string]string{
+		"dead before its adoption": `(sleep 3; exit 1) >/dev/null & ` + echoFirstEvent + `exec sleep 4`,
+		"redirected after its adoption": `( (sleep 1; exec >/dev/null; sleep 3; touch failed; exit 1) &); ` +
+			`until [ -e failed ]; do sleep 0.1; done; sleep 0.5; ` + echoFirstEvent,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			relay := startRelay(t)
+			startSend(t, relay, "--continuous", "--", "sh", "-c", script).expectExit(0)
+			relay.GetRecord().ExpectComplete(t, firstEvent)
+		})
+	}
+}
+
+// A dead process no longer shows its descriptors, so one that no scan has seen running may have been a writer.
+func TestSubprocessThatFailsAtOnceOrWithTheOutputFailsAJob(t *testing.T) {
+	t.Parallel()
+	relay := startRelay(t)
+	for _, subprocess := range []string{"false", "(sleep 1; exit 1)"} {
+		startSend(t, relay, "--", "sh", "-c", echoFirstEvent+"( "+subprocess+" &); sleep 2").expectExit(1, "has not waited for")
+	}
+	expectEvents(t, relay)
+}
