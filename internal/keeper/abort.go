@@ -8,7 +8,8 @@ import (
 
 // findAbortCause applies the abort rule to entry, which may be nil. A keeper that has voted aborts only after another
 // keeper has: its vote may be part of a certificate that it has not seen. With a certificate it may have released, so
-// it aborts only if it cannot release and the tally still needs that.
+// it aborts only if it cannot release and the tally still needs that. The former nodes of a resumed keeper abort nothing,
+// because its present nodes may have the key.
 func (k *Keeper) findAbortCause(r *replica, entry *ledger.Entry, proposal *protocol.AbortProposal) (vote protocol.Abort, isDue bool) {
 	if entry == nil || !k.isUndecided(entry) || entry.IsCertified() && !proposal.NeedsRelease {
 		return vote, false
@@ -32,7 +33,7 @@ func (k *Keeper) findAbortCause(r *replica, entry *ledger.Entry, proposal *proto
 	} else if !history.IsWitnessed {
 		vote.IsUnwitnessed = entry.Round.IsCurrentVersion()
 	}
-	return vote, k.checkReady(r) == nil && history.IsSearched
+	return vote, k.checkReady(r) == nil && history.IsSearched && !k.ledger.IsReportedAsReplaced()
 }
 
 // mayBeCertified reports whether the keeper may have voted, and could still release.

@@ -95,6 +95,13 @@ func (l *Ledger) findReportedReplacement() []string {
 	return reported.Addresses
 }
 
+// IsReportedAsReplaced reports whether other collectors have a later record of this replicated keeper, which omits this node.
+func (l *Ledger) IsReportedAsReplaced() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.findReportedReplacement() != nil
+}
+
 // putMembership replaces the slice, which responses share.
 func (l *Ledger) putMembership(record protocol.CollectorMembership) {
 	isReplaced := func(known protocol.CollectorMembership) bool {
