@@ -21,11 +21,8 @@ import (
 const (
 	// fetchConcurrency is the number of rounds of a series that are in progress at once.
 	fetchConcurrency = 16
-	// A rate limit may delay a request minRetryCount times beyond progressTimeout, by up to maxRetryDelay each.
-	minRetryCount  = 2
-	maxRetryDelay  = 5 * time.Minute
-	maxListSize    = 128 << 20
-	maxSummarySize = 32 << 20
+	maxListSize      = 128 << 20
+	maxSummarySize   = 32 << 20
 	// maxPreallocation limits the memory that a Content-Length header alone can claim.
 	maxPreallocation = 4 << 20
 )
@@ -44,8 +41,9 @@ type Client struct {
 	httpClient  *http.Client
 	// resultSlot is a semaphore. Concurrent results would share a slow link until each missed the server's minimum rate.
 	resultSlot chan struct{}
-	// successCount tells a refused request that a rate limit admits others.
-	successCount atomic.Int64
+	// lastSuccess is a duration since createdAt. It tells a refused request that a rate limit admits others.
+	createdAt   time.Time
+	lastSuccess atomic.Int64
 }
 
 // NewClient returns a client for the collector at baseURL.
@@ -54,73 +52,71 @@ func NewClient(baseURL string, generations network.Generations) (*Client, error)
 	if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Host == "" {
 		return nil, fmt.Errorf("URL %q is not of the form http://HOST:PORT or https://HOST", baseURL)
 	}
-	return &Client{baseURL: parsed, generations: generations, httpClient: NewHTTPClient(), resultSlot: make(chan struct{}, 1)}, nil
+	return &Client{baseURL: parsed, generations: generations, httpClient: NewHTTPClient(), resultSlot: make(chan struct{}, 1), createdAt: time.Now()}, nil
 }
 
 // Close closes the idle connections.
 func (c *Client) Close() { c.httpClient.CloseIdleConnections() }
 
 // fetch returns the body at path, or ErrNotPublished for status 404. After status 429 or 503 it retries until no request of c
-// has succeeded for progressTimeout. Status 429 states when the server will answer, so that delay may be longer.
+// has succeeded for progressTimeout.
 func (c *Client) fetch(ctx context.Context, path string, maxSize int64) ([]byte, error) {
 	address := c.baseURL.JoinPath(path)
-	successCount := c.successCount.Load()
-	lastProgress := time.Now()
-	for retryCount := 0; ; retryCount++ {
-		body, advice, err := c.fetchOnce(ctx, address, maxSize)
+	start := time.Since(c.createdAt)
+	getRemainingTime := func() time.Duration {
+		return max(start, time.Duration(c.lastSuccess.Load())) + progressTimeout - time.Since(c.createdAt)
+	}
+	for {
+		body, delay, err := c.fetchOnce(ctx, address, maxSize)
 		if err == nil {
-			c.successCount.Add(1)
+			c.lastSuccess.Store(int64(time.Since(c.createdAt)))
 		}
-		if advice.delay == 0 {
+		if delay == 0 {
 			return body, err
 		}
-		if count := c.successCount.Load(); count != successCount {
-			successCount = count
-			lastProgress = time.Now()
-			retryCount = 0
-		}
-		mayExceedTimeout := advice.isRateLimit && retryCount < minRetryCount && advice.delay <= maxRetryDelay
-		if time.Since(lastProgress)+advice.delay > progressTimeout && !mayExceedTimeout {
-			return nil, fmt.Errorf("%w; the server asks for a retry after %s", err, advice.delay.Round(time.Second))
-		}
-		if !node.WaitForDelay(ctx, advice.delay) {
-			return nil, errors.Join(err, ctx.Err())
+		// The success of a concurrent request extends the remaining time during the delay.
+		for retryTime := time.Now().Add(delay); time.Now().Before(retryTime); {
+			if delay > progressTimeout || getRemainingTime() <= 0 {
+				return nil, fmt.Errorf("%w; the server asks for a retry after %s, and the limit without progress is %s", err, delay.Round(time.Second), progressTimeout)
+			}
+			if !node.WaitForDelay(ctx, min(time.Until(retryTime), getRemainingTime())) {
+				return nil, errors.Join(err, ctx.Err())
+			}
 		}
 	}
 }
 
-func (c *Client) fetchOnce(ctx context.Context, address *url.URL, maxSize int64) (body []byte, advice retryAdvice, err error) {
+func (c *Client) fetchOnce(ctx context.Context, address *url.URL, maxSize int64) (body []byte, retryDelay time.Duration, err error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address.String(), nil)
 	if err != nil {
-		return nil, advice, err
+		return nil, 0, err
 	}
 	response, err := c.httpClient.Do(request)
 	if err != nil {
-		return nil, advice, err
+		return nil, 0, err
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
 		explanation, _ := io.ReadAll(io.LimitReader(response.Body, 1000))
 		if response.StatusCode == http.StatusNotFound {
-			return nil, advice, ErrNotPublished
+			return nil, 0, ErrNotPublished
 		}
 		if location := response.Header.Get("Location"); location != "" {
 			explanation = []byte("redirect to " + location)
 		}
-		advice = retryAdvice{parseRetryDelay(response), response.StatusCode == http.StatusTooManyRequests}
-		return nil, advice, fmt.Errorf("GET %s: status %d: %q",
+		return nil, parseRetryDelay(response), fmt.Errorf("GET %s: status %d: %q",
 			address.Redacted(), response.StatusCode, bytes.TrimSpace(explanation))
 	}
 	buffer := bytes.NewBuffer(make([]byte, 0, min(response.ContentLength, maxPreallocation)+bytes.MinRead))
 	if response.ContentLength <= maxSize {
 		if _, err := buffer.ReadFrom(io.LimitReader(response.Body, maxSize+1)); err != nil {
-			return nil, advice, fmt.Errorf("GET %s: %w", address.Redacted(), err)
+			return nil, 0, fmt.Errorf("GET %s: %w", address.Redacted(), err)
 		}
 	}
 	if max(response.ContentLength, int64(buffer.Len())) > maxSize {
-		return nil, advice, fmt.Errorf("GET %s: response is larger than the limit of %d bytes", address.Redacted(), maxSize)
+		return nil, 0, fmt.Errorf("GET %s: response is larger than the limit of %d bytes", address.Redacted(), maxSize)
 	}
-	return buffer.Bytes(), advice, nil
+	return buffer.Bytes(), 0, nil
 }
 
 // ListRounds returns the collector's rounds, oldest first. States and reasons contain only printable characters.

@@ -71,12 +71,6 @@ func (b *progressBody) endRequest() {
 	b.cancel(nil)
 }
 
-// retryAdvice says when to repeat a request. The zero value stands for a final response.
-type retryAdvice struct {
-	delay       time.Duration
-	isRateLimit bool
-}
-
 // parseRetryDelay returns how long to wait before repeating a request, or 0 if the response's status is final.
 func parseRetryDelay(response *http.Response) time.Duration {
 	if response.StatusCode != http.StatusServiceUnavailable && response.StatusCode != http.StatusTooManyRequests {

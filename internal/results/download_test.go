@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -93,8 +94,8 @@ func TestOnlyAStalledDownloadTimesOut(t *testing.T) {
 func TestRequestsOutlastARateLimit(t *testing.T) {
 	for period, formatDelay := range map[time.Duration]func(time.Time) string{
 		10 * time.Second: func(time.Time) string { return "" },
-		time.Minute:      func(time.Time) string { return "60" },
-		2 * time.Minute:  func(next time.Time) string { return next.UTC().Format(http.TimeFormat) },
+		20 * time.Second: func(time.Time) string { return "20" },
+		25 * time.Second: func(next time.Time) string { return next.UTC().Format(http.TimeFormat) },
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			var mutex sync.Mutex
@@ -108,6 +109,10 @@ func TestRequestsOutlastARateLimit(t *testing.T) {
 				}
 				delay := formatDelay(next)
 				mutex.Unlock()
+				if status == http.StatusOK {
+					// The requests that have woken with this one are refused before it succeeds.
+					time.Sleep(time.Second)
+				}
 				fmt.Fprintf(connection, "HTTP/1.0 %d X\r\nRetry-After: %s\r\n\r\n", status, delay)
 			})
 			var group sync.WaitGroup
@@ -124,7 +129,7 @@ func TestRequestsOutlastARateLimit(t *testing.T) {
 }
 
 func TestPermanentRefusalEndsARequest(t *testing.T) {
-	for delay, expectedCount := range map[string]int64{"1": 31, "60": 3, "86400": 1} {
+	for delay, expectedCount := range map[string]int64{"1": 31, "20": 2, "60": 1, "86400": 1} {
 		synctest.Test(t, func(t *testing.T) {
 			var requestCount atomic.Int64
 			_, err := newPipeClient(t, func(connection io.Writer) {
@@ -140,17 +145,18 @@ func TestPermanentRefusalEndsARequest(t *testing.T) {
 }
 
 func TestSilentOrBusyServerEndsARequestWithin30Seconds(t *testing.T) {
-	for _, delay := range []string{"", "1", "20", "40", "300"} {
+	for _, response := range []string{"", "503 1", "503 20", "503 40", "503 300", "429 1", "429 20", "429 40", "429 300"} {
+		status, delay, _ := strings.Cut(response, " ")
 		synctest.Test(t, func(t *testing.T) {
 			start := time.Now()
 			_, err := newPipeClient(t, func(connection io.Writer) {
 				if delay == "" {
 					time.Sleep(time.Hour)
 				}
-				fmt.Fprintf(connection, "HTTP/1.0 503 X\r\nRetry-After: %s\r\n\r\n", delay)
+				fmt.Fprintf(connection, "HTTP/1.0 %s X\r\nRetry-After: %s\r\n\r\n", status, delay)
 			}).ListRounds(t.Context())
 			if elapsed := time.Since(start); err == nil || elapsed > 30*time.Second {
-				t.Errorf("Retry-After %q gives the error %v after %s of simulated time, expected one within 30s", delay, err, elapsed)
+				t.Errorf("status and Retry-After %q give the error %v after %s of simulated time, expected one within 30s", response, err, elapsed)
 			}
 		})
 	}

@@ -8,8 +8,8 @@
 
 **Fix.** One timeout of 30 s applies to silence and to retries. A delay that would pass it fails at once, and the error names it. An empty `--round`, `--from` or `--to` is refused.
 
-**Not chosen.** The same limit for status 429. A series behind a limit of one request per minute would fail again, although it makes progress. That status keeps two retries of up to five minutes.
+The first fix exempted status 429, with two retries of up to five minutes, so the promise stayed broken. That exemption is gone. A delay of over 30 s fails at once. A shorter one is waited for until no request has succeeded for 30 s, because requests that wake together are refused before the admitted one has finished.
 
-**Cost.** A server that stalls for 30 to 60 s now fails the command.
+**Cost.** A server that stalls for 30 to 60 s now fails the command, and so does a rate limit that asks for a longer pause. `TestRequestsOutlastARateLimit` therefore has periods of 20 and 25 s instead of 60 and 120 s.
 
 **Test.** `TestSilentOrBusyServerEndsARequestWithin30Seconds`.
