@@ -142,13 +142,19 @@ func (l *Ledger) requestHalfOfKeepers(generation *network.Generation, request *p
 	for _, keeper := range generation.Keepers {
 		nodes, minCount := l.listUsableNodes(keeper.PublicKey)
 		var endpoints []network.Collector
+		var pollErrors []error
 		for _, p := range nodes {
 			// An unresponsive node would delay the next attempt until the timeout.
 			if p.sync.LastError == nil {
 				endpoints = append(endpoints, p.Collector)
+			} else {
+				pollErrors = append(pollErrors, fmt.Errorf("the poll of node %d has failed: %w", p.Slot, p.sync.LastError))
 			}
 		}
 		node.RequestQuorum(l.env, endpoints, request, timeout, minCount, mergeAnswer, func(_ []*protocol.Evidence, err error) {
+			if err != nil {
+				err = fmt.Errorf("%s has not stored the set: %w", keeper.Name, errors.Join(append(pollErrors, err)...))
+			}
 			if isDecided, err := recordOutcome(err); isDecided {
 				done(err)
 			}

@@ -51,3 +51,17 @@ func TestLateDisputeOfACachedRoundSurvivesARestartAndReachesAnEmptyNode(t *testi
 		}
 	}
 }
+
+func TestPendingSetThatIsNotStoredNamesTheKeepersThatAreDown(t *testing.T) {
+	c := newCluster(t, 1)
+	round := c.peers.BuildRound(t, roundID)
+	assert.RequireNoError(t, c.nodes[0].Merge(&protocol.Evidence{Round: roundID, Descriptor: &round.Signed}))
+	c.findNode("keeper-1/0").isDown, c.findNode("keeper-2/0").isDown = true, true
+	c.runFor(3 * time.Second)
+	var err error
+	c.nodes[0].StorePendingSet(roundID, protocol.PendingSet{Descriptor: round.Digest, Conflicts: []int{0}}, func(outcome error) { err = outcome })
+	c.runFor(time.Second)
+	for _, name := range []string{"keeper-1", "keeper-2"} {
+		assert.ExpectError(t, err, name+" has not stored the set: the poll of node 0 has failed")
+	}
+}

@@ -28,7 +28,7 @@ func RequestQuorum[Response any](runtime Runtime, peers []network.Collector, req
 	if isDone {
 		var err error
 		if neededCount > 0 {
-			err = fmt.Errorf("%d responses are needed from %d known nodes", neededCount, len(peers))
+			err = fmt.Errorf("too few nodes are available: %d, of at least %d", len(peers), neededCount)
 		}
 		runtime.Go(func() {
 			done(make([]*Response, len(peers)), err)

@@ -158,6 +158,12 @@ func (t *Tally) findOutageEnd(r *round, timing ledger.Timing) (end time.Time, is
 	return end, isOver && !lacksShardMajority(c.round, unreachable)
 }
 
+// mayKeepReportsOut reports whether an outage of findOutageEnd lasts, or has ended too recently for every relay's retry.
+func (t *Tally) mayKeepReportsOut(r *round, timing ledger.Timing) bool {
+	outageEnd, isOver := t.findOutageEnd(r, timing)
+	return !isOver || r.collection.isWaitingForKeeper() || t.env.Now().Before(outageEnd.Add(r.collection.round.Measurement.Schedule.ReportGrace/4))
+}
+
 // lacksShardMajority reports whether the given slots are most of those that store some shard.
 func lacksShardMajority(round *protocol.Round, failingSlots []int) bool {
 	for index := 0; index < round.ShardCount && len(failingSlots) > 1; index++ {

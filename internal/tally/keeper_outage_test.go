@@ -1,6 +1,7 @@
 package tally_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -127,4 +128,24 @@ func TestCoordinatorLearnsOfASiblingsWaitAtTheDeadline(t *testing.T) {
 	c.advanceBy(2 * time.Second)
 	c.sendReports(0x80)
 	c.requireTotal(0xff)
+}
+
+// Each relay's report waits for the last keeper's tag, from the round's end until its expiry.
+func TestRoundThatIsLostToAKeeperBlamesNoRelay(t *testing.T) {
+	f := newDescribedFixture(t)
+	f.advanceTo(f.round.Times.GetEndTime())
+	f.tamper = func(keeperIndex int, answer protocol.Message) protocol.Message {
+		if keeperIndex == nodetest.KeeperCount-1 {
+			return nil
+		}
+		return answer
+	}
+	for index, contribution := range f.contributions {
+		f.sendEnrollment(index, contribution.Enrollment)
+	}
+	f.advanceTo(f.round.Times.GetExpiryTime().Add(time.Second))
+	info := f.tally.GetLedger().BuildRoundInfo(f.tally.GetLedger().Get(roundID))
+	if !strings.Contains(info.Reason, "keeper-2 did not answer tally") || strings.Contains(info.Reason, "relays") || info.Participation != nil {
+		t.Errorf("the reason is %q with the participation %v, expected only the keeper's outage", info.Reason, info.Participation)
+	}
 }

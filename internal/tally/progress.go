@@ -331,13 +331,17 @@ func selectRelays(flags []relayFlags, isSelected func(relayFlags) bool) (inclusi
 func isIncluded(flags relayFlags) bool { return flags&(flagIncluded|flagConflicted) == flagIncluded }
 
 // recordParticipation gives the ledger the counts of the first threshold that prevents a result, or else of all relays.
-// A restarted node gives none until it has loaded its shards, because it would omit confirmed reports.
+// A restarted node gives none until it has loaded its shards, because it would omit confirmed reports. Nor is there a count
+// while the collectors may be keeping reports out, since it would blame the relays.
 func (t *Tally) recordParticipation(r *round, entry *ledger.Entry, timing ledger.Timing) {
 	c := r.collection
 	inclusions, _ := selectRelays(t.mergeProgress(r, timing), isIncluded)
 	if entry.Proposal != nil && len(entry.Proposal.Inclusions) == len(inclusions) {
 		inclusions = entry.Proposal.Inclusions
 	} else if slices.ContainsFunc(c.shards, func(s *shard) bool { return s != nil && !s.hasLoadedRecords() }) {
+		return
+	} else if r.coordinator.pending == nil && t.mayKeepReportsOut(r, timing) {
+		t.ledger.SetParticipation(c.round.ID, protocol.Participation{})
 		return
 	}
 	thresholds, err := c.round.GetThresholds(c.roster.Roster)

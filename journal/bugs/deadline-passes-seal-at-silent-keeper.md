@@ -10,4 +10,4 @@
 
 **Cost.** A slow keeper delays the result. A seal from the last second before the deadline can still be excluded.
 
-**Test.** `TestSealThatWaitsForASilentKeeperMovesTheDeadline`.
+**Test.** `TestSealThatWaitsForASilentKeeperMovesTheDeadline`. `TestSealAdvancesTheQueueThatMovesTheDeadline` shows that a queue of seals moves it too, and that each relay's seal counts once.
