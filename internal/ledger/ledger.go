@@ -46,6 +46,8 @@ type Ledger struct {
 	runSecret string
 	// openedAt is the uptime of Open.
 	openedAt time.Duration
+	// witnessStart is the uptime since which this run has lost no evidence. mutex guards it.
+	witnessStart time.Duration
 	// The generations in generationState change only while mutex and all roundMutexes are held.
 	generationState atomic.Pointer[generationState]
 
@@ -131,6 +133,7 @@ func Open(env *node.Environment) *Ledger {
 		env.Exit(fmt.Errorf("%w: restore the previous file", err))
 	}
 	l.openedAt = env.GetUptime()
+	l.witnessStart = l.openedAt
 	l.restoreRanges()
 	l.restoreUsage()
 	env.LoadOrExit(MembershipsName, &l.memberships)

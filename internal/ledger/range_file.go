@@ -11,8 +11,8 @@ import (
 // RangesName is the file of the store that holds the ranges. A backup copies it before the records.
 const RangesName = "ranges"
 
-// storedHistory is the content of RangesName. The file omits the periods of closed rounds, which their records cover, so
-// that the period of a lost or corrupt record is unknown.
+// storedHistory is the content of RangesName. The file calls no period of a stored round complete, and none of a closed one
+// searched. Their records say that, so the period of a lost or corrupt record is unknown.
 type storedHistory struct {
 	protocol.History
 	// IsRestored is set if the state directory stems from a backup.
@@ -53,7 +53,7 @@ func (l *Ledger) saveRangesIfDue() {
 	l.savedHistory = l.history.History
 	stored := l.history
 	closed := listPeriods(l.entries, true)
-	stored.Complete = stored.Complete.Subtract(closed)
+	stored.Complete = stored.Complete.Subtract(closed).Subtract(listPeriods(l.entries, false))
 	stored.Searched = stored.Searched.Subtract(closed)
 	l.env.Go(func() {
 		if err := l.env.Store.Write(RangesName, codec.Encode(stored)); err != nil {

@@ -114,7 +114,7 @@ func (l *Ledger) updateRanges() {
 		return
 	}
 	// Both corrections apply if the agreed time has been ahead.
-	l.history.StartedAt = l.convertUptime(l.openedAt)
+	l.history.StartedAt = l.convertUptime(l.witnessStart)
 	l.history.CreatedAt = min(cmp.Or(l.history.CreatedAt, protocol.EndOfTime), l.history.StartedAt)
 	l.removeRanges(protocol.NewRange(now.Unix(), protocol.EndOfTime))
 

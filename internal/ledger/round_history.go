@@ -26,7 +26,7 @@ func (l *Ledger) GetHistoryOf(entry *Entry) RoundHistory {
 	lastSecond := entry.Times.End - 1
 	createdAt := cmp.Or(l.history.CreatedAt, protocol.EndOfTime)
 	history := RoundHistory{HasNewState: createdAt > lastSecond, IsSearched: l.history.Searched.Contains(lastSecond)}
-	history.IsWitnessed = l.history.Complete.Contains(lastSecond) || l.convertUptime(l.openedAt) <= lastSecond && !history.HasNewState
+	history.IsWitnessed = l.history.Complete.Contains(lastSecond) || l.convertUptime(l.witnessStart) <= lastSecond && !history.HasNewState
 	// Every collector has the certificate of a published round, but not every one has its result.
 	if !history.IsWitnessed && !entry.IsCertified() {
 		sets := l.listCollectorRanges(entry.Network, l.bindWitnessRule(listWitnessedByProcess))

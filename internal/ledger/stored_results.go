@@ -24,6 +24,8 @@ func (l *Ledger) loadOutcomeFile(directory string, id protocol.RoundID) ([]byte,
 	defer l.mutex.Unlock()
 	if entry := l.findEntry(id); entry != nil {
 		l.removeRanges(getPeriod(entry.Times))
+		// As after a restart, the node's lack of a certificate shows nothing about the time before.
+		l.witnessStart, l.history.StartedAt = l.env.GetUptime(), 0
 	}
 	l.removeEntries(func(entry *Entry) bool { return entry.ID == id })
 	for _, peer := range l.peers {
