@@ -42,6 +42,8 @@ var (
 	bootLimitProblem        = NewProblem("reboot less often", "the machine has had %d boots or more in the round", maxBootCount)
 	missingReadingProblem   = NewProblem("check that the tally is reachable",
 		"the relay had no reading of the collectors' time before the round")
+	possibleRevertProblem = NewProblem("keep the machine running, and stop the daemon and the relay before a snapshot or a suspension",
+		"this machine was stalled, suspended or reverted to a snapshot for more than %s at a time", convertDuration(maxStall))
 )
 
 // FormatSource returns the NAME of a source's NAME@KEY for a message.

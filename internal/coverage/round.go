@@ -16,6 +16,11 @@ type Schedule struct {
 
 func (s Schedule) getDuration() int64 { return s.End - s.Start }
 
+// computeOverlap returns the part of the time between two collectors' times that is in the round. It is negative if there is none.
+func (s Schedule) computeOverlap(from, until int64) int64 {
+	return min(until, s.End) - max(from, s.Start)
+}
+
 // Round is the progress of the sources in one round. It is saved and discarded only together with the round's vector.
 type Round struct {
 	Schedule `cbor:"-"`

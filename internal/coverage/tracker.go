@@ -87,6 +87,10 @@ type Tracker struct {
 	Timeline Timeline `cbor:"timeline"`
 	// Latest has the valid heartbeat of each declared source that has arrived last.
 	Latest map[string]Heartbeat `cbor:"latest"`
+	// Absences and UptimeOffsets are ordered by age. SuspendedUntil is the collectors' time that has shown the latest suspension.
+	Absences       []absence      `cbor:"absences,omitempty"`
+	UptimeOffsets  []uptimeOffset `cbor:"uptime_offsets,omitempty"`
+	SuspendedUntil int64          `cbor:"suspended_until,omitempty"`
 
 	// RunningSince is the uptime since which the relay has not been stopped or paused.
 	RunningSince int64 `cbor:"-"`
@@ -129,6 +133,8 @@ func (t *Tracker) SetOrigin(round *Round, origin Instant) {
 func (t *Tracker) AddReading(sentAt, collectorTime int64) {
 	now := t.Timeline.GetNow()
 	t.Timeline.addReading(reading{SentAt: sentAt, ReceivedAt: now.Uptime, Time: collectorTime, WallTime: t.Timeline.WallTime})
+	// A time that was ahead must not cost the rounds until then.
+	t.SuspendedUntil = min(t.SuspendedUntil, collectorTime)
 	for _, round := range t.rounds {
 		round.HasEnded = round.HasEnded || min(collectorTime, t.Timeline.WallTime) >= round.End
 		if collectorTime < round.End {
@@ -143,15 +149,6 @@ func (t *Tracker) AddReading(sentAt, collectorTime int64) {
 	}
 }
 
-// AddStall charges the time between two collectors' times, less maxFrameCoverage, to each round without sources.
-func (t *Tracker) AddStall(from, until int64) {
-	for _, round := range t.rounds {
-		if len(round.Sources) == 0 {
-			round.Stalled += max(min(until, round.End)-max(from, round.Start)-maxFrameCoverage, 0)
-		}
-	}
-}
-
 // applyReadings keeps in round what it needs of the readings around its start, which the timeline may forget.
 func (t *Tracker) applyReadings(round *Round) {
 	if !t.Timeline.HasReading() {
@@ -160,6 +157,9 @@ func (t *Tracker) applyReadings(round *Round) {
 	b := t.Timeline.getBoot()
 	reading := b.Readings[len(b.Readings)-1]
 	round.LatestReading = reading.Time
+	if round.EndedBy == nil && round.Start < t.SuspendedUntil {
+		round.suspectRevert()
+	}
 	received := t.Timeline.computeAnchor(Instant{b.ID, reading.ReceivedAt}, round.getDuration())
 	if round.Reference == nil || reading.Time < round.Start && !round.HasStarted {
 		round.Reference = &received
@@ -213,6 +213,7 @@ func (t *Tracker) AcceptHeartbeat(c *Connection, h Heartbeat) (isAdded bool) {
 	if h.Sequence == 0 && c.predecessor.exists() {
 		t.Timeline.confirmOrder(c.predecessor.Instant, h.Instant)
 	}
+	t.checkSilence(c, h)
 	for _, round := range t.rounds {
 		source := round.Sources[h.Source]
 		isOpen := source != nil && !source.isComplete()
@@ -265,6 +266,7 @@ func (t *Tracker) DateHeartbeat(c *Connection) {
 	if !h.exists() {
 		return
 	}
+	t.checkSilence(c, h)
 	for _, round := range t.rounds {
 		t.recordCut(round.Start, c)
 		t.recordCut(round.End, c)

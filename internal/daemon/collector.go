@@ -19,6 +19,7 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/status"
 	"github.com/kalvane/kalcount/internal/status/ledgerstatus"
+	"github.com/kalvane/kalcount/internal/system"
 	"github.com/kalvane/kalcount/internal/tally"
 	"github.com/kalvane/kalcount/internal/transport/peerserver"
 	"github.com/kalvane/kalcount/internal/web"
@@ -44,6 +45,7 @@ func (d *daemon) startCollector(ctx context.Context) (node.Machine, error) {
 		d.environment.CountReceivedBytes = func(peer identity.PublicKey) int { return server.CountReceivedBytes(peer) }
 		// One round's reports and the next one's enrollments can wait at once, and other requests need sockets too.
 		d.environment.MaxQueuedUploads = max(d.descriptors.Relays/3, 1)
+		d.environment.RawClock = system.OpenRawClock(d.logger)
 		tallyMachine := tally.New(d.environment)
 		machine = tallyMachine
 		getPollSchedule = tallyMachine.GetPollSchedule

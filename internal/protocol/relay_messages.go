@@ -85,7 +85,8 @@ type Status struct {
 	Incarnation uint64 `cbor:"incarnation"`
 	// Time is in Unix milliseconds. It follows the median of the collectors' clocks.
 	Time int64 `cbor:"time"`
-	// MayBeStale is TimeResponse.MayBeStale.
+	// Uptime and MayBeStale are those of a TimeResponse.
+	Uptime      int64                 `cbor:"uptime,omitempty"`
 	MayBeStale  bool                  `cbor:"may_be_stale,omitempty"`
 	Successors  []*network.Generation `cbor:"successors,omitempty"`
 	Descriptors []SignedDescriptor    `cbor:"descriptors,omitempty"`
@@ -180,4 +181,7 @@ type TimeResponse struct {
 	Time int64 `cbor:"time"`
 	// MayBeStale is set if no recent votes confirm Time, so that a pause of the node's machine can have gone unnoticed for any time.
 	MayBeStale bool `cbor:"may_be_stale,omitempty"`
+	// Uptime is the milliseconds of the node's raw clock in its run Incarnation, or 0. It can stop, but is never set.
+	Incarnation uint64 `cbor:"incarnation,omitempty"`
+	Uptime      int64  `cbor:"uptime,omitempty"`
 }

@@ -105,7 +105,7 @@ func (r *Relay) restore() {
 			r.resumed.savedAt = r.tracker.GetNow().GetEstimate() / 1000
 		}
 	}
-	r.tracker.Timeline.Start(coverage.Instant{Boot: r.env.RawClock.BootID, Uptime: r.readMachineUptime()}, r.env.Now().UnixMilli())
+	r.tracker.Start(coverage.Instant{Boot: r.env.RawClock.BootID, Uptime: r.readMachineUptime()}, r.env.Now().UnixMilli())
 	r.clock.start = r.tracker.Timeline.GetNow()
 	r.history.Revocations = map[string]revocation{}
 	r.expectDescriptors()

@@ -59,8 +59,7 @@ func (r *Relay) observeClock() time.Time {
 	uptime := r.env.GetUptime()
 	if pause := uptime - r.clock.observedAt; pause > stepInterval+pauseThreshold {
 		// A revert to a memory snapshot with which all clocks advance looks like a pause, also one that SIGCONT ends.
-		until := r.clock.now.GetEstimate()
-		r.tracker.AddStall(until-pause.Milliseconds(), until)
+		r.tracker.AddStall(pause.Milliseconds())
 		r.clock.interruptedAt, r.clock.resumedAt = uptime, after
 		r.expectDescriptors()
 	}
@@ -78,6 +77,9 @@ func (r *Relay) convertToWallTime(collectorTime time.Time, presentTime int64) ti
 func (r *Relay) recordReading(response *protocol.TimeResponse, sentAt int64) {
 	r.observeClock()
 	if response.Time > 0 && response.Time < coverage.Unbounded {
+		if response.Uptime > 0 && response.Uptime < coverage.Unbounded {
+			r.tracker.CompareUptime(sentAt, response.Time, response.Incarnation, response.Uptime)
+		}
 		r.tracker.AddReading(sentAt, response.Time)
 		if !response.MayBeStale {
 			r.tracker.ApplySustainedReadings()

@@ -20,12 +20,13 @@ func newLongRoundFixture(t *testing.T) *fixture {
 	return f
 }
 
-// revertMemory gives the relay the state of second from, with clocks that show second until. A second fixture runs the lost
-// execution, of which only the tally's state remains.
+// revertMemory gives the relay the state of second from, with clocks that show second until. Its daemon's log is sent again. A second
+// fixture runs the lost execution, of which only the tally's state remains.
 func (f *fixture) revertMemory(t *testing.T, from, until float64) {
 	lost := newLongRoundFixture(t)
 	lost.advanceTo(until)
-	f.pauseMachine(from, until)
+	f.advanceTo(from)
+	f.pauseRelay(func() { f.advanceTo(until) })
 	f.tally.nodes[0].sequences = lost.tally.nodes[0].sequences
 }
 
@@ -53,7 +54,7 @@ func TestTallyWitnessesARevertBeyondTheAllowance(t *testing.T) {
 			f.restartCleanly()
 			f.isCutOff = false
 		}, conflict},
-		"pause": {func(_ *testing.T, f *fixture) { f.pauseMachine(200, 320) }, 480},
+		"pause": {func(_ *testing.T, f *fixture) { f.advanceTo(200); f.pauseRelay(func() { f.advanceTo(320) }) }, 600},
 		"restarts of the relay and of the tally": {func(_ *testing.T, f *fixture) {
 			f.advanceTo(200)
 			f.restartCleanly()

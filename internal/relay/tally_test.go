@@ -54,6 +54,8 @@ type mockNode struct {
 	latency, reportLatency time.Duration
 	// answerDelay is the part of latency that follows the reading of the time.
 	answerDelay time.Duration
+	// uptimeOffset is what the node's uptime has gained on the true time.
+	uptimeOffset time.Duration
 	// The node grants no upload before grantAt. Its queue has not moved since blockedAt, unless that is zero.
 	grantAt, blockedAt time.Time
 	// isReceiving makes the node show the progress of an upload, even if it is unresponsive.
@@ -103,6 +105,11 @@ func (n *mockNode) restart() {
 	clear(n.sequences)
 }
 
+// readUptime gives each incarnation another origin.
+func (n *mockNode) readUptime(now time.Time) int64 {
+	return (now.Sub(roundID.Time()) - n.answerDelay + n.uptimeOffset + time.Duration(n.incarnation%997+1)*time.Hour).Milliseconds()
+}
+
 func (n *mockNode) recordSequence(request protocol.SequenceRequest) (isAccepted bool) {
 	n.sequences[request.Round] = max(n.sequences[request.Round], request.Sequence)
 	return n.sequences[request.Round] == request.Sequence
@@ -130,7 +137,10 @@ func (m *mockTally) answer(node *mockNode, request protocol.Message, now time.Ti
 		if !node.recordSequence(request.Sequence) {
 			return protocol.Refuse(protocol.Conflict, "a higher sequence number")
 		}
-		return &protocol.TimeResponse{Time: now.Add(m.timeOffset - node.answerDelay).UnixMilli(), MayBeStale: m.news.MayBeStale}
+		return &protocol.TimeResponse{
+			Time: now.Add(m.timeOffset - node.answerDelay).UnixMilli(), MayBeStale: m.news.MayBeStale,
+			Incarnation: node.incarnation, Uptime: node.readUptime(now),
+		}
 	case *protocol.TableRequest:
 		return m.answerTableRequest(node, request)
 	case *protocol.UploadRequest:
@@ -182,6 +192,7 @@ func (m *mockTally) answerStatus(node *mockNode, request *protocol.StatusRequest
 	status := m.news
 	status.Incarnation = node.incarnation
 	status.Time = now.Add(m.timeOffset - node.answerDelay).UnixMilli()
+	status.Uptime = node.readUptime(now)
 	for _, held := range request.Rounds {
 		chain := m.chains[held.Round]
 		includedEnrollment, hasResult := m.includedEnrollments[held.Round]

@@ -24,7 +24,7 @@ func (s *simulator) canReport(r *relayIdentity, round *observedRound) bool {
 	isLate := intervals.overlaps(unavailable, lastReportFrom, expiry) || awaitedSources.overlaps(anyEffect, lastReportFrom, expiry)
 	if r.isBlocked || !round.roster.HasRelay(r.key.Public()) || intervals.overlaps(stateLost|stateReverted, enrollAt-time.Second, sealedBy) ||
 		isClockWrongAt(start) || isClockWrongAt(end) || r.hasBrokenChain(start, end) || !s.hasEnoughSources(r, start, end) ||
-		round.result == nil && isLate {
+		s.hasLongRevert(r, start, end) || round.result == nil && isLate {
 		return false
 	}
 	deliveredAt, isDelivered := s.observations.deliveries[delivery{r.host, round.Digest}]

@@ -125,6 +125,8 @@ type relayIdentity struct {
 	daemonCount int
 	// hiddenReverts lists the time lost in each revert to a memory image with which the clocks have advanced.
 	hiddenReverts intervalList
+	// reverts lists the time lost in each revert of the whole machine, with any clocks.
+	reverts intervalList
 	// reservedUntil keeps further faults from the relay.
 	reservedUntil time.Duration
 	// commits holds the batches whose outcome is committed.

@@ -21,9 +21,7 @@ var relayFaults = append([]fault{
 	newRelayFault("relay crash with its daemons", isContinuous, (*host).crashMachine),
 	newRelayFault("relay crash after a late enrollment", nil, (*host).crashAfterLateEnrollment),
 	newRelayFault("relay memory snapshot", func(h *host) bool { return h.process != nil }, (*host).revertMemory),
-	newRelayFault("relay memory snapshot with advancing clocks", isContinuous, func(h *host) {
-		h.identity.recordHiddenRevert(h.simulator.now, h.simulator.now+h.loseExecution())
-	}),
+	newRelayFault("relay memory snapshot with advancing clocks", isContinuous, (*host).revertMemoryWithAdvancingClocks),
 	newRelayFault("relay disk wipe", nil, func(h *host) { h.wipeDisk(h.simulator.drawOutage()) }),
 	newRelayFault("relay old disk", nil, (*host).revertState),
 	newRelayFault("relay corrupt disk", nil, (*host).corruptFile),
@@ -177,6 +175,7 @@ func (h *host) loseExecution() time.Duration {
 	s := h.simulator
 	duration := time.Second + s.drawDuration(0, drawElement(s, []time.Duration{4 * time.Second, s.schedule.RoundDuration})).Truncate(time.Second)
 	h.pause(duration)
+	h.identity.reverts = append(h.identity.reverts, &faultInterval{effect: stateReverted, from: s.now, to: s.now + duration})
 	h.revertedUntil, h.identity.reservedUntil = s.now+duration, s.now+duration
 	for _, d := range h.daemons {
 		if d != nil {
@@ -188,6 +187,10 @@ func (h *host) loseExecution() time.Duration {
 
 func (r *relayIdentity) recordHiddenRevert(from, to time.Duration) {
 	r.hiddenReverts = append(r.hiddenReverts, &faultInterval{effect: stateReverted, from: from, to: to})
+}
+
+func (h *host) revertMemoryWithAdvancingClocks() {
+	h.identity.recordHiddenRevert(h.simulator.now, h.simulator.now+h.loseExecution())
 }
 
 // revertMemory is loseExecution with clocks that stand still. The wall clock is corrected by a step, at once or later, or by a slew.

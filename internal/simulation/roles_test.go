@@ -37,6 +37,7 @@ func (p *process) startRole() {
 		p.server = machine
 		p.ledger = machine.GetLedger()
 	case tallyRole:
+		env.RawClock = p.getRawClock()
 		machine := tally.New(env)
 		p.machine = machine
 		p.server = machine

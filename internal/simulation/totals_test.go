@@ -142,6 +142,7 @@ func (s *simulator) checkRelayTotal(round *observedRound, reporter *process) {
 		}
 	}
 	s.checkDisputeCause(round, reporter.identity)
+	s.checkReverts(round, reporter.identity)
 	if reporter.identity.usesAdapter && len(foreign) > 0 {
 		s.reportWrongTotal("%s has the events of the adapter of %s at %v", round, reporter.identity.name, slices.SortedFunc(maps.Keys(foreign), cmp.Compare))
 	}

@@ -132,7 +132,7 @@ func (t *Tally) answerSequence(peer identity.PublicKey, request *protocol.Sequen
 		return new(protocol.TimeResponse)
 	}
 	t.renewPoll(peer, now)
-	return &protocol.TimeResponse{Time: now.UnixMilli(), MayBeStale: !t.ledger.HasRecentClockVotes()}
+	return t.buildTimeResponse(now)
 }
 
 func (t *Tally) answerTimeRequest(peer identity.PublicKey, request *protocol.TimeRequest) protocol.Message {

@@ -38,6 +38,7 @@ type Tally struct {
 	ledger       *ledger.Ledger
 	audits       *audit.Recorder
 	incarnation  uint64
+	rawStartTime time.Duration
 	buffers      operationBuffers
 	pacer        register.Pacer
 	outages      outageDetector
@@ -84,6 +85,9 @@ func New(env *node.Environment) *Tally {
 	monitoredEnv.Store = store
 	evidence := ledger.Open(&monitoredEnv)
 	t := &Tally{env: evidence.GetEnvironment(), key: env.Key.Public(), ledger: evidence, incarnation: env.DrawRandom() | 1}
+	if env.RawClock.Read != nil {
+		t.rawStartTime = env.RawClock.Read()
+	}
 	t.outages.store = store
 	t.audits = audit.NewRecorder(evidence)
 	t.uploads = grant.NewQueue(t.env)
