@@ -63,6 +63,10 @@ func (s *simulator) planRestores() {
 // sendNoticeOfCopy sends a conflict notice for the latest round that has ended, until its final answer or the time stopsAt.
 func (s *simulator) sendNoticeOfCopy(relay *relayIdentity, stopsAt time.Duration) {
 	id := protocol.RoundID(firstStart.Add(floorTime(s.now, s.schedule.RoundDuration) - s.schedule.RoundDuration).Unix())
+	s.sendConflictNotice(relay, id, stopsAt)
+}
+
+func (s *simulator) sendConflictNotice(relay *relayIdentity, id protocol.RoundID, stopsAt time.Duration) {
 	p := relay.host.process
 	if p == nil || s.now >= stopsAt || s.observations.findRound(id) == nil {
 		return
@@ -70,7 +74,7 @@ func (s *simulator) sendNoticeOfCopy(relay *relayIdentity, stopsAt time.Duration
 	tally := s.generations[0].Tally.WithAddress(drawElement(s, s.collectors[0].nodes).address)
 	p.Call(tally, &protocol.ConflictNotice{Round: id}, time.Second, func(answer protocol.Message, _ error) {
 		if refusal, isRefusal := answer.(*protocol.Refusal); isRefusal && refusal.Code == protocol.Unavailable {
-			s.runAfter(50*time.Millisecond, func() { s.sendNoticeOfCopy(relay, stopsAt) })
+			s.runAfter(50*time.Millisecond, func() { s.sendConflictNotice(relay, id, stopsAt) })
 		}
 	})
 	relay.host.addInterval(stateLost, convertTick(id), s.now)
