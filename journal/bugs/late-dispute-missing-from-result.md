@@ -1,25 +1,46 @@
-# Open: a result's file lacks the flag of a copy that the tally knew before most votes
+# A result's file lacks the flag of a copy that the tally knew before most votes
 
-Found by an independent model, checking the proof of [a limit](copy-reaches-tally-after-closing.md).
+**Verdict: part of a [proven limit](copy-reaches-tally-after-closing.md),** which awaits its check. Flagging such a copy would give a round two files where it now has one.
 
-**How it shows.** Keeper 0 has voted, and half of the keepers or more have not, as during an outage. A copy of an included relay then sends its conflict notice. The site and `results` show a late dispute. The result's file, and so `verify`, show no `disputed` flag.
+Found by an independent model, checking the first proof of that limit.
+
+**How it shows.** Keeper 0 has voted, and half of the keepers or more have not, as during an outage. A copy of an included relay then sends its conflict notice. The site and `results` show a late dispute. The result's file has no `disputed` flag.
 
 **Cause.** Each vote signs the proposal with its flags, and a keeper votes once. The total could not change in any case, because keeper 0 has erased its key.
 
-**Why it is no limit.** The proof needs an execution in which the result is published already, and those keepers have forgotten their votes. That takes old `round-keys/` at half of the keepers or more, which is outside the fault model.
+## The proof
 
-**Rule that would fix it** (not built). The keepers agree on the flags apart from the set, by a majority. Votes that name different flags must then be resolved, so that is a second consensus, with its own messages and a change of the result's format. It would only move the edge from the first vote to the majority's.
+The brief promises one result, byte for byte, and does not bound the faults. Nothing keeps that promise if every disk is reverted. kalcount keeps it while **any one keeper** has its present `round-keys/`, because a second proposal needs that keeper's vote, and so its key.
+The first proof used only the weaker condition of the threat model, a majority of such keepers, and so began at the majority's vote.
 
-Without a new format, all keepers but the last could sign the same set again with more flags. The last keeper's only vote would keep the result unique while its disk lasts. After its loss, two certificates
-would give one round two files, which is worse than the missing flag. A ballot is also bound to the proposal's digest on three disks.
+Take any protocol that keeps the promise under that condition, and a run without a copy that publishes the file F. Let t be the first moment at which some keeper K has made its last write to `round-keys/` in that run.
 
-**What no design fixes.** A notice that reaches the tally just before the deciding vote, and one just after it, give every party the same messages in the same order. That voter has the history of a round without a copy, and must vote. So only a notice that reaches a majority before their votes could be flagged.
+1. The other keepers are down from t on. A copy's notice reaches the tally, and then they return.
+2. The run goes on, and F is published. Then every machine is reverted to t, except K's `round-keys/`, which has not changed since. The same notice and the same return follow.
 
-**Further attempts,** on paper:
+Every party has the same state and the same messages in both. In the second, the brief forbids any file but F. Publishing nothing would break it too, and in the first it would let any one relay cost all healthy relays the round. So the first publishes F, without the flag.
 
-- The tally adds the flags when it assembles the result, which [every collector now reserves](lost-disk-forgets-reserved-result.md). That is wrong: reservations are in `state/`, which may be old everywhere, and a published round would get a second file.
-- The minority signs again once a majority has voted with more flags. That is safe, but an even number of keepers, or two notices, can split the votes without a majority, so one relay could cost rounds.
-- The tally withholds the result. Any relay could then cost every round.
-- Keeper 0 gets the proposal only while a majority answers. That keeps the running keepers' keys alive in the others' outage.
+In kalcount, t is keeper 0's vote, and the tally [adds flags](copy-reaches-tally-after-closing.md) until exactly then. A further phase would move t to its own first write, and the same two executions would follow that.
 
-**Test.** `TestNoticeBeforeMostKeepersHaveVoted`, expected to fail.
+## The attempt
+
+[The patch](../experiments/majority-decides-disputes.patch) has the best rule that we found, for keepers of one node. The keeper whose vote completes a majority decides the flags. Those before it sign the same set again for each further flag, and those after it wait for its vote. That needs no new format of the result, and cannot split the votes.
+
+| | Today | With the patch |
+|---|---|---|
+| A notice after keeper 0's vote, before the majority's | A late dispute | In the file |
+| Execution 2, simulated with three keepers | The same bytes | **A second result** |
+| Keepers that must keep `round-keys/` for one result | Any one | One of the later half |
+| A later keeper's key, while an earlier keeper other than keeper 0 is down | Is erased | Is kept |
+
+It also leaves the window from the majority's vote on. One result outranks a flag that the list of rounds has anyway, so it is not merged.
+
+**Rejected on paper:**
+
+- The tally adds the flags when it assembles the result, which [every collector reserves](lost-disk-forgets-reserved-result.md). Reservations are in `state/`, which may be old everywhere.
+- The minority signs again once a majority has voted with more flags. We first thought that safe. But only `state/` records the second vote, so one reverted keeper can then tip the majority back.
+- Keeper 0 gets the proposal only while a majority answers. That narrows the window, and keeps the running keepers' keys alive in the others' outage.
+
+**Is `verify` wrong instead?** No. A copy can appear after the publication, so no file can exclude one. `verify` claims only what the signatures prove, and says that later disputes are in `results` and on the site.
+
+**Tests.** `TestNoticeAfterTheFirstVoteGivesNoSecondResultWhileOneKeeperHasItsRoundKeys` runs both executions, and fails with the patch. `TestNoticeBeforeMostKeepersHaveVoted` is expected to fail, and passes with it.
