@@ -65,7 +65,7 @@ func (w *logWriter) Write(data []byte) (int, error) {
 // appendToFile also reports a truncation that has destroyed no event. Otherwise only idle relays would survive one, and
 // inclusion would show load.
 func (w *logWriter) appendToFile(data []byte) error {
-	if w.mustReopen.Swap(false) || w.file == nil {
+	if w.mustReopen.Swap(false) || w.file == nil || w.isReplaced() {
 		// The follower stays in a rotated file until the new one has data.
 		if err := w.openFile(); err != nil && w.file == nil {
 			return err
@@ -91,6 +91,14 @@ func (w *logWriter) appendToFile(data []byte) error {
 	byteCount, err := w.file.Write(data)
 	w.expectedSize = size + int64(byteCount)
 	return errors.Join(sizeErr, err)
+}
+
+// isReplaced reports whether a rotation has created a new log. It may compress and shred the old one before ReopenLog is called. While
+// the path has no file, the rotation may be about to create one.
+func (w *logWriter) isReplaced() bool {
+	pathInfo, pathErr := os.Stat(w.producer.options.LogPath)
+	openInfo, openErr := w.file.Stat()
+	return w.isRegular && pathErr == nil && openErr == nil && !os.SameFile(pathInfo, openInfo)
 }
 
 func (w *logWriter) openFile() error {

@@ -33,7 +33,7 @@ type Options struct {
 	// the relay, instead of counting zero. Default: every type.
 	EventTypes []string
 	// LogPath, if set, makes the client append its stream to this file or pipe, for `kalcount send --follow`. It never connects
-	// to the relay. Call Client.ReopenLog after each rotation.
+	// to the relay. It continues in a new file that a rotation creates. After any other rotation, call Client.ReopenLog.
 	LogPath string
 
 	// Undated is for an adapter, which learns of another program's events only by polling it. The adapter calls

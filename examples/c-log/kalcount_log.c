@@ -64,8 +64,18 @@ static bool is_run_recorded(const struct kalcount_log *log) {
         && memcmp(recorded_run, log->run, RUN_LENGTH) == 0;
 }
 
+/* A rotation may shred the old log before the daemon calls kalcount_reopen_log. While the path has no file, the rotation may be about
+ * to create one. */
+static void reopen_replaced_log(struct kalcount_log *log) {
+    struct stat status;
+    if (stat(log->log_path, &status) == 0 && S_ISREG(status.st_mode) && !is_same_file(log->log_path, log->log_descriptor)) {
+        kalcount_reopen_log(log);
+    }
+}
+
 /* A signal can interrupt a write to a pipe. A failed write needs no report, because its bytes are in the frame's checksum. */
 static void flush_buffer(struct kalcount_log *log) {
+    reopen_replaced_log(log);
     for (size_t offset = 0; offset < log->buffered_size;) {
         ssize_t size = write(log->log_descriptor, log->buffer + offset, log->buffered_size - offset);
         if (size > 0) {
@@ -148,6 +158,7 @@ static bool write_heartbeat(struct kalcount_log *log, bool is_last) {
         start_run(log, true);
         return false;
     }
+    reopen_replaced_log(log);
     off_t size = lseek(log->log_descriptor, 0, SEEK_END);
     bool is_pipe = size < 0 && errno == ESPIPE;
     log->sequence += log->is_frame_lost || (size != log->expected_size && !is_pipe) ? 2 : 1;

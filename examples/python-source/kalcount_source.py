@@ -135,7 +135,7 @@ class LogOutput:
     def is_intact(self) -> bool:
         """Returns False once after a failed write, a truncation, or a write by another program."""
         # A rotated file may be shredded by now.
-        if self.must_reopen:
+        if self.must_reopen or self._is_replaced():
             self._reopen_file()
         status = None if self._descriptor is None else os.fstat(self._descriptor)
         if status and not stat.S_ISREG(status.st_mode):
@@ -146,7 +146,7 @@ class LogOutput:
         return is_intact
 
     def write_block(self, block: bytes) -> None:
-        if self.must_reopen:
+        if self.must_reopen or self._is_replaced():
             self._reopen_file()
         try:
             if self._descriptor is None:
@@ -168,6 +168,14 @@ class LogOutput:
         if self._descriptor is not None:
             os.close(self._descriptor)
             self._descriptor = None
+
+    def _is_replaced(self) -> bool:
+        """Returns whether a rotation has created a new log. It may shred the old one before reopen_log is called."""
+        try:
+            status = None if self._descriptor is None else os.fstat(self._descriptor)
+            return bool(status and stat.S_ISREG(status.st_mode) and not os.path.samestat(status, os.stat(self._path)))
+        except OSError:
+            return False
 
     def _reopen_file(self) -> None:
         """After a failure it goes on in the rotated file, which the follower reads until the new one has data."""

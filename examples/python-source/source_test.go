@@ -269,6 +269,17 @@ os.truncate(log_path + '.shredded', 0)
 assert source.close()`).ExpectComplete(t, firstEvent)
 }
 
+func TestShreddingBeforeReopenLogIsNoLoss(t *testing.T) {
+	t.Parallel()
+	runLogScript(t, `
+source.send_event({"n": 1})
+__import__('shutil').copy(log_path, log_path + '.1')
+os.rename(log_path, log_path + '.shredded')
+open(log_path, "x").close()
+os.truncate(log_path + '.shredded', 0)
+assert source.close()`).ExpectComplete(t, firstEvent)
+}
+
 func TestShortWritesAreContinued(t *testing.T) {
 	t.Parallel()
 	runLogScript(t, `

@@ -288,6 +288,11 @@ func TestCorruptLogBreaksTheChainAndLaterFramesCount(t *testing.T) {
 		"unflushed buffer":          {func(s *scenario) { s.encodeEvent() }, (*scenario).startRun},
 		"overwriting in place":      {func(s *scenario) { s.openLog(s.path, 0) }, writeFrame, writeFrame, writeFrame},
 		"shredding of unread lines": {rotateLog, writeEvent, (*scenario).shredLog, reopenLog},
+		"write between the compression and the shredding": {runPaused(rotateLog, func(s *scenario) {
+			s.requireNoError(exec.Command("gzip", "--keep", s.path+".1").Run())
+		}, writeEvent, func(s *scenario) {
+			s.requireNoError(exec.Command("shred", "--iterations=1", "--remove", s.path+".1").Run())
+		}, reopenLog)},
 		"truncation of an unread run": {
 			(*scenario).endRun, pollLog, (*scenario).startRun, writeEvent, (*scenario).endRun, truncateLog, (*scenario).startRun, restartFollower,
 		},

@@ -1,11 +1,23 @@
-# The manual called `shred` safe without `delaycompress`
+# `shred` without `delaycompress` destroyed a daemon's late write
 
 **Found by** an independent model, testing the fixes of `send`.
 
 **Symptom.** With `compress` and `shred`, about 2% of the rotations excluded the relay. No total was wrong.
 
-**Cause**, by reading. The daemon writes to the rotated file after gzip has read it, and `shred` destroys those bytes before the follower reads them.
+**Cause.** logrotate signals the daemon, and compresses and shreds the old file without waiting. A daemon that handled the signal up to 100 ms later wrote its next frame to that file, or took the shredding for a truncation.
+With rotations in the last 70 ms of a second, the Python example lost 23 of 48 rounds. The two producers that reopened sooner lost none of 96, and at other times none of the three lost any of 144.
 
-**No fix exists** for the loss: the bytes are then in no file and no process, and an inclusion would be a wrong total. A follower can be paused, so reading sooner would only make it rarer. The manual now requires `delaycompress`.
+**Wrong guess.** We first held that no fix exists, because the bytes are then in no file, and only required `delaycompress` in the manual. That proof looked at the follower alone. The producer can see the rotation before it writes.
 
-**Cost.** None. There is no test, since only the manual has changed.
+**Fix.** Before each write, a producer reopens the log if its path names another file. With `create`, that precedes the compression. The Go client and both examples do so, and it is a rule for other producers.
+A path without a file changes nothing, because logrotate would move a file aside that the daemon had created first.
+
+**What remains** is a write that still reaches the old file after gzip has read it: from a producer without this rule, or one that is paused between its check and its write. The relay is then excluded.
+For the follower and the relay that is a limit: the bytes are destroyed, and they cannot tell whether those had an event, which the total would lack.
+
+**Not chosen.** A producer could keep each frame, check the path again after each write, and repeat the frame in the new file. That would cover the pause too.
+It needs a buffer without a bound in the C example, and a second way of resending in each producer, for a pause of milliseconds between two system calls during a rotation.
+
+**Cost.** Two `stat` calls per write, and the round in that remaining case.
+
+**Tests.** `TestGoClientLeavesAShreddedLogBeforeReopenLog`, `TestExampleInCLeavesAShreddedLogBeforeItsSignal`, `TestShreddingBeforeReopenLogIsNoLoss`. The case "write between the compression and the shredding" in `internal/logfile` requires the exclusion.

@@ -71,9 +71,12 @@ func verifyLogs(paths ...string) streamtest.Record {
 	return streamtest.VerifyStream(data)
 }
 
+func waitForEventCount(t *testing.T, path string, minCount int) {
+	assert.RequireNoError(t, harness.WaitUntil(waitTimeout, "a frame", func() bool { return len(verifyLogs(path).Events) >= minCount }))
+}
+
 func waitForNewEvents(t *testing.T, path string) {
-	eventCount := len(verifyLogs(path).Events)
-	assert.RequireNoError(t, harness.WaitUntil(waitTimeout, "a frame", func() bool { return len(verifyLogs(path).Events) > eventCount }))
+	waitForEventCount(t, path, len(verifyLogs(path).Events)+1)
 }
 
 func TestExampleInCWritesOneChainAcrossRotationsAndRuns(t *testing.T) {
