@@ -41,6 +41,9 @@ type childProcess struct {
 	control          *os.File
 	reports          chan childReport
 	supervisorExited chan struct{}
+	// reapAnswers gets the answer to a reapRequest. isReapPending is set while one has not been taken from it.
+	reapAnswers   chan struct{}
+	isReapPending bool
 	// isUnsupervised is set from the supervisor's end until that of the output, after which processID may be another's.
 	isUnsupervised atomic.Bool
 	// exited is closed once failure is set. That is nil for the exit status 0.
@@ -77,6 +80,7 @@ func (c *childProcess) start() error {
 		return err
 	}
 	c.reports, c.supervisorExited = make(chan childReport, 1), make(chan struct{})
+	c.reapAnswers = make(chan struct{}, 1)
 	go c.readReports()
 	go c.reapChildren(supervisorID)
 	if report, isOpen := <-c.reports; !isOpen {
@@ -87,8 +91,10 @@ func (c *childProcess) start() error {
 	if c.daemonLock.File != nil {
 		_ = c.daemonLock.RecordProcesses(supervisorID, c.processID) // It matters only if the supervisor is killed.
 	}
-	// The command may handle the signals that it has inherited as ignored.
-	signal.Notify(c.signals, forwardedSignals...)
+	// A daemon may handle the signals that it has inherited as ignored. A job must get none that does not fail its batch.
+	if c.reportLoss != nil {
+		signal.Notify(c.signals, forwardedSignals...)
+	}
 	go c.forwardSignals()
 	go c.waitForExit()
 	return nil
@@ -162,9 +168,14 @@ func (c *childProcess) forwardSignals() {
 	}
 }
 
+// sendRequest fails only after the supervisor's end, which also closes reports.
+func (c *childProcess) sendRequest(request syscall.Signal) (isSent bool) {
+	_, err := c.control.Write([]byte{byte(request)})
+	return err == nil
+}
+
 func (c *childProcess) sendSignal(number syscall.Signal) {
-	// The write fails only after the supervisor's end.
-	if _, err := c.control.Write([]byte{byte(number)}); err != nil && c.isUnsupervised.Load() {
+	if !c.sendRequest(number) && c.isUnsupervised.Load() {
 		_ = syscall.Kill(c.processID, number) // It may just have exited.
 	}
 }
@@ -191,7 +202,7 @@ func (c *childProcess) outlastDaemon() {
 // next daemon.
 func (c *childProcess) stopSupervisor() {
 	if waitForHangup(int(c.output.Fd()), 0) {
-		c.sendSignal(outputEnded)
+		c.sendRequest(outputEnded)
 	}
 	_ = unix.Shutdown(int(c.control.Fd()), unix.SHUT_WR) // The supervisor may have exited.
 	select {

@@ -126,7 +126,7 @@ func (s *eventSender) lockDaemon(pipe *daemonPipe) runfile.DaemonLock {
 
 // superviseDaemon returns after the daemon's exit. If it fails, it has aborted the run.
 func (s *eventSender) superviseDaemon(child *childProcess, pipe *daemonPipe) error {
-	pipe.descriptor = int(child.output.Fd())
+	pipe.descriptor, pipe.confirmExits = int(child.output.Fd()), child.confirmExits
 	// The daemon's own children can keep the pipe open after its crash.
 	reading, stopReading := context.WithCancelCause(context.Background())
 	defer stopReading(nil)

@@ -15,40 +15,88 @@ const maxExitDelay = 200 * time.Millisecond
 
 var errBackgroundWriter = errors.New("it has exited, but a background process still has its standard output: run that in the foreground")
 
-// waitForExit also requires the exit status 0 of each process that the command has left behind, and that may have written to
-// its output. While a daemon runs, such a failure is a loss at that time instead.
 func (c *childProcess) waitForExit() {
 	defer close(c.exited)
+	if c.failure = c.waitForCommand(); c.failure == nil {
+		c.failure = c.waitForWriters()
+	}
+}
+
+// waitForCommand also requires the exit status 0 of each process that the command has left behind, and that may have written to
+// its output. While a daemon runs, such a failure is a loss at that time instead.
+func (c *childProcess) waitForCommand() error {
 	var orphanFailure error
-	for report := (childReport{}); report.Kind != commandExited; {
-		switch report = <-c.reports; {
+	for report := range c.reports {
+		switch {
 		case report.Kind == commandExited:
-			c.failure = cmp.Or(checkExitStatus("it", report.Status), orphanFailure)
+			return cmp.Or(checkExitStatus("it", report.Status), orphanFailure)
 		case report.Kind == orphanFailed && c.reportLoss != nil:
 			c.reportLoss(explainOrphanFailure(report))
 		case report.Kind == orphanFailed:
 			orphanFailure = cmp.Or(orphanFailure, explainOrphanFailure(report))
-		default:
-			c.failure = errSupervisorEnded
-			c.isUnsupervised.Store(true)
-			return
+		case report.Kind == childrenReaped:
+			c.reapAnswers <- struct{}{}
 		}
 	}
-	if c.failure != nil {
-		return
+	c.isUnsupervised.Store(true)
+	return errSupervisorEnded
+}
+
+// waitForWriters follows the command's exit. It succeeds only at an answer of the supervisor, whose silence may be a pause.
+func (c *childProcess) waitForWriters() error {
+	outputEnd := make(chan bool, 1)
+	go func() { outputEnd <- c.waitForOutputEnd() }()
+	var exitDelay <-chan time.Time
+	for hasOutputEnded, isReaped := false, false; !hasOutputEnded || !isReaped; {
+		select {
+		case hasOutputEnded = <-outputEnd:
+			if !hasOutputEnded {
+				return errBackgroundWriter
+			}
+			exitDelay = time.After(maxExitDelay)
+		case <-exitDelay:
+			c.sendRequest(lastReapRequest)
+		case report, isOpen := <-c.reports:
+			switch {
+			case !isOpen:
+				return errSupervisorEnded
+			case report.Kind == orphanFailed:
+				return explainOrphanFailure(report)
+			case report.Kind == childrenReaped:
+				c.reapAnswers <- struct{}{}
+			case report.Kind == allWritersReaped:
+				isReaped = true
+			}
+		}
 	}
-	if !c.waitForOutputEnd() {
-		c.failure = errBackgroundWriter
-		return
+	return nil
+}
+
+// confirmExits reports whether every failure of a process before this call has been handled. It waits only for a new request, so
+// that a paused supervisor does not block the daemon's output. One goroutine calls it.
+func (c *childProcess) confirmExits() bool {
+	if !c.isReapPending || len(c.reapAnswers) > 0 {
+		if c.isReapPending {
+			<-c.reapAnswers
+		}
+		c.isReapPending = true
+		c.sendRequest(reapRequest)
+		select {
+		case <-c.reapAnswers:
+			c.isReapPending = false
+			return true
+		case <-c.exited:
+		case <-time.After(maxBacklogAge):
+		}
 	}
 	select {
-	case report := <-c.reports:
-		c.failure = explainOrphanFailure(report)
-	case <-time.After(maxExitDelay):
+	case <-c.exited:
+		return c.failure == nil
+	default:
+		return false
 	}
 }
 
-// explainOrphanFailure returns nil for a report without a Status.
 func explainOrphanFailure(report childReport) error {
 	return checkExitStatus(fmt.Sprintf("process %d, which it has not waited for,", report.ProcessID), report.Status)
 }

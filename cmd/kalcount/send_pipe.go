@@ -21,6 +21,8 @@ const (
 	maxPipeBytes = 1 << 20
 	// maxBacklogAge is the age up to which the events in a pipe count as current.
 	maxBacklogAge = 500 * time.Millisecond
+	// supervisorPollInterval is the time between two checks for an answer that is overdue.
+	supervisorPollInterval = 20 * time.Millisecond
 )
 
 var errOwnHeartbeat = errors.New("it writes the heartbeats of event protocol 2, so no round counts: use --follow - in place of --continuous")
@@ -34,7 +36,9 @@ type daemonPipe struct {
 	terminal *terminalFilter
 	// hasOtherDaemon is nil unless it was true at its latest call.
 	hasOtherDaemon func() bool
-	splitter       lineSplitter
+	// confirmExits is that of a COMMAND's childProcess, or nil.
+	confirmExits func() bool
+	splitter     lineSplitter
 	// readAt is the time after the latest read, or zero before the first. partialReadAt is that of an incomplete line's start.
 	readAt, partialReadAt time.Time
 }
@@ -76,7 +80,10 @@ func (p *daemonPipe) sendEvents(ctx context.Context) error {
 			return err
 		}
 		// The heartbeat must follow every line of the earlier seconds, so the read must lie within its own.
-		if isComplete && p.readAt.Unix() == polledAt.Unix() {
+		isComplete = isComplete && p.readAt.Unix() == polledAt.Unix()
+		if isComplete && p.confirmExits != nil && !p.confirmExits() {
+			pollInput(p.descriptor, supervisorPollInterval)
+		} else if isComplete {
 			p.reportOtherDaemon()
 			p.source.WriteHeartbeat()
 			heartbeatSecond = polledAt.Unix()

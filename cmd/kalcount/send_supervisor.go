@@ -25,6 +25,8 @@ const (
 	supervisorPrefix = "--kalcount-supervisor="
 	// outputEnded says that no process has the command's output any more.
 	outputEnded syscall.Signal = 0
+	// reapRequest and lastReapRequest ask for each exit so far, and then for childrenReaped and allWritersReaped respectively.
+	reapRequest, lastReapRequest syscall.Signal = 254, 255
 	// orphanScanInterval bounds the lifetime of an orphan that cannot be shown to lack the command's output.
 	orphanScanInterval = 200 * time.Millisecond
 )
@@ -34,7 +36,7 @@ var processIDVariables = []string{"LISTEN_PID", "WATCHDOG_PID"}
 
 // supervisorConfig has inherited descriptors, of which 0 stands for none. Standard output is the command's.
 type supervisorConfig struct {
-	// Control is a socket. send writes a byte for each signal to the command or outputEnded, and reads a childReport in JSON per line.
+	// Control is a socket. send writes a byte for each signal to the command or other request, and reads a childReport in JSON per line.
 	Control int
 	// DaemonLock, RunFilePath and RunID are a runfile.DaemonLock. JSON would change a string that is not UTF-8.
 	DaemonLock  int
@@ -55,7 +57,9 @@ const (
 	commandExited
 	// orphanFailed is for a process that the command has left behind, and that may have written to its output.
 	orphanFailed
-	allChildrenExited
+	childrenReaped
+	// allWritersReaped also comes once no child is left.
+	allWritersReaped
 )
 
 // childReport has either a Kind or a StartError.
@@ -179,9 +183,16 @@ func superviseCommand(config supervisorConfig, commandLine []string) (err error)
 			if !isOpen {
 				requests, requested = nil, syscall.SIGTERM
 			}
-			if requested == outputEnded {
+			switch {
+			case requested == outputEnded:
 				mayHaveWriter = false
-			} else if s.commandID != 0 {
+			case requested == reapRequest:
+				s.reapChildren()
+				s.sendReport(childReport{Kind: childrenReaped})
+			case requested == lastReapRequest:
+				s.reapChildren()
+				s.sendReport(childReport{Kind: allWritersReaped})
+			case s.commandID != 0:
 				_ = syscall.Kill(s.commandID, requested) // A command that has gained privileges keeps its lock instead.
 			}
 		}
@@ -214,7 +225,7 @@ func (s *supervisor) reapChildren() {
 		var status syscall.WaitStatus
 		switch processID, err := syscall.Wait4(-1, &status, syscall.WNOHANG, nil); {
 		case err != nil:
-			s.sendReport(childReport{Kind: allChildrenExited})
+			s.sendReport(childReport{Kind: allWritersReaped})
 			return
 		case processID == 0:
 			return

@@ -11,3 +11,5 @@
 **Cost.** A job that only prints its progress at SIGUSR1 must be sent again.
 
 **Test.** `TestJobThatExitsCleanlyAtAnyForwardedSignalCommitsNothing`.
+
+**Remainder**, found by an independent model. Under `nohup`, SIGHUP did not fail the batch, but `send` still passed it on, and a job that handled it committed half of its events. A job now gets only the signals that fail its batch (`TestJobUnderNohupGetsNoHangup`).

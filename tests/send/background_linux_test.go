@@ -1,8 +1,11 @@
 package send_test
 
 import (
+	"syscall"
 	"testing"
+	"time"
 
+	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/stream/streamtest"
 )
 
@@ -81,4 +84,52 @@ func TestSubprocessThatFailsAtOnceOrWithTheOutputFailsAJob(t *testing.T) {
 		startSend(t, relay, "--", "sh", "-c", echoFirstEvent+"( "+subprocess+" &); sleep 2").expectExit(1, "has not waited for")
 	}
 	expectEvents(t, relay)
+}
+
+// signaledWriter prints the supervisor's process ID, and leaves a writer behind that crashes at a line of the test's input.
+const signaledWriter = `exec 3<&0; ( (sleep 0.5; echo $PPID ready >&2; read line <&3; echo crashing >&2; exec sh -c 'kill -KILL $$') &); `
+
+func TestSilenceOfTheSupervisorIsNoSuccessOfAJob(t *testing.T) {
+	t.Parallel()
+	for number, expected := range map[syscall.Signal]string{syscall.SIGSTOP: "has not waited for", syscall.SIGKILL: "supervises it has ended"} {
+		relay := startRelay(t)
+		send := startSend(t, relay, "--", "sh", "-c", signaledWriter+echoFirstEvent).waitForOutput("ready")
+		supervisorID := send.findSupervisor()
+		assert.RequireNoError(t, syscall.Kill(supervisorID, number))
+		send.writeInput("\n")
+		time.Sleep(time.Second)
+		if number == syscall.SIGSTOP {
+			assert.RequireNoError(t, syscall.Kill(supervisorID, syscall.SIGCONT))
+		}
+		send.expectExit(1, expected)
+		expectEvents(t, relay)
+	}
+}
+
+func TestNoHeartbeatPassesACrashThatAPausedSupervisorHasNotReported(t *testing.T) {
+	t.Parallel()
+	relay := startRelay(t)
+	send := startSend(t, relay, "--continuous", "--", "sh", "-c", signaledWriter+"exec sleep 600").waitForOutput("ready")
+	supervisorID := send.findSupervisor()
+	assert.RequireNoError(t, syscall.Kill(supervisorID, syscall.SIGSTOP))
+	send.writeInput("\n").waitForOutput("crashing")
+	crashedAt := time.Now()
+	time.Sleep(3 * time.Second)
+	resumedAt := time.Now()
+	assert.RequireNoError(t, syscall.Kill(supervisorID, syscall.SIGCONT))
+	relay.WaitUntil(func(record streamtest.Record) bool { return record.BreakCount > 0 })
+	for _, h := range relay.GetRecord().Heartbeats {
+		if crashedAt.UnixMilli() < h.TimeMilliseconds && h.TimeMilliseconds < resumedAt.Add(-time.Second).UnixMilli() {
+			t.Errorf("heartbeat %d was written while the supervisor was paused", h.Sequence)
+		}
+	}
+}
+
+func TestJobUnderNohupGetsNoHangup(t *testing.T) {
+	t.Parallel()
+	relay := startRelay(t)
+	const job = `trap 'exit 0' HUP; ` + echoFirstEvent + `echo ready >&2; sleep 2 >/dev/null & wait; echo '` + secondEvent + `'`
+	prepareSend(t, relay, "--", "env", "--default-signal=HUP", "sh", "-c", job).prependShell("trap '' HUP").startProcess().
+		waitForOutput("ready").sendSignal(syscall.SIGHUP).expectExit(0)
+	expectEvents(t, relay, firstEvent, secondEvent)
 }

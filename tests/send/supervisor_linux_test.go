@@ -33,11 +33,15 @@ const (
 	closeDescriptors = `for number in $(seq 3 64); do eval "exec $number<&-"; done; `
 )
 
-func (p *process) killSupervisor() {
+func (p *process) findSupervisor() (processID int) {
 	fields := strings.Fields(strings.Split(p.readOutput(), " ready")[0])
-	supervisorID, err := strconv.Atoi(fields[len(fields)-1])
+	processID, err := strconv.Atoi(fields[len(fields)-1])
 	assert.RequireNoError(p.T, err)
-	assert.RequireNoError(p.T, syscall.Kill(supervisorID, syscall.SIGKILL))
+	return processID
+}
+
+func (p *process) killSupervisor() {
+	assert.RequireNoError(p.T, syscall.Kill(p.findSupervisor(), syscall.SIGKILL))
 }
 
 func TestDaemonThatIgnoresItsSignalCannotWriteAfterTheKillOfSend(t *testing.T) {
