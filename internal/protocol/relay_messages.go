@@ -120,6 +120,8 @@ type Admission struct {
 // RoundStatus is what the tally knows of one relay in one round.
 type RoundStatus struct {
 	Round RoundID `cbor:"round"`
+	// End is Times.End. It is set only for a round that has ended and that the request does not list.
+	End int64 `cbor:"end,omitempty"`
 	// Closed is set once the round has a result or is aborted.
 	Closed bool `cbor:"closed,omitempty"`
 	// HasResult is set from the round's result until Times.GetInclusionCutoff. IncludedEnrollment is then Report.Enrollment of the relay's
@@ -156,7 +158,7 @@ type Confirmation struct {
 	Incarnation uint64 `cbor:"incarnation"`
 }
 
-// ConflictNotice says that this run of the relay has had a source in a round in which its enrollment was refused.
+// ConflictNotice says that this run of the relay has had a source in a round in which its enrollment was refused, or that it has missed.
 // The answer is a Confirmation.
 type ConflictNotice struct {
 	Round RoundID `cbor:"round"`

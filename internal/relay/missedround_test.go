@@ -1,0 +1,55 @@
+package relay_test
+
+import (
+	"testing"
+
+	"github.com/kalvane/kalcount/internal/protocol"
+)
+
+// The relay has no descriptor of the first round, and reaches the tally 2 s after its end.
+func TestRunThatHasMissedARoundFencesItsReport(t *testing.T) {
+	for name, test := range map[string]struct {
+		sourceCount      int
+		run              func(*fixture)
+		isNoticeExpected bool
+	}{
+		"with a daemon":    {oneSource, func(f *fixture) { f.startDaemon() }, true},
+		"without sources":  {batchOnly, func(*fixture) {}, true},
+		"without a daemon": {oneSource, func(*fixture) {}, false},
+		"started after the end, when its predecessor may have reported": {oneSource, func(f *fixture) {
+			f.startDaemon()
+			f.advanceTo(61)
+			f.startRelay()
+		}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, test.sourceCount)
+			f.isCutOff = true
+			test.run(f)
+			f.advanceTo(62)
+			f.tally.news.Rounds = []protocol.RoundStatus{{Round: roundID, End: startSecond + 60}}
+			f.tally.announce(f.rounds[1].Signed)
+			f.isCutOff = false
+			f.advanceTo(69)
+			noticeCount := countRequests[protocol.ConflictNotice](f.tally.nodes...)
+			if f.tally.conflicts[roundID] != test.isNoticeExpected || noticeCount > 1 {
+				t.Errorf("the tally has had %d notices, expected one: %t", noticeCount, test.isNoticeExpected)
+			}
+		})
+	}
+}
+
+// A tally with an old disk can show a round as open that the relay has dropped after its result.
+func TestRunSendsNoNoticeForARoundThatItHasReported(t *testing.T) {
+	f := newDescribedFixture(t, oneSource)
+	f.startDaemon()
+	f.requireCounts(60)
+	f.tally.closeRound(roundID)
+	f.advanceTo(70)
+	f.tally.news.Rounds = []protocol.RoundStatus{{Round: roundID, End: startSecond + 60}}
+	f.tally.announce(f.rounds[1].Signed)
+	f.advanceTo(75)
+	if f.tally.conflicts[roundID] {
+		t.Error("the relay has disputed its own report")
+	}
+}

@@ -1,0 +1,15 @@
+# A copy without the round's descriptor sent no conflict notice
+
+**Found by** an independent model, testing the core.
+
+**Symptom.** A relay was restored from a backup while the original ran on, and reached the tally only between a round's end and its deadline. The original was included without the copy's 11 s of events, and without a flag.
+
+**Cause.** A conflict notice followed only a refused enrollment. The tally sends no descriptor of an ended round, so the copy never enrolled.
+
+**Fix.** A status already names each ended, open round that the relay does not hold, and now has its end. A run that began before that end sends a notice, if it has had a source (`relay/missedround.go`). Its predecessors stopped before the end, so they cannot have reported.
+
+**Not chosen.** Sending the descriptors of ended rounds would load the link in a closing. Dating the frames would dispute an exact report: after a lost disk, a follower sends the reported round's log again.
+
+**Cost.** A relay that is cut off from before a round's description until after its end is named as `conflict`, not `not_enrolled`. A copy that first reaches the tally after the result, or whose relay starts after the end, still sends no notice without the descriptor.
+
+**Tests.** `TestRunThatHasMissedARoundFencesItsReport` fails without the fix. `TestRunSendsNoNoticeForARoundThatItHasReported` has the other side.
