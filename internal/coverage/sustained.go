@@ -21,12 +21,33 @@ func (t *Timeline) computeSustainedRange(minAge int64) (lowest, highest int64) {
 		if max(low-lastHighest, last.Time-high) > maxTimeAdjustment+maxReadingError {
 			break
 		}
-		if last.ReceivedAt-earlier.ReceivedAt >= minAge {
+		// An answer can arrive late, so only the times show for how long the node has kept to them.
+		if last.Time-earlier.Time >= minAge {
 			lowest = max(lowest, min(low, last.Time))
 			highest = min(highest, max(high, lastHighest))
 		}
 	}
 	return lowest, highest
+}
+
+// DiscardStaleReading precedes AddReading if the tally has said that its time may be stale. It reports whether the reading is behind an
+// earlier one, which it must not overrule. It then also discards the readings since that one, unless those are sustained.
+func (t *Tracker) DiscardStaleReading(sentAt, collectorTime int64) bool {
+	if len(t.rounds) == 0 {
+		return false
+	}
+	b := t.Timeline.getBoot()
+	for index, earlier := range slices.Backward(b.Readings) {
+		elapsed := sentAt - earlier.ReceivedAt
+		if earlier.Time+elapsed-elapsed/driftDivisor-collectorTime > maxTimeAdjustment+maxReadingError {
+			b.Readings = b.Readings[:index+1]
+			return true
+		}
+		if b.Readings[len(b.Readings)-1].Time-earlier.Time >= t.rounds[0].MaxStaleTime {
+			break
+		}
+	}
+	return false
 }
 
 // ApplySustainedReadings follows AddReading, unless the tally has said that its time may be stale.

@@ -76,16 +76,19 @@ func (r *Relay) convertToWallTime(collectorTime time.Time, presentTime int64) ti
 // A tally that doubts its time answers 0.
 func (r *Relay) recordReading(response *protocol.TimeResponse, sentAt int64) {
 	r.observeClock()
-	if response.Time > 0 && response.Time < coverage.Unbounded {
-		if response.Uptime > 0 && response.Uptime < coverage.Unbounded {
-			r.tracker.CompareUptime(sentAt, response.Time, response.Incarnation, response.Uptime)
-		}
-		r.tracker.AddReading(sentAt, response.Time)
-		if !response.MayBeStale {
-			r.tracker.ApplySustainedReadings()
-		}
-		r.clock.now = r.tracker.GetNow()
+	if response.Time <= 0 || response.Time >= coverage.Unbounded {
+		return
 	}
+	if response.Uptime > 0 && response.Uptime < coverage.Unbounded {
+		r.tracker.CompareUptime(sentAt, response.Time, response.Incarnation, response.Uptime)
+	}
+	if !response.MayBeStale {
+		r.tracker.AddReading(sentAt, response.Time)
+		r.tracker.ApplySustainedReadings()
+	} else if !r.tracker.DiscardStaleReading(sentAt, response.Time) {
+		r.tracker.AddReading(sentAt, response.Time)
+	}
+	r.clock.now = r.tracker.GetNow()
 }
 
 // computeClockLead returns the most by which the wall clock is ahead of the collectors' time.

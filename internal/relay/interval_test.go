@@ -51,6 +51,13 @@ func TestEventsStayInTheirTrueInterval(t *testing.T) {
 			f.advanceTo(14)
 			f.tally.timeOffset = 0
 		}, 10},
+		"the same for two intervals, without recent votes": {func(f *fixture, _ *daemon) {
+			f.advanceTo(5)
+			f.tally.timeOffset, f.tally.news.MayBeStale = 20*time.Second, true
+			f.announceRounds()
+			f.advanceTo(25)
+			f.tally.timeOffset, f.tally.news.MayBeStale = 0, false
+		}, 10},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixtureWithStatistic(t, oneSource, "interval = '10s'")

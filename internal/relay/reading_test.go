@@ -146,6 +146,24 @@ func TestSustainedReadingsRefuteThoseAtBothBoundaries(t *testing.T) {
 	}
 }
 
+// No pause explains these times, because recent votes confirm them for longer than two sync timeouts.
+func TestSustainedWrongTimeInsideARoundCostsIt(t *testing.T) {
+	offsetTime := func(from, until float64, offset time.Duration) scenario {
+		return scenario{func(f *fixture, _ *daemon) {
+			f.advanceTo(from)
+			f.tally.timeOffset = offset
+			f.announceRounds()
+			f.advanceTo(until)
+			f.tally.timeOffset = 0
+			f.advanceTo(97)
+		}, []int64{noReport}}
+	}
+	runScenarios(t, map[string]scenario{
+		"ahead for two intervals":         offsetTime(5, 25, 20*time.Second),
+		"behind until after the deadline": offsetTime(30, 94, -35*time.Second),
+	})
+}
+
 func TestClockReasonLeavesOpenWhoseClockIsWrong(t *testing.T) {
 	f := newDescribedFixture(t, oneSource)
 	f.startDaemon()
@@ -207,4 +225,28 @@ func TestRelayThatReceivesNothingAfterTheEndReportsOnlyAfterAnAnswer(t *testing.
 	}
 	f.tally.nodes[0].dropsAnswers = false
 	f.requireCounts(60, 60)
+}
+
+// The tally's machine is paused for 20 s while no keeper runs, so its time stays stale. Its first answers still rest on recent votes.
+func TestTimeThatMayBeStaleOverrulesNoReading(t *testing.T) {
+	for name, vouchedDuration := range map[string]time.Duration{"keepers down before the pause": 0, "down since the pause": 3 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			f := newDescribedFixture(t, batchOnly)
+			f.advanceTo(1)
+			f.sendBatch(3)
+			f.advanceTo(10)
+			f.tally.timeOffset, f.tally.nodes[0].uptimeOffset, f.tally.news.MayBeStale = -20*time.Second, -20*time.Second, vouchedDuration == 0
+			f.announceRounds()
+			f.advanceTo(10 + vouchedDuration.Seconds())
+			f.tally.news.MayBeStale = true
+			f.advanceTo(30)
+			f.sendBatch(4).requireOutcome(stream.Committed)
+			f.advanceTo(90)
+			f.sendBatch(5).requireOutcome(stream.Committed)
+			f.advanceTo(100)
+			f.tally.timeOffset, f.tally.news.MayBeStale = 0, false
+			f.announceRounds()
+			f.requireCounts(7, 5)
+		})
+	}
 }

@@ -10,7 +10,7 @@
 
 **Wrong guess.** Revising the first cut seemed enough. If the readings at the boundaries are behind, the first cut looks early by none of them, and only the step back before the end shows the error.
 
-**Cost.** If the collectors' time is wrong by over `max_source_gap` for two sync timeouts inside a round, the relays that read it are excluded, also if it is right again at the end. That needs wrong clocks at most of the collectors that the tally's node reaches. Two tests that expected inclusion after such a period now have a shorter one.
+**Cost.** If the collectors' time is wrong by over `max_source_gap` for two sync timeouts inside a round, the relays that read it are excluded, also if it is right again at the end. That needs wrong clocks at most of the collectors that the tally's node reaches. Two tests expected inclusion after such a period. At their original lengths they now assert the exclusion (`TestSustainedWrongTimeInsideARoundCostsIt`), and the inclusion if no recent votes confirm the time.
 
 **Proven limit.** Right readings that last for less are still overruled. In one execution the relay's clock and the collectors' are 8 s ahead, except for one answer. In the other they are right, and the tally's machine has paused for 8 s before that answer. No party sees the true time, so the relay's inputs are equal. The pause is an ordinary fault, and its stale answers reach every healthy relay, so an exclusion would cost the round. Without any right reading, the second execution has no fault at all.
 

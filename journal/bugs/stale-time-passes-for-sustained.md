@@ -6,7 +6,7 @@
 
 **Cause.** The wrong guess that a stale time ends with the tally's next poll. That holds only if the poll is answered: the samples from before the pause go on confirming the time.
 
-**Fix.** The tally says that its time may be stale unless votes of the last one and a half sync timeouts confirm it. Such a reading is used as before, and never counts as sustained.
+**Fix.** The tally says that its time may be stale unless votes of the last one and a half sync timeouts confirm it. Such a reading never counts as sustained, and [overrules no earlier one](stale-time-refuses-batches.md).
 
 **Not chosen.** Withholding that time would exclude each relay that boots in an outage of the keepers.
 
