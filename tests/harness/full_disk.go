@@ -14,6 +14,10 @@ import (
 // restartInterval is the delay after which a node that has exited on a full disk is started again.
 const restartInterval = time.Second
 
+// failedExitTimeout bounds the exit of a keeper after a failed write. It first asks the collectors for the time, for up to 5 s,
+// to erase its expired keys.
+const failedExitTimeout = 15 * time.Second
+
 // FillDisk makes every write of the node to a file fail, its log's too, by a RLIMIT_FSIZE of 0. That needs no
 // privileges; files can still be created, renamed and deleted. Until freeDisk returns, the node may exit, and is
 // restarted as by its unit.
@@ -31,6 +35,9 @@ func (n *Node) FillDisk() (freeDisk func() error, err error) {
 				isFull = false
 				// A write that has just failed can still end the process.
 				time.Sleep(restartInterval)
+				err = errors.Join(err, WaitUntil(failedExitTimeout, n.Name+" listens or has exited", func() bool {
+					return n.GetProcessID() == 0 || n.isListening()
+				}))
 			case <-time.After(restartInterval):
 			}
 			if n.GetProcessID() == 0 {

@@ -24,14 +24,21 @@ func WaitUntil(timeout time.Duration, condition string, isSatisfied func() bool)
 // WaitUntilListening waits until a relay accepts a connection on its event socket, or a collector on
 // its HTTP port.
 func (n *Node) WaitUntilListening(timeout time.Duration) error {
-	network, address := "unix", n.GetEventSocket()
+	_, address := n.getListenAddress()
+	return WaitUntil(timeout, n.Name+" listens on "+address, n.isListening)
+}
+
+func (n *Node) getListenAddress() (network, address string) {
 	if n.URL != "" {
-		network, address = "tcp", n.getHTTPAddress()
+		return "tcp", n.getHTTPAddress()
 	}
-	return WaitUntil(timeout, n.Name+" listens on "+address, func() bool {
-		connection, err := net.Dial(network, address)
-		return err == nil && connection.Close() == nil
-	})
+	return "unix", n.GetEventSocket()
+}
+
+func (n *Node) isListening() bool {
+	network, address := n.getListenAddress()
+	connection, err := net.Dial(network, address)
+	return err == nil && connection.Close() == nil
 }
 
 // WaitForRound returns the oldest round that the collector lists and that isMatch accepts.
