@@ -12,6 +12,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"sync"
@@ -89,8 +90,9 @@ type Client struct {
 	// The mutex of buffer guards the following fields, and those of delivery.
 	buffer sender.Buffer
 	status Status
-	// line is zeroed memory in which Send encodes an event.
-	line []byte
+	// line is zeroed memory in which Send encodes an event, and address the argument of SendGuardConnection meanwhile.
+	line    []byte
+	address netip.Addr
 	// sendErr is nil while events are accepted.
 	sendErr error
 	// failure is the argument of the first call of finish.

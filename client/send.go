@@ -8,8 +8,10 @@ import (
 	"net/netip"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/confine"
 	"github.com/kalvane/kalcount/internal/stream"
 	"github.com/kalvane/kalcount/internal/stream/sender"
 )
@@ -140,8 +142,28 @@ func (c *Client) SendGuardConnection(address netip.Addr) (int64, error) {
 	if !address.IsValid() {
 		return 0, errors.New("address is the zero netip.Addr")
 	}
-	var buffer [128]byte
-	defer clear(buffer[:])
-	line := address.WithZone("").AppendTo(append(buffer[:0], `{"type":"guard_connection","client":"`...))
-	return c.Send(append(line, `"}`...))
+	const maxLineBytes = 128
+	c.buffer.Lock()
+	defer c.buffer.Unlock()
+	tick, err := c.reserveEvents(maxLineBytes)
+	if err != nil {
+		return tick, err
+	}
+	// A captured argument would be copied to the heap, and not erased.
+	c.address = address.WithZone("")
+	runConfined(func() {
+		c.line = append(slices.Grow(c.line[:0], maxLineBytes), `{"type":"guard_connection","client":"`...)
+		c.line = append(c.address.AppendTo(c.line), "\"}\n"...)
+		c.appendLines(c.line)
+		clear(c.line)
+		c.address = netip.Addr{}
+	})
+	return tick, nil
+}
+
+// runConfined is confine.Run on another goroutine, because that would grow the stack of each of a daemon's callers to 64 KiB.
+func runConfined(process func()) {
+	var goroutine sync.WaitGroup
+	goroutine.Go(func() { confine.Run(process) })
+	goroutine.Wait()
 }

@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"os"
 	"os/exec"
+	"syscall"
 	"testing"
 	"time"
 
@@ -19,9 +20,6 @@ const (
 	// sourceSocketVariable makes the test binary act as a relay daemon that uses the client package.
 	sourceSocketVariable = "KALCOUNT_ERASURE_SOCKET"
 	sourceAddressCount   = 10_000
-	// maxSourceResidueCount allows for the daemon's registers and stacks, which the client package does not control.
-	// The package's smallest buffer holds 50 events.
-	maxSourceResidueCount = 16
 )
 
 func getSourceAddress(index int) netip.Addr {
@@ -44,11 +42,19 @@ func runClientSource(socketPath string) error {
 	if err != nil {
 		return err
 	}
+	// Each signal saves the registers of a thread.
+	signals := time.NewTicker(50 * time.Microsecond)
+	go func() {
+		for range signals.C {
+			_ = syscall.Kill(os.Getpid(), syscall.SIGURG) // A process may signal itself.
+		}
+	}()
 	for index := range sourceAddressCount {
 		if _, err := source.SendGuardConnection(getSourceAddress(index)); err != nil {
 			return err
 		}
 	}
+	signals.Stop()
 	fmt.Println("sent")
 	_, err = io.Copy(io.Discard, os.Stdin)
 	return err
@@ -81,5 +87,5 @@ func TestClientErasesReleasedBuffers(t *testing.T) {
 		t.Errorf("positive control: found %d of %d addresses while the relay is down", count, sourceAddressCount)
 	}
 	assert.RequireNoError(t, relay.Start())
-	assert.RequireNoError(t, harness.WaitUntil(waitTimeout, "the received addresses are erased", func() bool { return countAddresses() <= maxSourceResidueCount }))
+	assert.RequireNoError(t, harness.WaitUntil(waitTimeout, "the received addresses are erased", func() bool { return countAddresses() == 0 }))
 }
