@@ -76,14 +76,12 @@ func (r *Relay) computeWallEndTime(round *roundState) time.Time {
 // hundredth of the grace period, which hides that time from the tally.
 func (r *Relay) pollSealTime(round *roundState, alarm *node.Alarm) bool {
 	end := r.computeWallEndTime(round)
-	// After an interruption of the relay, an undeclared daemon may still be connecting.
-	connectedAt := alarm.Now.Add(r.clock.interruptedAt + round.computeReconnectDelay() - r.env.GetUptime())
 	if !alarm.PollDeadline(end) {
 		round.sealTiming = sealTiming{}
 		round.Coverage.SlowReadingsAreFinal = false
 		return false
 	}
-	if !round.Coverage.IsComplete() || !round.Batches.unconfirmed.isEmpty() || !alarm.PollDeadline(connectedAt) {
+	if !round.Coverage.IsComplete() || !round.Batches.unconfirmed.isEmpty() {
 		round.sealAt = time.Time{}
 		return false
 	}
@@ -92,7 +90,9 @@ func (r *Relay) pollSealTime(round *roundState, alarm *node.Alarm) bool {
 	if next := end.Add(alarm.Now.Sub(end).Truncate(slot) + slot + round.reportDelay); round.sealAt.IsZero() || next.Before(round.sealAt) {
 		round.sealAt = next
 	}
-	return alarm.PollDeadline(round.sealAt)
+	// After an interruption of the relay, an undeclared daemon may still be connecting.
+	connectedAt := alarm.Now.Add(r.clock.interruptedAt + round.computeReconnectDelay() - r.env.GetUptime())
+	return alarm.PollDeadline(round.sealAt) && alarm.PollDeadline(connectedAt)
 }
 
 // pollUnverifiedSealTime requires that earlier readings vouch for the round's end, or a clock that is ahead would end it.

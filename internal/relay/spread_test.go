@@ -41,6 +41,18 @@ func TestReportIsDelayedAsAnnouncedUpToHalfOfTheGracePeriod(t *testing.T) {
 	}
 }
 
+// The announced delay is 2 s, and the wait for sources after an interruption 2.5 s.
+func TestReportDelayOverlapsTheWaitAfterAnInterruption(t *testing.T) {
+	f := newAdmissionFixture(t, &protocol.Admission{Report: 4 * time.Second})
+	f.advanceTo(59)
+	f.pauseRelay(func() { f.advanceTo(63) })
+	f.advanceTo(65.4)
+	if f.tally.reports[roundID] != nil {
+		t.Error("the relay has reported before an undeclared daemon could connect")
+	}
+	f.requireConfirmation(65.7, f.tally.nodes, 1)
+}
+
 func TestEnrollmentIsDelayedAsAnnounced(t *testing.T) {
 	f := newAdmissionFixture(t, &protocol.Admission{Enrollment: 2 * time.Second})
 	enrollSecond := f.rounds[1].GetEnrollTime().Sub(roundID.Time()).Seconds()
