@@ -35,7 +35,8 @@ type Node struct {
 	binary           string
 	original         *Node // of a collector's cloned node
 	linkMode         atomic.Int32
-	sentByteCount    atomic.Int64 // since SetLinkMode
+	unansweredSize   atomic.Int64 // sent since the last received byte
+	uploadCount      atomic.Int64 // since SetLinkMode
 	uplink, downlink sharedLink
 	proxies          []*proxy
 	resumptionCount  atomic.Int64

@@ -39,9 +39,9 @@ const (
 	LinkSiblingsDown
 	// LinkCollectorsDown is LinkDown for the connections with collectors' nodes that have another mode.
 	LinkCollectorsDown
-	// LinkOutboundOnlyAfterUpload becomes LinkOutboundOnly once the node has sent minUploadSize bytes. A relay thus
-	// gets the grant for its report, and no confirmation.
-	LinkOutboundOnlyAfterUpload
+	// LinkOutboundOnlyAfterSecondUpload becomes LinkOutboundOnly once the node has twice sent minUploadSize bytes without an answer.
+	// A relay thus enrolls its seal and gets the grant for its report, and no confirmation.
+	LinkOutboundOnlyAfterSecondUpload
 )
 
 const (
@@ -53,14 +53,23 @@ const (
 // SetLinkMode changes the node's links in a network with Options.Proxied. The public HTTP API is not
 // affected. A connection that has lost bytes is closed as soon as its link forwards again.
 func (n *Node) SetLinkMode(mode LinkMode) {
-	n.sentByteCount.Store(0)
+	n.uploadCount.Store(0)
 	n.linkMode.Store(int32(mode))
 	for _, link := range n.proxies {
 		link.closeCorruptedConnections()
 	}
 }
 
+// IsAwaitingUpload reports whether LinkOutboundOnlyAfterSecondUpload has yet to drop anything.
+func (n *Node) IsAwaitingUpload() bool { return n.getLinkMode() == LinkOutboundOnlyAfterSecondUpload }
+
 func (n *Node) getLinkMode() LinkMode { return LinkMode(n.linkMode.Load()) }
+
+func (n *Node) recordSentBytes(byteCount int64) {
+	if size := n.unansweredSize.Add(byteCount); size >= minUploadSize && size-byteCount < minUploadSize && n.uploadCount.Add(1) == 2 {
+		n.linkMode.CompareAndSwap(int32(LinkOutboundOnlyAfterSecondUpload), int32(LinkOutboundOnly))
+	}
+}
 
 // resumptionMarker is the first byte of a socket that continues a suspended connection. That of a TLS
 // handshake is 0x16.
@@ -159,9 +168,8 @@ func (p *proxy) forwardBytes(input, output net.Conn, sender, receiver *Node) {
 		if isFirstRead && buffer[0] == resumptionMarker {
 			sender.resumptionCount.Add(1)
 		}
-		if sender.sentByteCount.Add(int64(byteCount)) >= minUploadSize {
-			sender.linkMode.CompareAndSwap(int32(LinkOutboundOnlyAfterUpload), int32(LinkOutboundOnly))
-		}
+		receiver.unansweredSize.Store(0)
+		sender.recordSentBytes(int64(byteCount))
 		isCorrupt = isCorrupt || p.markIfBlocked(input, sender, receiver)
 		if isCorrupt {
 			continue

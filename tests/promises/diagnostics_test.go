@@ -40,11 +40,13 @@ var diagnosticScenarios = []scenario{
 		fault{29.5, "keeper-2", record.Pause, 6}, fault{31, "tally", record.Wipe, 3},
 		fault{50.03, "tally", record.Wipe, 4},
 	),
-	newScenario("relay_resumes_old_checkpoint_after_its_report", []expectation{published, expectExcluded(1, 2, 3)},
-		// Each snapshot holds a checkpoint of round 0, and returns before, at or after the report deadline.
+	newScenario("relay_resumes_old_checkpoint_after_its_report", []expectation{expectExcluded(1), expectExcluded(1, 2, 3, 4)},
+		// Each snapshot holds a checkpoint of round 0, and returns before, at or after the report deadline. The first is in time for a
+		// conflict: it cannot tell its own report from a copy's. The last holds the report, so it can.
 		fault{8, "relay-1", record.Stop, 1}, fault{24, "relay-1", record.Rollback, 1},
 		fault{8, "relay-2", record.Stop, 1}, fault{29, "relay-2", record.Rollback, 1},
 		fault{8, "relay-3", record.Stop, 1}, fault{33, "relay-3", record.Rollback, 1},
+		fault{22, "relay-4", record.Stop, 1}, fault{25, "relay-4", record.Rollback, 1},
 	),
 	newScenario("first_keeper_partitioned_past_expiry", []expectation{noResult}, fault{17, "keeper-0", record.Partition, 50}),
 	newScenario("last_keeper_partitioned_past_expiry", []expectation{noResult}, fault{17, "keeper-2", record.Partition, 50}),

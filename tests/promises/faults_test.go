@@ -35,7 +35,7 @@ const duplicateWithSource record.Action = "duplicate_with_source"
 // moveWithTraffic both machines have a daemon. The checker assumes record.Duplicate.
 const move, moveWithTraffic record.Action = "move", "move_with_traffic"
 
-// dropConfirmations is a record.DropInbound that begins only within the node's next upload.
+// dropConfirmations is a record.DropInbound that begins only within the report that follows a relay's next seal.
 const dropConfirmations record.Action = "drop_confirmations"
 
 // throttle is a record.SlowLink on which all connections of the node share the scenario's throttledRate.
@@ -73,7 +73,7 @@ var clockOffsets = map[record.Action]time.Duration{
 
 var linkModes = map[record.Action]harness.LinkMode{
 	record.Partition: harness.LinkDown, record.DropInbound: harness.LinkOutboundOnly, record.DropOutbound: harness.LinkInboundOnly, record.SlowLink: harness.LinkSlow,
-	dropConfirmations:       harness.LinkOutboundOnlyAfterUpload,
+	dropConfirmations:       harness.LinkOutboundOnlyAfterSecondUpload,
 	record.SiblingPartition: harness.LinkSiblingsDown, record.CollectorPartition: harness.LinkCollectorsDown,
 	record.CorruptLengths: harness.LinkCorruptLengths, record.CorruptPayloads: harness.LinkCorruptPayloads,
 	record.CorruptInboundLengths: harness.LinkCorruptInboundLengths, record.CorruptResponseLengths: harness.LinkCorruptResponseLengths,
@@ -181,7 +181,13 @@ func (r *run) applyAction(node *harness.Node, entry *record.Fault) (undo func() 
 			entry.Action = record.DropInbound
 		}
 		node.SetLinkMode(mode)
-		return func() error { node.SetLinkMode(harness.LinkUp); return nil }, nil
+		return func() error {
+			defer node.SetLinkMode(harness.LinkUp)
+			if node.IsAwaitingUpload() {
+				return errors.New("the relay has sent no report whose confirmation could be dropped")
+			}
+			return nil
+		}, nil
 	}
 	switch entry.Action {
 	case record.Blocked:

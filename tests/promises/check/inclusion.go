@@ -75,7 +75,8 @@ func (c *checker) computeGap(relay string, r round) (gap time.Duration) {
 
 // isExcludedByLateCollector reports whether the result of r lacks the report of relay, and one outage of a collector
 // lasted from the report's time or took the tally's disk, and ended in the last grace period, before the result was served,
-// and less than the settle time before the tally stops waiting.
+// and less than the settle time before the tally stops waiting. A keeper gets half of that, because the relay stays connected and its
+// seal waits at the tally. The result must not precede the end of that wait.
 func (c *checker) isExcludedByLateCollector(relay string, r round) bool {
 	reportTime := getEarlier(r.end.Add(c.settle), r.deadline)
 	hasReason := func(reason string) bool {
@@ -83,12 +84,17 @@ func (c *checker) isExcludedByLateCollector(relay string, r round) bool {
 	}
 	return slices.ContainsFunc(c.partyFaults, func(fault record.Fault) bool {
 		isCause := slices.Contains(c.collectors, fault.Node) && fault.Begin.Before(reportTime) && hasReason("no_report")
+		limit, recoveryTime := c.computeReportLimit(r, fault.End), c.settle
+		if fault.Node != "tally" {
+			isCause = isCause && slices.Contains(outageActions, fault.Action) && !c.firstResults[r.id].Time.Before(limit)
+			recoveryTime /= 2
+		}
 		// The relay must then enroll and report again.
 		if fault.Node == "tally" && slices.Contains(diskActions, fault.Action) {
 			isCause = hasReason("no_report") || hasReason("not_enrolled")
 		}
 		return isCause && fault.End.After(r.expiry.Add(-c.grace)) && fault.End.Before(r.expiry) && !fault.End.After(c.firstResults[r.id].Time) &&
-			fault.End.Add(c.settle).After(c.computeReportLimit(r, fault.End))
+			fault.End.Add(recoveryTime).After(limit)
 	})
 }
 

@@ -31,3 +31,29 @@ func TestLateCollectorExemptsRelayOnlyIfTallyWaitsLessThanSettleTime(t *testing.
 		}
 	}
 }
+
+// The round expires in second 50, and the tally stops waiting in second 45.
+func TestLateKeeperExemptsRelayOnlyIfItsSealCouldNotBeHeld(t *testing.T) {
+	for name, test := range map[string]struct {
+		fault        record.Fault
+		resultSecond int
+		expected     bool
+	}{
+		"back 2 s before the limit": {newFault("keeper-0", record.Kill, 17, 43), 45, true},
+		"back 3 s before the limit": {newFault("keeper-0", record.Kill, 17, 42), 45, false},
+		"result before the limit":   {newFault("keeper-0", record.Kill, 17, 43), 44, false},
+		"down only after the seal":  {newFault("keeper-0", record.Kill, 26, 43), 45, false},
+		"wrong clock":               {newFault("keeper-0", record.WrongClock, 17, 43), 45, false},
+	} {
+		r := round{id: getRoundID(0), end: getTime(20), deadline: getTime(30), expiry: getTime(50)}
+		c := &checker{
+			Record: &record.Record{Setup: &record.Setup{}}, collectors: []string{"tally", "keeper-0"}, partyFaults: faultList{test.fault},
+			grace: 10 * time.Second, settle: 5 * time.Second,
+			totals:       map[string]*api.Totals{r.id: {Excluded: []api.Exclusion{{Relay: "relay-7", Reason: "no_report"}}}},
+			firstResults: map[string]record.Result{r.id: {Time: getTime(test.resultSecond)}},
+		}
+		if actual := c.isExcludedByLateCollector("relay-7", r); actual != test.expected {
+			t.Errorf("%s: isExcludedByLateCollector returned %t", name, actual)
+		}
+	}
+}

@@ -1,0 +1,10 @@
+# Two scenarios of the promise check had been outdated by fixes
+
+**Found by** a run of the extended promise check.
+
+| Scenario | Symptom | Verdict | Replacement |
+|---|---|---|---|
+| `relay_misses_its_confirmation` | Two relays were `no_report`. | The scenario was wrong. It dropped the answers from a relay's next upload on, which is now the seal's enrollment. No report had left, and a relay that [receives nothing](report-needs-collectors-time.md) is excluded. | The answers are dropped from the second upload on, with the same expectations. The fault fails if that upload never comes. |
+| `relay_resumes_old_checkpoint_after_its_report` | A relay that was reverted before the deadline was `conflict`. | The scenario was wrong. The resumed run cannot tell its own report from that of a copy which lacks its daemon's events, and the tally can now subtract a report. | That relay must be excluded. A further one returns to a checkpoint with its report before the deadline, and must be included. |
+
+The checker had also excused `no_report` after any keeper that returned in the last grace period. It now requires an outage of that keeper until 2.5 s before the tally stops waiting, and no result before that time (`TestLateKeeperExemptsRelayOnlyIfItsSealCouldNotBeHeld`).
