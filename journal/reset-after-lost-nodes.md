@@ -1,28 +1,44 @@
-# One rule for the withdrawals that a lost node had stored
+# One rule for the withdrawals that a lost disk had stored
 
-**Problem.** A withdrawal exits with 0 once the nodes that lack it cannot sign a round. A node from `restore` or `node replace` takes a slot without that slot's memory, so it and a node that missed the withdrawal can be a majority. Three patches had covered cases of the restore: a bit per uncopied slot, a local time of the restore, and an endorsement that was removed under the backup's version. Independent models found seven more faults in them, and `node replace` had no rule at all.
+**Problem.** A withdrawal exits with 0 once the nodes that lack it cannot sign a round. A node from `restore` or `node replace` takes a slot without that slot's memory, and so does a disk image. It and a node that missed the withdrawal can be a majority.
 
-**Rule.** The command first copies from the siblings. If the nodes that it has read suffice to sign a round, one of them has each withdrawal, and nothing is dropped. Otherwise it performs a *reset*: it withdraws whatever the collector could still withdraw. Like any withdrawal, a reset prevails over each decision that was made without knowing it.
+**Rule.** A *reset* withdraws whatever the collector could still withdraw, and prevails over each decision that was made without knowing it. A node performs one when a command may be lost:
+
+1. `restore` or `node replace` cannot read nodes that suffice to sign a round.
+2. Another collector stores the signed ID of a command that a majority of this collector's nodes lacks.
 
 | Decision | Form of the reset |
 |---|---|
-| Approvals | An ID in a set that is copied with the log. When two nodes merge, a reset that one lacks marks the entries that only that one has. A marked entry never replaces a file in use. |
+| Approvals | An ID in a set that is copied with the log. An entry's *epoch* is the size of its node's set. A merged set contains that one, so a lower epoch means exactly that the entry missed a reset. Such an entry never replaces a file in use. |
 | Endorsement, and an installed successor that `network install` would still drop | A decision with a writer of its own in the version vector. It is concurrent with all that it does not include, and the merge keeps only what both have. It changes no address. |
-| Followed rosters | One that was signed before the reset waits for a person. Until a person approves a roster, [the roster in use limits them too](bugs/restore-returns-to-old-baseline.md). |
+| Followed rosters | None is followed until an `approve` of a roster in the present epoch. |
 
-By induction, each slot that has stored a withdrawal has it or a later reset. No clock orders anything but the date of a signed roster. For that, a reset takes the latest clock of the nodes that answer, since a new machine's may be behind: `TestRestoreWithAClockThatIsBehindFollowsNoEarlierRoster`.
+By induction, each slot that has stored a withdrawal has it or a later reset. No clock orders a reset.
 
-**Options** (all by reading; only the chosen one was built).
+**Command IDs.** Each of a node's three records lists the IDs of the commands and edits that it includes. Once a majority has an ID, the command sends it to the other collectors' nodes, which keep the last 32. A running node repeats that for each new process of theirs, and their answer lists what they keep. After its start, a node signs no new file and no first round of a successor until the tally has answered or, at the tally, every keeper. A descriptor needs those links anyway. The tally's `endorse` also compares a keeper's IDs with the stored ones.
 
-- *Suspend instead of drop*, until the silent node answers. The suspension is needed in any case: a stopped node with a withdrawal and one without look alike. Resuming would save one command after two faults, but needs a third state per entry, since new approvals must count meanwhile.
-- *Decide at the new node's first start.* That also covers a directory that is used long after its creation. But nodes that start in turn would reset each other's decisions, and no command would name what is dropped.
+**The first design** dated each reset. It skipped the reset of a replacement if the unread slots had been silent since the last one, and went on following rosters within limits from two references. Each of the three saved one command, and each was a bug: [dates](bugs/misdated-reset-drops-approval.md), [silent slots](bugs/unreached-majority-loses-withdrawal.md), [limits](bugs/reset-widens-roster-limits.md). All are deleted.
+
+**Options** (by reading; only the chosen ones were built).
+
+- *The whole signed log at the other collectors*, merged like a sibling's. No reset would be needed, but a thief of one disk could then add approvals. An ID can only take away.
+- *A count instead of IDs.* A command at the reverted node repeats the lost count, and hides the loss.
+- *Unsigned IDs.* A collector could cause resets, and so drop the successor that removes it.
+- *Publishing an ID before a majority has it.* The loss of that one node would then reset the other two.
+- *Waiting for every other collector.* Keepers need no link to each other for a descriptor, so that would cost rounds.
+- *Hiding the pending files during the wait.* A network that restarts would describe a round with the old file first.
+- *Suspend instead of drop*, until the silent node answers. That needs a third state per entry, since new approvals must count meanwhile.
 - *The reset as an entry of the log.* An old backup gives it a low sequence number, and the merge discards entries that are 256 behind.
 - *Reset only the new directory.* An approval between the command and the node's start would be dropped. So the source is reset, and then copied.
 
-**Failed attempt.** Each replacement after a restore first performed another reset, since most nodes were still silent. That dropped an approval which the operator had just repeated. A node now remembers the slots that have not answered since its reset. They know no later decision, so a replacement that reads all the others needs no reset.
+**Wrong guess.** It seemed enough to mark the pending entries. `Log.Advance` can make others pending: [an approval of the file in use](bugs/restore-revives-file-of-a-withdrawal.md), and a stale sibling's entry on the previous base. All are marked.
 
-**Wrong guess.** It seemed enough to mark the pending entries. `Log.Advance` can make others pending: [an approval of the file in use](bugs/restore-revives-file-of-a-withdrawal.md), and a stale sibling's entry on the previous base. All are marked now.
+**Cost.**
 
-**Cost.** With a second node down, `node replace` drops the pending decisions, and names them. A restore beside two running nodes no longer drops any. A reset drops an installed successor without endorsements and results, which a restore used to keep. Each reset adds about 30 bytes to the records for good.
+- After a restore of a collector of three nodes, the first `node replace` drops what the operator has repeated. The runbook repeats decisions last.
+- After each reset, a collector that follows rosters needs one `approve`, and the network keeps its roster until then.
+- A restore that reaches no other collector cannot take over their IDs, so the node resets again when it does.
+- An image drops what is pending even if the lost command was no withdrawal.
+- A command waits up to 3 s longer beside a silent collector. Each adds 9 bytes to a record for good, and each reset about 30.
 
-**What remains.** A disk image, or a directory from either command that is started only after its slot has run elsewhere again, is [an old disk](bugs/disk-image-undoes-withdrawal.md): no node can tell that it has lost anything. Before a collector's first round, `node add` performs no reset, because the nodes that its entry lists are yet to be created. An operator who approves at a restored node, and withdraws at a majority that this node has never reached, loses the withdrawal with that majority.
+**What remains.** An image undoes a withdrawal [of which no honest collector has heard](bugs/disk-image-undoes-withdrawal.md). Before a collector's first round, a reset keeps its first file, and `node add` performs none, because the nodes that its entry lists are yet to be created.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"strings"
 
 	"filippo.io/age"
 	"github.com/spf13/cobra"
@@ -61,7 +62,8 @@ func newRestoreCommand() *cobra.Command {
 		Long: `Create a node's directory from a backup. A restored collector fetches newer rounds from the others by itself,
 and signs the files that rounds use. Unless most of its nodes still run, it loses every approval, endorsement and
 installed successor that is pending, since you may have withdrawn it after the backup: repeat those that
-kalcount status reports as missing, if you still agree.`,
+kalcount status reports as missing, if you still agree. It then follows no signed roster until you
+approve one.`,
 		Example: `  kalcount restore --dir mykeeper mykeeper.tar.gz
   kalcount restore --dir mykeeper --identity age-key.txt --address new.example.org:7300 mykeeper.tar.gz.age`,
 		Args: cobra.ExactArgs(1),
@@ -88,6 +90,8 @@ kalcount status reports as missing, if you still agree.`,
 		"`HOST:PORT` of another node of a keeper that has grown since the backup (give each, in index order)")
 	flags.BoolVar(&options.IsForced, "force", false, "accept --sibling addresses that differ from those that the other collectors report")
 	addListenerFlags(command, &options.Listeners)
+	metrics := flags.Lookup("metrics-listen")
+	metrics.Usage = strings.Replace(metrics.Usage, "none", "that of the backup, unless it names the former host", 1)
 	return command
 }
 

@@ -181,7 +181,9 @@ func TestFollowedRelaysStayWithinTheColludingFraction(t *testing.T) {
 // The stale node gives the last roster a lower Sequence than its sibling has given the second.
 func TestLatestSignedRosterPrevailsAfterANodeHasMissedEarlierOnes(t *testing.T) {
 	current := newFollower(t, 1)
-	stale := &follower{t, restoreCopy(t, current.cfg, io.Discard), current.now.Add(2 * time.Hour)}
+	cfg, err := backup.CopyInstalledFiles(current.cfg, t.TempDir())
+	assert.RequireNoError(t, err)
+	stale := &follower{t, cfg, current.now.Add(2 * time.Hour)}
 	assert.RequireNoError(t, errors.Join(current.offer(current.sign(13), 13), current.offer(current.sign(14), 14)))
 	latest := stale.sign(15)
 	assert.RequireNoError(t, stale.offer(latest, 15))
@@ -200,4 +202,25 @@ func TestFollowerDoesNotWaitForTheLockOfACommand(t *testing.T) {
 		t.Errorf("the error is %v, expected storage.ErrLocked", err)
 	}
 	assert.RequireNoError(t, f.offer(signed, 13))
+}
+
+// The record has the first roster in use, and only the answers at the first command show that rounds use the roster of 14.
+func TestWithdrawalWithoutAnyAnswerKnowsTheFileInUseFromTheLog(t *testing.T) {
+	cfg := configtest.NewNode(t, config.Keeper, 1)
+	installedtest.RecordUsage(t, cfg, approval.Roster, approval.Version{Digest: parseTestRoster(t, 12).ComputeDigest()}, nil)
+	inUse := approval.Version{Number: 1, Digest: parseTestRoster(t, 14).ComputeDigest()}
+	installedtest.ApproveOnBase(t, cfg, configtest.FormatRoster(13), inUse)
+	assert.RequireNoError(t, approveText(t, cfg, approval.Roster, configtest.FormatRoster(14)))
+	installedtest.RecordUsage(t, cfg, approval.Roster, inUse, nil)
+	if signable := installedtest.LoadApprovals(t, cfg, approval.Roster).ListSignable(); len(signable) != 1 {
+		t.Errorf("the node signs %.8s, expected only the roster in use", signable)
+	}
+}
+
+func TestRosterInUseWaitsForNobody(t *testing.T) {
+	f := newFollower(t, 0.25)
+	signed := f.sign(20)
+	assert.ExpectError(t, f.offer(signed, 12), "waits for a person")
+	installedtest.RecordUsage(t, f.cfg, approval.Roster, approval.Version{Number: 2, Digest: parseTestRoster(t, 20).ComputeDigest()}, []byte(signed))
+	assert.RequireNoError(t, f.offer(signed, 20))
 }

@@ -15,6 +15,8 @@ import (
 	"github.com/kalvane/kalcount/internal/config/configtest"
 	"github.com/kalvane/kalcount/internal/installed"
 	"github.com/kalvane/kalcount/internal/measurement"
+	"github.com/kalvane/kalcount/internal/migrate"
+	"github.com/kalvane/kalcount/internal/status"
 	"github.com/kalvane/kalcount/internal/storage"
 )
 
@@ -55,4 +57,15 @@ func TestApproveBeforeTheUpgradedStartListsNoRetiredFile(t *testing.T) {
 			t.Errorf("the output is %q, expected only the files 3 and 4 as still approved", output)
 		}
 	}
+}
+
+// v0.4.0 has the state version 1, and reads the same installed files.
+func TestCommandIsRefusedBesideARunningNodeOfTheLastRelease(t *testing.T) {
+	cfg := configtest.NewNode(t, config.Keeper, 1)
+	assert.RequireNoError(t, approveText(t, cfg, approval.Roster, configtest.FormatRoster(13)))
+	writeStateFile(t, cfg, migrate.VersionName, 1)
+	serveReport(t, cfg, &status.Report{Version: "v0.4.0"})
+	assert.ExpectError(t, approveText(t, cfg, approval.Roster, configtest.FormatRoster(12)), "still runs kalcount v0.4.0")
+	writeStateFile(t, cfg, migrate.VersionName, migrate.CurrentVersion)
+	assert.RequireNoError(t, approveText(t, cfg, approval.Roster, configtest.FormatRoster(12)))
 }

@@ -51,7 +51,7 @@ func TestApprovalTakesEffectWithoutTheFirstFile(t *testing.T) {
 	assert.ExpectError(t, f.offer("", 30), "does not start with")
 }
 
-func TestRestoredCollectorFollowsAnEarlierRosterOnlyOnceRoundsUseIt(t *testing.T) {
+func TestRestoredCollectorFollowsRostersOnlyAfterAnApproval(t *testing.T) {
 	for _, isFirstFile := range []bool{true, false} {
 		f := newFollower(t, 1)
 		directory := t.TempDir()
@@ -64,19 +64,16 @@ func TestRestoredCollectorFollowsAnEarlierRosterOnlyOnceRoundsUseIt(t *testing.T
 		installedtest.RecordUsage(t, f.cfg, approval.Roster, approval.Version{Number: 1, Digest: baseline}, nil)
 		assert.RequireNoError(t, backup.Create(f.cfg, directory+"/backup.tar.gz"))
 		signed := configtest.SignRoster(t, 14, time.Now())
-		// File times advance only with the kernel's tick.
-		time.Sleep(20 * time.Millisecond)
 		var err error
 		f.cfg, err = backup.Restore(directory+"/backup.tar.gz", directory+"/restored")
 		assert.RequireNoError(t, err)
 		f.now = time.Now()
-		assert.ExpectError(t, f.offer(signed, relayCount), "waits for a person, because it was signed before this collector's restore")
+		assert.ExpectError(t, f.offer(signed, relayCount), "waits for a person, because this collector's restore")
 		digest := parseTestRoster(t, 14).ComputeDigest()
 		installedtest.RecordUsage(t, f.cfg, approval.Roster, approval.Version{Number: 2, Digest: digest}, []byte(signed))
 		assert.RequireNoError(t, f.offer(signed, 14))
-		if latest := installedtest.LoadApprovals(t, f.cfg, approval.Roster).Log.FindLatest(); latest.Digest != digest || latest.Baseline != baseline {
-			t.Errorf("the latest approval is %+v, expected the signed roster with the baseline %.8s", latest, baseline)
-		}
+		assert.ExpectError(t, f.offer(f.sign(15), 14), "waits for a person")
+		installedtest.Approve(t, f.cfg, approval.Roster, signed, f.now)
 		assert.RequireNoError(t, f.offer(f.sign(15), 15))
 	}
 }

@@ -1,11 +1,9 @@
 package admin
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/kalvane/kalcount/internal/assert"
-	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
 // Nodes 1 and 2 store the withdrawal while the restored node 0 is stopped, and are lost before it reaches them.
@@ -33,9 +31,5 @@ func TestLossOfAnUnreachedMajorityUndoesNoWithdrawal(t *testing.T) {
 	k.startNodes(0)
 	k.replaceNode(1, 0)
 	k.pollSiblings()
-	var violation error
-	if decision.isInForce(k, k.nodes[0]) && decision.isInForce(k, k.nodes[1]) {
-		violation = errors.New("a majority of nodes 0 and 1 approves the withdrawn roster")
-	}
-	knownissue.ExpectFailure(t, "unreached-majority-loses-withdrawal", violation, "approves the withdrawn roster")
+	decision.expectInForce(k, false, 0, 1)
 }

@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"errors"
 	"io"
 	"path/filepath"
 	"testing"
@@ -13,7 +12,6 @@ import (
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
 	"github.com/kalvane/kalcount/internal/installed/installedtest"
-	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
 // countRostersAfterTwoResets restores the same state twice, the second time with a clock that is clockOffset after the first.
@@ -47,12 +45,9 @@ func countRostersAfterTwoResets(t *testing.T, clockOffset time.Duration) int {
 }
 
 func TestMisdatedResetKeepsARepeatedApproval(t *testing.T) {
-	if count := countRostersAfterTwoResets(t, time.Hour); count != 2 {
-		t.Fatalf("with ordered reset dates, the restored node approves %d rosters, expected 2", count)
+	for _, clockOffset := range []time.Duration{time.Hour, -time.Hour} {
+		if count := countRostersAfterTwoResets(t, clockOffset); count != 2 {
+			t.Errorf("with a clock offset of %s, the restored node approves %d rosters, expected 2", clockOffset, count)
+		}
 	}
-	var violation error
-	if countRostersAfterTwoResets(t, -time.Hour) < 2 {
-		violation = errors.New("the merge drops the repeated approval")
-	}
-	knownissue.ExpectFailure(t, "misdated-reset-drops-approval", violation, "drops the repeated approval")
 }

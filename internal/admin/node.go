@@ -143,9 +143,7 @@ func createSibling(ctx context.Context, output io.Writer, cfg *config.Config, op
 			if change, err = plan(n); err != nil {
 				return err
 			}
-			return writeSibling(cfg, change, options, func() error {
-				return cmp.Or(directory.ApplyReset(reset, output), n.ClearSilentSlot(change.Slot))
-			})
+			return writeSibling(cfg, change, options, func() error { return directory.ApplyReset(reset, output) })
 		})
 		if err != nil {
 			return err

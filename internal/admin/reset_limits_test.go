@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"errors"
 	"io"
 	"testing"
 
@@ -9,9 +8,7 @@ import (
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
-	"github.com/kalvane/kalcount/internal/follow"
 	"github.com/kalvane/kalcount/internal/installed/installedtest"
-	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
 // The backup's baseline has 12 relays. A person then approves 11, and a followed roster returns to 12.
@@ -30,12 +27,6 @@ func TestResetKeepsTheLimitsOfAFollowedRoster(t *testing.T) {
 	assert.ExpectError(t, f.offer(signed, 12), "added relays: 4, but max_added_fraction allows 2")
 
 	recordUsage(restored, 2, 12)
-	isApproved, err := follow.ApproveSigned(restored, []byte(signed), f.now, nil)
-	var violation error
-	if isApproved {
-		violation = errors.New("the restored node follows a roster with 4 added relays, but max_added_fraction allows 2")
-	} else {
-		assert.ExpectError(t, err, "waits for a person")
-	}
-	knownissue.ExpectFailure(t, "reset-widens-roster-limits", violation, "follows a roster with 4 added relays")
+	f.cfg = restored
+	assert.ExpectError(t, f.offer(signed, 12), "waits for a person")
 }

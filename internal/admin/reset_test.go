@@ -237,7 +237,8 @@ func TestApprovalBeforeTheStartOfAReplacementSurvivesAnEarlierReset(t *testing.T
 	pendingDecisions[0].expectInForce(k, true, 0, 1, 2)
 }
 
-func TestReplacementsAfterARestoreKeepARepeatedDecision(t *testing.T) {
+// The first replacement reads only the restored node. The second reads a majority.
+func TestOnlyAReplacementWithoutAMajorityDropsARepeatedDecision(t *testing.T) {
 	for _, decision := range pendingDecisions {
 		t.Run(decision.name, func(t *testing.T) {
 			k := newReplicatedKeeper(t)
@@ -245,7 +246,9 @@ func TestReplacementsAfterARestoreKeepARepeatedDecision(t *testing.T) {
 			k.stopNodes(0, 1, 2)
 			k.restoreNode(backupPath)
 			assert.RequireNoError(t, decision.decide(k))
-			k.replaceNode(1, 0)
+			assert.ExpectText(t, k.replaceNode(1, 0), "Dropped the ", decision.name)
+			decision.expectInForce(k, false, 0, 1)
+			assert.RequireNoError(t, decision.decide(k))
 			k.replaceNode(2, 0)
 			decision.expectInForce(k, true, 0, 1, 2)
 		})
@@ -303,7 +306,6 @@ func TestWithdrawalPrevailsOverAConcurrentCommandAtARestoredNode(t *testing.T) {
 	}
 }
 
-// The restored node takes the other two for lost, until they answer or are replaced.
 func TestEarlierResetCoversNoWithdrawalOfNodesThatHaveReturned(t *testing.T) {
 	for _, isReplaced := range []bool{false, true} {
 		t.Run(fmt.Sprint(isReplaced), func(t *testing.T) {

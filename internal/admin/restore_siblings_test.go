@@ -23,6 +23,8 @@ func TestSiblingDoesNotFollowARosterThatARestoreHasDropped(t *testing.T) {
 	assert.RequireNoError(t, sibling.offer(signed, 13))
 	installedtest.CopyFromSibling(t, sibling.cfg, restoreCopy(t, sibling.cfg, io.Discard))
 	assert.ExpectError(t, sibling.offer(signed, configtest.RelayCount), "waits for a person")
+	assert.ExpectError(t, sibling.offer(sibling.sign(14), configtest.RelayCount), "waits for a person")
+	installedtest.Approve(t, sibling.cfg, approval.Roster, configtest.FormatRoster(configtest.RelayCount), sibling.now)
 	assert.RequireNoError(t, sibling.offer(sibling.sign(14), 14))
 }
 
@@ -51,12 +53,12 @@ func TestSiblingDoesNotFollowARosterThatPrecedesARestore(t *testing.T) {
 
 // After the backup, a person has approved the roster that rounds use.
 func TestRestoredCollectorFollowsNoReturnToItsOldBaseline(t *testing.T) {
-	for inUseCount, expectedText := range map[int]string{11: "undoes the removal", 20: "differs too much from the roster in use"} {
+	for _, inUseCount := range []int{11, 20} {
 		f := newFollower(t, 0.25)
 		f.cfg = restoreCopy(t, f.cfg, io.Discard)
 		inUse := approval.Version{Number: 1, Digest: parseTestRoster(t, inUseCount).ComputeDigest()}
 		installedtest.RecordUsage(t, f.cfg, approval.Roster, inUse, []byte(configtest.FormatRoster(inUseCount)))
-		assert.ExpectError(t, f.offer(f.sign(configtest.RelayCount), inUseCount), expectedText)
+		assert.ExpectError(t, f.offer(f.sign(configtest.RelayCount), inUseCount), "waits for a person")
 		installedtest.Approve(t, f.cfg, approval.Roster, configtest.FormatRoster(11), f.now)
 		assert.RequireNoError(t, f.offer(f.sign(configtest.RelayCount), configtest.RelayCount))
 	}
@@ -78,6 +80,19 @@ func TestRestoreWithAClockThatIsBehindFollowsNoEarlierRoster(t *testing.T) {
 		assert.ExpectError(t, f.offer(signed, configtest.RelayCount), "not after the latest approval")
 	}
 	assert.RequireNoError(t, f.offer(f.sign(14), 14))
+}
+
+func TestRestoreWithAClockThatIsAheadBlocksNoRosterAfterAnApproval(t *testing.T) {
+	f := newFollower(t, 1)
+	backupPath := filepath.Join(t.TempDir(), "backup.tar.gz")
+	assert.RequireNoError(t, backup.Create(f.cfg, backupPath))
+	commandTime = f.now.AddDate(1, 0, 0)
+	var err error
+	f.cfg, err = RestoreNode(t.Context(), io.Discard, backupPath, NodeOptions{Directory: filepath.Join(t.TempDir(), "restored")})
+	assert.RequireNoError(t, err)
+	commandTime = f.now
+	assert.RequireNoError(t, approveText(t, f.cfg, approval.Roster, configtest.FormatRoster(configtest.RelayCount)))
+	assert.RequireNoError(t, f.offer(f.sign(13), 13))
 }
 
 func TestRestoreRefusesAnAddressThatRunningSiblingsWouldNotLearn(t *testing.T) {
@@ -152,7 +167,7 @@ func TestReturningSiblingDoesNotMoveTheCutoffOfSignedRostersBack(t *testing.T) {
 	assert.ExpectError(t, sibling.offer(signed, 14), "not after the latest approval")
 }
 
-// The sibling's entries have a later epoch than those of the second restore, whose backup precedes the first.
+// The backup of the second restore precedes the first.
 func TestResetThatIsDatedAheadLetsNoEarlierRosterBeFollowed(t *testing.T) {
 	sibling := newFollower(t, 1)
 	restored := restoreCopy(t, sibling.cfg, io.Discard)
@@ -162,7 +177,6 @@ func TestResetThatIsDatedAheadLetsNoEarlierRosterBeFollowed(t *testing.T) {
 	var err error
 	sibling.cfg, err = RestoreNode(t.Context(), io.Discard, backupPath, NodeOptions{Directory: filepath.Join(t.TempDir(), "restored")})
 	assert.RequireNoError(t, err)
-	// The first approval takes the reset's date.
 	installedtest.ApproveRosters(t, sibling.cfg, 14, 14)
 	inUse := approval.Version{Number: 1, Digest: parseTestRoster(t, 14).ComputeDigest()}
 	installedtest.RecordUsage(t, sibling.cfg, approval.Roster, inUse, nil)

@@ -59,6 +59,22 @@ func TestInstallationKeepsOnlyAnAddressThatIsLaterThanTheMove(t *testing.T) {
 	}
 }
 
+// The restore's clock is a year ahead. The node then installs a move before its start.
+func TestAddressWithAFutureVersionDoesNotUndoALaterMove(t *testing.T) {
+	start := proposalTime.AddDate(0, 0, 5)
+	setForTest(t, &commandTime, start.AddDate(1, 0, 0))
+	cfg, source := configtest.NewNode(t, config.Keeper, 1), configtest.NewNode(t, config.Keeper, 1)
+	assert.RequireNoError(t, MoveNode(t.Context(), io.Discard, cfg, NodeOptions{Address: "restored:1"}))
+	first := configtest.NewGenerations()[0]
+	installSuccessor(t, source, first, start.Unix(), first.Keepers[0].WithAddress("moved:1"), first.Keepers[1])
+	for _, commandTime = range []time.Time{proposalTime, start.Add(time.Hour)} {
+		assert.RequireNoError(t, InstallNetwork(t.Context(), io.Discard, cfg, source.Network))
+	}
+	settings, err := installed.LoadSettings(cfg)
+	assert.RequireNoError(t, err)
+	expectAddresses(t, settings.Generations, 1, settings.Memberships, "moved:1")
+}
+
 func TestRestoredCollectorProposesNothingUntilItHasTheGenerationOfTheLatestResult(t *testing.T) {
 	s := newSuccession(t)
 	currentPath, err := s.propose(s.tally, Proposal{Entries: []config.Entry{newKeeperEntry("keeper-c", 4)}})

@@ -24,6 +24,9 @@ func runCommand(ctx context.Context, output io.Writer, cfg *config.Config, comma
 	if err != nil {
 		return err
 	}
+	if err := migrate.CheckRunningNode(cfg); err != nil {
+		return err
+	}
 	if err := migrate.ImportInstalledFiles(cfg); err != nil {
 		return err
 	}

@@ -90,6 +90,12 @@ func (r fakeRuntime) answerRequest(callee *control.Node, request protocol.Messag
 	switch request := request.(type) {
 	case *protocol.ApprovalRequest:
 		return callee.AnswerApprovalRequest(request)
+	case *protocol.CommandIDRequest:
+		// The simulation covers the IDs that other collectors store.
+		if request.Collector != callee.Key.Public() {
+			return new(protocol.CommandIDResponse)
+		}
+		return callee.AnswerCommandIDRequest(nil, r.sender, request)
 	case *protocol.SyncRequest:
 		return &protocol.SyncResponse{Time: commandTime.Add(commandClockLag).UnixMilli(), Inventories: []protocol.Inventory{{Times: protocol.Times{ID: result.Round}, Summary: codec.Digest{1}}}}
 	case *protocol.FetchRequest:

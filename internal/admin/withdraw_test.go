@@ -13,9 +13,11 @@ import (
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/config/configtest"
+	"github.com/kalvane/kalcount/internal/control"
 	"github.com/kalvane/kalcount/internal/installed"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/status"
 	"github.com/kalvane/kalcount/internal/unixsocket"
 )
@@ -271,4 +273,36 @@ func TestCommittedSuccessorThatTheTallyHasReplacedCannotBeWithdrawn(t *testing.T
 	assert.RequireNoError(t, s.install(s.tally, replacement))
 	assert.ExpectError(t, s.install(s.keeperA, s.originalPath), "cannot be withdrawn")
 	assert.RequireNoError(t, s.install(s.keeperA, replacement))
+}
+
+// silenceCounter counts the waits for nodes that do not answer.
+type silenceCounter struct {
+	fakeRuntime
+	waitCount *int
+}
+
+func (r silenceCounter) CallAll(endpoints []network.Collector, request protocol.Message, timeout time.Duration) []control.Reply {
+	replies := r.fakeRuntime.CallAll(endpoints, request, timeout)
+	if _, isSync := request.(*protocol.SyncRequest); isSync && slices.ContainsFunc(replies, func(reply control.Reply) bool { return reply.Err != nil }) {
+		*r.waitCount++
+	}
+	return replies
+}
+
+// The command that waits for the copy has a fixed timeout.
+func TestSiblingThatCopiesAWithdrawalWaitsOnceForAllSilentCollectors(t *testing.T) {
+	k := newReplicatedKeeper(t)
+	assert.RequireNoError(t, k.install(k.nodes[0], k.path))
+	commandTime = proposalTime.AddDate(0, 0, 9)
+	k.stopNodes(2)
+	assert.RequireNoError(t, k.installOriginal())
+	stopNode(k.tally)
+	var waitCount int
+	sibling := openNode(k.nodes[2])
+	sibling.Runtime = silenceCounter{fakeRuntime{sibling.Key.Public()}, &waitCount}
+	assert.RequireNoError(t, sibling.CopyFromSiblings())
+	k.expectGenerations(k.originalPath, k.nodes[2])
+	if waitCount != 1 {
+		t.Errorf("the sibling has waited %d times for silent collectors, expected 1", waitCount)
+	}
 }

@@ -22,7 +22,7 @@ const (
 
 // Entry is one approval. Its first five fields identify it, and nodes merge the others by maximum.
 type Entry struct {
-	// Epoch is the ID of the latest reset that the approving node knew, or 0. It orders entries before Sequence does, because a
+	// Epoch is the number of resets that the approving node knew. It orders entries before Sequence does, because a
 	// restored node repeats the values of Sequence that its backup lacks.
 	Epoch int64 `cbor:"epoch,omitzero"`
 	// Sequence exceeds that of the last entry that the approving node had.
@@ -59,11 +59,6 @@ func (e Entry) stands() bool { return !e.IsWithdrawn && !e.isDropped() }
 // IsFollowed reports whether a node has approved the entry by itself.
 func (e Entry) IsFollowed() bool { return e.Baseline != codec.Digest{} }
 
-// IsConfirmedBaseline reports whether e is a person's approval that stands, and that follows every reset of its log.
-func (e Entry) IsConfirmedBaseline() bool {
-	return !e.IsFollowed() && !e.IsWithdrawn && !e.IsUnconfirmed
-}
-
 // withdraws reports whether e withdraws other, which it has not preceded. Only a person withdraws a person's approval.
 func (e Entry) withdraws(other Entry) bool {
 	mayWithdraw := other.IsFollowed() || !e.IsFollowed()
@@ -97,7 +92,9 @@ func (l Log) findLastIndex(isMatch func(Entry) bool) int {
 // knows. Approving a file again withdraws the approvals since its first one.
 func (l Log) Append(entry Entry, inUse Version) Log {
 	firstIndex := slices.IndexFunc(l, func(other Entry) bool { return other.Digest == entry.Digest })
-	entry.IsRepetition = firstIndex >= 0 || entry.Digest == inUse.Digest
+	// A node whose record lags can know from an entry alone that rounds use the file.
+	wasInUse := slices.ContainsFunc(l, func(other Entry) bool { return other.KnownDigest == entry.Digest })
+	entry.IsRepetition = firstIndex >= 0 || entry.Digest == inUse.Digest || wasInUse
 	entry.Base = inUse.Number
 	entry.KnownDigest = inUse.Digest
 	l = slices.Clone(l)
@@ -238,12 +235,12 @@ func (e Entry) mayReplace(inUse Version) bool {
 	return e.stands() && e.Base >= inUse.Number && e.Digest != inUse.Digest && (!e.IsUnconfirmed || inUse == Version{})
 }
 
-// MarkUnconfirmed returns the log with IsUnconfirmed in each approval that confirmed lacks, since Advance can make any of them pending.
+// MarkUnconfirmed returns the log with IsUnconfirmed in each approval before epoch, since Advance can make any of them pending.
 // Those that may replace inUse are dropped.
-func (l Log) MarkUnconfirmed(inUse Version, confirmed Log) Log {
+func (l Log) MarkUnconfirmed(inUse Version, epoch int64) Log {
 	l = slices.Clone(l)
 	for index, entry := range l {
-		if entry.stands() && !confirmed.Contains(entry) {
+		if entry.stands() && entry.Epoch < epoch {
 			l[index].IsUnconfirmed = true
 			l[index].IsAdopted = entry.IsAdopted || !entry.mayReplace(inUse)
 		}
@@ -269,17 +266,6 @@ func (l Log) ComputeFollowCutoff() int64 {
 		}
 	}
 	return cutoff
-}
-
-// HasDroppedSince reports whether ComputeFollowCutoff would be at least signedAt if a reset had not dropped an entry.
-func (l Log) HasDroppedSince(signedAt int64) bool {
-	latestIndex := l.findLastIndex(Entry.stands)
-	for index, entry := range l {
-		if entry.isDropped() && entry.Time >= signedAt && (entry.IsFollowed() || index > latestIndex) {
-			return true
-		}
-	}
-	return false
 }
 
 // MayFollow reports whether a roster with the date signedAt, in Unix nanoseconds, is later than the latest approval. A node that

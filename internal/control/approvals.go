@@ -34,10 +34,9 @@ type Approvals struct {
 	ConfiguredDigest codec.Digest `cbor:"configured_digest"`
 	// OpenRoundDigests names the measurements of ledger.Ledger.ListRoundsWithTables, whose texts supply the address tables.
 	OpenRoundDigests []codec.Digest `cbor:"open_round_digests,omitempty"`
-	// ResetIDs holds the Unix nanosecond of each reset that Log includes, in ascending order. See reset.go.
-	ResetIDs []int64 `cbor:"reset_ids,omitempty"`
-	// ResetAt is the latest element of ResetIDs until a person's approval follows it, and then 0.
-	ResetAt int64 `cbor:"reset_at,omitempty"`
+	// ResetIDs and CommandIDs identify the resets, and the commands and edits, that Log includes. See AppendID.
+	ResetIDs   []int64 `cbor:"reset_ids,omitempty"`
+	CommandIDs []int64 `cbor:"command_ids,omitempty"`
 }
 
 // ListSignable returns the digests of the file in use, if there is one, and of the pending files.
@@ -103,7 +102,9 @@ func (a Approvals) AddToSettings(settings *node.Settings, kind approval.Kind, fi
 	}
 }
 
-func (a Approvals) hashLog() codec.Digest { return codec.HashValue([]any{a.Log, a.ResetIDs}) }
+func (a Approvals) hashLog() codec.Digest {
+	return codec.HashValue([]any{a.Log, a.ResetIDs, a.CommandIDs})
+}
 
 // updateApprovals applies update to the record of kind, and stores the outcome with texts. It takes the lock only for a change.
 func (n *Node) updateApprovals(kind approval.Kind, texts map[codec.Digest][]byte, update func(*Approvals)) error {
@@ -144,16 +145,15 @@ func (n *Node) Approve(kind approval.Kind, digest codec.Digest, text []byte, che
 	}
 	var stored Approvals
 	base := n.FetchVersion(kind)
-	var clockLag time.Duration
-	if known, _ := n.LoadApprovals(kind); known.GetEpoch() > n.Now().UnixNano() && files.Generations != nil {
-		clockLag = n.measureClockLag(files.Generations)
+	now := n.Now()
+	entryTime := now
+	// The entry's time becomes the cutoff of signed rosters. After a reset no log covers the withdrawn ones, and the machine may be new.
+	if known, _ := n.LoadApprovals(kind); kind == approval.Roster && known.GetEpoch() > 0 && files.Generations != nil {
+		entryTime = now.Add(n.measureClockLag(files.Generations))
 	}
-	now := n.Now().UnixNano()
 	err := n.updateApprovals(kind, map[codec.Digest][]byte{digest: text}, func(approvals *Approvals) {
-		// The entry's time replaces ResetAt as the cutoff of signed rosters, and this machine's clock may be behind.
-		entryTime := max(now, approvals.ResetAt, min(approvals.GetEpoch(), now+int64(clockLag)))
-		approvals.Append(approval.Entry{Digest: digest, CommandID: now + int64(n.Slot), Time: entryTime}, base)
-		approvals.ResetAt = 0
+		approvals.AddCommandID(now)
+		approvals.Append(approval.Entry{Digest: digest, CommandID: now.UnixNano() + int64(n.Slot), Time: entryTime.UnixNano()}, base)
 		stored = *approvals
 	})
 	if err != nil {
@@ -163,12 +163,31 @@ func (n *Node) Approve(kind approval.Kind, digest codec.Digest, text []byte, che
 	}
 	entry := stored.Log.FindLatest()
 	isFirstFile := stored.InUse == approval.Version{} && len(stored.Log.ListRecent()) == 1
-	return waitForCopies(n, own, change[protocol.ApprovalResponse]{
+	return waitForCopies(n, files.Generations, own, change[protocol.ApprovalResponse]{
 		subject: "approval", request: request, isWithdrawal: entry.IsRepetition && !isFirstFile,
 		isCopied: func(response *protocol.ApprovalResponse) bool {
 			return response.Log.Contains(entry) && slices.Contains(response.Stored, digest)
 		},
 	})
+}
+
+// measureClockLag returns how far this machine's clock is behind the median of the other collectors' nodes, or 0.
+func (n *Node) measureClockLag(generations network.Generations) time.Duration {
+	var times []int64
+	for _, response := range listResponses(askEndpoints[protocol.SyncResponse](n, n.listOtherEndpoints(generations), new(protocol.SyncRequest), probeTimeout)) {
+		times = append(times, response.Time)
+	}
+	if slices.Sort(times); len(times) == 0 {
+		return 0
+	}
+	return max(time.UnixMilli(times[(len(times)-1)/2]).Sub(n.Now()), 0)
+}
+
+// AddCommandID precedes a person's change of Log. The first approval needs no ID, since a disk without it approves nothing.
+func (a *Approvals) AddCommandID(instant time.Time) {
+	if len(a.Log) > 0 {
+		a.CommandIDs = AppendID(a.CommandIDs, instant)
+	}
 }
 
 // AnswerApprovalRequest answers a collector's request from the files on disk.
@@ -182,7 +201,7 @@ func (n *Node) AnswerApprovalRequest(request *protocol.ApprovalRequest) protocol
 	if request.Digest != (codec.Digest{}) {
 		response.Text, err = n.ReadText(request.Kind, request.Digest)
 	} else if approvals.hashLog() != request.KnownLog {
-		response.Log, response.ResetIDs = approvals.Log, approvals.ResetIDs
+		response.Log, response.ResetIDs, response.CommandIDs = approvals.Log, approvals.ResetIDs, approvals.CommandIDs
 	}
 	if err != nil {
 		return protocol.Refuse(protocol.Unavailable, "%v", err)
@@ -252,9 +271,6 @@ func (a *Approvals) Append(entry approval.Entry, fetched approval.Version) {
 	entry.Epoch = a.GetEpoch()
 	a.Log = a.Log.Append(entry, a.ChooseBase(fetched))
 }
-
-// GetEpoch returns the approval.Entry.Epoch of a new entry.
-func (a Approvals) GetEpoch() int64 { return slices.Max(append([]int64{0}, a.ResetIDs...)) }
 
 // RecordUsage advances the approvals to the versions in the ledger, once that has caught up. The node must have tried to
 // copy from its siblings.

@@ -122,16 +122,19 @@ func (n *Node) confirmEndorsements(tally network.Collector, generations network.
 			return err
 		}
 		var decision succession.Decision
+		var commandIDs []int64
 		for _, a := range n.askForNetwork(keeper) {
 			if a.err != nil {
 				return fmt.Errorf("%s must confirm that it has not withdrawn, but its node at %s does not answer: %w",
 					keeper.Name, a.node.Address, a.err)
 			}
-			decision = decision.Merge(a.response.Decision)
+			decision, commandIDs = decision.Merge(a.response.Decision), joinIDs(commandIDs, a.response.CommandIDs)
 			answers = append(answers, a)
 		}
 		if !decision.Endorses(successor) {
 			return fmt.Errorf("%s has withdrawn from generation %d, or has lost it: it must endorse the file again", keeper.Name, len(generations))
+		} else if err := n.checkNetworkCommands(tally, keeper, commandIDs); err != nil {
+			return err
 		}
 	}
 	var latestRound int64

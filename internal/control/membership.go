@@ -121,7 +121,7 @@ func (p *nodePlanner) learnMemberships() error {
 	if isKeeper && len(siblings) > 0 {
 		return nil
 	}
-	otherNodes := slices.DeleteFunc(p.listPresentEndpoints(p.generations), func(other network.Collector) bool { return other.PublicKey == key })
+	otherNodes := p.listOtherEndpoints(p.generations)
 	p.reported = merge(listResponses(p.askEndpointsForNetwork(otherNodes, probeTimeout)))
 	if !isKeeper {
 		p.memberships = p.reported

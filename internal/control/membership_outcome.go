@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -70,6 +71,23 @@ func (n *Node) isRunningAt(endpoint network.Collector, slot int) bool {
 	return a.err == nil && a.response.Slot == slot
 }
 
+// recordVersionBeforeMove updates that field of files. It orders a record before a move whatever the clock of its command was.
+func (n *Node) recordVersionBeforeMove(files *NetworkFiles) {
+	planned := files.Generations
+	if len(planned) > 0 && files.Decision.FindPending(planned) != nil {
+		planned = append(slices.Clone(planned), files.Decision.Endorsed)
+	}
+	if len(planned) < 2 {
+		return
+	}
+	if moved := planned.FindAmendedGeneration(n.Key.Public(), math.MaxInt64); moved != nil && moved.Start > n.Now().Unix() {
+		installed, _ := n.LoadMemberships() // The node's status reports an invalid file.
+		for _, record := range installed {
+			files.VersionBeforeMove = max(files.VersionBeforeMove, record.Version)
+		}
+	}
+}
+
 // keepLaterAddress signs this node's address again if a successor that the node lacked has ended its record, although the record is
 // later than that successor's start. That follows a restore with --address from a backup that precedes the collector's move.
 func (n *Node) keepLaterAddress() error {
@@ -88,7 +106,7 @@ func (n *Node) keepLaterAddress() error {
 	}
 	// signAddresses takes the version from the clock.
 	isLater := ended.Supersedes(files.Generations.SelectMembership(key, now, installed...)) && ended.Version >= uint64(time.Unix(moved.Start, 0).UnixMilli())
-	if !isLater || n.Slot >= len(ended.Addresses) {
+	if !isLater || ended.Version <= files.VersionBeforeMove || n.Slot >= len(ended.Addresses) {
 		return nil
 	}
 	address := ended.Addresses[n.Slot]
@@ -118,7 +136,7 @@ func (n *Node) ReclaimAddress() error {
 	if len(own.OtherAddresses) > 0 {
 		return nil
 	}
-	others := slices.DeleteFunc(n.listPresentEndpoints(files.Generations), func(other network.Collector) bool { return other.PublicKey == key })
+	others := n.listOtherEndpoints(files.Generations)
 	for _, response := range listResponses(n.askEndpointsForNetwork(others, probeTimeout)) {
 		// A record that is signed now would override a move that this node has yet to fetch.
 		if moved := response.Generations.FindAmendedGeneration(key, now); slices.Index(response.Generations, moved) >= len(files.Generations) {

@@ -65,6 +65,7 @@ func (n *Node) updateLockedNetwork(update func(*NetworkFiles) error) error {
 	next.Committed = next.GetEndorsedGenerations().WithEndorsed(previous.GetEndorsedGenerations())
 	next.AddCommits(previous.GetEndorsedGenerations())
 	next.AddCommits(next.Committed)
+	n.recordVersionBeforeMove(&next)
 	if !hasEqualEncoding(next.Generations, previous.Generations) {
 		if err := n.SaveGenerations(next.Generations); err != nil {
 			return err
@@ -82,7 +83,7 @@ func (n *Node) copyNetwork(source networkAnswer) error {
 	var latestResult int64
 	merge := func(files *NetworkFiles) error {
 		if source.node.PublicKey == n.Key.Public() {
-			files.SilentSlots &^= 1 << uint(source.response.Slot)
+			files.CommandIDs = joinIDs(files.CommandIDs, source.response.CommandIDs)
 			if err := n.mergeDecision(files, source.response.Decision, latestResult); err != nil {
 				return err
 			}
@@ -193,24 +194,26 @@ func (n *Node) checkCertificates(view networkView, generations network.Generatio
 	return succession.CheckCertificates(view.Generations, generations, progress)
 }
 
-// fetchResultOfDropped asks the collectors of each started element of installed that replacement lacks, until one supplies a result of
-// it. It returns the start of the latest such round, and at least the Unix time certified.
+// fetchResultOfDropped asks the collectors of the started elements of installed that replacement lacks for a result of those. It returns
+// the start of the latest such round, and at least the Unix time certified.
 func (n *Node) fetchResultOfDropped(installed, replacement network.Generations, certified int64) int64 {
-	for _, dropped := range installed[installed.CountCommonGenerations(replacement):] {
-		for _, entry := range dropped.ListCollectors() {
-			if certified < dropped.Start && dropped.Start <= n.Now().Unix() {
+	var endpoints []network.Collector
+	for _, generation := range installed[installed.CountCommonGenerations(replacement):] {
+		for _, entry := range generation.ListCollectors() {
+			if certified < generation.Start && generation.Start <= n.Now().Unix() {
 				entry, _ = n.resolveCollector(installed, entry.PublicKey) // The network file's addresses are then the only ones.
-				certified = max(certified, n.fetchLatestResult(installed, entry))
+				endpoints = append(endpoints, entry.ListEndpoints()...)
 			}
 		}
 	}
-	return certified
+	return max(certified, n.fetchLatestResult(installed, endpoints...))
 }
 
-// fetchLatestResult returns the start of the collector's latest round with a result, if that verifies with generations, or else 0.
-// It uses the requests that a former collector may send too.
-func (n *Node) fetchLatestResult(generations network.Generations, collector network.Collector) int64 {
-	for _, a := range askNodes[protocol.SyncResponse](n, collector, new(protocol.SyncRequest)) {
+// fetchLatestResult returns the start of the latest round of which one of endpoints supplies a result that verifies with generations,
+// or else 0. It asks all at once, because a sibling's command waits for this node only for copyTimeout. It uses the requests that a
+// former collector may send too.
+func (n *Node) fetchLatestResult(generations network.Generations, endpoints ...network.Collector) (latest int64) {
+	for _, a := range askEndpoints[protocol.SyncResponse](n, endpoints, new(protocol.SyncRequest), probeTimeout) {
 		if a.err != nil {
 			continue
 		}
@@ -220,13 +223,16 @@ func (n *Node) fetchLatestResult(generations network.Generations, collector netw
 				request.Inventory.Times.ID = max(request.Inventory.Times.ID, inventory.Times.ID)
 			}
 		}
+		if int64(request.Inventory.Times.ID) <= latest {
+			continue
+		}
 		if fetched := askNode[protocol.Evidence](n, a.node, request, transferTimeout); fetched.err == nil {
 			if round, _, err := protocol.VerifyResult(generations, fetched.response.Result); err == nil {
-				return int64(round.ID)
+				latest = max(latest, int64(round.ID))
 			}
 		}
 	}
-	return 0
+	return latest
 }
 
 // storeDecision installs decision.Generations, and stores decision as the next after that of view, which it updates.
@@ -234,6 +240,9 @@ func (n *Node) storeDecision(view *networkView, decision succession.Decision) er
 	return n.updateNetwork(func(files *NetworkFiles) error {
 		if !view.Decision.Version.Includes(files.Decision.Version) || len(files.Generations) != len(view.Generations) {
 			return errors.New("the network file has changed during the command: repeat it")
+		}
+		if files.Generations != nil {
+			files.CommandIDs = AppendID(files.CommandIDs, n.Now())
 		}
 		files.Decision = decision.Follow(files.Decision, n.Slot)
 		files.Generations = decision.Generations
@@ -248,7 +257,7 @@ func (n *Node) waitForDecision(view networkView, isWithdrawal bool) error {
 	if err != nil {
 		return err
 	}
-	return waitForCopies(n, own, change[protocol.NetworkResponse]{
+	return waitForCopies(n, view.Generations, own, change[protocol.NetworkResponse]{
 		subject: "network file", request: new(protocol.NetworkRequest), isWithdrawal: isWithdrawal,
 		isCopied: func(response *protocol.NetworkResponse) bool {
 			return response.Decision.Version.Includes(view.Decision.Version)

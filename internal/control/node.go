@@ -175,7 +175,12 @@ func findUnresponsiveMajority[Response any](collector network.Collector, answers
 
 // canSignRound reports whether the nodes of collector in slots suffice to sign a round. Every confirmed change is stored at one of them.
 func canSignRound(collector network.Collector, slots []int) bool {
-	usableCount := network.CountUsableNodes(len(collector.ListAddresses()))
+	return isMajority(len(collector.ListAddresses()), slots)
+}
+
+// isMajority is canSignRound for a collector of nodeCount nodes.
+func isMajority(nodeCount int, slots []int) bool {
+	usableCount := network.CountUsableNodes(nodeCount)
 	usableSlots := slices.DeleteFunc(slices.Clone(slots), func(slot int) bool { return slot >= usableCount })
 	return len(usableSlots) >= node.ComputeMajority(usableCount)
 }
@@ -234,8 +239,9 @@ func pollUntilCopied[Response any](n *Node, own network.Collector, c change[Resp
 	return answers, nil
 }
 
-// waitForCopies is pollUntilCopied, and also fails if the siblings that do not answer suffice to sign a round.
-func waitForCopies[Response any](n *Node, own network.Collector, c change[Response]) error {
+// waitForCopies is pollUntilCopied, and also fails if the siblings that do not answer suffice to sign a round. It then
+// publishes the command's ID.
+func waitForCopies[Response any](n *Node, generations network.Generations, own network.Collector, c change[Response]) error {
 	answers, err := pollUntilCopied(n, own, c)
 	if err != nil {
 		return err
@@ -249,6 +255,9 @@ func waitForCopies[Response any](n *Node, own network.Collector, c change[Respon
 	if unresponsive := findUnresponsiveMajority(own, answers); unresponsive != nil && (c.isWithdrawal || n.HasStarted()) {
 		return fmt.Errorf("the %s is stored at this node, but %q do not answer and can sign rounds without it: "+
 			"repeat the command once they answer, or run it there", c.subject, unresponsive)
+	}
+	if generations != nil {
+		n.publishCommandIDs(generations, own, c.isWithdrawal)
 	}
 	return nil
 }

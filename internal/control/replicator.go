@@ -33,6 +33,7 @@ type Replicator struct {
 
 	// fetchedGenerations identifies the other nodes' generation lists at the latest complete PollSuccessors.
 	fetchedGenerations codec.Digest
+	commands           commandExchange
 
 	mutex       sync.Mutex
 	differences [network.MaxTallyNodeCount]difference
@@ -67,9 +68,14 @@ func (r *Replicator) answerRequest(peer identity.PublicKey, request protocol.Mes
 	if approvalRequest, isApprovalRequest := request.(*protocol.ApprovalRequest); isApprovalRequest && (peer == r.Key.Public() || r.Ledger.IsCollector(peer)) {
 		response := r.AnswerApprovalRequest(approvalRequest)
 		if answer, isAnswer := response.(*protocol.ApprovalResponse); isAnswer && peer != r.Key.Public() {
-			answer.Log, answer.ResetIDs = nil, nil
+			answer.Log, answer.ResetIDs, answer.CommandIDs = nil, nil, nil
 		}
 		return response
+	}
+	if idRequest, isIDRequest := request.(*protocol.CommandIDRequest); isIDRequest && r.Ledger.IsCollector(peer) {
+		r.commands.storeMutex.Lock()
+		defer r.commands.storeMutex.Unlock()
+		return r.AnswerCommandIDRequest(r.Ledger.GetEnvironment().Store, peer, idRequest)
 	}
 	networkRequest, isNetworkRequest := request.(*protocol.NetworkRequest)
 	if !isNetworkRequest || !r.Ledger.IsCollector(peer) {
@@ -91,7 +97,7 @@ func (n *Node) AnswerNetworkRequest(peer identity.PublicKey, request *protocol.N
 	}
 	response := &protocol.NetworkResponse{
 		Slot: n.Slot, Generations: files.GetEndorsedGenerations(), Decision: files.Decision, Progress: progress, Memberships: memberships,
-		CommittedDigests: files.CommittedDigests,
+		CommittedDigests: files.CommittedDigests, CommandIDs: files.CommandIDs,
 	}
 	if peer == n.Key.Public() {
 		response.InstalledMemberships, _ = n.LoadMemberships() // listMemberships has loaded them.

@@ -15,8 +15,8 @@ import (
 
 // A node that is created from a backup or from a sibling lacks the withdrawals that its slot had stored. So the command copies from
 // nodes that suffice to sign a round, one of which has each withdrawal. If too few answer, it performs a reset instead: it withdraws
-// whatever the collector could still withdraw, and each decision of a sibling that was made without knowing the reset.
-// See journal/reset-after-lost-nodes.md.
+// whatever the collector could still withdraw, and each decision of a sibling that was made without knowing the reset. So does a node
+// that finds a command lost. See journal/reset-after-lost-nodes.md.
 
 // Reset is a reset that a command has yet to apply.
 type Reset struct {
@@ -24,10 +24,9 @@ type Reset struct {
 	// generations is the installed list, of which the collector can no longer withdraw the first finalCount.
 	generations network.Generations
 	finalCount  int
-	readSlots   []int
 	hasSiblings bool
-	// clockLag is how far this machine's clock is behind the latest of the other nodes' clocks.
-	clockLag time.Duration
+	// lostIDs holds the IDs that the other collectors store. The reset stands in for their commands.
+	lostIDs []protocol.CommandID
 }
 
 // DroppedDecisions is what a reset has withdrawn at its own node.
@@ -48,12 +47,9 @@ func (n *Node) ReadSiblingsForRestore() (*Reset, error) {
 	// A node that still runs in this slot can store a withdrawal until its copy starts.
 	isRunning := n.Slot < len(view.own.ListEndpoints()) && n.isRunningAt(view.own.ListEndpoints()[n.Slot], n.Slot)
 	if !isRunning && canSignRound(view.own, readSlots) {
-		return nil, n.updateNetwork(func(files *NetworkFiles) error {
-			files.SilentSlots = 0
-			return nil
-		})
+		return nil, nil
 	}
-	return n.planReset(view, readSlots)
+	return n.planReset(view)
 }
 
 // ReadSiblingsForReplacement copies the siblings' decisions to the source of a new node. It returns nil if that has every withdrawal.
@@ -68,15 +64,10 @@ func (n *Node) ReadSiblingsForReplacement() (*Reset, error) {
 	if n.Slot < len(installed) && slices.Index(view.own.ListAddresses(), installed[n.Slot]) == n.Slot {
 		readSlots = append(readSlots, n.Slot)
 	}
-	// Nodes that have been silent since a reset know no decision that has followed it, so the reset need not be repeated.
-	isCovered := true
-	for slot := range view.own.ListAddresses() {
-		isCovered = isCovered && (slices.Contains(readSlots, slot) || view.SilentSlots>>slot&1 != 0)
-	}
-	if isCovered || canSignRound(view.own, readSlots) {
+	if canSignRound(view.own, readSlots) {
 		return nil, nil
 	}
-	return n.planReset(view, readSlots)
+	return n.planReset(view)
 }
 
 // ReadSiblingsForAddition is ReadSiblingsForReplacement, but until the collector's first round the nodes that its entry lists
@@ -88,17 +79,6 @@ func (n *Node) ReadSiblingsForAddition() (*Reset, error) {
 		return nil, err
 	}
 	return reset, nil
-}
-
-// ClearSilentSlot precedes the copy of this node's files for a new node in slot. The caller holds the lock.
-func (n *Node) ClearSilentSlot(slot int) error {
-	if files, err := n.LoadNetwork(); err != nil || files.SilentSlots>>slot&1 == 0 {
-		return err
-	}
-	return n.updateLockedNetwork(func(files *NetworkFiles) error {
-		files.SilentSlots &^= 1 << slot
-		return nil
-	})
 }
 
 // readDecisions copies from the siblings, and returns the slots of those that have supplied everything. view.own has the latest
@@ -135,7 +115,7 @@ func (n *Node) readDecisions() (view networkView, readSlots []int, err error) {
 }
 
 // planReset finds the generations of which network install would refuse the withdrawal.
-func (n *Node) planReset(view networkView, readSlots []int) (*Reset, error) {
+func (n *Node) planReset(view networkView) (*Reset, error) {
 	if _, err := ledger.ReadProgress(n.GetState(), view.Generations); err != nil {
 		return nil, err
 	}
@@ -148,22 +128,16 @@ func (n *Node) planReset(view networkView, readSlots []int) (*Reset, error) {
 			break
 		}
 	}
-	return &Reset{n, view.Generations, count, readSlots, len(view.own.OtherAddresses) > 0, n.measureClockLag(view.Generations)}, nil
-}
-
-// measureClockLag serves the date of a reset, which must not precede a signed roster that it covers. A false answer can only make
-// rosters wait for a person. The lag is in whole seconds, so that no answer gives two resets one ID.
-func (n *Node) measureClockLag(generations network.Generations) (lag time.Duration) {
-	const maxLag = 100 * 365 * 24 * time.Hour
-	for _, response := range listResponses(askEndpoints[protocol.SyncResponse](n, n.listPresentEndpoints(generations), new(protocol.SyncRequest), probeTimeout)) {
-		lag = max(lag, time.UnixMilli(response.Time).Sub(n.Now()))
+	reset := &Reset{node: n, generations: view.Generations, finalCount: count, hasSiblings: len(view.own.OtherAddresses) > 0}
+	for _, response := range listResponses(n.exchangeIDs(n.listOtherEndpoints(view.Generations), nil)) {
+		reset.lostIDs = append(reset.lostIDs, response.IDs...)
 	}
-	return min(lag, maxLag).Round(time.Second)
+	return reset, nil
 }
 
 // Apply stores the reset. The caller holds the lock.
 func (r *Reset) Apply() (dropped DroppedDecisions, _ error) {
-	n, resetID := r.node, r.node.Now().Add(r.clockLag).UnixNano()
+	n, now := r.node, r.node.Now()
 	dropped.HasSiblings = r.hasSiblings
 	var isNewNetwork bool
 	err := n.updateLockedNetwork(func(files *NetworkFiles) error {
@@ -174,7 +148,8 @@ func (r *Reset) Apply() (dropped DroppedDecisions, _ error) {
 		}
 		isNewNetwork = len(files.Generations) == 1
 		dropped.HasEndorsement, dropped.Generations = files.Decision.FindPending(final) != nil, files.Generations[len(final):]
-		files.Decision, files.Generations = files.Decision.Reset(resetID, final), final
+		files.Decision, files.Generations = files.Decision.Reset(now.UnixNano(), final), final
+		files.CommandIDs = joinIDs(files.CommandIDs, selectIDs(r.lostIDs, networkRecord))
 		return nil
 	})
 	if err != nil {
@@ -193,19 +168,13 @@ func (r *Reset) Apply() (dropped DroppedDecisions, _ error) {
 			}
 			return err == nil
 		}
-		dropped.Digests[kind] = approvals.resetLog(resetID, approvals.findFileInUse(isNewNetwork, isValid))
+		dropped.Digests[kind] = approvals.resetLog(now, approvals.findFileInUse(isNewNetwork, isValid))
+		approvals.CommandIDs = joinIDs(approvals.CommandIDs, selectIDs(r.lostIDs, string(kind)))
 		if err := n.SaveApprovals(kind, approvals, nil); err != nil {
 			return dropped, err
 		}
 	}
-	// This comes last, so that a command which is interrupted earlier repeats the reset.
-	return dropped, n.updateLockedNetwork(func(files *NetworkFiles) error {
-		files.SilentSlots = ^uint32(1 << n.Slot)
-		for _, slot := range r.readSlots {
-			files.SilentSlots &^= 1 << slot
-		}
-		return nil
-	})
+	return dropped, nil
 }
 
 // findFileInUse returns InUse. For a collector that has signed no round, it has the digest of the file that was in use at its
@@ -222,45 +191,27 @@ func (a Approvals) findFileInUse(isNewNetwork bool, isValid func(codec.Digest) b
 }
 
 // resetLog returns the digests of the files that are no longer pending.
-func (a *Approvals) resetLog(resetID int64, inUse approval.Version) (dropped []codec.Digest) {
+func (a *Approvals) resetLog(now time.Time, inUse approval.Version) (dropped []codec.Digest) {
 	dropped = a.ListSignable()
-	a.Log = a.Log.MarkUnconfirmed(inUse, nil)
-	a.addResets([]int64{max(resetID, a.GetEpoch()+1)})
+	a.ResetIDs = AppendID(a.ResetIDs, now)
+	a.Log = a.Log.MarkUnconfirmed(inUse, a.GetEpoch())
 	return slices.DeleteFunc(dropped, func(digest codec.Digest) bool { return slices.Contains(a.ListSignable(), digest) })
 }
 
-// addResets reports whether an element of resetIDs is new.
-func (a *Approvals) addResets(resetIDs []int64) (hasNewID bool) {
-	for _, resetID := range resetIDs {
-		if index, isKnown := slices.BinarySearch(a.ResetIDs, resetID); !isKnown {
-			a.ResetIDs = slices.Insert(slices.Clone(a.ResetIDs), index, resetID)
-			a.ResetAt = max(a.ResetAt, resetID)
-			hasNewID = true
-		}
-	}
-	return hasNewID
-}
+// GetEpoch returns the approval.Entry.Epoch of a new entry. ResetIDs has each reset that an entry's node knew, so an entry with
+// a lower epoch was made without knowing one.
+func (a Approvals) GetEpoch() int64 { return int64(len(a.ResetIDs)) }
 
-// mergeLog adds the log of a sibling. A reset that one of the two nodes lacks withdraws the entries that only that node has.
+// mergeLog adds the record of a sibling.
 func (a *Approvals) mergeLog(sibling *protocol.ApprovalResponse) {
-	own, received := a.Log, sibling.Log
-	if slices.ContainsFunc(a.ResetIDs, func(resetID int64) bool { return !slices.Contains(sibling.ResetIDs, resetID) }) {
-		received = received.MarkUnconfirmed(a.InUse, a.Log)
-	}
-	if a.addResets(sibling.ResetIDs) {
-		own = own.MarkUnconfirmed(a.InUse, sibling.Log)
-	}
-	a.Log = own.Merge(received)
-	// A reset with a wrong date can put unconfirmed entries after a person's approval.
-	if a.Log.FindLatest().IsUnconfirmed {
-		a.ResetAt = a.GetEpoch()
-	} else if slices.ContainsFunc(a.Log, approval.Entry.IsConfirmedBaseline) {
-		a.ResetAt = 0
-	}
+	a.ResetIDs, a.CommandIDs = joinIDs(a.ResetIDs, sibling.ResetIDs), joinIDs(a.CommandIDs, sibling.CommandIDs)
+	a.Log = a.Log.Merge(sibling.Log).MarkUnconfirmed(a.InUse, a.GetEpoch())
 }
 
-// MayBeWithdrawn reports whether the collector may have lost a person's withdrawal of the roster with the given digest and date, in
-// Unix nanoseconds.
-func (a Approvals) MayBeWithdrawn(digest codec.Digest, signedAt int64) bool {
-	return (signedAt <= a.ResetAt || a.Log.HasDroppedSince(signedAt)) && !slices.Contains(a.ListSignable(), digest)
+// AwaitsCommand reports whether no approve command has followed the latest reset. The collector then follows no roster, because it may
+// have lost the roster's withdrawal, or the approval from which its limits count.
+func (a Approvals) AwaitsCommand() bool {
+	return a.GetEpoch() > 0 && !slices.ContainsFunc(a.Log, func(entry approval.Entry) bool {
+		return entry.Epoch == a.GetEpoch() && (entry.CommandID != 0 || entry.IsFollowed())
+	})
 }

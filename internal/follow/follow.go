@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/approval"
-	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/config"
 	"github.com/kalvane/kalcount/internal/installed"
 	"github.com/kalvane/kalcount/internal/measurement"
@@ -99,6 +98,9 @@ func installSignedRoster(cfg *config.Config, signed *roster.Roster, text []byte,
 	if roster.FindNetwork(text) == "" && roster.FindNetwork(latestText) != "" {
 		return errors.New("the roster names no network, unlike the latest approval: sign it with --network")
 	}
+	if rosters.AwaitsCommand() {
+		return storeWaitingRoster(cfg, rosters, signed, text, "this collector's restore or loss of nodes may have lost a withdrawal or a later baseline")
+	}
 	if cutoff := time.Unix(0, rosters.Log.ComputeFollowCutoff()); !rosters.Log.MayFollow(signedAt.UnixNano()) {
 		if slices.Contains(rosters.ListSignable(), digest) && !directory.HasText(approval.Roster, digest) {
 			err = rosters.Save(digest, text)
@@ -118,10 +120,7 @@ func installSignedRoster(cfg *config.Config, signed *roster.Roster, text []byte,
 	}
 	baseline, err := checkLimits(cfg.FollowRoster.GetLimits(), rosters, entry, signed)
 	if err != nil {
-		return storeWaitingRoster(cfg, signed, text, err.Error())
-	}
-	if rosters.MayBeWithdrawn(digest, entry.Time) {
-		return storeWaitingRoster(cfg, signed, text, "it was signed before this collector's restore or loss of nodes, which may have lost its withdrawal")
+		return storeWaitingRoster(cfg, rosters, signed, text, err.Error())
 	}
 	if content, _ := directory.LoadNewestSignable(approval.Measurement); content != nil {
 		m := content.(*measurement.Measurement)
@@ -129,16 +128,11 @@ func installSignedRoster(cfg *config.Config, signed *roster.Roster, text []byte,
 			return err
 		}
 		if err := checkAddedRelays(m, baseline, signed); err != nil {
-			return storeWaitingRoster(cfg, signed, text, err.Error())
+			return storeWaitingRoster(cfg, rosters, signed, text, err.Error())
 		}
 	}
 	if base == nil {
 		return errNeedsBase
-	}
-	if rosters.ResetAt != 0 {
-		if err := checkRosterInUse(cfg.FollowRoster.GetLimits(), rosters, *base, baseline, signed); err != nil {
-			return storeWaitingRoster(cfg, signed, text, "this collector's restore or loss of nodes may have lost a person's approval, and "+err.Error())
-		}
 	}
 	rosters.Append(entry, *base)
 	return rosters.Save(digest, text)
@@ -163,26 +157,6 @@ func checkLimits(limits roster.ChangeLimits, rosters *installed.ApprovedFiles, e
 		return nil, fmt.Errorf("it differs too much from %s (%s)", origin, strings.Join(excesses, "; "))
 	}
 	return baseline.(*roster.Roster), nil
-}
-
-// checkRosterInUse is for a baseline that a person may have replaced. It returns why signed could undo that person's changes, of which
-// the roster in use is the only trace. base is as for control.Approvals.Append.
-func checkRosterInUse(limits roster.ChangeLimits, rosters *installed.ApprovedFiles, base approval.Version, baseline, signed *roster.Roster) error {
-	digest := rosters.ChooseBase(base).Digest
-	if digest == (codec.Digest{}) {
-		return nil
-	}
-	_, content, err := rosters.LoadFile(digest)
-	if err != nil {
-		return fmt.Errorf("the roster in use is unknown: %w", err)
-	}
-	inUse := content.(*roster.Roster)
-	if names := roster.ListRevertedRelays(baseline, inUse, signed); len(names) > 0 {
-		return fmt.Errorf("it undoes the removal or the change of %d relays, such as %q", len(names), names[0])
-	} else if excesses := limits.ListExcesses(inUse, inUse, signed); len(excesses) > 0 {
-		return fmt.Errorf("it differs too much from the roster in use (%s)", strings.Join(excesses, "; "))
-	}
-	return nil
 }
 
 // checkAddedRelays fails if the noise of m would not suffice without the relays that no person has approved, whatever the
@@ -211,7 +185,7 @@ func recordEarlyRoster(cfg *config.Config, signedAt time.Time) error {
 }
 
 // identifyEntry tells apart the latest entries of a log at two times. A reset can repeat a sequence number.
-func identifyEntry(entry approval.Entry) uint64 { return uint64(entry.Epoch) + entry.Sequence }
+func identifyEntry(entry approval.Entry) uint64 { return uint64(entry.Epoch)<<32 + entry.Sequence }
 
 // loadEarlyRoster returns the date of that roster in Unix nanoseconds and identifyEntry of that approval, or zeros.
 func loadEarlyRoster(cfg *config.Config) (signedAt int64, sequence uint64) {
@@ -220,8 +194,11 @@ func loadEarlyRoster(cfg *config.Config) (signedAt int64, sequence uint64) {
 	return signedAt, sequence
 }
 
-// storeWaitingRoster returns a *WaitingError once it has stored text.
-func storeWaitingRoster(cfg *config.Config, signed *roster.Roster, text []byte, reason string) error {
+// storeWaitingRoster returns a *WaitingError once it has stored text, unless the collector signs that roster already.
+func storeWaitingRoster(cfg *config.Config, rosters *installed.ApprovedFiles, signed *roster.Roster, text []byte, reason string) error {
+	if slices.Contains(rosters.ListSignable(), signed.ComputeDigest()) {
+		return errFollowedAlready
+	}
 	path := filepath.Join(cfg.ApprovedDirectory, fmt.Sprintf("%s%.32s.csv", waitingPrefix, signed.ComputeDigest()))
 	if err := errors.Join(storage.ReplaceFile(path, text), removeWaitingRosters(cfg, path)); err != nil {
 		return err

@@ -148,8 +148,11 @@ func (d Directory) LoadApprovedFiles(kind approval.Kind) (*ApprovedFiles, error)
 	}
 	files.editedText = text
 	files.ConfiguredDigest = content.ComputeDigest()
-	entry := approval.Entry{Epoch: files.GetEpoch(), Digest: files.ConfiguredDigest, Time: max(writeTime.UnixNano(), files.ResetAt)}
-	files.Log = files.Log.Replace(approvals.ConfiguredDigest, entry, files.InUse)
+	entry := approval.Entry{Epoch: files.GetEpoch(), Digest: files.ConfiguredDigest, Time: writeTime.UnixNano()}
+	if edited := files.Log.Replace(approvals.ConfiguredDigest, entry, files.InUse); !slices.Equal(edited, files.Log) {
+		files.AddCommandID(writeTime)
+		files.Log = edited
+	}
 	return files, nil
 }
 

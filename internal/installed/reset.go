@@ -29,12 +29,16 @@ func (d Directory) ApplyReset(reset *control.Reset, output io.Writer) error {
 	const advice = "If status reports it as missing, and you have not withdrawn it, repeat it."
 	dropped, err := reset.Apply()
 	if dropped.HasSiblings {
-		fmt.Fprintln(output, "Too few of the collector's nodes answer to rule out a lost withdrawal, so whatever is pending at any of them ends.")
+		fmt.Fprintln(output, "Too few of the collector's nodes answer to rule out a lost withdrawal, "+
+			"so whatever is pending ends here, and at each other node once that has copied from this one.")
 	}
 	for _, kind := range approval.Kinds {
 		for _, digest := range dropped.Digests[kind] {
 			fmt.Fprintf(output, "Dropped the pending approval of %s, digest %.12s. %s\n", d.GetTextPath(kind, digest), digest, advice)
 		}
+	}
+	if d.config.FollowRoster != nil {
+		fmt.Fprintln(output, "This collector follows no further roster until you run kalcount approve on one.")
 	}
 	if dropped.HasEndorsement {
 		fmt.Fprintf(output, "Dropped the pending endorsement of a successor. %s\n", advice)

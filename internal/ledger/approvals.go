@@ -83,15 +83,19 @@ func listSignable[Content any](files []node.Approved[*Content], base approval.Ve
 }
 
 // MaySignFiles reports whether the node can tell that two files of approvals are not withdrawn. It reads the disk for a file
-// that is not in use.
+// that is not in use. While a successor has no descriptor, the same must hold for its installation.
 func (l *Ledger) MaySignFiles(approvals node.Settings, measurementDigest, rosterDigest codec.Digest) bool {
+	mayLackCommand := approvals.HasEveryCommand != nil && !approvals.HasEveryCommand()
+	if mayLackCommand && len(approvals.Generations) > 1 && approvals.Generations.GetLatest().Start > l.GetProgress().Descriptor {
+		return false
+	}
 	maySign := func(kind approval.Kind, digest codec.Digest) bool {
 		usage := l.GetUsage(kind)
 		if usage.Digest == digest && usage.IsSigned {
 			return true
 		}
 		isCurrent := usage.Digest == digest || !approvals.AwaitsSiblings
-		return isCurrent && (approvals.IsStillApproved == nil || approvals.IsStillApproved(kind, digest))
+		return isCurrent && !mayLackCommand && (approvals.IsStillApproved == nil || approvals.IsStillApproved(kind, digest))
 	}
 	return maySign(approval.Measurement, measurementDigest) && maySign(approval.Roster, rosterDigest)
 }

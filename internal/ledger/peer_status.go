@@ -17,8 +17,10 @@ type PeerStatus struct {
 	network.Collector
 	Slot int
 	// RunID identifies the process of a sibling that has last answered, or is 0.
-	RunID  uint64
-	Keeper protocol.KeeperStatus
+	RunID uint64
+	// Incarnation changes with the process of any node that has last answered.
+	Incarnation uint64
+	Keeper      protocol.KeeperStatus
 	// Shortfalls is that of the latest protocol.SyncResponse.
 	Shortfalls map[string]string
 	// Audits is that of a sibling's latest protocol.SyncResponse.
@@ -50,6 +52,7 @@ func (l *Ledger) appendNodes(nodes []PeerStatus, key identity.PublicKey) []PeerS
 		status.IsReachable = p.isReachable(now, timing)
 		status.LastError = p.sync.LastError
 		status.RunID = p.holder.run.ID
+		status.Incarnation = p.cursor.Incarnation
 		nodes = append(nodes, status)
 	}
 	return nodes

@@ -26,10 +26,8 @@ func ImportInstalledFiles(cfg *config.Config) error {
 	if cfg.Role == config.Relay || isImported(cfg) {
 		return nil
 	}
-	if installed.IsMissing(filepath.Join(cfg.StateDirectory, VersionName)) {
-		if report, err := status.Fetch(context.Background(), cfg); err == nil && report.Version != "" {
-			return fmt.Errorf("the node still runs kalcount %s: restart it with this release first", report.Version)
-		}
+	if err := CheckRunningNode(cfg); err != nil {
+		return err
 	}
 	return installed.Open(cfg).WithLock(func() error {
 		for _, kind := range approval.Kinds {
@@ -39,6 +37,18 @@ func ImportInstalledFiles(cfg *config.Config) error {
 		}
 		return importSuccession(cfg)
 	})
+}
+
+// CheckRunningNode fails if an earlier release runs the collector's node of cfg. It would not apply what a command of this one writes.
+func CheckRunningNode(cfg *config.Config) error {
+	var version int
+	if _, err := loadFile(installed.Open(cfg).GetState(), VersionName, &version); cfg.Role == config.Relay || err == nil && version >= CurrentVersion {
+		return nil
+	}
+	if report, err := status.Fetch(context.Background(), cfg); err == nil && report.Version != "" {
+		return fmt.Errorf("the node still runs kalcount %s: restart it with this release first", report.Version)
+	}
+	return nil
 }
 
 func isImported(cfg *config.Config) bool {

@@ -18,8 +18,8 @@ const (
 	// VersionName is the file of the state directory that holds its version. Without it, the version is 0: that of
 	// v0.1.0 to v0.3.0, and of an empty directory.
 	VersionName = "version"
-	// CurrentVersion is the version that the roles read and write.
-	CurrentVersion = 1
+	// CurrentVersion is the version that the roles read and write. That of v0.4.0 is 1.
+	CurrentVersion = 2
 )
 
 // step converts one kind of file of a node of any role. It must change nothing where it has already run, because it runs

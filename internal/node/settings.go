@@ -35,6 +35,8 @@ type Settings struct {
 	Witnesses []protocol.SignedDescriptor
 	// AwaitsSiblings is set from a node's start until it has asked its siblings for the withdrawals that it has missed.
 	AwaitsSiblings bool
+	// HasEveryCommand, unless it is nil, reports whether the other collectors know no command of this one that the node lacks.
+	HasEveryCommand func() bool
 	// BlockedRelays is the blocked_relays of a node of the tally, sorted and without repetitions.
 	BlockedRelays []identity.PublicKey
 }

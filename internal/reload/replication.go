@@ -65,6 +65,7 @@ func (w *Watcher) StartReplication(ctx context.Context, replicator *control.Repl
 			node.WaitForDelay(ctx, pacer.computeDelay(time.Since(startedAt), isSiblingReachable(replicator, slot)))
 		})
 	}
+	startTask(func() { w.pollCommandIDs(ctx, replicator) })
 	repeatPoll(replicator.PollTables)
 	repeatPoll(func() {
 		if err := replicator.PollSuccessors(); err != nil && !errors.Is(err, storage.ErrLocked) {
@@ -72,6 +73,19 @@ func (w *Watcher) StartReplication(ctx context.Context, replicator *control.Repl
 			node.WaitForDelay(ctx, replicator.Ledger.GetTiming().SyncTimeout)
 		}
 	})
+}
+
+// pollCommandIDs polls more often while the node may sign no change.
+func (w *Watcher) pollCommandIDs(ctx context.Context, replicator *control.Replicator) {
+	for interval := collectorPollInterval; node.WaitForDelay(ctx, unixsocket.ComputeAlignedDelay(interval)); {
+		if err := replicator.PollCommandIDs(); err != nil && !errors.Is(err, storage.ErrLocked) {
+			w.logger.Error("cannot compare this node's commands with those that the other collectors know", "error", err)
+			node.WaitForDelay(ctx, replicator.Ledger.GetTiming().SyncTimeout)
+		}
+		if interval = collectorPollInterval; replicator.HasEveryCommand() {
+			interval = control.PollInterval
+		}
+	}
 }
 
 func (w *Watcher) recordUsage(replicator *control.Replicator) {

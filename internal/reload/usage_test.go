@@ -41,7 +41,7 @@ func openWatchedLedger(t *testing.T, peers *nodetest.Peers, cfg *config.Config) 
 	env, runtime := nodetest.NewEnvironment(peers.GetTallyKey(), nodetest.NewStore(), nil, nodetest.RoundID.Time())
 	env.GetSettings = watcher.current.Load
 	opened := &watchedLedger{ledger.Open(env), watcher, runtime}
-	watcher.AttachLedger(opened.Ledger)
+	watcher.AttachLedger(opened.Ledger, nil)
 	return opened
 }
 

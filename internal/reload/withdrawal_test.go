@@ -40,7 +40,7 @@ func TestStartedNodeAwaitsTheWithdrawalsOfItsSiblings(t *testing.T) {
 	watcher, err := NewWatcher(cfg, configtest.NewKey(1).Public(), slog.New(slog.DiscardHandler), nil)
 	assert.RequireNoError(t, err)
 	env, _ := nodetest.NewEnvironment(configtest.NewKey(1), nodetest.NewStore(), watcher.current.Load(), nodetest.RoundID.Time())
-	watcher.AttachLedger(ledger.Open(env))
+	watcher.AttachLedger(ledger.Open(env), nil)
 	for _, expectedCount := range []int{2, 1} {
 		watcher.poll(time.Now())
 		watcher.poll(time.Now())

@@ -55,28 +55,6 @@ func (l ChangeLimits) ListExcesses(baseline, reference, proposed *Roster) (exces
 	return excesses
 }
 
-// ListRevertedRelays names the relays of baseline that current has removed, or has given another operator or other roles, and that
-// proposed lists again or lists as baseline does.
-func ListRevertedRelays(baseline, current, proposed *Roster) (names []string) {
-	baselineIndexes, currentIndexes := baseline.IndexByKey(), current.IndexByKey()
-	for _, relay := range proposed.Relays {
-		baselineIndex, isInBaseline := baselineIndexes[relay.PublicKey]
-		if !isInBaseline {
-			continue
-		}
-		currentIndex, isInCurrent := currentIndexes[relay.PublicKey]
-		if !isInCurrent {
-			names = append(names, relay.Name)
-			continue
-		}
-		original, changed := baseline.Relays[baselineIndex], current.Relays[currentIndex]
-		if relay.Operator == original.Operator && relay.Operator != changed.Operator || relay.Roles == original.Roles && relay.Roles != changed.Roles {
-			names = append(names, relay.Name)
-		}
-	}
-	return names
-}
-
 // ListComparedRoles returns Common and each role of either roster.
 func ListComparedRoles(before, after *Roster) []Role {
 	return append([]Role{Common}, before.CollectRoles().Union(after.CollectRoles()).List()...)

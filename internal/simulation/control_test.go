@@ -89,6 +89,7 @@ func (h *host) reloadSettings(awaitsSiblings bool) {
 		*settings = *files.BuildSettings()
 		settings.Memberships = h.files.memberships
 		settings.AwaitsSiblings = awaitsSiblings
+		settings.HasEveryCommand = func() bool { return h.simulator.operators.idPollers[h.process].HasEveryCommand() }
 		settings.IsStillApproved = func(kind approval.Kind, digest codec.Digest) bool {
 			return slices.Contains(h.files.approvals[kind].ListSignable(), digest)
 		}
@@ -181,6 +182,14 @@ func (p *process) startReplication() {
 		p.reloadSettings(false)
 		repeatPoll((*control.Replicator).RecordUsage)
 		repeatPoll(p.simulator.operators.followRoster)
+	})
+	idPoller := &control.Replicator{Ledger: p.ledger}
+	p.simulator.operators.idPollers[p] = idPoller
+	p.startCoroutine(func(runtime control.Runtime) {
+		for idPoller.Node = p.openControlNode(runtime); ; {
+			runtime.Sleep(control.PollInterval / 2)
+			p.checkControlError(idPoller.PollCommandIDs())
+		}
 	})
 	repeatPoll((*control.Replicator).PollSuccessors)
 	repeatPoll(func(replicator *control.Replicator) error {

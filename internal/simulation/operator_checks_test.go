@@ -21,6 +21,9 @@ type approvalRecord struct {
 	beganAt time.Duration
 	// withdrawnAt is the end of a successful withdrawal, or never.
 	withdrawnAt time.Duration
+	// idHolders holds the addresses that have confirmed the ID of that withdrawal. hasImage is set if an image has followed it.
+	idHolders []string
+	hasImage  bool
 	// isConfirmed is set if every command for the file has succeeded. A failed one may take effect at any later time.
 	isConfirmed bool
 	// isStored is set from a success until the collector loses a disk.
@@ -55,6 +58,10 @@ type commandOracle struct {
 	hasFaults, hasForcedInstallation bool
 	// hasFork is set once two branches have certificates, after every collector that they share has lost a disk.
 	hasFork bool
+	// proposed holds the first generation and every proposal.
+	proposed []*network.Generation
+	// endorsementHolders is approvalRecord.idHolders for the withdrawal of an endorsement.
+	endorsementHolders map[decisionKey][]string
 	// oldDisks holds, for each return to an old disk, the time that the node has forgotten.
 	oldDisks intervalList
 }
@@ -65,15 +72,16 @@ func newCommandOracle(generations network.Generations) commandOracle {
 		hasLostDisk: map[*collector]bool{}, hasOldDisk: map[*collector]bool{},
 		versions: map[approval.Kind][]describedVersion{}, results: map[protocol.RoundID]*ledger.Entry{},
 		published: map[codec.Digest]*observedRound{}, certifiedGenerations: generations,
+		proposed: slices.Clone(generations), endorsementHolders: map[decisionKey][]string{},
 	}
 }
 
 // beginApproval returns the function that takes the outcome of the command.
-func (o *operators) beginApproval(c *collector, file *approvedFile) func(error) {
+func (o *operators) beginApproval(c *collector, file *approvedFile) func(_ error, idHolders []string) {
 	previous := o.approvals[decisionKey{c, file.digest}]
 	record := &approvalRecord{beganAt: o.now, withdrawnAt: never}
 	o.approvals[decisionKey{c, file.digest}] = record
-	return func(err error) {
+	return func(err error, idHolders []string) {
 		record.isStored = err == nil
 		record.isConfirmed = err == nil && (previous == nil || previous.isConfirmed)
 		if err != nil || previous == nil || !previous.isStored {
@@ -83,19 +91,21 @@ func (o *operators) beginApproval(c *collector, file *approvedFile) func(error) 
 			later := o.approvals[decisionKey{c, other.digest}]
 			isBetween := later != nil && previous.beganAt < later.beganAt && later.beganAt < record.beganAt
 			if other.kind == file.kind && isBetween {
-				later.withdrawnAt = min(later.withdrawnAt, o.now)
+				if later.withdrawnAt == never {
+					later.withdrawnAt, later.idHolders, later.hasImage = o.now, idHolders, false
+				}
 				o.statistics["files withdrawn"]++
 			}
 		}
 	}
 }
 
-// recordOldDisk forgets the withdrawals, which the operator of an old disk must repeat. Retired files must stay retired.
+// recordOldDisk leaves the withdrawals to the other collectors. Retired files must stay retired.
 func (o *operators) recordOldDisk(c *collector) {
 	o.hasOldDisk[c] = true
 	for key, record := range o.approvals {
 		if key.collector == c {
-			record.withdrawnAt = never
+			record.hasImage = true
 		}
 	}
 }
@@ -154,7 +164,7 @@ func (o *operators) checkSignature(c *collector, round *protocol.Round, decidedA
 		case record == nil:
 			o.reportViolation("approval", "%s signs %.6s, which it has never approved", c.name, signed.Digest)
 		case slices.ContainsFunc(o.versions[kind], isDescribed):
-		case record.withdrawnAt < decidedAt:
+		case record.withdrawnAt < decidedAt && (!record.hasImage || o.isKnownElsewhere(c, record.idHolders)):
 			o.reportViolation("approval", "%s signs %.6s, which it has withdrawn at %s", c.name, signed.Digest, record.withdrawnAt)
 		case record.isConfirmed && slices.ContainsFunc(o.versions[kind], hasUsedApproval):
 			o.reportViolation("approval", "%s signs the retired %.6s as version %d", c.name, signed.Digest, signed.Number)
@@ -174,15 +184,17 @@ func (o *operators) checkCommit(generations network.Generations) {
 	o.committed = append(o.committed, generations)
 	o.statistics["successors committed"]++
 	for _, c := range o.listCollectors(generations[len(generations)-2]) {
-		if !o.endorsements[decisionKey{c, generations.GetLatest().ComputeDigest()}] && !o.hasOldDisk[c] {
+		key := decisionKey{c, generations.GetLatest().ComputeDigest()}
+		if !o.endorsements[key] && (!o.hasOldDisk[c] || c.role == keeperRole && o.isKnownElsewhere(c, o.endorsementHolders[key])) {
 			o.reportViolation("endorsement", "the tally commits generation %d, from which %s has withdrawn", len(generations), c.name)
 		}
 	}
 }
 
 // checkWithdrawal requires that the successor of a successful withdrawal is not committed.
-func (o *operators) checkWithdrawal(c *collector, successor *network.Generation) {
+func (o *operators) checkWithdrawal(c *collector, successor *network.Generation, idHolders []string) {
 	o.statistics["endorsements withdrawn"]++
+	o.endorsementHolders[decisionKey{c, successor.ComputeDigest()}] = idHolders
 	delete(o.endorsements, decisionKey{c, successor.ComputeDigest()})
 	for _, generations := range o.committed {
 		if generations.GetLatest().IsSameProposal(successor) && !o.hasLostDisk[o.findCollector(generations[len(generations)-2].Tally.PublicKey)] {

@@ -25,10 +25,8 @@ func (o *operators) planFault() {
 			return
 		}
 		files := h.files
-		copiedAt := o.now
 		backup := h.takeBackup()
-		image := maps.Clone(h.disk.image)
-		maps.DeleteFunc(image, func(name string, _ file) bool { return isInKeyDirectory(name) })
+		images := o.takeImages(drawElement(o.simulator, [][]*host{{h}, {h}, c.nodes})...)
 		o.Sleep(dueAt - o.now)
 		downtime := o.drawDuration(0, drawElement(o.simulator, []time.Duration{time.Second, 2 * o.schedule.RoundDuration}))
 		name := drawElement(o.simulator, []string{"crash", "isolation", "wipe", "old disk", "old disk", "restore", "restore", "replacement"})
@@ -50,9 +48,7 @@ func (o *operators) planFault() {
 		case "wipe":
 			o.revertNodes(diskImage{}, h.files, downtime, h)
 		case "old disk":
-			o.oldDisks = append(o.oldDisks, &faultInterval{effect: stateReverted, from: copiedAt, to: o.now})
-			o.revertNodes(image, files, downtime, h)
-			o.recordOldDisk(c)
+			o.revertToImages(images, downtime)
 		case "restore":
 			// node replace recreates the other nodes at their addresses.
 			files.memberships = h.files.memberships.Merge(c.key.Public(), c.hosts[len(c.hosts)-1].files.memberships...)
@@ -88,16 +84,8 @@ func (o *operators) restoreNodes(backup diskImage, files installedFiles, downtim
 	assert.RequireNoError(o.t, errors.Join(err, applyReset(reset)))
 	for _, h := range nodes {
 		h.files = nodes[0].files
-		h.files.network.SilentSlots = 0
 	}
-	// A backup from before the first descriptor keeps its first file.
-	for _, approvals := range nodes[0].files.approvals {
-		for _, digest := range approvals.ListSignable() {
-			if record := o.approvals[decisionKey{nodes[0].collector, digest}]; record != nil && approvals.InUse == (approval.Version{}) {
-				record.withdrawnAt = never
-			}
-		}
-	}
+	o.excuseFirstFiles(nodes[0].collector, files)
 }
 
 // offlineRuntime has the clock of a host.
@@ -139,7 +127,7 @@ func (o *operator) replaceNode(h *host) {
 		assert.RequireNoError(o.t, n.SaveMemberships(change.Memberships))
 		h.stop(0, false)
 		h.downUntil = never
-		assert.RequireNoError(o.t, errors.Join(applyReset(reset), n.ClearSilentSlot(h.slot)))
+		assert.RequireNoError(o.t, applyReset(reset))
 		added.files = n.Files.(hostFiles).files
 		c.nodes[h.slot] = added
 		o.recordDiskLoss(c)

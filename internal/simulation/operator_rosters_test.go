@@ -43,7 +43,7 @@ func (o *operators) followRoster(n *control.Replicator) error {
 }
 
 func mayFollow(rosters control.Approvals, file *approvedFile) bool {
-	return file.signedAt > 0 && rosters.Log.MayFollow(file.signedAt) && !rosters.MayBeWithdrawn(file.digest, file.signedAt)
+	return file.signedAt > 0 && rosters.Log.MayFollow(file.signedAt) && !rosters.AwaitsCommand()
 }
 
 // checkSignedRosterIsUsed requires that rounds use the latest signed roster, unless a person has approved one since its date.

@@ -45,6 +45,8 @@ type operators struct {
 	// busy holds the collectors at which a command runs.
 	busy     map[*collector]bool
 	stoppers []func()
+	// idPollers holds the Replicator of each process that calls PollCommandIDs.
+	idPollers map[*process]*control.Replicator
 	// procedureCount is the number of procedures that have not returned.
 	procedureCount int
 	commandOracle
@@ -58,6 +60,8 @@ type operator struct {
 	machine *host
 	// crashProbability is that of a replicated node's crash after a successful command, in a schedule with faults.
 	crashProbability float64
+	// idHolders holds the addresses that have confirmed the ID of the latest command.
+	idHolders []string
 }
 
 func (o *operators) addFile(kind approval.Kind, text []byte) {
@@ -83,7 +87,7 @@ func (o *operators) findFile(digest codec.Digest) *approvedFile {
 // createOperators installs the first files.
 func (s *simulator) createOperators() *operators {
 	o := &operators{simulator: s, busy: map[*collector]bool{}, lastRosterCommandAt: -never, commandOracle: newCommandOracle(s.generations)}
-	s.operators = o
+	s.operators, o.idPollers = o, map[*process]*control.Replicator{}
 	s.dropsNeedlessReports = false
 	for variant := range variantCount {
 		o.addFile(approval.Measurement, s.formatMeasurement(s.schedule, 1+variant))
@@ -125,7 +129,7 @@ func (o *operators) setUpCollector(c *collector, generations network.Generations
 		}
 	}
 	for _, file := range files {
-		o.beginApproval(c, file)(nil)
+		o.beginApproval(c, file)(nil, nil)
 	}
 }
 
@@ -135,7 +139,7 @@ func (o *operators) startProcedure(dueAt time.Duration, procedure func(*operator
 	machine.process = newProcess(machine)
 	machine.process.startCoroutine(func(runtime control.Runtime) {
 		runtime.Sleep(dueAt - o.now)
-		procedure(&operator{o, runtime, machine, defaultCrashProbability})
+		procedure(&operator{o, runtime, machine, defaultCrashProbability, nil})
 		o.procedureCount--
 	})
 }
@@ -154,7 +158,8 @@ func (o *operator) runCommand(c *collector, name string, command func(*control.N
 	o.machine.key = c.key
 	o.machine.address = h.address
 	o.writeLog(h.name, "command %s begins", name)
-	err := command(h.openControlNode(o.Runtime))
+	o.idHolders = nil
+	err := command(h.openControlNode(idRecorder{o.Runtime, o}))
 	o.writeLog(h.name, "command %s ends with the error %v", name, err)
 	o.statistics[fmt.Sprintf("command: %s, success %t", name, err == nil)]++
 	if err == nil && len(c.nodes) > 1 && o.hasFaults && o.now < o.faultHorizon && o.drawChance(o.crashProbability) {
@@ -168,7 +173,7 @@ func (o *operator) approveFile(c *collector, file *approvedFile) error {
 		o.writeLog(c.name, "approves %.6s", file.digest)
 		recordOutcome := o.beginApproval(c, file)
 		err := n.Approve(file.kind, file.digest, file.text, func() error { return nil })
-		recordOutcome(err)
+		recordOutcome(err, o.idHolders)
 		if file.kind == approval.Roster {
 			o.lastRosterCommandAt = o.now
 		}
@@ -205,9 +210,15 @@ func (o *operator) drawObjector(file *approvedFile, kindIndex int) *collector {
 	c := drawElement(o.simulator, o.collectors)
 	_ = o.approveFile(c, file) // The oracle has recorded the outcome.
 	o.Sleep(o.drawDuration(0, 3*control.PollInterval))
+	images := o.takeImages(c.nodes...)
 	o.crashProbability = 0.6
 	_ = o.approveFile(c, o.listFilesInUse()[kindIndex])
 	o.crashProbability = defaultCrashProbability
+	if o.hasFaults && !o.busy[c] && o.now < o.faultHorizon && o.drawChance(0.5) {
+		o.statistics["faults"]++
+		o.statistics["fault: image after a withdrawal"]++
+		o.revertToImages(images[o.random.IntN(len(images)):], o.drawDuration(0, o.schedule.RoundDuration))
+	}
 	return c
 }
 
@@ -229,6 +240,9 @@ func (o *operator) proposeSuccessor(c *collector, isForced bool, change func(*ne
 				return nil
 			},
 		})
+		if err == nil {
+			o.proposed = append(o.proposed, generations.GetLatest())
+		}
 		return err
 	})
 	return generations
@@ -314,7 +328,7 @@ func (o *operator) installGenerations(c *collector, generations network.Generati
 		files, _ := n.LoadNetwork() // hostFiles returns no error.
 		err := n.Install(generations)
 		if pending := files.Decision.FindPending(generations); pending != nil && err == nil {
-			o.checkWithdrawal(c, pending)
+			o.checkWithdrawal(c, pending, o.idHolders)
 		}
 		return err
 	})

@@ -199,8 +199,10 @@ type Record struct {
 	Committed network.Generations `cbor:"committed"`
 	// CommittedDigests names every committed successor that the node has installed, also if another file has replaced it since.
 	CommittedDigests []codec.Digest `cbor:"committed_digests,omitempty"`
-	// SilentSlots has a bit for each slot whose node has not answered this one at a reset, or at any time since.
-	SilentSlots uint32 `cbor:"silent_slots,omitempty"`
+	// CommandIDs identifies the commands that Decision includes, in ascending order.
+	CommandIDs []int64 `cbor:"command_ids,omitempty"`
+	// VersionBeforeMove is the highest membership version that the node had while a move of its collector was still to come.
+	VersionBeforeMove uint64 `cbor:"version_before_move,omitzero"`
 }
 
 // AddCommits extends CommittedDigests by the committed successors of generations.

@@ -1,18 +1,22 @@
-# Open: a disk image undoes a withdrawal
+# Open in part: a disk image undoes a withdrawal
 
 **Found by** reading, while [the reset](../reset-after-lost-nodes.md) was designed.
 
-**Symptom.** A collector's only node returns to an image of its disk, not through `restore`. It approves what was pending in the image, although its operator has withdrawn that since. With three nodes, the same takes one image and a sibling that has missed the withdrawal. A directory from `restore` or `node replace` is such an image if its slot runs elsewhere again before its first start.
+**Symptom.** A collector's only node returned to an image of its disk, not through `restore`. It approved what was pending in the image, although its operator had withdrawn that since. With three nodes, the same took one image and a sibling that had missed the withdrawal. A directory from `restore` or `node replace` is such an image if its slot runs elsewhere again before its first start.
 
-**Cause.** The node cannot tell an image from a restart, so it performs no reset.
+**Cause.** The node could not tell an image from a restart, so it performed no reset.
 
-**Wrong guess.** This was first held to be a proven limit. A model that checked the proof accepted it only for a revert of the memory too, since the brief allows a reset at every start.
+**Fix.** The other collectors store the signed IDs of its commands. The node signs no change until it has asked them, and resets if it lacks one. That covers approvals, edits, endorsements and installations.
 
-**Rules that would fix it** (not built).
+**What remains.** The withdrawal is undone if no collector that answers the reverted node tells it of the ID. Either none has received it, because the command and the node reached none before the revert, or those that have are dishonest or have lost their disks. Two executions then leave every party in the same state:
 
-- A reset at each start that reads no majority. Every restart of a single node would then drop its pending approvals, and each would hold back the next followed roster.
-- A signed count of the collector's decisions at the other collectors, as for [block lists](restore-loses-unpublished-block.md). A withdrawal would have to wait for them, and must not be refused. It also holds only against honest ones.
+1. The operator approves a file, stops the node, takes an image, and starts the node.
+2. The operator also withdraws the file after the image, and returns to the image before the start.
 
-**Workaround.** Repeat the withdrawals after a return to an image.
+So the only rule that ends it is a reset at every start. Each restart of a single node would then lose approvals that were confirmed as stored, and would stop the followed roster of the whole network until a person acts. With a revert of the memory too, even that rule fails. The brief does not forbid such resets, so this is a trade-off and no proven limit.
 
-**Test.** `TestDiskImageUndoesNoWithdrawal`, expected to fail.
+**Wrong guess.** The whole bug was first held to be a proven limit.
+
+**Workaround.** Repeat the withdrawals after a return to an image. The command says when no other collector has answered.
+
+**Tests.** `TestDiskImageUndoesNoWithdrawal` fails without the wait, without the reset, and without the repetition for a new process. Also `TestDiskImageUndoesNoWithdrawalOfAnEndorsement`, `TestPendingApprovalOutlivesARestartAndAStaleNode`, `TestKeeperThatReturnsToAnImageDropsWhatItHasWithdrawn`, and the simulation's `commands` profile, which excused every image before. `TestDiskImageUndoesNoWithdrawalOfWhichNobodyHasHeard` is expected to fail.

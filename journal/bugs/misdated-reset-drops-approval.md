@@ -1,4 +1,4 @@
-# Open: a misdated reset can drop a repeated approval
+# A misdated reset could drop a repeated approval, or block signed rosters
 
 **Found by** reading the rules of [the reset](../reset-after-lost-nodes.md).
 
@@ -6,6 +6,8 @@
 
 **Cause.** An entry's epoch is the greatest reset ID that its node knows, and the ID is a date. Both approvals therefore have the first reset's epoch, and the original can have the greater sequence number. The second reset drops the original, and only a file's last entry counts.
 
-**Workaround.** Approve the file again once the sibling has returned.
+**A second symptom**, found by an independent model testing the operator's tools: any one collector's clock that was a month ahead during a restore blocked signed rosters for that month. The reset took the latest clock, and the next approval inherited its date.
 
-**Test.** `TestMisdatedResetKeepsARepeatedApproval`, expected to fail.
+**Fix.** A reset has no date. An entry's epoch is the number of resets that its node knew. An approval after a reset takes the median of the other collectors' clocks if its own is behind.
+
+**Tests.** `TestMisdatedResetKeepsARepeatedApproval`, which was expected to fail, and `TestRestoreWithAClockThatIsAheadBlocksNoRosterAfterAnApproval`.

@@ -1,4 +1,4 @@
-# Open: a reset can widen the limits of a followed roster
+# A reset could widen the limits of a followed roster
 
 **Found by** reading, during [the fix of the baseline](restore-returns-to-old-baseline.md).
 
@@ -6,8 +6,8 @@
 
 **Cause.** The person's approval is lost. After the [reset](../reset-after-lost-nodes.md), the limits count from the backup's baseline and from the roster in use, and neither shows the removal.
 
-**Rule that would fix it** (not built). Follow nothing from a reset until a person approves. That stops the roster's updates for the whole network after each reset.
+**Fix.** After a reset the collector follows nothing until `kalcount approve` of a roster. That replaces the second set of limits, and the comparison of a roster's date with the reset's. An edit of `roster.csv` does not end the wait, since its date can be that of an old copy.
 
-**Workaround.** Create a backup after each approval.
+**Cost.** After each reset the network keeps its roster until that command, which `status` names.
 
-**Test.** `TestResetKeepsTheLimitsOfAFollowedRoster`, expected to fail.
+**Test.** `TestResetKeepsTheLimitsOfAFollowedRoster`, which was expected to fail.

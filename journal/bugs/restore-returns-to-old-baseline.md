@@ -12,4 +12,6 @@
 
 **Cost.** In a network whose relays leave and return, a person is soon asked once. The limits are not exact: relays that a person had removed, and that the collector had followed back in before the restore, no longer count as added. A backup after each approval avoids that.
 
+**Later.** [The simpler rule](reset-widens-roster-limits.md) has replaced this fix.
+
 **Test.** `TestRestoredCollectorFollowsNoReturnToItsOldBaseline`.

@@ -1,4 +1,4 @@
-# Open: a withdrawal is lost with a majority that a restored node never reached
+# A withdrawal was lost with a majority that a restored node never reached
 
 **Found by** reading, while [the reset](../reset-after-lost-nodes.md) was designed.
 
@@ -6,8 +6,8 @@
 
 **Cause.** Node 0 assumes that slots which have been silent since its reset know no later decision, so `ReadSiblingsForReplacement` performs no second reset. But those slots can be a majority that accepts commands.
 
-**Rule that would fix it** (not built). A reset at each replacement that reads no majority. That drops an approval which the operator has just repeated after a restore.
+**Fix.** Each replacement that reads no majority performs a reset. The record of silent slots is deleted.
 
-**Workaround.** Repeat the withdrawals after `node replace`.
+**Cost.** The first replacement after a restore drops an approval that the operator has just repeated, and says so.
 
-**Test.** `TestLossOfAnUnreachedMajorityUndoesNoWithdrawal`, expected to fail.
+**Tests.** `TestLossOfAnUnreachedMajorityUndoesNoWithdrawal`, which was expected to fail. `TestOnlyAReplacementWithoutAMajorityDropsARepeatedDecision` replaces the test of the deleted exception.
