@@ -39,6 +39,23 @@ func TestSiblingFlagAcceptsAKeeperOfTwoNodesAndNoOtherCollectorsAddress(t *testi
 	expectNodes(t, filepath.Dir(cfg.Path), 0, 1, generations[0].Keepers[0].Address, "b:1")
 }
 
+// After the backup the keeper has grown, and a successor has moved its nodes.
+func TestSiblingFlagAcceptsTheAddressesOfAMoveThatTheBackupPrecedes(t *testing.T) {
+	setForTest(t, &commandTime, proposalTime)
+	cfg, tally := configtest.NewNode(t, config.Keeper, 1), configtest.NewNode(t, config.Tally, 0)
+	first := configtest.NewGenerations()[0]
+	moved := first.Keepers[0].WithAddress("moved:0")
+	moved.OtherAddresses = []string{"moved:1", "moved:2"}
+	installSuccessor(t, tally, first, proposalTime.Unix()-1, moved, first.Keepers[1])
+	startNode(t, tally, first.Tally.Address)
+	storeMembership(t, tally, configtest.NewKey(1), first.Keepers[0].Address, "b:1", "c:1")
+	moveNode := func(siblingAddresses ...string) error {
+		return MoveNode(t.Context(), io.Discard, cfg, NodeOptions{SiblingAddresses: siblingAddresses})
+	}
+	assert.ExpectError(t, moveNode("b:1", "c:1"), "other collectors list moved:2")
+	assert.RequireNoError(t, moveNode("moved:1", "moved:2"))
+}
+
 func TestInstallationKeepsOnlyAnAddressThatIsLaterThanTheMove(t *testing.T) {
 	for restoreDelay, expected := range map[time.Duration]string{time.Hour: "restored:1", -time.Hour: "moved:1"} {
 		start := proposalTime.AddDate(0, 0, 5)

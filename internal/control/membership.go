@@ -26,7 +26,9 @@ type nodePlanner struct {
 	memberships                     network.Memberships
 	// reported also has the records that only other collectors know.
 	reported network.Memberships
-	now      int64
+	// reportedGenerations extends generations by the moves that those know, and that a keeper of several nodes does not fetch.
+	reportedGenerations network.Generations
+	now                 int64
 }
 
 // Siblings is what an operator says of the other nodes of a keeper whose files precede its growth.
@@ -45,7 +47,8 @@ func (n *Node) newNodePlanner(newAddress string, siblings Siblings) (*nodePlanne
 	if err := cmp.Or(networkErr, installedErr, knownErr); err != nil {
 		return nil, err
 	}
-	p := &nodePlanner{Node: n, generations: files.Generations, plannedGenerations: files.Generations, memberships: known, now: n.Now().Unix()}
+	p := &nodePlanner{Node: n, generations: files.Generations, plannedGenerations: files.Generations, reportedGenerations: files.Generations,
+		memberships: known, now: n.Now().Unix()}
 	if pending := files.Decision.FindPending(files.Generations); pending != nil && pending.Start > p.now {
 		p.plannedGenerations = append(slices.Clone(p.generations), pending)
 	}
@@ -122,7 +125,13 @@ func (p *nodePlanner) learnMemberships() error {
 		return nil
 	}
 	otherNodes := p.listOtherEndpoints(p.generations)
-	p.reported = merge(listResponses(p.askEndpointsForNetwork(otherNodes, probeTimeout)))
+	others := listResponses(p.askEndpointsForNetwork(otherNodes, probeTimeout))
+	p.reported = merge(others)
+	for _, response := range others {
+		if response.Generations.CountCommonGenerations(p.reportedGenerations) == len(p.reportedGenerations) {
+			p.reportedGenerations = response.Generations
+		}
+	}
 	if !isKeeper {
 		p.memberships = p.reported
 	}
@@ -151,7 +160,7 @@ func (p *nodePlanner) learnMemberships() error {
 // checkSiblings refuses the addresses with which the new record would evict a node that the other collectors report.
 func (p *nodePlanner) checkSiblings(siblings Siblings) error {
 	own := p.getCollector().ListAddresses()
-	reported := p.generations.ResolveCollector(p.Key.Public(), p.now, p.reported).ListAddresses()
+	reported := p.reportedGenerations.ResolveCollector(p.Key.Public(), p.now, p.reported).ListAddresses()
 	var differenceErr error
 	for _, address := range siblings.Addresses {
 		ownIndex := slices.Index(own, address)

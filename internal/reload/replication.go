@@ -67,6 +67,7 @@ func (w *Watcher) StartReplication(ctx context.Context, replicator *control.Repl
 	}
 	startTask(func() { w.pollCommandIDs(ctx, replicator) })
 	repeatPoll(replicator.PollTables)
+	repeatPoll(replicator.PollFileAddresses)
 	repeatPoll(func() {
 		if err := replicator.PollSuccessors(); err != nil && !errors.Is(err, storage.ErrLocked) {
 			w.logger.Error("cannot install a committed successor: let the node write to its network file", "error", err)

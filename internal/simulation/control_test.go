@@ -194,6 +194,7 @@ func (p *process) startReplication() {
 	repeatPoll((*control.Replicator).PollSuccessors)
 	repeatPoll(func(replicator *control.Replicator) error {
 		replicator.PollTables()
+		replicator.PollFileAddresses()
 		return nil
 	})
 	for slot := range p.collector.nodes {
