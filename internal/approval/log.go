@@ -100,7 +100,7 @@ func (l Log) Append(entry Entry, inUse Version) Log {
 	l = slices.Clone(l)
 	for index, other := range l {
 		entry.Epoch, entry.Sequence = max(entry.Epoch, other.Epoch), other.Sequence+1
-		mayBeLater := index > firstIndex || other.IsConcurrent && !entry.IsFollowed()
+		mayBeLater := index > firstIndex || other.KnownDigest == entry.Digest || other.IsConcurrent && !entry.IsFollowed()
 		if mayBeLater && entry.withdraws(other) {
 			l[index].IsWithdrawn = true
 		}

@@ -254,7 +254,7 @@ func waitForCopies[Response any](n *Node, generations network.Generations, own n
 	}
 	if unresponsive := findUnresponsiveMajority(own, answers); unresponsive != nil && (c.isWithdrawal || n.HasStarted()) {
 		return fmt.Errorf("the %s is stored at this node, but %q do not answer and can sign rounds without it: "+
-			"repeat the command once they answer, or run it there", c.subject, unresponsive)
+			"repeat the command once they answer or are replaced, or run it there", c.subject, unresponsive)
 	}
 	if generations != nil {
 		n.publishCommandIDs(generations, own, c.isWithdrawal)
