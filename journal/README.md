@@ -86,6 +86,7 @@ The *starting design* is the plan from which the first release was built. An ent
 | [Closing priority](closing-priority.md) | On a slow link, a closing round precedes fetches, descriptors and later rounds |
 | [Handshake slots](handshake-slots.md) | Which unauthenticated connection to close |
 | [Admission](admission.md) | Announced delays, and a fair share per peer |
+| [Rules for slow links](slow-link-rules.md) | Polls carry only changes, and every repetition waits for a multiple of the links' measured delay |
 | [Link sweep](link-sweep.md) | Rounds from a quarter of the planned rate to eight times it |
 | [Call timeouts](call-timeouts.md) | When a timeout closes a connection |
 | [Stalled connections](stalled-connections.md) | A corrupt length inside a TLS record |

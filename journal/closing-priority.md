@@ -55,6 +55,6 @@ An independent model's run with only the first three rules also published 17, ag
 | A field in the poll that says "closing" | The shipped schedule polls once a minute, and a takeover waits for at most 30 s. |
 | Pause the next round's uploads too | They use the other direction of the link. |
 
-Polls and descriptors to a keeper still do not yield, which is [an open bug](bugs/slow-links-delay-results.md).
+Polls and drafts yield by [later rules](slow-link-rules.md).
 
 **Tests.** `TestEarlierRoundPrecedesLaterOnesAtASlowKeeper`, `TestSlowClosingSharesItsLinkWithNoFetch`, `TestSlowFirstVoteCausesNoTakeover`, `TestOnlyAnApprovalFetchesItsBase`. The rules for a known result and for a consent have none of their own.

@@ -98,7 +98,8 @@ func (r *Recorder) storeOrPollSibling(state *recording, err error) {
 }
 
 func (r *Recorder) endAttempt(state *recording, repeatsAtOnce bool, err error) {
-	delay := min(maxAttemptDelay, r.ledger.GetTiming().SyncInterval)
+	timing := r.ledger.GetTiming()
+	delay := timing.AddQueueDelay(min(maxAttemptDelay, timing.SyncInterval))
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	state.isAttempting = false

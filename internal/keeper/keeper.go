@@ -194,7 +194,7 @@ func (k *Keeper) Handle(peer identity.PublicKey, request protocol.Message, respo
 		if keys := k.escrow.ownKeys.Load(); peer == k.env.Key.Public() && keys.ComputeDigest() != request.EscrowKeys {
 			response.Keeper.EscrowKeys = keys
 		}
-		respond(response)
+		respond(k.ledger.OmitKnownState(request, response))
 	case *protocol.FetchRequest:
 		respond(k.ledger.HandleFetch(request))
 	case *protocol.AuditRequest:

@@ -119,7 +119,7 @@ func (c *cluster) respond(peer network.Collector, request protocol.Message) prot
 	case *protocol.SyncRequest:
 		response := target.HandleSync(request)
 		response.Keeper = target.keeperStatus
-		return response
+		return target.OmitKnownState(request, response)
 	case *protocol.FetchRequest:
 		return target.HandleFetch(request)
 	case *protocol.ResultReservation:

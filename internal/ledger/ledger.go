@@ -77,9 +77,11 @@ type Ledger struct {
 	hasNewOutcome bool
 	// pollCount is the number of polls that this run has begun.
 	pollCount uint64
-	// reads is in the order of the calls. nextReadPoll is the uptime at which they may next cause a poll.
+	// reads is in the order of the calls.
 	reads        []pendingRead
-	nextReadPoll time.Duration
+	sentStatuses sentStatuses
+	// queueDelay is the result of GetQueueDelay.
+	queueDelay atomic.Int64
 
 	// usages includes the witnesses of usageSettings. rosterInUse is nil if the node lacks that file.
 	usages        map[approval.Kind]Usage

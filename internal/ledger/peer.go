@@ -38,6 +38,11 @@ type peer struct {
 	hasUnknownGeneration bool
 	fetches              [maxFetchesPerPeer]fetch
 
+	known      knownState
+	delayMeter queueDelayMeter
+	// nextReadPoll is the uptime at which readers may next cause a poll.
+	nextReadPoll time.Duration
+
 	samples  clock.Peer
 	failedAt time.Time
 	// avoidedUntil is the uptime until which Request prefers the collector's other nodes.
@@ -102,7 +107,7 @@ func (p *peer) isCaughtUp(after protocol.RoundID) bool {
 }
 
 func (p *peer) isReachable(now time.Time, timing Timing) bool {
-	return !p.LastContact.IsZero() && p.sync.LastError == nil && now.Sub(p.LastContact).Abs() <= timing.SyncTimeout
+	return !p.LastContact.IsZero() && p.sync.LastError == nil && now.Sub(p.LastContact).Abs() <= timing.SyncTimeout+p.computePollDelay(timing)
 }
 
 // listReachableNodes returns the other nodes of a collector that are reachable now.

@@ -109,16 +109,13 @@ func (l *Ledger) stepReads(alarm *node.Alarm) {
 		}
 		return isExpired
 	})
-	if len(l.reads) == 0 || !alarm.PollDeadline(alarm.Now.Add(l.nextReadPoll-uptime)) {
-		return
-	}
 	for _, p := range l.peers {
 		needsPoll := func(read pendingRead) bool {
 			return p.pollNumber <= read.pollCount && (p.PublicKey == l.key || !read.pollsOnlySiblings)
 		}
-		if !p.isSyncRequested && slices.ContainsFunc(l.reads, needsPoll) {
+		if !p.isSyncRequested && slices.ContainsFunc(l.reads, needsPoll) && alarm.PollDeadline(alarm.Now.Add(p.nextReadPoll-uptime)) {
 			p.isSyncRequested = true
-			l.nextReadPoll = uptime + minReadPollInterval
+			p.nextReadPoll = uptime + max(minReadPollInterval, queueDelayFactor*p.QueueDelay)
 		}
 	}
 }

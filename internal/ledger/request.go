@@ -244,6 +244,14 @@ func (l *Ledger) measureIdleTime(call *hedgedCall) time.Duration {
 	return idleTime
 }
 
+// computeHedgeDelay returns hedgeDelay, and more while the latest node answers its polls late.
+func (c *hedgedCall) computeHedgeDelay() time.Duration {
+	if p := c.targets[len(c.targets)-1]; p.sync.LastError == nil {
+		return hedgeDelay + queueDelayFactor*p.QueueDelay
+	}
+	return hedgeDelay
+}
+
 // hedgeCalls asks the next node for each call whose latest node is unresponsive. A call that has no node left ends if
 // mayEndWithRefusal holds, and otherwise returns to those that have failed. So an unresponsive node cannot keep the others from being asked again.
 func (l *Ledger) hedgeCalls(alarm *node.Alarm) {
@@ -256,7 +264,7 @@ func (l *Ledger) hedgeCalls(alarm *node.Alarm) {
 			}
 			return isDue
 		}
-		if call.isDone || !alarm.PollDeadline(alarm.Now.Add(hedgeDelay-l.measureIdleTime(call))) || l.awaitWorkingNode(call, alarm) {
+		if call.isDone || !alarm.PollDeadline(alarm.Now.Add(call.computeHedgeDelay()-l.measureIdleTime(call))) || l.awaitWorkingNode(call, alarm) {
 			return call.isDone
 		}
 		if !l.sendToNextNode(call) {

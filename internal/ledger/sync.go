@@ -40,7 +40,7 @@ func (l *Ledger) stepPeers(alarm *node.Alarm) []*protocol.Evidence {
 			p.LastContact = alarm.Now
 		}
 		needsClockSample := l.clock.NeedsSample(&p.samples)
-		isDue := p.isSyncRequested || needsClockSample || p.nextSync.After(alarm.Now.Add(timing.SyncInterval)) || alarm.PollDeadline(p.nextSync)
+		isDue := p.isSyncRequested || needsClockSample || p.nextSync.After(alarm.Now.Add(timing.SyncInterval+p.computePollDelay(timing))) || alarm.PollDeadline(p.nextSync)
 		if isDue && p.sync.Begin(alarm) {
 			l.requestInventories(p, timing)
 		}
@@ -64,10 +64,10 @@ func (l *Ledger) announceChange() {
 
 func (l *Ledger) requestInventories(p *peer, timing Timing) {
 	files := []approval.Version{l.usages[approval.Measurement].Version, l.usages[approval.Roster].Version}
-	request := &protocol.SyncRequest{Cursor: p.cursor, Files: files}
+	request := &protocol.SyncRequest{Cursor: p.cursor, Files: files, KnownStatus: p.known.getStatusID()}
 	sequence := l.sequence
-	if membership := l.findMembership(l.key); membership != nil {
-		request.Membership = &protocol.CollectorMembership{Collector: l.key, Membership: membership}
+	if own := (protocol.CollectorMembership{Collector: l.key, Membership: l.findMembership(l.key)}); own.Membership != nil && !p.known.hasMembership(own) {
+		request.Membership = &own
 	}
 	if p.PublicKey == l.key {
 		request.Sibling = new(l.GetRun())
@@ -84,6 +84,11 @@ func (l *Ledger) requestInventories(p *peer, timing Timing) {
 	node.Request(l.env, p.Collector, request, timing.SyncTimeout, func(response *protocol.SyncResponse, err error) {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
+		defer l.updateQueueDelay()
+		if err == nil {
+			response = p.known.restoreKnownState(request, response, knownEscrowKeys)
+			p.QueueDelay = p.delayMeter.recordPoll(l.env.GetUptime()-poll.SentAt, p.QueueDelay)
+		}
 		// The answer of another slot would refute the run that holds this one, and stop it.
 		if err == nil && request.Sibling != nil && response.Run.Slot != p.Slot {
 			err = fmt.Errorf("the node at that address has node_index %d", response.Run.Slot)
@@ -102,6 +107,7 @@ func (l *Ledger) requestInventories(p *peer, timing Timing) {
 			p.samples.RecordFailure(poll)
 			p.failedAt = l.env.Now().Add(-delay)
 			p.nextSync = time.Time{}
+			p.known.memberships = nil
 			l.updateClock()
 			return
 		}
@@ -127,15 +133,11 @@ func (l *Ledger) requestInventories(p *peer, timing Timing) {
 		p.Shortfalls = response.Shortfalls
 		p.Audits = response.Audits
 		p.Keeper = response.Keeper
-		if p.Keeper.EscrowKeys == nil && knownEscrowKeys != nil {
-			// The keeper recognizes a new announcement by its pointer.
-			p.Keeper.EscrowKeys = new(*knownEscrowKeys)
-		}
 		p.RequestSequence = sequence
 		p.ReachesNoSibling = response.ReachesNoSibling
 		// All collectors poll at the same times, so each wakes once for all of its exchanges. Those times lie halfway
 		// between the multiples of the interval, on which a round's deadlines fall.
-		p.LastContact, p.nextSync = now, now.Round(timing.SyncInterval).Add(timing.SyncInterval/2)
+		p.LastContact, p.nextSync = now, now.Round(timing.SyncInterval).Add(timing.SyncInterval/2+p.computePollDelay(timing))
 		l.adoptWitnesses(response.Witnesses)
 		l.recordInventories(p, response, wasReachable)
 		if !response.IsRateLimited {
@@ -210,7 +212,7 @@ func (l *Ledger) SetAuditInventory(inventory protocol.AuditInventory) {
 	l.auditInventory = inventory
 }
 
-// HandleSync answers a SyncRequest. The caller adds its approvals, and a keeper its round keys.
+// HandleSync answers a SyncRequest. The caller adds its approvals, and a keeper its round keys, and then calls OmitKnownState.
 func (l *Ledger) HandleSync(request *protocol.SyncRequest) *protocol.SyncResponse {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

@@ -16,6 +16,8 @@ type Timing struct {
 	SyncTimeout time.Duration
 	// RequestTimeout bounds the requests that make a keeper compute or write.
 	RequestTimeout time.Duration
+	// QueueDelay is the time that a poll lately spends in the queues of this node's link and a sibling's.
+	QueueDelay time.Duration
 }
 
 // GetTiming returns the intervals for the shortest schedule among the open rounds that have not expired, the
@@ -65,5 +67,5 @@ func (l *Ledger) computeTiming() Timing {
 		}
 	}
 	syncTimeout := max(5*interval, time.Second)
-	return Timing{SyncInterval: interval, SyncTimeout: syncTimeout, RequestTimeout: 10 * syncTimeout}
+	return Timing{SyncInterval: interval, SyncTimeout: syncTimeout, RequestTimeout: 10 * syncTimeout, QueueDelay: l.GetQueueDelay()}
 }

@@ -80,6 +80,34 @@ func (s *EscrowKeySet) IsLaterThan(other *EscrowKeySet) bool {
 	return cmp.Or(cmp.Compare(s.Incarnation, other.Incarnation), cmp.Compare(s.Version, other.Version)) > 0
 }
 
+// OmitKeys returns s with the hash in place of each public key that known, which may be nil, has too.
+func (s *EscrowKeySet) OmitKeys(known *EscrowKeySet) *EscrowKeySet {
+	return s.replaceKeys(known, func(publicKey, hash []byte) (from, to []byte) { return publicKey, hash })
+}
+
+// RestoreKeys is the inverse of OmitKeys.
+func (s *EscrowKeySet) RestoreKeys(known *EscrowKeySet) *EscrowKeySet {
+	return s.replaceKeys(known, func(publicKey, hash []byte) (from, to []byte) { return hash, publicKey })
+}
+
+func (s *EscrowKeySet) replaceKeys(known *EscrowKeySet, getReplacement func(publicKey, hash []byte) (from, to []byte)) *EscrowKeySet {
+	if known == nil {
+		return s
+	}
+	replaced := *s
+	replaced.Keys = slices.Clone(s.Keys)
+	for _, knownKey := range known.Keys {
+		hash := codec.HashBytes(knownKey.PublicKey)
+		from, to := getReplacement(knownKey.PublicKey, hash[:])
+		for index, key := range s.Keys {
+			if bytes.Equal(key.PublicKey, from) {
+				replaced.Keys[index].PublicKey = to
+			}
+		}
+	}
+	return &replaced
+}
+
 // ComputeDigest returns zero for a nil set.
 func (s *EscrowKeySet) ComputeDigest() codec.Digest {
 	if s == nil {

@@ -20,7 +20,7 @@ var ledgerMessageTypes = []reflect.Type{
 // SyncRequest asks a collector for the inventories that changed after Cursor. The zero cursor asks for all.
 type SyncRequest struct {
 	Cursor SyncCursor `cbor:"cursor"`
-	// Membership is the sender's, so that a node at a new address makes itself known.
+	// Membership is the sender's, so that a node at a new address makes itself known. It is omitted once an answer has listed it.
 	Membership *CollectorMembership `cbor:"membership,omitempty"`
 	// Files has the sender's version of each of approval.Kinds.
 	Files []approval.Version `cbor:"files,omitempty"`
@@ -30,6 +30,8 @@ type SyncRequest struct {
 	HasChange bool `cbor:"has_change,omitempty"`
 	// EscrowKeys is the digest of the receiver's escrow keys as that sibling knows them.
 	EscrowKeys codec.Digest `cbor:"escrow_keys,omitzero"`
+	// KnownStatus is the StatusID of the latest answer, or 0.
+	KnownStatus uint64 `cbor:"known,omitempty"`
 }
 
 // NodeRun identifies one process among the nodes of a collector. ID is random, and not 0.
@@ -62,11 +64,13 @@ type SyncCursor struct {
 	Sequence    uint64 `cbor:"sequence"`
 }
 
-// SyncResponse answers SyncRequest.
+// SyncResponse answers SyncRequest. Its status consists of the fields that WithStatus replaces.
 type SyncResponse struct {
-	Cursor      SyncCursor   `cbor:"cursor"`
-	Inventories []Inventory  `cbor:"outlines"`
-	Keeper      KeeperStatus `cbor:"keeper"`
+	Cursor      SyncCursor  `cbor:"cursor"`
+	Inventories []Inventory `cbor:"outlines,omitempty"`
+	// StatusID is a hash of the status, or 0. The status is omitted if that is the request's KnownStatus.
+	StatusID uint64       `cbor:"status,omitempty"`
+	Keeper   KeeperStatus `cbor:"keeper,omitzero"`
 	// Shortfalls has a tally's sentence on each open round, by its ID as text, that too few relays can carry. It decides nothing.
 	Shortfalls map[string]string `cbor:"shortfalls,omitempty"`
 	// Memberships holds every record that the sender knows. It is omitted if nothing has changed since the cursor.
@@ -92,6 +96,22 @@ type SyncResponse struct {
 	IsSuperseded bool    `cbor:"superseded,omitempty"`
 	// Audits is set in an answer to a sibling.
 	Audits AuditInventory `cbor:"audits,omitzero"`
+}
+
+// WithStatus returns r with the status of other. The fields that it keeps depend on the request or on the time.
+func (r *SyncResponse) WithStatus(other *SyncResponse) *SyncResponse {
+	merged := *other
+	merged.Cursor = r.Cursor
+	merged.Inventories = r.Inventories
+	merged.StatusID = r.StatusID
+	merged.Memberships = r.Memberships
+	merged.BlockLists = r.BlockLists
+	merged.Witnesses = r.Witnesses
+	merged.Time = r.Time
+	merged.History = r.History
+	merged.IsSuperseded = r.IsSuperseded
+	merged.Keeper.EscrowKeys = r.Keeper.EscrowKeys
+	return &merged
 }
 
 // AuditInventory lists a node's audit records.
@@ -122,7 +142,7 @@ type KeeperStatus struct {
 	FirstSplitRound RoundID `cbor:"first_split_round,omitempty"`
 	// BlockedRelays is the blocked_relays of a node of the tally. It is set only for the tally's other nodes.
 	BlockedRelays []identity.PublicKey `cbor:"blocked_relays,omitempty"`
-	// EscrowKeys is set only for the keeper's other nodes, and only if their request has another digest.
+	// EscrowKeys is set only for the keeper's other nodes, and only if their request has another digest. It may be a result of OmitKeys.
 	EscrowKeys *EscrowKeySet `cbor:"escrow_keys,omitempty"`
 }
 

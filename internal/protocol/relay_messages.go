@@ -143,6 +143,8 @@ type RoundStatus struct {
 	NeedsEnrollment bool `cbor:"needs_enrollment,omitempty"`
 	// Commitment is that of the proposal for which the tally asks the relay's consent.
 	Commitment Commitment `cbor:"commitment,omitzero"`
+	// HasVote is set once a keeper has voted. The round then needs no report or consent.
+	HasVote bool `cbor:"has_vote,omitempty"`
 }
 
 // EnrollRequest carries a relay's enrollment to the tally. The answer is a Confirmation.

@@ -179,6 +179,8 @@ func (l *link) pollConsentHeartbeat(alarm *node.Alarm) time.Duration {
 		// The schedule of a held round stands for that of an earlier one without a descriptor.
 		if l.closingRound != 0 && l.closingRound < round.ID {
 			deadline = deadline.Add(l.closingRound.Time().Sub(round.ID.Time()))
+		} else if round.submission.hasVote {
+			continue
 		}
 		if alarm.PollDeadline(deadline.Add(time.Duration((1 + round.delayFraction) * float64(min(grace, round.Measurement.Schedule.PublishTimeout)/8)))) {
 			// The probes must not prolong a delay that a full link has caused. The selector shortens the interval before the expiry.

@@ -195,6 +195,11 @@ func TestRelayProbesTheOnlyNodeWhileARoundIsOverdue(t *testing.T) {
 	if count := countProbesUntil(round.GetReportDeadline().Add(grace)); count < 3 || count > 4 {
 		t.Errorf("the relay has sent %d probes in a grace period after the deadline, expected 3 or 4", count)
 	}
+	f.tally.hasVote = true
+	f.tally.news.Token++
+	if count := countProbesUntil(round.Times.GetExpiryTime().Add(-time.Second)); count > 1 {
+		t.Errorf("the relay has sent %d probes between a vote and the expiry, expected at most 1", count)
+	}
 }
 
 func TestRelayReservesTheSpaceForItsConsentsAtEveryStart(t *testing.T) {

@@ -55,6 +55,8 @@ type submission struct {
 	isSealHeld bool
 	// needsReport is set while the tally waits for the report that it must subtract.
 	needsReport bool
+	// hasVote is from the latest status. The relay's probes would then only delay the closing.
+	hasVote bool
 	// confirmedBy is the incarnation that confirmed the report or the conflict.
 	confirmedBy uint64
 	// rejection is the tally's refusal of a report that it may have taken before. A round with a result rejects

@@ -23,6 +23,8 @@ type mockTally struct {
 	closed []protocol.RoundID
 	// includedEnrollments has an element for each closed round with a result.
 	includedEnrollments map[protocol.RoundID]codec.Digest
+	// hasVote applies to every round.
+	hasVote bool
 	// commitments are shown whether or not the request lists their rounds.
 	commitments map[protocol.RoundID]protocol.Commitment
 	// areKeepersDown makes enrollments wait.
@@ -200,7 +202,7 @@ func (m *mockTally) answerStatus(node *mockNode, request *protocol.StatusRequest
 			Round: held.Round, IsUnlisted: m.isUnlisted, Closed: slices.Contains(m.closed, held.Round), Reported: m.reports[held.Round] != nil, Conflicted: m.conflicts[held.Round],
 			NeedsEnrollment: m.reports[held.Round] == nil && len(chain) > 0 && !slices.Contains(node.tags, chain[len(chain)-1]),
 			IsBlocked:       m.isBlocked, IsReportPending: node.showsPendingReport,
-			Commitment: m.commitments[held.Round], HasResult: hasResult, IncludedEnrollment: includedEnrollment,
+			Commitment: m.commitments[held.Round], HasResult: hasResult, IncludedEnrollment: includedEnrollment, HasVote: m.hasVote,
 		})
 		if last := &status.Rounds[len(status.Rounds)-1]; last.Reported && last.Conflicted {
 			last.Reported, last.Conflicted, last.NeedsReport = false, false, true

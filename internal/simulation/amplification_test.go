@@ -96,7 +96,7 @@ func TestEarlierRoundPrecedesLaterOnesAtASlowKeeper(t *testing.T) {
 
 // The sum is small, so that polls and descriptors take over 30% of the link.
 func TestProposalPrecedesPollsAtASlowKeeper(t *testing.T) {
-	knownissue.ExpectFailure(t, "slow-links-delay-results", closeBesideASlowKeeper(t, 16<<10, true), "has expired with a proposal")
+	assert.RequireNoError(t, closeBesideASlowKeeper(t, 16<<10, true))
 }
 
 // The proposal takes 3 s to reach keeper 0, which exceeds the usual delay of a takeover.
@@ -117,4 +117,48 @@ func TestSlowFirstVoteCausesNoTakeover(t *testing.T) {
 	if s.violation != "" || len(senders) != 1 {
 		t.Errorf("these nodes have closed the round, expected one: %v; violation: %q", senders, s.violation)
 	}
+}
+
+// The tally's links are full whenever a node sends a descriptor, which takes longer than the usual delays of both takeovers. The first
+// is due before two polls have shown that.
+func TestFullLinksDelayATakeover(t *testing.T) {
+	size := newSmallLayout(3, 1, 1, 1)
+	size.schedule.RoundDuration = time.Minute
+	size.schedule.EnrollWindow = 30 * time.Second
+	size.schedule.ReportGrace = 10 * time.Second
+	size.schedule.PublishTimeout = 2 * time.Minute
+	senders := map[string]bool{}
+	s := runSchedule(t, runOptions{isLogged: *isLogged, profile: &profile{name: "full links", layout: size, plan: func(s *simulator) {
+		s.setHorizon(2)
+		s.runFaultStep(time.Second-s.now, func() {
+			s.encodesPolls = true
+			for _, h := range s.collectors[0].nodes {
+				s.limitRate(h, 8000)
+			}
+			s.links.chargesSmallMessages = true
+			s.liftLimitsAfterResult()
+			s.links.onAdvance = func(t *transfer, _ float64) {
+				if _, isDescription := t.request.(*protocol.DescribeRequest); isDescription {
+					senders[t.sender.name] = true
+				}
+			}
+		})
+	}}})
+	if s.violation != "" || len(senders) == 0 || senders["tally.2"] {
+		t.Errorf("these nodes have described a round, expected some but not the last: %v; violation: %q", senders, s.violation)
+	}
+}
+
+// runWithRoundTrip returns an error unless the first round includes every relay. It expires 32 s after its end.
+func runWithRoundTrip(t *testing.T, roundTrip time.Duration) error {
+	_, err := runFirstRound(t, []int{3, 1, 1, 1}, func(s *simulator) {
+		s.runFaultStep(time.Second-s.now, func() { s.conditions.pathDelay = roundTrip / 2 })
+		s.runFaultStep(time.Minute, func() { s.conditions.pathDelay = 0 })
+	})
+	return err
+}
+
+func TestRoundTripsOfSecondsCostNoRound(t *testing.T) {
+	assert.RequireNoError(t, runWithRoundTrip(t, time.Second))
+	knownissue.ExpectFailure(t, "slow-links-delay-results", runWithRoundTrip(t, 2*time.Second), "is published: false, with 6 confirmed reports")
 }

@@ -24,7 +24,8 @@ type links struct {
 	transfers []*transfer
 	// receivedSizes counts the bytes of transfers by receiver.
 	receivedSizes map[*host]float64
-	// chargesSmallMessages has those of one packet take the time of their receiver's link. owedSizes holds their bytes until they have.
+	// chargesSmallMessages has those of one packet take the time of their receiver's link, and wait in the queues.
+	// owedSizes holds their bytes until they have.
 	chargesSmallMessages bool
 	owedSizes            map[*host]float64
 	// onAdvance, unless nil, gets the bytes by which a transfer has advanced.
@@ -69,16 +70,37 @@ func (c *call) send(isRequest bool, size int, deliver func()) {
 	}
 	t.onEnd = func() { c.transmit(isRequest, deliver) }
 	if size <= packetSize || s.links.rates[t.sender]+s.links.rates[t.receiver] == 0 {
-		if s.links.chargesSmallMessages && slices.ContainsFunc(s.links.transfers, func(other *transfer) bool { return other.receiver == t.receiver }) {
-			s.links.owedSizes[t.receiver] += t.size
+		if delay := s.links.chargeSmallMessage(t); delay > 0 {
+			s.runAfter(delay, t.onEnd)
+		} else {
+			t.onEnd()
 		}
-		t.onEnd()
 		return
 	}
 	s.links.transfers = append(s.links.transfers, t)
 	if len(s.links.transfers) == 1 {
 		s.runAfter(linkInterval, s.advanceTransfers)
 	}
+}
+
+// chargeSmallMessage returns the time for which t waits: that of one packet on each of its two links that has a transfer.
+func (l *links) chargeSmallMessage(t *transfer) (delay time.Duration) {
+	if !l.chargesSmallMessages {
+		return 0
+	}
+	addPacketTime := func(h *host) {
+		if rate := l.rates[h]; rate > 0 {
+			delay += time.Duration(packetSize / rate * float64(time.Second))
+		}
+	}
+	if slices.ContainsFunc(l.transfers, func(other *transfer) bool { return other.receiver == t.receiver }) {
+		l.owedSizes[t.receiver] += t.size
+		addPacketTime(t.receiver)
+	}
+	if slices.ContainsFunc(l.transfers, func(other *transfer) bool { return other.sender == t.sender }) {
+		addPacketTime(t.sender)
+	}
+	return delay
 }
 
 func (s *simulator) advanceTransfers() {

@@ -26,6 +26,8 @@ type networkConditions struct {
 	partitions []partition
 	// suspendsConnections makes relays collect their statuses by the poll schedule of their node.
 	suspendsConnections bool
+	// pathDelay is added to the latency of each message.
+	pathDelay time.Duration
 	// The probabilities apply to each message before degradedUntil.
 	degradedUntil                                           time.Duration
 	lossProbability, delayProbability, duplicateProbability float64
@@ -116,7 +118,7 @@ func (c *call) transmit(isRequest bool, deliver func()) {
 	if c.encoded == nil && latency <= maxLatency {
 		latency = minLatency
 	}
-	s.runAfter(latency, attempt)
+	s.runAfter(latency+s.conditions.pathDelay, attempt)
 }
 
 func (c *call) complete(delay time.Duration, response protocol.Message, err error) {

@@ -26,6 +26,8 @@ const (
 	// The buffers of both directions hold bufferSize bytes, and the link can be slowLinkDivisor times slower than required. The time
 	// that they then take is granted up to report_grace / maxDelayDivisor.
 	bufferSize, slowLinkDivisor, maxDelayDivisor = 64 << 10, 4, 8
+	// With its losses and retransmissions, an answer on a full link can take answerQueueCount times the delay of the link's queues.
+	answerQueueCount = 8
 	// requiredRateFactor allows for uploads that take half of their phase, and for half as many bytes again, as kalcount plan does.
 	requiredRateFactor = 3
 )
@@ -93,7 +95,7 @@ func (t *Tally) updateAdmission() {
 	measuredSpread := max(t.uploads.ComputeSpread(relayCount), a.downloads.ComputeSpread(relayCount))
 	spread := max(requiredSpread, measuredSpread)
 	// An enrollment costs about as much CPU time as a handshake.
-	burstDelay := max(t.computeLinkTime(handshakeSpreadSize), measuredSpread, dials.Reconnection)
+	burstDelay := max(t.computeLinkTime(handshakeSpreadSize), measuredSpread, dials.Reconnection, answerQueueCount*t.ledger.GetQueueDelay())
 	for _, c := range *t.collections.Load() {
 		c.burstDelay.Store(int64(burstDelay))
 	}

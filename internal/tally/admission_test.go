@@ -6,6 +6,7 @@ import (
 
 	"github.com/kalvane/kalcount/internal/grant"
 	"github.com/kalvane/kalcount/internal/identity"
+	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
@@ -24,7 +25,7 @@ func newUnmeasuredTally(t *testing.T, relayCount, nodeCount int) (*Tally, *colle
 	relays := make([]roster.Relay, relayCount)
 	c := &collection{round: &round, roster: &node.Roster{Roster: &roster.Roster{Relays: relays}}, requiredRate: computeRequiredRate(&round, relays)}
 	env, runtime := nodetest.NewEnvironment(peers.GetTallyKey(), nodetest.NewStore(), nil, round.ID.Time())
-	tally := &Tally{env: env, uploads: grant.NewQueue(env), announcer: announcer{downloads: newDownloadQueue(runtime)}}
+	tally := &Tally{env: env, ledger: new(ledger.Ledger), uploads: grant.NewQueue(env), announcer: announcer{downloads: newDownloadQueue(runtime)}}
 	tally.collections.Store(&[]*collection{c})
 	return tally, c
 }

@@ -104,12 +104,14 @@ func awaitsConsent(request *protocol.StatusRequest, status *protocol.Status) boo
 // the outgoing link, or while a closing has priority. Another node's delay is known only from the latest poll. It also updates
 // extraTimeout.
 func (t *Tally) stepDownloads(alarm *node.Alarm, timing ledger.Timing) {
+	downloads := t.announcer.downloads
+	isQueueLong := downloads.ComputeExtraTimeout() > progressDelay
 	isPaused := t.priority.hasSlowClosing || slices.ContainsFunc(*t.collections.Load(), func(c *collection) bool {
 		// A round whose commits keep failing needs no link.
-		return c.isAdvancing(alarm.Now) && !alarm.PollElapsed(c.getLastDelay(), timing.SyncInterval+maxPromptWait)
+		isDelayingReports := c.isAdvancing(alarm.Now) && !alarm.PollElapsed(c.getLastDelay(), timing.SyncInterval+maxPromptWait)
+		return isDelayingReports || isQueueLong && c.pollClosingPeriod(alarm)
 	})
 	t.announcer.areDownloadsPaused = isPaused
-	downloads := t.announcer.downloads
 	downloads.SetPaused(protocol.UploadClass{}, isPaused)
 	downloads.Step(alarm)
 	extraTimeout := max(t.uploads.ComputeExtraTimeout(), t.announcer.admission.BurstDelay)
@@ -117,6 +119,14 @@ func (t *Tally) stepDownloads(alarm *node.Alarm, timing ledger.Timing) {
 		extraTimeout = max(extraTimeout, downloads.ComputeExtraTimeout())
 	}
 	t.extraTimeout.Store(int64(extraTimeout))
+}
+
+// pollClosingPeriod reports whether the round's scans and consents are due. A long queue of downloads yields to them, because it fills the
+// link before any transfer shows that the closing is slow. The period is bounded, since the round may be lost.
+func (c *collection) pollClosingPeriod(alarm *node.Alarm) bool {
+	grace := c.round.Measurement.Schedule.ReportGrace
+	deadline := findLatest(c.round.GetReportDeadline(), findEarliest(c.computeDelayEnd(), c.advancedAt.Add(grace)))
+	return alarm.PollDeadline(deadline.Add(-grace/forecastLeadDivisor)) && !alarm.PollDeadline(deadline.Add(grace/2))
 }
 
 // endDownload frees the slot of the status that peer has received, if it had one.

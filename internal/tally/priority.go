@@ -7,6 +7,7 @@ import (
 
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/ledger"
+	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
@@ -32,6 +33,11 @@ type priority struct {
 
 func (p *priority) isKeeperBusy(key identity.PublicKey) bool {
 	return slices.Contains(p.busyKeepers, key)
+}
+
+// pollYieldTime reports whether the descriptor of round id may still wait for a closing. The enrollments need half of their window.
+func pollYieldTime(alarm *node.Alarm, id protocol.RoundID, schedule measurement.Schedule) bool {
+	return !alarm.PollDeadline(id.Time().Add(-schedule.EnrollWindow / 2))
 }
 
 // addPriority adds the running requests of a round's closing. Those that follow a failure have none, because they could repeat for ever.

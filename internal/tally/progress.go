@@ -107,7 +107,7 @@ func (t *Tally) stepProgress(r *round, entry *ledger.Entry, alarm *node.Alarm, t
 		if !status.IsReachable && alarm.Now.Sub(status.LastContact) > failover.ComputeHeartbeatInterval(c.round)+minFailoverTime {
 			sibling.clearPollingFlags()
 		}
-		isDue := alarm.PollElapsed(sibling.lastPoll, timing.SyncInterval) || state.mayBeJoining(c.round, status) && alarm.PollElapsed(sibling.sentAt, joinPollInterval)
+		isDue := alarm.PollElapsed(sibling.lastPoll, timing.AddQueueDelay(timing.SyncInterval).Truncate(timing.SyncInterval)) || state.mayBeJoining(c.round, status) && alarm.PollElapsed(sibling.sentAt, joinPollInterval)
 		isDue = isDue || sibling.sentAt.Before(ownOutageEnd) && alarm.PollElapsed(ownOutageEnd, joinPollInterval)
 		// A delay that has begun there since the latest poll must move the deadline. The answer needs no write, so it precedes the scan's.
 		isDue = isDue || sibling.sentAt.Before(r.coordinator.proposalTime) && alarm.PollDeadline(r.coordinator.proposalTime)

@@ -14,7 +14,7 @@ func (t *Tally) stepProposalRecovery(r *round, alarm *node.Alarm, timing ledger.
 	isWaiting := state.pending != nil || !state.extendedDeadline.IsZero() || state.snapshot != nil && state.snapshot.awaitsPendingSet
 	if !isWaiting || state.lastRecoveryPoll.IsZero() {
 		state.lastRecoveryPoll = alarm.Now
-	} else if alarm.PollElapsed(state.lastRecoveryPoll, timing.SyncInterval) {
+	} else if alarm.PollElapsed(state.lastRecoveryPoll, timing.AddQueueDelay(timing.SyncInterval)) {
 		state.lastRecoveryPoll = alarm.Now
 		t.requestLatestProposals(r.collection, timing)
 	}

@@ -146,7 +146,7 @@ func (c *collection) countCompletedSteps() (stepCount int) {
 func (t *Tally) estimateWriteTimes(r *round, timing ledger.Timing) map[int]time.Duration {
 	writeTimes := map[int]time.Duration{}
 	reachesKeepers := t.reachesKeepers(r.collection.round)
-	writeTime := proposalWriteCount * t.outages.store.GetLatency()
+	writeTime := proposalWriteCount * t.estimateWriteLatency()
 	if t.ledger.HasSiblingWithProposal(r.id) {
 		// The first vote is a step of the closing, and has the time of estimateStepTimes.
 		writeTime += timing.SyncTimeout
@@ -189,7 +189,7 @@ func (t *Tally) chooseScan(r *round, deadline time.Time, isDeadlineDue bool, ala
 		if recordCount != latest.recordCount {
 			interval = min(interval, scanTimeDivisor*latest.duration)
 		}
-		if !alarm.PollElapsed(latest.start, interval) {
+		if !alarm.PollElapsed(latest.start, timing.AddQueueDelay(interval)) {
 			return
 		}
 	}

@@ -136,7 +136,7 @@ func (t *Tally) computeHedgeDelay(query *shardQuery, slots []int, siblings []led
 			continue
 		}
 		if slot == t.env.NodeIndex || findSibling(siblings, slot).IsReachable {
-			return min(shardHedgeDelay+shardWriteCount*t.outages.store.GetLatency(), maxTakeoverDelay)
+			return min(shardHedgeDelay+shardWriteCount*t.estimateWriteLatency(), maxTakeoverDelay)
 		}
 		delay = shardHedgeDelay
 	}

@@ -19,6 +19,9 @@ const (
 	maxTakeoverDelay = 30 * time.Second
 )
 
+// A value has several packets, so its write passes the queues of a link about writeQueueCount times, and a step of a task takeoverQueueCount times.
+const writeQueueCount, takeoverQueueCount = 2, 40
+
 // listCoordinatorSlots returns the slots that store a round's drafts and its proposal, in order of precedence.
 func listCoordinatorSlots(nodeCount int) []int { return listSlots(protocol.CountReplicas(nodeCount)) }
 
@@ -84,6 +87,11 @@ func (t *Tally) reachesWorkingKeepers(generation *network.Generation) bool {
 	return workingCount >= generation.GetMajority()
 }
 
+// estimateWriteLatency returns the duration of a write at a sibling, to which a full link adds as a slow disk does. It takes no lock.
+func (t *Tally) estimateWriteLatency() time.Duration {
+	return t.outages.store.GetLatency() + writeQueueCount*t.ledger.GetQueueDelay()
+}
+
 func (t *Tally) openRegister(name string, slots []int, allowsPartialJoin func(hasJoined bool) bool) *register.Register {
 	findNode := func(slot int) (network.Collector, bool) {
 		sibling := findSibling(t.listSiblings(), slot)
@@ -91,7 +99,7 @@ func (t *Tally) openRegister(name string, slots []int, allowsPartialJoin func(ha
 	}
 	return register.Open(t.env, register.Options{
 		Name: name, Slots: slots, FindNode: findNode, AllowsPartialJoin: allowsPartialJoin, Sender: t.ledger.GetRun(), Pacer: &t.pacer,
-		GetWriteLatency: t.outages.store.GetLatency,
+		GetWriteLatency: t.estimateWriteLatency,
 	})
 }
 
@@ -243,7 +251,7 @@ func (s *standby) pollTakeover(t *Tally, isDue bool, precedes func(slot int) boo
 		isUnpolled := sibling.LastContact.IsZero() && sibling.LastError == nil
 		// A sibling that this run has not polled yet may well be running.
 		if precedes(sibling.Slot) && (isWorking || isUnpolled) {
-			delay += min(max(2*timing.SyncInterval, minTakeoverDelay)+writeTimes[sibling.Slot], maxTakeoverDelay)
+			delay += min(max(2*timing.SyncInterval, minTakeoverDelay)+writeTimes[sibling.Slot]+takeoverQueueCount*sibling.QueueDelay, maxTakeoverDelay)
 			idleSince = findLatest(idleSince, sibling.LinkBusyAt)
 			progressTimeout += min(writeTimes[sibling.Slot], maxTakeoverDelay)
 		}

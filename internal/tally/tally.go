@@ -124,7 +124,15 @@ func (t *Tally) Step() time.Time {
 	roundCount := len(t.rounds)
 	t.priority.busyKeepers = nil
 	t.priority.hasSlowClosing = false
-	t.rounds = slices.DeleteFunc(t.rounds, func(r *round) bool { return !t.stepRound(r, alarm, timing) })
+	roundTiming := timing
+	t.rounds = slices.DeleteFunc(t.rounds, func(r *round) bool {
+		isKept := t.stepRound(r, alarm, roundTiming)
+		if r.collection != nil {
+			// Each open round repeats its own requests, so on a full link the later ones do so less often.
+			roundTiming.QueueDelay += 2 * timing.QueueDelay
+		}
+		return !isKept
+	})
 	t.priority.isLinkBusy.Store(t.priority.hasSlowClosing)
 	t.stepDrain(alarm)
 	t.stepPendingSetWriter(alarm, timing)
@@ -257,7 +265,7 @@ func (t *Tally) Handle(peer identity.PublicKey, request protocol.Message, respon
 				response.Keeper.BlockedRelays = t.env.GetSettings().BlockedRelays
 			}
 			response.Shortfalls = t.shortfalls.getShortfalls()
-			respond(response)
+			respond(t.ledger.OmitKnownState(request, response))
 			return
 		}
 	case *protocol.AuditRequest:

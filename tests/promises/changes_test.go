@@ -84,7 +84,6 @@ func listChangeScenarios() (scenarios []scenario) {
 	throttled.name = "breakdowns_throttled_links"
 	throttled.throttledRate = 14_000
 	slow.throttledRate = 5_000
-	slow.losesFirstRound = true
 	scenarios = append(scenarios, withheld, overlapping, overlappingReplicated, slow, throttled, slowReplicated)
 
 	for _, nodeCount := range []int{1, replicaCount} {

@@ -19,7 +19,6 @@ import (
 
 	"github.com/kalvane/kalcount/tests/harness"
 	"github.com/kalvane/kalcount/tests/harness/api"
-	"github.com/kalvane/kalcount/tests/knownissue"
 	"github.com/kalvane/kalcount/tests/promises/check"
 	"github.com/kalvane/kalcount/tests/promises/record"
 )
@@ -75,11 +74,7 @@ func TestPromises(t *testing.T) {
 			t.Run(s.name, func(t *testing.T) {
 				scenarioCount.Add(1)
 				report := runScenario(t, s)
-				details := listUnmetExpectations(s, report)
-				if s.losesFirstRound {
-					details = removeKnownLoss(t, details, report.Rounds[0])
-				}
-				for _, detail := range details {
+				for _, detail := range listUnmetExpectations(s, report) {
 					report.Violations = append(report.Violations, record.Failure{Promise: "expected", Detail: detail})
 				}
 				reports[index] = report
@@ -157,16 +152,6 @@ func listScenarios() []scenario {
 		loads[index] += s.estimateDuration() * s.computeCost()
 		return index != *shardIndex
 	})
-}
-
-// removeKnownLoss returns details without the loss of the first round, which must have expired with every report.
-func removeKnownLoss(t *testing.T, details []string, first check.RoundReport) []string {
-	var violation error
-	if first.Totals == nil {
-		violation = fmt.Errorf("round 0 has no result: %q", first.Reasons)
-	}
-	knownissue.ExpectFailure(t, "slow-links-delay-results", violation, fmt.Sprintf("expired; relays: %d reported", breakdownRelayCount-1))
-	return slices.DeleteFunc(details, func(detail string) bool { return violation != nil && strings.HasPrefix(detail, "round 0 (") })
 }
 
 func listUnmetExpectations(s scenario, report check.Report) (details []string) {

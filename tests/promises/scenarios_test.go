@@ -61,8 +61,6 @@ type scenario struct {
 	hasSlowLinks bool
 	// throttledRate is that of the fault throttle, in bytes per second.
 	throttledRate int64
-	// losesFirstRound is set if an open bug makes that round miss its expected outcome.
-	losesFirstRound bool
 	// hasLiar inflates the events of relay liarIndex, and audits each round.
 	hasLiar bool
 	// minCounts holds the least values of check.Report.Counts, so that the scenario cannot pass without its checks.
