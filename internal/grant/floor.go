@@ -1,14 +1,17 @@
 package grant
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	// A sample is slow if the uploads have arrived at less than slowEfficiency times their nominal rate.
 	slowEfficiency, verySlowEfficiency = 0.75, 0.125
 	// minSlowCount slow samples outlast the small requests with which a burst begins, which share the link.
 	minSlowCount = 2
-	// minTrialLimit exceeds the demand of any one upload.
-	minTrialLimit = minInitialLimit / 2
+	// A trial's limit is at least minTrialSize per round trip, which exceeds the demand of any one upload.
+	minTrialSize = minInitialLimit / 2 / float64(time.Second/minRoundTrip)
 	// maxFailureCount bounds the interval between two trials.
 	maxFailureCount = 4
 	// A trial succeeds if it multiplies the rate by minTrialYield. Otherwise the floor falls to failureFactor times its former value.
@@ -37,8 +40,20 @@ type floor struct {
 	// limit is the load of the latest trial that has succeeded. trialLimit is that of the running one, or 0.
 	limit, trialLimit float64
 	referenceRate     float64
+	// roundTrip is the shortest nominal one of the burst's requests.
+	roundTrip time.Duration
 	// slowCount is the number of consecutive slow samples. Each failed trial doubles the number that the next one needs.
 	slowCount, failureCount int
+}
+
+func (f *floor) recordRoundTrip(roundTrip time.Duration) {
+	f.roundTrip = min(cmp.Or(f.roundTrip, maxRoundTrip), max(roundTrip, minRoundTrip))
+}
+
+// restartTrials lets a trial follow the next slow sample.
+func (f *floor) restartTrials() {
+	f.failureCount = 0
+	f.slowCount = minSlowCount
 }
 
 // advance adds elapsed to the sample, and applies the sample if that completes it. It ends with minSampleSize bytes and maxSampleTime,
@@ -71,7 +86,7 @@ func (f *floor) advance(elapsed, maxDuration time.Duration, load float64) {
 	f.referenceRate = max(rate, (rate+f.referenceRate)/2)
 	f.trialLimit = 0
 	if f.slowCount >= minSlowCount<<f.failureCount {
-		f.trialLimit = max(2*f.referenceRate, 2*f.limit, minTrialLimit)
+		f.trialLimit = max(2*f.referenceRate, 2*f.limit, minTrialSize/max(f.roundTrip, minRoundTrip).Seconds())
 		// Uploads of the initial window that are very slow would leave the trial no room. Failed trials that double them would add up.
 		isFirstTrial, isVerySlow := f.failureCount == 0, rate < verySlowEfficiency*load
 		if isFirstTrial && isVerySlow && load >= f.trialLimit {

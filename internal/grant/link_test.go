@@ -204,3 +204,17 @@ func TestFullBuffersDoNotAddGrants(t *testing.T) {
 		t.Error("expected every upload within an hour, and at most 10 at once")
 	}
 }
+
+// The link carries one of these transfers at its nominal rate, so the window makes trials.
+func TestTrialAddsFewSmallTransfersOnALongPath(t *testing.T) {
+	const rate, size, roundTrip = 18_000, 6000, 200 * time.Millisecond
+	l := newLink(rate)
+	l.SetExpectedLink(rate/2, 15*time.Second)
+	for range 300 {
+		l.addUpload(reports, size, roundTrip, rate)
+	}
+	elapsed := l.runUntil(func() bool { return l.receivedCount == len(l.uploads) })
+	if t.Logf("%s, with at most %d uploads at once", elapsed, l.maxRunningCount); l.maxRunningCount > 8 {
+		t.Error("expected at most 8 at once")
+	}
+}

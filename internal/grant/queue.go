@@ -144,6 +144,7 @@ func (q *Queue) Request(peer identity.PublicKey, request *protocol.UploadRequest
 		q.receivedAt = now
 	}
 	q.busyAt = now
+	q.window.floor.recordRoundTrip(request.RoundTrip)
 	l := q.findOrAddLane(request.Class)
 	t := l.tickets[peer]
 	switch {

@@ -35,8 +35,8 @@ func TestWindowRegrowsOnceTheLinkIsFaster(t *testing.T) {
 		}
 		l.runFor(slowTime)
 		l.rate = megabit
-		if elapsed := l.runUntil(func() bool { return len(l.running) >= 4 }); elapsed > 10*time.Second {
-			t.Errorf("after %s on a slow link, four uploads were in flight %s later, expected at most 10 s", slowTime, elapsed)
+		if elapsed := l.runUntil(func() bool { return len(l.running) >= 4 }); elapsed > 2*time.Second {
+			t.Errorf("after %s on a slow link, four uploads were in flight %s later, expected at most 2 s", slowTime, elapsed)
 		}
 	}
 }

@@ -23,6 +23,8 @@ const (
 	// The window is growthGain times the capacity for usualSampleTime after the burst's peak has grown by minGrowth.
 	// Otherwise it is steadyGain times the capacity, because on a lossy path an upload is hardly faster than nominal.
 	minGrowth, growthGain, steadyGain = 1.25, 2, 1.25
+	// A sample with restartRatio times the peak of a long burst shows that the link has recovered, and restores the initial window.
+	restartRatio = 2
 )
 
 // computeDemand returns the rate in bytes per second at which an upload of size bytes takes its nominal duration.
@@ -80,6 +82,10 @@ func (w *window) advance(elapsed, stallTimeout time.Duration) {
 	if rate > minGrowth*w.grownRate {
 		w.grownRate = rate
 		w.grewAt = w.age
+	}
+	if rate > restartRatio*w.peakRate && w.age > 2*capacityHalfLife {
+		w.emptyAt = w.age
+		w.floor.restartTrials()
 	}
 	w.peakRate = max(w.peakRate, rate)
 	w.capacity = max(rate, applyDecay(w.capacity, w.sample.duration))
