@@ -15,6 +15,7 @@ import (
 	"github.com/kalvane/kalcount/client"
 	"github.com/kalvane/kalcount/internal/logfile"
 	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/splice"
 	"github.com/kalvane/kalcount/internal/stream"
 	"github.com/kalvane/kalcount/internal/stream/sender"
 	"github.com/kalvane/kalcount/internal/unixsocket"
@@ -44,7 +45,8 @@ func (s *eventSender) followLog(ctx context.Context) error {
 		pipe := &logfile.Pipe{MaxBytes: client.DefaultBufferBytes, Retention: client.DefaultRetention}
 		go func() {
 			defer endInput()
-			if err := pipe.ReadInput(s.stdin); err != nil {
+			input, _ := s.stdin.(*os.File)
+			if err := pipe.ReadInput(splice.Reader{File: input}); err != nil {
 				reportError(err)
 			}
 		}()

@@ -17,6 +17,7 @@ import (
 
 	"github.com/kalvane/kalcount/client"
 	"github.com/kalvane/kalcount/internal/confine"
+	"github.com/kalvane/kalcount/internal/splice"
 )
 
 const batchReadBytes = 256 << 10
@@ -109,7 +110,7 @@ func isNullDevice(info os.FileInfo) bool {
 // readFile fails unless the file still has the expected size and modification time at its end.
 func readFile(file *os.File, offset int64, expected os.FileInfo, splitter *lineSplitter) error {
 	// The position of standard input stays, for a repeat that shares it.
-	events := io.NewSectionReader(file, offset, math.MaxInt64-offset)
+	events := io.NewSectionReader(splice.Reader{File: file}, offset, math.MaxInt64-offset)
 	// The garbage collector erases the decoder's buffers.
 	text := transform.NewReader(bufio.NewReaderSize(events, batchReadBytes), unicode.BOMOverride(transform.Nop))
 	if err := readLines(text, splitter); err != nil {
@@ -137,7 +138,7 @@ func (s *eventSender) startJob(input batchInput) (batchInput, error) {
 				job.output.Close()
 			}
 		}()
-		if err := readLines(job.output, splitter); err != nil && !errors.Is(err, os.ErrClosed) {
+		if err := readLines(splice.Reader{File: job.output}, splitter); err != nil && !errors.Is(err, os.ErrClosed) {
 			return err
 		}
 		<-job.exited

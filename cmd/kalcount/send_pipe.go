@@ -12,6 +12,7 @@ import (
 
 	"github.com/kalvane/kalcount/client"
 	"github.com/kalvane/kalcount/internal/confine"
+	"github.com/kalvane/kalcount/internal/splice"
 	"github.com/kalvane/kalcount/internal/stream"
 	"github.com/kalvane/kalcount/internal/stream/sender"
 )
@@ -147,7 +148,7 @@ func (p *daemonPipe) reportOtherDaemon() {
 // daemon may share the descriptor's flags, and would then lose events at a full pipe.
 func readPending(descriptor int, buffer []byte) (size int, err error) {
 	for size < len(buffer) && pollInput(descriptor, 0) != 0 {
-		switch readSize, err := unix.Read(descriptor, buffer[size:]); {
+		switch readSize, err := splice.Read(descriptor, buffer[size:]); {
 		case readSize > 0:
 			size += readSize
 		case err == nil || errors.Is(err, unix.EIO): // A pseudo-terminal ends with EIO.

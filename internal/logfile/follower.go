@@ -29,7 +29,7 @@ const (
 // logFile is an open file that is or was the log.
 type logFile struct {
 	*os.File
-	// content is the file itself, or a *gzipContent.
+	// content is a splice.Reader of the file, or a *gzipContent.
 	content io.ReaderAt
 	// info is from the end of the scan that opened the file.
 	info os.FileInfo
@@ -252,7 +252,10 @@ func (f *Follower) restartCurrentFile() {
 	f.closeFiles(f.current)
 }
 
-func (file *logFile) isCompressed() bool { return file.content != file.File }
+func (file *logFile) isCompressed() bool {
+	_, isCompressed := file.content.(*gzipContent)
+	return isCompressed
+}
 
 func (file *logFile) hasData() bool {
 	info, err := file.Stat()

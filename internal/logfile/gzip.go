@@ -6,6 +6,8 @@ import (
 	"io"
 	"math"
 	"os"
+
+	"github.com/kalvane/kalcount/internal/splice"
 )
 
 // gzipContent reads the decompressed bytes of a file. It is fast only for consecutive reads.
@@ -19,7 +21,7 @@ type gzipContent struct {
 // ReadAt takes a truncated file for a short one, whose missing frames the relay notices.
 func (c *gzipContent) ReadAt(buffer []byte, offset int64) (size int, err error) {
 	if c.reader == nil || offset != c.offset {
-		if c.reader, err = gzip.NewReader(io.NewSectionReader(c.file, 0, math.MaxInt64)); err != nil {
+		if c.reader, err = gzip.NewReader(io.NewSectionReader(splice.Reader{File: c.file}, 0, math.MaxInt64)); err != nil {
 			return 0, err
 		}
 		if c.offset, err = io.CopyN(io.Discard, c.reader, offset); err != nil {

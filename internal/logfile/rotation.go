@@ -16,6 +16,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/splice"
 	"github.com/kalvane/kalcount/internal/stream/runfile"
 )
 
@@ -155,7 +156,7 @@ func (f *Follower) openFile(path string) (*logFile, error) {
 		handle.Close()
 		return nil, nil
 	}
-	file := &logFile{File: handle, content: handle, info: info}
+	file := &logFile{File: handle, content: splice.Reader{File: handle}, info: info}
 	f.files = append(f.files, file)
 	return file, nil
 }

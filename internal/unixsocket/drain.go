@@ -3,7 +3,6 @@ package unixsocket
 import (
 	"context"
 	"errors"
-	"io"
 	"net"
 	"sync"
 	"time"
@@ -38,29 +37,25 @@ func hasBacklog(listener *net.UnixListener) (isReadable bool) {
 
 // trackedConnection counts in Listener.unreadInputs until it calls endInput.
 type trackedConnection struct {
-	*net.UnixConn
+	EventConnection
 	endInput func()
 }
 
 func (l *Listener) trackConnection(connection *net.UnixConn) net.Conn {
 	l.unreadInputs.Add(1)
 	stop := context.AfterFunc(l.draining, func() { _ = connection.CloseRead() }) // It fails only on a closed connection.
-	return &trackedConnection{connection, sync.OnceFunc(func() {
+	return &trackedConnection{EventConnection{connection}, sync.OnceFunc(func() {
 		stop()
 		l.unreadInputs.Done()
 	})}
 }
 
-// Read uses recvmsg, because Linux keeps a process's total of the bytes from read, which would be the volume of a relay's events.
 func (c *trackedConnection) Read(buffer []byte) (int, error) {
-	size, _, _, _, err := c.ReadMsgUnix(buffer, nil)
+	size, err := c.EventConnection.Read(buffer)
 	if err != nil {
 		c.endInput()
 	}
-	if errors.Is(err, io.EOF) {
-		return 0, io.EOF
-	}
-	return max(size, 0), err
+	return size, err
 }
 
 func (c *trackedConnection) Close() error {

@@ -1,19 +1,30 @@
-# A process's counters show the volume of events since its start
+# A process's counters showed the volume of events since its start
 
 **Found by** an independent model, testing the clients.
 
-**Symptom.** Root read the relay's exact input volume from `rchar` in `/proc/PID/io`, and the number of events from `syscr` of `send --continuous`, or from the Go runtime's count of its system calls.
+**Symptom.** Root read the exact volume of events from `rchar` and `wchar` in `/proc/PID/io` of the relay and of `send`, and their number from `syscr` of `send --continuous`. A follower kept those totals beyond its daemon's exit and its log's deletion.
 
-**Cause.** Linux and the runtime keep totals for a process's whole life, which the process cannot reset. Other users cannot read them, because these processes are not dumpable.
+**Cause.** Linux counts the calls and bytes of `read` and `write` for a process's whole life, and the process cannot reset them. Other users cannot read them, because these processes are not dumpable.
 
-**Fix.** The relay reads its socket with `recvmsg`, which Linux does not count.
+**Fix.** No event, and no reply about one, passes through those calls. Both ends of the event socket use `recvmsg` and `sendmsg`, and `send` reads every input with `splice` and `vmsplice`. Linux counts none of the four.
+A sandbox that forbids the last two gets `read`, and so the old totals.
 
-**What remains is open.** Most of it is outside kalcount: a daemon that writes its events to a terminal, a pipe or a log has their exact size and number in its own `wchar` and `syscw`, whatever reads them, and every process has its CPU time.
-`send` has the same totals as its daemon, or as its log's writer, and a follower keeps them beyond that daemon's exit. They cover the time since the process's start, so they give one round's count only in its first round.
+**Not chosen.**
 
-**Not chosen.** Reading the terminal at fixed times would hide the number of reads, but not their bytes or the daemon's totals. The daemon would then block at each burst, and its writes would tear more often.
-The follower could read with `splice`, which Linux does not count either, but its CPU time and the relay's would remain.
+- A reader process that is replaced regularly. Linux adds a child's totals to its parent's: a shell whose child had read 5,000,000 bytes had an `rchar` of 5,031,001. Leaving it to process 1 moves the sum there.
+- Mapping the log. The number of page faults is its size, and a truncation kills the reader.
+- Reading the terminal at fixed times, to hide the number of wake-ups. The daemon would block at each burst, and its writes would tear more often.
 
-**Cost.** None.
+**Cost.** A pipe per read. `send` took 2 million events from `cat` in 3.0 to 3.2 s through a terminal, against 3.0 to 3.3 s, and in 0.28 to 0.30 s through a pipe, against 0.20 to 0.27 s. Those are three runs each, without a relay.
 
-**Tests.** `TestKernelKeepsNoTotalOfAConnectionsInput`, and `TestFollowersTotalsDoNotShowTheSizeOfItsLog`, which is expected to fail.
+## The limit
+
+An image of the machine still has totals that grow with the events: the daemon's own `wchar`, `syscw` and CPU time, the CPU time and context switches of `send` and the relay, and the machine's sums of those and of its network traffic.
+They cover the time since the process's start or the boot, so they give one round's volume only in the first round, and no single bin.
+
+Take two executions that differ only in the number of events. The daemon has carried the traffic and written the events before any code of kalcount runs, and the kernel has counted that where no other process can reset it.
+So the two images differ whatever kalcount does, unless it ends the daemon and reboots the machine after each round, which would hit every healthy relay.
+
+kalcount's own CPU time could be made equal in both only by spending at all times what the highest rate needs, which is a whole core of every relay. The daemon's and the machine's totals would remain, and they show the same volume.
+
+**Tests.** `TestTotalsOfSendDoNotShowTheSizeOfItsInput`, for six forms of input, and `TestKernelKeepsNoTotalOfAConnectionsInput`.

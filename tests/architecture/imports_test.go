@@ -22,7 +22,7 @@ type layer struct{ name, packages, importableLayers string }
 // layers is ordered from the bottom. The roles can import neither each other nor the system layer. Only the programs
 // can import the server, which keeps it out of the relay's trusted code.
 var layers = []layer{
-	{"primitives", "addresstable codec confine coverage identity noise parallel sketch stream textfile unixsocket vector", ""},
+	{"primitives", "addresstable codec confine coverage identity noise parallel sketch splice stream textfile unixsocket vector", ""},
 	{"definitions", "approval audit/projection event measurement network privacy roster succession", "primitives definitions"},
 	{"protocol", "keyshare ledger/clock mask node protocol", "primitives definitions protocol"},
 	{"evidence", "failover grant ledger register", "primitives definitions protocol"},

@@ -14,6 +14,7 @@ import (
 
 	"github.com/kalvane/kalcount/internal/confine"
 	"github.com/kalvane/kalcount/internal/stream"
+	"github.com/kalvane/kalcount/internal/unixsocket"
 )
 
 const (
@@ -94,6 +95,7 @@ func (l *Link) runAttempt(ctx context.Context) error {
 	if socket, isSocket := connection.(*net.UnixConn); isSocket {
 		// A write that fits needs no wake-up for each part that the relay reads.
 		_ = socket.SetWriteBuffer(2 * WriteBytes) // Any size works.
+		connection = unixsocket.EventConnection{UnixConn: socket}
 	}
 	var writer sync.WaitGroup
 	defer writer.Wait()

@@ -1,0 +1,66 @@
+package send_test
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/stream/streamtest"
+)
+
+// sumTransferredBytes returns the bytes that Linux has counted for the reads and writes of a process.
+func sumTransferredBytes(t *testing.T, processID int) int {
+	text, err := os.ReadFile(fmt.Sprintf("/proc/%d/io", processID))
+	if err != nil {
+		t.Skip("it needs root, and a kernel with I/O accounting")
+	}
+	var readByteCount, writtenByteCount int
+	_, err = fmt.Sscanf(string(text), "rchar: %d\nwchar: %d", &readByteCount, &writtenByteCount)
+	assert.RequireNoError(t, err)
+	return readByteCount + writtenByteCount
+}
+
+func TestTotalsOfSendDoNotShowTheSizeOfItsInput(t *testing.T) {
+	t.Parallel()
+	const paddingSize = 4 << 20
+	var padding strings.Builder
+	for padding.Len() < paddingSize {
+		fmt.Fprintf(&padding, `{"n":"%s"}`+"\n", rand.Text())
+	}
+	events := padding.String() + secondEvent + "\n"
+	start, rest := encodeRun()
+	log := padding.String() + start + rest
+	compressedPath := writeFile(t, log)
+	assert.RequireNoError(t, errors.Join(os.Rename(compressedPath, compressedPath+".1"), exec.Command("gzip", compressedPath+".1").Run()))
+	hasLastEvent := func(record streamtest.Record) bool { return slices.Contains(record.Events, secondEvent) }
+	hasBatch := func(record streamtest.Record) bool { return len(record.BatchIDs) > 0 }
+	for name, test := range map[string]struct {
+		arguments []string
+		input     string
+		isDone    func(streamtest.Record) bool
+	}{
+		"log":            {[]string{"--follow", writeFile(t, log)}, "", streamtest.Record.HasEnded},
+		"compressed log": {[]string{"--follow", compressedPath}, "", streamtest.Record.HasEnded},
+		"followed pipe":  {[]string{"--follow", "-"}, log, streamtest.Record.HasEnded},
+		"plain pipe":     {[]string{"--continuous"}, events, hasLastEvent},
+		"terminal":       {[]string{"--continuous", "--", "cat"}, events, hasLastEvent},
+		"file":           {[]string{writeFile(t, events)}, "", hasBatch},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			relay := startRelay(t)
+			// A process that has exited keeps its totals until it is waited for.
+			send := startSend(t, relay, test.arguments...).writeInput(test.input)
+			relay.WaitUntil(test.isDone)
+			if byteCount := sumTransferredBytes(t, send.command.Process.Pid); byteCount > paddingSize/16 {
+				t.Errorf("rchar and wchar sum to %d, expected no part of the %d bytes of input", byteCount, paddingSize)
+			}
+		})
+	}
+}
