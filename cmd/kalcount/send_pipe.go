@@ -65,10 +65,11 @@ func (p *daemonPipe) hasOldBacklog() bool {
 func (p *daemonPipe) sendEvents(ctx context.Context) error {
 	p.splitter.handleLines = p.sendLines
 	buffer := make([]byte, maxPipeBytes)
-	for heartbeatSecond := int64(0); ctx.Err() == nil; {
+	for heartbeatAt := (time.Time{}); ctx.Err() == nil; {
 		polledAt := time.Now()
-		isHeartbeatDue := polledAt.Unix() != heartbeatSecond
-		if !isHeartbeatDue && pollInput(p.descriptor, time.Second-time.Duration(polledAt.Nanosecond())) == 0 {
+		delay := computeHeartbeatDelay(heartbeatAt, polledAt)
+		isHeartbeatDue := delay <= 0
+		if !isHeartbeatDue && pollInput(p.descriptor, delay) == 0 {
 			continue
 		}
 		var isComplete bool
@@ -87,12 +88,23 @@ func (p *daemonPipe) sendEvents(ctx context.Context) error {
 		} else if isComplete {
 			p.reportOtherDaemon()
 			p.source.WriteHeartbeat()
-			heartbeatSecond = polledAt.Unix()
+			heartbeatAt = polledAt
 		} else if isHeartbeatDue && p.hasStalePartialLine() {
 			pollInput(p.descriptor, maxBacklogAge)
 		}
 	}
 	return context.Cause(ctx)
+}
+
+// computeHeartbeatDelay returns the time from now until the second of the heartbeat at previous ends. A wall clock that has been set
+// back shows that second again, so it also ends by the monotonic clock.
+func computeHeartbeatDelay(previous, now time.Time) time.Duration {
+	// Without tolerance, only a busy daemon would get a further heartbeat from the time between the readings of the two clocks.
+	const tolerance = 50 * time.Millisecond
+	if now.Unix() != previous.Unix() {
+		return 0
+	}
+	return time.Second - max(time.Duration(now.Nanosecond()), time.Duration(previous.Nanosecond())+now.Sub(previous)-tolerance)
 }
 
 // forwardLines sends the pending lines. If isHeartbeatDue, it reports whether those are all the events that the daemon has written
