@@ -83,7 +83,7 @@ func TestAuditSharesReachNoDiskAndLeaveTheKeepersMemory(t *testing.T) {
 	f := startNetwork(t, harness.Options{
 		RelayCount: auditedRelayCount, KeeperCount: minKeeperCountWithPause, Measurement: auditedMeasurementText,
 		// The vote follows the report deadline, and the shares last for one more grace period.
-		ReportGrace: 40 * time.Second, PublishTimeout: 10 * time.Minute,
+		ReportGrace: 40 * time.Second, PublishTimeout: longPublishTimeout,
 	})
 	tallyKey, err := config.LoadKey(filepath.Join(f.Tally.Directory, "identity.key"))
 	assert.RequireNoError(t, err)

@@ -59,7 +59,7 @@ func (f *fixture) listTopUpSecrets(t *testing.T, result *protocol.Result, keeper
 func TestSingleBallotAndTopUpAreUnreadable(t *testing.T) {
 	t.Parallel()
 	f := startNetwork(t, harness.Options{
-		RelayCount: 8, KeeperCount: minKeeperCountWithPause, KeeperNodeCount: keeperNodeCount, PublishTimeout: 2 * time.Minute,
+		RelayCount: 8, KeeperCount: minKeeperCountWithPause, KeeperNodeCount: keeperNodeCount, PublishTimeout: longPublishTimeout,
 		Measurement: strings.Replace(measurementText, "[privacy]", "[privacy]\nnoise_fraction = 1\nmin_included_fraction = 0.85", 1),
 	})
 	probes := f.probeKeepers(t)

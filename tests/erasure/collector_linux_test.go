@@ -15,6 +15,7 @@ import (
 // keeperProbe holds what must disappear from one node of a keeper.
 type keeperProbe struct {
 	*harness.Node
+	fixture  *fixture
 	keyForms []secret
 	// stored is the part of keyForms that belongs in the key file.
 	stored       []secret
@@ -34,7 +35,7 @@ func (f *fixture) probeKeepers(t *testing.T) (probes []*keeperProbe) {
 	}
 	for keeperIndex, keeper := range f.Keepers {
 		for _, node := range keeper.Siblings {
-			p := &keeperProbe{Node: node, keyForms: keys[keeperIndex].listForms()}
+			p := &keeperProbe{Node: node, fixture: f, keyForms: keys[keeperIndex].listForms()}
 			p.seeds, p.masks = listShareSecrets(slices.DeleteFunc(slices.Clone(shares), func(s share) bool { return s.keeperIndex != keeperIndex }))
 			p.stored = p.keyForms[:1]
 			if len(keeper.Siblings) > 1 {
@@ -75,13 +76,15 @@ func (p *keeperProbe) expectConfined(t *testing.T, moment string, inWorker []sec
 	t.Helper()
 	inWorker = slices.DeleteFunc(slices.Clone(inWorker), func(value secret) bool { return value.name == transientFormName })
 	var workers snapshot
-	_ = harness.WaitUntil(waitTimeout/6, "a worker holds the secrets", func() bool {
+	_ = harness.WaitUntil(waitTimeout, "a worker holds the secrets", func() bool {
 		workers = captureChildren(t, p.GetProcessID())
+		p.fixture.requireUnexpiredRound(t)
 		return len(workers.findSecrets(inWorker)) == len(inWorker)
 	})
 	expectPresent(t, "workers of "+p.Name+" "+moment, workers, inWorker...)
 	expectAbsent(t, "main process of "+p.Name+" "+moment, captureProcess(t, p.GetProcessID()), p.listSecrets()...)
 	disk := captureDisk(t, p.Node)
+	p.fixture.requireUnexpiredRound(t)
 	expectPresent(t, "disk of "+p.Name+" "+moment, disk, p.stored...)
 	expectAbsent(t, "disk of "+p.Name+" "+moment, disk, p.listUnstoredSecrets()...)
 	disk = slices.DeleteFunc(disk, func(part region) bool { return filepath.Join(p.Directory, part.name) == p.keyPath })
@@ -112,7 +115,7 @@ func restartNode(t *testing.T, node *harness.Node) {
 func TestKeeperAfterVoteAndTallyDisk(t *testing.T) {
 	t.Parallel()
 	f := startNetwork(t, harness.Options{
-		RelayCount: relayCount, KeeperCount: minKeeperCountWithPause, Measurement: measurementText, PublishTimeout: 2 * time.Minute,
+		RelayCount: relayCount, KeeperCount: minKeeperCountWithPause, Measurement: measurementText, PublishTimeout: longPublishTimeout,
 	})
 	probes := f.probeKeepers(t)
 	restartNode(t, f.Keepers[1])
@@ -151,7 +154,7 @@ func TestKeeperAfterVoteAndTallyDisk(t *testing.T) {
 
 func TestKeeperAfterAbort(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, 10*time.Minute, 1)
+	f := startFixture(t, longPublishTimeout, 1)
 	probe := f.probeKeepers(t)[0]
 	f.Keepers[1].Kill()
 	assert.RequireNoError(t, f.Keepers[1].Wipe())
@@ -165,10 +168,14 @@ func TestKeeperAfterAbort(t *testing.T) {
 
 func TestKeeperAfterExpiry(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, 12*time.Second, 1)
+	runUntilExpiry(t, 12*time.Second, 1, checkKeepersAfterExpiry)
+}
+
+func checkKeepersAfterExpiry(t *testing.T, f *fixture) {
 	probes := f.probeKeepers(t)
 	f.Tally.Kill()
 	f.Keepers[1].Kill()
+	f.requireUnexpiredRound(t)
 	time.Sleep(time.Until(f.round.Times.GetExpiryTime()))
 	probes[0].waitUntilKeyUnlinked(t)
 	probes[0].expectErased(t, "after the expiry without any peer")

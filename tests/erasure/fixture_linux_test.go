@@ -14,7 +14,11 @@ import (
 	"github.com/kalvane/kalcount/tests/harness/api"
 )
 
-const waitTimeout = time.Minute
+const (
+	waitTimeout = time.Minute
+	// longPublishTimeout is for a test that needs no expiry, after which the keepers have no secret for a positive control.
+	longPublishTimeout = 10 * time.Minute
+)
 
 // measurementText has wide noise and a small, densely filled sketch, so that neither matches memory by chance.
 const measurementText = `
@@ -47,6 +51,8 @@ type fixture struct {
 	*harness.Network
 	relays []*relay
 	round  *protocol.Round
+	// isRepeatable is set in runUntilExpiry.
+	isRepeatable bool
 }
 
 type relay struct {
@@ -65,6 +71,34 @@ const minKeeperCountWithPause = 3
 
 func startFixture(t *testing.T, publishTimeout time.Duration, keeperNodeCount int) *fixture {
 	return startNetwork(t, harness.Options{RelayCount: relayCount, KeeperNodeCount: keeperNodeCount, Measurement: measurementText, PublishTimeout: publishTimeout})
+}
+
+// runUntilExpiry runs a test that waits for its round's expiry. An attempt whose positive controls have not ended by then shows nothing
+// about the product, so it is skipped, and the next one has twice the publishTimeout.
+func runUntilExpiry(t *testing.T, publishTimeout time.Duration, keeperNodeCount int, test func(*testing.T, *fixture)) {
+	requirePtraceCapability(t)
+	for isSkipped := true; isSkipped; publishTimeout *= 2 {
+		if publishTimeout > longPublishTimeout {
+			t.Fatalf("the positive controls have outlasted a publish_timeout of %v", publishTimeout/2)
+		}
+		t.Run(publishTimeout.String(), func(t *testing.T) {
+			defer func() { isSkipped = t.Skipped() && !t.Failed() }()
+			f := startFixture(t, publishTimeout, keeperNodeCount)
+			f.isRepeatable = true
+			test(t, f)
+		})
+	}
+}
+
+// requireUnexpiredRound follows the capture for a positive control.
+func (f *fixture) requireUnexpiredRound(t *testing.T) {
+	t.Helper()
+	const message = "the round has expired before the end of the positive controls"
+	if isExpired := !time.Now().Before(f.round.Times.GetExpiryTime()); isExpired && f.isRepeatable {
+		t.Skip(message)
+	} else if isExpired {
+		t.Fatal(message)
+	}
 }
 
 // startNetwork sets the round's duration in options, and the default number of keepers and grace period.

@@ -33,7 +33,7 @@ func (f *fixture) wipeAndRejoin(t *testing.T, probes []*keeperProbe, slot int) [
 
 func TestReplicatedKeeperAfterVoteWithOfflineNodes(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, 2*time.Minute, keeperNodeCount)
+	f := startFixture(t, longPublishTimeout, keeperNodeCount)
 	probes := f.wipeAndRejoin(t, f.probeKeepers(t), 1)
 	restartNode(t, probes[5].Node)
 	probes[5].expectConfined(t, "after a restart during the round", probes[5].listSecrets())
@@ -71,7 +71,10 @@ func TestReplicatedKeeperAfterVoteWithOfflineNodes(t *testing.T) {
 
 func TestSingleNodeAfterExpiry(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, 30*time.Second, keeperNodeCount)
+	runUntilExpiry(t, 30*time.Second, keeperNodeCount, checkSingleNodeAfterExpiry)
+}
+
+func checkSingleNodeAfterExpiry(t *testing.T, f *fixture) {
 	probe := f.probeKeepers(t)[0]
 	for _, node := range f.ListCollectors() {
 		if node != probe.Node {

@@ -27,6 +27,7 @@ type roundKeySecret [32]byte
 // waitForKeyFile returns the path and the contents of the file with a node's described key, or its share of that.
 func (f *fixture) waitForKeyFile(t *testing.T, node *harness.Node) (path string, content []byte) {
 	assert.RequireNoError(t, harness.WaitUntil(waitTimeout, node.Name+" has stored its key or share", func() bool {
+		f.requireUnexpiredRound(t)
 		paths, _ := filepath.Glob(filepath.Join(node.GetRoundKeyDirectory(), fmt.Sprint(int64(f.round.ID), "-*.key")))
 		return slices.ContainsFunc(paths, func(candidate string) bool {
 			path = candidate

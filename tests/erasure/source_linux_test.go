@@ -52,7 +52,6 @@ func (s *source) connect(r *relay) {
 	connection, err := net.Dial("unix", r.GetEventSocket())
 	assert.RequireNoError(s.t, err)
 	s.t.Cleanup(func() { _ = connection.Close() })
-	assert.RequireNoError(s.t, connection.SetDeadline(time.Now().Add(2*waitTimeout)))
 	s.connection = connection
 	s.replies = bufio.NewScanner(connection)
 	s.write(append([]byte(`["hello",{"version":2}]`+"\n"), s.latestWrite...))
@@ -63,6 +62,7 @@ func (s *source) connect(r *relay) {
 }
 
 func (s *source) write(data []byte) {
+	assert.RequireNoError(s.t, s.connection.SetDeadline(time.Now().Add(2*waitTimeout)))
 	_, err := s.connection.Write(data)
 	assert.RequireNoError(s.t, err)
 }

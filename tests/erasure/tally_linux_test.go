@@ -29,7 +29,7 @@ func (f *fixture) expectTallyErasure(t *testing.T, secrets ...secret) {
 
 // The keepers could unmask a report, so the memory of an honest tally must not keep one.
 func TestReportsLeaveTheTallysMemoryWithTheirRound(t *testing.T) {
-	f := startFixture(t, 10*time.Minute, 1)
+	f := startFixture(t, longPublishTimeout, 1)
 	var reports [][]byte
 	for index, r := range f.relays {
 		if index == len(f.relays)-1 {

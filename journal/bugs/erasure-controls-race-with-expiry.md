@@ -1,0 +1,14 @@
+# The positive controls of the erasure tests raced with the round's expiry
+
+**Found by** a model, on overloaded cores. Nine busy loops on the tests' three cores repeat it.
+
+**Symptom.** `TestSingleNodeAfterExpiry` and `TestReplicatedKeeperAfterVoteWithOfflineNodes` did not find the secrets that a keeper must still have.
+
+**Cause.** The tests. Reading and searching every process took longer than their `publish_timeout` of 30 s or 2 minutes, and the keepers had rightly erased the key by then. A source's connection also had one deadline for the whole test.
+
+**Fix.** A test that needs no expiry has 10 minutes, and says so if they pass. A test of the expiry checks after each capture for a control that the round is still open. If not, that attempt is void, and the next has twice the time.
+No search for a secret that must be absent is repeated after a failure.
+
+**Not chosen.** Stepping the keeper's clock would end the wait at will, but tests the erasure after a step, and not that by a timer. Pausing the keepers during the controls would hide their registers.
+
+**Cost.** None on an idle machine.
