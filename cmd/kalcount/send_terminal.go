@@ -45,7 +45,7 @@ func hasTornLine(lines []byte) bool {
 // mayHaveTornEvent takes a line that is not JSON. A tear either cuts an event, which leaves a brace unmatched, or joins a whole event to
 // other text. Any other line is the daemon's own, and only rejected.
 func mayHaveTornEvent(line []byte) bool {
-	if isFlatObject(line) {
+	if isSingleObject(line) {
 		return false
 	}
 	// Such a line must be one object. Quotation marks in other text need not be paired.
@@ -69,11 +69,27 @@ func mayHaveTornEvent(line []byte) bool {
 	return depth != 0
 }
 
-// isFlatObject reports whether line starts with a key, and has braces only at its ends. Its values may have unescaped quotation marks.
-func isFlatObject(line []byte) bool {
-	rest, hasStart := bytes.CutPrefix(line, []byte(`{"`))
+// isSingleObject reports whether line starts with a key but not with a valid object, and its first brace closes at its end. It counts
+// the braces in strings too, because a value may have unescaped quotation marks.
+func isSingleObject(line []byte) bool {
+	rest, hasBrace := bytes.CutPrefix(line, []byte("{"))
+	rest, hasKey := bytes.CutPrefix(bytes.TrimSpace(rest), []byte(`"`))
 	_, rest, _ = bytes.Cut(rest, []byte(`"`))
-	return hasStart && bytes.HasPrefix(rest, []byte(":")) && bytes.IndexAny(line[1:], "{}") == len(line)-2
+	if !hasBrace || !hasKey || !bytes.HasPrefix(bytes.TrimSpace(rest), []byte(":")) {
+		return false
+	}
+	depth := 0
+	for index, value := range line {
+		if value == '{' {
+			depth++
+		} else if value == '}' {
+			if depth--; depth == 0 {
+				// The garbage collector erases the decoder's buffer.
+				return index == len(line)-1 && json.NewDecoder(bytes.NewReader(line)).Decode(&struct{}{}) != nil
+			}
+		}
+	}
+	return false
 }
 
 // removeEscapes removes the escape sequences of ECMA-48, with which programs colour their output. Valid JSON has none.

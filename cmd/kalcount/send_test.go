@@ -96,6 +96,7 @@ func TestEscapeSequencesAreRemovedForEveryReadSize(t *testing.T) {
 var wholeLines = []string{
 	"", "text", "INFO reloaded the options {Port:9001 Exit:true}", "{Port:1} and {Port:2} differ", `INFO the field "type" is missing`, `5" {a}`,
 	`{"a":NaN}`, `{"type":"a","size":"5""}`, `{"type":"a","inner":{"b":NaN}}`, `{"c":2}`, `{"type":"a","inner":{"b":1}}`,
+	`{ "type" : "a", "host": "a"b" }`, `{"type":"a","host":"a"b","peer":{"port":1}}`,
 }
 
 func TestWholeLogLineWithABraceInABurstIsNotTorn(t *testing.T) {

@@ -16,8 +16,9 @@ In a full terminal, an inclusion would then be a wrong total. We first spared su
 Waiting for the torn write's rest as evidence misses a writer that drops it.
 
 **Failed attempt.** Counting braces without regard to strings passed the first part of `{"s":"}{","type":"a"}`, and ignoring a lone `}` passed an event that a line ending in `:}` had cut.
-Counting them only outside of strings excluded a relay for one event with an unescaped quotation mark, as an independent model showed.
+Counting them only outside of strings excluded a relay for one event with an unescaped quotation mark, as an independent model showed, and later for a nested or spaced one.
+A line that starts with a key but not with a valid object, and whose first brace closes at its end, is therefore whole whatever its strings hold.
 
-**Cost.** A daemon that prints such a line to its standard output, even a lone `}` or one truncated event, loses the round, also if it is idle. The exclusion shows that it has printed one. `send` names the cause at the first such line, and standard error or `--pipe` avoids it.
+**Cost.** A daemon that prints such a line to its standard output, even a lone `}` or one truncated event, loses the round, also if it is idle. So does one with an event of over 256 KiB, four times the limit, whose end `send` does not keep. The exclusion shows that it has printed one. `send` names the cause at the first such line, and standard error or `--pipe` avoids it.
 
 **Tests.** `TestLineThatLooksTornHasOneEffectAtAnyBacklog`, `TestWholeLogLineWithABraceInABurstIsNotTorn`, `TestEveryInterleavingInAFullTerminalIsTorn`.
