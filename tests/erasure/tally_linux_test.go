@@ -3,7 +3,6 @@ package erasure
 import (
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/vector"
