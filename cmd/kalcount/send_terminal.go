@@ -80,9 +80,10 @@ func isSingleObject(line []byte) bool {
 	}
 	depth := 0
 	for index, value := range line {
-		if value == '{' {
+		switch value {
+		case '{':
 			depth++
-		} else if value == '}' {
+		case '}':
 			if depth--; depth == 0 {
 				// The garbage collector erases the decoder's buffer.
 				return index == len(line)-1 && json.NewDecoder(bytes.NewReader(line)).Decode(&struct{}{}) != nil
