@@ -13,5 +13,4 @@ A model compared each with the brief and the manual. None has a test that is exp
 | A collector's node exits on a full disk or a failed sync, and drops the records after a corrupt one | failures.md says so. Each record builds on the previous ones, so skipping one could give a wrong sum. The node reports it and recovers as from an old disk. |
 | A tally of one node that hangs, and is restored elsewhere without being stopped, keeps its relays until their requests time out | `restore` says to stop any other copy, and a second tally is allowed to cost the relays that report to it. Found and judged by reading. [Fixed since](keeper-signs-in-two-ways.md). |
 | Of three or more keepers, one that lies can sign its vote or release in two valid ways, and sign a receipt for both results, so that honest collectors serve different bytes | The totals and the included set are equal, and such a keeper can already shift a total. The threat model states it. Ed25519 signatures are not unique, and requiring every receipt would let one keeper's failure after its release withhold a result. Found and judged by reading. |
-| After a collector returns in the last grace period, a [second failure](second-failure-after-late-return.md) while the tally waits for relays costs the round | The manual asks for every collector one grace period before the expiry. Proposing at once would exclude healthy relays after every late return. |
 | A relay that [gets no answer from the tally](report-needs-collectors-time.md) between a round's end and its deadline is excluded | It is cut off, since an upload needs a handshake and a grant. A relay that misses the deadline is excluded and reported. |
