@@ -8,6 +8,7 @@ import (
 
 	"github.com/kalvane/kalcount/internal/assert"
 	"github.com/kalvane/kalcount/internal/codec"
+	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/node"
@@ -81,20 +82,23 @@ func TestNewTallyInheritsAnUnblock(t *testing.T) {
 	}
 }
 
-// A tally that is merely upgraded has its present list, which may have ended the block.
+// A tally that is merely upgraded has its present list, which may have ended the block. The siblings of a restored node are empty.
 func TestOnlyARestoredTallyWithoutAListInheritsTheBlocksOfTheLatestResult(t *testing.T) {
-	for _, isRestored := range []bool{false, true} {
+	const earlierID = roundID - 600
+	for _, state := range []string{"upgraded", "restored", "empty"} {
 		f := newFixture(t)
-		if isRestored {
-			assert.RequireNoError(t, ledger.MarkRestored(f.store))
-			f.startTally(f.runtime.Now())
+		if state != "empty" {
+			assert.RequireNoError(t, f.store.Write(ledger.RangesName, codec.Encode(protocol.History{CreatedAt: int64(earlierID) - 600})))
 		}
-		const earlierID = roundID - 600
+		if state == "restored" {
+			assert.RequireNoError(t, ledger.MarkRestored(f.store))
+		}
+		f.startTally(f.runtime.Now())
 		publication := f.BuildPublication(t, earlierID, protocoltest.Outcome{Excluded: map[int]protocol.Inclusion{7: protocol.Blocked}})
 		assert.RequireNoError(t, f.tally.GetLedger().Merge(&protocol.Evidence{Round: earlierID, Result: publication.Encoded, Attestation: publication.Attestation}))
 		f.enrollAllRelays()
-		if answer, isRefused := f.sendFromRelay(7, f.contributions[7].Report).(*protocol.Refusal); isRefused != isRestored {
-			t.Errorf("with isRestored %t, the refusal is %v", isRestored, answer)
+		if answer, isRefused := f.sendFromRelay(7, f.contributions[7].Report).(*protocol.Refusal); isRefused == (state == "upgraded") {
+			t.Errorf("the state directory is %s, and the refusal is %v", state, answer)
 		}
 	}
 }

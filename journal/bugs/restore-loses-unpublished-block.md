@@ -19,4 +19,6 @@
 
 A tally whose disk dies under v0.4.0 has published no list, and an independent model showed that its restore lost the block. So a restored tally that finds no list starts from the latest result: `TestOnlyARestoredTallyWithoutAListInheritsTheBlocksOfTheLatestResult`. An unblock since that result is then lost, and `status` names the relay.
 
+That rule omitted the restored node's siblings, whose disks are empty. One of them included the liar while node 0 was still fetching the results. A model found that with seed 95 of the simulation's `blocks`, once that had slow fetches. The rule now holds for every node that is newer than the result's round.
+
 **Tests.** `TestNewTallyInheritsABlockThatHasNoResult`, `TestNewTallyInheritsAnUnblock`, `TestListOfABackupOnlyAddsToTheLatestEdit`, `TestKeeperCannotForgeABlockList`, `TestRestartedKeepersReturnTheLatestBlockListToATallyWithoutState`, `TestSuccessorInheritsTheBlockListUntilItsOwnEdit`.
