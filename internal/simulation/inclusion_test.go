@@ -23,7 +23,7 @@ func (s *simulator) canReport(r *relayIdentity, round *observedRound) bool {
 	lastReportFrom := expiry - 2*s.schedule.ReportGrace
 	isLate := intervals.overlaps(unavailable, lastReportFrom, expiry) || awaitedSources.overlaps(anyEffect, lastReportFrom, expiry)
 	if r.isBlocked || !round.roster.HasRelay(r.key.Public()) || intervals.overlaps(stateLost|stateReverted, enrollAt-time.Second, sealedBy) ||
-		isClockWrongAt(start) || isClockWrongAt(end) || r.hasBrokenChain(start, end) || !s.hasEnoughSources(r, start, end) ||
+		isClockWrongAt(start) || isClockWrongAt(end) || r.hasBrokenChain(start, end) || r.hasCutInUnseenBoot(start, end) || !s.hasEnoughSources(r, start, end) ||
 		s.hasLongRevert(r, start, end) || round.result == nil && isLate {
 		return false
 	}
@@ -44,6 +44,23 @@ func (r *relayIdentity) hasBrokenChain(start, end time.Duration) bool {
 		}
 		if from <= end+maxClockSkew && to >= start-maxClockSkew {
 			return true
+		}
+	}
+	return false
+}
+
+// hasCutInUnseenBoot reports whether a cut or the last frame of a source is in a boot whose uptime no reading can place. Such a boot
+// inside the round costs nothing.
+func (r *relayIdentity) hasCutInUnseenBoot(start, end time.Duration) bool {
+	intervals := r.listIntervals()
+	for _, boot := range intervals.filter(bootUnseen, -never, never) {
+		for _, before := range intervals.filter(sourceAbsent, boot.from, boot.from) {
+			for _, after := range intervals.filter(sourceAbsent, boot.to, boot.to) {
+				hasRun := after != before && after.index == before.index
+				if hasRun && (before.from <= start+maxClockSkew && start-maxClockSkew <= boot.to || before.from <= end+maxClockSkew && end-maxClockSkew <= after.to) {
+					return true
+				}
+			}
 		}
 	}
 	return false
@@ -76,8 +93,8 @@ func (s *simulator) hasEnoughSources(r *relayIdentity, start, end time.Duration)
 // computeDowntime returns what docs/relay-operators.md charges to a source between start and end.
 func (r *relayIdentity) computeDowntime(index int, start, end time.Duration) (downtime time.Duration) {
 	const frameCoverage, dateResolution = 2 * time.Second, 100 * time.Millisecond
-	// Only a reading before the starting cut bounds it.
-	for _, reboot := range r.listIntervals().filter(rebooting, -never, start) {
+	// Only a reading before the starting cut bounds it. The relay has no uptime of an unseen boot either.
+	for _, reboot := range r.listIntervals().filter(rebooting|bootUnseen, -never, start) {
 		if reboot.to < start && !r.couldReadTime(reboot.to, start) {
 			downtime += reboot.to - reboot.from
 		}

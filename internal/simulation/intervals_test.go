@@ -36,13 +36,15 @@ const (
 	rebooting
 	// paused: the relay's process does not run, which is also unavailable.
 	paused
+	// bootUnseen: the machine runs a boot in which the relay never starts.
+	bootUnseen
 
 	anyEffect = ^effect(0)
 )
 
 func (e effect) String() string {
 	var names []string
-	for index, name := range []string{"unavailable", "degraded", "tallyDuplicated", "clockWrong", "stateLost", "stateReverted", "keysLost", "eventsLost", "sourceAbsent", "sourceStalled", "backlogDelayed", "rebooting", "paused"} {
+	for index, name := range []string{"unavailable", "degraded", "tallyDuplicated", "clockWrong", "stateLost", "stateReverted", "keysLost", "eventsLost", "sourceAbsent", "sourceStalled", "backlogDelayed", "rebooting", "paused", "bootUnseen"} {
 		if e>>index&1 != 0 {
 			names = append(names, name)
 		}

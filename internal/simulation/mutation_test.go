@@ -34,6 +34,8 @@ var mutations = []mutation{
 	{"relay adds a repeated frame", "relays", "repeated", "exact", "relay/frames.go", "if isAdded && round != nil", "if isAdded = true; isAdded && round != nil"},
 	{"coverage ignores crashes", "relays", "daemon", "exact", "coverage/tracker.go", "previous.IsLast &&", "previous.exists() &&"},
 	{"coverage ignores missing runs", "relays", "wrong socket", "exact", "coverage/tracker.go", " && next.Previous == previous.Run", ""},
+	{"coverage refuses every frame of an unseen boot", "relays", "misses a boot", "liveness", "coverage/tracker.go",
+		"if h.Sequence > 0 && round != c.staged {", "if h.Sequence > 0 && round != c.staged || t.isForeign(h.Instant) {"},
 	{"relay ignores checksums", "relays", "damaged", "exact", "stream/heartbeat.go", "== declaredChecksum", "|declaredChecksum != 0"},
 	{"relay forgets batch IDs", "relays", "clean restart|replay", "exact", "relay/batch.go", "round.Batches.decisions[s.batch.id] = decision", ""},
 
@@ -73,6 +75,7 @@ var mutations = []mutation{
 	{"late notice is not stored", "restores", "", "no forgotten dispute", "tally/conflict.go", "isIncluded && !t.storeConflict(entry.ID,",
 		"!isIncluded && !t.storeConflict(entry.ID,"},
 	{"restored tally inherits no block", "blocks", "", "block", "tally/blocklist.go", "if !isEdited {", "if false && !isEdited {"},
+	{"restored tally accepts reports before it knows the blocks", "blocks", "", "block", "tally/blocked.go", "if !blocked.isKnown {", "if false {"},
 
 	{"late adapter crosses an interval", "adapters", "", "exact", "coverage/interval.go", "if !h.IsUndated ||", "if true ||"},
 	{"late adapter crosses a round", "adapters", "", "exact", "coverage/assess.go", "case h.IsUndated && (h.Sequence == 0 || !isPunctual):", "case false && !isPunctual:"},

@@ -24,6 +24,8 @@ var (
 // networkConditions holds the faults of the network.
 type networkConditions struct {
 	partitions []partition
+	// slowFetches delays a host's fetches of results, and none of its other requests, until the given time.
+	slowFetches map[*host]time.Duration
 	// suspendsConnections makes relays collect their statuses by the poll schedule of their node.
 	suspendsConnections bool
 	// pathDelay is added to the latency of each message.
@@ -90,9 +92,21 @@ func (s *simulator) addPartition(duration time.Duration, blocks func(caller, cal
 
 func (c *call) isBlocked(isRequest bool) bool {
 	s := c.caller.simulator
+	if until, isSlow := s.conditions.slowFetches[c.caller.host]; isSlow && s.now < until && c.isResultFetch() {
+		return true
+	}
 	return isRequest && s.now < c.callee.unresponsiveUntil || slices.ContainsFunc(s.conditions.partitions, func(p partition) bool {
 		return s.now < p.until && p.blocks(c.caller.host, c.callee, isRequest)
 	})
+}
+
+func (c *call) isResultFetch() bool {
+	fetch, isFetch := c.request.(*protocol.FetchRequest)
+	if !isFetch {
+		return false
+	}
+	round := c.caller.simulator.observations.findRound(fetch.Inventory.Times.ID)
+	return round != nil && round.result != nil
 }
 
 // transmit calls deliver after the latency. During a partition it retransmits, as TCP does, until the keepalive limit.

@@ -16,6 +16,7 @@ var relayFaults = append([]fault{
 	newRelayFault("relay partition", nil, func(h *host) { h.isolate(h.simulator.drawOutage()) }),
 	newRelayFault("relay reboot", nil, func(h *host) { h.reboot(func(time.Duration) {}) }),
 	newRelayFault("relay reboot with a clock step", nil, (*host).rebootWithStep),
+	newRelayFault("relay that misses a boot", func(h *host) bool { return len(h.followers) > 0 }, (*host).skipBoot),
 	newRelayFault("relay move with its directory and a clock step", nil, (*host).moveWithStep),
 	newRelayFault("relay power loss with a clock step", isContinuous, (*host).losePowerWithStep),
 	newRelayFault("relay crash with its daemons", isContinuous, (*host).crashMachine),
@@ -96,6 +97,20 @@ func (h *host) rebootWithStep() {
 	h.reboot(func(downtime time.Duration) { h.stepClock(step, downtime+h.simulator.drawClockFaultDuration()) })
 }
 
+// skipBoot reboots twice. Only the daemons run in between, and write to their logs.
+func (h *host) skipBoot() {
+	s := h.simulator
+	h.reboot(func(downtime time.Duration) {
+		untilReboot := downtime + s.drawDuration(time.Second, 4*time.Second)
+		h.stop(untilReboot+time.Second, true)
+		s.runFaultStep(untilReboot, func() {
+			if s.now >= h.identity.reservedUntil {
+				h.reboot(func(time.Duration) {})
+			}
+		})
+	})
+}
+
 // moveWithStep is a reboot into a machine that has been running for some time.
 func (h *host) moveWithStep() {
 	s := h.simulator
@@ -118,9 +133,8 @@ func (h *host) losePowerWithStep() {
 }
 
 func (h *host) beginBoot(downtime time.Duration) {
-	// A relay cannot place the frames of a boot in which it has not run.
 	if now := h.simulator.now; !h.hasStartedInBoot && h.role == relayRole && !h.identity.isBatch {
-		h.addInterval(eventsLost, min(h.bootedAt, now), now+downtime)
+		h.addInterval(bootUnseen, min(h.bootedAt, now), now)
 	}
 	h.hasStartedInBoot, h.bootedAt = false, h.simulator.now+downtime
 	h.bootCount++
