@@ -107,6 +107,7 @@ type Ledger struct {
 	peerGeneration  *network.Generation
 	peerGenerations network.Generations
 	arePeersCurrent bool
+	addressTrials   map[identity.PublicKey]addressTrial
 	// confirmedTime is the latest confirmed time that boundTime has seen.
 	confirmedTime        time.Time
 	readQuotas           map[identity.PublicKey]readQuota
@@ -128,6 +129,7 @@ func Open(env *node.Environment) *Ledger {
 	l := &Ledger{
 		env: &agreedEnv, clock: agreedClock, key: env.Key.Public(), runID: runID, runSecret: rand.Text(), incarnation: runID,
 		unsignedObservations: map[protocol.RoundID]*protocol.Observation{}, readQuotas: map[identity.PublicKey]readQuota{},
+		addressTrials: map[identity.PublicKey]addressTrial{},
 	}
 	settings := env.GetSettings()
 	l.generationState.Store(&generationState{checked: settings, generations: settings.Generations})

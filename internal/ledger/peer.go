@@ -138,6 +138,7 @@ func (l *Ledger) updatePeers(now time.Time) {
 		l.arePeersCurrent = false
 		l.adoptInstalledMembership()
 	}
+	l.updateAddressTrials()
 	if l.arePeersCurrent && slices.Equal(generations, l.peerGenerations) {
 		return
 	}
@@ -156,7 +157,7 @@ func (l *Ledger) updatePeers(now time.Time) {
 	l.peerGenerations = generations
 	l.arePeersCurrent = true
 	for _, key := range keys {
-		for slot, endpoint := range l.resolveCollector(key).ListEndpoints() {
+		for slot, endpoint := range l.resolvePeer(key).ListEndpoints() {
 			if key == keys[0] && slot == l.env.NodeIndex {
 				continue
 			}

@@ -1,0 +1,32 @@
+package ledger_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node/nodetest"
+)
+
+// keeper-0 starts with its clock on the other side of the move of keeper-1. Only that keeper and the tally can outvote it.
+func TestWrongClockIsOutvotedByAKeeperThatASuccessorMoves(t *testing.T) {
+	for _, offset := range []time.Duration{-time.Hour, time.Hour} {
+		c := newCluster(t, 1)
+		successor := c.appendSuccessor(func(g *network.Generation) { g.Keepers[1].Address = "moved" })
+		c.findNode("keeper-2/0").isDown = true
+		expected := "keeper-1/0"
+		if offset < 0 {
+			c.runFor(time.Unix(successor.Start, 0).Sub(c.now))
+			c.findNode(expected).isDown, expected = true, "moved"
+			c.startNode(successor.Keepers[1], 0, c.peers.BuildSettings(), nodetest.NewStore())
+		}
+		c.now = c.now.Add(offset)
+		wrong := c.startNode(successor.Keepers[0], 0, c.peers.BuildSettings(), nodetest.NewStore())
+		c.now = c.now.Add(-offset)
+		c.runFor(10 * time.Second)
+		now, _, isConfirmed := wrong.ReadClock()
+		if address := wrong.ListNodes(successor.Keepers[1].PublicKey)[0].Address; !isConfirmed || now.Sub(c.now).Abs() > time.Second || address != expected {
+			t.Errorf("with the offset %s, the time is %s (confirmed: %t) and the address %q, expected %s and %q", offset, now, isConfirmed, address, c.now, expected)
+		}
+	}
+}
