@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/protocol/protocoltest"
 	"github.com/kalvane/kalcount/internal/results"
@@ -50,5 +51,28 @@ func TestSeriesMarksEachChangeOfMeaningAndNoOther(t *testing.T) {
 		if strings.Join(changedBins, " ") != test.changedBins || strings.Contains(table, "changes here") != (test.changedBins != "") {
 			t.Errorf("%s changes the definitions of %q, expected %q; the table is:\n%s", change, changedBins, test.changedBins, table)
 		}
+	}
+}
+
+func TestTableMarksARatioWhoseScopeChangesWithTheIncludedRelays(t *testing.T) {
+	collector := webtest.NewCollector(2, 10)
+	var err error
+	collector.Measurement, err = measurement.Parse("test.toml", []byte(`privacy = {epsilon = 0.3, delta = 1e-11}
+statistic = [{ name = "streams", event = "a", role = "exit", user_bound = 1 }]
+distinct = [{ name = "clients", event = "b", role = "guard", field = "client", epsilon = 4, expected_total = 50_000 }]
+ratio = [{ name = "ratio", numerator = "streams", denominator = "clients" }]`))
+	assert.RequireNoError(t, err)
+	for index := range collector.Roster.Relays {
+		collector.Roster.Relays[index].Weight = uint64(25 + 10*index)
+	}
+	collector.Roster.UnlistedWeights = roster.RoleWeights{{Weight: 900}, {Role: roster.Exit, Weight: 900}, {Role: roster.Guard}}
+	for index, excluded := range []map[int]protocol.Inclusion{nil, {1: protocol.NoReport}, nil} {
+		collector.Publish(t, firstRound+protocol.RoundID(index)*webtest.Day, protocoltest.Outcome{
+			Counts: map[string][]int64{"streams": {200_000}}, DistinctCounts: map[string]float64{"clients": 50_000}, Excluded: excluded,
+		})
+	}
+	table, err := writeSeries(t, newClient(t, collector.StartServer(t), collector), 3, results.SeriesOptions{Format: results.FormatTable, Statistics: []string{"ratio"}})
+	if err != nil || strings.Count(table, "-- ratio: ") != 2 {
+		t.Errorf("the error is %v, expected none and two changes of the ratio in:\n%s", err, table)
 	}
 }

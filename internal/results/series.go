@@ -139,7 +139,7 @@ func writeChunks(output io.Writer, pending <-chan chan *seriesChunk, buffers *sy
 	absent := Selection{options.Statistics, options.Bins}
 	skippedCount := len(encoder.Separator)
 	tracker := definitionTracker{}
-	var previous *View
+	hasResult := false
 	for done := range pending {
 		chunk, ok := <-done
 		if !ok {
@@ -147,13 +147,11 @@ func writeChunks(output io.Writer, pending <-chan chan *seriesChunk, buffers *sy
 		}
 		if view := chunk.view; view != nil {
 			absent = absent.Subtract(view)
-			isUnchanged := previous != nil && previous.Round.MeasurementDigest == view.Round.MeasurementDigest &&
-				previous.GetScope() == view.GetScope() && previous.Totals.Withheld == view.Totals.Withheld
 			// Only a table has no column for definitions.
-			if options.Format == FormatTable && !isUnchanged {
+			if options.Format == FormatTable {
 				chunk.text = append([]byte(tracker.formatChanges(view)), chunk.text...)
 			}
-			previous = view
+			hasResult = true
 		}
 		if _, err := output.Write(chunk.text[skippedCount:]); err != nil {
 			return err
@@ -161,7 +159,7 @@ func writeChunks(output io.Writer, pending <-chan chan *seriesChunk, buffers *sy
 		skippedCount = 0
 		buffers.Put(chunk)
 	}
-	if subject := absent.FormatFirst(); previous != nil && subject != "" {
+	if subject := absent.FormatFirst(); hasResult && subject != "" {
 		return fmt.Errorf("no published round in the range has %s", subject)
 	}
 	_, err := io.WriteString(output, encoder.Footer)

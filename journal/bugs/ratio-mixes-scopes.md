@@ -13,3 +13,5 @@
 **Cost.** Such ratios change for earlier rounds too.
 
 **Test.** `TestRatioOfTheIncludedRelaysExtrapolatesNoOperand`.
+
+**A regression,** found by an independent model, testing the clients: the table of a series printed no line where such a ratio's definition changed. It skipped the comparison while the measurement and the scope stayed the same. It now compares every round, which costs a digest per bin (`TestTableMarksARatioWhoseScopeChangesWithTheIncludedRelays`).
