@@ -14,7 +14,7 @@ A limit is proven by two executions that no party can tell apart. In one of them
 | [Moved event](bugs/forwarder-stall-moves-events.md) | Holds for some positive bound | 0.5 s is a choice. |
 | [Revert to a memory snapshot](bugs/memory-snapshot-with-advancing-clocks.md) | Holds only for a revert of about 2 s | Every healthy relay has such stalls. A pause of minutes is a fault of one machine, and the brief allows its exclusion. Excluding it would end the silent loss of up to `max_source_gap`, so that part is a choice. |
 | [Late copy](bugs/copy-reaches-tally-after-closing.md) | Holds | Some vote is the first irrevocable one in every design. |
-| [Late dispute](bugs/late-dispute-missing-from-result.md) | Holds only for a notice within a message's delay of the deciding vote | Keepers that have not voted can tell, so the rest is not proven, as its author says. |
+| [Late dispute](bugs/late-dispute-missing-from-result.md) | Holds in its second form, for protocols that give one result while any one keeper keeps `round-keys/` | It shows that some window of any length exists, not that today's is the narrowest. A further phase would spare keepers that are down before the first vote. |
 | [Unlike event type](bugs/unlike-event-type-is-ignored.md) | Holds | A list of ignored types would make the inclusion depend on one user. |
 | [Forgotten chain](bugs/keepers-forget-chain.md) | Holds | None |
 | [Kill at a batch's exit](batch-confirmation.md) | Holds for a caller without an ID | None: some step is the last before the caller learns the status. |

@@ -129,12 +129,16 @@ func TestRequestsOutlastARateLimit(t *testing.T) {
 }
 
 func TestPermanentRefusalEndsARequest(t *testing.T) {
-	for delay, expectedCount := range map[string]int64{"1": 31, "20": 2, "60": 1, "86400": 1} {
+	for delay, expectedCount := range map[string]int64{"1": 31, "20": 2, "60": 1, "86400": 1, "in 20s": 2, "in 60s": 1} {
 		synctest.Test(t, func(t *testing.T) {
 			var requestCount atomic.Int64
 			_, err := newPipeClient(t, func(connection io.Writer) {
 				requestCount.Add(1)
-				fmt.Fprintf(connection, "HTTP/1.0 429 X\r\nRetry-After: %s\r\n\r\n", delay)
+				header := delay
+				if duration, err := time.ParseDuration(strings.TrimPrefix(delay, "in ")); err == nil {
+					header = time.Now().Add(duration).UTC().Format(http.TimeFormat)
+				}
+				fmt.Fprintf(connection, "HTTP/1.0 429 X\r\nRetry-After: %s\r\n\r\n", header)
 			}).ListRounds(t.Context())
 			assert.ExpectError(t, err, "status 429")
 			if requestCount.Load() != expectedCount {

@@ -1,13 +1,13 @@
 # A relay was included without a flag although the tally knew of its copy
 
-**Verdict: a [proven limit](../../docs/threat-model.md#proven-limits) once more than half of the keepers have voted**, checked by a model that did not write the proof. The second execution then needs only old disks that the threat model allows.
+**Verdict: a [proven limit](../../docs/threat-model.md#proven-limits) from keeper 0's vote on**, checked by a model that did not write the proof.
 
 **Fixed** until the first vote. A tally that learns of a conflict while its proposal has no vote signs it again with the flag. The set and the masked sum are the same, so the consent holds, and keeper 0 chooses one of the two as it does between two tallies. Test: `TestNoticeBeforeTheFirstVoteFlagsTheRelay`.
 
 **From keeper 0's vote on** it is a [proven limit](../../docs/threat-model.md#proven-limits), and the flag is a late dispute beside the result.
 
 - *The total* cannot change. Keeper 0 has erased its key, and has one sum. Withholding the result would let any relay cost the round.
-- *The bytes* cannot change once a majority has voted. Let a majority have voted, and the others be down when the notice arrives. In a second execution all have voted and the result was published. Then the tally's disk, the minority's disks and the other keepers' `state/` were reverted to that moment, and the notice arrived. Every collector has the same state in both, and the second must give the published bytes. A model that checked this rejected the argument for the time before, which is [an open bug](late-dispute-missing-from-result.md). A further model has checked the argument in its present form.
+- *The bytes* cannot change either, or a published round [would get a second file](late-dispute-missing-from-result.md#the-proof) after a revert that it now survives. A first form of that argument held only once a majority had voted.
 
 **Not chosen.** Disputes in the votes, the releases or a second statement of the tally would give that execution two results.
 

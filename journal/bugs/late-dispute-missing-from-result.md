@@ -1,6 +1,6 @@
 # A result's file lacks the flag of a copy that the tally knew before most votes
 
-**Verdict: part of a [proven limit](copy-reaches-tally-after-closing.md),** which awaits its check. Flagging such a copy would give a round two files where it now has one.
+**Verdict: part of a [proven limit](copy-reaches-tally-after-closing.md),** [checked](../proof-review.md) by a model that did not write the proof. Flagging such a copy would give a round two files where it now has one.
 
 Found by an independent model, checking the first proof of that limit.
 
@@ -11,7 +11,7 @@ Found by an independent model, checking the first proof of that limit.
 ## The proof
 
 The brief promises one result, byte for byte, and does not bound the faults. Nothing keeps that promise if every disk is reverted. kalcount keeps it while **any one keeper** has its present `round-keys/`, because a second proposal needs that keeper's vote, and so its key.
-The first proof used only the weaker condition of the threat model, a majority of such keepers, and so began at the majority's vote.
+The first proof used only the weaker condition of a majority of such keepers, and so began at the majority's vote.
 
 Take any protocol that keeps the promise under that condition, and a run without a copy that publishes the file F. Let t be the first moment at which some keeper K has made its last write to `round-keys/` in that run.
 
@@ -20,7 +20,7 @@ Take any protocol that keeps the promise under that condition, and a run without
 
 Every party has the same state and the same messages in both. In the second, the brief forbids any file but F. Publishing nothing would break it too, and in the first it would let any one relay cost all healthy relays the round. So the first publishes F, without the flag.
 
-In kalcount, t is keeper 0's vote, and the tally [adds flags](copy-reaches-tally-after-closing.md) until exactly then. A further phase would move t to its own first write, and the same two executions would follow that.
+In kalcount, t is keeper 0's vote, and the tally [adds flags](copy-reaches-tally-after-closing.md) until exactly then. A further phase would move t to its own first write, and the same two executions would follow that. So every protocol has such a window, of any length, but how often it opens is a choice. With that phase, keepers that are already down at keeper 0's vote would leave the flags open. It would cost a second write-once record beside each key, with its own agreement among a keeper's nodes.
 
 ## The attempt
 
@@ -43,4 +43,4 @@ It also leaves the window from the majority's vote on. One result outranks a fla
 
 **Is `verify` wrong instead?** No. A copy can appear after the publication, so no file can exclude one. `verify` claims only what the signatures prove, and says that later disputes are in `results` and on the site.
 
-**Tests.** `TestNoticeAfterTheFirstVoteGivesNoSecondResultWhileOneKeeperHasItsRoundKeys` runs both executions, and fails with the patch. `TestNoticeBeforeMostKeepersHaveVoted` is expected to fail, and passes with it.
+**Tests.** `TestNoticeAfterTheFirstVoteGivesNoSecondResultWhileOneKeeperHasItsRoundKeys` runs both executions, and fails with the patch. `TestNoticeAfterTheFirstVoteIsListedAsALateDispute` shows what readers see.
