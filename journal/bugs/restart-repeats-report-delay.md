@@ -8,6 +8,8 @@
 
 **Wrong guess.** I suspected the seal's further enrollment. The logs showed runs that had ended before their seal.
 
+**Measured.** 42 relay-rounds per build had the same random restarts. The longest run that was still excluded lasted 1.89 s before the fix, 1.51 s after it, and 1.53 s with v0.4.0. The numbers of exclusions, 16, 20 and 30, say little: in 3, 2 and 0 of the 6 rounds the tally waited for all relays.
+
 **What remains.** A relay needs one run of that wait after the round's end and before the deadline, as in v0.4.0.
 
 **Test.** `TestReportDelayOverlapsTheWaitAfterAnInterruption`, which fails without the fix.
