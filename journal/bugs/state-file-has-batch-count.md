@@ -10,6 +10,8 @@
 
 **Failed attempts and wrong guesses.** A ring of random slots would hide the number perfectly, but forgets undecided IDs and cannot take up an ID after a crash. A tester of the fix found that a resumed set has a known size, so its growth in memory was the count. A resumed round now gets further random IDs.
 
+A later lead was that copies of the real IDs stay in the heap, and tell them from the random ones. The relay's collection of its garbage every 3 s already ends that: without it all of 40 IDs had a second copy after 30 s.
+
 **Cost.** 4.5 KB more per stored round. A file still bounds the number to within about 1,500, and an image of the memory to within 511.
 
-**Tests.** `TestStoredBatchIDsHideTheirNumber`, `TestBatchIDsInMemoryHideTheirNumber`.
+**Tests.** `TestStoredBatchIDsHideTheirNumber`, `TestBatchIDsInMemoryHideTheirNumber`, `TestRelayKeepsNoSecondCopyOfABatchID`.
