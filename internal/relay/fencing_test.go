@@ -266,21 +266,58 @@ func TestUncountedFramesWaitForTheCollectorsToo(t *testing.T) {
 	}
 }
 
-// The lost run has reported the first round up to second 60. The run from the old disk sees the clock cross that boundary after a further event.
+// The lost run has reported a round up to its end. The run from the old disk sees the clock cross that boundary after a further event.
 func TestOldCheckpointBeginsNoRoundAtAnotherCut(t *testing.T) {
-	f := newFixture(t, oneSource).setAllowance(14 * time.Second)
-	f.startDaemon()
-	f.advanceTo(15)
-	snapshot := f.takeSnapshot()
-	f.tally.unansweredRound = roundID + 60
-	f.advanceTo(60.55)
-	f.store, f.isCutOff, f.tally.unansweredRound = snapshot, true, 0
-	f.startRelay()
-	f.offsetClockBetween(60.6, 60.9, -20*time.Second)
-	f.isCutOff = false
-	f.publishFirstRound(true)
-	f.requireCause(70, "without a recent checkpoint")
-	if f.advanceTo(129); f.readReport(1).IsAllocated() {
-		t.Errorf("the second round has a report of %d events, expected none", f.readReport(1).GetCounters()[0])
+	for name, test := range map[string]struct {
+		// The checkpoint is of second 15, and holds heldCount rounds. The next one begins at the boundary.
+		heldCount, nextIndex int
+		isPublished          bool
+	}{
+		"after the result":              {3, 1, true},
+		"before the result":             {3, 1, false},
+		"that lacks the next round":     {1, 1, true},
+		"that lacks the reported round": {1, 2, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, oneSource)
+			f.signRounds(14 * time.Second)
+			f.tally.announce([]protocol.SignedDescriptor{f.rounds[0].Signed, f.rounds[1].Signed, f.rounds[2].Signed}[:test.heldCount]...)
+			f.startDaemon()
+			f.advanceTo(15)
+			snapshot := f.takeSnapshot()
+			next, boundary := f.rounds[test.nextIndex], float64(60*test.nextIndex)
+			f.tally.unansweredRound = next.ID
+			f.announceRounds()
+			f.advanceTo(boundary + 0.55)
+			f.store, f.isCutOff, f.tally.unansweredRound = snapshot, test.heldCount > 1, 0
+			f.tally.announce(next.Signed)
+			if test.isPublished {
+				// Only the round before the next one may show the lost run.
+				f.publishFirstRound(test.nextIndex == 1)
+			}
+			f.startRelay()
+			f.offsetClockBetween(boundary+0.6, boundary+0.9, -20*time.Second)
+			f.isCutOff = false
+			f.requireCause(boundary+10, "without a recent checkpoint")
+			if f.advanceTo(boundary + 69); f.readReport(test.nextIndex).IsAllocated() {
+				t.Errorf("the next round has a report of %d events, expected none", f.readReport(test.nextIndex).GetCounters()[0])
+			}
+		})
 	}
+}
+
+// The lost run has committed the batch, and the round is closed before the keepers can refuse the run from the old disk.
+func TestOldCheckpointDecidesNoBatchWithoutTheKeepers(t *testing.T) {
+	f := newDescribedFixture(t, batchOnly)
+	f.advanceTo(1)
+	f.sendBatch(3)
+	snapshot := f.takeSnapshot()
+	f.advanceTo(5)
+	lost := f.sendBatch(5)
+	lost.requireOutcome(stream.Committed)
+	f.store, f.tally.areKeepersDown = snapshot, true
+	f.tally.closeRound(roundID)
+	f.startRelay()
+	f.advanceTo(10)
+	f.repeatBatch(lost.id, 5).requireOutcome(stream.Unknown)
 }

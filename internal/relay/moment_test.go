@@ -11,12 +11,16 @@ import (
 
 // setAllowance replaces max_source_gap before the rounds are announced.
 func (f *fixture) setAllowance(allowance time.Duration) *fixture {
+	f.signRounds(allowance)
+	f.announceRounds()
+	return f
+}
+
+func (f *fixture) signRounds(allowance time.Duration) {
 	f.Measurement.Schedule.MaxSourceGap = allowance
 	for index := range f.rounds {
 		f.rounds[index] = f.SignRound(f.t, f.DraftDescriptor(f.t, f.rounds[index].ID))
 	}
-	f.announceRounds()
-	return f
 }
 
 // moveMachine continues the stopped relay on another machine, whose clock differs by step.

@@ -239,6 +239,7 @@ func TestTallyAsksForTheConsentOfARelayThatDoesNotHoldTheRound(t *testing.T) {
 	}
 	c.advanceTo(c.round.GetReportDeadline().Add(time.Second))
 	expected := c.getRoundStatus(0, 0)
+	expected.End = c.round.Times.End
 	if actual := listRoundStatuses(); expected.Commitment == (protocol.Commitment{}) || !slices.Equal(actual, []protocol.RoundStatus{expected}) {
 		t.Errorf("the rounds of the status are %+v, expected %+v with a commitment", actual, expected)
 	}

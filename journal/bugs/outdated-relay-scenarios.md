@@ -8,3 +8,5 @@
 | `relay_resumes_old_checkpoint_after_its_report` | A relay that was reverted before the deadline was `conflict`. | The scenario was wrong. The resumed run cannot tell its own report from that of a copy which lacks its daemon's events, and the tally can now subtract a report. | That relay must be excluded. A further one returns to a checkpoint with its report before the deadline, and must be included. |
 
 The checker had also excused `no_report` after any keeper that returned in the last grace period. It now requires an outage of that keeper until 2.5 s before the tally stops waiting, and no result before that time (`TestLateKeeperExemptsRelayOnlyIfItsSealCouldNotBeHeld`).
+
+`relay_old_disks_after_clean_exit` and the fencing tests missed single planted faults, because two rules cover most of their cases. Of 12 faults planted in the resumption and the fencing, the relay's tests missed four. Three now fail `TestOldCheckpointBeginsNoRoundAtAnotherCut` or `TestOldCheckpointDecidesNoBatchWithoutTheKeepers`. The fourth keeps the checkpoint's record after the news of another run's report, and is still covered by the next status, which repeats that news.
