@@ -10,6 +10,6 @@
 
 **Not chosen.** Sending the descriptors of ended rounds would load the link in a closing. Dating the frames would dispute an exact report: after a lost disk, a follower sends the reported round's log again.
 
-**Cost.** A relay that is cut off from before a round's description until after its end is named as `conflict`, not `not_enrolled`. A copy that first reaches the tally after the result, or whose relay starts after the end, still sends no notice without the descriptor.
+**Cost.** A relay that is cut off from before a round's description until after its end is named as `conflict`, not `not_enrolled`, as the finder then showed; the manual and the site now say so. Naming a conflict without an enrollment `not_enrolled` was built, and dropped because a tally that loses its disk would so rename true conflicts. Sending the notice only for an enrolled relay would miss an original that enrolls late. A copy that first reaches the tally after the result, or whose relay starts after the end, still sends no notice without the descriptor.
 
 **Tests.** `TestRunThatHasMissedARoundFencesItsReport` fails without the fix. `TestRunSendsNoNoticeForARoundThatItHasReported` has the other side.
