@@ -49,6 +49,24 @@ func TestNodeFetchesAnInstalledSuccessorOnlyWithAResultThatItHasSigned(t *testin
 	s.expectGenerations(s.originalPath, s.keeperB)
 }
 
+// Both keepers have the committed successor, which the tally has replaced. keeper-b has a certificate of it.
+func TestNodeReplacesASuccessorWithoutACertificateByOneWithItsResult(t *testing.T) {
+	s := newSuccession(t)
+	replacement, err := s.propose(s.tally, Proposal{Entries: []config.Entry{newKeeperEntry("keeper-d", 4)}})
+	assert.RequireNoError(t, errors.Join(err, s.endorse(s.keeperA, s.keeperB, s.tally), s.install(s.keeperA, s.path), s.install(s.keeperB, s.path)))
+	assert.RequireNoError(t, s.install(s.tally, replacement))
+	storeResult(t, s.loadGenerations(s.path).GetLatest().Start, s.keeperB)
+	committedPath := s.path
+	s.path = replacement
+	setForTest(t, &knownResult, s.claimResult())
+	for _, cfg := range []*config.Config{s.keeperA, s.keeperB} {
+		_, err := openNode(cfg).FetchSuccessors(configtest.NewGenerations()[0].Tally.ListEndpoints(), time.Second)
+		assert.RequireNoError(t, err)
+	}
+	s.expectGenerations(replacement, s.keeperA)
+	s.expectGenerations(committedPath, s.keeperB)
+}
+
 func TestRestoreKeepsAnInstalledSuccessorOnlyOnceItHasAResult(t *testing.T) {
 	s := newSuccession(t)
 	assert.RequireNoError(t, errors.Join(s.install(s.keeperA, s.path), s.install(s.tally, s.path)))

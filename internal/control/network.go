@@ -109,7 +109,7 @@ func (n *Node) removeForeignMoves(files *NetworkFiles, remote network.Generation
 	if !files.Generations.HasKeeper(key) {
 		return remote
 	}
-	for index := len(files.Generations); index < len(remote); index++ {
+	for index := files.Generations.CountCommonGenerations(remote); index < len(remote); index++ {
 		addresses := remote.ResolveCollector(key, remote[index].Start, memberships).ListAddresses()
 		movesSiblings := !slices.Equal(addresses, own.ListAddresses()) && max(len(addresses), len(own.ListAddresses())) > 1
 		if movesSiblings && !files.Decision.Endorsed.IsSameProposal(remote[index]) {
@@ -157,15 +157,23 @@ func (n *Node) mergeCommitted(files *NetworkFiles, remote network.Generations) e
 	return err
 }
 
-// extendGenerations appends the successors that continue files.Generations in extended, unless they contradict a stored certificate.
+// extendGenerations is adoptGenerations if extended continues files.Generations.
 func (n *Node) extendGenerations(files *NetworkFiles, extended network.Generations) error {
-	knownCount := len(files.Generations)
-	if len(extended) <= knownCount || files.Generations.CountCommonGenerations(extended) < knownCount {
+	if files.Generations.CountCommonGenerations(extended) < len(files.Generations) {
+		return nil
+	}
+	return n.adoptGenerations(files, extended)
+}
+
+// adoptGenerations takes the successors of adopted that files.Generations lacks, unless they contradict a stored certificate.
+func (n *Node) adoptGenerations(files *NetworkFiles, adopted network.Generations) error {
+	commonCount := files.Generations.CountCommonGenerations(adopted)
+	if commonCount == len(adopted) {
 		return nil
 	}
 	progress, err := ledger.ReadProgress(n.GetState(), files.Generations)
-	if err == nil && succession.CheckCertificates(files.Generations, extended, progress) == nil {
-		files.Generations = slices.Concat(files.Generations, extended[knownCount:])
+	if err == nil && succession.CheckCertificates(files.Generations, adopted, progress) == nil {
+		files.Generations = slices.Concat(files.Generations[:commonCount], adopted[commonCount:])
 	}
 	return err
 }

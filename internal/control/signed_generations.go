@@ -14,13 +14,14 @@ import (
 // this collector. Otherwise it returns nil.
 func (n *Node) listSignedGenerations(known, remote network.Generations, result int64) network.Generations {
 	signed := succession.FindExtensiblePrefix(remote, succession.Progress{Result: result})
-	if len(signed) <= len(known) || known.CountCommonGenerations(signed) < len(known) || !signed.GetLatest().HasCollector(n.Key.Public()) {
+	if commonCount := known.CountCommonGenerations(signed); commonCount == 0 || commonCount == len(signed) || !signed.GetLatest().HasCollector(n.Key.Public()) {
 		return nil
 	}
 	return signed
 }
 
 // copySignedGenerations installs the generations of source up to that of its latest result, once it has verified that result.
+// They replace a successor without a certificate, which a backup can have.
 func (n *Node) copySignedGenerations(source networkAnswer) (hasUnprovenResult bool, _ error) {
 	files, err := n.LoadNetwork()
 	if err != nil || n.listSignedGenerations(files.Generations, n.removeForeignMoves(&files, source.response.Generations), source.response.Progress.Result) == nil {
@@ -31,7 +32,7 @@ func (n *Node) copySignedGenerations(source networkAnswer) (hasUnprovenResult bo
 		return true, nil
 	}
 	return false, n.updateNetwork(func(files *NetworkFiles) error {
-		return n.extendGenerations(files, n.removeForeignMoves(files, signed))
+		return n.adoptGenerations(files, n.removeForeignMoves(files, signed))
 	})
 }
 

@@ -116,6 +116,10 @@ func (k *Keeper) checkDraftContents(round *protocol.Round) *protocol.Refusal {
 	if !k.ledger.MaySignFiles(approvals, round.MeasurementDigest, round.Roster) {
 		return protocol.Refuse(protocol.Unavailable, "keeper is catching up")
 	}
+	// Readers with an earlier network file could never verify the result. A restored tally fetches the endorsements within seconds.
+	if round.OmitsEndorsementsOf(k.ledger.GetEndorsedGenerations()) {
+		return protocol.Refuse(protocol.Unavailable, "draft of round %s lacks the endorsements of a committed successor", round.ID)
+	}
 	if err := k.checkNoise(round, relays.Roster); err != nil {
 		return protocol.Refuse(protocol.Rejected, "noise of round %s: %v", round.ID, err)
 	}

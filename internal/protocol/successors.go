@@ -40,3 +40,13 @@ func FollowSuccessors(generations network.Generations, descriptor []byte) networ
 	}
 	return generations
 }
+
+// OmitsEndorsementsOf reports whether the round's Successors lacks the endorsements of a committed one of generations.
+func (r *Round) OmitsEndorsementsOf(generations network.Generations) bool {
+	for index := 1; index < len(generations) && generations[index].Start <= int64(r.ID); index++ {
+		if generations.IsCommitted(index) && len(FollowSuccessors(generations[:index], r.Signed.Body)) == index {
+			return true
+		}
+	}
+	return false
+}

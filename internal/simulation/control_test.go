@@ -191,7 +191,12 @@ func (p *process) startReplication() {
 			p.checkControlError(idPoller.PollCommandIDs())
 		}
 	})
-	repeatPoll((*control.Replicator).PollSuccessors)
+	repeatPoll(func(replicator *control.Replicator) error {
+		if p.simulator.now < p.simulator.operators.successorPollsFailUntil {
+			return nil
+		}
+		return replicator.PollSuccessors()
+	})
 	repeatPoll(func(replicator *control.Replicator) error {
 		replicator.PollTables()
 		replicator.PollFileAddresses()

@@ -2,8 +2,12 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
+	"testing"
+	"time"
 
 	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/protocol"
 )
 
 // addressMove is a proposed change of one node's address. The new address leads to the node from the successor's start, and only
@@ -53,4 +57,58 @@ func (o *operators) resolveMovedAddress(address string) (found *host) {
 		}
 	}
 	return found
+}
+
+// runProcedure runs procedure in a network of a tally and two keepers of one node each.
+func runProcedure(t *testing.T, seed uint64, procedure func(*operator)) {
+	plan := func(s *simulator) { s.createOperators().startProcedure(time.Second, procedure) }
+	options := runOptions{seed: seed, isLogged: *isLogged, profile: &profile{name: "procedure", layout: newSmallLayout(1, 1, 1), plan: plan}}
+	if s := runSchedule(t, options); s.violation != "" {
+		t.Errorf("seed %d: %s", seed, s.violation)
+	}
+}
+
+// The collector's clock precedes the move, and it needs the moved keeper to confirm the time.
+func TestCollectorWithAWrongClockReachesAMovedKeeper(t *testing.T) {
+	for index := range 2 {
+		runProcedure(t, uint64(index), func(o *operator) {
+			o.moveBySuccessor(o.collectors[2])
+			o.waitForPublication()
+			o.hasFaults = true
+			h := o.collectors[index].nodes[0]
+			h.stop(time.Second, false)
+			h.stepClock(-time.Hour, time.Hour)
+			if !o.waitForPublication() {
+				t.Errorf("no round is published while the clock of %s is wrong", h.name)
+			}
+		})
+	}
+}
+
+// The tally returns with an exported file, whose edited address voids the successor's endorsements. Its first polls for them fail.
+func TestRestoredTallyDescribesNoRoundWithoutTheEndorsements(t *testing.T) {
+	runProcedure(t, 0, func(o *operator) {
+		tally := o.collectors[0].nodes[0]
+		backup, files := tally.takeBackup(), tally.files
+		o.moveBySuccessor(o.collectors[2])
+		o.waitForPublication()
+		o.hasFaults = true
+		exported := slices.Clone(o.certifiedGenerations)
+		exported[1] = new(*exported[1])
+		exported[1].Endorsements = nil
+		files.network.Generations = exported
+		downtime := 2 * o.schedule.RoundDuration
+		o.revertNodes(backup, files, downtime, tally)
+		o.successorPollsFailUntil = o.now + downtime + o.schedule.RoundDuration
+		for end := o.now + downtime + 3*o.schedule.RoundDuration; o.now < end; o.Sleep(time.Second) {
+			for _, entry := range o.collectors[1].nodes[0].process.ledger.ListOpen() {
+				if len(protocol.FollowSuccessors(exported[:1], entry.Round.Signed.Body)) < len(exported) {
+					o.reportViolation("endorsement", "a reader with the first network file cannot verify round %s", entry.ID)
+				}
+			}
+		}
+		if !o.waitForPublication() {
+			t.Error("no round is published after the restore")
+		}
+	})
 }

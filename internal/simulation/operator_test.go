@@ -45,6 +45,8 @@ type operators struct {
 	// busy holds the collectors at which a command runs.
 	busy     map[*collector]bool
 	stoppers []func()
+	// successorPollsFailUntil delays every node's PollSuccessors.
+	successorPollsFailUntil time.Duration
 	// idPollers holds the Replicator of each process that calls PollCommandIDs.
 	idPollers map[*process]*control.Replicator
 	// procedureCount is the number of procedures that have not returned.
@@ -86,7 +88,8 @@ func (o *operators) findFile(digest codec.Digest) *approvedFile {
 
 // createOperators installs the first files.
 func (s *simulator) createOperators() *operators {
-	o := &operators{simulator: s, busy: map[*collector]bool{}, lastRosterCommandAt: -never, commandOracle: newCommandOracle(s.generations)}
+	o := &operators{simulator: s, busy: map[*collector]bool{}, lastRosterCommandAt: -never, successorPollsFailUntil: -never,
+		commandOracle: newCommandOracle(s.generations)}
 	s.operators, o.idPollers = o, map[*process]*control.Replicator{}
 	s.dropsNeedlessReports = false
 	for variant := range variantCount {
