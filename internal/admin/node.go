@@ -120,6 +120,7 @@ func runNodeCommand(ctx context.Context, output io.Writer, cfg *config.Config, o
 		if err := installed.CheckGenerations(cfg, settings.Generations, n.Key.Public()); err != nil {
 			return err
 		}
+		n.AdoptCollectorsClock(settings.Generations)
 		return command(n)
 	})
 }

@@ -76,6 +76,21 @@ func TestInstallationKeepsOnlyAnAddressThatIsLaterThanTheMove(t *testing.T) {
 	}
 }
 
+func TestRestoreWithAClockBeforeAPastMoveAmendsThatMove(t *testing.T) {
+	start := proposalTime.AddDate(0, 0, 5)
+	setForTest(t, &commandTime, start.Add(-time.Hour))
+	setForTest(t, &commandClockLag, 2*time.Hour)
+	cfg := configtest.NewNode(t, config.Keeper, 1)
+	first := configtest.NewGenerations()[0]
+	installSuccessor(t, cfg, first, start.Unix(), first.Keepers[0].WithAddress("moved:1"), first.Keepers[1])
+	startNode(t, configtest.NewNode(t, config.Tally, 0), first.Tally.Address)
+	startNode(t, configtest.NewNode(t, config.Keeper, 2), first.Keepers[1].Address)
+	assert.RequireNoError(t, MoveNode(t.Context(), io.Discard, cfg, NodeOptions{Address: "restored:1"}))
+	settings, err := installed.LoadSettings(cfg)
+	assert.RequireNoError(t, err)
+	expectAddresses(t, settings.Generations, 1, settings.Memberships, "restored:1")
+}
+
 // The restore's clock is a year ahead. The node then installs a move before its start.
 func TestAddressWithAFutureVersionDoesNotUndoALaterMove(t *testing.T) {
 	start := proposalTime.AddDate(0, 0, 5)

@@ -149,7 +149,7 @@ func (n *Node) Approve(kind approval.Kind, digest codec.Digest, text []byte, che
 	entryTime := now
 	// The entry's time becomes the cutoff of signed rosters. After a reset no log covers the withdrawn ones, and the machine may be new.
 	if known, _ := n.LoadApprovals(kind); kind == approval.Roster && known.GetEpoch() > 0 && files.Generations != nil {
-		entryTime = now.Add(n.measureClockLag(files.Generations))
+		entryTime = now.Add(n.measureClockOffset(files.Generations))
 	}
 	err := n.updateApprovals(kind, map[codec.Digest][]byte{digest: text}, func(approvals *Approvals) {
 		approvals.AddCommandID(now)
@@ -169,18 +169,6 @@ func (n *Node) Approve(kind approval.Kind, digest codec.Digest, text []byte, che
 			return response.Log.Contains(entry) && slices.Contains(response.Stored, digest)
 		},
 	})
-}
-
-// measureClockLag returns how far this machine's clock is behind the median of the other collectors' nodes, or 0.
-func (n *Node) measureClockLag(generations network.Generations) time.Duration {
-	var times []int64
-	for _, response := range listResponses(askEndpoints[protocol.SyncResponse](n, n.listOtherEndpoints(generations), new(protocol.SyncRequest), probeTimeout)) {
-		times = append(times, response.Time)
-	}
-	if slices.Sort(times); len(times) == 0 {
-		return 0
-	}
-	return max(time.UnixMilli(times[(len(times)-1)/2]).Sub(n.Now()), 0)
 }
 
 // AddCommandID precedes a person's change of Log. The first approval needs no ID, since a disk without it approves nothing.

@@ -86,11 +86,12 @@ func (l *Ledger) listUnfinishedEndorsement() []node.Problem {
 	}}
 }
 
-// formatMissingApprovers names the collectors that approve files of a kind, but not the one with the given digest.
+// formatMissingApprovers names the collectors that lack the file with the given digest. Without a generation, a collector's
+// approvals are unknown, as when too few of its nodes answer.
 func formatMissingApprovers(fileKind string, digest codec.Digest, collectors []collectorApprovals) string {
 	var names []string
 	for _, collector := range collectors {
-		if digests := collector.digests[fileKind]; len(digests) > 0 && !slices.Contains(digests, digest) {
+		if len(collector.digests["generation"]) > 0 && !slices.Contains(collector.digests[fileKind], digest) {
 			names = append(names, collector.name)
 		}
 	}

@@ -6,7 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/ledger"
 	"github.com/kalvane/kalcount/internal/network"
+	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
@@ -68,23 +71,6 @@ func runProcedure(t *testing.T, seed uint64, procedure func(*operator)) {
 	}
 }
 
-// The collector's clock precedes the move, and it needs the moved keeper to confirm the time.
-func TestCollectorWithAWrongClockReachesAMovedKeeper(t *testing.T) {
-	for index := range 2 {
-		runProcedure(t, uint64(index), func(o *operator) {
-			o.moveBySuccessor(o.collectors[2])
-			o.waitForPublication()
-			o.hasFaults = true
-			h := o.collectors[index].nodes[0]
-			h.stop(time.Second, false)
-			h.stepClock(-time.Hour, time.Hour)
-			if !o.waitForPublication() {
-				t.Errorf("no round is published while the clock of %s is wrong", h.name)
-			}
-		})
-	}
-}
-
 // The tally returns with an exported file, whose edited address voids the successor's endorsements. Its first polls for them fail.
 func TestRestoredTallyDescribesNoRoundWithoutTheEndorsements(t *testing.T) {
 	runProcedure(t, 0, func(o *operator) {
@@ -109,6 +95,27 @@ func TestRestoredTallyDescribesNoRoundWithoutTheEndorsements(t *testing.T) {
 		}
 		if !o.waitForPublication() {
 			t.Error("no round is published after the restore")
+		}
+	})
+}
+
+func TestEveryCollectorNamesAnIncomingKeeperThatApprovesNothing(t *testing.T) {
+	runProcedure(t, 0, func(o *operator) {
+		o.waitForPublication()
+		generations := o.proposeSuccessor(o.collectors[0], false, func(successor *network.Generation) {
+			successor.Keepers = append(successor.Keepers, o.createEntry(keeperRole))
+		})
+		for _, c := range slices.Backward(o.collectors[:3]) {
+			generations, _ = o.endorseSuccessor(c, generations) // The problems show the outcome.
+		}
+		incoming := o.collectors[3]
+		o.setUpCollector(incoming, generations, nil)
+		incoming.nodes[0].downUntil = o.now
+		incoming.nodes[0].start()
+		o.Sleep(o.schedule.RoundDuration)
+		for _, c := range o.collectors {
+			health := c.nodes[0].process.ledger.GetHealth(func(*ledger.Entry, *node.RoundProgress) {})
+			assert.ExpectText(t, fmt.Sprint(health.Problems), "lacks the approval of "+incoming.name)
 		}
 	})
 }

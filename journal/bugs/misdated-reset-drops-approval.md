@@ -8,6 +8,6 @@
 
 **A second symptom**, found by an independent model testing the operator's tools: any one collector's clock that was a month ahead during a restore blocked signed rosters for that month. The reset took the latest clock, and the next approval inherited its date.
 
-**Fix.** A reset has no date. An entry's epoch is the number of resets that its node knew. An approval after a reset takes the median of the other collectors' clocks if its own is behind.
+**Fix.** A reset has no date. An entry's epoch is the number of resets that its node knew. An approval after a reset is dated by the median of the collectors' clocks.
 
 **Tests.** `TestMisdatedResetKeepsARepeatedApproval`, which was expected to fail, and `TestRestoreWithAClockThatIsAheadBlocksNoRosterAfterAnApproval`.
