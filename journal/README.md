@@ -98,7 +98,7 @@ The *starting design* is the plan from which the first release was built. An ent
 | [Canonical files](canonical-measurement-and-roster.md) | One digest for equivalent measurements and rosters |
 | [Approving files](approving-files.md) | Numbered approvals, reloaded by polling |
 | [Approvals](approval-compare-and-swap.md) | An approval is a compare-and-swap on the descriptor's file version |
-| [Lost nodes](reset-after-lost-nodes.md) | A new node reads a majority, or withdraws all that is pending |
+| [Lost nodes](reset-after-lost-nodes.md) | A node that may lack a command withdraws all that is pending |
 | [Followed rosters](followed-rosters.md) | Signed rosters within limits, and rosters from a directory |
 | [Adding nodes](adding-nodes.md) | One command, and files that follow between nodes |
 | [Changing collectors](changing-collectors.md) | Endorsed successors |

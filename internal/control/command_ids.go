@@ -183,6 +183,8 @@ func (n *Node) checkNetworkCommands(tally, keeper network.Collector, known []int
 // commandExchange is the state of PollCommandIDs.
 type commandExchange struct {
 	hasEveryCommand atomic.Bool
+	// isMissingCommand is set if missing was not empty at the end of the latest poll.
+	isMissingCommand atomic.Bool
 	// storeMutex serializes the calls of AnswerCommandIDRequest.
 	storeMutex sync.Mutex
 
@@ -205,6 +207,7 @@ func (r *Replicator) PollCommandIDs() error {
 	if r.Ledger.IsReplaced() {
 		return nil
 	}
+	defer func() { r.commands.isMissingCommand.Store(len(r.commands.missing) > 0) }()
 	if err := r.exchangeWithReachableNodes(); err != nil {
 		return err
 	}
@@ -220,13 +223,26 @@ func (r *Replicator) PollCommandIDs() error {
 		return err
 	}
 	reset.lostIDs = append(reset.lostIDs, r.commands.missing...)
-	return r.WithLock(func() error {
+	err = r.WithLock(func() error {
 		dropped, err := reset.Apply()
 		r.Ledger.GetEnvironment().Logger.Warn("the disk lacks a command that this collector has run, so the node has dropped what was pending",
 			"measurements", dropped.Digests[approval.Measurement], "rosters", dropped.Digests[approval.Roster],
 			"endorsement", dropped.HasEndorsement, "generations", len(dropped.Generations))
 		return err
 	})
+	return cmp.Or(err, r.updateMissingIDs())
+}
+
+// listMissingCommands says why the node signs no change.
+func (r *Replicator) listMissingCommands() []node.Problem {
+	if !r.commands.isMissingCommand.Load() {
+		return nil
+	}
+	return []node.Problem{{
+		Kind:        node.CatchingUp,
+		Description: "This node lacks a command of its operator that the other collectors know, so it signs no new file or successor.",
+		Action:      "Start this collector's other nodes, and let this one write to approved_directory.",
+	}}
 }
 
 // updateMissingIDs reads the records after the answers, since a command writes them before it publishes its ID.

@@ -15,6 +15,7 @@ import (
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/protocol"
+	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
 // oldBackupScenario is a change that follows a collector's last backup, before that collector loses every node.
@@ -252,4 +253,30 @@ func TestNodeRestoresACertifiedGenerationToItsNetworkFile(t *testing.T) {
 	if s.violation != "" {
 		t.Error(s.violation)
 	}
+}
+
+func TestRestoreOfEveryCollectorRevivesNoRetiredFile(t *testing.T) {
+	var violation error
+	runProcedure(t, 0, func(o *operator) {
+		o.waitForPublication()
+		var restores []func()
+		for _, c := range o.collectors {
+			backup, files := c.nodes[0].takeBackup(), c.nodes[0].files
+			restores = append(restores, func() { o.restoreNodes(backup, files, 3*o.schedule.RoundDuration, c.nodes...) })
+		}
+		o.approveEverywhere(o.files[2])
+		o.waitForPublication()
+		o.hasFaults = true
+		for _, restore := range restores {
+			restore()
+		}
+		o.Sleep(4 * o.schedule.RoundDuration)
+		restoredAt := o.now
+		if o.waitForPublication() && convertTick(o.latestPublished) > restoredAt {
+			if usage := o.collectors[0].nodes[0].process.ledger.GetUsage(approval.Measurement); usage.Digest == o.files[0].digest {
+				violation = errors.New("a round is published with the retired measurement")
+			}
+		}
+	})
+	knownissue.ExpectFailure(t, "restore-of-all-revives-retired-file", violation, "with the retired measurement")
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -228,6 +229,29 @@ func TestPendingApprovalOutlivesARestartAndAStaleNode(t *testing.T) {
 		}}, seed, []int{1, network.ReplicaCount}[seed/2])
 		assert.RequireNoError(t, err)
 	}
+}
+
+// Node 0 has missed a command, and starts while its siblings are down.
+func TestNodeWithoutAMajorityReportsAMissingCommandAndDropsNothing(t *testing.T) {
+	err := runImageScenario(t, imageScenario{"minority", func(o *operator, c *collector, _, _ func()) bool {
+		stale := o.takeImages(c.nodes[0])
+		o.requireSuccess(o.approveFile(c, o.files[2]))
+		for _, h := range c.nodes[1:] {
+			h.stop(2*o.schedule.RoundDuration, false)
+		}
+		o.revertToImages(stale, time.Second)
+		for _, isExpected := range []bool{true, false} {
+			o.Sleep(3 * o.schedule.RoundDuration / 2)
+			if problems := fmt.Sprint(o.idPollers[c.nodes[0].process].ListProblems()); strings.Contains(problems, "lacks a command") != isExpected {
+				t.Errorf("the problems are %s, expected a missing command: %t", problems, isExpected)
+			}
+		}
+		if !slices.Contains(c.nodes[0].files.approvals[approval.Measurement].ListSignable(), o.files[2].digest) {
+			t.Error("the approval is no longer pending")
+		}
+		return false
+	}}, 1, network.ReplicaCount)
+	assert.RequireNoError(t, err)
 }
 
 func TestDiskImageUndoesNoWithdrawalOfWhichNobodyHasHeard(t *testing.T) {

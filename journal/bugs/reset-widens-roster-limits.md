@@ -11,3 +11,5 @@
 **Cost.** After each reset the network keeps its roster until that command, which `status` names.
 
 **Test.** `TestResetKeepsTheLimitsOfAFollowedRoster`, which was expected to fail.
+
+Three tests of following after a restore were adapted. Another model planted a wait that never begins, and one that never ends, and all three failed for both. They no longer notice a merge that marks no entry, which four other tests do.

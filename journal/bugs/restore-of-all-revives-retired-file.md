@@ -1,4 +1,4 @@
-# Limit: a restore of every collector returns to a retired file
+# Open: a restore of every collector returns to a retired file
 
 **Found by** an independent model, testing the operator's tools.
 
@@ -6,6 +6,12 @@
 
 **Cause.** Each backup had the earlier file in use, and the reset dropped the pending one. Only a later descriptor shows that a file is retired, and no collector had one.
 
-**Proof.** In a second execution, all disks are lost just after the backups, and one operator has withdrawn the new file. The restored collectors have the same state in both. In the second, the earlier file is the only one that all approve, so refusing it stops every round, for every relay. The same holds for one restored collector whose peers all hide the later descriptors.
+**Why the collectors cannot fix it.** In a second execution, all disks are lost just after the backups, and one operator has withdrawn the new file. The restored collectors have the same state in both. In the second, the earlier file is the only one that all approve, so refusing it stops every round, for every relay. The same holds for one restored collector whose peers all hide the later descriptors.
 
-**Change.** The runbook takes a backup once rounds use the new file. The manual states the condition.
+**Wrong guess.** This was first held to be a proven limit. A model that checked it objected that relays which hold a later descriptor can tell the executions apart.
+
+**Rule that would fix it** (not built). A relay refuses a descriptor with a lower version than one that it has held. Collectors would then need a way to learn that version from relays, or every round would be lost.
+
+**Workaround.** Back up once rounds use the new file, as the runbook now says. After a restore of every collector, approve the present files again.
+
+**Test.** `TestRestoreOfEveryCollectorRevivesNoRetiredFile`, expected to fail.

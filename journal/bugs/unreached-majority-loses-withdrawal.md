@@ -10,4 +10,4 @@
 
 **Cost.** The first replacement after a restore drops an approval that the operator has just repeated, and says so.
 
-**Tests.** `TestLossOfAnUnreachedMajorityUndoesNoWithdrawal`, which was expected to fail. `TestOnlyAReplacementWithoutAMajorityDropsARepeatedDecision` replaces the test of the deleted exception.
+**Tests.** `TestLossOfAnUnreachedMajorityUndoesNoWithdrawal`, which was expected to fail. `TestOnlyAReplacementWithoutAMajorityDropsARepeatedDecision` replaces the test of the deleted exception. Another model planted a reset at every replacement, and at none, and it failed for both.

@@ -36,10 +36,12 @@ const (
 var rosters = []record.Roster{newRoster(9), newRoster(8, 1, 2, 3, 4, 5), newRoster(5, 1, 2, 3, 4, 8, 9), newRoster(4, 0, 1, 2, 3, 6, 7, 8, 9)}
 
 // listRosters returns the scenario's rosters by version. max_colluding_fraction lets a followed roster add only one bridge.
+// The last one adds no other, so that only the configured limits stop it, and only if they count from the person's approval.
 func (s scenario) listRosters() []record.Roster {
 	versions := slices.Clone(rosters)
 	if s.change == followedRosters {
 		versions[withOtherBridges] = newRoster(5, 1, 2, 3, 4, 8)
+		versions[neverApproved] = newRoster(4, 1, 2, 3, 8)
 	}
 	return versions
 }
@@ -160,14 +162,14 @@ func (r *run) approveVersions() error {
 	return errors.Join(r.approveAfterWithdrawal(record.RosterFile), r.approveAfterWithdrawal(record.MeasurementFile))
 }
 
-// configureFollowing sets limits that admit withOtherBridges after withBridges, and not neverApproved, which doubles the bridges.
+// configureFollowing sets limits that admit withOtherBridges after withBridges, and not neverApproved, which removes a second bridge.
 func (r *run) configureFollowing() {
 	publicKey, err := r.network.Tally.RunKalcount("keygen", "--output", r.getPath(maintainersKeyName))
 	requireNoError(r.t, errors.Join(err, r.signRoster(withBridges)))
 	for _, node := range r.network.ListCollectors() {
 		requireNoError(r.t, node.SetConfigValue("follow_roster", map[string]any{
 			"source": r.getPath(signedRosterName), "public_key": publicKeyPattern.FindString(publicKey), "poll_interval": fmt.Sprint(pollSeconds, "s"),
-			"max_added_fraction": 0.5, "max_removed_fraction": 0.5, "max_new_operator_fraction": 0.5, "max_changed_fraction": 0.5, "max_moved_weight_fraction": 1.0,
+			"max_added_fraction": 0.5, "max_removed_fraction": 0.2, "max_new_operator_fraction": 0.5, "max_changed_fraction": 0.5, "max_moved_weight_fraction": 1.0,
 		}))
 	}
 }
