@@ -16,13 +16,17 @@ var unconfirmedBatchProblem = coverage.NewProblem("repeat that batch with its ID
 // it would tell real IDs from the padding.
 const confirmableMark = "u"
 
+// maxSubsetCandidateCount keeps the chance below 2^-32 that a subset of random IDs has the sum of others.
+const maxSubsetCandidateCount = 32
+
 // unconfirmedBatches has the committed batches of a round whose senders owe a stream.Confirm.
 type unconfirmedBatches struct {
 	// ids are those that this run has committed.
 	ids []uint64
 	// inheritedSum is the XOR of those of earlier runs. A stored list would show their number, which can be a count of events.
-	// An ID that is not among them makes it random, which excludes the relay.
 	inheritedSum uint64
+	// repeated has the IDs that this run has taken out of inheritedSum. Any of them may have been confirmed before, and so not in it.
+	repeated []uint64
 }
 
 func (u *unconfirmedBatches) isEmpty() bool { return len(u.ids) == 0 && u.inheritedSum == 0 }
@@ -44,9 +48,28 @@ func (u *unconfirmedBatches) computeSum() uint64 {
 func (u *unconfirmedBatches) confirmID(id uint64) {
 	if index := slices.Index(u.ids, id); index >= 0 {
 		u.ids = slices.Delete(u.ids, index, index+1)
-	} else if u.inheritedSum != 0 {
+	} else if u.inheritedSum != 0 && !slices.Contains(u.repeated, id) {
 		u.inheritedSum ^= id
+		u.repeated = append(u.repeated, id)
+		if isSumOfSubset(u.inheritedSum, u.repeated[:min(len(u.repeated), maxSubsetCandidateCount)]) {
+			u.inheritedSum, u.repeated = 0, nil
+		}
 	}
+}
+
+// isSumOfSubset reports whether sum is the XOR of some of values, by Gaussian elimination.
+func isSumOfSubset(sum uint64, values []uint64) bool {
+	var basis []uint64
+	reduce := func(value uint64) uint64 {
+		for _, element := range basis {
+			value = min(value, value^element)
+		}
+		return value
+	}
+	for _, value := range values {
+		basis = append(basis, reduce(value))
+	}
+	return reduce(sum) == 0
 }
 
 // confirmBatch applies the line that answers a stream.Outcome with NeedsConfirmation.

@@ -94,6 +94,23 @@ func TestRoundIsReportedOnlyIfEachBatchIsConfirmed(t *testing.T) {
 			f.commitUnconfirmed(first.id).confirmOutcome()
 			f.repeatBatch(id, 5).requireOutcome(stream.Committed)
 		}, []int64{8, 0}},
+		"repeated twice after a restart, and beside a confirmed one": {func(f *fixture, _ *job) {
+			confirmed := f.commitUnconfirmed("").confirmOutcome().id
+			first, second := f.killBeforeConfirmation(), f.killBeforeConfirmation()
+			f.restartCleanly()
+			f.advanceTo(10)
+			for _, id := range []string{first, first, confirmed, second} {
+				f.commitUnconfirmed(id).confirmOutcome()
+			}
+		}, []int64{18, 0}},
+		"one of two repeated twice after a restart": {func(f *fixture, _ *job) {
+			id := f.killBeforeConfirmation()
+			f.killBeforeConfirmation()
+			f.restartCleanly()
+			f.advanceTo(10)
+			f.commitUnconfirmed(id).confirmOutcome()
+			f.commitUnconfirmed(id).confirmOutcome()
+		}, []int64{noReport, 0}},
 		"one of two repeated after a restart": {func(f *fixture, _ *job) {
 			id := f.killBeforeConfirmation()
 			f.killBeforeConfirmation()
