@@ -35,6 +35,10 @@ func (d *daemon) startRelay(ctx context.Context) (node.Machine, error) {
 	if err != nil {
 		return nil, err
 	}
+	countRestores, err := system.OpenRestoreCounter()
+	if err != nil {
+		return nil, err
+	}
 	masker := d.options.Masker
 	if masker == nil {
 		masker = worker.NewMasker(worker.DrawNoiseSeed)
@@ -44,6 +48,7 @@ func (d *daemon) startRelay(ctx context.Context) (node.Machine, error) {
 		Masker: masker, NetworkBackup: installed.Open(d.config), LossMarkers: eventsocket.LossMarkers(d.config.EventSocket),
 		LockID:      system.IdentifyLock(d.config.StateDirectory, d.environment.RawClock.BootID),
 		Declaration: declaration, ReloadDeclaration: socket.ReloadSources, CheckOrphanedDaemons: socket.CheckOrphanedDaemons,
+		CountRestores: countRestores,
 	})
 	d.services.Go(func() { socket.KeepRunFiles(ctx) })
 	// Closers run in reverse order: stopping sources finish, the relay reads the rest of its input, the listeners close, the relay

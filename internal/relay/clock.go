@@ -18,12 +18,18 @@ const (
 	minProbeIntervalLimit = 8 * time.Second
 )
 
+var restoredProcessProblem = coverage.NewProblem("stop the relay before a snapshot or a migration of its container",
+	"the relay's process was restored from a memory snapshot")
+
 // clockState is what the relay has observed of its own clocks in this run. Its times are values of GetUptime.
 type clockState struct {
 	// start is when this run began.
 	start coverage.Instant
 	// interruptedAt is the end of the relay's latest downtime or pause.
 	observedAt, interruptedAt time.Duration
+	// restoreCount is the result of Options.CountRestores, which is due again at restoreCheckAt.
+	restoreCount   uint64
+	restoreCheckAt time.Duration
 	// resumedAt is the machine's uptime in milliseconds at the end of the latest pause, or 0.
 	resumedAt int64
 	// now is the present as of the latest observeClock or reading. Every decision about a round's time takes it, never the wall clock.
@@ -64,7 +70,22 @@ func (r *Relay) observeClock() time.Time {
 		r.expectDescriptors()
 	}
 	r.clock.observedAt = uptime
+	r.checkRestores(uptime)
 	return now
+}
+
+// checkRestores notices a revert of the relay's process alone. Its sources may send their frames again, but no batch is.
+func (r *Relay) checkRestores(uptime time.Duration) {
+	c := &r.clock
+	if r.options.CountRestores == nil || uptime < c.restoreCheckAt {
+		return
+	}
+	count := r.options.CountRestores()
+	if count != c.restoreCount && c.restoreCheckAt > 0 {
+		r.failStartedRounds(restoredProcessProblem)
+	}
+	// The number of calls does not depend on the events, because a Step begins each second.
+	c.restoreCount, c.restoreCheckAt = count, uptime.Truncate(stepInterval)+stepInterval
 }
 
 // convertToWallTime returns what the wall clock shows at collectorTime, if it shows the present for presentTime.

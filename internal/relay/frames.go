@@ -93,6 +93,9 @@ func (s *Session) closeFrame(h coverage.Heartbeat, eventTypes []string) {
 	if slices.Contains(r.declaration.Sources, h.Source) {
 		r.lastHeartbeatAt[h.Source] = r.env.GetUptime()
 	}
+	if r.oldestHeartbeat.Run == "" || h.Date < r.oldestHeartbeat.Date {
+		r.oldestHeartbeat = h
+	}
 	isFirst := h.Run != s.position.Latest.Run
 	isAdded := r.tracker.AcceptHeartbeat(&s.position, h)
 	round := s.stage.round

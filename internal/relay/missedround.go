@@ -8,38 +8,56 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-// A run that has had no descriptor of a round until its end cannot enroll, so no keeper refuses it. But it began before that end, so
-// any report of the round is a copy's, and lacks this run's events. It therefore sends a conflict notice without an enrollment.
+// A run that does not hold a round cannot enroll, so no keeper refuses it. But if it began before the round's end, or gets frames of the
+// round that no earlier run has received, any report of the round is a copy's and lacks events. It then sends a conflict notice.
 
-// missedRound is an open round for which the relay owes that notice.
+// maxReceiptDelay is the time before a round's end, in milliseconds, from which a sender may still have frames that a report has.
+const maxReceiptDelay = 2000
+
+// missedRound is an open round that has ended, and that the relay does not hold.
 type missedRound struct {
-	id           protocol.RoundID
-	retry        node.Retry
-	failureCount int
-	isAnswered   bool
+	id protocol.RoundID
+	// end is in Unix milliseconds. endUptime is a lower bound of the machine's uptime at that time.
+	end, endUptime int64
+	retry          node.Retry
+	failureCount   int
+	isAnswered     bool
 }
 
 // updateMissedRounds takes the answer to a request of the machine's uptime sentAt.
 func (r *Relay) updateMissedRounds(l *link, status *protocol.Status, sentAt int64) {
-	if status.Time == 0 {
-		return
-	}
-	// An earlier run may have reported a round that ended before this bound of the run's start.
-	latestStart := status.Time - (sentAt - r.clock.start.Uptime)
 	for _, listed := range status.Rounds {
 		isUnheld := r.findRound(int64(listed.Round)) == nil && int64(listed.Round) >= r.history.ReportedUntil
-		isKnown := slices.ContainsFunc(l.missedRounds, func(other *missedRound) bool { return other.id == listed.Round })
-		if isUnheld && latestStart/1000 < listed.End && !listed.Conflicted && !isKnown {
-			l.missedRounds = append(l.missedRounds[max(len(l.missedRounds)+1-protocol.MaxHeldRoundCount, 0):], &missedRound{id: listed.Round})
+		if status.Time == 0 || listed.End == 0 || !isUnheld || listed.Conflicted {
+			continue
+		}
+		end := listed.End * 1000
+		endUptime := sentAt + end - status.Time
+		if index := slices.IndexFunc(l.missedRounds, func(other *missedRound) bool { return other.id == listed.Round }); index >= 0 {
+			l.missedRounds[index].endUptime = max(l.missedRounds[index].endUptime, endUptime)
+		} else {
+			kept := l.missedRounds[max(len(l.missedRounds)+1-protocol.MaxHeldRoundCount, 0):]
+			l.missedRounds = append(kept, &missedRound{id: listed.Round, end: end, endUptime: endUptime})
 		}
 	}
 }
 
+// mayHaveEventsOf reports whether this run has had a source in the round, or frames from before its end.
+func (r *Relay) mayHaveEventsOf(missed *missedRound) bool {
+	start, oldest := r.clock.start, r.oldestHeartbeat
+	switch {
+	case oldest.Run == "":
+		return r.isBatchOnly() && start.Uptime < missed.endUptime
+	case oldest.Instant.Boot != start.Boot:
+		return start.Uptime < missed.endUptime || oldest.Date+maxReceiptDelay < missed.end
+	}
+	return min(start.Uptime, oldest.Instant.Uptime+maxReceiptDelay) < missed.endUptime
+}
+
 // submitMissedRounds tries the nodes in turn, because only the descriptor would name those of the relay's shard.
 func (r *Relay) submitMissedRounds(l *link, alarm *node.Alarm) {
-	hasHadSource := r.isBatchOnly() || len(r.lastHeartbeatAt) > 0
 	for _, missed := range l.missedRounds {
-		if missed.isAnswered || !hasHadSource || l.Address == "" || !missed.retry.Begin(alarm) {
+		if missed.isAnswered || !r.mayHaveEventsOf(missed) || l.Address == "" || !missed.retry.Begin(alarm) {
 			continue
 		}
 		addresses := l.ListAddresses()

@@ -16,6 +16,9 @@ func TestRunThatHasMissedARoundFencesItsReport(t *testing.T) {
 		"with a daemon":    {oneSource, func(f *fixture) { f.startDaemon() }, true},
 		"without sources":  {batchOnly, func(*fixture) {}, true},
 		"without a daemon": {oneSource, func(*fixture) {}, false},
+		"started after the end, with the frames of the round": {oneSource, func(f *fixture) {
+			f.stopRelayBetween(-9, 61, func() { f.startDaemon() })
+		}, true},
 		"started after the end, when its predecessor may have reported": {oneSource, func(f *fixture) {
 			f.startDaemon()
 			f.advanceTo(61)

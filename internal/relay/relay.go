@@ -37,6 +37,8 @@ type Options struct {
 	// NetworkBackup and LossMarkers may be nil.
 	NetworkBackup NetworkBackup
 	LossMarkers   LossMarkers
+	// CountRestores, unless it is nil, returns a number that rises when the process is restored from a memory snapshot. It must not block.
+	CountRestores func() uint64
 	// LockID identifies the lock on the state directory, and its boot: two runs with equal values cannot overlap in time.
 	// If it is empty, no run continues the chain of one that has crashed.
 	LockID string
@@ -80,6 +82,8 @@ type Relay struct {
 	sessions    []*Session
 	// lastHeartbeatAt has the uptime of each declared source's latest valid heartbeat in this run.
 	lastHeartbeatAt map[string]time.Duration
+	// oldestHeartbeat has the least date of this run's valid heartbeats.
+	oldestHeartbeat coverage.Heartbeat
 	resumed         resumption
 	// descriptorWait lasts from an interruption of the relay until it has learned of the rounds described meanwhile.
 	descriptorWait descriptorWait

@@ -1,12 +1,10 @@
 package relay_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/kalvane/kalcount/internal/stream"
-	"github.com/kalvane/kalcount/tests/knownissue"
 )
 
 // A reverted machine has the state of the snapshot, so pauseMachine stands for a revert whose clocks advance, and freezeMachine for
@@ -145,16 +143,14 @@ func TestAllowanceOfAWholeRoundToleratesAnyStall(t *testing.T) {
 	f.requireCounts(50)
 }
 
-// The lost execution has committed a batch of 5 events. The daemon has run on, and its log is sent again.
-func TestRevertOfOnlyTheRelayBesideALog(t *testing.T) {
+// The lost execution may have committed a batch. The daemon has run on, and its log is sent again.
+func TestRevertOfOnlyTheRelayCostsTheRound(t *testing.T) {
 	f := newFixture(t, oneSource).setAllowance(25 * time.Second)
+	restoreCount := uint64(3)
+	f.options.CountRestores = func() uint64 { return restoreCount }
+	f.restartCleanly()
 	f.startDaemon()
-	f.advanceTo(20)
-	f.pauseRelay(func() { f.advanceTo(30) })
-	f.advanceTo(69)
-	var violation error
-	if report := f.readReport(0); report.IsAllocated() && report.GetCounters()[0] != 65 {
-		violation = fmt.Errorf("the report has %d of 65 events", report.GetCounters()[0])
-	}
-	knownissue.ExpectFailure(t, "reverted-relay-loses-batch-beside-log", violation, "has 60 of 65 events")
+	f.advanceTo(80)
+	f.pauseRelay(func() { f.advanceTo(82); restoreCount++ })
+	f.requireCounts(60, noReport, 60)
 }

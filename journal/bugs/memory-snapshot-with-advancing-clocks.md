@@ -35,7 +35,7 @@ A revert of a machine by up to 6 s is not noticed. In one execution the machine 
 
 A revert with its clocks is not noticed either if the machine then reboots before it reaches the tally. That equals a reboot which takes as much longer, so `max_source_gap` bounds it.
 
-A [revert of the relay without its daemon](reverted-relay-loses-batch-beside-log.md) is open.
+A [revert of the relay without its machine](reverted-relay-loses-batch-beside-log.md) has another witness.
 
 **Tests.** `TestRevertWithAdvancingClocksCostsTheRound`, `TestRevertWithRevertedClocksCostsTheRound`, `TestRevertCostsTheRoundOfARelayWithoutSources` and the simulation's `TestRevertWithinTheAllowanceCostsTheRound` fail without the fix. `TestOutageThatCannotBeARevertKeepsTheRound` has the other side, and `TestRevertWithAdvancingClocksCountsAsAStall` the limit.
 

@@ -8,8 +8,10 @@
 
 **Fix.** A status already names each ended, open round that the relay does not hold, and now has its end. A run that began before that end sends a notice, if it has had a source (`relay/missedround.go`). Its predecessors stopped before the end, so they cannot have reported.
 
-**Not chosen.** Sending the descriptors of ended rounds would load the link in a closing. Dating the frames would dispute an exact report: after a lost disk, a follower sends the reported round's log again.
+A run that starts after the end does the same if it gets a heartbeat from over 2 s before it. A sender drops the frames that a relay has received, so no earlier run has had those.
 
-**Cost.** A relay that is cut off from before a round's description until after its end is named as `conflict`, not `not_enrolled`, as the finder then showed; the manual and the site now say so. Naming a conflict without an enrollment `not_enrolled` was built, and dropped because a tally that loses its disk would so rename true conflicts. Sending the notice only for an enrolled relay would miss an original that enrolls late. A copy that first reaches the tally after the result, or whose relay starts after the end, still sends no notice without the descriptor.
+**Not chosen.** Sending the descriptors of ended rounds would load the link in a closing.
+
+**Cost.** A relay that is cut off from before a round's description until after its end is named as `conflict`, not `not_enrolled`, as the finder then showed; the manual and the site now say so. Naming a conflict without an enrollment `not_enrolled` was built, and dropped because a tally that loses its disk would so rename true conflicts. Sending the notice only for an enrolled relay would miss an original that enrolls late. A relay that loses its stored report while the round is open disputes that report if its follower restarts too, and so sends the log again. A copy without the descriptor that first reaches the tally after the result causes no late dispute.
 
 **Tests.** `TestRunThatHasMissedARoundFencesItsReport` fails without the fix. `TestRunSendsNoNoticeForARoundThatItHasReported` has the other side.
