@@ -306,3 +306,14 @@ func TestSiblingThatCopiesAWithdrawalWaitsOnceForAllSilentCollectors(t *testing.
 		t.Errorf("the sibling has waited %d times for silent collectors, expected 1", waitCount)
 	}
 }
+
+func TestRestoredNodeNeedsAMajorityOnlyToWithdrawAnEndorsementThatCanBeCommitted(t *testing.T) {
+	k := newReplicatedKeeper(t)
+	assert.RequireNoError(t, k.endorse(k.nodes[0]))
+	backupPath := k.createBackup()
+	k.stopNodes(0, 1, 2)
+	k.restoreNode(backupPath)
+	assert.ExpectError(t, k.installOriginal(), "once they answer or are replaced")
+	storeResult(t, k.loadGenerations(k.path).GetLatest().Start, k.nodes[0])
+	assert.RequireNoError(t, k.installOriginal())
+}

@@ -78,11 +78,17 @@ func (n *Node) withdrawEndorsement(view networkView, decision succession.Decisio
 				sibling.slot, sibling.node.Address)
 		}
 	}
+	// The tally commits no successor once its predecessor has a round from its start on, so no node can act on that endorsement.
+	progress, err := n.readProgress(view, decision.Generations)
+	if err != nil {
+		return err
+	}
+	isOpen := succession.CheckStart(decision.Endorsed, progress.Descriptor) == nil || len(view.Generations) > len(decision.Generations)
 	decision.IsWithdrawn = true
 	if err := n.storeDecision(&view, decision); err != nil {
 		return err
 	}
-	if err := n.waitForDecision(view, true); err != nil {
+	if err := n.waitForDecision(view, isOpen); err != nil {
 		return err
 	}
 	if !isTally {
@@ -94,7 +100,7 @@ func (n *Node) withdrawEndorsement(view networkView, decision succession.Decisio
 	if err := n.storeDecision(&view, succession.Decision{Generations: decision.Generations}); err != nil {
 		return err
 	}
-	return n.waitForDecision(view, true)
+	return n.waitForDecision(view, isOpen)
 }
 
 // askTally fails if a node of the tally has committed a successor of decision.Generations, or is committing decision.Endorsed.

@@ -6,4 +6,8 @@
 
 **Cause.** A file without the endorsed successor is a withdrawal, which needs a majority.
 
-**Change.** The status stays 1: the silent nodes may run, and a withdrawal that exits with 0 must have taken effect. The file is stored in any case. The message and the runbook now say to repeat the command after their replacement. No test was added.
+**Fix.** An endorsement needs no majority for its withdrawal once the predecessor has a round from the successor's start on, because the tally can no longer commit it.
+
+Before that the status stays 1: the silent nodes may run, and a withdrawal that exits with 0 must have taken effect. The file is stored in any case. The message and the runbook now say to repeat the command after their replacement.
+
+**Test.** `TestRestoredNodeNeedsAMajorityOnlyToWithdrawAnEndorsementThatCanBeCommitted`.
