@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kalvane/kalcount/internal/assert"
+	"github.com/kalvane/kalcount/internal/stream/streamtest"
 )
 
 // attachTerminal gives the process a controlling terminal other than its standard input, and returns the master side.
@@ -51,6 +52,20 @@ func TestCtrlCReachesTheDaemonOnce(t *testing.T) {
 		if count := strings.Count(send.sendSignal(syscall.SIGTERM).expectExit(0), "interrupted"); count != 1 {
 			t.Errorf("under %s, the daemon got SIGINT %d times, expected once", launcher, count)
 		}
+		relay.GetRecord().ExpectComplete(t)
+	}
+}
+
+func TestSignalToSendAloneReachesTheDaemonInATerminalsForeground(t *testing.T) {
+	t.Parallel()
+	const daemon = `trap 'exit 0' INT QUIT; echo ready >&2; while :; do sleep 0.05; done`
+	for _, number := range []syscall.Signal{syscall.SIGINT, syscall.SIGQUIT} {
+		relay := startRelay(t)
+		send := prepareSend(t, relay, "--continuous", "--", "env", "--default-signal=INT,QUIT", "sh", "-c", daemon)
+		send.attachTerminal()
+		send.startProcess().waitForOutput("ready")
+		relay.WaitUntil(func(record streamtest.Record) bool { return len(record.Heartbeats) > 1 })
+		send.sendSignal(number).expectExit(0)
 		relay.GetRecord().ExpectComplete(t)
 	}
 }
