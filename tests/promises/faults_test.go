@@ -88,10 +88,10 @@ type fault struct {
 	duration float64
 }
 
-var sourceActions = append([]record.Action{
+var sourceActions = slices.Concat([]record.Action{
 	record.SourceStop, record.SourceCrash, record.WrongSocket, record.Replay, crashToWrongSocket, undatedBatch, move, moveWithTraffic, moveDirectory,
 	reboot, powerLoss,
-}, chainActions...)
+}, chainActions, listBatchKills())
 
 // getTarget returns what f acts on. The faults of one target run one after another.
 func (s scenario) getTarget(f fault) string {

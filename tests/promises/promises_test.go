@@ -127,7 +127,7 @@ func listScenarios() []scenario {
 		addSuspendedVariants(slices.Concat(relayScenarios, volunteerScenarios, collectorScenarios, listLinkScenarios(), listHistoryScenarios())),
 		streamScenarios, rebootScenarios, replicaScenarios, consentScenarios, listPhaseScenarios(), listClockScenarios(), listDiagnosticScenarios(), listLateReturnScenarios(), listOutageScenarios(),
 		runbookScenarios, listRejoinScenarios(), diskScenarios, listAlertScenarios(), listReplicatedVariants(), listForwardedVariants(), listChangeScenarios(),
-		[]scenario{newOpenFileLimitScenario(64), newOpenFileLimitScenario(160)},
+		[]scenario{batchScenario, newOpenFileLimitScenario(64), newOpenFileLimitScenario(160)},
 	)
 	if !*isExtended {
 		names := defaultScenarioNames

@@ -113,6 +113,9 @@ func (r *run) applySourceAction(index int, entry *record.Fault) (undo func() err
 			entry.Action = record.SourceCrash
 		}
 	}
+	if _, isBatchKill := batchKills[entry.Action]; isBatchKill {
+		return r.killBatch(index, entry)
+	}
 	switch entry.Action {
 	case record.SourceStop:
 		stopSource()

@@ -66,10 +66,25 @@ type batchSender struct {
 	lines    []byte
 }
 
-func (s *batchSender) sendBatch(ctx context.Context) error {
+func formatBatch(bin int) (lines []byte) {
 	for index := range record.BatchEventCount {
-		s.lines = record.AppendEvent(s.lines, record.BatchStatistic, s.batch.Bin, record.Unit<<(2*index))
+		lines = record.AppendEvent(lines, record.BatchStatistic, bin, record.Unit<<(2*index))
 	}
+	return lines
+}
+
+func listFormArguments(form record.BatchForm, eventFile, idFile string) []string {
+	return map[record.BatchForm][]string{
+		record.FileForm:           {eventFile},
+		record.KilledForm:         {"--batch-id-file", idFile, eventFile},
+		record.TornPipeForm:       {"--", "cat"},
+		record.CommandForm:        {"--", "cat", eventFile},
+		record.FailingCommandForm: {"--", "sh", "-c", `cat "$0"; exit 3`, eventFile},
+	}[form]
+}
+
+func (s *batchSender) sendBatch(ctx context.Context) error {
+	s.lines = formatBatch(s.batch.Bin)
 	ctx, cancel := context.WithTimeout(ctx, record.BatchTimeout)
 	defer cancel()
 	if s.batch.Form == "" {
@@ -85,13 +100,7 @@ func (s *batchSender) sendBatch(ctx context.Context) error {
 		return err
 	}
 	// A short timeout leaves the outcome undecided in more outages.
-	arguments := append([]string{"--timeout", "2s"}, map[record.BatchForm][]string{
-		record.FileForm:           {eventFile},
-		record.KilledForm:         {"--batch-id-file", idFile, eventFile},
-		record.TornPipeForm:       {"--", "cat"},
-		record.CommandForm:        {"--", "cat", eventFile},
-		record.FailingCommandForm: {"--", "sh", "-c", `cat "$0"; exit 3`, eventFile},
-	}[s.batch.Form]...)
+	arguments := append([]string{"--timeout", "2s"}, listFormArguments(s.batch.Form, eventFile, idFile)...)
 	var killDelay time.Duration
 	switch s.batch.Form {
 	case record.KilledForm:
