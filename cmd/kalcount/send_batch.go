@@ -84,7 +84,9 @@ func (s *eventSender) sendBatch(ctx context.Context) error {
 	})
 	// The ID outlasts the confirmation, whose write wakes the relay and so can suspend this process.
 	exitCommitted := func() {
-		recordOutcome(true)
+		if recordOutcome(true); givenID != "" && !isAttemptUsed {
+			runfile.FinishAttempts(s.socketPath, givenID)
+		}
 		os.Exit(0)
 	}
 	options := s.buildOptions()

@@ -336,3 +336,17 @@ func TestBlockedStandardErrorDoesNotWithholdTheConfirmation(t *testing.T) {
 	send.startProcess().expectExit(0)
 	relay.WaitUntil(func(record streamtest.Record) bool { return hasEvent(record) && isConfirmed(record) })
 }
+
+func TestFileCountsAgainAfterAnotherFormHasDecidedItsBatch(t *testing.T) {
+	t.Parallel()
+	for _, form := range [][]string{{"--batch-id-file", "id"}, {"--", "cat"}} {
+		relay, path := startWithholdingRelay(t), writeFile(t, firstEvent)
+		first := startSend(t, relay, path)
+		relay.WaitUntil(hasEvent)
+		first.sendSignal(syscall.SIGTERM).expectExit(3, "--batch-id")
+		relay.Start(streamtest.Behavior{})
+		startSend(t, relay, slices.Concat([]string{"--batch-id", relay.GetRecord().BatchIDs[0]}, form, []string{path})...).expectExit(0)
+		startSend(t, relay, path).expectExit(0)
+		expectEvents(t, relay, firstEvent, firstEvent)
+	}
+}

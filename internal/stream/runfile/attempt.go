@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 
@@ -164,6 +165,27 @@ func (a *Attempt) Finish(isCommitted bool) error {
 	}
 	// This comes last, because a process that is killed between it and the exit is repeated without the ID.
 	return errors.Join(err, ignoreAbsence(os.Remove(a.file.Name()+idSuffix)), ignoreAbsence(os.Remove(a.file.Name()+answeredSuffix)))
+}
+
+// FinishAttempts finishes each Attempt that has saved batchID, which a command without an Attempt has committed. It skips one that is
+// locked, or whose overlapping commands may still be repeated.
+func FinishAttempts(socketPath, batchID string) {
+	directory := GetDirectory(socketPath)
+	entries, _ := os.ReadDir(directory) // This user may have no access, and then has saved no ID.
+	for _, entry := range entries {
+		path := joinPath(directory, entry.Name())
+		if state, _ := os.Readlink(path); !strings.HasPrefix(entry.Name(), attemptPrefix) || !strings.HasSuffix(state, " "+batchID) {
+			continue
+		}
+		file, err := os.OpenFile(strings.TrimSuffix(path, filepath.Ext(path)), os.O_RDWR|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0)
+		if err != nil {
+			continue
+		}
+		if a := (&Attempt{directory: directory, file: file}); syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) == nil && !a.hasOverlap() {
+			_ = a.Finish(true) // The file's next command then says that it repeats this batch.
+		}
+		file.Close()
+	}
 }
 
 func (a *Attempt) hasOverlap() bool {
