@@ -44,7 +44,7 @@ var defaultScenarioNames = []string{
 }
 
 // longScenarioNames adds to those with KALCOUNT_LONG_TESTS=1.
-var longScenarioNames = []string{"breakdowns_withheld_and_blocked", "machines_reboot"}
+var longScenarioNames = []string{"breakdowns_withheld_and_blocked", "machines_reboot", "killed_batches_are_repeated"}
 
 func TestMain(m *testing.M) { os.Exit(harness.RunMain(m)) }
 
