@@ -83,6 +83,7 @@ func (p *producer) discardExpiredFrames() {
 			return
 		}
 		p.discardFrameBefore(index)
+		p.buffer.InterruptWrite()
 	}
 }
 

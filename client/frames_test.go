@@ -2,6 +2,7 @@ package client
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"net"
 	"os"
@@ -43,6 +44,26 @@ func TestRetentionDoesNotDependOnEventsOrTheWallClock(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestBlockedWriteKeepsNoExpiredEvent(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		connection, relay := net.Pipe()
+		dial := func(context.Context, string) (net.Conn, error) { return connection, nil }
+		c := openClient(t, streamtest.NewRelay(t), Options{Retention: 5 * time.Second, Dial: dial})
+		sendEvents(t, c, firstEvent)
+		time.Sleep(2 * time.Second)
+		// The relay reads the hello, and is then paused.
+		buffer := make([]byte, sender.WriteBytes)
+		_, err := relay.Read(buffer)
+		assert.RequireNoError(t, err)
+		time.Sleep(time.Minute)
+		if size, err := relay.Read(buffer); err != nil || bytes.Contains(buffer[:size], []byte(firstEvent)) {
+			t.Errorf("after a pause of a minute the relay reads %q and the error %v, expected no expired event", buffer[:size], err)
+		}
+		c.Abort()
+	})
 }
 
 func TestWritesDependOnEventsOnlyAboveTheWriteSize(t *testing.T) {

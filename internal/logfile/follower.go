@@ -164,6 +164,11 @@ func (f *Follower) closeFiles(fileCount int) {
 
 // CopyTo writes the log's bytes to connection, and looks for new ones every 1 to 3 s. It returns nil after Stop.
 func (f *Follower) CopyTo(ctx context.Context, connection io.Writer) error {
+	if closer, canClose := connection.(io.Closer); canClose {
+		copying, cancel := context.WithCancel(ctx)
+		defer cancel()
+		go f.closeAtExpiry(copying, closer)
+	}
 	buffer := make([]byte, readBytes)
 	timer := time.NewTimer(0)
 	for isStopped := false; !isStopped; {
@@ -186,6 +191,22 @@ func (f *Follower) CopyTo(ctx context.Context, connection io.Writer) error {
 		}
 	}
 	return nil
+}
+
+// closeAtExpiry ends a connection to a paused relay once a deleted file has expired, so that Rewind gives that file up.
+func (f *Follower) closeAtExpiry(ctx context.Context, connection io.Closer) {
+	const checksPerRetention = 60
+	for hasExpired := false; !hasExpired; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(f.retention / checksPerRetention):
+		}
+		f.mutex.Lock()
+		confine.Run(func() { hasExpired = len(f.files) > 0 && f.files[0].isExpired(f.retention) })
+		f.mutex.Unlock()
+	}
+	connection.Close()
 }
 
 func computePollDelay() time.Duration {

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -351,6 +353,26 @@ func TestFilesAreClosedOnceReceivedOrDeletedAndExpired(t *testing.T) {
 	expectFileCount(2)
 	s.pollLog()
 	expectFileCount(1)
+}
+
+func TestDeletedFileExpiresWhileTheRelayIsPaused(t *testing.T) {
+	s := startScenario(t)
+	for _, runStep := range []step{writeFrame, rotateLog, reopenLog, writeFrame} {
+		runStep(s)
+	}
+	s.follower.scanDirectory()
+	s.requireNoError(os.Remove(s.path + ".1"))
+	s.follower.mutex.Lock()
+	s.follower.retention = time.Second
+	s.follower.mutex.Unlock()
+	connection, _ := net.Pipe()
+	s.requireNoError(connection.SetDeadline(time.Now().Add(time.Minute)))
+	if err := s.follower.CopyTo(t.Context(), connection); !errors.Is(err, io.ErrClosedPipe) {
+		t.Errorf("CopyTo returned %v, expected that it closes the connection", err)
+	}
+	if s.follower.Rewind(); len(s.follower.files) != 1 {
+		t.Errorf("%d files are open, expected only the log", len(s.follower.files))
+	}
 }
 
 func TestOpenRefusesAFIFOAndADirectory(t *testing.T) {

@@ -56,7 +56,14 @@ func (p *Pipe) flushSecond() {
 	p.isFlushScheduled = false
 	p.buffer.Flush()
 	end := p.buffer.MarkEnd()
-	time.AfterFunc(p.Retention, func() { p.runLocked(func() { p.buffer.DiscardUntil(end.GetOffset()) }) })
+	time.AfterFunc(p.Retention, func() { p.runLocked(func() { p.expireUntil(end.GetOffset()) }) })
+}
+
+func (p *Pipe) expireUntil(offset int64) {
+	if offset > 0 {
+		p.buffer.DiscardUntil(offset)
+		p.buffer.InterruptWrite()
+	}
 }
 
 // Rewind starts a new connection at the first byte that the relay has not received.

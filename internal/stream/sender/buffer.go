@@ -2,9 +2,12 @@ package sender
 
 import (
 	"context"
+	"errors"
 	"io"
 	"iter"
 	"math/rand/v2"
+	"net"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -52,6 +55,9 @@ type Buffer struct {
 	progressAt time.Time
 	// DropsWrittenBytes is for an output without receipts. Those bytes cannot be sent again.
 	DropsWrittenBytes bool
+	// blockedOutput is the connection of the write in progress, or nil. isInterrupted is set once InterruptWrite has ended that.
+	blockedOutput net.Conn
+	isInterrupted bool
 	// changed is closed by NotifyWaiters. It is nil without a waiter.
 	changed chan struct{}
 }
@@ -216,10 +222,31 @@ func (b *Buffer) writeBlock(output io.Writer) error {
 	})
 	defer clear(block)
 	b.progressAt = time.Now()
+	b.blockedOutput, _ = output.(net.Conn)
 	b.Unlock()
-	defer b.Lock()
-	_, err := output.Write(block)
-	return err
+	size, err := output.Write(block)
+	b.Lock()
+	connection := b.blockedOutput
+	if b.blockedOutput = nil; !b.isInterrupted {
+		return err
+	}
+	b.isInterrupted = false
+	if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+		return err
+	}
+	// The connection has not got the block's rest. Its end is still buffered, and its start has been discarded.
+	unwritten := int64(len(block) - size)
+	b.discardedBytes -= max(unwritten-b.written, 0)
+	b.written = max(b.written-unwritten, 0)
+	return connection.SetWriteDeadline(time.Time{})
+}
+
+// InterruptWrite follows the discarding of expired bytes. A write to a paused relay would keep its copy of them for any time.
+func (b *Buffer) InterruptWrite() {
+	if b.blockedOutput != nil {
+		b.isInterrupted = true
+		_ = b.blockedOutput.SetWriteDeadline(time.Now()) // It fails only on a closed connection, whose write ends too.
+	}
 }
 
 // WaitUntil reports whether condition became true before ctx ended. It releases the mutex while it waits.

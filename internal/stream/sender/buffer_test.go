@@ -2,7 +2,10 @@ package sender
 
 import (
 	"bytes"
+	"io"
 	"math/rand/v2"
+	"net"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -69,5 +72,36 @@ func TestBufferMatchesItsModelAndZeroesWhatItDrops(t *testing.T) {
 				t.Fatalf("the mark of byte %d has the offset %d, expected %d", offset, mark.GetOffset(), expected)
 			}
 		}
+	}
+}
+
+func TestInterruptedWriteGoesOnWithTheBytesThatRemain(t *testing.T) {
+	for discardedSize, expected := range map[int64]string{1: "0123456789", 6: "0126789", 10: "012"} {
+		var buffer Buffer
+		buffer.Append([]byte("0123456789"))
+		buffer.EndInput()
+		connection, relay := net.Pipe()
+		go func() {
+			defer connection.Close()
+			_ = buffer.WriteFlushed(t.Context(), connection) // The relay checks the bytes.
+		}()
+		start := make([]byte, 3)
+		_, err := io.ReadFull(relay, start)
+		assert.RequireNoError(t, err)
+		buffer.Lock()
+		buffer.DiscardUntil(discardedSize)
+		for buffer.InterruptWrite(); buffer.isInterrupted; buffer.Lock() {
+			buffer.Unlock()
+			runtime.Gosched()
+		}
+		buffer.Unlock()
+		if rest, err := io.ReadAll(relay); err != nil || string(start)+string(rest) != expected {
+			t.Errorf("after %d discarded bytes, the relay has %s%s and the error %v, expected %s", discardedSize, start, rest, err, expected)
+		}
+		buffer.Lock()
+		if buffer.DropReceived(int64(len(expected))); buffer.GetSize() != 0 || buffer.discardedBytes != 0 {
+			t.Errorf("after a receipt of all, %d bytes are buffered and %d await one, expected none", buffer.GetSize(), buffer.discardedBytes)
+		}
+		buffer.Unlock()
 	}
 }
