@@ -9,6 +9,8 @@
 **Fix.** A test that needs no expiry has 10 minutes, and says so if they pass. A test of the expiry checks after each capture for a control that the round is still open. If not, that attempt is void, and the next has twice the time.
 No search for a secret that must be absent is repeated after a failure.
 
+**Wrong guess.** That alone left the second test failing under the same load. A keeper also unloads the key of a round that eight later ones have followed, which took 48 s. The tests of keepers now lengthen the later rounds to 10 minutes.
+
 **Not chosen.** Stepping the keeper's clock would end the wait at will, but tests the erasure after a step, and not that by a timer. Pausing the keepers during the controls would hide their registers.
 
 **Cost.** None on an idle machine.

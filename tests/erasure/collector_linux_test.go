@@ -28,6 +28,7 @@ type keeperProbe struct {
 // probeKeepers waits until each node's worker holds its secrets, which is the positive control. The probes are ordered
 // by keeper, and then by slot.
 func (f *fixture) probeKeepers(t *testing.T) (probes []*keeperProbe) {
+	f.lengthenLaterRounds(t)
 	keys := f.readRoundKeys(t)
 	var shares []share
 	for _, r := range f.relays {

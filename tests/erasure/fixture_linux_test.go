@@ -2,7 +2,10 @@ package erasure
 
 import (
 	"cmp"
+	"os"
 	"os/exec"
+	"path/filepath"
+	"regexp"
 	"slices"
 	"testing"
 	"time"
@@ -19,6 +22,8 @@ const (
 	// longPublishTimeout is for a test that needs no expiry, after which the keepers have no secret for a positive control.
 	longPublishTimeout = 10 * time.Minute
 )
+
+var roundDurationLine = regexp.MustCompile(`(?m)^round_duration = .*$`)
 
 // measurementText has wide noise and a small, densely filled sketch, so that neither matches memory by chance.
 const measurementText = `
@@ -136,6 +141,17 @@ func startNetwork(t *testing.T, options harness.Options) *fixture {
 		r.source.advanceTo(int64(f.round.ID))
 	}
 	return f
+}
+
+// lengthenLaterRounds keeps the round among the node.MaxActiveRoundCount latest ones, whose keys stay in the keepers' workers.
+func (f *fixture) lengthenLaterRounds(t *testing.T) {
+	path := filepath.Join(f.Directory, "measurement.toml")
+	text, err := os.ReadFile(path)
+	assert.RequireNoError(t, err)
+	if !roundDurationLine.Match(text) {
+		t.Fatalf("%s has no round_duration", path)
+	}
+	assert.RequireNoError(t, harness.ReplaceFile(path, roundDurationLine.ReplaceAll(text, []byte(`round_duration = "10m"`))))
 }
 
 func (f *fixture) selectRound(t *testing.T) bool {
