@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -96,9 +97,10 @@ func (w *logWriter) appendToFile(data []byte) error {
 // isReplaced reports whether a rotation has created a new log. It may compress and shred the old one before ReopenLog is called. While
 // the path has no file, the rotation may be about to create one.
 func (w *logWriter) isReplaced() bool {
-	pathInfo, pathErr := os.Stat(w.producer.options.LogPath)
-	openInfo, openErr := w.file.Stat()
-	return w.isRegular && pathErr == nil && openErr == nil && !os.SameFile(pathInfo, openInfo)
+	// os.Stat would leave each size of the log in the heap, and so that of each frame.
+	var atPath, opened syscall.Stat_t
+	return w.isRegular && syscall.Stat(w.producer.options.LogPath, &atPath) == nil && syscall.Fstat(int(w.file.Fd()), &opened) == nil &&
+		(atPath.Dev != opened.Dev || atPath.Ino != opened.Ino)
 }
 
 func (w *logWriter) openFile() error {
