@@ -93,9 +93,16 @@ func (s *lineSplitter) handleLine(line []byte) error {
 
 func (s *lineSplitter) extendPartialLine(data []byte) {
 	if s.partial == nil {
-		s.partial = make([]byte, 0, maxInputLineBytes)
+		s.partial = make([]byte, 0, 2*maxInputLineBytes)
 	}
-	s.partial = append(s.partial, data[:min(len(data), maxInputLineBytes-len(s.partial))]...)
+	keptSize := min(len(data), max(maxInputLineBytes-len(s.partial), 0))
+	s.partial = append(s.partial, data[:keptSize]...)
+	// hasTornLine needs the braces of the rest.
+	for _, value := range data[keptSize:] {
+		if (value == '{' || value == '}') && len(s.partial) < cap(s.partial) {
+			s.partial = append(s.partial, value)
+		}
+	}
 }
 
 // hasPartialLine ignores white space.
@@ -120,7 +127,7 @@ func (s *lineSplitter) flushPartialLine() error {
 
 // flushObject handles an incomplete line that is a whole JSON object, because its newline may come late or never.
 func (s *lineSplitter) flushObject() error {
-	if line := trimLine(s.partial); bytes.HasSuffix(line, []byte("}")) && json.Valid(line) {
+	if line := trimLine(s.partial); len(line) < maxInputLineBytes && bytes.HasSuffix(line, []byte("}")) && json.Valid(line) {
 		return s.flushPartialLine()
 	}
 	return nil

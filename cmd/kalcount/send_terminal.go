@@ -47,6 +47,8 @@ func hasTornLine(lines []byte) bool {
 func mayHaveTornEvent(line []byte) bool {
 	if isSingleObject(line) {
 		return false
+	} else if len(line) > maxInputLineBytes {
+		return true // Only the braces of its end are known.
 	}
 	// Such a line must be one object. Quotation marks in other text need not be paired.
 	isEventLike := bytes.HasPrefix(line, []byte(`{"`)) || bytes.Contains(line, []byte(`"type"`))

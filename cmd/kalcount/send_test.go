@@ -107,6 +107,26 @@ func TestWholeLogLineWithABraceInABurstIsNotTorn(t *testing.T) {
 	}
 }
 
+func TestOverlongLineIsTornOnlyIfItMayEndWithAnotherEvent(t *testing.T) {
+	const event = `{"type":"a"}`
+	text := strings.Repeat("x", 3*maxInputLineBytes)
+	for line, expected := range map[string]bool{
+		text: false, `{"type":"a","s":"` + text + `","inner":{"b":1}}`: false, text + event: true, `{"s":"` + text + event: true, `{"ty` + text: true,
+	} {
+		var isTorn bool
+		splitter := lineSplitter{handleLines: func(lines []byte) error {
+			isTorn = isTorn || hasTornLine(lines)
+			return nil
+		}}
+		for block := range slices.Chunk([]byte(line+"\n"), 4096) {
+			assert.RequireNoError(t, splitter.splitLines(block))
+		}
+		if isTorn != expected {
+			t.Errorf("the line %.20s...%s is torn: %t, expected %t", line, line[len(line)-20:], isTorn, expected)
+		}
+	}
+}
+
 func TestEveryInterleavingInAFullTerminalIsTorn(t *testing.T) {
 	for _, event := range []string{`{"type":"a","inner":{"b":1}}`, `{"s":"}{","type":"a"}`, `{"s":"{","type":"a"}`, `{"type":"a","s":"}{"}`} {
 		for _, other := range append([]string{event, "smile :}"}, wholeLines...) {

@@ -14,3 +14,5 @@ No search for a secret that must be absent is repeated after a failure.
 **Not chosen.** Stepping the keeper's clock would end the wait at will, but tests the erasure after a step, and not that by a timer. Pausing the keepers during the controls would hide their registers.
 
 **Cost.** None on an idle machine.
+
+**Check.** Another model made the keepers erase nothing. Both tests of the expiry failed, and neither skipped its attempt.

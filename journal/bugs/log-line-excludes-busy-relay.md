@@ -17,8 +17,9 @@ Waiting for the torn write's rest as evidence misses a writer that drops it.
 
 **Failed attempt.** Counting braces without regard to strings passed the first part of `{"s":"}{","type":"a"}`, and ignoring a lone `}` passed an event that a line ending in `:}` had cut.
 Counting them only outside of strings excluded a relay for one event with an unescaped quotation mark, as an independent model showed, and later for a nested or spaced one.
-A line that starts with a key but not with a valid object, and whose first brace closes at its end, is therefore whole whatever its strings hold.
+A line that starts with a key but not with a valid object, and whose first brace closes at its end, is therefore whole whatever its strings hold. An event of over 256 KiB looked torn too, because `send` had cut it. It now keeps the braces of the rest.
 
-**Cost.** A daemon that prints such a line to its standard output, even a lone `}` or one truncated event, loses the round, also if it is idle. So does one with an event of over 256 KiB, four times the limit, whose end `send` does not keep. The exclusion shows that it has printed one. `send` names the cause at the first such line, and standard error or `--pipe` avoids it.
+**Cost.** A daemon that prints such a line to its standard output, even a lone `}` or one truncated event, loses the round, also if it is idle. The exclusion shows that it has printed one. `send` names the cause at the first such line, and standard error or `--pipe` avoids it.
 
-**Tests.** `TestLineThatLooksTornHasOneEffectAtAnyBacklog`, `TestWholeLogLineWithABraceInABurstIsNotTorn`, `TestEveryInterleavingInAFullTerminalIsTorn`.
+**Tests.** `TestLineThatLooksTornHasOneEffectAtAnyBacklog`, `TestWholeLogLineWithABraceInABurstIsNotTorn`, `TestEveryInterleavingInAFullTerminalIsTorn`, `TestOverlongLineIsTornOnlyIfItMayEndWithAnotherEvent`.
+The first replaces a test of a full terminal alone. Another model made `hasTornLine` return false, and it failed at both backlogs.
