@@ -100,6 +100,8 @@ type Queue struct {
 	// peakRate is the highest rate since the start of the latest burst with a long queue. hasQueued is set if there was one.
 	peakRate  float64
 	hasQueued bool
+	// recentRate is the highest since the start of the latest burst that has measured the link, whatever the length of its queue.
+	recentRate float64
 	// These are uptimes: of the burst's first request, of the latest queue or slot, of the latest byte, and of the latest update.
 	startedAt, busyAt, receivedAt, updatedAt time.Duration
 	// isStepDue is set while the runtime will call Step within updateInterval.
@@ -126,6 +128,10 @@ func (q *Queue) SetExpectedLink(rate float64, maxDelay time.Duration) {
 	}
 }
 
+func (q *Queue) computeInitialLimit() float64 {
+	return max(min(q.peakRate, q.recentRate)/2, q.initialLimit)
+}
+
 func (q *Queue) getTicketTimeout() time.Duration {
 	return max(ticketStallCount*q.stallTimeout, minTicketTimeout)
 }
@@ -139,7 +145,7 @@ func (q *Queue) Request(peer identity.PublicKey, request *protocol.UploadRequest
 	defer q.mutex.Unlock()
 	now := q.update()
 	if now-q.busyAt >= burstTimeout {
-		q.window = window{load: q.window.load, initialLimit: max(q.peakRate/2, q.initialLimit)}
+		q.window = window{load: q.window.load, initialLimit: q.computeInitialLimit()}
 		q.startedAt = now
 		q.receivedAt = now
 	}

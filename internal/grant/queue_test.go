@@ -241,3 +241,17 @@ func TestAbandonedTicketsDoNotSpreadTheNextBurst(t *testing.T) {
 		t.Errorf("one late report beside 200 abandoned tickets has caused a spread of %s, expected none", spread)
 	}
 }
+
+func TestBurstsAfterTheLinkHasSlowedBeginWithASmallWindow(t *testing.T) {
+	l := newLink(100 * megabit)
+	for index, rate := range []float64{100 * megabit, megabit, megabit} {
+		l.rate = rate
+		l.maxRunningCount = 0
+		l.addReports(100)
+		l.runUntil(func() bool { return l.receivedCount == len(l.uploads) })
+		if index == 2 && l.maxRunningCount > 7 {
+			t.Errorf("the second burst on the slow link has had %d uploads at once, expected at most 7", l.maxRunningCount)
+		}
+		l.runFor(time.Minute)
+	}
+}

@@ -36,6 +36,12 @@ func (q *Queue) update() time.Duration {
 		q.window.emptyAt = q.window.age
 	}
 	q.peakRate = max(q.peakRate, q.window.peakRate)
+	q.recentRate = max(q.recentRate, q.window.peakRate)
+	if q.window.age-q.window.emptyAt >= measurementTime {
+		// The link may have become slower, and each pause or burst would begin with the window of the former rate.
+		q.recentRate = q.window.peakRate
+		q.window.initialLimit = min(q.window.initialLimit, q.computeInitialLimit())
+	}
 	q.grantUploads(now)
 	q.waitingSize = 0
 	for _, l := range q.lanes {

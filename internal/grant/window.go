@@ -20,6 +20,8 @@ const (
 	sampleErrorTime, usualSampleTime, maxSampleTime = 40 * time.Millisecond, 500 * time.Millisecond, time.Second
 	capacityHalfLife                                = 3 * time.Second
 	minInitialLimit                                 = 512 << 10
+	// A burst in which relays have waited for measurementTime has filled the link.
+	measurementTime = 2 * capacityHalfLife
 	// The window is growthGain times the capacity for usualSampleTime after the burst's peak has grown by minGrowth.
 	// Otherwise it is steadyGain times the capacity, because on a lossy path an upload is hardly faster than nominal.
 	minGrowth, growthGain, steadyGain = 1.25, 2, 1.25
@@ -83,7 +85,7 @@ func (w *window) advance(elapsed, stallTimeout time.Duration) {
 		w.grownRate = rate
 		w.grewAt = w.age
 	}
-	if rate > restartRatio*w.peakRate && w.age > 2*capacityHalfLife {
+	if rate > restartRatio*w.peakRate && w.age > measurementTime {
 		w.emptyAt = w.age
 		w.floor.restartTrials()
 	}

@@ -269,6 +269,10 @@ func (k *Keeper) answerProbe(r *replica, request *protocol.ReplicaRequest, respo
 	keySets[k.env.NodeIndex], response.EscrowKeys = k.ensureEscrowKeys(), &keySets
 	for slot, set := range keySets {
 		keySets[slot] = set.SelectForRound(request.Times.ID)
+		// The sender records only this node's set, and needs one key of each other.
+		if key := set.FindKey(request.Times.ID); key != nil && slot != k.env.NodeIndex {
+			keySets[slot].Keys = []protocol.EscrowKey{*key}
+		}
 	}
 	for _, key := range k.listStoredKeys(request.Times) {
 		response.PublicKeys = append(response.PublicKeys, key.PublicKey)
