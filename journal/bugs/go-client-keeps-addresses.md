@@ -8,6 +8,9 @@
 
 **Fix.** The client formats an address, and computes each checksum, within `confine.Run`. That runs on a goroutine of its own, because it would grow the stack of each caller to 64 KiB.
 
+**Regression**, found by an independent model. Within that goroutine the compiler no longer inlined the buffer's iterator, whose closure left each frame's size in the daemon's heap.
+The offsets now stay within the buffer's own method (`TestVisitOfUnflushedBytesLeavesNothingInTheHeap`).
+
 **Limit.** What a daemon passes to the client has been in its own registers and stack: the line of `Send`, or the binary address. A signal just before the call leaves the same copy as one within it, whatever the client does.
 So the client erases only what it derives itself, and copies a given line without `confine.Run`.
 

@@ -18,7 +18,7 @@ For the follower and the relay that is a limit: the bytes are destroyed, and the
 **Not chosen.** A producer could keep each frame, check the path again after each write, and repeat the frame in the new file. That would cover the pause too.
 It needs a buffer without a bound in the C example, and a second way of resending in each producer, for a pause of milliseconds between two system calls during a rotation.
 
-**Regression**, suspected by an independent model. The Go client first used `os.Stat`, whose results left the size of each past frame in the heap. It now keeps them on its stack, which it erases.
+**Regression**, found by reading. The Go client first used `os.Stat`, whose results left the size of each past frame in the heap. It now keeps them on its stack, which it erases.
 
 **Cost.** Two `stat` calls per write, and the round in that remaining case.
 

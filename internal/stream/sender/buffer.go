@@ -103,8 +103,12 @@ func (b *Buffer) Append(data []byte) {
 	}
 }
 
-// ListUnflushedBytes returns the bytes since the last Flush, in segments.
-func (b *Buffer) ListUnflushedBytes() iter.Seq[[]byte] { return b.listSegments(b.flushed, b.end) }
+// VisitUnflushedBytes passes the bytes since the last Flush to visit, in segments. An iterator could leave their size in the heap.
+func (b *Buffer) VisitUnflushedBytes(visit func(segment []byte)) {
+	for segment := range b.listSegments(b.flushed, b.end) {
+		visit(segment)
+	}
+}
 
 func (b *Buffer) listSegments(from, until int64) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {

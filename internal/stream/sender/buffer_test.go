@@ -105,3 +105,16 @@ func TestInterruptedWriteGoesOnWithTheBytesThatRemain(t *testing.T) {
 		buffer.Unlock()
 	}
 }
+
+func TestVisitOfUnflushedBytesLeavesNothingInTheHeap(t *testing.T) {
+	var buffer Buffer
+	buffer.Append(make([]byte, 3*chunkBytes))
+	size := 0
+	visit := func() {
+		size = 0
+		buffer.VisitUnflushedBytes(func(segment []byte) { size += len(segment) })
+	}
+	if count := testing.AllocsPerRun(10, visit); count > 0 || size != 3*chunkBytes {
+		t.Errorf("a visit of %d bytes makes %v allocations, expected %d bytes and none", size, count, 3*chunkBytes)
+	}
+}
