@@ -1,6 +1,9 @@
 package coverage
 
-import "slices"
+import (
+	"maps"
+	"slices"
+)
 
 // A machine that is reverted to a memory snapshot has the state of one that has stalled since the snapshot or, if its uptime is reverted
 // too, of one that was suspended. Unlike those, it has lost events. So either costs the round if it exceeds maxStall, also within the
@@ -41,6 +44,11 @@ func (t *Tracker) Start(now Instant, wallTime int64) {
 		stop = Instant{Boot: start.Boot}
 	}
 	t.addAbsence(absence{From: stop, Until: start, IsStop: true})
+	// A machine on which nothing has counted may have been suspended meanwhile, as it may have been off.
+	isRunning := func(latest Heartbeat) bool { return latest.exists() && !latest.IsLast }
+	if !slices.ContainsFunc(slices.Collect(maps.Values(t.Latest)), isRunning) {
+		t.UptimeOffsets, t.IdleUntil = nil, start
+	}
 }
 
 // AddStall takes a pause of the relay that has just ended. A round without sources has no other sign that its machine has run.
@@ -121,7 +129,8 @@ func (t *Tracker) CompareUptime(sentAt, collectorTime int64, incarnation uint64,
 	t.UptimeOffsets = append(t.UptimeOffsets[max(len(t.UptimeOffsets)+1-maxUptimeOffsetCount, 0):], offset)
 }
 
-// computeTimeGain returns the least that collectorTime has gained on the uptime since the boot's last reading, or 0 if that may be stale.
+// computeTimeGain returns the least that collectorTime has gained on the uptime since the boot's last reading. It returns 0 if
+// that may be stale, or precedes IdleUntil.
 func (t *Tracker) computeTimeGain(collectorTime int64) int64 {
 	if len(t.rounds) == 0 || !t.Timeline.HasReading() {
 		return 0
@@ -130,6 +139,10 @@ func (t *Tracker) computeTimeGain(collectorTime int64) int64 {
 		return 0
 	}
 	now, readings := t.Timeline.GetNow(), t.Timeline.getBoot().Readings
+	lastSentAt := readings[len(readings)-1].SentAt
+	if t.IdleUntil.Boot == now.Boot && lastSentAt < t.IdleUntil.Uptime {
+		return 0
+	}
 	_, highest := t.Timeline.estimateTime(now)
-	return collectorTime - highest - (now.Uptime-readings[len(readings)-1].SentAt)/driftDivisor
+	return collectorTime - highest - (now.Uptime-lastSentAt)/driftDivisor
 }

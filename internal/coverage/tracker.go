@@ -91,6 +91,8 @@ type Tracker struct {
 	Absences       []absence      `cbor:"absences,omitempty"`
 	UptimeOffsets  []uptimeOffset `cbor:"uptime_offsets,omitempty"`
 	SuspendedUntil int64          `cbor:"suspended_until,omitempty"`
+	// IdleUntil is the latest start of the relay after a stop at which no source was running.
+	IdleUntil Instant `cbor:"idle_until"`
 
 	// RunningSince is the uptime since which the relay has not been stopped or paused.
 	RunningSince int64 `cbor:"-"`

@@ -70,6 +70,9 @@ func TestRevertWithRevertedClocksCostsTheRound(t *testing.T) {
 			f.stepClock(10 * time.Second)
 			f.tally.nodes[0].restart()
 		}, []int64{noReport, 60}},
+		"beside a stopped relay": {func(f *fixture, _ *daemon) {
+			f.stopRelayBetween(15, 35, func() { f.freezeMachine(20, 30); f.stepClock(10 * time.Second) })
+		}, []int64{noReport, 60}},
 		"and a restart while cut off": {func(f *fixture, _ *daemon) {
 			f.isCutOff = true
 			f.freezeMachine(20, 30)
@@ -115,6 +118,16 @@ func TestOutageThatCannotBeARevertKeepsTheRound(t *testing.T) {
 			f.stopRelayBetween(20, 39)
 			f.startDaemon()
 		}, []int64{40}},
+		"suspension while both are stopped": {func(f *fixture, d *daemon) {
+			f.advanceTo(5)
+			f.announceRounds()
+			f.advanceTo(20)
+			f.powerOff(d)
+			f.freezeMachine(20, 30)
+			f.stepClock(10 * time.Second)
+			f.startRelay()
+			f.startDaemon()
+		}, []int64{50}},
 		"reboot": {func(f *fixture, d *daemon) { f.reboot(d, 20, 40, 0) }, []int64{40}},
 		"step of the collectors' time": {func(f *fixture, _ *daemon) {
 			f.advanceTo(20)

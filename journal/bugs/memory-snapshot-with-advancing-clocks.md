@@ -14,6 +14,8 @@
 
 **A wrong guess.** I expected a relay to return to its preferred node before its report, and so compared only two answers of one node. In 3 of 16 simulated schedules the revert broke the connection, and the relay reported at another node. A node's first answer is now compared by the collectors' time, unless the previous reading may have been stale.
 
+**A regression**, found by an independent model: a machine that was suspended while its daemon and relay were stopped, as the manual advises, was excluded too. The comparison now begins anew after a stop at which no source was running.
+
 **Cost.**
 
 - A machine that is paused or suspended for over 5 s loses its round, where it could have 14 minutes. So does a relay without sources that is stopped by a signal, and a relay that is down while its daemon stalls.
@@ -33,7 +35,7 @@ Rounds with a `max_source_gap` of up to 4 s, which is the default for up to 400 
 
 A revert of a machine by up to 6 s is not noticed. In one execution the machine is cut off, counts for a time, and is reverted. In the other it stalls for as long. Every party ends in the same state, and every healthy machine stalls for some time, so some bound must be tolerated. 5 s is a choice: a sixth second precedes the stall, between two heartbeats.
 
-A revert with its clocks is not noticed either if the machine then reboots before it reaches the tally. That equals a reboot which takes as much longer, so `max_source_gap` bounds it.
+A revert with its clocks is not noticed either if the machine then reboots, or stops its daemons and the relay, before it reaches the tally. That equals a reboot or a stop which takes as much longer, so `max_source_gap` bounds it.
 
 A [revert of the relay without its machine](reverted-relay-loses-batch-beside-log.md) has another witness.
 
