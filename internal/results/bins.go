@@ -2,6 +2,7 @@ package results
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/kalvane/kalcount/internal/measurement"
@@ -99,4 +100,23 @@ func (s *Statistic) FindBin(bin string, expectedIndex int) int {
 		return max(numerator.FindBin(bin, 0)-s.operands.findIndex(numerator, 0), -1)
 	}
 	return s.getBinNames().findName(bin)
+}
+
+// hasBin includes the bins that a withheld statistic, or its quantiles, would have had.
+func (s *Statistic) hasBin(bin string) bool {
+	switch source := s.FindBinSource(); {
+	case !s.IsWithheld:
+		return s.FindBin(bin, 0) >= 0
+	case source.Distinct != nil:
+		return bin == "" && source.Distinct.IsGroupedByIdentifier() || slices.Contains(source.Distinct.ListBinNames(), bin)
+	default:
+		return source.getBinNames().findName(bin) >= 0 || s.Ratio == nil && slices.Contains(listQuantileBins(s.Counter), bin)
+	}
+}
+
+func listQuantileBins(counter *measurement.Statistic) (bins []string) {
+	for _, fraction := range counter.Quantiles {
+		bins = append(bins, strconv.FormatFloat(fraction.ToFloat(), 'f', -1, 64))
+	}
+	return bins
 }

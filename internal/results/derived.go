@@ -2,7 +2,6 @@ package results
 
 import (
 	"math"
-	"strconv"
 
 	"github.com/kalvane/kalcount/internal/estimate"
 	"github.com/kalvane/kalcount/internal/measurement"
@@ -101,16 +100,14 @@ func (v *View) newQuantiles(histogram *Statistic) *Statistic {
 	s := v.newStatistic(counter.Name, KindQuantile, counter.Role, measurement.Presentation{Unit: inferUnit(counter.GroupBy)})
 	s.Counter = counter
 	s.IsImplausible = histogram.IsImplausible
-	var bins []string
 	for _, fraction := range counter.Quantiles {
 		value := Value{Kind: KindQuantile, Interval: unknownInterval, IsPartial: v.lacksRelays(s.Role)}
 		if !s.IsImplausible {
 			value.Interval = estimateQuantile(counter.Edges, histogram.Values, histogram.Sigma, fraction.ToFloat())
 		}
-		bins = append(bins, strconv.FormatFloat(fraction.ToFloat(), 'f', -1, 64))
 		s.estimates = append(s.estimates, value)
 	}
-	s.bins = newBinNames(bins)
+	s.bins = newBinNames(listQuantileBins(counter))
 	return s
 }
 

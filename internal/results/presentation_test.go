@@ -145,3 +145,24 @@ func TestRatioToGroupedDistinctCountsKeepsItsCoverage(t *testing.T) {
 		t.Error("expected 93% to 97% of at least 2,500")
 	}
 }
+
+func TestWithheldStatisticHasTheBinsOfItsMeasurement(t *testing.T) {
+	const definitions = `statistic = [{ name = "sizes", event = "a", role = "exit", user_bound = 1, group_by = "bytes", edges = [0, 10], quantiles = [0.5] }]
+distinct = [{ name = "clients", event = "b", role = "exit", field = "client", epsilon = 4, expected_total = 50_000, group_by = "kind", values = ["x"] }]
+ratio = [{ name = "share", numerator = "sizes", denominator = "sizes" }]`
+	for _, name := range []string{"sizes", "clients", "share"} {
+		published, withheld := buildMeasuredView(t, definitions, protocoltest.Outcome{}, nil), buildMeasuredView(t, definitions, protocoltest.Outcome{}, nil)
+		withheld.Totals.Withheld = roster.Exit
+		published.KeepStatistics([]string{name})
+		withheld.KeepStatistics([]string{name})
+		selection := results.Selection{Bins: []string{"misspelled"}}
+		for _, statistic := range published.ListStatistics() {
+			for _, bin := range statistic.ListBins {
+				selection.Bins = append(selection.Bins, bin)
+			}
+		}
+		if absent := selection.Subtract(withheld).Bins; fmt.Sprint(absent) != "[misspelled]" || !withheld.FindStatistic(name).IsWithheld {
+			t.Errorf("the withheld %s lacks the bins %q of %q, expected only the first", name, absent, selection.Bins)
+		}
+	}
+}

@@ -160,7 +160,7 @@ func (s *Statistic) ExplainWithholding() string {
 	return reason
 }
 
-// Subtract returns the part of s that the selected statistics of view lack. A withheld statistic may have any bin.
+// Subtract returns the part of s that the selected statistics of view lack.
 func (s Selection) Subtract(view *View) Selection {
 	s = Selection{slices.Clone(s.Statistics), slices.Clone(s.Bins)}
 	s.Statistics = slices.DeleteFunc(s.Statistics, func(name string) bool { return slices.Contains(view.names, name) })
@@ -168,7 +168,7 @@ func (s Selection) Subtract(view *View) Selection {
 		return s
 	}
 	for _, statistic := range view.ListStatistics() {
-		s.Bins = slices.DeleteFunc(s.Bins, func(bin string) bool { return statistic.IsWithheld || statistic.FindBin(bin, 0) >= 0 })
+		s.Bins = slices.DeleteFunc(s.Bins, func(bin string) bool { return statistic.hasBin(bin) })
 	}
 	return s
 }
