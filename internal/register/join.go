@@ -90,15 +90,15 @@ func (r *Register) canJoin() bool {
 	canJoin := missingCount <= 0 || r.mayJoinPartially()
 	if missingCount != 1 {
 		r.isWaiting = false
-	} else if !canJoin && !r.isWaiting {
+	} else if !r.isWaiting {
 		r.isWaiting = true
 		r.blockedSince = r.env.GetUptime()
 	}
 	return canJoin
 }
 
-// hasWaitedForPeers reports whether the peers that are unreachable have had their partialJoinDelay before a partial join
-// was allowed. That happens shortly before a deadline, so the join waits for them no more. It needs the mutex.
+// hasWaitedForPeers reports whether the peers that are unreachable have had their partialJoinDelay. A partial join comes
+// shortly before a deadline, and each attempt that waits for their timeout can be preempted. It needs the mutex.
 func (r *Register) hasWaitedForPeers() bool {
 	return r.isWaiting && r.env.GetUptime()-r.blockedSince >= partialJoinDelay
 }

@@ -189,7 +189,7 @@ func (p *process) findCallee(peer network.Collector) (found *host) {
 }
 
 func (p *process) Call(peer network.Collector, request protocol.Message, timeout time.Duration, done func(protocol.Message, error)) {
-	p.countActivity(&p.callCount, maxCallRate, "calls")
+	p.countActivity(&p.callCount, p.getCallRateLimit(), "calls")
 	p.callHost(p.findCallee(peer), request, timeout, done)
 }
 
@@ -250,4 +250,10 @@ func (c *call) serve() {
 			server.server.Handle(peer, server.decodeMessage(c.encoded), c.withholdUntilPoll(server, respond))
 		}
 	})
+}
+
+// getCallRateLimit scales maxCallRate, which holds for up to 5 nodes, as register.Pacer does its rate.
+func (p *process) getCallRateLimit() int {
+	peerCount := max(len(p.simulator.collectors[0].nodes)-1, 4)
+	return maxCallRate * peerCount * peerCount / 16
 }
