@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/identity"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
@@ -74,6 +75,7 @@ func TestHealthNamesKeeperThatLacksTheNewestRoster(t *testing.T) {
 	f.tamper = func(keeperIndex int, answer protocol.Message) protocol.Message {
 		if response, isSync := answer.(*protocol.SyncResponse); isSync && keeperIndex == 1 {
 			response.Keeper.Rosters = response.Keeper.Rosters[:1]
+			response.Keeper.Generations = []codec.Digest{f.Generations[0].ComputeDigest()}
 		}
 		return answer
 	}
