@@ -1,6 +1,8 @@
 package ledger_test
 
 import (
+	"bytes"
+	"errors"
 	"testing"
 	"time"
 
@@ -30,5 +32,21 @@ func TestKeeperThatDropsItsOnlyResultRetractsTheAnnouncement(t *testing.T) {
 	tally.cannotFetch = false
 	if c.runFor(5 * time.Second); hasAnnounced() || !keeper.Get(roundID).IsCertified() {
 		t.Errorf("the tally expects a result at the keeper: %t, expected only the certificate", hasAnnounced())
+	}
+}
+
+func TestDownloadOfALostResultHasItFetchedAgain(t *testing.T) {
+	const id = roundID - 600
+	c := newCluster(t, 1)
+	c.publishRound(id)
+	n := c.findNode("keeper-0/0")
+	expected, err := n.ReadResult(id)
+	assert.RequireNoError(t, errors.Join(err, n.store.Remove(ledger.ResultDirectory+"/"+id.String())))
+	if _, _, err := n.ReadResultPart(id, 0, 100); !errors.Is(err, ledger.ErrCatchingUp) {
+		t.Errorf("the error is %v, expected ErrCatchingUp", err)
+	}
+	c.runFor(5 * time.Second)
+	if part, totalSize, err := n.ReadResultPart(id, 100, 100); err != nil || totalSize != len(expected) || !bytes.Equal(part, expected[100:200]) {
+		t.Errorf("the part has %d of %d bytes with the error %v, expected 100 of %d", len(part), totalSize, err, len(expected))
 	}
 }

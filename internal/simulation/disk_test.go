@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/node/nodetest"
 )
 
 var (
@@ -95,6 +96,11 @@ func (p *process) commit(name string, outcomes ...file) error {
 type store struct{ *process }
 
 func (s store) Read(name string) ([]byte, error) { return s.readRecord(name, 0) }
+
+func (s store) ReadPart(name string, offset, maxSize int) ([]byte, int, error) {
+	data, err := s.Read(name)
+	return nodetest.SelectPart(data, offset, maxSize), len(data), err
+}
 
 func (p *process) readRecord(name string, position int64) ([]byte, error) {
 	content, found := p.disk.image[name]

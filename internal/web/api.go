@@ -124,7 +124,7 @@ func (h *handler) resolveRoundFile(id protocol.RoundID, file string) (resource, 
 	switch file {
 	case "result":
 		target.fileName = id.String() + ".result"
-		target.build = buildWhole(func() ([]byte, error) { return h.Ledger.ReadResult(id) })
+		target.build = h.newResultBuilder(id, 0)
 	case "summary":
 		target.fileName = id.String() + ".summary"
 		target.build = buildWhole(func() ([]byte, error) {
@@ -146,6 +146,17 @@ func (h *handler) resolveRoundFile(id protocol.RoundID, file string) (resource, 
 		return resource{}, errUnknownPath
 	}
 	return target, nil
+}
+
+// newResultBuilder returns the builder of a stored result from offset on. Requests share each of its parts.
+func (s Source) newResultBuilder(id protocol.RoundID, offset int) partBuilder {
+	return func() (part bodyPart, err error) {
+		part.data, part.totalSize, err = s.Ledger.ReadResultPart(id, offset, maxPartSize)
+		if end := offset + len(part.data); end < part.totalSize {
+			part.buildNext, part.nextKey = s.newResultBuilder(id, end), fmt.Sprint(id, "/result ", end)
+		}
+		return part, err
+	}
 }
 
 // viewLoader is loadResult or loadSummary.

@@ -123,3 +123,23 @@ func TestPageRedirectsToItsAddressWithoutUnknownParameters(t *testing.T) {
 		getBody(t, handler, expected)
 	}
 }
+
+func TestLargeResultIsServedInPartsWithItsLength(t *testing.T) {
+	collector := webtest.NewCollector(2, 10)
+	id := webtest.GetToday() - webtest.Day
+	expected := make([]byte, 5<<19)
+	for index := range expected {
+		expected[index] = byte(index % 251)
+	}
+	collector.Store(id, expected, nil)
+	handler := web.NewHandler(collector.GetSource())
+	// The second request finds each part in the cache.
+	for range 2 {
+		recorder := &partRecorder{ResponseRecorder: httptest.NewRecorder()}
+		handler.ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, fmt.Sprint("/v1/rounds/", id, "/result"), nil))
+		length := recorder.Header().Get("Content-Length")
+		if !bytes.Equal(recorder.Body.Bytes(), expected) || length != fmt.Sprint(len(expected)) || recorder.maxSize > 1<<20 {
+			t.Errorf("the body has %d bytes in parts of up to %d, with the length %q, expected the %d stored ones", recorder.Body.Len(), recorder.maxSize, length, len(expected))
+		}
+	}
+}

@@ -40,6 +40,7 @@ type Ledger interface {
 	ListRounds() ([]ledger.RoundInfo, error)
 	ConfirmRead(id protocol.RoundID, done func(error))
 	ReadResult(id protocol.RoundID) ([]byte, error)
+	ReadResultPart(id protocol.RoundID, offset, maxSize int) (data []byte, totalSize int, _ error)
 	ReadSummary(id protocol.RoundID) (*protocol.AttestedSummary, error)
 }
 
@@ -174,6 +175,8 @@ func (h *handler) serveResource(writer http.ResponseWriter, request *http.Reques
 	setHeaders(writer, target)
 	if body.buildNext == nil {
 		writer.Header().Set("Content-Length", strconv.Itoa(len(body.data)))
+	} else if body.totalSize > 0 {
+		writer.Header().Set("Content-Length", strconv.Itoa(body.totalSize))
 	}
 	if body.nextLink != "" {
 		writer.Header().Set("Link", "<"+body.nextLink+`>; rel="next"`)

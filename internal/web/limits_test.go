@@ -27,6 +27,12 @@ func (l *uniformLedger) ReadResult(protocol.RoundID) ([]byte, error) {
 	return make([]byte, l.resultSize), nil
 }
 
+func (l *uniformLedger) ReadResultPart(_ protocol.RoundID, offset, maxSize int) ([]byte, int, error) {
+	time.Sleep(l.readDuration)
+	l.readCount.Add(1)
+	return make([]byte, min(maxSize, l.resultSize-offset)), l.resultSize, nil
+}
+
 // stalledClient reads nothing of a successful response until resume is closed.
 type stalledClient struct {
 	*httptest.ResponseRecorder
@@ -77,6 +83,21 @@ func TestStalledClientsHoldBoundedMemory(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestStalledDownloadOfALargeResultHoldsOnePart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := NewHandler(Source{Ledger: &uniformLedger{resultSize: 3 * maxCacheSize}}).(*handler)
+		resume, open := make(chan struct{}), make(chan struct{})
+		close(open)
+		go requestResult(h, 0, resume)
+		synctest.Wait()
+		size := h.downloadCache.size
+		if status := requestResult(h, 1, open); size > 2*maxPartSize || status != http.StatusOK {
+			t.Errorf("the download holds %d bytes, and another gets the status %d, expected one part and 200", size, status)
+		}
+		close(resume)
+	})
 }
 
 func newHandlerWithCPUClock(source Ledger, readCPUTime func() time.Duration) http.Handler {

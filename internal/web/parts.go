@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// maxPartSize is the size from which a rendered download continues in another part.
+	// maxPartSize is the size from which a download continues in another part.
 	maxPartSize = 1 << 20
 	// A later part waits up to maxPartWait for a worker, and for room in the cache.
 	maxPartWait, cacheRetryDelay = maxQueueTime, 50 * time.Millisecond
@@ -27,6 +27,9 @@ type bodyPart struct {
 	nextLink string
 	// buildNext is nil in the last part. Requests share it, and it is not charged to the cache, so it holds only a position.
 	buildNext partBuilder
+	// nextKey is the cache key of that part, or unsharedKey. totalSize is that of all parts, or 0 if it is unknown.
+	nextKey   string
+	totalSize int
 }
 
 type partBuilder func() (bodyPart, error)
@@ -41,30 +44,36 @@ func buildWhole(build func() ([]byte, error)) partBuilder {
 
 // writeParts writes and releases body, and then each later part. It holds one at a time, and other requests take turns with it.
 func (h *handler) writeParts(writer http.ResponseWriter, request *http.Request, target resource, body *cachedBody) {
-	target.key = unsharedKey
 	for {
 		isConnected := writeData(writer, body.data)
-		target.build = body.buildNext
+		target.build, target.key = body.buildNext, body.nextKey
 		h.selectCache(target).release(body)
 		if !isConnected || target.build == nil || request.Method == http.MethodHead {
 			return
 		}
 		var err error
 		if body, err = h.buildPart(request.Context(), target); err != nil {
-			writeData(writer, []byte(incompleteMark))
+			// Within a Content-Length, the mark could pass for the missing bytes.
+			if writer.Header().Get("Content-Length") == "" {
+				writeData(writer, []byte(incompleteMark))
+			}
 			_ = http.NewResponseController(writer).Flush() // The connection is aborted in any case.
 			panic(http.ErrAbortHandler)
 		}
 	}
 }
 
-// buildPart returns the pinned next part of target. No other request shares it, but the cache bounds the memory of all.
+// buildPart returns the pinned next part of target. The cache bounds the memory of all, shared or not.
 // A download that has begun waits for room in the cache, because it cannot be answered with status 503.
 func (h *handler) buildPart(ctx context.Context, target resource) (body *cachedBody, err error) {
 	ctx, cancel := context.WithTimeout(ctx, maxPartWait)
 	defer cancel()
+	worker := h.readWorker
+	if target.isRendered {
+		worker = h.renderWorker
+	}
 	for {
-		err = h.runWorker(ctx, h.renderWorker, func() (err error) {
+		err = h.runWorker(ctx, worker, func() (err error) {
 			body, err = h.acquireBody(target, true)
 			return err
 		})

@@ -11,6 +11,9 @@ The same page now raises the peak by 14 MiB, and has the same bytes.
 
 **Not chosen.** Streaming from one view would hold it for as long as each of 512 clients reads.
 
-**Cost.** A download of over 1 MiB has no `Content-Length`, only its first part is cached, and each part parses the summary. A stored result or summary is still read whole, one at a time; the manual says so.
+**Cost.** A download of over 1 MiB has no `Content-Length`, only its first part is cached, and each part parses the summary. A page or a `totals` file that names relays still decodes the whole result, one at a time, and a summary is read whole; the manual says so.
 
-**Test.** `TestLargeRoundIsServedInBoundedPartsWithTheSameBytes`.
+**Stored results** were first left out. One of over 14 MiB then filled the cache for as long as its slowest client read, and every other download got status 503. A result now comes from its file in parts of 1 MiB, which requests share, and keeps its `Content-Length`.
+The read of the first part checks the whole file. Damage after that reaches the client, whose verification shows it. Fourteen clients that stall in different parts still fill the cache.
+
+**Tests.** `TestLargeRoundIsServedInBoundedPartsWithTheSameBytes`, `TestStalledDownloadOfALargeResultHoldsOnePart`, `TestLargeResultIsServedInPartsWithItsLength`, `TestPartsGiveTheFileAndTheFirstShowsAnyCorruption`.

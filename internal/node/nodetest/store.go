@@ -49,6 +49,17 @@ func (s *Store) Contains(data []byte) bool {
 // Read implements node.Store.
 func (s *Store) Read(name string) ([]byte, error) { return s.readRecord(name, 0) }
 
+// ReadPart implements node.Store.
+func (s *Store) ReadPart(name string, offset, maxSize int) ([]byte, int, error) {
+	data, err := s.Read(name)
+	return SelectPart(data, offset, maxSize), len(data), err
+}
+
+// SelectPart returns a copy of up to maxSize bytes of data, from offset on.
+func SelectPart(data []byte, offset, maxSize int) []byte {
+	return bytes.Clone(data[min(offset, len(data)):min(offset+maxSize, len(data))])
+}
+
 func (s *Store) readRecord(name string, position int64) ([]byte, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -15,6 +15,7 @@ import (
 	"github.com/kalvane/kalcount/internal/measurement"
 	"github.com/kalvane/kalcount/internal/network"
 	"github.com/kalvane/kalcount/internal/node"
+	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/protocol/protocoltest"
 	"github.com/kalvane/kalcount/internal/web"
@@ -153,6 +154,12 @@ func (c *Collector) ReadResult(id protocol.RoundID) ([]byte, error) {
 		return nil, cmp.Or(c.failure, ledger.ErrNotPublished)
 	}
 	return slices.Clone(c.results[id]), nil
+}
+
+// ReadResultPart implements web.Ledger.
+func (c *Collector) ReadResultPart(id protocol.RoundID, offset, maxSize int) ([]byte, int, error) {
+	data, err := c.ReadResult(id)
+	return nodetest.SelectPart(data, offset, maxSize), len(data), err
 }
 
 // ReadSummary implements web.Ledger.
