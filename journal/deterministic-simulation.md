@@ -176,6 +176,20 @@ On a loaded machine, a default schedule or one of `restores` takes about 0.7 s o
 | A collector's reachability without a copy of its nodes' statuses | 7% and 10%, in two pairs of runs of 40 schedules, with equal statistics | Yes |
 | `GOGC` of 150, 300 and 2000 instead of 800 | 21% and 8% slower, and none | No |
 
+## The excuses since v0.4.0
+
+A model read each change that lets the checks accept more.
+
+| Excuse | Outcome |
+|---|---|
+| A boot in which the relay never ran cost every round that it touched | Narrowed to a cut or a last frame in that boot, and to its time before a start without a reading. A new fault generates such boots: 26 of 600 schedules need the excuse, and none fails with it. A planted bug that drops their frames inside a round now shows. |
+| The planted bug "accepts reports before it knows the blocks" was dropped | It is back. It needs keepers without a list, slow fetches of results, and a blocked relay that repeats its uploads. That shows it in 11 of 100 schedules, and showed [a real bug](bugs/restore-loses-unpublished-block.md) in one. |
+| A round is aborted and has a result, if a keeper had an old disk | Kept: a node that lists it as `aborted` is still a violation. No schedule combines that with a corrupt result, which [hid a bug](bugs/lost-result-witnesses-abort.md). |
+| A batch relay's pauses and reboots count against `max_source_gap` | Kept. The protocol says so, and the faults are new too. |
+| A revert of memory counts like a reboot | Kept: the uptime has missed that time. |
+| The comparison of traces ignores a consent's signature | Kept: it follows from the commitment, which was ignored already. |
+| An overlap of two daemons begins 1 s later, and relays pause after their reports instead of at a fixed time | Kept. Both scripts assert what they did. |
+
 ## What it cannot show
 
 - Each callback runs to completion, so it finds no data race and no interleaving inside a handler.

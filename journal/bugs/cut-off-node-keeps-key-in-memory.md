@@ -16,7 +16,16 @@ That rule runs in the node's steps, so a node whose disk had stalled, or whose p
 
 No vote precedes the round's end, so both leases now end at most 30 s after it or after their renewal, whatever the schedule. With daily rounds that was 10 minutes.
 
-**Rejected.** Siblings could delay their vote until an absent node's lease has expired. That erases no key earlier: the cut-off node holds it for the same 30 s, and the tally has the same reports. It would delay every result by up to 30 s after a node's failure, which exceeds the publish timeout of short schedules.
+**Failed attempt.** With [this patch](../experiments/vote-awaits-lease.patch), two nodes sign their vote only once the third has erased the key too, or a lease has passed. The key then no longer outlives the vote at a running node, but only because the vote is later:
+
+| The third node is cut off at the deadline | Today | With the patch |
+|---|---|---|
+| Time until the vote | 0 s | 30 s |
+| Time for which it keeps the key, if it runs | 15 s | 15 s |
+| The same if it is paused | All 45 s of the test | The same |
+| Of 20 simulated schedules with a faulty minority of nodes, those that lose a round which they must publish | None | 4 |
+
+**Which promise it breaks.** None of the brief's. One keeper's key gives no count without every other collector, nothing of it is on one disk, and a restart ends it, which is the leak that the brief names. The 30 s are within our own invariant 8. A paused machine exceeds that invariant, so that part stays open.
 
 **Still open.** The key stays for up to 30 s, and for as long as the workers are paused too. A copy of its memory or of two key directories also outlives the vote. Take one execution in which the third machine is paused and one in which it is destroyed. The other two get the same messages in both, and must vote in the second, while in the first no instruction runs that could change its memory. Rebuilding the key only for each request would shorten the exposure, but the recovered seeds reveal as much. Threshold decapsulation would avoid the whole key, but Go has none for ML-KEM.
 
@@ -29,7 +38,7 @@ No vote precedes the round's end, so both leases now end at most 30 s after it o
 ## What would end it
 
 A machine can be paused at any instruction. So no node may ever be able to compute a relay's whole mask for its keeper, and no rule of timing or erasure suffices. The tally has the encapsulations and the reports, whether or not the keeper votes.
-A paused machine thus gives what a copy of its memory gives at that moment, which the threat model already counts as the loss of that keeper. The options are computed, and none was built:
+A paused machine thus gives what a copy of its memory gives at that moment, which the threat model already counts as the loss of that keeper. Only the first option was built:
 
 | Option | Ends it | Cost |
 |---|---|---|
