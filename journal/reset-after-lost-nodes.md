@@ -15,7 +15,7 @@
 
 By induction, each slot that has stored a withdrawal has it or a later reset. No clock orders a reset.
 
-**Command IDs.** Each of a node's three records lists the IDs of the commands and edits that it includes. Once a majority has an ID, the command sends it to the other collectors' nodes, which keep the last 32. A running node repeats that for each new process of theirs, and their answer lists what they keep. After its start, a node signs no new file and no first round of a successor until the tally has answered or, at the tally, every keeper. A descriptor needs those links anyway. The tally's `endorse` also compares a keeper's IDs with the stored ones.
+**Command IDs.** Each of a node's three records lists the IDs of the commands and edits that it includes. Once a majority has an ID, the command sends it to the other collectors' nodes, which keep the last 32. A running node repeats that for each new process of theirs, and their answer lists what they keep. After its start, a node signs no new file and no first round of a successor until every other collector has answered. The tally's `endorse` also compares a keeper's IDs with the stored ones.
 
 **The first design** dated each reset. It skipped the reset of a replacement if the unread slots had been silent since the last one, and went on following rosters within limits from two references. Each of the three saved one command, and each was a bug: [dates](bugs/misdated-reset-drops-approval.md), [silent slots](bugs/unreached-majority-loses-withdrawal.md), [limits](bugs/reset-widens-roster-limits.md). All are deleted.
 
@@ -25,7 +25,7 @@ By induction, each slot that has stored a withdrawal has it or a later reset. No
 - *A count instead of IDs.* A command at the reverted node repeats the lost count, and hides the loss.
 - *Unsigned IDs.* A collector could cause resets, and so drop the successor that removes it.
 - *Publishing an ID before a majority has it.* The loss of that one node would then reset the other two.
-- *Waiting for every other collector.* Keepers need no link to each other for a descriptor, so that would cost rounds.
+- *A keeper waits only for the tally*, since a descriptor needs no other link. That was built first, and [trusted the tally](bugs/image-signs-before-keeper-answers.md).
 - *Hiding the pending files during the wait.* A network that restarts would describe a round with the old file first.
 - *Suspend instead of drop*, until the silent node answers. That needs a third state per entry, since new approvals must count meanwhile.
 - *The reset as an entry of the log.* An old backup gives it a low sequence number, and the merge discards entries that are 256 behind.
@@ -38,6 +38,7 @@ By induction, each slot that has stored a withdrawal has it or a later reset. No
 - After a restore of a collector of three nodes, the first `node replace` drops what the operator has repeated. The runbook repeats decisions last.
 - After each reset, a collector that follows rosters needs one `approve`, and the network keeps its roster until then.
 - A restore that reaches no other collector cannot take over their IDs, so the node resets again when it does.
+- With four keepers or more, one that starts without a link to another signs no new file. If all approve one meanwhile, rounds wait for that link.
 - An image drops what is pending even if the lost command was no withdrawal.
 - A command waits up to 3 s longer beside a silent collector. Each adds 9 bytes to a record for good, and each reset about 30.
 

@@ -90,8 +90,10 @@ approve one.`,
 		"`HOST:PORT` of another node of a keeper that has grown since the backup (give each, in index order)")
 	flags.BoolVar(&options.IsForced, "force", false, "accept --sibling addresses that differ from those that the other collectors report")
 	addListenerFlags(command, &options.Listeners)
-	metrics := flags.Lookup("metrics-listen")
-	metrics.Usage = strings.Replace(metrics.Usage, "none", "that of the backup, unless it names the former host", 1)
+	for _, name := range []string{"http-listen", "metrics-listen"} {
+		flag := flags.Lookup(name)
+		flag.Usage = strings.Replace(flag.Usage, "(default: ", "(default: one that the backup sets and that any host has, or else ", 1)
+	}
 	return command
 }
 

@@ -169,10 +169,20 @@ func isOnEveryMachine(host string) bool {
 func saveMove(output io.Writer, cfg *config.Config, change control.NodeChange, options NodeOptions) error {
 	moved := backup.RelocateConfig(*cfg)
 	if options.Address != "" {
-		if host, _, _ := net.SplitHostPort(cfg.MetricsListen); isOnEveryMachine(host) {
-			options.MetricsListen = cmp.Or(options.MetricsListen, cfg.MetricsListen)
-		} else if options.MetricsListen == "" {
-			fmt.Fprintf(output, "Dropped metrics_listen = %q, which names the former host. Set it again in %s.\n", cfg.MetricsListen, config.FileName)
+		keepListener := func(key, listener string) string {
+			if host, _, _ := net.SplitHostPort(listener); isOnEveryMachine(host) {
+				return listener
+			}
+			fmt.Fprintf(output, "Dropped %s = %q, which names the former host. Set it again in %s.\n", key, listener, config.FileName)
+			return ""
+		}
+		if options.MetricsListen == "" {
+			options.MetricsListen = keepListener("metrics_listen", cfg.MetricsListen)
+		}
+		// The default follows the address.
+		var defaults config.Config
+		if (Listeners{}).apply(&defaults, cfg.Listen); options.HTTPListen == "" && cfg.HTTPListen != defaults.HTTPListen {
+			options.HTTPListen = keepListener("http_listen", cfg.HTTPListen)
 		}
 		options.apply(moved, options.Address)
 	}

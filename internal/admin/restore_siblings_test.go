@@ -129,6 +129,35 @@ func TestMoveKeepsOrNamesTheMetricsListener(t *testing.T) {
 	}
 }
 
+func TestMoveKeepsOrNamesACustomHTTPListener(t *testing.T) {
+	const newDefault = "127.0.0.9:7380"
+	for listener, expected := range map[string]string{":8080": ":8080", "127.0.0.5:7380": newDefault, "192.0.2.1:8080": newDefault} {
+		cfg := configtest.NewNode(t, config.Keeper, 1)
+		cfg.Listen, cfg.HTTPListen = "127.0.0.5:7300", listener
+		var output strings.Builder
+		assert.RequireNoError(t, MoveNode(t.Context(), &output, cfg, NodeOptions{Address: "127.0.0.9:7300"}))
+		moved, err := config.Load(cfg.Path)
+		assert.RequireNoError(t, err)
+		if isNamed := strings.Contains(output.String(), listener); moved.HTTPListen != expected || isNamed != strings.HasPrefix(listener, "192") {
+			t.Errorf("http_listen is %q, expected %q; the output is %q", moved.HTTPListen, expected, output.String())
+		}
+	}
+}
+
+// Only one other collector answers the approval, and its clock is ahead.
+func TestApprovalThatIsDatedAheadMakesRostersWaitForAnother(t *testing.T) {
+	f := newFollower(t, 1)
+	f.cfg = restoreCopy(t, f.cfg, io.Discard)
+	setForTest(t, &commandClockLag, 720*time.Hour)
+	startNode(t, configtest.NewNode(t, config.Tally, 0), configtest.NewGenerations()[0].Tally.Address)
+	assert.RequireNoError(t, approveText(t, f.cfg, approval.Roster, configtest.FormatRoster(configtest.RelayCount)))
+	commandClockLag = 0
+	signed := f.sign(13)
+	assert.ExpectError(t, f.offer(signed, configtest.RelayCount), "waits for a person")
+	assert.RequireNoError(t, approveText(t, f.cfg, approval.Roster, signed))
+	assert.RequireNoError(t, f.offer(f.sign(14), 14))
+}
+
 // The sibling has approvals that the backup lacks. With 300, it is further ahead than the length of a log.
 func TestApprovalAfterARestoreFollowsThoseOfAReturningSibling(t *testing.T) {
 	for _, missedCount := range []int{2, 9, 300} {

@@ -149,7 +149,9 @@ func (n *Node) Approve(kind approval.Kind, digest codec.Digest, text []byte, che
 	entryTime := now
 	// The entry's time becomes the cutoff of signed rosters. After a reset no log covers the withdrawn ones, and the machine may be new.
 	if known, _ := n.LoadApprovals(kind); kind == approval.Roster && known.GetEpoch() > 0 && files.Generations != nil {
-		entryTime = now.Add(n.measureClockOffset(files.Generations))
+		// A cutoff that is too late only makes rosters wait for a person.
+		_, offset := n.measureClockOffset(files.Generations)
+		entryTime = now.Add(offset)
 	}
 	err := n.updateApprovals(kind, map[codec.Digest][]byte{digest: text}, func(approvals *Approvals) {
 		approvals.AddCommandID(now)

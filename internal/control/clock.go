@@ -10,9 +10,9 @@ import (
 	"github.com/kalvane/kalcount/internal/protocol"
 )
 
-// measureClockOffset returns the median of this machine's clock and of one clock of each other collector that answers, minus the former.
-// It is in whole seconds, so that a right clock stays as it is.
-func (n *Node) measureClockOffset(generations network.Generations) time.Duration {
+// measureClockOffset returns the lower and the upper median of this machine's clock and of one clock of each other collector that
+// answers, minus the former. They are in whole seconds, so that a right clock stays as it is.
+func (n *Node) measureClockOffset(generations network.Generations) (lower, upper time.Duration) {
 	before := n.Now()
 	answers := askEndpoints[protocol.SyncResponse](n, n.listOtherEndpoints(generations), new(protocol.SyncRequest), probeTimeout)
 	after := n.Now()
@@ -24,7 +24,8 @@ func (n *Node) measureClockOffset(generations network.Generations) time.Duration
 			offsets[a.node.PublicKey] = max(instant.Sub(after), 0) + min(instant.Sub(before), 0)
 		}
 	}
-	return slices.Sorted(maps.Values(offsets))[len(offsets)/2].Truncate(time.Second)
+	sorted := slices.Sorted(maps.Values(offsets))
+	return sorted[(len(sorted)-1)/2].Truncate(time.Second), sorted[len(sorted)/2].Truncate(time.Second)
 }
 
 // offsetRuntime is a Runtime whose clock is ahead by offset.
@@ -37,5 +38,6 @@ func (r offsetRuntime) Now() time.Time { return r.Runtime.Now().Add(r.offset) }
 
 // AdoptCollectorsClock precedes a command that signs addresses. The time selects the generation that they amend, and orders them.
 func (n *Node) AdoptCollectorsClock(generations network.Generations) {
-	n.Runtime = offsetRuntime{n.Runtime, n.measureClockOffset(generations)}
+	lower, upper := n.measureClockOffset(generations)
+	n.Runtime = offsetRuntime{n.Runtime, min(max(lower, 0), upper)}
 }

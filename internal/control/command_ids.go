@@ -129,8 +129,24 @@ func (n *Node) listOtherEndpoints(generations network.Generations) []network.Col
 func (n *Node) publishCommandIDs(generations network.Generations, own network.Collector, isWithdrawal bool) {
 	latest, _ := n.listLatestIDs() // The node's status reports a corrupt record.
 	confirmed := n.signConfirmedIDs(own, latest)
-	if len(confirmed) > 0 && len(listResponses(n.exchangeIDs(n.listOtherEndpoints(generations), confirmed))) == 0 && isWithdrawal {
-		fmt.Fprintln(n.Output, "No other collector answers. Until this node runs and reaches one, an image of its disk would undo this command.")
+	if len(confirmed) == 0 {
+		return
+	}
+	nodeCounts, slots := map[identity.PublicKey]int{}, map[identity.PublicKey][]int{}
+	for _, a := range n.exchangeIDs(n.listOtherEndpoints(generations), confirmed) {
+		key := a.node.PublicKey
+		if a.err == nil {
+			slots[key] = append(slots[key], nodeCounts[key])
+		}
+		nodeCounts[key]++
+	}
+	for key, nodeCount := range nodeCounts {
+		if isMajority(nodeCount, slots[key]) {
+			return
+		}
+	}
+	if isWithdrawal {
+		fmt.Fprintln(n.Output, "No other collector answers with most of its nodes. Until this node runs and reaches one, an image of its disk would undo this command.")
 	}
 }
 
@@ -194,7 +210,7 @@ type commandExchange struct {
 	sent map[string]codec.Digest
 	// missing holds the IDs in the answers that this node's records lack.
 	missing []protocol.CommandID
-	// hasAsked is set once the collectors have answered with which this one signs a descriptor.
+	// hasAsked is set once hasAskedEveryCollector has held for a generation.
 	hasAsked bool
 }
 
@@ -296,26 +312,22 @@ func (r *Replicator) exchangeWithReachableNodes() error {
 			c.missing = append(c.missing, a.response.IDs...)
 		}
 	}
-	c.hasAsked = c.hasAsked || slices.ContainsFunc(active, r.hasAskedCosigners)
+	c.hasAsked = c.hasAsked || slices.ContainsFunc(active, r.hasAskedEveryCollector)
 	return nil
 }
 
-// hasAskedCosigners reports whether a majority of the tally's nodes has answered or, at the tally, a majority of each keeper's.
-// A descriptor of generation needs the same links, so the wait costs no round.
-func (r *Replicator) hasAskedCosigners(generation *network.Generation) bool {
-	cosigners := []network.Collector{generation.Tally}
-	if generation.Tally.PublicKey == r.Key.Public() {
-		cosigners = generation.Keepers
-	}
-	for _, cosigner := range cosigners {
-		nodes := r.Ledger.ListNodes(cosigner.PublicKey)
+// hasAskedEveryCollector reports whether generation lists this collector, and a majority of the nodes of each other has answered.
+// Any one of those may be the only honest one, and a descriptor needs them all anyway.
+func (r *Replicator) hasAskedEveryCollector(generation *network.Generation) bool {
+	for _, other := range generation.ListCollectors() {
+		nodes := r.Ledger.ListNodes(other.PublicKey)
 		var slots []int
 		for _, peer := range nodes {
 			if _, hasAnswered := r.commands.sent[peer.Address]; hasAnswered {
 				slots = append(slots, peer.Slot)
 			}
 		}
-		if !isMajority(len(nodes), slots) {
+		if other.PublicKey != r.Key.Public() && !isMajority(len(nodes), slots) {
 			return false
 		}
 	}

@@ -256,7 +256,8 @@ func waitForCopies[Response any](n *Node, generations network.Generations, own n
 		return fmt.Errorf("the %s is stored at this node, but %q do not answer and can sign rounds without it: "+
 			"repeat the command once they answer or are replaced, or run it there", c.subject, unresponsive)
 	}
-	if generations != nil {
+	// A restore that only tests a backup never starts, and the IDs of its commands would reset the real node.
+	if generations != nil && (c.isWithdrawal || n.HasStarted()) {
 		n.publishCommandIDs(generations, own, c.isWithdrawal)
 	}
 	return nil

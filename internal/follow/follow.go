@@ -109,7 +109,12 @@ func installSignedRoster(cfg *config.Config, signed *roster.Roster, text []byte,
 		if digest == latest.Digest || digest == rosters.InUse.Digest && !latest.IsFollowed() {
 			return cmp.Or(err, errFollowedAlready)
 		}
-		return fmt.Errorf("the roster %.12s was signed at %s, not after the latest approval of %s", digest, formatTime(signedAt), formatTime(cutoff))
+		reason := fmt.Sprintf("was signed at %s, not after the latest approval of %s", formatTime(signedAt), formatTime(cutoff))
+		// A new signature would not help.
+		if cutoff.After(now) && !slices.Contains(rosters.ListSignable(), digest) {
+			return storeWaitingRoster(cfg, rosters, signed, text, "it "+reason+", which is ahead of this node's clock")
+		}
+		return fmt.Errorf("the roster %.12s %s", digest, reason)
 	}
 	if firstSeenAt, sequence := loadEarlyRoster(cfg); firstSeenAt == signedAt.UnixNano() && sequence != identifyEntry(latest) && !latest.IsFollowed() {
 		return fmt.Errorf("the roster %.12s is dated %s, but was published before the latest approval", digest, formatTime(signedAt))

@@ -185,7 +185,7 @@ func (o *operators) checkCommit(generations network.Generations) {
 	o.statistics["successors committed"]++
 	for _, c := range o.listCollectors(generations[len(generations)-2]) {
 		key := decisionKey{c, generations.GetLatest().ComputeDigest()}
-		if !o.endorsements[key] && (!o.hasOldDisk[c] || c.role == keeperRole && o.isKnownElsewhere(c, o.endorsementHolders[key])) {
+		if !o.endorsements[key] && (!o.hasOldDisk[c] || c.role == keeperRole && o.isKnownAt(o.listCollectors(generations[len(generations)-2])[0], o.endorsementHolders[key])) {
 			o.reportViolation("endorsement", "the tally commits generation %d, from which %s has withdrawn", len(generations), c.name)
 		}
 	}

@@ -76,13 +76,15 @@ func (r idRecorder) CallAll(endpoints []network.Collector, request protocol.Mess
 	return replies
 }
 
-// isKnownElsewhere reports whether, in each generation, a collector that signs descriptors with c has had a majority among the addresses
-// idHolders, and has lost no disk. Only then must a command of c outlive an image.
+// isKnownAt reports whether a majority of the nodes of other is among the addresses idHolders, and other has lost no disk.
+func (o *operators) isKnownAt(other *collector, idHolders []string) bool {
+	holders := slices.DeleteFunc(slices.Clone(other.nodes), func(h *host) bool { return !slices.Contains(idHolders, h.address) })
+	return !o.hasLostDisk[other] && len(holders) >= node.ComputeMajority(len(other.nodes))
+}
+
+// isKnownElsewhere reports whether isKnownAt holds for another collector of each generation. Only then must a command of c outlive an image.
 func (o *operators) isKnownElsewhere(c *collector, idHolders []string) bool {
-	isHolder := func(other *collector) bool {
-		holders := slices.DeleteFunc(slices.Clone(other.nodes), func(h *host) bool { return !slices.Contains(idHolders, h.address) })
-		return other.role != c.role && !o.hasLostDisk[other] && len(holders) >= node.ComputeMajority(len(other.nodes))
-	}
+	isHolder := func(other *collector) bool { return other != c && o.isKnownAt(other, idHolders) }
 	return !slices.ContainsFunc(o.proposed, func(generation *network.Generation) bool {
 		return generation.HasCollector(c.key.Public()) && !slices.ContainsFunc(o.listCollectors(generation), isHolder)
 	})
@@ -205,6 +207,52 @@ func TestDiskImageUndoesNoWithdrawalOfAnEndorsement(t *testing.T) {
 		return err == nil
 	}}, 1, 1)
 	assert.RequireNoError(t, err)
+}
+
+// Of four keepers only the last gets the ID, and the reverted one cannot reach that for two rounds.
+func TestRevertedKeeperWaitsForEveryCollector(t *testing.T) {
+	procedure := func(o *operator) {
+		c, holder := o.collectors[1], o.collectors[4]
+		o.waitForPublication()
+		var images []nodeImage
+		isCut := func(caller, callee *host, _ bool) bool {
+			return caller.key.Public() == c.key.Public() && callee.collector != holder
+		}
+		hasEffect := withdrawFileBetween(o, c, func() {
+			images = o.takeImages(c.nodes...)
+			o.addPartition(o.schedule.RoundDuration, isCut)
+		}, func() {
+			o.revertToImages(images, o.schedule.RoundDuration)
+			o.addPartition(3*o.schedule.RoundDuration, func(caller, callee *host, _ bool) bool {
+				return caller.key.Public() == c.key.Public() && callee.collector == holder
+			})
+		})
+		if hasEffect {
+			t.Error("the image has undone the withdrawal")
+		}
+	}
+	s := runSchedule(t, runOptions{isLogged: *isLogged, profile: &profile{
+		name: "image", layout: newSmallLayout(1, 1, 1, 1, 1), plan: func(s *simulator) { s.createOperators().startProcedure(time.Second, procedure) },
+	}})
+	if s.violation != "" {
+		t.Error(s.violation)
+	}
+}
+
+// A copy of the keeper that has never started installs the unchanged network file.
+func TestCommandAtATrialRestoreDropsNoApprovalOfTheRealNode(t *testing.T) {
+	runProcedure(t, 0, func(o *operator) {
+		c := o.collectors[1]
+		o.waitForPublication()
+		trial := o.addNode(c, 0, new(node.Settings))
+		trial.files, trial.downUntil, c.hosts = c.nodes[0].files, never, c.hosts[:len(c.hosts)-1]
+		o.machine.key = c.key
+		o.requireSuccess(trial.openControlNode(o.Runtime).Install(o.certifiedGenerations))
+		o.approveEverywhere(o.files[2])
+		if o.waitForPublication(); o.listFilesInUse()[0] != o.files[2] {
+			t.Error("no round uses the approved measurement")
+		}
+	})
 }
 
 // A restart, and the loss of any one node, look like no image.
