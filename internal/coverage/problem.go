@@ -42,7 +42,7 @@ var (
 	bootLimitProblem        = NewProblem("reboot less often", "the machine has had %d boots or more in the round", maxBootCount)
 	missingReadingProblem   = NewProblem("check that the tally is reachable",
 		"the relay had no reading of the collectors' time before the round")
-	possibleRevertProblem = NewProblem("keep the machine running, and stop the daemon and the relay before a snapshot or a suspension",
+	possibleRevertProblem = NewProblem("before a snapshot or a suspension, stop the daemon, any follower of its log, and then the relay",
 		"this machine was stalled, suspended or reverted to a snapshot for more than %s at a time", convertDuration(maxStall))
 )
 
