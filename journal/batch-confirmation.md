@@ -25,6 +25,10 @@ Once the ID outlasted the confirmation, its `unknown` no longer showed that the 
 **What remains.** A kill between the write of the confirmation and the exit, or of the caller before it has recorded the status. The relay and `send` then see exactly what they see when a caller sends a second batch on purpose.
 `send` exits right after that write, with its signal handlers in place: 1 of 1,417 SIGKILLs at random times met the window, against 41 of 1,065 with the saved ID alone.
 On busy cores it was 1 of 186, because the write wakes the relay. So a file's ID is removed only after it, as the last system call. Two later runs on busy cores had 0 of 158 and 1 of 261.
-`--batch-id-file` covers that. Overlapping commands for one file both learn an outcome, so they keep their own rule.
+No further rule ends it. Leaving the ID behind after the status 0 would drop every deliberate second send, and a job has no ID. A helper that confirms after the exit would have to learn whether the caller has seen the status 0.
+A parent that forwards the status can be killed just the same, so that only moves the window. `--batch-id-file` covers it. Overlapping commands for one file both learn an outcome, so they keep their own rule.
 
 **Cost.** One more line per batch, and the round of an unconfirmed one. In a run with timeouts of 20 and 300 ms, relay restarts and at most three attempts, 3 of 1,390 batches were left undecided, and each cost its round. After a restart, the repeat of an ID that was confirmed before spoils the XOR while another is unconfirmed, which excludes the relay.
+
+**Check.** The promise check's `killed_batches_are_repeated` kills `send` at an exact line, and repeats it. With a relay that seals in spite of an unconfirmed batch, it shows two wrong totals. With a `send` that ignores the ID of a repeat, it shows one,
+and two exclusions. The random kills of `breakdowns_withheld_and_blocked` missed that second fault in one run, because they rarely meet a commit.

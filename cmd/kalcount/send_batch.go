@@ -98,7 +98,8 @@ func (s *eventSender) sendBatch(ctx context.Context) error {
 		options.SaveBatchID = func(string) error { return nil }
 	default:
 		options.WrapConfirmation = func(confirm func() bool) {
-			if prepareExit(); confirm() {
+			// A caller that has sent a signal, such as timeout(1), reports a failure whatever the exit status, and is repeated.
+			if prepareExit(); (hasOwnID || stopping.Err() == nil) && confirm() {
 				exitCommitted()
 			}
 		}
@@ -114,6 +115,9 @@ func (s *eventSender) sendBatch(ctx context.Context) error {
 	isRepeat := s.batchID != ""
 	s.waitsForOutcome = func() bool {
 		return !hasOwnID && !input.isEmpty && (!s.isIDSaved.Load() || !isRepeat && !s.isTimeoutSet)
+	}
+	if !hasOwnID {
+		interrupted = stopping
 	}
 	err = s.sendInput(stopping, interrupted, input, options)
 	// If the earlier command has not confirmed that commit, its round has excluded the relay.

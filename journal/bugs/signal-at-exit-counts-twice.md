@@ -8,6 +8,9 @@
 
 **Fix.** It exits directly after [the confirmation](../batch-confirmation.md), with its handlers in place. Only SIGKILL in those microseconds remains, which that entry explains.
 
-**Cost.** None.
+**Remainder**, found by reading. After SIGTERM, `send` waited up to 5 s for the outcome, confirmed it, and exited with 0. But `timeout(1)`, Go's `exec.CommandContext` and a service manager report a failure once they have sent the signal, so the repeat counted twice.
+A command without `--batch-id` or `--batch-id-file` now confirms nothing after a signal, and exits with 3 at once. A file's repeat keeps the round, and a job's plain repeat excludes the relay.
 
-**Test.** `TestSignalAfterTheCommitLeavesTheStatus0`.
+**Cost.** A signal between the commit and the outcome, which are normally milliseconds apart, costs the round unless the batch is repeated with its ID.
+
+**Tests.** `TestSignalBeforeTheOutcomeLeavesTheBatchUnconfirmed`. `TestSignalAfterTheCommitLeavesTheStatus0` now passes `--batch-id-file`, with which the exit is the same.

@@ -291,11 +291,27 @@ func TestFileWhoseIDCannotBeWrittenWaitsForItsOutcome(t *testing.T) {
 	expectEvents(t, relay, firstEvent)
 }
 
+// timeout(1) exits with 124 once it has sent its signal, even if its command then exits with 0.
+func TestSignalBeforeTheOutcomeLeavesTheBatchUnconfirmed(t *testing.T) {
+	t.Parallel()
+	path := writeFile(t, firstEvent)
+	for _, arguments := range [][]string{{path}, {"--", "cat", path}} {
+		relay := startWithholdingRelay(t)
+		send := startSend(t, relay, arguments...)
+		relay.WaitUntil(hasEvent)
+		send.sendSignal(syscall.SIGTERM)
+		relay.Start(streamtest.Behavior{})
+		if send.expectExit(3, "--batch-id"); isConfirmed(relay.GetRecord()) {
+			t.Errorf("%q has confirmed its batch after the signal, so a repeat would count twice", arguments)
+		}
+	}
+}
+
 func TestSignalAfterTheCommitLeavesTheStatus0(t *testing.T) {
 	t.Parallel()
 	relay := startRelay(t)
 	for index := range 20 {
-		send := startSend(t, relay, writeFile(t, firstEvent))
+		send := startSend(t, relay, "--batch-id-file", "id", writeFile(t, firstEvent))
 		isReaped := make(chan struct{})
 		go func() {
 			for len(relay.GetRecord().BatchIDs) <= index && t.Context().Err() == nil {
