@@ -1,7 +1,9 @@
 package main
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
 	"io/fs"
 	"maps"
 	"os"
@@ -23,30 +25,61 @@ type orphanScanner struct {
 	outputName string
 	// remainingScans has each descendant that a scan has seen running, by its process ID. It is 0 for one that lacks the output.
 	remainingScans map[int]int
+	// isDescendant has each process that the latest scan has listed.
+	isDescendant map[int]bool
 }
 
 // adoptOrphans makes the command's orphans children of this process, which so learns their exit statuses.
 func adoptOrphans() orphanScanner {
 	_ = unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0) // It needs Linux 3.4, and no privilege.
 	outputName, _ := os.Readlink("/proc/self/fd/1")         // Without /proc, every child may write.
-	return orphanScanner{outputName: outputName, remainingScans: map[int]int{}}
+	return orphanScanner{outputName: outputName, remainingScans: map[int]int{}, isDescendant: map[int]bool{}}
 }
 
-// scanDescendants also looks at those that still have their parent, because one may be dead when it is adopted.
+// scanDescendants also looks at those that still have their parent, because one may be dead when it is adopted. It lists the
+// machine's processes, because a list of children would take one file for each thread of a daemon.
 func (s orphanScanner) scanDescendants(commandID int) {
-	maps.DeleteFunc(s.remainingScans, func(processID, _ int) bool { return errors.Is(unix.Kill(processID, 0), unix.ESRCH) })
-	for name := range listDescendants {
-		processID, _ := strconv.Atoi(name) // The kernel has written it.
+	directory, err := os.Open("/proc")
+	if err != nil {
+		return
+	}
+	defer directory.Close()
+	names, _ := directory.Readdirnames(0) // A process that is missing counts as a writer.
+	isListed := map[int]bool{}
+	for _, name := range names {
+		if processID, err := strconv.Atoi(name); err == nil {
+			isListed[processID] = true
+		}
+	}
+	maps.DeleteFunc(s.remainingScans, func(processID, _ int) bool { return !isListed[processID] })
+	maps.DeleteFunc(s.isDescendant, func(processID int, _ bool) bool { return !isListed[processID] })
+	for processID := range isListed {
 		remaining, isKnown := s.remainingScans[processID]
-		if processID == commandID || isKnown && remaining == 0 {
+		if !s.checkAncestry(processID) || processID == commandID || isKnown && remaining == 0 {
 			continue
 		}
-		if hasOutput, isVisible := s.checkOutput(name); isVisible && hasOutput {
+		if hasOutput, isVisible := s.checkOutput(strconv.Itoa(processID)); isVisible && hasOutput {
 			s.remainingScans[processID] = exemptingScanCount
 		} else if isVisible {
 			s.remainingScans[processID] = max(remaining-1, 0)
 		}
 	}
+}
+
+// checkAncestry reports whether the process is a descendant. That never changes, because this process adopts the orphans.
+func (s orphanScanner) checkAncestry(processID int) bool {
+	if isDescendant, isKnown := s.isDescendant[processID]; isKnown {
+		return isDescendant
+	}
+	s.isDescendant[processID] = false
+	var state string
+	var parentID int
+	// The fields follow the command's name, which can have any characters.
+	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", processID)) // The process may have exited.
+	if _, err := fmt.Sscan(string(text[bytes.LastIndexByte(text, ')')+1:]), &state, &parentID); err == nil {
+		s.isDescendant[processID] = parentID == os.Getpid() || s.checkAncestry(parentID)
+	}
+	return s.isDescendant[processID]
 }
 
 // checkOutput also takes a pipe as standard output for the output, to which it can lead. isVisible is false for a process that is

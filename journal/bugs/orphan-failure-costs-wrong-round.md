@@ -16,6 +16,9 @@ It now scans every descendant, until it has seen that one without the output. A 
 **Limit.** A process that no scan has seen running, as one that lives for under 0.2 s or hides its descriptors, is taken for a writer. `producer &` and `hook >/dev/null &` that each fail at once leave the same exit status and no descriptors,
 and in the first the total would lack the producer's events. Only tracing the command would tell them apart, which disables its set-user-ID programs and its debuggers. Faster scans only move the bound. A command that waits for its subprocess avoids it.
 
-**Cost.** Each scan lists the children of every descendant's threads.
+**Regression**, found by an independent model. The scan first read the list of children of every descendant's threads. That took a whole core for a daemon with 3,000 threads, and at 8,000 it delayed the heartbeats until the relay was excluded.
+It now lists `/proc`, and reads each process's parent once (`TestScanOpensNoFilePerThread`).
+
+**Cost.** A listing of `/proc` five times a second.
 
 **Tests.** `TestCrashOfADaemonsWriterBreaksTheChainAtOnceAndNotAtTheExit`, `TestFailureOfAProcessWithoutTheOutputCostsNothing`, `TestSubprocessIsJudgedByItsLastDescriptors`, `TestSubprocessThatFailsAtOnceOrWithTheOutputFailsAJob`.
