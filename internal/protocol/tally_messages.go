@@ -173,6 +173,8 @@ type ProgressResponse struct {
 	ServiceStart int64 `cbor:"service_start,omitempty"`
 	// LastDelay is when the node last kept a relay waiting, in Unix milliseconds.
 	LastDelay int64 `cbor:"last_delay,omitempty"`
+	// HasSlowWrite is set while a seal or a report has waited for over a second for the node's log or commit.
+	HasSlowWrite bool `cbor:"slow_write,omitempty"`
 	// Residues lists those that the node has completed since the request's cursor, and ResidueCursor follows them.
 	Residues      []EnrollmentResidue `cbor:"residues,omitempty"`
 	ResidueCursor ResidueCursor       `cbor:"residue_cursor"`

@@ -21,8 +21,8 @@ type enrollment struct {
 	// position is valid once isStored is set.
 	position int64
 	isStored bool
-	// queuedAt is the uptime at which its parts were first queued.
-	queuedAt time.Duration
+	// receivedAt is the uptime of its arrival, and queuedAt the one at which its parts were first queued.
+	receivedAt, queuedAt time.Duration
 	// cached is the content of the log record, or nil. It is released once unsent, the keepers whose part has not
 	// been taken from it, is empty.
 	cached *protocol.Enrollment
@@ -86,6 +86,7 @@ func (c *collection) enroll(relayIndex int, request *protocol.EnrollRequest, res
 			return protocol.Refuse(protocol.Conflict, "the keepers have held an enrollment of another run of this relay")
 		}
 		e = c.addEnrollment(digest, relayIndex, header)
+		e.receivedAt = c.env.GetUptime()
 		c.appendLater(unwrittenRecord{logRecord{Digest: digest, Enrollment: &request.Enrollment}, e})
 	}
 	e.answer(protocol.Refuse(protocol.Unavailable, "a later request carries the same enrollment"))

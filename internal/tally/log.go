@@ -3,6 +3,7 @@ package tally
 import (
 	"bytes"
 	"sync"
+	"time"
 
 	"github.com/kalvane/kalcount/internal/codec"
 	"github.com/kalvane/kalcount/internal/node"
@@ -78,6 +79,18 @@ func (c *collection) appendLater(record unwrittenRecord) {
 	if len(c.unwritten) == 1 {
 		c.env.Go(c.appendUnwritten)
 	}
+}
+
+// hasUnstoredEnrollmentBefore reports whether one that arrived before the given uptime still waits for the log.
+func (c *collection) hasUnstoredEnrollmentBefore(uptime time.Duration) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for index := len(c.enrollments) - 1; index >= 0 && !c.enrollments[index].isStored; index-- {
+		if c.enrollments[index].receivedAt < uptime {
+			return true
+		}
+	}
+	return false
 }
 
 func (c *collection) countUnwritten() int {

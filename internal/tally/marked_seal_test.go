@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kalvane/kalcount/internal/node"
 	"github.com/kalvane/kalcount/internal/node/nodetest"
 	"github.com/kalvane/kalcount/internal/protocol"
 	"github.com/kalvane/kalcount/internal/tally"
@@ -37,6 +38,46 @@ func TestMarkOfASealCountsUnlessItsKeeperHasHeldTheParentWithoutOne(t *testing.T
 			nodetest.RequireRefusal(t, answer, "have lost enrollments")
 		}
 	}
+}
+
+// taskHoldingRuntime delays the next task once isHolding is set.
+type taskHoldingRuntime struct {
+	node.Runtime
+	isHolding bool
+	heldTask  func()
+}
+
+func (r *taskHoldingRuntime) Go(task func()) {
+	if r.isHolding {
+		r.isHolding, r.heldTask = false, task
+	} else {
+		r.Runtime.Go(task)
+	}
+}
+
+// The append of the seal to the node's log takes from 2 s before the deadline until 1 s after it, which is no stall.
+func TestSealThatWaitsForASlowDiskMovesTheDeadline(t *testing.T) {
+	f := newFixture(t)
+	env, runtime := nodetest.NewEnvironment(f.GetTallyKey(), f.store, f.settings, f.runtime.Now())
+	holder := &taskHoldingRuntime{Runtime: runtime}
+	env.Runtime = holder
+	f.tally, f.runtime = tally.New(env), runtime
+	f.describeFirstRound()
+	for index, contribution := range f.contributions[:7] {
+		f.sendEnrollment(index, contribution.Enrollment)
+	}
+	f.advanceTo(f.round.Times.GetEndTime())
+	f.sendReports(0x7f)
+	f.advanceTo(f.round.GetReportDeadline().Add(-2 * time.Second))
+	holder.isHolding = true
+	if answer := f.sendEnrollment(7, f.contributions[7].Enrollment); answer != nil {
+		t.Fatalf("the answer is %v before the append, expected none", answer)
+	}
+	f.advanceTo(f.round.GetReportDeadline().Add(time.Second))
+	holder.heldTask()
+	f.runUntilIdle()
+	f.sendReports(0x80)
+	f.requireTotal(0xff)
 }
 
 // The keeper leaves the part unanswered from less than a sync timeout before the deadline.

@@ -2,6 +2,7 @@ package tally
 
 import (
 	"errors"
+	"os"
 	"slices"
 	"time"
 
@@ -62,8 +63,8 @@ type siblingProgress struct {
 	residueCursor  protocol.ResidueCursor
 	reachableSlots uint32
 	responsiveness responsiveness
-	// isClosing is that of the latest answer.
-	isClosing bool
+	// isClosing and hasSlowWrite are those of the latest answer.
+	isClosing, hasSlowWrite bool
 	// serviceStart is that of the latest answer that had one, and serviceConfirmedAt when its request was sent.
 	serviceStart, serviceConfirmedAt time.Time
 	// proposalTime is the latest that the node has announced, or zero.
@@ -107,6 +108,10 @@ func (t *Tally) stepProgress(r *round, entry *ledger.Entry, alarm *node.Alarm, t
 		if !status.IsReachable && alarm.Now.Sub(status.LastContact) > failover.ComputeHeartbeatInterval(c.round)+minFailoverTime {
 			sibling.clearPollingFlags()
 		}
+		// The disk that delays the node's relays can also delay the answer that would say so.
+		if sibling.hasSlowWrite && status.IsReachable {
+			c.recordDelay(alarm.Now)
+		}
 		isDue := alarm.PollElapsed(sibling.lastPoll, timing.AddQueueDelay(timing.SyncInterval).Truncate(timing.SyncInterval)) || state.mayBeJoining(c.round, status) && alarm.PollElapsed(sibling.sentAt, joinPollInterval)
 		isDue = isDue || sibling.sentAt.Before(ownOutageEnd) && alarm.PollElapsed(ownOutageEnd, joinPollInterval)
 		// A delay that has begun there since the latest poll must move the deadline. The answer needs no write, so it precedes the scan's.
@@ -126,6 +131,9 @@ func (t *Tally) stepProgress(r *round, entry *ledger.Entry, alarm *node.Alarm, t
 			defer t.mutex.Unlock()
 			if sibling.reachedKeepersAt = (time.Time{}); err == nil && response.ReachesKeepers && !response.IsJoining {
 				sibling.reachedKeepersAt = sentAt
+			}
+			if !errors.Is(err, os.ErrDeadlineExceeded) {
+				sibling.hasSlowWrite = err == nil && response.HasSlowWrite
 			}
 			if err == nil && r.collection == c {
 				state.lastKeeperOutage = findLatest(state.lastKeeperOutage, time.UnixMilli(response.LastKeeperOutage))
@@ -255,6 +263,7 @@ func (t *Tally) answerProgress(c *collection, request *protocol.ProgressRequest)
 	response.Residues, response.ResidueCursor = c.listResidues(request.ResidueCursor)
 	response.ServiceStart = t.computeServiceStartMillis(c)
 	response.LastDelay = max(c.getLastDelay().UnixMilli(), 0)
+	response.HasSlowWrite = c.hasSlowWrite()
 	// A node that is cut off from the keepers is itself the outage, and its relays turn to another.
 	if _, isConnected := t.findConnectedSince(c.round.Network); isConnected {
 		response.LastKeeperOutage = max(c.getLastKeeperOutage().UnixMilli(), 0)

@@ -82,10 +82,15 @@ func (t *Tally) stepUploads(c *collection, now time.Time) {
 	c.expectsReports.Store(t.isAwaitingUploads(c, now))
 	t.uploads.SetPaused(protocol.UploadClass{Round: c.round.ID}, c.areKeepersBehind())
 	c.recordAdvance(t.uploads.CountPartialUploads(reports), now)
-	isCommitSlow := slices.ContainsFunc(c.shards, func(s *shard) bool { return s != nil && s.isCommitSlow() })
-	if hasQueue := c.isAdvancing(now) && t.uploads.IsDelaying(c.round.ID); hasQueue || isCommitSlow {
+	if hasQueue := c.isAdvancing(now) && t.uploads.IsDelaying(c.round.ID); hasQueue || c.hasSlowWrite() {
 		c.recordDelay(now)
 	}
+}
+
+// hasSlowWrite reports whether a seal has waited for this node's log, or a report for its commit, for longer than maxPromptWait.
+func (c *collection) hasSlowWrite() bool {
+	return slices.ContainsFunc(c.shards, func(s *shard) bool { return s != nil && s.isCommitSlow() }) ||
+		c.env.Now().After(c.round.Times.GetEndTime()) && c.hasUnstoredEnrollmentBefore(c.env.GetUptime()-maxPromptWait)
 }
 
 // recordAdvance takes the number of whole reports to which those in flight add up. Only a new maximum counts, so repeated
